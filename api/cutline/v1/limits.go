@@ -1,0 +1,103 @@
+// Package cutlinev1 holds the gRPC contract of Cutline: the generated messages
+// and services, the request limits and the typed errors.
+package cutlinev1
+
+import "time"
+
+// Request limits.
+const (
+	MaxKeyBytes        = 4096
+	MaxValueBytes      = 1 << 20
+	MaxBatchOperations = 4096
+	MaxBatchBytes      = 4 << 20
+	MaxListRows        = 10000
+	DefaultListRows    = 1000
+	// PageBytes is the size at which a page of a list or a scan ends.
+	PageBytes       = 1 << 20
+	MaxPinNameBytes = 256
+	RequestIDBytes  = 16
+	DefaultTimeout  = 10 * time.Second
+	// MaxTimeout bounds timeouts, and the distance of a write deadline from
+	// cluster time.
+	MaxTimeout = 60 * time.Second
+)
+
+// GetTimeout returns the duration that a timeout_ms field stands for.
+func GetTimeout(milliseconds uint32) time.Duration {
+	if milliseconds == 0 {
+		return DefaultTimeout
+	}
+	return min(time.Duration(milliseconds)*time.Millisecond, MaxTimeout)
+}
+
+// IsWrite reports whether operations of this type go through the log of a cell.
+func (t OperationType) IsWrite() bool { return t >= OperationType_OPERATION_TYPE_PUT }
+
+// ValidateKey returns an error if key is empty or exceeds MaxKeyBytes.
+func ValidateKey(key []byte) *Error {
+	if len(key) == 0 || len(key) > MaxKeyBytes {
+		return newInvalid("key has %d bytes; it must have 1 to %d", len(key), MaxKeyBytes)
+	}
+	return nil
+}
+
+// ValidateBounds returns an error if a bound of a key range is oversized. A bound
+// may exceed MaxKeyBytes by one, because it may be the successor of a key.
+func ValidateBounds(bounds ...[]byte) *Error {
+	for _, bound := range bounds {
+		if len(bound) > MaxKeyBytes+1 {
+			return newInvalid("range bound has %d bytes; the limit is %d", len(bound), MaxKeyBytes+1)
+		}
+	}
+	return nil
+}
+
+// Validate checks everything about the operation that does not depend on the
+// state or the time of the cluster.
+func (o *Operation) Validate() *Error {
+	switch o.GetType() {
+	case OperationType_OPERATION_TYPE_GET:
+		return ValidateKey(o.Key)
+	case OperationType_OPERATION_TYPE_LIST:
+		if o.Limit > MaxListRows {
+			return newInvalid("limit is %d rows; the maximum is %d", o.Limit, MaxListRows)
+		}
+		return ValidateBounds(o.Key, o.End)
+	case OperationType_OPERATION_TYPE_ADVANCE:
+		if err := ValidateBounds(o.Key); err != nil {
+			return err
+		}
+		return o.validateWrite()
+	case OperationType_OPERATION_TYPE_PUT, OperationType_OPERATION_TYPE_DELETE, OperationType_OPERATION_TYPE_INCREMENT:
+		if err := ValidateKey(o.Key); err != nil {
+			return err
+		}
+		return o.validateWrite()
+	default:
+		return newInvalid("operation type %d is not supported", o.GetType())
+	}
+}
+
+func (o *Operation) validateWrite() *Error {
+	switch {
+	case len(o.Value) > MaxValueBytes:
+		return newInvalid("value has %d bytes; the limit is %d", len(o.Value), MaxValueBytes)
+	case o.GetIfRevision() < 0:
+		return newInvalid("if_revision is %d; it must not be negative", o.GetIfRevision())
+	case o.AfterRevision < 0:
+		return newInvalid("after_revision is %d; it must not be negative", o.AfterRevision)
+	case o.Min != nil && o.Max != nil && *o.Min > *o.Max:
+		return newInvalid("min %d exceeds max %d", *o.Min, *o.Max)
+	case (len(o.RequestId) == 0) != (o.Deadline == 0):
+		return newInvalid("request_id and deadline must be set together")
+	case len(o.RequestId) != 0 && len(o.RequestId) != RequestIDBytes:
+		return newInvalid("request_id has %d bytes; it must have %d", len(o.RequestId), RequestIDBytes)
+	case o.Deadline < 0:
+		return newInvalid("deadline is %d; it must not be negative", o.Deadline)
+	}
+	return nil
+}
+
+func newInvalid(format string, arguments ...any) *Error {
+	return Errorf(ErrorCode_ERROR_CODE_INVALID, format, arguments...)
+}

@@ -1,0 +1,45 @@
+// Package transport carries messages between nodes, as length-prefixed,
+// checksummed frames over TCP.
+package transport
+
+import "github.com/muralto/cutline/internal/directory"
+
+// MaxMessageBytes is the size limit of one message.
+const MaxMessageBytes = 64 << 20
+
+// Lane selects one of the connections to a peer.
+type Lane uint8
+
+const (
+	// LaneControl carries Raft traffic, reports and heartbeats.
+	LaneControl Lane = iota
+	// LaneClient carries forwarded client operations and small calls.
+	LaneClient
+	// LaneBulk carries scan pages and file transfers.
+	LaneBulk
+	// LaneCount is the number of lanes.
+	LaneCount
+)
+
+// Network delivers messages on a best-effort basis: a message may be lost,
+// delayed, duplicated or reordered, but never altered, and all copies of it reach
+// the same process. Implementations are safe for concurrent use.
+type Network interface {
+	// Start begins to accept and deliver messages as node self of clusterID.
+	Start(clusterID string, self directory.NodeID, handler Handler)
+	// SetNodes replaces the addresses of the peers.
+	SetNodes(nodes []directory.Node)
+	// Send queues header followed by body as one message. It never blocks, never
+	// calls the Handler inline and retains neither slice. A false result
+	// guarantees that the message will not be delivered.
+	Send(to directory.NodeID, lane Lane, header, body []byte) bool
+}
+
+// Handler receives the events of a Network, concurrently. It must not block.
+type Handler interface {
+	// HandleMessage takes ownership of message.
+	HandleMessage(from directory.NodeID, message []byte)
+	// HandleDisconnect reports that the control connection to peer was closed or
+	// could not be established.
+	HandleDisconnect(peer directory.NodeID)
+}
