@@ -1,0 +1,89 @@
+// Package record defines one version of a key, its binary encoding, and the
+// digest of a set of rows.
+//
+// An encoded record is its length-prefixed key, then its length-prefixed body. A
+// body is a varint of flags, the revision, the distance from the create revision,
+// the version, the principal, and the value, which extends to the end. An optional
+// field is added with a new flag; a decoder rejects flags that it does not know.
+package record
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"github.com/muralto/cutline/internal/codec"
+)
+
+// Record is one version of a key.
+type Record struct {
+	Key, Value []byte
+	// Revision is that of the write; CreateRevision is that of the write that
+	// created the key.
+	Revision, CreateRevision int64
+	// Version counts the writes to the key since it was created.
+	Version uint64
+	// Principal identifies the writer.
+	Principal uint32
+	// Deleted marks a tombstone.
+	Deleted bool
+}
+
+const (
+	flagDeleted = 1 << iota
+
+	knownFlags = flagDeleted
+)
+
+// MaxOverheadBytes bounds the bytes that AppendTo adds to the key and the value.
+const MaxOverheadBytes = 1 + 3*binary.MaxVarintLen64 + 3*binary.MaxVarintLen32
+
+// AppendTo appends the encoding of r to buffer.
+func (r *Record) AppendTo(buffer []byte) []byte {
+	var storage [MaxOverheadBytes]byte
+	header := r.appendHeader(storage[:0])
+	buffer = codec.AppendUint(codec.AppendBytes(buffer, r.Key), uint64(len(header)+len(r.Value)))
+	return append(append(buffer, header...), r.Value...)
+}
+
+func (r *Record) appendHeader(buffer []byte) []byte {
+	var flags uint64
+	if r.Deleted {
+		flags |= flagDeleted
+	}
+	buffer = codec.AppendUint(buffer, flags)
+	buffer = codec.AppendUint(buffer, uint64(r.Revision))
+	buffer = codec.AppendUint(buffer, uint64(r.Revision-r.CreateRevision))
+	buffer = codec.AppendUint(buffer, r.Version)
+	return codec.AppendUint(buffer, uint64(r.Principal))
+}
+
+// Split returns the key and the body of the encoded record at the start of buffer,
+// and the bytes that follow it. All three alias buffer.
+func Split(buffer []byte) (key, body, rest []byte, err error) {
+	reader := codec.NewReader(buffer)
+	key, body, rest = reader.ReadBytes(), reader.ReadBytes(), reader.ReadRest()
+	return key, body, rest, reader.Err()
+}
+
+// DecodeBody sets r from a key and a body that Split returned. Key and Value alias
+// the arguments. Its error wraps codec.ErrCorrupt or codec.ErrNewerFormat.
+func (r *Record) DecodeBody(key, body []byte) error {
+	reader := codec.NewReader(body)
+	flags := reader.ReadUint()
+	if flags&^knownFlags != 0 {
+		return fmt.Errorf("%w: record flags %#x of key %q", codec.ErrNewerFormat, flags, key)
+	}
+	r.Key = key
+	r.Deleted = flags&flagDeleted != 0
+	r.Revision = int64(reader.ReadUint())
+	r.CreateRevision = r.Revision - int64(reader.ReadUint())
+	r.Version = reader.ReadUint()
+	principal := reader.ReadUint()
+	if principal > math.MaxUint32 {
+		reader.Fail()
+	}
+	r.Principal = uint32(principal)
+	r.Value = reader.ReadRest()
+	return reader.Err()
+}
