@@ -1,0 +1,171 @@
+// Package cell is the state machine of one cell: a key range, its latest records,
+// its revision and the results of recent writes. It performs no I/O and reads no
+// clock, so its state is a function of the applied entries alone.
+//
+// Every command, whether or not it changes a key, and every advance entry takes
+// the revision max(previous revision + 1, entry time, after_revision + 1).
+//
+// A write executes at most once. A command whose revision exceeds its deadline is
+// rejected without effect, and the outcome of an executed command is kept at least
+// until the revision of the cell exceeds that deadline.
+//
+// A Cell is not safe for concurrent use.
+package cell
+
+import (
+	"math"
+	"strconv"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/keyspace"
+	"github.com/muralto/cutline/internal/record"
+	"github.com/muralto/cutline/internal/table"
+)
+
+const (
+	// maxCounterBytes is the length of the lowest int64 in decimal.
+	maxCounterBytes = 20
+	// maxRetainedCommands keeps a rare large entry from leaving a large buffer.
+	maxRetainedCommands = 512
+)
+
+// Observer receives the effects of Apply, in revision order. Its arguments are
+// valid only during the call.
+type Observer interface {
+	// HandleVersion receives the new version, or the tombstone, of a key.
+	HandleVersion(version *record.Record)
+	// HandleOutcome receives the outcome of each command, after its version.
+	HandleOutcome(request *RequestKey, outcome Outcome)
+}
+
+// Cell is the replicated state of one key range.
+type Cell struct {
+	keys     keyspace.Range
+	revision int64
+	table    *table.Table
+	results  resultSet
+
+	// Scratch space, which keeps Apply free of allocations.
+	commands      []command
+	version       record.Record
+	counterBuffer [maxCounterBytes]byte
+}
+
+// GetRange returns the keys that the cell owns.
+func (c *Cell) GetRange() keyspace.Range { return c.keys }
+
+// GetRevision returns the revision of the last applied command or advance entry.
+func (c *Cell) GetRevision() int64 { return c.revision }
+
+// GetMemoryBytes returns the heap size of the records and the retry results.
+func (c *Cell) GetMemoryBytes() int64 { return c.table.GetMemoryBytes() + c.results.getMemoryBytes() }
+
+// LoadRecord copies a live record into a restored cell. Ascending key order is
+// fastest.
+func (c *Cell) LoadRecord(row *record.Record) {
+	var previous record.Record
+	c.table.Put(c.table.Find(row.Key, &previous), row)
+}
+
+// Apply executes a log entry, and retains no reference to data. If the entry is
+// malformed or has an unknown version, it returns an error and changes nothing.
+func (c *Cell) Apply(data []byte, observer Observer) error {
+	entryTime, commands, err := decodeEntry(data, c.commands[:0])
+	if err == nil {
+		if len(commands) == 0 {
+			c.revision = max(c.revision+1, entryTime)
+		}
+		for index := range commands {
+			observer.HandleOutcome(&commands[index].request, c.applyCommand(&commands[index], entryTime, observer))
+		}
+		c.results.dropExpired(c.revision)
+	}
+	clear(commands)
+	c.commands, c.version = commands, record.Record{}
+	if cap(commands) > maxRetainedCommands {
+		c.commands = nil
+	}
+	return err
+}
+
+func (c *Cell) applyCommand(write *command, entryTime int64, observer Observer) Outcome {
+	c.revision = max(c.revision+1, entryTime)
+	if write.afterRevision > maxTime {
+		return Outcome{revision: c.revision, code: codeAfterRevisionTooHigh}
+	}
+	c.revision = max(c.revision, write.afterRevision+1)
+	if c.revision > write.request.Deadline {
+		return Outcome{revision: c.revision, code: codeExpired}
+	}
+	if outcome, isRetry := c.results.findOutcome(&write.request); isRetry {
+		return outcome
+	}
+	if !c.keys.Contains(write.key) {
+		return Outcome{revision: c.revision, code: codeNotOwned}
+	}
+	outcome := Outcome{revision: c.revision}
+	if write.operationType != cutlinev1.OperationType_OPERATION_TYPE_ADVANCE {
+		outcome.code, outcome.detail = c.executeWrite(write, observer)
+	}
+	c.results.addOutcome(&write.request, outcome)
+	return outcome
+}
+
+func (c *Cell) executeWrite(write *command, observer Observer) (code outcomeCode, detail int64) {
+	var current record.Record
+	entry := c.table.Find(write.key, &current)
+	if write.flags&hasIfRevision != 0 && current.Revision != write.ifRevision {
+		return codeRevisionMismatch, current.Revision
+	}
+	c.version = record.Record{
+		Key: write.key, Value: write.value,
+		Revision: c.revision, CreateRevision: current.CreateRevision, Version: current.Version + 1,
+	}
+	if !entry.Exists() {
+		c.version.CreateRevision = c.revision
+	}
+	switch write.operationType {
+	case cutlinev1.OperationType_OPERATION_TYPE_DELETE:
+		if !entry.Exists() {
+			return codeNotFound, 0
+		}
+		c.version.Deleted = true
+	case cutlinev1.OperationType_OPERATION_TYPE_INCREMENT:
+		if code, detail = computeIncrement(write, current.Value, entry.Exists()); code != codeSucceeded {
+			return code, detail
+		}
+		c.version.Value = strconv.AppendInt(c.counterBuffer[:0], detail, 10)
+	}
+	if c.version.Deleted {
+		c.table.Delete(entry)
+	} else {
+		c.table.Put(entry, &c.version)
+	}
+	observer.HandleVersion(&c.version)
+	return codeSucceeded, detail
+}
+
+// computeIncrement returns the code and the detail of an increment of value.
+func computeIncrement(write *command, value []byte, exists bool) (outcomeCode, int64) {
+	var counter int64
+	if exists {
+		if len(value) > maxCounterBytes {
+			return codeNotCounter, 0
+		}
+		var err error
+		if counter, err = strconv.ParseInt(string(value), 10, 64); err != nil {
+			return codeNotCounter, 0
+		}
+	}
+	if (write.delta > 0 && counter > math.MaxInt64-write.delta) || (write.delta < 0 && counter < math.MinInt64-write.delta) {
+		return codeCounterOverflow, counter
+	}
+	counter += write.delta
+	switch {
+	case write.flags&hasMin != 0 && counter < write.min:
+		return codeBelowMin, counter
+	case write.flags&hasMax != 0 && counter > write.max:
+		return codeAboveMax, counter
+	}
+	return codeSucceeded, counter
+}

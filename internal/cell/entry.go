@@ -1,0 +1,135 @@
+package cell
+
+import (
+	"encoding/binary"
+	"fmt"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/codec"
+)
+
+// An entry is its format version, its time as a varint, and commands up to its
+// end. A command is its type, its flags, the request ID, the deadline,
+// after_revision, the key, the fields that the flags announce, and the value of a
+// put or the delta of an increment.
+const entryFormatVersion = 1
+
+const (
+	hasIfRevision = 1 << iota
+	hasMin
+	hasMax
+	knownFlags = hasIfRevision | hasMin | hasMax
+)
+
+// maxTime bounds entry times and after_revision, so revisions cannot overflow.
+const maxTime = 1 << 62
+
+// RequestKey identifies a write across its attempts.
+type RequestKey struct {
+	ID       [cutlinev1.RequestIDBytes]byte
+	Deadline int64
+}
+
+// GetRequestKey returns the RequestKey of a write.
+func GetRequestKey(operation *cutlinev1.Operation) RequestKey {
+	request := RequestKey{Deadline: operation.Deadline}
+	copy(request.ID[:], operation.RequestId)
+	return request
+}
+
+// command is a decoded write. Its slices alias the entry.
+type command struct {
+	operationType cutlinev1.OperationType
+	flags         byte
+	request       RequestKey
+	afterRevision int64
+	key, value    []byte
+	ifRevision    int64
+	delta         int64
+	min, max      int64
+}
+
+// AppendEntryHeader starts an entry with entryTime, in Unix microseconds. Without
+// commands it is an advance entry.
+func AppendEntryHeader(buffer []byte, entryTime int64) []byte {
+	return codec.AppendInt(append(buffer, entryFormatVersion), entryTime)
+}
+
+// AppendCommand appends a validated write to the entry in buffer.
+func AppendCommand(buffer []byte, operation *cutlinev1.Operation) []byte {
+	request := GetRequestKey(operation)
+	buffer = append(buffer, byte(operation.Type), 0)
+	flagsIndex := len(buffer) - 1
+	buffer = append(buffer, request.ID[:]...)
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(request.Deadline))
+	buffer = codec.AppendInt(buffer, operation.AfterRevision)
+	buffer = codec.AppendBytes(buffer, operation.Key)
+	for flagIndex, field := range [...]*int64{operation.IfRevision, operation.Min, operation.Max} {
+		if field != nil {
+			buffer[flagsIndex] |= 1 << flagIndex
+			buffer = codec.AppendInt(buffer, *field)
+		}
+	}
+	switch operation.Type {
+	case cutlinev1.OperationType_OPERATION_TYPE_PUT:
+		buffer = codec.AppendBytes(buffer, operation.Value)
+	case cutlinev1.OperationType_OPERATION_TYPE_INCREMENT:
+		buffer = codec.AppendInt(buffer, operation.Delta)
+	}
+	return buffer
+}
+
+// decodeEntry returns the time of an entry, and appends its commands to commands.
+func decodeEntry(data []byte, commands []command) (int64, []command, error) {
+	if len(data) == 0 {
+		return 0, commands, fmt.Errorf("%w: cell entry is empty", codec.ErrCorrupt)
+	}
+	if data[0] != entryFormatVersion {
+		return 0, commands, fmt.Errorf("%w: cell entry has version %d, supported %d", codec.ErrNewerFormat, data[0], entryFormatVersion)
+	}
+	reader := codec.NewReader(data[1:])
+	entryTime := reader.ReadInt()
+	if entryTime > maxTime {
+		reader.Fail()
+	}
+	for reader.HasMore() {
+		commands = append(commands, command{})
+		readCommand(reader, &commands[len(commands)-1])
+	}
+	if err := reader.Err(); err != nil {
+		return 0, commands, fmt.Errorf("cell entry of %d bytes, after %d commands: %w", len(data), len(commands), err)
+	}
+	return entryTime, commands, nil
+}
+
+func readCommand(reader *codec.Reader, decoded *command) {
+	const deadlineOffset = 2 + cutlinev1.RequestIDBytes
+	header := reader.ReadFixed(deadlineOffset + 8)
+	if header == nil {
+		return
+	}
+	decoded.operationType, decoded.flags = cutlinev1.OperationType(header[0]), header[1]
+	copy(decoded.request.ID[:], header[2:])
+	decoded.request.Deadline = int64(binary.LittleEndian.Uint64(header[deadlineOffset:]))
+	decoded.afterRevision = reader.ReadInt()
+	decoded.key = reader.ReadBytes()
+	for flagIndex, field := range [...]*int64{&decoded.ifRevision, &decoded.min, &decoded.max} {
+		if decoded.flags&(1<<flagIndex) != 0 {
+			*field = reader.ReadInt()
+		}
+	}
+	switch decoded.operationType {
+	case cutlinev1.OperationType_OPERATION_TYPE_PUT:
+		decoded.value = reader.ReadBytes()
+	case cutlinev1.OperationType_OPERATION_TYPE_INCREMENT:
+		decoded.delta = reader.ReadInt()
+	case cutlinev1.OperationType_OPERATION_TYPE_DELETE, cutlinev1.OperationType_OPERATION_TYPE_ADVANCE:
+	default:
+		reader.Fail()
+	}
+	// The key of an advance is a range bound, and is never stored.
+	isKeyValid := decoded.operationType == cutlinev1.OperationType_OPERATION_TYPE_ADVANCE || cutlinev1.ValidateKey(decoded.key) == nil
+	if !isKeyValid || len(decoded.value) > cutlinev1.MaxValueBytes || decoded.flags&^knownFlags != 0 {
+		reader.Fail()
+	}
+}

@@ -1,0 +1,85 @@
+package cell
+
+import (
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+// outcomeCode classifies an Outcome. Checkpoints store these values.
+type outcomeCode uint8
+
+const (
+	codeSucceeded outcomeCode = iota
+	codeNotFound
+	codeRevisionMismatch
+	codeNotCounter
+	codeCounterOverflow
+	codeBelowMin
+	codeAboveMax
+	// Commands with the remaining codes were not executed, and leave no result.
+	codeExpired
+	codeNotOwned
+	codeAfterRevisionTooHigh
+)
+
+// Outcome is the pointer-free result of a write.
+type Outcome struct {
+	// revision is the revision of the write, or the one at which it was evaluated.
+	revision int64
+	// detail is the key's revision (0 if absent) for codeRevisionMismatch, the
+	// unchanged counter for codeCounterOverflow, and otherwise the incremented one.
+	detail int64
+	code   outcomeCode
+}
+
+// BuildResult returns the result of operation, whose outcome is o.
+func (o Outcome) BuildResult(operation *cutlinev1.Operation) *cutlinev1.Result {
+	if o.code == codeSucceeded {
+		return &cutlinev1.Result{Revision: o.revision, Counter: o.detail}
+	}
+	return newErrorResult(o.buildError(operation), o.revision)
+}
+
+func (o Outcome) buildError(operation *cutlinev1.Operation) *cutlinev1.Error {
+	const (
+		conditionFailed = cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED
+		invalid         = cutlinev1.ErrorCode_ERROR_CODE_INVALID
+	)
+	key := operation.Key
+	switch o.code {
+	case codeNotFound:
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND, "key %q does not exist", key)
+	case codeRevisionMismatch:
+		switch expected := operation.GetIfRevision(); {
+		case o.detail == 0:
+			return cutlinev1.Errorf(conditionFailed, "key %q does not exist; expected revision %d", key, expected)
+		case expected == 0:
+			return cutlinev1.Errorf(conditionFailed, "key %q exists with revision %d; expected it to be absent", key, o.detail)
+		default:
+			return cutlinev1.Errorf(conditionFailed, "key %q has revision %d; expected revision %d", key, o.detail, expected)
+		}
+	case codeNotCounter:
+		return cutlinev1.Errorf(invalid, "key %q is not a counter: its value is not a decimal int64", key)
+	case codeCounterOverflow:
+		return cutlinev1.Errorf(invalid, "counter %q is %d; adding %d overflows int64", key, o.detail, operation.Delta)
+	case codeBelowMin:
+		return cutlinev1.Errorf(conditionFailed, "counter %q would be %d, which is below min %d", key, o.detail, operation.GetMin())
+	case codeAboveMax:
+		return cutlinev1.Errorf(conditionFailed, "counter %q would be %d, which is above max %d", key, o.detail, operation.GetMax())
+	case codeExpired:
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
+			"deadline %d had passed at revision %d; an earlier attempt may have taken effect", operation.Deadline, o.revision)
+	case codeNotOwned:
+		return newNotOwnedError(key)
+	default:
+		return cutlinev1.Errorf(invalid, "after_revision is %d; the limit is %d", operation.AfterRevision, int64(maxTime))
+	}
+}
+
+func newNotOwnedError(key []byte) *cutlinev1.Error {
+	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the cell does not own key %q", key)
+}
+
+func newErrorResult(err *cutlinev1.Error, revision int64) *cutlinev1.Result {
+	err.Revision = revision
+	return &cutlinev1.Result{Error: err, Revision: revision}
+}

@@ -1,0 +1,90 @@
+package cell
+
+import (
+	"bytes"
+	"fmt"
+
+	"github.com/muralto/cutline/internal/codec"
+	"github.com/muralto/cutline/internal/keyspace"
+	"github.com/muralto/cutline/internal/table"
+)
+
+const (
+	stateFormatVersion = 1
+	// typicalResultBytes is the usual encoded size of a retry result.
+	typicalResultBytes = 26
+)
+
+// State is everything that a cell holds besides its records. It is immutable, and
+// safe to use from any goroutine.
+type State struct {
+	Range    keyspace.Range
+	Revision int64
+	results  []resultLog
+}
+
+// CaptureState returns the current state, in time proportional to the number of
+// result buckets.
+func (c *Cell) CaptureState() *State {
+	return &State{Range: c.keys, Revision: c.revision, results: c.results.captureLogs()}
+}
+
+// Encode returns the input of Restore. Equal logs give equal encodings.
+func (s *State) Encode() []byte {
+	resultCount := 0
+	for index := range s.results {
+		resultCount += s.results[index].getCount()
+	}
+	buffer := append(make([]byte, 0, resultCount*typicalResultBytes), stateFormatVersion)
+	buffer = codec.AppendBytes(codec.AppendBytes(buffer, s.Range.Start), s.Range.End)
+	buffer = codec.AppendInt(buffer, s.Revision)
+	var previousDeadline, previousRevision int64
+	for _, log := range s.results {
+		for index := range log.getCount() {
+			result := log.getResult(index)
+			deadline := log.number<<bucketBits | int64(result.deadlineOffset)
+			buffer = codec.AppendUint(append(buffer, result.id[:]...), uint64(result.code))
+			buffer = codec.AppendInt(buffer, deadline-previousDeadline)
+			buffer = codec.AppendInt(buffer, result.revision-previousRevision)
+			buffer = codec.AppendInt(buffer, result.detail)
+			previousDeadline, previousRevision = deadline, result.revision
+		}
+	}
+	return buffer
+}
+
+// Restore returns a cell with an encoded State and no records; the caller adds
+// them with LoadRecord. hashSeed affects no result, and should be unknown to
+// clients.
+func Restore(encoded []byte, hashSeed uint64) (*Cell, error) {
+	if len(encoded) == 0 {
+		return nil, fmt.Errorf("%w: cell state is empty", codec.ErrCorrupt)
+	}
+	if encoded[0] != stateFormatVersion {
+		return nil, fmt.Errorf("%w: cell state has version %d, supported %d", codec.ErrNewerFormat, encoded[0], stateFormatVersion)
+	}
+	reader := codec.NewReader(encoded[1:])
+	restored := &Cell{
+		keys:     keyspace.Range{Start: bytes.Clone(reader.ReadBytes()), End: bytes.Clone(reader.ReadBytes())},
+		revision: reader.ReadInt(),
+		table:    table.New(hashSeed),
+		results:  resultSet{hashSeed: hashSeed},
+	}
+	var request RequestKey
+	var outcome Outcome
+	for reader.HasMore() {
+		copy(request.ID[:], reader.ReadFixed(len(request.ID)))
+		code := reader.ReadUint()
+		request.Deadline += reader.ReadInt()
+		outcome = Outcome{revision: outcome.revision + reader.ReadInt(), detail: reader.ReadInt(), code: outcomeCode(code)}
+		if _, isRepeated := restored.results.findOutcome(&request); isRepeated || code >= uint64(codeExpired) || outcome.revision > restored.revision {
+			reader.Fail()
+			break
+		}
+		restored.results.addOutcome(&request, outcome)
+	}
+	if err := reader.Err(); err != nil {
+		return nil, fmt.Errorf("cell state of %d bytes: %w", len(encoded), err)
+	}
+	return restored, nil
+}

@@ -1,0 +1,62 @@
+package table
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"github.com/muralto/cutline/internal/record"
+)
+
+// A slot holds a fixed header, the key, the version and the principal as varints,
+// and the value. These are the offsets of the header fields and of the key.
+const (
+	idOffset             = 0
+	valueLengthOffset    = 4
+	revisionOffset       = 8
+	createRevisionOffset = 16
+	keyLengthOffset      = 24
+	keyOffset            = 26
+)
+
+func getEncodedSize(row *record.Record) int {
+	return keyOffset + len(row.Key) + getVarintSize(row.Version) + getVarintSize(uint64(row.Principal)) + len(row.Value)
+}
+
+func getVarintSize(value uint64) int { return (bits.Len64(value|1) + 6) / 7 }
+
+func encodeSlot(slot []byte, id recordID, row *record.Record) {
+	binary.LittleEndian.PutUint32(slot[idOffset:], id)
+	binary.LittleEndian.PutUint32(slot[valueLengthOffset:], uint32(len(row.Value)))
+	binary.LittleEndian.PutUint64(slot[revisionOffset:], uint64(row.Revision))
+	binary.LittleEndian.PutUint64(slot[createRevisionOffset:], uint64(row.CreateRevision))
+	binary.LittleEndian.PutUint16(slot[keyLengthOffset:], uint16(len(row.Key)))
+	offset := keyOffset + copy(slot[keyOffset:], row.Key)
+	offset += binary.PutUvarint(slot[offset:], row.Version)
+	offset += binary.PutUvarint(slot[offset:], uint64(row.Principal))
+	copy(slot[offset:], row.Value)
+}
+
+func decodeID(slot []byte) recordID { return binary.LittleEndian.Uint32(slot[idOffset:]) }
+
+func decodeKey(slot []byte) []byte {
+	end := keyOffset + int(binary.LittleEndian.Uint16(slot[keyLengthOffset:]))
+	return slot[keyOffset:end:end]
+}
+
+func decodeSlot(slot []byte, row *record.Record) {
+	key := decodeKey(slot)
+	offset := keyOffset + len(key)
+	version, size := binary.Uvarint(slot[offset:])
+	offset += size
+	principal, size := binary.Uvarint(slot[offset:])
+	offset += size
+	end := offset + int(binary.LittleEndian.Uint32(slot[valueLengthOffset:]))
+	*row = record.Record{
+		Key:            key,
+		Value:          slot[offset:end:end],
+		Revision:       int64(binary.LittleEndian.Uint64(slot[revisionOffset:])),
+		CreateRevision: int64(binary.LittleEndian.Uint64(slot[createRevisionOffset:])),
+		Version:        version,
+		Principal:      uint32(principal),
+	}
+}
