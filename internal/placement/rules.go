@@ -1,0 +1,76 @@
+package placement
+
+import (
+	"bytes"
+	"slices"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/keyspace"
+)
+
+// ruleTarget is what a rule requires of a cell. Keys with equal targets may share one.
+type ruleTarget struct {
+	region       string
+	replicaCount int
+}
+
+// findTarget returns the target of the rule with the longest prefix of key.
+func findTarget(rules []directory.Rule, key []byte) (target ruleTarget) {
+	longest := -1
+	for _, rule := range rules {
+		if len(rule.Prefix) > longest && bytes.HasPrefix(key, rule.Prefix) {
+			longest, target = len(rule.Prefix), ruleTarget{rule.Region, rule.ReplicaCount}
+		}
+	}
+	return target
+}
+
+// ListRuleBoundaries returns the start keys, in order, of the fewest cells that
+// satisfy rules. The first is the empty key.
+func ListRuleBoundaries(rules []directory.Rule) [][]byte {
+	candidates := [][]byte{nil}
+	for _, rule := range rules {
+		keys := keyspace.NewPrefixRange(bytes.Clone(rule.Prefix))
+		candidates = append(candidates, keys.Start, keys.End)
+	}
+	return slices.CompactFunc(sortKeys(candidates), func(left, right []byte) bool {
+		return findTarget(rules, left) == findTarget(rules, right)
+	})
+}
+
+// sortKeys sorts keys in place and removes duplicates.
+func sortKeys(keys [][]byte) [][]byte {
+	slices.SortStableFunc(keys, bytes.Compare)
+	return slices.CompactFunc(keys, bytes.Equal)
+}
+
+func validateRules(rules []directory.Rule, nodes []directory.Node) error {
+	prefixes := make(map[string]bool, len(rules))
+	for _, rule := range rules {
+		if err := cutlinev1.ValidateBounds(rule.Prefix); err != nil {
+			return err
+		}
+		if prefixes[string(rule.Prefix)] {
+			return newInvalid("two placement rules have the prefix %q", rule.Prefix)
+		}
+		prefixes[string(rule.Prefix)] = true
+		if rule.ReplicaCount != 3 && rule.ReplicaCount != 5 {
+			return newInvalid("the replica count of prefix %q is %d; it must be 3 or 5", rule.Prefix, rule.ReplicaCount)
+		}
+		var zones []string
+		for _, node := range nodes {
+			if node.Region == rule.Region && !slices.Contains(zones, node.Zone) {
+				zones = append(zones, node.Zone)
+			}
+		}
+		if len(zones) < rule.ReplicaCount {
+			return newInvalid("prefix %q needs %d replicas in distinct zones of region %q, which has nodes in %d zones: %q",
+				rule.Prefix, rule.ReplicaCount, rule.Region, len(zones), zones)
+		}
+	}
+	if !prefixes[""] {
+		return newInvalid("no placement rule has the empty prefix")
+	}
+	return nil
+}

@@ -1,0 +1,188 @@
+package transport
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"time"
+)
+
+const (
+	// maxQueueBytes bounds the queue of a sender, except that an empty queue
+	// accepts any one message.
+	maxQueueBytes = 32 << 20
+	dialTimeout   = 2 * time.Second
+	minBackoff    = 5 * time.Millisecond
+	maxBackoff    = 80 * time.Millisecond
+	// idleDialCount is the number of consecutive dials with no Send in between
+	// after which a sender stops dialing and forgets that they failed.
+	idleDialCount = 25
+)
+
+// framePool lets idle connections hold no send buffer.
+var framePool = sync.Pool{New: func() any { return new([]byte) }}
+
+// sender owns the outbound connection of one lane to one peer. Its queue is the
+// next frame: enqueue copies a message into it, and the sender's goroutine takes
+// the whole frame and writes it. The goroutine exists only while the sender is
+// connected or dialing.
+type sender struct {
+	network *TCP
+	peer    *peer
+	lane    Lane
+	// frameQueued and backoffReset hold at most one pending signal each.
+	frameQueued  chan struct{}
+	backoffReset chan struct{}
+
+	mutex     sync.Mutex
+	frame     *[]byte // nil if the queue is empty
+	isRunning bool
+	// isRefusing is set from a failed dial until the next sign that the peer is up.
+	isRefusing bool
+	// dialCount is the number of dials since the last call of enqueue.
+	dialCount int
+}
+
+func sendSignal(channel chan<- struct{}) {
+	select {
+	case channel <- struct{}{}:
+	default:
+	}
+}
+
+func (s *sender) enqueue(header, body []byte) bool {
+	size := len(header) + len(body)
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.dialCount = 0
+	if !s.isRunning {
+		s.isRunning = s.network.startGoroutine(s.maintainConnection)
+	}
+	switch {
+	case !s.isRunning || s.isRefusing || size > MaxMessageBytes:
+		return false
+	case s.frame == nil:
+		s.frame = framePool.Get().(*[]byte)
+		*s.frame = startFrame(*s.frame)
+		sendSignal(s.frameQueued)
+	case len(*s.frame)+size > maxQueueBytes:
+		return false
+	}
+	*s.frame = appendMessage(*s.frame, header, body)
+	return true
+}
+
+// takeFrame empties the queue, and returns nil if it was empty.
+func (s *sender) takeFrame() *[]byte {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	frame := s.frame
+	s.frame = nil
+	return frame
+}
+
+func (s *sender) setRefusing(isRefusing bool) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isRefusing = isRefusing
+}
+
+// resetBackoff accepts messages again, and ends the wait before the next dial.
+func (s *sender) resetBackoff() {
+	s.setRefusing(false)
+	sendSignal(s.backoffReset)
+}
+
+// beginDial reports whether to dial; otherwise the goroutine must return.
+func (s *sender) beginDial() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.dialCount++
+	if s.dialCount > idleDialCount {
+		s.isRunning, s.isRefusing = false, false
+	}
+	return s.isRunning
+}
+
+func (s *sender) maintainConnection() {
+	ctx := s.peer.ctx
+	var backoff time.Duration
+	for s.beginDial() {
+		connection, err := s.dialPeer(ctx)
+		s.setRefusing(err != nil)
+		warning := "cannot connect to peer"
+		if err == nil {
+			connectedAt := time.Now()
+			warning, err = "lost connection to peer", s.writeFrames(ctx, connection)
+			if time.Since(connectedAt) > maxBackoff {
+				backoff = 0
+			}
+		}
+		// The next connection may reach another process, so the queue is dropped.
+		s.takeFrame()
+		if ctx.Err() != nil {
+			s.setRefusing(true)
+			return
+		}
+		if s.lane == LaneControl {
+			s.network.handler.HandleDisconnect(s.peer.id)
+		}
+		s.network.logger.logWarning(warning, "peer", s.peer.id, "address", s.peer.address, "lane", s.lane, "error", err)
+		select {
+		case <-time.After(backoff):
+			backoff = min(max(2*backoff, minBackoff), maxBackoff)
+		case <-s.backoffReset:
+		case <-ctx.Done():
+		}
+	}
+}
+
+func (s *sender) dialPeer(ctx context.Context) (net.Conn, error) {
+	dialer := net.Dialer{Timeout: dialTimeout}
+	connection, err := dialer.DialContext(ctx, "tcp", s.peer.address)
+	if err != nil {
+		return nil, err
+	}
+	defer closeOnCancel(ctx, connection)()
+	s.network.configureSocket(connection)
+	offer := hello{clusterID: s.network.clusterID, source: s.network.self, destination: s.peer.id, lane: s.lane}
+	if err := offerHandshake(connection, offer); err != nil {
+		return nil, errors.Join(err, connection.Close())
+	}
+	return connection, nil
+}
+
+// writeFrames writes queued frames until connection fails or ctx ends. It closes
+// connection and returns the cause.
+func (s *sender) writeFrames(ctx context.Context, connection net.Conn) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	closeOnCancel(ctx, connection)
+	// The peer sends nothing after the handshake, so this read returns as soon as
+	// the connection is closed, even while there is nothing to write.
+	go func() {
+		_, err := connection.Read(make([]byte, 1))
+		if err == nil {
+			err = errors.New("peer sent data after the handshake")
+		}
+		cancel(err)
+	}()
+	for ctx.Err() == nil {
+		if frame := s.takeFrame(); frame != nil {
+			if err := writeFrame(connection, finishFrame(*frame)); err != nil {
+				cancel(err)
+			}
+			framePool.Put(frame)
+		}
+		select {
+		case <-s.frameQueued:
+		case <-ctx.Done():
+		}
+	}
+	return context.Cause(ctx)
+}
+
+// closeOnCancel closes connection when ctx ends, unless stop is called before.
+func closeOnCancel(ctx context.Context, connection net.Conn) (stop func() bool) {
+	return context.AfterFunc(ctx, func() { _ = connection.Close() })
+}

@@ -1,0 +1,140 @@
+package transport
+
+import (
+	"context"
+	"log/slog"
+	"net"
+	"sync"
+	"sync/atomic"
+
+	"github.com/muralto/cutline/internal/directory"
+)
+
+// TCP is the Network of a real node. It has one connection for each peer, lane
+// and direction, which the sending side dials on first use.
+//
+// A message is written at most once: when a connection or a dial fails, its queue
+// is dropped. The messages of one frame share an allocation, so a Handler that
+// retains one of them retains the frame.
+type TCP struct {
+	listener net.Listener
+	logger   *limitedLogger
+	ctx      context.Context
+	cancel   context.CancelFunc
+	// peers points to an immutable map.
+	peers atomic.Pointer[map[directory.NodeID]*peer]
+
+	// Start sets these before isStarted.
+	clusterID string
+	self      directory.NodeID
+	handler   Handler
+	isStarted atomic.Bool
+
+	// mutex also serializes SetNodes, and orders startGoroutine with Close.
+	mutex      sync.Mutex
+	inbound    map[inboundKey]net.Conn
+	goroutines sync.WaitGroup
+}
+
+// peer holds the senders to one node at one address. Its context ends when
+// SetNodes removes the node or changes the address.
+type peer struct {
+	id      directory.NodeID
+	address string
+	ctx     context.Context
+	cancel  context.CancelFunc
+	senders [LaneCount]sender
+}
+
+// NewTCP returns a Network that owns listener. Connections that arrive before
+// Start wait in its backlog.
+func NewTCP(listener net.Listener, logger *slog.Logger) *TCP {
+	network := &TCP{
+		listener: listener,
+		logger:   &limitedLogger{logger: logger, limits: make(map[string]warningLimit)},
+		inbound:  make(map[inboundKey]net.Conn),
+	}
+	network.ctx, network.cancel = context.WithCancel(context.Background())
+	network.peers.Store(new(map[directory.NodeID]*peer))
+	return network
+}
+
+// Start implements Network. It is called at most once.
+func (t *TCP) Start(clusterID string, self directory.NodeID, handler Handler) {
+	t.clusterID, t.self, t.handler = clusterID, self, handler
+	t.isStarted.Store(true)
+	t.startGoroutine(t.acceptConnections)
+}
+
+// SetNodes implements Network. It keeps the connections to unchanged addresses.
+func (t *TCP) SetNodes(nodes []directory.Node) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	previous := *t.peers.Load()
+	peers := make(map[directory.NodeID]*peer, len(nodes))
+	for _, node := range nodes {
+		if known := previous[node.ID]; known != nil && known.address == node.PeerAddress {
+			peers[node.ID] = known
+		} else {
+			peers[node.ID] = t.newPeer(node)
+		}
+	}
+	t.peers.Store(&peers)
+	for id, known := range previous {
+		if peers[id] != known {
+			known.cancel()
+		}
+	}
+}
+
+func (t *TCP) newPeer(node directory.Node) *peer {
+	created := &peer{id: node.ID, address: node.PeerAddress}
+	created.ctx, created.cancel = context.WithCancel(t.ctx)
+	for lane := range LaneCount {
+		created.senders[lane] = sender{
+			network: t, peer: created, lane: lane,
+			frameQueued: make(chan struct{}, 1), backoffReset: make(chan struct{}, 1),
+		}
+	}
+	return created
+}
+
+func (t *TCP) findPeer(id directory.NodeID) *peer { return (*t.peers.Load())[id] }
+
+// Send implements Network. It returns false before Start and after Close, if to is
+// unknown, if the message exceeds MaxMessageBytes, if the queue is full, and while
+// the last dial has failed.
+func (t *TCP) Send(to directory.NodeID, lane Lane, header, body []byte) bool {
+	destination := t.findPeer(to)
+	return destination != nil && t.isStarted.Load() && destination.senders[lane].enqueue(header, body)
+}
+
+// Close closes the listener and all connections, and drops queued messages. The
+// Handler is not called after it returns.
+func (t *TCP) Close() error {
+	t.mutex.Lock()
+	t.cancel()
+	t.mutex.Unlock()
+	err := t.listener.Close()
+	t.goroutines.Wait()
+	return err
+}
+
+// startGoroutine runs task in a goroutine that Close waits for. It returns false
+// after Close.
+func (t *TCP) startGoroutine(task func()) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if t.ctx.Err() != nil {
+		return false
+	}
+	t.goroutines.Go(task)
+	return true
+}
+
+// configureSocket tolerates a failure, which only slows the detection of a stall.
+func (t *TCP) configureSocket(connection net.Conn) {
+	if err := setStallOptions(connection); err != nil {
+		t.logger.logWarning("cannot set socket options", "error", err)
+	}
+}
