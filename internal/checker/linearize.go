@@ -1,0 +1,233 @@
+package checker
+
+import (
+	"cmp"
+	"fmt"
+	"hash/maphash"
+	"math"
+	"slices"
+
+	"github.com/anishathalye/porcupine"
+)
+
+// maxUnknownWrites is the number of bits in searchState.appliedUnknown.
+const maxUnknownWrites = 64
+
+// step is one event of a search: a write, a read, or, if neither is set, the end of
+// the history. Writes with an unknown outcome that are ordered after the end never
+// took effect.
+type step struct {
+	write *Operation
+	read  *keyRead
+	// start and end are timestamps, or indexes in the order of revisions.
+	start, end int64
+	// unknownBit identifies a write with an unknown outcome. requiredBits identifies
+	// the interchangeable writes that were sent before it. Applying those first loses
+	// no linearization, and avoids a search of all their subsets.
+	unknownBit, requiredBits uint64
+	wasAccepted              bool
+}
+
+type searchState struct {
+	register
+	appliedUnknown uint64
+	isEnded        bool
+}
+
+// checkRealTimeOrder checks that the linearizable operations on key have a valid
+// order in which each takes effect between its call and its return.
+func (v *verifier) checkRealTimeOrder(key *keyHistory) {
+	var steps []*step
+	for _, write := range key.writes {
+		if write.isAnswered() {
+			steps = append(steps, &step{write: write, start: int64(write.Call), end: int64(write.Return)})
+		}
+	}
+	for index, read := range key.reads {
+		if read.operation != nil {
+			steps = append(steps, &step{read: &key.reads[index], start: int64(read.operation.Call), end: int64(read.operation.Return)})
+		}
+	}
+	v.report.Promises[PromiseLinearizable].CheckCount += len(steps)
+	if rejected := v.searchOrder(key, steps, func(write *Operation) int64 { return int64(write.Call) }); rejected != nil {
+		v.report.addViolation(PromiseLinearizable, "key %q has no linearization; the search stops at %v", key.key, rejected)
+	}
+}
+
+// checkRevisionOrder checks that every response for key, including those of snapshot
+// reads, shows exactly the writes at or below the revision at which it was evaluated.
+// The write at revision R has index 2R in that order, and reads at R have 2R+1.
+func (v *verifier) checkRevisionOrder(key *keyHistory) {
+	var steps []*step
+	for _, write := range key.writes {
+		if write.Outcome == OutcomeOK {
+			steps = append(steps, &step{write: write, start: 2 * write.Revision})
+		} else if write.isAnswered() {
+			steps = append(steps, &step{write: write, start: 2*write.Revision + 1})
+		}
+	}
+	for index, read := range key.reads {
+		if read.snapshot != nil {
+			v.report.countCheck(read.getPromise(), false)
+		}
+		if read.position >= 0 {
+			steps = append(steps, &step{read: &key.reads[index], start: 2*read.position + 1})
+		}
+	}
+	slices.SortStableFunc(steps, func(a, b *step) int { return cmp.Compare(a.start, b.start) })
+	steps = removeRepeatedReads(steps)
+	// Steps with one index see the same state, so any order of them will do. Giving
+	// them one avoids a search of all orders.
+	for index, current := range steps {
+		if index > 0 && current.start == steps[index-1].end && current.read != nil && steps[index-1].read != nil &&
+			!isSameRow(current.read.row, steps[index-1].read.row) {
+			v.report.addViolation(current.read.getPromise(), "reads of key %q at one position differ: %v; %v", key.key, steps[index-1], current)
+			return
+		}
+		current.end = current.start
+	}
+	for index, current := range steps {
+		current.start, current.end = int64(index+1), int64(index+1)
+	}
+	rejected := v.searchOrder(key, steps, func(*Operation) int64 { return 0 })
+	if rejected == nil {
+		return
+	}
+	promise := PromiseRevisionOrder
+	if rejected.read != nil && rejected.read.snapshot != nil {
+		promise = rejected.read.getPromise()
+	}
+	v.report.addViolation(promise, "the writes to key %q at or below its revision do not explain %v; the last acknowledged one is %s",
+		key.key, rejected, formatEvent(findLastWrite(steps[:rejected.start-1])))
+}
+
+// removeRepeatedReads keeps the first and last of consecutive reads with one result,
+// which imply those in between.
+func removeRepeatedReads(steps []*step) []*step {
+	var kept []*step
+	for index, current := range steps {
+		if index == 0 || index == len(steps)-1 || !isSameRead(steps[index-1], current) || !isSameRead(current, steps[index+1]) {
+			kept = append(kept, current)
+		}
+	}
+	return kept
+}
+
+func isSameRead(a, b *step) bool {
+	return a.read != nil && b.read != nil && isSameRow(a.read.row, b.read.row)
+}
+
+func isSameRow(a, b *Row) bool { return a == b || (a != nil && b != nil && *a == *b) }
+
+func findLastWrite(steps []*step) *Operation {
+	for _, current := range slices.Backward(steps) {
+		if current.write != nil && current.write.Outcome == OutcomeOK {
+			return current.write
+		}
+	}
+	return nil
+}
+
+// searchOrder searches for a valid order of steps and of any subset of the writes to
+// key with an unknown outcome, none of which precedes its getStart. If there is no
+// such order, it returns the earliest step that no attempt accepted.
+func (v *verifier) searchOrder(key *keyHistory, steps []*step, getStart func(*Operation) int64) *step {
+	unknownSteps := buildUnknownSteps(key, getStart)
+	if len(unknownSteps) > maxUnknownWrites {
+		v.report.addInconclusive("key %q has %d writes with an unknown outcome; the limit is %d", key.key, len(unknownSteps), maxUnknownWrites)
+		return nil
+	}
+	var operations []porcupine.Operation
+	for _, current := range slices.Concat(steps, unknownSteps, []*step{{start: math.MaxInt64 - 1, end: math.MaxInt64 - 1}}) {
+		operations = append(operations, porcupine.Operation{Input: current, Call: current.start, Return: current.end})
+	}
+	stepCount := 0
+	hashSeed := maphash.MakeSeed() // affects only the layout of the search's cache
+	isValid := porcupine.CheckOperations(porcupine.Model{
+		Init: func() any { return searchState{} },
+		Hash: func(state any) uint64 { return maphash.Comparable(hashSeed, state.(searchState)) },
+		Step: func(state, input, _ any) (bool, any) {
+			if stepCount++; stepCount > v.options.StepLimit {
+				return false, nil
+			}
+			current := input.(*step)
+			next, isPossible := state.(searchState).applyStep(current)
+			if !isPossible {
+				return false, nil
+			}
+			current.wasAccepted = true
+			return true, next
+		},
+	}, operations)
+	if isValid {
+		return nil
+	}
+	if stepCount > v.options.StepLimit {
+		v.report.addInconclusive("the search for an order of key %q exceeded %d steps", key.key, v.options.StepLimit)
+		return nil
+	}
+	return findRejectedStep(steps)
+}
+
+// findRejectedStep returns the step with the earliest end that was never accepted.
+// If each was accepted in some attempt, it returns the last.
+func findRejectedStep(steps []*step) *step {
+	sorted := slices.SortedStableFunc(slices.Values(steps), func(a, b *step) int { return cmp.Compare(a.end, b.end) })
+	for _, current := range sorted {
+		if !current.wasAccepted {
+			return current
+		}
+	}
+	return sorted[len(sorted)-1]
+}
+
+func buildUnknownSteps(key *keyHistory, getStart func(*Operation) int64) []*step {
+	var steps []*step
+	for _, write := range key.writes {
+		if write.Outcome == OutcomeUnknown {
+			steps = append(steps, &step{write: write, start: getStart(write), end: math.MaxInt64})
+		}
+	}
+	if len(steps) == 0 {
+		return nil
+	}
+	slices.SortStableFunc(steps, func(a, b *step) int { return cmp.Compare(a.start, b.start) })
+	isCounter, isObserved := key.isCounter(), map[ByteString]bool{}
+	for _, read := range key.reads {
+		if read.row != nil {
+			isObserved[read.row.Value] = true
+		}
+	}
+	bitsByEffect := map[string]uint64{}
+	for index, current := range steps {
+		write := current.write
+		effect := Operation{Kind: write.Kind, IfRevision: write.IfRevision, Delta: write.Delta, Min: write.Min, Max: write.Max}
+		if isCounter || isObserved[write.Value] {
+			effect.Value = write.Value
+		}
+		signature := fmt.Sprint(isObserved[write.Value], formatEvent(effect))
+		current.unknownBit, current.requiredBits = 1<<index, bitsByEffect[signature]
+		bitsByEffect[signature] |= current.unknownBit
+	}
+	return steps
+}
+
+func (s searchState) applyStep(current *step) (next searchState, isPossible bool) {
+	switch {
+	case s.isEnded || (current.read == nil && current.write == nil):
+		return searchState{isEnded: true}, true
+	case current.read != nil:
+		s.register, isPossible = s.applyRead(current.read.row, current.read.position)
+	case s.appliedUnknown&current.requiredBits == current.requiredBits:
+		s.register, isPossible = s.applyWrite(current.write)
+		s.appliedUnknown |= current.unknownBit
+	}
+	return s, isPossible
+}
+
+func (s *step) String() string {
+	if s.read != nil {
+		return s.read.String()
+	}
+	return formatEvent(s.write)
+}
