@@ -14,6 +14,7 @@ package cell
 
 import (
 	"math"
+	"slices"
 	"strconv"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -75,8 +76,11 @@ func (c *Cell) Apply(data []byte, observer Observer) error {
 		if len(commands) == 0 {
 			c.revision = max(c.revision+1, entryTime)
 		}
-		for index := range commands {
-			observer.HandleOutcome(&commands[index].request, c.applyCommand(&commands[index], entryTime, observer))
+		for batch := range slices.Chunk(commands, table.PrefetchBatchSize) {
+			c.prefetchCommands(batch)
+			for index := range batch {
+				observer.HandleOutcome(&batch[index].request, c.applyCommand(&batch[index], entryTime, observer))
+			}
 		}
 		c.results.dropExpired(c.revision)
 	}
@@ -86,6 +90,17 @@ func (c *Cell) Apply(data []byte, observer Observer) error {
 		c.commands = nil
 	}
 	return err
+}
+
+func (c *Cell) prefetchCommands(batch []command) {
+	if len(batch) == 1 {
+		return
+	}
+	var prefetcher table.Prefetcher
+	for index := range batch {
+		prefetcher.AddKey(c.table, batch[index].key)
+	}
+	prefetcher.LoadBatch()
 }
 
 func (c *Cell) applyCommand(write *command, entryTime int64, observer Observer) Outcome {

@@ -7,7 +7,11 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/keyspace"
 	"github.com/muralto/cutline/internal/record"
+	"github.com/muralto/cutline/internal/table"
 )
+
+// PrefetchKey adds key to the batch of prefetcher, ahead of a Read.
+func (c *Cell) PrefetchKey(prefetcher *table.Prefetcher, key []byte) { prefetcher.AddKey(c.table, key) }
 
 // Read evaluates a get or a list at the current revision. The result shares no
 // memory with the table. A page of a list ends once it holds pageBytes.

@@ -49,6 +49,15 @@ func (x *Index) ListCandidates(hash uint32) iter.Seq[uint32] {
 	}
 }
 
+// LoadHomeSlot loads the first slot that ListCandidates reads into the CPU cache.
+// The caller must use the result, or the compiler removes the load.
+func (x *Index) LoadHomeSlot(hash uint32) uint64 {
+	if len(x.directory) == 0 {
+		return 0
+	}
+	return x.getSegment(hash).slots[getHomeIndex(hash)]
+}
+
 // Insert adds id, which must not be 0.
 func (x *Index) Insert(hash, id uint32) {
 	if len(x.directory) == 0 {

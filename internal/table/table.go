@@ -48,7 +48,7 @@ func (e Entry) Exists() bool { return e.id != 0 }
 // Find looks up key, and stores its record in found if it exists. Passing the
 // result to Put or Delete saves them a second lookup.
 func (t *Table) Find(key []byte, found *record.Record) Entry {
-	hash := uint32(xxh3.HashSeed(key, t.hashSeed))
+	hash := t.hashKey(key)
 	for id := range t.hashed.ListCandidates(hash) {
 		if slot := t.records.getSlot(id); bytes.Equal(decodeKey(slot), key) {
 			decodeSlot(slot, found)
@@ -93,3 +93,5 @@ func (t *Table) Scan(keys keyspace.Range) iter.Seq[*record.Record] {
 func (t *Table) GetMemoryBytes() int64 {
 	return t.records.memoryBytes + t.hashed.GetMemoryBytes() + t.ordered.memoryBytes
 }
+
+func (t *Table) hashKey(key []byte) uint32 { return uint32(xxh3.HashSeed(key, t.hashSeed)) }
