@@ -1,0 +1,62 @@
+package cutlinev1
+
+import (
+	"google.golang.org/grpc/encoding"
+	protocodec "google.golang.org/grpc/encoding/proto"
+	"google.golang.org/grpc/mem"
+)
+
+// Transport settings that the server and the Go client share.
+const (
+	// MaxMessageBytes bounds a gRPC message. It is far above MaxBatchBytes, so that
+	// an oversized request gets an Error that names the limit that it exceeds.
+	MaxMessageBytes = 32 << 20
+	// StreamWindowBytes and ConnectionWindowBytes are static HTTP/2 flow-control
+	// windows. Dynamic windows cost a PING frame per round trip.
+	StreamWindowBytes     = 4 << 20
+	ConnectionWindowBytes = 16 << 20
+)
+
+// EncodedMessage is a message in wire format, which Codec sends unchanged.
+type EncodedMessage []byte
+
+// Codec is a gRPC codec with the standard protobuf wire format. It uses the
+// generated marshalling code of this package, and the default codec for all other
+// messages. Set it on a connection or a server; it is not registered globally.
+type Codec struct{}
+
+type generatedMessage interface {
+	SizeVT() int
+	MarshalToSizedBufferVT(buffer []byte) (int, error)
+	UnmarshalVT(data []byte) error
+}
+
+// Name returns the content subtype.
+func (Codec) Name() string { return protocodec.Name }
+
+// Marshal returns the wire format of value.
+func (Codec) Marshal(value any) (mem.BufferSlice, error) {
+	switch message := value.(type) {
+	case EncodedMessage:
+		return mem.BufferSlice{mem.SliceBuffer(message)}, nil
+	case generatedMessage:
+		buffer := make([]byte, message.SizeVT())
+		if _, err := message.MarshalToSizedBufferVT(buffer); err != nil {
+			return nil, err
+		}
+		return mem.BufferSlice{mem.SliceBuffer(buffer)}, nil
+	default:
+		return encoding.GetCodecV2(protocodec.Name).Marshal(value)
+	}
+}
+
+// Unmarshal merges data into value, which does not reference data afterwards.
+func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
+	message, isGenerated := value.(generatedMessage)
+	if !isGenerated {
+		return encoding.GetCodecV2(protocodec.Name).Unmarshal(data, value)
+	}
+	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	defer buffer.Free()
+	return message.UnmarshalVT(buffer.ReadOnlyData())
+}

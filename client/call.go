@@ -1,0 +1,219 @@
+package client
+
+import (
+	"cmp"
+	"container/heap"
+	"context"
+	"encoding/binary"
+	"math/rand/v2"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+const (
+	// deadlineSlack is added to the deadline of a write, so that the clock offset
+	// between nodes does not expire it before its timeout.
+	deadlineSlack = time.Second
+	// maxOperationTimeout keeps deadlines within MaxTimeout on a node whose clock is behind.
+	maxOperationTimeout = cutlinev1.MaxTimeout - 5*deadlineSlack
+	timeoutReason       = "timed out"
+)
+
+// call is one operation on keys, across all its attempts. Until it is finished, it
+// is in exactly one of Client.unrouted, Client.delayed, connection.queue and
+// connection.inFlight. A finished call may remain in the first three.
+type call struct {
+	// operation has the ID and the timeout of the current attempt.
+	operation cutlinev1.Operation
+	requestID [cutlinev1.RequestIDBytes]byte
+	callerID  uint64
+	done      func(*cutlinev1.Result)
+
+	// No attempt starts after sendBy, and the call fails at expiresAt.
+	sendBy, expiresAt time.Duration
+	retryAt           time.Duration
+	// attemptExpiresAt is when the attempt in flight counts as lost.
+	attemptExpiresAt time.Duration
+	// connection carries the attempt in flight; it is nil if there is none.
+	connection *connection
+
+	failureCount int
+	lastFailure  *cutlinev1.Error
+	// avoidedEndpoint is not used for the next attempt if there is an alternative.
+	avoidedEndpoint *endpoint
+	// isUncertain is set once an attempt of a write has ended without a refusal.
+	isUncertain bool
+
+	// result is set when the call is finished.
+	result       *cutlinev1.Result
+	nextFinished *call
+}
+
+// Submit starts operation without waiting, and without a goroutine or a timer of its
+// own. A timeout of 0 means Config.Timeout; the maximum is 55 s.
+//
+// done runs exactly once, on any goroutine and possibly before Submit returns. It
+// must not block, but may call Submit. It owns the result, whose Id is that of
+// operation and whose Error is set on failure. The get of an absent key succeeds
+// without a row.
+//
+// Submit neither modifies nor retains operation, but the memory that its fields
+// reference must not change until done runs.
+func (c *Client) Submit(operation *cutlinev1.Operation, timeout time.Duration, done func(*cutlinev1.Result)) {
+	c.startCall(operation, cmp.Or(timeout, c.config.Timeout), done)
+}
+
+// startCall implements Submit. It returns nil if operation is invalid.
+func (c *Client) startCall(operation *cutlinev1.Operation, timeout time.Duration, done func(*cutlinev1.Result)) *call {
+	if failure := operation.Validate(); failure != nil {
+		done(&cutlinev1.Result{Id: operation.GetId(), Error: failure})
+		return nil
+	}
+	now := c.getElapsed()
+	timeout = min(timeout, maxOperationTimeout)
+	pending := &call{
+		operation: cutlinev1.Operation{
+			Type: operation.Type, Key: operation.Key, Value: operation.Value, IfRevision: operation.IfRevision,
+			RequestId: operation.RequestId, Deadline: operation.Deadline, Delta: operation.Delta,
+			Min: operation.Min, Max: operation.Max, End: operation.End, Limit: operation.Limit,
+		},
+		callerID: operation.Id, done: done,
+		sendBy: now + timeout - getResponseMargin(timeout), expiresAt: now + timeout,
+	}
+	if operation.Type.IsWrite() {
+		pending.operation.AfterRevision = max(operation.AfterRevision, c.GetHighestRevision())
+	}
+
+	c.mutex.Lock()
+	defer c.unlock()
+	c.outstandingCount++
+	if c.outstandingCount > c.config.MaxOutstanding {
+		c.finishCall(pending, &cutlinev1.Result{Error: cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED,
+			"the client has reached its limit of %d outstanding operations", c.config.MaxOutstanding)})
+		return pending
+	}
+	c.routeCall(pending)
+	c.requestTicks(now)
+	return pending
+}
+
+// executeOperation runs operation until it finishes or ctx ends.
+func (c *Client) executeOperation(ctx context.Context, operation *cutlinev1.Operation) (*cutlinev1.Result, error) {
+	if err := ctx.Err(); err != nil {
+		return nil, &Error{Detail: newUnavailable("%v", err), cause: err}
+	}
+	results := make(chan *cutlinev1.Result, 1)
+	pending := c.startCall(operation, c.getTimeout(ctx), func(result *cutlinev1.Result) { results <- result })
+	var result *cutlinev1.Result
+	var cause error
+	select {
+	case result = <-results:
+	case <-ctx.Done():
+		c.mutex.Lock()
+		if pending != nil && pending.result == nil {
+			cause = ctx.Err()
+			c.abandonCall(pending, cause.Error())
+		}
+		c.unlock()
+		result = <-results
+	}
+	if result.Error != nil {
+		return nil, &Error{Detail: result.Error, cause: cause}
+	}
+	return result, nil
+}
+
+// routeCall queues the next attempt of pending.
+func (c *Client) routeCall(pending *call) {
+	if c.isClosed {
+		c.abandonCall(pending, closedReason)
+	} else if selected := c.selectConnection(pending.avoidedEndpoint); selected != nil {
+		selected.enqueueCall(pending)
+	} else {
+		c.unrouted = append(c.unrouted, pending)
+	}
+}
+
+// startAttempt registers an attempt of pending on carrier, and fills in its operation.
+func (c *Client) startAttempt(pending *call, carrier *connection, now time.Duration) {
+	operation := &pending.operation
+	if operation.Type.IsWrite() && operation.Deadline == 0 {
+		binary.LittleEndian.PutUint64(pending.requestID[:8], rand.Uint64())
+		binary.LittleEndian.PutUint64(pending.requestID[8:], rand.Uint64())
+		operation.RequestId = pending.requestID[:]
+		operation.Deadline = carrier.clock.convertElapsed(pending.expiresAt + deadlineSlack)
+	}
+	timeout := min(pending.sendBy-now, getAttemptTimeout(pending.failureCount))
+	c.lastAttemptID++
+	operation.Id, operation.TimeoutMs = c.lastAttemptID, convertTimeout(timeout)
+	pending.attemptExpiresAt = now + timeout + attemptGracePeriod
+	pending.connection = carrier
+	carrier.inFlight[operation.Id] = pending
+}
+
+// endAttempt unregisters the attempt in flight. Unless isDefinite, the attempt may
+// take effect.
+func (p *call) endAttempt(isDefinite bool) {
+	delete(p.connection.inFlight, p.operation.Id)
+	p.connection = nil
+	p.isUncertain = p.isUncertain || (!isDefinite && p.operation.Type.IsWrite())
+}
+
+// handleResult finishes or retries pending, whose attempt has ended with result.
+func (c *Client) handleResult(pending *call, result *cutlinev1.Result, now time.Duration) {
+	source, failure := pending.connection.endpoint, result.Error
+	code := failure.GetCode()
+	// Only these results come from the log of the cell, which deduplicates attempts.
+	isApplied := failure == nil || code == cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND ||
+		code == cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED
+	pending.endAttempt(isApplied || code.IsRefusal() || code == cutlinev1.ErrorCode_ERROR_CODE_INVALID)
+	switch {
+	case isApplied:
+		source.recordSuccess(now)
+		c.finishCall(pending, result)
+	case isRetryable(code):
+		pending.avoidedEndpoint = c.recordFailure(source, failure, now)
+		c.retryCall(pending, failure, now)
+	case pending.isUncertain:
+		c.finishCall(pending, &cutlinev1.Result{Error: newFinalFailure("an attempt may have taken effect", failure, true)})
+	default:
+		c.finishCall(pending, result)
+	}
+}
+
+// retryCall schedules the next attempt of pending, or fails it if that attempt
+// could not finish in time.
+func (c *Client) retryCall(pending *call, failure *cutlinev1.Error, now time.Duration) {
+	pending.failureCount++
+	pending.lastFailure = failure
+	pending.retryAt = now + getBackoff(pending.failureCount, failure)
+	if pending.retryAt > pending.sendBy {
+		c.abandonCall(pending, timeoutReason)
+		return
+	}
+	heap.Push(&c.delayed, pending)
+	c.scheduleTimer(pending.retryAt, now)
+}
+
+// abandonCall fails pending for reason, unless it is finished.
+func (c *Client) abandonCall(pending *call, reason string) {
+	if pending.result != nil {
+		return
+	}
+	lastFailure := pending.lastFailure
+	if pending.connection != nil {
+		lastFailure = cmp.Or(lastFailure, newUnavailable("no response from %s", pending.connection.endpoint.address))
+		pending.endAttempt(false)
+	} else if lastFailure == nil && c.primary == nil && !c.isClosed {
+		lastFailure = c.describeConnectionFailure()
+	}
+	c.finishCall(pending, &cutlinev1.Result{Error: newFinalFailure(reason, lastFailure, pending.isUncertain)})
+}
+
+func (c *Client) finishCall(pending *call, result *cutlinev1.Result) {
+	result.Id = pending.callerID
+	pending.result = result
+	pending.nextFinished, c.finished = c.finished, pending
+	c.outstandingCount--
+}

@@ -1,0 +1,163 @@
+// Package client is the Go client of Cutline.
+//
+// A Client sends all operations on keys over one batched stream to one node, and
+// keeps a standby connection to a second node. It retries by itself, and changes
+// nodes when one fails, is silent, is stopping or keeps refusing.
+//
+// A write takes effect at most once, because every attempt carries the same request
+// ID and deadline. It fails with [ErrRefused] only if no attempt took or will take
+// effect, and otherwise with [ErrOutcomeUnknown]. Each write gets a revision above
+// every revision that the Client had seen when the write was submitted.
+//
+// All methods are safe for concurrent use. Internally, one mutex guards the state of
+// a Client, including its endpoints, connections and calls; callbacks run without it.
+package client
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+const (
+	defaultMaxOutstanding = 1 << 16
+	defaultSendInterval   = time.Millisecond
+)
+
+// Config configures a Client.
+type Config struct {
+	// Endpoints holds the HOST:PORT addresses of nodes, in order of preference.
+	Endpoints []string
+	// Timeout limits a call whose context has no deadline, and the time that an
+	// iterator or a digest may spend without progress. The default is 10 s.
+	Timeout time.Duration
+	// MaxOutstanding bounds the unfinished operations on keys. Further operations
+	// fail at once with ErrRefused. The default is 65,536.
+	MaxOutstanding int
+	// SendInterval is how long an operation may wait for a larger batch while
+	// earlier ones are in flight. The default is 1 ms; a negative value disables it.
+	SendInterval time.Duration
+}
+
+// Client is a connection to a cluster. It starts no goroutine before its first call.
+type Client struct {
+	config          Config
+	startTime       time.Time
+	highestRevision atomic.Int64
+
+	mutex     sync.Mutex
+	isClosed  bool
+	endpoints []*endpoint
+	// primary and standby are the best two ready connections; either may be nil.
+	primary, standby *connection
+	// connectionError describes the latest failure of a connection.
+	connectionError string
+	// connectionsChanged is closed and replaced whenever connections are reselected.
+	connectionsChanged chan struct{}
+	// waiterCount is the number of goroutines that wait for connectionsChanged.
+	waiterCount int
+
+	outstandingCount int
+	lastAttemptID    uint64
+	// unrouted holds the calls that wait for a ready connection.
+	unrouted []*call
+	// delayed holds the calls that wait for their backoff to end.
+	delayed retryHeap
+	// finished holds the calls whose callbacks unlock must run.
+	finished *call
+
+	// timer runs handleTimer at timerAt. It is nil before the first call.
+	timer      *time.Timer
+	timerAt    time.Duration
+	lastTickAt time.Duration
+}
+
+// New returns a Client for the cluster at config.Endpoints. It connects on first use.
+func New(config Config) (*Client, error) {
+	switch {
+	case len(config.Endpoints) == 0:
+		return nil, newInvalidError("no endpoints are configured")
+	case config.Timeout < 0:
+		return nil, newInvalidError("timeout is %v; it must not be negative", config.Timeout)
+	case config.MaxOutstanding < 0:
+		return nil, newInvalidError("MaxOutstanding is %d; it must not be negative", config.MaxOutstanding)
+	}
+	config.Timeout = cmp.Or(config.Timeout, cutlinev1.DefaultTimeout)
+	config.MaxOutstanding = cmp.Or(config.MaxOutstanding, defaultMaxOutstanding)
+	config.SendInterval = cmp.Or(config.SendInterval, defaultSendInterval)
+	c := &Client{config: config, startTime: time.Now(), connectionsChanged: make(chan struct{})}
+	for _, address := range config.Endpoints {
+		if _, port, err := net.SplitHostPort(address); err != nil || port == "" {
+			return nil, newInvalidError("endpoint %q does not have the form HOST:PORT", address)
+		}
+		c.endpoints = append(c.endpoints, &endpoint{address: address})
+	}
+	return c, nil
+}
+
+// Close closes all connections and fails all unfinished calls. A write that was in
+// flight fails with ErrOutcomeUnknown.
+func (c *Client) Close() error {
+	c.mutex.Lock()
+	defer c.unlock()
+	if c.isClosed {
+		return nil
+	}
+	c.isClosed = true
+	if c.timer != nil {
+		c.timer.Stop()
+	}
+	for _, target := range c.endpoints {
+		if target.connection != nil {
+			c.closeConnection(target.connection, closedReason)
+		}
+	}
+	for _, pending := range append(c.unrouted, c.delayed...) {
+		c.abandonCall(pending, closedReason)
+	}
+	c.unrouted, c.delayed = nil, nil
+	close(c.connectionsChanged)
+	return nil
+}
+
+// GetHighestRevision returns the highest revision in any response so far. Pass it
+// to another service, which uses AfterRevision to order its writes after it.
+func (c *Client) GetHighestRevision() int64 { return c.highestRevision.Load() }
+
+func (c *Client) observeRevision(revision int64) {
+	for {
+		highest := c.highestRevision.Load()
+		if revision <= highest || c.highestRevision.CompareAndSwap(highest, revision) {
+			return
+		}
+	}
+}
+
+// getElapsed reads the monotonic clock. All times in this package are its values.
+func (c *Client) getElapsed() time.Duration { return time.Since(c.startTime) }
+
+// getTimeout returns the time that a call with ctx may take.
+func (c *Client) getTimeout(ctx context.Context) time.Duration {
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		return max(time.Until(deadline), time.Nanosecond)
+	}
+	return c.config.Timeout
+}
+
+// unlock releases the mutex, then runs the callbacks of the finished calls.
+func (c *Client) unlock() {
+	finished := c.finished
+	c.finished = nil
+	c.mutex.Unlock()
+	for finished != nil {
+		next := finished.nextFinished
+		finished.nextFinished = nil
+		finished.done(finished.result)
+		finished = next
+	}
+}

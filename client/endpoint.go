@@ -1,0 +1,138 @@
+package client
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+const (
+	// targetConnectionCount counts the primary and the standby connection.
+	targetConnectionCount = 2
+	// connectHeadStart is how long a new connection delays those to later endpoints.
+	connectHeadStart  = 200 * time.Millisecond
+	minReconnectDelay = 50 * time.Millisecond
+	maxReconnectDelay = time.Second
+	// A node that fails a request, and has served none for demotionThreshold, ranks
+	// below all others for demotionPeriod.
+	demotionThreshold = 500 * time.Millisecond
+	demotionPeriod    = 15 * time.Second
+)
+
+// endpoint is the address of a node, with what the Client has learned about it.
+type endpoint struct {
+	address string
+	// connection is nil while there is none.
+	connection *connection
+	// disconnectCount is the number of failed connections since the last ready one.
+	disconnectCount int
+	reconnectAt     time.Duration
+	// silenceCount is the number of liveness timeouts since the last success. Each
+	// one doubles the next timeout, so that a large message gets through a slow link.
+	silenceCount  int
+	lastSuccessAt time.Duration
+	demotedUntil  time.Duration
+}
+
+func (e *endpoint) recordSuccess(now time.Duration) {
+	e.lastSuccessAt, e.silenceCount, e.demotedUntil = now, 0, 0
+}
+
+// recordFailure notes that an attempt on source ended with a retryable failure. It
+// returns the endpoint that the next attempt should avoid, or nil.
+func (c *Client) recordFailure(source *endpoint, failure *cutlinev1.Error, now time.Duration) *endpoint {
+	if failure.Code == cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED {
+		// The node works, and moving the load would overload another one.
+		return nil
+	}
+	isFailing := source.lastSuccessAt == 0 || now-source.lastSuccessAt > demotionThreshold
+	if isFailing && now+demotionPeriod-source.demotedUntil > demotionThreshold {
+		source.demotedUntil = now + demotionPeriod
+		c.updateConnections(now)
+	}
+	return source
+}
+
+// selectConnection returns the best ready connection, or nil. It returns one to
+// avoided only if there is no other.
+func (c *Client) selectConnection(avoided *endpoint) *connection {
+	if c.standby != nil && c.primary.endpoint == avoided {
+		return c.standby
+	}
+	return c.primary
+}
+
+// updateConnections opens and closes connections, so that the two most preferred
+// healthy endpoints have one, and routes the calls that were waiting for that.
+func (c *Client) updateConnections(now time.Duration) {
+	if c.isClosed {
+		return
+	}
+	healthyCount, connectingCount := 0, 0
+	c.primary, c.standby = nil, nil
+	for _, target := range c.endpoints {
+		isDemoted := now < target.demotedUntil
+		if !isDemoted {
+			target.demotedUntil = 0
+		}
+		if target.connection == nil && now >= target.reconnectAt && healthyCount+connectingCount < targetConnectionCount {
+			c.openConnection(target, now)
+		}
+		current := target.connection
+		switch {
+		case current == nil:
+		case !current.isBusy() && current.isDraining:
+			c.failConnection(current, "the node is stopping", now)
+		case !current.isBusy() && healthyCount >= targetConnectionCount:
+			c.closeConnection(current, "the connection is not needed")
+		case current.isReady():
+			c.rankConnection(current)
+			if !isDemoted {
+				healthyCount++
+			}
+		case !current.hasResponded && target.disconnectCount == 0 && now-current.openedAt < connectHeadStart:
+			connectingCount++
+		}
+	}
+	if c.primary != nil {
+		unrouted := c.unrouted
+		c.unrouted = nil
+		for _, pending := range unrouted {
+			c.routeCall(pending)
+		}
+	}
+	if c.waiterCount > 0 {
+		close(c.connectionsChanged)
+		c.connectionsChanged = make(chan struct{})
+	}
+}
+
+// rankConnection makes candidate the primary or the standby connection if its
+// demotion ends before theirs.
+func (c *Client) rankConnection(candidate *connection) {
+	demotedUntil := candidate.endpoint.demotedUntil
+	if c.primary == nil || demotedUntil < c.primary.endpoint.demotedUntil {
+		c.primary, c.standby = candidate, c.primary
+	} else if c.standby == nil || demotedUntil < c.standby.endpoint.demotedUntil {
+		c.standby = candidate
+	}
+}
+
+// failConnection closes failed, and delays the next connection to its endpoint.
+func (c *Client) failConnection(failed *connection, reason string, now time.Duration) {
+	c.recordDisconnect(failed.endpoint, reason, now)
+	c.closeConnection(failed, c.connectionError)
+}
+
+func (c *Client) recordDisconnect(target *endpoint, reason string, now time.Duration) {
+	delay := min(minReconnectDelay<<min(target.disconnectCount, 10), maxReconnectDelay)
+	target.reconnectAt = now + delay/2 + rand.N(delay/2)
+	target.disconnectCount++
+	c.connectionError = target.address + ": " + reason
+}
+
+func (c *Client) describeConnectionFailure() *cutlinev1.Error {
+	return newUnavailable("no node is ready (%s)", cmp.Or(c.connectionError, c.endpoints[0].address+": no response"))
+}

@@ -1,0 +1,127 @@
+package client
+
+import (
+	"context"
+	"iter"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+// Row is one version of a key.
+type Row struct {
+	Key   string
+	Value []byte
+	// Revision is that of the write that stored Value.
+	Revision       int64
+	CreateRevision int64
+	// Version is the number of writes since the key was created, starting at 1.
+	Version uint64
+}
+
+func convertRow(key string, row *cutlinev1.Row) Row {
+	return Row{Key: key, Value: row.Value, Revision: row.Revision, CreateRevision: row.CreateRevision, Version: row.Version}
+}
+
+// Get returns the row of key, or ErrNotFound. Without AtSnapshot it is linearizable.
+func (c *Client) Get(ctx context.Context, key string, options ...ReadOption) (Row, error) {
+	var row *cutlinev1.Row
+	var revision int64
+	if settings := collectReadOptions(options); settings == (readSettings{}) {
+		result, err := c.executeOperation(ctx, &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_GET, Key: []byte(key)})
+		if err != nil {
+			return Row{}, err
+		}
+		row, revision = result.Row, result.Revision
+	} else {
+		request := &cutlinev1.GetRequest{Key: []byte(key), Snapshot: settings.snapshot, Replica: settings.replica}
+		if failure := cutlinev1.ValidateKey(request.Key); failure != nil {
+			return Row{}, ConvertError(failure)
+		}
+		response, err := callUnary[cutlinev1.GetResponse](ctx, c, cutlinev1.Store_Get_FullMethodName, request)
+		if err != nil {
+			return Row{}, err
+		}
+		row, revision = response.Row, response.Revision
+		c.observeRevision(max(revision, row.GetRevision()))
+	}
+	if row == nil {
+		failure := cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND, "key %q does not exist", key)
+		failure.Revision = revision
+		return Row{}, ConvertError(failure)
+	}
+	return convertRow(key, row), nil
+}
+
+// Put stores value under key and returns the revision of the write. The caller may
+// reuse value once Put has returned.
+func (c *Client) Put(ctx context.Context, key string, value []byte, options ...WriteOption) (revision int64, err error) {
+	result, err := c.executeWrite(ctx, &cutlinev1.Operation{
+		Type: cutlinev1.OperationType_OPERATION_TYPE_PUT, Key: []byte(key), Value: value}, options)
+	return result.GetRevision(), err
+}
+
+// Delete removes key and returns the revision of the write, or ErrNotFound.
+func (c *Client) Delete(ctx context.Context, key string, options ...WriteOption) (revision int64, err error) {
+	result, err := c.executeWrite(ctx, &cutlinev1.Operation{
+		Type: cutlinev1.OperationType_OPERATION_TYPE_DELETE, Key: []byte(key)}, options)
+	return result.GetRevision(), err
+}
+
+// Increment adds delta to the counter at key, which is a value that holds a decimal
+// int64, and returns the sum. An absent key counts as 0.
+func (c *Client) Increment(ctx context.Context, key string, delta int64, options ...WriteOption) (value, revision int64, err error) {
+	result, err := c.executeWrite(ctx, &cutlinev1.Operation{
+		Type: cutlinev1.OperationType_OPERATION_TYPE_INCREMENT, Key: []byte(key), Delta: delta}, options)
+	return result.GetCounter(), result.GetRevision(), err
+}
+
+func (c *Client) executeWrite(ctx context.Context, operation *cutlinev1.Operation, options []WriteOption) (*cutlinev1.Result, error) {
+	for _, option := range options {
+		option(operation)
+	}
+	if operation.Type != cutlinev1.OperationType_OPERATION_TYPE_INCREMENT && (operation.Min != nil || operation.Max != nil) {
+		return nil, newInvalidError("WithMin and WithMax apply only to Increment")
+	}
+	return c.executeOperation(ctx, operation)
+}
+
+// List yields the current rows of keys in key order: at most limit, or all if limit
+// is 0. Each row is current at some instant of the iteration; use Scan for a
+// snapshot. An error ends the iteration.
+func (c *Client) List(ctx context.Context, keys Range, limit int) iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
+		if limit < 0 {
+			yield(Row{}, newInvalidError("limit is %d; it must not be negative", limit))
+			return
+		}
+		operation := &cutlinev1.Operation{
+			Type: cutlinev1.OperationType_OPERATION_TYPE_LIST, Key: []byte(keys.Start), End: []byte(keys.End)}
+		for rowCount := 0; limit == 0 || rowCount < limit; {
+			operation.Limit = cutlinev1.DefaultListRows
+			if limit > 0 {
+				operation.Limit = uint32(min(limit-rowCount, cutlinev1.DefaultListRows))
+			}
+			result, err := c.executeOperation(ctx, operation)
+			if err != nil {
+				yield(Row{}, err)
+				return
+			}
+			if !c.yieldRows(result.Rows, yield) || len(result.NextKey) == 0 {
+				return
+			}
+			rowCount += len(result.Rows)
+			operation.Key = result.NextKey
+		}
+	}
+}
+
+// yieldRows reports whether yield accepted all rows.
+func (c *Client) yieldRows(rows []*cutlinev1.Row, yield func(Row, error) bool) bool {
+	for _, row := range rows {
+		c.observeRevision(row.Revision)
+		if !yield(convertRow(string(row.Key), row), nil) {
+			return false
+		}
+	}
+	return true
+}

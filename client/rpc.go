@@ -1,0 +1,216 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+// rpc is one request outside the operation stream, across all its attempts.
+type rpc struct {
+	client *Client
+	// timeout limits the time without progress.
+	timeout time.Duration
+	// isChange is set if the request must not be repeated unless it was refused.
+	isChange bool
+
+	expiresAt    time.Duration
+	failureCount int
+	lastFailure  *cutlinev1.Error
+}
+
+// recordProgress restarts the timeout.
+func (r *rpc) recordProgress() {
+	r.expiresAt, r.failureCount, r.lastFailure = r.client.getElapsed()+r.timeout, 0, nil
+}
+
+func (r *rpc) getRemainingTime() time.Duration { return r.expiresAt - r.client.getElapsed() }
+
+// getAttemptTimeout returns how long the next attempt may take. It is twice that of
+// an operation, because these requests may cross regions more than once.
+func (r *rpc) getAttemptTimeout() time.Duration {
+	if r.isChange {
+		return r.getRemainingTime()
+	}
+	return min(r.getRemainingTime(), 2*getAttemptTimeout(r.failureCount))
+}
+
+// runAttempts calls attempt until it succeeds, fails finally or the time is up.
+func (r *rpc) runAttempts(ctx context.Context, attempt func(*grpc.ClientConn) error) error {
+	c := r.client
+	r.recordProgress()
+	var avoided *endpoint
+	for {
+		carrier, err := r.acquireConnection(ctx, avoided)
+		if err != nil {
+			return err
+		}
+		err = attempt(carrier.channel)
+		failure := r.classifyError(err, carrier.endpoint)
+		c.observeRevision(failure.GetRevision())
+		isRetried := isRetryable(failure.GetCode()) && (!r.isChange || failure.Code.IsRefusal())
+
+		c.mutex.Lock()
+		carrier.rpcCount--
+		if isRetried && ctx.Err() == nil && !carrier.isClosed {
+			avoided = c.recordFailure(carrier.endpoint, failure, c.getElapsed())
+		}
+		c.unlock()
+		if failure == nil {
+			return nil
+		}
+		if !isRetried {
+			return &Error{Detail: failure, cause: ctx.Err()}
+		}
+
+		r.failureCount++
+		if r.lastFailure == nil || cutlinev1.FindError(err) != nil {
+			r.lastFailure = failure
+		}
+		backoff := getBackoff(r.failureCount, failure)
+		if backoff > r.getRemainingTime()-getResponseMargin(r.timeout) {
+			return r.newFinalError(ctx)
+		}
+		select {
+		case <-time.After(backoff):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// classifyError returns the Error that err, the outcome of an attempt on source,
+// stands for, or nil if err is nil.
+func (r *rpc) classifyError(err error, source *endpoint) *cutlinev1.Error {
+	if failure := cutlinev1.FindError(err); failure != nil || err == nil {
+		return failure
+	}
+	transportStatus := status.Convert(err)
+	code := cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE
+	if r.isChange {
+		code = cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN
+	} else if transportStatus.Code() == codes.Unimplemented {
+		code = cutlinev1.ErrorCode_ERROR_CODE_INTERNAL
+	}
+	return cutlinev1.Errorf(code, "%s: %s", source.address, transportStatus.Message())
+}
+
+func (r *rpc) newFinalError(ctx context.Context) error {
+	reason := timeoutReason
+	if errors.Is(ctx.Err(), context.Canceled) {
+		reason = ctx.Err().Error()
+	}
+	return &Error{Detail: newFinalFailure(reason, r.lastFailure, false), cause: ctx.Err()}
+}
+
+// acquireConnection waits for a connection and increments its rpcCount.
+func (r *rpc) acquireConnection(ctx context.Context, avoided *endpoint) (*connection, error) {
+	c := r.client
+	c.mutex.Lock()
+	defer c.unlock()
+	c.requestTicks(c.getElapsed())
+	for {
+		if c.isClosed {
+			return nil, ConvertError(newUnavailable(closedReason))
+		}
+		selected := c.selectRPCConnection(avoided)
+		if ctx.Err() != nil || r.getRemainingTime() <= 0 {
+			if selected == nil {
+				r.lastFailure = c.describeConnectionFailure()
+			}
+			return nil, r.newFinalError(ctx)
+		}
+		if selected != nil {
+			selected.rpcCount++
+			return selected, nil
+		}
+		changed := c.connectionsChanged
+		c.waiterCount++
+		c.unlock()
+		select {
+		case <-changed: // At least once a tick.
+		case <-ctx.Done():
+		}
+		c.mutex.Lock()
+		c.waiterCount--
+	}
+}
+
+// selectRPCConnection is selectConnection, but also accepts a node without a valid
+// cluster time, which can still report status and serve snapshots.
+func (c *Client) selectRPCConnection(avoided *endpoint) *connection {
+	if selected := c.selectConnection(avoided); selected != nil {
+		return selected
+	}
+	var selected *connection
+	for _, target := range c.endpoints {
+		candidate := target.connection
+		if candidate != nil && candidate.hasResponded && !candidate.isDraining &&
+			(selected == nil || selected.endpoint == avoided) {
+			selected = candidate
+		}
+	}
+	return selected
+}
+
+// callUnary calls the unary method with the full name method, with retries.
+func callUnary[Response any](ctx context.Context, c *Client, method string, request any) (*Response, error) {
+	isChange := method == cutlinev1.Store_CreatePin_FullMethodName || method == cutlinev1.Store_DeletePin_FullMethodName
+	state := rpc{client: c, timeout: c.getTimeout(ctx), isChange: isChange}
+	var response *Response
+	err := state.runAttempts(ctx, func(channel *grpc.ClientConn) error {
+		attemptContext, cancel := context.WithTimeout(ctx, state.getAttemptTimeout())
+		defer cancel()
+		response = new(Response)
+		return channel.Invoke(attemptContext, method, request, response)
+	})
+	return response, err
+}
+
+// streamHandler describes a resumable server stream.
+type streamHandler[Response any] struct {
+	// open starts or resumes the stream; the node may take timeout for each response.
+	open func(ctx context.Context, store cutlinev1.StoreClient, timeout time.Duration) (grpc.ServerStreamingClient[Response], error)
+	// handleResponse reports whether response was progress, and whether it is the
+	// last one that the caller needs.
+	handleResponse func(response *Response) (isProgress, isLast bool)
+}
+
+// readStream passes responses to handler, and reopens the stream after failures.
+func readStream[Response any](ctx context.Context, c *Client, handler streamHandler[Response]) error {
+	state := rpc{client: c, timeout: c.config.Timeout}
+	return state.runAttempts(ctx, func(channel *grpc.ClientConn) error {
+		attemptContext, cancel := context.WithCancel(ctx)
+		defer cancel()
+		timeout := state.getAttemptTimeout()
+		// The timer runs only while this goroutine waits for the node.
+		watchdog := time.AfterFunc(state.getRemainingTime()+maxResponseMargin, cancel)
+		defer watchdog.Stop()
+		stream, err := handler.open(attemptContext, cutlinev1.NewStoreClient(channel), timeout)
+		for err == nil {
+			var response *Response
+			if response, err = stream.Recv(); err != nil {
+				break
+			}
+			watchdog.Stop()
+			isProgress, isLast := handler.handleResponse(response)
+			if isLast {
+				return nil
+			}
+			if isProgress {
+				state.recordProgress()
+			}
+			watchdog.Reset(state.timeout + maxResponseMargin)
+		}
+		if errors.Is(err, io.EOF) {
+			return newUnavailable("the stream ended before its last response")
+		}
+		return err
+	})
+}

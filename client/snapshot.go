@@ -1,0 +1,157 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"iter"
+	"time"
+
+	"google.golang.org/grpc"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+type snapshotKind uint8
+
+const (
+	snapshotLatest snapshotKind = iota
+	snapshotCut
+	snapshotTime
+	snapshotPin
+)
+
+// Snapshot selects an immutable state of all keys. The zero Snapshot is the latest cut.
+type Snapshot struct {
+	kind snapshotKind
+	cut  uint64
+	time int64
+	pin  string
+}
+
+// LatestCut selects the latest cut at the start of the read.
+func LatestCut() Snapshot { return Snapshot{} }
+
+// AtCut selects the cut with number.
+func AtCut(number uint64) Snapshot { return Snapshot{kind: snapshotCut, cut: number} }
+
+// AsOf selects all writes up to revision, which is a time in Unix microseconds.
+func AsOf(revision int64) Snapshot { return Snapshot{kind: snapshotTime, time: revision} }
+
+// AtPin selects the cut or the time that the pin with name holds.
+func AtPin(name string) Snapshot { return Snapshot{kind: snapshotPin, pin: name} }
+
+// GetCut returns the cut number if s was created by AtCut, else 0.
+func (s Snapshot) GetCut() uint64 { return s.cut }
+
+// GetTime returns the revision if s was created by AsOf, else 0.
+func (s Snapshot) GetTime() int64 { return s.time }
+
+func (s Snapshot) String() string {
+	switch s.kind {
+	case snapshotCut:
+		return fmt.Sprintf("cut %d", s.cut)
+	case snapshotTime:
+		return fmt.Sprintf("time %d", s.time)
+	case snapshotPin:
+		return fmt.Sprintf("pin %q", s.pin)
+	default:
+		return "the latest cut"
+	}
+}
+
+func (s Snapshot) buildMessage() *cutlinev1.Snapshot {
+	switch s.kind {
+	case snapshotCut:
+		return &cutlinev1.Snapshot{Selector: &cutlinev1.Snapshot_Cut{Cut: s.cut}}
+	case snapshotTime:
+		return &cutlinev1.Snapshot{Selector: &cutlinev1.Snapshot_AsOf{AsOf: s.time}}
+	case snapshotPin:
+		return &cutlinev1.Snapshot{Selector: &cutlinev1.Snapshot_Pin{Pin: s.pin}}
+	default:
+		return &cutlinev1.Snapshot{}
+	}
+}
+
+// convertSnapshot converts a resolved snapshot, which is a cut or a time.
+func convertSnapshot(message *cutlinev1.Snapshot) Snapshot {
+	if selector, isTime := message.GetSelector().(*cutlinev1.Snapshot_AsOf); isTime {
+		return AsOf(selector.AsOf)
+	}
+	return AtCut(message.GetCut())
+}
+
+func buildScanRequest(keys Range, snapshot Snapshot, options []ReadOption) (*cutlinev1.ScanRequest, error) {
+	settings := collectReadOptions(options)
+	if settings.snapshot != nil {
+		return nil, newInvalidError("AtSnapshot applies only to Get")
+	}
+	request := &cutlinev1.ScanRequest{Range: keys.buildMessage(), Snapshot: snapshot.buildMessage(), Replica: settings.replica}
+	return request, ConvertError(cutlinev1.ValidateBounds(request.Range.Start, request.Range.End))
+}
+
+// Scan yields the rows of keys in snapshot, in key order. After a failure it resumes
+// at the same snapshot, without repeating or omitting a row. An error ends the
+// iteration.
+func (c *Client) Scan(ctx context.Context, keys Range, snapshot Snapshot, options ...ReadOption) iter.Seq2[Row, error] {
+	return func(yield func(Row, error) bool) {
+		request, err := buildScanRequest(keys, snapshot, options)
+		if err != nil {
+			yield(Row{}, err)
+			return
+		}
+		err = readStream(ctx, c, streamHandler[cutlinev1.ScanResponse]{
+			open: func(ctx context.Context, store cutlinev1.StoreClient, timeout time.Duration) (grpc.ServerStreamingClient[cutlinev1.ScanResponse], error) {
+				request.TimeoutMs = convertTimeout(timeout)
+				return store.Scan(ctx, request)
+			},
+			handleResponse: func(response *cutlinev1.ScanResponse) (isProgress, isLast bool) {
+				c.observeRevision(response.Snapshot.GetAsOf())
+				request.Snapshot, request.Range.Start = response.Snapshot, response.NextKey
+				return true, !c.yieldRows(response.Rows, yield) || len(response.NextKey) == 0
+			},
+		})
+		if err != nil {
+			yield(Row{}, err)
+		}
+	}
+}
+
+// Digest is a hash of the rows of a range, independent of cell boundaries.
+type Digest struct {
+	Hash     [16]byte
+	RowCount uint64
+	// Snapshot is the cut or the time that was read.
+	Snapshot Snapshot
+}
+
+// Digest hashes the rows that Scan would yield, without transferring them. After a
+// failure it starts again at the same snapshot.
+func (c *Client) Digest(ctx context.Context, keys Range, snapshot Snapshot, options ...ReadOption) (Digest, error) {
+	request, err := buildScanRequest(keys, snapshot, options)
+	if err != nil {
+		return Digest{}, err
+	}
+	var last *cutlinev1.DigestResponse
+	var highestKey []byte
+	err = readStream(ctx, c, streamHandler[cutlinev1.DigestResponse]{
+		open: func(ctx context.Context, store cutlinev1.StoreClient, timeout time.Duration) (grpc.ServerStreamingClient[cutlinev1.DigestResponse], error) {
+			request.TimeoutMs = convertTimeout(timeout)
+			return store.Digest(ctx, request)
+		},
+		handleResponse: func(response *cutlinev1.DigestResponse) (isProgress, isLast bool) {
+			last, request.Snapshot = response, response.Snapshot
+			if isProgress = bytes.Compare(response.NextKey, highestKey) > 0; isProgress {
+				highestKey = response.NextKey
+			}
+			return isProgress, len(response.NextKey) == 0
+		},
+	})
+	if err != nil {
+		return Digest{}, err
+	}
+	c.observeRevision(last.Snapshot.GetAsOf())
+	digest := Digest{RowCount: last.RowCount, Snapshot: convertSnapshot(last.Snapshot)}
+	copy(digest.Hash[:], last.Digest)
+	return digest, nil
+}

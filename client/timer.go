@@ -1,0 +1,137 @@
+package client
+
+import (
+	"container/heap"
+	"fmt"
+	"slices"
+	"time"
+)
+
+// One timer per Client drives retries, timeouts and liveness.
+const (
+	busyTickInterval = 50 * time.Millisecond
+	idleTickInterval = time.Second
+	// A connection that is in use is pinged after busyPingInterval of silence, any
+	// other after idlePingInterval. It fails pingTimeout later.
+	busyPingInterval = 200 * time.Millisecond
+	idlePingInterval = 3 * time.Second
+	pingTimeout      = 700 * time.Millisecond
+	connectTimeout   = 5 * time.Second
+	// attemptGracePeriod is how long after its timeout_ms a result may still arrive.
+	attemptGracePeriod = 3 * time.Second
+)
+
+// requestTicks starts the Client if this is its first call, and makes the timer run
+// at busyTickInterval.
+func (c *Client) requestTicks(now time.Duration) {
+	if c.isClosed {
+		return
+	}
+	if c.timer == nil {
+		c.timer = time.AfterFunc(busyTickInterval, c.handleTimer)
+		c.timerAt, c.lastTickAt = now+busyTickInterval, now
+		c.updateConnections(now)
+	}
+	c.scheduleTimer(now+busyTickInterval, now)
+}
+
+// scheduleTimer makes handleTimer run at wakeAt or earlier.
+func (c *Client) scheduleTimer(wakeAt, now time.Duration) {
+	if wakeAt < c.timerAt {
+		c.timerAt = wakeAt
+		c.timer.Reset(wakeAt - now)
+	}
+}
+
+func (c *Client) handleTimer() {
+	c.mutex.Lock()
+	defer c.unlock()
+	if c.isClosed {
+		return
+	}
+	now := c.getElapsed()
+	for len(c.delayed) > 0 && c.delayed[0].retryAt <= now {
+		c.routeCall(heap.Pop(&c.delayed).(*call))
+	}
+	if now-c.lastTickAt >= busyTickInterval {
+		c.handleTick(now)
+	}
+	c.timerAt = now + idleTickInterval
+	if c.isBusy() {
+		c.timerAt = c.lastTickAt + busyTickInterval
+	}
+	if len(c.delayed) > 0 {
+		c.timerAt = min(c.timerAt, max(c.delayed[0].retryAt, now+time.Millisecond))
+	}
+	c.timer.Reset(c.timerAt - now)
+}
+
+func (c *Client) isBusy() bool {
+	return c.outstandingCount+c.waiterCount > 0 || slices.ContainsFunc(c.endpoints, func(target *endpoint) bool {
+		return target.connection != nil && target.connection.isBusy()
+	})
+}
+
+func (c *Client) handleTick(now time.Duration) {
+	elapsed := now - c.lastTickAt
+	c.lastTickAt = now
+	for _, target := range c.endpoints {
+		if current := target.connection; current != nil {
+			c.expireAttempts(current, now)
+			current.queue = c.expireCalls(current.queue, now)
+			c.checkLiveness(current, elapsed, now)
+		}
+	}
+	c.unrouted = c.expireCalls(c.unrouted, now)
+	c.updateConnections(now)
+}
+
+// expireCalls fails the calls that are too late to send, and returns the unfinished ones.
+func (c *Client) expireCalls(calls []*call, now time.Duration) []*call {
+	return slices.DeleteFunc(calls, func(pending *call) bool {
+		if now > pending.sendBy {
+			c.abandonCall(pending, timeoutReason)
+		}
+		return pending.result != nil
+	})
+}
+
+// expireAttempts ends the attempts on carrier whose result is overdue.
+func (c *Client) expireAttempts(carrier *connection, now time.Duration) {
+	for _, pending := range carrier.inFlight {
+		if now >= pending.expiresAt {
+			c.abandonCall(pending, timeoutReason)
+		} else if now >= pending.attemptExpiresAt {
+			failure := newUnavailable("no response from %s", carrier.endpoint.address)
+			pending.endAttempt(false)
+			pending.avoidedEndpoint = c.recordFailure(carrier.endpoint, failure, now)
+			c.retryCall(pending, failure, now)
+		}
+	}
+}
+
+// checkLiveness pings or fails checked if it has been silent. elapsed is the time
+// since the last tick.
+func (c *Client) checkLiveness(checked *connection, elapsed, now time.Duration) {
+	if checked.isClosed {
+		return
+	}
+	checked.silence += elapsed
+	isNeeded := checked.isBusy() || (c.primary == nil && len(c.unrouted)+c.waiterCount > 0)
+	switch {
+	case !checked.hasResponded:
+		if checked.silence > connectTimeout {
+			c.failConnection(checked, fmt.Sprintf("no response within %v", connectTimeout), now)
+		}
+	case checked.isPinged:
+		// A late tick means that this process did not run, and could not receive either.
+		checked.pingAge += min(elapsed, 2*busyTickInterval)
+		if timeout := pingTimeout << min(checked.endpoint.silenceCount, 4); checked.pingAge >= timeout {
+			checked.endpoint.silenceCount++
+			c.failConnection(checked, fmt.Sprintf("no response to a ping within %v", timeout), now)
+		}
+	case checked.silence >= idlePingInterval || (isNeeded && checked.silence >= busyPingInterval):
+		checked.isPinged, checked.isPingDue = true, true
+		checked.wakeSender()
+	}
+}
