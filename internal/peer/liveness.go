@@ -1,0 +1,151 @@
+package peer
+
+import (
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/muralto/cutline/internal/clock"
+	"github.com/muralto/cutline/internal/codec"
+	"github.com/muralto/cutline/internal/directory"
+)
+
+// A node pings, on each tick, the peers whose liveness it has asked about. A peer
+// is live while it answers, so a link that works in one direction counts as down
+// at both ends.
+
+const (
+	regionalSilenceTimeout = 250 * time.Millisecond
+	remoteSilenceTimeout   = time.Second
+	// watchDuration is how long pings continue after the last call of IsLive.
+	watchDuration = 10 * time.Second
+	// clockPeerCount regional peers are always pinged, for their clock readings.
+	clockPeerCount = 4
+	// A clock reading is used if its round trip and its age are within these limits.
+	maxReadingRoundTrip = 100 * time.Millisecond
+	maxReadingAge       = 500 * time.Millisecond
+)
+
+type livenessState struct {
+	isDown    atomic.Bool
+	wasAsked  atomic.Bool
+	roundTrip atomic.Int64
+
+	// The remaining fields belong to Config.Loop.
+	watchUntil time.Duration
+	lastPongAt time.Duration
+	reading    clock.Reading
+	readingAt  time.Duration
+}
+
+// IsLive reports whether node answers pings. It is true for a node that was not
+// asked about recently.
+func (e *Endpoint) IsLive(node directory.NodeID) bool {
+	if node == e.config.Self {
+		return true
+	}
+	asked := e.getPeer(node)
+	if !asked.wasAsked.Load() {
+		asked.wasAsked.Store(true)
+	}
+	return !asked.isDown.Load()
+}
+
+// GetRoundTrip returns the last round-trip time to node, or 0.
+func (e *Endpoint) GetRoundTrip(node directory.NodeID) time.Duration {
+	return time.Duration(e.getPeer(node).roundTrip.Load())
+}
+
+// HandleDisconnect implements transport.Handler.
+func (e *Endpoint) HandleDisconnect(node directory.NodeID) {
+	e.config.Loop.Post(func() { e.markDown(e.getPeer(node)) })
+}
+
+func (e *Endpoint) markDown(lost *peerState) {
+	if !lost.isDown.Swap(true) {
+		e.config.Logger.Debug("peer is down", "peer", lost.id)
+		e.notifyLoss(lost.id)
+	}
+}
+
+func (e *Endpoint) isRegional(node directory.NodeID) bool {
+	current := e.directory.Load()
+	described := current.GetNode(node)
+	return described != nil && described.Region == current.GetNode(e.config.Self).Region
+}
+
+func (e *Endpoint) checkLiveness(peers []*peerState, now time.Duration) {
+	// While this node did not run, it could not receive pongs.
+	ownDelay := max(0, now-e.lastTickAt-2*tickInterval)
+	ping := codec.AppendInt(nil, int64(now))
+	for _, watched := range peers {
+		if watched.wasAsked.Swap(false) {
+			if now >= watched.watchUntil {
+				watched.lastPongAt = now
+			}
+			watched.watchUntil = now + watchDuration
+		}
+		if now >= watched.watchUntil || watched.id == e.config.Self {
+			watched.isDown.Store(false)
+			continue
+		}
+		timeout := remoteSilenceTimeout
+		if e.isRegional(watched.id) {
+			timeout = regionalSilenceTimeout
+		}
+		watched.lastPongAt = min(now, watched.lastPongAt+ownDelay)
+		if now-watched.lastPongAt > timeout {
+			e.markDown(watched)
+		}
+		e.Send(watched.id, kindPing, ping)
+	}
+}
+
+func (e *Endpoint) handlePing(from directory.NodeID, sentAt []byte) {
+	if e.config.IsStalled() {
+		return
+	}
+	reading := e.config.Clock.GetReading()
+	pong := codec.AppendUint(make([]byte, 0, 32), uint64(reading.Trust))
+	pong = codec.AppendInt(codec.AppendInt(pong, reading.ClusterTime), reading.WallTime)
+	e.Send(from, kindPong, append(pong, sentAt...))
+}
+
+func (e *Endpoint) handlePong(from directory.NodeID, payload []byte) {
+	reader := codec.NewReader(payload)
+	reading := clock.Reading{Trust: clock.Trust(reader.ReadUint()), ClusterTime: reader.ReadInt(), WallTime: reader.ReadInt()}
+	now := e.config.Clock.GetElapsed()
+	roundTrip := now - time.Duration(reader.ReadInt())
+	if reader.Finish() != nil || roundTrip < 0 {
+		return
+	}
+	e.config.Loop.Post(func() {
+		sender := e.getPeer(from)
+		sender.lastPongAt = now
+		sender.roundTrip.Store(int64(roundTrip))
+		sender.isDown.Store(false)
+		if roundTrip <= maxReadingRoundTrip {
+			sender.reading, sender.readingAt = reading, now-roundTrip/2
+		}
+	})
+}
+
+func (e *Endpoint) adjustClock(peers []*peerState, now time.Duration) {
+	current := e.directory.Load()
+	regionNodes := current.ListRegionNodes(current.GetNode(e.config.Self).Region)
+	ownIndex := slices.Index(regionNodes, e.config.Self)
+	for distance := 1; distance <= min(clockPeerCount, len(regionNodes)); distance++ {
+		e.IsLive(regionNodes[(ownIndex+distance)%len(regionNodes)])
+	}
+	var readings []clock.Reading
+	for _, sampled := range peers {
+		age := now - sampled.readingAt
+		if sampled.readingAt != 0 && age <= maxReadingAge && e.isRegional(sampled.id) {
+			reading := sampled.reading
+			reading.ClusterTime += age.Microseconds()
+			reading.WallTime += age.Microseconds()
+			readings = append(readings, reading)
+		}
+	}
+	e.config.Clock.Adjust(readings)
+}

@@ -1,0 +1,132 @@
+package peer
+
+import (
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/muralto/cutline/internal/codec"
+	"github.com/muralto/cutline/internal/directory"
+)
+
+// Every message carries the Stamp of its sender, and the receiver keeps the
+// highest. A message from another start is dropped and answered with a challenge
+// that holds the kept Stamp. If the sender's disk covers that Stamp it replies
+// with a proof, and the receiver accepts the new start. Otherwise the sender has
+// lost durable state, and stops.
+
+const (
+	// startNonceBits of a start ID are random, so that a rolled-back disk does not
+	// repeat the ID of a lost start. The higher bits count the starts.
+	startNonceBits = 40
+	maxStartCount  = 1024
+	// challengeInterval limits the rate of challenges to one peer.
+	challengeInterval = 10 * time.Millisecond
+)
+
+// Stamp names a durable state of a disk.
+type Stamp struct {
+	StartID uint64 `json:"start_id"`
+	// Sequence is that of an fsynced WAL batch.
+	Sequence uint64 `json:"sequence"`
+}
+
+// Witnessed is the highest Stamp that this node has seen from Node.
+type Witnessed struct {
+	Node directory.NodeID `json:"node"`
+	Stamp
+}
+
+type witnessState struct {
+	witnessMutex    sync.Mutex
+	stamp           Stamp
+	nextChallengeAt time.Duration
+}
+
+// AppendStart closes the last of starts at recoveredSequence, and appends a new
+// start whose ID includes bits of nonce.
+func AppendStart(starts []Stamp, recoveredSequence, nonce uint64) []Stamp {
+	startCount := uint64(0)
+	if len(starts) > 0 {
+		starts = slices.Clone(starts[max(0, len(starts)-maxStartCount):])
+		starts[len(starts)-1].Sequence = recoveredSequence
+		startCount = starts[len(starts)-1].StartID >> startNonceBits
+	}
+	return append(starts, Stamp{StartID: (startCount+1)<<startNonceBits | nonce>>(64-startNonceBits)})
+}
+
+func (s Stamp) appendTo(buffer []byte) []byte {
+	return appendFixed(appendFixed(buffer, s.StartID), s.Sequence)
+}
+
+func readStamp(reader *codec.Reader) Stamp {
+	return Stamp{StartID: readFixed(reader), Sequence: readFixed(reader)}
+}
+
+func (e *Endpoint) getStamp() Stamp {
+	return Stamp{StartID: e.GetStartID(), Sequence: e.config.GetSyncedSequence()}
+}
+
+// ListWitnessed returns what this node has seen of each peer, by node ID.
+func (e *Endpoint) ListWitnessed() []Witnessed {
+	var witnessed []Witnessed
+	for _, known := range e.listPeers() {
+		known.witnessMutex.Lock()
+		if known.stamp.StartID != 0 {
+			witnessed = append(witnessed, Witnessed{Node: known.id, Stamp: known.stamp})
+		}
+		known.witnessMutex.Unlock()
+	}
+	return witnessed
+}
+
+// witness records stamp, and reports whether its message may be delivered.
+func (e *Endpoint) witness(sender *peerState, stamp Stamp) bool {
+	sender.witnessMutex.Lock()
+	defer sender.witnessMutex.Unlock()
+	if sender.stamp.StartID == 0 || sender.stamp.StartID == stamp.StartID {
+		sender.stamp = Stamp{StartID: stamp.StartID, Sequence: max(stamp.Sequence, sender.stamp.Sequence)}
+		return true
+	}
+	if now := e.config.Clock.GetElapsed(); now >= sender.nextChallengeAt {
+		sender.nextChallengeAt = now + challengeInterval
+		e.Send(sender.id, kindChallenge, sender.stamp.appendTo(nil))
+	}
+	return false
+}
+
+func (e *Endpoint) handleChallenge(sender *peerState, payload []byte) {
+	reader := codec.NewReader(payload)
+	seen := readStamp(reader)
+	if reader.Finish() != nil {
+		return
+	}
+	if !e.coversStamp(seen) {
+		e.config.OnRollback(fmt.Errorf("node %d has seen WAL sequence %d of start %d, which this disk does not hold",
+			sender.id, seen.Sequence, seen.StartID>>startNonceBits))
+		return
+	}
+	e.Send(sender.id, kindProof, payload)
+}
+
+// coversStamp reports whether this disk holds the state that seen names.
+func (e *Endpoint) coversStamp(seen Stamp) bool {
+	starts := e.config.Starts
+	if seen.StartID == e.GetStartID() || seen.StartID>>startNonceBits < starts[0].StartID>>startNonceBits {
+		return true
+	}
+	return slices.ContainsFunc(starts, func(start Stamp) bool {
+		return start.StartID == seen.StartID && start.Sequence >= seen.Sequence
+	})
+}
+
+func (e *Endpoint) handleProof(sender *peerState, stamp Stamp, payload []byte) {
+	proven := readStamp(codec.NewReader(payload))
+	sender.witnessMutex.Lock()
+	defer sender.witnessMutex.Unlock()
+	if proven == sender.stamp && stamp.StartID != proven.StartID {
+		sender.stamp = stamp
+		e.config.Loop.Post(func() { e.notifyLoss(sender.id) })
+	}
+}
