@@ -1,0 +1,56 @@
+package devcluster
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"strconv"
+	"strings"
+)
+
+// maxJoinEndpoints keeps commands short in a large cluster.
+const maxJoinEndpoints = 8
+
+// buildCommand returns the arguments that start nodes[index].
+func buildCommand(config Config, nodes []Node, index int) []string {
+	var command, joinEndpoints []string
+	if config.CPUsPerNode > 0 {
+		command = []string{"taskset", "-c", fmt.Sprintf("%d-%d", index*config.CPUsPerNode, (index+1)*config.CPUsPerNode-1)}
+	}
+	for offset := range min(len(nodes)-1, maxJoinEndpoints) {
+		joinEndpoints = append(joinEndpoints, nodes[(index+1+offset)%len(nodes)].Endpoint)
+	}
+	node := nodes[index]
+	command = append(command, config.Binary, "server",
+		"--name", node.Name, "--region", node.Region, "--zone", node.Zone, "--data-dir", node.DataDirectory,
+		"--listen", node.Endpoint, "--peer-listen", node.PeerAddress, "--metrics-listen", node.metricsAddress,
+		"--join", strings.Join(joinEndpoints, ","), "--link-file", filepath.Join(config.Directory, linkFileName), "--insecure")
+	return append(command, config.ServerArguments...)
+}
+
+// checkPinning verifies that the highest CPU that a node is pinned to is usable.
+func checkPinning(cpusPerNode, nodeCount int) error {
+	if cpusPerNode == 0 {
+		return nil
+	}
+	lastCPU := cpusPerNode*nodeCount - 1
+	if output, err := exec.Command("taskset", "-c", strconv.Itoa(lastCPU), "true").CombinedOutput(); err != nil {
+		return newInvalid("%d nodes with %d CPUs each need taskset and CPUs 0 to %d (%d CPUs are available): %v %s",
+			nodeCount, cpusPerNode, lastCPU, runtime.NumCPU(), err, bytes.TrimSpace(output))
+	}
+	return nil
+}
+
+// buildEnvironment gives each unpinned node twice its share of the CPUs, and at
+// least 2. With GOMAXPROCS at the machine's size, every node would spin idle
+// threads and run garbage collectors on all CPUs. A pinned node derives GOMAXPROCS
+// from its affinity, and an inherited setting is kept.
+func buildEnvironment(cpusPerNode, nodeCount int) []string {
+	if cpusPerNode > 0 || os.Getenv("GOMAXPROCS") != "" {
+		return os.Environ()
+	}
+	return append(os.Environ(), fmt.Sprintf("GOMAXPROCS=%d", max(2, 2*runtime.GOMAXPROCS(0)/nodeCount)))
+}

@@ -1,0 +1,172 @@
+package devcluster
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/provision"
+)
+
+// The defaults of a Config.
+const (
+	DefaultRegionCount    = 1
+	DefaultNodesPerRegion = 3
+)
+
+const (
+	zoneCount    = 3
+	portsPerNode = 3
+	// Free ports are drawn from below the ephemeral ranges of Linux and macOS, so
+	// that no outgoing connection takes the port of a node while it is stopped.
+	minFreePort, maxFreePort = 10000, 32000
+	freePortAttempts         = 50
+)
+
+// Config describes a cluster. A zero field selects its default.
+type Config struct {
+	// Binary is the path of the cutline executable; by default, the running one.
+	Binary string
+	// Directory is required. If it already holds a cluster, that cluster restarts
+	// with its original BasePort, RegionCount, NodesPerRegion and Plan.
+	Directory string
+	// BasePort is the first of three consecutive ports per node: client, peer and
+	// metrics. By default, any free ports are used.
+	BasePort       int
+	RegionCount    int
+	NodesPerRegion int
+	// NoDelay removes the delays between regions.
+	NoDelay bool
+	// CPUsPerNode pins the nodes to consecutive CPUs from 0. It needs taskset.
+	CPUsPerNode int
+	// ServerArguments are appended to the command of every node.
+	ServerArguments []string
+	// Plan.Progress also receives the messages of this package, from any goroutine.
+	Plan provision.Plan
+}
+
+// topology is the part of a Config that is fixed for the life of a cluster.
+type topology struct {
+	BasePort       int `json:"base_port"`
+	RegionCount    int `json:"region_count"`
+	NodesPerRegion int `json:"nodes_per_region"`
+}
+
+// applyDefaults also makes the paths absolute, so that a node's command works from
+// any working directory.
+func (c *Config) applyDefaults() (err error) {
+	if c.Directory == "" {
+		return newInvalid("the cluster directory is empty")
+	}
+	if c.CPUsPerNode < 0 {
+		return newInvalid("CPUs per node is %d; it must not be negative", c.CPUsPerNode)
+	}
+	c.RegionCount, c.NodesPerRegion = cmp.Or(c.RegionCount, DefaultRegionCount), cmp.Or(c.NodesPerRegion, DefaultNodesPerRegion)
+	c.Plan.Progress = cmp.Or(c.Plan.Progress, io.Discard)
+	if c.Binary == "" {
+		c.Binary, err = os.Executable()
+	} else {
+		c.Binary, err = filepath.Abs(c.Binary)
+	}
+	if err == nil {
+		c.Directory, err = filepath.Abs(c.Directory)
+	}
+	return err
+}
+
+func (t topology) String() string {
+	return fmt.Sprintf("%d regions of %d nodes from port %d", t.RegionCount, t.NodesPerRegion, t.BasePort)
+}
+
+func (t topology) countNodes() int { return t.RegionCount * t.NodesPerRegion }
+
+func (t topology) validateSize() error {
+	const maxNodeCount = (maxFreePort - minFreePort) / portsPerNode
+	switch {
+	case t.RegionCount < 1:
+		return newInvalid("region count is %d; it must be at least 1", t.RegionCount)
+	case t.NodesPerRegion < zoneCount:
+		return newInvalid("nodes per region is %d; a cell needs %d, one in each zone", t.NodesPerRegion, zoneCount)
+	case t.NodesPerRegion > maxNodeCount/t.RegionCount:
+		return newInvalid("%d regions of %d nodes exceed the limit of %d nodes", t.RegionCount, t.NodesPerRegion, maxNodeCount)
+	case t.BasePort < 0 || t.BasePort > math.MaxUint16+1-t.countNodes()*portsPerNode:
+		return newInvalid("base port is %d; %d nodes need %d ports from 1 to %d", t.BasePort, t.countNodes(), t.countNodes()*portsPerNode, math.MaxUint16)
+	}
+	return nil
+}
+
+// selectPorts checks that the ports are free. It sets BasePort if that is 0.
+func (t *topology) selectPorts() (err error) {
+	if t.BasePort != 0 {
+		return t.checkPorts()
+	}
+	for range freePortAttempts {
+		t.BasePort = minFreePort + rand.IntN(maxFreePort-minFreePort-t.countNodes()*portsPerNode+1)
+		if err = t.checkPorts(); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+func (t topology) checkPorts() error {
+	lastPort := t.BasePort + t.countNodes()*portsPerNode - 1
+	for port := t.BasePort; port <= lastPort; port++ {
+		listener, err := net.Listen("tcp", formatAddress(port))
+		if err == nil {
+			err = listener.Close()
+		}
+		if err != nil {
+			if failure, found := errors.AsType[*net.OpError](err); found {
+				err = failure.Err
+			}
+			return fmt.Errorf("the cluster needs ports %d to %d, but port %d is unavailable (%w); stop its user, or create a cluster with another --base-port",
+				t.BasePort, lastPort, port, err)
+		}
+	}
+	return nil
+}
+
+// listNodes returns the nodes, by region, without their commands.
+func (t topology) listNodes(clusterDirectory string) []Node {
+	nodes := make([]Node, t.countNodes())
+	for index := range nodes {
+		region, regionIndex := fmt.Sprintf("r%02d", index/t.NodesPerRegion), index%t.NodesPerRegion
+		name, port := fmt.Sprintf("%s-n%d", region, regionIndex), t.BasePort+index*portsPerNode
+		nodes[index] = Node{
+			Name: name, Region: region, Zone: fmt.Sprintf("z%d", regionIndex%zoneCount),
+			Endpoint: formatAddress(port), PeerAddress: formatAddress(port + 1),
+			MetricsURL: "http://" + formatAddress(port+2) + "/metrics", metricsAddress: formatAddress(port + 2),
+			DataDirectory: filepath.Join(clusterDirectory, name), LogFile: filepath.Join(clusterDirectory, name+".log"),
+		}
+	}
+	return nodes
+}
+
+// checkPlan returns the error that provisioning nodes with plan would give.
+func checkPlan(plan provision.Plan, nodes []Node) error {
+	var identities []*cutlinev1.NodeIdentity
+	for _, node := range nodes {
+		identities = append(identities, &cutlinev1.NodeIdentity{
+			Name: node.Name, Region: node.Region, Zone: node.Zone,
+			PeerAddress: node.PeerAddress, ClientAddress: node.Endpoint, DiskId: node.Name,
+		})
+	}
+	plan.Progress = nil
+	_, err := plan.BuildDirectory("validation", identities)
+	return err
+}
+
+func formatAddress(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
+
+func newInvalid(format string, arguments ...any) error {
+	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, format, arguments...)
+}
