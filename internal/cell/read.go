@@ -45,13 +45,14 @@ func (c *Cell) listRows(operation *cutlinev1.Operation, pageBytes int) *cutlinev
 	requested := keyspace.Range{Start: operation.Key, End: operation.End}
 	limit := int(cmp.Or(operation.Limit, cutlinev1.DefaultListRows))
 	result := &cutlinev1.Result{Revision: c.revision}
-	rows := NewRowBuffer(limit)
+	rows, byteCount := NewRowBuffer(limit), 0
 	for row := range c.table.Scan(requested) {
-		if len(rows.Rows) == limit || rows.ByteCount >= pageBytes {
+		if len(rows.Rows) == limit || byteCount >= pageBytes {
 			result.NextKey = bytes.Clone(row.Key)
 			break
 		}
 		rows.AddRow(row)
+		byteCount += GetRowBytes(row)
 	}
 	if result.NextKey == nil && len(c.keys.End) > 0 && requested.EndsAfter(c.keys.End) {
 		result.NextKey = bytes.Clone(c.keys.End)

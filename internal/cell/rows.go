@@ -10,14 +10,19 @@ const (
 	maxFirstBlockRows = 32
 	maxBlockRows      = 256
 	maxBlockBytes     = 64 << 10
+	// rowOverheadBytes approximates the encoding of the other fields of a row.
+	rowOverheadBytes = 32
 )
+
+// GetRowBytes returns what row counts towards the size of a page.
+func GetRowBytes(row *record.Record) int { return len(row.Key) + len(row.Value) + rowOverheadBytes }
 
 // RowBuffer copies records into rows, and allocates their memory in blocks.
 type RowBuffer struct {
 	Rows []*cutlinev1.Row
-	// ByteCount is the total size of the keys and values in Rows.
-	ByteCount int
 
+	// byteCount is the total size of the keys and values in Rows.
+	byteCount      int
 	firstBlockRows int
 	freeRows       []cutlinev1.Row
 	freeBytes      []byte
@@ -37,10 +42,10 @@ func (b *RowBuffer) AddRow(source *record.Record) {
 		b.freeRows = make([]cutlinev1.Row, max(b.firstBlockRows, min(len(b.Rows), maxBlockRows)))
 	}
 	size := len(source.Key) + len(source.Value)
-	b.ByteCount += size
+	b.byteCount += size
 	if len(b.freeBytes) < size {
 		// The remaining rows of the block are expected to have the mean size so far.
-		expectedBytes := b.ByteCount / (len(b.Rows) + 1) * (len(b.freeRows) - 1)
+		expectedBytes := b.byteCount / (len(b.Rows) + 1) * (len(b.freeRows) - 1)
 		b.freeBytes = make([]byte, size+min(expectedBytes, maxBlockBytes))
 	}
 	keyEnd := copy(b.freeBytes, source.Key)

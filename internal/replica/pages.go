@@ -1,0 +1,151 @@
+package replica
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"slices"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell"
+	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/history"
+	"github.com/muralto/cutline/internal/keyspace"
+	"github.com/muralto/cutline/internal/record"
+)
+
+const (
+	// digestPageFactor is how many pages of rows one digest page covers.
+	digestPageFactor = 16
+	// The page reads of a node that are queued or running cost at most maxPageCost.
+	// A read of one key costs 1, and any other rangePageCost.
+	maxPageCost   = 8192
+	rangePageCost = 32
+)
+
+// PageRequest selects the start of a range at one position of a cell.
+type PageRequest struct {
+	Cell directory.GroupID
+	// Range must lie within the cell.
+	Range      keyspace.Range
+	Position   int64
+	DigestOnly bool
+}
+
+// Page holds the first rows of a PageRequest: Rows, or Digest if DigestOnly is set.
+type Page struct {
+	Rows     []*cutlinev1.Row
+	Digest   record.Digest
+	RowCount uint64
+	// NextKey is the start of the next page, and is empty if Range is exhausted.
+	NextKey []byte
+}
+
+// ReadPage calls done once, on any goroutine and possibly inline. It does not wait
+// for request.Position, and fails with ErrNotApplied instead. Other errors are of
+// type *cutlinev1.Error, with the code EXPIRED, UNAVAILABLE or OVERLOADED.
+func (m *Manager) ReadPage(request PageRequest, done func(*Page, error)) {
+	target, refusal := m.registry.Load().findReplica(request.Cell)
+	if refusal != nil {
+		done(nil, refusal)
+		return
+	}
+	if err := target.checkPageRequest(&request); err != nil {
+		done(nil, err)
+		return
+	}
+	cost := int64(rangePageCost)
+	if isSingleKey(request.Range) {
+		cost = 1
+	}
+	if m.pageCost.Add(cost) > maxPageCost {
+		m.pageCost.Add(-cost)
+		done(nil, newOverloadedError("too many snapshot reads are waiting on the node of cell %d", request.Cell))
+		return
+	}
+	finish := func(page *Page, err error) {
+		m.pageCost.Add(-cost)
+		done(page, err)
+	}
+	target.loop.executor.Post(func() {
+		if target.isClosed.Load() {
+			finish(nil, target.newClosedError())
+			return
+		}
+		view := target.history.NewView()
+		m.config.ReadWorkers.Post(func() {
+			page, err := readPage(view, &request, m.config.PageBytes)
+			view.Release()
+			if err = target.convertPageError(&request, err); err != nil {
+				page = nil
+			}
+			finish(page, err)
+		})
+	})
+}
+
+func isSingleKey(keys keyspace.Range) bool { return keys.Equal(keyspace.NewKeyRange(keys.Start)) }
+
+// checkPageRequest is safe for concurrent use.
+func (r *replica) checkPageRequest(request *PageRequest) error {
+	if !request.Range.IsEmpty() && !r.keys.Intersect(request.Range).Equal(request.Range) {
+		return newUnavailableError("cell %d owns %v, which does not contain %v", r.id, r.keys, request.Range)
+	}
+	retention := r.manager.retention.Load()
+	if request.Position < retention.GetFloor(r.keys) && !slices.Contains(retention.ListPinned(r.keys), request.Position) {
+		return newExpiredError(request)
+	}
+	if request.Position > r.position.Load() {
+		return ErrNotApplied
+	}
+	return nil
+}
+
+func readPage(view *history.View, request *PageRequest, pageBytes int) (*Page, error) {
+	if request.DigestOnly {
+		pageBytes *= digestPageFactor
+	}
+	page := &Page{}
+	rowLimit := math.MaxInt
+	if isSingleKey(request.Range) {
+		rowLimit = 1
+	}
+	rows := cell.NewRowBuffer(rowLimit)
+	byteCount := 0
+	err := view.Read(request.Range, request.Position, func(row *record.Record) bool {
+		if byteCount >= pageBytes {
+			page.NextKey = bytes.Clone(row.Key)
+			return false
+		}
+		byteCount += cell.GetRowBytes(row)
+		page.RowCount++
+		if request.DigestOnly {
+			page.Digest.AddRow(row.Key, row.Value, row.Revision)
+		} else {
+			rows.AddRow(row)
+		}
+		return true
+	})
+	page.Rows = rows.Rows
+	return page, err
+}
+
+// convertPageError returns the error of a page read whose history read returned
+// err. It is safe for concurrent use.
+func (r *replica) convertPageError(request *PageRequest, err error) error {
+	switch {
+	case r.isClosed.Load():
+		return r.newClosedError()
+	case err == nil:
+		return nil
+	case errors.Is(err, history.ErrExpired):
+		return newExpiredError(request)
+	}
+	r.reportIfCorrupt(err)
+	return newUnavailableError("read cell %d at position %d: %v", r.id, request.Position, err)
+}
+
+func newExpiredError(request *PageRequest) *cutlinev1.Error {
+	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_EXPIRED,
+		"position %d of cell %d is older than the retained history, and is not pinned", request.Position, request.Cell)
+}

@@ -1,0 +1,95 @@
+package replica
+
+import (
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/checkpoint"
+)
+
+const (
+	// Each flush is due earlier than configured by a random fraction up to its
+	// spread, so that cells that start together do not flush together.
+	firstFlushSpread = 0.9
+	flushSpread      = 0.25
+	// Writes are refused while the unflushed history exceeds both backlogFactor times
+	// the flush size and minBacklogBytes.
+	backlogFactor   = 8
+	minBacklogBytes = cutlinev1.MaxBatchBytes
+	// maintenanceInterval is the mean time between checks for maintenance work.
+	maintenanceInterval = time.Second
+)
+
+// flushSchedule decides when a replica writes its next checkpoint.
+type flushSchedule struct {
+	dueAt    time.Duration
+	dueBytes int
+	// appliedBytes is the size of the entries since the last checkpoint began. It
+	// also counts failed writes, which fill the log but not the history.
+	appliedBytes int
+}
+
+type maintenanceSchedule struct {
+	dueAt     time.Duration
+	isRunning bool
+}
+
+// getFlushBytes returns the nominal size of a flush. Each checkpoint rewrites all
+// retry results, so a cell with very many of them flushes less often.
+func (r *replica) getFlushBytes() int { return max(r.config.FlushBytes, len(r.history.GetState())) }
+
+func (r *replica) scheduleFlush(spread float64) {
+	fraction := 1 - spread*r.random.Float64()
+	r.flush = flushSchedule{
+		dueAt:    r.config.Clock.GetElapsed() + time.Duration(fraction*float64(r.config.FlushInterval)),
+		dueBytes: int(fraction * float64(r.getFlushBytes())),
+	}
+}
+
+// NeedsCheckpoint implements multiraft.Machine.
+func (r *replica) NeedsCheckpoint() bool {
+	return max(r.flush.appliedBytes, r.history.GetUnflushedBytes()) >= r.flush.dueBytes || r.config.Clock.GetElapsed() >= r.flush.dueAt
+}
+
+// Checkpoint implements multiraft.Machine.
+func (r *replica) Checkpoint(metadata checkpoint.Metadata, done func(error)) {
+	state := r.cell.CaptureState()
+	flush := r.history.StartFlush(state.Revision)
+	r.scheduleFlush(flushSpread)
+	r.config.FlushWorkers.Post(func() { done(flush.Run(metadata, state.Encode())) })
+}
+
+// checkFlushBacklog refuses writes while flushes are far behind or failing.
+func (r *replica) checkFlushBacklog() *cutlinev1.Error {
+	unflushedBytes, limit := r.history.GetUnflushedBytes(), max(backlogFactor*r.getFlushBytes(), minBacklogBytes)
+	if unflushedBytes > limit {
+		return newOverloadedError("cell %d has %d bytes of unflushed history; the limit is %d", r.id, unflushedBytes, limit)
+	}
+	return nil
+}
+
+// startMaintenance merges and collects history files on a worker, if that is due.
+func (r *replica) startMaintenance(now time.Duration) {
+	if r.maintenance.isRunning || now < r.maintenance.dueAt {
+		return
+	}
+	r.maintenance.dueAt = now + maintenanceInterval/2 + time.Duration(r.random.Int64N(int64(maintenanceInterval)))
+	if !r.history.NeedsMaintenance(r.getRetainedPositions()) {
+		return
+	}
+	r.maintenance.isRunning = true
+	r.config.MergeWorkers.Post(func() {
+		if err := r.history.Maintain(r.getRetainedPositions()); err != nil && !r.isClosed.Load() {
+			r.config.Logger.Warn("history maintenance failed", "cell", r.id, "error", err)
+			r.reportIfCorrupt(err)
+		}
+		r.loop.executor.Post(func() { r.maintenance.isRunning = false })
+	})
+}
+
+// getRetainedPositions returns the floor and the pins of the cell, as of one root
+// state. It is safe for concurrent use.
+func (r *replica) getRetainedPositions() (floor int64, pinned []int64) {
+	retention := r.manager.retention.Load()
+	return retention.GetFloor(r.keys), retention.ListPinned(r.keys)
+}

@@ -1,0 +1,175 @@
+package replica
+
+import (
+	"sync"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/executor"
+)
+
+// maxInboxAttempts bounds the attempts that wait for one event loop.
+const maxInboxAttempts = 1 << 16
+
+// Attempt is one try of an operation on the local replica of a cell.
+type Attempt struct {
+	Cell directory.GroupID
+	// Operation is validated and immutable. A write has a RequestId and a Deadline.
+	Operation *cutlinev1.Operation
+	// Done runs exactly once, on any goroutine and possibly inline, within about 2 s.
+	// It owns the result, whose Id is 0.
+	//
+	// UNAVAILABLE, OVERLOADED and NO_SPACE guarantee that this attempt never takes
+	// effect. OUTCOME_UNKNOWN means that the write was proposed, and then leadership
+	// changed, the attempt timed out or its deadline had passed. All other results
+	// are final.
+	//
+	// A list covers the part of [key, end) that the cell owns. NextKey is where to
+	// continue, and is empty if [key, end) is exhausted.
+	Done interface {
+		FinishAttempt(result *cutlinev1.Result)
+	}
+}
+
+func (a *Attempt) finishWithError(err *cutlinev1.Error) {
+	a.Done.FinishAttempt(&cutlinev1.Result{Error: err})
+}
+
+func (a *Attempt) getRequestBytes() int {
+	return len(a.Operation.Key) + len(a.Operation.Value) + len(a.Operation.End)
+}
+
+// failAttempts finishes each attempt with its own copy of err.
+func failAttempts(attempts []Attempt, err *cutlinev1.Error) {
+	for index := range attempts {
+		attempts[index].finishWithError(err.CloneVT())
+	}
+}
+
+// routedAttempt is an Attempt and the replica that serves it.
+type routedAttempt struct {
+	Attempt
+	target *replica
+}
+
+// eventLoop holds what the replicas on one executor share.
+type eventLoop struct {
+	executor executor.Executor
+	// The tasks are bound once, so that posting them does not allocate.
+	drainTask, evaluateTask func()
+
+	// inbox is guarded by mutex. While it is not empty, drainTask is posted.
+	mutex sync.Mutex
+	inbox []routedAttempt
+
+	spareInbox []routedAttempt
+	// While confirmedReads is not empty, evaluateTask is posted.
+	confirmedReads []routedAttempt
+	entryBuffer    []byte
+}
+
+func newEventLoop(loopExecutor executor.Executor) *eventLoop {
+	loop := &eventLoop{executor: loopExecutor}
+	loop.drainTask, loop.evaluateTask = loop.drainInbox, loop.evaluateReads
+	return loop
+}
+
+// Submit starts attempts, with at most one task per event loop. It does not retain
+// the slice.
+func (m *Manager) Submit(attempts []Attempt) {
+	current := m.registry.Load()
+	targets := make([]*replica, len(attempts))
+	for index := range attempts {
+		var err *cutlinev1.Error
+		if targets[index], err = current.findReplica(attempts[index].Cell); err != nil {
+			attempts[index].finishWithError(err)
+		}
+	}
+	for _, loop := range current.loops {
+		loop.enqueueAttempts(attempts, targets)
+	}
+}
+
+// enqueueAttempts adds to the inbox the attempts whose targets run on l.
+func (l *eventLoop) enqueueAttempts(attempts []Attempt, targets []*replica) {
+	var refused []Attempt
+	var isLocked, wasEmpty bool
+	for index, target := range targets {
+		if target == nil || target.loop != l {
+			continue
+		}
+		if !isLocked {
+			l.mutex.Lock()
+			isLocked, wasEmpty = true, len(l.inbox) == 0
+		}
+		if len(l.inbox) < maxInboxAttempts {
+			l.inbox = append(l.inbox, routedAttempt{Attempt: attempts[index], target: target})
+		} else {
+			refused = append(refused, attempts[index])
+		}
+	}
+	if isLocked {
+		l.mutex.Unlock()
+	}
+	if wasEmpty {
+		l.executor.Post(l.drainTask)
+	}
+	if len(refused) > 0 {
+		failAttempts(refused, newOverloadedError("%d requests are waiting for the event loop", maxInboxAttempts))
+	}
+}
+
+func (l *eventLoop) drainInbox() {
+	l.mutex.Lock()
+	batch := l.inbox
+	l.inbox = l.spareInbox
+	l.mutex.Unlock()
+	for index := range batch {
+		switch routed := &batch[index]; {
+		case routed.target.isClosed.Load():
+			routed.finishWithError(routed.target.newClosedError())
+		case routed.Operation.Type.IsWrite():
+			routed.target.acceptWrite(&routed.Attempt)
+		default:
+			routed.target.acceptRead(&routed.Attempt)
+		}
+	}
+	clear(batch)
+	l.spareInbox = batch[:0]
+}
+
+// queueUsage measures the attempts of one kind that a cell has accepted and not yet
+// finished.
+type queueUsage struct {
+	attemptCount, byteCount int
+}
+
+// The limits of each queueUsage. Each holds at least one full batch of a client.
+const (
+	maxWaitingAttempts = 4 * cutlinev1.MaxBatchOperations
+	maxWaitingBytes    = 8 * cutlinev1.MaxBatchBytes
+)
+
+// reserveAttempt counts attempt, or finishes it as OVERLOADED and returns false.
+func (u *queueUsage) reserveAttempt(attempt *Attempt, kind string) bool {
+	if u.attemptCount >= maxWaitingAttempts || u.byteCount >= maxWaitingBytes {
+		attempt.finishWithError(newOverloadedError("cell %d has %d waiting %s of %d bytes", attempt.Cell, u.attemptCount, kind, u.byteCount))
+		return false
+	}
+	u.attemptCount++
+	u.byteCount += attempt.getRequestBytes()
+	return true
+}
+
+func (u *queueUsage) releaseAttempt(attempt *Attempt) {
+	u.attemptCount--
+	u.byteCount -= attempt.getRequestBytes()
+}
+
+// failAttempts releases attempts, and finishes them with err.
+func (u *queueUsage) failAttempts(attempts []Attempt, err *cutlinev1.Error) {
+	for index := range attempts {
+		u.releaseAttempt(&attempts[index])
+	}
+	failAttempts(attempts, err)
+}
