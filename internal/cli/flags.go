@@ -1,0 +1,97 @@
+package cli
+
+import (
+	"errors"
+	"strconv"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/muralto/cutline/client"
+)
+
+// optionalInteger is a decimal flag that tells an absent value from 0.
+type optionalInteger struct {
+	value int64
+	isSet bool
+}
+
+// Set, String and Type implement pflag.Value.
+func (f *optionalInteger) Set(text string) (err error) {
+	if f.value, err = strconv.ParseInt(text, 10, 64); err != nil {
+		return errors.New("it must be a decimal 64-bit integer")
+	}
+	f.isSet = true
+	return nil
+}
+
+func (f *optionalInteger) String() string { return strconv.FormatInt(f.value, 10) }
+func (f *optionalInteger) Type() string   { return "int" }
+
+// appendOption appends newOption(value) to options if the flag is set.
+func (f *optionalInteger) appendOption(options []client.WriteOption, newOption func(int64) client.WriteOption) []client.WriteOption {
+	if !f.isSet {
+		return options
+	}
+	return append(options, newOption(f.value))
+}
+
+// snapshotFlags holds the value of --cut, --as-of or --pin.
+type snapshotFlags struct {
+	// snapshot is the latest cut unless isSet.
+	snapshot client.Snapshot
+	isSet    bool
+	pinName  string
+}
+
+func addSnapshotFlags(command *cobra.Command) *snapshotFlags {
+	selected := &snapshotFlags{}
+	flags := command.Flags()
+	flags.Func("cut", "use the snapshot of cut `N`", func(text string) error {
+		number, err := parseCutNumber(text)
+		selected.snapshot, selected.isSet = client.AtCut(number), true
+		return err
+	})
+	flags.Func("as-of", "use the snapshot as of `TIME`: a revision or an RFC 3339 time", func(text string) error {
+		revision, err := parseTime(text)
+		selected.snapshot, selected.isSet = client.AsOf(revision), true
+		return err
+	})
+	flags.Func("pin", "use the snapshot that pin `NAME` holds", func(name string) error {
+		if name == "" {
+			return errors.New("the pin name must not be empty")
+		}
+		selected.snapshot, selected.isSet, selected.pinName = client.AtPin(name), true, name
+		return nil
+	})
+	command.MarkFlagsMutuallyExclusive("cut", "as-of", "pin")
+	return selected
+}
+
+func addReplicaFlag(command *cobra.Command) *string {
+	return command.Flags().String("replica", "", "make the replica on `NODE` answer")
+}
+
+func parseCutNumber(text string) (uint64, error) {
+	number, err := strconv.ParseUint(text, 10, 64)
+	if err != nil || number == 0 {
+		return 0, newUsageError("cut number %q is not a positive integer", text)
+	}
+	return number, nil
+}
+
+// parseTime converts a revision or an RFC 3339 time to Unix microseconds.
+func parseTime(text string) (int64, error) {
+	microseconds, err := strconv.ParseInt(text, 10, 64)
+	if err != nil {
+		parsed, err := time.Parse(time.RFC3339Nano, text)
+		if err != nil {
+			return 0, newUsageError("%q is neither a revision nor an RFC 3339 time such as 2030-01-31T12:00:00Z", text)
+		}
+		microseconds = parsed.UnixMicro()
+	}
+	if microseconds <= 0 {
+		return 0, newUsageError("time %q is not after the Unix epoch", text)
+	}
+	return microseconds, nil
+}

@@ -1,0 +1,193 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"encoding/base64"
+	"encoding/json"
+	"fmt"
+	"iter"
+	"strconv"
+	"strings"
+	"text/tabwriter"
+	"time"
+	"unicode/utf16"
+	"unicode/utf8"
+
+	"github.com/muralto/cutline/client"
+)
+
+const rowBufferBytes = 256 << 10
+
+func (o *globalOptions) isJSON() bool { return o.output == "json" }
+
+// printJSON prints value as one line of JSON.
+func (o *globalOptions) printJSON(value any) error {
+	line, err := json.Marshal(value)
+	if err != nil {
+		return err
+	}
+	_, err = o.stdout.Write(append(line, '\n'))
+	return err
+}
+
+// printResult prints value as one line of JSON, or else text and a newline.
+func (o *globalOptions) printResult(value any, text string) error {
+	if o.isJSON() {
+		return o.printJSON(value)
+	}
+	_, err := fmt.Fprintln(o.stdout, text)
+	return err
+}
+
+// printRows prints one line per row. The rows before an error are printed too.
+func (o *globalOptions) printRows(rows iter.Seq2[client.Row, error]) error {
+	appendRow := appendTextRow
+	if o.isJSON() {
+		appendRow = appendJSONRow
+	}
+	writer := bufio.NewWriterSize(o.stdout, rowBufferBytes)
+	var line []byte
+	for row, err := range rows {
+		if err == nil {
+			line = appendRow(line[:0], row)
+			_, err = writer.Write(line)
+		}
+		if err != nil {
+			return cmp.Or(err, writer.Flush())
+		}
+	}
+	return writer.Flush()
+}
+
+func appendTextRow(line []byte, row client.Row) []byte {
+	line = append(append(line, formatText(row.Key)...), '\t')
+	return append(append(line, formatText(string(row.Value))...), '\n')
+}
+
+func appendJSONRow(line []byte, row client.Row) []byte {
+	line = appendJSONBytes(append(line, '{'), "key", row.Key)
+	line = appendJSONBytes(append(line, ','), "value", string(row.Value))
+	line = strconv.AppendInt(append(line, `,"revision":`...), row.Revision, 10)
+	line = strconv.AppendInt(append(line, `,"create_revision":`...), row.CreateRevision, 10)
+	line = strconv.AppendUint(append(line, `,"version":`...), row.Version, 10)
+	return append(line, '}', '\n')
+}
+
+// field is a member of an object.
+type field struct {
+	name  string
+	value any
+}
+
+// object is a JSON object with ordered members. A string may hold any bytes.
+type object []field
+
+// MarshalJSON implements json.Marshaler.
+func (fields object) MarshalJSON() ([]byte, error) {
+	encoded := []byte{'{'}
+	for index, member := range fields {
+		if index > 0 {
+			encoded = append(encoded, ',')
+		}
+		if text, isString := member.value.(string); isString {
+			encoded = appendJSONBytes(encoded, member.name, text)
+			continue
+		}
+		value, err := json.Marshal(member.value)
+		if err != nil {
+			return nil, err
+		}
+		encoded = fmt.Appendf(encoded, "%q:%s", member.name, value)
+	}
+	return append(encoded, '}'), nil
+}
+
+// convertAll applies convert to each element. Its result is never nil, so it is
+// marshalled as a list.
+func convertAll[Element, Converted any](elements []Element, convert func(Element) Converted) []Converted {
+	converted := make([]Converted, len(elements))
+	for index, element := range elements {
+		converted[index] = convert(element)
+	}
+	return converted
+}
+
+// appendJSONBytes appends the member name, or name_base64 if data is not valid UTF-8.
+func appendJSONBytes(encoded []byte, name, data string) []byte {
+	encoded = append(append(encoded, '"'), name...)
+	if !utf8.ValidString(data) {
+		return append(base64.StdEncoding.AppendEncode(append(encoded, `_base64":"`...), []byte(data)), '"')
+	}
+	encoded = append(encoded, `":"`...)
+	start := 0
+	for index, character := range data {
+		if character != '"' && character != '\\' && isGraphic(character) {
+			continue
+		}
+		encoded = append(encoded, data[start:index]...)
+		start = index + utf8.RuneLen(character)
+		if character == '"' || character == '\\' {
+			encoded = append(encoded, '\\', byte(character))
+			continue
+		}
+		for _, unit := range utf16.AppendRune(nil, character) {
+			encoded = fmt.Appendf(encoded, `\u%04x`, unit)
+		}
+	}
+	return append(append(encoded, data[start:]...), '"')
+}
+
+func isGraphic(character rune) bool {
+	return (character >= ' ' && character <= '~') || strconv.IsGraphic(character)
+}
+
+// formatText returns data unchanged if it is graphic text, and otherwise as a Go
+// string literal. Text that starts with a quotation mark is quoted too, so the
+// output is unambiguous.
+func formatText(data string) string {
+	for index, character := range data {
+		if !isGraphic(character) || character == utf8.RuneError || (index == 0 && character == '"') {
+			return strconv.QuoteToGraphic(data)
+		}
+	}
+	return data
+}
+
+// escapeMessage escapes the characters of an error message that are not graphic,
+// except newlines and tabs.
+func escapeMessage(message string) string {
+	var escaped strings.Builder
+	for _, character := range message {
+		if isGraphic(character) || character == '\n' || character == '\t' {
+			escaped.WriteRune(character)
+		} else {
+			escaped.WriteString(strings.Trim(strconv.QuoteRune(character), "'"))
+		}
+	}
+	return escaped.String()
+}
+
+// formatTable aligns the columns of rows, and escapes each cell with formatText.
+func formatTable(rows [][]string) string {
+	var table strings.Builder
+	writer := tabwriter.NewWriter(&table, 0, 0, 2, ' ', 0)
+	for _, row := range rows {
+		fmt.Fprintln(writer, strings.Join(convertAll(row, formatText), "\t"))
+	}
+	_ = writer.Flush() // A strings.Builder does not fail.
+	return strings.TrimSuffix(table.String(), "\n")
+}
+
+// formatRange returns the half-open interval with quoted bounds.
+func formatRange(keys client.Range) string {
+	if keys.End == "" {
+		return fmt.Sprintf("[%q, end)", keys.Start)
+	}
+	return fmt.Sprintf("[%q, %q)", keys.Start, keys.End)
+}
+
+// formatTime returns a time in Unix microseconds in RFC 3339 format.
+func formatTime(microseconds int64) string {
+	return time.UnixMicro(microseconds).UTC().Format("2006-01-02T15:04:05.000000Z")
+}

@@ -1,0 +1,74 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/client"
+)
+
+func newStatusCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use: "status", Short: "Show the nodes, the cells and the root", Args: cobra.ExactArgs(0),
+		RunE: options.runWithClient(func(ctx context.Context, store *client.Client, _ []string) error {
+			status, err := store.GetStatus(ctx)
+			if err != nil {
+				return err
+			}
+			return options.printResult(convertStatus(status), formatStatus(status))
+		}),
+	}
+}
+
+func getCellRange(cell *cutlinev1.CellStatus) client.Range {
+	return client.Between(string(cell.Start), string(cell.End))
+}
+
+func convertStatus(status *cutlinev1.Status) object {
+	convertNames := func(names []string) []string { return append([]string{}, names...) }
+	convertNode := func(node *cutlinev1.NodeStatus) object {
+		return object{{"name", node.Name}, {"region", node.Region}, {"zone", node.Zone}, {"live", node.Live}, {"endpoint", node.Endpoint}}
+	}
+	convertCell := func(cell *cutlinev1.CellStatus) object {
+		return object{
+			{"id", cell.Id}, {"start", string(cell.Start)}, {"end", string(cell.End)}, {"region", cell.Region},
+			{"leader", cell.Leader}, {"replicas", convertNames(cell.Replicas)}, {"learners", convertNames(cell.Learners)},
+		}
+	}
+	return object{
+		{"cluster_id", status.ClusterId},
+		{"nodes", convertAll(status.Nodes, convertNode)},
+		{"cells", convertAll(status.Cells, convertCell)},
+		{"root", object{
+			{"leader", status.Root.GetLeader()},
+			{"replicas", convertNames(status.Root.GetReplicas())},
+			{"voters", convertNames(status.Root.GetVoters())},
+		}},
+	}
+}
+
+func formatStatus(status *cutlinev1.Status) string {
+	formatNames := func(names ...string) string { return cmp.Or(strings.Join(names, ","), "-") }
+	summary := [][]string{
+		{"cluster", status.ClusterId},
+		{"root leader", formatNames(status.Root.GetLeader())},
+		{"root replicas", formatNames(status.Root.GetReplicas()...)},
+	}
+	nodes := [][]string{{"NODE", "REGION", "ZONE", "LIVE", "ENDPOINT"}}
+	for _, node := range status.Nodes {
+		nodes = append(nodes, []string{node.Name, node.Region, node.Zone, strconv.FormatBool(node.Live), node.Endpoint})
+	}
+	cells := [][]string{{"CELL", "REGION", "LEADER", "REPLICAS", "LEARNERS", "RANGE"}}
+	for _, cell := range status.Cells {
+		cells = append(cells, []string{
+			strconv.FormatUint(cell.Id, 10), cell.Region, formatNames(cell.Leader),
+			formatNames(cell.Replicas...), formatNames(cell.Learners...), formatRange(getCellRange(cell)),
+		})
+	}
+	return formatTable(summary) + "\n\n" + formatTable(nodes) + "\n\n" + formatTable(cells)
+}

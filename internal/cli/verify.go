@@ -1,0 +1,152 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/client"
+)
+
+// verifyConcurrency is the number of digests that are computed at once.
+const verifyConcurrency = 24
+
+func newVerifyCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "verify",
+		Short: "Compare the digests of all replicas in a snapshot, by default the latest cut",
+		Args:  cobra.ExactArgs(0),
+	}
+	selected := addSnapshotFlags(command)
+	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, _ []string) error {
+		snapshot, err := resolveSnapshot(ctx, store, selected)
+		if err != nil {
+			return err
+		}
+		status, err := store.GetStatus(ctx)
+		if err != nil {
+			return err
+		}
+		results, err := fetchDigests(ctx, store, status, snapshot)
+		if err != nil {
+			return err
+		}
+		return options.reportDigests(status.Cells, results, snapshot)
+	})
+	return command
+}
+
+// resolveSnapshot returns the cut or the time that selected stands for now.
+func resolveSnapshot(ctx context.Context, store *client.Client, selected *snapshotFlags) (client.Snapshot, error) {
+	switch {
+	case !selected.isSet:
+		latest, err := store.GetLatestCut(ctx)
+		return client.AtCut(latest.Number), err
+	case selected.pinName != "":
+		pins, err := store.ListPins(ctx)
+		if err != nil {
+			return client.Snapshot{}, err
+		}
+		index := slices.IndexFunc(pins, func(pin client.Pin) bool { return pin.Name == selected.pinName })
+		if index < 0 {
+			return client.Snapshot{}, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND, "pin %q does not exist", selected.pinName)
+		}
+		return pins[index].Snapshot, nil
+	case selected.snapshot.GetCut() != 0:
+		// A cut that does not exist must not be reported as unreachable replicas.
+		_, err := store.GetCut(ctx, selected.snapshot.GetCut())
+		return selected.snapshot, err
+	default:
+		return selected.snapshot, nil
+	}
+}
+
+// replicaDigest is the digest of one replica, or the reason that it has none.
+type replicaDigest struct {
+	node   string
+	digest client.Digest
+	err    error
+}
+
+// fetchDigests returns the digests of the replicas of each cell in status. It fails
+// if the snapshot is unreadable, but not if a replica is.
+func fetchDigests(ctx context.Context, store *client.Client, status *cutlinev1.Status, snapshot client.Snapshot) ([][]replicaDigest, error) {
+	isLive := map[string]bool{}
+	for _, node := range status.Nodes {
+		isLive[node.Name] = node.Live
+	}
+	// A node that is not live costs one timeout, not one for each of its replicas.
+	var nodeErrors sync.Map
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(verifyConcurrency)
+	results := make([][]replicaDigest, len(status.Cells))
+	for cellIndex, cell := range status.Cells {
+		results[cellIndex] = convertAll(cell.Replicas, func(node string) replicaDigest { return replicaDigest{node: node} })
+		for replicaIndex := range cell.Replicas {
+			result := &results[cellIndex][replicaIndex]
+			group.Go(func() error {
+				if err, hasFailed := nodeErrors.Load(result.node); hasFailed {
+					result.err = err.(error)
+					return nil
+				}
+				result.digest, result.err = store.Digest(ctx, getCellRange(cell), snapshot, client.FromReplica(result.node))
+				if ctx.Err() != nil || errors.Is(result.err, client.ErrExpired) || errors.Is(result.err, client.ErrInvalid) {
+					return result.err
+				}
+				if result.err != nil && !isLive[result.node] {
+					nodeErrors.Store(result.node, result.err)
+				}
+				return nil
+			})
+		}
+	}
+	return results, group.Wait()
+}
+
+// reportDigests prints each problem to standard error, then the summary. It returns
+// an error if there was a problem.
+func (o *globalOptions) reportDigests(cells []*cutlinev1.CellStatus, results [][]replicaDigest, snapshot client.Snapshot) error {
+	var mismatchCount, unreachableCount int
+	var rowCount uint64
+	for index, cell := range cells {
+		printProblem := func(node, problem string) {
+			fmt.Fprintf(o.stderr, "cell %d %s on %s: %s\n", cell.Id, formatRange(getCellRange(cell)), formatText(node), escapeMessage(problem))
+		}
+		var answered []replicaDigest
+		for _, result := range results[index] {
+			if result.err != nil {
+				unreachableCount++
+				printProblem(result.node, result.err.Error())
+			} else {
+				answered = append(answered, result)
+			}
+		}
+		if len(answered) == 0 {
+			continue
+		}
+		rowCount += answered[0].digest.RowCount
+		if slices.ContainsFunc(answered, func(result replicaDigest) bool { return result.digest != answered[0].digest }) {
+			mismatchCount++
+			for _, result := range answered {
+				printProblem(result.node, fmt.Sprintf("mismatch: digest %x of %d rows", result.digest.Hash, result.digest.RowCount))
+			}
+		}
+	}
+	err := o.printResult(
+		object{
+			describeSnapshot(snapshot), {"range_count", len(cells)}, {"row_count", rowCount},
+			{"mismatch_count", mismatchCount}, {"unreachable_count", unreachableCount},
+		},
+		fmt.Sprintf("%v: %d ranges, %d rows, %d mismatches, %d unreachable replicas",
+			snapshot, len(cells), rowCount, mismatchCount, unreachableCount))
+	if err == nil && mismatchCount+unreachableCount > 0 {
+		return fmt.Errorf("verification failed: %d ranges differ between replicas, and %d replicas did not answer", mismatchCount, unreachableCount)
+	}
+	return err
+}
