@@ -1,0 +1,55 @@
+MAKEFLAGS += --no-print-directory
+
+GOLANGCI_LINT_PACKAGE := github.com/golangci/golangci-lint/v2/cmd/golangci-lint@v2.15.0
+BUF_PACKAGE := github.com/bufbuild/buf/cmd/buf@v1.75.0
+
+# A tool on PATH is used as it is; otherwise the pinned version is built and run.
+GOLANGCI_LINT ?= $(if $(shell command -v golangci-lint),golangci-lint,go run $(GOLANGCI_LINT_PACKAGE))
+BUF ?= $(if $(shell command -v buf),buf,go run $(BUF_PACKAGE))
+TEST_FLAGS ?=
+
+# The variables of `make bench`; see docs/dev-cluster.md. The defaults suit 2 cores.
+WORKLOAD ?= workloads/control-plane.json
+KEYS ?= 200000
+RATE ?= 10000
+REGIONS ?= 1
+NODES_PER_REGION ?= 3
+CELLS ?= 0
+WARMUP ?= 5
+DURATION ?= 20
+RETENTION ?= 2m
+CPUS_PER_NODE ?= 0
+DEV_FLAGS ?=
+BENCH_FLAGS ?=
+
+.PHONY: build test lint verify install-lint generate demo bench
+
+build:
+	go build -o bin/cutline ./cmd/cutline
+
+test:
+	go test $(TEST_FLAGS) ./...
+
+lint:
+	$(GOLANGCI_LINT) run ./...
+
+# Everything that CI checks.
+verify:
+	go build ./...
+	go vet ./...
+	$(MAKE) lint
+	$(MAKE) test
+
+install-lint:
+	go install $(GOLANGCI_LINT_PACKAGE)
+
+generate:
+	cd api && $(BUF) generate
+
+demo: build
+	@scripts/demo.sh
+
+bench: build
+	@WORKLOAD='$(WORKLOAD)' KEYS='$(KEYS)' RATE='$(RATE)' REGIONS='$(REGIONS)' NODES_PER_REGION='$(NODES_PER_REGION)' \
+		CELLS='$(CELLS)' WARMUP='$(WARMUP)' DURATION='$(DURATION)' RETENTION='$(RETENTION)' CPUS_PER_NODE='$(CPUS_PER_NODE)' \
+		DEV_FLAGS='$(DEV_FLAGS)' BENCH_FLAGS='$(BENCH_FLAGS)' scripts/bench.sh

@@ -1,0 +1,56 @@
+# Functions for scripts that need a temporary local cluster. Source this file from
+# the repository root. On any exit, the cluster is stopped and its data removed.
+
+cutline=bin/cutline
+work_directory=$(mktemp -d "${TMPDIR:-/tmp}/cutline.XXXXXX")
+cluster_directory=$work_directory/cluster
+launcher_pid=
+
+# start_cluster FLAG... passes the flags to `cutline dev`, returns once the cluster
+# is ready, and points client commands at it.
+start_cluster() {
+	"$cutline" dev --dir "$cluster_directory" --base-port 0 "$@" >/dev/null &
+	launcher_pid=$!
+	until [ -f "$cluster_directory/cluster.json" ]; do
+		if ! kill -0 "$launcher_pid" 2>/dev/null; then
+			launcher_pid=
+			echo "The cluster did not start." >&2
+			exit 1
+		fi
+		sleep 0.1
+	done
+	CUTLINE_ENDPOINTS=$(list_node_field endpoint | paste -s -d , -)
+	export CUTLINE_ENDPOINTS
+}
+
+# list_node_field NAME prints that field of each node in cluster.json, one per line.
+list_node_field() {
+	sed -n "s/^ *\"$1\": \"\{0,1\}\([^\",]*\).*/\1/p" "$cluster_directory/cluster.json"
+}
+
+stop_cluster() {
+	if [ -n "$launcher_pid" ]; then
+		kill "$launcher_pid" 2>/dev/null || true
+		wait "$launcher_pid" || true
+		launcher_pid=
+	fi
+}
+
+handle_exit() {
+	exit_code=$?
+	stop_cluster
+	if [ "$exit_code" -ne 0 ] && ls "$cluster_directory"/*.log >/dev/null 2>&1; then
+		mv "$cluster_directory"/*.log "$work_directory"
+		rm -rf "$cluster_directory"
+		echo "The logs of the nodes remain in $work_directory." >&2
+	else
+		rm -rf "$work_directory"
+	fi
+	exit "$exit_code"
+}
+
+trap handle_exit EXIT
+trap 'exit 129' HUP
+trap 'exit 130' INT
+trap 'exit 141' PIPE
+trap 'exit 143' TERM
