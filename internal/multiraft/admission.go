@@ -1,0 +1,122 @@
+package multiraft
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/muralto/cutline/internal/codec"
+	"github.com/muralto/cutline/internal/directory"
+)
+
+// After each start a replica queries the voters of its group. A peer delivers the
+// query only if this disk holds all that the peer has seen of it (package peer), so
+// a reply vouches for the disk. A majority, this replica included, admits it.
+//
+// A restored disk may be outdated although a majority has seen nothing newer, so
+// it needs a reply from every voter. It then takes the highest term among them
+// without a vote to give, and votes only for logs at least as up to date as the
+// best among them. That covers every promise that it may have forgotten.
+
+type admissionState struct {
+	witnesses []witness
+	// witnessMembership is the newest membership that a witness has applied.
+	witnessMembership directory.Membership
+	highestTerm       uint64
+	bestEntry         entryID
+	// voteFloor is the least last entry of a candidate that this replica supports.
+	voteFloor entryID
+}
+
+type witness struct {
+	replica    directory.ReplicaID
+	hasReplied bool
+}
+
+// IsRecovered reports whether the replica is admitted, and durably holds all that a
+// restored disk may have lost. It is safe for concurrent use.
+func (g *Group) IsRecovered() bool { return g.isRecovered.Load() }
+
+func (g *Group) addWitness(replica directory.ReplicaID) *witness {
+	index := slices.IndexFunc(g.witnesses, func(known witness) bool { return known.replica == replica })
+	if index < 0 {
+		index, g.witnesses = len(g.witnesses), append(g.witnesses, witness{replica: replica, hasReplied: replica == g.replicaID})
+	}
+	return &g.witnesses[index]
+}
+
+func (g *Group) tickAdmission(now time.Duration) {
+	if g.IsAdmitted() {
+		if !g.IsRecovered() && g.pendingWriteCount == 0 && g.getLastEntry().isAtLeast(g.voteFloor) {
+			g.isRecovered.Store(true)
+		}
+		return
+	}
+	membership := g.GetMembership()
+	if g.witnessMembership.Generation > membership.Generation {
+		membership = g.witnessMembership
+	}
+	replyCount := 0
+	for _, voter := range membership.Voters {
+		if g.addWitness(voter).hasReplied {
+			replyCount++
+		}
+	}
+	requiredCount := membership.GetQuorumSize()
+	if g.host.config.IsRestored {
+		requiredCount = max(1, len(membership.Voters))
+	}
+	if replyCount >= requiredCount {
+		g.admit(now)
+		return
+	}
+	// The highest generation comes from whichever witness replies, so all are asked.
+	for _, queried := range g.witnesses {
+		if queried.replica != g.replicaID {
+			g.send(queried.replica, kindAdmissionQuery, raftpb.Message{})
+		}
+	}
+}
+
+func (g *Group) admit(now time.Duration) {
+	if g.host.config.IsRestored {
+		// Restarting the library rewinds it to the checkpoint, so the Machine is
+		// loaded only after this point (tickRecovery).
+		g.drainRaft()
+		image := g.getImage()
+		if g.highestTerm > image.hardState.Term || image.hardState.Vote == 0 {
+			image.hardState.Term, image.hardState.Vote = max(g.highestTerm, image.hardState.Term), uint64(g.replicaID)
+		}
+		g.voteFloor = g.bestEntry
+		g.restartRaft(image)
+		g.writeBase(nil)
+	}
+	g.witnesses = nil
+	g.isAdmitted.Store(true)
+	g.scheduleFirstCampaign(now)
+}
+
+func (g *Group) answerAdmissionQuery(m *message) {
+	g.drainRaft()
+	last := g.getLastEntry()
+	g.send(m.getSender(), kindAdmissionReply, raftpb.Message{
+		Term: g.hardState.Term, Index: last.index, LogTerm: last.term, Context: g.GetMembership().AppendTo(nil),
+	})
+}
+
+func (g *Group) handleAdmissionReply(m *message) {
+	reader := codec.NewReader(m.Context)
+	membership := directory.ReadMembership(reader)
+	if g.IsAdmitted() || reader.Finish() != nil {
+		return
+	}
+	g.addWitness(m.getSender()).hasReplied = true
+	g.highestTerm = max(g.highestTerm, m.Term)
+	if last := (entryID{term: m.LogTerm, index: m.Index}); last.isAtLeast(g.bestEntry) {
+		g.bestEntry = last
+	}
+	if membership.Generation > g.witnessMembership.Generation {
+		g.witnessMembership = membership
+	}
+}

@@ -1,0 +1,148 @@
+package multiraft
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/muralto/cutline/internal/directory"
+)
+
+// Followers are never ticked. One forgets its leader when the leader's node is
+// lost or the leader is silent, and then campaigns after a delay that grows with
+// its rank among the live voters. Timing affects only liveness.
+
+const (
+	heartbeatTicks     = 5
+	firstCampaignDelay = 5 * time.Millisecond
+	// maxCampaignBackoff bounds the exponent of the delay between elections.
+	maxCampaignBackoff = 4
+)
+
+type timing struct {
+	// campaignStagger separates the campaigns of consecutive ranks.
+	campaignStagger time.Duration
+	// leaderTimeout is the silence after which a leader on a live node is forgotten.
+	leaderTimeout         time.Duration
+	checkQuorumHeartbeats int
+	readTimeout           time.Duration
+}
+
+var (
+	regionalTiming = timing{campaignStagger: 50 * time.Millisecond, leaderTimeout: 1500 * time.Millisecond, checkQuorumHeartbeats: 6, readTimeout: time.Second}
+	globalTiming   = timing{campaignStagger: 300 * time.Millisecond, leaderTimeout: 2 * time.Second, checkQuorumHeartbeats: 8, readTimeout: 1500 * time.Millisecond}
+)
+
+type electionState struct {
+	lastLeaderContact time.Duration
+	campaignAt        time.Duration
+	// leaderlessTermCount counts the terms that began since a leader was last known.
+	leaderlessTermCount int
+}
+
+func (g *Group) getTiming() *timing {
+	if g.id == directory.RootGroupID {
+		return &globalTiming
+	}
+	return &regionalTiming
+}
+
+// setLeader follows a change of the leader or of the term.
+func (g *Group) setLeader(leader directory.ReplicaID) {
+	now := g.loop.getNow()
+	if leader == g.replicaID {
+		g.logger.Info("became the leader", "term", g.hardState.Term)
+	}
+	g.leader = leader
+	g.leaderNode.Store(uint32(leader.GetNode()))
+	g.leaderState = leaderState{}
+	g.resetReadReplies()
+	switch {
+	case leader != 0:
+		g.lastLeaderContact, g.leaderlessTermCount = now, 0
+	case g.leaderlessTermCount > 0:
+		g.postponeCampaign(now)
+	default:
+		g.scheduleFirstCampaign(now)
+	}
+	if g.machine != nil {
+		g.machine.HandleLeadershipChange()
+	}
+}
+
+func (g *Group) scheduleFirstCampaign(now time.Duration) {
+	g.campaignAt = now
+	for _, voter := range g.membership.Load().Voters {
+		if voter == g.replicaID {
+			break
+		}
+		if g.isLive(voter) {
+			g.campaignAt += g.getTiming().campaignStagger
+		}
+	}
+}
+
+// postponeCampaign leaves time for the running election. The delay doubles with
+// each failed term, so that elections also finish on slow disks.
+func (g *Group) postponeCampaign(now time.Duration) {
+	delay := g.getTiming().campaignStagger << min(g.leaderlessTermCount+1, maxCampaignBackoff)
+	g.campaignAt = now + delay + time.Duration(g.loop.random.Int64N(int64(delay)))
+}
+
+func (g *Group) recordLeaderContact(m *raftpb.Message, now time.Duration) {
+	if m.Term >= g.hardState.Term {
+		g.lastLeaderContact = now
+	}
+}
+
+// canLead reports whether the replica may start an election.
+func (g *Group) canLead() bool {
+	return g.IsServing() && !g.loop.isStalled && !g.host.isDraining.Load() && g.getLastEntry().isAtLeast(g.voteFloor)
+}
+
+// isReadyToLead reports whether the replica could take over without delaying requests.
+func (g *Group) isReadyToLead() bool {
+	return g.canLead() && g.hardState.Commit <= g.applied.index+maxLagEntries
+}
+
+func (g *Group) tickFollower(now time.Duration) {
+	g.forgetLostLeader(now)
+	g.campaignIfDue(now)
+}
+
+func (g *Group) handlePeerLoss(node directory.NodeID, now time.Duration) {
+	if g.IsLeader() {
+		g.reportUnreachable(node)
+	} else if g.GetLeader() == node {
+		g.forgetLeader()
+		g.scheduleFirstCampaign(now)
+	}
+}
+
+func (g *Group) forgetLostLeader(now time.Duration) {
+	if g.leader != 0 && !g.IsLeader() && (g.loop.isStalled || !g.isLive(g.leader) || now-g.lastLeaderContact > g.getTiming().leaderTimeout) {
+		g.forgetLeader()
+	}
+}
+
+func (g *Group) forgetLeader() {
+	// ForgetLeader has no failure case.
+	_ = g.node.ForgetLeader()
+	g.drainRaft()
+	g.markDirty()
+}
+
+func (g *Group) campaignIfDue(now time.Duration) {
+	if g.leader != 0 || now < g.campaignAt || !g.canLead() || !slices.Contains(g.membership.Load().Voters, g.replicaID) {
+		return
+	}
+	if !g.hasLiveQuorum() {
+		g.scheduleFirstCampaign(now)
+		return
+	}
+	// A campaign that the library declines is repeated like one that fails.
+	_ = g.node.Campaign()
+	g.postponeCampaign(now)
+	g.markDirty()
+}

@@ -1,0 +1,110 @@
+package multiraft
+
+import (
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/muralto/cutline/internal/checkpoint"
+	"github.com/muralto/cutline/internal/codec"
+	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/peer"
+)
+
+const (
+	// fetchBytesPerSecond limits the bandwidth of one copy.
+	fetchBytesPerSecond = 100 << 20
+	fetchCallTimeout    = 2 * time.Second
+	// fetchAttemptCount is how often a call without a response is sent.
+	fetchAttemptCount = 3
+)
+
+// fetch copies the checkpoint of a peer, one chunk at a time, on the workers.
+type fetch struct {
+	host   *Host
+	source directory.NodeID
+	group  directory.GroupID
+	path   string
+	done   func(*checkpoint.Store, error)
+
+	leaseID  uint64
+	imported *checkpoint.Import
+}
+
+// fetchCheckpoint copies a checkpoint of group at or above minIndex into path.
+// done runs on a worker.
+func (h *Host) fetchCheckpoint(source directory.NodeID, group directory.GroupID, minIndex uint64, path string, done func(*checkpoint.Store, error)) {
+	started := &fetch{host: h, source: source, group: group, path: path, done: done}
+	started.call(checkpointCall{operation: operationOpen, minIndex: minIndex}, 1, started.handleManifest)
+}
+
+// call sends request, and passes the response to handle on a worker.
+func (f *fetch) call(request checkpointCall, attempt int, handle func([]byte) error) {
+	request.group, request.leaseID = f.group, f.leaseID
+	config := &f.host.config
+	config.Endpoint.Call(f.source, peer.MethodCheckpoint, request.encode(), time.Duration(attempt)*fetchCallTimeout, func(response []byte, err error) {
+		if errors.Is(err, peer.ErrNoResponse) && attempt < fetchAttemptCount {
+			f.call(request, attempt+1, handle)
+			return
+		}
+		config.Workers.PostAfter(time.Duration(len(response))*time.Second/fetchBytesPerSecond, func() {
+			if err == nil {
+				err = handle(response)
+			}
+			if err != nil {
+				f.fail(request, err)
+			}
+		})
+	})
+}
+
+func (f *fetch) handleManifest(response []byte) error {
+	reader := codec.NewReader(response)
+	f.leaseID = reader.ReadUint()
+	manifest, err := checkpoint.DecodeManifest(reader.ReadRest())
+	if err != nil {
+		return err
+	}
+	if f.imported, err = checkpoint.NewImport(f.host.config.FS, f.path, manifest); err != nil {
+		return err
+	}
+	return f.requestChunk()
+}
+
+func (f *fetch) requestChunk() error {
+	number, offset, size, isDone := f.imported.GetNextChunk()
+	if !isDone {
+		f.call(checkpointCall{operation: operationRead, fileNumber: number, offset: uint64(offset), size: uint64(size)}, 1, func(chunk []byte) error {
+			if err := f.imported.WriteChunk(chunk); err != nil {
+				return err
+			}
+			return f.requestChunk()
+		})
+		return nil
+	}
+	store, err := f.imported.Finish()
+	if err != nil {
+		return err
+	}
+	f.closeLease(checkpointCall{operation: operationClose})
+	f.done(store, nil)
+	return nil
+}
+
+func (f *fetch) fail(request checkpointCall, err error) {
+	if f.imported != nil {
+		f.imported.Abort()
+	}
+	if request.operation == operationRead && errors.Is(err, codec.ErrCorrupt) {
+		f.closeLease(checkpointCall{operation: operationVerify, fileNumber: request.fileNumber})
+	} else if f.leaseID != 0 {
+		f.closeLease(checkpointCall{operation: operationClose})
+	}
+	f.done(nil, fmt.Errorf("copy the checkpoint of node %d: %w", f.source, err))
+}
+
+// closeLease ignores the response, because the source also expires leases.
+func (f *fetch) closeLease(request checkpointCall) {
+	request.group, request.leaseID = f.group, f.leaseID
+	f.host.config.Endpoint.Call(f.source, peer.MethodCheckpoint, request.encode(), fetchCallTimeout, func([]byte, error) {})
+}

@@ -1,0 +1,208 @@
+package multiraft
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/muralto/cutline/internal/checkpoint"
+	"github.com/muralto/cutline/internal/clock"
+	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/executor"
+	"github.com/muralto/cutline/internal/peer"
+	"github.com/muralto/cutline/internal/wal"
+)
+
+// Config holds the dependencies of a Host.
+type Config struct {
+	FS vfs.FS
+	// Directory holds one subdirectory for the checkpoint of each replica.
+	Directory string
+	Log       *wal.Log
+	Endpoint  *peer.Endpoint
+	Clock     clock.Clock
+	Loops     []executor.Executor
+	// Workers load, copy and delete checkpoints.
+	Workers executor.Executor
+	Random  *rand.Rand
+	Logger  *slog.Logger
+	Load    Loader
+	// IsStalled reports whether the disk is stalled. The node then leads no group.
+	IsStalled func() bool
+	// IsRestored is set if the data directory is a copy, which may be outdated.
+	IsRestored bool
+	// RetainedLogBytes bounds the applied entries that the node keeps in memory for
+	// lagging followers; 0 selects the default.
+	RetainedLogBytes int
+	// PlanChange returns the next membership of a group that this node leads, which
+	// adds a learner, promotes one or removes a replica.
+	PlanChange func(group directory.GroupID, current directory.Membership, isCaughtUp func(directory.ReplicaID) bool) (next directory.Membership, isChanged bool)
+	// OnFailure reports an entry or a checkpoint that this node cannot process.
+	OnFailure func(error)
+	// OnRollback reports that a replica has lost state that it had acknowledged.
+	OnRollback func(error)
+	// ObserveApply, if set, sees each entry before it is applied.
+	ObserveApply func(group directory.GroupID, index, term uint64, data []byte)
+}
+
+const defaultRetainedLogBytes = 1 << 30
+
+// Host runs the replicas of one node. It is safe for concurrent use.
+type Host struct {
+	config Config
+	loops  []*loop
+	// groups is replaced, never modified, under groupsMutex.
+	groups      atomic.Pointer[map[directory.GroupID]*Group]
+	groupsMutex sync.Mutex
+	isDraining  atomic.Bool
+	fetchCount  atomic.Int32
+	source      checkpointSource
+}
+
+// CreateReplica writes the initial checkpoint of the replica of group on node
+// into the directory at path. The replica exists once the caller has appended the
+// returned record to the WAL.
+func CreateReplica(fileSystem vfs.FS, path string, node directory.NodeID, group directory.GroupID, membership directory.Membership, state []byte) (wal.Record, error) {
+	// Starting above index 0 makes a later replica fetch a checkpoint before the log.
+	metadata := checkpoint.Metadata{Index: 1, Term: 1, Membership: membership}
+	initial := replicaImage{
+		id: directory.NewReplicaID(node, membership.Generation), storeNumber: 1, base: metadata,
+		hardState: raftpb.HardState{Term: metadata.Term, Commit: metadata.Index},
+	}
+	store, err := checkpoint.Create(fileSystem, fileSystem.PathJoin(path, getStoreName(group, initial.storeNumber)),
+		checkpoint.Manifest{Metadata: metadata, State: state})
+	if err != nil {
+		return wal.Record{}, fmt.Errorf("create the checkpoint of group %d: %w", group, err)
+	}
+	store.Close()
+	return initial.encode(group), nil
+}
+
+func getStoreName(group directory.GroupID, storeNumber uint64) string {
+	return fmt.Sprintf("%d-%d", group, storeNumber)
+}
+
+// NewHost recovers the replicas in records, which the WAL returned, and registers
+// with the endpoint. An error wraps codec.ErrCorrupt if a record is malformed.
+func NewHost(config Config, records map[directory.GroupID][]wal.Record) (*Host, error) {
+	config.RetainedLogBytes = cmp.Or(config.RetainedLogBytes, defaultRetainedLogBytes)
+	h := &Host{config: config}
+	h.source.host = h
+	h.groups.Store(&map[directory.GroupID]*Group{})
+	for _, loopExecutor := range config.Loops {
+		h.loops = append(h.loops, &loop{
+			host: h, executor: loopExecutor, groupsByID: make(map[directory.GroupID]*Group),
+			// Nothing runs on the loop before Start posts the first flush.
+			isFlushScheduled: true,
+			random: rand.New(rand.NewPCG(config.Random.Uint64(), config.Random.Uint64())),
+		})
+	}
+	usedStores := make(map[string]bool)
+	for _, id := range slices.Sorted(maps.Keys(records)) {
+		image, err := replayRecords(records[id])
+		if err != nil {
+			return nil, fmt.Errorf("recover group %d from the WAL: %w", id, err)
+		}
+		h.getLoop(id).addGroup(id, image)
+		usedStores[getStoreName(id, image.storeNumber)] = true
+	}
+	if err := h.removeUnusedStores(usedStores); err != nil {
+		return nil, err
+	}
+	config.Endpoint.Subscribe(peer.KindGroup, h.handleMessages)
+	config.Endpoint.SubscribeLoss(func(node directory.NodeID) {
+		for _, each := range h.loops {
+			each.executor.Post(func() { each.handlePeerLoss(node) })
+		}
+	})
+	config.Endpoint.Serve(peer.MethodCheckpoint, h.source.handleCall)
+	return h, nil
+}
+
+func (h *Host) removeUnusedStores(usedStores map[string]bool) error {
+	fileSystem := h.config.FS
+	if err := fileSystem.MkdirAll(h.config.Directory, 0o700); err != nil {
+		return err
+	}
+	names, err := fileSystem.List(h.config.Directory)
+	for _, name := range names {
+		if !usedStores[name] {
+			err = errors.Join(err, fileSystem.RemoveAll(fileSystem.PathJoin(h.config.Directory, name)))
+		}
+	}
+	return err
+}
+
+// Start loads the checkpoints and begins to tick.
+func (h *Host) Start() {
+	for _, each := range h.loops {
+		each.executor.Post(each.flush)
+		each.executor.Post(each.tick)
+		executor.Repeat(each.executor, tickInterval, each.tick)
+	}
+	executor.Repeat(h.config.Workers, leaseTimeout/2, h.source.expireLeases)
+}
+
+func (h *Host) getLoop(id directory.GroupID) *loop { return h.loops[h.getLoopIndex(id)] }
+
+// getLoopIndex hashes id, because placement assigns nodes by a cell's ordinal too.
+func (h *Host) getLoopIndex(id directory.GroupID) int {
+	return int(uint64(uint32(id)*0x9e3779b9) * uint64(len(h.loops)) >> 32)
+}
+
+// GetGroup returns the local replica of a group, or nil.
+func (h *Host) GetGroup(id directory.GroupID) *Group { return (*h.groups.Load())[id] }
+
+// ListGroups returns the local replicas by group ID.
+func (h *Host) ListGroups() []*Group {
+	return slices.SortedFunc(maps.Values(*h.groups.Load()), func(left, right *Group) int { return cmp.Compare(left.id, right.id) })
+}
+
+func (h *Host) registerGroup(group *Group) {
+	h.groupsMutex.Lock()
+	defer h.groupsMutex.Unlock()
+	groups := maps.Clone(*h.groups.Load())
+	groups[group.id] = group
+	h.groups.Store(&groups)
+}
+
+// Drain makes the node transfer its leaderships and accept no new one.
+func (h *Host) Drain() { h.isDraining.Store(true) }
+
+// ReleaseLog makes the groups with ids stop depending on their older WAL records.
+func (h *Host) ReleaseLog(ids []directory.GroupID) {
+	for _, id := range ids {
+		if group := h.GetGroup(id); group != nil {
+			group.loop.executor.Post(func() { group.isCheckpointRequested = true })
+		}
+	}
+}
+
+// handleMessages passes the messages of one frame to their loops.
+func (h *Host) handleMessages(from directory.NodeID, payload []byte) {
+	batches := make([][]message, len(h.loops))
+	err := decodeMessages(payload, func(decoded *message) {
+		if decoded.getSender().GetNode() == from && decoded.getRecipient().GetNode() == h.config.Endpoint.GetNodeID() {
+			index := h.getLoopIndex(decoded.group)
+			batches[index] = append(batches[index], *decoded)
+		}
+	})
+	if err != nil {
+		h.config.Logger.Warn("dropped malformed group messages", "peer", from, "error", err)
+		return
+	}
+	for index, batch := range batches {
+		if len(batch) > 0 {
+			h.loops[index].enqueue(batch, len(payload))
+		}
+	}
+}

@@ -1,0 +1,145 @@
+package multiraft
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+
+	"github.com/muralto/cutline/internal/directory"
+)
+
+const (
+	// maxLagEntries is how far a replica may lag and count as caught up.
+	maxLagEntries = 256
+	// A follower is ready while its heartbeat responses say so, at most readyTimeout apart.
+	readyTimeout = 750 * time.Millisecond
+	// preferredLeaderDelay is how long the preferred leader must be ready before it
+	// gets the leadership back.
+	preferredLeaderDelay = 3 * time.Second
+)
+
+// leaderState is reset with each change of leader.
+type leaderState struct {
+	readiness         map[directory.ReplicaID]readiness
+	isTransferStarted bool
+}
+
+// readiness is an interval during which a follower was ready to lead.
+type readiness struct{ since, until time.Duration }
+
+func (g *Group) tickLeader(now time.Duration) {
+	isDraining := g.host.isDraining.Load()
+	if g.loop.isStalled || g.machine == nil {
+		g.stepDown()
+		return
+	}
+	// Offsetting by the group ID spreads the heartbeats over the ticks.
+	if (g.loop.tickCount+uint64(g.id))%heartbeatTicks == 0 {
+		g.node.Tick()
+		g.markDirty()
+		g.announceReplicas()
+		g.changeMembership(now)
+	} else if !isDraining {
+		return
+	}
+	if g.isTransferring() {
+		return
+	}
+	for index, voter := range g.membership.Load().Voters {
+		isPreferred := index == 0 && now-g.readiness[voter].since >= preferredLeaderDelay
+		if (isDraining || isPreferred) && g.isCaughtUp(voter, now) {
+			g.node.TransferLeader(uint64(voter))
+			g.isTransferStarted = true
+			delete(g.readiness, voter)
+			g.markDirty()
+			return
+		}
+	}
+}
+
+func (g *Group) isTransferring() bool {
+	g.isTransferStarted = g.isTransferStarted && g.node.BasicStatus().LeadTransferee != raft.None
+	return g.isTransferStarted
+}
+
+// stepDown gives up the leadership. The library has no call for that, so it is
+// told that the followers were silent for two CheckQuorum periods.
+func (g *Group) stepDown() {
+	for range 2 {
+		// The library accepts a local message only from a local source, and cannot fail on this one.
+		_ = g.node.Step(raftpb.Message{Type: raftpb.MsgCheckQuorum, From: raft.LocalApplyThread})
+	}
+	g.drainRaft()
+	g.markDirty()
+}
+
+// recordHeartbeatResponse records the readiness of a follower, which sets Reject
+// in its response if it is not ready to lead.
+func (g *Group) recordHeartbeatResponse(m *raftpb.Message, now time.Duration) {
+	follower := directory.ReplicaID(m.From)
+	if m.Reject || !g.IsLeader() {
+		delete(g.readiness, follower)
+		return
+	}
+	if g.readiness == nil {
+		g.readiness = make(map[directory.ReplicaID]readiness)
+	}
+	interval := g.readiness[follower]
+	if now >= interval.until {
+		interval.since = now
+	}
+	g.readiness[follower] = readiness{since: interval.since, until: now + readyTimeout}
+}
+
+// isCaughtUp reports whether follower has a Machine and nearly the whole log.
+func (g *Group) isCaughtUp(follower directory.ReplicaID, now time.Duration) (isCaughtUp bool) {
+	if now >= g.readiness[follower].until || !g.isLive(follower) {
+		return false
+	}
+	g.visitFollowers(func(replica directory.ReplicaID, progress *tracker.Progress) {
+		if replica == follower {
+			isCaughtUp = progress.State == tracker.StateReplicate && progress.Match+maxLagEntries >= g.hardState.Commit
+		}
+	})
+	return isCaughtUp
+}
+
+func (g *Group) visitFollowers(visit func(directory.ReplicaID, *tracker.Progress)) {
+	g.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if id != uint64(g.replicaID) {
+			visit(directory.ReplicaID(id), &progress)
+		}
+	})
+}
+
+// announceReplicas makes the node of a new learner create it, and the node of a
+// voter notice if it has lost it.
+func (g *Group) announceReplicas() {
+	g.visitFollowers(func(replica directory.ReplicaID, progress *tracker.Progress) {
+		if progress.Match == 0 && progress.IsLearner {
+			g.send(replica, kindExpectLearner, raftpb.Message{})
+		} else if progress.Match == 0 {
+			g.send(replica, kindExpectVoter, raftpb.Message{})
+		}
+	})
+}
+
+// reportUnreachable stops the flow of entries to the replica on node until it responds.
+func (g *Group) reportUnreachable(node directory.NodeID) {
+	replicas := g.membership.Load().ListReplicas()
+	if index := slices.IndexFunc(replicas, func(replica directory.ReplicaID) bool { return replica.GetNode() == node }); index >= 0 {
+		g.node.ReportUnreachable(uint64(replicas[index]))
+	}
+}
+
+// offerCheckpoint tells a follower that is behind the log to fetch a checkpoint.
+// The leader keeps no state for the transfer: it probes the follower after each
+// heartbeat, and repeats the offer until a probe succeeds.
+func (g *Group) offerCheckpoint(m *raftpb.Message) {
+	metadata := m.Snapshot.Metadata
+	g.send(directory.ReplicaID(m.To), kindCheckpointOffer, raftpb.Message{Index: metadata.Index, LogTerm: metadata.Term})
+	g.node.ReportSnapshot(m.To, raft.SnapshotFinish)
+}

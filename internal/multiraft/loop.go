@@ -1,0 +1,180 @@
+package multiraft
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/executor"
+	"github.com/muralto/cutline/internal/peer"
+	"github.com/muralto/cutline/internal/wal"
+)
+
+const (
+	tickInterval = 50 * time.Millisecond
+	// maxInboxBytes bounds the received messages that wait for one loop.
+	maxInboxBytes = 256 << 20
+	// maxOutboxBytes is the size at which messages to a peer are sent early.
+	maxOutboxBytes = 1 << 20
+)
+
+// loop batches the work of its groups. Tasks mark groups as dirty; one flush then
+// handles all of them, with one WAL append and one message per peer.
+type loop struct {
+	host       *Host
+	executor   executor.Executor
+	inboxBytes atomic.Int64
+
+	// The remaining fields belong to executor.
+	random           *rand.Rand
+	groups           []*Group
+	groupsByID       map[directory.GroupID]*Group
+	tickCount        uint64
+	isStalled        bool
+	isFlushScheduled bool
+	dirty            []*Group
+	outboxes         []*outbox
+	records          []wal.Record
+	pendingWrites    []pendingWrite
+}
+
+type outbox struct {
+	node   directory.NodeID
+	buffer []byte
+}
+
+// pendingWrite is what follows once the records of a flush are durable.
+type pendingWrite struct {
+	group *Group
+	// responses are dropped if the group has restarted since epoch.
+	epoch     uint64
+	responses []raftpb.Message
+	done      func()
+}
+
+func (l *loop) addGroup(id directory.GroupID, image *replicaImage) *Group {
+	group := newGroup(l, id, image)
+	l.groups, l.groupsByID[id] = append(l.groups, group), group
+	l.host.registerGroup(group)
+	return group
+}
+
+func (l *loop) getNow() time.Duration { return l.host.config.Clock.GetElapsed() }
+
+func (l *loop) tick() {
+	now := l.getNow()
+	l.tickCount++
+	if isStalled := l.host.config.IsStalled(); isStalled != l.isStalled {
+		l.isStalled = isStalled
+		l.host.config.Logger.Warn("disk state changed", "is_stalled", isStalled)
+	}
+	for _, group := range l.groups {
+		group.tick(now)
+	}
+}
+
+func (l *loop) handlePeerLoss(node directory.NodeID) {
+	now := l.getNow()
+	for _, group := range l.groups {
+		group.handlePeerLoss(node, now)
+	}
+	// Campaign before the next tick, but after the other followers have seen the loss.
+	l.executor.PostAfter(firstCampaignDelay, func() {
+		for _, group := range l.groups {
+			group.campaignIfDue(l.getNow())
+		}
+	})
+}
+
+// enqueue is safe for concurrent use.
+func (l *loop) enqueue(messages []message, size int) {
+	if l.inboxBytes.Load() > maxInboxBytes {
+		return
+	}
+	l.inboxBytes.Add(int64(size))
+	l.executor.Post(func() {
+		l.inboxBytes.Add(-int64(size))
+		now := l.getNow()
+		for index := range messages {
+			received := &messages[index]
+			if group := l.groupsByID[received.group]; group == nil {
+				l.handleUnknownReplica(received)
+			} else if group.replicaID == received.getRecipient() {
+				group.handleMessage(received, now)
+			}
+		}
+	})
+}
+
+func (l *loop) handleUnknownReplica(received *message) {
+	switch received.kind {
+	case kindExpectLearner:
+		group := l.addGroup(received.group, &replicaImage{id: received.getRecipient()})
+		group.writeBase(nil)
+		group.logger.Info("created a learner")
+	case kindExpectVoter:
+		l.host.config.OnRollback(fmt.Errorf("voter %v of group %d is not on this disk", received.getRecipient(), received.group))
+	}
+}
+
+func (l *loop) scheduleFlush() {
+	if !l.isFlushScheduled {
+		l.isFlushScheduled = true
+		l.executor.Post(l.flush)
+	}
+}
+
+func (l *loop) flush() {
+	for index := 0; index < len(l.dirty); index++ {
+		group := l.dirty[index]
+		group.process()
+		group.isDirty = false
+	}
+	l.dirty = l.dirty[:0]
+	l.isFlushScheduled = false
+	if writes := l.pendingWrites; len(writes) > 0 {
+		l.host.config.Log.Append(l.records, func() { l.executor.Post(func() { l.finishWrites(writes) }) })
+		l.records, l.pendingWrites = nil, nil
+	}
+	for _, pending := range l.outboxes {
+		l.sendOutbox(pending)
+	}
+}
+
+func (l *loop) finishWrites(writes []pendingWrite) {
+	for _, write := range writes {
+		write.group.pendingWriteCount--
+		if write.epoch == write.group.epoch {
+			write.group.deliverResponses(write.responses)
+		}
+		if write.done != nil {
+			write.done()
+		}
+	}
+}
+
+func (l *loop) send(group directory.GroupID, kind messageKind, m *raftpb.Message) {
+	node := directory.ReplicaID(m.To).GetNode()
+	index := slices.IndexFunc(l.outboxes, func(candidate *outbox) bool { return candidate.node == node })
+	if index < 0 {
+		index, l.outboxes = len(l.outboxes), append(l.outboxes, &outbox{node: node})
+	}
+	pending := l.outboxes[index]
+	pending.buffer = appendMessage(pending.buffer, group, kind, m)
+	if len(pending.buffer) >= maxOutboxBytes {
+		l.sendOutbox(pending)
+	}
+	l.scheduleFlush()
+}
+
+func (l *loop) sendOutbox(pending *outbox) {
+	if len(pending.buffer) > 0 {
+		l.host.config.Endpoint.Send(pending.node, peer.KindGroup, pending.buffer)
+		pending.buffer = pending.buffer[:0]
+	}
+}

@@ -1,0 +1,113 @@
+package multiraft
+
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/muralto/cutline/internal/codec"
+	"github.com/muralto/cutline/internal/directory"
+)
+
+// messageKind tells a Raft message from the host's own, which use the same fields.
+type messageKind uint8
+
+// The values are part of the peer protocol.
+const (
+	kindRaft messageKind = iota
+	// kindReadProbe: Index is the round.
+	kindReadProbe
+	// kindReadReply: Index is the round, Term the sender's term and LogTerm its
+	// membership generation. Commit is a read index, or 0 if the sender has none.
+	kindReadReply
+	kindAdmissionQuery
+	// kindAdmissionReply: Term is the sender's term, Index and LogTerm name its last
+	// entry, and Context is its membership.
+	kindAdmissionReply
+	// kindCheckpointOffer replaces MsgSnap: Index and LogTerm name the checkpoint.
+	kindCheckpointOffer
+	// A leader sends these to a learner or a voter that it has not heard from.
+	kindExpectLearner
+	kindExpectVoter
+	messageKindCount
+)
+
+type message struct {
+	group directory.GroupID
+	kind  messageKind
+	raftpb.Message
+}
+
+func (m *message) getSender() directory.ReplicaID    { return directory.ReplicaID(m.From) }
+func (m *message) getRecipient() directory.ReplicaID { return directory.ReplicaID(m.To) }
+
+func appendMessage(buffer []byte, group directory.GroupID, kind messageKind, m *raftpb.Message) []byte {
+	for _, field := range [...]uint64{uint64(group), uint64(kind), uint64(m.Type), m.From, m.To, m.Term, m.LogTerm, m.Index, m.Commit, m.RejectHint} {
+		buffer = codec.AppendUint(buffer, field)
+	}
+	return appendEntries(codec.AppendBytes(codec.AppendBool(buffer, m.Reject), m.Context), m.Entries)
+}
+
+// decodeMessages calls visit with each message in payload. The message is reused,
+// but its slices are not; they alias payload.
+func decodeMessages(payload []byte, visit func(*message)) error {
+	reader := codec.NewReader(payload)
+	var m message
+	for reader.HasMore() {
+		m.group = directory.GroupID(reader.ReadUint())
+		kind := reader.ReadUint()
+		m.kind, m.Type = messageKind(kind), raftpb.MessageType(reader.ReadUint())
+		m.From, m.To, m.Term, m.LogTerm = reader.ReadUint(), reader.ReadUint(), reader.ReadUint(), reader.ReadUint()
+		m.Index, m.Commit, m.RejectHint = reader.ReadUint(), reader.ReadUint(), reader.ReadUint()
+		m.Reject, m.Context, m.Entries = reader.ReadBool(), reader.ReadBytes(), readEntries(reader)
+		if kind >= uint64(messageKindCount) || m.group < directory.RootGroupID || m.kind == kindRaft && !isValidRaftMessage(&m.Message) {
+			reader.Fail()
+		}
+		if reader.Err() == nil {
+			visit(&m)
+		}
+	}
+	return reader.Err()
+}
+
+func isValidRaftMessage(m *raftpb.Message) bool {
+	switch m.Type {
+	case raftpb.MsgApp:
+		return m.Term != 0 && (len(m.Entries) == 0 || m.Entries[0].Index == m.Index+1)
+	case raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgTimeoutNow,
+		raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp:
+		return m.Term != 0
+	default:
+		return false
+	}
+}
+
+// appendEntries encodes entries, whose indexes are consecutive.
+func appendEntries(buffer []byte, entries []raftpb.Entry) []byte {
+	buffer = codec.AppendUint(buffer, uint64(len(entries)))
+	if len(entries) > 0 {
+		buffer = codec.AppendUint(buffer, entries[0].Index)
+	}
+	for index := range entries {
+		entry := &entries[index]
+		buffer = codec.AppendBool(codec.AppendUint(buffer, entry.Term), entry.Type == raftpb.EntryConfChange)
+		buffer = codec.AppendBytes(buffer, entry.Data)
+	}
+	return buffer
+}
+
+func readEntries(reader *codec.Reader) []raftpb.Entry {
+	entryCount := reader.ReadCount()
+	if entryCount == 0 {
+		return nil
+	}
+	firstIndex := reader.ReadUint()
+	entries := make([]raftpb.Entry, 0, min(entryCount, 1024))
+	for offset := 0; offset < entryCount && reader.Err() == nil; offset++ {
+		entry := raftpb.Entry{Index: firstIndex + uint64(offset), Term: reader.ReadUint()}
+		if reader.ReadBool() {
+			entry.Type = raftpb.EntryConfChange
+		}
+		entry.Data = reader.ReadBytes()
+		entries = append(entries, entry)
+	}
+	return entries
+}

@@ -1,0 +1,146 @@
+package multiraft
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/wal"
+)
+
+// process runs the group until it has nothing left to do without I/O.
+func (g *Group) process() {
+	for {
+		g.drainRaft()
+		g.advanceReads()
+		if g.isFlushRequested {
+			g.isFlushRequested = false
+			if g.machine != nil {
+				g.machine.Flush()
+			}
+		} else if !g.node.HasReady() {
+			g.startReadRound()
+			return
+		}
+	}
+}
+
+func (g *Group) drainRaft() {
+	for g.node.HasReady() {
+		g.handleReady(g.node.Ready())
+	}
+}
+
+func (g *Group) handleReady(ready raft.Ready) {
+	previousTerm := g.hardState.Term
+	if !raft.IsEmptyHardState(ready.HardState) {
+		g.hardState = ready.HardState
+	}
+	leader := g.leader
+	if ready.SoftState != nil {
+		leader = directory.ReplicaID(ready.Lead)
+	}
+	if g.hardState.Term != previousTerm {
+		g.leaderlessTermCount++
+	}
+	if leader != g.leader || g.hardState.Term != previousTerm {
+		g.setLeader(leader)
+	}
+	for index := range ready.Messages {
+		switch m := &ready.Messages[index]; m.Type {
+		case raftpb.MsgStorageAppend:
+			g.appendToLog(m, ready.MustSync)
+		case raftpb.MsgStorageApply:
+			g.applyEntries(m)
+		case raftpb.MsgSnap:
+			g.offerCheckpoint(m)
+		case raftpb.MsgHeartbeatResp:
+			m.Reject = !g.isReadyToLead()
+			g.loop.send(g.id, kindRaft, m)
+		default:
+			g.loop.send(g.id, kindRaft, m)
+		}
+	}
+}
+
+// appendToLog passes entries, term and vote to the WAL. A commit index is written
+// only along with them. The responses wait for every earlier write of the group.
+func (g *Group) appendToLog(m *raftpb.Message, mustSync bool) {
+	if mustSync {
+		mustSucceed(g.storage.Append(m.Entries))
+		size := 48
+		for index := range m.Entries {
+			size += len(m.Entries[index].Data) + 12
+		}
+		if g.machine == nil {
+			g.unloadedLogBytes += size
+		}
+		g.loop.records = append(g.loop.records, wal.Record{Group: g.id, Payload: appendUpdate(make([]byte, 0, size), g.hardState, m.Entries)})
+	}
+	if mustSync || g.pendingWriteCount > 0 && len(m.Responses) > 0 {
+		g.addPendingWrite(m.Responses, nil)
+	} else {
+		g.deliverResponses(m.Responses)
+	}
+}
+
+// writeBase writes the complete Raft state to the WAL, which makes the group's
+// earlier records obsolete. done, if set, runs on the loop once it is durable.
+func (g *Group) writeBase(done func()) {
+	g.loop.records = append(g.loop.records, g.getImage().encode(g.id))
+	g.addPendingWrite(nil, done)
+}
+
+func (g *Group) addPendingWrite(responses []raftpb.Message, done func()) {
+	g.pendingWriteCount++
+	g.loop.pendingWrites = append(g.loop.pendingWrites, pendingWrite{group: g, epoch: g.epoch, responses: responses, done: done})
+	g.loop.scheduleFlush()
+}
+
+func (g *Group) deliverResponses(responses []raftpb.Message) {
+	for index := range responses {
+		if response := &responses[index]; response.To != uint64(g.replicaID) {
+			g.loop.send(g.id, kindRaft, response)
+		} else {
+			// Step fails only for the own response of a replica that was removed.
+			_ = g.node.Step(*response)
+			g.markDirty()
+		}
+	}
+}
+
+// applyEntries applies committed entries. Without a Machine they stay in the log,
+// and the library delivers them again after the restart that installs one.
+func (g *Group) applyEntries(m *raftpb.Message) {
+	if g.machine == nil {
+		return
+	}
+	for index := range m.Entries {
+		entry := &m.Entries[index]
+		if entry.Index != g.applied.index+1 {
+			panic(fmt.Sprintf("group %d: entry %d does not follow applied index %d", g.id, entry.Index, g.applied.index))
+		}
+		if observe := g.host.config.ObserveApply; observe != nil {
+			observe(g.id, entry.Index, entry.Term, entry.Data)
+		}
+		var err error
+		if entry.Type == raftpb.EntryConfChange {
+			err = g.applyMembershipChange(entry.Data)
+		} else if len(entry.Data) > 0 {
+			err = g.machine.Apply(entry.Data)
+		}
+		if err != nil {
+			g.closeMachine()
+			g.host.config.OnFailure(fmt.Errorf("apply entry %d of group %d: %w", entry.Index, g.id, err))
+			return
+		}
+		if entry.Term != g.applied.term {
+			// Probes that the leader received before this commit returned no read index.
+			g.needsRound = true
+		}
+		g.applied = entryID{term: entry.Term, index: entry.Index}
+	}
+	g.deliverResponses(m.Responses)
+}

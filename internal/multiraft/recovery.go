@@ -1,0 +1,207 @@
+package multiraft
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/muralto/cutline/internal/checkpoint"
+	"github.com/muralto/cutline/internal/codec"
+	"github.com/muralto/cutline/internal/directory"
+)
+
+// A replica gets its Machine in one way, whether it restarts, is new, has a corrupt
+// file or is behind the leader's log: it loads a checkpoint, its own or a copy, and
+// restarts the Raft library from it. A copy goes into a new directory, and takes
+// effect with the base record that names it.
+
+const (
+	recoveryRetryInterval = 200 * time.Millisecond
+	// maxFetchCount bounds the concurrent copies into one node.
+	maxFetchCount = 2
+)
+
+type recoveryState struct {
+	isRecovering   bool
+	nextRecoveryAt time.Duration
+	// hasLocalStore is false if the own checkpoint is missing or corrupt.
+	hasLocalStore bool
+	// offered is the checkpoint that the leader needs this replica to reach.
+	offered         entryID
+	failureCount    int
+	lastStoreNumber uint64
+	// unloadedLogBytes is the size of the entries that arrived while there was no Machine.
+	unloadedLogBytes int
+}
+
+// ReportCorruption makes the replica discard its Machine and fetch a checkpoint
+// from a peer. It is safe for concurrent use.
+func (g *Group) ReportCorruption(err error) {
+	g.loop.executor.Post(func() {
+		if g.machine != nil {
+			g.logger.Error("checkpoint is corrupt; fetching a copy", "error", err)
+			g.hasLocalStore = false
+			g.closeMachine()
+		}
+	})
+}
+
+func (g *Group) closeMachine() {
+	if g.machine == nil {
+		return
+	}
+	machine := g.machine
+	g.isLoaded.Store(false)
+	g.store.Close()
+	g.machine, g.store, g.isCheckpointRunning = nil, nil, false
+	for len(g.reads) > 0 {
+		g.finishOldestRead(ErrUnavailable)
+	}
+	machine.Close()
+}
+
+func (g *Group) handleCheckpointOffer(m *message) {
+	g.offered = entryID{term: m.LogTerm, index: m.Index}
+}
+
+func (g *Group) tickRecovery(now time.Duration) {
+	isBehind := g.offered.index > g.hardState.Commit && !g.hasEntry(g.offered)
+	if g.machine != nil && !isBehind || g.isRecovering || now < g.nextRecoveryAt || g.host.config.IsRestored && !g.IsAdmitted() {
+		return
+	}
+	// After an I/O error the own checkpoint and the peers are tried in turn.
+	if g.machine == nil && g.hasLocalStore && g.failureCount%2 == 0 {
+		g.isRecovering = true
+		storeNumber := g.storeNumber
+		g.host.config.Workers.Post(func() {
+			store, err := checkpoint.Open(g.host.config.FS, g.getStorePath(storeNumber))
+			g.loadMachine(storeNumber, store, err)
+		})
+		return
+	}
+	source := g.selectSource()
+	if source == 0 || !g.IsAdmitted() {
+		g.failureCount++
+		return
+	}
+	if g.host.fetchCount.Add(1) > maxFetchCount {
+		g.host.fetchCount.Add(-1)
+		return
+	}
+	g.isRecovering = true
+	g.lastStoreNumber++
+	storeNumber, minIndex := g.lastStoreNumber, max(1, g.base.Index)
+	if isBehind {
+		minIndex = g.offered.index
+	}
+	g.host.fetchCheckpoint(source.GetNode(), g.id, minIndex, g.getStorePath(storeNumber), func(store *checkpoint.Store, err error) {
+		g.loadMachine(storeNumber, store, err)
+		g.host.fetchCount.Add(-1)
+	})
+}
+
+// selectSource returns the leader at first, and each live voter after failures.
+func (g *Group) selectSource() directory.ReplicaID {
+	candidates := slices.DeleteFunc(append([]directory.ReplicaID{g.leader}, g.membership.Load().Voters...), func(replica directory.ReplicaID) bool {
+		return replica == 0 || replica == g.replicaID || !g.isLive(replica)
+	})
+	if len(candidates) == 0 {
+		return 0
+	}
+	return candidates[g.failureCount/2%len(candidates)]
+}
+
+func (g *Group) getStorePath(storeNumber uint64) string {
+	return g.host.config.FS.PathJoin(g.host.config.Directory, getStoreName(g.id, storeNumber))
+}
+
+// loadMachine runs on a worker with the result of opening or fetching a checkpoint.
+func (g *Group) loadMachine(storeNumber uint64, store *checkpoint.Store, err error) {
+	var machine Machine
+	var metadata checkpoint.Metadata
+	if err == nil {
+		version := store.Acquire()
+		metadata = version.Manifest.Metadata
+		version.Release()
+		if machine, err = g.host.config.Load(g, store); err != nil {
+			store.Close()
+		}
+	}
+	g.loop.executor.Post(func() {
+		g.isRecovering = false
+		if err == nil {
+			g.drainRaft()
+			if err = g.checkReplacement(metadata); err == nil {
+				g.installMachine(machine, store, storeNumber, metadata)
+				return
+			}
+			machine.Close()
+			store.Close()
+		}
+		g.handleRecoveryFailure(storeNumber, err)
+	})
+}
+
+func (g *Group) checkReplacement(metadata checkpoint.Metadata) error {
+	if metadata.Index < g.base.Index {
+		return fmt.Errorf("%w: checkpoint at index %d precedes the log, which follows index %d", codec.ErrCorrupt, metadata.Index, g.base.Index)
+	}
+	if g.machine != nil && metadata.Index <= g.applied.index {
+		return fmt.Errorf("checkpoint at index %d is obsolete at applied index %d", metadata.Index, g.applied.index)
+	}
+	return nil
+}
+
+func (g *Group) handleRecoveryFailure(storeNumber uint64, err error) {
+	if errors.Is(err, codec.ErrNewerFormat) {
+		g.host.config.OnFailure(fmt.Errorf("load the checkpoint of group %d: %w", g.id, err))
+	}
+	g.failureCount++
+	g.nextRecoveryAt = g.loop.getNow() + recoveryRetryInterval
+	if g.failureCount&(g.failureCount-1) == 0 {
+		g.logger.Warn("could not load a checkpoint", "failure_count", g.failureCount, "error", err)
+	}
+	if storeNumber != g.storeNumber {
+		g.removeStore(storeNumber)
+	} else if errors.Is(err, codec.ErrCorrupt) {
+		g.hasLocalStore = false
+	}
+}
+
+func (g *Group) installMachine(machine Machine, store *checkpoint.Store, storeNumber uint64, metadata checkpoint.Metadata) {
+	g.closeMachine()
+	image := g.getImage()
+	isLogKept := g.hasEntry(entryID{term: metadata.Term, index: metadata.Index})
+	if isLogKept {
+		image.entries = image.entries[metadata.Index-image.base.Index:]
+		image.hardState.Commit = max(image.hardState.Commit, metadata.Index)
+	} else {
+		image.entries, image.hardState.Commit = nil, metadata.Index
+	}
+	if metadata.Term > image.hardState.Term {
+		image.hardState.Term, image.hardState.Vote = metadata.Term, 0
+	}
+	image.base = metadata
+	g.restartRaft(image)
+
+	if previousNumber := g.storeNumber; storeNumber != previousNumber {
+		g.logger.Info("installed a copied checkpoint", "index", metadata.Index)
+		g.storeNumber = storeNumber
+		g.writeBase(func() { g.removeStore(previousNumber) })
+	} else if !isLogKept {
+		g.writeBase(nil)
+	}
+	g.recoveryState = recoveryState{hasLocalStore: true, lastStoreNumber: g.lastStoreNumber}
+	g.machine, g.store = machine, store
+	g.isLoaded.Store(true)
+	machine.Start()
+}
+
+func (g *Group) removeStore(storeNumber uint64) {
+	g.host.config.Workers.Post(func() {
+		if err := g.host.config.FS.RemoveAll(g.getStorePath(storeNumber)); err != nil {
+			g.logger.Warn("could not remove an obsolete checkpoint until the next start", "error", err)
+		}
+	})
+}

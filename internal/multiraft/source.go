@@ -1,0 +1,164 @@
+package multiraft
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/muralto/cutline/internal/checkpoint"
+	"github.com/muralto/cutline/internal/codec"
+	"github.com/muralto/cutline/internal/directory"
+)
+
+const (
+	// maxLeaseCount bounds the concurrent copies from one node.
+	maxLeaseCount = 4
+	// leaseTimeout ends a copy that makes no progress.
+	leaseTimeout  = 10 * time.Second
+	maxChunkBytes = 1 << 20
+)
+
+// Operations of a checkpointCall. The values are part of the peer protocol.
+const (
+	// operationOpen leases a checkpoint, and returns the lease ID and the manifest.
+	operationOpen = iota
+	operationRead
+	operationClose
+	// operationVerify closes the lease, and reports that the copy of a file had a
+	// wrong checksum.
+	operationVerify
+)
+
+type checkpointCall struct {
+	operation                                   uint64
+	group                                       directory.GroupID
+	minIndex, leaseID, fileNumber, offset, size uint64
+}
+
+func (call checkpointCall) encode() (payload []byte) {
+	for _, field := range []uint64{call.operation, uint64(call.group), call.minIndex, call.leaseID, call.fileNumber, call.offset, call.size} {
+		payload = codec.AppendUint(payload, field)
+	}
+	return payload
+}
+
+func decodeCheckpointCall(payload []byte) (checkpointCall, error) {
+	reader := codec.NewReader(payload)
+	call := checkpointCall{
+		operation: reader.ReadUint(), group: directory.GroupID(reader.ReadUint()), minIndex: reader.ReadUint(),
+		leaseID: reader.ReadUint(), fileNumber: reader.ReadUint(), offset: reader.ReadUint(), size: reader.ReadUint(),
+	}
+	if call.operation > operationVerify || call.size > maxChunkBytes {
+		reader.Fail()
+	}
+	return call, reader.Finish()
+}
+
+// checkpointSource serves the checkpoints of this node to peers that copy them.
+type checkpointSource struct {
+	host *Host
+	// mutex is held during file reads, so it is taken only on workers.
+	mutex      sync.Mutex
+	leases     []*lease
+	leaseCount uint64
+}
+
+// lease keeps the files of a checkpoint while one peer copies them.
+type lease struct {
+	id        uint64
+	holder    directory.NodeID
+	group     *Group
+	version   *checkpoint.Version
+	expiresAt time.Duration
+}
+
+func (s *checkpointSource) handleCall(from directory.NodeID, payload []byte, respond func([]byte, error)) {
+	call, err := decodeCheckpointCall(payload)
+	group, workers := s.host.GetGroup(call.group), s.host.config.Workers
+	switch {
+	case err != nil:
+		respond(nil, err)
+	case group == nil:
+		respond(nil, fmt.Errorf("group %d has no replica here", call.group))
+	case call.operation != operationOpen:
+		workers.Post(func() { respond(s.useLease(call)) })
+	default:
+		group.loop.executor.Post(func() {
+			if !group.IsServing() || group.base.Index < call.minIndex {
+				group.isCheckpointRequested = group.isCheckpointRequested || group.IsServing()
+				respond(nil, fmt.Errorf("group %d has no checkpoint at or above index %d yet", call.group, call.minIndex))
+				return
+			}
+			opened := &lease{holder: from, group: group, version: group.store.Acquire()}
+			workers.Post(func() { respond(s.openLease(opened)) })
+		})
+	}
+}
+
+func (s *checkpointSource) openLease(opened *lease) ([]byte, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// A repeated request gets the lease of the first.
+	if index := slices.IndexFunc(s.leases, func(held *lease) bool { return held.holder == opened.holder && held.group == opened.group }); index >= 0 {
+		if held := s.leases[index]; held.version.Manifest.Index == opened.version.Manifest.Index {
+			opened.version.Release()
+			return s.describeLease(held), nil
+		}
+		s.releaseLease(index)
+	}
+	if len(s.leases) >= maxLeaseCount {
+		opened.version.Release()
+		return nil, fmt.Errorf("%d copies are already running", len(s.leases))
+	}
+	s.leaseCount++
+	opened.id = s.host.config.Endpoint.GetStartID() + s.leaseCount
+	s.leases = append(s.leases, opened)
+	return s.describeLease(opened), nil
+}
+
+func (s *checkpointSource) describeLease(held *lease) []byte {
+	held.expiresAt = s.host.config.Clock.GetElapsed() + leaseTimeout
+	return append(codec.AppendUint(nil, held.id), held.version.Manifest.Encode()...)
+}
+
+func (s *checkpointSource) useLease(call checkpointCall) (chunk []byte, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index := slices.IndexFunc(s.leases, func(held *lease) bool { return held.id == call.leaseID })
+	if index < 0 {
+		return nil, fmt.Errorf("lease %d has ended", call.leaseID)
+	}
+	held := s.leases[index]
+	held.expiresAt = s.host.config.Clock.GetElapsed() + leaseTimeout
+	switch call.operation {
+	case operationRead:
+		chunk = make([]byte, call.size)
+		err = held.version.ReadFileAt(call.fileNumber, chunk, int64(call.offset))
+	case operationVerify:
+		err = held.version.VerifyFile(call.fileNumber)
+	}
+	if errors.Is(err, codec.ErrCorrupt) {
+		held.group.ReportCorruption(err)
+	}
+	if call.operation != operationRead {
+		s.releaseLease(index)
+	}
+	return chunk, err
+}
+
+func (s *checkpointSource) releaseLease(index int) {
+	s.leases[index].version.Release()
+	s.leases = slices.Delete(s.leases, index, index+1)
+}
+
+func (s *checkpointSource) expireLeases() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index := len(s.leases) - 1; index >= 0; index-- {
+		if s.host.config.Clock.GetElapsed() >= s.leases[index].expiresAt {
+			s.releaseLease(index)
+		}
+	}
+}
