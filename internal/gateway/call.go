@@ -1,0 +1,164 @@
+package gateway
+
+import (
+	"bytes"
+	"slices"
+	"sync"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/directory"
+)
+
+const (
+	retryInterval = 4 * time.Millisecond
+	maxRetryDelay = 48 * time.Millisecond
+	// maxRetryBytes bounds the calls that wait for a retry, so that an unavailable cell
+	// cannot use up the admission limit.
+	maxRetryBytes = maxAdmittedBytes / 4
+)
+
+// callScope is how much of an operation's handling falls to this node. The values
+// are part of the peer protocol.
+type callScope uint8
+
+const (
+	// scopeOrigin: the operation came from a client.
+	scopeOrigin callScope = iota
+	// scopeRegion: it came from another region, and is routed and retried within this one.
+	scopeRegion
+	// scopeReplica: it gets one attempt on the local replica.
+	scopeReplica
+)
+
+// call is one operation in progress. It has one attempt at a time, whose owner may modify it.
+type call struct {
+	gateway   *Gateway
+	operation *cutlinev1.Operation
+	id        uint64
+	done      func(*cutlinev1.Result)
+	route     *route
+	// deadline and dueAt are elapsed times. dueAt is when a forwarded attempt times
+	// out, or when the next attempt starts.
+	deadline, dueAt time.Duration
+	// listed holds the rows of the cells that a list has passed.
+	listed *cutlinev1.Result
+
+	requiredNode     directory.NodeID
+	admittedBytes    int32
+	failureCount     int32
+	scope            callScope
+	isRemote         bool
+	isOutcomeUnknown bool
+}
+
+func (c *call) admit() *cutlinev1.Error {
+	g := c.gateway
+	c.admittedBytes = int32(callOverheadBytes + len(c.operation.Key) + len(c.operation.Value))
+	c.isRemote = c.route.remoteNodes != nil
+	isFull := g.admittedBytes.Add(int64(c.admittedBytes)) > maxAdmittedBytes
+	if c.isRemote && g.admittedRemoteBytes.Add(int64(c.admittedBytes)) > maxAdmittedBytes/4 || isFull {
+		return errOverloaded
+	}
+	return nil
+}
+
+var errOverloaded = &cutlinev1.Error{Code: cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED, Message: "too many operations are in progress on this node", RetryAfterMs: 50}
+
+// FinishAttempt ends the call or continues it with another attempt.
+func (c *call) FinishAttempt(result *cutlinev1.Result) {
+	switch code := result.Error.GetCode(); {
+	case c.scope == scopeReplica:
+	case code == cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE || code == cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN:
+		c.isOutcomeUnknown = c.isOutcomeUnknown || code == cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN
+		if c.scheduleRetry() {
+			return
+		}
+	case result.Error == nil && c.scope == scopeOrigin && c.operation.Type == cutlinev1.OperationType_OPERATION_TYPE_LIST:
+		if c.continueList(result) {
+			return
+		}
+	}
+	c.finish(result)
+}
+
+func (c *call) finish(result *cutlinev1.Result) {
+	// Only the cell can settle an earlier attempt, and its errors carry a revision.
+	if err := result.Error; c.isOutcomeUnknown && err != nil && result.Revision == 0 && err.Code != cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN {
+		result = newFailure(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "an attempt may have taken effect; the last one failed: %s", err.Message)
+	}
+	c.gateway.admittedBytes.Add(-int64(c.admittedBytes))
+	if c.isRemote {
+		c.gateway.admittedRemoteBytes.Add(-int64(c.admittedBytes))
+	}
+	result.Id = c.id
+	c.done(result)
+}
+
+// continueList prepends the earlier rows to result, and reports whether the list
+// goes on in the next cell.
+func (c *call) continueList(result *cutlinev1.Result) bool {
+	remainingCount := int(c.operation.Limit) - len(result.Rows)
+	if c.listed != nil {
+		result.Rows, result.Revision = append(c.listed.Rows, result.Rows...), max(result.Revision, c.listed.Revision)
+	}
+	if remainingCount <= 0 || len(result.NextKey) == 0 || !bytes.Equal(result.NextKey, c.route.cell.Range.End) || result.SizeVT() >= cutlinev1.PageBytes {
+		return false
+	}
+	batch := c.gateway.newBatch(1)
+	c.listed, c.route, c.failureCount = result, batch.routes.findRoute(result.NextKey), 0
+	c.operation = &cutlinev1.Operation{Type: c.operation.Type, Key: result.NextKey, End: c.operation.End, Limit: uint32(remainingCount)}
+	batch.attempt(c)
+	batch.submit()
+	return true
+}
+
+// retryQueue holds the calls between two attempts. It has one timer for all of them.
+type retryQueue struct {
+	mutex     sync.Mutex
+	calls     []*call
+	sizeBytes int
+}
+
+func getRetryDelay(failureCount int) time.Duration {
+	return min(time.Duration(failureCount)*retryInterval, maxRetryDelay)
+}
+
+func (c *call) scheduleRetry() bool {
+	g := c.gateway
+	c.dueAt = g.config.Clock.GetElapsed() + getRetryDelay(int(c.failureCount))
+	c.failureCount++
+	isExpired := c.operation.Deadline != 0 && g.GetClusterTime() > c.operation.Deadline
+	g.retries.mutex.Lock()
+	defer g.retries.mutex.Unlock()
+	if c.dueAt+retryInterval >= c.deadline || isExpired || g.retries.sizeBytes > maxRetryBytes {
+		return false
+	}
+	g.retries.calls, g.retries.sizeBytes = append(g.retries.calls, c), g.retries.sizeBytes+int(c.admittedBytes)
+	if len(g.retries.calls) == 1 {
+		g.config.Loop.PostAfter(retryInterval, g.runRetries)
+	}
+	return true
+}
+
+func (g *Gateway) runRetries() {
+	batch := g.newBatch(0)
+	var due []*call
+	g.retries.mutex.Lock()
+	g.retries.calls = slices.DeleteFunc(g.retries.calls, func(c *call) bool {
+		if c.dueAt > batch.now {
+			return false
+		}
+		due, g.retries.sizeBytes = append(due, c), g.retries.sizeBytes-int(c.admittedBytes)
+		return true
+	})
+	if len(g.retries.calls) > 0 {
+		g.config.Loop.PostAfter(retryInterval, g.runRetries)
+	}
+	g.retries.mutex.Unlock()
+	for _, c := range due {
+		c.route = batch.routes.findRoute(c.operation.Key)
+		batch.attempt(c)
+	}
+	batch.submit()
+}

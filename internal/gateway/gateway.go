@@ -1,0 +1,198 @@
+// Package gateway handles client requests on any node: it validates and admits
+// them, routes them to a replica, and retries them until their timeout.
+//
+// A write keeps its request ID and deadline on every attempt, so it takes effect at
+// most once. It ends as refused only if no attempt can have been proposed.
+//
+// All methods are safe for concurrent use and never block. Each done callback runs
+// exactly once, on any goroutine and possibly inline, and must not block.
+package gateway
+
+import (
+	"encoding/binary"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/clock"
+	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/executor"
+	"github.com/muralto/cutline/internal/multiraft"
+	"github.com/muralto/cutline/internal/peer"
+	"github.com/muralto/cutline/internal/replica"
+)
+
+const (
+	// maxAdmittedBytes bounds the operations in progress, each counted with
+	// callOverheadBytes. Operations for other regions may use a quarter of it, so that
+	// they never crowd out local ones.
+	maxAdmittedBytes  = 256 << 20
+	callOverheadBytes = 1 << 10
+	// A write waits while its after_revision is more than maxRevisionLead ahead of
+	// cluster time, which bounds how far revisions can run ahead.
+	maxRevisionLead = int64(time.Second / time.Microsecond)
+	// maxClockSkew is the lead above which a time from a caller is invalid.
+	maxClockSkew = int64(5 * time.Second / time.Microsecond)
+)
+
+// Root resolves snapshots.
+type Root interface {
+	GetCut(request *cutlinev1.GetCutRequest, timeout time.Duration, done func(*cutlinev1.Cut, error))
+	GetPin(name string, timeout time.Duration, done func(*cutlinev1.Pin, error))
+}
+
+// Config holds the dependencies of a Gateway.
+type Config struct {
+	Endpoint *peer.Endpoint
+	Host     *multiraft.Host
+	Replicas *replica.Manager
+	Root     Root
+	Clock    clock.Clock
+	Loop     executor.Executor
+	// Random is used only during New.
+	Random *rand.Rand
+}
+
+// Gateway is the request handler of one node.
+type Gateway struct {
+	config Config
+	self   directory.NodeID
+	routes atomic.Pointer[routingTable]
+
+	admittedBytes       atomic.Int64
+	admittedRemoteBytes atomic.Int64
+	requestIDPrefix     uint64
+	requestCount        atomic.Uint64
+
+	retries    retryQueue
+	linksMutex sync.RWMutex
+	// links is indexed by node ID.
+	links []*link
+}
+
+// New returns a Gateway that is registered with config.Endpoint.
+func New(config Config, initial *directory.Directory) *Gateway {
+	g := &Gateway{config: config, self: config.Endpoint.GetNodeID(), requestIDPrefix: config.Random.Uint64()}
+	g.SetDirectory(initial)
+	config.Endpoint.Subscribe(peer.KindForward, g.handleForwarded)
+	config.Endpoint.Subscribe(peer.KindForwardReply, g.handleReplies)
+	config.Endpoint.SubscribeLoss(g.handlePeerLoss)
+	config.Endpoint.Serve(peer.MethodReadPage, g.servePage)
+	config.Endpoint.Serve(peer.MethodStatus, g.serveStatus)
+	executor.Repeat(config.Loop, forwardCheckInterval, g.expireForwards)
+	return g
+}
+
+// GetClusterTime returns the node's cluster time, or 0 while it is not valid.
+func (g *Gateway) GetClusterTime() int64 {
+	if now, isValid := g.config.Clock.GetClusterTime(); isValid {
+		return now
+	}
+	return 0
+}
+
+// Execute runs independent operations, of which it takes ownership, and calls done
+// with the result of each.
+func (g *Gateway) Execute(operations []*cutlinev1.Operation, done func(*cutlinev1.Result)) {
+	calls := make([]call, len(operations))
+	batch := g.newBatch(len(operations))
+	for index, operation := range operations {
+		calls[index] = call{operation: operation, id: operation.GetId(), done: done}
+		batch.start(&calls[index], cutlinev1.GetTimeout(operation.GetTimeoutMs()))
+	}
+	batch.submit()
+}
+
+// execute runs one operation, on the replica of target unless that is 0.
+func (g *Gateway) execute(operation *cutlinev1.Operation, target directory.NodeID, timeout time.Duration, done func(*cutlinev1.Result)) {
+	batch := g.newBatch(1)
+	batch.start(&call{operation: operation, requiredNode: target, done: done}, timeout)
+	batch.submit()
+}
+
+// batch dispatches calls that arrived together.
+type batch struct {
+	gateway     *Gateway
+	routes      *routingTable
+	now         time.Duration
+	clusterTime int64
+	attempts    []replica.Attempt
+}
+
+func (g *Gateway) newBatch(capacity int) batch {
+	return batch{
+		gateway: g, routes: g.routes.Load(), now: g.config.Clock.GetElapsed(), clusterTime: g.GetClusterTime(),
+		attempts: make([]replica.Attempt, 0, capacity),
+	}
+}
+
+// start validates and admits a new call, and makes its first attempt.
+func (b *batch) start(c *call, timeout time.Duration) {
+	c.gateway, c.deadline = b.gateway, b.now+timeout
+	err := c.operation.Validate()
+	if err == nil {
+		c.route = b.routes.findRoute(c.operation.Key)
+		err = c.admit()
+	}
+	if err != nil {
+		c.finish(&cutlinev1.Result{Error: err})
+		return
+	}
+	if c.operation.Type == cutlinev1.OperationType_OPERATION_TYPE_LIST && c.operation.Limit == 0 {
+		c.operation.Limit = cutlinev1.DefaultListRows
+	}
+	b.attempt(c)
+}
+
+// attempt passes c to a local replica or to a peer.
+func (b *batch) attempt(c *call) {
+	if c.operation.Type.IsWrite() && c.scope == scopeOrigin {
+		if err := b.prepareWrite(c); err != nil {
+			c.FinishAttempt(&cutlinev1.Result{Error: err})
+			return
+		}
+	}
+	switch target, scope := b.gateway.selectTarget(c); target {
+	case 0:
+		c.FinishAttempt(newFailure(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "no node of cell %d in region %s is reachable", c.route.cell.ID, c.route.cell.Region))
+	case b.gateway.self:
+		b.attempts = append(b.attempts, replica.Attempt{Cell: c.route.cell.ID, Operation: c.operation, Done: c})
+	default:
+		b.gateway.getLink(target).forward(c, scope, b.now)
+	}
+}
+
+func (b *batch) submit() {
+	if len(b.attempts) > 0 {
+		b.gateway.config.Replicas.Submit(b.attempts)
+	}
+}
+
+// prepareWrite checks the times in a write, and adds a request ID if it has none.
+func (b *batch) prepareWrite(c *call) *cutlinev1.Error {
+	operation, now := c.operation, b.clusterTime
+	switch {
+	case now == 0:
+		return errClockNotValid
+	case operation.AfterRevision > now+maxClockSkew:
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "after_revision %d is far ahead of cluster time %d", operation.AfterRevision, now)
+	case operation.Deadline > now+cutlinev1.MaxTimeout.Microseconds()+maxClockSkew:
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "deadline %d is more than %v ahead of cluster time %d", operation.Deadline, cutlinev1.MaxTimeout, now)
+	case operation.AfterRevision > now+maxRevisionLead:
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "after_revision %d is ahead of cluster time %d", operation.AfterRevision, now)
+	}
+	if len(operation.RequestId) == 0 {
+		id := binary.LittleEndian.AppendUint64(make([]byte, 0, cutlinev1.RequestIDBytes), b.gateway.requestIDPrefix)
+		operation.RequestId = binary.LittleEndian.AppendUint64(id, b.gateway.requestCount.Add(1))
+		operation.Deadline = now + (c.deadline - b.now).Microseconds() + 2*maxRevisionLead
+	}
+	return nil
+}
+
+var errClockNotValid = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "no regional peer has confirmed this node's clock yet")
+
+func newFailure(code cutlinev1.ErrorCode, format string, arguments ...any) *cutlinev1.Result {
+	return &cutlinev1.Result{Error: cutlinev1.Errorf(code, format, arguments...)}
+}

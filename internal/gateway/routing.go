@@ -1,0 +1,100 @@
+package gateway
+
+import (
+	"sync/atomic"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/directory"
+)
+
+// routingTable holds a route for each cell of a directory.
+type routingTable struct {
+	directory *directory.Directory
+	routes    []route
+}
+
+// route holds hints. The replica validates whatever reaches it.
+type route struct {
+	cell *directory.Cell
+	// remoteNodes are the nodes of the cell's region; nil if that is this node's region.
+	remoteNodes []directory.NodeID
+	// leaderHint is the leader that a peer named last, or 0.
+	leaderHint atomic.Uint32
+}
+
+// SetDirectory replaces the routes.
+func (g *Gateway) SetDirectory(current *directory.Directory) {
+	table := &routingTable{directory: current, routes: make([]route, len(current.Cells))}
+	nodesByRegion := map[string][]directory.NodeID{current.GetNode(g.self).Region: nil}
+	for index := range current.Cells {
+		cell := &current.Cells[index]
+		if _, found := nodesByRegion[cell.Region]; !found {
+			nodesByRegion[cell.Region] = current.ListRegionNodes(cell.Region)
+		}
+		table.routes[index].cell, table.routes[index].remoteNodes = cell, nodesByRegion[cell.Region]
+	}
+	g.routes.Store(table)
+}
+
+func (t *routingTable) findRoute(key []byte) *route { return &t.routes[t.directory.FindCellIndex(key)] }
+
+// findReplicaNode returns the node with name, which must host a replica of cell.
+func (t *routingTable) findReplicaNode(name string, cell *directory.Cell) (directory.NodeID, error) {
+	node := t.directory.FindNodeByName(name)
+	if node == nil {
+		return 0, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "replica %q is not a node of this cluster", name)
+	}
+	if cell.Membership.HasNode(node.ID) {
+		return node.ID, nil
+	}
+	for _, member := range cell.Membership.ListReplicas() {
+		if t.directory.GetNode(member.GetNode()).Name == name {
+			return 0, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the replica of cell %d on node %q is being rebuilt", cell.ID, name)
+		}
+	}
+	return 0, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "node %q has no replica of cell %d, which owns %v", name, cell.ID, cell.Range)
+}
+
+// selectTarget returns the node for the next attempt of c, or 0 if none is
+// reachable, and the scope that the call has there.
+func (g *Gateway) selectTarget(c *call) (directory.NodeID, callScope) {
+	endpoint, rotation := g.config.Endpoint, int(g.self)+int(c.failureCount)
+	switch {
+	case c.scope == scopeReplica:
+		return g.self, scopeReplica
+	case c.requiredNode != 0 && endpoint.IsLive(c.requiredNode):
+		return c.requiredNode, scopeReplica
+	case c.requiredNode != 0:
+		return 0, scopeReplica
+	case c.route.remoteNodes != nil && c.scope == scopeOrigin:
+		nodes := c.route.remoteNodes
+		return g.selectLiveNode(len(nodes), rotation, func(index int) directory.NodeID { return nodes[index] }), scopeRegion
+	}
+	leader := directory.NodeID(c.route.leaderHint.Load())
+	if group := g.config.Host.GetGroup(c.route.cell.ID); group != nil && group.GetLeader() != 0 {
+		if !c.operation.Type.IsWrite() && group.IsServing() && c.failureCount == 0 {
+			return g.self, scopeReplica
+		}
+		leader = group.GetLeader()
+	}
+	// Every third retry ignores the known leader, which may be deposed.
+	if leader != 0 && c.failureCount%3 != 2 && endpoint.IsLive(leader) {
+		return leader, scopeReplica
+	}
+	return g.selectVoter(c.route.cell, int(c.failureCount+c.failureCount/3)), scopeReplica
+}
+
+// selectVoter returns the first live voter of cell from index rotation on, or 0.
+func (g *Gateway) selectVoter(cell *directory.Cell, rotation int) directory.NodeID {
+	voters := cell.Membership.Voters
+	return g.selectLiveNode(len(voters), rotation, func(index int) directory.NodeID { return voters[index].GetNode() })
+}
+
+func (g *Gateway) selectLiveNode(nodeCount, rotation int, getNode func(index int) directory.NodeID) directory.NodeID {
+	for offset := range nodeCount {
+		if node := getNode((rotation + offset) % nodeCount); g.config.Endpoint.IsLive(node) {
+			return node
+		}
+	}
+	return 0
+}
