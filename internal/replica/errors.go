@@ -24,6 +24,11 @@ func newOverloadedError(format string, arguments ...any) *cutlinev1.Error {
 	return err
 }
 
+// cloneError copies a refusal, because each result owns its error.
+func cloneError(err *cutlinev1.Error) *cutlinev1.Error {
+	return &cutlinev1.Error{Code: err.Code, Message: err.Message, RetryAfterMs: err.RetryAfterMs}
+}
+
 func (r *replica) newClosedError() *cutlinev1.Error {
 	return newUnavailableError("the replica of cell %d is closed", r.id)
 }

@@ -42,7 +42,7 @@ func (a *Attempt) getRequestBytes() int {
 // failAttempts finishes each attempt with its own copy of err.
 func failAttempts(attempts []Attempt, err *cutlinev1.Error) {
 	for index := range attempts {
-		attempts[index].finishWithError(err.CloneVT())
+		attempts[index].finishWithError(cloneError(err))
 	}
 }
 

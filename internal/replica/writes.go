@@ -66,7 +66,7 @@ func (r *replica) checkWrite(operationType cutlinev1.OperationType) *cutlinev1.E
 	}
 	if operationType != cutlinev1.OperationType_OPERATION_TYPE_DELETE && r.config.CheckGrowth != nil {
 		if err := r.config.CheckGrowth(); err != nil {
-			return err.CloneVT()
+			return cloneError(err)
 		}
 	}
 	return r.checkFlushBacklog()
