@@ -104,6 +104,7 @@ type Operation struct {
 	Call          Timestamp  `json:"call"`
 	Return        Timestamp  `json:"return"`
 	Outcome       Outcome    `json:"outcome"`
+	Error         string     `json:"error,omitempty"`
 	// Revision is that of the write, or that at which the request was evaluated.
 	Revision int64 `json:"revision,omitempty"`
 	Counter  int64 `json:"counter,omitempty"`
@@ -127,6 +128,7 @@ type SnapshotRead struct {
 	Return  Timestamp `json:"return"`
 	// Outcome is OutcomeOK, without rows, for a get of an absent key.
 	Outcome Outcome `json:"outcome"`
+	Error   string  `json:"error,omitempty"`
 	Rows    []Row   `json:"rows,omitempty"`
 }
 
@@ -200,6 +202,9 @@ func (o *Operation) Finish(result *cutlinev1.Result, now Timestamp) {
 	o.Revision, o.Counter = max(result.Revision, result.Error.GetRevision()), result.Counter
 	if result.Error != nil {
 		o.Outcome = ClassifyError(result.Error)
+	}
+	if !o.isAnswered() {
+		o.Error = result.Error.GetMessage()
 	}
 	o.Rows = ConvertRows(result.Rows...)
 	if o.Kind == KindGet && result.Row != nil {

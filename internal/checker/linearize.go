@@ -56,7 +56,7 @@ func (v *verifier) checkRealTimeOrder(key *keyHistory) {
 
 // checkRevisionOrder checks that every response for key, including those of snapshot
 // reads, shows exactly the writes at or below the revision at which it was evaluated.
-// The write at revision R has index 2R in that order, and reads at R have 2R+1.
+// The write at revision R has the sort key 2R, and reads at R have 2R+1.
 func (v *verifier) checkRevisionOrder(key *keyHistory) {
 	var steps []*step
 	for _, write := range key.writes {
@@ -75,21 +75,24 @@ func (v *verifier) checkRevisionOrder(key *keyHistory) {
 		}
 	}
 	slices.SortStableFunc(steps, func(a, b *step) int { return cmp.Compare(a.start, b.start) })
-	steps = removeRepeatedReads(steps)
-	// Steps with one index see the same state, so any order of them will do. Giving
-	// them one avoids a search of all orders.
-	for index, current := range steps {
-		if index > 0 && current.start == steps[index-1].end && current.read != nil && steps[index-1].read != nil &&
-			!isSameRow(current.read.row, steps[index-1].read.row) {
-			v.report.addViolation(current.read.getPromise(), "reads of key %q at one position differ: %v; %v", key.key, steps[index-1], current)
+	for index := 1; index < len(steps); index++ {
+		previous, current := steps[index-1], steps[index]
+		if previous.start == current.start && previous.read != nil && current.read != nil && !isSameRead(previous, current) {
+			v.report.addViolation(current.read.getPromise(), "reads of key %q at one position differ: %v; %v", key.key, previous, current)
 			return
 		}
-		current.end = current.start
 	}
+	// Steps at one position see the same state, so any order of them is valid. Numbering
+	// the steps from 1 avoids a search of all such orders.
+	steps = removeRepeatedReads(steps)
+	var returns []revisionEvent
 	for index, current := range steps {
 		current.start, current.end = int64(index+1), int64(index+1)
+		returns = append(returns, revisionEvent{current.getReturn(), current.end})
 	}
-	rejected := v.searchOrder(key, steps, func(*Operation) int64 { return 0 })
+	// A write follows every step that returned before it was sent.
+	lastReturned := newRevisionMaximum(returns)
+	rejected := v.searchOrder(key, steps, func(write *Operation) int64 { return lastReturned.getBefore(write.Call) + 1 })
 	if rejected == nil {
 		return
 	}
@@ -223,6 +226,13 @@ func (s searchState) applyStep(current *step) (next searchState, isPossible bool
 		s.appliedUnknown |= current.unknownBit
 	}
 	return s, isPossible
+}
+
+func (s *step) getReturn() Timestamp {
+	if s.read != nil {
+		return s.read.getReturn()
+	}
+	return s.write.Return
 }
 
 func (s *step) String() string {

@@ -14,12 +14,14 @@ type register struct {
 	createRevision int64
 	// floor is exceeded by the next write, and by revision while that is unknown.
 	floor int64
+	// absentFrom is the lowest revision that the delete of an absent key can have.
+	absentFrom int64
 }
 
 // applyRead applies a read that returned row, or nil, at position.
 func (r register) applyRead(row *Row, position int64) (register, bool) {
 	if row == nil {
-		return r.raiseFloor(position), !r.isPresent
+		return r.raiseFloor(position), !r.isPresent && (position < 0 || position >= r.absentFrom)
 	}
 	r, isPossible := r.bindRevision(row.Revision)
 	if r.createRevision == 0 && row.CreateRevision < row.Revision {
@@ -51,7 +53,7 @@ func (r register) applyWrite(write *Operation) (register, bool) {
 	}
 	switch write.Kind {
 	case KindDelete:
-		return register{floor: max(r.floor, revision)}, isPossible && r.isPresent
+		return register{floor: max(r.floor, revision), absentFrom: max(r.floor+1, revision)}, isPossible && r.isPresent
 	case KindIncrement:
 		sum, isInBounds := r.addDelta(write)
 		isPossible = isPossible && isInBounds && (write.Outcome == OutcomeUnknown || sum == write.Counter)
@@ -86,7 +88,7 @@ func (r register) addDelta(increment *Operation) (int64, bool) {
 
 func (r register) storeValue(value ByteString, revision int64) register {
 	if !r.isPresent {
-		r.createRevision = revision
+		r.createRevision, r.absentFrom = revision, 0
 	}
 	r.isPresent, r.value, r.revision, r.floor = true, value, revision, max(r.floor, revision)
 	r.version++
