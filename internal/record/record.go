@@ -1,7 +1,7 @@
 // Package record defines one version of a key, its binary encoding, and the
 // digest of a set of rows.
 //
-// An encoded record is its length-prefixed key, then its length-prefixed body. A
+// A record is stored as its key and a body; the container delimits both. A
 // body is a varint of flags, the revision, the distance from the create revision,
 // the version, the principal, and the value, which extends to the end. An optional
 // field is added with a new flag; a decoder rejects flags that it does not know.
@@ -35,18 +35,11 @@ const (
 	knownFlags = flagDeleted
 )
 
-// MaxOverheadBytes bounds the bytes that AppendTo adds to the key and the value.
-const MaxOverheadBytes = 1 + 3*binary.MaxVarintLen64 + 3*binary.MaxVarintLen32
+// MaxHeaderBytes bounds the bytes that AppendBody adds to the value.
+const MaxHeaderBytes = 1 + 3*binary.MaxVarintLen64 + binary.MaxVarintLen32
 
-// AppendTo appends the encoding of r to buffer.
-func (r *Record) AppendTo(buffer []byte) []byte {
-	var storage [MaxOverheadBytes]byte
-	header := r.appendHeader(storage[:0])
-	buffer = codec.AppendUint(codec.AppendBytes(buffer, r.Key), uint64(len(header)+len(r.Value)))
-	return append(append(buffer, header...), r.Value...)
-}
-
-func (r *Record) appendHeader(buffer []byte) []byte {
+// AppendBody appends the encoding of every field but Key to buffer.
+func (r *Record) AppendBody(buffer []byte) []byte {
 	var flags uint64
 	if r.Deleted {
 		flags |= flagDeleted
@@ -55,18 +48,10 @@ func (r *Record) appendHeader(buffer []byte) []byte {
 	buffer = codec.AppendUint(buffer, uint64(r.Revision))
 	buffer = codec.AppendUint(buffer, uint64(r.Revision-r.CreateRevision))
 	buffer = codec.AppendUint(buffer, r.Version)
-	return codec.AppendUint(buffer, uint64(r.Principal))
+	return append(codec.AppendUint(buffer, uint64(r.Principal)), r.Value...)
 }
 
-// Split returns the key and the body of the encoded record at the start of buffer,
-// and the bytes that follow it. All three alias buffer.
-func Split(buffer []byte) (key, body, rest []byte, err error) {
-	reader := codec.NewReader(buffer)
-	key, body, rest = reader.ReadBytes(), reader.ReadBytes(), reader.ReadRest()
-	return key, body, rest, reader.Err()
-}
-
-// DecodeBody sets r from a key and a body that Split returned. Key and Value alias
+// DecodeBody sets r from key and from what AppendBody wrote. Key and Value alias
 // the arguments. Its error wraps codec.ErrCorrupt or codec.ErrNewerFormat.
 func (r *Record) DecodeBody(key, body []byte) error {
 	reader := codec.NewReader(body)

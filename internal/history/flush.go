@@ -1,0 +1,87 @@
+package history
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/muralto/cutline/internal/checkpoint"
+)
+
+// Flush is a capture of the unflushed versions. It needs no release if it never runs.
+type Flush struct {
+	history  *History
+	revision int64
+	segments []segment
+}
+
+// StartFlush captures everything that was appended, and declares the history
+// complete through revision, which must not be below any earlier revision.
+func (h *History) StartFlush(revision int64) *Flush {
+	if revision < max(h.lastRevision, h.sealedRevision) {
+		panic(fmt.Sprintf("history %v: flush through revision %d after revision %d and a flush through %d",
+			h.config.Range, revision, h.lastRevision, h.sealedRevision))
+	}
+	h.sealedRevision = revision
+	h.sealedMutex.Lock()
+	defer h.sealedMutex.Unlock()
+	if h.active.size > 0 {
+		h.sealed = append(slices.Clip(h.sealed), h.active)
+		h.active = segment{}
+	}
+	return &Flush{history: h, revision: revision, segments: h.sealed}
+}
+
+// Run writes the delta, then stores it atomically with metadata and the caller's
+// state. After an error the versions stay in memory, and the next flush covers them.
+func (f *Flush) Run(metadata checkpoint.Metadata, state []byte) error {
+	h := f.history
+	h.flushMutex.Lock()
+	defer h.flushMutex.Unlock()
+	previous := h.layout.Load().progress
+	if f.revision < previous.flushedRevision {
+		return fmt.Errorf("flush through revision %d follows a flush through %d", f.revision, previous.flushedRevision)
+	}
+	if err := h.prepareWrite(); err != nil {
+		return err
+	}
+	next := progress{headRevision: previous.headRevision, flushedRevision: f.revision}
+	var files []checkpoint.File
+	if segments := selectSegmentsAfter(f.segments, previous.headRevision); len(segments) > 0 {
+		next.headRevision = segments[len(segments)-1].lastRevision
+		delta := description{afterRevision: previous.headRevision, revision: next.headRevision}
+		file, err := h.writeFile(delta, listSegmentSources(segments))
+		if err != nil {
+			return fmt.Errorf("flush through revision %d: %w", f.revision, err)
+		}
+		files = append(files, file)
+	}
+	err := h.updateManifest(func(manifest *checkpoint.Manifest) {
+		manifest.Metadata = metadata
+		manifest.State = next.encodeState(state)
+		manifest.Files = append(manifest.Files, files...)
+	})
+	if err != nil {
+		return fmt.Errorf("flush through revision %d: %w", f.revision, err)
+	}
+	h.dropSegments(next.headRevision)
+	return nil
+}
+
+// selectSegmentsAfter returns the suffix of segments that is newer than revision.
+func selectSegmentsAfter(segments []segment, revision int64) []segment {
+	for len(segments) > 0 && segments[0].lastRevision <= revision {
+		segments = segments[1:]
+	}
+	return segments
+}
+
+func (h *History) dropSegments(headRevision int64) {
+	h.sealedMutex.Lock()
+	defer h.sealedMutex.Unlock()
+	remaining := selectSegmentsAfter(h.sealed, headRevision)
+	for _, flushed := range h.sealed[:len(h.sealed)-len(remaining)] {
+		h.unflushedBytes.Add(-int64(flushed.size))
+	}
+	// A new array lets the collector free the flushed segments.
+	h.sealed = append([]segment(nil), remaining...)
+}

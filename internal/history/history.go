@@ -1,0 +1,177 @@
+// Package history stores the versions of one cell's keys, and reads them at any
+// retained position.
+//
+// Recent versions are in append-only memory segments. A flush turns segments into a
+// delta, a file with every version in a revision interval. A base is a file with the
+// live records at one revision. The chain of a position is the newest base at or
+// below it (or the empty state at revision 0) and the deltas from there on.
+//
+// Invariants:
+//   - Deltas are disjoint and never omit a version, so a read whose chain has no gap
+//     is exact. Any other read fails with ErrExpired.
+//   - The chain of the head, the newest revision in any file, has no gap.
+//   - A segment is dropped only after a durable manifest lists its delta.
+//
+// Append, StartFlush, NewView and Close belong to one event loop, and never wait for
+// I/O or for a sort. The Get and Needs methods are cheap and safe anywhere. All other
+// methods run on workers, concurrently with each other.
+package history
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/muralto/cutline/internal/checkpoint"
+	"github.com/muralto/cutline/internal/keyspace"
+	"github.com/muralto/cutline/internal/record"
+)
+
+// ErrExpired reports a position whose history has been collected.
+var ErrExpired = errors.New("position is no longer retained")
+
+// Config configures a History.
+type Config struct {
+	Store *checkpoint.Store
+	// Range holds the keys of the cell. Records outside it are never read or merged.
+	Range keyspace.Range
+	// MinBaseIntervalBytes is the least size of the deltas between two consecutive
+	// bases of a busy cell. 0 selects 4 MiB.
+	MinBaseIntervalBytes int64
+	// BlockBytes is the size of the data blocks of new files. 0 selects 16 KiB.
+	BlockBytes int
+}
+
+// History is the history of one cell.
+type History struct {
+	config   Config
+	isClosed atomic.Bool
+
+	// These fields belong to the event loop.
+	active segment
+	// lastRevision is that of the last Append; sealedRevision that of the last StartFlush.
+	lastRevision, sealedRevision int64
+
+	unflushedBytes atomic.Int64
+	// sealedMutex guards sealed, whose array is never modified, oldest segment first.
+	sealedMutex sync.Mutex
+	sealed      []segment
+
+	// flushMutex serializes flushes.
+	flushMutex sync.Mutex
+	// layoutMutex orders the stores to layout.
+	layoutMutex sync.Mutex
+	layout      atomic.Pointer[layout]
+	// hasFailedUpdate is set while the store keeps files of a failed update.
+	hasFailedUpdate atomic.Bool
+}
+
+// Open returns the history in config.Store, after it has verified the checksum of
+// every file. Damage yields an error that wraps codec.ErrCorrupt.
+func Open(config Config) (*History, error) {
+	config.MinBaseIntervalBytes = cmp.Or(config.MinBaseIntervalBytes, 4<<20)
+	config.BlockBytes = cmp.Or(config.BlockBytes, 16<<10)
+	version := config.Store.Acquire()
+	defer version.Release()
+	files, err := decodeLayout(version.Manifest, &layout{})
+	if err != nil {
+		return nil, err
+	}
+	for _, file := range version.Manifest.Files {
+		if err := version.VerifyFile(file.Number); err != nil {
+			return nil, err
+		}
+	}
+	history := &History{
+		config: config, lastRevision: files.flushedRevision, sealedRevision: files.flushedRevision,
+	}
+	history.layout.Store(files)
+	return history, nil
+}
+
+// GetState returns the caller's state as of the last successful flush. The result
+// must not be modified.
+func (h *History) GetState() []byte { return h.layout.Load().callerState }
+
+// GetFlushedRevision returns the revision through which the files are complete.
+func (h *History) GetFlushedRevision() int64 { return h.layout.Load().flushedRevision }
+
+// GetUnflushedBytes returns the size of the versions that are only in memory,
+// including those of a flush that is running or has failed.
+func (h *History) GetUnflushedBytes() int { return int(h.unflushedBytes.Load()) }
+
+// LoadLatest visits every live record at the flushed revision, in key order. The
+// record is valid only during visit.
+func (h *History) LoadLatest(visit func(*record.Record)) error {
+	view := &View{history: h, layout: h.layout.Load(), version: h.config.Store.Acquire(), lastRevision: math.MaxInt64}
+	defer view.Release()
+	return view.Read(h.config.Range, math.MaxInt64, func(row *record.Record) bool {
+		visit(row)
+		return true
+	})
+}
+
+// Append copies version, which may be a tombstone. Its revision must not be below
+// that of the previous one, and must exceed that of the last flush. Of two versions
+// with the same key and revision, the later one counts.
+func (h *History) Append(version *record.Record) {
+	if version.Revision < h.lastRevision || version.Revision <= h.sealedRevision {
+		panic(fmt.Sprintf("history %v: append at revision %d after revision %d and a flush through %d",
+			h.config.Range, version.Revision, h.lastRevision, h.sealedRevision))
+	}
+	h.lastRevision = version.Revision
+	h.unflushedBytes.Add(int64(h.active.append(version)))
+}
+
+// NewView returns an immutable view of everything that was appended.
+func (h *History) NewView() *View {
+	// The segments are captured before the files: a flush that ends in between then
+	// duplicates versions, which is harmless, and cannot hide them.
+	h.sealedMutex.Lock()
+	segments := h.sealed
+	h.sealedMutex.Unlock()
+	if h.active.size > 0 {
+		segments = append(slices.Clip(segments), h.active)
+	}
+	return &View{
+		history: h, segments: segments, layout: h.layout.Load(), version: h.config.Store.Acquire(), lastRevision: h.lastRevision,
+	}
+}
+
+// Close makes running and later flushes and merges fail with checkpoint.ErrClosed,
+// unless they are already updating the manifest. It does not close the store.
+func (h *History) Close() { h.isClosed.Store(true) }
+
+// updateManifest applies change, and publishes the new layout.
+func (h *History) updateManifest(change func(*checkpoint.Manifest)) error {
+	err := h.config.Store.Update(change)
+	h.hasFailedUpdate.Store(err != nil)
+	if err != nil {
+		return err
+	}
+	h.layoutMutex.Lock()
+	version := h.config.Store.Acquire()
+	defer version.Release() // It may do I/O, so it runs after Unlock.
+	defer h.layoutMutex.Unlock()
+	files, err := decodeLayout(version.Manifest, h.layout.Load())
+	if err == nil {
+		h.layout.Store(files)
+	}
+	return err
+}
+
+// prepareWrite fails after Close. After a failed update it rewrites the manifest,
+// which deletes the file of that update, so that retries do not fill the disk.
+func (h *History) prepareWrite() error {
+	if h.isClosed.Load() {
+		return checkpoint.ErrClosed
+	}
+	if h.hasFailedUpdate.Load() {
+		return h.updateManifest(func(*checkpoint.Manifest) {})
+	}
+	return nil
+}
