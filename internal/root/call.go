@@ -1,0 +1,130 @@
+package root
+
+import (
+	"slices"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/peer"
+	"github.com/muralto/cutline/internal/root/route"
+)
+
+const (
+	// attemptTimeout exceeds every wait on a replica. The failure detector ends an
+	// attempt on a dead replica sooner.
+	attemptTimeout = max(maxWait, commitTimeout) + time.Second
+	// The delay between rounds of attempts is retryDelayUnit times the square of the
+	// number of failed rounds, up to maxRetryDelay.
+	retryDelayUnit = 5 * time.Millisecond
+	maxRetryDelay  = 250 * time.Millisecond
+)
+
+// call is one request of a Client with all its attempts. It runs on the client's loop.
+type call struct {
+	client   *Client
+	request  []byte
+	deadline time.Duration
+	// done receives a successful response or an error.
+	done func(*response, *cutlinev1.Error)
+
+	// leader is the destination of the next attempt of a callCommit, or 0.
+	leader directory.NodeID
+	// tried holds the replicas that were asked in this round.
+	tried            []directory.NodeID
+	failedRoundCount int
+	isSent           bool
+	lastErr          *cutlinev1.Error
+	// fallback is the newest provisional response, or nil.
+	fallback *response
+}
+
+func (c *call) isCommit() bool { return c.request[0] == callCommit }
+
+func (c *call) getRemainingTime() time.Duration {
+	return c.deadline - c.client.config.Clock.GetElapsed()
+}
+
+// startAttempt sends the request to the next replica, or ends the call.
+func (c *call) startAttempt() {
+	remaining := c.getRemainingTime()
+	if remaining <= 0 {
+		c.finishAtDeadline()
+		return
+	}
+	config := &c.client.config
+	target := c.leader
+	if slices.Contains(c.tried, target) || !route.IsReachable(config.Endpoint, target) {
+		target = route.FindNearest(config.Endpoint, config.GetDirectory(), c.tried...)
+	}
+	if target == 0 {
+		c.finishRound()
+		return
+	}
+	c.tried, c.isSent = append(c.tried, target), true
+	config.Endpoint.Call(target, peer.MethodRoot, c.request, min(remaining, attemptTimeout), func(encoded []byte, err error) {
+		var received *response
+		if err == nil {
+			received, err = decodeResponse(encoded)
+		}
+		if err != nil {
+			received = &response{err: newUnavailable("call the root replica on node %d: %v", target, err)}
+		}
+		config.Loop.Post(func() { c.handleResponse(received) })
+	})
+}
+
+func (c *call) handleResponse(received *response) {
+	switch code := received.err.GetCode(); {
+	case received.err == nil && received.isProvisional:
+		if c.fallback == nil || received.rootIndex > c.fallback.rootIndex {
+			c.fallback = received
+		}
+	case received.err == nil:
+		c.done(received, nil)
+		return
+	case code != cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE && code != cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED &&
+		code != cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN:
+		c.done(nil, received.err)
+		return
+	case received.isPending:
+		c.tried, c.failedRoundCount, c.lastErr = c.tried[:0], 0, received.err
+	case c.lastErr == nil || c.getRemainingTime() > 0: // The deadline explains less than an earlier failure.
+		c.lastErr = received.err
+	}
+	if c.isCommit() && received.leader != 0 {
+		c.leader = received.leader
+	}
+	c.startAttempt()
+}
+
+// finishRound runs once every reachable replica has been asked.
+func (c *call) finishRound() {
+	if c.fallback != nil {
+		c.done(c.fallback, nil)
+		return
+	}
+	if c.lastErr == nil {
+		c.lastErr = newUnavailable("no root replica is reachable")
+	}
+	c.tried, c.failedRoundCount = c.tried[:0], c.failedRoundCount+1
+	delay := min(time.Duration(c.failedRoundCount*c.failedRoundCount)*retryDelayUnit, maxRetryDelay, c.getRemainingTime())
+	c.client.config.Loop.PostAfter(max(delay, 0), c.startAttempt)
+}
+
+// finishAtDeadline never reports a commit that was sent as refused: even if every
+// response was a refusal, a duplicate of the request may have been accepted.
+func (c *call) finishAtDeadline() {
+	switch {
+	case c.fallback != nil:
+		c.done(c.fallback, nil)
+	case c.isCommit() && c.isSent:
+		c.done(nil, newOutcomeUnknown("the root did not confirm the change before the timeout: %v", c.lastErr))
+	case c.lastErr == nil:
+		c.done(nil, newUnavailable("the timeout elapsed before the root request was sent"))
+	case c.lastErr.Code == cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED:
+		c.done(nil, newOverloaded())
+	default:
+		c.done(nil, newUnavailable("the root or the requested cut was not available before the timeout: %v", c.lastErr))
+	}
+}

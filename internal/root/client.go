@@ -1,0 +1,238 @@
+package root
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+	"unicode/utf8"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/clock"
+	"github.com/muralto/cutline/internal/codec"
+	"github.com/muralto/cutline/internal/cut"
+	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/executor"
+	"github.com/muralto/cutline/internal/root/state"
+)
+
+const maxPinTTL = 100 * 365 * 24 * time.Hour
+
+// ClientConfig holds the dependencies of a Client.
+type ClientConfig struct {
+	Endpoint Endpoint
+	Clock    clock.Clock
+	Loop     executor.Executor
+	// Random generates request IDs, so its seed must differ between nodes and between
+	// starts. It is used only on Loop.
+	Random       *rand.Rand
+	GetDirectory func() *directory.Directory
+}
+
+// Client calls the root from any node. It asks the nearest replica that can answer,
+// sends changes to the leader, and retries until the timeout.
+//
+// Methods do not block. done runs exactly once, on any goroutine and possibly inline,
+// and must not block. Errors are *cutlinev1.Error. A change takes effect at most
+// once; if it may have, a timeout is OUTCOME_UNKNOWN.
+type Client struct {
+	config       ClientConfig
+	requestCount atomic.Int64
+}
+
+// NewClient returns a Client.
+func NewClient(config ClientConfig) *Client { return &Client{config: config} }
+
+// startCall passes a new call to start on the loop, unless invalid is set or too many
+// calls are pending. done receives the decoded response.
+func startCall[Value any](c *Client, invalid *cutlinev1.Error, timeout time.Duration, start func(*call),
+	decode func(body []byte) (Value, error), done func(Value, error),
+) {
+	var zero Value
+	if invalid != nil {
+		done(zero, invalid)
+		return
+	}
+	started := &call{client: c, deadline: c.config.Clock.GetElapsed() + timeout, done: func(received *response, err *cutlinev1.Error) {
+		c.requestCount.Add(-1)
+		if err != nil {
+			done(zero, err)
+		} else if value, err := decode(received.body); err != nil {
+			done(zero, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INTERNAL, "decode the response of the root: %v", err))
+		} else {
+			done(value, nil)
+		}
+	}}
+	if c.requestCount.Add(1) > maxRequestCount {
+		started.done(nil, newOverloaded())
+		return
+	}
+	c.config.Loop.Post(func() { start(started) })
+}
+
+// newRead returns the start function of a call without effects.
+func newRead(callType byte, argument []byte) func(*call) {
+	return func(read *call) {
+		read.request = append([]byte{callType}, argument...)
+		read.startAttempt()
+	}
+}
+
+// newChange returns the start function of a call that prepares change, then commits
+// it. A failure to prepare is a refusal, since nothing has reached a leader.
+func newChange(change state.Change) func(*call) {
+	return func(commit *call) {
+		random := commit.client.config.Random
+		change.ID = state.RequestID{random.Uint64(), random.Uint64()}
+		prepare := &call{client: commit.client, deadline: commit.deadline, done: func(prepared *response, err *cutlinev1.Error) {
+			if err != nil {
+				commit.done(nil, err)
+				return
+			}
+			commit.request, commit.leader = append([]byte{callCommit}, prepared.body...), prepared.leader
+			commit.startAttempt()
+		}}
+		newRead(callPrepare, change.Encode())(prepare)
+	}
+}
+
+func (c *Client) applyChange(invalid *cutlinev1.Error, change state.Change, timeout time.Duration, done func(error)) {
+	ignoreBody := func([]byte) (struct{}, error) { return struct{}{}, nil }
+	startCall(c, invalid, timeout, newChange(change), ignoreBody, func(_ struct{}, err error) { done(err) })
+}
+
+func unmarshalMessage[Message any, Pointer interface {
+	*Message
+	UnmarshalVT([]byte) error
+}](encoded []byte) (Pointer, error) {
+	message := Pointer(new(Message))
+	return message, message.UnmarshalVT(encoded)
+}
+
+// GetCut looks up a cut, and waits for it if it is not yet published. A cut that was
+// collected is EXPIRED, unless it is pinned and requested by number. A request by
+// seal time waits for a later cut, so that its answer is final.
+func (c *Client) GetCut(request *cutlinev1.GetCutRequest, timeout time.Duration, done func(*cutlinev1.Cut, error)) {
+	_, invalid := buildQuery(request)
+	startCall(c, invalid, timeout, newRead(callGetCut, marshalMessage(request)), unmarshalMessage[cutlinev1.Cut], done)
+}
+
+// ListCuts returns one or more consecutive cuts, starting at from (0: the latest),
+// and waits for the first.
+func (c *Client) ListCuts(from uint64, ranges *cutlinev1.KeyRange, timeout time.Duration, done func([]*cutlinev1.Cut, error)) {
+	argument := marshalMessage(&cutlinev1.WatchCutsRequest{From: from, Ranges: ranges})
+	startCall(c, validateRanges(ranges), timeout, newRead(callListCuts, argument), decodeCuts, done)
+}
+
+func decodeCuts(body []byte) (cuts []*cutlinev1.Cut, _ error) {
+	reader := codec.NewReader(body)
+	for len(cuts) == 0 || reader.HasMore() {
+		message, err := unmarshalMessage[cutlinev1.Cut](reader.ReadBytes())
+		if err != nil {
+			return nil, err
+		}
+		cuts = append(cuts, message)
+	}
+	return cuts, reader.Err()
+}
+
+func validatePinName(name string) *cutlinev1.Error {
+	if len(name) == 0 || len(name) > cutlinev1.MaxPinNameBytes {
+		return newInvalid("pin name has %d bytes; it must have 1 to %d", len(name), cutlinev1.MaxPinNameBytes)
+	}
+	if !utf8.ValidString(name) {
+		return newInvalid("pin name %q is not valid UTF-8", name)
+	}
+	return nil
+}
+
+func validatePinRequest(request *cutlinev1.CreatePinRequest) *cutlinev1.Error {
+	if err := validatePinName(request.GetName()); err != nil {
+		return err
+	}
+	if request.TtlMs > uint64(maxPinTTL.Milliseconds()) {
+		return newInvalid("ttl_ms is %d; the maximum is %d", request.TtlMs, maxPinTTL.Milliseconds())
+	}
+	switch selector := request.Snapshot.GetSelector().(type) {
+	case *cutlinev1.Snapshot_Cut:
+		if selector.Cut == 0 {
+			return newZeroCutError()
+		}
+	case *cutlinev1.Snapshot_AsOf:
+		if selector.AsOf <= 0 {
+			return newInvalid("as_of is %d; it must be positive", selector.AsOf)
+		}
+	case *cutlinev1.Snapshot_Pin:
+		return validatePinName(selector.Pin)
+	}
+	return nil
+}
+
+// CreatePin pins a snapshot, and waits if it is a cut that is not yet published. It
+// fails as CONDITION_FAILED if the name is in use, as EXPIRED if the snapshot is
+// neither retained nor pinned, and as NO_SPACE at the limit of pins.
+func (c *Client) CreatePin(request *cutlinev1.CreatePinRequest, timeout time.Duration, done func(*cutlinev1.Pin, error)) {
+	snapshot := request.GetSnapshot()
+	change := state.Change{CreatePin: &state.PinRequest{
+		Name: request.GetName(), TTL: time.Duration(request.GetTtlMs()) * time.Millisecond,
+		CutNumber: snapshot.GetCut(), AsOf: snapshot.GetAsOf(), SourcePin: snapshot.GetPin(),
+	}}
+	startCall(c, validatePinRequest(request), timeout, newChange(change), unmarshalMessage[cutlinev1.Pin], done)
+}
+
+// GetPin returns the pin with name, or NOT_FOUND. It sees every pin change that was
+// acknowledged before the call.
+func (c *Client) GetPin(name string, timeout time.Duration, done func(*cutlinev1.Pin, error)) {
+	startCall(c, validatePinName(name), timeout, newRead(callGetPin, []byte(name)), unmarshalMessage[cutlinev1.Pin], done)
+}
+
+// ListPins returns all pins by name. It sees every pin change that was acknowledged
+// before the call.
+func (c *Client) ListPins(timeout time.Duration, done func([]*cutlinev1.Pin, error)) {
+	startCall(c, nil, timeout, newRead(callListPins, nil), unmarshalMessage[cutlinev1.ListPinsResponse],
+		func(message *cutlinev1.ListPinsResponse, err error) { done(message.GetPins(), err) })
+}
+
+// DeletePin removes the pin with name, or fails as NOT_FOUND.
+func (c *Client) DeletePin(name string, timeout time.Duration, done func(error)) {
+	c.applyChange(validatePinName(name), state.Change{DeletePin: &name}, timeout, done)
+}
+
+// Join adds a node, unless its disk is known, and returns a directory that contains
+// it. A node with the same name is retired; its region and zone must match.
+func (c *Client) Join(identity *cutlinev1.NodeIdentity, timeout time.Duration, done func(*directory.Directory, error)) {
+	change := state.Change{Join: &directory.Node{
+		DiskID: identity.GetDiskId(), Name: identity.GetName(), Region: identity.GetRegion(), Zone: identity.GetZone(),
+		PeerAddress: identity.GetPeerAddress(), ClientAddress: identity.GetClientAddress(),
+	}}
+	startCall(c, nil, timeout, newChange(change), directory.Decode, done)
+}
+
+// UpdateMembership records the membership of the root or of a cell, unless the
+// directory has the same or a higher generation.
+func (c *Client) UpdateMembership(group directory.GroupID, membership directory.Membership, timeout time.Duration, done func(error)) {
+	c.applyChange(nil, state.Change{UpdateMembership: &state.MembershipUpdate{Group: group, Membership: membership}}, timeout, done)
+}
+
+type syncResult struct {
+	directory *directory.Directory
+	retention *cut.Retention
+}
+
+// Sync returns the directory if its version exceeds knownVersion, else nil, and the
+// retention for the cells of this node's region. It prefers a replica that follows a
+// leader, and otherwise returns the newest state among the reachable replicas.
+func (c *Client) Sync(knownVersion uint64, timeout time.Duration, done func(*directory.Directory, *cut.Retention, error)) {
+	startCall(c, nil, timeout, newRead(callSync, codec.AppendUint(nil, knownVersion)), decodeSyncResult,
+		func(result syncResult, err error) { done(result.directory, result.retention, err) })
+}
+
+func decodeSyncResult(body []byte) (result syncResult, err error) {
+	reader := codec.NewReader(body)
+	if encoded := reader.ReadBytes(); len(encoded) > 0 {
+		if result.directory, err = directory.Decode(encoded); err != nil {
+			return syncResult{}, err
+		}
+	}
+	result.retention = cut.ReadRetention(reader)
+	return result, reader.Finish()
+}

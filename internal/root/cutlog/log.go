@@ -1,0 +1,173 @@
+// Package cutlog stores the retained cuts of one root replica.
+//
+// The newest cuts are held decoded. All retained cuts are also in segments, which
+// stay in memory until the next checkpoint writes them to one file. After that, a
+// segment costs only an index entry, and is read through a small cache.
+//
+// Invariants:
+//   - The segments hold every cut from the floor through the latest, without a gap.
+//   - A checkpoint lists a file until all its cuts are below the checkpoint's floor.
+//
+// A Log belongs to one event loop: call its methods there. It reads and writes
+// files only on workers.
+package cutlog
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"sort"
+
+	"github.com/muralto/cutline/internal/checkpoint"
+	"github.com/muralto/cutline/internal/cut"
+	"github.com/muralto/cutline/internal/executor"
+)
+
+const (
+	defaultSegmentCutCount = 256
+	maxPendingReadCount    = 1024
+)
+
+// ErrOverloaded reports that too many reads wait for a worker.
+var ErrOverloaded = errors.New("too many pending reads of the cut log")
+
+// Config holds the dependencies of a Log.
+type Config struct {
+	Store                           *checkpoint.Store
+	Loop, FlushWorkers, ReadWorkers executor.Executor
+	// SegmentCutCount bounds the cuts in a segment, and those held decoded. 0
+	// selects the default.
+	SegmentCutCount int
+}
+
+// Log is the cut log of one replica.
+type Log struct {
+	config Config
+	// recent holds the newest cuts in order.
+	recent []*cut.Cut
+	// sealed holds the complete segments in order. Workers read copies of the slice,
+	// so its elements are never modified.
+	sealed []segment
+	// builder holds the cuts after sealed, from builderFirstNumber; it may be nil.
+	builder            *cut.SegmentBuilder
+	builderFirstNumber uint64
+	cache              segmentCache
+	pendingReadCount   int
+}
+
+// segment is the index entry of a cut.Segment, which is either in data or in a file.
+type segment struct {
+	firstNumber uint64
+	last        cut.Header
+	data        cut.Segment
+	location    location
+}
+
+type location struct {
+	fileNumber   uint64
+	offset, size int64
+}
+
+// Open returns the log in the checkpoint of config.Store, whose state has the given
+// floor and latest cut. It reads no file, and may be called on any goroutine.
+func Open(config Config, floorNumber uint64, latest *cut.Cut) (*Log, error) {
+	config.SegmentCutCount = cmp.Or(config.SegmentCutCount, defaultSegmentCutCount)
+	version := config.Store.Acquire()
+	defer version.Release()
+	sealed, err := decodeIndex(version.Manifest.Files, floorNumber, latest.Number)
+	if err != nil {
+		return nil, err
+	}
+	log := &Log{config: config, sealed: sealed}
+	if latest.Number > 0 {
+		log.recent = []*cut.Cut{latest}
+	}
+	log.SetFloor(floorNumber)
+	return log, nil
+}
+
+// Append adds the successor of the latest cut.
+func (l *Log) Append(next *cut.Cut) {
+	isFull := next.Number-l.builderFirstNumber >= uint64(l.config.SegmentCutCount)
+	if l.builder == nil || isFull || !l.builder.Append(next) {
+		l.sealSegment()
+		l.builder, l.builderFirstNumber = cut.NewSegmentBuilder(next), next.Number
+	}
+	if len(l.recent) == l.config.SegmentCutCount {
+		l.recent[0], l.recent = nil, l.recent[1:]
+	}
+	l.recent = append(l.recent, next)
+}
+
+func (l *Log) getOpenSegment() segment {
+	return segment{firstNumber: l.builderFirstNumber, last: l.recent[len(l.recent)-1].Header, data: l.builder.GetSegment()}
+}
+
+func (l *Log) sealSegment() {
+	if l.builder != nil {
+		l.sealed, l.builder = append(l.sealed, l.getOpenSegment()), nil
+	}
+}
+
+// SetFloor drops the segments whose cuts are all below floorNumber.
+func (l *Log) SetFloor(floorNumber uint64) {
+	for len(l.sealed) > 0 && l.sealed[0].last.Number < floorNumber {
+		l.sealed = l.sealed[1:]
+	}
+}
+
+// GetUnwrittenBytes returns the size of the complete segments that are in no file.
+func (l *Log) GetUnwrittenBytes() (size int) {
+	for _, unwritten := range l.sealed[countWritten(l.sealed):] {
+		size += len(unwritten.data)
+	}
+	return size
+}
+
+// countWritten returns the length of the prefix of segments that is in files.
+func countWritten(segments []segment) int {
+	return sort.Search(len(segments), func(index int) bool { return segments[index].data != nil })
+}
+
+// Scan calls visit with consecutive cuts, from the first that satisfies query,
+// until visit returns false or the log ends. That first cut must exist, and must
+// not be below the floor. visit runs inline or on a worker, and may retain only the
+// cut for which it returns false. done runs on the loop, possibly inline.
+func (l *Log) Scan(query cut.Query, visit func(*cut.Cut) bool, done func(error)) {
+	first := sort.Search(len(l.recent), func(index int) bool { return query.IsSatisfiedBy(l.recent[index]) })
+	if first > 0 || l.recent[0].Number == max(query.MinNumber, 1) {
+		for _, current := range l.recent[first:] {
+			if !visit(current) {
+				break
+			}
+		}
+		done(nil)
+		return
+	}
+	if l.pendingReadCount >= maxPendingReadCount {
+		done(ErrOverloaded)
+		return
+	}
+	l.pendingReadCount++
+	snapshot := &view{sealed: slices.Clip(l.sealed), cache: &l.cache, version: l.config.Store.Acquire()}
+	if l.builder != nil {
+		snapshot.open = new(l.getOpenSegment())
+	}
+	l.config.ReadWorkers.Post(func() {
+		err := snapshot.scan(&query, visit)
+		snapshot.version.Release()
+		l.config.Loop.Post(func() {
+			l.pendingReadCount--
+			done(err)
+		})
+	})
+}
+
+// Find returns the first cut that satisfies query, under the rules of Scan.
+func (l *Log) Find(query cut.Query, done func(*cut.Cut, error)) {
+	var found *cut.Cut
+	l.Scan(query, func(first *cut.Cut) bool {
+		found = first
+		return false
+	}, func(err error) { done(found, err) })
+}

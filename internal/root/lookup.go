@@ -1,0 +1,210 @@
+package root
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/codec"
+	"github.com/muralto/cutline/internal/cut"
+)
+
+const (
+	// maxStaleWait replaces maxWait on a replica that is not current, so that the
+	// client tries another one.
+	maxStaleWait = 250 * time.Millisecond
+	// A response to callListCuts ends once it reaches either limit.
+	maxListCutCount = 256
+	maxListBytes    = 256 << 10
+)
+
+// waiter is a request that continues once a cut satisfies query.
+type waiter struct {
+	request   *request
+	query     cut.Query
+	startedAt time.Duration
+	resume    func()
+}
+
+// waitForCut calls resume once the latest cut satisfies query, or fails incoming.
+func (m *machine) waitForCut(incoming *request, query cut.Query, resume func()) {
+	if query.MinNumber = max(query.MinNumber, 1); query.IsSatisfiedBy(m.state.Latest) {
+		resume()
+		return
+	}
+	m.waiters = append(m.waiters, waiter{request: incoming, query: query, startedAt: m.getElapsed(), resume: resume})
+}
+
+// wakeWaiters relies on no resume function adding a waiter.
+func (m *machine) wakeWaiters(latest *cut.Cut) {
+	m.waiters = slices.DeleteFunc(m.waiters, func(waiting waiter) bool {
+		isSatisfied := waiting.query.IsSatisfiedBy(latest)
+		if isSatisfied {
+			waiting.resume()
+		}
+		return isSatisfied
+	})
+}
+
+func (m *machine) expireWaiters() {
+	now, isCurrent := m.getElapsed(), !m.isClosed && m.isCurrent()
+	m.waiters = slices.DeleteFunc(m.waiters, func(waiting waiter) bool {
+		age := now - waiting.startedAt
+		isExpired := m.isClosed || age >= maxWait || age >= maxStaleWait && !isCurrent
+		if isExpired {
+			waiting.request.response.isPending = isCurrent
+			waiting.request.fail(newUnavailable("the cut is not yet published; the latest cut on node %d is %d",
+				m.service.config.Endpoint.GetNodeID(), m.state.Latest.Number))
+		}
+		return isExpired
+	})
+}
+
+// cutCallback receives a cut or an error, on the loop.
+type cutCallback func(*cut.Cut, *cutlinev1.Error)
+
+func (m *machine) readCut(query cut.Query, done cutCallback) {
+	m.log.Find(query, func(found *cut.Cut, err error) { done(found, m.convertLogError(err)) })
+}
+
+// findByNumber requires that the cut with number is published.
+func (m *machine) findByNumber(number uint64, done cutCallback) {
+	if pinned := m.state.FindPinnedCut(number); pinned != nil {
+		done(pinned, nil)
+	} else if number < m.state.Floor.Number {
+		done(nil, m.state.NewExpiredError(number))
+	} else {
+		m.readCut(cut.Query{MinNumber: number}, done)
+	}
+}
+
+// findFirst requires that the latest cut satisfies query. If the oldest retained cut
+// does too, then so may a collected one, and the answer is unknown.
+func (m *machine) findFirst(query cut.Query, done cutCallback) {
+	if floor := m.state.Floor; floor.Number > 1 && query.IsSatisfiedBy(floor) {
+		done(nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_EXPIRED,
+			"the requested cut has expired; the oldest retained cut is %d, sealed at %d", floor.Number, floor.SealedAt))
+		return
+	}
+	m.readCut(query, done)
+}
+
+// findSealedBy returns the newest cut that was sealed at or before sealTime. It
+// requires that the latest cut was sealed later, which makes the answer final.
+func (m *machine) findSealedBy(sealTime int64, done cutCallback) {
+	m.findFirst(cut.Query{MinSealedAt: sealTime + 1}, func(successor *cut.Cut, err *cutlinev1.Error) {
+		switch {
+		case err != nil:
+			done(nil, err)
+		case successor.Number == 1:
+			done(nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND,
+				"no cut was sealed by time %d; the first cut was sealed at %d", sealTime, successor.SealedAt))
+		default:
+			m.findByNumber(successor.Number-1, done)
+		}
+	})
+}
+
+// buildQuery validates message, and returns the condition that the latest cut must
+// satisfy before message can be answered.
+func buildQuery(message *cutlinev1.GetCutRequest) (cut.Query, *cutlinev1.Error) {
+	switch selector := message.GetSelector().(type) {
+	case *cutlinev1.GetCutRequest_Number:
+		if selector.Number == 0 {
+			return cut.Query{}, newZeroCutError()
+		}
+		return cut.Query{MinNumber: selector.Number}, validateRanges(message.Ranges)
+	case *cutlinev1.GetCutRequest_CompleteThrough:
+		if selector.CompleteThrough < 0 {
+			return cut.Query{}, newInvalid("complete_through is %d; it must not be negative", selector.CompleteThrough)
+		}
+		return cut.Query{MinWatermark: selector.CompleteThrough}, validateRanges(message.Ranges)
+	case *cutlinev1.GetCutRequest_SealedBy:
+		if selector.SealedBy < 0 {
+			return cut.Query{}, newInvalid("sealed_by is %d; it must not be negative", selector.SealedBy)
+		}
+		return cut.Query{MinSealedAt: min(selector.SealedBy, math.MaxInt64-1) + 1}, validateRanges(message.Ranges)
+	case *cutlinev1.GetCutRequest_Containing:
+		key, revision := selector.Containing.GetKey(), selector.Containing.GetRevision()
+		if err := cutlinev1.ValidateKey(key); err != nil {
+			return cut.Query{}, err
+		}
+		if revision <= 0 {
+			return cut.Query{}, newInvalid("revision is %d; it must be positive", revision)
+		}
+		return cut.Query{Key: key, MinPosition: revision}, validateRanges(message.Ranges)
+	default:
+		return cut.Query{}, validateRanges(message.GetRanges())
+	}
+}
+
+func newZeroCutError() *cutlinev1.Error {
+	return newInvalid("cut number is 0; cuts are numbered from 1")
+}
+
+func validateRanges(ranges *cutlinev1.KeyRange) *cutlinev1.Error {
+	return cutlinev1.ValidateBounds(ranges.GetPrefix(), ranges.GetStart(), ranges.GetEnd())
+}
+
+func (m *machine) serveGetCut(incoming *request, argument []byte) {
+	message := new(cutlinev1.GetCutRequest)
+	if err := message.UnmarshalVT(argument); err != nil {
+		incoming.fail(newInvalid("decode cut request: %v", err))
+		return
+	}
+	query, err := buildQuery(message)
+	if err != nil {
+		incoming.fail(err)
+		return
+	}
+	done := func(found *cut.Cut, err *cutlinev1.Error) {
+		if err != nil {
+			incoming.fail(err)
+			return
+		}
+		incoming.succeed(marshalMessage(found.BuildMessage(message.Ranges)))
+	}
+	m.waitForCut(incoming, query, func() {
+		switch message.Selector.(type) {
+		case nil:
+			incoming.response.isProvisional = !m.hasCaughtUp
+			done(m.state.Latest, nil)
+		case *cutlinev1.GetCutRequest_Number:
+			m.findByNumber(query.MinNumber, done)
+		case *cutlinev1.GetCutRequest_SealedBy:
+			m.findSealedBy(query.MinSealedAt-1, done)
+		default:
+			m.findFirst(query, done)
+		}
+	})
+}
+
+func (m *machine) serveListCuts(incoming *request, argument []byte) {
+	message := new(cutlinev1.WatchCutsRequest)
+	if err := message.UnmarshalVT(argument); err != nil {
+		incoming.fail(newInvalid("decode cut list request: %v", err))
+		return
+	}
+	m.waitForCut(incoming, cut.Query{MinNumber: message.From}, func() {
+		first := message.From
+		if first == 0 {
+			first, incoming.response.isProvisional = m.state.Latest.Number, !m.hasCaughtUp
+		}
+		if first < m.state.Floor.Number {
+			incoming.fail(m.state.NewExpiredError(first))
+			return
+		}
+		var body []byte
+		m.log.Scan(cut.Query{MinNumber: first}, func(current *cut.Cut) bool {
+			body = codec.AppendBytes(body, marshalMessage(current.BuildMessage(message.Ranges)))
+			return len(body) < maxListBytes && current.Number+1-first < maxListCutCount
+		}, func(err error) {
+			if err != nil {
+				incoming.fail(m.convertLogError(err))
+				return
+			}
+			incoming.succeed(body)
+		})
+	})
+}

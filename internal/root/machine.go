@@ -1,0 +1,269 @@
+package root
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/checkpoint"
+	"github.com/muralto/cutline/internal/codec"
+	"github.com/muralto/cutline/internal/cut"
+	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/executor"
+	"github.com/muralto/cutline/internal/keyspace"
+	"github.com/muralto/cutline/internal/multiraft"
+	"github.com/muralto/cutline/internal/root/cutlog"
+	"github.com/muralto/cutline/internal/root/route"
+	"github.com/muralto/cutline/internal/root/state"
+)
+
+const (
+	// maxUnwrittenBytes is the size of in-memory segments that starts a checkpoint.
+	maxUnwrittenBytes = 32 << 20
+	// maxSilence is how long a replica counts as current after it has applied an
+	// entry. Idle cells advance about once a second, so a root with a leader is
+	// normally never silent for that long.
+	maxSilence = 3 * time.Second
+)
+
+// raftGroup is the part of multiraft.Group that a machine uses.
+type raftGroup interface {
+	GetLoop() executor.Executor
+	GetLeader() directory.NodeID
+	IsLeader() bool
+	GetMembership() directory.Membership
+	IsAdmitted() bool
+	ReportCorruption(err error)
+	RequestFlush()
+	Propose(data []byte) error
+	ConfirmRead(done func(error))
+}
+
+// machine is the multiraft.Machine of a root replica.
+type machine struct {
+	service *Service
+	group   raftGroup
+	state   *state.State
+	log     *cutlog.Log
+	// encodeDirectory encodes state.Directory once, and is safe on a worker.
+	encodeDirectory func() []byte
+	waiters         []waiter
+	proposer        proposer
+	isClosed        bool
+
+	// hasCaughtUp is set once the machine holds every entry that was committed before
+	// it was loaded. Until then its latest cut may be older than before a restart.
+	hasCaughtUp  bool
+	isConfirming bool
+	appliedAt    time.Duration
+
+	checkpointIndex uint64
+	checkpointedAt  time.Duration
+}
+
+func loadMachine(service *Service, group raftGroup, store *checkpoint.Store) (multiraft.Machine, error) {
+	version := store.Acquire()
+	defer version.Release()
+	loaded, err := state.Decode(version.Manifest.State)
+	if err != nil {
+		return nil, err
+	}
+	log, err := cutlog.Open(cutlog.Config{
+		Store: store, Loop: group.GetLoop(), FlushWorkers: service.config.FlushWorkers,
+		ReadWorkers: service.config.ReadWorkers, SegmentCutCount: service.config.SegmentCutCount,
+	}, loaded.Floor.Number, loaded.Latest)
+	if err != nil {
+		return nil, err
+	}
+	return &machine{service: service, group: group, state: loaded, log: log, checkpointIndex: loaded.Index}, nil
+}
+
+func (m *machine) getElapsed() time.Duration { return m.service.config.Clock.GetElapsed() }
+
+// Start implements multiraft.Machine.
+func (m *machine) Start() {
+	m.checkpointedAt = m.getElapsed()
+	m.publishDirectory()
+	m.service.machine.Store(m)
+	m.scheduleCut()
+}
+
+func (m *machine) publishDirectory() {
+	m.service.cluster.Store(m.state.Directory)
+	m.encodeDirectory = sync.OnceValue(m.state.Directory.Encode)
+}
+
+// Apply implements multiraft.Machine.
+func (m *machine) Apply(data []byte) error {
+	previousDirectory := m.state.Directory
+	outcome, err := m.state.Apply(data)
+	if err != nil {
+		return err
+	}
+	m.appliedAt = m.getElapsed()
+	m.log.SetFloor(m.state.Floor.Number)
+	if m.state.Directory != previousDirectory {
+		m.publishDirectory()
+	}
+	if outcome.Cut != nil {
+		m.log.Append(outcome.Cut)
+		m.wakeWaiters(outcome.Cut)
+	}
+	if outcome.Result != nil {
+		m.finishCommits(outcome.Result)
+	}
+	return nil
+}
+
+// Tick implements multiraft.Machine.
+func (m *machine) Tick() {
+	if !m.hasCaughtUp && !m.isConfirming && m.group.IsAdmitted() && m.getReachableLeader() != 0 {
+		m.isConfirming = true
+		m.group.ConfirmRead(func(err error) { m.isConfirming, m.hasCaughtUp = false, err == nil })
+	}
+	m.expireWaiters()
+	m.expireCommits()
+	m.collectCuts()
+}
+
+// NeedsCheckpoint implements multiraft.Machine.
+func (m *machine) NeedsCheckpoint() bool {
+	isDue := m.getElapsed()-m.checkpointedAt >= m.service.config.CheckpointInterval
+	return isDue && m.state.Index != m.checkpointIndex || m.log.GetUnwrittenBytes() >= maxUnwrittenBytes
+}
+
+// Checkpoint implements multiraft.Machine.
+func (m *machine) Checkpoint(metadata checkpoint.Metadata, done func(error)) {
+	snapshot := *m.state
+	m.log.Checkpoint(metadata, snapshot.Encode, func(err error) {
+		if err == nil {
+			m.checkpointIndex, m.checkpointedAt = snapshot.Index, m.getElapsed()
+		}
+		done(err)
+	})
+}
+
+// Close implements multiraft.Machine.
+func (m *machine) Close() {
+	m.isClosed = true
+	m.service.machine.CompareAndSwap(m, nil)
+	m.expireWaiters()
+	m.failCommits("the root replica closed")
+}
+
+// getReachableLeader returns 0 unless this replica is a member and can reach a leader.
+func (m *machine) getReachableLeader() directory.NodeID {
+	endpoint, leader := m.service.config.Endpoint, m.group.GetLeader()
+	if route.IsReachable(endpoint, leader) && m.group.GetMembership().HasNode(endpoint.GetNodeID()) {
+		return leader
+	}
+	return 0
+}
+
+// isCurrent reports whether this replica follows the log. A removed replica may never
+// learn of its removal, so knowing a leader is not sufficient.
+func (m *machine) isCurrent() bool {
+	return m.hasCaughtUp && m.getElapsed()-m.appliedAt < maxSilence && m.getReachableLeader() != 0
+}
+
+func (m *machine) handleRequest(incoming *request) {
+	if m.isClosed || !m.group.IsAdmitted() {
+		incoming.fail(m.service.newNoReplicaError())
+		return
+	}
+	incoming.response.leader, incoming.response.rootIndex = m.getReachableLeader(), m.state.Index
+	reader := codec.NewReader(incoming.payload)
+	switch callType, argument := reader.ReadUint(), reader.ReadRest(); callType {
+	case callGetCut:
+		m.serveGetCut(incoming, argument)
+	case callListCuts:
+		m.serveListCuts(incoming, argument)
+	case callGetPin:
+		m.confirmRead(incoming, func() { m.serveGetPin(incoming, string(argument)) })
+	case callListPins:
+		m.confirmRead(incoming, func() { m.serveListPins(incoming) })
+	case callSync:
+		m.serveSync(incoming, codec.NewReader(argument).ReadUint())
+	case callPrepare, callCommit:
+		if change, err := state.DecodeChange(argument); err != nil {
+			incoming.fail(newInvalid("%v", err))
+		} else if callType == callPrepare {
+			m.servePrepare(incoming, change)
+		} else {
+			m.serveCommit(incoming, change)
+		}
+	default:
+		incoming.fail(newInvalid("root call type %d is not supported", callType))
+	}
+}
+
+// confirmRead calls serve once the state holds every committed entry, or fails incoming.
+func (m *machine) confirmRead(incoming *request, serve func()) {
+	m.group.ConfirmRead(func(err error) {
+		if err != nil {
+			incoming.fail(newUnavailable("confirm the root state on node %d: %v", m.service.config.Endpoint.GetNodeID(), err))
+			return
+		}
+		serve()
+	})
+}
+
+func (m *machine) serveGetPin(incoming *request, name string) {
+	pin, err := m.state.GetPin(name)
+	if err != nil {
+		incoming.fail(err)
+		return
+	}
+	incoming.succeed(marshalMessage(pin.BuildMessage()))
+}
+
+func (m *machine) serveListPins(incoming *request) {
+	var message cutlinev1.ListPinsResponse
+	for _, pin := range m.state.Pins {
+		message.Pins = append(message.Pins, pin.BuildMessage())
+	}
+	incoming.succeed(marshalMessage(&message))
+}
+
+func (m *machine) serveSync(incoming *request, knownVersion uint64) {
+	incoming.response.isProvisional = !m.isCurrent()
+	snapshot, encodeDirectory := *m.state, m.encodeDirectory
+	m.service.config.ReadWorkers.Post(func() {
+		var encodedDirectory []byte
+		if snapshot.Directory.Version > knownVersion {
+			encodedDirectory = encodeDirectory()
+		}
+		incoming.succeed(buildRegionRetention(&snapshot, incoming.from).AppendTo(codec.AppendBytes(nil, encodedDirectory)))
+	})
+}
+
+// buildRegionRetention returns the retention for the cells in the region of a node,
+// or for all cells if the node is unknown.
+func buildRegionRetention(snapshot *state.State, id directory.NodeID) *cut.Retention {
+	retention, node := snapshot.BuildRetention(), snapshot.Directory.GetNode(id)
+	if node == nil {
+		return retention
+	}
+	var ranges []keyspace.Range
+	for index := range snapshot.Directory.Cells {
+		if cell := &snapshot.Directory.Cells[index]; cell.Region == node.Region {
+			ranges = append(ranges, cell.Range)
+		}
+	}
+	return retention.Restrict(ranges)
+}
+
+// convertLogError reports corruption to the host, and returns an error that makes
+// the client try another replica. It returns nil if err is nil.
+func (m *machine) convertLogError(err error) *cutlinev1.Error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, cutlog.ErrOverloaded):
+		return newOverloaded()
+	case errors.Is(err, codec.ErrCorrupt) && !m.isClosed:
+		m.group.ReportCorruption(err)
+	}
+	return newUnavailable("read the cut log of node %d: %v", m.service.config.Endpoint.GetNodeID(), err)
+}

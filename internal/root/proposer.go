@@ -1,0 +1,200 @@
+package root
+
+import (
+	"slices"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cut"
+	"github.com/muralto/cutline/internal/root/state"
+)
+
+const (
+	cutInterval     = 5 * time.Millisecond
+	collectInterval = 500 * time.Millisecond
+	// commitTimeout is how long a leader waits for the entry of a change to apply.
+	commitTimeout = 2 * time.Second
+	// maxCommitCount bounds the changes that a leader waits for.
+	maxCommitCount = 256
+	// A request to pin a time within maxClockOffset of the replica's clock waits for a
+	// cut sealed at that time, so that the offset between nodes does not make the
+	// leader refuse it as being in the future.
+	maxClockOffset = 250 * time.Millisecond
+)
+
+// proposer holds the state that only a leader uses.
+type proposer struct {
+	isCutScheduled bool
+	// firstRound is the first round of Service.received that this leader has not proposed.
+	firstRound uint64
+	reports    []cut.Report
+	entry      []byte
+
+	isCollecting bool
+	collectedAt  time.Duration
+
+	commits []commit
+}
+
+// commit is a request that waits for the entry of its change.
+type commit struct {
+	request    *request
+	change     *state.Change
+	proposedAt time.Duration
+}
+
+// HandleLeadershipChange implements multiraft.Machine. Entries may have been lost,
+// so every position that is not yet applied is proposed again.
+func (m *machine) HandleLeadershipChange() {
+	m.proposer.firstRound = 0
+	m.failCommits("the root leader changed")
+	m.scheduleCut()
+}
+
+// scheduleCut requests a Flush at each multiple of cutInterval while this replica leads.
+func (m *machine) scheduleCut() {
+	if m.proposer.isCutScheduled || !m.group.IsLeader() {
+		return
+	}
+	m.proposer.isCutScheduled = true
+	m.group.GetLoop().PostAfter(cutInterval-m.getElapsed()%cutInterval, func() {
+		if m.proposer.isCutScheduled = false; !m.isClosed {
+			m.group.RequestFlush()
+			m.scheduleCut()
+		}
+	})
+}
+
+// Flush implements multiraft.Machine. It proposes the positions that rose since the
+// last proposal, without waiting for earlier entries.
+func (m *machine) Flush() {
+	now, isValid := m.service.config.Clock.GetClusterTime()
+	if !isValid || !m.group.IsLeader() {
+		return
+	}
+	pending := &m.proposer
+	reports, nextRound := m.service.takeReports(pending.reports[:0], pending.firstRound)
+	if pending.reports = m.state.RemoveKnownReports(reports); len(pending.reports) > 0 {
+		pending.entry = state.AppendReportsEntry(pending.entry[:0], now, pending.reports)
+		if m.group.Propose(pending.entry) != nil {
+			return
+		}
+	}
+	pending.firstRound = nextRound
+}
+
+// collectCuts periodically proposes the newest cut whose retention has elapsed as the
+// floor, which also removes expired pins. The next run repairs any failure.
+func (m *machine) collectCuts() {
+	now, isValid := m.service.config.Clock.GetClusterTime()
+	if !isValid || !m.group.IsLeader() || m.proposer.isCollecting || m.getElapsed()-m.proposer.collectedAt < collectInterval {
+		return
+	}
+	m.proposer.isCollecting, m.proposer.collectedAt = true, m.getElapsed()
+	propose := func(floor *cut.Cut, err *cutlinev1.Error) {
+		if m.proposer.isCollecting = false; err != nil {
+			floor = m.state.Floor
+		}
+		if !m.isClosed && (floor.Number > m.state.Floor.Number || m.state.HasExpiredPin(now)) {
+			_ = m.group.Propose(state.EncodeFloorEntry(now, floor))
+		}
+	}
+	if expiryTime := m.state.GetExpiryTime(now); m.state.Latest.SealedAt <= expiryTime || m.state.Latest.Number == 0 {
+		propose(m.state.Latest, nil)
+	} else {
+		m.findSealedBy(expiryTime, propose)
+	}
+}
+
+// servePrepare completes change with what its entry needs from the state and the cut
+// log. Whether the change succeeds is decided only when the entry is applied.
+func (m *machine) servePrepare(incoming *request, change *state.Change) {
+	if incoming.response.leader == 0 {
+		incoming.fail(newUnavailable("the root replica on node %d cannot reach a leader", m.service.config.Endpoint.GetNodeID()))
+		return
+	}
+	finish := func() {
+		change.PinChangeCount = m.state.PinChangeCount
+		incoming.succeed(change.Encode())
+	}
+	pin := change.CreatePin
+	switch {
+	case change.IsPinChange() && !m.hasCaughtUp:
+		incoming.fail(newUnavailable("the root replica on node %d is catching up", m.service.config.Endpoint.GetNodeID()))
+	case pin == nil || pin.SourcePin != "":
+		finish()
+	case pin.AsOf != 0:
+		var query cut.Query
+		now, _ := m.service.config.Clock.GetClusterTime()
+		if max(pin.AsOf-now, now-pin.AsOf) < maxClockOffset.Microseconds() && pin.AsOf > m.state.Latest.HighestPosition {
+			query.MinSealedAt = pin.AsOf
+		}
+		m.waitForCut(incoming, query, finish)
+	case pin.CutNumber == 0:
+		m.waitForCut(incoming, cut.Query{}, finish)
+	default:
+		m.waitForCut(incoming, cut.Query{MinNumber: pin.CutNumber}, func() {
+			m.findByNumber(pin.CutNumber, func(found *cut.Cut, err *cutlinev1.Error) {
+				if err == nil {
+					pin.EncodedCut = found.AppendTo(nil, cut.Positions{})
+				} else if err.Code != cutlinev1.ErrorCode_ERROR_CODE_EXPIRED {
+					incoming.fail(err)
+					return
+				}
+				finish()
+			})
+		})
+	}
+}
+
+func (m *machine) serveCommit(incoming *request, change *state.Change) {
+	now, isValid := m.service.config.Clock.GetClusterTime()
+	if !isValid && change.CreatePin != nil {
+		incoming.fail(newUnavailable("node %d has no valid cluster time", m.service.config.Endpoint.GetNodeID()))
+		return
+	}
+	if !isValid {
+		now = 0
+	}
+	if len(m.proposer.commits) >= maxCommitCount {
+		incoming.fail(newOverloaded())
+	} else if err := m.group.Propose(state.EncodeChangeEntry(now, change)); err != nil {
+		incoming.fail(newUnavailable("propose on node %d: %v", m.service.config.Endpoint.GetNodeID(), err))
+	} else {
+		m.proposer.commits = append(m.proposer.commits, commit{request: incoming, change: change, proposedAt: m.getElapsed()})
+	}
+}
+
+// finishCommits answers every attempt of the change that has result.
+func (m *machine) finishCommits(result *state.Result) {
+	m.proposer.commits = slices.DeleteFunc(m.proposer.commits, func(waiting commit) bool {
+		switch {
+		case waiting.change.ID != result.ID:
+			return false
+		case result.Error != nil:
+			waiting.request.fail(result.Error)
+		case result.Pin != nil:
+			waiting.request.succeed(marshalMessage(result.Pin.BuildMessage()))
+		case waiting.change.Join != nil:
+			encodeDirectory := m.encodeDirectory
+			m.service.config.ReadWorkers.Post(func() { waiting.request.succeed(encodeDirectory()) })
+		default:
+			waiting.request.succeed(nil)
+		}
+		return true
+	})
+}
+
+func (m *machine) expireCommits() {
+	for len(m.proposer.commits) > 0 && m.getElapsed()-m.proposer.commits[0].proposedAt >= commitTimeout {
+		m.proposer.commits[0].request.fail(newOutcomeUnknown("the change was not committed within %v", commitTimeout))
+		m.proposer.commits = slices.Delete(m.proposer.commits, 0, 1)
+	}
+}
+
+func (m *machine) failCommits(reason string) {
+	for _, waiting := range m.proposer.commits {
+		waiting.request.fail(newOutcomeUnknown("%s before the change was applied", reason))
+	}
+	m.proposer.commits = nil
+}

@@ -1,0 +1,116 @@
+package root
+
+import (
+	"fmt"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/codec"
+	"github.com/muralto/cutline/internal/directory"
+)
+
+// A request is one of these bytes, followed by the argument of the call. The values
+// are part of the peer protocol.
+const (
+	// callGetCut takes a GetCutRequest, and returns a Cut.
+	callGetCut = 1 + iota
+	// callListCuts takes a WatchCutsRequest, and returns length-prefixed Cuts.
+	callListCuts
+	// callGetPin takes a pin name, and returns a Pin.
+	callGetPin
+	// callListPins returns a ListPinsResponse.
+	callListPins
+	// callSync takes a directory version. It returns the length-prefixed directory,
+	// empty unless it is newer, and the retention.
+	callSync
+	// callPrepare takes a state.Change, and returns it with the fields that depend on
+	// the state of the root. It has no effect, and any replica with a leader answers.
+	callPrepare
+	// callCommit takes a prepared state.Change, and returns the created Pin, the
+	// directory after a join, or nothing. Only the leader answers.
+	callCommit
+)
+
+// maxWait is how long a replica holds a request for a future cut. The client then
+// asks again, which bounds the life of a request that its caller has abandoned.
+const maxWait = time.Second
+
+// response is the answer of a replica to any call.
+type response struct {
+	// leader is the leader that the replica can reach, or 0.
+	leader    directory.NodeID
+	rootIndex uint64
+	// isProvisional marks a true answer that another replica may have a newer one for.
+	isProvisional bool
+	// isPending marks the end of maxWait on a replica that is receiving cuts.
+	isPending bool
+	err       *cutlinev1.Error
+	body      []byte
+}
+
+func (r *response) encode() []byte {
+	buffer := codec.AppendUint(codec.AppendUint(make([]byte, 0, 32+len(r.body)), uint64(r.leader)), r.rootIndex)
+	buffer = codec.AppendBool(codec.AppendBool(buffer, r.isProvisional), r.isPending)
+	if buffer = codec.AppendUint(buffer, uint64(r.err.GetCode())); r.err != nil {
+		return append(buffer, r.err.Message...)
+	}
+	return append(buffer, r.body...)
+}
+
+func decodeResponse(encoded []byte) (*response, error) {
+	reader := codec.NewReader(encoded)
+	decoded := &response{
+		leader: directory.NodeID(reader.ReadUint()), rootIndex: reader.ReadUint(),
+		isProvisional: reader.ReadBool(), isPending: reader.ReadBool(),
+	}
+	if code := cutlinev1.ErrorCode(reader.ReadUint()); code != cutlinev1.ErrorCode_ERROR_CODE_UNSPECIFIED {
+		decoded.err = &cutlinev1.Error{Code: code, Message: string(reader.ReadRest())}
+	}
+	decoded.body = reader.ReadRest()
+	return decoded, reader.Err()
+}
+
+// request is a call in progress on a replica. It is finished exactly once, on any
+// goroutine.
+type request struct {
+	from     directory.NodeID
+	payload  []byte
+	response response
+	send     func(encoded []byte)
+}
+
+func (r *request) succeed(body []byte) {
+	r.response.body = body
+	r.send(r.response.encode())
+}
+
+func (r *request) fail(err *cutlinev1.Error) {
+	r.response.err = err
+	r.send(r.response.encode())
+}
+
+func marshalMessage(message interface{ MarshalVT() ([]byte, error) }) []byte {
+	encoded, err := message.MarshalVT()
+	if err != nil {
+		panic(fmt.Sprintf("marshal %T: %v", message, err))
+	}
+	return encoded
+}
+
+func newInvalid(format string, arguments ...any) *cutlinev1.Error {
+	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, format, arguments...)
+}
+
+func newUnavailable(format string, arguments ...any) *cutlinev1.Error {
+	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, format, arguments...)
+}
+
+func newOutcomeUnknown(format string, arguments ...any) *cutlinev1.Error {
+	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, format, arguments...)
+}
+
+func newOverloaded() *cutlinev1.Error {
+	err := cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED, "too many root requests are pending")
+	err.RetryAfterMs = uint32(maxRetryDelay.Milliseconds())
+	return err
+}

@@ -1,0 +1,166 @@
+// Package root runs the root group, which orders reports into cuts and holds pins,
+// the retention floor and the directory. Service is the replica side, and Client the
+// caller side; every node has both. The logic is in the packages state and cutlog.
+//
+// Invariants:
+//   - A cut is visible only after its entry is applied, on an admitted replica.
+//   - The leader proposes whatever has been reported, and waits for no region.
+//   - Cut look-ups and Sync need no leader.
+//   - A look-up whose answer may have been collected fails as EXPIRED.
+//   - A change is reported as refused only if it was never sent to a leader.
+//
+// Service and Client are safe for concurrent use. The machine of a replica runs on
+// the event loop of its group.
+package root
+
+import (
+	"cmp"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/checkpoint"
+	"github.com/muralto/cutline/internal/clock"
+	"github.com/muralto/cutline/internal/cut"
+	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/executor"
+	"github.com/muralto/cutline/internal/multiraft"
+	"github.com/muralto/cutline/internal/peer"
+	"github.com/muralto/cutline/internal/root/route"
+	"github.com/muralto/cutline/internal/root/state"
+)
+
+const (
+	defaultCheckpointInterval = 20 * time.Second
+	// maxRequestCount bounds the unanswered requests of a Service or a Client, which
+	// include those that wait for a future cut.
+	maxRequestCount = 16384
+)
+
+// Endpoint is the part of peer.Endpoint that this package uses.
+type Endpoint interface {
+	route.Peers
+	Subscribe(kind peer.Kind, handler func(from directory.NodeID, payload []byte))
+	Send(to directory.NodeID, kind peer.Kind, payload []byte) bool
+	Serve(method peer.Method, handler func(from directory.NodeID, request []byte, respond func(response []byte, err error)))
+	Call(to directory.NodeID, method peer.Method, request []byte, timeout time.Duration, done func(response []byte, err error))
+}
+
+// Config holds the dependencies of a Service.
+type Config struct {
+	Endpoint                  Endpoint
+	Clock                     clock.Clock
+	FlushWorkers, ReadWorkers executor.Executor
+	Logger                    *slog.Logger
+	// SegmentCutCount bounds the cuts in a segment of the cut log; 0 selects the default.
+	SegmentCutCount int
+	// CheckpointInterval is the time between checkpoints; 0 selects the default.
+	CheckpointInterval time.Duration
+}
+
+// Service receives region summaries and serves root calls on one node.
+type Service struct {
+	config Config
+	// machine is the running local replica, or nil.
+	machine atomic.Pointer[machine]
+	// cluster is the last directory of a local replica, or nil. It outlives the
+	// machine, so a node still relays summaries while it fetches a checkpoint.
+	cluster      atomic.Pointer[directory.Directory]
+	requestCount atomic.Int64
+
+	// mutex guards the fields below.
+	mutex sync.Mutex
+	// received merges every summary that reached this node, whether or not it leads.
+	received       cut.ReportTable
+	decodedReports []cut.Report
+}
+
+// NewInitialState returns the checkpoint state of a new root replica.
+func NewInitialState(initial *directory.Directory) []byte { return state.New(initial).Encode() }
+
+// NewService registers with config.Endpoint. The Service refuses calls until a
+// machine from Load has started.
+func NewService(config Config) *Service {
+	config.CheckpointInterval = cmp.Or(config.CheckpointInterval, defaultCheckpointInterval)
+	service := &Service{config: config}
+	config.Endpoint.Subscribe(peer.KindRegionSummary, service.receiveSummary)
+	config.Endpoint.Serve(peer.MethodRoot, service.receiveCall)
+	return service
+}
+
+// Load is the multiraft.Loader of the root group.
+func (s *Service) Load(group *multiraft.Group, store *checkpoint.Store) (multiraft.Machine, error) {
+	return loadMachine(s, group, store)
+}
+
+// GetLeader returns the root leader as the local root replica knows it, else 0.
+func (s *Service) GetLeader() directory.NodeID {
+	if running := s.machine.Load(); running != nil {
+		return running.group.GetLeader()
+	}
+	return 0
+}
+
+// receiveSummary merges a summary, and relays it unless this node is the leader.
+func (s *Service) receiveSummary(from directory.NodeID, payload []byte) {
+	destination := s.findRelayDestination(from)
+	var relayed []byte
+	s.mutex.Lock()
+	relayCount, reports, err := cut.DecodeMessage(payload, s.decodedReports[:0])
+	if s.decodedReports = reports; err == nil {
+		s.received.Merge(reports)
+		if destination != 0 && relayCount < cut.MaxRelayCount {
+			relayed = cut.AppendMessage(make([]byte, 0, len(payload)), relayCount+1, reports)
+		}
+	}
+	s.mutex.Unlock()
+	if err != nil {
+		s.config.Logger.Warn("dropped a malformed region summary", "from", from, "error", err)
+	} else if relayed != nil {
+		s.config.Endpoint.Send(destination, peer.KindRegionSummary, relayed)
+	}
+}
+
+// findRelayDestination returns where to forward a summary from a node, or 0.
+func (s *Service) findRelayDestination(from directory.NodeID) directory.NodeID {
+	self, leader, cluster := s.config.Endpoint.GetNodeID(), s.GetLeader(), s.cluster.Load()
+	switch {
+	case leader == self || cluster == nil:
+		return 0
+	case leader != from && route.IsReachable(s.config.Endpoint, leader):
+		return leader
+	default:
+		return route.FindNearest(s.config.Endpoint, cluster, self, from, leader)
+	}
+}
+
+// takeReports appends to reports the positions received in firstRound or later. It
+// also returns the round of the positions that are received from now on.
+func (s *Service) takeReports(reports []cut.Report, firstRound uint64) (_ []cut.Report, nextRound uint64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	reports = s.received.FinishRound(reports, firstRound)
+	return reports, s.received.GetRound()
+}
+
+func (s *Service) receiveCall(from directory.NodeID, payload []byte, respond func([]byte, error)) {
+	incoming := &request{from: from, payload: payload, send: func(response []byte) {
+		s.requestCount.Add(-1)
+		respond(response, nil)
+	}}
+	running := s.machine.Load()
+	switch {
+	case s.requestCount.Add(1) > maxRequestCount:
+		incoming.fail(newOverloaded())
+	case running == nil:
+		incoming.fail(s.newNoReplicaError())
+	default:
+		running.group.GetLoop().Post(func() { running.handleRequest(incoming) })
+	}
+}
+
+func (s *Service) newNoReplicaError() *cutlinev1.Error {
+	return newUnavailable("node %d has no serving root replica", s.config.Endpoint.GetNodeID())
+}

@@ -1,0 +1,170 @@
+package state
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/codec"
+	"github.com/muralto/cutline/internal/cut"
+	"github.com/muralto/cutline/internal/directory"
+)
+
+const maxPinResultCount = 1024
+
+// RequestID is a random value that is the same on every attempt of a change.
+type RequestID [2]uint64
+
+// Change is a request to modify pins or the directory. Exactly one of its pointer
+// fields is set.
+type Change struct {
+	ID RequestID `json:"id"`
+	// PinChangeCount is a value that State.PinChangeCount had before the first
+	// attempt. A pin change is rejected once any later result has been dropped,
+	// because that result may have been its own.
+	PinChangeCount uint64 `json:"pin_change_count,omitempty"`
+
+	CreatePin        *PinRequest       `json:"create_pin,omitempty"`
+	DeletePin        *string           `json:"delete_pin,omitempty"`
+	Join             *directory.Node   `json:"join,omitempty"`
+	UpdateMembership *MembershipUpdate `json:"update_membership,omitempty"`
+}
+
+// MembershipUpdate records the membership of the root or of a cell.
+type MembershipUpdate struct {
+	Group      directory.GroupID    `json:"group"`
+	Membership directory.Membership `json:"membership"`
+}
+
+// Result is the result of a change.
+type Result struct {
+	ID    RequestID        `json:"id"`
+	Error *cutlinev1.Error `json:"error,omitempty"`
+	// Pin is the pin that the change created, without its positions.
+	Pin *Pin `json:"pin,omitempty"`
+}
+
+// Encode returns the encoding of c.
+func (c *Change) Encode() []byte { return encodeJSON(c) }
+
+// DecodeChange parses what Change.Encode returned. State.Apply accepts every change
+// that DecodeChange returns.
+func DecodeChange(encoded []byte) (*Change, error) {
+	change := new(Change)
+	err := json.Unmarshal(encoded, change)
+	switch {
+	case err != nil:
+	case change.CreatePin != nil:
+		_, err = change.CreatePin.decodeCut()
+	case change.DeletePin == nil && change.Join == nil && change.UpdateMembership == nil:
+		err = errors.New("no operation is set")
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%w: decode root change: %w", codec.ErrCorrupt, err)
+	}
+	return change, nil
+}
+
+// IsPinChange reports whether c creates or deletes a pin.
+func (c *Change) IsPinChange() bool { return c.CreatePin != nil || c.DeletePin != nil }
+
+// applyChange keeps no result for directory changes, which are idempotent.
+func (s *State) applyChange(change *Change) *Result {
+	switch {
+	case change.IsPinChange():
+		return s.applyPinChange(change)
+	case change.Join != nil:
+		return &Result{ID: change.ID, Error: s.joinNode(*change.Join)}
+	default:
+		return &Result{ID: change.ID, Error: s.updateMembership(change.UpdateMembership)}
+	}
+}
+
+func (s *State) applyPinChange(change *Change) *Result {
+	if index := slices.IndexFunc(s.PinResults, func(result Result) bool { return result.ID == change.ID }); index >= 0 {
+		return &s.PinResults[index]
+	}
+	result := Result{ID: change.ID}
+	if droppedCount := s.PinChangeCount - uint64(len(s.PinResults)); change.PinChangeCount < droppedCount {
+		result.Error = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
+			"more than %d pin changes were applied since the request started", maxPinResultCount)
+		return &result
+	}
+	if change.CreatePin != nil {
+		result.Pin, result.Error = s.createPin(change.CreatePin)
+	} else {
+		result.Error = s.deletePin(*change.DeletePin)
+	}
+	s.PinResults = slices.Concat(s.PinResults[max(0, len(s.PinResults)+1-maxPinResultCount):], []Result{result})
+	s.PinChangeCount++
+	return &result
+}
+
+func (s *State) joinNode(node directory.Node) *cutlinev1.Error {
+	if node.DiskID == "" || node.Name == "" || node.Region == "" || node.PeerAddress == "" {
+		return newInvalid("disk ID %q, name %q, region %q and peer address %q of a joining node must not be empty",
+			node.DiskID, node.Name, node.Region, node.PeerAddress)
+	}
+	if s.Directory.FindNodeByDisk(node.DiskID) != nil {
+		return nil
+	}
+	next := s.Directory.Clone()
+	if replaced := next.FindNodeByName(node.Name); replaced != nil {
+		if replaced.Region != node.Region || replaced.Zone != node.Zone {
+			return newInvalid("node %q is registered in region %q, zone %q; it cannot join in region %q, zone %q",
+				node.Name, replaced.Region, replaced.Zone, node.Region, node.Zone)
+		}
+		replaced.Retired = true
+	}
+	node.ID, node.Retired = directory.NodeID(len(next.Nodes)+1), false
+	next.Nodes = append(next.Nodes, node)
+	next.Version++
+	s.Directory = next
+	return nil
+}
+
+func (s *State) updateMembership(update *MembershipUpdate) *cutlinev1.Error {
+	cellIndex, isCell := s.rangeIndexes[update.Group]
+	if !isCell && update.Group != directory.RootGroupID {
+		return newInvalid("group %d does not exist", update.Group)
+	}
+	if update.Membership.Generation <= s.Directory.GetMembership(update.Group).Generation {
+		return nil
+	}
+	if len(update.Membership.Voters) == 0 {
+		return newInvalid("membership generation %d of group %d has no voter", update.Membership.Generation, update.Group)
+	}
+	for _, replica := range update.Membership.ListReplicas() {
+		if s.Directory.GetNode(replica.GetNode()) == nil {
+			return newInvalid("replica %v of group %d is on an unknown node", replica, update.Group)
+		}
+	}
+	next := s.Directory.Clone()
+	if isCell {
+		next.Cells[cellIndex].Membership = update.Membership
+	} else {
+		next.Root = update.Membership
+	}
+	next.Version++
+	s.Directory = next
+	return nil
+}
+
+// decodeCut returns the cut in r.EncodedCut, or nil if there is none.
+func (r *PinRequest) decodeCut() (*cut.Cut, error) {
+	if len(r.EncodedCut) == 0 {
+		return nil, nil
+	}
+	reader := codec.NewReader(r.EncodedCut)
+	decoded := cut.Read(reader, cut.Positions{})
+	if decoded.Number != r.CutNumber {
+		reader.Fail()
+	}
+	return decoded, reader.Finish()
+}
+
+func newInvalid(format string, arguments ...any) *cutlinev1.Error {
+	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, format, arguments...)
+}

@@ -1,0 +1,86 @@
+package state
+
+import (
+	"fmt"
+
+	"github.com/muralto/cutline/internal/codec"
+	"github.com/muralto/cutline/internal/cut"
+)
+
+// An entry holds its type, the cluster time of the proposer (0 if not valid) and a
+// payload. A new payload format gets a new type.
+const (
+	entryReports = 1 + iota
+	entryFloor
+	entryChange
+)
+
+func appendEntryHeader(buffer []byte, entryType uint64, now int64) []byte {
+	return codec.AppendInt(codec.AppendUint(buffer, entryType), now)
+}
+
+// AppendReportsEntry appends an entry that seals a cut if reports raise a position.
+func AppendReportsEntry(buffer []byte, now int64, reports []cut.Report) []byte {
+	return cut.AppendReports(appendEntryHeader(buffer, entryReports, now), reports)
+}
+
+// EncodeFloorEntry returns an entry that expires the cuts before floor, which is a
+// published cut or the current floor. The entry carries the positions of floor, so
+// Apply does not read the cut log.
+func EncodeFloorEntry(now int64, floor *cut.Cut) []byte {
+	return floor.AppendTo(appendEntryHeader(nil, entryFloor, now), cut.Positions{})
+}
+
+// EncodeChangeEntry returns an entry that applies change.
+func EncodeChangeEntry(now int64, change *Change) []byte {
+	return append(appendEntryHeader(nil, entryChange, now), change.Encode()...)
+}
+
+// Outcome holds the effects of one entry that the caller must act on.
+type Outcome struct {
+	// Cut is the cut that the entry sealed, or nil.
+	Cut *cut.Cut
+	// Result is the result of a change, or nil.
+	Result *Result
+}
+
+// Apply applies a committed entry. Every entry also advances Time, and removes the
+// pins that have expired by then. After an error s is unchanged.
+func (s *State) Apply(entry []byte) (Outcome, error) {
+	reader := codec.NewReader(entry)
+	entryType, now := reader.ReadUint(), reader.ReadInt()
+	var (
+		reports []cut.Report
+		floor   *cut.Cut
+		change  *Change
+		err     error
+	)
+	switch entryType {
+	case entryReports:
+		reports = cut.ReadReports(reader, make([]cut.Report, 0, min(len(entry), len(s.rangeIndexes))))
+	case entryFloor:
+		floor = cut.Read(reader, cut.Positions{})
+	case entryChange:
+		change, err = DecodeChange(reader.ReadRest())
+	default:
+		err = fmt.Errorf("%w: entry type %d", codec.ErrNewerFormat, entryType)
+	}
+	if err == nil {
+		err = reader.Finish()
+	}
+	if err != nil {
+		return Outcome{}, fmt.Errorf("apply root entry %d: %w", s.Index+1, err)
+	}
+
+	s.Index, s.Time = s.Index+1, max(s.Time, now)
+	s.removeExpiredPins()
+	switch {
+	case floor != nil:
+		s.raiseFloor(floor)
+		return Outcome{}, nil
+	case change != nil:
+		return Outcome{Result: s.applyChange(change)}, nil
+	default:
+		return Outcome{Cut: s.sealCut(reports)}, nil
+	}
+}

@@ -1,0 +1,168 @@
+// Package state is the state machine of the root group. It performs no I/O, and
+// its state is a function of the applied entries alone.
+//
+// Invariants:
+//   - Cut N is the per-key maximum of all reports up to its entry. Cut numbers are
+//     dense from 1, and seal times never decrease.
+//   - The floor only rises, and only to a cut whose retention has elapsed. That cut
+//     and all later ones are retained.
+//   - A pin is created only for a retained or already pinned snapshot.
+//   - A pin change takes effect at most once.
+//
+// Apply replaces the values that the fields of a State refer to and never modifies
+// them, so a shallow copy is a snapshot that any goroutine may read.
+package state
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	"github.com/muralto/cutline/internal/codec"
+	"github.com/muralto/cutline/internal/cut"
+	"github.com/muralto/cutline/internal/directory"
+)
+
+const formatVersion = 1
+
+// State is the replicated state of the root. Only Apply may change it.
+type State struct {
+	// Index is the number of applied entries.
+	Index uint64 `json:"index"`
+	// Time is the highest cluster time of any applied entry.
+	Time int64 `json:"time"`
+	// Pins are sorted by name.
+	Pins []Pin `json:"pins"`
+	// PinChangeCount is the number of pin changes that have a result, and
+	// PinResults holds the last maxPinResultCount of those results.
+	PinChangeCount uint64   `json:"pin_change_count"`
+	PinResults     []Result `json:"pin_results"`
+
+	Directory *directory.Directory `json:"-"`
+	// Latest is the newest cut, and Floor the oldest retained one. Both start as a
+	// cut with number 0 and zero positions, which is not published.
+	Latest *cut.Cut `json:"-"`
+	Floor  *cut.Cut `json:"-"`
+
+	// rangeIndexes maps each cell to its range in Latest.
+	rangeIndexes map[directory.GroupID]int
+}
+
+// New returns the state of a new cluster.
+func New(initial *directory.Directory) *State {
+	positions := cut.Positions{Starts: make([][]byte, len(initial.Cells)), Values: make([]int64, len(initial.Cells))}
+	for index, cell := range initial.Cells {
+		positions.Starts[index] = append([]byte(nil), cell.Range.Start...)
+	}
+	empty := cut.New(0, 0, positions)
+	return &State{Directory: initial, Latest: empty, Floor: empty, rangeIndexes: indexCells(initial)}
+}
+
+func indexCells(cluster *directory.Directory) map[directory.GroupID]int {
+	indexes := make(map[directory.GroupID]int, len(cluster.Cells))
+	for index, cell := range cluster.Cells {
+		indexes[cell.ID] = index
+	}
+	return indexes
+}
+
+// Encode returns the binary encoding of s.
+func (s *State) Encode() []byte {
+	buffer := codec.AppendBytes(codec.AppendBytes(nil, encodeJSON(s)), s.Directory.Encode())
+	buffer = s.Floor.AppendTo(s.Latest.AppendTo(buffer, cut.Positions{}), s.Latest.Positions)
+	for _, pin := range s.Pins {
+		if pin.CutNumber != 0 {
+			buffer = pin.cut.AppendTo(buffer, s.Latest.Positions)
+		}
+	}
+	return codec.Seal(formatVersion, buffer)
+}
+
+// Decode parses what Encode returned.
+func Decode(encoded []byte) (*State, error) {
+	payload, err := codec.Unseal(formatVersion, encoded)
+	if err != nil {
+		return nil, fmt.Errorf("decode root state: %w", err)
+	}
+	decoded, err := decodePayload(payload)
+	if err != nil {
+		return nil, fmt.Errorf("decode root state: %w: %w", codec.ErrCorrupt, err)
+	}
+	return decoded, nil
+}
+
+func decodePayload(payload []byte) (decoded *State, err error) {
+	reader, decoded := codec.NewReader(payload), new(State)
+	if err := json.Unmarshal(reader.ReadBytes(), decoded); err != nil {
+		return nil, err
+	}
+	if decoded.Directory, err = directory.Decode(reader.ReadBytes()); err != nil {
+		return nil, err
+	}
+	decoded.rangeIndexes = indexCells(decoded.Directory)
+	decoded.Latest = cut.Read(reader, cut.Positions{})
+	decoded.Floor = cut.Read(reader, decoded.Latest.Positions)
+	for index := range decoded.Pins {
+		if pin := &decoded.Pins[index]; pin.CutNumber != 0 {
+			pin.cut = cut.Read(reader, decoded.Latest.Positions)
+		}
+	}
+	if rangeCount := len(decoded.Latest.Positions.Values); rangeCount != len(decoded.Directory.Cells) {
+		return nil, fmt.Errorf("the latest cut has %d ranges for %d cells", rangeCount, len(decoded.Directory.Cells))
+	}
+	return decoded, reader.Finish()
+}
+
+func encodeJSON(value any) []byte {
+	encoded, err := json.Marshal(value)
+	if err != nil {
+		panic(fmt.Sprintf("encode %T: %v", value, err))
+	}
+	return encoded
+}
+
+// BuildRetention returns the floor and the pins.
+func (s *State) BuildRetention() *cut.Retention {
+	retention := &cut.Retention{RootIndex: s.Index, Floor: s.Floor.Positions}
+	for _, pin := range s.Pins {
+		if pin.CutNumber != 0 {
+			retention.PinnedCuts = append(retention.PinnedCuts, pin.cut.Positions)
+		} else {
+			retention.PinnedTimes = append(retention.PinnedTimes, pin.AsOf)
+		}
+	}
+	return retention
+}
+
+// RemoveKnownReports removes in place the reports that would not change the latest
+// cut: those of unknown cells, and those at or below the position of their cell.
+func (s *State) RemoveKnownReports(reports []cut.Report) []cut.Report {
+	return slices.DeleteFunc(reports, func(report cut.Report) bool {
+		index, isFound := s.rangeIndexes[report.Cell]
+		return !isFound || report.Position <= s.Latest.Positions.Values[index]
+	})
+}
+
+// sealCut merges reports into a new cut, and returns nil if they change nothing.
+func (s *State) sealCut(reports []cut.Report) *cut.Cut {
+	positions, isChanged := s.Latest.Positions.Clone(), false
+	for _, report := range reports {
+		if index, isFound := s.rangeIndexes[report.Cell]; isFound && report.Position > positions.Values[index] {
+			positions.Values[index], isChanged = report.Position, true
+		}
+	}
+	if !isChanged {
+		return nil
+	}
+	s.Latest = cut.New(s.Latest.Number+1, s.Time, positions)
+	return s.Latest
+}
+
+// GetExpiryTime returns the highest seal time whose retention has elapsed at now.
+func (s *State) GetExpiryTime(now int64) int64 { return now - s.Directory.Retention.Microseconds() }
+
+func (s *State) raiseFloor(floor *cut.Cut) {
+	if floor.Number > s.Floor.Number && floor.Number <= s.Latest.Number && floor.SealedAt <= s.GetExpiryTime(s.Time) {
+		s.Floor = floor
+	}
+}
