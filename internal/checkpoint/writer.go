@@ -82,11 +82,12 @@ func (w *FileWriter) Finish(description []byte) (File, error) {
 	if w.handle == nil {
 		return File{}, w.err
 	}
-	if w.flushBuffer(); w.err == nil {
-		w.err = w.handle.Sync()
-	}
-	err := errors.Join(w.err, w.closeHandle())
+	w.flushBuffer()
+	err := w.err
 	if err == nil {
+		err = w.handle.Sync()
+	}
+	if err = errors.Join(err, w.closeHandle()); err == nil {
 		err = durable.SyncDirectory(w.store.fs, w.store.path)
 	}
 	if err != nil {
