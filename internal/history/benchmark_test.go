@@ -1,0 +1,118 @@
+package history
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/muralto/cutline/internal/checkpoint"
+	"github.com/muralto/cutline/internal/keyspace"
+	"github.com/muralto/cutline/internal/record"
+)
+
+const (
+	benchmarkKeyCount = 375_000
+	// versionsPerFlush is about 16 MiB.
+	versionsPerFlush = 60_000
+)
+
+// benchmarkCell has 38-byte keys and 200-byte values, on the real file system.
+type benchmarkCell struct {
+	history *History
+	keys    [][]byte
+	random  *rand.Rand
+	skew    *rand.Zipf
+	version record.Record
+}
+
+func newBenchmarkCell(b *testing.B) *benchmarkCell {
+	store, err := checkpoint.Create(vfs.Default, b.TempDir(), checkpoint.Manifest{State: NewInitialState(nil)})
+	requireSuccess(b, err)
+	cell := &benchmarkCell{random: rand.New(rand.NewPCG(1, 1)), version: record.Record{Value: make([]byte, 200), Revision: 1 << 50}}
+	cell.skew = rand.NewZipf(cell.random, 1.01, 1, benchmarkKeyCount-1)
+	cell.history, err = Open(Config{Store: store})
+	requireSuccess(b, err)
+	for index := range benchmarkKeyCount {
+		cell.keys = append(cell.keys, fmt.Appendf(nil, "/tenants/%08d/resources/%010d", index/200, index))
+	}
+	return cell
+}
+
+func (c *benchmarkCell) write(key []byte) {
+	c.version.Key = key
+	c.version.Revision++
+	c.history.Append(&c.version)
+}
+
+func (c *benchmarkCell) writeSkewed(count int) {
+	for range count {
+		c.write(c.keys[c.skew.Uint64()*7919%benchmarkKeyCount])
+	}
+}
+
+func (c *benchmarkCell) flush(b *testing.B) {
+	requireSuccess(b, c.history.StartFlush(c.version.Revision).Run(checkpoint.Metadata{}, nil))
+}
+
+func (c *benchmarkCell) countRows(b *testing.B, keys keyspace.Range, limit int) (rowCount int) {
+	view := c.history.NewView()
+	defer view.Release()
+	requireSuccess(b, view.Read(keys, c.version.Revision, func(*record.Record) bool {
+		rowCount++
+		return rowCount < limit
+	}))
+	return rowCount
+}
+
+// BenchmarkWrite measures the cost of a version: append, flush and maintenance.
+func BenchmarkWrite(b *testing.B) {
+	cell := newBenchmarkCell(b)
+	for b.Loop() {
+		cell.writeSkewed(versionsPerFlush)
+		cell.flush(b)
+		requireSuccess(b, cell.history.Maintain(cell.version.Revision, nil))
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*versionsPerFlush), "ns/version")
+}
+
+func BenchmarkAppend(b *testing.B) {
+	cell := newBenchmarkCell(b)
+	for index := 0; b.Loop(); index++ {
+		if cell.write(cell.keys[index%benchmarkKeyCount]); index%versionsPerFlush == 0 {
+			cell.history.active = segment{}
+		}
+	}
+}
+
+// BenchmarkRead reads a base, 5 deltas and half a flush in memory.
+func BenchmarkRead(b *testing.B) {
+	cell := newBenchmarkCell(b)
+	for _, key := range cell.keys {
+		cell.write(key)
+	}
+	cell.flush(b)
+	requireSuccess(b, cell.history.Maintain(cell.version.Revision, nil))
+	for range 5 {
+		cell.writeSkewed(versionsPerFlush)
+		cell.flush(b)
+	}
+	cell.writeSkewed(versionsPerFlush / 2)
+	for _, rowCount := range []int{1, 200, 4000} {
+		b.Run(fmt.Sprint("rows=", rowCount), func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				cell.writeSkewed(1)
+				keys := keyspace.NewKeyRange(cell.keys[cell.random.IntN(benchmarkKeyCount-rowCount)])
+				if rowCount > 1 {
+					keys.End = nil
+				}
+				if actual := cell.countRows(b, keys, rowCount); actual != rowCount {
+					b.Fatalf("read %d rows, expected %d", actual, rowCount)
+				}
+			}
+			b.ReportMetric(float64(b.N*rowCount)/b.Elapsed().Seconds(), "rows/s")
+		})
+	}
+}
