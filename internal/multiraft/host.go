@@ -103,7 +103,7 @@ func NewHost(config Config, records map[directory.GroupID][]wal.Record) (*Host, 
 			host: h, executor: loopExecutor, groupsByID: make(map[directory.GroupID]*Group),
 			// Nothing runs on the loop before Start posts the first flush.
 			isFlushScheduled: true,
-			random: rand.New(rand.NewPCG(config.Random.Uint64(), config.Random.Uint64())),
+			random:           rand.New(rand.NewPCG(config.Random.Uint64(), config.Random.Uint64())),
 		})
 	}
 	usedStores := make(map[string]bool)

@@ -73,7 +73,9 @@ func (g *Group) compactLog() {
 	slackBytes := retainedBytes / followerLogDivisor
 	lowestMatch := g.base.Index
 	if g.IsLeader() {
-		g.visitFollowers(func(_ directory.ReplicaID, progress *tracker.Progress) { lowestMatch = min(lowestMatch, progress.Match) })
+		g.visitFollowers(func(_ directory.ReplicaID, progress *tracker.Progress) {
+			lowestMatch = min(lowestMatch, progress.Match)
+		})
 	}
 	firstIndex, err := g.storage.FirstIndex()
 	mustSucceed(err)

@@ -1,0 +1,80 @@
+package node
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+const (
+	budgetInterval = 200 * time.Millisecond
+	// The fill rate of the disk is averaged over about fillRateSampleCount intervals.
+	fillRateSampleCount = 600
+)
+
+// Budgets bound the growth of a node. Beyond either, the cells that it leads refuse
+// puts and increments; reads, deletes and collection go on.
+type Budgets struct {
+	// MemoryBytes bounds the live tables, unflushed history and retry results; 0 is no bound.
+	MemoryBytes int64
+	// DiskReserveBytes must stay free, for the WAL, flushes and merges.
+	DiskReserveBytes int64
+}
+
+// Usage describes the resources of a node.
+type Usage struct {
+	MemoryBytes, DiskFreeBytes int64
+	// DiskFillRate is the recent loss of free space, in bytes per second.
+	DiskFillRate float64
+	// SecondsUntilFull is the time until the disk reserve is reached at that rate.
+	SecondsUntilFull float64
+}
+
+type budgetState struct {
+	growthError atomic.Pointer[cutlinev1.Error]
+	usage       atomic.Pointer[Usage]
+}
+
+// GetUsage returns the last measurement, which is zero before the first.
+func (n *Node) GetUsage() Usage {
+	if usage := n.usage.Load(); usage != nil {
+		return *usage
+	}
+	return Usage{}
+}
+
+func (n *Node) checkGrowth() *cutlinev1.Error { return n.growthError.Load() }
+
+func (n *Node) checkBudgets() {
+	disk, budgets, name := n.config.Disk.config, n.config.Budgets, n.config.Identity.Name
+	space, err := disk.FS.GetDiskUsage(disk.Path)
+	if err != nil {
+		n.config.Logger.Warn("could not measure the free disk space", "error", err)
+		return
+	}
+	usage := &Usage{MemoryBytes: n.Replicas.GetMemoryBytes(), DiskFreeBytes: int64(min(space.AvailBytes, math.MaxInt64)), SecondsUntilFull: math.Inf(1)}
+	if previous := n.usage.Load(); previous != nil {
+		rate := float64(previous.DiskFreeBytes-usage.DiskFreeBytes) / budgetInterval.Seconds()
+		usage.DiskFillRate = previous.DiskFillRate + (rate-previous.DiskFillRate)/fillRateSampleCount
+	}
+	if usage.DiskFillRate > 0 {
+		usage.SecondsUntilFull = float64(max(0, usage.DiskFreeBytes-budgets.DiskReserveBytes)) / usage.DiskFillRate
+	}
+	n.usage.Store(usage)
+
+	var refusal *cutlinev1.Error
+	if usage.DiskFreeBytes < budgets.DiskReserveBytes || n.log.IsDiskFull() {
+		refusal = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE, "the disk of node %q is full: %d bytes are free, and the reserve is %d",
+			name, usage.DiskFreeBytes, budgets.DiskReserveBytes)
+	} else if budgets.MemoryBytes > 0 && usage.MemoryBytes > budgets.MemoryBytes {
+		refusal = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE, "node %q holds %d bytes in memory, above its budget of %d",
+			name, usage.MemoryBytes, budgets.MemoryBytes)
+	}
+	if wasRefusing := n.growthError.Swap(refusal) != nil; refusal != nil && !wasRefusing {
+		n.config.Logger.Error("refusing puts and increments", "reason", refusal.Message)
+	} else if refusal == nil && wasRefusing {
+		n.config.Logger.Info("accepting puts and increments again")
+	}
+}

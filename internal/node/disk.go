@@ -1,0 +1,195 @@
+package node
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/muralto/cutline/internal/codec"
+	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/durable"
+)
+
+const (
+	formatVersion = 1
+	identityName  = "identity"
+	markerPrefix  = "marker-"
+	dataPrefix    = "data-"
+)
+
+// DiskConfig locates a data directory.
+type DiskConfig struct {
+	FS   vfs.FS
+	Path string
+	// GetFileIdentity returns text that differs between a file and any copy of it.
+	GetFileIdentity func(path string) (string, error)
+	Random          *rand.Rand
+	Logger          *slog.Logger
+}
+
+// Disk is the data directory of a node. Its identity file names a subdirectory
+// that holds all data. Data that cannot be trusted is abandoned by writing a new
+// identity, which makes this a new node.
+//
+// A Disk is not safe for concurrent use.
+type Disk struct {
+	config   DiskConfig
+	identity identity
+	// isRestored is set if the directory is a copy, or the identity file is older
+	// than the marker file.
+	isRestored bool
+}
+
+type identity struct {
+	DiskID string `json:"disk_id"`
+	// Each start creates a marker file, and records its name and file identity.
+	MarkerName     string `json:"marker_name"`
+	MarkerIdentity string `json:"marker_identity"`
+	// FirstDirectory is the encoded directory with which the node entered its
+	// cluster; empty until then.
+	FirstDirectory []byte `json:"first_directory,omitempty"`
+	// JoinEndpoints are the other nodes that the abandoned data knew.
+	JoinEndpoints []string `json:"join_endpoints,omitempty"`
+}
+
+// OpenDisk opens or creates a data directory, which the caller has locked.
+func OpenDisk(config DiskConfig) (*Disk, error) {
+	d := &Disk{config: config}
+	if err := durable.CreateDirectory(config.FS, config.Path); err != nil {
+		return nil, err
+	}
+	encoded, err := durable.ReadFile(config.FS, d.getPath(identityName), formatVersion)
+	if errors.Is(err, codec.ErrCorrupt) {
+		config.Logger.Error("the identity file is corrupt; this is now a new node", "error", err)
+	}
+	if errors.Is(err, codec.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) {
+		return d, d.Abandon()
+	}
+	if err == nil {
+		err = json.Unmarshal(encoded, &d.identity)
+	}
+	if err != nil {
+		return nil, err
+	}
+	markerIdentity, err := config.GetFileIdentity(d.getPath(d.identity.MarkerName))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	d.isRestored = markerIdentity != d.identity.MarkerIdentity
+	switch {
+	case d.isRestored && !d.IsInitialized():
+		// The original may have entered a cluster under this disk ID.
+		return d, d.Abandon()
+	case d.isRestored:
+		config.Logger.Warn("the data directory is a copy; each group admits it only after all of its voters have answered")
+	default:
+		if err := d.saveIdentity(d.identity); err != nil {
+			// The node must also start on a full disk. The previous marker stays valid.
+			config.Logger.Warn("could not renew the marker file", "error", err)
+		}
+	}
+	return d, nil
+}
+
+// GetID returns the disk ID, which changes with Abandon.
+func (d *Disk) GetID() string { return d.identity.DiskID }
+
+// IsInitialized reports whether the node belongs to a cluster.
+func (d *Disk) IsInitialized() bool { return len(d.identity.FirstDirectory) > 0 }
+
+// GetFirstDirectory returns the encoded directory that Initialize received, or nil.
+func (d *Disk) GetFirstDirectory() []byte { return d.identity.FirstDirectory }
+
+// GetJoinEndpoints returns the client addresses of the cluster of abandoned data.
+func (d *Disk) GetJoinEndpoints() []string { return d.identity.JoinEndpoints }
+
+// Abandon makes this an uninitialized node with a new disk ID. The old data stays
+// on the disk until its replicas have been replaced.
+func (d *Disk) Abandon() error {
+	next := identity{DiskID: fmt.Sprintf("%016x%016x", d.config.Random.Uint64(), d.config.Random.Uint64()), JoinEndpoints: d.identity.JoinEndpoints}
+	if d.IsInitialized() {
+		known, err := d.loadDirectory()
+		if err != nil {
+			return err
+		}
+		next.JoinEndpoints = nil
+		for _, other := range known.Nodes {
+			if other.DiskID != d.GetID() && !other.Retired {
+				next.JoinEndpoints = append(next.JoinEndpoints, other.ClientAddress)
+			}
+		}
+	}
+	return d.saveIdentity(next)
+}
+
+// saveIdentity stores next with a new marker, and so accepts the directory as the original.
+func (d *Disk) saveIdentity(next identity) error {
+	fileSystem := d.config.FS
+	next.MarkerName = fmt.Sprintf("%s%016x", markerPrefix, d.config.Random.Uint64())
+	err := durable.WriteFile(fileSystem, d.getPath(next.MarkerName), formatVersion, nil)
+	if err != nil {
+		return err
+	}
+	if next.MarkerIdentity, err = d.config.GetFileIdentity(d.getPath(next.MarkerName)); err != nil {
+		return err
+	}
+	encoded, err := json.Marshal(next)
+	if err != nil {
+		return err
+	}
+	if err := durable.WriteFile(fileSystem, d.getPath(identityName), formatVersion, encoded); err != nil {
+		return err
+	}
+	d.identity, d.isRestored = next, false
+	return d.removeEntries(func(name string) bool { return strings.HasPrefix(name, markerPrefix) && name != next.MarkerName })
+}
+
+// removeReplacedData deletes abandoned data that no group of current counts on.
+func (d *Disk) removeReplacedData(current *directory.Directory) error {
+	return d.removeEntries(func(name string) bool {
+		diskID, isData := strings.CutPrefix(name, dataPrefix)
+		former := current.FindNodeByDisk(diskID)
+		return isData && diskID != d.GetID() && former != nil && former.Retired && !current.Root.HasNode(former.ID) &&
+			!slices.ContainsFunc(current.Cells, func(cell directory.Cell) bool { return cell.Membership.HasNode(former.ID) })
+	})
+}
+
+func (d *Disk) removeEntries(matches func(name string) bool) error {
+	names, err := d.config.FS.List(d.config.Path)
+	for _, name := range names {
+		if matches(name) {
+			err = errors.Join(err, d.config.FS.RemoveAll(d.getPath(name)))
+		}
+	}
+	return err
+}
+
+func (d *Disk) getPath(name string) string { return d.config.FS.PathJoin(d.config.Path, name) }
+
+func (d *Disk) getDataPath(name string) string {
+	return d.config.FS.PathJoin(d.config.Path, dataPrefix+d.GetID(), name)
+}
+
+// loadDirectory returns the last saved directory. That is a cache, so the first
+// directory stands in for a missing or corrupt one.
+func (d *Disk) loadDirectory() (*directory.Directory, error) {
+	encoded, err := durable.ReadFile(d.config.FS, d.getDataPath("directory"), formatVersion)
+	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, codec.ErrCorrupt) {
+		encoded, err = d.identity.FirstDirectory, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	return directory.Decode(encoded)
+}
+
+func (d *Disk) saveDirectory(current *directory.Directory) error {
+	return durable.WriteFile(d.config.FS, d.getDataPath("directory"), formatVersion, current.Encode())
+}

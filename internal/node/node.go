@@ -1,0 +1,260 @@
+// Package node assembles one node from its packages, and owns its data directory.
+// Disk, network, time, randomness and concurrency are injected, so the same code
+// runs in a process (package server) and in the simulation.
+package node
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/aggregator"
+	"github.com/muralto/cutline/internal/checkpoint"
+	"github.com/muralto/cutline/internal/clock"
+	"github.com/muralto/cutline/internal/codec"
+	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/executor"
+	"github.com/muralto/cutline/internal/gateway"
+	"github.com/muralto/cutline/internal/multiraft"
+	"github.com/muralto/cutline/internal/peer"
+	"github.com/muralto/cutline/internal/placement"
+	"github.com/muralto/cutline/internal/replica"
+	"github.com/muralto/cutline/internal/root"
+	"github.com/muralto/cutline/internal/transport"
+	"github.com/muralto/cutline/internal/wal"
+)
+
+const (
+	logName    = "wal"
+	groupsName = "groups"
+	// stallTimeout is how long a WAL write may take before the node gives up its
+	// leaderships and appears down to its peers.
+	stallTimeout = 2 * time.Second
+)
+
+// ErrDataLost means that the disk lacks state that the node had made durable. The
+// caller stops the node, calls Disk.Abandon and joins the cluster again.
+var ErrDataLost = errors.New("this node's data cannot be trusted")
+
+// Tuning holds sizes and intervals. Zero values select the defaults.
+type Tuning struct {
+	LogSegmentBytes, LogTargetBytes         int64
+	RetainedLogBytes, FlushBytes, PageBytes int
+	FlushInterval, ReportInterval           time.Duration
+	SegmentCutCount                         int
+}
+
+// Config holds the dependencies and settings of a Node.
+type Config struct {
+	// Disk must be initialized. The node uses it until its executors have stopped.
+	Disk *Disk
+	// Identity must match the directory's description of the node.
+	Identity  *cutlinev1.NodeIdentity
+	Executors executor.Factory
+	Clock     clock.Source
+	Network   transport.Network
+	Random    *rand.Rand
+	Logger    *slog.Logger
+	CoreCount int
+	Budgets   Budgets
+	Tuning    Tuning
+	// OnReady runs on any goroutine once the node accepts requests.
+	OnReady func(*Node)
+	// OnFailure runs once, on any goroutine, if the node must be stopped. It must not block.
+	OnFailure func(error)
+	// ObserveApply, if set, sees each log entry before it is applied.
+	ObserveApply func(group directory.GroupID, index, term uint64, data []byte)
+}
+
+// Node is a running node. Its exported fields and methods are safe for concurrent
+// use once Config.OnReady has run.
+type Node struct {
+	Gateway  *gateway.Gateway
+	Root     *root.Client
+	Host     *multiraft.Host
+	Replicas *replica.Manager
+
+	config      Config
+	log         *wal.Log
+	clock       *clock.Cluster
+	endpoint    *peer.Endpoint
+	rootService *root.Service
+	directory   atomic.Pointer[directory.Directory]
+	// initial is the directory that created the cluster; nil on a node that joined later.
+	initial   *directory.Directory
+	hasFailed atomic.Bool
+	budgetState
+
+	// controlLoop runs periodic work that does no I/O. It owns record and reporting.
+	controlLoop executor.Executor
+	record      nodeRecord
+	reporting   map[directory.GroupID]bool
+	// diskLoop owns Config.Disk and savedVersion.
+	diskLoop     executor.Executor
+	savedVersion uint64
+}
+
+// Start recovers the node's state and starts it. To stop it, also after an error,
+// stop the executors and the network; then call Close if there is a Node.
+func Start(config Config) (*Node, error) {
+	n := &Node{config: config, reporting: make(map[directory.GroupID]bool)}
+	err := n.open()
+	if errors.Is(err, codec.ErrCorrupt) {
+		err = fmt.Errorf("%w: %w", ErrDataLost, err)
+	}
+	if err != nil {
+		return nil, errors.Join(err, n.Close())
+	}
+	// No message may carry the new start ID before that is durable.
+	n.log.Append([]wal.Record{n.record.encode()}, func() { n.controlLoop.Post(n.start) })
+	return n, nil
+}
+
+func (n *Node) open() error {
+	config, disk := &n.config, n.config.Disk
+	current, err := disk.loadDirectory()
+	if err != nil {
+		return err
+	}
+	self := current.FindNodeByDisk(disk.GetID())
+	if err := CheckIdentity(self, config.Identity); err != nil {
+		return err
+	}
+	n.directory.Store(current)
+	first, err := directory.Decode(disk.GetFirstDirectory())
+	if err != nil {
+		return err
+	}
+	if first.Version == directory.InitialVersion {
+		n.initial = first
+	}
+	var records map[directory.GroupID][]wal.Record
+	n.log, records, err = wal.Open(wal.Config{
+		FS: disk.config.FS, Directory: disk.getDataPath(logName), Executor: config.Executors.NewExecutor("wal", 1),
+		Clock: config.Clock, Logger: config.Logger, SegmentBytes: config.Tuning.LogSegmentBytes, TargetBytes: config.Tuning.LogTargetBytes,
+		OnPressure: func(groups []directory.GroupID) { n.Host.ReleaseLog(groups) }, OnFailure: n.fail,
+	})
+	if err != nil {
+		return fmt.Errorf("open the WAL: %w", err)
+	}
+	if n.record, err = decodeNodeRecord(records[nodeRecordGroup]); err != nil {
+		return err
+	}
+	delete(records, nodeRecordGroup)
+	n.record.Starts = peer.AppendStart(n.record.Starts, n.log.GetSyncedSequence(), config.Random.Uint64())
+	n.clock = clock.NewCluster(config.Clock, n.record.LastTime)
+	n.endpoint = peer.NewEndpoint(peer.Config{
+		Self: self.ID, Network: config.Network, Clock: n.clock, Loop: config.Executors.NewExecutor("peer", 1), Logger: config.Logger,
+		Starts: n.record.Starts, Witnessed: n.record.Witnessed, GetSyncedSequence: n.log.GetSyncedSequence,
+		IsStalled: n.isStalled, OnRollback: n.reportDataLoss,
+	}, current)
+	return n.assemble(records)
+}
+
+// assemble creates the parts that use the endpoint. None sends before start.
+func (n *Node) assemble(records map[directory.GroupID][]wal.Record) (err error) {
+	config, disk, tuning, executors := &n.config, n.config.Disk, n.config.Tuning, n.config.Executors
+	n.controlLoop, n.diskLoop = executors.NewExecutor("control", 1), executors.NewExecutor("disk", 1)
+	workerCount := max(1, config.CoreCount/4)
+	flushWorkers, readWorkers := executors.NewExecutor("flush", workerCount+1), executors.NewExecutor("read", workerCount+1)
+	n.Replicas = replica.NewManager(replica.Config{
+		Clock: n.clock, FlushWorkers: flushWorkers, MergeWorkers: executors.NewExecutor("merge", workerCount), ReadWorkers: readWorkers,
+		Logger: config.Logger, CheckGrowth: n.checkGrowth, FlushBytes: tuning.FlushBytes, FlushInterval: tuning.FlushInterval, PageBytes: tuning.PageBytes,
+	})
+	n.rootService = root.NewService(root.Config{
+		Endpoint: n.endpoint, Clock: n.clock, FlushWorkers: flushWorkers, ReadWorkers: readWorkers, Logger: config.Logger,
+		SegmentCutCount: tuning.SegmentCutCount, CheckpointInterval: tuning.FlushInterval,
+	})
+	n.Root = root.NewClient(root.ClientConfig{Endpoint: n.endpoint, Clock: n.clock, Loop: n.controlLoop, Random: n.newRandom(), GetDirectory: n.GetDirectory})
+	loops := make([]executor.Executor, min(max(1, config.CoreCount/2), 16))
+	for index := range loops {
+		loops[index] = executors.NewExecutor("raft", 1)
+	}
+	n.Host, err = multiraft.NewHost(multiraft.Config{
+		FS: disk.config.FS, Directory: disk.getDataPath(groupsName), Log: n.log, Endpoint: n.endpoint, Clock: n.clock,
+		Loops: loops, Workers: executors.NewExecutor("recovery", max(2, config.CoreCount)), Random: n.newRandom(), Logger: config.Logger,
+		Load: n.loadMachine, PlanChange: n.planChange, IsStalled: n.isStalled, IsRestored: disk.isRestored, RetainedLogBytes: tuning.RetainedLogBytes,
+		OnFailure: n.fail, OnRollback: n.reportDataLoss, ObserveApply: config.ObserveApply,
+	}, records)
+	if err != nil {
+		return err
+	}
+	n.Gateway = gateway.New(gateway.Config{
+		Endpoint: n.endpoint, Host: n.Host, Replicas: n.Replicas, Root: n.Root, Clock: n.clock,
+		Loop: executors.NewExecutor("gateway", 1), Random: config.Random,
+	}, n.GetDirectory())
+	return nil
+}
+
+func (n *Node) start() {
+	aggregator.Start(aggregator.Config{
+		Endpoint: n.endpoint, Clock: n.clock, Loop: n.controlLoop, Interval: n.config.Tuning.ReportInterval,
+		GetDirectory: n.GetDirectory, AppendReports: n.Replicas.AppendReports, GetRootLeader: n.rootService.GetLeader,
+	})
+	n.endpoint.Start()
+	n.Host.Start()
+	n.controlLoop.PostAfter(nodeRecordInterval, n.saveRecord)
+	n.controlLoop.Post(n.syncWithRoot)
+	executor.Repeat(n.controlLoop, membershipReportInterval, n.reportMemberships)
+	n.diskLoop.Post(n.checkBudgets)
+	executor.Repeat(n.diskLoop, budgetInterval, n.checkBudgets)
+	executor.Repeat(n.diskLoop, diskUpdateInterval, n.updateDisk)
+	n.config.OnReady(n)
+}
+
+// CheckIdentity returns an error unless described, an entry of a directory, is the
+// node with identity.
+func CheckIdentity(described *directory.Node, identity *cutlinev1.NodeIdentity) error {
+	if described == nil {
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "the cluster has no node with the disk of %q", identity.Name)
+	}
+	for _, setting := range [][3]string{
+		{"name", described.Name, identity.Name}, {"region", described.Region, identity.Region}, {"zone", described.Zone, identity.Zone},
+		{"peer address", described.PeerAddress, identity.PeerAddress}, {"client address", described.ClientAddress, identity.ClientAddress},
+	} {
+		if setting[1] != setting[2] {
+			return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "the data directory belongs to a node with %s %q, not %q", setting[0], setting[1], setting[2])
+		}
+	}
+	return nil
+}
+
+// Close releases the WAL, after the executors have stopped.
+func (n *Node) Close() error {
+	if n.log == nil {
+		return nil
+	}
+	return n.log.Close()
+}
+
+// GetDirectory returns the node's copy of the directory.
+func (n *Node) GetDirectory() *directory.Directory { return n.directory.Load() }
+
+func (n *Node) newRandom() *rand.Rand {
+	return rand.New(rand.NewPCG(n.config.Random.Uint64(), n.config.Random.Uint64()))
+}
+
+func (n *Node) loadMachine(group *multiraft.Group, store *checkpoint.Store) (multiraft.Machine, error) {
+	if group.GetID() == directory.RootGroupID {
+		return n.rootService.Load(group, store)
+	}
+	return n.Replicas.Load(group, store)
+}
+
+func (n *Node) planChange(group directory.GroupID, current directory.Membership, isCaughtUp func(directory.ReplicaID) bool) (directory.Membership, bool) {
+	return placement.PlanReplacement(n.GetDirectory(), group, current, isCaughtUp)
+}
+
+func (n *Node) isStalled() bool { return n.log.GetStallDuration() > stallTimeout }
+
+func (n *Node) reportDataLoss(cause error) { n.fail(fmt.Errorf("%w: %w", ErrDataLost, cause)) }
+
+func (n *Node) fail(err error) {
+	if !n.hasFailed.Swap(true) {
+		n.config.OnFailure(err)
+	}
+}

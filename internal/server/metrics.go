@@ -1,0 +1,69 @@
+package server
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/muralto/cutline/internal/multiraft"
+	"github.com/muralto/cutline/internal/node"
+)
+
+// serveMetrics serves /metrics until ctx ends. The node's gauges are 0 while none is running.
+func serveMetrics(ctx context.Context, options Options, running *atomic.Pointer[node.Node]) error {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	addGauge := func(name, help string, measure func(*node.Node) float64) {
+		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Namespace: "cutline", Name: name, Help: help}, func() float64 {
+			if measured := running.Load(); measured != nil {
+				return measure(measured)
+			}
+			return 0
+		}))
+	}
+	addGauge("replicas", "Replicas on this node.", func(measured *node.Node) float64 { return float64(len(measured.Host.ListGroups())) })
+	addGauge("serving_replicas", "Replicas that are admitted and loaded.", countGroups((*multiraft.Group).IsServing))
+	addGauge("leaders", "Groups that this node leads.", countGroups((*multiraft.Group).IsLeader))
+	addGauge("memory_bytes", "Memory that counts against --memory-budget.", func(measured *node.Node) float64 { return float64(measured.GetUsage().MemoryBytes) })
+	addGauge("disk_free_bytes", "Free space on the disk of the data directory.", func(measured *node.Node) float64 { return float64(measured.GetUsage().DiskFreeBytes) })
+	addGauge("disk_seconds_until_full", "Time until --disk-reserve is reached at the recent rate.", func(measured *node.Node) float64 { return measured.GetUsage().SecondsUntilFull })
+
+	routes := http.NewServeMux()
+	routes.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))
+	if options.Profiling {
+		routes.HandleFunc("/debug/pprof/", pprof.Index)
+		routes.HandleFunc("/debug/pprof/profile", pprof.Profile)
+		routes.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	}
+	listener, err := net.Listen("tcp", options.MetricsListen)
+	if err != nil {
+		return err
+	}
+	httpServer := &http.Server{Handler: routes, ReadHeaderTimeout: 10 * time.Second}
+	context.AfterFunc(ctx, func() { _ = httpServer.Close() })
+	go func() {
+		if err := httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			options.Logger.Error("the metrics server stopped", "error", err)
+		}
+	}()
+	return nil
+}
+
+func countGroups(matches func(*multiraft.Group) bool) func(*node.Node) float64 {
+	return func(measured *node.Node) (groupCount float64) {
+		for _, group := range measured.Host.ListGroups() {
+			if matches(group) {
+				groupCount++
+			}
+		}
+		return groupCount
+	}
+}

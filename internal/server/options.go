@@ -1,0 +1,81 @@
+package server
+
+import (
+	"log/slog"
+	"net"
+	"net/netip"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+// Options configure a node.
+type Options struct {
+	Name, Region, Zone string
+	DataDirectory      string
+	// Listen serves clients, and PeerListen other nodes. MetricsListen may be empty.
+	Listen, PeerListen, MetricsListen string
+	// AdvertiseHost, if set, replaces the host of Listen and PeerListen in the directory.
+	AdvertiseHost string
+	// Join lists client endpoints through which an uninitialized node joins a cluster.
+	Join []string
+	// Insecure permits listeners on addresses other than loopback.
+	Insecure bool
+	// Profiling serves /debug/pprof/ on MetricsListen.
+	Profiling bool
+	// LinkFile, if set, holds emulated delays and partitions for peer traffic.
+	LinkFile string
+	// A zero budget selects the default.
+	MemoryBudgetBytes, DiskReserveBytes int64
+	Logger                              *slog.Logger
+}
+
+func newInvalid(format string, arguments ...any) error {
+	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, format, arguments...)
+}
+
+// getIdentity validates the options, and returns the node's identity without a disk ID.
+func (o *Options) getIdentity() (identity *cutlinev1.NodeIdentity, err error) {
+	for _, required := range [][2]string{{"--name", o.Name}, {"--region", o.Region}, {"--zone", o.Zone}, {"--data-dir", o.DataDirectory}} {
+		if required[1] == "" {
+			return nil, newInvalid("%s is required", required[0])
+		}
+	}
+	if o.MemoryBudgetBytes < 0 || o.DiskReserveBytes < 0 {
+		return nil, newInvalid("--memory-budget %d and --disk-reserve %d must not be negative", o.MemoryBudgetBytes, o.DiskReserveBytes)
+	}
+	if o.MetricsListen != "" {
+		if _, _, err := o.checkListener("--metrics-listen", o.MetricsListen); err != nil {
+			return nil, err
+		}
+	}
+	identity = &cutlinev1.NodeIdentity{Name: o.Name, Region: o.Region, Zone: o.Zone}
+	if identity.ClientAddress, err = o.getAdvertisedAddress("--listen", o.Listen); err != nil {
+		return nil, err
+	}
+	identity.PeerAddress, err = o.getAdvertisedAddress("--peer-listen", o.PeerListen)
+	return identity, err
+}
+
+func (o *Options) checkListener(flag, address string) (host, port string, err error) {
+	if host, port, err = net.SplitHostPort(address); err != nil {
+		return "", "", newInvalid("%s %q is not HOST:PORT", flag, address)
+	}
+	if parsed, _ := netip.ParseAddr(host); !o.Insecure && host != "localhost" && !parsed.IsLoopback() {
+		return "", "", newInvalid("%s %q is not a loopback address; traffic is neither encrypted nor authenticated, so this needs --insecure", flag, address)
+	}
+	return host, port, nil
+}
+
+func (o *Options) getAdvertisedAddress(flag, address string) (string, error) {
+	host, port, err := o.checkListener(flag, address)
+	if err != nil {
+		return "", err
+	}
+	if o.AdvertiseHost != "" {
+		host = o.AdvertiseHost
+	}
+	if parsed, _ := netip.ParseAddr(host); host == "" || parsed.IsUnspecified() || port == "0" {
+		return "", newInvalid("other nodes cannot connect to %s %q; give a port, and a host or --advertise-host", flag, address)
+	}
+	return net.JoinHostPort(host, port), nil
+}

@@ -1,0 +1,23 @@
+package server
+
+import (
+	"fmt"
+	"io/fs"
+
+	"golang.org/x/sys/unix"
+)
+
+// getFileIdentity returns the inode number and the birth time of the file at path.
+func getFileIdentity(path string) (string, error) {
+	var status unix.Stat_t
+	if err := unix.Stat(path, &status); err != nil {
+		return "", &fs.PathError{Op: "stat", Path: path, Err: err}
+	}
+	return fmt.Sprintf("%d/%d.%09d", status.Ino, status.Btim.Sec, status.Btim.Nsec), nil
+}
+
+// getMemoryBytes returns the memory of the machine.
+func getMemoryBytes() (int64, error) {
+	totalBytes, err := unix.SysctlUint64("hw.memsize")
+	return int64(totalBytes), err
+}

@@ -1,0 +1,36 @@
+package server
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"strconv"
+	"strings"
+
+	"golang.org/x/sys/unix"
+)
+
+// getFileIdentity returns the inode number and the birth time of the file at path.
+// The birth time is zero on a file system that does not record it.
+func getFileIdentity(path string) (string, error) {
+	var status unix.Statx_t
+	if err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_INO|unix.STATX_BTIME, &status); err != nil {
+		return "", &fs.PathError{Op: "statx", Path: path, Err: err}
+	}
+	return fmt.Sprintf("%d/%d.%09d", status.Ino, status.Btime.Sec, status.Btime.Nsec), nil
+}
+
+// getMemoryBytes returns the memory of the machine, or the limit of the container if that is lower.
+func getMemoryBytes() (int64, error) {
+	var system unix.Sysinfo_t
+	if err := unix.Sysinfo(&system); err != nil {
+		return 0, err
+	}
+	totalBytes := int64(system.Totalram) * int64(system.Unit)
+	// Outside a container the file is missing or holds "max".
+	content, _ := os.ReadFile("/sys/fs/cgroup/memory.max")
+	if limit, err := strconv.ParseInt(strings.TrimSpace(string(content)), 10, 64); err == nil {
+		return min(totalBytes, limit), nil
+	}
+	return totalBytes, nil
+}

@@ -1,0 +1,187 @@
+// Package server runs one node as a process: it supplies the real disk, network,
+// clock and goroutines, serves gRPC and metrics, and takes the node from an empty
+// data directory into a cluster.
+package server
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/clock"
+	"github.com/muralto/cutline/internal/executor"
+	"github.com/muralto/cutline/internal/grpcapi"
+	"github.com/muralto/cutline/internal/linkemulation"
+	"github.com/muralto/cutline/internal/multiraft"
+	"github.com/muralto/cutline/internal/node"
+	"github.com/muralto/cutline/internal/transport"
+)
+
+const (
+	// A graceful stop waits up to transferTimeout for leaderships to move, then up to
+	// requestGracePeriod for requests to end.
+	transferTimeout    = 2 * time.Second
+	requestGracePeriod = 2 * time.Second
+	// executorStopTimeout bounds the wait for background work, which is safe to interrupt.
+	executorStopTimeout = 5 * time.Second
+)
+
+// Run runs a node until ctx ends or the node fails. Invalid options, and a data
+// directory that is in use, result in a *cutlinev1.Error with the code INVALID.
+func Run(ctx context.Context, options Options) error {
+	identity, err := options.getIdentity()
+	if err != nil {
+		return err
+	}
+	if err := os.MkdirAll(options.DataDirectory, 0o700); err != nil {
+		return newInvalid("create the data directory: %v", err)
+	}
+	lock, err := vfs.Default.Lock(filepath.Join(options.DataDirectory, "LOCK"))
+	if errors.Is(err, syscall.EAGAIN) {
+		return newInvalid("data directory %q is in use by another process", options.DataDirectory)
+	} else if err != nil {
+		return newInvalid("lock the data directory: %v", err)
+	}
+	// Closing a lock file that holds no data cannot lose anything.
+	defer func() { _ = lock.Close() }()
+	disk, err := node.OpenDisk(node.DiskConfig{
+		FS: vfs.Default, Path: options.DataDirectory, GetFileIdentity: getFileIdentity, Random: newRandom(), Logger: options.Logger,
+	})
+	if err != nil {
+		return fmt.Errorf("open the data directory: %w", err)
+	}
+
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go tuneGarbageCollector(ctx)
+	var running atomic.Pointer[node.Node]
+	if options.MetricsListen != "" {
+		if err := serveMetrics(ctx, options, &running); err != nil {
+			return err
+		}
+	}
+	for {
+		err := (&instance{options: options, identity: identity, disk: disk, running: &running}).run(ctx)
+		if !errors.Is(err, node.ErrDataLost) {
+			return err
+		}
+		options.Logger.Error("joining the cluster as a new node; the old data is kept until its replicas are replaced", "reason", err)
+		if err := disk.Abandon(); err != nil {
+			return fmt.Errorf("write a new identity: %w", err)
+		}
+	}
+}
+
+func newRandom() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }
+
+// instance is the life of a node under one disk ID.
+type instance struct {
+	options  Options
+	identity *cutlinev1.NodeIdentity
+	disk     *node.Disk
+	// running is set while the node accepts requests.
+	running *atomic.Pointer[node.Node]
+}
+
+func (i *instance) run(ctx context.Context) error {
+	clientListener, err := net.Listen("tcp", i.options.Listen)
+	if err != nil {
+		return err
+	}
+	enrollment := newEnrollment(i)
+	api := grpcapi.NewServer(enrollment)
+	failures := make(chan error, 2)
+	go func() {
+		if err := api.Serve(clientListener); err != nil {
+			failures <- fmt.Errorf("serve clients: %w", err)
+		}
+	}()
+	defer api.Stop(0)
+
+	peerListener, err := net.Listen("tcp", i.options.PeerListen)
+	if err != nil {
+		return err
+	}
+	// The errors of closing connections are of no use to a stopping node.
+	tcp := transport.NewTCP(peerListener, i.options.Logger)
+	defer func() { _ = tcp.Close() }()
+	var network transport.Network = tcp
+	if i.options.LinkFile != "" {
+		emulated, err := linkemulation.Wrap(tcp, i.options.LinkFile, i.options.Name, i.options.Logger)
+		if err != nil {
+			return newInvalid("--link-file: %v", err)
+		}
+		defer func() { _ = emulated.Close() }()
+		network = emulated
+	}
+	if err := enrollment.waitUntilInitialized(ctx); err != nil || ctx.Err() != nil {
+		return err
+	}
+	return i.runNode(ctx, api, network, failures)
+}
+
+func (i *instance) runNode(ctx context.Context, api *grpcapi.Server, network transport.Network, failures chan error) error {
+	budgets, err := getBudgets(i.options)
+	if err != nil {
+		return err
+	}
+	var executors executor.Goroutines
+	started, err := node.Start(node.Config{
+		Disk: i.disk, Identity: i.identity, Executors: &executors, Clock: clock.System{}, Network: network, Random: newRandom(),
+		Logger: i.options.Logger, CoreCount: runtime.GOMAXPROCS(0), Budgets: budgets,
+		OnReady: func(ready *node.Node) {
+			i.running.Store(ready)
+			api.SetStore(grpcapi.StoreBackend{Gateway: ready.Gateway, Root: ready.Root})
+			i.options.Logger.Info("serving", "endpoint", i.identity.ClientAddress, "cluster_id", ready.GetDirectory().ClusterID)
+		},
+		OnFailure: func(err error) { failures <- err },
+	})
+	if err != nil {
+		executors.Stop()
+		return err
+	}
+	select {
+	case err = <-failures:
+	case <-ctx.Done():
+		api.Drain()
+		transferLeaderships(started.Host)
+		api.Stop(requestGracePeriod)
+	}
+	stopped := make(chan struct{})
+	go func() {
+		executors.Stop()
+		close(stopped)
+	}()
+	select {
+	case <-stopped:
+		i.running.Store(nil)
+		return errors.Join(err, started.Close())
+	case <-time.After(executorStopTimeout):
+		if err != nil {
+			// The process must end, so the error does not wrap node.ErrDataLost.
+			return fmt.Errorf("background work did not stop after this failure: %s", err.Error())
+		}
+		return nil
+	}
+}
+
+func transferLeaderships(host *multiraft.Host) {
+	host.Drain()
+	for deadline := time.Now().Add(transferTimeout); time.Now().Before(deadline); time.Sleep(10 * time.Millisecond) {
+		if !slices.ContainsFunc(host.ListGroups(), (*multiraft.Group).IsLeader) {
+			return
+		}
+	}
+}
