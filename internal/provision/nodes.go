@@ -3,6 +3,7 @@ package provision
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"slices"
 	"time"
@@ -27,12 +28,14 @@ type node struct {
 	endpoint   string
 	connection *grpc.ClientConn
 	cluster    cutlinev1.ClusterClient
+	// timeout limits each retryCall, unless it is 0.
+	timeout time.Duration
 	// description is the last answer to DescribeNode.
 	description *cutlinev1.DescribeNodeResponse
 }
 
 // connectNodes returns a lazy connection to each distinct endpoint.
-func connectNodes(endpoints []string) ([]*node, error) {
+func connectNodes(endpoints []string, timeout time.Duration) ([]*node, error) {
 	if len(endpoints) == 0 {
 		return nil, newInvalid("no endpoint was given")
 	}
@@ -43,7 +46,7 @@ func connectNodes(endpoints []string) ([]*node, error) {
 			closeNodes(nodes)
 			return nil, newInvalid("invalid endpoint %q: %v", endpoint, err)
 		}
-		nodes = append(nodes, &node{endpoint: endpoint, connection: connection, cluster: cutlinev1.NewClusterClient(connection)})
+		nodes = append(nodes, &node{endpoint: endpoint, connection: connection, cluster: cutlinev1.NewClusterClient(connection), timeout: timeout})
 	}
 	return nodes, nil
 }
@@ -83,6 +86,11 @@ type permanentError struct{ error }
 // retryCall repeats attempt until it returns nil or a permanentError. If ctx ends
 // first, it returns an UNAVAILABLE error with goal and the last failure.
 func (n *node) retryCall(ctx context.Context, goal string, attempt func(context.Context) error) error {
+	if n.timeout > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeoutCause(ctx, n.timeout, fmt.Errorf("timeout after %v", n.timeout))
+		defer cancel()
+	}
 	var lastErr error
 	for {
 		attemptCtx, cancel := context.WithTimeout(ctx, attemptTimeout)

@@ -33,6 +33,9 @@ type Plan struct {
 	// RegionCount is replaced by that of the cluster. Otherwise the prefix
 	// "REGION/" lives in each region, and all other keys in the first by name.
 	Workload *workload.Workload
+	// NodeTimeout limits how long Initialize waits for any one node. By default, only
+	// its context does.
+	NodeTimeout time.Duration
 	// Progress, if set, receives messages for the operator.
 	Progress io.Writer
 }

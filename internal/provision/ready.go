@@ -10,7 +10,7 @@ import (
 // WaitUntilReady returns once every endpoint serves a cut with a non-zero
 // watermark, and the root and every cell have a leader.
 func WaitUntilReady(ctx context.Context, endpoints []string) error {
-	nodes, err := connectNodes(endpoints)
+	nodes, err := connectNodes(endpoints, 0)
 	if err != nil {
 		return err
 	}
