@@ -4,6 +4,7 @@ import (
 	"google.golang.org/grpc/encoding"
 	protocodec "google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // Transport settings that the server and the Go client share.
@@ -16,6 +17,10 @@ const (
 	StreamWindowBytes     = 4 << 20
 	ConnectionWindowBytes = 16 << 20
 )
+
+// maxDecodedOperations bounds the memory of a decoded batch, whose operations may
+// be 100 times as large as in wire format.
+const maxDecodedOperations = 16 * MaxBatchOperations
 
 // EncodedMessage is a message in wire format, which Codec sends unchanged.
 type EncodedMessage []byte
@@ -40,11 +45,12 @@ func (Codec) Marshal(value any) (mem.BufferSlice, error) {
 	case EncodedMessage:
 		return mem.BufferSlice{mem.SliceBuffer(message)}, nil
 	case generatedMessage:
-		buffer := make([]byte, message.SizeVT())
-		if _, err := message.MarshalToSizedBufferVT(buffer); err != nil {
+		buffer := allocateBuffer(message.SizeVT())
+		if _, err := message.MarshalToSizedBufferVT(buffer.ReadOnlyData()); err != nil {
+			buffer.Free()
 			return nil, err
 		}
-		return mem.BufferSlice{mem.SliceBuffer(buffer)}, nil
+		return mem.BufferSlice{buffer}, nil
 	default:
 		return encoding.GetCodecV2(protocodec.Name).Marshal(value)
 	}
@@ -58,5 +64,29 @@ func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
 	}
 	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
 	defer buffer.Free()
+	if _, isBatch := value.(*BatchRequest); isBatch && buffer.Len() > maxDecodedOperations {
+		if count := countFields(buffer.ReadOnlyData()); count > maxDecodedOperations {
+			return newInvalid("batch has %d operations; the limit is %d", count, MaxBatchOperations)
+		}
+	}
 	return message.UnmarshalVT(buffer.ReadOnlyData())
+}
+
+func allocateBuffer(size int) mem.Buffer {
+	if mem.IsBelowBufferPoolingThreshold(size) {
+		return make(mem.SliceBuffer, size)
+	}
+	pool := mem.DefaultBufferPool()
+	return mem.NewBuffer(pool.Get(size), pool)
+}
+
+// countFields returns the number of fields in data that precede any malformed one.
+func countFields(data []byte) int {
+	for count := 0; ; count++ {
+		_, _, length := protowire.ConsumeField(data)
+		if length < 0 {
+			return count
+		}
+		data = data[length:]
+	}
 }

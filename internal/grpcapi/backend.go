@@ -1,0 +1,46 @@
+package grpcapi
+
+import (
+	"context"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/replica"
+)
+
+// ClusterBackend serves the calls that create and extend a cluster. Its methods may block.
+type ClusterBackend interface {
+	DescribeNode() *cutlinev1.DescribeNodeResponse
+	Bootstrap(directory []byte) error
+	Join(ctx context.Context, identity *cutlinev1.NodeIdentity) (directory []byte, err error)
+}
+
+// RootBackend serves cuts and pins. Its methods do not block, and call done once.
+type RootBackend interface {
+	GetCut(request *cutlinev1.GetCutRequest, timeout time.Duration, done func(*cutlinev1.Cut, error))
+	ListCuts(from uint64, ranges *cutlinev1.KeyRange, timeout time.Duration, done func([]*cutlinev1.Cut, error))
+	CreatePin(request *cutlinev1.CreatePinRequest, timeout time.Duration, done func(*cutlinev1.Pin, error))
+	ListPins(timeout time.Duration, done func([]*cutlinev1.Pin, error))
+	DeletePin(name string, timeout time.Duration, done func(error))
+}
+
+// keyBackend is the part of the gateway that serves keys and status.
+type keyBackend interface {
+	GetClusterTime() int64
+	Execute(operations []*cutlinev1.Operation, done func(*cutlinev1.Result))
+	Get(request *cutlinev1.GetRequest, timeout time.Duration, done func(*cutlinev1.GetResponse, error))
+	GetStatus(timeout time.Duration, done func(*cutlinev1.Status, error))
+}
+
+// pageReader is an open scan.
+type pageReader interface {
+	GetSnapshot() *cutlinev1.Snapshot
+	ReadNext(done func(*replica.Page, error))
+}
+
+// storeBackend is StoreBackend in terms of interfaces.
+type storeBackend struct {
+	keys     keyBackend
+	root     RootBackend
+	openScan func(request *cutlinev1.ScanRequest, digestOnly bool, done func(pageReader, error))
+}

@@ -1,0 +1,42 @@
+package grpcapi
+
+import (
+	"context"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+// clusterService implements the Cluster service.
+type clusterService struct {
+	cutlinev1.UnimplementedClusterServer
+	server  *Server
+	backend ClusterBackend
+}
+
+func (c *clusterService) GetStatus(ctx context.Context, _ *cutlinev1.GetStatusRequest) (*cutlinev1.Status, error) {
+	return awaitRead(ctx, c.server, func(backend *storeBackend, done func(*cutlinev1.Status, error)) {
+		backend.keys.GetStatus(getTimeout(ctx), done)
+	})
+}
+
+func (c *clusterService) DescribeNode(context.Context, *cutlinev1.DescribeNodeRequest) (*cutlinev1.DescribeNodeResponse, error) {
+	return c.backend.DescribeNode(), nil
+}
+
+func (c *clusterService) Bootstrap(_ context.Context, request *cutlinev1.BootstrapRequest) (*cutlinev1.BootstrapResponse, error) {
+	if err := c.backend.Bootstrap(request.Directory); err != nil {
+		return nil, cutlinev1.ConvertError(err)
+	}
+	return &cutlinev1.BootstrapResponse{}, nil
+}
+
+func (c *clusterService) Join(ctx context.Context, request *cutlinev1.JoinRequest) (*cutlinev1.JoinResponse, error) {
+	if request.Identity == nil {
+		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "the join request has no identity")
+	}
+	directory, err := c.backend.Join(ctx, request.Identity)
+	if err != nil {
+		return nil, cutlinev1.ConvertError(err)
+	}
+	return &cutlinev1.JoinResponse{Directory: directory}, nil
+}

@@ -1,0 +1,23 @@
+package grpcapi
+
+import (
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/gateway"
+)
+
+// StoreBackend serves the Store service.
+type StoreBackend struct {
+	Gateway *gateway.Gateway
+	Root    RootBackend
+}
+
+// SetStore starts serving Store calls, and makes the server SERVING unless it is draining.
+func (s *Server) SetStore(backend StoreBackend) {
+	s.setBackend(&storeBackend{
+		keys: backend.Gateway,
+		root: backend.Root,
+		openScan: func(request *cutlinev1.ScanRequest, digestOnly bool, done func(pageReader, error)) {
+			backend.Gateway.OpenScan(request, digestOnly, func(scan *gateway.Scan, err error) { done(scan, err) })
+		},
+	})
+}

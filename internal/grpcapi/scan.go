@@ -1,0 +1,48 @@
+package grpcapi
+
+import (
+	"context"
+
+	"google.golang.org/grpc"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/record"
+	"github.com/muralto/cutline/internal/replica"
+)
+
+func (s *storeService) Scan(request *cutlinev1.ScanRequest, stream grpc.ServerStreamingServer[cutlinev1.ScanResponse]) error {
+	return s.readPages(stream.Context(), request, false, func(page *replica.Page, snapshot *cutlinev1.Snapshot) error {
+		return stream.Send(&cutlinev1.ScanResponse{Rows: page.Rows, NextKey: page.NextKey, Snapshot: snapshot})
+	})
+}
+
+func (s *storeService) Digest(request *cutlinev1.ScanRequest, stream grpc.ServerStreamingServer[cutlinev1.DigestResponse]) error {
+	var digest record.Digest
+	var rowCount uint64
+	return s.readPages(stream.Context(), request, true, func(page *replica.Page, snapshot *cutlinev1.Snapshot) error {
+		digest.Merge(page.Digest)
+		rowCount += page.RowCount
+		return stream.Send(&cutlinev1.DigestResponse{Digest: digest.GetBytes(), RowCount: rowCount, NextKey: page.NextKey, Snapshot: snapshot})
+	})
+}
+
+// readPages passes each page of request to sendPage, whose blocking paces the scan.
+func (s *storeService) readPages(
+	ctx context.Context, request *cutlinev1.ScanRequest, digestOnly bool, sendPage func(*replica.Page, *cutlinev1.Snapshot) error,
+) error {
+	scan, err := awaitRead(ctx, s.server, func(backend *storeBackend, done func(pageReader, error)) {
+		backend.openScan(request, digestOnly, done)
+	})
+	if err != nil {
+		return err
+	}
+	for {
+		page, err := awaitRead(ctx, s.server, func(_ *storeBackend, done func(*replica.Page, error)) { scan.ReadNext(done) })
+		if err != nil {
+			return err
+		}
+		if err := sendPage(page, scan.GetSnapshot()); err != nil || len(page.NextKey) == 0 {
+			return err
+		}
+	}
+}

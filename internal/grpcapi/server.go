@@ -1,0 +1,110 @@
+// Package grpcapi serves the public gRPC API of a node: Store, Cluster, health and
+// reflection. It translates calls for the asynchronous backends, which validate,
+// route and retry them.
+//
+// Callbacks from a backend never block, and no client can make the memory of a call
+// grow without bound. Every error carries a cutlinev1.Error. A change that may be in
+// progress is never reported as refused. All methods are safe for concurrent use.
+package grpcapi
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health"
+	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+	"google.golang.org/grpc/reflection"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+const (
+	maxCallsPerConnection = 4096
+	// A connection is closed if its client is silent for twice keepaliveInterval.
+	keepaliveInterval = 30 * time.Second
+)
+
+// Server is the gRPC server of one node.
+type Server struct {
+	grpcServer *grpc.Server
+	health     *health.Server
+	// store is nil until the node belongs to a cluster and has started.
+	store atomic.Pointer[storeBackend]
+
+	// draining is canceled by Drain, and stopping by Stop.
+	draining, stopping           context.Context
+	startDraining, startStopping context.CancelFunc
+}
+
+// NewServer returns a server that is NOT_SERVING, and refuses all Store calls until SetStore.
+func NewServer(cluster ClusterBackend) *Server {
+	s := &Server{
+		grpcServer: grpc.NewServer(
+			grpc.ForceServerCodecV2(cutlinev1.Codec{}),
+			grpc.MaxRecvMsgSize(cutlinev1.MaxMessageBytes),
+			grpc.StaticStreamWindowSize(cutlinev1.StreamWindowBytes),
+			grpc.StaticConnWindowSize(cutlinev1.ConnectionWindowBytes),
+			grpc.MaxConcurrentStreams(maxCallsPerConnection),
+			grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveInterval}),
+			grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+		),
+		health: health.NewServer(),
+	}
+	s.draining, s.startDraining = context.WithCancel(context.Background())
+	s.stopping, s.startStopping = context.WithCancel(context.Background())
+	s.setHealth(healthv1.HealthCheckResponse_NOT_SERVING)
+	cutlinev1.RegisterStoreServer(s.grpcServer, &storeService{server: s})
+	cutlinev1.RegisterClusterServer(s.grpcServer, &clusterService{server: s, backend: cluster})
+	healthv1.RegisterHealthServer(s.grpcServer, s.health)
+	reflection.Register(s.grpcServer)
+	return s
+}
+
+// Serve accepts connections on listener until Stop, and then returns nil.
+func (s *Server) Serve(listener net.Listener) error {
+	if err := s.grpcServer.Serve(listener); !errors.Is(err, grpc.ErrServerStopped) {
+		return err
+	}
+	return nil
+}
+
+// Drain makes the server NOT_SERVING and tells all streams to move to another node.
+// Requests are still served.
+func (s *Server) Drain() {
+	s.health.Shutdown()
+	s.startDraining()
+}
+
+// Stop drains and stops the server. Unary reads, scans and waits for cuts are refused
+// at once, so that clients resume them elsewhere. Other operations have gracePeriod
+// to finish.
+func (s *Server) Stop(gracePeriod time.Duration) {
+	s.Drain()
+	s.startStopping()
+	timer := time.AfterFunc(gracePeriod, s.grpcServer.Stop)
+	defer timer.Stop()
+	s.grpcServer.GracefulStop()
+}
+
+func (s *Server) setBackend(backend *storeBackend) {
+	s.store.Store(backend)
+	s.setHealth(healthv1.HealthCheckResponse_SERVING)
+}
+
+func (s *Server) setHealth(status healthv1.HealthCheckResponse_ServingStatus) {
+	s.health.SetServingStatus("", status)
+	s.health.SetServingStatus(cutlinev1.Store_ServiceDesc.ServiceName, status)
+}
+
+func (s *Server) getBackend() (*storeBackend, error) {
+	if backend := s.store.Load(); backend != nil {
+		return backend, nil
+	}
+	return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+		"the node is starting, or does not belong to a cluster yet (see cutline init)")
+}
