@@ -99,10 +99,14 @@ func (k *KeySet) AppendKey(buffer []byte, region int, index uint64) []byte {
 	if k.hasTenant {
 		buffer = append(k.appendTenantName(buffer, k.getTenant(index)), k.afterTenant...)
 	}
-	if !k.IsSequential {
-		index = mixBits(index + k.idSeed)
+	return appendHex(buffer, k.getID(index), idBytes)
+}
+
+func (k *KeySet) getID(index uint64) uint64 {
+	if k.IsSequential {
+		return index
 	}
-	return appendHex(buffer, index, idBytes)
+	return mixBits(index + k.idSeed)
 }
 
 // ParseKey returns the index of key, if it is a key of the class in region.

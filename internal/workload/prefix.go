@@ -15,14 +15,26 @@ type PrefixRange struct {
 	FirstStableIndex, StableCount uint64
 }
 
-// GetRegionRange returns the range of all keys of the class in region.
-func (k *KeySet) GetRegionRange(region int) PrefixRange {
+// getRegionRange returns the range of all keys of the class in region.
+func (k *KeySet) getRegionRange(region int) PrefixRange {
 	return PrefixRange{KeySet: k, Region: region, Prefix: k.appendRegionPrefix(nil, region), StableCount: k.StableCount}
 }
 
 func (k *KeySet) newTenantRange(prefix []byte, region int, tenant uint64) PrefixRange {
 	first := k.findFirstIndex(tenant)
 	return PrefixRange{KeySet: k, Region: region, Prefix: prefix, FirstStableIndex: first, StableCount: k.findFirstIndex(tenant+1) - first}
+}
+
+// CountStableKeysThrough returns how many stable keys of r are at most key, in time
+// proportional to StableCount. All keys of r, and key, must belong to one tenant.
+func (r *PrefixRange) CountStableKeysThrough(key []byte) (count uint64) {
+	lastID := parseHex(key[len(key)-idBytes:])
+	for offset := range r.StableCount {
+		if r.KeySet.getID(r.FirstStableIndex+offset) <= lastID {
+			count++
+		}
+	}
+	return count
 }
 
 // DrawScan draws the placeholders of prefix, and returns the ranges that together
@@ -37,7 +49,7 @@ func (d *Dataset) DrawScan(random *rand.Rand, prefix string) []PrefixRange {
 			return []PrefixRange{keys.drawRange(random, prefix)}
 		}
 		for region := range d.RegionCount {
-			ranges = append(ranges, keys.GetRegionRange(region))
+			ranges = append(ranges, keys.getRegionRange(region))
 		}
 	}
 	return ranges

@@ -155,6 +155,7 @@ func (w *Workload) GetWeight() float64 {
 func (w *Workload) ScaleRate(rate float64) {
 	// The tolerance keeps an exact quotient from being rounded up.
 	scaled := math.Ceil(float64(w.ClientCount)*rate/w.BaseRate - 1e-9)
-	w.ClientCount = max(int(min(scaled, math.MaxInt32)), w.RegionCount*w.ClientsPerConnection)
+	w.ClientCount = max(int(scaled), w.RegionCount*w.ClientsPerConnection)
+	w.ClientCount = min(w.ClientCount, maxClientCount)
 	w.BaseRate = rate
 }

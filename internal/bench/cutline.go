@@ -1,0 +1,103 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/internal/keyspace"
+)
+
+// CutlineStore is the driver of a Cutline cluster.
+type CutlineStore struct {
+	// endpoints holds the client endpoints of each region, with the regions in the
+	// order of their names.
+	endpoints [][]string
+	splitKeys [][]byte
+}
+
+// NewCutlineStore returns a driver for the cluster with status. Workload region i is
+// the cluster's region with the i-th name in sorted order.
+func NewCutlineStore(status *cutlinev1.Status, regionCount int) (*CutlineStore, error) {
+	endpointsByRegion := map[string][]string{}
+	for _, node := range status.Nodes {
+		endpointsByRegion[node.Region] = append(endpointsByRegion[node.Region], node.Endpoint)
+	}
+	names := slices.Sorted(maps.Keys(endpointsByRegion))
+	if len(names) < regionCount {
+		return nil, fmt.Errorf("the workload has %d regions, but the cluster has only %v; pass --regions %d", regionCount, names, len(names))
+	}
+	store := new(CutlineStore)
+	for _, name := range names {
+		store.endpoints = append(store.endpoints, endpointsByRegion[name])
+	}
+	for _, cell := range status.Cells {
+		if len(cell.Start) > 0 {
+			store.splitKeys = append(store.splitKeys, cell.Start)
+		}
+	}
+	return store, nil
+}
+
+// ListSplitKeys returns the boundaries between cells.
+func (s *CutlineStore) ListSplitKeys() [][]byte { return s.splitKeys }
+
+// Connect returns a client that knows only the nodes of region.
+func (s *CutlineStore) Connect(region, group int) (Connection, error) {
+	// The run bounds the outstanding operations itself.
+	connected, err := client.New(client.Config{Endpoints: orderEndpoints(s.endpoints[region], group), MaxOutstanding: maxInFlight})
+	if err != nil {
+		return nil, err
+	}
+	return cutlineConnection{connected}, nil
+}
+
+// orderEndpoints spreads groups evenly over their first endpoint, and the groups of
+// one node evenly over their standby.
+func orderEndpoints(endpoints []string, group int) []string {
+	ordered := rotateLeft(endpoints, group)
+	if len(ordered) > 1 {
+		copy(ordered[1:], rotateLeft(ordered[1:], group/len(ordered)))
+	}
+	return ordered
+}
+
+func rotateLeft(endpoints []string, distance int) []string {
+	return slices.Concat(endpoints[distance%len(endpoints):], endpoints[:distance%len(endpoints)])
+}
+
+// cutlineConnection implements Connection and CutReader.
+type cutlineConnection struct{ *client.Client }
+
+var _ CutReader = cutlineConnection{}
+
+func (c cutlineConnection) WaitForCut(ctx context.Context, key []byte, revision int64) error {
+	_, err := c.Client.WaitForCut(ctx, string(key), revision)
+	return err
+}
+
+func (c cutlineConnection) FindCutAfter(ctx context.Context, instant time.Time, revision int64) (uint64, error) {
+	cut, err := c.FindCut(ctx, max(instant.UnixMicro(), revision))
+	return cut.Number, err
+}
+
+func (c cutlineConnection) FindCutBefore(ctx context.Context, instant time.Time) (uint64, error) {
+	cut, err := c.FindCutSealedBy(ctx, instant.UnixMicro())
+	return cut.Number, err
+}
+
+func (c cutlineConnection) Scan(ctx context.Context, keys keyspace.Range, cut uint64, visit func(key, value []byte)) error {
+	var key []byte
+	for row, err := range c.Client.Scan(ctx, client.Between(string(keys.Start), string(keys.End)), client.AtCut(cut)) {
+		if err != nil {
+			return err
+		}
+		key = append(key[:0], row.Key...)
+		visit(key, row.Value)
+	}
+	return nil
+}

@@ -1,0 +1,102 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"runtime"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/muralto/cutline/internal/workload"
+)
+
+const (
+	// An open loop has one worker for each workerRate requests/s. The number does
+	// not depend on the machine, so that the seed determines the arrivals.
+	workerRate     = 50_000
+	maxWorkerCount = 64
+	// connectParallelism bounds the connections of a generator that open at once.
+	connectParallelism = 64
+)
+
+// generator holds the clients of one process in one region.
+type generator struct {
+	assignment
+	run         *run
+	clientCount int
+	// connections has one element per connection group.
+	connections []Connection
+	classes     []*classState
+	workers     []*worker
+	// nextSampleTime is the elapsed time from which the next acknowledged write is
+	// a cut lag sample.
+	nextSampleTime atomic.Int64
+}
+
+// classState is the traffic of one class in one generator.
+type classState struct {
+	index int
+	keys  *workload.KeySet
+	queue *transientQueue
+	// arrivalWeights differs from the mix in that a cas is one arrival which includes
+	// its get. arrivalWeight is their sum.
+	arrivalWeights [workload.OperationCount]float64
+	arrivalWeight  float64
+}
+
+func newGenerator(r *run, part assignment) *generator {
+	spec := r.options.Workload
+	g := &generator{assignment: part, run: r, clientCount: max(1, part.divideCount(spec.ClientCount, spec.RegionCount))}
+	for index, keys := range r.dataset.KeySets {
+		class := &classState{index: index, keys: keys, queue: newTransientQueue(keys, part), arrivalWeights: keys.Mix}
+		class.arrivalWeights[workload.Get] -= keys.Mix[workload.CompareAndSwap]
+		for _, weight := range class.arrivalWeights {
+			class.arrivalWeight += weight
+		}
+		g.classes = append(g.classes, class)
+	}
+	rate := spec.BaseRate / float64(spec.RegionCount*part.stripeCount)
+	workerCount := min(int(math.Ceil(rate/workerRate)), maxWorkerCount)
+	inFlight := part.divideCount(r.options.InFlight, spec.RegionCount)
+	if r.options.InFlight > 0 {
+		workerCount = min(inFlight, runtime.GOMAXPROCS(0))
+	}
+	for index := range workerCount {
+		g.workers = append(g.workers, newWorker(g, index, rate/float64(workerCount), getShare(inFlight, workerCount, index)))
+	}
+	return g
+}
+
+func (g *generator) openConnections() error {
+	groupCount := getShare(g.clientCount, g.run.options.Workload.ClientsPerConnection, 0)
+	for group := range groupCount {
+		connection, err := g.run.openConnection(g.region, g.stripe*groupCount+group)
+		if err != nil {
+			return err
+		}
+		g.connections = append(g.connections, connection)
+	}
+	return nil
+}
+
+// prepareTraffic restores the state of the classes, and sends one get on every
+// connection so that the run does not measure connection setup.
+func (g *generator) prepareTraffic(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(connectParallelism)
+	for _, class := range g.classes {
+		group.Go(func() error { return g.inspectClass(ctx, class) })
+	}
+	for _, connection := range g.connections {
+		group.Go(func() error {
+			_, err := g.probeKeys(ctx, connection, g.classes[0].keys, []uint64{0})
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return fmt.Errorf("prepare region %s: %w", workload.GetRegionName(g.region), err)
+	}
+	return nil
+}

@@ -1,0 +1,173 @@
+package bench
+
+import (
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/keyspace"
+	"github.com/muralto/cutline/internal/workload"
+)
+
+// requestTimeout is the latency above which a request is an error.
+const requestTimeout = 5 * time.Second
+
+// presence is what a correct store may answer about the existence of a key.
+type presence uint8
+
+const (
+	presenceUnknown presence = iota
+	presenceRequired
+	// presenceRequiredUntilDelete holds until the delete of the key is started.
+	presenceRequiredUntilDelete
+	presenceForbidden
+)
+
+// request is one arrival. It has one operation outstanding at a time: a cas has two
+// in sequence, and a list one for each page.
+type request struct {
+	worker     *worker
+	class      *classState
+	connection Connection
+	kind       workload.Operation
+	isRemote   bool
+	isStable   bool
+	presence   presence
+	key        []byte
+	// keyID identifies a stable key, and position a transient one.
+	keyID, position uint64
+	// knownRevision is a revision that the key had before the request was sent.
+	knownRevision int64
+	writeID       uint64
+	// arrival is the scheduled arrival. start is the origin of the latency of the
+	// current operation, which differs for the write of a cas.
+	arrival, start time.Duration
+	sendDelay      time.Duration
+	// outage is nil unless the request is a measured write.
+	outage *outageTracker
+	list   *listState
+	// operation is the first operation; embedding it saves an allocation.
+	operation cutlinev1.Operation
+}
+
+type listState struct {
+	keys workload.PrefixRange
+	rows []*cutlinev1.Row
+}
+
+// startRequest draws a request of class and sends it.
+func (w *worker) startRequest(class *classState, arrival, now time.Duration) {
+	g := w.generator
+	r := &request{
+		worker: w, class: class, arrival: arrival, start: arrival, sendDelay: now - arrival, writeID: w.nextWriteID,
+		kind:       workload.Operation(drawIndex(w.random, class.arrivalWeights[:], class.arrivalWeight)),
+		connection: g.connections[w.random.IntN(g.clientCount)/g.run.options.Workload.ClientsPerConnection],
+	}
+	w.nextWriteID++
+	if !r.chooseKey() {
+		w.recordSkippedDelete(arrival)
+		w.releaseSlot()
+		return
+	}
+	if r.kind.IsWrite() && g.run.isMeasured(arrival) {
+		r.outage = &g.run.outages[findCell(g.run.splitKeys, r.key)]
+		r.outage.recordArrival(arrival)
+	}
+	w.outstanding.Add(1)
+	operation := &r.operation
+	switch r.kind {
+	case workload.Get, workload.CompareAndSwap:
+		operation.Type, operation.Key = cutlinev1.OperationType_OPERATION_TYPE_GET, r.key
+		r.submitOperation(operation, now, r.handleGet)
+	case workload.List:
+		r.submitList(operation, r.list.keys.Prefix, now)
+	default:
+		r.buildWrite(operation)
+		r.submitOperation(operation, now, r.handleWrite)
+	}
+}
+
+// chooseKey returns false if the request is a delete and the queue is empty.
+func (r *request) chooseKey() bool {
+	random, queue := r.worker.random, r.class.queue
+	switch {
+	case r.kind == workload.Insert:
+		r.setTransientKey(queue.startInsert(), presenceUnknown)
+	case r.kind == workload.Delete:
+		position, mustBePresent, isEmpty := queue.startDelete()
+		if isEmpty {
+			return false
+		}
+		r.setTransientKey(position, presenceUnknown)
+		if mustBePresent {
+			r.presence = presenceRequired
+		}
+	case r.kind == workload.Get && random.Float64() < r.class.keys.RecentShare:
+		// The stable key is the fallback. Drawing it always keeps later arrivals
+		// independent of the timing of answers.
+		r.drawStableKey()
+		if recent, isFound := queue.drawRecentKey(random); isFound && recent.isDeleted {
+			r.setTransientKey(recent.position, presenceForbidden)
+		} else if isFound {
+			r.setTransientKey(recent.position, presenceRequiredUntilDelete)
+		}
+	default:
+		r.drawStableKey()
+	}
+	return true
+}
+
+func (r *request) setKey(region int, index uint64) {
+	r.key = r.class.keys.AppendKey(make([]byte, 0, r.class.keys.GetKeyBytes()), region, index)
+	r.isRemote = region != r.worker.generator.region
+}
+
+func (r *request) setTransientKey(position uint64, expected presence) {
+	r.setKey(r.worker.generator.region, r.class.queue.getIndex(position))
+	r.position, r.presence, r.isStable, r.knownRevision = position, expected, false, 0
+}
+
+func (r *request) drawStableKey() {
+	g, keys := r.worker.generator, r.class.keys
+	region, index := keys.DrawStableKey(r.worker.random, r.kind, g.region, r.arrival)
+	r.setKey(region, index)
+	r.keyID, r.presence, r.isStable = getKeyID(r.class.index, region, index), presenceRequired, true
+	r.knownRevision = g.run.revisions.getRevision(r.keyID)
+	if r.kind == workload.List {
+		r.list = &listState{keys: keys.GetListRange(r.key, region, index)}
+	}
+}
+
+func (r *request) buildWrite(operation *cutlinev1.Operation) {
+	keys := r.class.keys
+	operation.Key = r.key
+	switch r.kind {
+	case workload.Delete:
+		operation.Type = cutlinev1.OperationType_OPERATION_TYPE_DELETE
+	case workload.Increment:
+		operation.Type, operation.Delta = cutlinev1.OperationType_OPERATION_TYPE_INCREMENT, workload.DrawDelta(r.worker.random)
+		operation.Min, operation.Max = new(int64), &keys.CounterLimit
+	default:
+		operation.Type, operation.Value = cutlinev1.OperationType_OPERATION_TYPE_PUT, keys.AppendValue(nil, r.key, r.writeID)
+		if r.kind == workload.Insert {
+			operation.IfRevision = new(int64)
+		}
+	}
+}
+
+// submitList requests the page that begins at start.
+func (r *request) submitList(operation *cutlinev1.Operation, start []byte, now time.Duration) {
+	operation.Type = cutlinev1.OperationType_OPERATION_TYPE_LIST
+	operation.Key, operation.End = start, keyspace.NewPrefixRange(r.list.keys.Prefix).End
+	operation.Limit = uint32(min(r.class.keys.ListLimit-len(r.list.rows), cutlinev1.MaxListRows))
+	r.submitOperation(operation, now, r.handleList)
+}
+
+// submitOperation does not send an operation that has already timed out, which
+// bounds the backlog of an overloaded generator.
+func (r *request) submitOperation(operation *cutlinev1.Operation, now time.Duration, done func(*cutlinev1.Result)) {
+	if timeout := r.start + requestTimeout - now; timeout > 0 {
+		r.connection.Submit(operation, timeout, done)
+		return
+	}
+	done(&cutlinev1.Result{Error: errNotSent})
+}

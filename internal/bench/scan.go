@@ -1,0 +1,162 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/muralto/cutline/internal/keyspace"
+	"github.com/muralto/cutline/internal/workload"
+)
+
+const (
+	minScanTimeLimit = 5 * time.Second
+	// scanStreamCount bounds the cells of one class and region that a scan reads at once.
+	scanStreamCount = 4
+	// maxRunningScans bounds the scans of one entry; further scans fail.
+	maxRunningScans = 4096
+)
+
+// getScanTimeLimit returns the duration above which a scan is late.
+func getScanTimeLimit(period time.Duration) time.Duration { return max(period, minScanTimeLimit) }
+
+// scanPart is the keys of one class and region, and the generator that reads them.
+type scanPart struct {
+	generator *generator
+	keys      workload.PrefixRange
+}
+
+// runScans runs the scans of entry number entryIndex, and returns once all have ended.
+func (r *run) runScans(ctx context.Context, entryIndex int) {
+	spec := r.options.Workload
+	entry := spec.Scans[entryIndex]
+	// Every process has finished its load by the start of warm-up.
+	var firstCut uint64
+	firstCutContext, cancel := context.WithDeadline(ctx, r.start.Add(r.end+minScanTimeLimit))
+	firstCutErr := retryUntilDone(firstCutContext, func() (err error) {
+		firstCut, err = r.cutReaders[r.generators[0].region].FindCutAfter(firstCutContext, r.start, r.loadedRevision)
+		return err
+	})
+	cancel()
+	var scans errgroup.Group
+	scans.SetLimit(maxRunningScans)
+	for number, start := 0, spec.Warmup; start < r.end && sleepUntil(ctx, r.start.Add(start)); number, start = number+1, start+entry.Period {
+		parts := r.listScanParts(entryIndex, number)
+		if len(parts) == 0 {
+			continue
+		}
+		executeScan := func() error {
+			rowCount, err := r.executeScan(ctx, entry, number, start, firstCut, parts)
+			r.recordScan(entryIndex, number, ScanOutcome{RowCount: rowCount, Duration: r.getElapsed() - start}, err)
+			return nil
+		}
+		if firstCutErr != nil {
+			r.recordScan(entryIndex, number, ScanOutcome{}, fmt.Errorf("wait for a cut that contains the load: %w", firstCutErr))
+		} else if !scans.TryGo(executeScan) {
+			r.recordScan(entryIndex, number, ScanOutcome{}, fmt.Errorf("%d earlier scans are still running", maxRunningScans))
+		}
+	}
+	_ = scans.Wait() // The scans record their own errors.
+}
+
+// listScanParts returns the parts of scan number that this process reads. All
+// processes draw the same scan, and exactly one reads each part.
+func (r *run) listScanParts(entryIndex, number int) []scanPart {
+	spec := r.options.Workload
+	random := rand.New(rand.NewPCG(^uint64(spec.Seed), uint64(entryIndex)<<48|uint64(number)))
+	var parts []scanPart
+	for index, keys := range r.dataset.DrawScan(random, spec.Scans[entryIndex].Prefix) {
+		for _, g := range r.generators {
+			if g.region == keys.Region && (number+index/spec.RegionCount)%g.stripeCount == g.stripe {
+				parts = append(parts, scanPart{g, keys})
+			}
+		}
+	}
+	return parts
+}
+
+// executeScan reads parts at one cut. The cut depends only on the scheduled start, so
+// processes that share a start time read the same one. A scan is canceled once it is
+// late and the run is over.
+func (r *run) executeScan(ctx context.Context, entry workload.Scan, number int, start time.Duration, firstCut uint64, parts []scanPart) (uint64, error) {
+	ctx, cancel := context.WithDeadline(ctx, r.start.Add(max(r.end, start+getScanTimeLimit(entry.Period))))
+	defer cancel()
+	cut := firstCut
+	if start > entry.CutAge {
+		aged, err := r.cutReaders[parts[0].keys.Region].FindCutBefore(ctx, r.start.Add(start-entry.CutAge))
+		if err != nil {
+			return 0, fmt.Errorf("find the cut of %v ago: %w", entry.CutAge, err)
+		}
+		cut = max(cut, aged)
+	}
+	var rowCount atomic.Uint64
+	group, ctx := errgroup.WithContext(ctx)
+	for _, part := range parts {
+		group.Go(func() error { return r.readScanPart(ctx, part, number, cut, &rowCount) })
+	}
+	err := group.Wait()
+	return rowCount.Load(), err
+}
+
+// readScanPart reads and checks part, with one stream for each cell.
+func (r *run) readScanPart(ctx context.Context, part scanPart, number int, cut uint64, rowCount *atomic.Uint64) error {
+	var stableCount atomic.Uint64
+	var reportOnce sync.Once
+	reportViolation := func(violation error) {
+		if violation != nil {
+			reportOnce.Do(func() {
+				r.mutex.Lock()
+				defer r.mutex.Unlock()
+				r.result.addWrongAnswer(fmt.Sprintf("scan at cut %d", cut), violation)
+			})
+		}
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(scanStreamCount)
+	connections := part.generator.connections
+	for index, bounds := range splitRange(keyspace.NewPrefixRange(part.keys.Prefix), r.splitKeys) {
+		reader := connections[(number+index)%len(connections)].(CutReader)
+		group.Go(func() error {
+			checker := rowChecker{keys: &part.keys, bounds: bounds}
+			err := reader.Scan(ctx, bounds, cut, func(key, value []byte) {
+				_, violation := checker.checkRow(key, value)
+				reportViolation(violation)
+			})
+			rowCount.Add(checker.rowCount)
+			stableCount.Add(checker.stableCount)
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	reportViolation(checkStableCount(&part.keys, stableCount.Load()))
+	return nil
+}
+
+// splitRange divides keys at the sorted splitKeys.
+func splitRange(keys keyspace.Range, splitKeys [][]byte) []keyspace.Range {
+	var ranges []keyspace.Range
+	for _, splitKey := range splitKeys[findCell(splitKeys, keys.Start):] {
+		if !keys.EndsAfter(splitKey) {
+			break
+		}
+		ranges, keys.Start = append(ranges, keyspace.Range{Start: keys.Start, End: splitKey}), splitKey
+	}
+	return append(ranges, keys)
+}
+
+func (r *run) recordScan(entryIndex, number int, outcome ScanOutcome, err error) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	scan := &r.result.Scans[entryIndex]
+	if outcome.HasFailed = err != nil; outcome.HasFailed {
+		r.result.ErrorExamples = appendExamples(r.result.ErrorExamples, fmt.Sprintf("scan %q: %v", scan.Prefix, err))
+	}
+	scan.addOutcome(number, outcome)
+}

@@ -1,0 +1,118 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"runtime/debug"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/muralto/cutline/internal/bench"
+)
+
+// benchGCPercent makes collections rare; the live heap of a generator is small.
+const benchGCPercent = 400
+
+func newBenchCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "bench --workload FILE",
+		Short: "Load a workload, run its traffic and check every answer",
+		Long: "Load a workload, run its traffic and check every answer.\n\n" +
+			"The last line of the output is the result as JSON. The exit code is 1 if any answer was wrong.",
+		Args: cobra.NoArgs,
+	}
+	flags := addBenchFlags(command)
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		runOptions, err := flags.buildOptions(command)
+		if err != nil {
+			return newUsageError("%v", err)
+		}
+		runOptions.Progress = options.stderr
+		if flags.resultPath != "" {
+			// An unwritable path fails before the run, and no stale result outlives a failed one.
+			if err := os.WriteFile(flags.resultPath, nil, 0o644); err != nil {
+				return newUsageError("--result-file: %v", err)
+			}
+		}
+		result, err := options.runBench(command.Context(), runOptions)
+		if err != nil {
+			return err
+		}
+		return errors.Join(writeBenchResult(flags.resultPath, result), options.printBenchReport(result))
+	}
+	command.AddCommand(newBenchMergeCommand(options))
+	return command
+}
+
+func newBenchMergeCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use:   "merge FILE...",
+		Short: "Combine the --result-file of every process of one run",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(_ *cobra.Command, paths []string) error {
+			var results []*bench.Result
+			for _, path := range paths {
+				result, err := bench.ReadResult(path)
+				if err != nil {
+					return newUsageError("%v", err)
+				}
+				results = append(results, result)
+			}
+			merged, err := bench.MergeResults(results)
+			if err != nil {
+				return newUsageError("%v", err)
+			}
+			return options.printBenchReport(merged)
+		},
+	}
+}
+
+func (o *globalOptions) runBench(ctx context.Context, runOptions bench.Options) (*bench.Result, error) {
+	cluster, err := o.newClient()
+	if err != nil {
+		return nil, err
+	}
+	status, err := cluster.GetStatus(ctx)
+	if err = cmp.Or(err, cluster.Close()); err != nil {
+		return nil, fmt.Errorf("get the nodes of the cluster: %w", err)
+	}
+	store, err := bench.NewCutlineStore(status, runOptions.Workload.RegionCount)
+	if err != nil {
+		return nil, newUsageError("%v", err)
+	}
+	if os.Getenv("GOGC") == "" {
+		defer debug.SetGCPercent(debug.SetGCPercent(benchGCPercent))
+	}
+	return bench.Run(ctx, store, runOptions)
+}
+
+// writeBenchResult does nothing if path is empty.
+func writeBenchResult(path string, result *bench.Result) error {
+	if path == "" {
+		return nil
+	}
+	encoded, err := json.Marshal(result)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, append(encoded, '\n'), 0o644)
+}
+
+// printBenchReport returns an error if an answer was wrong.
+func (o *globalOptions) printBenchReport(result *bench.Result) error {
+	report := result.BuildReport()
+	if !o.isJSON() {
+		if _, err := fmt.Fprint(o.stdout, escapeMessage(report.FormatText())); err != nil {
+			return err
+		}
+	}
+	if err := o.printJSON(report); err != nil || report.WrongAnswerCount == 0 {
+		return err
+	}
+	return fmt.Errorf("%d wrong answers, including:\n%s", report.WrongAnswerCount, strings.Join(report.WrongAnswerExamples, "\n"))
+}
