@@ -10,7 +10,9 @@ import (
 const (
 	// maxFanOut is the most IDs in a leaf, and the most children of an inner node.
 	maxFanOut = 127
-	leafBytes = int64(unsafe.Sizeof(node{})) + (maxFanOut+1)*int64(unsafe.Sizeof(recordID(0)))
+	// searchStride is about the square root of maxFanOut.
+	searchStride = 11
+	leafBytes    = int64(unsafe.Sizeof(node{})) + (maxFanOut+1)*int64(unsafe.Sizeof(recordID(0)))
 	// separatorOverheadBytes approximates the cost of a separator in its inner node.
 	separatorOverheadBytes = 64
 )
@@ -42,8 +44,17 @@ func (n *node) findChildIndex(key []byte) int {
 }
 
 // findIDIndex returns the index of the first ID in leaf whose key is at least key.
+// It searches every searchStride-th ID, then one stride, and loads the candidates of
+// each step together: a plain binary search waits for seven records in turn.
 func (x *orderedIndex) findIDIndex(leaf *node, key []byte) int {
-	return sort.Search(len(leaf.ids), func(index int) bool { return bytes.Compare(x.records.getKey(leaf.ids[index]), key) >= 0 })
+	countLowerKeys := func(ids []recordID, stride int) int {
+		x.records.loadKeys(ids, stride)
+		return stride * sort.Search(len(ids)/stride, func(index int) bool {
+			return bytes.Compare(x.records.getKey(ids[(index+1)*stride-1]), key) >= 0
+		})
+	}
+	start := countLowerKeys(leaf.ids, searchStride)
+	return start + countLowerKeys(leaf.ids[start:min(start+searchStride-1, len(leaf.ids))], 1)
 }
 
 func (x *orderedIndex) newLeaf() *node {

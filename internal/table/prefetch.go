@@ -64,3 +64,14 @@ func (p *Prefetcher) LoadBatch() {
 	clear(lookups)
 	p.keyCount, p.sink = 0, sink
 }
+
+// loadKeys loads the keys of every stride-th ID into the CPU cache. Its iterations
+// are independent, so their cache misses overlap.
+func (s *recordStore) loadKeys(ids []recordID, stride int) {
+	var sink byte
+	for index := stride - 1; index < len(ids); index += stride {
+		slot := s.getSlot(ids[index])
+		sink += slot[keyLengthOffset] + slot[min(keyLengthOffset+cacheLineBytes, len(slot)-1)]
+	}
+	s.sink = sink
+}

@@ -46,6 +46,8 @@ type recordStore struct {
 	highestID     recordID
 	firstUnusedID recordID
 	memoryBytes   int64
+	// sink keeps the compiler from removing the loads of loadKeys.
+	sink byte
 }
 
 func getClassIndex(size int) uint32 {

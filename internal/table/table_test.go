@@ -230,6 +230,15 @@ func BenchmarkNode(b *testing.B) {
 		putRecord(table, &row)
 		deleteKey(table, row.Key)
 	})
+	runRandomKeys("list_20", 0, func(table *Table) {
+		rowCount := 0
+		for listed := range table.Scan(keyspace.Range{Start: row.Key}) {
+			copy(content, listed.Value)
+			if rowCount++; rowCount == 20 {
+				break
+			}
+		}
+	})
 	b.Run("load", func(b *testing.B) {
 		for b.Loop() {
 			loadTable()
