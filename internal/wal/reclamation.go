@@ -68,7 +68,8 @@ func (l *Log) reclaimSegments() error {
 				start = required
 			}
 		}
-		retainedBytes := l.config.TargetBytes
+		// Pressure starts only with the segment that exceeds the target.
+		retainedBytes := l.config.TargetBytes + l.segments.getSegmentBytes()
 		if l.segments.isDiskFull {
 			retainedBytes = 0
 		}
