@@ -49,6 +49,10 @@ var commandConstructors = []func(*globalOptions) *cobra.Command{
 	newPinCommand,
 	newVerifyCommand,
 	newStatusCommand,
+	newBenchCommand,
+	newServerCommand,
+	newInitCommand,
+	newDevCommand,
 }
 
 // globalOptions holds the flags of all commands. They are valid once RunE starts.
