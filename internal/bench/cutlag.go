@@ -18,7 +18,7 @@ const (
 // sample is due. It does not block.
 func (g *generator) sampleCutLag(key []byte, revision int64, now time.Duration) {
 	r, due := g.run, g.nextSampleTime.Load()
-	if int64(now) < due || !r.isMeasured(now) || len(r.cutReaders) == 0 ||
+	if int64(now) < due || now >= r.end || len(r.cutReaders) == 0 ||
 		!g.nextSampleTime.CompareAndSwap(due, int64(now+cutSampleInterval*time.Duration(g.stripeCount))) {
 		return
 	}
@@ -34,6 +34,9 @@ func (g *generator) sampleCutLag(key []byte, revision int64, now time.Duration) 
 		lag := infiniteDuration
 		if group.Wait() == nil {
 			lag = r.getElapsed() - now
+		}
+		if !r.isMeasured(now) {
+			return // The samples of the warm-up only open the connections.
 		}
 		r.mutex.Lock()
 		defer r.mutex.Unlock()
