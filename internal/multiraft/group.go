@@ -20,7 +20,7 @@ import (
 
 const (
 	// Above these sizes of unsynced WAL records, proposals are refused, and entries
-	// from a leader are dropped.
+	// from a leader are dropped. The second also bounds a log that no checkpoint truncates.
 	maxProposingLogBytes = 64 << 20
 	maxAcceptingLogBytes = 256 << 20
 )
@@ -276,7 +276,7 @@ func (g *Group) handleMessage(m *message, now time.Duration) {
 func (g *Group) stepRaft(m *raftpb.Message, now time.Duration) {
 	switch m.Type {
 	case raftpb.MsgApp:
-		if len(m.Entries) > 0 && (g.host.config.Log.GetPendingBytes() > maxAcceptingLogBytes || g.unloadedLogBytes > maxAcceptingLogBytes) {
+		if len(m.Entries) > 0 && (g.host.config.Log.GetPendingBytes() > maxAcceptingLogBytes || g.appendedBytes > maxAcceptingLogBytes) {
 			return
 		}
 		g.recordLeaderContact(m, now)

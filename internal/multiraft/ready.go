@@ -74,9 +74,7 @@ func (g *Group) appendToLog(m *raftpb.Message, mustSync bool) {
 		for index := range m.Entries {
 			size += len(m.Entries[index].Data) + 12
 		}
-		if g.machine == nil {
-			g.unloadedLogBytes += size
-		}
+		g.appendedBytes += size
 		g.loop.records = append(g.loop.records, wal.Record{Group: g.id, Payload: appendUpdate(make([]byte, 0, size), g.hardState, m.Entries)})
 	}
 	if mustSync || g.pendingWriteCount > 0 && len(m.Responses) > 0 {
@@ -122,14 +120,18 @@ func (g *Group) applyEntries(m *raftpb.Message) {
 		if entry.Index != g.applied.index+1 {
 			panic(fmt.Sprintf("group %d: entry %d does not follow applied index %d", g.id, entry.Index, g.applied.index))
 		}
+		proposal := entry.Data
+		if entry.Type == raftpb.EntryConfChange {
+			proposal = nil
+		}
 		if observe := g.host.config.ObserveApply; observe != nil {
-			observe(g.id, entry.Index, entry.Term, entry.Data)
+			observe(g.id, entry.Index, entry.Term, proposal)
 		}
 		var err error
-		if entry.Type == raftpb.EntryConfChange {
+		if len(proposal) > 0 {
+			err = g.machine.Apply(proposal)
+		} else if entry.Type == raftpb.EntryConfChange {
 			err = g.applyMembershipChange(entry.Data)
-		} else if len(entry.Data) > 0 {
-			err = g.machine.Apply(entry.Data)
 		}
 		if err != nil {
 			g.closeMachine()

@@ -31,8 +31,6 @@ type recoveryState struct {
 	offered         entryID
 	failureCount    int
 	lastStoreNumber uint64
-	// unloadedLogBytes is the size of the entries that arrived while there was no Machine.
-	unloadedLogBytes int
 }
 
 // ReportCorruption makes the replica discard its Machine and fetch a checkpoint
@@ -193,7 +191,7 @@ func (g *Group) installMachine(machine Machine, store *checkpoint.Store, storeNu
 		g.writeBase(nil)
 	}
 	g.recoveryState = recoveryState{hasLocalStore: true, lastStoreNumber: g.lastStoreNumber}
-	g.machine, g.store = machine, store
+	g.machine, g.store, g.appendedBytes = machine, store, 0
 	g.isLoaded.Store(true)
 	machine.Start()
 }

@@ -19,7 +19,9 @@ const (
 
 type checkpointState struct {
 	// base describes the checkpoint that the log continues.
-	base                  checkpoint.Metadata
+	base checkpoint.Metadata
+	// appendedBytes is the size of the entries since the last successful checkpoint began.
+	appendedBytes         int
 	isCheckpointRequested bool
 	isCheckpointRunning   bool
 	nextCheckpointAt      time.Duration
@@ -40,25 +42,25 @@ func (g *Group) tickCheckpoint(now time.Duration) {
 		return
 	}
 	g.isCheckpointRunning = true
-	machine := g.machine
+	machine, appendedBytes := g.machine, g.appendedBytes
 	metadata := checkpoint.Metadata{Index: g.applied.index, Term: g.applied.term, Membership: g.GetMembership()}
 	machine.Checkpoint(metadata, func(err error) {
 		g.loop.executor.Post(func() {
 			if g.machine == machine {
-				g.finishCheckpoint(metadata, err)
+				g.finishCheckpoint(metadata, appendedBytes, err)
 			}
 		})
 	})
 }
 
-func (g *Group) finishCheckpoint(metadata checkpoint.Metadata, err error) {
+func (g *Group) finishCheckpoint(metadata checkpoint.Metadata, appendedBytes int, err error) {
 	g.isCheckpointRunning = false
 	if err != nil {
 		g.logger.Warn("checkpoint failed", "index", metadata.Index, "error", err)
 		g.isCheckpointRequested, g.nextCheckpointAt = true, g.loop.getNow()+minCheckpointInterval
 		return
 	}
-	g.base = metadata
+	g.base, g.appendedBytes = metadata, g.appendedBytes-appendedBytes
 	g.writeBase(nil)
 	confState := convertMembership(metadata.Membership)
 	_, err = g.storage.CreateSnapshot(metadata.Index, &confState, nil)

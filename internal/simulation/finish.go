@@ -1,0 +1,94 @@
+package simulation
+
+import (
+	"fmt"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/checker"
+	"github.com/muralto/cutline/internal/directory"
+)
+
+// Finish heals the cluster, and requires it to recover unattended and to accept a
+// write to every cell. It then reads every key on every replica and verifies the
+// History, which must hold minimumCount successful requests of each type.
+func (c *Cluster) Finish(minimumCount int) *checker.Report {
+	c.Heal()
+	c.WaitUntil(RecoveryTimeout, "the cluster has recovered", c.IsHealthy)
+	c.StopLoad()
+	// A write with an unknown outcome can take effect until its deadline.
+	c.Scheduler.RunFor(writeLifetime)
+	for _, cell := range c.Initial.Cells {
+		c.listCell(cell)
+	}
+	for _, cell := range c.Initial.Cells {
+		c.scanReplicas(cell)
+	}
+	report := checker.Verify(&c.History, checker.Options{MinimumCounts: checker.NewMinimumCounts(minimumCount)})
+	if !report.IsPassed() {
+		c.Failf("the history does not pass:\n%s", report)
+	}
+	return report
+}
+
+// retryUntilSuccess repeats attempt until its outcome is OK, for at most RecoveryTimeout.
+func (c *Cluster) retryUntilSuccess(description string, attempt func() (checker.Outcome, string)) {
+	for deadline := c.Scheduler.GetTime() + RecoveryTimeout; ; c.Scheduler.RunFor(100 * time.Millisecond) {
+		outcome, message := attempt()
+		if outcome == checker.OutcomeOK {
+			return
+		}
+		if c.Scheduler.GetTime() >= deadline {
+			c.Failf("%s still ends as %s: %s; health: %v", description, outcome, message, c.CheckHealth())
+		}
+	}
+}
+
+func (c *Cluster) listCell(cell directory.Cell) {
+	client := c.NewClient("final", c.ListReplicaNodes(cell.ID)...)
+	var record *checker.Operation
+	c.retryUntilSuccess(fmt.Sprintf("a put to cell %d", cell.ID), func() (checker.Outcome, string) {
+		record = Await(c, func(done func(*checker.Operation)) { client.Put(GetKeyPrefix(cell)+"final", done) })
+		return record.Outcome, record.Error
+	})
+	for start := checker.ByteString(cell.Range.Start); ; start = record.End {
+		c.retryUntilSuccess(fmt.Sprintf("a list of cell %d", cell.ID), func() (checker.Outcome, string) {
+			list := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_LIST, Key: []byte(start), End: cell.Range.End}
+			record = Await(c, func(done func(*checker.Operation)) { client.Execute(list, done) })
+			return record.Outcome, record.Error
+		})
+		if record.End == checker.ByteString(cell.Range.End) {
+			return
+		}
+	}
+}
+
+// scanReplicas scans cell on each replica: at a cut that holds every write, and at each pin.
+func (c *Cluster) scanReplicas(cell directory.Cell) {
+	lastRevision := int64(0)
+	for _, operation := range c.History.Operations {
+		lastRevision = max(lastRevision, operation.Revision)
+	}
+	for _, member := range c.ListReplicaNodes(cell.ID) {
+		client := c.NewClient("final", member)
+		scan := func(target Target) (checker.Outcome, string) {
+			read := Await(c, func(done func(*checker.SnapshotRead)) {
+				client.Scan(ScanOptions{Target: target, Keys: cell.Range, Replica: member.Identity.Name}, done)
+			})
+			return read.Outcome, read.Error
+		}
+		description := fmt.Sprintf("a scan of cell %d on %s", cell.ID, member.Identity.Name)
+		c.retryUntilSuccess(description, func() (checker.Outcome, string) {
+			cut := Await(c, func(done func(*checker.CutObservation)) { client.GetCut(&cutlinev1.GetCutRequest{}, done) })
+			if cut.Watermark < lastRevision {
+				return checker.OutcomeRefused, fmt.Sprintf("cut %d has watermark %d, below revision %d", cut.Number, cut.Watermark, lastRevision)
+			}
+			return scan(Target{Cut: cut.Number})
+		})
+		for _, pin := range c.History.Pins {
+			if pin.LiveUntil == 0 {
+				c.retryUntilSuccess(description+" at "+pin.Name, func() (checker.Outcome, string) { return scan(Target{Cut: pin.Cut, AsOf: pin.AsOf}) })
+			}
+		}
+	}
+}

@@ -1,0 +1,118 @@
+package simulation
+
+import (
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/muralto/cutline/internal/cell"
+	"github.com/muralto/cutline/internal/cut"
+	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/peer"
+	"github.com/muralto/cutline/internal/record"
+	"github.com/muralto/cutline/internal/simulation/environment"
+	"github.com/muralto/cutline/internal/transport"
+)
+
+// maxRevisionLead is how far a revision may be ahead of true time with one bad clock per region.
+const maxRevisionLead = 2 * time.Second
+
+// invariants checks the internal events of all nodes against one reference log per group:
+//   - Every replica applies the same entry at an index, and skips none (I1, I11).
+//   - No report, from a deposed leader either, exceeds the revision of the committed log (I4).
+//   - A bad clock does not move revisions into the future.
+type invariants struct {
+	cluster *Cluster
+	groups  map[directory.GroupID]*referenceLog
+	reports []cut.Report
+	// onReport, if set, sees each valid report that a node sends.
+	onReport func(sender *environment.Process, report cut.Report)
+}
+
+type referenceLog struct {
+	// entries[i] is the entry with index i+2; index 1 is the initial checkpoint.
+	entries []referenceEntry
+	// cell has applied entries; nil for the root.
+	cell *cell.Cell
+}
+
+type referenceEntry struct{ term, dataHash uint64 }
+
+func newInvariants(cluster *Cluster) invariants {
+	groups := map[directory.GroupID]*referenceLog{directory.RootGroupID: {}}
+	for _, described := range cluster.Initial.Cells {
+		reference, err := cell.Restore((&cell.State{Range: described.Range}).Encode(), 0)
+		cluster.requireSuccess(err)
+		groups[described.ID] = &referenceLog{cell: reference}
+	}
+	return invariants{cluster: cluster, groups: groups}
+}
+
+func (i *invariants) checkEntry(applier *Node, group directory.GroupID, index, term uint64, data []byte) {
+	log, entry := i.groups[group], referenceEntry{term: term, dataHash: xxh3.Hash(data)}
+	switch offset := int(index) - 2; {
+	case offset < len(log.entries):
+		if log.entries[offset] != entry {
+			i.cluster.Failf("%s applies %+v at index %d of group %d, where %+v was applied", applier.Identity.Name, entry, index, group, log.entries[offset])
+		}
+	case offset > len(log.entries):
+		i.cluster.Failf("%s applies index %d of group %d, but no replica has applied the one before", applier.Identity.Name, index, group)
+	default:
+		log.entries = append(log.entries, entry)
+		if log.cell != nil && len(data) > 0 {
+			i.cluster.requireSuccess(log.cell.Apply(data, discardingObserver{}))
+			if lead := time.Duration(log.cell.GetRevision()-i.cluster.GetTrueTime()) * time.Microsecond; lead > maxRevisionLead {
+				i.cluster.Failf("the revision of cell %d is %v ahead of true time", group, lead)
+			}
+		}
+	}
+}
+
+type discardingObserver struct{}
+
+func (discardingObserver) HandleVersion(*record.Record)                 {}
+func (discardingObserver) HandleOutcome(*cell.RequestKey, cell.Outcome) {}
+
+func (i *invariants) checkReports(sender *environment.Process, message []byte) {
+	var err error
+	_, i.reports, err = cut.DecodeMessage(message, i.reports[:0])
+	i.cluster.requireSuccess(err)
+	for _, report := range i.reports {
+		if revision := i.groups[report.Cell].cell.GetRevision(); report.Position > revision {
+			i.cluster.Failf("cell %d is reported at position %d, above its committed revision %d", report.Cell, report.Position, revision)
+		}
+		if i.onReport != nil {
+			i.onReport(sender, report)
+		}
+	}
+}
+
+// ObserveReports calls observe with each report, of a node or of a region, as a
+// process passes it to the network. It replaces the previous observer.
+func (c *Cluster) ObserveReports(observe func(sender *environment.Process, report cut.Report)) {
+	c.invariants.onReport = observe
+}
+
+// GetTerm returns the term of the last committed entry of group.
+func (c *Cluster) GetTerm(group directory.GroupID) uint64 {
+	if entries := c.invariants.groups[group].entries; len(entries) > 0 {
+		return entries[len(entries)-1].term
+	}
+	return 0
+}
+
+// observedNetwork passes the reports that a process sends to invariants.
+type observedNetwork struct {
+	transport.Network
+	invariants *invariants
+	process    *environment.Process
+}
+
+// Send relies on the header of a peer message starting with its kind.
+func (n *observedNetwork) Send(to directory.NodeID, lane transport.Lane, header, body []byte) bool {
+	isSent := n.Network.Send(to, lane, header, body)
+	if kind := peer.Kind(header[0]); kind == peer.KindNodeReport || kind == peer.KindRegionSummary {
+		n.invariants.checkReports(n.process, body)
+	}
+	return isSent
+}

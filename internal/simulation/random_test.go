@@ -1,0 +1,58 @@
+package simulation
+
+import (
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"testing"
+)
+
+var (
+	firstSeed = flag.Uint64("seed", 1, "first seed of TestRandomFaults")
+	seedCount = flag.Uint64("seeds", 40, "number of seeds of TestRandomFaults")
+	isLogged  = flag.Bool("log", false, "print the node logs and faults of TestRandomFaults")
+)
+
+func TestRandomFaults(t *testing.T) {
+	var log io.Writer
+	if *isLogged {
+		log = os.Stdout
+	}
+	var mutex sync.Mutex
+	totals := map[string]int{}
+	t.Cleanup(func() {
+		for _, name := range slices.Sorted(maps.Keys(totals)) {
+			t.Logf("%-20s %d", name, totals[name])
+		}
+	})
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			defer func() {
+				if cause := recover(); cause != nil {
+					t.Fatalf("seed %d panicked: %v\n%s", seed, cause, debug.Stack())
+				}
+			}()
+			result := RunRandom(t, seed, log)
+			mutex.Lock()
+			defer mutex.Unlock()
+			totals["operations"] += result.OperationCount
+			for name, count := range result.FaultCounts {
+				totals[name] += count
+			}
+		})
+	}
+}
+
+func TestSeedReplaysRun(t *testing.T) {
+	t.Parallel()
+	first, second, other := RunRandom(t, 7, nil), RunRandom(t, 7, nil), RunRandom(t, 8, nil)
+	if first.TraceHash != second.TraceHash || first.TraceHash == other.TraceHash {
+		t.Fatalf("trace hashes are %x and %x for seed 7, and %x for seed 8", first.TraceHash, second.TraceHash, other.TraceHash)
+	}
+}
