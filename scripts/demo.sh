@@ -12,7 +12,11 @@ echo "== Starting 6 regions of 3 nodes, 70 to 200 ms apart"
 start_cluster --regions 6 --workload "$workload" --keys "$key_count"
 
 echo "== Running the control-plane workload"
-"$cutline" bench --workload "$workload" --regions 6 --keys "$key_count" --rate 600 --warmup 2 --duration 10
+bench_exit_code=0
+"$cutline" bench --workload "$workload" --regions 6 --keys "$key_count" --rate 600 --warmup 2 --duration 10 \
+	>"$work_directory/report" || bench_exit_code=$?
+sed '/^{/d' "$work_directory/report" # The JSON line repeats the text.
+[ "$bench_exit_code" -eq 0 ] || exit "$bench_exit_code"
 
 cut_number=$("$cutline" cut latest --output json | sed -n 's/.*"cut": *\([0-9][0-9]*\).*/\1/p')
 echo "== Scanning all policies at cut $cut_number on two replicas"

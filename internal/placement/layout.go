@@ -101,11 +101,16 @@ func buildCells(layout Layout, nodes []directory.Node) ([]directory.Cell, error)
 		}
 		cells[index] = directory.Cell{
 			ID: directory.FirstCellID + directory.GroupID(index), Range: keyspace.Range{Start: start},
-			Region: target.region, Membership: newMembership(allocators[target].allocateCell(), nil),
+			Region: target.region,
 		}
+		allocators[target].addCell(&cells[index].Membership)
 		if index > 0 {
 			cells[index-1].Range.End = start
 		}
+	}
+	// Allocators share no state, so their order does not matter.
+	for _, finished := range allocators {
+		finished.finishCells()
 	}
 	return cells, nil
 }
