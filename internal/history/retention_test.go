@@ -113,6 +113,25 @@ func TestOldPinBecomesBase(t *testing.T) {
 	}
 }
 
+// The delta (1, 2] is dropped, between the delta of a pin and the one that straddles
+// the floor.
+func TestGapOfOneRevisionIsExpired(t *testing.T) {
+	h := newHarness(t, vfs.NewMem(), Config{})
+	for _, value := range []string{"pinned", ""} {
+		h.write("key", value)
+		h.flush()
+	}
+	floor := h.revision + 120*second
+	h.revision = floor
+	h.write("other", "value")
+	h.flush()
+	h.maintain(floor, 1)
+	requireSuccess(t, errors.Join(h.checkPosition(1), h.checkPosition(floor)))
+	if err := h.checkPosition(2); !errors.Is(err, ErrExpired) {
+		t.Fatalf("read in the gap: error %v, expected ErrExpired", err)
+	}
+}
+
 func TestNarrowerRangeClipsFiles(t *testing.T) {
 	fileSystem := vfs.NewMem()
 	h := newHarness(t, fileSystem, Config{})

@@ -83,33 +83,57 @@ func (c chunkList) compare(a, b address) int {
 	return cmp.Compare(b, a)
 }
 
-// sortRun sorts run. Keys of one cell share a long prefix, so it first compares the
-// 8 bytes that follow the common prefix, which needs no access to the chunks.
+type sortItem struct {
+	abbreviatedKey uint64
+	location       address
+}
+
 func (c chunkList) sortRun(run []address) {
-	prefix := c.getKey(run[0])
-	for _, location := range run {
-		for key := c.getKey(location); !bytes.HasPrefix(key, prefix); {
+	items := make([]sortItem, len(run))
+	for index, location := range run {
+		items[index].location = location
+	}
+	c.sortItems(items)
+	for index := range items {
+		run[index] = items[index].location
+	}
+}
+
+// sortItems sorts by the 8 bytes that follow the common prefix of the keys, which
+// avoids a cache miss per comparison, and then sorts each group of ties likewise.
+func (c chunkList) sortItems(items []sortItem) {
+	prefix := c.getKey(items[0].location)
+	for _, item := range items {
+		for key := c.getKey(item.location); !bytes.HasPrefix(key, prefix); {
 			prefix = prefix[:len(prefix)-1]
 		}
 	}
-	type item struct {
-		abbreviatedKey uint64
-		location       address
-	}
-	items := make([]item, len(run))
-	for index, location := range run {
+	isAllTies := true
+	for index := range items {
 		var padded [8]byte
-		copy(padded[:], c.getKey(location)[len(prefix):])
-		items[index] = item{binary.BigEndian.Uint64(padded[:]), location}
+		copy(padded[:], c.getKey(items[index].location)[len(prefix):])
+		items[index].abbreviatedKey = binary.BigEndian.Uint64(padded[:])
+		isAllTies = isAllTies && items[index].abbreviatedKey == items[0].abbreviatedKey
 	}
-	slices.SortFunc(items, func(a, b item) int {
+	if isAllTies { // The keys are equal, or continue with zero bytes.
+		slices.SortFunc(items, func(a, b sortItem) int { return c.compare(a.location, b.location) })
+		return
+	}
+	slices.SortFunc(items, func(a, b sortItem) int {
 		if a.abbreviatedKey != b.abbreviatedKey {
 			return cmp.Compare(a.abbreviatedKey, b.abbreviatedKey)
 		}
-		return c.compare(a.location, b.location)
+		return cmp.Compare(b.location, a.location)
 	})
-	for index := range items {
-		run[index] = items[index].location
+	for len(items) > 0 {
+		count := 1
+		for count < len(items) && items[count].abbreviatedKey == items[0].abbreviatedKey {
+			count++
+		}
+		if count > 1 {
+			c.sortItems(items[:count])
+		}
+		items = items[count:]
 	}
 }
 

@@ -1,0 +1,68 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"syscall"
+	"testing"
+
+	"github.com/muralto/cutline/internal/codec"
+	"github.com/muralto/cutline/internal/simulation/environment"
+)
+
+// The simulated disk reorders unsynced directory operations. A process that is killed
+// leaves some behind, so a power loss follows its successor's recovery.
+func TestRestartAfterKillThenPowerLoss(t *testing.T) {
+	for _, kind := range []environment.CrashKind{environment.CrashKill, environment.CrashPowerLoss} {
+		for operationCount := 1; operationCount <= 150; operationCount++ {
+			disk := environment.NewDisk(uint64(operationCount))
+			h := newHarness(t, disk.Mount(), Config{MinBaseIntervalBytes: 2000})
+			disk.ArmCrash(operationCount, kind)
+			var (
+				err   error
+				floor int64
+			)
+			for err == nil {
+				h.write(fmt.Sprint("key", len(h.versions)%3), fmt.Sprint(len(h.versions)))
+				if err = h.startFlush()(); err == nil {
+					floor = h.revision - 1
+					err = h.history.Maintain(floor, nil)
+				}
+			}
+			if !errors.Is(err, environment.ErrCrashed) {
+				t.Fatalf("crash at operation %d: error %v, expected ErrCrashed", operationCount, err)
+			}
+			for range 2 {
+				durableRevision := h.history.GetFlushedRevision()
+				h.reopen(disk.Mount())
+				if actual := h.history.GetFlushedRevision(); actual < durableRevision {
+					t.Fatalf("crash at operation %d: restart found revision %d after %d", operationCount, actual, durableRevision)
+				}
+				requireSuccess(t, errors.Join(h.checkPosition(floor), h.checkPosition(h.revision)))
+				disk.Crash(environment.CrashPowerLoss)
+			}
+		}
+	}
+}
+
+func TestCollectionFreesFullDisk(t *testing.T) {
+	disk := environment.NewDisk(1)
+	h := newHarness(t, disk.Mount(), Config{MinBaseIntervalBytes: 1})
+	value := strings.Repeat("v", 100_000)
+	for range 5 {
+		h.write("key", value)
+		h.flush()
+		h.maintain(0)
+	}
+	disk.SetCapacity(disk.GetUsedBytes() + 50_000)
+	h.write("key", value)
+	if err := h.startFlush()(); !errors.Is(err, syscall.ENOSPC) || errors.Is(err, codec.ErrCorrupt) {
+		t.Fatalf("error %v, expected only ENOSPC", err)
+	}
+	requireSuccess(t, h.checkPosition(h.revision))
+	h.maintain(h.revision)
+	h.flush()
+	disk.Crash(environment.CrashPowerLoss)
+	h.reopen(disk.Mount())
+}
