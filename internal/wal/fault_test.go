@@ -157,15 +157,12 @@ func TestTornBatchesAreNeverCombined(t *testing.T) {
 		f := newFixture(t, seed).createLog()
 		for range 10 {
 			f.writeBatch(1, 10)
-			f.disk.ArmCrash(2, environment.CrashPowerLoss)
-			f.writeBatch(1, 900)
-			f.openLog()
-			f.disk.ArmCrash(3, environment.CrashPowerLoss)
-			f.writeBatch(1, 900)
-			f.openLog()
-			f.disk.ArmCrash(3, environment.CrashPowerLoss)
-			f.writeBatch(1, 900)
-			f.openLog()
+			// Within a segment, operation 2 is the fsync and operation 3 is the marker.
+			for _, operationCount := range []int{2, 2, 2, 3, 3} {
+				f.disk.ArmCrash(operationCount, environment.CrashPowerLoss)
+				f.writeBatch(1, 900)
+				f.openLog()
+			}
 		}
 	}
 }

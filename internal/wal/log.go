@@ -214,16 +214,17 @@ func (l *Log) flush() {
 		}
 	}
 	isIdle := l.dequeue(len(calls), len(records), encodedBytes)
-	for _, done := range l.callbacks {
-		done()
-	}
-	clear(l.callbacks)
+	// The marker costs about 3% of an fsync (journal/wal-format.md).
 	if isIdle && l.writer.needsMarker {
 		if err := l.writer.writeMarker(l.tail.position); err != nil {
 			l.fail(err)
 			return
 		}
 	}
+	for _, done := range l.callbacks {
+		done()
+	}
+	clear(l.callbacks)
 	l.maintainSpace()
 }
 
