@@ -166,7 +166,8 @@ func (c *Client) handleResult(pending *call, result *cutlinev1.Result, now time.
 	code := failure.GetCode()
 	// Only these results come from the log of the cell, which deduplicates attempts.
 	isApplied := failure == nil || code == cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND ||
-		code == cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED
+		code == cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED ||
+		(code == cutlinev1.ErrorCode_ERROR_CODE_INVALID && result.Revision != 0)
 	pending.endAttempt(isApplied || code.IsRefusal() || code == cutlinev1.ErrorCode_ERROR_CODE_INVALID)
 	switch {
 	case isApplied:

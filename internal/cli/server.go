@@ -1,0 +1,41 @@
+package cli
+
+import (
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"github.com/muralto/cutline/internal/server"
+)
+
+func newServerCommand(options *globalOptions) *cobra.Command {
+	var settings server.Options
+	var logLevel slog.Level
+	command := &cobra.Command{
+		Use:     "server",
+		Short:   "Run a node until SIGINT or SIGTERM",
+		Example: "  cutline server --name n1 --region eu --zone a --data-dir /var/lib/cutline --insecure",
+		Args:    cobra.ExactArgs(0),
+		RunE: func(command *cobra.Command, _ []string) error {
+			settings.Logger = slog.New(slog.NewTextHandler(options.stderr, &slog.HandlerOptions{Level: logLevel}))
+			return server.Run(command.Context(), settings)
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&settings.Name, "name", "", "name of the node, unique in the cluster")
+	flags.StringVar(&settings.Region, "region", "", "region of the node")
+	flags.StringVar(&settings.Zone, "zone", "", "failure domain of the node within its region")
+	flags.StringVar(&settings.DataDirectory, "data-dir", "", "`DIRECTORY` for the data of the node")
+	flags.StringVar(&settings.Listen, "listen", defaultEndpoint, "`HOST:PORT` for clients")
+	flags.StringVar(&settings.PeerListen, "peer-listen", "127.0.0.1:7401", "`HOST:PORT` for other nodes")
+	flags.StringVar(&settings.MetricsListen, "metrics-listen", "", "`HOST:PORT` for Prometheus metrics")
+	flags.StringVar(&settings.AdvertiseHost, "advertise-host", "", "`HOST` under which others reach both listeners")
+	flags.StringSliceVar(&settings.Join, "join", nil, "client addresses of nodes of the cluster to join, as `HOST:PORT,...`")
+	flags.BoolVar(&settings.Insecure, "insecure", false, "allow listeners outside loopback, although traffic is neither encrypted nor authenticated")
+	flags.BoolVar(&settings.Profiling, "profiling", false, "serve /debug/pprof/ on the metrics listener")
+	flags.StringVar(&settings.LinkFile, "link-file", "", "`FILE` with emulated delays and partitions, for tests")
+	flags.Var((*byteSize)(&settings.MemoryBudgetBytes), "memory-budget", "refuse growth above this much data in memory, such as 8GiB (default automatic)")
+	flags.Var((*byteSize)(&settings.DiskReserveBytes), "disk-reserve", "refuse growth below this much free disk space, such as 2GiB (default automatic)")
+	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "lowest `LEVEL` to log: debug, info, warn or error")
+	return command
+}
