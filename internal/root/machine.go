@@ -58,8 +58,7 @@ type machine struct {
 	isConfirming bool
 	appliedAt    time.Duration
 
-	checkpointIndex uint64
-	checkpointedAt  time.Duration
+	checkpointedAt time.Duration
 }
 
 func loadMachine(service *Service, group raftGroup, store *checkpoint.Store) (multiraft.Machine, error) {
@@ -76,7 +75,7 @@ func loadMachine(service *Service, group raftGroup, store *checkpoint.Store) (mu
 	if err != nil {
 		return nil, err
 	}
-	return &machine{service: service, group: group, state: loaded, log: log, checkpointIndex: loaded.Index}, nil
+	return &machine{service: service, group: group, state: loaded, log: log}, nil
 }
 
 func (m *machine) getElapsed() time.Duration { return m.service.config.Clock.GetElapsed() }
@@ -130,7 +129,7 @@ func (m *machine) Tick() {
 // NeedsCheckpoint implements multiraft.Machine.
 func (m *machine) NeedsCheckpoint() bool {
 	isDue := m.getElapsed()-m.checkpointedAt >= m.service.config.CheckpointInterval
-	return isDue && m.state.Index != m.checkpointIndex || m.log.GetUnwrittenBytes() >= maxUnwrittenBytes
+	return isDue || m.log.GetUnwrittenBytes() >= maxUnwrittenBytes
 }
 
 // Checkpoint implements multiraft.Machine.
@@ -138,7 +137,7 @@ func (m *machine) Checkpoint(metadata checkpoint.Metadata, done func(error)) {
 	snapshot := *m.state
 	m.log.Checkpoint(metadata, snapshot.Encode, func(err error) {
 		if err == nil {
-			m.checkpointIndex, m.checkpointedAt = snapshot.Index, m.getElapsed()
+			m.checkpointedAt = m.getElapsed()
 		}
 		done(err)
 	})

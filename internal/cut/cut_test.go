@@ -1,0 +1,170 @@
+package cut
+
+import (
+	"maps"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"testing"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/codec"
+	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/keyspace"
+)
+
+const baseTime = 1_800_000_000_000_000
+
+func assertEqual(t *testing.T, name string, actual, expected any) {
+	t.Helper()
+	if !reflect.DeepEqual(actual, expected) {
+		t.Fatalf("%s is %v, expected %v", name, actual, expected)
+	}
+}
+
+// newPositions returns ranges that start at "", "b", "c" and so on.
+func newPositions(values ...int64) Positions {
+	starts := make([][]byte, len(values))
+	for index := 1; index < len(values); index++ {
+		starts[index] = []byte{byte('a' + index)}
+	}
+	return Positions{Starts: starts, Values: values}
+}
+
+func newRange(start, end string) keyspace.Range {
+	return keyspace.Range{Start: []byte(start), End: []byte(end)}
+}
+
+func TestReportEncodingIsExactAndCompact(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	var busy, scattered []Report
+	for cell := range directory.GroupID(2400) {
+		busy = append(busy, Report{Cell: cell + 2, Position: baseTime + random.Int64N(5000)})
+		scattered = append(scattered, Report{Cell: directory.GroupID(random.Uint64()), Position: random.Int64()})
+	}
+	for _, reports := range [][]Report{nil, busy, scattered} {
+		relayCount, decoded, err := DecodeMessage(AppendMessage(nil, 2, reports), nil)
+		assertEqual(t, "decoded message", []any{relayCount, decoded, err}, []any{uint64(2), reports, nil})
+	}
+	size := len(AppendReports(nil, busy))
+	if t.Logf("%d reports take %d bytes", len(busy), size); size > 2*len(busy)+16 {
+		t.Fatal("expected at most 2 bytes per report")
+	}
+}
+
+func TestReportTableMatchesModel(t *testing.T) {
+	random := rand.New(rand.NewPCG(2, 0))
+	var table ReportTable
+	positions, changeRounds := map[directory.GroupID]int64{}, map[directory.GroupID]uint64{}
+	for round := range uint64(500) {
+		reports := make([]Report, random.IntN(10))
+		for index := range reports {
+			report := Report{Cell: directory.GroupID(random.IntN(20)), Position: 1 + int64(round) + random.Int64N(50)}
+			if reports[index] = report; report.Position > positions[report.Cell] {
+				positions[report.Cell], changeRounds[report.Cell] = report.Position, round
+			}
+		}
+		table.Merge(reports)
+		firstRound := round - min(round, random.Uint64N(5))
+		var expected []Report
+		for _, cell := range slices.Sorted(maps.Keys(positions)) {
+			if changeRounds[cell] >= firstRound {
+				expected = append(expected, Report{Cell: cell, Position: positions[cell]})
+			}
+		}
+		assertEqual(t, "changed reports", table.FinishRound(nil, firstRound), expected)
+	}
+}
+
+func TestSegmentReturnsItsCuts(t *testing.T) {
+	random := rand.New(rand.NewPCG(3, 0))
+	expected := []*Cut{New(7, baseTime, newPositions(make([]int64, 12)...))}
+	builder := NewSegmentBuilder(expected[0])
+	keyframeOnly := builder.GetSegment()
+	for range 200 {
+		last := expected[len(expected)-1]
+		positions := last.Positions.Clone()
+		for range random.IntN(20) {
+			positions.Values[random.IntN(12)] += random.Int64N(1 << random.IntN(50))
+		}
+		expected = append(expected, New(last.Number+1, last.SealedAt+random.Int64N(3), positions))
+		assertEqual(t, "Append", builder.Append(expected[len(expected)-1]), true)
+	}
+	assertEqual(t, "Append with other ranges", builder.Append(New(208, 2*baseTime, newPositions(1))), false)
+	for _, segment := range []Segment{builder.GetSegment(), keyframeOnly} {
+		var decoded []*Cut
+		assertEqual(t, "Visit error", segment.Visit(func(current *Cut) bool {
+			decoded = append(decoded, current.Clone())
+			return true
+		}), nil)
+		assertEqual(t, "cuts", decoded, expected)
+		expected = expected[:1]
+	}
+}
+
+func TestBuildMessageListsLaggingAndOverlappingRanges(t *testing.T) {
+	threshold := baseTime - LagThreshold.Microseconds()
+	sealed := New(3, baseTime, newPositions(baseTime, threshold-1, threshold))
+	second := &cutlinev1.RangePosition{Start: []byte("b"), End: []byte("c"), Position: threshold - 1}
+	assertEqual(t, "message", sealed.BuildMessage(&cutlinev1.KeyRange{Start: []byte("bb")}), &cutlinev1.Cut{
+		Number: 3, Watermark: threshold - 1, SealedAt: baseTime, Lagging: []*cutlinev1.RangePosition{second},
+		Ranges: []*cutlinev1.RangePosition{second, {Start: []byte("c"), Position: threshold}},
+	})
+	assertEqual(t, "range count of prefix b", len(sealed.BuildMessage(&cutlinev1.KeyRange{Prefix: []byte("b")}).Ranges), 1)
+	assertEqual(t, "range count of an empty range", len(sealed.BuildMessage(&cutlinev1.KeyRange{Start: []byte("z"), End: []byte("a")}).Ranges), 0)
+	assertEqual(t, "range count without ranges", len(sealed.BuildMessage(nil).Ranges), 0)
+}
+
+func TestRetentionAnswersByRange(t *testing.T) {
+	complete := &Retention{
+		RootIndex: 9, Floor: newPositions(50, 60, 40, 70, 80), PinnedTimes: []int64{25, 12},
+		PinnedCuts: []Positions{newPositions(11, 12, 13, 14, 15), newPositions(5, 6)},
+	}
+	reader := codec.NewReader(complete.Restrict([]keyspace.Range{newRange("b", "d")}).AppendTo(nil))
+	restricted := ReadRetention(reader)
+	assertEqual(t, "decode error", reader.Finish(), nil)
+	for _, retention := range []*Retention{complete, restricted} {
+		assertEqual(t, "root index", retention.RootIndex, uint64(9))
+		assertEqual(t, "floor of [b, c)", retention.GetFloor(newRange("b", "c")), int64(60))
+		assertEqual(t, "floor of [bb, ca)", retention.GetFloor(newRange("bb", "ca")), int64(40))
+		assertEqual(t, "pins of [b, d)", retention.ListPinned(newRange("b", "d")), []int64{6, 12, 13, 25})
+	}
+	assertEqual(t, "restricted floor", restricted.Floor.Values, []int64{0, 60, 40, 0})
+	assertEqual(t, "floor of the zero value", new(Retention).GetFloor(keyspace.Range{}), int64(0))
+}
+
+func FuzzDecode(f *testing.F) {
+	builder := NewSegmentBuilder(New(1, 5, newPositions(1, 2, 3)))
+	builder.Append(New(2, 6, newPositions(1, 2, 4)))
+	f.Add([]byte(builder.GetSegment()))
+	f.Add(AppendMessage(nil, 1, []Report{{Cell: 2, Position: 9}, {Cell: 7, Position: 3}}))
+	f.Add((&Retention{Floor: newPositions(1, 2), PinnedCuts: []Positions{newPositions(0, 1)}}).AppendTo(nil))
+	f.Fuzz(func(t *testing.T, encoded []byte) {
+		_ = Segment(encoded).Visit(func(current *Cut) bool { return current.BuildMessage(&cutlinev1.KeyRange{}) != nil })
+		ReadRetention(codec.NewReader(encoded)).ListPinned(newRange("a", "x"))
+		if _, reports, err := DecodeMessage(encoded, nil); err == nil {
+			assertEqual(t, "reports", ReadReports(codec.NewReader(AppendReports(nil, reports)), nil), reports)
+		}
+	})
+}
+
+// BenchmarkVisitSegment decodes 256 cuts in which each of 2,400 ranges advances.
+func BenchmarkVisitSegment(b *testing.B) {
+	positions := Positions{Values: make([]int64, 2400), Starts: make([][]byte, 2400)}
+	for index := 1; index < len(positions.Starts); index++ {
+		positions.Starts[index] = []byte{byte(index >> 8), byte(index)}
+	}
+	builder := NewSegmentBuilder(New(1, 0, positions))
+	for number := uint64(2); number <= 256; number++ {
+		positions = positions.Clone()
+		for index := range positions.Values {
+			positions.Values[index] += 5000
+		}
+		builder.Append(New(number, 0, positions))
+	}
+	for b.Loop() {
+		if err := builder.GetSegment().Visit(func(*Cut) bool { return true }); err != nil {
+			b.Fatal(err)
+		}
+	}
+}
