@@ -1,0 +1,158 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/muralto/cutline/internal/checker"
+	"github.com/muralto/cutline/internal/checker/recorder"
+)
+
+const checkProgressInterval = 10 * time.Second
+
+type checkOptions struct {
+	*globalOptions
+	config         recorder.Config
+	duration       time.Duration
+	maxRecordCount int
+	minimumCount   int
+	historyFile    string
+	verifyFile     string
+}
+
+func newCheckCommand(global *globalOptions) *cobra.Command {
+	options := &checkOptions{globalOptions: global}
+	command := &cobra.Command{
+		Use:   "check",
+		Short: "Record what clients observe, and verify it against the guarantees",
+		Long: `Runs clients on the nodes of every region while you inject faults. After --duration it
+waits for the cluster to recover, reads everything back from every replica, and verifies
+the history. A violation or an inconclusive result makes it exit 1.
+
+It writes new keys that contain "check-" to every cell, and leaves them there.`,
+		Example: "  cutline check --duration 10m --history-file history.jsonl\n  cutline check --verify history.jsonl",
+		Args:    cobra.ExactArgs(0),
+		RunE:    func(command *cobra.Command, _ []string) error { return options.runCheck(command.Context()) },
+	}
+	flags := command.Flags()
+	flags.DurationVar(&options.duration, "duration", 30*time.Second, "how long the clients run")
+	flags.IntVar(&options.config.ClientCount, "clients", recorder.DefaultClientCount, "clients that use single keys; a quarter as many read snapshots")
+	flags.Uint64Var(&options.config.Seed, "seed", 1, "seed of the clients' choices")
+	flags.DurationVar(&options.config.Retention, "retention", 0, "the cluster's retention window; if set, an early expiry is a violation")
+	flags.DurationVar(&options.config.RecoveryTimeout, "recovery-timeout", recorder.DefaultRecoveryTimeout, "limit of the wait for recovery and of the final reads")
+	flags.IntVar(&options.maxRecordCount, "max-records", 4_000_000, "pace the clients to record about this many requests and rows (500 bytes of memory each)")
+	flags.IntVar(&options.minimumCount, "min-count", 10, "successful requests of each type that a conclusive history needs")
+	flags.StringVar(&options.historyFile, "history-file", "", "save the history in `FILE`")
+	flags.StringVar(&options.verifyFile, "verify", "", "verify the history in `FILE` instead of recording one")
+	for _, name := range []string{"duration", "clients", "seed", "retention", "recovery-timeout", "max-records", "history-file"} {
+		command.MarkFlagsMutuallyExclusive("verify", name)
+	}
+	return command
+}
+
+func (o *checkOptions) validateFlags() error {
+	switch {
+	case o.duration <= 0 || o.config.RecoveryTimeout <= 0:
+		return newUsageError("--duration is %v and --recovery-timeout is %v; both must be positive", o.duration, o.config.RecoveryTimeout)
+	case o.config.ClientCount <= 0 || o.maxRecordCount <= 0 || o.minimumCount <= 0:
+		return newUsageError("--clients is %d, --max-records is %d and --min-count is %d; all must be positive",
+			o.config.ClientCount, o.maxRecordCount, o.minimumCount)
+	case o.config.Retention < 0:
+		return newUsageError("--retention is %v; it must not be negative", o.config.Retention)
+	}
+	return nil
+}
+
+func (o *checkOptions) runCheck(ctx context.Context) error {
+	if err := o.validateFlags(); err != nil {
+		return err
+	}
+	getHistory := o.recordHistory
+	if o.verifyFile != "" {
+		getHistory = o.readHistory
+	}
+	history, err := getHistory(ctx)
+	if history == nil {
+		return err
+	}
+	fmt.Fprintf(o.stderr, "Verifying %d operations, %d snapshot reads and %d cuts.\n",
+		len(history.Operations), len(history.SnapshotReads), len(history.Cuts))
+	report := checker.Verify(history, checker.Options{MinimumCounts: checker.NewMinimumCounts(o.minimumCount)})
+	err = errors.Join(err, o.printResult(struct {
+		IsPassed bool `json:"passed"`
+		*checker.Report
+	}{report.IsPassed(), report}, escapeMessage(report.String())))
+	if !report.IsPassed() {
+		err = errors.Join(err, errors.New("the check failed"))
+	}
+	return err
+}
+
+func (o *checkOptions) readHistory(context.Context) (*checker.History, error) {
+	file, err := os.Open(o.verifyFile)
+	if err != nil {
+		return nil, newUsageError("--verify: %v", err)
+	}
+	defer file.Close() //nolint:errcheck // read-only
+	history, err := checker.DecodeHistory(file)
+	if err != nil {
+		return nil, newUsageError("%s: %v", o.verifyFile, err)
+	}
+	return history, nil
+}
+
+// recordHistory also returns the history if it could not be saved.
+func (o *checkOptions) recordHistory(ctx context.Context) (history *checker.History, err error) {
+	// A wrong endpoint fails after --timeout, and a wrong path before the run.
+	store, err := o.newClient()
+	if err != nil {
+		return nil, err
+	}
+	_, err = store.GetStatus(ctx)
+	if err = errors.Join(err, store.Close()); err != nil {
+		return nil, err
+	}
+	if o.historyFile == "" {
+		return o.runRecorder(ctx)
+	}
+	file, err := os.Create(o.historyFile)
+	if err != nil {
+		return nil, newUsageError("--history-file: %v", err)
+	}
+	if history, err = o.runRecorder(ctx); err == nil {
+		err = history.Encode(file)
+	}
+	return history, errors.Join(err, file.Close())
+}
+
+// runRecorder ends the workload early when ctx ends, and still does the final reads.
+func (o *checkOptions) runRecorder(ctx context.Context) (*checker.History, error) {
+	o.config.Endpoints = o.endpoints
+	o.config.RecordRate = max(1, int(float64(o.maxRecordCount)/o.duration.Seconds()))
+	run, err := recorder.Start(ctx, o.config)
+	if err != nil {
+		return nil, err
+	}
+	fmt.Fprintf(o.stderr, "Recording for %v, with seed %d and keys that contain %s.\n", o.duration, o.config.Seed, run.GetTag())
+	startTime := time.Now()
+	workloadCtx, cancel := context.WithTimeout(ctx, o.duration)
+	defer cancel()
+	for workloadCtx.Err() == nil {
+		select {
+		case <-workloadCtx.Done():
+		case <-time.After(checkProgressInterval):
+			fmt.Fprintf(o.stderr, "%v: %d records\n", time.Since(startTime).Round(time.Second), run.GetRecordCount())
+		}
+	}
+	fmt.Fprintf(o.stderr, "Waiting up to %v for recovery and the final reads.\n", o.config.RecoveryTimeout)
+	history := run.Finish(context.WithoutCancel(ctx))
+	if ctx.Err() != nil {
+		history.Failures = append(history.Failures, "the run was interrupted")
+	}
+	return history, nil
+}
