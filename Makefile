@@ -11,7 +11,7 @@ TEST_FLAGS ?=
 # The variables of `make bench`; see docs/dev-cluster.md. The defaults suit 2 cores.
 WORKLOAD ?= workloads/control-plane.json
 KEYS ?= 200000
-RATE ?= 10000
+RATE ?= 5000
 REGIONS ?= 1
 NODES_PER_REGION ?= 3
 CELLS ?= 0

@@ -51,7 +51,7 @@ list_peak_memory() {
 start_cluster --regions "$REGIONS" --nodes-per-region "$NODES_PER_REGION" --cells "$CELLS" --retention "$RETENTION" \
 	--cpus-per-node "$CPUS_PER_NODE" --workload "$WORKLOAD" --keys "$KEYS" $DEV_FLAGS
 
-run_generator --load-only >&2
+run_generator --load-only >/dev/null
 initial_cpu_seconds=$(get_cpu_seconds)
 generator_exit_code=0
 run_generator --skip-load --output json >"$work_directory/result.json" || generator_exit_code=$?
