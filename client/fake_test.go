@@ -1,0 +1,201 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+const (
+	// fakeClusterTime is decades from the wall clock, and does not advance.
+	fakeClusterTime = 1_000_000_000_000
+	// longTimeout is never reached by a test that passes.
+	longTimeout = 30 * time.Second
+)
+
+// fakeNode is a Store server whose behavior a test scripts. Set its functions before start.
+type fakeNode struct {
+	cutlinev1.UnimplementedStoreServer
+	// handleOperation returns the result, or nil to leave the operation unanswered.
+	handleOperation func(operation *cutlinev1.Operation) *cutlinev1.Result
+	handleScan      func(*cutlinev1.ScanRequest, grpc.ServerStreamingServer[cutlinev1.ScanResponse]) error
+	handleDigest    func(*cutlinev1.ScanRequest, grpc.ServerStreamingServer[cutlinev1.DigestResponse]) error
+	handleWatch     func(*cutlinev1.WatchCutsRequest, grpc.ServerStreamingServer[cutlinev1.Cut]) error
+	handleGetCut    func(context.Context, *cutlinev1.GetCutRequest) (*cutlinev1.Cut, error)
+	handleCreatePin func(*cutlinev1.CreatePinRequest) (*cutlinev1.Pin, error)
+
+	address                         string
+	server                          *grpc.Server
+	isSilent, isDraining, hasNoTime atomic.Bool
+	// isUnrecorded keeps attempts empty.
+	isUnrecorded bool
+	batchCount   atomic.Int64
+
+	mutex    sync.Mutex
+	attempts []*cutlinev1.Operation
+}
+
+func listenOnLoopback(t testing.TB) net.Listener {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = listener.Close() })
+	return listener
+}
+
+func startNode(t testing.TB, node *fakeNode) *fakeNode {
+	listener := listenOnLoopback(t)
+	node.address = listener.Addr().String()
+	node.server = grpc.NewServer(grpc.ForceServerCodecV2(cutlinev1.Codec{}))
+	cutlinev1.RegisterStoreServer(node.server, node)
+	go func() { _ = node.server.Serve(listener) }()
+	t.Cleanup(node.server.Stop)
+	return node
+}
+
+func (f *fakeNode) Stream(stream cutlinev1.Store_StreamServer) error {
+	for request := new(cutlinev1.BatchRequest); ; {
+		response := &cutlinev1.BatchResponse{}
+		if len(request.Operations) > cutlinev1.MaxBatchOperations || request.SizeVT() > cutlinev1.MaxBatchBytes {
+			panic("the batch exceeds a limit")
+		}
+		if !f.isUnrecorded {
+			f.mutex.Lock()
+			f.attempts = append(f.attempts, request.Operations...)
+			f.mutex.Unlock()
+		}
+		for _, operation := range request.Operations {
+			result := &cutlinev1.Result{Revision: 1}
+			if f.handleOperation != nil {
+				result = f.handleOperation(operation)
+			}
+			if result != nil {
+				result.Id = operation.Id
+				response.Results = append(response.Results, result)
+			}
+		}
+		if response.Draining = f.isDraining.Load(); !f.hasNoTime.Load() {
+			response.ClusterTime = fakeClusterTime
+		}
+		if !f.isSilent.Load() {
+			if err := stream.Send(response); err != nil {
+				return err
+			}
+		}
+		var err error
+		if request, err = stream.Recv(); err != nil {
+			return err
+		}
+		f.batchCount.Add(1)
+	}
+}
+
+func (f *fakeNode) Scan(request *cutlinev1.ScanRequest, stream grpc.ServerStreamingServer[cutlinev1.ScanResponse]) error {
+	return f.handleScan(request, stream)
+}
+
+func (f *fakeNode) Digest(request *cutlinev1.ScanRequest, stream grpc.ServerStreamingServer[cutlinev1.DigestResponse]) error {
+	return f.handleDigest(request, stream)
+}
+
+func (f *fakeNode) WatchCuts(request *cutlinev1.WatchCutsRequest, stream grpc.ServerStreamingServer[cutlinev1.Cut]) error {
+	return f.handleWatch(request, stream)
+}
+
+func (f *fakeNode) GetCut(ctx context.Context, request *cutlinev1.GetCutRequest) (*cutlinev1.Cut, error) {
+	return f.handleGetCut(ctx, request)
+}
+
+func (f *fakeNode) CreatePin(_ context.Context, request *cutlinev1.CreatePinRequest) (*cutlinev1.Pin, error) {
+	return f.handleCreatePin(request)
+}
+
+func (f *fakeNode) getAttempts() []*cutlinev1.Operation {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	return slices.Clone(f.attempts)
+}
+
+func newFailure(code cutlinev1.ErrorCode) *cutlinev1.Result {
+	return &cutlinev1.Result{Error: cutlinev1.Errorf(code, "scripted %v", code)}
+}
+
+// respondInSequence answers with codes in order, and repeats the last one.
+// ERROR_CODE_UNSPECIFIED stands for success.
+func respondInSequence(codes ...cutlinev1.ErrorCode) func(*cutlinev1.Operation) *cutlinev1.Result {
+	var attemptCount atomic.Int64
+	return func(*cutlinev1.Operation) *cutlinev1.Result {
+		if code := codes[min(int(attemptCount.Add(1)), len(codes))-1]; code != success {
+			return newFailure(code)
+		}
+		return &cutlinev1.Result{Revision: 1}
+	}
+}
+
+func ignoreOperation(*cutlinev1.Operation) *cutlinev1.Result { return nil }
+
+func newTestClient(t testing.TB, config Config) *Client {
+	if config.Timeout == 0 {
+		config.Timeout = longTimeout
+	}
+	c, err := New(config)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = c.Close() })
+	return c
+}
+
+// connectClient returns a client that has a ready connection to each of one or two nodes.
+func connectClient(t testing.TB, nodes ...*fakeNode) *Client {
+	var config Config
+	for _, node := range nodes {
+		config.Endpoints = append(config.Endpoints, node.address)
+	}
+	c := newTestClient(t, config)
+	waitUntil(t, func() bool {
+		c.mutex.Lock()
+		defer c.unlock()
+		c.requestTicks(c.getElapsed())
+		return c.primary != nil && (len(nodes) == 1 || c.standby != nil)
+	})
+	return c
+}
+
+func waitUntil(t testing.TB, condition func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(longTimeout); !condition(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("the condition is still false after %v", longTimeout)
+		}
+	}
+}
+
+// checkError fails unless err has the class expected and no other. nil expects success.
+func checkError(t testing.TB, err, expected error) {
+	t.Helper()
+	if !errors.Is(err, expected) {
+		t.Fatalf("error is %v; expected %v", err, expected)
+	}
+	for _, class := range errorClasses {
+		if errors.Is(err, class) && !errors.Is(class, expected) {
+			t.Fatalf("error %v also has the class %v", err, class)
+		}
+	}
+}
+
+func limitTime(t testing.TB, timeout time.Duration) context.Context {
+	ctx, cancel := context.WithTimeout(t.Context(), timeout)
+	t.Cleanup(cancel)
+	return ctx
+}
