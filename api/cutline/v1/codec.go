@@ -65,8 +65,8 @@ func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
 	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
 	defer buffer.Free()
 	if _, isBatch := value.(*BatchRequest); isBatch && buffer.Len() > maxDecodedOperations {
-		if count := countFields(buffer.ReadOnlyData()); count > maxDecodedOperations {
-			return newInvalid("batch has %d operations; the limit is %d", count, MaxBatchOperations)
+		if err := validateOperationCount(buffer.ReadOnlyData()); err != nil {
+			return err
 		}
 	}
 	return message.UnmarshalVT(buffer.ReadOnlyData())
@@ -80,13 +80,19 @@ func allocateBuffer(size int) mem.Buffer {
 	return mem.NewBuffer(pool.Get(size), pool)
 }
 
-// countFields returns the number of fields in data that precede any malformed one.
-func countFields(data []byte) int {
-	for count := 0; ; count++ {
+// validateOperationCount returns an error if data, an encoded BatchRequest, is
+// malformed or has more than maxDecodedOperations fields.
+func validateOperationCount(data []byte) error {
+	count := 0
+	for ; len(data) > 0; count++ {
 		_, _, length := protowire.ConsumeField(data)
 		if length < 0 {
-			return count
+			return protowire.ParseError(length)
 		}
 		data = data[length:]
 	}
+	if count > maxDecodedOperations {
+		return newInvalid("batch has %d operations; the limit is %d", count, MaxBatchOperations)
+	}
+	return nil
 }

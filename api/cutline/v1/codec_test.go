@@ -1,0 +1,44 @@
+package cutlinev1
+
+import (
+	"bytes"
+	"testing"
+
+	"google.golang.org/grpc/mem"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+)
+
+func TestCodecUsesStandardWireFormat(t *testing.T) {
+	for _, expected := range []proto.Message{
+		&BatchRequest{Operations: []*Operation{{Id: 1, Key: []byte("key"), IfRevision: proto.Int64(0)}}},
+		&BatchRequest{Operations: []*Operation{{Value: bytes.Repeat([]byte("v"), MaxValueBytes)}}},
+		wrapperspb.String("a message without generated marshalling code"),
+	} {
+		encoded, err := Codec{}.Marshal(expected)
+		if err != nil {
+			t.Fatal(err)
+		}
+		standard, decoded := expected.ProtoReflect().New().Interface(), expected.ProtoReflect().New().Interface()
+		if err := proto.Unmarshal(encoded.Materialize(), standard); err != nil || !proto.Equal(standard, expected) {
+			t.Errorf("the standard decoder returns a different %T, and the error %v", expected, err)
+		}
+		if err := (Codec{}).Unmarshal(encoded, decoded); err != nil || !proto.Equal(decoded, expected) {
+			t.Errorf("Codec returns a different %T, and the error %v", expected, err)
+		}
+	}
+}
+
+func FuzzCodecBoundsDecodedOperations(f *testing.F) {
+	f.Add([]byte{0x0a, 0x00}, uint32(maxDecodedOperations))
+	f.Add([]byte{0x0a, 0x00}, uint32(maxDecodedOperations+1))
+	f.Add([]byte{0x0a, 0x7f}, uint32(maxDecodedOperations))
+	f.Fuzz(func(t *testing.T, field []byte, count uint32) {
+		data := bytes.Repeat(field, min(int(count), (1<<20)/(len(field)+1)))
+		var request BatchRequest
+		err := Codec{}.Unmarshal(mem.BufferSlice{mem.SliceBuffer(data)}, &request)
+		if len(request.Operations) > maxDecodedOperations {
+			t.Fatalf("%d operations were decoded; error is %v", len(request.Operations), err)
+		}
+	})
+}
