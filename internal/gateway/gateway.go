@@ -82,6 +82,8 @@ func New(config Config, initial *directory.Directory) *Gateway {
 	config.Endpoint.Serve(peer.MethodReadPage, g.servePage)
 	config.Endpoint.Serve(peer.MethodStatus, g.serveStatus)
 	executor.Repeat(config.Loop, forwardCheckInterval, g.expireForwards)
+	g.watchPairedNodes()
+	executor.Repeat(config.Loop, pairedWatchInterval, g.watchPairedNodes)
 	return g
 }
 

@@ -2,15 +2,24 @@ package gateway
 
 import (
 	"sync/atomic"
+	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/directory"
+)
+
+const (
+	// pairedCandidateCount nodes of another region are candidates for the paired node.
+	pairedCandidateCount = 8
+	pairedWatchInterval  = time.Second
 )
 
 // routingTable holds a route for each cell of a directory.
 type routingTable struct {
 	directory *directory.Directory
 	routes    []route
+	// remoteRegions holds the nodes of each other region that has cells.
+	remoteRegions [][]directory.NodeID
 }
 
 // route holds hints. The replica validates whatever reaches it.
@@ -30,6 +39,7 @@ func (g *Gateway) SetDirectory(current *directory.Directory) {
 		cell := &current.Cells[index]
 		if _, found := nodesByRegion[cell.Region]; !found {
 			nodesByRegion[cell.Region] = current.ListRegionNodes(cell.Region)
+			table.remoteRegions = append(table.remoteRegions, nodesByRegion[cell.Region])
 		}
 		table.routes[index].cell, table.routes[index].remoteNodes = cell, nodesByRegion[cell.Region]
 	}
@@ -58,7 +68,7 @@ func (t *routingTable) findReplicaNode(name string, cell *directory.Cell) (direc
 // selectTarget returns the node for the next attempt of c, or 0 if none is
 // reachable, and the scope that the call has there.
 func (g *Gateway) selectTarget(c *call) (directory.NodeID, callScope) {
-	endpoint, rotation := g.config.Endpoint, int(g.self)+int(c.failureCount)
+	endpoint := g.config.Endpoint
 	switch {
 	case c.scope == scopeReplica:
 		return g.self, scopeReplica
@@ -67,8 +77,7 @@ func (g *Gateway) selectTarget(c *call) (directory.NodeID, callScope) {
 	case c.requiredNode != 0:
 		return 0, scopeReplica
 	case c.route.remoteNodes != nil && c.scope == scopeOrigin:
-		nodes := c.route.remoteNodes
-		return g.selectLiveNode(len(nodes), rotation, func(index int) directory.NodeID { return nodes[index] }), scopeRegion
+		return g.selectPairedNode(c.route.remoteNodes, int(c.failureCount)), scopeRegion
 	}
 	leader := directory.NodeID(c.route.leaderHint.Load())
 	if group := g.config.Host.GetGroup(c.route.cell.ID); group != nil && group.GetLeader() != 0 {
@@ -87,14 +96,31 @@ func (g *Gateway) selectTarget(c *call) (directory.NodeID, callScope) {
 // selectVoter returns the first live voter of cell from index rotation on, or 0.
 func (g *Gateway) selectVoter(cell *directory.Cell, rotation int) directory.NodeID {
 	voters := cell.Membership.Voters
-	return g.selectLiveNode(len(voters), rotation, func(index int) directory.NodeID { return voters[index].GetNode() })
-}
-
-func (g *Gateway) selectLiveNode(nodeCount, rotation int, getNode func(index int) directory.NodeID) directory.NodeID {
-	for offset := range nodeCount {
-		if node := getNode((rotation + offset) % nodeCount); g.config.Endpoint.IsLive(node) {
+	for offset := range voters {
+		if node := voters[(rotation+offset)%len(voters)].GetNode(); g.config.Endpoint.IsLive(node) {
 			return node
 		}
 	}
 	return 0
+}
+
+// selectPairedNode returns the node through which this one reaches the region of
+// nodes, or 0. It requires a recent response, because a write that is sent into a
+// partition has an unknown outcome, while one that is held back ends as refused.
+func (g *Gateway) selectPairedNode(nodes []directory.NodeID, rotation int) directory.NodeID {
+	candidateCount := min(len(nodes), pairedCandidateCount)
+	for offset := range candidateCount {
+		if node := nodes[(int(g.self)+(rotation+offset)%candidateCount)%len(nodes)]; g.config.Endpoint.IsResponsive(node) {
+			return node
+		}
+	}
+	return 0
+}
+
+// watchPairedNodes keeps one node of each other region monitored, so that the first
+// request to it need not wait for a ping.
+func (g *Gateway) watchPairedNodes() {
+	for _, nodes := range g.routes.Load().remoteRegions {
+		g.selectPairedNode(nodes, 0)
+	}
 }

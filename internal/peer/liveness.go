@@ -30,6 +30,8 @@ type livenessState struct {
 	isDown    atomic.Bool
 	wasAsked  atomic.Bool
 	roundTrip atomic.Int64
+	// responsiveUntil is the elapsed time until which the last pong counts as recent.
+	responsiveUntil atomic.Int64
 
 	// The remaining fields belong to Config.Loop.
 	watchUntil time.Duration
@@ -49,6 +51,12 @@ func (e *Endpoint) IsLive(node directory.NodeID) bool {
 		asked.wasAsked.Store(true)
 	}
 	return !asked.isDown.Load()
+}
+
+// IsResponsive is IsLive without its optimism: node has answered a ping within the
+// regional silence timeout.
+func (e *Endpoint) IsResponsive(node directory.NodeID) bool {
+	return e.IsLive(node) && (node == e.config.Self || int64(e.config.Clock.GetElapsed()) < e.getPeer(node).responsiveUntil.Load())
 }
 
 // GetRoundTrip returns the last round-trip time to node, or 0.
@@ -123,6 +131,7 @@ func (e *Endpoint) handlePong(from directory.NodeID, payload []byte) {
 		sender := e.getPeer(from)
 		sender.lastPongAt = now
 		sender.roundTrip.Store(int64(roundTrip))
+		sender.responsiveUntil.Store(int64(now + regionalSilenceTimeout))
 		sender.isDown.Store(false)
 		if roundTrip <= maxReadingRoundTrip {
 			sender.reading, sender.readingAt = reading, now-roundTrip/2

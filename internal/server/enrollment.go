@@ -1,7 +1,6 @@
 package server
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"slices"
@@ -75,7 +74,7 @@ func (e *enrollment) Bootstrap(encoded []byte) error {
 	defer e.mutex.Unlock()
 	select {
 	case <-e.initialized:
-		if e.first == nil || !bytes.Equal(e.first.Encode(), encoded) {
+		if e.first == nil || e.first.ClusterID != first.ClusterID {
 			return newInvalid("node %q already belongs to a cluster", e.identity.Name)
 		}
 		return nil
