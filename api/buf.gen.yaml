@@ -8,4 +8,4 @@ plugins:
     opt: paths=source_relative
   - local: [go, run, github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto@v0.6.0]
     out: .
-    opt: paths=source_relative,features=marshal+unmarshal+size
+    opt: paths=source_relative,features=marshal+unmarshal+unmarshal_unsafe+size+clone
