@@ -27,6 +27,8 @@ type RootBackend interface {
 // keyBackend is the part of the gateway that serves keys and status.
 type keyBackend interface {
 	GetClusterTime() int64
+	// Execute calls done once for each operation, which it borrows until that call
+	// starts. A result and all that it references are valid only during the call.
 	Execute(operations []*cutlinev1.Operation, done func(*cutlinev1.Result))
 	Get(request *cutlinev1.GetRequest, timeout time.Duration, done func(*cutlinev1.GetResponse, error))
 	GetStatus(timeout time.Duration, done func(*cutlinev1.Status, error))

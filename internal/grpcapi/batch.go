@@ -5,6 +5,8 @@ import (
 	"strings"
 	"sync"
 
+	"google.golang.org/protobuf/proto"
+
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
 
@@ -85,6 +87,7 @@ func (s *storeService) Batch(ctx context.Context, request *cutlinev1.BatchReques
 		// spareBytes is the space beyond smallResultBytes for each result.
 		spareBytes := cutlinev1.MaxBatchBytes - responseHeaderBytes - len(operations)*smallResultBytes
 		backend.keys.Execute(operations, func(result *cutlinev1.Result) {
+			result = proto.CloneOf(result)
 			index := result.Id
 			result.Id = callerIDs[index]
 			extraBytes := max(getResultSize(result)-smallResultBytes, 0)

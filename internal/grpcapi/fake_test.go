@@ -10,6 +10,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/protobuf/proto"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/replica"
@@ -38,8 +39,10 @@ func (f *fakeBackend) GetClusterTime() int64 { return fakeClusterTime }
 func (f *fakeBackend) Execute(operations []*cutlinev1.Operation, done func(*cutlinev1.Result)) {
 	for _, operation := range operations {
 		finish := func(result *cutlinev1.Result) {
-			result.Id = operation.Id
-			done(result)
+			borrowed := proto.CloneOf(result)
+			borrowed.Id = operation.Id
+			done(borrowed)
+			poisonResult(borrowed)
 		}
 		if failure := operation.Validate(); failure != nil {
 			finish(&cutlinev1.Result{Error: failure})
@@ -48,6 +51,23 @@ func (f *fakeBackend) Execute(operations []*cutlinev1.Operation, done func(*cutl
 		}
 		f.operationCount.Add(1)
 	}
+}
+
+// poisonResult overwrites result and the memory that it references.
+func poisonResult(result *cutlinev1.Result) {
+	for _, row := range append(result.Rows, result.Row) {
+		if row != nil {
+			clear(row.Key)
+			clear(row.Value)
+			row.Reset()
+		}
+	}
+	if result.Error != nil {
+		result.Error.Reset()
+	}
+	clear(result.Rows)
+	clear(result.NextKey)
+	result.Reset()
 }
 
 func (f *fakeBackend) GetCut(_ *cutlinev1.GetCutRequest, timeout time.Duration, _ func(*cutlinev1.Cut, error)) {

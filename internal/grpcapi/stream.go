@@ -7,6 +7,8 @@ import (
 	"sync"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
 
@@ -141,6 +143,7 @@ func (o *operationStream) startBatch(request *cutlinev1.BatchRequest) error {
 }
 
 func (o *operationStream) addResult(result *cutlinev1.Result, operationBytes int) {
+	result = proto.CloneOf(result)
 	size := getResultSize(result)
 	o.mutex.Lock()
 	if o.unsentBytes+size > maxUnsentBytes {
