@@ -90,6 +90,12 @@ func (d *Directory) FindNodeByDisk(diskID string) *Node {
 	return d.GetNode(NodeID(1 + slices.IndexFunc(d.Nodes, func(node Node) bool { return node.DiskID == diskID })))
 }
 
+// IsPredecessor reports whether node successor has taken over the name of node former.
+func (d *Directory) IsPredecessor(former, successor NodeID) bool {
+	formerNode, successorNode := d.GetNode(former), d.GetNode(successor)
+	return former < successor && formerNode != nil && successorNode != nil && formerNode.Name == successorNode.Name
+}
+
 // ListRegionNodes returns the nodes of region that are not retired, by ID.
 func (d *Directory) ListRegionNodes(region string) []NodeID {
 	var nodes []NodeID
@@ -182,9 +188,13 @@ func (d *Directory) validateMembership(group GroupID, membership Membership) err
 	if len(membership.Voters) == 0 {
 		return fmt.Errorf("group %d has no voter", group)
 	}
-	for _, replica := range membership.ListReplicas() {
+	replicas := membership.ListReplicas()
+	for index, replica := range replicas {
 		if d.GetNode(replica.GetNode()) == nil {
 			return fmt.Errorf("group %d has replica %v on an unknown node", group, replica)
+		}
+		if (Membership{Voters: replicas[:index]}).HasNode(replica.GetNode()) {
+			return fmt.Errorf("group %d has more than one replica on node %d", group, replica.GetNode())
 		}
 	}
 	return nil

@@ -106,8 +106,12 @@ func (c *call) continueList(result *cutlinev1.Result) bool {
 		return false
 	}
 	batch := c.gateway.newBatch(1)
+	// After half of the timeout the page ends here, so that a list over many cells progresses.
+	if c.deadline-batch.now < cutlinev1.GetTimeout(c.operation.TimeoutMs)/2 {
+		return false
+	}
 	c.listed, c.route, c.failureCount = result, batch.routes.findRoute(result.NextKey), 0
-	c.operation = &cutlinev1.Operation{Type: c.operation.Type, Key: result.NextKey, End: c.operation.End, Limit: uint32(remainingCount)}
+	c.operation = &cutlinev1.Operation{Type: c.operation.Type, Key: result.NextKey, End: c.operation.End, Limit: uint32(remainingCount), TimeoutMs: c.operation.TimeoutMs}
 	batch.attempt(c)
 	batch.submit()
 	return true

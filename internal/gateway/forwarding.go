@@ -211,6 +211,9 @@ func (g *Gateway) handleReplies(from directory.NodeID, payload []byte) {
 			return
 		}
 		if c := target.takeCall(result.Id); c != nil {
+			if current.GetNode(directory.NodeID(leader)) == nil {
+				leader = 0
+			}
 			if c.route.leaderHint.Load() != leader {
 				c.route.leaderHint.Store(leader)
 			}

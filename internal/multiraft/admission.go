@@ -17,7 +17,8 @@ import (
 // A restored disk may be outdated although a majority has seen nothing newer, so
 // it needs a reply from every voter. It then takes the highest term among them
 // without a vote to give, and votes only for logs at least as up to date as the
-// best among them. That covers every promise that it may have forgotten.
+// best among them. That covers every promise that it may have forgotten. The voter
+// that it replaces is exempt: the two are never voters in the same membership.
 
 type admissionState struct {
 	witnesses []witness
@@ -57,17 +58,15 @@ func (g *Group) tickAdmission(now time.Duration) {
 	if g.witnessMembership.Generation > membership.Generation {
 		membership = g.witnessMembership
 	}
-	replyCount := 0
+	replyCount, isReplyRequired := 0, false
 	for _, voter := range membership.Voters {
 		if g.addWitness(voter).hasReplied {
 			replyCount++
+		} else if g.host.config.IsRestored && !g.host.config.IsPredecessor(voter.GetNode()) {
+			isReplyRequired = true
 		}
 	}
-	requiredCount := membership.GetQuorumSize()
-	if g.host.config.IsRestored {
-		requiredCount = max(1, len(membership.Voters))
-	}
-	if replyCount >= requiredCount {
+	if replyCount >= membership.GetQuorumSize() && !isReplyRequired {
 		g.admit(now)
 		return
 	}

@@ -98,12 +98,20 @@ func (g *Group) recordLeaderContact(m *raftpb.Message, now time.Duration) {
 
 // canLead reports whether the replica may start an election.
 func (g *Group) canLead() bool {
+	// A root voter can have a majority but no regional peer to validate its clock. It
+	// could then propose nothing, and would keep the leadership from those that can.
+	if g.id == directory.RootGroupID {
+		if _, isValid := g.host.config.Clock.GetClusterTime(); !isValid {
+			return false
+		}
+	}
 	return g.IsServing() && !g.loop.isStalled && !g.host.isDraining.Load() && g.getLastEntry().isAtLeast(g.voteFloor)
 }
 
-// isReadyToLead reports whether the replica could take over without delaying requests.
+// isReadyToLead reports whether the replica could win an election, and take over
+// without delaying requests.
 func (g *Group) isReadyToLead() bool {
-	return g.canLead() && g.hardState.Commit <= g.applied.index+maxLagEntries
+	return g.canLead() && g.hasLiveQuorum() && g.hardState.Commit <= g.applied.index+maxLagEntries
 }
 
 func (g *Group) tickFollower(now time.Duration) {

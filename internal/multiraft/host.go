@@ -40,6 +40,8 @@ type Config struct {
 	IsStalled func() bool
 	// IsRestored is set if the data directory is a copy, which may be outdated.
 	IsRestored bool
+	// IsPredecessor reports whether this node has replaced node.
+	IsPredecessor func(node directory.NodeID) bool
 	// RetainedLogBytes bounds the applied entries that the node keeps in memory for
 	// lagging followers; 0 selects the default.
 	RetainedLogBytes int

@@ -178,7 +178,7 @@ func (n *Node) assemble(records map[directory.GroupID][]wal.Record) (err error) 
 		FS: disk.config.FS, Directory: disk.getDataPath(groupsName), Log: n.log, Endpoint: n.endpoint, Clock: n.clock,
 		Loops: loops, Workers: executors.NewExecutor("recovery", max(2, config.CoreCount)), Random: n.newRandom(), Logger: config.Logger,
 		Load: n.loadMachine, PlanChange: n.planChange, IsStalled: n.isStalled, IsRestored: disk.isRestored, RetainedLogBytes: tuning.RetainedLogBytes,
-		OnFailure: n.fail, OnRollback: n.reportDataLoss, ObserveApply: config.ObserveApply,
+		IsPredecessor: n.isPredecessor, OnFailure: n.fail, OnRollback: n.reportDataLoss, ObserveApply: config.ObserveApply,
 	}, records)
 	if err != nil {
 		return err
@@ -247,6 +247,10 @@ func (n *Node) loadMachine(group *multiraft.Group, store *checkpoint.Store) (mul
 
 func (n *Node) planChange(group directory.GroupID, current directory.Membership, isCaughtUp func(directory.ReplicaID) bool) (directory.Membership, bool) {
 	return placement.PlanReplacement(n.GetDirectory(), group, current, isCaughtUp)
+}
+
+func (n *Node) isPredecessor(other directory.NodeID) bool {
+	return n.GetDirectory().IsPredecessor(other, n.endpoint.GetNodeID())
 }
 
 func (n *Node) isStalled() bool { return n.log.GetStallDuration() > stallTimeout }

@@ -17,7 +17,7 @@ func PlanReplacement(cluster *directory.Directory, group directory.GroupID, curr
 	next = directory.Membership{Generation: current.Generation + 1, Voters: current.Voters, Learners: current.Learners}
 	if IsPromotionDue(current) {
 		for _, learner := range slices.Backward(current.Learners) {
-			if isCaughtUp(learner) {
+			if isCaughtUp(learner) && !hasVotingPredecessor(cluster, current, learner) {
 				index := min(findPreference(cluster, group, learner), len(current.Voters))
 				next.Voters, next.Learners = slices.Insert(slices.Clone(current.Voters), index, learner), removeReplica(current.Learners, learner)
 				return next, true
@@ -52,6 +52,14 @@ func PlanReplacement(cluster *directory.Directory, group directory.GroupID, curr
 // replacement. Such a membership is not recorded in the directory, which thereby
 // keeps the order of preference for the promotion.
 func IsPromotionDue(membership directory.Membership) bool { return len(membership.Voters)%2 == 0 }
+
+// hasVotingPredecessor reports whether the replica that learner replaces is still a voter.
+// The vacancy then belongs to another replacement.
+func hasVotingPredecessor(cluster *directory.Directory, current directory.Membership, learner directory.ReplicaID) bool {
+	return slices.ContainsFunc(current.Voters, func(voter directory.ReplicaID) bool {
+		return cluster.IsPredecessor(voter.GetNode(), learner.GetNode())
+	})
+}
 
 // findPreference returns the index of the recorded voter whose node has the name of
 // the node of learner, or the number of recorded voters.
