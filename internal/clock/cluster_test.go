@@ -1,0 +1,80 @@
+package clock
+
+import (
+	"slices"
+	"testing"
+	"time"
+)
+
+const initialTime = int64(1_900_000_000_000_000)
+
+type fakeSource struct {
+	elapsed *time.Duration
+	skew    time.Duration
+}
+
+func (s *fakeSource) GetWallTime() int64        { return initialTime + (*s.elapsed + s.skew).Microseconds() }
+func (s *fakeSource) GetElapsed() time.Duration { return *s.elapsed }
+
+// exchangeReadings adjusts each clock to the others for 5 s, and calls check after each step.
+func exchangeReadings(elapsed *time.Duration, clocks []*Cluster, check func(index int, lead time.Duration)) {
+	for range 100 {
+		*elapsed += 50 * time.Millisecond
+		var readings []Reading
+		for _, sampled := range clocks {
+			readings = append(readings, sampled.GetReading())
+		}
+		for index, adjusted := range clocks {
+			adjusted.Adjust(slices.Delete(slices.Clone(readings), index, index+1))
+			if now, isValid := adjusted.GetClusterTime(); isValid {
+				check(index, time.Duration(now-initialTime)*time.Microsecond-*elapsed)
+			}
+		}
+	}
+}
+
+func TestOneBadClockNeverMovesValidTimeAhead(t *testing.T) {
+	const maxOffset = time.Duration(2*tolerance) * time.Microsecond
+	for _, skew := range []time.Duration{-time.Hour, 3 * time.Second, 5 * 365 * 24 * time.Hour} {
+		for _, lastTime := range []int64{0, initialTime} {
+			elapsed := new(time.Duration)
+			clocks := []*Cluster{NewCluster(&fakeSource{elapsed, skew}, lastTime)}
+			// The correct nodes start one at a time.
+			for range 3 {
+				clocks = append(clocks, NewCluster(&fakeSource{elapsed: elapsed}, lastTime))
+				leads := map[int]time.Duration{}
+				exchangeReadings(elapsed, clocks, func(index int, lead time.Duration) {
+					if leads[index] = lead; lead > maxOffset {
+						t.Fatalf("skew %v, lastTime %d: clock %d of %d is %v ahead", skew, lastTime, index, len(clocks), lead)
+					}
+				})
+				for index := range clocks {
+					if lead, isValid := leads[index]; !isValid || len(clocks) > 2 && lead < -maxOffset {
+						t.Fatalf("skew %v, lastTime %d: clock %d of %d has isValid %t and lead %v", skew, lastTime, index, len(clocks), isValid, lead)
+					}
+				}
+			}
+		}
+	}
+}
+
+func TestClockWithoutPeersIsNotValid(t *testing.T) {
+	elapsed := new(time.Duration)
+	exchangeReadings(elapsed, []*Cluster{NewCluster(&fakeSource{elapsed: elapsed}, 0)}, func(int, time.Duration) {
+		t.Fatal("an unconfirmed clock became valid")
+	})
+}
+
+func TestClockFollowsOnlyAMajorityOfWallClocks(t *testing.T) {
+	elapsed := new(time.Duration)
+	sources := []*fakeSource{{elapsed: elapsed}, {elapsed: elapsed}, {elapsed: elapsed}}
+	clocks := []*Cluster{NewCluster(sources[0], 0), NewCluster(sources[1], 0), NewCluster(sources[2], 0)}
+	for steppedIndex, expected := range []time.Duration{0, time.Hour} {
+		sources[steppedIndex].skew = time.Hour
+		exchangeReadings(elapsed, clocks, func(index int, lead time.Duration) {
+			if lead != expected {
+				t.Fatalf("with %d stepped wall clocks, clock %d is %v ahead, expected %v", steppedIndex+1, index, lead, expected)
+			}
+		})
+	}
+}
