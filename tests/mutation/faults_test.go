@@ -1,0 +1,82 @@
+package mutation
+
+// A mutation replaces the only occurrence of original in the file at path, which is
+// relative to the repository root.
+type mutation struct {
+	name, path, original, replacement string
+	// scenario is the test that must catch the fault; empty selects the random simulation.
+	scenario string
+}
+
+var mutations = []mutation{
+	{
+		name: "acknowledge_before_fsync", path: "internal/multiraft/ready.go", scenario: "TestHistoryAfterPowerLossWithQueuedWrites",
+		original:    "g.addPendingWrite(m.Responses, nil)",
+		replacement: "g.addPendingWrite(nil, nil); g.deliverResponses(m.Responses)",
+	},
+	{
+		name: "skip_wal_fsync", path: "internal/wal/segments.go",
+		original:    "err := s.file.SyncData(); err != nil",
+		replacement: "err := error(nil); err != nil",
+	},
+	{
+		name: "report_uncommitted_position", path: "internal/replica/writes.go",
+		original:    "r.writes.advanceAt = now + advanceInterval",
+		replacement: "r.writes.advanceAt = now + advanceInterval; r.position.Store(entryTime)",
+	},
+	{
+		name: "skip_read_confirmation", path: "internal/multiraft/reads.go", scenario: "TestHistoryOfReadsOnResumedLeader",
+		original:    "if !g.hasQuorumForRound(read.round) {",
+		replacement: "if !g.IsLeader() && !g.hasQuorumForRound(read.round) {",
+	},
+	{
+		name: "read_before_read_index_is_applied", path: "internal/multiraft/reads.go",
+		original:    " && g.reads[0].index <= g.applied.index",
+		replacement: "",
+	},
+	{
+		name: "drop_retry_results_at_apply", path: "internal/cell/cell.go",
+		original:    "c.results.addOutcome(&write.request, outcome)",
+		replacement: "",
+	},
+	{
+		name: "drop_retry_results_from_checkpoints", path: "internal/cell/state.go",
+		original:    ", results: c.results.captureLogs()",
+		replacement: "",
+	},
+	{
+		name: "ignore_witnesses", path: "internal/peer/witness.go", scenario: "TestHistoryAfterLossOfMajorityWrites",
+		original:    "if !e.coversStamp(seen) {",
+		replacement: "if false {",
+	},
+	{
+		name: "treat_restored_copy_as_restart", path: "internal/node/disk.go", scenario: "TestHistoryAfterLossOfMajorityWrites",
+		original:    "d.isRestored = markerIdentity != d.identity.MarkerIdentity",
+		replacement: "_ = markerIdentity",
+	},
+	{
+		name: "report_unknown_outcome_as_refused", path: "internal/gateway/call.go",
+		original:    "c.isOutcomeUnknown && err != nil",
+		replacement: "false && err != nil",
+	},
+	{
+		name: "serve_snapshot_before_apply", path: "internal/replica/pages.go",
+		original:    "if request.Position > r.position.Load() {",
+		replacement: "if false {",
+	},
+	{
+		name: "collect_pinned_history", path: "internal/replica/storage.go", scenario: "TestHistoryOfPinAfterCollection",
+		original:    "retention.GetFloor(r.keys), retention.ListPinned(r.keys)",
+		replacement: "retention.GetFloor(r.keys), nil",
+	},
+	{
+		name: "skip_clock_clamping", path: "internal/clock/cluster.go",
+		original:    "c.offset.Add(adjusted - own.ClusterTime)",
+		replacement: "_ = adjusted",
+	},
+	{
+		name: "ignore_after_revision", path: "internal/cell/cell.go",
+		original:    "c.revision = max(c.revision, write.afterRevision+1)",
+		replacement: "",
+	},
+}
