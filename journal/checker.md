@@ -33,6 +33,6 @@ Measured on a shared 32-core machine with a load average of up to 87. The three 
 ## What it found
 
 The 30-second default of `TestRandomFaults` passed. A 4-minute run with `-fault-seed 2` did not recover: after one byte of a
-node's `directory` file was inverted, the node kept dialing the former node IDs of replaced peers, and never served again.
+node's `directory` file was inverted, the node kept dialing the former node IDs of replaced peers, so its peers considered it dead.
 At first the test corrupted half of a node's files at once, which almost always includes the identity or a manifest. It now
 often corrupts a single file, which is the case that failed.
