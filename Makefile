@@ -22,7 +22,7 @@ CPUS_PER_NODE ?= 0
 DEV_FLAGS ?=
 BENCH_FLAGS ?=
 
-.PHONY: build test lint verify install-lint generate demo bench
+.PHONY: build test test-mutations lint verify install-lint generate demo bench
 
 build:
 	go build -o bin/cutline ./cmd/cutline
@@ -30,15 +30,22 @@ build:
 test:
 	go test $(TEST_FLAGS) ./...
 
+# Requires the simulation to catch each deliberate fault; see journal/deliberate-faults.md.
+test-mutations:
+	go test -count=1 -timeout=60m -v $(TEST_FLAGS) ./tests/mutation -mutations
+
 lint:
 	$(GOLANGCI_LINT) run ./...
+	cd comparison && $(GOLANGCI_LINT) run ./...
 
 # Everything that CI checks.
 verify:
 	go build ./...
 	go vet ./...
+	go vet -C comparison ./...
 	$(MAKE) lint
 	$(MAKE) test
+	go test -C comparison $(TEST_FLAGS) ./...
 
 install-lint:
 	go install $(GOLANGCI_LINT_PACKAGE)

@@ -83,8 +83,8 @@ func encodeReply(startID, leaderHint uint64, result *cutlinev1.Result) []byte {
 	return appendSized(codec.AppendUint(codec.AppendUint(nil, startID), leaderHint), result)
 }
 
-func (f *fixture) startPut(value []byte) {
-	put := &cutlinev1.Operation{Id: 7, Type: cutlinev1.OperationType_OPERATION_TYPE_PUT, Key: []byte("key"), Value: value, TimeoutMs: 3000}
+func (f *fixture) startPut() {
+	put := &cutlinev1.Operation{Id: 7, Type: cutlinev1.OperationType_OPERATION_TYPE_PUT, Key: []byte("key"), TimeoutMs: 3000}
 	f.Execute([]*cutlinev1.Operation{put}, func(result *cutlinev1.Result) { f.results = append(f.results, result) })
 }
 
@@ -112,7 +112,7 @@ func TestWriteIsRefusedOnlyIfEveryAttemptWas(t *testing.T) {
 		f.answer = func(attemptIndex int) *cutlinev1.Result {
 			return proto.CloneOf([]*cutlinev1.Result{test.first, test.later}[min(attemptIndex, 1)])
 		}
-		f.startPut(nil)
+		f.startPut()
 		f.awaitResults(t, 1)
 		if result := f.results[0]; result.Id != 7 || result.Error.GetCode() != test.expected {
 			t.Errorf("%s: result is %v, expected code %v", name, result, test.expected)
@@ -126,8 +126,8 @@ func TestWriteIsRefusedOnlyIfEveryAttemptWas(t *testing.T) {
 func TestAdmissionRefusesExcessAndRecovers(t *testing.T) {
 	f := newFixture(t)
 	f.admittedBytes.Store(maxAdmittedBytes - 2*callOverheadBytes)
-	f.startPut(nil)
-	f.startPut(nil)
+	f.startPut()
+	f.startPut()
 	if len(f.results) != 1 || f.results[0].Error.GetCode() != overloaded {
 		t.Fatalf("immediate results are %v, expected one OVERLOADED", f.results)
 	}
@@ -138,7 +138,7 @@ func TestAdmissionRefusesExcessAndRecovers(t *testing.T) {
 func TestUnknownLeaderHintIsIgnored(t *testing.T) {
 	f := newFixture(t)
 	f.leaderHint, f.answer = 1000, func(int) *cutlinev1.Result { return newFailure(unavailable, "") }
-	f.startPut(nil)
+	f.startPut()
 	if f.awaitResults(t, 1); len(f.links) > 3 {
 		t.Fatalf("the gateway has %d links for 2 nodes", len(f.links))
 	}
@@ -157,14 +157,16 @@ func TestForwardedOperationsAreAcceptedOnceAndInOrder(t *testing.T) {
 }
 
 func FuzzHandleReplies(f *testing.F) {
-	f.Add(encodeReply(1, math.MaxUint32, newFailure(unavailable, "")))
+	f.Add(encodeReply(1, 1000, newFailure(unavailable, "")))
 	f.Add(encodeReply(1, 2, &cutlinev1.Result{Id: math.MaxUint64}))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		origin := newFixture(t)
-		origin.startPut(nil)
+		origin.startPut()
 		origin.scheduler.RunFor(time.Millisecond)
 		origin.handleReplies(2, payload)
-		origin.awaitResults(t, 1)
+		if origin.awaitResults(t, 1); len(origin.links) > 3 {
+			t.Fatalf("the gateway has %d links for 2 nodes", len(origin.links))
+		}
 	})
 }
 

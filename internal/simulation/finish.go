@@ -38,6 +38,12 @@ func (c *Cluster) retryUntilSuccess(description string, attempt func() (checker.
 		if outcome == checker.OutcomeOK {
 			return
 		}
+		// A retry cannot undo an expiry. If it violates a promise, the checker names that.
+		if outcome == checker.OutcomeExpired {
+			if report := checker.Verify(&c.History, checker.Options{}); report.ViolationCount > 0 {
+				c.Failf("the history does not pass:\n%s", report)
+			}
+		}
 		if c.Scheduler.GetTime() >= deadline {
 			c.Failf("%s still ends as %s: %s; health: %v", description, outcome, message, c.CheckHealth())
 		}
