@@ -83,10 +83,11 @@ func TestAggregatorDiesWithReportsInFlight(t *testing.T) {
 	runScenario(t, scenarioOptions{Config: Config{RegionCount: 3, CellsPerRegion: 2}, seedCount: 2}, func(s *scenario) {
 		regionNodes := s.ListRegionNodes(2)
 		aggregator := regionNodes[slices.IndexFunc(regionNodes, func(candidate *Node) bool { return candidate.GetGroup(rootID) != nil })]
-		cell := s.Initial.Cells[slices.IndexFunc(s.Initial.Cells, func(cell directory.Cell) bool {
-			return cell.Region == aggregator.Identity.Region && !isLeader(aggregator, cell.ID)
-		})]
-		leader, _ := s.getRoles(cell.ID)
+		isLedElsewhere := func(cell directory.Cell) bool {
+			return cell.Region == aggregator.Identity.Region && s.ListReplicaNodes(cell.ID)[0] != aggregator
+		}
+		cell := s.Initial.Cells[slices.IndexFunc(s.Initial.Cells, isLedElsewhere)]
+		leader := s.waitForLeader(failoverTimeout, cell.ID, s.ListReplicaNodes(cell.ID)[0])
 		positions := map[*environment.Process]int64{}
 		s.ObserveReports(func(sender *environment.Process, report cut.Report) {
 			if report.Cell == cell.ID {

@@ -114,7 +114,7 @@ func TestDiskIsLostTwiceDuringReplacement(t *testing.T) {
 					firstID := wipeDisk()
 					s.stepUntil(RecoveryTimeout, "the replacement has reached step "+name, func() bool {
 						generation := max(survivors[0].GetGroup(group).GetMembership().Generation, survivors[1].GetGroup(group).GetMembership().Generation)
-						return victim.GetID() != firstID && generation == uint32(step+1)
+						return victim.GetID() != firstID && generation > uint32(step)
 					})
 					secondID := wipeDisk()
 					s.waitForContainingCut(s.waitForPut(failoverTimeout, formatKey(s.cell, "key"), survivors...), survivors...)

@@ -89,7 +89,9 @@ func TestDiskBudget(t *testing.T) {
 		writes := s.fillCell()
 		s.Scheduler.RunFor(3 * s.config.Retention)
 		for _, limited := range s.Nodes {
-			limited.Machine.GetDisk().SetCapacity(limited.Machine.GetDisk().GetUsedBytes() + config.Budgets.DiskReserveBytes - 512<<10)
+			// The reserve is free again only once the cell's files take less than half of its live data.
+			disk := limited.Machine.GetDisk()
+			disk.SetCapacity(disk.GetUsedBytes() - sumFileBytes(limited, formatGroupPath(s.cell.ID)) + 512<<10 + config.Budgets.DiskReserveBytes)
 		}
 		s.Scheduler.RunFor(500 * time.Millisecond)
 		var deletePins func()

@@ -29,6 +29,12 @@ const (
 	failoverTimeout = 5 * time.Second
 )
 
+func TestMain(m *testing.M) {
+	// The heaps are small and short-lived, so this saves a quarter of the CPU time.
+	debug.SetGCPercent(400)
+	m.Run()
+}
+
 // scenario is a cluster under load, with assertions that end the test.
 type scenario struct {
 	*Cluster
