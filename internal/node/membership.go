@@ -32,9 +32,14 @@ func (n *Node) syncWithRoot() {
 		}
 		n.Replicas.SetRetention(retention)
 		if current != nil {
-			n.controlLoop.Post(func() { n.setDirectory(current) })
+			n.acceptDirectory(current)
 		}
 	})
+}
+
+// acceptDirectory adopts current if it is newer. It is safe for concurrent use.
+func (n *Node) acceptDirectory(current *directory.Directory) {
+	n.controlLoop.Post(func() { n.setDirectory(current) })
 }
 
 // setDirectory runs on controlLoop.
@@ -103,7 +108,7 @@ func (n *Node) Join(identity *cutlinev1.NodeIdentity, timeout time.Duration, don
 	addNode := func() {
 		n.Root.Join(identity, timeout, func(current *directory.Directory, err error) {
 			if err == nil {
-				n.controlLoop.Post(func() { n.setDirectory(current) })
+				n.acceptDirectory(current)
 			}
 			done(current, err)
 		})

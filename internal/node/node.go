@@ -150,7 +150,7 @@ func (n *Node) open() error {
 	n.endpoint = peer.NewEndpoint(peer.Config{
 		Self: self.ID, Network: config.Network, Clock: n.clock, Loop: config.Executors.NewExecutor("peer", 1), Logger: config.Logger,
 		Starts: n.record.Starts, Witnessed: n.record.Witnessed, GetSyncedSequence: n.log.GetSyncedSequence,
-		IsStalled: n.isStalled, OnRollback: n.reportDataLoss,
+		IsStalled: n.isStalled, OnRollback: n.reportDataLoss, OnDirectory: n.acceptDirectory,
 	}, current)
 	return n.assemble(records)
 }

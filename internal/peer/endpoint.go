@@ -33,6 +33,7 @@ const (
 	kindPong
 	kindRequest
 	kindResponse
+	kindDirectory
 	KindGroup
 	KindForward
 	KindForwardReply
@@ -65,6 +66,8 @@ type Config struct {
 	IsStalled func() bool
 	// OnRollback reports that a peer has seen more than this disk holds.
 	OnRollback func(error)
+	// OnDirectory receives a directory that a peer has pushed. It must not block.
+	OnDirectory func(*directory.Directory)
 }
 
 // Endpoint is safe for concurrent use, except that Subscribe, SubscribeLoss and
@@ -87,6 +90,7 @@ type peerState struct {
 	id directory.NodeID
 	witnessState
 	livenessState
+	directoryState
 }
 
 // NewEndpoint returns an Endpoint that is not yet started.
@@ -99,6 +103,7 @@ func NewEndpoint(config Config, initial *directory.Directory) *Endpoint {
 	e.calls.pending = make(map[uint64]*pendingCall)
 	e.Subscribe(kindPing, e.handlePing)
 	e.Subscribe(kindPong, e.handlePong)
+	e.Subscribe(kindDirectory, e.handleDirectory)
 	e.Subscribe(kindRequest, e.handleRequest)
 	e.Subscribe(kindResponse, e.handleResponse)
 	e.SetDirectory(initial)
@@ -204,6 +209,7 @@ func (e *Endpoint) tick() {
 	peers := e.listPeers()
 	e.checkLiveness(peers, now)
 	e.adjustClock(peers, now)
+	e.pushDirectory(peers, now)
 	e.failCalls(func(call *pendingCall) bool { return now >= call.deadline })
 	e.lastTickAt = now
 }

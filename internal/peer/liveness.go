@@ -71,6 +71,7 @@ func (e *Endpoint) HandleDisconnect(node directory.NodeID) {
 
 func (e *Endpoint) markDown(lost *peerState) {
 	if !lost.isDown.Swap(true) {
+		lost.directoryVersion = 0
 		e.config.Logger.Debug("peer is down", "peer", lost.id)
 		e.notifyLoss(lost.id)
 	}
@@ -116,20 +117,20 @@ func (e *Endpoint) handlePing(from directory.NodeID, sentAt []byte) {
 	reading := e.config.Clock.GetReading()
 	pong := codec.AppendUint(make([]byte, 0, 32), uint64(reading.Trust))
 	pong = codec.AppendInt(codec.AppendInt(pong, reading.ClusterTime), reading.WallTime)
-	e.Send(from, kindPong, append(pong, sentAt...))
+	e.Send(from, kindPong, append(codec.AppendUint(pong, e.directory.Load().Version), sentAt...))
 }
 
 func (e *Endpoint) handlePong(from directory.NodeID, payload []byte) {
 	reader := codec.NewReader(payload)
 	reading := clock.Reading{Trust: clock.Trust(reader.ReadUint()), ClusterTime: reader.ReadInt(), WallTime: reader.ReadInt()}
-	now := e.config.Clock.GetElapsed()
+	directoryVersion, now := reader.ReadUint(), e.config.Clock.GetElapsed()
 	roundTrip := now - time.Duration(reader.ReadInt())
 	if reader.Finish() != nil || roundTrip < 0 {
 		return
 	}
 	e.config.Loop.Post(func() {
 		sender := e.getPeer(from)
-		sender.lastPongAt = now
+		sender.lastPongAt, sender.directoryVersion = now, directoryVersion
 		sender.roundTrip.Store(int64(roundTrip))
 		sender.responsiveUntil.Store(int64(now + regionalSilenceTimeout))
 		sender.isDown.Store(false)

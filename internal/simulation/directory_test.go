@@ -1,0 +1,47 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/muralto/cutline/internal/directory"
+)
+
+// The victim falls back to a directory whose root replicas, and optionally whose
+// regional peers, have all been replaced. It can then ask nobody for a newer one.
+func TestNodeWithOutdatedDirectoryRecovers(t *testing.T) {
+	for _, isRegionReplaced := range []bool{false, true} {
+		t.Run(fmt.Sprintf("isRegionReplaced=%t", isRegionReplaced), func(t *testing.T) {
+			t.Parallel()
+			c := StartCluster(t, Config{Seed: 1})
+			c.StartLoad(100 * time.Millisecond)
+			replaced := c.ListReplicaNodes(directory.RootGroupID)
+			others := excludeNodes(c.ListRegionNodes(1), replaced...)
+			victim := others[0]
+			if isRegionReplaced {
+				replaced = slices.Concat(replaced, others[1:])
+			}
+			for _, wiped := range replaced {
+				wiped.Kill()
+				wiped.Machine.GetDisk().Wipe()
+				wiped.Start()
+				c.WaitUntil(RecoveryTimeout, wiped.Identity.Name+" is replaced", c.IsHealthy)
+			}
+			victim.Kill()
+			for _, file := range victim.Machine.GetDisk().ListFiles() {
+				if strings.HasSuffix(file.Path, "/directory") {
+					c.requireSuccess(victim.Machine.GetDisk().FlipBit(file.Path, 0))
+				}
+			}
+			victim.Start()
+			c.WaitUntil(time.Second, "the victim runs", func() bool { return victim.GetRunning() != nil })
+			if version := victim.GetRunning().GetDirectory().Version; version != directory.InitialVersion {
+				c.Failf("the victim starts with directory version %d", version)
+			}
+			finishUnderLoad(c)
+		})
+	}
+}
