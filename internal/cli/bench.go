@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"runtime/debug"
 	"strings"
@@ -18,9 +19,22 @@ import (
 // benchGCPercent makes collections rare; the live heap of a generator is small.
 const benchGCPercent = 400
 
+// BenchRunner connects to a store and runs the generator on it.
+type BenchRunner func(ctx context.Context, options bench.Options) (*bench.Result, error)
+
+// NewStoreBenchCommand returns a command with the flags and the output of "cutline
+// bench", for the driver of another store.
+func NewStoreBenchCommand(name string, runBench BenchRunner, stdout, stderr io.Writer) *cobra.Command {
+	return buildBenchCommand(name, runBench, &globalOptions{stdout: stdout, stderr: stderr})
+}
+
 func newBenchCommand(options *globalOptions) *cobra.Command {
+	return buildBenchCommand("bench", options.runBench, options)
+}
+
+func buildBenchCommand(name string, runBench BenchRunner, options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "bench --workload FILE",
+		Use:   name + " --workload FILE",
 		Short: "Load a workload, run its traffic and check every answer",
 		Long: "Load a workload, run its traffic and check every answer.\n\n" +
 			"The last line of the output is the result as JSON. The exit code is 1 if any answer was wrong.",
@@ -39,7 +53,10 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 				return newUsageError("--result-file: %v", err)
 			}
 		}
-		result, err := options.runBench(command.Context(), runOptions)
+		if os.Getenv("GOGC") == "" {
+			defer debug.SetGCPercent(debug.SetGCPercent(benchGCPercent))
+		}
+		result, err := runBench(command.Context(), runOptions)
 		if err != nil {
 			return err
 		}
@@ -84,9 +101,6 @@ func (o *globalOptions) runBench(ctx context.Context, runOptions bench.Options) 
 	store, err := bench.NewCutlineStore(status, runOptions.Workload.RegionCount)
 	if err != nil {
 		return nil, newUsageError("%v", err)
-	}
-	if os.Getenv("GOGC") == "" {
-		defer debug.SetGCPercent(debug.SetGCPercent(benchGCPercent))
 	}
 	return bench.Run(ctx, store, runOptions)
 }
