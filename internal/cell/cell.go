@@ -28,6 +28,8 @@ const (
 	maxCounterBytes = 20
 	// maxRetainedCommands keeps a rare large entry from leaving a large buffer.
 	maxRetainedCommands = 512
+	// maxPrefetchedEntryBytes is the size of about 16 typical commands.
+	maxPrefetchedEntryBytes = 4 << 10
 )
 
 // Observer receives the effects of Apply, in revision order. Its arguments are
@@ -46,6 +48,9 @@ type Cell struct {
 	table    *table.Table
 	results  resultSet
 
+	// prefetchedEntryCount is the number of entries between PrefetchEntry and Apply.
+	prefetchedEntryCount int
+
 	// Scratch space, which keeps Apply free of allocations.
 	commands      []command
 	version       record.Record
@@ -58,8 +63,15 @@ func (c *Cell) GetRange() keyspace.Range { return c.keys }
 // GetRevision returns the revision of the last applied command or advance entry.
 func (c *Cell) GetRevision() int64 { return c.revision }
 
-// GetMemoryBytes returns the heap size of the records and the retry results.
+// GetMemoryBytes returns the size of the records and the retry results.
 func (c *Cell) GetMemoryBytes() int64 { return c.table.GetMemoryBytes() + c.results.getMemoryBytes() }
+
+// Release returns the memory of the cell to its arena. Afterwards the cell has no
+// records and no results, and must not apply entries.
+func (c *Cell) Release() {
+	c.table.Release()
+	c.results.dropBuckets(len(c.results.buckets))
+}
 
 // LoadRecord copies a live record into a restored cell. Ascending key order is
 // fastest.
@@ -76,8 +88,16 @@ func (c *Cell) Apply(data []byte, observer Observer) error {
 		if len(commands) == 0 {
 			c.revision = max(c.revision+1, entryTime)
 		}
+		isPrefetched := len(data) <= maxPrefetchedEntryBytes && c.prefetchedEntryCount > 0
+		if isPrefetched {
+			c.prefetchedEntryCount--
+		}
 		for batch := range slices.Chunk(commands, table.PrefetchBatchSize) {
-			c.prefetchCommands(batch)
+			if !isPrefetched {
+				var prefetcher table.Prefetcher
+				c.prefetchCommands(&prefetcher, batch)
+				prefetcher.LoadBatch()
+			}
 			for index := range batch {
 				observer.HandleOutcome(&batch[index].request, c.applyCommand(&batch[index], entryTime, observer))
 			}
@@ -92,15 +112,28 @@ func (c *Cell) Apply(data []byte, observer Observer) error {
 	return err
 }
 
-func (c *Cell) prefetchCommands(batch []command) {
-	if len(batch) == 1 {
+// PrefetchEntry adds the keys of a log entry to the batch of prefetcher, so that the
+// cache misses of short entries of different cells overlap. The caller then loads the
+// batch and applies the entries. It affects no result, and ignores long entries, which
+// Apply prefetches in parts.
+func (c *Cell) PrefetchEntry(prefetcher *table.Prefetcher, data []byte) {
+	if len(data) > maxPrefetchedEntryBytes {
 		return
 	}
-	var prefetcher table.Prefetcher
-	for index := range batch {
-		prefetcher.AddKey(c.table, batch[index].key)
+	_, commands, err := decodeEntry(data, c.commands[:0])
+	if err == nil {
+		c.prefetchCommands(prefetcher, commands)
+		c.prefetchedEntryCount++
 	}
-	prefetcher.LoadBatch()
+	clear(commands)
+	c.commands = commands
+}
+
+func (c *Cell) prefetchCommands(prefetcher *table.Prefetcher, commands []command) {
+	for index := range commands {
+		prefetcher.AddKey(c.table, commands[index].key)
+		c.results.prefetchOutcome(&commands[index].request)
+	}
 }
 
 func (c *Cell) applyCommand(write *command, entryTime int64, observer Observer) Outcome {

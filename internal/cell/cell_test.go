@@ -2,7 +2,6 @@ package cell
 
 import (
 	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"maps"
@@ -12,9 +11,11 @@ import (
 	"testing"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/arena"
 	"github.com/muralto/cutline/internal/codec"
 	"github.com/muralto/cutline/internal/keyspace"
 	"github.com/muralto/cutline/internal/record"
+	"github.com/muralto/cutline/internal/table"
 )
 
 const (
@@ -73,7 +74,7 @@ func (h *harness) HandleOutcome(_ *RequestKey, outcome Outcome) {
 
 func (h *harness) restartCell(hashSeed uint64) {
 	var err error
-	if h.cell, err = Restore(h.cell.CaptureState().Encode(), hashSeed); err != nil {
+	if h.cell, err = Restore(h.cell.CaptureState().Encode(), hashSeed, new(arena.Arena)); err != nil {
 		h.t.Fatal(err)
 	}
 	for _, key := range slices.Sorted(maps.Keys(h.records)) {
@@ -167,16 +168,27 @@ func TestCapturedStateIgnoresLaterEntries(t *testing.T) {
 	subject := newHarness(t, keyspace.Range{})
 	var states []*State
 	var expected [][]byte
-	for number := range 3 * resultsPerChunk {
+	for number := range 1000 {
 		subject.applyEntry(0, newWrite(increment, number, "counter", ""))
 		states = append(states, subject.cell.CaptureState())
 		expected = append(expected, states[number].Encode())
 	}
 	subject.applyEntry(2 * distantDeadline)
+	// These results would overwrite the expired ones if their pages were free.
+	for number := range 1000 {
+		write := newWrite(increment, number, "other", "")
+		write.Deadline = 3 * distantDeadline
+		subject.applyEntry(0, write)
+	}
 	for index, state := range states {
 		if !bytes.Equal(state.Encode(), expected[index]) {
 			t.Fatalf("state %d changed after its capture", index)
 		}
+		state.Release()
+	}
+	subject.cell.Release()
+	if size := subject.cell.results.memory.GetAllocatedBytes(); size != 0 {
+		t.Fatalf("%d bytes of the arena are allocated after Release", size)
 	}
 }
 
@@ -232,7 +244,7 @@ func TestUnknownVersionsAreErrors(t *testing.T) {
 	if err := subject.cell.Apply([]byte{entryFormatVersion + 1, 0}, subject); !errors.Is(err, codec.ErrNewerFormat) {
 		t.Errorf("Apply returned %v", err)
 	}
-	if _, err := Restore([]byte{stateFormatVersion + 1, 0, 0, 0}, 1); !errors.Is(err, codec.ErrNewerFormat) {
+	if _, err := Restore([]byte{stateFormatVersion + 1, 0, 0, 0}, 1, new(arena.Arena)); !errors.Is(err, codec.ErrNewerFormat) {
 		t.Errorf("Restore returned %v", err)
 	}
 }
@@ -246,6 +258,9 @@ func FuzzApply(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, entry []byte) {
 		subject := newHarness(t, keyspace.Range{})
+		var prefetcher table.Prefetcher
+		subject.cell.PrefetchEntry(&prefetcher, entry)
+		prefetcher.LoadBatch()
 		err := subject.cell.Apply(entry, subject)
 		if revision := subject.cell.GetRevision(); (err == nil) != (revision > 0) || (err != nil && len(subject.outcomes) > 0) {
 			t.Fatalf("Apply returned %v with revision %d and %d outcomes", err, revision, len(subject.outcomes))
@@ -259,12 +274,12 @@ func FuzzRestore(f *testing.F) {
 	subject.applyEntry(7, newWrite(increment, 1, "key", ""), newWrite(remove, 2, "absent", ""))
 	f.Add(subject.cell.CaptureState().Encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		first, err := Restore(encoded, 1)
+		first, err := Restore(encoded, 1, new(arena.Arena))
 		if err != nil {
 			return
 		}
 		canonical := first.CaptureState().Encode()
-		if second, err := Restore(canonical, 2); err != nil || !bytes.Equal(second.CaptureState().Encode(), canonical) {
+		if second, err := Restore(canonical, 2, new(arena.Arena)); err != nil || !bytes.Equal(second.CaptureState().Encode(), canonical) {
 			t.Fatalf("state %x does not survive a round trip: %v", canonical, err)
 		}
 	})
@@ -274,27 +289,3 @@ type discardingObserver struct{}
 
 func (discardingObserver) HandleVersion(*record.Record)       {}
 func (discardingObserver) HandleOutcome(*RequestKey, Outcome) {}
-
-// BenchmarkPut encodes and applies puts to one cell at a simulated 500,000 writes
-// per second, with 10 s deadlines.
-func BenchmarkPut(b *testing.B) {
-	const batchSize, keyCount = 16, 25_000
-	subject := newHarness(b, keyspace.Range{}).cell
-	write := newWrite(put, 0, strings.Repeat("k", 45), strings.Repeat("v", 200))
-	var entry []byte
-	b.ReportAllocs()
-	for number := range b.N {
-		now := 2 * int64(number)
-		if number%batchSize == 0 {
-			entry = AppendEntryHeader(entry[:0], now)
-		}
-		binary.BigEndian.PutUint32(write.Key[41:], uint32(number*7919%keyCount))
-		binary.BigEndian.PutUint64(write.RequestId, uint64(number))
-		write.Deadline = now + 10_000_000
-		if entry = AppendCommand(entry, write); number%batchSize == batchSize-1 {
-			if err := subject.Apply(entry, discardingObserver{}); err != nil {
-				b.Fatal(err)
-			}
-		}
-	}
-}

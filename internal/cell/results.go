@@ -1,22 +1,21 @@
 package cell
 
 import (
-	"cmp"
 	"slices"
-	"unsafe"
+	"sync/atomic"
 
 	"github.com/zeebo/xxh3"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/arena"
 	"github.com/muralto/cutline/internal/hashindex"
 )
 
 const (
 	// A bucket covers 2^bucketBits microseconds of deadlines, about one second.
 	bucketBits = 20
-	// resultsPerChunk makes a chunk 4,080 bytes.
-	resultsPerChunk   = 102
-	storedResultBytes = int64(unsafe.Sizeof(storedResult{}))
+	// maxExpectedResults bounds the index that a new bucket clears at once to 1 MiB.
+	maxExpectedResults = 100_000
 )
 
 // storedResult is a RequestKey and its Outcome, packed into 40 bytes.
@@ -28,43 +27,36 @@ type storedResult struct {
 	code           outcomeCode
 }
 
-// resultLog is an append-only sequence, so a copy of the struct is a snapshot that
-// another goroutine may read.
-type resultLog struct {
-	// number is the deadline of each result, shifted right by bucketBits.
-	number     int64
-	fullChunks [][]storedResult
-	tail       []storedResult
-}
-
-func (l *resultLog) getCount() int { return len(l.fullChunks)*resultsPerChunk + len(l.tail) }
-
-func (l *resultLog) getResult(index int) *storedResult {
-	if chunkIndex := index / resultsPerChunk; chunkIndex < len(l.fullChunks) {
-		return &l.fullChunks[chunkIndex][index%resultsPerChunk]
-	}
-	return &l.tail[index%resultsPerChunk]
-}
-
-func (l *resultLog) appendResult(result storedResult) {
-	if len(l.tail) == resultsPerChunk {
-		l.fullChunks, l.tail = append(l.fullChunks, l.tail), make([]storedResult, 0, resultsPerChunk)
-	}
-	l.tail = append(l.tail, result)
-}
-
+// resultBucket holds the results whose deadlines, shifted right by bucketBits, are number.
 type resultBucket struct {
-	resultLog
-	// index holds each result's index in the log, plus 1.
-	index hashindex.Index
+	number int64
+	// index holds each result's index in results, plus 1.
+	index   hashindex.Index
+	results arena.Vector[storedResult]
+	// referenceCount counts the resultSet and each State that reads results.
+	referenceCount atomic.Int32
+}
+
+func (b *resultBucket) releaseResults() {
+	if b.referenceCount.Add(-1) == 0 {
+		b.results.Release()
+	}
+}
+
+// resultLog is a prefix of the results of a bucket, which any goroutine may read.
+type resultLog struct {
+	bucket  *resultBucket
+	results arena.Vector[storedResult]
 }
 
 // resultSet holds the outcomes of executed writes. Every attempt of a write has
 // the same deadline, so a lookup reads one bucket and expiry drops whole buckets.
 type resultSet struct {
 	hashSeed uint64
-	// buckets are sorted by number.
+	// buckets are sorted by number, and numbers holds their numbers.
+	numbers []int64
 	buckets []*resultBucket
+	memory  *arena.Arena
 }
 
 func getDeadlineOffset(deadline int64) uint32 { return uint32(deadline & (1<<bucketBits - 1)) }
@@ -75,8 +67,18 @@ func (s *resultSet) hashRequest(request *RequestKey) uint32 {
 }
 
 func (s *resultSet) findBucketIndex(deadline int64) (index int, isFound bool) {
-	return slices.BinarySearchFunc(s.buckets, deadline>>bucketBits,
-		func(bucket *resultBucket, number int64) int { return cmp.Compare(bucket.number, number) })
+	number := deadline >> bucketBits
+	if last := len(s.numbers) - 1; last >= 0 && s.numbers[last] == number {
+		return last, true
+	}
+	return slices.BinarySearch(s.numbers, number)
+}
+
+// prefetchOutcome prefetches what findOutcome and addOutcome access for a new request.
+func (s *resultSet) prefetchOutcome(request *RequestKey) {
+	if bucketIndex, isFound := s.findBucketIndex(request.Deadline); isFound {
+		s.buckets[bucketIndex].index.PrefetchSlots(s.hashRequest(request))
+	}
 }
 
 func (s *resultSet) findOutcome(request *RequestKey) (outcome Outcome, isFound bool) {
@@ -86,7 +88,7 @@ func (s *resultSet) findOutcome(request *RequestKey) (outcome Outcome, isFound b
 	}
 	bucket := s.buckets[bucketIndex]
 	for id := range bucket.index.ListCandidates(s.hashRequest(request)) {
-		if stored := bucket.getResult(int(id - 1)); stored.id == request.ID && stored.deadlineOffset == getDeadlineOffset(request.Deadline) {
+		if stored := bucket.results.GetElement(int(id - 1)); stored.id == request.ID && stored.deadlineOffset == getDeadlineOffset(request.Deadline) {
 			return Outcome{revision: stored.revision, detail: stored.detail, code: stored.code}, true
 		}
 	}
@@ -97,35 +99,59 @@ func (s *resultSet) findOutcome(request *RequestKey) (outcome Outcome, isFound b
 func (s *resultSet) addOutcome(request *RequestKey, outcome Outcome) {
 	bucketIndex, isFound := s.findBucketIndex(request.Deadline)
 	if !isFound {
-		s.buckets = slices.Insert(s.buckets, bucketIndex, &resultBucket{resultLog: resultLog{number: request.Deadline >> bucketBits}})
+		s.insertBucket(bucketIndex, request.Deadline>>bucketBits)
 	}
 	bucket := s.buckets[bucketIndex]
-	bucket.appendResult(storedResult{
+	bucket.results.Append(storedResult{
 		id: request.ID, deadlineOffset: getDeadlineOffset(request.Deadline),
 		revision: outcome.revision, detail: outcome.detail, code: outcome.code,
 	})
-	bucket.index.Insert(s.hashRequest(request), uint32(bucket.getCount()))
+	bucket.index.Insert(s.hashRequest(request), uint32(bucket.results.GetLength()))
+}
+
+// insertBucket adds a bucket that is sized like the one of the preceding second.
+func (s *resultSet) insertBucket(bucketIndex int, number int64) {
+	expectedCount := 0
+	if bucketIndex > 0 && s.numbers[bucketIndex-1] == number-1 {
+		expectedCount = min(s.buckets[bucketIndex-1].results.GetLength(), maxExpectedResults)
+	}
+	bucket := &resultBucket{
+		number: number, index: hashindex.New(s.memory, expectedCount), results: arena.NewVector[storedResult](s.memory, expectedCount),
+	}
+	bucket.referenceCount.Store(1)
+	s.numbers, s.buckets = slices.Insert(s.numbers, bucketIndex, number), slices.Insert(s.buckets, bucketIndex, bucket)
 }
 
 // dropExpired drops the buckets whose deadlines are all below revision.
 func (s *resultSet) dropExpired(revision int64) {
-	if len(s.buckets) > 0 && s.buckets[0].number < revision>>bucketBits {
+	if len(s.numbers) > 0 && s.numbers[0] < revision>>bucketBits {
 		expiredCount, _ := s.findBucketIndex(revision)
-		s.buckets = slices.Delete(s.buckets, 0, expiredCount)
+		s.dropBuckets(expiredCount)
 	}
 }
 
+// dropBuckets drops the first count buckets.
+func (s *resultSet) dropBuckets(count int) {
+	for _, bucket := range s.buckets[:count] {
+		bucket.index.Release()
+		bucket.releaseResults()
+	}
+	s.numbers, s.buckets = slices.Delete(s.numbers, 0, count), slices.Delete(s.buckets, 0, count)
+}
+
+// captureLogs adds a reference to each bucket.
 func (s *resultSet) captureLogs() []resultLog {
 	logs := make([]resultLog, len(s.buckets))
 	for index, bucket := range s.buckets {
-		logs[index] = bucket.resultLog
+		bucket.referenceCount.Add(1)
+		logs[index] = resultLog{bucket: bucket, results: bucket.results}
 	}
 	return logs
 }
 
 func (s *resultSet) getMemoryBytes() (total int64) {
 	for _, bucket := range s.buckets {
-		total += int64(len(bucket.fullChunks)*resultsPerChunk+cap(bucket.tail))*storedResultBytes + bucket.index.GetMemoryBytes()
+		total += bucket.results.GetMemoryBytes() + bucket.index.GetMemoryBytes()
 	}
 	return total
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
+	"github.com/muralto/cutline/internal/arena"
 	"github.com/muralto/cutline/internal/codec"
 	"github.com/muralto/cutline/internal/keyspace"
 	"github.com/muralto/cutline/internal/table"
@@ -15,8 +16,8 @@ const (
 	typicalResultBytes = 26
 )
 
-// State is everything that a cell holds besides its records. It is immutable, and
-// safe to use from any goroutine.
+// State is everything that a cell holds besides its records. It is immutable until
+// Release, and safe to use from any goroutine.
 type State struct {
 	Range    keyspace.Range
 	Revision int64
@@ -24,25 +25,33 @@ type State struct {
 }
 
 // CaptureState returns the current state, in time proportional to the number of
-// result buckets.
+// result buckets. The caller must release it.
 func (c *Cell) CaptureState() *State {
 	return &State{Range: c.keys, Revision: c.revision, results: c.results.captureLogs()}
+}
+
+// Release ends the use of s, so that the memory of expired results can be reused.
+func (s *State) Release() {
+	for _, log := range s.results {
+		log.bucket.releaseResults()
+	}
+	s.results = nil
 }
 
 // Encode returns the input of Restore. Equal logs give equal encodings.
 func (s *State) Encode() []byte {
 	resultCount := 0
 	for index := range s.results {
-		resultCount += s.results[index].getCount()
+		resultCount += s.results[index].results.GetLength()
 	}
 	buffer := append(make([]byte, 0, resultCount*typicalResultBytes), stateFormatVersion)
 	buffer = codec.AppendBytes(codec.AppendBytes(buffer, s.Range.Start), s.Range.End)
 	buffer = codec.AppendInt(buffer, s.Revision)
 	var previousDeadline, previousRevision int64
 	for _, log := range s.results {
-		for index := range log.getCount() {
-			result := log.getResult(index)
-			deadline := log.number<<bucketBits | int64(result.deadlineOffset)
+		for index := range log.results.GetLength() {
+			result := log.results.GetElement(index)
+			deadline := log.bucket.number<<bucketBits | int64(result.deadlineOffset)
 			buffer = codec.AppendUint(append(buffer, result.id[:]...), uint64(result.code))
 			buffer = codec.AppendInt(buffer, deadline-previousDeadline)
 			buffer = codec.AppendInt(buffer, result.revision-previousRevision)
@@ -55,8 +64,8 @@ func (s *State) Encode() []byte {
 
 // Restore returns a cell with an encoded State and no records; the caller adds
 // them with LoadRecord. hashSeed affects no result, and should be unknown to
-// clients.
-func Restore(encoded []byte, hashSeed uint64) (*Cell, error) {
+// clients. The cell allocates from memory until Release.
+func Restore(encoded []byte, hashSeed uint64, memory *arena.Arena) (*Cell, error) {
 	if len(encoded) == 0 {
 		return nil, fmt.Errorf("%w: cell state is empty", codec.ErrCorrupt)
 	}
@@ -67,8 +76,8 @@ func Restore(encoded []byte, hashSeed uint64) (*Cell, error) {
 	restored := &Cell{
 		keys:     keyspace.Range{Start: bytes.Clone(reader.ReadBytes()), End: bytes.Clone(reader.ReadBytes())},
 		revision: reader.ReadInt(),
-		table:    table.New(hashSeed),
-		results:  resultSet{hashSeed: hashSeed},
+		table:    table.New(hashSeed, memory),
+		results:  resultSet{hashSeed: hashSeed, memory: memory},
 	}
 	var request RequestKey
 	var outcome Outcome
@@ -84,6 +93,7 @@ func Restore(encoded []byte, hashSeed uint64) (*Cell, error) {
 		restored.results.addOutcome(&request, outcome)
 	}
 	if err := reader.Err(); err != nil {
+		restored.Release()
 		return nil, fmt.Errorf("cell state of %d bytes: %w", len(encoded), err)
 	}
 	return restored, nil

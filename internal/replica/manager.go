@@ -21,6 +21,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/arena"
 	"github.com/muralto/cutline/internal/clock"
 	"github.com/muralto/cutline/internal/cut"
 	"github.com/muralto/cutline/internal/directory"
@@ -50,6 +51,7 @@ type Config struct {
 // Manager holds all cell replicas of a node.
 type Manager struct {
 	config    Config
+	memory    arena.Arena
 	retention atomic.Pointer[cut.Retention]
 	// pageCost is the total cost of the page reads that are queued or running.
 	pageCost atomic.Int64

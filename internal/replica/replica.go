@@ -77,14 +77,16 @@ func (m *Manager) loadReplica(group raftGroup, store *checkpoint.Store) (*replic
 	if err != nil {
 		return nil, err
 	}
-	restored, err := cell.Restore(versions.GetState(), random.Uint64())
+	restored, err := cell.Restore(versions.GetState(), random.Uint64(), &m.memory)
 	if err != nil {
 		return nil, err
 	}
 	if flushed := versions.GetFlushedRevision(); flushed != restored.GetRevision() {
+		restored.Release()
 		return nil, fmt.Errorf("%w: history ends at revision %d, and the state at %d", codec.ErrCorrupt, flushed, restored.GetRevision())
 	}
 	if err := versions.LoadLatest(restored.LoadRecord); err != nil {
+		restored.Release()
 		return nil, err
 	}
 	loaded := &replica{
@@ -145,6 +147,7 @@ func (r *replica) Close() {
 	r.isClosed.Store(true)
 	r.manager.removeReplica(r)
 	r.history.Close()
+	r.cell.Release()
 	r.writes.expireProposals(math.MaxInt64, "the replica closed before it was applied")
 	r.writes.usage.failAttempts(r.writes.unproposed, r.newClosedError())
 	r.reads.usage.failAttempts(r.reads.unconfirmed, r.newClosedError())

@@ -56,7 +56,11 @@ func (r *replica) Checkpoint(metadata checkpoint.Metadata, done func(error)) {
 	state := r.cell.CaptureState()
 	flush := r.history.StartFlush(state.Revision)
 	r.scheduleFlush(flushSpread)
-	r.config.FlushWorkers.Post(func() { done(flush.Run(metadata, state.Encode())) })
+	r.config.FlushWorkers.Post(func() {
+		encoded := state.Encode()
+		state.Release()
+		done(flush.Run(metadata, encoded))
+	})
 }
 
 // checkFlushBacklog refuses writes while flushes are far behind or failing.

@@ -5,6 +5,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/muralto/cutline/internal/arena"
 	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/cut"
 	"github.com/muralto/cutline/internal/directory"
@@ -41,7 +42,7 @@ type referenceEntry struct{ term, dataHash uint64 }
 func newInvariants(cluster *Cluster) invariants {
 	groups := map[directory.GroupID]*referenceLog{directory.RootGroupID: {}}
 	for _, described := range cluster.Initial.Cells {
-		reference, err := cell.Restore((&cell.State{Range: described.Range}).Encode(), 0)
+		reference, err := cell.Restore((&cell.State{Range: described.Range}).Encode(), 0, new(arena.Arena))
 		cluster.requireSuccess(err)
 		groups[described.ID] = &referenceLog{cell: reference}
 	}

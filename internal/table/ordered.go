@@ -4,197 +4,276 @@ import (
 	"bytes"
 	"slices"
 	"sort"
-	"unsafe"
+
+	"github.com/muralto/cutline/internal/arena"
+	"github.com/muralto/cutline/internal/cpucache"
 )
 
 const (
-	// maxFanOut is the most IDs in a leaf, and the most children of an inner node.
-	maxFanOut = 127
-	// searchStride is about the square root of maxFanOut.
+	// A node splits when it reaches its capacity.
+	leafCapacity  = 127
+	innerCapacity = 64
+	// searchStride is about the square root of leafCapacity.
 	searchStride = 11
-	leafBytes    = int64(unsafe.Sizeof(node{})) + (maxFanOut+1)*int64(unsafe.Sizeof(recordID(0)))
-	// separatorOverheadBytes approximates the cost of a separator in its inner node.
-	separatorOverheadBytes = 64
+	// scanBatchSize is the number of records that a scan prefetches together.
+	scanBatchSize = 12
 )
 
-// node is a B+ tree node. A leaf has only ids, and may be empty. In an inner node,
-// children[i] holds the keys in [separators[i-1], separators[i]).
-type node struct {
-	ids        []recordID
-	separators [][]byte
-	children   []*node
+// nodeID is an index in orderedIndex.leaves at height 0, and in innerNodes above.
+type nodeID = uint32
+
+// leaf is a pointer-free B+ tree leaf of 512 bytes. It may be empty.
+type leaf struct {
+	count uint32
+	ids   [leafCapacity]recordID
 }
+
+func (l *leaf) getIDs() []recordID { return l.ids[:l.count] }
+
+func (l *leaf) appendIDs(ids []recordID) { l.count += uint32(copy(l.ids[l.count:], ids)) }
 
 // orderedIndex is a B+ tree of record IDs in key order. Leaves hold no key bytes,
 // so a key costs about 6 bytes whatever its length.
 type orderedIndex struct {
 	records *recordStore
-	root    *node
+	// root is valid unless leaves is empty.
+	root       nodeID
+	height     int
+	leaves     arena.Vector[leaf]
+	innerNodes []*innerNode
+	// Unused nodes are empty.
+	unusedLeaves, unusedInnerNodes []nodeID
 	// highestKey is the highest key ever inserted, so no separator exceeds it.
-	highestKey  []byte
-	memoryBytes int64
+	highestKey     []byte
+	separatorBytes int64
 }
 
-func (n *node) isLeaf() bool { return len(n.children) == 0 }
-
-func (n *node) getFanOut() int { return len(n.ids) + len(n.children) }
-
-func (n *node) findChildIndex(key []byte) int {
-	return sort.Search(len(n.separators), func(index int) bool { return bytes.Compare(n.separators[index], key) > 0 })
+func newOrderedIndex(records *recordStore) orderedIndex {
+	return orderedIndex{records: records, leaves: arena.NewVector[leaf](records.memory, 0)}
 }
 
-// findIDIndex returns the index of the first ID in leaf whose key is at least key.
-// It searches every searchStride-th ID, then one stride, and loads the candidates of
-// each step together: a plain binary search waits for seven records in turn.
-func (x *orderedIndex) findIDIndex(leaf *node, key []byte) int {
+// getLeaf returns a pointer that is valid until the next allocateNode.
+func (x *orderedIndex) getLeaf(node nodeID) *leaf { return x.leaves.GetElement(int(node)) }
+
+func (x *orderedIndex) getUnusedNodes(height int) *[]nodeID {
+	if height == 0 {
+		return &x.unusedLeaves
+	}
+	return &x.unusedInnerNodes
+}
+
+func (x *orderedIndex) allocateNode(height int) (node nodeID) {
+	switch unused := x.getUnusedNodes(height); {
+	case len(*unused) > 0:
+		node, *unused = (*unused)[len(*unused)-1], (*unused)[:len(*unused)-1]
+		return node
+	case height == 0:
+		x.leaves.Append(leaf{})
+		return nodeID(x.leaves.GetLength() - 1)
+	default:
+		x.innerNodes = append(x.innerNodes, &innerNode{})
+		return nodeID(len(x.innerNodes) - 1)
+	}
+}
+
+func (x *orderedIndex) freeNode(node nodeID, height int) {
+	if height == 0 {
+		x.getLeaf(node).count = 0
+	} else {
+		*x.innerNodes[node] = innerNode{}
+	}
+	unused := x.getUnusedNodes(height)
+	*unused = append(*unused, node)
+}
+
+func (x *orderedIndex) getFanOut(node nodeID, height int) int {
+	if height == 0 {
+		return int(x.getLeaf(node).count)
+	}
+	return len(x.innerNodes[node].children)
+}
+
+func getCapacity(height int) int {
+	if height == 0 {
+		return leafCapacity
+	}
+	return innerCapacity
+}
+
+// findIDIndex returns the index of the first ID in current whose key is at least key.
+// It searches every searchStride-th ID, then one stride, and prefetches the candidates
+// of each step together: a plain binary search waits for seven records in turn.
+func (x *orderedIndex) findIDIndex(current *leaf, key []byte) int {
 	countLowerKeys := func(ids []recordID, stride int) int {
-		x.records.loadKeys(ids, stride)
+		x.records.prefetchSlots(ids, stride, keyOffset+uintptr(len(key)))
 		return stride * sort.Search(len(ids)/stride, func(index int) bool {
 			return bytes.Compare(x.records.getKey(ids[(index+1)*stride-1]), key) >= 0
 		})
 	}
-	start := countLowerKeys(leaf.ids, searchStride)
-	return start + countLowerKeys(leaf.ids[start:min(start+searchStride-1, len(leaf.ids))], 1)
-}
-
-func (x *orderedIndex) newLeaf() *node {
-	x.memoryBytes += leafBytes
-	return &node{ids: make([]recordID, 0, maxFanOut+1)}
+	cpucache.PrefetchValue(current)
+	ids := current.getIDs()
+	start := countLowerKeys(ids, searchStride)
+	return start + countLowerKeys(ids[start:min(start+searchStride-1, len(ids))], 1)
 }
 
 func (x *orderedIndex) insertKey(key []byte, id recordID) {
-	if x.root == nil {
-		x.root = x.newLeaf()
+	if x.leaves.GetLength() == 0 {
+		x.root = x.allocateNode(0)
 	}
 	isHighest := bytes.Compare(key, x.highestKey) > 0
 	if isHighest {
 		x.highestKey = append(x.highestKey[:0], key...)
 	}
-	if separator, right := x.insertBelow(x.root, key, id, isHighest); right != nil {
-		x.root = &node{separators: [][]byte{separator}, children: []*node{x.root, right}}
+	if x.insertBelow(x.root, x.height, key, id, isHighest) {
+		previousRoot := x.root
+		x.height++
+		x.root = x.allocateNode(x.height)
+		x.innerNodes[x.root].children = []child{{node: previousRoot}}
+		x.splitChild(x.innerNodes[x.root], 0, x.height-1, isHighest)
 	}
 }
 
-// insertBelow inserts id into the subtree of current, and returns the new right
-// sibling of current if it split.
-func (x *orderedIndex) insertBelow(current *node, key []byte, id recordID, isHighest bool) (separator []byte, right *node) {
-	if current.isLeaf() {
-		index := len(current.ids)
-		if !isHighest {
+// insertBelow inserts id into the subtree of node, and reports whether node must split.
+func (x *orderedIndex) insertBelow(node nodeID, height int, key []byte, id recordID, isHighest bool) (isFull bool) {
+	if height == 0 {
+		current := x.getLeaf(node)
+		var index int
+		if isHighest {
+			index = int(current.count)
+		} else {
 			index = x.findIDIndex(current, key)
 		}
-		current.ids = slices.Insert(current.ids, index, id)
-	} else {
-		index := len(current.separators)
-		if !isHighest {
-			index = current.findChildIndex(key)
-		}
-		if separator, right := x.insertBelow(current.children[index], key, id, isHighest); right != nil {
-			current.separators = slices.Insert(current.separators, index, separator)
-			current.children = slices.Insert(current.children, index+1, right)
-		}
+		current.count = uint32(len(slices.Insert(current.getIDs(), index, id)))
+		return current.count == leafCapacity
 	}
-	switch {
-	case current.getFanOut() <= maxFanOut:
-		return nil, nil
-	case isHighest:
+	current := x.innerNodes[node]
+	index := len(current.children) - 1
+	if !isHighest {
+		index = current.findChildIndex(key)
+	}
+	if x.insertBelow(current.children[index].node, height-1, key, id, isHighest) {
+		x.splitChild(current, index, height-1, isHighest)
+	}
+	return len(current.children) == innerCapacity
+}
+
+// splitChild splits the full child of parent at index. height is that of the child.
+func (x *orderedIndex) splitChild(parent *innerNode, index, height int, isAscending bool) {
+	keptCount := getCapacity(height) / 2
+	if isAscending {
 		// An ascending load leaves nodes nearly full, with room for later inserts.
-		return x.splitNode(current, maxFanOut*7/8)
-	default:
-		return x.splitNode(current, current.getFanOut()/2)
+		keptCount = getCapacity(height) * 7 / 8
 	}
+	leftID, rightID := parent.children[index].node, x.allocateNode(height)
+	if height > 0 {
+		left := x.innerNodes[leftID]
+		x.innerNodes[rightID].appendChildren(nil, left, keptCount)
+		parent.insertChild(index+1, left.getSeparator(keptCount), rightID)
+		left.truncateChildren(keptCount)
+		return
+	}
+	left := x.getLeaf(leftID)
+	separator := getShortestSeparator(x.records.getKey(left.ids[keptCount-1]), x.records.getKey(left.ids[keptCount]))
+	x.getLeaf(rightID).appendIDs(left.getIDs()[keptCount:])
+	left.count = uint32(keptCount)
+	parent.insertChild(index+1, separator, rightID)
+	x.separatorBytes += int64(len(separator)) + childBytes
 }
 
-// splitNode moves all but the first keptCount elements of left to a new node.
-func (x *orderedIndex) splitNode(left *node, keptCount int) (separator []byte, right *node) {
-	if left.isLeaf() {
-		separator = getShortestSeparator(x.records.getKey(left.ids[keptCount-1]), x.records.getKey(left.ids[keptCount]))
-		x.memoryBytes += int64(len(separator)) + separatorOverheadBytes
-		right = x.newLeaf()
-		left.ids, right.ids = left.ids[:keptCount], append(right.ids, left.ids[keptCount:]...)
-		return separator, right
-	}
-	separator = left.separators[keptCount-1]
-	right = &node{separators: slices.Clone(left.separators[keptCount:]), children: slices.Clone(left.children[keptCount:])}
-	left.separators = slices.Delete(left.separators, keptCount-1, len(left.separators))
-	left.children = slices.Delete(left.children, keptCount, len(left.children))
-	return separator, right
-}
-
-// getShortestSeparator copies the shortest prefix of high that exceeds low.
+// getShortestSeparator returns the shortest prefix of high that exceeds low.
 func getShortestSeparator(low, high []byte) []byte {
 	length := 0
 	for length < len(low) && low[length] == high[length] {
 		length++
 	}
-	return bytes.Clone(high[:length+1])
+	return high[:length+1]
 }
 
 func (x *orderedIndex) deleteKey(key []byte, id recordID) {
-	x.deleteBelow(x.root, key, id)
-	for len(x.root.children) == 1 {
-		x.root = x.root.children[0]
+	x.deleteBelow(x.root, x.height, key, id)
+	for ; x.height > 0 && x.getFanOut(x.root, x.height) == 1; x.height-- {
+		previousRoot := x.root
+		x.root = x.innerNodes[previousRoot].children[0].node
+		x.freeNode(previousRoot, x.height)
 	}
 }
 
-func (x *orderedIndex) deleteBelow(current *node, key []byte, id recordID) {
-	if current.isLeaf() {
-		index := slices.Index(current.ids, id)
-		current.ids = slices.Delete(current.ids, index, index+1)
+func (x *orderedIndex) deleteBelow(node nodeID, height int, key []byte, id recordID) {
+	if height == 0 {
+		current := x.getLeaf(node)
+		cpucache.PrefetchValue(current)
+		index := slices.Index(current.getIDs(), id)
+		current.count = uint32(len(slices.Delete(current.getIDs(), index, index+1)))
 		return
 	}
+	current := x.innerNodes[node]
 	index := current.findChildIndex(key)
-	x.deleteBelow(current.children[index], key, id)
-	if current.children[index].getFanOut() < maxFanOut/3 && !x.mergeChildren(current, index) {
-		x.mergeChildren(current, index-1)
+	childID := current.children[index].node
+	x.deleteBelow(childID, height-1, key, id)
+	if x.getFanOut(childID, height-1) < getCapacity(height-1)/3 && !x.mergeChildren(current, index, height-1) {
+		x.mergeChildren(current, index-1, height-1)
 	}
 }
 
 // mergeChildren merges the children of parent at index and index+1, if both exist
-// and fit in one node.
-func (x *orderedIndex) mergeChildren(parent *node, index int) (isMerged bool) {
-	if index < 0 || index >= len(parent.separators) {
+// and fit in one node. height is that of the children.
+func (x *orderedIndex) mergeChildren(parent *innerNode, index, height int) (isMerged bool) {
+	if index < 0 || index+1 >= len(parent.children) {
 		return false
 	}
-	left, separator, right := parent.children[index], parent.separators[index], parent.children[index+1]
-	if left.getFanOut()+right.getFanOut() > maxFanOut {
+	left, separator, right := parent.children[index].node, parent.getSeparator(index+1), parent.children[index+1].node
+	if x.getFanOut(left, height)+x.getFanOut(right, height) >= getCapacity(height) {
 		return false
 	}
-	if left.isLeaf() {
-		left.ids = append(left.ids, right.ids...)
-		x.memoryBytes -= leafBytes + int64(len(separator)) + separatorOverheadBytes
+	if height == 0 {
+		x.getLeaf(left).appendIDs(x.getLeaf(right).getIDs())
+		x.separatorBytes -= int64(len(separator)) + childBytes
 	} else {
-		left.separators = append(append(left.separators, separator), right.separators...)
-		left.children = append(left.children, right.children...)
+		x.innerNodes[left].appendChildren(separator, x.innerNodes[right], 0)
 	}
-	parent.separators = slices.Delete(parent.separators, index, index+1)
-	parent.children = slices.Delete(parent.children, index+1, index+2)
+	x.freeNode(right, height)
+	parent.deleteChild(index + 1)
 	return true
 }
 
-// visitFrom calls visit for the IDs below current whose keys are at least start,
-// in key order. It returns false as soon as visit does.
-func (x *orderedIndex) visitFrom(current *node, start []byte, visit func(recordID) bool) bool {
-	if current == nil {
-		return true
+// visitFrom calls visit for the IDs whose keys are at least start, in key order, until
+// it returns false.
+func (x *orderedIndex) visitFrom(start []byte, visit func(recordID) bool) {
+	if x.leaves.GetLength() > 0 {
+		x.visitBelow(x.root, x.height, start, visit)
 	}
-	if !current.isLeaf() {
-		for _, child := range current.children[current.findChildIndex(start):] {
-			if !x.visitFrom(child, start, visit) {
+}
+
+func (x *orderedIndex) visitBelow(node nodeID, height int, start []byte, visit func(recordID) bool) (shouldContinue bool) {
+	if height > 0 {
+		current := x.innerNodes[node]
+		for _, next := range current.children[current.findChildIndex(start):] {
+			if !x.visitBelow(next.node, height-1, start, visit) {
 				return false
 			}
 			start = nil
 		}
 		return true
 	}
-	ids := current.ids
+	current, index := x.getLeaf(node), 0
 	if len(start) > 0 {
-		ids = ids[x.findIDIndex(current, start):]
+		index = x.findIDIndex(current, start)
 	}
-	for _, id := range ids {
-		if !visit(id) {
-			return false
+	for batch := range slices.Chunk(current.getIDs()[index:], scanBatchSize) {
+		x.records.prefetchSlots(batch, 1, maxPrefetchBytes)
+		for _, id := range batch {
+			if !visit(id) {
+				return false
+			}
 		}
 	}
 	return true
+}
+
+// getMemoryBytes assumes that the arrays of inner nodes are half full.
+func (x *orderedIndex) getMemoryBytes() int64 { return x.leaves.GetMemoryBytes() + 2*x.separatorBytes }
+
+func (x *orderedIndex) releaseMemory() {
+	x.leaves.Release()
+	*x = newOrderedIndex(x.records)
 }

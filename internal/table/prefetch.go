@@ -1,10 +1,11 @@
 package table
 
+import "github.com/muralto/cutline/internal/cpucache"
+
 const (
-	// PrefetchBatchSize is the number of keys that one Prefetcher holds.
+	// PrefetchBatchSize is the number of keys whose cache misses overlap.
 	PrefetchBatchSize = 32
-	cacheLineBytes    = 64
-	maxPrefetchBytes  = 8 * cacheLineBytes
+	maxPrefetchBytes  = 8 * cpucache.LineBytes
 )
 
 // Prefetcher loads the records of a batch of keys, in any tables, into the CPU
@@ -14,64 +15,54 @@ const (
 type Prefetcher struct {
 	lookups  [PrefetchBatchSize]pendingLookup
 	keyCount int
-	// sink keeps the compiler from removing the loads.
-	sink uint64
 }
 
 type pendingLookup struct {
 	table   *Table
 	hash    uint32
-	id      recordID
-	address location
-	slot    []byte
+	address *location
 }
 
-// AddKey adds key of table to the batch, which must not be full.
+// AddKey adds key of table to the batch. A full batch is loaded first.
 func (p *Prefetcher) AddKey(table *Table, key []byte) {
-	p.lookups[p.keyCount] = pendingLookup{table: table, hash: table.hashKey(key)}
+	if p.keyCount == len(p.lookups) {
+		p.LoadBatch()
+	}
+	hash := table.hashKey(key)
+	table.hashed.PrefetchSegment(hash)
+	p.lookups[p.keyCount] = pendingLookup{table: table, hash: hash}
 	p.keyCount++
 }
 
 // LoadBatch loads the records of the batch, and empties it.
 func (p *Prefetcher) LoadBatch() {
 	lookups := p.lookups[:p.keyCount]
-	var sink uint64
 	for index := range lookups {
-		sink += lookups[index].table.hashed.LoadHomeSlot(lookups[index].hash)
+		lookups[index].table.hashed.PrefetchSlots(lookups[index].hash)
 	}
-	found := lookups[:0]
-	for _, lookup := range lookups {
-		for lookup.id = range lookup.table.hashed.ListCandidates(lookup.hash) {
-			found = append(found, lookup)
+	for index := range lookups {
+		lookup := &lookups[index]
+		for id := range lookup.table.hashed.ListCandidates(lookup.hash) {
+			lookup.address = lookup.table.records.getLocation(id)
+			cpucache.PrefetchValue(lookup.address)
 			break
 		}
 	}
-	for index := range found {
-		found[index].address = *found[index].table.records.getLocation(found[index].id)
-	}
-	for index := range found {
-		lookup := &found[index]
-		lookup.slot = lookup.table.records.classes[lookup.address.classIndex].getSlot(lookup.address.slotIndex)
-	}
-	for index := range found {
-		slot := found[index].slot
-		slot = slot[:min(len(slot), maxPrefetchBytes)]
-		for offset := 0; offset < len(slot); offset += cacheLineBytes {
-			sink += uint64(slot[offset])
+	for index := range lookups {
+		if lookup := &lookups[index]; lookup.address != nil {
+			cpucache.PrefetchSlice(lookup.table.records.getSlotAt(*lookup.address), maxPrefetchBytes)
 		}
-		sink += uint64(slot[len(slot)-1])
 	}
 	clear(lookups)
-	p.keyCount, p.sink = 0, sink
+	p.keyCount = 0
 }
 
-// loadKeys loads the keys of every stride-th ID into the CPU cache. Its iterations
-// are independent, so their cache misses overlap.
-func (s *recordStore) loadKeys(ids []recordID, stride int) {
-	var sink byte
+// prefetchSlots prefetches the first maxBytes of the slot of every stride-th ID.
+func (s *recordStore) prefetchSlots(ids []recordID, stride int, maxBytes uintptr) {
 	for index := stride - 1; index < len(ids); index += stride {
-		slot := s.getSlot(ids[index])
-		sink += slot[keyLengthOffset] + slot[min(keyLengthOffset+cacheLineBytes, len(slot)-1)]
+		cpucache.PrefetchValue(s.getLocation(ids[index]))
 	}
-	s.sink = sink
+	for index := stride - 1; index < len(ids); index += stride {
+		cpucache.PrefetchSlice(s.getSlot(ids[index]), min(maxBytes, maxPrefetchBytes))
+	}
 }

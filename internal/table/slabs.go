@@ -5,81 +5,105 @@ import (
 	"slices"
 	"unsafe"
 
+	"github.com/muralto/cutline/internal/arena"
 	"github.com/muralto/cutline/internal/record"
 )
 
 const (
-	// slabBytes bounds a slab, unless one slot is larger.
-	slabBytes = 16 << 10
 	// Slot sizes are multiples of 16 bytes up to 256, and have 16 steps per power of
 	// two above that, so rounding wastes 3% on average.
 	classStepBits    = 4
 	minClassStepBits = 4
-	locationsPerPage = 512
+	// Larger slots would waste too much of a page, so each is a heap slab of its own.
+	maxPagedSlotBytes = arena.PageBytes / 8
+	// A class starts with heap slabs of doubling sizes, which keeps small tables small.
+	maxSmallSlabBytes = arena.PageBytes / 4
+	// A class has at most maxHoleCount holes, and one for every slotsPerHole slots.
+	maxHoleCount = 32
+	slotsPerHole = 64
+
+	heapSlabFlag     = 1 << 31
 	sliceHeaderBytes = int64(unsafe.Sizeof([]byte(nil)))
 )
 
 // recordID identifies a record while its key exists. 0 is not an ID.
 type recordID = uint32
 
-// location is the address of a record. For an unused ID, slotIndex is the next
-// unused ID.
+// location is the address of a slot. For an unused ID, slab is the next unused ID.
 type location struct {
-	classIndex uint32
-	slotIndex  uint32
+	// slab is an arena.Page, or heapSlabFlag and an index in recordStore.heapSlabs.
+	slab       uint32
+	offset     uint16
+	classIndex uint16
 }
 
-// sizeClass is a dense array of equal slots: removal moves the last slot into the
-// hole. Only its last slabs can therefore have free space, whatever the history of
-// sizes, and emptied slabs return to the Go heap.
+// sizeClass is a nearly dense sequence of equal slots. A few free slots are kept as
+// holes for the next allocations, and any other is filled with the last slot. Free
+// space is therefore bounded whatever the history of sizes.
 type sizeClass struct {
-	slotBytes    uint32
-	slotsPerSlab uint32
-	slotCount    uint32
-	slabs        [][]byte
+	// slotCount includes the holes, which have the ID 0.
+	slotCount uint32
+	// usedBytes is the size of the slots in the last slab, which is never empty.
+	usedBytes uint32
+	holes     []location
+	slabs     []uint32
 }
 
 // recordStore owns the slabs and resolves record IDs.
 type recordStore struct {
-	classes       []sizeClass
-	locationPages []*[locationsPerPage]location
-	highestID     recordID
+	memory  *arena.Arena
+	classes []sizeClass
+	// The location of an ID is at index ID-1.
+	locations     arena.Vector[location]
 	firstUnusedID recordID
-	memoryBytes   int64
-	// sink keeps the compiler from removing the loads of loadKeys.
-	sink byte
+	// heapSlabs is nil at unusedHeapIndexes.
+	heapSlabs         [][]byte
+	unusedHeapIndexes []uint32
+	slabBytes         int64
 }
 
-func getClassIndex(size int) uint32 {
+func newRecordStore(memory *arena.Arena) recordStore {
+	return recordStore{memory: memory, locations: arena.NewVector[location](memory, 0)}
+}
+
+func getClassIndex(size int) uint16 {
 	shift := max(bits.Len(uint(size-1))-classStepBits-1, minClassStepBits)
-	return uint32((shift-minClassStepBits)<<classStepBits + (size-1)>>shift)
+	return uint16((shift-minClassStepBits)<<classStepBits + (size-1)>>shift)
 }
 
-func getSlotBytes(classIndex uint32) uint32 {
+func getSlotBytes(classIndex uint16) uint32 {
 	doublingCount := max(classIndex>>classStepBits, 1) - 1
-	return (classIndex - doublingCount<<classStepBits + 1) << (doublingCount + minClassStepBits)
+	return uint32(classIndex-doublingCount<<classStepBits+1) << (doublingCount + minClassStepBits)
 }
 
-func (c *sizeClass) getSlot(slotIndex uint32) []byte {
-	offset := slotIndex % c.slotsPerSlab * c.slotBytes
-	return c.slabs[slotIndex/c.slotsPerSlab][offset : offset+c.slotBytes]
+func (s *recordStore) getSlab(slab uint32) []byte {
+	if slab&heapSlabFlag != 0 {
+		return s.heapSlabs[slab&^heapSlabFlag]
+	}
+	return s.memory.GetBytes(arena.Page(slab))
 }
 
-func (s *recordStore) getLocation(id recordID) *location {
-	return &s.locationPages[id/locationsPerPage][id%locationsPerPage]
+func (s *recordStore) getSlotAt(address location) []byte {
+	return s.getSlab(address.slab)[address.offset:][:getSlotBytes(address.classIndex)]
 }
 
-func (s *recordStore) getSlot(id recordID) []byte {
-	address := s.getLocation(id)
-	return s.classes[address.classIndex].getSlot(address.slotIndex)
-}
+func (s *recordStore) getLocation(id recordID) *location { return s.locations.GetElement(int(id - 1)) }
+
+func (s *recordStore) getSlot(id recordID) []byte { return s.getSlotAt(*s.getLocation(id)) }
 
 func (s *recordStore) getKey(id recordID) []byte { return decodeKey(s.getSlot(id)) }
 
 func (s *recordStore) addRecord(row *record.Record) recordID {
-	id := s.allocateID()
-	*s.getLocation(id) = s.allocateSlot(getClassIndex(getEncodedSize(row)))
-	encodeSlot(s.getSlot(id), id, row)
+	address := s.allocateSlot(getClassIndex(getEncodedSize(row)))
+	id := s.firstUnusedID
+	if id != 0 {
+		unused := s.getLocation(id)
+		s.firstUnusedID, *unused = unused.slab, address
+	} else {
+		s.locations.Append(address)
+		id = recordID(s.locations.GetLength())
+	}
+	encodeSlot(s.getSlotAt(address), id, row)
 	return id
 }
 
@@ -89,69 +113,108 @@ func (s *recordStore) replaceRecord(id recordID, row *record.Record) {
 		s.freeSlot(*address)
 		*address = s.allocateSlot(classIndex)
 	}
-	encodeSlot(s.getSlot(id), id, row)
+	encodeSlot(s.getSlotAt(*address), id, row)
 }
 
 func (s *recordStore) removeRecord(id recordID) {
 	address := s.getLocation(id)
 	s.freeSlot(*address)
-	*address, s.firstUnusedID = location{slotIndex: s.firstUnusedID}, id
+	*address, s.firstUnusedID = location{slab: s.firstUnusedID}, id
 }
 
-func (s *recordStore) allocateID() recordID {
-	if id := s.firstUnusedID; id != 0 {
-		s.firstUnusedID = s.getLocation(id).slotIndex
-		return id
-	}
-	s.highestID++
-	if int(s.highestID/locationsPerPage) == len(s.locationPages) {
-		s.locationPages = append(s.locationPages, new([locationsPerPage]location))
-		s.memoryBytes += locationsPerPage*int64(unsafe.Sizeof(location{})) + 8
-	}
-	return s.highestID
-}
-
-func (s *recordStore) allocateSlot(classIndex uint32) location {
+func (s *recordStore) allocateSlot(classIndex uint16) location {
 	for len(s.classes) <= int(classIndex) {
-		slotBytes := getSlotBytes(uint32(len(s.classes)))
-		s.classes = append(s.classes, sizeClass{slotBytes: slotBytes, slotsPerSlab: max(slabBytes/slotBytes, 1)})
-		s.memoryBytes += int64(unsafe.Sizeof(sizeClass{}))
+		s.classes = append(s.classes, sizeClass{})
 	}
-	class := &s.classes[classIndex]
-	slabIndex := int(class.slotCount / class.slotsPerSlab)
-	if slabIndex == len(class.slabs) {
-		class.slabs = append(class.slabs, nil)
-		s.memoryBytes += sliceHeaderBytes
+	class, slotBytes := &s.classes[classIndex], getSlotBytes(classIndex)
+	if last := len(class.holes) - 1; last >= 0 {
+		address := class.holes[last]
+		class.holes = class.holes[:last]
+		return address
 	}
-	if slab := class.slabs[slabIndex]; len(slab) == int(class.slotCount%class.slotsPerSlab*class.slotBytes) {
-		// The first slab of a class grows by doubling, which keeps small tables small.
-		capacity := class.slotsPerSlab
-		if slabIndex == 0 {
-			capacity = min(max(2*class.slotCount, 1), capacity)
-		}
-		size := int(capacity * class.slotBytes)
-		// Grow exposes the allocator's rounding as capacity, for memoryBytes.
-		grown := slices.Grow([]byte(nil), size)[:size]
-		copy(grown, slab)
-		class.slabs[slabIndex] = grown
-		s.memoryBytes += int64(cap(grown) - cap(slab))
+	if len(class.slabs) == 0 || int(class.usedBytes+slotBytes) > len(s.getSlab(class.slabs[len(class.slabs)-1])) {
+		class.slabs, class.usedBytes = append(class.slabs, s.allocateSlab(int(slotBytes), int(class.slotCount))), 0
 	}
 	class.slotCount++
-	return location{classIndex: classIndex, slotIndex: class.slotCount - 1}
+	class.usedBytes += slotBytes
+	return class.getLastLocation(classIndex)
+}
+
+func (c *sizeClass) getLastLocation(classIndex uint16) location {
+	return location{slab: c.slabs[len(c.slabs)-1], offset: uint16(c.usedBytes - getSlotBytes(classIndex)), classIndex: classIndex}
 }
 
 func (s *recordStore) freeSlot(address location) {
 	class := &s.classes[address.classIndex]
+	encodeID(s.getSlotAt(address), 0)
+	class.holes = append(class.holes, address)
+	for len(class.holes) > min(maxHoleCount, int(class.slotCount/slotsPerHole)) {
+		s.removeLastSlot(class, address.classIndex)
+	}
+}
+
+// removeLastSlot shortens class by one hole.
+func (s *recordStore) removeLastSlot(class *sizeClass, classIndex uint16) {
+	lastLocation, holeIndex := class.getLastLocation(classIndex), len(class.holes)-1
+	lastSlot := s.getSlotAt(lastLocation)
+	if id := decodeID(lastSlot); id != 0 {
+		copy(s.getSlotAt(class.holes[holeIndex]), lastSlot)
+		*s.getLocation(id) = class.holes[holeIndex]
+	} else {
+		holeIndex = slices.Index(class.holes, lastLocation)
+	}
+	class.holes = slices.Delete(class.holes, holeIndex, holeIndex+1)
 	class.slotCount--
-	if address.slotIndex != class.slotCount {
-		last := class.getSlot(class.slotCount)
-		copy(class.getSlot(address.slotIndex), last)
-		*s.getLocation(decodeID(last)) = address
+	if class.usedBytes -= uint32(len(lastSlot)); class.usedBytes > 0 {
+		return
 	}
-	// Half a slab of hysteresis keeps a class at a slab boundary from reallocating.
-	lastIndex := len(class.slabs) - 1
-	if class.slotCount == 0 || class.slotCount+class.slotsPerSlab/2 <= uint32(lastIndex)*class.slotsPerSlab {
-		s.memoryBytes -= int64(cap(class.slabs[lastIndex])) + sliceHeaderBytes
-		class.slabs = slices.Delete(class.slabs, lastIndex, lastIndex+1)
+	s.freeSlab(lastLocation.slab)
+	if class.slabs = class.slabs[:len(class.slabs)-1]; len(class.slabs) > 0 {
+		class.usedBytes = uint32(len(s.getSlab(class.slabs[len(class.slabs)-1])) / len(lastSlot) * len(lastSlot))
 	}
+}
+
+// allocateSlab returns the next slab of a class with slotCount slots of slotBytes.
+func (s *recordStore) allocateSlab(slotBytes, slotCount int) uint32 {
+	size := slotBytes
+	if slotBytes <= maxPagedSlotBytes {
+		if size *= max(slotCount, 1); size > maxSmallSlabBytes {
+			s.slabBytes += arena.PageBytes
+			return uint32(s.memory.AllocatePage())
+		}
+	}
+	index := uint32(len(s.heapSlabs))
+	if last := len(s.unusedHeapIndexes) - 1; last >= 0 {
+		index, s.unusedHeapIndexes = s.unusedHeapIndexes[last], s.unusedHeapIndexes[:last]
+	} else {
+		s.heapSlabs = append(s.heapSlabs, nil)
+	}
+	// Grow exposes the allocator's rounding as capacity, for slabBytes.
+	s.heapSlabs[index] = slices.Grow([]byte(nil), size)[:size]
+	s.slabBytes += int64(cap(s.heapSlabs[index]))
+	return index | heapSlabFlag
+}
+
+func (s *recordStore) freeSlab(slab uint32) {
+	s.slabBytes -= int64(cap(s.getSlab(slab)))
+	if index := slab &^ heapSlabFlag; index != slab {
+		s.heapSlabs[index], s.unusedHeapIndexes = nil, append(s.unusedHeapIndexes, index)
+	} else {
+		s.memory.FreePages(arena.Page(slab))
+	}
+}
+
+func (s *recordStore) getMemoryBytes() int64 {
+	return s.slabBytes + s.locations.GetMemoryBytes() +
+		int64(cap(s.classes))*int64(unsafe.Sizeof(sizeClass{})) + int64(cap(s.heapSlabs))*sliceHeaderBytes
+}
+
+func (s *recordStore) releaseMemory() {
+	for _, class := range s.classes {
+		for _, slab := range class.slabs {
+			s.freeSlab(slab)
+		}
+	}
+	s.locations.Release()
+	*s = newRecordStore(s.memory)
 }

@@ -25,7 +25,7 @@ func getEncodedSize(row *record.Record) int {
 func getVarintSize(value uint64) int { return (bits.Len64(value|1) + 6) / 7 }
 
 func encodeSlot(slot []byte, id recordID, row *record.Record) {
-	binary.LittleEndian.PutUint32(slot[idOffset:], id)
+	encodeID(slot, id)
 	binary.LittleEndian.PutUint32(slot[valueLengthOffset:], uint32(len(row.Value)))
 	binary.LittleEndian.PutUint64(slot[revisionOffset:], uint64(row.Revision))
 	binary.LittleEndian.PutUint64(slot[createRevisionOffset:], uint64(row.CreateRevision))
@@ -35,6 +35,8 @@ func encodeSlot(slot []byte, id recordID, row *record.Record) {
 	offset += binary.PutUvarint(slot[offset:], uint64(row.Principal))
 	copy(slot[offset:], row.Value)
 }
+
+func encodeID(slot []byte, id recordID) { binary.LittleEndian.PutUint32(slot[idOffset:], id) }
 
 func decodeID(slot []byte) recordID { return binary.LittleEndian.Uint32(slot[idOffset:]) }
 

@@ -5,8 +5,8 @@
 // ranges, and changes only when a key is inserted or deleted.
 //
 // A Table is not safe for concurrent use. The keys and values that it returns
-// alias its slabs: they are valid until the next Put or Delete, and must not be
-// passed to Put.
+// alias its slabs: they are valid until the next Put, Delete or Release, and must
+// not be passed to Put.
 package table
 
 import (
@@ -15,6 +15,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"github.com/muralto/cutline/internal/arena"
 	"github.com/muralto/cutline/internal/hashindex"
 	"github.com/muralto/cutline/internal/keyspace"
 	"github.com/muralto/cutline/internal/record"
@@ -23,17 +24,24 @@ import (
 // Table maps keys to records.
 type Table struct {
 	hashSeed uint64
-	records  recordStore
 	hashed   hashindex.Index
+	records  recordStore
 	ordered  orderedIndex
 }
 
 // New returns an empty table. hashSeed affects no result, and should be unknown
 // to clients.
-func New(hashSeed uint64) *Table {
-	created := &Table{hashSeed: hashSeed}
-	created.ordered.records = &created.records
+func New(hashSeed uint64, memory *arena.Arena) *Table {
+	created := &Table{hashSeed: hashSeed, hashed: hashindex.New(memory, 0), records: newRecordStore(memory)}
+	created.ordered = newOrderedIndex(&created.records)
 	return created
+}
+
+// Release returns the memory of the table to its arena, and leaves the table empty.
+func (t *Table) Release() {
+	t.records.releaseMemory()
+	t.hashed.Release()
+	t.ordered.releaseMemory()
 }
 
 // Entry is the result of Find. It is valid until the next change of the table.
@@ -82,16 +90,16 @@ func (t *Table) Delete(entry Entry) {
 func (t *Table) Scan(keys keyspace.Range) iter.Seq[*record.Record] {
 	return func(yield func(*record.Record) bool) {
 		var row record.Record
-		t.ordered.visitFrom(t.ordered.root, keys.Start, func(id recordID) bool {
+		t.ordered.visitFrom(keys.Start, func(id recordID) bool {
 			decodeSlot(t.records.getSlot(id), &row)
 			return keys.EndsAfter(row.Key) && yield(&row)
 		})
 	}
 }
 
-// GetMemoryBytes returns the heap size of the table in constant time.
+// GetMemoryBytes returns the size of the table in constant time.
 func (t *Table) GetMemoryBytes() int64 {
-	return t.records.memoryBytes + t.hashed.GetMemoryBytes() + t.ordered.memoryBytes
+	return t.records.getMemoryBytes() + t.hashed.GetMemoryBytes() + t.ordered.getMemoryBytes()
 }
 
 func (t *Table) hashKey(key []byte) uint32 { return uint32(xxh3.HashSeed(key, t.hashSeed)) }

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/arena"
 	"github.com/muralto/cutline/internal/keyspace"
 	"github.com/muralto/cutline/internal/record"
 )
@@ -71,7 +72,8 @@ func TestTableMatchesModel(t *testing.T) {
 				}
 				return key
 			}
-			table, model := New(uint64(seed)), map[string]*record.Record{}
+			memory := new(arena.Arena)
+			table, model := New(uint64(seed), memory), map[string]*record.Record{}
 			// The table grows, shrinks to nothing and grows again.
 			for _, putPercent := range []int{95, 50, 5, 0, 70} {
 				for range 2*keyCount + 500 {
@@ -103,13 +105,18 @@ func TestTableMatchesModel(t *testing.T) {
 					checkScan(t, table, model, keyspace.Range{Start: buildKey(random.IntN(keyCount)), End: buildKey(random.IntN(keyCount))})
 				}
 			}
+			table.Release()
+			checkScan(t, table, nil, keyspace.Range{})
+			if size := memory.GetAllocatedBytes(); size != 0 {
+				t.Fatalf("%d bytes of the arena are allocated after Release", size)
+			}
 		})
 	}
 }
 
 func TestAscendingInsertsWithSlidingWindow(t *testing.T) {
 	const windowSize = 20_000
-	table, model := New(1), map[string]*record.Record{}
+	table, model := New(1, new(arena.Arena)), map[string]*record.Record{}
 	var fullBytes int64
 	for number := range 4 * windowSize {
 		row := &record.Record{Key: appendKey(nil, number), Revision: int64(number)}
@@ -149,7 +156,8 @@ func TestMemoryFollowsLiveData(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	content := make([]byte, 2000)
 	initialHeapBytes := getHeapBytes()
-	table := New(1)
+	memory := new(arena.Arena)
+	table := New(1, memory)
 	// Each pass rewrites every key with sizes from another range.
 	for _, meanBytes := range []int{200, 1000, 50, 200} {
 		var liveBytes int64
@@ -158,7 +166,7 @@ func TestMemoryFollowsLiveData(t *testing.T) {
 			putRecord(table, &row)
 			liveBytes += int64(len(row.Key) + len(row.Value))
 		}
-		heapBytes, reportedBytes := getHeapBytes()-initialHeapBytes, table.GetMemoryBytes()
+		heapBytes, reportedBytes := getHeapBytes()-initialHeapBytes-memory.GetFreeBytes(), table.GetMemoryBytes()
 		t.Logf("mean value of %d bytes: heap is %.3f times the keys and values", meanBytes, float64(heapBytes)/float64(liveBytes))
 		if meanBytes >= 200 && heapBytes > liveBytes*135/100 {
 			t.Errorf("%d bytes of keys and values use %d bytes of heap", liveBytes, heapBytes)
@@ -170,7 +178,7 @@ func TestMemoryFollowsLiveData(t *testing.T) {
 }
 
 func TestSmallTableUsesLittleMemory(t *testing.T) {
-	table := New(1)
+	table := New(1, new(arena.Arena))
 	for number := range 10 {
 		putRecord(table, &record.Record{Key: appendKey(nil, number), Value: make([]byte, 50*number)})
 	}
@@ -188,8 +196,9 @@ func BenchmarkNode(b *testing.B) {
 	setRow := func(number int) {
 		row = record.Record{Key: appendKey(row.Key[:0], number), Value: content[:100+random.IntN(200)], Version: 1}
 	}
+	memory := new(arena.Arena)
 	loadTable := func() *Table {
-		table := New(1)
+		table := New(1, memory)
 		for number := range keysPerTable {
 			setRow(2 * number)
 			putRecord(table, &row)

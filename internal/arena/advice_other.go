@@ -1,0 +1,7 @@
+//go:build !linux
+
+package arena
+
+func enableHugePages([]byte) {}
+
+func unmapMemory([]byte) {}

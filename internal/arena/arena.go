@@ -1,0 +1,125 @@
+// Package arena allocates the bulk memory of a node in pages of one size, so that a
+// page that one structure frees is usable by any other.
+//
+// Pages are parts of large pointer-free chunks of the Go heap. The collector marks
+// only the chunks, freeing a page creates no garbage, and the kernel can back the
+// chunks with huge pages. Chunks start small, and live as long as their Arena.
+package arena
+
+import (
+	"sync"
+	"sync/atomic"
+	"unsafe"
+)
+
+const (
+	// PageBytes is the size of a page.
+	PageBytes = 32 << 10
+
+	chunkPageBits = 10
+	maxChunkPages = 1 << chunkPageBits
+	minChunkPages = 4
+	// Smaller chunks do not use huge pages, whose granularity would dominate their size.
+	minHugeChunkBytes = 8 << 20
+	// maxIdlePages bounds the freed pages that stay resident.
+	maxIdlePages = (384 << 20) / PageBytes
+)
+
+// Page identifies a page: the index of its chunk, and its index in the chunk.
+type Page uint32
+
+// Arena is a page allocator. It is safe for concurrent use. The zero Arena is empty.
+type Arena struct {
+	// chunks only grows, and is stored with mutex held.
+	chunks atomic.Pointer[[][]byte]
+	// The padding keeps allocations from invalidating the cache line of chunks.
+	_ [64]byte
+
+	mutex sync.Mutex
+	// idlePages and unmappedPages are free. Only the former occupy physical memory.
+	idlePages, unmappedPages []Page
+	pageCount                int
+}
+
+// AllocatePage returns a page with arbitrary content.
+func (a *Arena) AllocatePage() Page {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	free := &a.idlePages
+	if len(*free) == 0 {
+		if free = &a.unmappedPages; len(*free) == 0 {
+			a.addChunk()
+		}
+	}
+	page := (*free)[len(*free)-1]
+	*free = (*free)[:len(*free)-1]
+	return page
+}
+
+func (a *Arena) addChunk() {
+	var chunks [][]byte
+	if previous := a.chunks.Load(); previous != nil {
+		chunks = *previous
+	}
+	pageCount := min(max(a.pageCount/2, minChunkPages), maxChunkPages)
+	chunk := make([]byte, pageCount*PageBytes)
+	if len(chunk) >= minHugeChunkBytes {
+		enableHugePages(chunk)
+	}
+	for index := pageCount - 1; index >= 0; index-- {
+		a.unmappedPages = append(a.unmappedPages, Page(len(chunks)<<chunkPageBits|index))
+	}
+	a.pageCount += pageCount
+	chunks = append(chunks, chunk)
+	a.chunks.Store(&chunks)
+}
+
+// FreePages makes pages available again. Their memory must not be used afterwards.
+func (a *Arena) FreePages(pages ...Page) {
+	if len(pages) == 0 {
+		return
+	}
+	a.mutex.Lock()
+	idleCount := min(len(pages), maxIdlePages-len(a.idlePages))
+	a.idlePages = append(a.idlePages, pages[:idleCount]...)
+	a.mutex.Unlock()
+	if pages = pages[idleCount:]; len(pages) == 0 {
+		return
+	}
+	for _, page := range pages {
+		unmapMemory(a.GetBytes(page))
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.unmappedPages = append(a.unmappedPages, pages...)
+}
+
+// GetBytes returns the memory of page.
+func (a *Arena) GetBytes(page Page) []byte {
+	offset := int(page%maxChunkPages) * PageBytes
+	return (*a.chunks.Load())[page/maxChunkPages][offset : offset+PageBytes : offset+PageBytes]
+}
+
+// GetElements returns the memory of page as elements of T, which must be pointer-free.
+func GetElements[T any](memory *Arena, page Page) []T {
+	return unsafe.Slice((*T)(unsafe.Pointer(&memory.GetBytes(page)[0])), getElementsPerPage[T]())
+}
+
+func getElementsPerPage[T any]() uint {
+	var element T
+	return PageBytes / uint(unsafe.Sizeof(element))
+}
+
+// GetFreeBytes returns the size of the free pages, which the Go heap counts as live.
+func (a *Arena) GetFreeBytes() int64 {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return int64(len(a.idlePages)+len(a.unmappedPages)) * PageBytes
+}
+
+// GetAllocatedBytes returns the size of the pages that are in use.
+func (a *Arena) GetAllocatedBytes() int64 {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	return int64(a.pageCount-len(a.idlePages)-len(a.unmappedPages)) * PageBytes
+}

@@ -1,0 +1,57 @@
+package arena
+
+import "testing"
+
+func TestPagesAreDistinctAndReused(t *testing.T) {
+	var memory Arena
+	pages := make([]Page, 3*maxChunkPages)
+	for range 2 {
+		for index := range pages {
+			pages[index] = memory.AllocatePage()
+			GetElements[int](&memory, pages[index])[0] = index
+		}
+		for index, page := range pages {
+			if actual := GetElements[int](&memory, page)[0]; actual != index {
+				t.Fatalf("page %#x holds %d, expected %d", page, actual, index)
+			}
+		}
+		memory.FreePages(pages...)
+		if allocated, free := memory.GetAllocatedBytes(), memory.GetFreeBytes(); allocated != 0 || free > 4*maxChunkPages*PageBytes {
+			t.Fatalf("%d bytes are allocated and %d free after freeing %d pages", allocated, free, len(pages))
+		}
+	}
+}
+
+func TestUnmappingPreservesAdjacentPages(t *testing.T) {
+	var memory Arena
+	pages := []Page{memory.AllocatePage(), memory.AllocatePage(), memory.AllocatePage()}
+	before, after := memory.GetBytes(pages[0]), memory.GetBytes(pages[2])
+	before[PageBytes-1], after[0] = 1, 1
+	memory.idlePages = make([]Page, maxIdlePages)
+	memory.FreePages(pages[1])
+	if before[PageBytes-1] != 1 || after[0] != 1 || len(memory.idlePages) != maxIdlePages {
+		t.Fatalf("adjacent bytes are %d and %d, with %d idle pages", before[PageBytes-1], after[0], len(memory.idlePages))
+	}
+}
+
+func TestVectorCopyIsPrefix(t *testing.T) {
+	for _, expectedLength := range []int{0, 1000} {
+		var memory Arena
+		vector := NewVector[[5]int](&memory, expectedLength)
+		var copies []Vector[[5]int]
+		for index := range 2000 {
+			vector.Append([5]int{index, 4: index})
+			copies = append(copies, vector)
+		}
+		for _, prefix := range copies {
+			for index := range prefix.GetLength() {
+				if actual := *prefix.GetElement(index); actual != [5]int{index, 4: index} {
+					t.Fatalf("element %d of %d is %v", index, prefix.GetLength(), actual)
+				}
+			}
+		}
+		if vector.Release(); memory.GetAllocatedBytes() != 0 {
+			t.Fatalf("%d bytes are allocated after Release", memory.GetAllocatedBytes())
+		}
+	}
+}

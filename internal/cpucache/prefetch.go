@@ -1,0 +1,19 @@
+// Package cpucache starts loading memory into the CPU cache without waiting for it,
+// so that independent cache misses overlap. Its functions affect no result, and do
+// nothing on architectures other than amd64 and arm64.
+package cpucache
+
+import "unsafe"
+
+// LineBytes is the size of a cache line.
+const LineBytes = 64
+
+// PrefetchValue prefetches the cache lines of *value.
+func PrefetchValue[T any](value *T) { prefetchRange(unsafe.Pointer(value), unsafe.Sizeof(*value)) }
+
+// PrefetchSlice prefetches the cache lines of the first maxBytes of values.
+func PrefetchSlice[T any](values []T, maxBytes uintptr) {
+	if len(values) > 0 {
+		prefetchRange(unsafe.Pointer(&values[0]), min(uintptr(len(values))*unsafe.Sizeof(values[0]), maxBytes))
+	}
+}
