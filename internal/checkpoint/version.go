@@ -52,7 +52,8 @@ func (v *Version) VerifyFile(number uint64) error {
 	defer reader.Close()
 	hasher := xxh3.New()
 	size := reader.file.Size
-	buffer := make([]byte, min(size, maxWriteBytes))
+	buffer := bufferPool.Get().(*[maxWriteBytes]byte)
+	defer bufferPool.Put(buffer)
 	for offset := int64(0); offset < size; offset += maxWriteBytes {
 		chunk := buffer[:min(size-offset, maxWriteBytes)]
 		if err := reader.ReadAt(chunk, offset); err != nil {

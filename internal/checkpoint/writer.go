@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
@@ -18,6 +19,8 @@ const (
 	// which keeps its final fsync short.
 	writebackBytes = 1 << 20
 )
+
+var bufferPool = sync.Pool{New: func() any { return new([maxWriteBytes]byte) }}
 
 // FileWriter writes a new file. It buffers, and must end with Finish or Abort.
 type FileWriter struct {
@@ -51,7 +54,7 @@ func (s *Store) createWriter(number uint64) (*FileWriter, error) {
 		return nil, err
 	}
 	handle = vfs.NewSyncingFile(handle, vfs.SyncingFileOptions{BytesPerSync: writebackBytes, NoSyncOnClose: true})
-	return &FileWriter{store: s, number: number, handle: handle, hasher: xxh3.New()}, nil
+	return &FileWriter{store: s, number: number, handle: handle, hasher: xxh3.New(), buffer: bufferPool.Get().(*[maxWriteBytes]byte)[:0]}, nil
 }
 
 // Write appends data, which it neither retains nor modifies.
@@ -112,6 +115,7 @@ func (w *FileWriter) Abort() {
 
 func (w *FileWriter) closeHandle() error {
 	handle := w.handle
+	bufferPool.Put((*[maxWriteBytes]byte)(w.buffer[:maxWriteBytes]))
 	w.handle, w.buffer, w.err = nil, nil, fs.ErrClosed
 	return handle.Close()
 }

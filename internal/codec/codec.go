@@ -68,6 +68,9 @@ func (r *Reader) Fail() { r.remaining, r.failed = nil, true }
 // HasMore reports whether unread bytes remain.
 func (r *Reader) HasMore() bool { return len(r.remaining) > 0 }
 
+// GetRemainingBytes returns the number of unread bytes.
+func (r *Reader) GetRemainingBytes() int { return len(r.remaining) }
+
 // ReadUint reads a varint.
 func (r *Reader) ReadUint() uint64 {
 	value, size := binary.Uvarint(r.remaining)

@@ -3,7 +3,9 @@ package history
 import (
 	"fmt"
 	"math/rand/v2"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,28 +16,40 @@ import (
 
 const (
 	benchmarkKeyCount = 375_000
+	skewedKeyCount    = 1 << 20
+	keyBytes          = 38
 	// versionsPerFlush is about 16 MiB.
 	versionsPerFlush = 60_000
 )
+
+func getCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // The arguments are valid.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
 
 // benchmarkCell has 38-byte keys and 200-byte values, on the real file system.
 type benchmarkCell struct {
 	history *History
 	keys    [][]byte
 	random  *rand.Rand
-	skew    *rand.Zipf
-	version record.Record
+	// skewedKeys holds a sequence of keys with a Zipf distribution.
+	skewedKeys []byte
+	version    record.Record
 }
 
 func newBenchmarkCell(b *testing.B) *benchmarkCell {
 	store, err := checkpoint.Create(vfs.Default, b.TempDir(), checkpoint.Manifest{State: NewInitialState(nil)})
 	requireSuccess(b, err)
 	cell := &benchmarkCell{random: rand.New(rand.NewPCG(1, 1)), version: record.Record{Value: make([]byte, 200), Revision: 1 << 50}}
-	cell.skew = rand.NewZipf(cell.random, 1.01, 1, benchmarkKeyCount-1)
+	skew := rand.NewZipf(cell.random, 1.01, 1, benchmarkKeyCount-1)
 	cell.history, err = Open(Config{Store: store})
 	requireSuccess(b, err)
 	for index := range benchmarkKeyCount {
 		cell.keys = append(cell.keys, fmt.Appendf(nil, "/tenants/%08d/resources/%010d", index/200, index))
+	}
+	for range skewedKeyCount {
+		cell.skewedKeys = append(cell.skewedKeys, cell.keys[skew.Uint64()*7919%benchmarkKeyCount]...)
 	}
 	return cell
 }
@@ -48,7 +62,8 @@ func (c *benchmarkCell) write(key []byte) {
 
 func (c *benchmarkCell) writeSkewed(count int) {
 	for range count {
-		c.write(c.keys[c.skew.Uint64()*7919%benchmarkKeyCount])
+		offset := int(c.version.Revision%skewedKeyCount) * keyBytes
+		c.write(c.skewedKeys[offset : offset+keyBytes])
 	}
 }
 
@@ -69,21 +84,14 @@ func (c *benchmarkCell) countRows(b *testing.B, keys keyspace.Range, limit int) 
 // BenchmarkWrite measures the cost of a version: append, flush and maintenance.
 func BenchmarkWrite(b *testing.B) {
 	cell := newBenchmarkCell(b)
+	b.ReportAllocs()
+	start := getCPUTime()
 	for b.Loop() {
 		cell.writeSkewed(versionsPerFlush)
 		cell.flush(b)
 		requireSuccess(b, cell.history.Maintain(cell.version.Revision, nil))
 	}
-	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*versionsPerFlush), "ns/version")
-}
-
-func BenchmarkAppend(b *testing.B) {
-	cell := newBenchmarkCell(b)
-	for index := 0; b.Loop(); index++ {
-		if cell.write(cell.keys[index%benchmarkKeyCount]); index%versionsPerFlush == 0 {
-			cell.history.active = segment{}
-		}
-	}
+	b.ReportMetric(float64(getCPUTime()-start)/float64(b.N*versionsPerFlush), "cpu-ns/version")
 }
 
 // BenchmarkRead reads a base, 5 deltas and half a flush in memory.
@@ -102,6 +110,7 @@ func BenchmarkRead(b *testing.B) {
 	for _, rowCount := range []int{1, 200, 4000} {
 		b.Run(fmt.Sprint("rows=", rowCount), func(b *testing.B) {
 			b.ReportAllocs()
+			start := getCPUTime()
 			for b.Loop() {
 				cell.writeSkewed(1)
 				keys := keyspace.NewKeyRange(cell.keys[cell.random.IntN(benchmarkKeyCount-rowCount)])
@@ -112,7 +121,16 @@ func BenchmarkRead(b *testing.B) {
 					b.Fatalf("read %d rows, expected %d", actual, rowCount)
 				}
 			}
-			b.ReportMetric(float64(b.N*rowCount)/b.Elapsed().Seconds(), "rows/s")
+			b.ReportMetric(float64(getCPUTime()-start)/float64(b.N), "cpu-ns/op")
 		})
 	}
+	b.Run("open_and_load", func(b *testing.B) {
+		start := getCPUTime()
+		for b.Loop() {
+			opened, err := Open(cell.history.config)
+			requireSuccess(b, err)
+			requireSuccess(b, opened.LoadLatest(func(*record.Record) {}))
+		}
+		b.ReportMetric(float64(getCPUTime()-start)/float64(b.N*benchmarkKeyCount), "cpu-ns/key")
+	})
 }

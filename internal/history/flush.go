@@ -11,7 +11,6 @@ import (
 type Flush struct {
 	history  *History
 	revision int64
-	segments []segment
 }
 
 // StartFlush captures everything that was appended, and declares the history
@@ -22,13 +21,28 @@ func (h *History) StartFlush(revision int64) *Flush {
 			h.config.Range, revision, h.lastRevision, h.sealedRevision))
 	}
 	h.sealedRevision = revision
+	h.sealActiveSegment()
+	return &Flush{history: h, revision: revision}
+}
+
+func (h *History) sealActiveSegment() {
 	h.sealedMutex.Lock()
 	defer h.sealedMutex.Unlock()
 	if h.active.size > 0 {
 		h.sealed = append(slices.Clip(h.sealed), h.active)
+		h.sealedBytes.Add(int64(h.active.size))
 		h.active = segment{}
 	}
-	return &Flush{history: h, revision: revision, segments: h.sealed}
+}
+
+// retainSealedThrough returns the sealed segments through revision, which the caller
+// must release.
+func (h *History) retainSealedThrough(revision int64) []segment {
+	h.sealedMutex.Lock()
+	defer h.sealedMutex.Unlock()
+	segments := h.sealed[:len(h.sealed)-len(selectSegmentsAfter(h.sealed, revision))]
+	retainSegments(segments...)
+	return segments
 }
 
 // Run writes the delta, then stores it atomically with metadata and the caller's
@@ -41,12 +55,15 @@ func (f *Flush) Run(metadata checkpoint.Metadata, state []byte) error {
 	if f.revision < previous.flushedRevision {
 		return fmt.Errorf("flush through revision %d follows a flush through %d", f.revision, previous.flushedRevision)
 	}
+	// The segments are retained first: if Close has dropped them, prepareWrite fails.
+	captured := h.retainSealedThrough(f.revision)
+	defer releaseSegments(captured...)
 	if err := h.prepareWrite(); err != nil {
 		return err
 	}
 	next := progress{headRevision: previous.headRevision, flushedRevision: f.revision}
 	var files []checkpoint.File
-	if segments := selectSegmentsAfter(f.segments, previous.headRevision); len(segments) > 0 {
+	if segments := selectSegmentsAfter(captured, previous.headRevision); len(segments) > 0 {
 		next.headRevision = segments[len(segments)-1].lastRevision
 		delta := description{afterRevision: previous.headRevision, revision: next.headRevision}
 		file, err := h.writeFile(delta, listSegmentSources(segments))
@@ -77,11 +94,13 @@ func selectSegmentsAfter(segments []segment, revision int64) []segment {
 
 func (h *History) dropSegments(headRevision int64) {
 	h.sealedMutex.Lock()
-	defer h.sealedMutex.Unlock()
 	remaining := selectSegmentsAfter(h.sealed, headRevision)
-	for _, flushed := range h.sealed[:len(h.sealed)-len(remaining)] {
-		h.unflushedBytes.Add(-int64(flushed.size))
+	dropped := h.sealed[:len(h.sealed)-len(remaining)]
+	for _, flushed := range dropped {
+		h.sealedBytes.Add(-int64(flushed.size))
 	}
-	// A new array lets the collector free the flushed segments.
+	// A new array lets the collector free the dropped segments.
 	h.sealed = append([]segment(nil), remaining...)
+	h.sealedMutex.Unlock()
+	releaseSegments(dropped...)
 }

@@ -12,9 +12,9 @@
 //   - The chain of the head, the newest revision in any file, has no gap.
 //   - A segment is dropped only after a durable manifest lists its delta.
 //
-// Append, StartFlush, NewView and Close belong to one event loop, and never wait for
-// I/O or for a sort. The Get and Needs methods are cheap and safe anywhere. All other
-// methods run on workers, concurrently with each other.
+// Append, StartFlush, NewView, GetUnflushedBytes and Close belong to one event loop, and
+// never wait for I/O or for a sort. The other Get methods and NeedsMaintenance are cheap
+// and safe anywhere. All other methods run on workers, concurrently with each other.
 package history
 
 import (
@@ -26,6 +26,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/muralto/cutline/internal/arena"
 	"github.com/muralto/cutline/internal/checkpoint"
 	"github.com/muralto/cutline/internal/keyspace"
 	"github.com/muralto/cutline/internal/record"
@@ -37,6 +38,8 @@ var ErrExpired = errors.New("position is no longer retained")
 // Config configures a History.
 type Config struct {
 	Store *checkpoint.Store
+	// Memory holds the unflushed versions. nil selects an arena of its own.
+	Memory *arena.Arena
 	// Range holds the keys of the cell. Records outside it are never read or merged.
 	Range keyspace.Range
 	// MinBaseIntervalBytes is the least size of the deltas between two consecutive
@@ -56,7 +59,8 @@ type History struct {
 	// lastRevision is that of the last Append; sealedRevision that of the last StartFlush.
 	lastRevision, sealedRevision int64
 
-	unflushedBytes atomic.Int64
+	// sealedBytes is the size of sealed.
+	sealedBytes atomic.Int64
 	// sealedMutex guards sealed, whose array is never modified, oldest segment first.
 	sealedMutex sync.Mutex
 	sealed      []segment
@@ -75,6 +79,9 @@ type History struct {
 func Open(config Config) (*History, error) {
 	config.MinBaseIntervalBytes = cmp.Or(config.MinBaseIntervalBytes, 4<<20)
 	config.BlockBytes = cmp.Or(config.BlockBytes, 16<<10)
+	if config.Memory == nil {
+		config.Memory = new(arena.Arena)
+	}
 	version := config.Store.Acquire()
 	defer version.Release()
 	files, err := decodeLayout(version.Manifest, &layout{})
@@ -102,7 +109,7 @@ func (h *History) GetFlushedRevision() int64 { return h.layout.Load().flushedRev
 
 // GetUnflushedBytes returns the size of the versions that are only in memory,
 // including those of a flush that is running or has failed.
-func (h *History) GetUnflushedBytes() int { return int(h.unflushedBytes.Load()) }
+func (h *History) GetUnflushedBytes() int { return h.active.size + int(h.sealedBytes.Load()) }
 
 // LoadLatest visits every live record at the flushed revision, in key order. The
 // record is valid only during visit.
@@ -124,7 +131,7 @@ func (h *History) Append(version *record.Record) {
 			h.config.Range, version.Revision, h.lastRevision, h.sealedRevision))
 	}
 	h.lastRevision = version.Revision
-	h.unflushedBytes.Add(int64(h.active.append(version)))
+	h.active.appendVersion(version, h.config.Memory)
 }
 
 // NewView returns an immutable view of everything that was appended.
@@ -133,8 +140,10 @@ func (h *History) NewView() *View {
 	// duplicates versions, which is harmless, and cannot hide them.
 	h.sealedMutex.Lock()
 	segments := h.sealed
+	retainSegments(segments...)
 	h.sealedMutex.Unlock()
 	if h.active.size > 0 {
+		retainSegments(h.active)
 		segments = append(slices.Clip(segments), h.active)
 	}
 	return &View{
@@ -143,8 +152,13 @@ func (h *History) NewView() *View {
 }
 
 // Close makes running and later flushes and merges fail with checkpoint.ErrClosed,
-// unless they are already updating the manifest. It does not close the store.
-func (h *History) Close() { h.isClosed.Store(true) }
+// unless they are already updating the manifest. It drops the unflushed versions, so
+// only existing views may be read afterwards. It does not close the store.
+func (h *History) Close() {
+	h.isClosed.Store(true)
+	h.sealActiveSegment()
+	h.dropSegments(math.MaxInt64)
+}
 
 // updateManifest applies change, and publishes the new layout.
 func (h *History) updateManifest(change func(*checkpoint.Manifest)) error {
@@ -159,6 +173,7 @@ func (h *History) updateManifest(change func(*checkpoint.Manifest)) error {
 	defer h.layoutMutex.Unlock()
 	files, err := decodeLayout(version.Manifest, h.layout.Load())
 	if err == nil {
+		files.evictIdleIndexes()
 		h.layout.Store(files)
 	}
 	return err

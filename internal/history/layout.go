@@ -12,7 +12,7 @@ import (
 )
 
 // formatVersion starts Manifest.State, and covers the descriptions and the files.
-const formatVersion = 1
+const formatVersion = 2
 
 // progress is the part of Manifest.State that belongs to this package.
 type progress struct {
@@ -35,21 +35,23 @@ type description struct {
 	// A delta holds the versions in (afterRevision, revision]. A base holds the live
 	// records at revision, and its afterRevision is 0.
 	afterRevision, revision int64
-	// footerChecksum covers the only part of an sstable that has no checksum of its own.
-	footerChecksum uint64
+	// The index is at the end of the file.
+	indexBytes    int64
+	indexChecksum uint64
 }
 
 func (d description) encode() []byte {
 	buffer := codec.AppendInt(codec.AppendBool(nil, d.isBase), d.afterRevision)
-	return codec.AppendUint(codec.AppendInt(buffer, d.revision), d.footerChecksum)
+	return codec.AppendUint(codec.AppendInt(codec.AppendInt(buffer, d.revision), d.indexBytes), d.indexChecksum)
 }
 
 func decodeDescription(encoded []byte) (description, error) {
 	reader := codec.NewReader(encoded)
 	decoded := description{
-		isBase: reader.ReadBool(), afterRevision: reader.ReadInt(), revision: reader.ReadInt(), footerChecksum: reader.ReadUint(),
+		isBase: reader.ReadBool(), afterRevision: reader.ReadInt(), revision: reader.ReadInt(),
+		indexBytes: reader.ReadInt(), indexChecksum: reader.ReadUint(),
 	}
-	if decoded.afterRevision < 0 || decoded.afterRevision >= decoded.revision {
+	if decoded.afterRevision < 0 || decoded.afterRevision >= decoded.revision || decoded.indexBytes < 0 {
 		reader.Fail()
 	}
 	return decoded, reader.Finish()
@@ -65,13 +67,13 @@ type layout struct {
 }
 
 // decodeLayout decodes manifest. It shares the files that previous has in common
-// with it, and so their cached readers.
+// with it, and so their cached indexes.
 func decodeLayout(manifest *checkpoint.Manifest, previous *layout) (*layout, error) {
 	if manifest == previous.manifest {
 		return previous, nil
 	}
 	reader := codec.NewReader(manifest.State)
-	if version := reader.ReadUint(); version > formatVersion {
+	if version := reader.ReadUint(); reader.Err() == nil && version != formatVersion {
 		return nil, fmt.Errorf("%w: history has format %d, supported %d", codec.ErrNewerFormat, version, formatVersion)
 	}
 	decoded := &layout{

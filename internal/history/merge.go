@@ -24,7 +24,8 @@ func (e *entry) compare(key []byte, revision int64) int {
 // source iterates forward over sorted entries. seek and step set current, which is
 // valid until the next call, and return false at the end.
 type source interface {
-	// seek moves to the first entry that is not before key at revision.
+	// seek moves to the first entry that is not before key at revision. The current
+	// entry, if any, must be before that.
 	seek(key []byte, revision int64, current *entry) (bool, error)
 	step(current *entry) (bool, error)
 	// close may be called more than once.

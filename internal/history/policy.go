@@ -31,7 +31,7 @@ func (h *History) planJob(files *layout, floor int64, pinned []int64) *job {
 	}
 	latest, _ := files.findChain(files.headRevision)
 	deltaBytes := sumSizes(latest.deltas)
-	if deltaBytes >= h.config.MinBaseIntervalBytes && (latest.base == nil || deltaBytes >= latest.base.size) {
+	if deltaBytes >= h.config.MinBaseIntervalBytes && (latest.base == nil || deltaBytes >= latest.base.getBaseIntervalBytes()) {
 		return newBaseJob(latest, files.headRevision)
 	}
 	if next := files.planFloorBase(latest, floor); next != nil {
@@ -41,6 +41,13 @@ func (h *History) planJob(files *layout, floor int64, pinned []int64) *job {
 		return next
 	}
 	return planDeltaMerge(latest)
+}
+
+// getBaseIntervalBytes returns the size of the deltas after which the base f is replaced:
+// its own size, times a pseudorandom factor in [0.6, 1.4). The factor keeps cells with
+// equal sizes and write rates from writing their bases at the same time.
+func (f *tableFile) getBaseIntervalBytes() int64 {
+	return f.size * (60 + int64(f.indexChecksum%80)) / 100
 }
 
 func sumSizes(files []*tableFile) (size int64) {

@@ -7,51 +7,93 @@ import (
 	"slices"
 	"sort"
 	"sync"
+	"sync/atomic"
 
+	"github.com/muralto/cutline/internal/arena"
+	"github.com/muralto/cutline/internal/cpucache"
 	"github.com/muralto/cutline/internal/record"
 )
 
 // A chunk is a sequence of entries: the key's length (4 bytes), the body's length
-// (4 bytes), the revision (8 bytes), the key and the record's body.
+// (4 bytes), the key and the record's body.
 const (
-	entryHeaderBytes = 16
-	// Chunks grow with their segment, so that a quiet cell needs little memory.
-	minChunkBytes = 1 << 10
-	maxChunkBytes = 128 << 10
+	entryHeaderBytes = 8
+	// A segment starts with small heap chunks, so that a quiet cell needs little memory.
+	// Later chunks are arena pages, unless an entry is larger.
+	minChunkBytes      = 1 << 10
+	maxSmallChunkBytes = arena.PageBytes / 4
+
+	// Passes over sorted entries prefetch prefetchDistance entries ahead.
+	prefetchDistance   = 8
+	keyPrefetchBytes   = cpucache.LineBytes
+	entryPrefetchBytes = 4 * cpucache.LineBytes
 )
 
 // segment holds the versions between two calls of StartFlush, in append order. Only
 // the event loop appends. A copy of the struct is an immutable prefix that any
-// goroutine may read. The loop never sorts: readers build the index on demand.
+// goroutine may read while it holds a reference to storage. The loop never sorts:
+// readers build the index on demand.
 type segment struct {
 	fullChunks   [][]byte
 	lastChunk    []byte
 	size         int
 	lastRevision int64
-	// index is shared by all copies.
-	index *segmentIndex
+	// index and storage are shared by all copies.
+	index   *segmentIndex
+	storage *segmentStorage
 }
 
-// append adds version, and returns the size of its entry.
-func (s *segment) append(version *record.Record) int {
+// segmentStorage owns the pages of a segment.
+type segmentStorage struct {
+	memory *arena.Arena
+	pages  []arena.Page
+	// referenceCount counts the History, and each View and running Flush.
+	referenceCount atomic.Int32
+}
+
+// retainSegments adds a reference to each of segments, which must have one.
+func retainSegments(segments ...segment) {
+	for index := range segments {
+		segments[index].storage.referenceCount.Add(1)
+	}
+}
+
+func releaseSegments(segments ...segment) {
+	for index := range segments {
+		if storage := segments[index].storage; storage.referenceCount.Add(-1) == 0 {
+			storage.memory.FreePages(storage.pages...)
+		}
+	}
+}
+
+func (s *segment) appendVersion(version *record.Record, memory *arena.Arena) {
 	maxSize := entryHeaderBytes + len(version.Key) + record.MaxHeaderBytes + len(version.Value)
 	if maxSize > cap(s.lastChunk)-len(s.lastChunk) {
-		if s.size == 0 {
-			s.index = &segmentIndex{}
-		} else {
-			s.fullChunks = append(s.fullChunks, s.lastChunk)
-		}
-		s.lastChunk = make([]byte, 0, max(maxSize, minChunkBytes, min(s.size, maxChunkBytes)))
+		s.addChunk(maxSize, memory)
 	}
 	start := len(s.lastChunk)
 	s.lastChunk = version.AppendBody(append(s.lastChunk[:start+entryHeaderBytes], version.Key...))
 	entry := s.lastChunk[start:]
 	binary.LittleEndian.PutUint32(entry, uint32(len(version.Key)))
 	binary.LittleEndian.PutUint32(entry[4:], uint32(len(entry)-entryHeaderBytes-len(version.Key)))
-	binary.LittleEndian.PutUint64(entry[8:], uint64(version.Revision))
 	s.size += len(entry)
 	s.lastRevision = version.Revision
-	return len(entry)
+	cpucache.PrefetchSlice(entry[len(entry):cap(entry)], 2*entryPrefetchBytes)
+}
+
+func (s *segment) addChunk(minSize int, memory *arena.Arena) {
+	if s.size == 0 {
+		s.index, s.storage = &segmentIndex{}, &segmentStorage{memory: memory}
+		s.storage.referenceCount.Store(1)
+	} else {
+		s.fullChunks = append(s.fullChunks, s.lastChunk)
+	}
+	if s.size <= maxSmallChunkBytes || minSize > arena.PageBytes {
+		s.lastChunk = make([]byte, 0, max(minSize, minChunkBytes, min(s.size, maxSmallChunkBytes)))
+		return
+	}
+	page := memory.AllocatePage()
+	s.storage.pages, s.lastChunk = append(s.storage.pages, page), memory.GetBytes(page)[:0]
 }
 
 // address locates an entry: the chunk's index in the high 32 bits, and the offset in
@@ -68,11 +110,12 @@ func (c chunkList) getKey(location address) []byte {
 func (c chunkList) getEntry(location address) entry {
 	encoded := c[location>>32][uint32(location):]
 	bodyStart := entryHeaderBytes + binary.LittleEndian.Uint32(encoded)
-	return entry{
-		key:      encoded[entryHeaderBytes:bodyStart:bodyStart],
-		revision: int64(binary.LittleEndian.Uint64(encoded[8:])),
-		body:     encoded[bodyStart:][:binary.LittleEndian.Uint32(encoded[4:])],
-	}
+	body := encoded[bodyStart:][:binary.LittleEndian.Uint32(encoded[4:])]
+	return entry{key: encoded[entryHeaderBytes:bodyStart:bodyStart], revision: record.GetRevision(body), body: body}
+}
+
+func (c chunkList) prefetchEntry(location address, maxBytes uintptr) {
+	cpucache.PrefetchSlice(c[location>>32][uint32(location):], maxBytes)
 }
 
 // compare orders entries by key, then the later one first.
@@ -81,60 +124,6 @@ func (c chunkList) compare(a, b address) int {
 		return order
 	}
 	return cmp.Compare(b, a)
-}
-
-type sortItem struct {
-	abbreviatedKey uint64
-	location       address
-}
-
-func (c chunkList) sortRun(run []address) {
-	items := make([]sortItem, len(run))
-	for index, location := range run {
-		items[index].location = location
-	}
-	c.sortItems(items)
-	for index := range items {
-		run[index] = items[index].location
-	}
-}
-
-// sortItems sorts by the 8 bytes that follow the common prefix of the keys, which
-// avoids a cache miss per comparison, and then sorts each group of ties likewise.
-func (c chunkList) sortItems(items []sortItem) {
-	prefix := c.getKey(items[0].location)
-	for _, item := range items {
-		for key := c.getKey(item.location); !bytes.HasPrefix(key, prefix); {
-			prefix = prefix[:len(prefix)-1]
-		}
-	}
-	isAllTies := true
-	for index := range items {
-		var padded [8]byte
-		copy(padded[:], c.getKey(items[index].location)[len(prefix):])
-		items[index].abbreviatedKey = binary.BigEndian.Uint64(padded[:])
-		isAllTies = isAllTies && items[index].abbreviatedKey == items[0].abbreviatedKey
-	}
-	if isAllTies { // The keys are equal, or continue with zero bytes.
-		slices.SortFunc(items, func(a, b sortItem) int { return c.compare(a.location, b.location) })
-		return
-	}
-	slices.SortFunc(items, func(a, b sortItem) int {
-		if a.abbreviatedKey != b.abbreviatedKey {
-			return cmp.Compare(a.abbreviatedKey, b.abbreviatedKey)
-		}
-		return cmp.Compare(b.location, a.location)
-	})
-	for len(items) > 0 {
-		count := 1
-		for count < len(items) && items[count].abbreviatedKey == items[0].abbreviatedKey {
-			count++
-		}
-		if count > 1 {
-			c.sortItems(items[:count])
-		}
-		items = items[count:]
-	}
 }
 
 func (c chunkList) mergeRuns(a, b []address) []address {
@@ -164,7 +153,9 @@ type segmentIndex struct {
 // extend indexes the entries of prefix that are not yet in a run.
 func (i *segmentIndex) extend(prefix segment) {
 	chunks := chunkList(append(slices.Clip(prefix.fullChunks), prefix.lastChunk))
-	var run []address
+	entries := sorterPool.Get().(*sorter)
+	defer sorterPool.Put(entries)
+	entries.items = entries.items[:0]
 	for chunkIndex := max(len(i.chunks)-1, 0); chunkIndex < len(chunks); chunkIndex++ {
 		offset := 0
 		if chunkIndex < len(i.chunks) {
@@ -172,13 +163,12 @@ func (i *segmentIndex) extend(prefix segment) {
 		}
 		for offset < len(chunks[chunkIndex]) {
 			location := address(chunkIndex)<<32 | address(offset)
-			run = append(run, location)
+			entries.items = append(entries.items, sortItem{location: location})
 			current := chunks.getEntry(location)
 			offset += entryHeaderBytes + len(current.key) + len(current.body)
 		}
 	}
-	chunks.sortRun(run)
-	runs := i.runs
+	run, runs := entries.sortRun(chunks), i.runs
 	for len(runs) > 0 && len(runs[len(runs)-1]) <= 2*len(run) {
 		run, runs = chunks.mergeRuns(runs[len(runs)-1], run), runs[:len(runs)-1]
 	}
@@ -219,7 +209,9 @@ func (s *runSource) seek(key []byte, revision int64, current *entry) (bool, erro
 }
 
 func (s *runSource) step(current *entry) (bool, error) {
-	s.run = s.run[1:]
+	if s.run = s.run[1:]; len(s.run) > prefetchDistance {
+		s.chunks.prefetchEntry(s.run[prefetchDistance], entryPrefetchBytes)
+	}
 	return s.loadEntry(current), nil
 }
 

@@ -1,50 +1,83 @@
 package history
 
 import (
-	"bytes"
 	"encoding/binary"
+	"math"
+	"sort"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/muralto/cutline/internal/codec"
 )
 
-// A file is an sstable. Its keys are a record's key and the complement of its
-// revision (8 bytes, big-endian), so a seek can skip the versions of a hot key. Its
-// values are record bodies.
-const (
-	revisionBytes = 8
-	// tableFormat is row-oriented: the columnar formats write from a goroutine of
-	// their own, which a deterministic simulation cannot schedule.
-	tableFormat     = sstable.TableFormatPebblev2
-	indexBlockBytes = 4 << 10
-	// footerBytes is the size of the footer of tableFormat.
-	footerBytes = 53
-)
+// A file is a sequence of blocks and an index.
+//
+// A block is a sequence of sorted entries. An entry is three varints (the length of
+// the prefix that its key shares with the previous key of the block, the length of
+// the rest of the key, and the length of the body), the rest of the key, and the body
+// of a record.
+//
+// The index holds, for each block, its last key and revision, its size and its
+// checksum. The size and the checksum of the index are in the file's description, so
+// every byte is verified before it is used.
 
-func appendTableKey(buffer, key []byte, revision int64) []byte {
-	return binary.BigEndian.AppendUint64(append(buffer, key...), ^uint64(revision))
+// blockHandle is a decoded, pointer-free entry of an index.
+type blockHandle struct {
+	// The last key of the block is at [keyStart, keyEnd) of the encoded index.
+	keyStart, keyEnd uint32
+	revision         int64
+	// endOffset is the offset in the file at which the next block starts.
+	endOffset int64
+	checksum  uint64
 }
 
-// getKeyLength returns the length of the record's key. The index of an empty table
-// has an empty table key.
-func getKeyLength(tableKey []byte) int { return max(len(tableKey)-revisionBytes, 0) }
+// tableIndex is the immutable index of a file.
+type tableIndex struct {
+	encoded []byte
+	blocks  []blockHandle
+}
 
-var tableComparer = (&sstable.Comparer{
-	Name: "cutline.history.1",
-	Compare: func(a, b []byte) int {
-		aLength, bLength := getKeyLength(a), getKeyLength(b)
-		if order := bytes.Compare(a[:aLength], b[:bLength]); order != 0 {
-			return order
+func appendIndexEntry(buffer, key []byte, revision int64, size int, checksum uint64) []byte {
+	buffer = codec.AppendInt(codec.AppendUint(buffer, uint64(size)), revision)
+	return codec.AppendBytes(binary.LittleEndian.AppendUint64(buffer, checksum), key)
+}
+
+// decodeIndex decodes the index of a file with blockBytes of blocks.
+func decodeIndex(encoded []byte, blockBytes int64) (*tableIndex, error) {
+	const typicalEntryBytes = 48
+	index := &tableIndex{encoded: encoded, blocks: make([]blockHandle, 0, len(encoded)/typicalEntryBytes)}
+	reader := codec.NewReader(encoded)
+	var offset int64
+	for reader.HasMore() {
+		size, revision, checksum, key := reader.ReadUint(), reader.ReadInt(), reader.ReadFixed(8), reader.ReadBytes()
+		if checksum == nil || size == 0 || size > uint64(blockBytes-offset) || uint64(len(encoded)) > math.MaxUint32 {
+			reader.Fail()
+			break
 		}
-		return bytes.Compare(a[aLength:], b[bLength:])
-	},
-	Equal:                bytes.Equal,
-	Split:                getKeyLength,
-	ComparePointSuffixes: bytes.Compare,
-	CompareRangeSuffixes: bytes.Compare,
-	AbbreviatedKey: func(tableKey []byte) uint64 {
-		return sstable.DefaultComparer.AbbreviatedKey(tableKey[:getKeyLength(tableKey)])
-	},
-	// Index keys are not shortened.
-	Separator: func(buffer, a, _ []byte) []byte { return append(buffer, a...) },
-	Successor: func(buffer, a []byte) []byte { return append(buffer, a...) },
-}).EnsureDefaults()
+		offset += int64(size)
+		keyEnd := len(encoded) - reader.GetRemainingBytes()
+		index.blocks = append(index.blocks, blockHandle{
+			keyStart: uint32(keyEnd - len(key)), keyEnd: uint32(keyEnd),
+			revision: revision, endOffset: offset, checksum: binary.LittleEndian.Uint64(checksum),
+		})
+	}
+	if offset != blockBytes {
+		reader.Fail()
+	}
+	return index, reader.Err()
+}
+
+// findBlock returns the index of the first block whose last entry is not before key at
+// revision, or the number of blocks.
+func (x *tableIndex) findBlock(key []byte, revision int64) int {
+	return sort.Search(len(x.blocks), func(index int) bool {
+		block := &x.blocks[index]
+		last := entry{key: x.encoded[block.keyStart:block.keyEnd], revision: block.revision}
+		return last.compare(key, revision) >= 0
+	})
+}
+
+func (x *tableIndex) getStartOffset(blockIndex int) int64 {
+	if blockIndex == 0 {
+		return 0
+	}
+	return x.blocks[blockIndex-1].endOffset
+}

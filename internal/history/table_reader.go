@@ -1,44 +1,65 @@
 package history
 
 import (
-	"context"
 	"encoding/binary"
-	"errors"
 	"fmt"
+	"slices"
+	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/objstorage"
-	"github.com/cockroachdb/pebble/v2/sstable"
-	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"github.com/zeebo/xxh3"
 
 	"github.com/muralto/cutline/internal/checkpoint"
 	"github.com/muralto/cutline/internal/codec"
+	"github.com/muralto/cutline/internal/record"
 )
 
-// maxOpenFiles bounds the file descriptors that one read or merge holds between
-// blocks. Further files are opened for each block. An idle History holds none.
-const maxOpenFiles = 32
+const (
+	// maxOpenFiles bounds the file descriptors that one read or merge holds between
+	// reads. Further files are opened for each read. An idle History holds none.
+	maxOpenFiles = 32
+	// Sequential reads of a file double in size up to maxReadAheadBytes.
+	maxReadAheadBytes = 64 << 10
+)
 
 // tableFile is a base or a delta.
 type tableFile struct {
 	description
 	number uint64
 	size   int64
-	// reader caches the parsed footer and properties. It holds no file descriptor and
-	// no block, so it needs no Close.
-	reader atomic.Pointer[sstable.Reader]
+	// index is cached until a whole interval between manifest updates has no read.
+	index          atomic.Pointer[tableIndex]
+	isRecentlyRead atomic.Bool
+}
+
+// evictIdleIndexes drops the indexes that were not read since the previous call.
+func (l *layout) evictIdleIndexes() {
+	for _, file := range slices.Concat(l.bases, l.deltas) {
+		if !file.isRecentlyRead.Swap(false) {
+			file.index.Store(nil)
+		}
+	}
 }
 
 // listFileSources returns a source for each of files. A source opens its file on
 // the first seek.
 func listFileSources(version *checkpoint.Version, files []*tableFile) []source {
-	sources := make([]source, len(files))
+	sources, storage := make([]source, len(files)), make([]fileSource, len(files))
 	for index, file := range files {
-		sources[index] = &fileSource{version: version, file: file, staysOpen: index < maxOpenFiles}
+		storage[index] = fileSource{version: version, file: file, staysOpen: index < maxOpenFiles, blockIndex: -1}
+		sources[index] = &storage[index]
 	}
 	return sources
 }
+
+// readBuffers is the reusable memory of a fileSource.
+type readBuffers struct {
+	// content holds whole blocks of the file.
+	content []byte
+	key     []byte
+}
+
+var readBuffersPool = sync.Pool{New: func() any { return new(readBuffers) }}
 
 // fileSource is the source of one file.
 type fileSource struct {
@@ -46,108 +67,148 @@ type fileSource struct {
 	file      *tableFile
 	staysOpen bool
 	handle    *checkpoint.FileReader
-	// readErr is the first error of the file system. Any other failure means that the
-	// content is damaged.
-	readErr  error
-	iterator sstable.Iterator
-	buffers  block.BufferPool
-	tableKey []byte
+	index     *tableIndex
+	buffers   *readBuffers
+	// contentOffset is the offset of buffers.content in the file.
+	contentOffset int64
+	blockIndex    int
+	// remaining is the verified part of the block after the current entry.
+	remaining []byte
 }
 
-func (s *fileSource) openIterator() (err error) {
-	ctx := context.WithValue(context.Background(), fileSourceKey{}, s)
-	reader := s.file.reader.Load()
-	if reader == nil {
-		if err := s.verifyFooter(); err != nil {
+func (s *fileSource) readAt(buffer []byte, offset int64) (err error) {
+	if s.handle == nil {
+		if s.handle, err = s.version.OpenFile(s.file.number); err != nil {
 			return err
 		}
-		reader, err = sstable.NewReader(ctx, tableInput{size: s.file.size}, sstable.ReaderOptions{Comparer: tableComparer})
-		if err != nil {
-			return err
-		}
-		s.file.reader.Store(reader)
 	}
-	// An iterator holds two index blocks and a data block, and loads a fourth.
-	s.buffers.Init(4)
-	iterator, err := reader.NewPointIter(ctx, sstable.IterOptions{Env: sstable.ReadEnv{Block: block.ReadEnv{BufferPool: &s.buffers}}})
-	if err == nil {
-		s.iterator = iterator
+	if !s.staysOpen {
+		defer s.closeHandle()
 	}
-	return err
+	return s.handle.ReadAt(buffer, offset)
 }
 
-func (s *fileSource) verifyFooter() error {
-	if s.file.size < footerBytes {
-		return fmt.Errorf("%d bytes cannot hold a footer", s.file.size)
+func (s *fileSource) newCorruptionError(format string, arguments ...any) error {
+	return fmt.Errorf("%w: history file %d: %s", codec.ErrCorrupt, s.file.number, fmt.Sprintf(format, arguments...))
+}
+
+func (s *fileSource) loadIndex() (*tableIndex, error) {
+	s.file.isRecentlyRead.Store(true)
+	if index := s.file.index.Load(); index != nil {
+		return index, nil
 	}
-	footer := make([]byte, footerBytes)
-	if err := s.readAt(footer, s.file.size-footerBytes); err != nil {
-		return err
+	blockBytes := s.file.size - s.file.indexBytes
+	if blockBytes < 0 {
+		return nil, s.newCorruptionError("%d bytes cannot hold an index of %d", s.file.size, s.file.indexBytes)
 	}
-	if xxh3.Hash(footer) != s.file.footerChecksum {
-		return errors.New("footer checksum mismatch")
+	encoded := make([]byte, s.file.indexBytes)
+	if len(encoded) > 0 {
+		if err := s.readAt(encoded, blockBytes); err != nil {
+			return nil, err
+		}
 	}
+	if checksum := xxh3.Hash(encoded); checksum != s.file.indexChecksum {
+		return nil, s.newCorruptionError("index has checksum %016x, expected %016x", checksum, s.file.indexChecksum)
+	}
+	index, err := decodeIndex(encoded, blockBytes)
+	if err != nil {
+		return nil, fmt.Errorf("index of history file %d: %w", s.file.number, err)
+	}
+	s.file.index.Store(index)
+	return index, nil
+}
+
+// loadBlock moves before the first entry of a block that follows the current one.
+func (s *fileSource) loadBlock(blockIndex int) error {
+	if s.buffers == nil {
+		s.buffers = readBuffersPool.Get().(*readBuffers)
+		s.buffers.content = s.buffers.content[:0]
+	}
+	blocks, content := s.index.blocks, s.buffers.content
+	start, end := s.index.getStartOffset(blockIndex), blocks[blockIndex].endOffset
+	if contentEnd := s.contentOffset + int64(len(content)); end > contentEnd {
+		readEnd := end
+		if start == contentEnd {
+			limit := start + int64(min(2*len(content), maxReadAheadBytes))
+			for next := blockIndex + 1; next < len(blocks) && readEnd < limit; next++ {
+				readEnd = blocks[next].endOffset
+			}
+		}
+		content = slices.Grow(content[:0], int(readEnd-start))[:readEnd-start]
+		s.buffers.content, s.contentOffset = content, start
+		if err := s.readAt(content, start); err != nil {
+			return err
+		}
+	}
+	block := content[start-s.contentOffset : end-s.contentOffset]
+	if checksum := xxh3.Hash(block); checksum != blocks[blockIndex].checksum {
+		return s.newCorruptionError("block at offset %d has checksum %016x, expected %016x", start, checksum, blocks[blockIndex].checksum)
+	}
+	s.blockIndex, s.remaining, s.buffers.key = blockIndex, block, s.buffers.key[:0]
 	return nil
 }
 
-func (s *fileSource) readAt(buffer []byte, offset int64) error {
-	if s.readErr == nil && s.handle == nil {
-		s.handle, s.readErr = s.version.OpenFile(s.file.number)
-	}
-	if s.readErr == nil {
-		s.readErr = s.handle.ReadAt(buffer, offset)
-	}
-	if !s.staysOpen {
-		s.closeHandle()
-	}
-	return s.readErr
-}
-
-func (s *fileSource) classifyError(err error) error {
-	if s.readErr != nil || err == nil {
-		return s.readErr
-	}
-	return fmt.Errorf("%w: history file %d: %w", codec.ErrCorrupt, s.file.number, err)
-}
-
-func (s *fileSource) seek(key []byte, revision int64, current *entry) (bool, error) {
-	if s.iterator == nil {
-		if err := s.openIterator(); err != nil {
-			return false, s.classifyError(err)
+func (s *fileSource) seek(key []byte, revision int64, current *entry) (isValid bool, err error) {
+	if s.index == nil {
+		if s.index, err = s.loadIndex(); err != nil {
+			return false, err
 		}
 	}
-	s.tableKey = appendTableKey(s.tableKey[:0], key, revision)
-	pair := s.iterator.SeekGE(s.tableKey, 0)
-	if pair == nil {
-		return false, s.classifyError(s.iterator.Error())
+	blockIndex := s.index.findBlock(key, revision)
+	if blockIndex == len(s.index.blocks) {
+		return false, nil
 	}
-	return s.loadEntry(pair.K.UserKey, pair.InPlaceValue(), current)
+	if blockIndex > s.blockIndex {
+		if err := s.loadBlock(blockIndex); err != nil {
+			return false, err
+		}
+	}
+	for {
+		if isValid, err := s.step(current); !isValid || current.compare(key, revision) >= 0 {
+			return isValid, err
+		}
+	}
 }
 
 func (s *fileSource) step(current *entry) (bool, error) {
-	pair := s.iterator.Next()
-	if pair == nil {
-		return false, s.classifyError(s.iterator.Error())
+	if len(s.remaining) == 0 {
+		if s.blockIndex+1 == len(s.index.blocks) {
+			return false, nil
+		}
+		if err := s.loadBlock(s.blockIndex + 1); err != nil {
+			return false, err
+		}
 	}
-	return s.loadEntry(pair.K.UserKey, pair.InPlaceValue(), current)
-}
-
-func (s *fileSource) loadEntry(tableKey, body []byte, current *entry) (bool, error) {
-	keyLength := len(tableKey) - revisionBytes
-	if keyLength < 0 {
-		return false, s.classifyError(fmt.Errorf("key %q has no revision", tableKey))
+	sharedLength, rest := readLength(s.remaining)
+	suffixLength, rest := readLength(rest)
+	bodyLength, rest := readLength(rest)
+	end := suffixLength + bodyLength
+	if sharedLength > uint64(len(s.buffers.key)) || bodyLength < record.FixedHeaderBytes || end > uint64(len(rest)) {
+		return false, s.newCorruptionError("block %d has a malformed entry", s.blockIndex)
 	}
-	current.key, current.body = tableKey[:keyLength:keyLength], body
-	current.revision = int64(^binary.BigEndian.Uint64(tableKey[keyLength:]))
+	s.buffers.key = append(s.buffers.key[:sharedLength], rest[:suffixLength]...)
+	current.key, current.body, s.remaining = s.buffers.key, rest[suffixLength:end:end], rest[end:]
+	current.revision = record.GetRevision(current.body)
 	return true, nil
 }
 
-func (s *fileSource) close() {
-	if s.iterator != nil {
-		_ = s.iterator.Close() // It only repeats an error that seek or step has returned.
-		s.iterator = nil
+// readLength reads a varint of at most 32 bits. If it is malformed, rest is empty.
+func readLength(buffer []byte) (length uint64, rest []byte) {
+	if len(buffer) > 0 && buffer[0] < 0x80 {
+		return uint64(buffer[0]), buffer[1:]
 	}
-	s.buffers.Release()
+	length, size := binary.Uvarint(buffer)
+	if size <= 0 || length>>32 != 0 {
+		return 0, nil
+	}
+	return length, buffer[size:]
+}
+
+func (s *fileSource) close() {
+	if s.buffers != nil {
+		readBuffersPool.Put(s.buffers)
+		s.buffers = nil
+	}
 	s.closeHandle()
 }
 
@@ -157,23 +218,3 @@ func (s *fileSource) closeHandle() {
 		s.handle = nil
 	}
 }
-
-// fileSourceKey is the context key of the *fileSource on whose behalf a block is read.
-type fileSourceKey struct{}
-
-// tableInput is the objstorage.Readable of a cached reader. The reader outlives
-// versions and file descriptors, so each read takes them from its context.
-type tableInput struct{ size int64 }
-
-func (tableInput) ReadAt(ctx context.Context, buffer []byte, offset int64) error {
-	return ctx.Value(fileSourceKey{}).(*fileSource).readAt(buffer, offset)
-}
-
-func (t tableInput) Size() int64 { return t.size }
-
-func (t tableInput) NewReadHandle(objstorage.ReadBeforeSize) objstorage.ReadHandle {
-	handle := objstorage.MakeNoopReadHandle(t)
-	return &handle
-}
-
-func (tableInput) Close() error { return nil }

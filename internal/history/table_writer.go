@@ -1,9 +1,10 @@
 package history
 
 import (
-	"cmp"
+	"encoding/binary"
+	"math/bits"
+	"sync"
 
-	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/zeebo/xxh3"
 
 	"github.com/muralto/cutline/internal/checkpoint"
@@ -18,50 +19,76 @@ func (h *History) writeFile(content description, sources []source) (checkpoint.F
 		return checkpoint.File{}, err
 	}
 	defer file.Abort()
-	output := &tableOutput{file: file}
-	table := sstable.NewWriter(output, sstable.WriterOptions{
-		TableFormat: tableFormat, Comparer: tableComparer, Compression: sstable.NoCompression,
-		BlockSize: h.config.BlockBytes, IndexBlockSize: min(indexBlockBytes, h.config.BlockBytes),
-	})
-	var (
-		row      record.Record
-		tableKey []byte
-	)
+	writer := tableWriterPool.Get().(*tableWriter)
+	defer tableWriterPool.Put(writer)
+	writer.block, writer.index = writer.block[:0], writer.index[:0]
 	selected := selection{keys: h.config.Range, position: content.revision, isNewestOnly: content.isBase}
 	err = mergeSources(sources, selected, func(current *entry) (bool, error) {
+		if content.isBase && record.IsTombstone(current.body) {
+			return true, nil
+		}
+		if writer.appendEntry(current); len(writer.block) < h.config.BlockBytes {
+			return true, nil
+		}
 		if h.isClosed.Load() {
 			return false, checkpoint.ErrClosed
 		}
-		if content.isBase {
-			if err := row.DecodeBody(current.key, current.body); err != nil || row.Deleted {
-				return true, err
-			}
-		}
-		tableKey = appendTableKey(tableKey[:0], current.key, current.revision)
-		return true, table.Set(tableKey, current.body)
+		return true, writer.writeBlock(file)
 	})
-	// Close is needed after a failure too: it ends an idle goroutine of the writer.
-	if err = cmp.Or(err, table.Close()); err != nil {
+	if err == nil {
+		err = writer.writeBlock(file)
+	}
+	if err == nil {
+		_, err = file.Write(writer.index)
+	}
+	if err != nil {
 		return checkpoint.File{}, err
 	}
-	content.footerChecksum = xxh3.Hash(output.footer[:])
+	content.indexBytes, content.indexChecksum = int64(len(writer.index)), xxh3.Hash(writer.index)
 	return file.Finish(content.encode())
 }
 
-// tableOutput is the objstorage.Writable of a file. writeFile finishes or aborts it.
-type tableOutput struct {
-	file *checkpoint.FileWriter
-	// footer holds the last bytes that were written.
-	footer [footerBytes]byte
+// tableWriter encodes the blocks and the index of a file.
+type tableWriter struct {
+	block, index []byte
+	// lastKey and lastRevision are those of the last entry of block.
+	lastKey      []byte
+	lastRevision int64
 }
 
-func (o *tableOutput) Write(data []byte) error {
-	tail := data[max(len(data)-footerBytes, 0):]
-	copy(o.footer[copy(o.footer[:], o.footer[len(tail):]):], tail)
-	_, err := o.file.Write(data)
+var tableWriterPool = sync.Pool{New: func() any { return new(tableWriter) }}
+
+func (w *tableWriter) appendEntry(added *entry) {
+	sharedLength := 0
+	if len(w.block) > 0 {
+		sharedLength = getCommonPrefixLength(w.lastKey, added.key)
+	}
+	suffix := added.key[sharedLength:]
+	block := binary.AppendUvarint(binary.AppendUvarint(w.block, uint64(sharedLength)), uint64(len(suffix)))
+	block = append(binary.AppendUvarint(block, uint64(len(added.body))), suffix...)
+	w.block = append(block, added.body...)
+	w.lastKey, w.lastRevision = append(w.lastKey[:sharedLength], suffix...), added.revision
+}
+
+func (w *tableWriter) writeBlock(file *checkpoint.FileWriter) error {
+	if len(w.block) == 0 {
+		return nil
+	}
+	w.index = appendIndexEntry(w.index, w.lastKey, w.lastRevision, len(w.block), xxh3.Hash(w.block))
+	_, err := file.Write(w.block)
+	w.block = w.block[:0]
 	return err
 }
 
-func (*tableOutput) Finish() error { return nil }
-
-func (*tableOutput) Abort() {}
+func getCommonPrefixLength(a, b []byte) int {
+	length, limit := 0, min(len(a), len(b))
+	for ; length+8 <= limit; length += 8 {
+		if difference := binary.LittleEndian.Uint64(a[length:]) ^ binary.LittleEndian.Uint64(b[length:]); difference != 0 {
+			return length + bits.TrailingZeros64(difference)/8
+		}
+	}
+	for length < limit && a[length] == b[length] {
+		length++
+	}
+	return length
+}

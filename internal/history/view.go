@@ -64,4 +64,7 @@ func isSingleKey(keys keyspace.Range) bool {
 }
 
 // Release must be called once. It may delete files, so it must run on a worker.
-func (v *View) Release() { v.version.Release() }
+func (v *View) Release() {
+	releaseSegments(v.segments...)
+	v.version.Release()
+}

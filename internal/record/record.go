@@ -2,9 +2,10 @@
 // digest of a set of rows.
 //
 // A record is stored as its key and a body; the container delimits both. A
-// body is a varint of flags, the revision, the distance from the create revision,
-// the version, the principal, and the value, which extends to the end. An optional
-// field is added with a new flag; a decoder rejects flags that it does not know.
+// body is a byte of flags, the revision (8 bytes, little-endian), three varints (the
+// distance from the create revision, the version and the principal), and the value,
+// which extends to the end. An optional field is added with a new flag; a decoder
+// rejects flags that it does not know.
 package record
 
 import (
@@ -35,33 +36,42 @@ const (
 	knownFlags = flagDeleted
 )
 
-// MaxHeaderBytes bounds the bytes that AppendBody adds to the value.
-const MaxHeaderBytes = 1 + 3*binary.MaxVarintLen64 + binary.MaxVarintLen32
+const (
+	// FixedHeaderBytes is the size of the flags and the revision.
+	FixedHeaderBytes = 9
+	// MaxHeaderBytes bounds the bytes that AppendBody adds to the value.
+	MaxHeaderBytes = FixedHeaderBytes + 2*binary.MaxVarintLen64 + binary.MaxVarintLen32
+)
 
 // AppendBody appends the encoding of every field but Key to buffer.
 func (r *Record) AppendBody(buffer []byte) []byte {
-	var flags uint64
+	var flags byte
 	if r.Deleted {
 		flags |= flagDeleted
 	}
-	buffer = codec.AppendUint(buffer, flags)
-	buffer = codec.AppendUint(buffer, uint64(r.Revision))
+	buffer = binary.LittleEndian.AppendUint64(append(buffer, flags), uint64(r.Revision))
 	buffer = codec.AppendUint(buffer, uint64(r.Revision-r.CreateRevision))
 	buffer = codec.AppendUint(buffer, r.Version)
 	return append(codec.AppendUint(buffer, uint64(r.Principal)), r.Value...)
 }
 
+// GetRevision returns the revision of a body that has at least FixedHeaderBytes.
+func GetRevision(body []byte) int64 { return int64(binary.LittleEndian.Uint64(body[1:])) }
+
+// IsTombstone reports whether a body, which must not be empty, has the deleted flag.
+func IsTombstone(body []byte) bool { return body[0]&flagDeleted != 0 }
+
 // DecodeBody sets r from key and from what AppendBody wrote. Key and Value alias
 // the arguments. Its error wraps codec.ErrCorrupt or codec.ErrNewerFormat.
 func (r *Record) DecodeBody(key, body []byte) error {
-	reader := codec.NewReader(body)
-	flags := reader.ReadUint()
-	if flags&^knownFlags != 0 {
-		return fmt.Errorf("%w: record flags %#x of key %q", codec.ErrNewerFormat, flags, key)
+	if len(body) < FixedHeaderBytes {
+		return fmt.Errorf("%w: record of key %q has %d bytes", codec.ErrCorrupt, key, len(body))
 	}
-	r.Key = key
-	r.Deleted = flags&flagDeleted != 0
-	r.Revision = int64(reader.ReadUint())
+	if body[0]&^knownFlags != 0 {
+		return fmt.Errorf("%w: record flags %#x of key %q", codec.ErrNewerFormat, body[0], key)
+	}
+	r.Key, r.Deleted, r.Revision = key, IsTombstone(body), GetRevision(body)
+	reader := codec.NewReader(body[FixedHeaderBytes:])
 	r.CreateRevision = r.Revision - int64(reader.ReadUint())
 	r.Version = reader.ReadUint()
 	principal := reader.ReadUint()
