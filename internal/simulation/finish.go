@@ -57,6 +57,8 @@ func (c *Cluster) listCell(cell directory.Cell) {
 		record = Await(c, func(done func(*checker.Operation)) { client.Put(GetKeyPrefix(cell)+"final", done) })
 		return record.Outcome, record.Error
 	})
+	// The checker orders a read after a write only if it starts strictly later.
+	c.Scheduler.RunFor(time.Nanosecond)
 	for start := checker.ByteString(cell.Range.Start); ; start = record.End {
 		c.retryUntilSuccess(fmt.Sprintf("a list of cell %d", cell.ID), func() (checker.Outcome, string) {
 			list := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_LIST, Key: []byte(start), End: cell.Range.End}
