@@ -93,7 +93,7 @@ func (c *Client) startCall(operation *cutlinev1.Operation, timeout time.Duration
 			"the client has reached its limit of %d outstanding operations", c.config.MaxOutstanding)})
 		return pending
 	}
-	c.routeCall(pending)
+	c.routeCall(pending, now)
 	c.requestTicks(now)
 	return pending
 }
@@ -125,11 +125,12 @@ func (c *Client) executeOperation(ctx context.Context, operation *cutlinev1.Oper
 }
 
 // routeCall queues the next attempt of pending.
-func (c *Client) routeCall(pending *call) {
+func (c *Client) routeCall(pending *call, now time.Duration) {
 	if c.isClosed {
 		c.abandonCall(pending, closedReason)
 	} else if selected := c.selectConnection(pending.avoidedEndpoint); selected != nil {
-		selected.enqueueCall(pending)
+		selected.queue = append(selected.queue, pending)
+		c.requestSend(selected, now)
 	} else {
 		c.unrouted = append(c.unrouted, pending)
 	}
@@ -211,6 +212,8 @@ func (c *Client) abandonCall(pending *call, reason string) {
 	}
 	c.finishCall(pending, &cutlinev1.Result{Error: newFinalFailure(reason, lastFailure, pending.isUncertain)})
 }
+
+func (p *call) runCallback() { p.done(p.result.Clone()) }
 
 func (c *Client) finishCall(pending *call, result *cutlinev1.Result) {
 	result.Id = pending.callerID

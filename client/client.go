@@ -42,6 +42,10 @@ type Config struct {
 	// SendInterval is how long an operation may wait for a larger batch while
 	// earlier ones are in flight. The default is 1 ms; a negative value disables it.
 	SendInterval time.Duration
+	// UseGRPCStream sends operations on keys over gRPC instead of plain frames. It is off
+	// by default because it costs both sides more CPU (journal/client-stream.md). Set it if
+	// the endpoints are gRPC proxies.
+	UseGRPCStream bool
 }
 
 // Client is a connection to a cluster. It starts no goroutine before its first call.
@@ -70,6 +74,8 @@ type Client struct {
 	delayed retryHeap
 	// finished holds the calls whose callbacks unlock must run.
 	finished *call
+	// due holds the connections on which unlock must send.
+	due *connection
 
 	// timer runs handleTimer at timerAt. It is nil before the first call.
 	timer      *time.Timer
@@ -149,15 +155,25 @@ func (c *Client) getTimeout(ctx context.Context) time.Duration {
 	return c.config.Timeout
 }
 
-// unlock releases the mutex, then runs the callbacks of the finished calls.
+// unlock releases the mutex, sends the batches that are due, then runs the callbacks of
+// the finished calls.
 func (c *Client) unlock() {
+	var dueBuffer [targetConnectionCount]*connection
+	due := dueBuffer[:0]
+	for ; c.due != nil; c.due = c.due.nextDue {
+		c.encodeBatch(c.due, c.getElapsed())
+		due = append(due, c.due)
+	}
 	finished := c.finished
 	c.finished = nil
 	c.mutex.Unlock()
+	for _, carrier := range due {
+		c.sendBatch(carrier)
+	}
 	for finished != nil {
 		next := finished.nextFinished
 		finished.nextFinished = nil
-		finished.done(finished.result)
+		finished.runCallback()
 		finished = next
 	}
 }

@@ -100,7 +100,7 @@ func (c *Client) updateConnections(now time.Duration) {
 		unrouted := c.unrouted
 		c.unrouted = nil
 		for _, pending := range unrouted {
-			c.routeCall(pending)
+			c.routeCall(pending, now)
 		}
 	}
 	if c.waiterCount > 0 {

@@ -11,7 +11,7 @@ import (
 func TestWriteMovesToStandby(t *testing.T) {
 	for name, handleOperation := range map[string]func(node *fakeNode) *cutlinev1.Result{
 		"silent":   func(node *fakeNode) *cutlinev1.Result { node.isSilent.Store(true); return nil },
-		"crashed":  func(node *fakeNode) *cutlinev1.Result { go node.server.Stop(); return nil },
+		"crashed":  func(node *fakeNode) *cutlinev1.Result { go node.stop(); return nil },
 		"refusing": func(*fakeNode) *cutlinev1.Result { return newFailure(unavailable) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -34,7 +34,7 @@ func TestWriteMovesToStandby(t *testing.T) {
 
 func TestLostConnectionMakesRefusalUncertain(t *testing.T) {
 	first := &fakeNode{}
-	first.handleOperation = func(*cutlinev1.Operation) *cutlinev1.Result { go first.server.Stop(); return nil }
+	first.handleOperation = func(*cutlinev1.Operation) *cutlinev1.Result { go first.stop(); return nil }
 	second := startNode(t, &fakeNode{handleOperation: respondInSequence(noSpace)})
 	_, err := connectClient(t, startNode(t, first), second).Put(t.Context(), "key", nil)
 	checkError(t, err, ErrOutcomeUnknown)
@@ -43,7 +43,7 @@ func TestLostConnectionMakesRefusalUncertain(t *testing.T) {
 func TestUnusableEndpointsAreSkipped(t *testing.T) {
 	t.Parallel()
 	stopped, starting, healthy := startNode(t, &fakeNode{}), startNode(t, &fakeNode{}), startNode(t, &fakeNode{})
-	stopped.server.Stop()
+	stopped.stop()
 	starting.hasNoTime.Store(true)
 	endpoints := []string{stopped.address, listenOnLoopback(t).Addr().String(), listenOnLoopback(t).Addr().String(), starting.address}
 	for range 3 {

@@ -13,6 +13,7 @@ import (
 	"google.golang.org/grpc"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/frames"
 )
 
 const (
@@ -35,6 +36,8 @@ type fakeNode struct {
 
 	address                         string
 	server                          *grpc.Server
+	running                         context.Context
+	cancel                          context.CancelFunc
 	isSilent, isDraining, hasNoTime atomic.Bool
 	// isUnrecorded keeps attempts empty.
 	isUnrecorded bool
@@ -58,22 +61,48 @@ func startNode(t testing.TB, node *fakeNode) *fakeNode {
 	node.address = listener.Addr().String()
 	node.server = grpc.NewServer(grpc.ForceServerCodecV2(cutlinev1.Codec{}))
 	cutlinev1.RegisterStoreServer(node.server, node)
-	go func() { _ = node.server.Serve(listener) }()
-	t.Cleanup(node.server.Stop)
+	node.running, node.cancel = context.WithCancel(context.Background())
+	go func() { _ = node.server.Serve(frames.SplitListener(listener, node.serveFrames)) }()
+	t.Cleanup(node.stop)
 	return node
 }
 
+// stop closes the listener and all connections.
+func (f *fakeNode) stop() {
+	f.cancel()
+	f.server.Stop()
+}
+
+func (f *fakeNode) serveFrames(connection net.Conn) {
+	context.AfterFunc(f.running, func() { _ = connection.Close() })
+	_ = f.serveStream(func(handleMessage func([]byte) error) error {
+		return frames.NewRequestParser(handleMessage).ReadAll(connection)
+	}, func(message []byte) error {
+		frame := append(frames.StartMessage(nil), message...)
+		frames.FinishMessage(frame)
+		_, err := connection.Write(frame)
+		return err
+	})
+}
+
 func (f *fakeNode) Stream(stream cutlinev1.Store_StreamServer) error {
-	for request := new(cutlinev1.BatchRequest); ; {
-		response := &cutlinev1.BatchResponse{}
-		if len(request.Operations) > cutlinev1.MaxBatchOperations || request.SizeVT() > cutlinev1.MaxBatchBytes {
-			panic("the batch exceeds a limit")
+	return f.serveStream(
+		func(handleMessage func([]byte) error) error { return cutlinev1.ReceiveMessages(stream, handleMessage) },
+		func(message []byte) error { return stream.SendMsg(cutlinev1.EncodedMessage(message)) })
+}
+
+func (f *fakeNode) serveStream(readRequests func(func([]byte) error) error, sendResponse func([]byte) error) error {
+	handleRequest := func(message []byte) error {
+		request := new(cutlinev1.BatchRequest)
+		if request.UnmarshalVT(message) != nil || len(request.Operations) > cutlinev1.MaxBatchOperations || len(message) > cutlinev1.MaxBatchBytes {
+			panic("the batch is malformed or exceeds a limit")
 		}
 		if !f.isUnrecorded {
 			f.mutex.Lock()
 			f.attempts = append(f.attempts, request.Operations...)
 			f.mutex.Unlock()
 		}
+		var response []byte
 		for _, operation := range request.Operations {
 			result := &cutlinev1.Result{Revision: 1}
 			if f.handleOperation != nil {
@@ -81,23 +110,25 @@ func (f *fakeNode) Stream(stream cutlinev1.Store_StreamServer) error {
 			}
 			if result != nil {
 				result.Id = operation.Id
-				response.Results = append(response.Results, result)
+				response = cutlinev1.AppendResult(response, result)
 			}
 		}
-		if response.Draining = f.isDraining.Load(); !f.hasNoTime.Load() {
-			response.ClusterTime = fakeClusterTime
+		var clusterTime int64
+		if !f.hasNoTime.Load() {
+			clusterTime = fakeClusterTime
 		}
-		if !f.isSilent.Load() {
-			if err := stream.Send(response); err != nil {
-				return err
-			}
+		if f.isSilent.Load() {
+			return nil
 		}
-		var err error
-		if request, err = stream.Recv(); err != nil {
-			return err
-		}
-		f.batchCount.Add(1)
+		return sendResponse(cutlinev1.AppendResponseStatus(response, clusterTime, f.isDraining.Load()))
 	}
+	if err := handleRequest(nil); err != nil {
+		return err
+	}
+	return readRequests(func(message []byte) error {
+		f.batchCount.Add(1)
+		return handleRequest(message)
+	})
 }
 
 func (f *fakeNode) Scan(request *cutlinev1.ScanRequest, stream grpc.ServerStreamingServer[cutlinev1.ScanResponse]) error {

@@ -52,7 +52,10 @@ func (r *rpc) runAttempts(ctx context.Context, attempt func(*grpc.ClientConn) er
 		if err != nil {
 			return err
 		}
-		err = attempt(carrier.channel)
+		channel, err := carrier.getChannel()
+		if err == nil {
+			err = attempt(channel)
+		}
 		failure := r.classifyError(err, carrier.endpoint)
 		c.observeRevision(failure.GetRevision())
 		isRetried := isRetryable(failure.GetCode()) && (!r.isChange || failure.Code.IsRefusal())

@@ -51,7 +51,7 @@ func (c *Client) handleTimer() {
 	}
 	now := c.getElapsed()
 	for len(c.delayed) > 0 && c.delayed[0].retryAt <= now {
-		c.routeCall(heap.Pop(&c.delayed).(*call))
+		c.routeCall(heap.Pop(&c.delayed).(*call), now)
 	}
 	if now-c.lastTickAt >= busyTickInterval {
 		c.handleTick(now)
@@ -132,6 +132,6 @@ func (c *Client) checkLiveness(checked *connection, elapsed, now time.Duration) 
 		}
 	case checked.silence >= idlePingInterval || (isNeeded && checked.silence >= busyPingInterval):
 		checked.isPinged, checked.isPingDue = true, true
-		checked.wakeSender()
+		c.requestSend(checked, now)
 	}
 }

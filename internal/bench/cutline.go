@@ -18,6 +18,8 @@ type CutlineStore struct {
 	// order of their names.
 	endpoints [][]string
 	splitKeys [][]byte
+	// ClientConfig holds the settings of all clients, other than their endpoints and limits.
+	ClientConfig client.Config
 }
 
 // NewCutlineStore returns a driver for the cluster with status. Workload region i is
@@ -48,8 +50,10 @@ func (s *CutlineStore) ListSplitKeys() [][]byte { return s.splitKeys }
 
 // Connect returns a client that knows only the nodes of region.
 func (s *CutlineStore) Connect(region, group int) (Connection, error) {
+	config := s.ClientConfig
 	// The run bounds the outstanding operations itself.
-	connected, err := client.New(client.Config{Endpoints: orderEndpoints(s.endpoints[region], group), MaxOutstanding: maxInFlight})
+	config.Endpoints, config.MaxOutstanding = orderEndpoints(s.endpoints[region], group), maxInFlight
+	connected, err := client.New(config)
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/muralto/cutline/client"
 	"github.com/muralto/cutline/internal/bench"
 )
 
@@ -29,7 +30,14 @@ func NewStoreBenchCommand(name string, runBench BenchRunner, stdout, stderr io.W
 }
 
 func newBenchCommand(options *globalOptions) *cobra.Command {
-	return buildBenchCommand("bench", options.runBench, options)
+	var clientConfig client.Config
+	command := buildBenchCommand("bench", func(ctx context.Context, runOptions bench.Options) (*bench.Result, error) {
+		return options.runBench(ctx, runOptions, clientConfig)
+	}, options)
+	command.Flags().BoolVar(&clientConfig.UseGRPCStream, "grpc-stream", false, "send operations over the gRPC stream instead of plain frames")
+	command.Flags().DurationVar(&clientConfig.SendInterval, "send-interval", 0,
+		"how long a busy client waits for a larger batch; 0 is the client's default, and a negative value disables it")
+	return command
 }
 
 func buildBenchCommand(name string, runBench BenchRunner, options *globalOptions) *cobra.Command {
@@ -89,7 +97,7 @@ func newBenchMergeCommand(options *globalOptions) *cobra.Command {
 	}
 }
 
-func (o *globalOptions) runBench(ctx context.Context, runOptions bench.Options) (*bench.Result, error) {
+func (o *globalOptions) runBench(ctx context.Context, runOptions bench.Options, clientConfig client.Config) (*bench.Result, error) {
 	cluster, err := o.newClient()
 	if err != nil {
 		return nil, err
@@ -102,6 +110,7 @@ func (o *globalOptions) runBench(ctx context.Context, runOptions bench.Options) 
 	if err != nil {
 		return nil, newUsageError("%v", err)
 	}
+	store.ClientConfig = clientConfig
 	return bench.Run(ctx, store, runOptions)
 }
 

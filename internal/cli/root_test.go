@@ -12,6 +12,7 @@ import (
 	"google.golang.org/grpc"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/frames"
 )
 
 // scriptedCluster is a server whose answers depend only on the request.
@@ -27,9 +28,13 @@ var scriptedRows = []*cutlinev1.Row{
 
 // Stream fails an operation whose key is the name of an error code. Otherwise the
 // revision and the counter of a write reflect its fields.
-func (scriptedCluster) Stream(stream cutlinev1.Store_StreamServer) (err error) {
-	for request := new(cutlinev1.BatchRequest); err == nil; request, err = stream.Recv() {
-		response := &cutlinev1.BatchResponse{ClusterTime: 1}
+func serveScriptedFrames(connection net.Conn) {
+	handleRequest := func(message []byte) error {
+		request := new(cutlinev1.BatchRequest)
+		if err := request.UnmarshalVT(message); err != nil {
+			return err
+		}
+		frame := cutlinev1.AppendResponseStatus(frames.StartMessage(nil), 1, false)
 		for _, operation := range request.Operations {
 			result := &cutlinev1.Result{
 				Id: operation.Id, Revision: int64(len(operation.Value)) + operation.GetIfRevision() + operation.AfterRevision,
@@ -40,13 +45,16 @@ func (scriptedCluster) Stream(stream cutlinev1.Store_StreamServer) (err error) {
 			} else if string(operation.Key) == "a" {
 				result.Row = scriptedRows[0]
 			}
-			response.Results = append(response.Results, result)
+			frame = cutlinev1.AppendResult(frame, result)
 		}
-		if err := stream.Send(response); err != nil {
-			return err
-		}
+		frames.FinishMessage(frame)
+		_, err := connection.Write(frame)
+		return err
 	}
-	return err
+	if handleRequest(nil) == nil {
+		_ = frames.NewRequestParser(handleRequest).ReadAll(connection)
+	}
+	_ = connection.Close()
 }
 
 func (scriptedCluster) Get(_ context.Context, request *cutlinev1.GetRequest) (*cutlinev1.GetResponse, error) {
@@ -111,7 +119,7 @@ func startScriptedCluster(t *testing.T) {
 	server := grpc.NewServer()
 	cutlinev1.RegisterStoreServer(server, scriptedCluster{})
 	cutlinev1.RegisterClusterServer(server, scriptedCluster{})
-	go func() { _ = server.Serve(listener) }()
+	go func() { _ = server.Serve(frames.SplitListener(listener, serveScriptedFrames)) }()
 	t.Cleanup(server.Stop)
 	t.Setenv(endpointsVariable, listener.Addr().String())
 }

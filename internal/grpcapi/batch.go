@@ -5,8 +5,6 @@ import (
 	"strings"
 	"sync"
 
-	"google.golang.org/protobuf/proto"
-
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
 
@@ -20,11 +18,11 @@ const (
 	responseHeaderBytes = 16
 )
 
-// validateBatch returns an error if request exceeds a limit. byteCount is its size.
-func validateBatch(request *cutlinev1.BatchRequest, byteCount int) *cutlinev1.Error {
-	if count := len(request.Operations); count > cutlinev1.MaxBatchOperations {
+// validateBatch returns an error if a request exceeds a limit.
+func validateBatch(operationCount, byteCount int) *cutlinev1.Error {
+	if operationCount > cutlinev1.MaxBatchOperations {
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID,
-			"batch has %d operations; the limit is %d", count, cutlinev1.MaxBatchOperations)
+			"batch has %d operations; the limit is %d", operationCount, cutlinev1.MaxBatchOperations)
 	}
 	if byteCount > cutlinev1.MaxBatchBytes {
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID,
@@ -58,7 +56,7 @@ func shrinkResult(result *cutlinev1.Result, limitBytes int) *cutlinev1.Result {
 }
 
 func (s *storeService) Batch(ctx context.Context, request *cutlinev1.BatchRequest) (*cutlinev1.BatchResponse, error) {
-	if failure := validateBatch(request, request.SizeVT()); failure != nil {
+	if failure := validateBatch(len(request.Operations), request.SizeVT()); failure != nil {
 		return nil, failure
 	}
 	operations := request.Operations
@@ -87,7 +85,7 @@ func (s *storeService) Batch(ctx context.Context, request *cutlinev1.BatchReques
 		// spareBytes is the space beyond smallResultBytes for each result.
 		spareBytes := cutlinev1.MaxBatchBytes - responseHeaderBytes - len(operations)*smallResultBytes
 		backend.keys.Execute(operations, func(result *cutlinev1.Result) {
-			result = proto.CloneOf(result)
+			result = result.Clone()
 			index := result.Id
 			result.Id = callerIDs[index]
 			extraBytes := max(getResultSize(result)-smallResultBytes, 0)

@@ -108,6 +108,7 @@ func (f *fakeScan) ReadNext(done func(*replica.Page, error)) {
 type fixture struct {
 	*Server
 	cutlinev1.StoreClient
+	address string
 	backend *fakeBackend
 	channel *grpc.ClientConn
 }
@@ -126,7 +127,7 @@ func startUninitializedServer(t *testing.T, backend *fakeBackend) *fixture {
 		server.Stop(0)
 		checkSuccess(t, <-served)
 	})
-	return &fixture{Server: server, StoreClient: cutlinev1.NewStoreClient(channel), backend: backend, channel: channel}
+	return &fixture{Server: server, StoreClient: cutlinev1.NewStoreClient(channel), address: listener.Addr().String(), backend: backend, channel: channel}
 }
 
 func (f *fixture) initialize() *fixture {

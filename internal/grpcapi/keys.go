@@ -3,8 +3,6 @@ package grpcapi
 import (
 	"context"
 
-	"google.golang.org/protobuf/proto"
-
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/keyspace"
 )
@@ -77,7 +75,7 @@ func (s *storeService) executeOperation(ctx context.Context, options *cutlinev1.
 		await = awaitChange
 	}
 	result, err := await(ctx, s.server, func(backend *storeBackend, done func(*cutlinev1.Result, error)) {
-		backend.keys.Execute([]*cutlinev1.Operation{operation}, func(result *cutlinev1.Result) { done(proto.CloneOf(result), nil) })
+		backend.keys.Execute([]*cutlinev1.Operation{operation}, func(result *cutlinev1.Result) { done(result.Clone(), nil) })
 	})
 	if err == nil && result.Error != nil {
 		return nil, result.Error

@@ -1,6 +1,6 @@
-// Package grpcapi serves the public gRPC API of a node: Store, Cluster, health and
-// reflection. It translates calls for the asynchronous backends, which validate,
-// route and retry them.
+// Package grpcapi serves the public API of a node: Store, Cluster, health and reflection
+// over gRPC, and on the same port the Stream call over plain frames. It translates calls
+// for the asynchronous backends, which validate, route and retry them.
 //
 // Callbacks from a backend never block, and no client can make the memory of a call
 // grow without bound. Every error carries a cutlinev1.Error. A change that may be in
@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -21,6 +22,7 @@ import (
 	"google.golang.org/grpc/reflection"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/frames"
 )
 
 const (
@@ -36,9 +38,17 @@ type Server struct {
 	// store is nil until the node belongs to a cluster and has started.
 	store atomic.Pointer[storeBackend]
 
-	// draining is canceled by Drain, and stopping by Stop.
-	draining, stopping           context.Context
-	startDraining, startStopping context.CancelFunc
+	startTime time.Time
+	pollers   pollerSet
+	// isPollingDisabled makes a test use the frame transport of other platforms.
+	isPollingDisabled bool
+	// mutex orders additions to frameConnections before the start of Stop.
+	mutex            sync.Mutex
+	frameConnections sync.WaitGroup
+
+	// draining is canceled by Drain, stopping by Stop, and closing after its grace period.
+	draining, stopping, closing                context.Context
+	startDraining, startStopping, startClosing context.CancelFunc
 }
 
 // NewServer returns a server that is NOT_SERVING, and refuses all Store calls until SetStore.
@@ -53,10 +63,12 @@ func NewServer(cluster ClusterBackend) *Server {
 			grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveInterval}),
 			grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
 		),
-		health: health.NewServer(),
+		health:    health.NewServer(),
+		startTime: time.Now(),
 	}
 	s.draining, s.startDraining = context.WithCancel(context.Background())
 	s.stopping, s.startStopping = context.WithCancel(context.Background())
+	s.closing, s.startClosing = context.WithCancel(context.Background())
 	s.setHealth(healthv1.HealthCheckResponse_NOT_SERVING)
 	cutlinev1.RegisterStoreServer(s.grpcServer, &storeService{server: s})
 	cutlinev1.RegisterClusterServer(s.grpcServer, &clusterService{server: s, backend: cluster})
@@ -67,7 +79,7 @@ func NewServer(cluster ClusterBackend) *Server {
 
 // Serve accepts connections on listener until Stop, and then returns nil.
 func (s *Server) Serve(listener net.Listener) error {
-	if err := s.grpcServer.Serve(listener); !errors.Is(err, grpc.ErrServerStopped) {
+	if err := s.grpcServer.Serve(frames.SplitListener(listener, s.serveFrames)); !errors.Is(err, grpc.ErrServerStopped) {
 		return err
 	}
 	return nil
@@ -85,11 +97,32 @@ func (s *Server) Drain() {
 // to finish.
 func (s *Server) Stop(gracePeriod time.Duration) {
 	s.Drain()
+	s.mutex.Lock()
 	s.startStopping()
-	timer := time.AfterFunc(gracePeriod, s.grpcServer.Stop)
+	s.mutex.Unlock()
+	timer := time.AfterFunc(gracePeriod, func() {
+		s.startClosing()
+		s.grpcServer.Stop()
+	})
 	defer timer.Stop()
 	s.grpcServer.GracefulStop()
+	s.frameConnections.Wait()
+	s.startClosing()
 }
+
+// registerFrameConnection adds to frameConnections, unless the server is stopping.
+func (s *Server) registerFrameConnection() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.stopping.Err() != nil {
+		return false
+	}
+	s.frameConnections.Add(1)
+	return true
+}
+
+// getElapsed reads the monotonic clock.
+func (s *Server) getElapsed() time.Duration { return time.Since(s.startTime) }
 
 func (s *Server) setBackend(backend *storeBackend) {
 	s.store.Store(backend)

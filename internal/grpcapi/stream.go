@@ -1,67 +1,68 @@
 package grpcapi
 
 import (
-	"cmp"
+	"context"
 	"errors"
 	"io"
-	"sync"
+	"net"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/frames"
 )
 
-const (
-	// A stream is not read while it has maxStreamOperations operations, or
-	// maxStreamBytes bytes of requests and results, that are not yet answered.
-	maxStreamOperations = 16 << 10
-	maxStreamBytes      = 16 << 20
-	// maxUnsentBytes bounds the results of the reads that were accepted before that.
-	// Beyond it they are replaced by refusals.
-	maxUnsentBytes = 32 << 20
-	// While other operations are running, a response follows the previous one after
-	// responseInterval, or once it has fullResponseResults or fullResponseBytes.
-	responseInterval    = time.Millisecond
-	fullResponseResults = 256
-	fullResponseBytes   = 256 << 10
-	// heartbeatInterval separates empty responses while pings cannot be read.
-	heartbeatInterval = 100 * time.Millisecond
-)
+// lingerTimeout is how long a connection is read after its last frame. Closing it with
+// unread requests would reset it, which can discard responses that are in transit.
+const lingerTimeout = time.Second
 
-// operationStream is one Stream call. One goroutine reads requests, the goroutine of
-// the call sends responses, and the backend adds results from any goroutine.
-type operationStream struct {
-	server  *Server
-	backend keyBackend
-	stream  cutlinev1.Store_StreamServer
-	// senderWakeups and readerWakeups have a capacity of one.
-	senderWakeups, readerWakeups chan struct{}
-
-	mutex sync.Mutex
-	// runningCount and runningBytes describe the operations without a result.
-	runningCount, runningBytes int
-	unsent                     []*cutlinev1.Result
-	unsentBytes                int
-	isResponseDue              bool
-	// endError is set once no more requests are accepted; io.EOF is the normal end.
-	endError error
+// blockingTransport carries a session with one goroutine for each direction.
+type blockingTransport struct {
+	// readRequests calls handleMessage for each request until either fails.
+	readRequests func(handleMessage func(message []byte) error) error
+	// sendFrame does not retain frame.
+	sendFrame func(frame []byte) error
 }
 
+// Stream serves a session over gRPC.
 func (s *storeService) Stream(stream cutlinev1.Store_StreamServer) error {
-	backend, err := s.server.getBackend()
-	if err != nil {
-		return err
+	err := s.server.runSession(stream.Context(), blockingTransport{
+		readRequests: func(handleMessage func([]byte) error) error {
+			return cutlinev1.ReceiveMessages(stream, handleMessage)
+		},
+		sendFrame: func(frame []byte) error { return stream.SendMsg(cutlinev1.EncodedMessage(frame[frames.HeaderBytes:])) },
+	})
+	if errors.Is(err, io.EOF) {
+		return nil
 	}
-	current := &operationStream{
-		server: s.server, backend: backend.keys, stream: stream, isResponseDue: true,
-		senderWakeups: make(chan struct{}, 1), readerWakeups: make(chan struct{}, 1),
+	return err
+}
+
+// serveFrames serves a session over frames, and closes connection.
+func (s *Server) serveFrames(connection net.Conn) {
+	// A client learns of a failure to write or close from the end of the connection.
+	closeConnection := func() { _ = connection.Close() }
+	defer closeConnection()
+	if !s.registerFrameConnection() {
+		return
 	}
-	go func() { current.endRequests(current.readRequests()) }()
-	if err := current.sendResponses(); !errors.Is(err, io.EOF) {
-		return err
+	defer s.frameConnections.Done()
+	if s.pollers.serveConnection(s, connection) {
+		return
 	}
-	return nil
+	defer context.AfterFunc(s.closing, closeConnection)()
+	err := s.runSession(s.closing, blockingTransport{
+		readRequests: func(handleMessage func([]byte) error) error {
+			return frames.NewRequestParser(handleMessage).ReadAll(connection)
+		},
+		sendFrame: func(frame []byte) error {
+			_, err := connection.Write(frame)
+			return err
+		},
+	})
+	if !errors.Is(err, io.EOF) && connection.SetDeadline(time.Now().Add(lingerTimeout)) == nil {
+		_, _ = connection.Write(frames.EncodeError(err))
+		_, _ = io.Copy(io.Discard, connection)
+	}
 }
 
 func signalWakeup(wakeups chan<- struct{}) {
@@ -71,171 +72,56 @@ func signalWakeup(wakeups chan<- struct{}) {
 	}
 }
 
-// requestResponse makes the sender send a response at once, even an empty one.
-func (o *operationStream) requestResponse() {
-	o.mutex.Lock()
-	o.isResponseDue = true
-	o.mutex.Unlock()
-	signalWakeup(o.senderWakeups)
-}
-
-// endRequests makes the call end with err once all accepted operations are answered.
-func (o *operationStream) endRequests(err error) {
-	o.mutex.Lock()
-	o.endError = cmp.Or(o.endError, err)
-	o.mutex.Unlock()
-	signalWakeup(o.senderWakeups)
-}
-
-func (o *operationStream) readRequests() error {
-	for {
-		for o.isFull() {
-			select {
-			case <-o.readerWakeups:
-			case <-time.After(heartbeatInterval):
-				o.requestResponse()
-			case <-o.stream.Context().Done():
-				return o.stream.Context().Err()
-			}
-		}
-		request, err := o.stream.Recv()
-		if err != nil {
-			return err
-		}
-		if len(request.Operations) == 0 {
-			o.requestResponse()
-		} else if err := o.startBatch(request); err != nil {
-			return err
-		}
-	}
-}
-
-func (o *operationStream) isFull() bool {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	return o.runningCount+len(o.unsent) >= maxStreamOperations || o.runningBytes+o.unsentBytes >= maxStreamBytes
-}
-
-// startBatch executes the operations of request. It fails if the call is ending.
-func (o *operationStream) startBatch(request *cutlinev1.BatchRequest) error {
-	byteCount := request.SizeVT()
-	// Each operation accounts for an equal share of the request.
-	operationBytes := byteCount / len(request.Operations)
-	o.mutex.Lock()
-	err := o.endError
-	if err == nil {
-		o.runningCount += len(request.Operations)
-		o.runningBytes += operationBytes * len(request.Operations)
-	}
-	o.mutex.Unlock()
+// runSession serves a session until it or ctx ends, and returns the reason.
+func (s *Server) runSession(ctx context.Context, transport blockingTransport) error {
+	backend, err := s.getBackend()
 	if err != nil {
 		return err
 	}
-	addResult := func(result *cutlinev1.Result) { o.addResult(result, operationBytes) }
-	if failure := validateBatch(request, byteCount); failure != nil {
-		for _, operation := range request.Operations {
-			addResult(&cutlinev1.Result{Id: operation.Id, Error: cmp.Or(operation.Validate(), failure)})
-		}
-		return nil
-	}
-	o.backend.Execute(request.Operations, addResult)
-	return nil
-}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	senderWakeups, readerWakeups := make(chan struct{}, 1), make(chan struct{}, 1)
+	current := s.openSession(newDispatcher(backend.keys), func() { signalWakeup(senderWakeups) })
+	defer current.close()
+	go func() {
+		current.endRequests(transport.readRequests(func(message []byte) error {
+			err := current.dispatcher.addRequest(current, message)
+			current.dispatcher.executeOperations()
+			for err == nil && current.isFull() {
+				select {
+				case <-readerWakeups:
+				case <-ctx.Done():
+					err = ctx.Err()
+				}
+			}
+			return err
+		}))
+	}()
 
-func (o *operationStream) addResult(result *cutlinev1.Result, operationBytes int) {
-	result = proto.CloneOf(result)
-	size := getResultSize(result)
-	o.mutex.Lock()
-	if o.unsentBytes+size > maxUnsentBytes {
-		result = shrinkResult(result, maxUnsentBytes)
-		size = getResultSize(result)
-	}
-	o.runningCount--
-	o.runningBytes -= operationBytes
-	o.unsent = append(o.unsent, result)
-	o.unsentBytes += size
-	needsWakeup := len(o.unsent) == 1 || o.isResponseComplete()
-	o.mutex.Unlock()
-	if needsWakeup {
-		signalWakeup(o.senderWakeups)
-	}
-}
-
-// isResponseComplete reports whether waiting for more results would gain little.
-// The caller holds the mutex.
-func (o *operationStream) isResponseComplete() bool {
-	return o.runningCount == 0 || len(o.unsent) >= fullResponseResults || o.unsentBytes >= fullResponseBytes
-}
-
-// sendResponses runs until the call ends, and returns the reason.
-func (o *operationStream) sendResponses() error {
-	draining, stopping := o.server.draining.Done(), o.server.stopping.Done()
-	pacingTimer := time.NewTimer(time.Hour)
-	defer pacingTimer.Stop()
-	var response cutlinev1.BatchResponse
-	var lastSendTime time.Time
+	timer := time.NewTimer(time.Hour)
+	defer timer.Stop()
 	for {
-		delay := responseInterval - time.Since(lastSendTime)
-		isDue, isPaced, err := o.takeResults(&response, delay > 0)
+		now := s.getElapsed()
+		taken, retryAt, err := current.takeResponse(now)
+		if taken != nil {
+			err = transport.sendFrame(taken.frame)
+			taken.release()
+			signalWakeup(readerWakeups)
+		}
 		if err != nil {
 			return err
-		}
-		if isDue {
-			response.ClusterTime, response.Draining = o.backend.GetClusterTime(), o.server.draining.Err() != nil
-			if err := o.stream.Send(&response); err != nil {
-				return err
-			}
-			clear(response.Results)
-			lastSendTime = time.Now()
-			signalWakeup(o.readerWakeups)
+		} else if taken != nil {
 			continue
 		}
-		if isPaced {
-			pacingTimer.Reset(delay)
+		if retryAt != 0 {
+			timer.Reset(retryAt - now)
 		}
 		select {
-		case <-o.senderWakeups:
-			pacingTimer.Stop()
-		case <-pacingTimer.C:
-		case <-draining:
-			draining = nil
-			o.requestResponse()
-		case <-stopping:
-			stopping = nil
-			// Requests in transit are dropped unanswered, so this is no refusal.
-			o.endRequests(cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "the node is stopping"))
-		case <-o.stream.Context().Done():
-			return o.stream.Context().Err()
+		case <-senderWakeups:
+			timer.Stop()
+		case <-timer.C:
+		case <-ctx.Done():
+			return ctx.Err()
 		}
 	}
-}
-
-// takeResults moves results to response if one isDue. If mayWait, results that are
-// better sent later stay, and isPaced is set. err is the end of the call.
-func (o *operationStream) takeResults(response *cutlinev1.BatchResponse, mayWait bool) (isDue, isPaced bool, err error) {
-	o.mutex.Lock()
-	defer o.mutex.Unlock()
-	switch {
-	case o.isResponseDue:
-	case len(o.unsent) == 0 && o.runningCount == 0:
-		return false, false, o.endError
-	case len(o.unsent) == 0:
-		return false, false, nil
-	case mayWait && !o.isResponseComplete():
-		return false, true, nil
-	}
-	o.isResponseDue = false
-	if len(o.unsent) <= cutlinev1.MaxBatchOperations && o.unsentBytes <= fullResponseBytes {
-		response.Results, o.unsent, o.unsentBytes = o.unsent, response.Results[:0], 0
-		return true, false, nil
-	}
-	// One result is below 3 MiB, so the response stays below MaxBatchBytes.
-	count, byteCount := 0, 0
-	for ; count < min(len(o.unsent), cutlinev1.MaxBatchOperations) && byteCount < fullResponseBytes; count++ {
-		byteCount += getResultSize(o.unsent[count])
-	}
-	response.Results = append(response.Results[:0], o.unsent[:count]...)
-	clear(o.unsent[:count])
-	o.unsent, o.unsentBytes = o.unsent[count:], o.unsentBytes-byteCount
-	return true, false, nil
 }

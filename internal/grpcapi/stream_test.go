@@ -9,17 +9,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
 
-func openStream(t *testing.T, f *fixture) cutlinev1.Store_StreamClient {
-	t.Helper()
-	stream, err := f.Stream(t.Context())
-	checkSuccess(t, err)
-	if response := receiveResponse(t, stream); response.ClusterTime != fakeClusterTime || len(response.Results) != 0 {
-		t.Fatalf("the first response is %v", response)
-	}
-	return stream
-}
-
-func receiveResponse(t *testing.T, stream cutlinev1.Store_StreamClient) *cutlinev1.BatchResponse {
+func receiveResponse(t *testing.T, stream testStream) *cutlinev1.BatchResponse {
 	t.Helper()
 	response, err := stream.Recv()
 	checkSuccess(t, err)
@@ -30,7 +20,7 @@ func receiveResponse(t *testing.T, stream cutlinev1.Store_StreamClient) *cutline
 }
 
 // receiveResults closes the sending side, and returns all remaining results.
-func receiveResults(t *testing.T, stream cutlinev1.Store_StreamClient) (results []*cutlinev1.Result) {
+func receiveResults(t *testing.T, stream testStream) (results []*cutlinev1.Result) {
 	t.Helper()
 	checkSuccess(t, stream.CloseSend())
 	for {
@@ -44,27 +34,30 @@ func receiveResults(t *testing.T, stream cutlinev1.Store_StreamClient) (results 
 }
 
 func TestStreamAnswersEachOperationOnce(t *testing.T) {
-	const batchCount, batchSize = 20, 500
-	stream := openStream(t, startServer(t, &fakeBackend{handleOperation: func(operation *cutlinev1.Operation, done func(*cutlinev1.Result)) {
-		go returnLargeRows(operation, done)
-	}}))
-	for range batchCount {
-		checkSuccess(t, stream.Send(buildBatch(typePut, batchSize)))
-	}
-	var resultCounts [batchSize]int
-	for _, result := range receiveResults(t, stream) {
-		resultCounts[result.Id]++
-	}
-	for id, count := range resultCounts {
-		if count != batchCount {
-			t.Fatalf("ID %d has %d results; expected %d", id, count, batchCount)
+	runOnAllTransports(t, func(t *testing.T, transport testTransport) {
+		const batchCount, batchSize = 20, 500
+		stream := transport.openStream(t, transport.startServer(t, &fakeBackend{handleOperation: func(operation *cutlinev1.Operation, done func(*cutlinev1.Result)) {
+			go returnLargeRows(operation, done)
+		}}))
+		for range batchCount {
+			checkSuccess(t, stream.Send(buildBatch(typePut, batchSize)))
 		}
-	}
+		var resultCounts [batchSize]int
+		for _, result := range receiveResults(t, stream) {
+			resultCounts[result.Id]++
+		}
+		for id, count := range resultCounts {
+			if count != batchCount {
+				t.Fatalf("ID %d has %d results; expected %d", id, count, batchCount)
+			}
+		}
+	})
 }
 
 func TestStreamSurvivesOversizedBatch(t *testing.T) {
-	f := startServer(t, &fakeBackend{handleOperation: returnLargeRows})
-	stream := openStream(t, f)
+	transport := testTransport{}
+	f := transport.startServer(t, &fakeBackend{handleOperation: returnLargeRows})
+	stream := transport.openStream(t, f)
 	request := buildBatch(typePut, 2)
 	request.Operations[0].Value = make([]byte, 5<<20)
 	checkSuccess(t, stream.Send(request))
@@ -77,68 +70,82 @@ func TestStreamSurvivesOversizedBatch(t *testing.T) {
 }
 
 func TestFullStreamSendsHeartbeatsInsteadOfReading(t *testing.T) {
-	const batchCount = maxStreamOperations/cutlinev1.MaxBatchOperations + 1
-	finishers := make(chan func(*cutlinev1.Result), batchCount*cutlinev1.MaxBatchOperations)
-	stream := openStream(t, startServer(t, &fakeBackend{handleOperation: func(_ *cutlinev1.Operation, done func(*cutlinev1.Result)) {
-		finishers <- done
-	}}))
-	for range batchCount {
-		checkSuccess(t, stream.Send(buildBatch(typePut, cutlinev1.MaxBatchOperations)))
-	}
-	if heartbeat := receiveResponse(t, stream); len(heartbeat.Results) != 0 || len(finishers) != maxStreamOperations {
-		t.Fatalf("response is %v, and %d operations are running", heartbeat, len(finishers))
-	}
-	for range cap(finishers) {
-		(<-finishers)(&cutlinev1.Result{})
-	}
-	if count := len(receiveResults(t, stream)); count != cap(finishers) {
-		t.Fatalf("%d operations have a result; expected %d", count, cap(finishers))
-	}
+	runOnAllTransports(t, func(t *testing.T, transport testTransport) {
+		const batchCount = maxStreamOperations/cutlinev1.MaxBatchOperations + 1
+		finishers := make(chan func(*cutlinev1.Result), batchCount*cutlinev1.MaxBatchOperations)
+		stream := transport.openStream(t, transport.startServer(t, &fakeBackend{handleOperation: func(_ *cutlinev1.Operation, done func(*cutlinev1.Result)) {
+			finishers <- done
+		}}))
+		request := buildBatch(typePut, cutlinev1.MaxBatchOperations)
+		// A poller accepts all requests of one read, so a request must be larger than that.
+		request.Operations[0].Value = make([]byte, 64<<10)
+		for range batchCount {
+			checkSuccess(t, stream.Send(request))
+		}
+		// A heartbeat may precede the execution of the batch that has filled the session.
+		for fullCount := 0; fullCount < 3; {
+			if heartbeat := receiveResponse(t, stream); len(heartbeat.Results) != 0 || len(finishers) > maxStreamOperations {
+				t.Fatalf("response is %v, and %d operations are running", heartbeat, len(finishers))
+			} else if len(finishers) == maxStreamOperations {
+				fullCount++
+			}
+		}
+		for range cap(finishers) {
+			(<-finishers)(&cutlinev1.Result{})
+		}
+		if count := len(receiveResults(t, stream)); count != cap(finishers) {
+			t.Fatalf("%d operations have a result; expected %d", count, cap(finishers))
+		}
+	})
 }
 
 func TestSlowReaderGetsRefusalsInsteadOfUnboundedRows(t *testing.T) {
-	const readCount = 500
-	executed := make(chan struct{})
-	stream := openStream(t, startServer(t, &fakeBackend{handleOperation: func(operation *cutlinev1.Operation, done func(*cutlinev1.Result)) {
-		returnLargeRows(operation, done)
-		if operation.Type == typePut {
-			close(executed)
+	runOnAllTransports(t, func(t *testing.T, transport testTransport) {
+		const readCount = 500
+		executed := make(chan struct{})
+		stream := transport.openStream(t, transport.startServer(t, &fakeBackend{handleOperation: func(operation *cutlinev1.Operation, done func(*cutlinev1.Result)) {
+			returnLargeRows(operation, done)
+			if operation.Type == typePut {
+				close(executed)
+			}
+		}}))
+		request := buildBatch(typeGet, readCount+1)
+		request.Operations[readCount].Type = typePut
+		checkSuccess(t, stream.Send(request))
+		<-executed
+		results, rowBytes := receiveResults(t, stream), 0
+		for _, result := range results[:readCount] {
+			if rowBytes += len(result.Row.GetValue()); result.Row == nil {
+				checkCode(t, result.Error, cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED)
+			}
 		}
-	}}))
-	request := buildBatch(typeGet, readCount+1)
-	request.Operations[readCount].Type = typePut
-	checkSuccess(t, stream.Send(request))
-	<-executed
-	results, rowBytes := receiveResults(t, stream), 0
-	for _, result := range results[:readCount] {
-		if rowBytes += len(result.Row.GetValue()); result.Row == nil {
-			checkCode(t, result.Error, cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED)
+		// Flow control lets a few more rows through.
+		if write := results[readCount]; rowBytes > maxUnsentBytes+4<<20 || write.Revision != 5 {
+			t.Fatalf("the rows have %d bytes, and the write has the result %v", rowBytes, write)
 		}
-	}
-	// Flow control lets a few more rows through.
-	if write := results[readCount]; rowBytes > maxUnsentBytes+4<<20 || write.Revision != 5 {
-		t.Fatalf("the rows have %d bytes, and the write has the result %v", rowBytes, write)
-	}
+	})
 }
 
 func TestStopAnnouncesDrainingAndFinishesWrites(t *testing.T) {
-	finishers := make(chan func(*cutlinev1.Result), 1)
-	f := startServer(t, &fakeBackend{handleOperation: func(_ *cutlinev1.Operation, done func(*cutlinev1.Result)) { finishers <- done }})
-	stream := openStream(t, f)
-	checkSuccess(t, stream.Send(&cutlinev1.BatchRequest{}))
-	if pingResponse := receiveResponse(t, stream); pingResponse.Draining {
-		t.Fatal("the stream is draining before Stop")
-	}
-	checkSuccess(t, stream.Send(buildBatch(typePut, 1)))
-	finish := <-finishers
-	go f.Stop(longTimeout)
-	if response := receiveResponse(t, stream); !response.Draining {
-		t.Fatalf("response is %v; expected draining", response)
-	}
-	finish(&cutlinev1.Result{Revision: 5})
-	if response := receiveResponse(t, stream); len(response.Results) != 1 || response.Results[0].Revision != 5 {
-		t.Fatalf("response is %v", response)
-	}
-	_, err := stream.Recv()
-	checkCode(t, err, cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN)
+	runOnAllTransports(t, func(t *testing.T, transport testTransport) {
+		finishers := make(chan func(*cutlinev1.Result), 1)
+		f := transport.startServer(t, &fakeBackend{handleOperation: func(_ *cutlinev1.Operation, done func(*cutlinev1.Result)) { finishers <- done }})
+		stream := transport.openStream(t, f)
+		checkSuccess(t, stream.Send(&cutlinev1.BatchRequest{}))
+		if pingResponse := receiveResponse(t, stream); pingResponse.Draining {
+			t.Fatal("the stream is draining before Stop")
+		}
+		checkSuccess(t, stream.Send(buildBatch(typePut, 1)))
+		finish := <-finishers
+		go f.Stop(longTimeout)
+		if response := receiveResponse(t, stream); !response.Draining {
+			t.Fatalf("response is %v; expected draining", response)
+		}
+		finish(&cutlinev1.Result{Revision: 5})
+		if response := receiveResponse(t, stream); len(response.Results) != 1 || response.Results[0].Revision != 5 {
+			t.Fatalf("response is %v", response)
+		}
+		_, err := stream.Recv()
+		checkCode(t, err, cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN)
+	})
 }

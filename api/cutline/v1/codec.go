@@ -4,7 +4,6 @@ import (
 	"google.golang.org/grpc/encoding"
 	protocodec "google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
-	"google.golang.org/protobuf/encoding/protowire"
 )
 
 // Transport settings that the server and the Go client share.
@@ -22,8 +21,24 @@ const (
 // be 100 times as large as in wire format.
 const maxDecodedOperations = 16 * MaxBatchOperations
 
-// EncodedMessage is a message in wire format, which Codec sends unchanged.
+// EncodedMessage is a message in wire format, of which Codec sends a copy.
 type EncodedMessage []byte
+
+// messageHandler makes Codec pass a received message on in wire format.
+type messageHandler func(message []byte)
+
+// ReceiveMessages calls handleMessage for each message of stream, which uses Codec, until
+// either fails. A message is in wire format, and valid only during the call.
+func ReceiveMessages(stream interface{ RecvMsg(any) error }, handleMessage func(message []byte) error) error {
+	var handlerErr error
+	handler := messageHandler(func(message []byte) { handlerErr = handleMessage(message) })
+	for handlerErr == nil {
+		if err := stream.RecvMsg(handler); err != nil {
+			return err
+		}
+	}
+	return handlerErr
+}
 
 // Codec is a gRPC codec with the standard protobuf wire format. It uses the
 // generated marshalling code of this package, and the default codec for all other
@@ -43,7 +58,9 @@ func (Codec) Name() string { return protocodec.Name }
 func (Codec) Marshal(value any) (mem.BufferSlice, error) {
 	switch message := value.(type) {
 	case EncodedMessage:
-		return mem.BufferSlice{mem.SliceBuffer(message)}, nil
+		buffer := allocateBuffer(len(message))
+		copy(buffer.ReadOnlyData(), message)
+		return mem.BufferSlice{buffer}, nil
 	case generatedMessage:
 		buffer := allocateBuffer(message.SizeVT())
 		if _, err := message.MarshalToSizedBufferVT(buffer.ReadOnlyData()); err != nil {
@@ -59,13 +76,18 @@ func (Codec) Marshal(value any) (mem.BufferSlice, error) {
 // Unmarshal merges data into value, which does not reference data afterwards.
 func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
 	message, isGenerated := value.(generatedMessage)
-	if !isGenerated {
+	handler, isHandler := value.(messageHandler)
+	if !isGenerated && !isHandler {
 		return encoding.GetCodecV2(protocodec.Name).Unmarshal(data, value)
 	}
 	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
 	defer buffer.Free()
+	if isHandler {
+		handler(buffer.ReadOnlyData())
+		return nil
+	}
 	if _, isBatch := value.(*BatchRequest); isBatch && buffer.Len() > maxDecodedOperations {
-		if err := validateOperationCount(buffer.ReadOnlyData()); err != nil {
+		if _, err := SplitBatchRequest(nil, buffer.ReadOnlyData()); err != nil {
 			return err
 		}
 	}
@@ -78,21 +100,4 @@ func allocateBuffer(size int) mem.Buffer {
 	}
 	pool := mem.DefaultBufferPool()
 	return mem.NewBuffer(pool.Get(size), pool)
-}
-
-// validateOperationCount returns an error if data, an encoded BatchRequest, is
-// malformed or has more than maxDecodedOperations fields.
-func validateOperationCount(data []byte) error {
-	count := 0
-	for ; len(data) > 0; count++ {
-		_, _, length := protowire.ConsumeField(data)
-		if length < 0 {
-			return protowire.ParseError(length)
-		}
-		data = data[length:]
-	}
-	if count > maxDecodedOperations {
-		return newInvalid("batch has %d operations; the limit is %d", count, MaxBatchOperations)
-	}
-	return nil
 }

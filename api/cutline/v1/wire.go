@@ -1,0 +1,298 @@
+package cutlinev1
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// This file encodes and decodes the messages of a stream without allocating. The
+// format is standard protobuf; unknown fields are skipped.
+
+const (
+	varintField = uint64(protowire.VarintType)
+	bytesField  = uint64(protowire.BytesType)
+	// elementTag starts an element of BatchRequest.operations, BatchResponse.results
+	// or ScanResponse.rows.
+	elementTag     = 1<<3 | bytesField
+	clusterTimeTag = 2<<3 | varintField
+	drainingTag    = 3<<3 | varintField
+)
+
+var errMalformed = errors.New("the message is not valid protobuf")
+
+// fieldReader iterates over the fields of a message.
+type fieldReader struct {
+	data []byte
+	err  error
+	// tag is the number and the wire type of the current field, whose value is integer
+	// or content.
+	tag, integer uint64
+	content      []byte
+}
+
+func (r *fieldReader) readVarint() uint64 {
+	if data := r.data; len(data) > 0 && data[0] < 0x80 {
+		r.data = data[1:]
+		return uint64(data[0])
+	}
+	value, length := protowire.ConsumeVarint(r.data)
+	r.skipBytes(length)
+	return value
+}
+
+// skipBytes fails the reader if length is negative, which is how protowire reports errors.
+func (r *fieldReader) skipBytes(length int) {
+	if length < 0 {
+		r.data, r.err = nil, errMalformed
+	} else {
+		r.data = r.data[length:]
+	}
+}
+
+// readField advances to the next field. It returns false at the end and after an error.
+func (r *fieldReader) readField() bool {
+	if len(r.data) == 0 {
+		return false
+	}
+	r.tag = r.readVarint()
+	switch number := r.tag >> 3; {
+	case number == 0 || number > uint64(protowire.MaxValidNumber):
+		r.skipBytes(-1)
+	case r.tag&7 == varintField:
+		r.integer = r.readVarint()
+	case r.tag&7 != bytesField:
+		r.skipBytes(protowire.ConsumeFieldValue(protowire.Number(number), protowire.Type(r.tag&7), r.data))
+	default:
+		if length := r.readVarint(); length <= uint64(len(r.data)) {
+			r.content, r.data = r.data[:length:length], r.data[length:]
+		} else {
+			r.skipBytes(-1)
+		}
+	}
+	return r.err == nil
+}
+
+// SplitBatchRequest appends the encoded operations of message, a BatchRequest, to
+// operations. They reference message. It accepts more than MaxBatchOperations, so that
+// each can get an error, but not an unbounded number.
+func SplitBatchRequest(operations [][]byte, message []byte) ([][]byte, error) {
+	reader, count := fieldReader{data: message}, 0
+	for reader.readField() {
+		if reader.tag != elementTag {
+			continue
+		}
+		if count++; count <= maxDecodedOperations {
+			operations = append(operations, reader.content)
+		}
+	}
+	if count > maxDecodedOperations {
+		return operations, newInvalid("batch has %d operations; the limit is %d", count, MaxBatchOperations)
+	}
+	return operations, reader.err
+}
+
+// OperationBuffer is a reusable Operation, with the memory of its optional fields.
+type OperationBuffer struct {
+	Operation                    Operation
+	ifRevision, minimum, maximum int64
+}
+
+// Decode replaces Operation by the one in message, which it then references.
+func (b *OperationBuffer) Decode(message []byte) error {
+	b.Operation = Operation{}
+	o, reader := &b.Operation, fieldReader{data: message}
+	for reader.readField() {
+		switch reader.tag {
+		case 1<<3 | varintField:
+			o.Id = reader.integer
+		case 2<<3 | varintField:
+			o.Type = OperationType(reader.integer)
+		case 3<<3 | bytesField:
+			o.Key = reader.content
+		case 4<<3 | bytesField:
+			o.Value = reader.content
+		case 5<<3 | varintField:
+			b.ifRevision, o.IfRevision = int64(reader.integer), &b.ifRevision
+		case 6<<3 | varintField:
+			o.AfterRevision = int64(reader.integer)
+		case 7<<3 | bytesField:
+			o.RequestId = reader.content
+		case 8<<3 | varintField:
+			o.Deadline = int64(reader.integer)
+		case 9<<3 | varintField:
+			o.Delta = protowire.DecodeZigZag(reader.integer)
+		case 10<<3 | varintField:
+			b.minimum, o.Min = protowire.DecodeZigZag(reader.integer), &b.minimum
+		case 11<<3 | varintField:
+			b.maximum, o.Max = protowire.DecodeZigZag(reader.integer), &b.maximum
+		case 12<<3 | bytesField:
+			o.End = reader.content
+		case 13<<3 | varintField:
+			o.Limit = uint32(reader.integer)
+		case 14<<3 | varintField:
+			o.TimeoutMs = uint32(reader.integer)
+		}
+	}
+	return reader.err
+}
+
+// decodeRow merges message into row, which then references it.
+func decodeRow(row *Row, message []byte) error {
+	reader := fieldReader{data: message}
+	for reader.readField() {
+		switch reader.tag {
+		case 1<<3 | bytesField:
+			row.Key = reader.content
+		case 2<<3 | bytesField:
+			row.Value = reader.content
+		case 3<<3 | varintField:
+			row.Revision = int64(reader.integer)
+		case 4<<3 | varintField:
+			row.CreateRevision = int64(reader.integer)
+		case 5<<3 | varintField:
+			row.Version = reader.integer
+		}
+	}
+	return reader.err
+}
+
+// messagePool hands out reused messages, whose addresses stay valid as it grows.
+type messagePool[Message any] struct {
+	messages  []*Message
+	usedCount int
+}
+
+// takeMessage returns a message that the caller must reset.
+func (p *messagePool[Message]) takeMessage() *Message {
+	if p.usedCount == len(p.messages) {
+		block := make([]Message, min(max(len(p.messages), 4), 256))
+		for index := range block {
+			p.messages = append(p.messages, &block[index])
+		}
+	}
+	p.usedCount++
+	return p.messages[p.usedCount-1]
+}
+
+// ResponseBuffer is a reusable BatchResponse, with the memory of its results and rows.
+type ResponseBuffer struct {
+	Response BatchResponse
+	results  messagePool[Result]
+	rows     messagePool[Row]
+}
+
+// Decode replaces Response by the one in message, which it then references. The
+// Error of a result is not reused.
+func (b *ResponseBuffer) Decode(message []byte) error {
+	b.Response, b.results.usedCount, b.rows.usedCount = BatchResponse{}, 0, 0
+	reader := fieldReader{data: message}
+	for reader.readField() {
+		switch reader.tag {
+		case elementTag:
+			if err := b.decodeResult(b.results.takeMessage(), reader.content); err != nil {
+				return err
+			}
+		case clusterTimeTag:
+			b.Response.ClusterTime = int64(reader.integer)
+		case drainingTag:
+			b.Response.Draining = reader.integer != 0
+		}
+	}
+	b.Response.Results = b.results.messages[:b.results.usedCount:b.results.usedCount]
+	return reader.err
+}
+
+func (b *ResponseBuffer) takeRow() *Row {
+	row := b.rows.takeMessage()
+	*row = Row{}
+	return row
+}
+
+func (b *ResponseBuffer) decodeResult(result *Result, message []byte) (err error) {
+	*result = Result{Rows: result.Rows[:0]}
+	reader := fieldReader{data: message}
+	for err == nil && reader.readField() {
+		switch reader.tag {
+		case 1<<3 | varintField:
+			result.Id = reader.integer
+		case 2<<3 | bytesField:
+			if result.Error == nil {
+				result.Error = new(Error)
+			}
+			err = result.Error.UnmarshalVT(reader.content)
+		case 3<<3 | varintField:
+			result.Revision = int64(reader.integer)
+		case 4<<3 | bytesField:
+			if result.Row == nil {
+				result.Row = b.takeRow()
+			}
+			err = decodeRow(result.Row, reader.content)
+		case 5<<3 | varintField:
+			result.Counter = protowire.DecodeZigZag(reader.integer)
+		case 6<<3 | bytesField:
+			row := b.takeRow()
+			result.Rows, err = append(result.Rows, row), decodeRow(row, reader.content)
+		case 7<<3 | bytesField:
+			result.NextKey = reader.content
+		}
+	}
+	if err != nil {
+		return err
+	}
+	return reader.err
+}
+
+// AppendOperation appends operation to buffer, an encoded BatchRequest.
+func AppendOperation(buffer []byte, operation *Operation) []byte {
+	buffer = reserveElement(buffer, operation.SizeVT())
+	_, _ = operation.MarshalToSizedBufferVT(buffer) // It has no failing path.
+	return buffer
+}
+
+// AppendResult appends result to buffer, an encoded BatchResponse.
+func AppendResult(buffer []byte, result *Result) []byte {
+	buffer = reserveElement(buffer, result.SizeVT())
+	_, _ = result.MarshalToSizedBufferVT(buffer) // It has no failing path.
+	return buffer
+}
+
+// reserveElement appends an element of size bytes with unspecified contents.
+func reserveElement(buffer []byte, size int) []byte {
+	buffer = binary.AppendUvarint(append(buffer, byte(elementTag)), uint64(size))
+	return slices.Grow(buffer, size)[:len(buffer)+size]
+}
+
+// AppendResponseStatus appends the fields other than the results to buffer, an
+// encoded BatchResponse.
+func AppendResponseStatus(buffer []byte, clusterTime int64, isDraining bool) []byte {
+	buffer = binary.AppendUvarint(append(buffer, byte(clusterTimeTag)), uint64(clusterTime))
+	if isDraining {
+		buffer = append(buffer, byte(drainingTag), 1)
+	}
+	return buffer
+}
+
+// Clone returns a copy of the known fields that shares no memory with r.
+func (r *Result) Clone() *Result {
+	cloned := &Result{Id: r.Id, Revision: r.Revision, Row: r.Row.Clone(), Counter: r.Counter, NextKey: bytes.Clone(r.NextKey)}
+	if failure := r.Error; failure != nil {
+		cloned.Error = &Error{Code: failure.Code, Message: failure.Message, RetryAfterMs: failure.RetryAfterMs, Revision: failure.Revision}
+	}
+	cloned.Rows = slices.Grow(cloned.Rows, len(r.Rows))
+	for _, row := range r.Rows {
+		cloned.Rows = append(cloned.Rows, row.Clone())
+	}
+	return cloned
+}
+
+// Clone returns a copy of the known fields that shares no memory with r, or nil if r is nil.
+func (r *Row) Clone() *Row {
+	if r == nil {
+		return nil
+	}
+	return &Row{Key: bytes.Clone(r.Key), Value: bytes.Clone(r.Value), Revision: r.Revision, CreateRevision: r.CreateRevision, Version: r.Version}
+}

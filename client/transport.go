@@ -1,0 +1,83 @@
+package client
+
+import (
+	"context"
+	"net"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/frames"
+)
+
+var dialOptions = []grpc.DialOption{
+	grpc.WithTransportCredentials(insecure.NewCredentials()),
+	grpc.WithNoProxy(),
+	grpc.WithDisableRetry(),
+	grpc.WithIdleTimeout(0),
+	grpc.WithStaticStreamWindowSize(cutlinev1.StreamWindowBytes),
+	grpc.WithStaticConnWindowSize(cutlinev1.ConnectionWindowBytes),
+	grpc.WithDefaultCallOptions(
+		grpc.ForceCodecV2(cutlinev1.Codec{}), grpc.MaxCallRecvMsgSize(cutlinev1.MaxMessageBytes)),
+}
+
+// transport carries the operation stream of a connection until the context with which
+// it was opened ends. One goroutine at a time sends, and does not learn of a failure:
+// readResponses reports it.
+type transport interface {
+	// readResponses calls handleMessage for each response until either fails.
+	readResponses(handleMessage func(message []byte) error) error
+	// trySend sends what it can of frame without blocking, and returns the rest.
+	trySend(frame []byte) []byte
+	// send sends what trySend has returned, or a whole frame. Neither retains it.
+	send(frame []byte)
+}
+
+// frameTransport sends frames over TCP.
+type frameTransport struct {
+	socket net.Conn
+	writer *frames.NonBlockingWriter
+}
+
+func openFrameTransport(ctx context.Context, address string) (transport, error) {
+	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	context.AfterFunc(ctx, func() { _ = socket.Close() }) // Unanswered operations are retried.
+	opened := &frameTransport{socket: socket, writer: frames.NewNonBlockingWriter(socket)}
+	opened.send([]byte(frames.Preface))
+	return opened, nil
+}
+
+func (t *frameTransport) readResponses(handleMessage func([]byte) error) error {
+	return frames.NewResponseParser(handleMessage).ReadAll(t.socket)
+}
+
+func (t *frameTransport) trySend(frame []byte) []byte { return t.writer.WriteAvailable(frame) }
+
+func (t *frameTransport) send(frame []byte) {
+	if _, err := t.socket.Write(frame); err != nil {
+		// Nothing may follow a partial frame. Responses that have arrived are still read.
+		_ = t.socket.(*net.TCPConn).CloseWrite()
+	}
+}
+
+// grpcTransport sends the message of each frame on a Stream call.
+type grpcTransport struct{ stream grpc.ClientStream }
+
+func openGRPCTransport(ctx context.Context, channel *grpc.ClientConn) (transport, error) {
+	stream, err := cutlinev1.NewStoreClient(channel).Stream(ctx)
+	return grpcTransport{stream}, err
+}
+
+func (t grpcTransport) readResponses(handleMessage func([]byte) error) error {
+	return cutlinev1.ReceiveMessages(t.stream, handleMessage)
+}
+
+func (t grpcTransport) trySend(frame []byte) []byte { return frame }
+
+func (t grpcTransport) send(frame []byte) {
+	_ = t.stream.SendMsg(cutlinev1.EncodedMessage(frame[frames.HeaderBytes:])) // A failure ends the stream.
+}

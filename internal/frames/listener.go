@@ -1,0 +1,118 @@
+//go:build unix
+
+package frames
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net"
+	"syscall"
+	"time"
+)
+
+const (
+	// firstByteTimeout bounds how long a new connection may stay silent.
+	firstByteTimeout = 20 * time.Second
+	acceptRetryDelay = 50 * time.Millisecond
+)
+
+// splitListener is the listener of the connections that do not use frames.
+type splitListener struct {
+	net.Listener
+	serveFrames func(net.Conn)
+	others      chan net.Conn
+	// open ends when the listener is closed.
+	open   context.Context
+	cancel context.CancelFunc
+}
+
+// SplitListener takes over listener. It calls serveFrames on a new goroutine for each
+// connection that starts like Preface, and the returned listener accepts all others.
+// No byte of a connection is consumed.
+func SplitListener(listener net.Listener, serveFrames func(net.Conn)) net.Listener {
+	split := &splitListener{Listener: listener, serveFrames: serveFrames, others: make(chan net.Conn)}
+	split.open, split.cancel = context.WithCancel(context.Background())
+	go split.acceptConnections()
+	return split
+}
+
+func (l *splitListener) acceptConnections() {
+	defer l.cancel()
+	for l.open.Err() == nil {
+		connection, err := l.Listener.Accept()
+		switch {
+		case err == nil:
+			go l.routeConnection(connection)
+		case errors.Is(err, net.ErrClosed):
+			return
+		default:
+			// A lack of file descriptors or memory is temporary.
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+}
+
+func (l *splitListener) routeConnection(connection net.Conn) {
+	closeConnection := func() { _ = connection.Close() } // Nothing was sent on it.
+	waiting, cancel := context.WithTimeout(l.open, firstByteTimeout)
+	stopClosing := context.AfterFunc(waiting, closeConnection)
+	firstByte, err := peekByte(connection)
+	isOpen := stopClosing()
+	cancel()
+	switch {
+	case err != nil || !isOpen:
+		closeConnection()
+	case firstByte == Preface[0]:
+		l.serveFrames(connection)
+	default:
+		select {
+		case l.others <- connection:
+		case <-l.open.Done():
+			closeConnection()
+		}
+	}
+}
+
+func peekByte(connection net.Conn) (byte, error) {
+	raw, err := GetRawConnection(connection)
+	if err != nil {
+		return 0, err
+	}
+	var buffer [1]byte
+	var length int
+	var peekErr error
+	err = raw.Read(func(descriptor uintptr) bool {
+		for peekErr = syscall.EINTR; errors.Is(peekErr, syscall.EINTR); {
+			length, _, peekErr = syscall.Recvfrom(int(descriptor), buffer[:], syscall.MSG_PEEK)
+		}
+		return !errors.Is(peekErr, syscall.EAGAIN)
+	})
+	if err = errors.Join(err, peekErr); err == nil && length == 0 {
+		err = io.EOF
+	}
+	return buffer[0], err
+}
+
+// GetRawConnection returns the socket of connection, or an error if it is not a plain one.
+func GetRawConnection(connection net.Conn) (syscall.RawConn, error) {
+	socket, isSocket := connection.(syscall.Conn)
+	if !isSocket {
+		return nil, errors.ErrUnsupported
+	}
+	return socket.SyscallConn()
+}
+
+func (l *splitListener) Accept() (net.Conn, error) {
+	select {
+	case connection := <-l.others:
+		return connection, nil
+	case <-l.open.Done():
+		return nil, net.ErrClosed
+	}
+}
+
+func (l *splitListener) Close() error {
+	l.cancel()
+	return l.Listener.Close()
+}

@@ -1,0 +1,41 @@
+//go:build unix
+
+package frames
+
+import (
+	"net"
+	"syscall"
+)
+
+// NonBlockingWriter writes to a connection without ever waiting for it.
+type NonBlockingWriter struct {
+	// raw is nil if the connection is not a plain socket.
+	raw syscall.RawConn
+	// writeSocket shortens unwritten. It is created once, so that a write does not allocate.
+	writeSocket func(descriptor uintptr) bool
+	unwritten   []byte
+}
+
+// NewNonBlockingWriter returns a writer for connection.
+func NewNonBlockingWriter(connection net.Conn) *NonBlockingWriter {
+	w := new(NonBlockingWriter)
+	w.raw, _ = GetRawConnection(connection)
+	w.writeSocket = func(descriptor uintptr) bool {
+		if length, err := syscall.Write(int(descriptor), w.unwritten); err == nil {
+			w.unwritten = w.unwritten[length:]
+		}
+		return true
+	}
+	return w
+}
+
+// WriteAvailable writes as much of data as the connection accepts at once, and returns
+// the rest. An ordinary write of the rest reports any failure.
+func (w *NonBlockingWriter) WriteAvailable(data []byte) []byte {
+	if w.raw != nil {
+		w.unwritten = data
+		_ = w.raw.Write(w.writeSocket)
+		data, w.unwritten = w.unwritten, nil
+	}
+	return data
+}

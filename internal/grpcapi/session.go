@@ -1,0 +1,253 @@
+package grpcapi
+
+import (
+	"cmp"
+	"context"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/frames"
+)
+
+const (
+	// A session is not read while it has maxStreamOperations operations, or
+	// maxStreamBytes bytes of requests and results, that are not yet answered.
+	maxStreamOperations = 16 << 10
+	maxStreamBytes      = 16 << 20
+	// maxUnsentBytes bounds the results of the reads that were accepted before that.
+	// Beyond it they are replaced by refusals.
+	maxUnsentBytes = 32 << 20
+	// While other operations are running, a response follows the previous one after
+	// responseInterval, or once it has fullResponseResults or fullResponseBytes.
+	responseInterval    = time.Millisecond
+	fullResponseResults = 256
+	fullResponseBytes   = 256 << 10
+	// heartbeatInterval separates empty responses while pings cannot be read.
+	heartbeatInterval = 50 * time.Millisecond
+)
+
+// response is a BatchResponse in a frame. One result is below 3 MiB, and none is added
+// beyond fullResponseBytes, so it stays below MaxBatchBytes.
+type response struct {
+	frame       []byte
+	resultCount int
+}
+
+var responsePool = sync.Pool{New: func() any { return new(response) }}
+
+func newResponse() *response {
+	created := responsePool.Get().(*response)
+	created.frame, created.resultCount = frames.StartMessage(created.frame), 0
+	return created
+}
+
+func (r *response) release() { responsePool.Put(r) }
+
+// urgency is how soon a session has something to send.
+type urgency uint8
+
+const (
+	urgencyNone urgency = iota
+	urgencyPaced
+	urgencyImmediate
+)
+
+// session is the state of one stream of operations, whatever its transport. A dispatcher
+// starts its operations, the backend adds results from any goroutine, and the transport
+// takes responses. All methods are safe for concurrent use.
+type session struct {
+	server     *Server
+	dispatcher *dispatcher
+	// notifySender tells the transport to call takeResponse. It does not block.
+	notifySender func()
+	stopWatches  [2]func() bool
+
+	mutex sync.Mutex
+	// runningCount and runningBytes describe the operations without a result.
+	runningCount, runningBytes int
+	unsent                     []*response
+	unsentCount, unsentBytes   int
+	finishedSlots              slotList
+	isResponseDue              bool
+	// knownUrgency is what the transport has been told.
+	knownUrgency urgency
+	lastSendAt   time.Duration
+	// endError is set once no more requests are accepted; io.EOF is the normal end.
+	endError error
+	isClosed bool
+}
+
+// openSession returns a session whose first response is due. The transport must close it.
+func (s *Server) openSession(source *dispatcher, notifySender func()) *session {
+	opened := &session{server: s, dispatcher: source, notifySender: notifySender, isResponseDue: true}
+	opened.stopWatches = [2]func() bool{
+		context.AfterFunc(s.draining, func() { _ = opened.startOperations(0, 0) }),
+		context.AfterFunc(s.stopping, func() {
+			// Requests in transit are dropped unanswered, so this is no refusal.
+			opened.endRequests(cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "the node is stopping"))
+		}),
+	}
+	return opened
+}
+
+// unlockAndNotify releases the mutex, and notifies the transport if the urgency has risen.
+func (s *session) unlockAndNotify() {
+	current := s.getUrgency()
+	hasRisen := current > s.knownUrgency
+	s.knownUrgency = max(s.knownUrgency, current)
+	s.mutex.Unlock()
+	if hasRisen {
+		s.notifySender()
+	}
+}
+
+// getUrgency requires the mutex.
+func (s *session) getUrgency() urgency {
+	switch {
+	case s.isClosed:
+		return urgencyNone
+	case s.isResponseDue, s.unsentCount >= fullResponseResults, s.unsentBytes >= fullResponseBytes,
+		s.runningCount == 0 && (s.unsentCount > 0 || s.endError != nil):
+		return urgencyImmediate
+	case s.unsentCount > 0 || s.exceedsLimits():
+		return urgencyPaced
+	default:
+		return urgencyNone
+	}
+}
+
+// exceedsLimits requires the mutex.
+func (s *session) exceedsLimits() bool {
+	return s.runningCount+s.unsentCount >= maxStreamOperations || s.runningBytes+s.unsentBytes >= maxStreamBytes
+}
+
+// isFull reports whether the transport must stop reading. It can become false only
+// together with a response.
+func (s *session) isFull() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.exceedsLimits()
+}
+
+// startOperations accepts a request, unless the session is ending. A request without
+// operations is a ping, which makes a response due.
+func (s *session) startOperations(operationCount, byteCount int) error {
+	s.mutex.Lock()
+	defer s.unlockAndNotify()
+	s.isResponseDue = s.isResponseDue || operationCount == 0
+	if s.endError == nil {
+		s.runningCount += operationCount
+		s.runningBytes += byteCount
+	}
+	return s.endError
+}
+
+// endRequests makes the session end with err once all accepted operations are answered.
+func (s *session) endRequests(err error) {
+	s.mutex.Lock()
+	defer s.unlockAndNotify()
+	s.endError = cmp.Or(s.endError, err)
+}
+
+// addResult encodes the result of the operation in slot. It runs on the event loops of
+// the backend, so it makes no system call and does not allocate.
+func (s *session) addResult(slot *operationSlot, borrowed *cutlinev1.Result) {
+	// The result belongs to the backend, so the ID is replaced in a shallow copy.
+	result := cutlinev1.Result{
+		Id: slot.callerID, Error: borrowed.Error, Revision: borrowed.Revision, Row: borrowed.Row,
+		Counter: borrowed.Counter, Rows: borrowed.Rows, NextKey: borrowed.NextKey,
+	}
+	s.mutex.Lock()
+	s.runningCount--
+	s.runningBytes -= len(slot.encoded)
+	s.finishedSlots.pushSlot(slot)
+	if s.isClosed {
+		s.recycleSlots()
+	} else {
+		s.encodeResult(&result)
+	}
+	s.unlockAndNotify()
+}
+
+// encodeResult requires the mutex.
+func (s *session) encodeResult(result *cutlinev1.Result) {
+	if s.unsentBytes > maxUnsentBytes-cutlinev1.MaxBatchBytes && s.unsentBytes+getResultSize(result) > maxUnsentBytes {
+		result = shrinkResult(result, maxUnsentBytes)
+	}
+	var last *response
+	if len(s.unsent) > 0 {
+		last = s.unsent[len(s.unsent)-1]
+	}
+	if last == nil || last.resultCount == cutlinev1.MaxBatchOperations || len(last.frame) >= fullResponseBytes {
+		last = newResponse()
+		s.unsent = append(s.unsent, last)
+	}
+	previousLength := len(last.frame)
+	last.frame = cutlinev1.AppendResult(last.frame, result)
+	last.resultCount++
+	s.unsentCount++
+	s.unsentBytes += len(last.frame) - previousLength
+}
+
+// recycleSlots requires the mutex.
+func (s *session) recycleSlots() {
+	s.dispatcher.recycleSlots(s.finishedSlots)
+	s.finishedSlots = slotList{}
+}
+
+// takeResponse returns the response that is due at now, a time of Server.getElapsed.
+// The caller releases it and calls again. If none is due, the caller waits for
+// notifySender, or until retryAt unless that is 0. err is the end of the session.
+func (s *session) takeResponse(now time.Duration) (taken *response, retryAt time.Duration, err error) {
+	s.mutex.Lock()
+	s.knownUrgency = s.getUrgency()
+	dueAt := s.lastSendAt + responseInterval
+	switch {
+	case s.knownUrgency == urgencyNone:
+		s.mutex.Unlock()
+		return nil, 0, nil
+	case s.knownUrgency == urgencyImmediate && s.unsentCount == 0 && !s.isResponseDue:
+		defer s.mutex.Unlock()
+		return nil, 0, s.endError
+	case s.knownUrgency == urgencyImmediate:
+		dueAt = now
+	case s.unsentCount == 0:
+		// The first result must notify the transport, which waits for a heartbeat.
+		dueAt, s.knownUrgency = s.lastSendAt+heartbeatInterval, urgencyNone
+	}
+	if now < dueAt {
+		s.mutex.Unlock()
+		return nil, dueAt, nil
+	}
+	if len(s.unsent) == 0 {
+		taken = newResponse()
+	} else {
+		taken = s.unsent[0]
+		s.unsent = slices.Delete(s.unsent, 0, 1)
+	}
+	s.unsentCount -= taken.resultCount
+	s.unsentBytes -= len(taken.frame) - frames.HeaderBytes
+	s.isResponseDue, s.lastSendAt = false, now
+	finishedSlots := s.finishedSlots
+	s.finishedSlots = slotList{}
+	s.mutex.Unlock()
+
+	s.dispatcher.recycleSlots(finishedSlots)
+	taken.frame = cutlinev1.AppendResponseStatus(taken.frame, s.dispatcher.backend.GetClusterTime(), s.server.draining.Err() != nil)
+	frames.FinishMessage(taken.frame)
+	return taken, 0, nil
+}
+
+// close discards all present and future results.
+func (s *session) close() {
+	for _, stopWatch := range s.stopWatches {
+		stopWatch()
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.isClosed, s.unsent, s.endError = true, nil, cmp.Or(s.endError, net.ErrClosed)
+	s.recycleSlots()
+}
