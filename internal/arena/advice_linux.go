@@ -13,6 +13,10 @@ func enableHugePages(chunk []byte) {
 	unmapMemory(chunk)
 }
 
+// mapMemory takes the page faults of memory in a system call, during which the
+// goroutine does not delay the scheduler or the collector. A failure only defers them.
+func mapMemory(memory []byte) { _ = unix.Madvise(memory, unix.MADV_POPULATE_WRITE) }
+
 // unmapMemory discards the content of whole pages, and returns their physical
 // memory to the kernel. A failure only costs memory.
 func unmapMemory(memory []byte) {

@@ -4,4 +4,6 @@ package arena
 
 func enableHugePages([]byte) {}
 
+func mapMemory([]byte) {}
+
 func unmapMemory([]byte) {}

@@ -7,9 +7,12 @@
 package arena
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 	"unsafe"
+
+	"github.com/muralto/cutline/internal/executor"
 )
 
 const (
@@ -21,14 +24,18 @@ const (
 	minChunkPages = 4
 	// Smaller chunks do not use huge pages, whose granularity would dominate their size.
 	minHugeChunkBytes = 8 << 20
-	// maxIdlePages bounds the freed pages that stay resident.
+	// maxIdlePages bounds the free pages that stay resident.
 	maxIdlePages = (384 << 20) / PageBytes
+	// An arena with huge pages keeps reservePages resident, which it maps in batches.
+	reservePages      = (32 << 20) / PageBytes
+	reserveBatchPages = (2 << 20) / PageBytes
 )
 
 // Page identifies a page: the index of its chunk, and its index in the chunk.
 type Page uint32
 
-// Arena is a page allocator. It is safe for concurrent use. The zero Arena is empty.
+// Arena is a page allocator. It is safe for concurrent use. The zero Arena is empty,
+// and maps each page on its first access.
 type Arena struct {
 	// chunks only grows, and is stored with mutex held.
 	chunks atomic.Pointer[[][]byte]
@@ -39,33 +46,79 @@ type Arena struct {
 	// idlePages and unmappedPages are free. Only the former occupy physical memory.
 	idlePages, unmappedPages []Page
 	pageCount                int
+	workers                  executor.Executor
+	isReserving              bool
 }
+
+// New returns an empty arena. Once it is large, workers map its pages ahead of their
+// allocation: the first access to a huge page can take milliseconds.
+func New(workers executor.Executor) *Arena { return &Arena{workers: workers} }
 
 // AllocatePage returns a page with arbitrary content.
 func (a *Arena) AllocatePage() Page {
 	a.mutex.Lock()
-	defer a.mutex.Unlock()
 	free := &a.idlePages
 	if len(*free) == 0 {
 		if free = &a.unmappedPages; len(*free) == 0 {
-			a.addChunk()
+			a.addChunk(allocateChunk(a.getNextChunkBytes()))
 		}
 	}
 	page := (*free)[len(*free)-1]
 	*free = (*free)[:len(*free)-1]
+	needsReserve := len(a.idlePages) < reservePages-reserveBatchPages && !a.isReserving && a.workers != nil && a.getNextChunkBytes() >= minHugeChunkBytes
+	a.isReserving = a.isReserving || needsReserve
+	a.mutex.Unlock()
+	if needsReserve {
+		a.workers.Post(a.extendReserve)
+	}
 	return page
 }
 
-func (a *Arena) addChunk() {
+// extendReserve maps one batch of pages, and posts itself until the reserve is full.
+func (a *Arena) extendReserve() {
+	a.mutex.Lock()
+	if len(a.unmappedPages) == 0 {
+		size := a.getNextChunkBytes()
+		a.mutex.Unlock()
+		chunk := allocateChunk(size)
+		a.mutex.Lock()
+		a.addChunk(chunk)
+	}
+	start := max(len(a.unmappedPages)-reserveBatchPages, 0)
+	batch := slices.Clone(a.unmappedPages[start:])
+	a.unmappedPages = a.unmappedPages[:start]
+	a.mutex.Unlock()
+	for _, page := range batch {
+		mapMemory(a.GetBytes(page))
+	}
+	a.mutex.Lock()
+	a.idlePages = append(a.idlePages, batch...)
+	isFull := len(a.idlePages) >= reservePages
+	a.isReserving = !isFull
+	a.mutex.Unlock()
+	if !isFull {
+		a.workers.Post(a.extendReserve)
+	}
+}
+
+func (a *Arena) getNextChunkBytes() int {
+	return min(max(a.pageCount/2, minChunkPages), maxChunkPages) * PageBytes
+}
+
+func allocateChunk(size int) []byte {
+	chunk := make([]byte, size)
+	if size >= minHugeChunkBytes {
+		enableHugePages(chunk)
+	}
+	return chunk
+}
+
+func (a *Arena) addChunk(chunk []byte) {
 	var chunks [][]byte
 	if previous := a.chunks.Load(); previous != nil {
 		chunks = *previous
 	}
-	pageCount := min(max(a.pageCount/2, minChunkPages), maxChunkPages)
-	chunk := make([]byte, pageCount*PageBytes)
-	if len(chunk) >= minHugeChunkBytes {
-		enableHugePages(chunk)
-	}
+	pageCount := len(chunk) / PageBytes
 	for index := pageCount - 1; index >= 0; index-- {
 		a.unmappedPages = append(a.unmappedPages, Page(len(chunks)<<chunkPageBits|index))
 	}
@@ -80,7 +133,7 @@ func (a *Arena) FreePages(pages ...Page) {
 		return
 	}
 	a.mutex.Lock()
-	idleCount := min(len(pages), maxIdlePages-len(a.idlePages))
+	idleCount := min(len(pages), max(maxIdlePages-len(a.idlePages), 0))
 	a.idlePages = append(a.idlePages, pages[:idleCount]...)
 	a.mutex.Unlock()
 	if pages = pages[idleCount:]; len(pages) == 0 {

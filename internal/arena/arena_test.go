@@ -1,6 +1,9 @@
 package arena
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestPagesAreDistinctAndReused(t *testing.T) {
 	var memory Arena
@@ -19,6 +22,31 @@ func TestPagesAreDistinctAndReused(t *testing.T) {
 		if allocated, free := memory.GetAllocatedBytes(), memory.GetFreeBytes(); allocated != 0 || free > 4*maxChunkPages*PageBytes {
 			t.Fatalf("%d bytes are allocated and %d free after freeing %d pages", allocated, free, len(pages))
 		}
+	}
+}
+
+type taskQueue []func()
+
+func (q *taskQueue) Post(task func()) { *q = append(*q, task) }
+
+func (q *taskQueue) PostAfter(_ time.Duration, task func()) { q.Post(task) }
+
+func TestOnlyLargeArenaKeepsReserve(t *testing.T) {
+	var tasks taskQueue
+	memory := New(&tasks)
+	isAllocated := map[Page]bool{}
+	for range 3 * reservePages {
+		page := memory.AllocatePage()
+		if isAllocated[page] || len(tasks) > 1 || (len(isAllocated) < 100 && len(tasks) > 0) {
+			t.Fatalf("allocation %d returned page %#x, with %d tasks", len(isAllocated), page, len(tasks))
+		}
+		isAllocated[page] = true
+		for ; len(tasks) > 0; tasks = tasks[1:] {
+			tasks[0]()
+		}
+	}
+	if idleCount := len(memory.idlePages); idleCount < reservePages-reserveBatchPages || idleCount >= reservePages+reserveBatchPages {
+		t.Fatalf("%d pages are idle, expected about %d", idleCount, reservePages)
 	}
 }
 

@@ -51,7 +51,7 @@ type Config struct {
 // Manager holds all cell replicas of a node.
 type Manager struct {
 	config    Config
-	memory    arena.Arena
+	memory    *arena.Arena
 	retention atomic.Pointer[cut.Retention]
 	// pageCost is the total cost of the page reads that are queued or running.
 	pageCost atomic.Int64
@@ -75,7 +75,7 @@ func NewManager(config Config) *Manager {
 	config.FlushInterval = cmp.Or(config.FlushInterval, defaultFlushInterval)
 	config.PageBytes = cmp.Or(config.PageBytes, cutlinev1.PageBytes)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
-	manager := &Manager{config: config}
+	manager := &Manager{config: config, memory: arena.New(config.ReadWorkers)}
 	manager.registry.Store(&registry{byID: map[directory.GroupID]*replica{}})
 	// The zero Retention retains everything.
 	manager.retention.Store(&cut.Retention{})
