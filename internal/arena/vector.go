@@ -1,6 +1,10 @@
 package arena
 
-import "unsafe"
+import (
+	"unsafe"
+
+	"github.com/muralto/cutline/internal/cpucache"
+)
 
 // Vector is an append-only array of a pointer-free type. It is one heap slice up to a
 // quarter of a page, and consists of pages beyond that. It is not safe for concurrent
@@ -50,6 +54,14 @@ func (v *Vector[T]) Append(element T) {
 		v.pages, v.small = append(v.pages, page), nil
 	}
 	*v.GetElement(v.length - 1) = element
+}
+
+// PrefetchEnd prefetches the memory that the next few calls of Append write.
+func (v *Vector[T]) PrefetchEnd() {
+	if len(v.pages) > 0 {
+		page := GetElements[T](v.memory, v.pages[len(v.pages)-1])
+		cpucache.PrefetchSlice(page[v.length-(len(v.pages)-1)*len(page):], 2*cpucache.LineBytes)
+	}
 }
 
 // GetMemoryBytes returns the size of the allocated elements.

@@ -78,6 +78,7 @@ func (s *resultSet) findBucketIndex(deadline int64) (index int, isFound bool) {
 func (s *resultSet) prefetchOutcome(request *RequestKey) {
 	if bucketIndex, isFound := s.findBucketIndex(request.Deadline); isFound {
 		s.buckets[bucketIndex].index.PrefetchSlots(s.hashRequest(request))
+		s.buckets[bucketIndex].results.PrefetchEnd()
 	}
 }
 
