@@ -12,7 +12,7 @@ import (
 )
 
 // formatVersion starts Manifest.State, and covers the descriptions and the files.
-const formatVersion = 2
+const formatVersion = 3
 
 // progress is the part of Manifest.State that belongs to this package.
 type progress struct {

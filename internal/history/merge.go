@@ -28,6 +28,8 @@ type source interface {
 	// entry, if any, must be before that.
 	seek(key []byte, revision int64, current *entry) (bool, error)
 	step(current *entry) (bool, error)
+	// mayContainKey returns false only if no entry has key, or with an error.
+	mayContainKey(key []byte) (bool, error)
 	// close may be called more than once.
 	close()
 }
@@ -155,7 +157,10 @@ func findNewest(sources []source, key []byte, position int64, visit func(*entry)
 	defer closeSources(sources)
 	var current entry
 	for index := len(sources) - 1; index >= 0; index-- {
-		isValid, err := sources[index].seek(key, position, &current)
+		isValid, err := sources[index].mayContainKey(key)
+		if isValid {
+			isValid, err = sources[index].seek(key, position, &current)
+		}
 		if err != nil {
 			return err
 		}

@@ -223,4 +223,6 @@ func (s *runSource) loadEntry(current *entry) bool {
 	return true
 }
 
+func (*runSource) mayContainKey([]byte) (bool, error) { return true, nil }
+
 func (*runSource) close() {}

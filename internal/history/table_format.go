@@ -15,9 +15,9 @@ import (
 // the rest of the key, and the length of the body), the rest of the key, and the body
 // of a record.
 //
-// The index holds, for each block, its last key and revision, its size and its
-// checksum. The size and the checksum of the index are in the file's description, so
-// every byte is verified before it is used.
+// The index holds the keyFilter of a delta and, for each block, its size, its last
+// revision, its checksum and its last key. The size and the checksum of the index are
+// in the file's description, so every byte is verified before it is used.
 
 // blockHandle is a decoded, pointer-free entry of an index.
 type blockHandle struct {
@@ -32,6 +32,7 @@ type blockHandle struct {
 // tableIndex is the immutable index of a file.
 type tableIndex struct {
 	encoded []byte
+	filter  keyFilter
 	blocks  []blockHandle
 }
 
@@ -43,8 +44,9 @@ func appendIndexEntry(buffer, key []byte, revision int64, size int, checksum uin
 // decodeIndex decodes the index of a file with blockBytes of blocks.
 func decodeIndex(encoded []byte, blockBytes int64) (*tableIndex, error) {
 	const typicalEntryBytes = 48
-	index := &tableIndex{encoded: encoded, blocks: make([]blockHandle, 0, len(encoded)/typicalEntryBytes)}
 	reader := codec.NewReader(encoded)
+	index := &tableIndex{encoded: encoded, filter: reader.ReadBytes()}
+	index.blocks = make([]blockHandle, 0, reader.GetRemainingBytes()/typicalEntryBytes)
 	var offset int64
 	for reader.HasMore() {
 		size, revision, checksum, key := reader.ReadUint(), reader.ReadInt(), reader.ReadFixed(8), reader.ReadBytes()

@@ -93,6 +93,9 @@ func (s *fileSource) newCorruptionError(format string, arguments ...any) error {
 }
 
 func (s *fileSource) loadIndex() (*tableIndex, error) {
+	if s.index != nil {
+		return s.index, nil
+	}
 	s.file.isRecentlyRead.Store(true)
 	if index := s.file.index.Load(); index != nil {
 		return index, nil
@@ -102,10 +105,8 @@ func (s *fileSource) loadIndex() (*tableIndex, error) {
 		return nil, s.newCorruptionError("%d bytes cannot hold an index of %d", s.file.size, s.file.indexBytes)
 	}
 	encoded := make([]byte, s.file.indexBytes)
-	if len(encoded) > 0 {
-		if err := s.readAt(encoded, blockBytes); err != nil {
-			return nil, err
-		}
+	if err := s.readAt(encoded, blockBytes); err != nil {
+		return nil, err
 	}
 	if checksum := xxh3.Hash(encoded); checksum != s.file.indexChecksum {
 		return nil, s.newCorruptionError("index has checksum %016x, expected %016x", checksum, s.file.indexChecksum)
@@ -148,11 +149,14 @@ func (s *fileSource) loadBlock(blockIndex int) error {
 	return nil
 }
 
+func (s *fileSource) mayContainKey(key []byte) (_ bool, err error) {
+	s.index, err = s.loadIndex()
+	return err == nil && s.index.filter.mayContainHash(xxh3.Hash(key)), err
+}
+
 func (s *fileSource) seek(key []byte, revision int64, current *entry) (isValid bool, err error) {
-	if s.index == nil {
-		if s.index, err = s.loadIndex(); err != nil {
-			return false, err
-		}
+	if s.index, err = s.loadIndex(); err != nil {
+		return false, err
 	}
 	blockIndex := s.index.findBlock(key, revision)
 	if blockIndex == len(s.index.blocks) {

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math/bits"
 	"sync"
@@ -8,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"github.com/muralto/cutline/internal/checkpoint"
+	"github.com/muralto/cutline/internal/codec"
 	"github.com/muralto/cutline/internal/record"
 )
 
@@ -21,11 +23,14 @@ func (h *History) writeFile(content description, sources []source) (checkpoint.F
 	defer file.Abort()
 	writer := tableWriterPool.Get().(*tableWriter)
 	defer tableWriterPool.Put(writer)
-	writer.block, writer.index = writer.block[:0], writer.index[:0]
+	writer.block, writer.blockEntries, writer.keyHashes = writer.block[:0], writer.blockEntries[:0], writer.keyHashes[:0]
 	selected := selection{keys: h.config.Range, position: content.revision, isNewestOnly: content.isBase}
 	err = mergeSources(sources, selected, func(current *entry) (bool, error) {
 		if content.isBase && record.IsTombstone(current.body) {
 			return true, nil
+		}
+		if !content.isBase && (len(writer.keyHashes) == 0 || !bytes.Equal(current.key, writer.lastKey)) {
+			writer.keyHashes = append(writer.keyHashes, xxh3.Hash(current.key))
 		}
 		if writer.appendEntry(current); len(writer.block) < h.config.BlockBytes {
 			return true, nil
@@ -39,6 +44,8 @@ func (h *History) writeFile(content description, sources []source) (checkpoint.F
 		err = writer.writeBlock(file)
 	}
 	if err == nil {
+		writer.filter = buildFilter(writer.filter, writer.keyHashes)
+		writer.index = append(codec.AppendBytes(writer.index[:0], writer.filter), writer.blockEntries...)
 		_, err = file.Write(writer.index)
 	}
 	if err != nil {
@@ -50,7 +57,11 @@ func (h *History) writeFile(content description, sources []source) (checkpoint.F
 
 // tableWriter encodes the blocks and the index of a file.
 type tableWriter struct {
-	block, index []byte
+	block []byte
+	// index is built from the three fields that follow it.
+	index, blockEntries []byte
+	keyHashes           []uint64
+	filter              keyFilter
 	// lastKey and lastRevision are those of the last entry of block.
 	lastKey      []byte
 	lastRevision int64
@@ -74,7 +85,7 @@ func (w *tableWriter) writeBlock(file *checkpoint.FileWriter) error {
 	if len(w.block) == 0 {
 		return nil
 	}
-	w.index = appendIndexEntry(w.index, w.lastKey, w.lastRevision, len(w.block), xxh3.Hash(w.block))
+	w.blockEntries = appendIndexEntry(w.blockEntries, w.lastKey, w.lastRevision, len(w.block), xxh3.Hash(w.block))
 	_, err := file.Write(w.block)
 	w.block = w.block[:0]
 	return err
