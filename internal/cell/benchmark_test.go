@@ -43,6 +43,8 @@ func appendBenchmarkKey(buffer []byte, number int) []byte {
 // benchmarkNode holds the cells of a node. Loaded keys have even numbers.
 type benchmarkNode struct {
 	cells       []*Cell
+	observers   []Observer
+	memory      *arena.Arena
 	keysPerCell int
 	random      *rand.Rand
 	values      [][]byte
@@ -52,16 +54,16 @@ type benchmarkNode struct {
 }
 
 func newBenchmarkNode(b *testing.B, keysPerCell int, valueBytes, sigma float64) *benchmarkNode {
-	node := &benchmarkNode{keysPerCell: keysPerCell, random: rand.New(rand.NewPCG(1, 1)), now: 1 << 50}
+	node := &benchmarkNode{keysPerCell: keysPerCell, random: rand.New(rand.NewPCG(1, 1)), now: 1 << 50, memory: new(arena.Arena)}
 	node.operation.RequestId = make([]byte, cutlinev1.RequestIDBytes)
 	content := make([]byte, 8192)
 	for range 4096 {
 		node.values = append(node.values, content[:min(int(valueBytes*math.Exp(sigma*node.random.NormFloat64())), len(content))])
 	}
-	memory, start := new(arena.Arena), getCPUTime()
+	start := getCPUTime()
 	row := record.Record{Version: 1}
 	for range benchmarkCellCount {
-		loaded, err := Restore((&State{}).Encode(), node.random.Uint64(), memory)
+		loaded, err := Restore((&State{}).Encode(), node.random.Uint64(), node.memory)
 		if err != nil {
 			b.Fatal(err)
 		}
@@ -70,9 +72,9 @@ func newBenchmarkNode(b *testing.B, keysPerCell int, valueBytes, sigma float64) 
 			loaded.LoadRecord(&row)
 			node.liveBytes += int64(len(row.Key) + len(row.Value))
 		}
-		node.cells = append(node.cells, loaded)
+		node.cells, node.observers = append(node.cells, loaded), append(node.observers, discardingObserver{})
 	}
-	b.Logf("load: %d CPU ns per key", int(getCPUTime()-start)/(benchmarkCellCount*keysPerCell))
+	b.Logf("load: %d CPU ns per key", int(getCPUTime()-start)/max(benchmarkCellCount*keysPerCell, 1))
 	return node
 }
 
@@ -83,7 +85,7 @@ func (n *benchmarkNode) drawValue() []byte { return n.values[n.random.IntN(len(n
 func (n *benchmarkNode) runWrites(b *testing.B, writesPerEntry, rate int, isPrefetched bool, setWrite func(cellIndex int) (cutlinev1.OperationType, int)) {
 	var (
 		entries    [entriesPerIteration][]byte
-		targets    [entriesPerIteration]*Cell
+		targets    [entriesPerIteration]int
 		prefetcher table.Prefetcher
 	)
 	b.ReportAllocs()
@@ -92,7 +94,7 @@ func (n *benchmarkNode) runWrites(b *testing.B, writesPerEntry, rate int, isPref
 		for index := range entries {
 			cellIndex := n.random.IntN(len(n.cells))
 			n.now += int64(writesPerEntry * 1_000_000 / rate)
-			targets[index], entries[index] = n.cells[cellIndex], AppendEntryHeader(entries[index][:0], n.now)
+			targets[index], entries[index] = cellIndex, AppendEntryHeader(entries[index][:0], n.now)
 			for range writesPerEntry {
 				write := &n.operation
 				operationType, number := setWrite(cellIndex)
@@ -103,12 +105,12 @@ func (n *benchmarkNode) runWrites(b *testing.B, writesPerEntry, rate int, isPref
 		}
 		if isPrefetched {
 			for index, target := range targets {
-				target.PrefetchEntry(&prefetcher, entries[index])
+				n.cells[target].PrefetchEntry(&prefetcher, entries[index])
 			}
 			prefetcher.LoadBatch()
 		}
 		for index, target := range targets {
-			if err := target.Apply(entries[index], discardingObserver{}); err != nil {
+			if err := n.cells[target].Apply(entries[index], n.observers[target]); err != nil {
 				b.Fatal(err)
 			}
 		}
@@ -146,19 +148,23 @@ func BenchmarkLargeNode(b *testing.B) {
 		elapsed, statistics.HeapObjects, float64(statistics.HeapAlloc)/float64(node.liveBytes))
 }
 
+// newSkewedPuts returns a setWrite function of puts with a Zipf distribution.
+func (n *benchmarkNode) newSkewedPuts() func(int) (cutlinev1.OperationType, int) {
+	skew := rand.NewZipf(n.random, 1.01, 1, uint64(n.keysPerCell-1))
+	numbers := make([]int32, 1<<20)
+	for index := range numbers {
+		numbers[index] = int32(2 * (int(skew.Uint64()) * 7919 % n.keysPerCell))
+	}
+	writeCount := 0
+	return func(int) (cutlinev1.OperationType, int) {
+		writeCount++
+		return put, int(numbers[writeCount%len(numbers)])
+	}
+}
+
 // BenchmarkSaturatedNode has 1M keys with skewed puts of 128 bytes, in large entries.
 func BenchmarkSaturatedNode(b *testing.B) {
 	node := newBenchmarkNode(b, 10_400, 128, 0)
-	skew := rand.NewZipf(node.random, 1.01, 1, uint64(node.keysPerCell-1))
-	numbers := make([]int32, 1<<20)
-	for index := range numbers {
-		numbers[index] = int32(2 * (int(skew.Uint64()) * 7919 % node.keysPerCell))
-	}
-	writeCount := 0
-	b.Run("put", func(b *testing.B) {
-		node.runWrites(b, 64, 1_000_000, true, func(int) (cutlinev1.OperationType, int) {
-			writeCount++
-			return put, int(numbers[writeCount%len(numbers)])
-		})
-	})
+	setWrite := node.newSkewedPuts()
+	b.Run("put", func(b *testing.B) { node.runWrites(b, 64, 1_000_000, true, setWrite) })
 }

@@ -3,6 +3,7 @@ package cell
 import (
 	"bytes"
 	"fmt"
+	"io"
 
 	"github.com/muralto/cutline/internal/arena"
 	"github.com/muralto/cutline/internal/codec"
@@ -12,8 +13,8 @@ import (
 
 const (
 	stateFormatVersion = 1
-	// typicalResultBytes is the usual encoded size of a retry result.
-	typicalResultBytes = 26
+	// writeBatchBytes is the size from which WriteTo writes its buffer.
+	writeBatchBytes = 16 << 10
 )
 
 // State is everything that a cell holds besides its records. It is immutable until
@@ -40,16 +41,29 @@ func (s *State) Release() {
 
 // Encode returns the input of Restore. Equal logs give equal encodings.
 func (s *State) Encode() []byte {
-	resultCount := 0
-	for index := range s.results {
-		resultCount += s.results[index].results.GetLength()
+	var encoded bytes.Buffer
+	_, _ = s.WriteTo(&encoded) // A bytes.Buffer never fails.
+	return encoded.Bytes()
+}
+
+// WriteTo writes the result of Encode to writer, in small parts.
+func (s *State) WriteTo(writer io.Writer) (writtenBytes int64, err error) {
+	buffer := []byte{stateFormatVersion}
+	writeBuffer := func() error {
+		size, err := writer.Write(buffer)
+		writtenBytes, buffer = writtenBytes+int64(size), buffer[:0]
+		return err
 	}
-	buffer := append(make([]byte, 0, resultCount*typicalResultBytes), stateFormatVersion)
 	buffer = codec.AppendBytes(codec.AppendBytes(buffer, s.Range.Start), s.Range.End)
 	buffer = codec.AppendInt(buffer, s.Revision)
 	var previousDeadline, previousRevision int64
 	for _, log := range s.results {
 		for index := range log.results.GetLength() {
+			if len(buffer) >= writeBatchBytes {
+				if err := writeBuffer(); err != nil {
+					return writtenBytes, err
+				}
+			}
 			result := log.results.GetElement(index)
 			deadline := log.bucket.number<<bucketBits | int64(result.deadlineOffset)
 			buffer = codec.AppendUint(append(buffer, result.id[:]...), uint64(result.code))
@@ -59,7 +73,8 @@ func (s *State) Encode() []byte {
 			previousDeadline, previousRevision = deadline, result.revision
 		}
 	}
-	return buffer
+	err = writeBuffer()
+	return writtenBytes, err
 }
 
 // Restore returns a cell with an encoded State and no records; the caller adds

@@ -233,6 +233,16 @@ func (s *Store) releaseFiles(files []File) {
 	}
 }
 
+// DiscardFiles deletes finished files that were never passed to Update.
+func (s *Store) DiscardFiles(files []File) {
+	s.mutex.Lock()
+	for _, file := range files {
+		s.referenceCounts[file.Number]++
+	}
+	s.mutex.Unlock()
+	s.releaseFiles(files)
+}
+
 // removeFile deletes a file that no manifest lists. A failure only costs space
 // until the next Open.
 func (s *Store) removeFile(number uint64) {

@@ -43,6 +43,23 @@ func (v *Version) ReadFileAt(number uint64, buffer []byte, offset int64) error {
 	return reader.ReadAt(buffer, offset)
 }
 
+// ReadFile returns a whole file. A checksum mismatch wraps codec.ErrCorrupt.
+func (v *Version) ReadFile(number uint64) ([]byte, error) {
+	reader, err := v.OpenFile(number)
+	if err != nil {
+		return nil, err
+	}
+	defer reader.Close()
+	content := make([]byte, reader.file.Size)
+	if err := reader.ReadAt(content, 0); err != nil {
+		return nil, err
+	}
+	if err := v.store.compareChecksum(reader.file, xxh3.Hash(content)); err != nil {
+		return nil, err
+	}
+	return content, nil
+}
+
 // VerifyFile reads a whole file. A checksum mismatch wraps codec.ErrCorrupt.
 func (v *Version) VerifyFile(number uint64) error {
 	reader, err := v.OpenFile(number)

@@ -3,6 +3,7 @@ package history
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -68,7 +69,7 @@ func (c *benchmarkCell) writeSkewed(count int) {
 }
 
 func (c *benchmarkCell) flush(b *testing.B) {
-	requireSuccess(b, c.history.StartFlush(c.version.Revision).Run(checkpoint.Metadata{}, nil))
+	requireSuccess(b, c.history.StartFlush(c.version.Revision).Run(checkpoint.Metadata{}, strings.NewReader("")))
 }
 
 func (c *benchmarkCell) countRows(b *testing.B, keys keyspace.Range, limit int) (rowCount int) {

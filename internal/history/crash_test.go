@@ -14,10 +14,16 @@ import (
 // The simulated disk reorders unsynced directory operations. A process that is killed
 // leaves some behind, so a power loss follows its successor's recovery.
 func TestRestartAfterKillThenPowerLoss(t *testing.T) {
+	checkRestartAfterCrashes(t, Config{MinBaseIntervalBytes: 2000})
+	// These limits add frequent bases and state files.
+	checkRestartAfterCrashes(t, Config{MinBaseIntervalBytes: 100, MaxInlineStateBytes: 1})
+}
+
+func checkRestartAfterCrashes(t *testing.T, config Config) {
 	for _, kind := range []environment.CrashKind{environment.CrashKill, environment.CrashPowerLoss} {
 		for operationCount := 1; operationCount <= 150; operationCount++ {
 			disk := environment.NewDisk(uint64(operationCount))
-			h := newHarness(t, disk.Mount(), Config{MinBaseIntervalBytes: 2000})
+			h := newHarness(t, disk.Mount(), config)
 			disk.ArmCrash(operationCount, kind)
 			var (
 				err   error

@@ -2,6 +2,7 @@ package history
 
 import (
 	"fmt"
+	"io"
 	"slices"
 
 	"github.com/muralto/cutline/internal/checkpoint"
@@ -47,7 +48,7 @@ func (h *History) retainSealedThrough(revision int64) []segment {
 
 // Run writes the delta, then stores it atomically with metadata and the caller's
 // state. After an error the versions stay in memory, and the next flush covers them.
-func (f *Flush) Run(metadata checkpoint.Metadata, state []byte) error {
+func (f *Flush) Run(metadata checkpoint.Metadata, state io.WriterTo) error {
 	h := f.history
 	h.flushMutex.Lock()
 	defer h.flushMutex.Unlock()
@@ -62,20 +63,24 @@ func (f *Flush) Run(metadata checkpoint.Metadata, state []byte) error {
 		return err
 	}
 	next := progress{headRevision: previous.headRevision, flushedRevision: f.revision}
-	var files []checkpoint.File
+	inlineState, files, err := h.writeState(state)
+	if err != nil {
+		return fmt.Errorf("write the state at revision %d: %w", f.revision, err)
+	}
 	if segments := selectSegmentsAfter(captured, previous.headRevision); len(segments) > 0 {
 		next.headRevision = segments[len(segments)-1].lastRevision
 		delta := description{afterRevision: previous.headRevision, revision: next.headRevision}
 		file, err := h.writeFile(delta, listSegmentSources(segments))
 		if err != nil {
+			h.config.Store.DiscardFiles(files)
 			return fmt.Errorf("flush through revision %d: %w", f.revision, err)
 		}
 		files = append(files, file)
 	}
-	err := h.updateManifest(func(manifest *checkpoint.Manifest) {
+	err = h.updateManifest(func(manifest *checkpoint.Manifest) {
 		manifest.Metadata = metadata
-		manifest.State = next.encodeState(state)
-		manifest.Files = append(manifest.Files, files...)
+		manifest.State = next.encodeState(inlineState)
+		manifest.Files = append(slices.DeleteFunc(manifest.Files, isStateFile), files...)
 	})
 	if err != nil {
 		return fmt.Errorf("flush through revision %d: %w", f.revision, err)

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-	"strconv"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -56,6 +56,8 @@ func readRows(view *View, keys keyspace.Range, position int64) (rows []string, e
 	return rows, err
 }
 
+func formatState(revision int64) string { return fmt.Sprint("revision ", revision) }
+
 // harness applies each write to a History and to the model.
 type harness struct {
 	testing.TB
@@ -66,7 +68,7 @@ type harness struct {
 }
 
 func newHarness(t testing.TB, fileSystem vfs.FS, config Config) *harness {
-	_, err := checkpoint.Create(fileSystem, storePath, checkpoint.Manifest{State: NewInitialState([]byte("0"))})
+	_, err := checkpoint.Create(fileSystem, storePath, checkpoint.Manifest{State: NewInitialState([]byte(formatState(0)))})
 	requireSuccess(t, err)
 	h := &harness{TB: t, config: config}
 	h.reopen(fileSystem)
@@ -83,7 +85,9 @@ func (h *harness) reopen(fileSystem vfs.FS) {
 	h.history, err = Open(h.config)
 	requireSuccess(h, err)
 	flushedRevision, index := h.history.GetFlushedRevision(), h.getManifest().Index
-	if state := string(h.history.GetState()); state != strconv.FormatInt(flushedRevision, 10) || index != uint64(flushedRevision) {
+	state, err := h.history.ReadState()
+	requireSuccess(h, err)
+	if string(state) != formatState(flushedRevision) || len(state) != h.history.GetStateBytes() || index != uint64(flushedRevision) {
 		h.Fatalf("state %q and index %d differ from the flushed revision %d", state, index, flushedRevision)
 	}
 	var rows []string
@@ -122,7 +126,7 @@ func (h *harness) write(key, value string) {
 func (h *harness) startFlush() func() error {
 	flush, revision := h.history.StartFlush(h.revision), h.revision
 	return func() error {
-		return flush.Run(checkpoint.Metadata{Index: uint64(revision)}, strconv.AppendInt(nil, revision, 10))
+		return flush.Run(checkpoint.Metadata{Index: uint64(revision)}, strings.NewReader(formatState(revision)))
 	}
 }
 

@@ -47,6 +47,9 @@ type Config struct {
 	MinBaseIntervalBytes int64
 	// BlockBytes is the size of the data blocks of new files. 0 selects 16 KiB.
 	BlockBytes int
+	// MaxInlineStateBytes is the largest caller's state that a flush stores in the
+	// manifest. 0 selects 64 KiB.
+	MaxInlineStateBytes int
 }
 
 // History is the history of one cell.
@@ -79,6 +82,7 @@ type History struct {
 func Open(config Config) (*History, error) {
 	config.MinBaseIntervalBytes = cmp.Or(config.MinBaseIntervalBytes, 4<<20)
 	config.BlockBytes = cmp.Or(config.BlockBytes, 16<<10)
+	config.MaxInlineStateBytes = cmp.Or(config.MaxInlineStateBytes, 64<<10)
 	if config.Memory == nil {
 		config.Memory = new(arena.Arena)
 	}
@@ -99,10 +103,6 @@ func Open(config Config) (*History, error) {
 	history.layout.Store(files)
 	return history, nil
 }
-
-// GetState returns the caller's state as of the last successful flush. The result
-// must not be modified.
-func (h *History) GetState() []byte { return h.layout.Load().callerState }
 
 // GetFlushedRevision returns the revision through which the files are complete.
 func (h *History) GetFlushedRevision() int64 { return h.layout.Load().flushedRevision }

@@ -60,8 +60,10 @@ func decodeDescription(encoded []byte) (description, error) {
 // layout is a decoded manifest. It is immutable, and does not keep files on disk.
 type layout struct {
 	progress
-	manifest    *checkpoint.Manifest
-	callerState []byte
+	manifest *checkpoint.Manifest
+	// The caller's state is stateFile if that is not nil, and otherwise inlineState.
+	inlineState []byte
+	stateFile   *checkpoint.File
 	// bases and deltas are sorted by revision.
 	bases, deltas []*tableFile
 }
@@ -78,7 +80,7 @@ func decodeLayout(manifest *checkpoint.Manifest, previous *layout) (*layout, err
 	}
 	decoded := &layout{
 		progress: progress{headRevision: reader.ReadInt(), flushedRevision: reader.ReadInt()},
-		manifest: manifest, callerState: reader.ReadRest(),
+		manifest: manifest, inlineState: reader.ReadRest(),
 	}
 	if err := reader.Err(); err != nil {
 		return nil, fmt.Errorf("decode history state: %w", err)
@@ -87,7 +89,11 @@ func decodeLayout(manifest *checkpoint.Manifest, previous *layout) (*layout, err
 	for _, file := range slices.Concat(previous.bases, previous.deltas) {
 		knownFiles[file.number] = file
 	}
-	for _, listed := range manifest.Files {
+	for index, listed := range manifest.Files {
+		if isStateFile(listed) {
+			decoded.stateFile = &manifest.Files[index]
+			continue
+		}
 		file := knownFiles[listed.Number]
 		if file == nil {
 			content, err := decodeDescription(listed.Description)

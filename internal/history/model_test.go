@@ -159,6 +159,7 @@ func TestAgainstModel(t *testing.T) {
 			t.Parallel()
 			s := &scenario{random: rand.New(rand.NewPCG(seed, 0)), memory: vfs.NewCrashableMem()}
 			config := Config{MinBaseIntervalBytes: 1 << (3 * s.random.IntN(8)), BlockBytes: 128 << s.random.IntN(6)}
+			config.MaxInlineStateBytes = int(seed % 2) // 1 puts every state in a file.
 			if seed%3 == 0 {
 				config.Range = keyspace.Range{Start: []byte("ka"), End: []byte("kb\xff")}
 			}

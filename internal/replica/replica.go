@@ -73,11 +73,17 @@ func (m *Manager) loadReplica(group raftGroup, store *checkpoint.Store) (*replic
 	// The seed is reproducible in a simulation, and otherwise unknown to clients.
 	random := rand.New(rand.NewPCG(uint64(group.GetID()), uint64(m.config.Clock.GetElapsed())))
 	// The files of a cell hold only its own keys, so its history needs no bounds.
-	versions, err := history.Open(history.Config{Store: store, Memory: m.memory, MinBaseIntervalBytes: int64(m.config.FlushBytes / 4)})
+	versions, err := history.Open(history.Config{
+		Store: store, Memory: m.memory, MinBaseIntervalBytes: int64(m.config.FlushBytes / 4), MaxInlineStateBytes: m.config.FlushBytes / 64,
+	})
 	if err != nil {
 		return nil, err
 	}
-	restored, err := cell.Restore(versions.GetState(), random.Uint64(), m.memory)
+	state, err := versions.ReadState()
+	if err != nil {
+		return nil, err
+	}
+	restored, err := cell.Restore(state, random.Uint64(), m.memory)
 	if err != nil {
 		return nil, err
 	}

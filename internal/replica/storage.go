@@ -36,7 +36,7 @@ type maintenanceSchedule struct {
 
 // getFlushBytes returns the nominal size of a flush. Each checkpoint rewrites all
 // retry results, so a cell with very many of them flushes less often.
-func (r *replica) getFlushBytes() int { return max(r.config.FlushBytes, len(r.history.GetState())) }
+func (r *replica) getFlushBytes() int { return max(r.config.FlushBytes, r.history.GetStateBytes()) }
 
 func (r *replica) scheduleFlush(spread float64) {
 	fraction := 1 - spread*r.random.Float64()
@@ -57,9 +57,9 @@ func (r *replica) Checkpoint(metadata checkpoint.Metadata, done func(error)) {
 	flush := r.history.StartFlush(state.Revision)
 	r.scheduleFlush(flushSpread)
 	r.config.FlushWorkers.Post(func() {
-		encoded := state.Encode()
+		err := flush.Run(metadata, state)
 		state.Release()
-		done(flush.Run(metadata, encoded))
+		done(err)
 	})
 }
 
