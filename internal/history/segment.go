@@ -27,6 +27,7 @@ const (
 	prefetchDistance   = 8
 	keyPrefetchBytes   = cpucache.LineBytes
 	entryPrefetchBytes = 4 * cpucache.LineBytes
+	scanAheadBytes     = 2 << 10
 )
 
 // segment holds the versions between two calls of StartFlush, in append order. Only
@@ -34,8 +35,7 @@ const (
 // goroutine may read while it holds a reference to storage. The loop never sorts:
 // readers build the index on demand.
 type segment struct {
-	fullChunks   [][]byte
-	lastChunk    []byte
+	chunkList
 	size         int
 	lastRevision int64
 	// index and storage are shared by all copies.
@@ -100,33 +100,45 @@ func (s *segment) addChunk(minSize int, memory *arena.Arena) {
 // the low ones. A later entry has a higher address.
 type address uint64
 
-type chunkList [][]byte
+// chunkList is an immutable prefix of the chunks of a segment.
+type chunkList struct {
+	fullChunks [][]byte
+	lastChunk  []byte
+}
 
-func (c chunkList) getKey(location address) []byte {
-	encoded := c[location>>32][uint32(location):]
+// getBytes returns the rest of a chunk from location.
+func (c *chunkList) getBytes(location address) []byte {
+	if index := int(location >> 32); index < len(c.fullChunks) {
+		return c.fullChunks[index][uint32(location):]
+	}
+	return c.lastChunk[uint32(location):]
+}
+
+func (c *chunkList) getKey(location address) []byte {
+	encoded := c.getBytes(location)
 	return encoded[entryHeaderBytes:][:binary.LittleEndian.Uint32(encoded)]
 }
 
-func (c chunkList) getEntry(location address) entry {
-	encoded := c[location>>32][uint32(location):]
+func (c *chunkList) getEntry(location address) entry {
+	encoded := c.getBytes(location)
 	bodyStart := entryHeaderBytes + binary.LittleEndian.Uint32(encoded)
 	body := encoded[bodyStart:][:binary.LittleEndian.Uint32(encoded[4:])]
 	return entry{key: encoded[entryHeaderBytes:bodyStart:bodyStart], revision: record.GetRevision(body), body: body}
 }
 
-func (c chunkList) prefetchEntry(location address, maxBytes uintptr) {
-	cpucache.PrefetchSlice(c[location>>32][uint32(location):], maxBytes)
+func (c *chunkList) prefetchEntry(location address, maxBytes uintptr) {
+	cpucache.PrefetchSlice(c.getBytes(location), maxBytes)
 }
 
 // compare orders entries by key, then the later one first.
-func (c chunkList) compare(a, b address) int {
+func (c *chunkList) compare(a, b address) int {
 	if order := bytes.Compare(c.getKey(a), c.getKey(b)); order != 0 {
 		return order
 	}
 	return cmp.Compare(b, a)
 }
 
-func (c chunkList) mergeRuns(a, b []address) []address {
+func (c *chunkList) mergeRuns(a, b []address) []address {
 	merged := make([]address, 0, len(a)+len(b))
 	for len(a) > 0 && len(b) > 0 {
 		if c.compare(a[0], b[0]) < 0 {
@@ -152,27 +164,25 @@ type segmentIndex struct {
 
 // extend indexes the entries of prefix that are not yet in a run.
 func (i *segmentIndex) extend(prefix segment) {
-	chunks := chunkList(append(slices.Clip(prefix.fullChunks), prefix.lastChunk))
+	chunks := &prefix.chunkList
 	entries := sorterPool.Get().(*sorter)
 	defer sorterPool.Put(entries)
 	entries.items = entries.items[:0]
-	for chunkIndex := max(len(i.chunks)-1, 0); chunkIndex < len(chunks); chunkIndex++ {
-		offset := 0
-		if chunkIndex < len(i.chunks) {
-			offset = len(i.chunks[chunkIndex])
-		}
-		for offset < len(chunks[chunkIndex]) {
-			location := address(chunkIndex)<<32 | address(offset)
+	location := address(len(i.chunks.fullChunks))<<32 | address(len(i.chunks.lastChunk))
+	for ; int(location>>32) <= len(chunks.fullChunks); location = (location>>32 + 1) << 32 {
+		for remaining := chunks.getBytes(location); len(remaining) > 0; {
+			// Entries are chained by their lengths, so the processor cannot read ahead.
+			cpucache.PrefetchSlice(remaining[min(len(remaining), scanAheadBytes):], entryPrefetchBytes)
 			entries.items = append(entries.items, sortItem{location: location})
-			current := chunks.getEntry(location)
-			offset += entryHeaderBytes + len(current.key) + len(current.body)
+			size := entryHeaderBytes + binary.LittleEndian.Uint32(remaining) + binary.LittleEndian.Uint32(remaining[4:])
+			location, remaining = location+address(size), remaining[size:]
 		}
 	}
 	run, runs := entries.sortRun(chunks), i.runs
 	for len(runs) > 0 && len(runs[len(runs)-1]) <= 2*len(run) {
 		run, runs = chunks.mergeRuns(runs[len(runs)-1], run), runs[:len(runs)-1]
 	}
-	i.size, i.chunks, i.runs = prefix.size, chunks, append(slices.Clip(runs), run)
+	i.size, i.chunks, i.runs = prefix.size, *chunks, append(slices.Clip(runs), run)
 }
 
 // listSegmentSources returns the runs of segments, oldest first. They may include

@@ -27,7 +27,7 @@ var sorterPool = sync.Pool{New: func() any { return new(sorter) }}
 
 // sortRun returns the locations of s.items, which must be ascending, ordered by key and
 // then the later one first.
-func (s *sorter) sortRun(chunks chunkList) []address {
+func (s *sorter) sortRun(chunks *chunkList) []address {
 	slices.Reverse(s.items)
 	s.scratch = slices.Grow(s.scratch[:0], len(s.items))
 	s.sortItems(chunks, s.items, 0)
@@ -41,7 +41,7 @@ func (s *sorter) sortRun(chunks chunkList) []address {
 // sortItems stably sorts items, whose locations descend and whose keys share their first
 // depth bytes. It sorts by the bytes that follow the common prefix, which avoids a cache
 // miss per comparison, and then sorts each group of ties likewise.
-func (s *sorter) sortItems(chunks chunkList, items []sortItem, depth int) {
+func (s *sorter) sortItems(chunks *chunkList, items []sortItem, depth int) {
 	prefix := chunks.getKey(items[0].location)[depth:]
 	for index := 0; index < len(items) && len(prefix) > 0; index++ {
 		if index+prefetchDistance < len(items) {
