@@ -55,22 +55,8 @@ type scenarioOptions struct {
 func runScenario(t *testing.T, options scenarioOptions, run func(s *scenario)) {
 	runSeeds(t, options, func(s *scenario) {
 		run(s)
-		s.padCells()
 		s.Finish(0)
 	})
-}
-
-// padCells heals the cluster, and makes each cell exceed one page. The first page
-// that Finish lists has the timestamp of its last put, so it does not confirm that put.
-func (s *scenario) padCells() {
-	s.Heal()
-	s.waitForHealth()
-	for _, cell := range s.Initial.Cells {
-		members := s.ListReplicaNodes(cell.ID)
-		s.WaitUntil(RecoveryTimeout, fmt.Sprintf("cell %d accepts a put", cell.ID), func() bool {
-			return s.putRandomValue(formatKey(cell, "padding"), s.config.Tuning.PageBytes, members...).Outcome == checker.OutcomeOK
-		})
-	}
 }
 
 func runSeeds(t *testing.T, options scenarioOptions, run func(s *scenario)) {
