@@ -114,6 +114,12 @@ func (g *Group) isReadyToLead() bool {
 	return g.canLead() && g.hasLiveQuorum() && g.hardState.Commit <= g.applied.index+maxLagEntries
 }
 
+// IsLogAtLeast reports whether the log of g is as up to date as that of other, which
+// Raft requires for a vote. The loops of both must be idle, as in a simulation.
+func (g *Group) IsLogAtLeast(other *Group) bool {
+	return g.getLastEntry().isAtLeast(other.getLastEntry())
+}
+
 func (g *Group) tickFollower(now time.Duration) {
 	g.forgetLostLeader(now)
 	g.campaignIfDue(now)

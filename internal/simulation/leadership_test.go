@@ -3,6 +3,7 @@ package simulation
 import (
 	"flag"
 	"fmt"
+	"math/bits"
 	"slices"
 	"testing"
 	"time"
@@ -135,38 +136,85 @@ func TestStalledDiskLosesLeadership(t *testing.T) {
 	}
 }
 
-// checkLinkFailures blocks the directed links between the replicas of group that
-// the bits of mask select. It requires a stable leader if and only if some replica
-// has two-way links to a majority.
-func (s *scenario) checkLinkFailures(group directory.GroupID, mask uint64) (hasMajority bool) {
-	members := s.ListReplicaNodes(group)
-	isBlocked := func(from, to int) bool {
-		return from != to && mask>>(from*(len(members)-1)+(to-from+len(members))%len(members)-1)&1 != 0
-	}
-	for from := range members {
-		connectedCount := 0
-		for to := range members {
-			s.Network.SetBlocked(members[from].Machine, members[to].Machine, isBlocked(from, to))
-			if !isBlocked(from, to) && !isBlocked(to, from) {
-				connectedCount++
+// linkMask has one bit for each directed link between memberCount replicas.
+type linkMask struct {
+	bits        uint64
+	memberCount int
+}
+
+func (m linkMask) isBlocked(from, to int) bool {
+	return from != to && m.bits>>(from*(m.memberCount-1)+(to-from+m.memberCount)%m.memberCount-1)&1 != 0
+}
+
+// hasCandidate reports whether some replica has two-way links to a majority of
+// replicas for which isSupported holds.
+func (m linkMask) hasCandidate(isSupported func(candidate, voter int) bool) bool {
+	for candidate := range m.memberCount {
+		voteCount := 0
+		for voter := range m.memberCount {
+			if !m.isBlocked(candidate, voter) && !m.isBlocked(voter, candidate) && isSupported(candidate, voter) {
+				voteCount++
 			}
 		}
-		hasMajority = hasMajority || connectedCount > len(members)/2
+		if voteCount > m.memberCount/2 {
+			return true
+		}
+	}
+	return false
+}
+
+// hasConnectedMajority reports whether all links within some majority work.
+func (m linkMask) hasConnectedMajority() bool {
+	for subset := range uint(1) << m.memberCount {
+		isConnected := bits.OnesCount(subset) > m.memberCount/2
+		for from := range m.memberCount {
+			for to := range m.memberCount {
+				isConnected = isConnected && (subset>>from&1 == 0 || subset>>to&1 == 0 || !m.isBlocked(from, to))
+			}
+		}
+		if isConnected {
+			return true
+		}
+	}
+	return false
+}
+
+// checkLinkFailures blocks the directed links between the replicas of group that the
+// bits of mask select. It requires a stable leader if a majority is mutually connected,
+// or if a replica has two-way links to a majority whose logs are not ahead of its own.
+// Otherwise Raft permits no election, and the group must refuse requests.
+func (s *scenario) checkLinkFailures(group directory.GroupID, mask uint64) (hasLeader bool) {
+	members := s.ListReplicaNodes(group)
+	links := linkMask{bits: mask, memberCount: len(members)}
+	for from := range members {
+		for to := range members {
+			s.Network.SetBlocked(members[from].Machine, members[to].Machine, links.isBlocked(from, to))
+		}
 	}
 	s.Logf("link mask %#b", mask)
 	s.Scheduler.RunFor(500 * time.Millisecond)
 	committedCount := s.getCommittedCount(group)
 	hasCommitted := func() bool { return s.getCommittedCount(group) > committedCount }
-	if !hasMajority {
+	if links.hasCandidate(func(_, _ int) bool { return true }) {
+		// A deposed leader can still extend some logs, so the logs are compared at each event.
+		wasElectable := links.hasConnectedMajority()
+		hasLeader = s.Scheduler.RunUntil(failoverTimeout, func() bool {
+			wasElectable = wasElectable || links.hasCandidate(func(candidate, voter int) bool {
+				return members[candidate].GetGroup(group).IsLogAtLeast(members[voter].GetGroup(group))
+			})
+			return hasCommitted()
+		})
+		s.require(hasLeader || !wasElectable, "mask %#b: group %d has an electable replica, but did not commit within %v", mask, group, failoverTimeout)
+	}
+	if !hasLeader {
 		for _, member := range members {
 			read := s.getKey(formatKey(s.cell, "key"), member)
 			duration := time.Duration(read.Return - read.Call)
 			s.require(group == rootID || read.Outcome != checker.OutcomeOK && duration < attemptTimeout, "mask %#b: a get ended as %s after %v", mask, read.Outcome, duration)
 		}
-		s.require(!hasCommitted(), "mask %#b: group %d committed without a connected majority", mask, group)
+		s.require(!hasCommitted(), "mask %#b: group %d committed without an electable replica", mask, group)
 		return false
 	}
-	s.WaitUntil(failoverTimeout, fmt.Sprintf("group %d commits under mask %#b", group, mask), hasCommitted)
 	term := s.GetTerm(group)
 	s.Scheduler.RunFor(3500 * time.Millisecond)
 	committedCount = s.getCommittedCount(group)
@@ -196,15 +244,15 @@ func TestDirectedLinkFailures(t *testing.T) {
 						masks = append(masks, mask)
 					}
 				}
-				majorityCount := 0
+				leaderCount := 0
 				for _, mask := range masks {
 					if s.checkLinkFailures(variant.group, mask) {
-						majorityCount++
+						leaderCount++
 					}
 					s.Network.Heal()
 					s.waitForHealth()
 				}
-				s.require(majorityCount > 0, "none of the masks %b leaves a connected majority", masks)
+				s.require(leaderCount > 0, "none of the masks %b leaves an electable replica", masks)
 			})
 		})
 	}
