@@ -27,15 +27,18 @@ type fetch struct {
 	path   string
 	done   func(*checkpoint.Store, error)
 
-	leaseID  uint64
-	imported *checkpoint.Import
+	leaseID uint64
+	// manifest holds the chunks received so far, of manifestSize bytes in total.
+	manifest     []byte
+	manifestSize uint64
+	imported     *checkpoint.Import
 }
 
 // fetchCheckpoint copies a checkpoint of group at or above minIndex into path.
 // done runs on a worker.
 func (h *Host) fetchCheckpoint(source directory.NodeID, group directory.GroupID, minIndex uint64, path string, done func(*checkpoint.Store, error)) {
 	started := &fetch{host: h, source: source, group: group, path: path, done: done}
-	started.call(checkpointCall{operation: operationOpen, minIndex: minIndex}, 1, started.handleManifest)
+	started.call(checkpointCall{operation: operationOpen, minIndex: minIndex}, 1, started.handleLease)
 }
 
 // call sends request, and passes the response to handle on a worker.
@@ -58,10 +61,21 @@ func (f *fetch) call(request checkpointCall, attempt int, handle func([]byte) er
 	})
 }
 
-func (f *fetch) handleManifest(response []byte) error {
+func (f *fetch) handleLease(response []byte) error {
 	reader := codec.NewReader(response)
-	f.leaseID = reader.ReadUint()
-	manifest, err := checkpoint.DecodeManifest(reader.ReadRest())
+	f.leaseID, f.manifestSize = reader.ReadUint(), reader.ReadUint()
+	return f.handleManifestChunk(reader.ReadRest())
+}
+
+func (f *fetch) handleManifestChunk(chunk []byte) error {
+	if len(chunk) == 0 {
+		return fmt.Errorf("the manifest ends after %d of %d bytes", len(f.manifest), f.manifestSize)
+	}
+	if f.manifest = append(f.manifest, chunk...); uint64(len(f.manifest)) < f.manifestSize {
+		f.call(checkpointCall{operation: operationReadManifest, offset: uint64(len(f.manifest))}, 1, f.handleManifestChunk)
+		return nil
+	}
+	manifest, err := checkpoint.DecodeManifest(f.manifest)
 	if err != nil {
 		return err
 	}

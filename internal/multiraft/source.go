@@ -22,13 +22,16 @@ const (
 
 // Operations of a checkpointCall. The values are part of the peer protocol.
 const (
-	// operationOpen leases a checkpoint, and returns the lease ID and the manifest.
+	// operationOpen leases a checkpoint, and returns the lease ID, the size of the
+	// manifest and its first chunk.
 	operationOpen = iota
 	operationRead
 	operationClose
 	// operationVerify closes the lease, and reports that the copy of a file had a
 	// wrong checksum.
 	operationVerify
+	// operationReadManifest returns the chunk of the manifest at offset.
+	operationReadManifest
 )
 
 type checkpointCall struct {
@@ -50,7 +53,7 @@ func decodeCheckpointCall(payload []byte) (checkpointCall, error) {
 		operation: reader.ReadUint(), group: directory.GroupID(reader.ReadUint()), minIndex: reader.ReadUint(),
 		leaseID: reader.ReadUint(), fileNumber: reader.ReadUint(), offset: reader.ReadUint(), size: reader.ReadUint(),
 	}
-	if call.operation > operationVerify || call.size > maxChunkBytes {
+	if call.operation > operationReadManifest || call.size > maxChunkBytes {
 		reader.Fail()
 	}
 	return call, reader.Finish()
@@ -72,6 +75,14 @@ type lease struct {
 	group     *Group
 	version   *checkpoint.Version
 	expiresAt time.Duration
+	// manifest is the encoded version.Manifest. With the retry results of a busy cell,
+	// it can exceed the size limit of a message.
+	manifest []byte
+}
+
+func (l *lease) getManifestChunk(offset uint64) []byte {
+	rest := l.manifest[min(offset, uint64(len(l.manifest))):]
+	return rest[:min(len(rest), maxChunkBytes)]
 }
 
 func (s *checkpointSource) handleCall(from directory.NodeID, payload []byte, respond func([]byte, error)) {
@@ -114,13 +125,14 @@ func (s *checkpointSource) openLease(opened *lease) ([]byte, error) {
 	}
 	s.leaseCount++
 	opened.id = s.host.config.Endpoint.GetStartID() + s.leaseCount
+	opened.manifest = opened.version.Manifest.Encode()
 	s.leases = append(s.leases, opened)
 	return s.describeLease(opened), nil
 }
 
 func (s *checkpointSource) describeLease(held *lease) []byte {
 	held.expiresAt = s.host.config.Clock.GetElapsed() + leaseTimeout
-	return append(codec.AppendUint(nil, held.id), held.version.Manifest.Encode()...)
+	return append(codec.AppendUint(codec.AppendUint(nil, held.id), uint64(len(held.manifest))), held.getManifestChunk(0)...)
 }
 
 func (s *checkpointSource) useLease(call checkpointCall) (chunk []byte, err error) {
@@ -133,6 +145,8 @@ func (s *checkpointSource) useLease(call checkpointCall) (chunk []byte, err erro
 	held := s.leases[index]
 	held.expiresAt = s.host.config.Clock.GetElapsed() + leaseTimeout
 	switch call.operation {
+	case operationReadManifest:
+		return held.getManifestChunk(call.offset), nil
 	case operationRead:
 		chunk = make([]byte, call.size)
 		err = held.version.ReadFileAt(call.fileNumber, chunk, int64(call.offset))
