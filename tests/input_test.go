@@ -85,6 +85,9 @@ func TestInvalidCommands(t *testing.T) {
 			t.Errorf("expected an exit code in %v, a message and no output: %v", testCase.exitCodes, result)
 		}
 	}
+	if result := c.runCommand("cut", "show", "1000000000000", "--timeout", "1s"); !strings.Contains(result.stderr, "not yet published") {
+		t.Errorf("expected a message that the cut is not yet published: %v", result)
+	}
 	requireRow(t, c.runCommand("get", "empty").parseObject(t), "empty", "", emptyRevision)
 	requireRow(t, c.runCommand("get", "text").parseObject(t), "text", "abc", textRevision)
 	requireRow(t, c.runCommand("get", "maximum").parseObject(t), "maximum", fmt.Sprint(int64(math.MaxInt64)), maximumRevision)

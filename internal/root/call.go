@@ -34,7 +34,9 @@ type call struct {
 	tried            []directory.NodeID
 	failedRoundCount int
 	isSent           bool
-	lastErr          *cutlinev1.Error
+	// isPending is set once a replica has answered that the cut is not yet published.
+	isPending bool
+	lastErr   *cutlinev1.Error
 	// fallback is the newest provisional response, or nil.
 	fallback *response
 }
@@ -62,7 +64,13 @@ func (c *call) startAttempt() {
 		return
 	}
 	c.tried, c.isSent = append(c.tried, target), true
-	config.Endpoint.Call(target, peer.MethodRoot, c.request, min(remaining, attemptTimeout), func(encoded []byte, err error) {
+	request := c.request
+	if remaining < attemptTimeout && !c.isPending {
+		// A wait on the replica could outlast the deadline, and the error would not name the cause.
+		request = slices.Clone(request)
+		request[0] |= flagNoWait
+	}
+	config.Endpoint.Call(target, peer.MethodRoot, request, min(remaining, attemptTimeout), func(encoded []byte, err error) {
 		var received *response
 		if err == nil {
 			received, err = decodeResponse(encoded)
@@ -88,7 +96,7 @@ func (c *call) handleResponse(received *response) {
 		c.done(nil, received.err)
 		return
 	case received.isPending:
-		c.tried, c.failedRoundCount, c.lastErr = c.tried[:0], 0, received.err
+		c.tried, c.failedRoundCount, c.lastErr, c.isPending = c.tried[:0], 0, received.err, true
 	case c.lastErr == nil || c.getRemainingTime() > 0: // The deadline explains less than an earlier failure.
 		c.lastErr = received.err
 	}

@@ -33,6 +33,10 @@ func (m *machine) waitForCut(incoming *request, query cut.Query, resume func()) 
 		resume()
 		return
 	}
+	if !incoming.canWait {
+		m.failUnpublished(incoming, m.isCurrent())
+		return
+	}
 	m.waiters = append(m.waiters, waiter{request: incoming, query: query, startedAt: m.getElapsed(), resume: resume})
 }
 
@@ -53,12 +57,16 @@ func (m *machine) expireWaiters() {
 		age := now - waiting.startedAt
 		isExpired := m.isClosed || age >= maxWait || age >= maxStaleWait && !isCurrent
 		if isExpired {
-			waiting.request.response.isPending = isCurrent
-			waiting.request.fail(newUnavailable("the cut is not yet published; the latest cut on node %d is %d",
-				m.service.config.Endpoint.GetNodeID(), m.state.Latest.Number))
+			m.failUnpublished(waiting.request, isCurrent)
 		}
 		return isExpired
 	})
+}
+
+func (m *machine) failUnpublished(incoming *request, isCurrent bool) {
+	incoming.response.isPending = isCurrent
+	incoming.fail(newUnavailable("the cut is not yet published; the latest cut on node %d is %d",
+		m.service.config.Endpoint.GetNodeID(), m.state.Latest.Number))
 }
 
 // cutCallback receives a cut or an error, on the loop.

@@ -173,7 +173,9 @@ func (m *machine) handleRequest(incoming *request) {
 	}
 	incoming.response.leader, incoming.response.rootIndex = m.getReachableLeader(), m.state.Index
 	reader := codec.NewReader(incoming.payload)
-	switch callType, argument := reader.ReadUint(), reader.ReadRest(); callType {
+	header, argument := reader.ReadUint(), reader.ReadRest()
+	incoming.canWait = header&flagNoWait == 0
+	switch callType := header &^ flagNoWait; callType {
 	case callGetCut:
 		m.serveGetCut(incoming, argument)
 	case callListCuts:

@@ -31,6 +31,10 @@ const (
 	callCommit
 )
 
+// flagNoWait, in the first byte of a request, makes a replica fail a request for a
+// future cut at once.
+const flagNoWait = 0x40
+
 // maxWait is how long a replica holds a request for a future cut. The client then
 // asks again, which bounds the life of a request that its caller has abandoned.
 const maxWait = time.Second
@@ -42,7 +46,7 @@ type response struct {
 	rootIndex uint64
 	// isProvisional marks a true answer that another replica may have a newer one for.
 	isProvisional bool
-	// isPending marks the end of maxWait on a replica that is receiving cuts.
+	// isPending marks the end of the wait for a future cut on a replica that is receiving cuts.
 	isPending bool
 	err       *cutlinev1.Error
 	body      []byte
@@ -75,6 +79,7 @@ func decodeResponse(encoded []byte) (*response, error) {
 type request struct {
 	from     directory.NodeID
 	payload  []byte
+	canWait  bool
 	response response
 	send     func(encoded []byte)
 }

@@ -2,6 +2,7 @@ package root
 
 import (
 	"reflect"
+	"strings"
 	"testing"
 	"time"
 
@@ -185,4 +186,19 @@ func FuzzDecodeResponse(f *testing.F) {
 			_, _ = decodeSyncResult(decoded.body)
 		}
 	})
+}
+
+func TestFutureCutIsReportedAsUnpublished(t *testing.T) {
+	c := startCluster(t)
+	c.reportPosition(c.getTime())
+	request := &cutlinev1.GetCutRequest{Selector: &cutlinev1.GetCutRequest_Number{Number: 1 << 40}}
+	for _, timeout := range []time.Duration{3 * testLatency, maxWait / 2, maxWait, attemptTimeout, testTimeout} {
+		startedAt := c.scheduler.GetTime()
+		message := runCall(c, codeUnavailable, func(done func(string, error)) {
+			c.client.GetCut(request, timeout, func(_ *cutlinev1.Cut, err error) { done(cutlinev1.ConvertError(err).GetMessage(), err) })
+		})
+		if duration := c.scheduler.GetTime() - startedAt; duration < timeout || !strings.Contains(message, "not yet published") {
+			t.Errorf("with timeout %v, the call ended after %v with %q", timeout, duration, message)
+		}
+	}
 }
