@@ -41,6 +41,7 @@ Only the sort was measured against its alternative. The other choices come from 
    twice the live data.
 3. A quiet cell never reaches that point, even after deleting everything. It writes a base at the floor once the floor is past
    the old base by a minute, or by the time that the rewrite takes at 64 kB/s (26 minutes for 100 MB).
+   Both are 20 times shorter while the node refuses writes (`bugs/slow-recovery-from-full-disk.md`).
 4. An equally old pin gets its own base, unless it shares one: 100 adjacent pins must not become 100 copies.
 5. Merge 4 or more small deltas of similar size, up to 32 MiB. The 16 MiB deltas of a busy cell are never merged.
 

@@ -45,6 +45,9 @@ type Config struct {
 	// MinBaseIntervalBytes is the least size of the deltas between two consecutive
 	// bases of a busy cell. 0 selects 4 MiB.
 	MinBaseIntervalBytes int64
+	// IsSpaceLow, if set, reports that writes are refused for lack of space. Superseded
+	// versions are then freed sooner, at the cost of more I/O. It runs on any goroutine.
+	IsSpaceLow func() bool
 	// BlockBytes is the size of the data blocks of new files. 0 selects 16 KiB.
 	BlockBytes int
 	// MaxInlineStateBytes is the largest caller's state that a flush stores in the

@@ -1,6 +1,9 @@
 package history
 
-import "slices"
+import (
+	"math"
+	"slices"
+)
 
 const (
 	// A merge has between minMergeInputs and maxOpenFiles deltas, of at most
@@ -13,6 +16,8 @@ const (
 	// long as the rewrite takes at 64 kB/s. That bounds the I/O of a quiet cell.
 	minRewriteAge     = 60_000_000
 	rewriteAgePerByte = 16
+	// lowSpaceAgeFactor shortens both while space is low: to 3 s, and 1.25 MB/s.
+	lowSpaceAgeFactor = 20
 )
 
 // job is one step of maintenance: it merges inputs, if any, into output, and drops
@@ -34,7 +39,11 @@ func (h *History) planJob(files *layout, floor int64, pinned []int64) *job {
 	if deltaBytes >= h.config.MinBaseIntervalBytes && (latest.base == nil || deltaBytes >= latest.base.getBaseIntervalBytes()) {
 		return newBaseJob(latest, files.headRevision)
 	}
-	if next := files.planFloorBase(latest, floor); next != nil {
+	ageFactor := int64(1)
+	if h.config.IsSpaceLow != nil && h.config.IsSpaceLow() {
+		ageFactor = lowSpaceAgeFactor
+	}
+	if next := files.planFloorBase(latest, floor, ageFactor); next != nil {
 		return next
 	}
 	if next := files.planPinBase(floor, pinned); next != nil {
@@ -90,11 +99,11 @@ func (c chain) isWorthRewriting(age int64) bool {
 
 // planFloorBase frees the superseded versions of a cell whose deltas take too long
 // to outgrow its newest base.
-func (l *layout) planFloorBase(latest chain, floor int64) *job {
+func (l *layout) planFloorBase(latest chain, floor, ageFactor int64) *job {
 	if len(latest.deltas) == 0 || latest.deltas[0].revision > floor {
 		return nil
 	}
-	if atFloor, _ := l.findChain(floor); atFloor.isWorthRewriting(floor - atFloor.getBaseRevision()) {
+	if atFloor, _ := l.findChain(floor); atFloor.isWorthRewriting(min(floor-atFloor.getBaseRevision(), math.MaxInt64/ageFactor) * ageFactor) {
 		return newBaseJob(atFloor, min(floor, l.headRevision))
 	}
 	return nil

@@ -39,7 +39,7 @@ type Config struct {
 	FlushWorkers, MergeWorkers, ReadWorkers executor.Executor
 	Logger                                  *slog.Logger
 	// CheckGrowth runs on an event loop before puts and increments are proposed, and
-	// refuses them by returning an error. It may be nil.
+	// refuses them by returning an error. Merge workers call it too. It may be nil.
 	CheckGrowth func() *cutlinev1.Error
 	// A cell flushes its history after about FlushBytes or FlushInterval. A page
 	// ends at PageBytes. Zero values select the defaults.

@@ -75,6 +75,7 @@ func (m *Manager) loadReplica(group raftGroup, store *checkpoint.Store) (*replic
 	// The files of a cell hold only its own keys, so its history needs no bounds.
 	versions, err := history.Open(history.Config{
 		Store: store, Memory: m.memory, MinBaseIntervalBytes: int64(m.config.FlushBytes / 4), MaxInlineStateBytes: m.config.FlushBytes / 64,
+		IsSpaceLow: func() bool { return m.config.CheckGrowth != nil && m.config.CheckGrowth() != nil },
 	})
 	if err != nil {
 		return nil, err

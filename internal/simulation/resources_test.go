@@ -102,8 +102,7 @@ func TestDiskBudget(t *testing.T) {
 			}
 		}
 		deletePins()
-		// A cell rewrites a base that holds deleted rows once the floor is a minute beyond it.
-		s.checkRecoveryByDeletion(writes, time.Minute+2*s.config.Retention)
+		s.checkRecoveryByDeletion(writes, RecoveryTimeout)
 	})
 }
 
@@ -122,22 +121,28 @@ func TestFullDisk(t *testing.T) {
 			s.requireValue(writes[0], leader)
 		})
 	})
-	t.Run("all", func(t *testing.T) {
-		runScenario(t, scenarioOptions{Config: Config{Retention: time.Minute}, seedCount: 2}, func(s *scenario) {
-			write := s.requireAcknowledged(s.putKey(formatKey(s.cell, "key"), s.Nodes...))
-			for _, limited := range s.Nodes {
-				limited.SetDiskCapacity(0)
-			}
-			for range 2 {
-				s.Scheduler.RunFor(failoverTimeout)
-				s.requireGrowthRefused()
-				s.requireValue(write, s.Nodes...)
-				s.requireScan(Target{AsOf: write.Revision}, s.cell.Range, s.Nodes[1])
-				restartNodes(s.Nodes...)
-			}
-			s.require(s.countLogLines("no space left") > 0, "no write failed with ENOSPC")
+	// With the default retention, history expires while the disks are full, so the scan needs a pin.
+	for name, retention := range map[string]time.Duration{"all": time.Minute, "all_during_collection": 0} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, scenarioOptions{Config: Config{Retention: retention}, seedCount: 2}, func(s *scenario) {
+				write := s.requireAcknowledged(s.putKey(formatKey(s.cell, "key"), s.Nodes...))
+				if retention == 0 {
+					s.requireSuccess(s.createPin("kept", Target{AsOf: write.Revision}, s.Nodes...))
+				}
+				for _, limited := range s.Nodes {
+					limited.SetDiskCapacity(0)
+				}
+				for range 2 {
+					s.Scheduler.RunFor(failoverTimeout)
+					s.requireGrowthRefused()
+					s.requireValue(write, s.Nodes...)
+					s.requireScan(Target{AsOf: write.Revision}, s.cell.Range, s.Nodes[1])
+					restartNodes(s.Nodes...)
+				}
+				s.require(s.countLogLines("no space left") > 0, "no write failed with ENOSPC")
+			})
 		})
-	})
+	}
 }
 
 func TestConcurrentSlowScans(t *testing.T) {
