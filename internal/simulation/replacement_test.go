@@ -98,27 +98,38 @@ func (s *scenario) checkDiskLoss(group directory.GroupID, loseDisk diskLoss) {
 func TestDiskIsLostTwiceDuringReplacement(t *testing.T) {
 	t.Parallel()
 	// A replacement adds a learner, removes the lost voter and promotes the learner.
-	for step, name := range []string{"joined", "learner_added", "voter_removed", "learner_promoted"} {
+	// The first two steps can pass before the new node has started.
+	for name, step := range map[string]struct {
+		generation uint32
+		isStarted  bool
+	}{
+		"joined": {1, false}, "started": {1, true}, "learner_added": {2, false}, "learner_started": {2, true},
+		"voter_removed": {3, false}, "learner_promoted": {4, false},
+	} {
 		for groupName, group := range map[string]directory.GroupID{"cell": directory.FirstCellID, "root": rootID} {
 			t.Run(groupName+"/"+name, func(t *testing.T) {
 				runScenario(t, scenarioOptions{meanDelay: 100 * time.Millisecond}, func(s *scenario) {
 					victim, survivors := s.getRoles(group)
 					victim.MayLoseData = true
-					wipeDisk := func() (lostID directory.NodeID) {
-						lostID = victim.GetID()
+					wipeDisk := func() {
 						victim.Kill()
 						victim.Machine.GetDisk().Wipe()
 						victim.Start()
-						return lostID
 					}
-					firstID := wipeDisk()
+					firstID, secondID := victim.GetID(), directory.NodeID(len(s.Nodes)+1)
+					wipeDisk()
 					s.stepUntil(RecoveryTimeout, "the replacement has reached step "+name, func() bool {
-						generation := max(survivors[0].GetGroup(group).GetMembership().Generation, survivors[1].GetGroup(group).GetMembership().Generation)
-						return victim.GetID() != firstID && generation > uint32(step)
+						generation, hasJoined := uint32(0), false
+						for _, survivor := range survivors {
+							generation = max(generation, survivor.GetGroup(group).GetMembership().Generation)
+							hasJoined = hasJoined || survivor.GetRunning().GetDirectory().GetNode(secondID) != nil
+						}
+						return hasJoined && generation == step.generation
 					})
-					secondID := wipeDisk()
+					s.stepUntil(RecoveryTimeout, "the new node has started", func() bool { return !step.isStarted || victim.GetID() == secondID })
+					wipeDisk()
 					s.waitForContainingCut(s.waitForPut(failoverTimeout, formatKey(s.cell, "key"), survivors...), survivors...)
-					s.WaitUntil(RecoveryTimeout, "the second disk has been replaced", func() bool { return victim.GetID() != secondID && s.IsHealthy() })
+					s.WaitUntil(RecoveryTimeout, "the second disk has been replaced", func() bool { return victim.GetID() > secondID && s.IsHealthy() })
 					membership := victim.GetGroup(group).GetMembership()
 					s.require(!membership.HasNode(firstID) && !membership.HasNode(secondID), "membership %v has lost node %d or %d", membership, firstID, secondID)
 					// The new replica must count toward a majority.

@@ -119,10 +119,14 @@ func (s *scenario) countInstalledCheckpoints(receiver *Node, group directory.Gro
 	return s.countLogLines("installed a copied checkpoint", fmt.Sprintf("node=%s group=%d ", receiver.Identity.Name, group))
 }
 
+func isAcknowledgedWrite(operation *checker.Operation) bool {
+	return operation.Outcome == checker.OutcomeOK && operation.Kind != checker.KindGet && operation.Kind != checker.KindList
+}
+
 // countAcknowledgedWrites counts the successful writes that were sent at or after since.
 func (s *scenario) countAcknowledgedWrites(since checker.Timestamp) (count int) {
 	for _, operation := range s.History.Operations {
-		if operation.Call >= since && operation.Outcome == checker.OutcomeOK && operation.Kind != checker.KindGet && operation.Kind != checker.KindList {
+		if operation.Call >= since && isAcknowledgedWrite(operation) {
 			count++
 		}
 	}

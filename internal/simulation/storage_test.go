@@ -99,6 +99,26 @@ func TestCrashAtEveryOperationOfCheckpointInstallation(t *testing.T) {
 	}
 }
 
+// requireWriteWaitsForSync stalls the disks of the replicas that isSlow selects for
+// duration, and requires that one write is acknowledged afterwards and not before.
+func (s *scenario) requireWriteWaitsForSync(duration time.Duration, isSlow func(*Node) bool) {
+	members := s.ListReplicaNodes(s.cell.ID)
+	setStalled := func(isStalled bool) {
+		for _, member := range members {
+			member.SetDiskStalled(isStalled && isSlow(member))
+		}
+	}
+	leader, _ := s.getRoles(s.cell.ID)
+	setStalled(true)
+	var write *checker.Operation
+	s.NewClient("scenario", leader).Put(formatKey(s.cell, "stalled"), func(record *checker.Operation) { write = record })
+	s.Scheduler.RunFor(duration)
+	s.require(write == nil, "a write ended while a majority could not fsync: %+v", write)
+	setStalled(false)
+	s.stepUntil(failoverTimeout, "the write has ended", func() bool { return write != nil })
+	s.requireAcknowledged(write)
+}
+
 func TestClusterLosesPowerWithSlowSync(t *testing.T) {
 	runScenario(t, scenarioOptions{Config: Config{RegionCount: 3, Retention: time.Minute}, seedCount: 2}, func(s *scenario) {
 		const syncDelay = 80 * time.Millisecond
@@ -111,7 +131,9 @@ func TestClusterLosesPowerWithSlowSync(t *testing.T) {
 			}
 			s.Scheduler.RunFor(500 * time.Millisecond)
 			published := s.getLatestCut(s.Nodes...)
-			// Three consecutive writes need two fsyncs from one of the two slow disks.
+			s.requireWriteWaitsForSync(syncDelay, func(member *Node) bool { return (slices.Index(s.Nodes, member)+round)%3 != 0 })
+			// A write can join a batch whose delay has begun, but three consecutive writes need
+			// two fsyncs from one of the two slow disks.
 			var write *checker.Operation
 			startedAt := s.Scheduler.GetTime()
 			for range 3 {
@@ -274,9 +296,12 @@ func TestStalledCheckpointCopyTimesOut(t *testing.T) {
 	})
 }
 
-// No replica can apply the entry, so the cluster cannot recover and the test ends without Finish.
+// No replica can apply the entry, so the cluster cannot recover and Finish runs before it.
 func TestFailedApplyStopsNode(t *testing.T) {
 	runSeeds(t, scenarioOptions{}, func(s *scenario) {
+		s.Finish(0)
+		s.StartLoad(50 * time.Millisecond)
+		s.Scheduler.RunFor(time.Second)
 		leader, _ := s.getRoles(rootID)
 		for _, member := range s.Nodes {
 			member.MayFail = true
@@ -293,7 +318,19 @@ func TestFailedApplyStopsNode(t *testing.T) {
 		s.require(s.getCommittedCount(rootID) == committedCount, "a replica skipped the entry that it cannot apply")
 		s.StopLoad()
 		report := checker.Verify(&s.History, checker.Options{})
-		// Without the root, the last writes reach no cut.
-		s.require(report.ViolationCount == report.Promises[checker.PromiseCutInclusion].ViolationCount, "the history does not pass:\n%s", report)
+		// Without the root, the writes above the newest cut reach none. Nothing else may fail.
+		newest, uncoveredCount := &checker.CutObservation{}, 0
+		for _, cut := range s.History.Cuts {
+			if cut.Outcome == checker.OutcomeOK && cut.Number > newest.Number {
+				newest = cut
+			}
+		}
+		for _, operation := range s.History.Operations {
+			if isAcknowledgedWrite(operation) && operation.Revision > findPosition(newest.Ranges, s.cell) {
+				uncoveredCount++
+			}
+		}
+		s.require(report.ViolationCount == uncoveredCount && report.Promises[checker.PromiseCutInclusion].ViolationCount == uncoveredCount,
+			"expected only %d writes without a cut:\n%s", uncoveredCount, report)
 	})
 }
