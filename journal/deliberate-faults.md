@@ -9,22 +9,22 @@ error, a panic, a timeout, an inconclusive history and a scenario's own assertio
 
 ## Results
 
-All 14 are caught, in about 30 s on 12 cores. The seed is the first that catches the fault, and changes with the code.
+Random seeds catch all 14, in about 30 s on 6 cores; five must also be caught by a scenario. The seed is the first that catches the fault, and changes with the code.
 
 | Fault | Effect | Caught in | Check |
 | --- | --- | --- | --- |
-| `acknowledge_before_fsync` | Raft responses are sent before the WAL has synced | `TestHistoryAfterPowerLossWithQueuedWrites/seed=1` | invariant: one entry per index |
+| `acknowledge_before_fsync` | Raft responses are sent before the WAL has synced | `TestRandomFaults/seed=2` | invariant: an undamaged disk keeps synced data |
 | `skip_wal_fsync` | The WAL never calls fsync | `TestRandomFaults/seed=1` | invariant: an undamaged disk keeps synced data |
 | `report_uncommitted_position` | A leader reports the time of an entry that it has only proposed | `TestRandomFaults/seed=1` | invariant: reports are committed |
-| `skip_read_confirmation` | A leader answers reads without a quorum round | `TestHistoryOfReadsOnResumedLeader/seed=1` | checker: durable |
-| `read_before_read_index_is_applied` | A confirmed read does not wait for apply | `TestRandomFaults/seed=2` | checker: durable |
-| `drop_retry_results_at_apply` | Apply stores no retry result | `TestRandomFaults/seed=1` | checker: linearizable |
-| `drop_retry_results_from_checkpoints` | Checkpoints omit the retry results | `TestRandomFaults/seed=2` | checker: durable |
-| `ignore_witnesses` | A node answers every challenge with a proof | `TestHistoryAfterLossOfMajorityWrites/block_rollback/seed=1` | invariant: one entry per index |
-| `treat_restored_copy_as_restart` | A copied directory is admitted by a majority | `TestHistoryAfterLossOfMajorityWrites/old_copy/seed=1` | invariant: one entry per index |
-| `report_unknown_outcome_as_refused` | The gateway forgets an attempt with an unknown outcome | `TestRandomFaults/seed=9` | checker: linearizable |
+| `skip_read_confirmation` | A leader answers reads without a quorum round | `TestRandomFaults/seed=1` | checker: durable |
+| `read_before_read_index_is_applied` | A confirmed read does not wait for apply | `TestRandomFaults/seed=1` | checker: durable |
+| `drop_retry_results_at_apply` | Apply stores no retry result | `TestRandomFaults/seed=1` | checker: durable |
+| `drop_retry_results_from_checkpoints` | Checkpoints omit the retry results | `TestRandomFaults/seed=6` | checker: linearizable |
+| `ignore_witnesses` | A node answers every challenge with a proof | `TestRandomFaults/seed=1` | invariant: one entry per index |
+| `treat_restored_copy_as_restart` | A copied directory is admitted by a majority | `TestRandomFaults/seed=7` | invariant: one entry per index |
+| `report_unknown_outcome_as_refused` | The gateway forgets an attempt with an unknown outcome | `TestRandomFaults/seed=4` | checker: linearizable |
 | `serve_snapshot_before_apply` | A page is read before its position is applied | `TestRandomFaults/seed=1` | checker: as_of_read |
-| `collect_pinned_history` | Collection ignores pins | `TestHistoryOfPinAfterCollection/seed=1` | checker: retention |
+| `collect_pinned_history` | Collection ignores pins | `TestRandomFaults/seed=1` | checker: retention |
 | `skip_clock_clamping` | Cluster time is never adjusted to the peers | `TestRandomFaults/seed=2` | invariant: revisions follow true time |
 | `ignore_after_revision` | Apply ignores `after_revision` | `TestRandomFaults/seed=2` | checker: causal_order |
 
@@ -33,10 +33,16 @@ refused, often shows first as `linearizable` or `durable`.
 
 ## What random faults missed
 
-With 40 seeds of `TestRandomFaults`, the five faults that now have a scenario produced no violation from the checker or from the
+With 40 seeds of independent faults, five deliberate faults (`acknowledge_before_fsync`, `skip_read_confirmation`,
+`ignore_witnesses`, `treat_restored_copy_as_restart` and `collect_pinned_history`) produced no violation from the checker or from the
 log, report and clock invariants. Each needs a particular coincidence, such as a power loss of a majority between an acknowledgement
-and its fsync, or a read that reaches a resumed leader before its first tick. **Passing seeds therefore say little about these five
-properties.** The scenarios in `internal/simulation/history_test.go` create the coincidences, and leave the verdict to the checks.
+and its fsync, or a read that reaches a resumed leader before its first tick. Passing seeds therefore said little about these five
+properties. The scenarios in `internal/simulation/history_test.go` create the coincidences, and leave the verdict to the checks.
+
+Each random run now has a second phase (`internal/simulation/correlated.go`) that creates them on a random cluster shape, cell and
+replica, with random timing. It follows a complete `Finish`, so the first phase keeps its faults and checks. It starts each fault
+on a healthy cluster, because a block rollback is in the fault model only if the witnesses could save a newer sequence. Correlated
+faults therefore do not overlap with independent ones.
 
 - The final scans retried an expired pin until their timeout. They now pass an expiry to the checker.
 - `ignore_witnesses` at first survived its scenario, because a second mechanism found the rollback: a heartbeat that commits

@@ -68,8 +68,8 @@ var faults = []struct {
 	{"corrupt_disk", 3, func(i *injector, victim *Node) func() { return i.damageDisk(victim, func() { i.corruptFile(victim) }) }},
 }
 
-// RunRandom runs a cluster of a random shape under load and random faults, then
-// finishes it. log may be nil.
+// RunRandom runs a cluster of a random shape under load, first with independent and
+// then with correlated faults, and finishes it after each phase. log may be nil.
 func RunRandom(reporter Reporter, seed uint64, log io.Writer) RunResult {
 	shape := environment.NewScheduler(^seed).NewRandom()
 	config := Config{Seed: seed, Log: log, CellsPerRegion: 2 + shape.IntN(2), Tuning: node.Tuning{
@@ -86,7 +86,7 @@ func RunRandom(reporter Reporter, seed uint64, log io.Writer) RunResult {
 		config.NodesPerRegion, config.ReplicaCount = 5, 5
 	}
 	c := StartCluster(reporter, config)
-	c.StartLoad(25 * time.Millisecond)
+	c.StartLoad(randomLoadDelay)
 	i := &injector{Cluster: c, counts: make(map[string]int), copies: make(map[*Node]*environment.Snapshot)}
 	// The first seconds have no faults, so that each type of request succeeds.
 	c.Scheduler.RunFor(2 * time.Second)
@@ -101,10 +101,15 @@ func RunRandom(reporter Reporter, seed uint64, log io.Writer) RunResult {
 	c.WaitUntil(RecoveryTimeout, "the cluster has recovered", c.IsHealthy)
 	c.WaitUntil(RecoveryTimeout, "a pin exists", func() bool { return len(c.workload.pins) > 0 })
 	c.Scheduler.RunFor(2 * time.Second)
+	c.Finish(1)
+	i.runCorrelatedFaults()
 	return RunResult{Report: c.Finish(1), OperationCount: len(c.History.Operations), FaultCounts: i.counts, TraceHash: c.Scheduler.GetTraceHash()}
 }
 
-const maxFaultDuration = 4 * time.Second
+const (
+	maxFaultDuration = 4 * time.Second
+	randomLoadDelay  = 25 * time.Millisecond
+)
 
 func (i *injector) injectFault() bool {
 	victim := chooseElement(i.random, i.Nodes)

@@ -4,7 +4,7 @@ package mutation
 // relative to the repository root.
 type mutation struct {
 	name, path, original, replacement string
-	// scenario is the test that must catch the fault; empty selects the random simulation.
+	// scenario, if set, is a test that must catch the fault, besides the random simulation.
 	scenario string
 }
 

@@ -20,7 +20,7 @@ import (
 const (
 	repositoryRoot    = "../.."
 	simulationPackage = "./internal/simulation"
-	// A fault without a scenario must be caught within seedCount seeds of the random simulation.
+	// Every fault must be caught within seedCount seeds of the random simulation.
 	seedCount = 200
 )
 
@@ -61,20 +61,22 @@ func TestSimulationCatchesMutations(t *testing.T) {
 		t.Run(applied.name, func(t *testing.T) {
 			t.Parallel()
 			binary := buildSimulation(t, "-overlay", writeOverlay(t, applied))
-			var found *violation
-			if applied.scenario != "" {
-				found = findViolation(t, binary, applied.scenario)
-			} else {
-				for seed := 1; seed <= seedCount && found == nil; seed++ {
-					found = findViolation(t, binary, fmt.Sprintf("TestRandomFaults/seed=%d", seed))
+			requireCaught := func(testName string, found *violation) {
+				if found == nil {
+					t.Fatalf("%s found no safety violation", testName)
 				}
+				// The same test must pass without the fault.
+				runCommand(t, unmodifiedBinary, seedsFlag, "-test.run", formatRunPattern(found.testName))
+				t.Logf("| %s | %s | %s |\n%s", applied.name, found.testName, found.checkName, found.message)
 			}
-			if found == nil {
-				t.Fatal("the simulation found no safety violation")
+			if applied.scenario != "" {
+				requireCaught(applied.scenario, findViolation(t, binary, applied.scenario))
 			}
-			// The same test must pass without the fault.
-			runCommand(t, unmodifiedBinary, seedsFlag, "-test.run", formatRunPattern(found.testName))
-			t.Logf("| %s | %s | %s |\n%s", applied.name, found.testName, found.checkName, found.message)
+			var found *violation
+			for seed := 1; seed <= seedCount && found == nil; seed++ {
+				found = findViolation(t, binary, fmt.Sprintf("TestRandomFaults/seed=%d", seed))
+			}
+			requireCaught("TestRandomFaults", found)
 		})
 	}
 }
