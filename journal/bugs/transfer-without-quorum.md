@@ -14,4 +14,4 @@ applies to the transfer before a graceful stop too.
 
 **Test.** `TestDirectedLinkFailures` in `internal/simulation` blocks sets of directed links (all 64
 for three replicas, samples for five and for the root). If any replica has two-way links to a
-majority, the group must commit, and its term may then rise at most once.
+majority whose logs are not ahead of its own, the group must commit, and its term may then rise at most once.
