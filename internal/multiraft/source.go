@@ -75,8 +75,7 @@ type lease struct {
 	group     *Group
 	version   *checkpoint.Version
 	expiresAt time.Duration
-	// manifest is the encoded version.Manifest. With the retry results of a busy cell,
-	// it can exceed the size limit of a message.
+	// manifest is the encoded version.Manifest. It can exceed the size limit of a message.
 	manifest []byte
 }
 
