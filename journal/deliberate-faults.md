@@ -18,11 +18,11 @@ Random seeds catch all 14, in about 30 s on 6 cores; five must also be caught by
 | `report_uncommitted_position` | A leader reports the time of an entry that it has only proposed | `TestRandomFaults/seed=1` | invariant: reports are committed |
 | `skip_read_confirmation` | A leader answers reads without a quorum round | `TestRandomFaults/seed=1` | checker: durable |
 | `read_before_read_index_is_applied` | A confirmed read does not wait for apply | `TestRandomFaults/seed=1` | checker: durable |
-| `drop_retry_results_at_apply` | Apply stores no retry result | `TestRandomFaults/seed=1` | checker: durable |
-| `drop_retry_results_from_checkpoints` | Checkpoints omit the retry results | `TestRandomFaults/seed=6` | checker: linearizable |
+| `drop_retry_results_at_apply` | Apply stores no retry result | `TestRandomFaults/seed=1` | checker: linearizable |
+| `drop_retry_results_from_checkpoints` | Checkpoints omit the retry results | `TestRandomFaults/seed=3` | checker: durable |
 | `ignore_witnesses` | A node answers every challenge with a proof | `TestRandomFaults/seed=1` | invariant: one entry per index |
 | `treat_restored_copy_as_restart` | A copied directory is admitted by a majority | `TestRandomFaults/seed=7` | invariant: one entry per index |
-| `report_unknown_outcome_as_refused` | The gateway forgets an attempt with an unknown outcome | `TestRandomFaults/seed=4` | checker: linearizable |
+| `report_unknown_outcome_as_refused` | The gateway forgets an attempt with an unknown outcome | `TestRandomFaults/seed=6` | checker: durable |
 | `serve_snapshot_before_apply` | A page is read before its position is applied | `TestRandomFaults/seed=1` | checker: as_of_read |
 | `collect_pinned_history` | Collection ignores pins | `TestRandomFaults/seed=1` | checker: retention |
 | `skip_clock_clamping` | Cluster time is never adjusted to the peers | `TestRandomFaults/seed=2` | invariant: revisions follow true time |
