@@ -5,6 +5,8 @@
 A cell must answer reads at any retained position, restart from its files, and give space back, at a small cost per
 write. A node has hundreds of cells with up to hundreds of files each, and the code must run in a deterministic simulation.
 
+The first version stored Pebble sstables. "A format of its own" describes what replaced them.
+
 ## Measurements
 
 `go test ./internal/history -run xxx -bench . -cpu 1` on a shared AMD EPYC virtual machine, with a warm page cache: 375,000
@@ -34,6 +36,53 @@ Only the sort was measured against its alternative. The other choices come from 
 | Sort | By the 8 bytes after the common prefix, recursively within ties: 2.89, 3.15, 2.89 µs per version | One level, then full comparisons: 4.01, 3.32, 3.67 µs in alternating runs. Keys of one tenant tie in the first level. |
 | Expiry | A gap in the chain of files | A stored floor adds nothing: deltas never lose versions, so a chain without a gap is exact. |
 
+## A format of its own
+
+A saturated replica has about 2 µs per put for all of storage, and history alone took that. The sstable reader and writer
+paid for comparers, internal keys and per-file state that this package does not use. The same benchmarks, now in CPU time and
+with the keys drawn in advance; ranges cover three alternating runs:
+
+| Operation | Sstables | Now |
+| --- | --- | --- |
+| Append, sort, flush and bases, per version | 1.85-1.95 µs | 0.94-0.97 µs |
+| Bytes allocated per version, including the arena's growth | 366 | 37-48 |
+| Point read | 143-145 µs | 29-32 µs |
+| Scan of 200 rows | 263-321 µs | 184-193 µs |
+| Page of 4,000 rows | 1.9-2.5M rows/s | 2.9-3.0M rows/s |
+| `Open` and `LoadLatest`, per key | 401-412 ns | 273-287 ns |
+
+| Change | Own gain |
+| --- | --- |
+| Checksummed blocks with one cached index per file, read-ahead, pooled buffers, chunks in the arena and a radix sort (measured together, one run) | Version 1.78 to 0.95 µs; point read 129 to 104 µs |
+| A Bloom filter in each delta | Point read 101 to 36-46 µs, with no measurable cost per version |
+| No copy of the chunk list for each read | Point read 36-41 to 29-32 µs, and 19 to 3 kB allocated |
+| A base falls due at 0.6-1.4 times the previous one's size, chosen by its checksum | Not measured. Equal cells no longer write their bases together. |
+
+The guess that a cached index would make small reads fast was wrong. Opening and closing a file through `vfs` takes about 9 µs
+in system calls, twice as long as reading a block. The filter avoids most opens of a point read. A short scan still opens every
+file of its chain, and only a descriptor cache would change that. An index stays cached until a whole interval between manifest
+updates has no read, so its memory follows the working set without a node-wide budget.
+
+**Whole replica.** `BenchmarkSaturatedStorage` in `internal/cell` (96 cells, 1M keys, skewed 128-byte puts) costs 1.42 µs per put
+for the table, retry results, history, flushes and bases, including building the entries (one run). The kernel's share is 0.2 µs,
+copying 0.14 µs and sorting 0.2 µs; no other function exceeds 10%.
+
+**Restart.** `BenchmarkRestart -cpu 4` loads 30M keys in 9.5 s, or 9.1 s without huge pages (one run each). 30% of it is page
+faults. All its cells read the same files, it verifies only one chain for each, and it replays no WAL. `Open` still reads every
+retained file, so a long retention adds to this.
+
+**Interference with the WAL.** A loop of 32 KiB writes with `fdatasync`, beside a writer of 100 MiB files on ext4 with `discard`
+(two runs):
+
+| Background work | p99 | Maximum |
+| --- | --- | --- |
+| None | 0.5-1.2 ms | 0.7-3.9 ms |
+| Writes with one final `fsync` | 1.3-5.7 ms | 24-32 ms |
+| Writes with `sync_file_range` every 1 MiB, as `checkpoint.FileWriter` does | 1.0-1.2 ms | 3.1-4.1 ms |
+| Unlinking the files | 0.5-1.8 ms | 4.5-9.6 ms |
+
+An unlink can delay one sync by several milliseconds. Truncating in steps was not tried, because `vfs` has no such call.
+
 ## Collection
 
 1. Drop the files that neither the floor, nor a later position, nor a pin needs.
@@ -49,7 +98,6 @@ Only the sort was measured against its alternative. The other choices come from 
 
 - The random model test did not notice a gap check that was off by one revision, which a deliberate mutation showed.
   `TestGapOfOneRevisionIsExpired` covers it now.
-- Opening files and reading index blocks take over half of a 200-row scan's profile. A node-wide cache of descriptors and
-  index blocks is the next step if small snapshot reads become the bottleneck.
-- On a checksum mismatch Pebble searches for the flipped bit by recomputing the checksum up to 320,000 times. In a block
-  with a 1 MiB value, that should delay the error by seconds.
+- With sstables, a checksum mismatch made Pebble search for the flipped bit by recomputing the checksum up to 320,000 times.
+- The new files are about 700 bytes smaller, so the crash test no longer reached its size limit for bases. It now also runs with
+  a lower limit.

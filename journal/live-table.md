@@ -5,7 +5,7 @@
 A node holds about 10M keys in 400 cells. The targets were 0.7 µs per get or put, at most 1.35 times the key and
 value bytes in memory, no growth under churn, and no large resize on an event loop.
 
-## Choice
+## First design
 
 - **Dense size classes.** Removing a record moves the last record of its class into the hole, so only the last slab of a
   class has free space and emptied slabs return to the Go heap. Free lists were rejected without measuring: after a shift in
@@ -39,4 +39,38 @@ is a chain of up to seven dependent loads, and a miss costs about 0.5 µs on thi
 | The same loading ahead of a list | 20.9, 20.5, 17.1 to 16.6, 18.9, 18.1 µs | No: within the noise |
 | `MADV_HUGEPAGE` and `MADV_COLLAPSE` on the Go heap | One run: get 2.4 µs, put 3.1 µs, although the collapse returned `EINVAL` | No: it belongs to the process, not the table |
 
-Not tried: storing the location in the hash slot, which removes two loads but makes each move rehash a key.
+## Second design: an arena
+
+At 36M keys, the first design spends its time in TLB and cache misses, and gives the collector 2M objects to mark.
+
+`GOGC=25 go test ./internal/cell -run xxx -bench LargeNode -benchtime 1500000x -cpu 2 -v` applies entries of 3 writes to 96
+cells with 12M keys in all: uniformly random keys, 6% inserts, 6% deletes, log-normal sizes. Times are CPU time, and include
+about 0.15 µs for building the entries. Three alternating runs on the same shared machine:
+
+| Version | µs per write | With `PrefetchEntry` | One collection | Heap objects |
+| --- | --- | --- | --- | --- |
+| First design | 3.18, 3.33, 2.96 | | 142, 413, 193 ms | 628,000 |
+| Arena with small pages | 1.81, 2.17, 1.51 | 1.93, 1.91, 1.23 | 12 ms | 45,000 |
+| Arena with huge pages | 1.68, 1.61, 1.22 | 1.51, 1.50, 1.25 | 13-15 ms | 45,000 |
+
+The heap is 1.33 times the keys and values, against 1.32 before. Huge pages gain 0-22%, and prefetching across entries 0-10%.
+The other changes were measured only together, as the step from the first row to the second:
+
+- Slabs, hash segments, locations and leaves are 32 KiB pages of one allocator per node (`internal/arena`), so any freed page
+  serves any structure. Small structures start on the heap, because a simulation has thousands of them. Slots above 4 KiB
+  stay there.
+- A location names a page and an offset. The tables on the way to it are 8 times smaller, which leaves three loads that always
+  miss: the hash slot, the location and the record.
+- A class keeps up to 32 holes, so a size change rarely moves another record. Free space stays bounded.
+- An inner node is two arrays instead of up to 130 objects. Searches and lists use prefetch instructions.
+
+**Roofline.** A write touches about 14 cold cache lines on 7 pages, an insert about 80. With about 10 misses of 0.4 µs in flight,
+the mix needs about 0.7 µs, and its instructions 0.3 µs. A quarter of the profile is prefetch instructions that wait for a free
+miss buffer, so more prefetching cannot gain much. At 120,000 writes/s, the table and the retry results cost 0.17 cores.
+
+**Huge page faults are slow.** Touching 1 GiB took 0.6-0.9 s with small pages and 3.5-3.8 s with huge ones: 7 ms per fault, and
+up to 11 ms. The kernel reported no compaction, so the likely cause is memory that the host has not backed yet. A worker
+therefore maps 32 MiB ahead of the allocations, and no event loop takes these faults unless growth outruns it.
+
+Not tried: storing the location in the hash slot, which removes one miss for about 13 bytes per key; and abbreviated keys in
+leaves, which tie whenever a leaf spans two tenants.

@@ -24,7 +24,18 @@ Error messages are not stored. They are built from the stored code, one number a
 Each checkpoint rewrites all results, an estimated 26 bytes each. A cell whose encoded state exceeds the flush size uses the
 size of that state as its flush size, so results at most double the bytes that flushes write.
 
-## Measurement
+## Measurements
 
-`go test ./internal/cell -bench Put`: encoding and applying a put of 245 bytes costs 0.73 µs in entries of 16, on one cell
+In the first version, encoding and applying a put of 245 bytes costs 0.73 µs in entries of 16, on one cell
 with 25,000 keys, while the retained results grow to 1.5M (one run, shared AMD EPYC virtual machine).
+
+Two costs appeared at the rate of a saturated node:
+
+| Problem | Change | Gain |
+| --- | --- | --- |
+| Each bucket grew its index by splits, and became garbage when it expired | Buckets use arena pages, and start at the size of the preceding bucket. A checkpoint holds a reference to each. | With the table's changes, `BenchmarkSaturatedNode`: 0.95 to 0.50 µs per put. `BenchmarkLargeNode` allocates nothing in the steady state, against 70 bytes per write. |
+| The encoded results were copied five times per flush, stayed in memory in the manifest, and were rewritten by each base and each collection | Above 1/64 of the flush size they are streamed to a file of their own | `BenchmarkSaturatedStorage`: 1.84 to 1.42 µs and 310 to 105 bytes allocated per put, including the arena's growth (one run each) |
+| The store that appends a result missed the cache: 9% of a write's profile | Prefetch it with the entry | 1.63 to 1.61 µs, within the noise |
+
+Not tried: writing only the results since the last flush. A cell flushes about once per deadline at 1M puts/s over 96 cells, so
+each result is already written about once. It would help a single very hot cell.
