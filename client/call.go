@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/binary"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -29,12 +30,15 @@ type call struct {
 	requestID [cutlinev1.RequestIDBytes]byte
 	callerID  uint64
 	done      func(*cutlinev1.Result)
+	// isBorrowing is set if done does not retain the result, and nothing else references the call.
+	isBorrowing bool
 
 	// No attempt starts after sendBy, and the call fails at expiresAt.
 	sendBy, expiresAt time.Duration
 	retryAt           time.Duration
 	// attemptExpiresAt is when the attempt in flight counts as lost.
 	attemptExpiresAt time.Duration
+	attemptSentAt    time.Duration
 	// connection carries the attempt in flight; it is nil if there is none.
 	connection *connection
 
@@ -48,7 +52,11 @@ type call struct {
 	// result is set when the call is finished.
 	result       *cutlinev1.Result
 	nextFinished *call
+	// isAbandoned is set if the call may still be in a queue although it is finished.
+	isAbandoned bool
 }
+
+var callPool = sync.Pool{New: func() any { return new(call) }}
 
 // Submit starts operation without waiting, and without a goroutine or a timer of its
 // own. A timeout of 0 means Config.Timeout; the maximum is 55 s.
@@ -61,24 +69,31 @@ type call struct {
 // Submit neither modifies nor retains operation, but the memory that its fields
 // reference must not change until done runs.
 func (c *Client) Submit(operation *cutlinev1.Operation, timeout time.Duration, done func(*cutlinev1.Result)) {
-	c.startCall(operation, cmp.Or(timeout, c.config.Timeout), done)
+	c.startCall(operation, cmp.Or(timeout, c.config.Timeout), done, false)
+}
+
+// SubmitBorrowing is Submit without allocations: the result, and all memory that it
+// references other than its Error, is valid only until done returns.
+func (c *Client) SubmitBorrowing(operation *cutlinev1.Operation, timeout time.Duration, done func(*cutlinev1.Result)) {
+	c.startCall(operation, cmp.Or(timeout, c.config.Timeout), done, true)
 }
 
 // startCall implements Submit. It returns nil if operation is invalid.
-func (c *Client) startCall(operation *cutlinev1.Operation, timeout time.Duration, done func(*cutlinev1.Result)) *call {
+func (c *Client) startCall(operation *cutlinev1.Operation, timeout time.Duration, done func(*cutlinev1.Result), isBorrowing bool) *call {
 	if failure := operation.Validate(); failure != nil {
 		done(&cutlinev1.Result{Id: operation.GetId(), Error: failure})
 		return nil
 	}
 	now := c.getElapsed()
 	timeout = min(timeout, maxOperationTimeout)
-	pending := &call{
+	pending := callPool.Get().(*call)
+	*pending = call{
 		operation: cutlinev1.Operation{
 			Type: operation.Type, Key: operation.Key, Value: operation.Value, IfRevision: operation.IfRevision,
 			RequestId: operation.RequestId, Deadline: operation.Deadline, Delta: operation.Delta,
 			Min: operation.Min, Max: operation.Max, End: operation.End, Limit: operation.Limit,
 		},
-		callerID: operation.Id, done: done,
+		callerID: operation.Id, done: done, isBorrowing: isBorrowing,
 		sendBy: now + timeout - getResponseMargin(timeout), expiresAt: now + timeout,
 	}
 	if operation.Type.IsWrite() {
@@ -104,7 +119,7 @@ func (c *Client) executeOperation(ctx context.Context, operation *cutlinev1.Oper
 		return nil, &Error{Detail: newUnavailable("%v", err), cause: err}
 	}
 	results := make(chan *cutlinev1.Result, 1)
-	pending := c.startCall(operation, c.getTimeout(ctx), func(result *cutlinev1.Result) { results <- result })
+	pending := c.startCall(operation, c.getTimeout(ctx), func(result *cutlinev1.Result) { results <- result }, false)
 	var result *cutlinev1.Result
 	var cause error
 	select {
@@ -148,7 +163,7 @@ func (c *Client) startAttempt(pending *call, carrier *connection, now time.Durat
 	timeout := min(pending.sendBy-now, getAttemptTimeout(pending.failureCount))
 	c.lastAttemptID++
 	operation.Id, operation.TimeoutMs = c.lastAttemptID, convertTimeout(timeout)
-	pending.attemptExpiresAt = now + timeout + attemptGracePeriod
+	pending.attemptSentAt, pending.attemptExpiresAt = now, now+timeout+attemptGracePeriod
 	pending.connection = carrier
 	carrier.inFlight[operation.Id] = pending
 }
@@ -164,6 +179,7 @@ func (p *call) endAttempt(isDefinite bool) {
 // handleResult finishes or retries pending, whose attempt has ended with result.
 func (c *Client) handleResult(pending *call, result *cutlinev1.Result, now time.Duration) {
 	source, failure := pending.connection.endpoint, result.Error
+	pending.connection.roundTrip = min(pending.connection.roundTrip, now-pending.attemptSentAt)
 	code := failure.GetCode()
 	// Only these results come from the log of the cell, which deduplicates attempts.
 	isApplied := failure == nil || code == cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND ||
@@ -203,6 +219,7 @@ func (c *Client) abandonCall(pending *call, reason string) {
 	if pending.result != nil {
 		return
 	}
+	pending.isAbandoned = true
 	lastFailure := pending.lastFailure
 	if pending.connection != nil {
 		lastFailure = cmp.Or(lastFailure, newUnavailable("no response from %s", pending.connection.endpoint.address))
@@ -213,7 +230,19 @@ func (c *Client) abandonCall(pending *call, reason string) {
 	c.finishCall(pending, &cutlinev1.Result{Error: newFinalFailure(reason, lastFailure, pending.isUncertain)})
 }
 
-func (p *call) runCallback() { p.done(p.result.Clone()) }
+// runCallback passes on the result, which may be in the buffer of a connection. It does
+// not need the mutex.
+func (p *call) runCallback() {
+	if !p.isBorrowing {
+		p.done(p.result.Clone())
+		return
+	}
+	p.done(p.result)
+	if !p.isAbandoned {
+		*p = call{}
+		callPool.Put(p)
+	}
+}
 
 func (c *Client) finishCall(pending *call, result *cutlinev1.Result) {
 	result.Id = pending.callerID

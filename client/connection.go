@@ -40,6 +40,8 @@ type connection struct {
 	// first unanswered ping. They exclude the time in which this process did not run.
 	silence, pingAge    time.Duration
 	isPinged, isPingDue bool
+	// roundTrip is the shortest time that any response has taken.
+	roundTrip, lastResponseAt time.Duration
 
 	clock                              clusterClock
 	hasResponded, isDraining, isClosed bool
@@ -133,7 +135,11 @@ func (c *Client) handleResponse(source *connection, response *cutlinev1.BatchRes
 	}
 	now := c.getElapsed()
 	wasReady, hadResponded := source.isReady(), source.hasResponded
+	if !hadResponded {
+		source.roundTrip = now - source.openedAt
+	}
 	source.hasResponded, source.isPinged, source.silence, source.pingAge = true, false, 0, 0
+	source.lastResponseAt = now
 	source.isDraining = source.isDraining || response.Draining
 	source.clock.addSample(response.ClusterTime, now)
 	if source.isReady() {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"iter"
+	"sync"
 	"time"
 
 	"google.golang.org/grpc"
@@ -95,26 +96,55 @@ func buildScanRequest(keys Range, snapshot Snapshot, options []ReadOption) (*cut
 // iteration.
 func (c *Client) Scan(ctx context.Context, keys Range, snapshot Snapshot, options ...ReadOption) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
-		request, err := buildScanRequest(keys, snapshot, options)
-		if err != nil {
-			yield(Row{}, err)
-			return
-		}
-		err = readStream(ctx, c, streamHandler[cutlinev1.ScanResponse]{
-			open: func(ctx context.Context, store cutlinev1.StoreClient, timeout time.Duration) (grpc.ServerStreamingClient[cutlinev1.ScanResponse], error) {
-				request.TimeoutMs = convertTimeout(timeout)
-				return store.Scan(ctx, request)
-			},
-			handleResponse: func(response *cutlinev1.ScanResponse) (isProgress, isLast bool) {
-				c.observeRevision(response.Snapshot.GetAsOf())
-				request.Snapshot, request.Range.Start = response.Snapshot, response.NextKey
-				return true, !c.yieldRows(response.Rows, yield) || len(response.NextKey) == 0
-			},
-		})
+		err := c.ScanBorrowing(ctx, keys, snapshot, func(row *cutlinev1.Row) bool {
+			converted := convertRow(string(row.Key), row)
+			converted.Value = bytes.Clone(row.Value)
+			return yield(converted, nil)
+		}, options...)
 		if err != nil {
 			yield(Row{}, err)
 		}
 	}
+}
+
+var scanBufferPool = sync.Pool{New: func() any { return new(cutlinev1.ScanBuffer) }}
+
+// bufferedScan receives each response into the same buffer.
+type bufferedScan struct {
+	grpc.ClientStream
+	buffer *cutlinev1.ScanBuffer
+}
+
+func (s bufferedScan) Recv() (*cutlinev1.ScanResponse, error) {
+	return &s.buffer.Response, s.buffer.Receive(s.ClientStream)
+}
+
+// ScanBorrowing is Scan without allocations per row. It calls visit until that returns
+// false. A row, and all memory that it references, is valid only during the call.
+func (c *Client) ScanBorrowing(ctx context.Context, keys Range, snapshot Snapshot, visit func(*cutlinev1.Row) bool, options ...ReadOption) error {
+	request, err := buildScanRequest(keys, snapshot, options)
+	if err != nil {
+		return err
+	}
+	buffer := scanBufferPool.Get().(*cutlinev1.ScanBuffer)
+	defer scanBufferPool.Put(buffer)
+	return readStream(ctx, c, streamHandler[cutlinev1.ScanResponse]{
+		open: func(ctx context.Context, store cutlinev1.StoreClient, timeout time.Duration) (grpc.ServerStreamingClient[cutlinev1.ScanResponse], error) {
+			request.TimeoutMs = convertTimeout(timeout)
+			stream, err := store.Scan(ctx, request)
+			return bufferedScan{stream, buffer}, err
+		},
+		handleResponse: func(response *cutlinev1.ScanResponse) (isProgress, isLast bool) {
+			c.observeRevision(response.Snapshot.GetAsOf())
+			request.Snapshot, request.Range.Start = response.Snapshot, response.NextKey
+			for _, row := range response.Rows {
+				if c.observeRevision(row.Revision); !visit(row) {
+					return true, true
+				}
+			}
+			return true, len(response.NextKey) == 0
+		},
+	})
 }
 
 // Digest is a hash of the rows of a range, independent of cell boundaries.

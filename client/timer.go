@@ -12,10 +12,12 @@ const (
 	busyTickInterval = 50 * time.Millisecond
 	idleTickInterval = time.Second
 	// A connection that is in use is pinged after busyPingInterval of silence, any
-	// other after idlePingInterval. It fails pingTimeout later.
-	busyPingInterval = 200 * time.Millisecond
+	// other after idlePingInterval. It fails pingTimeout later, or failoverTimeout later
+	// if another node responds meanwhile. Two round trips are added to both.
+	busyPingInterval = 100 * time.Millisecond
 	idlePingInterval = 3 * time.Second
 	pingTimeout      = 700 * time.Millisecond
+	failoverTimeout  = 225 * time.Millisecond
 	connectTimeout   = 5 * time.Second
 	// attemptGracePeriod is how long after its timeout_ms a result may still arrive.
 	attemptGracePeriod = 3 * time.Second
@@ -125,13 +127,36 @@ func (c *Client) checkLiveness(checked *connection, elapsed, now time.Duration) 
 		}
 	case checked.isPinged:
 		// A late tick means that this process did not run, and could not receive either.
-		checked.pingAge += min(elapsed, 2*busyTickInterval)
-		if timeout := pingTimeout << min(checked.endpoint.silenceCount, 4); checked.pingAge >= timeout {
+		checked.pingAge += min(elapsed, busyTickInterval+busyTickInterval/10)
+		timeout := pingTimeout
+		if isNeeded && checked.pingAge > 2*checked.roundTrip && c.probeAlternative(checked, now) {
+			timeout = failoverTimeout
+		}
+		if timeout = (timeout + 2*checked.roundTrip) << min(checked.endpoint.silenceCount, 4); checked.pingAge >= timeout {
 			checked.endpoint.silenceCount++
 			c.failConnection(checked, fmt.Sprintf("no response to a ping within %v", timeout), now)
 		}
 	case checked.silence >= idlePingInterval || (isNeeded && checked.silence >= busyPingInterval):
-		checked.isPinged, checked.isPingDue = true, true
-		c.requestSend(checked, now)
+		c.sendPing(checked, now)
 	}
+}
+
+// probeAlternative pings the connection that would replace silent, and reports whether it
+// has responded since silent was pinged. That shows that the fault is not in this process
+// or its network, and that leaving gains something.
+func (c *Client) probeAlternative(silent *connection, now time.Duration) bool {
+	alternative := c.selectConnection(silent.endpoint)
+	if alternative == nil || alternative == silent || alternative.isClosed {
+		return false
+	}
+	if !alternative.isPinged {
+		c.sendPing(alternative, now)
+	}
+	// An older response may precede a stall of the whole machine.
+	return now-alternative.lastResponseAt < min(silent.pingAge, 2*busyTickInterval+alternative.roundTrip)
+}
+
+func (c *Client) sendPing(target *connection, now time.Duration) {
+	target.isPinged, target.isPingDue = true, true
+	c.requestSend(target, now)
 }

@@ -26,6 +26,17 @@ type answer struct {
 	violation error
 }
 
+func (r *request) handleResult(result *cutlinev1.Result) {
+	switch {
+	case r.isWriting:
+		r.handleWrite(result)
+	case r.kind == workload.List:
+		r.handleList(result)
+	default:
+		r.handleGet(result)
+	}
+}
+
 func (r *request) handleGet(result *cutlinev1.Result) {
 	outcome := answer{time: r.worker.generator.run.getElapsed(), failure: result.Error}
 	if result.Error == nil {
@@ -35,10 +46,9 @@ func (r *request) handleGet(result *cutlinev1.Result) {
 		r.finishRequest()
 		return
 	}
-	r.start, r.knownRevision = outcome.time, result.Row.Revision
-	operation := &cutlinev1.Operation{IfRevision: new(result.Row.Revision)}
-	r.buildWrite(operation)
-	r.submitOperation(operation, outcome.time, r.handleWrite)
+	r.start, r.knownRevision, r.condition = outcome.time, result.Row.Revision, result.Row.Revision
+	r.buildWrite()
+	r.submitOperation(outcome.time)
 }
 
 func (r *request) checkGet(row *cutlinev1.Row) error {
@@ -64,12 +74,14 @@ func (r *request) checkGet(row *cutlinev1.Row) error {
 func (r *request) handleList(result *cutlinev1.Result) {
 	outcome := answer{time: r.worker.generator.run.getElapsed(), failure: result.Error}
 	if result.Error == nil {
-		r.list.rows = append(r.list.rows, result.Rows...)
-		if len(r.list.rows) < r.class.keys.ListLimit && len(result.NextKey) > 0 {
-			r.submitList(new(cutlinev1.Operation), result.NextKey, outcome.time)
+		if len(r.list.rows)+len(result.Rows) < r.class.keys.ListLimit && len(result.NextKey) > 0 {
+			page := result.Clone()
+			r.list.rows = append(r.list.rows, page.Rows...)
+			r.buildList(page.NextKey)
+			r.submitOperation(outcome.time)
 			return
 		}
-		outcome.violation = checkList(&r.list.keys, r.list.rows, r.key, r.knownRevision)
+		outcome.violation = checkList(&r.list.keys, append(r.list.rows, result.Rows...), r.key, r.knownRevision)
 	}
 	r.recordAnswer(outcome)
 	r.finishRequest()
@@ -174,6 +186,7 @@ func (r *request) recordAnswer(outcome answer) bool {
 func (r *request) finishRequest() {
 	r.worker.releaseSlot()
 	r.worker.outstanding.Done()
+	r.release()
 }
 
 func (w *worker) recordSkippedDelete(arrival time.Duration) {

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"bytes"
 	"context"
 	"time"
 
@@ -22,13 +23,14 @@ func (g *generator) sampleCutLag(key []byte, revision int64, now time.Duration) 
 		!g.nextSampleTime.CompareAndSwap(due, int64(now+cutSampleInterval*time.Duration(g.stripeCount))) {
 		return
 	}
+	sampledKey := bytes.Clone(key)
 	r.cutSamples.Go(func() {
 		ctx, cancel := context.WithDeadline(r.trafficContext, r.start.Add(now+cutLagTimeout))
 		defer cancel()
 		var group errgroup.Group
 		for _, reader := range r.cutReaders {
 			group.Go(func() error {
-				return retryUntilDone(ctx, func() error { return reader.WaitForCut(ctx, key, revision) })
+				return retryUntilDone(ctx, func() error { return reader.WaitForCut(ctx, sampledKey, revision) })
 			})
 		}
 		lag := infiniteDuration

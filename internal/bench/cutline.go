@@ -79,6 +79,10 @@ type cutlineConnection struct{ *client.Client }
 
 var _ CutReader = cutlineConnection{}
 
+func (c cutlineConnection) Submit(operation *cutlinev1.Operation, timeout time.Duration, done func(*cutlinev1.Result)) {
+	c.SubmitBorrowing(operation, timeout, done)
+}
+
 func (c cutlineConnection) WaitForCut(ctx context.Context, key []byte, revision int64) error {
 	_, err := c.Client.WaitForCut(ctx, string(key), revision)
 	return err
@@ -95,13 +99,8 @@ func (c cutlineConnection) FindCutBefore(ctx context.Context, instant time.Time)
 }
 
 func (c cutlineConnection) Scan(ctx context.Context, keys keyspace.Range, cut uint64, visit func(key, value []byte)) error {
-	var key []byte
-	for row, err := range c.Client.Scan(ctx, client.Between(string(keys.Start), string(keys.End)), client.AtCut(cut)) {
-		if err != nil {
-			return err
-		}
-		key = append(key[:0], row.Key...)
-		visit(key, row.Value)
-	}
-	return nil
+	return c.ScanBorrowing(ctx, client.Between(string(keys.Start), string(keys.End)), client.AtCut(cut), func(row *cutlinev1.Row) bool {
+		visit(row.Key, row.Value)
+		return true
+	})
 }

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"strconv"
@@ -77,7 +78,7 @@ func newFailure(code cutlinev1.ErrorCode) *cutlinev1.Result {
 }
 
 func (s *fakeStore) executeOperation(operation *cutlinev1.Operation) *cutlinev1.Result {
-	key, value := string(operation.Key), operation.Value
+	key, value := string(operation.Key), bytes.Clone(operation.Value)
 	row, result := s.rows[key], new(cutlinev1.Result)
 	if operation.IfRevision != nil && *operation.IfRevision != row.GetRevision() {
 		return newFailure(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED)
@@ -114,7 +115,7 @@ func (s *fakeStore) executeOperation(operation *cutlinev1.Operation) *cutlinev1.
 		s.sortedKeys = slices.Insert(s.sortedKeys, index, key)
 	}
 	s.revision++
-	s.rows[key], result.Revision = &cutlinev1.Row{Key: operation.Key, Value: value, Revision: s.revision}, s.revision
+	s.rows[key], result.Revision = &cutlinev1.Row{Key: []byte(key), Value: value, Revision: s.revision}, s.revision
 	return result
 }
 

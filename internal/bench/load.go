@@ -41,7 +41,7 @@ func executeAll(ctx context.Context, connection Connection, count uint64,
 		operation := build(number)
 		byteCount := len(operation.Key) + len(operation.Value)
 		outstandingCount, outstandingBytes = outstandingCount+1, outstandingBytes+byteCount
-		connection.Submit(operation, pipelineTimeout, func(result *cutlinev1.Result) { answers <- pipelineAnswer{number, byteCount, result} })
+		connection.Submit(operation, pipelineTimeout, func(result *cutlinev1.Result) { answers <- pipelineAnswer{number, byteCount, result.Clone()} })
 	}
 	// After a failure the pipeline drains, waits, and repeats the failed operations.
 	var failedNumbers []uint64

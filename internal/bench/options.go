@@ -29,6 +29,9 @@ type Options struct {
 	ProcessIndex, ProcessCount int
 	// StartAt is the start of warm-up. The zero value starts once the process is ready.
 	StartAt time.Time
+	// UsesKernelTimer schedules arrivals more precisely than the timers of the Go runtime.
+	// A test with a simulated clock must not set it.
+	UsesKernelTimer bool
 	// Progress receives progress lines, and may be nil.
 	Progress io.Writer
 }

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"sync"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -43,10 +44,38 @@ type request struct {
 	arrival, start time.Duration
 	sendDelay      time.Duration
 	// outage is nil unless the request is a measured write.
-	outage *outageTracker
-	list   *listState
-	// operation is the first operation; embedding it saves an allocation.
+	outage    *outageTracker
+	list      *listState
 	operation cutlinev1.Operation
+	// condition is the memory of operation.IfRevision or operation.Min.
+	condition int64
+	value     []byte
+	// done is handleResult, bound once for all uses of this memory.
+	done func(*cutlinev1.Result)
+	// isWriting is set once the current operation is a write.
+	isWriting bool
+}
+
+// maxRetainedValueBytes bounds the buffer that an unused request keeps.
+const maxRetainedValueBytes = 16 << 10
+
+// requestPool makes steady traffic free of allocations, and so of garbage collections.
+var requestPool sync.Pool
+
+func takeRequest() *request {
+	r, isReused := requestPool.Get().(*request)
+	if !isReused {
+		r = new(request)
+		r.done = r.handleResult
+	}
+	return r
+}
+
+func (r *request) release() {
+	if cap(r.value) > maxRetainedValueBytes {
+		r.value = nil
+	}
+	requestPool.Put(r)
 }
 
 type listState struct {
@@ -57,7 +86,9 @@ type listState struct {
 // startRequest draws a request of class and sends it.
 func (w *worker) startRequest(class *classState, arrival, now time.Duration) {
 	g := w.generator
-	r := &request{
+	r := takeRequest()
+	*r = request{
+		key: r.key, value: r.value, done: r.done,
 		worker: w, class: class, arrival: arrival, start: arrival, sendDelay: now - arrival, writeID: w.nextWriteID,
 		kind:       workload.Operation(drawIndex(w.random, class.arrivalWeights[:], class.arrivalWeight)),
 		connection: g.connections[w.random.IntN(g.clientCount)/g.run.options.Workload.ClientsPerConnection],
@@ -66,6 +97,7 @@ func (w *worker) startRequest(class *classState, arrival, now time.Duration) {
 	if !r.chooseKey() {
 		w.recordSkippedDelete(arrival)
 		w.releaseSlot()
+		r.release()
 		return
 	}
 	if r.kind.IsWrite() && g.run.isMeasured(arrival) {
@@ -73,17 +105,15 @@ func (w *worker) startRequest(class *classState, arrival, now time.Duration) {
 		r.outage.recordArrival(arrival)
 	}
 	w.outstanding.Add(1)
-	operation := &r.operation
 	switch r.kind {
 	case workload.Get, workload.CompareAndSwap:
-		operation.Type, operation.Key = cutlinev1.OperationType_OPERATION_TYPE_GET, r.key
-		r.submitOperation(operation, now, r.handleGet)
+		r.operation.Type, r.operation.Key = cutlinev1.OperationType_OPERATION_TYPE_GET, r.key
 	case workload.List:
-		r.submitList(operation, r.list.keys.Prefix, now)
+		r.buildList(r.list.keys.Prefix)
 	default:
-		r.buildWrite(operation)
-		r.submitOperation(operation, now, r.handleWrite)
+		r.buildWrite()
 	}
+	r.submitOperation(now)
 }
 
 // chooseKey returns false if the request is a delete and the queue is empty.
@@ -117,7 +147,7 @@ func (r *request) chooseKey() bool {
 }
 
 func (r *request) setKey(region int, index uint64) {
-	r.key = r.class.keys.AppendKey(make([]byte, 0, r.class.keys.GetKeyBytes()), region, index)
+	r.key = r.class.keys.AppendKey(r.key[:0], region, index)
 	r.isRemote = region != r.worker.generator.region
 }
 
@@ -137,37 +167,38 @@ func (r *request) drawStableKey() {
 	}
 }
 
-func (r *request) buildWrite(operation *cutlinev1.Operation) {
-	keys := r.class.keys
-	operation.Key = r.key
+func (r *request) buildWrite() {
+	keys, operation := r.class.keys, &r.operation
+	r.operation, r.isWriting = cutlinev1.Operation{Key: r.key}, true
 	switch r.kind {
 	case workload.Delete:
 		operation.Type = cutlinev1.OperationType_OPERATION_TYPE_DELETE
 	case workload.Increment:
 		operation.Type, operation.Delta = cutlinev1.OperationType_OPERATION_TYPE_INCREMENT, workload.DrawDelta(r.worker.random)
-		operation.Min, operation.Max = new(int64), &keys.CounterLimit
+		operation.Min, operation.Max = &r.condition, &keys.CounterLimit
 	default:
-		operation.Type, operation.Value = cutlinev1.OperationType_OPERATION_TYPE_PUT, keys.AppendValue(nil, r.key, r.writeID)
-		if r.kind == workload.Insert {
-			operation.IfRevision = new(int64)
+		r.value = keys.AppendValue(r.value[:0], r.key, r.writeID)
+		operation.Type, operation.Value = cutlinev1.OperationType_OPERATION_TYPE_PUT, r.value
+		if r.kind == workload.Insert || r.kind == workload.CompareAndSwap {
+			operation.IfRevision = &r.condition
 		}
 	}
 }
 
-// submitList requests the page that begins at start.
-func (r *request) submitList(operation *cutlinev1.Operation, start []byte, now time.Duration) {
-	operation.Type = cutlinev1.OperationType_OPERATION_TYPE_LIST
-	operation.Key, operation.End = start, keyspace.NewPrefixRange(r.list.keys.Prefix).End
-	operation.Limit = uint32(min(r.class.keys.ListLimit-len(r.list.rows), cutlinev1.MaxListRows))
-	r.submitOperation(operation, now, r.handleList)
+// buildList requests the page that begins at start.
+func (r *request) buildList(start []byte) {
+	r.operation = cutlinev1.Operation{
+		Type: cutlinev1.OperationType_OPERATION_TYPE_LIST, Key: start, End: keyspace.NewPrefixRange(r.list.keys.Prefix).End,
+		Limit: uint32(min(r.class.keys.ListLimit-len(r.list.rows), cutlinev1.MaxListRows)),
+	}
 }
 
 // submitOperation does not send an operation that has already timed out, which
 // bounds the backlog of an overloaded generator.
-func (r *request) submitOperation(operation *cutlinev1.Operation, now time.Duration, done func(*cutlinev1.Result)) {
+func (r *request) submitOperation(now time.Duration) {
 	if timeout := r.start + requestTimeout - now; timeout > 0 {
-		r.connection.Submit(operation, timeout, done)
+		r.connection.Submit(&r.operation, timeout, r.done)
 		return
 	}
-	done(&cutlinev1.Result{Error: errNotSent})
+	r.handleResult(&cutlinev1.Result{Error: errNotSent})
 }

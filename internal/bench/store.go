@@ -30,6 +30,7 @@ type Connection interface {
 	// Submit starts a get, list, put, delete or increment with the semantics of the
 	// Cutline API, and does not block. done runs once, on any goroutine, and may call
 	// Submit. The revisions of a key increase; a store without them returns 0.
+	// operation and its memory are reused once done starts, and done does not retain the result.
 	Submit(operation *cutlinev1.Operation, timeout time.Duration, done func(*cutlinev1.Result))
 	Close() error
 }

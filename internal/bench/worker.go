@@ -10,6 +10,14 @@ import (
 	"github.com/muralto/cutline/internal/workload"
 )
 
+const (
+	// minWakeupInterval separates the wake-ups of a worker, each of which costs as much as
+	// several requests. The resulting send delay is part of the measured latency.
+	minWakeupInterval = 200 * time.Microsecond
+	// maxSleep bounds how long a worker overlooks the end of its context.
+	maxSleep = 50 * time.Millisecond
+)
+
 // worker issues requests on one goroutine, and collects their measurements from any.
 type worker struct {
 	generator *generator
@@ -65,6 +73,9 @@ func (w *worker) runOpenLoop(ctx context.Context) {
 	for index, class := range classes {
 		arrivals[index] = w.drawArrival(class, 0)
 	}
+	timer := newSleeper(run.options.UsesKernelTimer)
+	defer timer.close()
+	var lastWakeup time.Duration
 	for ctx.Err() == nil {
 		arrival := slices.Min(arrivals)
 		if arrival >= run.end {
@@ -72,7 +83,8 @@ func (w *worker) runOpenLoop(ctx context.Context) {
 		}
 		now := run.getElapsed()
 		if now < arrival {
-			sleepUntil(ctx, run.start.Add(arrival))
+			timer.sleepFor(min(max(arrival, lastWakeup+minWakeupInterval)-now, maxSleep))
+			lastWakeup = run.getElapsed()
 			continue
 		}
 		index := slices.Index(arrivals, arrival)

@@ -54,7 +54,7 @@ func buildBenchCommand(name string, runBench BenchRunner, options *globalOptions
 		if err != nil {
 			return newUsageError("%v", err)
 		}
-		runOptions.Progress = options.stderr
+		runOptions.Progress, runOptions.UsesKernelTimer = options.stderr, true
 		if flags.resultPath != "" {
 			// An unwritable path fails before the run, and no stale result outlives a failed one.
 			if err := os.WriteFile(flags.resultPath, nil, 0o644); err != nil {

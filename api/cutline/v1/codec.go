@@ -1,6 +1,8 @@
 package cutlinev1
 
 import (
+	"cmp"
+
 	"google.golang.org/grpc/encoding"
 	protocodec "google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
@@ -38,6 +40,13 @@ func ReceiveMessages(stream interface{ RecvMsg(any) error }, handleMessage func(
 		}
 	}
 	return handlerErr
+}
+
+// Receive decodes the next message of stream, which uses Codec.
+func (b *ScanBuffer) Receive(stream interface{ RecvMsg(any) error }) error {
+	var decodeErr error
+	err := stream.RecvMsg(messageHandler(func(message []byte) { decodeErr = b.Decode(message) }))
+	return cmp.Or(err, decodeErr)
 }
 
 // Codec is a gRPC codec with the standard protobuf wire format. It uses the

@@ -2,6 +2,7 @@ package cutlinev1
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"errors"
 	"slices"
@@ -178,6 +179,8 @@ func (p *messagePool[Message]) takeMessage() *Message {
 	return p.messages[p.usedCount-1]
 }
 
+func (p *messagePool[Message]) listUsed() []*Message { return p.messages[:p.usedCount:p.usedCount] }
+
 // ResponseBuffer is a reusable BatchResponse, with the memory of its results and rows.
 type ResponseBuffer struct {
 	Response BatchResponse
@@ -202,12 +205,12 @@ func (b *ResponseBuffer) Decode(message []byte) error {
 			b.Response.Draining = reader.integer != 0
 		}
 	}
-	b.Response.Results = b.results.messages[:b.results.usedCount:b.results.usedCount]
+	b.Response.Results = b.results.listUsed()
 	return reader.err
 }
 
-func (b *ResponseBuffer) takeRow() *Row {
-	row := b.rows.takeMessage()
+func takeRow(pool *messagePool[Row]) *Row {
+	row := pool.takeMessage()
 	*row = Row{}
 	return row
 }
@@ -228,22 +231,46 @@ func (b *ResponseBuffer) decodeResult(result *Result, message []byte) (err error
 			result.Revision = int64(reader.integer)
 		case 4<<3 | bytesField:
 			if result.Row == nil {
-				result.Row = b.takeRow()
+				result.Row = takeRow(&b.rows)
 			}
 			err = decodeRow(result.Row, reader.content)
 		case 5<<3 | varintField:
 			result.Counter = protowire.DecodeZigZag(reader.integer)
 		case 6<<3 | bytesField:
-			row := b.takeRow()
+			row := takeRow(&b.rows)
 			result.Rows, err = append(result.Rows, row), decodeRow(row, reader.content)
 		case 7<<3 | bytesField:
 			result.NextKey = reader.content
 		}
 	}
-	if err != nil {
-		return err
+	return cmp.Or(err, reader.err)
+}
+
+// ScanBuffer is a reusable ScanResponse, with the memory of its rows.
+type ScanBuffer struct {
+	Response ScanResponse
+	message  []byte
+	rows     messagePool[Row]
+}
+
+// Decode replaces Response by the one in message, which it does not retain. Only the
+// memory of the rows is reused.
+func (b *ScanBuffer) Decode(message []byte) (err error) {
+	b.Response, b.message, b.rows.usedCount = ScanResponse{}, append(b.message[:0], message...), 0
+	reader := fieldReader{data: b.message}
+	for err == nil && reader.readField() {
+		switch reader.tag {
+		case elementTag:
+			err = decodeRow(takeRow(&b.rows), reader.content)
+		case 2<<3 | bytesField:
+			b.Response.NextKey = bytes.Clone(reader.content)
+		case 3<<3 | bytesField:
+			b.Response.Snapshot = cmp.Or(b.Response.Snapshot, new(Snapshot))
+			err = b.Response.Snapshot.UnmarshalVT(reader.content)
+		}
 	}
-	return reader.err
+	b.Response.Rows = b.rows.listUsed()
+	return cmp.Or(err, reader.err)
 }
 
 // AppendOperation appends operation to buffer, an encoded BatchRequest.
