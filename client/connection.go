@@ -33,7 +33,6 @@ type connection struct {
 	// nextDue links Client.due.
 	nextDue          *connection
 	lastSendAt       time.Duration
-	pacingTimer      *time.Timer
 	isPacingTimerSet bool
 
 	// silence is the time since the last response, and pingAge the time since the
@@ -41,7 +40,8 @@ type connection struct {
 	silence, pingAge    time.Duration
 	isPinged, isPingDue bool
 	// roundTrip is the shortest time that any response has taken.
-	roundTrip, lastResponseAt time.Duration
+	roundTrip      time.Duration
+	lastResponseAt time.Duration
 
 	clock                              clusterClock
 	hasResponded, isDraining, isClosed bool
@@ -60,8 +60,6 @@ func (c *Client) openConnection(target *endpoint, now time.Duration) {
 		}
 		return channel, err
 	})
-	opened.pacingTimer = time.AfterFunc(time.Hour, func() { c.handlePacingTimer(opened) })
-	opened.pacingTimer.Stop()
 	target.connection = opened
 	go func() {
 		err := c.runStream(ctx, opened)
@@ -95,14 +93,15 @@ func (c *Client) unqueueCalls(source *connection) {
 }
 
 func (c *Client) openTransport(ctx context.Context, source *connection) (transport, error) {
+	handleTimer := func() { c.handlePacingTimer(source) }
 	if !c.config.UseGRPCStream {
-		return openFrameTransport(ctx, source.endpoint.address)
+		return openFrameTransport(ctx, source.endpoint.address, handleTimer)
 	}
 	channel, err := source.getChannel()
 	if err != nil {
 		return nil, err
 	}
-	return openGRPCTransport(ctx, channel)
+	return openGRPCTransport(ctx, channel, handleTimer)
 }
 
 // runStream opens the stream of source and handles its responses until it fails.
@@ -135,13 +134,7 @@ func (c *Client) handleResponse(source *connection, response *cutlinev1.BatchRes
 	}
 	now := c.getElapsed()
 	wasReady, hadResponded := source.isReady(), source.hasResponded
-	if !hadResponded {
-		source.roundTrip = now - source.openedAt
-	}
-	source.hasResponded, source.isPinged, source.silence, source.pingAge = true, false, 0, 0
-	source.lastResponseAt = now
-	source.isDraining = source.isDraining || response.Draining
-	source.clock.addSample(response.ClusterTime, now)
+	source.recordResponse(response, now)
 	if source.isReady() {
 		source.endpoint.disconnectCount = 0
 	} else {
@@ -157,4 +150,15 @@ func (c *Client) handleResponse(source *connection, response *cutlinev1.BatchRes
 		}
 	}
 	c.requestSend(source, now)
+}
+
+// recordResponse updates the liveness and the clock of n.
+func (n *connection) recordResponse(response *cutlinev1.BatchResponse, now time.Duration) {
+	if !n.hasResponded {
+		n.roundTrip = now - n.openedAt
+	}
+	n.hasResponded, n.isPinged, n.silence, n.pingAge = true, false, 0, 0
+	n.lastResponseAt = now
+	n.isDraining = n.isDraining || response.Draining
+	n.clock.addSample(response.ClusterTime, now)
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -14,21 +15,23 @@ func TestWriteMovesToStandby(t *testing.T) {
 		"crashed":  func(node *fakeNode) *cutlinev1.Result { go node.stop(); return nil },
 		"refusing": func(*fakeNode) *cutlinev1.Result { return newFailure(unavailable) },
 	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			first, second := &fakeNode{}, startNode(t, &fakeNode{})
-			first.handleOperation = func(*cutlinev1.Operation) *cutlinev1.Result { return handleOperation(first) }
-			c := connectClient(t, startNode(t, first), second)
-			_, err := c.Put(t.Context(), "key", nil)
-			checkError(t, err, nil)
-			checkSameRequest(t, append(first.getAttempts(), second.getAttempts()...))
+		for _, usesGRPCStream := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/gRPC=%t", name, usesGRPCStream), func(t *testing.T) {
+				t.Parallel()
+				first, second := &fakeNode{}, startNode(t, &fakeNode{})
+				first.handleOperation = func(*cutlinev1.Operation) *cutlinev1.Result { return handleOperation(first) }
+				c := connectConfiguredClient(t, Config{UseGRPCStream: usesGRPCStream}, startNode(t, first), second)
+				_, err := c.Put(t.Context(), "key", nil)
+				checkError(t, err, nil)
+				checkSameRequest(t, append(first.getAttempts(), second.getAttempts()...))
 
-			_, err = c.Put(t.Context(), "key", nil)
-			checkError(t, err, nil)
-			if firstCount, secondCount := len(first.getAttempts()), len(second.getAttempts()); firstCount != 1 || secondCount != 2 {
-				t.Fatalf("the nodes received %d and %d attempts; expected 1 and 2", firstCount, secondCount)
-			}
-		})
+				_, err = c.Put(t.Context(), "key", nil)
+				checkError(t, err, nil)
+				if firstCount, secondCount := len(first.getAttempts()), len(second.getAttempts()); firstCount != 1 || secondCount != 2 {
+					t.Fatalf("the nodes received %d and %d attempts; expected 1 and 2", firstCount, secondCount)
+				}
+			})
+		}
 	}
 }
 

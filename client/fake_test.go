@@ -189,7 +189,10 @@ func newTestClient(t testing.TB, config Config) *Client {
 
 // connectClient returns a client that has a ready connection to each of one or two nodes.
 func connectClient(t testing.TB, nodes ...*fakeNode) *Client {
-	var config Config
+	return connectConfiguredClient(t, Config{}, nodes...)
+}
+
+func connectConfiguredClient(t testing.TB, config Config, nodes ...*fakeNode) *Client {
 	for _, node := range nodes {
 		config.Endpoints = append(config.Endpoints, node.address)
 	}

@@ -39,7 +39,7 @@ func (c *Client) checkSendDue(carrier *connection, now time.Duration) bool {
 	}
 	if !carrier.isPacingTimerSet {
 		carrier.isPacingTimerSet = true
-		carrier.pacingTimer.Reset(delay)
+		carrier.transport.setTimer(delay)
 	}
 	return false
 }
@@ -73,7 +73,7 @@ func (c *Client) encodeBatch(carrier *connection, now time.Duration) {
 		carrier.queue, carrier.lastSendAt = carrier.queue[:0], now
 		if carrier.isPacingTimerSet {
 			carrier.isPacingTimerSet = false
-			carrier.pacingTimer.Stop()
+			carrier.transport.stopTimer()
 		}
 	}
 }

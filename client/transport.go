@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"net"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials/insecure"
@@ -32,21 +33,41 @@ type transport interface {
 	trySend(frame []byte) []byte
 	// send sends what trySend has returned, or a whole frame. Neither retains it.
 	send(frame []byte)
+	// setTimer makes the handleTimer function of the transport run once after delay, instead
+	// of at any earlier setting. It may still run after stopTimer.
+	setTimer(delay time.Duration)
+	stopTimer()
 }
+
+// runtimeTimer is the timer of a transport that has no poller.
+type runtimeTimer struct{ timer *time.Timer }
+
+func newRuntimeTimer(handleTimer func()) runtimeTimer {
+	created := runtimeTimer{time.AfterFunc(time.Hour, handleTimer)}
+	created.stopTimer()
+	return created
+}
+
+func (t runtimeTimer) setTimer(delay time.Duration) { t.timer.Reset(delay) }
+func (t runtimeTimer) stopTimer()                   { t.timer.Stop() }
 
 // frameTransport sends frames over TCP.
 type frameTransport struct {
+	runtimeTimer
 	socket net.Conn
 	writer *frames.NonBlockingWriter
 }
 
-func openFrameTransport(ctx context.Context, address string) (transport, error) {
+func openFrameTransport(ctx context.Context, address string, handleTimer func()) (transport, error) {
 	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, err
 	}
-	context.AfterFunc(ctx, func() { _ = socket.Close() }) // Unanswered operations are retried.
-	opened := &frameTransport{socket: socket, writer: frames.NewNonBlockingWriter(socket)}
+	opened := openPolledTransport(ctx, socket, handleTimer)
+	if opened == nil {
+		context.AfterFunc(ctx, func() { _ = socket.Close() }) // Unanswered operations are retried.
+		opened = &frameTransport{newRuntimeTimer(handleTimer), socket, frames.NewNonBlockingWriter(socket)}
+	}
 	opened.send([]byte(frames.Preface))
 	return opened, nil
 }
@@ -65,11 +86,14 @@ func (t *frameTransport) send(frame []byte) {
 }
 
 // grpcTransport sends the message of each frame on a Stream call.
-type grpcTransport struct{ stream grpc.ClientStream }
+type grpcTransport struct {
+	runtimeTimer
+	stream grpc.ClientStream
+}
 
-func openGRPCTransport(ctx context.Context, channel *grpc.ClientConn) (transport, error) {
+func openGRPCTransport(ctx context.Context, channel *grpc.ClientConn, handleTimer func()) (transport, error) {
 	stream, err := cutlinev1.NewStoreClient(channel).Stream(ctx)
-	return grpcTransport{stream}, err
+	return grpcTransport{newRuntimeTimer(handleTimer), stream}, err
 }
 
 func (t grpcTransport) readResponses(handleMessage func([]byte) error) error {

@@ -75,7 +75,7 @@ func (l *splitListener) routeConnection(connection net.Conn) {
 }
 
 func peekByte(connection net.Conn) (byte, error) {
-	raw, err := GetRawConnection(connection)
+	raw, err := getRawConnection(connection)
 	if err != nil {
 		return 0, err
 	}
@@ -94,8 +94,8 @@ func peekByte(connection net.Conn) (byte, error) {
 	return buffer[0], err
 }
 
-// GetRawConnection returns the socket of connection, or an error if it is not a plain one.
-func GetRawConnection(connection net.Conn) (syscall.RawConn, error) {
+// getRawConnection returns the socket of connection, or an error if it is not a plain one.
+func getRawConnection(connection net.Conn) (syscall.RawConn, error) {
 	socket, isSocket := connection.(syscall.Conn)
 	if !isSocket {
 		return nil, errors.ErrUnsupported

@@ -19,7 +19,7 @@ type NonBlockingWriter struct {
 // NewNonBlockingWriter returns a writer for connection.
 func NewNonBlockingWriter(connection net.Conn) *NonBlockingWriter {
 	w := new(NonBlockingWriter)
-	w.raw, _ = GetRawConnection(connection)
+	w.raw, _ = getRawConnection(connection)
 	w.writeSocket = func(descriptor uintptr) bool {
 		if length, err := syscall.Write(int(descriptor), w.unwritten); err == nil {
 			w.unwritten = w.unwritten[length:]

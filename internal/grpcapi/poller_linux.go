@@ -1,25 +1,29 @@
 package grpcapi
 
 import (
-	"context"
 	"errors"
+	"io"
 	"net"
 	"runtime"
 	"sync"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"github.com/muralto/cutline/internal/frames"
 )
 
 const (
-	// While a poller has minPacedOperations unanswered operations, it starts a round every
-	// pollInterval, and nothing wakes it in between. With fewer it reacts at once.
+	// While a poller has minPacedOperations unanswered operations, it reads requests and
+	// writes responses once per pollInterval. With fewer it reacts at once.
 	pollInterval       = 500 * time.Microsecond
 	minPacedOperations = 64
 	coresPerPoller     = 4
 )
+
+// poller executes the operations that one round has read from all its connections together.
+type poller struct {
+	*frames.Poller
+	dispatcher *dispatcher
+}
 
 // pollerSet holds the pollers of a server, which start with their first connection.
 type pollerSet struct {
@@ -32,23 +36,17 @@ type pollerSet struct {
 // leaves connection untouched, if a poller cannot serve it.
 func (p *pollerSet) serveConnection(server *Server, connection net.Conn) bool {
 	selected := p.selectPoller(server)
-	raw, err := frames.GetRawConnection(connection)
-	if selected == nil || err != nil {
+	if selected == nil {
 		return false
 	}
-	// The duplicate outlives connection, and is unknown to the poller of the Go runtime.
-	var socket int
-	var duplicateErr error
-	err = raw.Control(func(descriptor uintptr) { socket, duplicateErr = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) })
-	if errors.Join(err, duplicateErr) != nil {
+	socket, err := selected.TakeSocket(connection)
+	if err != nil {
 		return false
 	}
-	_ = connection.Close() // The socket stays open.
-	added := &polledConnection{poller: selected, socket: socket, closed: make(chan struct{})}
-	if selected.notifyConnection(added) {
-		<-added.closed
-	} else {
-		_ = unix.Close(socket) // Nothing was sent on it.
+	defer socket.Close()
+	served := &polledConnection{server: server, dispatcher: selected.dispatcher, socket: socket}
+	if _ = socket.Serve(served); served.session != nil { // The client has the reason, or is gone.
+		served.session.close()
 	}
 	return true
 }
@@ -62,156 +60,101 @@ func (p *pollerSet) selectPoller(server *Server) *poller {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if len(p.pollers) < max(1, runtime.GOMAXPROCS(0)/coresPerPoller) {
-		sockets, err := newSocketSet()
+		shared := newDispatcher(backend.keys)
+		started, err := frames.StartPoller(server.closing, frames.PollerConfig{
+			GetElapsed: server.getElapsed, FinishReads: shared.executeOperations, Interval: pollInterval,
+			IsLoaded: func(activeCount int) bool { return activeCount > 0 && shared.usedCount.Load() >= minPacedOperations },
+		})
 		if err != nil {
 			return nil
 		}
-		created := &poller{
-			server: server, sockets: sockets, dispatcher: newDispatcher(backend.keys), connections: map[int32]*polledConnection{},
-		}
-		p.pollers = append(p.pollers, created)
-		go created.run()
+		p.pollers = append(p.pollers, &poller{started, shared})
 	}
 	p.connectionCount++
 	return p.pollers[(p.connectionCount-1)%len(p.pollers)]
 }
 
-// poller serves many frame connections on one goroutine, in rounds. A round reads all
-// ready sockets, executes their operations together, and writes the responses that are due.
-type poller struct {
-	server      *Server
-	sockets     *socketSet
-	dispatcher  *dispatcher
-	connections map[int32]*polledConnection
-	// listed holds the connections that the next round must update.
-	listed     []*polledConnection
-	readBuffer [readBytes]byte
+// polledConnection is the frames.SocketHandler that carries a session.
+type polledConnection struct {
+	server     *Server
+	dispatcher *dispatcher
+	socket     *frames.Socket
+	// session is nil until the first update, and parser once input is discarded.
+	session *session
+	parser  *frames.Parser
 
-	mutex    sync.Mutex
-	notified []*polledConnection
-	// isInterruptible is set during a wait that a notification must end.
-	isInterruptible, isStopped bool
+	// unwritten is the rest of a frame. If it is a response, sending holds its memory.
+	unwritten []byte
+	sending   *response
+	// closeAt is set once the session has ended.
+	closeAt    time.Duration
+	hasReadEOF bool
 }
 
-// notifyConnection makes the next round update connection, and opens it if it is new.
-// It returns false if the poller has stopped. It may be called from any goroutine.
-func (p *poller) notifyConnection(connection *polledConnection) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if !p.isStopped {
-		p.notified = append(p.notified, connection)
-		p.interruptWait()
-	}
-	return !p.isStopped
-}
-
-// interruptWait requires the mutex.
-func (p *poller) interruptWait() {
-	if p.isInterruptible {
-		p.isInterruptible = false
-		p.sockets.interruptWait()
-	}
-}
-
-func (p *poller) run() {
-	context.AfterFunc(p.server.closing, func() {
-		p.mutex.Lock()
-		defer p.mutex.Unlock()
-		p.isStopped = true
-		p.interruptWait()
-	})
-	var events []unix.EpollEvent
-	for isRunning := true; isRunning; {
-		startAt := p.server.getElapsed()
-		for _, event := range events {
-			connection := p.connections[event.Fd]
-			connection.handleEvents(event.Events)
-			p.listConnection(connection)
-		}
-		p.dispatcher.executeOperations()
-		isLoaded := p.dispatcher.usedCount.Load() >= minPacedOperations
-		isRunning = p.listNotifiedConnections()
-		isPaced := isLoaded && len(p.listed) > 0
-		if retryAt := p.updateConnections(); isPaced {
-			events = p.waitForInterval(startAt + pollInterval)
-		} else {
-			events = p.waitForWork(retryAt)
+func (c *polledConnection) HandleInput(data []byte) bool {
+	if len(data) == 0 {
+		c.hasReadEOF = true
+		c.session.endRequests(io.EOF)
+	} else if c.parser != nil {
+		if err := c.parser.Parse(data); err != nil {
+			c.parser = nil
+			c.session.endRequests(err)
 		}
 	}
-	for _, connection := range p.connections {
-		connection.close()
-	}
-	p.sockets.close()
+	return !c.session.isFull()
 }
 
-func (p *poller) listConnection(connection *polledConnection) {
-	if !connection.isListed {
-		connection.isListed = true
-		p.listed = append(p.listed, connection)
+func (c *polledConnection) Update(now time.Duration) time.Duration {
+	if c.session == nil {
+		c.session = c.server.openSession(c.dispatcher, func() { c.socket.Notify() })
+		c.parser = frames.NewRequestParser(func(message []byte) error { return c.dispatcher.addRequest(c.session, message) })
 	}
+	retryAt, err := c.writeFrames(now)
+	isReading, isWriting := !c.hasReadEOF && !c.session.isFull(), len(c.unwritten) > 0
+	if c.closeAt != 0 {
+		if retryAt = c.closeAt; now >= c.closeAt || (!isReading && !isWriting) {
+			err = io.EOF
+		}
+	}
+	if err != nil {
+		c.socket.Detach(err)
+		return 0
+	}
+	c.socket.Watch(isReading, isWriting)
+	return retryAt
 }
 
-// listNotifiedConnections returns false if the poller must stop.
-func (p *poller) listNotifiedConnections() bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	for _, connection := range p.notified {
-		p.listConnection(connection)
-	}
-	clear(p.notified)
-	p.notified = p.notified[:0]
-	return !p.isStopped
-}
-
-// updateConnections returns when it must be called again, or 0.
-func (p *poller) updateConnections() (earliestRetryAt time.Duration) {
-	now, remaining := p.server.getElapsed(), p.listed[:0]
-	for _, connection := range p.listed {
-		retryAt := connection.update(now)
-		if connection.isListed = retryAt != 0; connection.isListed {
-			remaining = append(remaining, connection)
-			if earliestRetryAt == 0 || retryAt < earliestRetryAt {
-				earliestRetryAt = retryAt
+// writeFrames leaves unwritten not empty if the socket is full.
+func (c *polledConnection) writeFrames(now time.Duration) (retryAt time.Duration, err error) {
+	for range frames.MaxTransfersPerRound {
+		if len(c.unwritten) == 0 {
+			if retryAt = c.takeFrame(now); len(c.unwritten) == 0 {
+				return retryAt, nil
 			}
 		}
+		if c.unwritten, err = c.socket.WriteAvailable(c.unwritten); len(c.unwritten) > 0 {
+			return 0, err
+		}
 	}
-	clear(p.listed[len(remaining):])
-	p.listed = remaining
-	return earliestRetryAt
+	return now, nil
 }
 
-func (p *poller) waitForInterval(endAt time.Duration) []unix.EpollEvent {
-	if timeout := endAt - p.server.getElapsed(); timeout > 0 {
-		return p.sockets.waitForEvents(timeout, false)
+// takeFrame sets unwritten to the next frame, if one is due.
+func (c *polledConnection) takeFrame(now time.Duration) (retryAt time.Duration) {
+	if c.sending != nil {
+		c.sending.release()
 	}
-	return p.yieldProcessor()
-}
-
-// yieldProcessor lets the goroutines run that this one has made runnable.
-func (p *poller) yieldProcessor() []unix.EpollEvent {
-	runtime.Gosched()
-	return p.sockets.listEvents()
-}
-
-// waitForWork waits for a socket or a notification, or until retryAt unless that is 0.
-func (p *poller) waitForWork(retryAt time.Duration) []unix.EpollEvent {
-	var timeout time.Duration
-	if retryAt != 0 {
-		timeout = max(retryAt-p.server.getElapsed(), 1)
+	if c.sending, c.unwritten = nil, nil; c.closeAt != 0 {
+		return 0
 	}
-	p.mutex.Lock()
-	hasWork := len(p.notified) > 0 || p.isStopped
-	p.isInterruptible = !hasWork
-	p.mutex.Unlock()
-	if hasWork {
-		return p.sockets.listEvents()
+	var err error
+	if c.sending, retryAt, err = c.session.takeResponse(now); c.sending != nil {
+		c.unwritten = c.sending.frame
+	} else if err != nil {
+		c.parser, c.closeAt = nil, now+lingerTimeout
+		if !errors.Is(err, io.EOF) {
+			c.unwritten = frames.EncodeError(err)
+		}
 	}
-	events := p.sockets.waitForEvents(timeout, true)
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	if !p.isInterruptible {
-		p.sockets.resumeWaits()
-	}
-	p.isInterruptible = false
-	return events
+	return retryAt
 }

@@ -1,4 +1,4 @@
-package grpcapi
+package frames
 
 import (
 	"errors"
@@ -109,17 +109,4 @@ func (s *socketSet) listEvents() []unix.EpollEvent {
 		return nil
 	}
 	return s.events[:count]
-}
-
-// transferBytes receives or sends data, which is not empty, on a non-blocking socket. It
-// bypasses the scheduler, which would hand the processor to another thread during a slow call.
-func transferBytes(call uintptr, socket int, data []byte) (int, unix.Errno) {
-	for {
-		length, _, errno := unix.RawSyscall6(call, uintptr(socket), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), unix.MSG_NOSIGNAL, 0, 0)
-		if errno == 0 {
-			return int(length), 0
-		} else if errno != unix.EINTR {
-			return 0, errno
-		}
-	}
 }

@@ -1,0 +1,82 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+// stall is an interval in which a node does not respond.
+type stall struct{ start, end time.Duration }
+
+// simulateLiveness drives the ticks of a Client whose primary has an unanswered write. It
+// returns when the primary is left, or 0 if it is not. nodeStalls has one element per node.
+func simulateLiveness(roundTrip time.Duration, clientStall stall, nodeStalls ...stall) time.Duration {
+	c := &Client{connectionsChanged: make(chan struct{})}
+	var connections []*connection
+	for range nodeStalls {
+		// isSending keeps the pings from being sent.
+		opened := &connection{endpoint: new(endpoint), cancel: func() {}, inFlight: map[uint64]*call{}, roundTrip: roundTrip, hasResponded: true, isSending: true}
+		opened.endpoint.connection, opened.clock.isValid = opened, true
+		c.endpoints, connections = append(c.endpoints, opened.endpoint), append(connections, opened)
+		c.rankConnection(opened)
+	}
+	c.primary.rpcCount++
+	responseAt := make([]time.Duration, len(connections))
+	for now := time.Millisecond; now < 3*time.Second; now += time.Millisecond {
+		if now >= clientStall.start && now < clientStall.end {
+			continue
+		}
+		// After a stall of the client, its timer runs before it reads the responses.
+		if elapsed := now - c.lastTickAt; elapsed >= busyTickInterval {
+			c.lastTickAt = now
+			for _, checked := range connections {
+				c.checkLiveness(checked, elapsed, now)
+			}
+		}
+		if connections[0].isClosed {
+			return now
+		}
+		for index, source := range connections {
+			if source.isPingDue {
+				source.isPingDue, responseAt[index] = false, now+roundTrip
+			}
+			if pause := nodeStalls[index]; responseAt[index] != 0 && now >= responseAt[index] && (now < pause.start || now >= pause.end) {
+				responseAt[index] = 0
+				source.recordResponse(&cutlinev1.BatchResponse{ClusterTime: fakeClusterTime}, now)
+			}
+		}
+	}
+	return 0
+}
+
+func TestLivenessSeparatesFailuresFromStalls(t *testing.T) {
+	const millisecond = time.Millisecond
+	for start := time.Second; start < time.Second+300*millisecond; start += 7 * millisecond {
+		failure, short, long := stall{start, time.Hour}, stall{start, start + 150*millisecond}, stall{start, start + 600*millisecond}
+		for _, test := range []struct {
+			name        string
+			roundTrip   time.Duration
+			clientStall stall
+			nodeStalls  []stall
+			// maxDelay is 0 if the client must stay.
+			maxDelay time.Duration
+		}{
+			{"silent failure", millisecond, stall{}, []stall{failure, {}}, 350 * millisecond},
+			{"silent failure of a distant node", 200 * millisecond, stall{}, []stall{failure, {}}, 1050 * millisecond},
+			{"silent failure without a standby", millisecond, stall{}, []stall{failure}, 900 * millisecond},
+			{"stall of the node", millisecond, stall{}, []stall{short, {}}, 0},
+			{"stall of a distant node", 200 * millisecond, stall{}, []stall{short, {}}, 0},
+			{"stall of a node 200 ms away each way", 400 * millisecond, stall{}, []stall{short, {}}, 0},
+			{"stall of both nodes", millisecond, stall{}, []stall{long, long}, 0},
+			{"stall of the client", millisecond, long, []stall{{}, {}}, 0},
+			{"stall of the machine", millisecond, long, []stall{long, long}, 0},
+		} {
+			leftAt := simulateLiveness(test.roundTrip, test.clientStall, test.nodeStalls...)
+			if (leftAt == 0) != (test.maxDelay == 0) || leftAt-start > test.maxDelay {
+				t.Fatalf("%s at %v: the client left at %v; expected a delay of at most %v", test.name, start, leftAt, test.maxDelay)
+			}
+		}
+	}
+}

@@ -1,0 +1,75 @@
+package frames
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+func encodeMessage(message []byte) []byte {
+	frame := append(StartMessage(nil), message...)
+	FinishMessage(frame)
+	return frame
+}
+
+// parseChunks returns the messages in data, which it parses chunkSize bytes at a time.
+func parseChunks(t *testing.T, newParser func(func([]byte) error) *Parser, data []byte, chunkSize int) (messages []string, err error) {
+	parser := newParser(func(message []byte) error {
+		messages = append(messages, string(message))
+		return nil
+	})
+	for chunk := range slices.Chunk(data, chunkSize) {
+		if err = parser.Parse(chunk); err != nil {
+			break
+		}
+	}
+	if cap(parser.partial) > 4*len(data) {
+		t.Fatalf("%d bytes of input allocated %d bytes", len(data), cap(parser.partial))
+	}
+	return messages, err
+}
+
+func TestMessagesSurviveAnySplit(t *testing.T) {
+	expected := []string{"", "a", strings.Repeat("b", cutlinev1.MaxBatchBytes), "", "c"}
+	data := []byte(Preface)
+	for _, message := range expected {
+		data = append(data, encodeMessage([]byte(message))...)
+	}
+	for _, chunkSize := range []int{3, 7, 4096, len(data)} {
+		if messages, err := parseChunks(t, NewRequestParser, data, chunkSize); err != nil || !slices.Equal(messages, expected) {
+			t.Errorf("chunks of %d bytes give %d messages and the error %v", chunkSize, len(messages), err)
+		}
+	}
+}
+
+func TestErrorFrameEndsResponses(t *testing.T) {
+	frame := EncodeError(errors.New("scripted"))
+	if _, err := parseChunks(t, NewResponseParser, frame, 1); cutlinev1.FindError(err).GetMessage() != "scripted" {
+		t.Errorf("a client gets the error %v", err)
+	}
+	if _, err := parseChunks(t, NewRequestParser, append([]byte(Preface), frame...), 1); !strings.Contains(fmt.Sprint(err), "frame kind") {
+		t.Errorf("a server gets the error %v", err)
+	}
+}
+
+func FuzzParser(f *testing.F) {
+	f.Add(slices.Concat(encodeMessage([]byte("a")), encodeMessage(nil), EncodeError(errors.New("e"))), uint8(1))
+	f.Add([]byte{'M', 0, 0x40, 0, 0, 1}, uint8(0))
+	f.Add([]byte{'M', 0xff, 0xff, 0xff, 0xff}, uint8(2))
+	f.Fuzz(func(t *testing.T, data []byte, chunkSize uint8) {
+		whole, wholeErr := parseChunks(t, NewResponseParser, data, len(data)+1)
+		split, splitErr := parseChunks(t, NewResponseParser, data, int(chunkSize)+1)
+		var encoded []byte
+		for _, message := range whole {
+			encoded = append(encoded, encodeMessage([]byte(message))...)
+		}
+		if !slices.Equal(whole, split) || fmt.Sprint(wholeErr) != fmt.Sprint(splitErr) || !bytes.HasPrefix(data, encoded) {
+			t.Fatalf("at once: %q, %v; in chunks: %q, %v", whole, wholeErr, split, splitErr)
+		}
+	})
+}

@@ -1,0 +1,174 @@
+package frames
+
+import (
+	"context"
+	"net"
+	"runtime"
+	"sync"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// PollerConfig configures a Poller. Its functions run on the goroutine of the Poller.
+type PollerConfig struct {
+	// GetElapsed reads a monotonic clock that is above 0.
+	GetElapsed func() time.Duration
+	// FinishReads runs in each round between the reads and the updates. It may be nil.
+	FinishReads func()
+	// IsLoaded reports whether the next round starts Interval after this one, in which
+	// activeCount sockets are updated. Otherwise it starts as soon as there is work.
+	IsLoaded func(activeCount int) bool
+	Interval time.Duration
+}
+
+// Poller serves many sockets on one goroutine, in rounds. A round reads all ready sockets,
+// then updates those that were read, were notified or asked for it. Under load nothing
+// wakes the goroutine between rounds, which costs far more than a message.
+type Poller struct {
+	config  PollerConfig
+	epoll   *socketSet
+	sockets map[int32]*Socket
+	// listed holds the sockets that the next round must update.
+	listed     []*Socket
+	readBuffer [polledReadBytes]byte
+
+	mutex    sync.Mutex
+	notified []*Socket
+	// isInterruptible is set during a wait that a notification must end.
+	isInterruptible, isStopped bool
+}
+
+// StartPoller returns a Poller that runs until ctx ends, and then detaches all sockets.
+func StartPoller(ctx context.Context, config PollerConfig) (*Poller, error) {
+	epoll, err := newSocketSet()
+	if err != nil {
+		return nil, err
+	}
+	p := &Poller{config: config, epoll: epoll, sockets: map[int32]*Socket{}}
+	context.AfterFunc(ctx, func() {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		p.isStopped = true
+		p.interruptWait()
+	})
+	go p.run()
+	return p, nil
+}
+
+// notifySocket returns false if the poller has stopped. It may be called from any goroutine.
+func (p *Poller) notifySocket(socket *Socket) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.isStopped {
+		p.notified = append(p.notified, socket)
+		p.interruptWait()
+	}
+	return !p.isStopped
+}
+
+// interruptWait requires the mutex.
+func (p *Poller) interruptWait() {
+	if p.isInterruptible {
+		p.isInterruptible = false
+		p.epoll.interruptWait()
+	}
+}
+
+func (p *Poller) run() {
+	var events []unix.EpollEvent
+	for isRunning := true; isRunning; {
+		startAt := p.config.GetElapsed()
+		for _, event := range events {
+			socket := p.sockets[event.Fd]
+			socket.handleEvents(event.Events)
+			p.listSocket(socket)
+		}
+		if p.config.FinishReads != nil {
+			p.config.FinishReads()
+		}
+		isRunning = p.listNotifiedSockets()
+		isPaced := p.config.IsLoaded(len(p.listed))
+		if retryAt := p.updateSockets(); isPaced {
+			events = p.waitForInterval(startAt + p.config.Interval)
+		} else {
+			events = p.waitForWork(retryAt)
+		}
+	}
+	for _, socket := range p.sockets {
+		socket.Detach(net.ErrClosed)
+	}
+	p.epoll.close()
+}
+
+func (p *Poller) listSocket(socket *Socket) {
+	if !socket.isListed {
+		socket.isListed = true
+		p.listed = append(p.listed, socket)
+	}
+}
+
+// listNotifiedSockets returns false if the poller must stop.
+func (p *Poller) listNotifiedSockets() bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, socket := range p.notified {
+		p.listSocket(socket)
+	}
+	clear(p.notified)
+	p.notified = p.notified[:0]
+	return !p.isStopped
+}
+
+// updateSockets returns when it must be called again, or 0.
+func (p *Poller) updateSockets() (earliestRetryAt time.Duration) {
+	now, remaining := p.config.GetElapsed(), p.listed[:0]
+	for _, socket := range p.listed {
+		retryAt := socket.update(now)
+		if socket.isListed = retryAt != 0; socket.isListed {
+			remaining = append(remaining, socket)
+			if earliestRetryAt == 0 || retryAt < earliestRetryAt {
+				earliestRetryAt = retryAt
+			}
+		}
+	}
+	clear(p.listed[len(remaining):])
+	p.listed = remaining
+	return earliestRetryAt
+}
+
+func (p *Poller) waitForInterval(endAt time.Duration) []unix.EpollEvent {
+	if timeout := endAt - p.config.GetElapsed(); timeout > 0 {
+		return p.epoll.waitForEvents(timeout, false)
+	}
+	return p.yieldProcessor()
+}
+
+// yieldProcessor lets the goroutines run that this one has made runnable.
+func (p *Poller) yieldProcessor() []unix.EpollEvent {
+	runtime.Gosched()
+	return p.epoll.listEvents()
+}
+
+// waitForWork waits for a socket or a notification, or until retryAt unless that is 0.
+func (p *Poller) waitForWork(retryAt time.Duration) []unix.EpollEvent {
+	var timeout time.Duration
+	if retryAt != 0 {
+		timeout = max(retryAt-p.config.GetElapsed(), 1)
+	}
+	p.mutex.Lock()
+	hasWork := len(p.notified) > 0 || p.isStopped
+	p.isInterruptible = !hasWork
+	p.mutex.Unlock()
+	if hasWork {
+		return p.epoll.listEvents()
+	}
+	events := p.epoll.waitForEvents(timeout, true)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.isInterruptible {
+		p.epoll.resumeWaits()
+	}
+	p.isInterruptible = false
+	return events
+}
