@@ -184,9 +184,10 @@ func (r *request) recordAnswer(outcome answer) bool {
 }
 
 func (r *request) finishRequest() {
-	r.worker.releaseSlot()
-	r.worker.outstanding.Done()
+	w := r.worker
 	r.release()
+	w.reuseSlot()
+	w.outstanding.Done()
 }
 
 func (w *worker) recordSkippedDelete(arrival time.Duration) {

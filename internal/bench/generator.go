@@ -17,6 +17,8 @@ const (
 	// not depend on the machine, so that the seed determines the arrivals.
 	workerRate     = 50_000
 	maxWorkerCount = 64
+	// A closed loop has one worker for each connection, up to maxClosedLoopWorkers.
+	maxClosedLoopWorkers = 256
 	// connectParallelism bounds the connections of a generator that open at once.
 	connectParallelism = 64
 )
@@ -61,7 +63,7 @@ func newGenerator(r *run, part assignment) *generator {
 	workerCount := min(int(math.Ceil(rate/workerRate)), maxWorkerCount)
 	inFlight := part.divideCount(r.options.InFlight, spec.RegionCount)
 	if r.options.InFlight > 0 {
-		workerCount = min(inFlight, runtime.GOMAXPROCS(0))
+		workerCount = min(inFlight, max(runtime.GOMAXPROCS(0), min(g.countConnections(), maxClosedLoopWorkers)))
 	}
 	for index := range workerCount {
 		g.workers = append(g.workers, newWorker(g, index, rate/float64(workerCount), getShare(inFlight, workerCount, index)))
@@ -69,8 +71,12 @@ func newGenerator(r *run, part assignment) *generator {
 	return g
 }
 
+func (g *generator) countConnections() int {
+	return getShare(g.clientCount, g.run.options.Workload.ClientsPerConnection, 0)
+}
+
 func (g *generator) openConnections() error {
-	groupCount := getShare(g.clientCount, g.run.options.Workload.ClientsPerConnection, 0)
+	groupCount := g.countConnections()
 	for group := range groupCount {
 		connection, err := g.run.openConnection(g.region, g.stripe*groupCount+group)
 		if err != nil {

@@ -91,7 +91,7 @@ func (w *worker) startRequest(class *classState, arrival, now time.Duration) {
 		key: r.key, value: r.value, done: r.done,
 		worker: w, class: class, arrival: arrival, start: arrival, sendDelay: now - arrival, writeID: w.nextWriteID,
 		kind:       workload.Operation(drawIndex(w.random, class.arrivalWeights[:], class.arrivalWeight)),
-		connection: g.connections[w.random.IntN(g.clientCount)/g.run.options.Workload.ClientsPerConnection],
+		connection: w.drawConnection(),
 	}
 	w.nextWriteID++
 	if !r.chooseKey() {

@@ -1,7 +1,7 @@
 // Package bench loads a workload into a store, runs its traffic, checks every
 // answer and measures the run. docs/benchmarking.md defines the results.
 //
-// A process runs one generator for each of its regions. A generator has a few
+// A process runs one generator for each of its regions. A generator has
 // workers, each a goroutine that issues requests. A request has no goroutine: its
 // answer is checked and recorded in the callback of Connection.Submit, which never
 // blocks. A check reports a wrong answer only if no correct store could give it.

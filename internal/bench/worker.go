@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/muralto/cutline/internal/workload"
@@ -25,9 +26,18 @@ type worker struct {
 	// ratePerWeight converts a weight to requests/s of this worker.
 	ratePerWeight float64
 	nextWriteID   uint64
-	// idleSlots has one element for each request that a closed loop may start. It is
-	// nil in an open loop.
-	idleSlots   chan struct{}
+	index         int
+	// In a closed loop, ownedSlotCount and releasedSlotCount add up to the number of requests
+	// that may start, and slotReleases signals that the latter has left 0. It is nil in an open loop.
+	ownedSlotCount    int64
+	releasedSlotCount atomic.Int64
+	slotReleases      chan struct{}
+	// issueMutex guards random, nextWriteID and the weights of the classes, which hold until
+	// weightsEnd, in a closed loop.
+	issueMutex  sync.Mutex
+	weights     []float64
+	weightSum   float64
+	weightsEnd  time.Duration
 	outstanding sync.WaitGroup
 
 	mutex        sync.Mutex
@@ -39,23 +49,21 @@ func newWorker(g *generator, index int, rate float64, inFlight int) *worker {
 	stream := uint64(g.region)<<48 | uint64(g.stripe)<<24 | uint64(index)
 	w := &worker{
 		generator:     g,
+		index:         index,
 		random:        rand.New(rand.NewPCG(uint64(spec.Seed), stream)),
 		ratePerWeight: rate / spec.GetWeight(),
 		// An unseeded origin keeps write IDs unique across workers and runs.
 		nextWriteID: workload.FirstRunWriteID + rand.Uint64N(1<<63),
 	}
 	if inFlight > 0 {
-		w.idleSlots = make(chan struct{}, inFlight)
-		for range inFlight {
-			w.idleSlots <- struct{}{}
-		}
+		w.ownedSlotCount, w.slotReleases = int64(inFlight), make(chan struct{}, 1)
 	}
 	return w
 }
 
 // issueRequests returns at the end of the run, once all requests have finished.
 func (w *worker) issueRequests(ctx context.Context) {
-	if w.idleSlots == nil {
+	if w.slotReleases == nil {
 		w.runOpenLoop(ctx)
 	} else {
 		w.runClosedLoop(ctx)
@@ -113,49 +121,89 @@ func (w *worker) drawArrival(class *classState, previous time.Duration) time.Dur
 // proportions of the classes.
 func (w *worker) runClosedLoop(ctx context.Context) {
 	run, classes := w.generator.run, w.generator.classes
-	weights := make([]float64, len(classes))
+	w.weights = make([]float64, len(classes))
 	for ctx.Err() == nil {
 		now, nextChange := run.getElapsed(), run.end
 		if now >= run.end {
 			return
 		}
-		var weightSum float64
+		w.issueMutex.Lock()
+		w.weightSum = 0
 		for index, class := range classes {
 			rateFactor, phaseEnd := class.keys.FindPhase(now)
-			weights[index], nextChange = class.arrivalWeight*rateFactor, min(nextChange, phaseEnd)
-			weightSum += weights[index]
+			w.weights[index], nextChange = class.arrivalWeight*rateFactor, min(nextChange, phaseEnd)
+			w.weightSum += w.weights[index]
 		}
-		if weightSum == 0 {
+		w.weightsEnd = nextChange
+		w.issueMutex.Unlock()
+		if w.weightSum == 0 {
 			sleepUntil(ctx, run.start.Add(nextChange))
 			continue
 		}
-		for w.acquireSlot(ctx) {
-			if now = run.getElapsed(); now >= nextChange {
-				w.releaseSlot()
-				break
-			}
-			w.startRequest(classes[drawIndex(w.random, weights, weightSum)], now, now)
+		for isCurrent := true; isCurrent && w.acquireSlot(ctx); {
+			w.issueMutex.Lock()
+			isCurrent = w.useSlot()
+			w.issueMutex.Unlock()
 		}
 	}
+}
+
+// useSlot starts a request of a closed loop, or releases the slot and returns false if the
+// weights have ended. It requires issueMutex.
+func (w *worker) useSlot() bool {
+	run := w.generator.run
+	now := run.getElapsed()
+	if now >= w.weightsEnd || w.weightSum == 0 || run.trafficContext.Err() != nil {
+		w.releaseSlot()
+		return false
+	}
+	w.startRequest(w.generator.classes[drawIndex(w.random, w.weights, w.weightSum)], now, now)
+	return true
+}
+
+// reuseSlot starts the next request of a closed loop in the callback of the last one, whose
+// core has the state of the connection in its cache. The lock also prevents recursion.
+func (w *worker) reuseSlot() {
+	if w.slotReleases == nil || !w.issueMutex.TryLock() {
+		w.releaseSlot()
+		return
+	}
+	defer w.issueMutex.Unlock()
+	w.useSlot()
 }
 
 // acquireSlot returns false if ctx has ended.
 func (w *worker) acquireSlot(ctx context.Context) bool {
-	select {
-	case <-w.idleSlots: // The common case avoids the lock of ctx.Done, which all workers share.
-	default:
-		select {
-		case <-w.idleSlots:
-		case <-ctx.Done():
+	for w.ownedSlotCount == 0 {
+		if w.ownedSlotCount = w.releasedSlotCount.Swap(0); w.ownedSlotCount == 0 {
+			select {
+			case <-w.slotReleases:
+			case <-ctx.Done():
+				return false
+			}
 		}
 	}
+	w.ownedSlotCount--
 	return ctx.Err() == nil
 }
 
 func (w *worker) releaseSlot() {
-	if w.idleSlots != nil {
-		w.idleSlots <- struct{}{}
+	if w.slotReleases != nil && w.releasedSlotCount.Add(1) == 1 {
+		select {
+		case w.slotReleases <- struct{}{}:
+		default:
+		}
 	}
+}
+
+// drawConnection returns the connection of a random client. The workers of a closed loop
+// divide the connections among them, because they would otherwise contend for each.
+func (w *worker) drawConnection() Connection {
+	g := w.generator
+	if w.slotReleases == nil || len(g.connections) < len(g.workers) {
+		return g.connections[w.random.IntN(g.clientCount)/g.run.options.Workload.ClientsPerConnection]
+	}
+	return g.connections[w.index+len(g.workers)*w.random.IntN(getShare(len(g.connections), len(g.workers), w.index))]
 }
 
 // drawIndex returns an index in proportion to its weight; weightSum is above 0.
