@@ -90,7 +90,7 @@ func (h *harness) applyEntry(entryTime int64, operations ...*cutlinev1.Operation
 		h.t.Fatal(err)
 	}
 	for index, outcome := range h.outcomes {
-		result := outcome.BuildResult(operations[index])
+		result := outcome.BuildResult(operations[index], new(ResultBuffer))
 		if result.Revision > h.cell.GetRevision() || (result.Error != nil && result.Error.Revision != result.Revision) {
 			h.t.Fatalf("result is %v at cell revision %d", result, h.cell.GetRevision())
 		}
@@ -209,7 +209,7 @@ func TestListPagination(t *testing.T) {
 		{"b", "", 0, 1, "c", "d"},
 		{"e", "c", 0, 100, "", ""},
 	} {
-		result := subject.cell.Read(&cutlinev1.Operation{Type: list, Key: []byte(testCase.start), End: []byte(testCase.end), Limit: testCase.limit}, testCase.pageBytes)
+		result := subject.cell.Read(&cutlinev1.Operation{Type: list, Key: []byte(testCase.start), End: []byte(testCase.end), Limit: testCase.limit}, testCase.pageBytes, new(ResultBuffer))
 		var keys []byte
 		for _, row := range result.Rows {
 			keys = append(keys, row.Key...)
@@ -223,13 +223,16 @@ func TestListPagination(t *testing.T) {
 func TestReadResults(t *testing.T) {
 	subject := newHarness(t, keyspace.Range{End: []byte("m")})
 	subject.applyEntry(5, newWrite(put, 1, "key", "old"))
+	var buffer ResultBuffer
 	getKey := func(key string) *cutlinev1.Result {
-		return subject.cell.Read(&cutlinev1.Operation{Type: get, Key: []byte(key)}, 100)
+		return subject.cell.Read(&cutlinev1.Operation{Type: get, Key: []byte(key)}, 100, &buffer)
 	}
-	found, page := getKey("key"), subject.cell.Read(&cutlinev1.Operation{Type: list}, 100)
+	if page := subject.cell.Read(&cutlinev1.Operation{Type: list}, 100, &buffer); string(page.Rows[0].Value) != "old" {
+		t.Errorf("the page is %v", page)
+	}
 	subject.applyEntry(9, newWrite(put, 2, "key", "new"))
-	if string(found.Row.Value) != "old" || string(page.Rows[0].Value) != "old" {
-		t.Errorf("a later put changed the results %v and %v", found, page)
+	if found := getKey("key"); string(found.Row.Value) != "new" || found.Row.Key != nil || found.Rows != nil {
+		t.Errorf("the result in a reused buffer is %v", found)
 	}
 	if result := getKey("absent"); result.Row != nil || result.Error != nil || result.Revision != 9 {
 		t.Errorf("result of an absent key is %v", result)

@@ -157,7 +157,7 @@ func checkRows(t *testing.T, subject *Cell, model *naiveCell) {
 	for _, key := range slices.Sorted(maps.Keys(model.rows)) {
 		expected.Rows = append(expected.Rows, model.rows[key])
 	}
-	if actual := subject.Read(&cutlinev1.Operation{Type: list, Key: model.keys.Start}, cutlinev1.PageBytes); !proto.Equal(actual, expected) {
+	if actual := subject.Read(&cutlinev1.Operation{Type: list, Key: model.keys.Start}, cutlinev1.PageBytes, new(ResultBuffer)); !proto.Equal(actual, expected) {
 		t.Fatalf("list is %v, expected %v", actual, expected)
 	}
 }

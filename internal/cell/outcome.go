@@ -31,10 +31,13 @@ type Outcome struct {
 	code   outcomeCode
 }
 
-// BuildResult returns the result of operation, whose outcome is o.
-func (o Outcome) BuildResult(operation *cutlinev1.Operation) *cutlinev1.Result {
+// BuildResult returns the result of operation, whose outcome is o. It is valid until
+// buffer is used again.
+func (o Outcome) BuildResult(operation *cutlinev1.Operation, buffer *ResultBuffer) *cutlinev1.Result {
 	if o.code == codeSucceeded {
-		return &cutlinev1.Result{Revision: o.revision, Counter: o.detail}
+		result := buffer.startResult(o.revision)
+		result.Counter = o.detail
+		return result
 	}
 	return newErrorResult(o.buildError(operation), o.revision)
 }

@@ -1,7 +1,6 @@
 package cell
 
 import (
-	"bytes"
 	"cmp"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -13,50 +12,58 @@ import (
 // PrefetchKey adds key to the batch of prefetcher, ahead of a Read.
 func (c *Cell) PrefetchKey(prefetcher *table.Prefetcher, key []byte) { prefetcher.AddKey(c.table, key) }
 
-// Read evaluates a get or a list at the current revision. The result shares no
-// memory with the table. A page of a list ends once it holds pageBytes.
-func (c *Cell) Read(operation *cutlinev1.Operation, pageBytes int) *cutlinev1.Result {
-	switch {
-	case !c.keys.Contains(operation.Key):
+// ResultBuffer holds one result at a time, so that building it allocates nothing.
+// The zero ResultBuffer is ready for use.
+type ResultBuffer struct {
+	result cutlinev1.Result
+	// rows[i] is reused as the i-th row of each result.
+	rows []*cutlinev1.Row
+}
+
+func (b *ResultBuffer) startResult(revision int64) *cutlinev1.Result {
+	b.result = cutlinev1.Result{Revision: revision}
+	return &b.result
+}
+
+func (b *ResultBuffer) setRow(index int, source *record.Record, key []byte) *cutlinev1.Row {
+	if index == len(b.rows) {
+		b.rows = append(b.rows, new(cutlinev1.Row))
+	}
+	setRowFields(b.rows[index], source, key, source.Value)
+	return b.rows[index]
+}
+
+// Read evaluates a get or a list at the current revision. The result is valid until
+// the cell changes or buffer is used again. A page of a list ends once it holds pageBytes.
+func (c *Cell) Read(operation *cutlinev1.Operation, pageBytes int, buffer *ResultBuffer) *cutlinev1.Result {
+	if !c.keys.Contains(operation.Key) {
 		return newErrorResult(newNotOwnedError(operation.Key), c.revision)
-	case operation.Type == cutlinev1.OperationType_OPERATION_TYPE_LIST:
-		return c.listRows(operation, pageBytes)
-	default:
-		return c.getRow(operation.Key)
 	}
-}
-
-func (c *Cell) getRow(key []byte) *cutlinev1.Result {
+	result := buffer.startResult(c.revision)
 	var found record.Record
-	if !c.table.Find(key, &found).Exists() {
-		return &cutlinev1.Result{Revision: c.revision}
+	if operation.Type == cutlinev1.OperationType_OPERATION_TYPE_LIST {
+		c.listRows(operation, pageBytes, buffer)
+	} else if c.table.Find(operation.Key, &found).Exists() {
+		result.Row = buffer.setRow(0, &found, nil)
 	}
-	// One allocation holds both messages.
-	messages := &struct {
-		result cutlinev1.Result
-		row    cutlinev1.Row
-	}{}
-	setRowFields(&messages.row, &found, nil, bytes.Clone(found.Value))
-	messages.result.Revision, messages.result.Row = c.revision, &messages.row
-	return &messages.result
+	return result
 }
 
-func (c *Cell) listRows(operation *cutlinev1.Operation, pageBytes int) *cutlinev1.Result {
+func (c *Cell) listRows(operation *cutlinev1.Operation, pageBytes int, buffer *ResultBuffer) {
 	requested := keyspace.Range{Start: operation.Key, End: operation.End}
 	limit := int(cmp.Or(operation.Limit, cutlinev1.DefaultListRows))
-	result := &cutlinev1.Result{Revision: c.revision}
-	rows, byteCount := NewRowBuffer(limit), 0
+	result, rowCount, byteCount := &buffer.result, 0, 0
 	for row := range c.table.Scan(requested) {
-		if len(rows.Rows) == limit || byteCount >= pageBytes {
-			result.NextKey = bytes.Clone(row.Key)
+		if rowCount == limit || byteCount >= pageBytes {
+			result.NextKey = row.Key
 			break
 		}
-		rows.AddRow(row)
+		buffer.setRow(rowCount, row, row.Key)
+		rowCount++
 		byteCount += GetRowBytes(row)
 	}
 	if result.NextKey == nil && len(c.keys.End) > 0 && requested.EndsAfter(c.keys.End) {
-		result.NextKey = bytes.Clone(c.keys.End)
+		result.NextKey = c.keys.End
 	}
-	result.Rows = rows.Rows
-	return result
+	result.Rows = buffer.rows[:rowCount:rowCount]
 }

@@ -33,11 +33,37 @@ const (
 
 // call is one operation in progress. It has one attempt at a time, whose owner may modify it.
 type call struct {
+	callState
+	// decoded is the operation of a call that a peer has forwarded.
+	decoded cutlinev1.Operation
+}
+
+var callPool = sync.Pool{New: func() any { return new(call) }}
+
+// newCall returns a call, which is recycled once it is finished.
+func newCall(operation *cutlinev1.Operation) *call {
+	c := callPool.Get().(*call)
+	c.operation = operation
+	return c
+}
+
+func (c *call) recycle() {
+	if c.operation == &c.decoded {
+		c.decoded = cutlinev1.Operation{}
+	}
+	c.callState = callState{}
+	callPool.Put(c)
+}
+
+type callState struct {
 	gateway   *Gateway
 	operation *cutlinev1.Operation
 	id        uint64
-	done      func(*cutlinev1.Result)
-	route     *route
+	// The result goes to done, or to the process with originStartID behind origin.
+	done          func(*cutlinev1.Result)
+	origin        *link
+	originStartID uint64
+	route         *route
 	// deadline and dueAt are elapsed times. dueAt is when a forwarded attempt times
 	// out, or when the next attempt starts.
 	deadline, dueAt time.Duration
@@ -92,7 +118,12 @@ func (c *call) finish(result *cutlinev1.Result) {
 		c.gateway.admittedRemoteBytes.Add(-int64(c.admittedBytes))
 	}
 	result.Id = c.id
-	c.done(result)
+	if c.origin != nil {
+		c.origin.reply(c.originStartID, c.gateway.getLeaderHint(c.route), result)
+	} else {
+		c.done(result)
+	}
+	c.recycle()
 }
 
 // continueList prepends the earlier rows to result, and reports whether the list
@@ -105,11 +136,11 @@ func (c *call) continueList(result *cutlinev1.Result) bool {
 	if remainingCount <= 0 || len(result.NextKey) == 0 || !bytes.Equal(result.NextKey, c.route.cell.Range.End) || result.SizeVT() >= cutlinev1.PageBytes {
 		return false
 	}
-	batch := c.gateway.newBatch(1)
 	// After half of the timeout the page ends here, so that a list over many cells progresses.
-	if c.deadline-batch.now < cutlinev1.GetTimeout(c.operation.TimeoutMs)/2 {
+	if c.deadline-c.gateway.config.Clock.GetElapsed() < cutlinev1.GetTimeout(c.operation.TimeoutMs)/2 {
 		return false
 	}
+	batch, result := c.gateway.newBatch(), result.CloneVT()
 	c.listed, c.route, c.failureCount = result, batch.routes.findRoute(result.NextKey), 0
 	c.operation = &cutlinev1.Operation{Type: c.operation.Type, Key: result.NextKey, End: c.operation.End, Limit: uint32(remainingCount), TimeoutMs: c.operation.TimeoutMs}
 	batch.attempt(c)
@@ -146,7 +177,7 @@ func (c *call) scheduleRetry() bool {
 }
 
 func (g *Gateway) runRetries() {
-	batch := g.newBatch(0)
+	batch := g.newBatch()
 	var due []*call
 	g.retries.mutex.Lock()
 	g.retries.calls = slices.DeleteFunc(g.retries.calls, func(c *call) bool {

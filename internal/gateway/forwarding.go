@@ -136,42 +136,38 @@ func (l *link) flush() {
 	}
 }
 
-type forwardedCall struct {
-	call
-	timeout time.Duration
-}
-
-func decodeForwarded(payload []byte) (startID, firstID uint64, calls []forwardedCall, err error) {
+// decodeForwarded returns the calls in a request message, whose operations alias it.
+// The deadline of each holds its timeout.
+func decodeForwarded(payload []byte) (startID, firstID uint64, calls []*call, err error) {
 	reader := codec.NewReader(payload)
 	startID, firstID = reader.ReadUint(), reader.ReadUint()
+	calls = make([]*call, 0, min(len(payload)/64+1, 256))
 	for reader.HasMore() {
-		scope, timeoutMilliseconds, operation := reader.ReadUint(), reader.ReadUint(), new(cutlinev1.Operation)
-		if operation.UnmarshalVT(reader.ReadBytes()) != nil || scope != uint64(scopeRegion) && scope != uint64(scopeReplica) ||
-			operation.Type.IsWrite() && len(operation.RequestId) == 0 {
+		scope, timeoutMilliseconds, c := reader.ReadUint(), reader.ReadUint(), newCall(nil)
+		c.operation, c.id, c.scope = &c.decoded, firstID+uint64(len(calls)), callScope(scope)
+		c.deadline = time.Duration(min(timeoutMilliseconds, uint64(maxRegionTimeout.Milliseconds()))) * time.Millisecond
+		if c.decoded.UnmarshalVTUnsafe(reader.ReadBytes()) != nil || scope != uint64(scopeRegion) && scope != uint64(scopeReplica) ||
+			c.decoded.Type.IsWrite() && len(c.decoded.RequestId) == 0 {
 			reader.Fail()
 		}
-		calls = append(calls, forwardedCall{
-			call:    call{operation: operation, id: firstID + uint64(len(calls)), scope: callScope(scope)},
-			timeout: time.Duration(min(timeoutMilliseconds, uint64(maxRegionTimeout.Milliseconds()))) * time.Millisecond,
-		})
+		calls = append(calls, c)
 	}
 	return startID, firstID, calls, reader.Err()
 }
 
 func (g *Gateway) handleForwarded(from directory.NodeID, payload []byte) {
 	startID, firstID, calls, err := decodeForwarded(payload)
-	batch := g.newBatch(len(calls))
-	if err != nil || batch.routes.directory.GetNode(from) == nil {
+	if err != nil || g.routes.Load().directory.GetNode(from) == nil {
 		return
 	}
 	origin := g.getLink(from)
 	if !origin.acceptForwarded(startID, firstID, len(calls)) {
 		return
 	}
-	for index := range calls {
-		c := &calls[index].call
-		c.done = func(result *cutlinev1.Result) { origin.reply(startID, g.getLeaderHint(c.route), result) }
-		batch.start(c, calls[index].timeout)
+	batch := g.newBatch()
+	for _, c := range calls {
+		c.origin, c.originStartID = origin, startID
+		batch.start(c, c.deadline)
 	}
 	batch.submit()
 }
@@ -205,9 +201,10 @@ func (g *Gateway) handleReplies(from directory.NodeID, payload []byte) {
 		return
 	}
 	target := g.getLink(from)
+	result := new(cutlinev1.Result)
 	for reader.HasMore() {
-		leader, result := uint32(reader.ReadUint()), new(cutlinev1.Result)
-		if result.UnmarshalVT(reader.ReadBytes()) != nil || reader.Err() != nil {
+		leader := uint32(reader.ReadUint())
+		if *result = (cutlinev1.Result{}); result.UnmarshalVTUnsafe(reader.ReadBytes()) != nil || reader.Err() != nil {
 			return
 		}
 		if c := target.takeCall(result.Id); c != nil {

@@ -95,22 +95,24 @@ func (g *Gateway) GetClusterTime() int64 {
 	return 0
 }
 
-// Execute runs independent operations, of which it takes ownership, and calls done
-// with the result of each.
+// Execute runs independent operations, and calls done with the result of each. It
+// may modify an operation until done is called for it. A result is valid only
+// during that call.
 func (g *Gateway) Execute(operations []*cutlinev1.Operation, done func(*cutlinev1.Result)) {
-	calls := make([]call, len(operations))
-	batch := g.newBatch(len(operations))
-	for index, operation := range operations {
-		calls[index] = call{operation: operation, id: operation.GetId(), done: done}
-		batch.start(&calls[index], cutlinev1.GetTimeout(operation.GetTimeoutMs()))
+	batch := g.newBatch()
+	for _, operation := range operations {
+		c := newCall(operation)
+		c.id, c.done = operation.GetId(), done
+		batch.start(c, cutlinev1.GetTimeout(operation.GetTimeoutMs()))
 	}
 	batch.submit()
 }
 
 // execute runs one operation, on the replica of target unless that is 0.
 func (g *Gateway) execute(operation *cutlinev1.Operation, target directory.NodeID, timeout time.Duration, done func(*cutlinev1.Result)) {
-	batch := g.newBatch(1)
-	batch.start(&call{operation: operation, requiredNode: target, done: done}, timeout)
+	batch, c := g.newBatch(), newCall(operation)
+	c.requiredNode, c.done = target, done
+	batch.start(c, timeout)
 	batch.submit()
 }
 
@@ -123,11 +125,13 @@ type batch struct {
 	attempts    []replica.Attempt
 }
 
-func (g *Gateway) newBatch(capacity int) batch {
-	return batch{
-		gateway: g, routes: g.routes.Load(), now: g.config.Clock.GetElapsed(), clusterTime: g.GetClusterTime(),
-		attempts: make([]replica.Attempt, 0, capacity),
-	}
+var batchPool = sync.Pool{New: func() any { return new(batch) }}
+
+// newBatch returns a batch, which ends with submit.
+func (g *Gateway) newBatch() *batch {
+	b := batchPool.Get().(*batch)
+	b.gateway, b.routes, b.now, b.clusterTime = g, g.routes.Load(), g.config.Clock.GetElapsed(), g.GetClusterTime()
+	return b
 }
 
 // start validates and admits a new call, and makes its first attempt.
@@ -170,6 +174,9 @@ func (b *batch) submit() {
 	if len(b.attempts) > 0 {
 		b.gateway.config.Replicas.Submit(b.attempts)
 	}
+	clear(b.attempts)
+	*b = batch{attempts: b.attempts[:0]}
+	batchPool.Put(b)
 }
 
 // prepareWrite checks the times in a write, and adds a request ID if it has none.

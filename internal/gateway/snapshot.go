@@ -33,13 +33,14 @@ func (g *Gateway) Get(request *cutlinev1.GetRequest, timeout time.Duration, done
 	}
 	g.execute(&cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_GET, Key: request.Key}, target, timeout, func(result *cutlinev1.Result) {
 		if result.Error != nil {
-			done(nil, result.Error)
+			done(nil, result.Error.CloneVT())
 			return
 		}
-		if result.Row != nil {
-			result.Row.Key = request.Key
+		response := &cutlinev1.GetResponse{Row: result.Row.CloneVT(), Revision: result.Revision}
+		if response.Row != nil {
+			response.Row.Key = request.Key
 		}
-		done(&cutlinev1.GetResponse{Row: result.Row, Revision: result.Revision}, nil)
+		done(response, nil)
 	})
 }
 

@@ -148,7 +148,7 @@ func (c *call) FinishAttempt(result *cutlinev1.Result) {
 	if c.result != nil {
 		c.t.Fatalf("result %v follows result %v", result, c.result)
 	}
-	c.result = result
+	c.result = result.CloneVT()
 }
 
 func (f *fixture) submitOperations(operations ...*cutlinev1.Operation) []*call {

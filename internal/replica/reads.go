@@ -81,8 +81,11 @@ func (r *replica) evaluateRead(attempt *Attempt) {
 	case r.reads.resultBytes >= maxResultBytes:
 		attempt.finishWithError(newOverloadedError("concurrent reads of cell %d return more than %d bytes", r.id, maxResultBytes))
 	default:
-		result := r.cell.Read(attempt.Operation, r.config.PageBytes)
-		r.reads.resultBytes += result.SizeVT()
+		result := r.cell.Read(attempt.Operation, r.config.PageBytes, &r.loop.results)
+		r.reads.resultBytes += len(result.Row.GetValue())
+		for _, row := range result.Rows {
+			r.reads.resultBytes += len(row.Key) + len(row.Value)
+		}
 		attempt.Done.FinishAttempt(result)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/executor"
 )
@@ -17,7 +18,7 @@ type Attempt struct {
 	// Operation is validated and immutable. A write has a RequestId and a Deadline.
 	Operation *cutlinev1.Operation
 	// Done runs exactly once, on any goroutine and possibly inline, within about 2 s.
-	// It owns the result, whose Id is 0.
+	// The result is valid only during the call, which may set its fields.
 	//
 	// UNAVAILABLE, OVERLOADED and NO_SPACE guarantee that this attempt never takes
 	// effect. OUTCOME_UNKNOWN means that the write was proposed, and then leadership
@@ -66,6 +67,7 @@ type eventLoop struct {
 	// While confirmedReads is not empty, evaluateTask is posted.
 	confirmedReads []routedAttempt
 	entryBuffer    []byte
+	results        cell.ResultBuffer
 }
 
 func newEventLoop(loopExecutor executor.Executor) *eventLoop {

@@ -137,7 +137,7 @@ func (r *replica) HandleOutcome(request *cell.RequestKey, outcome cell.Outcome) 
 	delete(r.writes.newestWaiters, *request)
 	for current.isWaiting() {
 		previous := current.previous
-		r.writes.finishWaiter(current, outcome.BuildResult(current.Operation))
+		r.writes.finishWaiter(current, outcome.BuildResult(current.Operation, &r.loop.results))
 		current = previous
 	}
 }
