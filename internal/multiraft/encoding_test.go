@@ -37,6 +37,17 @@ func TestMessagesRoundTrip(t *testing.T) {
 	}
 }
 
+// decodeMessages decodes all messages of payload, as the loops do together.
+func decodeMessages(payload []byte, visit func(*message)) (decodeError error) {
+	err := splitMessages(payload, func(group directory.GroupID, body []byte) {
+		decoded := new(message)
+		if decodeError = errors.Join(decodeError, decoded.decode(group, body)); decodeError == nil {
+			visit(decoded)
+		}
+	})
+	return errors.Join(err, decodeError)
+}
+
 func TestDecodeRejectsMessagesThatRaftMustNotSee(t *testing.T) {
 	for name, change := range map[string]func(*message){
 		"node record group":  func(m *message) { m.group = 0 },

@@ -30,7 +30,8 @@ type Config struct {
 	Log       *wal.Log
 	Endpoint  *peer.Endpoint
 	Clock     clock.Clock
-	Loops     []executor.Executor
+	// Loops holds at most 64 event loops.
+	Loops []executor.Executor
 	// Workers load, copy and delete checkpoints.
 	Workers executor.Executor
 	Random  *rand.Rand
@@ -192,20 +193,14 @@ func (h *Host) ReleaseLog(ids []directory.GroupID) {
 
 // handleMessages passes the messages of one frame to their loops.
 func (h *Host) handleMessages(from directory.NodeID, payload []byte) {
-	batches := make([][]message, len(h.loops))
-	err := decodeMessages(payload, func(decoded *message) {
-		if decoded.getSender().GetNode() == from && decoded.getRecipient().GetNode() == h.config.Endpoint.GetNodeID() {
-			index := h.getLoopIndex(decoded.group)
-			batches[index] = append(batches[index], *decoded)
-		}
-	})
-	if err != nil {
+	var loopMask uint64
+	if err := splitMessages(payload, func(group directory.GroupID, _ []byte) { loopMask |= 1 << h.getLoopIndex(group) }); err != nil {
 		h.config.Logger.Warn("dropped malformed group messages", "peer", from, "error", err)
 		return
 	}
-	for index, batch := range batches {
-		if len(batch) > 0 {
-			h.loops[index].enqueue(batch, len(payload))
+	for index, target := range h.loops {
+		if loopMask&(1<<index) != 0 {
+			target.enqueue(from, payload)
 		}
 	}
 }

@@ -39,6 +39,7 @@ type loop struct {
 	isFlushScheduled bool
 	dirty            []*Group
 	outboxes         []*outbox
+	received         message
 	records          []wal.Record
 	pendingWrites    []pendingWrite
 }
@@ -91,24 +92,38 @@ func (l *loop) handlePeerLoss(node directory.NodeID) {
 	})
 }
 
-// enqueue is safe for concurrent use.
-func (l *loop) enqueue(messages []message, size int) {
+// enqueue makes the loop handle its messages in payload. It is safe for concurrent use.
+func (l *loop) enqueue(from directory.NodeID, payload []byte) {
 	if l.inboxBytes.Load() > maxInboxBytes {
 		return
 	}
-	l.inboxBytes.Add(int64(size))
+	l.inboxBytes.Add(int64(len(payload)))
 	l.executor.Post(func() {
-		l.inboxBytes.Add(-int64(size))
+		l.inboxBytes.Add(-int64(len(payload)))
 		now := l.getNow()
-		for index := range messages {
-			received := &messages[index]
-			if group := l.groupsByID[received.group]; group == nil {
-				l.handleUnknownReplica(received)
-			} else if group.replicaID == received.getRecipient() {
-				group.handleMessage(received, now)
+		// The host has checked that payload splits.
+		_ = splitMessages(payload, func(id directory.GroupID, body []byte) {
+			if l.host.getLoop(id) == l {
+				l.handleMessage(from, id, body, now)
 			}
-		}
+		})
 	})
+}
+
+func (l *loop) handleMessage(from directory.NodeID, id directory.GroupID, body []byte, now time.Duration) {
+	received := &l.received
+	if err := received.decode(id, body); err != nil {
+		l.host.config.Logger.Warn("dropped a malformed group message", "peer", from, "error", err)
+		return
+	}
+	if received.getSender().GetNode() != from || received.getRecipient().GetNode() != l.host.config.Endpoint.GetNodeID() {
+		return
+	}
+	if group := l.groupsByID[id]; group == nil {
+		l.handleUnknownReplica(received)
+	} else if group.replicaID == received.getRecipient() {
+		group.handleMessage(received, now)
+	}
 }
 
 func (l *loop) handleUnknownReplica(received *message) {

@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"encoding/binary"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/muralto/cutline/internal/codec"
@@ -39,33 +41,47 @@ type message struct {
 func (m *message) getSender() directory.ReplicaID    { return directory.ReplicaID(m.From) }
 func (m *message) getRecipient() directory.ReplicaID { return directory.ReplicaID(m.To) }
 
+// A message starts with its group and its size, so that each loop can skip the
+// messages of the others.
+const messageSizeBytes = 4
+
 func appendMessage(buffer []byte, group directory.GroupID, kind messageKind, m *raftpb.Message) []byte {
-	for _, field := range [...]uint64{uint64(group), uint64(kind), uint64(m.Type), m.From, m.To, m.Term, m.LogTerm, m.Index, m.Commit, m.RejectHint} {
+	buffer = append(codec.AppendUint(buffer, uint64(group)), make([]byte, messageSizeBytes)...)
+	start := len(buffer)
+	for _, field := range [...]uint64{uint64(kind), uint64(m.Type), m.From, m.To, m.Term, m.LogTerm, m.Index, m.Commit, m.RejectHint} {
 		buffer = codec.AppendUint(buffer, field)
 	}
-	return appendEntries(codec.AppendBytes(codec.AppendBool(buffer, m.Reject), m.Context), m.Entries)
+	buffer = appendEntries(codec.AppendBytes(codec.AppendBool(buffer, m.Reject), m.Context), m.Entries)
+	binary.LittleEndian.PutUint32(buffer[start-messageSizeBytes:], uint32(len(buffer)-start))
+	return buffer
 }
 
-// decodeMessages calls visit with each message in payload. The message is reused,
-// but its slices are not; they alias payload.
-func decodeMessages(payload []byte, visit func(*message)) error {
+// splitMessages calls visit with the group and the body of each message in payload.
+func splitMessages(payload []byte, visit func(group directory.GroupID, body []byte)) error {
 	reader := codec.NewReader(payload)
-	var m message
 	for reader.HasMore() {
-		m.group = directory.GroupID(reader.ReadUint())
-		kind := reader.ReadUint()
-		m.kind, m.Type = messageKind(kind), raftpb.MessageType(reader.ReadUint())
-		m.From, m.To, m.Term, m.LogTerm = reader.ReadUint(), reader.ReadUint(), reader.ReadUint(), reader.ReadUint()
-		m.Index, m.Commit, m.RejectHint = reader.ReadUint(), reader.ReadUint(), reader.ReadUint()
-		m.Reject, m.Context, m.Entries = reader.ReadBool(), reader.ReadBytes(), readEntries(reader)
-		if kind >= uint64(messageKindCount) || m.group < directory.RootGroupID || m.kind == kindRaft && !isValidRaftMessage(&m.Message) {
+		group, size := directory.GroupID(reader.ReadUint()), reader.ReadFixed(messageSizeBytes)
+		if size == nil || group < directory.RootGroupID {
 			reader.Fail()
-		}
-		if reader.Err() == nil {
-			visit(&m)
+		} else if body := reader.ReadFixed(int(binary.LittleEndian.Uint32(size))); body != nil {
+			visit(group, body)
 		}
 	}
 	return reader.Err()
+}
+
+// decode replaces m with the message of group in body, which its slices alias.
+func (m *message) decode(group directory.GroupID, body []byte) error {
+	reader := codec.NewReader(body)
+	kind := reader.ReadUint()
+	m.group, m.kind, m.Type = group, messageKind(kind), raftpb.MessageType(reader.ReadUint())
+	m.From, m.To, m.Term, m.LogTerm = reader.ReadUint(), reader.ReadUint(), reader.ReadUint(), reader.ReadUint()
+	m.Index, m.Commit, m.RejectHint = reader.ReadUint(), reader.ReadUint(), reader.ReadUint()
+	m.Reject, m.Context, m.Entries = reader.ReadBool(), reader.ReadBytes(), readEntries(reader)
+	if kind >= uint64(messageKindCount) || m.kind == kindRaft && !isValidRaftMessage(&m.Message) {
+		reader.Fail()
+	}
+	return reader.Finish()
 }
 
 func isValidRaftMessage(m *raftpb.Message) bool {

@@ -144,7 +144,12 @@ func (g *Group) advanceReads() {
 func (g *Group) finishOldestRead(err error) {
 	done := g.reads[0].done
 	g.reads[0] = pendingRead{}
-	g.reads, g.confirmedCount = g.reads[1:], max(0, g.confirmedCount-1)
+	if g.confirmedCount = max(0, g.confirmedCount-1); len(g.reads) == 1 {
+		// Keep the capacity, which the usual single read would otherwise use up.
+		g.reads = g.reads[:0]
+	} else {
+		g.reads = g.reads[1:]
+	}
 	done(err)
 }
 
