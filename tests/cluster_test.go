@@ -238,7 +238,7 @@ func (c *testCluster) corruptFiles(name string, chooseOffsets func(content []byt
 func (c *testCluster) recordAndVerify(seed uint64, injectFaults func()) *checker.History {
 	c.t.Helper()
 	run, err := recorder.Start(c.t.Context(), recorder.Config{
-		Endpoints: c.ListEndpoints(), ClientCount: 48, Seed: seed, Retention: c.retention, RecoveryTimeout: waitTimeout,
+		Endpoints: c.ListEndpoints(), Seed: seed, Retention: c.retention, RecoveryTimeout: waitTimeout,
 	})
 	requireNoError(c.t, err)
 	var history *checker.History
@@ -247,7 +247,7 @@ func (c *testCluster) recordAndVerify(seed uint64, injectFaults func()) *checker
 		defer func() {
 			history = run.Finish(c.t.Context())
 			report := checker.Verify(history, checker.Options{MinimumCounts: checker.NewMinimumCounts(10)})
-			c.t.Logf("seed %d, %d records:\n%v", seed, run.GetRecordCount(), report)
+			c.t.Logf("seed %d:\n%v", seed, report)
 			if !report.IsPassed() {
 				c.t.Fail()
 			}

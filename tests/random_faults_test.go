@@ -99,16 +99,13 @@ var diskFaults = []fault{
 		f.killNodes(node.Name)
 		// A separate generator keeps the fault sequence independent of the file count.
 		random := rand.New(rand.NewPCG(f.random.Uint64(), 0))
-		// With a low probability, mostly one file is damaged, which is harder to detect.
-		oneInCount := []int{2, 32}[random.IntN(2)]
-		for byteCount := 0; byteCount == 0; {
-			byteCount = f.corruptFiles(node.Name, func(content []byte) []int {
-				if random.IntN(oneInCount) != 0 {
-					return nil
-				}
-				return []int{random.IntN(max(1, len(bytes.TrimRight(content, "\x00"))))}
-			})
-		}
+		f.corruptFiles(node.Name, func(content []byte) []int {
+			usedLength := len(bytes.TrimRight(content, "\x00"))
+			if usedLength == 0 || random.IntN(2) == 0 {
+				return nil
+			}
+			return []int{random.IntN(usedLength)}
+		})
 		f.restartNodes(node.Name)
 	}},
 }

@@ -45,7 +45,7 @@ It writes new keys that contain "check-" to every cell, and leaves them there.`,
 	flags.Uint64Var(&options.config.Seed, "seed", 1, "seed of the clients' choices")
 	flags.DurationVar(&options.config.Retention, "retention", 0, "the cluster's retention window; if set, an early expiry is a violation")
 	flags.DurationVar(&options.config.RecoveryTimeout, "recovery-timeout", recorder.DefaultRecoveryTimeout, "limit of the wait for recovery and of the final reads")
-	flags.IntVar(&options.maxRecordCount, "max-records", 4_000_000, "pace the clients to record about this many requests and rows (750 bytes of memory each)")
+	flags.IntVar(&options.maxRecordCount, "max-records", 4_000_000, "pace the clients to record about this many requests and rows (500 bytes of memory each)")
 	flags.IntVar(&options.minimumCount, "min-count", 10, "successful requests of each type that a conclusive history needs")
 	flags.StringVar(&options.historyFile, "history-file", "", "save the history in `FILE`")
 	flags.StringVar(&options.verifyFile, "verify", "", "verify the history in `FILE` instead of recording one")

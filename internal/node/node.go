@@ -4,6 +4,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -18,6 +19,7 @@ import (
 	"github.com/muralto/cutline/internal/codec"
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/executor"
+	"github.com/muralto/cutline/internal/experiment"
 	"github.com/muralto/cutline/internal/gateway"
 	"github.com/muralto/cutline/internal/multiraft"
 	"github.com/muralto/cutline/internal/peer"
@@ -36,6 +38,8 @@ const (
 	stallTimeout = 2 * time.Second
 )
 
+var defaultPacing = replica.Pacing{Interval: time.Duration(experiment.GetInt("PACE_US", 1000)) * time.Microsecond, MinRate: experiment.GetInt("PACE_RATE", 15000)}
+
 // ErrDataLost means that the disk lacks state that the node had made durable. The
 // caller stops the node, calls Disk.Abandon and joins the cluster again.
 var ErrDataLost = errors.New("this node's data cannot be trusted")
@@ -46,6 +50,7 @@ type Tuning struct {
 	RetainedLogBytes, FlushBytes, PageBytes int
 	FlushInterval, ReportInterval           time.Duration
 	SegmentCutCount                         int
+	Pacing                                  replica.Pacing
 }
 
 // Config holds the dependencies and settings of a Node.
@@ -164,13 +169,14 @@ func (n *Node) assemble(records map[directory.GroupID][]wal.Record) (err error) 
 	n.Replicas = replica.NewManager(replica.Config{
 		Clock: n.clock, FlushWorkers: flushWorkers, MergeWorkers: executors.NewExecutor("merge", workerCount), ReadWorkers: readWorkers,
 		Logger: config.Logger, CheckGrowth: n.checkGrowth, FlushBytes: tuning.FlushBytes, FlushInterval: tuning.FlushInterval, PageBytes: tuning.PageBytes,
+		Pacing: cmp.Or(tuning.Pacing, defaultPacing),
 	})
 	n.rootService = root.NewService(root.Config{
 		Endpoint: n.endpoint, Clock: n.clock, FlushWorkers: flushWorkers, ReadWorkers: readWorkers, Logger: config.Logger,
 		SegmentCutCount: tuning.SegmentCutCount, CheckpointInterval: tuning.FlushInterval,
 	})
 	n.Root = root.NewClient(root.ClientConfig{Endpoint: n.endpoint, Clock: n.clock, Loop: n.controlLoop, Random: n.newRandom(), GetDirectory: n.GetDirectory})
-	loops := make([]executor.Executor, min(max(1, config.CoreCount/2), 16))
+	loops := make([]executor.Executor, experiment.GetInt("LOOPS", min(max(1, config.CoreCount/2), 16)))
 	for index := range loops {
 		loops[index] = executors.NewExecutor("raft", 1)
 	}

@@ -46,6 +46,8 @@ type Config struct {
 	FlushBytes    int
 	FlushInterval time.Duration
 	PageBytes     int
+	// Pacing batches attempts under load; the zero value never delays them.
+	Pacing Pacing
 }
 
 // Manager holds all cell replicas of a node.
@@ -118,7 +120,7 @@ func (m *Manager) addReplica(added *replica) {
 		loopExecutor := added.group.GetLoop()
 		index := slices.IndexFunc(next.loops, func(loop *eventLoop) bool { return loop.executor == loopExecutor })
 		if index < 0 {
-			index, next.loops = len(next.loops), append(next.loops, newEventLoop(loopExecutor))
+			index, next.loops = len(next.loops), append(next.loops, newEventLoop(loopExecutor, &m.config))
 		}
 		added.loop, next.byID[added.id] = next.loops[index], added
 	})

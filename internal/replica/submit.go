@@ -1,10 +1,13 @@
 package replica
 
 import (
+	"slices"
 	"sync"
+	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell"
+	"github.com/muralto/cutline/internal/clock"
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/executor"
 )
@@ -62,7 +65,11 @@ type eventLoop struct {
 	// inbox is guarded by mutex. While it is not empty, drainTask is posted.
 	mutex sync.Mutex
 	inbox []routedAttempt
+	// drainAt is the earliest time of the next drainTask.
+	drainAt time.Duration
 
+	clock      clock.Clock
+	pacer      pacer
 	spareInbox []routedAttempt
 	// While confirmedReads is not empty, evaluateTask is posted.
 	confirmedReads []routedAttempt
@@ -70,8 +77,8 @@ type eventLoop struct {
 	results        cell.ResultBuffer
 }
 
-func newEventLoop(loopExecutor executor.Executor) *eventLoop {
-	loop := &eventLoop{executor: loopExecutor}
+func newEventLoop(loopExecutor executor.Executor, config *Config) *eventLoop {
+	loop := &eventLoop{executor: loopExecutor, clock: config.Clock, pacer: pacer{pacing: config.Pacing}}
 	loop.drainTask, loop.evaluateTask = loop.drainInbox, loop.evaluateReads
 	return loop
 }
@@ -80,15 +87,18 @@ func newEventLoop(loopExecutor executor.Executor) *eventLoop {
 // the slice.
 func (m *Manager) Submit(attempts []Attempt) {
 	current := m.registry.Load()
-	targets := make([]*replica, len(attempts))
-	for index := range attempts {
-		var err *cutlinev1.Error
-		if targets[index], err = current.findReplica(attempts[index].Cell); err != nil {
-			attempts[index].finishWithError(err)
+	var buffer [128]*replica
+	for chunk := range slices.Chunk(attempts, len(buffer)) {
+		targets := buffer[:len(chunk)]
+		for index := range chunk {
+			var err *cutlinev1.Error
+			if targets[index], err = current.findReplica(chunk[index].Cell); err != nil {
+				chunk[index].finishWithError(err)
+			}
 		}
-	}
-	for _, loop := range current.loops {
-		loop.enqueueAttempts(attempts, targets)
+		for _, loop := range current.loops {
+			loop.enqueueAttempts(chunk, targets)
+		}
 	}
 }
 
@@ -110,11 +120,17 @@ func (l *eventLoop) enqueueAttempts(attempts []Attempt, targets []*replica) {
 			refused = append(refused, attempts[index])
 		}
 	}
-	if isLocked {
-		l.mutex.Unlock()
+	if !isLocked {
+		return
 	}
+	drainAt := l.drainAt
+	l.mutex.Unlock()
 	if wasEmpty {
-		l.executor.Post(l.drainTask)
+		if delay := drainAt - l.clock.GetElapsed(); delay > 0 {
+			l.executor.PostAfter(delay, l.drainTask)
+		} else {
+			l.executor.Post(l.drainTask)
+		}
 	}
 	if len(refused) > 0 {
 		failAttempts(refused, newOverloadedError("%d requests are waiting for the event loop", maxInboxAttempts))
@@ -122,9 +138,10 @@ func (l *eventLoop) enqueueAttempts(attempts []Attempt, targets []*replica) {
 }
 
 func (l *eventLoop) drainInbox() {
+	now := l.clock.GetElapsed()
 	l.mutex.Lock()
 	batch := l.inbox
-	l.inbox = l.spareInbox
+	l.inbox, l.drainAt = l.spareInbox, now+l.pacer.recordBatch(now, len(batch))
 	l.mutex.Unlock()
 	for index := range batch {
 		switch routed := &batch[index]; {
