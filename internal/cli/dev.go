@@ -23,6 +23,7 @@ const (
 func newDevCommand(options *globalOptions) *cobra.Command {
 	var config devcluster.Config
 	var layout planFlags
+	var isProfiling bool
 	command := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a cluster on loopback until interrupted",
@@ -38,6 +39,9 @@ An existing directory restarts the same cluster, with its original ports, nodes 
 			if config.Plan, err = layout.buildPlan(command); err != nil {
 				return err
 			}
+			if isProfiling {
+				config.ServerArguments = []string{"--profiling"}
+			}
 			return runDevCluster(command.Context(), options, config)
 		},
 	}
@@ -48,6 +52,7 @@ An existing directory restarts the same cluster, with its original ports, nodes 
 	flags.IntVar(&config.NodesPerRegion, "nodes-per-region", devcluster.DefaultNodesPerRegion, "nodes in each region; node i is in zone i mod 3")
 	flags.BoolVar(&config.NoDelay, "no-delay", false, "remove the delays between regions")
 	flags.IntVar(&config.CPUsPerNode, "cpus-per-node", 0, "pin each node to this many consecutive CPUs, from CPU 0")
+	flags.BoolVar(&isProfiling, "profiling", false, "serve /debug/pprof/ on the metrics port of each node")
 	layout.addFlags(command)
 	command.AddCommand(&cobra.Command{
 		Use:   "partition NAME...",
