@@ -53,6 +53,8 @@ type Group struct {
 	// pendingWriteCount is the number of pendingWrite values of this group.
 	pendingWriteCount int
 	isDirty           bool
+	// lastAcknowledged is the last MsgAppResp, which a commit notice does not repeat.
+	lastAcknowledged entryID
 
 	// machine and store are nil while the replica has no usable checkpoint.
 	machine          Machine
@@ -263,6 +265,11 @@ func (g *Group) handleMessage(m *message, now time.Duration) {
 		g.addWitness(m.getSender())
 	case g.loop.isStalled:
 	case m.kind == kindRaft:
+		if m.Type == raftpb.MsgApp {
+			g.lastAcknowledged = entryID{}
+		}
+		g.stepRaft(&m.Message, now)
+	case m.kind == kindCommitNotice:
 		g.stepRaft(&m.Message, now)
 	case m.kind == kindReadProbe:
 		g.answerReadProbe(m)

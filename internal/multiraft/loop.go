@@ -21,6 +21,8 @@ const (
 	maxInboxBytes = 256 << 20
 	// maxOutboxBytes is the size at which messages to a peer are sent early.
 	maxOutboxBytes = 1 << 20
+	// lazySendDelay is below the time in which a write reaches a cut.
+	lazySendDelay = 3 * time.Millisecond
 )
 
 // loop batches the work of its groups. Tasks mark groups as dirty; one flush then
@@ -47,6 +49,11 @@ type loop struct {
 type outbox struct {
 	node   directory.NodeID
 	buffer []byte
+	// isUrgent is set if buffer must be sent with the next flush.
+	isUrgent bool
+	// The timer is obsolete once the lazy messages that started it are sent.
+	hasTimer, isTimerObsolete bool
+	handleTimer               func()
 }
 
 // pendingWrite is what follows once the records of a flush are durable.
@@ -157,7 +164,9 @@ func (l *loop) flush() {
 		l.records, l.pendingWrites = nil, nil
 	}
 	for _, pending := range l.outboxes {
-		l.sendOutbox(pending)
+		if pending.isUrgent {
+			l.sendOutbox(pending)
+		}
 	}
 }
 
@@ -174,22 +183,45 @@ func (l *loop) finishWrites(writes []pendingWrite) {
 }
 
 func (l *loop) send(group directory.GroupID, kind messageKind, m *raftpb.Message) {
-	node := directory.ReplicaID(m.To).GetNode()
-	index := slices.IndexFunc(l.outboxes, func(candidate *outbox) bool { return candidate.node == node })
-	if index < 0 {
-		index, l.outboxes = len(l.outboxes), append(l.outboxes, &outbox{node: node})
-	}
-	pending := l.outboxes[index]
-	pending.buffer = appendMessage(pending.buffer, group, kind, m)
-	if len(pending.buffer) >= maxOutboxBytes {
+	pending := l.addToOutbox(group, kind, m)
+	if pending.isUrgent = true; len(pending.buffer) >= maxOutboxBytes {
 		l.sendOutbox(pending)
 	}
 	l.scheduleFlush()
 }
 
-func (l *loop) sendOutbox(pending *outbox) {
-	if len(pending.buffer) > 0 {
-		l.host.config.Endpoint.Send(pending.node, peer.KindGroup, pending.buffer)
-		pending.buffer = pending.buffer[:0]
+// sendLazily sends m with the next message to its node, or after lazySendDelay.
+func (l *loop) sendLazily(group directory.GroupID, kind messageKind, m *raftpb.Message) {
+	pending := l.addToOutbox(group, kind, m)
+	if !pending.hasTimer {
+		pending.hasTimer, pending.isTimerObsolete = true, false
+		l.executor.PostAfter(lazySendDelay, pending.handleTimer)
 	}
+}
+
+func (l *loop) addToOutbox(group directory.GroupID, kind messageKind, m *raftpb.Message) *outbox {
+	node := directory.ReplicaID(m.To).GetNode()
+	index := slices.IndexFunc(l.outboxes, func(candidate *outbox) bool { return candidate.node == node })
+	if index < 0 {
+		created := &outbox{node: node}
+		created.handleTimer = func() { l.handleOutboxTimer(created) }
+		index, l.outboxes = len(l.outboxes), append(l.outboxes, created)
+	}
+	pending := l.outboxes[index]
+	pending.buffer = appendMessage(pending.buffer, group, kind, m)
+	return pending
+}
+
+func (l *loop) handleOutboxTimer(pending *outbox) {
+	if pending.hasTimer = pending.isTimerObsolete && len(pending.buffer) > 0; pending.hasTimer {
+		pending.isTimerObsolete = false
+		l.executor.PostAfter(lazySendDelay, pending.handleTimer)
+	} else if len(pending.buffer) > 0 {
+		l.sendOutbox(pending)
+	}
+}
+
+func (l *loop) sendOutbox(pending *outbox) {
+	l.host.config.Endpoint.Send(pending.node, peer.KindGroup, pending.buffer)
+	pending.buffer, pending.isUrgent, pending.isTimerObsolete = pending.buffer[:0], false, true
 }

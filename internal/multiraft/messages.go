@@ -29,6 +29,9 @@ const (
 	// A leader sends these to a learner or a voter that it has not heard from.
 	kindExpectLearner
 	kindExpectVoter
+	// kindCommitNotice is a MsgApp that carries only a new commit index. It needs no
+	// acknowledgement, and waits for other messages to its node.
+	kindCommitNotice
 	messageKindCount
 )
 
@@ -78,7 +81,7 @@ func (m *message) decode(group directory.GroupID, body []byte) error {
 	m.From, m.To, m.Term, m.LogTerm = reader.ReadUint(), reader.ReadUint(), reader.ReadUint(), reader.ReadUint()
 	m.Index, m.Commit, m.RejectHint = reader.ReadUint(), reader.ReadUint(), reader.ReadUint()
 	m.Reject, m.Context, m.Entries = reader.ReadBool(), reader.ReadBytes(), readEntries(reader)
-	if kind >= uint64(messageKindCount) || m.kind == kindRaft && !isValidRaftMessage(&m.Message) {
+	if kind >= uint64(messageKindCount) || (m.kind == kindRaft || m.kind == kindCommitNotice) && !isValidRaftMessage(&m.Message) {
 		reader.Fail()
 	}
 	return reader.Finish()

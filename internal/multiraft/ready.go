@@ -7,8 +7,11 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/experiment"
 	"github.com/muralto/cutline/internal/wal"
 )
+
+var lazyCommit = experiment.GetInt("LAZY", 1) == 1
 
 // process runs the group until it has nothing left to do without I/O.
 func (g *Group) process() {
@@ -34,7 +37,7 @@ func (g *Group) drainRaft() {
 }
 
 func (g *Group) handleReady(ready raft.Ready) {
-	previousTerm := g.hardState.Term
+	previousTerm, previousCommit := g.hardState.Term, g.hardState.Commit
 	if !raft.IsEmptyHardState(ready.HardState) {
 		g.hardState = ready.HardState
 	}
@@ -56,6 +59,12 @@ func (g *Group) handleReady(ready raft.Ready) {
 			g.applyEntries(m)
 		case raftpb.MsgSnap:
 			g.offerCheckpoint(m)
+		case raftpb.MsgApp:
+			if len(m.Entries) == 0 && m.Commit > previousCommit && lazyCommit {
+				g.loop.sendLazily(g.id, kindCommitNotice, m)
+			} else {
+				g.loop.send(g.id, kindRaft, m)
+			}
 		case raftpb.MsgHeartbeatResp:
 			m.Reject = !g.isReadyToLead()
 			g.loop.send(g.id, kindRaft, m)
@@ -99,13 +108,21 @@ func (g *Group) addPendingWrite(responses []raftpb.Message, done func()) {
 
 func (g *Group) deliverResponses(responses []raftpb.Message) {
 	for index := range responses {
-		if response := &responses[index]; response.To != uint64(g.replicaID) {
-			g.loop.send(g.id, kindRaft, response)
-		} else {
+		response := &responses[index]
+		if response.To == uint64(g.replicaID) {
 			// Step fails only for the own response of a replica that was removed.
 			_ = g.node.Step(*response)
 			g.markDirty()
+			continue
 		}
+		if response.Type == raftpb.MsgAppResp && !response.Reject {
+			acknowledged := entryID{term: response.Term, index: response.Index}
+			if acknowledged == g.lastAcknowledged {
+				continue
+			}
+			g.lastAcknowledged = acknowledged
+		}
+		g.loop.send(g.id, kindRaft, response)
 	}
 }
 
