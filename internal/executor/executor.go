@@ -36,20 +36,28 @@ func Repeat(executor Executor, interval time.Duration, task func()) {
 
 // Goroutines is the production Factory. Its zero value is ready for use.
 type Goroutines struct {
+	// StartWorker, if set, runs on each worker goroutine before its first task.
+	StartWorker func(executorName string)
+
 	mutex   sync.Mutex
 	pools   []*pool
 	workers sync.WaitGroup
 }
 
 // NewExecutor implements Factory.
-func (g *Goroutines) NewExecutor(_ string, workerCount int) Executor {
+func (g *Goroutines) NewExecutor(name string, workerCount int) Executor {
 	created := &pool{isSerial: workerCount == 1}
 	created.nonEmpty.L = &created.mutex
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.pools = append(g.pools, created)
 	for range workerCount {
-		g.workers.Go(created.runWorker)
+		g.workers.Go(func() {
+			if g.StartWorker != nil {
+				g.StartWorker(name)
+			}
+			created.runWorker()
+		})
 	}
 	return created
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cpucache"
 	"github.com/muralto/cutline/internal/directory"
 )
 
@@ -90,6 +91,9 @@ func (c *call) admit() *cutlinev1.Error {
 }
 
 var errOverloaded = &cutlinev1.Error{Code: cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED, Message: "too many operations are in progress on this node", RetryAfterMs: 50}
+
+// Prefetch implements replica.Attempt.Done.
+func (c *call) Prefetch() { cpucache.PrefetchValue(&c.callState) }
 
 // FinishAttempt ends the call or continues it with another attempt.
 func (c *call) FinishAttempt(result *cutlinev1.Result) {

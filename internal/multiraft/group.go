@@ -62,6 +62,8 @@ type Group struct {
 	storeNumber      uint64
 	applied          entryID
 	isFlushRequested bool
+	// committed holds the MsgStorageApply messages of the current flush.
+	committed []raftpb.Message
 
 	admissionState
 	checkpointState
@@ -93,7 +95,7 @@ func newGroup(owner *loop, id directory.GroupID, image *replicaImage) *Group {
 }
 
 // restartRaft replaces the Raft state with image, as a follower that has applied
-// through image.base. The caller has drained the previous node with process.
+// through image.base. The caller has drained the previous node.
 func (g *Group) restartRaft(image *replicaImage) {
 	membership := image.base.Membership
 	g.storage = raft.NewMemoryStorage()

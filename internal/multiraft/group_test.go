@@ -27,7 +27,7 @@ func newTestGroup(config Config) *Group {
 func receiveMessage(g *Group, kind messageKind, m raftpb.Message) {
 	m.To = uint64(g.replicaID)
 	g.handleMessage(&message{group: g.id, kind: kind, Message: m}, 0)
-	g.process()
+	g.drainRaft()
 }
 
 func receiveAdmissionReply(g *Group, from uint64, term uint64, last entryID) {
@@ -97,7 +97,7 @@ func TestReadIgnoresOutdatedReplies(t *testing.T) {
 	finishedCount := 0
 	for range 2 {
 		g.ConfirmRead(func(error) { finishedCount++ })
-		g.process()
+		g.drainRaft()
 	}
 	for _, step := range []struct {
 		name                                  string

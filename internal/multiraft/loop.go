@@ -33,17 +33,17 @@ type loop struct {
 	inboxBytes atomic.Int64
 
 	// The remaining fields belong to executor.
-	random           *rand.Rand
-	groups           []*Group
-	groupsByID       map[directory.GroupID]*Group
-	tickCount        uint64
-	isStalled        bool
-	isFlushScheduled bool
-	dirty            []*Group
-	outboxes         []*outbox
-	received         message
-	records          []wal.Record
-	pendingWrites    []pendingWrite
+	random            *rand.Rand
+	groups            []*Group
+	groupsByID        map[directory.GroupID]*Group
+	tickCount         uint64
+	isStalled         bool
+	isFlushScheduled  bool
+	dirty, spareDirty []*Group
+	outboxes          []*outbox
+	received          message
+	records           []wal.Record
+	pendingWrites     []pendingWrite
 }
 
 type outbox struct {
@@ -151,14 +151,32 @@ func (l *loop) scheduleFlush() {
 	}
 }
 
+// flush runs the dirty groups until they have nothing left to do without I/O.
 func (l *loop) flush() {
-	for index := 0; index < len(l.dirty); index++ {
-		group := l.dirty[index]
-		group.process()
-		group.isDirty = false
+	for isFirst := true; isFirst || len(l.dirty) > 0; isFirst = false {
+		groups := l.dirty
+		l.dirty = l.spareDirty[:0]
+		for _, group := range groups {
+			group.prepareOutput()
+			group.isDirty = false
+			if group.isFlushRequested && group.machine != nil {
+				group.markDirty()
+			}
+		}
+		l.submitOutput()
+		for _, group := range groups {
+			group.prefetchCommitted()
+		}
+		for _, group := range groups {
+			group.applyCommitted()
+			group.advanceReads()
+		}
+		l.spareDirty = groups
 	}
-	l.dirty = l.dirty[:0]
 	l.isFlushScheduled = false
+}
+
+func (l *loop) submitOutput() {
 	if writes := l.pendingWrites; len(writes) > 0 {
 		l.host.config.Log.Append(l.records, func() { l.executor.Post(func() { l.finishWrites(writes) }) })
 		l.records, l.pendingWrites = nil, nil

@@ -42,6 +42,9 @@ type Machine interface {
 	// Apply applies a committed proposal. data is immutable and may be retained. An
 	// error stops the node.
 	Apply(data []byte) error
+	// Prefetch announces the data of a following Apply, so that the cache misses of
+	// different groups can overlap. It must not affect any result.
+	Prefetch(data []byte)
 	// Flush follows Group.RequestFlush, after the loop has run its queued tasks and
 	// before it sends messages.
 	Flush()

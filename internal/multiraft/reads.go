@@ -117,8 +117,8 @@ func (g *Group) hasQuorumForRound(round uint64) bool {
 	return voterCount >= membership.GetQuorumSize()
 }
 
-// advanceReads confirms and finishes reads. The library has no unprocessed state,
-// so a change of term has reset the replies.
+// advanceReads confirms and finishes reads. It follows prepareOutput, so a change of
+// term has reset the replies.
 func (g *Group) advanceReads() {
 	for g.confirmedCount < len(g.reads) && g.IsAdmitted() {
 		read := &g.reads[g.confirmedCount]

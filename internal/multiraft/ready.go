@@ -13,26 +13,46 @@ import (
 
 var lazyCommit = experiment.GetInt("LAZY", 1) == 1
 
-// process runs the group until it has nothing left to do without I/O.
-func (g *Group) process() {
-	for {
-		g.drainRaft()
-		g.advanceReads()
-		if g.isFlushRequested {
-			g.isFlushRequested = false
-			if g.machine != nil {
-				g.machine.Flush()
+// prepareOutput produces the messages and WAL records of the group. It leaves
+// committed entries to applyCommitted, so that they do not delay the output.
+func (g *Group) prepareOutput() {
+	g.collectReady()
+	if g.isFlushRequested && g.machine != nil {
+		g.isFlushRequested = false
+		g.machine.Flush()
+		g.collectReady()
+	}
+	g.startReadRound()
+}
+
+func (g *Group) collectReady() {
+	for g.node.HasReady() {
+		g.handleReady(g.node.Ready())
+	}
+}
+
+func (g *Group) prefetchCommitted() {
+	for index := range g.committed {
+		for _, entry := range g.committed[index].Entries {
+			if g.machine != nil && entry.Type == raftpb.EntryNormal && len(entry.Data) > 0 {
+				g.machine.Prefetch(entry.Data)
 			}
-		} else if !g.node.HasReady() {
-			g.startReadRound()
-			return
 		}
 	}
 }
 
+func (g *Group) applyCommitted() {
+	for index := range g.committed {
+		g.applyEntries(&g.committed[index])
+	}
+	clear(g.committed)
+	g.committed = g.committed[:0]
+}
+
+// drainRaft handles all pending output of the library, outside a flush.
 func (g *Group) drainRaft() {
-	for g.node.HasReady() {
-		g.handleReady(g.node.Ready())
+	for g.collectReady(); len(g.committed) > 0; g.collectReady() {
+		g.applyCommitted()
 	}
 }
 
@@ -56,7 +76,7 @@ func (g *Group) handleReady(ready raft.Ready) {
 		case raftpb.MsgStorageAppend:
 			g.appendToLog(m, ready.MustSync)
 		case raftpb.MsgStorageApply:
-			g.applyEntries(m)
+			g.committed = append(g.committed, *m)
 		case raftpb.MsgSnap:
 			g.offerCheckpoint(m)
 		case raftpb.MsgApp:

@@ -144,6 +144,8 @@ type call struct {
 	result *cutlinev1.Result
 }
 
+func (*call) Prefetch() {}
+
 func (c *call) FinishAttempt(result *cutlinev1.Result) {
 	if c.result != nil {
 		c.t.Fatalf("result %v follows result %v", result, c.result)

@@ -9,10 +9,10 @@ const pacingWindow = 10 * time.Millisecond
 // wake-ups, peer messages, an fsync and a Raft entry or read round per cell, however
 // few attempts it has (journal/pacing.md).
 type Pacing struct {
-	// Interval is the least time between two batches of a loop whose rate is at least
-	// MinRate attempts per second. A slower loop takes each attempt at once.
-	Interval time.Duration
-	MinRate  int
+	// The intervals separate the batches of a loop whose rate is at least MinRate
+	// attempts per second. A slower loop takes each attempt at once.
+	ReadInterval, WriteInterval time.Duration
+	MinRate                     int
 }
 
 // pacer measures the rate of one event loop.
@@ -23,15 +23,15 @@ type pacer struct {
 	isBusy       bool
 }
 
-// recordBatch counts a batch, and returns the least time until the next one.
-func (p *pacer) recordBatch(now time.Duration, attemptCount int) time.Duration {
+// recordBatch counts a batch, and returns the pacing of the next one.
+func (p *pacer) recordBatch(now time.Duration, attemptCount int) Pacing {
 	p.attemptCount += attemptCount
 	if elapsed := now - p.windowStart; elapsed >= pacingWindow {
 		p.isBusy = float64(p.attemptCount) >= float64(p.pacing.MinRate)*elapsed.Seconds()
 		p.windowStart, p.attemptCount = now, 0
 	}
 	if p.isBusy {
-		return p.pacing.Interval
+		return p.pacing
 	}
-	return 0
+	return Pacing{}
 }

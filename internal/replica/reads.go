@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cpucache"
 	"github.com/muralto/cutline/internal/table"
 )
 
@@ -59,10 +60,14 @@ func (l *eventLoop) addConfirmedReads(target *replica, batch []Attempt) {
 }
 
 func (l *eventLoop) evaluateReads() {
-	var prefetcher table.Prefetcher
+	prefetcher := &l.prefetcher
 	for batch := range slices.Chunk(l.confirmedReads, table.PrefetchBatchSize) {
 		for index := range batch {
-			batch[index].target.cell.PrefetchKey(&prefetcher, batch[index].Operation.Key)
+			cpucache.PrefetchSlice(batch[index].Operation.Key, cpucache.LineBytes)
+			batch[index].Done.Prefetch()
+		}
+		for index := range batch {
+			batch[index].target.cell.PrefetchKey(prefetcher, batch[index].Operation.Key)
 		}
 		prefetcher.LoadBatch()
 		for index := range batch {

@@ -112,8 +112,12 @@ func (r *replica) Start() {
 	r.manager.addReplica(r)
 }
 
+// Prefetch implements multiraft.Machine.
+func (r *replica) Prefetch(data []byte) { r.cell.PrefetchEntry(&r.loop.prefetcher, data) }
+
 // Apply implements multiraft.Machine.
 func (r *replica) Apply(data []byte) error {
+	r.loop.prefetcher.LoadBatch()
 	if err := r.cell.Apply(data, r); err != nil {
 		return fmt.Errorf("apply an entry of cell %d after revision %d: %w", r.id, r.cell.GetRevision(), err)
 	}

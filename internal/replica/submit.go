@@ -8,8 +8,10 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/clock"
+	"github.com/muralto/cutline/internal/cpucache"
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/executor"
+	"github.com/muralto/cutline/internal/table"
 )
 
 // maxInboxAttempts bounds the attempts that wait for one event loop.
@@ -32,6 +34,8 @@ type Attempt struct {
 	// continue, and is empty if [key, end) is exhausted.
 	Done interface {
 		FinishAttempt(result *cutlinev1.Result)
+		// Prefetch may precede FinishAttempt, and loads what that needs into the CPU cache.
+		Prefetch()
 	}
 }
 
@@ -60,7 +64,7 @@ type routedAttempt struct {
 type eventLoop struct {
 	executor executor.Executor
 	// The tasks are bound once, so that posting them does not allocate.
-	drainTask, evaluateTask func()
+	drainTask, releaseTask, evaluateTask func()
 
 	// inbox is guarded by mutex. While it is not empty, drainTask is posted.
 	mutex sync.Mutex
@@ -71,15 +75,20 @@ type eventLoop struct {
 	clock      clock.Clock
 	pacer      pacer
 	spareInbox []routedAttempt
+	// heldWrites wait for releaseAt.
+	heldWrites         []routedAttempt
+	releaseAt          time.Duration
+	isReleaseScheduled bool
 	// While confirmedReads is not empty, evaluateTask is posted.
 	confirmedReads []routedAttempt
 	entryBuffer    []byte
 	results        cell.ResultBuffer
+	prefetcher     table.Prefetcher
 }
 
 func newEventLoop(loopExecutor executor.Executor, config *Config) *eventLoop {
 	loop := &eventLoop{executor: loopExecutor, clock: config.Clock, pacer: pacer{pacing: config.Pacing}}
-	loop.drainTask, loop.evaluateTask = loop.drainInbox, loop.evaluateReads
+	loop.drainTask, loop.releaseTask, loop.evaluateTask = loop.drainInbox, loop.releaseOverdueWrites, loop.evaluateReads
 	return loop
 }
 
@@ -141,20 +150,59 @@ func (l *eventLoop) drainInbox() {
 	now := l.clock.GetElapsed()
 	l.mutex.Lock()
 	batch := l.inbox
-	l.inbox, l.drainAt = l.spareInbox, now+l.pacer.recordBatch(now, len(batch))
+	pacing := l.pacer.recordBatch(now, len(batch))
+	l.inbox, l.drainAt = l.spareInbox, now+pacing.ReadInterval
 	l.mutex.Unlock()
 	for index := range batch {
-		switch routed := &batch[index]; {
-		case routed.target.isClosed.Load():
-			routed.finishWithError(routed.target.newClosedError())
-		case routed.Operation.Type.IsWrite():
-			routed.target.acceptWrite(&routed.Attempt)
-		default:
+		cpucache.PrefetchValue(batch[index].Operation)
+	}
+	for index := range batch {
+		if routed := &batch[index]; routed.Operation.Type.IsWrite() {
+			l.heldWrites = append(l.heldWrites, *routed)
+		} else if routed.checkOpen() {
 			routed.target.acceptRead(&routed.Attempt)
 		}
 	}
 	clear(batch)
 	l.spareInbox = batch[:0]
+
+	// Writes join the batch of reads that is nearest to their time.
+	if now >= l.releaseAt-pacing.ReadInterval/2 {
+		l.releaseAt = now + pacing.WriteInterval
+		l.releaseWrites()
+	} else if len(l.heldWrites) > 0 && !l.isReleaseScheduled {
+		l.isReleaseScheduled = true
+		l.executor.PostAfter(l.releaseAt-now+pacing.ReadInterval, l.releaseTask)
+	}
+}
+
+// releaseOverdueWrites releases the held writes if no further batch has arrived.
+func (l *eventLoop) releaseOverdueWrites() {
+	if delay := l.releaseAt - l.clock.GetElapsed(); delay > 0 && len(l.heldWrites) > 0 {
+		l.executor.PostAfter(delay+l.pacer.pacing.ReadInterval, l.releaseTask)
+	} else {
+		l.isReleaseScheduled = false
+		l.releaseWrites()
+	}
+}
+
+func (l *eventLoop) releaseWrites() {
+	for index := range l.heldWrites {
+		if routed := &l.heldWrites[index]; routed.checkOpen() {
+			routed.target.acceptWrite(&routed.Attempt)
+		}
+	}
+	clear(l.heldWrites)
+	l.heldWrites = l.heldWrites[:0]
+}
+
+// checkOpen fails the attempt and returns false if its replica is closed.
+func (a *routedAttempt) checkOpen() bool {
+	isClosed := a.target.isClosed.Load()
+	if isClosed {
+		a.finishWithError(a.target.newClosedError())
+	}
+	return !isClosed
 }
 
 // queueUsage measures the attempts of one kind that a cell has accepted and not yet

@@ -93,6 +93,9 @@ func (m *machine) publishDirectory() {
 	m.encodeDirectory = sync.OnceValue(m.state.Directory.Encode)
 }
 
+// Prefetch implements multiraft.Machine.
+func (*machine) Prefetch([]byte) {}
+
 // Apply implements multiraft.Machine.
 func (m *machine) Apply(data []byte) error {
 	previousDirectory := m.state.Directory

@@ -137,10 +137,10 @@ func (i *instance) runNode(ctx context.Context, api *grpcapi.Server, network tra
 	if err != nil {
 		return err
 	}
-	var executors executor.Goroutines
+	executors := executor.Goroutines{StartWorker: startWorker}
 	started, err := node.Start(node.Config{
 		Disk: i.disk, Identity: i.identity, Executors: &executors, Clock: clock.System{}, Network: network, Random: newRandom(),
-		Logger: i.options.Logger, CoreCount: runtime.GOMAXPROCS(0), Budgets: budgets,
+		Logger: i.options.Logger, CoreCount: min(runtime.NumCPU(), runtime.GOMAXPROCS(0)), Budgets: budgets,
 		OnReady: func(ready *node.Node) {
 			i.running.Store(ready)
 			api.SetStore(grpcapi.StoreBackend{Gateway: ready.Gateway, Root: ready.Root})
