@@ -14,9 +14,9 @@ import (
 const (
 	retryInterval = 4 * time.Millisecond
 	maxRetryDelay = 48 * time.Millisecond
-	// maxRetryBytes bounds the calls that wait for a retry, so that an unavailable cell
-	// cannot use up the admission limit.
-	maxRetryBytes = maxAdmittedBytes / 4
+	// maxRetryBytes bounds the calls that wait for a retry.
+	maxRetryBytes     = 64 << 20
+	callOverheadBytes = 1 << 10
 )
 
 // callScope is how much of an operation's handling falls to this node. The values
@@ -34,29 +34,6 @@ const (
 
 // call is one operation in progress. It has one attempt at a time, whose owner may modify it.
 type call struct {
-	callState
-	// decoded is the operation of a call that a peer has forwarded.
-	decoded cutlinev1.Operation
-}
-
-var callPool = sync.Pool{New: func() any { return new(call) }}
-
-// newCall returns a call, which is recycled once it is finished.
-func newCall(operation *cutlinev1.Operation) *call {
-	c := callPool.Get().(*call)
-	c.operation = operation
-	return c
-}
-
-func (c *call) recycle() {
-	if c.operation == &c.decoded {
-		c.decoded = cutlinev1.Operation{}
-	}
-	c.callState = callState{}
-	callPool.Put(c)
-}
-
-type callState struct {
 	gateway   *Gateway
 	operation *cutlinev1.Operation
 	id        uint64
@@ -72,28 +49,18 @@ type callState struct {
 	listed *cutlinev1.Result
 
 	requiredNode     directory.NodeID
-	admittedBytes    int32
 	failureCount     int32
 	scope            callScope
-	isRemote         bool
 	isOutcomeUnknown bool
 }
 
-func (c *call) admit() *cutlinev1.Error {
-	g := c.gateway
-	c.admittedBytes = int32(callOverheadBytes + len(c.operation.Key) + len(c.operation.Value))
-	c.isRemote = c.route.remoteNodes != nil
-	isFull := g.admittedBytes.Add(int64(c.admittedBytes)) > maxAdmittedBytes
-	if c.isRemote && g.admittedRemoteBytes.Add(int64(c.admittedBytes)) > maxAdmittedBytes/4 || isFull {
-		return errOverloaded
-	}
-	return nil
+// getSizeBytes returns what c counts towards the limits of a link or the retry queue.
+func (c *call) getSizeBytes() int {
+	return callOverheadBytes + len(c.operation.Key) + len(c.operation.End) + len(c.operation.Value)
 }
 
-var errOverloaded = &cutlinev1.Error{Code: cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED, Message: "too many operations are in progress on this node", RetryAfterMs: 50}
-
 // Prefetch implements replica.Attempt.Done.
-func (c *call) Prefetch() { cpucache.PrefetchValue(&c.callState) }
+func (c *call) Prefetch() { cpucache.PrefetchValue(c) }
 
 // FinishAttempt ends the call or continues it with another attempt.
 func (c *call) FinishAttempt(result *cutlinev1.Result) {
@@ -117,17 +84,12 @@ func (c *call) finish(result *cutlinev1.Result) {
 	if err := result.Error; c.isOutcomeUnknown && err != nil && result.Revision == 0 && err.Code != cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN {
 		result = newFailure(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "an attempt may have taken effect; the last one failed: %s", err.Message)
 	}
-	c.gateway.admittedBytes.Add(-int64(c.admittedBytes))
-	if c.isRemote {
-		c.gateway.admittedRemoteBytes.Add(-int64(c.admittedBytes))
-	}
 	result.Id = c.id
 	if c.origin != nil {
 		c.origin.reply(c.originStartID, c.gateway.getLeaderHint(c.route), result)
 	} else {
 		c.done(result)
 	}
-	c.recycle()
 }
 
 // continueList prepends the earlier rows to result, and reports whether the list
@@ -173,7 +135,7 @@ func (c *call) scheduleRetry() bool {
 	if c.dueAt+retryInterval >= c.deadline || isExpired || g.retries.sizeBytes > maxRetryBytes {
 		return false
 	}
-	g.retries.calls, g.retries.sizeBytes = append(g.retries.calls, c), g.retries.sizeBytes+int(c.admittedBytes)
+	g.retries.calls, g.retries.sizeBytes = append(g.retries.calls, c), g.retries.sizeBytes+c.getSizeBytes()
 	if len(g.retries.calls) == 1 {
 		g.config.Loop.PostAfter(retryInterval, g.runRetries)
 	}
@@ -188,7 +150,7 @@ func (g *Gateway) runRetries() {
 		if c.dueAt > batch.now {
 			return false
 		}
-		due, g.retries.sizeBytes = append(due, c), g.retries.sizeBytes-int(c.admittedBytes)
+		due, g.retries.sizeBytes = append(due, c), g.retries.sizeBytes-c.getSizeBytes()
 		return true
 	})
 	if len(g.retries.calls) > 0 {

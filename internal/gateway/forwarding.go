@@ -19,6 +19,9 @@ const (
 	maxRegionTimeout = 2 * time.Second
 	// maxMessageBytes is the size at which a message is sent without waiting for the loop.
 	maxMessageBytes = 1 << 20
+	// maxInFlightBytes bounds the calls that wait for one peer. Other regions have links of
+	// their own, so their calls never crowd out local ones.
+	maxInFlightBytes = 64 << 20
 )
 
 // link forwards operations to one peer, and answers those that the peer forwards.
@@ -34,10 +37,11 @@ type link struct {
 	isFlushScheduled bool
 	// inFlight[i] has forward ID firstID+i, and is nil once it has ended. The last
 	// unsentCount calls are in requests.
-	inFlight    []*call
-	firstID     uint64
-	unsentCount int
-	requests    []byte
+	inFlight      []*call
+	firstID       uint64
+	unsentCount   int
+	inFlightBytes int
+	requests      []byte
 
 	// The peer's operations are accepted only in the order of their start ID and
 	// forward ID. A duplicate of a refused write could otherwise take effect.
@@ -83,6 +87,14 @@ func (l *link) forward(c *call, scope callScope, now time.Duration) {
 	c.dueAt = now + timeout + replicaTimeout + roundTrip
 
 	l.mutex.Lock()
+	if l.inFlightBytes+c.getSizeBytes() > maxInFlightBytes {
+		l.mutex.Unlock()
+		result := newFailure(cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED, "too many operations are waiting for a node of cell %d", c.route.cell.ID)
+		result.Error.RetryAfterMs = 50
+		c.FinishAttempt(result)
+		return
+	}
+	l.inFlightBytes += c.getSizeBytes()
 	if l.unsentCount == 0 {
 		l.requests = codec.AppendUint(codec.AppendUint(l.requests[:0], endpoint.GetStartID()), l.firstID+uint64(len(l.inFlight)))
 	}
@@ -122,9 +134,9 @@ func (l *link) flush() {
 	var unsent []*call
 	l.mutex.Lock()
 	if l.unsentCount > 0 && !endpoint.Send(l.node, peer.KindForward, l.requests) {
-		tail := l.inFlight[len(l.inFlight)-l.unsentCount:]
-		unsent = slices.Clone(tail)
-		clear(tail)
+		for index := len(l.inFlight) - l.unsentCount; index < len(l.inFlight); index++ {
+			unsent = append(unsent, l.removeCall(index))
+		}
 	}
 	if len(l.replies) > 0 {
 		endpoint.Send(l.node, peer.KindForwardReply, l.replies)
@@ -136,18 +148,28 @@ func (l *link) flush() {
 	}
 }
 
+type forwardedCall struct {
+	call
+	cutlinev1.OperationBuffer
+}
+
 // decodeForwarded returns the calls in a request message, whose operations alias it.
 // The deadline of each holds its timeout.
 func decodeForwarded(payload []byte) (startID, firstID uint64, calls []*call, err error) {
 	reader := codec.NewReader(payload)
 	startID, firstID = reader.ReadUint(), reader.ReadUint()
-	calls = make([]*call, 0, min(len(payload)/64+1, 256))
+	var storage []forwardedCall
 	for reader.HasMore() {
-		scope, timeoutMilliseconds, c := reader.ReadUint(), reader.ReadUint(), newCall(nil)
-		c.operation, c.id, c.scope = &c.decoded, firstID+uint64(len(calls)), callScope(scope)
+		if len(storage) == 0 {
+			storage = make([]forwardedCall, min(len(payload)/256+1, callsPerAllocation/2))
+		}
+		c, operation := &storage[0].call, &storage[0].OperationBuffer
+		storage = storage[1:]
+		scope, timeoutMilliseconds := reader.ReadUint(), reader.ReadUint()
+		c.operation, c.id, c.scope = &operation.Operation, firstID+uint64(len(calls)), callScope(scope)
 		c.deadline = time.Duration(min(timeoutMilliseconds, uint64(maxRegionTimeout.Milliseconds()))) * time.Millisecond
-		if c.decoded.UnmarshalVTUnsafe(reader.ReadBytes()) != nil || scope != uint64(scopeRegion) && scope != uint64(scopeReplica) ||
-			c.decoded.Type.IsWrite() && len(c.decoded.RequestId) == 0 {
+		if operation.Decode(reader.ReadBytes()) != nil || scope != uint64(scopeRegion) && scope != uint64(scopeReplica) ||
+			c.operation.Type.IsWrite() && len(c.operation.RequestId) == 0 {
 			reader.Fail()
 		}
 		calls = append(calls, c)
@@ -219,13 +241,20 @@ func (g *Gateway) handleReplies(from directory.NodeID, payload []byte) {
 	}
 }
 
-func (l *link) takeCall(id uint64) (taken *call) {
+func (l *link) takeCall(id uint64) *call {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if index := id - l.firstID; index < uint64(len(l.inFlight)-l.unsentCount) {
-		taken, l.inFlight[index] = l.inFlight[index], nil
+	if index := id - l.firstID; index < uint64(len(l.inFlight)-l.unsentCount) && l.inFlight[index] != nil {
+		return l.removeCall(int(index))
 	}
-	return taken
+	return nil
+}
+
+// removeCall requires the mutex.
+func (l *link) removeCall(index int) (removed *call) {
+	removed, l.inFlight[index] = l.inFlight[index], nil
+	l.inFlightBytes -= removed.getSizeBytes()
+	return removed
 }
 
 func (g *Gateway) handlePeerLoss(node directory.NodeID) {
@@ -250,7 +279,7 @@ func (l *link) abandonCalls(matches func(*call) bool) {
 	l.mutex.Lock()
 	for index, c := range l.inFlight[:len(l.inFlight)-l.unsentCount] {
 		if c != nil && matches(c) {
-			abandoned, l.inFlight[index] = append(abandoned, c), nil
+			abandoned = append(abandoned, l.removeCall(index))
 		}
 	}
 	for len(l.inFlight) > 0 && l.inFlight[0] == nil {

@@ -1,5 +1,6 @@
-// Package gateway handles client requests on any node: it validates and admits
-// them, routes them to a replica, and retries them until their timeout.
+// Package gateway handles client requests on any node: it validates them, routes
+// them to a replica, and retries them until their timeout. Replicas, links to peers and
+// the retry queue each bound what they hold, and refuse more.
 //
 // A write keeps its request ID and deadline on every attempt, so it takes effect at
 // most once. It ends as refused only if no attempt can have been proposed.
@@ -11,9 +12,12 @@ package gateway
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"golang.org/x/sys/cpu"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/clock"
@@ -25,11 +29,8 @@ import (
 )
 
 const (
-	// maxAdmittedBytes bounds the operations in progress, each counted with
-	// callOverheadBytes. Operations for other regions may use a quarter of it, so that
-	// they never crowd out local ones.
-	maxAdmittedBytes  = 256 << 20
-	callOverheadBytes = 1 << 10
+	// callsPerAllocation bounds the memory that one slow call retains.
+	callsPerAllocation = 32
 	// A write waits while its after_revision is more than maxRevisionLead ahead of
 	// cluster time, which bounds how far revisions can run ahead.
 	maxRevisionLead = int64(time.Second / time.Microsecond)
@@ -61,10 +62,10 @@ type Gateway struct {
 	self   directory.NodeID
 	routes atomic.Pointer[routingTable]
 
-	admittedBytes       atomic.Int64
-	admittedRemoteBytes atomic.Int64
-	requestIDPrefix     uint64
-	requestCount        atomic.Uint64
+	_ cpu.CacheLinePad
+
+	requestIDPrefix uint64
+	requestCount    atomic.Uint64
 
 	retries    retryQueue
 	linksMutex sync.RWMutex
@@ -100,19 +101,22 @@ func (g *Gateway) GetClusterTime() int64 {
 // during that call.
 func (g *Gateway) Execute(operations []*cutlinev1.Operation, done func(*cutlinev1.Result)) {
 	batch := g.newBatch()
-	for _, operation := range operations {
-		c := newCall(operation)
-		c.id, c.done = operation.GetId(), done
-		batch.start(c, cutlinev1.GetTimeout(operation.GetTimeoutMs()))
+	// A pool of calls costs more: their cache lines would move between cores twice.
+	for chunk := range slices.Chunk(operations, callsPerAllocation) {
+		calls := make([]call, len(chunk))
+		for index, operation := range chunk {
+			c := &calls[index]
+			c.operation, c.id, c.done = operation, operation.GetId(), done
+			batch.start(c, cutlinev1.GetTimeout(operation.GetTimeoutMs()))
+		}
 	}
 	batch.submit()
 }
 
 // execute runs one operation, on the replica of target unless that is 0.
 func (g *Gateway) execute(operation *cutlinev1.Operation, target directory.NodeID, timeout time.Duration, done func(*cutlinev1.Result)) {
-	batch, c := g.newBatch(), newCall(operation)
-	c.requiredNode, c.done = target, done
-	batch.start(c, timeout)
+	batch := g.newBatch()
+	batch.start(&call{operation: operation, requiredNode: target, done: done}, timeout)
 	batch.submit()
 }
 
@@ -134,18 +138,14 @@ func (g *Gateway) newBatch() *batch {
 	return b
 }
 
-// start validates and admits a new call, and makes its first attempt.
+// start validates a new call, and makes its first attempt.
 func (b *batch) start(c *call, timeout time.Duration) {
 	c.gateway, c.deadline = b.gateway, b.now+timeout
-	err := c.operation.Validate()
-	if err == nil {
-		c.route = b.routes.findRoute(c.operation.Key)
-		err = c.admit()
-	}
-	if err != nil {
+	if err := c.operation.Validate(); err != nil {
 		c.finish(&cutlinev1.Result{Error: err})
 		return
 	}
+	c.route = b.routes.findRoute(c.operation.Key)
 	if c.operation.Type == cutlinev1.OperationType_OPERATION_TYPE_LIST && c.operation.Limit == 0 {
 		c.operation.Limit = cutlinev1.DefaultListRows
 	}

@@ -91,8 +91,8 @@ func (f *fixture) startPut() {
 // awaitResults requires expectedCount results, and that no call remains admitted.
 func (f *fixture) awaitResults(t *testing.T, expectedCount int) {
 	t.Helper()
-	if f.scheduler.RunFor(10 * time.Second); len(f.results) != expectedCount || f.admittedBytes.Load() != 0 || f.retries.sizeBytes != 0 {
-		t.Fatalf("%d results, expected %d; %d bytes are admitted, %d await a retry", len(f.results), expectedCount, f.admittedBytes.Load(), f.retries.sizeBytes)
+	if f.scheduler.RunFor(10 * time.Second); len(f.results) != expectedCount || f.getLink(2).inFlightBytes != 0 || f.retries.sizeBytes != 0 {
+		t.Fatalf("%d results, expected %d; %d bytes are admitted, %d await a retry", len(f.results), expectedCount, f.getLink(2).inFlightBytes, f.retries.sizeBytes)
 	}
 }
 
@@ -125,13 +125,13 @@ func TestWriteIsRefusedOnlyIfEveryAttemptWas(t *testing.T) {
 
 func TestAdmissionRefusesExcessAndRecovers(t *testing.T) {
 	f := newFixture(t)
-	f.admittedBytes.Store(maxAdmittedBytes - 2*callOverheadBytes)
+	f.getLink(2).inFlightBytes = maxInFlightBytes - 2*callOverheadBytes
 	f.startPut()
 	f.startPut()
 	if len(f.results) != 1 || f.results[0].Error.GetCode() != overloaded {
 		t.Fatalf("immediate results are %v, expected one OVERLOADED", f.results)
 	}
-	f.admittedBytes.Add(2*callOverheadBytes - maxAdmittedBytes)
+	f.getLink(2).inFlightBytes -= maxInFlightBytes - 2*callOverheadBytes
 	f.awaitResults(t, 2)
 }
 

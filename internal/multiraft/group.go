@@ -12,6 +12,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sys/cpu"
 
 	"github.com/muralto/cutline/internal/checkpoint"
 	"github.com/muralto/cutline/internal/directory"
@@ -42,6 +43,7 @@ type Group struct {
 	isAdmitted  atomic.Bool
 	isLoaded    atomic.Bool
 	isRecovered atomic.Bool
+	_           cpu.CacheLinePad
 
 	node *raft.RawNode
 	// storage holds the entries that were passed to the WAL, synced or not.

@@ -28,6 +28,7 @@ func receiveMessage(g *Group, kind messageKind, m raftpb.Message) {
 	m.To = uint64(g.replicaID)
 	g.handleMessage(&message{group: g.id, kind: kind, Message: m}, 0)
 	g.drainRaft()
+	g.advanceReads()
 }
 
 func receiveAdmissionReply(g *Group, from uint64, term uint64, last entryID) {
@@ -97,7 +98,7 @@ func TestReadIgnoresOutdatedReplies(t *testing.T) {
 	finishedCount := 0
 	for range 2 {
 		g.ConfirmRead(func(error) { finishedCount++ })
-		g.drainRaft()
+		g.prepareOutput()
 	}
 	for _, step := range []struct {
 		name                                  string

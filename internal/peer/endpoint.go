@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/cpu"
+
 	"github.com/muralto/cutline/internal/clock"
 	"github.com/muralto/cutline/internal/codec"
 	"github.com/muralto/cutline/internal/directory"
@@ -89,6 +91,8 @@ type Endpoint struct {
 type peerState struct {
 	id directory.NodeID
 	witnessState
+	// Each message writes the fields above, and each request reads those below.
+	_ cpu.CacheLinePad
 	livenessState
 	directoryState
 }

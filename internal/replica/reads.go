@@ -12,11 +12,15 @@ import (
 // values and lists neither stall the event loop nor exhaust memory.
 const maxResultBytes = 8 * cutlinev1.MaxBatchBytes
 
+const maxSpareRounds = 4
+
 // readQueue holds the linearizable reads of a cell.
 type readQueue struct {
 	usage queueUsage
-	// unconfirmed waits for the next Flush. spare is a buffer for reuse.
-	unconfirmed, spare []Attempt
+	// unconfirmed waits for the next Flush.
+	unconfirmed []Attempt
+	// spareRounds are for reuse. Several rounds are in flight under load.
+	spareRounds []*readRound
 	// resultBytes is the size of the results in the current evaluateReads.
 	resultBytes int
 }
@@ -28,22 +32,39 @@ func (r *replica) acceptRead(attempt *Attempt) {
 	}
 }
 
+// readRound holds the reads that wait for one confirmation.
+type readRound struct {
+	attempts []Attempt
+	done     func(error)
+}
+
 // confirmReads starts one quorum round for all reads that have arrived.
 func (r *replica) confirmReads() {
-	batch := r.reads.unconfirmed
-	if len(batch) == 0 {
+	if len(r.reads.unconfirmed) == 0 {
 		return
 	}
-	r.reads.unconfirmed, r.reads.spare = r.reads.spare, nil
-	r.group.ConfirmRead(func(err error) {
-		if err != nil {
-			r.reads.usage.failAttempts(batch, r.convertGroupError(err))
-		} else {
-			r.loop.addConfirmedReads(r, batch)
-		}
-		clear(batch)
-		r.reads.spare = batch[:0]
-	})
+	if len(r.reads.spareRounds) == 0 {
+		created := new(readRound)
+		created.done = func(err error) { r.finishRound(created, err) }
+		r.reads.spareRounds = append(r.reads.spareRounds, created)
+	}
+	lastIndex := len(r.reads.spareRounds) - 1
+	round := r.reads.spareRounds[lastIndex]
+	r.reads.spareRounds = r.reads.spareRounds[:lastIndex]
+	round.attempts, r.reads.unconfirmed = r.reads.unconfirmed, round.attempts
+	r.group.ConfirmRead(round.done)
+}
+
+func (r *replica) finishRound(round *readRound, err error) {
+	if err != nil {
+		r.reads.usage.failAttempts(round.attempts, r.convertGroupError(err))
+	} else {
+		r.loop.addConfirmedReads(r, round.attempts)
+	}
+	clear(round.attempts)
+	if round.attempts = round.attempts[:0]; len(r.reads.spareRounds) < maxSpareRounds {
+		r.reads.spareRounds = append(r.reads.spareRounds, round)
+	}
 }
 
 // addConfirmedReads defers reads to one task for all cells of the loop, in which

@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"sync/atomic"
 
+	"golang.org/x/sys/cpu"
+
 	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/checkpoint"
 	"github.com/muralto/cutline/internal/codec"
@@ -41,6 +43,7 @@ type replica struct {
 	loop    *eventLoop
 	history *history.History
 
+	_ cpu.CacheLinePad
 	// position is the revision of the last applied entry.
 	position    atomic.Int64
 	memoryBytes atomic.Int64
