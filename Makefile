@@ -21,6 +21,7 @@ RETENTION ?= 2m
 CPUS_PER_NODE ?= 0
 DEV_FLAGS ?=
 BENCH_FLAGS ?=
+SCENARIO_FLAGS ?=
 
 .PHONY: build test test-mutations lint verify install-lint generate demo bench
 
@@ -60,3 +61,9 @@ bench: build
 	@WORKLOAD='$(WORKLOAD)' KEYS='$(KEYS)' RATE='$(RATE)' REGIONS='$(REGIONS)' NODES_PER_REGION='$(NODES_PER_REGION)' \
 		CELLS='$(CELLS)' WARMUP='$(WARMUP)' DURATION='$(DURATION)' RETENTION='$(RETENTION)' CPUS_PER_NODE='$(CPUS_PER_NODE)' \
 		DEV_FLAGS='$(DEV_FLAGS)' BENCH_FLAGS='$(BENCH_FLAGS)' scripts/bench.sh
+
+# One scenario, such as bench-kill; see docs/benchmarking.md.
+bench-%: build
+	@go build -o bin/benchmarks ./tests/benchmarks
+	@bin/benchmarks -workload '$(WORKLOAD)' -keys '$(KEYS)' -rate '$(RATE)' -cells '$(CELLS)' -warmup '$(WARMUP)s' -duration '$(DURATION)s' \
+		-retention '$(RETENTION)' -cpus-per-node '$(CPUS_PER_NODE)' $(SCENARIO_FLAGS) $*

@@ -159,6 +159,9 @@ func (r *request) recordAnswer(outcome answer) bool {
 	}
 	if isSuccess && !outcome.isConditionUnmet && run.isMeasured(outcome.time) {
 		traffic.AchievedCount++
+		if run.options.HasTimeline {
+			measurements.Timeline.getSecond(outcome.time-run.options.Workload.Warmup).AchievedCount++
+		}
 	}
 	if outcome.failure != nil {
 		latency = infiniteDuration
@@ -171,6 +174,9 @@ func (r *request) recordAnswer(outcome answer) bool {
 		traffic.Remote.addDuration(latency)
 	} else {
 		traffic.InRegion.addDuration(latency)
+		if run.options.HasTimeline {
+			measurements.Timeline.getSecond(r.arrival - run.options.Workload.Warmup).addLatency(latency)
+		}
 	}
 	if r.start == r.arrival {
 		measurements.SendDelay.addDuration(r.sendDelay)

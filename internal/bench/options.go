@@ -32,6 +32,10 @@ type Options struct {
 	// UsesKernelTimer schedules arrivals more precisely than the timers of the Go runtime.
 	// A test with a simulated clock must not set it.
 	UsesKernelTimer bool
+	// HasTimeline adds the goodput and the p99 of each measured second to the result.
+	HasTimeline bool
+	// OnStart, if set, is called with the start of warm-up once that has come.
+	OnStart func(start time.Time)
 	// Progress receives progress lines, and may be nil.
 	Progress io.Writer
 }

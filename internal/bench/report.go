@@ -63,13 +63,14 @@ type Report struct {
 	ErrorShare             float64      `json:"error_share"`
 	Counts
 
-	InRegionWrites Percentiles   `json:"in_region_writes"`
-	RemoteWrites   Percentiles   `json:"remote_writes"`
-	InRegionReads  Percentiles   `json:"in_region_reads"`
-	RemoteReads    Percentiles   `json:"remote_reads"`
-	SendDelay      Percentiles   `json:"send_delay"`
-	CutLags        []Percentiles `json:"cut_lag_by_region"`
-	Scans          []ScanReport  `json:"scans"`
+	InRegionWrites Percentiles    `json:"in_region_writes"`
+	RemoteWrites   Percentiles    `json:"remote_writes"`
+	InRegionReads  Percentiles    `json:"in_region_reads"`
+	RemoteReads    Percentiles    `json:"remote_reads"`
+	SendDelay      Percentiles    `json:"send_delay"`
+	CutLags        []Percentiles  `json:"cut_lag_by_region"`
+	Scans          []ScanReport   `json:"scans"`
+	Timeline       []SecondReport `json:"timeline,omitempty"`
 
 	LoadedKeyCount uint64            `json:"loaded_key_count"`
 	LoadSeconds    float64           `json:"load_s"`
@@ -103,6 +104,7 @@ func (r *Result) BuildReport() *Report {
 		RemoteReads:    r.Reads.Remote.getPercentiles(),
 		SendDelay:      r.SendDelay.getPercentiles(),
 		Scans:          []ScanReport{},
+		Timeline:       r.Timeline.buildReport(),
 		LoadedKeyCount: r.LoadedKeyCount,
 		LoadSeconds:    r.LoadDuration.Round(time.Millisecond).Seconds(),
 		WorkloadName:   r.WorkloadName,

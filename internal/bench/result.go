@@ -63,6 +63,8 @@ type Measurements struct {
 	Writes Traffic `json:"writes"`
 	// SendDelay runs from a scheduled arrival to the call of Submit.
 	SendDelay Histogram `json:"send_delay"`
+	// Timeline is empty without Options.HasTimeline.
+	Timeline Timeline `json:"timeline,omitempty"`
 }
 
 // ScanOutcome is the outcome of one scan, or of one process's part of it.
@@ -128,6 +130,7 @@ func (m *Measurements) addMeasurements(other *Measurements) {
 	m.Reads.addTraffic(&other.Reads)
 	m.Writes.addTraffic(&other.Writes)
 	m.SendDelay.addHistogram(&other.SendDelay)
+	m.Timeline.addTimeline(other.Timeline)
 	m.WarmupErrorCount += other.WarmupErrorCount
 	m.ConflictCount += other.ConflictCount
 	m.RejectedIncrementCount += other.RejectedIncrementCount

@@ -169,6 +169,9 @@ func (r *run) waitForStart(ctx context.Context) error {
 func (r *run) runTraffic(ctx context.Context) {
 	spec := r.options.Workload
 	r.trafficContext = ctx
+	if r.options.OnStart != nil {
+		r.options.OnStart(r.start)
+	}
 	r.printProgress(fmt.Sprintf("traffic: %v of warm-up, then %v measured", spec.Warmup, spec.Duration))
 	defer r.startProgress(r.describeTraffic)()
 	var workers, scans sync.WaitGroup

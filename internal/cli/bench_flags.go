@@ -58,6 +58,7 @@ func addBenchFlags(command *cobra.Command) *benchFlags {
 	flags.BoolVar(&f.options.SkipLoad, "skip-load", false, "reuse the keys of an earlier load with the same workload, --seed, --keys and --regions")
 	flags.BoolVar(&f.options.LoadOnly, "load-only", false, "load the keys and run no traffic")
 	flags.IntVar(&f.options.InFlight, "in-flight", 0, "run a closed loop with `N` requests outstanding over all processes")
+	flags.BoolVar(&f.options.HasTimeline, "timeline", false, "report the goodput and the p99 of each second")
 	flags.IntVar(&f.options.ProcessIndex, "process-index", 0, "index of this process, from 0")
 	flags.IntVar(&f.options.ProcessCount, "process-count", 1, "number of processes that share the run")
 	flags.Func("start-at", "start the warm-up at `TIME`: Unix seconds or an RFC 3339 time", func(text string) (err error) {

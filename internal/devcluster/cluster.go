@@ -75,7 +75,7 @@ func (c *Cluster) prepareDirectory() error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(checkPinning(config.CPUsPerNode, selected.countNodes()), selected.selectPorts()); err != nil {
+	if err := errors.Join(checkPinning(config.FirstCPU, config.CPUsPerNode, selected.countNodes()), selected.selectPorts()); err != nil {
 		return err
 	}
 	c.nodes = selected.listNodes(config.Directory)

@@ -18,7 +18,8 @@ const maxJoinEndpoints = 8
 func buildCommand(config Config, nodes []Node, index int) []string {
 	var command, joinEndpoints []string
 	if config.CPUsPerNode > 0 {
-		command = []string{"taskset", "-c", fmt.Sprintf("%d-%d", index*config.CPUsPerNode, (index+1)*config.CPUsPerNode-1)}
+		firstCPU := config.FirstCPU + index*config.CPUsPerNode
+		command = []string{"taskset", "-c", fmt.Sprintf("%d-%d", firstCPU, firstCPU+config.CPUsPerNode-1)}
 	}
 	for offset := range min(len(nodes)-1, maxJoinEndpoints) {
 		joinEndpoints = append(joinEndpoints, nodes[(index+1+offset)%len(nodes)].Endpoint)
@@ -32,14 +33,14 @@ func buildCommand(config Config, nodes []Node, index int) []string {
 }
 
 // checkPinning verifies that the highest CPU that a node is pinned to is usable.
-func checkPinning(cpusPerNode, nodeCount int) error {
+func checkPinning(firstCPU, cpusPerNode, nodeCount int) error {
 	if cpusPerNode == 0 {
 		return nil
 	}
-	lastCPU := cpusPerNode*nodeCount - 1
+	lastCPU := firstCPU + cpusPerNode*nodeCount - 1
 	if output, err := exec.Command("taskset", "-c", strconv.Itoa(lastCPU), "true").CombinedOutput(); err != nil {
-		return newInvalid("%d nodes with %d CPUs each need taskset and CPUs 0 to %d (%d CPUs are available): %v %s",
-			nodeCount, cpusPerNode, lastCPU, runtime.NumCPU(), err, bytes.TrimSpace(output))
+		return newInvalid("%d nodes with %d CPUs each need taskset and CPUs %d to %d (%d CPUs are available): %v %s",
+			nodeCount, cpusPerNode, firstCPU, lastCPU, runtime.NumCPU(), err, bytes.TrimSpace(output))
 	}
 	return nil
 }

@@ -45,8 +45,8 @@ type Config struct {
 	NodesPerRegion int
 	// NoDelay removes the delays between regions.
 	NoDelay bool
-	// CPUsPerNode pins the nodes to consecutive CPUs from 0. It needs taskset.
-	CPUsPerNode int
+	// CPUsPerNode pins the nodes to consecutive CPUs from FirstCPU. It needs taskset.
+	CPUsPerNode, FirstCPU int
 	// ServerArguments are appended to the command of every node.
 	ServerArguments []string
 	// Plan.Progress also receives the messages of this package, from any goroutine.

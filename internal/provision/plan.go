@@ -33,6 +33,8 @@ type Plan struct {
 	// RegionCount is replaced by that of the cluster. Otherwise the prefix
 	// "REGION/" lives in each region, and all other keys in the first by name.
 	Workload *workload.Workload
+	// SplitKeys are further cell boundaries. They require Workload.
+	SplitKeys [][]byte
 	// NodeTimeout limits how long Initialize waits for any one node. By default, only
 	// its context does.
 	NodeTimeout time.Duration
@@ -91,7 +93,7 @@ func (p Plan) buildLayout(regions []string, cellCount int) (placement.Layout, er
 	if err != nil {
 		return placement.Layout{}, newInvalid("derive cells from the workload: %v", err)
 	}
-	return placement.Layout{Rules: rules, SplitKeys: splitKeys}, nil
+	return placement.Layout{Rules: rules, SplitKeys: append(splitKeys, p.SplitKeys...)}, nil
 }
 
 // buildRegionLayout gives each region its prefix. Each cell beyond those that the

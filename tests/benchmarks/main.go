@@ -1,0 +1,80 @@
+// Command benchmarks runs one scenario on a temporary cluster of three nodes, and prints
+// one summary line last. docs/benchmarking.md describes the scenarios. It runs from the
+// root of the repository, and reads the resource usage of the nodes from /proc.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"maps"
+	"os"
+	"os/signal"
+	"slices"
+	"syscall"
+	"time"
+)
+
+// settings holds the flags.
+type settings struct {
+	binaryPath, workloadPath    string
+	keyCount                    int64
+	rate, hotRate               float64
+	warmup, duration, retention time.Duration
+	cellCount, scannerCount     int
+	cpusPerNode, firstCPU       int
+	isProfiling                 bool
+}
+
+// scenario starts the cluster of e, and returns the summary line.
+type scenario func(ctx context.Context, e *environment) (string, error)
+
+var scenarios = map[string]scenario{
+	"kill":     newFaultScenario(killNode),
+	"pause":    newFaultScenario(pauseNode),
+	"graceful": newFaultScenario(restartGracefully),
+	"hot-key":  measureHotKey,
+	"overload": measureOverload,
+	"scan":     measureScans,
+	"restart":  measureRestart,
+	"idle":     measureIdleLatency,
+}
+
+func parseFlags() (s settings) {
+	flag.StringVar(&s.binaryPath, "binary", "bin/cutline", "the cutline executable")
+	flag.StringVar(&s.workloadPath, "workload", "workloads/control-plane.json", "the workload file")
+	flag.Int64Var(&s.keyCount, "keys", 200_000, "keys to load")
+	flag.Float64Var(&s.rate, "rate", 5000, "requests/s of the workload")
+	flag.Float64Var(&s.hotRate, "hot-rate", 350_000, "requests/s for the hot key")
+	flag.DurationVar(&s.warmup, "warmup", 5*time.Second, "traffic before the measured time")
+	flag.DurationVar(&s.duration, "duration", 20*time.Second, "the measured time")
+	flag.DurationVar(&s.retention, "retention", 2*time.Minute, "how long each cut stays readable")
+	flag.IntVar(&s.cellCount, "cells", 0, "the number of cells; 0 selects 2 per node")
+	flag.IntVar(&s.scannerCount, "scanners", 3, "concurrent scans")
+	flag.IntVar(&s.cpusPerNode, "cpus-per-node", 0, "pin each node to this many CPUs, and this process to the remaining ones")
+	flag.IntVar(&s.firstCPU, "first-cpu", 0, "the first of the consecutive CPUs that this process may use")
+	flag.BoolVar(&s.isProfiling, "profiling", false, "serve /debug/pprof/ on the metrics port of each node")
+	flag.Parse()
+	return s
+}
+
+func main() {
+	e := &environment{settings: parseFlags()}
+	runScenario, isKnown := scenarios[flag.Arg(0)]
+	if !isKnown || flag.NArg() != 1 {
+		fmt.Fprintf(os.Stderr, "The arguments are %q; expected one of %q.\n", flag.Args(), slices.Sorted(maps.Keys(scenarios)))
+		os.Exit(2)
+	}
+	ctx, stopSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	summary, err := runScenario(ctx, e)
+	err = errors.Join(err, e.stopCluster(err != nil))
+	stopSignals()
+	if summary != "" {
+		fmt.Printf("%s: %s\n", flag.Arg(0), summary)
+	}
+	if err != nil {
+		fmt.Fprintln(os.Stderr, "Error:", err)
+		os.Exit(1)
+	}
+}
