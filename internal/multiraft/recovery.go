@@ -53,6 +53,11 @@ func (g *Group) closeMachine() {
 	g.isLoaded.Store(false)
 	g.store.Close()
 	g.machine, g.store, g.isCheckpointRunning = nil, nil, false
+	// The next checkpoint must reach the entries that are still in memory.
+	if compacted := g.getCompactedEntry(); compacted.index > g.base.Index {
+		g.base = checkpoint.Metadata{Index: compacted.index, Term: compacted.term, Membership: g.GetMembership()}
+	}
+	g.compactableIndex = 0
 	for len(g.reads) > 0 {
 		g.finishOldestRead(ErrUnavailable)
 	}

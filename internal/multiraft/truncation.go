@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/tracker"
@@ -12,9 +13,9 @@ import (
 const (
 	// minCheckpointInterval separates a requested or failed checkpoint from the next.
 	minCheckpointInterval = 500 * time.Millisecond
-	// followerLogDivisor: a follower keeps this fraction of a leader's retained
-	// bytes, for the replicas that are slightly behind when it becomes the leader.
-	followerLogDivisor = 32
+	// Applied entries stay in memory for one to two compactionIntervals, for replicas that
+	// are slightly behind. Keeping them until a checkpoint slows the garbage collector.
+	compactionInterval = time.Second
 )
 
 type checkpointState struct {
@@ -25,10 +26,21 @@ type checkpointState struct {
 	isCheckpointRequested bool
 	isCheckpointRunning   bool
 	nextCheckpointAt      time.Duration
+	// compactableIndex was applied at least compactionInterval before nextCompactionAt.
+	compactableIndex uint64
+	nextCompactionAt time.Duration
 }
 
 func (g *Group) tickCheckpoint(now time.Duration) {
-	if g.isCheckpointRunning || now < g.nextCheckpointAt {
+	// The base record of a running checkpoint needs the entries that follow it.
+	if g.isCheckpointRunning {
+		return
+	}
+	if now >= g.nextCompactionAt && g.machine != nil {
+		g.compactLog(min(g.compactableIndex, g.getReplicatedIndex()))
+		g.compactableIndex, g.nextCompactionAt = g.applied.index, now+compactionInterval
+	}
+	if now < g.nextCheckpointAt {
 		return
 	}
 	hasNewEntries := g.machine != nil && g.applied.index > g.base.Index
@@ -62,32 +74,45 @@ func (g *Group) finishCheckpoint(metadata checkpoint.Metadata, appendedBytes int
 	}
 	g.base, g.appendedBytes = metadata, g.appendedBytes-appendedBytes
 	g.writeBase(nil)
-	confState := convertMembership(metadata.Membership)
-	_, err = g.storage.CreateSnapshot(metadata.Index, &confState, nil)
-	mustSucceed(err)
-	g.compactLog()
+	g.limitRetainedLog()
 }
 
-// compactLog drops entries that the checkpoint covers from memory. It keeps those
-// that a follower lacks, within the group's share of Config.RetainedLogBytes.
-func (g *Group) compactLog() {
-	retainedBytes := g.host.config.RetainedLogBytes / max(4, len(*g.host.groups.Load()))
-	slackBytes := retainedBytes / followerLogDivisor
-	lowestMatch := g.base.Index
+// getReplicatedIndex returns an index that no other replica is known to lack.
+func (g *Group) getReplicatedIndex() uint64 {
+	index := g.applied.index
 	if g.IsLeader() {
-		g.visitFollowers(func(_ directory.ReplicaID, progress *tracker.Progress) {
-			lowestMatch = min(lowestMatch, progress.Match)
-		})
+		g.visitFollowers(func(_ directory.ReplicaID, progress *tracker.Progress) { index = min(index, progress.Match) })
+	} else if slices.ContainsFunc(g.membership.Load().Voters, func(voter directory.ReplicaID) bool { return !g.isLive(voter) }) {
+		return 0
 	}
-	firstIndex, err := g.storage.FirstIndex()
-	mustSucceed(err)
-	entries := g.listEntries(firstIndex, g.base.Index+1)
-	size := 0
-	for index := len(entries) - 1; index >= 0; index-- {
-		entry := &entries[index]
-		if size += entry.Size(); size > retainedBytes || size > slackBytes && entry.Index <= lowestMatch {
-			mustSucceed(g.storage.Compact(entry.Index))
+	return index
+}
+
+// limitRetainedLog keeps the entries that only a lagging replica needs within the
+// group's share of Config.RetainedLogBytes.
+func (g *Group) limitRetainedLog() {
+	remainingBytes := g.host.config.RetainedLogBytes / max(4, len(*g.host.groups.Load()))
+	for _, entry := range slices.Backward(g.listEntries(g.getCompactedEntry().index+1, g.base.Index+1)) {
+		if remainingBytes -= entry.Size(); remainingBytes < 0 {
+			g.compactLog(entry.Index)
 			return
 		}
 	}
+}
+
+// compactLog drops the entries through index, which is applied, from memory. A replica
+// that lacks one of them is then offered a checkpoint at or above index.
+func (g *Group) compactLog(index uint64) {
+	if index > g.getCompactedEntry().index {
+		_, err := g.storage.CreateSnapshot(index, nil, nil)
+		mustSucceed(err)
+		mustSucceed(g.storage.Compact(index))
+	}
+}
+
+// getCompactedEntry returns the entry that precedes those in memory.
+func (g *Group) getCompactedEntry() entryID {
+	snapshot, err := g.storage.Snapshot()
+	mustSucceed(err)
+	return entryID{term: snapshot.Metadata.Term, index: snapshot.Metadata.Index}
 }

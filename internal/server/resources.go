@@ -20,10 +20,9 @@ const (
 	defaultMemoryPercent = 60
 	// The default disk reserve is a tenth of the disk, up to this size.
 	maxDefaultDiskReserveBytes = 2 << 30
-	// The heap may grow by a quarter of its live size between collections, and by at
-	// least minGarbageBytes.
+	// The heap may grow by a quarter of its live size between collections, within these bounds.
 	minGarbageBytes   = 128 << 20
-	minGarbagePercent = 25
+	maxGarbageBytes   = 768 << 20
 	maxGarbagePercent = 400
 )
 
@@ -53,7 +52,8 @@ func tuneGarbageCollector(ctx context.Context) {
 	percent := 0
 	for ctx.Err() == nil {
 		metrics.Read(samples)
-		next := int(min(max(100*minGarbageBytes/max(1, samples[0].Value.Uint64()), minGarbagePercent), maxGarbagePercent))
+		liveBytes := max(1, samples[0].Value.Uint64())
+		next := int(min(1+100*min(max(liveBytes/4, minGarbageBytes), maxGarbageBytes)/liveBytes, maxGarbagePercent))
 		// SetGCPercent stops the world, so small changes are skipped.
 		if next > percent*5/4 || next < percent*4/5 {
 			percent = next
