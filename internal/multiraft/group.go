@@ -93,6 +93,7 @@ func newGroup(owner *loop, id directory.GroupID, image *replicaImage) *Group {
 	g.lastRound = owner.random.Uint64() >> 2
 	g.firstRound = g.lastRound + 1
 	g.restartRaft(image)
+	g.scheduleLogRelease()
 	return g
 }
 

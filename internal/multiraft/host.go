@@ -13,6 +13,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sys/cpu"
 
 	"github.com/muralto/cutline/internal/checkpoint"
 	"github.com/muralto/cutline/internal/clock"
@@ -43,6 +44,8 @@ type Config struct {
 	IsRestored bool
 	// IsPredecessor reports whether this node has replaced node.
 	IsPredecessor func(node directory.NodeID) bool
+	// LogTargetBytes is the size that the WAL should not exceed.
+	LogTargetBytes int64
 	// RetainedLogBytes bounds the applied entries that the node keeps in memory for
 	// lagging followers; 0 selects the default.
 	RetainedLogBytes int
@@ -69,7 +72,10 @@ type Host struct {
 	groupsMutex sync.Mutex
 	isDraining  atomic.Bool
 	fetchCount  atomic.Int32
-	source      checkpointSource
+	_           cpu.CacheLinePad
+	// writtenLogBytes counts the records of all groups since the start, except base records.
+	writtenLogBytes atomic.Int64
+	source          checkpointSource
 }
 
 // CreateReplica writes the initial checkpoint of the replica of group on node

@@ -178,6 +178,13 @@ func (l *loop) flush() {
 
 func (l *loop) submitOutput() {
 	if writes := l.pendingWrites; len(writes) > 0 {
+		size := 0
+		for _, record := range l.records {
+			if !record.IsBase {
+				size += len(record.Payload)
+			}
+		}
+		l.host.writtenLogBytes.Add(int64(size))
 		l.host.config.Log.Append(l.records, func() { l.executor.Post(func() { l.finishWrites(writes) }) })
 		l.records, l.pendingWrites = nil, nil
 	}

@@ -118,6 +118,7 @@ func (g *Group) appendToLog(m *raftpb.Message, mustSync bool) {
 func (g *Group) writeBase(done func()) {
 	g.loop.records = append(g.loop.records, g.getImage().encode(g.id))
 	g.addPendingWrite(nil, done)
+	g.scheduleLogRelease()
 }
 
 func (g *Group) addPendingWrite(responses []raftpb.Message, done func()) {

@@ -29,6 +29,15 @@ type checkpointState struct {
 	// compactableIndex was applied at least compactionInterval before nextCompactionAt.
 	compactableIndex uint64
 	nextCompactionAt time.Duration
+	// A checkpoint is due once the node has written dueLogBytes to the WAL.
+	dueLogBytes int64
+}
+
+// scheduleLogRelease makes the group release its WAL records at a random point before
+// the WAL reaches its target size. Otherwise all groups would be asked to at once.
+func (g *Group) scheduleLogRelease() {
+	targetBytes := g.host.config.LogTargetBytes
+	g.dueLogBytes = g.host.writtenLogBytes.Load() + targetBytes/3 + g.loop.random.Int64N(targetBytes/2+1)
 }
 
 func (g *Group) tickCheckpoint(now time.Duration) {
@@ -44,7 +53,7 @@ func (g *Group) tickCheckpoint(now time.Duration) {
 		return
 	}
 	hasNewEntries := g.machine != nil && g.applied.index > g.base.Index
-	if g.isCheckpointRequested {
+	if g.isCheckpointRequested || g.host.writtenLogBytes.Load() >= g.dueLogBytes {
 		g.isCheckpointRequested, g.nextCheckpointAt = false, now+minCheckpointInterval
 		if !hasNewEntries {
 			g.writeBase(nil)

@@ -31,8 +31,9 @@ import (
 )
 
 const (
-	logName    = "wal"
-	groupsName = "groups"
+	logName               = "wal"
+	groupsName            = "groups"
+	defaultLogTargetBytes = 1 << 30
 	// stallTimeout is how long a WAL write may take before the node gives up its
 	// leaderships and appears down to its peers.
 	stallTimeout = 2 * time.Second
@@ -106,6 +107,7 @@ type Node struct {
 // Start recovers the node's state and starts it. To stop it, also after an error,
 // stop the executors and the network; then call Close if there is a Node.
 func Start(config Config) (*Node, error) {
+	config.Tuning.LogTargetBytes = cmp.Or(config.Tuning.LogTargetBytes, defaultLogTargetBytes)
 	n := &Node{config: config, reporting: make(map[directory.GroupID]bool)}
 	err := n.open()
 	if errors.Is(err, codec.ErrCorrupt) {
@@ -184,7 +186,8 @@ func (n *Node) assemble(records map[directory.GroupID][]wal.Record) (err error) 
 		FS: disk.config.FS, Directory: disk.getDataPath(groupsName), Log: n.log, Endpoint: n.endpoint, Clock: n.clock,
 		Loops: loops, Workers: executors.NewExecutor("recovery", max(2, config.CoreCount)), Random: n.newRandom(), Logger: config.Logger,
 		Load: n.loadMachine, PlanChange: n.planChange, IsStalled: n.isStalled, IsRestored: disk.isRestored, RetainedLogBytes: tuning.RetainedLogBytes,
-		IsPredecessor: n.isPredecessor, OnFailure: n.fail, OnRollback: n.reportDataLoss, ObserveApply: config.ObserveApply,
+		LogTargetBytes: tuning.LogTargetBytes,
+		IsPredecessor:  n.isPredecessor, OnFailure: n.fail, OnRollback: n.reportDataLoss, ObserveApply: config.ObserveApply,
 	}, records)
 	if err != nil {
 		return err
