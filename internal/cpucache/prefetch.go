@@ -17,3 +17,15 @@ func PrefetchSlice[T any](values []T, maxBytes uintptr) {
 		prefetchRange(unsafe.Pointer(&values[0]), min(uintptr(len(values))*unsafe.Sizeof(values[0]), maxBytes))
 	}
 }
+
+// PrefetchValueForWrite is PrefetchValue, and also takes the lines from other cores.
+func PrefetchValueForWrite[T any](value *T) {
+	prefetchRangeForWrite(unsafe.Pointer(value), unsafe.Sizeof(*value))
+}
+
+// PrefetchSpareCapacity prefetches, for writing, up to maxBytes after the end of buffer.
+func PrefetchSpareCapacity(buffer []byte, maxBytes int) {
+	if spare := buffer[len(buffer):cap(buffer)]; len(spare) > 0 {
+		prefetchRangeForWrite(unsafe.Pointer(&spare[0]), uintptr(min(len(spare), maxBytes)))
+	}
+}

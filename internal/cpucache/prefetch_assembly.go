@@ -6,3 +6,6 @@ import "unsafe"
 
 //go:noescape
 func prefetchRange(start unsafe.Pointer, size uintptr)
+
+//go:noescape
+func prefetchRangeForWrite(start unsafe.Pointer, size uintptr)

@@ -5,11 +5,15 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"golang.org/x/sys/cpu"
+
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cpucache"
 )
 
 const (
-	slotsPerBlock = 32
+	slotsPerBlock        = 32
+	slotPrefetchDistance = 4
 	// maxRetainedSlotBytes bounds the memory that an unused slot keeps.
 	maxRetainedSlotBytes = 2 << 10
 	// fullDispatchOperations is the number of collected operations that are executed
@@ -20,26 +24,11 @@ const (
 // operationSlot holds one operation of a session until its result is encoded. Each slot
 // has its own copy of the encoded operation, so a slow operation retains no other.
 type operationSlot struct {
-	cutlinev1.OperationBuffer
-	encoded []byte
 	// index is the ID under which the backend knows the operation, and callerID the client's.
 	index, callerID uint64
 	session         *session
-	next            *operationSlot
-}
-
-// slotList is a linked list of slots.
-type slotList struct {
-	head, tail *operationSlot
-	count      int
-}
-
-func (l *slotList) pushSlot(slot *operationSlot) {
-	if l.head == nil {
-		l.tail = slot
-	}
-	slot.next, l.head = l.head, slot
-	l.count++
+	encoded         []byte
+	cutlinev1.OperationBuffer
 }
 
 // dispatcher decodes the requests of one or more sessions into reused slots, executes
@@ -51,15 +40,17 @@ type dispatcher struct {
 	done       func(*cutlinev1.Result)
 	operations []*cutlinev1.Operation
 	elements   [][]byte
-	available  *operationSlot
+	available  []*operationSlot
+	_          cpu.CacheLinePad
 
 	// blocks holds all slots by index. It only grows.
 	blocks atomic.Pointer[[]*[slotsPerBlock]operationSlot]
+	_      cpu.CacheLinePad
 	// usedCount is the number of operations whose results have not been taken for sending.
 	usedCount atomic.Int64
 
 	mutex    sync.Mutex
-	recycled *operationSlot
+	recycled []*operationSlot
 }
 
 func newDispatcher(backend keyBackend) *dispatcher {
@@ -82,9 +73,9 @@ func (d *dispatcher) addRequest(source *session, message []byte) error {
 		err = source.startOperations(len(added), byteCount)
 	}
 	if err != nil {
-		var unused slotList
+		var unused []*operationSlot
 		for _, operation := range added {
-			unused.pushSlot(d.getSlot(operation.Id))
+			unused = append(unused, d.getSlot(operation.Id).release())
 		}
 		d.recycleSlots(unused)
 		d.operations = d.operations[:firstIndex]
@@ -135,35 +126,47 @@ func (d *dispatcher) getSlot(index uint64) *operationSlot {
 }
 
 func (d *dispatcher) takeSlot() *operationSlot {
-	if d.available == nil {
-		d.mutex.Lock()
-		d.available, d.recycled = d.recycled, nil
-		d.mutex.Unlock()
+	if len(d.available) <= 2*slotPrefetchDistance {
+		d.refillSlots()
 	}
-	if d.available == nil {
-		blocks, block := *d.blocks.Load(), new([slotsPerBlock]operationSlot)
-		for offset := range block {
-			slot := &block[offset]
-			slot.index, slot.next, d.available = uint64(len(blocks)*slotsPerBlock+offset), d.available, slot
-		}
-		d.blocks.Store(new(append(blocks, block)))
-	}
-	slot := d.available
-	d.available = slot.next
+	// The event loops read each slot last, so its cache lines are on another core.
+	last := len(d.available) - 1
+	cpucache.PrefetchValueForWrite(d.available[last-2*slotPrefetchDistance])
+	cpucache.PrefetchSpareCapacity(d.available[last-slotPrefetchDistance].encoded[:0], 2*cpucache.LineBytes)
+	slot := d.available[last]
+	d.available = d.available[:last]
 	return slot
 }
 
-func (d *dispatcher) recycleSlots(slots slotList) {
-	if slots.count == 0 {
-		return
-	}
-	for slot := slots.head; slot != nil; slot = slot.next {
-		if slot.session = nil; cap(slot.encoded) > maxRetainedSlotBytes {
-			slot.encoded, slot.Operation = nil, cutlinev1.Operation{}
-		}
-	}
-	d.usedCount.Add(-int64(slots.count))
+// refillSlots adds slots below the available ones, which are already prefetched.
+func (d *dispatcher) refillSlots() {
 	d.mutex.Lock()
-	slots.tail.next, d.recycled = d.recycled, slots.head
+	refilled := d.recycled
+	if len(refilled) == 0 {
+		blocks, block := *d.blocks.Load(), new([slotsPerBlock]operationSlot)
+		for offset := range block {
+			block[offset].index, refilled = uint64(len(blocks)*slotsPerBlock+offset), append(refilled, &block[offset])
+		}
+		d.blocks.Store(new(append(blocks, block)))
+	}
+	d.available, d.recycled = append(refilled, d.available...), d.available[:0]
 	d.mutex.Unlock()
+}
+
+// release drops a large buffer of a finished slot, and returns the slot. It writes nothing
+// otherwise, so the cache lines of the slot stay shared.
+func (s *operationSlot) release() *operationSlot {
+	if cap(s.encoded) > maxRetainedSlotBytes {
+		s.encoded, s.Operation = nil, cutlinev1.Operation{}
+	}
+	return s
+}
+
+func (d *dispatcher) recycleSlots(slots []*operationSlot) {
+	if len(slots) > 0 {
+		d.usedCount.Add(-int64(len(slots)))
+		d.mutex.Lock()
+		d.recycled = append(d.recycled, slots...)
+		d.mutex.Unlock()
+	}
 }

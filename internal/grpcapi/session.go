@@ -9,6 +9,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cpucache"
 	"github.com/muralto/cutline/internal/frames"
 )
 
@@ -70,7 +71,7 @@ type session struct {
 	runningCount, runningBytes int
 	unsent                     []*response
 	unsentCount, unsentBytes   int
-	finishedSlots              slotList
+	finishedSlots              []*operationSlot
 	isResponseDue              bool
 	// knownUrgency is what the transport has been told.
 	knownUrgency urgency
@@ -163,7 +164,7 @@ func (s *session) addResult(slot *operationSlot, borrowed *cutlinev1.Result) {
 	s.mutex.Lock()
 	s.runningCount--
 	s.runningBytes -= len(slot.encoded)
-	s.finishedSlots.pushSlot(slot)
+	s.finishedSlots = append(s.finishedSlots, slot.release())
 	if s.isClosed {
 		s.recycleSlots()
 	} else {
@@ -188,6 +189,7 @@ func (s *session) encodeResult(result *cutlinev1.Result) {
 	previousLength := len(last.frame)
 	last.frame = cutlinev1.AppendResult(last.frame, result)
 	last.resultCount++
+	cpucache.PrefetchSpareCapacity(last.frame, 4*cpucache.LineBytes)
 	s.unsentCount++
 	s.unsentBytes += len(last.frame) - previousLength
 }
@@ -195,7 +197,7 @@ func (s *session) encodeResult(result *cutlinev1.Result) {
 // recycleSlots requires the mutex.
 func (s *session) recycleSlots() {
 	s.dispatcher.recycleSlots(s.finishedSlots)
-	s.finishedSlots = slotList{}
+	s.finishedSlots = s.finishedSlots[:0]
 }
 
 // takeResponse returns the response that is due at now, a time of Server.getElapsed.
@@ -231,11 +233,9 @@ func (s *session) takeResponse(now time.Duration) (taken *response, retryAt time
 	s.unsentCount -= taken.resultCount
 	s.unsentBytes -= len(taken.frame) - frames.HeaderBytes
 	s.isResponseDue, s.lastSendAt = false, now
-	finishedSlots := s.finishedSlots
-	s.finishedSlots = slotList{}
+	s.recycleSlots()
 	s.mutex.Unlock()
 
-	s.dispatcher.recycleSlots(finishedSlots)
 	taken.frame = cutlinev1.AppendResponseStatus(taken.frame, s.dispatcher.backend.GetClusterTime(), s.server.draining.Err() != nil)
 	frames.FinishMessage(taken.frame)
 	return taken, 0, nil

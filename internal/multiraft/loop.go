@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/muralto/cutline/internal/cpucache"
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/executor"
 	"github.com/muralto/cutline/internal/peer"
@@ -20,7 +21,8 @@ const (
 	// maxInboxBytes bounds the received messages that wait for one loop.
 	maxInboxBytes = 256 << 20
 	// maxOutboxBytes is the size at which messages to a peer are sent early.
-	maxOutboxBytes = 1 << 20
+	maxOutboxBytes   = 1 << 20
+	maxPrefetchBytes = 32 << 10
 	// lazySendDelay is below the time in which a write reaches a cut.
 	lazySendDelay = 3 * time.Millisecond
 )
@@ -108,6 +110,8 @@ func (l *loop) enqueue(from directory.NodeID, payload []byte) {
 	l.executor.Post(func() {
 		l.inboxBytes.Add(-int64(len(payload)))
 		now := l.getNow()
+		// Another core has received the payload.
+		cpucache.PrefetchSlice(payload, maxPrefetchBytes)
 		// The host has checked that payload splits.
 		_ = splitMessages(payload, func(id directory.GroupID, body []byte) {
 			if l.host.getLoop(id) == l {

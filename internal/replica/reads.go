@@ -84,8 +84,11 @@ func (l *eventLoop) evaluateReads() {
 	prefetcher := &l.prefetcher
 	for batch := range slices.Chunk(l.confirmedReads, table.PrefetchBatchSize) {
 		for index := range batch {
-			cpucache.PrefetchSlice(batch[index].Operation.Key, cpucache.LineBytes)
+			cpucache.PrefetchValue(batch[index].Operation)
 			batch[index].Done.Prefetch()
+		}
+		for index := range batch {
+			cpucache.PrefetchSlice(batch[index].Operation.Key, cpucache.LineBytes)
 		}
 		for index := range batch {
 			batch[index].target.cell.PrefetchKey(prefetcher, batch[index].Operation.Key)

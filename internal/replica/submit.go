@@ -188,6 +188,11 @@ func (l *eventLoop) releaseOverdueWrites() {
 
 func (l *eventLoop) releaseWrites() {
 	for index := range l.heldWrites {
+		operation := l.heldWrites[index].Operation
+		cpucache.PrefetchSlice(operation.Key, cpucache.LineBytes)
+		cpucache.PrefetchSlice(operation.Value, 8*cpucache.LineBytes)
+	}
+	for index := range l.heldWrites {
 		if routed := &l.heldWrites[index]; routed.checkOpen() {
 			routed.target.acceptWrite(&routed.Attempt)
 		}
