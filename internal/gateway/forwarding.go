@@ -78,6 +78,7 @@ func appendSized(buffer []byte, message sizedMessage) []byte {
 	return buffer[:len(buffer)+size]
 }
 
+// forward adds c to the next request message. The caller then calls flush.
 func (l *link) forward(c *call, scope callScope, now time.Duration) {
 	endpoint := l.gateway.config.Endpoint
 	roundTrip, timeout := endpoint.GetRoundTrip(l.node), time.Duration(0)
@@ -101,7 +102,11 @@ func (l *link) forward(c *call, scope callScope, now time.Duration) {
 	l.requests = appendSized(codec.AppendUint(codec.AppendUint(l.requests, uint64(scope)), uint64(timeout.Milliseconds())), c.operation)
 	l.inFlight = append(l.inFlight, c)
 	l.unsentCount++
-	l.unlockAndFlush()
+	isLarge := len(l.requests) >= maxMessageBytes
+	l.mutex.Unlock()
+	if isLarge {
+		l.flush()
+	}
 }
 
 func (l *link) reply(startID uint64, leader directory.NodeID, result *cutlinev1.Result) {
@@ -112,13 +117,8 @@ func (l *link) reply(startID uint64, leader directory.NodeID, result *cutlinev1.
 		}
 		l.replies = appendSized(codec.AppendUint(l.replies, uint64(leader)), result)
 	}
-	l.unlockAndFlush()
-}
-
-// unlockAndFlush sends a large message at once, and a small one from the loop,
-// together with whatever is added until then.
-func (l *link) unlockAndFlush() {
-	isLarge := l.unsentCount > 0 && len(l.requests) >= maxMessageBytes || len(l.replies) >= maxMessageBytes
+	// A small message is sent from the loop, with the replies that are added until then.
+	isLarge := len(l.replies) >= maxMessageBytes
 	needsTask := !l.isFlushScheduled
 	l.isFlushScheduled = true
 	l.mutex.Unlock()

@@ -127,6 +127,8 @@ type batch struct {
 	now         time.Duration
 	clusterTime int64
 	attempts    []replica.Attempt
+	// links have requests of this batch.
+	links []*link
 }
 
 var batchPool = sync.Pool{New: func() any { return new(batch) }}
@@ -166,7 +168,11 @@ func (b *batch) attempt(c *call) {
 	case b.gateway.self:
 		b.attempts = append(b.attempts, replica.Attempt{Cell: c.route.cell.ID, Operation: c.operation, Done: c})
 	default:
-		b.gateway.getLink(target).forward(c, scope, b.now)
+		index := slices.IndexFunc(b.links, func(used *link) bool { return used.node == target })
+		if index < 0 {
+			index, b.links = len(b.links), append(b.links, b.gateway.getLink(target))
+		}
+		b.links[index].forward(c, scope, b.now)
 	}
 }
 
@@ -174,8 +180,12 @@ func (b *batch) submit() {
 	if len(b.attempts) > 0 {
 		b.gateway.config.Replicas.Submit(b.attempts)
 	}
+	for _, used := range b.links {
+		used.flush()
+	}
 	clear(b.attempts)
-	*b = batch{attempts: b.attempts[:0]}
+	clear(b.links)
+	*b = batch{attempts: b.attempts[:0], links: b.links[:0]}
 	batchPool.Put(b)
 }
 

@@ -6,6 +6,8 @@ import (
 	"net"
 	"sync"
 	"time"
+
+	"github.com/muralto/cutline/internal/frames"
 )
 
 const (
@@ -24,15 +26,14 @@ const (
 var framePool = sync.Pool{New: func() any { return new([]byte) }}
 
 // sender owns the outbound connection of one lane to one peer. Its queue is the
-// next frame: enqueue copies a message into it, and the sender's goroutine takes
-// the whole frame and writes it. The goroutine exists only while the sender is
+// next frame: enqueue copies a message into it, and writes it without blocking if the
+// connection is idle. Otherwise the sender's goroutine takes the whole frame and writes it. The goroutine exists only while the sender is
 // connected or dialing.
 type sender struct {
 	network *TCP
 	peer    *peer
 	lane    Lane
-	// frameQueued and backoffReset hold at most one pending signal each.
-	frameQueued  chan struct{}
+	// backoffReset holds at most one pending signal.
 	backoffReset chan struct{}
 
 	mutex     sync.Mutex
@@ -42,6 +43,16 @@ type sender struct {
 	isRefusing bool
 	// dialCount is the number of dials since the last call of enqueue.
 	dialCount int
+	// currentWriter is set while the connection is up, and idleWriter while nobody writes to it.
+	currentWriter, idleWriter *directWriter
+}
+
+// directWriter lets enqueue write to a connection. Waking the sender's goroutine instead
+// delays each message until a processor is free.
+type directWriter struct {
+	*frames.NonBlockingWriter
+	// remainders receives, after a write that did not end the queue, the unwritten bytes.
+	remainders chan []byte
 }
 
 func sendSignal(channel chan<- struct{}) {
@@ -54,23 +65,52 @@ func sendSignal(channel chan<- struct{}) {
 func (s *sender) enqueue(header, body []byte) bool {
 	size := len(header) + len(body)
 	s.mutex.Lock()
-	defer s.mutex.Unlock()
 	s.dialCount = 0
 	if !s.isRunning {
 		s.isRunning = s.network.startGoroutine(s.maintainConnection)
 	}
-	switch {
-	case !s.isRunning || s.isRefusing || size > MaxMessageBytes:
-		return false
-	case s.frame == nil:
-		s.frame = framePool.Get().(*[]byte)
-		*s.frame = startFrame(*s.frame)
-		sendSignal(s.frameQueued)
-	case len(*s.frame)+size > maxQueueBytes:
+	if !s.isRunning || s.isRefusing || size > MaxMessageBytes || s.frame != nil && len(*s.frame)+size > maxQueueBytes {
+		s.mutex.Unlock()
 		return false
 	}
+	if s.frame == nil {
+		s.frame = framePool.Get().(*[]byte)
+		*s.frame = startFrame(*s.frame)
+	}
 	*s.frame = appendMessage(*s.frame, header, body)
+	frame, writer := s.frame, s.idleWriter
+	if writer != nil {
+		s.frame, s.idleWriter = nil, nil
+	}
+	s.mutex.Unlock()
+	if writer == nil {
+		return true
+	}
+	if remainder := writer.WriteAvailable(finishFrame(*frame)); len(remainder) > 0 {
+		writer.remainders <- remainder
+		return true
+	}
+	framePool.Put(frame)
+	if !s.releaseWriter(writer) {
+		writer.remainders <- nil
+	}
 	return true
+}
+
+// releaseWriter makes writer available to enqueue, unless a frame is queued.
+func (s *sender) releaseWriter(writer *directWriter) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.frame == nil && writer == s.currentWriter {
+		s.idleWriter = writer
+	}
+	return s.idleWriter == writer
+}
+
+func (s *sender) setWriter(writer *directWriter) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.currentWriter, s.idleWriter = writer, nil
 }
 
 // takeFrame empties the queue, and returns nil if it was empty.
@@ -167,16 +207,25 @@ func (s *sender) writeFrames(ctx context.Context, connection net.Conn) error {
 		}
 		cancel(err)
 	}()
+	writer := &directWriter{NonBlockingWriter: frames.NewNonBlockingWriter(connection), remainders: make(chan []byte, 1)}
+	s.setWriter(writer)
+	defer s.setWriter(nil)
 	for ctx.Err() == nil {
+		var err error
 		if frame := s.takeFrame(); frame != nil {
-			if err := writeFrame(connection, finishFrame(*frame)); err != nil {
-				cancel(err)
-			}
+			err = writeFrame(connection, finishFrame(*frame))
 			framePool.Put(frame)
+		} else if s.releaseWriter(writer) {
+			select {
+			case remainder := <-writer.remainders:
+				if len(remainder) > 0 {
+					err = writeFrame(connection, remainder)
+				}
+			case <-ctx.Done():
+			}
 		}
-		select {
-		case <-s.frameQueued:
-		case <-ctx.Done():
+		if err != nil {
+			cancel(err)
 		}
 	}
 	return context.Cause(ctx)

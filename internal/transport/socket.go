@@ -29,6 +29,10 @@ func writeFrame(connection net.Conn, frame []byte) error {
 			return err
 		}
 		writtenBytes, err := connection.Write(frame)
+		if err == nil {
+			// An expired deadline would fail the writes that do not block.
+			return connection.SetWriteDeadline(time.Time{})
+		}
 		if writtenBytes == 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
 			return err
 		}

@@ -92,8 +92,7 @@ func (t *TCP) newPeer(node directory.Node) *peer {
 	created.ctx, created.cancel = context.WithCancel(t.ctx)
 	for lane := range LaneCount {
 		created.senders[lane] = sender{
-			network: t, peer: created, lane: lane,
-			frameQueued: make(chan struct{}, 1), backoffReset: make(chan struct{}, 1),
+			network: t, peer: created, lane: lane, backoffReset: make(chan struct{}, 1),
 		}
 	}
 	return created
