@@ -39,7 +39,7 @@ const (
 	stallTimeout = 2 * time.Second
 )
 
-var defaultPacing = replica.Pacing{WriteInterval: time.Duration(experiment.GetInt("WPACE_US", 2000)) * time.Microsecond, ReadInterval: time.Duration(experiment.GetInt("PACE_US", 1000)) * time.Microsecond, MinRate: experiment.GetInt("PACE_RATE", 15000)}
+var defaultPacing = replica.Pacing{WriteInterval: time.Duration(experiment.GetInt("WPACE_US", 2000)) * time.Microsecond, ReadInterval: time.Duration(experiment.GetInt("PACE_US", 600)) * time.Microsecond, MinRate: experiment.GetInt("PACE_RATE", 15000)}
 
 // ErrDataLost means that the disk lacks state that the node had made durable. The
 // caller stops the node, calls Disk.Abandon and joins the cluster again.

@@ -1,0 +1,157 @@
+package replica
+
+import (
+	"sync"
+	"time"
+
+	"golang.org/x/sys/cpu"
+
+	"github.com/muralto/cutline/internal/cell"
+	"github.com/muralto/cutline/internal/clock"
+	"github.com/muralto/cutline/internal/cpucache"
+	"github.com/muralto/cutline/internal/executor"
+	"github.com/muralto/cutline/internal/table"
+)
+
+// maxInboxAttempts bounds the reads, and the writes, that wait for one event loop.
+const maxInboxAttempts = 1 << 16
+
+// routedAttempt is an Attempt and the replica that serves it.
+type routedAttempt struct {
+	Attempt
+	target *replica
+}
+
+// eventLoop holds what the replicas on one executor share.
+type eventLoop struct {
+	executor      executor.Executor
+	clock         clock.Clock
+	reads, writes inbox
+
+	// The remaining fields belong to executor.
+	pacer pacer
+	// While confirmedReads is not empty, evaluateTask is posted. It is bound once, so
+	// that posting it does not allocate.
+	confirmedReads []routedAttempt
+	evaluateTask   func()
+	entryBuffer    []byte
+	results        cell.ResultBuffer
+	prefetcher     table.Prefetcher
+}
+
+// inbox holds the attempts of one kind that wait for an event loop.
+type inbox struct {
+	loop      *eventLoop
+	isWrite   bool
+	drainTask func()
+
+	// mutex guards the fields up to the padding. While attempts is not empty, drainTask is posted.
+	mutex       sync.Mutex
+	attempts    []routedAttempt
+	isScheduled bool
+	// dueAt is the earliest time of the next batch.
+	dueAt time.Duration
+	_     cpu.CacheLinePad
+
+	spare []routedAttempt
+}
+
+func newEventLoop(loopExecutor executor.Executor, config *Config) *eventLoop {
+	l := &eventLoop{executor: loopExecutor, clock: config.Clock, pacer: pacer{pacing: config.Pacing}}
+	l.evaluateTask = l.evaluateReads
+	l.reads.loop, l.reads.drainTask = l, l.reads.drainWhenDue
+	l.writes.loop, l.writes.drainTask, l.writes.isWrite = l, l.writes.drainWhenDue, true
+	return l
+}
+
+// target is where an attempt goes; it is zero if the attempt is refused.
+type target struct {
+	replica *replica
+	inbox   *inbox
+}
+
+// enqueueAttempts adds the attempts whose targets have this inbox.
+func (i *inbox) enqueueAttempts(attempts []Attempt, targets []target) {
+	var refused []Attempt
+	isLocked := false
+	for index, target := range targets {
+		if target.inbox != i {
+			continue
+		}
+		if !isLocked {
+			i.mutex.Lock()
+			isLocked = true
+		}
+		if len(i.attempts) < maxInboxAttempts {
+			i.attempts = append(i.attempts, routedAttempt{Attempt: attempts[index], target: target.replica})
+		} else {
+			refused = append(refused, attempts[index])
+		}
+	}
+	if !isLocked {
+		return
+	}
+	wasScheduled, dueAt := i.isScheduled, i.dueAt
+	i.isScheduled = true
+	i.mutex.Unlock()
+	if !wasScheduled {
+		i.scheduleDrain(dueAt - i.loop.clock.GetElapsed())
+	}
+	if len(refused) > 0 {
+		failAttempts(refused, newOverloadedError("%d requests are waiting for the event loop", maxInboxAttempts))
+	}
+}
+
+func (i *inbox) scheduleDrain(delay time.Duration) {
+	if delay > 0 {
+		i.loop.executor.PostAfter(delay, i.drainTask)
+	} else {
+		i.loop.executor.Post(i.drainTask)
+	}
+}
+
+func (i *inbox) drainWhenDue() {
+	l := i.loop
+	now := l.clock.GetElapsed()
+	// Only the loop writes dueAt. It is later than expected if reads have taken the writes along.
+	if now < i.dueAt {
+		i.scheduleDrain(i.dueAt - now)
+		return
+	}
+	i.drain(now, false)
+	// Writes that are nearly due share the messages of this batch of reads.
+	if !i.isWrite && l.pacer.isBusy && now >= l.writes.dueAt-l.pacer.pacing.ReadInterval {
+		l.writes.drain(now, true)
+	}
+}
+
+// drain passes the waiting attempts to their replicas.
+func (i *inbox) drain(now time.Duration, isTaskPending bool) {
+	i.mutex.Lock()
+	batch := i.attempts
+	i.attempts, i.isScheduled = i.spare, i.isScheduled && isTaskPending
+	if len(batch) > 0 {
+		pacing := i.loop.pacer.recordBatch(now, len(batch))
+		if i.dueAt = now + pacing.ReadInterval; i.isWrite {
+			i.dueAt = now + pacing.WriteInterval
+		}
+	}
+	i.mutex.Unlock()
+	for index := range batch {
+		cpucache.PrefetchValue(batch[index].Operation)
+	}
+	for index := range batch {
+		switch routed := &batch[index]; {
+		case routed.target.isClosed.Load():
+			routed.finishWithError(routed.target.newClosedError())
+		case i.isWrite:
+			cpucache.PrefetchSlice(routed.Operation.Key, cpucache.LineBytes)
+			cpucache.PrefetchSlice(routed.Operation.Value, 8*cpucache.LineBytes)
+			routed.target.acceptWrite(&routed.Attempt)
+		default:
+			routed.target.acceptRead(&routed.Attempt)
+		}
+	}
+	clear(batch)
+	i.spare = batch[:0]
+}
