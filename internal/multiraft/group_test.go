@@ -21,7 +21,7 @@ func newTestGroup(config Config) *Group {
 	nodeClock := clock.NewCluster(process, 0)
 	config.Clock, config.Logger = nodeClock, slog.New(slog.DiscardHandler)
 	config.Endpoint = peer.NewEndpoint(peer.Config{Self: 1, Network: process.GetNetwork(), Clock: nodeClock}, &directory.Directory{})
-	return newGroup(&loop{host: &Host{config: config}, isFlushScheduled: true, random: rand.New(rand.NewPCG(1, 1))}, 2, newTestImage())
+	return newGroup(&loop{host: &Host{config: config}, batch: new(logBatch), isFlushScheduled: true, random: rand.New(rand.NewPCG(1, 1))}, 2, newTestImage())
 }
 
 func receiveMessage(g *Group, kind messageKind, m raftpb.Message) {
@@ -37,9 +37,9 @@ func receiveAdmissionReply(g *Group, from uint64, term uint64, last entryID) {
 }
 
 func syncWrites(g *Group) {
-	writes := g.loop.pendingWrites
-	g.loop.pendingWrites = nil
-	g.loop.finishWrites(writes)
+	batch := g.loop.batch
+	g.loop.batch = new(logBatch)
+	g.loop.finishBatch(batch)
 }
 
 // takeVoteGrant empties the outboxes, and reports whether they held a granted vote.

@@ -110,7 +110,7 @@ func NewHost(config Config, records map[directory.GroupID][]wal.Record) (*Host, 
 	h.groups.Store(&map[directory.GroupID]*Group{})
 	for _, loopExecutor := range config.Loops {
 		h.loops = append(h.loops, &loop{
-			host: h, executor: loopExecutor, groupsByID: make(map[directory.GroupID]*Group),
+			host: h, executor: loopExecutor, batch: new(logBatch), groupsByID: make(map[directory.GroupID]*Group),
 			// Nothing runs on the loop before Start posts the first flush.
 			isFlushScheduled: true,
 			random:           rand.New(rand.NewPCG(config.Random.Uint64(), config.Random.Uint64())),

@@ -21,8 +21,10 @@ const (
 	// maxInboxBytes bounds the received messages that wait for one loop.
 	maxInboxBytes = 256 << 20
 	// maxOutboxBytes is the size at which messages to a peer are sent early.
-	maxOutboxBytes   = 1 << 20
-	maxPrefetchBytes = 32 << 10
+	maxOutboxBytes     = 1 << 20
+	maxPrefetchBytes   = 32 << 10
+	maxSpareBatchCount = 8
+	maxSpareBatchBytes = 4 << 20
 	// lazySendDelay is below the time in which a write reaches a cut.
 	lazySendDelay = 3 * time.Millisecond
 )
@@ -44,8 +46,9 @@ type loop struct {
 	dirty, spareDirty []*Group
 	outboxes          []*outbox
 	received          message
-	records           []wal.Record
-	pendingWrites     []pendingWrite
+	// batch collects the writes of the current flush.
+	batch        *logBatch
+	spareBatches []*logBatch
 }
 
 type outbox struct {
@@ -56,6 +59,14 @@ type outbox struct {
 	// The timer is obsolete once the lazy messages that started it are sent.
 	hasTimer, isTimerObsolete bool
 	handleTimer               func()
+}
+
+// logBatch is one append to the WAL. It is reused once it is durable.
+type logBatch struct {
+	records []wal.Record
+	// payloads holds the payloads of records, except those of base records.
+	payloads []byte
+	writes   []pendingWrite
 }
 
 // pendingWrite is what follows once the records of a flush are durable.
@@ -181,16 +192,14 @@ func (l *loop) flush() {
 }
 
 func (l *loop) submitOutput() {
-	if writes := l.pendingWrites; len(writes) > 0 {
-		size := 0
-		for _, record := range l.records {
-			if !record.IsBase {
-				size += len(record.Payload)
-			}
+	if batch := l.batch; len(batch.writes) > 0 {
+		l.host.writtenLogBytes.Add(int64(len(batch.payloads)))
+		l.host.config.Log.Append(batch.records, func() { l.executor.Post(func() { l.finishBatch(batch) }) })
+		if last := len(l.spareBatches) - 1; last >= 0 {
+			l.batch, l.spareBatches = l.spareBatches[last], l.spareBatches[:last]
+		} else {
+			l.batch = new(logBatch)
 		}
-		l.host.writtenLogBytes.Add(int64(size))
-		l.host.config.Log.Append(l.records, func() { l.executor.Post(func() { l.finishWrites(writes) }) })
-		l.records, l.pendingWrites = nil, nil
 	}
 	for _, pending := range l.outboxes {
 		if pending.isUrgent {
@@ -199,8 +208,8 @@ func (l *loop) submitOutput() {
 	}
 }
 
-func (l *loop) finishWrites(writes []pendingWrite) {
-	for _, write := range writes {
+func (l *loop) finishBatch(batch *logBatch) {
+	for _, write := range batch.writes {
 		write.group.pendingWriteCount--
 		if write.epoch == write.group.epoch {
 			write.group.deliverResponses(write.responses)
@@ -208,6 +217,12 @@ func (l *loop) finishWrites(writes []pendingWrite) {
 		if write.done != nil {
 			write.done()
 		}
+	}
+	if len(l.spareBatches) < maxSpareBatchCount && cap(batch.payloads) <= maxSpareBatchBytes {
+		clear(batch.records)
+		clear(batch.writes)
+		*batch = logBatch{records: batch.records[:0], payloads: batch.payloads[:0], writes: batch.writes[:0]}
+		l.spareBatches = append(l.spareBatches, batch)
 	}
 }
 

@@ -99,12 +99,11 @@ func (g *Group) handleReady(ready raft.Ready) {
 func (g *Group) appendToLog(m *raftpb.Message, mustSync bool) {
 	if mustSync {
 		mustSucceed(g.storage.Append(m.Entries))
-		size := 48
-		for index := range m.Entries {
-			size += len(m.Entries[index].Data) + 12
-		}
-		g.appendedBytes += size
-		g.loop.records = append(g.loop.records, wal.Record{Group: g.id, Payload: appendUpdate(make([]byte, 0, size), g.hardState, m.Entries)})
+		batch := g.loop.batch
+		start := len(batch.payloads)
+		batch.payloads = appendUpdate(batch.payloads, g.hardState, m.Entries)
+		batch.records = append(batch.records, wal.Record{Group: g.id, Payload: batch.payloads[start:]})
+		g.appendedBytes += len(batch.payloads) - start
 	}
 	if mustSync || g.pendingWriteCount > 0 && len(m.Responses) > 0 {
 		g.addPendingWrite(m.Responses, nil)
@@ -116,14 +115,14 @@ func (g *Group) appendToLog(m *raftpb.Message, mustSync bool) {
 // writeBase writes the complete Raft state to the WAL, which makes the group's
 // earlier records obsolete. done, if set, runs on the loop once it is durable.
 func (g *Group) writeBase(done func()) {
-	g.loop.records = append(g.loop.records, g.getImage().encode(g.id))
+	g.loop.batch.records = append(g.loop.batch.records, g.getImage().encode(g.id))
 	g.addPendingWrite(nil, done)
 	g.scheduleLogRelease()
 }
 
 func (g *Group) addPendingWrite(responses []raftpb.Message, done func()) {
 	g.pendingWriteCount++
-	g.loop.pendingWrites = append(g.loop.pendingWrites, pendingWrite{group: g, epoch: g.epoch, responses: responses, done: done})
+	g.loop.batch.writes = append(g.loop.batch.writes, pendingWrite{group: g, epoch: g.epoch, responses: responses, done: done})
 	g.loop.scheduleFlush()
 }
 

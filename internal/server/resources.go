@@ -22,7 +22,7 @@ const (
 	maxDefaultDiskReserveBytes = 2 << 30
 	// The heap may grow by a quarter of its live size between collections, within these bounds.
 	minGarbageBytes   = 128 << 20
-	maxGarbageBytes   = 768 << 20
+	maxGarbageBytes   = 1280 << 20
 	maxGarbagePercent = 400
 )
 
