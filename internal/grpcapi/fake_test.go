@@ -116,7 +116,7 @@ type fixture struct {
 func startUninitializedServer(t *testing.T, backend *fakeBackend) *fixture {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	checkSuccess(t, err)
-	server := NewServer(backend)
+	server := NewServer(backend, 4)
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()
 	channel, err := grpc.NewClient("passthrough:///"+listener.Addr().String(),

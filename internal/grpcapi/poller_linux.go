@@ -4,10 +4,10 @@ import (
 	"errors"
 	"io"
 	"net"
-	"runtime"
 	"sync"
 	"time"
 
+	"github.com/muralto/cutline/internal/experiment"
 	"github.com/muralto/cutline/internal/frames"
 )
 
@@ -59,10 +59,10 @@ func (p *pollerSet) selectPoller(server *Server) *poller {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.pollers) < max(1, runtime.GOMAXPROCS(0)/coresPerPoller) {
+	if len(p.pollers) < max(1, experiment.GetInt("POLLERS", server.coreCount/coresPerPoller)) {
 		shared := newDispatcher(backend.keys)
 		started, err := frames.StartPoller(server.closing, frames.PollerConfig{
-			GetElapsed: server.getElapsed, FinishReads: shared.executeOperations, Interval: pollInterval,
+			GetElapsed: server.getElapsed, FinishReads: shared.executeOperations, Interval: time.Duration(experiment.GetInt("POLL_US", 1000)) * time.Microsecond,
 			IsLoaded: func(activeCount int) bool { return activeCount > 0 && shared.usedCount.Load() >= minPacedOperations },
 		})
 		if err != nil {

@@ -33,6 +33,8 @@ const (
 
 // Server is the gRPC server of one node.
 type Server struct {
+	// coreCount decides the number of pollers.
+	coreCount  int
 	grpcServer *grpc.Server
 	health     *health.Server
 	// store is nil until the node belongs to a cluster and has started.
@@ -52,8 +54,9 @@ type Server struct {
 }
 
 // NewServer returns a server that is NOT_SERVING, and refuses all Store calls until SetStore.
-func NewServer(cluster ClusterBackend) *Server {
+func NewServer(cluster ClusterBackend, coreCount int) *Server {
 	s := &Server{
+		coreCount: coreCount,
 		grpcServer: grpc.NewServer(
 			grpc.ForceServerCodecV2(cutlinev1.Codec{}),
 			grpc.MaxRecvMsgSize(cutlinev1.MaxMessageBytes),

@@ -23,7 +23,7 @@ const (
 	maxUnsentBytes = 32 << 20
 	// While other operations are running, a response follows the previous one after
 	// responseInterval, or once it has fullResponseResults or fullResponseBytes.
-	responseInterval    = time.Millisecond
+	responseInterval    = 500 * time.Microsecond
 	fullResponseResults = 256
 	fullResponseBytes   = 256 << 10
 	// heartbeatInterval separates empty responses while pings cannot be read.

@@ -116,7 +116,7 @@ func (b *immediateBackend) Execute(operations []*cutlinev1.Operation, done func(
 func TestSessionDoesNotAllocatePerOperation(t *testing.T) {
 	const operationCount = 1000
 	shared := newDispatcher(&immediateBackend{result: cutlinev1.Result{Row: &cutlinev1.Row{Value: []byte("value")}}})
-	current := NewServer(nil).openSession(shared, func() {})
+	current := NewServer(nil, 1).openSession(shared, func() {})
 	defer current.close()
 	message, err := buildBatch(typeGet, operationCount).MarshalVT()
 	checkSuccess(t, err)

@@ -41,6 +41,13 @@ const (
 
 var defaultPacing = replica.Pacing{WriteInterval: time.Duration(experiment.GetInt("WPACE_US", 2000)) * time.Microsecond, ReadInterval: time.Duration(experiment.GetInt("PACE_US", 600)) * time.Microsecond, MinRate: experiment.GetInt("PACE_RATE", 15000)}
 
+// Names of the executors that run background work.
+const (
+	FlushExecutor = "flush"
+	MergeExecutor = "merge"
+	ReadExecutor  = "read"
+)
+
 // ErrDataLost means that the disk lacks state that the node had made durable. The
 // caller stops the node, calls Disk.Abandon and joins the cluster again.
 var ErrDataLost = errors.New("this node's data cannot be trusted")
@@ -167,9 +174,9 @@ func (n *Node) assemble(records map[directory.GroupID][]wal.Record) (err error) 
 	config, disk, tuning, executors := &n.config, n.config.Disk, n.config.Tuning, n.config.Executors
 	n.controlLoop, n.diskLoop = executors.NewExecutor("control", 1), executors.NewExecutor("disk", 1)
 	workerCount := max(1, config.CoreCount/4)
-	flushWorkers, readWorkers := executors.NewExecutor("flush", workerCount+1), executors.NewExecutor("read", workerCount+1)
+	flushWorkers, readWorkers := executors.NewExecutor(FlushExecutor, workerCount+1), executors.NewExecutor(ReadExecutor, workerCount+1)
 	n.Replicas = replica.NewManager(replica.Config{
-		Clock: n.clock, FlushWorkers: flushWorkers, MergeWorkers: executors.NewExecutor("merge", workerCount), ReadWorkers: readWorkers,
+		Clock: n.clock, FlushWorkers: flushWorkers, MergeWorkers: executors.NewExecutor(MergeExecutor, workerCount), ReadWorkers: readWorkers,
 		Logger: config.Logger, CheckGrowth: n.checkGrowth, FlushBytes: tuning.FlushBytes, FlushInterval: tuning.FlushInterval, PageBytes: tuning.PageBytes,
 		Pacing: cmp.Or(tuning.Pacing, defaultPacing),
 	})

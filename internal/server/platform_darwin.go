@@ -21,3 +21,6 @@ func getMemoryBytes() (int64, error) {
 	totalBytes, err := unix.SysctlUint64("hw.memsize")
 	return int64(totalBytes), err
 }
+
+// lowerThreadPriority has no effect: macOS has nice values only for whole processes.
+func lowerThreadPriority(int) {}

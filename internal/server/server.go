@@ -11,7 +11,6 @@ import (
 	"net"
 	"os"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"syscall"
@@ -101,7 +100,7 @@ func (i *instance) run(ctx context.Context) error {
 		return err
 	}
 	enrollment := newEnrollment(i)
-	api := grpcapi.NewServer(enrollment)
+	api := grpcapi.NewServer(enrollment, reserveProcessors())
 	failures := make(chan error, 2)
 	go func() {
 		if err := api.Serve(clientListener); err != nil {
@@ -140,7 +139,7 @@ func (i *instance) runNode(ctx context.Context, api *grpcapi.Server, network tra
 	executors := executor.Goroutines{StartWorker: startWorker}
 	started, err := node.Start(node.Config{
 		Disk: i.disk, Identity: i.identity, Executors: &executors, Clock: clock.System{}, Network: network, Random: newRandom(),
-		Logger: i.options.Logger, CoreCount: min(runtime.NumCPU(), runtime.GOMAXPROCS(0)), Budgets: budgets,
+		Logger: i.options.Logger, CoreCount: reserveProcessors(), Budgets: budgets,
 		OnReady: func(ready *node.Node) {
 			i.running.Store(ready)
 			api.SetStore(grpcapi.StoreBackend{Gateway: ready.Gateway, Root: ready.Root})

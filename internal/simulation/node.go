@@ -129,7 +129,7 @@ func (n *Node) ClearDiskFaults() {
 	n.SetDiskStalled(false)
 }
 
-var diskExecutors = []string{"wal", "flush", "merge", "read", "recovery", "disk"}
+var diskExecutors = []string{"wal", node.FlushExecutor, node.MergeExecutor, node.ReadExecutor, "recovery", "disk"}
 
 // SetDiskDelay slows each task of the running process that does I/O.
 func (n *Node) SetDiskDelay(delay time.Duration) {
