@@ -38,7 +38,7 @@ func (e *Endpoint) pushDirectory(peers []*peerState, now time.Duration) {
 	}
 }
 
-func (e *Endpoint) handleDirectory(_ directory.NodeID, payload []byte) {
+func (e *Endpoint) handleDirectory(payload []byte) {
 	if pushed, err := directory.Decode(payload); err == nil && pushed.ClusterID == e.directory.Load().ClusterID {
 		e.config.OnDirectory(pushed)
 	}

@@ -107,7 +107,6 @@ func NewEndpoint(config Config, initial *directory.Directory) *Endpoint {
 	e.calls.pending = make(map[uint64]*pendingCall)
 	e.Subscribe(kindPing, e.handlePing)
 	e.Subscribe(kindPong, e.handlePong)
-	e.Subscribe(kindDirectory, e.handleDirectory)
 	e.Subscribe(kindRequest, e.handleRequest)
 	e.Subscribe(kindResponse, e.handleResponse)
 	e.SetDirectory(initial)
@@ -178,6 +177,9 @@ func (e *Endpoint) HandleMessage(from directory.NodeID, message []byte) {
 		e.handleChallenge(sender, payload)
 	case kind == kindProof:
 		e.handleProof(sender, stamp, payload)
+	case kind == kindDirectory:
+		// This node may need it to challenge the sender. A rolled-back sender's is only older.
+		e.handleDirectory(payload)
 	case e.witness(sender, stamp):
 		e.deliver(from, kind, payload)
 	}

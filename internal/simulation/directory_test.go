@@ -7,14 +7,16 @@ import (
 	"testing"
 	"time"
 
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/directory"
 )
 
 // The victim falls back to a directory whose root replicas, and optionally whose
 // regional peers, have all been replaced. It can then ask nobody for a newer one.
 func TestNodeWithOutdatedDirectoryRecovers(t *testing.T) {
-	for _, isRegionReplaced := range []bool{false, true} {
-		t.Run(fmt.Sprintf("isRegionReplaced=%t", isRegionReplaced), func(t *testing.T) {
+	for variant := range 4 {
+		isRegionReplaced, arePeersRestarted := variant&1 != 0, variant&2 != 0
+		t.Run(fmt.Sprintf("isRegionReplaced=%t,arePeersRestarted=%t", isRegionReplaced, arePeersRestarted), func(t *testing.T) {
 			t.Parallel()
 			c := StartCluster(t, Config{Seed: 1})
 			c.StartLoad(100 * time.Millisecond)
@@ -30,7 +32,16 @@ func TestNodeWithOutdatedDirectoryRecovers(t *testing.T) {
 				wiped.Start()
 				c.WaitUntil(RecoveryTimeout, wiped.Identity.Name+" is replaced", c.IsHealthy)
 			}
+			// The victim saves what it has witnessed of each of the new nodes.
+			Await(c, func(done func(*cutlinev1.Status)) {
+				victim.GetRunning().Gateway.GetStatus(time.Second, func(status *cutlinev1.Status, _ error) { done(status) })
+			})
+			c.Scheduler.RunFor(2 * time.Second)
 			victim.Kill()
+			if arePeersRestarted {
+				// The victim then has to challenge nodes for which it has no address.
+				restartNodes(excludeNodes(c.Nodes, victim)...)
+			}
 			for _, file := range victim.Machine.GetDisk().ListFiles() {
 				if strings.HasSuffix(file.Path, "/directory") {
 					c.requireSuccess(victim.Machine.GetDisk().FlipBit(file.Path, 0))
