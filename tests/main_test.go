@@ -16,6 +16,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/muralto/cutline/internal/devcluster"
 )
 
 const (
@@ -68,10 +70,7 @@ func reservePorts(t *testing.T) int {
 			continue
 		}
 		for port := lockPort + 1; port < lockPort+portBlockSize && err == nil; port++ {
-			var listener net.Listener
-			if listener, err = net.Listen("tcp", formatAddress(port)); err == nil {
-				err = listener.Close()
-			}
+			err = devcluster.CheckPort(port)
 		}
 		if err == nil {
 			t.Cleanup(func() { _ = lock.Close() })

@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"syscall"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/provision"
@@ -117,17 +118,25 @@ func (t *topology) selectPorts() (err error) {
 	return err
 }
 
+// CheckPort returns an error if a node could not listen on the loopback port. It binds
+// without listening: a child that another goroutine is starting inherits the socket for a
+// moment, and a listening one would keep the port busy.
+func CheckPort(port int) error {
+	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
+	if err != nil {
+		return err
+	}
+	syscall.CloseOnExec(socket)
+	if err = syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1); err == nil {
+		err = syscall.Bind(socket, &syscall.SockaddrInet4{Port: port, Addr: [4]byte{127, 0, 0, 1}})
+	}
+	return errors.Join(err, syscall.Close(socket))
+}
+
 func (t topology) checkPorts() error {
 	lastPort := t.BasePort + t.countNodes()*portsPerNode - 1
 	for port := t.BasePort; port <= lastPort; port++ {
-		listener, err := net.Listen("tcp", formatAddress(port))
-		if err == nil {
-			err = listener.Close()
-		}
-		if err != nil {
-			if failure, found := errors.AsType[*net.OpError](err); found {
-				err = failure.Err
-			}
+		if err := CheckPort(port); err != nil {
 			return fmt.Errorf("the cluster needs ports %d to %d, but port %d is unavailable (%w); stop its user, or create a cluster with another --base-port",
 				t.BasePort, lastPort, port, err)
 		}
