@@ -26,6 +26,9 @@ func TestNodeWithOutdatedDirectoryRecovers(t *testing.T) {
 			if isRegionReplaced {
 				replaced = slices.Concat(replaced, others[1:])
 			}
+			if isRegionReplaced && arePeersRestarted {
+				replaced = excludeNodes(c.Nodes, victim)
+			}
 			for _, wiped := range replaced {
 				wiped.Kill()
 				wiped.Machine.GetDisk().Wipe()

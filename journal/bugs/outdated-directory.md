@@ -16,5 +16,5 @@ until they have answered a witness challenge, which it cannot send without their
 before the witness check. It is committed state with a version, so that of a rolled-back node is only older.
 
 **Test.** `TestNodeWithOutdatedDirectoryRecovers` in `internal/simulation` replaces all root replicas, and optionally the whole
-rest of the region, before the fallback, with and without a restart of all other nodes. Each of the two fixes has variants that fail
+rest of the region or of the cluster, before the fallback, with and without a restart of all other nodes. Each of the two fixes has variants that fail
 without it.
