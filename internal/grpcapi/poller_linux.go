@@ -16,7 +16,7 @@ const (
 	// writes responses once per pollInterval. With fewer it reacts at once.
 	pollInterval       = 500 * time.Microsecond
 	minPacedOperations = 64
-	coresPerPoller     = 4
+	coresPerPoller     = 2
 )
 
 // poller executes the operations that one round has read from all its connections together.

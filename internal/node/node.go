@@ -185,7 +185,7 @@ func (n *Node) assemble(records map[directory.GroupID][]wal.Record) (err error) 
 		SegmentCutCount: tuning.SegmentCutCount, CheckpointInterval: tuning.FlushInterval,
 	})
 	n.Root = root.NewClient(root.ClientConfig{Endpoint: n.endpoint, Clock: n.clock, Loop: n.controlLoop, Random: n.newRandom(), GetDirectory: n.GetDirectory})
-	loops := make([]executor.Executor, experiment.GetInt("LOOPS", min(max(1, config.CoreCount/2), 16)))
+	loops := make([]executor.Executor, experiment.GetInt("LOOPS", min(max(1, config.CoreCount*3/4), 16)))
 	for index := range loops {
 		loops[index] = executors.NewExecutor("raft", 1)
 	}
