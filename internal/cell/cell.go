@@ -19,6 +19,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/keyspace"
+	"github.com/muralto/cutline/internal/pebbletable"
 	"github.com/muralto/cutline/internal/record"
 	"github.com/muralto/cutline/internal/table"
 )
@@ -47,6 +48,8 @@ type Cell struct {
 	revision int64
 	table    *table.Table
 	results  resultSet
+	// pebbleTable replaces table if it is not nil.
+	pebbleTable *pebbletable.Table
 
 	// prefetchedEntryCount is the number of entries between PrefetchEntry and Apply.
 	prefetchedEntryCount int
@@ -69,6 +72,9 @@ func (c *Cell) GetMemoryBytes() int64 { return c.table.GetMemoryBytes() + c.resu
 // Release returns the memory of the cell to its arena. Afterwards the cell has no
 // records and no results, and must not apply entries.
 func (c *Cell) Release() {
+	if c.pebbleTable != nil {
+		c.pebbleTable.DeleteRecords()
+	}
 	c.table.Release()
 	c.results.dropBuckets(len(c.results.buckets))
 }
@@ -76,6 +82,10 @@ func (c *Cell) Release() {
 // LoadRecord copies a live record into a restored cell. Ascending key order is
 // fastest.
 func (c *Cell) LoadRecord(row *record.Record) {
+	if c.pebbleTable != nil {
+		c.pebbleTable.WriteRecord(row)
+		return
+	}
 	var previous record.Record
 	c.table.Put(c.table.Find(row.Key, &previous), row)
 }
@@ -103,6 +113,9 @@ func (c *Cell) Apply(data []byte, observer Observer) error {
 			}
 		}
 		c.results.dropExpired(c.revision)
+		if c.pebbleTable != nil {
+			c.pebbleTable.CommitBatch()
+		}
 	}
 	clear(commands)
 	c.commands, c.version = commands, record.Record{}
@@ -161,7 +174,7 @@ func (c *Cell) applyCommand(write *command, entryTime int64, observer Observer) 
 
 func (c *Cell) executeWrite(write *command, observer Observer) (code outcomeCode, detail int64) {
 	var current record.Record
-	entry := c.table.Find(write.key, &current)
+	entry, exists := c.findRecord(write.key, &current)
 	if write.flags&hasIfRevision != 0 && current.Revision != write.ifRevision {
 		return codeRevisionMismatch, current.Revision
 	}
@@ -169,26 +182,22 @@ func (c *Cell) executeWrite(write *command, observer Observer) (code outcomeCode
 		Key: write.key, Value: write.value,
 		Revision: c.revision, CreateRevision: current.CreateRevision, Version: current.Version + 1,
 	}
-	if !entry.Exists() {
+	if !exists {
 		c.version.CreateRevision = c.revision
 	}
 	switch write.operationType {
 	case cutlinev1.OperationType_OPERATION_TYPE_DELETE:
-		if !entry.Exists() {
+		if !exists {
 			return codeNotFound, 0
 		}
 		c.version.Deleted = true
 	case cutlinev1.OperationType_OPERATION_TYPE_INCREMENT:
-		if code, detail = computeIncrement(write, current.Value, entry.Exists()); code != codeSucceeded {
+		if code, detail = computeIncrement(write, current.Value, exists); code != codeSucceeded {
 			return code, detail
 		}
 		c.version.Value = strconv.AppendInt(c.counterBuffer[:0], detail, 10)
 	}
-	if c.version.Deleted {
-		c.table.Delete(entry)
-	} else {
-		c.table.Put(entry, &c.version)
-	}
+	c.writeRecord(entry, &c.version)
 	observer.HandleVersion(&c.version)
 	return codeSucceeded, detail
 }

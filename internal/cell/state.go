@@ -8,6 +8,7 @@ import (
 	"github.com/muralto/cutline/internal/arena"
 	"github.com/muralto/cutline/internal/codec"
 	"github.com/muralto/cutline/internal/keyspace"
+	"github.com/muralto/cutline/internal/pebbletable"
 	"github.com/muralto/cutline/internal/table"
 )
 
@@ -94,6 +95,7 @@ func Restore(encoded []byte, hashSeed uint64, memory *arena.Arena) (*Cell, error
 		table:    table.New(hashSeed, memory),
 		results:  resultSet{hashSeed: hashSeed, memory: memory},
 	}
+	restored.pebbleTable = pebbletable.New(restored.keys)
 	var request RequestKey
 	var outcome Outcome
 	for reader.HasMore() {
