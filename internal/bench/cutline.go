@@ -18,8 +18,6 @@ type CutlineStore struct {
 	// order of their names.
 	endpoints [][]string
 	splitKeys [][]byte
-	// leaderIndexes is the result of findLeaderIndexes.
-	leaderIndexes [][]int
 	// ClientConfig holds the settings of all clients, other than their endpoints and limits.
 	ClientConfig client.Config
 }
@@ -44,7 +42,6 @@ func NewCutlineStore(status *cutlinev1.Status, regionCount int) (*CutlineStore, 
 			store.splitKeys = append(store.splitKeys, cell.Start)
 		}
 	}
-	store.leaderIndexes = findLeaderIndexes(status, store.endpoints)
 	return store, nil
 }
 
@@ -56,9 +53,6 @@ func (s *CutlineStore) Connect(region, group int) (Connection, error) {
 	config := s.ClientConfig
 	// The run bounds the outstanding operations itself.
 	config.Endpoints, config.MaxOutstanding = orderEndpoints(s.endpoints[region], group), maxInFlight
-	if directMode != 0 {
-		return s.connectDirectly(config, region, group)
-	}
 	connected, err := client.New(config)
 	if err != nil {
 		return nil, err

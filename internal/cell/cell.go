@@ -19,7 +19,6 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/keyspace"
-	"github.com/muralto/cutline/internal/pebbletable"
 	"github.com/muralto/cutline/internal/record"
 	"github.com/muralto/cutline/internal/table"
 )
@@ -48,8 +47,6 @@ type Cell struct {
 	revision int64
 	table    *table.Table
 	results  resultSet
-	// pebbleTable replaces table if it is not nil.
-	pebbleTable *pebbletable.Table
 
 	// prefetchedEntryCount is the number of entries between PrefetchEntry and Apply.
 	prefetchedEntryCount int
@@ -72,9 +69,6 @@ func (c *Cell) GetMemoryBytes() int64 { return c.table.GetMemoryBytes() + c.resu
 // Release returns the memory of the cell to its arena. Afterwards the cell has no
 // records and no results, and must not apply entries.
 func (c *Cell) Release() {
-	if c.pebbleTable != nil {
-		c.pebbleTable.DeleteRecords()
-	}
 	c.table.Release()
 	c.results.dropBuckets(len(c.results.buckets))
 }
@@ -82,10 +76,6 @@ func (c *Cell) Release() {
 // LoadRecord copies a live record into a restored cell. Ascending key order is
 // fastest.
 func (c *Cell) LoadRecord(row *record.Record) {
-	if c.pebbleTable != nil {
-		c.pebbleTable.WriteRecord(row)
-		return
-	}
 	var previous record.Record
 	c.table.Put(c.table.Find(row.Key, &previous), row)
 }
@@ -113,9 +103,6 @@ func (c *Cell) Apply(data []byte, observer Observer) error {
 			}
 		}
 		c.results.dropExpired(c.revision)
-		if c.pebbleTable != nil {
-			c.pebbleTable.CommitBatch()
-		}
 	}
 	clear(commands)
 	c.commands, c.version = commands, record.Record{}
@@ -174,7 +161,7 @@ func (c *Cell) applyCommand(write *command, entryTime int64, observer Observer) 
 
 func (c *Cell) executeWrite(write *command, observer Observer) (code outcomeCode, detail int64) {
 	var current record.Record
-	entry, exists := c.findRecord(write.key, &current)
+	entry := c.table.Find(write.key, &current)
 	if write.flags&hasIfRevision != 0 && current.Revision != write.ifRevision {
 		return codeRevisionMismatch, current.Revision
 	}
@@ -182,22 +169,26 @@ func (c *Cell) executeWrite(write *command, observer Observer) (code outcomeCode
 		Key: write.key, Value: write.value,
 		Revision: c.revision, CreateRevision: current.CreateRevision, Version: current.Version + 1,
 	}
-	if !exists {
+	if !entry.Exists() {
 		c.version.CreateRevision = c.revision
 	}
 	switch write.operationType {
 	case cutlinev1.OperationType_OPERATION_TYPE_DELETE:
-		if !exists {
+		if !entry.Exists() {
 			return codeNotFound, 0
 		}
 		c.version.Deleted = true
 	case cutlinev1.OperationType_OPERATION_TYPE_INCREMENT:
-		if code, detail = computeIncrement(write, current.Value, exists); code != codeSucceeded {
+		if code, detail = computeIncrement(write, current.Value, entry.Exists()); code != codeSucceeded {
 			return code, detail
 		}
 		c.version.Value = strconv.AppendInt(c.counterBuffer[:0], detail, 10)
 	}
-	c.writeRecord(entry, &c.version)
+	if c.version.Deleted {
+		c.table.Delete(entry)
+	} else {
+		c.table.Put(entry, &c.version)
+	}
 	observer.HandleVersion(&c.version)
 	return codeSucceeded, detail
 }

@@ -43,7 +43,7 @@ func (c *Cell) Read(operation *cutlinev1.Operation, pageBytes int, buffer *Resul
 	var found record.Record
 	if operation.Type == cutlinev1.OperationType_OPERATION_TYPE_LIST {
 		c.listRows(operation, pageBytes, buffer)
-	} else if _, exists := c.findRecord(operation.Key, &found); exists {
+	} else if c.table.Find(operation.Key, &found).Exists() {
 		result.Row = buffer.setRow(0, &found, nil)
 	}
 	return result
@@ -53,7 +53,7 @@ func (c *Cell) listRows(operation *cutlinev1.Operation, pageBytes int, buffer *R
 	requested := keyspace.Range{Start: operation.Key, End: operation.End}
 	limit := int(cmp.Or(operation.Limit, cutlinev1.DefaultListRows))
 	result, rowCount, byteCount := &buffer.result, 0, 0
-	for row := range c.scanRecords(requested) {
+	for row := range c.table.Scan(requested) {
 		if rowCount == limit || byteCount >= pageBytes {
 			result.NextKey = row.Key
 			break

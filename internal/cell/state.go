@@ -8,7 +8,6 @@ import (
 	"github.com/muralto/cutline/internal/arena"
 	"github.com/muralto/cutline/internal/codec"
 	"github.com/muralto/cutline/internal/keyspace"
-	"github.com/muralto/cutline/internal/pebbletable"
 	"github.com/muralto/cutline/internal/table"
 )
 
@@ -95,7 +94,6 @@ func Restore(encoded []byte, hashSeed uint64, memory *arena.Arena) (*Cell, error
 		table:    table.New(hashSeed, memory),
 		results:  resultSet{hashSeed: hashSeed, memory: memory},
 	}
-	restored.pebbleTable = pebbletable.New(restored.keys)
 	var request RequestKey
 	var outcome Outcome
 	for reader.HasMore() {

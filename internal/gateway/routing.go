@@ -6,7 +6,6 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/directory"
-	"github.com/muralto/cutline/internal/experiment"
 )
 
 const (
@@ -14,10 +13,6 @@ const (
 	pairedCandidateCount = 8
 	pairedWatchInterval  = time.Second
 )
-
-// useLeaderReads forwards every read to the leader of its cell. It is off because it
-// costs more CPU (journal/routing.md).
-var useLeaderReads = experiment.GetInt("LEADER_READS", 0) == 1
 
 // routingTable holds a route for each cell of a directory.
 type routingTable struct {
@@ -86,7 +81,7 @@ func (g *Gateway) selectTarget(c *call) (directory.NodeID, callScope) {
 	}
 	leader := directory.NodeID(c.route.leaderHint.Load())
 	if group := g.config.Host.GetGroup(c.route.cell.ID); group != nil && group.GetLeader() != 0 {
-		if !useLeaderReads && !c.operation.Type.IsWrite() && group.IsServing() && c.failureCount == 0 {
+		if !c.operation.Type.IsWrite() && group.IsServing() && c.failureCount == 0 {
 			return g.self, scopeReplica
 		}
 		leader = group.GetLeader()

@@ -25,7 +25,6 @@ import (
 	"github.com/muralto/cutline/internal/linkemulation"
 	"github.com/muralto/cutline/internal/multiraft"
 	"github.com/muralto/cutline/internal/node"
-	"github.com/muralto/cutline/internal/pebbletable"
 	"github.com/muralto/cutline/internal/transport"
 )
 
@@ -56,9 +55,6 @@ func Run(ctx context.Context, options Options) error {
 	}
 	// Closing a lock file that holds no data cannot lose anything.
 	defer func() { _ = lock.Close() }()
-	if err := pebbletable.OpenDatabase(options.DataDirectory + "-pebble"); err != nil {
-		return fmt.Errorf("open Pebble: %w", err)
-	}
 	disk, err := node.OpenDisk(node.DiskConfig{
 		FS: vfs.Default, Path: options.DataDirectory, GetFileIdentity: getFileIdentity, Random: newRandom(), Logger: options.Logger,
 	})
