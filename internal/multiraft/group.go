@@ -306,6 +306,11 @@ func (g *Group) stepRaft(m *raftpb.Message, now time.Duration) {
 			return
 		}
 		g.forgetLostLeader(now)
+		// A candidate with an older log cannot win this vote, so this replica need not wait for it.
+		if m.Type == raftpb.MsgPreVote && g.leaderlessTermCount == 0 && !(entryID{term: m.LogTerm, index: m.Index}).isAtLeast(g.getLastEntry()) {
+			g.campaignAt = min(g.campaignAt, now)
+			defer g.campaignIfDue(now)
+		}
 	case raftpb.MsgTimeoutNow:
 		if !g.canLead() {
 			return
