@@ -7,14 +7,13 @@ import (
 	"sync"
 	"time"
 
-	"github.com/muralto/cutline/internal/experiment"
 	"github.com/muralto/cutline/internal/frames"
 )
 
 const (
 	// While a poller has minPacedOperations unanswered operations, it reads requests and
 	// writes responses once per pollInterval. With fewer it reacts at once.
-	pollInterval       = 500 * time.Microsecond
+	pollInterval       = time.Millisecond
 	minPacedOperations = 64
 	coresPerPoller     = 2
 )
@@ -59,10 +58,10 @@ func (p *pollerSet) selectPoller(server *Server) *poller {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.pollers) < max(1, experiment.GetInt("POLLERS", server.coreCount/coresPerPoller)) {
+	if len(p.pollers) < max(1, server.coreCount/coresPerPoller) {
 		shared := newDispatcher(backend.keys)
 		started, err := frames.StartPoller(server.closing, frames.PollerConfig{
-			GetElapsed: server.getElapsed, FinishReads: shared.executeOperations, Interval: time.Duration(experiment.GetInt("POLL_US", 1000)) * time.Microsecond,
+			GetElapsed: server.getElapsed, FinishReads: shared.executeOperations, Interval: pollInterval,
 			IsLoaded: func(activeCount int) bool { return activeCount > 0 && shared.usedCount.Load() >= minPacedOperations },
 		})
 		if err != nil {

@@ -7,11 +7,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/muralto/cutline/internal/directory"
-	"github.com/muralto/cutline/internal/experiment"
 	"github.com/muralto/cutline/internal/wal"
 )
-
-var lazyCommit = experiment.GetInt("LAZY", 1) == 1
 
 // prepareOutput produces the messages and WAL records of the group. It leaves
 // committed entries to applyCommitted, so that they do not delay the output.
@@ -80,7 +77,7 @@ func (g *Group) handleReady(ready raft.Ready) {
 		case raftpb.MsgSnap:
 			g.offerCheckpoint(m)
 		case raftpb.MsgApp:
-			if len(m.Entries) == 0 && m.Commit > previousCommit && lazyCommit {
+			if len(m.Entries) == 0 && m.Commit > previousCommit {
 				g.loop.sendLazily(g.id, kindCommitNotice, m)
 			} else {
 				g.loop.send(g.id, kindRaft, m)

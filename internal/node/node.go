@@ -19,7 +19,6 @@ import (
 	"github.com/muralto/cutline/internal/codec"
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/executor"
-	"github.com/muralto/cutline/internal/experiment"
 	"github.com/muralto/cutline/internal/gateway"
 	"github.com/muralto/cutline/internal/multiraft"
 	"github.com/muralto/cutline/internal/peer"
@@ -39,7 +38,9 @@ const (
 	stallTimeout = 2 * time.Second
 )
 
-var defaultPacing = replica.Pacing{WriteInterval: time.Duration(experiment.GetInt("WPACE_US", 2000)) * time.Microsecond, ReadInterval: time.Duration(experiment.GetInt("PACE_US", 600)) * time.Microsecond, MinRate: experiment.GetInt("PACE_RATE", 15000)}
+// The read interval is below that of the pollers in package grpcapi, so that it does not
+// delay their batches again. journal/pacing.md has the measurements.
+var defaultPacing = replica.Pacing{ReadInterval: 600 * time.Microsecond, WriteInterval: 2 * time.Millisecond, MinRate: 15_000}
 
 // Names of the executors that run background work.
 const (
@@ -185,7 +186,7 @@ func (n *Node) assemble(records map[directory.GroupID][]wal.Record) (err error) 
 		SegmentCutCount: tuning.SegmentCutCount, CheckpointInterval: tuning.FlushInterval,
 	})
 	n.Root = root.NewClient(root.ClientConfig{Endpoint: n.endpoint, Clock: n.clock, Loop: n.controlLoop, Random: n.newRandom(), GetDirectory: n.GetDirectory})
-	loops := make([]executor.Executor, experiment.GetInt("LOOPS", min(max(1, config.CoreCount*3/4), 16)))
+	loops := make([]executor.Executor, min(max(1, config.CoreCount*3/4), 16))
 	for index := range loops {
 		loops[index] = executors.NewExecutor("raft", 1)
 	}

@@ -4,7 +4,6 @@ import (
 	"runtime"
 	"sync"
 
-	"github.com/muralto/cutline/internal/experiment"
 	"github.com/muralto/cutline/internal/node"
 )
 
@@ -14,13 +13,13 @@ import (
 // the kernel gives a lower priority (journal/scheduling.md).
 
 // niceValues is keyed by executor name. Flushes must keep up even at saturation.
-var niceValues = map[string]int{node.FlushExecutor: experiment.GetInt("FLUSH_NICE", 5), node.MergeExecutor: 10, node.ReadExecutor: 10}
+var niceValues = map[string]int{node.FlushExecutor: 5, node.MergeExecutor: 10, node.ReadExecutor: 10}
 
 // reserveProcessors adds the processors for background work, once, and returns the
 // number of cores.
 var reserveProcessors = sync.OnceValue(func() int {
 	coreCount := runtime.GOMAXPROCS(0)
-	runtime.GOMAXPROCS(experiment.GetInt("PROCS", coreCount+1+coreCount/2))
+	runtime.GOMAXPROCS(coreCount + 1 + coreCount/2)
 	return coreCount
 })
 
