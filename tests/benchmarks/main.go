@@ -24,6 +24,9 @@ type settings struct {
 	warmup, duration, retention time.Duration
 	cellCount, scannerCount     int
 	cpusPerNode, firstCPU       int
+	clientCount                 int
+	filter                      string
+	caseDuration                time.Duration
 	isProfiling                 bool
 }
 
@@ -39,6 +42,10 @@ var scenarios = map[string]scenario{
 	"scan":     measureScans,
 	"restart":  measureRestart,
 	"idle":     measureIdleLatency,
+
+	"operations":   measureOperations,
+	"large-values": measureLargeValues,
+	"churn":        measureChurn,
 }
 
 func parseFlags() (s settings) {
@@ -54,6 +61,9 @@ func parseFlags() (s settings) {
 	flag.IntVar(&s.scannerCount, "scanners", 3, "concurrent scans")
 	flag.IntVar(&s.cpusPerNode, "cpus-per-node", 0, "pin each node to this many CPUs, and this process to the remaining ones")
 	flag.IntVar(&s.firstCPU, "first-cpu", 0, "the first of the consecutive CPUs that this process may use")
+	flag.IntVar(&s.clientCount, "clients", 64, "clients of large-values")
+	flag.StringVar(&s.filter, "filter", "", "a regular expression that selects the SHAPE/MODE pairs of operations")
+	flag.DurationVar(&s.caseDuration, "case-duration", 200*time.Millisecond, "the time for each line of operations")
 	flag.BoolVar(&s.isProfiling, "profiling", false, "serve /debug/pprof/ on the metrics port of each node")
 	flag.Parse()
 	return s
