@@ -89,7 +89,7 @@ func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
 	if !isGenerated && !isHandler {
 		return encoding.GetCodecV2(protocodec.Name).Unmarshal(data, value)
 	}
-	buffer := data.MaterializeToBuffer(mem.DefaultBufferPool())
+	buffer := data.MaterializeToBuffer(&messageBuffers)
 	defer buffer.Free()
 	if isHandler {
 		handler(buffer.ReadOnlyData())
@@ -107,6 +107,5 @@ func allocateBuffer(size int) mem.Buffer {
 	if mem.IsBelowBufferPoolingThreshold(size) {
 		return make(mem.SliceBuffer, size)
 	}
-	pool := mem.DefaultBufferPool()
-	return mem.NewBuffer(pool.Get(size), pool)
+	return mem.NewBuffer(messageBuffers.Get(size), &messageBuffers)
 }
