@@ -6,10 +6,8 @@ import (
 )
 
 const (
-	// The blocks of a RowBuffer double in size between these bounds.
-	maxFirstBlockRows = 32
-	maxBlockRows      = 256
-	maxBlockBytes     = 64 << 10
+	// The blocks of rows of a RowBuffer double in size up to maxBlockRows.
+	maxBlockRows = 256
 	// rowOverheadBytes approximates the encoding of the other fields of a row.
 	rowOverheadBytes = 32
 )
@@ -17,42 +15,37 @@ const (
 // GetRowBytes returns what row counts towards the size of a page.
 func GetRowBytes(row *record.Record) int { return len(row.Key) + len(row.Value) + rowOverheadBytes }
 
-// RowBuffer copies records into rows, and allocates their memory in blocks.
+// RowBuffer copies records into rows. The zero RowBuffer is empty.
 type RowBuffer struct {
-	Rows []*cutlinev1.Row
-
-	// byteCount is the total size of the keys and values in Rows.
-	byteCount      int
-	firstBlockRows int
-	freeRows       []cutlinev1.Row
-	freeBytes      []byte
+	// The rows from rowCount on are unused.
+	rows     []*cutlinev1.Row
+	rowCount int
+	// data holds the keys and values of the latest rows. When it is full, one of twice
+	// the size replaces it.
+	data []byte
 }
 
-// NewRowBuffer returns an empty buffer for at most limit rows.
-func NewRowBuffer(limit int) RowBuffer {
-	return RowBuffer{firstBlockRows: min(limit, maxFirstBlockRows)}
-}
+// ListRows returns the rows, which are valid until Reset.
+func (b *RowBuffer) ListRows() []*cutlinev1.Row { return b.rows[:b.rowCount:b.rowCount] }
 
-// AddRow appends a copy of source to Rows.
+// Reset removes the rows, and keeps their memory for later ones.
+func (b *RowBuffer) Reset() { b.rowCount, b.data = 0, b.data[:0] }
+
+// AddRow appends a copy of source.
 func (b *RowBuffer) AddRow(source *record.Record) {
-	if b.Rows == nil {
-		b.Rows = make([]*cutlinev1.Row, 0, b.firstBlockRows)
+	if b.rowCount == len(b.rows) {
+		block := make([]cutlinev1.Row, min(max(len(b.rows), 1), maxBlockRows))
+		for index := range block {
+			b.rows = append(b.rows, &block[index])
+		}
 	}
-	if len(b.freeRows) == 0 {
-		b.freeRows = make([]cutlinev1.Row, max(b.firstBlockRows, min(len(b.Rows), maxBlockRows)))
+	if size := len(source.Key) + len(source.Value); cap(b.data)-len(b.data) < size {
+		b.data = make([]byte, 0, max(size, 2*cap(b.data)))
 	}
-	size := len(source.Key) + len(source.Value)
-	b.byteCount += size
-	if len(b.freeBytes) < size {
-		// The remaining rows of the block are expected to have the mean size so far.
-		expectedBytes := b.byteCount / (len(b.Rows) + 1) * (len(b.freeRows) - 1)
-		b.freeBytes = make([]byte, size+min(expectedBytes, maxBlockBytes))
-	}
-	keyEnd := copy(b.freeBytes, source.Key)
-	copy(b.freeBytes[keyEnd:], source.Value)
-	row := &b.freeRows[0]
-	setRowFields(row, source, b.freeBytes[:keyEnd:keyEnd], b.freeBytes[keyEnd:size:size])
-	b.Rows, b.freeRows, b.freeBytes = append(b.Rows, row), b.freeRows[1:], b.freeBytes[size:]
+	keyStart, keyEnd := len(b.data), len(b.data)+len(source.Key)
+	b.data = append(append(b.data, source.Key...), source.Value...)
+	setRowFields(b.rows[b.rowCount], source, b.data[keyStart:keyEnd:keyEnd], b.data[keyEnd:len(b.data):len(b.data)])
+	b.rowCount++
 }
 
 func setRowFields(row *cutlinev1.Row, source *record.Record, key, value []byte) {

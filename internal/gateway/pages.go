@@ -90,6 +90,7 @@ func (g *Gateway) servePage(_ directory.NodeID, payload []byte, respond func([]b
 			respond(nil, err)
 		default:
 			respond(encodePage(page), nil)
+			page.ReleaseRows()
 		}
 	})
 }

@@ -12,6 +12,7 @@ import (
 
 func (s *storeService) Scan(request *cutlinev1.ScanRequest, stream grpc.ServerStreamingServer[cutlinev1.ScanResponse]) error {
 	return s.readPages(stream.Context(), request, false, func(page *replica.Page, snapshot *cutlinev1.Snapshot) error {
+		defer page.ReleaseRows() // Send encodes the rows before it returns.
 		return stream.Send(&cutlinev1.ScanResponse{Rows: page.Rows, NextKey: page.NextKey, Snapshot: snapshot})
 	})
 }

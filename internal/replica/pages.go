@@ -3,8 +3,8 @@ package replica
 import (
 	"bytes"
 	"errors"
-	"math"
 	"slices"
+	"sync"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell"
@@ -39,6 +39,20 @@ type Page struct {
 	RowCount uint64
 	// NextKey is the start of the next page, and is empty if Range is exhausted.
 	NextKey []byte
+
+	// buffer holds Rows, if they are from rowBufferPool.
+	buffer *cell.RowBuffer
+}
+
+var rowBufferPool = sync.Pool{New: func() any { return new(cell.RowBuffer) }}
+
+// ReleaseRows lets a later page reuse the memory of Rows. Calling it is optional.
+func (p *Page) ReleaseRows() {
+	if p.buffer != nil {
+		p.buffer.Reset()
+		rowBufferPool.Put(p.buffer)
+	}
+	p.Rows, p.buffer = nil, nil
 }
 
 // ReadPage calls done once, on any goroutine and possibly inline. It does not wait
@@ -106,11 +120,13 @@ func readPage(view *history.View, request *PageRequest, pageBytes int) (*Page, e
 		pageBytes *= digestPageFactor
 	}
 	page := &Page{}
-	rowLimit := math.MaxInt
-	if isSingleKey(request.Range) {
-		rowLimit = 1
+	var rows *cell.RowBuffer
+	if request.DigestOnly || isSingleKey(request.Range) {
+		rows = new(cell.RowBuffer)
+	} else {
+		rows = rowBufferPool.Get().(*cell.RowBuffer)
+		page.buffer = rows
 	}
-	rows := cell.NewRowBuffer(rowLimit)
 	byteCount := 0
 	err := view.Read(request.Range, request.Position, func(row *record.Record) bool {
 		if byteCount >= pageBytes {
@@ -126,7 +142,7 @@ func readPage(view *history.View, request *PageRequest, pageBytes int) (*Page, e
 		}
 		return true
 	})
-	page.Rows = rows.Rows
+	page.Rows = rows.ListRows()
 	return page, err
 }
 
