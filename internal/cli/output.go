@@ -61,8 +61,8 @@ func (o *globalOptions) printRows(rows iter.Seq2[client.Row, error]) error {
 }
 
 func appendTextRow(line []byte, row client.Row) []byte {
-	line = append(append(line, formatText(row.Key)...), '\t')
-	return append(append(line, formatText(string(row.Value))...), '\n')
+	line = append(appendText(line, row.Key), '\t')
+	return append(appendText(line, string(row.Value)), '\n')
 }
 
 func appendJSONRow(line []byte, row client.Row) []byte {
@@ -145,13 +145,54 @@ func isGraphic(character rune) bool {
 // formatText returns data unchanged if it is graphic text, and otherwise as a Go
 // string literal. Text that starts with a quotation mark is quoted too, so the
 // output is unambiguous.
-func formatText(data string) string {
-	for index, character := range data {
-		if !isGraphic(character) || character == utf8.RuneError || (index == 0 && character == '"') {
-			return strconv.QuoteToGraphic(data)
-		}
+func formatText(data string) string { return string(appendText(nil, data)) }
+
+// appendText appends formatText(data).
+func appendText(line []byte, data string) []byte {
+	plainLength := 0
+	for plainLength < len(data) && data[plainLength]-' ' <= '~'-' ' {
+		plainLength++
 	}
-	return data
+	if strings.HasPrefix(data, `"`) || strings.ContainsFunc(data[plainLength:], func(character rune) bool {
+		return !isGraphic(character) || character == utf8.RuneError
+	}) {
+		return appendQuoted(line, data)
+	}
+	return append(line, data...)
+}
+
+// byteEscapes holds the form in a string literal of each byte that is a character or
+// an error by itself.
+var byteEscapes = func() (escapes [256]struct {
+	text   [4]byte
+	length int
+}) {
+	for value := range escapes {
+		quoted := strconv.QuoteToGraphic(string([]byte{byte(value)}))
+		escapes[value].length = copy(escapes[value].text[:], quoted[1:len(quoted)-1])
+	}
+	return escapes
+}()
+
+// appendQuoted is strconv.AppendQuoteToGraphic, but several times as fast for binary data.
+func appendQuoted(line []byte, data string) []byte {
+	line = append(line, '"')
+	for len(data) > 0 {
+		size := 1
+		if len(data) > 1 && data[0]&0xc0 == 0xc0 && data[1]&0xc0 == 0x80 {
+			_, size = utf8.DecodeRuneInString(data)
+		}
+		if size == 1 {
+			escape := &byteEscapes[data[0]]
+			line = append(line, escape.text[0], escape.text[1], escape.text[2], escape.text[3])[:len(line)+escape.length]
+		} else {
+			var storage [16]byte
+			quoted := strconv.AppendQuoteToGraphic(storage[:0], data[:size])
+			line = append(line, quoted[1:len(quoted)-1]...)
+		}
+		data = data[size:]
+	}
+	return append(line, '"')
 }
 
 // escapeMessage escapes the characters of an error message that are not graphic,
