@@ -131,8 +131,7 @@ func measureOperations(ctx context.Context, e *environment) (string, error) {
 	fmt.Printf("%-40s %10s %9s %9s %14s\n", "shape/mode/operation", "calls/s", "p50 ms", "p99 ms", "server CPU us")
 	caseCount := 0
 	for _, s := range shapes {
-		selected := slices.DeleteFunc(slices.Clone(modes), func(m mode) bool { return !filter.MatchString(s.name + "/" + m.name) })
-		if len(selected) == 0 {
+		if !slices.ContainsFunc(modes, func(m mode) bool { return len(selectOperations(filter, s, m)) > 0 }) {
 			continue
 		}
 		maxWriteCount := maxShapeBytes / (s.keyBytes + s.valueBytes)
@@ -142,32 +141,45 @@ func measureOperations(ctx context.Context, e *environment) (string, error) {
 			return "", err
 		}
 		fmt.Printf("%s: %d keys\n", s.name, keyCount)
-		for _, m := range selected {
-			if err := e.timeOperations(ctx, s, m, keyCount, maxWriteCount, cut); err != nil {
+		for _, m := range modes {
+			selected := selectOperations(filter, s, m)
+			if err := e.timeOperations(ctx, s, m, selected, keyCount, maxWriteCount, cut); err != nil {
 				return "", err
 			}
-			caseCount++
+			caseCount += len(selected)
 		}
 	}
 	used, err := e.readUsage(ctx)
 	return fmt.Sprintf("cases=%d peak_mib=%.0f", caseCount, used.peakResidentMiB), err
 }
 
-// timeOperations prints one line for each operation. The deletes remove the keys that the
-// conditional puts have inserted.
-func (e *environment) timeOperations(ctx context.Context, s shape, m mode, keyCount, maxWriteCount int, cut uint64) error {
-	loadedPrefix, insertedPrefix, counterPrefix := s.getPrefix("loaded"), s.getPrefix(m.name), s.getPrefix("counter")
-	value, maxCounts := buildValue(s.valueBytes), map[operation]int{}
-	for _, timed := range []operation{
+func formatCase(s shape, m mode, timed operation) string {
+	return fmt.Sprintf("%s/%s/%s", s.name, m.name, timed)
+}
+
+// selectOperations returns the operations that filter matches. A delete implies the conditional put.
+func selectOperations(filter *regexp.Regexp, s shape, m mode) []operation {
+	return slices.DeleteFunc([]operation{
 		operationGet, operationGetAtCut, operationList, operationScan, operationDigest, operationFindCut, operationPin,
 		operationPut, operationPutIfAbsent, operationDelete, operationIncrement,
-	} {
-		maxCount, isLimited := maxCounts[timed]
-		switch {
-		case timed == operationPut || timed == operationPutIfAbsent || timed == operationIncrement:
+	}, func(timed operation) bool {
+		isPrerequisite := timed == operationPutIfAbsent && filter.MatchString(formatCase(s, m, operationDelete))
+		return !isPrerequisite && !filter.MatchString(formatCase(s, m, timed))
+	})
+}
+
+// timeOperations prints one line for each operation. The deletes remove the keys that the
+// conditional puts have inserted.
+func (e *environment) timeOperations(ctx context.Context, s shape, m mode, selected []operation, keyCount, maxWriteCount int, cut uint64) error {
+	loadedPrefix, insertedPrefix, counterPrefix := s.getPrefix("loaded"), s.getPrefix(m.name), s.getPrefix("counter")
+	value, insertCount := buildValue(s.valueBytes), 0
+	for _, timed := range selected {
+		maxCount := math.MaxInt
+		switch timed {
+		case operationPut, operationPutIfAbsent, operationIncrement:
 			maxCount = maxWriteCount
-		case !isLimited:
-			maxCount = math.MaxInt
+		case operationDelete:
+			maxCount = insertCount
 		}
 		execute := func(ctx context.Context, index int) error {
 			r := request{operation: timed, key: loadedPrefix, cut: cut}
@@ -191,12 +203,12 @@ func (e *environment) timeOperations(ctx context.Context, s shape, m mode, keyCo
 		if timed == operationScan || timed == operationDigest {
 			callerCount = min(callerCount, e.scannerCount)
 		}
-		callCount, err := e.timeCalls(ctx, fmt.Sprintf("%s/%s/%s", s.name, m.name, timed), callerCount, maxCount, execute)
+		callCount, err := e.timeCalls(ctx, formatCase(s, m, timed), callerCount, maxCount, execute)
 		if err != nil && !errors.Is(err, errUnsupported) {
 			return err
 		}
 		if timed == operationPutIfAbsent {
-			maxCounts[operationDelete] = callCount
+			insertCount = callCount
 		}
 	}
 	return nil
