@@ -14,12 +14,26 @@ import (
 // The simulated disk reorders unsynced directory operations. A process that is killed
 // leaves some behind, so a power loss follows its successor's recovery.
 func TestRestartAfterKillThenPowerLoss(t *testing.T) {
-	checkRestartAfterCrashes(t, Config{MinBaseIntervalBytes: 2000})
-	// These limits add frequent bases and state files.
-	checkRestartAfterCrashes(t, Config{MinBaseIntervalBytes: 100, MaxInlineStateBytes: 1})
+	t.Run("deltas", func(t *testing.T) { checkRestartAfterCrashes(t, Config{MinBaseIntervalBytes: 2000}) })
+	t.Run("bases_and_state_files", func(t *testing.T) {
+		baseRevisions, stateFileNumbers := map[int64]bool{}, map[uint64]bool{}
+		for _, recovered := range checkRestartAfterCrashes(t, Config{MinBaseIntervalBytes: 100, MaxInlineStateBytes: 1}) {
+			for _, base := range recovered.bases {
+				baseRevisions[base.revision] = true
+			}
+			if recovered.stateFile != nil {
+				stateFileNumbers[recovered.stateFile.Number] = true
+			}
+		}
+		// With two of each, the crashes cover the replacement of a file as well as its creation.
+		if len(baseRevisions) < 2 || len(stateFileNumbers) < 2 {
+			t.Fatalf("the restarts found %d bases and %d state files; expected at least 2 of each", len(baseRevisions), len(stateFileNumbers))
+		}
+	})
 }
 
-func checkRestartAfterCrashes(t *testing.T, config Config) {
+// checkRestartAfterCrashes returns the layout after each restart.
+func checkRestartAfterCrashes(t *testing.T, config Config) (layouts []*layout) {
 	for _, kind := range []environment.CrashKind{environment.CrashKill, environment.CrashPowerLoss} {
 		for operationCount := 1; operationCount <= 150; operationCount++ {
 			disk := environment.NewDisk(uint64(operationCount))
@@ -46,10 +60,12 @@ func checkRestartAfterCrashes(t *testing.T, config Config) {
 					t.Fatalf("crash at operation %d: restart found revision %d after %d", operationCount, actual, durableRevision)
 				}
 				requireSuccess(t, errors.Join(h.checkPosition(floor), h.checkPosition(h.revision)))
+				layouts = append(layouts, h.history.layout.Load())
 				disk.Crash(environment.CrashPowerLoss)
 			}
 		}
 	}
+	return layouts
 }
 
 func TestCollectionFreesFullDisk(t *testing.T) {

@@ -200,7 +200,9 @@ func (s *scenario) checkLinkFailures(group directory.GroupID, mask uint64) (hasL
 		wasElectable := links.hasConnectedMajority()
 		hasLeader = s.Scheduler.RunUntil(failoverTimeout, func() bool {
 			wasElectable = wasElectable || links.hasCandidate(func(candidate, voter int) bool {
-				return members[candidate].GetGroup(group).IsLogAtLeast(members[voter].GetGroup(group))
+				// Only a log that is strictly ahead excuses a vote, so a faulty comparison cannot excuse all.
+				candidateGroup, voterGroup := members[candidate].GetGroup(group), members[voter].GetGroup(group)
+				return candidateGroup.IsLogAtLeast(voterGroup) || !voterGroup.IsLogAtLeast(candidateGroup)
 			})
 			return hasCommitted()
 		})
@@ -239,7 +241,10 @@ func TestDirectedLinkFailures(t *testing.T) {
 			variant.config.Tuning.ReportInterval = 100 * time.Millisecond
 			runScenario(t, scenarioOptions{Config: variant.config, meanDelay: 250 * time.Millisecond}, func(s *scenario) {
 				var masks []uint64
-				for len(masks) < variant.maskCount {
+				isConnected := func(mask uint64) bool {
+					return linkMask{bits: mask, memberCount: len(s.ListReplicaNodes(variant.group))}.hasConnectedMajority()
+				}
+				for len(masks) < variant.maskCount || !slices.ContainsFunc(masks, isConnected) {
 					if mask := s.random.Uint64N(1 << variant.linkCount); !slices.Contains(masks, mask) {
 						masks = append(masks, mask)
 					}
