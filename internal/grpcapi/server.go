@@ -26,6 +26,9 @@ import (
 )
 
 const (
+	// writeBufferBytes is the most that gRPC sends with one system call. A connection
+	// holds the buffer only while it writes.
+	writeBufferBytes      = 256 << 10
 	maxCallsPerConnection = 4096
 	// A connection is closed if its client is silent for twice keepaliveInterval.
 	keepaliveInterval = 30 * time.Second
@@ -62,6 +65,7 @@ func NewServer(cluster ClusterBackend, coreCount int) *Server {
 			grpc.MaxRecvMsgSize(cutlinev1.MaxMessageBytes),
 			grpc.StaticStreamWindowSize(cutlinev1.StreamWindowBytes),
 			grpc.StaticConnWindowSize(cutlinev1.ConnectionWindowBytes),
+			grpc.WriteBufferSize(writeBufferBytes),
 			grpc.MaxConcurrentStreams(maxCallsPerConnection),
 			grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveInterval}),
 			grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
