@@ -52,6 +52,8 @@ type call struct {
 	failureCount     int32
 	scope            callScope
 	isOutcomeUnknown bool
+	// reservedBytes is the share of Gateway.largeWrites.
+	reservedBytes int32
 }
 
 // getSizeBytes returns what c counts towards the limits of a link or the retry queue.
@@ -83,6 +85,9 @@ func (c *call) finish(result *cutlinev1.Result) {
 	// Only the cell can settle an earlier attempt, and its errors carry a revision.
 	if err := result.Error; c.isOutcomeUnknown && err != nil && result.Revision == 0 && err.Code != cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN {
 		result = newFailure(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "an attempt may have taken effect; the last one failed: %s", err.Message)
+	}
+	if c.reservedBytes > 0 {
+		c.gateway.largeWrites.releaseBytes(int(c.reservedBytes))
 	}
 	result.Id = c.id
 	if c.origin != nil {

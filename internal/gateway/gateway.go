@@ -67,8 +67,9 @@ type Gateway struct {
 	requestIDPrefix uint64
 	requestCount    atomic.Uint64
 
-	retries    retryQueue
-	linksMutex sync.RWMutex
+	retries     retryQueue
+	largeWrites largeWriteBudget
+	linksMutex  sync.RWMutex
 	// links is indexed by node ID.
 	links []*link
 }
@@ -146,6 +147,13 @@ func (b *batch) start(c *call, timeout time.Duration) {
 	if err := c.operation.Validate(); err != nil {
 		c.finish(&cutlinev1.Result{Error: err})
 		return
+	}
+	if valueBytes := len(c.operation.Value); valueBytes >= minLargeValueBytes && c.scope == scopeOrigin {
+		if refusal := b.gateway.largeWrites.reserveBytes(valueBytes, b.now); refusal != nil {
+			c.finish(&cutlinev1.Result{Error: refusal})
+			return
+		}
+		c.reservedBytes = int32(valueBytes)
 	}
 	c.route = b.routes.findRoute(c.operation.Key)
 	if c.operation.Type == cutlinev1.OperationType_OPERATION_TYPE_LIST && c.operation.Limit == 0 {
