@@ -286,6 +286,10 @@ func (g *Group) handleMessage(m *message, now time.Duration) {
 }
 
 func (g *Group) stepRaft(m *raftpb.Message, now time.Duration) {
+	// A leader that can send but not receive would otherwise keep postponing the election.
+	if (m.Type == raftpb.MsgApp || m.Type == raftpb.MsgHeartbeat) && g.leader == 0 && !g.isLive(directory.ReplicaID(m.From)) {
+		return
+	}
 	switch m.Type {
 	case raftpb.MsgApp:
 		if len(m.Entries) > 0 && (g.host.config.Log.GetPendingBytes() > maxAcceptingLogBytes || g.appendedBytes > maxAcceptingLogBytes) {

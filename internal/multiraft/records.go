@@ -26,7 +26,11 @@ type replicaImage struct {
 }
 
 func (image *replicaImage) encode(group directory.GroupID) wal.Record {
-	var payload []byte
+	size := 256
+	for index := range image.entries {
+		size += image.entries[index].Size()
+	}
+	payload := make([]byte, 0, size)
 	for _, field := range []uint64{uint64(image.id), image.storeNumber, image.base.Index, image.base.Term} {
 		payload = codec.AppendUint(payload, field)
 	}
