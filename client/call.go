@@ -189,8 +189,9 @@ func (c *Client) handleResult(pending *call, result *cutlinev1.Result, now time.
 	switch {
 	case isApplied:
 		source.recordSuccess(now)
+		c.retryBudget.recordSuccess()
 		c.finishCall(pending, result)
-	case isRetryable(code):
+	case isRetryable(code) && (code != cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED || c.retryBudget.takeRetry(now)):
 		pending.avoidedEndpoint = c.recordFailure(source, failure, now)
 		c.retryCall(pending, failure, now)
 	case pending.isUncertain:

@@ -297,3 +297,20 @@ func BenchmarkSubmit(b *testing.B) {
 		c.Submit(operation, 0, releaseSlot)
 	}
 }
+
+func TestRetryBudgetRefillsWithSuccessesAndTime(t *testing.T) {
+	var budget retryBudget
+	countRetries := func(now time.Duration) (retryCount int) {
+		for budget.takeRetry(now) {
+			retryCount++
+		}
+		return retryCount
+	}
+	burstCount := countRetries(0)
+	for range 3 * retryCost {
+		budget.recordSuccess()
+	}
+	if counts, expected := []int{burstCount, countRetries(0), countRetries(time.Second)}, []int{2048, 3, 100}; !slices.Equal(counts, expected) {
+		t.Fatalf("retries at first, after 30 successes and after 1s are %v, expected %v", counts, expected)
+	}
+}

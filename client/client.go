@@ -67,6 +67,7 @@ type Client struct {
 	waiterCount int
 
 	outstandingCount int
+	retryBudget      retryBudget
 	lastAttemptID    uint64
 	// unrouted holds the calls that wait for a ready connection.
 	unrouted []*call

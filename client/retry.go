@@ -45,6 +45,34 @@ func isRetryable(code cutlinev1.ErrorCode) bool {
 		code == cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN
 }
 
+// A Client repeats operations that were refused as overloaded in a burst of maxRetryDebt,
+// and then once per retryCost successes or retryRefillInterval. Unlimited retries would
+// multiply the load on a node that already has too much.
+const (
+	retryCost           = 10
+	maxRetryDebt        = 2048 * retryCost
+	retryRefillInterval = 10 * time.Millisecond
+)
+
+// retryBudget is a leaky bucket. Its zero value is empty.
+type retryBudget struct {
+	debt       int64
+	refilledAt time.Duration
+}
+
+func (b *retryBudget) recordSuccess() { b.debt = max(b.debt-1, 0) }
+
+// takeRetry reports whether another retry is allowed, and counts it.
+func (b *retryBudget) takeRetry(now time.Duration) bool {
+	refillCount := (now - b.refilledAt) / retryRefillInterval
+	b.debt, b.refilledAt = max(b.debt-int64(refillCount)*retryCost, 0), b.refilledAt+refillCount*retryRefillInterval
+	if b.debt+retryCost > maxRetryDebt {
+		return false
+	}
+	b.debt += retryCost
+	return true
+}
+
 // retryHeap is a heap.Interface that orders calls by retryAt.
 type retryHeap []*call
 

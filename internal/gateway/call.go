@@ -14,8 +14,9 @@ import (
 const (
 	retryInterval = 4 * time.Millisecond
 	maxRetryDelay = 48 * time.Millisecond
-	// maxRetryBytes bounds the calls that wait for a retry.
-	maxRetryBytes     = 64 << 20
+	// maxRetryBytes bounds the calls that wait for a retry, so that an unavailable cell does
+	// not use up what the front end admits.
+	maxRetryBytes     = 8 << 20
 	callOverheadBytes = 1 << 10
 )
 

@@ -19,7 +19,12 @@ const (
 	// fullDispatchOperations is the number of collected operations that are executed
 	// without waiting for the requests of other sessions.
 	fullDispatchOperations = 1024
+	// Beyond maxDispatchedOperations unanswered operations, which take a saturated node about
+	// 100 ms, requests are refused before they cost anything but their decoding.
+	maxDispatchedOperations = 24 << 10
 )
+
+var errOverloaded = &cutlinev1.Error{Code: cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED, Message: "the node is overloaded", RetryAfterMs: 50}
 
 // operationSlot holds one operation of a session until its result is encoded. Each slot
 // has its own copy of the encoded operation, so a slow operation retains no other.
@@ -40,13 +45,14 @@ type dispatcher struct {
 	done       func(*cutlinev1.Result)
 	operations []*cutlinev1.Operation
 	elements   [][]byte
+	refusedIDs []uint64
 	available  []*operationSlot
 	_          cpu.CacheLinePad
 
 	// blocks holds all slots by index. It only grows.
 	blocks atomic.Pointer[[]*[slotsPerBlock]operationSlot]
 	_      cpu.CacheLinePad
-	// usedCount is the number of operations whose results have not been taken for sending.
+	// usedCount is the number of operations whose slots have not been recycled.
 	usedCount atomic.Int64
 
 	mutex    sync.Mutex
@@ -63,6 +69,9 @@ func newDispatcher(backend keyBackend) *dispatcher {
 // addRequest collects the operations of message, a BatchRequest of source, and does not
 // retain message. After an error none of them is executed, and the session must end.
 func (d *dispatcher) addRequest(source *session, message []byte) error {
+	if d.usedCount.Load() >= maxDispatchedOperations && d.refuseRequest(source, message) {
+		return nil
+	}
 	firstIndex := len(d.operations)
 	byteCount, err := d.decodeOperations(source, message)
 	added := d.operations[firstIndex:]
@@ -91,6 +100,21 @@ func (d *dispatcher) addRequest(source *session, message []byte) error {
 		d.executeOperations()
 	}
 	return nil
+}
+
+// refuseRequest answers all operations of message as overloaded. It returns false, and
+// answers none, if message is a ping or is malformed.
+func (d *dispatcher) refuseRequest(source *session, message []byte) bool {
+	var err error
+	d.elements, err = cutlinev1.SplitBatchRequest(d.elements[:0], message)
+	d.refusedIDs = d.refusedIDs[:0]
+	var buffer cutlinev1.OperationBuffer
+	for index := 0; index < len(d.elements) && err == nil; index++ {
+		err = buffer.Decode(d.elements[index])
+		d.refusedIDs = append(d.refusedIDs, buffer.Operation.Id)
+	}
+	clear(d.elements)
+	return err == nil && len(d.refusedIDs) > 0 && source.refuseOperations(d.refusedIDs, errOverloaded)
 }
 
 // decodeOperations appends to operations, also if it fails, and returns their encoded size.

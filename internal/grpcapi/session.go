@@ -146,6 +146,20 @@ func (s *session) startOperations(operationCount, byteCount int) error {
 	return s.endError
 }
 
+// refuseOperations answers operations that were not started, unless the session is ending.
+func (s *session) refuseOperations(ids []uint64, refusal *cutlinev1.Error) bool {
+	s.mutex.Lock()
+	defer s.unlockAndNotify()
+	if s.endError != nil {
+		return false
+	}
+	result := cutlinev1.Result{Error: refusal}
+	for _, result.Id = range ids {
+		s.encodeResult(&result)
+	}
+	return true
+}
+
 // endRequests makes the session end with err once all accepted operations are answered.
 func (s *session) endRequests(err error) {
 	s.mutex.Lock()
@@ -165,10 +179,12 @@ func (s *session) addResult(slot *operationSlot, borrowed *cutlinev1.Result) {
 	s.runningCount--
 	s.runningBytes -= len(slot.encoded)
 	s.finishedSlots = append(s.finishedSlots, slot.release())
-	if s.isClosed {
-		s.recycleSlots()
-	} else {
+	if !s.isClosed {
 		s.encodeResult(&result)
+	}
+	// A client that reads no responses must not keep slots from the other sessions.
+	if s.isClosed || s.runningCount == 0 {
+		s.recycleSlots()
 	}
 	s.unlockAndNotify()
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/frames"
 	"github.com/muralto/cutline/client"
 )
 
@@ -129,5 +130,40 @@ func TestSessionDoesNotAllocatePerOperation(t *testing.T) {
 	// The race detector makes pools drop some responses.
 	if allocationCount > 20 || shared.usedCount.Load() != 0 {
 		t.Fatalf("%d operations made %v allocations, and %d slots are in use", operationCount, allocationCount, shared.usedCount.Load())
+	}
+}
+
+func TestDispatcherRefusesExcessUntilOperationsFinish(t *testing.T) {
+	var finishers []func()
+	shared := newDispatcher(&fakeBackend{handleOperation: func(operation *cutlinev1.Operation, done func(*cutlinev1.Result)) {
+		finishers = append(finishers, func() { done(&cutlinev1.Result{Id: operation.Id}) })
+	}})
+	server := NewServer(nil, 1)
+	message, err := buildBatch(typeGet, cutlinev1.MaxBatchOperations).MarshalVT()
+	checkSuccess(t, err)
+	sendBatch := func() *session {
+		opened := server.openSession(shared, func() {})
+		t.Cleanup(opened.close)
+		checkSuccess(t, shared.addRequest(opened, message))
+		shared.executeOperations()
+		return opened
+	}
+	for range maxDispatchedOperations / cutlinev1.MaxBatchOperations {
+		sendBatch()
+	}
+	taken, _, _ := sendBatch().takeResponse(time.Second)
+	var response cutlinev1.BatchResponse
+	checkSuccess(t, response.UnmarshalVT(taken.frame[frames.HeaderBytes:]))
+	if len(finishers) != maxDispatchedOperations || len(response.Results) != cutlinev1.MaxBatchOperations {
+		t.Fatalf("%d operations were executed, and %d of the excess answered", len(finishers), len(response.Results))
+	}
+	checkCode(t, response.Results[0].Error, cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED)
+
+	// No session takes its responses, yet all slots become free.
+	for _, finish := range finishers {
+		finish()
+	}
+	if sendBatch(); len(finishers) != maxDispatchedOperations+cutlinev1.MaxBatchOperations {
+		t.Fatalf("%d operations were executed after the recovery", len(finishers)-maxDispatchedOperations)
 	}
 }
