@@ -50,7 +50,8 @@ each in reading the files, in socket writes, and in encoding and the rest.
 
 - **Scans take every CPU.** Three unthrottled scans raised write p99 from 4-12 ms to 21-34 ms, or 2.4 to 6 times. One scan gave 1.6 times.
   A sleep of 3 ms before each page gave 1.2 and 1.5 times, at 2.8 M instead of 4.5 M rows/s. It also halves the rate on an idle cluster, so
-  it was not kept: the pause should depend on the load of the event loops.
+  it was not kept. Lower thread priorities have since closed this gap ([scheduling.md](scheduling.md)).
 - **Pacing slows a few synchronous callers.** 64 callers wait 2.7 ms for a get that takes one caller 0.4 ms, while the servers use one of nine CPUs.
 - **Unsent results are bounded for each connection (32 MiB), not for each node.** Many slow readers of large values can add up.
-- **A base record of the WAL grows by appending.** With 1 MiB values, that was 15% of the CPU of a node, on its event loops.
+- **A base record of the WAL grows by appending.** With 1 MiB values, that was 15% of the CPU of a node, on its event loops. Commit bf1711f
+  sizes it in advance; the gain was not timed.
