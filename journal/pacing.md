@@ -44,7 +44,7 @@ environment variables that select the variants.
 
 The p99 of a single run varies by a factor of two, so only large differences count. The gain in CPU is smaller than expected: 3-5%.
 A loop that is nearly saturated forms batches by itself, and without pacing it spends whatever CPU is left on smaller batches. For the
-same reason CPU time is a poor measure here: the nodes use 3.1 cores at half the load and 3.5 at the full load.
+same reason CPU time is a poor measure here: the nodes use 3.2 cores at half the load and 3.6 at the full load.
 
 Two equal intervals in series are a trap. A batch from the poller just misses the loop's interval and waits a whole further one, so the
 loop's read interval is shorter than the poller's.

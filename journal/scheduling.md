@@ -2,7 +2,7 @@
 
 ## Problem
 
-With CPU to spare, the median of the main job was about 6 ms and its p99 30 to 70 ms. Per-second percentiles and execution traces
+With CPU to spare, the median of the main job was about 6 ms and its p99 30 to 70 ms. Per-second percentiles, profiles and the collector's log
 showed three causes.
 
 1. **Background work.** Flushes, merges and scans are CPU-bound goroutines. Go has no priorities, preempts after 10 ms, and polls the
@@ -42,7 +42,7 @@ They were chosen for the saturated rates. A node has three loops for every four 
 
 ## The collector's headroom
 
-The live table is pointer-free, so marking costs the same for 3M and 36M keys. Only the frequency matters, and it is set by the
+The live table is pointer-free, so its size adds little to marking. The frequency of collections is set by the
 headroom: a quarter of the live heap, between 128 MiB and 1.25 GiB. The upper bound follows from the memory target, which allows a node
 2 GiB beyond its data.
 
