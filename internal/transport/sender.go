@@ -27,7 +27,8 @@ var framePool = sync.Pool{New: func() any { return new([]byte) }}
 
 // sender owns the outbound connection of one lane to one peer. Its queue is the
 // next frame: enqueue copies a message into it, and writes it without blocking if the
-// connection is idle. Otherwise the sender's goroutine takes the whole frame and writes it. The goroutine exists only while the sender is
+// connection is idle, or leaves that to the lane's pacer. Otherwise the sender's goroutine
+// takes the whole frame and writes it. The goroutine exists only while the sender is
 // connected or dialing.
 type sender struct {
 	network *TCP
@@ -35,10 +36,14 @@ type sender struct {
 	lane    Lane
 	// backoffReset holds at most one pending signal.
 	backoffReset chan struct{}
+	// countedWindowStartAt belongs to the pacer.
+	countedWindowStartAt time.Time
 
 	mutex     sync.Mutex
 	frame     *[]byte // nil if the queue is empty
 	isRunning bool
+	// isDeferred is set while the pacer is due to call writeDeferredFrame.
+	isDeferred bool
 	// isRefusing is set from a failed dial until the next sign that the peer is up.
 	isRefusing bool
 	// dialCount is the number of dials since the last call of enqueue.
@@ -78,30 +83,49 @@ func (s *sender) enqueue(header, body []byte) bool {
 		*s.frame = startFrame(*s.frame)
 	}
 	*s.frame = appendMessage(*s.frame, header, body)
+	if !s.isDeferred && s.lane != LaneBulk && s.peer.isRegional.Load() {
+		s.isDeferred = s.network.pacers[s.lane].deferFrame(s)
+	}
+	s.writeAndUnlock()
+	return true
+}
+
+func (s *sender) writeDeferredFrame() {
+	s.mutex.Lock()
+	s.isDeferred = false
+	s.writeAndUnlock()
+}
+
+// isFrameDue requires the mutex.
+func (s *sender) isFrameDue() bool {
+	return s.frame != nil && (!s.isDeferred || len(*s.frame) >= maxDeferredBytes)
+}
+
+// writeAndUnlock releases the mutex, and writes the frame if it is due and the connection
+// is idle.
+func (s *sender) writeAndUnlock() {
 	frame, writer := s.frame, s.idleWriter
-	if writer != nil {
-		s.frame, s.idleWriter = nil, nil
+	if writer == nil || !s.isFrameDue() {
+		s.mutex.Unlock()
+		return
 	}
+	s.frame, s.idleWriter = nil, nil
 	s.mutex.Unlock()
-	if writer == nil {
-		return true
-	}
 	if remainder := writer.WriteAvailable(finishFrame(*frame)); len(remainder) > 0 {
 		writer.remainders <- remainder
-		return true
+		return
 	}
 	framePool.Put(frame)
 	if !s.releaseWriter(writer) {
 		writer.remainders <- nil
 	}
-	return true
 }
 
-// releaseWriter makes writer available to enqueue, unless a frame is queued.
+// releaseWriter makes writer available to enqueue, unless a frame is due.
 func (s *sender) releaseWriter(writer *directWriter) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.frame == nil && writer == s.currentWriter {
+	if !s.isFrameDue() && writer == s.currentWriter {
 		s.idleWriter = writer
 	}
 	return s.idleWriter == writer

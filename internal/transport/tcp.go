@@ -23,6 +23,8 @@ type TCP struct {
 	cancel   context.CancelFunc
 	// peers points to an immutable map.
 	peers atomic.Pointer[map[directory.NodeID]*peer]
+	// pacers is indexed by lane. LaneBulk is not paced.
+	pacers [LaneBulk]pacer
 
 	// Start sets these before isStarted.
 	clusterID string
@@ -41,9 +43,12 @@ type TCP struct {
 type peer struct {
 	id      directory.NodeID
 	address string
+	region  string
 	ctx     context.Context
 	cancel  context.CancelFunc
 	senders [LaneCount]sender
+	// isRegional is set if the node is in this node's region.
+	isRegional atomic.Bool
 }
 
 // NewTCP returns a Network that owns listener. Connections that arrive before
@@ -61,7 +66,10 @@ func NewTCP(listener net.Listener, logger *slog.Logger) *TCP {
 
 // Start implements Network. It is called at most once.
 func (t *TCP) Start(clusterID string, self directory.NodeID, handler Handler) {
+	t.mutex.Lock()
 	t.clusterID, t.self, t.handler = clusterID, self, handler
+	t.markRegionalPeers()
+	t.mutex.Unlock()
 	t.isStarted.Store(true)
 	t.startGoroutine(t.acceptConnections)
 }
@@ -73,13 +81,14 @@ func (t *TCP) SetNodes(nodes []directory.Node) {
 	previous := *t.peers.Load()
 	peers := make(map[directory.NodeID]*peer, len(nodes))
 	for _, node := range nodes {
-		if known := previous[node.ID]; known != nil && known.address == node.PeerAddress {
+		if known := previous[node.ID]; known != nil && known.address == node.PeerAddress && known.region == node.Region {
 			peers[node.ID] = known
 		} else {
 			peers[node.ID] = t.newPeer(node)
 		}
 	}
 	t.peers.Store(&peers)
+	t.markRegionalPeers()
 	for id, known := range previous {
 		if peers[id] != known {
 			known.cancel()
@@ -87,8 +96,16 @@ func (t *TCP) SetNodes(nodes []directory.Node) {
 	}
 }
 
+// markRegionalPeers requires the mutex.
+func (t *TCP) markRegionalPeers() {
+	self := t.findPeer(t.self)
+	for _, marked := range *t.peers.Load() {
+		marked.isRegional.Store(self != nil && marked.region == self.region)
+	}
+}
+
 func (t *TCP) newPeer(node directory.Node) *peer {
-	created := &peer{id: node.ID, address: node.PeerAddress}
+	created := &peer{id: node.ID, address: node.PeerAddress, region: node.Region}
 	created.ctx, created.cancel = context.WithCancel(t.ctx)
 	for lane := range LaneCount {
 		created.senders[lane] = sender{
