@@ -298,6 +298,21 @@ func BenchmarkSubmit(b *testing.B) {
 	}
 }
 
+func TestExhaustedRetryBudgetKeepsOutcomeUnknown(t *testing.T) {
+	for firstCode, expected := range map[cutlinev1.ErrorCode]error{unavailable: ErrRefused, outcomeUnknown: ErrOutcomeUnknown} {
+		node := startNode(t, &fakeNode{handleOperation: respondInSequence(firstCode, overloaded, success)})
+		c := connectClient(t, node)
+		c.mutex.Lock()
+		c.retryBudget.debt = 1 << 40
+		c.mutex.Unlock()
+		_, err := c.Put(limitTime(t, longTimeout), "key", nil)
+		checkError(t, err, expected)
+		if attemptCount := len(node.getAttempts()); attemptCount != 2 {
+			t.Fatalf("the node received %d attempts after %v; expected 2", attemptCount, firstCode)
+		}
+	}
+}
+
 func TestRetryBudgetRefillsWithSuccessesAndTime(t *testing.T) {
 	var budget retryBudget
 	countRetries := func(now time.Duration) (retryCount int) {

@@ -71,32 +71,45 @@ func TestStreamSurvivesOversizedBatch(t *testing.T) {
 
 func TestFullStreamSendsHeartbeatsInsteadOfReading(t *testing.T) {
 	runOnAllTransports(t, func(t *testing.T, transport testTransport) {
-		const batchCount = maxStreamOperations/cutlinev1.MaxBatchOperations + 1
-		finishers := make(chan func(*cutlinev1.Result), batchCount*cutlinev1.MaxBatchOperations)
-		stream := transport.openStream(t, transport.startServer(t, &fakeBackend{handleOperation: func(_ *cutlinev1.Operation, done func(*cutlinev1.Result)) {
-			finishers <- done
-		}}))
-		request := buildBatch(typePut, cutlinev1.MaxBatchOperations)
-		// A poller accepts all requests of one read, so a request must be larger than that.
-		request.Operations[0].Value = make([]byte, 64<<10)
-		for range batchCount {
-			checkSuccess(t, stream.Send(request))
+		if !transport.usesFrames || transport.isPollingDisabled {
+			checkFullStream(t, transport, 0, 0)
+			return
 		}
-		// A heartbeat may precede the execution of the batch that has filled the session.
-		for fullCount := 0; fullCount < 3; {
-			if heartbeat := receiveResponse(t, stream); len(heartbeat.Results) != 0 || len(finishers) > maxStreamOperations {
-				t.Fatalf("response is %v, and %d operations are running", heartbeat, len(finishers))
-			} else if len(finishers) == maxStreamOperations {
-				fullCount++
-			}
-		}
-		for range cap(finishers) {
-			(<-finishers)(&cutlinev1.Result{})
-		}
-		if count := len(receiveResults(t, stream)); count != cap(finishers) {
-			t.Fatalf("%d operations have a result; expected %d", count, cap(finishers))
-		}
+		// A poller accepts all requests of one read of 64 KiB, which can complete two unpadded requests.
+		checkFullStream(t, transport, 64<<10, 0)
+		checkFullStream(t, transport, 0, 1)
 	})
+}
+
+// checkFullStream sends one batch more than a stream may accept, which is its limit plus excessBatchCount.
+func checkFullStream(t *testing.T, transport testTransport, paddingBytes, excessBatchCount int) {
+	maxRunningCount := maxStreamOperations + excessBatchCount*cutlinev1.MaxBatchOperations
+	finishers := make(chan func(*cutlinev1.Result), maxRunningCount+cutlinev1.MaxBatchOperations)
+	stream := transport.openStream(t, transport.startServer(t, &fakeBackend{handleOperation: func(_ *cutlinev1.Operation, done func(*cutlinev1.Result)) {
+		finishers <- done
+	}}))
+	request := buildBatch(typePut, cutlinev1.MaxBatchOperations)
+	request.Operations[0].Value = make([]byte, paddingBytes)
+	for range cap(finishers) / cutlinev1.MaxBatchOperations {
+		checkSuccess(t, stream.Send(request))
+	}
+	for fullCount := 0; fullCount < 3; {
+		heartbeat := receiveResponse(t, stream)
+		runningCount := len(finishers)
+		// A heartbeat may precede the execution of the batch that has filled the session.
+		if len(heartbeat.Results) != 0 || runningCount < maxStreamOperations-cutlinev1.MaxBatchOperations || runningCount > maxRunningCount {
+			t.Fatalf("response is %v, and %d operations are running", heartbeat, runningCount)
+		}
+		if runningCount >= maxStreamOperations {
+			fullCount++
+		}
+	}
+	for range cap(finishers) {
+		(<-finishers)(&cutlinev1.Result{})
+	}
+	if count := len(receiveResults(t, stream)); count != cap(finishers) {
+		t.Fatalf("%d operations have a result; expected %d", count, cap(finishers))
+	}
 }
 
 func TestSlowReaderGetsRefusalsInsteadOfUnboundedRows(t *testing.T) {

@@ -14,19 +14,21 @@ import (
 // The victim falls back to a directory whose root replicas, and optionally whose
 // regional peers, have all been replaced. It can then ask nobody for a newer one.
 func TestNodeWithOutdatedDirectoryRecovers(t *testing.T) {
-	for variant := range 4 {
-		isRegionReplaced, arePeersRestarted := variant&1 != 0, variant&2 != 0
-		t.Run(fmt.Sprintf("isRegionReplaced=%t,arePeersRestarted=%t", isRegionReplaced, arePeersRestarted), func(t *testing.T) {
+	for _, variant := range []struct{ isRegionReplaced, areAllReplaced, arePeersRestarted bool }{
+		{}, {isRegionReplaced: true},
+		{arePeersRestarted: true}, {isRegionReplaced: true, arePeersRestarted: true}, {areAllReplaced: true, arePeersRestarted: true},
+	} {
+		t.Run(fmt.Sprintf("%+v", variant), func(t *testing.T) {
 			t.Parallel()
 			c := StartCluster(t, Config{Seed: 1})
 			c.StartLoad(100 * time.Millisecond)
 			replaced := c.ListReplicaNodes(directory.RootGroupID)
 			others := excludeNodes(c.ListRegionNodes(1), replaced...)
 			victim := others[0]
-			if isRegionReplaced {
+			if variant.isRegionReplaced {
 				replaced = slices.Concat(replaced, others[1:])
 			}
-			if isRegionReplaced && arePeersRestarted {
+			if variant.areAllReplaced {
 				replaced = excludeNodes(c.Nodes, victim)
 			}
 			for _, wiped := range replaced {
@@ -35,13 +37,15 @@ func TestNodeWithOutdatedDirectoryRecovers(t *testing.T) {
 				wiped.Start()
 				c.WaitUntil(RecoveryTimeout, wiped.Identity.Name+" is replaced", c.IsHealthy)
 			}
-			// The victim saves what it has witnessed of each of the new nodes.
-			Await(c, func(done func(*cutlinev1.Status)) {
-				victim.GetRunning().Gateway.GetStatus(time.Second, func(status *cutlinev1.Status, _ error) { done(status) })
-			})
-			c.Scheduler.RunFor(2 * time.Second)
+			if variant.arePeersRestarted {
+				// The victim saves what it has witnessed of each of the new nodes.
+				c.requireSuccess(Await(c, func(done func(error)) {
+					victim.GetRunning().Gateway.GetStatus(time.Second, func(_ *cutlinev1.Status, err error) { done(err) })
+				}))
+				c.Scheduler.RunFor(2 * time.Second)
+			}
 			victim.Kill()
-			if arePeersRestarted {
+			if variant.arePeersRestarted {
 				// The victim then has to challenge nodes for which it has no address.
 				restartNodes(excludeNodes(c.Nodes, victim)...)
 			}
