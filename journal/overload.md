@@ -22,5 +22,5 @@ and the two changes were not timed separately.
 
 - A shared bound lets one cause starve everything. Calls that wait for an unavailable cell are therefore limited to 8 MiB, a third of
   the bound, and a client that reads no responses gives up its slots as soon as they finish.
-- Unary calls and `Batch` do not pass a poller, so they are not shed. The scenario's probe uses `Batch`, and so measures no refusals.
+- Unary calls and `Batch` do not pass a poller, so only the bounds of each connection and cell apply to them.
 - With 4-core nodes, twice the peak rate is more than the generator can offer from the remaining 20 cores.

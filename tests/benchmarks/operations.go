@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/provision"
@@ -118,7 +120,7 @@ func measureOperations(ctx context.Context, e *environment) (string, error) {
 		return "", err
 	}
 	endpoint := e.cluster.ListEndpoints()[0]
-	connection, err := dialNode(endpoint)
+	connection, err := grpc.NewClient("passthrough:///"+endpoint, grpc.WithTransportCredentials(insecure.NewCredentials()))
 	if err != nil {
 		return "", err
 	}

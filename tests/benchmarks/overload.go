@@ -4,16 +4,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"net"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/bench"
+	"github.com/muralto/cutline/internal/frames"
 )
 
 const (
@@ -27,6 +27,17 @@ type probeResults struct {
 	served, refused []time.Duration
 	// unknownCount counts all other outcomes.
 	unknownCount int
+}
+
+func (r *probeResults) recordProbe(code cutlinev1.ErrorCode, latency time.Duration) {
+	switch {
+	case code.IsRefusal():
+		r.refused = append(r.refused, latency)
+	case code == cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED || code == cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND:
+		r.served = append(r.served, latency)
+	default:
+		r.unknownCount++
+	}
 }
 
 func measureOverload(ctx context.Context, e *environment) (string, error) {
@@ -55,50 +66,55 @@ func measureOverload(ctx context.Context, e *environment) (string, error) {
 		getQuantile(probes.refused, 0.5), getQuantile(probes.refused, 0.99), used.peakResidentMiB, used.electionCount), nil
 }
 
-// sendProbes sends writes to all cells through all nodes, from start for the measured time.
-// Their condition never holds, so they pass through the log without an effect.
+// sendProbes sends writes to all cells through one node, from start for the measured time.
+// Their condition never holds, so they pass through the log without an effect. It uses
+// frames directly, because the Go client would repeat refused writes.
 func (e *environment) sendProbes(ctx context.Context, start time.Time, results *probeResults) error {
-	var stores []cutlinev1.StoreClient
-	for _, endpoint := range e.cluster.ListEndpoints() {
-		connection, err := dialNode(endpoint)
-		if err != nil {
-			return err
-		}
-		defer func() { _ = connection.Close() }()
-		stores = append(stores, cutlinev1.NewStoreClient(connection))
+	connection, err := new(net.Dialer).DialContext(ctx, "tcp", e.cluster.ListEndpoints()[0])
+	if err != nil {
+		return err
 	}
-	var mutex sync.Mutex
-	var probes sync.WaitGroup
-	for index := 0; index < int(e.duration/probeInterval) && sleepUntil(ctx, start.Add(time.Duration(index)*probeInterval)); index++ {
-		operation := &cutlinev1.Operation{
-			Type: cutlinev1.OperationType_OPERATION_TYPE_DELETE, Key: slices.Concat(e.status.Cells[index/nodeCount%len(e.status.Cells)].Start, []byte{0}),
+	defer func() { _ = connection.Close() }()
+	if _, err := connection.Write([]byte(frames.Preface)); err != nil {
+		return err
+	}
+	getSendTime := func(id uint64) time.Time { return start.Add(time.Duration(id) * probeInterval) }
+	var receiving errgroup.Group
+	receiving.Go(func() error {
+		return frames.NewResponseParser(func(message []byte) error {
+			var response cutlinev1.BatchResponse
+			err := response.UnmarshalVT(message)
+			for _, result := range response.Results {
+				results.recordProbe(result.Error.GetCode(), time.Since(getSendTime(result.Id)))
+			}
+			return err
+		}).ReadAll(connection)
+	})
+	for id := uint64(0); id < uint64(e.duration/probeInterval) && err == nil && sleepUntil(ctx, getSendTime(id)); id++ {
+		err = sendOperation(connection, &cutlinev1.Operation{
+			Id: id, Type: cutlinev1.OperationType_OPERATION_TYPE_DELETE, Key: slices.Concat(e.status.Cells[int(id)%len(e.status.Cells)].Start, []byte{0}),
 			IfRevision: new(int64(1)), TimeoutMs: uint32(probeTimeout.Milliseconds()),
-		}
-		probes.Go(func() {
-			sendTime := time.Now()
-			response, err := stores[index%nodeCount].Batch(ctx, &cutlinev1.BatchRequest{Operations: []*cutlinev1.Operation{operation}})
-			latency, code := time.Since(sendTime), cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN
-			if err == nil {
-				code = response.Results[0].Error.GetCode()
-			}
-			mutex.Lock()
-			defer mutex.Unlock()
-			switch {
-			case code.IsRefusal():
-				results.refused = append(results.refused, latency)
-			case code == cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED || code == cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND:
-				results.served = append(results.served, latency)
-			default:
-				results.unknownCount++
-			}
 		})
 	}
-	probes.Wait()
+	// The node answers all accepted operations, and then closes the connection.
+	if err := errors.Join(err, connection.(*net.TCPConn).CloseWrite()); err != nil {
+		return err
+	}
+	if err := receiving.Wait(); !errors.Is(err, io.EOF) {
+		return err
+	}
 	return nil
 }
 
-func dialNode(endpoint string) (*grpc.ClientConn, error) {
-	return grpc.NewClient("passthrough:///"+endpoint, grpc.WithTransportCredentials(insecure.NewCredentials()))
+func sendOperation(connection net.Conn, operation *cutlinev1.Operation) error {
+	message, err := (&cutlinev1.BatchRequest{Operations: []*cutlinev1.Operation{operation}}).MarshalVT()
+	if err != nil {
+		return err
+	}
+	frame := append(frames.StartMessage(nil), message...)
+	frames.FinishMessage(frame)
+	_, err = connection.Write(frame)
+	return err
 }
 
 // getQuantile sorts latencies and returns milliseconds, or 0 without samples.
