@@ -118,3 +118,26 @@ func TestReadIgnoresOutdatedReplies(t *testing.T) {
 		}
 	}
 }
+
+func TestEachHeartbeatOfAnEarlierTermIsAnswered(t *testing.T) {
+	g := newTestGroup(Config{})
+	receiveAdmissionReply(g, 2, 2, entryID{})
+	const heartbeatCount = 3
+	for range heartbeatCount {
+		receiveMessage(g, kindRaft, raftpb.Message{Type: raftpb.MsgHeartbeat, From: 2, Term: g.hardState.Term - 1})
+		syncWrites(g)
+	}
+	responseCount := 0
+	for _, pending := range g.loop.outboxes {
+		if err := decodeMessages(pending.buffer, func(m *message) {
+			if m.Type == raftpb.MsgAppResp && m.Term == g.hardState.Term {
+				responseCount++
+			}
+		}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if responseCount != heartbeatCount {
+		t.Fatalf("%d responses carry the current term, expected %d", responseCount, heartbeatCount)
+	}
+}

@@ -132,7 +132,9 @@ func (g *Group) deliverResponses(responses []raftpb.Message) {
 			g.markDirty()
 			continue
 		}
-		if response.Type == raftpb.MsgAppResp && !response.Reject {
+		// A response without an index tells a leader that its term is over. It may be lost,
+		// so each one is sent.
+		if response.Type == raftpb.MsgAppResp && !response.Reject && response.Index != 0 {
 			acknowledged := entryID{term: response.Term, index: response.Index}
 			if acknowledged == g.lastAcknowledged {
 				continue

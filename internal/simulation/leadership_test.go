@@ -12,6 +12,7 @@ import (
 	"github.com/muralto/cutline/internal/checker"
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/node"
+	"github.com/muralto/cutline/internal/simulation/environment"
 )
 
 var restartCellCount = flag.Int("cells", 60, "number of cells of TestRestartsCauseFewElections")
@@ -330,6 +331,30 @@ func TestClockStepsAcrossFailover(t *testing.T) {
 			s.require(write.Revision > previous.Revision, "with offset %v, revision %d follows %d", offset, write.Revision, previous.Revision)
 			s.requireScan(Target{Cut: oldestCut.Number}, s.cell.Range, victim)
 			previous = write
+		}
+	})
+}
+
+// An election is interrupted at each of its steps. Its candidate may then have a later term
+// than the leader, which keeps its majority and must learn of that term over a lossy link.
+func TestInterruptedElectionLeavesNoReplicaBehind(t *testing.T) {
+	const latency = 20 * time.Millisecond
+	runScenario(t, scenarioOptions{seedCount: 4, meanDelay: 200 * time.Millisecond}, func(s *scenario) {
+		for isolation := 250 * time.Millisecond; isolation < 450*time.Millisecond; isolation += latency / 2 {
+			leader, followers := s.getRoles(s.cell.ID)
+			for index, follower := range followers {
+				s.Network.SetLink(follower.Machine, followers[1-index].Machine, environment.Link{Latency: latency})
+			}
+			s.partitionNodes(leader)
+			s.Scheduler.RunFor(isolation)
+			s.Network.Heal()
+			s.blockLinks(followers[:1], followers[1:])
+			s.Network.SetLink(followers[0].Machine, leader.Machine, environment.Link{Latency: time.Millisecond, LossProbability: 0.6})
+			s.Scheduler.RunFor(time.Second)
+			s.Network.Heal()
+			s.ResetLinks()
+			s.waitForHealth()
+			s.Scheduler.RunFor(4 * time.Second)
 		}
 	})
 }
