@@ -325,7 +325,7 @@ func TestRetryBudgetRefillsWithSuccessesAndTime(t *testing.T) {
 	for range 3 * retryCost {
 		budget.recordSuccess()
 	}
-	if counts, expected := []int{burstCount, countRetries(0), countRetries(time.Second)}, []int{2048, 3, 100}; !slices.Equal(counts, expected) {
+	if counts, expected := []int{burstCount, countRetries(0), countRetries(time.Second)}, []int{65536, 3, 100}; !slices.Equal(counts, expected) {
 		t.Fatalf("retries at first, after 30 successes and after 1s are %v, expected %v", counts, expected)
 	}
 }

@@ -47,10 +47,11 @@ func isRetryable(code cutlinev1.ErrorCode) bool {
 
 // A Client repeats operations that were refused as overloaded in a burst of maxRetryDebt,
 // and then once per retryCost successes or retryRefillInterval. Unlimited retries would
-// multiply the load on a node that already has too much.
+// multiply the load on a node that already has too much. The burst covers the seconds in
+// which two nodes carry the load of a third that restarts.
 const (
 	retryCost           = 10
-	maxRetryDebt        = 2048 * retryCost
+	maxRetryDebt        = 65536 * retryCost
 	retryRefillInterval = 10 * time.Millisecond
 )
 
