@@ -22,9 +22,11 @@ Raft messages and WAL completions are never paced. They are on the path of a bat
 
 ## Fixed against adaptive
 
-Fixed pacing is the same code with thresholds of zero. A sequential caller then waits for the next interval at each stage, which
-sums to several milliseconds for a put that otherwise takes 1 ms, and to more than etcd takes. That follows from the intervals, and
-was not timed. Adaptive pacing does nothing below its thresholds and is identical above them, so it has no case in which it loses to
+Fixed pacing is the same code with thresholds of zero. A sequential caller then waits for the next interval at each stage. On an idle
+cluster the median get took 2.1 ms in three runs, against 0.32, 0.33 and 0.41 ms; the median put took 2.2, 2.2 and 2.3 ms, against 0.87, 0.95 and
+1.19 ms. To repeat that, set `MinRate` and `minPacedOperations` to 0 and run `make bench-idle`.
+
+Adaptive pacing does nothing below its thresholds and is identical above them, so it has no case in which it loses to
 fixed pacing. Its own weak range is just above the threshold: 64 synchronous callers wait 2.7 ms for a get that takes one caller 0.4 ms,
 although the servers are almost idle. A threshold on the measured utilization of a loop would avoid that. It was not built.
 

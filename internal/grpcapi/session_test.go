@@ -12,8 +12,8 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/frames"
 	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/internal/frames"
 )
 
 func TestProtocolViolationEndsConnectionAfterResults(t *testing.T) {

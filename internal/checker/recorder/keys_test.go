@@ -19,7 +19,7 @@ func TestFindPrefixStaysInsideRange(t *testing.T) {
 		suffix, isExtension := strings.CutPrefix(keys.End, keys.Start)
 		isFinite := keys.End != "" && isExtension && strings.Trim(suffix, "\x00") == ""
 		prefix, isFound := findPrefix(keys, "c")
-		if isFound == isFinite || (isFound && !(keys.Contains(prefix) && keys.Contains(prefix+"\xff\xff"))) {
+		if isFound == isFinite || (isFound && (!keys.Contains(prefix) || !keys.Contains(prefix+"\xff\xff"))) {
 			t.Fatalf("findPrefix(%q) returned %q, %v", keys, prefix, isFound)
 		}
 	})
