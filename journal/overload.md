@@ -13,10 +13,22 @@ sent everything again; refused operations were repeated too, each after it had c
 | Stop reading, and let TCP push back | Costs nothing, but the queue moves to the client, where it is unbounded for an open-loop caller, and refusals are not prompt. It remains the bound of one connection. |
 | A node-wide count in the gateway | Existed at first. Its counter moved between cores for each operation ([pacing.md](pacing.md#what-failed)), and it refused only after the expensive part. |
 | A count per poller, checked once per request | Chosen. Beyond 24,576 unanswered operations, about 100 ms of work, a poller decodes only the IDs of a request and refuses all of them. |
-| A retry budget in the client | Chosen as well. After a burst of 2,048, a client repeats one refused operation per ten successes, or per 10 ms. |
+| A retry budget in the client | Chosen as well. After a burst, a client repeats one refused operation per ten successes, or per 10 ms. |
 
 With both, the same load gave a goodput of 973,000/s, a median of about 90 ms, 1.7 GiB per node and no election. These are single runs,
 and the two changes were not timed separately.
+
+## The size of the burst
+
+The first burst was 2,048 retries. That was a mistake: while one of three nodes restarts at 640,000 requests/s, the others are overloaded for
+a few seconds, and requests that would have succeeded late now failed. Three alternating runs each:
+
+| Burst | Failed requests in a graceful restart | Goodput of 2M/s offered, thousands | Refusal p99, ms |
+| --- | --- | --- | --- |
+| 2,048 | 143,624, 96,487, 56,097 | 925, 884, 913 | 59, 45, 40 |
+| 65,536 (chosen) | 0, 0, 0 | 871, 905, 1,008 | 123, 67, 229 |
+
+The price falls on the client: while it spends the burst, the generator sent up to 1.6 s late, and the worst second had a goodput of 718,000.
 
 ## Consequences
 
