@@ -53,7 +53,31 @@ loop's read interval is shorter than the poller's.
 
 ## What else cuts the cost per entry and per operation
 
-LADDER
+Each row adds one commit to the row above. All ran in turn, three times, with the same generator: 2M keys, 600,000 requests/s without the large
+scans, 3 s of warm-up and 7 s measured. No run had an error.
+
+| Commit | Change | Cores per node | Write p99, ms | Read p99, ms |
+| --- | --- | --- | --- | --- |
+| e0e76be | Before these changes | 3.35, 3.29, 3.25 | 44, 86, 62 | 47, 102, 70 |
+| 4acc2c3 | Lend results to callbacks; no allocation per operation | 3.22, 3.26, 3.25 | 33, 48, 50 | 33, 55, 54 |
+| 8de93ae | Decode peer messages on their event loop | 3.22, 3.20, 3.15 | 37, 30, 28 | 40, 31, 31 |
+| 7a40f33 | Pace busy event loops | 3.08, 2.97, 3.09 | 17, 18, 20 | 18, 17, 20 |
+| 086750f | Send commit notices lazily, unacknowledged | 3.01, 3.07, 2.96 | 16, 22, 17 | 16, 22, 16 |
+| 9e08144 | Send before applying, prefetch across cells, pace writes separately | 2.82, 3.01, 3.00 | 14, 17, 18 | 14, 16, 17 |
+| dccf926 | No shared counter; separate cache lines | 2.93, 2.98, 2.93 | 15, 17, 16 | 13, 15, 14 |
+| a9ba1a0 | Compact the in-memory log early | 2.96, 2.84, 2.94 | 15, 15, 16 | 14, 13, 15 |
+| dda59d4 | Spread checkpoints | 3.04, 2.99, 3.01 | 16, 22, 16 | 14, 19, 13 |
+| 7fc84e8 | Prefetch operations that cross cores | 2.95, 2.95, 3.04 | 14, 19, 18 | 12, 18, 14 |
+| 654e57c | Write peer messages from the sender | 2.97, 2.90, 2.89 | 19, 16, 14 | 12, 13, 12 |
+| d42e8aa | Separate inboxes for reads and writes | 3.00, 3.13, 3.02 | 17, 18, 16 | 15, 16, 14 |
+| ac30a55 | Reuse WAL buffers | 3.02, 3.02, 2.98 | 14, 15, 17 | 12, 13, 13 |
+| 9669a61 | Background priorities; 1 ms poller | 2.70, 3.04, 2.93 | 10, 15, 15 | 8, 14, 13 |
+| 7d8683c | Three loops and two pollers | 3.26, 3.32, 3.23 | 16, 16, 15 | 14, 14, 13 |
+
+Removing allocations, decoding on the loop and pacing take the p99 from about 60 to 18 ms. Most later steps are within the noise of this test. Those that
+address collections and checkpoints matter in longer runs with more keys, which 7 s do not show; for the prefetch between cores, the direct
+writes and the separate inboxes, this test shows no gain. The last step costs CPU at this rate, and pays only at saturation
+([scheduling.md](scheduling.md#how-many-loops-and-pollers)).
 
 ## What failed
 
