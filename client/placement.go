@@ -1,0 +1,75 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+// Rule holds the effective settings of the keys with Prefix.
+type Rule struct {
+	Prefix       string
+	Region       string
+	ReplicaCount int
+	Retention    time.Duration
+	// GroupDepth is the number of `/`-separated segments that the keys of a key group share, or 0.
+	GroupDepth int
+	// Inherited names the settings that come from a shorter prefix or from the cluster:
+	// "region", "replica_count", "retention_ms" or "group_depth".
+	Inherited []string
+}
+
+// RuleSettings is a change of a rule. A nil field keeps its value. A zero value, which
+// every field of a new rule starts with, inherits from the next shorter prefix.
+type RuleSettings struct {
+	Region     *string
+	Retention  *time.Duration
+	GroupDepth *uint32
+}
+
+func convertRule(message *cutlinev1.Rule) Rule {
+	return Rule{
+		Prefix: string(message.Prefix), Region: message.Region, ReplicaCount: int(message.ReplicaCount),
+		Retention: time.Duration(message.RetentionMs) * time.Millisecond, GroupDepth: int(message.GroupDepth), Inherited: message.Inherited,
+	}
+}
+
+// SetRule creates or changes the rule of prefix. Cells move to a new region in the
+// background. After ErrOutcomeUnknown, ListRules shows whether the rule has changed.
+func (c *Client) SetRule(ctx context.Context, prefix string, settings RuleSettings) (Rule, error) {
+	request := &cutlinev1.SetRuleRequest{Prefix: []byte(prefix), Region: settings.Region, GroupDepth: settings.GroupDepth}
+	if retention := settings.Retention; retention != nil {
+		if *retention != 0 && *retention < time.Millisecond {
+			return Rule{}, newInvalidError("retention is %v; it must be at least 1ms, or 0 to inherit", *retention)
+		}
+		milliseconds := uint64(retention.Milliseconds())
+		request.RetentionMs = &milliseconds
+	}
+	message, err := callChange[cutlinev1.Rule](ctx, c, cutlinev1.Placement_SetRule_FullMethodName, request)
+	if err != nil {
+		return Rule{}, err
+	}
+	return convertRule(message), nil
+}
+
+// ListRules returns all rules by prefix.
+func (c *Client) ListRules(ctx context.Context) ([]Rule, error) {
+	response, err := callUnary[cutlinev1.ListRulesResponse](ctx, c, cutlinev1.Placement_ListRules_FullMethodName, &cutlinev1.ListRulesRequest{})
+	if err != nil {
+		return nil, err
+	}
+	rules := make([]Rule, len(response.Rules))
+	for index, message := range response.Rules {
+		rules[index] = convertRule(message)
+	}
+	return rules, nil
+}
+
+// DeleteRule removes the rule of prefix, or returns ErrNotFound. Its keys then follow
+// the rule with the next shorter prefix.
+func (c *Client) DeleteRule(ctx context.Context, prefix string) error {
+	request := &cutlinev1.DeleteRuleRequest{Prefix: []byte(prefix)}
+	_, err := callChange[cutlinev1.DeleteRuleResponse](ctx, c, cutlinev1.Placement_DeleteRule_FullMethodName, request)
+	return err
+}

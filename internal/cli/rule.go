@@ -1,0 +1,100 @@
+package cli
+
+import (
+	"context"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"github.com/muralto/cutline/client"
+)
+
+func newRuleCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{Use: "rule", Short: "Set the region, retention and key groups of a prefix"}
+	command.AddCommand(newRuleSetCommand(options), newRuleListCommand(options), newRuleDeleteCommand(options))
+	return command
+}
+
+func newRuleSetCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "set PREFIX [--region R] [--retention D] [--group-depth N]",
+		Short: "Create or change the rule of a prefix",
+		Long: `Create or change the rule of a prefix.
+
+An omitted flag keeps its value. An empty or zero value, which a new rule starts with,
+inherits from the rule with the next shorter prefix.`,
+		Example: "  cutline rule set tenants/acme/ --region r01 --retention 24h",
+		Args:    cobra.ExactArgs(1),
+	}
+	flags := command.Flags()
+	region := flags.String("region", "", "home region; existing keys move there online")
+	retention := flags.Duration("retention", 0, "how long the history of the keys stays readable")
+	groupDepth := flags.Uint32("group-depth", 0, "keys that share their first `N` segments form a key group")
+	command.MarkFlagsOneRequired("region", "retention", "group-depth")
+	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
+		var settings client.RuleSettings
+		if flags.Changed("region") {
+			settings.Region = region
+		}
+		if flags.Changed("retention") {
+			settings.Retention = retention
+		}
+		if flags.Changed("group-depth") {
+			settings.GroupDepth = groupDepth
+		}
+		rule, err := store.SetRule(ctx, arguments[0], settings)
+		if err != nil {
+			return err
+		}
+		return options.printRules(rule)
+	})
+	return command
+}
+
+func newRuleListCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use: "list", Short: "List the rules with their effective settings", Args: cobra.ExactArgs(0),
+		RunE: options.runWithClient(func(ctx context.Context, store *client.Client, _ []string) error {
+			rules, err := store.ListRules(ctx)
+			if err != nil {
+				return err
+			}
+			return options.printRules(rules...)
+		}),
+	}
+}
+
+func newRuleDeleteCommand(options *globalOptions) *cobra.Command {
+	return &cobra.Command{
+		Use: "delete PREFIX", Short: "Delete a rule; its keys follow the next shorter prefix", Args: cobra.ExactArgs(1),
+		RunE: options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
+			if err := store.DeleteRule(ctx, arguments[0]); err != nil {
+				return err
+			}
+			return options.printResult(object{{"prefix", arguments[0]}}, "deleted the rule of "+strconv.Quote(arguments[0]))
+		}),
+	}
+}
+
+func (o *globalOptions) printRules(rules ...client.Rule) error {
+	table := [][]string{{"PREFIX", "REGION", "REPLICAS", "RETENTION", "GROUP DEPTH"}}
+	for _, rule := range rules {
+		table = append(table, []string{
+			strconv.Quote(rule.Prefix), rule.Region, strconv.Itoa(rule.ReplicaCount), rule.Retention.String(), strconv.Itoa(rule.GroupDepth),
+		})
+		if !o.isJSON() {
+			continue
+		}
+		err := o.printJSON(object{
+			{"prefix", rule.Prefix}, {"region", rule.Region}, {"replica_count", rule.ReplicaCount}, {"retention_ms", rule.Retention.Milliseconds()},
+			{"group_depth", rule.GroupDepth}, {"inherited", append([]string{}, rule.Inherited...)},
+		})
+		if err != nil {
+			return err
+		}
+	}
+	if o.isJSON() {
+		return nil
+	}
+	return o.printResult(nil, formatTable(table))
+}

@@ -1,0 +1,73 @@
+package directory
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+// Rule holds the settings of the keys with Prefix. A zero field inherits from the
+// rule with the next shorter prefix; see ResolveRule.
+type Rule struct {
+	Prefix       []byte `json:"prefix"`
+	Region       string `json:"region,omitempty"`
+	ReplicaCount int    `json:"replica_count,omitempty"`
+	// Retention is how long the history of the keys stays readable.
+	Retention time.Duration `json:"retention,omitempty"`
+	// GroupDepth is the number of `/`-separated segments that the keys of a key group share.
+	GroupDepth int `json:"group_depth,omitempty"`
+}
+
+// ResolveRule returns the effective settings of key. Each comes from the rule with
+// the longest prefix of key that sets it. Prefix is the longest matching prefix.
+func ResolveRule(rules []Rule, key []byte) (resolved Rule) {
+	var matches []Rule
+	for _, rule := range rules {
+		if bytes.HasPrefix(key, rule.Prefix) {
+			matches = append(matches, rule)
+		}
+	}
+	slices.SortFunc(matches, func(left, right Rule) int { return cmp.Compare(len(left.Prefix), len(right.Prefix)) })
+	for _, rule := range matches {
+		resolved = Rule{
+			Prefix: rule.Prefix, Region: cmp.Or(rule.Region, resolved.Region), ReplicaCount: cmp.Or(rule.ReplicaCount, resolved.ReplicaCount),
+			Retention: cmp.Or(rule.Retention, resolved.Retention), GroupDepth: cmp.Or(rule.GroupDepth, resolved.GroupDepth),
+		}
+	}
+	return resolved
+}
+
+// ResolveRule returns the effective settings of key. The retention of the cluster
+// applies unless a rule sets one.
+func (d *Directory) ResolveRule(key []byte) Rule {
+	resolved := ResolveRule(d.Rules, key)
+	resolved.Retention = cmp.Or(resolved.Retention, d.Retention)
+	return resolved
+}
+
+// FindRuleIndex returns the index in Rules of the rule with exactly prefix, or -1.
+func (d *Directory) FindRuleIndex(prefix []byte) int {
+	return slices.IndexFunc(d.Rules, func(rule Rule) bool { return bytes.Equal(rule.Prefix, prefix) })
+}
+
+// BuildRuleMessage describes rule, an element of Rules, with its effective settings.
+func (d *Directory) BuildRuleMessage(rule Rule) *cutlinev1.Rule {
+	resolved := d.ResolveRule(rule.Prefix)
+	message := &cutlinev1.Rule{
+		Prefix: rule.Prefix, Region: resolved.Region, ReplicaCount: uint32(resolved.ReplicaCount),
+		RetentionMs: uint64(resolved.Retention.Milliseconds()), GroupDepth: uint32(resolved.GroupDepth),
+	}
+	addInherited := func(name string, isInherited bool) {
+		if isInherited {
+			message.Inherited = append(message.Inherited, name)
+		}
+	}
+	addInherited("region", rule.Region == "")
+	addInherited("replica_count", rule.ReplicaCount == 0)
+	addInherited("retention_ms", rule.Retention == 0)
+	addInherited("group_depth", rule.GroupDepth == 0)
+	return message
+}

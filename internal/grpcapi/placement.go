@@ -1,0 +1,39 @@
+package grpcapi
+
+import (
+	"context"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+// PlacementBackend serves the Placement service. Its methods do not block, and call done once.
+type PlacementBackend interface {
+	SetRule(request *cutlinev1.SetRuleRequest, timeout time.Duration, done func(*cutlinev1.Rule, error))
+	ListRules(timeout time.Duration, done func(*cutlinev1.ListRulesResponse, error))
+	DeleteRule(prefix []byte, timeout time.Duration, done func(*cutlinev1.DeleteRuleResponse, error))
+}
+
+// placementService implements the Placement service.
+type placementService struct {
+	cutlinev1.UnimplementedPlacementServer
+	server *Server
+}
+
+func (p *placementService) SetRule(ctx context.Context, request *cutlinev1.SetRuleRequest) (*cutlinev1.Rule, error) {
+	return awaitChange(ctx, p.server, func(backend *storeBackend, done func(*cutlinev1.Rule, error)) {
+		backend.placement.SetRule(request, getTimeout(ctx), done)
+	})
+}
+
+func (p *placementService) ListRules(ctx context.Context, _ *cutlinev1.ListRulesRequest) (*cutlinev1.ListRulesResponse, error) {
+	return awaitRead(ctx, p.server, func(backend *storeBackend, done func(*cutlinev1.ListRulesResponse, error)) {
+		backend.placement.ListRules(getTimeout(ctx), done)
+	})
+}
+
+func (p *placementService) DeleteRule(ctx context.Context, request *cutlinev1.DeleteRuleRequest) (*cutlinev1.DeleteRuleResponse, error) {
+	return awaitChange(ctx, p.server, func(backend *storeBackend, done func(*cutlinev1.DeleteRuleResponse, error)) {
+		backend.placement.DeleteRule(request.Prefix, getTimeout(ctx), done)
+	})
+}

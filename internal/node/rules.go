@@ -1,0 +1,54 @@
+package node
+
+import (
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/placement"
+	"github.com/muralto/cutline/internal/root/state"
+)
+
+// SetRule creates or changes a rule, and returns it. done runs once, on any goroutine.
+func (n *Node) SetRule(request *cutlinev1.SetRuleRequest, timeout time.Duration, done func(*cutlinev1.Rule, error)) {
+	update := placement.RuleUpdate{Prefix: request.Prefix, Region: request.Region, RetentionMs: request.RetentionMs, GroupDepth: request.GroupDepth}
+	n.updateRule(update, timeout, func(current *directory.Directory, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		// A concurrent request may have deleted the rule already.
+		rule := directory.Rule{Prefix: request.Prefix}
+		if index := current.FindRuleIndex(request.Prefix); index >= 0 {
+			rule = current.Rules[index]
+		}
+		done(current.BuildRuleMessage(rule), nil)
+	})
+}
+
+// DeleteRule removes the rule of prefix. done runs once, on any goroutine.
+func (n *Node) DeleteRule(prefix []byte, timeout time.Duration, done func(*cutlinev1.DeleteRuleResponse, error)) {
+	n.updateRule(placement.RuleUpdate{Prefix: prefix, IsDelete: true}, timeout, func(_ *directory.Directory, err error) {
+		done(&cutlinev1.DeleteRuleResponse{}, err)
+	})
+}
+
+// ListRules returns all rules. done runs once, on any goroutine.
+func (n *Node) ListRules(timeout time.Duration, done func(*cutlinev1.ListRulesResponse, error)) {
+	n.Root.ListRules(timeout, done)
+}
+
+// updateRule runs the steps of a change of a rule.
+func (n *Node) updateRule(update placement.RuleUpdate, timeout time.Duration, done func(*directory.Directory, error)) {
+	n.changePlacement(state.PlacementChange{UpdateRule: &update}, timeout, done)
+}
+
+// changePlacement commits change in the root, and adopts the resulting directory.
+func (n *Node) changePlacement(change state.PlacementChange, timeout time.Duration, done func(*directory.Directory, error)) {
+	n.Root.ChangePlacement(change, timeout, func(current *directory.Directory, err error) {
+		if err == nil {
+			n.acceptDirectory(current)
+		}
+		done(current, err)
+	})
+}

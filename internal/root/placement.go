@@ -1,0 +1,30 @@
+package root
+
+import (
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/root/state"
+)
+
+// ChangePlacement applies change, and returns a directory that shows it.
+func (c *Client) ChangePlacement(change state.PlacementChange, timeout time.Duration, done func(*directory.Directory, error)) {
+	startCall(c, nil, timeout, newChange(state.Change{Placement: &change}), directory.Decode, done)
+}
+
+// ListRules returns all rules. It sees every change that was acknowledged before the call.
+func (c *Client) ListRules(timeout time.Duration, done func(*cutlinev1.ListRulesResponse, error)) {
+	startCall(c, nil, timeout, newRead(callListRules, nil), unmarshalMessage[cutlinev1.ListRulesResponse], done)
+}
+
+func (m *machine) serveListRules(incoming *request) {
+	cluster := m.state.Directory
+	m.service.config.ReadWorkers.Post(func() {
+		var message cutlinev1.ListRulesResponse
+		for _, rule := range cluster.Rules {
+			message.Rules = append(message.Rules, cluster.BuildRuleMessage(rule))
+		}
+		incoming.succeed(marshalMessage(&message))
+	})
+}
