@@ -41,7 +41,7 @@ func (c *Client) CreatePin(ctx context.Context, name string, snapshot Snapshot, 
 	if ttl > 0 {
 		request.TtlMs = uint64(max(ttl.Milliseconds(), 1))
 	}
-	message, err := callUnary[cutlinev1.Pin](ctx, c, cutlinev1.Store_CreatePin_FullMethodName, request)
+	message, err := callChange[cutlinev1.Pin](ctx, c, cutlinev1.Store_CreatePin_FullMethodName, request)
 	if err != nil {
 		return Pin{}, err
 	}
@@ -66,7 +66,7 @@ func (c *Client) DeletePin(ctx context.Context, name string) error {
 	if err := validatePinName(name); err != nil {
 		return err
 	}
-	_, err := callUnary[cutlinev1.DeletePinResponse](ctx, c, cutlinev1.Store_DeletePin_FullMethodName, &cutlinev1.DeletePinRequest{Name: name})
+	_, err := callChange[cutlinev1.DeletePinResponse](ctx, c, cutlinev1.Store_DeletePin_FullMethodName, &cutlinev1.DeletePinRequest{Name: name})
 	return err
 }
 

@@ -164,7 +164,15 @@ func (c *Client) selectRPCConnection(avoided *endpoint) *connection {
 
 // callUnary calls the unary method with the full name method, with retries.
 func callUnary[Response any](ctx context.Context, c *Client, method string, request any) (*Response, error) {
-	isChange := method == cutlinev1.Store_CreatePin_FullMethodName || method == cutlinev1.Store_DeletePin_FullMethodName
+	return invokeUnary[Response](ctx, c, method, request, false)
+}
+
+// callChange is callUnary for a method that is repeated only after a refusal.
+func callChange[Response any](ctx context.Context, c *Client, method string, request any) (*Response, error) {
+	return invokeUnary[Response](ctx, c, method, request, true)
+}
+
+func invokeUnary[Response any](ctx context.Context, c *Client, method string, request any, isChange bool) (*Response, error) {
 	state := rpc{client: c, timeout: c.getTimeout(ctx), isChange: isChange}
 	var response *Response
 	err := state.runAttempts(ctx, func(channel *grpc.ClientConn) error {

@@ -49,6 +49,7 @@ var commandConstructors = []func(*globalOptions) *cobra.Command{
 	newPinCommand,
 	newVerifyCommand,
 	newStatusCommand,
+	newRuleCommand,
 	newCheckCommand,
 	newBenchCommand,
 	newServerCommand,

@@ -43,13 +43,6 @@ type Cell struct {
 	Membership Membership     `json:"membership"`
 }
 
-// Rule assigns the keys with Prefix to a region. The longest prefix wins.
-type Rule struct {
-	Prefix       []byte `json:"prefix"`
-	Region       string `json:"region"`
-	ReplicaCount int    `json:"replica_count"`
-}
-
 // Directory describes a cluster.
 type Directory struct {
 	ClusterID string `json:"cluster_id"`

@@ -42,7 +42,8 @@ type pageReader interface {
 
 // storeBackend is StoreBackend in terms of interfaces.
 type storeBackend struct {
-	keys     keyBackend
-	root     RootBackend
-	openScan func(request *cutlinev1.ScanRequest, digestOnly bool, done func(pageReader, error))
+	keys      keyBackend
+	root      RootBackend
+	placement PlacementBackend
+	openScan  func(request *cutlinev1.ScanRequest, digestOnly bool, done func(pageReader, error))
 }

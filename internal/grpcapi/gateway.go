@@ -7,15 +7,17 @@ import (
 
 // StoreBackend serves the Store service.
 type StoreBackend struct {
-	Gateway *gateway.Gateway
-	Root    RootBackend
+	Gateway   *gateway.Gateway
+	Root      RootBackend
+	Placement PlacementBackend
 }
 
 // SetStore starts serving Store calls, and makes the server SERVING unless it is draining.
 func (s *Server) SetStore(backend StoreBackend) {
 	s.setBackend(&storeBackend{
-		keys: backend.Gateway,
-		root: backend.Root,
+		keys:      backend.Gateway,
+		root:      backend.Root,
+		placement: backend.Placement,
 		openScan: func(request *cutlinev1.ScanRequest, digestOnly bool, done func(pageReader, error)) {
 			backend.Gateway.OpenScan(request, digestOnly, func(scan *gateway.Scan, err error) { done(scan, err) })
 		},

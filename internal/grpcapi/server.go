@@ -79,6 +79,7 @@ func NewServer(cluster ClusterBackend, coreCount int) *Server {
 	s.setHealth(healthv1.HealthCheckResponse_NOT_SERVING)
 	cutlinev1.RegisterStoreServer(s.grpcServer, &storeService{server: s})
 	cutlinev1.RegisterClusterServer(s.grpcServer, &clusterService{server: s, backend: cluster})
+	cutlinev1.RegisterPlacementServer(s.grpcServer, &placementService{server: s})
 	healthv1.RegisterHealthServer(s.grpcServer, s.health)
 	reflection.Register(s.grpcServer)
 	return s

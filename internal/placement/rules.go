@@ -15,15 +15,10 @@ type ruleTarget struct {
 	replicaCount int
 }
 
-// findTarget returns the target of the rule with the longest prefix of key.
-func findTarget(rules []directory.Rule, key []byte) (target ruleTarget) {
-	longest := -1
-	for _, rule := range rules {
-		if len(rule.Prefix) > longest && bytes.HasPrefix(key, rule.Prefix) {
-			longest, target = len(rule.Prefix), ruleTarget{rule.Region, rule.ReplicaCount}
-		}
-	}
-	return target
+// findTarget returns what rules require of the cell that owns key.
+func findTarget(rules []directory.Rule, key []byte) ruleTarget {
+	resolved := directory.ResolveRule(rules, key)
+	return ruleTarget{resolved.Region, resolved.ReplicaCount}
 }
 
 // ListRuleBoundaries returns the start keys, in order, of the fewest cells that
@@ -55,22 +50,29 @@ func validateRules(rules []directory.Rule, nodes []directory.Node) error {
 			return newInvalid("two placement rules have the prefix %q", rule.Prefix)
 		}
 		prefixes[string(rule.Prefix)] = true
-		if rule.ReplicaCount != 3 && rule.ReplicaCount != 5 {
-			return newInvalid("the replica count of prefix %q is %d; it must be 3 or 5", rule.Prefix, rule.ReplicaCount)
-		}
-		var zones []string
-		for _, node := range nodes {
-			if node.Region == rule.Region && !slices.Contains(zones, node.Zone) {
-				zones = append(zones, node.Zone)
-			}
-		}
-		if len(zones) < rule.ReplicaCount {
-			return newInvalid("prefix %q needs %d replicas in distinct zones of region %q, which has nodes in %d zones: %q",
-				rule.Prefix, rule.ReplicaCount, rule.Region, len(zones), zones)
+		if err := validateTarget(rule.Prefix, findTarget(rules, rule.Prefix), nodes); err != nil {
+			return err
 		}
 	}
 	if !prefixes[""] {
 		return newInvalid("no placement rule has the empty prefix")
+	}
+	return nil
+}
+
+func validateTarget(prefix []byte, target ruleTarget, nodes []directory.Node) error {
+	if target.replicaCount != 3 && target.replicaCount != 5 {
+		return newInvalid("the replica count of prefix %q is %d; it must be 3 or 5", prefix, target.replicaCount)
+	}
+	var zones []string
+	for _, node := range nodes {
+		if node.Region == target.region && !node.Retired && !slices.Contains(zones, node.Zone) {
+			zones = append(zones, node.Zone)
+		}
+	}
+	if len(zones) < target.replicaCount {
+		return newInvalid("prefix %q needs %d replicas in distinct zones of region %q, which has nodes in %d zones: %q",
+			prefix, target.replicaCount, target.region, len(zones), zones)
 	}
 	return nil
 }

@@ -187,6 +187,8 @@ func (m *machine) handleRequest(incoming *request) {
 		m.confirmRead(incoming, func() { m.serveGetPin(incoming, string(argument)) })
 	case callListPins:
 		m.confirmRead(incoming, func() { m.serveListPins(incoming) })
+	case callListRules:
+		m.confirmRead(incoming, func() { m.serveListRules(incoming) })
 	case callSync:
 		m.serveSync(incoming, codec.NewReader(argument).ReadUint())
 	case callPrepare, callCommit:

@@ -119,7 +119,7 @@ func (m *machine) servePrepare(incoming *request, change *state.Change) {
 	}
 	pin := change.CreatePin
 	switch {
-	case change.IsPinChange() && !m.hasCaughtUp:
+	case change.HasStoredResult() && !m.hasCaughtUp:
 		incoming.fail(newUnavailable("the root replica on node %d is catching up", m.service.config.Endpoint.GetNodeID()))
 	case pin == nil || pin.SourcePin != "":
 		finish()
@@ -175,7 +175,7 @@ func (m *machine) finishCommits(result *state.Result) {
 			waiting.request.fail(result.Error)
 		case result.Pin != nil:
 			waiting.request.succeed(marshalMessage(result.Pin.BuildMessage()))
-		case waiting.change.Join != nil:
+		case waiting.change.Join != nil || waiting.change.Placement != nil:
 			encodeDirectory := m.encodeDirectory
 			m.service.config.ReadWorkers.Post(func() { waiting.request.succeed(encodeDirectory()) })
 		default:

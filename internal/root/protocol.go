@@ -27,8 +27,10 @@ const (
 	// the state of the root. It has no effect, and any replica with a leader answers.
 	callPrepare
 	// callCommit takes a prepared state.Change, and returns the created Pin, the
-	// directory after a join, or nothing. Only the leader answers.
+	// directory after a join or a placement change, or nothing. Only the leader answers.
 	callCommit
+	// callListRules returns a ListRulesResponse.
+	callListRules
 )
 
 // flagNoWait, in the first byte of a request, makes a replica fail a request for a

@@ -30,6 +30,7 @@ type Change struct {
 	DeletePin        *string           `json:"delete_pin,omitempty"`
 	Join             *directory.Node   `json:"join,omitempty"`
 	UpdateMembership *MembershipUpdate `json:"update_membership,omitempty"`
+	Placement        *PlacementChange  `json:"placement,omitempty"`
 }
 
 // MembershipUpdate records the membership of the root or of a cell.
@@ -58,7 +59,7 @@ func DecodeChange(encoded []byte) (*Change, error) {
 	case err != nil:
 	case change.CreatePin != nil:
 		_, err = change.CreatePin.decodeCut()
-	case change.DeletePin == nil && change.Join == nil && change.UpdateMembership == nil:
+	case change.DeletePin == nil && change.Placement == nil && change.Join == nil && change.UpdateMembership == nil:
 		err = errors.New("no operation is set")
 	}
 	if err != nil {
@@ -67,14 +68,17 @@ func DecodeChange(encoded []byte) (*Change, error) {
 	return change, nil
 }
 
-// IsPinChange reports whether c creates or deletes a pin.
-func (c *Change) IsPinChange() bool { return c.CreatePin != nil || c.DeletePin != nil }
+// HasStoredResult reports whether the state keeps the result of c, because a repetition
+// of c could undo a later change.
+func (c *Change) HasStoredResult() bool {
+	return c.CreatePin != nil || c.DeletePin != nil || c.Placement != nil
+}
 
-// applyChange keeps no result for directory changes, which are idempotent.
+// applyChange keeps no result for the changes that are idempotent.
 func (s *State) applyChange(change *Change) *Result {
 	switch {
-	case change.IsPinChange():
-		return s.applyPinChange(change)
+	case change.HasStoredResult():
+		return s.applyChangeOnce(change)
 	case change.Join != nil:
 		return &Result{ID: change.ID, Error: s.joinNode(*change.Join)}
 	default:
@@ -82,19 +86,22 @@ func (s *State) applyChange(change *Change) *Result {
 	}
 }
 
-func (s *State) applyPinChange(change *Change) *Result {
+func (s *State) applyChangeOnce(change *Change) *Result {
 	if index := slices.IndexFunc(s.PinResults, func(result Result) bool { return result.ID == change.ID }); index >= 0 {
 		return &s.PinResults[index]
 	}
 	result := Result{ID: change.ID}
 	if droppedCount := s.PinChangeCount - uint64(len(s.PinResults)); change.PinChangeCount < droppedCount {
 		result.Error = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
-			"more than %d pin changes were applied since the request started", maxPinResultCount)
+			"more than %d changes were applied since the request started", maxPinResultCount)
 		return &result
 	}
-	if change.CreatePin != nil {
+	switch {
+	case change.CreatePin != nil:
 		result.Pin, result.Error = s.createPin(change.CreatePin)
-	} else {
+	case change.Placement != nil:
+		result.Error = s.applyPlacementChange(change.Placement)
+	default:
 		result.Error = s.deletePin(*change.DeletePin)
 	}
 	s.PinResults = slices.Concat(s.PinResults[max(0, len(s.PinResults)+1-maxPinResultCount):], []Result{result})
