@@ -22,19 +22,26 @@ var (
 	ErrOutcomeUnknown = errors.New("outcome unknown")
 	// ErrExpired means that the cut or the time is no longer retained.
 	ErrExpired = errors.New("expired")
+	// ErrUnauthenticated means that the nodes rejected the client's certificate, or the
+	// client theirs.
+	ErrUnauthenticated = errors.New("unauthenticated")
+	// ErrPermissionDenied means that the client's principal lacks a grant. The request had no effect.
+	ErrPermissionDenied = errors.New("permission denied")
 )
 
 const closedReason = "the client is closed"
 
 var errorClasses = map[cutlinev1.ErrorCode]error{
-	cutlinev1.ErrorCode_ERROR_CODE_INVALID:          ErrInvalid,
-	cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND:        ErrNotFound,
-	cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED: ErrConditionFailed,
-	cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE:      ErrRefused,
-	cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED:       ErrRefused,
-	cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE:         ErrRefused,
-	cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN:  ErrOutcomeUnknown,
-	cutlinev1.ErrorCode_ERROR_CODE_EXPIRED:          ErrExpired,
+	cutlinev1.ErrorCode_ERROR_CODE_INVALID:           ErrInvalid,
+	cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND:         ErrNotFound,
+	cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED:  ErrConditionFailed,
+	cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE:       ErrRefused,
+	cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED:        ErrRefused,
+	cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE:          ErrRefused,
+	cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN:   ErrOutcomeUnknown,
+	cutlinev1.ErrorCode_ERROR_CODE_EXPIRED:           ErrExpired,
+	cutlinev1.ErrorCode_ERROR_CODE_UNAUTHENTICATED:   ErrUnauthenticated,
+	cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED: ErrPermissionDenied,
 }
 
 // Error is the type of every error that a Client returns. It wraps its class, its

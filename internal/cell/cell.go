@@ -167,7 +167,7 @@ func (c *Cell) executeWrite(write *command, observer Observer) (code outcomeCode
 	}
 	c.version = record.Record{
 		Key: write.key, Value: write.value,
-		Revision: c.revision, CreateRevision: current.CreateRevision, Version: current.Version + 1,
+		Revision: c.revision, CreateRevision: current.CreateRevision, Version: current.Version + 1, Principal: write.principal,
 	}
 	if !entry.Exists() {
 		c.version.CreateRevision = c.revision

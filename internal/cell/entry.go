@@ -18,7 +18,8 @@ const (
 	hasIfRevision = 1 << iota
 	hasMin
 	hasMax
-	knownFlags = hasIfRevision | hasMin | hasMax
+	hasPrincipal
+	knownFlags = hasIfRevision | hasMin | hasMax | hasPrincipal
 )
 
 // maxTime bounds entry times and after_revision, so revisions cannot overflow.
@@ -41,6 +42,7 @@ func GetRequestKey(operation *cutlinev1.Operation) RequestKey {
 type command struct {
 	operationType cutlinev1.OperationType
 	flags         byte
+	principal     uint32
 	request       RequestKey
 	afterRevision int64
 	key, value    []byte
@@ -69,6 +71,10 @@ func AppendCommand(buffer []byte, operation *cutlinev1.Operation) []byte {
 			buffer[flagsIndex] |= 1 << flagIndex
 			buffer = codec.AppendInt(buffer, *field)
 		}
+	}
+	if operation.Principal != 0 {
+		buffer[flagsIndex] |= hasPrincipal
+		buffer = codec.AppendUint(buffer, uint64(operation.Principal))
 	}
 	switch operation.Type {
 	case cutlinev1.OperationType_OPERATION_TYPE_PUT:
@@ -117,6 +123,9 @@ func readCommand(reader *codec.Reader, decoded *command) {
 		if decoded.flags&(1<<flagIndex) != 0 {
 			*field = reader.ReadInt()
 		}
+	}
+	if decoded.flags&hasPrincipal != 0 {
+		decoded.principal = uint32(reader.ReadUint())
 	}
 	switch decoded.operationType {
 	case cutlinev1.OperationType_OPERATION_TYPE_PUT:

@@ -56,6 +56,7 @@ type Directory struct {
 	Rules []Rule     `json:"rules"`
 	// Retention is how long each cut stays readable.
 	Retention time.Duration `json:"retention"`
+	Access    Access        `json:"access,omitzero"`
 }
 
 // Clone returns a copy whose fields and slice elements may be replaced.

@@ -42,33 +42,41 @@ const (
 	// The cut or time is no longer retained.
 	ErrorCode_ERROR_CODE_EXPIRED  ErrorCode = 8
 	ErrorCode_ERROR_CODE_INTERNAL ErrorCode = 9
+	// The caller has no valid certificate. This attempt had no effect.
+	ErrorCode_ERROR_CODE_UNAUTHENTICATED ErrorCode = 20
+	// The caller's principal lacks a grant. This attempt had no effect.
+	ErrorCode_ERROR_CODE_PERMISSION_DENIED ErrorCode = 21
 )
 
 // Enum value maps for ErrorCode.
 var (
 	ErrorCode_name = map[int32]string{
-		0: "ERROR_CODE_UNSPECIFIED",
-		1: "ERROR_CODE_INVALID",
-		2: "ERROR_CODE_NOT_FOUND",
-		3: "ERROR_CODE_CONDITION_FAILED",
-		4: "ERROR_CODE_UNAVAILABLE",
-		5: "ERROR_CODE_OVERLOADED",
-		6: "ERROR_CODE_NO_SPACE",
-		7: "ERROR_CODE_OUTCOME_UNKNOWN",
-		8: "ERROR_CODE_EXPIRED",
-		9: "ERROR_CODE_INTERNAL",
+		0:  "ERROR_CODE_UNSPECIFIED",
+		1:  "ERROR_CODE_INVALID",
+		2:  "ERROR_CODE_NOT_FOUND",
+		3:  "ERROR_CODE_CONDITION_FAILED",
+		4:  "ERROR_CODE_UNAVAILABLE",
+		5:  "ERROR_CODE_OVERLOADED",
+		6:  "ERROR_CODE_NO_SPACE",
+		7:  "ERROR_CODE_OUTCOME_UNKNOWN",
+		8:  "ERROR_CODE_EXPIRED",
+		9:  "ERROR_CODE_INTERNAL",
+		20: "ERROR_CODE_UNAUTHENTICATED",
+		21: "ERROR_CODE_PERMISSION_DENIED",
 	}
 	ErrorCode_value = map[string]int32{
-		"ERROR_CODE_UNSPECIFIED":      0,
-		"ERROR_CODE_INVALID":          1,
-		"ERROR_CODE_NOT_FOUND":        2,
-		"ERROR_CODE_CONDITION_FAILED": 3,
-		"ERROR_CODE_UNAVAILABLE":      4,
-		"ERROR_CODE_OVERLOADED":       5,
-		"ERROR_CODE_NO_SPACE":         6,
-		"ERROR_CODE_OUTCOME_UNKNOWN":  7,
-		"ERROR_CODE_EXPIRED":          8,
-		"ERROR_CODE_INTERNAL":         9,
+		"ERROR_CODE_UNSPECIFIED":       0,
+		"ERROR_CODE_INVALID":           1,
+		"ERROR_CODE_NOT_FOUND":         2,
+		"ERROR_CODE_CONDITION_FAILED":  3,
+		"ERROR_CODE_UNAVAILABLE":       4,
+		"ERROR_CODE_OVERLOADED":        5,
+		"ERROR_CODE_NO_SPACE":          6,
+		"ERROR_CODE_OUTCOME_UNKNOWN":   7,
+		"ERROR_CODE_EXPIRED":           8,
+		"ERROR_CODE_INTERNAL":          9,
+		"ERROR_CODE_UNAUTHENTICATED":   20,
+		"ERROR_CODE_PERMISSION_DENIED": 21,
 	}
 )
 
@@ -1071,19 +1079,22 @@ func (x *ListResponse) GetRevision() int64 {
 type Operation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Chosen by the caller and copied to the result.
-	Id            uint64        `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	Type          OperationType `protobuf:"varint,2,opt,name=type,proto3,enum=cutline.v1.OperationType" json:"type,omitempty"`
-	Key           []byte        `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
-	Value         []byte        `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
-	IfRevision    *int64        `protobuf:"varint,5,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
-	AfterRevision int64         `protobuf:"varint,6,opt,name=after_revision,json=afterRevision,proto3" json:"after_revision,omitempty"`
-	RequestId     []byte        `protobuf:"bytes,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	Deadline      int64         `protobuf:"varint,8,opt,name=deadline,proto3" json:"deadline,omitempty"`
-	Delta         int64         `protobuf:"zigzag64,9,opt,name=delta,proto3" json:"delta,omitempty"`
-	Min           *int64        `protobuf:"zigzag64,10,opt,name=min,proto3,oneof" json:"min,omitempty"`
-	Max           *int64        `protobuf:"zigzag64,11,opt,name=max,proto3,oneof" json:"max,omitempty"`
-	End           []byte        `protobuf:"bytes,12,opt,name=end,proto3" json:"end,omitempty"`
-	Limit         uint32        `protobuf:"varint,13,opt,name=limit,proto3" json:"limit,omitempty"`
+	Id   uint64        `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Type OperationType `protobuf:"varint,2,opt,name=type,proto3,enum=cutline.v1.OperationType" json:"type,omitempty"`
+	// The ID of the caller's principal, which the node overwrites. It is declared
+	// here to use the padding of the generated Go struct.
+	Principal     uint32 `protobuf:"varint,30,opt,name=principal,proto3" json:"principal,omitempty"`
+	Key           []byte `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	Value         []byte `protobuf:"bytes,4,opt,name=value,proto3" json:"value,omitempty"`
+	IfRevision    *int64 `protobuf:"varint,5,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
+	AfterRevision int64  `protobuf:"varint,6,opt,name=after_revision,json=afterRevision,proto3" json:"after_revision,omitempty"`
+	RequestId     []byte `protobuf:"bytes,7,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Deadline      int64  `protobuf:"varint,8,opt,name=deadline,proto3" json:"deadline,omitempty"`
+	Delta         int64  `protobuf:"zigzag64,9,opt,name=delta,proto3" json:"delta,omitempty"`
+	Min           *int64 `protobuf:"zigzag64,10,opt,name=min,proto3,oneof" json:"min,omitempty"`
+	Max           *int64 `protobuf:"zigzag64,11,opt,name=max,proto3,oneof" json:"max,omitempty"`
+	End           []byte `protobuf:"bytes,12,opt,name=end,proto3" json:"end,omitempty"`
+	Limit         uint32 `protobuf:"varint,13,opt,name=limit,proto3" json:"limit,omitempty"`
 	// How long the server may keep trying: at most 60,000; 0 means 10,000.
 	TimeoutMs     uint32 `protobuf:"varint,14,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1132,6 +1143,13 @@ func (x *Operation) GetType() OperationType {
 		return x.Type
 	}
 	return OperationType_OPERATION_TYPE_UNSPECIFIED
+}
+
+func (x *Operation) GetPrincipal() uint32 {
+	if x != nil {
+		return x.Principal
+	}
+	return 0
 }
 
 func (x *Operation) GetKey() []byte {
@@ -2363,10 +2381,11 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\fListResponse\x12#\n" +
 	"\x04rows\x18\x01 \x03(\v2\x0f.cutline.v1.RowR\x04rows\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x12\x1a\n" +
-	"\brevision\x18\x03 \x01(\x03R\brevision\"\xa5\x03\n" +
+	"\brevision\x18\x03 \x01(\x03R\brevision\"\xc3\x03\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12-\n" +
-	"\x04type\x18\x02 \x01(\x0e2\x19.cutline.v1.OperationTypeR\x04type\x12\x10\n" +
+	"\x04type\x18\x02 \x01(\x0e2\x19.cutline.v1.OperationTypeR\x04type\x12\x1c\n" +
+	"\tprincipal\x18\x1e \x01(\rR\tprincipal\x12\x10\n" +
 	"\x03key\x18\x03 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x04 \x01(\fR\x05value\x12$\n" +
 	"\vif_revision\x18\x05 \x01(\x03H\x00R\n" +
@@ -2459,7 +2478,7 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\x04pins\x18\x01 \x03(\v2\x0f.cutline.v1.PinR\x04pins\"&\n" +
 	"\x10DeletePinRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x13\n" +
-	"\x11DeletePinResponse*\x9b\x02\n" +
+	"\x11DeletePinResponse*\xdd\x02\n" +
 	"\tErrorCode\x12\x1a\n" +
 	"\x16ERROR_CODE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12ERROR_CODE_INVALID\x10\x01\x12\x18\n" +
@@ -2470,7 +2489,9 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\x13ERROR_CODE_NO_SPACE\x10\x06\x12\x1e\n" +
 	"\x1aERROR_CODE_OUTCOME_UNKNOWN\x10\a\x12\x16\n" +
 	"\x12ERROR_CODE_EXPIRED\x10\b\x12\x17\n" +
-	"\x13ERROR_CODE_INTERNAL\x10\t*\xcd\x01\n" +
+	"\x13ERROR_CODE_INTERNAL\x10\t\x12\x1e\n" +
+	"\x1aERROR_CODE_UNAUTHENTICATED\x10\x14\x12 \n" +
+	"\x1cERROR_CODE_PERMISSION_DENIED\x10\x15*\xcd\x01\n" +
 	"\rOperationType\x12\x1e\n" +
 	"\x1aOPERATION_TYPE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_TYPE_GET\x10\x01\x12\x17\n" +

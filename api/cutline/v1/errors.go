@@ -24,14 +24,16 @@ func (code ErrorCode) IsRefusal() bool {
 }
 
 var grpcCodes = map[ErrorCode]codes.Code{
-	ErrorCode_ERROR_CODE_INVALID:          codes.InvalidArgument,
-	ErrorCode_ERROR_CODE_NOT_FOUND:        codes.NotFound,
-	ErrorCode_ERROR_CODE_CONDITION_FAILED: codes.FailedPrecondition,
-	ErrorCode_ERROR_CODE_UNAVAILABLE:      codes.Unavailable,
-	ErrorCode_ERROR_CODE_OVERLOADED:       codes.ResourceExhausted,
-	ErrorCode_ERROR_CODE_NO_SPACE:         codes.ResourceExhausted,
-	ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN:  codes.Unknown,
-	ErrorCode_ERROR_CODE_EXPIRED:          codes.OutOfRange,
+	ErrorCode_ERROR_CODE_INVALID:           codes.InvalidArgument,
+	ErrorCode_ERROR_CODE_NOT_FOUND:         codes.NotFound,
+	ErrorCode_ERROR_CODE_CONDITION_FAILED:  codes.FailedPrecondition,
+	ErrorCode_ERROR_CODE_UNAVAILABLE:       codes.Unavailable,
+	ErrorCode_ERROR_CODE_OVERLOADED:        codes.ResourceExhausted,
+	ErrorCode_ERROR_CODE_NO_SPACE:          codes.ResourceExhausted,
+	ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN:   codes.Unknown,
+	ErrorCode_ERROR_CODE_EXPIRED:           codes.OutOfRange,
+	ErrorCode_ERROR_CODE_UNAUTHENTICATED:   codes.Unauthenticated,
+	ErrorCode_ERROR_CODE_PERMISSION_DENIED: codes.PermissionDenied,
 }
 
 // GRPCStatus returns the gRPC status that carries e as a detail.

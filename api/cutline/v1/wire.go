@@ -136,6 +136,8 @@ func (b *OperationBuffer) Decode(message []byte) error {
 			o.Limit = uint32(reader.integer)
 		case 14<<3 | varintField:
 			o.TimeoutMs = uint32(reader.integer)
+		case 30<<3 | varintField:
+			o.Principal = uint32(reader.integer)
 		}
 	}
 	return reader.err
