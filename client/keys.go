@@ -16,10 +16,12 @@ type Row struct {
 	CreateRevision int64
 	// Version is the number of writes since the key was created, starting at 1.
 	Version uint64
+	// SourceRevision is the revision at which a restored Value was first written, or 0.
+	SourceRevision int64
 }
 
 func convertRow(key string, row *cutlinev1.Row) Row {
-	return Row{Key: key, Value: row.Value, Revision: row.Revision, CreateRevision: row.CreateRevision, Version: row.Version}
+	return Row{Key: key, Value: row.Value, Revision: row.Revision, CreateRevision: row.CreateRevision, Version: row.Version, SourceRevision: row.SourceRevision}
 }
 
 // Get returns the row of key, or ErrNotFound. Without AtSnapshot it is linearizable.

@@ -160,6 +160,9 @@ func (c *Cell) applyCommand(write *command, entryTime int64, observer Observer) 
 }
 
 func (c *Cell) executeWrite(write *command, observer Observer) (code outcomeCode, detail int64) {
+	if write.operationType == cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS {
+		return c.writeRows(write, observer)
+	}
 	var current record.Record
 	entry := c.table.Find(write.key, &current)
 	if write.flags&hasIfRevision != 0 && current.Revision != write.ifRevision {

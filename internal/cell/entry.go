@@ -77,7 +77,7 @@ func AppendCommand(buffer []byte, operation *cutlinev1.Operation) []byte {
 		buffer = codec.AppendUint(buffer, uint64(operation.Principal))
 	}
 	switch operation.Type {
-	case cutlinev1.OperationType_OPERATION_TYPE_PUT:
+	case cutlinev1.OperationType_OPERATION_TYPE_PUT, cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS:
 		buffer = codec.AppendBytes(buffer, operation.Value)
 	case cutlinev1.OperationType_OPERATION_TYPE_INCREMENT:
 		buffer = codec.AppendInt(buffer, operation.Delta)
@@ -130,6 +130,12 @@ func readCommand(reader *codec.Reader, decoded *command) {
 	switch decoded.operationType {
 	case cutlinev1.OperationType_OPERATION_TYPE_PUT:
 		decoded.value = reader.ReadBytes()
+	case cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS:
+		decoded.value = reader.ReadBytes()
+		if cutlinev1.ValidateRowBatch(decoded.key, decoded.value, decoded.afterRevision) != nil || decoded.flags&^hasIfRevision != 0 {
+			reader.Fail()
+		}
+		return
 	case cutlinev1.OperationType_OPERATION_TYPE_INCREMENT:
 		decoded.delta = reader.ReadInt()
 	case cutlinev1.OperationType_OPERATION_TYPE_DELETE, cutlinev1.OperationType_OPERATION_TYPE_ADVANCE:

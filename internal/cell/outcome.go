@@ -15,6 +15,8 @@ const (
 	codeCounterOverflow
 	codeBelowMin
 	codeAboveMax
+	// codeRowsWritten is the success of a write of rows.
+	codeRowsWritten
 	// Commands with the remaining codes were not executed, and leave no result.
 	codeExpired
 	codeNotOwned
@@ -38,6 +40,9 @@ func (o Outcome) BuildResult(operation *cutlinev1.Operation, buffer *ResultBuffe
 		result := buffer.startResult(o.revision)
 		result.Counter = o.detail
 		return result
+	}
+	if o.code == codeRowsWritten {
+		return o.buildRowsResult(operation, buffer)
 	}
 	return newErrorResult(o.buildError(operation), o.revision)
 }

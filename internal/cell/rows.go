@@ -51,4 +51,5 @@ func (b *RowBuffer) AddRow(source *record.Record) {
 func setRowFields(row *cutlinev1.Row, source *record.Record, key, value []byte) {
 	row.Key, row.Value = key, value
 	row.Revision, row.CreateRevision, row.Version = source.Revision, source.CreateRevision, source.Version
+	row.SourceRevision = source.SourceRevision
 }

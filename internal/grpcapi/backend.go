@@ -5,6 +5,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/keyspace"
 	"github.com/muralto/cutline/internal/replica"
 )
 
@@ -46,4 +47,6 @@ type storeBackend struct {
 	root      RootBackend
 	placement PlacementBackend
 	openScan  func(request *cutlinev1.ScanRequest, digestOnly bool, done func(pageReader, error))
+
+	listBoundaries func(keys keyspace.Range) [][]byte
 }

@@ -15,9 +15,10 @@ type StoreBackend struct {
 // SetStore starts serving Store calls, and makes the server SERVING unless it is draining.
 func (s *Server) SetStore(backend StoreBackend) {
 	s.setBackend(&storeBackend{
-		keys:      backend.Gateway,
-		root:      backend.Root,
-		placement: backend.Placement,
+		keys:           backend.Gateway,
+		root:           backend.Root,
+		placement:      backend.Placement,
+		listBoundaries: backend.Gateway.ListBoundaries,
 		openScan: func(request *cutlinev1.ScanRequest, digestOnly bool, done func(pageReader, error)) {
 			backend.Gateway.OpenScan(request, digestOnly, func(scan *gateway.Scan, err error) { done(scan, err) })
 		},

@@ -80,6 +80,7 @@ func NewServer(cluster ClusterBackend, coreCount int) *Server {
 	cutlinev1.RegisterStoreServer(s.grpcServer, &storeService{server: s})
 	cutlinev1.RegisterClusterServer(s.grpcServer, &clusterService{server: s, backend: cluster})
 	cutlinev1.RegisterPlacementServer(s.grpcServer, &placementService{server: s})
+	cutlinev1.RegisterBulkServer(s.grpcServer, &bulkService{server: s})
 	healthv1.RegisterHealthServer(s.grpcServer, s.health)
 	reflection.Register(s.grpcServer)
 	return s

@@ -22,6 +22,8 @@ type Record struct {
 	// Revision is that of the write; CreateRevision is that of the write that
 	// created the key.
 	Revision, CreateRevision int64
+	// SourceRevision is the revision at which a restored value was first written, or 0.
+	SourceRevision int64
 	// Version counts the writes to the key since it was created.
 	Version uint64
 	// Principal identifies the writer.
@@ -32,15 +34,18 @@ type Record struct {
 
 const (
 	flagDeleted = 1 << iota
+	// flagSourceRevision announces a varint before the value: the distance from the
+	// source revision.
+	flagSourceRevision
 
-	knownFlags = flagDeleted
+	knownFlags = flagDeleted | flagSourceRevision
 )
 
 const (
 	// FixedHeaderBytes is the size of the flags and the revision.
 	FixedHeaderBytes = 9
 	// MaxHeaderBytes bounds the bytes that AppendBody adds to the value.
-	MaxHeaderBytes = FixedHeaderBytes + 2*binary.MaxVarintLen64 + binary.MaxVarintLen32
+	MaxHeaderBytes = FixedHeaderBytes + 3*binary.MaxVarintLen64 + binary.MaxVarintLen32
 )
 
 // AppendBody appends the encoding of every field but Key to buffer.
@@ -49,10 +54,17 @@ func (r *Record) AppendBody(buffer []byte) []byte {
 	if r.Deleted {
 		flags |= flagDeleted
 	}
+	if r.SourceRevision != 0 {
+		flags |= flagSourceRevision
+	}
 	buffer = binary.LittleEndian.AppendUint64(append(buffer, flags), uint64(r.Revision))
 	buffer = codec.AppendUint(buffer, uint64(r.Revision-r.CreateRevision))
 	buffer = codec.AppendUint(buffer, r.Version)
-	return append(codec.AppendUint(buffer, uint64(r.Principal)), r.Value...)
+	buffer = codec.AppendUint(buffer, uint64(r.Principal))
+	if r.SourceRevision != 0 {
+		buffer = codec.AppendUint(buffer, uint64(r.Revision-r.SourceRevision))
+	}
+	return append(buffer, r.Value...)
 }
 
 // GetRevision returns the revision of a body that has at least FixedHeaderBytes.
@@ -78,7 +90,10 @@ func (r *Record) DecodeBody(key, body []byte) error {
 	if principal > math.MaxUint32 {
 		reader.Fail()
 	}
-	r.Principal = uint32(principal)
+	r.Principal, r.SourceRevision = uint32(principal), 0
+	if body[0]&flagSourceRevision != 0 {
+		r.SourceRevision = r.Revision - int64(reader.ReadUint())
+	}
 	r.Value = reader.ReadRest()
 	return reader.Err()
 }

@@ -16,6 +16,7 @@ import (
 var examples = []Record{
 	{Key: []byte("a"), Value: []byte("value"), Revision: 1_800_000_000_000_000, CreateRevision: 7, Version: 3, Principal: 9},
 	{Key: []byte("b"), Value: []byte{}, Revision: 5, Deleted: true},
+	{Key: []byte("d"), Value: []byte("v"), Revision: 900, CreateRevision: 900, SourceRevision: 4, Version: 1},
 	{Key: []byte("c"), Value: []byte{0}, Revision: math.MinInt64, CreateRevision: 0, Version: math.MaxUint64, Principal: math.MaxUint32},
 }
 
@@ -40,7 +41,7 @@ func TestBodyRoundTrip(t *testing.T) {
 
 func TestUnknownFlagIsNewerFormat(t *testing.T) {
 	body := examples[0].AppendBody(nil)
-	body[0] |= 2
+	body[0] |= 1 << 7
 	if err := new(Record).DecodeBody(nil, body); !errors.Is(err, codec.ErrNewerFormat) {
 		t.Fatalf("error %v, expected ErrNewerFormat", err)
 	}

@@ -18,8 +18,18 @@ const (
 	keyOffset            = 26
 )
 
+// sourceRevisionFlag is set in the value length if the source revision follows the value.
+const (
+	sourceRevisionFlag  = 1 << 31
+	sourceRevisionBytes = 8
+)
+
 func getEncodedSize(row *record.Record) int {
-	return keyOffset + len(row.Key) + getVarintSize(row.Version) + getVarintSize(uint64(row.Principal)) + len(row.Value)
+	size := keyOffset + len(row.Key) + getVarintSize(row.Version) + getVarintSize(uint64(row.Principal)) + len(row.Value)
+	if row.SourceRevision != 0 {
+		size += sourceRevisionBytes
+	}
+	return size
 }
 
 func getVarintSize(value uint64) int { return (bits.Len64(value|1) + 6) / 7 }
@@ -33,7 +43,11 @@ func encodeSlot(slot []byte, id recordID, row *record.Record) {
 	offset := keyOffset + copy(slot[keyOffset:], row.Key)
 	offset += binary.PutUvarint(slot[offset:], row.Version)
 	offset += binary.PutUvarint(slot[offset:], uint64(row.Principal))
-	copy(slot[offset:], row.Value)
+	offset += copy(slot[offset:], row.Value)
+	if row.SourceRevision != 0 {
+		binary.LittleEndian.PutUint32(slot[valueLengthOffset:], uint32(len(row.Value))|sourceRevisionFlag)
+		binary.LittleEndian.PutUint64(slot[offset:], uint64(row.SourceRevision))
+	}
 }
 
 func encodeID(slot []byte, id recordID) { binary.LittleEndian.PutUint32(slot[idOffset:], id) }
@@ -52,7 +66,8 @@ func decodeSlot(slot []byte, row *record.Record) {
 	offset += size
 	principal, size := binary.Uvarint(slot[offset:])
 	offset += size
-	end := offset + int(binary.LittleEndian.Uint32(slot[valueLengthOffset:]))
+	valueLength := binary.LittleEndian.Uint32(slot[valueLengthOffset:])
+	end := offset + int(valueLength&^sourceRevisionFlag)
 	*row = record.Record{
 		Key:            key,
 		Value:          slot[offset:end:end],
@@ -60,5 +75,8 @@ func decodeSlot(slot []byte, row *record.Record) {
 		CreateRevision: int64(binary.LittleEndian.Uint64(slot[createRevisionOffset:])),
 		Version:        version,
 		Principal:      uint32(principal),
+	}
+	if valueLength&sourceRevisionFlag != 0 {
+		row.SourceRevision = int64(binary.LittleEndian.Uint64(slot[end:]))
 	}
 }

@@ -119,18 +119,23 @@ const (
 	// Raises the revision of the cell that owns key above after_revision, and
 	// changes no key.
 	OperationType_OPERATION_TYPE_ADVANCE OperationType = 6
+	// Bulk.WriteRows: value is an encoded RowBatch, key is its first key, and an
+	// if_revision of 0 skips existing keys. after_revision must be at least every
+	// source_revision. The result has the number of stored rows in counter, and next_key.
+	OperationType_OPERATION_TYPE_WRITE_ROWS OperationType = 20
 )
 
 // Enum value maps for OperationType.
 var (
 	OperationType_name = map[int32]string{
-		0: "OPERATION_TYPE_UNSPECIFIED",
-		1: "OPERATION_TYPE_GET",
-		2: "OPERATION_TYPE_LIST",
-		3: "OPERATION_TYPE_PUT",
-		4: "OPERATION_TYPE_DELETE",
-		5: "OPERATION_TYPE_INCREMENT",
-		6: "OPERATION_TYPE_ADVANCE",
+		0:  "OPERATION_TYPE_UNSPECIFIED",
+		1:  "OPERATION_TYPE_GET",
+		2:  "OPERATION_TYPE_LIST",
+		3:  "OPERATION_TYPE_PUT",
+		4:  "OPERATION_TYPE_DELETE",
+		5:  "OPERATION_TYPE_INCREMENT",
+		6:  "OPERATION_TYPE_ADVANCE",
+		20: "OPERATION_TYPE_WRITE_ROWS",
 	}
 	OperationType_value = map[string]int32{
 		"OPERATION_TYPE_UNSPECIFIED": 0,
@@ -140,6 +145,7 @@ var (
 		"OPERATION_TYPE_DELETE":      4,
 		"OPERATION_TYPE_INCREMENT":   5,
 		"OPERATION_TYPE_ADVANCE":     6,
+		"OPERATION_TYPE_WRITE_ROWS":  20,
 	}
 )
 
@@ -247,9 +253,11 @@ type Row struct {
 	Revision       int64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	CreateRevision int64 `protobuf:"varint,4,opt,name=create_revision,json=createRevision,proto3" json:"create_revision,omitempty"`
 	// The number of writes since the key was created, starting at 1.
-	Version       uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Version uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
+	// The revision at which a restored value was first written; otherwise 0.
+	SourceRevision int64 `protobuf:"varint,8,opt,name=source_revision,json=sourceRevision,proto3" json:"source_revision,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Row) Reset() {
@@ -313,6 +321,13 @@ func (x *Row) GetCreateRevision() int64 {
 func (x *Row) GetVersion() uint64 {
 	if x != nil {
 		return x.Version
+	}
+	return 0
+}
+
+func (x *Row) GetSourceRevision() int64 {
+	if x != nil {
+		return x.SourceRevision
 	}
 	return 0
 }
@@ -2318,13 +2333,14 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.cutline.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x03R\brevision\"\x8c\x01\n" +
+	"\brevision\x18\x04 \x01(\x03R\brevision\"\xb5\x01\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x03R\brevision\x12'\n" +
 	"\x0fcreate_revision\x18\x04 \x01(\x03R\x0ecreateRevision\x12\x18\n" +
-	"\aversion\x18\x05 \x01(\x04R\aversion\"J\n" +
+	"\aversion\x18\x05 \x01(\x04R\aversion\x12'\n" +
+	"\x0fsource_revision\x18\b \x01(\x03R\x0esourceRevision\"J\n" +
 	"\bKeyRange\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -2491,7 +2507,7 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\x12ERROR_CODE_EXPIRED\x10\b\x12\x17\n" +
 	"\x13ERROR_CODE_INTERNAL\x10\t\x12\x1e\n" +
 	"\x1aERROR_CODE_UNAUTHENTICATED\x10\x14\x12 \n" +
-	"\x1cERROR_CODE_PERMISSION_DENIED\x10\x15*\xcd\x01\n" +
+	"\x1cERROR_CODE_PERMISSION_DENIED\x10\x15*\xec\x01\n" +
 	"\rOperationType\x12\x1e\n" +
 	"\x1aOPERATION_TYPE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_TYPE_GET\x10\x01\x12\x17\n" +
@@ -2499,7 +2515,8 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\x12OPERATION_TYPE_PUT\x10\x03\x12\x19\n" +
 	"\x15OPERATION_TYPE_DELETE\x10\x04\x12\x1c\n" +
 	"\x18OPERATION_TYPE_INCREMENT\x10\x05\x12\x1a\n" +
-	"\x16OPERATION_TYPE_ADVANCE\x10\x062\xfe\x06\n" +
+	"\x16OPERATION_TYPE_ADVANCE\x10\x06\x12\x1d\n" +
+	"\x19OPERATION_TYPE_WRITE_ROWS\x10\x142\xfe\x06\n" +
 	"\x05Store\x126\n" +
 	"\x03Get\x12\x16.cutline.v1.GetRequest\x1a\x17.cutline.v1.GetResponse\x128\n" +
 	"\x03Put\x12\x16.cutline.v1.PutRequest\x1a\x19.cutline.v1.WriteResponse\x12>\n" +

@@ -48,6 +48,7 @@ func (m *Row) CloneVT() *Row {
 	r.Revision = m.Revision
 	r.CreateRevision = m.CreateRevision
 	r.Version = m.Version
+	r.SourceRevision = m.SourceRevision
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -947,6 +948,11 @@ func (m *Row) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SourceRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceRevision))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Version != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Version))
@@ -2772,6 +2778,9 @@ func (m *Row) SizeVT() (n int) {
 	if m.Version != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Version))
 	}
+	if m.SourceRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SourceRevision))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3775,6 +3784,25 @@ func (m *Row) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Version |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceRevision", wireType)
+			}
+			m.SourceRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceRevision |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -8298,6 +8326,25 @@ func (m *Row) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Version |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceRevision", wireType)
+			}
+			m.SourceRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceRevision |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

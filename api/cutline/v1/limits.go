@@ -73,6 +73,8 @@ func (o *Operation) Validate() *Error {
 			return err
 		}
 		return o.validateWrite()
+	case OperationType_OPERATION_TYPE_WRITE_ROWS:
+		return o.validateRowWrite()
 	default:
 		return newInvalid("operation type %d is not supported", o.GetType())
 	}
@@ -80,7 +82,7 @@ func (o *Operation) Validate() *Error {
 
 func (o *Operation) validateWrite() *Error {
 	switch {
-	case len(o.Value) > MaxValueBytes:
+	case len(o.Value) > MaxValueBytes && o.Type != OperationType_OPERATION_TYPE_WRITE_ROWS:
 		return newInvalid("value has %d bytes; the limit is %d", len(o.Value), MaxValueBytes)
 	case o.GetIfRevision() < 0:
 		return newInvalid("if_revision is %d; it must not be negative", o.GetIfRevision())

@@ -158,6 +158,8 @@ func decodeRow(row *Row, message []byte) error {
 			row.CreateRevision = int64(reader.integer)
 		case 5<<3 | varintField:
 			row.Version = reader.integer
+		case sourceRevisionTag:
+			row.SourceRevision = int64(reader.integer)
 		}
 	}
 	return reader.err
@@ -323,5 +325,5 @@ func (r *Row) Clone() *Row {
 	if r == nil {
 		return nil
 	}
-	return &Row{Key: bytes.Clone(r.Key), Value: bytes.Clone(r.Value), Revision: r.Revision, CreateRevision: r.CreateRevision, Version: r.Version}
+	return &Row{Key: bytes.Clone(r.Key), Value: bytes.Clone(r.Value), Revision: r.Revision, CreateRevision: r.CreateRevision, Version: r.Version, SourceRevision: r.SourceRevision}
 }

@@ -1,0 +1,108 @@
+package cutlinev1
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"google.golang.org/protobuf/encoding/protowire"
+)
+
+// The limits of an encoded RowBatch, which has space for one row of the largest size.
+const (
+	MaxRowBatchRows  = 4096
+	MaxRowBatchBytes = MaxValueBytes + 2*MaxKeyBytes
+)
+
+const sourceRevisionTag = 8<<3 | varintField
+
+// AppendBatchRow appends a row to buffer, an encoded RowBatch.
+func AppendBatchRow(buffer, key, value []byte, sourceRevision int64) []byte {
+	size := 1 + protowire.SizeBytes(len(key)) + 1 + protowire.SizeBytes(len(value))
+	if sourceRevision != 0 {
+		size += 1 + protowire.SizeVarint(uint64(sourceRevision))
+	}
+	buffer = binary.AppendUvarint(append(buffer, byte(elementTag)), uint64(size))
+	buffer = protowire.AppendBytes(append(buffer, byte(1<<3|bytesField)), key)
+	buffer = protowire.AppendBytes(append(buffer, byte(2<<3|bytesField)), value)
+	if sourceRevision != 0 {
+		buffer = binary.AppendUvarint(append(buffer, byte(sourceRevisionTag)), uint64(sourceRevision))
+	}
+	return buffer
+}
+
+// RowReader iterates over the rows of an encoded RowBatch without allocating.
+type RowReader struct {
+	// Row is the current row. It references the batch.
+	Row    Row
+	fields fieldReader
+}
+
+// NewRowReader returns a reader that is positioned before the first row of batch.
+func NewRowReader(batch []byte) *RowReader { return &RowReader{fields: fieldReader{data: batch}} }
+
+// ReadRow advances to the next row. It returns false at the end and after an error.
+func (r *RowReader) ReadRow() bool {
+	for r.fields.err == nil && r.fields.readField() {
+		if r.fields.tag == elementTag {
+			r.Row = Row{}
+			r.fields.err = decodeRow(&r.Row, r.fields.content)
+			return r.fields.err == nil
+		}
+	}
+	return false
+}
+
+// GetRemainder returns the encoded rows that follow the current one.
+func (r *RowReader) GetRemainder() []byte { return r.fields.data }
+
+// Err returns an error if the batch is malformed.
+func (r *RowReader) Err() error { return r.fields.err }
+
+// ValidateRow returns an error if a row with key and value cannot be stored.
+func ValidateRow(key, value []byte) *Error {
+	if len(value) > MaxValueBytes {
+		return newInvalid("value has %d bytes; the limit is %d", len(value), MaxValueBytes)
+	}
+	return ValidateKey(key)
+}
+
+// ValidateRowBatch checks the fields of a write of rows: batch is an encoded RowBatch
+// that starts with firstKey, and no source revision exceeds afterRevision.
+func ValidateRowBatch(firstKey, batch []byte, afterRevision int64) *Error {
+	if len(batch) > MaxRowBatchBytes {
+		return newInvalid("row batch has %d bytes; the limit is %d", len(batch), MaxRowBatchBytes)
+	}
+	reader, rowCount := NewRowReader(batch), 0
+	var previousKey []byte
+	for ; reader.ReadRow(); rowCount++ {
+		row := &reader.Row
+		switch err := ValidateRow(row.Key, row.Value); {
+		case err != nil:
+			return newInvalid("row %d: %s", rowCount, err.Message)
+		case rowCount == 0 && !bytes.Equal(row.Key, firstKey):
+			return newInvalid("row 0 has key %q; expected the key of the operation, %q", row.Key, firstKey)
+		case bytes.Compare(row.Key, previousKey) <= 0:
+			return newInvalid("row %d has key %q, which is not above the previous key %q", rowCount, row.Key, previousKey)
+		case row.SourceRevision < 0 || row.SourceRevision > max(afterRevision, 0):
+			return newInvalid("row %d has source_revision %d; it must be 0 to after_revision %d", rowCount, row.SourceRevision, afterRevision)
+		}
+		previousKey = row.Key
+	}
+	if err := reader.Err(); err != nil {
+		return newInvalid("row %d: %v", rowCount, err)
+	}
+	if rowCount == 0 || rowCount > MaxRowBatchRows {
+		return newInvalid("row batch has %d rows; it must have 1 to %d", rowCount, MaxRowBatchRows)
+	}
+	return nil
+}
+
+func (o *Operation) validateRowWrite() *Error {
+	if o.GetIfRevision() != 0 {
+		return newInvalid("if_revision is %d; a write of rows accepts only 0, which skips existing keys", o.GetIfRevision())
+	}
+	if err := o.validateWrite(); err != nil {
+		return err
+	}
+	return ValidateRowBatch(o.Key, o.Value, o.AfterRevision)
+}
