@@ -8,7 +8,7 @@
 //   - A closed Store deletes nothing.
 //
 // Store and Version are safe for concurrent use; FileWriter, FileReader and Import
-// are not. Only Store.Acquire and Store.Close never wait for I/O.
+// are not. Only Store.Acquire, Store.Close and Version.Branch never wait for I/O.
 package checkpoint
 
 import (
@@ -38,6 +38,7 @@ type Store struct {
 	fs       vfs.FS
 	path     string
 	isClosed atomic.Bool
+	branchState
 
 	// updateMutex serializes Update, and guards uncertainFiles.
 	updateMutex sync.Mutex
@@ -157,6 +158,9 @@ func (s *Store) Update(change func(*Manifest)) error {
 	defer s.updateMutex.Unlock()
 	if s.isClosed.Load() {
 		return ErrClosed
+	}
+	if err := s.linkOrigin(); err != nil {
+		return err
 	}
 	previous := s.current // Only Update changes it.
 	manifest := previous.Manifest.clone()

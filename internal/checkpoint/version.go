@@ -103,15 +103,19 @@ func (v *Version) OpenFile(number uint64) (*FileReader, error) {
 	if index < 0 {
 		return nil, fmt.Errorf("checkpoint %s at index %d has no file %d", v.store.path, v.Manifest.Index, number)
 	}
-	path := v.store.getFilePath(number)
-	handle, err := v.store.fs.Open(path)
+	reader := &FileReader{file: v.Manifest.Files[index]}
+	err := v.store.useFile(number, func(path string) (err error) {
+		reader.path = path
+		reader.handle, err = v.store.fs.Open(path)
+		return err
+	})
 	if err != nil {
 		if v.store.isClosed.Load() {
 			return nil, fmt.Errorf("%w: %w", ErrClosed, err)
 		}
 		return nil, classifyMissing(err)
 	}
-	return &FileReader{handle: handle, file: v.Manifest.Files[index], path: path}, nil
+	return reader, nil
 }
 
 // ReadAt fills buffer from offset. A truncated file wraps codec.ErrCorrupt.

@@ -41,6 +41,9 @@ func (s *Store) CreateFile() (*FileWriter, error) {
 	if s.isClosed.Load() {
 		return nil, ErrClosed
 	}
+	if err := s.linkOrigin(); err != nil {
+		return nil, err
+	}
 	s.mutex.Lock()
 	number := s.nextNumber
 	s.nextNumber++

@@ -6,12 +6,14 @@ import (
 	"slices"
 
 	"github.com/muralto/cutline/internal/checkpoint"
+	"github.com/muralto/cutline/internal/keyspace"
 )
 
 // Flush is a capture of the unflushed versions. It needs no release if it never runs.
 type Flush struct {
 	history  *History
 	revision int64
+	keys     keyspace.Range
 }
 
 // StartFlush captures everything that was appended, and declares the history
@@ -23,7 +25,7 @@ func (h *History) StartFlush(revision int64) *Flush {
 	}
 	h.sealedRevision = revision
 	h.sealActiveSegment()
-	return &Flush{history: h, revision: revision}
+	return &Flush{history: h, revision: revision, keys: h.ownedKeys}
 }
 
 func (h *History) sealActiveSegment() {
@@ -70,7 +72,7 @@ func (f *Flush) Run(metadata checkpoint.Metadata, state io.WriterTo) error {
 	if segments := selectSegmentsAfter(captured, previous.headRevision); len(segments) > 0 {
 		next.headRevision = segments[len(segments)-1].lastRevision
 		delta := description{afterRevision: previous.headRevision, revision: next.headRevision}
-		file, err := h.writeFile(delta, listSegmentSources(segments))
+		file, err := h.writeFile(delta, f.keys, listSegmentSources(segments))
 		if err != nil {
 			h.config.Store.DiscardFiles(files)
 			return fmt.Errorf("flush through revision %d: %w", f.revision, err)
@@ -85,6 +87,7 @@ func (f *Flush) Run(metadata checkpoint.Metadata, state io.WriterTo) error {
 	if err != nil {
 		return fmt.Errorf("flush through revision %d: %w", f.revision, err)
 	}
+	h.storedKeys.Store(&f.keys)
 	h.dropSegments(next.headRevision)
 	return nil
 }

@@ -62,6 +62,8 @@ type History struct {
 
 	// These fields belong to the event loop.
 	active segment
+	// ownedKeys is Config.Range, less what Split has given away.
+	ownedKeys keyspace.Range
 	// lastRevision is that of the last Append; sealedRevision that of the last StartFlush.
 	lastRevision, sealedRevision int64
 
@@ -76,6 +78,7 @@ type History struct {
 	// layoutMutex orders the stores to layout.
 	layoutMutex sync.Mutex
 	layout      atomic.Pointer[layout]
+	storedKeys  atomic.Pointer[keyspace.Range]
 	// hasFailedUpdate is set while the store keeps files of a failed update.
 	hasFailedUpdate atomic.Bool
 }
@@ -104,6 +107,7 @@ func Open(config Config) (*History, error) {
 		config: config, lastRevision: files.flushedRevision, sealedRevision: files.flushedRevision,
 	}
 	history.layout.Store(files)
+	history.SetRange(config.Range)
 	return history, nil
 }
 

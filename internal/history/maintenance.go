@@ -45,7 +45,7 @@ func (h *History) runNextJob(floor int64, pinned []int64) (hasRun bool, err erro
 	}
 	var added []checkpoint.File
 	if len(next.inputs) > 0 {
-		file, err := h.writeFile(next.output, listFileSources(version, next.inputs))
+		file, err := h.writeFile(next.output, h.GetStoredRange(), listFileSources(version, next.inputs))
 		if err != nil {
 			return false, err
 		}

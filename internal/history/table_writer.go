@@ -10,11 +10,12 @@ import (
 
 	"github.com/muralto/cutline/internal/checkpoint"
 	"github.com/muralto/cutline/internal/codec"
+	"github.com/muralto/cutline/internal/keyspace"
 	"github.com/muralto/cutline/internal/record"
 )
 
-// writeFile merges sources into a durable base or delta, and closes them.
-func (h *History) writeFile(content description, sources []source) (checkpoint.File, error) {
+// writeFile merges the versions of keys in sources into a durable base or delta, and closes them.
+func (h *History) writeFile(content description, keys keyspace.Range, sources []source) (checkpoint.File, error) {
 	file, err := h.config.Store.CreateFile()
 	if err != nil {
 		closeSources(sources)
@@ -24,7 +25,7 @@ func (h *History) writeFile(content description, sources []source) (checkpoint.F
 	writer := tableWriterPool.Get().(*tableWriter)
 	defer tableWriterPool.Put(writer)
 	writer.block, writer.blockEntries, writer.keyHashes = writer.block[:0], writer.blockEntries[:0], writer.keyHashes[:0]
-	selected := selection{keys: h.config.Range, position: content.revision, isNewestOnly: content.isBase}
+	selected := selection{keys: keys, position: content.revision, isNewestOnly: content.isBase}
 	err = mergeSources(sources, selected, func(current *entry) (bool, error) {
 		if content.isBase && record.IsTombstone(current.body) {
 			return true, nil

@@ -1,0 +1,46 @@
+package history
+
+import (
+	"slices"
+
+	"github.com/muralto/cutline/internal/checkpoint"
+	"github.com/muralto/cutline/internal/keyspace"
+)
+
+// After a split both cells keep the same files and segments. Each reads only its own keys
+// from them, and omits the others from the files that it writes.
+
+// GetStoredRange returns the keys that the last flush covers. After Split it is wider than
+// the cell until the next flush, because a restart returns to the cell before the split.
+// Maintenance must retain the history of all of it.
+func (h *History) GetStoredRange() keyspace.Range { return *h.storedKeys.Load() }
+
+// SetRange replaces Config.Range with the keys of the caller's stored state. It must
+// precede LoadLatest and all calls from the event loop.
+func (h *History) SetRange(keys keyspace.Range) {
+	h.config.Range, h.ownedKeys = keys, keys
+	h.storedKeys.Store(&keys)
+}
+
+// Split gives the keys from key on to a new History, whose store is a branch at path. It
+// belongs to the event loop, and does no I/O. The caller must not flush h before the result
+// is flushed: the versions of those keys may exist nowhere else.
+func (h *History) Split(key []byte, path string) (*History, *checkpoint.Store, error) {
+	h.sealActiveSegment()
+	view := h.NewView()
+	files, err := decodeLayout(view.version.Manifest, view.layout)
+	if err != nil {
+		view.Release()
+		return nil, nil, err
+	}
+	config := h.config
+	config.Store, config.Range = view.version.Branch(path), keyspace.Range{Start: key, End: h.ownedKeys.End}
+	child := &History{config: config, lastRevision: h.lastRevision, sealedRevision: h.sealedRevision, sealed: slices.Clip(view.segments)}
+	for _, shared := range child.sealed {
+		child.sealedBytes.Add(int64(shared.size))
+	}
+	child.layout.Store(files)
+	child.SetRange(config.Range)
+	h.ownedKeys.End = key
+	return child, config.Store, nil
+}
