@@ -176,6 +176,58 @@ func (OperationType) EnumDescriptor() ([]byte, []int) {
 	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{1}
 }
 
+type PinPeriod int32
+
+const (
+	PinPeriod_PIN_PERIOD_UNSPECIFIED PinPeriod = 0
+	PinPeriod_PIN_PERIOD_HOURLY      PinPeriod = 1
+	PinPeriod_PIN_PERIOD_DAILY       PinPeriod = 2
+	PinPeriod_PIN_PERIOD_MONTHLY     PinPeriod = 3
+)
+
+// Enum value maps for PinPeriod.
+var (
+	PinPeriod_name = map[int32]string{
+		0: "PIN_PERIOD_UNSPECIFIED",
+		1: "PIN_PERIOD_HOURLY",
+		2: "PIN_PERIOD_DAILY",
+		3: "PIN_PERIOD_MONTHLY",
+	}
+	PinPeriod_value = map[string]int32{
+		"PIN_PERIOD_UNSPECIFIED": 0,
+		"PIN_PERIOD_HOURLY":      1,
+		"PIN_PERIOD_DAILY":       2,
+		"PIN_PERIOD_MONTHLY":     3,
+	}
+)
+
+func (x PinPeriod) Enum() *PinPeriod {
+	p := new(PinPeriod)
+	*p = x
+	return p
+}
+
+func (x PinPeriod) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (PinPeriod) Descriptor() protoreflect.EnumDescriptor {
+	return file_cutline_v1_cutline_proto_enumTypes[2].Descriptor()
+}
+
+func (PinPeriod) Type() protoreflect.EnumType {
+	return &file_cutline_v1_cutline_proto_enumTypes[2]
+}
+
+func (x PinPeriod) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use PinPeriod.Descriptor instead.
+func (PinPeriod) EnumDescriptor() ([]byte, []int) {
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{2}
+}
+
 type Error struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	Code         ErrorCode              `protobuf:"varint,1,opt,name=code,proto3,enum=cutline.v1.ErrorCode" json:"code,omitempty"`
@@ -2034,10 +2086,17 @@ func (x *WatchCutsRequest) GetRanges() *KeyRange {
 type CreatePinRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 1 to 256 bytes.
-	Name     string    `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Name string `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// A time may be in the future.
 	Snapshot *Snapshot `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
-	// 0 keeps the pin until it is deleted.
-	TtlMs         uint64 `protobuf:"varint,3,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	// Counts from now, or from the pinned time if that is later. 0 keeps the pin
+	// until it is deleted.
+	TtlMs uint64 `protobuf:"varint,3,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	// The keys to keep; all if absent.
+	Range *KeyRange `protobuf:"bytes,4,opt,name=range,proto3" json:"range,omitempty"`
+	// A temporary pin serves one running read. It needs a TTL of at most 10
+	// minutes, can be renewed, and does not count against the limit of other pins.
+	Temporary     bool `protobuf:"varint,5,opt,name=temporary,proto3" json:"temporary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2093,6 +2152,20 @@ func (x *CreatePinRequest) GetTtlMs() uint64 {
 	return 0
 }
 
+func (x *CreatePinRequest) GetRange() *KeyRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *CreatePinRequest) GetTemporary() bool {
+	if x != nil {
+		return x.Temporary
+	}
+	return false
+}
+
 type Pin struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2100,7 +2173,15 @@ type Pin struct {
 	Snapshot  *Snapshot `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
 	CreatedAt int64     `protobuf:"varint,3,opt,name=created_at,json=createdAt,proto3" json:"created_at,omitempty"`
 	// 0 if the pin does not expire.
-	ExpiresAt     int64 `protobuf:"varint,4,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	ExpiresAt int64 `protobuf:"varint,4,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	// The pinned keys, as start and end.
+	Range     *KeyRange `protobuf:"bytes,5,opt,name=range,proto3" json:"range,omitempty"`
+	Temporary bool      `protobuf:"varint,6,opt,name=temporary,proto3" json:"temporary,omitempty"`
+	// The name of the schedule that created the pin, if any.
+	Schedule string `protobuf:"bytes,7,opt,name=schedule,proto3" json:"schedule,omitempty"`
+	// The size, on all replicas, of the files that the pin needs and the retention
+	// windows do not. A file that several pins need counts for each.
+	DiskBytes     uint64 `protobuf:"varint,8,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2163,8 +2244,38 @@ func (x *Pin) GetExpiresAt() int64 {
 	return 0
 }
 
+func (x *Pin) GetRange() *KeyRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *Pin) GetTemporary() bool {
+	if x != nil {
+		return x.Temporary
+	}
+	return false
+}
+
+func (x *Pin) GetSchedule() string {
+	if x != nil {
+		return x.Schedule
+	}
+	return ""
+}
+
+func (x *Pin) GetDiskBytes() uint64 {
+	if x != nil {
+		return x.DiskBytes
+	}
+	return 0
+}
+
 type ListPinsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Asks every node for Pin.disk_bytes, which is otherwise 0.
+	WithDiskBytes bool `protobuf:"varint,1,opt,name=with_disk_bytes,json=withDiskBytes,proto3" json:"with_disk_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2199,11 +2310,20 @@ func (*ListPinsRequest) Descriptor() ([]byte, []int) {
 	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{28}
 }
 
+func (x *ListPinsRequest) GetWithDiskBytes() bool {
+	if x != nil {
+		return x.WithDiskBytes
+	}
+	return false
+}
+
 type ListPinsResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Pins          []*Pin                 `protobuf:"bytes,1,rep,name=pins,proto3" json:"pins,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Pins  []*Pin                 `protobuf:"bytes,1,rep,name=pins,proto3" json:"pins,omitempty"`
+	// The nodes that did not answer, and so are missing from disk_bytes.
+	UnreachableNodes []string `protobuf:"bytes,2,rep,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListPinsResponse) Reset() {
@@ -2243,6 +2363,228 @@ func (x *ListPinsResponse) GetPins() []*Pin {
 	return nil
 }
 
+func (x *ListPinsResponse) GetUnreachableNodes() []string {
+	if x != nil {
+		return x.UnreachableNodes
+	}
+	return nil
+}
+
+type RenewPinRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RenewPinRequest) Reset() {
+	*x = RenewPinRequest{}
+	mi := &file_cutline_v1_cutline_proto_msgTypes[30]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RenewPinRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RenewPinRequest) ProtoMessage() {}
+
+func (x *RenewPinRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_cutline_proto_msgTypes[30]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RenewPinRequest.ProtoReflect.Descriptor instead.
+func (*RenewPinRequest) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{30}
+}
+
+func (x *RenewPinRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+// PinSchedule creates a pin as of the start of each period. The pin is named
+// NAME@TIME, with the RFC 3339 time in the schedule's time zone.
+type PinSchedule struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// 1 to 200 bytes.
+	Name   string    `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Period PinPeriod `protobuf:"varint,2,opt,name=period,proto3,enum=cutline.v1.PinPeriod" json:"period,omitempty"`
+	// How long each pin lasts after its time. It must be positive.
+	TtlMs uint64 `protobuf:"varint,3,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	// The keys to keep; all if absent.
+	Range *KeyRange `protobuf:"bytes,4,opt,name=range,proto3" json:"range,omitempty"`
+	// An IANA name such as Europe/Berlin; empty means UTC.
+	TimeZone string `protobuf:"bytes,5,opt,name=time_zone,json=timeZone,proto3" json:"time_zone,omitempty"`
+	// In responses: the time of the next pin.
+	NextTime      int64 `protobuf:"varint,6,opt,name=next_time,json=nextTime,proto3" json:"next_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PinSchedule) Reset() {
+	*x = PinSchedule{}
+	mi := &file_cutline_v1_cutline_proto_msgTypes[31]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PinSchedule) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PinSchedule) ProtoMessage() {}
+
+func (x *PinSchedule) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_cutline_proto_msgTypes[31]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PinSchedule.ProtoReflect.Descriptor instead.
+func (*PinSchedule) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{31}
+}
+
+func (x *PinSchedule) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PinSchedule) GetPeriod() PinPeriod {
+	if x != nil {
+		return x.Period
+	}
+	return PinPeriod_PIN_PERIOD_UNSPECIFIED
+}
+
+func (x *PinSchedule) GetTtlMs() uint64 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
+func (x *PinSchedule) GetRange() *KeyRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *PinSchedule) GetTimeZone() string {
+	if x != nil {
+		return x.TimeZone
+	}
+	return ""
+}
+
+func (x *PinSchedule) GetNextTime() int64 {
+	if x != nil {
+		return x.NextTime
+	}
+	return 0
+}
+
+type ListPinSchedulesRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPinSchedulesRequest) Reset() {
+	*x = ListPinSchedulesRequest{}
+	mi := &file_cutline_v1_cutline_proto_msgTypes[32]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPinSchedulesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPinSchedulesRequest) ProtoMessage() {}
+
+func (x *ListPinSchedulesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_cutline_proto_msgTypes[32]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPinSchedulesRequest.ProtoReflect.Descriptor instead.
+func (*ListPinSchedulesRequest) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{32}
+}
+
+type ListPinSchedulesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Schedules     []*PinSchedule         `protobuf:"bytes,1,rep,name=schedules,proto3" json:"schedules,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListPinSchedulesResponse) Reset() {
+	*x = ListPinSchedulesResponse{}
+	mi := &file_cutline_v1_cutline_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListPinSchedulesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListPinSchedulesResponse) ProtoMessage() {}
+
+func (x *ListPinSchedulesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_cutline_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListPinSchedulesResponse.ProtoReflect.Descriptor instead.
+func (*ListPinSchedulesResponse) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *ListPinSchedulesResponse) GetSchedules() []*PinSchedule {
+	if x != nil {
+		return x.Schedules
+	}
+	return nil
+}
+
 type DeletePinRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -2252,7 +2594,7 @@ type DeletePinRequest struct {
 
 func (x *DeletePinRequest) Reset() {
 	*x = DeletePinRequest{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[30]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2264,7 +2606,7 @@ func (x *DeletePinRequest) String() string {
 func (*DeletePinRequest) ProtoMessage() {}
 
 func (x *DeletePinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[30]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2277,7 +2619,7 @@ func (x *DeletePinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePinRequest.ProtoReflect.Descriptor instead.
 func (*DeletePinRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{30}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *DeletePinRequest) GetName() string {
@@ -2295,7 +2637,7 @@ type DeletePinResponse struct {
 
 func (x *DeletePinResponse) Reset() {
 	*x = DeletePinResponse{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[31]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2307,7 +2649,7 @@ func (x *DeletePinResponse) String() string {
 func (*DeletePinResponse) ProtoMessage() {}
 
 func (x *DeletePinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[31]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2320,7 +2662,7 @@ func (x *DeletePinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePinResponse.ProtoReflect.Descriptor instead.
 func (*DeletePinResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{31}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{35}
 }
 
 var File_cutline_v1_cutline_proto protoreflect.FileDescriptor
@@ -2477,21 +2819,42 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\x06ranges\x18\x05 \x03(\v2\x19.cutline.v1.RangePositionR\x06ranges\"T\n" +
 	"\x10WatchCutsRequest\x12\x12\n" +
 	"\x04from\x18\x01 \x01(\x04R\x04from\x12,\n" +
-	"\x06ranges\x18\x02 \x01(\v2\x14.cutline.v1.KeyRangeR\x06ranges\"o\n" +
+	"\x06ranges\x18\x02 \x01(\v2\x14.cutline.v1.KeyRangeR\x06ranges\"\xb9\x01\n" +
 	"\x10CreatePinRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x14.cutline.v1.SnapshotR\bsnapshot\x12\x15\n" +
-	"\x06ttl_ms\x18\x03 \x01(\x04R\x05ttlMs\"\x89\x01\n" +
+	"\x06ttl_ms\x18\x03 \x01(\x04R\x05ttlMs\x12*\n" +
+	"\x05range\x18\x04 \x01(\v2\x14.cutline.v1.KeyRangeR\x05range\x12\x1c\n" +
+	"\ttemporary\x18\x05 \x01(\bR\ttemporary\"\x8e\x02\n" +
 	"\x03Pin\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x120\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x14.cutline.v1.SnapshotR\bsnapshot\x12\x1d\n" +
 	"\n" +
 	"created_at\x18\x03 \x01(\x03R\tcreatedAt\x12\x1d\n" +
 	"\n" +
-	"expires_at\x18\x04 \x01(\x03R\texpiresAt\"\x11\n" +
-	"\x0fListPinsRequest\"7\n" +
+	"expires_at\x18\x04 \x01(\x03R\texpiresAt\x12*\n" +
+	"\x05range\x18\x05 \x01(\v2\x14.cutline.v1.KeyRangeR\x05range\x12\x1c\n" +
+	"\ttemporary\x18\x06 \x01(\bR\ttemporary\x12\x1a\n" +
+	"\bschedule\x18\a \x01(\tR\bschedule\x12\x1d\n" +
+	"\n" +
+	"disk_bytes\x18\b \x01(\x04R\tdiskBytes\"9\n" +
+	"\x0fListPinsRequest\x12&\n" +
+	"\x0fwith_disk_bytes\x18\x01 \x01(\bR\rwithDiskBytes\"d\n" +
 	"\x10ListPinsResponse\x12#\n" +
-	"\x04pins\x18\x01 \x03(\v2\x0f.cutline.v1.PinR\x04pins\"&\n" +
+	"\x04pins\x18\x01 \x03(\v2\x0f.cutline.v1.PinR\x04pins\x12+\n" +
+	"\x11unreachable_nodes\x18\x02 \x03(\tR\x10unreachableNodes\"%\n" +
+	"\x0fRenewPinRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\"\xcd\x01\n" +
+	"\vPinSchedule\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12-\n" +
+	"\x06period\x18\x02 \x01(\x0e2\x15.cutline.v1.PinPeriodR\x06period\x12\x15\n" +
+	"\x06ttl_ms\x18\x03 \x01(\x04R\x05ttlMs\x12*\n" +
+	"\x05range\x18\x04 \x01(\v2\x14.cutline.v1.KeyRangeR\x05range\x12\x1b\n" +
+	"\ttime_zone\x18\x05 \x01(\tR\btimeZone\x12\x1b\n" +
+	"\tnext_time\x18\x06 \x01(\x03R\bnextTime\"\x19\n" +
+	"\x17ListPinSchedulesRequest\"Q\n" +
+	"\x18ListPinSchedulesResponse\x125\n" +
+	"\tschedules\x18\x01 \x03(\v2\x17.cutline.v1.PinScheduleR\tschedules\"&\n" +
 	"\x10DeletePinRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x13\n" +
 	"\x11DeletePinResponse*\xdd\x02\n" +
@@ -2516,7 +2879,12 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\x15OPERATION_TYPE_DELETE\x10\x04\x12\x1c\n" +
 	"\x18OPERATION_TYPE_INCREMENT\x10\x05\x12\x1a\n" +
 	"\x16OPERATION_TYPE_ADVANCE\x10\x06\x12\x1d\n" +
-	"\x19OPERATION_TYPE_WRITE_ROWS\x10\x142\xfe\x06\n" +
+	"\x19OPERATION_TYPE_WRITE_ROWS\x10\x14*l\n" +
+	"\tPinPeriod\x12\x1a\n" +
+	"\x16PIN_PERIOD_UNSPECIFIED\x10\x00\x12\x15\n" +
+	"\x11PIN_PERIOD_HOURLY\x10\x01\x12\x14\n" +
+	"\x10PIN_PERIOD_DAILY\x10\x02\x12\x16\n" +
+	"\x12PIN_PERIOD_MONTHLY\x10\x032\xb0\t\n" +
 	"\x05Store\x126\n" +
 	"\x03Get\x12\x16.cutline.v1.GetRequest\x1a\x17.cutline.v1.GetResponse\x128\n" +
 	"\x03Put\x12\x16.cutline.v1.PutRequest\x1a\x19.cutline.v1.WriteResponse\x12>\n" +
@@ -2531,7 +2899,11 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\tWatchCuts\x12\x1c.cutline.v1.WatchCutsRequest\x1a\x0f.cutline.v1.Cut0\x01\x12:\n" +
 	"\tCreatePin\x12\x1c.cutline.v1.CreatePinRequest\x1a\x0f.cutline.v1.Pin\x12E\n" +
 	"\bListPins\x12\x1b.cutline.v1.ListPinsRequest\x1a\x1c.cutline.v1.ListPinsResponse\x12H\n" +
-	"\tDeletePin\x12\x1c.cutline.v1.DeletePinRequest\x1a\x1d.cutline.v1.DeletePinResponseB5Z3github.com/muralto/cutline/api/cutline/v1;cutlinev1b\x06proto3"
+	"\tDeletePin\x12\x1c.cutline.v1.DeletePinRequest\x1a\x1d.cutline.v1.DeletePinResponse\x128\n" +
+	"\bRenewPin\x12\x1b.cutline.v1.RenewPinRequest\x1a\x0f.cutline.v1.Pin\x12E\n" +
+	"\x11CreatePinSchedule\x12\x17.cutline.v1.PinSchedule\x1a\x17.cutline.v1.PinSchedule\x12]\n" +
+	"\x10ListPinSchedules\x12#.cutline.v1.ListPinSchedulesRequest\x1a$.cutline.v1.ListPinSchedulesResponse\x12P\n" +
+	"\x11DeletePinSchedule\x12\x1c.cutline.v1.DeletePinRequest\x1a\x1d.cutline.v1.DeletePinResponseB5Z3github.com/muralto/cutline/api/cutline/v1;cutlinev1b\x06proto3"
 
 var (
 	file_cutline_v1_cutline_proto_rawDescOnce sync.Once
@@ -2545,105 +2917,123 @@ func file_cutline_v1_cutline_proto_rawDescGZIP() []byte {
 	return file_cutline_v1_cutline_proto_rawDescData
 }
 
-var file_cutline_v1_cutline_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_cutline_v1_cutline_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_cutline_v1_cutline_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_cutline_v1_cutline_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_cutline_v1_cutline_proto_goTypes = []any{
-	(ErrorCode)(0),            // 0: cutline.v1.ErrorCode
-	(OperationType)(0),        // 1: cutline.v1.OperationType
-	(*Error)(nil),             // 2: cutline.v1.Error
-	(*Row)(nil),               // 3: cutline.v1.Row
-	(*KeyRange)(nil),          // 4: cutline.v1.KeyRange
-	(*Snapshot)(nil),          // 5: cutline.v1.Snapshot
-	(*WriteOptions)(nil),      // 6: cutline.v1.WriteOptions
-	(*GetRequest)(nil),        // 7: cutline.v1.GetRequest
-	(*GetResponse)(nil),       // 8: cutline.v1.GetResponse
-	(*PutRequest)(nil),        // 9: cutline.v1.PutRequest
-	(*DeleteRequest)(nil),     // 10: cutline.v1.DeleteRequest
-	(*WriteResponse)(nil),     // 11: cutline.v1.WriteResponse
-	(*IncrementRequest)(nil),  // 12: cutline.v1.IncrementRequest
-	(*IncrementResponse)(nil), // 13: cutline.v1.IncrementResponse
-	(*ListRequest)(nil),       // 14: cutline.v1.ListRequest
-	(*ListResponse)(nil),      // 15: cutline.v1.ListResponse
-	(*Operation)(nil),         // 16: cutline.v1.Operation
-	(*Result)(nil),            // 17: cutline.v1.Result
-	(*BatchRequest)(nil),      // 18: cutline.v1.BatchRequest
-	(*BatchResponse)(nil),     // 19: cutline.v1.BatchResponse
-	(*ScanRequest)(nil),       // 20: cutline.v1.ScanRequest
-	(*ScanResponse)(nil),      // 21: cutline.v1.ScanResponse
-	(*DigestResponse)(nil),    // 22: cutline.v1.DigestResponse
-	(*WriteReference)(nil),    // 23: cutline.v1.WriteReference
-	(*GetCutRequest)(nil),     // 24: cutline.v1.GetCutRequest
-	(*RangePosition)(nil),     // 25: cutline.v1.RangePosition
-	(*Cut)(nil),               // 26: cutline.v1.Cut
-	(*WatchCutsRequest)(nil),  // 27: cutline.v1.WatchCutsRequest
-	(*CreatePinRequest)(nil),  // 28: cutline.v1.CreatePinRequest
-	(*Pin)(nil),               // 29: cutline.v1.Pin
-	(*ListPinsRequest)(nil),   // 30: cutline.v1.ListPinsRequest
-	(*ListPinsResponse)(nil),  // 31: cutline.v1.ListPinsResponse
-	(*DeletePinRequest)(nil),  // 32: cutline.v1.DeletePinRequest
-	(*DeletePinResponse)(nil), // 33: cutline.v1.DeletePinResponse
+	(ErrorCode)(0),                   // 0: cutline.v1.ErrorCode
+	(OperationType)(0),               // 1: cutline.v1.OperationType
+	(PinPeriod)(0),                   // 2: cutline.v1.PinPeriod
+	(*Error)(nil),                    // 3: cutline.v1.Error
+	(*Row)(nil),                      // 4: cutline.v1.Row
+	(*KeyRange)(nil),                 // 5: cutline.v1.KeyRange
+	(*Snapshot)(nil),                 // 6: cutline.v1.Snapshot
+	(*WriteOptions)(nil),             // 7: cutline.v1.WriteOptions
+	(*GetRequest)(nil),               // 8: cutline.v1.GetRequest
+	(*GetResponse)(nil),              // 9: cutline.v1.GetResponse
+	(*PutRequest)(nil),               // 10: cutline.v1.PutRequest
+	(*DeleteRequest)(nil),            // 11: cutline.v1.DeleteRequest
+	(*WriteResponse)(nil),            // 12: cutline.v1.WriteResponse
+	(*IncrementRequest)(nil),         // 13: cutline.v1.IncrementRequest
+	(*IncrementResponse)(nil),        // 14: cutline.v1.IncrementResponse
+	(*ListRequest)(nil),              // 15: cutline.v1.ListRequest
+	(*ListResponse)(nil),             // 16: cutline.v1.ListResponse
+	(*Operation)(nil),                // 17: cutline.v1.Operation
+	(*Result)(nil),                   // 18: cutline.v1.Result
+	(*BatchRequest)(nil),             // 19: cutline.v1.BatchRequest
+	(*BatchResponse)(nil),            // 20: cutline.v1.BatchResponse
+	(*ScanRequest)(nil),              // 21: cutline.v1.ScanRequest
+	(*ScanResponse)(nil),             // 22: cutline.v1.ScanResponse
+	(*DigestResponse)(nil),           // 23: cutline.v1.DigestResponse
+	(*WriteReference)(nil),           // 24: cutline.v1.WriteReference
+	(*GetCutRequest)(nil),            // 25: cutline.v1.GetCutRequest
+	(*RangePosition)(nil),            // 26: cutline.v1.RangePosition
+	(*Cut)(nil),                      // 27: cutline.v1.Cut
+	(*WatchCutsRequest)(nil),         // 28: cutline.v1.WatchCutsRequest
+	(*CreatePinRequest)(nil),         // 29: cutline.v1.CreatePinRequest
+	(*Pin)(nil),                      // 30: cutline.v1.Pin
+	(*ListPinsRequest)(nil),          // 31: cutline.v1.ListPinsRequest
+	(*ListPinsResponse)(nil),         // 32: cutline.v1.ListPinsResponse
+	(*RenewPinRequest)(nil),          // 33: cutline.v1.RenewPinRequest
+	(*PinSchedule)(nil),              // 34: cutline.v1.PinSchedule
+	(*ListPinSchedulesRequest)(nil),  // 35: cutline.v1.ListPinSchedulesRequest
+	(*ListPinSchedulesResponse)(nil), // 36: cutline.v1.ListPinSchedulesResponse
+	(*DeletePinRequest)(nil),         // 37: cutline.v1.DeletePinRequest
+	(*DeletePinResponse)(nil),        // 38: cutline.v1.DeletePinResponse
 }
 var file_cutline_v1_cutline_proto_depIdxs = []int32{
 	0,  // 0: cutline.v1.Error.code:type_name -> cutline.v1.ErrorCode
-	5,  // 1: cutline.v1.GetRequest.snapshot:type_name -> cutline.v1.Snapshot
-	3,  // 2: cutline.v1.GetResponse.row:type_name -> cutline.v1.Row
-	6,  // 3: cutline.v1.PutRequest.options:type_name -> cutline.v1.WriteOptions
-	6,  // 4: cutline.v1.DeleteRequest.options:type_name -> cutline.v1.WriteOptions
-	6,  // 5: cutline.v1.IncrementRequest.options:type_name -> cutline.v1.WriteOptions
-	4,  // 6: cutline.v1.ListRequest.range:type_name -> cutline.v1.KeyRange
-	3,  // 7: cutline.v1.ListResponse.rows:type_name -> cutline.v1.Row
+	6,  // 1: cutline.v1.GetRequest.snapshot:type_name -> cutline.v1.Snapshot
+	4,  // 2: cutline.v1.GetResponse.row:type_name -> cutline.v1.Row
+	7,  // 3: cutline.v1.PutRequest.options:type_name -> cutline.v1.WriteOptions
+	7,  // 4: cutline.v1.DeleteRequest.options:type_name -> cutline.v1.WriteOptions
+	7,  // 5: cutline.v1.IncrementRequest.options:type_name -> cutline.v1.WriteOptions
+	5,  // 6: cutline.v1.ListRequest.range:type_name -> cutline.v1.KeyRange
+	4,  // 7: cutline.v1.ListResponse.rows:type_name -> cutline.v1.Row
 	1,  // 8: cutline.v1.Operation.type:type_name -> cutline.v1.OperationType
-	2,  // 9: cutline.v1.Result.error:type_name -> cutline.v1.Error
-	3,  // 10: cutline.v1.Result.row:type_name -> cutline.v1.Row
-	3,  // 11: cutline.v1.Result.rows:type_name -> cutline.v1.Row
-	16, // 12: cutline.v1.BatchRequest.operations:type_name -> cutline.v1.Operation
-	17, // 13: cutline.v1.BatchResponse.results:type_name -> cutline.v1.Result
-	4,  // 14: cutline.v1.ScanRequest.range:type_name -> cutline.v1.KeyRange
-	5,  // 15: cutline.v1.ScanRequest.snapshot:type_name -> cutline.v1.Snapshot
-	3,  // 16: cutline.v1.ScanResponse.rows:type_name -> cutline.v1.Row
-	5,  // 17: cutline.v1.ScanResponse.snapshot:type_name -> cutline.v1.Snapshot
-	5,  // 18: cutline.v1.DigestResponse.snapshot:type_name -> cutline.v1.Snapshot
-	23, // 19: cutline.v1.GetCutRequest.containing:type_name -> cutline.v1.WriteReference
-	4,  // 20: cutline.v1.GetCutRequest.ranges:type_name -> cutline.v1.KeyRange
-	25, // 21: cutline.v1.Cut.lagging:type_name -> cutline.v1.RangePosition
-	25, // 22: cutline.v1.Cut.ranges:type_name -> cutline.v1.RangePosition
-	4,  // 23: cutline.v1.WatchCutsRequest.ranges:type_name -> cutline.v1.KeyRange
-	5,  // 24: cutline.v1.CreatePinRequest.snapshot:type_name -> cutline.v1.Snapshot
-	5,  // 25: cutline.v1.Pin.snapshot:type_name -> cutline.v1.Snapshot
-	29, // 26: cutline.v1.ListPinsResponse.pins:type_name -> cutline.v1.Pin
-	7,  // 27: cutline.v1.Store.Get:input_type -> cutline.v1.GetRequest
-	9,  // 28: cutline.v1.Store.Put:input_type -> cutline.v1.PutRequest
-	10, // 29: cutline.v1.Store.Delete:input_type -> cutline.v1.DeleteRequest
-	12, // 30: cutline.v1.Store.Increment:input_type -> cutline.v1.IncrementRequest
-	14, // 31: cutline.v1.Store.List:input_type -> cutline.v1.ListRequest
-	18, // 32: cutline.v1.Store.Batch:input_type -> cutline.v1.BatchRequest
-	18, // 33: cutline.v1.Store.Stream:input_type -> cutline.v1.BatchRequest
-	20, // 34: cutline.v1.Store.Scan:input_type -> cutline.v1.ScanRequest
-	20, // 35: cutline.v1.Store.Digest:input_type -> cutline.v1.ScanRequest
-	24, // 36: cutline.v1.Store.GetCut:input_type -> cutline.v1.GetCutRequest
-	27, // 37: cutline.v1.Store.WatchCuts:input_type -> cutline.v1.WatchCutsRequest
-	28, // 38: cutline.v1.Store.CreatePin:input_type -> cutline.v1.CreatePinRequest
-	30, // 39: cutline.v1.Store.ListPins:input_type -> cutline.v1.ListPinsRequest
-	32, // 40: cutline.v1.Store.DeletePin:input_type -> cutline.v1.DeletePinRequest
-	8,  // 41: cutline.v1.Store.Get:output_type -> cutline.v1.GetResponse
-	11, // 42: cutline.v1.Store.Put:output_type -> cutline.v1.WriteResponse
-	11, // 43: cutline.v1.Store.Delete:output_type -> cutline.v1.WriteResponse
-	13, // 44: cutline.v1.Store.Increment:output_type -> cutline.v1.IncrementResponse
-	15, // 45: cutline.v1.Store.List:output_type -> cutline.v1.ListResponse
-	19, // 46: cutline.v1.Store.Batch:output_type -> cutline.v1.BatchResponse
-	19, // 47: cutline.v1.Store.Stream:output_type -> cutline.v1.BatchResponse
-	21, // 48: cutline.v1.Store.Scan:output_type -> cutline.v1.ScanResponse
-	22, // 49: cutline.v1.Store.Digest:output_type -> cutline.v1.DigestResponse
-	26, // 50: cutline.v1.Store.GetCut:output_type -> cutline.v1.Cut
-	26, // 51: cutline.v1.Store.WatchCuts:output_type -> cutline.v1.Cut
-	29, // 52: cutline.v1.Store.CreatePin:output_type -> cutline.v1.Pin
-	31, // 53: cutline.v1.Store.ListPins:output_type -> cutline.v1.ListPinsResponse
-	33, // 54: cutline.v1.Store.DeletePin:output_type -> cutline.v1.DeletePinResponse
-	41, // [41:55] is the sub-list for method output_type
-	27, // [27:41] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	3,  // 9: cutline.v1.Result.error:type_name -> cutline.v1.Error
+	4,  // 10: cutline.v1.Result.row:type_name -> cutline.v1.Row
+	4,  // 11: cutline.v1.Result.rows:type_name -> cutline.v1.Row
+	17, // 12: cutline.v1.BatchRequest.operations:type_name -> cutline.v1.Operation
+	18, // 13: cutline.v1.BatchResponse.results:type_name -> cutline.v1.Result
+	5,  // 14: cutline.v1.ScanRequest.range:type_name -> cutline.v1.KeyRange
+	6,  // 15: cutline.v1.ScanRequest.snapshot:type_name -> cutline.v1.Snapshot
+	4,  // 16: cutline.v1.ScanResponse.rows:type_name -> cutline.v1.Row
+	6,  // 17: cutline.v1.ScanResponse.snapshot:type_name -> cutline.v1.Snapshot
+	6,  // 18: cutline.v1.DigestResponse.snapshot:type_name -> cutline.v1.Snapshot
+	24, // 19: cutline.v1.GetCutRequest.containing:type_name -> cutline.v1.WriteReference
+	5,  // 20: cutline.v1.GetCutRequest.ranges:type_name -> cutline.v1.KeyRange
+	26, // 21: cutline.v1.Cut.lagging:type_name -> cutline.v1.RangePosition
+	26, // 22: cutline.v1.Cut.ranges:type_name -> cutline.v1.RangePosition
+	5,  // 23: cutline.v1.WatchCutsRequest.ranges:type_name -> cutline.v1.KeyRange
+	6,  // 24: cutline.v1.CreatePinRequest.snapshot:type_name -> cutline.v1.Snapshot
+	5,  // 25: cutline.v1.CreatePinRequest.range:type_name -> cutline.v1.KeyRange
+	6,  // 26: cutline.v1.Pin.snapshot:type_name -> cutline.v1.Snapshot
+	5,  // 27: cutline.v1.Pin.range:type_name -> cutline.v1.KeyRange
+	30, // 28: cutline.v1.ListPinsResponse.pins:type_name -> cutline.v1.Pin
+	2,  // 29: cutline.v1.PinSchedule.period:type_name -> cutline.v1.PinPeriod
+	5,  // 30: cutline.v1.PinSchedule.range:type_name -> cutline.v1.KeyRange
+	34, // 31: cutline.v1.ListPinSchedulesResponse.schedules:type_name -> cutline.v1.PinSchedule
+	8,  // 32: cutline.v1.Store.Get:input_type -> cutline.v1.GetRequest
+	10, // 33: cutline.v1.Store.Put:input_type -> cutline.v1.PutRequest
+	11, // 34: cutline.v1.Store.Delete:input_type -> cutline.v1.DeleteRequest
+	13, // 35: cutline.v1.Store.Increment:input_type -> cutline.v1.IncrementRequest
+	15, // 36: cutline.v1.Store.List:input_type -> cutline.v1.ListRequest
+	19, // 37: cutline.v1.Store.Batch:input_type -> cutline.v1.BatchRequest
+	19, // 38: cutline.v1.Store.Stream:input_type -> cutline.v1.BatchRequest
+	21, // 39: cutline.v1.Store.Scan:input_type -> cutline.v1.ScanRequest
+	21, // 40: cutline.v1.Store.Digest:input_type -> cutline.v1.ScanRequest
+	25, // 41: cutline.v1.Store.GetCut:input_type -> cutline.v1.GetCutRequest
+	28, // 42: cutline.v1.Store.WatchCuts:input_type -> cutline.v1.WatchCutsRequest
+	29, // 43: cutline.v1.Store.CreatePin:input_type -> cutline.v1.CreatePinRequest
+	31, // 44: cutline.v1.Store.ListPins:input_type -> cutline.v1.ListPinsRequest
+	37, // 45: cutline.v1.Store.DeletePin:input_type -> cutline.v1.DeletePinRequest
+	33, // 46: cutline.v1.Store.RenewPin:input_type -> cutline.v1.RenewPinRequest
+	34, // 47: cutline.v1.Store.CreatePinSchedule:input_type -> cutline.v1.PinSchedule
+	35, // 48: cutline.v1.Store.ListPinSchedules:input_type -> cutline.v1.ListPinSchedulesRequest
+	37, // 49: cutline.v1.Store.DeletePinSchedule:input_type -> cutline.v1.DeletePinRequest
+	9,  // 50: cutline.v1.Store.Get:output_type -> cutline.v1.GetResponse
+	12, // 51: cutline.v1.Store.Put:output_type -> cutline.v1.WriteResponse
+	12, // 52: cutline.v1.Store.Delete:output_type -> cutline.v1.WriteResponse
+	14, // 53: cutline.v1.Store.Increment:output_type -> cutline.v1.IncrementResponse
+	16, // 54: cutline.v1.Store.List:output_type -> cutline.v1.ListResponse
+	20, // 55: cutline.v1.Store.Batch:output_type -> cutline.v1.BatchResponse
+	20, // 56: cutline.v1.Store.Stream:output_type -> cutline.v1.BatchResponse
+	22, // 57: cutline.v1.Store.Scan:output_type -> cutline.v1.ScanResponse
+	23, // 58: cutline.v1.Store.Digest:output_type -> cutline.v1.DigestResponse
+	27, // 59: cutline.v1.Store.GetCut:output_type -> cutline.v1.Cut
+	27, // 60: cutline.v1.Store.WatchCuts:output_type -> cutline.v1.Cut
+	30, // 61: cutline.v1.Store.CreatePin:output_type -> cutline.v1.Pin
+	32, // 62: cutline.v1.Store.ListPins:output_type -> cutline.v1.ListPinsResponse
+	38, // 63: cutline.v1.Store.DeletePin:output_type -> cutline.v1.DeletePinResponse
+	30, // 64: cutline.v1.Store.RenewPin:output_type -> cutline.v1.Pin
+	34, // 65: cutline.v1.Store.CreatePinSchedule:output_type -> cutline.v1.PinSchedule
+	36, // 66: cutline.v1.Store.ListPinSchedules:output_type -> cutline.v1.ListPinSchedulesResponse
+	38, // 67: cutline.v1.Store.DeletePinSchedule:output_type -> cutline.v1.DeletePinResponse
+	50, // [50:68] is the sub-list for method output_type
+	32, // [32:50] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_cutline_v1_cutline_proto_init() }
@@ -2671,8 +3061,8 @@ func file_cutline_v1_cutline_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutline_v1_cutline_proto_rawDesc), len(file_cutline_v1_cutline_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   32,
+			NumEnums:      3,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,20 +19,24 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Store_Get_FullMethodName       = "/cutline.v1.Store/Get"
-	Store_Put_FullMethodName       = "/cutline.v1.Store/Put"
-	Store_Delete_FullMethodName    = "/cutline.v1.Store/Delete"
-	Store_Increment_FullMethodName = "/cutline.v1.Store/Increment"
-	Store_List_FullMethodName      = "/cutline.v1.Store/List"
-	Store_Batch_FullMethodName     = "/cutline.v1.Store/Batch"
-	Store_Stream_FullMethodName    = "/cutline.v1.Store/Stream"
-	Store_Scan_FullMethodName      = "/cutline.v1.Store/Scan"
-	Store_Digest_FullMethodName    = "/cutline.v1.Store/Digest"
-	Store_GetCut_FullMethodName    = "/cutline.v1.Store/GetCut"
-	Store_WatchCuts_FullMethodName = "/cutline.v1.Store/WatchCuts"
-	Store_CreatePin_FullMethodName = "/cutline.v1.Store/CreatePin"
-	Store_ListPins_FullMethodName  = "/cutline.v1.Store/ListPins"
-	Store_DeletePin_FullMethodName = "/cutline.v1.Store/DeletePin"
+	Store_Get_FullMethodName               = "/cutline.v1.Store/Get"
+	Store_Put_FullMethodName               = "/cutline.v1.Store/Put"
+	Store_Delete_FullMethodName            = "/cutline.v1.Store/Delete"
+	Store_Increment_FullMethodName         = "/cutline.v1.Store/Increment"
+	Store_List_FullMethodName              = "/cutline.v1.Store/List"
+	Store_Batch_FullMethodName             = "/cutline.v1.Store/Batch"
+	Store_Stream_FullMethodName            = "/cutline.v1.Store/Stream"
+	Store_Scan_FullMethodName              = "/cutline.v1.Store/Scan"
+	Store_Digest_FullMethodName            = "/cutline.v1.Store/Digest"
+	Store_GetCut_FullMethodName            = "/cutline.v1.Store/GetCut"
+	Store_WatchCuts_FullMethodName         = "/cutline.v1.Store/WatchCuts"
+	Store_CreatePin_FullMethodName         = "/cutline.v1.Store/CreatePin"
+	Store_ListPins_FullMethodName          = "/cutline.v1.Store/ListPins"
+	Store_DeletePin_FullMethodName         = "/cutline.v1.Store/DeletePin"
+	Store_RenewPin_FullMethodName          = "/cutline.v1.Store/RenewPin"
+	Store_CreatePinSchedule_FullMethodName = "/cutline.v1.Store/CreatePinSchedule"
+	Store_ListPinSchedules_FullMethodName  = "/cutline.v1.Store/ListPinSchedules"
+	Store_DeletePinSchedule_FullMethodName = "/cutline.v1.Store/DeletePinSchedule"
 )
 
 // StoreClient is the client API for Store service.
@@ -74,6 +78,13 @@ type StoreClient interface {
 	CreatePin(ctx context.Context, in *CreatePinRequest, opts ...grpc.CallOption) (*Pin, error)
 	ListPins(ctx context.Context, in *ListPinsRequest, opts ...grpc.CallOption) (*ListPinsResponse, error)
 	DeletePin(ctx context.Context, in *DeletePinRequest, opts ...grpc.CallOption) (*DeletePinResponse, error)
+	// RenewPin restarts the TTL of a temporary pin.
+	RenewPin(ctx context.Context, in *RenewPinRequest, opts ...grpc.CallOption) (*Pin, error)
+	// CreatePinSchedule pins the start of every hour, day or month from now on.
+	CreatePinSchedule(ctx context.Context, in *PinSchedule, opts ...grpc.CallOption) (*PinSchedule, error)
+	ListPinSchedules(ctx context.Context, in *ListPinSchedulesRequest, opts ...grpc.CallOption) (*ListPinSchedulesResponse, error)
+	// DeletePinSchedule keeps the schedule's pins of past times.
+	DeletePinSchedule(ctx context.Context, in *DeletePinRequest, opts ...grpc.CallOption) (*DeletePinResponse, error)
 }
 
 type storeClient struct {
@@ -254,6 +265,46 @@ func (c *storeClient) DeletePin(ctx context.Context, in *DeletePinRequest, opts 
 	return out, nil
 }
 
+func (c *storeClient) RenewPin(ctx context.Context, in *RenewPinRequest, opts ...grpc.CallOption) (*Pin, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(Pin)
+	err := c.cc.Invoke(ctx, Store_RenewPin_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *storeClient) CreatePinSchedule(ctx context.Context, in *PinSchedule, opts ...grpc.CallOption) (*PinSchedule, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PinSchedule)
+	err := c.cc.Invoke(ctx, Store_CreatePinSchedule_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *storeClient) ListPinSchedules(ctx context.Context, in *ListPinSchedulesRequest, opts ...grpc.CallOption) (*ListPinSchedulesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListPinSchedulesResponse)
+	err := c.cc.Invoke(ctx, Store_ListPinSchedules_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *storeClient) DeletePinSchedule(ctx context.Context, in *DeletePinRequest, opts ...grpc.CallOption) (*DeletePinResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DeletePinResponse)
+	err := c.cc.Invoke(ctx, Store_DeletePinSchedule_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // StoreServer is the server API for Store service.
 // All implementations must embed UnimplementedStoreServer
 // for forward compatibility.
@@ -293,6 +344,13 @@ type StoreServer interface {
 	CreatePin(context.Context, *CreatePinRequest) (*Pin, error)
 	ListPins(context.Context, *ListPinsRequest) (*ListPinsResponse, error)
 	DeletePin(context.Context, *DeletePinRequest) (*DeletePinResponse, error)
+	// RenewPin restarts the TTL of a temporary pin.
+	RenewPin(context.Context, *RenewPinRequest) (*Pin, error)
+	// CreatePinSchedule pins the start of every hour, day or month from now on.
+	CreatePinSchedule(context.Context, *PinSchedule) (*PinSchedule, error)
+	ListPinSchedules(context.Context, *ListPinSchedulesRequest) (*ListPinSchedulesResponse, error)
+	// DeletePinSchedule keeps the schedule's pins of past times.
+	DeletePinSchedule(context.Context, *DeletePinRequest) (*DeletePinResponse, error)
 	mustEmbedUnimplementedStoreServer()
 }
 
@@ -344,6 +402,18 @@ func (UnimplementedStoreServer) ListPins(context.Context, *ListPinsRequest) (*Li
 }
 func (UnimplementedStoreServer) DeletePin(context.Context, *DeletePinRequest) (*DeletePinResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeletePin not implemented")
+}
+func (UnimplementedStoreServer) RenewPin(context.Context, *RenewPinRequest) (*Pin, error) {
+	return nil, status.Error(codes.Unimplemented, "method RenewPin not implemented")
+}
+func (UnimplementedStoreServer) CreatePinSchedule(context.Context, *PinSchedule) (*PinSchedule, error) {
+	return nil, status.Error(codes.Unimplemented, "method CreatePinSchedule not implemented")
+}
+func (UnimplementedStoreServer) ListPinSchedules(context.Context, *ListPinSchedulesRequest) (*ListPinSchedulesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListPinSchedules not implemented")
+}
+func (UnimplementedStoreServer) DeletePinSchedule(context.Context, *DeletePinRequest) (*DeletePinResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeletePinSchedule not implemented")
 }
 func (UnimplementedStoreServer) mustEmbedUnimplementedStoreServer() {}
 func (UnimplementedStoreServer) testEmbeddedByValue()               {}
@@ -586,6 +656,78 @@ func _Store_DeletePin_Handler(srv interface{}, ctx context.Context, dec func(int
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Store_RenewPin_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RenewPinRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).RenewPin(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_RenewPin_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).RenewPin(ctx, req.(*RenewPinRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Store_CreatePinSchedule_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PinSchedule)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).CreatePinSchedule(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_CreatePinSchedule_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).CreatePinSchedule(ctx, req.(*PinSchedule))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Store_ListPinSchedules_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListPinSchedulesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).ListPinSchedules(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_ListPinSchedules_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).ListPinSchedules(ctx, req.(*ListPinSchedulesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Store_DeletePinSchedule_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeletePinRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).DeletePinSchedule(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_DeletePinSchedule_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).DeletePinSchedule(ctx, req.(*DeletePinRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Store_ServiceDesc is the grpc.ServiceDesc for Store service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -632,6 +774,22 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DeletePin",
 			Handler:    _Store_DeletePin_Handler,
+		},
+		{
+			MethodName: "RenewPin",
+			Handler:    _Store_RenewPin_Handler,
+		},
+		{
+			MethodName: "CreatePinSchedule",
+			Handler:    _Store_CreatePinSchedule_Handler,
+		},
+		{
+			MethodName: "ListPinSchedules",
+			Handler:    _Store_ListPinSchedules_Handler,
+		},
+		{
+			MethodName: "DeletePinSchedule",
+			Handler:    _Store_DeletePinSchedule_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{
