@@ -1,18 +1,22 @@
-// Package aggregator carries cell positions to the root. In each interval a node
-// sends one report to the aggregator of its region, and the aggregator sends one
-// summary toward the root leader.
+// Package aggregator carries cell positions to the root. In each interval a node sends one
+// report to the aggregator of its group, each aggregator sends one summary to the next
+// level, and the top of a region sends one toward the root leader.
 //
-// Every node can aggregate: it sends summaries for as long as it receives reports.
-// All state is soft, and positions merge by maximum, so nodes need not agree on the
-// aggregator. Nothing waits for a cell, a node or a region, or lowers a position.
+// A second tree, on other nodes, carries the same positions at a fifth of the rate and
+// reaches the leader through the nearest root replica. It bounds the lag while a failure in
+// the primary tree is not yet detected, or cannot be detected by the nodes below it.
+//
+// Every node can aggregate at any level: it sends summaries for as long as it receives
+// reports. All state is soft, and positions merge by maximum, so nodes need not agree on the
+// aggregators. Nothing waits for a cell, a node or a region, or lowers a reported position.
 //
 // Sending runs on one event loop. Reports are received on any goroutine.
 package aggregator
 
 import (
 	"cmp"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/muralto/cutline/internal/clock"
@@ -25,6 +29,14 @@ import (
 
 const (
 	defaultInterval = 5 * time.Millisecond
+	// With defaultFanIn, an aggregator receives at most 3,200 messages/s.
+	defaultFanIn = 16
+	// The exact positions of fewer cells fit in a root entry of 1 KB.
+	defaultMinRoundedCellCount = 400
+	// standbyRoundCount is the number of intervals between messages of the standby tree.
+	standbyRoundCount = 5
+	// Each level sends 1/phaseCount of an interval after the level below, in cluster time.
+	phaseCount = 5
 	// sendCount is the number of consecutive messages that carry a changed position.
 	sendCount = 3
 	// refreshRoundCount is the number of intervals between messages that carry all
@@ -33,6 +45,8 @@ const (
 	// idleRoundCount is the number of intervals without a report after which a node
 	// stops sending summaries.
 	idleRoundCount = 5 * refreshRoundCount
+	// maxLevelCount suffices for a region of 2^maxLevelCount nodes at any fan-in.
+	maxLevelCount = 16
 )
 
 // Endpoint is the part of peer.Endpoint that this package uses.
@@ -42,161 +56,222 @@ type Endpoint interface {
 	Send(to directory.NodeID, kind peer.Kind, payload []byte) bool
 }
 
+// Tuning shapes the report path. Zero values select the defaults.
+type Tuning struct {
+	// Interval is the time between messages of the primary tree.
+	Interval time.Duration
+	// FanIn, at least 2, bounds the senders of one aggregator.
+	FanIn int
+	// MinRoundedCellCount is the size of the cluster from which busy cells round their positions.
+	MinRoundedCellCount int
+	// IsDirect makes each node send its report to the root leader. It gains about 2 ms of
+	// lag, and is off because the leader's load grows with the nodes (journal/cut-reports.md).
+	IsDirect bool
+	// ForwardsOnArrival makes a primary aggregator also send after each report. It gains about
+	// 1 ms of lag, and is off because it multiplies the messages (journal/cut-reports.md).
+	ForwardsOnArrival bool
+}
+
 // Config holds the dependencies of Start.
 type Config struct {
-	Endpoint Endpoint
-	Clock    clock.Clock
-	Loop     executor.Executor
-	// Interval is the time between messages; 0 selects 5 ms.
-	Interval     time.Duration
+	Endpoint     Endpoint
+	Clock        clock.Clock
+	Loop         executor.Executor
+	Tuning       Tuning
 	GetDirectory func() *directory.Directory
 	// AppendReports appends the applied positions of the cells that this node leads.
 	AppendReports func([]cut.Report) []cut.Report
-	// GetRootLeader returns the root leader as a local root replica knows it, else 0.
+	// GetRootLeader returns the root leader as this node knows it, else 0.
 	GetRootLeader func() directory.NodeID
 }
 
-// stream is a table of positions whose changes go to one destination.
-type stream struct {
-	table       cut.ReportTable
-	destination directory.NodeID
-}
-
-// finishRound appends the positions that destination may lack to reports. isRefresh
-// tells whether this is a periodic round that includes all positions.
-func (s *stream) finishRound(reports []cut.Report, destination directory.NodeID) (_ []cut.Report, isRefresh bool) {
-	round := s.table.GetRound()
-	firstRound, isRefresh := max(round+1, sendCount)-sendCount, round%refreshRoundCount == 0
-	if isRefresh || destination != s.destination {
-		firstRound, s.destination = 0, destination
-	}
-	return s.table.FinishRound(reports, firstRound), isRefresh
-}
-
-type aggregator struct {
-	config Config
+// Aggregator is the part of both trees that is on one node.
+type Aggregator struct {
+	config                      Config
+	messageCount, receivedBytes atomic.Uint64
 
 	// The loop owns these fields.
-	nodeStream stream
-	cluster    *directory.Directory
-	// candidates are the aggregators of the region in cluster, in order of preference.
-	candidates   []directory.NodeID
+	cluster      *directory.Directory
+	levels       []parents
+	rounder      rounder
 	refreshCount int
 	reports      []cut.Report
 	message      []byte
 
 	// mutex guards the fields below.
-	mutex        sync.Mutex
-	regionStream stream
-	// activeRoundCount is the number of intervals for which summaries continue.
-	activeRoundCount int
-	receivedReports  []cut.Report
+	mutex            sync.Mutex
+	primary, standby [maxLevelCount + 1]stage
+	decoder          cut.MessageDecoder
 }
 
-// Start subscribes to node reports, and sends messages until config.Loop stops.
-func Start(config Config) {
-	config.Interval = cmp.Or(config.Interval, defaultInterval)
-	started := &aggregator{config: config}
-	config.Endpoint.Subscribe(peer.KindNodeReport, started.receiveReport)
-	config.Loop.Post(started.runRound)
+// stage holds the positions at one level of one tree.
+type stage struct {
+	stream      cut.Stream
+	table       cut.ReportTable
+	destination directory.NodeID
+	// remainingRoundCount is the number of intervals for which the timer of a stage above
+	// level 0 continues.
+	remainingRoundCount int
+	isForwardPosted     bool
 }
 
-func (a *aggregator) runRound() {
+// getRoundCount returns the number of intervals between the messages of s.
+func (s *stage) getRoundCount() int {
+	if s.stream.IsStandby {
+		return standbyRoundCount
+	}
+	return 1
+}
+
+// Start subscribes to reports, and sends messages until config.Loop stops.
+func Start(config Config) *Aggregator {
+	tuning := &config.Tuning
+	tuning.Interval, tuning.FanIn = cmp.Or(tuning.Interval, defaultInterval), cmp.Or(tuning.FanIn, defaultFanIn)
+	tuning.MinRoundedCellCount = cmp.Or(tuning.MinRoundedCellCount, defaultMinRoundedCellCount)
+	a := &Aggregator{config: config}
+	for level := range a.primary {
+		a.primary[level].stream = cut.Stream{Origin: config.Endpoint.GetNodeID(), Level: uint8(level)}
+		a.standby[level].stream = cut.Stream{Origin: config.Endpoint.GetNodeID(), Level: uint8(level), IsStandby: true}
+	}
+	config.Endpoint.Subscribe(peer.KindNodeReport, a.receiveReport)
+	config.Loop.Post(a.reportPositions)
+	return a
+}
+
+// GetReceivedTotals returns the number and the size of the messages from other nodes.
+func (a *Aggregator) GetReceivedTotals() (messageCount, byteCount uint64) {
+	return a.messageCount.Load(), a.receivedBytes.Load()
+}
+
+// getDelay returns the time until the next round of s. Rounds are aligned to cluster time,
+// so with synchronized clocks a report passes all levels within one interval.
+func (a *Aggregator) getDelay(s *stage) time.Duration {
+	now, _ := a.config.Clock.GetClusterTime()
+	interval := a.config.Tuning.Interval
+	period, phase := interval*time.Duration(s.getRoundCount()), interval*time.Duration(s.stream.Level)/phaseCount
+	return period - (time.Duration(now)*time.Microsecond-phase)%period
+}
+
+// reportPositions runs one round of level 0.
+func (a *Aggregator) reportPositions() {
+	tuning := &a.config.Tuning
 	if cluster := a.config.GetDirectory(); cluster != a.cluster {
-		a.cluster, a.candidates = cluster, listCandidates(cluster, a.config.Endpoint.GetNodeID())
-	}
-	a.sendReport()
-	a.sendSummary()
-	// Aligning to multiples of the interval keeps timer latency out of the period.
-	a.config.Loop.PostAfter(a.config.Interval-a.config.Clock.GetElapsed()%a.config.Interval, a.runRound)
-}
-
-// listCandidates returns the nodes in the region of self: first those with a root
-// replica, then the others by ID.
-func listCandidates(cluster *directory.Directory, self directory.NodeID) []directory.NodeID {
-	node := cluster.GetNode(self)
-	if node == nil {
-		return nil
-	}
-	var preferred, standbys []directory.NodeID
-	for _, candidate := range cluster.ListRegionNodes(node.Region) {
-		if cluster.Root.HasNode(candidate) {
-			preferred = append(preferred, candidate)
-		} else {
-			standbys = append(standbys, candidate)
+		if a.cluster = cluster; !tuning.IsDirect {
+			a.levels = planTree(cluster, a.config.Endpoint.GetNodeID(), tuning.FanIn)
 		}
 	}
-	return append(preferred, standbys...)
-}
-
-func (a *aggregator) sendReport() {
 	a.reports = a.config.AppendReports(a.reports[:0])
-	a.nodeStream.table.Merge(a.reports)
-	self := a.config.Endpoint.GetNodeID()
-	destination := self
-	if index := slices.IndexFunc(a.candidates, func(node directory.NodeID) bool {
-		return route.IsReachable(a.config.Endpoint, node)
-	}); index >= 0 {
-		destination = a.candidates[index]
+	if len(a.cluster.Cells) >= tuning.MinRoundedCellCount {
+		a.rounder.roundReports(a.reports, tuning.Interval)
 	}
-	a.reports, _ = a.nodeStream.finishRound(a.reports[:0], destination)
-	if destination != self {
-		a.sendMessage(destination, peer.KindNodeReport)
-	} else if len(a.reports) > 0 {
-		a.mutex.Lock()
-		defer a.mutex.Unlock()
-		a.mergeReports(a.reports)
+	primary, standby := &a.primary[0], &a.standby[0]
+	primary.table.Merge(a.reports)
+	a.sendStage(primary)
+	// The standby shares this timer. The counter covers a timer that is late.
+	standby.remainingRoundCount--
+	if !tuning.IsDirect && (standby.remainingRoundCount <= 0 || a.getDelay(standby) > (standbyRoundCount-1)*tuning.Interval) {
+		standby.remainingRoundCount = standbyRoundCount
+		standby.table.Merge(a.reports)
+		a.sendStage(standby)
 	}
+	a.config.Loop.PostAfter(a.getDelay(primary), a.reportPositions)
 }
 
-// receiveReport drops a malformed payload like a lost one.
-func (a *aggregator) receiveReport(_ directory.NodeID, payload []byte) {
+func (a *Aggregator) receiveReport(_ directory.NodeID, payload []byte) {
+	a.messageCount.Add(1)
+	a.receivedBytes.Add(uint64(len(payload)))
+	a.mergeMessage(payload)
+}
+
+// mergeMessage drops a malformed message like a lost one.
+func (a *Aggregator) mergeMessage(message []byte) {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	var err error
-	if _, a.receivedReports, err = cut.DecodeMessage(payload, a.receivedReports[:0]); err == nil {
-		a.mergeReports(a.receivedReports)
-	}
-}
-
-// mergeReports requires a.mutex.
-func (a *aggregator) mergeReports(reports []cut.Report) {
-	a.regionStream.table.Merge(reports)
-	a.activeRoundCount = idleRoundCount
-}
-
-func (a *aggregator) sendSummary() {
-	a.mutex.Lock()
-	isActive := a.activeRoundCount > 0
-	a.activeRoundCount = max(0, a.activeRoundCount-1)
-	a.mutex.Unlock()
-	if !isActive {
+	header, reports, err := a.decoder.Decode(message)
+	if err != nil || header.Level >= maxLevelCount {
 		return
 	}
-	destination := a.config.GetRootLeader()
-	if !route.IsReachable(a.config.Endpoint, destination) {
-		destination = route.FindNearest(a.config.Endpoint, a.cluster, a.config.Endpoint.GetNodeID())
+	target := &a.primary[header.Level+1]
+	if header.IsStandby {
+		target = &a.standby[header.Level+1]
+	} else if a.config.Tuning.ForwardsOnArrival && !target.isForwardPosted {
+		target.isForwardPosted = true
+		a.config.Loop.Post(func() { a.sendStage(target) })
 	}
-	var isRefresh bool
+	target.table.Merge(reports)
+	if target.remainingRoundCount == 0 {
+		a.scheduleSummary(target)
+	}
+	target.remainingRoundCount = idleRoundCount
+}
+
+// scheduleSummary requires a.mutex.
+func (a *Aggregator) scheduleSummary(s *stage) {
+	a.config.Loop.PostAfter(a.getDelay(s), func() {
+		a.sendStage(s)
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		if s.remainingRoundCount -= s.getRoundCount(); s.remainingRoundCount > 0 {
+			a.scheduleSummary(s)
+		} else {
+			*s = stage{stream: s.stream}
+		}
+	})
+}
+
+// sendStage sends the positions of s that its destination may lack.
+func (a *Aggregator) sendStage(s *stage) {
+	endpoint, isTop := a.config.Endpoint, int(s.stream.Level) >= len(a.levels)
+	destination := a.selectDestination(s.stream)
 	a.mutex.Lock()
-	a.reports, isRefresh = a.regionStream.finishRound(a.reports[:0], destination)
+	round := s.table.GetRound()
+	firstRound, isRefresh := max(round+1, sendCount)-sendCount, round%uint64(refreshRoundCount/s.getRoundCount()) == 0
+	if isRefresh || destination != s.destination {
+		firstRound, s.destination = 0, destination
+	}
+	a.message, s.isForwardPosted = s.table.FinishRoundAsMessage(a.message[:0], s.stream, firstRound), false
 	a.mutex.Unlock()
-	a.sendMessage(destination, peer.KindRegionSummary)
-	if isRefresh {
-		// The destination may be unable to reach the leader, or no longer be the
-		// leader, so each refresh also goes to the next root replica in rotation.
-		replicas := a.cluster.Root.ListReplicas()
-		a.refreshCount++
-		if relay := replicas[a.refreshCount%len(replicas)].GetNode(); relay != destination && route.IsReachable(a.config.Endpoint, relay) {
-			a.sendMessage(relay, peer.KindRegionSummary)
+	switch {
+	case len(a.message) == 0 || destination == 0:
+	case !isTop && destination == endpoint.GetNodeID():
+		a.mergeMessage(a.message)
+	case !isTop:
+		endpoint.Send(destination, peer.KindNodeReport, a.message)
+	default:
+		endpoint.Send(destination, peer.KindRegionSummary, a.message)
+		if isRefresh {
+			a.sendThroughNextReplica(destination)
 		}
 	}
 }
 
-// sendMessage sends a.reports, unless there are none or destination is 0.
-func (a *aggregator) sendMessage(destination directory.NodeID, kind peer.Kind) {
-	if destination != 0 && len(a.reports) > 0 {
-		a.message = cut.AppendMessage(a.message[:0], 0, a.reports)
-		a.config.Endpoint.Send(destination, kind, a.message)
+// selectDestination returns 0 if no root replica is reachable from the top of a tree.
+func (a *Aggregator) selectDestination(stream cut.Stream) directory.NodeID {
+	endpoint := a.config.Endpoint
+	if int(stream.Level) >= len(a.levels) {
+		if leader := a.config.GetRootLeader(); !stream.IsStandby && route.IsReachable(endpoint, leader) {
+			return leader
+		}
+		return route.FindNearest(endpoint, a.cluster)
+	}
+	candidates := a.levels[stream.Level].primary
+	if stream.IsStandby {
+		candidates = a.levels[stream.Level].standby
+	}
+	for _, candidate := range candidates {
+		if route.IsReachable(endpoint, candidate) {
+			return candidate
+		}
+	}
+	return endpoint.GetNodeID()
+}
+
+// sendThroughNextReplica sends a.message to the next root replica in rotation, because
+// destination may be unable to reach the leader, or no longer be the leader.
+func (a *Aggregator) sendThroughNextReplica(destination directory.NodeID) {
+	replicas := a.cluster.Root.ListReplicas()
+	a.refreshCount++
+	if relay := replicas[a.refreshCount%len(replicas)].GetNode(); relay != destination && route.IsReachable(a.config.Endpoint, relay) {
+		a.config.Endpoint.Send(relay, peer.KindRegionSummary, a.message)
 	}
 }

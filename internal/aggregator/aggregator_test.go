@@ -1,6 +1,9 @@
 package aggregator
 
 import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -10,26 +13,35 @@ import (
 	"github.com/muralto/cutline/internal/simulation/environment"
 )
 
-// Nodes 1 to 3 form one region, and node 2 has its root replica. Nodes 4 and 5 are
-// remote root replicas; node 4 is nearer. Node i leads the cell with ID i.
+// Nodes 1 and 2 are remote root replicas, and node 2 is nearer. The others form one region,
+// whose root replica is node 3. Node i leads the cell with ID i.
 const (
-	regionNodeCount = 3
-	localRoot       = 2
-	nearRoot        = 4
-	farRoot         = 5
+	farRoot   = 1
+	nearRoot  = 2
+	localRoot = 3
+	// In a region of three nodes:
+	primaryNode = 4
+	standbyNode = 5
 )
 
 type testCluster struct {
 	t         *testing.T
 	scheduler *environment.Scheduler
-	handlers  [farRoot + 1]func(directory.NodeID, []byte)
-	isDown    [farRoot + 1]bool
+	cluster   *directory.Directory
+	nodes     []testNode // by ID
 	isLossy   bool
 	leader    directory.NodeID
 	position  int64
-	// summaries merges the summaries that each root replica has received.
-	summaries     [farRoot + 1]cut.ReportTable
-	summaryCounts [farRoot + 1]int // by sender
+}
+
+type testNode struct {
+	handler func(directory.NodeID, []byte)
+	// A silent node loses all messages, but its peers consider it live.
+	isDown, isSilent bool
+	// summaries merges what a root replica has received.
+	summaries                       cut.ReportTable
+	decoder                         cut.MessageDecoder
+	sentSummaryCount, receivedCount int
 }
 
 type testEndpoint struct {
@@ -37,53 +49,53 @@ type testEndpoint struct {
 	id directory.NodeID
 }
 
-func (e testEndpoint) GetNodeID() directory.NodeID                      { return e.id }
-func (e testEndpoint) IsLive(node directory.NodeID) bool                { return !e.isDown[node] }
-func (e testEndpoint) GetRoundTrip(node directory.NodeID) time.Duration { return time.Duration(node) }
-func (e testEndpoint) GetElapsed() time.Duration                        { return e.scheduler.GetTime() }
-func (e testEndpoint) GetClusterTime() (int64, bool)                    { return 0, false }
+func (e testEndpoint) GetNodeID() directory.NodeID       { return e.id }
+func (e testEndpoint) IsLive(node directory.NodeID) bool { return !e.nodes[node].isDown }
+func (e testEndpoint) GetRoundTrip(node directory.NodeID) time.Duration {
+	return time.Duration(9 - node)
+}
+func (e testEndpoint) GetElapsed() time.Duration { return e.scheduler.GetTime() }
+
+func (e testEndpoint) GetClusterTime() (int64, bool) {
+	return environment.InitialWallTime + e.GetElapsed().Microseconds(), true
+}
 
 func (e testEndpoint) Subscribe(_ peer.Kind, handler func(directory.NodeID, []byte)) {
-	e.handlers[e.id] = handler
+	e.nodes[e.id].handler = handler
 }
 
 func (e testEndpoint) Send(to directory.NodeID, kind peer.Kind, payload []byte) bool {
-	switch {
-	case e.isLossy || e.isDown[to] || e.isDown[e.id]:
-	case kind == peer.KindNodeReport:
-		e.handlers[to](e.id, payload)
-	default:
-		_, reports, err := cut.DecodeMessage(payload, nil)
-		if err != nil {
-			e.t.Fatal(err)
-		}
-		e.summaries[to].Merge(reports)
-		e.summaryCounts[e.id]++
+	sender, receiver := &e.nodes[e.id], &e.nodes[to]
+	if e.isLossy || sender.isDown || sender.isSilent || receiver.isDown || receiver.isSilent {
+		return true
 	}
+	if receiver.receivedCount++; kind == peer.KindNodeReport {
+		receiver.handler(e.id, payload)
+		return true
+	}
+	// A message without its cell list is lost, and the assertions show any effect.
+	_, reports, _ := receiver.decoder.Decode(payload)
+	receiver.summaries.Merge(reports)
+	sender.sentSummaryCount++
 	return true
 }
 
-func startCluster(t *testing.T) *testCluster {
-	c := &testCluster{t: t, scheduler: environment.NewScheduler(1), leader: farRoot, position: 1}
-	cluster := &directory.Directory{Root: directory.Membership{Voters: []directory.ReplicaID{farRoot, nearRoot, localRoot}}}
-	for index, region := range []string{"home", "home", "home", "near", "far"} {
-		cluster.Nodes = append(cluster.Nodes, directory.Node{ID: directory.NodeID(index + 1), Region: region})
+func startCluster(t *testing.T, regionNodeCount int) *testCluster {
+	c := &testCluster{t: t, scheduler: environment.NewScheduler(1), leader: farRoot, position: 1, nodes: make([]testNode, localRoot+regionNodeCount)}
+	c.cluster = &directory.Directory{Root: directory.Membership{Voters: []directory.ReplicaID{farRoot, nearRoot, localRoot}}}
+	for index, region := range append([]string{"far", "near"}, slices.Repeat([]string{"home"}, regionNodeCount)...) {
+		c.cluster.Nodes = append(c.cluster.Nodes, directory.Node{ID: directory.NodeID(index + 1), Region: region, Zone: fmt.Sprint(index % 3)})
 	}
 	process := environment.NewNetwork(c.scheduler).AddMachine("machine").StartProcess()
-	for id := directory.NodeID(1); id <= regionNodeCount; id++ {
+	for id := directory.NodeID(localRoot); int(id) < len(c.nodes); id++ {
 		endpoint := testEndpoint{testCluster: c, id: id}
 		Start(Config{
 			Endpoint: endpoint, Clock: endpoint, Loop: process.NewExecutor("loop", 1),
-			GetDirectory: func() *directory.Directory { return cluster },
+			GetDirectory: func() *directory.Directory { return c.cluster },
 			AppendReports: func(reports []cut.Report) []cut.Report {
 				return append(reports, cut.Report{Cell: directory.GroupID(id), Position: c.position})
 			},
-			GetRootLeader: func() directory.NodeID {
-				if id == localRoot {
-					return c.leader
-				}
-				return 0
-			},
+			GetRootLeader: func() directory.NodeID { return c.leader },
 		})
 	}
 	c.runRounds(refreshRoundCount + 2)
@@ -94,39 +106,63 @@ func (c *testCluster) runRounds(roundCount int) {
 	c.scheduler.RunFor(time.Duration(roundCount) * defaultInterval)
 }
 
+func (c *testCluster) resetCounts() {
+	for id := range c.nodes {
+		c.nodes[id].sentSummaryCount, c.nodes[id].receivedCount = 0, 0
+	}
+}
+
 // assertDelivery checks that within roundCount intervals root has the current position
-// of each node that is up.
+// of each node that can send.
 func (c *testCluster) assertDelivery(root directory.NodeID, roundCount int) {
 	c.t.Helper()
 	c.runRounds(roundCount)
-	reports := c.summaries[root].FinishRound(nil, 0)
-	for index := range regionNodeCount {
-		if !c.isDown[index+1] && (len(reports) != regionNodeCount || reports[index].Position != c.position) {
-			c.t.Fatalf("node %d has reports %v, expected position %d", root, reports, c.position)
+	reports := c.nodes[root].summaries.FinishRound(nil, 0)
+	for id := localRoot; id < len(c.nodes); id++ {
+		expected := cut.Report{Cell: directory.GroupID(id), Position: c.position}
+		if !c.nodes[id].isDown && !c.nodes[id].isSilent && !slices.Contains(reports, expected) {
+			c.t.Fatalf("node %d lacks report %v; it has %v", root, expected, reports)
 		}
 	}
 }
 
-func TestRegionSendsOneSummaryPerIntervalAndFewWhenIdle(t *testing.T) {
-	c := startCluster(t)
-	const roundCount = 10 * refreshRoundCount
-	c.summaryCounts = [farRoot + 1]int{}
-	for range roundCount / 2 {
-		c.position++
-		c.assertDelivery(farRoot, 2)
+func TestMessageRatesAreBoundedAtAnyRegionSize(t *testing.T) {
+	const roundCount = int(time.Second / defaultInterval)
+	for _, nodeCount := range []int{3, 16, 17, 160, 300} {
+		c := startCluster(t, nodeCount)
+		c.resetCounts()
+		for range roundCount {
+			c.position++
+			c.runRounds(1)
+		}
+		summaryCount := 0
+		for id, node := range c.nodes {
+			if summaryCount += node.sentSummaryCount; node.receivedCount > 4000 || id == localRoot && node.receivedCount > 60 {
+				t.Fatalf("node %d of %d received %d messages in a second", id, nodeCount, node.receivedCount)
+			}
+		}
+		if summaryCount > 262 {
+			t.Fatalf("a region of %d nodes sent %d summaries in a second", nodeCount, summaryCount)
+		}
+		// A late timer costs an interval at each level.
+		c.assertDelivery(farRoot, 1+len(planTree(c.cluster, localRoot, defaultFanIn)))
 	}
-	if counts := c.summaryCounts; counts[1]+counts[3] != 0 || counts[localRoot] > roundCount+10 {
-		t.Fatalf("summary counts by node are %v after %d busy intervals", counts, roundCount)
-	}
-	c.runRounds(sendCount)
-	c.summaryCounts[localRoot] = 0
-	if c.runRounds(roundCount); c.summaryCounts[localRoot] > 20 {
-		t.Fatalf("%d summaries were sent in %d idle intervals", c.summaryCounts[localRoot], roundCount)
+}
+
+func TestIdleRegionSendsFewSummaries(t *testing.T) {
+	c := startCluster(t, 3)
+	c.runRounds(sendCount * standbyRoundCount)
+	c.resetCounts()
+	c.runRounds(10 * refreshRoundCount)
+	for id, node := range c.nodes {
+		if node.sentSummaryCount > 20 {
+			t.Fatalf("node %d sent %d summaries in 10 idle refresh intervals", id, node.sentSummaryCount)
+		}
 	}
 }
 
 func TestLossIsRepaired(t *testing.T) {
-	c := startCluster(t)
+	c := startCluster(t, 3)
 	for _, loss := range []struct{ lostRoundCount, repairRoundCount int }{{sendCount - 1, 2}, {10, refreshRoundCount + 1}} {
 		c.position, c.isLossy = c.position+1, true
 		c.runRounds(loss.lostRoundCount)
@@ -135,28 +171,78 @@ func TestLossIsRepaired(t *testing.T) {
 	}
 }
 
-func TestStandbyReplacesAggregatorUntilItReturns(t *testing.T) {
-	c := startCluster(t)
-	c.position, c.isDown[localRoot] = 2, true
-	c.assertDelivery(nearRoot, 2)
-	c.assertDelivery(farRoot, 3*refreshRoundCount)
+func TestNextCandidateReplacesAggregatorUntilItReturns(t *testing.T) {
+	c := startCluster(t, 3)
+	c.position, c.nodes[primaryNode].isDown = 2, true
+	c.assertDelivery(farRoot, 2)
 
-	c.position, c.isDown[localRoot] = 3, false
+	c.position, c.nodes[primaryNode].isDown = 3, false
 	c.assertDelivery(farRoot, 2)
 	c.runRounds(idleRoundCount)
-	c.summaryCounts[1] = 0
-	if c.runRounds(idleRoundCount); c.summaryCounts[1] != 0 {
-		t.Fatalf("the standby sent %d summaries, expected none", c.summaryCounts[1])
+	c.resetCounts()
+	for range idleRoundCount {
+		c.position++
+		c.runRounds(1)
+	}
+	if count := c.nodes[standbyNode].sentSummaryCount; count > idleRoundCount/standbyRoundCount+idleRoundCount/refreshRoundCount {
+		t.Fatalf("the standby sent %d summaries in %d intervals, expected only those of the standby tree", count, idleRoundCount)
+	}
+}
+
+func TestStandbyTreeCoversUndetectedFailureOfAnyNode(t *testing.T) {
+	c := startCluster(t, 40)
+	for id := localRoot + 1; id < len(c.nodes); id++ {
+		c.position, c.nodes[id].isSilent = c.position+1, true
+		c.runRounds(standbyRoundCount + 1)
+		// Either tree may be the intact one, for each node.
+		c.nodes[farRoot].summaries.Merge(c.nodes[localRoot].summaries.FinishRound(nil, 0))
+		c.assertDelivery(farRoot, 0)
+		c.nodes[id].isSilent = false
+		c.runRounds(refreshRoundCount)
 	}
 }
 
 func TestSummaryUsesRelayWithoutReachableLeader(t *testing.T) {
-	c := startCluster(t)
-	c.position, c.isDown[farRoot] = 2, true
+	c := startCluster(t, 3)
+	c.position, c.nodes[farRoot].isDown = 2, true
+	c.assertDelivery(localRoot, 2)
+	c.position, c.nodes[localRoot].isDown = 3, true
 	c.assertDelivery(nearRoot, 2)
-	c.position, c.isDown[farRoot], c.leader = 3, false, 0
+	c.position, c.nodes[farRoot].isDown, c.leader = 4, false, 0
 	c.assertDelivery(nearRoot, 2)
 	c.runRounds(2 * sendCount)
 	c.leader = farRoot
 	c.assertDelivery(farRoot, 1)
+}
+
+func TestRoundedPositionIsTrueAndAtMostTwoRoundsOld(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 0))
+	var subject rounder
+	var exact [3][8]int64 // by age and cell
+	var reported [8]int64
+	roundedCount := 0
+	for round := range 20_000 {
+		exact[2], exact[1] = exact[1], exact[0]
+		var reports []cut.Report
+		for cell := range reported {
+			// The cells range from idle to busy, and some have a revision that is ahead of the clock.
+			if random.IntN(len(reported)-1) < cell {
+				exact[0][cell] = max(exact[0][cell]+1, int64(round)*5000-random.Int64N(9000)+int64(random.IntN(500)/499)*400_000)
+			}
+			reports = append(reports, cut.Report{Cell: directory.GroupID(cell + 1), Position: exact[0][cell]})
+		}
+		subject.roundReports(reports, defaultInterval)
+		for cell, report := range reports {
+			reported[cell] = max(reported[cell], report.Position)
+			if isQuiet := exact[0][cell] == exact[1][cell]; reported[cell] > exact[0][cell] || reported[cell] < exact[2][cell] || isQuiet && reported[cell] != exact[0][cell] {
+				t.Fatalf("round %d: cell %d is reported at %d; its last positions are %v", round, cell, reported[cell], []int64{exact[0][cell], exact[1][cell], exact[2][cell]})
+			}
+			if report.Position < exact[0][cell] {
+				roundedCount++
+			}
+		}
+	}
+	if roundedCount < 10_000 {
+		t.Fatalf("only %d reports were rounded", roundedCount)
+	}
 }

@@ -1,6 +1,7 @@
 package cut
 
 import (
+	"cmp"
 	"maps"
 	"math/rand/v2"
 	"reflect"
@@ -42,11 +43,15 @@ func TestReportEncodingIsExactAndCompact(t *testing.T) {
 		busy = append(busy, Report{Cell: cell + 2, Position: baseTime + random.Int64N(5000)})
 		scattered = append(scattered, Report{Cell: directory.GroupID(random.Uint64()), Position: random.Int64()})
 	}
-	for _, reports := range [][]Report{nil, busy, scattered} {
-		relayCount, decoded, err := DecodeMessage(AppendMessage(nil, 2, reports), nil)
-		assertEqual(t, "decoded message", []any{relayCount, decoded, err}, []any{uint64(2), reports, nil})
+	slices.SortFunc(scattered, func(left, right Report) int { return cmp.Compare(left.Cell, right.Cell) })
+	stream := Stream{Origin: 7, Level: 2, IsStandby: true}
+	for _, reports := range [][]Report{busy, scattered} {
+		message := EncodeMessage(stream, reports)
+		IncrementRelayCount(message)
+		header, decoded, err := new(MessageDecoder).Decode(message)
+		assertEqual(t, "decoded message", []any{header, decoded, err}, []any{MessageHeader{Stream: stream, RelayCount: 1}, reports, nil})
 	}
-	size := len(AppendReports(nil, busy))
+	size := len(EncodeMessage(stream, busy))
 	if t.Logf("%d reports take %d bytes", len(busy), size); size > 2*len(busy)+16 {
 		t.Fatal("expected at most 2 bytes per report")
 	}
@@ -137,13 +142,14 @@ func FuzzDecode(f *testing.F) {
 	builder := NewSegmentBuilder(New(1, 5, newPositions(1, 2, 3)))
 	builder.Append(New(2, 6, newPositions(1, 2, 4)))
 	f.Add([]byte(builder.GetSegment()))
-	f.Add(AppendMessage(nil, 1, []Report{{Cell: 2, Position: 9}, {Cell: 7, Position: 3}}))
+	f.Add(EncodeMessage(Stream{}, []Report{{Cell: 2, Position: 9}, {Cell: 7, Position: 3}}))
 	f.Add((&Retention{Floor: newPositions(1, 2), PinnedCuts: []Positions{newPositions(0, 1)}}).AppendTo(nil))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		_ = Segment(encoded).Visit(func(current *Cut) bool { return current.BuildMessage(&cutlinev1.KeyRange{}) != nil })
 		ReadRetention(codec.NewReader(encoded)).ListPinned(newRange("a", "x"))
-		if _, reports, err := DecodeMessage(encoded, nil); err == nil {
-			assertEqual(t, "reports", ReadReports(codec.NewReader(AppendReports(nil, reports)), nil), reports)
+		if _, reports, err := new(MessageDecoder).Decode(encoded); err == nil && len(reports) == 1 {
+			_, decoded, _ := new(MessageDecoder).Decode(EncodeMessage(Stream{}, reports))
+			assertEqual(t, "reports", decoded, reports)
 		}
 	})
 }

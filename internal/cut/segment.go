@@ -2,6 +2,7 @@ package cut
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/muralto/cutline/internal/codec"
 )
@@ -9,9 +10,7 @@ import (
 // Segment encodes consecutive cuts that have the same ranges: a keyframe with the
 // boundaries and positions of the first cut, then one delta for each further cut.
 //
-// A delta holds the increase of the seal time and of each position, as varints. An
-// increase of 0 in a position is followed by the number of further unchanged
-// ranges.
+// A delta holds the increase of the seal time, and a column with the positions that rose.
 type Segment []byte
 
 // Visit decodes the cuts of s in order, until visit returns false. Successive calls
@@ -19,16 +18,13 @@ type Segment []byte
 func (s Segment) Visit(visit func(*Cut) bool) error {
 	reader := codec.NewReader(s)
 	current := Read(reader, Positions{})
+	var risen []int64
 	for reader.Err() == nil && visit(current) && reader.HasMore() {
 		sealedAt, values := current.SealedAt+int64(reader.ReadUint()), current.Positions.Values
-		for index := 0; index < len(values); index++ {
-			if increase := reader.ReadUint(); increase > 0 {
-				values[index] += int64(increase)
-			} else if skipCount := reader.ReadUint(); skipCount < uint64(len(values)-index) {
-				index += int(skipCount)
-			} else {
-				reader.Fail()
-			}
+		risen = slices.Grow(risen[:0], len(values))[:len(values)]
+		ReadColumn(reader, risen, sealedAt)
+		for index, position := range risen {
+			values[index] = max(values[index], position)
 		}
 		current.Header = newHeader(current.Number+1, sealedAt, values)
 	}
@@ -39,6 +35,7 @@ func (s Segment) Visit(visit func(*Cut) bool) error {
 type SegmentBuilder struct {
 	encoded []byte
 	last    *Cut
+	risen   []int64
 }
 
 // NewSegmentBuilder returns a builder whose segment starts with keyframe.
@@ -55,22 +52,16 @@ func (b *SegmentBuilder) Append(next *Cut) bool {
 	if !next.Positions.hasSameRanges(b.last.Positions) {
 		return false
 	}
-	encoded := codec.AppendUint(b.encoded, uint64(next.SealedAt-b.last.SealedAt))
-	previous, values := b.last.Positions.Values, next.Positions.Values
-	for index := 0; index < len(values); index++ {
-		if values[index] < previous[index] {
-			panic(fmt.Sprintf("cut %d lowers the position of range %d from %d to %d", next.Number, index, previous[index], values[index]))
-		}
-		encoded = codec.AppendUint(encoded, uint64(values[index]-previous[index]))
-		if values[index] == previous[index] {
-			first := index
-			for index+1 < len(values) && values[index+1] == previous[index+1] {
-				index++
-			}
-			encoded = codec.AppendUint(encoded, uint64(index-first))
+	b.risen = append(b.risen[:0], next.Positions.Values...)
+	for index, previous := range b.last.Positions.Values {
+		if b.risen[index] < previous {
+			panic(fmt.Sprintf("cut %d lowers the position of range %d from %d to %d", next.Number, index, previous, b.risen[index]))
+		} else if b.risen[index] == previous {
+			b.risen[index] = 0
 		}
 	}
-	b.encoded, b.last = encoded, next
+	b.encoded = codec.AppendUint(b.encoded, uint64(next.SealedAt-b.last.SealedAt))
+	b.encoded, b.last = AppendColumn(b.encoded, b.risen, next.SealedAt), next
 	return true
 }
 

@@ -41,6 +41,8 @@ type Cell struct {
 	Range      keyspace.Range `json:"range"`
 	Region     string         `json:"region"`
 	Membership Membership     `json:"membership"`
+	// Generation counts the splits of this cell. A report names it.
+	Generation uint32 `json:"generation,omitempty"`
 }
 
 // Directory describes a cluster.
@@ -54,6 +56,9 @@ type Directory struct {
 	Cells []Cell     `json:"cells"`
 	Root  Membership `json:"root"`
 	Rules []Rule     `json:"rules"`
+	// RegionOrder lists regions from the best for the root leader on. It is empty until the
+	// root has measured an order that is better than the order of names.
+	RegionOrder []string `json:"region_order,omitempty"`
 	// Retention is how long each cut stays readable.
 	Retention time.Duration `json:"retention"`
 	Access    Access        `json:"access,omitzero"`

@@ -60,6 +60,8 @@ type Tuning struct {
 	FlushInterval, ReportInterval           time.Duration
 	SegmentCutCount                         int
 	Pacing                                  replica.Pacing
+	// Reports takes its interval from ReportInterval.
+	Reports aggregator.Tuning
 }
 
 // Config holds the dependencies and settings of a Node.
@@ -97,6 +99,7 @@ type Node struct {
 	clock       *clock.Cluster
 	endpoint    *peer.Endpoint
 	rootService *root.Service
+	aggregator  *aggregator.Aggregator
 	directory   atomic.Pointer[directory.Directory]
 	// initial is the directory that created the cluster; nil on a node that joined later.
 	initial   *directory.Directory
@@ -208,8 +211,10 @@ func (n *Node) assemble(records map[directory.GroupID][]wal.Record) (err error) 
 }
 
 func (n *Node) start() {
-	aggregator.Start(aggregator.Config{
-		Endpoint: n.endpoint, Clock: n.clock, Loop: n.controlLoop, Interval: n.config.Tuning.ReportInterval,
+	tuning := n.config.Tuning.Reports
+	tuning.Interval = n.config.Tuning.ReportInterval
+	n.aggregator = aggregator.Start(aggregator.Config{
+		Endpoint: n.endpoint, Clock: n.clock, Loop: n.controlLoop, Tuning: tuning,
 		GetDirectory: n.GetDirectory, AppendReports: n.Replicas.AppendReports, GetRootLeader: n.rootService.GetLeader,
 	})
 	n.endpoint.Start()

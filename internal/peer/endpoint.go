@@ -41,6 +41,8 @@ const (
 	KindForwardReply
 	KindNodeReport
 	KindRegionSummary
+	KindRootLeader
+	KindRootRoundTrips
 	kindCount
 )
 

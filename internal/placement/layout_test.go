@@ -138,10 +138,10 @@ func TestRootIsSpreadWidely(t *testing.T) {
 	for regionCount, expected := range map[int]string{
 		1: "[r0-n0 r0-n1 r0-n2] []",
 		2: "[r0-n0 r1-n0 r0-n1] []",
-		3: "[r0-n0 r1-n0 r2-n0] []",
-		4: "[r0-n0 r1-n0 r2-n0] [r3-n0]",
-		5: "[r0-n0 r1-n0 r2-n0 r3-n0 r4-n0] []",
-		7: "[r0-n0 r1-n0 r2-n0 r3-n0 r4-n0] [r5-n0 r6-n0]",
+		3: "[r0-n0 r1-n0 r2-n0] [r0-n1]",
+		4: "[r0-n0 r1-n0 r2-n0] [r3-n0 r0-n1]",
+		5: "[r0-n0 r1-n0 r2-n0 r3-n0 r4-n0] [r0-n1]",
+		7: "[r0-n0 r1-n0 r2-n0 r3-n0 r4-n0] [r5-n0 r6-n0 r0-n1]",
 	} {
 		built := buildValidDirectory(t, buildIdentities(regionCount, 6, 3), buildUniformLayout(3, 1))
 		listNames := func(replicas []directory.ReplicaID) (names []string) {

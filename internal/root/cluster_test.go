@@ -94,7 +94,7 @@ func (c *testCluster) getTime() int64 {
 
 // reportPosition sends a summary to node 2, which relays it, and runs for 100 ms.
 func (c *testCluster) reportPosition(position int64) {
-	c.nodes[2].receiveMessage(2, cut.AppendMessage(nil, 0, []cut.Report{{Cell: 2, Position: position}, {Cell: 3, Position: position / 2}}))
+	c.nodes[2].receiveMessage(2, cut.EncodeMessage(cut.Stream{Origin: 2}, []cut.Report{{Cell: 2, Position: position}, {Cell: 3, Position: position / 2}}))
 	c.scheduler.RunFor(100 * time.Millisecond)
 }
 
@@ -124,8 +124,10 @@ func (n *testNode) IsLive(id directory.NodeID) bool {
 	return id == n.id || !n.isIsolated && !n.nodes[id].isIsolated
 }
 
-func (n *testNode) Subscribe(_ peer.Kind, handler func(directory.NodeID, []byte)) {
-	n.receiveMessage = handler
+func (n *testNode) Subscribe(kind peer.Kind, handler func(directory.NodeID, []byte)) {
+	if kind == peer.KindRegionSummary {
+		n.receiveMessage = handler
+	}
 }
 
 func (n *testNode) Serve(_ peer.Method, handler func(directory.NodeID, []byte, func([]byte, error))) {
@@ -140,7 +142,10 @@ func (n *testNode) deliver(to directory.NodeID, delay time.Duration, task func()
 	})
 }
 
-func (n *testNode) Send(to directory.NodeID, _ peer.Kind, payload []byte) bool {
+func (n *testNode) Send(to directory.NodeID, kind peer.Kind, payload []byte) bool {
+	if kind != peer.KindRegionSummary {
+		return true
+	}
 	payload = slices.Clone(payload)
 	n.deliver(to, testLatency, func() { n.nodes[to].receiveMessage(n.id, payload) })
 	return true

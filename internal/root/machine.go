@@ -89,6 +89,8 @@ func (m *machine) Start() {
 }
 
 func (m *machine) publishDirectory() {
+	// Reports of a new cell or generation were ignored so far.
+	m.proposer.firstRound = 0
 	m.service.cluster.Store(m.state.Directory)
 	m.encodeDirectory = sync.OnceValue(m.state.Directory.Encode)
 }

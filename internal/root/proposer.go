@@ -28,7 +28,7 @@ type proposer struct {
 	// firstRound is the first round of Service.received that this leader has not proposed.
 	firstRound uint64
 	reports    []cut.Report
-	entry      []byte
+	encoder    state.ReportEncoder
 
 	isCollecting bool
 	collectedAt  time.Duration
@@ -74,11 +74,9 @@ func (m *machine) Flush() {
 	}
 	pending := &m.proposer
 	reports, nextRound := m.service.takeReports(pending.reports[:0], pending.firstRound)
-	if pending.reports = m.state.RemoveKnownReports(reports); len(pending.reports) > 0 {
-		pending.entry = state.AppendReportsEntry(pending.entry[:0], now, pending.reports)
-		if m.group.Propose(pending.entry) != nil {
-			return
-		}
+	pending.reports = reports
+	if entry := pending.encoder.EncodeEntry(m.state, now, reports); entry != nil && m.group.Propose(entry) != nil {
+		return
 	}
 	pending.firstRound = nextRound
 }

@@ -16,14 +16,12 @@ package root
 import (
 	"cmp"
 	"log/slog"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/checkpoint"
 	"github.com/muralto/cutline/internal/clock"
-	"github.com/muralto/cutline/internal/cut"
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/executor"
 	"github.com/muralto/cutline/internal/multiraft"
@@ -69,12 +67,7 @@ type Service struct {
 	// machine, so a node still relays summaries while it fetches a checkpoint.
 	cluster      atomic.Pointer[directory.Directory]
 	requestCount atomic.Int64
-
-	// mutex guards the fields below.
-	mutex sync.Mutex
-	// received merges every summary that reached this node, whether or not it leads.
-	received       cut.ReportTable
-	decodedReports []cut.Report
+	summaryState
 }
 
 // NewInitialState returns the checkpoint state of a new root replica.
@@ -86,6 +79,7 @@ func NewService(config Config) *Service {
 	config.CheckpointInterval = cmp.Or(config.CheckpointInterval, defaultCheckpointInterval)
 	service := &Service{config: config}
 	config.Endpoint.Subscribe(peer.KindRegionSummary, service.receiveSummary)
+	config.Endpoint.Subscribe(peer.KindRootLeader, service.receiveLeaderHint)
 	config.Endpoint.Serve(peer.MethodRoot, service.receiveCall)
 	return service
 }
@@ -93,56 +87,6 @@ func NewService(config Config) *Service {
 // Load is the multiraft.Loader of the root group.
 func (s *Service) Load(group *multiraft.Group, store *checkpoint.Store) (multiraft.Machine, error) {
 	return loadMachine(s, group, store)
-}
-
-// GetLeader returns the root leader as the local root replica knows it, else 0.
-func (s *Service) GetLeader() directory.NodeID {
-	if running := s.machine.Load(); running != nil {
-		return running.group.GetLeader()
-	}
-	return 0
-}
-
-// receiveSummary merges a summary, and relays it unless this node is the leader.
-func (s *Service) receiveSummary(from directory.NodeID, payload []byte) {
-	destination := s.findRelayDestination(from)
-	var relayed []byte
-	s.mutex.Lock()
-	relayCount, reports, err := cut.DecodeMessage(payload, s.decodedReports[:0])
-	if s.decodedReports = reports; err == nil {
-		s.received.Merge(reports)
-		if destination != 0 && relayCount < cut.MaxRelayCount {
-			relayed = cut.AppendMessage(make([]byte, 0, len(payload)), relayCount+1, reports)
-		}
-	}
-	s.mutex.Unlock()
-	if err != nil {
-		s.config.Logger.Warn("dropped a malformed region summary", "from", from, "error", err)
-	} else if relayed != nil {
-		s.config.Endpoint.Send(destination, peer.KindRegionSummary, relayed)
-	}
-}
-
-// findRelayDestination returns where to forward a summary from a node, or 0.
-func (s *Service) findRelayDestination(from directory.NodeID) directory.NodeID {
-	self, leader, cluster := s.config.Endpoint.GetNodeID(), s.GetLeader(), s.cluster.Load()
-	switch {
-	case leader == self || cluster == nil:
-		return 0
-	case leader != from && route.IsReachable(s.config.Endpoint, leader):
-		return leader
-	default:
-		return route.FindNearest(s.config.Endpoint, cluster, self, from, leader)
-	}
-}
-
-// takeReports appends to reports the positions received in firstRound or later. It
-// also returns the round of the positions that are received from now on.
-func (s *Service) takeReports(reports []cut.Report, firstRound uint64) (_ []cut.Report, nextRound uint64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	reports = s.received.FinishRound(reports, firstRound)
-	return reports, s.received.GetRound()
 }
 
 func (s *Service) receiveCall(from directory.NodeID, payload []byte, respond func([]byte, error)) {

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -25,7 +26,9 @@ const maxRevisionLead = 2 * time.Second
 type invariants struct {
 	cluster *Cluster
 	groups  map[directory.GroupID]*referenceLog
-	reports []cut.Report
+	// decoder reads the messages that their origin sends. Relayed ones are copies of those, or of
+	// messages that a node sent to itself.
+	decoder, relayDecoder cut.MessageDecoder
 	// onReport, if set, sees each valid report that a node sends.
 	onReport func(sender *environment.Process, report cut.Report)
 }
@@ -75,10 +78,14 @@ func (discardingObserver) HandleVersion(*record.Record)                 {}
 func (discardingObserver) HandleOutcome(*cell.RequestKey, cell.Outcome) {}
 
 func (i *invariants) checkReports(sender *environment.Process, message []byte) {
-	var err error
-	_, i.reports, err = cut.DecodeMessage(message, i.reports[:0])
+	header, reports, err := i.relayDecoder.Decode(message)
+	if header.RelayCount == 0 {
+		_, reports, err = i.decoder.Decode(message)
+	} else if errors.Is(err, cut.ErrUnknownCellList) {
+		return
+	}
 	i.cluster.requireSuccess(err)
-	for _, report := range i.reports {
+	for _, report := range reports {
 		if revision := i.groups[report.Cell].cell.GetRevision(); report.Position > revision {
 			i.cluster.Failf("cell %d is reported at position %d, above its committed revision %d", report.Cell, report.Position, revision)
 		}

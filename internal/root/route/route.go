@@ -25,8 +25,9 @@ func IsReachable(peers Peers, node directory.NodeID) bool {
 
 // FindNearest returns the nearest reachable node that has a root replica and is
 // neither retired nor in excluded, or 0. The order is: this node, the nodes of its
-// region, then the others by round-trip time. Liveness is queried in that order and
-// no further than necessary, because a query starts the monitoring of a peer.
+// region with the preferred leader last, then the others by round-trip time. Liveness is
+// queried in that order and no further than necessary, because a query starts the
+// monitoring of a peer.
 func FindNearest(peers Peers, cluster *directory.Directory, excluded ...directory.NodeID) directory.NodeID {
 	type candidate struct {
 		node     directory.NodeID
@@ -34,11 +35,13 @@ func FindNearest(peers Peers, cluster *directory.Directory, excluded ...director
 	}
 	self := cluster.GetNode(peers.GetNodeID())
 	candidates := make([]candidate, 0, 8)
-	for _, replica := range cluster.Root.ListReplicas() {
+	for index, replica := range cluster.Root.ListReplicas() {
 		switch node := cluster.GetNode(replica.GetNode()); {
 		case node.Retired || slices.Contains(excluded, node.ID):
 		case node == self:
 			return node.ID
+		case self != nil && node.Region == self.Region && index == 0:
+			candidates = append(candidates, candidate{node: node.ID, distance: time.Nanosecond})
 		case self != nil && node.Region == self.Region:
 			candidates = append(candidates, candidate{node: node.ID})
 		default:

@@ -19,16 +19,11 @@ func appendEntryHeader(buffer []byte, entryType uint64, now int64) []byte {
 	return codec.AppendInt(codec.AppendUint(buffer, entryType), now)
 }
 
-// AppendReportsEntry appends an entry that seals a cut if reports raise a position.
-func AppendReportsEntry(buffer []byte, now int64, reports []cut.Report) []byte {
-	return cut.AppendReports(appendEntryHeader(buffer, entryReports, now), reports)
-}
-
 // EncodeFloorEntry returns an entry that expires the cuts before floor, which is a
 // published cut or the current floor. The entry carries the positions of floor, so
 // Apply does not read the cut log.
 func EncodeFloorEntry(now int64, floor *cut.Cut) []byte {
-	return floor.AppendTo(appendEntryHeader(nil, entryFloor, now), cut.Positions{})
+	return appendCut(appendEntryHeader(nil, entryFloor, now), floor)
 }
 
 // EncodeChangeEntry returns an entry that applies change.
@@ -50,16 +45,16 @@ func (s *State) Apply(entry []byte) (Outcome, error) {
 	reader := codec.NewReader(entry)
 	entryType, now := reader.ReadUint(), reader.ReadInt()
 	var (
-		reports []cut.Report
-		floor   *cut.Cut
-		change  *Change
-		err     error
+		values []int64
+		floor  *cut.Cut
+		change *Change
+		err    error
 	)
 	switch entryType {
 	case entryReports:
-		reports = cut.ReadReports(reader, make([]cut.Report, 0, min(len(entry), len(s.rangeIndexes))))
+		values = s.readValues(reader, now)
 	case entryFloor:
-		floor = cut.Read(reader, cut.Positions{})
+		floor = s.readCut(reader)
 	case entryChange:
 		change, err = DecodeChange(reader.ReadRest())
 	default:
@@ -79,8 +74,9 @@ func (s *State) Apply(entry []byte) (Outcome, error) {
 		s.raiseFloor(floor)
 		return Outcome{}, nil
 	case change != nil:
+		defer s.recordAddedCells(s.Directory)
 		return Outcome{Result: s.applyChange(change)}, nil
 	default:
-		return Outcome{Cut: s.sealCut(reports)}, nil
+		return Outcome{Cut: s.sealCut(values)}, nil
 	}
 }

@@ -16,7 +16,6 @@ package state
 import (
 	"encoding/json"
 	"fmt"
-	"slices"
 
 	"github.com/muralto/cutline/internal/codec"
 	"github.com/muralto/cutline/internal/cut"
@@ -37,6 +36,8 @@ type State struct {
 	// PinResults holds the last maxPinResultCount of those results.
 	PinChangeCount uint64   `json:"pin_change_count"`
 	PinResults     []Result `json:"pin_results"`
+	// AddedCells lists the cells that the initial directory did not have, oldest first.
+	AddedCells []directory.GroupID `json:"added_cells,omitempty"`
 
 	Directory *directory.Directory `json:"-"`
 	// Latest is the newest cut, and Floor the oldest retained one. Both start as a
@@ -110,6 +111,9 @@ func decodePayload(payload []byte) (decoded *State, err error) {
 	if rangeCount := len(decoded.Latest.Positions.Values); rangeCount != len(decoded.Directory.Cells) {
 		return nil, fmt.Errorf("the latest cut has %d ranges for %d cells", rangeCount, len(decoded.Directory.Cells))
 	}
+	if len(decoded.AddedCells) >= len(decoded.Directory.Cells) {
+		return nil, fmt.Errorf("%d of %d cells were added", len(decoded.AddedCells), len(decoded.Directory.Cells))
+	}
 	return decoded, reader.Finish()
 }
 
@@ -132,30 +136,6 @@ func (s *State) BuildRetention() *cut.Retention {
 		}
 	}
 	return retention
-}
-
-// RemoveKnownReports removes in place the reports that would not change the latest
-// cut: those of unknown cells, and those at or below the position of their cell.
-func (s *State) RemoveKnownReports(reports []cut.Report) []cut.Report {
-	return slices.DeleteFunc(reports, func(report cut.Report) bool {
-		index, isFound := s.rangeIndexes[report.Cell]
-		return !isFound || report.Position <= s.Latest.Positions.Values[index]
-	})
-}
-
-// sealCut merges reports into a new cut, and returns nil if they change nothing.
-func (s *State) sealCut(reports []cut.Report) *cut.Cut {
-	positions, isChanged := s.Latest.Positions.Clone(), false
-	for _, report := range reports {
-		if index, isFound := s.rangeIndexes[report.Cell]; isFound && report.Position > positions.Values[index] {
-			positions.Values[index], isChanged = report.Position, true
-		}
-	}
-	if !isChanged {
-		return nil
-	}
-	s.Latest = cut.New(s.Latest.Number+1, s.Time, positions)
-	return s.Latest
 }
 
 // GetExpiryTime returns the highest seal time whose retention has elapsed at now.

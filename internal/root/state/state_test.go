@@ -179,8 +179,12 @@ func compareWithModel(t *testing.T, random *rand.Rand) {
 			for index := range reports {
 				reports[index] = cut.Report{Cell: directory.FirstCellID + directory.GroupID(random.IntN(5)), Position: now - random.Int64N(100)}
 			}
-			isNew := len(root.RemoveKnownReports(slices.Clone(reports))) > 0
-			assertEqual(t, "a cut is sealed", applyEntry(t, root, AppendReportsEntry(nil, now, reports)).Cut != nil, isNew)
+			entry := encodeReports(root, now, reports)
+			if entry == nil {
+				entry = appendValues(appendEntryHeader(nil, entryReports, now), root.Latest.Positions.Values, now)
+			}
+			isNew := encodeReports(root, now, reports) != nil
+			assertEqual(t, "a cut is sealed", applyEntry(t, root, entry).Cut != nil, isNew)
 			expected.mergeReports(reports)
 		case choice < 6:
 			floor := expected.pickCut(random)
@@ -212,7 +216,7 @@ func compareWithModel(t *testing.T, random *rand.Rand) {
 
 func TestPinLimitAndDuplicateWithDroppedResult(t *testing.T) {
 	root := New(newDirectory(1))
-	applyEntry(t, root, AppendReportsEntry(nil, 10, []cut.Report{{Cell: directory.FirstCellID, Position: 7}}))
+	applyEntry(t, root, encodeReports(root, 10, []cut.Report{{Cell: directory.FirstCellID, Position: 7}}))
 	newCreate := func(index uint64) Change {
 		return Change{ID: RequestID{index}, PinChangeCount: root.PinChangeCount, CreatePin: &PinRequest{Name: fmt.Sprint(index)}}
 	}
@@ -271,14 +275,14 @@ func TestDirectoryChangesAreIdempotent(t *testing.T) {
 }
 
 func FuzzApply(f *testing.F) {
-	f.Add(AppendReportsEntry(nil, 5, []cut.Report{{Cell: 2, Position: 4}}))
+	f.Add(encodeReports(New(newDirectory(2)), 5, []cut.Report{{Cell: 2, Position: 4}}))
 	f.Add(EncodeFloorEntry(500, New(newDirectory(2)).Latest))
 	f.Add(EncodeChangeEntry(5, &Change{CreatePin: &PinRequest{Name: "a", CutNumber: 1}}))
 	f.Add(New(newDirectory(2)).Encode()[1:])
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		_, _ = decodePayload(encoded)
 		root := New(newDirectory(2))
-		applyEntry(t, root, AppendReportsEntry(nil, 1, []cut.Report{{Cell: 2, Position: 1}}))
+		applyEntry(t, root, encodeReports(root, 1, []cut.Report{{Cell: 2, Position: 1}}))
 		before := root.Encode()
 		if _, err := root.Apply(encoded); err != nil {
 			assertEqual(t, "state after an error", root.Encode(), before)
@@ -293,11 +297,12 @@ func BenchmarkSealCut(b *testing.B) {
 	root, random := New(newDirectory(2400)), rand.New(rand.NewPCG(1, 0))
 	reports, builder := make([]cut.Report, 2400), cut.NewSegmentBuilder(root.Latest)
 	var entry []byte
+	var encoder ReportEncoder
 	for now := int64(1e15); b.Loop(); now += 5000 {
 		for index := range reports {
 			reports[index] = cut.Report{Cell: directory.FirstCellID + directory.GroupID(index), Position: now - random.Int64N(5000)}
 		}
-		entry = AppendReportsEntry(entry[:0], now, reports)
+		entry = encoder.EncodeEntry(root, now, reports)
 		if sealed := applyEntry(b, root, entry).Cut; sealed.Number%256 == 0 {
 			builder = cut.NewSegmentBuilder(sealed)
 		} else {
@@ -306,4 +311,8 @@ func BenchmarkSealCut(b *testing.B) {
 	}
 	b.ReportMetric(float64(len(entry)), "entry-bytes")
 	b.ReportMetric(float64(len(builder.GetSegment()))/float64(root.Latest.Number%256+1), "stored-bytes/cut")
+}
+
+func encodeReports(current *State, now int64, reports []cut.Report) []byte {
+	return new(ReportEncoder).EncodeEntry(current, now, reports)
 }

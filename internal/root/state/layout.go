@@ -1,0 +1,123 @@
+package state
+
+import (
+	"slices"
+
+	"github.com/muralto/cutline/internal/codec"
+	"github.com/muralto/cutline/internal/cut"
+	"github.com/muralto/cutline/internal/directory"
+)
+
+// An entry names a range by its index in key order, among the ranges that the proposer had
+// applied. Cells are only added, and keep their start keys, so the number of those ranges
+// identifies them even if splits were committed in between. A position of a range is also
+// true for the part that its cell kept.
+
+// recordAddedCells follows a change of the directory from previous.
+func (s *State) recordAddedCells(previous *directory.Directory) {
+	remaining := previous.Cells
+	if len(remaining) == len(s.Directory.Cells) {
+		return
+	}
+	for index := range s.Directory.Cells {
+		if id := s.Directory.Cells[index].ID; len(remaining) > 0 && remaining[0].ID == id {
+			remaining = remaining[1:]
+		} else {
+			// A snapshot never reads beyond its own length.
+			s.AddedCells = append(s.AddedCells, id)
+		}
+	}
+}
+
+// listLaterRanges returns, in order, the indexes in Latest of the ranges that were added
+// after there were rangeCount.
+func (s *State) listLaterRanges(rangeCount int) (indexes []int) {
+	for _, id := range s.AddedCells[len(s.AddedCells)-(len(s.Directory.Cells)-rangeCount):] {
+		indexes = append(indexes, s.rangeIndexes[id])
+	}
+	slices.Sort(indexes)
+	return indexes
+}
+
+func appendValues(buffer []byte, values []int64, base int64) []byte {
+	return cut.AppendColumn(codec.AppendUint(buffer, uint64(len(values))), values, base)
+}
+
+// readValues decodes what appendValues wrote for the current or an earlier set of ranges.
+// Even after a failure, the result has the length of such a set.
+func (s *State) readValues(reader *codec.Reader, base int64) []int64 {
+	rangeCount, currentCount := reader.ReadUint(), len(s.Directory.Cells)
+	if rangeCount > uint64(currentCount) || rangeCount < uint64(currentCount-len(s.AddedCells)) {
+		reader.Fail()
+		rangeCount = uint64(currentCount)
+	}
+	values := make([]int64, rangeCount, currentCount)
+	cut.ReadColumn(reader, values, base)
+	return values
+}
+
+// appendCut appends a published cut, or the initial one, without its range boundaries.
+func appendCut(buffer []byte, encoded *cut.Cut) []byte {
+	buffer = codec.AppendInt(codec.AppendUint(buffer, encoded.Number), encoded.SealedAt)
+	return appendValues(buffer, encoded.Positions.Values, encoded.SealedAt)
+}
+
+// readCut decodes what appendCut wrote.
+func (s *State) readCut(reader *codec.Reader) *cut.Cut {
+	number, sealedAt := reader.ReadUint(), reader.ReadInt()
+	positions := cut.Positions{Starts: s.Latest.Positions.Starts, Values: s.readValues(reader, sealedAt)}
+	if later := s.listLaterRanges(len(positions.Values)); len(later) > 0 {
+		positions.Starts = make([][]byte, 0, len(positions.Values))
+		for index, start := range s.Latest.Positions.Starts {
+			if len(later) > 0 && later[0] == index {
+				later = later[1:]
+			} else {
+				positions.Starts = append(positions.Starts, start)
+			}
+		}
+	}
+	return cut.New(number, sealedAt, positions)
+}
+
+// ReportEncoder builds the entries that seal cuts. Its zero value is ready for use.
+type ReportEncoder struct {
+	values []int64
+	entry  []byte
+}
+
+// EncodeEntry returns an entry with the reports that raise a position of current, or nil if
+// there are none. It ignores a report whose cell and generation are not in the directory.
+// The result is valid until the next call.
+func (e *ReportEncoder) EncodeEntry(current *State, now int64, reports []cut.Report) []byte {
+	latest, isChanged := current.Latest.Positions.Values, false
+	e.values = append(e.values[:0], make([]int64, len(latest))...)
+	for _, report := range reports {
+		index, isFound := current.rangeIndexes[report.Cell]
+		if isFound && report.Position > max(latest[index], e.values[index]) && report.Generation == current.Directory.Cells[index].Generation {
+			e.values[index], isChanged = report.Position, true
+		}
+	}
+	if !isChanged {
+		return nil
+	}
+	e.entry = appendValues(appendEntryHeader(e.entry[:0], entryReports, now), e.values, now)
+	return e.entry
+}
+
+// sealCut merges values from readValues into a new cut, which retains them. It returns nil
+// if they change nothing.
+func (s *State) sealCut(values []int64) *cut.Cut {
+	for _, index := range s.listLaterRanges(len(values)) {
+		values = slices.Insert(values, index, 0)
+	}
+	isChanged := false
+	for index, previous := range s.Latest.Positions.Values {
+		isChanged = isChanged || values[index] > previous
+		values[index] = max(values[index], previous)
+	}
+	if !isChanged {
+		return nil
+	}
+	s.Latest = cut.New(s.Latest.Number+1, s.Time, cut.Positions{Starts: s.Latest.Positions.Starts, Values: values})
+	return s.Latest
+}
