@@ -47,6 +47,8 @@ type Cell struct {
 	revision int64
 	table    *table.Table
 	results  resultSet
+	// keyGroups holds all declarations of the cluster, as of the last one in the log.
+	keyGroups keyspace.KeyGroups
 
 	// prefetchedEntryCount is the number of entries between PrefetchEntry and Apply.
 	prefetchedEntryCount int
@@ -148,8 +150,14 @@ func (c *Cell) applyCommand(write *command, entryTime int64, observer Observer) 
 	if outcome, isRetry := c.results.findOutcome(&write.request); isRetry {
 		return outcome
 	}
+	if write.operationType == CommandSetKeyGroups {
+		return c.applyKeyGroups(write)
+	}
 	if !c.keys.Contains(write.key) {
 		return Outcome{revision: c.revision, code: codeNotOwned}
+	}
+	if write.operationType == cutlinev1.OperationType_OPERATION_TYPE_TXN {
+		return c.applyTxn(write, observer)
 	}
 	outcome := Outcome{revision: c.revision}
 	if write.operationType != cutlinev1.OperationType_OPERATION_TYPE_ADVANCE {

@@ -77,7 +77,8 @@ func AppendCommand(buffer []byte, operation *cutlinev1.Operation) []byte {
 		buffer = codec.AppendUint(buffer, uint64(operation.Principal))
 	}
 	switch operation.Type {
-	case cutlinev1.OperationType_OPERATION_TYPE_PUT, cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS:
+	case cutlinev1.OperationType_OPERATION_TYPE_PUT, cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS,
+		cutlinev1.OperationType_OPERATION_TYPE_TXN, CommandSetKeyGroups:
 		buffer = codec.AppendBytes(buffer, operation.Value)
 	case cutlinev1.OperationType_OPERATION_TYPE_INCREMENT:
 		buffer = codec.AppendInt(buffer, operation.Delta)
@@ -135,6 +136,16 @@ func readCommand(reader *codec.Reader, decoded *command) {
 		if cutlinev1.ValidateRowBatch(decoded.key, decoded.value, decoded.afterRevision) != nil || decoded.flags&^hasIfRevision != 0 {
 			reader.Fail()
 		}
+		return
+	case cutlinev1.OperationType_OPERATION_TYPE_TXN:
+		// Apply validates the transaction, and an invalid one only fails itself.
+		if decoded.value = reader.ReadBytes(); decoded.flags&^hasPrincipal != 0 {
+			reader.Fail()
+		}
+		return
+	case CommandSetKeyGroups:
+		decoded.value = reader.ReadBytes()
+		checkKeyGroups(reader, decoded.value)
 		return
 	case cutlinev1.OperationType_OPERATION_TYPE_INCREMENT:
 		decoded.delta = reader.ReadInt()

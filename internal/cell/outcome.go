@@ -17,6 +17,9 @@ const (
 	codeAboveMax
 	// codeRowsWritten is the success of a write of rows.
 	codeRowsWritten
+	// The detail of these is the address of an encoded TxnResponse or Error.
+	codeTxnExecuted
+	codeTxnFailed
 	// Commands with the remaining codes were not executed, and leave no result.
 	codeExpired
 	codeNotOwned

@@ -33,11 +33,17 @@ func (b *ResultBuffer) setRow(index int, source *record.Record, key []byte) *cut
 	return b.rows[index]
 }
 
-// Read evaluates a get or a list at the current revision. The result is valid until
+// Read evaluates an operation that is no write at the current revision. The result is valid until
 // the cell changes or buffer is used again. A page of a list ends once it holds pageBytes.
 func (c *Cell) Read(operation *cutlinev1.Operation, pageBytes int, buffer *ResultBuffer) *cutlinev1.Result {
 	if !c.keys.Contains(operation.Key) {
 		return newErrorResult(newNotOwnedError(operation.Key), c.revision)
+	}
+	switch operation.Type {
+	case cutlinev1.OperationType_OPERATION_TYPE_READ_TXN:
+		return c.readTxn(operation, buffer)
+	case cutlinev1.OperationType_OPERATION_TYPE_DESCRIBE_CELL:
+		return c.describeCell(buffer)
 	}
 	result := buffer.startResult(c.revision)
 	var found record.Record

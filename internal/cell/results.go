@@ -31,8 +31,9 @@ type storedResult struct {
 type resultBucket struct {
 	number int64
 	// index holds each result's index in results, plus 1.
-	index   hashindex.Index
-	results arena.Vector[storedResult]
+	index    hashindex.Index
+	results  arena.Vector[storedResult]
+	payloads payloadLog
 	// referenceCount counts the resultSet and each State that reads results.
 	referenceCount atomic.Int32
 }
@@ -45,8 +46,9 @@ func (b *resultBucket) releaseResults() {
 
 // resultLog is a prefix of the results of a bucket, which any goroutine may read.
 type resultLog struct {
-	bucket  *resultBucket
-	results arena.Vector[storedResult]
+	bucket   *resultBucket
+	results  arena.Vector[storedResult]
+	payloads payloadLog
 }
 
 // resultSet holds the outcomes of executed writes. Every attempt of a write has
@@ -145,14 +147,14 @@ func (s *resultSet) captureLogs() []resultLog {
 	logs := make([]resultLog, len(s.buckets))
 	for index, bucket := range s.buckets {
 		bucket.referenceCount.Add(1)
-		logs[index] = resultLog{bucket: bucket, results: bucket.results}
+		logs[index] = resultLog{bucket: bucket, results: bucket.results, payloads: bucket.payloads}
 	}
 	return logs
 }
 
 func (s *resultSet) getMemoryBytes() (total int64) {
 	for _, bucket := range s.buckets {
-		total += bucket.results.GetMemoryBytes() + bucket.index.GetMemoryBytes()
+		total += bucket.results.GetMemoryBytes() + bucket.index.GetMemoryBytes() + bucket.payloads.memoryBytes
 	}
 	return total
 }

@@ -20,15 +20,16 @@ const (
 // State is everything that a cell holds besides its records. It is immutable until
 // Release, and safe to use from any goroutine.
 type State struct {
-	Range    keyspace.Range
-	Revision int64
-	results  []resultLog
+	Range     keyspace.Range
+	Revision  int64
+	KeyGroups keyspace.KeyGroups
+	results   []resultLog
 }
 
 // CaptureState returns the current state, in time proportional to the number of
 // result buckets. The caller must release it.
 func (c *Cell) CaptureState() *State {
-	return &State{Range: c.keys, Revision: c.revision, results: c.results.captureLogs()}
+	return &State{Range: c.keys, Revision: c.revision, KeyGroups: c.keyGroups, results: c.results.captureLogs()}
 }
 
 // Release ends the use of s, so that the memory of expired results can be reused.
@@ -55,7 +56,7 @@ func (s *State) WriteTo(writer io.Writer) (writtenBytes int64, err error) {
 		return err
 	}
 	buffer = codec.AppendBytes(codec.AppendBytes(buffer, s.Range.Start), s.Range.End)
-	buffer = codec.AppendInt(buffer, s.Revision)
+	buffer = s.KeyGroups.AppendEncoding(codec.AppendInt(buffer, s.Revision))
 	var previousDeadline, previousRevision int64
 	for _, log := range s.results {
 		for index := range log.results.GetLength() {
@@ -69,7 +70,11 @@ func (s *State) WriteTo(writer io.Writer) (writtenBytes int64, err error) {
 			buffer = codec.AppendUint(append(buffer, result.id[:]...), uint64(result.code))
 			buffer = codec.AppendInt(buffer, deadline-previousDeadline)
 			buffer = codec.AppendInt(buffer, result.revision-previousRevision)
-			buffer = codec.AppendInt(buffer, result.detail)
+			if result.code.hasPayload() {
+				buffer = codec.AppendBytes(buffer, log.payloads.getPayload(result.detail))
+			} else {
+				buffer = codec.AppendInt(buffer, result.detail)
+			}
 			previousDeadline, previousRevision = deadline, result.revision
 		}
 	}
@@ -89,10 +94,11 @@ func Restore(encoded []byte, hashSeed uint64, memory *arena.Arena) (*Cell, error
 	}
 	reader := codec.NewReader(encoded[1:])
 	restored := &Cell{
-		keys:     keyspace.Range{Start: bytes.Clone(reader.ReadBytes()), End: bytes.Clone(reader.ReadBytes())},
-		revision: reader.ReadInt(),
-		table:    table.New(hashSeed, memory),
-		results:  resultSet{hashSeed: hashSeed, memory: memory},
+		keys:      keyspace.Range{Start: bytes.Clone(reader.ReadBytes()), End: bytes.Clone(reader.ReadBytes())},
+		revision:  reader.ReadInt(),
+		keyGroups: keyspace.ReadKeyGroups(reader),
+		table:     table.New(hashSeed, memory),
+		results:   resultSet{hashSeed: hashSeed, memory: memory},
 	}
 	var request RequestKey
 	var outcome Outcome
@@ -100,11 +106,16 @@ func Restore(encoded []byte, hashSeed uint64, memory *arena.Arena) (*Cell, error
 		copy(request.ID[:], reader.ReadFixed(len(request.ID)))
 		code := reader.ReadUint()
 		request.Deadline += reader.ReadInt()
-		outcome = Outcome{revision: outcome.revision + reader.ReadInt(), detail: reader.ReadInt(), code: outcomeCode(code)}
+		outcome = Outcome{revision: outcome.revision + reader.ReadInt(), code: outcomeCode(code)}
 		if _, isRepeated := restored.results.findOutcome(&request); isRepeated || code >= uint64(codeExpired) || outcome.revision > restored.revision {
 			reader.Fail()
 			break
 		}
+		if outcome.code.hasPayload() {
+			restored.results.addOutcomeWithPayload(&request, outcome, reader.ReadBytes())
+			continue
+		}
+		outcome.detail = reader.ReadInt()
 		restored.results.addOutcome(&request, outcome)
 	}
 	if err := reader.Err(); err != nil {

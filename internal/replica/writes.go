@@ -47,7 +47,7 @@ type waiter struct {
 func (w *waiter) isWaiting() bool { return w != nil && w.Done != nil }
 
 func (r *replica) acceptWrite(attempt *Attempt) {
-	if err := r.checkWrite(attempt.Operation.Type); err != nil {
+	if err := r.checkWrite(attempt.Operation); err != nil {
 		attempt.finishWithError(err)
 	} else if r.writes.usage.reserveAttempt(attempt, "writes") {
 		r.writes.unproposed = append(r.writes.unproposed, *attempt)
@@ -57,15 +57,15 @@ func (r *replica) acceptWrite(attempt *Attempt) {
 
 // checkWrite applies the checks that must not be part of Apply, because their
 // results differ between replicas.
-func (r *replica) checkWrite(operationType cutlinev1.OperationType) *cutlinev1.Error {
+func (r *replica) checkWrite(operation *cutlinev1.Operation) *cutlinev1.Error {
 	if !r.group.IsLeader() {
 		return r.convertGroupError(multiraft.ErrNotLeader)
 	}
-	if operationType == cutlinev1.OperationType_OPERATION_TYPE_ADVANCE {
+	if operation.Type == cutlinev1.OperationType_OPERATION_TYPE_ADVANCE || operation.Type == cell.CommandSetKeyGroups {
 		return nil
 	}
-	if operationType != cutlinev1.OperationType_OPERATION_TYPE_DELETE && r.config.CheckGrowth != nil {
-		if err := r.config.CheckGrowth(); err != nil {
+	if r.config.CheckGrowth != nil {
+		if err := r.config.CheckGrowth(); err != nil && operation.CanGrow() {
 			return cloneError(err)
 		}
 	}
@@ -137,7 +137,7 @@ func (r *replica) HandleOutcome(request *cell.RequestKey, outcome cell.Outcome) 
 	delete(r.writes.newestWaiters, *request)
 	for current.isWaiting() {
 		previous := current.previous
-		r.writes.finishWaiter(current, outcome.BuildResult(current.Operation, &r.loop.results))
+		r.writes.finishWaiter(current, r.cell.BuildResult(outcome, current.Operation, &r.loop.results))
 		current = previous
 	}
 }

@@ -100,6 +100,9 @@ func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
 			return err
 		}
 	}
+	if request, isTxn := value.(*TxnRequest); isTxn {
+		return unmarshalTxn(request, buffer.ReadOnlyData())
+	}
 	return message.UnmarshalVT(buffer.ReadOnlyData())
 }
 

@@ -119,6 +119,14 @@ const (
 	// Raises the revision of the cell that owns key above after_revision, and
 	// changes no key.
 	OperationType_OPERATION_TYPE_ADVANCE OperationType = 6
+	// value is an encoded TxnRequest without options, and key is one of its keys.
+	// The row of the result has the key "txn", and an encoded TxnResponse as value.
+	OperationType_OPERATION_TYPE_TXN OperationType = 10
+	// A TXN without writes, which does not go through the log.
+	OperationType_OPERATION_TYPE_READ_TXN OperationType = 11
+	// Reads the revision of the cell that owns key. The result has the end of the
+	// cell in next_key, and the version of its key groups in counter.
+	OperationType_OPERATION_TYPE_DESCRIBE_CELL OperationType = 12
 	// Bulk.WriteRows: value is an encoded RowBatch, key is its first key, and an
 	// if_revision of 0 skips existing keys. after_revision must be at least every
 	// source_revision. The result has the number of stored rows in counter, and next_key.
@@ -135,17 +143,23 @@ var (
 		4:  "OPERATION_TYPE_DELETE",
 		5:  "OPERATION_TYPE_INCREMENT",
 		6:  "OPERATION_TYPE_ADVANCE",
+		10: "OPERATION_TYPE_TXN",
+		11: "OPERATION_TYPE_READ_TXN",
+		12: "OPERATION_TYPE_DESCRIBE_CELL",
 		20: "OPERATION_TYPE_WRITE_ROWS",
 	}
 	OperationType_value = map[string]int32{
-		"OPERATION_TYPE_UNSPECIFIED": 0,
-		"OPERATION_TYPE_GET":         1,
-		"OPERATION_TYPE_LIST":        2,
-		"OPERATION_TYPE_PUT":         3,
-		"OPERATION_TYPE_DELETE":      4,
-		"OPERATION_TYPE_INCREMENT":   5,
-		"OPERATION_TYPE_ADVANCE":     6,
-		"OPERATION_TYPE_WRITE_ROWS":  20,
+		"OPERATION_TYPE_UNSPECIFIED":   0,
+		"OPERATION_TYPE_GET":           1,
+		"OPERATION_TYPE_LIST":          2,
+		"OPERATION_TYPE_PUT":           3,
+		"OPERATION_TYPE_DELETE":        4,
+		"OPERATION_TYPE_INCREMENT":     5,
+		"OPERATION_TYPE_ADVANCE":       6,
+		"OPERATION_TYPE_TXN":           10,
+		"OPERATION_TYPE_READ_TXN":      11,
+		"OPERATION_TYPE_DESCRIBE_CELL": 12,
+		"OPERATION_TYPE_WRITE_ROWS":    20,
 	}
 )
 
@@ -1026,6 +1040,343 @@ func (x *IncrementResponse) GetRevision() int64 {
 	return 0
 }
 
+// TxnRequest runs success if all conditions hold, and otherwise failure. All its
+// keys must be in one key group, and a branch may write each key once. It has at
+// most 128 conditions, 128 operations in each branch and 2 MiB. If the call
+// fails with a definite error, no operation has any effect.
+type TxnRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Conditions    []*TxnCondition        `protobuf:"bytes,1,rep,name=conditions,proto3" json:"conditions,omitempty"`
+	Success       []*TxnOperation        `protobuf:"bytes,2,rep,name=success,proto3" json:"success,omitempty"`
+	Failure       []*TxnOperation        `protobuf:"bytes,3,rep,name=failure,proto3" json:"failure,omitempty"`
+	Options       *WriteOptions          `protobuf:"bytes,4,opt,name=options,proto3" json:"options,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TxnRequest) Reset() {
+	*x = TxnRequest{}
+	mi := &file_cutline_v1_cutline_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TxnRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TxnRequest) ProtoMessage() {}
+
+func (x *TxnRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_cutline_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TxnRequest.ProtoReflect.Descriptor instead.
+func (*TxnRequest) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *TxnRequest) GetConditions() []*TxnCondition {
+	if x != nil {
+		return x.Conditions
+	}
+	return nil
+}
+
+func (x *TxnRequest) GetSuccess() []*TxnOperation {
+	if x != nil {
+		return x.Success
+	}
+	return nil
+}
+
+func (x *TxnRequest) GetFailure() []*TxnOperation {
+	if x != nil {
+		return x.Failure
+	}
+	return nil
+}
+
+func (x *TxnRequest) GetOptions() *WriteOptions {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
+type TxnOperation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Kind:
+	//
+	//	*TxnOperation_Read
+	//	*TxnOperation_Put
+	//	*TxnOperation_Delete
+	//	*TxnOperation_Increment
+	//	*TxnOperation_Txn
+	Kind          isTxnOperation_Kind `protobuf_oneof:"kind"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TxnOperation) Reset() {
+	*x = TxnOperation{}
+	mi := &file_cutline_v1_cutline_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TxnOperation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TxnOperation) ProtoMessage() {}
+
+func (x *TxnOperation) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_cutline_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TxnOperation.ProtoReflect.Descriptor instead.
+func (*TxnOperation) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *TxnOperation) GetKind() isTxnOperation_Kind {
+	if x != nil {
+		return x.Kind
+	}
+	return nil
+}
+
+func (x *TxnOperation) GetRead() *TxnRead {
+	if x != nil {
+		if x, ok := x.Kind.(*TxnOperation_Read); ok {
+			return x.Read
+		}
+	}
+	return nil
+}
+
+func (x *TxnOperation) GetPut() *TxnPut {
+	if x != nil {
+		if x, ok := x.Kind.(*TxnOperation_Put); ok {
+			return x.Put
+		}
+	}
+	return nil
+}
+
+func (x *TxnOperation) GetDelete() *TxnDelete {
+	if x != nil {
+		if x, ok := x.Kind.(*TxnOperation_Delete); ok {
+			return x.Delete
+		}
+	}
+	return nil
+}
+
+func (x *TxnOperation) GetIncrement() *TxnIncrement {
+	if x != nil {
+		if x, ok := x.Kind.(*TxnOperation_Increment); ok {
+			return x.Increment
+		}
+	}
+	return nil
+}
+
+func (x *TxnOperation) GetTxn() *TxnRequest {
+	if x != nil {
+		if x, ok := x.Kind.(*TxnOperation_Txn); ok {
+			return x.Txn
+		}
+	}
+	return nil
+}
+
+type isTxnOperation_Kind interface {
+	isTxnOperation_Kind()
+}
+
+type TxnOperation_Read struct {
+	Read *TxnRead `protobuf:"bytes,1,opt,name=read,proto3,oneof"`
+}
+
+type TxnOperation_Put struct {
+	Put *TxnPut `protobuf:"bytes,2,opt,name=put,proto3,oneof"`
+}
+
+type TxnOperation_Delete struct {
+	Delete *TxnDelete `protobuf:"bytes,3,opt,name=delete,proto3,oneof"`
+}
+
+type TxnOperation_Increment struct {
+	Increment *TxnIncrement `protobuf:"bytes,4,opt,name=increment,proto3,oneof"`
+}
+
+type TxnOperation_Txn struct {
+	// Its conditions also see the state before the outermost transaction.
+	Txn *TxnRequest `protobuf:"bytes,5,opt,name=txn,proto3,oneof"`
+}
+
+func (*TxnOperation_Read) isTxnOperation_Kind() {}
+
+func (*TxnOperation_Put) isTxnOperation_Kind() {}
+
+func (*TxnOperation_Delete) isTxnOperation_Kind() {}
+
+func (*TxnOperation_Increment) isTxnOperation_Kind() {}
+
+func (*TxnOperation_Txn) isTxnOperation_Kind() {}
+
+type TxnResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Whether all conditions held.
+	Succeeded bool `protobuf:"varint,1,opt,name=succeeded,proto3" json:"succeeded,omitempty"`
+	// One for each operation of the branch that ran.
+	Results []*TxnResult `protobuf:"bytes,2,rep,name=results,proto3" json:"results,omitempty"`
+	// The revision of all writes and reads; 0 in a nested response.
+	Revision      int64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TxnResponse) Reset() {
+	*x = TxnResponse{}
+	mi := &file_cutline_v1_cutline_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TxnResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TxnResponse) ProtoMessage() {}
+
+func (x *TxnResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_cutline_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TxnResponse.ProtoReflect.Descriptor instead.
+func (*TxnResponse) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *TxnResponse) GetSucceeded() bool {
+	if x != nil {
+		return x.Succeeded
+	}
+	return false
+}
+
+func (x *TxnResponse) GetResults() []*TxnResult {
+	if x != nil {
+		return x.Results
+	}
+	return nil
+}
+
+func (x *TxnResponse) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+type TxnResult struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The rows of a read, or the previous rows of a put or a delete.
+	Rows []*Row `protobuf:"bytes,1,rep,name=rows,proto3" json:"rows,omitempty"`
+	// The number of rows in the range of a read, or of deleted rows.
+	Count uint64 `protobuf:"varint,2,opt,name=count,proto3" json:"count,omitempty"`
+	// The value after an increment.
+	Counter       int64        `protobuf:"zigzag64,3,opt,name=counter,proto3" json:"counter,omitempty"`
+	Txn           *TxnResponse `protobuf:"bytes,4,opt,name=txn,proto3" json:"txn,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TxnResult) Reset() {
+	*x = TxnResult{}
+	mi := &file_cutline_v1_cutline_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TxnResult) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TxnResult) ProtoMessage() {}
+
+func (x *TxnResult) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_cutline_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TxnResult.ProtoReflect.Descriptor instead.
+func (*TxnResult) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *TxnResult) GetRows() []*Row {
+	if x != nil {
+		return x.Rows
+	}
+	return nil
+}
+
+func (x *TxnResult) GetCount() uint64 {
+	if x != nil {
+		return x.Count
+	}
+	return 0
+}
+
+func (x *TxnResult) GetCounter() int64 {
+	if x != nil {
+		return x.Counter
+	}
+	return 0
+}
+
+func (x *TxnResult) GetTxn() *TxnResponse {
+	if x != nil {
+		return x.Txn
+	}
+	return nil
+}
+
 type ListRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Range *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
@@ -1037,7 +1388,7 @@ type ListRequest struct {
 
 func (x *ListRequest) Reset() {
 	*x = ListRequest{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[12]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1400,7 @@ func (x *ListRequest) String() string {
 func (*ListRequest) ProtoMessage() {}
 
 func (x *ListRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[12]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1413,7 @@ func (x *ListRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRequest.ProtoReflect.Descriptor instead.
 func (*ListRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{12}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ListRequest) GetRange() *KeyRange {
@@ -1092,7 +1443,7 @@ type ListResponse struct {
 
 func (x *ListResponse) Reset() {
 	*x = ListResponse{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[13]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1455,7 @@ func (x *ListResponse) String() string {
 func (*ListResponse) ProtoMessage() {}
 
 func (x *ListResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[13]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1468,7 @@ func (x *ListResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListResponse.ProtoReflect.Descriptor instead.
 func (*ListResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{13}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *ListResponse) GetRows() []*Row {
@@ -1170,7 +1521,7 @@ type Operation struct {
 
 func (x *Operation) Reset() {
 	*x = Operation{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[14]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1533,7 @@ func (x *Operation) String() string {
 func (*Operation) ProtoMessage() {}
 
 func (x *Operation) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[14]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1546,7 @@ func (x *Operation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operation.ProtoReflect.Descriptor instead.
 func (*Operation) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{14}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *Operation) GetId() uint64 {
@@ -1322,7 +1673,7 @@ type Result struct {
 
 func (x *Result) Reset() {
 	*x = Result{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[15]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1334,7 +1685,7 @@ func (x *Result) String() string {
 func (*Result) ProtoMessage() {}
 
 func (x *Result) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[15]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1347,7 +1698,7 @@ func (x *Result) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Result.ProtoReflect.Descriptor instead.
 func (*Result) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{15}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *Result) GetId() uint64 {
@@ -1409,7 +1760,7 @@ type BatchRequest struct {
 
 func (x *BatchRequest) Reset() {
 	*x = BatchRequest{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[16]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1421,7 +1772,7 @@ func (x *BatchRequest) String() string {
 func (*BatchRequest) ProtoMessage() {}
 
 func (x *BatchRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[16]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1434,7 +1785,7 @@ func (x *BatchRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchRequest.ProtoReflect.Descriptor instead.
 func (*BatchRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{16}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BatchRequest) GetOperations() []*Operation {
@@ -1457,7 +1808,7 @@ type BatchResponse struct {
 
 func (x *BatchResponse) Reset() {
 	*x = BatchResponse{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[17]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1820,7 @@ func (x *BatchResponse) String() string {
 func (*BatchResponse) ProtoMessage() {}
 
 func (x *BatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[17]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1833,7 @@ func (x *BatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BatchResponse.ProtoReflect.Descriptor instead.
 func (*BatchResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{17}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *BatchResponse) GetResults() []*Result {
@@ -1520,7 +1871,7 @@ type ScanRequest struct {
 
 func (x *ScanRequest) Reset() {
 	*x = ScanRequest{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[18]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1883,7 @@ func (x *ScanRequest) String() string {
 func (*ScanRequest) ProtoMessage() {}
 
 func (x *ScanRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[18]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1896,7 @@ func (x *ScanRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanRequest.ProtoReflect.Descriptor instead.
 func (*ScanRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{18}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ScanRequest) GetRange() *KeyRange {
@@ -1590,7 +1941,7 @@ type ScanResponse struct {
 
 func (x *ScanResponse) Reset() {
 	*x = ScanResponse{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[19]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1602,7 +1953,7 @@ func (x *ScanResponse) String() string {
 func (*ScanResponse) ProtoMessage() {}
 
 func (x *ScanResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[19]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1615,7 +1966,7 @@ func (x *ScanResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanResponse.ProtoReflect.Descriptor instead.
 func (*ScanResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{19}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ScanResponse) GetRows() []*Row {
@@ -1653,7 +2004,7 @@ type DigestResponse struct {
 
 func (x *DigestResponse) Reset() {
 	*x = DigestResponse{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[20]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1665,7 +2016,7 @@ func (x *DigestResponse) String() string {
 func (*DigestResponse) ProtoMessage() {}
 
 func (x *DigestResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[20]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1678,7 +2029,7 @@ func (x *DigestResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestResponse.ProtoReflect.Descriptor instead.
 func (*DigestResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{20}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DigestResponse) GetDigest() []byte {
@@ -1719,7 +2070,7 @@ type WriteReference struct {
 
 func (x *WriteReference) Reset() {
 	*x = WriteReference{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[21]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +2082,7 @@ func (x *WriteReference) String() string {
 func (*WriteReference) ProtoMessage() {}
 
 func (x *WriteReference) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[21]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1744,7 +2095,7 @@ func (x *WriteReference) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WriteReference.ProtoReflect.Descriptor instead.
 func (*WriteReference) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{21}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *WriteReference) GetKey() []byte {
@@ -1780,7 +2131,7 @@ type GetCutRequest struct {
 
 func (x *GetCutRequest) Reset() {
 	*x = GetCutRequest{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[22]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1792,7 +2143,7 @@ func (x *GetCutRequest) String() string {
 func (*GetCutRequest) ProtoMessage() {}
 
 func (x *GetCutRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[22]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1805,7 +2156,7 @@ func (x *GetCutRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetCutRequest.ProtoReflect.Descriptor instead.
 func (*GetCutRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{22}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *GetCutRequest) GetSelector() isGetCutRequest_Selector {
@@ -1901,7 +2252,7 @@ type RangePosition struct {
 
 func (x *RangePosition) Reset() {
 	*x = RangePosition{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[23]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +2264,7 @@ func (x *RangePosition) String() string {
 func (*RangePosition) ProtoMessage() {}
 
 func (x *RangePosition) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[23]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +2277,7 @@ func (x *RangePosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangePosition.ProtoReflect.Descriptor instead.
 func (*RangePosition) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{23}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RangePosition) GetStart() []byte {
@@ -1967,7 +2318,7 @@ type Cut struct {
 
 func (x *Cut) Reset() {
 	*x = Cut{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[24]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1979,7 +2330,7 @@ func (x *Cut) String() string {
 func (*Cut) ProtoMessage() {}
 
 func (x *Cut) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[24]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1992,7 +2343,7 @@ func (x *Cut) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Cut.ProtoReflect.Descriptor instead.
 func (*Cut) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{24}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *Cut) GetNumber() uint64 {
@@ -2041,7 +2392,7 @@ type WatchCutsRequest struct {
 
 func (x *WatchCutsRequest) Reset() {
 	*x = WatchCutsRequest{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[25]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2053,7 +2404,7 @@ func (x *WatchCutsRequest) String() string {
 func (*WatchCutsRequest) ProtoMessage() {}
 
 func (x *WatchCutsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[25]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2066,7 +2417,7 @@ func (x *WatchCutsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchCutsRequest.ProtoReflect.Descriptor instead.
 func (*WatchCutsRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{25}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *WatchCutsRequest) GetFrom() uint64 {
@@ -2103,7 +2454,7 @@ type CreatePinRequest struct {
 
 func (x *CreatePinRequest) Reset() {
 	*x = CreatePinRequest{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[26]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2115,7 +2466,7 @@ func (x *CreatePinRequest) String() string {
 func (*CreatePinRequest) ProtoMessage() {}
 
 func (x *CreatePinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[26]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2128,7 +2479,7 @@ func (x *CreatePinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreatePinRequest.ProtoReflect.Descriptor instead.
 func (*CreatePinRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{26}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CreatePinRequest) GetName() string {
@@ -2188,7 +2539,7 @@ type Pin struct {
 
 func (x *Pin) Reset() {
 	*x = Pin{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[27]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2200,7 +2551,7 @@ func (x *Pin) String() string {
 func (*Pin) ProtoMessage() {}
 
 func (x *Pin) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[27]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2213,7 +2564,7 @@ func (x *Pin) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Pin.ProtoReflect.Descriptor instead.
 func (*Pin) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{27}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Pin) GetName() string {
@@ -2282,7 +2633,7 @@ type ListPinsRequest struct {
 
 func (x *ListPinsRequest) Reset() {
 	*x = ListPinsRequest{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[28]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2294,7 +2645,7 @@ func (x *ListPinsRequest) String() string {
 func (*ListPinsRequest) ProtoMessage() {}
 
 func (x *ListPinsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[28]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2307,7 +2658,7 @@ func (x *ListPinsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPinsRequest.ProtoReflect.Descriptor instead.
 func (*ListPinsRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{28}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ListPinsRequest) GetWithDiskBytes() bool {
@@ -2328,7 +2679,7 @@ type ListPinsResponse struct {
 
 func (x *ListPinsResponse) Reset() {
 	*x = ListPinsResponse{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[29]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2340,7 +2691,7 @@ func (x *ListPinsResponse) String() string {
 func (*ListPinsResponse) ProtoMessage() {}
 
 func (x *ListPinsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[29]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2353,7 +2704,7 @@ func (x *ListPinsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPinsResponse.ProtoReflect.Descriptor instead.
 func (*ListPinsResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{29}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ListPinsResponse) GetPins() []*Pin {
@@ -2379,7 +2730,7 @@ type RenewPinRequest struct {
 
 func (x *RenewPinRequest) Reset() {
 	*x = RenewPinRequest{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[30]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2391,7 +2742,7 @@ func (x *RenewPinRequest) String() string {
 func (*RenewPinRequest) ProtoMessage() {}
 
 func (x *RenewPinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[30]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2404,7 +2755,7 @@ func (x *RenewPinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RenewPinRequest.ProtoReflect.Descriptor instead.
 func (*RenewPinRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{30}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *RenewPinRequest) GetName() string {
@@ -2435,7 +2786,7 @@ type PinSchedule struct {
 
 func (x *PinSchedule) Reset() {
 	*x = PinSchedule{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[31]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2447,7 +2798,7 @@ func (x *PinSchedule) String() string {
 func (*PinSchedule) ProtoMessage() {}
 
 func (x *PinSchedule) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[31]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2460,7 +2811,7 @@ func (x *PinSchedule) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PinSchedule.ProtoReflect.Descriptor instead.
 func (*PinSchedule) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{31}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PinSchedule) GetName() string {
@@ -2513,7 +2864,7 @@ type ListPinSchedulesRequest struct {
 
 func (x *ListPinSchedulesRequest) Reset() {
 	*x = ListPinSchedulesRequest{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[32]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2525,7 +2876,7 @@ func (x *ListPinSchedulesRequest) String() string {
 func (*ListPinSchedulesRequest) ProtoMessage() {}
 
 func (x *ListPinSchedulesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[32]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2538,7 +2889,7 @@ func (x *ListPinSchedulesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPinSchedulesRequest.ProtoReflect.Descriptor instead.
 func (*ListPinSchedulesRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{32}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{36}
 }
 
 type ListPinSchedulesResponse struct {
@@ -2550,7 +2901,7 @@ type ListPinSchedulesResponse struct {
 
 func (x *ListPinSchedulesResponse) Reset() {
 	*x = ListPinSchedulesResponse{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[33]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2562,7 +2913,7 @@ func (x *ListPinSchedulesResponse) String() string {
 func (*ListPinSchedulesResponse) ProtoMessage() {}
 
 func (x *ListPinSchedulesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[33]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2575,7 +2926,7 @@ func (x *ListPinSchedulesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListPinSchedulesResponse.ProtoReflect.Descriptor instead.
 func (*ListPinSchedulesResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{33}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ListPinSchedulesResponse) GetSchedules() []*PinSchedule {
@@ -2594,7 +2945,7 @@ type DeletePinRequest struct {
 
 func (x *DeletePinRequest) Reset() {
 	*x = DeletePinRequest{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[34]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2606,7 +2957,7 @@ func (x *DeletePinRequest) String() string {
 func (*DeletePinRequest) ProtoMessage() {}
 
 func (x *DeletePinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[34]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2619,7 +2970,7 @@ func (x *DeletePinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePinRequest.ProtoReflect.Descriptor instead.
 func (*DeletePinRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{34}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *DeletePinRequest) GetName() string {
@@ -2637,7 +2988,7 @@ type DeletePinResponse struct {
 
 func (x *DeletePinResponse) Reset() {
 	*x = DeletePinResponse{}
-	mi := &file_cutline_v1_cutline_proto_msgTypes[35]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2649,7 +3000,7 @@ func (x *DeletePinResponse) String() string {
 func (*DeletePinResponse) ProtoMessage() {}
 
 func (x *DeletePinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cutline_proto_msgTypes[35]
+	mi := &file_cutline_v1_cutline_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2662,7 +3013,7 @@ func (x *DeletePinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeletePinResponse.ProtoReflect.Descriptor instead.
 func (*DeletePinResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{35}
+	return file_cutline_v1_cutline_proto_rawDescGZIP(), []int{39}
 }
 
 var File_cutline_v1_cutline_proto protoreflect.FileDescriptor
@@ -2670,7 +3021,7 @@ var File_cutline_v1_cutline_proto protoreflect.FileDescriptor
 const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\n" +
 	"\x18cutline/v1/cutline.proto\x12\n" +
-	"cutline.v1\"\x8e\x01\n" +
+	"cutline.v1\x1a\x14cutline/v1/txn.proto\"\x8e\x01\n" +
 	"\x05Error\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.cutline.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
@@ -2732,7 +3083,31 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\x04_max\"E\n" +
 	"\x11IncrementResponse\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\x12R\x05value\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x03R\brevision\"O\n" +
+	"\brevision\x18\x02 \x01(\x03R\brevision\"\xe2\x01\n" +
+	"\n" +
+	"TxnRequest\x128\n" +
+	"\n" +
+	"conditions\x18\x01 \x03(\v2\x18.cutline.v1.TxnConditionR\n" +
+	"conditions\x122\n" +
+	"\asuccess\x18\x02 \x03(\v2\x18.cutline.v1.TxnOperationR\asuccess\x122\n" +
+	"\afailure\x18\x03 \x03(\v2\x18.cutline.v1.TxnOperationR\afailure\x122\n" +
+	"\aoptions\x18\x04 \x01(\v2\x18.cutline.v1.WriteOptionsR\aoptions\"\x80\x02\n" +
+	"\fTxnOperation\x12)\n" +
+	"\x04read\x18\x01 \x01(\v2\x13.cutline.v1.TxnReadH\x00R\x04read\x12&\n" +
+	"\x03put\x18\x02 \x01(\v2\x12.cutline.v1.TxnPutH\x00R\x03put\x12/\n" +
+	"\x06delete\x18\x03 \x01(\v2\x15.cutline.v1.TxnDeleteH\x00R\x06delete\x128\n" +
+	"\tincrement\x18\x04 \x01(\v2\x18.cutline.v1.TxnIncrementH\x00R\tincrement\x12*\n" +
+	"\x03txn\x18\x05 \x01(\v2\x16.cutline.v1.TxnRequestH\x00R\x03txnB\x06\n" +
+	"\x04kind\"x\n" +
+	"\vTxnResponse\x12\x1c\n" +
+	"\tsucceeded\x18\x01 \x01(\bR\tsucceeded\x12/\n" +
+	"\aresults\x18\x02 \x03(\v2\x15.cutline.v1.TxnResultR\aresults\x12\x1a\n" +
+	"\brevision\x18\x03 \x01(\x03R\brevision\"\x8b\x01\n" +
+	"\tTxnResult\x12#\n" +
+	"\x04rows\x18\x01 \x03(\v2\x0f.cutline.v1.RowR\x04rows\x12\x14\n" +
+	"\x05count\x18\x02 \x01(\x04R\x05count\x12\x18\n" +
+	"\acounter\x18\x03 \x01(\x12R\acounter\x12)\n" +
+	"\x03txn\x18\x04 \x01(\v2\x17.cutline.v1.TxnResponseR\x03txn\"O\n" +
 	"\vListRequest\x12*\n" +
 	"\x05range\x18\x01 \x01(\v2\x14.cutline.v1.KeyRangeR\x05range\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"j\n" +
@@ -2870,7 +3245,7 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\x12ERROR_CODE_EXPIRED\x10\b\x12\x17\n" +
 	"\x13ERROR_CODE_INTERNAL\x10\t\x12\x1e\n" +
 	"\x1aERROR_CODE_UNAUTHENTICATED\x10\x14\x12 \n" +
-	"\x1cERROR_CODE_PERMISSION_DENIED\x10\x15*\xec\x01\n" +
+	"\x1cERROR_CODE_PERMISSION_DENIED\x10\x15*\xc3\x02\n" +
 	"\rOperationType\x12\x1e\n" +
 	"\x1aOPERATION_TYPE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_TYPE_GET\x10\x01\x12\x17\n" +
@@ -2878,18 +3253,23 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\x12OPERATION_TYPE_PUT\x10\x03\x12\x19\n" +
 	"\x15OPERATION_TYPE_DELETE\x10\x04\x12\x1c\n" +
 	"\x18OPERATION_TYPE_INCREMENT\x10\x05\x12\x1a\n" +
-	"\x16OPERATION_TYPE_ADVANCE\x10\x06\x12\x1d\n" +
+	"\x16OPERATION_TYPE_ADVANCE\x10\x06\x12\x16\n" +
+	"\x12OPERATION_TYPE_TXN\x10\n" +
+	"\x12\x1b\n" +
+	"\x17OPERATION_TYPE_READ_TXN\x10\v\x12 \n" +
+	"\x1cOPERATION_TYPE_DESCRIBE_CELL\x10\f\x12\x1d\n" +
 	"\x19OPERATION_TYPE_WRITE_ROWS\x10\x14*l\n" +
 	"\tPinPeriod\x12\x1a\n" +
 	"\x16PIN_PERIOD_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11PIN_PERIOD_HOURLY\x10\x01\x12\x14\n" +
 	"\x10PIN_PERIOD_DAILY\x10\x02\x12\x16\n" +
-	"\x12PIN_PERIOD_MONTHLY\x10\x032\xb0\t\n" +
+	"\x12PIN_PERIOD_MONTHLY\x10\x032\xe8\t\n" +
 	"\x05Store\x126\n" +
 	"\x03Get\x12\x16.cutline.v1.GetRequest\x1a\x17.cutline.v1.GetResponse\x128\n" +
 	"\x03Put\x12\x16.cutline.v1.PutRequest\x1a\x19.cutline.v1.WriteResponse\x12>\n" +
 	"\x06Delete\x12\x19.cutline.v1.DeleteRequest\x1a\x19.cutline.v1.WriteResponse\x12H\n" +
-	"\tIncrement\x12\x1c.cutline.v1.IncrementRequest\x1a\x1d.cutline.v1.IncrementResponse\x129\n" +
+	"\tIncrement\x12\x1c.cutline.v1.IncrementRequest\x1a\x1d.cutline.v1.IncrementResponse\x126\n" +
+	"\x03Txn\x12\x16.cutline.v1.TxnRequest\x1a\x17.cutline.v1.TxnResponse\x129\n" +
 	"\x04List\x12\x17.cutline.v1.ListRequest\x1a\x18.cutline.v1.ListResponse\x12<\n" +
 	"\x05Batch\x12\x18.cutline.v1.BatchRequest\x1a\x19.cutline.v1.BatchResponse\x12A\n" +
 	"\x06Stream\x12\x18.cutline.v1.BatchRequest\x1a\x19.cutline.v1.BatchResponse(\x010\x01\x12;\n" +
@@ -2918,7 +3298,7 @@ func file_cutline_v1_cutline_proto_rawDescGZIP() []byte {
 }
 
 var file_cutline_v1_cutline_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
-var file_cutline_v1_cutline_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_cutline_v1_cutline_proto_msgTypes = make([]protoimpl.MessageInfo, 40)
 var file_cutline_v1_cutline_proto_goTypes = []any{
 	(ErrorCode)(0),                   // 0: cutline.v1.ErrorCode
 	(OperationType)(0),               // 1: cutline.v1.OperationType
@@ -2935,30 +3315,39 @@ var file_cutline_v1_cutline_proto_goTypes = []any{
 	(*WriteResponse)(nil),            // 12: cutline.v1.WriteResponse
 	(*IncrementRequest)(nil),         // 13: cutline.v1.IncrementRequest
 	(*IncrementResponse)(nil),        // 14: cutline.v1.IncrementResponse
-	(*ListRequest)(nil),              // 15: cutline.v1.ListRequest
-	(*ListResponse)(nil),             // 16: cutline.v1.ListResponse
-	(*Operation)(nil),                // 17: cutline.v1.Operation
-	(*Result)(nil),                   // 18: cutline.v1.Result
-	(*BatchRequest)(nil),             // 19: cutline.v1.BatchRequest
-	(*BatchResponse)(nil),            // 20: cutline.v1.BatchResponse
-	(*ScanRequest)(nil),              // 21: cutline.v1.ScanRequest
-	(*ScanResponse)(nil),             // 22: cutline.v1.ScanResponse
-	(*DigestResponse)(nil),           // 23: cutline.v1.DigestResponse
-	(*WriteReference)(nil),           // 24: cutline.v1.WriteReference
-	(*GetCutRequest)(nil),            // 25: cutline.v1.GetCutRequest
-	(*RangePosition)(nil),            // 26: cutline.v1.RangePosition
-	(*Cut)(nil),                      // 27: cutline.v1.Cut
-	(*WatchCutsRequest)(nil),         // 28: cutline.v1.WatchCutsRequest
-	(*CreatePinRequest)(nil),         // 29: cutline.v1.CreatePinRequest
-	(*Pin)(nil),                      // 30: cutline.v1.Pin
-	(*ListPinsRequest)(nil),          // 31: cutline.v1.ListPinsRequest
-	(*ListPinsResponse)(nil),         // 32: cutline.v1.ListPinsResponse
-	(*RenewPinRequest)(nil),          // 33: cutline.v1.RenewPinRequest
-	(*PinSchedule)(nil),              // 34: cutline.v1.PinSchedule
-	(*ListPinSchedulesRequest)(nil),  // 35: cutline.v1.ListPinSchedulesRequest
-	(*ListPinSchedulesResponse)(nil), // 36: cutline.v1.ListPinSchedulesResponse
-	(*DeletePinRequest)(nil),         // 37: cutline.v1.DeletePinRequest
-	(*DeletePinResponse)(nil),        // 38: cutline.v1.DeletePinResponse
+	(*TxnRequest)(nil),               // 15: cutline.v1.TxnRequest
+	(*TxnOperation)(nil),             // 16: cutline.v1.TxnOperation
+	(*TxnResponse)(nil),              // 17: cutline.v1.TxnResponse
+	(*TxnResult)(nil),                // 18: cutline.v1.TxnResult
+	(*ListRequest)(nil),              // 19: cutline.v1.ListRequest
+	(*ListResponse)(nil),             // 20: cutline.v1.ListResponse
+	(*Operation)(nil),                // 21: cutline.v1.Operation
+	(*Result)(nil),                   // 22: cutline.v1.Result
+	(*BatchRequest)(nil),             // 23: cutline.v1.BatchRequest
+	(*BatchResponse)(nil),            // 24: cutline.v1.BatchResponse
+	(*ScanRequest)(nil),              // 25: cutline.v1.ScanRequest
+	(*ScanResponse)(nil),             // 26: cutline.v1.ScanResponse
+	(*DigestResponse)(nil),           // 27: cutline.v1.DigestResponse
+	(*WriteReference)(nil),           // 28: cutline.v1.WriteReference
+	(*GetCutRequest)(nil),            // 29: cutline.v1.GetCutRequest
+	(*RangePosition)(nil),            // 30: cutline.v1.RangePosition
+	(*Cut)(nil),                      // 31: cutline.v1.Cut
+	(*WatchCutsRequest)(nil),         // 32: cutline.v1.WatchCutsRequest
+	(*CreatePinRequest)(nil),         // 33: cutline.v1.CreatePinRequest
+	(*Pin)(nil),                      // 34: cutline.v1.Pin
+	(*ListPinsRequest)(nil),          // 35: cutline.v1.ListPinsRequest
+	(*ListPinsResponse)(nil),         // 36: cutline.v1.ListPinsResponse
+	(*RenewPinRequest)(nil),          // 37: cutline.v1.RenewPinRequest
+	(*PinSchedule)(nil),              // 38: cutline.v1.PinSchedule
+	(*ListPinSchedulesRequest)(nil),  // 39: cutline.v1.ListPinSchedulesRequest
+	(*ListPinSchedulesResponse)(nil), // 40: cutline.v1.ListPinSchedulesResponse
+	(*DeletePinRequest)(nil),         // 41: cutline.v1.DeletePinRequest
+	(*DeletePinResponse)(nil),        // 42: cutline.v1.DeletePinResponse
+	(*TxnCondition)(nil),             // 43: cutline.v1.TxnCondition
+	(*TxnRead)(nil),                  // 44: cutline.v1.TxnRead
+	(*TxnPut)(nil),                   // 45: cutline.v1.TxnPut
+	(*TxnDelete)(nil),                // 46: cutline.v1.TxnDelete
+	(*TxnIncrement)(nil),             // 47: cutline.v1.TxnIncrement
 }
 var file_cutline_v1_cutline_proto_depIdxs = []int32{
 	0,  // 0: cutline.v1.Error.code:type_name -> cutline.v1.ErrorCode
@@ -2967,73 +3356,87 @@ var file_cutline_v1_cutline_proto_depIdxs = []int32{
 	7,  // 3: cutline.v1.PutRequest.options:type_name -> cutline.v1.WriteOptions
 	7,  // 4: cutline.v1.DeleteRequest.options:type_name -> cutline.v1.WriteOptions
 	7,  // 5: cutline.v1.IncrementRequest.options:type_name -> cutline.v1.WriteOptions
-	5,  // 6: cutline.v1.ListRequest.range:type_name -> cutline.v1.KeyRange
-	4,  // 7: cutline.v1.ListResponse.rows:type_name -> cutline.v1.Row
-	1,  // 8: cutline.v1.Operation.type:type_name -> cutline.v1.OperationType
-	3,  // 9: cutline.v1.Result.error:type_name -> cutline.v1.Error
-	4,  // 10: cutline.v1.Result.row:type_name -> cutline.v1.Row
-	4,  // 11: cutline.v1.Result.rows:type_name -> cutline.v1.Row
-	17, // 12: cutline.v1.BatchRequest.operations:type_name -> cutline.v1.Operation
-	18, // 13: cutline.v1.BatchResponse.results:type_name -> cutline.v1.Result
-	5,  // 14: cutline.v1.ScanRequest.range:type_name -> cutline.v1.KeyRange
-	6,  // 15: cutline.v1.ScanRequest.snapshot:type_name -> cutline.v1.Snapshot
-	4,  // 16: cutline.v1.ScanResponse.rows:type_name -> cutline.v1.Row
-	6,  // 17: cutline.v1.ScanResponse.snapshot:type_name -> cutline.v1.Snapshot
-	6,  // 18: cutline.v1.DigestResponse.snapshot:type_name -> cutline.v1.Snapshot
-	24, // 19: cutline.v1.GetCutRequest.containing:type_name -> cutline.v1.WriteReference
-	5,  // 20: cutline.v1.GetCutRequest.ranges:type_name -> cutline.v1.KeyRange
-	26, // 21: cutline.v1.Cut.lagging:type_name -> cutline.v1.RangePosition
-	26, // 22: cutline.v1.Cut.ranges:type_name -> cutline.v1.RangePosition
-	5,  // 23: cutline.v1.WatchCutsRequest.ranges:type_name -> cutline.v1.KeyRange
-	6,  // 24: cutline.v1.CreatePinRequest.snapshot:type_name -> cutline.v1.Snapshot
-	5,  // 25: cutline.v1.CreatePinRequest.range:type_name -> cutline.v1.KeyRange
-	6,  // 26: cutline.v1.Pin.snapshot:type_name -> cutline.v1.Snapshot
-	5,  // 27: cutline.v1.Pin.range:type_name -> cutline.v1.KeyRange
-	30, // 28: cutline.v1.ListPinsResponse.pins:type_name -> cutline.v1.Pin
-	2,  // 29: cutline.v1.PinSchedule.period:type_name -> cutline.v1.PinPeriod
-	5,  // 30: cutline.v1.PinSchedule.range:type_name -> cutline.v1.KeyRange
-	34, // 31: cutline.v1.ListPinSchedulesResponse.schedules:type_name -> cutline.v1.PinSchedule
-	8,  // 32: cutline.v1.Store.Get:input_type -> cutline.v1.GetRequest
-	10, // 33: cutline.v1.Store.Put:input_type -> cutline.v1.PutRequest
-	11, // 34: cutline.v1.Store.Delete:input_type -> cutline.v1.DeleteRequest
-	13, // 35: cutline.v1.Store.Increment:input_type -> cutline.v1.IncrementRequest
-	15, // 36: cutline.v1.Store.List:input_type -> cutline.v1.ListRequest
-	19, // 37: cutline.v1.Store.Batch:input_type -> cutline.v1.BatchRequest
-	19, // 38: cutline.v1.Store.Stream:input_type -> cutline.v1.BatchRequest
-	21, // 39: cutline.v1.Store.Scan:input_type -> cutline.v1.ScanRequest
-	21, // 40: cutline.v1.Store.Digest:input_type -> cutline.v1.ScanRequest
-	25, // 41: cutline.v1.Store.GetCut:input_type -> cutline.v1.GetCutRequest
-	28, // 42: cutline.v1.Store.WatchCuts:input_type -> cutline.v1.WatchCutsRequest
-	29, // 43: cutline.v1.Store.CreatePin:input_type -> cutline.v1.CreatePinRequest
-	31, // 44: cutline.v1.Store.ListPins:input_type -> cutline.v1.ListPinsRequest
-	37, // 45: cutline.v1.Store.DeletePin:input_type -> cutline.v1.DeletePinRequest
-	33, // 46: cutline.v1.Store.RenewPin:input_type -> cutline.v1.RenewPinRequest
-	34, // 47: cutline.v1.Store.CreatePinSchedule:input_type -> cutline.v1.PinSchedule
-	35, // 48: cutline.v1.Store.ListPinSchedules:input_type -> cutline.v1.ListPinSchedulesRequest
-	37, // 49: cutline.v1.Store.DeletePinSchedule:input_type -> cutline.v1.DeletePinRequest
-	9,  // 50: cutline.v1.Store.Get:output_type -> cutline.v1.GetResponse
-	12, // 51: cutline.v1.Store.Put:output_type -> cutline.v1.WriteResponse
-	12, // 52: cutline.v1.Store.Delete:output_type -> cutline.v1.WriteResponse
-	14, // 53: cutline.v1.Store.Increment:output_type -> cutline.v1.IncrementResponse
-	16, // 54: cutline.v1.Store.List:output_type -> cutline.v1.ListResponse
-	20, // 55: cutline.v1.Store.Batch:output_type -> cutline.v1.BatchResponse
-	20, // 56: cutline.v1.Store.Stream:output_type -> cutline.v1.BatchResponse
-	22, // 57: cutline.v1.Store.Scan:output_type -> cutline.v1.ScanResponse
-	23, // 58: cutline.v1.Store.Digest:output_type -> cutline.v1.DigestResponse
-	27, // 59: cutline.v1.Store.GetCut:output_type -> cutline.v1.Cut
-	27, // 60: cutline.v1.Store.WatchCuts:output_type -> cutline.v1.Cut
-	30, // 61: cutline.v1.Store.CreatePin:output_type -> cutline.v1.Pin
-	32, // 62: cutline.v1.Store.ListPins:output_type -> cutline.v1.ListPinsResponse
-	38, // 63: cutline.v1.Store.DeletePin:output_type -> cutline.v1.DeletePinResponse
-	30, // 64: cutline.v1.Store.RenewPin:output_type -> cutline.v1.Pin
-	34, // 65: cutline.v1.Store.CreatePinSchedule:output_type -> cutline.v1.PinSchedule
-	36, // 66: cutline.v1.Store.ListPinSchedules:output_type -> cutline.v1.ListPinSchedulesResponse
-	38, // 67: cutline.v1.Store.DeletePinSchedule:output_type -> cutline.v1.DeletePinResponse
-	50, // [50:68] is the sub-list for method output_type
-	32, // [32:50] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	43, // 6: cutline.v1.TxnRequest.conditions:type_name -> cutline.v1.TxnCondition
+	16, // 7: cutline.v1.TxnRequest.success:type_name -> cutline.v1.TxnOperation
+	16, // 8: cutline.v1.TxnRequest.failure:type_name -> cutline.v1.TxnOperation
+	7,  // 9: cutline.v1.TxnRequest.options:type_name -> cutline.v1.WriteOptions
+	44, // 10: cutline.v1.TxnOperation.read:type_name -> cutline.v1.TxnRead
+	45, // 11: cutline.v1.TxnOperation.put:type_name -> cutline.v1.TxnPut
+	46, // 12: cutline.v1.TxnOperation.delete:type_name -> cutline.v1.TxnDelete
+	47, // 13: cutline.v1.TxnOperation.increment:type_name -> cutline.v1.TxnIncrement
+	15, // 14: cutline.v1.TxnOperation.txn:type_name -> cutline.v1.TxnRequest
+	18, // 15: cutline.v1.TxnResponse.results:type_name -> cutline.v1.TxnResult
+	4,  // 16: cutline.v1.TxnResult.rows:type_name -> cutline.v1.Row
+	17, // 17: cutline.v1.TxnResult.txn:type_name -> cutline.v1.TxnResponse
+	5,  // 18: cutline.v1.ListRequest.range:type_name -> cutline.v1.KeyRange
+	4,  // 19: cutline.v1.ListResponse.rows:type_name -> cutline.v1.Row
+	1,  // 20: cutline.v1.Operation.type:type_name -> cutline.v1.OperationType
+	3,  // 21: cutline.v1.Result.error:type_name -> cutline.v1.Error
+	4,  // 22: cutline.v1.Result.row:type_name -> cutline.v1.Row
+	4,  // 23: cutline.v1.Result.rows:type_name -> cutline.v1.Row
+	21, // 24: cutline.v1.BatchRequest.operations:type_name -> cutline.v1.Operation
+	22, // 25: cutline.v1.BatchResponse.results:type_name -> cutline.v1.Result
+	5,  // 26: cutline.v1.ScanRequest.range:type_name -> cutline.v1.KeyRange
+	6,  // 27: cutline.v1.ScanRequest.snapshot:type_name -> cutline.v1.Snapshot
+	4,  // 28: cutline.v1.ScanResponse.rows:type_name -> cutline.v1.Row
+	6,  // 29: cutline.v1.ScanResponse.snapshot:type_name -> cutline.v1.Snapshot
+	6,  // 30: cutline.v1.DigestResponse.snapshot:type_name -> cutline.v1.Snapshot
+	28, // 31: cutline.v1.GetCutRequest.containing:type_name -> cutline.v1.WriteReference
+	5,  // 32: cutline.v1.GetCutRequest.ranges:type_name -> cutline.v1.KeyRange
+	30, // 33: cutline.v1.Cut.lagging:type_name -> cutline.v1.RangePosition
+	30, // 34: cutline.v1.Cut.ranges:type_name -> cutline.v1.RangePosition
+	5,  // 35: cutline.v1.WatchCutsRequest.ranges:type_name -> cutline.v1.KeyRange
+	6,  // 36: cutline.v1.CreatePinRequest.snapshot:type_name -> cutline.v1.Snapshot
+	5,  // 37: cutline.v1.CreatePinRequest.range:type_name -> cutline.v1.KeyRange
+	6,  // 38: cutline.v1.Pin.snapshot:type_name -> cutline.v1.Snapshot
+	5,  // 39: cutline.v1.Pin.range:type_name -> cutline.v1.KeyRange
+	34, // 40: cutline.v1.ListPinsResponse.pins:type_name -> cutline.v1.Pin
+	2,  // 41: cutline.v1.PinSchedule.period:type_name -> cutline.v1.PinPeriod
+	5,  // 42: cutline.v1.PinSchedule.range:type_name -> cutline.v1.KeyRange
+	38, // 43: cutline.v1.ListPinSchedulesResponse.schedules:type_name -> cutline.v1.PinSchedule
+	8,  // 44: cutline.v1.Store.Get:input_type -> cutline.v1.GetRequest
+	10, // 45: cutline.v1.Store.Put:input_type -> cutline.v1.PutRequest
+	11, // 46: cutline.v1.Store.Delete:input_type -> cutline.v1.DeleteRequest
+	13, // 47: cutline.v1.Store.Increment:input_type -> cutline.v1.IncrementRequest
+	15, // 48: cutline.v1.Store.Txn:input_type -> cutline.v1.TxnRequest
+	19, // 49: cutline.v1.Store.List:input_type -> cutline.v1.ListRequest
+	23, // 50: cutline.v1.Store.Batch:input_type -> cutline.v1.BatchRequest
+	23, // 51: cutline.v1.Store.Stream:input_type -> cutline.v1.BatchRequest
+	25, // 52: cutline.v1.Store.Scan:input_type -> cutline.v1.ScanRequest
+	25, // 53: cutline.v1.Store.Digest:input_type -> cutline.v1.ScanRequest
+	29, // 54: cutline.v1.Store.GetCut:input_type -> cutline.v1.GetCutRequest
+	32, // 55: cutline.v1.Store.WatchCuts:input_type -> cutline.v1.WatchCutsRequest
+	33, // 56: cutline.v1.Store.CreatePin:input_type -> cutline.v1.CreatePinRequest
+	35, // 57: cutline.v1.Store.ListPins:input_type -> cutline.v1.ListPinsRequest
+	41, // 58: cutline.v1.Store.DeletePin:input_type -> cutline.v1.DeletePinRequest
+	37, // 59: cutline.v1.Store.RenewPin:input_type -> cutline.v1.RenewPinRequest
+	38, // 60: cutline.v1.Store.CreatePinSchedule:input_type -> cutline.v1.PinSchedule
+	39, // 61: cutline.v1.Store.ListPinSchedules:input_type -> cutline.v1.ListPinSchedulesRequest
+	41, // 62: cutline.v1.Store.DeletePinSchedule:input_type -> cutline.v1.DeletePinRequest
+	9,  // 63: cutline.v1.Store.Get:output_type -> cutline.v1.GetResponse
+	12, // 64: cutline.v1.Store.Put:output_type -> cutline.v1.WriteResponse
+	12, // 65: cutline.v1.Store.Delete:output_type -> cutline.v1.WriteResponse
+	14, // 66: cutline.v1.Store.Increment:output_type -> cutline.v1.IncrementResponse
+	17, // 67: cutline.v1.Store.Txn:output_type -> cutline.v1.TxnResponse
+	20, // 68: cutline.v1.Store.List:output_type -> cutline.v1.ListResponse
+	24, // 69: cutline.v1.Store.Batch:output_type -> cutline.v1.BatchResponse
+	24, // 70: cutline.v1.Store.Stream:output_type -> cutline.v1.BatchResponse
+	26, // 71: cutline.v1.Store.Scan:output_type -> cutline.v1.ScanResponse
+	27, // 72: cutline.v1.Store.Digest:output_type -> cutline.v1.DigestResponse
+	31, // 73: cutline.v1.Store.GetCut:output_type -> cutline.v1.Cut
+	31, // 74: cutline.v1.Store.WatchCuts:output_type -> cutline.v1.Cut
+	34, // 75: cutline.v1.Store.CreatePin:output_type -> cutline.v1.Pin
+	36, // 76: cutline.v1.Store.ListPins:output_type -> cutline.v1.ListPinsResponse
+	42, // 77: cutline.v1.Store.DeletePin:output_type -> cutline.v1.DeletePinResponse
+	34, // 78: cutline.v1.Store.RenewPin:output_type -> cutline.v1.Pin
+	38, // 79: cutline.v1.Store.CreatePinSchedule:output_type -> cutline.v1.PinSchedule
+	40, // 80: cutline.v1.Store.ListPinSchedules:output_type -> cutline.v1.ListPinSchedulesResponse
+	42, // 81: cutline.v1.Store.DeletePinSchedule:output_type -> cutline.v1.DeletePinResponse
+	63, // [63:82] is the sub-list for method output_type
+	44, // [44:63] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_cutline_v1_cutline_proto_init() }
@@ -3041,6 +3444,7 @@ func file_cutline_v1_cutline_proto_init() {
 	if File_cutline_v1_cutline_proto != nil {
 		return
 	}
+	file_cutline_v1_txn_proto_init()
 	file_cutline_v1_cutline_proto_msgTypes[3].OneofWrappers = []any{
 		(*Snapshot_Cut)(nil),
 		(*Snapshot_AsOf)(nil),
@@ -3049,8 +3453,15 @@ func file_cutline_v1_cutline_proto_init() {
 	file_cutline_v1_cutline_proto_msgTypes[7].OneofWrappers = []any{}
 	file_cutline_v1_cutline_proto_msgTypes[8].OneofWrappers = []any{}
 	file_cutline_v1_cutline_proto_msgTypes[10].OneofWrappers = []any{}
-	file_cutline_v1_cutline_proto_msgTypes[14].OneofWrappers = []any{}
-	file_cutline_v1_cutline_proto_msgTypes[22].OneofWrappers = []any{
+	file_cutline_v1_cutline_proto_msgTypes[13].OneofWrappers = []any{
+		(*TxnOperation_Read)(nil),
+		(*TxnOperation_Put)(nil),
+		(*TxnOperation_Delete)(nil),
+		(*TxnOperation_Increment)(nil),
+		(*TxnOperation_Txn)(nil),
+	}
+	file_cutline_v1_cutline_proto_msgTypes[18].OneofWrappers = []any{}
+	file_cutline_v1_cutline_proto_msgTypes[26].OneofWrappers = []any{
 		(*GetCutRequest_Number)(nil),
 		(*GetCutRequest_CompleteThrough)(nil),
 		(*GetCutRequest_Containing)(nil),
@@ -3062,7 +3473,7 @@ func file_cutline_v1_cutline_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutline_v1_cutline_proto_rawDesc), len(file_cutline_v1_cutline_proto_rawDesc)),
 			NumEnums:      3,
-			NumMessages:   36,
+			NumMessages:   40,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

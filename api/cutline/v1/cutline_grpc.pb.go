@@ -23,6 +23,7 @@ const (
 	Store_Put_FullMethodName               = "/cutline.v1.Store/Put"
 	Store_Delete_FullMethodName            = "/cutline.v1.Store/Delete"
 	Store_Increment_FullMethodName         = "/cutline.v1.Store/Increment"
+	Store_Txn_FullMethodName               = "/cutline.v1.Store/Txn"
 	Store_List_FullMethodName              = "/cutline.v1.Store/List"
 	Store_Batch_FullMethodName             = "/cutline.v1.Store/Batch"
 	Store_Stream_FullMethodName            = "/cutline.v1.Store/Stream"
@@ -56,6 +57,9 @@ type StoreClient interface {
 	Delete(ctx context.Context, in *DeleteRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	// Increment adds to a counter, which is a value that holds a decimal int64.
 	Increment(ctx context.Context, in *IncrementRequest, opts ...grpc.CallOption) (*IncrementResponse, error)
+	// Txn checks conditions, then reads and writes keys of one key group
+	// atomically, at one revision.
+	Txn(ctx context.Context, in *TxnRequest, opts ...grpc.CallOption) (*TxnResponse, error)
 	// List returns one page of current rows. Each row is current at some instant
 	// of the call.
 	List(ctx context.Context, in *ListRequest, opts ...grpc.CallOption) (*ListResponse, error)
@@ -129,6 +133,16 @@ func (c *storeClient) Increment(ctx context.Context, in *IncrementRequest, opts 
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(IncrementResponse)
 	err := c.cc.Invoke(ctx, Store_Increment_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *storeClient) Txn(ctx context.Context, in *TxnRequest, opts ...grpc.CallOption) (*TxnResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(TxnResponse)
+	err := c.cc.Invoke(ctx, Store_Txn_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -322,6 +336,9 @@ type StoreServer interface {
 	Delete(context.Context, *DeleteRequest) (*WriteResponse, error)
 	// Increment adds to a counter, which is a value that holds a decimal int64.
 	Increment(context.Context, *IncrementRequest) (*IncrementResponse, error)
+	// Txn checks conditions, then reads and writes keys of one key group
+	// atomically, at one revision.
+	Txn(context.Context, *TxnRequest) (*TxnResponse, error)
 	// List returns one page of current rows. Each row is current at some instant
 	// of the call.
 	List(context.Context, *ListRequest) (*ListResponse, error)
@@ -372,6 +389,9 @@ func (UnimplementedStoreServer) Delete(context.Context, *DeleteRequest) (*WriteR
 }
 func (UnimplementedStoreServer) Increment(context.Context, *IncrementRequest) (*IncrementResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method Increment not implemented")
+}
+func (UnimplementedStoreServer) Txn(context.Context, *TxnRequest) (*TxnResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Txn not implemented")
 }
 func (UnimplementedStoreServer) List(context.Context, *ListRequest) (*ListResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method List not implemented")
@@ -504,6 +524,24 @@ func _Store_Increment_Handler(srv interface{}, ctx context.Context, dec func(int
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(StoreServer).Increment(ctx, req.(*IncrementRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Store_Txn_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(TxnRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(StoreServer).Txn(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Store_Txn_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(StoreServer).Txn(ctx, req.(*TxnRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -750,6 +788,10 @@ var Store_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "Increment",
 			Handler:    _Store_Increment_Handler,
+		},
+		{
+			MethodName: "Txn",
+			Handler:    _Store_Txn_Handler,
 		},
 		{
 			MethodName: "List",

@@ -31,7 +31,9 @@ func GetTimeout(milliseconds uint32) time.Duration {
 }
 
 // IsWrite reports whether operations of this type go through the log of a cell.
-func (t OperationType) IsWrite() bool { return t >= OperationType_OPERATION_TYPE_PUT }
+func (t OperationType) IsWrite() bool {
+	return t >= OperationType_OPERATION_TYPE_PUT && t != OperationType_OPERATION_TYPE_READ_TXN && t != OperationType_OPERATION_TYPE_DESCRIBE_CELL
+}
 
 // ValidateKey returns an error if key is empty or exceeds MaxKeyBytes.
 func ValidateKey(key []byte) *Error {
@@ -75,6 +77,10 @@ func (o *Operation) Validate() *Error {
 		return o.validateWrite()
 	case OperationType_OPERATION_TYPE_WRITE_ROWS:
 		return o.validateRowWrite()
+	case OperationType_OPERATION_TYPE_TXN, OperationType_OPERATION_TYPE_READ_TXN:
+		return o.validateTxn()
+	case OperationType_OPERATION_TYPE_DESCRIBE_CELL:
+		return ValidateBounds(o.Key)
 	default:
 		return newInvalid("operation type %d is not supported", o.GetType())
 	}
@@ -82,7 +88,7 @@ func (o *Operation) Validate() *Error {
 
 func (o *Operation) validateWrite() *Error {
 	switch {
-	case len(o.Value) > MaxValueBytes && o.Type != OperationType_OPERATION_TYPE_WRITE_ROWS:
+	case len(o.Value) > MaxValueBytes && !o.Type.IsTxn() && o.Type != OperationType_OPERATION_TYPE_WRITE_ROWS:
 		return newInvalid("value has %d bytes; the limit is %d", len(o.Value), MaxValueBytes)
 	case o.GetIfRevision() < 0:
 		return newInvalid("if_revision is %d; it must not be negative", o.GetIfRevision())

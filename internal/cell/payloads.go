@@ -1,0 +1,57 @@
+package cell
+
+import "github.com/muralto/cutline/internal/codec"
+
+const (
+	// The chunks of a payloadLog double in size between these bounds, unless a payload is larger.
+	minPayloadChunkBytes = 256
+	maxPayloadChunkBytes = 64 << 10
+	// maxLengthBytes bounds the varint of a payload's length.
+	maxLengthBytes = 5
+)
+
+// payloadLog holds the variable-size parts of the results of a bucket. A copy of the struct
+// is an immutable prefix that any goroutine may read.
+type payloadLog struct {
+	// Each chunk has its full length; the last one is used up to usedBytes.
+	chunks      [][]byte
+	usedBytes   int
+	memoryBytes int64
+}
+
+// addPayload copies payload, and returns its address.
+func (l *payloadLog) addPayload(payload []byte) int64 {
+	size, lastIndex := maxLengthBytes+len(payload), len(l.chunks)-1
+	if lastIndex < 0 || size > len(l.chunks[lastIndex])-l.usedBytes {
+		size = max(size, minPayloadChunkBytes, int(min(l.memoryBytes, maxPayloadChunkBytes)))
+		l.chunks, l.usedBytes, l.memoryBytes = append(l.chunks, make([]byte, size)), 0, l.memoryBytes+int64(size)
+		lastIndex++
+	}
+	address := int64(lastIndex)<<32 | int64(l.usedBytes)
+	l.usedBytes = len(codec.AppendBytes(l.chunks[lastIndex][:l.usedBytes], payload))
+	return address
+}
+
+func (l *payloadLog) getPayload(address int64) []byte {
+	return codec.NewReader(l.chunks[address>>32][uint32(address):]).ReadBytes()
+}
+
+func (code outcomeCode) hasPayload() bool { return code == codeTxnExecuted || code == codeTxnFailed }
+
+// addOutcomeWithPayload is addOutcome for an outcome whose code has a payload. It returns
+// outcome with the address of the payload as its detail.
+func (s *resultSet) addOutcomeWithPayload(request *RequestKey, outcome Outcome, payload []byte) Outcome {
+	bucketIndex, isFound := s.findBucketIndex(request.Deadline)
+	if !isFound {
+		s.insertBucket(bucketIndex, request.Deadline>>bucketBits)
+	}
+	outcome.detail = s.buckets[bucketIndex].payloads.addPayload(payload)
+	s.addOutcome(request, outcome)
+	return outcome
+}
+
+// getPayload returns the payload of the stored outcome of a request with deadline.
+func (s *resultSet) getPayload(deadline int64, outcome Outcome) []byte {
+	bucketIndex, _ := s.findBucketIndex(deadline)
+	return s.buckets[bucketIndex].payloads.getPayload(outcome.detail)
+}

@@ -1,0 +1,295 @@
+package cell
+
+import (
+	"bytes"
+	"cmp"
+	"maps"
+	"slices"
+	"strconv"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/keyspace"
+	"github.com/muralto/cutline/internal/record"
+)
+
+// transaction evaluates a TxnRequest without changing the cell. Its records and rows
+// alias the request and the table.
+type transaction struct {
+	cell      *Cell
+	principal uint32
+	// writes holds the new version, or the tombstone, of each key.
+	writes          map[string]record.Record
+	visitedRowCount int
+}
+
+// applyTxn executes a TXN command, and stores its result for retries.
+func (c *Cell) applyTxn(write *command, observer Observer) Outcome {
+	pending := transaction{cell: c, principal: write.principal, writes: map[string]record.Record{}}
+	outcome := Outcome{revision: c.revision, code: codeTxnExecuted}
+	payload, failure := pending.evaluate(&cutlinev1.Operation{Type: write.operationType, Key: write.key, Value: write.value})
+	if failure == nil {
+		pending.commit(observer)
+	} else {
+		outcome.code = codeTxnFailed
+		payload, _ = failure.MarshalVT() // It has no failing path.
+	}
+	return c.results.addOutcomeWithPayload(&write.request, outcome, payload)
+}
+
+// readTxn evaluates a READ_TXN.
+func (c *Cell) readTxn(operation *cutlinev1.Operation, buffer *ResultBuffer) *cutlinev1.Result {
+	payload, failure := (&transaction{cell: c}).evaluate(operation)
+	if failure != nil {
+		return newErrorResult(failure, c.revision)
+	}
+	return buffer.buildTxnResult(c.revision, payload)
+}
+
+// BuildResult is Outcome.BuildResult for any write, during HandleOutcome.
+func (c *Cell) BuildResult(outcome Outcome, operation *cutlinev1.Operation, buffer *ResultBuffer) *cutlinev1.Result {
+	if !outcome.code.hasPayload() {
+		return outcome.BuildResult(operation, buffer)
+	}
+	payload := c.results.getPayload(operation.Deadline, outcome)
+	if outcome.code == codeTxnExecuted {
+		return buffer.buildTxnResult(outcome.revision, payload)
+	}
+	failure := new(cutlinev1.Error)
+	if err := failure.UnmarshalVT(payload); err != nil {
+		failure = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INTERNAL, "decode the stored error of a transaction: %v", err)
+	}
+	return newErrorResult(failure, outcome.revision)
+}
+
+func (b *ResultBuffer) buildTxnResult(revision int64, response []byte) *cutlinev1.Result {
+	result := b.startResult(revision)
+	result.Row = b.setRow(0, &record.Record{Value: response}, []byte(cutlinev1.TxnRowKey))
+	return result
+}
+
+// evaluate returns the encoded response of the transaction in operation.
+func (t *transaction) evaluate(operation *cutlinev1.Operation) ([]byte, *cutlinev1.Error) {
+	request, failure := operation.DecodeTxn()
+	if failure == nil {
+		failure = t.cell.checkKeyGroup(operation.Key, request.ListAccesses())
+	}
+	if failure != nil {
+		return nil, failure
+	}
+	response, failure := t.executeRequest(request)
+	if failure != nil {
+		return nil, failure
+	}
+	if size := response.SizeVT(); size > cutlinev1.MaxTxnBytes {
+		return nil, newInvalidError("the response of the transaction would have %d bytes; the limit is %d", size, cutlinev1.MaxTxnBytes)
+	}
+	encoded, _ := response.MarshalVT() // It has no failing path.
+	return encoded, nil
+}
+
+// commit applies the writes in key order.
+func (t *transaction) commit(observer Observer) {
+	c := t.cell
+	var current record.Record
+	for _, key := range slices.Sorted(maps.Keys(t.writes)) {
+		c.version = t.writes[key]
+		if entry := c.table.Find(c.version.Key, &current); c.version.Deleted {
+			c.table.Delete(entry)
+		} else {
+			c.table.Put(entry, &c.version)
+		}
+		observer.HandleVersion(&c.version)
+	}
+}
+
+// executeRequest runs a branch of request. Conditions, also nested ones, see the state
+// before the transaction.
+func (t *transaction) executeRequest(request *cutlinev1.TxnRequest) (*cutlinev1.TxnResponse, *cutlinev1.Error) {
+	response, branch := &cutlinev1.TxnResponse{Succeeded: true}, request.Success
+	for _, condition := range request.Conditions {
+		rows, failure := t.listStoredRows(condition.Key, condition.End)
+		if failure != nil {
+			return nil, failure
+		}
+		if !isConditionMet(condition, rows) {
+			response.Succeeded, branch = false, request.Failure
+			break
+		}
+	}
+	for _, operation := range branch {
+		result := new(cutlinev1.TxnResult)
+		var failure *cutlinev1.Error
+		switch kind := operation.Kind.(type) {
+		case *cutlinev1.TxnOperation_Read:
+			failure = t.executeRead(kind.Read, result)
+		case *cutlinev1.TxnOperation_Put:
+			failure = t.executePut(kind.Put, result)
+		case *cutlinev1.TxnOperation_Delete:
+			failure = t.executeDelete(kind.Delete, result)
+		case *cutlinev1.TxnOperation_Increment:
+			failure = t.executeIncrement(kind.Increment, result)
+		case *cutlinev1.TxnOperation_Txn:
+			result.Txn, failure = t.executeRequest(kind.Txn)
+		}
+		if failure != nil {
+			return nil, failure
+		}
+		response.Results = append(response.Results, result)
+	}
+	return response, nil
+}
+
+func isConditionMet(condition *cutlinev1.TxnCondition, rows []record.Record) bool {
+	if len(rows) == 0 {
+		if _, isValue := condition.Target.(*cutlinev1.TxnCondition_Value); isValue {
+			return false
+		}
+		rows = []record.Record{{}}
+	}
+	return !slices.ContainsFunc(rows, func(row record.Record) bool {
+		var order int
+		switch target := condition.Target.(type) {
+		case *cutlinev1.TxnCondition_Value:
+			order = bytes.Compare(row.Value, target.Value)
+		case *cutlinev1.TxnCondition_Revision:
+			order = cmp.Compare(row.Revision, target.Revision)
+		case *cutlinev1.TxnCondition_CreateRevision:
+			order = cmp.Compare(row.CreateRevision, target.CreateRevision)
+		case *cutlinev1.TxnCondition_Version:
+			order = cmp.Compare(int64(row.Version), target.Version)
+		}
+		switch condition.Comparison {
+		case cutlinev1.Comparison_COMPARISON_GREATER:
+			return order <= 0
+		case cutlinev1.Comparison_COMPARISON_LESS:
+			return order >= 0
+		case cutlinev1.Comparison_COMPARISON_NOT_EQUAL:
+			return order == 0
+		default:
+			return order != 0
+		}
+	})
+}
+
+// listStoredRows returns the rows of key, or of [key, end), before the transaction.
+func (t *transaction) listStoredRows(key, end []byte) (rows []record.Record, failure *cutlinev1.Error) {
+	if len(end) == 0 {
+		var found record.Record
+		if t.cell.table.Find(key, &found).Exists() {
+			rows = append(rows, found)
+		}
+		return rows, nil
+	}
+	for row := range t.cell.table.Scan(keyspace.Range{Start: key, End: end}) {
+		if t.visitedRowCount++; t.visitedRowCount > cutlinev1.MaxTxnRows {
+			return nil, newInvalidError("the ranges of the transaction hold more than the limit of %d rows", cutlinev1.MaxTxnRows)
+		}
+		rows = append(rows, *row)
+	}
+	return rows, nil
+}
+
+// listRows returns the rows of key, or of [key, end), after the writes so far.
+func (t *transaction) listRows(key, end []byte) ([]record.Record, *cutlinev1.Error) {
+	rows, failure := t.listStoredRows(key, end)
+	rows = slices.DeleteFunc(rows, func(row record.Record) bool {
+		_, isWritten := t.writes[string(row.Key)]
+		return isWritten
+	})
+	storedCount := len(rows)
+	for _, version := range t.writes {
+		if !version.Deleted && (cutlinev1.TxnAccess{Key: key, End: end}).Contains(version.Key) {
+			rows = append(rows, version)
+		}
+	}
+	if len(rows) > storedCount {
+		slices.SortFunc(rows, func(left, right record.Record) int { return bytes.Compare(left.Key, right.Key) })
+	}
+	return rows, failure
+}
+
+func convertRows(records []record.Record, hasValues bool) []*cutlinev1.Row {
+	rows := make([]*cutlinev1.Row, len(records))
+	for index := range records {
+		source := &records[index]
+		rows[index] = new(cutlinev1.Row)
+		if setRowFields(rows[index], source, source.Key, nil); hasValues {
+			rows[index].Value = source.Value
+		}
+	}
+	return rows
+}
+
+func (t *transaction) executeRead(read *cutlinev1.TxnRead, result *cutlinev1.TxnResult) *cutlinev1.Error {
+	rows, failure := t.listRows(read.Key, read.End)
+	result.Count = uint64(len(rows))
+	if read.Limit > 0 {
+		rows = rows[:min(uint64(read.Limit), result.Count)]
+	}
+	if !read.CountOnly {
+		result.Rows = convertRows(rows, !read.KeysOnly)
+	}
+	return failure
+}
+
+// addVersion records the successor of current, which is zero if key is absent. key and
+// value must not alias the table.
+func (t *transaction) addVersion(current *record.Record, key, value []byte, isDeleted bool) {
+	revision := t.cell.revision
+	t.writes[string(key)] = record.Record{
+		Key: key, Value: value, Revision: revision, CreateRevision: cmp.Or(current.CreateRevision, revision),
+		Version: current.Version + 1, Principal: t.principal, Deleted: isDeleted,
+	}
+}
+
+// executePut reads the table directly, because no other operation writes its key.
+func (t *transaction) executePut(put *cutlinev1.TxnPut, result *cutlinev1.TxnResult) *cutlinev1.Error {
+	var current record.Record
+	exists, value := t.cell.table.Find(put.Key, &current).Exists(), put.Value
+	if put.KeepValue {
+		if !exists {
+			return Outcome{code: codeNotFound}.buildError(&cutlinev1.Operation{Key: put.Key})
+		}
+		value = bytes.Clone(current.Value)
+	}
+	if exists && put.ReturnPrevious {
+		result.Rows = convertRows([]record.Record{current}, true)
+	}
+	t.addVersion(&current, put.Key, value, false)
+	return nil
+}
+
+func (t *transaction) executeDelete(deletion *cutlinev1.TxnDelete, result *cutlinev1.TxnResult) *cutlinev1.Error {
+	rows, failure := t.listRows(deletion.Key, deletion.End)
+	if result.Count = uint64(len(rows)); deletion.ReturnPrevious {
+		result.Rows = convertRows(rows, true)
+	}
+	for index := range rows {
+		t.addVersion(&rows[index], bytes.Clone(rows[index].Key), nil, true)
+	}
+	return failure
+}
+
+func (t *transaction) executeIncrement(increment *cutlinev1.TxnIncrement, result *cutlinev1.TxnResult) *cutlinev1.Error {
+	write := command{delta: increment.Delta, min: increment.GetMin(), max: increment.GetMax()}
+	if increment.Min != nil {
+		write.flags |= hasMin
+	}
+	if increment.Max != nil {
+		write.flags |= hasMax
+	}
+	var current record.Record
+	exists := t.cell.table.Find(increment.Key, &current).Exists()
+	code, counter := computeIncrement(&write, current.Value, exists)
+	if code != codeSucceeded {
+		operation := &cutlinev1.Operation{Key: increment.Key, Delta: increment.Delta, Min: increment.Min, Max: increment.Max}
+		return Outcome{code: code, detail: counter}.buildError(operation)
+	}
+	result.Counter = counter
+	t.addVersion(&current, increment.Key, strconv.AppendInt(nil, counter, 10), false)
+	return nil
+}
+
+func newInvalidError(format string, arguments ...any) *cutlinev1.Error {
+	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, format, arguments...)
+}
