@@ -185,7 +185,8 @@ func (c *Client) handleResult(pending *call, result *cutlinev1.Result, now time.
 	isApplied := failure == nil || code == cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND ||
 		code == cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED ||
 		(code == cutlinev1.ErrorCode_ERROR_CODE_INVALID && result.Revision != 0)
-	pending.endAttempt(isApplied || code.IsRefusal() || code == cutlinev1.ErrorCode_ERROR_CODE_INVALID)
+	pending.endAttempt(isApplied || code.IsRefusal() || code == cutlinev1.ErrorCode_ERROR_CODE_INVALID ||
+		code == cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED)
 	switch {
 	case isApplied:
 		source.recordSuccess(now)

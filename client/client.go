@@ -22,6 +22,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/certificates"
 )
 
 const (
@@ -46,11 +47,16 @@ type Config struct {
 	// by default because it costs both sides more CPU (journal/client-stream.md). Set it if
 	// the endpoints are gRPC proxies.
 	UseGRPCStream bool
+	// TLS enables mutual TLS. The files are read again for each new connection, so they may
+	// be replaced at any time; while they are inconsistent, the previous ones stay in use.
+	TLS TLSFiles
 }
 
 // Client is a connection to a cluster. It starts no goroutine before its first call.
 type Client struct {
-	config          Config
+	config Config
+	// certificates is nil without TLS.
+	certificates    *certificates.Store
 	startTime       time.Time
 	highestRevision atomic.Int64
 
@@ -61,6 +67,8 @@ type Client struct {
 	primary, standby *connection
 	// connectionError describes the latest failure of a connection.
 	connectionError string
+	// hasAuthenticated is set once any node has responded.
+	hasAuthenticated bool
 	// connectionsChanged is closed and replaced whenever connections are reselected.
 	connectionsChanged chan struct{}
 	// waiterCount is the number of goroutines that wait for connectionsChanged.
@@ -97,7 +105,11 @@ func New(config Config) (*Client, error) {
 	config.Timeout = cmp.Or(config.Timeout, cutlinev1.DefaultTimeout)
 	config.MaxOutstanding = cmp.Or(config.MaxOutstanding, defaultMaxOutstanding)
 	config.SendInterval = cmp.Or(config.SendInterval, defaultSendInterval)
-	c := &Client{config: config, startTime: time.Now(), connectionsChanged: make(chan struct{})}
+	store, err := certificates.Load(config.TLS)
+	if err != nil {
+		return nil, newInvalidError("load the TLS files: %v", err)
+	}
+	c := &Client{config: config, certificates: store, startTime: time.Now(), connectionsChanged: make(chan struct{})}
 	for _, address := range config.Endpoints {
 		if _, port, err := net.SplitHostPort(address); err != nil || port == "" {
 			return nil, newInvalidError("endpoint %q does not have the form HOST:PORT", address)

@@ -54,7 +54,7 @@ func (c *Client) openConnection(target *endpoint, now time.Duration) {
 	ctx, cancel := context.WithCancel(context.Background())
 	opened := &connection{endpoint: target, cancel: cancel, openedAt: now, inFlight: map[uint64]*call{}}
 	opened.getChannel = sync.OnceValues(func() (*grpc.ClientConn, error) {
-		channel, err := grpc.NewClient("passthrough:///"+target.address, dialOptions...)
+		channel, err := grpc.NewClient("passthrough:///"+target.address, append([]grpc.DialOption{c.certificates.NewDialOption()}, dialOptions...)...)
 		if err == nil {
 			context.AfterFunc(ctx, func() { _ = channel.Close() }) // It fails only if it is called twice.
 		}
@@ -68,6 +68,7 @@ func (c *Client) openConnection(target *endpoint, now time.Duration) {
 		if !opened.isClosed {
 			now := c.getElapsed()
 			c.failConnection(opened, status.Convert(err).Message(), now)
+			c.recordRejection(target, err)
 			c.updateConnections(now)
 		}
 	}()
@@ -95,7 +96,7 @@ func (c *Client) unqueueCalls(source *connection) {
 func (c *Client) openTransport(ctx context.Context, source *connection) (transport, error) {
 	handleTimer := func() { c.handlePacingTimer(source) }
 	if !c.config.UseGRPCStream {
-		return openFrameTransport(ctx, source.endpoint.address, handleTimer)
+		return openFrameTransport(ctx, source.endpoint.address, c.certificates, handleTimer)
 	}
 	channel, err := source.getChannel()
 	if err != nil {
@@ -142,6 +143,7 @@ func (c *Client) handleResponse(source *connection, response *cutlinev1.BatchRes
 		c.unqueueCalls(source)
 	}
 	if source.isReady() != wasReady || !hadResponded {
+		c.hasAuthenticated = true
 		c.updateConnections(now)
 	}
 	for _, result := range response.Results {

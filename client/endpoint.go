@@ -34,6 +34,8 @@ type endpoint struct {
 	silenceCount  int
 	lastSuccessAt time.Duration
 	demotedUntil  time.Duration
+	// isRejected is set if the last connection failed to authenticate.
+	isRejected bool
 }
 
 func (e *endpoint) recordSuccess(now time.Duration) {

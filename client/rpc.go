@@ -58,7 +58,9 @@ func (r *rpc) runAttempts(ctx context.Context, attempt func(*grpc.ClientConn) er
 		}
 		failure := r.classifyError(err, carrier.endpoint)
 		c.observeRevision(failure.GetRevision())
-		isRetried := isRetryable(failure.GetCode()) && (!r.isChange || failure.Code.IsRefusal())
+		// A node refuses a call on a connection whose certificate has been rotated out, and closes it.
+		isUntrusted := failure.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_UNAUTHENTICATED
+		isRetried := isUntrusted || isRetryable(failure.GetCode()) && (!r.isChange || failure.Code.IsRefusal())
 
 		c.mutex.Lock()
 		carrier.rpcCount--
@@ -121,6 +123,9 @@ func (r *rpc) acquireConnection(ctx context.Context, avoided *endpoint) (*connec
 	for {
 		if c.isClosed {
 			return nil, ConvertError(newUnavailable(closedReason))
+		}
+		if failure := c.findRejection(); failure != nil {
+			return nil, ConvertError(failure)
 		}
 		selected := c.selectRPCConnection(avoided)
 		if ctx.Err() != nil || r.getRemainingTime() <= 0 {

@@ -6,14 +6,13 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/certificates"
 	"github.com/muralto/cutline/internal/frames"
 )
 
 var dialOptions = []grpc.DialOption{
-	grpc.WithTransportCredentials(insecure.NewCredentials()),
 	grpc.WithNoProxy(),
 	grpc.WithDisableRetry(),
 	grpc.WithIdleTimeout(0),
@@ -58,8 +57,8 @@ type frameTransport struct {
 	writer *frames.NonBlockingWriter
 }
 
-func openFrameTransport(ctx context.Context, address string, handleTimer func()) (transport, error) {
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+func openFrameTransport(ctx context.Context, address string, store *certificates.Store, handleTimer func()) (transport, error) {
+	socket, err := dialFrames(ctx, address, store)
 	if err != nil {
 		return nil, err
 	}
@@ -81,7 +80,7 @@ func (t *frameTransport) trySend(frame []byte) []byte { return t.writer.WriteAva
 func (t *frameTransport) send(frame []byte) {
 	if _, err := t.socket.Write(frame); err != nil {
 		// Nothing may follow a partial frame. Responses that have arrived are still read.
-		_ = t.socket.(*net.TCPConn).CloseWrite()
+		_ = frames.GetSocket(t.socket).(*net.TCPConn).CloseWrite()
 	}
 }
 

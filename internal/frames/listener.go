@@ -17,10 +17,14 @@ const (
 	acceptRetryDelay = 50 * time.Millisecond
 )
 
+// classifier returns the connection to serve on socket, or nil, and whether it carries frames.
+type classifier func(ctx context.Context, socket net.Conn, firstByte byte) (connection net.Conn, isFrames bool)
+
 // splitListener is the listener of the connections that do not use frames.
 type splitListener struct {
 	net.Listener
 	serveFrames func(net.Conn)
+	classify    classifier
 	others      chan net.Conn
 	// open ends when the listener is closed.
 	open   context.Context
@@ -31,7 +35,13 @@ type splitListener struct {
 // connection that starts like Preface, and the returned listener accepts all others.
 // No byte of a connection is consumed.
 func SplitListener(listener net.Listener, serveFrames func(net.Conn)) net.Listener {
-	split := &splitListener{Listener: listener, serveFrames: serveFrames, others: make(chan net.Conn)}
+	return startSplitListener(listener, serveFrames, func(_ context.Context, socket net.Conn, firstByte byte) (net.Conn, bool) {
+		return socket, firstByte == Preface[0]
+	})
+}
+
+func startSplitListener(listener net.Listener, serveFrames func(net.Conn), classify classifier) net.Listener {
+	split := &splitListener{Listener: listener, serveFrames: serveFrames, classify: classify, others: make(chan net.Conn)}
 	split.open, split.cancel = context.WithCancel(context.Background())
 	go split.acceptConnections()
 	return split
@@ -53,17 +63,21 @@ func (l *splitListener) acceptConnections() {
 	}
 }
 
-func (l *splitListener) routeConnection(connection net.Conn) {
-	closeConnection := func() { _ = connection.Close() } // Nothing was sent on it.
+func (l *splitListener) routeConnection(socket net.Conn) {
+	closeConnection := func() { _ = socket.Close() } // No request was read from it.
 	waiting, cancel := context.WithTimeout(l.open, firstByteTimeout)
 	stopClosing := context.AfterFunc(waiting, closeConnection)
-	firstByte, err := peekByte(connection)
+	firstByte, err := peekByte(socket)
 	isOpen := stopClosing()
 	cancel()
-	switch {
-	case err != nil || !isOpen:
+	if err != nil || !isOpen {
 		closeConnection()
-	case firstByte == Preface[0]:
+		return
+	}
+	switch connection, isFrames := l.classify(l.open, socket, firstByte); {
+	case connection == nil:
+		closeConnection()
+	case isFrames:
 		l.serveFrames(connection)
 	default:
 		select {
@@ -94,9 +108,9 @@ func peekByte(connection net.Conn) (byte, error) {
 	return buffer[0], err
 }
 
-// getRawConnection returns the socket of connection, or an error if it is not a plain one.
+// getRawConnection returns the socket of connection, or an error if it has none.
 func getRawConnection(connection net.Conn) (syscall.RawConn, error) {
-	socket, isSocket := connection.(syscall.Conn)
+	socket, isSocket := GetSocket(connection).(syscall.Conn)
 	if !isSocket {
 		return nil, errors.ErrUnsupported
 	}

@@ -30,8 +30,9 @@ type Poller struct {
 	epoll   *socketSet
 	sockets map[int32]*Socket
 	// listed holds the sockets that the next round must update.
-	listed     []*Socket
-	readBuffer [polledReadBytes]byte
+	listed          []*Socket
+	readBuffer      [polledReadBytes]byte
+	plaintextBuffer [maxRecordBytes]byte
 
 	mutex    sync.Mutex
 	notified []*Socket

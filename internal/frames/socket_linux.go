@@ -2,6 +2,7 @@ package frames
 
 import (
 	"errors"
+	"io"
 	"net"
 	"time"
 	"unsafe"
@@ -32,19 +33,22 @@ type Socket struct {
 	poller     *Poller
 	handler    SocketHandler
 	detached   chan error
+	// secured is nil without TLS.
+	secured *TLSConn
 
 	watchedEvents                    uint32
 	isListed, isAttached, isDetached bool
 }
 
 // TakeSocket moves connection, which it closes, to a Socket of p. After an error,
-// connection is untouched.
+// connection is untouched. A TLSConn must not have been read.
 func (p *Poller) TakeSocket(connection net.Conn) (*Socket, error) {
 	raw, err := getRawConnection(connection)
 	if err != nil {
 		return nil, err
 	}
 	s := &Socket{poller: p, detached: make(chan error, 1)}
+	s.secured, _ = connection.(*TLSConn)
 	var duplicateErr error
 	err = raw.Control(func(descriptor uintptr) {
 		s.descriptor, duplicateErr = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0)
@@ -133,15 +137,37 @@ func (s *Socket) handleEvents(events uint32) {
 		if errno != 0 && errno != unix.EAGAIN {
 			s.Detach(errno)
 		}
-		if errno != 0 || !s.handler.HandleInput(buffer[:length]) || length < len(buffer) {
+		if errno != 0 || !s.handleInput(buffer[:length]) || length < len(buffer) {
 			return
 		}
 	}
 }
 
+func (s *Socket) handleInput(data []byte) bool {
+	if s.secured == nil || len(data) == 0 {
+		return s.handler.HandleInput(data)
+	}
+	isReading, err := s.secured.decryptInput(data, s.poller.plaintextBuffer[:], func(plaintext []byte) bool {
+		return !s.isDetached && s.handler.HandleInput(plaintext)
+	})
+	if errors.Is(err, io.EOF) && !s.isDetached {
+		s.handler.HandleInput(nil)
+	} else if err != nil {
+		s.Detach(err)
+	}
+	return isReading
+}
+
 // WriteAvailable writes as much of data, which is not empty, as s accepts at once, and
-// returns the rest. It may be called from any goroutine.
+// returns the rest. One goroutine at a time may call it.
 func (s *Socket) WriteAvailable(data []byte) ([]byte, error) {
+	if s.secured != nil {
+		return s.secured.writeEncrypted(data, s.writeRaw)
+	}
+	return s.writeRaw(data)
+}
+
+func (s *Socket) writeRaw(data []byte) ([]byte, error) {
 	length, errno := s.transferBytes(unix.SYS_SENDTO, data)
 	if errno != 0 && errno != unix.EAGAIN {
 		return data, errno

@@ -14,12 +14,15 @@ type NonBlockingWriter struct {
 	// writeSocket shortens unwritten. It is created once, so that a write does not allocate.
 	writeSocket func(descriptor uintptr) bool
 	unwritten   []byte
+	// secured is nil without TLS.
+	secured *TLSConn
 }
 
 // NewNonBlockingWriter returns a writer for connection.
 func NewNonBlockingWriter(connection net.Conn) *NonBlockingWriter {
 	w := new(NonBlockingWriter)
 	w.raw, _ = getRawConnection(connection)
+	w.secured, _ = connection.(*TLSConn)
 	w.writeSocket = func(descriptor uintptr) bool {
 		if length, err := syscall.Write(int(descriptor), w.unwritten); err == nil {
 			w.unwritten = w.unwritten[length:]
@@ -32,6 +35,14 @@ func NewNonBlockingWriter(connection net.Conn) *NonBlockingWriter {
 // WriteAvailable writes as much of data as the connection accepts at once, and returns
 // the rest. An ordinary write of the rest reports any failure.
 func (w *NonBlockingWriter) WriteAvailable(data []byte) []byte {
+	if w.secured != nil {
+		data, _ = w.secured.writeEncrypted(data, func(ciphertext []byte) ([]byte, error) { return w.writeRaw(ciphertext), nil })
+		return data
+	}
+	return w.writeRaw(data)
+}
+
+func (w *NonBlockingWriter) writeRaw(data []byte) []byte {
 	if w.raw != nil {
 		w.unwritten = data
 		_ = w.raw.Write(w.writeSocket)

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -43,7 +44,7 @@ func readHello(source io.Reader) (hello, error) {
 		return hello{}, err
 	}
 	if string(magic[:]) != protocolMagic {
-		return hello{}, fmt.Errorf("connection starts with %q, expected %q; this is the peer port, not the client port", magic[:], protocolMagic)
+		return hello{}, fmt.Errorf("connection starts with %q, expected %q; this is the peer port, not the client port, and either all nodes use TLS or none", magic[:], protocolMagic)
 	}
 	payload, err := readHandshakeFrame(source)
 	if err != nil {
@@ -100,15 +101,15 @@ func offerHandshake(connection net.Conn, offer hello) error {
 }
 
 // acceptHandshake performs the acceptor's part of the handshake. It accepts any
-// source node of clusterID, because a node that has just joined is not yet in
-// every copy of the directory.
-func acceptHandshake(connection net.Conn, clusterID string, self directory.NodeID) (hello, error) {
+// source node of clusterID that checkSource does, because a node that has just joined is
+// not yet in every copy of the directory.
+func acceptHandshake(connection net.Conn, clusterID string, self directory.NodeID, checkSource func(directory.NodeID) error) (hello, error) {
 	if err := connection.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return hello{}, err
 	}
 	offer, err := readHello(connection)
 	if err == nil {
-		err = offer.checkDestination(clusterID, self)
+		err = cmp.Or(checkSource(offer.source), offer.checkDestination(clusterID, self))
 	}
 	if err != nil {
 		// The reason only improves the dialer's log, so a failure to send it is ignored.

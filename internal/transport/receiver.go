@@ -2,6 +2,7 @@ package transport
 
 import (
 	"bufio"
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -38,18 +39,28 @@ func (t *TCP) acceptConnections() {
 	}
 }
 
-func (t *TCP) serveConnection(connection net.Conn) {
-	defer func() { _ = connection.Close() }()
-	defer closeOnCancel(t.ctx, connection)()
-	t.configureSocket(connection)
-	offer, err := acceptHandshake(connection, t.clusterID, t.self)
+func (t *TCP) serveConnection(socket net.Conn) {
+	defer func() { _ = socket.Close() }()
+	ctx, cancel := context.WithCancel(t.ctx)
+	defer cancel()
+	closeOnCancel(ctx, socket)
+	t.configureSocket(socket)
+	var offer hello
+	connection, err := t.startTLS(ctx, socket, nil)
+	if err == nil {
+		offer, err = acceptHandshake(connection, t.clusterID, t.self, func(source directory.NodeID) error {
+			_, err := t.checkSource(connection, source)
+			return err
+		})
+	}
 	if err != nil {
 		// A port probe closes its connection without sending anything.
 		if !errors.Is(err, io.EOF) && t.ctx.Err() == nil {
-			t.logger.logWarning("rejected peer handshake", "address", connection.RemoteAddr().String(), "error", err)
+			t.logger.logWarning("rejected peer handshake", "address", socket.RemoteAddr().String(), "error", err)
 		}
 		return
 	}
+	t.closeOnceUntrusted(ctx, connection)
 	if source := t.findPeer(offer.source); source != nil {
 		for lane := range source.senders {
 			source.senders[lane].resetBackoff()
@@ -68,8 +79,11 @@ func (t *TCP) serveConnection(connection net.Conn) {
 func (t *TCP) readFrames(key inboundKey, connection net.Conn) error {
 	reader := frameReader{source: bufio.NewReaderSize(connection, readBufferBytes), limitBytes: maxPayloadBytes}
 	deliver := func(message []byte) { t.handler.HandleMessage(key.source, message) }
-	for isFirst := true; ; isFirst = false {
+	for isFirst, isSourceFinal := true, false; ; isFirst = false {
 		payload, err := reader.readPayload()
+		if err == nil && !isSourceFinal {
+			isSourceFinal, err = t.checkSource(connection, key.source)
+		}
 		if err != nil {
 			return err
 		}

@@ -173,12 +173,13 @@ func (s *sender) maintainConnection() {
 	ctx := s.peer.ctx
 	var backoff time.Duration
 	for s.beginDial() {
+		reloaded := s.network.getReloadSignal()
 		connection, err := s.dialPeer(ctx)
 		s.setRefusing(err != nil)
 		warning := "cannot connect to peer"
 		if err == nil {
 			connectedAt := time.Now()
-			warning, err = "lost connection to peer", s.writeFrames(ctx, connection)
+			warning, err = "lost connection to peer", s.useConnection(ctx, connection, reloaded)
 			if time.Since(connectedAt) > maxBackoff {
 				backoff = 0
 			}
@@ -210,6 +211,9 @@ func (s *sender) dialPeer(ctx context.Context) (net.Conn, error) {
 	}
 	defer closeOnCancel(ctx, connection)()
 	s.network.configureSocket(connection)
+	if connection, err = s.network.startTLS(ctx, connection, s.peer); err != nil {
+		return nil, err
+	}
 	offer := hello{clusterID: s.network.clusterID, source: s.network.self, destination: s.peer.id, lane: s.lane}
 	if err := offerHandshake(connection, offer); err != nil {
 		return nil, errors.Join(err, connection.Close())
@@ -217,11 +221,11 @@ func (s *sender) dialPeer(ctx context.Context) (net.Conn, error) {
 	return connection, nil
 }
 
-// writeFrames writes queued frames until connection fails or ctx ends. It closes
-// connection and returns the cause.
+// writeFrames writes queued frames until connection fails or ctx ends, and returns the
+// cause. The caller closes connection.
 func (s *sender) writeFrames(ctx context.Context, connection net.Conn) error {
 	ctx, cancel := context.WithCancelCause(ctx)
-	closeOnCancel(ctx, connection)
+	defer cancel(nil)
 	// The peer sends nothing after the handshake, so this read returns as soon as
 	// the connection is closed, even while there is nothing to write.
 	go func() {
@@ -230,6 +234,7 @@ func (s *sender) writeFrames(ctx context.Context, connection net.Conn) error {
 			err = errors.New("peer sent data after the handshake")
 		}
 		cancel(err)
+		_ = connection.Close() // This ends a blocked write.
 	}()
 	writer := &directWriter{NonBlockingWriter: frames.NewNonBlockingWriter(connection), remainders: make(chan []byte, 1)}
 	s.setWriter(writer)

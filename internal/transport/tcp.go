@@ -7,6 +7,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/muralto/cutline/internal/certificates"
 	"github.com/muralto/cutline/internal/directory"
 )
 
@@ -19,8 +20,10 @@ import (
 type TCP struct {
 	listener net.Listener
 	logger   *limitedLogger
-	ctx      context.Context
-	cancel   context.CancelFunc
+	// certificates is nil without TLS.
+	certificates *certificates.Store
+	ctx          context.Context
+	cancel       context.CancelFunc
 	// peers points to an immutable map.
 	peers atomic.Pointer[map[directory.NodeID]*peer]
 	// pacers is indexed by lane. LaneBulk is not paced.
@@ -42,6 +45,7 @@ type TCP struct {
 // SetNodes removes the node or changes the address.
 type peer struct {
 	id      directory.NodeID
+	name    string
 	address string
 	region  string
 	ctx     context.Context
@@ -105,7 +109,7 @@ func (t *TCP) markRegionalPeers() {
 }
 
 func (t *TCP) newPeer(node directory.Node) *peer {
-	created := &peer{id: node.ID, address: node.PeerAddress, region: node.Region}
+	created := &peer{id: node.ID, name: node.Name, address: node.PeerAddress, region: node.Region}
 	created.ctx, created.cancel = context.WithCancel(t.ctx)
 	for lane := range LaneCount {
 		created.senders[lane] = sender{

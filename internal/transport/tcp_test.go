@@ -292,9 +292,12 @@ func TestMalformedFrameClosesOnlyItsConnection(t *testing.T) {
 
 func TestSilentPeerTimesOut(t *testing.T) {
 	for name, operation := range map[string]func(net.Conn) error{
-		"offer":  func(connection net.Conn) error { return offerHandshake(connection, hello{}) },
-		"accept": func(connection net.Conn) error { _, err := acceptHandshake(connection, testClusterID, 1); return err },
-		"write":  func(connection net.Conn) error { return writeFrame(connection, buildFrame("message")) },
+		"offer": func(connection net.Conn) error { return offerHandshake(connection, hello{}) },
+		"accept": func(connection net.Conn) error {
+			_, err := acceptHandshake(connection, testClusterID, 1, func(directory.NodeID) error { return nil })
+			return err
+		},
+		"write": func(connection net.Conn) error { return writeFrame(connection, buildFrame("message")) },
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			local, _ := net.Pipe()

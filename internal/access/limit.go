@@ -1,0 +1,105 @@
+package access
+
+import (
+	"context"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+// UnitBytes is the size that costs as much of a rate limit as one operation.
+const UnitBytes = 1 << 10
+
+// account holds the usage of one principal on one node, over all its connections.
+type account struct {
+	// pendingCount is the number of its operations on streams that are not yet answered.
+	pendingCount atomic.Int64
+
+	// The token bucket holds one second of the rate. A request is admitted while it has a
+	// unit, and may leave a deficit, because its cost is known only from its response.
+	mutex      sync.Mutex
+	usedUnits  float64
+	refilledAt time.Duration
+}
+
+// lockBucket refills the bucket. The caller unlocks the mutex of the account.
+func (c *Caller) lockBucket(rate uint32) *account {
+	a := c.account
+	a.mutex.Lock()
+	now := c.guard.getElapsed()
+	a.usedUnits, a.refilledAt = max(0, a.usedUnits-(now-a.refilledAt).Seconds()*float64(rate)), now
+	return a
+}
+
+// getDelay returns the time until the bucket has a unit. It requires the mutex.
+func (a *account) getDelay(rate uint32) time.Duration {
+	return time.Duration(max(0, a.usedUnits+1-float64(rate)) / float64(rate) * float64(time.Second))
+}
+
+func (c *Caller) newLimitError(rate uint32, delay time.Duration, refusedCount int) *cutlinev1.Error {
+	c.guard.limitedCount.Add(uint64(refusedCount))
+	err := cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED, "%v exceeds its rate limit of %d per second on this node", c.identity, rate)
+	// The refused operations need that long in total, and their retries are spread over it.
+	delay += min(time.Duration(refusedCount)*time.Second/time.Duration(rate), time.Second)
+	err.RetryAfterMs = uint32(min(max(delay.Milliseconds(), minRetryDelayMilliseconds), math.MaxUint32))
+	return err
+}
+
+const minRetryDelayMilliseconds = 50
+
+// takeOperations charges the leading operations that are within the limit. refusal is the
+// error of the others.
+func (c *Caller) takeOperations(rights *Rights, operations []*cutlinev1.Operation) (takenCount int, refusal *cutlinev1.Error) {
+	if rights.rate == 0 {
+		return len(operations), nil
+	}
+	a := c.lockBucket(rights.rate)
+	defer a.mutex.Unlock()
+	for index, operation := range operations {
+		if a.usedUnits+1 > float64(rights.rate) {
+			return index, c.newLimitError(rights.rate, a.getDelay(rights.rate), len(operations)-index)
+		}
+		a.usedUnits += float64(max(1, (len(operation.Key)+len(operation.Value))/UnitBytes))
+	}
+	return len(operations), nil
+}
+
+// AdmitCall charges one unit, or returns an error if the caller exceeds its limit.
+func (c *Caller) AdmitCall() *cutlinev1.Error {
+	_, refusal := c.takeOperations(c.GetRights(), []*cutlinev1.Operation{{}})
+	return refusal
+}
+
+// ChargeUnits adds to the usage, whether or not that exceeds the limit.
+func (c *Caller) ChargeUnits(unitCount int) {
+	if unitCount <= 0 {
+		return
+	}
+	if rate := c.GetRights().rate; rate != 0 {
+		a := c.lockBucket(rate)
+		a.usedUnits += float64(unitCount)
+		a.mutex.Unlock()
+	}
+}
+
+// WaitForLimit paces a stream: it returns once the caller is within its limit, or ctx ends.
+func (c *Caller) WaitForLimit(ctx context.Context) {
+	for rate := c.GetRights().rate; rate != 0 && ctx.Err() == nil; rate = c.GetRights().rate {
+		a := c.lockBucket(rate)
+		delay := a.getDelay(rate)
+		a.mutex.Unlock()
+		if delay == 0 {
+			return
+		}
+		select {
+		case <-time.After(min(delay, time.Second)): // The limit may change meanwhile.
+		case <-ctx.Done():
+		}
+	}
+}
+
+// AddPending changes the number of the principal's unanswered operations, and returns it.
+func (c *Caller) AddPending(delta int) int { return int(c.account.pendingCount.Add(int64(delta))) }
