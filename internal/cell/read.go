@@ -4,10 +4,14 @@ import (
 	"cmp"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cpucache"
 	"github.com/muralto/cutline/internal/keyspace"
 	"github.com/muralto/cutline/internal/record"
 	"github.com/muralto/cutline/internal/table"
 )
+
+// PrefetchHeader prefetches what every Read accesses. It is safe for concurrent use.
+func (c *Cell) PrefetchHeader() { cpucache.PrefetchValue(&c.revision) }
 
 // PrefetchKey adds key to the batch of prefetcher, ahead of a Read.
 func (c *Cell) PrefetchKey(prefetcher *table.Prefetcher, key []byte) { prefetcher.AddKey(c.table, key) }

@@ -57,7 +57,7 @@ func (g *Group) setLeader(leader directory.ReplicaID) {
 	g.leader = leader
 	g.leaderNode.Store(uint32(leader.GetNode()))
 	g.leaderState = leaderState{}
-	g.resetReadReplies()
+	g.publishReadStatus()
 	switch {
 	case leader != 0:
 		g.lastLeaderContact, g.leaderlessTermCount = now, 0

@@ -31,8 +31,8 @@ func newAppendMessage() *raftpb.Message {
 func TestMessagesRoundTrip(t *testing.T) {
 	original := newAppendMessage()
 	var decoded []message
-	err := decodeMessages(appendMessage(appendMessage(nil, 2, kindRaft, original), 3, kindReadProbe, original), func(m *message) { decoded = append(decoded, *m) })
-	if expected := []message{{2, kindRaft, *original}, {3, kindReadProbe, *original}}; err != nil || !reflect.DeepEqual(decoded, expected) {
+	err := decodeMessages(appendMessage(appendMessage(nil, 2, kindRaft, original), 3, kindCommitHint, original), func(m *message) { decoded = append(decoded, *m) })
+	if expected := []message{{2, kindRaft, *original}, {3, kindCommitHint, *original}}; err != nil || !reflect.DeepEqual(decoded, expected) {
 		t.Fatalf("decoded %+v with error %v, expected %+v", decoded, err, expected)
 	}
 }
@@ -141,5 +141,24 @@ func FuzzDecodeCheckpointCall(f *testing.F) {
 				t.Fatalf("accepted %+v, which became %+v, error %v", call, repeated, err)
 			}
 		}
+	})
+}
+
+func FuzzReadProbesAndReplies(f *testing.F) {
+	id := roundID{round: 100}
+	f.Add(readProbe{group: 2, sender: 2, recipient: 1}.appendTo(id.appendTo(nil)))
+	f.Add(readReply{group: 2, voter: 2, term: 2, generation: 1, readIndex: 5}.appendTo(append(id.appendTo(nil), 0)))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		g := newTestGroup(Config{})
+		g.host.groups.Store(&map[directory.GroupID]*Group{g.id: g})
+		g.host.loops, g.loop.executor = []*loop{g.loop}, g.loop.confirmer.executor
+		receiveAdmissionReply(g, 2, 2, entryID{})
+		if reply := new(probeResponder).buildReply(g.host, 2, payload); len(reply) > 32*len(payload) {
+			t.Fatalf("a probe message of %d bytes has a reply of %d", len(payload), len(reply))
+		}
+		// Without a leader no probe is sent, so no reply may confirm the read.
+		g.ConfirmRead(func(error) { t.Fatal("a reply without a probe confirmed the read") })
+		g.host.handleReadReplies(2, payload)
+		g.loop.confirmer.run()
 	})
 }

@@ -12,7 +12,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"golang.org/x/sys/cpu"
 
 	"github.com/muralto/cutline/internal/checkpoint"
 	"github.com/muralto/cutline/internal/directory"
@@ -43,7 +42,8 @@ type Group struct {
 	isAdmitted  atomic.Bool
 	isLoaded    atomic.Bool
 	isRecovered atomic.Bool
-	_           cpu.CacheLinePad
+	readStatus  atomic.Pointer[readStatus]
+	applyProgress
 
 	node *raft.RawNode
 	// storage holds the entries that were passed to the WAL, synced or not.
@@ -71,7 +71,6 @@ type Group struct {
 	checkpointState
 	electionState
 	leaderState
-	readState
 	recoveryState
 }
 
@@ -89,9 +88,6 @@ func newGroup(owner *loop, id directory.GroupID, image *replicaImage) *Group {
 		logger: owner.host.config.Logger.With("group", id, "replica", image.id.String()),
 	}
 	g.lastStoreNumber, g.hasLocalStore = image.storeNumber, image.storeNumber != 0
-	// Rounds of different starts must differ, or a delayed reply could confirm a read.
-	g.lastRound = owner.random.Uint64() >> 2
-	g.firstRound = g.lastRound + 1
 	g.restartRaft(image)
 	g.scheduleLogRelease()
 	return g
@@ -123,6 +119,7 @@ func (g *Group) restartRaft(image *replicaImage) {
 	g.epoch++
 	g.applied = entryID{term: image.base.Term, index: image.base.Index}
 	g.membership.Store(&membership)
+	g.publishApplied()
 	g.setLeader(0)
 	g.markDirty()
 }
@@ -253,7 +250,6 @@ func (g *Group) tick(now time.Duration) {
 	} else {
 		g.tickFollower(now)
 	}
-	g.tickReads(now)
 	g.tickCheckpoint(now)
 	if g.machine != nil {
 		g.machine.Tick()
@@ -275,11 +271,11 @@ func (g *Group) handleMessage(m *message, now time.Duration) {
 		}
 		g.stepRaft(&m.Message, now)
 	case m.kind == kindCommitNotice:
-		g.stepRaft(&m.Message, now)
-	case m.kind == kindReadProbe:
-		g.answerReadProbe(m)
-	case m.kind == kindReadReply:
-		g.handleReadReply(m)
+		if m.Commit > g.hardState.Commit {
+			g.stepRaft(&m.Message, now)
+		}
+	case m.kind == kindCommitHint:
+		g.handleCommitHint(m)
 	case m.kind == kindCheckpointOffer:
 		g.handleCheckpointOffer(m)
 	}

@@ -20,15 +20,16 @@ func newTestGroup(config Config) *Group {
 	process := environment.NewNetwork(environment.NewScheduler(1)).AddMachine("node").StartProcess()
 	nodeClock := clock.NewCluster(process, 0)
 	config.Clock, config.Logger = nodeClock, slog.New(slog.DiscardHandler)
-	config.Endpoint = peer.NewEndpoint(peer.Config{Self: 1, Network: process.GetNetwork(), Clock: nodeClock}, &directory.Directory{})
-	return newGroup(&loop{host: &Host{config: config}, batch: new(logBatch), isFlushScheduled: true, random: rand.New(rand.NewPCG(1, 1))}, 2, newTestImage())
+	config.Endpoint = peer.NewEndpoint(peer.Config{Self: 1, Network: process.GetNetwork(), Clock: nodeClock, Starts: []peer.Stamp{{StartID: 1}}, GetSyncedSequence: func() uint64 { return 0 }}, &directory.Directory{})
+	host := &Host{config: config, firstReadRound: 100}
+	confirmer := host.getConfirmer(process.NewExecutor("loop", 1))
+	return newGroup(&loop{host: host, confirmer: confirmer, batch: new(logBatch), isFlushScheduled: true, random: rand.New(rand.NewPCG(1, 1))}, 2, newTestImage())
 }
 
 func receiveMessage(g *Group, kind messageKind, m raftpb.Message) {
 	m.To = uint64(g.replicaID)
 	g.handleMessage(&message{group: g.id, kind: kind, Message: m}, 0)
 	g.drainRaft()
-	g.advanceReads()
 }
 
 func receiveAdmissionReply(g *Group, from uint64, term uint64, last entryID) {
@@ -98,21 +99,25 @@ func TestReadIgnoresOutdatedReplies(t *testing.T) {
 	finishedCount := 0
 	for range 2 {
 		g.ConfirmRead(func(error) { finishedCount++ })
-		g.prepareOutput()
+		g.loop.confirmer.run()
 	}
+	confirmer := g.loop.confirmer
+	firstRound, lastRound := confirmer.firstRound, confirmer.lastRound
 	for _, step := range []struct {
 		name                                  string
 		from, term, round, generation, commit uint64
 		expectedCount                         int
 	}{
-		{"other term", 2, 1, g.lastRound, 1, 5, 0},
-		{"not a voter", 4, 2, g.lastRound, 1, 5, 0},
-		{"round of another start", 2, 2, g.lastRound + 1, 1, 5, 0},
-		{"other membership", 2, 2, g.lastRound, 2, 5, 0},
-		{"round before the second read", 2, 2, g.firstRound, 1, 5, 1},
-		{"read index not applied", 2, 2, g.lastRound, 1, 6, 1},
+		{"other term", 2, 1, lastRound, 1, 5, 0},
+		{"not a voter", 4, 2, lastRound, 1, 5, 0},
+		{"round of another start", 2, 2, lastRound + 1, 1, 5, 0},
+		{"other membership", 2, 2, lastRound, 2, 5, 0},
+		{"round before the second read", 2, 2, firstRound, 1, 5, 1},
+		{"read index not applied", 2, 2, lastRound, 1, 6, 1},
 	} {
-		receiveMessage(g, kindReadReply, raftpb.Message{From: step.from, Term: step.term, Index: step.round, LogTerm: step.generation, Commit: step.commit})
+		reply := readReply{group: g.id, voter: directory.ReplicaID(step.from), term: step.term, generation: step.generation, readIndex: step.commit}
+		confirmer.scheduleRun(&receivedReplies{from: reply.voter.GetNode(), round: step.round, encoded: reply.appendTo(nil)})
+		confirmer.run()
 		if finishedCount != step.expectedCount {
 			t.Fatalf("%s: %d reads finished, expected %d", step.name, finishedCount, step.expectedCount)
 		}

@@ -70,9 +70,13 @@ type Host struct {
 	// groups is replaced, never modified, under groupsMutex.
 	groups      atomic.Pointer[map[directory.GroupID]*Group]
 	groupsMutex sync.Mutex
-	isDraining  atomic.Bool
-	fetchCount  atomic.Int32
-	_           cpu.CacheLinePad
+	// confirmers is replaced in the same way. Their rounds start at firstReadRound, which differs
+	// between starts, or a delayed reply could confirm a read.
+	confirmers     atomic.Pointer[[]*Confirmer]
+	firstReadRound uint64
+	isDraining     atomic.Bool
+	fetchCount     atomic.Int32
+	_              cpu.CacheLinePad
 	// writtenLogBytes counts the records of all groups since the start, except base records.
 	writtenLogBytes atomic.Int64
 	source          checkpointSource
@@ -105,12 +109,13 @@ func getStoreName(group directory.GroupID, storeNumber uint64) string {
 // with the endpoint. An error wraps codec.ErrCorrupt if a record is malformed.
 func NewHost(config Config, records map[directory.GroupID][]wal.Record) (*Host, error) {
 	config.RetainedLogBytes = cmp.Or(config.RetainedLogBytes, defaultRetainedLogBytes)
-	h := &Host{config: config}
+	h := &Host{config: config, firstReadRound: 1 + config.Random.Uint64()>>2}
 	h.source.host = h
 	h.groups.Store(&map[directory.GroupID]*Group{})
 	for _, loopExecutor := range config.Loops {
 		h.loops = append(h.loops, &loop{
-			host: h, executor: loopExecutor, batch: new(logBatch), groupsByID: make(map[directory.GroupID]*Group),
+			host: h, executor: loopExecutor, confirmer: h.getConfirmer(loopExecutor),
+			batch: new(logBatch), groupsByID: make(map[directory.GroupID]*Group),
 			// Nothing runs on the loop before Start posts the first flush.
 			isFlushScheduled: true,
 			random:           rand.New(rand.NewPCG(config.Random.Uint64(), config.Random.Uint64())),
@@ -129,6 +134,8 @@ func NewHost(config Config, records map[directory.GroupID][]wal.Record) (*Host, 
 		return nil, err
 	}
 	config.Endpoint.Subscribe(peer.KindGroup, h.handleMessages)
+	config.Endpoint.Subscribe(peer.KindReadProbes, h.handleProbes)
+	config.Endpoint.Subscribe(peer.KindReadReplies, h.handleReadReplies)
 	config.Endpoint.SubscribeLoss(func(node directory.NodeID) {
 		for _, each := range h.loops {
 			each.executor.Post(func() { each.handlePeerLoss(node) })

@@ -34,6 +34,7 @@ const (
 type loop struct {
 	host       *Host
 	executor   executor.Executor
+	confirmer  *Confirmer
 	inboxBytes atomic.Int64
 
 	// The remaining fields belong to executor.
@@ -186,7 +187,6 @@ func (l *loop) flush() {
 		}
 		for _, group := range groups {
 			group.applyCommitted()
-			group.advanceReads()
 		}
 		l.spareDirty = groups
 	}

@@ -76,7 +76,7 @@ func (g *Group) applyMembershipChange(data []byte) error {
 	}
 	g.node.ApplyConfChange(change)
 	g.membership.Store(&next)
-	g.resetReadReplies()
+	g.publishReadStatus()
 	// The commit index is not synced by itself, and a restart should find this membership.
 	g.isCheckpointRequested = true
 	g.logger.Info("changed the membership", "voters", fmt.Sprint(next.Voters), "learners", fmt.Sprint(next.Learners))

@@ -15,11 +15,8 @@ type messageKind uint8
 // The values are part of the peer protocol.
 const (
 	kindRaft messageKind = iota
-	// kindReadProbe: Index is the round.
-	kindReadProbe
-	// kindReadReply: Index is the round, Term the sender's term and LogTerm its
-	// membership generation. Commit is a read index, or 0 if the sender has none.
-	kindReadReply
+	// kindCommitHint accompanies a read reply: Commit is the read index of the leader of Term.
+	kindCommitHint
 	kindAdmissionQuery
 	// kindAdmissionReply: Term is the sender's term, Index and LogTerm name its last
 	// entry, and Context is its membership.

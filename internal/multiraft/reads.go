@@ -4,9 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/muralto/cutline/internal/directory"
 )
 
@@ -16,15 +13,21 @@ import (
 // later leader can then have committed anything before the read arrived. A voter
 // counts itself, so a follower in a group of three asks only the leader.
 
-type readState struct {
+// A queue of up to maxShiftedReads is shifted, which keeps its capacity.
+const maxShiftedReads = 16
+
+// readTracker holds the reads of one group in one Confirmer.
+type readTracker struct {
+	group *Group
 	// reads are in the order of arrival; the first confirmedCount have a read index.
 	reads          []pendingRead
 	confirmedCount int
-	// Rounds firstRound to lastRound were started by this process.
-	firstRound, lastRound uint64
-	needsRound            bool
-	// replies, leaderRound and leaderCommit are from the current term and membership.
-	replies      []readReply
+	needsRound     bool
+	// isActive is set while the tracker is in Confirmer.active.
+	isActive bool
+	// replies, leaderRound and leaderCommit are from the term and the membership of status.
+	status       *readStatus
+	replies      []answeredRound
 	leaderRound  uint64
 	leaderCommit uint64
 }
@@ -37,129 +40,123 @@ type pendingRead struct {
 	done      func(error)
 }
 
-// readReply is the highest round that a voter has answered.
-type readReply struct {
+// answeredRound is the highest round that a voter has answered.
+type answeredRound struct {
 	voter directory.ReplicaID
 	round uint64
 }
 
 // ConfirmRead calls done on the loop: with nil once the Machine holds every entry
 // that was committed before this call, otherwise with ErrUnavailable.
-func (g *Group) ConfirmRead(done func(error)) {
-	g.reads = append(g.reads, pendingRead{round: g.lastRound + 1, arrivedAt: g.loop.getNow(), done: done})
-	g.needsRound = true
-	g.markDirty()
+func (g *Group) ConfirmRead(done func(error)) { g.ConfirmReadWith(g.loop.confirmer, done) }
+
+// refreshStatus discards the replies if the term, the leader or the membership has changed.
+func (t *readTracker) refreshStatus() {
+	if status := t.group.readStatus.Load(); status != t.status {
+		t.status, t.replies, t.leaderRound, t.needsRound = status, t.replies[:0], 0, true
+	}
 }
 
-func (g *Group) resetReadReplies() {
-	g.replies, g.leaderRound, g.needsRound = g.replies[:0], 0, true
-}
-
-func (g *Group) startReadRound() {
-	if !g.needsRound || g.confirmedCount == len(g.reads) || g.leader == 0 {
+// sendProbes adds the probes of the next round to confirmer, if a read needs one.
+func (t *readTracker) sendProbes(confirmer *Confirmer) {
+	g, leader, membership := t.group, t.status.leader, t.status.membership
+	if !t.needsRound || t.confirmedCount == len(t.reads) || leader == 0 {
 		return
 	}
-	g.needsRound = false
-	g.lastRound++
-	membership := g.membership.Load()
-	isLeaderSufficient := !g.IsLeader() && membership.GetQuorumSize() == 2 && slices.Contains(membership.Voters, g.replicaID)
-	for _, voter := range membership.Voters {
-		if voter != g.replicaID && (voter == g.leader || !isLeaderSufficient) {
-			g.send(voter, kindReadProbe, raftpb.Message{Index: g.lastRound})
+	t.needsRound = false
+	probe := readProbe{group: g.id, sender: g.replicaID, appliedIndex: g.appliedIndex.Load()}
+	isLeaderSufficient := leader != g.replicaID && membership.GetQuorumSize() == 2 && slices.Contains(membership.Voters, g.replicaID)
+	for _, probe.recipient = range membership.Voters {
+		if probe.recipient != g.replicaID && (probe.recipient == leader || !isLeaderSufficient) {
+			confirmer.addProbe(probe)
 		}
 	}
 }
 
-// getReadIndex returns the commit index of status if this replica leads and has
-// committed an entry of its term, else 0.
-func (g *Group) getReadIndex(status *raft.BasicStatus) uint64 {
-	if status.RaftState == raft.StateLeader && g.hasEntry(entryID{term: status.Term, index: status.Commit}) {
-		return status.Commit
-	}
-	return 0
-}
-
-func (g *Group) answerReadProbe(m *message) {
-	// The library's state includes messages that were stepped but not yet processed.
-	status := g.node.BasicStatus()
-	g.send(m.getSender(), kindReadReply, raftpb.Message{
-		Index: m.Index, Term: status.Term, LogTerm: uint64(g.membership.Load().Generation), Commit: g.getReadIndex(&status),
-	})
-}
-
-func (g *Group) handleReadReply(m *message) {
-	membership, voter, round := g.membership.Load(), m.getSender(), m.Index
-	if m.Term != g.hardState.Term || round < g.firstRound || round > g.lastRound || !slices.Contains(membership.Voters, voter) {
+func (t *readTracker) handleReply(reply readReply, round uint64) {
+	membership := t.status.membership
+	if reply.term != t.status.term || !slices.Contains(membership.Voters, reply.voter) {
 		return
 	}
-	if index := slices.IndexFunc(g.replies, func(reply readReply) bool { return reply.voter == voter }); index >= 0 {
-		g.replies[index].round = max(g.replies[index].round, round)
+	if index := slices.IndexFunc(t.replies, func(known answeredRound) bool { return known.voter == reply.voter }); index >= 0 {
+		t.replies[index].round = max(t.replies[index].round, round)
 	} else {
-		g.replies = append(g.replies, readReply{voter: voter, round: round})
+		t.replies = append(t.replies, answeredRound{voter: reply.voter, round: round})
 	}
-	if m.Commit != 0 && m.LogTerm == uint64(membership.Generation) && round > g.leaderRound {
-		g.leaderRound, g.leaderCommit = round, m.Commit
+	if reply.readIndex != 0 && reply.generation == uint64(membership.Generation) && round > t.leaderRound {
+		t.leaderRound, t.leaderCommit = round, reply.readIndex
 	}
-	g.markDirty()
 }
 
-func (g *Group) hasQuorumForRound(round uint64) bool {
-	membership := g.membership.Load()
+func (t *readTracker) hasQuorumForRound(round uint64) bool {
 	voterCount := 0
-	if slices.Contains(membership.Voters, g.replicaID) {
+	if slices.Contains(t.status.membership.Voters, t.group.replicaID) {
 		voterCount++
 	}
-	for _, reply := range g.replies {
+	for _, reply := range t.replies {
 		if reply.round >= round {
 			voterCount++
 		}
 	}
-	return voterCount >= membership.GetQuorumSize()
+	return voterCount >= t.status.membership.GetQuorumSize()
 }
 
-// advanceReads confirms and finishes reads. It follows prepareOutput, so a change of
-// term has reset the replies.
-func (g *Group) advanceReads() {
-	for g.confirmedCount < len(g.reads) && g.IsAdmitted() {
-		read := &g.reads[g.confirmedCount]
-		if !g.hasQuorumForRound(read.round) {
+// advanceReads confirms and finishes reads. If one then waits for apply, the loop will wake
+// the Confirmer with confirmerBit.
+func (t *readTracker) advanceReads(confirmerBit uint64) {
+	g := t.group
+	// Admission may raise the term, so it is checked before the status is loaded.
+	isAdmitted := g.IsAdmitted()
+	t.refreshStatus()
+	isLeader := t.status.leader == g.replicaID
+	for t.confirmedCount < len(t.reads) && isAdmitted {
+		read := &t.reads[t.confirmedCount]
+		if !t.hasQuorumForRound(read.round) {
 			break
 		}
-		if g.IsLeader() {
-			status := g.node.BasicStatus()
-			read.index = g.getReadIndex(&status)
-		} else if g.leaderRound >= read.round {
-			read.index = g.leaderCommit
+		if isLeader {
+			read.index = t.status.readIndex.Load()
+		} else if t.leaderRound >= read.round {
+			read.index = t.leaderCommit
 		}
 		if read.index == 0 {
 			break
 		}
-		g.confirmedCount++
+		t.confirmedCount++
 	}
-	for g.confirmedCount > 0 && g.reads[0].index <= g.applied.index {
-		g.finishOldestRead(nil)
+	if t.finishAppliedReads(); t.confirmedCount > 0 {
+		g.waitingConfirmers.Or(confirmerBit)
+		t.finishAppliedReads()
 	}
 }
 
-func (g *Group) finishOldestRead(err error) {
-	done := g.reads[0].done
-	g.reads[0] = pendingRead{}
-	if g.confirmedCount = max(0, g.confirmedCount-1); len(g.reads) == 1 {
-		// Keep the capacity, which the usual single read would otherwise use up.
-		g.reads = g.reads[:0]
+func (t *readTracker) finishAppliedReads() {
+	for t.confirmedCount > 0 && t.reads[0].index <= t.group.appliedIndex.Load() {
+		t.finishOldestRead(nil)
+	}
+}
+
+func (t *readTracker) finishOldestRead(err error) {
+	done := t.reads[0].done
+	if t.confirmedCount = max(0, t.confirmedCount-1); len(t.reads) <= maxShiftedReads {
+		t.reads = slices.Delete(t.reads, 0, 1)
 	} else {
-		g.reads = g.reads[1:]
+		t.reads[0], t.reads = pendingRead{}, t.reads[1:]
 	}
 	done(err)
 }
 
-func (g *Group) tickReads(now time.Duration) {
-	for len(g.reads) > 0 && now-g.reads[0].arrivedAt > g.getTiming().readTimeout {
-		g.finishOldestRead(ErrUnavailable)
+// expireReads fails the reads that arrived at or before latestArrival.
+func (t *readTracker) expireReads(latestArrival time.Duration) {
+	for len(t.reads) > 0 && t.reads[0].arrivedAt <= latestArrival {
+		t.finishOldestRead(ErrUnavailable)
 	}
+}
+
+func (t *readTracker) tick(now time.Duration) {
+	t.expireReads(now - t.group.getTiming().readTimeout)
 	// A probe or its reply may have been lost.
-	if g.confirmedCount < len(g.reads) && now-g.reads[g.confirmedCount].arrivedAt >= tickInterval {
-		g.needsRound = true
-		g.markDirty()
+	if t.confirmedCount < len(t.reads) && now-t.reads[t.confirmedCount].arrivedAt >= tickInterval/2 {
+		t.needsRound = true
 	}
 }

@@ -19,7 +19,6 @@ func (g *Group) prepareOutput() {
 		g.machine.Flush()
 		g.collectReady()
 	}
-	g.startReadRound()
 }
 
 func (g *Group) collectReady() {
@@ -67,6 +66,8 @@ func (g *Group) handleReady(ready raft.Ready) {
 	}
 	if leader != g.leader || g.hardState.Term != previousTerm {
 		g.setLeader(leader)
+	} else if g.hardState.Commit != previousCommit && leader == g.replicaID {
+		g.publishReadStatus()
 	}
 	for index := range ready.Messages {
 		switch m := &ready.Messages[index]; m.Type {
@@ -174,11 +175,11 @@ func (g *Group) applyEntries(m *raftpb.Message) {
 			g.host.config.OnFailure(fmt.Errorf("apply entry %d of group %d: %w", entry.Index, g.id, err))
 			return
 		}
-		if entry.Term != g.applied.term {
-			// Probes that the leader received before this commit returned no read index.
-			g.needsRound = true
+		previousTerm := g.applied.term
+		if g.applied = (entryID{term: entry.Term, index: entry.Index}); entry.Term != previousTerm {
+			g.publishReadStatus()
 		}
-		g.applied = entryID{term: entry.Term, index: entry.Index}
 	}
+	g.publishApplied()
 	g.deliverResponses(m.Responses)
 }

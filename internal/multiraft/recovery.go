@@ -58,9 +58,7 @@ func (g *Group) closeMachine() {
 		g.base = checkpoint.Metadata{Index: compacted.index, Term: compacted.term, Membership: g.GetMembership()}
 	}
 	g.compactableIndex = 0
-	for len(g.reads) > 0 {
-		g.finishOldestRead(ErrUnavailable)
-	}
+	g.loop.confirmer.failReads(g)
 	machine.Close()
 }
 

@@ -40,7 +40,10 @@ const (
 
 // The read interval is below that of the pollers in package grpcapi, so that it does not
 // delay their batches again. journal/pacing.md has the measurements.
-var defaultPacing = replica.Pacing{ReadInterval: 600 * time.Microsecond, WriteInterval: 2 * time.Millisecond, MinRate: 15_000}
+var (
+	defaultReadPacing  = replica.Pacing{Interval: 600 * time.Microsecond, MinRate: 15_000}
+	defaultWritePacing = replica.Pacing{Interval: 2 * time.Millisecond, MinRate: 4_000}
+)
 
 // Names of the executors that run background work.
 const (
@@ -59,7 +62,7 @@ type Tuning struct {
 	RetainedLogBytes, FlushBytes, PageBytes int
 	FlushInterval, ReportInterval           time.Duration
 	SegmentCutCount                         int
-	Pacing                                  replica.Pacing
+	ReadPacing, WritePacing                 replica.Pacing
 	// Reports takes its interval from ReportInterval.
 	Reports aggregator.Tuning
 }
@@ -182,7 +185,7 @@ func (n *Node) assemble(records map[directory.GroupID][]wal.Record) (err error) 
 	n.Replicas = replica.NewManager(replica.Config{
 		Clock: n.clock, FlushWorkers: flushWorkers, MergeWorkers: executors.NewExecutor(MergeExecutor, workerCount), ReadWorkers: readWorkers,
 		Logger: config.Logger, CheckGrowth: n.checkGrowth, FlushBytes: tuning.FlushBytes, FlushInterval: tuning.FlushInterval, PageBytes: tuning.PageBytes,
-		Pacing: cmp.Or(tuning.Pacing, defaultPacing),
+		ReadPacing: cmp.Or(tuning.ReadPacing, defaultReadPacing), WritePacing: cmp.Or(tuning.WritePacing, defaultWritePacing),
 	})
 	n.rootService = root.NewService(root.Config{
 		Endpoint: n.endpoint, Clock: n.clock, FlushWorkers: flushWorkers, ReadWorkers: readWorkers, Logger: config.Logger,

@@ -37,6 +37,8 @@ const (
 	kindResponse
 	kindDirectory
 	KindGroup
+	KindReadProbes
+	KindReadReplies
 	KindForward
 	KindForwardReply
 	KindNodeReport

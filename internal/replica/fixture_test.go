@@ -13,6 +13,7 @@ import (
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/executor"
 	"github.com/muralto/cutline/internal/keyspace"
+	"github.com/muralto/cutline/internal/multiraft"
 )
 
 const (
@@ -69,7 +70,9 @@ func (f *fixture) IsAdmitted() bool                { return f.isAdmitted }
 func (f *fixture) ReportCorruption(err error)      { f.corruption = err }
 func (f *fixture) RequestFlush()                   { f.isFlushRequested = true }
 
-func (f *fixture) ConfirmRead(done func(error)) {
+func (f *fixture) GetConfirmer(executor.Executor) *multiraft.Confirmer { return nil }
+
+func (f *fixture) ConfirmReadWith(_ *multiraft.Confirmer, done func(error)) {
 	f.pendingConfirmations = append(f.pendingConfirmations, done)
 }
 

@@ -29,14 +29,10 @@ type eventLoop struct {
 	reads, writes inbox
 
 	// The remaining fields belong to executor.
-	pacer pacer
-	// While confirmedReads is not empty, evaluateTask is posted. It is bound once, so
-	// that posting it does not allocate.
-	confirmedReads []routedAttempt
-	evaluateTask   func()
-	entryBuffer    []byte
-	results        cell.ResultBuffer
-	prefetcher     table.Prefetcher
+	reader      *Reader
+	entryBuffer []byte
+	results     cell.ResultBuffer
+	prefetcher  table.Prefetcher
 }
 
 // inbox holds the attempts of one kind that wait for an event loop.
@@ -54,13 +50,13 @@ type inbox struct {
 	_     cpu.CacheLinePad
 
 	spare []routedAttempt
+	pacer pacer
 }
 
-func newEventLoop(loopExecutor executor.Executor, config *Config) *eventLoop {
-	l := &eventLoop{executor: loopExecutor, clock: config.Clock, pacer: pacer{pacing: config.Pacing}}
-	l.evaluateTask = l.evaluateReads
-	l.reads.loop, l.reads.drainTask = l, l.reads.drainWhenDue
-	l.writes.loop, l.writes.drainTask, l.writes.isWrite = l, l.writes.drainWhenDue, true
+func newEventLoop(loopExecutor executor.Executor, manager *Manager) *eventLoop {
+	l := &eventLoop{executor: loopExecutor, clock: manager.config.Clock, reader: manager.NewReader(loopExecutor)}
+	l.reads.loop, l.reads.drainTask, l.reads.pacer.pacing = l, l.reads.drain, manager.config.ReadPacing
+	l.writes.loop, l.writes.drainTask, l.writes.pacer.pacing, l.writes.isWrite = l, l.writes.drain, manager.config.WritePacing, true
 	return l
 }
 
@@ -110,32 +106,12 @@ func (i *inbox) scheduleDrain(delay time.Duration) {
 	}
 }
 
-func (i *inbox) drainWhenDue() {
-	l := i.loop
-	now := l.clock.GetElapsed()
-	// Only the loop writes dueAt. It is later than expected if reads have taken the writes along.
-	if now < i.dueAt {
-		i.scheduleDrain(i.dueAt - now)
-		return
-	}
-	i.drain(now, false)
-	// Writes that are nearly due share the messages of this batch of reads.
-	if !i.isWrite && l.pacer.isBusy && now >= l.writes.dueAt-l.pacer.pacing.ReadInterval {
-		l.writes.drain(now, true)
-	}
-}
-
 // drain passes the waiting attempts to their replicas.
-func (i *inbox) drain(now time.Duration, isTaskPending bool) {
+func (i *inbox) drain() {
+	now := i.loop.clock.GetElapsed()
 	i.mutex.Lock()
 	batch := i.attempts
-	i.attempts, i.isScheduled = i.spare, i.isScheduled && isTaskPending
-	if len(batch) > 0 {
-		pacing := i.loop.pacer.recordBatch(now, len(batch))
-		if i.dueAt = now + pacing.ReadInterval; i.isWrite {
-			i.dueAt = now + pacing.WriteInterval
-		}
-	}
+	i.attempts, i.isScheduled, i.dueAt = i.spare, false, now+i.pacer.recordBatch(now, len(batch))
 	i.mutex.Unlock()
 	for index := range batch {
 		cpucache.PrefetchValue(batch[index].Operation)
@@ -149,9 +125,10 @@ func (i *inbox) drain(now time.Duration, isTaskPending bool) {
 			cpucache.PrefetchSlice(routed.Operation.Value, 8*cpucache.LineBytes)
 			routed.target.acceptWrite(&routed.Attempt)
 		default:
-			routed.target.acceptRead(&routed.Attempt)
+			i.loop.reader.acceptRead(&routed.Attempt)
 		}
 	}
+	i.loop.reader.confirmReads()
 	clear(batch)
 	i.spare = batch[:0]
 }

@@ -46,8 +46,8 @@ type Config struct {
 	FlushBytes    int
 	FlushInterval time.Duration
 	PageBytes     int
-	// Pacing batches attempts under load; the zero value never delays them.
-	Pacing Pacing
+	// These batch the attempts of Submit under load; a zero value never delays them.
+	ReadPacing, WritePacing Pacing
 }
 
 // Manager holds all cell replicas of a node.
@@ -120,7 +120,7 @@ func (m *Manager) addReplica(added *replica) {
 		loopExecutor := added.group.GetLoop()
 		index := slices.IndexFunc(next.loops, func(loop *eventLoop) bool { return loop.executor == loopExecutor })
 		if index < 0 {
-			index, next.loops = len(next.loops), append(next.loops, newEventLoop(loopExecutor, &m.config))
+			index, next.loops = len(next.loops), append(next.loops, newEventLoop(loopExecutor, m))
 		}
 		added.loop, next.byID[added.id] = next.loops[index], added
 	})

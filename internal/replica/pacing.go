@@ -9,13 +9,13 @@ const pacingWindow = 10 * time.Millisecond
 // wake-ups, peer messages, an fsync and a Raft entry or read round per cell, however
 // few attempts it has (journal/pacing.md).
 type Pacing struct {
-	// The intervals separate the batches of a loop whose rate is at least MinRate
+	// Interval separates the batches of a loop whose rate is at least MinRate
 	// attempts per second. A slower loop takes each attempt at once.
-	ReadInterval, WriteInterval time.Duration
-	MinRate                     int
+	Interval time.Duration
+	MinRate  int
 }
 
-// pacer measures the rate of one event loop.
+// pacer measures the rate of one inbox.
 type pacer struct {
 	pacing       Pacing
 	windowStart  time.Duration
@@ -23,15 +23,15 @@ type pacer struct {
 	isBusy       bool
 }
 
-// recordBatch counts a batch, and returns the pacing of the next one.
-func (p *pacer) recordBatch(now time.Duration, attemptCount int) Pacing {
+// recordBatch counts a batch, and returns the interval until the next one.
+func (p *pacer) recordBatch(now time.Duration, attemptCount int) time.Duration {
 	p.attemptCount += attemptCount
 	if elapsed := now - p.windowStart; elapsed >= pacingWindow {
 		p.isBusy = float64(p.attemptCount) >= float64(p.pacing.MinRate)*elapsed.Seconds()
 		p.windowStart, p.attemptCount = now, 0
 	}
 	if p.isBusy {
-		return p.pacing
+		return p.pacing.Interval
 	}
-	return Pacing{}
+	return 0
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 
 	"golang.org/x/sys/cpu"
@@ -29,7 +30,8 @@ type raftGroup interface {
 	ReportCorruption(err error)
 	RequestFlush()
 	Propose(data []byte) error
-	ConfirmRead(done func(error))
+	GetConfirmer(owner executor.Executor) *multiraft.Confirmer
+	ConfirmReadWith(confirmer *multiraft.Confirmer, done func(error))
 }
 
 // replica is the multiraft.Machine of one cell.
@@ -42,15 +44,16 @@ type replica struct {
 	group   raftGroup
 	loop    *eventLoop
 	history *history.History
+	// The loop holds cellMutex to change the content of cell, and other goroutines to read it.
+	cell *cell.Cell
 
-	_ cpu.CacheLinePad
+	_         cpu.CacheLinePad
+	cellMutex sync.RWMutex
 	// position is the revision of the last applied entry.
 	position    atomic.Int64
 	memoryBytes atomic.Int64
 	isClosed    atomic.Bool
 
-	cell        *cell.Cell
-	reads       readQueue
 	writes      writeQueue
 	flush       flushSchedule
 	maintenance maintenanceSchedule
@@ -121,7 +124,10 @@ func (r *replica) Prefetch(data []byte) { r.cell.PrefetchEntry(&r.loop.prefetche
 // Apply implements multiraft.Machine.
 func (r *replica) Apply(data []byte) error {
 	r.loop.prefetcher.LoadBatch()
-	if err := r.cell.Apply(data, r); err != nil {
+	r.cellMutex.Lock()
+	err := r.cell.Apply(data, r)
+	r.cellMutex.Unlock()
+	if err != nil {
 		return fmt.Errorf("apply an entry of cell %d after revision %d: %w", r.id, r.cell.GetRevision(), err)
 	}
 	r.flush.appliedBytes += len(data)
@@ -133,10 +139,7 @@ func (r *replica) Apply(data []byte) error {
 func (r *replica) HandleVersion(version *record.Record) { r.history.Append(version) }
 
 // Flush implements multiraft.Machine.
-func (r *replica) Flush() {
-	r.confirmReads()
-	r.proposeWrites()
-}
+func (r *replica) Flush() { r.proposeWrites() }
 
 // Tick implements multiraft.Machine.
 func (r *replica) Tick() {
@@ -161,11 +164,12 @@ func (r *replica) Close() {
 	r.isClosed.Store(true)
 	r.manager.removeReplica(r)
 	r.history.Close()
+	r.cellMutex.Lock()
 	r.cell.Release()
+	r.cellMutex.Unlock()
 	r.writes.expireProposals(math.MaxInt64, "the replica closed before it was applied")
 	r.writes.usage.failAttempts(r.writes.unproposed, r.newClosedError())
-	r.reads.usage.failAttempts(r.reads.unconfirmed, r.newClosedError())
-	r.writes.unproposed, r.reads.unconfirmed = nil, nil
+	r.writes.unproposed = nil
 }
 
 func (r *replica) publishMemoryBytes() {

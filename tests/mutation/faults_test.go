@@ -26,12 +26,12 @@ var mutations = []mutation{
 	},
 	{
 		name: "skip_read_confirmation", path: "internal/multiraft/reads.go", scenario: "TestHistoryOfReadsOnResumedLeader",
-		original:    "if !g.hasQuorumForRound(read.round) {",
-		replacement: "if !g.IsLeader() && !g.hasQuorumForRound(read.round) {",
+		original:    "if !t.hasQuorumForRound(read.round) {",
+		replacement: "if !isLeader && !t.hasQuorumForRound(read.round) {",
 	},
 	{
 		name: "read_before_read_index_is_applied", path: "internal/multiraft/reads.go",
-		original:    " && g.reads[0].index <= g.applied.index",
+		original:    " && t.reads[0].index <= t.group.appliedIndex.Load()",
 		replacement: "",
 	},
 	{
