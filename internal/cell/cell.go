@@ -18,6 +18,7 @@ import (
 	"strconv"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/keyspace"
 	"github.com/muralto/cutline/internal/record"
 	"github.com/muralto/cutline/internal/table"
@@ -49,6 +50,7 @@ type Cell struct {
 	results  resultSet
 	// keyGroups holds all declarations of the cluster, as of the last one in the log.
 	keyGroups keyspace.KeyGroups
+	splits    []directory.Split
 
 	// prefetchedEntryCount is the number of entries between PrefetchEntry and Apply.
 	prefetchedEntryCount int

@@ -36,7 +36,7 @@ func (m *naiveCell) applyEntry(entryTime int64, operations []*cutlinev1.Operatio
 			result = summary{code: outcomeUnknown, revision: m.revision}
 		case isRetry:
 		case !m.keys.Contains(operation.Key):
-			result = summary{code: unavailable, revision: m.revision}
+			result = summary{code: unavailable}
 		default:
 			result = summary{revision: m.revision}
 			result.code, result.counter = m.executeWrite(operation)

@@ -47,6 +47,10 @@ func (o Outcome) BuildResult(operation *cutlinev1.Operation, buffer *ResultBuffe
 	if o.code == codeRowsWritten {
 		return o.buildRowsResult(operation, buffer)
 	}
+	if o.code == codeNotOwned {
+		// A revision would settle earlier attempts, which the owner may have executed.
+		return newErrorResult(newNotOwnedError(operation.Key), 0)
+	}
 	return newErrorResult(o.buildError(operation), o.revision)
 }
 
@@ -79,8 +83,6 @@ func (o Outcome) buildError(operation *cutlinev1.Operation) *cutlinev1.Error {
 	case codeExpired:
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
 			"deadline %d had passed at revision %d; an earlier attempt may have taken effect", operation.Deadline, o.revision)
-	case codeNotOwned:
-		return newNotOwnedError(key)
 	default:
 		return cutlinev1.Errorf(invalid, "after_revision is %d; the limit is %d", operation.AfterRevision, int64(maxTime))
 	}

@@ -63,7 +63,7 @@ func (c *Cell) listRows(operation *cutlinev1.Operation, pageBytes int, buffer *R
 	requested := keyspace.Range{Start: operation.Key, End: operation.End}
 	limit := int(cmp.Or(operation.Limit, cutlinev1.DefaultListRows))
 	result, rowCount, byteCount := &buffer.result, 0, 0
-	for row := range c.table.Scan(requested) {
+	for row := range c.table.Scan(requested.Intersect(c.keys)) {
 		if rowCount == limit || byteCount >= pageBytes {
 			result.NextKey = row.Key
 			break

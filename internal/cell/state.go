@@ -7,6 +7,7 @@ import (
 
 	"github.com/muralto/cutline/internal/arena"
 	"github.com/muralto/cutline/internal/codec"
+	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/keyspace"
 	"github.com/muralto/cutline/internal/table"
 )
@@ -23,13 +24,14 @@ type State struct {
 	Range     keyspace.Range
 	Revision  int64
 	KeyGroups keyspace.KeyGroups
+	Splits    []directory.Split
 	results   []resultLog
 }
 
 // CaptureState returns the current state, in time proportional to the number of
 // result buckets. The caller must release it.
 func (c *Cell) CaptureState() *State {
-	return &State{Range: c.keys, Revision: c.revision, KeyGroups: c.keyGroups, results: c.results.captureLogs()}
+	return &State{Range: c.keys, Revision: c.revision, KeyGroups: c.keyGroups, Splits: c.splits, results: c.results.captureLogs()}
 }
 
 // Release ends the use of s, so that the memory of expired results can be reused.
@@ -57,6 +59,10 @@ func (s *State) WriteTo(writer io.Writer) (writtenBytes int64, err error) {
 	}
 	buffer = codec.AppendBytes(codec.AppendBytes(buffer, s.Range.Start), s.Range.End)
 	buffer = s.KeyGroups.AppendEncoding(codec.AppendInt(buffer, s.Revision))
+	buffer = codec.AppendUint(buffer, uint64(len(s.Splits)))
+	for _, split := range s.Splits {
+		buffer = split.AppendTo(buffer)
+	}
 	var previousDeadline, previousRevision int64
 	for _, log := range s.results {
 		for index := range log.results.GetLength() {
@@ -99,6 +105,9 @@ func Restore(encoded []byte, hashSeed uint64, memory *arena.Arena) (*Cell, error
 		keyGroups: keyspace.ReadKeyGroups(reader),
 		table:     table.New(hashSeed, memory),
 		results:   resultSet{hashSeed: hashSeed, memory: memory},
+	}
+	for range reader.ReadCount() {
+		restored.splits = append(restored.splits, directory.ReadSplit(reader))
 	}
 	var request RequestKey
 	var outcome Outcome

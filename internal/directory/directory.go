@@ -175,15 +175,16 @@ func (d *Directory) validate() error {
 		if cell.ID < FirstCellID || seenIDs[cell.ID] {
 			return fmt.Errorf("cell ID %d is reserved or repeated", cell.ID)
 		}
-		if err := d.validateMembership(cell.ID, cell.Membership); err != nil {
+		if err := d.ValidateMembership(cell.ID, cell.Membership); err != nil {
 			return err
 		}
 		expectedStart, seenIDs[cell.ID] = cell.Range.End, true
 	}
-	return d.validateMembership(RootGroupID, d.Root)
+	return d.ValidateMembership(RootGroupID, d.Root)
 }
 
-func (d *Directory) validateMembership(group GroupID, membership Membership) error {
+// ValidateMembership requires a voter, and at most one replica of group on each node, which d must know.
+func (d *Directory) ValidateMembership(group GroupID, membership Membership) error {
 	if len(membership.Voters) == 0 {
 		return fmt.Errorf("group %d has no voter", group)
 	}

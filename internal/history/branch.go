@@ -10,7 +10,7 @@ import (
 // After a split both cells keep the same files and segments. Each reads only its own keys
 // from them, and omits the others from the files that it writes.
 
-// GetStoredRange returns the keys that the last flush covers. After Split it is wider than
+// GetStoredRange returns the keys that the last flush covers. After Narrow it is wider than
 // the cell until the next flush, because a restart returns to the cell before the split.
 // Maintenance must retain the history of all of it.
 func (h *History) GetStoredRange() keyspace.Range { return *h.storedKeys.Load() }
@@ -22,10 +22,15 @@ func (h *History) SetRange(keys keyspace.Range) {
 	h.storedKeys.Store(&keys)
 }
 
-// Split gives the keys from key on to a new History, whose store is a branch at path. It
-// belongs to the event loop, and does no I/O. The caller must not flush h before the result
-// is flushed: the versions of those keys may exist nowhere else.
-func (h *History) Split(key []byte, path string) (*History, *checkpoint.Store, error) {
+// GetOwnedRange returns the keys that the next flush covers. It belongs to the event loop.
+func (h *History) GetOwnedRange() keyspace.Range { return h.ownedKeys }
+
+// Narrow makes the next flush give up the keys from end on. It belongs to the event loop.
+func (h *History) Narrow(end []byte) { h.ownedKeys.End = end }
+
+// Branch returns a History of keys with all versions of h, and its store, a branch at path.
+// It belongs to the event loop, and does no I/O.
+func (h *History) Branch(keys keyspace.Range, path string) (*History, *checkpoint.Store, error) {
 	h.sealActiveSegment()
 	view := h.NewView()
 	files, err := decodeLayout(view.version.Manifest, view.layout)
@@ -34,13 +39,12 @@ func (h *History) Split(key []byte, path string) (*History, *checkpoint.Store, e
 		return nil, nil, err
 	}
 	config := h.config
-	config.Store, config.Range = view.version.Branch(path), keyspace.Range{Start: key, End: h.ownedKeys.End}
+	config.Store, config.Range = view.version.Branch(path), keys
 	child := &History{config: config, lastRevision: h.lastRevision, sealedRevision: h.sealedRevision, sealed: slices.Clip(view.segments)}
 	for _, shared := range child.sealed {
 		child.sealedBytes.Add(int64(shared.size))
 	}
 	child.layout.Store(files)
 	child.SetRange(config.Range)
-	h.ownedKeys.End = key
 	return child, config.Store, nil
 }

@@ -62,7 +62,7 @@ type History struct {
 
 	// These fields belong to the event loop.
 	active segment
-	// ownedKeys is Config.Range, less what Split has given away.
+	// ownedKeys is Config.Range, less what Narrow has given away.
 	ownedKeys keyspace.Range
 	// lastRevision is that of the last Append; sealedRevision that of the last StartFlush.
 	lastRevision, sealedRevision int64

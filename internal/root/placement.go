@@ -13,6 +13,12 @@ func (c *Client) ChangePlacement(change state.PlacementChange, timeout time.Dura
 	startCall(c, nil, timeout, newChange(state.Change{Placement: &change}), directory.Decode, done)
 }
 
+// RecordSplits adds splits to the directory, in order, unless it has them. It fails as INVALID
+// if the directory lacks an earlier split that one depends on.
+func (c *Client) RecordSplits(splits []directory.Split, timeout time.Duration, done func(error)) {
+	c.applyChange(nil, state.Change{Splits: &splits}, timeout, done)
+}
+
 // ListRules returns all rules. It sees every change that was acknowledged before the call.
 func (c *Client) ListRules(timeout time.Duration, done func(*cutlinev1.ListRulesResponse, error)) {
 	startCall(c, nil, timeout, newRead(callListRules, nil), unmarshalMessage[cutlinev1.ListRulesResponse], done)

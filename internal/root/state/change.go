@@ -26,11 +26,12 @@ type Change struct {
 	// because that result may have been its own.
 	PinChangeCount uint64 `json:"pin_change_count,omitempty"`
 
-	CreatePin        *PinRequest       `json:"create_pin,omitempty"`
-	DeletePin        *string           `json:"delete_pin,omitempty"`
-	Join             *directory.Node   `json:"join,omitempty"`
-	UpdateMembership *MembershipUpdate `json:"update_membership,omitempty"`
-	Placement        *PlacementChange  `json:"placement,omitempty"`
+	CreatePin        *PinRequest        `json:"create_pin,omitempty"`
+	DeletePin        *string            `json:"delete_pin,omitempty"`
+	Join             *directory.Node    `json:"join,omitempty"`
+	UpdateMembership *MembershipUpdate  `json:"update_membership,omitempty"`
+	Placement        *PlacementChange   `json:"placement,omitempty"`
+	Splits           *[]directory.Split `json:"splits,omitempty"`
 }
 
 // MembershipUpdate records the membership of the root or of a cell.
@@ -59,7 +60,7 @@ func DecodeChange(encoded []byte) (*Change, error) {
 	case err != nil:
 	case change.CreatePin != nil:
 		_, err = change.CreatePin.decodeCut()
-	case change.DeletePin == nil && change.Placement == nil && change.Join == nil && change.UpdateMembership == nil:
+	case change.DeletePin == nil && change.Placement == nil && change.Join == nil && change.Splits == nil && change.UpdateMembership == nil:
 		err = errors.New("no operation is set")
 	}
 	if err != nil {
@@ -79,6 +80,8 @@ func (s *State) applyChange(change *Change) *Result {
 	switch {
 	case change.HasStoredResult():
 		return s.applyChangeOnce(change)
+	case change.Splits != nil:
+		return &Result{ID: change.ID, Error: s.applySplits(*change.Splits)}
 	case change.Join != nil:
 		return &Result{ID: change.ID, Error: s.joinNode(*change.Join)}
 	default:

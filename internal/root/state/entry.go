@@ -75,7 +75,11 @@ func (s *State) Apply(entry []byte) (Outcome, error) {
 		return Outcome{}, nil
 	case change != nil:
 		defer s.recordAddedCells(s.Directory)
-		return Outcome{Result: s.applyChange(change)}, nil
+		previous, outcome := s.Latest, Outcome{}
+		if outcome.Result = s.applyChange(change); s.Latest != previous {
+			outcome.Cut = s.Latest
+		}
+		return outcome, nil
 	default:
 		return Outcome{Cut: s.sealCut(values)}, nil
 	}

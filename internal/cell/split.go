@@ -1,0 +1,85 @@
+package cell
+
+import (
+	"bytes"
+	"fmt"
+	"slices"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/codec"
+	"github.com/muralto/cutline/internal/directory"
+)
+
+// A split entry is splitEntryType, its time, and a directory.Split whose generation and
+// revision are assigned when it is applied. Without a child it only announces a split.
+const splitEntryType = 0x80
+
+// purgeBatchSize records are deleted in about 50 µs.
+const purgeBatchSize = 128
+
+// EncodeSplitEntry returns an entry that performs split, or announces it if split.Child is 0.
+func EncodeSplitEntry(entryTime int64, split directory.Split) []byte {
+	return split.AppendTo(codec.AppendInt([]byte{splitEntryType}, entryTime))
+}
+
+// IsSplitEntry reports whether a log entry is for ApplySplit instead of Apply.
+func IsSplitEntry(data []byte) bool { return len(data) > 0 && data[0] == splitEntryType }
+
+// CheckSplitKey returns an INVALID error unless the cell can be split at key.
+func (c *Cell) CheckSplitKey(key []byte) *cutlinev1.Error {
+	switch {
+	case !c.keys.Contains(key) || bytes.Equal(key, c.keys.Start):
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "split key %q is not inside the range %v", key, c.keys)
+	case c.keyGroups.IsInsideGroup(key):
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "split key %q is inside the key group %q", key, c.keyGroups.FindGroupPrefix(key))
+	}
+	return nil
+}
+
+// ApplySplit executes a split entry, and returns its split. That is zero if CheckSplitKey
+// rejects the key, and the entry then only advances the revision, as an announcement does.
+// After a split with a child, childState is the first state of that, which the caller must
+// release. The records of the child stay in the table, invisibly, until PurgeBatch.
+func (c *Cell) ApplySplit(data []byte) (split directory.Split, childState *State, err error) {
+	reader := codec.NewReader(data[1:])
+	entryTime, split := reader.ReadInt(), directory.ReadSplit(reader)
+	if entryTime > maxTime || split.Child != 0 && len(split.Membership.Voters) == 0 {
+		reader.Fail()
+	}
+	if err := reader.Finish(); err != nil {
+		return directory.Split{}, nil, fmt.Errorf("split entry of %d bytes: %w", len(data), err)
+	}
+	c.revision = max(c.revision+1, entryTime)
+	if c.CheckSplitKey(split.Key) != nil {
+		return directory.Split{}, nil, nil
+	}
+	if split.Child == 0 {
+		return split, nil, nil
+	}
+	split.Generation, split.Revision = uint32(len(c.splits)+1), c.revision
+	childState = c.CaptureState()
+	childState.Range.Start, childState.Splits = split.Key, nil
+	c.keys.End, c.splits = split.Key, append(slices.Clip(c.splits), split)
+	return split, childState, nil
+}
+
+// ListSplits returns the splits of the cell, oldest first. The result is immutable.
+func (c *Cell) ListSplits() []directory.Split { return c.splits }
+
+// PurgeBatch deletes some records that splits have given away, and reports whether any may
+// remain. No Divider may still need them.
+func (c *Cell) PurgeBatch() (mayHaveMore bool) {
+	return len(c.splits) > 0 && c.table.DeleteFrom(c.keys.End, purgeBatchSize)
+}
+
+// GetTableBytes returns the size of the records and their indexes.
+func (c *Cell) GetTableBytes() int64 { return c.table.GetMemoryBytes() }
+
+// FindMiddleKey returns a valid split key that divides the records about evenly, or nil.
+func (c *Cell) FindMiddleKey() []byte {
+	middle := c.table.FindMiddleKey()
+	if middle == nil {
+		return nil
+	}
+	return bytes.Clone(c.keyGroups.AlignSplitKey(middle, c.keys))
+}
