@@ -59,6 +59,8 @@ type Directory struct {
 	// RegionOrder lists regions from the best for the root leader on. It is empty until the
 	// root has measured an order that is better than the order of names.
 	RegionOrder []string `json:"region_order,omitempty"`
+	// KeyGroupsVersion increases with each change of the key groups that Rules declare.
+	KeyGroupsVersion uint64 `json:"key_groups_version,omitempty"`
 	// Retention is how long each cut stays readable.
 	Retention time.Duration `json:"retention"`
 	Access    Access        `json:"access,omitzero"`

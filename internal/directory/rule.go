@@ -17,8 +17,10 @@ type Rule struct {
 	ReplicaCount int    `json:"replica_count,omitempty"`
 	// Retention is how long the history of the keys stays readable.
 	Retention time.Duration `json:"retention,omitempty"`
-	// GroupDepth is the number of `/`-separated segments that the keys of a key group share.
+	// GroupDepth is the number of `/`-terminated segments that the keys of a key group share.
 	GroupDepth int `json:"group_depth,omitempty"`
+	// PreviousGroupDepth returns if a concurrent split prevents the declaration of GroupDepth.
+	PreviousGroupDepth int `json:"previous_group_depth,omitempty"`
 }
 
 // ResolveRule returns the effective settings of key. Each comes from the rule with

@@ -60,6 +60,7 @@ func (n *Node) setDirectory(current *directory.Directory) {
 	}
 	n.endpoint.SetDirectory(current)
 	n.Gateway.SetDirectory(current)
+	n.Replicas.SetKeyGroups(current.GetKeyGroups())
 	n.directory.Store(current)
 }
 

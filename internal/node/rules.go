@@ -40,7 +40,14 @@ func (n *Node) ListRules(timeout time.Duration, done func(*cutlinev1.ListRulesRe
 
 // updateRule runs the steps of a change of a rule.
 func (n *Node) updateRule(update placement.RuleUpdate, timeout time.Duration, done func(*directory.Directory, error)) {
-	n.changePlacement(state.PlacementChange{UpdateRule: &update}, timeout, done)
+	deadline, previous := n.clock.GetElapsed()+timeout, n.GetDirectory()
+	n.changePlacement(state.PlacementChange{UpdateRule: &update}, timeout, func(current *directory.Directory, err error) {
+		if err != nil || update.GroupDepth == nil && (!update.IsDelete || current.KeyGroupsVersion == previous.KeyGroupsVersion) {
+			done(current, err)
+			return
+		}
+		n.awaitKeyGroups(current, update.Prefix, deadline-n.clock.GetElapsed(), func(err error) { done(current, err) })
+	})
 }
 
 // changePlacement commits change in the root, and adopts the resulting directory.

@@ -56,7 +56,7 @@ func UpdateRules(cluster *directory.Directory, update RuleUpdate) ([]directory.R
 			}
 		}
 	}
-	return rules, nil
+	return rules, validateKeyGroups(cluster, rules, update.Prefix)
 }
 
 func (u RuleUpdate) applyTo(rule *directory.Rule) error {
@@ -79,7 +79,9 @@ func (u RuleUpdate) applyTo(rule *directory.Rule) error {
 		if *u.GroupDepth > maxGroupDepth {
 			return newInvalid("group_depth is %d; the maximum is %d", *u.GroupDepth, maxGroupDepth)
 		}
-		rule.GroupDepth = int(*u.GroupDepth)
+		if depth := int(*u.GroupDepth); depth != rule.GroupDepth {
+			rule.PreviousGroupDepth, rule.GroupDepth = rule.GroupDepth, depth
+		}
 	}
 	return nil
 }

@@ -26,6 +26,7 @@ import (
 	"github.com/muralto/cutline/internal/cut"
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/executor"
+	"github.com/muralto/cutline/internal/keyspace"
 )
 
 const (
@@ -55,6 +56,7 @@ type Manager struct {
 	config    Config
 	memory    *arena.Arena
 	retention atomic.Pointer[cut.Retention]
+	keyGroups atomic.Pointer[keyspace.KeyGroups]
 	// pageCost is the total cost of the page reads that are queued or running.
 	pageCost atomic.Int64
 

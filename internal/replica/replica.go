@@ -58,6 +58,8 @@ type replica struct {
 	flush       flushSchedule
 	maintenance maintenanceSchedule
 	random      *rand.Rand
+
+	keyGroupsProposal keyGroupsProposal
 }
 
 // NewInitialState returns the checkpoint state of an empty cell.
@@ -148,6 +150,7 @@ func (r *replica) Tick() {
 	if r.isAdvanceDue() {
 		r.group.RequestFlush()
 	}
+	r.proposeKeyGroups()
 	r.startMaintenance(now)
 	r.publishMemoryBytes()
 }

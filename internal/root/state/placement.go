@@ -22,6 +22,7 @@ func (s *State) applyPlacementChange(change *PlacementChange) *cutlinev1.Error {
 	if err != nil {
 		return cutlinev1.ConvertError(err)
 	}
+	next.UpdateKeyGroupsVersion(s.Directory)
 	next.Version++
 	s.Directory = next
 	return nil

@@ -1,0 +1,34 @@
+package node
+
+import (
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/gateway"
+	"github.com/muralto/cutline/internal/keyspace"
+	"github.com/muralto/cutline/internal/placement"
+)
+
+// awaitKeyGroups waits until every cell of prefix has adopted the declarations of current.
+// From then on none of them splits inside a group. An earlier split that the root had not yet
+// recorded fails the declaration; the root withdraws it when it records that split.
+func (n *Node) awaitKeyGroups(current *directory.Directory, prefix []byte, timeout time.Duration, done func(error)) {
+	n.Gateway.SurveyCells(keyspace.NewPrefixRange(prefix), current.KeyGroupsVersion, timeout, func(survey gateway.CellSurvey, err error) {
+		declared := keyspace.GroupRule{Prefix: prefix}
+		if index := current.FindRuleIndex(prefix); index >= 0 {
+			declared = current.Rules[index].GetGroupRule()
+		}
+		for _, boundary := range survey.Boundaries {
+			if conflict := placement.CheckCellBoundary(declared, boundary); conflict != nil {
+				done(conflict)
+				return
+			}
+		}
+		if err != nil {
+			err = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
+				"the rule of prefix %q is stored, but not all of its cells have confirmed its key groups; repeat the request: %v", prefix, err)
+		}
+		done(err)
+	})
+}
