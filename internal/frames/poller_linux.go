@@ -10,6 +10,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// maxTaskPasses bounds the generations of tasks in one round, so that they cannot starve the sockets.
+const maxTaskPasses = 4
+
 // PollerConfig configures a Poller. Its functions run on the goroutine of the Poller.
 type PollerConfig struct {
 	// GetElapsed reads a monotonic clock that is above 0.
@@ -25,17 +28,21 @@ type PollerConfig struct {
 // Poller serves many sockets on one goroutine, in rounds. A round reads all ready sockets,
 // then updates those that were read, were notified or asked for it. Under load nothing
 // wakes the goroutine between rounds, which costs far more than a message.
+//
+// It is also a serial executor, whose tasks run between the reads and the updates.
 type Poller struct {
 	config  PollerConfig
 	epoll   *socketSet
 	sockets map[int32]*Socket
 	// listed holds the sockets that the next round must update.
 	listed          []*Socket
+	spareTasks      []func()
 	readBuffer      [polledReadBytes]byte
 	plaintextBuffer [maxRecordBytes]byte
 
 	mutex    sync.Mutex
 	notified []*Socket
+	tasks    []func()
 	// isInterruptible is set during a wait that a notification must end.
 	isInterruptible, isStopped bool
 }
@@ -68,6 +75,37 @@ func (p *Poller) notifySocket(socket *Socket) bool {
 	return !p.isStopped
 }
 
+// Post queues task. It may be called from any goroutine.
+func (p *Poller) Post(task func()) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !p.isStopped {
+		p.tasks = append(p.tasks, task)
+		p.interruptWait()
+	}
+}
+
+// PostAfter queues task once delay has elapsed. It may be called from any goroutine.
+func (p *Poller) PostAfter(delay time.Duration, task func()) {
+	time.AfterFunc(delay, func() { p.Post(task) })
+}
+
+func (p *Poller) runTasks() {
+	for range maxTaskPasses {
+		p.mutex.Lock()
+		tasks := p.tasks
+		p.tasks = p.spareTasks
+		p.mutex.Unlock()
+		for _, task := range tasks {
+			task()
+		}
+		clear(tasks)
+		if p.spareTasks = tasks[:0]; len(tasks) == 0 {
+			return
+		}
+	}
+}
+
 // interruptWait requires the mutex.
 func (p *Poller) interruptWait() {
 	if p.isInterruptible {
@@ -88,6 +126,7 @@ func (p *Poller) run() {
 		if p.config.FinishReads != nil {
 			p.config.FinishReads()
 		}
+		p.runTasks()
 		isRunning = p.listNotifiedSockets()
 		isPaced := p.config.IsLoaded(len(p.listed))
 		if retryAt := p.updateSockets(); isPaced {
@@ -158,7 +197,7 @@ func (p *Poller) waitForWork(retryAt time.Duration) []unix.EpollEvent {
 		timeout = max(retryAt-p.config.GetElapsed(), 1)
 	}
 	p.mutex.Lock()
-	hasWork := len(p.notified) > 0 || p.isStopped
+	hasWork := len(p.notified) > 0 || len(p.tasks) > 0 || p.isStopped
 	p.isInterruptible = !hasWork
 	p.mutex.Unlock()
 	if hasWork {

@@ -128,6 +128,9 @@ type batch struct {
 	now         time.Duration
 	clusterTime int64
 	attempts    []replica.Attempt
+	// reads go to frontEnd, which may be nil.
+	frontEnd *FrontEnd
+	reads    []replica.Attempt
 	// links have requests of this batch.
 	links []*link
 }
@@ -174,7 +177,12 @@ func (b *batch) attempt(c *call) {
 	case 0:
 		c.FinishAttempt(newFailure(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "no node of cell %d in region %s is reachable", c.route.cell.ID, c.route.cell.Region))
 	case b.gateway.self:
-		b.attempts = append(b.attempts, replica.Attempt{Cell: c.route.cell.ID, Operation: c.operation, Done: c})
+		attempt := replica.Attempt{Cell: c.route.cell.ID, Operation: c.operation, Done: c}
+		if b.frontEnd == nil || c.operation.Type.IsWrite() {
+			b.attempts = append(b.attempts, attempt)
+		} else {
+			c.frontEnd, b.reads = b.frontEnd, append(b.reads, attempt)
+		}
 	default:
 		index := slices.IndexFunc(b.links, func(used *link) bool { return used.node == target })
 		if index < 0 {
@@ -191,9 +199,13 @@ func (b *batch) submit() {
 	for _, used := range b.links {
 		used.flush()
 	}
+	if len(b.reads) > 0 {
+		b.frontEnd.reader.Submit(b.reads)
+	}
 	clear(b.attempts)
+	clear(b.reads)
 	clear(b.links)
-	*b = batch{attempts: b.attempts[:0], links: b.links[:0]}
+	*b = batch{attempts: b.attempts[:0], reads: b.reads[:0], links: b.links[:0]}
 	batchPool.Put(b)
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/executor"
 	"github.com/muralto/cutline/internal/keyspace"
 	"github.com/muralto/cutline/internal/replica"
 )
@@ -35,6 +36,8 @@ type keyBackend interface {
 	GetStatus(timeout time.Duration, done func(*cutlinev1.Status, error))
 }
 
+type executeFunc func(operations []*cutlinev1.Operation, done func(*cutlinev1.Result))
+
 // pageReader is an open scan.
 type pageReader interface {
 	GetSnapshot() *cutlinev1.Snapshot
@@ -46,7 +49,9 @@ type storeBackend struct {
 	keys      keyBackend
 	root      RootBackend
 	placement PlacementBackend
-	openScan  func(request *cutlinev1.ScanRequest, digestOnly bool, done func(pageReader, error))
+	// newFrontEnd returns keys.Execute for the tasks of one serial executor. It may be nil.
+	newFrontEnd func(owner executor.Executor) executeFunc
+	openScan    func(request *cutlinev1.ScanRequest, digestOnly bool, done func(pageReader, error))
 
 	listBoundaries func(keys keyspace.Range) [][]byte
 }

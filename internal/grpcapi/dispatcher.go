@@ -41,6 +41,7 @@ type operationSlot struct {
 // addRequest and executeOperations; the other methods are safe for concurrent use.
 type dispatcher struct {
 	backend keyBackend
+	execute executeFunc
 	// done is finishOperation, bound once.
 	done       func(*cutlinev1.Result)
 	operations []*cutlinev1.Operation
@@ -60,7 +61,7 @@ type dispatcher struct {
 }
 
 func newDispatcher(backend keyBackend) *dispatcher {
-	d := &dispatcher{backend: backend}
+	d := &dispatcher{backend: backend, execute: backend.Execute}
 	d.done = d.finishOperation
 	d.blocks.Store(new([]*[slotsPerBlock]operationSlot))
 	return d
@@ -135,7 +136,7 @@ func (d *dispatcher) decodeOperations(source *session, message []byte) (byteCoun
 // executeOperations passes the collected operations to the backend.
 func (d *dispatcher) executeOperations() {
 	if len(d.operations) > 0 {
-		d.backend.Execute(d.operations, d.done)
+		d.execute(d.operations, d.done)
 		d.operations = d.operations[:0]
 	}
 }

@@ -2,6 +2,7 @@ package grpcapi
 
 import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/executor"
 	"github.com/muralto/cutline/internal/gateway"
 )
 
@@ -19,6 +20,7 @@ func (s *Server) SetStore(backend StoreBackend) {
 		root:           backend.Root,
 		placement:      backend.Placement,
 		listBoundaries: backend.Gateway.ListBoundaries,
+		newFrontEnd:    func(owner executor.Executor) executeFunc { return backend.Gateway.NewFrontEnd(owner).Execute },
 		openScan: func(request *cutlinev1.ScanRequest, digestOnly bool, done func(pageReader, error)) {
 			backend.Gateway.OpenScan(request, digestOnly, func(scan *gateway.Scan, err error) { done(scan, err) })
 		},

@@ -67,6 +67,9 @@ func (p *pollerSet) selectPoller(server *Server) *poller {
 		if err != nil {
 			return nil
 		}
+		if backend.newFrontEnd != nil {
+			shared.execute = backend.newFrontEnd(started)
+		}
 		p.pollers = append(p.pollers, &poller{started, shared})
 	}
 	p.connectionCount++

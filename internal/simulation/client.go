@@ -70,8 +70,9 @@ func (c *Client) Execute(operation *cutlinev1.Operation, done func(*checker.Oper
 
 // attempt runs attempt number attemptCount. All earlier attempts had an unknown outcome.
 func (c *Client) attempt(operation *cutlinev1.Operation, attemptCount int, done func(*cutlinev1.Result)) {
-	Request(chooseElement(c.random, c.nodes), attemptTimeout, func(running *node.Node, respond func(*cutlinev1.Result, error)) {
-		running.Gateway.Execute([]*cutlinev1.Operation{proto.CloneOf(operation)}, func(result *cutlinev1.Result) { respond(result.CloneVT(), nil) })
+	target := chooseElement(c.random, c.nodes)
+	Request(target, attemptTimeout, func(running *node.Node, respond func(*cutlinev1.Result, error)) {
+		target.selectExecute(running)([]*cutlinev1.Operation{proto.CloneOf(operation)}, func(result *cutlinev1.Result) { respond(result.CloneVT(), nil) })
 	}, func(result *cutlinev1.Result, err error) {
 		if err != nil {
 			result = &cutlinev1.Result{Error: cutlinev1.ConvertError(err)}

@@ -10,6 +10,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/executor"
+	"github.com/muralto/cutline/internal/gateway"
 	"github.com/muralto/cutline/internal/multiraft"
 	"github.com/muralto/cutline/internal/node"
 	"github.com/muralto/cutline/internal/simulation/environment"
@@ -41,7 +42,10 @@ type Node struct {
 	// isEnabled is set between Start and Kill or PowerLoss.
 	isEnabled bool
 	running   *node.Node
-	id        directory.NodeID
+	// frontEnd belongs to requests, and serves every other operation.
+	frontEnd       *gateway.FrontEnd
+	operationCount int
+	id             directory.NodeID
 	// requests runs client requests, so that a pause or a crash affects them.
 	requests executor.Executor
 }
@@ -156,7 +160,7 @@ func (n *Node) Start() {
 		return
 	}
 	process := n.Machine.StartProcess()
-	n.running, n.requests = nil, process.NewExecutor("requests", 1)
+	n.running, n.frontEnd, n.requests = nil, nil, process.NewExecutor("requests", 1)
 	disk, err := n.openDisk(process.GetFileSystem())
 	switch {
 	case err != nil:
@@ -277,4 +281,16 @@ func Request[Response any](target *Node, timeout time.Duration, send func(runnin
 			}
 		})
 	})
+}
+
+// selectExecute alternates between the two ways in which a server passes on operations. It
+// runs within a Request.
+func (n *Node) selectExecute(running *node.Node) func([]*cutlinev1.Operation, func(*cutlinev1.Result)) {
+	if n.operationCount++; n.operationCount%2 == 0 {
+		return running.Gateway.Execute
+	}
+	if n.frontEnd == nil {
+		n.frontEnd = running.Gateway.NewFrontEnd(n.requests)
+	}
+	return n.frontEnd.Execute
 }
