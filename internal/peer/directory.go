@@ -21,6 +21,11 @@ type directoryState struct {
 	nextPushAt       time.Duration
 }
 
+// isPushNear reports whether directoryVersion must be refreshed, to avoid a needless push.
+func (s *directoryState) isPushNear(now time.Duration) bool {
+	return s.nextPushAt != 0 && now >= s.nextPushAt-directoryPushInterval/6
+}
+
 func (e *Endpoint) pushDirectory(peers []*peerState, now time.Duration) {
 	current := e.directory.Load()
 	var encoded []byte

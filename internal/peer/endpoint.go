@@ -90,11 +90,18 @@ type Endpoint struct {
 
 	// The remaining fields belong to Config.Loop.
 	lastTickAt time.Duration
+	// regionNodes are those of this node's region in tickDirectory.
+	regionNodes   []directory.NodeID
+	tickDirectory *directory.Directory
+	// nextOptionalIndex rotates the optional pings over the peers.
+	nextOptionalIndex int
 }
 
 type peerState struct {
 	id directory.NodeID
 	witnessState
+	// hasReplied is set by a response to a request, and cleared on each tick.
+	hasReplied atomic.Bool
 	// Each message writes the fields above, and each request reads those below.
 	_ cpu.CacheLinePad
 	livenessState
@@ -185,6 +192,9 @@ func (e *Endpoint) HandleMessage(from directory.NodeID, message []byte) {
 		// This node may need it to challenge the sender. A rolled-back sender's is only older.
 		e.handleDirectory(payload)
 	case e.witness(sender, stamp):
+		if (kind == kindResponse || kind == KindForwardReply) && !sender.hasReplied.Load() {
+			sender.hasReplied.Store(true)
+		}
 		e.deliver(from, kind, payload)
 	}
 }
@@ -216,6 +226,9 @@ func (e *Endpoint) listPeers() []*peerState {
 
 func (e *Endpoint) tick() {
 	now := e.config.Clock.GetElapsed()
+	if current := e.directory.Load(); current != e.tickDirectory {
+		e.tickDirectory, e.regionNodes = current, current.ListRegionNodes(current.GetNode(e.config.Self).Region)
+	}
 	peers := e.listPeers()
 	e.checkLiveness(peers, now)
 	e.adjustClock(peers, now)

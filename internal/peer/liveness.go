@@ -10,9 +10,13 @@ import (
 	"github.com/muralto/cutline/internal/directory"
 )
 
-// A node pings, on each tick, the peers whose liveness it has asked about. A peer
-// is live while it answers, so a link that works in one direction counts as down
-// at both ends.
+// A node watches the peers whose liveness it has asked about. A peer is live while it
+// answers pings, so a link that works in one direction counts as down at both ends.
+//
+// A gateway sooner or later talks to every node of its region, so pinging all watched peers
+// on each tick would cost a message per pair of nodes. A peer is pinged while it is asked
+// about on every tick, after a single question that no reply has followed, and while a ping
+// is unanswered. The other watched peers share a budget that shrinks as the region grows.
 
 const (
 	regionalSilenceTimeout = 250 * time.Millisecond
@@ -21,23 +25,29 @@ const (
 	watchDuration = 10 * time.Second
 	// clockPeerCount regional peers are always pinged, for their clock readings.
 	clockPeerCount = 4
+	// The nodes of a region together send about regionPingBudget optional pings on a tick.
+	regionPingBudget = 64
 	// A clock reading is used if its round trip and its age are within these limits.
 	maxReadingRoundTrip = 100 * time.Millisecond
 	maxReadingAge       = 500 * time.Millisecond
 )
 
 type livenessState struct {
-	isDown    atomic.Bool
-	wasAsked  atomic.Bool
-	roundTrip atomic.Int64
+	isDown   atomic.Bool
+	wasAsked atomic.Bool
+	// needsPongs is set once IsResponsive has been called.
+	needsPongs atomic.Bool
+	roundTrip  atomic.Int64
 	// responsiveUntil is the elapsed time until which the last pong counts as recent.
 	responsiveUntil atomic.Int64
 
 	// The remaining fields belong to Config.Loop.
 	watchUntil time.Duration
-	lastPongAt time.Duration
-	reading    clock.Reading
-	readingAt  time.Duration
+	// lastPongAt is also advanced on a tick that owes the peer no ping.
+	lastPongAt                      time.Duration
+	isPingPending, wasAskedLastTick bool
+	reading                         clock.Reading
+	readingAt                       time.Duration
 }
 
 // IsLive reports whether node answers pings. It is true for a node that was not
@@ -56,7 +66,14 @@ func (e *Endpoint) IsLive(node directory.NodeID) bool {
 // IsResponsive is IsLive without its optimism: node has answered a ping within the
 // regional silence timeout.
 func (e *Endpoint) IsResponsive(node directory.NodeID) bool {
-	return e.IsLive(node) && (node == e.config.Self || int64(e.config.Clock.GetElapsed()) < e.getPeer(node).responsiveUntil.Load())
+	if node == e.config.Self {
+		return true
+	}
+	asked := e.getPeer(node)
+	if !asked.needsPongs.Load() {
+		asked.needsPongs.Store(true)
+	}
+	return e.IsLive(node) && int64(e.config.Clock.GetElapsed()) < asked.responsiveUntil.Load()
 }
 
 // GetRoundTrip returns the last round-trip time to node, or 0.
@@ -86,17 +103,30 @@ func (e *Endpoint) isRegional(node directory.NodeID) bool {
 func (e *Endpoint) checkLiveness(peers []*peerState, now time.Duration) {
 	// While this node did not run, it could not receive pongs.
 	ownDelay := max(0, now-e.lastTickAt-2*tickInterval)
-	ping := codec.AppendInt(nil, int64(now))
-	for _, watched := range peers {
-		if watched.wasAsked.Swap(false) {
+	ping, budget := codec.AppendInt(nil, int64(now)), max(1, regionPingBudget/max(1, len(e.regionNodes)))
+	firstIndex := e.nextOptionalIndex
+	for offset := range peers {
+		index := (firstIndex + offset) % len(peers)
+		watched := peers[index]
+		wasAsked, hasReplied := watched.wasAsked.Swap(false), watched.hasReplied.Swap(false)
+		if wasAsked {
 			if now >= watched.watchUntil {
 				watched.lastPongAt = now
 			}
 			watched.watchUntil = now + watchDuration
 		}
-		if now >= watched.watchUntil || watched.id == e.config.Self {
+		isDue := wasAsked && (watched.wasAskedLastTick || !hasReplied)
+		if watched.wasAskedLastTick = wasAsked; now >= watched.watchUntil || watched.id == e.config.Self {
 			watched.isDown.Store(false)
+			watched.isPingPending = false
 			continue
+		}
+		if !isDue && !watched.isPingPending && !watched.isDown.Load() && !watched.needsPongs.Load() && !watched.isPushNear(now) {
+			if budget == 0 {
+				watched.lastPongAt = now
+				continue
+			}
+			budget, e.nextOptionalIndex = budget-1, index+1
 		}
 		timeout := remoteSilenceTimeout
 		if e.isRegional(watched.id) {
@@ -106,6 +136,7 @@ func (e *Endpoint) checkLiveness(peers []*peerState, now time.Duration) {
 		if now-watched.lastPongAt > timeout {
 			e.markDown(watched)
 		}
+		watched.isPingPending = true
 		e.Send(watched.id, kindPing, ping)
 	}
 }
@@ -130,7 +161,7 @@ func (e *Endpoint) handlePong(from directory.NodeID, payload []byte) {
 	}
 	e.config.Loop.Post(func() {
 		sender := e.getPeer(from)
-		sender.lastPongAt, sender.directoryVersion = now, directoryVersion
+		sender.lastPongAt, sender.directoryVersion, sender.isPingPending = now, directoryVersion, false
 		sender.roundTrip.Store(int64(roundTrip))
 		sender.responsiveUntil.Store(int64(now + regionalSilenceTimeout))
 		sender.isDown.Store(false)
@@ -141,8 +172,7 @@ func (e *Endpoint) handlePong(from directory.NodeID, payload []byte) {
 }
 
 func (e *Endpoint) adjustClock(peers []*peerState, now time.Duration) {
-	current := e.directory.Load()
-	regionNodes := current.ListRegionNodes(current.GetNode(e.config.Self).Region)
+	regionNodes := e.regionNodes
 	ownIndex := slices.Index(regionNodes, e.config.Self)
 	for distance := 1; distance <= min(clockPeerCount, len(regionNodes)); distance++ {
 		e.IsLive(regionNodes[(ownIndex+distance)%len(regionNodes)])
