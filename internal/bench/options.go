@@ -34,6 +34,10 @@ type Options struct {
 	UsesKernelTimer bool
 	// HasTimeline adds the goodput and the p99 of each measured second to the result.
 	HasTimeline bool
+	// CutSampleRate bounds the cut lag samples per second in each region; 0 selects 20.
+	CutSampleRate int
+	// OnCutSample, if set, sees each sample of the measured time. Calls do not overlap.
+	OnCutSample func(CutSample)
 	// OnStart, if set, is called with the start of warm-up once that has come.
 	OnStart func(start time.Time)
 	// Progress receives progress lines, and may be nil.
@@ -49,6 +53,8 @@ func (o *Options) Validate() error {
 		return fmt.Errorf("--process-index is %d; it must be from 0 to %d", o.ProcessIndex, o.ProcessCount-1)
 	case o.InFlight < 0 || o.InFlight > maxInFlight:
 		return fmt.Errorf("--in-flight is %d; it must be from 0 to %d", o.InFlight, maxInFlight)
+	case o.CutSampleRate < 0 || o.CutSampleRate > maxCutSampleRate:
+		return fmt.Errorf("--cut-sample-rate is %d; it must be from 0 to %d", o.CutSampleRate, maxCutSampleRate)
 	case o.SkipLoad && o.LoadOnly:
 		return errors.New("--skip-load and --load-only exclude each other")
 	case o.ProcessCount > 1 && !o.SkipLoad && !o.LoadOnly && o.StartAt.IsZero():

@@ -26,7 +26,7 @@ type run struct {
 	generators  []*generator
 	connections []Connection
 	// cutReaders has one element per region, or none if the store has no snapshots.
-	cutReaders []CutReader
+	cutReaders []*regionReader
 	// outages has one element per cell.
 	outages   []outageTracker
 	revisions *revisionTable
@@ -123,7 +123,7 @@ func (r *run) openConnections() error {
 			return err
 		}
 		if reader, hasCuts := connection.(CutReader); hasCuts {
-			r.cutReaders = append(r.cutReaders, reader)
+			r.cutReaders = append(r.cutReaders, &regionReader{CutReader: reader})
 		} else if len(r.options.Workload.Scans) > 0 {
 			return errors.New("the workload has scans, but the store has no snapshots")
 		}

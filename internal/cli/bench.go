@@ -64,7 +64,20 @@ func buildBenchCommand(name string, runBench BenchRunner, options *globalOptions
 		if os.Getenv("GOGC") == "" {
 			defer debug.SetGCPercent(debug.SetGCPercent(benchGCPercent))
 		}
+		var samples []byte
+		if flags.cutSamplePath != "" {
+			if err := os.WriteFile(flags.cutSamplePath, nil, 0o644); err != nil {
+				return newUsageError("--cut-sample-file: %v", err)
+			}
+			runOptions.OnCutSample = func(sample bench.CutSample) {
+				line, _ := json.Marshal(sample) // It holds only finite numbers.
+				samples = append(append(samples, line...), '\n')
+			}
+		}
 		result, err := runBench(command.Context(), runOptions)
+		if err == nil && flags.cutSamplePath != "" {
+			err = os.WriteFile(flags.cutSamplePath, samples, 0o644)
+		}
 		if err != nil {
 			return err
 		}

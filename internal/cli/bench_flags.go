@@ -14,8 +14,8 @@ import (
 
 // benchFlags holds the flags of the bench command.
 type benchFlags struct {
-	options    bench.Options
-	resultPath string
+	options                   bench.Options
+	resultPath, cutSamplePath string
 	// overrides holds the values of the flags that replace fields of the workload.
 	overrides workload.Workload
 }
@@ -59,6 +59,8 @@ func addBenchFlags(command *cobra.Command) *benchFlags {
 	flags.BoolVar(&f.options.LoadOnly, "load-only", false, "load the keys and run no traffic")
 	flags.IntVar(&f.options.InFlight, "in-flight", 0, "run a closed loop with `N` requests outstanding over all processes")
 	flags.BoolVar(&f.options.HasTimeline, "timeline", false, "report the goodput and the p99 of each second")
+	flags.IntVar(&f.options.CutSampleRate, "cut-sample-rate", 0, "sample the cut lag of up to `N` writes a second in each region (default 20)")
+	flags.StringVar(&f.cutSamplePath, "cut-sample-file", "", "write each cut lag sample to `FILE`, as JSON Lines")
 	flags.IntVar(&f.options.ProcessIndex, "process-index", 0, "index of this process, from 0")
 	flags.IntVar(&f.options.ProcessCount, "process-count", 1, "number of processes that share the run")
 	flags.Func("start-at", "start the warm-up at `TIME`: Unix seconds or an RFC 3339 time", func(text string) (err error) {
