@@ -43,6 +43,7 @@ var commandConstructors = []func(*globalOptions) *cobra.Command{
 	newGetCommand,
 	newDeleteCommand,
 	newIncrementCommand,
+	newTxnCommand,
 	newListCommand,
 	newScanCommand,
 	newCutCommand,
