@@ -1,6 +1,7 @@
 package recorder
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,7 +21,8 @@ const FinalClient = "final"
 
 const (
 	finalRetryInterval = 250 * time.Millisecond
-	finalConcurrency   = 16
+	// The final reads cover this many cells at a time, or a tenth of the cells if that is more.
+	finalConcurrency = 16
 )
 
 // Finish stops the workload and waits for the cluster to recover. It then lists all
@@ -42,16 +44,27 @@ func (r *Recorder) Finish(ctx context.Context) *checker.History {
 	}
 	defer finalClient.Close() //nolint:errcheck // no request is in flight
 	w := &worker{Recorder: r, name: FinalClient, client: finalClient}
+	// Through one node, the reads of each replica would connect it to the whole cluster.
+	byRegion := map[string]*worker{}
+	for region, regional := range r.endpointsByRegion {
+		regionalClient, err := client.New(client.Config{Endpoints: slices.Concat(regional, endpoints)})
+		if err != nil {
+			r.addFailure(err)
+			return &r.history
+		}
+		defer regionalClient.Close() //nolint:errcheck // no request is in flight
+		byRegion[region] = &worker{Recorder: r, name: FinalClient, client: regionalClient}
+	}
 
 	isDone := make([]bool, len(r.cells))
-	for err = w.readFinalState(ctx, isDone); err != nil; {
+	for err = w.readFinalState(ctx, byRegion, isDone); err != nil; {
 		sleepWithContext(ctx, finalRetryInterval)
 		if ctx.Err() != nil {
 			r.addFailure(fmt.Errorf("the cluster did not recover within %v: %w", r.config.RecoveryTimeout, err))
 			break
 		}
 		// An attempt that the timeout interrupts does not show the cause.
-		if latestErr := w.readFinalState(ctx, isDone); latestErr == nil || ctx.Err() == nil {
+		if latestErr := w.readFinalState(ctx, byRegion, isDone); latestErr == nil || ctx.Err() == nil {
 			err = latestErr
 		}
 	}
@@ -85,7 +98,7 @@ func CheckRecovered(status *cutlinev1.Status) error {
 
 // readFinalState makes one attempt for each cell that isDone does not mark yet. The
 // listing comes first, because lost writes can be found without full recovery.
-func (w *worker) readFinalState(ctx context.Context, isDone []bool) error {
+func (w *worker) readFinalState(ctx context.Context, byRegion map[string]*worker, isDone []bool) error {
 	listErr := w.runForCells(func(_ int, cell *cellKeys) error { return w.listCell(ctx, cell) })
 	attemptCtx, cancel := context.WithTimeout(ctx, cutlinev1.DefaultTimeout)
 	defer cancel()
@@ -104,7 +117,7 @@ func (w *worker) readFinalState(ctx context.Context, isDone []bool) error {
 		if isDone[index] {
 			return nil
 		}
-		err := w.scanReplicas(ctx, cell, cut, findReplicas(status, cell.prefix))
+		err := cmp.Or(byRegion[cell.region], w).scanReplicas(ctx, cell, cut, findReplicas(status, cell.prefix))
 		isDone[index] = err == nil
 		return err
 	})
@@ -112,7 +125,7 @@ func (w *worker) readFinalState(ctx context.Context, isDone []bool) error {
 
 func (r *Recorder) runForCells(run func(index int, cell *cellKeys) error) error {
 	var group errgroup.Group
-	group.SetLimit(finalConcurrency)
+	group.SetLimit(max(finalConcurrency, len(r.cells)/10))
 	for index, cell := range r.cells {
 		group.Go(func() error { return run(index, cell) })
 	}
