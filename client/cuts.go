@@ -15,6 +15,9 @@ import (
 type RangePosition struct {
 	Range
 	Position int64
+	// Nodes is set only in Cut.Lagging. It names the nodes that now hold the range, the
+	// preferred leader first.
+	Nodes []string
 }
 
 // Cut is a global snapshot. It contains a write if and only if the revision of the
@@ -28,6 +31,11 @@ type Cut struct {
 	Lagging []RangePosition
 	// Ranges holds positions in key order, if they were requested.
 	Ranges []RangePosition
+}
+
+// GetAge returns how far the position of keys is behind SealedAt.
+func (c Cut) GetAge(keys RangePosition) time.Duration {
+	return time.Duration(c.SealedAt-keys.Position) * time.Microsecond
 }
 
 // GetPosition returns the position of key, if Ranges covers it.
@@ -49,7 +57,7 @@ func convertCut(message *cutlinev1.Cut) Cut {
 func convertPositions(messages []*cutlinev1.RangePosition) []RangePosition {
 	positions := make([]RangePosition, len(messages))
 	for index, message := range messages {
-		positions[index] = RangePosition{Range: Between(string(message.Start), string(message.End)), Position: message.Position}
+		positions[index] = RangePosition{Range: Between(string(message.Start), string(message.End)), Position: message.Position, Nodes: message.Nodes}
 	}
 	return positions
 }

@@ -4,6 +4,8 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -65,9 +67,12 @@ func (o *globalOptions) printCut(printed client.Cut) error {
 	convertPosition := func(position client.RangePosition) object {
 		return object{{"start", position.Start}, {"end", position.End}, {"position", position.Position}}
 	}
+	convertLagging := func(position client.RangePosition) object {
+		return append(convertPosition(position), field{"age_ms", printed.GetAge(position).Milliseconds()}, field{"nodes", position.Nodes})
+	}
 	fields := object{
 		{"cut", printed.Number}, {"watermark", printed.Watermark}, {"sealed_at", printed.SealedAt},
-		{"lagging", convertAll(printed.Lagging, convertPosition)},
+		{"lagging", convertAll(printed.Lagging, convertLagging)},
 	}
 	if len(printed.Ranges) > 0 {
 		fields = append(fields, field{"ranges", convertAll(printed.Ranges, convertPosition)})
@@ -80,7 +85,8 @@ func (o *globalOptions) printCut(printed client.Cut) error {
 		{"sealed at", formatRevision(printed.SealedAt)},
 	}
 	for _, position := range printed.Lagging {
-		rows = append(rows, []string{"lagging", formatRevision(position.Position), formatRange(position.Range)})
+		cause := fmt.Sprintf("%v behind, on %s", printed.GetAge(position).Round(time.Millisecond), escapeMessage(strings.Join(position.Nodes, ", ")))
+		rows = append(rows, []string{"lagging", formatRevision(position.Position), formatRange(position.Range), cause})
 	}
 	for _, position := range printed.Ranges {
 		rows = append(rows, []string{"position", formatRevision(position.Position), formatRange(position.Range)})

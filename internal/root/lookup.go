@@ -8,6 +8,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/codec"
 	"github.com/muralto/cutline/internal/cut"
+	"github.com/muralto/cutline/internal/directory"
 )
 
 const (
@@ -155,6 +156,17 @@ func validateRanges(ranges *cutlinev1.KeyRange) *cutlinev1.Error {
 	return cutlinev1.ValidateBounds(ranges.GetPrefix(), ranges.GetStart(), ranges.GetEnd())
 }
 
+// buildCutMessage also names, for each lagging range, the nodes that hold it in cluster.
+func buildCutMessage(source *cut.Cut, ranges *cutlinev1.KeyRange, cluster *directory.Directory) *cutlinev1.Cut {
+	message := source.BuildMessage(ranges)
+	for _, lagging := range message.Lagging {
+		for _, voter := range cluster.Cells[cluster.FindCellIndex(lagging.Start)].Membership.Voters {
+			lagging.Nodes = append(lagging.Nodes, cluster.GetNode(voter.GetNode()).Name)
+		}
+	}
+	return message
+}
+
 func (m *machine) serveGetCut(incoming *request, argument []byte) {
 	message := new(cutlinev1.GetCutRequest)
 	if err := message.UnmarshalVT(argument); err != nil {
@@ -171,7 +183,7 @@ func (m *machine) serveGetCut(incoming *request, argument []byte) {
 			incoming.fail(err)
 			return
 		}
-		incoming.succeed(marshalMessage(found.BuildMessage(message.Ranges)))
+		incoming.succeed(marshalMessage(buildCutMessage(found, message.Ranges, m.state.Directory)))
 	}
 	m.waitForCut(incoming, query, func() {
 		switch message.Selector.(type) {
@@ -204,8 +216,9 @@ func (m *machine) serveListCuts(incoming *request, argument []byte) {
 			return
 		}
 		var body []byte
+		cluster := m.state.Directory
 		m.log.Scan(cut.Query{MinNumber: first}, func(current *cut.Cut) bool {
-			body = codec.AppendBytes(body, marshalMessage(current.BuildMessage(message.Ranges)))
+			body = codec.AppendBytes(body, marshalMessage(buildCutMessage(current, message.Ranges, cluster)))
 			return len(body) < maxListBytes && current.Number+1-first < maxListCutCount
 		}, func(err error) {
 			if err != nil {

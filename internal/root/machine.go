@@ -106,11 +106,13 @@ func (m *machine) Apply(data []byte) error {
 		return err
 	}
 	m.appliedAt = m.getElapsed()
+	m.service.logBytes.Add(uint64(len(data)))
 	m.log.SetFloor(m.state.Floor.Number)
 	if m.state.Directory != previousDirectory {
 		m.publishDirectory()
 	}
 	if outcome.Cut != nil {
+		m.service.cutCount.Add(1)
 		m.log.Append(outcome.Cut)
 		m.wakeWaiters(outcome.Cut)
 	}

@@ -68,6 +68,7 @@ type Service struct {
 	cluster      atomic.Pointer[directory.Directory]
 	requestCount atomic.Int64
 	summaryState
+	counters
 }
 
 // NewInitialState returns the checkpoint state of a new root replica.
@@ -94,6 +95,7 @@ func (s *Service) receiveCall(from directory.NodeID, payload []byte, respond fun
 		s.requestCount.Add(-1)
 		respond(response, nil)
 	}}
+	s.callCount.Add(1)
 	running := s.machine.Load()
 	switch {
 	case s.requestCount.Add(1) > maxRequestCount:

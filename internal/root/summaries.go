@@ -15,8 +15,7 @@ import (
 // summaryState is the part of a Service that handles region summaries.
 type summaryState struct {
 	// leaderHint is the leader that a replica last named in reply to a summary, or 0.
-	leaderHint                 atomic.Uint32
-	summaryCount, summaryBytes atomic.Uint64
+	leaderHint atomic.Uint32
 
 	// mutex guards the fields below.
 	mutex sync.Mutex

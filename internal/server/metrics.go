@@ -35,6 +35,21 @@ func serveMetrics(ctx context.Context, options Options, running *atomic.Pointer[
 	addGauge("memory_bytes", "Memory that counts against --memory-budget.", func(measured *node.Node) float64 { return float64(measured.GetUsage().MemoryBytes) })
 	addGauge("disk_free_bytes", "Free space on the disk of the data directory.", func(measured *node.Node) float64 { return float64(measured.GetUsage().DiskFreeBytes) })
 	addGauge("disk_seconds_until_full", "Time until --disk-reserve is reached at the recent rate.", func(measured *node.Node) float64 { return measured.GetUsage().SecondsUntilFull })
+	addTotal := func(name, help string, getTotal func(node.ReportTotals) uint64) {
+		registry.MustRegister(prometheus.NewCounterFunc(prometheus.CounterOpts{Namespace: "cutline", Name: name, Help: help}, func() float64 {
+			if measured := running.Load(); measured != nil {
+				return float64(getTotal(measured.GetReportTotals()))
+			}
+			return 0
+		}))
+	}
+	addTotal("aggregator_messages_total", "Reports received as an aggregator.", func(totals node.ReportTotals) uint64 { return totals.ReportCount })
+	addTotal("aggregator_bytes_total", "Size of those reports.", func(totals node.ReportTotals) uint64 { return totals.ReportBytes })
+	addTotal("root_summaries_total", "Region summaries received as a root replica.", func(totals node.ReportTotals) uint64 { return totals.SummaryCount })
+	addTotal("root_summary_bytes_total", "Size of those summaries.", func(totals node.ReportTotals) uint64 { return totals.SummaryBytes })
+	addTotal("root_cuts_total", "Cuts that the root replica has applied.", func(totals node.ReportTotals) uint64 { return totals.CutCount })
+	addTotal("root_log_bytes_total", "Size of the entries that the root replica has applied.", func(totals node.ReportTotals) uint64 { return totals.RootLogBytes })
+	addTotal("root_calls_total", "Calls received as a root replica.", func(totals node.ReportTotals) uint64 { return totals.RootCallCount })
 
 	routes := http.NewServeMux()
 	routes.Handle("GET /metrics", promhttp.HandlerFor(registry, promhttp.HandlerOpts{}))

@@ -2244,8 +2244,11 @@ type RangePosition struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Start []byte                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
 	// Empty if unbounded.
-	End           []byte `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
-	Position      int64  `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	End      []byte `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	Position int64  `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
+	// Only in Cut.lagging: the nodes that now hold the range, the preferred leader first.
+	// The age of the range is Cut.sealed_at - position.
+	Nodes         []string `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2299,6 +2302,13 @@ func (x *RangePosition) GetPosition() int64 {
 		return x.Position
 	}
 	return 0
+}
+
+func (x *RangePosition) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
 }
 
 // Cut contains a write if and only if the write's revision is at most the
@@ -3181,11 +3191,12 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\tsealed_by\x18\x04 \x01(\x03H\x00R\bsealedBy\x12,\n" +
 	"\x06ranges\x18\x05 \x01(\v2\x14.cutline.v1.KeyRangeR\x06rangesB\n" +
 	"\n" +
-	"\bselector\"S\n" +
+	"\bselector\"i\n" +
 	"\rRangePosition\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\fR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12\x1a\n" +
-	"\bposition\x18\x03 \x01(\x03R\bposition\"\xc0\x01\n" +
+	"\bposition\x18\x03 \x01(\x03R\bposition\x12\x14\n" +
+	"\x05nodes\x18\x04 \x03(\tR\x05nodes\"\xc0\x01\n" +
 	"\x03Cut\x12\x16\n" +
 	"\x06number\x18\x01 \x01(\x04R\x06number\x12\x1c\n" +
 	"\twatermark\x18\x02 \x01(\x03R\twatermark\x12\x1b\n" +
