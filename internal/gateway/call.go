@@ -171,7 +171,10 @@ func (g *Gateway) runRetries() {
 	}
 	g.retries.mutex.Unlock()
 	for _, c := range due {
-		c.route = batch.routes.findRoute(c.operation.Key)
+		// The paired node resolves the routes of another region.
+		if c.route = batch.routes.findRoute(c.operation.Key); c.route.remoteNodes == nil || c.scope != scopeOrigin || c.requiredNode != 0 {
+			g.lookUpRoute(c.route, c.operation.Key)
+		}
 		batch.attempt(c)
 	}
 	batch.submit()

@@ -67,6 +67,7 @@ type Gateway struct {
 	requestIDPrefix uint64
 	requestCount    atomic.Uint64
 
+	sources     routeSources
 	retries     retryQueue
 	largeWrites largeWriteBudget
 	linksMutex  sync.RWMutex
@@ -83,6 +84,8 @@ func New(config Config, initial *directory.Directory) *Gateway {
 	config.Endpoint.SubscribeLoss(g.handlePeerLoss)
 	config.Endpoint.Serve(peer.MethodReadPage, g.servePage)
 	config.Endpoint.Serve(peer.MethodStatus, g.serveStatus)
+	config.Endpoint.Serve(peer.MethodRoute, g.serveRoute)
+	config.Endpoint.Serve(peer.MethodSplit, g.serveSplit)
 	executor.Repeat(config.Loop, forwardCheckInterval, g.expireForwards)
 	g.watchPairedNodes()
 	executor.Repeat(config.Loop, pairedWatchInterval, g.watchPairedNodes)

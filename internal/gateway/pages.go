@@ -30,12 +30,15 @@ type pageRead struct {
 
 func (r *pageRead) attempt() {
 	g := r.gateway
-	target := r.requiredNode
+	target, owner := r.requiredNode, g.routes.Load().findRoute(r.request.Range.Start)
+	if r.request.Cell = owner.cell.ID; r.failureCount > 1 {
+		g.lookUpRoute(owner, r.request.Range.Start)
+	}
 	if target == 0 {
 		if group := g.config.Host.GetGroup(r.request.Cell); group != nil && group.IsServing() && r.failureCount%2 == 0 {
 			target = g.self
 		} else {
-			target = g.selectVoter(g.routes.Load().findRoute(r.request.Range.Start).cell, int(g.self)+r.failureCount/2)
+			target = g.selectVoter(owner.cell, int(g.self)+r.failureCount/2)
 		}
 	}
 	switch target {
@@ -82,6 +85,7 @@ func (g *Gateway) servePage(_ directory.NodeID, payload []byte, respond func([]b
 		respond(nil, err)
 		return
 	}
+	request.Cell = g.routes.Load().findRoute(request.Range.Start).cell.ID
 	g.config.Replicas.ReadPage(request, func(page *replica.Page, err error) {
 		switch {
 		case errors.Is(err, replica.ErrNotApplied):

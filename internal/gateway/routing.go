@@ -29,10 +29,14 @@ type route struct {
 	remoteNodes []directory.NodeID
 	// leaderHint is the leader that a peer named last, or 0.
 	leaderHint atomic.Uint32
+	// nextLookupAt is an elapsed time.
+	nextLookupAt atomic.Int64
+	lookupCount  atomic.Uint32
 }
 
-// SetDirectory replaces the routes.
-func (g *Gateway) SetDirectory(current *directory.Directory) {
+// buildRoutes replaces the routes, and keeps what they have learned.
+func (g *Gateway) buildRoutes(current *directory.Directory) {
+	previous := g.routes.Load()
 	table := &routingTable{directory: current, routes: make([]route, len(current.Cells))}
 	nodesByRegion := map[string][]directory.NodeID{current.GetNode(g.self).Region: nil}
 	for index := range current.Cells {
@@ -42,6 +46,11 @@ func (g *Gateway) SetDirectory(current *directory.Directory) {
 			table.remoteRegions = append(table.remoteRegions, nodesByRegion[cell.Region])
 		}
 		table.routes[index].cell, table.routes[index].remoteNodes = cell, nodesByRegion[cell.Region]
+		if previous != nil {
+			known := previous.findRoute(cell.Range.Start)
+			table.routes[index].leaderHint.Store(known.leaderHint.Load())
+			table.routes[index].lookupCount.Store(known.lookupCount.Load())
+		}
 	}
 	g.routes.Store(table)
 }

@@ -42,7 +42,9 @@ type Group struct {
 	isAdmitted  atomic.Bool
 	isLoaded    atomic.Bool
 	isRecovered atomic.Bool
-	readStatus  atomic.Pointer[readStatus]
+	// isSaved is set once a durable base record names a checkpoint.
+	isSaved    atomic.Bool
+	readStatus atomic.Pointer[readStatus]
 	applyProgress
 
 	node *raft.RawNode
@@ -72,6 +74,7 @@ type Group struct {
 	electionState
 	leaderState
 	recoveryState
+	splitState
 }
 
 // entryID names a log entry.
@@ -88,6 +91,7 @@ func newGroup(owner *loop, id directory.GroupID, image *replicaImage) *Group {
 		logger: owner.host.config.Logger.With("group", id, "replica", image.id.String()),
 	}
 	g.lastStoreNumber, g.hasLocalStore = image.storeNumber, image.storeNumber != 0
+	g.isSaved.Store(g.hasLocalStore)
 	g.restartRaft(image)
 	g.scheduleLogRelease()
 	return g

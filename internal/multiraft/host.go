@@ -76,6 +76,7 @@ type Host struct {
 	firstReadRound uint64
 	isDraining     atomic.Bool
 	fetchCount     atomic.Int32
+	branchCount    atomic.Uint64
 	_              cpu.CacheLinePad
 	// writtenLogBytes counts the records of all groups since the start, except base records.
 	writtenLogBytes atomic.Int64
@@ -86,19 +87,21 @@ type Host struct {
 // into the directory at path. The replica exists once the caller has appended the
 // returned record to the WAL.
 func CreateReplica(fileSystem vfs.FS, path string, node directory.NodeID, group directory.GroupID, membership directory.Membership, state []byte) (wal.Record, error) {
-	// Starting above index 0 makes a later replica fetch a checkpoint before the log.
-	metadata := checkpoint.Metadata{Index: 1, Term: 1, Membership: membership}
-	initial := replicaImage{
-		id: directory.NewReplicaID(node, membership.Generation), storeNumber: 1, base: metadata,
-		hardState: raftpb.HardState{Term: metadata.Term, Commit: metadata.Index},
-	}
+	initial := newInitialImage(directory.NewReplicaID(node, membership.Generation), membership)
+	initial.storeNumber = 1
 	store, err := checkpoint.Create(fileSystem, fileSystem.PathJoin(path, getStoreName(group, initial.storeNumber)),
-		checkpoint.Manifest{Metadata: metadata, State: state})
+		checkpoint.Manifest{Metadata: initial.base, State: state})
 	if err != nil {
 		return wal.Record{}, fmt.Errorf("create the checkpoint of group %d: %w", group, err)
 	}
 	store.Close()
 	return initial.encode(group), nil
+}
+
+// newInitialImage returns the state of one of the first replicas of a group, without a checkpoint.
+func newInitialImage(id directory.ReplicaID, membership directory.Membership) *replicaImage {
+	// Starting above index 0 makes a later replica fetch a checkpoint before the log.
+	return &replicaImage{id: id, base: checkpoint.Metadata{Index: 1, Term: 1, Membership: membership}, hardState: raftpb.HardState{Term: 1, Commit: 1}}
 }
 
 func getStoreName(group directory.GroupID, storeNumber uint64) string {

@@ -152,6 +152,9 @@ func (l *loop) handleMessage(from directory.NodeID, id directory.GroupID, body [
 }
 
 func (l *loop) handleUnknownReplica(received *message) {
+	if l.createExpectedChild(received) {
+		return
+	}
 	switch received.kind {
 	case kindExpectLearner:
 		group := l.addGroup(received.group, &replicaImage{id: received.getRecipient()})

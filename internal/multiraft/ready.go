@@ -115,6 +115,9 @@ func (g *Group) appendToLog(m *raftpb.Message, mustSync bool) {
 func (g *Group) writeBase(done func()) {
 	g.loop.batch.records = append(g.loop.batch.records, g.getImage().encode(g.id))
 	g.addPendingWrite(nil, done)
+	if g.storeNumber != 0 && !g.isSaved.Load() {
+		g.addPendingWrite(nil, func() { g.isSaved.Store(true) })
+	}
 	g.scheduleLogRelease()
 }
 

@@ -52,6 +52,11 @@ func (g *Group) closeMachine() {
 	machine := g.machine
 	g.isLoaded.Store(false)
 	g.store.Close()
+	if g.branchNumber != 0 {
+		g.host.closeBranch(g.store)
+		g.removeStore(g.branchNumber)
+	}
+	g.branchNumber, g.unsavedChildren = 0, nil
 	g.machine, g.store, g.isCheckpointRunning = nil, nil, false
 	// The next checkpoint must reach the entries that are still in memory.
 	if compacted := g.getCompactedEntry(); compacted.index > g.base.Index {
@@ -68,7 +73,7 @@ func (g *Group) handleCheckpointOffer(m *message) {
 
 func (g *Group) tickRecovery(now time.Duration) {
 	isBehind := g.offered.index > g.hardState.Commit && !g.hasEntry(g.offered)
-	if g.machine != nil && !isBehind || g.isRecovering || now < g.nextRecoveryAt || g.host.config.IsRestored && !g.IsAdmitted() {
+	if g.machine != nil && !isBehind || g.isRecovering || g.isAwaitingParent || now < g.nextRecoveryAt || g.host.config.IsRestored && !g.IsAdmitted() {
 		return
 	}
 	// After an I/O error the own checkpoint and the peers are tried in turn.
@@ -129,7 +134,7 @@ func (g *Group) loadMachine(storeNumber uint64, store *checkpoint.Store, err err
 			store.Close()
 		}
 	}
-	g.loop.executor.Post(func() {
+	install := func() {
 		g.isRecovering = false
 		if err == nil {
 			g.drainRaft()
@@ -141,7 +146,8 @@ func (g *Group) loadMachine(storeNumber uint64, store *checkpoint.Store, err err
 			store.Close()
 		}
 		g.handleRecoveryFailure(storeNumber, err)
-	})
+	}
+	g.loop.executor.Post(func() { g.awaitChildren(machine, install) })
 }
 
 func (g *Group) checkReplacement(metadata checkpoint.Metadata) error {

@@ -96,7 +96,7 @@ func (s *checkpointSource) handleCall(from directory.NodeID, payload []byte, res
 		workers.Post(func() { respond(s.useLease(call)) })
 	default:
 		group.loop.executor.Post(func() {
-			if !group.IsServing() || group.base.Index < call.minIndex {
+			if !group.IsServing() || group.branchNumber != 0 || group.base.Index < call.minIndex {
 				group.isCheckpointRequested = group.isCheckpointRequested || group.IsServing()
 				respond(nil, fmt.Errorf("group %d has no checkpoint at or above index %d yet", call.group, call.minIndex))
 				return

@@ -1,12 +1,14 @@
 package multiraft
 
 import (
+	"errors"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/tracker"
 
 	"github.com/muralto/cutline/internal/checkpoint"
+	"github.com/muralto/cutline/internal/codec"
 	"github.com/muralto/cutline/internal/directory"
 )
 
@@ -42,18 +44,18 @@ func (g *Group) scheduleLogRelease() {
 
 func (g *Group) tickCheckpoint(now time.Duration) {
 	// The base record of a running checkpoint needs the entries that follow it.
-	if g.isCheckpointRunning {
+	if g.isCheckpointRunning || g.hasUnsavedChildren() {
 		return
 	}
-	if now >= g.nextCompactionAt && g.machine != nil {
+	if now >= g.nextCompactionAt && g.machine != nil && g.branchNumber == 0 {
 		g.compactLog(min(g.compactableIndex, g.getReplicatedIndex()))
 		g.compactableIndex, g.nextCompactionAt = g.applied.index, now+compactionInterval
 	}
 	if now < g.nextCheckpointAt {
 		return
 	}
-	hasNewEntries := g.machine != nil && g.applied.index > g.base.Index
-	if g.isCheckpointRequested || g.host.writtenLogBytes.Load() >= g.dueLogBytes {
+	hasNewEntries := g.machine != nil && (g.applied.index > g.base.Index || g.branchNumber != 0)
+	if g.isCheckpointRequested || g.branchNumber != 0 || g.host.writtenLogBytes.Load() >= g.dueLogBytes {
 		g.isCheckpointRequested, g.nextCheckpointAt = false, now+minCheckpointInterval
 		if !hasNewEntries {
 			g.writeBase(nil)
@@ -79,7 +81,13 @@ func (g *Group) finishCheckpoint(metadata checkpoint.Metadata, appendedBytes int
 	if err != nil {
 		g.logger.Warn("checkpoint failed", "index", metadata.Index, "error", err)
 		g.isCheckpointRequested, g.nextCheckpointAt = true, g.loop.getNow()+minCheckpointInterval
+		if errors.Is(err, codec.ErrCorrupt) {
+			g.ReportCorruption(err)
+		}
 		return
+	}
+	if g.branchNumber != 0 {
+		g.storeNumber, g.lastStoreNumber, g.branchNumber = g.branchNumber, max(g.lastStoreNumber, g.branchNumber), 0
 	}
 	g.base, g.appendedBytes = metadata, g.appendedBytes-appendedBytes
 	g.writeBase(nil)

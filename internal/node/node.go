@@ -63,6 +63,7 @@ type Tuning struct {
 	FlushInterval, ReportInterval           time.Duration
 	SegmentCutCount                         int
 	ReadPacing, WritePacing                 replica.Pacing
+	Splits                                  replica.SplitPolicy
 	// Reports takes its interval from ReportInterval.
 	Reports aggregator.Tuning
 }
@@ -108,6 +109,7 @@ type Node struct {
 	initial   *directory.Directory
 	hasFailed atomic.Bool
 	budgetState
+	splitState
 
 	// controlLoop runs periodic work that does no I/O. It owns record and reporting.
 	controlLoop executor.Executor
@@ -123,6 +125,7 @@ type Node struct {
 func Start(config Config) (*Node, error) {
 	config.Tuning.LogTargetBytes = cmp.Or(config.Tuning.LogTargetBytes, defaultLogTargetBytes)
 	n := &Node{config: config, reporting: make(map[directory.GroupID]bool)}
+	n.splitReports = make(map[directory.GroupID]*splitReport)
 	err := n.open()
 	if errors.Is(err, codec.ErrCorrupt) {
 		err = fmt.Errorf("%w: %w", ErrDataLost, err)
@@ -182,10 +185,12 @@ func (n *Node) assemble(records map[directory.GroupID][]wal.Record) (err error) 
 	n.controlLoop, n.diskLoop = executors.NewExecutor("control", 1), executors.NewExecutor("disk", 1)
 	workerCount := max(1, config.CoreCount/4)
 	flushWorkers, readWorkers := executors.NewExecutor(FlushExecutor, workerCount+1), executors.NewExecutor(ReadExecutor, workerCount+1)
+	loops := make([]executor.Executor, min(max(1, config.CoreCount*3/4), 16))
 	n.Replicas = replica.NewManager(replica.Config{
 		Clock: n.clock, FlushWorkers: flushWorkers, MergeWorkers: executors.NewExecutor(MergeExecutor, workerCount), ReadWorkers: readWorkers,
 		Logger: config.Logger, CheckGrowth: n.checkGrowth, FlushBytes: tuning.FlushBytes, FlushInterval: tuning.FlushInterval, PageBytes: tuning.PageBytes,
 		ReadPacing: cmp.Or(tuning.ReadPacing, defaultReadPacing), WritePacing: cmp.Or(tuning.WritePacing, defaultWritePacing),
+		Splits: tuning.Splits, LoopCount: len(loops), OnSplits: n.handleSplits,
 	})
 	n.Replicas.SetKeyGroups(n.GetDirectory().GetKeyGroups())
 	n.rootService = root.NewService(root.Config{
@@ -193,7 +198,6 @@ func (n *Node) assemble(records map[directory.GroupID][]wal.Record) (err error) 
 		SegmentCutCount: tuning.SegmentCutCount, CheckpointInterval: tuning.FlushInterval,
 	})
 	n.Root = root.NewClient(root.ClientConfig{Endpoint: n.endpoint, Clock: n.clock, Loop: n.controlLoop, Random: n.newRandom(), GetDirectory: n.GetDirectory})
-	loops := make([]executor.Executor, min(max(1, config.CoreCount*3/4), 16))
 	for index := range loops {
 		loops[index] = executors.NewExecutor("raft", 1)
 	}
@@ -211,7 +215,7 @@ func (n *Node) assemble(records map[directory.GroupID][]wal.Record) (err error) 
 		Endpoint: n.endpoint, Host: n.Host, Replicas: n.Replicas, Root: n.Root, Clock: n.clock,
 		Loop: executors.NewExecutor("gateway", 1), Random: config.Random,
 	}, n.GetDirectory())
-	return nil
+	return n.loadHints()
 }
 
 func (n *Node) start() {
@@ -226,6 +230,8 @@ func (n *Node) start() {
 	n.controlLoop.PostAfter(nodeRecordInterval, n.saveRecord)
 	n.controlLoop.Post(n.syncWithRoot)
 	executor.Repeat(n.controlLoop, membershipReportInterval, n.reportMemberships)
+	executor.Repeat(n.controlLoop, membershipReportInterval, n.reportSplits)
+	executor.Repeat(n.diskLoop, diskUpdateInterval, n.saveHints)
 	n.diskLoop.Post(n.checkBudgets)
 	executor.Repeat(n.diskLoop, budgetInterval, n.checkBudgets)
 	executor.Repeat(n.diskLoop, diskUpdateInterval, n.updateDisk)

@@ -21,6 +21,8 @@ const (
 	MethodReadPage
 	MethodCheckpoint
 	MethodStatus
+	MethodRoute
+	MethodSplit
 	methodCount
 )
 

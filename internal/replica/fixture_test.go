@@ -70,6 +70,11 @@ func (f *fixture) IsAdmitted() bool                { return f.isAdmitted }
 func (f *fixture) ReportCorruption(err error)      { f.corruption = err }
 func (f *fixture) RequestFlush()                   { f.isFlushRequested = true }
 
+func (f *fixture) GetMembership() directory.Membership          { return directory.Membership{} }
+func (f *fixture) CanSplit() bool                               { return false }
+func (f *fixture) NewChildID() directory.GroupID                { return directory.FirstChildID }
+func (f *fixture) CreateChild(directory.Split) *multiraft.Child { return nil }
+
 func (f *fixture) GetConfirmer(executor.Executor) *multiraft.Confirmer { return nil }
 
 func (f *fixture) ConfirmReadWith(_ *multiraft.Confirmer, done func(error)) {

@@ -49,6 +49,11 @@ type Config struct {
 	PageBytes     int
 	// These batch the attempts of Submit under load; a zero value never delays them.
 	ReadPacing, WritePacing Pacing
+	Splits                  SplitPolicy
+	// LoopCount is the number of event loops of the node.
+	LoopCount int
+	// OnSplits receives, on the loop of a replica, the splits of its cell that it has applied or loaded.
+	OnSplits func([]directory.Split)
 }
 
 // Manager holds all cell replicas of a node.
@@ -79,6 +84,7 @@ func NewManager(config Config) *Manager {
 	config.FlushInterval = cmp.Or(config.FlushInterval, defaultFlushInterval)
 	config.PageBytes = cmp.Or(config.PageBytes, cutlinev1.PageBytes)
 	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.Splits = config.Splits.addDefaults()
 	manager := &Manager{config: config, memory: arena.New(config.ReadWorkers)}
 	manager.registry.Store(&registry{byID: map[directory.GroupID]*replica{}})
 	// The zero Retention retains everything.
@@ -91,7 +97,9 @@ func NewManager(config Config) *Manager {
 func (m *Manager) AppendReports(reports []cut.Report) []cut.Report {
 	for _, hosted := range m.registry.Load().sorted {
 		if hosted.group.IsLeader() && hosted.group.IsAdmitted() {
-			reports = append(reports, cut.Report{Cell: hosted.id, Position: hosted.position.Load()})
+			// A position from after a split is not one of the range before it, so it is read first.
+			position := hosted.position.Load()
+			reports = append(reports, cut.Report{Cell: hosted.id, Generation: uint32(len(hosted.ListSplits())), Position: position})
 		}
 	}
 	return reports

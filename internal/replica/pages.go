@@ -26,7 +26,7 @@ const (
 // PageRequest selects the start of a range at one position of a cell.
 type PageRequest struct {
 	Cell directory.GroupID
-	// Range must lie within the cell.
+	// Range must start within the cell. A page ends where the cell does.
 	Range      keyspace.Range
 	Position   int64
 	DigestOnly bool
@@ -86,12 +86,24 @@ func (m *Manager) ReadPage(request PageRequest, done func(*Page, error)) {
 			finish(nil, target.newClosedError())
 			return
 		}
+		// The cell may have split since the check, or since the caller chose it.
+		owned := target.cell.GetRange()
+		if err := target.checkPageStart(&request, owned); err != nil {
+			finish(nil, err)
+			return
+		}
+		var nextCellKey []byte
+		if len(owned.End) > 0 && request.Range.EndsAfter(owned.End) {
+			request.Range.End, nextCellKey = owned.End, owned.End
+		}
 		view := target.history.NewView()
 		m.config.ReadWorkers.Post(func() {
 			page, err := readPage(view, &request, m.config.PageBytes)
 			view.Release()
 			if err = target.convertPageError(&request, err); err != nil {
 				page = nil
+			} else if page.NextKey == nil {
+				page.NextKey = nextCellKey
 			}
 			finish(page, err)
 		})
@@ -100,13 +112,21 @@ func (m *Manager) ReadPage(request PageRequest, done func(*Page, error)) {
 
 func isSingleKey(keys keyspace.Range) bool { return keys.Equal(keyspace.NewKeyRange(keys.Start)) }
 
+func (r *replica) checkPageStart(request *PageRequest, owned keyspace.Range) error {
+	if !request.Range.IsEmpty() && !owned.Contains(request.Range.Start) {
+		return newUnavailableError("cell %d owns %v, which does not contain the start of %v", r.id, owned, request.Range)
+	}
+	return nil
+}
+
 // checkPageRequest is safe for concurrent use.
 func (r *replica) checkPageRequest(request *PageRequest) error {
-	if !request.Range.IsEmpty() && !r.keys.Intersect(request.Range).Equal(request.Range) {
-		return newUnavailableError("cell %d owns %v, which does not contain %v", r.id, r.keys, request.Range)
+	owned := r.descriptor.Load().keys
+	if err := r.checkPageStart(request, owned); err != nil {
+		return err
 	}
 	retention := r.manager.retention.Load()
-	if request.Position < retention.GetFloor(r.keys) && !slices.Contains(retention.ListPinned(r.keys), request.Position) {
+	if request.Position < retention.GetFloor(owned) && !slices.Contains(retention.ListPinned(owned), request.Position) {
 		return newExpiredError(request)
 	}
 	if request.Position > r.position.Load() {

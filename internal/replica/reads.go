@@ -47,8 +47,9 @@ type readQueue struct {
 	// spareRounds are for reuse. Several rounds are in flight under load.
 	spareRounds []*readRound
 	// resultBytes is the size of the results in the current evaluateReads.
-	resultBytes int
-	isLocked    bool
+	resultBytes    int
+	unsampledCount int
+	isLocked       bool
 }
 
 // readRound holds the reads that wait for one confirmation.
@@ -113,6 +114,10 @@ func (r *Reader) confirmReads() {
 		round := queue.spareRounds[lastIndex]
 		queue.spareRounds = queue.spareRounds[:lastIndex]
 		round.attempts, queue.unconfirmed = queue.unconfirmed, round.attempts
+		for queue.unsampledCount += len(round.attempts); queue.unsampledCount >= readSampleStride; {
+			queue.unsampledCount -= readSampleStride
+			queue.target.load.addSample(round.attempts[queue.unsampledCount].Operation.Key, false)
+		}
 		if r.confirmer == nil {
 			r.confirmer = queue.target.group.GetConfirmer(r.executor)
 		}

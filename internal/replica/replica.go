@@ -16,7 +16,6 @@ import (
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/executor"
 	"github.com/muralto/cutline/internal/history"
-	"github.com/muralto/cutline/internal/keyspace"
 	"github.com/muralto/cutline/internal/multiraft"
 	"github.com/muralto/cutline/internal/record"
 )
@@ -28,6 +27,10 @@ type raftGroup interface {
 	IsLeader() bool
 	IsAdmitted() bool
 	ReportCorruption(err error)
+	GetMembership() directory.Membership
+	CanSplit() bool
+	NewChildID() directory.GroupID
+	CreateChild(split directory.Split) *multiraft.Child
 	RequestFlush()
 	Propose(data []byte) error
 	GetConfirmer(owner executor.Executor) *multiraft.Confirmer
@@ -38,7 +41,6 @@ type raftGroup interface {
 type replica struct {
 	// These fields do not change after Start, and any goroutine may read them.
 	id      directory.GroupID
-	keys    keyspace.Range
 	manager *Manager
 	config  *Config
 	group   raftGroup
@@ -51,6 +53,7 @@ type replica struct {
 	cellMutex sync.RWMutex
 	// position is the revision of the last applied entry.
 	position    atomic.Int64
+	descriptor  atomic.Pointer[descriptor]
 	memoryBytes atomic.Int64
 	isClosed    atomic.Bool
 
@@ -58,6 +61,8 @@ type replica struct {
 	flush       flushSchedule
 	maintenance maintenanceSchedule
 	random      *rand.Rand
+	split       splitState
+	load        loadState
 
 	keyGroupsProposal keyGroupsProposal
 }
@@ -78,9 +83,6 @@ func (m *Manager) Load(group *multiraft.Group, store *checkpoint.Store) (multira
 }
 
 func (m *Manager) loadReplica(group raftGroup, store *checkpoint.Store) (*replica, error) {
-	// The seed is reproducible in a simulation, and otherwise unknown to clients.
-	random := rand.New(rand.NewPCG(uint64(group.GetID()), uint64(m.config.Clock.GetElapsed())))
-	// The files of a cell hold only its own keys, so its history needs no bounds.
 	versions, err := history.Open(history.Config{
 		Store: store, Memory: m.memory, MinBaseIntervalBytes: int64(m.config.FlushBytes / 4), MaxInlineStateBytes: m.config.FlushBytes / 64,
 		IsSpaceLow: func() bool { return m.config.CheckGrowth != nil && m.config.CheckGrowth() != nil },
@@ -92,7 +94,7 @@ func (m *Manager) loadReplica(group raftGroup, store *checkpoint.Store) (*replic
 	if err != nil {
 		return nil, err
 	}
-	restored, err := cell.Restore(state, random.Uint64(), m.memory)
+	restored, err := cell.Restore(state, m.newRandom(group.GetID()).Uint64(), m.memory)
 	if err != nil {
 		return nil, err
 	}
@@ -100,24 +102,41 @@ func (m *Manager) loadReplica(group raftGroup, store *checkpoint.Store) (*replic
 		restored.Release()
 		return nil, fmt.Errorf("%w: history ends at revision %d, and the state at %d", codec.ErrCorrupt, flushed, restored.GetRevision())
 	}
+	versions.SetRange(restored.GetRange())
 	if err := versions.LoadLatest(restored.LoadRecord); err != nil {
 		restored.Release()
 		return nil, err
 	}
-	loaded := &replica{
-		id: group.GetID(), keys: restored.GetRange(), manager: m, config: &m.config, group: group,
-		history: versions, cell: restored, random: random,
+	loaded := m.newReplica(group.GetID(), versions, restored)
+	loaded.group = group
+	return loaded, nil
+}
+
+// newRandom returns a source that is reproducible in a simulation, and otherwise unknown to clients.
+func (m *Manager) newRandom(id directory.GroupID) *rand.Rand {
+	return rand.New(rand.NewPCG(uint64(id), uint64(m.config.Clock.GetElapsed())))
+}
+
+// newReplica returns a replica whose group the caller sets before Start.
+func (m *Manager) newReplica(id directory.GroupID, versions *history.History, state *cell.Cell) *replica {
+	created := &replica{
+		id: id, manager: m, config: &m.config, history: versions, cell: state, random: m.newRandom(id),
 		writes: writeQueue{newestWaiters: map[cell.RequestKey]*waiter{}},
 	}
-	loaded.position.Store(restored.GetRevision())
-	return loaded, nil
+	created.publishDescriptor()
+	created.position.Store(state.GetRevision())
+	return created
 }
 
 // Start implements multiraft.Machine.
 func (r *replica) Start() {
 	r.scheduleFlush(firstFlushSpread)
 	r.publishMemoryBytes()
+	r.load.startWindow(r.config.Clock.GetElapsed())
 	r.manager.addReplica(r)
+	if splits := r.ListSplits(); len(splits) > 0 {
+		r.config.OnSplits(splits)
+	}
 }
 
 // Prefetch implements multiraft.Machine.
@@ -126,9 +145,14 @@ func (r *replica) Prefetch(data []byte) { r.cell.PrefetchEntry(&r.loop.prefetche
 // Apply implements multiraft.Machine.
 func (r *replica) Apply(data []byte) error {
 	r.loop.prefetcher.LoadBatch()
-	r.cellMutex.Lock()
-	err := r.cell.Apply(data, r)
-	r.cellMutex.Unlock()
+	var err error
+	if cell.IsSplitEntry(data) {
+		err = r.applySplitEntry(data)
+	} else {
+		r.cellMutex.Lock()
+		err = r.cell.Apply(data, r)
+		r.cellMutex.Unlock()
+	}
 	if err != nil {
 		return fmt.Errorf("apply an entry of cell %d after revision %d: %w", r.id, r.cell.GetRevision(), err)
 	}
@@ -138,7 +162,16 @@ func (r *replica) Apply(data []byte) error {
 }
 
 // HandleVersion implements cell.Observer.
-func (r *replica) HandleVersion(version *record.Record) { r.history.Append(version) }
+func (r *replica) HandleVersion(version *record.Record) {
+	r.history.Append(version)
+	if r.split.prepared != nil {
+		r.split.prepared.HandleVersion(version)
+	}
+	if r.load.unsampledWriteCount++; r.load.unsampledWriteCount == writeSampleStride {
+		r.load.unsampledWriteCount = 0
+		r.load.addSample(version.Key, true)
+	}
+}
 
 // Flush implements multiraft.Machine.
 func (r *replica) Flush() { r.proposeWrites() }
@@ -152,13 +185,14 @@ func (r *replica) Tick() {
 	}
 	r.proposeKeyGroups()
 	r.startMaintenance(now)
+	r.tickSplit(now)
 	r.publishMemoryBytes()
 }
 
 // HandleLeadershipChange implements multiraft.Machine.
 func (r *replica) HandleLeadershipChange() {
 	r.writes.expireProposals(math.MaxInt64, "leadership changed before it was applied")
-	r.writes.advanceAt = 0
+	r.writes.advanceAt, r.split.nextProposalAt = 0, 0
 	r.group.RequestFlush()
 }
 
@@ -166,6 +200,7 @@ func (r *replica) HandleLeadershipChange() {
 func (r *replica) Close() {
 	r.isClosed.Store(true)
 	r.manager.removeReplica(r)
+	r.closeSplits()
 	r.history.Close()
 	r.cellMutex.Lock()
 	r.cell.Release()
@@ -176,7 +211,7 @@ func (r *replica) Close() {
 }
 
 func (r *replica) publishMemoryBytes() {
-	r.memoryBytes.Store(r.cell.GetMemoryBytes() + int64(r.history.GetUnflushedBytes()))
+	r.memoryBytes.Store(r.cell.GetMemoryBytes() + r.split.getMemoryBytes() + int64(r.history.GetUnflushedBytes()))
 }
 
 // reportIfCorrupt makes the host replace this replica if err shows a damaged file.

@@ -95,5 +95,6 @@ func (r *replica) startMaintenance(now time.Duration) {
 // state. It is safe for concurrent use.
 func (r *replica) getRetainedPositions() (floor int64, pinned []int64) {
 	retention := r.manager.retention.Load()
-	return retention.GetFloor(r.keys), retention.ListPinned(r.keys)
+	keys := r.history.GetStoredRange()
+	return retention.GetFloor(keys), retention.ListPinned(keys)
 }
