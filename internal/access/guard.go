@@ -3,6 +3,7 @@ package access
 import (
 	"context"
 	"crypto/tls"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -26,8 +27,10 @@ type Guard struct {
 	Certificates *certificates.Store
 	getDirectory func() *directory.Directory
 	getElapsed   func() time.Duration
+	logger       *slog.Logger
 
 	deniedCount, limitedCount, rejectedCount atomic.Uint64
+	loggedSecond                             atomic.Int64
 
 	mutex sync.Mutex
 	// ids maps the names of the first len(ids) principals of the cluster with clusterID.
@@ -39,11 +42,19 @@ type Guard struct {
 
 // NewGuard returns nil if store is nil. getDirectory returns nil while the node has no
 // directory; only the built-in administrator has rights then. getElapsed reads a monotonic clock.
-func NewGuard(store *certificates.Store, getDirectory func() *directory.Directory, getElapsed func() time.Duration) *Guard {
+func NewGuard(store *certificates.Store, getDirectory func() *directory.Directory, getElapsed func() time.Duration, logger *slog.Logger) *Guard {
 	if store == nil {
 		return nil
 	}
-	return &Guard{Certificates: store, getDirectory: getDirectory, getElapsed: getElapsed, accounts: map[certificates.Identity]*account{}}
+	return &Guard{Certificates: store, getDirectory: getDirectory, getElapsed: getElapsed, logger: logger, accounts: map[certificates.Identity]*account{}}
+}
+
+// GetCertificates returns nil if g is nil.
+func (g *Guard) GetCertificates() *certificates.Store {
+	if g == nil {
+		return nil
+	}
+	return g.Certificates
 }
 
 // findPrincipalID returns 0 if current does not name identity.
@@ -128,8 +139,13 @@ func (c *Caller) RecordFailure(err *cutlinev1.Error) error {
 	return err
 }
 
-// RecordRejection counts a connection that did not authenticate.
-func (g *Guard) RecordRejection() { g.rejectedCount.Add(1) }
+// RecordRejection counts a connection that did not authenticate, and logs at most one per second.
+func (g *Guard) RecordRejection(address string, cause error) {
+	totalCount := g.rejectedCount.Add(1)
+	if second := int64(g.getElapsed()/time.Second) + 1; g.loggedSecond.Swap(second) != second {
+		g.logger.Warn("rejected a client connection", "address", address, "error", cause, "total_count", totalCount)
+	}
+}
 
 // Counts holds the numbers of failures since the start.
 type Counts struct {

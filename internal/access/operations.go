@@ -12,12 +12,11 @@ import (
 // not listed here is left to administrators of all keys.
 func (r *Rights) CheckOperation(operation *cutlinev1.Operation) *cutlinev1.Error {
 	switch operation.Type {
-	case cutlinev1.OperationType_OPERATION_TYPE_GET:
+	case cutlinev1.OperationType_OPERATION_TYPE_GET, cutlinev1.OperationType_OPERATION_TYPE_ADVANCE:
 		return r.CheckKey(Read, operation.Key)
 	case cutlinev1.OperationType_OPERATION_TYPE_LIST:
 		return r.CheckRange(Read, keyspace.Range{Start: operation.Key, End: operation.End})
-	case cutlinev1.OperationType_OPERATION_TYPE_PUT, cutlinev1.OperationType_OPERATION_TYPE_DELETE,
-		cutlinev1.OperationType_OPERATION_TYPE_INCREMENT, cutlinev1.OperationType_OPERATION_TYPE_ADVANCE:
+	case cutlinev1.OperationType_OPERATION_TYPE_PUT, cutlinev1.OperationType_OPERATION_TYPE_DELETE, cutlinev1.OperationType_OPERATION_TYPE_INCREMENT:
 		return r.CheckKey(Write, operation.Key)
 	case cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS:
 		err := r.CheckKey(Write, operation.Key)
@@ -25,9 +24,40 @@ func (r *Rights) CheckOperation(operation *cutlinev1.Operation) *cutlinev1.Error
 			err = r.CheckKey(Write, rows.Row.Key)
 		}
 		return err
+	case cutlinev1.OperationType_OPERATION_TYPE_TXN, cutlinev1.OperationType_OPERATION_TYPE_READ_TXN:
+		return r.checkTxn(operation)
+	case cutlinev1.OperationType_OPERATION_TYPE_DESCRIBE_CELL:
+		// The result has the end of a cell, which can be any key.
+		return r.CheckRange(Read, keyspace.Range{})
 	default:
+		if err := operation.Validate(); err != nil {
+			return err
+		}
 		return r.CheckRange(Admin, keyspace.Range{})
 	}
+}
+
+// checkTxn checks every branch, whichever will run.
+func (r *Rights) checkTxn(operation *cutlinev1.Operation) *cutlinev1.Error {
+	if err := r.CheckKey(Read, operation.Key); err != nil {
+		return err
+	}
+	request, err := operation.DecodeTxn()
+	for _, used := range request.ListAccesses() {
+		level, keys := Read, keyspace.Range{Start: used.Key, End: used.End}
+		if used.IsWrite {
+			level = Write
+		}
+		if len(used.End) == 0 {
+			err = r.CheckKey(level, used.Key)
+		} else {
+			err = r.CheckRange(level, keys)
+		}
+		if err != nil {
+			break
+		}
+	}
+	return err
 }
 
 // AdmitOperations removes from operations, in place, those that the caller may not execute

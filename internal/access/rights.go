@@ -74,7 +74,11 @@ func (r *Rights) GetPrincipalID() uint32 {
 	return r.id
 }
 
-func (r *Rights) newDenial(format string, arguments ...any) *cutlinev1.Error {
+// HasRateLimit reports whether the caller has a rate limit.
+func (r *Rights) HasRateLimit() bool { return r != nil && r.rate != 0 }
+
+// NewDenial returns an error whose message starts with the caller.
+func (r *Rights) NewDenial(format string, arguments ...any) *cutlinev1.Error {
 	if r.failure != nil {
 		return r.failure
 	}
@@ -101,7 +105,7 @@ func (r *Rights) CheckKey(level cutlinev1.AccessLevel, key []byte) *cutlinev1.Er
 	if r.HasKey(level, key) {
 		return nil
 	}
-	return r.newDenial("has no %s grant for the key %.100q", level.GetName(), key)
+	return r.NewDenial("has no %s grant for the key %.100q", level.GetName(), key)
 }
 
 // HasRange reports whether the caller has level on the start of keys, and on all of keys.
@@ -120,9 +124,9 @@ func (r *Rights) CheckRange(level cutlinev1.AccessLevel, keys keyspace.Range) *c
 	case r.HasRange(level, keys):
 		return nil
 	case keys.Equal(keyspace.Range{}):
-		return r.newDenial("has no %s grant for all keys (the empty prefix)", level.GetName())
+		return r.NewDenial("has no %s grant for all keys (the empty prefix)", level.GetName())
 	default:
-		return r.newDenial("has no %s grant for all of [%.100q, %.100q)", level.GetName(), keys.Start, keys.End)
+		return r.NewDenial("has no %s grant for all of [%.100q, %.100q)", level.GetName(), keys.Start, keys.End)
 	}
 }
 
@@ -131,7 +135,7 @@ func (r *Rights) CheckAnyGrant() *cutlinev1.Error {
 	if r == nil || len(r.ranges[Read]) > 0 {
 		return nil
 	}
-	return r.newDenial("has no grant")
+	return r.NewDenial("has no grant")
 }
 
 // CheckNode returns an error unless the caller is the node with name.
@@ -139,7 +143,7 @@ func (r *Rights) CheckNode(name string) *cutlinev1.Error {
 	if r == nil || r.identity == (certificates.Identity{Role: certificates.RoleNode, Name: name}) {
 		return nil
 	}
-	return r.newDenial("cannot act as node %.100q", name)
+	return r.NewDenial("cannot act as node %.100q", name)
 }
 
 // CheckUpdate returns an error unless the caller may make the changes of request.
@@ -148,7 +152,7 @@ func (r *Rights) CheckUpdate(request *cutlinev1.UpdateAccessRequest) *cutlinev1.
 		return nil
 	}
 	if len(r.ranges[Admin]) == 0 {
-		return r.newDenial("has no admin grant")
+		return r.NewDenial("has no admin grant")
 	}
 	return r.principal.CheckUpdate(request)
 }

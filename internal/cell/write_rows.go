@@ -27,7 +27,7 @@ func (c *Cell) writeRows(write *command, observer Observer) (code outcomeCode, d
 		}
 		c.version = record.Record{
 			Key: rows.Row.Key, Value: rows.Row.Value, SourceRevision: rows.Row.SourceRevision,
-			Revision: c.revision, CreateRevision: current.CreateRevision, Version: current.Version + 1,
+			Revision: c.revision, CreateRevision: current.CreateRevision, Version: current.Version + 1, Principal: write.principal,
 		}
 		if !entry.Exists() {
 			c.version.CreateRevision = c.revision

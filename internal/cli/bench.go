@@ -124,6 +124,7 @@ func (o *globalOptions) runBench(ctx context.Context, runOptions bench.Options, 
 		return nil, newUsageError("%v", err)
 	}
 	store.ClientConfig = clientConfig
+	store.ClientConfig.TLS = o.tls
 	return bench.Run(ctx, store, runOptions)
 }
 

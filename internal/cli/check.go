@@ -132,7 +132,7 @@ func (o *checkOptions) recordHistory(ctx context.Context) (history *checker.Hist
 
 // runRecorder ends the workload early when ctx ends, and still does the final reads.
 func (o *checkOptions) runRecorder(ctx context.Context) (*checker.History, error) {
-	o.config.Endpoints = o.endpoints
+	o.config.Endpoints, o.config.TLS = o.endpoints, o.tls
 	o.config.RecordRate = max(1, int(float64(o.maxRecordCount)/o.duration.Seconds()))
 	run, err := recorder.Start(ctx, o.config)
 	if err != nil {

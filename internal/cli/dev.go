@@ -53,6 +53,7 @@ An existing directory restarts the same cluster, with its original ports, nodes 
 	flags.BoolVar(&config.NoDelay, "no-delay", false, "remove the delays between regions")
 	flags.IntVar(&config.CPUsPerNode, "cpus-per-node", 0, "pin each node to this many consecutive CPUs, from CPU 0")
 	flags.BoolVar(&isProfiling, "profiling", false, "serve /debug/pprof/ on the metrics port of each node")
+	flags.BoolVar(&config.UsesTLS, "tls", false, "use mutual TLS and access control, with certificates in DIRECTORY/certs")
 	layout.addFlags(command)
 	command.AddCommand(&cobra.Command{
 		Use:   "partition NAME...",
@@ -90,9 +91,10 @@ func runDevCluster(ctx context.Context, options *globalOptions, config devcluste
 		return err
 	}
 	endpoints, descriptionPath := cluster.ListEndpoints(), filepath.Join(config.Directory, devcluster.DescriptionFileName)
+	options.tls = cluster.GetAdminFiles()
 	err = options.printResult(object{{"endpoints", endpoints}, {"cluster_file", descriptionPath}},
 		fmt.Sprintf("The cluster is ready; %s describes its %d nodes. Interrupt to stop it.\nexport %s=%s",
-			descriptionPath, len(endpoints), endpointsVariable, strings.Join(endpoints, ",")))
+			descriptionPath, len(endpoints), endpointsVariable, strings.Join(endpoints, ","))+options.formatTLSExports())
 	if err == nil {
 		<-ctx.Done()
 	}

@@ -72,13 +72,16 @@ initialized, nothing changes and the exit code is 4.`,
 			if replicaCount != 3 && replicaCount != 5 {
 				return newUsageError("--replicas is %d; it must be 3 or 5", replicaCount)
 			}
-			plan.ReplicaCount, plan.NodeTimeout = replicaCount, options.timeout
+			plan.ReplicaCount, plan.NodeTimeout, plan.TLS = replicaCount, options.timeout, options.tls
 			if err := provision.Initialize(command.Context(), options.endpoints, plan); err != nil {
+				if !options.tls.IsSet() && getExitCode(err) == exitRefused {
+					return fmt.Errorf("%w (nodes with TLS need --tls-ca, --tls-cert and --tls-key of the client \"admin\")", err)
+				}
 				return err
 			}
 			ctx, cancel := context.WithTimeout(command.Context(), max(readinessTimeout, options.timeout))
 			defer cancel()
-			if err := provision.WaitUntilReady(ctx, options.endpoints); err != nil {
+			if err := provision.WaitUntilReady(ctx, options.endpoints, options.tls); err != nil {
 				return fmt.Errorf("the cluster is initialized but not ready; check that the nodes reach each other's peer addresses: %w", err)
 			}
 			return options.printResult(object{{"endpoints", options.endpoints}}, "The cluster is initialized and ready.")

@@ -51,6 +51,9 @@ var commandConstructors = []func(*globalOptions) *cobra.Command{
 	newVerifyCommand,
 	newStatusCommand,
 	newRuleCommand,
+	newGrantCommand,
+	newLimitCommand,
+	newCertsCommand,
 	newCheckCommand,
 	newBenchCommand,
 	newServerCommand,
@@ -64,6 +67,8 @@ type globalOptions struct {
 	endpoints []string
 	timeout   time.Duration
 	output    string
+	// tls comes from --tls-ca, --tls-cert and --tls-key, or from their variables.
+	tls client.TLSFiles
 
 	stdout, stderr io.Writer
 	// hasStarted is set once the command line is parsed; earlier errors are usage errors.
@@ -102,6 +107,7 @@ func newRootCommand(options *globalOptions) *cobra.Command {
 		"client addresses of nodes, as `HOST:PORT,...` (default $"+endpointsVariable+" or "+defaultEndpoint+")")
 	flags.DurationVar(&options.timeout, "timeout", cutlinev1.DefaultTimeout, "limit of a request, or of the time without progress")
 	flags.StringVarP(&options.output, "output", "o", "text", "output format: text or json")
+	options.addTLSFlags(flags)
 	for _, newCommand := range commandConstructors {
 		root.AddCommand(newCommand(options))
 	}
@@ -139,6 +145,7 @@ func (o *globalOptions) resolveFlags(command *cobra.Command) error {
 	for index, endpoint := range o.endpoints {
 		o.endpoints[index] = strings.TrimSpace(endpoint)
 	}
+	o.resolveTLSFlags(command.Flags())
 	if o.timeout <= 0 {
 		return newUsageError("--timeout is %v; it must be positive", o.timeout)
 	}
@@ -150,7 +157,7 @@ func (o *globalOptions) resolveFlags(command *cobra.Command) error {
 
 // newClient returns a client for the endpoints and the timeout. The caller closes it.
 func (o *globalOptions) newClient() (*client.Client, error) {
-	return client.New(client.Config{Endpoints: o.endpoints, Timeout: o.timeout})
+	return client.New(client.Config{Endpoints: o.endpoints, Timeout: o.timeout, TLS: o.tls})
 }
 
 // runWithClient returns a RunE function that calls run with a new client.

@@ -14,10 +14,11 @@ func newServerCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:     "server",
 		Short:   "Run a node until SIGINT or SIGTERM",
-		Example: "  cutline server --name n1 --region eu --zone a --data-dir /var/lib/cutline --insecure",
+		Example: "  cutline server --name n1 --region eu --zone a --data-dir /var/lib/cutline \\\n    --tls-ca certs/ca.crt --tls-cert certs/node-n1.crt --tls-key certs/node-n1.key",
 		Args:    cobra.ExactArgs(0),
 		RunE: func(command *cobra.Command, _ []string) error {
 			settings.Logger = slog.New(slog.NewTextHandler(options.stderr, &slog.HandlerOptions{Level: logLevel}))
+			settings.TLS = options.tls
 			return server.Run(command.Context(), settings)
 		},
 	}
@@ -31,7 +32,7 @@ func newServerCommand(options *globalOptions) *cobra.Command {
 	flags.StringVar(&settings.MetricsListen, "metrics-listen", "", "`HOST:PORT` for Prometheus metrics")
 	flags.StringVar(&settings.AdvertiseHost, "advertise-host", "", "`HOST` under which others reach both listeners")
 	flags.StringSliceVar(&settings.Join, "join", nil, "client addresses of nodes of the cluster to join, as `HOST:PORT,...`")
-	flags.BoolVar(&settings.Insecure, "insecure", false, "allow listeners outside loopback, although traffic is neither encrypted nor authenticated")
+	flags.BoolVar(&settings.Insecure, "insecure", false, "allow listeners outside loopback without TLS, although traffic is neither encrypted nor authenticated")
 	flags.BoolVar(&settings.Profiling, "profiling", false, "serve /debug/pprof/ on the metrics listener")
 	flags.StringVar(&settings.LinkFile, "link-file", "", "`FILE` with emulated delays and partitions, for tests")
 	flags.Var((*byteSize)(&settings.MemoryBudgetBytes), "memory-budget", "refuse growth above this much data in memory, such as 8GiB (default automatic)")

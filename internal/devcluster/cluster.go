@@ -45,6 +45,7 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 		return nil, err
 	}
 	cluster := &Cluster{config: config, directoryLock: directoryLock, processes: make(map[string]*process)}
+	cluster.config.Plan.TLS = cluster.GetAdminFiles()
 	if err = cluster.prepareDirectory(); err == nil {
 		err = cluster.startNodes(ctx)
 	}
@@ -81,11 +82,15 @@ func (c *Cluster) prepareDirectory() error {
 	c.nodes = selected.listNodes(config.Directory)
 	for index := range c.nodes {
 		c.nodes[index].Command = buildCommand(config, c.nodes, index)
+		if config.UsesTLS {
+			c.nodes[index].MetricsURL = "https://" + c.nodes[index].metricsAddress + "/metrics"
+		}
 	}
 	if err := checkPlan(config.Plan, c.nodes); err != nil {
 		return err
 	}
 	return errors.Join(
+		c.issueCertificates(),
 		linkemulation.WriteFile(filepath.Join(config.Directory, linkFileName), conditions),
 		jsonfile.Write(filepath.Join(config.Directory, topologyFileName), selected))
 }
@@ -108,7 +113,7 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 	}
 	err := provision.Initialize(startCtx, c.ListEndpoints(), c.config.Plan)
 	if err == nil || errors.Is(err, provision.ErrAlreadyInitialized) {
-		err = provision.WaitUntilReady(startCtx, c.ListEndpoints())
+		err = provision.WaitUntilReady(startCtx, c.ListEndpoints(), c.config.Plan.TLS)
 	}
 	switch {
 	case startCtx.Err() != nil && ctx.Err() == nil:

@@ -128,7 +128,7 @@ func TestClusterLifecycle(t *testing.T) {
 	checkErrorText(t, cluster.PauseNode("r01-n1"), "r01-n1")
 	checkErrorText(t, cluster.KillNode("r02-n0"), "no node")
 	checkNoError(t, cluster.RestartNode("r01-n1"))
-	checkNoError(t, provision.WaitUntilReady(t.Context(), cluster.ListEndpoints("r01-n1")))
+	checkNoError(t, provision.WaitUntilReady(t.Context(), cluster.ListEndpoints("r01-n1"), cluster.GetAdminFiles()))
 	checkNoError(t, errors.Join(cluster.PauseNode("r00-n0"), cluster.ResumeNode("r00-n0"), cluster.PauseNode("r00-n1")))
 
 	checkErrorText(t, cluster.Partition("r02"), "neither a node")

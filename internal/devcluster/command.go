@@ -28,7 +28,8 @@ func buildCommand(config Config, nodes []Node, index int) []string {
 	command = append(command, config.Binary, "server",
 		"--name", node.Name, "--region", node.Region, "--zone", node.Zone, "--data-dir", node.DataDirectory,
 		"--listen", node.Endpoint, "--peer-listen", node.PeerAddress, "--metrics-listen", node.metricsAddress,
-		"--join", strings.Join(joinEndpoints, ","), "--link-file", filepath.Join(config.Directory, linkFileName), "--insecure")
+		"--join", strings.Join(joinEndpoints, ","), "--link-file", filepath.Join(config.Directory, linkFileName))
+	command = append(command, listSecurityArguments(config, node)...)
 	return append(command, config.ServerArguments...)
 }
 
@@ -51,7 +52,7 @@ func checkPinning(firstCPU, cpusPerNode, nodeCount int) error {
 // from its affinity, and an inherited setting is kept.
 func buildEnvironment(cpusPerNode, nodeCount int) []string {
 	if cpusPerNode > 0 || os.Getenv("GOMAXPROCS") != "" {
-		return os.Environ()
+		return listNodeEnvironment()
 	}
-	return append(os.Environ(), fmt.Sprintf("GOMAXPROCS=%d", max(2, 2*runtime.GOMAXPROCS(0)/nodeCount)))
+	return append(listNodeEnvironment(), fmt.Sprintf("GOMAXPROCS=%d", max(2, 2*runtime.GOMAXPROCS(0)/nodeCount)))
 }

@@ -48,6 +48,8 @@ type Config struct {
 	NoDelay bool
 	// CPUsPerNode pins the nodes to consecutive CPUs from FirstCPU. It needs taskset.
 	CPUsPerNode, FirstCPU int
+	// UsesTLS makes the nodes use mutual TLS, under the authority of GetAuthority.
+	UsesTLS bool
 	// ServerArguments are appended to the command of every node.
 	ServerArguments []string
 	// Plan.Progress also receives the messages of this package, from any goroutine.

@@ -42,7 +42,7 @@ func awaitChange[Value any](ctx context.Context, s *Server, start backendCall[Va
 func awaitOutcome[Value any](
 	ctx context.Context, s *Server, stopping <-chan struct{}, cancellationCode cutlinev1.ErrorCode, start backendCall[Value],
 ) (value Value, err error) {
-	backend, err := s.getBackend()
+	backend, err := s.getCallBackend(ctx)
 	if err != nil {
 		return value, err
 	}

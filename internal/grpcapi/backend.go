@@ -23,6 +23,7 @@ type RootBackend interface {
 	ListCuts(from uint64, ranges *cutlinev1.KeyRange, timeout time.Duration, done func([]*cutlinev1.Cut, error))
 	CreatePin(request *cutlinev1.CreatePinRequest, timeout time.Duration, done func(*cutlinev1.Pin, error))
 	ListPins(timeout time.Duration, done func([]*cutlinev1.Pin, error))
+	GetPin(name string, timeout time.Duration, done func(*cutlinev1.Pin, error))
 	DeletePin(name string, timeout time.Duration, done func(error))
 }
 
@@ -49,6 +50,7 @@ type storeBackend struct {
 	keys      keyBackend
 	root      RootBackend
 	placement PlacementBackend
+	access    AccessBackend
 	// newFrontEnd returns keys.Execute for the tasks of one serial executor. It may be nil.
 	newFrontEnd func(owner executor.Executor) executeFunc
 	openScan    func(request *cutlinev1.ScanRequest, digestOnly bool, done func(pageReader, error))

@@ -69,6 +69,7 @@ func (s *storeService) Batch(ctx context.Context, request *cutlinev1.BatchReques
 	callerIDs := make([]uint64, len(operations))
 	for index, operation := range operations {
 		callerIDs[index], operation.Id = operation.Id, uint64(index)
+		operation.Principal = 0
 		if hasDeadline {
 			operation.TimeoutMs = uint32(min(timeout, cutlinev1.GetTimeout(operation.TimeoutMs)).Milliseconds())
 		}

@@ -70,7 +70,7 @@ func newDispatcher(backend keyBackend) *dispatcher {
 // addRequest collects the operations of message, a BatchRequest of source, and does not
 // retain message. After an error none of them is executed, and the session must end.
 func (d *dispatcher) addRequest(source *session, message []byte) error {
-	if d.usedCount.Load() >= maxDispatchedOperations && d.refuseRequest(source, message) {
+	if d.usedCount.Load() >= maxDispatchedOperations && !d.isSparedFromShedding(source) && d.refuseRequest(source, message) {
 		return nil
 	}
 	firstIndex := len(d.operations)
@@ -91,11 +91,16 @@ func (d *dispatcher) addRequest(source *session, message []byte) error {
 		d.operations = d.operations[:firstIndex]
 		return err
 	}
+	if source.caller != nil {
+		source.caller.AddPending(len(added))
+	}
 	if failure := validateBatch(len(added), len(message)); failure != nil {
 		for _, operation := range added {
 			d.finishOperation(&cutlinev1.Result{Id: operation.Id, Error: cmp.Or(operation.Validate(), failure)})
 		}
 		d.operations = d.operations[:firstIndex]
+	} else if source.caller != nil {
+		d.operations = d.operations[:firstIndex+len(source.caller.AdmitOperations(added, d.done))]
 	}
 	if len(d.operations) >= fullDispatchOperations {
 		d.executeOperations()
@@ -125,7 +130,7 @@ func (d *dispatcher) decodeOperations(source *session, message []byte) (byteCoun
 		slot := d.takeSlot()
 		slot.session, slot.encoded = source, append(slot.encoded[:0], d.elements[index]...)
 		err = slot.Decode(slot.encoded)
-		slot.callerID, slot.Operation.Id = slot.Operation.Id, slot.index
+		slot.callerID, slot.Operation.Id, slot.Operation.Principal = slot.Operation.Id, slot.index, 0
 		d.operations = append(d.operations, &slot.Operation)
 		byteCount += len(slot.encoded)
 	}

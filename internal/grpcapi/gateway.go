@@ -11,6 +11,7 @@ type StoreBackend struct {
 	Gateway   *gateway.Gateway
 	Root      RootBackend
 	Placement PlacementBackend
+	Access    AccessBackend
 }
 
 // SetStore starts serving Store calls, and makes the server SERVING unless it is draining.
@@ -19,6 +20,7 @@ func (s *Server) SetStore(backend StoreBackend) {
 		keys:           backend.Gateway,
 		root:           backend.Root,
 		placement:      backend.Placement,
+		access:         backend.Access,
 		listBoundaries: backend.Gateway.ListBoundaries,
 		newFrontEnd:    func(owner executor.Executor) executeFunc { return backend.Gateway.NewFrontEnd(owner).Execute },
 		openScan: func(request *cutlinev1.ScanRequest, digestOnly bool, done func(pageReader, error)) {

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/muralto/cutline/internal/access"
 	"github.com/muralto/cutline/internal/frames"
 )
 
@@ -33,7 +34,7 @@ type pollerSet struct {
 
 // serveConnection serves the frames of connection until it ends. It returns false, and
 // leaves connection untouched, if a poller cannot serve it.
-func (p *pollerSet) serveConnection(server *Server, connection net.Conn) bool {
+func (p *pollerSet) serveConnection(server *Server, connection net.Conn, caller *access.Caller) bool {
 	selected := p.selectPoller(server)
 	if selected == nil {
 		return false
@@ -43,7 +44,7 @@ func (p *pollerSet) serveConnection(server *Server, connection net.Conn) bool {
 		return false
 	}
 	defer socket.Close()
-	served := &polledConnection{server: server, dispatcher: selected.dispatcher, socket: socket}
+	served := &polledConnection{server: server, dispatcher: selected.dispatcher, socket: socket, caller: caller}
 	if _ = socket.Serve(served); served.session != nil { // The client has the reason, or is gone.
 		served.session.close()
 	}
@@ -81,6 +82,7 @@ type polledConnection struct {
 	server     *Server
 	dispatcher *dispatcher
 	socket     *frames.Socket
+	caller     *access.Caller
 	// session is nil until the first update, and parser once input is discarded.
 	session *session
 	parser  *frames.Parser
@@ -109,6 +111,7 @@ func (c *polledConnection) HandleInput(data []byte) bool {
 func (c *polledConnection) Update(now time.Duration) time.Duration {
 	if c.session == nil {
 		c.session = c.server.openSession(c.dispatcher, func() { c.socket.Notify() })
+		c.session.setCaller(c.caller)
 		c.parser = frames.NewRequestParser(func(message []byte) error { return c.dispatcher.addRequest(c.session, message) })
 	}
 	retryAt, err := c.writeFrames(now)

@@ -2,9 +2,13 @@
 
 package grpcapi
 
-import "net"
+import (
+	"net"
+
+	"github.com/muralto/cutline/internal/access"
+)
 
 // pollerSet is empty without epoll, so each connection has its own goroutines.
 type pollerSet struct{}
 
-func (*pollerSet) serveConnection(*Server, net.Conn) bool { return false }
+func (*pollerSet) serveConnection(*Server, net.Conn, *access.Caller) bool { return false }

@@ -22,7 +22,7 @@ import (
 	"google.golang.org/grpc/reflection"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/frames"
+	"github.com/muralto/cutline/internal/access"
 )
 
 const (
@@ -37,7 +37,9 @@ const (
 // Server is the gRPC server of one node.
 type Server struct {
 	// coreCount decides the number of pollers.
-	coreCount  int
+	coreCount int
+	// guard is nil without TLS.
+	guard      *access.Guard
 	grpcServer *grpc.Server
 	health     *health.Server
 	// store is nil until the node belongs to a cluster and has started.
@@ -58,21 +60,22 @@ type Server struct {
 
 // NewServer returns a server that is NOT_SERVING, and refuses all Store calls until SetStore.
 func NewServer(cluster ClusterBackend, coreCount int) *Server {
-	s := &Server{
-		coreCount: coreCount,
-		grpcServer: grpc.NewServer(
-			grpc.ForceServerCodecV2(cutlinev1.Codec{}),
-			grpc.MaxRecvMsgSize(cutlinev1.MaxMessageBytes),
-			grpc.StaticStreamWindowSize(cutlinev1.StreamWindowBytes),
-			grpc.StaticConnWindowSize(cutlinev1.ConnectionWindowBytes),
-			grpc.WriteBufferSize(writeBufferBytes),
-			grpc.MaxConcurrentStreams(maxCallsPerConnection),
-			grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveInterval}),
-			grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
-		),
-		health:    health.NewServer(),
-		startTime: time.Now(),
-	}
+	return NewGuardedServer(cluster, coreCount, nil)
+}
+
+// NewGuardedServer is NewServer with mutual TLS and access control, unless guard is nil.
+func NewGuardedServer(cluster ClusterBackend, coreCount int, guard *access.Guard) *Server {
+	s := &Server{coreCount: coreCount, guard: guard, health: health.NewServer(), startTime: time.Now()}
+	s.grpcServer = grpc.NewServer(append(s.listGuardOptions(),
+		grpc.ForceServerCodecV2(cutlinev1.Codec{}),
+		grpc.MaxRecvMsgSize(cutlinev1.MaxMessageBytes),
+		grpc.StaticStreamWindowSize(cutlinev1.StreamWindowBytes),
+		grpc.StaticConnWindowSize(cutlinev1.ConnectionWindowBytes),
+		grpc.WriteBufferSize(writeBufferBytes),
+		grpc.MaxConcurrentStreams(maxCallsPerConnection),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveInterval}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+	)...)
 	s.draining, s.startDraining = context.WithCancel(context.Background())
 	s.stopping, s.startStopping = context.WithCancel(context.Background())
 	s.closing, s.startClosing = context.WithCancel(context.Background())
@@ -81,6 +84,7 @@ func NewServer(cluster ClusterBackend, coreCount int) *Server {
 	cutlinev1.RegisterClusterServer(s.grpcServer, &clusterService{server: s, backend: cluster})
 	cutlinev1.RegisterPlacementServer(s.grpcServer, &placementService{server: s})
 	cutlinev1.RegisterBulkServer(s.grpcServer, &bulkService{server: s})
+	cutlinev1.RegisterAccessServer(s.grpcServer, &accessService{server: s})
 	healthv1.RegisterHealthServer(s.grpcServer, s.health)
 	reflection.Register(s.grpcServer)
 	return s
@@ -88,7 +92,7 @@ func NewServer(cluster ClusterBackend, coreCount int) *Server {
 
 // Serve accepts connections on listener until Stop, and then returns nil.
 func (s *Server) Serve(listener net.Listener) error {
-	if err := s.grpcServer.Serve(frames.SplitListener(listener, s.serveFrames)); !errors.Is(err, grpc.ErrServerStopped) {
+	if err := s.grpcServer.Serve(s.splitListener(listener)); !errors.Is(err, grpc.ErrServerStopped) {
 		return err
 	}
 	return nil

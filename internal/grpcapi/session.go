@@ -9,6 +9,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/access"
 	"github.com/muralto/cutline/internal/cpucache"
 	"github.com/muralto/cutline/internal/frames"
 )
@@ -64,7 +65,9 @@ type session struct {
 	dispatcher *dispatcher
 	// notifySender tells the transport to call takeResponse. It does not block.
 	notifySender func()
-	stopWatches  [2]func() bool
+	stopWatches  []func() bool
+	// caller is nil without TLS.
+	caller *access.Caller
 
 	mutex sync.Mutex
 	// runningCount and runningBytes describe the operations without a result.
@@ -84,7 +87,7 @@ type session struct {
 // openSession returns a session whose first response is due. The transport must close it.
 func (s *Server) openSession(source *dispatcher, notifySender func()) *session {
 	opened := &session{server: s, dispatcher: source, notifySender: notifySender, isResponseDue: true}
-	opened.stopWatches = [2]func() bool{
+	opened.stopWatches = []func() bool{
 		context.AfterFunc(s.draining, func() { _ = opened.startOperations(0, 0) }),
 		context.AfterFunc(s.stopping, func() {
 			// Requests in transit are dropped unanswered, so this is no refusal.
@@ -212,6 +215,9 @@ func (s *session) encodeResult(result *cutlinev1.Result) {
 
 // recycleSlots requires the mutex.
 func (s *session) recycleSlots() {
+	if s.caller != nil {
+		s.caller.AddPending(-len(s.finishedSlots))
+	}
 	s.dispatcher.recycleSlots(s.finishedSlots)
 	s.finishedSlots = s.finishedSlots[:0]
 }
@@ -252,6 +258,10 @@ func (s *session) takeResponse(now time.Duration) (taken *response, retryAt time
 	s.recycleSlots()
 	s.mutex.Unlock()
 
+	if s.caller != nil {
+		// Each operation has paid for one unit.
+		s.caller.ChargeUnits(len(taken.frame)/access.UnitBytes - taken.resultCount)
+	}
 	taken.frame = cutlinev1.AppendResponseStatus(taken.frame, s.dispatcher.backend.GetClusterTime(), s.server.draining.Err() != nil)
 	frames.FinishMessage(taken.frame)
 	return taken, 0, nil

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/access"
 	"github.com/muralto/cutline/internal/frames"
 )
 
@@ -25,7 +26,7 @@ type blockingTransport struct {
 
 // Stream serves a session over gRPC.
 func (s *storeService) Stream(stream cutlinev1.Store_StreamServer) error {
-	err := s.server.runSession(stream.Context(), blockingTransport{
+	err := s.server.runSession(stream.Context(), s.server.getCaller(stream.Context()), blockingTransport{
 		readRequests: func(handleMessage func([]byte) error) error {
 			return cutlinev1.ReceiveMessages(stream, handleMessage)
 		},
@@ -46,11 +47,14 @@ func (s *Server) serveFrames(connection net.Conn) {
 		return
 	}
 	defer s.frameConnections.Done()
-	if s.pollers.serveConnection(s, connection) {
+	ctx, cancel := context.WithCancel(s.closing)
+	defer cancel()
+	caller, err := s.openCaller(ctx, connection)
+	if err != nil || s.pollers.serveConnection(s, connection, caller) {
 		return
 	}
 	defer context.AfterFunc(s.closing, closeConnection)()
-	err := s.runSession(s.closing, blockingTransport{
+	err = s.runSession(ctx, caller, blockingTransport{
 		readRequests: func(handleMessage func([]byte) error) error {
 			return frames.NewRequestParser(handleMessage).ReadAll(connection)
 		},
@@ -73,7 +77,7 @@ func signalWakeup(wakeups chan<- struct{}) {
 }
 
 // runSession serves a session until it or ctx ends, and returns the reason.
-func (s *Server) runSession(ctx context.Context, transport blockingTransport) error {
+func (s *Server) runSession(ctx context.Context, caller *access.Caller, transport blockingTransport) error {
 	backend, err := s.getBackend()
 	if err != nil {
 		return err
@@ -82,6 +86,7 @@ func (s *Server) runSession(ctx context.Context, transport blockingTransport) er
 	defer cancel()
 	senderWakeups, readerWakeups := make(chan struct{}, 1), make(chan struct{}, 1)
 	current := s.openSession(newDispatcher(backend.keys), func() { signalWakeup(senderWakeups) })
+	current.setCaller(caller)
 	defer current.close()
 	go func() {
 		current.endRequests(transport.readRequests(func(message []byte) error {

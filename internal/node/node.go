@@ -211,6 +211,7 @@ func (n *Node) assemble(records map[directory.GroupID][]wal.Record) (err error) 
 	if err != nil {
 		return err
 	}
+	n.serveConfirmations()
 	n.Gateway = gateway.New(gateway.Config{
 		Endpoint: n.endpoint, Host: n.Host, Replicas: n.Replicas, Root: n.Root, Clock: n.clock,
 		Loop: executors.NewExecutor("gateway", 1), Random: config.Random,

@@ -23,6 +23,7 @@ const (
 	MethodStatus
 	MethodRoute
 	MethodSplit
+	MethodConfirmDirectory
 	methodCount
 )
 

@@ -25,7 +25,7 @@ var ErrAlreadyInitialized = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_COND
 // cluster. After an interruption, a second call finishes with the directory of the
 // first, and ignores plan.
 func Initialize(ctx context.Context, endpoints []string, plan Plan) error {
-	nodes, err := connectNodes(endpoints, plan.NodeTimeout)
+	nodes, err := connectNodes(endpoints, plan.TLS, plan.NodeTimeout)
 	if err != nil {
 		return err
 	}

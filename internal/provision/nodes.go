@@ -11,9 +11,9 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
-	"google.golang.org/grpc/credentials/insecure"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/certificates"
 )
 
 const (
@@ -35,13 +35,17 @@ type node struct {
 }
 
 // connectNodes returns a lazy connection to each distinct endpoint.
-func connectNodes(endpoints []string, timeout time.Duration) ([]*node, error) {
+func connectNodes(endpoints []string, files certificates.Files, timeout time.Duration) ([]*node, error) {
 	if len(endpoints) == 0 {
 		return nil, newInvalid("no endpoint was given")
 	}
+	store, err := certificates.Load(files)
+	if err != nil {
+		return nil, newInvalid("load the TLS files: %v", err)
+	}
 	var nodes []*node
 	for _, endpoint := range slices.Compact(slices.Sorted(slices.Values(endpoints))) {
-		connection, err := connectEndpoint(endpoint)
+		connection, err := connectEndpoint(endpoint, store)
 		if err != nil {
 			closeNodes(nodes)
 			return nil, newInvalid("invalid endpoint %q: %v", endpoint, err)
@@ -51,12 +55,12 @@ func connectNodes(endpoints []string, timeout time.Duration) ([]*node, error) {
 	return nodes, nil
 }
 
-func connectEndpoint(endpoint string) (*grpc.ClientConn, error) {
+func connectEndpoint(endpoint string, store *certificates.Store) (*grpc.ClientConn, error) {
 	if _, _, err := net.SplitHostPort(endpoint); err != nil {
 		return nil, err
 	}
 	return grpc.NewClient("passthrough:///"+endpoint,
-		grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy(),
+		store.NewDialOption(), grpc.WithNoProxy(),
 		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(maxResponseBytes)),
 		grpc.WithConnectParams(grpc.ConnectParams{
 			Backoff:           backoff.Config{BaseDelay: retryDelay, Multiplier: 1.2, MaxDelay: 10 * retryDelay},
@@ -98,6 +102,9 @@ func (n *node) retryCall(ctx context.Context, goal string, attempt func(context.
 		cancel()
 		if permanent, found := errors.AsType[permanentError](err); found || err == nil {
 			return permanent.error
+		}
+		if denial := cutlinev1.FindError(err); denial.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED {
+			return fmt.Errorf("%s at %s: %w", goal, n.endpoint, denial)
 		}
 		if lastErr == nil || ctx.Err() == nil {
 			lastErr = err

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/certificates"
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/placement"
 	"github.com/muralto/cutline/internal/workload"
@@ -38,6 +39,8 @@ type Plan struct {
 	// NodeTimeout limits how long Initialize waits for any one node. By default, only
 	// its context does.
 	NodeTimeout time.Duration
+	// TLS, if set, holds the files of the built-in administrator.
+	TLS certificates.Files
 	// Progress, if set, receives messages for the operator.
 	Progress io.Writer
 }

@@ -183,7 +183,7 @@ func TestSilentEndpointTimesOut(t *testing.T) {
 
 func TestWaitUntilReadyNeedsCutsAndLeaders(t *testing.T) {
 	nodes, endpoints := startFakeNodes(t)
-	if err := WaitUntilReady(t.Context(), endpoints); err != nil {
+	if err := WaitUntilReady(t.Context(), endpoints, Plan{}.TLS); err != nil {
 		t.Fatal(err)
 	}
 	var statusCallCount int64

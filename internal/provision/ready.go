@@ -5,12 +5,13 @@ import (
 	"fmt"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/certificates"
 )
 
 // WaitUntilReady returns once every endpoint serves a cut with a non-zero
 // watermark, and the root and every cell have a leader.
-func WaitUntilReady(ctx context.Context, endpoints []string) error {
-	nodes, err := connectNodes(endpoints, 0)
+func WaitUntilReady(ctx context.Context, endpoints []string, files certificates.Files) error {
+	nodes, err := connectNodes(endpoints, files, 0)
 	if err != nil {
 		return err
 	}

@@ -173,7 +173,7 @@ func (m *machine) finishCommits(result *state.Result) {
 			waiting.request.fail(result.Error)
 		case result.Pin != nil:
 			waiting.request.succeed(marshalMessage(result.Pin.BuildMessage()))
-		case waiting.change.Join != nil || waiting.change.Placement != nil:
+		case waiting.change.Join != nil || waiting.change.Placement != nil || waiting.change.Access != nil:
 			encodeDirectory := m.encodeDirectory
 			m.service.config.ReadWorkers.Post(func() { waiting.request.succeed(encodeDirectory()) })
 		default:

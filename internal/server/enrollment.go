@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/protobuf/proto"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -152,7 +151,7 @@ func (e *enrollment) waitUntilInitialized(ctx context.Context) error {
 }
 
 func (e *enrollment) requestJoin(ctx context.Context, endpoint string) ([]byte, error) {
-	connection, err := grpc.NewClient("passthrough:///"+endpoint, grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithNoProxy())
+	connection, err := grpc.NewClient("passthrough:///"+endpoint, e.guard.GetCertificates().NewDialOption(), grpc.WithNoProxy())
 	if err != nil {
 		return nil, err
 	}

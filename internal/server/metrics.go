@@ -3,6 +3,7 @@ package server
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/http/pprof"
@@ -13,14 +14,16 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/muralto/cutline/internal/access"
 	"github.com/muralto/cutline/internal/multiraft"
 	"github.com/muralto/cutline/internal/node"
 )
 
 // serveMetrics serves /metrics until ctx ends. The node's gauges are 0 while none is running.
-func serveMetrics(ctx context.Context, options Options, running *atomic.Pointer[node.Node]) error {
+func serveMetrics(ctx context.Context, options Options, guard *access.Guard, running *atomic.Pointer[node.Node]) error {
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	registry.MustRegister(listSecurityCollectors(guard)...)
 	addGauge := func(name, help string, measure func(*node.Node) float64) {
 		registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Namespace: "cutline", Name: name, Help: help}, func() float64 {
 			if measured := running.Load(); measured != nil {
@@ -62,10 +65,12 @@ func serveMetrics(ctx context.Context, options Options, running *atomic.Pointer[
 	if err != nil {
 		return err
 	}
-	httpServer := &http.Server{Handler: routes, ReadHeaderTimeout: 10 * time.Second}
+	httpServer := &http.Server{
+		Handler: guard.WrapHandler(routes), ReadHeaderTimeout: 10 * time.Second, ErrorLog: slog.NewLogLogger(options.Logger.Handler(), slog.LevelDebug),
+	}
 	context.AfterFunc(ctx, func() { _ = httpServer.Close() })
 	go func() {
-		if err := httpServer.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+		if err := httpServer.Serve(wrapHTTPListener(listener, guard)); !errors.Is(err, http.ErrServerClosed) {
 			options.Logger.Error("the metrics server stopped", "error", err)
 		}
 	}()

@@ -6,6 +6,7 @@ import (
 	"net/netip"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/certificates"
 )
 
 // Options configure a node.
@@ -18,7 +19,9 @@ type Options struct {
 	AdvertiseHost string
 	// Join lists client endpoints through which an uninitialized node joins a cluster.
 	Join []string
-	// Insecure permits listeners on addresses other than loopback.
+	// TLS, if set, makes every listener require mutual TLS, and enables access control.
+	TLS certificates.Files
+	// Insecure permits listeners on addresses other than loopback without TLS.
 	Insecure bool
 	// Profiling serves /debug/pprof/ on MetricsListen.
 	Profiling bool
@@ -43,6 +46,9 @@ func (o *Options) getIdentity() (identity *cutlinev1.NodeIdentity, err error) {
 	if o.MemoryBudgetBytes < 0 || o.DiskReserveBytes < 0 {
 		return nil, newInvalid("--memory-budget %d and --disk-reserve %d must not be negative", o.MemoryBudgetBytes, o.DiskReserveBytes)
 	}
+	if o.Insecure && o.TLS.IsSet() {
+		return nil, newInvalid("--insecure excludes --tls-ca, --tls-cert and --tls-key")
+	}
 	if o.MetricsListen != "" {
 		if _, _, err := o.checkListener("--metrics-listen", o.MetricsListen); err != nil {
 			return nil, err
@@ -60,8 +66,8 @@ func (o *Options) checkListener(flag, address string) (host, port string, err er
 	if host, port, err = net.SplitHostPort(address); err != nil {
 		return "", "", newInvalid("%s %q is not HOST:PORT", flag, address)
 	}
-	if parsed, _ := netip.ParseAddr(host); !o.Insecure && host != "localhost" && !parsed.IsLoopback() {
-		return "", "", newInvalid("%s %q is not a loopback address; traffic is neither encrypted nor authenticated, so this needs --insecure", flag, address)
+	if parsed, _ := netip.ParseAddr(host); !o.Insecure && !o.TLS.IsSet() && host != "localhost" && !parsed.IsLoopback() {
+		return "", "", newInvalid("%s %q is not a loopback address; give --tls-ca, --tls-cert and --tls-key (see `cutline certs`); without TLS it needs --insecure", flag, address)
 	}
 	return host, port, nil
 }

@@ -19,6 +19,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/access"
 	"github.com/muralto/cutline/internal/clock"
 	"github.com/muralto/cutline/internal/executor"
 	"github.com/muralto/cutline/internal/grpcapi"
@@ -44,6 +45,13 @@ func Run(ctx context.Context, options Options) error {
 	if err != nil {
 		return err
 	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var running atomic.Pointer[node.Node]
+	guard, err := startGuard(ctx, options, identity, &running)
+	if err != nil {
+		return err
+	}
 	if err := os.MkdirAll(options.DataDirectory, 0o700); err != nil {
 		return newInvalid("create the data directory: %v", err)
 	}
@@ -62,17 +70,14 @@ func Run(ctx context.Context, options Options) error {
 		return fmt.Errorf("open the data directory: %w", err)
 	}
 
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
 	go tuneGarbageCollector(ctx)
-	var running atomic.Pointer[node.Node]
 	if options.MetricsListen != "" {
-		if err := serveMetrics(ctx, options, &running); err != nil {
+		if err := serveMetrics(ctx, options, guard, &running); err != nil {
 			return err
 		}
 	}
 	for {
-		err := (&instance{options: options, identity: identity, disk: disk, running: &running}).run(ctx)
+		err := (&instance{options: options, identity: identity, disk: disk, guard: guard, running: &running}).run(ctx)
 		if !errors.Is(err, node.ErrDataLost) {
 			return err
 		}
@@ -90,6 +95,8 @@ type instance struct {
 	options  Options
 	identity *cutlinev1.NodeIdentity
 	disk     *node.Disk
+	// guard is nil without TLS.
+	guard *access.Guard
 	// running is set while the node accepts requests.
 	running *atomic.Pointer[node.Node]
 }
@@ -100,7 +107,7 @@ func (i *instance) run(ctx context.Context) error {
 		return err
 	}
 	enrollment := newEnrollment(i)
-	api := grpcapi.NewServer(enrollment, reserveProcessors())
+	api := grpcapi.NewGuardedServer(enrollment, reserveProcessors(), i.guard)
 	failures := make(chan error, 2)
 	go func() {
 		if err := api.Serve(clientListener); err != nil {
@@ -116,6 +123,7 @@ func (i *instance) run(ctx context.Context) error {
 	// The errors of closing connections are of no use to a stopping node.
 	tcp := transport.NewTCP(peerListener, i.options.Logger)
 	defer func() { _ = tcp.Close() }()
+	tcp.EnableTLS(i.guard.GetCertificates())
 	var network transport.Network = tcp
 	if i.options.LinkFile != "" {
 		emulated, err := linkemulation.Wrap(tcp, i.options.LinkFile, i.options.Name, i.options.Logger)
@@ -142,7 +150,7 @@ func (i *instance) runNode(ctx context.Context, api *grpcapi.Server, network tra
 		Logger: i.options.Logger, CoreCount: reserveProcessors(), Budgets: budgets,
 		OnReady: func(ready *node.Node) {
 			i.running.Store(ready)
-			api.SetStore(grpcapi.StoreBackend{Gateway: ready.Gateway, Root: ready.Root, Placement: ready})
+			api.SetStore(grpcapi.StoreBackend{Gateway: ready.Gateway, Root: ready.Root, Placement: ready, Access: ready})
 			i.options.Logger.Info("serving", "endpoint", i.identity.ClientAddress, "cluster_id", ready.GetDirectory().ClusterID)
 		},
 		OnFailure: func(err error) { failures <- err },

@@ -37,7 +37,7 @@ func (r *Recorder) Finish(ctx context.Context) *checker.History {
 	for _, region := range slices.Sorted(maps.Keys(r.endpointsByRegion)) {
 		endpoints = append(endpoints, r.endpointsByRegion[region]...)
 	}
-	finalClient, err := client.New(client.Config{Endpoints: endpoints})
+	finalClient, err := client.New(client.Config{Endpoints: endpoints, TLS: r.config.TLS})
 	if err != nil {
 		r.addFailure(err)
 		return &r.history

@@ -44,6 +44,8 @@ const (
 // Config configures a Recorder.
 type Config struct {
 	Endpoints []string
+	// TLS, if set, holds the files of an administrator of all keys.
+	TLS client.TLSFiles
 	// ClientCount is the number of clients that use single keys, at least one per
 	// region. A quarter as many read cuts and snapshots.
 	ClientCount int
@@ -89,7 +91,7 @@ func Start(ctx context.Context, config Config) (*Recorder, error) {
 		config: config, tag: "check-" + strings.ToLower(cryptorand.Text()[:8]),
 		history: checker.History{Retention: config.Retention}, endpointsByRegion: map[string][]string{},
 	}
-	statusClient, err := client.New(client.Config{Endpoints: config.Endpoints, Timeout: config.RecoveryTimeout})
+	statusClient, err := client.New(client.Config{Endpoints: config.Endpoints, Timeout: config.RecoveryTimeout, TLS: config.TLS})
 	if err != nil {
 		return nil, err
 	}
@@ -174,7 +176,7 @@ func (w *worker) runSessions(ctx context.Context, runStep func(*worker, context.
 		}
 		w.name = fmt.Sprintf("%d@%s", w.index, endpoints[0])
 		var err error
-		if w.client, err = client.New(client.Config{Endpoints: endpoints, Timeout: requestTimeout}); err != nil {
+		if w.client, err = client.New(client.Config{Endpoints: endpoints, Timeout: requestTimeout, TLS: w.config.TLS}); err != nil {
 			w.addFailure(fmt.Errorf("create a client for %v: %w", endpoints, err))
 			return
 		}

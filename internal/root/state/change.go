@@ -31,6 +31,7 @@ type Change struct {
 	Join             *directory.Node    `json:"join,omitempty"`
 	UpdateMembership *MembershipUpdate  `json:"update_membership,omitempty"`
 	Placement        *PlacementChange   `json:"placement,omitempty"`
+	Access           *AccessChange      `json:"access,omitempty"`
 	Splits           *[]directory.Split `json:"splits,omitempty"`
 }
 
@@ -60,7 +61,7 @@ func DecodeChange(encoded []byte) (*Change, error) {
 	case err != nil:
 	case change.CreatePin != nil:
 		_, err = change.CreatePin.decodeCut()
-	case change.DeletePin == nil && change.Placement == nil && change.Join == nil && change.Splits == nil && change.UpdateMembership == nil:
+	case change.DeletePin == nil && change.Placement == nil && change.Access == nil && change.Join == nil && change.Splits == nil && change.UpdateMembership == nil:
 		err = errors.New("no operation is set")
 	}
 	if err != nil {
@@ -72,7 +73,7 @@ func DecodeChange(encoded []byte) (*Change, error) {
 // HasStoredResult reports whether the state keeps the result of c, because a repetition
 // of c could undo a later change.
 func (c *Change) HasStoredResult() bool {
-	return c.CreatePin != nil || c.DeletePin != nil || c.Placement != nil
+	return c.CreatePin != nil || c.DeletePin != nil || c.Placement != nil || c.Access != nil
 }
 
 // applyChange keeps no result for the changes that are idempotent.
@@ -102,6 +103,8 @@ func (s *State) applyChangeOnce(change *Change) *Result {
 	switch {
 	case change.CreatePin != nil:
 		result.Pin, result.Error = s.createPin(change.CreatePin)
+	case change.Access != nil:
+		result.Error = s.applyAccessChange(change.Access)
 	case change.Placement != nil:
 		result.Error = s.applyPlacementChange(change.Placement)
 	default:

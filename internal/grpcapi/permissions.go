@@ -1,0 +1,223 @@
+package grpcapi
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
+	reflectionv1 "google.golang.org/grpc/reflection/grpc_reflection_v1"
+	reflectionv1alpha "google.golang.org/grpc/reflection/grpc_reflection_v1alpha"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/access"
+	"github.com/muralto/cutline/internal/keyspace"
+)
+
+// permissions holds what each method requires under TLS. A method without a row is denied to
+// everyone, and fails TestEveryMethodIsGuarded. docs/security.md has the same table.
+var permissions = map[string]permission{
+	cutlinev1.Store_Get_FullMethodName:       requireKey(access.Read, (*cutlinev1.GetRequest).GetKey),
+	cutlinev1.Store_Put_FullMethodName:       perOperation,
+	cutlinev1.Store_Delete_FullMethodName:    perOperation,
+	cutlinev1.Store_Increment_FullMethodName: perOperation,
+	cutlinev1.Store_Txn_FullMethodName:       perOperation,
+	cutlinev1.Store_List_FullMethodName:      perOperation,
+	cutlinev1.Store_Batch_FullMethodName:     perOperation,
+	cutlinev1.Store_Stream_FullMethodName:    {check: allowCertificate, isUnmetered: true},
+
+	cutlinev1.Store_Scan_FullMethodName:   requireRange(access.Read, (*cutlinev1.ScanRequest).GetRange),
+	cutlinev1.Store_Digest_FullMethodName: {check: requireRange(access.Read, (*cutlinev1.ScanRequest).GetRange).check, responseBytes: cutlinev1.PageBytes},
+
+	cutlinev1.Store_GetCut_FullMethodName:    require(checkGetCut).filtering(filterResponse(clipCut)),
+	cutlinev1.Store_WatchCuts_FullMethodName: anyGrant.filtering(filterResponse(clipCut)),
+
+	cutlinev1.Store_CreatePin_FullMethodName:         require(checkCreatePin),
+	cutlinev1.Store_ListPins_FullMethodName:          anyGrant.filtering(filterResponse(hidePins)),
+	cutlinev1.Store_DeletePin_FullMethodName:         require(checkPinChange[*cutlinev1.DeletePinRequest]),
+	cutlinev1.Store_RenewPin_FullMethodName:          require(checkPinChange[*cutlinev1.RenewPinRequest]),
+	cutlinev1.Store_CreatePinSchedule_FullMethodName: requireRange(access.Admin, (*cutlinev1.PinSchedule).GetRange),
+	cutlinev1.Store_ListPinSchedules_FullMethodName:  anyGrant.filtering(filterResponse(hidePinSchedules)),
+	cutlinev1.Store_DeletePinSchedule_FullMethodName: requireAllKeys(access.Admin),
+
+	cutlinev1.Bulk_WriteRows_FullMethodName:      perOperation,
+	cutlinev1.Bulk_ListBoundaries_FullMethodName: requireRange(access.Read, (*cutlinev1.ListBoundariesRequest).GetRange),
+
+	cutlinev1.Placement_SetRule_FullMethodName:    requirePrefix(access.Admin, (*cutlinev1.SetRuleRequest).GetPrefix),
+	cutlinev1.Placement_DeleteRule_FullMethodName: requirePrefix(access.Admin, (*cutlinev1.DeleteRuleRequest).GetPrefix),
+	cutlinev1.Placement_ListRules_FullMethodName:  anyGrant.filtering(filterResponse(hideRules)),
+
+	cutlinev1.Access_UpdateAccess_FullMethodName: require(checkUpdateAccess),
+	cutlinev1.Access_ListAccess_FullMethodName:   anyGrant,
+
+	cutlinev1.Cluster_GetStatus_FullMethodName:    requireAllKeys(access.Read),
+	cutlinev1.Cluster_DescribeNode_FullMethodName: requireAllKeys(access.Admin),
+	cutlinev1.Cluster_Bootstrap_FullMethodName:    requireAllKeys(access.Admin),
+	cutlinev1.Cluster_Join_FullMethodName:         require(checkJoin),
+
+	healthv1.Health_Check_FullMethodName: {check: allowCertificate, isUnmetered: true},
+	healthv1.Health_List_FullMethodName:  {check: allowCertificate, isUnmetered: true},
+	healthv1.Health_Watch_FullMethodName: {check: allowCertificate, isUnmetered: true},
+
+	reflectionv1.ServerReflection_ServerReflectionInfo_FullMethodName:      anyGrant,
+	reflectionv1alpha.ServerReflection_ServerReflectionInfo_FullMethodName: anyGrant,
+}
+
+// permission is what one method requires.
+type permission struct {
+	// check runs before the handler, and again before each response of a stream, so that a
+	// revocation ends it. request is nil if the client streams its requests.
+	check func(call *checkedCall, request any) *cutlinev1.Error
+	// filter, if set, returns response without what the caller may not see. It does not modify
+	// response, which may be shared.
+	filter func(rights *access.Rights, response any) any
+	// The rate limit is charged for the call, unless countsOperations, and for each response as
+	// if it had at least responseBytes. isUnmetered disables both.
+	countsOperations, isUnmetered bool
+	responseBytes                 int
+}
+
+// checkedCall is the context of a check.
+type checkedCall struct {
+	*access.Rights
+	ctx    context.Context
+	server *Server
+}
+
+var (
+	// perOperation suits a method whose handler only passes operations to the keyBackend of
+	// awaitRead or awaitChange, which checks each of them.
+	perOperation = permission{check: allowCertificate, countsOperations: true}
+	anyGrant     = permission{check: func(call *checkedCall, _ any) *cutlinev1.Error { return call.CheckAnyGrant() }}
+)
+
+func allowCertificate(*checkedCall, any) *cutlinev1.Error { return nil }
+
+func require[Request any](check func(*checkedCall, Request) *cutlinev1.Error) permission {
+	return permission{check: func(call *checkedCall, request any) *cutlinev1.Error {
+		if typed, hasType := request.(Request); hasType {
+			return check(call, typed)
+		}
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INTERNAL, "the permission of this method does not accept a %T", request)
+	}}
+}
+
+func requireKey[Request any](level cutlinev1.AccessLevel, getKey func(Request) []byte) permission {
+	return require(func(call *checkedCall, request Request) *cutlinev1.Error {
+		return call.CheckKey(level, getKey(request))
+	})
+}
+
+func requireRange[Request any](level cutlinev1.AccessLevel, getRange func(Request) *cutlinev1.KeyRange) permission {
+	return require(func(call *checkedCall, request Request) *cutlinev1.Error {
+		return call.CheckRange(level, keyspace.ConvertRange(getRange(request)))
+	})
+}
+
+func requirePrefix[Request any](level cutlinev1.AccessLevel, getPrefix func(Request) []byte) permission {
+	return requireRange(level, func(request Request) *cutlinev1.KeyRange { return &cutlinev1.KeyRange{Prefix: getPrefix(request)} })
+}
+
+func requireAllKeys(level cutlinev1.AccessLevel) permission {
+	return permission{check: func(call *checkedCall, _ any) *cutlinev1.Error { return call.CheckRange(level, keyspace.Range{}) }}
+}
+
+func (p permission) filtering(filter func(*access.Rights, any) any) permission {
+	p.filter = filter
+	return p
+}
+
+// filterResponse adapts a filter of one type of response.
+func filterResponse[Response any](filter func(*access.Rights, Response) Response) func(*access.Rights, any) any {
+	return func(rights *access.Rights, response any) any { return filter(rights, response.(Response)) }
+}
+
+func checkJoin(call *checkedCall, request *cutlinev1.JoinRequest) *cutlinev1.Error {
+	return call.CheckNode(request.Identity.GetName())
+}
+
+func checkUpdateAccess(call *checkedCall, request *cutlinev1.UpdateAccessRequest) *cutlinev1.Error {
+	return call.CheckUpdate(request)
+}
+
+func checkGetCut(call *checkedCall, request *cutlinev1.GetCutRequest) *cutlinev1.Error {
+	if write := request.GetContaining(); write != nil {
+		return call.CheckKey(access.Read, write.Key)
+	}
+	return call.CheckAnyGrant()
+}
+
+// clipCut narrows the ranges of a cut to the readable keys, because a boundary between cells
+// is a key, or the start of one.
+func clipCut(rights *access.Rights, full *cutlinev1.Cut) *cutlinev1.Cut {
+	if rights.HasRange(access.Read, keyspace.Range{}) {
+		return full
+	}
+	clipPositions := func(positions []*cutlinev1.RangePosition) (clipped []*cutlinev1.RangePosition) {
+		for _, position := range positions {
+			for _, part := range rights.ListReadableParts(keyspace.Range{Start: position.Start, End: position.End}) {
+				clipped = append(clipped, &cutlinev1.RangePosition{Start: part.Start, End: part.End, Position: position.Position})
+			}
+		}
+		return clipped
+	}
+	return &cutlinev1.Cut{
+		Number: full.Number, Watermark: full.Watermark, SealedAt: full.SealedAt, Lagging: clipPositions(full.Lagging), Ranges: clipPositions(full.Ranges),
+	}
+}
+
+// getPinLevel returns what creating, renewing or deleting a pin requires on its keys.
+func getPinLevel(isTemporary bool) cutlinev1.AccessLevel {
+	if isTemporary {
+		return access.Read
+	}
+	return access.Admin
+}
+
+func checkCreatePin(call *checkedCall, request *cutlinev1.CreatePinRequest) *cutlinev1.Error {
+	return call.CheckRange(getPinLevel(request.Temporary), keyspace.ConvertRange(request.Range))
+}
+
+func checkPinChange[Request interface{ GetName() string }](call *checkedCall, request Request) *cutlinev1.Error {
+	if err := call.CheckAnyGrant(); err != nil || call.HasRange(access.Admin, keyspace.Range{}) {
+		return err
+	}
+	pin, err := awaitRead(call.ctx, call.server, func(backend *storeBackend, done func(*cutlinev1.Pin, error)) {
+		backend.root.GetPin(request.GetName(), getTimeout(call.ctx), done)
+	})
+	return cmp.Or(cutlinev1.ConvertError(err), call.checkOwner(getPinLevel(pin.GetTemporary()), pin.GetRange(), request.GetName()))
+}
+
+// checkOwner is CheckRange for the keys of the pin or schedule with name, which it does not reveal.
+func (c *checkedCall) checkOwner(level cutlinev1.AccessLevel, keys *cutlinev1.KeyRange, name string) *cutlinev1.Error {
+	if c.HasRange(level, keyspace.ConvertRange(keys)) {
+		return nil
+	}
+	return c.NewDenial("has no %s grant for all keys of %.256q", level.GetName(), name)
+}
+
+// hidePins leaves the pins whose keys are readable. Any reader of its keys may delete a temporary
+// pin, so its random name is shown only to their administrators.
+func hidePins(rights *access.Rights, full *cutlinev1.ListPinsResponse) *cutlinev1.ListPinsResponse {
+	return &cutlinev1.ListPinsResponse{UnreachableNodes: full.UnreachableNodes, Pins: selectElements(full.Pins, func(pin *cutlinev1.Pin) bool {
+		keys := keyspace.ConvertRange(pin.Range)
+		return rights.HasRange(access.Admin, keys) || !pin.Temporary && rights.HasRange(access.Read, keys)
+	})}
+}
+
+func hidePinSchedules(rights *access.Rights, full *cutlinev1.ListPinSchedulesResponse) *cutlinev1.ListPinSchedulesResponse {
+	return &cutlinev1.ListPinSchedulesResponse{Schedules: selectElements(full.Schedules, func(schedule *cutlinev1.PinSchedule) bool {
+		return rights.HasRange(access.Read, keyspace.ConvertRange(schedule.Range))
+	})}
+}
+
+// hideRules leaves the rules that apply to some readable key.
+func hideRules(rights *access.Rights, full *cutlinev1.ListRulesResponse) *cutlinev1.ListRulesResponse {
+	return &cutlinev1.ListRulesResponse{Rules: selectElements(full.Rules, func(rule *cutlinev1.Rule) bool {
+		return len(rights.ListReadableParts(keyspace.NewPrefixRange(rule.Prefix))) > 0
+	})}
+}
+
+func selectElements[Element any](elements []Element, isSelected func(Element) bool) []Element {
+	return slices.DeleteFunc(slices.Clone(elements), func(element Element) bool { return !isSelected(element) })
+}

@@ -1,0 +1,22 @@
+package state
+
+import (
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+// AccessChange changes grants and rate limits.
+type AccessChange struct {
+	AuthorID uint32                         `json:"author_id"`
+	Request  *cutlinev1.UpdateAccessRequest `json:"request"`
+}
+
+func (s *State) applyAccessChange(change *AccessChange) *cutlinev1.Error {
+	updated, err := s.Directory.Access.Update(change.AuthorID, change.Request)
+	if err == nil {
+		next := s.Directory.Clone()
+		next.Access = updated
+		next.Version++
+		s.Directory = next
+	}
+	return err
+}
