@@ -42,11 +42,15 @@ func (o *globalOptions) printResult(value any, text string) error {
 
 // printRows prints one line per row. The rows before an error are printed too.
 func (o *globalOptions) printRows(rows iter.Seq2[client.Row, error]) error {
-	appendRow := appendTextRow
-	if o.isJSON() {
-		appendRow = appendJSONRow
-	}
 	writer := bufio.NewWriterSize(o.stdout, rowBufferBytes)
+	appendRow := appendTextRow
+	switch o.output {
+	case "json":
+		appendRow = appendJSONRow
+	case "csv":
+		appendRow = appendCSVRow
+		_, _ = writer.WriteString(csvHeader) // It fits the buffer.
+	}
 	var line []byte
 	for row, err := range rows {
 		if err == nil {
@@ -71,6 +75,9 @@ func appendJSONRow(line []byte, row client.Row) []byte {
 	line = strconv.AppendInt(append(line, `,"revision":`...), row.Revision, 10)
 	line = strconv.AppendInt(append(line, `,"create_revision":`...), row.CreateRevision, 10)
 	line = strconv.AppendUint(append(line, `,"version":`...), row.Version, 10)
+	if row.SourceRevision != 0 {
+		line = strconv.AppendInt(append(line, `,"source_revision":`...), row.SourceRevision, 10)
+	}
 	return append(line, '}', '\n')
 }
 
@@ -149,16 +156,20 @@ func formatText(data string) string { return string(appendText(nil, data)) }
 
 // appendText appends formatText(data).
 func appendText(line []byte, data string) []byte {
-	plainLength := 0
-	for plainLength < len(data) && data[plainLength]-' ' <= '~'-' ' {
-		plainLength++
-	}
-	if strings.HasPrefix(data, `"`) || strings.ContainsFunc(data[plainLength:], func(character rune) bool {
+	if strings.HasPrefix(data, `"`) || strings.ContainsFunc(data[countPlainBytes(data):], func(character rune) bool {
 		return !isGraphic(character) || character == utf8.RuneError
 	}) {
 		return appendQuoted(line, data)
 	}
 	return append(line, data...)
+}
+
+// countPlainBytes returns the length of the printable ASCII at the start of data.
+func countPlainBytes(data string) (count int) {
+	for count < len(data) && data[count]-' ' <= '~'-' ' {
+		count++
+	}
+	return count
 }
 
 // byteEscapes holds the form in a string literal of each byte that is a character or

@@ -28,24 +28,11 @@ func newGetCommand(options *globalOptions) *cobra.Command {
 
 func newListCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{Use: "list PREFIX", Short: "List the current rows with a prefix", Args: cobra.ExactArgs(1)}
+	command.Annotations = map[string]string{csvAnnotation: ""}
 	var limit optionalInteger
 	command.Flags().Var(&limit, "limit", "print at most `N` rows; 0 prints all")
 	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
 		return options.printRows(store.List(ctx, client.Prefix(arguments[0]), int(limit.value)))
-	})
-	return command
-}
-
-func newScanCommand(options *globalOptions) *cobra.Command {
-	command := &cobra.Command{
-		Use:     "scan PREFIX",
-		Short:   "List the rows with a prefix in a snapshot, by default the latest cut",
-		Example: "  cutline scan policy/ --cut 88412 --output json",
-		Args:    cobra.ExactArgs(1),
-	}
-	selected, replica := addSnapshotFlags(command), addReplicaFlag(command)
-	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
-		return options.printRows(store.Scan(ctx, client.Prefix(arguments[0]), selected.snapshot, client.FromReplica(*replica)))
 	})
 	return command
 }

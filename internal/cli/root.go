@@ -48,6 +48,9 @@ var commandConstructors = []func(*globalOptions) *cobra.Command{
 	newScanCommand,
 	newCutCommand,
 	newPinCommand,
+	newBackupCommand,
+	newRestoreCommand,
+	newImportCommand,
 	newVerifyCommand,
 	newStatusCommand,
 	newRuleCommand,
@@ -99,6 +102,7 @@ func newRootCommand(options *globalOptions) *cobra.Command {
 	root := &cobra.Command{
 		Use:           "cutline",
 		Short:         "Cutline is a sharded, linearizable metadata store with global snapshots",
+		Version:       describeVersion(),
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
@@ -106,7 +110,7 @@ func newRootCommand(options *globalOptions) *cobra.Command {
 	flags.StringSliceVar(&options.endpoints, "endpoints", nil,
 		"client addresses of nodes, as `HOST:PORT,...` (default $"+endpointsVariable+" or "+defaultEndpoint+")")
 	flags.DurationVar(&options.timeout, "timeout", cutlinev1.DefaultTimeout, "limit of a request, or of the time without progress")
-	flags.StringVarP(&options.output, "output", "o", "text", "output format: text or json")
+	flags.StringVarP(&options.output, "output", "o", "text", "output format: text or json; for list and scan also csv")
 	options.addTLSFlags(flags)
 	for _, newCommand := range commandConstructors {
 		root.AddCommand(newCommand(options))
@@ -114,6 +118,7 @@ func newRootCommand(options *globalOptions) *cobra.Command {
 	for _, command := range root.Commands() {
 		options.wrapCommand(command)
 	}
+	registerCompletions(root)
 	return root
 }
 
@@ -149,8 +154,8 @@ func (o *globalOptions) resolveFlags(command *cobra.Command) error {
 	if o.timeout <= 0 {
 		return newUsageError("--timeout is %v; it must be positive", o.timeout)
 	}
-	if o.output != "text" && o.output != "json" {
-		return newUsageError("--output is %q; it must be text or json", o.output)
+	if _, acceptsCSV := command.Annotations[csvAnnotation]; o.output != "text" && o.output != "json" && (o.output != "csv" || !acceptsCSV) {
+		return newUsageError("--output is %q; it must be text or json, or csv for list and scan", o.output)
 	}
 	return nil
 }

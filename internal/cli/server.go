@@ -2,6 +2,7 @@ package cli
 
 import (
 	"log/slog"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -12,10 +13,16 @@ func newServerCommand(options *globalOptions) *cobra.Command {
 	var settings server.Options
 	var logLevel slog.Level
 	command := &cobra.Command{
-		Use:     "server",
-		Short:   "Run a node until SIGINT or SIGTERM",
+		Use:   "server",
+		Short: "Run a node until SIGINT or SIGTERM",
+		Long: "Run a node until SIGINT or SIGTERM.\n\n" +
+			"A setting such as --data-dir comes from its flag, or else from the environment variable CUTLINE_DATA_DIR,\n" +
+			"or else from data-dir in the TOML file that --config names.",
 		Example: "  cutline server --name n1 --region eu --zone a --data-dir /var/lib/cutline \\\n    --tls-ca certs/ca.crt --tls-cert certs/node-n1.crt --tls-key certs/node-n1.key",
 		Args:    cobra.ExactArgs(0),
+		PreRunE: func(command *cobra.Command, _ []string) error {
+			return applySettings(command.Flags(), os.Environ(), options.stderr)
+		},
 		RunE: func(command *cobra.Command, _ []string) error {
 			settings.Logger = slog.New(slog.NewTextHandler(options.stderr, &slog.HandlerOptions{Level: logLevel}))
 			settings.TLS = options.tls
@@ -23,6 +30,7 @@ func newServerCommand(options *globalOptions) *cobra.Command {
 		},
 	}
 	flags := command.Flags()
+	flags.String(configFlag, "", "TOML `FILE` with settings, named like these flags")
 	flags.StringVar(&settings.Name, "name", "", "name of the node, unique in the cluster")
 	flags.StringVar(&settings.Region, "region", "", "region of the node")
 	flags.StringVar(&settings.Zone, "zone", "", "failure domain of the node within its region")

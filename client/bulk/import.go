@@ -1,0 +1,270 @@
+package bulk
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/base64"
+	"errors"
+	"fmt"
+	"io"
+	"sync"
+	"unicode/utf8"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/client"
+)
+
+const (
+	// maxRowTextBytes exceeds the largest row with every byte as a JSON escape.
+	maxRowTextBytes = 8 << 20
+	// previewBytes is the start of a file, which holds its first row or its header.
+	previewBytes  = 64 << 10
+	byteOrderMark = "\ufeff"
+)
+
+// ImportOptions configure Import.
+type ImportOptions struct {
+	WriteOptions
+	// Encoding is that of a file without a byte order mark. The default is UTF-8.
+	Encoding encoding.Encoding
+	// CheckOnly ends Import after the check, without using its client.
+	CheckOnly bool
+}
+
+// Import stores the rows of a JSON Lines or CSV file, which it reads twice from its start:
+// the first pass checks every row, and an error names the line of the first bad one. The
+// last row of a repeated key wins.
+//
+// A row has the fields key and value, or key_base64 and value_base64 in their place. Other
+// fields are ignored. A CSV file names them in a header.
+func Import(ctx context.Context, store *client.Client, file io.ReadSeeker, options ImportOptions) (WriteResult, error) {
+	checkedCount, stopPhase := options.ReportProgress.startPhase(PhaseChecking, 0)
+	err := parseFile(ctx, file, options.Encoding, false, func(parsed *chunk) error {
+		checkedCount.Add(parsed.rowCount)
+		return nil
+	})
+	stopPhase()
+	if err != nil || options.CheckOnly {
+		return WriteResult{RowCount: checkedCount.Load()}, err
+	}
+	return writeRuns(ctx, store, client.Range{}, options.WriteOptions, 0, checkedCount.Load(), func(output *writer) error {
+		var rowCount int64
+		err := parseFile(ctx, file, options.Encoding, true, func(parsed *chunk) error {
+			rowCount += parsed.rowCount
+			return output.writeUnsorted(parsed.run, parsed.replacedCount)
+		})
+		if err == nil && rowCount != checkedCount.Load() {
+			return newInvalidError("the file changed during the import: it had %d rows, and now has %d", checkedCount.Load(), rowCount)
+		}
+		return err
+	})
+}
+
+// textFormat parses one file format. Its methods are safe for concurrent use.
+type textFormat interface {
+	// findRowsEnd returns the length of the complete rows at the start of text.
+	findRowsEnd(text []byte) int
+	// parseRows calls addRow for each row of text, which is valid UTF-8 and starts at line 1.
+	// It returns the first error and its line. addRow does not retain its arguments.
+	parseRows(text []byte, addRow func(key, value []byte) error) (line int, err error)
+}
+
+// chunk is a part of a file that holds whole rows.
+type chunk struct {
+	text *[]byte
+	// precedingLineCount is the number of lines before text.
+	precedingLineCount int
+	// The remaining fields are valid once parsed is closed.
+	parsed                  chan struct{}
+	err                     error
+	rowCount, replacedCount int64
+	run                     []byte
+}
+
+var (
+	textPool   = sync.Pool{New: func() any { return new(make([]byte, 0, runBytes)) }}
+	sorterPool = sync.Pool{New: func() any { return new(rowSorter) }}
+)
+
+// parseFile parses the chunks of file in parallel, and passes them to handleChunk in order.
+func parseFile(ctx context.Context, file io.ReadSeeker, textEncoding encoding.Encoding, buildsRuns bool, handleChunk func(*chunk) error) error {
+	if _, err := file.Seek(0, io.SeekStart); err != nil {
+		return err
+	}
+	// encoding.Nop keeps invalid UTF-8, which is then reported instead of replaced.
+	decoder := unicode.BOMOverride(cmp.Or(textEncoding, encoding.Nop).NewDecoder())
+	text := bufio.NewReaderSize(transform.NewReader(bufio.NewReaderSize(file, previewBytes), decoder), previewBytes)
+	format, lineCount, err := readPreamble(text)
+	if err != nil {
+		return err
+	}
+	chunks := make(chan *chunk, workerCount)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		defer close(chunks)
+		for remainder := []byte{}; remainder != nil; {
+			next := &chunk{precedingLineCount: lineCount, parsed: make(chan struct{})}
+			if remainder, err = next.readText(text, format, remainder); err != nil {
+				return err
+			}
+			lineCount += bytes.Count(*next.text, []byte{'\n'})
+			select {
+			case chunks <- next:
+				go next.parseText(format, buildsRuns)
+			case <-ctx.Done():
+				return ctx.Err()
+			}
+		}
+		return nil
+	})
+	group.Go(func() error {
+		for next := range chunks {
+			<-next.parsed
+			if err := cmp.Or(next.err, ctx.Err()); err != nil {
+				return err
+			}
+			if err := handleChunk(next); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return group.Wait()
+}
+
+// readPreamble selects the format, and consumes the lines before the first row.
+func readPreamble(text *bufio.Reader) (format textFormat, lineCount int, err error) {
+	preview, err := text.Peek(previewBytes)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, 0, err
+	}
+	content := bytes.TrimSpace(preview)
+	switch {
+	case bytes.HasPrefix(content, []byte("PK\x03\x04")), bytes.HasPrefix(content, []byte("\x1f\x8b")):
+		return nil, 0, newInvalidError("the file is compressed or a spreadsheet workbook; decompress it, or save it as CSV")
+	case bytes.IndexByte(content[:min(len(content), 2)], 0) >= 0:
+		return nil, 0, newInvalidError("line 1 has a NUL byte; if the file is UTF-16 without a byte order mark, give its encoding, such as utf-16le")
+	case !bytes.ContainsRune(content, '\n') && bytes.ContainsRune(content, '\r'):
+		return nil, 0, newInvalidError("line 1 ends with a carriage return alone; save the file with LF or CRLF line endings")
+	case len(content) == 0 || content[0] == '{':
+		return jsonLinesFormat{}, 0, nil
+	}
+	csvFormat, headerEnd, err := findCSVHeader(preview)
+	if err != nil {
+		if content[0] == '[' {
+			err = newInvalidError("the file is a JSON array; convert it to JSON Lines, for example with jq -c '.[]'")
+		}
+		return nil, 0, err
+	}
+	lineCount = bytes.Count(preview[:headerEnd], []byte{'\n'})
+	_, err = text.Discard(headerEnd)
+	return csvFormat, lineCount, err
+}
+
+// readText sets c.text to start and further rows of input. It returns the start of the
+// next chunk, or nil at the end of the file.
+func (c *chunk) readText(input io.Reader, format textFormat, start []byte) (remainder []byte, err error) {
+	c.text = textPool.Get().(*[]byte)
+	text := append((*c.text)[:0], start...)
+	defer func() { *c.text = text }()
+	for {
+		if len(text) == cap(text) {
+			text = append(text, 0)[:len(text)]
+		}
+		size, err := io.ReadFull(input, text[len(text):cap(text)])
+		text = text[:len(text)+size]
+		if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
+			return nil, nil
+		} else if err != nil {
+			return nil, err
+		}
+		if end := format.findRowsEnd(text); end > 0 {
+			remainder, text = append([]byte{}, text[end:]...), text[:end]
+			return remainder, nil
+		}
+		if len(text) > maxRowTextBytes {
+			c.err = c.newLineError(1, fmt.Errorf("the row does not end within %d bytes; it is too large, or has an unmatched quotation mark", maxRowTextBytes))
+			return nil, nil
+		}
+	}
+}
+
+func (c *chunk) newLineError(line int, cause error) error {
+	return newInvalidError("line %d: %v", c.precedingLineCount+line, cause)
+}
+
+func (c *chunk) parseText(format textFormat, buildsRun bool) {
+	defer close(c.parsed)
+	defer textPool.Put(c.text)
+	if c.err != nil {
+		return
+	}
+	if text := *c.text; !utf8.Valid(text) {
+		line := 1
+		for content := range bytes.Lines(text) {
+			if !utf8.Valid(content) {
+				break
+			}
+			line++
+		}
+		c.err = c.newLineError(line, errors.New("the text is not valid UTF-8; save the file as UTF-8, or give its encoding, such as windows-1252"))
+		return
+	}
+	sorter := sorterPool.Get().(*rowSorter)
+	defer sorterPool.Put(sorter)
+	line, err := format.parseRows(*c.text, func(key, value []byte) error {
+		if err := cutlinev1.ValidateRow(key, value); err != nil {
+			return err
+		}
+		if c.rowCount++; buildsRun {
+			sorter.addRow(key, value)
+		}
+		return nil
+	})
+	if c.run, c.replacedCount = sorter.takeRun(); err != nil {
+		c.err = c.newLineError(line, err)
+	}
+}
+
+// The names of the fields of a row. The base64 form of a field follows at base64Offset.
+var fieldNames = [...]string{"key", "value", "key_base64", "value_base64"}
+
+const (
+	keyField, valueField = 0, 1
+	base64Offset         = 2
+)
+
+// rowFields holds the text of the fields of one row, in the order of fieldNames.
+type rowFields struct {
+	text      [len(fieldNames)][]byte
+	isPresent [len(fieldNames)]bool
+}
+
+// addTo passes the row to addRow, and resets f.
+func (f *rowFields) addTo(addRow func(key, value []byte) error) (err error) {
+	for _, field := range [...]int{keyField, valueField} {
+		switch encoded := f.text[field+base64Offset]; {
+		case !f.isPresent[field] && !f.isPresent[field+base64Offset]:
+			return fmt.Errorf("the row has no field %q or %q", fieldNames[field], fieldNames[field+base64Offset])
+		case len(encoded) == 0:
+		case len(f.text[field]) > 0:
+			return fmt.Errorf("the row has both %q and %q", fieldNames[field], fieldNames[field+base64Offset])
+		default:
+			if f.text[field], err = base64.StdEncoding.AppendDecode(f.text[field], encoded); err != nil {
+				return fmt.Errorf("field %q: %w", fieldNames[field+base64Offset], err)
+			}
+		}
+	}
+	err = addRow(f.text[keyField], f.text[valueField])
+	for field := range f.text {
+		f.text[field], f.isPresent[field] = f.text[field][:0], false
+	}
+	return err
+}

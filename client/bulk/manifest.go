@@ -1,0 +1,158 @@
+package bulk
+
+import (
+	"bytes"
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+
+	"github.com/muralto/cutline/client"
+)
+
+// A backup is a directory with data files, a manifest and the checksum of the manifest.
+// A data file is an encoded cutlinev1.RowBatch of any length, whose rows have a source
+// revision. The checksum file is written last, so a backup without it is incomplete.
+const (
+	backupFormatVersion = 1
+	manifestName        = "manifest.json"
+	checksumName        = "manifest.sha256"
+	// targetFileBytes is the size at which a data file ends. Restore holds whole files in memory.
+	targetFileBytes = 8 << 20
+	maxFileBytes    = 2 * targetFileBytes
+)
+
+// Manifest describes a backup.
+type Manifest struct {
+	FormatVersion int `json:"format_version"`
+	// The backup holds the rows of [Start, End) at Cut, or as of AsOf.
+	Cut      uint64 `json:"cut,omitempty"`
+	AsOf     int64  `json:"as_of,omitempty"`
+	Start    []byte `json:"start"`
+	End      []byte `json:"end"`
+	RowCount int64  `json:"row_count"`
+	// HighestRevision is that of the newest row.
+	HighestRevision int64 `json:"highest_revision"`
+	// Rules are the placement rules at the time of the backup.
+	Rules []Rule `json:"rules"`
+	// Files are in key order.
+	Files []File `json:"files"`
+}
+
+// File describes a data file.
+type File struct {
+	Name      string `json:"name"`
+	SizeBytes int64  `json:"size_bytes"`
+	SHA256    string `json:"sha256"`
+	RowCount  int64  `json:"row_count"`
+}
+
+// GetSnapshot returns the cut or the time that the backup holds.
+func (m *Manifest) GetSnapshot() client.Snapshot {
+	if m.AsOf != 0 {
+		return client.AsOf(m.AsOf)
+	}
+	return client.AtCut(m.Cut)
+}
+
+func (m *Manifest) getRange() client.Range { return client.Between(string(m.Start), string(m.End)) }
+
+func computeChecksum(content []byte) string {
+	sum := sha256.Sum256(content)
+	return hex.EncodeToString(sum[:])
+}
+
+// formatChecksumFile uses the format of sha256sum.
+func formatChecksumFile(manifest []byte) []byte {
+	return fmt.Appendf(nil, "%s  %s\n", computeChecksum(manifest), manifestName)
+}
+
+// writeNewFile creates path with content, and syncs it.
+func writeNewFile(path string, content []byte) error {
+	file, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(content)
+	return cmp.Or(err, file.Sync(), file.Close())
+}
+
+func syncDirectory(path string) error {
+	directory, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return cmp.Or(directory.Sync(), directory.Close())
+}
+
+// writeManifest completes the backup in directory, whose data files are synced.
+func writeManifest(directory string, manifest *Manifest) error {
+	content, err := json.MarshalIndent(manifest, "", "  ")
+	if err != nil {
+		return err
+	}
+	content = append(content, '\n')
+	if err := cmp.Or(writeNewFile(filepath.Join(directory, manifestName), content), syncDirectory(directory)); err != nil {
+		return err
+	}
+	err = writeNewFile(filepath.Join(directory, checksumName), formatChecksumFile(content))
+	return cmp.Or(err, syncDirectory(directory), syncDirectory(filepath.Join(directory, "..")))
+}
+
+func readManifest(directory string) (*Manifest, error) {
+	if _, err := os.Stat(directory); err != nil {
+		return nil, newInvalidError("%v", err)
+	}
+	checksum, checksumErr := os.ReadFile(filepath.Join(directory, checksumName))
+	content, err := os.ReadFile(filepath.Join(directory, manifestName))
+	switch err = cmp.Or(checksumErr, err); {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil, newInvalidError("%s is not a complete backup: it was interrupted, or is no backup (%v)", directory, err)
+	case err != nil:
+		return nil, newInvalidError("%v", err)
+	case !bytes.Equal(checksum, formatChecksumFile(content)):
+		return nil, newInvalidError("backup %s is damaged: %s does not match the checksum in %s", directory, manifestName, checksumName)
+	}
+	manifest := new(Manifest)
+	// A manifest of another version may have other types, so the version is reported first.
+	err = json.Unmarshal(content, manifest)
+	if manifest.FormatVersion > backupFormatVersion {
+		return nil, newInvalidError("backup %s has format version %d; this release reads version %d, so use a newer one", directory, manifest.FormatVersion, backupFormatVersion)
+	}
+	if err != nil {
+		return nil, newInvalidError("backup %s is damaged: %s: %v", directory, manifestName, err)
+	}
+	return manifest, nil
+}
+
+// readFile returns the verified content of a data file, in buffer if that is large enough.
+func readFile(directory string, description File, buffer []byte) ([]byte, error) {
+	if !filepath.IsLocal(description.Name) || description.SizeBytes < 0 || description.SizeBytes > maxFileBytes {
+		return nil, newInvalidError("backup %s is damaged: %s lists file %q with %d bytes", directory, manifestName, description.Name, description.SizeBytes)
+	}
+	file, err := os.Open(filepath.Join(directory, description.Name))
+	if err != nil {
+		return nil, newInvalidError("backup %s is damaged: %v", directory, err)
+	}
+	defer file.Close() //nolint:errcheck // The file is only read.
+	information, err := file.Stat()
+	if err != nil {
+		return nil, err
+	}
+	if information.Size() != description.SizeBytes {
+		return nil, newInvalidError("backup %s is damaged: %s has %d bytes; expected %d", directory, description.Name, information.Size(), description.SizeBytes)
+	}
+	content := append(buffer[:0], make([]byte, description.SizeBytes)...)
+	if _, err := file.ReadAt(content, 0); err != nil {
+		return nil, err
+	}
+	if checksum := computeChecksum(content); checksum != description.SHA256 {
+		return nil, newInvalidError("backup %s is damaged: %s has checksum %s; expected %s", directory, description.Name, checksum, description.SHA256)
+	}
+	return content, nil
+}

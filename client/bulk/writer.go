@@ -1,0 +1,270 @@
+package bulk
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/client"
+)
+
+const (
+	// targetBatchBytes bounds the time for which one batch occupies the event loop of a cell.
+	targetBatchBytes = 128 << 10
+	// maxPendingBytes leaves half of a node's budget for large writes to other clients.
+	maxPendingBytes   = 8 << 20
+	maxPendingBatches = 1024
+	// rangeRefreshInterval is the shortest time between two requests for the cell ranges.
+	rangeRefreshInterval = 200 * time.Millisecond
+)
+
+// WriteOptions are the options of every operation that writes rows.
+type WriteOptions struct {
+	// KeepExisting skips each row whose key exists.
+	KeepExisting bool
+	// RowsPerSecond limits the rate, to leave capacity to other clients; 0 is unlimited.
+	RowsPerSecond  int64
+	ReportProgress ProgressFunc
+}
+
+// WriteResult counts the rows of an operation that writes rows.
+type WriteResult struct {
+	// RowCount is the number of rows that were read. SkippedCount of them were not stored,
+	// because their keys existed.
+	RowCount, SkippedCount int64
+}
+
+// batch is a part of a sorted run that is sent as one command.
+type batch struct {
+	encoded           []byte
+	firstKey, lastKey []byte
+	rowCount          int64
+}
+
+func (b *batch) overlaps(other *batch) bool {
+	return bytes.Compare(b.firstKey, other.lastKey) <= 0 && bytes.Compare(other.firstKey, b.lastKey) <= 0
+}
+
+// writer sends sorted runs of rows in concurrent batches. A batch waits for each earlier
+// one whose keys overlap its own, so of two rows with one key the later is written last.
+// It is safe for concurrent use.
+type writer struct {
+	store         *client.Client
+	keys          client.Range
+	options       []client.WriteOption
+	rowsPerSecond int64
+	// finishedCount and skippedCount count rows.
+	finishedCount *atomic.Int64
+	skippedCount  atomic.Int64
+	cellRanges    atomic.Pointer[[]client.Range]
+
+	// ctx ends when the caller's does, or when no batch has finished for the timeout.
+	ctx      context.Context
+	watchdog *time.Timer
+
+	mutex sync.Mutex
+	// changed is signalled when a batch ends.
+	changed      sync.Cond
+	pending      []*batch
+	pendingBytes int
+	refreshedAt  time.Time
+	nextSendAt   time.Time
+	// err is the first failure. hasEffect is set once a row may have been stored.
+	err       error
+	hasEffect bool
+}
+
+// writeRuns passes a writer for keys to produceRuns, and waits for its batches. Every
+// write gets a revision above afterRevision.
+func writeRuns(
+	ctx context.Context, store *client.Client, keys client.Range, options WriteOptions, afterRevision, totalRowCount int64,
+	produceRuns func(*writer) error,
+) (WriteResult, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	w := &writer{store: store, keys: keys, ctx: ctx, rowsPerSecond: options.RowsPerSecond, options: []client.WriteOption{client.AfterRevision(afterRevision)}}
+	if options.KeepExisting {
+		w.options = append(w.options, client.IfAbsent())
+	}
+	if err := w.fetchCellRanges(); err != nil {
+		return WriteResult{}, err
+	}
+	w.changed.L, w.watchdog = &w.mutex, time.AfterFunc(time.Hour, func() {
+		w.mutex.Lock()
+		defer w.mutex.Unlock()
+		w.err = cmp.Or(w.err, errNoProgress)
+		cancel()
+	})
+	w.watchdog.Stop()
+	var stopPhase func()
+	w.finishedCount, stopPhase = options.ReportProgress.startPhase(PhaseWriting, totalRowCount)
+	defer stopPhase()
+
+	err := produceRuns(w)
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for len(w.pending) > 0 {
+		w.changed.Wait()
+	}
+	result := WriteResult{RowCount: w.finishedCount.Load(), SkippedCount: w.skippedCount.Load()}
+	if err = cmp.Or(w.err, err); err != nil && w.hasEffect {
+		err = newError(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "the operation is incomplete, with %d rows confirmed: %v", result.RowCount, err)
+	}
+	return result, err
+}
+
+// errNoProgress marks the expiry of the watchdog until a batch reports its own cause.
+var errNoProgress = newError(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "no batch was written within the timeout")
+
+func (w *writer) fetchCellRanges() error {
+	ranges, err := w.store.ListCellRanges(w.ctx, w.keys)
+	if err == nil {
+		w.cellRanges.Store(&ranges)
+	}
+	return err
+}
+
+// findCellEnd returns the end of the cell of key, which is empty if it is unbounded.
+func (w *writer) findCellEnd(key []byte) string {
+	ranges := *w.cellRanges.Load()
+	return ranges[sort.Search(len(ranges)-1, func(index int) bool { return string(key) < ranges[index].End })].End
+}
+
+// writeRun starts writing run, which holds valid encoded rows in ascending key order and
+// must not change afterwards. It returns once the last batch has started.
+func (w *writer) writeRun(run []byte) error {
+	for len(run) > 0 {
+		next := w.takeBatch(run)
+		if err := w.startBatch(next); err != nil {
+			return err
+		}
+		run = run[len(next.encoded):]
+	}
+	return nil
+}
+
+// takeBatch returns the leading rows of run that fit one batch and one cell.
+func (w *writer) takeBatch(run []byte) *batch {
+	rows := cutlinev1.NewRowReader(run)
+	rows.ReadRow()
+	taken, cellEnd := &batch{firstKey: rows.Row.Key}, w.findCellEnd(rows.Row.Key)
+	maxRowCount := int64(cutlinev1.MaxRowBatchRows)
+	if w.rowsPerSecond > 0 {
+		maxRowCount = min(maxRowCount, w.rowsPerSecond/100+1)
+	}
+	for {
+		taken.encoded, taken.lastKey = run[:len(run)-len(rows.GetRemainder())], rows.Row.Key
+		if taken.rowCount++; taken.rowCount == maxRowCount || !rows.ReadRow() ||
+			len(run)-len(rows.GetRemainder()) > targetBatchBytes || (cellEnd != "" && string(rows.Row.Key) >= cellEnd) {
+			return taken
+		}
+	}
+}
+
+func (w *writer) startBatch(started *batch) error {
+	if w.rowsPerSecond > 0 {
+		w.waitForRate(started.rowCount)
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	for w.err == nil && (w.pendingBytes >= maxPendingBytes || len(w.pending) == maxPendingBatches || slices.ContainsFunc(w.pending, started.overlaps)) {
+		w.changed.Wait()
+	}
+	if w.err != nil {
+		return w.err
+	}
+	if len(w.pending) == 0 {
+		w.watchdog.Reset(w.store.GetTimeout())
+	}
+	w.pending, w.pendingBytes = append(w.pending, started), w.pendingBytes+len(started.encoded)
+	go func() {
+		hasEffect, err := w.sendBatch(started)
+		w.finishBatch(started, hasEffect, err)
+	}()
+	return nil
+}
+
+// waitForRate delays a batch of rowCount rows. A stall earns at most 100 ms of credit.
+func (w *writer) waitForRate(rowCount int64) {
+	w.mutex.Lock()
+	if earliest := time.Now().Add(-100 * time.Millisecond); w.nextSendAt.Before(earliest) {
+		w.nextSendAt = earliest
+	}
+	sendAt := w.nextSendAt
+	w.nextSendAt = sendAt.Add(time.Duration(rowCount) * time.Second / time.Duration(w.rowsPerSecond))
+	w.mutex.Unlock()
+	select {
+	case <-time.After(time.Until(sendAt)):
+	case <-w.ctx.Done():
+	}
+}
+
+// sendBatch writes sent, in several commands if a cell has split.
+func (w *writer) sendBatch(sent *batch) (hasEffect bool, err error) {
+	for remaining := sent.encoded; len(remaining) > 0; {
+		// The client retries a command for as long as it can. The watchdog ends it earlier.
+		ctx, cancel := context.WithTimeout(w.ctx, cutlinev1.MaxTimeout)
+		result, err := w.store.WriteRowBatch(ctx, remaining, w.options...)
+		cancel()
+		if err != nil {
+			return hasEffect || errors.Is(err, client.ErrOutcomeUnknown), err
+		}
+		hasEffect = hasEffect || result.StoredCount > 0
+		rowCount := sent.rowCount
+		if len(result.NextKey) == 0 && len(remaining) == len(sent.encoded) {
+			remaining = nil
+		} else {
+			remaining, rowCount = skipRowsBelow(remaining, string(result.NextKey))
+			w.refreshCellRanges()
+		}
+		w.finishedCount.Add(rowCount)
+		w.skippedCount.Add(rowCount - int64(result.StoredCount))
+	}
+	return hasEffect, nil
+}
+
+// skipRowsBelow removes the rows of run whose keys are below end, or all if end is empty.
+func skipRowsBelow(run []byte, end string) (remaining []byte, skippedCount int64) {
+	for rows := cutlinev1.NewRowReader(run); rows.ReadRow() && (end == "" || string(rows.Row.Key) < end); skippedCount++ {
+		run = rows.GetRemainder()
+	}
+	return run, skippedCount
+}
+
+func (w *writer) refreshCellRanges() {
+	w.mutex.Lock()
+	isDue := time.Since(w.refreshedAt) >= rangeRefreshInterval
+	if isDue {
+		w.refreshedAt = time.Now()
+	}
+	w.mutex.Unlock()
+	if isDue {
+		_ = w.fetchCellRanges() // Outdated ranges only cost further commands.
+	}
+}
+
+func (w *writer) finishBatch(finished *batch, hasEffect bool, err error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.pending = slices.DeleteFunc(w.pending, func(other *batch) bool { return other == finished })
+	w.pendingBytes -= len(finished.encoded)
+	w.hasEffect = w.hasEffect || hasEffect
+	if errors.Is(w.err, errNoProgress) && err != nil {
+		detail := cutlinev1.FindError(err)
+		w.err = newError(detail.GetCode(), "no progress for %v: %s", w.store.GetTimeout(), detail.GetMessage())
+	}
+	w.err = cmp.Or(w.err, err)
+	if len(w.pending) == 0 {
+		w.watchdog.Stop()
+	} else if err == nil {
+		w.watchdog.Reset(w.store.GetTimeout())
+	}
+	w.changed.Broadcast()
+}

@@ -1,0 +1,174 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding/htmlindex"
+
+	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/client/bulk"
+)
+
+func newBackupCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:     "backup DIRECTORY",
+		Short:   "Write a snapshot, by default the latest cut, to a new directory",
+		Example: "  cutline backup /backups/2030-01-31 --as-of 2030-01-31T00:00:00Z",
+		Args:    cobra.ExactArgs(1),
+	}
+	selected := addSnapshotFlags(command)
+	prefix := command.Flags().String("prefix", "", "back up only the keys with `PREFIX`")
+	parallelism := command.Flags().Uint8("parallel", 8, "read `N` cells at once")
+	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
+		manifest, err := bulk.Backup(ctx, store, arguments[0], bulk.BackupOptions{
+			Keys: client.Prefix(*prefix), Snapshot: selected.snapshot, Parallelism: int(*parallelism), ReportProgress: options.printProgress,
+		})
+		if err != nil {
+			return err
+		}
+		return options.printManifest("backed up", manifest)
+	})
+	return command
+}
+
+func (o *globalOptions) printManifest(action string, manifest *bulk.Manifest) error {
+	return o.printResult(object{{"row_count", manifest.RowCount}, describeSnapshot(manifest.GetSnapshot()), {"file_count", len(manifest.Files)}},
+		fmt.Sprintf("%s %d rows of %v", action, manifest.RowCount, manifest.GetSnapshot()))
+}
+
+func newRestoreCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "restore DIRECTORY",
+		Short: "Restore a backup into an empty cluster, or a prefix of it into a live one",
+		Example: "  cutline restore /backups/2030-01-31\n" +
+			"  cutline restore /backups/2030-01-31 --prefix policy/   # undoes a bulk delete",
+		Args: cobra.ExactArgs(1),
+	}
+	settings := bulk.RestoreOptions{ReportProgress: options.printProgress}
+	flags := command.Flags()
+	flags.Func("prefix", "restore the keys with `PREFIX`, which may be empty, into a cluster that holds keys", func(prefix string) error {
+		settings.Prefix = &prefix
+		return nil
+	})
+	flags.BoolVar(&settings.Overwrite, "overwrite", false, "replace the values of existing keys, instead of keeping them")
+	flags.BoolVar(&settings.SkipRules, "skip-rules", false, "do not restore placement rules")
+	rate, checksOnly := addRateFlag(command), flags.Bool("check", false, "only verify the backup; needs no cluster")
+	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
+		if *checksOnly {
+			manifest, err := bulk.VerifyBackup(ctx, arguments[0], options.printProgress)
+			if err != nil {
+				return err
+			}
+			return options.printManifest("verified", manifest)
+		}
+		settings.RowsPerSecond = int64(*rate)
+		result, err := bulk.Restore(ctx, store, arguments[0], settings)
+		if len(result.MissingRegions) > 0 {
+			fmt.Fprintf(options.stderr, "the cluster has no node in the regions %q; their keys are placed by the rules of shorter prefixes\n", result.MissingRegions)
+		}
+		if errors.Is(err, client.ErrOutcomeUnknown) && settings.Prefix == nil && result.RowCount > 0 {
+			return fmt.Errorf("%w\nTo complete the restore, repeat it with --prefix ''", err)
+		} else if err != nil {
+			return err
+		}
+		return options.printWriteResult("restored", result.WriteResult)
+	})
+	return command
+}
+
+func newImportCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "import FILE",
+		Short: "Store the rows of a JSON Lines or CSV file; - is standard input",
+		Long: "Store the rows of a JSON Lines or CSV file; - is standard input.\n\n" +
+			"A row has the fields key and value, or key_base64 and value_base64; a CSV file names them in a header.\n" +
+			"Every row is checked before the first is written. The last row of a repeated key wins.",
+		Args: cobra.ExactArgs(1),
+	}
+	settings := bulk.ImportOptions{WriteOptions: bulk.WriteOptions{ReportProgress: options.printProgress}}
+	flags := command.Flags()
+	flags.Func("encoding", "`NAME` of the encoding of a file without a byte order mark, such as windows-1252 (default utf-8)", func(name string) error {
+		found, err := htmlindex.Get(name)
+		// The UTF-8 decoder would replace invalid bytes, which must be reported.
+		if canonicalName, _ := htmlindex.Name(found); err == nil && canonicalName != "utf-8" {
+			settings.Encoding = found
+		}
+		return err
+	})
+	flags.BoolVar(&settings.CheckOnly, "check", false, "only check the file; needs no cluster")
+	rate := addRateFlag(command)
+	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
+		file, err := openSeekable(arguments[0], command.InOrStdin())
+		if err != nil {
+			return newUsageError("%v", err)
+		}
+		defer file.Close() //nolint:errcheck // The file is only read.
+		settings.RowsPerSecond = int64(*rate)
+		result, err := bulk.Import(ctx, store, file, settings)
+		if err != nil {
+			return fmt.Errorf("%s: %w", arguments[0], err)
+		}
+		if settings.CheckOnly {
+			return options.printWriteResult("checked", result)
+		}
+		return options.printWriteResult("imported", result)
+	})
+	return command
+}
+
+// openSeekable opens path. Standard input and pipes are copied to a temporary file that has no name.
+func openSeekable(path string, input io.Reader) (*os.File, error) {
+	if path != "-" {
+		file, err := os.Open(path)
+		if err != nil {
+			return nil, err
+		}
+		if information, err := file.Stat(); err == nil && information.Mode().IsRegular() {
+			return file, nil
+		}
+		defer file.Close() //nolint:errcheck // The file is only read.
+		input = file
+	}
+	copied, err := os.CreateTemp("", "cutline-import-")
+	if err != nil {
+		return nil, err
+	}
+	if err = os.Remove(copied.Name()); err == nil {
+		_, err = io.Copy(copied, struct{ io.Reader }{input}) // Without copy_file_range, an error names the input.
+	}
+	if err != nil {
+		return nil, cmp.Or(err, copied.Close())
+	}
+	return copied, nil
+}
+
+func addRateFlag(command *cobra.Command) *uint32 {
+	return command.Flags().Uint32("rate", 0, "write at most `N` rows per second; 0 is unlimited")
+}
+
+func (o *globalOptions) printWriteResult(action string, result bulk.WriteResult) error {
+	storedCount := result.RowCount - result.SkippedCount
+	text := fmt.Sprintf("%s %d rows", action, storedCount)
+	if result.SkippedCount > 0 {
+		text += fmt.Sprintf("; kept %d existing keys, which --overwrite would replace", result.SkippedCount)
+	}
+	return o.printResult(object{{"row_count", storedCount}, {"skipped_count", result.SkippedCount}}, text)
+}
+
+func (o *globalOptions) printProgress(progress bulk.Progress) {
+	var line strings.Builder
+	fmt.Fprintf(&line, "%s: %d", progress.Phase, progress.RowCount)
+	if total := progress.TotalRowCount; total > 0 {
+		fmt.Fprintf(&line, " of %d rows (%d%%)", total, 100*progress.RowCount/total)
+	} else {
+		line.WriteString(" rows")
+	}
+	fmt.Fprintln(o.stderr, line.String())
+}

@@ -1,0 +1,64 @@
+package cli
+
+import (
+	"encoding/base64"
+	"strconv"
+	"strings"
+	"unicode/utf8"
+
+	"github.com/muralto/cutline/client"
+)
+
+const (
+	// csvAnnotation marks the commands that accept --output csv.
+	csvAnnotation = "csv"
+	csvHeader     = "key,value,revision,create_revision,version,source_revision,key_base64,value_base64\n"
+)
+
+// appendCSVRow appends row in the columns of csvHeader.
+func appendCSVRow(line []byte, row client.Row) []byte {
+	fields := [...]string{row.Key, string(row.Value)}
+	for index, data := range fields {
+		if isCSVText(data) {
+			line, fields[index] = appendCSVText(line, data), ""
+		}
+		line = append(line, ',')
+	}
+	line = append(strconv.AppendInt(line, row.Revision, 10), ',')
+	line = append(strconv.AppendInt(line, row.CreateRevision, 10), ',')
+	line = append(strconv.AppendUint(line, row.Version, 10), ',')
+	if row.SourceRevision != 0 {
+		line = strconv.AppendInt(line, row.SourceRevision, 10)
+	}
+	for _, data := range fields {
+		line = base64.StdEncoding.AppendEncode(append(line, ','), []byte(data))
+	}
+	return append(line, '\n')
+}
+
+// isCSVText reports whether data stays the same text in a CSV reader, a terminal and a
+// spreadsheet, which would evaluate a formula. Other data goes into a base64 column.
+func isCSVText(data string) bool {
+	if start := strings.TrimLeft(data, " \n\t"); start != "" && strings.IndexByte("=+-@", start[0]) >= 0 {
+		return len(data) > 1 && data[0] == '-' && strings.Trim(data[1:], "0123456789.") == ""
+	}
+	return !strings.ContainsFunc(data[countPlainBytes(data):], func(character rune) bool {
+		return character == utf8.RuneError || (!isGraphic(character) && character != '\n' && character != '\t')
+	})
+}
+
+// appendCSVText also quotes the delimiters of other locales, so that no spreadsheet finds a
+// formula in the middle of data.
+func appendCSVText(line []byte, data string) []byte {
+	if !strings.ContainsAny(data, "\",;\t\n") && strings.TrimSpace(data) == data {
+		return append(line, data...)
+	}
+	line = append(line, '"')
+	for {
+		before, after, hasQuote := strings.Cut(data, `"`)
+		if line, data = append(append(line, before...), '"'), after; !hasQuote {
+			return line
+		}
+		line = append(line, '"')
+	}
+}

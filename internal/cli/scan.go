@@ -1,0 +1,103 @@
+package cli
+
+import (
+	"context"
+	"encoding/base64"
+	"fmt"
+	"io"
+	"iter"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/client/bulk"
+)
+
+const (
+	scanProgressInterval = 2 * time.Second
+	// scanProgressRows is the number of rows between two readings of the clock.
+	scanProgressRows = 1024
+)
+
+func newScanCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "scan PREFIX",
+		Short: "List the rows with a prefix in a snapshot, by default the latest cut",
+		Example: "  cutline scan policy/ --cut 88412 --output csv\n" +
+			"  cutline scan vm/ --divide 8 --output json   # the cut, start and end for each of 8 workers",
+		Args:        cobra.ExactArgs(1),
+		Annotations: map[string]string{csvAnnotation: ""},
+	}
+	selected, replica := addSnapshotFlags(command), addReplicaFlag(command)
+	var bounds client.Range
+	addKeyFlags(command, "start", "start at `KEY`", &bounds.Start)
+	addKeyFlags(command, "end", "stop before `KEY`; empty is unbounded", &bounds.End)
+	partCount := command.Flags().Int("divide", 0, "print the snapshot and the bounds of at most `N` parts, instead of rows")
+	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
+		if bounds.End != "" && bounds.Start > bounds.End {
+			return newUsageError("--start %q is above --end %q", bounds.Start, bounds.End)
+		}
+		keys := client.Prefix(arguments[0]).Intersect(bounds)
+		if command.Flags().Changed("divide") {
+			return options.printParts(ctx, store, keys, selected.snapshot, *partCount)
+		}
+		rows := store.Scan(ctx, keys, selected.snapshot, client.FromReplica(*replica))
+		if !isTerminal(options.stdout) {
+			rows = options.reportScanProgress(rows)
+		}
+		return options.printRows(rows)
+	})
+	return command
+}
+
+// addKeyFlags adds the flag name, and name-base64 for a key that no argument can hold.
+func addKeyFlags(command *cobra.Command, name, usage string, key *string) {
+	command.Flags().StringVar(key, name, "", usage)
+	command.Flags().Func(name+"-base64", "as --"+name+", with a `KEY` in base64", func(text string) error {
+		decoded, err := base64.StdEncoding.DecodeString(text)
+		*key = string(decoded)
+		return err
+	})
+	command.MarkFlagsMutuallyExclusive(name, name+"-base64")
+}
+
+func (o *globalOptions) printParts(ctx context.Context, store *client.Client, keys client.Range, snapshot client.Snapshot, partCount int) error {
+	if o.output == "csv" {
+		return newUsageError("--divide needs --output text or json")
+	}
+	parts, err := bulk.DivideRange(ctx, store, keys, partCount)
+	if err == nil {
+		snapshot, err = store.ResolveSnapshot(ctx, keys, snapshot)
+	}
+	for index := 0; index < len(parts) && err == nil; index++ {
+		fields := object{describeSnapshot(snapshot), {"start", parts[index].Start}, {"end", parts[index].End}}
+		err = o.printResult(fields, fmt.Sprintf("%v\t%s", snapshot, formatRange(parts[index])))
+	}
+	return err
+}
+
+func isTerminal(output io.Writer) bool {
+	file, isFile := output.(*os.File)
+	if !isFile {
+		return false
+	}
+	information, err := file.Stat()
+	return err == nil && information.Mode()&os.ModeCharDevice != 0
+}
+
+func (o *globalOptions) reportScanProgress(rows iter.Seq2[client.Row, error]) iter.Seq2[client.Row, error] {
+	return func(yield func(client.Row, error) bool) {
+		progress, reportedAt := bulk.Progress{Phase: bulk.PhaseReading}, time.Now()
+		for row, err := range rows {
+			if progress.RowCount++; progress.RowCount%scanProgressRows == 0 && time.Since(reportedAt) >= scanProgressInterval {
+				o.printProgress(progress)
+				reportedAt = time.Now()
+			}
+			if !yield(row, err) {
+				return
+			}
+		}
+	}
+}
