@@ -184,7 +184,7 @@ func (c *Cluster) ListRegionNodes(regionIndex int) []*Node {
 
 // ListReplicaNodes returns the nodes of the replicas of group, the preferred leader first.
 func (c *Cluster) ListReplicaNodes(group directory.GroupID) (nodes []*Node) {
-	for _, replica := range c.Initial.GetMembership(group).ListReplicas() {
+	for _, replica := range c.Initial.GetMembership(c.invariants.getOrigin(group)).ListReplicas() {
 		name := c.Initial.GetNode(replica.GetNode()).Name
 		nodes = append(nodes, c.Nodes[slices.IndexFunc(c.Nodes, func(candidate *Node) bool { return candidate.Identity.Name == name })])
 	}
@@ -204,7 +204,7 @@ func (c *Cluster) FindLeader(group directory.GroupID) *Node {
 // ListGroups returns the root and the cells.
 func (c *Cluster) ListGroups() []directory.GroupID {
 	groups := []directory.GroupID{directory.RootGroupID}
-	for _, cell := range c.Initial.Cells {
+	for _, cell := range c.ListCells() {
 		groups = append(groups, cell.ID)
 	}
 	return groups
@@ -234,7 +234,7 @@ func (c *Cluster) checkGroupHealth(group directory.GroupID) error {
 	if leader == nil {
 		return fmt.Errorf("no leader")
 	}
-	membership, initial := leader.GetGroup(group).GetMembership(), c.Initial.GetMembership(group)
+	membership, initial := leader.GetGroup(group).GetMembership(), c.Initial.GetMembership(c.invariants.getOrigin(group))
 	if len(membership.Voters) != len(initial.Voters) || len(membership.Learners) != len(initial.Learners) {
 		return fmt.Errorf("membership is %v", membership)
 	}

@@ -18,12 +18,13 @@ var correlatedFaults = []struct {
 }{
 	{"power_loss_before_fsync", (*injector).cutPowerBeforeSync},
 	{"resumed_leader", (*injector).resumeDeposedLeader},
+	{"retry_across_split", (*injector).retryAcrossSplit},
 	{"majority_old_copy", func(i *injector, target faultTarget) { i.loseMajorityWrites(target, false) }},
 	{"majority_rollback", func(i *injector, target faultTarget) { i.loseMajorityWrites(target, true) }},
 }
 
 const (
-	correlatedFaultCount = 2
+	correlatedFaultCount = 3
 	// witnessDelay exceeds the time in which every peer saves a node's WAL sequence.
 	witnessDelay = 1500 * time.Millisecond
 )
@@ -42,8 +43,9 @@ func (i *injector) runCorrelatedFaults() {
 	collectedAt := i.Scheduler.GetTime() + i.config.Retention + i.config.Tuning.FlushInterval
 	for _, index := range i.random.Perm(len(correlatedFaults))[:correlatedFaultCount] {
 		i.WaitUntil(RecoveryTimeout, "the cluster has recovered", func() bool { return i.damaged == nil && i.IsHealthy() })
-		fault, cell := correlatedFaults[index], chooseElement(i.random, i.Initial.Cells)
-		target := faultTarget{key: GetKeyPrefix(cell) + "correlated", leader: i.FindLeader(cell.ID)}
+		key := GetKeyPrefix(chooseElement(i.random, i.Initial.Cells)) + "correlated"
+		fault, cell := correlatedFaults[index], i.FindCell([]byte(key))
+		target := faultTarget{key: key, leader: i.FindLeader(cell.ID)}
 		target.followers = slices.DeleteFunc(i.ListReplicaNodes(cell.ID), func(member *Node) bool { return member == target.leader })
 		i.random.Shuffle(len(target.followers), func(left, right int) {
 			target.followers[left], target.followers[right] = target.followers[right], target.followers[left]

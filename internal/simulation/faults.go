@@ -85,17 +85,22 @@ func RunRandom(reporter Reporter, seed uint64, log io.Writer) RunResult {
 	case 4:
 		config.NodesPerRegion, config.ReplicaCount = 5, 5
 	}
+	if shape.IntN(4) == 0 {
+		config.Tuning.Splits.MaxCellBytes = 24 << 10
+	}
 	c := StartCluster(reporter, config)
 	c.StartLoad(randomLoadDelay)
 	i := &injector{Cluster: c, counts: make(map[string]int), copies: make(map[*Node]*environment.Snapshot)}
 	// The first seconds have no faults, so that each type of request succeeds.
 	c.Scheduler.RunFor(2 * time.Second)
+	stopSplits := i.startSplits()
 	for faultCount := 0; faultCount < MinFaultCount || len(c.History.Operations) < MinOperationCount; {
 		if i.injectFault() {
 			faultCount++
 			c.Scheduler.RunFor(chooseDuration(c.random, 0, 2500*time.Millisecond))
 		}
 	}
+	stopSplits()
 	c.Scheduler.RunFor(maxFaultDuration)
 	c.Heal()
 	c.WaitUntil(RecoveryTimeout, "the cluster has recovered", c.IsHealthy)

@@ -18,10 +18,10 @@ func (c *Cluster) Finish(minimumCount int) *checker.Report {
 	c.StopLoad()
 	// A write with an unknown outcome can take effect until its deadline.
 	c.Scheduler.RunFor(writeLifetime)
-	for _, cell := range c.Initial.Cells {
+	for _, cell := range c.ListCells() {
 		c.listCell(cell)
 	}
-	for _, cell := range c.Initial.Cells {
+	for _, cell := range c.ListCells() {
 		c.scanReplicas(cell)
 	}
 	report := checker.Verify(&c.History, checker.Options{MinimumCounts: checker.NewMinimumCounts(minimumCount)})

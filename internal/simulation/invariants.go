@@ -31,6 +31,7 @@ type invariants struct {
 	decoder, relayDecoder cut.MessageDecoder
 	// onReport, if set, sees each valid report that a node sends.
 	onReport func(sender *environment.Process, report cut.Report)
+	onSplit  func(applier *Node, split directory.Split)
 }
 
 type referenceLog struct {
@@ -38,6 +39,8 @@ type referenceLog struct {
 	entries []referenceEntry
 	// cell has applied entries; nil for the root.
 	cell *cell.Cell
+	// origin is the initial cell from which a child descends, and otherwise 0.
+	origin directory.GroupID
 }
 
 type referenceEntry struct{ term, dataHash uint64 }
@@ -63,7 +66,9 @@ func (i *invariants) checkEntry(applier *Node, group directory.GroupID, index, t
 		i.cluster.Failf("%s applies index %d of group %d, but no replica has applied the one before", applier.Identity.Name, index, group)
 	default:
 		log.entries = append(log.entries, entry)
-		if log.cell != nil && len(data) > 0 {
+		if log.cell != nil && cell.IsSplitEntry(data) {
+			i.applySplitEntry(applier, log, data)
+		} else if log.cell != nil && len(data) > 0 {
 			i.cluster.requireSuccess(log.cell.Apply(data, discardingObserver{}))
 			if lead := time.Duration(log.cell.GetRevision()-i.cluster.GetTrueTime()) * time.Microsecond; lead > maxRevisionLead {
 				i.cluster.Failf("the revision of cell %d is %v ahead of true time", group, lead)
@@ -86,8 +91,8 @@ func (i *invariants) checkReports(sender *environment.Process, message []byte) {
 	}
 	i.cluster.requireSuccess(err)
 	for _, report := range reports {
-		if revision := i.groups[report.Cell].cell.GetRevision(); report.Position > revision {
-			i.cluster.Failf("cell %d is reported at position %d, above its committed revision %d", report.Cell, report.Position, revision)
+		if revision := getPositionLimit(i.groups[report.Cell].cell, report); report.Position > revision {
+			i.cluster.Failf("generation %d of cell %d is reported at position %d, above its committed revision %d", report.Generation, report.Cell, report.Position, revision)
 		}
 		if i.onReport != nil {
 			i.onReport(sender, report)
