@@ -59,6 +59,7 @@ type Client struct {
 	certificates    *certificates.Store
 	startTime       time.Time
 	highestRevision atomic.Int64
+	watchStreams    watchStreamSet
 
 	mutex     sync.Mutex
 	isClosed  bool

@@ -193,6 +193,8 @@ func invokeUnary[Response any](ctx context.Context, c *Client, method string, re
 type streamHandler[Response any] struct {
 	// open starts or resumes the stream; the node may take timeout for each response.
 	open func(ctx context.Context, store cutlinev1.StoreClient, timeout time.Duration) (grpc.ServerStreamingClient[Response], error)
+	// openChannel replaces open for a service other than Store.
+	openChannel func(ctx context.Context, channel *grpc.ClientConn, timeout time.Duration) (grpc.ServerStreamingClient[Response], error)
 	// handleResponse reports whether response was progress, and whether it is the
 	// last one that the caller needs.
 	handleResponse func(response *Response) (isProgress, isLast bool)
@@ -200,6 +202,11 @@ type streamHandler[Response any] struct {
 
 // readStream passes responses to handler, and reopens the stream after failures.
 func readStream[Response any](ctx context.Context, c *Client, handler streamHandler[Response]) error {
+	if handler.open != nil {
+		handler.openChannel = func(ctx context.Context, channel *grpc.ClientConn, timeout time.Duration) (grpc.ServerStreamingClient[Response], error) {
+			return handler.open(ctx, cutlinev1.NewStoreClient(channel), timeout)
+		}
+	}
 	state := rpc{client: c, timeout: c.config.Timeout}
 	return state.runAttempts(ctx, func(channel *grpc.ClientConn) error {
 		attemptContext, cancel := context.WithCancel(ctx)
@@ -208,7 +215,7 @@ func readStream[Response any](ctx context.Context, c *Client, handler streamHand
 		// The timer runs only while this goroutine waits for the node.
 		watchdog := time.AfterFunc(state.getRemainingTime()+maxResponseMargin, cancel)
 		defer watchdog.Stop()
-		stream, err := handler.open(attemptContext, cutlinev1.NewStoreClient(channel), timeout)
+		stream, err := handler.openChannel(attemptContext, channel, timeout)
 		for err == nil {
 			var response *Response
 			if response, err = stream.Recv(); err != nil {

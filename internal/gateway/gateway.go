@@ -83,6 +83,7 @@ func New(config Config, initial *directory.Directory) *Gateway {
 	config.Endpoint.Subscribe(peer.KindForwardReply, g.handleReplies)
 	config.Endpoint.SubscribeLoss(g.handlePeerLoss)
 	config.Endpoint.Serve(peer.MethodReadPage, g.servePage)
+	config.Endpoint.Serve(peer.MethodReadChanges, g.serveChanges)
 	config.Endpoint.Serve(peer.MethodStatus, g.serveStatus)
 	config.Endpoint.Serve(peer.MethodRoute, g.serveRoute)
 	config.Endpoint.Serve(peer.MethodSplit, g.serveSplit)

@@ -6,6 +6,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/executor"
+	"github.com/muralto/cutline/internal/feed"
 	"github.com/muralto/cutline/internal/keyspace"
 	"github.com/muralto/cutline/internal/replica"
 )
@@ -49,6 +50,7 @@ type pageReader interface {
 type storeBackend struct {
 	keys      keyBackend
 	root      RootBackend
+	feeds     *feed.Hub
 	placement PlacementBackend
 	access    AccessBackend
 	// newFrontEnd returns keys.Execute for the tasks of one serial executor. It may be nil.

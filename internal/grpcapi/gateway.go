@@ -3,6 +3,7 @@ package grpcapi
 import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/executor"
+	"github.com/muralto/cutline/internal/feed"
 	"github.com/muralto/cutline/internal/gateway"
 )
 
@@ -10,6 +11,7 @@ import (
 type StoreBackend struct {
 	Gateway   *gateway.Gateway
 	Root      RootBackend
+	Feeds     *feed.Hub
 	Placement PlacementBackend
 	Access    AccessBackend
 }
@@ -19,6 +21,7 @@ func (s *Server) SetStore(backend StoreBackend) {
 	s.setBackend(&storeBackend{
 		keys:           backend.Gateway,
 		root:           backend.Root,
+		feeds:          backend.Feeds,
 		placement:      backend.Placement,
 		access:         backend.Access,
 		listBoundaries: backend.Gateway.ListBoundaries,

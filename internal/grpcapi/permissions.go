@@ -40,6 +40,11 @@ var permissions = map[string]permission{
 	cutlinev1.Store_ListPinSchedules_FullMethodName:  anyGrant.filtering(filterResponse(hidePinSchedules)),
 	cutlinev1.Store_DeletePinSchedule_FullMethodName: requireAllKeys(access.Admin),
 
+	cutlinev1.Feed_Changes_FullMethodName: requireRange(access.Read, (*cutlinev1.ChangesRequest).GetRange),
+	cutlinev1.Feed_History_FullMethodName: requireKey(access.Read, (*cutlinev1.HistoryRequest).GetKey),
+	// The handler checks the range of each watch, at its start and before each update.
+	cutlinev1.Feed_Watch_FullMethodName: anyGrant,
+
 	cutlinev1.Bulk_WriteRows_FullMethodName:      perOperation,
 	cutlinev1.Bulk_ListBoundaries_FullMethodName: requireRange(access.Read, (*cutlinev1.ListBoundariesRequest).GetRange),
 

@@ -85,6 +85,7 @@ func NewGuardedServer(cluster ClusterBackend, coreCount int, guard *access.Guard
 	cutlinev1.RegisterPlacementServer(s.grpcServer, &placementService{server: s})
 	cutlinev1.RegisterBulkServer(s.grpcServer, &bulkService{server: s})
 	cutlinev1.RegisterAccessServer(s.grpcServer, &accessService{server: s})
+	cutlinev1.RegisterFeedServer(s.grpcServer, &feedService{server: s})
 	healthv1.RegisterHealthServer(s.grpcServer, s.health)
 	reflection.Register(s.grpcServer)
 	return s

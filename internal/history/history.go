@@ -66,6 +66,7 @@ type History struct {
 	ownedKeys keyspace.Range
 	// lastRevision is that of the last Append; sealedRevision that of the last StartFlush.
 	lastRevision, sealedRevision int64
+	changeHint                   changeHint
 
 	// sealedBytes is the size of sealed.
 	sealedBytes atomic.Int64

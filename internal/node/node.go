@@ -19,6 +19,7 @@ import (
 	"github.com/muralto/cutline/internal/codec"
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/executor"
+	"github.com/muralto/cutline/internal/feed"
 	"github.com/muralto/cutline/internal/gateway"
 	"github.com/muralto/cutline/internal/multiraft"
 	"github.com/muralto/cutline/internal/peer"
@@ -97,6 +98,7 @@ type Node struct {
 	Root     *root.Client
 	Host     *multiraft.Host
 	Replicas *replica.Manager
+	Feeds    *feed.Hub
 
 	config      Config
 	log         *wal.Log
@@ -216,6 +218,9 @@ func (n *Node) assemble(records map[directory.GroupID][]wal.Record) (err error) 
 		Endpoint: n.endpoint, Host: n.Host, Replicas: n.Replicas, Root: n.Root, Clock: n.clock,
 		Loop: executors.NewExecutor("gateway", 1), Random: config.Random,
 	}, n.GetDirectory())
+	n.Feeds = feed.NewHub(feed.Config{
+		Gateway: n.Gateway, Root: n.Root, Clock: n.clock, Loop: executors.NewExecutor("feed", 1), GetDirectory: n.GetDirectory, PageBytes: tuning.PageBytes,
+	})
 	return n.loadHints()
 }
 

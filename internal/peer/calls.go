@@ -24,6 +24,7 @@ const (
 	MethodRoute
 	MethodSplit
 	MethodConfirmDirectory
+	MethodReadChanges
 	methodCount
 )
 
@@ -47,7 +48,7 @@ type callTable struct {
 }
 
 func (m Method) getLane() transport.Lane {
-	if m == MethodReadPage || m == MethodCheckpoint {
+	if m == MethodReadPage || m == MethodReadChanges || m == MethodCheckpoint {
 		return transport.LaneBulk
 	}
 	return transport.LaneClient

@@ -63,7 +63,8 @@ type Manager struct {
 	retention atomic.Pointer[cut.Retention]
 	keyGroups atomic.Pointer[keyspace.KeyGroups]
 	// pageCost is the total cost of the page reads that are queued or running.
-	pageCost atomic.Int64
+	pageCost        atomic.Int64
+	changeReadCount atomic.Int64
 
 	// mutex serializes the writers of registry and retention.
 	mutex    sync.Mutex

@@ -57,7 +57,9 @@ type replica struct {
 	memoryBytes atomic.Int64
 	isClosed    atomic.Bool
 
-	writes      writeQueue
+	writes writeQueue
+	// changeReads wait for a higher position.
+	changeReads []*changeRead
 	flush       flushSchedule
 	maintenance maintenanceSchedule
 	random      *rand.Rand
@@ -158,6 +160,9 @@ func (r *replica) Apply(data []byte) error {
 	}
 	r.flush.appliedBytes += len(data)
 	r.position.Store(r.cell.GetRevision())
+	if len(r.changeReads) > 0 {
+		r.resumeChangeReads(0)
+	}
 	return nil
 }
 
@@ -184,6 +189,7 @@ func (r *replica) Tick() {
 		r.group.RequestFlush()
 	}
 	r.proposeKeyGroups()
+	r.resumeChangeReads(now)
 	r.startMaintenance(now)
 	r.tickSplit(now)
 	r.publishMemoryBytes()
@@ -193,6 +199,7 @@ func (r *replica) Tick() {
 func (r *replica) HandleLeadershipChange() {
 	r.writes.expireProposals(math.MaxInt64, "leadership changed before it was applied")
 	r.writes.advanceAt, r.split.nextProposalAt = 0, 0
+	r.resumeChangeReads(math.MaxInt64)
 	r.group.RequestFlush()
 }
 
@@ -200,6 +207,7 @@ func (r *replica) HandleLeadershipChange() {
 func (r *replica) Close() {
 	r.isClosed.Store(true)
 	r.manager.removeReplica(r)
+	r.resumeChangeReads(math.MaxInt64)
 	r.closeSplits()
 	r.history.Close()
 	r.cellMutex.Lock()

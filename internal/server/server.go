@@ -150,7 +150,7 @@ func (i *instance) runNode(ctx context.Context, api *grpcapi.Server, network tra
 		Logger: i.options.Logger, CoreCount: reserveProcessors(), Budgets: budgets,
 		OnReady: func(ready *node.Node) {
 			i.running.Store(ready)
-			api.SetStore(grpcapi.StoreBackend{Gateway: ready.Gateway, Root: ready.Root, Placement: ready, Access: ready})
+			api.SetStore(grpcapi.StoreBackend{Gateway: ready.Gateway, Root: ready.Root, Feeds: ready.Feeds, Placement: ready, Access: ready})
 			i.options.Logger.Info("serving", "endpoint", i.identity.ClientAddress, "cluster_id", ready.GetDirectory().ClusterID)
 		},
 		OnFailure: func(err error) { failures <- err },

@@ -36,9 +36,11 @@ type Change struct {
 	Principal string `protobuf:"bytes,7,opt,name=principal,proto3" json:"principal,omitempty"`
 	// The row that the write replaced, without its key, if with_previous is set and
 	// the key existed.
-	Previous      *Row `protobuf:"bytes,8,opt,name=previous,proto3" json:"previous,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Previous *Row `protobuf:"bytes,8,opt,name=previous,proto3" json:"previous,omitempty"`
+	// As in Row.
+	SourceRevision int64 `protobuf:"varint,9,opt,name=source_revision,json=sourceRevision,proto3" json:"source_revision,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
@@ -125,6 +127,13 @@ func (x *Change) GetPrevious() *Row {
 		return x.Previous
 	}
 	return nil
+}
+
+func (x *Change) GetSourceRevision() int64 {
+	if x != nil {
+		return x.SourceRevision
+	}
+	return 0
 }
 
 type ChangesRequest struct {
@@ -731,7 +740,7 @@ var File_cutline_v1_feed_proto protoreflect.FileDescriptor
 const file_cutline_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"\x15cutline/v1/feed.proto\x12\n" +
-	"cutline.v1\x1a\x18cutline/v1/cutline.proto\"\xf4\x01\n" +
+	"cutline.v1\x1a\x18cutline/v1/cutline.proto\"\x9d\x02\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1a\n" +
@@ -740,7 +749,8 @@ const file_cutline_v1_feed_proto_rawDesc = "" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12\x18\n" +
 	"\adeleted\x18\x06 \x01(\bR\adeleted\x12\x1c\n" +
 	"\tprincipal\x18\a \x01(\tR\tprincipal\x12+\n" +
-	"\bprevious\x18\b \x01(\v2\x0f.cutline.v1.RowR\bprevious\"\xcd\x01\n" +
+	"\bprevious\x18\b \x01(\v2\x0f.cutline.v1.RowR\bprevious\x12'\n" +
+	"\x0fsource_revision\x18\t \x01(\x03R\x0esourceRevision\"\xcd\x01\n" +
 	"\x0eChangesRequest\x12*\n" +
 	"\x05range\x18\x01 \x01(\v2\x14.cutline.v1.KeyRangeR\x05range\x12\x1e\n" +
 	"\bfrom_cut\x18\x02 \x01(\x04H\x00R\afromCut\x88\x01\x01\x12\x1a\n" +

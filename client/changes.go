@@ -1,0 +1,137 @@
+package client
+
+import (
+	"context"
+	"iter"
+	"time"
+
+	"google.golang.org/grpc"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+// Change is one write. The Row of a delete has no Value.
+type Change struct {
+	Row
+	Deleted bool
+	// Principal is the name of the writer, or empty if the write was not authenticated.
+	Principal string
+	// Cut is the first cut that contains the write. Only Client.Changes sets it.
+	Cut uint64
+	// Previous is the row that the write replaced, if WatchOptions.WithPrevious is set and the key existed.
+	Previous *Row
+}
+
+// appendChanges also makes later writes of c follow the changes.
+func (c *Client) appendChanges(changes []Change, messages []*cutlinev1.Change, cut uint64) []Change {
+	var highestRevision int64
+	for _, message := range messages {
+		change := Change{Deleted: message.Deleted, Principal: message.Principal, Cut: cut, Row: Row{
+			Key: string(message.Key), Value: message.Value, Revision: message.Revision,
+			CreateRevision: message.CreateRevision, Version: message.Version, SourceRevision: message.SourceRevision,
+		}}
+		if message.Previous != nil {
+			change.Previous = new(convertRow(change.Key, message.Previous))
+		}
+		changes, highestRevision = append(changes, change), max(highestRevision, message.Revision)
+	}
+	c.observeRevision(highestRevision)
+	return changes
+}
+
+// ChangesOptions selects the cuts of Client.Changes.
+type ChangesOptions struct {
+	// The feed starts with the cut after FromCut, by default the latest cut. 0 starts with the first write.
+	FromCut *uint64
+	// ToCut is the last cut. By default the feed does not end.
+	ToCut *uint64
+	// ResumeToken continues an earlier feed of the same range, and overrides FromCut.
+	ResumeToken []byte
+	// Replica is the name of the node whose replicas must answer.
+	Replica string
+}
+
+// ChangeBatch is a part of the change feed.
+type ChangeBatch struct {
+	Changes []Change
+	// CompletedCut marks the end of every cut through it. Changes may end with a part of the next cut.
+	CompletedCut uint64
+	// ResumeToken continues the feed after this batch.
+	ResumeToken []byte
+}
+
+// Changes yields the writes to keys, ordered by cut, revision and key. The first batch has no
+// changes, and tells where the feed starts. After a failure it resumes without repeating or
+// omitting a write. It ends with ErrExpired if the next cut is no longer retained, and with
+// ErrRefused when ctx ends or nothing has arrived for Config.Timeout.
+func (c *Client) Changes(ctx context.Context, keys Range, options ChangesOptions) iter.Seq2[ChangeBatch, error] {
+	return func(yield func(ChangeBatch, error) bool) {
+		request := &cutlinev1.ChangesRequest{
+			Range: keys.buildMessage(), FromCut: options.FromCut, ToCut: options.ToCut, ResumeToken: options.ResumeToken, Replica: options.Replica,
+		}
+		hasYielded, isResuming := false, false
+		err := ConvertError(cutlinev1.ValidateBounds(request.Range.Start, request.Range.End))
+		if err == nil {
+			err = readStream(ctx, c, streamHandler[cutlinev1.ChangesResponse]{
+				openChannel: func(ctx context.Context, channel *grpc.ClientConn, _ time.Duration) (grpc.ServerStreamingClient[cutlinev1.ChangesResponse], error) {
+					isResuming = hasYielded
+					return cutlinev1.NewFeedClient(channel).Changes(ctx, request)
+				},
+				handleResponse: func(response *cutlinev1.ChangesResponse) (isProgress, isLast bool) {
+					if isResuming {
+						isResuming = false
+						return false, false
+					}
+					hasYielded, request.ResumeToken = true, response.ResumeToken
+					return true, !yield(c.convertChangeBatch(response), nil) || options.ToCut != nil && response.CompletedCut == *options.ToCut
+				},
+			})
+		}
+		if err != nil {
+			yield(ChangeBatch{}, err)
+		}
+	}
+}
+
+func (c *Client) convertChangeBatch(response *cutlinev1.ChangesResponse) ChangeBatch {
+	changeCount := 0
+	for _, part := range response.Cuts {
+		changeCount += len(part.Changes)
+	}
+	batch := ChangeBatch{Changes: make([]Change, 0, changeCount), CompletedCut: response.CompletedCut, ResumeToken: response.ResumeToken}
+	for _, part := range response.Cuts {
+		batch.Changes = c.appendChanges(batch.Changes, part.Changes, part.Cut)
+	}
+	return batch
+}
+
+// History yields the retained versions of key, deletes included, oldest first. They include every
+// retained write that was acknowledged before the call. An error ends the iteration.
+func (c *Client) History(ctx context.Context, key string, options ...ReadOption) iter.Seq2[Change, error] {
+	return func(yield func(Change, error) bool) {
+		settings := collectReadOptions(options)
+		request := &cutlinev1.HistoryRequest{Key: []byte(key), Replica: settings.replica}
+		err := ConvertError(cutlinev1.ValidateKey(request.Key))
+		if settings.snapshot != nil {
+			err = newInvalidError("AtSnapshot applies only to Get")
+		}
+		if err == nil {
+			err = readStream(ctx, c, streamHandler[cutlinev1.HistoryResponse]{
+				openChannel: func(ctx context.Context, channel *grpc.ClientConn, _ time.Duration) (grpc.ServerStreamingClient[cutlinev1.HistoryResponse], error) {
+					return cutlinev1.NewFeedClient(channel).History(ctx, request)
+				},
+				handleResponse: func(response *cutlinev1.HistoryResponse) (isProgress, isLast bool) {
+					for _, change := range c.appendChanges(nil, response.Changes, 0) {
+						if request.AfterRevision = change.Revision; !yield(change, nil) {
+							return true, true
+						}
+					}
+					return true, response.Complete
+				},
+			})
+		}
+		if err != nil {
+			yield(Change{}, err)
+		}
+	}
+}

@@ -1,0 +1,122 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"iter"
+	"time"
+
+	"google.golang.org/grpc"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+// watchStallTimeout is how long a watch stays on a node without progress. Even an idle range
+// progresses about once a second.
+const watchStallTimeout = 4 * time.Second
+
+// WatchOptions modifies Client.Watch.
+type WatchOptions struct {
+	// The watch has the writes above FromRevision. By default it is the current time, and the watch
+	// has every write that starts after its first update.
+	FromRevision *int64
+	// ResumeToken continues an earlier watch of the same range, and overrides FromRevision.
+	ResumeToken []byte
+	// By default the writes of each key arrive in revision order, and an unreachable cell delays only
+	// its own keys. With Ordered, all writes arrive ordered by revision and key, so each waits for
+	// every cell of the range.
+	Ordered bool
+	// WithPrevious sets Change.Previous.
+	WithPrevious bool
+	// Replica is the name of the node whose replicas must answer.
+	Replica string
+}
+
+// WatchUpdate is a part of a watch. Without Changes it is a progress event.
+type WatchUpdate struct {
+	Changes []Change
+	// Every write of the watch through Revision is in this update or an earlier one.
+	Revision int64
+	// ResumeToken continues the watch after this update.
+	ResumeToken []byte
+	// Lagging holds the parts of the range whose cells have been silent for 2 s.
+	Lagging []RangePosition
+}
+
+// Watch yields the writes to keys as they commit, and a progress event about once a second. It
+// needs no root. All watches of a Client on one node share a stream.
+//
+// After a failure it resumes without repeating or omitting a write. A caller that falls behind is
+// served from the retained history, and delays no other watch; beyond that history the watch ends
+// with ErrExpired. It ends with ErrRefused when ctx ends, or when no part of keys has progressed for
+// Config.Timeout and at least 4 s.
+func (c *Client) Watch(ctx context.Context, keys Range, options WatchOptions) iter.Seq2[WatchUpdate, error] {
+	return func(yield func(WatchUpdate, error) bool) {
+		w := &watcher{rpc: rpc{client: c, timeout: c.config.Timeout}, yield: yield, request: &cutlinev1.StartWatch{
+			Range: keys.buildMessage(), FromRevision: options.FromRevision, ResumeToken: options.ResumeToken,
+			Ordered: options.Ordered, WithPrevious: options.WithPrevious, Replica: options.Replica,
+		}}
+		err := ConvertError(cutlinev1.ValidateBounds(w.request.Range.Start, w.request.Range.End))
+		if err == nil {
+			err = w.runAttempts(ctx, func(channel *grpc.ClientConn) error {
+				for {
+					if err := w.readUpdates(ctx, channel); !errors.Is(err, errWatchOverflow) {
+						return err
+					}
+				}
+			})
+		}
+		if err != nil {
+			yield(WatchUpdate{}, err)
+		}
+	}
+}
+
+// watcher is one call of Watch.
+type watcher struct {
+	rpc
+	request *cutlinev1.StartWatch
+	yield   func(WatchUpdate, error) bool
+}
+
+// readUpdates runs the watch on channel. It returns nil if the caller ends it.
+func (w *watcher) readUpdates(ctx context.Context, channel *grpc.ClientConn) error {
+	queue := w.client.watchStreams.startWatch(channel, w.request.CloneVT())
+	defer queue.close()
+	stall := time.NewTimer(min(watchStallTimeout, w.getRemainingTime()))
+	defer stall.Stop()
+	var updates []*cutlinev1.WatchUpdate
+	for {
+		select {
+		case <-queue.isReady:
+		case <-ctx.Done():
+			return ctx.Err()
+		case <-stall.C:
+			return newUnavailable("the watch has made no progress")
+		}
+		var err error
+		updates, err = queue.takeUpdates(updates)
+		isProgress := false
+		for _, update := range updates {
+			isProgress = isProgress || !bytes.Equal(update.ResumeToken, w.request.ResumeToken)
+			w.request.ResumeToken = update.ResumeToken
+			w.client.observeRevision(update.Revision)
+			converted := WatchUpdate{
+				Changes:  w.client.appendChanges(make([]Change, 0, len(update.Changes)), update.Changes, 0),
+				Revision: update.Revision, ResumeToken: update.ResumeToken, Lagging: convertPositions(update.Lagging),
+			}
+			if !w.yield(converted, nil) {
+				return nil
+			}
+		}
+		if clear(updates); isProgress {
+			w.timeout = max(w.timeout, watchStallTimeout)
+			w.recordProgress()
+			stall.Reset(watchStallTimeout)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}

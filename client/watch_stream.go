@@ -1,0 +1,211 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io"
+	"sync"
+
+	"google.golang.org/grpc"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+const (
+	// A watch overflows if its unread updates exceed maxWatchQueueBytes, or if it has some while those
+	// of its stream exceed maxWatchStreamBytes.
+	maxWatchQueueBytes  = 4 << 20
+	maxWatchStreamBytes = 64 << 20
+	// A request of a stream ends at maxWatchRequestBytes.
+	maxWatchRequestBytes = 1 << 20
+)
+
+// errWatchOverflow follows the last queued update of a watch whose caller is slow. The watch then
+// starts again from that update.
+var errWatchOverflow = errors.New("the queue of the watch is full")
+
+// watchStreamSet holds the Watch stream of each channel that has watches. Its mutex guards the
+// streams and their queues too.
+type watchStreamSet struct {
+	mutex   sync.Mutex
+	streams map[*grpc.ClientConn]*watchStream
+}
+
+// watchStream has one goroutine that sends, and one that receives.
+type watchStream struct {
+	set     *watchStreamSet
+	channel *grpc.ClientConn
+	cancel  context.CancelFunc
+	// changed signals unsent requests, space in a queue, and the end of the stream.
+	changed    sync.Cond
+	hasEnded   bool
+	lastID     uint64
+	queues     map[uint64]*watchQueue
+	queueBytes int
+	// starts and cancels are unsent.
+	starts  []*cutlinev1.StartWatch
+	cancels []uint64
+}
+
+// watchQueue holds the unread updates of one watch.
+type watchQueue struct {
+	stream  *watchStream
+	id      uint64
+	isReady chan struct{}
+	updates []*cutlinev1.WatchUpdate
+	bytes   int
+	// err follows updates.
+	err error
+}
+
+// startWatch retains start. The caller closes the result.
+func (set *watchStreamSet) startWatch(channel *grpc.ClientConn, start *cutlinev1.StartWatch) *watchQueue {
+	set.mutex.Lock()
+	defer set.mutex.Unlock()
+	s := set.streams[channel]
+	if s == nil {
+		ctx, cancel := context.WithCancel(context.Background())
+		s = &watchStream{set: set, channel: channel, cancel: cancel, queues: map[uint64]*watchQueue{}}
+		s.changed.L = &set.mutex
+		if set.streams == nil {
+			set.streams = map[*grpc.ClientConn]*watchStream{}
+		}
+		set.streams[channel] = s
+		go s.receiveResponses(ctx)
+	}
+	queue := &watchQueue{stream: s, isReady: make(chan struct{}, 1)}
+	if len(s.queues) == cutlinev1.MaxWatchCount {
+		queue.err = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "the client has %d watches; that is the limit", len(s.queues))
+		queue.signalReady()
+		return queue
+	}
+	s.lastID++
+	start.Id, queue.id, s.queues[s.lastID] = s.lastID, s.lastID, queue
+	s.starts = append(s.starts, start)
+	s.changed.Broadcast()
+	return queue
+}
+
+func (s *watchStream) receiveResponses(ctx context.Context) {
+	stream, err := cutlinev1.NewFeedClient(s.channel).Watch(ctx)
+	if err == nil {
+		go s.sendRequests(stream)
+	}
+	for err == nil {
+		var response *cutlinev1.WatchResponse
+		if response, err = stream.Recv(); err == nil {
+			s.dispatchUpdates(response.Updates)
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		err = newUnavailable("the node has ended the stream")
+	}
+	s.set.mutex.Lock()
+	defer s.set.mutex.Unlock()
+	for _, queue := range s.queues {
+		queue.end(err)
+	}
+	s.end()
+}
+
+func (s *watchStream) sendRequests(stream cutlinev1.Feed_WatchClient) {
+	// Recv reports the error of a failed Send.
+	for request := s.waitForRequest(); request != nil && stream.Send(request) == nil; {
+		request = s.waitForRequest()
+	}
+}
+
+// waitForRequest returns nil at the end of the stream.
+func (s *watchStream) waitForRequest() *cutlinev1.WatchRequest {
+	s.set.mutex.Lock()
+	defer s.set.mutex.Unlock()
+	for !s.hasEnded && len(s.starts)+len(s.cancels) == 0 {
+		s.changed.Wait()
+	}
+	if s.hasEnded {
+		return nil
+	}
+	request := &cutlinev1.WatchRequest{Cancel: s.cancels}
+	for size := 0; len(s.starts) > 0 && size < maxWatchRequestBytes; s.starts = s.starts[1:] {
+		if start := s.starts[0]; s.queues[start.Id] != nil {
+			request.Start, size = append(request.Start, start), size+start.SizeVT()
+		}
+	}
+	s.cancels = nil
+	return request
+}
+
+func (s *watchStream) dispatchUpdates(updates []*cutlinev1.WatchUpdate) {
+	s.set.mutex.Lock()
+	defer s.set.mutex.Unlock()
+	for _, update := range updates {
+		// The only watch of a stream delays no other, so it can use the flow control of gRPC.
+		for queue := s.queues[update.Id]; queue != nil && queue.err == nil && len(s.queues) == 1 && queue.bytes > maxWatchQueueBytes; {
+			s.changed.Wait()
+		}
+		switch queue := s.queues[update.Id]; {
+		case queue == nil:
+		case update.Error != nil:
+			queue.end(update.Error)
+		case queue.bytes > maxWatchQueueBytes || queue.bytes > 0 && s.queueBytes > maxWatchStreamBytes:
+			queue.end(errWatchOverflow)
+		default:
+			size := update.SizeVT()
+			queue.updates, queue.bytes, s.queueBytes = append(queue.updates, update), queue.bytes+size, s.queueBytes+size
+			queue.signalReady()
+		}
+	}
+}
+
+func (s *watchStream) end() {
+	if !s.hasEnded {
+		s.hasEnded = true
+		s.cancel()
+		delete(s.set.streams, s.channel)
+		s.changed.Broadcast()
+	}
+}
+
+func (q *watchQueue) signalReady() {
+	select {
+	case q.isReady <- struct{}{}:
+	default:
+	}
+}
+
+// end removes q from its stream, and ends that with its last watch.
+func (q *watchQueue) end(err error) {
+	s := q.stream
+	if q.err != nil {
+		return
+	}
+	q.err = err
+	q.signalReady()
+	delete(s.queues, q.id)
+	s.cancels = append(s.cancels, q.id)
+	if s.changed.Broadcast(); len(s.queues) == 0 {
+		s.end()
+	}
+}
+
+// takeUpdates exchanges the unread updates for spare, and returns the error that follows them.
+func (q *watchQueue) takeUpdates(spare []*cutlinev1.WatchUpdate) ([]*cutlinev1.WatchUpdate, error) {
+	s := q.stream
+	s.set.mutex.Lock()
+	defer s.set.mutex.Unlock()
+	if q.bytes > maxWatchQueueBytes {
+		s.changed.Broadcast()
+	}
+	updates := q.updates
+	q.updates, q.bytes, s.queueBytes = spare[:0], 0, s.queueBytes-q.bytes
+	return updates, q.err
+}
+
+func (q *watchQueue) close() {
+	s := q.stream
+	s.set.mutex.Lock()
+	defer s.set.mutex.Unlock()
+	q.end(context.Canceled)
+	q.updates, q.bytes, s.queueBytes = nil, 0, s.queueBytes-q.bytes
+	s.changed.Broadcast()
+}

@@ -1,0 +1,208 @@
+package cli
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/base64"
+	"fmt"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/client"
+)
+
+func newChangesCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:     "changes PREFIX",
+		Short:   "Print the writes of consecutive cuts, ordered by cut, revision and key",
+		Example: "  cutline changes policy/ --from-cut 88412 --to-cut 90000 --output json",
+		Args:    cobra.ExactArgs(1),
+	}
+	var feed client.ChangesOptions
+	addCutFlag := func(name, usage string, target **uint64) {
+		command.Flags().Func(name, usage, func(text string) error {
+			number, err := strconv.ParseUint(text, 10, 64)
+			if *target = &number; err != nil {
+				return newUsageError("cut number %q is not a non-negative integer", text)
+			}
+			return nil
+		})
+	}
+	addCutFlag("from-cut", "start after cut `A`; 0 starts with the first write (default: the latest cut)", &feed.FromCut)
+	addCutFlag("to-cut", "end with cut `B` (default: do not end)", &feed.ToCut)
+	addResumeTokenFlag(command, "from-cut", &feed.ResumeToken)
+	replica := addReplicaFlag(command)
+	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
+		feed.Replica = *replica
+		printer, isFirst := options.newChangePrinter(), true
+		for batch, err := range store.Changes(ctx, client.Prefix(arguments[0]), feed) {
+			if err != nil {
+				return printer.finish(err, ctx.Err() != nil && feed.ToCut == nil)
+			}
+			if isFirst {
+				printer.completedCut, isFirst = batch.CompletedCut, false
+			}
+			for index := range batch.Changes {
+				printer.completeCuts(batch.Changes[index].Cut - 1)
+				printer.printChange(&batch.Changes[index])
+			}
+			printer.completeCuts(batch.CompletedCut)
+			if err := printer.flush(batch.ResumeToken); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return command
+}
+
+func newWatchCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:     "watch PREFIX",
+		Short:   "Print the writes to a prefix as they commit, without the root",
+		Example: "  cutline watch policy/ --from-revision 1893456000000000 --output json",
+		Args:    cobra.ExactArgs(1),
+	}
+	var watch client.WatchOptions
+	command.Flags().Func("from-revision", "print the writes after `TIME`: a revision or an RFC 3339 time (default: now)", func(text string) (err error) {
+		if watch.FromRevision = new(int64); text != "0" {
+			*watch.FromRevision, err = parseTime(text)
+		}
+		return err
+	})
+	command.Flags().BoolVar(&watch.Ordered, "ordered", false, "order all writes by revision and key; an unreachable cell then delays the whole range")
+	addResumeTokenFlag(command, "from-revision", &watch.ResumeToken)
+	replica := addReplicaFlag(command)
+	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
+		watch.Replica = *replica
+		printer, laggingCount := options.newChangePrinter(), 0
+		for update, err := range store.Watch(ctx, client.Prefix(arguments[0]), watch) {
+			if err != nil {
+				return printer.finish(err, ctx.Err() != nil)
+			}
+			for index := range update.Changes {
+				printer.printChange(&update.Changes[index])
+			}
+			if options.isJSON() {
+				printer.printProgress(&update)
+			} else if len(update.Lagging) != laggingCount {
+				laggingCount = len(update.Lagging)
+				fmt.Fprintf(options.stderr, "%d ranges are lagging; the watch is complete through %s\n", laggingCount, formatTime(update.Revision))
+			}
+			if err := printer.flush(update.ResumeToken); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return command
+}
+
+func newHistoryCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{Use: "history KEY", Short: "Print the retained versions of a key, oldest first", Args: cobra.ExactArgs(1)}
+	replica := addReplicaFlag(command)
+	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
+		printer, versionCount := options.newChangePrinter(), 0
+		for change, err := range store.History(ctx, arguments[0], client.FromReplica(*replica)) {
+			if err != nil {
+				return cmp.Or(err, printer.flush(nil))
+			}
+			printer.printChange(&change)
+			versionCount++
+		}
+		if versionCount == 0 {
+			return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND, "key %q has no retained version", arguments[0])
+		}
+		return printer.flush(nil)
+	})
+	return command
+}
+
+// Tokens are in the standard Base64 of protobuf's JSON mapping, so they work with any gRPC tool.
+func addResumeTokenFlag(command *cobra.Command, excludedFlag string, token *[]byte) {
+	command.Flags().Func("resume-token", "continue an earlier command with the same prefix at `TOKEN`", func(text string) (err error) {
+		if *token, err = base64.StdEncoding.DecodeString(text); err != nil || text == "" {
+			return newUsageError("it must be a token that an earlier command has printed")
+		}
+		return nil
+	})
+	command.MarkFlagsMutuallyExclusive("resume-token", excludedFlag)
+}
+
+// changePrinter prints the lines of changes, watch and history. Its writer keeps the first error until flush.
+type changePrinter struct {
+	options *globalOptions
+	writer  *bufio.Writer
+	// completedCut is that of the last marker. hasChanges is set if a change has followed it.
+	completedCut uint64
+	hasChanges   bool
+	resumeToken  []byte
+}
+
+func (o *globalOptions) newChangePrinter() *changePrinter {
+	return &changePrinter{options: o, writer: bufio.NewWriterSize(o.stdout, rowBufferBytes)}
+}
+
+func (p *changePrinter) printChange(change *client.Change) {
+	changeType := "put"
+	if change.Deleted {
+		changeType = "delete"
+	}
+	line := p.writer.AvailableBuffer()
+	if p.options.isJSON() {
+		line = appendJSONRow(line, change.Row)
+		line = append(append(append(line[:len(line)-len("}\n")], `,"type":"`...), changeType...), `",`...)
+		if line = appendJSONBytes(line, "principal", change.Principal); change.Cut != 0 {
+			line = strconv.AppendUint(append(line, `,"cut":`...), change.Cut, 10)
+		}
+		line = append(line, '}', '\n')
+	} else {
+		if change.Cut != 0 {
+			line = append(strconv.AppendUint(line, change.Cut, 10), '\t')
+		}
+		line = append(append(append(strconv.AppendInt(line, change.Revision, 10), '\t'), changeType...), '\t')
+		line = appendTextRow(append(appendText(line, cmp.Or(change.Principal, "-")), '\t'), change.Row)
+	}
+	_, _ = p.writer.Write(line)
+	p.hasChanges = true
+}
+
+// completeCuts prints the markers through cut. As text, only cuts with writes have one.
+func (p *changePrinter) completeCuts(cut uint64) {
+	for ; p.completedCut < cut; p.hasChanges = false {
+		if p.completedCut++; p.options.isJSON() {
+			fmt.Fprintf(p.writer, `{"type":"end_of_cut","cut":%d}`+"\n", p.completedCut)
+		} else if p.hasChanges {
+			fmt.Fprintf(p.writer, "%d\tend of cut\n", p.completedCut)
+		}
+	}
+}
+
+func (p *changePrinter) printProgress(update *client.WatchUpdate) {
+	line, _ := object{
+		{"type", "progress"}, {"revision", update.Revision}, {"resume_token", update.ResumeToken},
+		{"lagging", convertAll(update.Lagging, func(part client.RangePosition) object {
+			return object{{"start", part.Start}, {"end", part.End}, {"position", part.Position}}
+		})},
+	}.MarshalJSON() // These types have no failing path.
+	_, _ = p.writer.Write(append(line, '\n'))
+}
+
+func (p *changePrinter) flush(resumeToken []byte) error {
+	p.resumeToken = resumeToken
+	return p.writer.Flush()
+}
+
+// finish returns the result of a feed that err has ended. An interrupt is the normal end of an endless feed.
+func (p *changePrinter) finish(err error, isInterrupted bool) error {
+	if p.resumeToken != nil && getExitCode(err) != exitExpired {
+		fmt.Fprintf(p.options.stderr, "Continue with --resume-token %s\n", base64.StdEncoding.EncodeToString(p.resumeToken))
+	}
+	if isInterrupted {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,191 @@
+package feed
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/gateway"
+	"github.com/muralto/cutline/internal/history"
+	"github.com/muralto/cutline/internal/replica"
+)
+
+type tailKey struct {
+	// start is the first key of the cell.
+	start, replica string
+	withPrevious   bool
+}
+
+// tail polls one cell for all its up-to-date cursors. It has no position of its own: each poll
+// starts at the lowest position of its members, and each member skips what it already has.
+type tail struct {
+	hub   *Hub
+	key   tailKey
+	route gateway.ChangeRoute
+
+	// While isOutdated is set, members lacks the cursors in joined, and may hold some that have left.
+	members     *rangeIndex
+	joined      []*cursor
+	memberCount int
+	isOutdated  bool
+
+	// pollNumber identifies the latest poll. isPolling is set until the next one is due, and after is
+	// the position at which it started.
+	pollNumber             uint64
+	isPolling, isScheduled bool
+	after                  int64
+
+	// position is the highest of any page. The cell is advanced while it is below requiredPosition.
+	position, requiredPosition int64
+	isAdvancing                bool
+}
+
+func (h *Hub) joinTail(c *cursor) {
+	s := c.subscription
+	key := tailKey{start: string(h.config.Gateway.FindCellRange(c.keys.Start).Start), replica: s.replica, withPrevious: s.withPrevious}
+	t := h.tails[key]
+	if t == nil {
+		t = &tail{hub: h, key: key, route: c.route, members: new(rangeIndex)}
+		h.tails[key] = t
+	}
+	c.state, c.tail, t.isOutdated = stateTailing, t, true
+	t.joined = append(t.joined, c)
+	t.memberCount++
+	h.catchUp.cursorCount--
+	// A poll from a later position may wait although c has changes to read.
+	if !t.isPolling || c.position < t.after {
+		t.schedulePoll()
+	}
+	s.owner.handleProgress(false)
+}
+
+func (t *tail) removeMember(c *cursor) {
+	c.tail, t.isOutdated = nil, true
+	t.hub.catchUp.cursorCount++
+	if t.memberCount--; t.memberCount == 0 {
+		delete(t.hub.tails, t.key)
+	}
+}
+
+func (t *tail) schedulePoll() {
+	if !t.isScheduled {
+		t.isScheduled = true
+		t.hub.polls.addItem(t)
+	}
+}
+
+func (t *tail) updateMembers() {
+	if t.isOutdated {
+		t.members = newRangeIndex(slices.DeleteFunc(slices.Concat(t.members.cursors, t.joined), func(c *cursor) bool { return c.tail != t }))
+		t.joined, t.isOutdated = nil, false
+	}
+}
+
+// poll starts a poll, even if an earlier one is in progress.
+func (t *tail) poll() bool {
+	if t.isScheduled = false; t.memberCount == 0 {
+		return false
+	}
+	t.updateMembers()
+	t.pollNumber++
+	t.isPolling, t.after = true, math.MaxInt64
+	for _, c := range t.members.cursors {
+		t.after = min(t.after, c.position)
+	}
+	h, number, members := t.hub, t.pollNumber, t.members
+	query := history.ChangeQuery{Range: t.members.getHull(), After: t.after, MaxBytes: h.config.PageBytes, WithPrevious: t.key.withPrevious}
+	h.config.Gateway.ReadChanges(replica.ChangeRequest{ChangeQuery: query, CanWait: true}, t.route, func(page history.ChangePage, err error) {
+		h.postTask(0, func() {
+			if err == nil && t.memberCount > 0 {
+				err = t.handlePage(&page, members)
+			}
+			if number != t.pollNumber || t.memberCount == 0 {
+				return
+			}
+			if t.route.RecordOutcome(err == nil && page.Position > t.after); err != nil {
+				t.handleFailure(err)
+				return
+			}
+			t.isPolling = false
+			t.schedulePoll()
+		})
+	})
+	return true
+}
+
+// handlePage passes page to the cursors that were members when its poll started.
+func (t *tail) handlePage(page *history.ChangePage, members *rangeIndex) error {
+	changes, err := t.hub.decodeChanges(page, t.key.withPrevious)
+	if err != nil {
+		return err
+	}
+	var change *cutlinev1.Change
+	addChange := func(c *cursor) {
+		if c.tail == t && change.Revision > c.position {
+			c.addChange(change)
+		}
+	}
+	for _, change = range changes {
+		members.visitContaining(change.Key, addChange)
+	}
+	t.position = max(t.position, page.Position)
+	for _, c := range members.cursors {
+		if c.tail == t {
+			if c.raisePosition(page.Position); c.isFull() {
+				c.setState(statePaused)
+			}
+		}
+	}
+	return nil
+}
+
+func (t *tail) handleFailure(err error) {
+	h := t.hub
+	// An error may concern only some members, and so may a split. Their own reads tell which.
+	if hull := t.members.getHull(); isFinal(err) || !h.config.Gateway.FindCellRange(hull.Start).Intersect(hull).Equal(hull) {
+		t.updateMembers()
+		for _, c := range t.members.cursors {
+			h.scheduleCatchUp(c)
+		}
+		return
+	}
+	t.after = math.MinInt64 // No new member cuts the delay short.
+	h.postTask(t.route.GetRetryDelay(), t.schedulePoll)
+}
+
+// requirePosition makes the cell of c reach position without waiting for its next write.
+func (c *cursor) requirePosition(position int64) {
+	if t := c.tail; t != nil && position > max(c.position, t.requiredPosition) {
+		t.requiredPosition = position
+		t.scheduleAdvance()
+	}
+}
+
+func (t *tail) scheduleAdvance() {
+	if t.isAdvancing || t.position >= t.requiredPosition || t.memberCount == 0 {
+		return
+	}
+	t.isAdvancing = true
+	h, requiredPosition := t.hub, t.requiredPosition
+	// After a failure, the periodic advance entries of the leader raise the position.
+	finish := func() {
+		if t.isAdvancing = false; t.requiredPosition > requiredPosition {
+			t.scheduleAdvance()
+		}
+	}
+	// A busy cell gets there within the next polls.
+	h.postTask(2*max(h.polls.interval, minRoundInterval), func() {
+		if t.position >= requiredPosition || t.memberCount == 0 {
+			finish()
+			return
+		}
+		t.updateMembers()
+		requiredPosition = t.requiredPosition
+		advance := &cutlinev1.Operation{
+			Type: cutlinev1.OperationType_OPERATION_TYPE_ADVANCE, Key: t.members.getHull().Start, AfterRevision: requiredPosition - 1,
+			TimeoutMs: uint32(stallTimeout / time.Millisecond),
+		}
+		h.config.Gateway.Execute([]*cutlinev1.Operation{advance}, func(*cutlinev1.Result) { h.postTask(0, finish) })
+	})
+}

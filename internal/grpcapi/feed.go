@@ -1,0 +1,93 @@
+package grpcapi
+
+import (
+	"context"
+	"errors"
+	"io"
+
+	"google.golang.org/grpc"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/access"
+	"github.com/muralto/cutline/internal/feed"
+	"github.com/muralto/cutline/internal/keyspace"
+)
+
+// feedService implements the Feed service.
+type feedService struct {
+	cutlinev1.UnimplementedFeedServer
+	server *Server
+}
+
+// sendResponses sends what readNext returns, until that or ctx fails, or isLast accepts a response.
+// A client that does not read blocks only this goroutine.
+func sendResponses[Response any](
+	ctx context.Context, s *Server, readNext func(done func(*Response, error)), send func(*Response) error, isLast func(*Response) bool,
+) error {
+	for {
+		response, err := awaitRead(ctx, s, func(_ *storeBackend, done func(*Response, error)) { readNext(done) })
+		if err == nil {
+			err = send(response)
+		}
+		if err != nil || isLast(response) {
+			return err
+		}
+	}
+}
+
+func (s *feedService) Changes(request *cutlinev1.ChangesRequest, stream grpc.ServerStreamingServer[cutlinev1.ChangesResponse]) error {
+	backend, err := s.server.getBackend()
+	if err != nil {
+		return err
+	}
+	changes := backend.feeds.OpenChanges(request)
+	defer changes.Close()
+	return sendResponses(stream.Context(), s.server, changes.ReadNext, stream.Send, func(response *cutlinev1.ChangesResponse) bool {
+		return request.ToCut != nil && response.CompletedCut == *request.ToCut
+	})
+}
+
+func (s *feedService) History(request *cutlinev1.HistoryRequest, stream grpc.ServerStreamingServer[cutlinev1.HistoryResponse]) error {
+	versions, err := awaitRead(stream.Context(), s.server, func(backend *storeBackend, done func(*feed.KeyHistory, error)) {
+		backend.feeds.OpenHistory(request, done)
+	})
+	if err != nil {
+		return err
+	}
+	return sendResponses(stream.Context(), s.server, versions.ReadNext, stream.Send, (*cutlinev1.HistoryResponse).GetComplete)
+}
+
+func (s *feedService) Watch(stream grpc.BidiStreamingServer[cutlinev1.WatchRequest, cutlinev1.WatchResponse]) error {
+	backend, err := s.server.getBackend()
+	if err != nil {
+		return err
+	}
+	session := backend.feeds.OpenSession()
+	defer session.Close()
+	if caller := s.server.getCaller(stream.Context()); caller != nil {
+		session.SetRangeCheck(func(keys keyspace.Range) *cutlinev1.Error { return caller.GetRights().CheckRange(access.Read, keys) })
+	}
+	ctx, cancel := context.WithCancelCause(stream.Context())
+	defer cancel(nil)
+	go func() {
+		if err := s.receiveWatchRequests(ctx, stream, session); !errors.Is(err, io.EOF) {
+			cancel(err)
+		}
+	}()
+	return sendResponses(ctx, s.server, session.ReadNext, stream.Send, func(*cutlinev1.WatchResponse) bool { return false })
+}
+
+// receiveWatchRequests passes requests to session, one at a time.
+func (s *feedService) receiveWatchRequests(ctx context.Context, stream cutlinev1.Feed_WatchServer, session *feed.Session) error {
+	for {
+		request, err := stream.Recv()
+		if err == nil {
+			_, err = awaitRead(ctx, s.server, func(_ *storeBackend, done func(struct{}, error)) {
+				session.HandleRequest(request, func() { done(struct{}{}, nil) })
+			})
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
