@@ -46,7 +46,7 @@ var permissions = map[string]permission{
 	cutlinev1.Feed_Watch_FullMethodName: anyGrant,
 
 	cutlinev1.Bulk_WriteRows_FullMethodName:      perOperation,
-	cutlinev1.Bulk_ListBoundaries_FullMethodName: requireRange(access.Read, (*cutlinev1.ListBoundariesRequest).GetRange),
+	cutlinev1.Bulk_ListBoundaries_FullMethodName: anyGrant.filtering(filterResponse(hideBoundaries)),
 
 	cutlinev1.Placement_SetRule_FullMethodName:    requirePrefix(access.Admin, (*cutlinev1.SetRuleRequest).GetPrefix),
 	cutlinev1.Placement_DeleteRule_FullMethodName: requirePrefix(access.Admin, (*cutlinev1.DeleteRuleRequest).GetPrefix),
@@ -220,6 +220,13 @@ func hidePinSchedules(rights *access.Rights, full *cutlinev1.ListPinSchedulesRes
 func hideRules(rights *access.Rights, full *cutlinev1.ListRulesResponse) *cutlinev1.ListRulesResponse {
 	return &cutlinev1.ListRulesResponse{Rules: selectElements(full.Rules, func(rule *cutlinev1.Rule) bool {
 		return len(rights.ListReadableParts(keyspace.NewPrefixRange(rule.Prefix))) > 0
+	})}
+}
+
+// hideBoundaries leaves the boundaries that are readable keys.
+func hideBoundaries(rights *access.Rights, full *cutlinev1.ListBoundariesResponse) *cutlinev1.ListBoundariesResponse {
+	return &cutlinev1.ListBoundariesResponse{Keys: selectElements(full.Keys, func(key []byte) bool {
+		return rights.HasKey(access.Read, key)
 	})}
 }
 

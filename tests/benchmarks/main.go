@@ -24,7 +24,7 @@ type settings struct {
 	warmup, duration, retention time.Duration
 	cellCount, scannerCount     int
 	cpusPerNode, firstCPU       int
-	clientCount                 int
+	clientCount, valueBytes     int
 	filter                      string
 	caseDuration                time.Duration
 	isProfiling                 bool
@@ -45,6 +45,7 @@ var scenarios = map[string]scenario{
 
 	"operations":   measureOperations,
 	"large-values": measureLargeValues,
+	"bulk":         measureBulk,
 	"churn":        measureChurn,
 }
 
@@ -62,6 +63,7 @@ func parseFlags() (s settings) {
 	flag.IntVar(&s.cpusPerNode, "cpus-per-node", 0, "pin each node to this many CPUs, and this process to the remaining ones")
 	flag.IntVar(&s.firstCPU, "first-cpu", 0, "the first of the consecutive CPUs that this process may use")
 	flag.IntVar(&s.clientCount, "clients", 64, "clients of large-values")
+	flag.IntVar(&s.valueBytes, "value-bytes", 160, "the size of each value of bulk")
 	flag.StringVar(&s.filter, "filter", "", "a regular expression that selects lines of operations by their SHAPE/MODE/OPERATION")
 	flag.DurationVar(&s.caseDuration, "case-duration", 200*time.Millisecond, "the time for each line of operations")
 	flag.BoolVar(&s.isProfiling, "profiling", false, "serve /debug/pprof/ on the metrics port of each node")
