@@ -246,7 +246,7 @@ func (c *testCluster) recordAndVerify(seed uint64, injectFaults func()) *checker
 		// Deferred, so that the history is also verified if injectFaults fails the test.
 		defer func() {
 			history = run.Finish(c.t.Context())
-			report := checker.Verify(history, checker.Options{MinimumCounts: checker.NewMinimumCounts(10)})
+			report := checker.Verify(history, checker.Options{MinimumCounts: checker.AddTxnMinimumCounts(checker.NewMinimumCounts(10), 10)})
 			c.t.Logf("seed %d:\n%v", seed, report)
 			if !report.IsPassed() {
 				c.t.Fail()

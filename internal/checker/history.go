@@ -50,6 +50,8 @@ const (
 	KindDelete    Kind = "delete"
 	KindIncrement Kind = "increment"
 	KindAdvance   Kind = "advance"
+	KindTxn       Kind = "txn"
+	KindReadTxn   Kind = "read_txn"
 )
 
 // Outcome is what a client learned about a request.
@@ -109,6 +111,11 @@ type Operation struct {
 	Revision int64 `json:"revision,omitempty"`
 	Counter  int64 `json:"counter,omitempty"`
 	Rows     []Row `json:"rows,omitempty"`
+	// Txn is not 0 for a write of a transaction, and the same for all its writes.
+	Txn int `json:"txn,omitempty"`
+
+	// parts holds the writes of a transaction until Finish.
+	parts []*Operation
 }
 
 // SnapshotRead is a scan or a get at a cut or a time.
@@ -179,6 +186,8 @@ var operationKinds = map[cutlinev1.OperationType]Kind{
 	cutlinev1.OperationType_OPERATION_TYPE_DELETE:    KindDelete,
 	cutlinev1.OperationType_OPERATION_TYPE_INCREMENT: KindIncrement,
 	cutlinev1.OperationType_OPERATION_TYPE_ADVANCE:   KindAdvance,
+	cutlinev1.OperationType_OPERATION_TYPE_TXN:       KindTxn,
+	cutlinev1.OperationType_OPERATION_TYPE_READ_TXN:  KindReadTxn,
 }
 
 // BeginOperation records that client is about to send request. The outcome is
@@ -193,6 +202,9 @@ func (h *History) BeginOperation(client string, request *cutlinev1.Operation, no
 		Call: now, Return: now, Outcome: OutcomeUnknown,
 	}
 	h.Operations = append(h.Operations, operation)
+	if request.Type.IsTxn() {
+		h.beginTxn(operation, request)
+	}
 	return operation
 }
 
@@ -213,6 +225,9 @@ func (o *Operation) Finish(result *cutlinev1.Result, now Timestamp) {
 	}
 	if len(result.NextKey) != 0 {
 		o.End = ByteString(result.NextKey)
+	}
+	if o.Kind == KindTxn || o.Kind == KindReadTxn {
+		o.finishTxn(result)
 	}
 }
 

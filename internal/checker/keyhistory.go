@@ -75,6 +75,9 @@ func (v *verifier) buildKeyHistories() {
 		case operation.Kind == KindGet && operation.isAnswered():
 			v.distributeRows(keyRead{operation: operation}, operation.Key, operation.Key+"\x00", operation.Rows,
 				func(ByteString) int64 { return operation.Revision })
+		case operation.Kind == KindReadTxn && operation.Outcome == OutcomeOK:
+			v.distributeRows(keyRead{operation: operation}, operation.Key, operation.End, operation.Rows,
+				func(ByteString) int64 { return operation.Revision })
 		case operation.Kind == KindList && operation.Outcome == OutcomeOK:
 			v.distributeRows(keyRead{operation: operation}, operation.Key, operation.End, operation.Rows,
 				func(ByteString) int64 { return -1 })

@@ -16,6 +16,7 @@ const (
 	PromiseLinearizable  Promise = "linearizable"
 	PromiseRefusal       Promise = "refusal"
 	PromiseAtMostOnce    Promise = "at_most_once"
+	PromiseAtomic        Promise = "atomic"
 	PromiseRevisionOrder Promise = "revision_order"
 	PromiseCausalOrder   Promise = "causal_order"
 	PromiseCutDense      Promise = "cut_dense"
@@ -30,7 +31,7 @@ const (
 
 // Promises lists every Promise in the order of a printed report.
 var Promises = []Promise{
-	PromiseDurable, PromiseLinearizable, PromiseRefusal, PromiseAtMostOnce, PromiseRevisionOrder,
+	PromiseDurable, PromiseLinearizable, PromiseRefusal, PromiseAtMostOnce, PromiseAtomic, PromiseRevisionOrder,
 	PromiseCausalOrder, PromiseCutDense, PromiseCutMonotonic, PromiseCutFinal, PromiseCutSummary,
 	PromiseCutInclusion, PromiseCutRead, PromiseAsOfRead, PromiseRetention,
 }

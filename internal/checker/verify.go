@@ -64,11 +64,15 @@ func Verify(history *History, options Options) *Report {
 		v.checkRealTimeOrder(key)
 		v.checkRevisionOrder(key)
 	}
+	v.checkAtomicity()
 	return v.report
 }
 
 func (v *verifier) checkCoverage() {
 	for _, operation := range v.history.Operations {
+		if operation.Txn != 0 {
+			continue
+		}
 		name := string(operation.Kind)
 		if operation.IfRevision != nil {
 			name = "conditional_" + name

@@ -26,7 +26,7 @@ const (
 )
 
 // Finish stops the workload and waits for the cluster to recover. It then lists all
-// keys of the run, scans them on every replica, and deletes the run's pins. If that
+// keys of the run, scans them on every replica, and deletes the run's pins and rules. If that
 // does not succeed within Config.RecoveryTimeout, the history has a failure.
 func (r *Recorder) Finish(ctx context.Context) *checker.History {
 	r.stopWorkload()
@@ -71,6 +71,7 @@ func (r *Recorder) Finish(ctx context.Context) *checker.History {
 	for _, name := range slices.Clone(r.pins.undeletedNames) {
 		w.deletePin(ctx, name) // pinTTL removes it if this fails
 	}
+	w.deleteRules(ctx)
 	return &r.history
 }
 

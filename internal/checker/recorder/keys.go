@@ -41,6 +41,7 @@ type keyGroup struct {
 	prefix         string
 	keys           [registerCount + counterCount]keyState
 	operationCount int
+	txn            txnState
 	// lastWrite is the newest acknowledged write, or nil.
 	lastWrite *checker.Operation
 }
@@ -114,13 +115,7 @@ func (w *worker) runKeyStep(context.Context) checker.Outcome {
 	request := w.buildRequest(group, keyIndex)
 	w.mutex.Unlock()
 
-	// A timeout that ends while the request is in flight tests that the client and
-	// the server tell refusals from unknown outcomes.
-	timeout := requestTimeout
-	if w.random.IntN(100) == 0 {
-		timeout = time.Duration(1+w.random.IntN(20)) * time.Millisecond
-	}
-	operation := w.executeRequest(request, timeout)
+	operation := w.executeRequest(request, w.chooseTimeout())
 
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
@@ -135,6 +130,15 @@ func (w *worker) runKeyStep(context.Context) checker.Outcome {
 		}
 	}
 	return operation.Outcome
+}
+
+// chooseTimeout sometimes returns a timeout that ends while the request is in flight, which
+// tests that the client and the server tell refusals from unknown outcomes.
+func (w *worker) chooseTimeout() time.Duration {
+	if w.random.IntN(100) == 0 {
+		return time.Duration(1+w.random.IntN(20)) * time.Millisecond
+	}
+	return requestTimeout
 }
 
 func (s *keyState) updateFromResponse(operation *checker.Operation) {
@@ -197,7 +201,9 @@ func (w *worker) buildRequest(group *keyGroup, keyIndex int) *cutlinev1.Operatio
 func (w *worker) executeRequest(request *cutlinev1.Operation, timeout time.Duration) *checker.Operation {
 	seenRevision := w.client.GetHighestRevision()
 	w.mutex.Lock()
+	previousCount := len(w.history.Operations)
 	operation := w.history.BeginOperation(w.name, request, w.getTimestamp())
+	w.recordCount += len(w.history.Operations) - previousCount
 	w.mutex.Unlock()
 	if request.Type.IsWrite() {
 		// The client library promises to add this bound.
@@ -209,6 +215,6 @@ func (w *worker) executeRequest(request *cutlinev1.Operation, timeout time.Durat
 	operation.Finish(result, w.getTimestamp())
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.recordCount += 1 + len(result.Rows)
+	w.recordCount += len(operation.Rows)
 	return operation
 }

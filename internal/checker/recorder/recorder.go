@@ -47,7 +47,7 @@ type Config struct {
 	// TLS, if set, holds the files of an administrator of all keys.
 	TLS client.TLSFiles
 	// ClientCount is the number of clients that use single keys, at least one per
-	// region. A quarter as many read cuts and snapshots.
+	// region. A quarter as many read cuts and snapshots, and as many use transactions.
 	ClientCount int
 	// Seed determines the choices of each client, but not their interleaving.
 	Seed uint64
@@ -70,6 +70,7 @@ type Recorder struct {
 	// Constant after Start.
 	endpointsByRegion map[string][]string
 	cells             []*cellKeys
+	txnCells          []*txnCell
 
 	mutex       sync.Mutex
 	history     checker.History
@@ -109,6 +110,7 @@ func Start(ctx context.Context, config Config) (*Recorder, error) {
 		return nil, fmt.Errorf("the status has %d usable cells and %d regions; both must be positive", len(r.cells), len(r.endpointsByRegion))
 	}
 
+	r.txnCells = selectTxnCells(r.cells)
 	ctx, r.stopWorkload = context.WithCancel(ctx)
 	r.startTime = time.Now()
 	regions := slices.Sorted(maps.Keys(r.endpointsByRegion))
@@ -122,6 +124,7 @@ func Start(ctx context.Context, config Config) (*Recorder, error) {
 	}
 	startClients(config.ClientCount, (*worker).runKeyStep)
 	startClients(config.ClientCount/4, (*worker).runSnapshotStep)
+	startClients(config.ClientCount/4, (*worker).runTxnStep)
 	return r, nil
 }
 
