@@ -42,9 +42,9 @@ const (
 	// refreshRoundCount is the number of intervals between messages that carry all
 	// positions. They repair longer losses.
 	refreshRoundCount = 20
-	// idleRoundCount is the number of intervals without a report after which a node
+	// idleRefreshCount is the number of refreshes without a report after which a node
 	// stops sending summaries.
-	idleRoundCount = 5 * refreshRoundCount
+	idleRefreshCount = 5
 	// maxLevelCount suffices for a region of 2^maxLevelCount nodes at any fan-in.
 	maxLevelCount = 16
 )
@@ -81,6 +81,9 @@ type Config struct {
 	GetDirectory func() *directory.Directory
 	// AppendReports appends the applied positions of the cells that this node leads.
 	AppendReports func([]cut.Report) []cut.Report
+	// NotifyOfPosition arranges one call of notify, on any goroutine, after the next change of
+	// those positions. An idle node then needs no timer for each interval.
+	NotifyOfPosition func(notify func())
 	// GetRootLeader returns the root leader as this node knows it, else 0.
 	GetRootLeader func() directory.NodeID
 }
@@ -109,10 +112,12 @@ type stage struct {
 	stream      cut.Stream
 	table       cut.ReportTable
 	destination directory.NodeID
-	// remainingRoundCount is the number of intervals for which the timer of a stage above
-	// level 0 continues.
-	remainingRoundCount int
-	isForwardPosted     bool
+	// remainingSendCount is the number of rounds that are due. While it is positive, a timer
+	// is set.
+	remainingSendCount int
+	// remainingRefreshCount is the number of refreshes until the stage is discarded.
+	remainingRefreshCount         int
+	isRefreshDue, isForwardPosted bool
 }
 
 // getRoundCount returns the number of intervals between the messages of s.
@@ -134,7 +139,7 @@ func Start(config Config) *Aggregator {
 		a.standby[level].stream = cut.Stream{Origin: config.Endpoint.GetNodeID(), Level: uint8(level), IsStandby: true}
 	}
 	config.Endpoint.Subscribe(peer.KindNodeReport, a.receiveReport)
-	config.Loop.Post(a.reportPositions)
+	config.Loop.Post(a.refreshStages)
 	return a
 }
 
@@ -149,32 +154,91 @@ func (a *Aggregator) getDelay(s *stage) time.Duration {
 	now, _ := a.config.Clock.GetClusterTime()
 	interval := a.config.Tuning.Interval
 	period, phase := interval*time.Duration(s.getRoundCount()), interval*time.Duration(s.stream.Level)/phaseCount
+	if s.stream.IsStandby {
+		// The primary round collects the positions for both trees.
+		phase += interval / (2 * phaseCount)
+	}
 	return period - (time.Duration(now)*time.Microsecond-phase)%period
 }
 
-// reportPositions runs one round of level 0.
-func (a *Aggregator) reportPositions() {
-	tuning := &a.config.Tuning
-	if cluster := a.config.GetDirectory(); cluster != a.cluster {
-		if a.cluster = cluster; !tuning.IsDirect {
-			a.levels = planTree(cluster, a.config.Endpoint.GetNodeID(), tuning.FanIn)
+// scheduleRounds makes s run at least roundCount more rounds. It requires a.mutex.
+func (a *Aggregator) scheduleRounds(s *stage, roundCount int) {
+	if s.remainingSendCount == 0 {
+		a.config.Loop.PostAfter(a.getDelay(s), func() { a.runRound(s) })
+	}
+	s.remainingSendCount = max(s.remainingSendCount, roundCount)
+}
+
+// mergeReports requires a.mutex.
+func (a *Aggregator) mergeReports(s *stage, reports []cut.Report) {
+	if s.remainingRefreshCount = idleRefreshCount; s.table.Merge(reports) {
+		a.scheduleRounds(s, sendCount)
+	}
+}
+
+// HandleRootLeaderChange sends the summary of an idle region to the new leader without waiting
+// for a refresh. It is safe for concurrent use.
+func (a *Aggregator) HandleRootLeaderChange() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	for level := range a.primary {
+		if s := &a.primary[level]; s.remainingRefreshCount > 0 {
+			a.scheduleRounds(s, 1)
 		}
 	}
+}
+
+// refreshStages makes each stage that is in use send all its positions.
+func (a *Aggregator) refreshStages() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.primary[0].remainingRefreshCount = idleRefreshCount
+	for level := range a.primary {
+		for _, s := range []*stage{&a.primary[level], &a.standby[level]} {
+			if s.remainingRefreshCount > 0 {
+				s.remainingRefreshCount, s.isRefreshDue = s.remainingRefreshCount-1, true
+				a.scheduleRounds(s, 1)
+			} else if s.remainingSendCount == 0 {
+				*s = stage{stream: s.stream}
+			}
+		}
+	}
+	a.config.Loop.PostAfter(refreshRoundCount*a.config.Tuning.Interval, a.refreshStages)
+}
+
+func (a *Aggregator) runRound(s *stage) {
+	if cluster := a.config.GetDirectory(); cluster != a.cluster {
+		if a.cluster = cluster; !a.config.Tuning.IsDirect {
+			a.levels = planTree(cluster, a.config.Endpoint.GetNodeID(), a.config.Tuning.FanIn)
+		}
+	}
+	if s == &a.primary[0] {
+		a.collectPositions()
+	}
+	a.sendStage(s, true)
+}
+
+// collectPositions merges the positions of the cells that this node leads into level 0.
+func (a *Aggregator) collectPositions() {
+	a.mutex.Lock()
+	isLastRound := a.primary[0].remainingSendCount == 1
+	a.mutex.Unlock()
+	if isLastRound {
+		a.config.NotifyOfPosition(func() {
+			a.mutex.Lock()
+			defer a.mutex.Unlock()
+			a.scheduleRounds(&a.primary[0], sendCount)
+		})
+	}
 	a.reports = a.config.AppendReports(a.reports[:0])
-	if len(a.cluster.Cells) >= tuning.MinRoundedCellCount {
+	if tuning := &a.config.Tuning; len(a.cluster.Cells) >= tuning.MinRoundedCellCount {
 		a.rounder.roundReports(a.reports, tuning.Interval)
 	}
-	primary, standby := &a.primary[0], &a.standby[0]
-	primary.table.Merge(a.reports)
-	a.sendStage(primary)
-	// The standby shares this timer. The counter covers a timer that is late.
-	standby.remainingRoundCount--
-	if !tuning.IsDirect && (standby.remainingRoundCount <= 0 || a.getDelay(standby) > (standbyRoundCount-1)*tuning.Interval) {
-		standby.remainingRoundCount = standbyRoundCount
-		standby.table.Merge(a.reports)
-		a.sendStage(standby)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.mergeReports(&a.primary[0], a.reports); !a.config.Tuning.IsDirect {
+		a.mergeReports(&a.standby[0], a.reports)
 	}
-	a.config.Loop.PostAfter(a.getDelay(primary), a.reportPositions)
 }
 
 func (a *Aggregator) receiveReport(_ directory.NodeID, payload []byte) {
@@ -196,40 +260,27 @@ func (a *Aggregator) mergeMessage(message []byte) {
 		target = &a.standby[header.Level+1]
 	} else if a.config.Tuning.ForwardsOnArrival && !target.isForwardPosted {
 		target.isForwardPosted = true
-		a.config.Loop.Post(func() { a.sendStage(target) })
+		a.config.Loop.Post(func() { a.sendStage(target, false) })
 	}
-	target.table.Merge(reports)
-	if target.remainingRoundCount == 0 {
-		a.scheduleSummary(target)
-	}
-	target.remainingRoundCount = idleRoundCount
-}
-
-// scheduleSummary requires a.mutex.
-func (a *Aggregator) scheduleSummary(s *stage) {
-	a.config.Loop.PostAfter(a.getDelay(s), func() {
-		a.sendStage(s)
-		a.mutex.Lock()
-		defer a.mutex.Unlock()
-		if s.remainingRoundCount -= s.getRoundCount(); s.remainingRoundCount > 0 {
-			a.scheduleSummary(s)
-		} else {
-			*s = stage{stream: s.stream}
-		}
-	})
+	a.mergeReports(target, reports)
 }
 
 // sendStage sends the positions of s that its destination may lack.
-func (a *Aggregator) sendStage(s *stage) {
+func (a *Aggregator) sendStage(s *stage, isTimed bool) {
 	endpoint, isTop := a.config.Endpoint, int(s.stream.Level) >= len(a.levels)
 	destination := a.selectDestination(s.stream)
 	a.mutex.Lock()
-	round := s.table.GetRound()
-	firstRound, isRefresh := max(round+1, sendCount)-sendCount, round%uint64(refreshRoundCount/s.getRoundCount()) == 0
+	firstRound, isRefresh := max(s.table.GetRound()+1, sendCount)-sendCount, s.isRefreshDue
 	if isRefresh || destination != s.destination {
 		firstRound, s.destination = 0, destination
 	}
-	a.message, s.isForwardPosted = s.table.FinishRoundAsMessage(a.message[:0], s.stream, firstRound), false
+	a.message = s.table.FinishRoundAsMessage(a.message[:0], s.stream, firstRound)
+	if s.isRefreshDue, s.isForwardPosted = false, false; isTimed {
+		remainingCount := s.remainingSendCount - 1
+		if s.remainingSendCount = 0; remainingCount > 0 {
+			a.scheduleRounds(s, remainingCount)
+		}
+	}
 	a.mutex.Unlock()
 	switch {
 	case len(a.message) == 0 || destination == 0:

@@ -22,22 +22,26 @@ const (
 	// In a region of three nodes:
 	primaryNode = 4
 	standbyNode = 5
+
+	idleRoundCount = (idleRefreshCount + 1) * refreshRoundCount
 )
 
 type testCluster struct {
-	t         *testing.T
-	scheduler *environment.Scheduler
-	cluster   *directory.Directory
-	nodes     []testNode // by ID
-	isLossy   bool
-	leader    directory.NodeID
-	position  int64
+	t                          *testing.T
+	scheduler                  *environment.Scheduler
+	cluster                    *directory.Directory
+	nodes                      []testNode // by ID
+	isLossy                    bool
+	leader                     directory.NodeID
+	position, notifiedPosition int64
 }
 
 type testNode struct {
-	handler func(directory.NodeID, []byte)
+	aggregator *Aggregator
+	handler    func(directory.NodeID, []byte)
 	// A silent node loses all messages, but its peers consider it live.
 	isDown, isSilent bool
+	notify           func()
 	// summaries merges what a root replica has received.
 	summaries                       cut.ReportTable
 	decoder                         cut.MessageDecoder
@@ -89,13 +93,14 @@ func startCluster(t *testing.T, regionNodeCount int) *testCluster {
 	process := environment.NewNetwork(c.scheduler).AddMachine("machine").StartProcess()
 	for id := directory.NodeID(localRoot); int(id) < len(c.nodes); id++ {
 		endpoint := testEndpoint{testCluster: c, id: id}
-		Start(Config{
+		c.nodes[id].aggregator = Start(Config{
 			Endpoint: endpoint, Clock: endpoint, Loop: process.NewExecutor("loop", 1),
 			GetDirectory: func() *directory.Directory { return c.cluster },
 			AppendReports: func(reports []cut.Report) []cut.Report {
 				return append(reports, cut.Report{Cell: directory.GroupID(id), Position: c.position})
 			},
-			GetRootLeader: func() directory.NodeID { return c.leader },
+			NotifyOfPosition: func(notify func()) { c.nodes[id].notify = notify },
+			GetRootLeader:    func() directory.NodeID { return c.leader },
 		})
 	}
 	c.runRounds(refreshRoundCount + 2)
@@ -103,6 +108,13 @@ func startCluster(t *testing.T, regionNodeCount int) *testCluster {
 }
 
 func (c *testCluster) runRounds(roundCount int) {
+	for id := range c.nodes {
+		if node := &c.nodes[id]; node.notify != nil && c.position != c.notifiedPosition {
+			node.notify()
+			node.notify = nil
+		}
+	}
+	c.notifiedPosition = c.position
 	c.scheduler.RunFor(time.Duration(roundCount) * defaultInterval)
 }
 
@@ -212,6 +224,7 @@ func TestSummaryUsesRelayWithoutReachableLeader(t *testing.T) {
 	c.assertDelivery(nearRoot, 2)
 	c.runRounds(2 * sendCount)
 	c.leader = farRoot
+	c.nodes[primaryNode].aggregator.HandleRootLeaderChange()
 	c.assertDelivery(farRoot, 1)
 }
 

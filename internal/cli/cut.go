@@ -85,7 +85,7 @@ func (o *globalOptions) printCut(printed client.Cut) error {
 		{"sealed at", formatRevision(printed.SealedAt)},
 	}
 	for _, position := range printed.Lagging {
-		cause := fmt.Sprintf("%v behind, on %s", printed.GetAge(position).Round(time.Millisecond), escapeMessage(strings.Join(position.Nodes, ", ")))
+		cause := fmt.Sprintf("%v behind, on %s", printed.GetAge(position).Round(time.Millisecond), strings.Join(position.Nodes, ", "))
 		rows = append(rows, []string{"lagging", formatRevision(position.Position), formatRange(position.Range), cause})
 	}
 	for _, position := range printed.Ranges {

@@ -40,9 +40,9 @@ type reportRow struct {
 	changeRound uint64
 }
 
-// Merge raises the row of each reported cell to at least the report. It is fastest if
-// reports are sorted by cell.
-func (t *ReportTable) Merge(reports []Report) {
+// Merge raises the row of each reported cell to at least the report, and reports whether
+// any row changed. It is fastest if reports are sorted by cell.
+func (t *ReportTable) Merge(reports []Report) (isChanged bool) {
 	sortedCount, index := len(t.rows), 0
 	for _, report := range reports {
 		if index = findRow(t.rows[:sortedCount], report.Cell, index); index == sortedCount || t.rows[index].Cell != report.Cell {
@@ -52,9 +52,9 @@ func (t *ReportTable) Merge(reports []Report) {
 		row := &t.rows[index]
 		if report.Generation > row.Generation {
 			t.cellList, t.cellListRound = nil, t.round
-			row.Report, row.changeRound = report, t.round
+			row.Report, row.changeRound, isChanged = report, t.round, true
 		} else if report.Generation == row.Generation && report.Position > row.Position {
-			row.Position, row.changeRound = report.Position, t.round
+			row.Position, row.changeRound, isChanged = report.Position, t.round, true
 		}
 		index++
 	}
@@ -63,8 +63,9 @@ func (t *ReportTable) Merge(reports []Report) {
 			return cmp.Or(cmp.Compare(left.Cell, right.Cell), compareProgress(right.Report, left.Report))
 		})
 		t.rows = slices.CompactFunc(t.rows, func(left, right reportRow) bool { return left.Cell == right.Cell })
-		t.cellList, t.cellListRound = nil, t.round
+		t.cellList, t.cellListRound, isChanged = nil, t.round, true
 	}
+	return isChanged
 }
 
 // findRow returns the index of the first row at or above cell. It tries the rows from

@@ -12,6 +12,7 @@ import (
 )
 
 const (
+	groupsPerHeartbeatTick = 512
 	// maxLagEntries is how far a replica may lag and count as caught up.
 	maxLagEntries = 256
 	// A follower is ready while its heartbeat responses say so, at most readyTimeout apart.
@@ -36,8 +37,8 @@ func (g *Group) tickLeader(now time.Duration) {
 		g.stepDown()
 		return
 	}
-	// Offsetting by the group ID spreads the heartbeats over the ticks.
-	if (g.loop.tickCount+uint64(g.id))%heartbeatTicks == 0 {
+	// The heartbeats of a loop share one tick, and so their messages, unless it has very many groups.
+	if (g.loop.tickCount+uint64(g.id)%uint64(1+len(g.loop.groups)/groupsPerHeartbeatTick))%heartbeatTicks == 0 {
 		g.node.Tick()
 		g.markDirty()
 		g.announceReplicas()

@@ -198,6 +198,7 @@ func (n *Node) assemble(records map[directory.GroupID][]wal.Record) (err error) 
 	n.rootService = root.NewService(root.Config{
 		Endpoint: n.endpoint, Clock: n.clock, FlushWorkers: flushWorkers, ReadWorkers: readWorkers, Logger: config.Logger,
 		SegmentCutCount: tuning.SegmentCutCount, CheckpointInterval: tuning.FlushInterval,
+		OnLeaderChange: func() { n.aggregator.HandleRootLeaderChange() },
 	})
 	n.Root = root.NewClient(root.ClientConfig{Endpoint: n.endpoint, Clock: n.clock, Loop: n.controlLoop, Random: n.newRandom(), GetDirectory: n.GetDirectory})
 	for index := range loops {
@@ -230,6 +231,7 @@ func (n *Node) start() {
 	n.aggregator = aggregator.Start(aggregator.Config{
 		Endpoint: n.endpoint, Clock: n.clock, Loop: n.controlLoop, Tuning: tuning,
 		GetDirectory: n.GetDirectory, AppendReports: n.Replicas.AppendReports, GetRootLeader: n.rootService.GetLeader,
+		NotifyOfPosition: n.Replicas.NotifyOfPosition,
 	})
 	n.endpoint.Start()
 	n.Host.Start()

@@ -90,6 +90,7 @@ type Endpoint struct {
 
 	// The remaining fields belong to Config.Loop.
 	lastTickAt time.Duration
+	tickCount  uint64
 	// regionNodes are those of this node's region in tickDirectory.
 	regionNodes   []directory.NodeID
 	tickDirectory *directory.Directory

@@ -27,6 +27,9 @@ const (
 	clockPeerCount = 4
 	// The nodes of a region together send about regionPingBudget optional pings on a tick.
 	regionPingBudget = 64
+	// A remote peer is pinged on one tick in remotePingTickCount, or in half as many if
+	// IsResponsive needs its pongs.
+	remotePingTickCount = 4
 	// A clock reading is used if its round trip and its age are within these limits.
 	maxReadingRoundTrip = 100 * time.Millisecond
 	maxReadingAge       = 500 * time.Millisecond
@@ -105,6 +108,7 @@ func (e *Endpoint) checkLiveness(peers []*peerState, now time.Duration) {
 	ownDelay := max(0, now-e.lastTickAt-2*tickInterval)
 	ping, budget := codec.AppendInt(nil, int64(now)), max(1, regionPingBudget/max(1, len(e.regionNodes)))
 	firstIndex := e.nextOptionalIndex
+	e.tickCount++
 	for offset := range peers {
 		index := (firstIndex + offset) % len(peers)
 		watched := peers[index]
@@ -128,16 +132,19 @@ func (e *Endpoint) checkLiveness(peers []*peerState, now time.Duration) {
 			}
 			budget, e.nextOptionalIndex = budget-1, index+1
 		}
-		timeout := remoteSilenceTimeout
+		timeout, tickCount := remoteSilenceTimeout, uint64(remotePingTickCount)
 		if e.isRegional(watched.id) {
-			timeout = regionalSilenceTimeout
+			timeout, tickCount = regionalSilenceTimeout, 1
+		} else if watched.needsPongs.Load() {
+			tickCount /= 2
 		}
 		watched.lastPongAt = min(now, watched.lastPongAt+ownDelay)
 		if now-watched.lastPongAt > timeout {
 			e.markDown(watched)
 		}
-		watched.isPingPending = true
-		e.Send(watched.id, kindPing, ping)
+		if watched.isPingPending = true; e.tickCount%tickCount == 0 {
+			e.Send(watched.id, kindPing, ping)
+		}
 	}
 }
 

@@ -62,6 +62,8 @@ type Manager struct {
 	memory    *arena.Arena
 	retention atomic.Pointer[cut.Retention]
 	keyGroups atomic.Pointer[keyspace.KeyGroups]
+	// positionListener is nil unless the node is idle.
+	positionListener atomic.Pointer[func()]
 	// pageCost is the total cost of the page reads that are queued or running.
 	pageCost        atomic.Int64
 	changeReadCount atomic.Int64
@@ -105,6 +107,10 @@ func (m *Manager) AppendReports(reports []cut.Report) []cut.Report {
 	}
 	return reports
 }
+
+// NotifyOfPosition arranges one call of notify, on an event loop, after a cell that this node
+// leads has applied an entry. It replaces an earlier request.
+func (m *Manager) NotifyOfPosition(notify func()) { m.positionListener.Store(&notify) }
 
 // SetRetention tells the replicas which history to keep, unless retention is older
 // than the previous one. No history is collected before the first call.

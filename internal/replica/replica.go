@@ -160,6 +160,11 @@ func (r *replica) Apply(data []byte) error {
 	}
 	r.flush.appliedBytes += len(data)
 	r.position.Store(r.cell.GetRevision())
+	if listener := &r.manager.positionListener; listener.Load() != nil && r.group.IsLeader() {
+		if notify := listener.Swap(nil); notify != nil {
+			(*notify)()
+		}
+	}
 	if len(r.changeReads) > 0 {
 		r.resumeChangeReads(0)
 	}

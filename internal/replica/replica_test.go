@@ -86,7 +86,7 @@ func TestProposedWritesEndWithUnknownOutcome(t *testing.T) {
 
 func TestLeaderProposesAdvanceEntries(t *testing.T) {
 	f := newFixture(t)
-	for range 60 {
+	for range 59 {
 		f.advanceTime(advanceInterval / 20)
 	}
 	f.replica.HandleLeadershipChange()

@@ -112,7 +112,8 @@ func (r *replica) proposeEntry(attempts []Attempt) (proposedCount int, refusal *
 		return 0, r.convertGroupError(err)
 	}
 	now := r.config.Clock.GetElapsed()
-	r.writes.advanceAt = now + advanceInterval
+	// Idle cells advance in the same second of cluster time, so they share messages, fsyncs and cuts.
+	r.writes.advanceAt = now + advanceInterval - time.Duration(entryTime)*time.Microsecond%advanceInterval
 	r.writes.addProposal(attempts[:proposedCount], now+proposalTimeout)
 	return proposedCount, nil
 }

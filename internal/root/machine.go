@@ -130,6 +130,7 @@ func (m *machine) Tick() {
 	}
 	m.expireWaiters()
 	m.expireCommits()
+	m.scheduleCut()
 	m.collectCuts()
 }
 

@@ -2,6 +2,7 @@ package root
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -24,7 +25,8 @@ const (
 
 // proposer holds the state that only a leader uses.
 type proposer struct {
-	isCutScheduled bool
+	// isCutScheduled is the only field that other goroutines use.
+	isCutScheduled atomic.Bool
 	// firstRound is the first round of Service.received that this leader has not proposed.
 	firstRound uint64
 	reports    []cut.Report
@@ -48,19 +50,20 @@ type commit struct {
 func (m *machine) HandleLeadershipChange() {
 	m.proposer.firstRound = 0
 	m.failCommits("the root leader changed")
+	m.service.config.OnLeaderChange()
 	m.scheduleCut()
 }
 
-// scheduleCut requests a Flush at each multiple of cutInterval while this replica leads.
+// scheduleCut requests a Flush at the next multiple of cutInterval if this replica leads. It
+// follows each new position, and each tick in case a proposal has failed. It is safe for
+// concurrent use.
 func (m *machine) scheduleCut() {
-	if m.proposer.isCutScheduled || !m.group.IsLeader() {
+	if !m.group.IsLeader() || m.proposer.isCutScheduled.Swap(true) {
 		return
 	}
-	m.proposer.isCutScheduled = true
 	m.group.GetLoop().PostAfter(cutInterval-m.getElapsed()%cutInterval, func() {
-		if m.proposer.isCutScheduled = false; !m.isClosed {
+		if m.proposer.isCutScheduled.Store(false); !m.isClosed {
 			m.group.RequestFlush()
-			m.scheduleCut()
 		}
 	})
 }

@@ -52,6 +52,8 @@ type Config struct {
 	Clock                     clock.Clock
 	FlushWorkers, ReadWorkers executor.Executor
 	Logger                    *slog.Logger
+	// OnLeaderChange, if set, runs on any goroutine after the result of GetLeader may have changed.
+	OnLeaderChange func()
 	// SegmentCutCount bounds the cuts in a segment of the cut log; 0 selects the default.
 	SegmentCutCount int
 	// CheckpointInterval is the time between checkpoints; 0 selects the default.
@@ -78,6 +80,9 @@ func NewInitialState(initial *directory.Directory) []byte { return state.New(ini
 // machine from Load has started.
 func NewService(config Config) *Service {
 	config.CheckpointInterval = cmp.Or(config.CheckpointInterval, defaultCheckpointInterval)
+	if config.OnLeaderChange == nil {
+		config.OnLeaderChange = func() {}
+	}
 	service := &Service{config: config}
 	config.Endpoint.Subscribe(peer.KindRegionSummary, service.receiveSummary)
 	config.Endpoint.Subscribe(peer.KindRootLeader, service.receiveLeaderHint)

@@ -42,7 +42,9 @@ func (s *Service) getReplicaLeader() directory.NodeID {
 }
 
 func (s *Service) receiveLeaderHint(_ directory.NodeID, payload []byte) {
-	s.leaderHint.Store(uint32(codec.NewReader(payload).ReadUint()))
+	if leader := uint32(codec.NewReader(payload).ReadUint()); s.leaderHint.Swap(leader) != leader {
+		s.config.OnLeaderChange()
+	}
 }
 
 // receiveSummary merges a summary, and relays it unless this node is the leader.
@@ -51,8 +53,11 @@ func (s *Service) receiveSummary(from directory.NodeID, payload []byte) {
 	s.summaryBytes.Add(uint64(len(payload)))
 	s.mutex.Lock()
 	header, reports, err := s.decoder.Decode(payload)
-	s.received.Merge(reports)
+	isChanged := s.received.Merge(reports)
 	s.mutex.Unlock()
+	if running := s.machine.Load(); isChanged && running != nil {
+		running.scheduleCut()
+	}
 	if err != nil && !errors.Is(err, cut.ErrUnknownCellList) {
 		s.config.Logger.Warn("dropped a malformed region summary", "from", from, "error", err)
 		return
