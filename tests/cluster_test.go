@@ -22,9 +22,14 @@ import (
 
 const replicaCount = 3
 
+// splitInterval separates the splits of recordAndVerify.
+const splitInterval = 1500 * time.Millisecond
+
 // testCluster is a running cluster. Its methods fail the test on an error, so only
 // the test's goroutine may call them.
 type testCluster struct {
+	// splitCount is the number of splits that recordAndVerify requests at most.
+	splitCount int
 	*devcluster.Cluster
 	t         *testing.T
 	directory string
@@ -239,6 +244,7 @@ func (c *testCluster) recordAndVerify(seed uint64, injectFaults func()) *checker
 	c.t.Helper()
 	run, err := recorder.Start(c.t.Context(), recorder.Config{
 		Endpoints: c.ListEndpoints(), Seed: seed, Retention: c.retention, RecoveryTimeout: waitTimeout,
+		SplitCount: c.splitCount, SplitInterval: splitInterval,
 	})
 	requireNoError(c.t, err)
 	var history *checker.History
@@ -247,8 +253,8 @@ func (c *testCluster) recordAndVerify(seed uint64, injectFaults func()) *checker
 		defer func() {
 			history = run.Finish(c.t.Context())
 			report := checker.Verify(history, checker.Options{MinimumCounts: checker.AddTxnMinimumCounts(checker.NewMinimumCounts(10), 10)})
-			c.t.Logf("seed %d:\n%v", seed, report)
-			if !report.IsPassed() {
+			c.t.Logf("seed %d, %d splits:\n%v", seed, run.GetSplitCount(), report)
+			if !report.IsPassed() || c.splitCount > 0 && run.GetSplitCount() == 0 {
 				c.t.Fail()
 			}
 			if c.t.Failed() {

@@ -34,7 +34,8 @@ func newCheckCommand(global *globalOptions) *cobra.Command {
 waits for the cluster to recover, reads everything back from every replica, and verifies
 the history. A violation or an inconclusive result makes it exit 1.
 
-It writes new keys that contain "check-" to every cell, and leaves them there.`,
+It writes new keys that contain "check-" to every cell, and leaves them there. The cells
+that its splits add remain too; --splits 0 adds none.`,
 		Example: "  cutline check --duration 10m --history-file history.jsonl\n  cutline check --verify history.jsonl",
 		Args:    cobra.ExactArgs(0),
 		RunE:    func(command *cobra.Command, _ []string) error { return options.runCheck(command.Context()) },
@@ -46,10 +47,11 @@ It writes new keys that contain "check-" to every cell, and leaves them there.`,
 	flags.DurationVar(&options.config.Retention, "retention", 0, "the cluster's retention window; if set, an early expiry is a violation")
 	flags.DurationVar(&options.config.RecoveryTimeout, "recovery-timeout", recorder.DefaultRecoveryTimeout, "limit of the wait for recovery and of the final reads")
 	flags.IntVar(&options.maxRecordCount, "max-records", 4_000_000, "pace the clients to record about this many requests and rows (500 bytes of memory each)")
+	flags.IntVar(&options.config.SplitCount, "splits", 8, "cells to split during the run, among the keys in use")
 	flags.IntVar(&options.minimumCount, "min-count", 10, "successful requests of each type that a conclusive history needs")
 	flags.StringVar(&options.historyFile, "history-file", "", "save the history in `FILE`")
 	flags.StringVar(&options.verifyFile, "verify", "", "verify the history in `FILE` instead of recording one")
-	for _, name := range []string{"duration", "clients", "seed", "retention", "recovery-timeout", "max-records", "history-file"} {
+	for _, name := range []string{"duration", "clients", "seed", "retention", "recovery-timeout", "max-records", "splits", "history-file"} {
 		command.MarkFlagsMutuallyExclusive("verify", name)
 	}
 	return command
@@ -62,6 +64,8 @@ func (o *checkOptions) validateFlags() error {
 	case o.config.ClientCount <= 0 || o.maxRecordCount <= 0 || o.minimumCount <= 0:
 		return newUsageError("--clients is %d, --max-records is %d and --min-count is %d; all must be positive",
 			o.config.ClientCount, o.maxRecordCount, o.minimumCount)
+	case o.config.SplitCount < 0:
+		return newUsageError("--splits is %d; it must not be negative", o.config.SplitCount)
 	case o.config.Retention < 0:
 		return newUsageError("--retention is %v; it must not be negative", o.config.Retention)
 	}
@@ -134,6 +138,7 @@ func (o *checkOptions) recordHistory(ctx context.Context) (history *checker.Hist
 func (o *checkOptions) runRecorder(ctx context.Context) (*checker.History, error) {
 	o.config.Endpoints, o.config.TLS = o.endpoints, o.tls
 	o.config.RecordRate = max(1, int(float64(o.maxRecordCount)/o.duration.Seconds()))
+	o.config.SplitInterval = o.duration / time.Duration(o.config.SplitCount+1)
 	run, err := recorder.Start(ctx, o.config)
 	if err != nil {
 		return nil, err
@@ -149,7 +154,7 @@ func (o *checkOptions) runRecorder(ctx context.Context) (*checker.History, error
 			fmt.Fprintf(o.stderr, "%v: %d records\n", time.Since(startTime).Round(time.Second), run.GetRecordCount())
 		}
 	}
-	fmt.Fprintf(o.stderr, "Waiting up to %v for recovery and the final reads.\n", o.config.RecoveryTimeout)
+	fmt.Fprintf(o.stderr, "%d splits were confirmed. Waiting up to %v for recovery and the final reads.\n", run.GetSplitCount(), o.config.RecoveryTimeout)
 	history := run.Finish(context.WithoutCancel(ctx))
 	if ctx.Err() != nil {
 		history.Failures = append(history.Failures, "the run was interrupted")

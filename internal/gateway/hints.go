@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"encoding/json"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -112,6 +113,19 @@ func (g *Gateway) lookUpRoute(stale *route, key []byte) {
 			g.addEncodedHint(response)
 		}
 	})
+}
+
+// learnChildren adds the children of splits among the groups in answers.
+func (g *Gateway) learnChildren(answers leaderAnswers) {
+	var hints []Hint
+	for _, node := range slices.Sorted(maps.Keys(answers)) {
+		for _, id := range slices.Sorted(maps.Keys(answers[node])) {
+			if group := answers[node][id]; len(group.Start) > 0 {
+				hints = append(hints, Hint{Start: group.Start, ID: id, Membership: group.Membership})
+			}
+		}
+	}
+	g.AddHints(hints)
 }
 
 // addEncodedHint drops a malformed hint like a lost one.

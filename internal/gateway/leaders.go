@@ -19,8 +19,14 @@ const (
 	statusFanOut = 32
 )
 
-// ledGroups maps the groups that a node leads to their memberships.
-type ledGroups map[directory.GroupID]directory.Membership
+// ledGroups holds the groups that a node leads.
+type ledGroups map[directory.GroupID]ledGroup
+
+type ledGroup struct {
+	directory.Membership
+	// Start is the first key of the child of a split, which the caller may not know yet.
+	Start []byte `json:"start,omitempty"`
+}
 
 // leaderAnswers has an element for each node that has answered.
 type leaderAnswers map[directory.NodeID]ledGroups
@@ -35,7 +41,11 @@ func (g *Gateway) serveStatus(_ directory.NodeID, request []byte, respond func([
 	led := make(ledGroups)
 	for _, group := range g.config.Host.ListGroups() {
 		if group.IsLeader() {
-			led[group.GetID()] = group.GetMembership()
+			described := ledGroup{Membership: group.GetMembership()}
+			if group.GetID() >= directory.FirstChildID {
+				described.Start = g.config.Replicas.GetRange(group.GetID()).Start
+			}
+			led[group.GetID()] = described
 		}
 	}
 	respond(json.Marshal(leaderAnswers{g.self: led}))

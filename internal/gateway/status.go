@@ -10,7 +10,10 @@ import (
 // GetStatus asks every node which groups it leads. It does not need the root.
 func (g *Gateway) GetStatus(timeout time.Duration, done func(*cutlinev1.Status, error)) {
 	current := g.routes.Load().directory
-	g.collectLeaders(current, timeout, func(answers leaderAnswers) { done(buildStatus(current, answers), nil) })
+	g.collectLeaders(current, timeout, func(answers leaderAnswers) {
+		g.learnChildren(answers)
+		done(buildStatus(g.routes.Load().directory, answers), nil)
+	})
 }
 
 func buildStatus(current *directory.Directory, answers leaderAnswers) *cutlinev1.Status {
@@ -29,7 +32,7 @@ func buildStatus(current *directory.Directory, answers leaderAnswers) *cutlinev1
 	}
 	getMembership := func(group directory.GroupID, recorded directory.Membership) directory.Membership {
 		if memberships[group].Generation > recorded.Generation {
-			return memberships[group]
+			return memberships[group].Membership
 		}
 		return recorded
 	}

@@ -10,6 +10,7 @@ import (
 // PlacementBackend serves the Placement service. Its methods do not block, and call done once.
 type PlacementBackend interface {
 	SetRule(request *cutlinev1.SetRuleRequest, timeout time.Duration, done func(*cutlinev1.Rule, error))
+	RequestSplit(key []byte, timeout time.Duration, done func(*cutlinev1.SplitCellResponse, error))
 	ListRules(timeout time.Duration, done func(*cutlinev1.ListRulesResponse, error))
 	DeleteRule(prefix []byte, timeout time.Duration, done func(*cutlinev1.DeleteRuleResponse, error))
 }
@@ -23,6 +24,12 @@ type placementService struct {
 func (p *placementService) SetRule(ctx context.Context, request *cutlinev1.SetRuleRequest) (*cutlinev1.Rule, error) {
 	return awaitChange(ctx, p.server, func(backend *storeBackend, done func(*cutlinev1.Rule, error)) {
 		backend.placement.SetRule(request, getTimeout(ctx), done)
+	})
+}
+
+func (p *placementService) SplitCell(ctx context.Context, request *cutlinev1.SplitCellRequest) (*cutlinev1.SplitCellResponse, error) {
+	return awaitChange(ctx, p.server, func(backend *storeBackend, done func(*cutlinev1.SplitCellResponse, error)) {
+		backend.placement.RequestSplit(request.Key, getTimeout(ctx), done)
 	})
 }
 

@@ -40,6 +40,17 @@ func (n *Node) SplitCell(key []byte, done func(*cutlinev1.Error)) {
 	n.Gateway.SplitCell(key, splitTimeout, func(_ *directory.Cell, err *cutlinev1.Error) { done(err) })
 }
 
+// RequestSplit serves the SplitCell call of the API.
+func (n *Node) RequestSplit(key []byte, timeout time.Duration, done func(*cutlinev1.SplitCellResponse, error)) {
+	n.Gateway.SplitCell(key, timeout, func(child *directory.Cell, err *cutlinev1.Error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		done(&cutlinev1.SplitCellResponse{CellId: uint64(child.ID)}, nil)
+	})
+}
+
 // handleSplits runs on the event loop of a replica that has applied or loaded splits.
 func (n *Node) handleSplits(splits []directory.Split) {
 	hints := make([]gateway.Hint, len(splits))

@@ -278,3 +278,11 @@ func (m *Manager) ListSplits(id directory.GroupID) []directory.Split {
 	}
 	return nil
 }
+
+// GetRange returns the keys of the local replica of a cell, or the zero Range if there is none.
+func (m *Manager) GetRange(id directory.GroupID) keyspace.Range {
+	if hosted := m.registry.Load().byID[id]; hosted != nil {
+		return hosted.descriptor.Load().keys
+	}
+	return keyspace.Range{}
+}

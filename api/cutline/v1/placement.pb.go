@@ -338,6 +338,95 @@ func (*DeleteRuleResponse) Descriptor() ([]byte, []int) {
 	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{5}
 }
 
+type SplitCellRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Key           []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SplitCellRequest) Reset() {
+	*x = SplitCellRequest{}
+	mi := &file_cutline_v1_placement_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitCellRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitCellRequest) ProtoMessage() {}
+
+func (x *SplitCellRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_placement_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitCellRequest.ProtoReflect.Descriptor instead.
+func (*SplitCellRequest) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *SplitCellRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+type SplitCellResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The cell that starts at the key.
+	CellId        uint64 `protobuf:"varint,1,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SplitCellResponse) Reset() {
+	*x = SplitCellResponse{}
+	mi := &file_cutline_v1_placement_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitCellResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitCellResponse) ProtoMessage() {}
+
+func (x *SplitCellResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_placement_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitCellResponse.ProtoReflect.Descriptor instead.
+func (*SplitCellResponse) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *SplitCellResponse) GetCellId() uint64 {
+	if x != nil {
+		return x.CellId
+	}
+	return 0
+}
+
 var File_cutline_v1_placement_proto protoreflect.FileDescriptor
 
 const file_cutline_v1_placement_proto_rawDesc = "" +
@@ -366,12 +455,17 @@ const file_cutline_v1_placement_proto_rawDesc = "" +
 	"\x05rules\x18\x01 \x03(\v2\x10.cutline.v1.RuleR\x05rules\"+\n" +
 	"\x11DeleteRuleRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\"\x14\n" +
-	"\x12DeleteRuleResponse2\xdb\x01\n" +
+	"\x12DeleteRuleResponse\"$\n" +
+	"\x10SplitCellRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\",\n" +
+	"\x11SplitCellResponse\x12\x17\n" +
+	"\acell_id\x18\x01 \x01(\x04R\x06cellId2\xa5\x02\n" +
 	"\tPlacement\x127\n" +
 	"\aSetRule\x12\x1a.cutline.v1.SetRuleRequest\x1a\x10.cutline.v1.Rule\x12H\n" +
 	"\tListRules\x12\x1c.cutline.v1.ListRulesRequest\x1a\x1d.cutline.v1.ListRulesResponse\x12K\n" +
 	"\n" +
-	"DeleteRule\x12\x1d.cutline.v1.DeleteRuleRequest\x1a\x1e.cutline.v1.DeleteRuleResponseB5Z3github.com/muralto/cutline/api/cutline/v1;cutlinev1b\x06proto3"
+	"DeleteRule\x12\x1d.cutline.v1.DeleteRuleRequest\x1a\x1e.cutline.v1.DeleteRuleResponse\x12H\n" +
+	"\tSplitCell\x12\x1c.cutline.v1.SplitCellRequest\x1a\x1d.cutline.v1.SplitCellResponseB5Z3github.com/muralto/cutline/api/cutline/v1;cutlinev1b\x06proto3"
 
 var (
 	file_cutline_v1_placement_proto_rawDescOnce sync.Once
@@ -385,7 +479,7 @@ func file_cutline_v1_placement_proto_rawDescGZIP() []byte {
 	return file_cutline_v1_placement_proto_rawDescData
 }
 
-var file_cutline_v1_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_cutline_v1_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_cutline_v1_placement_proto_goTypes = []any{
 	(*Rule)(nil),               // 0: cutline.v1.Rule
 	(*SetRuleRequest)(nil),     // 1: cutline.v1.SetRuleRequest
@@ -393,17 +487,21 @@ var file_cutline_v1_placement_proto_goTypes = []any{
 	(*ListRulesResponse)(nil),  // 3: cutline.v1.ListRulesResponse
 	(*DeleteRuleRequest)(nil),  // 4: cutline.v1.DeleteRuleRequest
 	(*DeleteRuleResponse)(nil), // 5: cutline.v1.DeleteRuleResponse
+	(*SplitCellRequest)(nil),   // 6: cutline.v1.SplitCellRequest
+	(*SplitCellResponse)(nil),  // 7: cutline.v1.SplitCellResponse
 }
 var file_cutline_v1_placement_proto_depIdxs = []int32{
 	0, // 0: cutline.v1.ListRulesResponse.rules:type_name -> cutline.v1.Rule
 	1, // 1: cutline.v1.Placement.SetRule:input_type -> cutline.v1.SetRuleRequest
 	2, // 2: cutline.v1.Placement.ListRules:input_type -> cutline.v1.ListRulesRequest
 	4, // 3: cutline.v1.Placement.DeleteRule:input_type -> cutline.v1.DeleteRuleRequest
-	0, // 4: cutline.v1.Placement.SetRule:output_type -> cutline.v1.Rule
-	3, // 5: cutline.v1.Placement.ListRules:output_type -> cutline.v1.ListRulesResponse
-	5, // 6: cutline.v1.Placement.DeleteRule:output_type -> cutline.v1.DeleteRuleResponse
-	4, // [4:7] is the sub-list for method output_type
-	1, // [1:4] is the sub-list for method input_type
+	6, // 4: cutline.v1.Placement.SplitCell:input_type -> cutline.v1.SplitCellRequest
+	0, // 5: cutline.v1.Placement.SetRule:output_type -> cutline.v1.Rule
+	3, // 6: cutline.v1.Placement.ListRules:output_type -> cutline.v1.ListRulesResponse
+	5, // 7: cutline.v1.Placement.DeleteRule:output_type -> cutline.v1.DeleteRuleResponse
+	7, // 8: cutline.v1.Placement.SplitCell:output_type -> cutline.v1.SplitCellResponse
+	5, // [5:9] is the sub-list for method output_type
+	1, // [1:5] is the sub-list for method input_type
 	1, // [1:1] is the sub-list for extension type_name
 	1, // [1:1] is the sub-list for extension extendee
 	0, // [0:1] is the sub-list for field type_name
@@ -421,7 +519,7 @@ func file_cutline_v1_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutline_v1_placement_proto_rawDesc), len(file_cutline_v1_placement_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

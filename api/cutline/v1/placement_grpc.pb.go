@@ -22,6 +22,7 @@ const (
 	Placement_SetRule_FullMethodName    = "/cutline.v1.Placement/SetRule"
 	Placement_ListRules_FullMethodName  = "/cutline.v1.Placement/ListRules"
 	Placement_DeleteRule_FullMethodName = "/cutline.v1.Placement/DeleteRule"
+	Placement_SplitCell_FullMethodName  = "/cutline.v1.Placement/SplitCell"
 )
 
 // PlacementClient is the client API for Placement service.
@@ -38,6 +39,9 @@ type PlacementClient interface {
 	// DeleteRule removes the rule of a prefix, or fails as NOT_FOUND. The rule of
 	// the empty prefix cannot be removed.
 	DeleteRule(ctx context.Context, in *DeleteRuleRequest, opts ...grpc.CallOption) (*DeleteRuleResponse, error)
+	// SplitCell makes a key the first key of a cell. It succeeds if the key already
+	// is one, and is INVALID inside a key group. It needs only that cell, not the root.
+	SplitCell(ctx context.Context, in *SplitCellRequest, opts ...grpc.CallOption) (*SplitCellResponse, error)
 }
 
 type placementClient struct {
@@ -78,6 +82,16 @@ func (c *placementClient) DeleteRule(ctx context.Context, in *DeleteRuleRequest,
 	return out, nil
 }
 
+func (c *placementClient) SplitCell(ctx context.Context, in *SplitCellRequest, opts ...grpc.CallOption) (*SplitCellResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(SplitCellResponse)
+	err := c.cc.Invoke(ctx, Placement_SplitCell_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PlacementServer is the server API for Placement service.
 // All implementations must embed UnimplementedPlacementServer
 // for forward compatibility.
@@ -92,6 +106,9 @@ type PlacementServer interface {
 	// DeleteRule removes the rule of a prefix, or fails as NOT_FOUND. The rule of
 	// the empty prefix cannot be removed.
 	DeleteRule(context.Context, *DeleteRuleRequest) (*DeleteRuleResponse, error)
+	// SplitCell makes a key the first key of a cell. It succeeds if the key already
+	// is one, and is INVALID inside a key group. It needs only that cell, not the root.
+	SplitCell(context.Context, *SplitCellRequest) (*SplitCellResponse, error)
 	mustEmbedUnimplementedPlacementServer()
 }
 
@@ -110,6 +127,9 @@ func (UnimplementedPlacementServer) ListRules(context.Context, *ListRulesRequest
 }
 func (UnimplementedPlacementServer) DeleteRule(context.Context, *DeleteRuleRequest) (*DeleteRuleResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method DeleteRule not implemented")
+}
+func (UnimplementedPlacementServer) SplitCell(context.Context, *SplitCellRequest) (*SplitCellResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method SplitCell not implemented")
 }
 func (UnimplementedPlacementServer) mustEmbedUnimplementedPlacementServer() {}
 func (UnimplementedPlacementServer) testEmbeddedByValue()                   {}
@@ -186,6 +206,24 @@ func _Placement_DeleteRule_Handler(srv interface{}, ctx context.Context, dec fun
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Placement_SplitCell_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(SplitCellRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PlacementServer).SplitCell(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Placement_SplitCell_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PlacementServer).SplitCell(ctx, req.(*SplitCellRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Placement_ServiceDesc is the grpc.ServiceDesc for Placement service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -204,6 +242,10 @@ var Placement_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "DeleteRule",
 			Handler:    _Placement_DeleteRule_Handler,
+		},
+		{
+			MethodName: "SplitCell",
+			Handler:    _Placement_SplitCell_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

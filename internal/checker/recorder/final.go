@@ -14,6 +14,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
 	"github.com/muralto/cutline/internal/checker"
+	"github.com/muralto/cutline/internal/keyspace"
 )
 
 // FinalClient is the name of the client of the final reads.
@@ -118,7 +119,7 @@ func (w *worker) readFinalState(ctx context.Context, byRegion map[string]*worker
 		if isDone[index] {
 			return nil
 		}
-		err := cmp.Or(byRegion[cell.region], w).scanReplicas(ctx, cell, cut, findReplicas(status, cell.prefix))
+		err := cmp.Or(byRegion[cell.region], w).scanCells(ctx, cell, cut, status)
 		isDone[index] = err == nil
 		return err
 	})
@@ -150,20 +151,32 @@ func (w *worker) listCell(ctx context.Context, cell *cellKeys) error {
 	return nil
 }
 
-// scanReplicas scans the keys in cell on each replica: at cut, as of its watermark,
-// and at the oldest pin.
-func (w *worker) scanReplicas(ctx context.Context, cell *cellKeys, cut *checker.CutObservation, replicas []string) error {
+// scanCells calls scanReplicas for each cell of status that has some of the keys in original.
+func (w *worker) scanCells(ctx context.Context, original *cellKeys, cut *checker.CutObservation, status *cutlinev1.Status) error {
+	keys := keyspace.NewPrefixRange([]byte(original.prefix))
+	for _, cell := range status.Cells {
+		if part := keys.Intersect(keyspace.Range{Start: cell.Start, End: cell.End}); !part.IsEmpty() {
+			if err := w.scanReplicas(ctx, client.Between(string(part.Start), string(part.End)), cut, cell.Replicas); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// scanReplicas scans keys on each replica: at cut, as of its watermark, and at the oldest pin.
+func (w *worker) scanReplicas(ctx context.Context, keys client.Range, cut *checker.CutObservation, replicas []string) error {
 	targets := []snapshotTarget{{cut: cut.Number}, {asOf: cut.Watermark}}
 	if len(w.pins.live) > 0 && w.pins.live[0].record.LiveUntil > w.getTimestamp() {
 		targets = append(targets, w.pins.live[0].target)
 	}
 	if len(replicas) == 0 {
-		return fmt.Errorf("the status names no replica for %q", cell.prefix)
+		return fmt.Errorf("the status names no replica for %q", keys.Start)
 	}
 	for _, target := range targets {
 		for _, replica := range replicas {
-			if read := w.scanSnapshot(ctx, target, client.Prefix(cell.prefix), replica, 0); read.Outcome != checker.OutcomeOK {
-				return fmt.Errorf("scan %q at %v on replica %s: %s", cell.prefix, target.getSnapshot(), replica, read.Error)
+			if read := w.scanSnapshot(ctx, target, keys, replica, 0); read.Outcome != checker.OutcomeOK {
+				return fmt.Errorf("scan %q at %v on replica %s: %s", keys, target.getSnapshot(), replica, read.Error)
 			}
 		}
 	}

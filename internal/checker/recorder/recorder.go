@@ -17,6 +17,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -54,6 +55,9 @@ type Config struct {
 	// RecordRate limits the requests, rows and ranges that are recorded per second.
 	// Recording and verifying take about 500 bytes of memory for each.
 	RecordRate int
+	// SplitCount splits are requested, SplitInterval apart.
+	SplitCount    int
+	SplitInterval time.Duration
 	// Retention is the cluster's retention window, or 0 if it is not known.
 	Retention time.Duration
 	// RecoveryTimeout bounds the wait for the first status, and for the final reads.
@@ -71,6 +75,7 @@ type Recorder struct {
 	endpointsByRegion map[string][]string
 	cells             []*cellKeys
 	txnCells          []*txnCell
+	splitCount        atomic.Int64
 
 	mutex       sync.Mutex
 	history     checker.History
@@ -125,6 +130,10 @@ func Start(ctx context.Context, config Config) (*Recorder, error) {
 	startClients(config.ClientCount, (*worker).runKeyStep)
 	startClients(config.ClientCount/4, (*worker).runSnapshotStep)
 	startClients(config.ClientCount/4, (*worker).runTxnStep)
+	if config.SplitCount > 0 {
+		splitter := r.newWorker(clientIndex, regions[int(config.Seed%uint64(len(regions)))])
+		r.workers.Go(func() { splitter.runSessions(ctx, (*worker).runSplitStep) })
+	}
 	return r, nil
 }
 
@@ -153,11 +162,12 @@ type worker struct {
 	index  int
 	region string
 	// name identifies the worker and its preferred node in the history.
-	name       string
-	random     *rand.Rand
-	client     *client.Client
-	localCells []*cellKeys
-	valueCount int
+	name              string
+	random            *rand.Rand
+	client            *client.Client
+	localCells        []*cellKeys
+	valueCount        int
+	splitAttemptCount int
 }
 
 func (r *Recorder) newWorker(index int, region string) *worker {
