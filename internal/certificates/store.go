@@ -165,7 +165,7 @@ func (s *Store) WatchPeer(ctx context.Context, state tls.ConnectionState) contex
 
 func (c *credentials) newConfig(protocols []string) *tls.Config {
 	return &tls.Config{
-		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{c.certificate}, NextProtos: protocols,
+		MinVersion: tls.VersionTLS13, NextProtos: protocols,
 		// A resumed session would outlive a change of the client's certificate.
 		SessionTicketsDisabled: true,
 		// A message is of no use until all of it has arrived.
@@ -179,6 +179,7 @@ func (s *Store) NewServerConfig(protocols ...string) *tls.Config {
 	return &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
 		current := s.current.Load()
 		config := current.newConfig(protocols)
+		config.Certificates = []tls.Certificate{current.certificate}
 		config.ClientAuth, config.ClientCAs = tls.RequireAndVerifyClientCert, current.pool
 		config.VerifyConnection = func(state tls.ConnectionState) error {
 			_, err := GetPeerIdentity(state)
@@ -194,6 +195,8 @@ func (s *Store) NewClientConfig(address, nodeName string, protocols ...string) *
 	current := s.current.Load()
 	config := current.newConfig(protocols)
 	config.RootCAs = current.pool
+	// By default a certificate of an authority that the node does not list is withheld, which hides the cause.
+	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &current.certificate, nil }
 	config.ServerName, _, _ = net.SplitHostPort(address) // Without a name the handshake fails.
 	config.VerifyConnection = func(state tls.ConnectionState) error { return CheckNode(state, nodeName) }
 	return config

@@ -18,6 +18,10 @@ const (
 	// behind once per confirmationInterval.
 	confirmationTimeout  = 3 * time.Second
 	confirmationInterval = 20 * time.Millisecond
+	// A starting node waits up to catchUpTimeout for the root, and compares its directory with
+	// those of up to catchUpPeerCount nodes of its region.
+	catchUpTimeout   = time.Second
+	catchUpPeerCount = 4
 )
 
 // UpdateAccess commits request, and then waits until every reachable node enforces it and has
@@ -51,7 +55,7 @@ func (n *Node) UpdateAccess(authorID uint32, request *cutlinev1.UpdateAccessRequ
 // done runs on controlLoop.
 func (n *Node) confirmDirectory(node directory.NodeID, version uint64, deadline time.Duration, done func(isConfirmed bool)) {
 	n.endpoint.Call(node, peer.MethodConfirmDirectory, codec.AppendUint(nil, version), deadline-n.clock.GetElapsed(), func(response []byte, err error) {
-		isConfirmed := err == nil && codec.NewReader(response).ReadBool()
+		isConfirmed := err == nil && codec.NewReader(response).ReadUint() >= version
 		if isConfirmed || err != nil || n.clock.GetElapsed()+confirmationInterval >= deadline {
 			n.controlLoop.Post(func() { done(isConfirmed) })
 		} else {
@@ -60,24 +64,70 @@ func (n *Node) confirmDirectory(node directory.NodeID, version uint64, deadline 
 	})
 }
 
-// serveConfirmations answers whether a version of the directory is saved, and fetches it if not.
+// serveConfirmations answers with the saved and the current version of the directory. It
+// fetches and saves the version in the request.
 func (n *Node) serveConfirmations() {
 	var isFetching atomic.Bool
 	n.endpoint.Serve(peer.MethodConfirmDirectory, func(_ directory.NodeID, request []byte, respond func([]byte, error)) {
 		version := codec.NewReader(request).ReadUint()
-		if known := n.GetDirectory().Version; known < version && !isFetching.Swap(true) {
-			n.Root.Sync(known, rootCallTimeout, func(current *directory.Directory, _ *cut.Retention, _ error) {
-				if current != nil {
-					n.acceptDirectory(current)
-				}
-				n.controlLoop.Post(func() { isFetching.Store(false) })
-			})
+		if n.GetDirectory().Version < version && !isFetching.Swap(true) {
+			n.fetchDirectory(rootCallTimeout, func(error) { isFetching.Store(false) })
 		}
 		n.diskLoop.Post(func() {
 			if n.savedVersion < version && n.GetDirectory().Version >= version {
 				n.updateDisk()
 			}
-			respond(codec.AppendBool(nil, n.savedVersion >= version), nil)
+			respond(codec.AppendUint(codec.AppendUint(nil, n.savedVersion), n.GetDirectory().Version), nil)
 		})
 	})
+}
+
+// fetchDirectory adopts the root's directory. done runs on controlLoop.
+func (n *Node) fetchDirectory(timeout time.Duration, done func(error)) {
+	n.Root.Sync(n.GetDirectory().Version, timeout, func(current *directory.Directory, _ *cut.Retention, err error) {
+		if current != nil {
+			n.acceptDirectory(current)
+		}
+		n.controlLoop.Post(func() { done(err) })
+	})
+}
+
+// CatchUpDirectory calls done once the root or a node of the region has answered, and the
+// directory is as new as any of their answers. Until then, a node that was down or has an old
+// disk could honor a revoked grant.
+func (n *Node) CatchUpDirectory(done func()) {
+	n.fetchDirectory(catchUpTimeout, func(rootErr error) {
+		self := n.GetDirectory().GetNode(n.endpoint.GetNodeID())
+		nodes := n.GetDirectory().ListRegionNodes(self.Region)
+		// The node itself is first.
+		selfIndex := max(slices.Index(nodes, self.ID), 0)
+		nodes = slices.Concat(nodes[selfIndex:], nodes[:selfIndex])[:min(len(nodes), 1+catchUpPeerCount)]
+		remainingCount, isAnswered, highestVersion := len(nodes), rootErr == nil, uint64(0)
+		for _, node := range nodes {
+			n.endpoint.Call(node, peer.MethodConfirmDirectory, codec.AppendUint(nil, 0), catchUpTimeout, func(response []byte, err error) {
+				n.controlLoop.Post(func() {
+					reader := codec.NewReader(response)
+					highestVersion = max(highestVersion, reader.ReadUint(), reader.ReadUint())
+					isAnswered = isAnswered || err == nil && node != self.ID
+					if remainingCount--; remainingCount > 0 {
+						return
+					}
+					if isAnswered {
+						n.awaitDirectory(highestVersion, done)
+					} else {
+						n.CatchUpDirectory(done)
+					}
+				})
+			})
+		}
+	})
+}
+
+// awaitDirectory calls done once version has arrived from the root or from a peer.
+func (n *Node) awaitDirectory(version uint64, done func()) {
+	if n.GetDirectory().Version >= version {
+		done()
+	} else {
+		n.controlLoop.PostAfter(confirmationInterval, func() { n.awaitDirectory(version, done) })
+	}
 }

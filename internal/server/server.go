@@ -47,8 +47,8 @@ func Run(ctx context.Context, options Options) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var running atomic.Pointer[node.Node]
-	guard, err := startGuard(ctx, options, identity, &running)
+	var running, caughtUp atomic.Pointer[node.Node]
+	guard, err := startGuard(ctx, options, identity, &caughtUp)
 	if err != nil {
 		return err
 	}
@@ -77,7 +77,7 @@ func Run(ctx context.Context, options Options) error {
 		}
 	}
 	for {
-		err := (&instance{options: options, identity: identity, disk: disk, guard: guard, running: &running}).run(ctx)
+		err := (&instance{options: options, identity: identity, disk: disk, guard: guard, running: &running, caughtUp: &caughtUp}).run(ctx)
 		if !errors.Is(err, node.ErrDataLost) {
 			return err
 		}
@@ -99,6 +99,8 @@ type instance struct {
 	guard *access.Guard
 	// running is set while the node accepts requests.
 	running *atomic.Pointer[node.Node]
+	// caughtUp is set, under TLS, once the node's grants are current.
+	caughtUp *atomic.Pointer[node.Node]
 }
 
 func (i *instance) run(ctx context.Context) error {
@@ -150,6 +152,9 @@ func (i *instance) runNode(ctx context.Context, api *grpcapi.Server, network tra
 		Logger: i.options.Logger, CoreCount: reserveProcessors(), Budgets: budgets,
 		OnReady: func(ready *node.Node) {
 			i.running.Store(ready)
+			if i.guard != nil {
+				ready.CatchUpDirectory(func() { i.caughtUp.Store(ready) })
+			}
 			api.SetStore(grpcapi.StoreBackend{Gateway: ready.Gateway, Root: ready.Root, Feeds: ready.Feeds, Placement: ready, Access: ready})
 			i.options.Logger.Info("serving", "endpoint", i.identity.ClientAddress, "cluster_id", ready.GetDirectory().ClusterID)
 		},
@@ -174,6 +179,7 @@ func (i *instance) runNode(ctx context.Context, api *grpcapi.Server, network tra
 	select {
 	case <-stopped:
 		i.running.Store(nil)
+		i.caughtUp.Store(nil)
 		return errors.Join(err, started.Close())
 	case <-time.After(executorStopTimeout):
 		if err != nil {

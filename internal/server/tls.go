@@ -17,7 +17,8 @@ import (
 )
 
 // startGuard loads the TLS files, and reloads them until ctx ends. It returns nil without TLS.
-func startGuard(ctx context.Context, options Options, identity *cutlinev1.NodeIdentity, running *atomic.Pointer[node.Node]) (*access.Guard, error) {
+// caughtUp is set while a node runs whose directory has caught up.
+func startGuard(ctx context.Context, options Options, identity *cutlinev1.NodeIdentity, caughtUp *atomic.Pointer[node.Node]) (*access.Guard, error) {
 	host, _, _ := net.SplitHostPort(identity.ClientAddress) // getIdentity has built it.
 	store, err := certificates.LoadNode(options.TLS, options.Name, host)
 	if err != nil {
@@ -27,7 +28,7 @@ func startGuard(ctx context.Context, options Options, identity *cutlinev1.NodeId
 	}
 	go store.WatchFiles(ctx, options.Logger)
 	getDirectory := func() *directory.Directory {
-		if serving := running.Load(); serving != nil {
+		if serving := caughtUp.Load(); serving != nil {
 			return serving.GetDirectory()
 		}
 		return nil
