@@ -29,10 +29,15 @@ type Node struct {
 	Zone          string `json:"zone"`
 	PeerAddress   string `json:"peer_address"`
 	ClientAddress string `json:"client_address"`
-	// Retired is set once a node with the same name and another disk has joined.
-	// The replicas of a retired node are replaced.
+	// Decommissioning is set while the replicas of the node move to others, and stays set afterwards.
+	Decommissioning bool `json:"decommissioning,omitempty"`
+	// Retired is set once a node with the same name and another disk has joined, or its
+	// decommissioning has ended. The replicas of a retired node are replaced.
 	Retired bool `json:"retired,omitempty"`
 }
+
+// IsActive reports whether n, which may be nil, may get replicas.
+func (n *Node) IsActive() bool { return n != nil && !n.Retired && !n.Decommissioning }
 
 // Cell describes one cell. Its membership is a routing hint: the log of the cell
 // is the authority.
@@ -89,12 +94,6 @@ func (d *Directory) FindNodeByName(name string) *Node {
 // FindNodeByDisk returns the node with diskID, or nil.
 func (d *Directory) FindNodeByDisk(diskID string) *Node {
 	return d.GetNode(NodeID(1 + slices.IndexFunc(d.Nodes, func(node Node) bool { return node.DiskID == diskID })))
-}
-
-// IsPredecessor reports whether node successor has taken over the name of node former.
-func (d *Directory) IsPredecessor(former, successor NodeID) bool {
-	formerNode, successorNode := d.GetNode(former), d.GetNode(successor)
-	return former < successor && formerNode != nil && successorNode != nil && formerNode.Name == successorNode.Name
 }
 
 // ListRegionNodes returns the nodes of region that are not retired, by ID.

@@ -39,9 +39,6 @@ func TestLookupsAfterRoundTrip(t *testing.T) {
 	if decoded.GetNode(0) != nil || decoded.GetNode(4) != nil || decoded.GetMembership(9).Generation != 0 {
 		t.Error("a lookup found an unknown ID")
 	}
-	if !decoded.IsPredecessor(1, 3) || decoded.IsPredecessor(3, 1) || decoded.IsPredecessor(3, 3) || decoded.IsPredecessor(2, 3) || decoded.IsPredecessor(1, 4) {
-		t.Error("IsPredecessor should hold only for nodes 1 and 3")
-	}
 }
 
 func TestDecodeRejectsInvalidDirectories(t *testing.T) {

@@ -42,32 +42,64 @@ func (id ReplicaID) String() string { return fmt.Sprintf("%d.%d", id.GetNode(), 
 type Membership struct {
 	// Generation is 1 initially, and increases with each change.
 	Generation uint32 `json:"generation"`
+	// Term is that of the log entry that made the last change, or 0.
+	Term uint64 `json:"term,omitempty"`
 	// Voters are in the order of preference for leadership.
 	Voters   []ReplicaID `json:"voters"`
 	Learners []ReplicaID `json:"learners,omitempty"`
+	// Outgoing holds the previous voters during joint consensus.
+	Outgoing []ReplicaID `json:"outgoing,omitempty"`
+	// NextVoters and NextLearners are the target of the change in progress.
+	NextVoters   []ReplicaID `json:"next_voters,omitempty"`
+	NextLearners []ReplicaID `json:"next_learners,omitempty"`
+}
+
+// ListVoters returns the voters, then the other outgoing ones. The caller must not modify the result.
+func (m Membership) ListVoters() []ReplicaID {
+	if !m.IsJoint() {
+		return m.Voters
+	}
+	return slices.Concat(m.Voters, excludeReplicas(m.Outgoing, m.Voters))
 }
 
 // ListReplicas returns the voters, then the learners.
-func (m Membership) ListReplicas() []ReplicaID { return slices.Concat(m.Voters, m.Learners) }
+func (m Membership) ListReplicas() []ReplicaID { return slices.Concat(m.ListVoters(), m.Learners) }
+
+// IsVoter reports whether replica is a voter, outgoing or not.
+func (m Membership) IsVoter(replica ReplicaID) bool {
+	return slices.Contains(m.Voters, replica) || slices.Contains(m.Outgoing, replica)
+}
 
 // Contains reports whether replica is a voter or a learner.
 func (m Membership) Contains(replica ReplicaID) bool {
-	return slices.Contains(m.Voters, replica) || slices.Contains(m.Learners, replica)
+	return m.IsVoter(replica) || slices.Contains(m.Learners, replica)
 }
 
 // HasNode reports whether node hosts a voter or a learner.
 func (m Membership) HasNode(node NodeID) bool {
 	isOnNode := func(replica ReplicaID) bool { return replica.GetNode() == node }
-	return slices.ContainsFunc(m.Voters, isOnNode) || slices.ContainsFunc(m.Learners, isOnNode)
+	return slices.ContainsFunc(m.Voters, isOnNode) || slices.ContainsFunc(m.Learners, isOnNode) || slices.ContainsFunc(m.Outgoing, isOnNode)
 }
 
-// GetQuorumSize returns the number of voters that form a majority.
-func (m Membership) GetQuorumSize() int { return len(m.Voters)/2 + 1 }
+// HasQuorum reports whether the replicas that match are a majority of Voters, and of Outgoing.
+func (m Membership) HasQuorum(matches func(ReplicaID) bool) bool {
+	return isMajority(m.Voters, matches) && (!m.IsJoint() || isMajority(m.Outgoing, matches))
+}
+
+func isMajority(voters []ReplicaID, matches func(ReplicaID) bool) bool {
+	matchCount := 0
+	for _, voter := range voters {
+		if matches(voter) {
+			matchCount++
+		}
+	}
+	return matchCount > len(voters)/2
+}
 
 // AppendTo appends the binary encoding of m to buffer.
 func (m Membership) AppendTo(buffer []byte) []byte {
-	buffer = codec.AppendUint(buffer, uint64(m.Generation))
-	for _, replicas := range [][]ReplicaID{m.Voters, m.Learners} {
+	buffer = codec.AppendUint(codec.AppendUint(buffer, uint64(m.Generation)), m.Term)
+	for _, replicas := range [][]ReplicaID{m.Voters, m.Learners, m.Outgoing, m.NextVoters, m.NextLearners} {
 		buffer = codec.AppendUint(buffer, uint64(len(replicas)))
 		for _, replica := range replicas {
 			buffer = codec.AppendUint(buffer, uint64(replica))
@@ -84,5 +116,8 @@ func ReadMembership(reader *codec.Reader) Membership {
 		}
 		return replicas
 	}
-	return Membership{Generation: uint32(reader.ReadUint()), Voters: readReplicas(), Learners: readReplicas()}
+	return Membership{
+		Generation: uint32(reader.ReadUint()), Term: reader.ReadUint(), Voters: readReplicas(), Learners: readReplicas(),
+		Outgoing: readReplicas(), NextVoters: readReplicas(), NextLearners: readReplicas(),
+	}
 }

@@ -6,7 +6,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"github.com/muralto/cutline/internal/codec"
 	"github.com/muralto/cutline/internal/directory"
 )
 
@@ -17,12 +16,12 @@ import (
 // A restored disk may be outdated although a majority has seen nothing newer, so
 // it needs a reply from every voter. It then takes the highest term among them
 // without a vote to give, and votes only for logs at least as up to date as the
-// best among them. That covers every promise that it may have forgotten. The voter
-// that it replaces is exempt: the two are never voters in the same membership.
+// best among them. That covers every promise that it may have forgotten. A learner
+// asks the voters of the target of the change instead, since it can have promised nothing to others.
 
 type admissionState struct {
 	witnesses []witness
-	// witnessMembership is the newest membership that a witness has applied.
+	// witnessMembership is the newest membership that is known to be committed.
 	witnessMembership directory.Membership
 	highestTerm       uint64
 	bestEntry         entryID
@@ -59,15 +58,16 @@ func (g *Group) tickAdmission(now time.Duration) {
 	if g.witnessMembership.Generation > membership.Generation {
 		membership = g.witnessMembership
 	}
-	replyCount, isReplyRequired := 0, false
-	for _, voter := range membership.Voters {
-		if g.addWitness(voter).hasReplied {
-			replyCount++
-		} else if g.host.config.IsRestored && !g.host.config.IsPredecessor(voter.GetNode()) {
-			isReplyRequired = true
-		}
+	hasReplied := func(voter directory.ReplicaID) bool { return g.addWitness(voter).hasReplied }
+	required := membership.ListVoters()
+	if !slices.Contains(membership.Outgoing, g.replicaID) && (membership.IsJoint() || membership.IsChanging() && !membership.IsVoter(g.replicaID)) {
+		required = membership.NextVoters
 	}
-	if replyCount >= membership.GetQuorumSize() && !isReplyRequired {
+	isReplyRequired := false
+	for _, voter := range required {
+		isReplyRequired = !hasReplied(voter) && g.host.config.IsRestored || isReplyRequired
+	}
+	if membership.HasQuorum(hasReplied) && !isReplyRequired {
 		g.admit(now)
 		return
 	}
@@ -106,9 +106,8 @@ func (g *Group) answerAdmissionQuery(m *message) {
 }
 
 func (g *Group) handleAdmissionReply(m *message) {
-	reader := codec.NewReader(m.Context)
-	membership := directory.ReadMembership(reader)
-	if g.IsAdmitted() || reader.Finish() != nil {
+	membership, isValid := m.decodeMembership()
+	if g.IsAdmitted() || !isValid {
 		return
 	}
 	g.addWitness(m.getSender()).hasReplied = true
@@ -116,6 +115,10 @@ func (g *Group) handleAdmissionReply(m *message) {
 	if last := (entryID{term: m.LogTerm, index: m.Index}); last.isAtLeast(g.bestEntry) {
 		g.bestEntry = last
 	}
+	g.observeMembership(membership)
+}
+
+func (g *Group) recordWitnessMembership(membership directory.Membership) {
 	if membership.Generation > g.witnessMembership.Generation {
 		g.witnessMembership = membership
 	}

@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -42,7 +41,7 @@ type electionState struct {
 }
 
 func (g *Group) getTiming() *timing {
-	if g.id == directory.RootGroupID {
+	if g.spansRegions.Load() {
 		return &globalTiming
 	}
 	return &regionalTiming
@@ -73,7 +72,7 @@ func (g *Group) setLeader(leader directory.ReplicaID) {
 
 func (g *Group) scheduleFirstCampaign(now time.Duration) {
 	g.campaignAt = now
-	for _, voter := range g.membership.Load().Voters {
+	for _, voter := range g.membership.Load().ListVoters() {
 		if voter == g.replicaID {
 			break
 		}
@@ -148,7 +147,7 @@ func (g *Group) forgetLeader() {
 }
 
 func (g *Group) campaignIfDue(now time.Duration) {
-	if g.leader != 0 || now < g.campaignAt || !g.canLead() || !slices.Contains(g.membership.Load().Voters, g.replicaID) {
+	if g.leader != 0 || now < g.campaignAt || !g.canLead() || !g.isVoter.Load() {
 		return
 	}
 	if !g.hasLiveQuorum() {

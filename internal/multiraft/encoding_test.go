@@ -16,7 +16,7 @@ import (
 
 func newEntries(term, firstIndex, lastIndex uint64) (entries []raftpb.Entry) {
 	for index := firstIndex; index <= lastIndex; index++ {
-		entries = append(entries, raftpb.Entry{Term: term, Index: index, Type: raftpb.EntryType(index % 2), Data: []byte{byte(index)}})
+		entries = append(entries, raftpb.Entry{Term: term, Index: index, Type: raftpb.EntryType(index%2) * raftpb.EntryConfChangeV2, Data: []byte{byte(index)}})
 	}
 	return entries
 }

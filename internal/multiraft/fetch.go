@@ -3,6 +3,8 @@ package multiraft
 import (
 	"errors"
 	"fmt"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/muralto/cutline/internal/checkpoint"
@@ -12,20 +14,51 @@ import (
 )
 
 const (
-	// fetchBytesPerSecond limits the bandwidth of one copy.
+	// DefaultMoveBytesPerSecond is the default of Config.MoveBytesPerSecond.
+	DefaultMoveBytesPerSecond = 32 << 20
+	// fetchBytesPerSecond limits the bandwidth of one copy that is not for a move.
 	fetchBytesPerSecond = 100 << 20
 	fetchCallTimeout    = 2 * time.Second
 	// fetchAttemptCount is how often a call without a response is sent.
 	fetchAttemptCount = 3
 )
 
-// fetch copies the checkpoint of a peer, one chunk at a time, on the workers.
-type fetch struct {
-	host   *Host
+// pacer spaces out transfers. It is safe for concurrent use.
+type pacer struct {
+	mutex sync.Mutex
+	dueAt time.Duration
+}
+
+// reserveDelay returns how long to wait for a transfer that began at startedAt, and may take duration.
+func (p *pacer) reserveDelay(startedAt, now, duration time.Duration) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.dueAt = max(p.dueAt, startedAt) + duration
+	return max(0, p.dueAt-now)
+}
+
+// fetchRequest selects a checkpoint of group on source, and where to copy it.
+type fetchRequest struct {
 	source directory.NodeID
 	group  directory.GroupID
-	path   string
-	done   func(*checkpoint.Store, error)
+	// The checkpoint must have at least minIndex, and a membership of minGeneration. A replica
+	// thereby never applies an entry from before it was added.
+	minIndex      uint64
+	minGeneration uint32
+	path          string
+	// isMove selects the node's limit of Config.MoveBytesPerSecond.
+	isMove      bool
+	isCancelled *atomic.Bool
+}
+
+// fetch copies the checkpoint of a peer, one chunk at a time, on the workers.
+type fetch struct {
+	fetchRequest
+	host  *Host
+	done  func(*checkpoint.Store, error)
+	pacer pacer
+	// requestedAt is when the last chunk was requested.
+	requestedAt time.Duration
 
 	leaseID uint64
 	// manifest holds the chunks received so far, of manifestSize bytes in total.
@@ -34,23 +67,35 @@ type fetch struct {
 	imported     *checkpoint.Import
 }
 
-// fetchCheckpoint copies a checkpoint of group at or above minIndex into path.
-// done runs on a worker.
-func (h *Host) fetchCheckpoint(source directory.NodeID, group directory.GroupID, minIndex uint64, path string, done func(*checkpoint.Store, error)) {
-	started := &fetch{host: h, source: source, group: group, path: path, done: done}
-	started.call(checkpointCall{operation: operationOpen, minIndex: minIndex}, 1, started.handleLease)
+// fetchCheckpoint starts a copy. done runs on a worker.
+func (h *Host) fetchCheckpoint(request fetchRequest, done func(*checkpoint.Store, error)) {
+	started := &fetch{fetchRequest: request, host: h, done: done}
+	started.call(checkpointCall{operation: operationOpen, minIndex: request.minIndex, minGeneration: uint64(request.minGeneration)}, 1, started.handleLease)
+}
+
+// reserveDelay returns how long a response of byteCount bytes must wait for the bandwidth limit.
+func (f *fetch) reserveDelay(byteCount int) time.Duration {
+	limiter, rate := &f.pacer, int64(fetchBytesPerSecond)
+	if f.isMove {
+		limiter, rate = &f.host.movePacer, f.host.config.MoveBytesPerSecond
+	}
+	return limiter.reserveDelay(f.requestedAt, f.host.config.Clock.GetElapsed(), time.Duration(byteCount)*time.Second/time.Duration(rate))
 }
 
 // call sends request, and passes the response to handle on a worker.
 func (f *fetch) call(request checkpointCall, attempt int, handle func([]byte) error) {
 	request.group, request.leaseID = f.group, f.leaseID
 	config := &f.host.config
+	f.requestedAt = config.Clock.GetElapsed()
 	config.Endpoint.Call(f.source, peer.MethodCheckpoint, request.encode(), time.Duration(attempt)*fetchCallTimeout, func(response []byte, err error) {
 		if errors.Is(err, peer.ErrNoResponse) && attempt < fetchAttemptCount {
 			f.call(request, attempt+1, handle)
 			return
 		}
-		config.Workers.PostAfter(time.Duration(len(response))*time.Second/fetchBytesPerSecond, func() {
+		config.Workers.PostAfter(f.reserveDelay(len(response)), func() {
+			if f.isCancelled.Load() {
+				err = errRemoved
+			}
 			if err == nil {
 				err = handle(response)
 			}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"log/slog"
 	"math/rand/v2"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -59,7 +60,8 @@ func TestFetchCopiesManifestOfAnySize(t *testing.T) {
 		source.groups.Store(&map[directory.GroupID]*Group{2: group})
 
 		var copied *checkpoint.Store
-		receiver.fetchCheckpoint(1, 2, manifest.Index, "/copy", func(result *checkpoint.Store, resultErr error) { copied, err = result, resultErr })
+		request := fetchRequest{source: 1, group: 2, minIndex: manifest.Index, path: "/copy", isCancelled: new(atomic.Bool)}
+		receiver.fetchCheckpoint(request, func(result *checkpoint.Store, resultErr error) { copied, err = result, resultErr })
 		if scheduler.RunUntil(time.Minute, func() bool { return copied != nil || err != nil }); copied == nil {
 			t.Fatalf("the copy of a state of %d bytes failed: %v", stateSize, err)
 		}

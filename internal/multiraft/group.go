@@ -37,11 +37,14 @@ type Group struct {
 	logger    *slog.Logger
 
 	// These fields are written on the loop, and read anywhere.
-	leaderNode  atomic.Uint32
-	membership  atomic.Pointer[directory.Membership]
-	isAdmitted  atomic.Bool
-	isLoaded    atomic.Bool
-	isRecovered atomic.Bool
+	leaderNode       atomic.Uint32
+	membership       atomic.Pointer[directory.Membership]
+	isAdmitted       atomic.Bool
+	isLoaded         atomic.Bool
+	isRecovered      atomic.Bool
+	isVoter          atomic.Bool
+	spansRegions     atomic.Bool
+	isFetchCancelled atomic.Bool
 	// isSaved is set once a durable base record names a checkpoint.
 	isSaved    atomic.Bool
 	readStatus atomic.Pointer[readStatus]
@@ -74,6 +77,7 @@ type Group struct {
 	electionState
 	leaderState
 	recoveryState
+	removalState
 	splitState
 }
 
@@ -90,7 +94,8 @@ func newGroup(owner *loop, id directory.GroupID, image *replicaImage) *Group {
 		id: id, replicaID: image.id, host: owner.host, loop: owner, storeNumber: image.storeNumber,
 		logger: owner.host.config.Logger.With("group", id, "replica", image.id.String()),
 	}
-	g.lastStoreNumber, g.hasLocalStore = image.storeNumber, image.storeNumber != 0
+	g.lastStoreNumber = max(image.storeNumber, uint64(max(1, image.id.GetGeneration())-1)*storeNumbersPerReplica)
+	g.hasLocalStore = image.storeNumber != 0
 	g.isSaved.Store(g.hasLocalStore)
 	g.restartRaft(image)
 	g.scheduleLogRelease()
@@ -101,6 +106,7 @@ func newGroup(owner *loop, id directory.GroupID, image *replicaImage) *Group {
 // through image.base. The caller has drained the previous node.
 func (g *Group) restartRaft(image *replicaImage) {
 	membership := image.base.Membership
+	g.storeMembership(membership)
 	g.storage = raft.NewMemoryStorage()
 	if image.base.Index != 0 {
 		mustSucceed(g.storage.ApplySnapshot(raftpb.Snapshot{Metadata: raftpb.SnapshotMetadata{
@@ -122,7 +128,6 @@ func (g *Group) restartRaft(image *replicaImage) {
 	g.node, g.hardState, g.base = node, image.hardState, image.base
 	g.epoch++
 	g.applied = entryID{term: image.base.Term, index: image.base.Index}
-	g.membership.Store(&membership)
 	g.publishApplied()
 	g.setLeader(0)
 	g.markDirty()
@@ -221,16 +226,7 @@ func (g *Group) isLive(replica directory.ReplicaID) bool {
 	return g.host.config.Endpoint.IsLive(replica.GetNode())
 }
 
-func (g *Group) hasLiveQuorum() bool {
-	membership := g.membership.Load()
-	liveCount := 0
-	for _, voter := range membership.Voters {
-		if g.isLive(voter) {
-			liveCount++
-		}
-	}
-	return liveCount >= membership.GetQuorumSize()
-}
+func (g *Group) hasLiveQuorum() bool { return g.membership.Load().HasQuorum(g.isLive) }
 
 func (g *Group) markDirty() {
 	if !g.isDirty {
@@ -255,6 +251,7 @@ func (g *Group) tick(now time.Duration) {
 		g.tickFollower(now)
 	}
 	g.tickCheckpoint(now)
+	g.tickRemoval(now)
 	if g.machine != nil {
 		g.machine.Tick()
 	}
@@ -266,6 +263,8 @@ func (g *Group) handleMessage(m *message, now time.Duration) {
 		g.answerAdmissionQuery(m)
 	case m.kind == kindAdmissionReply:
 		g.handleAdmissionReply(m)
+	case m.kind == kindMembershipNotice:
+		g.handleNotice(m)
 	case !g.IsAdmitted():
 		g.addWitness(m.getSender())
 	case g.loop.isStalled:

@@ -72,7 +72,7 @@ func TestVoteNeedsAdmissionAndFsync(t *testing.T) {
 }
 
 func TestRestoredReplicaRespectsWhatItMayHaveForgotten(t *testing.T) {
-	g := newTestGroup(Config{IsRestored: true, IsPredecessor: func(directory.NodeID) bool { return false }})
+	g := newTestGroup(Config{IsRestored: true})
 	if receiveAdmissionReply(g, 3, 2, entryID{term: 2, index: 9}); g.IsAdmitted() {
 		t.Fatal("a restored replica was admitted without the reply of voter 2")
 	}

@@ -42,16 +42,19 @@ type Config struct {
 	IsStalled func() bool
 	// IsRestored is set if the data directory is a copy, which may be outdated.
 	IsRestored bool
-	// IsPredecessor reports whether this node has replaced node.
-	IsPredecessor func(node directory.NodeID) bool
+	// IsEligible reports whether node, which may be this one, may get a replica.
+	IsEligible func(node directory.NodeID) bool
+	// MoveBytesPerSecond limits the checkpoint copies into this node for groups that have all
+	// their voters; 0 selects the default.
+	MoveBytesPerSecond int64
 	// LogTargetBytes is the size that the WAL should not exceed.
 	LogTargetBytes int64
 	// RetainedLogBytes bounds the applied entries that the node keeps in memory for
 	// lagging followers; 0 selects the default.
 	RetainedLogBytes int
-	// PlanChange returns the next membership of a group that this node leads, which
-	// adds a learner, promotes one or removes a replica.
-	PlanChange func(group directory.GroupID, current directory.Membership, isCaughtUp func(directory.ReplicaID) bool) (next directory.Membership, isChanged bool)
+	// PlanChange returns the arguments of Group.ChangeMembership for a group that this node
+	// leads, or nil. It runs on the loop, a few times a second.
+	PlanChange func(group directory.GroupID, current directory.Membership) (voters, learners []directory.NodeID)
 	// OnFailure reports an entry or a checkpoint that this node cannot process.
 	OnFailure func(error)
 	// OnRollback reports that a replica has lost state that it had acknowledged.
@@ -70,11 +73,14 @@ type Host struct {
 	// groups is replaced, never modified, under groupsMutex.
 	groups      atomic.Pointer[map[directory.GroupID]*Group]
 	groupsMutex sync.Mutex
+	// tombstones requires groupsMutex.
+	tombstones map[directory.GroupID]directory.Membership
 	// confirmers is replaced in the same way. Their rounds start at firstReadRound, which differs
 	// between starts, or a delayed reply could confirm a read.
 	confirmers     atomic.Pointer[[]*Confirmer]
 	firstReadRound uint64
 	isDraining     atomic.Bool
+	movePacer      pacer
 	fetchCount     atomic.Int32
 	branchCount    atomic.Uint64
 	_              cpu.CacheLinePad
@@ -111,9 +117,10 @@ func getStoreName(group directory.GroupID, storeNumber uint64) string {
 // NewHost recovers the replicas in records, which the WAL returned, and registers
 // with the endpoint. An error wraps codec.ErrCorrupt if a record is malformed.
 func NewHost(config Config, records map[directory.GroupID][]wal.Record) (*Host, error) {
+	config.MoveBytesPerSecond = cmp.Or(config.MoveBytesPerSecond, DefaultMoveBytesPerSecond)
 	config.RetainedLogBytes = cmp.Or(config.RetainedLogBytes, defaultRetainedLogBytes)
 	h := &Host{config: config, firstReadRound: 1 + config.Random.Uint64()>>2}
-	h.source.host = h
+	h.source.host, h.tombstones = h, make(map[directory.GroupID]directory.Membership)
 	h.groups.Store(&map[directory.GroupID]*Group{})
 	for _, loopExecutor := range config.Loops {
 		h.loops = append(h.loops, &loop{
@@ -129,6 +136,10 @@ func NewHost(config Config, records map[directory.GroupID][]wal.Record) (*Host, 
 		image, err := replayRecords(records[id])
 		if err != nil {
 			return nil, fmt.Errorf("recover group %d from the WAL: %w", id, err)
+		}
+		if image.id == 0 {
+			h.tombstones[id] = image.base.Membership
+			continue
 		}
 		h.getLoop(id).addGroup(id, image)
 		usedStores[getStoreName(id, image.storeNumber)] = true
@@ -193,6 +204,16 @@ func (h *Host) registerGroup(group *Group) {
 	groups := maps.Clone(*h.groups.Load())
 	groups[group.id] = group
 	h.groups.Store(&groups)
+	delete(h.tombstones, group.id)
+}
+
+func (h *Host) replaceWithTombstone(id directory.GroupID, membership directory.Membership) {
+	h.groupsMutex.Lock()
+	defer h.groupsMutex.Unlock()
+	groups := maps.Clone(*h.groups.Load())
+	delete(groups, id)
+	h.groups.Store(&groups)
+	h.tombstones[id] = membership
 }
 
 // Drain makes the node transfer its leaderships and accept no new one.
@@ -203,6 +224,8 @@ func (h *Host) ReleaseLog(ids []directory.GroupID) {
 	for _, id := range ids {
 		if group := h.GetGroup(id); group != nil {
 			group.loop.executor.Post(func() { group.isCheckpointRequested = true })
+		} else if owner := h.getLoop(id); id != 0 {
+			owner.executor.Post(func() { owner.renewTombstone(id) })
 		}
 	}
 }

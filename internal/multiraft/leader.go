@@ -26,13 +26,22 @@ const (
 type leaderState struct {
 	readiness         map[directory.ReplicaID]readiness
 	isTransferStarted bool
+	change            changeState
+	// earlierCommits holds the commit index at the last two heartbeats, the older one first.
+	earlierCommits [2]uint64
 }
 
-// readiness is an interval during which a follower was ready to lead.
-type readiness struct{ since, until time.Duration }
+// readiness is an interval during which a follower was ready to lead, and what its last
+// heartbeat response said.
+type readiness struct {
+	since, until time.Duration
+	respondedAt  time.Duration
+	generation   uint32
+}
 
 func (g *Group) tickLeader(now time.Duration) {
-	isDraining := g.host.isDraining.Load()
+	membership := g.membership.Load()
+	isDraining := g.host.isDraining.Load() || membership.IsJoint() && !slices.Contains(membership.Voters, g.replicaID)
 	if g.loop.isStalled || g.machine == nil {
 		g.stepDown()
 		return
@@ -42,16 +51,18 @@ func (g *Group) tickLeader(now time.Duration) {
 		g.node.Tick()
 		g.markDirty()
 		g.announceReplicas()
-		g.changeMembership(now)
-	} else if !isDraining {
+		g.earlierCommits = [2]uint64{g.earlierCommits[1], g.hardState.Commit}
+	} else if !isDraining && !membership.IsJoint() {
 		return
 	}
+	g.changeMembership(now)
 	if g.isTransferring() {
 		return
 	}
-	for index, voter := range g.membership.Load().Voters {
+	for index, voter := range membership.Voters {
 		isPreferred := index == 0 && now-g.readiness[voter].since >= preferredLeaderDelay
-		if (isDraining || isPreferred) && g.isCaughtUp(voter, now) {
+		// A follower ignores a transfer while it has a membership change to apply.
+		if (isDraining || isPreferred) && !g.change.isProposed && g.readiness[voter].generation == membership.Generation && g.isCaughtUp(voter, now) {
 			g.node.TransferLeader(uint64(voter))
 			g.isTransferStarted = true
 			delete(g.readiness, voter)
@@ -81,8 +92,7 @@ func (g *Group) stepDown() {
 // in its response if it is not ready to lead.
 func (g *Group) recordHeartbeatResponse(m *raftpb.Message, now time.Duration) {
 	follower := directory.ReplicaID(m.From)
-	if m.Reject || !g.IsLeader() {
-		delete(g.readiness, follower)
+	if !g.IsLeader() || !g.membership.Load().Contains(follower) {
 		return
 	}
 	if g.readiness == nil {
@@ -92,7 +102,11 @@ func (g *Group) recordHeartbeatResponse(m *raftpb.Message, now time.Duration) {
 	if now >= interval.until {
 		interval.since = now
 	}
-	g.readiness[follower] = readiness{since: interval.since, until: now + readyTimeout}
+	interval.until, interval.respondedAt, interval.generation = now+readyTimeout, now, uint32(m.Index)
+	if m.Reject {
+		interval.until = now
+	}
+	g.readiness[follower] = interval
 }
 
 // isCaughtUp reports whether follower has a Machine and nearly the whole log.
@@ -102,7 +116,9 @@ func (g *Group) isCaughtUp(follower directory.ReplicaID, now time.Duration) (isC
 	}
 	g.visitFollowers(func(replica directory.ReplicaID, progress *tracker.Progress) {
 		if replica == follower {
-			isCaughtUp = progress.State == tracker.StateReplicate && progress.Match+maxLagEntries >= g.hardState.Commit
+			// A learner in another region always lacks the entries of one round trip.
+			isCaughtUp = progress.State == tracker.StateReplicate && (progress.Match+maxLagEntries >= g.hardState.Commit ||
+				g.earlierCommits[0] != 0 && progress.Match >= g.earlierCommits[0] && !g.host.config.Endpoint.IsRegional(replica.GetNode()))
 		}
 	})
 	return isCaughtUp
@@ -121,9 +137,9 @@ func (g *Group) visitFollowers(visit func(directory.ReplicaID, *tracker.Progress
 func (g *Group) announceReplicas() {
 	g.visitFollowers(func(replica directory.ReplicaID, progress *tracker.Progress) {
 		if progress.Match == 0 && progress.IsLearner {
-			g.send(replica, kindExpectLearner, raftpb.Message{})
+			g.send(replica, kindExpectLearner, raftpb.Message{Context: g.GetMembership().AppendTo(nil)})
 		} else if progress.Match == 0 {
-			g.send(replica, kindExpectVoter, raftpb.Message{})
+			g.send(replica, kindExpectVoter, raftpb.Message{Context: g.GetMembership().AppendTo(nil)})
 		}
 	})
 }

@@ -144,10 +144,10 @@ func (l *loop) handleMessage(from directory.NodeID, id directory.GroupID, body [
 	if received.getSender().GetNode() != from || received.getRecipient().GetNode() != l.host.config.Endpoint.GetNodeID() {
 		return
 	}
-	if group := l.groupsByID[id]; group == nil {
-		l.handleUnknownReplica(received)
-	} else if group.replicaID == received.getRecipient() {
+	if group := l.groupsByID[id]; group != nil && group.replicaID == received.getRecipient() {
 		group.handleMessage(received, now)
+	} else {
+		l.handleAbsentReplica(received, group)
 	}
 }
 
@@ -157,7 +157,12 @@ func (l *loop) handleUnknownReplica(received *message) {
 	}
 	switch received.kind {
 	case kindExpectLearner:
+		membership, isValid := received.decodeMembership()
+		if !isValid || !l.host.config.IsEligible(received.getRecipient().GetNode()) {
+			return
+		}
 		group := l.addGroup(received.group, &replicaImage{id: received.getRecipient()})
+		group.recordWitnessMembership(membership)
 		group.writeBase(nil)
 		group.logger.Info("created a learner")
 	case kindExpectVoter:

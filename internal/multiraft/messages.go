@@ -23,7 +23,9 @@ const (
 	kindAdmissionReply
 	// kindCheckpointOffer replaces MsgSnap: Index and LogTerm name the checkpoint.
 	kindCheckpointOffer
-	// A leader sends these to a learner or a voter that it has not heard from.
+	// kindMembershipNotice: Context is a committed membership.
+	kindMembershipNotice
+	// A leader sends these to a learner or a voter that it has not heard from. Context is its membership.
 	kindExpectLearner
 	kindExpectVoter
 	// kindCommitNotice is a MsgApp that carries only a new commit index. It needs no
@@ -104,7 +106,7 @@ func appendEntries(buffer []byte, entries []raftpb.Entry) []byte {
 	}
 	for index := range entries {
 		entry := &entries[index]
-		buffer = codec.AppendBool(codec.AppendUint(buffer, entry.Term), entry.Type == raftpb.EntryConfChange)
+		buffer = codec.AppendBool(codec.AppendUint(buffer, entry.Term), entry.Type == raftpb.EntryConfChangeV2)
 		buffer = codec.AppendBytes(buffer, entry.Data)
 	}
 	return buffer
@@ -120,7 +122,7 @@ func readEntries(reader *codec.Reader) []raftpb.Entry {
 	for offset := 0; offset < entryCount && reader.Err() == nil; offset++ {
 		entry := raftpb.Entry{Index: firstIndex + uint64(offset), Term: reader.ReadUint()}
 		if reader.ReadBool() {
-			entry.Type = raftpb.EntryConfChange
+			entry.Type = raftpb.EntryConfChangeV2
 		}
 		entry.Data = reader.ReadBytes()
 		entries = append(entries, entry)

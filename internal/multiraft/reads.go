@@ -65,8 +65,8 @@ func (t *readTracker) sendProbes(confirmer *Confirmer) {
 	}
 	t.needsRound = false
 	probe := readProbe{group: g.id, sender: g.replicaID, appliedIndex: g.appliedIndex.Load()}
-	isLeaderSufficient := leader != g.replicaID && membership.GetQuorumSize() == 2 && slices.Contains(membership.Voters, g.replicaID)
-	for _, probe.recipient = range membership.Voters {
+	isLeaderSufficient := leader != g.replicaID && len(membership.Voters) <= 3 && !membership.IsJoint() && slices.Contains(membership.Voters, g.replicaID)
+	for _, probe.recipient = range membership.ListVoters() {
 		if probe.recipient != g.replicaID && (probe.recipient == leader || !isLeaderSufficient) {
 			confirmer.addProbe(probe)
 		}
@@ -75,7 +75,7 @@ func (t *readTracker) sendProbes(confirmer *Confirmer) {
 
 func (t *readTracker) handleReply(reply readReply, round uint64) {
 	membership := t.status.membership
-	if reply.term != t.status.term || !slices.Contains(membership.Voters, reply.voter) {
+	if reply.term != t.status.term || !membership.IsVoter(reply.voter) {
 		return
 	}
 	if index := slices.IndexFunc(t.replies, func(known answeredRound) bool { return known.voter == reply.voter }); index >= 0 {
@@ -89,16 +89,14 @@ func (t *readTracker) handleReply(reply readReply, round uint64) {
 }
 
 func (t *readTracker) hasQuorumForRound(round uint64) bool {
-	voterCount := 0
-	if slices.Contains(t.status.membership.Voters, t.group.replicaID) {
-		voterCount++
-	}
-	for _, reply := range t.replies {
-		if reply.round >= round {
-			voterCount++
+	return t.status.membership.HasQuorum(func(voter directory.ReplicaID) bool {
+		for _, reply := range t.replies {
+			if reply.voter == voter {
+				return reply.round >= round
+			}
 		}
-	}
-	return voterCount >= t.status.membership.GetQuorumSize()
+		return voter == t.group.replicaID
+	})
 }
 
 // advanceReads confirms and finishes reads. If one then waits for apply, the loop will wake

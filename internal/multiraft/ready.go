@@ -84,8 +84,11 @@ func (g *Group) handleReady(ready raft.Ready) {
 				g.loop.send(g.id, kindRaft, m)
 			}
 		case raftpb.MsgHeartbeatResp:
-			m.Reject = !g.isReadyToLead()
-			g.loop.send(g.id, kindRaft, m)
+			// The heartbeat of commitMembership has no sender.
+			if m.To != raft.None {
+				m.Reject, m.Index = !g.isReadyToLead(), uint64(g.membership.Load().Generation)
+				g.loop.send(g.id, kindRaft, m)
+			}
 		default:
 			g.loop.send(g.id, kindRaft, m)
 		}
@@ -161,7 +164,7 @@ func (g *Group) applyEntries(m *raftpb.Message) {
 			panic(fmt.Sprintf("group %d: entry %d does not follow applied index %d", g.id, entry.Index, g.applied.index))
 		}
 		proposal := entry.Data
-		if entry.Type == raftpb.EntryConfChange {
+		if entry.Type == raftpb.EntryConfChangeV2 {
 			proposal = nil
 		}
 		if observe := g.host.config.ObserveApply; observe != nil {
@@ -170,7 +173,7 @@ func (g *Group) applyEntries(m *raftpb.Message) {
 		var err error
 		if len(proposal) > 0 {
 			err = g.machine.Apply(proposal)
-		} else if entry.Type == raftpb.EntryConfChange {
+		} else if entry.Type == raftpb.EntryConfChangeV2 {
 			err = g.applyMembershipChange(entry.Data)
 		}
 		if err != nil {

@@ -15,6 +15,7 @@ import (
 // record in the WAL. Each later record holds a hard state and entries, which
 // replace the entries from their first index on.
 type replicaImage struct {
+	// id is 0 in a tombstone, which holds only base.Membership.
 	id directory.ReplicaID
 	// storeNumber names the directory of the checkpoint; 0 if there is none yet.
 	storeNumber uint64

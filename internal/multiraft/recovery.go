@@ -20,7 +20,11 @@ const (
 	recoveryRetryInterval = 200 * time.Millisecond
 	// maxFetchCount bounds the concurrent copies into one node.
 	maxFetchCount = 2
+	// storeNumbersPerReplica separates the directories of successive replicas of a group on one node.
+	storeNumbersPerReplica = 1_000_000
 )
+
+var errRemoved = errors.New("the replica was removed")
 
 type recoveryState struct {
 	isRecovering   bool
@@ -101,15 +105,29 @@ func (g *Group) tickRecovery(now time.Duration) {
 	if isBehind {
 		minIndex = g.offered.index
 	}
-	g.host.fetchCheckpoint(source.GetNode(), g.id, minIndex, g.getStorePath(storeNumber), func(store *checkpoint.Store, err error) {
+	request := fetchRequest{
+		source: source.GetNode(), group: g.id, minIndex: minIndex, minGeneration: g.replicaID.GetGeneration(),
+		path: g.getStorePath(storeNumber), isMove: g.isMoveTarget(), isCancelled: &g.isFetchCancelled,
+	}
+	g.host.fetchCheckpoint(request, func(store *checkpoint.Store, err error) {
 		g.loadMachine(storeNumber, store, err)
 		g.host.fetchCount.Add(-1)
 	})
 }
 
+// isMoveTarget reports whether this replica joins a group that has all its voters, so that
+// its copy is not urgent.
+func (g *Group) isMoveTarget() bool {
+	known := g.witnessMembership
+	return known.IsChanging() && known.Generation > g.membership.Load().Generation && !known.IsVoter(g.replicaID) &&
+		!slices.ContainsFunc(known.Voters, func(voter directory.ReplicaID) bool {
+			return !g.isLive(voter) || g.host.config.Endpoint.IsRetired(voter.GetNode())
+		})
+}
+
 // selectSource returns the leader at first, and each live voter after failures.
 func (g *Group) selectSource() directory.ReplicaID {
-	candidates := slices.DeleteFunc(append([]directory.ReplicaID{g.leader}, g.membership.Load().Voters...), func(replica directory.ReplicaID) bool {
+	candidates := slices.DeleteFunc(append([]directory.ReplicaID{g.leader}, g.membership.Load().ListVoters()...), func(replica directory.ReplicaID) bool {
 		return replica == 0 || replica == g.replicaID || !g.isLive(replica)
 	})
 	if len(candidates) == 0 {
@@ -151,6 +169,9 @@ func (g *Group) loadMachine(storeNumber uint64, store *checkpoint.Store, err err
 }
 
 func (g *Group) checkReplacement(metadata checkpoint.Metadata) error {
+	if g.isRemoved {
+		return errRemoved
+	}
 	if metadata.Index < g.base.Index {
 		return fmt.Errorf("%w: checkpoint at index %d precedes the log, which follows index %d", codec.ErrCorrupt, metadata.Index, g.base.Index)
 	}
@@ -166,7 +187,7 @@ func (g *Group) handleRecoveryFailure(storeNumber uint64, err error) {
 	}
 	g.failureCount++
 	g.nextRecoveryAt = g.loop.getNow() + recoveryRetryInterval
-	if g.failureCount&(g.failureCount-1) == 0 {
+	if g.failureCount&(g.failureCount-1) == 0 && !g.isRemoved {
 		g.logger.Warn("could not load a checkpoint", "failure_count", g.failureCount, "error", err)
 	}
 	if storeNumber != g.storeNumber {

@@ -35,13 +35,13 @@ const (
 )
 
 type checkpointCall struct {
-	operation                                   uint64
-	group                                       directory.GroupID
-	minIndex, leaseID, fileNumber, offset, size uint64
+	operation                                                  uint64
+	group                                                      directory.GroupID
+	minIndex, minGeneration, leaseID, fileNumber, offset, size uint64
 }
 
 func (call checkpointCall) encode() (payload []byte) {
-	for _, field := range []uint64{call.operation, uint64(call.group), call.minIndex, call.leaseID, call.fileNumber, call.offset, call.size} {
+	for _, field := range []uint64{call.operation, uint64(call.group), call.minIndex, call.minGeneration, call.leaseID, call.fileNumber, call.offset, call.size} {
 		payload = codec.AppendUint(payload, field)
 	}
 	return payload
@@ -50,7 +50,7 @@ func (call checkpointCall) encode() (payload []byte) {
 func decodeCheckpointCall(payload []byte) (checkpointCall, error) {
 	reader := codec.NewReader(payload)
 	call := checkpointCall{
-		operation: reader.ReadUint(), group: directory.GroupID(reader.ReadUint()), minIndex: reader.ReadUint(),
+		operation: reader.ReadUint(), group: directory.GroupID(reader.ReadUint()), minIndex: reader.ReadUint(), minGeneration: reader.ReadUint(),
 		leaseID: reader.ReadUint(), fileNumber: reader.ReadUint(), offset: reader.ReadUint(), size: reader.ReadUint(),
 	}
 	if call.operation > operationReadManifest || call.size > maxChunkBytes {
@@ -90,13 +90,13 @@ func (s *checkpointSource) handleCall(from directory.NodeID, payload []byte, res
 	switch {
 	case err != nil:
 		respond(nil, err)
-	case group == nil:
-		respond(nil, fmt.Errorf("group %d has no replica here", call.group))
 	case call.operation != operationOpen:
 		workers.Post(func() { respond(s.useLease(call)) })
+	case group == nil:
+		respond(nil, fmt.Errorf("group %d has no replica here", call.group))
 	default:
 		group.loop.executor.Post(func() {
-			if !group.IsServing() || group.branchNumber != 0 || group.base.Index < call.minIndex {
+			if !group.IsServing() || group.branchNumber != 0 || group.base.Index < call.minIndex || uint64(group.base.Membership.Generation) < call.minGeneration {
 				group.isCheckpointRequested = group.isCheckpointRequested || group.IsServing()
 				respond(nil, fmt.Errorf("group %d has no checkpoint at or above index %d yet", call.group, call.minIndex))
 				return

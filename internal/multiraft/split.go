@@ -41,15 +41,15 @@ type splitState struct {
 }
 
 // CanSplit reports whether this replica leads, and a split that it proposes now is applied
-// under the present membership, which is not in the middle of a replacement.
+// under the present membership, which is not in the middle of a change.
 func (g *Group) CanSplit() bool {
 	membership := g.membership.Load()
-	if !g.IsLeader() || g.applied.term != g.hardState.Term || len(membership.Learners) > 0 || len(membership.Voters)%2 == 0 {
+	if !g.IsLeader() || g.applied.term != g.hardState.Term || len(membership.Learners) > 0 || membership.IsChanging() {
 		return false
 	}
 	g.collectReady()
 	return !slices.ContainsFunc(g.listEntries(g.applied.index+1, g.getLastEntry().index+1), func(entry raftpb.Entry) bool {
-		return entry.Type == raftpb.EntryConfChange
+		return entry.Type == raftpb.EntryConfChangeV2
 	})
 }
 
@@ -261,6 +261,3 @@ func (g *Group) awaitChildren(machine Machine, done func()) {
 }
 
 const childPollInterval = 20 * time.Millisecond
-
-// HasRemoved reports whether the host has deleted replica of group. It never deletes one.
-func (h *Host) HasRemoved(directory.GroupID, directory.ReplicaID) bool { return false }

@@ -10,7 +10,6 @@ import (
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/multiraft"
 	"github.com/muralto/cutline/internal/peer"
-	"github.com/muralto/cutline/internal/placement"
 )
 
 const (
@@ -65,12 +64,17 @@ func (n *Node) setDirectory(current *directory.Directory) {
 }
 
 // reportMemberships tells the root of changes in the groups that this node leads,
-// until the directory shows them.
+// until the directory shows them. The splits of a cell come first, so that the directory
+// never omits a node that holds a replica of a child.
 func (n *Node) reportMemberships() {
 	current := n.GetDirectory()
 	for _, group := range n.Host.ListGroups() {
 		id, membership := group.GetID(), group.GetMembership()
-		if !group.IsLeader() || n.reporting[id] || membership.Generation == 1 || placement.IsPromotionDue(membership) ||
+		if group.GetLeader() == 0 {
+			// A replica whose known peers are all gone learns only from the directory.
+			group.ObserveMembership(current.GetMembership(id))
+		}
+		if !group.IsLeader() || n.reporting[id] || n.splitReports[id] != nil || membership.Generation == 1 || membership.IsJoint() ||
 			membership.Generation <= current.GetMembership(id).Generation {
 			continue
 		}

@@ -23,7 +23,6 @@ import (
 	"github.com/muralto/cutline/internal/gateway"
 	"github.com/muralto/cutline/internal/multiraft"
 	"github.com/muralto/cutline/internal/peer"
-	"github.com/muralto/cutline/internal/placement"
 	"github.com/muralto/cutline/internal/replica"
 	"github.com/muralto/cutline/internal/root"
 	"github.com/muralto/cutline/internal/transport"
@@ -209,7 +208,7 @@ func (n *Node) assemble(records map[directory.GroupID][]wal.Record) (err error) 
 		Loops: loops, Workers: executors.NewExecutor("recovery", max(2, config.CoreCount)), Random: n.newRandom(), Logger: config.Logger,
 		Load: n.loadMachine, PlanChange: n.planChange, IsStalled: n.isStalled, IsRestored: disk.isRestored, RetainedLogBytes: tuning.RetainedLogBytes,
 		LogTargetBytes: tuning.LogTargetBytes,
-		IsPredecessor:  n.isPredecessor, OnFailure: n.fail, OnRollback: n.reportDataLoss, ObserveApply: config.ObserveApply,
+		IsEligible:     n.isEligible, OnFailure: n.fail, OnRollback: n.reportDataLoss, ObserveApply: config.ObserveApply,
 	}, records)
 	if err != nil {
 		return err
@@ -283,14 +282,6 @@ func (n *Node) loadMachine(group *multiraft.Group, store *checkpoint.Store) (mul
 		return n.rootService.Load(group, store)
 	}
 	return n.Replicas.Load(group, store)
-}
-
-func (n *Node) planChange(group directory.GroupID, current directory.Membership, isCaughtUp func(directory.ReplicaID) bool) (directory.Membership, bool) {
-	return placement.PlanReplacement(n.GetDirectory(), group, current, isCaughtUp)
-}
-
-func (n *Node) isPredecessor(other directory.NodeID) bool {
-	return n.GetDirectory().IsPredecessor(other, n.endpoint.GetNodeID())
 }
 
 func (n *Node) isStalled() bool { return n.log.GetStallDuration() > stallTimeout }

@@ -97,7 +97,14 @@ func (e *Endpoint) markDown(lost *peerState) {
 	}
 }
 
-func (e *Endpoint) isRegional(node directory.NodeID) bool {
+// IsRetired reports whether the directory shows node as retired.
+func (e *Endpoint) IsRetired(node directory.NodeID) bool {
+	described := e.directory.Load().GetNode(node)
+	return described != nil && described.Retired
+}
+
+// IsRegional reports whether node is in the region of this node.
+func (e *Endpoint) IsRegional(node directory.NodeID) bool {
 	current := e.directory.Load()
 	described := current.GetNode(node)
 	return described != nil && described.Region == current.GetNode(e.config.Self).Region
@@ -133,7 +140,7 @@ func (e *Endpoint) checkLiveness(peers []*peerState, now time.Duration) {
 			budget, e.nextOptionalIndex = budget-1, index+1
 		}
 		timeout, tickCount := remoteSilenceTimeout, uint64(remotePingTickCount)
-		if e.isRegional(watched.id) {
+		if e.IsRegional(watched.id) {
 			timeout, tickCount = regionalSilenceTimeout, 1
 		} else if watched.needsPongs.Load() {
 			tickCount /= 2
@@ -187,7 +194,7 @@ func (e *Endpoint) adjustClock(peers []*peerState, now time.Duration) {
 	var readings []clock.Reading
 	for _, sampled := range peers {
 		age := now - sampled.readingAt
-		if sampled.readingAt != 0 && age <= maxReadingAge && e.isRegional(sampled.id) {
+		if sampled.readingAt != 0 && age <= maxReadingAge && e.IsRegional(sampled.id) {
 			reading := sampled.reading
 			reading.ClusterTime += age.Microseconds()
 			reading.WallTime += age.Microseconds()
