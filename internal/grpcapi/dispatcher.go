@@ -143,6 +143,10 @@ func (d *dispatcher) executeOperations() {
 	if len(d.operations) > 0 {
 		d.execute(d.operations, d.done)
 		d.operations = d.operations[:0]
+		// The slots that were used last are taken first, because they are still in the cache.
+		d.mutex.Lock()
+		d.available, d.recycled = append(d.available, d.recycled...), d.recycled[:0]
+		d.mutex.Unlock()
 	}
 }
 

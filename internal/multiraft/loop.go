@@ -23,8 +23,8 @@ const (
 	// maxOutboxBytes is the size at which messages to a peer are sent early.
 	maxOutboxBytes     = 1 << 20
 	maxPrefetchBytes   = 32 << 10
-	maxSpareBatchCount = 8
-	maxSpareBatchBytes = 4 << 20
+	maxSpareBatchCount = 32
+	maxSpareBatchBytes = 1 << 20
 	// lazySendDelay is below the time in which a write reaches a cut.
 	lazySendDelay = 3 * time.Millisecond
 )
