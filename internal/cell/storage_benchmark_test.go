@@ -12,6 +12,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/arena"
 	"github.com/muralto/cutline/internal/checkpoint"
+	"github.com/muralto/cutline/internal/cut"
 	"github.com/muralto/cutline/internal/history"
 	"github.com/muralto/cutline/internal/record"
 )
@@ -40,7 +41,7 @@ func (s *storedCell) HandleVersion(version *record.Record) { s.versions.Append(v
 // flushState writes a delta and any base that is due, and retains only the head.
 func (s *storedCell) flushState(b *testing.B, state *State) {
 	defer state.Release()
-	if err := errors.Join(s.versions.StartFlush(state.Revision).Run(checkpoint.Metadata{}, state), s.versions.Maintain(state.Revision, nil)); err != nil {
+	if err := errors.Join(s.versions.StartFlush(state.Revision).Run(checkpoint.Metadata{}, state), s.versions.Maintain(&cut.Retention{Floor: cut.NewUniformPositions(state.Revision)})); err != nil {
 		b.Fatal(err)
 	}
 }

@@ -104,7 +104,7 @@ func Open(fileSystem vfs.FS, path string) (*Store, error) {
 
 func newStore(fileSystem vfs.FS, path string, manifest *Manifest) *Store {
 	store := &Store{fs: fileSystem, path: path, nextNumber: 1, referenceCounts: map[uint64]int{}}
-	store.current = &Version{Manifest: manifest, store: store, referenceCount: 1}
+	store.current = newVersion(store, manifest)
 	for _, file := range manifest.Files {
 		store.referenceCounts[file.Number] = 1
 		store.nextNumber = max(store.nextNumber, file.Number+1)
@@ -172,8 +172,9 @@ func (s *Store) Update(change func(*Manifest)) error {
 		s.keepUncertainFiles(manifest.Files)
 		return err
 	}
+	next := newVersion(s, manifest)
 	s.mutex.Lock()
-	s.current = &Version{Manifest: manifest, store: s, referenceCount: 1}
+	s.current = next
 	s.mutex.Unlock()
 	previous.Release()
 	s.releaseFiles(s.uncertainFiles)
@@ -189,18 +190,18 @@ func (s *Store) writeManifest(manifest *Manifest) error {
 // one per file however often updates fail.
 func (s *Store) keepUncertainFiles(files []File) {
 	var duplicates []File
+	isUncertain := make(map[uint64]bool, len(s.uncertainFiles))
+	for _, file := range s.uncertainFiles {
+		isUncertain[file.Number] = true
+	}
 	for _, file := range files {
-		if findFile(s.uncertainFiles, file.Number) < 0 {
+		if !isUncertain[file.Number] {
 			s.uncertainFiles = append(s.uncertainFiles, file)
 		} else {
 			duplicates = append(duplicates, file)
 		}
 	}
 	s.releaseFiles(duplicates)
-}
-
-func findFile(files []File, number uint64) int {
-	return slices.IndexFunc(files, func(file File) bool { return file.Number == number })
 }
 
 // retainFiles adds a reference to each file of manifest, or to none on failure.

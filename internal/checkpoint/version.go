@@ -17,6 +17,24 @@ type Version struct {
 	Manifest       *Manifest
 	store          *Store
 	referenceCount int
+	// fileIndexes maps the number of each file to its index in Manifest.Files.
+	fileIndexes map[uint64]int
+}
+
+func newVersion(store *Store, manifest *Manifest) *Version {
+	version := &Version{Manifest: manifest, store: store, referenceCount: 1, fileIndexes: make(map[uint64]int, len(manifest.Files))}
+	for index, file := range manifest.Files {
+		version.fileIndexes[file.Number] = index
+	}
+	return version
+}
+
+// FindFile returns the file with number, if the manifest lists it.
+func (v *Version) FindFile(number uint64) (_ File, isListed bool) {
+	if index, isListed := v.fileIndexes[number]; isListed {
+		return v.Manifest.Files[index], true
+	}
+	return File{}, false
 }
 
 // Release ends one Acquire. It may delete files, so it must run on a worker.
@@ -99,11 +117,11 @@ type FileReader struct {
 // OpenFile opens a file of the version. A missing file wraps codec.ErrCorrupt, or
 // ErrClosed if the store is closed, because its directory may have been removed.
 func (v *Version) OpenFile(number uint64) (*FileReader, error) {
-	index := findFile(v.Manifest.Files, number)
-	if index < 0 {
+	file, isListed := v.FindFile(number)
+	if !isListed {
 		return nil, fmt.Errorf("checkpoint %s at index %d has no file %d", v.store.path, v.Manifest.Index, number)
 	}
-	reader := &FileReader{file: v.Manifest.Files[index]}
+	reader := &FileReader{file: file}
 	err := v.store.useFile(number, func(path string) (err error) {
 		reader.path = path
 		reader.handle, err = v.store.fs.Open(path)

@@ -120,33 +120,15 @@ func TestBuildMessageListsLaggingAndOverlappingRanges(t *testing.T) {
 	assertEqual(t, "range count without ranges", len(sealed.BuildMessage(nil).Ranges), 0)
 }
 
-func TestRetentionAnswersByRange(t *testing.T) {
-	complete := &Retention{
-		RootIndex: 9, Floor: newPositions(50, 60, 40, 70, 80), PinnedTimes: []int64{25, 12},
-		PinnedCuts: []Positions{newPositions(11, 12, 13, 14, 15), newPositions(5, 6)},
-	}
-	reader := codec.NewReader(complete.Restrict([]keyspace.Range{newRange("b", "d")}).AppendTo(nil))
-	restricted := ReadRetention(reader)
-	assertEqual(t, "decode error", reader.Finish(), nil)
-	for _, retention := range []*Retention{complete, restricted} {
-		assertEqual(t, "root index", retention.RootIndex, uint64(9))
-		assertEqual(t, "floor of [b, c)", retention.GetFloor(newRange("b", "c")), int64(60))
-		assertEqual(t, "floor of [bb, ca)", retention.GetFloor(newRange("bb", "ca")), int64(40))
-		assertEqual(t, "pins of [b, d)", retention.ListPinned(newRange("b", "d")), []int64{6, 12, 13, 25})
-	}
-	assertEqual(t, "restricted floor", restricted.Floor.Values, []int64{0, 60, 40, 0})
-	assertEqual(t, "floor of the zero value", new(Retention).GetFloor(keyspace.Range{}), int64(0))
-}
-
 func FuzzDecode(f *testing.F) {
 	builder := NewSegmentBuilder(New(1, 5, newPositions(1, 2, 3)))
 	builder.Append(New(2, 6, newPositions(1, 2, 4)))
 	f.Add([]byte(builder.GetSegment()))
 	f.Add(EncodeMessage(Stream{}, []Report{{Cell: 2, Position: 9}, {Cell: 7, Position: 3}}))
-	f.Add((&Retention{Floor: newPositions(1, 2), PinnedCuts: []Positions{newPositions(0, 1)}}).AppendTo(nil))
+	f.Add((&Retention{Floor: newPositions(1, 2), Pins: []Pin{{Positions: newPositions(0, 1)}}}).AppendTo(nil))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		_ = Segment(encoded).Visit(func(current *Cut) bool { return current.BuildMessage(&cutlinev1.KeyRange{}) != nil })
-		ReadRetention(codec.NewReader(encoded)).ListPinned(newRange("a", "x"))
+		ReadRetention(codec.NewReader(encoded)).ListSpans(newRange("a", "x"))
 		if _, reports, err := new(MessageDecoder).Decode(encoded); err == nil && len(reports) == 1 {
 			_, decoded, _ := new(MessageDecoder).Decode(EncodeMessage(Stream{}, reports))
 			assertEqual(t, "reports", decoded, reports)

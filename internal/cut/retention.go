@@ -2,6 +2,7 @@ package cut
 
 import (
 	"slices"
+	"time"
 
 	"github.com/muralto/cutline/internal/codec"
 	"github.com/muralto/cutline/internal/keyspace"
@@ -12,37 +13,104 @@ import (
 type Retention struct {
 	// RootIndex orders the states of the root. It is the same on every replica.
 	RootIndex uint64
-	// Floor holds the positions of the oldest retained cut.
+	// Floor holds the position of each key in the oldest cut that is retained for it.
 	Floor Positions
-	// PinnedCuts holds the positions of each pinned cut.
-	PinnedCuts  []Positions
-	PinnedTimes []int64
+	Pins  []Pin
+	// Summary is for display only.
+	Summary RetentionSummary
 }
 
-// GetFloor returns the lowest position of keys in the oldest retained cut.
+// Pin is a pinned snapshot. Its position is 0 for the keys that it does not keep.
+type Pin struct {
+	Name      string
+	Positions Positions
+}
+
+// RetentionSummary describes the retention of the whole cluster.
+type RetentionSummary struct {
+	// DefaultWindow is the current window of the keys whose rules set no retention.
+	DefaultWindow time.Duration
+	// ShrunkBy names the node whose disk has shortened DefaultWindow, if any.
+	ShrunkBy string
+	// OldestCut is the oldest cut that is retained for any key.
+	OldestCut Header
+}
+
+// Span is a range whose keys have the same floor and pins.
+type Span struct {
+	Keys  keyspace.Range
+	Floor int64
+	// Pinned holds the sorted distinct pinned positions below Floor.
+	Pinned []int64
+}
+
+// GetFloor returns the lowest position from which the history of all of keys is retained.
 func (r *Retention) GetFloor(keys keyspace.Range) int64 {
 	if values := r.Floor.listValues(keys); len(values) > 0 {
-		return slices.Min(values)
+		return slices.Max(values)
 	}
 	return 0
 }
 
-// ListPinned returns the sorted distinct positions that pins need for keys.
-func (r *Retention) ListPinned(keys keyspace.Range) []int64 {
-	pinned := slices.Clone(r.PinnedTimes)
-	for _, positions := range r.PinnedCuts {
-		pinned = append(pinned, positions.listValues(keys)...)
-	}
-	slices.Sort(pinned)
-	return slices.Compact(pinned)
+// IsRetained reports whether a window or a pin keeps each of keys readable at position.
+// The empty state at position 0 needs neither.
+func (r *Retention) IsRetained(keys keyspace.Range, position int64) bool {
+	return position == 0 || position >= r.GetFloor(keys) || !slices.ContainsFunc(r.ListSpans(keys), func(span Span) bool {
+		return position < span.Floor && !slices.Contains(span.Pinned, position)
+	})
 }
 
-// Restrict returns a smaller Retention that equals r on kept. Elsewhere its floor
-// either equals that of r or is 0, so it never permits more collection than r.
+// ListSpans divides keys into spans, in key order.
+func (r *Retention) ListSpans(keys keyspace.Range) []Span {
+	if len(r.Floor.Starts) == 0 {
+		return []Span{{Keys: keys}}
+	}
+	highestFloor, boundaries := r.GetFloor(keys), r.Floor.appendStarts(nil, keys)
+	var pins []Positions
+	for _, pin := range r.Pins {
+		if slices.ContainsFunc(pin.Positions.listValues(keys), func(position int64) bool { return 0 < position && position < highestFloor }) {
+			pins, boundaries = append(pins, pin.Positions), pin.Positions.appendStarts(boundaries, keys)
+		}
+	}
+	var spans []Span
+	for _, part := range keys.Divide(boundaries) {
+		span := Span{Keys: part, Floor: r.Floor.GetPosition(part.Start)}
+		for _, positions := range pins {
+			if position := positions.GetPosition(part.Start); 0 < position && position < span.Floor {
+				span.Pinned = append(span.Pinned, position)
+			}
+		}
+		slices.Sort(span.Pinned)
+		span.Pinned = slices.Compact(span.Pinned)
+		if last := len(spans) - 1; last >= 0 && spans[last].Floor == span.Floor && slices.Equal(spans[last].Pinned, span.Pinned) {
+			spans[last].Keys.End = part.End
+		} else {
+			spans = append(spans, span)
+		}
+	}
+	return spans
+}
+
+// Restrict returns a smaller Retention that retains the same as r on kept. Elsewhere its
+// floor either equals that of r or is 0, so it never permits more collection than r.
+// It omits the pins that the windows still cover.
 func (r *Retention) Restrict(kept []keyspace.Range) *Retention {
-	restricted := &Retention{RootIndex: r.RootIndex, Floor: r.Floor.restrict(kept), PinnedTimes: r.PinnedTimes}
-	for _, positions := range r.PinnedCuts {
-		restricted.PinnedCuts = append(restricted.PinnedCuts, positions.restrict(kept))
+	restricted := &Retention{RootIndex: r.RootIndex, Floor: r.Floor.restrict(kept), Summary: r.Summary}
+	highestFloor := slices.Max(restricted.Floor.Values)
+	for _, pin := range r.Pins {
+		if !slices.ContainsFunc(pin.Positions.Values, func(position int64) bool { return 0 < position && position < highestFloor }) {
+			continue
+		}
+		var needed Positions
+		for index, position := range pin.Positions.Values {
+			if position >= restricted.GetFloor(pin.Positions.GetRange(index)) {
+				position = 0
+			}
+			needed.appendRange(pin.Positions.Starts[index], position)
+		}
+		if slices.Max(needed.Values) > 0 {
+			restricted.Pins = append(restricted.Pins, Pin{Name: pin.Name, Positions: needed})
+		}
 	}
 	return restricted
 }
@@ -50,25 +118,66 @@ func (r *Retention) Restrict(kept []keyspace.Range) *Retention {
 // AppendTo appends the binary encoding of r to buffer. Floor must not be zero.
 func (r *Retention) AppendTo(buffer []byte) []byte {
 	buffer = r.Floor.appendTo(codec.AppendUint(buffer, r.RootIndex), Positions{})
-	buffer = codec.AppendUint(buffer, uint64(len(r.PinnedCuts)))
-	for _, positions := range r.PinnedCuts {
-		buffer = positions.appendTo(buffer, r.Floor)
+	buffer = codec.AppendUint(buffer, uint64(len(r.Pins)))
+	for _, pin := range r.Pins {
+		buffer = pin.Positions.appendTo(codec.AppendBytes(buffer, []byte(pin.Name)), r.Floor)
 	}
-	buffer = codec.AppendUint(buffer, uint64(len(r.PinnedTimes)))
-	for _, pinnedTime := range r.PinnedTimes {
-		buffer = codec.AppendInt(buffer, pinnedTime)
-	}
-	return buffer
+	buffer = codec.AppendBytes(codec.AppendInt(buffer, int64(r.Summary.DefaultWindow)), []byte(r.Summary.ShrunkBy))
+	return r.Summary.OldestCut.AppendTo(buffer)
 }
 
 // ReadRetention decodes what Retention.AppendTo wrote.
 func ReadRetention(reader *codec.Reader) *Retention {
 	retention := &Retention{RootIndex: reader.ReadUint(), Floor: readPositions(reader, Positions{})}
 	for range reader.ReadCount() {
-		retention.PinnedCuts = append(retention.PinnedCuts, readPositions(reader, retention.Floor))
+		retention.Pins = append(retention.Pins, Pin{Name: string(reader.ReadBytes()), Positions: readPositions(reader, retention.Floor)})
 	}
-	for range reader.ReadCount() {
-		retention.PinnedTimes = append(retention.PinnedTimes, reader.ReadInt())
+	retention.Summary = RetentionSummary{
+		DefaultWindow: time.Duration(reader.ReadInt()), ShrunkBy: string(reader.ReadBytes()), OldestCut: ReadHeader(reader),
 	}
 	return retention
+}
+
+// NewUniformPositions returns the positions of the snapshot as of position.
+func NewUniformPositions(position int64) Positions {
+	return Positions{Starts: [][]byte{nil}, Values: []int64{position}}
+}
+
+// Limit returns positions that equal p on keys, which must not be empty, and are 0 elsewhere.
+func (p Positions) Limit(keys keyspace.Range) Positions {
+	if keys.Equal(keyspace.Range{}) {
+		return p
+	}
+	var limited Positions
+	if len(keys.Start) > 0 {
+		limited.appendRange(nil, 0)
+	}
+	if limited.Extend(p, keys); len(keys.End) > 0 {
+		limited.appendRange(keys.End, 0)
+	}
+	return limited
+}
+
+// Extend gives keys the positions that they have in source. p must be under construction:
+// keys start after all its ranges.
+func (p *Positions) Extend(source Positions, keys keyspace.Range) {
+	for index, end := source.findOverlap(keys); index < end; index++ {
+		p.appendRange(source.GetRange(index).Intersect(keys).Start, source.Values[index])
+	}
+}
+
+// appendRange starts a range, unless the last one has the same position.
+func (p *Positions) appendRange(start []byte, position int64) {
+	if len(p.Values) == 0 || p.Values[len(p.Values)-1] != position {
+		p.Starts, p.Values = append(p.Starts, start), append(p.Values, position)
+	}
+}
+
+// appendStarts appends the boundaries of p that lie inside keys.
+func (p Positions) appendStarts(starts [][]byte, keys keyspace.Range) [][]byte {
+	first, end := p.findOverlap(keys)
+	if first < end {
+		first++
+	}
+	return append(starts, p.Starts[first:end]...)
 }

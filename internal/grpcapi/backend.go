@@ -26,6 +26,10 @@ type RootBackend interface {
 	ListPins(timeout time.Duration, done func([]*cutlinev1.Pin, error))
 	GetPin(name string, timeout time.Duration, done func(*cutlinev1.Pin, error))
 	DeletePin(name string, timeout time.Duration, done func(error))
+	RenewPin(name string, timeout time.Duration, done func(*cutlinev1.Pin, error))
+	CreatePinSchedule(request *cutlinev1.PinSchedule, timeout time.Duration, done func(*cutlinev1.PinSchedule, error))
+	ListPinSchedules(timeout time.Duration, done func(*cutlinev1.ListPinSchedulesResponse, error))
+	DeletePinSchedule(name string, timeout time.Duration, done func(error))
 }
 
 // keyBackend is the part of the gateway that serves keys and status.

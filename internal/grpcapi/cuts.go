@@ -3,7 +3,6 @@ package grpcapi
 import (
 	"context"
 	"time"
-	"unicode/utf8"
 
 	"google.golang.org/grpc"
 
@@ -41,30 +40,4 @@ func (s *storeService) WatchCuts(request *cutlinev1.WatchCutsRequest, stream grp
 			from = next.Number + 1
 		}
 	}
-}
-
-func (s *storeService) CreatePin(ctx context.Context, request *cutlinev1.CreatePinRequest) (*cutlinev1.Pin, error) {
-	// The generated decoder accepts any bytes, which other clients could not list.
-	if !utf8.ValidString(request.Name) {
-		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "pin name %.256q is not valid UTF-8", request.Name)
-	}
-	return awaitChange(ctx, s.server, func(backend *storeBackend, done func(*cutlinev1.Pin, error)) {
-		backend.root.CreatePin(request, getTimeout(ctx), done)
-	})
-}
-
-func (s *storeService) ListPins(ctx context.Context, _ *cutlinev1.ListPinsRequest) (*cutlinev1.ListPinsResponse, error) {
-	pins, err := awaitRead(ctx, s.server, func(backend *storeBackend, done func([]*cutlinev1.Pin, error)) {
-		backend.root.ListPins(getTimeout(ctx), done)
-	})
-	if err != nil {
-		return nil, err
-	}
-	return &cutlinev1.ListPinsResponse{Pins: pins}, nil
-}
-
-func (s *storeService) DeletePin(ctx context.Context, request *cutlinev1.DeletePinRequest) (*cutlinev1.DeletePinResponse, error) {
-	return awaitChange(ctx, s.server, func(backend *storeBackend, done func(*cutlinev1.DeletePinResponse, error)) {
-		backend.root.DeletePin(request.Name, getTimeout(ctx), func(err error) { done(&cutlinev1.DeletePinResponse{}, err) })
-	})
 }

@@ -90,7 +90,7 @@ func BenchmarkWrite(b *testing.B) {
 	for b.Loop() {
 		cell.writeSkewed(versionsPerFlush)
 		cell.flush(b)
-		requireSuccess(b, cell.history.Maintain(cell.version.Revision, nil))
+		requireSuccess(b, cell.history.Maintain(newRetention(cell.version.Revision)))
 	}
 	b.ReportMetric(float64(getCPUTime()-start)/float64(b.N*versionsPerFlush), "cpu-ns/version")
 }
@@ -102,7 +102,7 @@ func BenchmarkRead(b *testing.B) {
 		cell.write(key)
 	}
 	cell.flush(b)
-	requireSuccess(b, cell.history.Maintain(cell.version.Revision, nil))
+	requireSuccess(b, cell.history.Maintain(newRetention(cell.version.Revision)))
 	for range 5 {
 		cell.writeSkewed(versionsPerFlush)
 		cell.flush(b)

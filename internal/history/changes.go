@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sort"
 
 	"github.com/muralto/cutline/internal/keyspace"
@@ -126,7 +127,7 @@ func (v *View) ReadChanges(query ChangeQuery, position int64) (ChangePage, error
 	isFull := func() bool { return len(page.Entries) >= query.MaxBytes/2+1 }
 	deltas := files.deltas[countThrough(files.deltas, query.After):]
 	for index := 0; page.Position < files.headRevision; index++ {
-		if index == len(deltas) || deltas[index].afterRevision > page.Position {
+		if index == len(deltas) || deltas[index].afterRevision > page.Position || !deltas[index].covers(query.Range) {
 			return ChangePage{}, fmt.Errorf("%w: changes after revision %d of %v", ErrExpired, page.Position, query.Range)
 		}
 		part.After, part.MaxBytes = page.Position, query.MaxBytes-len(page.Entries)
@@ -253,7 +254,7 @@ func (v *View) ReadKeyVersions(query ChangeQuery, floor int64, pinned []int64, p
 	if err != nil {
 		return ChangePage{}, err
 	}
-	floor = min(max(floor, files.getOldestGaplessPosition()), position)
+	floor = min(max(floor, files.getOldestGaplessPosition(query.Range)), position)
 	if query.After >= floor {
 		return v.ReadChanges(query, position)
 	}
@@ -285,15 +286,16 @@ func (v *View) ReadKeyVersions(query ChangeQuery, floor int64, pinned []int64, p
 	return rest, err
 }
 
-// getOldestGaplessPosition returns the lowest position that is readable, and after which
-// no version was collected.
-func (l *layout) getOldestGaplessPosition() int64 {
+// getOldestGaplessPosition returns the lowest position at which key, a range of one key, is
+// readable, and after which none of its versions was collected.
+func (l *layout) getOldestGaplessPosition(key keyspace.Range) int64 {
 	oldest := l.headRevision
-	for index := len(l.deltas) - 1; index >= 0 && l.deltas[index].revision >= oldest; index-- {
+	for index := len(l.deltas) - 1; index >= 0 && l.deltas[index].revision >= oldest && l.deltas[index].covers(key); index-- {
 		oldest = min(oldest, l.deltas[index].afterRevision)
 	}
-	if _, isReadable := l.findChain(oldest); isReadable {
+	if _, isReadable := l.findChain(key, oldest); isReadable {
 		return oldest
 	}
-	return l.bases[countThrough(l.bases, oldest)].revision
+	later := l.bases[countThrough(l.bases, oldest):]
+	return later[slices.IndexFunc(later, func(base *tableFile) bool { return base.covers(key) })].revision
 }

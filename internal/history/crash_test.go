@@ -47,7 +47,7 @@ func checkRestartAfterCrashes(t *testing.T, config Config) (layouts []*layout) {
 				h.write(fmt.Sprint("key", len(h.versions)%3), fmt.Sprint(len(h.versions)))
 				if err = h.startFlush()(); err == nil {
 					floor = h.revision - 1
-					err = h.history.Maintain(floor, nil)
+					err = h.history.Maintain(newRetention(floor))
 				}
 			}
 			if !errors.Is(err, environment.ErrCrashed) {

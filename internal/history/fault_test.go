@@ -82,7 +82,7 @@ func TestDamageIsCorruption(t *testing.T) {
 		requireSuccess(t, err)
 		replaceFile(t, fileSystem, path, damaged)
 		_, openErr := Open(h.config)
-		for _, err := range []error{h.checkPosition(h.revision), h.history.Maintain(0, nil), openErr} {
+		for _, err := range []error{h.checkPosition(h.revision), h.history.Maintain(newRetention(0)), openErr} {
 			if !errors.Is(err, codec.ErrCorrupt) {
 				t.Fatalf("%s of %d: error %v, expected ErrCorrupt", name, len(intact), err)
 			}
@@ -175,7 +175,7 @@ func TestConcurrentScansAreExactOrExpired(t *testing.T) {
 	})
 	workers.Go(func() {
 		for floor := range floors {
-			reportError(h.history.Maintain(floor, nil))
+			reportError(h.history.Maintain(newRetention(floor)))
 		}
 	})
 	for index := range 3000 {
@@ -224,7 +224,9 @@ func FuzzDecodeLayout(f *testing.F) {
 			{Number: 1, Description: firstDescription}, {Number: 2, Description: secondDescription},
 		}}, &layout{})
 		if err == nil {
-			new(History).planJob(files, position, []int64{position / 2})
+			planned := new(History)
+			planned.SetRange(keyspace.Range{})
+			planned.newPlanner(files, newRetention(position, position / 2)).planJob()
 		} else if !errors.Is(err, codec.ErrCorrupt) && !errors.Is(err, codec.ErrNewerFormat) {
 			t.Fatalf("unclassified error %v", err)
 		}

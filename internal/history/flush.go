@@ -72,7 +72,7 @@ func (f *Flush) Run(metadata checkpoint.Metadata, state io.WriterTo) error {
 	if segments := selectSegmentsAfter(captured, previous.headRevision); len(segments) > 0 {
 		next.headRevision = segments[len(segments)-1].lastRevision
 		delta := description{afterRevision: previous.headRevision, revision: next.headRevision}
-		file, err := h.writeFile(delta, f.keys, listSegmentSources(segments))
+		file, err := h.writeFile(delta, filePart{keys: f.keys, sources: listSegmentSources(segments)})
 		if err != nil {
 			h.config.Store.DiscardFiles(files)
 			return fmt.Errorf("flush through revision %d: %w", f.revision, err)

@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/muralto/cutline/internal/checkpoint"
+	"github.com/muralto/cutline/internal/cut"
 	"github.com/muralto/cutline/internal/keyspace"
 	"github.com/muralto/cutline/internal/record"
 )
@@ -132,10 +133,19 @@ func (h *harness) startFlush() func() error {
 
 func (h *harness) flush() { requireSuccess(h, h.startFlush()()) }
 
+// newRetention returns a retention with the same floor and pins for all keys.
+func newRetention(floor int64, pinned ...int64) *cut.Retention {
+	retention := &cut.Retention{Floor: cut.NewUniformPositions(floor)}
+	for _, position := range pinned {
+		retention.Pins = append(retention.Pins, cut.Pin{Positions: cut.NewUniformPositions(position)})
+	}
+	return retention
+}
+
 func (h *harness) maintain(floor int64, pinned ...int64) {
 	h.Helper()
-	requireSuccess(h, h.history.Maintain(floor, pinned))
-	if h.history.NeedsMaintenance(floor, pinned) {
+	requireSuccess(h, h.history.Maintain(newRetention(floor, pinned...)))
+	if h.history.newPlanner(h.history.layout.Load(), newRetention(floor, pinned...)).planJob() != nil {
 		h.Fatalf("maintenance at floor %d with pins %v did not converge", floor, pinned)
 	}
 }

@@ -7,13 +7,13 @@
 // below it (or the empty state at revision 0) and the deltas from there on.
 //
 // Invariants:
-//   - Deltas are disjoint and never omit a version, so a read whose chain has no gap
-//     is exact. Any other read fails with ErrExpired.
-//   - The chain of the head, the newest revision in any file, has no gap.
+//   - Deltas are disjoint, and a file never omits a version of the keys that it covers,
+//     so a read whose chain has no gap is exact. Any other read fails with ErrExpired.
+//   - The chain of the head, the newest revision in any file, has no gap and covers all keys.
 //   - A segment is dropped only after a durable manifest lists its delta.
 //
 // Append, StartFlush, NewView, GetUnflushedBytes and Close belong to one event loop, and
-// never wait for I/O or for a sort. The other Get methods and NeedsMaintenance are cheap
+// never wait for I/O or for a sort. The other Get methods are cheap
 // and safe anywhere. All other methods run on workers, concurrently with each other.
 package history
 
@@ -53,6 +53,8 @@ type Config struct {
 	// MaxInlineStateBytes is the largest caller's state that a flush stores in the
 	// manifest. 0 selects 64 KiB.
 	MaxInlineStateBytes int
+	// OpenVerifyBytes is how much Open verifies beyond the chain of the head. 0 selects 64 MiB.
+	OpenVerifyBytes int64
 }
 
 // History is the history of one cell.
@@ -82,14 +84,17 @@ type History struct {
 	storedKeys  atomic.Pointer[keyspace.Range]
 	// hasFailedUpdate is set while the store keeps files of a failed update.
 	hasFailedUpdate atomic.Bool
+	// unverified holds the numbers of the files that VerifyNextFile has yet to verify.
+	unverified []uint64
 }
 
 // Open returns the history in config.Store, after it has verified the checksum of
-// every file. Damage yields an error that wraps codec.ErrCorrupt.
+// its recent files. Damage yields an error that wraps codec.ErrCorrupt.
 func Open(config Config) (*History, error) {
 	config.MinBaseIntervalBytes = cmp.Or(config.MinBaseIntervalBytes, 4<<20)
 	config.BlockBytes = cmp.Or(config.BlockBytes, 16<<10)
 	config.MaxInlineStateBytes = cmp.Or(config.MaxInlineStateBytes, 64<<10)
+	config.OpenVerifyBytes = cmp.Or(config.OpenVerifyBytes, 64<<20)
 	if config.Memory == nil {
 		config.Memory = new(arena.Arena)
 	}
@@ -99,13 +104,11 @@ func Open(config Config) (*History, error) {
 	if err != nil {
 		return nil, err
 	}
-	for _, file := range version.Manifest.Files {
-		if err := version.VerifyFile(file.Number); err != nil {
-			return nil, err
-		}
-	}
 	history := &History{
 		config: config, lastRevision: files.flushedRevision, sealedRevision: files.flushedRevision,
+	}
+	if err := history.verifyRecentFiles(version, files); err != nil {
+		return nil, err
 	}
 	history.layout.Store(files)
 	history.SetRange(config.Range)

@@ -1,18 +1,19 @@
 package history
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/binary"
 	"fmt"
 	"slices"
-	"sort"
 
 	"github.com/muralto/cutline/internal/checkpoint"
 	"github.com/muralto/cutline/internal/codec"
+	"github.com/muralto/cutline/internal/keyspace"
 )
 
 // formatVersion starts Manifest.State, and covers the descriptions and the files.
-const formatVersion = 3
+const formatVersion = 4
 
 // progress is the part of Manifest.State that belongs to this package.
 type progress struct {
@@ -38,11 +39,28 @@ type description struct {
 	// The index is at the end of the file.
 	indexBytes    int64
 	indexChecksum uint64
+	// coverage holds the keys whose versions the file has; nil stands for all keys of the cell.
+	coverage keyspace.Set
+}
+
+func (f *tableFile) covers(keys keyspace.Range) bool {
+	return f.coverage == nil || f.coverage.ContainsRange(keys)
+}
+
+func (f *tableFile) getCoverage() keyspace.Set {
+	if f.coverage == nil {
+		return keyspace.Set{{}}
+	}
+	return f.coverage
 }
 
 func (d description) encode() []byte {
 	buffer := codec.AppendInt(codec.AppendBool(nil, d.isBase), d.afterRevision)
-	return codec.AppendUint(codec.AppendInt(codec.AppendInt(buffer, d.revision), d.indexBytes), d.indexChecksum)
+	buffer = codec.AppendUint(codec.AppendInt(codec.AppendInt(buffer, d.revision), d.indexBytes), d.indexChecksum)
+	for _, keys := range d.coverage {
+		buffer = codec.AppendBytes(codec.AppendBytes(buffer, keys.Start), keys.End)
+	}
+	return buffer
 }
 
 func decodeDescription(encoded []byte) (description, error) {
@@ -50,6 +68,10 @@ func decodeDescription(encoded []byte) (description, error) {
 	decoded := description{
 		isBase: reader.ReadBool(), afterRevision: reader.ReadInt(), revision: reader.ReadInt(),
 		indexBytes: reader.ReadInt(), indexChecksum: reader.ReadUint(),
+	}
+	for reader.HasMore() {
+		// The copies let the manifest that held encoded be freed.
+		decoded.coverage = append(decoded.coverage, keyspace.Range{Start: bytes.Clone(reader.ReadBytes()), End: bytes.Clone(reader.ReadBytes())})
 	}
 	if decoded.afterRevision < 0 || decoded.afterRevision >= decoded.revision || decoded.indexBytes < 0 {
 		reader.Fail()
@@ -66,6 +88,10 @@ type layout struct {
 	stateFile   *checkpoint.File
 	// bases and deltas are sorted by revision.
 	bases, deltas []*tableFile
+	// size is that of all bases and deltas.
+	size int64
+	// boundaries holds the sorted keys at which the coverage of some file starts or ends.
+	boundaries [][]byte
 }
 
 // decodeLayout decodes manifest. It shares the files that previous has in common
@@ -102,66 +128,25 @@ func decodeLayout(manifest *checkpoint.Manifest, previous *layout) (*layout, err
 			}
 			file = &tableFile{description: content, number: listed.Number, size: listed.Size}
 		}
+		decoded.size += file.size
+		for _, keys := range file.coverage {
+			decoded.boundaries = append(decoded.boundaries, keys.Start, keys.End)
+		}
 		if file.isBase {
 			decoded.bases = append(decoded.bases, file)
 		} else {
 			decoded.deltas = append(decoded.deltas, file)
 		}
 	}
-	compareRevisions := func(a, b *tableFile) int { return cmp.Compare(a.revision, b.revision) }
+	compareRevisions := func(a, b *tableFile) int {
+		return cmp.Or(cmp.Compare(a.revision, b.revision), cmp.Compare(a.number, b.number))
+	}
+	slices.SortFunc(decoded.boundaries, bytes.Compare)
+	decoded.boundaries = slices.Clone(slices.CompactFunc(decoded.boundaries, bytes.Equal))
 	slices.SortFunc(decoded.bases, compareRevisions)
 	slices.SortFunc(decoded.deltas, compareRevisions)
-	if _, isComplete := decoded.findChain(decoded.headRevision); !isComplete {
+	if _, isComplete := decoded.findHeadChain(); !isComplete {
 		return nil, fmt.Errorf("%w: history files do not reach the head revision %d", codec.ErrCorrupt, decoded.headRevision)
 	}
 	return decoded, nil
-}
-
-// chain holds the files that a read at one position needs.
-type chain struct {
-	// base is nil for the empty state at revision 0.
-	base *tableFile
-	// deltas are sorted by revision. The first may start before the base, and the last
-	// may end after the position.
-	deltas []*tableFile
-}
-
-func (c chain) getBaseRevision() int64 {
-	if c.base == nil {
-		return 0
-	}
-	return c.base.revision
-}
-
-// listFiles returns the files of the chain, oldest first.
-func (c chain) listFiles() []*tableFile {
-	if c.base == nil {
-		return c.deltas
-	}
-	return append([]*tableFile{c.base}, c.deltas...)
-}
-
-// countThrough returns the number of files whose revision is at most revision.
-func countThrough(files []*tableFile, revision int64) int {
-	return sort.Search(len(files), func(index int) bool { return files[index].revision > revision })
-}
-
-// findChain returns the chain of position, or false if it has a gap.
-func (l *layout) findChain(position int64) (chain, bool) {
-	position = min(position, l.headRevision)
-	var found chain
-	if count := countThrough(l.bases, position); count > 0 {
-		found.base = l.bases[count-1]
-	}
-	reachedRevision := found.getBaseRevision()
-	start := countThrough(l.deltas, reachedRevision)
-	end := start
-	for ; reachedRevision < position; end++ {
-		if end == len(l.deltas) || l.deltas[end].afterRevision > reachedRevision {
-			return chain{}, false
-		}
-		reachedRevision = l.deltas[end].revision
-	}
-	found.deltas = l.deltas[start:end:end]
-	return found, true
 }

@@ -5,23 +5,19 @@ import (
 	"slices"
 
 	"github.com/muralto/cutline/internal/checkpoint"
+	"github.com/muralto/cutline/internal/cut"
 )
 
 // maxJobsPerCall bounds Maintain, whose work concurrent flushes could prolong forever.
 const maxJobsPerCall = 32
 
-// NeedsMaintenance reports whether Maintain has work to do.
-func (h *History) NeedsMaintenance(floor int64, pinned []int64) bool {
-	return h.planJob(h.layout.Load(), floor, pinned) != nil
-}
-
-// Maintain merges small deltas, writes bases, and drops the files that no position
-// at or above floor and none of the sorted pinned positions needs. Only one call
-// may run at a time. After an error every retained position is still readable.
-func (h *History) Maintain(floor int64, pinned []int64) error {
+// Maintain merges small deltas, writes bases, and drops the versions that retention does
+// not need. Only one call may run at a time. After an error every retained position is
+// still readable.
+func (h *History) Maintain(retention *cut.Retention) error {
 	for range maxJobsPerCall {
-		if hasRun, err := h.runNextJob(floor, pinned); err != nil {
-			return fmt.Errorf("maintain history %v at floor %d: %w", h.config.Range, floor, err)
+		if hasRun, err := h.runNextJob(retention); err != nil {
+			return fmt.Errorf("maintain history %v at root index %d: %w", h.GetStoredRange(), retention.RootIndex, err)
 		} else if !hasRun {
 			break
 		}
@@ -29,7 +25,7 @@ func (h *History) Maintain(floor int64, pinned []int64) error {
 	return nil
 }
 
-func (h *History) runNextJob(floor int64, pinned []int64) (hasRun bool, err error) {
+func (h *History) runNextJob(retention *cut.Retention) (hasRun bool, err error) {
 	if err := h.prepareWrite(); err != nil {
 		return false, err
 	}
@@ -39,22 +35,28 @@ func (h *History) runNextJob(floor int64, pinned []int64) (hasRun bool, err erro
 	if err != nil {
 		return false, err
 	}
-	next := h.planJob(files, floor, pinned)
+	next := h.newPlanner(files, retention).planJob()
 	if next == nil {
 		return false, nil
 	}
 	var added []checkpoint.File
 	if len(next.inputs) > 0 {
-		file, err := h.writeFile(next.output, h.GetStoredRange(), listFileSources(version, next.inputs))
+		parts := make([]filePart, len(next.inputs))
+		for index, input := range next.inputs {
+			parts[index] = filePart{keys: input.keys, sources: listFileSources(version, input.listFiles())}
+		}
+		file, err := h.writeFile(next.output, parts...)
 		if err != nil {
 			return false, err
 		}
 		added = append(added, file)
 	}
+	isObsolete := make(map[uint64]bool, len(next.obsolete))
+	for _, file := range next.obsolete {
+		isObsolete[file.number] = true
+	}
 	// Concurrent flushes only add deltas after the head, so the plan is still valid.
 	return true, h.updateManifest(func(manifest *checkpoint.Manifest) {
-		manifest.Files = append(slices.DeleteFunc(manifest.Files, func(listed checkpoint.File) bool {
-			return slices.ContainsFunc(next.obsolete, func(file *tableFile) bool { return file.number == listed.Number })
-		}), added...)
+		manifest.Files = append(slices.DeleteFunc(manifest.Files, func(listed checkpoint.File) bool { return isObsolete[listed.Number] }), added...)
 	})
 }

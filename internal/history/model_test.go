@@ -126,7 +126,7 @@ func (s *scenario) runStep() {
 		s.checkFailure(s.pendingFlush())
 		s.pendingFlush = nil
 	case choice < 65:
-		s.checkFailure(s.history.Maintain(s.floor, s.pinned))
+		s.checkFailure(s.history.Maintain(newRetention(s.floor, s.pinned...)))
 	case choice < 73:
 		s.changeRetention()
 	case choice < 88:

@@ -3,6 +3,9 @@ package history
 import (
 	"math"
 	"slices"
+
+	"github.com/muralto/cutline/internal/cut"
+	"github.com/muralto/cutline/internal/keyspace"
 )
 
 const (
@@ -23,33 +26,61 @@ const (
 // job is one step of maintenance: it merges inputs, if any, into output, and drops
 // obsolete in the same manifest update.
 type job struct {
-	inputs   []*tableFile
+	// inputs are in key order.
+	inputs   []chain
 	output   description
 	obsolete []*tableFile
 }
 
+// planner chooses the next job for one layout.
+type planner struct {
+	*layout
+	config *Config
+	// keys is the stored range, and spans divide it so that no file covers only a part of a span.
+	keys         keyspace.Range
+	spans        []cut.Span
+	highestFloor int64
+	// head is the chain of all keys at the head.
+	head chain
+}
+
+func (h *History) newPlanner(files *layout, retention *cut.Retention) *planner {
+	p := &planner{layout: files, config: &h.config, keys: h.GetStoredRange()}
+	p.head, _ = files.findHeadChain()
+	p.highestFloor = retention.GetFloor(p.keys)
+	for _, span := range retention.ListSpans(p.keys) {
+		for _, span.Keys = range span.Keys.Divide(files.boundaries) {
+			p.spans = append(p.spans, span)
+		}
+	}
+	return p
+}
+
 // planJob returns the most urgent job, or nil. Dropping files comes first, because
 // it is the one job that a nearly full disk allows.
-func (h *History) planJob(files *layout, floor int64, pinned []int64) *job {
-	if obsolete := files.listObsoleteFiles(floor, pinned); len(obsolete) > 0 {
+func (p *planner) planJob() *job {
+	obsolete, narrowing := p.planCollection()
+	if len(obsolete) > 0 {
 		return &job{obsolete: obsolete}
 	}
-	latest, _ := files.findChain(files.headRevision)
-	deltaBytes := sumSizes(latest.deltas)
-	if deltaBytes >= h.config.MinBaseIntervalBytes && (latest.base == nil || deltaBytes >= latest.base.getBaseIntervalBytes()) {
-		return newBaseJob(latest, files.headRevision)
+	if p.isBaseDue(p.head) {
+		return p.newBaseJob(p.headRevision, p.head)
 	}
-	ageFactor := int64(1)
-	if h.config.IsSpaceLow != nil && h.config.IsSpaceLow() {
-		ageFactor = lowSpaceAgeFactor
+	if narrowing != nil {
+		return narrowing
 	}
-	if next := files.planFloorBase(latest, floor, ageFactor); next != nil {
-		return next
+	for _, plan := range []func() *job{p.planFloorBase, p.planNarrowFloorBase, p.planPinBase, p.planHeadMerge, p.planNarrowMerge} {
+		if next := plan(); next != nil {
+			return next
+		}
 	}
-	if next := files.planPinBase(floor, pinned); next != nil {
-		return next
-	}
-	return planDeltaMerge(latest)
+	return nil
+}
+
+// isBaseDue reports whether the deltas of c have outgrown its base.
+func (p *planner) isBaseDue(c chain) bool {
+	deltaBytes := sumSizes(c.deltas)
+	return deltaBytes >= p.config.MinBaseIntervalBytes && (c.base == nil || deltaBytes >= c.base.getBaseIntervalBytes())
 }
 
 // getBaseIntervalBytes returns the size of the deltas after which the base f is replaced:
@@ -66,30 +97,23 @@ func sumSizes(files []*tableFile) (size int64) {
 	return size
 }
 
-func newBaseJob(inputs chain, revision int64) *job {
-	return &job{inputs: inputs.listFiles(), output: description{isBase: true, revision: revision}}
+func (p *planner) newBaseJob(revision int64, inputs ...chain) *job {
+	return p.newJob(description{isBase: true, revision: revision}, inputs)
 }
 
-// listObsoleteFiles returns the files at or below floor that are neither in its
-// chain nor in that of a pin. Chains of later positions need no others.
-func (l *layout) listObsoleteFiles(floor int64, pinned []int64) []*tableFile {
-	obsolete := slices.Concat(l.bases[:countThrough(l.bases, floor)], l.deltas[:countThrough(l.deltas, floor)])
-	keepChain := func(position int64) {
-		needed, _ := l.findChain(position) // An expired position needs nothing.
-		obsolete = slices.DeleteFunc(obsolete, needed.contains)
+// newJob returns a job whose output covers the stored keys of inputs.
+func (p *planner) newJob(output description, inputs []chain) *job {
+	next := &job{output: output}
+	var coverage keyspace.Set
+	for _, input := range inputs {
+		if input.keys = input.keys.Intersect(p.keys); !input.keys.IsEmpty() {
+			coverage, next.inputs = coverage.Append(input.keys), append(next.inputs, input)
+		}
 	}
-	keepChain(floor)
-	for _, position := range pinned {
-		keepChain(position)
+	if next.output.coverage = coverage; coverage.ContainsRange(p.keys) {
+		next.output.coverage = nil
 	}
-	return obsolete
-}
-
-func (c chain) contains(file *tableFile) bool {
-	if file.isBase || len(c.deltas) == 0 {
-		return file == c.base
-	}
-	return c.deltas[0].revision <= file.revision && file.revision <= c.deltas[len(c.deltas)-1].revision
+	return next
 }
 
 // isWorthRewriting reports whether a chain has been stale for long enough.
@@ -97,58 +121,133 @@ func (c chain) isWorthRewriting(age int64) bool {
 	return len(c.deltas) > 0 && age >= minRewriteAge && age >= rewriteAgePerByte*sumSizes(c.listFiles())
 }
 
+// isFloorBaseDue reports whether a base at floor would free versions of atFloor, its chain.
+func (p *planner) isFloorBaseDue(atFloor chain, floor int64) bool {
+	ageFactor := int64(1)
+	if p.config.IsSpaceLow != nil && p.config.IsSpaceLow() {
+		ageFactor = lowSpaceAgeFactor
+	}
+	return len(atFloor.deltas) > 0 && atFloor.deltas[0].revision <= floor &&
+		atFloor.isWorthRewriting(min(floor-atFloor.getBaseRevision(), math.MaxInt64/ageFactor)*ageFactor)
+}
+
 // planFloorBase frees the superseded versions of a cell whose deltas take too long
 // to outgrow its newest base.
-func (l *layout) planFloorBase(latest chain, floor, ageFactor int64) *job {
-	if len(latest.deltas) == 0 || latest.deltas[0].revision > floor {
-		return nil
-	}
-	if atFloor, _ := l.findChain(floor); atFloor.isWorthRewriting(min(floor-atFloor.getBaseRevision(), math.MaxInt64/ageFactor) * ageFactor) {
-		return newBaseJob(atFloor, min(floor, l.headRevision))
+func (p *planner) planFloorBase() *job {
+	atFloor, _ := p.findChain(keyspace.Range{}, p.highestFloor)
+	if atFloor.base == p.head.base && p.isFloorBaseDue(atFloor, p.highestFloor) {
+		return p.newBaseJob(min(p.highestFloor, p.headRevision), atFloor)
 	}
 	return nil
+}
+
+// planNarrowFloorBase is planFloorBase for the keys with a longer window than others, whose
+// floor may never reach a base, because planCollection drops most of their bases.
+func (p *planner) planNarrowFloorBase() *job {
+	var inputs []chain
+	var floor int64
+	for _, span := range p.spans {
+		if span.Floor == p.highestFloor || len(inputs) > 0 && span.Floor != floor {
+			continue
+		}
+		atFloor, _ := p.findChain(span.Keys, span.Floor)
+		if atFloor.base == p.head.base || !p.isFloorBaseDue(atFloor, span.Floor) {
+			continue
+		}
+		// A base that the floor is about to reach frees the same versions without a rewrite.
+		later, _ := p.findChain(span.Keys, span.Floor+min(span.Floor-atFloor.getBaseRevision(), p.highestFloor-span.Floor)/2)
+		if later.base == atFloor.base {
+			inputs, floor = append(inputs, atFloor), span.Floor
+		}
+	}
+	if len(inputs) == 0 {
+		return nil
+	}
+	return p.newBaseJob(min(floor, p.headRevision), inputs...)
 }
 
 // planPinBase replaces the chain of an old pin with one base. Positions that share a
 // base keep doing so, because a base for each would need more space, not less.
-func (l *layout) planPinBase(floor int64, pinned []int64) *job {
-	for index, position := range pinned {
-		if position >= floor {
-			break
+func (p *planner) planPinBase() *job {
+	var inputs []chain
+	var chosen int64
+	for _, span := range p.spans {
+		for index, position := range span.Pinned {
+			if len(inputs) > 0 && position != chosen {
+				continue
+			}
+			atPin, _ := p.findChain(span.Keys, position)
+			sharesBase := func(other int64) bool {
+				atOther, isComplete := p.findChain(span.Keys, other)
+				return isComplete && atOther.base == atPin.base
+			}
+			if atPin.isWorthRewriting(span.Floor-position) && !sharesBase(span.Floor) &&
+				(index == 0 || !sharesBase(span.Pinned[index-1])) && (index+1 == len(span.Pinned) || !sharesBase(span.Pinned[index+1])) {
+				inputs, chosen = append(inputs, atPin), position
+			}
 		}
-		sharesBase := func(other int64) bool {
-			_, isComplete := l.findChain(other)
-			return isComplete && countThrough(l.bases, other) == countThrough(l.bases, position)
-		}
-		if sharesBase(floor) || index > 0 && sharesBase(pinned[index-1]) || index+1 < len(pinned) && sharesBase(pinned[index+1]) {
+	}
+	if len(inputs) == 0 {
+		return nil
+	}
+	return p.newBaseJob(chosen, inputs...)
+}
+
+// planHeadMerge merges adjacent deltas after the newest base.
+func (p *planner) planHeadMerge() *job {
+	deltas := p.head.deltas
+	if len(deltas) > 0 && deltas[0].afterRevision < p.head.getBaseRevision() {
+		// Extending this delta would keep its versions from before the base for longer.
+		deltas = deltas[1:]
+	}
+	return p.planDeltaMerge(deltas)
+}
+
+// planNarrowMerge merges adjacent deltas that cover the same part of the keys, and have
+// no base between them.
+func (p *planner) planNarrowMerge() *job {
+	for start, end := 0, 1; start < len(p.deltas); start, end = end, end+1 {
+		first := p.deltas[start]
+		if first.coverage == nil {
 			continue
 		}
-		if atPin, _ := l.findChain(position); atPin.isWorthRewriting(floor - position) {
-			return newBaseJob(atPin, position)
+		baseCount := countThrough(p.bases, first.afterRevision)
+		for end < len(p.deltas) && p.deltas[end].afterRevision == p.deltas[end-1].revision &&
+			p.deltas[end].coverage.Equal(first.coverage) && countThrough(p.bases, p.deltas[end].revision-1) == baseCount {
+			end++
+		}
+		if next := p.planDeltaMerge(p.deltas[start:end]); next != nil {
+			return next
 		}
 	}
 	return nil
 }
 
-// planDeltaMerge merges adjacent deltas after the newest base. An older delta joins
-// only if it is at most twice as large as the newer inputs together, so a version is
-// rewritten O(log n) times.
-func planDeltaMerge(latest chain) *job {
-	deltas := latest.deltas
-	if len(deltas) > 0 && deltas[0].afterRevision < latest.getBaseRevision() {
-		// Extending this delta would keep its versions from before the base for longer.
-		deltas = deltas[1:]
-	}
+// planDeltaMerge merges some of deltas, which are adjacent and have the same coverage. An
+// older delta joins only if it is at most twice as large as the newer inputs together, so
+// a version is rewritten O(log n) times.
+func (p *planner) planDeltaMerge(deltas []*tableFile) *job {
 	for end := len(deltas); end >= minMergeInputs; end-- {
 		start, size := end-1, deltas[end-1].size
 		for start > 0 && end-start < maxOpenFiles && deltas[start-1].size <= min(2*size, maxMergeBytes-size) {
 			start--
 			size += deltas[start].size
 		}
-		if inputs := deltas[start:end]; len(inputs) >= minMergeInputs {
-			output := description{afterRevision: deltas[start].afterRevision, revision: deltas[end-1].revision}
-			return &job{inputs: inputs, output: output, obsolete: inputs}
+		if merged := deltas[start:end]; len(merged) >= minMergeInputs {
+			output := description{afterRevision: merged[0].afterRevision, revision: deltas[end-1].revision}
+			return p.newRewriteJob(output, merged[0].getCoverage(), merged)
 		}
 	}
 	return nil
+}
+
+// newRewriteJob returns a job that replaces files with one that has their versions of keys.
+func (p *planner) newRewriteJob(output description, keys keyspace.Set, files []*tableFile) *job {
+	var inputs []chain
+	for _, part := range keys {
+		inputs = append(inputs, chain{keys: part, deltas: files})
+	}
+	next := p.newJob(output, inputs)
+	next.obsolete = slices.Clone(files)
+	return next
 }

@@ -14,19 +14,23 @@ import (
 	"github.com/muralto/cutline/internal/record"
 )
 
-// writeFile merges the versions of keys in sources into a durable base or delta, and closes them.
-func (h *History) writeFile(content description, keys keyspace.Range, sources []source) (checkpoint.File, error) {
+// filePart selects the versions of keys in sources, which hold no resources before their first use.
+type filePart struct {
+	keys    keyspace.Range
+	sources []source
+}
+
+// writeFile merges parts, which are in key order, into a durable base or delta.
+func (h *History) writeFile(content description, parts ...filePart) (checkpoint.File, error) {
 	file, err := h.config.Store.CreateFile()
 	if err != nil {
-		closeSources(sources)
 		return checkpoint.File{}, err
 	}
 	defer file.Abort()
 	writer := tableWriterPool.Get().(*tableWriter)
 	defer tableWriterPool.Put(writer)
 	writer.block, writer.blockEntries, writer.keyHashes = writer.block[:0], writer.blockEntries[:0], writer.keyHashes[:0]
-	selected := selection{keys: keys, position: content.revision, isNewestOnly: content.isBase}
-	err = mergeSources(sources, selected, func(current *entry) (bool, error) {
+	writeEntry := func(current *entry) (bool, error) {
 		if content.isBase && record.IsTombstone(current.body) {
 			return true, nil
 		}
@@ -40,7 +44,10 @@ func (h *History) writeFile(content description, keys keyspace.Range, sources []
 			return false, checkpoint.ErrClosed
 		}
 		return true, writer.writeBlock(file)
-	})
+	}
+	for index := 0; index < len(parts) && err == nil; index++ {
+		err = mergeSources(parts[index].sources, selection{keys: parts[index].keys, position: content.revision, isNewestOnly: content.isBase}, writeEntry)
+	}
 	if err == nil {
 		err = writer.writeBlock(file)
 	}

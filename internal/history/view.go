@@ -32,31 +32,37 @@ func (v *View) Read(keys keyspace.Range, position int64, visit func(*record.Reco
 	if err != nil {
 		return err
 	}
-	needed, isComplete := files.findChain(position)
-	if !isComplete {
-		return fmt.Errorf("%w: position %d of %v", ErrExpired, position, v.history.config.Range)
-	}
 	keys = keys.Intersect(v.history.config.Range)
 	if keys.IsEmpty() || position <= 0 {
 		return nil
 	}
-	sources := listFileSources(v.version, needed.listFiles())
-	if position > files.headRevision {
-		sources = append(sources, listSegmentSources(selectSegmentsAfter(v.segments, files.headRevision))...)
+	chains, isComplete := files.listChains(keys, position)
+	if !isComplete {
+		return fmt.Errorf("%w: position %d of %v", ErrExpired, position, keys)
 	}
 	var row record.Record
+	shouldContinue := true
 	visitEntry := func(current *entry) (bool, error) {
 		if err := row.DecodeBody(current.key, current.body); err != nil {
 			return false, err
 		}
-		return row.Deleted || visit(&row), nil
+		shouldContinue = row.Deleted || visit(&row)
+		return shouldContinue, nil
 	}
-	// The shared index of a segment may hold versions that are newer than the view.
-	position = min(position, v.lastRevision)
-	if isSingleKey(keys) {
-		return findNewest(sources, keys.Start, position, visitEntry)
+	for index := 0; index < len(chains) && shouldContinue && err == nil; index++ {
+		sources := listFileSources(v.version, chains[index].listFiles())
+		if position > files.headRevision {
+			sources = append(sources, listSegmentSources(selectSegmentsAfter(v.segments, files.headRevision))...)
+		}
+		// The shared index of a segment may hold versions that are newer than the view.
+		selected := selection{keys: chains[index].keys, position: min(position, v.lastRevision), isNewestOnly: true}
+		if isSingleKey(selected.keys) {
+			err = findNewest(sources, selected.keys.Start, selected.position, visitEntry)
+		} else {
+			err = mergeSources(sources, selected, visitEntry)
+		}
 	}
-	return mergeSources(sources, selection{keys: keys, position: position, isNewestOnly: true}, visitEntry)
+	return err
 }
 
 func isSingleKey(keys keyspace.Range) bool {

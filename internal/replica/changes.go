@@ -129,7 +129,7 @@ func (c *changeRead) run() {
 		var page history.ChangePage
 		var err error
 		if c.IsKeyHistory {
-			page, err = view.ReadKeyVersions(c.ChangeQuery, floor, retention.ListPinned(c.Range), position)
+			page, err = view.ReadKeyVersions(c.ChangeQuery, floor, retention.ListSpans(c.Range)[0].Pinned, position)
 		} else {
 			page, err = view.ReadChanges(c.ChangeQuery, position)
 		}

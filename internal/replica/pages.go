@@ -3,7 +3,6 @@ package replica
 import (
 	"bytes"
 	"errors"
-	"slices"
 	"sync"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -125,8 +124,7 @@ func (r *replica) checkPageRequest(request *PageRequest) error {
 	if err := r.checkPageStart(request, owned); err != nil {
 		return err
 	}
-	retention := r.manager.retention.Load()
-	if request.Position < retention.GetFloor(owned) && !slices.Contains(retention.ListPinned(owned), request.Position) {
+	if !r.manager.GetRetention().IsRetained(owned.Intersect(request.Range), request.Position) {
 		return newExpiredError(request)
 	}
 	if request.Position > r.position.Load() {
@@ -183,5 +181,5 @@ func (r *replica) convertPageError(request *PageRequest, err error) error {
 
 func newExpiredError(request *PageRequest) *cutlinev1.Error {
 	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_EXPIRED,
-		"position %d of cell %d is older than the retained history, and is not pinned", request.Position, request.Cell)
+		"position %d is older than the retained history of some keys of %v in cell %d, and is not pinned for them", request.Position, request.Range, request.Cell)
 }

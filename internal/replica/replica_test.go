@@ -210,7 +210,7 @@ func TestRetentionKeepsPinsAndCollectsTheRest(t *testing.T) {
 	checkValue(0, succeeded)
 	fileCount := countFiles()
 	floor := cut.Positions{Starts: [][]byte{nil}, Values: []int64{revisions[17]}}
-	f.manager.SetRetention(&cut.Retention{RootIndex: 2, Floor: floor, PinnedTimes: []int64{revisions[3]}})
+	f.manager.SetRetention(&cut.Retention{RootIndex: 2, Floor: floor, Pins: []cut.Pin{{Positions: cut.NewUniformPositions(revisions[3])}}})
 	f.manager.SetRetention(&cut.Retention{RootIndex: 1, Floor: floor})
 	f.advanceTime(2 * maintenanceInterval)
 	checkValue(3, succeeded)

@@ -16,8 +16,6 @@ const (
 	// the flush size and minBacklogBytes.
 	backlogFactor   = 8
 	minBacklogBytes = cutlinev1.MaxBatchBytes
-	// maintenanceInterval is the mean time between checks for maintenance work.
-	maintenanceInterval = time.Second
 )
 
 // flushSchedule decides when a replica writes its next checkpoint.
@@ -27,11 +25,6 @@ type flushSchedule struct {
 	// appliedBytes is the size of the entries since the last checkpoint began. It
 	// also counts failed writes, which fill the log but not the history.
 	appliedBytes int
-}
-
-type maintenanceSchedule struct {
-	dueAt     time.Duration
-	isRunning bool
 }
 
 // getFlushBytes returns the nominal size of a flush. Each checkpoint rewrites all
@@ -70,31 +63,4 @@ func (r *replica) checkFlushBacklog() *cutlinev1.Error {
 		return newOverloadedError("cell %d has %d bytes of unflushed history; the limit is %d", r.id, unflushedBytes, limit)
 	}
 	return nil
-}
-
-// startMaintenance merges and collects history files on a worker, if that is due.
-func (r *replica) startMaintenance(now time.Duration) {
-	if r.maintenance.isRunning || now < r.maintenance.dueAt {
-		return
-	}
-	r.maintenance.dueAt = now + maintenanceInterval/2 + time.Duration(r.random.Int64N(int64(maintenanceInterval)))
-	if !r.history.NeedsMaintenance(r.getRetainedPositions()) {
-		return
-	}
-	r.maintenance.isRunning = true
-	r.config.MergeWorkers.Post(func() {
-		if err := r.history.Maintain(r.getRetainedPositions()); err != nil && !r.isClosed.Load() {
-			r.config.Logger.Warn("history maintenance failed", "cell", r.id, "error", err)
-			r.reportIfCorrupt(err)
-		}
-		r.loop.executor.Post(func() { r.maintenance.isRunning = false })
-	})
-}
-
-// getRetainedPositions returns the floor and the pins of the cell, as of one root
-// state. It is safe for concurrent use.
-func (r *replica) getRetainedPositions() (floor int64, pinned []int64) {
-	retention := r.manager.retention.Load()
-	keys := r.history.GetStoredRange()
-	return retention.GetFloor(keys), retention.ListPinned(keys)
 }

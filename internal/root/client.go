@@ -1,10 +1,10 @@
 package root
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
-	"unicode/utf8"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/clock"
@@ -14,8 +14,6 @@ import (
 	"github.com/muralto/cutline/internal/executor"
 	"github.com/muralto/cutline/internal/root/state"
 )
-
-const maxPinTTL = 100 * 365 * 24 * time.Hour
 
 // ClientConfig holds the dependencies of a Client.
 type ClientConfig struct {
@@ -37,6 +35,8 @@ type ClientConfig struct {
 type Client struct {
 	config       ClientConfig
 	requestCount atomic.Int64
+	// retention is the result of the last Sync.
+	retention atomic.Pointer[cut.Retention]
 }
 
 // NewClient returns a Client.
@@ -135,68 +135,6 @@ func decodeCuts(body []byte) (cuts []*cutlinev1.Cut, _ error) {
 	return cuts, reader.Err()
 }
 
-func validatePinName(name string) *cutlinev1.Error {
-	if len(name) == 0 || len(name) > cutlinev1.MaxPinNameBytes {
-		return newInvalid("pin name has %d bytes; it must have 1 to %d", len(name), cutlinev1.MaxPinNameBytes)
-	}
-	if !utf8.ValidString(name) {
-		return newInvalid("pin name %q is not valid UTF-8", name)
-	}
-	return nil
-}
-
-func validatePinRequest(request *cutlinev1.CreatePinRequest) *cutlinev1.Error {
-	if err := validatePinName(request.GetName()); err != nil {
-		return err
-	}
-	if request.TtlMs > uint64(maxPinTTL.Milliseconds()) {
-		return newInvalid("ttl_ms is %d; the maximum is %d", request.TtlMs, maxPinTTL.Milliseconds())
-	}
-	switch selector := request.Snapshot.GetSelector().(type) {
-	case *cutlinev1.Snapshot_Cut:
-		if selector.Cut == 0 {
-			return newZeroCutError()
-		}
-	case *cutlinev1.Snapshot_AsOf:
-		if selector.AsOf <= 0 {
-			return newInvalid("as_of is %d; it must be positive", selector.AsOf)
-		}
-	case *cutlinev1.Snapshot_Pin:
-		return validatePinName(selector.Pin)
-	}
-	return nil
-}
-
-// CreatePin pins a snapshot, and waits if it is a cut that is not yet published. It
-// fails as CONDITION_FAILED if the name is in use, as EXPIRED if the snapshot is
-// neither retained nor pinned, and as NO_SPACE at the limit of pins.
-func (c *Client) CreatePin(request *cutlinev1.CreatePinRequest, timeout time.Duration, done func(*cutlinev1.Pin, error)) {
-	snapshot := request.GetSnapshot()
-	change := state.Change{CreatePin: &state.PinRequest{
-		Name: request.GetName(), TTL: time.Duration(request.GetTtlMs()) * time.Millisecond,
-		CutNumber: snapshot.GetCut(), AsOf: snapshot.GetAsOf(), SourcePin: snapshot.GetPin(),
-	}}
-	startCall(c, validatePinRequest(request), timeout, newChange(change), unmarshalMessage[cutlinev1.Pin], done)
-}
-
-// GetPin returns the pin with name, or NOT_FOUND. It sees every pin change that was
-// acknowledged before the call.
-func (c *Client) GetPin(name string, timeout time.Duration, done func(*cutlinev1.Pin, error)) {
-	startCall(c, validatePinName(name), timeout, newRead(callGetPin, []byte(name)), unmarshalMessage[cutlinev1.Pin], done)
-}
-
-// ListPins returns all pins by name. It sees every pin change that was acknowledged
-// before the call.
-func (c *Client) ListPins(timeout time.Duration, done func([]*cutlinev1.Pin, error)) {
-	startCall(c, nil, timeout, newRead(callListPins, nil), unmarshalMessage[cutlinev1.ListPinsResponse],
-		func(message *cutlinev1.ListPinsResponse, err error) { done(message.GetPins(), err) })
-}
-
-// DeletePin removes the pin with name, or fails as NOT_FOUND.
-func (c *Client) DeletePin(name string, timeout time.Duration, done func(error)) {
-	c.applyChange(validatePinName(name), state.Change{DeletePin: &name}, timeout, done)
-}
-
 // Join adds a node, unless its disk is known, and returns a directory that contains
 // it. A node with the same name is retired; its region and zone must match.
 func (c *Client) Join(identity *cutlinev1.NodeIdentity, timeout time.Duration, done func(*directory.Directory, error)) {
@@ -222,8 +160,14 @@ type syncResult struct {
 // retention for the cells of this node's region. It prefers a replica that follows a
 // leader, and otherwise returns the newest state among the reachable replicas.
 func (c *Client) Sync(knownVersion uint64, timeout time.Duration, done func(*directory.Directory, *cut.Retention, error)) {
-	startCall(c, nil, timeout, newRead(callSync, codec.AppendUint(nil, knownVersion)), decodeSyncResult,
-		func(result syncResult, err error) { done(result.directory, result.retention, err) })
+	known := cmp.Or(c.retention.Load(), new(cut.Retention))
+	request := newRead(callSync, codec.AppendUint(codec.AppendUint(nil, knownVersion), known.RootIndex))
+	startCall(c, nil, timeout, request, decodeSyncResult, func(result syncResult, err error) {
+		if result.retention != nil {
+			c.retention.Store(result.retention)
+		}
+		done(result.directory, cmp.Or(result.retention, known), err)
+	})
 }
 
 func decodeSyncResult(body []byte) (result syncResult, err error) {
@@ -233,6 +177,8 @@ func decodeSyncResult(body []byte) (result syncResult, err error) {
 			return syncResult{}, err
 		}
 	}
-	result.retention = cut.ReadRetention(reader)
+	if reader.HasMore() {
+		result.retention = cut.ReadRetention(reader)
+	}
 	return result, reader.Finish()
 }

@@ -8,10 +8,8 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/checkpoint"
 	"github.com/muralto/cutline/internal/codec"
-	"github.com/muralto/cutline/internal/cut"
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/executor"
-	"github.com/muralto/cutline/internal/keyspace"
 	"github.com/muralto/cutline/internal/multiraft"
 	"github.com/muralto/cutline/internal/root/cutlog"
 	"github.com/muralto/cutline/internal/root/route"
@@ -48,6 +46,7 @@ type machine struct {
 	log     *cutlog.Log
 	// encodeDirectory encodes state.Directory once, and is safe on a worker.
 	encodeDirectory func() []byte
+	retentionCache  retentionCache
 	waiters         []waiter
 	proposer        proposer
 	isClosed        bool
@@ -192,10 +191,12 @@ func (m *machine) handleRequest(incoming *request) {
 		m.confirmRead(incoming, func() { m.serveGetPin(incoming, string(argument)) })
 	case callListPins:
 		m.confirmRead(incoming, func() { m.serveListPins(incoming) })
+	case callListPinSchedules:
+		m.confirmRead(incoming, func() { m.serveListPinSchedules(incoming) })
 	case callListRules:
 		m.confirmRead(incoming, func() { m.serveListRules(incoming) })
 	case callSync:
-		m.serveSync(incoming, codec.NewReader(argument).ReadUint())
+		m.serveSync(incoming, codec.NewReader(argument))
 	case callPrepare, callCommit:
 		if change, err := state.DecodeChange(argument); err != nil {
 			incoming.fail(newInvalid("%v", err))
@@ -220,24 +221,9 @@ func (m *machine) confirmRead(incoming *request, serve func()) {
 	})
 }
 
-func (m *machine) serveGetPin(incoming *request, name string) {
-	pin, err := m.state.GetPin(name)
-	if err != nil {
-		incoming.fail(err)
-		return
-	}
-	incoming.succeed(marshalMessage(pin.BuildMessage()))
-}
-
-func (m *machine) serveListPins(incoming *request) {
-	var message cutlinev1.ListPinsResponse
-	for _, pin := range m.state.Pins {
-		message.Pins = append(message.Pins, pin.BuildMessage())
-	}
-	incoming.succeed(marshalMessage(&message))
-}
-
-func (m *machine) serveSync(incoming *request, knownVersion uint64) {
+func (m *machine) serveSync(incoming *request, arguments *codec.Reader) {
+	knownVersion := arguments.ReadUint()
+	encodeRetention := m.getRetentionEncoder(incoming.from, arguments.ReadUint())
 	incoming.response.isProvisional = !m.isCurrent()
 	snapshot, encodeDirectory := *m.state, m.encodeDirectory
 	m.service.config.ReadWorkers.Post(func() {
@@ -245,24 +231,8 @@ func (m *machine) serveSync(incoming *request, knownVersion uint64) {
 		if snapshot.Directory.Version > knownVersion {
 			encodedDirectory = encodeDirectory()
 		}
-		incoming.succeed(buildRegionRetention(&snapshot, incoming.from).AppendTo(codec.AppendBytes(nil, encodedDirectory)))
+		incoming.succeed(append(codec.AppendBytes(nil, encodedDirectory), encodeRetention()...))
 	})
-}
-
-// buildRegionRetention returns the retention for the cells in the region of a node,
-// or for all cells if the node is unknown.
-func buildRegionRetention(snapshot *state.State, id directory.NodeID) *cut.Retention {
-	retention, node := snapshot.BuildRetention(), snapshot.Directory.GetNode(id)
-	if node == nil {
-		return retention
-	}
-	var ranges []keyspace.Range
-	for index := range snapshot.Directory.Cells {
-		if cell := &snapshot.Directory.Cells[index]; cell.Region == node.Region {
-			ranges = append(ranges, cell.Range)
-		}
-	}
-	return retention.Restrict(ranges)
 }
 
 // convertLogError reports corruption to the host, and returns an error that makes

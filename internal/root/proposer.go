@@ -11,16 +11,11 @@ import (
 )
 
 const (
-	cutInterval     = 5 * time.Millisecond
-	collectInterval = 500 * time.Millisecond
+	cutInterval = 5 * time.Millisecond
 	// commitTimeout is how long a leader waits for the entry of a change to apply.
 	commitTimeout = 2 * time.Second
 	// maxCommitCount bounds the changes that a leader waits for.
 	maxCommitCount = 256
-	// A request to pin a time within maxClockOffset of the replica's clock waits for a
-	// cut sealed at that time, so that the offset between nodes does not make the
-	// leader refuse it as being in the future.
-	maxClockOffset = 250 * time.Millisecond
 )
 
 // proposer holds the state that only a leader uses.
@@ -84,29 +79,6 @@ func (m *machine) Flush() {
 	pending.firstRound = nextRound
 }
 
-// collectCuts periodically proposes the newest cut whose retention has elapsed as the
-// floor, which also removes expired pins. The next run repairs any failure.
-func (m *machine) collectCuts() {
-	now, isValid := m.service.config.Clock.GetClusterTime()
-	if !isValid || !m.group.IsLeader() || m.proposer.isCollecting || m.getElapsed()-m.proposer.collectedAt < collectInterval {
-		return
-	}
-	m.proposer.isCollecting, m.proposer.collectedAt = true, m.getElapsed()
-	propose := func(floor *cut.Cut, err *cutlinev1.Error) {
-		if m.proposer.isCollecting = false; err != nil {
-			floor = m.state.Floor
-		}
-		if !m.isClosed && (floor.Number > m.state.Floor.Number || m.state.HasExpiredPin(now)) {
-			_ = m.group.Propose(state.EncodeFloorEntry(now, floor))
-		}
-	}
-	if expiryTime := m.state.GetExpiryTime(now); m.state.Latest.SealedAt <= expiryTime || m.state.Latest.Number == 0 {
-		propose(m.state.Latest, nil)
-	} else {
-		m.findSealedBy(expiryTime, propose)
-	}
-}
-
 // servePrepare completes change with what its entry needs from the state and the cut
 // log. Whether the change succeeds is decided only when the entry is applied.
 func (m *machine) servePrepare(incoming *request, change *state.Change) {
@@ -122,22 +94,17 @@ func (m *machine) servePrepare(incoming *request, change *state.Change) {
 	switch {
 	case change.HasStoredResult() && !m.hasCaughtUp:
 		incoming.fail(newUnavailable("the root replica on node %d is catching up", m.service.config.Endpoint.GetNodeID()))
-	case pin == nil || pin.SourcePin != "":
+	case change.Retention != nil && change.Retention.CreateSchedule != nil:
+		m.prepareSchedule(incoming, change.Retention.CreateSchedule, finish)
+	case pin == nil || pin.SourcePin != "" || pin.AsOf != 0:
 		finish()
-	case pin.AsOf != 0:
-		var query cut.Query
-		now, _ := m.service.config.Clock.GetClusterTime()
-		if max(pin.AsOf-now, now-pin.AsOf) < maxClockOffset.Microseconds() && pin.AsOf > m.state.Latest.HighestPosition {
-			query.MinSealedAt = pin.AsOf
-		}
-		m.waitForCut(incoming, query, finish)
 	case pin.CutNumber == 0:
 		m.waitForCut(incoming, cut.Query{}, finish)
 	default:
 		m.waitForCut(incoming, cut.Query{MinNumber: pin.CutNumber}, func() {
 			m.findByNumber(pin.CutNumber, func(found *cut.Cut, err *cutlinev1.Error) {
 				if err == nil {
-					pin.EncodedCut = found.AppendTo(nil, cut.Positions{})
+					pin.SetCut(found)
 				} else if err.Code != cutlinev1.ErrorCode_ERROR_CODE_EXPIRED {
 					incoming.fail(err)
 					return
@@ -150,7 +117,7 @@ func (m *machine) servePrepare(incoming *request, change *state.Change) {
 
 func (m *machine) serveCommit(incoming *request, change *state.Change) {
 	now, isValid := m.service.config.Clock.GetClusterTime()
-	if !isValid && change.CreatePin != nil {
+	if !isValid && (change.CreatePin != nil || change.Retention != nil) {
 		incoming.fail(newUnavailable("node %d has no valid cluster time", m.service.config.Endpoint.GetNodeID()))
 		return
 	}

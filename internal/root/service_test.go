@@ -105,7 +105,7 @@ func TestLookUpsBeforeAndAfterExpiry(t *testing.T) {
 	c.createPin("late", 4, 0, codeExpired)
 	c.createPin("again", 3, 0, codeOK)
 	retention, keys := c.runSync(1).retention, keyspace.Range{End: []byte("m")}
-	assertEqual(t, "floor and pins", []any{retention.GetFloor(keys), retention.ListPinned(keys)}, []any{int64(200), []int64{30}})
+	assertEqual(t, "floor and pins", []any{retention.GetFloor(keys), retention.ListSpans(keys)[0].Pinned}, []any{int64(200), []int64{30}})
 }
 
 func TestReportsSurviveLeaderChangeAndWakeWaiter(t *testing.T) {

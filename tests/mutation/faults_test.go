@@ -65,9 +65,9 @@ var mutations = []mutation{
 		replacement: "if false {",
 	},
 	{
-		name: "collect_pinned_history", path: "internal/replica/storage.go", scenario: "TestHistoryOfPinAfterCollection",
-		original:    "retention.GetFloor(r.keys), retention.ListPinned(r.keys)",
-		replacement: "retention.GetFloor(r.keys), nil",
+		name: "collect_pinned_history", path: "internal/history/collection.go", scenario: "TestHistoryOfPinAfterCollection",
+		original:    "append([]int64{span.Floor}, span.Pinned...)",
+		replacement: "[]int64{span.Floor}",
 	},
 	{
 		name: "skip_clock_clamping", path: "internal/clock/cluster.go",

@@ -8,7 +8,6 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/codec"
-	"github.com/muralto/cutline/internal/cut"
 	"github.com/muralto/cutline/internal/directory"
 )
 
@@ -28,6 +27,7 @@ type Change struct {
 
 	CreatePin        *PinRequest        `json:"create_pin,omitempty"`
 	DeletePin        *string            `json:"delete_pin,omitempty"`
+	Retention        *RetentionChange   `json:"retention,omitempty"`
 	Join             *directory.Node    `json:"join,omitempty"`
 	UpdateMembership *MembershipUpdate  `json:"update_membership,omitempty"`
 	Placement        *PlacementChange   `json:"placement,omitempty"`
@@ -59,8 +59,7 @@ func DecodeChange(encoded []byte) (*Change, error) {
 	err := json.Unmarshal(encoded, change)
 	switch {
 	case err != nil:
-	case change.CreatePin != nil:
-		_, err = change.CreatePin.decodeCut()
+	case change.CreatePin != nil || change.Retention != nil:
 	case change.DeletePin == nil && change.Placement == nil && change.Access == nil && change.Join == nil && change.Splits == nil && change.UpdateMembership == nil:
 		err = errors.New("no operation is set")
 	}
@@ -73,7 +72,7 @@ func DecodeChange(encoded []byte) (*Change, error) {
 // HasStoredResult reports whether the state keeps the result of c, because a repetition
 // of c could undo a later change.
 func (c *Change) HasStoredResult() bool {
-	return c.CreatePin != nil || c.DeletePin != nil || c.Placement != nil || c.Access != nil
+	return c.CreatePin != nil || c.DeletePin != nil || c.Retention.hasStoredResult() || c.Placement != nil || c.Access != nil
 }
 
 // applyChange keeps no result for the changes that are idempotent.
@@ -83,6 +82,8 @@ func (s *State) applyChange(change *Change) *Result {
 		return s.applyChangeOnce(change)
 	case change.Splits != nil:
 		return &Result{ID: change.ID, Error: s.applySplits(*change.Splits)}
+	case change.Retention != nil:
+		return new(s.applyRetentionChange(change.ID, change.Retention))
 	case change.Join != nil:
 		return &Result{ID: change.ID, Error: s.joinNode(*change.Join)}
 	default:
@@ -103,6 +104,8 @@ func (s *State) applyChangeOnce(change *Change) *Result {
 	switch {
 	case change.CreatePin != nil:
 		result.Pin, result.Error = s.createPin(change.CreatePin)
+	case change.Retention.hasStoredResult():
+		result = s.applyRetentionChange(change.ID, change.Retention)
 	case change.Access != nil:
 		result.Error = s.applyAccessChange(change.Access)
 	case change.Placement != nil:
@@ -163,19 +166,6 @@ func (s *State) updateMembership(update *MembershipUpdate) *cutlinev1.Error {
 	next.Version++
 	s.Directory = next
 	return nil
-}
-
-// decodeCut returns the cut in r.EncodedCut, or nil if there is none.
-func (r *PinRequest) decodeCut() (*cut.Cut, error) {
-	if len(r.EncodedCut) == 0 {
-		return nil, nil
-	}
-	reader := codec.NewReader(r.EncodedCut)
-	decoded := cut.Read(reader, cut.Positions{})
-	if decoded.Number != r.CutNumber {
-		reader.Fail()
-	}
-	return decoded, reader.Finish()
 }
 
 func newInvalid(format string, arguments ...any) *cutlinev1.Error {

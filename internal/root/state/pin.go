@@ -1,25 +1,39 @@
 package state
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/codec"
 	"github.com/muralto/cutline/internal/cut"
+	"github.com/muralto/cutline/internal/keyspace"
 )
 
-// MaxPinCount bounds the number of pins.
-const MaxPinCount = 1024
+// Each kind of pin has its own limit, so that no kind can exhaust another.
+const (
+	// MaxPinCount bounds the pins that are neither temporary nor scheduled.
+	MaxPinCount          = 1024
+	MaxTemporaryPinCount = 4096
+	// MaxScheduledPinCount bounds the pins that all schedules can hold at once.
+	MaxScheduledPinCount = 8192
+)
 
 // Pin keeps one cut or one time readable. Exactly one of CutNumber and AsOf is not 0.
 type Pin struct {
-	Name      string `json:"name"`
-	CutNumber uint64 `json:"cut_number,omitempty"`
-	AsOf      int64  `json:"as_of,omitempty"`
-	CreatedAt int64  `json:"created_at"`
+	Name      string         `json:"name"`
+	CutNumber uint64         `json:"cut_number,omitempty"`
+	AsOf      int64          `json:"as_of,omitempty"`
+	Keys      keyspace.Range `json:"keys,omitzero"`
+	CreatedAt int64          `json:"created_at"`
 	// ExpiresAt is 0 if the pin does not expire.
 	ExpiresAt int64 `json:"expires_at,omitempty"`
+	// RenewalTTL is 0 unless the pin is temporary.
+	RenewalTTL time.Duration `json:"renewal_ttl,omitempty"`
+	// Schedule is the name of the schedule that created the pin, if any.
+	Schedule string `json:"schedule,omitempty"`
 
 	cut *cut.Cut
 }
@@ -30,7 +44,18 @@ func (p *Pin) BuildMessage() *cutlinev1.Pin {
 	if p.CutNumber != 0 {
 		snapshot.Selector = &cutlinev1.Snapshot_Cut{Cut: p.CutNumber}
 	}
-	return &cutlinev1.Pin{Name: p.Name, Snapshot: snapshot, CreatedAt: p.CreatedAt, ExpiresAt: p.ExpiresAt}
+	return &cutlinev1.Pin{
+		Name: p.Name, Snapshot: snapshot, CreatedAt: p.CreatedAt, ExpiresAt: p.ExpiresAt,
+		Range: &cutlinev1.KeyRange{Start: p.Keys.Start, End: p.Keys.End}, Temporary: p.RenewalTTL != 0, Schedule: p.Schedule,
+	}
+}
+
+func (p *Pin) buildPositions() cut.Pin {
+	positions := cut.NewUniformPositions(p.AsOf)
+	if p.CutNumber != 0 {
+		positions = p.cut.Positions
+	}
+	return cut.Pin{Name: p.Name, Positions: positions.Limit(p.Keys)}
 }
 
 // PinRequest describes a pin to create. At most one of CutNumber, AsOf and
@@ -40,12 +65,18 @@ type PinRequest struct {
 	CutNumber uint64 `json:"cut_number,omitempty"`
 	AsOf      int64  `json:"as_of,omitempty"`
 	SourcePin string `json:"source_pin,omitempty"`
+	// Keys is intersected with the keys of SourcePin.
+	Keys keyspace.Range `json:"keys,omitzero"`
 	// TTL is 0 if the pin does not expire.
-	TTL time.Duration `json:"ttl,omitempty"`
-	// EncodedCut is cut CutNumber, encoded without a reference, so Apply does not
-	// read the cut log. It is empty if the cut had already expired.
+	TTL         time.Duration `json:"ttl,omitempty"`
+	IsTemporary bool          `json:"is_temporary,omitempty"`
+	// EncodedCut is cut CutNumber, so Apply does not read the cut log. It is empty if the
+	// cut had already expired.
 	EncodedCut []byte `json:"encoded_cut,omitempty"`
 }
+
+// SetCut sets EncodedCut.
+func (r *PinRequest) SetCut(pinned *cut.Cut) { r.EncodedCut = appendCut(nil, pinned) }
 
 func (s *State) findPinIndex(name string) (int, bool) {
 	return slices.BinarySearchFunc(s.Pins, name, func(pin Pin, name string) int { return strings.Compare(pin.Name, name) })
@@ -59,10 +90,12 @@ func (s *State) GetPin(name string) (*Pin, *cutlinev1.Error) {
 	return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND, "pin %q does not exist", name)
 }
 
-// FindPinnedCut returns the cut with number if a pin holds it, else nil.
+// FindPinnedCut returns the cut with number, which must not be 0, if a pin holds it, else nil.
 func (s *State) FindPinnedCut(number uint64) *cut.Cut {
-	if index := slices.IndexFunc(s.Pins, func(pin Pin) bool { return pin.CutNumber == number }); index >= 0 {
-		return s.Pins[index].cut
+	for index := range s.Pins {
+		if s.Pins[index].CutNumber == number {
+			return s.Pins[index].cut
+		}
 	}
 	return nil
 }
@@ -72,77 +105,147 @@ func (s *State) NewExpiredError(number uint64) *cutlinev1.Error {
 	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_EXPIRED, "cut %d has expired; the oldest retained cut is %d", number, s.Floor.Number)
 }
 
-func (p *Pin) isExpired(now int64) bool { return p.ExpiresAt != 0 && p.ExpiresAt <= now }
+func findNextExpiry(pins []Pin) int64 {
+	next := int64(math.MaxInt64)
+	for index := range pins {
+		if expiresAt := pins[index].ExpiresAt; expiresAt != 0 {
+			next = min(next, expiresAt)
+		}
+	}
+	return next
+}
+
+func (s *State) setPins(pins []Pin) {
+	s.Pins, s.nextPinExpiry, s.RetentionIndex = pins, findNextExpiry(pins), s.Index
+}
+
+func (s *State) removePins(isRemoved func(Pin) bool) {
+	s.setPins(slices.DeleteFunc(slices.Clone(s.Pins), isRemoved))
+}
+
+// storePin adds pin, or replaces the one with its name. It returns pin without its positions.
+func (s *State) storePin(pin Pin) *Pin {
+	start, isFound := s.findPinIndex(pin.Name)
+	end := start
+	if isFound {
+		end++
+	}
+	s.setPins(slices.Concat(s.Pins[:start], []Pin{pin}, s.Pins[end:]))
+	pin.cut = nil
+	return &pin
+}
+
+func (s *State) countPins(matches func(*Pin) bool) (pinCount int) {
+	for index := range s.Pins {
+		if matches(&s.Pins[index]) {
+			pinCount++
+		}
+	}
+	return pinCount
+}
 
 // HasExpiredPin reports whether an entry with time now would remove a pin.
-func (s *State) HasExpiredPin(now int64) bool {
-	return slices.ContainsFunc(s.Pins, func(pin Pin) bool { return pin.isExpired(now) })
-}
+func (s *State) HasExpiredPin(now int64) bool { return len(s.Pins) > 0 && s.nextPinExpiry <= now }
 
 func (s *State) removeExpiredPins() {
 	if s.HasExpiredPin(s.Time) {
-		s.Pins = slices.DeleteFunc(slices.Clone(s.Pins), func(pin Pin) bool { return pin.isExpired(s.Time) })
+		s.removePins(func(pin Pin) bool { return pin.ExpiresAt != 0 && pin.ExpiresAt <= s.Time })
 	}
+}
+
+func newConditionFailed(format string, arguments ...any) *cutlinev1.Error {
+	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED, format, arguments...)
+}
+
+func (s *State) checkNewPin(request *PinRequest) *cutlinev1.Error {
+	if _, isFound := s.findPinIndex(request.Name); isFound {
+		return newConditionFailed("pin %q already exists", request.Name)
+	}
+	for _, schedule := range s.Schedules {
+		if strings.HasPrefix(request.Name, schedule.getPinPrefix()) {
+			return newConditionFailed("pin names that start with %q belong to a schedule", schedule.getPinPrefix())
+		}
+	}
+	kind, limit := "pins", MaxPinCount
+	if request.IsTemporary {
+		kind, limit = "temporary pins", MaxTemporaryPinCount
+	}
+	if s.countPins(func(pin *Pin) bool { return pin.Schedule == "" && (pin.RenewalTTL != 0) == request.IsTemporary }) >= limit {
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE, "the limit of %d %s is reached; delete a pin first", limit, kind)
+	}
+	return nil
 }
 
 func (s *State) createPin(request *PinRequest) (*Pin, *cutlinev1.Error) {
-	index, isFound := s.findPinIndex(request.Name)
-	if isFound {
-		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED, "pin %q already exists", request.Name)
-	}
-	if len(s.Pins) >= MaxPinCount {
-		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE, "the limit of %d pins is reached; delete a pin first", MaxPinCount)
-	}
-	pin := Pin{Name: request.Name, CreatedAt: s.Time}
-	if request.TTL > 0 {
-		pin.ExpiresAt = s.Time + request.TTL.Microseconds()
-	}
-	var err *cutlinev1.Error
-	if pin.cut, pin.AsOf, err = s.resolveSnapshot(request); err != nil {
+	if err := s.checkNewPin(request); err != nil {
 		return nil, err
 	}
-	if pin.cut != nil {
-		pin.CutNumber = pin.cut.Number
+	pin := Pin{Name: request.Name, Keys: request.Keys, CreatedAt: s.Time}
+	if err := s.resolveSnapshot(request, &pin); err != nil {
+		return nil, err
 	}
-	s.Pins = slices.Concat(s.Pins[:index], []Pin{pin}, s.Pins[index:])
-	pin.cut = nil
-	return &pin, nil
+	if err := s.checkRetained(&pin); err != nil {
+		return nil, err
+	}
+	if request.IsTemporary {
+		pin.RenewalTTL, pin.ExpiresAt = request.TTL, s.Time+request.TTL.Microseconds()
+	} else if request.TTL > 0 {
+		pin.ExpiresAt = max(s.Time, pin.AsOf) + request.TTL.Microseconds()
+	}
+	return s.storePin(pin), nil
 }
 
-// resolveSnapshot returns either the cut or the time that request pins.
-func (s *State) resolveSnapshot(request *PinRequest) (*cut.Cut, int64, *cutlinev1.Error) {
+// resolveSnapshot sets either the cut or the time of pin.
+func (s *State) resolveSnapshot(request *PinRequest, pin *Pin) *cutlinev1.Error {
 	switch {
 	case request.SourcePin != "":
 		source, err := s.GetPin(request.SourcePin)
 		if err != nil {
-			return nil, 0, err
+			return err
 		}
-		return source.cut, source.AsOf, nil
+		pin.cut, pin.AsOf, pin.Keys = source.cut, source.AsOf, pin.Keys.Intersect(source.Keys)
 	case request.AsOf != 0:
-		return nil, request.AsOf, s.checkPinTime(request.AsOf)
+		pin.AsOf = request.AsOf
 	case request.CutNumber > s.Latest.Number || s.Latest.Number == 0:
-		return nil, 0, newInvalid("the cut to pin is not published; the latest cut is %d", s.Latest.Number)
+		return newInvalid("the cut to pin is not published; the latest cut is %d", s.Latest.Number)
 	case request.CutNumber == 0:
-		return s.Latest, 0, nil
+		pin.cut = s.Latest
+	default:
+		if pin.cut = s.FindPinnedCut(request.CutNumber); pin.cut != nil {
+			break
+		}
+		if len(request.EncodedCut) == 0 || request.CutNumber < s.Floor.Number {
+			return s.NewExpiredError(request.CutNumber)
+		}
+		reader := codec.NewReader(request.EncodedCut)
+		if pin.cut = s.readCut(reader); reader.Finish() != nil || pin.cut.Number != request.CutNumber {
+			return newInvalid("the request does not hold cut %d", request.CutNumber)
+		}
 	}
-	if pinned := s.FindPinnedCut(request.CutNumber); pinned != nil {
-		return pinned, 0, nil
+	if pin.cut != nil {
+		pin.CutNumber = pin.cut.Number
 	}
-	pinned, _ := request.decodeCut() // DecodeChange has verified it.
-	if pinned == nil || pinned.Number < s.Floor.Number {
-		return nil, 0, s.NewExpiredError(request.CutNumber)
-	}
-	pinned.Positions.ShareRanges(s.Latest.Positions)
-	return pinned, 0, nil
+	return nil
 }
 
-func (s *State) checkPinTime(asOf int64) *cutlinev1.Error {
-	if now := max(s.Time, s.Latest.HighestPosition); asOf > now {
-		return newInvalid("time %d is in the future; cluster time is %d", asOf, now)
+// checkRetained returns an error unless windows or other pins keep all that pin needs.
+func (s *State) checkRetained(pin *Pin) *cutlinev1.Error {
+	if pin.Keys.IsEmpty() {
+		return newInvalid("the range to pin holds no key")
 	}
-	if asOf < s.Floor.HighestPosition && !slices.ContainsFunc(s.Pins, func(pin Pin) bool { return pin.AsOf == asOf }) {
-		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_EXPIRED,
-			"time %d has expired; the oldest time that every range retains is %d", asOf, s.Floor.HighestPosition)
+	retention := cut.Retention{Floor: s.buildFloorPositions()}
+	for index := range s.Pins {
+		if other := &s.Pins[index]; other.CutNumber == pin.CutNumber && other.AsOf == pin.AsOf {
+			retention.Pins = append(retention.Pins, other.buildPositions())
+		}
+	}
+	needed := pin.buildPositions().Positions
+	for index, position := range needed.Values {
+		if keys := needed.GetRange(index); !retention.IsRetained(keys, position) {
+			return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_EXPIRED,
+				"the snapshot has expired for keys in %v: it needs position %d, and all of them are retained from %d; "+
+					"a pin on a prefix with a longer retention may still succeed", keys, position, retention.GetFloor(keys))
+		}
 	}
 	return nil
 }
@@ -151,6 +254,19 @@ func (s *State) deletePin(name string) *cutlinev1.Error {
 	if _, err := s.GetPin(name); err != nil {
 		return err
 	}
-	s.Pins = slices.DeleteFunc(slices.Clone(s.Pins), func(pin Pin) bool { return pin.Name == name })
+	s.removePins(func(pin Pin) bool { return pin.Name == name })
 	return nil
+}
+
+func (s *State) renewPin(name string) (*Pin, *cutlinev1.Error) {
+	pin, err := s.GetPin(name)
+	if err != nil {
+		return nil, err
+	}
+	if pin.RenewalTTL == 0 {
+		return nil, newConditionFailed("pin %q is not temporary", name)
+	}
+	renewed := *pin
+	renewed.ExpiresAt = s.Time + pin.RenewalTTL.Microseconds()
+	return s.storePin(renewed), nil
 }

@@ -4,9 +4,9 @@
 // Invariants:
 //   - Cut N is the per-key maximum of all reports up to its entry. Cut numbers are
 //     dense from 1, and seal times never decrease.
-//   - The floor only rises, and only to a cut whose retention has elapsed. That cut
-//     and all later ones are retained.
-//   - A pin is created only for a retained or already pinned snapshot.
+//   - The floor of a key only rises, and only to a cut that the key's window has passed.
+//     That cut and all later ones are retained for the key.
+//   - A pin is created only if windows or other pins still keep all that it needs.
 //   - A pin change takes effect at most once.
 //
 // Apply replaces the values that the fields of a State refer to and never modifies
@@ -30,8 +30,13 @@ type State struct {
 	Index uint64 `json:"index"`
 	// Time is the highest cluster time of any applied entry.
 	Time int64 `json:"time"`
-	// Pins are sorted by name.
-	Pins []Pin `json:"pins"`
+	// Pins and Schedules are sorted by name, and Floors by key.
+	Pins      []Pin      `json:"pins"`
+	Schedules []Schedule `json:"schedules,omitempty"`
+	Floors    []KeyFloor `json:"floors"`
+	Shrinkage *Shrinkage `json:"shrinkage,omitempty"`
+	// RetentionIndex is the Index of the last change of Pins, Floors or Shrinkage.
+	RetentionIndex uint64 `json:"retention_index"`
 	// PinChangeCount is the number of pin changes that have a result, and
 	// PinResults holds the last maxPinResultCount of those results.
 	PinChangeCount uint64   `json:"pin_change_count"`
@@ -40,13 +45,15 @@ type State struct {
 	AddedCells []directory.GroupID `json:"added_cells,omitempty"`
 
 	Directory *directory.Directory `json:"-"`
-	// Latest is the newest cut, and Floor the oldest retained one. Both start as a
+	// Latest is the newest cut, and Floor the oldest of Floors. Both start as a
 	// cut with number 0 and zero positions, which is not published.
 	Latest *cut.Cut `json:"-"`
 	Floor  *cut.Cut `json:"-"`
 
 	// rangeIndexes maps each cell to its range in Latest.
 	rangeIndexes map[directory.GroupID]int
+	// nextPinExpiry is the earliest ExpiresAt of Pins, if there are any.
+	nextPinExpiry int64
 }
 
 // New returns the state of a new cluster.
@@ -56,7 +63,7 @@ func New(initial *directory.Directory) *State {
 		positions.Starts[index] = append([]byte(nil), cell.Range.Start...)
 	}
 	empty := cut.New(0, 0, positions)
-	return &State{Directory: initial, Latest: empty, Floor: empty, rangeIndexes: indexCells(initial)}
+	return &State{Directory: initial, Latest: empty, Floor: empty, Floors: []KeyFloor{{cut: empty}}, rangeIndexes: indexCells(initial)}
 }
 
 func indexCells(cluster *directory.Directory) map[directory.GroupID]int {
@@ -70,13 +77,7 @@ func indexCells(cluster *directory.Directory) map[directory.GroupID]int {
 // Encode returns the binary encoding of s.
 func (s *State) Encode() []byte {
 	buffer := codec.AppendBytes(codec.AppendBytes(nil, encodeJSON(s)), s.Directory.Encode())
-	buffer = s.Floor.AppendTo(s.Latest.AppendTo(buffer, cut.Positions{}), s.Latest.Positions)
-	for _, pin := range s.Pins {
-		if pin.CutNumber != 0 {
-			buffer = pin.cut.AppendTo(buffer, s.Latest.Positions)
-		}
-	}
-	return codec.Seal(formatVersion, buffer)
+	return codec.Seal(formatVersion, s.appendHeldCuts(s.Latest.AppendTo(buffer, cut.Positions{})))
 }
 
 // Decode parses what Encode returned.
@@ -102,17 +103,14 @@ func decodePayload(payload []byte) (decoded *State, err error) {
 	}
 	decoded.rangeIndexes = indexCells(decoded.Directory)
 	decoded.Latest = cut.Read(reader, cut.Positions{})
-	decoded.Floor = cut.Read(reader, decoded.Latest.Positions)
-	for index := range decoded.Pins {
-		if pin := &decoded.Pins[index]; pin.CutNumber != 0 {
-			pin.cut = cut.Read(reader, decoded.Latest.Positions)
-		}
-	}
 	if rangeCount := len(decoded.Latest.Positions.Values); rangeCount != len(decoded.Directory.Cells) {
 		return nil, fmt.Errorf("the latest cut has %d ranges for %d cells", rangeCount, len(decoded.Directory.Cells))
 	}
 	if len(decoded.AddedCells) >= len(decoded.Directory.Cells) {
 		return nil, fmt.Errorf("%d of %d cells were added", len(decoded.AddedCells), len(decoded.Directory.Cells))
+	}
+	if err := decoded.readHeldCuts(reader); err != nil {
+		return nil, err
 	}
 	return decoded, reader.Finish()
 }
@@ -123,26 +121,4 @@ func encodeJSON(value any) []byte {
 		panic(fmt.Sprintf("encode %T: %v", value, err))
 	}
 	return encoded
-}
-
-// BuildRetention returns the floor and the pins.
-func (s *State) BuildRetention() *cut.Retention {
-	retention := &cut.Retention{RootIndex: s.Index, Floor: s.Floor.Positions}
-	for _, pin := range s.Pins {
-		if pin.CutNumber != 0 {
-			retention.PinnedCuts = append(retention.PinnedCuts, pin.cut.Positions)
-		} else {
-			retention.PinnedTimes = append(retention.PinnedTimes, pin.AsOf)
-		}
-	}
-	return retention
-}
-
-// GetExpiryTime returns the highest seal time whose retention has elapsed at now.
-func (s *State) GetExpiryTime(now int64) int64 { return now - s.Directory.Retention.Microseconds() }
-
-func (s *State) raiseFloor(floor *cut.Cut) {
-	if floor.Number > s.Floor.Number && floor.Number <= s.Latest.Number && floor.SealedAt <= s.GetExpiryTime(s.Time) {
-		s.Floor = floor
-	}
 }

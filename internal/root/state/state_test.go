@@ -118,8 +118,6 @@ func (m *model) changePin(change *Change) cutlinev1.ErrorCode {
 	switch _, exists := m.pins[request.Name]; {
 	case exists:
 		return cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED
-	case request.AsOf > m.time:
-		return codeInvalid
 	case !isRetained && !isPinned:
 		return codeExpired
 	}
@@ -128,7 +126,7 @@ func (m *model) changePin(change *Change) cutlinev1.ErrorCode {
 		pin.cut = m.cuts[request.CutNumber]
 	}
 	if request.TTL != 0 {
-		pin.ExpiresAt = m.time + request.TTL.Microseconds()
+		pin.ExpiresAt = max(m.time, pin.AsOf) + request.TTL.Microseconds()
 	}
 	m.pins[pin.Name] = pin
 	return codeOK
@@ -148,7 +146,7 @@ func (m *model) generateChange(random *rand.Rand) *Change {
 		change.CreatePin, request.AsOf = request, (m.time+100-random.Int64N(600))/50*50
 	default:
 		pinned := m.pickCut(random)
-		change.CreatePin, request.CutNumber, request.EncodedCut = request, pinned.Number, pinned.AppendTo(nil, cut.Positions{})
+		change.CreatePin, request.CutNumber, request.EncodedCut = request, pinned.Number, appendCut(nil, pinned)
 	}
 	return change
 }
@@ -211,7 +209,7 @@ func compareWithModel(t *testing.T, random *rand.Rand) {
 			assertEqual(t, "pin", pin, expected.pins[pin.Name])
 		}
 	}
-	assertEqual(t, "number of distinct result codes", len(slices.Compact(slices.Sorted(maps.Values(expected.results)))), 5)
+	assertEqual(t, "number of distinct result codes", len(slices.Compact(slices.Sorted(maps.Values(expected.results)))), 4)
 }
 
 func TestPinLimitAndDuplicateWithDroppedResult(t *testing.T) {
@@ -235,7 +233,7 @@ func TestPinLimitAndDuplicateWithDroppedResult(t *testing.T) {
 	copying := newCreate(2 * MaxPinCount)
 	copying.CreatePin.SourcePin = "5"
 	assertEqual(t, "copy of a pin", applyChange(t, root, 10, copying), codeOK)
-	assertEqual(t, "pinned positions", root.BuildRetention().ListPinned(keyspace.Range{}), []int64{7})
+	assertEqual(t, "pinned positions", root.BuildRetention().Pins[0].Positions.Values, []int64{7})
 }
 
 func TestDirectoryChangesAreIdempotent(t *testing.T) {

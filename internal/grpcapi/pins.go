@@ -1,0 +1,58 @@
+package grpcapi
+
+import (
+	"context"
+	"unicode/utf8"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+func (s *storeService) CreatePin(ctx context.Context, request *cutlinev1.CreatePinRequest) (*cutlinev1.Pin, error) {
+	// The generated decoder accepts any bytes, which other clients could not list.
+	if !utf8.ValidString(request.Name) {
+		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "pin name %.256q is not valid UTF-8", request.Name)
+	}
+	return awaitChange(ctx, s.server, func(backend *storeBackend, done func(*cutlinev1.Pin, error)) {
+		backend.root.CreatePin(request, getTimeout(ctx), done)
+	})
+}
+
+func (s *storeService) ListPins(ctx context.Context, _ *cutlinev1.ListPinsRequest) (*cutlinev1.ListPinsResponse, error) {
+	pins, err := awaitRead(ctx, s.server, func(backend *storeBackend, done func([]*cutlinev1.Pin, error)) {
+		backend.root.ListPins(getTimeout(ctx), done)
+	})
+	if err != nil {
+		return nil, err
+	}
+	return &cutlinev1.ListPinsResponse{Pins: pins}, nil
+}
+
+func (s *storeService) DeletePin(ctx context.Context, request *cutlinev1.DeletePinRequest) (*cutlinev1.DeletePinResponse, error) {
+	return awaitChange(ctx, s.server, func(backend *storeBackend, done func(*cutlinev1.DeletePinResponse, error)) {
+		backend.root.DeletePin(request.Name, getTimeout(ctx), func(err error) { done(&cutlinev1.DeletePinResponse{}, err) })
+	})
+}
+
+func (s *storeService) RenewPin(ctx context.Context, request *cutlinev1.RenewPinRequest) (*cutlinev1.Pin, error) {
+	return awaitChange(ctx, s.server, func(backend *storeBackend, done func(*cutlinev1.Pin, error)) {
+		backend.root.RenewPin(request.Name, getTimeout(ctx), done)
+	})
+}
+
+func (s *storeService) CreatePinSchedule(ctx context.Context, request *cutlinev1.PinSchedule) (*cutlinev1.PinSchedule, error) {
+	return awaitChange(ctx, s.server, func(backend *storeBackend, done func(*cutlinev1.PinSchedule, error)) {
+		backend.root.CreatePinSchedule(request, getTimeout(ctx), done)
+	})
+}
+
+func (s *storeService) ListPinSchedules(ctx context.Context, _ *cutlinev1.ListPinSchedulesRequest) (*cutlinev1.ListPinSchedulesResponse, error) {
+	return awaitRead(ctx, s.server, func(backend *storeBackend, done func(*cutlinev1.ListPinSchedulesResponse, error)) {
+		backend.root.ListPinSchedules(getTimeout(ctx), done)
+	})
+}
+
+func (s *storeService) DeletePinSchedule(ctx context.Context, request *cutlinev1.DeletePinRequest) (*cutlinev1.DeletePinResponse, error) {
+	return awaitChange(ctx, s.server, func(backend *storeBackend, done func(*cutlinev1.DeletePinResponse, error)) {
+		backend.root.DeletePinSchedule(request.Name, getTimeout(ctx), func(err error) { done(&cutlinev1.DeletePinResponse{}, err) })
+	})
+}

@@ -1,0 +1,43 @@
+package keyspace
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+)
+
+// Divide returns the parts of r between boundaries, in key order. The boundaries may be
+// unsorted, repeated or outside r. It returns nothing if r is empty.
+func (r Range) Divide(boundaries [][]byte) []Range {
+	if r.IsEmpty() {
+		return nil
+	}
+	var parts []Range
+	for _, boundary := range slices.SortedFunc(slices.Values(boundaries), bytes.Compare) {
+		if bytes.Compare(boundary, r.Start) > 0 && r.EndsAfter(boundary) {
+			parts, r.Start = append(parts, Range{Start: r.Start, End: boundary}), boundary
+		}
+	}
+	return append(parts, r)
+}
+
+// Set is a sorted list of ranges that are not empty, and neither overlap nor touch.
+type Set []Range
+
+// Append adds keys, which must follow all keys of s. It may modify the array of s.
+func (s Set) Append(keys Range) Set {
+	if last := len(s) - 1; last >= 0 && bytes.Equal(s[last].End, keys.Start) {
+		s[last].End = keys.End
+		return s
+	}
+	return append(s, keys)
+}
+
+// ContainsRange reports whether all of keys lie in s.
+func (s Set) ContainsRange(keys Range) bool {
+	index := sort.Search(len(s), func(index int) bool { return s[index].EndsAfter(keys.Start) })
+	return index < len(s) && s[index].Intersect(keys).Equal(keys)
+}
+
+// Equal reports whether s and other hold the same keys.
+func (s Set) Equal(other Set) bool { return slices.EqualFunc(s, other, Range.Equal) }

@@ -1,0 +1,183 @@
+package root
+
+import (
+	"cmp"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/keyspace"
+	"github.com/muralto/cutline/internal/root/state"
+)
+
+const (
+	maxPinTTL          = 100 * 365 * 24 * time.Hour
+	maxTemporaryPinTTL = 10 * time.Minute
+	// maxPinTime is the end of the year 9999, the last that RFC 3339 can express.
+	maxPinTime = 253_402_300_799_999_999
+	// maxScheduleNameBytes leaves room for the time in the names of its pins.
+	maxScheduleNameBytes = 200
+)
+
+func validateName(kind, name string, maxBytes int) *cutlinev1.Error {
+	if len(name) == 0 || len(name) > maxBytes {
+		return newInvalid("%s name has %d bytes; it must have 1 to %d", kind, len(name), maxBytes)
+	}
+	if !utf8.ValidString(name) {
+		return newInvalid("%s name %q is not valid UTF-8", kind, name)
+	}
+	return nil
+}
+
+func validatePinName(name string) *cutlinev1.Error {
+	return validateName("pin", name, cutlinev1.MaxPinNameBytes)
+}
+
+func validateTTL(milliseconds uint64, isRequired bool, limit time.Duration) *cutlinev1.Error {
+	if milliseconds > uint64(limit.Milliseconds()) {
+		return newInvalid("ttl_ms is %d; the maximum is %d", milliseconds, limit.Milliseconds())
+	}
+	if isRequired && milliseconds == 0 {
+		return newInvalid("ttl_ms is 0; a temporary pin and a schedule need a positive one")
+	}
+	return nil
+}
+
+func validatePinRequest(request *cutlinev1.CreatePinRequest) *cutlinev1.Error {
+	ttlLimit := maxPinTTL
+	if request.GetTemporary() {
+		ttlLimit = maxTemporaryPinTTL
+	}
+	if err := cmp.Or(validatePinName(request.GetName()), validateRanges(request.GetRange()), validateTTL(request.GetTtlMs(), request.GetTemporary(), ttlLimit)); err != nil {
+		return err
+	}
+	switch selector := request.Snapshot.GetSelector().(type) {
+	case *cutlinev1.Snapshot_Cut:
+		if selector.Cut == 0 {
+			return newZeroCutError()
+		}
+	case *cutlinev1.Snapshot_AsOf:
+		if selector.AsOf <= 0 || selector.AsOf > maxPinTime {
+			return newInvalid("as_of is %d; it must be positive, and in Unix microseconds before the year 10000", selector.AsOf)
+		}
+	case *cutlinev1.Snapshot_Pin:
+		return validatePinName(selector.Pin)
+	}
+	return nil
+}
+
+// CreatePin pins a snapshot, and waits if it is a cut that is not yet published. It
+// fails as CONDITION_FAILED if the name is in use, as EXPIRED if the snapshot is
+// neither retained nor pinned for all its keys, and as NO_SPACE at the limit of pins.
+func (c *Client) CreatePin(request *cutlinev1.CreatePinRequest, timeout time.Duration, done func(*cutlinev1.Pin, error)) {
+	snapshot := request.GetSnapshot()
+	change := state.Change{CreatePin: &state.PinRequest{
+		Name: request.GetName(), TTL: time.Duration(request.GetTtlMs()) * time.Millisecond, IsTemporary: request.GetTemporary(),
+		CutNumber: snapshot.GetCut(), AsOf: snapshot.GetAsOf(), SourcePin: snapshot.GetPin(), Keys: keyspace.ConvertRange(request.GetRange()),
+	}}
+	startCall(c, validatePinRequest(request), timeout, newChange(change), unmarshalMessage[cutlinev1.Pin], done)
+}
+
+// GetPin returns the pin with name, or NOT_FOUND. It sees every pin change that was
+// acknowledged before the call.
+func (c *Client) GetPin(name string, timeout time.Duration, done func(*cutlinev1.Pin, error)) {
+	startCall(c, validatePinName(name), timeout, newRead(callGetPin, []byte(name)), unmarshalMessage[cutlinev1.Pin], done)
+}
+
+// ListPins returns all pins by name. It sees every pin change that was acknowledged
+// before the call.
+func (c *Client) ListPins(timeout time.Duration, done func([]*cutlinev1.Pin, error)) {
+	startCall(c, nil, timeout, newRead(callListPins, nil), unmarshalMessage[cutlinev1.ListPinsResponse],
+		func(message *cutlinev1.ListPinsResponse, err error) { done(message.GetPins(), err) })
+}
+
+// DeletePin removes the pin with name, or fails as NOT_FOUND.
+func (c *Client) DeletePin(name string, timeout time.Duration, done func(error)) {
+	c.applyChange(validatePinName(name), state.Change{DeletePin: &name}, timeout, done)
+}
+
+// RenewPin restarts the TTL of a temporary pin.
+func (c *Client) RenewPin(name string, timeout time.Duration, done func(*cutlinev1.Pin, error)) {
+	change := state.Change{Retention: &state.RetentionChange{RenewPin: name}}
+	startCall(c, validatePinName(name), timeout, newChange(change), unmarshalMessage[cutlinev1.Pin], done)
+}
+
+// CreatePinSchedule creates a schedule, whose first pin is at the start of the next period.
+func (c *Client) CreatePinSchedule(request *cutlinev1.PinSchedule, timeout time.Duration, done func(*cutlinev1.PinSchedule, error)) {
+	schedule := state.Schedule{
+		Name: request.GetName(), Period: request.GetPeriod(), TTL: time.Duration(request.GetTtlMs()) * time.Millisecond,
+		Keys: keyspace.ConvertRange(request.GetRange()), TimeZone: request.GetTimeZone(),
+	}
+	invalid := cmp.Or(validateName("schedule", schedule.Name, maxScheduleNameBytes), validateRanges(request.GetRange()), validateTTL(request.GetTtlMs(), true, maxPinTTL))
+	if invalid == nil && strings.Contains(schedule.Name, "@") {
+		invalid = newInvalid("schedule name %q contains @, which separates it from the time in the names of its pins", schedule.Name)
+	}
+	if _, err := schedule.PlanPin(0); invalid == nil && err != nil {
+		invalid = newInvalid("%.300v", err)
+	}
+	change := state.Change{Retention: &state.RetentionChange{CreateSchedule: &state.ScheduleRequest{Schedule: schedule}}}
+	startCall(c, invalid, timeout, newChange(change), unmarshalMessage[cutlinev1.Pin], func(first *cutlinev1.Pin, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		schedule.NextTime = first.Snapshot.GetAsOf()
+		done(schedule.BuildMessage(), nil)
+	})
+}
+
+// ListPinSchedules returns all schedules by name. It sees every change that was
+// acknowledged before the call.
+func (c *Client) ListPinSchedules(timeout time.Duration, done func(*cutlinev1.ListPinSchedulesResponse, error)) {
+	startCall(c, nil, timeout, newRead(callListPinSchedules, nil), unmarshalMessage[cutlinev1.ListPinSchedulesResponse], done)
+}
+
+// DeletePinSchedule removes a schedule and its pin of a future time, or fails as NOT_FOUND.
+func (c *Client) DeletePinSchedule(name string, timeout time.Duration, done func(error)) {
+	change := state.Change{Retention: &state.RetentionChange{DeleteSchedule: name}}
+	c.applyChange(validateName("schedule", name, maxScheduleNameBytes), change, timeout, done)
+}
+
+func (m *machine) serveGetPin(incoming *request, name string) {
+	pin, err := m.state.GetPin(name)
+	if err != nil {
+		incoming.fail(err)
+		return
+	}
+	incoming.succeed(marshalMessage(pin.BuildMessage()))
+}
+
+func (m *machine) serveListPins(incoming *request) {
+	pins := m.state.Pins
+	m.service.config.ReadWorkers.Post(func() {
+		var message cutlinev1.ListPinsResponse
+		for index := range pins {
+			message.Pins = append(message.Pins, pins[index].BuildMessage())
+		}
+		incoming.succeed(marshalMessage(&message))
+	})
+}
+
+func (m *machine) serveListPinSchedules(incoming *request) {
+	var message cutlinev1.ListPinSchedulesResponse
+	for _, schedule := range m.state.Schedules {
+		message.Schedules = append(message.Schedules, schedule.BuildMessage())
+	}
+	incoming.succeed(marshalMessage(&message))
+}
+
+// prepareSchedule plans the first pin of created, and calls finish, or fails incoming.
+func (m *machine) prepareSchedule(incoming *request, created *state.ScheduleRequest, finish func()) {
+	now, isValid := m.service.config.Clock.GetClusterTime()
+	if !isValid {
+		incoming.fail(newUnavailable("node %d has no valid cluster time", m.service.config.Endpoint.GetNodeID()))
+		return
+	}
+	var err error
+	if created.FirstPin, err = created.Schedule.PlanPin(max(now, m.state.Time)); err != nil {
+		incoming.fail(newInvalid("%v", err))
+		return
+	}
+	finish()
+}

@@ -1,0 +1,113 @@
+package root
+
+import (
+	"sync"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cut"
+	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/keyspace"
+	"github.com/muralto/cutline/internal/root/state"
+)
+
+const (
+	collectInterval = 500 * time.Millisecond
+	// summaryInterval bounds the age of the summary in a cached retention.
+	summaryInterval = 10 * time.Second
+)
+
+// collectCuts periodically proposes what time has made due: the next pin of a schedule, the
+// removal of expired pins, and for each window the newest cut that it has passed as a floor.
+// The next run repairs any failure.
+func (m *machine) collectCuts() {
+	now, isValid := m.service.config.Clock.GetClusterTime()
+	if !isValid || !m.group.IsLeader() || m.proposer.isCollecting || m.getElapsed()-m.proposer.collectedAt < collectInterval {
+		return
+	}
+	m.proposer.isCollecting, m.proposer.collectedAt = true, m.getElapsed()
+	for _, schedule := range m.state.Schedules {
+		if schedule.NextTime > now {
+			continue
+		}
+		if planned, err := schedule.PlanPin(schedule.NextTime); err != nil {
+			m.service.config.Logger.Error("no history is collected until the next pin of a schedule is planned", "schedule", schedule.Name, "error", err)
+		} else {
+			_ = m.group.Propose(state.EncodeChangeEntry(now, &state.Change{Retention: &state.RetentionChange{PlanPin: &planned}}))
+		}
+	}
+	if m.state.HasExpiredPin(now) {
+		_ = m.group.Propose(state.EncodeFloorEntry(now, m.state.Floor))
+	}
+	m.proposeFloors(now, m.state.ListDueExpiryTimes(now))
+}
+
+// proposeFloors looks up one cut at a time, and then ends the run of collectCuts.
+func (m *machine) proposeFloors(now int64, expiryTimes []int64) {
+	if len(expiryTimes) == 0 || m.isClosed {
+		m.proposer.isCollecting = false
+		return
+	}
+	propose := func(floor *cut.Cut, err *cutlinev1.Error) {
+		if err == nil && !m.isClosed && m.state.CanRaiseFloor(floor, now) {
+			_ = m.group.Propose(state.EncodeFloorEntry(now, floor))
+		}
+		m.proposeFloors(now, expiryTimes[1:])
+	}
+	if m.state.Latest.SealedAt <= expiryTimes[0] {
+		propose(m.state.Latest, nil)
+	} else {
+		m.findSealedBy(expiryTimes[0], propose)
+	}
+}
+
+// retentionCache holds the encoded retention of each region for one state. Every node asks
+// for it once a second, and it changes less often.
+type retentionCache struct {
+	key      retentionKey
+	snapshot *state.State
+	byRegion map[string]func() []byte
+}
+
+type retentionKey struct {
+	retentionIndex, directoryVersion uint64
+	summaryPeriod                    int64
+}
+
+// getRetentionEncoder returns a function, safe on a worker, that encodes the retention for the
+// cells in the region of a node, or for all cells if the node is unknown. The function returns
+// nothing if the node has that retention, which has the root index knownIndex.
+func (m *machine) getRetentionEncoder(id directory.NodeID, knownIndex uint64) func() []byte {
+	cache := &m.retentionCache
+	key := retentionKey{m.state.RetentionIndex, m.state.Directory.Version, m.state.Time / summaryInterval.Microseconds()}
+	if cache.key != key {
+		*cache = retentionCache{key: key, snapshot: new(*m.state), byRegion: map[string]func() []byte{}}
+	}
+	snapshot, region := cache.snapshot, ""
+	if knownIndex != 0 && knownIndex == snapshot.Index {
+		return func() []byte { return nil }
+	}
+	if node := snapshot.Directory.GetNode(id); node != nil {
+		region = node.Region
+	}
+	if cache.byRegion[region] == nil {
+		cache.byRegion[region] = sync.OnceValue(func() []byte { return buildRegionRetention(snapshot, region).AppendTo(nil) })
+	}
+	return cache.byRegion[region]
+}
+
+func buildRegionRetention(snapshot *state.State, region string) *cut.Retention {
+	var ranges []keyspace.Range
+	for index := range snapshot.Directory.Cells {
+		if cell := &snapshot.Directory.Cells[index]; region == "" || cell.Region == region {
+			ranges = append(ranges, cell.Range)
+		}
+	}
+	return snapshot.BuildRetention().Restrict(ranges)
+}
+
+// ShrinkDefaultWindow reports that the disk of node is nearly full. It shortens the default
+// window by one step, unless another report has just done so.
+func (c *Client) ShrinkDefaultWindow(node string, timeout time.Duration, done func(error)) {
+	c.applyChange(nil, state.Change{Retention: &state.RetentionChange{ShrinkWindow: node}}, timeout, done)
+}
