@@ -3,6 +3,7 @@ package tests
 import (
 	"cmp"
 	"errors"
+	"flag"
 	"fmt"
 	"io/fs"
 	"os"
@@ -21,6 +22,8 @@ import (
 )
 
 const replicaCount = 3
+
+var usesTLS = flag.Bool("tls", false, "start every cluster with TLS, for tests that use only the Go client and the commands")
 
 // splitInterval separates the splits of recordAndVerify.
 const splitInterval = 1500 * time.Millisecond
@@ -52,7 +55,7 @@ func startCluster(t *testing.T, config devcluster.Config) *testCluster {
 			requireNoError(t, os.RemoveAll(directory))
 		}
 	})
-	config.Binary, config.Directory = binaryPath, directory
+	config.Binary, config.Directory, config.UsesTLS = binaryPath, directory, config.UsesTLS || *usesTLS
 	config.Plan.CellCount, config.Plan.Retention = cmp.Or(config.Plan.CellCount, 3), cmp.Or(config.Plan.Retention, time.Hour)
 	if config.BasePort == 0 {
 		config.BasePort = reservePorts(t)
@@ -68,7 +71,7 @@ func startCluster(t *testing.T, config devcluster.Config) *testCluster {
 
 // newClient returns a client of the named nodes and regions, or of all nodes.
 func (c *testCluster) newClient(names ...string) *client.Client {
-	store, err := client.New(client.Config{Endpoints: c.ListEndpoints(names...)})
+	store, err := client.New(client.Config{Endpoints: c.ListEndpoints(names...), TLS: c.GetAdminFiles()})
 	requireNoError(c.t, err)
 	c.t.Cleanup(func() { _ = store.Close() })
 	return store
@@ -77,6 +80,7 @@ func (c *testCluster) newClient(names ...string) *client.Client {
 // runCommand runs a client command with JSON output.
 func (c *testCluster) runCommand(arguments ...string) commandResult {
 	c.t.Helper()
+	arguments = append(listTLSArguments(c.GetAdminFiles()), arguments...)
 	return runBinary(c.t, append([]string{"--endpoints", strings.Join(c.ListEndpoints(), ","), "--output", "json"}, arguments...)...)
 }
 
@@ -155,7 +159,7 @@ func (c *testCluster) waitUntilReplicated() {
 }
 
 func (c *testCluster) checkNodeReplicated(name string, cutNumber uint64) (err error) {
-	store, err := client.New(client.Config{Endpoints: c.ListEndpoints(name), Timeout: 5 * time.Second})
+	store, err := client.New(client.Config{Endpoints: c.ListEndpoints(name), Timeout: 5 * time.Second, TLS: c.GetAdminFiles()})
 	if err != nil {
 		return err
 	}
@@ -243,7 +247,7 @@ func (c *testCluster) corruptFiles(name string, chooseOffsets func(content []byt
 func (c *testCluster) recordAndVerify(seed uint64, injectFaults func()) *checker.History {
 	c.t.Helper()
 	run, err := recorder.Start(c.t.Context(), recorder.Config{
-		Endpoints: c.ListEndpoints(), Seed: seed, Retention: c.retention, RecoveryTimeout: waitTimeout,
+		Endpoints: c.ListEndpoints(), Seed: seed, Retention: c.retention, RecoveryTimeout: waitTimeout, TLS: c.GetAdminFiles(),
 		SplitCount: c.splitCount, SplitInterval: splitInterval,
 	})
 	requireNoError(c.t, err)
@@ -272,4 +276,8 @@ func (c *testCluster) saveHistory(history *checker.History) {
 	requireNoError(c.t, err)
 	requireNoError(c.t, errors.Join(history.Encode(file), file.Close()))
 	c.t.Logf("the history is in %s", file.Name())
+}
+
+func listTLSArguments(files client.TLSFiles) []string {
+	return []string{"--tls-ca", files.CAFile, "--tls-cert", files.CertFile, "--tls-key", files.KeyFile}
 }
