@@ -226,7 +226,7 @@ func FuzzDecodeLayout(f *testing.F) {
 		if err == nil {
 			planned := new(History)
 			planned.SetRange(keyspace.Range{})
-			planned.newPlanner(files, newRetention(position, position / 2)).planJob()
+			planned.newPlanner(files, newRetention(position, position/2)).planJob()
 		} else if !errors.Is(err, codec.ErrCorrupt) && !errors.Is(err, codec.ErrNewerFormat) {
 			t.Fatalf("unclassified error %v", err)
 		}

@@ -27,7 +27,8 @@ const (
 	clockPeerCount = 4
 	// The nodes of a region together send about regionPingBudget optional pings on a tick.
 	regionPingBudget = 64
-	// A remote peer is pinged on one tick in remotePingTickCount, or in half as many if
+	// A remote peer that is not asked about continuously is pinged on
+	// one tick in remotePingTickCount, or in half as many if
 	// IsResponsive needs its pongs.
 	remotePingTickCount = 4
 	// A clock reading is used if its round trip and its age are within these limits.
@@ -126,7 +127,8 @@ func (e *Endpoint) checkLiveness(peers []*peerState, now time.Duration) {
 			}
 			watched.watchUntil = now + watchDuration
 		}
-		isDue := wasAsked && (watched.wasAskedLastTick || !hasReplied)
+		isContinuous := wasAsked && watched.wasAskedLastTick
+		isDue := isContinuous || wasAsked && !hasReplied
 		if watched.wasAskedLastTick = wasAsked; now >= watched.watchUntil || watched.id == e.config.Self {
 			watched.isDown.Store(false)
 			watched.isPingPending = false
@@ -144,6 +146,10 @@ func (e *Endpoint) checkLiveness(peers []*peerState, now time.Duration) {
 			timeout, tickCount = regionalSilenceTimeout, 1
 		} else if watched.needsPongs.Load() {
 			tickCount /= 2
+		}
+		if isContinuous {
+			// The followers of the root must lose its leader at nearly the same time.
+			tickCount = 1
 		}
 		watched.lastPongAt = min(now, watched.lastPongAt+ownDelay)
 		if now-watched.lastPongAt > timeout {

@@ -45,7 +45,7 @@ func PlaceRoot(cluster *directory.Directory, isEligible func(*directory.Node) bo
 		remaining = slices.DeleteFunc(remaining, func(node *directory.Node) bool { return node == chosen })
 		replicas = append(replicas, chosen.ID)
 	}
-	voterCount := min(GetRootVoterCount(len(regionCounts)), len(remaining))
+	voterCount := min(getRootVoterCount(len(regionCounts)), len(remaining))
 	for range max(voterCount, len(regionCounts)) {
 		addReplica()
 	}
@@ -57,8 +57,8 @@ func PlaceRoot(cluster *directory.Directory, isEligible func(*directory.Node) bo
 	return replicas[:voterCount:voterCount], replicas[voterCount:]
 }
 
-// GetRootVoterCount returns the number of root voters in a cluster of regionCount regions.
-func GetRootVoterCount(regionCount int) int {
+// getRootVoterCount returns the number of root voters in a cluster of regionCount regions.
+func getRootVoterCount(regionCount int) int {
 	if regionCount >= 5 {
 		return 5
 	}

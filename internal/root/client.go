@@ -35,12 +35,15 @@ type ClientConfig struct {
 type Client struct {
 	config       ClientConfig
 	requestCount atomic.Int64
+	followers    followers
 	// retention is the result of the last Sync.
 	retention atomic.Pointer[cut.Retention]
 }
 
 // NewClient returns a Client.
-func NewClient(config ClientConfig) *Client { return &Client{config: config} }
+func NewClient(config ClientConfig) *Client {
+	return &Client{config: config, followers: followers{calls: make(map[listKey]*sharedList)}}
+}
 
 // startCall passes a new call to start on the loop, unless invalid is set or too many
 // calls are pending. done receives the decoded response.
@@ -116,9 +119,7 @@ func (c *Client) GetCut(request *cutlinev1.GetCutRequest, timeout time.Duration,
 	startCall(c, invalid, timeout, newRead(callGetCut, marshalMessage(request)), unmarshalMessage[cutlinev1.Cut], done)
 }
 
-// ListCuts returns one or more consecutive cuts, starting at from (0: the latest),
-// and waits for the first.
-func (c *Client) ListCuts(from uint64, ranges *cutlinev1.KeyRange, timeout time.Duration, done func([]*cutlinev1.Cut, error)) {
+func (c *Client) callListCuts(from uint64, ranges *cutlinev1.KeyRange, timeout time.Duration, done func([]*cutlinev1.Cut, error)) {
 	argument := marshalMessage(&cutlinev1.WatchCutsRequest{From: from, Ranges: ranges})
 	startCall(c, validateRanges(ranges), timeout, newRead(callListCuts, argument), decodeCuts, done)
 }

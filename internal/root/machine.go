@@ -49,6 +49,7 @@ type machine struct {
 	retentionCache  retentionCache
 	waiters         []waiter
 	proposer        proposer
+	regions         regionMeter
 	isClosed        bool
 
 	// hasCaughtUp is set once the machine holds every entry that was committed before
@@ -129,6 +130,7 @@ func (m *machine) Tick() {
 	}
 	m.expireWaiters()
 	m.expireCommits()
+	m.sampleRoundTrips()
 	m.scheduleCut()
 	m.collectCuts()
 }

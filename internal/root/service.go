@@ -86,6 +86,7 @@ func NewService(config Config) *Service {
 	service := &Service{config: config}
 	config.Endpoint.Subscribe(peer.KindRegionSummary, service.receiveSummary)
 	config.Endpoint.Subscribe(peer.KindRootLeader, service.receiveLeaderHint)
+	config.Endpoint.Subscribe(peer.KindRootRoundTrips, service.receiveRoundTrips)
 	config.Endpoint.Serve(peer.MethodRoot, service.receiveCall)
 	return service
 }

@@ -16,8 +16,8 @@ const maxPinResultCount = 1024
 // RequestID is a random value that is the same on every attempt of a change.
 type RequestID [2]uint64
 
-// Change is a request to modify pins or the directory. Exactly one of its pointer
-// fields is set.
+// Change is a request to modify pins or the directory. Exactly one of the fields
+// from CreatePin on is set.
 type Change struct {
 	ID RequestID `json:"id"`
 	// PinChangeCount is a value that State.PinChangeCount had before the first
@@ -33,6 +33,7 @@ type Change struct {
 	Placement        *PlacementChange   `json:"placement,omitempty"`
 	Access           *AccessChange      `json:"access,omitempty"`
 	Splits           *[]directory.Split `json:"splits,omitempty"`
+	RegionOrder      []string           `json:"region_order,omitempty"`
 }
 
 // MembershipUpdate records the membership of the root or of a cell.
@@ -59,7 +60,7 @@ func DecodeChange(encoded []byte) (*Change, error) {
 	err := json.Unmarshal(encoded, change)
 	switch {
 	case err != nil:
-	case change.CreatePin != nil || change.Retention != nil:
+	case change.CreatePin != nil || change.Retention != nil || len(change.RegionOrder) > 0:
 	case change.DeletePin == nil && change.Placement == nil && change.Access == nil && change.Join == nil && change.Splits == nil && change.UpdateMembership == nil:
 		err = errors.New("no operation is set")
 	}
@@ -84,6 +85,10 @@ func (s *State) applyChange(change *Change) *Result {
 		return &Result{ID: change.ID, Error: s.applySplits(*change.Splits)}
 	case change.Retention != nil:
 		return new(s.applyRetentionChange(change.ID, change.Retention))
+	case len(change.RegionOrder) > 0:
+		s.Directory = s.Directory.Clone()
+		s.Directory.RegionOrder, s.Directory.Version = change.RegionOrder, s.Directory.Version+1
+		return &Result{ID: change.ID}
 	case change.Join != nil:
 		return &Result{ID: change.ID, Error: s.joinNode(*change.Join)}
 	default:

@@ -1,0 +1,48 @@
+package placement
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+)
+
+// minLagGain is the gain in cut lag for which the root is rearranged.
+const minLagGain = 15 * time.Millisecond
+
+// RoundTrips holds the round-trip time for each ordered pair of regions.
+type RoundTrips map[string]map[string]time.Duration
+
+// estimateCutLag returns the lag of the worst region with root voters in voterRegions and the
+// leader in the first: to the leader, a commit by the nearest majority, and back.
+func (r RoundTrips) estimateCutLag(voterRegions []string) time.Duration {
+	fromLeader := r[voterRegions[0]]
+	var commitTimes []time.Duration
+	for _, region := range voterRegions {
+		commitTimes = append(commitTimes, fromLeader[region])
+	}
+	slices.Sort(commitTimes)
+	return slices.Max(slices.Collect(maps.Values(fromLeader))) + commitTimes[len(commitTimes)/2]
+}
+
+// PlanRegionOrder returns the order of regions that gives the lowest cut lag, for
+// Directory.RegionOrder: the leader's region, then the others by their distance from it. It
+// returns nil unless that is clearly better than voters in currentRegions, of which the first
+// leads. roundTrips must be complete.
+func PlanRegionOrder(roundTrips RoundTrips, currentRegions []string) (best []string) {
+	regions := slices.Sorted(maps.Keys(roundTrips))
+	voterCount := getRootVoterCount(len(regions))
+	if len(regions) < voterCount {
+		return nil
+	}
+	bestLag := roundTrips.estimateCutLag(currentRegions) - minLagGain
+	for index, leader := range regions {
+		others := slices.Delete(slices.Clone(regions), index, index+1)
+		slices.SortStableFunc(others, func(left, right string) int { return cmp.Compare(roundTrips[leader][left], roundTrips[leader][right]) })
+		order := append([]string{leader}, others...)
+		if lag := roundTrips.estimateCutLag(order[:voterCount]); lag < bestLag {
+			best, bestLag = order, lag
+		}
+	}
+	return best
+}
