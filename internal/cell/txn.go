@@ -158,16 +158,7 @@ func isConditionMet(condition *cutlinev1.TxnCondition, rows []record.Record) boo
 		case *cutlinev1.TxnCondition_Version:
 			order = cmp.Compare(int64(row.Version), target.Version)
 		}
-		switch condition.Comparison {
-		case cutlinev1.Comparison_COMPARISON_GREATER:
-			return order <= 0
-		case cutlinev1.Comparison_COMPARISON_LESS:
-			return order >= 0
-		case cutlinev1.Comparison_COMPARISON_NOT_EQUAL:
-			return order == 0
-		default:
-			return order != 0
-		}
+		return !condition.Comparison.Accepts(order)
 	})
 }
 
@@ -246,10 +237,10 @@ func (t *transaction) addVersion(current *record.Record, key, value []byte, isDe
 func (t *transaction) executePut(put *cutlinev1.TxnPut, result *cutlinev1.TxnResult) *cutlinev1.Error {
 	var current record.Record
 	exists, value := t.cell.table.Find(put.Key, &current).Exists(), put.Value
+	if !exists && (put.KeepValue || put.MustExist) {
+		return Outcome{code: codeNotFound}.buildError(&cutlinev1.Operation{Key: put.Key})
+	}
 	if put.KeepValue {
-		if !exists {
-			return Outcome{code: codeNotFound}.buildError(&cutlinev1.Operation{Key: put.Key})
-		}
 		value = bytes.Clone(current.Value)
 	}
 	if exists && put.ReturnPrevious {

@@ -110,6 +110,7 @@ func (c *call) finish(result *cutlinev1.Result) {
 func (c *call) continueList(result *cutlinev1.Result) bool {
 	remainingCount := int(c.operation.Limit) - len(result.Rows)
 	if c.listed != nil {
+		result.Counter = c.listed.Counter + 1
 		result.Rows, result.Revision = append(c.listed.Rows, result.Rows...), max(result.Revision, c.listed.Revision)
 	}
 	if remainingCount <= 0 || len(result.NextKey) == 0 || !bytes.Equal(result.NextKey, c.route.cell.Range.End) || result.SizeVT() >= cutlinev1.PageBytes {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/keyspace"
 )
 
@@ -89,3 +90,11 @@ func (s *cellSurveyor) finishPart(revision int64, err error) {
 		s.done(s.survey, s.err)
 	}
 }
+
+// DescribeNode returns the ID of this node, and the directory by which it routes.
+func (g *Gateway) DescribeNode() (directory.NodeID, *directory.Directory) {
+	return g.self, g.routes.Load().directory
+}
+
+// GetMemoryBytes returns the memory that the replicas of this node use.
+func (g *Gateway) GetMemoryBytes() int64 { return g.config.Replicas.GetMemoryBytes() }

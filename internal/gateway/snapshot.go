@@ -9,9 +9,9 @@ import (
 	"github.com/muralto/cutline/internal/replica"
 )
 
-// maxAsOfLead is how far the time of an as-of read may be ahead of this node's
+// MaxAsOfLead is how far the time of an as-of read may be ahead of this node's
 // cluster time. It admits every revision that a cell can have assigned.
-const maxAsOfLead = maxRevisionLead + maxRevisionLead/2
+const MaxAsOfLead = maxRevisionLead + maxRevisionLead/2
 
 // Get reads one key, from request.Snapshot if that is set.
 func (g *Gateway) Get(request *cutlinev1.GetRequest, timeout time.Duration, done func(*cutlinev1.GetResponse, error)) {
@@ -129,7 +129,7 @@ func (g *Gateway) checkAsOf(asOf int64) error {
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "as_of is %d; it must be positive", asOf)
 	case now == 0:
 		return errClockNotValid
-	case asOf > now+maxAsOfLead:
+	case asOf > now+MaxAsOfLead:
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "as_of %d is in the future; cluster time is %d", asOf, now)
 	}
 	return nil

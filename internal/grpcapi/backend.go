@@ -7,6 +7,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/executor"
 	"github.com/muralto/cutline/internal/feed"
+	"github.com/muralto/cutline/internal/gateway"
 	"github.com/muralto/cutline/internal/keyspace"
 	"github.com/muralto/cutline/internal/replica"
 )
@@ -52,7 +53,9 @@ type pageReader interface {
 
 // storeBackend is StoreBackend in terms of interfaces.
 type storeBackend struct {
-	keys      keyBackend
+	keys keyBackend
+	// cells serves the etcd API. It is nil in tests with a fake keyBackend.
+	cells     *gateway.Gateway
 	root      RootBackend
 	feeds     *feed.Hub
 	placement PlacementBackend

@@ -57,16 +57,25 @@ func (s *feedService) History(request *cutlinev1.HistoryRequest, stream grpc.Ser
 	return sendResponses(stream.Context(), s.server, versions.ReadNext, stream.Send, (*cutlinev1.HistoryResponse).GetComplete)
 }
 
+// openWatchSession returns a session that has the rights of the caller of ctx.
+func (s *Server) openWatchSession(ctx context.Context) (*feed.Session, error) {
+	backend, err := s.getBackend()
+	if err != nil {
+		return nil, err
+	}
+	session := backend.feeds.OpenSession()
+	if caller := s.getCaller(ctx); caller != nil {
+		session.SetRangeCheck(func(keys keyspace.Range) *cutlinev1.Error { return caller.GetRights().CheckRange(access.Read, keys) })
+	}
+	return session, nil
+}
+
 func (s *feedService) Watch(stream grpc.BidiStreamingServer[cutlinev1.WatchRequest, cutlinev1.WatchResponse]) error {
-	backend, err := s.server.getBackend()
+	session, err := s.server.openWatchSession(stream.Context())
 	if err != nil {
 		return err
 	}
-	session := backend.feeds.OpenSession()
 	defer session.Close()
-	if caller := s.server.getCaller(stream.Context()); caller != nil {
-		session.SetRangeCheck(func(keys keyspace.Range) *cutlinev1.Error { return caller.GetRights().CheckRange(access.Read, keys) })
-	}
 	ctx, cancel := context.WithCancelCause(stream.Context())
 	defer cancel(nil)
 	go func() {

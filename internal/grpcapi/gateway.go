@@ -20,6 +20,7 @@ type StoreBackend struct {
 func (s *Server) SetStore(backend StoreBackend) {
 	s.setBackend(&storeBackend{
 		keys:           backend.Gateway,
+		cells:          backend.Gateway,
 		root:           backend.Root,
 		feeds:          backend.Feeds,
 		placement:      backend.Placement,

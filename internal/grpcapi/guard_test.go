@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/credentials"
@@ -103,6 +104,11 @@ var foreignRequests = map[string]proto.Message{
 	cutlinev1.Store_Stream_FullMethodName: buildBatch(typeGet, 1),
 	cutlinev1.Store_Txn_FullMethodName:    &cutlinev1.TxnRequest{Success: []*cutlinev1.TxnOperation{{Kind: &cutlinev1.TxnOperation_Read{Read: &cutlinev1.TxnRead{Key: foreignKey}}}}},
 	cutlinev1.Store_GetCut_FullMethodName: &cutlinev1.GetCutRequest{Selector: &cutlinev1.GetCutRequest_Containing{Containing: &cutlinev1.WriteReference{Key: foreignKey}}},
+	etcdpb.KV_Range_FullMethodName:        &etcdpb.RangeRequest{Key: foreignKey},
+	etcdpb.KV_RangeStream_FullMethodName:  &etcdpb.RangeRequest{Key: foreignKey, RangeEnd: []byte{0}},
+	etcdpb.KV_Put_FullMethodName:          &etcdpb.PutRequest{Key: foreignKey},
+	etcdpb.KV_DeleteRange_FullMethodName:  &etcdpb.DeleteRangeRequest{Key: foreignKey},
+	etcdpb.KV_Txn_FullMethodName:          &etcdpb.TxnRequest{Compare: []*etcdpb.Compare{{Key: foreignKey}}},
 	cutlinev1.Cluster_Join_FullMethodName: &cutlinev1.JoinRequest{Identity: &cutlinev1.NodeIdentity{Name: "service"}},
 	cutlinev1.Access_UpdateAccess_FullMethodName: &cutlinev1.UpdateAccessRequest{
 		Grants: []*cutlinev1.Grant{{Principal: "service", Prefix: foreignKey, Level: access.Read}},
@@ -112,6 +118,7 @@ var foreignRequests = map[string]proto.Message{
 // anyGrantMethods succeed with any grant, and return only what that grant covers.
 var anyGrantMethods = []string{
 	"WatchCuts", "ListPins", "ListPinSchedules", "ListBoundaries", "ListRules", "ListAccess", "ServerReflectionInfo", "Feed/Watch",
+	"KV/Compact", "Watch/Watch", "MemberList", "Maintenance/Status", "Maintenance/Alarm",
 }
 
 // callMethod returns the first error of a call, which may be that of an operation.

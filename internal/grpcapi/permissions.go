@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
 	reflectionv1 "google.golang.org/grpc/reflection/grpc_reflection_v1"
 	reflectionv1alpha "google.golang.org/grpc/reflection/grpc_reflection_v1alpha"
@@ -61,6 +62,18 @@ var permissions = map[string]permission{
 	cutlinev1.Cluster_DescribeNode_FullMethodName: requireAllKeys(access.Admin),
 	cutlinev1.Cluster_Bootstrap_FullMethodName:    requireAllKeys(access.Admin),
 	cutlinev1.Cluster_Join_FullMethodName:         require(checkJoin),
+
+	// etcdBackend checks the keys of each request.
+	etcdpb.KV_Range_FullMethodName:           perOperation,
+	etcdpb.KV_RangeStream_FullMethodName:     perOperation,
+	etcdpb.KV_Put_FullMethodName:             perOperation,
+	etcdpb.KV_DeleteRange_FullMethodName:     perOperation,
+	etcdpb.KV_Txn_FullMethodName:             perOperation,
+	etcdpb.KV_Compact_FullMethodName:         anyGrant,
+	etcdpb.Watch_Watch_FullMethodName:        anyGrant,
+	etcdpb.Cluster_MemberList_FullMethodName: anyGrant,
+	etcdpb.Maintenance_Status_FullMethodName: anyGrant,
+	etcdpb.Maintenance_Alarm_FullMethodName:  anyGrant,
 
 	healthv1.Health_Check_FullMethodName: {check: allowCertificate, isUnmetered: true},
 	healthv1.Health_List_FullMethodName:  {check: allowCertificate, isUnmetered: true},

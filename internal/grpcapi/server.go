@@ -23,6 +23,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/access"
+	"github.com/muralto/cutline/internal/etcdapi"
 )
 
 const (
@@ -86,6 +87,7 @@ func NewGuardedServer(cluster ClusterBackend, coreCount int, guard *access.Guard
 	cutlinev1.RegisterBulkServer(s.grpcServer, &bulkService{server: s})
 	cutlinev1.RegisterAccessServer(s.grpcServer, &accessService{server: s})
 	cutlinev1.RegisterFeedServer(s.grpcServer, &feedService{server: s})
+	etcdapi.Register(s.grpcServer, &etcdBackend{storeService{server: s}})
 	healthv1.RegisterHealthServer(s.grpcServer, s.health)
 	reflection.Register(s.grpcServer)
 	return s

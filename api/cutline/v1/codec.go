@@ -87,6 +87,10 @@ func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
 	message, isGenerated := value.(generatedMessage)
 	handler, isHandler := value.(messageHandler)
 	if !isGenerated && !isHandler {
+		// A decoded message can be 100 times as large, and these have no check of their own.
+		if data.Len() > MaxBatchBytes {
+			return newInvalid("message has %d bytes; the limit is %d", data.Len(), MaxBatchBytes)
+		}
 		return encoding.GetCodecV2(protocodec.Name).Unmarshal(data, value)
 	}
 	buffer := data.MaterializeToBuffer(&messageBuffers)

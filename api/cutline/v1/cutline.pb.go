@@ -1662,7 +1662,7 @@ type Result struct {
 	Revision int64 `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	// The row of a get, without its key; absent if the key does not exist.
 	Row *Row `protobuf:"bytes,4,opt,name=row,proto3" json:"row,omitempty"`
-	// The value after an increment.
+	// The value after an increment, or the number of cell boundaries in a list.
 	Counter int64 `protobuf:"zigzag64,5,opt,name=counter,proto3" json:"counter,omitempty"`
 	// The page of a list.
 	Rows          []*Row `protobuf:"bytes,6,rep,name=rows,proto3" json:"rows,omitempty"`

@@ -24,6 +24,20 @@ const (
 	nestedTxnTag  = 5<<3 | bytesField
 )
 
+// Accepts reports whether c holds for operands whose cmp.Compare is order.
+func (c Comparison) Accepts(order int) bool {
+	switch c {
+	case Comparison_COMPARISON_GREATER:
+		return order > 0
+	case Comparison_COMPARISON_LESS:
+		return order < 0
+	case Comparison_COMPARISON_NOT_EQUAL:
+		return order != 0
+	default:
+		return order == 0
+	}
+}
+
 // TxnAccess is a key, or the range [Key, End) if End is not empty, that a transaction may
 // use. IsRead is set if the response can reveal its state.
 type TxnAccess struct {

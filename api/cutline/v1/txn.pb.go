@@ -297,9 +297,10 @@ type TxnPut struct {
 	Key            []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Value          []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	ReturnPrevious bool                   `protobuf:"varint,3,opt,name=return_previous,json=returnPrevious,proto3" json:"return_previous,omitempty"`
-	// Writes the current value again. The transaction fails with
-	// ERROR_CODE_NOT_FOUND if the key is absent.
-	KeepValue     bool `protobuf:"varint,4,opt,name=keep_value,json=keepValue,proto3" json:"keep_value,omitempty"`
+	// Writes the current value again, and implies must_exist.
+	KeepValue bool `protobuf:"varint,4,opt,name=keep_value,json=keepValue,proto3" json:"keep_value,omitempty"`
+	// Makes the transaction fail with ERROR_CODE_NOT_FOUND if the key is absent.
+	MustExist     bool `protobuf:"varint,5,opt,name=must_exist,json=mustExist,proto3" json:"must_exist,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -358,6 +359,13 @@ func (x *TxnPut) GetReturnPrevious() bool {
 func (x *TxnPut) GetKeepValue() bool {
 	if x != nil {
 		return x.KeepValue
+	}
+	return false
+}
+
+func (x *TxnPut) GetMustExist() bool {
+	if x != nil {
+		return x.MustExist
 	}
 	return false
 }
@@ -515,13 +523,15 @@ const file_cutline_v1_txn_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1b\n" +
 	"\tkeys_only\x18\x04 \x01(\bR\bkeysOnly\x12\x1d\n" +
 	"\n" +
-	"count_only\x18\x05 \x01(\bR\tcountOnly\"x\n" +
+	"count_only\x18\x05 \x01(\bR\tcountOnly\"\x97\x01\n" +
 	"\x06TxnPut\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12'\n" +
 	"\x0freturn_previous\x18\x03 \x01(\bR\x0ereturnPrevious\x12\x1d\n" +
 	"\n" +
-	"keep_value\x18\x04 \x01(\bR\tkeepValue\"X\n" +
+	"keep_value\x18\x04 \x01(\bR\tkeepValue\x12\x1d\n" +
+	"\n" +
+	"must_exist\x18\x05 \x01(\bR\tmustExist\"X\n" +
 	"\tTxnDelete\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12'\n" +

@@ -125,6 +125,7 @@ func (m *TxnPut) CloneVT() *TxnPut {
 	r := new(TxnPut)
 	r.ReturnPrevious = m.ReturnPrevious
 	r.KeepValue = m.KeepValue
+	r.MustExist = m.MustExist
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -416,6 +417,16 @@ func (m *TxnPut) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.MustExist {
+		i--
+		if m.MustExist {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.KeepValue {
 		i--
 		if m.KeepValue {
@@ -671,6 +682,9 @@ func (m *TxnPut) SizeVT() (n int) {
 		n += 2
 	}
 	if m.KeepValue {
+		n += 2
+	}
+	if m.MustExist {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1267,6 +1281,26 @@ func (m *TxnPut) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.KeepValue = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MustExist", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MustExist = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2105,6 +2139,26 @@ func (m *TxnPut) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.KeepValue = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MustExist", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MustExist = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1,0 +1,110 @@
+package grpcapi
+
+import (
+	"context"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/access"
+	"github.com/muralto/cutline/internal/etcdapi"
+	"github.com/muralto/cutline/internal/feed"
+	"github.com/muralto/cutline/internal/gateway"
+	"github.com/muralto/cutline/internal/keyspace"
+	"github.com/muralto/cutline/internal/replica"
+)
+
+// etcdBackend implements etcdapi.Backend.
+type etcdBackend struct{ storeService }
+
+func (b *etcdBackend) DescribeMember() (etcdapi.Member, error) {
+	backend, err := b.server.getBackend()
+	if err != nil {
+		return etcdapi.Member{}, err
+	}
+	member := etcdapi.Member{ClusterTime: backend.keys.GetClusterTime(), UsesTLS: b.server.guard != nil}
+	member.ID, member.Directory = backend.cells.DescribeNode()
+	return member, nil
+}
+
+func (b *etcdBackend) GetMemoryBytes() int64 {
+	if backend, err := b.server.getBackend(); err == nil {
+		return backend.cells.GetMemoryBytes()
+	}
+	return 0
+}
+
+func (b *etcdBackend) Execute(ctx context.Context, operation *cutlinev1.Operation) (*cutlinev1.Result, error) {
+	result, err := b.executeOperation(ctx, &cutlinev1.WriteOptions{AfterRevision: operation.AfterRevision}, operation)
+	if caller := b.server.getCaller(ctx); caller != nil && err == nil && caller.GetRights().HasRateLimit() {
+		caller.ChargeUnits(result.SizeVT() / access.UnitBytes)
+	}
+	return result, err
+}
+
+func (b *etcdBackend) IsSingleCell(keys keyspace.Range) bool {
+	backend, err := b.server.getBackend()
+	if err != nil || backend.cells == nil {
+		return false
+	}
+	_, current := backend.cells.DescribeNode()
+	return keys.IsEmpty() || current.Cells[current.FindCellIndex(keys.Start)].Range.Intersect(keys).Equal(keys)
+}
+
+func (b *etcdBackend) CheckAnyGrant(ctx context.Context) error {
+	if caller := b.server.getCaller(ctx); caller != nil {
+		return caller.RecordFailure(caller.GetRights().CheckAnyGrant())
+	}
+	return nil
+}
+
+func (b *etcdBackend) CheckRead(ctx context.Context, keys keyspace.Range) error {
+	if caller := b.server.getCaller(ctx); caller != nil {
+		return caller.RecordFailure(caller.GetRights().CheckRange(access.Read, keys))
+	}
+	return nil
+}
+
+// admitRead applies the grants and the rate limit of the caller to a read that is no operation.
+func (b *etcdBackend) admitRead(ctx context.Context, keys keyspace.Range) error {
+	if caller := b.server.getCaller(ctx); caller != nil {
+		if err := caller.RecordFailure(caller.AdmitCall()); err != nil {
+			return err
+		}
+	}
+	return b.CheckRead(ctx, keys)
+}
+
+func (b *etcdBackend) GetRevision(ctx context.Context, keys keyspace.Range) (int64, error) {
+	if err := b.admitRead(ctx, keys); err != nil {
+		return 0, err
+	}
+	survey, err := awaitRead(ctx, b.server, func(backend *storeBackend, done func(gateway.CellSurvey, error)) {
+		backend.cells.SurveyCells(keys, 0, getTimeout(ctx), done)
+	})
+	return survey.Revision, err
+}
+
+func (b *etcdBackend) ReadPages(ctx context.Context, keys keyspace.Range, revision int64, isCountOnly bool, handlePage func(*replica.Page) error) error {
+	if err := b.admitRead(ctx, keys); err != nil {
+		return err
+	}
+	request := &cutlinev1.ScanRequest{
+		Range: &cutlinev1.KeyRange{Start: keys.Start, End: keys.End}, Snapshot: &cutlinev1.Snapshot{Selector: &cutlinev1.Snapshot_AsOf{AsOf: revision}},
+		TimeoutMs: uint32(getTimeout(ctx).Milliseconds()),
+	}
+	caller := b.server.getCaller(ctx)
+	return b.readPages(ctx, request, isCountOnly, func(page *replica.Page, _ *cutlinev1.Snapshot) error {
+		if caller != nil && caller.GetRights().HasRateLimit() {
+			caller.WaitForLimit(ctx)
+			caller.ChargeUnits(max((&cutlinev1.ScanResponse{Rows: page.Rows}).SizeVT(), min(int(page.RowCount), cutlinev1.PageBytes)) / access.UnitBytes)
+		}
+		if err := b.CheckRead(ctx, keys); err != nil {
+			return err
+		}
+		return handlePage(page)
+	})
+}
+
+func (b *etcdBackend) OpenWatchSession(ctx context.Context) (*feed.Session, <-chan struct{}, error) {
+	session, err := b.server.openWatchSession(ctx)
+	return session, b.server.stopping.Done(), err
+}
