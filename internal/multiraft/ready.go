@@ -106,6 +106,12 @@ func (g *Group) appendToLog(m *raftpb.Message, mustSync bool) {
 		batch.records = append(batch.records, wal.Record{Group: g.id, Payload: batch.payloads[start:]})
 		g.appendedBytes += len(batch.payloads) - start
 	}
+	// The library applies only entries that its storage holds. A committed entry is durable on
+	// a majority, so it need not wait for this disk; acknowledgements and votes do.
+	if last := len(m.Responses) - 1; last >= 0 && m.Responses[last].Type == raftpb.MsgStorageAppendResp {
+		g.deliverResponses(m.Responses[last:])
+		m.Responses = m.Responses[:last]
+	}
 	if mustSync || g.pendingWriteCount > 0 && len(m.Responses) > 0 {
 		g.addPendingWrite(m.Responses, nil)
 	} else {
