@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -48,10 +49,8 @@ func restoreRules(ctx context.Context, store *client.Client, rules []Rule) (miss
 	if err != nil {
 		return nil, err
 	}
-	status, err := store.GetStatus(ctx)
-	if err != nil {
-		return nil, err
-	}
+	// The status needs a grant for all keys, so it is fetched only for a rule that changes.
+	getStatus := sync.OnceValues(func() (*cutlinev1.Status, error) { return store.GetStatus(ctx) })
 	for _, rule := range rules {
 		var existing Rule
 		if index := slices.IndexFunc(existingRules, func(other Rule) bool { return string(other.Prefix) == string(rule.Prefix) }); index >= 0 {
@@ -59,6 +58,10 @@ func restoreRules(ctx context.Context, store *client.Client, rules []Rule) (miss
 		}
 		var settings client.RuleSettings
 		if rule.Region != "" && existing.Region == "" {
+			status, err := getStatus()
+			if err != nil {
+				return missingRegions, err
+			}
 			if slices.ContainsFunc(status.Nodes, func(node *cutlinev1.NodeStatus) bool { return node.Region == rule.Region }) {
 				settings.Region = &rule.Region
 			} else if !slices.Contains(missingRegions, rule.Region) {

@@ -133,7 +133,7 @@ func readCommand(reader *codec.Reader, decoded *command) {
 		decoded.value = reader.ReadBytes()
 	case cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS:
 		decoded.value = reader.ReadBytes()
-		if cutlinev1.ValidateRowBatch(decoded.key, decoded.value, decoded.afterRevision) != nil || decoded.flags&^hasIfRevision != 0 {
+		if cutlinev1.ValidateRowBatch(decoded.key, decoded.value, decoded.afterRevision) != nil || decoded.flags&^knownFlags != 0 {
 			reader.Fail()
 		}
 		return

@@ -50,7 +50,7 @@ func (c *Cell) checkKeyGroup(key []byte, accesses []cutlinev1.TxnAccess) *cutlin
 		case !group.Intersect(keys).Equal(keys):
 			return c.newKeyGroupError(key, access)
 		case !c.keys.Intersect(keys).Equal(keys):
-			return newInvalidError("the key group %v is not in effect, because a boundary of the cell %v lies inside it", group, c.keys)
+			return newInvalidError("the key group %v is not in effect, because a boundary between cells lies inside it", group)
 		}
 	}
 	return nil

@@ -29,7 +29,7 @@ func IsSplitEntry(data []byte) bool { return len(data) > 0 && data[0] == splitEn
 func (c *Cell) CheckSplitKey(key []byte) *cutlinev1.Error {
 	switch {
 	case !c.keys.Contains(key) || bytes.Equal(key, c.keys.Start):
-		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "split key %q is not inside the range %v", key, c.keys)
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "split key %q is not inside the range of the cell", key)
 	case c.keyGroups.IsInsideGroup(key):
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "split key %q is inside the key group %q", key, c.keyGroups.FindGroupPrefix(key))
 	}

@@ -71,7 +71,7 @@ func (t *routingTable) findReplicaNode(name string, cell *directory.Cell) (direc
 			return 0, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the replica of cell %d on node %q is being rebuilt", cell.ID, name)
 		}
 	}
-	return 0, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "node %q has no replica of cell %d, which owns %v", name, cell.ID, cell.Range)
+	return 0, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "node %q has no replica of cell %d", name, cell.ID)
 }
 
 // selectTarget returns the node for the next attempt of c, or 0 if none is

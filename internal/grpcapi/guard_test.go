@@ -39,11 +39,15 @@ type guardedFixture struct {
 	current   atomic.Pointer[directory.Directory]
 }
 
-// pinBackend has one pin of all keys.
+// pinBackend has one pin and one schedule of all keys.
 type pinBackend struct{ *fakeBackend }
 
 func (pinBackend) GetPin(name string, _ time.Duration, done func(*cutlinev1.Pin, error)) {
 	done(&cutlinev1.Pin{Name: name, Temporary: true}, nil)
+}
+
+func (pinBackend) ListPinSchedules(_ time.Duration, done func(*cutlinev1.ListPinSchedulesResponse, error)) {
+	done(&cutlinev1.ListPinSchedulesResponse{Schedules: []*cutlinev1.PinSchedule{{}}}, nil)
 }
 
 func startGuardedServer(t *testing.T, backend *fakeBackend, isPollingDisabled bool) *guardedFixture {

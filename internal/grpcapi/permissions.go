@@ -39,7 +39,7 @@ var permissions = map[string]permission{
 	cutlinev1.Store_RenewPin_FullMethodName:          require(checkPinChange[*cutlinev1.RenewPinRequest]),
 	cutlinev1.Store_CreatePinSchedule_FullMethodName: requireRange(access.Admin, (*cutlinev1.PinSchedule).GetRange),
 	cutlinev1.Store_ListPinSchedules_FullMethodName:  anyGrant.filtering(filterResponse(hidePinSchedules)),
-	cutlinev1.Store_DeletePinSchedule_FullMethodName: requireAllKeys(access.Admin),
+	cutlinev1.Store_DeletePinSchedule_FullMethodName: require(checkDeletePinSchedule),
 
 	cutlinev1.Feed_Changes_FullMethodName: requireRange(access.Read, (*cutlinev1.ChangesRequest).GetRange),
 	cutlinev1.Feed_History_FullMethodName: requireKey(access.Read, (*cutlinev1.HistoryRequest).GetKey),
@@ -206,6 +206,21 @@ func checkPinChange[Request interface{ GetName() string }](call *checkedCall, re
 		backend.root.GetPin(request.GetName(), getTimeout(call.ctx), done)
 	})
 	return cmp.Or(cutlinev1.ConvertError(err), call.checkOwner(getPinLevel(pin.GetTemporary()), pin.GetRange(), request.GetName()))
+}
+
+func checkDeletePinSchedule(call *checkedCall, request *cutlinev1.DeletePinRequest) *cutlinev1.Error {
+	if err := call.CheckAnyGrant(); err != nil || call.HasRange(access.Admin, keyspace.Range{}) {
+		return err
+	}
+	listed, err := (&storeService{server: call.server}).ListPinSchedules(call.ctx, nil)
+	if err != nil {
+		return cutlinev1.ConvertError(err)
+	}
+	var keys *cutlinev1.KeyRange
+	if index := slices.IndexFunc(listed.Schedules, func(schedule *cutlinev1.PinSchedule) bool { return schedule.Name == request.Name }); index >= 0 {
+		keys = listed.Schedules[index].Range
+	}
+	return call.checkOwner(access.Admin, keys, request.Name)
 }
 
 // checkOwner is CheckRange for the keys of the pin or schedule with name, which it does not reveal.

@@ -104,7 +104,7 @@ func (c *changeRead) run() {
 		return
 	}
 	if owned := r.cell.GetRange(); c.Range.IsEmpty() || !owned.Intersect(c.Range).Equal(c.Range) {
-		c.fail(newUnavailableError("cell %d owns %v, which does not contain %v", r.id, owned, c.Range))
+		c.fail(newUnavailableError("cell %d does not own all of %v", r.id, c.Range))
 		return
 	}
 	position, retention := r.position.Load(), r.manager.retention.Load()

@@ -113,7 +113,7 @@ func isSingleKey(keys keyspace.Range) bool { return keys.Equal(keyspace.NewKeyRa
 
 func (r *replica) checkPageStart(request *PageRequest, owned keyspace.Range) error {
 	if !request.Range.IsEmpty() && !owned.Contains(request.Range.Start) {
-		return newUnavailableError("cell %d owns %v, which does not contain the start of %v", r.id, owned, request.Range)
+		return newUnavailableError("cell %d does not own the start of %v", r.id, request.Range)
 	}
 	return nil
 }

@@ -48,7 +48,7 @@ func (r *Recorder) Finish(ctx context.Context) *checker.History {
 	// Through one node, the reads of each replica would connect it to the whole cluster.
 	byRegion := map[string]*worker{}
 	for region, regional := range r.endpointsByRegion {
-		regionalClient, err := client.New(client.Config{Endpoints: slices.Concat(regional, endpoints)})
+		regionalClient, err := client.New(client.Config{Endpoints: slices.Concat(regional, endpoints), TLS: r.config.TLS})
 		if err != nil {
 			r.addFailure(err)
 			return &r.history
