@@ -38,6 +38,33 @@ func NewImport(fileSystem vfs.FS, path string, manifest *Manifest) (*Import, err
 	return &Import{store: newStore(fileSystem, path, manifest), manifest: manifest, remainingFiles: manifest.Files}, nil
 }
 
+// Continue makes a complete, unfinished import go on to manifest, a later one of the same
+// source. It keeps the files that both have.
+func (i *Import) Continue(manifest *Manifest) error {
+	if err := manifest.validateFiles(); err != nil {
+		return fmt.Errorf("import checkpoint %s: %w", i.store.path, err)
+	}
+	previous := i.store
+	i.manifest = manifest.clone()
+	i.store, i.remainingFiles = newStore(previous.fs, previous.path, i.manifest), nil
+	// A source that has replaced its checkpoint may use a number again.
+	hasFile := func(version *Version, file File) bool {
+		listed, isListed := version.FindFile(file.Number)
+		return isListed && listed.Size == file.Size && listed.Checksum == file.Checksum
+	}
+	for _, file := range previous.current.Manifest.Files {
+		if !hasFile(i.store.current, file) {
+			previous.removeFile(file.Number)
+		}
+	}
+	for _, file := range i.manifest.Files {
+		if !hasFile(previous.current, file) {
+			i.remainingFiles = append(i.remainingFiles, file)
+		}
+	}
+	return nil
+}
+
 // GetNextChunk returns the part of a file that WriteChunk expects next. The size is
 // 0 for an empty file.
 func (i *Import) GetNextChunk() (number uint64, offset int64, size int, isDone bool) {

@@ -21,6 +21,10 @@ const (
 	fetchCallTimeout    = 2 * time.Second
 	// fetchAttemptCount is how often a call without a response is sent.
 	fetchAttemptCount = 3
+	// A round of copying that takes minRepeatedRound is followed by another, which copies the
+	// files that the source has written since, as long as the rounds get shorter. Otherwise
+	// the leader's log would no longer reach back to a copy of a long history.
+	minRepeatedRound = 5 * time.Second
 )
 
 // pacer spaces out transfers. It is safe for concurrent use.
@@ -65,12 +69,19 @@ type fetch struct {
 	manifest     []byte
 	manifestSize uint64
 	imported     *checkpoint.Import
+	// previousRound is the duration of the last complete round, or 0.
+	roundStartedAt, previousRound time.Duration
 }
 
 // fetchCheckpoint starts a copy. done runs on a worker.
 func (h *Host) fetchCheckpoint(request fetchRequest, done func(*checkpoint.Store, error)) {
 	started := &fetch{fetchRequest: request, host: h, done: done}
-	started.call(checkpointCall{operation: operationOpen, minIndex: request.minIndex, minGeneration: uint64(request.minGeneration)}, 1, started.handleLease)
+	started.startRound()
+}
+
+func (f *fetch) startRound() {
+	f.manifest, f.roundStartedAt = nil, f.host.config.Clock.GetElapsed()
+	f.call(checkpointCall{operation: operationOpen, minIndex: f.minIndex, minGeneration: uint64(f.minGeneration)}, 1, f.handleLease)
 }
 
 // reserveDelay returns how long a response of byteCount bytes must wait for the bandwidth limit.
@@ -93,11 +104,14 @@ func (f *fetch) call(request checkpointCall, attempt int, handle func([]byte) er
 			return
 		}
 		config.Workers.PostAfter(f.reserveDelay(len(response)), func() {
-			if f.isCancelled.Load() {
+			switch {
+			case f.isCancelled.Load():
 				err = errRemoved
-			}
-			if err == nil {
+			case err == nil:
 				err = handle(response)
+			case request.operation == operationOpen && f.imported != nil:
+				// The copy of the previous round is complete.
+				err = f.finishImport()
 			}
 			if err != nil {
 				f.fail(request, err)
@@ -124,7 +138,12 @@ func (f *fetch) handleManifestChunk(chunk []byte) error {
 	if err != nil {
 		return err
 	}
-	if f.imported, err = checkpoint.NewImport(f.host.config.FS, f.path, manifest); err != nil {
+	if f.imported == nil {
+		f.imported, err = checkpoint.NewImport(f.host.config.FS, f.path, manifest)
+	} else {
+		err = f.imported.Continue(manifest)
+	}
+	if err != nil {
 		return err
 	}
 	return f.requestChunk()
@@ -141,6 +160,15 @@ func (f *fetch) requestChunk() error {
 		})
 		return nil
 	}
+	if round := f.host.config.Clock.GetElapsed() - f.roundStartedAt; round >= minRepeatedRound && (f.previousRound == 0 || round < f.previousRound) {
+		f.previousRound = round
+		f.startRound()
+		return nil
+	}
+	return f.finishImport()
+}
+
+func (f *fetch) finishImport() error {
 	store, err := f.imported.Finish()
 	if err != nil {
 		return err

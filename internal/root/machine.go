@@ -68,14 +68,20 @@ func loadMachine(service *Service, group raftGroup, store *checkpoint.Store) (mu
 	if err != nil {
 		return nil, err
 	}
-	log, err := cutlog.Open(cutlog.Config{
+	m := &machine{service: service, group: group, state: loaded}
+	m.log, err = cutlog.Open(cutlog.Config{
 		Store: store, Loop: group.GetLoop(), FlushWorkers: service.config.FlushWorkers,
 		ReadWorkers: service.config.ReadWorkers, SegmentCutCount: service.config.SegmentCutCount,
+		OnMergeError: func(err error) {
+			if !m.isClosed {
+				service.config.Logger.Warn("cut log maintenance failed", "error", m.convertLogError(err))
+			}
+		},
 	}, loaded.Floor.Number, loaded.Latest)
 	if err != nil {
 		return nil, err
 	}
-	return &machine{service: service, group: group, state: loaded, log: log}, nil
+	return m, nil
 }
 
 func (m *machine) getElapsed() time.Duration { return m.service.config.Clock.GetElapsed() }

@@ -2,122 +2,123 @@ package cutlog
 
 import (
 	"fmt"
-	"slices"
+	"iter"
 
 	"github.com/muralto/cutline/internal/checkpoint"
 	"github.com/muralto/cutline/internal/codec"
 	"github.com/muralto/cutline/internal/cut"
 )
 
-// A file is a sequence of segments, each sealed with formatVersion and a checksum.
-// Its description in the manifest holds, for each segment, the first cut number,
-// the header of the last cut and the sealed size.
-const formatVersion = 1
+// A file is a sequence of segments and an index, each sealed with formatVersion and a
+// checksum. The index holds, for each segment, the header of its last cut and its sealed
+// size. The manifest holds only a summary of each file.
+const formatVersion = 2
 
-// Checkpoint writes the cuts that are in no file, and replaces the manifest with one
-// that has metadata, the result of encodeState, and the files that hold cuts at or
-// above the floor. encodeState runs on a worker, and done on the loop. At most one
-// checkpoint may run at a time. After an error the log is unchanged.
-func (l *Log) Checkpoint(metadata checkpoint.Metadata, encodeState func() []byte, done func(error)) {
-	l.sealSegment()
-	captured := l.sealed
-	l.config.FlushWorkers.Post(func() {
-		written, err := writeCheckpoint(l.config.Store, slices.Clone(captured), metadata, encodeState())
-		l.config.Loop.Post(func() {
-			if err == nil {
-				l.replaceSegments(written)
-			}
-			done(err)
-		})
-	})
+// logFile is the decoded summary of a file.
+type logFile struct {
+	checkpoint.File
+	// level is the number of merges that the cuts have been through.
+	level        uint64
+	firstNumber  uint64
+	last         cut.Header
+	segmentCount int
+	indexBytes   int64
+	// endIndex is the number of segments in this file and the ones before it.
+	endIndex int
 }
 
-// replaceSegments replaces a prefix of the index with written. Since written was
-// captured, segments may have been appended, and dropped from the front.
-func (l *Log) replaceSegments(written []segment) {
-	if len(written) == 0 || len(l.sealed) == 0 {
-		return
-	}
-	for len(written) > 0 && written[0].firstNumber < l.sealed[0].firstNumber {
-		written = written[1:]
-	}
-	l.sealed = append(written, l.sealed[len(written):]...)
+func (f *logFile) encodeDescription() []byte {
+	buffer := f.last.AppendTo(codec.AppendUint(codec.AppendUint(nil, f.level), f.firstNumber))
+	return codec.AppendInt(codec.AppendInt(buffer, int64(f.segmentCount)), f.indexBytes)
 }
 
-// writeCheckpoint changes segments to refer to files only, and returns them.
-func writeCheckpoint(store *checkpoint.Store, segments []segment, metadata checkpoint.Metadata, state []byte) ([]segment, error) {
-	writtenCount := countWritten(segments)
-	var addedFiles []checkpoint.File
-	if writtenCount < len(segments) {
-		file, err := writeFile(store, segments[writtenCount:])
+func decodeFile(listed checkpoint.File) (logFile, error) {
+	reader := codec.NewReader(listed.Description)
+	file := logFile{
+		File: listed, level: reader.ReadUint(), firstNumber: reader.ReadUint(), last: cut.ReadHeader(reader),
+		segmentCount: int(reader.ReadInt()), indexBytes: reader.ReadInt(),
+	}
+	if file.segmentCount <= 0 || int64(file.segmentCount) > file.indexBytes || file.indexBytes > listed.Size {
+		reader.Fail()
+	}
+	if err := reader.Finish(); err != nil {
+		return logFile{}, fmt.Errorf("decode the description of cut log file %d: %w", listed.Number, err)
+	}
+	return file, nil
+}
+
+// decodeFiles returns the files of manifest, and verifies that they have no gap.
+func decodeFiles(manifest *checkpoint.Manifest) ([]logFile, error) {
+	files := make([]logFile, len(manifest.Files))
+	var previous logFile
+	for index, listed := range manifest.Files {
+		file, err := decodeFile(listed)
 		if err != nil {
-			return nil, fmt.Errorf("write cut log file: %w", err)
+			return nil, err
 		}
-		addedFiles = append(addedFiles, file)
+		if index > 0 && file.firstNumber != previous.last.Number+1 {
+			return nil, fmt.Errorf("%w: cut log file %d starts at cut %d, expected %d", codec.ErrCorrupt, file.Number, file.firstNumber, previous.last.Number+1)
+		}
+		file.endIndex = previous.endIndex + file.segmentCount
+		files[index], previous = file, file
 	}
-	return segments, store.Update(func(manifest *checkpoint.Manifest) {
-		var keptFiles []checkpoint.File
-		if writtenCount > 0 {
-			isFirst := func(file checkpoint.File) bool { return file.Number == segments[0].location.fileNumber }
-			keptFiles = manifest.Files[slices.IndexFunc(manifest.Files, isFirst):]
-		}
-		*manifest = checkpoint.Manifest{Metadata: metadata, State: state, Files: slices.Concat(keptFiles, addedFiles)}
-	})
+	return files, nil
 }
 
-// writeFile writes segments to a new file, and replaces their data with locations.
-func writeFile(store *checkpoint.Store, segments []segment) (checkpoint.File, error) {
+// writeFile writes segments, which have their data, to a durable file with the level and
+// the firstNumber of summary.
+func writeFile(store *checkpoint.Store, summary logFile, segments iter.Seq2[segment, error]) (checkpoint.File, error) {
 	writer, err := store.CreateFile()
 	if err != nil {
 		return checkpoint.File{}, err
 	}
-	var description []byte
-	var offset int64
-	for index := range segments {
-		entry := &segments[index]
-		sealed := codec.Seal(formatVersion, entry.data)
-		if _, err := writer.Write(sealed); err != nil {
-			writer.Abort()
+	defer writer.Abort()
+	var index []byte
+	for entry, err := range segments {
+		if err != nil {
 			return checkpoint.File{}, err
 		}
-		entry.data, entry.location = nil, location{offset: offset, size: int64(len(sealed))}
-		description = codec.AppendUint(entry.last.AppendTo(codec.AppendUint(description, entry.firstNumber)), uint64(len(sealed)))
-		offset += entry.location.size
+		sealed := codec.Seal(formatVersion, entry.data)
+		if _, err := writer.Write(sealed); err != nil {
+			return checkpoint.File{}, err
+		}
+		index = codec.AppendInt(entry.last.AppendTo(index), int64(len(sealed)))
+		summary.last, summary.segmentCount = entry.last, summary.segmentCount+1
 	}
-	file, err := writer.Finish(description)
-	for index := range segments {
-		segments[index].location.fileNumber = file.Number
+	index = codec.Seal(formatVersion, index)
+	if _, err := writer.Write(index); err != nil {
+		return checkpoint.File{}, err
 	}
-	return file, err
+	summary.indexBytes = int64(len(index))
+	return writer.Finish(summary.encodeDescription())
 }
 
-// decodeIndex returns the segments of files, and verifies that they hold all cuts
-// from floorNumber through latestNumber.
-func decodeIndex(files []checkpoint.File, floorNumber, latestNumber uint64) ([]segment, error) {
-	var segments []segment
-	var lastNumber uint64
-	for _, file := range files {
-		reader := codec.NewReader(file.Description)
-		for offset := int64(0); reader.HasMore(); {
-			entry := segment{firstNumber: reader.ReadUint(), last: cut.ReadHeader(reader)}
-			entry.location = location{fileNumber: file.Number, offset: offset, size: int64(reader.ReadUint())}
-			isContiguous := entry.firstNumber == lastNumber+1 || len(segments) == 0 && entry.firstNumber <= floorNumber
-			if !isContiguous || entry.location.size < 0 || entry.location.size > file.Size-offset {
-				reader.Fail()
-			}
-			segments, lastNumber, offset = append(segments, entry), entry.last.Number, offset+entry.location.size
-		}
-		if err := reader.Err(); err != nil {
-			return nil, fmt.Errorf("decode the index of cut log file %d: %w", file.Number, err)
-		}
+// readIndex returns the segments of file, without their data.
+func readIndex(version *checkpoint.Version, file *logFile) ([]segment, error) {
+	encoded, err := readSealed(version, location{fileNumber: file.Number, offset: file.Size - file.indexBytes, size: file.indexBytes})
+	if err != nil {
+		return nil, fmt.Errorf("read the index of cut log file %d: %w", file.Number, err)
 	}
-	if lastNumber != latestNumber {
-		return nil, fmt.Errorf("%w: the cut log ends at cut %d, expected %d", codec.ErrCorrupt, lastNumber, latestNumber)
+	return decodeIndex(encoded, file)
+}
+
+func decodeIndex(encoded []byte, file *logFile) ([]segment, error) {
+	reader, segments := codec.NewReader(encoded), make([]segment, file.segmentCount)
+	var offset int64
+	for index := range segments {
+		entry := segment{last: cut.ReadHeader(reader), location: location{fileNumber: file.Number, offset: offset, size: reader.ReadInt()}}
+		if entry.location.size < 0 || entry.location.size > file.Size-offset {
+			reader.Fail()
+		}
+		segments[index], offset = entry, offset+entry.location.size
+	}
+	if err := reader.Finish(); err != nil {
+		return nil, fmt.Errorf("decode the index of cut log file %d: %w", file.Number, err)
 	}
 	return segments, nil
 }
 
-func readSegment(version *checkpoint.Version, source location) (cut.Segment, error) {
+func readSealed(version *checkpoint.Version, source location) ([]byte, error) {
 	sealed := make([]byte, source.size)
 	if err := version.ReadFileAt(source.fileNumber, sealed, source.offset); err != nil {
 		return nil, err

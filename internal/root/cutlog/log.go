@@ -1,8 +1,8 @@
 // Package cutlog stores the retained cuts of one root replica.
 //
 // The newest cuts are held decoded. All retained cuts are also in segments, which
-// stay in memory until the next checkpoint writes them to one file. After that, a
-// segment costs only an index entry, and is read through a small cache.
+// stay in memory until the next checkpoint writes them to one file. After that, they
+// cost no memory: each file has its own index, and is read through small caches.
 //
 // Invariants:
 //   - The segments hold every cut from the floor through the latest, without a gap.
@@ -15,10 +15,12 @@ package cutlog
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"sort"
 
 	"github.com/muralto/cutline/internal/checkpoint"
+	"github.com/muralto/cutline/internal/codec"
 	"github.com/muralto/cutline/internal/cut"
 	"github.com/muralto/cutline/internal/executor"
 )
@@ -38,6 +40,10 @@ type Config struct {
 	// SegmentCutCount bounds the cuts in a segment, and those held decoded. 0
 	// selects the default.
 	SegmentCutCount int
+	// MergeFileCount is the number of files above which they are merged. 0 selects the default.
+	MergeFileCount int
+	// OnMergeError runs on Loop. The merge is tried again after the next checkpoint.
+	OnMergeError func(error)
 }
 
 // Log is the cut log of one replica.
@@ -45,18 +51,23 @@ type Log struct {
 	config Config
 	// recent holds the newest cuts in order.
 	recent []*cut.Cut
-	// sealed holds the complete segments in order. Workers read copies of the slice,
-	// so its elements are never modified.
-	sealed []segment
-	// builder holds the cuts after sealed, from builderFirstNumber; it may be nil.
+	// unwritten holds the complete segments that are in no file, in order. Workers read
+	// copies of the slice, so its elements are never modified.
+	unwritten []segment
+	// builder holds the cuts after unwritten, from builderFirstNumber; it may be nil.
 	builder            *cut.SegmentBuilder
 	builderFirstNumber uint64
-	cache              segmentCache
-	pendingReadCount   int
+	floorNumber        uint64
+	caches             fileCaches
+	// foundCuts holds old cuts by number, because reads at one cut come in series.
+	foundCuts        cache[uint64, *cut.Cut]
+	pendingReadCount int
+	isMerging        bool
 }
 
 // segment is the index entry of a cut.Segment, which is either in data or in a file.
 type segment struct {
+	// firstNumber is set only in memory.
 	firstNumber uint64
 	last        cut.Header
 	data        cut.Segment
@@ -72,17 +83,24 @@ type location struct {
 // floor and latest cut. It reads no file, and may be called on any goroutine.
 func Open(config Config, floorNumber uint64, latest *cut.Cut) (*Log, error) {
 	config.SegmentCutCount = cmp.Or(config.SegmentCutCount, defaultSegmentCutCount)
+	config.MergeFileCount = cmp.Or(config.MergeFileCount, defaultMergeFileCount)
 	version := config.Store.Acquire()
 	defer version.Release()
-	sealed, err := decodeIndex(version.Manifest.Files, floorNumber, latest.Number)
+	files, err := decodeFiles(version.Manifest)
 	if err != nil {
 		return nil, err
 	}
-	log := &Log{config: config, sealed: sealed}
+	var firstNumber, lastNumber uint64
+	if len(files) > 0 {
+		firstNumber, lastNumber = files[0].firstNumber, files[len(files)-1].last.Number
+	}
+	if firstNumber > max(floorNumber, 1) || lastNumber != latest.Number {
+		return nil, fmt.Errorf("%w: the cut log holds cuts %d to %d, expected %d to %d", codec.ErrCorrupt, firstNumber, lastNumber, floorNumber, latest.Number)
+	}
+	log := &Log{config: config, floorNumber: floorNumber}
 	if latest.Number > 0 {
 		log.recent = []*cut.Cut{latest}
 	}
-	log.SetFloor(floorNumber)
 	return log, nil
 }
 
@@ -105,28 +123,19 @@ func (l *Log) getOpenSegment() segment {
 
 func (l *Log) sealSegment() {
 	if l.builder != nil {
-		l.sealed, l.builder = append(l.sealed, l.getOpenSegment()), nil
+		l.unwritten, l.builder = append(l.unwritten, l.getOpenSegment()), nil
 	}
 }
 
-// SetFloor drops the segments whose cuts are all below floorNumber.
-func (l *Log) SetFloor(floorNumber uint64) {
-	for len(l.sealed) > 0 && l.sealed[0].last.Number < floorNumber {
-		l.sealed = l.sealed[1:]
-	}
-}
+// SetFloor lets the next checkpoint drop the files whose cuts are all below floorNumber.
+func (l *Log) SetFloor(floorNumber uint64) { l.floorNumber = floorNumber }
 
 // GetUnwrittenBytes returns the size of the complete segments that are in no file.
 func (l *Log) GetUnwrittenBytes() (size int) {
-	for _, unwritten := range l.sealed[countWritten(l.sealed):] {
+	for _, unwritten := range l.unwritten {
 		size += len(unwritten.data)
 	}
 	return size
-}
-
-// countWritten returns the length of the prefix of segments that is in files.
-func countWritten(segments []segment) int {
-	return sort.Search(len(segments), func(index int) bool { return segments[index].data != nil })
 }
 
 // Scan calls visit with consecutive cuts, from the first that satisfies query,
@@ -149,9 +158,9 @@ func (l *Log) Scan(query cut.Query, visit func(*cut.Cut) bool, done func(error))
 		return
 	}
 	l.pendingReadCount++
-	snapshot := &view{sealed: slices.Clip(l.sealed), cache: &l.cache, version: l.config.Store.Acquire()}
+	snapshot := &view{unwritten: l.unwritten, caches: &l.caches, version: l.config.Store.Acquire()}
 	if l.builder != nil {
-		snapshot.open = new(l.getOpenSegment())
+		snapshot.unwritten = append(slices.Clip(l.unwritten), l.getOpenSegment())
 	}
 	l.config.ReadWorkers.Post(func() {
 		err := snapshot.scan(&query, visit)
@@ -165,9 +174,21 @@ func (l *Log) Scan(query cut.Query, visit func(*cut.Cut) bool, done func(error))
 
 // Find returns the first cut that satisfies query, under the rules of Scan.
 func (l *Log) Find(query cut.Query, done func(*cut.Cut, error)) {
+	isByNumber := query.MinSealedAt == 0 && query.MinWatermark == 0 && query.MinPosition == 0 && query.MinNumber < l.recent[0].Number
+	if isByNumber {
+		if found, isCached := l.foundCuts.findValue(query.MinNumber); isCached {
+			done(found, nil)
+			return
+		}
+	}
 	var found *cut.Cut
 	l.Scan(query, func(first *cut.Cut) bool {
 		found = first
 		return false
-	}, func(err error) { done(found, err) })
+	}, func(err error) {
+		if err == nil && isByNumber {
+			l.foundCuts.addValue(query.MinNumber, found)
+		}
+		done(found, err)
+	})
 }

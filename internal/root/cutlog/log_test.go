@@ -30,6 +30,8 @@ type fixture struct {
 	floorNumber      uint64
 	isCheckpointing  bool
 	pendingScanCount int
+	mergeFileCount   int
+	mergeErr         error
 }
 
 func newFixture(t *testing.T, seed uint64) *fixture {
@@ -65,6 +67,7 @@ func (f *fixture) restart() {
 	f.log, err = Open(Config{
 		Store: store, Loop: process.NewExecutor("loop", 1), FlushWorkers: process.NewExecutor("flush", 1),
 		ReadWorkers: process.NewExecutor("read", 4), SegmentCutCount: 1 + f.random.IntN(8),
+		MergeFileCount: f.mergeFileCount, OnMergeError: func(err error) { f.mergeErr = err },
 	}, version.Manifest.Term, f.cuts[version.Manifest.Index])
 	f.assertNoError(err)
 	for _, replayed := range f.cuts[version.Manifest.Index+1:] {
@@ -103,7 +106,7 @@ func (f *fixture) startCheckpoint() {
 }
 
 func (f *fixture) finishWork() {
-	if !f.scheduler.RunUntil(time.Minute, func() bool { return !f.isCheckpointing && f.pendingScanCount == 0 }) {
+	if !f.scheduler.RunUntil(time.Minute, func() bool { return !f.isCheckpointing && !f.log.isMerging && f.pendingScanCount == 0 }) {
 		f.t.Fatal("a checkpoint or a scan did not finish")
 	}
 }
@@ -139,6 +142,7 @@ func TestLogMatchesModel(t *testing.T) {
 	for seed := range uint64(20) {
 		t.Run(fmt.Sprint("seed", seed), func(t *testing.T) {
 			f := newFixture(t, seed)
+			f.mergeFileCount = int(seed % 2)
 			for range 3000 {
 				switch choice := f.random.IntN(100); {
 				case choice < 40:
@@ -180,8 +184,43 @@ func TestMemoryAndFilesStayLevel(t *testing.T) {
 	if fileCount, expected := len(f.machine.GetDisk().ListFiles()), retainedCutCount/cutsPerCheckpoint+2; fileCount != expected {
 		t.Errorf("the store has %d files, expected %d", fileCount, expected)
 	}
-	if f.log.GetUnwrittenBytes() != 0 || len(f.log.sealed) > retainedCutCount+1 || len(f.log.recent) > f.log.config.SegmentCutCount {
-		t.Errorf("the log holds %d unwritten bytes, %d segments and %d decoded cuts", f.log.GetUnwrittenBytes(), len(f.log.sealed), len(f.log.recent))
+	if f.log.GetUnwrittenBytes() != 0 || len(f.log.unwritten) > 0 || len(f.log.recent) > f.log.config.SegmentCutCount {
+		t.Errorf("the log holds %d unwritten bytes, %d segments and %d decoded cuts", f.log.GetUnwrittenBytes(), len(f.log.unwritten), len(f.log.recent))
+	}
+}
+
+// Every cut stays readable through two levels of merges, which the floor and restarts interrupt.
+func TestLongLogNeedsFewFiles(t *testing.T) {
+	const checkpointCount, retainedCutCount = 1200, 3000
+	f := newFixture(t, 1)
+	f.mergeFileCount = 8
+	f.restart()
+	for round := range checkpointCount {
+		for range 3 {
+			f.appendCut()
+		}
+		f.floorNumber = max(f.getLatest().Number, retainedCutCount) - retainedCutCount
+		f.log.SetFloor(f.floorNumber)
+		f.startCheckpoint()
+		for range 4 {
+			f.startRandomScan()
+			f.scheduler.RunFor(time.Millisecond)
+		}
+		if round%97 == 96 {
+			f.restart()
+		}
+		f.finishWork()
+		f.assertNoError(f.mergeErr)
+		if fileCount := len(f.machine.GetDisk().ListFiles()); fileCount > 2*maxMergeInputs+8 {
+			t.Fatalf("after %d checkpoints the store has %d files", round+1, fileCount)
+		}
+	}
+	for _, number := range []uint64{f.floorNumber, f.floorNumber, f.floorNumber + 1} {
+		var found *cut.Cut
+		f.log.Find(cut.Query{MinNumber: number}, func(result *cut.Cut, _ error) { found = result })
+		if f.scheduler.RunFor(time.Second); !reflect.DeepEqual(found, f.cuts[number]) {
+			t.Fatalf("cut %d is %+v, expected %+v", number, found, f.cuts[number])
+		}
 	}
 }
 
@@ -207,9 +246,10 @@ func TestDamageIsReportedAsCorruption(t *testing.T) {
 }
 
 func FuzzDecodeIndex(f *testing.F) {
-	f.Add(codec.AppendUint(cut.Header{Number: 9}.AppendTo([]byte{1}), 100))
-	f.Fuzz(func(t *testing.T, description []byte) {
-		segments, _ := decodeIndex([]checkpoint.File{{Number: 1, Size: 100, Description: description}}, 3, 9)
+	f.Add((&logFile{segmentCount: 1, indexBytes: 20}).encodeDescription(), codec.AppendInt(cut.Header{Number: 9}.AppendTo(nil), 80))
+	f.Fuzz(func(t *testing.T, description, index []byte) {
+		file, _ := decodeFile(checkpoint.File{Number: 1, Size: 100, Description: description})
+		segments, _ := decodeIndex(index, &file)
 		for _, entry := range segments {
 			if entry.location.size < 0 || entry.location.offset+entry.location.size > 100 {
 				t.Fatalf("segment %+v lies outside its file", entry)

@@ -2,38 +2,82 @@ package cutlog
 
 import (
 	"fmt"
-	"slices"
 	"sort"
-	"sync"
+	"sync/atomic"
 
 	"github.com/muralto/cutline/internal/checkpoint"
 	"github.com/muralto/cutline/internal/codec"
 	"github.com/muralto/cutline/internal/cut"
 )
 
-// view is an immutable snapshot of a Log, for one read on a worker.
+// fileCaches is what the views of a Log share.
+type fileCaches struct {
+	summaries atomic.Pointer[manifestSummary]
+	indexes   cache[uint64, []segment]
+	segments  cache[location, []byte]
+}
+
+type manifestSummary struct {
+	manifest *checkpoint.Manifest
+	files    []logFile
+}
+
+// view is an immutable snapshot of a Log, for one read on a worker. It numbers the segments
+// of its files, and then those in memory, from 0.
 type view struct {
-	sealed  []segment
-	open    *segment // may be nil
-	version *checkpoint.Version
-	cache   *segmentCache
+	version   *checkpoint.Version
+	unwritten []segment
+	caches    *fileCaches
+
+	files        []logFile
+	writtenCount int
 }
 
-func (v *view) getSegmentCount() int {
-	if v.open == nil {
-		return len(v.sealed)
+func (v *view) loadFiles() error {
+	summary := v.caches.summaries.Load()
+	if summary == nil || summary.manifest != v.version.Manifest {
+		files, err := decodeFiles(v.version.Manifest)
+		if err != nil {
+			return err
+		}
+		summary = &manifestSummary{manifest: v.version.Manifest, files: files}
+		v.caches.summaries.Store(summary)
 	}
-	return len(v.sealed) + 1
+	if v.files = summary.files; len(v.files) > 0 {
+		last := &v.files[len(v.files)-1]
+		// A checkpoint may have written segments that the loop still holds.
+		for len(v.unwritten) > 0 && v.unwritten[0].last.Number <= last.last.Number {
+			v.unwritten = v.unwritten[1:]
+		}
+		v.writtenCount = last.endIndex
+	}
+	return nil
 }
 
-func (v *view) getSegment(index int) *segment {
-	if index == len(v.sealed) {
-		return v.open
+func (v *view) getSegmentCount() int { return v.writtenCount + len(v.unwritten) }
+
+func (v *view) loadIndex(file *logFile) ([]segment, error) {
+	return v.caches.indexes.loadValue(file.Number, func() ([]segment, error) { return readIndex(v.version, file) })
+}
+
+// searchSegments returns the index of the first segment whose last cut matches, or the number
+// of segments. If a cut matches, every later one must. It reads the index of at most one file.
+func (v *view) searchSegments(matches func(cut.Header) bool) (int, error) {
+	segments, firstIndex := v.unwritten, v.writtenCount
+	if index := sort.Search(len(v.files), func(index int) bool { return matches(v.files[index].last) }); index < len(v.files) {
+		var err error
+		if segments, err = v.loadIndex(&v.files[index]); err != nil {
+			return 0, err
+		}
+		firstIndex = v.files[index].endIndex - len(segments)
 	}
-	return &v.sealed[index]
+	return firstIndex + sort.Search(len(segments), func(index int) bool { return matches(segments[index].last) }), nil
 }
 
 func (v *view) scan(query *cut.Query, visit func(*cut.Cut) bool) error {
+	if err := v.loadFiles(); err != nil {
+		return err
+	}
 	index, err := v.findStart(query)
 	isFound, isDone := false, false
 	for ; err == nil && !isDone && index < v.getSegmentCount(); index++ {
@@ -53,79 +97,45 @@ func (v *view) scan(query *cut.Query, visit func(*cut.Cut) bool) error {
 // query is in it, or is the keyframe of its successor. The index entries decide
 // every query except one on the position of a key, which they only narrow down.
 func (v *view) findStart(query *cut.Query) (int, error) {
-	low := sort.Search(v.getSegmentCount(), func(index int) bool {
-		isPossible, _ := query.Evaluate(v.getSegment(index).last)
+	low, err := v.searchSegments(func(last cut.Header) bool {
+		isPossible, _ := query.Evaluate(last)
 		return isPossible
 	})
-	high := sort.Search(v.getSegmentCount()-1, func(index int) bool {
-		_, isCertain := query.Evaluate(v.getSegment(index).last)
+	if err != nil {
+		return 0, err
+	}
+	high, err := v.searchSegments(func(last cut.Header) bool {
+		_, isCertain := query.Evaluate(last)
 		return isCertain
 	})
-	for low < high {
+	for high = min(high, v.getSegmentCount()-1); err == nil && low < high; {
 		middle, isSatisfied := (low+high+1)/2, false
-		if err := v.visitSegment(middle, func(keyframe *cut.Cut) bool {
+		err = v.visitSegment(middle, func(keyframe *cut.Cut) bool {
 			isSatisfied = query.IsSatisfiedBy(keyframe)
 			return false
-		}); err != nil {
-			return 0, err
-		}
+		})
 		if isSatisfied {
 			high = middle - 1
 		} else {
 			low = middle
 		}
 	}
-	return low, nil
+	return low, err
 }
 
 func (v *view) visitSegment(index int, visit func(*cut.Cut) bool) error {
-	entry := v.getSegment(index)
-	data := entry.data
-	if data == nil {
-		data = v.cache.find(entry.location)
+	if index >= v.writtenCount {
+		return v.unwritten[index-v.writtenCount].data.Visit(visit)
 	}
-	if data == nil {
-		var err error
-		if data, err = readSegment(v.version, entry.location); err != nil {
-			return fmt.Errorf("read cuts %d to %d: %w", entry.firstNumber, entry.last.Number, err)
-		}
-		v.cache.add(entry.location, data)
+	file := &v.files[sort.Search(len(v.files), func(fileIndex int) bool { return v.files[fileIndex].endIndex > index })]
+	segments, err := v.loadIndex(file)
+	if err != nil {
+		return err
 	}
-	return data.Visit(visit)
-}
-
-const cachedSegmentCount = 16
-
-// segmentCache holds the most recently used segments of files. It is safe for
-// concurrent use.
-type segmentCache struct {
-	mutex   sync.Mutex
-	entries []cachedSegment // least recently used first
-}
-
-type cachedSegment struct {
-	location location
-	data     cut.Segment
-}
-
-// find returns the segment at source, or nil.
-func (c *segmentCache) find(source location) cut.Segment {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	index := slices.IndexFunc(c.entries, func(entry cachedSegment) bool { return entry.location == source })
-	if index < 0 {
-		return nil
+	entry := &segments[index-(file.endIndex-file.segmentCount)]
+	data, err := v.caches.segments.loadValue(entry.location, func() ([]byte, error) { return readSealed(v.version, entry.location) })
+	if err != nil {
+		return fmt.Errorf("read the segment that ends with cut %d: %w", entry.last.Number, err)
 	}
-	entry := c.entries[index]
-	c.entries = append(slices.Delete(c.entries, index, index+1), entry)
-	return entry.data
-}
-
-func (c *segmentCache) add(source location, data cut.Segment) {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	if len(c.entries) == cachedSegmentCount {
-		c.entries = slices.Delete(c.entries, 0, 1)
-	}
-	c.entries = append(c.entries, cachedSegment{location: source, data: data})
+	return cut.Segment(data).Visit(visit)
 }
