@@ -22,8 +22,14 @@ import (
 //   - Only the replica that applies the split as the leader of the entry's term leads the first
 //     term of the child. That happens once, so it needs no election.
 
-// firstBranchNumber separates the store numbers of branches from those of copies.
-const firstBranchNumber = 1 << 32
+const (
+	// firstBranchNumber separates the store numbers of branches from those of copies.
+	firstBranchNumber = 1 << 60
+	// A new child waits childFetchDelay before it copies a checkpoint. By then it has usually
+	// been derived, or its leader has named the oldest checkpoint that the log continues.
+	childFetchDelay   = 2 * heartbeatTicks * tickInterval
+	childPollInterval = 20 * time.Millisecond
+)
 
 // Splitter is a Machine that may have children.
 type Splitter interface {
@@ -80,7 +86,7 @@ type Child struct {
 // from the Apply of split. It returns nil if the child needs no Machine on this node.
 func (g *Group) CreateChild(split directory.Split) *Child {
 	host := g.host
-	if host.isChildSaved(split) {
+	if host.IsChildSaved(split) {
 		return nil
 	}
 	g.unsavedChildren = append(g.unsavedChildren, split)
@@ -153,9 +159,9 @@ func (h *Host) getChildReplicaID() directory.ReplicaID {
 	return directory.NewReplicaID(h.config.Endpoint.GetNodeID(), 1)
 }
 
-// isChildSaved reports whether this node has no further use for the parent's copy of the keys
+// IsChildSaved reports whether this node has no further use for the parent's copy of the keys
 // of the child of split. It is safe for concurrent use.
-func (h *Host) isChildSaved(split directory.Split) bool {
+func (h *Host) IsChildSaved(split directory.Split) bool {
 	id, child := h.getChildReplicaID(), h.GetGroup(split.Child)
 	return !split.Membership.Contains(id) || h.HasRemoved(split.Child, id) || child != nil && (child.replicaID != id || child.isSaved.Load())
 }
@@ -170,8 +176,7 @@ func (h *Host) postToChild(split directory.Split, task func(*Group)) {
 		case h.HasRemoved(split.Child, id) || child != nil && child.replicaID != id:
 			return
 		case child == nil:
-			child = childLoop.addGroup(split.Child, newInitialImage(id, split.Membership))
-			child.writeBase(nil)
+			child = childLoop.addChild(split.Child, newInitialImage(id, split.Membership))
 			child.logger.Info("created the child of a split", "parent", split.Parent)
 		case child.base.Index == 0:
 			// A message has created it, and it may have voted since.
@@ -187,6 +192,13 @@ func (h *Host) postToChild(split directory.Split, task func(*Group)) {
 	})
 }
 
+func (l *loop) addChild(id directory.GroupID, image *replicaImage) *Group {
+	child := l.addGroup(id, image)
+	child.nextRecoveryAt = l.getNow() + childFetchDelay
+	child.writeBase(nil)
+	return child
+}
+
 // createExpectedChild creates an empty replica if received shows that it is among the first
 // voters of a child. This node may never apply the split, if its replica of the parent was
 // removed. It reports whether received is for such a replica.
@@ -198,8 +210,7 @@ func (l *loop) createExpectedChild(received *message) bool {
 	// Other messages normally precede the split by a moment only.
 	isPeriodic := received.kind == kindExpectVoter || received.kind == kindAdmissionQuery || received.Type == raftpb.MsgPreVote
 	if isPeriodic && !l.host.HasRemoved(received.group, id) {
-		child := l.addGroup(received.group, &replicaImage{id: id})
-		child.writeBase(nil)
+		child := l.addChild(received.group, &replicaImage{id: id})
 		child.addWitness(received.getSender())
 		child.logger.Info("created the child of a split that this node has not applied")
 	}
@@ -239,7 +250,7 @@ func (g *Group) leadFirstTerm() {
 
 // hasUnsavedChildren reports whether the replica must keep its last checkpoint and its log.
 func (g *Group) hasUnsavedChildren() bool {
-	g.unsavedChildren = slices.DeleteFunc(g.unsavedChildren, g.host.isChildSaved)
+	g.unsavedChildren = slices.DeleteFunc(g.unsavedChildren, g.host.IsChildSaved)
 	return len(g.unsavedChildren) > 0
 }
 
@@ -248,7 +259,7 @@ func (g *Group) hasUnsavedChildren() bool {
 func (g *Group) awaitChildren(machine Machine, done func()) {
 	var unsaved []directory.Split
 	if splitter, ok := machine.(Splitter); ok {
-		unsaved = slices.DeleteFunc(slices.Clone(splitter.ListSplits()), g.host.isChildSaved)
+		unsaved = slices.DeleteFunc(slices.Clone(splitter.ListSplits()), g.host.IsChildSaved)
 	}
 	if len(unsaved) == 0 {
 		done()
@@ -259,5 +270,3 @@ func (g *Group) awaitChildren(machine Machine, done func()) {
 	}
 	g.loop.executor.PostAfter(childPollInterval, func() { g.awaitChildren(machine, done) })
 }
-
-const childPollInterval = 20 * time.Millisecond

@@ -10,6 +10,7 @@ import (
 	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/cut"
 	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/multiraft"
 	"github.com/muralto/cutline/internal/peer"
 	"github.com/muralto/cutline/internal/record"
 	"github.com/muralto/cutline/internal/simulation/environment"
@@ -22,10 +23,13 @@ const maxRevisionLead = 2 * time.Second
 // invariants checks the internal events of all nodes against one reference log per group:
 //   - Every replica applies the same entry at an index, and skips none (I1, I11).
 //   - No report, from a deposed leader either, exceeds the revision of the committed log (I4).
+//   - A node keeps the keys of a child until it has saved the child.
 //   - A bad clock does not move revisions into the future.
 type invariants struct {
 	cluster *Cluster
 	groups  map[directory.GroupID]*referenceLog
+	// appliedIndexes holds the last index that each replica has applied.
+	appliedIndexes map[*multiraft.Group]uint64
 	// decoder reads the messages that their origin sends. Relayed ones are copies of those, or of
 	// messages that a node sent to itself.
 	decoder, relayDecoder cut.MessageDecoder
@@ -41,6 +45,8 @@ type referenceLog struct {
 	cell *cell.Cell
 	// origin is the initial cell from which a child descends, and otherwise 0.
 	origin directory.GroupID
+	// splitIndexes holds the index of each split of cell.
+	splitIndexes []uint64
 }
 
 type referenceEntry struct{ term, dataHash uint64 }
@@ -52,11 +58,12 @@ func newInvariants(cluster *Cluster) invariants {
 		cluster.requireSuccess(err)
 		groups[described.ID] = &referenceLog{cell: reference}
 	}
-	return invariants{cluster: cluster, groups: groups}
+	return invariants{cluster: cluster, groups: groups, appliedIndexes: make(map[*multiraft.Group]uint64)}
 }
 
 func (i *invariants) checkEntry(applier *Node, group directory.GroupID, index, term uint64, data []byte) {
 	log, entry := i.groups[group], referenceEntry{term: term, dataHash: xxh3.Hash(data)}
+	i.checkSkippedSplits(applier, group, index)
 	switch offset := int(index) - 2; {
 	case offset < len(log.entries):
 		if log.entries[offset] != entry {
@@ -67,7 +74,7 @@ func (i *invariants) checkEntry(applier *Node, group directory.GroupID, index, t
 	default:
 		log.entries = append(log.entries, entry)
 		if log.cell != nil && cell.IsSplitEntry(data) {
-			i.applySplitEntry(applier, log, data)
+			i.applySplitEntry(applier, log, index, data)
 		} else if log.cell != nil && len(data) > 0 {
 			i.cluster.requireSuccess(log.cell.Apply(data, discardingObserver{}))
 			if lead := time.Duration(log.cell.GetRevision()-i.cluster.GetTrueTime()) * time.Microsecond; lead > maxRevisionLead {

@@ -24,13 +24,14 @@ const (
 )
 
 // applySplitEntry applies a split entry to the reference of a cell, and adds that of its child.
-func (i *invariants) applySplitEntry(applier *Node, parent *referenceLog, data []byte) {
+func (i *invariants) applySplitEntry(applier *Node, parent *referenceLog, index uint64, data []byte) {
 	split, childState, err := parent.cell.ApplySplit(data)
 	i.cluster.requireSuccess(err)
 	if childState != nil {
 		if i.groups[split.Child] != nil {
 			i.cluster.Failf("the child %d of cell %d exists already", split.Child, split.Parent)
 		}
+		parent.splitIndexes = append(parent.splitIndexes, index)
 		divider := parent.cell.NewDivider(childState.Range, 0)
 		divider.SetState(childState)
 		for !divider.CopyBatch() {
@@ -39,6 +40,21 @@ func (i *invariants) applySplitEntry(applier *Node, parent *referenceLog, data [
 	}
 	if split.Key != nil && i.onSplit != nil {
 		i.onSplit(applier, split)
+	}
+}
+
+// checkSkippedSplits requires that a replica whose checkpoint is from after a split holds the child.
+func (i *invariants) checkSkippedSplits(applier *Node, group directory.GroupID, index uint64) {
+	log, running, replica := i.groups[group], applier.GetRunning(), applier.GetGroup(group)
+	if replica == nil {
+		return
+	}
+	previousIndex := i.appliedIndexes[replica]
+	i.appliedIndexes[replica] = index
+	for number, splitIndex := range log.splitIndexes {
+		if split := log.cell.ListSplits()[number]; previousIndex < splitIndex && splitIndex < index && !running.Host.IsChildSaved(split) {
+			i.cluster.Failf("%s has given up the keys of child %d, of which it has no checkpoint", applier.Identity.Name, split.Child)
+		}
 	}
 }
 
