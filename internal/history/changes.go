@@ -31,7 +31,7 @@ func (h *History) ReadRecentChanges(query *ChangeQuery, position int64) (ChangeP
 	if query.After >= h.lastRevision {
 		return page, true
 	}
-	if query.WithPrevious || h.active.size == 0 || query.After < h.sealedRevision {
+	if query.WithPrevious || h.active.size == 0 || h.hasInactiveVersionAfter(query.After) {
 		return page, false
 	}
 	start := h.active.findRevision(query.After, h.changeHint)
@@ -41,6 +41,17 @@ func (h *History) ReadRecentChanges(query *ChangeQuery, position int64) (ChangeP
 	h.changeHint = h.active.readChanges(start, query, &page)
 	page.HasMore = page.Position < position
 	return page, true
+}
+
+// hasInactiveVersionAfter reports whether a sealed segment or a file has a version above revision.
+func (h *History) hasInactiveVersionAfter(revision int64) bool {
+	if h.active.getEntry(0).revision <= revision {
+		return false
+	}
+	// A segment is dropped only after the layout has its delta.
+	h.sealedMutex.Lock()
+	defer h.sealedMutex.Unlock()
+	return len(selectSegmentsAfter(h.sealed, revision)) > 0 || h.layout.Load().headRevision > revision
 }
 
 // changeHint is the address of an entry of the segment with index. It saves a search.

@@ -136,6 +136,22 @@ func TestChangesAtEveryFloor(t *testing.T) {
 	}
 }
 
+// A split seals the active segment without a flush.
+func TestChangesAcrossSplit(t *testing.T) {
+	parent := newHarness(t, vfs.NewMem(), Config{})
+	parent.write("a", "1")
+	parent.write("n", "2")
+	child := *parent
+	var err error
+	child.history, _, err = parent.history.Branch(keyspace.Range{Start: []byte("m")}, "/child")
+	requireSuccess(t, err)
+	child.versions = slices.Clone(parent.versions)
+	parent.write("b", "3")
+	child.write("o", "4")
+	parent.checkChanges(ChangeQuery{Range: keyspace.Range{End: []byte("m")}, MaxBytes: 1 << 10}, 0)
+	child.checkChanges(ChangeQuery{Range: keyspace.Range{Start: []byte("m")}, MaxBytes: 1 << 10}, 0)
+}
+
 func TestKeyVersionsHavePinsFloorAndLaterWrites(t *testing.T) {
 	h := newHarness(t, vfs.NewMem(), Config{MinBaseIntervalBytes: 1})
 	const interval = 100 * second
