@@ -15,6 +15,7 @@ type historyLine struct {
 	SnapshotRead *SnapshotRead   `json:"snapshot_read,omitempty"`
 	Cut          *CutObservation `json:"cut,omitempty"`
 	Pin          *Pin            `json:"pin,omitempty"`
+	Feed         *Feed           `json:"feed,omitempty"`
 	Trailer      *historyTrailer `json:"trailer,omitempty"`
 }
 
@@ -46,6 +47,9 @@ func (h *History) Encode(writer io.Writer) error {
 	for _, pin := range h.Pins {
 		encodeLine(historyLine{Pin: pin})
 	}
+	for _, feed := range h.Feeds {
+		encodeLine(historyLine{Feed: feed})
+	}
 	encodeLine(historyLine{Trailer: &historyTrailer{Retention: h.Retention, Failures: h.Failures}})
 	if err != nil {
 		return err
@@ -74,6 +78,8 @@ func DecodeHistory(reader io.Reader) (*History, error) {
 			history.Cuts = append(history.Cuts, line.Cut)
 		case line.Pin != nil:
 			history.Pins = append(history.Pins, line.Pin)
+		case line.Feed != nil:
+			history.Feeds = append(history.Feeds, line.Feed)
 		case line.Trailer == nil:
 			return nil, fmt.Errorf("history line %d holds no event", lineNumber)
 		case decoder.More():

@@ -77,6 +77,7 @@ type History struct {
 	SnapshotReads []*SnapshotRead
 	Cuts          []*CutObservation
 	Pins          []*Pin
+	Feeds         []*Feed
 	// Failures are the reasons why the run is incomplete. Each fails the check.
 	Failures []string
 }

@@ -27,6 +27,10 @@ const (
 	PromiseCutRead       Promise = "cut_read"
 	PromiseAsOfRead      Promise = "as_of_read"
 	PromiseRetention     Promise = "retention"
+	PromiseFeedOrder     Promise = "feed_order"
+	PromiseFeedContent   Promise = "feed_content"
+	PromiseFeedComplete  Promise = "feed_complete"
+	PromiseFeedReplay    Promise = "feed_replay"
 )
 
 // Promises lists every Promise in the order of a printed report.
@@ -34,6 +38,7 @@ var Promises = []Promise{
 	PromiseDurable, PromiseLinearizable, PromiseRefusal, PromiseAtMostOnce, PromiseAtomic, PromiseRevisionOrder,
 	PromiseCausalOrder, PromiseCutDense, PromiseCutMonotonic, PromiseCutFinal, PromiseCutSummary,
 	PromiseCutInclusion, PromiseCutRead, PromiseAsOfRead, PromiseRetention,
+	PromiseFeedOrder, PromiseFeedContent, PromiseFeedComplete, PromiseFeedReplay,
 }
 
 // maxMessageCount bounds the messages that a Report keeps per promise, and the

@@ -53,6 +53,7 @@ func Verify(history *History, options Options) *Report {
 	for _, failure := range history.Failures {
 		v.report.addInconclusive("%s", failure)
 	}
+	v.countFeeds()
 	v.checkCoverage()
 	v.checkCuts()
 	v.checkRetention()
@@ -65,6 +66,7 @@ func Verify(history *History, options Options) *Report {
 		v.checkRevisionOrder(key)
 	}
 	v.checkAtomicity()
+	v.checkFeeds()
 	return v.report
 }
 

@@ -86,7 +86,7 @@ func (o *checkOptions) runCheck(ctx context.Context) error {
 	}
 	fmt.Fprintf(o.stderr, "Verifying %d operations, %d snapshot reads and %d cuts.\n",
 		len(history.Operations), len(history.SnapshotReads), len(history.Cuts))
-	report := checker.Verify(history, checker.Options{MinimumCounts: checker.AddTxnMinimumCounts(checker.NewMinimumCounts(o.minimumCount), o.minimumCount)})
+	report := checker.Verify(history, checker.Options{MinimumCounts: checker.AddTxnMinimumCounts(checker.AddFeedMinimumCounts(checker.NewMinimumCounts(o.minimumCount), o.minimumCount), o.minimumCount)})
 	err = errors.Join(err, o.printResult(struct {
 		IsPassed bool `json:"passed"`
 		*checker.Report

@@ -24,7 +24,11 @@ func (c *Cluster) Finish(minimumCount int) *checker.Report {
 	for _, cell := range c.ListCells() {
 		c.scanReplicas(cell)
 	}
-	report := checker.Verify(&c.History, checker.Options{MinimumCounts: checker.NewMinimumCounts(minimumCount)})
+	minimumCounts := checker.NewMinimumCounts(minimumCount)
+	if c.workload.hasFeeds {
+		checker.AddFeedMinimumCounts(minimumCounts, minimumCount)
+	}
+	report := checker.Verify(&c.History, checker.Options{MinimumCounts: minimumCounts})
 	if !report.IsPassed() {
 		c.Failf("the history does not pass:\n%s", report)
 	}

@@ -24,6 +24,7 @@ const (
 // workload is the state that the clients of StartLoad share.
 type workload struct {
 	isRunning      bool
+	hasFeeds       bool
 	activeCount    int
 	valueCount     int
 	meanDelay      time.Duration

@@ -48,7 +48,8 @@ type Config struct {
 	// TLS, if set, holds the files of an administrator of all keys.
 	TLS client.TLSFiles
 	// ClientCount is the number of clients that use single keys, at least one per
-	// region. A quarter as many read cuts and snapshots, and as many use transactions.
+	// region. A quarter as many read cuts and snapshots, as many read feeds, and as many
+	// use transactions.
 	ClientCount int
 	// Seed determines the choices of each client, but not their interleaving.
 	Seed uint64
@@ -129,6 +130,7 @@ func Start(ctx context.Context, config Config) (*Recorder, error) {
 	}
 	startClients(config.ClientCount, (*worker).runKeyStep)
 	startClients(config.ClientCount/4, (*worker).runSnapshotStep)
+	startClients(config.ClientCount/4, (*worker).runFeedStep)
 	startClients(config.ClientCount/4, (*worker).runTxnStep)
 	if config.SplitCount > 0 {
 		splitter := r.newWorker(clientIndex, regions[int(config.Seed%uint64(len(regions)))])
@@ -167,6 +169,7 @@ type worker struct {
 	client            *client.Client
 	localCells        []*cellKeys
 	valueCount        int
+	feedCount         int
 	splitAttemptCount int
 }
 
