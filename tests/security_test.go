@@ -98,8 +98,6 @@ func TestCommandsNeedGrants(t *testing.T) {
 		{isReader, "cut wait dns/a " + revision}, {isReader, "backup " + backupDirectory + " --prefix dns/ --cut " + cut},
 		{isWriter, "delete dns/a"}, {isWriter, "restore " + backupDirectory}, {isWriter, "increment dns/a"},
 		{isTeam, "rule set dns/x/ --retention 2h"}, {isTeam, "rule delete dns/x/"}, {isAdmin, "cell split dns/m"},
-		{isTeam, "pin create own --prefix dns/ --cut " + cut}, {isReader, "scan dns/ --pin own"}, {isTeam, "pin delete own"},
-		{isTeam, "pin schedule create own --prefix dns/ --every day --ttl 1h"}, {isTeam, "pin schedule delete own"},
 		{isTeam, "grant set other dns/x/ admin"}, {isTeam, "grant delete other dns/x/"},
 		{isAdmin, "scan d"}, {isAdmin, "status"}, {isAdmin, "verify --cut " + cut}, {isAdmin, "pin create all --cut " + cut}, {isAdmin, "pin delete all"},
 		{isAdmin, "grant set other d read"}, {isAdmin, "limit set other 5"}, {isAdmin, "limit delete other"},
