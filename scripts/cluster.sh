@@ -21,6 +21,25 @@ start_cluster() {
 	done
 	CUTLINE_ENDPOINTS=$(list_node_field endpoint | paste -s -d , -)
 	export CUTLINE_ENDPOINTS
+	unset CUTLINE_TLS_CA CUTLINE_TLS_CERT CUTLINE_TLS_KEY
+	if [ -d "$cluster_directory/certs" ]; then
+		create_principal
+	fi
+}
+
+# create_principal makes client commands act as a service, whose grant and rate limit are
+# checked but never reached.
+create_principal() {
+	select_principal admin
+	"$cutline" certs client service --dir "$cluster_directory/certs" >/dev/null
+	"$cutline" grant set service '' write >/dev/null
+	"$cutline" limit set service 1000000000 >/dev/null
+	select_principal service
+}
+
+select_principal() {
+	export CUTLINE_TLS_CA="$cluster_directory/certs/ca.crt"
+	export CUTLINE_TLS_CERT="$cluster_directory/certs/client-$1.crt" CUTLINE_TLS_KEY="$cluster_directory/certs/client-$1.key"
 }
 
 # list_node_field NAME prints that field of each node in cluster.json, one per line.
