@@ -59,7 +59,9 @@ type Client struct {
 	certificates    *certificates.Store
 	startTime       time.Time
 	highestRevision atomic.Int64
-	watchStreams    watchStreamSet
+	// pinReleases is read-locked for each pin of KeepSnapshot that is being released.
+	pinReleases  sync.RWMutex
+	watchStreams watchStreamSet
 
 	mutex     sync.Mutex
 	isClosed  bool
@@ -121,8 +123,11 @@ func New(config Config) (*Client, error) {
 }
 
 // Close closes all connections and fails all unfinished calls. A write that was in
-// flight fails with ErrOutcomeUnknown.
+// flight fails with ErrOutcomeUnknown. It first waits, for at most 4 s, until the pins of
+// finished scans are released.
 func (c *Client) Close() error {
+	c.pinReleases.Lock()
+	c.pinReleases.Unlock() //nolint:staticcheck // The lock only waits.
 	c.mutex.Lock()
 	defer c.unlock()
 	if c.isClosed {

@@ -61,6 +61,7 @@ type ReadOption func(*readSettings)
 type readSettings struct {
 	snapshot *cutlinev1.Snapshot
 	replica  string
+	skipsPin bool
 }
 
 // AtSnapshot makes a Get read from snapshot.

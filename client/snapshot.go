@@ -93,7 +93,7 @@ func buildScanRequest(keys Range, snapshot Snapshot, options []ReadOption) (*cut
 
 // Scan yields the rows of keys in snapshot, in key order. After a failure it resumes
 // at the same snapshot, without repeating or omitting a row. An error ends the
-// iteration.
+// iteration. A scan that runs for more than 500 ms pins its snapshot until it ends.
 func (c *Client) Scan(ctx context.Context, keys Range, snapshot Snapshot, options ...ReadOption) iter.Seq2[Row, error] {
 	return func(yield func(Row, error) bool) {
 		err := c.ScanBorrowing(ctx, keys, snapshot, func(row *cutlinev1.Row) bool {
@@ -128,6 +128,8 @@ func (c *Client) ScanBorrowing(ctx context.Context, keys Range, snapshot Snapsho
 	}
 	buffer := scanBufferPool.Get().(*cutlinev1.ScanBuffer)
 	defer scanBufferPool.Put(buffer)
+	needsPin, releasePin := !collectReadOptions(options).skipsPin, func() {}
+	defer func() { releasePin() }()
 	return readStream(ctx, c, streamHandler[cutlinev1.ScanResponse]{
 		open: func(ctx context.Context, store cutlinev1.StoreClient, timeout time.Duration) (grpc.ServerStreamingClient[cutlinev1.ScanResponse], error) {
 			request.TimeoutMs = convertTimeout(timeout)
@@ -137,6 +139,9 @@ func (c *Client) ScanBorrowing(ctx context.Context, keys Range, snapshot Snapsho
 		handleResponse: func(response *cutlinev1.ScanResponse) (isProgress, isLast bool) {
 			c.observeRevision(response.Snapshot.GetAsOf())
 			request.Snapshot, request.Range.Start = response.Snapshot, response.NextKey
+			if needsPin && len(response.NextKey) > 0 {
+				needsPin, releasePin = false, c.KeepSnapshot(Between(string(response.NextKey), keys.End), convertSnapshot(response.Snapshot), scanPinDelay)
+			}
 			for _, row := range response.Rows {
 				if c.observeRevision(row.Revision); !visit(row) {
 					return true, true

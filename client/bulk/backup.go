@@ -45,8 +45,12 @@ func Backup(ctx context.Context, store *client.Client, directory string, options
 	if err != nil {
 		return nil, err
 	}
+	defer store.KeepSnapshot(options.Keys, snapshot, 0)()
 	manifest = &Manifest{
 		FormatVersion: backupFormatVersion, Cut: snapshot.GetCut(), AsOf: snapshot.GetTime(), Start: []byte(options.Keys.Start), End: []byte(options.Keys.End),
+	}
+	if manifest.CompleteThrough, err = fetchLowestPosition(ctx, store, options.Keys, snapshot); err != nil {
+		return nil, err
 	}
 	if manifest.Rules, err = fetchRules(ctx, store, options.Keys); err != nil {
 		return nil, fmt.Errorf("read the placement rules: %w", err)
@@ -77,6 +81,17 @@ func Backup(ctx context.Context, store *client.Client, directory string, options
 		return nil, err
 	}
 	return manifest, nil
+}
+
+func fetchLowestPosition(ctx context.Context, store *client.Client, keys client.Range, snapshot client.Snapshot) (int64, error) {
+	if snapshot.GetTime() != 0 {
+		return snapshot.GetTime(), nil
+	}
+	cut, err := store.GetCut(ctx, snapshot.GetCut(), client.WithRanges(keys))
+	if len(cut.Ranges) == 0 {
+		return cut.Watermark, err
+	}
+	return slices.MinFunc(cut.Ranges, func(left, right client.RangePosition) int { return cmp.Compare(left.Position, right.Position) }).Position, nil
 }
 
 // removeFiles removes the files of a backup that failed with cause. A file that remains is
@@ -115,7 +130,7 @@ func (p *backupPart) copyRows(ctx context.Context, store *client.Client, keys cl
 			writeErr, content, rowCount = p.writeFile(content, rowCount), content[:0], 0
 		}
 		return writeErr == nil
-	})
+	}, client.WithoutPin())
 	p.highestRevision = highestRevision
 	if err = cmp.Or(writeErr, err); err != nil || rowCount == 0 {
 		return err

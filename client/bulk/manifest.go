@@ -36,6 +36,8 @@ type Manifest struct {
 	Start    []byte `json:"start"`
 	End      []byte `json:"end"`
 	RowCount int64  `json:"row_count"`
+	// CompleteThrough is the time up to which the backup has every write. A lagging cell lowers it.
+	CompleteThrough int64 `json:"complete_through"`
 	// HighestRevision is that of the newest row.
 	HighestRevision int64 `json:"highest_revision"`
 	// Rules are the placement rules at the time of the backup.

@@ -39,8 +39,8 @@ func newBackupCommand(options *globalOptions) *cobra.Command {
 }
 
 func (o *globalOptions) printManifest(action string, manifest *bulk.Manifest) error {
-	return o.printResult(object{{"row_count", manifest.RowCount}, describeSnapshot(manifest.GetSnapshot()), {"file_count", len(manifest.Files)}},
-		fmt.Sprintf("%s %d rows of %v", action, manifest.RowCount, manifest.GetSnapshot()))
+	return o.printResult(object{{"row_count", manifest.RowCount}, describeSnapshot(manifest.GetSnapshot()), {"complete_through", manifest.CompleteThrough}},
+		fmt.Sprintf("%s %d rows of %v, complete through %s", action, manifest.RowCount, manifest.GetSnapshot(), formatTime(manifest.CompleteThrough)))
 }
 
 func newRestoreCommand(options *globalOptions) *cobra.Command {

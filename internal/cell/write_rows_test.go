@@ -1,0 +1,83 @@
+package cell
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/keyspace"
+	"github.com/muralto/cutline/internal/record"
+)
+
+// rowObserver describes the effects of one write of rows.
+type rowObserver struct {
+	versions []string
+	outcome  Outcome
+}
+
+func (o *rowObserver) HandleVersion(version *record.Record) {
+	o.versions = append(o.versions, fmt.Sprintf("%s at %d, created %d, version %d, source %d",
+		version.Key, version.Revision, version.CreateRevision, version.Version, version.SourceRevision))
+}
+
+func (o *rowObserver) HandleOutcome(_ *RequestKey, outcome Outcome) { o.outcome = outcome }
+
+func newRowWrite(requestNumber int, sourceRevision int64, keys ...string) *cutlinev1.Operation {
+	operation := newWrite(cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS, requestNumber, keys[0], "")
+	for _, key := range keys {
+		operation.Value = cutlinev1.AppendBatchRow(operation.Value, []byte(key), []byte("restored"), sourceRevision)
+	}
+	operation.AfterRevision = sourceRevision
+	return operation
+}
+
+func (h *harness) checkRowWrite(operation *cutlinev1.Operation, expectedResult string, expectedVersions ...string) {
+	h.t.Helper()
+	var observer rowObserver
+	if err := h.cell.Apply(encodeEntry(0, operation), &observer); err != nil {
+		h.t.Fatal(err)
+	}
+	result := observer.outcome.BuildResult(operation, new(ResultBuffer))
+	actual := fmt.Sprintf("revision %d, stored %d, next %q%s", result.Revision, result.Counter, result.NextKey, result.Error.GetMessage())
+	if actual != expectedResult || !slices.Equal(observer.versions, expectedVersions) {
+		h.t.Fatalf("result is %s with versions %q; expected %s with %q", actual, observer.versions, expectedResult, expectedVersions)
+	}
+}
+
+func TestRowWriteStoresOwnedRowsOnce(t *testing.T) {
+	subject := newHarness(t, keyspace.Range{Start: []byte("b"), End: []byte("d")})
+	subject.applyEntry(10, newWrite(put, 1, "c", "old"))
+	write := newRowWrite(2, 50, "b", "c", "d", "e")
+	const firstResult = `revision 51, stored 2, next "d"`
+	subject.checkRowWrite(write, firstResult, "b at 51, created 51, version 1, source 50", "c at 51, created 10, version 2, source 50")
+	subject.checkRowWrite(newRowWrite(3, 0, "a", "b"), `revision 0, stored 0, next ""the cell does not own key "a"`)
+
+	// After a split and a restart, a retry still ends where the first attempt did.
+	subject.cell.keys.End = []byte("c")
+	subject.restartCell(2)
+	subject.checkRowWrite(write, firstResult)
+}
+
+func TestRowWriteKeepsExistingKeys(t *testing.T) {
+	subject := newHarness(t, keyspace.Range{})
+	subject.applyEntry(10, newWrite(put, 1, "b", "old"))
+	write := newRowWrite(2, 0, "a", "b", "c")
+	write.IfRevision = new(int64)
+	subject.checkRowWrite(write, `revision 11, stored 2, next ""`, "a at 11, created 11, version 1, source 0", "c at 11, created 11, version 1, source 0")
+}
+
+func TestSourceRevisionLastsUntilNextWrite(t *testing.T) {
+	subject := newHarness(t, keyspace.Range{})
+	readRow := func() *cutlinev1.Row {
+		return subject.cell.Read(&cutlinev1.Operation{Type: get, Key: []byte("a")}, 1, new(ResultBuffer)).Row
+	}
+	subject.checkRowWrite(newRowWrite(1, 7, "a"), `revision 8, stored 1, next ""`, "a at 8, created 8, version 1, source 7")
+	if row := readRow(); row.SourceRevision != 7 || string(row.Value) != "restored" {
+		t.Fatalf("row is %v; expected the restored value with source revision 7", row)
+	}
+	subject.applyEntry(10, newWrite(put, 2, "a", "replaced"))
+	if row := readRow(); row.SourceRevision != 0 || string(row.Value) != "replaced" {
+		t.Fatalf("row is %v; expected the new value without a source revision", row)
+	}
+}
