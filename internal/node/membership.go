@@ -16,7 +16,9 @@ const (
 	syncInterval             = time.Second
 	membershipReportInterval = 500 * time.Millisecond
 	diskUpdateInterval       = 500 * time.Millisecond
-	rootCallTimeout          = 5 * time.Second
+	// saveIntervalPerCell gives 12 s at 2,400 cells, or about 60 kB/s.
+	saveIntervalPerCell = 5 * time.Millisecond
+	rootCallTimeout     = 5 * time.Second
 	// probeTimeout is how long a node has to show that its name is still in use.
 	probeTimeout = time.Second
 )
@@ -86,12 +88,22 @@ func (n *Node) reportMemberships() {
 }
 
 // updateDisk saves a new directory, and accepts a restored disk once every replica has recovered.
-func (n *Node) updateDisk() {
+func (n *Node) updateDisk() { n.updateDiskUnless(func(*directory.Directory) bool { return false }) }
+
+// updateDiskLazily is updateDisk with a bound on the rate at which splits and moves rewrite a
+// large directory. Its cells are only hints.
+func (n *Node) updateDiskLazily() {
+	n.updateDiskUnless(func(current *directory.Directory) bool {
+		return n.savedDirectory != nil && n.clock.GetElapsed()-n.savedAt < time.Duration(len(current.Cells))*saveIntervalPerCell && current.DiffersOnlyInCells(n.savedDirectory)
+	})
+}
+
+func (n *Node) updateDiskUnless(mayDefer func(current *directory.Directory) bool) {
 	disk := n.config.Disk
 	var err error
-	if current := n.GetDirectory(); current.Version != n.savedVersion {
+	if current := n.GetDirectory(); current.Version != n.savedVersion && !mayDefer(current) {
 		if err = disk.saveDirectory(current); err == nil {
-			n.savedVersion = current.Version
+			n.savedVersion, n.savedDirectory, n.savedAt = current.Version, current, n.clock.GetElapsed()
 			err = disk.removeReplacedData(current)
 		}
 	} else if disk.isRestored && !slices.ContainsFunc(n.Host.ListGroups(), func(group *multiraft.Group) bool { return !group.IsRecovered() }) {

@@ -116,9 +116,11 @@ type Node struct {
 	controlLoop executor.Executor
 	record      nodeRecord
 	reporting   map[directory.GroupID]bool
-	// diskLoop owns Config.Disk and savedVersion.
-	diskLoop     executor.Executor
-	savedVersion uint64
+	// diskLoop owns Config.Disk and the fields that follow it.
+	diskLoop       executor.Executor
+	savedVersion   uint64
+	savedDirectory *directory.Directory
+	savedAt        time.Duration
 }
 
 // Start recovers the node's state and starts it. To stop it, also after an error,
@@ -241,7 +243,7 @@ func (n *Node) start() {
 	executor.Repeat(n.diskLoop, diskUpdateInterval, n.saveHints)
 	n.diskLoop.Post(n.checkBudgets)
 	executor.Repeat(n.diskLoop, budgetInterval, n.checkBudgets)
-	executor.Repeat(n.diskLoop, diskUpdateInterval, n.updateDisk)
+	executor.Repeat(n.diskLoop, diskUpdateInterval, n.updateDiskLazily)
 	n.config.OnReady(n)
 }
 

@@ -18,7 +18,10 @@ const directoryPushInterval = 3 * time.Second
 type directoryState struct {
 	// directoryVersion is from the last pong, and 0 while the peer is down.
 	directoryVersion uint64
-	nextPushAt       time.Duration
+	// requiredVersion is what this node had when it set nextPushAt. Under continuous changes,
+	// a peer that follows the root is always a little behind the current version.
+	requiredVersion uint64
+	nextPushAt      time.Duration
 }
 
 // isPushNear reports whether directoryVersion must be refreshed, to avoid a needless push.
@@ -30,9 +33,9 @@ func (e *Endpoint) pushDirectory(peers []*peerState, now time.Duration) {
 	current := e.directory.Load()
 	var encoded []byte
 	for _, watched := range peers {
-		isOutdated := max(watched.directoryVersion, directory.InitialVersion) < current.Version
+		isOutdated := max(watched.directoryVersion, directory.InitialVersion) < watched.requiredVersion
 		if !isOutdated || now >= watched.watchUntil || watched.nextPushAt == 0 {
-			watched.nextPushAt = now + directoryPushInterval
+			watched.nextPushAt, watched.requiredVersion = now+directoryPushInterval, current.Version
 		} else if now >= watched.nextPushAt {
 			if encoded == nil {
 				encoded = current.Encode()

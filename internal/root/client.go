@@ -162,8 +162,10 @@ type syncResult struct {
 // leader, and otherwise returns the newest state among the reachable replicas.
 func (c *Client) Sync(knownVersion uint64, timeout time.Duration, done func(*directory.Directory, *cut.Retention, error)) {
 	known := cmp.Or(c.retention.Load(), new(cut.Retention))
-	request := newRead(callSync, codec.AppendUint(codec.AppendUint(nil, knownVersion), known.RootIndex))
-	startCall(c, nil, timeout, request, decodeSyncResult, func(result syncResult, err error) {
+	base := c.config.GetDirectory()
+	request := newRead(callSync, codec.AppendUint(codec.AppendUint(codec.AppendUint(nil, knownVersion), known.RootIndex), base.Version))
+	decode := func(body []byte) (syncResult, error) { return decodeSyncResult(body, base) }
+	startCall(c, nil, timeout, request, decode, func(result syncResult, err error) {
 		if result.retention != nil {
 			c.retention.Store(result.retention)
 		}
@@ -171,10 +173,10 @@ func (c *Client) Sync(knownVersion uint64, timeout time.Duration, done func(*dir
 	})
 }
 
-func decodeSyncResult(body []byte) (result syncResult, err error) {
+func decodeSyncResult(body []byte, base *directory.Directory) (result syncResult, err error) {
 	reader := codec.NewReader(body)
 	if encoded := reader.ReadBytes(); len(encoded) > 0 {
-		if result.directory, err = directory.Decode(encoded); err != nil {
+		if result.directory, err = directory.DecodeUpdate(encoded, base); err != nil {
 			return syncResult{}, err
 		}
 	}

@@ -233,11 +233,11 @@ func (m *machine) serveSync(incoming *request, arguments *codec.Reader) {
 	knownVersion := arguments.ReadUint()
 	encodeRetention := m.getRetentionEncoder(incoming.from, arguments.ReadUint())
 	incoming.response.isProvisional = !m.isCurrent()
-	snapshot, encodeDirectory := *m.state, m.encodeDirectory
+	current, baseVersion := m.state.Directory, arguments.ReadUint()
 	m.service.config.ReadWorkers.Post(func() {
 		var encodedDirectory []byte
-		if snapshot.Directory.Version > knownVersion {
-			encodedDirectory = encodeDirectory()
+		if current.Version > knownVersion {
+			encodedDirectory = m.service.directoryUpdates.Encode(current, baseVersion)
 		}
 		incoming.succeed(append(codec.AppendBytes(nil, encodedDirectory), encodeRetention()...))
 	})

@@ -20,8 +20,8 @@ const (
 	callGetPin
 	// callListPins returns a ListPinsResponse.
 	callListPins
-	// callSync takes a directory version and the root index of a retention. It returns the
-	// length-prefixed directory, empty unless it is newer, and the retention, unless it is that one.
+	// callSync takes a directory version, the root index of a retention and the base version for an
+	// update. It returns the length-prefixed update, empty unless it is newer, and the retention, unless it is that one.
 	callSync
 	// callPrepare takes a state.Change, and returns it with the fields that depend on
 	// the state of the root. It has no effect, and any replica with a leader answers.

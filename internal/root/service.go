@@ -67,8 +67,9 @@ type Service struct {
 	machine atomic.Pointer[machine]
 	// cluster is the last directory of a local replica, or nil. It outlives the
 	// machine, so a node still relays summaries while it fetches a checkpoint.
-	cluster      atomic.Pointer[directory.Directory]
-	requestCount atomic.Int64
+	cluster          atomic.Pointer[directory.Directory]
+	requestCount     atomic.Int64
+	directoryUpdates directory.UpdateIndex
 	summaryState
 	counters
 }

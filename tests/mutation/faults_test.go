@@ -79,4 +79,44 @@ var mutations = []mutation{
 		original:    "c.revision = max(c.revision, write.afterRevision+1)",
 		replacement: "",
 	},
+	{
+		name: "drop_retry_results_at_split", path: "internal/cell/divider.go",
+		original:    "remainingCost -= resultCost + d.child.results.copyResult(&log, index)",
+		replacement: "remainingCost -= resultCost",
+	},
+	{
+		name: "omit_writes_from_prepared_child", path: "internal/replica/replica.go",
+		original:    "r.split.prepared.HandleVersion(version)",
+		replacement: "",
+	},
+	{
+		name: "read_keys_of_child_from_parent", path: "internal/cell/read.go",
+		original:    "if !c.keys.Contains(operation.Key) {",
+		replacement: "if false {",
+	},
+	{
+		name: "scan_keys_of_child_from_parent", path: "internal/replica/pages.go",
+		original:    "request.Range.End, nextCellKey = owned.End, owned.End",
+		replacement: "",
+	},
+	{
+		name: "report_position_for_range_before_split", path: "internal/root/state/layout.go",
+		original:    " && report.Generation == current.Directory.Cells[index].Generation",
+		replacement: "",
+	},
+	{
+		name: "checkpoint_parent_before_child", path: "internal/multiraft/truncation.go", scenario: "TestKeysOfUnsavedChildSurviveDiskLoss",
+		original:    " || g.hasUnsavedChildren()",
+		replacement: "",
+	},
+	{
+		name: "install_parent_before_child", path: "internal/multiraft/split.go", scenario: "TestKeysOfUnsavedChildSurviveDiskLoss",
+		original:    "if len(unsaved) == 0 {",
+		replacement: "if true {",
+	},
+	{
+		name: "reset_child_on_replay", path: "internal/multiraft/split.go", scenario: "TestReplayedSplitKeepsRaftStateOfChild",
+		original:    "case child.base.Index == 0:",
+		replacement: "case child.machine == nil && child.storeNumber == 0:",
+	},
 }
