@@ -15,7 +15,7 @@ import (
 type RangePosition struct {
 	Range
 	Position int64
-	// Nodes is set only in Cut.Lagging. It names the nodes that now hold the range, the
+	// Nodes is set only in Cut.Lagging. It names the nodes that now hold Start, the
 	// preferred leader first.
 	Nodes []string
 }
@@ -27,7 +27,8 @@ type Cut struct {
 	// Watermark is the lowest position: the cut is complete through this time.
 	Watermark int64
 	SealedAt  int64
-	// Lagging holds the ranges whose position is more than 2 s behind SealedAt.
+	// Lagging holds the ranges whose position is more than 2 s behind SealedAt. If there
+	// are more than 32, adjacent ones are merged, and have the lowest of their positions.
 	Lagging []RangePosition
 	// Ranges holds positions in key order, if they were requested.
 	Ranges []RangePosition

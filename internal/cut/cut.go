@@ -23,6 +23,10 @@ import (
 // the range counts as lagging.
 const LagThreshold = 2 * time.Second
 
+// maxUnmergedLaggingCount keeps every answer about a cut small while a region is cut off
+// (journal/bugs/lagging-list-overloads-root.md).
+const maxUnmergedLaggingCount = 32
+
 // Header holds the fixed-size fields of a cut. None of them decreases from one cut
 // to the next.
 type Header struct {
@@ -68,12 +72,8 @@ func (c *Cut) Clone() *Cut { return &Cut{Header: c.Header, Positions: c.Position
 // lists the ranges that overlap it.
 func (c *Cut) BuildMessage(ranges *cutlinev1.KeyRange) *cutlinev1.Cut {
 	message := &cutlinev1.Cut{Number: c.Number, Watermark: c.Watermark, SealedAt: c.SealedAt}
-	if threshold := c.SealedAt - LagThreshold.Microseconds(); c.Watermark < threshold {
-		for index, position := range c.Positions.Values {
-			if position < threshold {
-				message.Lagging = append(message.Lagging, c.buildRangeMessage(index))
-			}
-		}
+	if c.Watermark < c.SealedAt-LagThreshold.Microseconds() {
+		message.Lagging = c.listLagging()
 	}
 	if ranges != nil {
 		for index, end := c.Positions.findOverlap(keyspace.ConvertRange(ranges)); index < end; index++ {
@@ -81,6 +81,28 @@ func (c *Cut) BuildMessage(ranges *cutlinev1.KeyRange) *cutlinev1.Cut {
 		}
 	}
 	return message
+}
+
+// listLagging returns the lagging ranges. If there are more than maxUnmergedLaggingCount,
+// adjacent ones become one, with the lowest of their positions.
+func (c *Cut) listLagging() (lagging []*cutlinev1.RangePosition) {
+	threshold, values, laggingCount := c.SealedAt-LagThreshold.Microseconds(), c.Positions.Values, 0
+	for _, position := range values {
+		if position < threshold {
+			laggingCount++
+		}
+	}
+	for index, position := range values {
+		switch {
+		case position >= threshold:
+		case laggingCount > maxUnmergedLaggingCount && index > 0 && values[index-1] < threshold:
+			merged := lagging[len(lagging)-1]
+			merged.End, merged.Position = c.Positions.GetRange(index).End, min(merged.Position, position)
+		default:
+			lagging = append(lagging, c.buildRangeMessage(index))
+		}
+	}
+	return lagging
 }
 
 func (c *Cut) buildRangeMessage(index int) *cutlinev1.RangePosition {

@@ -156,7 +156,7 @@ func validateRanges(ranges *cutlinev1.KeyRange) *cutlinev1.Error {
 	return cutlinev1.ValidateBounds(ranges.GetPrefix(), ranges.GetStart(), ranges.GetEnd())
 }
 
-// buildCutMessage also names, for each lagging range, the nodes that hold it in cluster.
+// buildCutMessage also names, for each lagging range, the nodes that hold its start in cluster.
 func buildCutMessage(source *cut.Cut, ranges *cutlinev1.KeyRange, cluster *directory.Directory) *cutlinev1.Cut {
 	message := source.BuildMessage(ranges)
 	for _, lagging := range message.Lagging {

@@ -2246,7 +2246,7 @@ type RangePosition struct {
 	// Empty if unbounded.
 	End      []byte `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
 	Position int64  `protobuf:"varint,3,opt,name=position,proto3" json:"position,omitempty"`
-	// Only in Cut.lagging: the nodes that now hold the range, the preferred leader first.
+	// Only in Cut.lagging: the nodes that now hold the start, the preferred leader first.
 	// The age of the range is Cut.sealed_at - position.
 	Nodes         []string `protobuf:"bytes,4,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2319,7 +2319,8 @@ type Cut struct {
 	// The lowest position.
 	Watermark int64 `protobuf:"varint,2,opt,name=watermark,proto3" json:"watermark,omitempty"`
 	SealedAt  int64 `protobuf:"varint,3,opt,name=sealed_at,json=sealedAt,proto3" json:"sealed_at,omitempty"`
-	// The ranges whose position is more than 2 s behind sealed_at.
+	// The ranges whose position is more than 2 s behind sealed_at. If there are more than 32,
+	// adjacent ones are merged, and have the lowest of their positions.
 	Lagging       []*RangePosition `protobuf:"bytes,4,rep,name=lagging,proto3" json:"lagging,omitempty"`
 	Ranges        []*RangePosition `protobuf:"bytes,5,rep,name=ranges,proto3" json:"ranges,omitempty"`
 	unknownFields protoimpl.UnknownFields
