@@ -46,6 +46,8 @@ var scenarios = map[string]scenario{
 	"operations":   measureOperations,
 	"large-values": measureLargeValues,
 	"bulk":         measureBulk,
+	"feed":         measureFeed,
+	"watch":        measureWatches,
 	"churn":        measureChurn,
 }
 
