@@ -1,0 +1,223 @@
+package main
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"slices"
+	"testing"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protopath"
+	"google.golang.org/protobuf/reflect/protorange"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	"github.com/muralto/cutline/internal/certificates"
+	"github.com/muralto/cutline/internal/devcluster"
+)
+
+// revisionFields names the fields of requests and rows that hold a revision.
+var revisionFields = []protoreflect.Name{
+	"revision", "create_revision", "mod_revision", "min_mod_revision", "max_mod_revision", "min_create_revision", "max_create_revision",
+}
+
+// translateMessage returns message without headers, and with each revision R replaced by revisions[R].
+func translateMessage[Message proto.Message](message Message, revisions map[int64]int64) Message {
+	translated := proto.CloneOf(message)
+	_ = protorange.Range(translated.ProtoReflect(), func(values protopath.Values) error {
+		if nested, isMessage := values.Index(-1).Value.Interface().(protoreflect.Message); isMessage {
+			nested.Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
+				if field.Name() == "header" {
+					nested.Clear(field)
+				} else if revisions != nil && slices.Contains(revisionFields, field.Name()) {
+					nested.Set(field, protoreflect.ValueOfInt64(revisions[value.Int()]))
+				}
+				return true
+			})
+		}
+		return nil
+	})
+	return translated
+}
+
+// requestGenerator draws requests in terms of etcd's revisions.
+type requestGenerator struct {
+	*rand.Rand
+	// prefix is the key group of the next request.
+	prefix       string
+	lastRevision int64
+}
+
+func (g *requestGenerator) drawKey() []byte   { return fmt.Append([]byte(g.prefix), g.IntN(6)) }
+func (g *requestGenerator) drawValue() []byte { return fmt.Append(nil, g.IntN(4)) }
+
+// drawRevision returns 0, or a recent revision. An empty etcd has revision 1.
+func (g *requestGenerator) drawRevision(oneIn int) int64 {
+	if g.IntN(oneIn) != 0 || g.lastRevision < 2 {
+		return 0
+	}
+	return max(2, g.lastRevision-g.Int64N(12))
+}
+
+func (g *requestGenerator) drawEnd() []byte {
+	if g.IntN(2) == 0 {
+		return nil
+	}
+	return g.drawKey()
+}
+
+func (g *requestGenerator) drawRange() *pb.RangeRequest {
+	request := &pb.RangeRequest{
+		Key: g.drawKey(), RangeEnd: g.drawEnd(), Limit: g.Int64N(4), KeysOnly: g.IntN(4) == 0, CountOnly: g.IntN(8) == 0,
+		MinModRevision: g.drawRevision(8), MaxModRevision: g.drawRevision(8), MinCreateRevision: g.drawRevision(8), MaxCreateRevision: g.drawRevision(8),
+	}
+	if request.SortOrder = pb.RangeRequest_SortOrder(g.IntN(3)); request.SortOrder != pb.RangeRequest_NONE {
+		request.SortTarget = pb.RangeRequest_SortTarget(g.IntN(5))
+	}
+	return request
+}
+
+func (g *requestGenerator) drawPut() *pb.PutRequest {
+	request := &pb.PutRequest{Key: g.drawKey(), PrevKv: g.IntN(2) == 0, IgnoreValue: g.IntN(12) == 0, IgnoreLease: g.IntN(12) == 0}
+	if !request.IgnoreValue {
+		request.Value = g.drawValue()
+	}
+	return request
+}
+
+func (g *requestGenerator) drawDelete() *pb.DeleteRangeRequest {
+	return &pb.DeleteRangeRequest{Key: g.drawKey(), RangeEnd: g.drawEnd(), PrevKv: g.IntN(2) == 0}
+}
+
+func (g *requestGenerator) drawTxn(depth int) *pb.TxnRequest {
+	request := new(pb.TxnRequest)
+	for range g.IntN(3) {
+		compare := &pb.Compare{Key: g.drawKey(), RangeEnd: g.drawEnd(), Result: pb.Compare_CompareResult(g.IntN(4)), Target: pb.Compare_CompareTarget(g.IntN(5))}
+		switch compare.Target {
+		case pb.Compare_VERSION:
+			compare.TargetUnion = &pb.Compare_Version{Version: g.Int64N(3)}
+		case pb.Compare_CREATE:
+			compare.TargetUnion = &pb.Compare_CreateRevision{CreateRevision: g.drawRevision(2)}
+		case pb.Compare_MOD:
+			compare.TargetUnion = &pb.Compare_ModRevision{ModRevision: g.drawRevision(2)}
+		case pb.Compare_VALUE:
+			compare.TargetUnion = &pb.Compare_Value{Value: g.drawValue()}
+		default:
+			compare.TargetUnion = &pb.Compare_Lease{Lease: g.Int64N(2)}
+		}
+		request.Compare = append(request.Compare, compare)
+	}
+	for _, branch := range []*[]*pb.RequestOp{&request.Success, &request.Failure} {
+		// Of two nested transactions, etcd misses a delete in the second that covers a put in the first.
+		mayNest := depth < 2
+		for range g.IntN(4) {
+			operation := &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: g.drawRange()}}
+			switch kind := g.IntN(10); {
+			case kind < 4:
+				operation.Request = &pb.RequestOp_RequestPut{RequestPut: g.drawPut()}
+			case kind < 5:
+				operation.Request = &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: g.drawDelete()}
+			case kind < 6 && mayNest:
+				operation.Request, mayNest = &pb.RequestOp_RequestTxn{RequestTxn: g.drawTxn(depth + 1)}, false
+			}
+			*branch = append(*branch, operation)
+		}
+	}
+	return request
+}
+
+func (g *requestGenerator) drawRequest() proto.Message {
+	g.prefix = fmt.Sprintf("g/%d/", 1+g.IntN(2))
+	switch kind := g.IntN(10); {
+	case kind < 2:
+		return g.drawPut()
+	case kind < 3:
+		return g.drawDelete()
+	case kind < 7:
+		return g.drawTxn(0)
+	}
+	request := g.drawRange()
+	if request.Revision = g.drawRevision(3); g.IntN(3) == 0 {
+		request.RangeEnd = []byte{0}
+	}
+	return request
+}
+
+type etcdResponse interface {
+	proto.Message
+	GetHeader() *pb.ResponseHeader
+}
+
+func sendRequest(t *testing.T, store *clientv3.Client, request proto.Message) (etcdResponse, error) {
+	keys := pb.NewKVClient(store.ActiveConnection())
+	switch typed := request.(type) {
+	case *pb.RangeRequest:
+		return keys.Range(t.Context(), typed)
+	case *pb.PutRequest:
+		return keys.Put(t.Context(), typed)
+	case *pb.DeleteRangeRequest:
+		return keys.DeleteRange(t.Context(), typed)
+	default:
+		return keys.Txn(t.Context(), request.(*pb.TxnRequest))
+	}
+}
+
+// readEvents returns the events of a watch in [first, last], ordered by revision and key.
+func readEvents(t *testing.T, store *clientv3.Client, first, last int64) (events []*clientv3.Event) {
+	for response := range store.Watch(t.Context(), "g/", clientv3.WithPrefix(), clientv3.WithRev(first), clientv3.WithPrevKV()) {
+		requireNoError(t, response.Err())
+		if events = append(events, response.Events...); events[len(events)-1].Kv.ModRevision >= last {
+			break
+		}
+	}
+	slices.SortStableFunc(events, func(left, right *clientv3.Event) int {
+		return cmp.Or(cmp.Compare(left.Kv.ModRevision, right.Kv.ModRevision), slices.Compare(left.Kv.Key, right.Kv.Key))
+	})
+	return events
+}
+
+func TestEtcdAPIMatchesEtcd(t *testing.T) {
+	binary, err := exec.LookPath(cmp.Or(os.Getenv("ETCD"), "etcd"))
+	if err != nil {
+		t.Skipf("set ETCD to the server of etcd: %v", err)
+	}
+	c := startCluster(t, devcluster.Config{})
+	addresses := findFreeAddresses(t, 2)
+	clientURL, peerURL := "http://"+addresses[0], "http://"+addresses[1]
+	server := exec.Command(binary, "--data-dir", t.TempDir(), "--listen-client-urls", clientURL, "--advertise-client-urls", clientURL,
+		"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL, "--initial-cluster", "default="+peerURL)
+	requireNoError(t, server.Start())
+	t.Cleanup(func() { _, _ = server.Process.Kill(), server.Wait() })
+	requireNoError(t, getError(waitForEtcdLeader(c.ctx, addresses[:1])))
+	reference, subject := connectEtcdClient(t, certificates.Files{}, addresses[0]), connectEtcdClient(t, certificates.Files{}, c.ListEndpoints()[0])
+
+	generator := requestGenerator{Rand: rand.New(rand.NewPCG(1, 1)), lastRevision: 1}
+	revisions := map[int64]int64{}
+	for index := range 3000 {
+		request := generator.drawRequest()
+		expected, expectedErr := sendRequest(t, reference, request)
+		actual, err := sendRequest(t, subject, translateMessage(request, revisions))
+		if fmt.Sprint(err) != fmt.Sprint(expectedErr) {
+			t.Fatalf("request %d, %T %v, ended with %v; expected %v", index, request, request, err, expectedErr)
+		}
+		if revision := expected.GetHeader().GetRevision(); revision > generator.lastRevision {
+			generator.lastRevision, revisions[revision] = revision, actual.GetHeader().Revision
+		}
+		if err == nil && !proto.Equal(translateMessage(actual, nil), translateMessage(expected, revisions)) {
+			t.Fatalf("request %d, %T %v, returned\n%v\nexpected\n%v", index, request, request, actual, translateMessage(expected, revisions))
+		}
+	}
+	expected, actual := readEvents(t, reference, 2, generator.lastRevision), readEvents(t, subject, revisions[2], revisions[generator.lastRevision])
+	if len(actual) != len(expected) || len(expected) < 500 {
+		t.Fatalf("the watch has %d events; expected %d, and at least 500", len(actual), len(expected))
+	}
+	for index, event := range expected {
+		if translated := translateMessage(event, revisions); !proto.Equal(actual[index], translated) {
+			t.Fatalf("event %d is %v; expected %v", index, actual[index], translated)
+		}
+	}
+}
