@@ -101,6 +101,13 @@ func parseFile(ctx context.Context, file io.ReadSeeker, textEncoding encoding.En
 	// encoding.Nop keeps invalid UTF-8, which is then reported instead of replaced.
 	decoder := unicode.BOMOverride(cmp.Or(textEncoding, encoding.Nop).NewDecoder())
 	text := bufio.NewReaderSize(transform.NewReader(bufio.NewReaderSize(file, previewBytes), decoder), previewBytes)
+	preview, err := text.Peek(previewBytes)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	if end := bytes.IndexAny(preview, "\r\n"); end >= 0 && bytes.HasPrefix(preview[end:], []byte("\r")) && !bytes.HasPrefix(preview[end:], []byte("\r\n")) {
+		text = bufio.NewReaderSize(carriageReturnReader{text}, previewBytes)
+	}
 	format, lineCount, err := readPreamble(text)
 	if err != nil {
 		return err
@@ -139,6 +146,19 @@ func parseFile(ctx context.Context, file io.ReadSeeker, textEncoding encoding.En
 	return group.Wait()
 }
 
+// carriageReturnReader converts the line endings of "CSV (Macintosh)" files.
+type carriageReturnReader struct{ source io.Reader }
+
+func (r carriageReturnReader) Read(buffer []byte) (int, error) {
+	size, err := r.source.Read(buffer)
+	for index, character := range buffer[:size] {
+		if character == '\r' {
+			buffer[index] = '\n'
+		}
+	}
+	return size, err
+}
+
 // readPreamble selects the format, and consumes the lines before the first row.
 func readPreamble(text *bufio.Reader) (format textFormat, lineCount int, err error) {
 	preview, err := text.Peek(previewBytes)
@@ -151,8 +171,6 @@ func readPreamble(text *bufio.Reader) (format textFormat, lineCount int, err err
 		return nil, 0, newInvalidError("the file is compressed or a spreadsheet workbook; decompress it, or save it as CSV")
 	case bytes.IndexByte(content[:min(len(content), 2)], 0) >= 0:
 		return nil, 0, newInvalidError("line 1 has a NUL byte; if the file is UTF-16 without a byte order mark, give its encoding, such as utf-16le")
-	case !bytes.ContainsRune(content, '\n') && bytes.ContainsRune(content, '\r'):
-		return nil, 0, newInvalidError("line 1 ends with a carriage return alone; save the file with LF or CRLF line endings")
 	case len(content) == 0 || content[0] == '{':
 		return jsonLinesFormat{}, 0, nil
 	}

@@ -61,6 +61,7 @@ func TestSavedFormsReadAlike(t *testing.T) {
 	}
 	for name, clean := range map[string]string{"CSV": cleanCSV, "JSON": cleanJSON} {
 		forms[name], forms[name+" with CRLF"], forms[name+" without last LF"] = clean, strings.ReplaceAll(clean, "\n", "\r\n"), strings.TrimSuffix(clean, "\n")
+		forms[name+" with CR"] = strings.ReplaceAll(clean, "\n", "\r")
 		forms[name+" with BOM"], forms[name+" in UTF-16"] = byteOrderMark+clean, encodeText(t, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM), clean)
 	}
 	for name, text := range forms {
@@ -99,7 +100,6 @@ func TestBadRowIsNamedByLine(t *testing.T) {
 		validCSV + "b,\"" + strings.Repeat("v\n", 6<<20):            "line 5: the row does not end",
 		"a,1\nb,2\n":        `line 1 is "a,1"; expected a JSON object, or a CSV header`,
 		"key,value,Value\n": `line 1: the header has two columns named "Value"`,
-		"key,value\ra,1\r":  "carriage return alone",
 		"k\x00e\x00y\x00":   "UTF-16 without a byte order mark",
 		"PK\x03\x04":        "workbook",
 	} {
