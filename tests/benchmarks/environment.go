@@ -37,6 +37,7 @@ type environment struct {
 	status *cutlinev1.Status
 	// failedNode names the node that the scenario has stopped, if any.
 	failedNode string
+	usesTLS    bool
 }
 
 // readWorkload returns the workload at path for one region, with the sizes of the flags.
@@ -72,13 +73,14 @@ func (e *environment) startCluster(ctx context.Context, plan provision.Plan) (er
 	}
 	plan.CellCount, plan.Retention, plan.Progress = e.cellCount, e.retention, os.Stderr
 	config := devcluster.Config{Binary: e.binaryPath, Directory: e.directory, NodesPerRegion: nodeCount, CPUsPerNode: e.cpusPerNode, FirstCPU: e.firstCPU, Plan: plan}
+	config.UsesTLS = e.usesTLS
 	if e.isProfiling {
 		config.ServerArguments = []string{"--profiling"}
 	}
 	if e.cluster, err = devcluster.Start(ctx, config); err != nil {
 		return err
 	}
-	if e.client, err = client.New(client.Config{Endpoints: e.cluster.ListEndpoints()}); err != nil {
+	if e.client, err = client.New(client.Config{Endpoints: e.cluster.ListEndpoints(), TLS: e.cluster.GetAdminFiles()}); err != nil {
 		return err
 	}
 	if err := e.waitForPreferredLeaders(ctx); err != nil {

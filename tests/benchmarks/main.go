@@ -43,6 +43,7 @@ var scenarios = map[string]scenario{
 	"restart":  measureRestart,
 	"idle":     measureIdleLatency,
 
+	"access":       measureAccess,
 	"operations":   measureOperations,
 	"large-values": measureLargeValues,
 	"bulk":         measureBulk,
