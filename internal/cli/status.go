@@ -32,12 +32,16 @@ func getCellRange(cell *cutlinev1.CellStatus) client.Range {
 func convertStatus(status *cutlinev1.Status) object {
 	convertNames := func(names []string) []string { return append([]string{}, names...) }
 	convertNode := func(node *cutlinev1.NodeStatus) object {
-		return object{{"name", node.Name}, {"region", node.Region}, {"zone", node.Zone}, {"live", node.Live}, {"endpoint", node.Endpoint}}
+		return object{
+			{"name", node.Name}, {"region", node.Region}, {"zone", node.Zone}, {"live", node.Live}, {"endpoint", node.Endpoint},
+			{"disk_free_bytes", node.DiskFreeBytes}, {"memory_bytes", node.MemoryBytes}, {"history_bytes", node.HistoryBytes},
+		}
 	}
 	convertCell := func(cell *cutlinev1.CellStatus) object {
 		return object{
 			{"id", cell.Id}, {"start", string(cell.Start)}, {"end", string(cell.End)}, {"region", cell.Region},
 			{"leader", cell.Leader}, {"replicas", convertNames(cell.Replicas)}, {"learners", convertNames(cell.Learners)},
+			{"reads_per_s", cell.ReadsPerS}, {"writes_per_s", cell.WritesPerS}, {"table_bytes", cell.TableBytes},
 		}
 	}
 	return object{
@@ -49,6 +53,10 @@ func convertStatus(status *cutlinev1.Status) object {
 			{"replicas", convertNames(status.Root.GetReplicas())},
 			{"voters", convertNames(status.Root.GetVoters())},
 		}},
+		{"retention", object{
+			{"configured_window_ms", status.Retention.GetConfiguredWindowMs()}, {"window_ms", status.Retention.GetWindowMs()},
+			{"shrunk_by", status.Retention.GetShrunkBy()}, {"oldest_cut", status.Retention.GetOldestCut()},
+		}},
 	}
 }
 
@@ -58,6 +66,8 @@ func formatStatus(status *cutlinev1.Status) string {
 		{"cluster", status.ClusterId},
 		{"root leader", formatNames(status.Root.GetLeader())},
 		{"root replicas", formatNames(status.Root.GetReplicas()...)},
+		{"default retention", status.Retention.DescribeWindow()},
+		{"oldest cut", strconv.FormatUint(max(1, status.Retention.GetOldestCut()), 10)},
 	}
 	nodes := [][]string{{"NODE", "REGION", "ZONE", "LIVE", "ENDPOINT"}}
 	for _, node := range status.Nodes {

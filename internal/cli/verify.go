@@ -12,6 +12,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/internal/keyspace"
 )
 
 // verifyConcurrency is the number of digests that are computed at once.
@@ -24,8 +25,9 @@ func newVerifyCommand(options *globalOptions) *cobra.Command {
 		Args:  cobra.ExactArgs(0),
 	}
 	selected := addSnapshotFlags(command)
+	prefix := command.Flags().String("prefix", "", "compare only the keys with `PREFIX`; a pin also limits them to its own")
 	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, _ []string) error {
-		snapshot, err := resolveSnapshot(ctx, store, selected)
+		snapshot, pinnedKeys, err := resolveSnapshot(ctx, store, selected)
 		if err != nil {
 			return err
 		}
@@ -33,6 +35,7 @@ func newVerifyCommand(options *globalOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
+		status.Cells = clipCells(status.Cells, keyspace.ConvertRange(&cutlinev1.KeyRange{Prefix: []byte(*prefix), Start: []byte(pinnedKeys.Start), End: []byte(pinnedKeys.End)}))
 		results, err := fetchDigests(ctx, store, status, snapshot)
 		if err != nil {
 			return err
@@ -42,29 +45,39 @@ func newVerifyCommand(options *globalOptions) *cobra.Command {
 	return command
 }
 
-// resolveSnapshot returns the cut or the time that selected stands for now.
-func resolveSnapshot(ctx context.Context, store *client.Client, selected *snapshotFlags) (client.Snapshot, error) {
+// resolveSnapshot returns the cut or the time that selected stands for now, and the keys that
+// it is limited to.
+func resolveSnapshot(ctx context.Context, store *client.Client, selected *snapshotFlags) (client.Snapshot, client.Range, error) {
 	switch {
 	case !selected.isSet:
 		latest, err := store.GetLatestCut(ctx)
-		return client.AtCut(latest.Number), err
+		return client.AtCut(latest.Number), client.Range{}, err
 	case selected.pinName != "":
 		pins, err := store.ListPins(ctx)
 		if err != nil {
-			return client.Snapshot{}, err
+			return client.Snapshot{}, client.Range{}, err
 		}
 		index := slices.IndexFunc(pins, func(pin client.Pin) bool { return pin.Name == selected.pinName })
 		if index < 0 {
-			return client.Snapshot{}, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND, "pin %q does not exist", selected.pinName)
+			return client.Snapshot{}, client.Range{}, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND, "pin %q does not exist", selected.pinName)
 		}
-		return pins[index].Snapshot, nil
+		return pins[index].Snapshot, pins[index].Keys, nil
 	case selected.snapshot.GetCut() != 0:
 		// A cut that does not exist must not be reported as unreachable replicas.
 		_, err := store.GetCut(ctx, selected.snapshot.GetCut())
-		return selected.snapshot, err
+		return selected.snapshot, client.Range{}, err
 	default:
-		return selected.snapshot, nil
+		return selected.snapshot, client.Range{}, nil
 	}
+}
+
+// clipCells narrows cells to keys, and removes those outside.
+func clipCells(cells []*cutlinev1.CellStatus, keys keyspace.Range) []*cutlinev1.CellStatus {
+	return slices.DeleteFunc(cells, func(cell *cutlinev1.CellStatus) bool {
+		part := keys.Intersect(keyspace.Range{Start: cell.Start, End: cell.End})
+		cell.Start, cell.End = part.Start, part.End
+		return part.IsEmpty()
+	})
 }
 
 // replicaDigest is the digest of one replica, or the reason that it has none.

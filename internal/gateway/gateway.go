@@ -52,6 +52,8 @@ type Config struct {
 	Root     Root
 	Clock    clock.Clock
 	Loop     executor.Executor
+	// GetDiskFreeBytes is safe for concurrent use.
+	GetDiskFreeBytes func() int64
 	// Random is used only during New.
 	Random *rand.Rand
 }

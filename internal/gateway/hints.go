@@ -119,8 +119,8 @@ func (g *Gateway) lookUpRoute(stale *route, key []byte) {
 func (g *Gateway) learnChildren(answers leaderAnswers) {
 	var hints []Hint
 	for _, node := range slices.Sorted(maps.Keys(answers)) {
-		for _, id := range slices.Sorted(maps.Keys(answers[node])) {
-			if group := answers[node][id]; len(group.Start) > 0 {
+		for _, id := range slices.Sorted(maps.Keys(answers[node].Led)) {
+			if group := answers[node].Led[id]; len(group.Start) > 0 {
 				hints = append(hints, Hint{Start: group.Start, ID: id, Membership: group.Membership})
 			}
 		}

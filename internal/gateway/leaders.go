@@ -29,13 +29,24 @@ type ledGroup struct {
 }
 
 // leaderAnswers has an element for each node that has answered.
-type leaderAnswers map[directory.NodeID]ledGroups
+type leaderAnswers map[directory.NodeID]nodeAnswer
+
+type nodeAnswer struct {
+	Led   ledGroups `json:"led"`
+	Usage nodeUsage `json:"usage"`
+}
+
+type statusRequest struct {
+	// Nodes, if set, are asked in place of the receiver.
+	Nodes    []directory.NodeID `json:"nodes,omitempty"`
+	WithPins bool               `json:"with_pins,omitempty"`
+}
 
 // serveStatus answers for this node or, if request lists nodes, for those.
-func (g *Gateway) serveStatus(_ directory.NodeID, request []byte, respond func([]byte, error)) {
-	var nodes []directory.NodeID
-	if json.Unmarshal(request, &nodes) == nil && len(nodes) > 0 {
-		g.askEachNode(nodes, statusCallTimeout, func(answers leaderAnswers) { respond(json.Marshal(answers)) })
+func (g *Gateway) serveStatus(_ directory.NodeID, payload []byte, respond func([]byte, error)) {
+	var request statusRequest
+	if json.Unmarshal(payload, &request) == nil && len(request.Nodes) > 0 {
+		g.askEachNode(request.Nodes, request.WithPins, statusCallTimeout, func(answers leaderAnswers) { respond(json.Marshal(answers)) })
 		return
 	}
 	led := make(ledGroups)
@@ -48,11 +59,11 @@ func (g *Gateway) serveStatus(_ directory.NodeID, request []byte, respond func([
 			led[group.GetID()] = described
 		}
 	}
-	respond(json.Marshal(leaderAnswers{g.self: led}))
+	g.measureUsage(request.WithPins, func(usage nodeUsage) { respond(json.Marshal(leaderAnswers{g.self: {Led: led, Usage: usage}})) })
 }
 
-// collectLeaders asks the nodes of current that are not retired which groups they lead.
-func (g *Gateway) collectLeaders(current *directory.Directory, timeout time.Duration, done func(leaderAnswers)) {
+// collectLeaders asks the nodes of current that are not retired which groups they lead, and for their usage.
+func (g *Gateway) collectLeaders(current *directory.Directory, withPins bool, timeout time.Duration, done func(leaderAnswers)) {
 	var nodes []directory.NodeID
 	for index := range current.Nodes {
 		if node := &current.Nodes[index]; !node.Retired {
@@ -60,14 +71,13 @@ func (g *Gateway) collectLeaders(current *directory.Directory, timeout time.Dura
 		}
 	}
 	if len(nodes) <= statusFanOut || timeout < 3*statusCallTimeout {
-		g.askEachNode(nodes, min(timeout, statusCallTimeout), done)
+		g.askEachNode(nodes, withPins, min(timeout, statusCallTimeout), done)
 		return
 	}
 	gatherAnswers(slices.Collect(slices.Chunk(nodes, statusFanOut)), func(members []directory.NodeID, addAnswers func(leaderAnswers)) {
-		request, _ := json.Marshal(members) // A list of integers always encodes.
-		g.callForAnswers(members[0], request, 2*statusCallTimeout, func(answers leaderAnswers) {
+		g.callForAnswers(members[0], statusRequest{Nodes: members, WithPins: withPins}, 2*statusCallTimeout, func(answers leaderAnswers) {
 			if answers == nil {
-				g.askEachNode(members, statusCallTimeout, addAnswers)
+				g.askEachNode(members, withPins, statusCallTimeout, addAnswers)
 			} else {
 				addAnswers(answers)
 			}
@@ -75,15 +85,16 @@ func (g *Gateway) collectLeaders(current *directory.Directory, timeout time.Dura
 	}, done)
 }
 
-func (g *Gateway) askEachNode(nodes []directory.NodeID, timeout time.Duration, done func(leaderAnswers)) {
+func (g *Gateway) askEachNode(nodes []directory.NodeID, withPins bool, timeout time.Duration, done func(leaderAnswers)) {
 	gatherAnswers(nodes, func(node directory.NodeID, addAnswers func(leaderAnswers)) {
-		g.callForAnswers(node, nil, timeout, addAnswers)
+		g.callForAnswers(node, statusRequest{WithPins: withPins}, timeout, addAnswers)
 	}, done)
 }
 
 // callForAnswers passes nil to done after a failure.
-func (g *Gateway) callForAnswers(node directory.NodeID, request []byte, timeout time.Duration, done func(leaderAnswers)) {
-	g.config.Endpoint.Call(node, peer.MethodStatus, request, timeout, func(response []byte, err error) {
+func (g *Gateway) callForAnswers(node directory.NodeID, request statusRequest, timeout time.Duration, done func(leaderAnswers)) {
+	payload, _ := json.Marshal(request) // Integers and a boolean always encode.
+	g.config.Endpoint.Call(node, peer.MethodStatus, payload, timeout, func(response []byte, err error) {
 		var answers leaderAnswers
 		if err != nil || json.Unmarshal(response, &answers) != nil {
 			answers = nil

@@ -10,9 +10,11 @@ import (
 // GetStatus asks every node which groups it leads. It does not need the root.
 func (g *Gateway) GetStatus(timeout time.Duration, done func(*cutlinev1.Status, error)) {
 	current := g.routes.Load().directory
-	g.collectLeaders(current, timeout, func(answers leaderAnswers) {
+	g.collectLeaders(current, false, timeout, func(answers leaderAnswers) {
 		g.learnChildren(answers)
-		done(buildStatus(g.routes.Load().directory, answers), nil)
+		status := buildStatus(g.routes.Load().directory, answers)
+		g.addUsage(status, current, answers)
+		done(status, nil)
 	})
 }
 
@@ -24,9 +26,9 @@ func buildStatus(current *directory.Directory, answers leaderAnswers) *cutlinev1
 			continue
 		}
 		status.Nodes = append(status.Nodes, &cutlinev1.NodeStatus{
-			Name: node.Name, Region: node.Region, Zone: node.Zone, Live: answers[node.ID] != nil, Endpoint: node.ClientAddress,
+			Name: node.Name, Region: node.Region, Zone: node.Zone, Live: answers[node.ID].Led != nil, Endpoint: node.ClientAddress,
 		})
-		for group, membership := range answers[node.ID] {
+		for group, membership := range answers[node.ID].Led {
 			leaders[group], memberships[group] = node.Name, membership
 		}
 	}

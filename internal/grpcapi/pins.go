@@ -17,14 +17,19 @@ func (s *storeService) CreatePin(ctx context.Context, request *cutlinev1.CreateP
 	})
 }
 
-func (s *storeService) ListPins(ctx context.Context, _ *cutlinev1.ListPinsRequest) (*cutlinev1.ListPinsResponse, error) {
+func (s *storeService) ListPins(ctx context.Context, request *cutlinev1.ListPinsRequest) (*cutlinev1.ListPinsResponse, error) {
 	pins, err := awaitRead(ctx, s.server, func(backend *storeBackend, done func([]*cutlinev1.Pin, error)) {
 		backend.root.ListPins(getTimeout(ctx), done)
 	})
 	if err != nil {
 		return nil, err
 	}
-	return &cutlinev1.ListPinsResponse{Pins: pins}, nil
+	if !request.WithDiskBytes || len(pins) == 0 {
+		return &cutlinev1.ListPinsResponse{Pins: pins}, nil
+	}
+	return awaitRead(ctx, s.server, func(backend *storeBackend, done func(*cutlinev1.ListPinsResponse, error)) {
+		backend.keys.MeasurePins(pins, getTimeout(ctx), done)
+	})
 }
 
 func (s *storeService) DeletePin(ctx context.Context, request *cutlinev1.DeletePinRequest) (*cutlinev1.DeletePinResponse, error) {

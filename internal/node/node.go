@@ -218,7 +218,7 @@ func (n *Node) assemble(records map[directory.GroupID][]wal.Record) (err error) 
 	n.serveConfirmations()
 	n.Gateway = gateway.New(gateway.Config{
 		Endpoint: n.endpoint, Host: n.Host, Replicas: n.Replicas, Root: n.Root, Clock: n.clock,
-		Loop: executors.NewExecutor("gateway", 1), Random: config.Random,
+		Loop: executors.NewExecutor("gateway", 1), Random: config.Random, GetDiskFreeBytes: func() int64 { return n.GetUsage().DiskFreeBytes },
 	}, n.GetDirectory())
 	n.Feeds = feed.NewHub(feed.Config{
 		Gateway: n.Gateway, Root: n.Root, Clock: n.clock, Loop: executors.NewExecutor("feed", 1), GetDirectory: n.GetDirectory, PageBytes: tuning.PageBytes,
@@ -241,6 +241,7 @@ func (n *Node) start() {
 	executor.Repeat(n.controlLoop, membershipReportInterval, n.reportMemberships)
 	executor.Repeat(n.controlLoop, membershipReportInterval, n.reportSplits)
 	executor.Repeat(n.diskLoop, diskUpdateInterval, n.saveHints)
+	executor.Repeat(n.controlLoop, pressureCheckInterval, n.reportDiskPressure)
 	n.diskLoop.Post(n.checkBudgets)
 	executor.Repeat(n.diskLoop, budgetInterval, n.checkBudgets)
 	executor.Repeat(n.diskLoop, diskUpdateInterval, n.updateDiskLazily)

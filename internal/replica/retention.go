@@ -63,3 +63,13 @@ func (m *Manager) MeasurePins(done func(bytesByName map[string]int64)) {
 		done(sizes)
 	})
 }
+
+// GetHistoryUsage returns the number and the size of the history files of all replicas. A
+// file that both halves of a split share counts twice.
+func (m *Manager) GetHistoryUsage() (fileCount int, size int64) {
+	for _, hosted := range m.registry.Load().sorted {
+		hostedCount, hostedSize := hosted.history.GetFileUsage()
+		fileCount, size = fileCount+hostedCount, size+hostedSize
+	}
+	return fileCount, size
+}

@@ -143,12 +143,16 @@ func (*GetStatusRequest) Descriptor() ([]byte, []int) {
 }
 
 type NodeStatus struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Region        string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
-	Zone          string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
-	Live          bool                   `protobuf:"varint,4,opt,name=live,proto3" json:"live,omitempty"`
-	Endpoint      string                 `protobuf:"bytes,5,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Name     string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Region   string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
+	Zone     string                 `protobuf:"bytes,3,opt,name=zone,proto3" json:"zone,omitempty"`
+	Live     bool                   `protobuf:"varint,4,opt,name=live,proto3" json:"live,omitempty"`
+	Endpoint string                 `protobuf:"bytes,5,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
+	// These are 0 unless the node is live.
+	DiskFreeBytes uint64 `protobuf:"varint,6,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
+	MemoryBytes   uint64 `protobuf:"varint,7,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	HistoryBytes  uint64 `protobuf:"varint,8,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -218,6 +222,27 @@ func (x *NodeStatus) GetEndpoint() string {
 	return ""
 }
 
+func (x *NodeStatus) GetDiskFreeBytes() uint64 {
+	if x != nil {
+		return x.DiskFreeBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetMemoryBytes() uint64 {
+	if x != nil {
+		return x.MemoryBytes
+	}
+	return 0
+}
+
+func (x *NodeStatus) GetHistoryBytes() uint64 {
+	if x != nil {
+		return x.HistoryBytes
+	}
+	return 0
+}
+
 type CellStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -229,7 +254,12 @@ type CellStatus struct {
 	// The nodes of the voting replicas.
 	Replicas []string `protobuf:"bytes,6,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The nodes of the replicas that are still catching up.
-	Learners      []string `protobuf:"bytes,7,rep,name=learners,proto3" json:"learners,omitempty"`
+	Learners []string `protobuf:"bytes,7,rep,name=learners,proto3" json:"learners,omitempty"`
+	// Estimates from samples of the last seconds. Reads are those of all replicas.
+	ReadsPerS  uint64 `protobuf:"varint,8,opt,name=reads_per_s,json=readsPerS,proto3" json:"reads_per_s,omitempty"`
+	WritesPerS uint64 `protobuf:"varint,9,opt,name=writes_per_s,json=writesPerS,proto3" json:"writes_per_s,omitempty"`
+	// The size of the live rows in the memory of one replica.
+	TableBytes    uint64 `protobuf:"varint,10,opt,name=table_bytes,json=tableBytes,proto3" json:"table_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -313,6 +343,27 @@ func (x *CellStatus) GetLearners() []string {
 	return nil
 }
 
+func (x *CellStatus) GetReadsPerS() uint64 {
+	if x != nil {
+		return x.ReadsPerS
+	}
+	return 0
+}
+
+func (x *CellStatus) GetWritesPerS() uint64 {
+	if x != nil {
+		return x.WritesPerS
+	}
+	return 0
+}
+
+func (x *CellStatus) GetTableBytes() uint64 {
+	if x != nil {
+		return x.TableBytes
+	}
+	return 0
+}
+
 type RootStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Leader string                 `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
@@ -374,19 +425,101 @@ func (x *RootStatus) GetVoters() []string {
 	return nil
 }
 
+// RetentionStatus is what the answering node last learned from the root. Only
+// configured_window_ms is set if it has not reached the root since its start.
+type RetentionStatus struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The window of the keys whose rules set no retention.
+	ConfiguredWindowMs uint64 `protobuf:"varint,1,opt,name=configured_window_ms,json=configuredWindowMs,proto3" json:"configured_window_ms,omitempty"`
+	// It is shorter than configured after disk pressure on the node shrunk_by.
+	WindowMs uint64 `protobuf:"varint,2,opt,name=window_ms,json=windowMs,proto3" json:"window_ms,omitempty"`
+	ShrunkBy string `protobuf:"bytes,3,opt,name=shrunk_by,json=shrunkBy,proto3" json:"shrunk_by,omitempty"`
+	// The oldest cut that is retained for any key; 0 until a cut has expired.
+	OldestCut      uint64 `protobuf:"varint,4,opt,name=oldest_cut,json=oldestCut,proto3" json:"oldest_cut,omitempty"`
+	OldestSealedAt int64  `protobuf:"varint,5,opt,name=oldest_sealed_at,json=oldestSealedAt,proto3" json:"oldest_sealed_at,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *RetentionStatus) Reset() {
+	*x = RetentionStatus{}
+	mi := &file_cutline_v1_cluster_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetentionStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetentionStatus) ProtoMessage() {}
+
+func (x *RetentionStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_cluster_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetentionStatus.ProtoReflect.Descriptor instead.
+func (*RetentionStatus) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *RetentionStatus) GetConfiguredWindowMs() uint64 {
+	if x != nil {
+		return x.ConfiguredWindowMs
+	}
+	return 0
+}
+
+func (x *RetentionStatus) GetWindowMs() uint64 {
+	if x != nil {
+		return x.WindowMs
+	}
+	return 0
+}
+
+func (x *RetentionStatus) GetShrunkBy() string {
+	if x != nil {
+		return x.ShrunkBy
+	}
+	return ""
+}
+
+func (x *RetentionStatus) GetOldestCut() uint64 {
+	if x != nil {
+		return x.OldestCut
+	}
+	return 0
+}
+
+func (x *RetentionStatus) GetOldestSealedAt() int64 {
+	if x != nil {
+		return x.OldestSealedAt
+	}
+	return 0
+}
+
 type Status struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	Nodes         []*NodeStatus          `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Cells         []*CellStatus          `protobuf:"bytes,3,rep,name=cells,proto3" json:"cells,omitempty"`
 	Root          *RootStatus            `protobuf:"bytes,4,opt,name=root,proto3" json:"root,omitempty"`
+	Retention     *RetentionStatus       `protobuf:"bytes,5,opt,name=retention,proto3" json:"retention,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_cutline_v1_cluster_proto_msgTypes[5]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -398,7 +531,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cluster_proto_msgTypes[5]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -411,7 +544,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Status) GetClusterId() string {
@@ -442,6 +575,13 @@ func (x *Status) GetRoot() *RootStatus {
 	return nil
 }
 
+func (x *Status) GetRetention() *RetentionStatus {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
+}
+
 type DescribeNodeRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -450,7 +590,7 @@ type DescribeNodeRequest struct {
 
 func (x *DescribeNodeRequest) Reset() {
 	*x = DescribeNodeRequest{}
-	mi := &file_cutline_v1_cluster_proto_msgTypes[6]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -462,7 +602,7 @@ func (x *DescribeNodeRequest) String() string {
 func (*DescribeNodeRequest) ProtoMessage() {}
 
 func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cluster_proto_msgTypes[6]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -475,7 +615,7 @@ func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeNodeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 type DescribeNodeResponse struct {
@@ -491,7 +631,7 @@ type DescribeNodeResponse struct {
 
 func (x *DescribeNodeResponse) Reset() {
 	*x = DescribeNodeResponse{}
-	mi := &file_cutline_v1_cluster_proto_msgTypes[7]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -503,7 +643,7 @@ func (x *DescribeNodeResponse) String() string {
 func (*DescribeNodeResponse) ProtoMessage() {}
 
 func (x *DescribeNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cluster_proto_msgTypes[7]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -516,7 +656,7 @@ func (x *DescribeNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeNodeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeNodeResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DescribeNodeResponse) GetIdentity() *NodeIdentity {
@@ -550,7 +690,7 @@ type BootstrapRequest struct {
 
 func (x *BootstrapRequest) Reset() {
 	*x = BootstrapRequest{}
-	mi := &file_cutline_v1_cluster_proto_msgTypes[8]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -562,7 +702,7 @@ func (x *BootstrapRequest) String() string {
 func (*BootstrapRequest) ProtoMessage() {}
 
 func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cluster_proto_msgTypes[8]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -575,7 +715,7 @@ func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapRequest.ProtoReflect.Descriptor instead.
 func (*BootstrapRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BootstrapRequest) GetDirectory() []byte {
@@ -593,7 +733,7 @@ type BootstrapResponse struct {
 
 func (x *BootstrapResponse) Reset() {
 	*x = BootstrapResponse{}
-	mi := &file_cutline_v1_cluster_proto_msgTypes[9]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -605,7 +745,7 @@ func (x *BootstrapResponse) String() string {
 func (*BootstrapResponse) ProtoMessage() {}
 
 func (x *BootstrapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cluster_proto_msgTypes[9]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -618,7 +758,7 @@ func (x *BootstrapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapResponse.ProtoReflect.Descriptor instead.
 func (*BootstrapResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 type JoinRequest struct {
@@ -630,7 +770,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_cutline_v1_cluster_proto_msgTypes[10]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -642,7 +782,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cluster_proto_msgTypes[10]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -655,7 +795,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *JoinRequest) GetIdentity() *NodeIdentity {
@@ -675,7 +815,7 @@ type JoinResponse struct {
 
 func (x *JoinResponse) Reset() {
 	*x = JoinResponse{}
-	mi := &file_cutline_v1_cluster_proto_msgTypes[11]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +827,7 @@ func (x *JoinResponse) String() string {
 func (*JoinResponse) ProtoMessage() {}
 
 func (x *JoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cluster_proto_msgTypes[11]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +840,7 @@ func (x *JoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
 func (*JoinResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *JoinResponse) GetDirectory() []byte {
@@ -723,14 +863,17 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	"\fpeer_address\x18\x04 \x01(\tR\vpeerAddress\x12%\n" +
 	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\x12\x17\n" +
 	"\adisk_id\x18\x06 \x01(\tR\x06diskId\"\x12\n" +
-	"\x10GetStatusRequest\"|\n" +
+	"\x10GetStatusRequest\"\xec\x01\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12\x12\n" +
 	"\x04live\x18\x04 \x01(\bR\x04live\x12\x1a\n" +
-	"\bendpoint\x18\x05 \x01(\tR\bendpoint\"\xac\x01\n" +
+	"\bendpoint\x18\x05 \x01(\tR\bendpoint\x12&\n" +
+	"\x0fdisk_free_bytes\x18\x06 \x01(\x04R\rdiskFreeBytes\x12!\n" +
+	"\fmemory_bytes\x18\a \x01(\x04R\vmemoryBytes\x12#\n" +
+	"\rhistory_bytes\x18\b \x01(\x04R\fhistoryBytes\"\x8f\x02\n" +
 	"\n" +
 	"CellStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -739,18 +882,32 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	"\x06region\x18\x04 \x01(\tR\x06region\x12\x16\n" +
 	"\x06leader\x18\x05 \x01(\tR\x06leader\x12\x1a\n" +
 	"\breplicas\x18\x06 \x03(\tR\breplicas\x12\x1a\n" +
-	"\blearners\x18\a \x03(\tR\blearners\"X\n" +
+	"\blearners\x18\a \x03(\tR\blearners\x12\x1e\n" +
+	"\vreads_per_s\x18\b \x01(\x04R\treadsPerS\x12 \n" +
+	"\fwrites_per_s\x18\t \x01(\x04R\n" +
+	"writesPerS\x12\x1f\n" +
+	"\vtable_bytes\x18\n" +
+	" \x01(\x04R\n" +
+	"tableBytes\"X\n" +
 	"\n" +
 	"RootStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x1a\n" +
 	"\breplicas\x18\x02 \x03(\tR\breplicas\x12\x16\n" +
-	"\x06voters\x18\x03 \x03(\tR\x06voters\"\xaf\x01\n" +
+	"\x06voters\x18\x03 \x03(\tR\x06voters\"\xc6\x01\n" +
+	"\x0fRetentionStatus\x120\n" +
+	"\x14configured_window_ms\x18\x01 \x01(\x04R\x12configuredWindowMs\x12\x1b\n" +
+	"\twindow_ms\x18\x02 \x01(\x04R\bwindowMs\x12\x1b\n" +
+	"\tshrunk_by\x18\x03 \x01(\tR\bshrunkBy\x12\x1d\n" +
+	"\n" +
+	"oldest_cut\x18\x04 \x01(\x04R\toldestCut\x12(\n" +
+	"\x10oldest_sealed_at\x18\x05 \x01(\x03R\x0eoldestSealedAt\"\xea\x01\n" +
 	"\x06Status\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12,\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x16.cutline.v1.NodeStatusR\x05nodes\x12,\n" +
 	"\x05cells\x18\x03 \x03(\v2\x16.cutline.v1.CellStatusR\x05cells\x12*\n" +
-	"\x04root\x18\x04 \x01(\v2\x16.cutline.v1.RootStatusR\x04root\"\x15\n" +
+	"\x04root\x18\x04 \x01(\v2\x16.cutline.v1.RootStatusR\x04root\x129\n" +
+	"\tretention\x18\x05 \x01(\v2\x1b.cutline.v1.RetentionStatusR\tretention\"\x15\n" +
 	"\x13DescribeNodeRequest\"\x98\x01\n" +
 	"\x14DescribeNodeResponse\x124\n" +
 	"\bidentity\x18\x01 \x01(\v2\x18.cutline.v1.NodeIdentityR\bidentity\x12\x1d\n" +
@@ -782,40 +939,42 @@ func file_cutline_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_cutline_v1_cluster_proto_rawDescData
 }
 
-var file_cutline_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_cutline_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_cutline_v1_cluster_proto_goTypes = []any{
 	(*NodeIdentity)(nil),         // 0: cutline.v1.NodeIdentity
 	(*GetStatusRequest)(nil),     // 1: cutline.v1.GetStatusRequest
 	(*NodeStatus)(nil),           // 2: cutline.v1.NodeStatus
 	(*CellStatus)(nil),           // 3: cutline.v1.CellStatus
 	(*RootStatus)(nil),           // 4: cutline.v1.RootStatus
-	(*Status)(nil),               // 5: cutline.v1.Status
-	(*DescribeNodeRequest)(nil),  // 6: cutline.v1.DescribeNodeRequest
-	(*DescribeNodeResponse)(nil), // 7: cutline.v1.DescribeNodeResponse
-	(*BootstrapRequest)(nil),     // 8: cutline.v1.BootstrapRequest
-	(*BootstrapResponse)(nil),    // 9: cutline.v1.BootstrapResponse
-	(*JoinRequest)(nil),          // 10: cutline.v1.JoinRequest
-	(*JoinResponse)(nil),         // 11: cutline.v1.JoinResponse
+	(*RetentionStatus)(nil),      // 5: cutline.v1.RetentionStatus
+	(*Status)(nil),               // 6: cutline.v1.Status
+	(*DescribeNodeRequest)(nil),  // 7: cutline.v1.DescribeNodeRequest
+	(*DescribeNodeResponse)(nil), // 8: cutline.v1.DescribeNodeResponse
+	(*BootstrapRequest)(nil),     // 9: cutline.v1.BootstrapRequest
+	(*BootstrapResponse)(nil),    // 10: cutline.v1.BootstrapResponse
+	(*JoinRequest)(nil),          // 11: cutline.v1.JoinRequest
+	(*JoinResponse)(nil),         // 12: cutline.v1.JoinResponse
 }
 var file_cutline_v1_cluster_proto_depIdxs = []int32{
 	2,  // 0: cutline.v1.Status.nodes:type_name -> cutline.v1.NodeStatus
 	3,  // 1: cutline.v1.Status.cells:type_name -> cutline.v1.CellStatus
 	4,  // 2: cutline.v1.Status.root:type_name -> cutline.v1.RootStatus
-	0,  // 3: cutline.v1.DescribeNodeResponse.identity:type_name -> cutline.v1.NodeIdentity
-	0,  // 4: cutline.v1.JoinRequest.identity:type_name -> cutline.v1.NodeIdentity
-	1,  // 5: cutline.v1.Cluster.GetStatus:input_type -> cutline.v1.GetStatusRequest
-	6,  // 6: cutline.v1.Cluster.DescribeNode:input_type -> cutline.v1.DescribeNodeRequest
-	8,  // 7: cutline.v1.Cluster.Bootstrap:input_type -> cutline.v1.BootstrapRequest
-	10, // 8: cutline.v1.Cluster.Join:input_type -> cutline.v1.JoinRequest
-	5,  // 9: cutline.v1.Cluster.GetStatus:output_type -> cutline.v1.Status
-	7,  // 10: cutline.v1.Cluster.DescribeNode:output_type -> cutline.v1.DescribeNodeResponse
-	9,  // 11: cutline.v1.Cluster.Bootstrap:output_type -> cutline.v1.BootstrapResponse
-	11, // 12: cutline.v1.Cluster.Join:output_type -> cutline.v1.JoinResponse
-	9,  // [9:13] is the sub-list for method output_type
-	5,  // [5:9] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	5,  // 3: cutline.v1.Status.retention:type_name -> cutline.v1.RetentionStatus
+	0,  // 4: cutline.v1.DescribeNodeResponse.identity:type_name -> cutline.v1.NodeIdentity
+	0,  // 5: cutline.v1.JoinRequest.identity:type_name -> cutline.v1.NodeIdentity
+	1,  // 6: cutline.v1.Cluster.GetStatus:input_type -> cutline.v1.GetStatusRequest
+	7,  // 7: cutline.v1.Cluster.DescribeNode:input_type -> cutline.v1.DescribeNodeRequest
+	9,  // 8: cutline.v1.Cluster.Bootstrap:input_type -> cutline.v1.BootstrapRequest
+	11, // 9: cutline.v1.Cluster.Join:input_type -> cutline.v1.JoinRequest
+	6,  // 10: cutline.v1.Cluster.GetStatus:output_type -> cutline.v1.Status
+	8,  // 11: cutline.v1.Cluster.DescribeNode:output_type -> cutline.v1.DescribeNodeResponse
+	10, // 12: cutline.v1.Cluster.Bootstrap:output_type -> cutline.v1.BootstrapResponse
+	12, // 13: cutline.v1.Cluster.Join:output_type -> cutline.v1.JoinResponse
+	10, // [10:14] is the sub-list for method output_type
+	6,  // [6:10] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_cutline_v1_cluster_proto_init() }
@@ -829,7 +988,7 @@ func file_cutline_v1_cluster_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutline_v1_cluster_proto_rawDesc), len(file_cutline_v1_cluster_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
