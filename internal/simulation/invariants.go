@@ -13,6 +13,7 @@ import (
 	"github.com/muralto/cutline/internal/multiraft"
 	"github.com/muralto/cutline/internal/peer"
 	"github.com/muralto/cutline/internal/record"
+	"github.com/muralto/cutline/internal/root/state"
 	"github.com/muralto/cutline/internal/simulation/environment"
 	"github.com/muralto/cutline/internal/transport"
 )
@@ -28,6 +29,9 @@ const maxRevisionLead = 2 * time.Second
 type invariants struct {
 	cluster *Cluster
 	groups  map[directory.GroupID]*referenceLog
+	// root has applied the entries of the root, and children lists the cells from splits.
+	root     *state.State
+	children []directory.GroupID
 	// appliedIndexes holds the last index that each replica has applied.
 	appliedIndexes map[*multiraft.Group]uint64
 	// decoder reads the messages that their origin sends. Relayed ones are copies of those, or of
@@ -58,7 +62,7 @@ func newInvariants(cluster *Cluster) invariants {
 		cluster.requireSuccess(err)
 		groups[described.ID] = &referenceLog{cell: reference}
 	}
-	return invariants{cluster: cluster, groups: groups, appliedIndexes: make(map[*multiraft.Group]uint64)}
+	return invariants{cluster: cluster, groups: groups, root: state.New(cluster.Initial), appliedIndexes: make(map[*multiraft.Group]uint64)}
 }
 
 func (i *invariants) checkEntry(applier *Node, group directory.GroupID, index, term uint64, data []byte) {
@@ -73,9 +77,11 @@ func (i *invariants) checkEntry(applier *Node, group directory.GroupID, index, t
 		i.cluster.Failf("%s applies index %d of group %d, but no replica has applied the one before", applier.Identity.Name, index, group)
 	default:
 		log.entries = append(log.entries, entry)
-		if log.cell != nil && cell.IsSplitEntry(data) {
+		if log.cell == nil && len(data) > 0 {
+			i.applyRootEntry(data)
+		} else if cell.IsSplitEntry(data) {
 			i.applySplitEntry(applier, log, index, data)
-		} else if log.cell != nil && len(data) > 0 {
+		} else if len(data) > 0 {
 			i.cluster.requireSuccess(log.cell.Apply(data, discardingObserver{}))
 			if lead := time.Duration(log.cell.GetRevision()-i.cluster.GetTrueTime()) * time.Microsecond; lead > maxRevisionLead {
 				i.cluster.Failf("the revision of cell %d is %v ahead of true time", group, lead)

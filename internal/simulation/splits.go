@@ -37,9 +37,25 @@ func (i *invariants) applySplitEntry(applier *Node, parent *referenceLog, index 
 		for !divider.CopyBatch() {
 		}
 		i.groups[split.Child] = &referenceLog{cell: divider.Finish(), origin: i.getOrigin(split.Parent)}
+		i.children = append(i.children, split.Child)
 	}
 	if split.Key != nil && i.onSplit != nil {
 		i.onSplit(applier, split)
+	}
+}
+
+// applyRootEntry requires that no cut gives a child a position that it has not committed, as a
+// report of its parent could.
+func (i *invariants) applyRootEntry(data []byte) {
+	outcome, err := i.root.Apply(data)
+	if i.cluster.requireSuccess(err); outcome.Cut == nil {
+		return
+	}
+	for _, id := range i.children {
+		child := i.groups[id].cell
+		if position := outcome.Cut.Positions.GetPosition(child.GetRange().Start); position > child.GetRevision() {
+			i.cluster.Failf("cut %d has cell %d at position %d, above its committed revision %d", outcome.Cut.Number, id, position, child.GetRevision())
+		}
 	}
 }
 
@@ -148,7 +164,7 @@ func (i *injector) startSplits() (stop func()) {
 			delay := chooseDuration(i.random, 0, chooseElement(i.random, []time.Duration{300 * time.Microsecond, 3 * time.Millisecond, 150 * time.Millisecond}))
 			i.Scheduler.Schedule(delay, func() {
 				if !isStopped {
-					i.interruptSplit(applier, split.Parent)
+					i.interruptSplit(applier, split)
 				}
 			})
 		}
@@ -159,10 +175,12 @@ func (i *injector) startSplits() (stop func()) {
 	}
 }
 
-// interruptSplit stops, pauses or isolates some replicas of parent, or makes them crash in their next file operations.
-func (i *injector) interruptSplit(applier *Node, parent directory.GroupID) {
+// interruptSplit stops, pauses or isolates some replicas of the parent, makes them crash in their
+// next file operations, or keeps them from saving the child until they restart.
+func (i *injector) interruptSplit(applier *Node, split directory.Split) {
+	parent := split.Parent
 	members := i.ListReplicaNodes(parent)
-	victims, kind := chooseElement(i.random, [][]*Node{{applier}, {chooseElement(i.random, members)}, members}), i.random.IntN(5)
+	victims, kind := chooseElement(i.random, [][]*Node{{applier}, {chooseElement(i.random, members)}, members}), i.random.IntN(6)
 	duration := chooseDuration(i.random, 0, maxFaultDuration/2)
 	for _, victim := range victims {
 		end := victim.Start
@@ -176,6 +194,12 @@ func (i *injector) interruptSplit(applier *Node, parent directory.GroupID) {
 			end = victim.ClearDiskFaults
 		case 3:
 			end = i.pause(victim)
+		case 4:
+			victim.InjectDiskFault(environment.Fault{Operations: environment.OperationMetadata, PathSubstring: fmt.Sprintf("/groups/%d-", split.Child)})
+			end = func() {
+				victim.ClearDiskFaults()
+				cutPower([]*Node{victim})()
+			}
 		default:
 			end = i.block([]*Node{victim}, i.Nodes, true)
 		}

@@ -183,7 +183,7 @@ func TestKeysOfUnsavedChildSurviveDiskLoss(t *testing.T) {
 		})
 		s.splitAt(s.formatNumberedKey(5), leader)
 		s.fillLog(formatKey(s.cell, ""), leader)
-		followers[0].Start()
+		restartNodes(followers...)
 		s.Scheduler.RunFor(3 * time.Second)
 		s.require(s.countInstalledCheckpoints(followers[0], s.cell.ID) == 0, "a replica has given up the keys of the child")
 		leader.Kill()
