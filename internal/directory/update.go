@@ -16,20 +16,26 @@ const (
 	maxIndexedVersionCount = 1024
 )
 
-// update holds what has changed between two versions. Nodes and cells are never removed, and a
-// cell keeps its first key.
+// update holds what has changed between two versions. Nodes, cells and principals are never
+// removed, and a cell keeps its first key.
 type update struct {
 	BaseVersion uint64 `json:"base_version"`
 	Version     uint64 `json:"version"`
-	// Settings holds the fields other than the version, the nodes and the cells, if any has changed.
-	Settings *Directory `json:"settings,omitempty"`
-	Nodes    []Node     `json:"nodes,omitempty"`
-	Cells    []Cell     `json:"cells,omitempty"`
+	// Settings holds the fields other than the version, nodes, cells and principals, if any has changed.
+	Settings   *Directory         `json:"settings,omitempty"`
+	Nodes      []Node             `json:"nodes,omitempty"`
+	Cells      []Cell             `json:"cells,omitempty"`
+	Principals []indexedPrincipal `json:"principals,omitempty"`
+}
+
+type indexedPrincipal struct {
+	Index int `json:"index"`
+	Principal
 }
 
 func (d *Directory) getSettings() Directory {
 	settings := *d
-	settings.Version, settings.Nodes, settings.Cells = 0, nil, nil
+	settings.Version, settings.Nodes, settings.Cells, settings.Access.Principals = 0, nil, nil, nil
 	return settings
 }
 
@@ -46,10 +52,11 @@ type UpdateIndex struct {
 	latest *Directory
 	// versions are those that were latest. A part may change and change back between two of
 	// them, so only these can be the base of an update.
-	versions        []uint64
-	settingsVersion uint64
-	nodeVersions    []uint64
-	cellVersions    []uint64
+	versions          []uint64
+	settingsVersion   uint64
+	nodeVersions      []uint64
+	cellVersions      []uint64
+	principalVersions []uint64
 	// encodings caches the results for latest by base version; 0 is the whole directory.
 	encodings map[uint64][]byte
 }
@@ -86,6 +93,13 @@ func (x *UpdateIndex) addVersion(current *Directory) {
 			x.nodeVersions[index] = current.Version
 		}
 	}
+	for index := range current.Access.Principals {
+		if index >= len(previous.Access.Principals) {
+			x.principalVersions = append(x.principalVersions, current.Version)
+		} else if current.Access.Version != previous.Access.Version && !current.Access.Principals[index].isEqual(&previous.Access.Principals[index]) {
+			x.principalVersions[index] = current.Version
+		}
+	}
 	cellVersions, previousIndex := make([]uint64, len(current.Cells)), 0
 	for index := range current.Cells {
 		cellVersions[index] = current.Version
@@ -116,6 +130,11 @@ func (x *UpdateIndex) encodeSince(baseVersion uint64) []byte {
 	changes := update{
 		BaseVersion: baseVersion, Version: x.latest.Version,
 		Nodes: selectChanged(x.latest.Nodes, x.nodeVersions, baseVersion), Cells: selectChanged(x.latest.Cells, x.cellVersions, baseVersion),
+	}
+	for index, version := range x.principalVersions {
+		if version > baseVersion {
+			changes.Principals = append(changes.Principals, indexedPrincipal{index, x.latest.Access.Principals[index]})
+		}
 	}
 	if x.settingsVersion > baseVersion {
 		changes.Settings = new(x.latest.getSettings())
@@ -154,6 +173,19 @@ func DecodeUpdate(encoded []byte, base *Directory) (*Directory, error) {
 			next.Nodes = append(next.Nodes, node)
 		}
 	}
+	if next.Access.Principals = base.Access.Principals; len(changes.Principals) > 0 {
+		next.Access.Principals = slices.Clone(base.Access.Principals)
+	}
+	for _, changed := range changes.Principals {
+		switch count := len(next.Access.Principals); {
+		case changed.Index == count:
+			next.Access.Principals = append(next.Access.Principals, changed.Principal)
+		case changed.Index >= 0 && changed.Index < count:
+			next.Access.Principals[changed.Index] = changed.Principal
+		default:
+			return nil, fmt.Errorf("the directory update has principal index %d after %d principals", changed.Index, count)
+		}
+	}
 	if err := next.validate(); err != nil {
 		return nil, fmt.Errorf("invalid directory update: %w", err)
 	}
@@ -173,4 +205,10 @@ func mergeCells(base, changed []Cell) []Cell {
 		}
 	}
 	return append(merged, base...)
+}
+
+func (p *Principal) isEqual(other *Principal) bool {
+	return p.Rate == other.Rate && slices.EqualFunc(p.Grants, other.Grants, func(left, right Grant) bool {
+		return left.Level == right.Level && bytes.Equal(left.Prefix, right.Prefix)
+	})
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/keyspace"
 )
 
@@ -57,7 +58,7 @@ func TestUpdatesReproduceEveryVersion(t *testing.T) {
 		previous := versions[len(versions)-1]
 		next := previous.Clone()
 		next.Version++
-		switch random.IntN(5) {
+		switch random.IntN(7) {
 		case 0:
 			next = splitRandomCell(previous, random)
 		case 1:
@@ -67,6 +68,10 @@ func TestUpdatesReproduceEveryVersion(t *testing.T) {
 		case 3:
 			// This and the next change can return to an earlier value.
 			next.Nodes[0].Retired = !next.Nodes[0].Retired
+		case 4, 5:
+			request := buildGrantRequest(fmt.Sprint("p", random.IntN(20)), fmt.Sprint(random.IntN(2)), levelRead+2*cutlinev1.AccessLevel(random.IntN(2)))
+			request.Limits = []*cutlinev1.RateLimit{{Principal: fmt.Sprint("p", random.IntN(20)), Rate: 1 + random.Uint32N(2)}}
+			next.Access, _ = next.Access.Update(AdminPrincipalID, request)
 		default:
 			next.Retention = 3*time.Hour - next.Retention
 		}

@@ -15,9 +15,10 @@ import (
 
 const (
 	// A change of access waits up to confirmationTimeout for the nodes, and asks each one that is
-	// behind once per confirmationInterval.
+	// behind again after a delay that doubles.
 	confirmationTimeout  = 3 * time.Second
-	confirmationInterval = 20 * time.Millisecond
+	minConfirmationDelay = 2 * time.Millisecond
+	maxConfirmationDelay = 50 * time.Millisecond
 	// A starting node waits up to catchUpTimeout for the root, and compares its directory with
 	// those of up to catchUpPeerCount nodes of its region.
 	catchUpTimeout   = time.Second
@@ -28,38 +29,44 @@ const (
 // saved it, so that no restart brings back a revoked grant. done runs once, on any goroutine.
 func (n *Node) UpdateAccess(authorID uint32, request *cutlinev1.UpdateAccessRequest, timeout time.Duration, done func(*cutlinev1.UpdateAccessResponse, error)) {
 	deadline := n.clock.GetElapsed() + timeout
-	n.Root.ChangeAccess(state.AccessChange{AuthorID: authorID, Request: request}, timeout, func(current *directory.Directory, err error) {
+	n.Root.ChangeAccess(state.AccessChange{AuthorID: authorID, Request: request}, timeout, func(version uint64, err error) {
 		if err != nil {
 			done(nil, err)
 			return
 		}
-		n.acceptDirectory(current)
 		deadline = min(deadline, n.clock.GetElapsed()+confirmationTimeout)
-		nodes := slices.DeleteFunc(slices.Clone(current.Nodes), func(node directory.Node) bool { return node.Retired })
-		response, remainingCount := new(cutlinev1.UpdateAccessResponse), len(nodes)
-		for _, node := range nodes {
-			n.confirmDirectory(node.ID, current.Version, deadline, func(isConfirmed bool) {
-				if !isConfirmed {
-					response.PendingNodes = append(response.PendingNodes, node.Name)
-				}
-				if remainingCount--; remainingCount == 0 {
-					slices.Sort(response.PendingNodes)
-					done(response, nil)
-				}
-			})
-		}
+		// This node is first, since it may not yet know all others.
+		n.confirmDirectory(n.endpoint.GetNodeID(), version, minConfirmationDelay, deadline, func(bool) {
+			n.confirmOnAllNodes(version, deadline, func(pendingNodes []string) { done(&cutlinev1.UpdateAccessResponse{PendingNodes: pendingNodes}, nil) })
+		})
 	})
 }
 
-// confirmDirectory asks node until it has saved version, is unreachable, or deadline has passed.
-// done runs on controlLoop.
-func (n *Node) confirmDirectory(node directory.NodeID, version uint64, deadline time.Duration, done func(isConfirmed bool)) {
+func (n *Node) confirmOnAllNodes(version uint64, deadline time.Duration, done func(pendingNodes []string)) {
+	nodes := slices.DeleteFunc(slices.Clone(n.GetDirectory().Nodes), func(node directory.Node) bool { return node.Retired })
+	var pendingNodes []string
+	remainingCount := len(nodes)
+	for _, node := range nodes {
+		n.confirmDirectory(node.ID, version, minConfirmationDelay, deadline, func(isConfirmed bool) {
+			if !isConfirmed {
+				pendingNodes = append(pendingNodes, node.Name)
+			}
+			if remainingCount--; remainingCount == 0 {
+				done(slices.Sorted(slices.Values(pendingNodes)))
+			}
+		})
+	}
+}
+
+// confirmDirectory asks node, again after delay, until it has saved version, is unreachable, or
+// deadline has passed. done runs on controlLoop.
+func (n *Node) confirmDirectory(node directory.NodeID, version uint64, delay, deadline time.Duration, done func(isConfirmed bool)) {
 	n.endpoint.Call(node, peer.MethodConfirmDirectory, codec.AppendUint(nil, version), deadline-n.clock.GetElapsed(), func(response []byte, err error) {
 		isConfirmed := err == nil && codec.NewReader(response).ReadUint() >= version
-		if isConfirmed || err != nil || n.clock.GetElapsed()+confirmationInterval >= deadline {
+		if isConfirmed || err != nil || n.clock.GetElapsed()+delay >= deadline {
 			n.controlLoop.Post(func() { done(isConfirmed) })
 		} else {
-			n.controlLoop.PostAfter(confirmationInterval, func() { n.confirmDirectory(node, version, deadline, done) })
+			n.controlLoop.PostAfter(delay, func() { n.confirmDirectory(node, version, min(2*delay, maxConfirmationDelay), deadline, done) })
 		}
 	})
 }
@@ -128,6 +135,6 @@ func (n *Node) awaitDirectory(version uint64, done func()) {
 	if n.GetDirectory().Version >= version {
 		done()
 	} else {
-		n.controlLoop.PostAfter(confirmationInterval, func() { n.awaitDirectory(version, done) })
+		n.controlLoop.PostAfter(maxConfirmationDelay, func() { n.awaitDirectory(version, done) })
 	}
 }

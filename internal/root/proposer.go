@@ -6,6 +6,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/codec"
 	"github.com/muralto/cutline/internal/cut"
 	"github.com/muralto/cutline/internal/root/state"
 )
@@ -143,7 +144,9 @@ func (m *machine) finishCommits(result *state.Result) {
 			waiting.request.fail(result.Error)
 		case result.Pin != nil:
 			waiting.request.succeed(marshalMessage(result.Pin.BuildMessage()))
-		case waiting.change.Join != nil || waiting.change.Placement != nil || waiting.change.Access != nil:
+		case waiting.change.Access != nil:
+			waiting.request.succeed(codec.AppendUint(nil, m.state.Directory.Version))
+		case waiting.change.Join != nil || waiting.change.Placement != nil:
 			encodeDirectory := m.encodeDirectory
 			m.service.config.ReadWorkers.Post(func() { waiting.request.succeed(encodeDirectory()) })
 		default:
