@@ -50,6 +50,8 @@ type requestGenerator struct {
 	// prefix is the key group of the next request.
 	prefix       string
 	lastRevision int64
+	// The order of ties is unspecified. It is the key order only for the short ranges of a recent etcd.
+	allowsTies bool
 }
 
 func (g *requestGenerator) drawKey() []byte   { return fmt.Append([]byte(g.prefix), g.IntN(6)) }
@@ -75,7 +77,7 @@ func (g *requestGenerator) drawRange() *pb.RangeRequest {
 		Key: g.drawKey(), RangeEnd: g.drawEnd(), Limit: g.Int64N(4), KeysOnly: g.IntN(4) == 0, CountOnly: g.IntN(8) == 0,
 		MinModRevision: g.drawRevision(8), MaxModRevision: g.drawRevision(8), MinCreateRevision: g.drawRevision(8), MaxCreateRevision: g.drawRevision(8),
 	}
-	if request.SortOrder = pb.RangeRequest_SortOrder(g.IntN(3)); request.SortOrder != pb.RangeRequest_NONE {
+	if request.SortOrder = pb.RangeRequest_SortOrder(g.IntN(3)); request.SortOrder != pb.RangeRequest_NONE && g.allowsTies {
 		request.SortTarget = pb.RangeRequest_SortTarget(g.IntN(5))
 	}
 	return request
@@ -196,6 +198,7 @@ func TestEtcdAPIMatchesEtcd(t *testing.T) {
 	reference, subject := connectEtcdClient(t, certificates.Files{}, addresses[0]), connectEtcdClient(t, certificates.Files{}, c.ListEndpoints()[0])
 
 	generator := requestGenerator{Rand: rand.New(rand.NewPCG(1, 1)), lastRevision: 1}
+	generator.allowsTies = requireValue(reference.Status(c.ctx, addresses[0])).Version >= "3.6"
 	revisions := map[int64]int64{}
 	for index := range 3000 {
 		request := generator.drawRequest()
