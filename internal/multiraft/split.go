@@ -248,6 +248,9 @@ func (g *Group) leadFirstTerm() {
 	g.drainRaft()
 }
 
+// GetCheckpointIndex returns the index of the checkpoint that the log continues.
+func (g *Group) GetCheckpointIndex() uint64 { return g.base.Index }
+
 // hasUnsavedChildren reports whether the replica must keep its last checkpoint and its log.
 func (g *Group) hasUnsavedChildren() bool {
 	g.unsavedChildren = slices.DeleteFunc(g.unsavedChildren, g.host.IsChildSaved)

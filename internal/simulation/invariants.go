@@ -10,7 +10,6 @@ import (
 	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/cut"
 	"github.com/muralto/cutline/internal/directory"
-	"github.com/muralto/cutline/internal/multiraft"
 	"github.com/muralto/cutline/internal/peer"
 	"github.com/muralto/cutline/internal/record"
 	"github.com/muralto/cutline/internal/root/state"
@@ -32,8 +31,6 @@ type invariants struct {
 	// root has applied the entries of the root, and children lists the cells from splits.
 	root     *state.State
 	children []directory.GroupID
-	// appliedIndexes holds the last index that each replica has applied.
-	appliedIndexes map[*multiraft.Group]uint64
 	// decoder reads the messages that their origin sends. Relayed ones are copies of those, or of
 	// messages that a node sent to itself.
 	decoder, relayDecoder cut.MessageDecoder
@@ -62,12 +59,12 @@ func newInvariants(cluster *Cluster) invariants {
 		cluster.requireSuccess(err)
 		groups[described.ID] = &referenceLog{cell: reference}
 	}
-	return invariants{cluster: cluster, groups: groups, root: state.New(cluster.Initial), appliedIndexes: make(map[*multiraft.Group]uint64)}
+	return invariants{cluster: cluster, groups: groups, root: state.New(cluster.Initial)}
 }
 
 func (i *invariants) checkEntry(applier *Node, group directory.GroupID, index, term uint64, data []byte) {
 	log, entry := i.groups[group], referenceEntry{term: term, dataHash: xxh3.Hash(data)}
-	i.checkSkippedSplits(applier, group, index)
+	i.checkSavedChildren(applier, group)
 	switch offset := int(index) - 2; {
 	case offset < len(log.entries):
 		if log.entries[offset] != entry {

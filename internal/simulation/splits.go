@@ -47,8 +47,9 @@ func (i *invariants) applySplitEntry(applier *Node, parent *referenceLog, index 
 // applyRootEntry requires that no cut gives a child a position that it has not committed, as a
 // report of its parent could.
 func (i *invariants) applyRootEntry(data []byte) {
+	// An entry that fails changes nothing, and stops the node that applies it.
 	outcome, err := i.root.Apply(data)
-	if i.cluster.requireSuccess(err); outcome.Cut == nil {
+	if err != nil || outcome.Cut == nil {
 		return
 	}
 	for _, id := range i.children {
@@ -59,16 +60,14 @@ func (i *invariants) applyRootEntry(data []byte) {
 	}
 }
 
-// checkSkippedSplits requires that a replica whose checkpoint is from after a split holds the child.
-func (i *invariants) checkSkippedSplits(applier *Node, group directory.GroupID, index uint64) {
+// checkSavedChildren requires that a replica whose checkpoint is from after a split holds the child.
+func (i *invariants) checkSavedChildren(applier *Node, group directory.GroupID) {
 	log, running, replica := i.groups[group], applier.GetRunning(), applier.GetGroup(group)
 	if replica == nil {
 		return
 	}
-	previousIndex := i.appliedIndexes[replica]
-	i.appliedIndexes[replica] = index
 	for number, splitIndex := range log.splitIndexes {
-		if split := log.cell.ListSplits()[number]; previousIndex < splitIndex && splitIndex < index && !running.Host.IsChildSaved(split) {
+		if split := log.cell.ListSplits()[number]; splitIndex <= replica.GetCheckpointIndex() && !running.Host.IsChildSaved(split) {
 			i.cluster.Failf("%s has given up the keys of child %d, of which it has no checkpoint", applier.Identity.Name, split.Child)
 		}
 	}
