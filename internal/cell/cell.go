@@ -16,6 +16,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"sync"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/directory"
@@ -27,8 +28,6 @@ import (
 const (
 	// maxCounterBytes is the length of the lowest int64 in decimal.
 	maxCounterBytes = 20
-	// maxRetainedCommands keeps a rare large entry from leaving a large buffer.
-	maxRetainedCommands = 512
 	// maxPrefetchedEntryBytes is the size of about 16 typical commands.
 	maxPrefetchedEntryBytes = 4 << 10
 )
@@ -56,7 +55,6 @@ type Cell struct {
 	prefetchedEntryCount int
 
 	// Scratch space, which keeps Apply free of allocations.
-	commands      []command
 	version       record.Record
 	counterBuffer [maxCounterBytes]byte
 }
@@ -87,7 +85,8 @@ func (c *Cell) LoadRecord(row *record.Record) {
 // Apply executes a log entry, and retains no reference to data. If the entry is
 // malformed or has an unknown version, it returns an error and changes nothing.
 func (c *Cell) Apply(data []byte, observer Observer) error {
-	entryTime, commands, err := decodeEntry(data, c.commands[:0])
+	buffer := commandBufferPool.Get().(*commandBuffer)
+	entryTime, commands, err := decodeEntry(data, *buffer)
 	if err == nil {
 		if len(commands) == 0 {
 			c.revision = max(c.revision+1, entryTime)
@@ -108,11 +107,8 @@ func (c *Cell) Apply(data []byte, observer Observer) error {
 		}
 		c.results.dropExpired(c.revision)
 	}
-	clear(commands)
-	c.commands, c.version = commands, record.Record{}
-	if cap(commands) > maxRetainedCommands {
-		c.commands = nil
-	}
+	buffer.release(commands)
+	c.version = record.Record{}
 	return err
 }
 
@@ -124,13 +120,24 @@ func (c *Cell) PrefetchEntry(prefetcher *table.Prefetcher, data []byte) {
 	if len(data) > maxPrefetchedEntryBytes {
 		return
 	}
-	_, commands, err := decodeEntry(data, c.commands[:0])
+	buffer := commandBufferPool.Get().(*commandBuffer)
+	_, commands, err := decodeEntry(data, *buffer)
 	if err == nil {
 		c.prefetchCommands(prefetcher, commands)
 		c.prefetchedEntryCount++
 	}
-	clear(commands)
-	c.commands = commands
+	buffer.release(commands)
+}
+
+// commandBuffer is empty memory for decoding. The cells share it, so it stays in the CPU cache.
+type commandBuffer []command
+
+var commandBufferPool = sync.Pool{New: func() any { return new(commandBuffer) }}
+
+func (b *commandBuffer) release(used []command) {
+	clear(used)
+	*b = used[:0]
+	commandBufferPool.Put(b)
 }
 
 func (c *Cell) prefetchCommands(prefetcher *table.Prefetcher, commands []command) {

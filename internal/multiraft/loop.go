@@ -65,9 +65,10 @@ type outbox struct {
 // logBatch is one append to the WAL. It is reused once it is durable.
 type logBatch struct {
 	records []wal.Record
-	// payloads holds the payloads of records, except those of base records.
-	payloads []byte
-	writes   []pendingWrite
+	// payloads holds the payloads of update records, and updateBytes is their size with suffixes.
+	payloads    []byte
+	updateBytes int
+	writes      []pendingWrite
 }
 
 // pendingWrite is what follows once the records of a flush are durable.
@@ -203,7 +204,7 @@ func (l *loop) flush() {
 
 func (l *loop) submitOutput() {
 	if batch := l.batch; len(batch.writes) > 0 {
-		l.host.writtenLogBytes.Add(int64(len(batch.payloads)))
+		l.host.writtenLogBytes.Add(int64(batch.updateBytes))
 		l.host.config.Log.Append(batch.records, func() { l.executor.Post(func() { l.finishBatch(batch) }) })
 		if last := len(l.spareBatches) - 1; last >= 0 {
 			l.batch, l.spareBatches = l.spareBatches[last], l.spareBatches[:last]

@@ -100,16 +100,24 @@ func isValidRaftMessage(m *raftpb.Message) bool {
 
 // appendEntries encodes entries, whose indexes are consecutive.
 func appendEntries(buffer []byte, entries []raftpb.Entry) []byte {
-	buffer = codec.AppendUint(buffer, uint64(len(entries)))
-	if len(entries) > 0 {
-		buffer = codec.AppendUint(buffer, entries[0].Index)
-	}
+	buffer = appendEntriesHeader(buffer, entries)
 	for index := range entries {
-		entry := &entries[index]
-		buffer = codec.AppendBool(codec.AppendUint(buffer, entry.Term), entry.Type == raftpb.EntryConfChangeV2)
-		buffer = codec.AppendBytes(buffer, entry.Data)
+		buffer = append(appendEntryHeader(buffer, &entries[index]), entries[index].Data...)
 	}
 	return buffer
+}
+
+func appendEntriesHeader(buffer []byte, entries []raftpb.Entry) []byte {
+	if buffer = codec.AppendUint(buffer, uint64(len(entries))); len(entries) > 0 {
+		buffer = codec.AppendUint(buffer, entries[0].Index)
+	}
+	return buffer
+}
+
+// appendEntryHeader appends what precedes the data of entry.
+func appendEntryHeader(buffer []byte, entry *raftpb.Entry) []byte {
+	buffer = codec.AppendBool(codec.AppendUint(buffer, entry.Term), entry.Type != raftpb.EntryNormal)
+	return codec.AppendUint(buffer, uint64(len(entry.Data)))
 }
 
 func readEntries(reader *codec.Reader) []raftpb.Entry {

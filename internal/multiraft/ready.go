@@ -7,7 +7,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/muralto/cutline/internal/directory"
-	"github.com/muralto/cutline/internal/wal"
 )
 
 // prepareOutput produces the messages and WAL records of the group. It leaves
@@ -100,11 +99,7 @@ func (g *Group) handleReady(ready raft.Ready) {
 func (g *Group) appendToLog(m *raftpb.Message, mustSync bool) {
 	if mustSync {
 		mustSucceed(g.storage.Append(m.Entries))
-		batch := g.loop.batch
-		start := len(batch.payloads)
-		batch.payloads = appendUpdate(batch.payloads, g.hardState, m.Entries)
-		batch.records = append(batch.records, wal.Record{Group: g.id, Payload: batch.payloads[start:]})
-		g.appendedBytes += len(batch.payloads) - start
+		g.appendedBytes += g.loop.batch.addUpdate(g.id, g.hardState, m.Entries)
 	}
 	// The library applies only entries that its storage holds. A committed entry is durable on
 	// a majority, so it need not wait for this disk; acknowledgements and votes do.

@@ -39,9 +39,29 @@ func (image *replicaImage) encode(group directory.GroupID) wal.Record {
 	return wal.Record{Group: group, IsBase: true, Payload: payload}
 }
 
+func appendHardState(buffer []byte, hardState raftpb.HardState) []byte {
+	return codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, hardState.Term), hardState.Vote), hardState.Commit)
+}
+
 func appendUpdate(buffer []byte, hardState raftpb.HardState, entries []raftpb.Entry) []byte {
-	buffer = codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, hardState.Term), hardState.Vote), hardState.Commit)
-	return appendEntries(buffer, entries)
+	return appendEntries(appendHardState(buffer, hardState), entries)
+}
+
+// addUpdate adds a record for each of entries, which refers to its data, or one for hardState
+// alone. It returns their size. The WAL stores the records of a batch atomically.
+func (b *logBatch) addUpdate(group directory.GroupID, hardState raftpb.HardState, entries []raftpb.Entry) int {
+	previousBytes := b.updateBytes
+	for index := range max(len(entries), 1) {
+		start, record := len(b.payloads), wal.Record{Group: group}
+		if b.payloads = appendHardState(b.payloads, hardState); len(entries) == 0 {
+			b.payloads = appendEntries(b.payloads, nil)
+		} else {
+			b.payloads, record.Suffix = appendEntryHeader(appendEntriesHeader(b.payloads, entries[index:index+1]), &entries[index]), entries[index].Data
+		}
+		record.Payload = b.payloads[start:]
+		b.records, b.updateBytes = append(b.records, record), b.updateBytes+len(record.Payload)+len(record.Suffix)
+	}
+	return b.updateBytes - previousBytes
 }
 
 // replayRecords returns the state after a base record and the records that follow it.

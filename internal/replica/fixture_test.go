@@ -65,6 +65,7 @@ func (f *fixture) Post(task func())                { f.tasks = append(f.tasks, t
 func (f *fixture) PostAfter(time.Duration, func()) { f.t.Fatal("a replica started a timer") }
 func (f *fixture) GetID() directory.GroupID        { return testCellID }
 func (f *fixture) GetLoop() executor.Executor      { return f }
+func (f *fixture) GetLeader() directory.NodeID     { return 1 }
 func (f *fixture) IsLeader() bool                  { return f.isLeader }
 func (f *fixture) IsAdmitted() bool                { return f.isAdmitted }
 func (f *fixture) ReportCorruption(err error)      { f.corruption = err }

@@ -24,6 +24,7 @@ import (
 type raftGroup interface {
 	GetID() directory.GroupID
 	GetLoop() executor.Executor
+	GetLeader() directory.NodeID
 	IsLeader() bool
 	IsAdmitted() bool
 	ReportCorruption(err error)
@@ -123,7 +124,6 @@ func (m *Manager) newRandom(id directory.GroupID) *rand.Rand {
 func (m *Manager) newReplica(id directory.GroupID, versions *history.History, state *cell.Cell) *replica {
 	created := &replica{
 		id: id, manager: m, config: &m.config, history: versions, cell: state, random: m.newRandom(id),
-		writes: writeQueue{newestWaiters: map[cell.RequestKey]*waiter{}},
 	}
 	created.publishDescriptor()
 	created.position.Store(state.GetRevision())
@@ -142,7 +142,10 @@ func (r *replica) Start() {
 }
 
 // Prefetch implements multiraft.Machine.
-func (r *replica) Prefetch(data []byte) { r.cell.PrefetchEntry(&r.loop.prefetcher, data) }
+func (r *replica) Prefetch(data []byte) {
+	r.writes.prefetchWaiters()
+	r.cell.PrefetchEntry(&r.loop.prefetcher, data)
+}
 
 // Apply implements multiraft.Machine.
 func (r *replica) Apply(data []byte) error {

@@ -79,7 +79,7 @@ func TestProposedWritesEndWithUnknownOutcome(t *testing.T) {
 		interrupt()
 		f.checkCodes(outcomeUnknown, calls...)
 	}
-	if writes := &f.replica.writes; writes.usage != (queueUsage{}) || len(writes.newestWaiters)+len(writes.proposals) != 0 {
+	if writes := &f.replica.writes; writes.usage != (queueUsage{}) || writes.getOldestWaiter() != nil {
 		t.Fatalf("the write queue is not empty: %+v", writes)
 	}
 }

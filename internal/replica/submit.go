@@ -27,14 +27,13 @@ type Attempt struct {
 		// Prefetch may precede FinishAttempt, and loads what that needs into the CPU cache.
 		Prefetch()
 	}
+
+	// requestBytes is set while a queueUsage counts the attempt.
+	requestBytes int
 }
 
 func (a *Attempt) finishWithError(err *cutlinev1.Error) {
 	a.Done.FinishAttempt(&cutlinev1.Result{Error: err})
-}
-
-func (a *Attempt) getRequestBytes() int {
-	return len(a.Operation.Key) + len(a.Operation.Value) + len(a.Operation.End)
 }
 
 // failAttempts finishes each attempt with its own copy of err.
@@ -81,20 +80,25 @@ const (
 	maxWaitingBytes    = 8 * cutlinev1.MaxBatchBytes
 )
 
+func (u *queueUsage) isFull() bool {
+	return u.attemptCount >= maxWaitingAttempts || u.byteCount >= maxWaitingBytes
+}
+
 // reserveAttempt counts attempt, or finishes it as OVERLOADED and returns false.
 func (u *queueUsage) reserveAttempt(attempt *Attempt, kind string) bool {
-	if u.attemptCount >= maxWaitingAttempts || u.byteCount >= maxWaitingBytes {
+	if u.isFull() {
 		attempt.finishWithError(newOverloadedError("cell %d has %d waiting %s of %d bytes", attempt.Cell, u.attemptCount, kind, u.byteCount))
 		return false
 	}
 	u.attemptCount++
-	u.byteCount += attempt.getRequestBytes()
+	attempt.requestBytes = len(attempt.Operation.Key) + len(attempt.Operation.Value) + len(attempt.Operation.End)
+	u.byteCount += attempt.requestBytes
 	return true
 }
 
 func (u *queueUsage) releaseAttempt(attempt *Attempt) {
 	u.attemptCount--
-	u.byteCount -= attempt.getRequestBytes()
+	u.byteCount -= attempt.requestBytes
 }
 
 // failAttempts releases attempts, and finishes them with err.

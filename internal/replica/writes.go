@@ -2,6 +2,7 @@ package replica
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -15,6 +16,9 @@ const (
 	proposalTimeout  = 1500 * time.Millisecond
 	// advanceInterval is the longest time for which a leader proposes nothing.
 	advanceInterval = time.Second
+
+	waiterPrefetchDistance = 4
+	maxRetainedWaiters     = 256
 )
 
 // writeQueue holds the writes of a cell from their arrival to their result.
@@ -22,29 +26,19 @@ type writeQueue struct {
 	usage queueUsage
 	// unproposed waits for the next Flush.
 	unproposed []Attempt
-	// proposals are in proposal order, and may start with finished ones.
-	proposals []proposal
-	// newestWaiters holds the last unfinished attempt of each proposed request.
-	newestWaiters map[cell.RequestKey]*waiter
+	// waiters[finishedCount:] are the proposed attempts, in the order of the log.
+	waiters       []waiter
+	finishedCount int
 	// advanceAt is the elapsed time at which an advance entry is due.
 	advanceAt time.Duration
 }
 
-// proposal holds the attempts of one entry.
-type proposal struct {
-	timeoutAt time.Duration
-	// waiters starts at the first attempt that is not known to be finished.
-	waiters []waiter
-}
-
-// waiter is a proposed attempt. It is zero once it is finished.
+// waiter is a proposed attempt.
 type waiter struct {
 	Attempt
-	// previous is an earlier attempt of the same request, or nil.
-	previous *waiter
+	request   cell.RequestKey
+	timeoutAt time.Duration
 }
-
-func (w *waiter) isWaiting() bool { return w != nil && w.Done != nil }
 
 func (r *replica) acceptWrite(attempt *Attempt) {
 	if err := r.checkWrite(attempt.Operation); err != nil {
@@ -119,58 +113,59 @@ func (r *replica) proposeEntry(attempts []Attempt) (proposedCount int, refusal *
 }
 
 func (q *writeQueue) addProposal(attempts []Attempt, timeoutAt time.Duration) {
-	waiters := make([]waiter, len(attempts))
-	for index, attempt := range attempts {
-		request := cell.GetRequestKey(attempt.Operation)
-		waiters[index] = waiter{Attempt: attempt, previous: q.newestWaiters[request]}
-		q.newestWaiters[request] = &waiters[index]
+	if q.finishedCount >= len(q.waiters)/2 {
+		q.waiters, q.finishedCount = slices.Delete(q.waiters, 0, q.finishedCount), 0
 	}
-	q.proposals = append(q.proposals, proposal{timeoutAt: timeoutAt, waiters: waiters})
+	for _, attempt := range attempts {
+		q.waiters = append(q.waiters, waiter{Attempt: attempt, request: cell.GetRequestKey(attempt.Operation), timeoutAt: timeoutAt})
+	}
 }
 
-// HandleOutcome implements cell.Observer. The outcome is committed, so it answers
-// every waiting attempt of request, whichever entry carried it.
+// getOldestWaiter returns nil if no proposed attempt is waiting.
+func (q *writeQueue) getOldestWaiter() *waiter {
+	if q.finishedCount == len(q.waiters) {
+		return nil
+	}
+	return &q.waiters[q.finishedCount]
+}
+
+// HandleOutcome implements cell.Observer. The proposals of one term are applied in order,
+// so only the oldest can be answered. The outcome is committed, and therefore valid for any
+// attempt of request, whichever entry carried it.
 func (r *replica) HandleOutcome(request *cell.RequestKey, outcome cell.Outcome) {
-	current := r.writes.newestWaiters[*request]
-	if current == nil {
-		return
-	}
-	delete(r.writes.newestWaiters, *request)
-	for current.isWaiting() {
-		previous := current.previous
-		r.writes.finishWaiter(current, r.cell.BuildResult(outcome, current.Operation, &r.loop.results))
-		current = previous
+	if oldest := r.writes.getOldestWaiter(); oldest != nil && oldest.request == *request {
+		r.writes.finishOldestWaiter(r.cell.BuildResult(outcome, oldest.Operation, &r.loop.results))
 	}
 }
 
-func (q *writeQueue) finishWaiter(finished *waiter, result *cutlinev1.Result) {
-	attempt := finished.Attempt
-	*finished = waiter{}
+// prefetchWaiters prefetches what the results of the next attempts need.
+func (q *writeQueue) prefetchWaiters() {
+	for index := q.finishedCount; index < min(q.finishedCount+waiterPrefetchDistance, len(q.waiters)); index++ {
+		q.waiters[index].Done.Prefetch()
+	}
+}
+
+func (q *writeQueue) finishOldestWaiter(result *cutlinev1.Result) {
+	oldest := q.getOldestWaiter()
+	attempt := oldest.Attempt
+	*oldest = waiter{}
+	if q.finishedCount++; q.finishedCount+waiterPrefetchDistance <= len(q.waiters) {
+		q.waiters[q.finishedCount+waiterPrefetchDistance-1].Done.Prefetch()
+	}
 	q.usage.releaseAttempt(&attempt)
 	attempt.Done.FinishAttempt(result)
 }
 
-// expireProposals drops the leading proposals that are finished, and fails the
-// attempts whose timeout is at or before now. cause completes their error message.
+// expireProposals fails the attempts whose timeout is at or before now. cause completes
+// their error message.
 func (q *writeQueue) expireProposals(now time.Duration, cause string) {
-	for ; len(q.proposals) > 0; q.proposals = q.proposals[1:] {
-		oldest := &q.proposals[0]
-		for ; len(oldest.waiters) > 0; oldest.waiters = oldest.waiters[1:] {
-			current := &oldest.waiters[0]
-			if !current.isWaiting() {
-				continue
-			}
-			if oldest.timeoutAt > now {
-				return
-			}
-			if request := cell.GetRequestKey(current.Operation); q.newestWaiters[request] == current {
-				delete(q.newestWaiters, request)
-			}
-			q.finishWaiter(current, &cutlinev1.Result{Error: &cutlinev1.Error{
-				Code:    cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
-				Message: fmt.Sprintf("the write was proposed to cell %d, but %s", current.Cell, cause),
-			}})
-		}
-		*oldest = proposal{}
+	for oldest := q.getOldestWaiter(); oldest != nil && oldest.timeoutAt <= now; oldest = q.getOldestWaiter() {
+		q.finishOldestWaiter(&cutlinev1.Result{Error: &cutlinev1.Error{
+			Code:    cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
+			Message: fmt.Sprintf("the write was proposed to cell %d, but %s", oldest.Cell, cause),
+		}})
+	}
+	if q.getOldestWaiter() == nil && cap(q.waiters) > maxRetainedWaiters {
+		q.waiters, q.finishedCount = nil, 0
 	}
 }

@@ -257,6 +257,7 @@ func (l *Log) writeBatch(records []Record, encodedBytes int64) error {
 	for index := range records {
 		l.writer.write(records[index].appendHeader(header[:0]))
 		l.writer.write(records[index].Payload)
+		l.writer.write(records[index].Suffix)
 	}
 	if err := l.writer.commit(); err != nil {
 		return err

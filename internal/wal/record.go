@@ -20,6 +20,8 @@ type Record struct {
 	IsRemoval bool
 	// Payload is opaque. The caller must not modify it after Append.
 	Payload []byte
+	// Suffix is appended to Payload, which saves the caller a copy. It is empty in a recovered record.
+	Suffix []byte
 }
 
 // A record is encoded as varints for its kind, group and payload size, and its
@@ -41,11 +43,13 @@ func (r *Record) appendHeader(buffer []byte) []byte {
 	case r.IsBase:
 		kind = kindBase
 	}
-	return codec.AppendUint(codec.AppendUint(append(buffer, kind), uint64(r.Group)), uint64(len(r.Payload)))
+	return codec.AppendUint(codec.AppendUint(append(buffer, kind), uint64(r.Group)), uint64(r.getPayloadBytes()))
 }
 
+func (r *Record) getPayloadBytes() int { return len(r.Payload) + len(r.Suffix) }
+
 func (r *Record) getEncodedBytes() int64 {
-	return int64(1 + countVarintBytes(uint64(r.Group)) + countVarintBytes(uint64(len(r.Payload))) + len(r.Payload))
+	return int64(1 + countVarintBytes(uint64(r.Group)) + countVarintBytes(uint64(r.getPayloadBytes())) + r.getPayloadBytes())
 }
 
 func countVarintBytes(value uint64) int { return (bits.Len64(value|1) + 6) / 7 }
