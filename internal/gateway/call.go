@@ -43,8 +43,6 @@ type call struct {
 	origin        *link
 	originStartID uint64
 	route         *route
-	// frontEnd is set during a first attempt that finishes on its executor.
-	frontEnd *FrontEnd
 	// deadline and dueAt are elapsed times. dueAt is when a forwarded attempt times
 	// out, or when the next attempt starts.
 	deadline, dueAt time.Duration
@@ -69,8 +67,6 @@ func (c *call) Prefetch() { cpucache.PrefetchValue(c) }
 
 // FinishAttempt ends the call or continues it with another attempt.
 func (c *call) FinishAttempt(result *cutlinev1.Result) {
-	frontEnd := c.frontEnd
-	c.frontEnd = nil
 	switch code := result.Error.GetCode(); {
 	case c.scope == scopeReplica:
 	case code == cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE || code == cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN:
@@ -84,9 +80,6 @@ func (c *call) FinishAttempt(result *cutlinev1.Result) {
 		}
 	}
 	c.finish(result)
-	if frontEnd != nil {
-		frontEnd.recycleCall(c)
-	}
 }
 
 func (c *call) finish(result *cutlinev1.Result) {

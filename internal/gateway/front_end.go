@@ -1,55 +1,66 @@
 package gateway
 
 import (
+	"bytes"
+
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/executor"
 	"github.com/muralto/cutline/internal/replica"
 )
-
-// maxSpareCalls bounds the memory that a FrontEnd keeps after a burst.
-const maxSpareCalls = 4096
 
 // FrontEnd executes the operations of one serial executor, and serves the reads of local
 // replicas on that executor. Its methods must run there.
 type FrontEnd struct {
 	gateway *Gateway
 	reader  *replica.Reader
-	// spareCalls are finished reads that never left the executor, so they are in its cache.
-	spareCalls []*call
-	newCalls   []call
+	// batch is set from the first AcceptGet until Execute.
+	batch *batch
 }
 
 // NewFrontEnd returns a FrontEnd that belongs to owner, and lives as long as g.
 func (g *Gateway) NewFrontEnd(owner executor.Executor) *FrontEnd {
-	return &FrontEnd{gateway: g, reader: g.config.Replicas.NewReader(owner)}
+	return &FrontEnd{gateway: g, reader: g.config.Replicas.NewReader(owner, failedGets{g})}
 }
 
-// Execute is Gateway.Execute.
+func (f *FrontEnd) getBatch() *batch {
+	if f.batch == nil {
+		f.batch = f.gateway.newBatch()
+		f.batch.reader = f.reader
+	}
+	return f.batch
+}
+
+// AcceptGet adds operation to the next Execute without retaining it, if it is a valid get
+// that a local replica can answer. Otherwise it returns false, and does nothing. The result
+// goes to handler on any goroutine, with id as the ID of the Get.
+func (f *FrontEnd) AcceptGet(operation *cutlinev1.Operation, id uint64, handler replica.GetHandler) bool {
+	if operation.Type != cutlinev1.OperationType_OPERATION_TYPE_GET || cutlinev1.ValidateKey(operation.Key) != nil {
+		return false
+	}
+	current := f.getBatch()
+	found := current.routes.findRoute(operation.Key)
+	return found.remoteNodes == nil && f.reader.AcceptGet(found.cellID, replica.Get{
+		Key: operation.Key, Handler: handler, ID: id, Deadline: current.now + cutlinev1.GetTimeout(operation.TimeoutMs),
+	})
+}
+
+// Execute is Gateway.Execute, and also starts the accepted gets.
 func (f *FrontEnd) Execute(operations []*cutlinev1.Operation, done func(*cutlinev1.Result)) {
-	batch := f.gateway.newBatch()
-	batch.frontEnd = f
-	for _, operation := range operations {
-		c := f.takeCall(operation.GetType().IsWrite())
-		c.operation, c.id, c.done = operation, operation.GetId(), done
-		batch.start(c, cutlinev1.GetTimeout(operation.GetTimeoutMs()))
-	}
-	batch.submit()
+	current := f.getBatch()
+	f.batch = nil
+	current.execute(operations, done)
+	f.reader.ConfirmReads()
 }
 
-func (f *FrontEnd) takeCall(isWrite bool) (taken *call) {
-	if last := len(f.spareCalls) - 1; last >= 0 && !isWrite {
-		taken, f.spareCalls = f.spareCalls[last], f.spareCalls[:last]
-		return taken
-	}
-	if len(f.newCalls) == 0 {
-		f.newCalls = make([]call, callsPerAllocation)
-	}
-	taken, f.newCalls = &f.newCalls[0], f.newCalls[1:]
-	return taken
-}
+// failedGets continues a get whose first attempt has failed as an ordinary call.
+type failedGets struct{ gateway *Gateway }
 
-func (f *FrontEnd) recycleCall(finished *call) {
-	if *finished = (call{}); len(f.spareCalls) < maxSpareCalls {
-		f.spareCalls = append(f.spareCalls, finished)
+func (f failedGets) FinishGet(borrowed *replica.Get, failure *cutlinev1.Result) {
+	get := *borrowed
+	get.Key = bytes.Clone(get.Key)
+	continued := &call{
+		gateway: f.gateway, operation: &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_GET, Key: get.Key}, deadline: get.Deadline,
+		route: f.gateway.routes.Load().findRoute(get.Key), done: func(result *cutlinev1.Result) { get.Handler.FinishGet(&get, result) },
 	}
+	continued.FinishAttempt(failure)
 }

@@ -107,17 +107,21 @@ func (g *Gateway) GetClusterTime() int64 {
 // may modify an operation until done is called for it. A result is valid only
 // during that call.
 func (g *Gateway) Execute(operations []*cutlinev1.Operation, done func(*cutlinev1.Result)) {
-	batch := g.newBatch()
+	g.newBatch().execute(operations, done)
+}
+
+// execute starts operations, and ends b.
+func (b *batch) execute(operations []*cutlinev1.Operation, done func(*cutlinev1.Result)) {
 	// A pool of calls costs more: their cache lines would move between cores twice.
 	for chunk := range slices.Chunk(operations, callsPerAllocation) {
 		calls := make([]call, len(chunk))
 		for index, operation := range chunk {
 			c := &calls[index]
 			c.operation, c.id, c.done = operation, operation.GetId(), done
-			batch.start(c, cutlinev1.GetTimeout(operation.GetTimeoutMs()))
+			b.start(c, cutlinev1.GetTimeout(operation.GetTimeoutMs()))
 		}
 	}
-	batch.submit()
+	b.submit()
 }
 
 // execute runs one operation, on the replica of target unless that is 0.
@@ -134,9 +138,8 @@ type batch struct {
 	now         time.Duration
 	clusterTime int64
 	attempts    []replica.Attempt
-	// reads go to frontEnd, which may be nil.
-	frontEnd *FrontEnd
-	reads    []replica.Attempt
+	// reader, if set, takes the reads of local replicas.
+	reader *replica.Reader
 	// links have requests of this batch.
 	links []*link
 }
@@ -184,10 +187,10 @@ func (b *batch) attempt(c *call) {
 		c.FinishAttempt(newFailure(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "no node of cell %d in region %s is reachable", c.route.cell.ID, c.route.cell.Region))
 	case b.gateway.self:
 		attempt := replica.Attempt{Cell: c.route.cell.ID, Operation: c.operation, Done: c}
-		if b.frontEnd == nil || c.operation.Type.IsWrite() {
+		if b.reader == nil || c.operation.Type.IsWrite() {
 			b.attempts = append(b.attempts, attempt)
 		} else {
-			c.frontEnd, b.reads = b.frontEnd, append(b.reads, attempt)
+			b.reader.AcceptRead(&attempt)
 		}
 	default:
 		index := slices.IndexFunc(b.links, func(used *link) bool { return used.node == target })
@@ -205,13 +208,9 @@ func (b *batch) submit() {
 	for _, used := range b.links {
 		used.flush()
 	}
-	if len(b.reads) > 0 {
-		b.frontEnd.reader.Submit(b.reads)
-	}
 	clear(b.attempts)
-	clear(b.reads)
 	clear(b.links)
-	*b = batch{attempts: b.attempts[:0], reads: b.reads[:0], links: b.links[:0]}
+	*b = batch{attempts: b.attempts[:0], links: b.links[:0]}
 	batchPool.Put(b)
 }
 

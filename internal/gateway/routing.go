@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"bytes"
+	"sort"
 	"sync/atomic"
 	"time"
 
@@ -18,13 +20,16 @@ const (
 type routingTable struct {
 	directory *directory.Directory
 	routes    []route
+	// starts holds the start of each route, in one allocation that stays in the CPU cache.
+	starts [][]byte
 	// remoteRegions holds the nodes of each other region that has cells.
 	remoteRegions [][]directory.NodeID
 }
 
 // route holds hints. The replica validates whatever reaches it.
 type route struct {
-	cell *directory.Cell
+	cell   *directory.Cell
+	cellID directory.GroupID
 	// remoteNodes are the nodes of the cell's region; nil if that is this node's region.
 	remoteNodes []directory.NodeID
 	// leaderHint is the leader that a peer named last, or 0.
@@ -45,17 +50,24 @@ func (g *Gateway) buildRoutes(current *directory.Directory) {
 			nodesByRegion[cell.Region] = current.ListRegionNodes(cell.Region)
 			table.remoteRegions = append(table.remoteRegions, nodesByRegion[cell.Region])
 		}
-		table.routes[index].cell, table.routes[index].remoteNodes = cell, nodesByRegion[cell.Region]
+		table.routes[index].cell, table.routes[index].cellID, table.routes[index].remoteNodes = cell, cell.ID, nodesByRegion[cell.Region]
+		table.starts = append(table.starts, cell.Range.Start)
 		if previous != nil {
 			known := previous.findRoute(cell.Range.Start)
 			table.routes[index].leaderHint.Store(known.leaderHint.Load())
 			table.routes[index].lookupCount.Store(known.lookupCount.Load())
 		}
 	}
+	packed := bytes.Join(table.starts, nil)
+	for index, start := range table.starts {
+		table.starts[index], packed = packed[:len(start)], packed[len(start):]
+	}
 	g.routes.Store(table)
 }
 
-func (t *routingTable) findRoute(key []byte) *route { return &t.routes[t.directory.FindCellIndex(key)] }
+func (t *routingTable) findRoute(key []byte) *route {
+	return &t.routes[sort.Search(len(t.starts), func(index int) bool { return bytes.Compare(t.starts[index], key) > 0 })-1]
+}
 
 // findReplicaNode returns the node with name, which must host a replica of cell.
 func (t *routingTable) findReplicaNode(name string, cell *directory.Cell) (directory.NodeID, error) {

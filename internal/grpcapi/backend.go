@@ -44,7 +44,16 @@ type keyBackend interface {
 	MeasurePins(pins []*cutlinev1.Pin, timeout time.Duration, done func(*cutlinev1.ListPinsResponse, error))
 }
 
-type executeFunc func(operations []*cutlinev1.Operation, done func(*cutlinev1.Result))
+// frontEnd executes the operations of a dispatcher; see gateway.FrontEnd.
+type frontEnd interface {
+	AcceptGet(operation *cutlinev1.Operation, id uint64, handler replica.GetHandler) bool
+	Execute(operations []*cutlinev1.Operation, done func(*cutlinev1.Result))
+}
+
+// sharedFrontEnd is the frontEnd of a dispatcher that runs on no executor.
+type sharedFrontEnd struct{ keyBackend }
+
+func (sharedFrontEnd) AcceptGet(*cutlinev1.Operation, uint64, replica.GetHandler) bool { return false }
 
 // pageReader is an open scan.
 type pageReader interface {
@@ -61,8 +70,8 @@ type storeBackend struct {
 	feeds     *feed.Hub
 	placement PlacementBackend
 	access    AccessBackend
-	// newFrontEnd returns keys.Execute for the tasks of one serial executor. It may be nil.
-	newFrontEnd func(owner executor.Executor) executeFunc
+	// newFrontEnd returns the frontEnd of one serial executor. It may be nil.
+	newFrontEnd func(owner executor.Executor) frontEnd
 	openScan    func(request *cutlinev1.ScanRequest, digestOnly bool, done func(pageReader, error))
 
 	listBoundaries func(keys keyspace.Range) [][]byte

@@ -26,12 +26,13 @@ const (
 
 var errOverloaded = &cutlinev1.Error{Code: cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED, Message: "the node is overloaded", RetryAfterMs: 50}
 
-// operationSlot holds one operation of a session until its result is encoded. Each slot
+// operationSlot holds one operation of a session, other than an accepted get, until its result is encoded. Each slot
 // has its own copy of the encoded operation, so a slow operation retains no other.
 type operationSlot struct {
 	// index is the ID under which the backend knows the operation, and callerID the client's.
 	index, callerID uint64
 	session         *session
+	requestBytes    int
 	encoded         []byte
 	cutlinev1.OperationBuffer
 }
@@ -40,20 +41,24 @@ type operationSlot struct {
 // them together, and passes each result to its session. One goroutine at a time may call
 // addRequest and executeOperations; the other methods are safe for concurrent use.
 type dispatcher struct {
-	backend keyBackend
-	execute executeFunc
+	backend  keyBackend
+	frontEnd frontEnd
 	// done is finishOperation, bound once.
-	done       func(*cutlinev1.Result)
-	operations []*cutlinev1.Operation
-	elements   [][]byte
-	refusedIDs []uint64
-	available  []*operationSlot
-	_          cpu.CacheLinePad
+	done func(*cutlinev1.Result)
+	// refuse is refuseOperation, bound once.
+	refuse func(*cutlinev1.Result)
+	// operations are those of the slots that executeOperations will start. With the gets that
+	// frontEnd has accepted, they number collectedCount.
+	operations     []*cutlinev1.Operation
+	collectedCount int
+	request        decodedRequest
+	available      []*operationSlot
+	_              cpu.CacheLinePad
 
 	// blocks holds all slots by index. It only grows.
 	blocks atomic.Pointer[[]*[slotsPerBlock]operationSlot]
 	_      cpu.CacheLinePad
-	// usedCount is the number of operations whose slots have not been recycled.
+	// usedCount is the number of operations that are unanswered, or whose slots have not been recycled.
 	usedCount atomic.Int64
 
 	mutex    sync.Mutex
@@ -61,8 +66,8 @@ type dispatcher struct {
 }
 
 func newDispatcher(backend keyBackend) *dispatcher {
-	d := &dispatcher{backend: backend, execute: backend.Execute}
-	d.done = d.finishOperation
+	d := &dispatcher{backend: backend, frontEnd: sharedFrontEnd{backend}}
+	d.done, d.refuse = d.finishOperation, d.refuseOperation
 	d.blocks.Store(new([]*[slotsPerBlock]operationSlot))
 	return d
 }
@@ -70,79 +75,70 @@ func newDispatcher(backend keyBackend) *dispatcher {
 // addRequest collects the operations of message, a BatchRequest of source, and does not
 // retain message. After an error none of them is executed, and the session must end.
 func (d *dispatcher) addRequest(source *session, message []byte) error {
-	if d.usedCount.Load() >= maxDispatchedOperations && !d.isSparedFromShedding(source) && d.refuseRequest(source, message) {
-		return nil
-	}
-	firstIndex := len(d.operations)
-	byteCount, err := d.decodeOperations(source, message)
-	added := d.operations[firstIndex:]
-	d.usedCount.Add(int64(len(added)))
+	request := &d.request
+	defer request.clear()
+	byteCount, err := request.decode(source, message)
 	if err != nil {
-		err = cmp.Or(cutlinev1.FindError(err), cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "request of %d bytes: %v", len(message), err))
-	} else {
-		err = source.startOperations(len(added), byteCount)
+		return cmp.Or(cutlinev1.FindError(err), cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "request of %d bytes: %v", len(message), err))
 	}
-	if err != nil {
-		var unused []*operationSlot
-		for _, operation := range added {
-			unused = append(unused, d.getSlot(operation.Id).release())
-		}
-		d.recycleSlots(unused)
-		d.operations = d.operations[:firstIndex]
+	admitted := request.operations
+	if len(admitted) > 0 && d.usedCount.Load() >= maxDispatchedOperations && !d.isSparedFromShedding(source) {
+		return source.refuseOperations(request.callerIDs, errOverloaded)
+	}
+	if err := source.startOperations(len(admitted), byteCount); err != nil {
 		return err
 	}
+	d.usedCount.Add(int64(len(admitted)))
 	if source.caller != nil {
-		source.caller.AddPending(len(added))
+		source.caller.AddPending(len(admitted))
 	}
-	if failure := validateBatch(len(added), len(message)); failure != nil {
-		for _, operation := range added {
-			d.finishOperation(&cutlinev1.Result{Id: operation.Id, Error: cmp.Or(operation.Validate(), failure)})
+	if failure := validateBatch(len(admitted), len(message)); failure != nil {
+		for _, operation := range admitted {
+			d.refuseOperation(&cutlinev1.Result{Id: operation.Id, Error: cmp.Or(operation.Validate(), failure)})
 		}
-		d.operations = d.operations[:firstIndex]
-	} else if source.caller != nil {
-		d.operations = d.operations[:firstIndex+len(source.caller.AdmitOperations(added, d.done))]
+		return nil
 	}
-	if len(d.operations) >= fullDispatchOperations {
+	if source.caller != nil {
+		admitted = source.caller.AdmitOperations(admitted, d.refuse)
+	}
+	for _, operation := range admitted {
+		if !d.frontEnd.AcceptGet(operation, request.callerIDs[operation.Id], source) {
+			d.copyToSlot(operation)
+		}
+	}
+	if d.collectedCount += len(admitted); d.collectedCount >= fullDispatchOperations {
 		d.executeOperations()
 	}
 	return nil
 }
 
-// refuseRequest answers all operations of message as overloaded. It returns false, and
-// answers none, if message is a ping or is malformed.
-func (d *dispatcher) refuseRequest(source *session, message []byte) bool {
-	var err error
-	d.elements, err = cutlinev1.SplitBatchRequest(d.elements[:0], message)
-	d.refusedIDs = d.refusedIDs[:0]
-	var buffer cutlinev1.OperationBuffer
-	for index := 0; index < len(d.elements) && err == nil; index++ {
-		err = buffer.Decode(d.elements[index])
-		d.refusedIDs = append(d.refusedIDs, buffer.Operation.Id)
-	}
-	clear(d.elements)
-	return err == nil && len(d.refusedIDs) > 0 && source.refuseOperations(d.refusedIDs, errOverloaded)
+// refuseOperation answers the operation of request whose index is result.Id.
+func (d *dispatcher) refuseOperation(result *cutlinev1.Result) {
+	d.request.source.addResult(d.request.callerIDs[result.Id], d.request.getRequestBytes(result.Id), nil, result)
 }
 
-// decodeOperations appends to operations, also if it fails, and returns their encoded size.
-func (d *dispatcher) decodeOperations(source *session, message []byte) (byteCount int, err error) {
-	d.elements, err = cutlinev1.SplitBatchRequest(d.elements[:0], message)
-	for index := 0; index < len(d.elements) && err == nil; index++ {
-		slot := d.takeSlot()
-		slot.session, slot.encoded = source, append(slot.encoded[:0], d.elements[index]...)
-		err = slot.Decode(slot.encoded)
-		slot.callerID, slot.Operation.Id, slot.Operation.Principal = slot.Operation.Id, slot.index, 0
-		d.operations = append(d.operations, &slot.Operation)
-		byteCount += len(slot.encoded)
+// copyToSlot adds an operation of request to operations.
+func (d *dispatcher) copyToSlot(operation *cutlinev1.Operation) {
+	request, slot := &d.request, d.takeSlot()
+	slot.session, slot.callerID, slot.requestBytes = request.source, request.callerIDs[operation.Id], request.getRequestBytes(operation.Id)
+	if operation.Type == cutlinev1.OperationType_OPERATION_TYPE_GET {
+		// Only the key counts towards the limit of the session, so no other field may be retained.
+		slot.encoded = append(slot.encoded[:0], operation.Key...)
+		slot.Operation = cutlinev1.Operation{Type: operation.Type, Key: slot.encoded, TimeoutMs: operation.TimeoutMs}
+	} else {
+		// Admission may have changed the request ID, which it does within the element.
+		slot.encoded = append(slot.encoded[:0], request.elements[operation.Id]...)
+		_ = slot.Decode(slot.encoded) // It has been decoded before.
 	}
-	clear(d.elements)
-	return byteCount, err
+	slot.Operation.Id, slot.Operation.Principal = slot.index, operation.Principal
+	d.operations = append(d.operations, &slot.Operation)
 }
 
-// executeOperations passes the collected operations to the backend.
+// executeOperations starts the collected operations.
 func (d *dispatcher) executeOperations() {
-	if len(d.operations) > 0 {
-		d.execute(d.operations, d.done)
-		d.operations = d.operations[:0]
+	if d.collectedCount > 0 {
+		d.frontEnd.Execute(d.operations, d.done)
+		d.operations, d.collectedCount = d.operations[:0], 0
 		// The slots that were used last are taken first, because they are still in the cache.
 		d.mutex.Lock()
 		d.available, d.recycled = append(d.available, d.recycled...), d.recycled[:0]
@@ -152,7 +148,7 @@ func (d *dispatcher) executeOperations() {
 
 func (d *dispatcher) finishOperation(result *cutlinev1.Result) {
 	slot := d.getSlot(result.Id)
-	slot.session.addResult(slot, result)
+	slot.session.addResult(slot.callerID, slot.requestBytes, slot, result)
 }
 
 func (d *dispatcher) getSlot(index uint64) *operationSlot {
@@ -196,9 +192,10 @@ func (s *operationSlot) release() *operationSlot {
 	return s
 }
 
-func (d *dispatcher) recycleSlots(slots []*operationSlot) {
+// recycleSlots ends finishedCount operations, some of which had slots.
+func (d *dispatcher) recycleSlots(finishedCount int, slots []*operationSlot) {
+	d.usedCount.Add(-int64(finishedCount))
 	if len(slots) > 0 {
-		d.usedCount.Add(-int64(len(slots)))
 		d.mutex.Lock()
 		d.recycled = append(d.recycled, slots...)
 		d.mutex.Unlock()

@@ -26,7 +26,7 @@ func (s *Server) SetStore(backend StoreBackend) {
 		placement:      backend.Placement,
 		access:         backend.Access,
 		listBoundaries: backend.Gateway.ListBoundaries,
-		newFrontEnd:    func(owner executor.Executor) executeFunc { return backend.Gateway.NewFrontEnd(owner).Execute },
+		newFrontEnd:    func(owner executor.Executor) frontEnd { return backend.Gateway.NewFrontEnd(owner) },
 		openScan: func(request *cutlinev1.ScanRequest, digestOnly bool, done func(pageReader, error)) {
 			backend.Gateway.OpenScan(request, digestOnly, func(scan *gateway.Scan, err error) { done(scan, err) })
 		},

@@ -69,7 +69,7 @@ func (p *pollerSet) selectPoller(server *Server) *poller {
 			return nil
 		}
 		if backend.newFrontEnd != nil {
-			shared.execute = backend.newFrontEnd(started)
+			shared.frontEnd = backend.newFrontEnd(started)
 		}
 		p.pollers = append(p.pollers, &poller{started, shared})
 	}

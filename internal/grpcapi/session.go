@@ -12,6 +12,7 @@ import (
 	"github.com/muralto/cutline/internal/access"
 	"github.com/muralto/cutline/internal/cpucache"
 	"github.com/muralto/cutline/internal/frames"
+	"github.com/muralto/cutline/internal/replica"
 )
 
 const (
@@ -74,8 +75,10 @@ type session struct {
 	runningCount, runningBytes int
 	unsent                     []*response
 	unsentCount, unsentBytes   int
-	finishedSlots              []*operationSlot
-	isResponseDue              bool
+	// finishedCount operations, some of which had finishedSlots, have not been passed to recycleSlots.
+	finishedCount int
+	finishedSlots []*operationSlot
+	isResponseDue bool
 	// knownUrgency is what the transport has been told.
 	knownUrgency urgency
 	lastSendAt   time.Duration
@@ -150,17 +153,17 @@ func (s *session) startOperations(operationCount, byteCount int) error {
 }
 
 // refuseOperations answers operations that were not started, unless the session is ending.
-func (s *session) refuseOperations(ids []uint64, refusal *cutlinev1.Error) bool {
+func (s *session) refuseOperations(ids []uint64, refusal *cutlinev1.Error) error {
 	s.mutex.Lock()
 	defer s.unlockAndNotify()
 	if s.endError != nil {
-		return false
+		return s.endError
 	}
 	result := cutlinev1.Result{Error: refusal}
 	for _, result.Id = range ids {
 		s.encodeResult(&result)
 	}
-	return true
+	return nil
 }
 
 // endRequests makes the session end with err once all accepted operations are answered.
@@ -170,18 +173,25 @@ func (s *session) endRequests(err error) {
 	s.endError = cmp.Or(s.endError, err)
 }
 
-// addResult encodes the result of the operation in slot. It runs on the event loops of
-// the backend, so it makes no system call and does not allocate.
-func (s *session) addResult(slot *operationSlot, borrowed *cutlinev1.Result) {
+// FinishGet implements replica.GetHandler.
+func (s *session) FinishGet(get *replica.Get, result *cutlinev1.Result) {
+	s.addResult(get.ID, len(get.Key), nil, result)
+}
+
+// addResult encodes the result of an operation, whose slot may be nil. It runs on the event
+// loops of the backend, so it makes no system call and does not allocate.
+func (s *session) addResult(callerID uint64, requestBytes int, slot *operationSlot, borrowed *cutlinev1.Result) {
 	// The result belongs to the backend, so the ID is replaced in a shallow copy.
 	result := cutlinev1.Result{
-		Id: slot.callerID, Error: borrowed.Error, Revision: borrowed.Revision, Row: borrowed.Row,
+		Id: callerID, Error: borrowed.Error, Revision: borrowed.Revision, Row: borrowed.Row,
 		Counter: borrowed.Counter, Rows: borrowed.Rows, NextKey: borrowed.NextKey,
 	}
 	s.mutex.Lock()
 	s.runningCount--
-	s.runningBytes -= len(slot.encoded)
-	s.finishedSlots = append(s.finishedSlots, slot.release())
+	s.runningBytes -= requestBytes
+	if s.finishedCount++; slot != nil {
+		s.finishedSlots = append(s.finishedSlots, slot.release())
+	}
 	if !s.isClosed {
 		s.encodeResult(&result)
 	}
@@ -216,10 +226,10 @@ func (s *session) encodeResult(result *cutlinev1.Result) {
 // recycleSlots requires the mutex.
 func (s *session) recycleSlots() {
 	if s.caller != nil {
-		s.caller.AddPending(-len(s.finishedSlots))
+		s.caller.AddPending(-s.finishedCount)
 	}
-	s.dispatcher.recycleSlots(s.finishedSlots)
-	s.finishedSlots = s.finishedSlots[:0]
+	s.dispatcher.recycleSlots(s.finishedCount, s.finishedSlots)
+	s.finishedCount, s.finishedSlots = 0, s.finishedSlots[:0]
 }
 
 // takeResponse returns the response that is due at now, a time of Server.getElapsed.

@@ -54,7 +54,7 @@ type inbox struct {
 }
 
 func newEventLoop(loopExecutor executor.Executor, manager *Manager) *eventLoop {
-	l := &eventLoop{executor: loopExecutor, clock: manager.config.Clock, reader: manager.NewReader(loopExecutor)}
+	l := &eventLoop{executor: loopExecutor, clock: manager.config.Clock, reader: manager.NewReader(loopExecutor, nil)}
 	l.reads.loop, l.reads.drainTask, l.reads.pacer.pacing = l, l.reads.drain, manager.config.ReadPacing
 	l.writes.loop, l.writes.drainTask, l.writes.pacer.pacing, l.writes.isWrite = l, l.writes.drain, manager.config.WritePacing, true
 	return l
@@ -125,10 +125,10 @@ func (i *inbox) drain() {
 			cpucache.PrefetchSlice(routed.Operation.Value, 8*cpucache.LineBytes)
 			routed.target.acceptWrite(&routed.Attempt)
 		default:
-			i.loop.reader.acceptRead(&routed.Attempt)
+			i.loop.reader.AcceptRead(&routed.Attempt)
 		}
 	}
-	i.loop.reader.confirmReads()
+	i.loop.reader.ConfirmReads()
 	clear(batch)
 	i.spare = batch[:0]
 }

@@ -2,7 +2,7 @@ package replica
 
 import (
 	"maps"
-	"slices"
+	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell"
@@ -17,33 +17,60 @@ import (
 // values and lists neither stall the executor nor exhaust memory.
 const maxResultBytes = 8 * cutlinev1.MaxBatchBytes
 
-const maxSpareRounds = 8
+const (
+	maxSpareRounds = 8
+	// A spare round keeps the memory of at most this many gets, and their keys.
+	maxRetainedGets     = 1024
+	maxRetainedKeyBytes = 64 << 10
+)
+
+// Get is the read of one key, in a tenth of the memory of an Attempt and its Operation.
+type Get struct {
+	Key     []byte
+	Handler GetHandler
+	// ID and Deadline are the caller's.
+	ID       uint64
+	Deadline time.Duration
+}
+
+// GetHandler receives the results of gets.
+type GetHandler interface {
+	// FinishGet borrows its arguments.
+	FinishGet(get *Get, result *cutlinev1.Result)
+}
 
 // Reader serves linearizable reads of all cells on one serial executor, from their arrival
 // to their result. A front end that has its own Reader passes no read to another core
-// (journal/read-path.md). Its methods must run on that executor.
+// (journal/read-path.md). Its methods and all callbacks run on that executor.
 type Reader struct {
 	manager   *Manager
 	executor  executor.Executor
 	confirmer *multiraft.Confirmer
+	// failedGets receives each result of a get that is an error, instead of its Handler.
+	failedGets GetHandler
 	// queues has only replicas of registry.
 	registry *registry
 	queues   map[directory.GroupID]*readQueue
-	// accepting holds the queues that have unconfirmed reads.
+	// accepting holds the queues that have an open round.
 	accepting []*readQueue
 	// While confirmed is not empty, evaluateTask is posted. It is bound once, so that
 	// posting it does not allocate.
-	confirmed, contended []confirmedRead
-	evaluateTask         func()
-	results              cell.ResultBuffer
-	prefetcher           table.Prefetcher
+	confirmed    []*readRound
+	evaluateTask func()
+
+	// Scratch space of evaluateReads.
+	batch, contended []confirmedRead
+	getOperation     cutlinev1.Operation
+	results          cell.ResultBuffer
+	prefetcher       table.Prefetcher
 }
 
 // readQueue holds the reads of one cell in one Reader.
 type readQueue struct {
-	target      *replica
-	usage       queueUsage
-	unconfirmed []Attempt
+	target *replica
+	usage  queueUsage
+	// open is the round that has not been passed to the confirmer, or nil.
+	open *readRound
 	// spareRounds are for reuse. Several rounds are in flight under load.
 	spareRounds []*readRound
 	// resultBytes is the size of the results in the current evaluateReads.
@@ -54,74 +81,98 @@ type readQueue struct {
 
 // readRound holds the reads that wait for one confirmation.
 type readRound struct {
+	queue    *readQueue
 	attempts []Attempt
+	gets     []Get
+	keys     []byte
 	done     func(error)
 }
 
+// confirmedRead is an attempt or a get.
 type confirmedRead struct {
-	Attempt
-	queue *readQueue
+	queue   *readQueue
+	key     []byte
+	attempt *Attempt
+	get     *Get
 }
 
-// NewReader returns a Reader that belongs to owner.
-func (m *Manager) NewReader(owner executor.Executor) *Reader {
-	r := &Reader{manager: m, executor: owner, queues: make(map[directory.GroupID]*readQueue)}
-	r.evaluateTask = r.evaluateReads
+// NewReader returns a Reader that belongs to owner. failedGets may be nil if AcceptGet is not used.
+func (m *Manager) NewReader(owner executor.Executor, failedGets GetHandler) *Reader {
+	r := &Reader{manager: m, executor: owner, failedGets: failedGets, queues: make(map[directory.GroupID]*readQueue)}
+	r.evaluateTask, r.getOperation.Type = r.evaluateReads, cutlinev1.OperationType_OPERATION_TYPE_GET
 	return r
 }
 
-// Submit starts attempts, which are reads, and does not retain the slice. Their callbacks
-// run on the executor of r.
-func (r *Reader) Submit(attempts []Attempt) {
-	for index := range attempts {
-		r.acceptRead(&attempts[index])
+// AcceptRead adds a copy of attempt, which is no write, to the next ConfirmReads.
+func (r *Reader) AcceptRead(attempt *Attempt) {
+	if queue := r.findQueue(attempt.Cell); queue == nil {
+		attempt.finishWithError(newUnavailableError("cell %d has no admitted replica on this node", attempt.Cell))
+	} else if queue.usage.reserveAttempt(attempt, "reads") {
+		round := r.joinRound(queue, attempt.Operation.Key)
+		round.attempts = append(round.attempts, *attempt)
 	}
-	r.confirmReads()
 }
 
-func (r *Reader) acceptRead(attempt *Attempt) {
+// AcceptGet adds a copy of get and its valid key to the next ConfirmReads. It returns false, and
+// does nothing, unless a local replica of the cell has capacity and knows its leader.
+func (r *Reader) AcceptGet(cellID directory.GroupID, get Get) bool {
+	queue := r.findQueue(cellID)
+	if queue == nil || queue.usage.isFull() || queue.target.group.GetLeader() == 0 {
+		return false
+	}
+	queue.usage.attemptCount++
+	queue.usage.byteCount += len(get.Key)
+	round := r.joinRound(queue, get.Key)
+	start := len(round.keys)
+	round.keys = append(round.keys, get.Key...)
+	get.Key = round.keys[start:]
+	round.gets = append(round.gets, get)
+	return true
+}
+
+// findQueue returns nil unless the cell has an admitted replica.
+func (r *Reader) findQueue(id directory.GroupID) *readQueue {
 	if current := r.manager.registry.Load(); current != r.registry {
 		r.registry = current
 		maps.DeleteFunc(r.queues, func(id directory.GroupID, queue *readQueue) bool { return current.byID[id] != queue.target })
 	}
-	queue := r.queues[attempt.Cell]
+	queue := r.queues[id]
 	if queue == nil {
-		target, err := r.registry.findReplica(attempt.Cell)
-		if err != nil {
-			attempt.finishWithError(err)
-			return
+		if target := r.registry.byID[id]; target != nil && target.group.IsAdmitted() {
+			queue = &readQueue{target: target}
+			r.queues[id] = queue
 		}
-		queue = &readQueue{target: target}
-		r.queues[attempt.Cell] = queue
 	}
-	if queue.usage.reserveAttempt(attempt, "reads") {
-		if len(queue.unconfirmed) == 0 {
-			r.accepting = append(r.accepting, queue)
-		}
-		queue.unconfirmed = append(queue.unconfirmed, *attempt)
-	}
+	return queue
 }
 
-// confirmReads starts one quorum round for all reads that have been accepted.
-func (r *Reader) confirmReads() {
+// joinRound counts a read of key, and returns the open round of queue.
+func (r *Reader) joinRound(queue *readQueue, key []byte) *readRound {
+	if queue.unsampledCount++; queue.unsampledCount == readSampleStride {
+		queue.unsampledCount = 0
+		queue.target.load.addSample(key, false)
+	}
+	if queue.open != nil {
+		return queue.open
+	}
+	if last := len(queue.spareRounds) - 1; last >= 0 {
+		queue.open, queue.spareRounds = queue.spareRounds[last], queue.spareRounds[:last]
+	} else {
+		created := &readRound{queue: queue}
+		queue.open, created.done = created, func(err error) { r.finishRound(created, err) }
+	}
+	r.accepting = append(r.accepting, queue)
+	return queue.open
+}
+
+// ConfirmReads starts one quorum round for all reads that have been accepted.
+func (r *Reader) ConfirmReads() {
 	for _, queue := range r.accepting {
-		if len(queue.spareRounds) == 0 {
-			created := new(readRound)
-			created.done = func(err error) { r.finishRound(queue, created, err) }
-			queue.spareRounds = append(queue.spareRounds, created)
-		}
-		lastIndex := len(queue.spareRounds) - 1
-		round := queue.spareRounds[lastIndex]
-		queue.spareRounds = queue.spareRounds[:lastIndex]
-		round.attempts, queue.unconfirmed = queue.unconfirmed, round.attempts
-		for queue.unsampledCount += len(round.attempts); queue.unsampledCount >= readSampleStride; {
-			queue.unsampledCount -= readSampleStride
-			queue.target.load.addSample(round.attempts[queue.unsampledCount].Operation.Key, false)
-		}
 		if r.confirmer == nil {
 			r.confirmer = queue.target.group.GetConfirmer(r.executor)
 		}
-		queue.target.group.ConfirmReadWith(r.confirmer, round.done)
+		queue.target.group.ConfirmReadWith(r.confirmer, queue.open.done)
+		queue.open = nil
 	}
 	clear(r.accepting)
 	r.accepting = r.accepting[:0]
@@ -129,20 +180,35 @@ func (r *Reader) confirmReads() {
 
 // finishRound defers confirmed reads to one task for all cells, in which their cache misses
 // overlap. Any instant after its confirmation is a valid linearization point for a read.
-func (r *Reader) finishRound(queue *readQueue, round *readRound, err error) {
+func (r *Reader) finishRound(round *readRound, err error) {
 	if err != nil {
-		queue.usage.failAttempts(round.attempts, queue.target.convertGroupError(err))
-	} else {
-		if len(r.confirmed) == 0 {
-			r.executor.Post(r.evaluateTask)
-		}
-		queue.resultBytes = 0
-		for _, attempt := range round.attempts {
-			r.confirmed = append(r.confirmed, confirmedRead{Attempt: attempt, queue: queue})
-		}
+		refusal := round.queue.target.convertGroupError(err)
+		round.visitReads(func(read confirmedRead) { r.finishRead(&read, &cutlinev1.Result{Error: cloneError(refusal)}) })
+		round.release()
+		return
 	}
+	if len(r.confirmed) == 0 {
+		r.executor.Post(r.evaluateTask)
+	}
+	r.confirmed, round.queue.resultBytes = append(r.confirmed, round), 0
+	cpucache.PrefetchSlice(round.gets, 2*cpucache.LineBytes)
+	cpucache.PrefetchSlice(round.keys, 2*cpucache.LineBytes)
+}
+
+func (round *readRound) visitReads(visit func(confirmedRead)) {
+	for index := range round.attempts {
+		visit(confirmedRead{queue: round.queue, key: round.attempts[index].Operation.Key, attempt: &round.attempts[index]})
+	}
+	for index := range round.gets {
+		visit(confirmedRead{queue: round.queue, key: round.gets[index].Key, get: &round.gets[index]})
+	}
+}
+
+func (round *readRound) release() {
 	clear(round.attempts)
-	if round.attempts = round.attempts[:0]; len(queue.spareRounds) < maxSpareRounds {
+	clear(round.gets)
+	round.attempts, round.gets, round.keys = round.attempts[:0], round.gets[:0], round.keys[:0]
+	if queue := round.queue; len(queue.spareRounds) < maxSpareRounds && cap(round.gets) <= maxRetainedGets && cap(round.keys) <= maxRetainedKeyBytes {
 		queue.spareRounds = append(queue.spareRounds, round)
 	}
 }
@@ -150,9 +216,15 @@ func (r *Reader) finishRound(queue *readQueue, round *readRound, err error) {
 // evaluateReads waits for a cell that is applying an entry only after it has read the
 // others, and then holds no other lock.
 func (r *Reader) evaluateReads() {
-	for batch := range slices.Chunk(r.confirmed, table.PrefetchBatchSize) {
-		r.evaluateBatch(batch, false)
+	for _, round := range r.confirmed {
+		round.visitReads(func(read confirmedRead) {
+			if r.batch = append(r.batch, read); len(r.batch) == table.PrefetchBatchSize {
+				r.evaluateBatch(r.batch, false)
+				r.batch = r.batch[:0]
+			}
+		})
 	}
+	r.evaluateBatch(r.batch, false)
 	for remaining := r.contended; len(remaining) > 0; {
 		count := 1
 		for count < min(len(remaining), table.PrefetchBatchSize) && remaining[count].queue == remaining[0].queue {
@@ -161,22 +233,28 @@ func (r *Reader) evaluateReads() {
 		r.evaluateBatch(remaining[:count], true)
 		remaining = remaining[count:]
 	}
+	for _, round := range r.confirmed {
+		round.release()
+	}
 	clear(r.confirmed)
 	clear(r.contended)
-	r.confirmed, r.contended = r.confirmed[:0], r.contended[:0]
+	r.confirmed, r.batch, r.contended = r.confirmed[:0], r.batch[:0], r.contended[:0]
 }
 
 // evaluateBatch answers reads, or adds them to contended unless mayWait is set.
 func (r *Reader) evaluateBatch(batch []confirmedRead, mayWait bool) {
 	for index := range batch {
 		read := &batch[index]
-		cpucache.PrefetchValue(read.Operation)
-		read.Done.Prefetch()
-		cpucache.PrefetchValueForWrite(&read.queue.target.cellMutex)
-		read.queue.target.cell.PrefetchHeader()
+		if read.attempt != nil {
+			read.attempt.Done.Prefetch()
+			cpucache.PrefetchSlice(read.key, cpucache.LineBytes)
+		}
+		if index == 0 || read.queue != batch[index-1].queue {
+			cpucache.PrefetchValueForWrite(&read.queue.target.cellMutex)
+			read.queue.target.cell.PrefetchHeader()
+		}
 	}
 	for index := range batch {
-		cpucache.PrefetchSlice(batch[index].Operation.Key, cpucache.LineBytes)
 		switch queue := batch[index].queue; {
 		case queue.isLocked:
 		case mayWait:
@@ -187,14 +265,14 @@ func (r *Reader) evaluateBatch(batch []confirmedRead, mayWait bool) {
 		}
 	}
 	for index := range batch {
-		if queue := batch[index].queue; queue.isLocked {
-			queue.target.cell.PrefetchKey(&r.prefetcher, batch[index].Operation.Key)
+		if read := &batch[index]; read.queue.isLocked {
+			read.queue.target.cell.PrefetchKey(&r.prefetcher, read.key)
 		}
 	}
 	r.prefetcher.LoadBatch()
 	for index := range batch {
 		if read := &batch[index]; read.queue.isLocked {
-			r.evaluateRead(read.queue, &read.Attempt)
+			r.finishRead(read, r.evaluateRead(read))
 		} else {
 			r.contended = append(r.contended, *read)
 		}
@@ -207,19 +285,38 @@ func (r *Reader) evaluateBatch(batch []confirmedRead, mayWait bool) {
 	}
 }
 
-func (r *Reader) evaluateRead(queue *readQueue, attempt *Attempt) {
-	queue.usage.releaseAttempt(attempt)
-	switch target := queue.target; {
+func (r *Reader) evaluateRead(read *confirmedRead) *cutlinev1.Result {
+	queue, target, operation := read.queue, read.queue.target, &r.getOperation
+	switch {
 	case target.isClosed.Load():
-		attempt.finishWithError(target.newClosedError())
+		return &cutlinev1.Result{Error: target.newClosedError()}
 	case queue.resultBytes >= maxResultBytes:
-		attempt.finishWithError(newOverloadedError("concurrent reads of cell %d return more than %d bytes", target.id, maxResultBytes))
+		return &cutlinev1.Result{Error: newOverloadedError("concurrent reads of cell %d return more than %d bytes", target.id, maxResultBytes)}
+	case read.attempt != nil:
+		operation = read.attempt.Operation
 	default:
-		result := target.cell.Read(attempt.Operation, target.config.PageBytes, &r.results)
-		queue.resultBytes += len(result.Row.GetValue())
-		for _, row := range result.Rows {
-			queue.resultBytes += len(row.Key) + len(row.Value)
-		}
-		attempt.Done.FinishAttempt(result)
+		operation.Key = read.key
+	}
+	result := target.cell.Read(operation, target.config.PageBytes, &r.results)
+	queue.resultBytes += len(result.Row.GetValue())
+	for _, row := range result.Rows {
+		queue.resultBytes += len(row.Key) + len(row.Value)
+	}
+	return result
+}
+
+func (r *Reader) finishRead(read *confirmedRead, result *cutlinev1.Result) {
+	usage := &read.queue.usage
+	if read.attempt != nil {
+		usage.releaseAttempt(read.attempt)
+		read.attempt.Done.FinishAttempt(result)
+		return
+	}
+	usage.attemptCount--
+	usage.byteCount -= len(read.key)
+	if result.Error != nil {
+		r.failedGets.FinishGet(read.get, result)
+	} else {
+		read.get.Handler.FinishGet(read.get, result)
 	}
 }

@@ -3,6 +3,7 @@ package simulation
 import (
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -13,6 +14,7 @@ import (
 	"github.com/muralto/cutline/internal/gateway"
 	"github.com/muralto/cutline/internal/multiraft"
 	"github.com/muralto/cutline/internal/node"
+	"github.com/muralto/cutline/internal/replica"
 	"github.com/muralto/cutline/internal/simulation/environment"
 )
 
@@ -292,5 +294,13 @@ func (n *Node) selectExecute(running *node.Node) func([]*cutlinev1.Operation, fu
 	if n.frontEnd == nil {
 		n.frontEnd = running.Gateway.NewFrontEnd(n.requests)
 	}
-	return n.frontEnd.Execute
+	return func(operations []*cutlinev1.Operation, done func(*cutlinev1.Result)) {
+		n.frontEnd.Execute(slices.DeleteFunc(operations, func(operation *cutlinev1.Operation) bool {
+			return n.frontEnd.AcceptGet(operation, 0, getHandler(done))
+		}), done)
+	}
 }
+
+type getHandler func(*cutlinev1.Result)
+
+func (h getHandler) FinishGet(_ *replica.Get, result *cutlinev1.Result) { h(result) }
