@@ -34,14 +34,16 @@ type settings struct {
 type scenario func(ctx context.Context, e *environment) (string, error)
 
 var scenarios = map[string]scenario{
-	"kill":     newFaultScenario(killNode),
-	"pause":    newFaultScenario(pauseNode),
-	"graceful": newFaultScenario(restartGracefully),
-	"hot-key":  measureHotKey,
-	"overload": measureOverload,
-	"scan":     measureScans,
-	"restart":  measureRestart,
-	"idle":     measureIdleLatency,
+	"kill":       newFaultScenario(killNode),
+	"pause":      newFaultScenario(pauseNode),
+	"graceful":   newFaultScenario(restartGracefully),
+	"hot-key":    measureHotKey,
+	"overload":   measureOverload,
+	"scan":       measureScans,
+	"restart":    measureRestart,
+	"idle":       measureIdleLatency,
+	"split":      measureSplits,
+	"saturation": measureSaturation,
 
 	"access":       measureAccess,
 	"operations":   measureOperations,
