@@ -2,10 +2,12 @@ package tests
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"regexp"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -125,4 +127,45 @@ func TestHistoryWithTLSAndLostDisk(t *testing.T) {
 		c.restartNodes(leader)
 		c.waitUntilReplicated()
 	})
+}
+
+func TestClusterRecoversFromExpiredCertificates(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Config{UsesTLS: true})
+	writes := c.newWriteLog()
+	writes.putKeys(c.client, c.listPrefixes(""), 3)
+	renewNodes := func(lifetime string) {
+		for _, name := range c.listNames() {
+			c.runCerts("node", name, "--lifetime", lifetime)
+		}
+	}
+	// A slow node may see the files only once they have expired, and then keeps the previous ones.
+	waitUntil(t, "the certificates have expired", func() error {
+		renewNodes("3s")
+		time.Sleep(4 * time.Second)
+		if result := c.runCommand("status", "--timeout", "2s"); !strings.Contains(result.stderr, "certificate has expired") {
+			return errors.New(result.String())
+		}
+		return nil
+	})
+	renewNodes("1h")
+	writes.putKeys(c.client, c.listPrefixes(""), 3)
+	c.waitUntilReplicated()
+	writes.requireAllWritesOnReplicas()
+}
+
+func TestExistingClusterAdoptsTLS(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Config{})
+	c.runCommand("put", "dns/a", "1").requireExitCode(t, 0)
+	c.changeAccess("grant", "set", "service", "dns/", "write")
+	requireNoError(t, c.Stop())
+	var err error
+	c.Cluster, err = devcluster.Start(newContext(t, waitTimeout), devcluster.Config{Binary: binaryPath, Directory: c.directory, UsesTLS: true})
+	requireNoError(t, err)
+	defer func() { requireNoError(t, c.Stop()) }()
+	service := c.newPrincipal("service", c.ListEndpoints())
+	service.runCommand("put", "dns/a", "2").requireExitCode(t, 0)
+	versions := service.runCommand("history", "dns/a").parseLines(t)
+	requireEqual(t, "the principals", fmt.Sprint(len(versions), versions[0]["principal"], ",", versions[1]["principal"]), "2,service")
 }
