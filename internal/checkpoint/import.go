@@ -78,6 +78,27 @@ func (i *Import) GetNextChunk() (number uint64, offset int64, size int, isDone b
 	return file.Number, offset, int(min(file.Size-offset, MaxChunkBytes)), false
 }
 
+// Chunk is a part of a file.
+type Chunk struct {
+	Number uint64
+	Offset int64
+	Size   int
+}
+
+// ListNextChunks returns up to maxCount results of GetNextChunk in advance. It stops once they
+// have maxBytes, and returns none at the end.
+func (i *Import) ListNextChunks(maxCount, maxBytes int) (chunks []Chunk) {
+	_, offset, _, _ := i.GetNextChunk()
+	for files := i.remainingFiles; len(files) > 0 && len(chunks) < maxCount && maxBytes > 0; {
+		size := int(min(files[0].Size-offset, MaxChunkBytes))
+		chunks, maxBytes = append(chunks, Chunk{Number: files[0].Number, Offset: offset, Size: size}), maxBytes-size
+		if offset += int64(size); offset == files[0].Size {
+			files, offset = files[1:], 0
+		}
+	}
+	return chunks
+}
+
 // WriteChunk stores the chunk that GetNextChunk describes. At the end of a file, a
 // checksum mismatch wraps codec.ErrCorrupt.
 func (i *Import) WriteChunk(data []byte) error {

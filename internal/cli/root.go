@@ -57,6 +57,7 @@ var commandConstructors = []func(*globalOptions) *cobra.Command{
 	newVerifyCommand,
 	newStatusCommand,
 	newRuleCommand,
+	newNodeCommand,
 	newCellCommand,
 	newGrantCommand,
 	newLimitCommand,

@@ -6,7 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/internal/keyspace"
 )
 
 func newRuleCommand(options *globalOptions) *cobra.Command {
@@ -30,6 +32,7 @@ inherits from the rule with the next shorter prefix.`,
 	region := flags.String("region", "", "home region; existing keys move there online")
 	retention := flags.Duration("retention", 0, "how long the history of the keys stays readable")
 	groupDepth := flags.Uint32("group-depth", 0, "keys that share their first `N` segments form a key group")
+	isWaiting := flags.Bool("wait", false, "return only once the keys are in their region")
 	command.MarkFlagsOneRequired("region", "retention", "group-depth")
 	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
 		var settings client.RuleSettings
@@ -43,12 +46,28 @@ inherits from the rule with the next shorter prefix.`,
 			settings.GroupDepth = groupDepth
 		}
 		rule, err := store.SetRule(ctx, arguments[0], settings)
+		if err == nil && *isWaiting {
+			err = options.waitForPlacement(ctx, store, "cells to move", func(status *cutlinev1.Status) (int, bool) {
+				movingCount := countUnplacedCells(status, rule.Prefix)
+				return movingCount, movingCount == 0
+			})
+		}
 		if err != nil {
 			return err
 		}
 		return options.printRules(rule)
 	})
 	return command
+}
+
+// countUnplacedCells counts the cells with keys of prefix that are not where their rules put them.
+func countUnplacedCells(status *cutlinev1.Status, prefix string) (count int) {
+	for _, cell := range status.Cells {
+		if cell.Misplaced && keyspace.NewPrefixRange([]byte(prefix)).Overlaps(keyspace.Range{Start: cell.Start, End: cell.End}) {
+			count++
+		}
+	}
+	return count
 }
 
 func newRuleListCommand(options *globalOptions) *cobra.Command {

@@ -6,6 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/muralto/cutline/internal/placement"
 	"github.com/muralto/cutline/internal/server"
 )
 
@@ -45,6 +46,8 @@ func newServerCommand(options *globalOptions) *cobra.Command {
 	flags.StringVar(&settings.LinkFile, "link-file", "", "`FILE` with emulated delays and partitions, for tests")
 	flags.Var((*byteSize)(&settings.MemoryBudgetBytes), "memory-budget", "refuse growth above this much data in memory, such as 8GiB (default automatic)")
 	flags.Var((*byteSize)(&settings.DiskReserveBytes), "disk-reserve", "refuse growth below this much free disk space, such as 2GiB (default automatic)")
+	flags.DurationVar(&settings.ReplacementDelay, "replace-after", placement.DefaultReplacementDelay, "replace the replicas of a node that has been down for this long")
+	flags.Var((*byteSize)(&settings.MoveBytesPerSecond), "move-bandwidth", "bytes per second that this node receives for rebalancing (default 32MiB)")
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "lowest `LEVEL` to log: debug, info, warn or error")
 	return command
 }

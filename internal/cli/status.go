@@ -29,23 +29,29 @@ func getCellRange(cell *cutlinev1.CellStatus) client.Range {
 	return client.Between(string(cell.Start), string(cell.End))
 }
 
+func formatCellState(state cutlinev1.CellState) string {
+	return strings.ToLower(strings.TrimPrefix(state.String(), "CELL_STATE_"))
+}
+
 func convertStatus(status *cutlinev1.Status) object {
 	convertNames := func(names []string) []string { return append([]string{}, names...) }
 	convertNode := func(node *cutlinev1.NodeStatus) object {
 		return object{
 			{"name", node.Name}, {"region", node.Region}, {"zone", node.Zone}, {"live", node.Live}, {"endpoint", node.Endpoint},
+			{"decommissioning", node.Decommissioning}, {"replica_count", node.ReplicaCount},
 			{"disk_free_bytes", node.DiskFreeBytes}, {"memory_bytes", node.MemoryBytes}, {"history_bytes", node.HistoryBytes},
 		}
 	}
 	convertCell := func(cell *cutlinev1.CellStatus) object {
 		return object{
 			{"id", cell.Id}, {"start", string(cell.Start)}, {"end", string(cell.End)}, {"region", cell.Region},
-			{"leader", cell.Leader}, {"replicas", convertNames(cell.Replicas)}, {"learners", convertNames(cell.Learners)},
+			{"leader", cell.Leader}, {"replicas", convertNames(cell.Replicas)}, {"learners", convertNames(cell.Learners)}, {"state", formatCellState(cell.State)},
 			{"reads_per_s", cell.ReadsPerS}, {"writes_per_s", cell.WritesPerS}, {"table_bytes", cell.TableBytes},
 		}
 	}
 	return object{
 		{"cluster_id", status.ClusterId},
+		{"warnings", convertNames(status.Warnings)},
 		{"nodes", convertAll(status.Nodes, convertNode)},
 		{"cells", convertAll(status.Cells, convertCell)},
 		{"root", object{
@@ -69,14 +75,21 @@ func formatStatus(status *cutlinev1.Status) string {
 		{"default retention", status.Retention.DescribeWindow()},
 		{"oldest cut", strconv.FormatUint(max(1, status.Retention.GetOldestCut()), 10)},
 	}
-	nodes := [][]string{{"NODE", "REGION", "ZONE", "LIVE", "ENDPOINT"}}
-	for _, node := range status.Nodes {
-		nodes = append(nodes, []string{node.Name, node.Region, node.Zone, strconv.FormatBool(node.Live), node.Endpoint})
+	for _, warning := range status.Warnings {
+		summary = append(summary, []string{"WARNING", warning})
 	}
-	cells := [][]string{{"CELL", "REGION", "LEADER", "REPLICAS", "LEARNERS", "RANGE"}}
+	nodes := [][]string{{"NODE", "REGION", "ZONE", "LIVE", "REPLICAS", "ENDPOINT"}}
+	for _, node := range status.Nodes {
+		replicas := strconv.Itoa(int(node.ReplicaCount))
+		if node.Decommissioning {
+			replicas += " (decommissioning)"
+		}
+		nodes = append(nodes, []string{node.Name, node.Region, node.Zone, strconv.FormatBool(node.Live), replicas, node.Endpoint})
+	}
+	cells := [][]string{{"CELL", "STATE", "REGION", "LEADER", "REPLICAS", "LEARNERS", "RANGE"}}
 	for _, cell := range status.Cells {
 		cells = append(cells, []string{
-			strconv.FormatUint(cell.Id, 10), cell.Region, formatNames(cell.Leader),
+			strconv.FormatUint(cell.Id, 10), formatCellState(cell.State), cell.Region, formatNames(cell.Leader),
 			formatNames(cell.Replicas...), formatNames(cell.Learners...), formatRange(getCellRange(cell)),
 		})
 	}

@@ -62,4 +62,5 @@ func (d *Directory) InsertCell(key []byte, id GroupID, membership Membership) {
 	child := Cell{ID: id, Range: parent.Range, Region: parent.Region, Membership: membership}
 	parent.Range.End, child.Range.Start = key, key
 	d.Cells = slices.Insert(d.Cells, index+1, child)
+	d.SetMembership(index+1, membership)
 }

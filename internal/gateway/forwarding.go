@@ -212,6 +212,9 @@ func (g *Gateway) getLeaderHint(answered *route) directory.NodeID {
 		if group := g.config.Host.GetGroup(answered.cell.ID); group != nil {
 			return group.GetLeader()
 		}
+		if voters := g.config.Host.GetTombstone(answered.cell.ID).Voters; len(voters) > 0 {
+			return voters[0].GetNode()
+		}
 	}
 	return 0
 }

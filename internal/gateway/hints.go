@@ -83,8 +83,8 @@ func (g *Gateway) mergeSources(hints []Hint) {
 			continue
 		}
 		g.sources.hints = append(g.sources.hints, hint)
-		if cell := &merged.Cells[merged.FindCellIndex(hint.Start)]; cell.ID == hint.ID {
-			cell.Membership = hint.Membership
+		if index := merged.FindCellIndex(hint.Start); merged.Cells[index].ID == hint.ID {
+			merged.SetMembership(index, hint.Membership)
 		} else {
 			merged.InsertCell(hint.Start, hint.ID, hint.Membership)
 		}
@@ -102,7 +102,12 @@ func (g *Gateway) lookUpRoute(stale *route, key []byte) {
 	lookupCount := int(stale.lookupCount.Add(1) - 1)
 	target := g.selectVoter(stale.cell, lookupCount/2)
 	if target == 0 || target == g.self || lookupCount%2 == 1 {
-		nodes := g.routes.Load().directory.ListRegionNodes(stale.cell.Region)
+		cluster := g.routes.Load().directory
+		nodes := cluster.ListRegionNodes(stale.cell.Region)
+		// A cell that has moved here must be found without its former region.
+		if stale.remoteNodes != nil && g.selectPairedNode(nodes, 0) == 0 {
+			nodes = cluster.ListRegionNodes(cluster.GetNode(g.self).Region)
+		}
 		if len(nodes) == 0 {
 			return
 		}
@@ -142,6 +147,8 @@ func (g *Gateway) serveRoute(_ directory.NodeID, key []byte, respond func([]byte
 	hint := Hint{Start: cell.Range.Start, ID: cell.ID, Membership: cell.Membership}
 	if group := g.config.Host.GetGroup(cell.ID); group != nil && group.GetMembership().Generation > hint.Membership.Generation {
 		hint.Membership = group.GetMembership()
+	} else if tombstone := g.config.Host.GetTombstone(cell.ID); tombstone.Generation > hint.Membership.Generation {
+		hint.Membership = tombstone
 	}
 	respond(json.Marshal(hint))
 }

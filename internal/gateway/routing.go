@@ -22,7 +22,7 @@ type routingTable struct {
 	routes    []route
 	// starts holds the start of each route, in one allocation that stays in the CPU cache.
 	starts [][]byte
-	// remoteRegions holds the nodes of each other region that has cells.
+	// remoteRegions holds the nodes of each other region that has cells, or will have.
 	remoteRegions [][]directory.NodeID
 }
 
@@ -44,12 +44,18 @@ func (g *Gateway) buildRoutes(current *directory.Directory) {
 	previous := g.routes.Load()
 	table := &routingTable{directory: current, routes: make([]route, len(current.Cells))}
 	nodesByRegion := map[string][]directory.NodeID{current.GetNode(g.self).Region: nil}
+	addRegion := func(region string) {
+		if _, found := nodesByRegion[region]; !found {
+			nodesByRegion[region] = current.ListRegionNodes(region)
+			table.remoteRegions = append(table.remoteRegions, nodesByRegion[region])
+		}
+	}
+	for _, rule := range current.Rules {
+		addRegion(rule.Region)
+	}
 	for index := range current.Cells {
 		cell := &current.Cells[index]
-		if _, found := nodesByRegion[cell.Region]; !found {
-			nodesByRegion[cell.Region] = current.ListRegionNodes(cell.Region)
-			table.remoteRegions = append(table.remoteRegions, nodesByRegion[cell.Region])
-		}
+		addRegion(cell.Region)
 		table.routes[index].cell, table.routes[index].cellID, table.routes[index].remoteNodes = cell, cell.ID, nodesByRegion[cell.Region]
 		table.starts = append(table.starts, cell.Range.Start)
 		if previous != nil {
@@ -102,7 +108,7 @@ func (g *Gateway) selectTarget(c *call) (directory.NodeID, callScope) {
 	}
 	leader := directory.NodeID(c.route.leaderHint.Load())
 	if group := g.config.Host.GetGroup(c.route.cell.ID); group != nil && group.GetLeader() != 0 {
-		if !c.operation.Type.IsWrite() && group.IsServing() && c.failureCount == 0 {
+		if !c.operation.Type.IsWrite() && group.IsServingVoter() && c.failureCount == 0 {
 			return g.self, scopeReplica
 		}
 		leader = group.GetLeader()

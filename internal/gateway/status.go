@@ -51,10 +51,11 @@ func buildStatus(current *directory.Directory, answers leaderAnswers) *cutlinev1
 		membership := getMembership(cell.ID, cell.Membership)
 		status.Cells = append(status.Cells, &cutlinev1.CellStatus{
 			Id: uint64(cell.ID), Start: cell.Range.Start, End: cell.Range.End, Region: cell.Region, Leader: leaders[cell.ID],
-			Replicas: listNames(membership.Voters), Learners: listNames(membership.Learners),
+			Replicas: listNames(membership.Voters), Learners: listNames(membership.ListReplicas()[len(membership.Voters):]),
 		})
 	}
 	root := getMembership(directory.RootGroupID, current.Root)
 	status.Root = &cutlinev1.RootStatus{Leader: leaders[directory.RootGroupID], Replicas: listNames(root.ListReplicas()), Voters: listNames(root.Voters)}
+	addPlacementStatus(status, current)
 	return status
 }

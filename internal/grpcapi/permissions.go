@@ -52,8 +52,10 @@ var permissions = map[string]permission{
 	cutlinev1.Placement_SetRule_FullMethodName:    requirePrefix(access.Admin, (*cutlinev1.SetRuleRequest).GetPrefix),
 	cutlinev1.Placement_DeleteRule_FullMethodName: requirePrefix(access.Admin, (*cutlinev1.DeleteRuleRequest).GetPrefix),
 	// Each cell costs the whole cluster CPU and memory for good.
-	cutlinev1.Placement_SplitCell_FullMethodName: requireAllKeys(access.Admin),
-	cutlinev1.Placement_ListRules_FullMethodName: anyGrant.filtering(filterResponse(hideRules)),
+	cutlinev1.Placement_SplitCell_FullMethodName:        requireAllKeys(access.Admin),
+	cutlinev1.Placement_DecommissionNode_FullMethodName: requireAllKeys(access.Admin),
+	cutlinev1.Placement_CheckStop_FullMethodName:        requireAllKeys(access.Read),
+	cutlinev1.Placement_ListRules_FullMethodName:        anyGrant.filtering(filterResponse(hideRules)),
 
 	cutlinev1.Access_UpdateAccess_FullMethodName: require(checkUpdateAccess),
 	cutlinev1.Access_ListAccess_FullMethodName:   anyGrant,

@@ -9,6 +9,8 @@ import (
 
 // PlacementBackend serves the Placement service. Its methods do not block, and call done once.
 type PlacementBackend interface {
+	DecommissionNode(request *cutlinev1.DecommissionNodeRequest, timeout time.Duration, done func(*cutlinev1.DecommissionNodeResponse, error))
+	CheckStop(names []string, timeout time.Duration, done func(*cutlinev1.CheckStopResponse, error))
 	SetRule(request *cutlinev1.SetRuleRequest, timeout time.Duration, done func(*cutlinev1.Rule, error))
 	RequestSplit(key []byte, timeout time.Duration, done func(*cutlinev1.SplitCellResponse, error))
 	ListRules(timeout time.Duration, done func(*cutlinev1.ListRulesResponse, error))

@@ -21,6 +21,11 @@ const (
 	fetchCallTimeout    = 2 * time.Second
 	// fetchAttemptCount is how often a call without a response is sent.
 	fetchAttemptCount = 3
+	// One round trip carries up to maxBatchChunkCount chunks, so that neither small files nor
+	// the distance between regions limit a copy.
+	maxBatchChunkCount = 64
+	regionalBatchBytes = 1 << 20
+	remoteBatchBytes   = 4 << 20
 	// A round of copying that takes minRepeatedRound is followed by another, which copies the
 	// files that the source has written since, as long as the rounds get shorter. Otherwise
 	// the leader's log would no longer reach back to a copy of a long history.
@@ -55,13 +60,13 @@ type fetchRequest struct {
 	isCancelled *atomic.Bool
 }
 
-// fetch copies the checkpoint of a peer, one chunk at a time, on the workers.
+// fetch copies the checkpoint of a peer, one batch of chunks at a time, on the workers.
 type fetch struct {
 	fetchRequest
 	host  *Host
 	done  func(*checkpoint.Store, error)
 	pacer pacer
-	// requestedAt is when the last chunk was requested.
+	// requestedAt is when the last batch was requested.
 	requestedAt time.Duration
 
 	leaseID uint64
@@ -81,7 +86,7 @@ func (h *Host) fetchCheckpoint(request fetchRequest, done func(*checkpoint.Store
 
 func (f *fetch) startRound() {
 	f.manifest, f.roundStartedAt = nil, f.host.config.Clock.GetElapsed()
-	f.call(checkpointCall{operation: operationOpen, minIndex: f.minIndex, minGeneration: uint64(f.minGeneration)}, 1, f.handleLease)
+	f.call(f.handleLease, checkpointCall{operation: operationOpen, minIndex: f.minIndex, minGeneration: uint64(f.minGeneration)})
 }
 
 // reserveDelay returns how long a response of byteCount bytes must wait for the bandwidth limit.
@@ -93,45 +98,64 @@ func (f *fetch) reserveDelay(byteCount int) time.Duration {
 	return limiter.reserveDelay(f.requestedAt, f.host.config.Clock.GetElapsed(), time.Duration(byteCount)*time.Second/time.Duration(rate))
 }
 
-// call sends request, and passes the response to handle on a worker.
-func (f *fetch) call(request checkpointCall, attempt int, handle func([]byte) error) {
-	request.group, request.leaseID = f.group, f.leaseID
-	config := &f.host.config
-	f.requestedAt = config.Clock.GetElapsed()
-	config.Endpoint.Call(f.source, peer.MethodCheckpoint, request.encode(), time.Duration(attempt)*fetchCallTimeout, func(response []byte, err error) {
+// send repeats request until it gets a response. done runs on any goroutine.
+func (f *fetch) send(request checkpointCall, attempt int, done func([]byte, error)) {
+	f.host.config.Endpoint.Call(f.source, peer.MethodCheckpoint, request.encode(), time.Duration(attempt)*fetchCallTimeout, func(response []byte, err error) {
 		if errors.Is(err, peer.ErrNoResponse) && attempt < fetchAttemptCount {
-			f.call(request, attempt+1, handle)
-			return
+			f.send(request, attempt+1, done)
+		} else {
+			done(response, err)
 		}
-		config.Workers.PostAfter(f.reserveDelay(len(response)), func() {
+	})
+}
+
+// call sends requests at once. On a worker, it then passes each response in order to handle,
+// with whether it is the last.
+func (f *fetch) call(handle func(response []byte, isLast bool) error, requests ...checkpointCall) {
+	responses, errs := make([][]byte, len(requests)), make([]error, len(requests))
+	handleResponses := func() {
+		for index, request := range requests {
+			err := errs[index]
 			switch {
 			case f.isCancelled.Load():
 				err = errRemoved
 			case err == nil:
-				err = handle(response)
+				err = handle(responses[index], index == len(requests)-1)
 			case request.operation == operationOpen && f.imported != nil:
 				// The copy of the previous round is complete.
 				err = f.finishImport()
 			}
 			if err != nil {
 				f.fail(request, err)
+				return
+			}
+		}
+	}
+	var responseCount, byteCount atomic.Int64
+	f.requestedAt = f.host.config.Clock.GetElapsed()
+	for index, request := range requests {
+		request.group, request.leaseID = f.group, f.leaseID
+		f.send(request, 1, func(response []byte, err error) {
+			responses[index], errs[index] = response, err
+			if byteCount.Add(int64(len(response))); responseCount.Add(1) == int64(len(requests)) {
+				f.host.config.Workers.PostAfter(f.reserveDelay(int(byteCount.Load())), handleResponses)
 			}
 		})
-	})
+	}
 }
 
-func (f *fetch) handleLease(response []byte) error {
+func (f *fetch) handleLease(response []byte, _ bool) error {
 	reader := codec.NewReader(response)
 	f.leaseID, f.manifestSize = reader.ReadUint(), reader.ReadUint()
-	return f.handleManifestChunk(reader.ReadRest())
+	return f.handleManifestChunk(reader.ReadRest(), true)
 }
 
-func (f *fetch) handleManifestChunk(chunk []byte) error {
+func (f *fetch) handleManifestChunk(chunk []byte, _ bool) error {
 	if len(chunk) == 0 {
 		return fmt.Errorf("the manifest ends after %d of %d bytes", len(f.manifest), f.manifestSize)
 	}
 	if f.manifest = append(f.manifest, chunk...); uint64(len(f.manifest)) < f.manifestSize {
-		f.call(checkpointCall{operation: operationReadManifest, offset: uint64(len(f.manifest))}, 1, f.handleManifestChunk)
+		f.call(f.handleManifestChunk, checkpointCall{operation: operationReadManifest, offset: uint64(len(f.manifest))})
 		return nil
 	}
 	manifest, err := checkpoint.DecodeManifest(f.manifest)
@@ -146,18 +170,27 @@ func (f *fetch) handleManifestChunk(chunk []byte) error {
 	if err != nil {
 		return err
 	}
-	return f.requestChunk()
+	return f.requestChunks()
 }
 
-func (f *fetch) requestChunk() error {
-	number, offset, size, isDone := f.imported.GetNextChunk()
-	if !isDone {
-		f.call(checkpointCall{operation: operationRead, fileNumber: number, offset: uint64(offset), size: uint64(size)}, 1, func(chunk []byte) error {
-			if err := f.imported.WriteChunk(chunk); err != nil {
-				return err
-			}
-			return f.requestChunk()
-		})
+func (f *fetch) handleChunk(chunk []byte, isLast bool) error {
+	if err := f.imported.WriteChunk(chunk); err != nil || !isLast {
+		return err
+	}
+	return f.requestChunks()
+}
+
+func (f *fetch) requestChunks() error {
+	batchBytes := remoteBatchBytes
+	if f.host.config.Endpoint.IsRegional(f.source) {
+		batchBytes = regionalBatchBytes
+	}
+	var requests []checkpointCall
+	for _, chunk := range f.imported.ListNextChunks(maxBatchChunkCount, batchBytes) {
+		requests = append(requests, checkpointCall{operation: operationRead, fileNumber: chunk.Number, offset: uint64(chunk.Offset), size: uint64(chunk.Size)})
+	}
+	if len(requests) > 0 {
+		f.call(f.handleChunk, requests...)
 		return nil
 	}
 	if round := f.host.config.Clock.GetElapsed() - f.roundStartedAt; round >= minRepeatedRound && (f.previousRound == 0 || round < f.previousRound) {

@@ -59,6 +59,8 @@ type Config struct {
 	OnFailure func(error)
 	// OnRollback reports that a replica has lost state that it had acknowledged.
 	OnRollback func(error)
+	// ObserveMembership, if set, sees each membership that a replica applies.
+	ObserveMembership func(directory.GroupID, directory.Membership)
 	// ObserveApply, if set, sees each entry before it is applied; data is empty unless
 	// the entry is a proposal of the Machine.
 	ObserveApply func(group directory.GroupID, index, term uint64, data []byte)

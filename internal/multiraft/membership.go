@@ -186,6 +186,9 @@ func (g *Group) applyMembershipChange(data []byte) error {
 	g.storeMembership(next)
 	g.publishReadStatus()
 	g.change = changeState{}
+	if observe := g.host.config.ObserveMembership; observe != nil {
+		observe(g.id, next)
+	}
 	// The commit index is not synced by itself, and a restart should find this membership.
 	// A new replica also needs a checkpoint that lists it.
 	g.isCheckpointRequested = true

@@ -7,7 +7,6 @@ import (
 	"io/fs"
 	"log/slog"
 	"math/rand/v2"
-	"slices"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -156,8 +155,7 @@ func (d *Disk) removeReplacedData(current *directory.Directory) error {
 	return d.removeEntries(func(name string) bool {
 		diskID, isData := strings.CutPrefix(name, dataPrefix)
 		former := current.FindNodeByDisk(diskID)
-		return isData && diskID != d.GetID() && former != nil && former.Retired && !current.Root.HasNode(former.ID) &&
-			!slices.ContainsFunc(current.Cells, func(cell directory.Cell) bool { return cell.Membership.HasNode(former.ID) })
+		return isData && diskID != d.GetID() && former != nil && former.Retired && !current.HasReplicaOn(former.ID)
 	})
 }
 

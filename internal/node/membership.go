@@ -8,6 +8,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cut"
 	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/gateway"
 	"github.com/muralto/cutline/internal/multiraft"
 	"github.com/muralto/cutline/internal/peer"
 )
@@ -54,6 +55,8 @@ func (n *Node) setDirectory(current *directory.Directory) {
 		if successor := current.FindNodeByName(self.Name); successor != nil && successor.PeerAddress == self.PeerAddress {
 			// This process holds the successor's address, so an older disk has replaced the successor's.
 			n.reportDataLoss(err)
+		} else if successor == nil {
+			n.fail(ErrDecommissioned)
 		} else {
 			n.fail(err)
 		}
@@ -70,14 +73,19 @@ func (n *Node) setDirectory(current *directory.Directory) {
 // never omits a node that holds a replica of a child.
 func (n *Node) reportMemberships() {
 	current := n.GetDirectory()
+	var hints []gateway.Hint
+	defer func() { n.Gateway.AddHints(hints) }()
 	for _, group := range n.Host.ListGroups() {
 		id, membership := group.GetID(), group.GetMembership()
+		if id != directory.RootGroupID && membership.Generation > 1 && group.IsServing() {
+			hints = append(hints, gateway.Hint{Start: n.Replicas.GetRange(id).Start, ID: id, Membership: membership})
+		}
 		if group.GetLeader() == 0 {
 			// A replica whose known peers are all gone learns only from the directory.
 			group.ObserveMembership(current.GetMembership(id))
 		}
 		if !group.IsLeader() || n.reporting[id] || n.splitReports[id] != nil || membership.Generation == 1 || membership.IsJoint() ||
-			membership.Generation <= current.GetMembership(id).Generation {
+			membership.Generation <= n.getRecordedGeneration(current, id) {
 			continue
 		}
 		n.reporting[id] = true
@@ -85,6 +93,14 @@ func (n *Node) reportMemberships() {
 			n.controlLoop.PostAfter(syncInterval, func() { delete(n.reporting, id) })
 		})
 	}
+}
+
+// getRecordedGeneration returns the generation of the membership of a local group in current.
+func (n *Node) getRecordedGeneration(current *directory.Directory, id directory.GroupID) uint32 {
+	if cell := &current.Cells[current.FindCellIndex(n.Replicas.GetRange(id).Start)]; cell.ID == id {
+		return cell.Membership.Generation
+	}
+	return current.GetMembership(id).Generation
 }
 
 // updateDisk saves a new directory, and accepts a restored disk once every replica has recovered.

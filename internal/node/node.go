@@ -14,6 +14,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/aggregator"
+	"github.com/muralto/cutline/internal/balancer"
 	"github.com/muralto/cutline/internal/checkpoint"
 	"github.com/muralto/cutline/internal/clock"
 	"github.com/muralto/cutline/internal/codec"
@@ -64,6 +65,9 @@ type Tuning struct {
 	SegmentCutCount                         int
 	ReadPacing, WritePacing                 replica.Pacing
 	Splits                                  replica.SplitPolicy
+	Balancer                                balancer.Settings
+	// MoveBytesPerSecond limits the copies into the node that only rebalance.
+	MoveBytesPerSecond int64
 	// Reports takes its interval from ReportInterval.
 	Reports aggregator.Tuning
 }
@@ -86,6 +90,8 @@ type Config struct {
 	OnReady func(*Node)
 	// OnFailure runs once, on any goroutine, if the node must be stopped. It must not block.
 	OnFailure func(error)
+	// ObserveMembership, if set, sees each membership that a replica applies.
+	ObserveMembership func(directory.GroupID, directory.Membership)
 	// ObserveApply, if set, sees each log entry before it is applied.
 	ObserveApply func(group directory.GroupID, index, term uint64, data []byte)
 }
@@ -98,6 +104,7 @@ type Node struct {
 	Host     *multiraft.Host
 	Replicas *replica.Manager
 	Feeds    *feed.Hub
+	Balancer *balancer.Service
 
 	config      Config
 	log         *wal.Log
@@ -209,8 +216,9 @@ func (n *Node) assemble(records map[directory.GroupID][]wal.Record) (err error) 
 		FS: disk.config.FS, Directory: disk.getDataPath(groupsName), Log: n.log, Endpoint: n.endpoint, Clock: n.clock,
 		Loops: loops, Workers: executors.NewExecutor("recovery", max(2, config.CoreCount)), Random: n.newRandom(), Logger: config.Logger,
 		Load: n.loadMachine, PlanChange: n.planChange, IsStalled: n.isStalled, IsRestored: disk.isRestored, RetainedLogBytes: tuning.RetainedLogBytes,
-		LogTargetBytes: tuning.LogTargetBytes,
-		IsEligible:     n.isEligible, OnFailure: n.fail, OnRollback: n.reportDataLoss, ObserveApply: config.ObserveApply,
+		LogTargetBytes:     tuning.LogTargetBytes,
+		MoveBytesPerSecond: tuning.MoveBytesPerSecond, ObserveMembership: config.ObserveMembership,
+		IsEligible: n.isEligible, OnFailure: n.fail, OnRollback: n.reportDataLoss, ObserveApply: config.ObserveApply,
 	}, records)
 	if err != nil {
 		return err
@@ -234,8 +242,10 @@ func (n *Node) start() {
 		GetDirectory: n.GetDirectory, AppendReports: n.Replicas.AppendReports, GetRootLeader: n.rootService.GetLeader,
 		NotifyOfPosition: n.Replicas.NotifyOfPosition,
 	})
+	n.Balancer = n.newBalancer()
 	n.endpoint.Start()
 	n.Host.Start()
+	n.Balancer.Start()
 	n.controlLoop.PostAfter(nodeRecordInterval, n.saveRecord)
 	n.controlLoop.Post(n.syncWithRoot)
 	executor.Repeat(n.controlLoop, membershipReportInterval, n.reportMemberships)

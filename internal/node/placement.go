@@ -1,9 +1,43 @@
 package node
 
 import (
+	"errors"
+	"math"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/balancer"
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/placement"
+	"github.com/muralto/cutline/internal/root/state"
 )
+
+// ErrDecommissioned means that the node has left its cluster, as an operator asked.
+var ErrDecommissioned = errors.New("this node has been decommissioned")
+
+func (n *Node) newBalancer() *balancer.Service {
+	return balancer.New(balancer.Config{
+		Settings: n.config.Tuning.Balancer, Endpoint: n.endpoint, Host: n.Host, Replicas: n.Replicas, Clock: n.clock,
+		Loop: n.config.Executors.NewExecutor("balancer", 1), Logger: n.config.Logger,
+		GetDirectory: n.GetDirectory, GetRoutedDirectory: n.Gateway.GetRoutedDirectory, GetSpace: n.getSpace, SplitCell: n.SplitCell,
+		RetireNode: func(node directory.NodeID, done func(error)) {
+			n.changePlacement(state.PlacementChange{RetireNode: node}, rootCallTimeout, func(_ *directory.Directory, err error) { done(err) })
+		},
+	})
+}
+
+// getSpace leaves a margin below each budget, so that replicas move before writes are refused.
+func (n *Node) getSpace() placement.NodeState {
+	usage, budgets := n.usage.Load(), n.config.Budgets
+	if usage == nil {
+		return placement.NodeState{}
+	}
+	space := placement.NodeState{FreeMemoryBytes: math.MaxInt64, FreeDiskBytes: usage.DiskFreeBytes - 2*budgets.DiskReserveBytes, IsFull: n.checkGrowth() != nil}
+	if budgets.MemoryBytes > 0 {
+		space.FreeMemoryBytes = budgets.MemoryBytes/10*9 - usage.MemoryBytes
+	}
+	return space
+}
 
 // planChange implements multiraft.Config.PlanChange.
 func (n *Node) planChange(_ directory.GroupID, current directory.Membership) (voters, learners []directory.NodeID) {
@@ -14,4 +48,15 @@ func (n *Node) planChange(_ directory.GroupID, current directory.Membership) (vo
 func (n *Node) isEligible(id directory.NodeID) bool {
 	described := n.GetDirectory().GetNode(id)
 	return described == nil || described.IsActive()
+}
+
+// DecommissionNode starts or cancels a decommissioning. done runs once, on any goroutine.
+func (n *Node) DecommissionNode(request *cutlinev1.DecommissionNodeRequest, timeout time.Duration, done func(*cutlinev1.DecommissionNodeResponse, error)) {
+	change := state.PlacementChange{UpdateNode: &placement.NodeUpdate{Name: request.Name, IsCancel: request.Cancel}}
+	n.changePlacement(change, timeout, func(_ *directory.Directory, err error) { done(&cutlinev1.DecommissionNodeResponse{}, err) })
+}
+
+// CheckStop is balancer.Service.CheckStop.
+func (n *Node) CheckStop(names []string, timeout time.Duration, done func(*cutlinev1.CheckStopResponse, error)) {
+	n.Balancer.CheckStop(names, timeout, done)
 }

@@ -25,6 +25,8 @@ const (
 	MethodSplit
 	MethodConfirmDirectory
 	MethodReadChanges
+	MethodPlacementReport
+	MethodMove
 	methodCount
 )
 

@@ -34,6 +34,19 @@ func ListRuleBoundaries(rules []directory.Rule) [][]byte {
 	})
 }
 
+// FindBoundary returns the first of boundaries, from ListRuleBoundaries, that lies within keys
+// after their start, or nil.
+func FindBoundary(boundaries [][]byte, keys keyspace.Range) []byte {
+	index, isFound := slices.BinarySearchFunc(boundaries, keys.Start, bytes.Compare)
+	if isFound {
+		index++
+	}
+	if index < len(boundaries) && keys.Contains(boundaries[index]) {
+		return boundaries[index]
+	}
+	return nil
+}
+
 // sortKeys sorts keys in place and removes duplicates.
 func sortKeys(keys [][]byte) [][]byte {
 	slices.SortStableFunc(keys, bytes.Compare)
@@ -66,7 +79,7 @@ func validateTarget(prefix []byte, target ruleTarget, nodes []directory.Node) er
 	}
 	var zones []string
 	for _, node := range nodes {
-		if node.Region == target.region && !node.Retired && !slices.Contains(zones, node.Zone) {
+		if node.Region == target.region && node.IsActive() && !slices.Contains(zones, node.Zone) {
 			zones = append(zones, node.Zone)
 		}
 	}

@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/certificates"
@@ -27,6 +28,10 @@ type Options struct {
 	Profiling bool
 	// LinkFile, if set, holds emulated delays and partitions for peer traffic.
 	LinkFile string
+	// ReplacementDelay is how long a node must be down until its replicas are replaced, and
+	// MoveBytesPerSecond limits the copies that only rebalance. 0 selects the default.
+	ReplacementDelay   time.Duration
+	MoveBytesPerSecond int64
 	// A zero budget selects the default.
 	MemoryBudgetBytes, DiskReserveBytes int64
 	Logger                              *slog.Logger
@@ -48,6 +53,9 @@ func (o *Options) getIdentity() (identity *cutlinev1.NodeIdentity, err error) {
 	}
 	if o.Insecure && o.TLS.IsSet() {
 		return nil, newInvalid("--insecure excludes --tls-ca, --tls-cert and --tls-key")
+	}
+	if o.ReplacementDelay != 0 && o.ReplacementDelay < time.Second || o.MoveBytesPerSecond != 0 && o.MoveBytesPerSecond < 1<<20 {
+		return nil, newInvalid("--replace-after is %v and --move-bandwidth %d bytes; they must be at least 1s and 1MiB", o.ReplacementDelay, o.MoveBytesPerSecond)
 	}
 	if o.MetricsListen != "" {
 		if _, _, err := o.checkListener("--metrics-listen", o.MetricsListen); err != nil {

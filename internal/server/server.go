@@ -20,6 +20,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/access"
+	"github.com/muralto/cutline/internal/balancer"
 	"github.com/muralto/cutline/internal/clock"
 	"github.com/muralto/cutline/internal/executor"
 	"github.com/muralto/cutline/internal/grpcapi"
@@ -150,6 +151,7 @@ func (i *instance) runNode(ctx context.Context, api *grpcapi.Server, network tra
 	started, err := node.Start(node.Config{
 		Disk: i.disk, Identity: i.identity, Executors: &executors, Clock: clock.System{}, Network: network, Random: newRandom(),
 		Logger: i.options.Logger, CoreCount: reserveProcessors(), Budgets: budgets,
+		Tuning: node.Tuning{Balancer: balancer.Settings{ReplacementDelay: i.options.ReplacementDelay}, MoveBytesPerSecond: i.options.MoveBytesPerSecond},
 		OnReady: func(ready *node.Node) {
 			i.running.Store(ready)
 			if i.guard != nil {
@@ -167,6 +169,12 @@ func (i *instance) runNode(ctx context.Context, api *grpcapi.Server, network tra
 	select {
 	case err = <-failures:
 	case <-ctx.Done():
+	}
+	if errors.Is(err, node.ErrDecommissioned) {
+		i.options.Logger.Info("stopping, because this node has been decommissioned; its data directory may be deleted")
+		err = nil
+	}
+	if err == nil {
 		api.Drain()
 		transferLeaderships(started.Host)
 		api.Stop(requestGracePeriod)

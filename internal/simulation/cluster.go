@@ -55,7 +55,7 @@ type Config struct {
 type Cluster struct {
 	Scheduler *environment.Scheduler
 	Network   *environment.Network
-	// Nodes are ordered by region, then by index.
+	// Nodes are ordered by region, then by index; added ones follow. The slice is replaced, never modified.
 	Nodes []*Node
 	// Initial is the directory that created the cluster.
 	Initial *directory.Directory
@@ -66,6 +66,9 @@ type Cluster struct {
 	random     *rand.Rand
 	invariants invariants
 	workload   workload
+	// nodesByName also has the nodes that were removed.
+	nodesByName     map[string]*Node
+	newestDirectory *directory.Directory
 }
 
 // StartCluster returns a healthy cluster without load.
@@ -82,7 +85,9 @@ func StartCluster(reporter Reporter, config Config) *Cluster {
 	scheduler := environment.NewScheduler(config.Seed)
 	c := &Cluster{Scheduler: scheduler, Network: environment.NewNetwork(scheduler), config: config, reporter: reporter, random: scheduler.NewRandom()}
 	c.History.Retention = config.Retention
+	c.nodesByName = make(map[string]*Node)
 	c.createNodes()
+	c.newestDirectory = c.Initial
 	c.ResetLinks()
 	c.invariants = newInvariants(c)
 	for _, created := range c.Nodes {
@@ -131,13 +136,17 @@ func (c *Cluster) createNodes() {
 func (c *Cluster) ResetLinks() {
 	for _, from := range c.Nodes {
 		for _, to := range c.Nodes {
-			link := environment.Link{Latency: 200 * time.Microsecond, Jitter: 200 * time.Microsecond}
-			if from.RegionIndex != to.RegionIndex {
-				link.Latency = time.Duration(35+(from.RegionIndex+to.RegionIndex-1)*29%66) * time.Millisecond
-			}
-			c.Network.SetLink(from.Machine, to.Machine, link)
+			c.resetLink(from, to)
 		}
 	}
+}
+
+func (c *Cluster) resetLink(from, to *Node) {
+	link := environment.Link{Latency: 200 * time.Microsecond, Jitter: 200 * time.Microsecond}
+	if from.RegionIndex != to.RegionIndex {
+		link.Latency = time.Duration(35+(from.RegionIndex+to.RegionIndex-1)*29%66) * time.Millisecond
+	}
+	c.Network.SetLink(from.Machine, to.Machine, link)
 }
 
 // Failf ends the run with a message that names the seed and the time.
@@ -179,16 +188,12 @@ func (c *Cluster) GetTimestamp() checker.Timestamp {
 
 // ListRegionNodes returns the nodes of a region.
 func (c *Cluster) ListRegionNodes(regionIndex int) []*Node {
-	return slices.Clone(c.Nodes[regionIndex*c.config.NodesPerRegion:][:c.config.NodesPerRegion])
+	return slices.DeleteFunc(slices.Clone(c.Nodes), func(other *Node) bool { return other.RegionIndex != regionIndex })
 }
 
 // ListReplicaNodes returns the nodes of the replicas of group, the preferred leader first.
-func (c *Cluster) ListReplicaNodes(group directory.GroupID) (nodes []*Node) {
-	for _, replica := range c.Initial.GetMembership(c.invariants.getOrigin(group)).ListReplicas() {
-		name := c.Initial.GetNode(replica.GetNode()).Name
-		nodes = append(nodes, c.Nodes[slices.IndexFunc(c.Nodes, func(candidate *Node) bool { return candidate.Identity.Name == name })])
-	}
-	return nodes
+func (c *Cluster) ListReplicaNodes(group directory.GroupID) []*Node {
+	return c.findNodes(c.GetMembership(group).ListReplicas())
 }
 
 // FindLeader returns a running, unpaused node that considers itself the leader of group, or nil.
@@ -214,7 +219,7 @@ func (c *Cluster) ListGroups() []directory.GroupID {
 func (c *Cluster) IsHealthy() bool { return c.CheckHealth() == nil }
 
 // CheckHealth returns an error unless every node runs with a valid clock, and every
-// group has a leader and all of its replicas, as the directory of every node shows.
+// group has a leader and all of its replicas where they belong, as the directory of every node shows.
 func (c *Cluster) CheckHealth() error {
 	for _, checked := range c.Nodes {
 		if running := checked.GetRunning(); running == nil || running.Gateway.GetClusterTime() == 0 {
@@ -226,7 +231,7 @@ func (c *Cluster) CheckHealth() error {
 			return fmt.Errorf("group %d: %w", group, err)
 		}
 	}
-	return nil
+	return c.checkPlacement()
 }
 
 func (c *Cluster) checkGroupHealth(group directory.GroupID) error {
@@ -235,7 +240,7 @@ func (c *Cluster) checkGroupHealth(group directory.GroupID) error {
 		return fmt.Errorf("no leader")
 	}
 	membership, initial := leader.GetGroup(group).GetMembership(), c.Initial.GetMembership(c.invariants.getOrigin(group))
-	if len(membership.Voters) != len(initial.Voters) || len(membership.Learners) != len(initial.Learners) {
+	if len(membership.Voters) != len(initial.Voters) || len(membership.Learners) != len(initial.Learners) || membership.IsChanging() {
 		return fmt.Errorf("membership is %v", membership)
 	}
 	for _, member := range c.ListReplicaNodes(group) {

@@ -18,6 +18,7 @@ var correlatedFaults = []struct {
 }{
 	{"power_loss_before_fsync", (*injector).cutPowerBeforeSync},
 	{"resumed_leader", (*injector).resumeDeposedLeader},
+	{"move_behind_stale_replica", (*injector).moveBehindStaleReplica},
 	{"retry_across_split", (*injector).retryAcrossSplit},
 	{"majority_old_copy", func(i *injector, target faultTarget) { i.loseMajorityWrites(target, false) }},
 	{"majority_rollback", func(i *injector, target faultTarget) { i.loseMajorityWrites(target, true) }},

@@ -88,6 +88,7 @@ func RunRandom(reporter Reporter, seed uint64, log io.Writer) RunResult {
 	if shape.IntN(4) == 0 {
 		config.Tuning.Splits.MaxCellBytes = 24 << 10
 	}
+	config.Tuning.Balancer = randomBalancerSettings
 	c := StartCluster(reporter, config)
 	c.StartLoad(randomLoadDelay)
 	c.StartFeedLoad()
@@ -95,7 +96,7 @@ func RunRandom(reporter Reporter, seed uint64, log io.Writer) RunResult {
 	i := &injector{Cluster: c, counts: make(map[string]int), copies: make(map[*Node]*environment.Snapshot)}
 	// The first seconds have no faults, so that each type of request succeeds.
 	c.Scheduler.RunFor(2 * time.Second)
-	stopSplits := i.startSplits()
+	stopSplits, stopPlacementEvents := i.startSplits(), i.startPlacementEvents()
 	for faultCount := 0; faultCount < MinFaultCount || len(c.History.Operations) < MinOperationCount; {
 		if i.injectFault() {
 			faultCount++
@@ -103,6 +104,7 @@ func RunRandom(reporter Reporter, seed uint64, log io.Writer) RunResult {
 		}
 	}
 	stopSplits()
+	stopPlacementEvents()
 	c.Scheduler.RunFor(maxFaultDuration)
 	c.Heal()
 	c.WaitUntil(RecoveryTimeout, "the cluster has recovered", c.IsHealthy)

@@ -81,15 +81,17 @@ func (c *Cluster) scanReplicas(cell directory.Cell) {
 	for _, operation := range c.History.Operations {
 		lastRevision = max(lastRevision, operation.Revision)
 	}
-	for _, member := range c.ListReplicaNodes(cell.ID) {
-		client := c.NewClient("final", member)
+	for index := range c.config.ReplicaCount {
+		client := c.NewClient("final", c.ListReplicaNodes(cell.ID)[index])
 		scan := func(target Target) (checker.Outcome, string) {
+			// The balancer may move the replica meanwhile.
+			member := c.ListReplicaNodes(cell.ID)[index]
 			read := Await(c, func(done func(*checker.SnapshotRead)) {
 				client.Scan(ScanOptions{Target: target, Keys: cell.Range, Replica: member.Identity.Name}, done)
 			})
 			return read.Outcome, read.Error
 		}
-		description := fmt.Sprintf("a scan of cell %d on %s", cell.ID, member.Identity.Name)
+		description := fmt.Sprintf("a scan of cell %d on replica %d", cell.ID, index)
 		c.retryUntilSuccess(description, func() (checker.Outcome, string) {
 			cut := Await(c, func(done func(*checker.CutObservation)) { client.GetCut(&cutlinev1.GetCutRequest{}, done) })
 			if cut.Watermark < lastRevision {

@@ -34,12 +34,16 @@ type invariants struct {
 	// decoder reads the messages that their origin sends. Relayed ones are copies of those, or of
 	// messages that a node sent to itself.
 	decoder, relayDecoder cut.MessageDecoder
+	// onMembership, if set, sees each membership as the first replica applies it.
+	onMembership func(applier *Node, group directory.GroupID, membership directory.Membership)
 	// onReport, if set, sees each valid report that a node sends.
 	onReport func(sender *environment.Process, report cut.Report)
 	onSplit  func(applier *Node, split directory.Split)
 }
 
 type referenceLog struct {
+	// memberships[i] has generation i+1.
+	memberships []directory.Membership
 	// entries[i] is the entry with index i+2; index 1 is the initial checkpoint.
 	entries []referenceEntry
 	// cell has applied entries; nil for the root.
@@ -53,11 +57,11 @@ type referenceLog struct {
 type referenceEntry struct{ term, dataHash uint64 }
 
 func newInvariants(cluster *Cluster) invariants {
-	groups := map[directory.GroupID]*referenceLog{directory.RootGroupID: {}}
+	groups := map[directory.GroupID]*referenceLog{directory.RootGroupID: {memberships: []directory.Membership{cluster.Initial.Root}}}
 	for _, described := range cluster.Initial.Cells {
 		reference, err := cell.Restore((&cell.State{Range: described.Range}).Encode(), 0, new(arena.Arena))
 		cluster.requireSuccess(err)
-		groups[described.ID] = &referenceLog{cell: reference}
+		groups[described.ID] = &referenceLog{cell: reference, memberships: []directory.Membership{described.Membership}}
 	}
 	return invariants{cluster: cluster, groups: groups, root: state.New(cluster.Initial)}
 }

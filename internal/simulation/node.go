@@ -43,7 +43,9 @@ type Node struct {
 	logger  *slog.Logger
 	// isEnabled is set between Start and Kill or PowerLoss.
 	isEnabled bool
-	running   *node.Node
+	// isLeaving is set once the node was chosen for removal, and isRemoved once it has left Cluster.Nodes.
+	isLeaving, isRemoved bool
+	running              *node.Node
 	// frontEnd belongs to requests, and serves every other operation.
 	frontEnd       *gateway.FrontEnd
 	operationCount int
@@ -54,7 +56,7 @@ type Node struct {
 
 func newNode(cluster *Cluster, regionIndex int, identity *cutlinev1.NodeIdentity) *Node {
 	n := &Node{Machine: cluster.Network.AddMachine(identity.PeerAddress), Identity: identity, RegionIndex: regionIndex, cluster: cluster}
-	n.logger = slog.New(slog.DiscardHandler)
+	cluster.nodesByName[identity.Name], n.logger = n, slog.New(slog.DiscardHandler)
 	if output := cluster.config.Log; output != nil {
 		n.logger = slog.New(slog.NewTextHandler(output, &slog.HandlerOptions{Level: slog.LevelDebug, ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
 			if attribute.Key == slog.TimeKey {
@@ -157,8 +159,7 @@ func (n *Node) SetDiskStalled(isStalled bool) {
 
 // Start starts a process, unless one is running.
 func (n *Node) Start() {
-	n.isEnabled = true
-	if n.GetProcess() != nil {
+	if n.isEnabled = !n.isRemoved; n.isRemoved || n.GetProcess() != nil {
 		return
 	}
 	process := n.Machine.StartProcess()
@@ -219,6 +220,9 @@ func (n *Node) startNode(process *environment.Process, disk *node.Disk) {
 			}
 		},
 		OnFailure: func(err error) { c.Scheduler.Schedule(0, func() { n.handleFailure(process, disk, err) }) },
+		ObserveMembership: func(group directory.GroupID, membership directory.Membership) {
+			c.invariants.checkMembership(n, group, membership)
+		},
 		ObserveApply: func(group directory.GroupID, index, term uint64, data []byte) {
 			c.invariants.checkEntry(n, group, index, term, data)
 		},
@@ -233,6 +237,10 @@ func (n *Node) handleFailure(process *environment.Process, disk *node.Disk, err 
 		return
 	}
 	n.cluster.Logf("node %s stops: %v", n.Identity.Name, err)
+	if errors.Is(err, node.ErrDecommissioned) && n.isLeaving {
+		n.Destroy()
+		return
+	}
 	isDataLost := errors.Is(err, node.ErrDataLost)
 	if isDataLost && !n.MayLoseData || !isDataLost && !n.MayFail {
 		n.cluster.Failf("node %s stopped without an injected cause: %v", n.Identity.Name, err)

@@ -36,7 +36,7 @@ func (i *invariants) applySplitEntry(applier *Node, parent *referenceLog, index 
 		divider.SetState(childState)
 		for !divider.CopyBatch() {
 		}
-		i.groups[split.Child] = &referenceLog{cell: divider.Finish(), origin: i.getOrigin(split.Parent)}
+		i.groups[split.Child] = &referenceLog{cell: divider.Finish(), origin: i.getOrigin(split.Parent), memberships: []directory.Membership{split.Membership}}
 		i.children = append(i.children, split.Child)
 	}
 	if split.Key != nil && i.onSplit != nil {
@@ -159,9 +159,7 @@ func (i *injector) startSplits() (stop func()) {
 			i.counts["split"]++
 		}
 		if i.random.IntN(3) == 0 {
-			// The steps of a split follow its entry within microseconds, milliseconds or a few ticks.
-			delay := chooseDuration(i.random, 0, chooseElement(i.random, []time.Duration{300 * time.Microsecond, 3 * time.Millisecond, 150 * time.Millisecond}))
-			i.Scheduler.Schedule(delay, func() {
+			i.Scheduler.Schedule(chooseStepDelay(i), func() {
 				if !isStopped {
 					i.interruptSplit(applier, split)
 				}
@@ -174,12 +172,21 @@ func (i *injector) startSplits() (stop func()) {
 	}
 }
 
-// interruptSplit stops, pauses or isolates some replicas of the parent, makes them crash in their
-// next file operations, or keeps them from saving the child until they restart.
+// chooseStepDelay returns microseconds, milliseconds or a few ticks, within which the steps of a split or a move follow its entry.
+func chooseStepDelay(i *injector) time.Duration {
+	return chooseDuration(i.random, 0, chooseElement(i.random, []time.Duration{300 * time.Microsecond, 3 * time.Millisecond, 150 * time.Millisecond}))
+}
+
 func (i *injector) interruptSplit(applier *Node, split directory.Split) {
-	parent := split.Parent
-	members := i.ListReplicaNodes(parent)
-	victims, kind := chooseElement(i.random, [][]*Node{{applier}, {chooseElement(i.random, members)}, members}), i.random.IntN(6)
+	members := i.ListReplicaNodes(split.Parent)
+	i.interruptNodes(chooseElement(i.random, [][]*Node{{applier}, {chooseElement(i.random, members)}, members}), "a split", split.Parent, split.Child)
+	i.counts["interrupted_split"]++
+}
+
+// interruptNodes stops, pauses or isolates victims during a change of group, makes them crash in
+// their next file operations, or keeps them from saving a checkpoint of saved until they restart.
+func (i *injector) interruptNodes(victims []*Node, occasion string, group, saved directory.GroupID) {
+	kind := i.random.IntN(6)
 	duration := chooseDuration(i.random, 0, maxFaultDuration/2)
 	for _, victim := range victims {
 		end := victim.Start
@@ -194,7 +201,7 @@ func (i *injector) interruptSplit(applier *Node, split directory.Split) {
 		case 3:
 			end = i.pause(victim)
 		case 4:
-			victim.InjectDiskFault(environment.Fault{Operations: environment.OperationMetadata, PathSubstring: fmt.Sprintf("/groups/%d-", split.Child)})
+			victim.InjectDiskFault(environment.Fault{Operations: environment.OperationMetadata, PathSubstring: fmt.Sprintf("/groups/%d-", saved)})
 			end = func() {
 				victim.ClearDiskFaults()
 				cutPower([]*Node{victim})()
@@ -203,11 +210,10 @@ func (i *injector) interruptSplit(applier *Node, split directory.Split) {
 			end = i.block([]*Node{victim}, i.Nodes, true)
 		}
 		if end != nil {
-			i.Logf("fault %d in a split of cell %d on %s for %v", kind, parent, victim.Identity.Name, duration)
+			i.Logf("fault %d in %s of group %d on %s for %v", kind, occasion, group, victim.Identity.Name, duration)
 			i.Scheduler.Schedule(duration, end)
 		}
 	}
-	i.counts["interrupted_split"]++
 }
 
 // splitAt repeats a split through gateways until it is confirmed.

@@ -21,6 +21,64 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type CellState int32
+
+const (
+	CellState_CELL_STATE_UNSPECIFIED CellState = 0
+	CellState_CELL_STATE_HEALTHY     CellState = 1
+	// A replica is moving, or must move because of a rule or a decommissioning.
+	CellState_CELL_STATE_MOVING CellState = 2
+	// The cell serves with fewer live replicas than its rule requires.
+	CellState_CELL_STATE_DEGRADED CellState = 3
+	// No reachable node leads the cell.
+	CellState_CELL_STATE_UNAVAILABLE CellState = 4
+)
+
+// Enum value maps for CellState.
+var (
+	CellState_name = map[int32]string{
+		0: "CELL_STATE_UNSPECIFIED",
+		1: "CELL_STATE_HEALTHY",
+		2: "CELL_STATE_MOVING",
+		3: "CELL_STATE_DEGRADED",
+		4: "CELL_STATE_UNAVAILABLE",
+	}
+	CellState_value = map[string]int32{
+		"CELL_STATE_UNSPECIFIED": 0,
+		"CELL_STATE_HEALTHY":     1,
+		"CELL_STATE_MOVING":      2,
+		"CELL_STATE_DEGRADED":    3,
+		"CELL_STATE_UNAVAILABLE": 4,
+	}
+)
+
+func (x CellState) Enum() *CellState {
+	p := new(CellState)
+	*p = x
+	return p
+}
+
+func (x CellState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (CellState) Descriptor() protoreflect.EnumDescriptor {
+	return file_cutline_v1_cluster_proto_enumTypes[0].Descriptor()
+}
+
+func (CellState) Type() protoreflect.EnumType {
+	return &file_cutline_v1_cluster_proto_enumTypes[0]
+}
+
+func (x CellState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use CellState.Descriptor instead.
+func (CellState) EnumDescriptor() ([]byte, []int) {
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{0}
+}
+
 type NodeIdentity struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -150,9 +208,12 @@ type NodeStatus struct {
 	Live     bool                   `protobuf:"varint,4,opt,name=live,proto3" json:"live,omitempty"`
 	Endpoint string                 `protobuf:"bytes,5,opt,name=endpoint,proto3" json:"endpoint,omitempty"`
 	// These are 0 unless the node is live.
-	DiskFreeBytes uint64 `protobuf:"varint,6,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
-	MemoryBytes   uint64 `protobuf:"varint,7,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
-	HistoryBytes  uint64 `protobuf:"varint,8,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
+	DiskFreeBytes   uint64 `protobuf:"varint,6,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
+	MemoryBytes     uint64 `protobuf:"varint,7,opt,name=memory_bytes,json=memoryBytes,proto3" json:"memory_bytes,omitempty"`
+	HistoryBytes    uint64 `protobuf:"varint,8,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
+	Decommissioning bool   `protobuf:"varint,14,opt,name=decommissioning,proto3" json:"decommissioning,omitempty"`
+	// The replicas of cells and of the root on the node.
+	ReplicaCount  uint32 `protobuf:"varint,15,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -243,6 +304,20 @@ func (x *NodeStatus) GetHistoryBytes() uint64 {
 	return 0
 }
 
+func (x *NodeStatus) GetDecommissioning() bool {
+	if x != nil {
+		return x.Decommissioning
+	}
+	return false
+}
+
+func (x *NodeStatus) GetReplicaCount() uint32 {
+	if x != nil {
+		return x.ReplicaCount
+	}
+	return 0
+}
+
 type CellStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Id     uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -253,13 +328,16 @@ type CellStatus struct {
 	Leader string `protobuf:"bytes,5,opt,name=leader,proto3" json:"leader,omitempty"`
 	// The nodes of the voting replicas.
 	Replicas []string `protobuf:"bytes,6,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	// The nodes of the replicas that are still catching up.
+	// The nodes of the replicas that are catching up or leaving.
 	Learners []string `protobuf:"bytes,7,rep,name=learners,proto3" json:"learners,omitempty"`
 	// Estimates from samples of the last seconds. Reads are those of all replicas.
 	ReadsPerS  uint64 `protobuf:"varint,8,opt,name=reads_per_s,json=readsPerS,proto3" json:"reads_per_s,omitempty"`
 	WritesPerS uint64 `protobuf:"varint,9,opt,name=writes_per_s,json=writesPerS,proto3" json:"writes_per_s,omitempty"`
 	// The size of the live rows in the memory of one replica.
-	TableBytes    uint64 `protobuf:"varint,10,opt,name=table_bytes,json=tableBytes,proto3" json:"table_bytes,omitempty"`
+	TableBytes uint64    `protobuf:"varint,10,opt,name=table_bytes,json=tableBytes,proto3" json:"table_bytes,omitempty"`
+	State      CellState `protobuf:"varint,15,opt,name=state,proto3,enum=cutline.v1.CellState" json:"state,omitempty"`
+	// Set while a rule puts keys of the cell in another region.
+	Misplaced     bool `protobuf:"varint,14,opt,name=misplaced,proto3" json:"misplaced,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -362,6 +440,20 @@ func (x *CellStatus) GetTableBytes() uint64 {
 		return x.TableBytes
 	}
 	return 0
+}
+
+func (x *CellStatus) GetState() CellState {
+	if x != nil {
+		return x.State
+	}
+	return CellState_CELL_STATE_UNSPECIFIED
+}
+
+func (x *CellStatus) GetMisplaced() bool {
+	if x != nil {
+		return x.Misplaced
+	}
+	return false
 }
 
 type RootStatus struct {
@@ -507,12 +599,14 @@ func (x *RetentionStatus) GetOldestSealedAt() int64 {
 }
 
 type Status struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ClusterId     string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
-	Nodes         []*NodeStatus          `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
-	Cells         []*CellStatus          `protobuf:"bytes,3,rep,name=cells,proto3" json:"cells,omitempty"`
-	Root          *RootStatus            `protobuf:"bytes,4,opt,name=root,proto3" json:"root,omitempty"`
-	Retention     *RetentionStatus       `protobuf:"bytes,5,opt,name=retention,proto3" json:"retention,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ClusterId string                 `protobuf:"bytes,1,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	Nodes     []*NodeStatus          `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	Cells     []*CellStatus          `protobuf:"bytes,3,rep,name=cells,proto3" json:"cells,omitempty"`
+	Root      *RootStatus            `protobuf:"bytes,4,opt,name=root,proto3" json:"root,omitempty"`
+	Retention *RetentionStatus       `protobuf:"bytes,5,opt,name=retention,proto3" json:"retention,omitempty"`
+	// Conditions that need an operator, such as a zone without a live node.
+	Warnings      []string `protobuf:"bytes,15,rep,name=warnings,proto3" json:"warnings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -578,6 +672,13 @@ func (x *Status) GetRoot() *RootStatus {
 func (x *Status) GetRetention() *RetentionStatus {
 	if x != nil {
 		return x.Retention
+	}
+	return nil
+}
+
+func (x *Status) GetWarnings() []string {
+	if x != nil {
+		return x.Warnings
 	}
 	return nil
 }
@@ -863,7 +964,7 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	"\fpeer_address\x18\x04 \x01(\tR\vpeerAddress\x12%\n" +
 	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\x12\x17\n" +
 	"\adisk_id\x18\x06 \x01(\tR\x06diskId\"\x12\n" +
-	"\x10GetStatusRequest\"\xec\x01\n" +
+	"\x10GetStatusRequest\"\xbb\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -873,7 +974,9 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	"\bendpoint\x18\x05 \x01(\tR\bendpoint\x12&\n" +
 	"\x0fdisk_free_bytes\x18\x06 \x01(\x04R\rdiskFreeBytes\x12!\n" +
 	"\fmemory_bytes\x18\a \x01(\x04R\vmemoryBytes\x12#\n" +
-	"\rhistory_bytes\x18\b \x01(\x04R\fhistoryBytes\"\x8f\x02\n" +
+	"\rhistory_bytes\x18\b \x01(\x04R\fhistoryBytes\x12(\n" +
+	"\x0fdecommissioning\x18\x0e \x01(\bR\x0fdecommissioning\x12#\n" +
+	"\rreplica_count\x18\x0f \x01(\rR\freplicaCount\"\xda\x02\n" +
 	"\n" +
 	"CellStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -888,7 +991,9 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	"writesPerS\x12\x1f\n" +
 	"\vtable_bytes\x18\n" +
 	" \x01(\x04R\n" +
-	"tableBytes\"X\n" +
+	"tableBytes\x12+\n" +
+	"\x05state\x18\x0f \x01(\x0e2\x15.cutline.v1.CellStateR\x05state\x12\x1c\n" +
+	"\tmisplaced\x18\x0e \x01(\bR\tmisplaced\"X\n" +
 	"\n" +
 	"RootStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x1a\n" +
@@ -900,14 +1005,15 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	"\tshrunk_by\x18\x03 \x01(\tR\bshrunkBy\x12\x1d\n" +
 	"\n" +
 	"oldest_cut\x18\x04 \x01(\x04R\toldestCut\x12(\n" +
-	"\x10oldest_sealed_at\x18\x05 \x01(\x03R\x0eoldestSealedAt\"\xea\x01\n" +
+	"\x10oldest_sealed_at\x18\x05 \x01(\x03R\x0eoldestSealedAt\"\x86\x02\n" +
 	"\x06Status\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12,\n" +
 	"\x05nodes\x18\x02 \x03(\v2\x16.cutline.v1.NodeStatusR\x05nodes\x12,\n" +
 	"\x05cells\x18\x03 \x03(\v2\x16.cutline.v1.CellStatusR\x05cells\x12*\n" +
 	"\x04root\x18\x04 \x01(\v2\x16.cutline.v1.RootStatusR\x04root\x129\n" +
-	"\tretention\x18\x05 \x01(\v2\x1b.cutline.v1.RetentionStatusR\tretention\"\x15\n" +
+	"\tretention\x18\x05 \x01(\v2\x1b.cutline.v1.RetentionStatusR\tretention\x12\x1a\n" +
+	"\bwarnings\x18\x0f \x03(\tR\bwarnings\"\x15\n" +
 	"\x13DescribeNodeRequest\"\x98\x01\n" +
 	"\x14DescribeNodeResponse\x124\n" +
 	"\bidentity\x18\x01 \x01(\v2\x18.cutline.v1.NodeIdentityR\bidentity\x12\x1d\n" +
@@ -920,7 +1026,13 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	"\vJoinRequest\x124\n" +
 	"\bidentity\x18\x01 \x01(\v2\x18.cutline.v1.NodeIdentityR\bidentity\",\n" +
 	"\fJoinResponse\x12\x1c\n" +
-	"\tdirectory\x18\x01 \x01(\fR\tdirectory2\xa0\x02\n" +
+	"\tdirectory\x18\x01 \x01(\fR\tdirectory*\x8b\x01\n" +
+	"\tCellState\x12\x1a\n" +
+	"\x16CELL_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
+	"\x12CELL_STATE_HEALTHY\x10\x01\x12\x15\n" +
+	"\x11CELL_STATE_MOVING\x10\x02\x12\x17\n" +
+	"\x13CELL_STATE_DEGRADED\x10\x03\x12\x1a\n" +
+	"\x16CELL_STATE_UNAVAILABLE\x10\x042\xa0\x02\n" +
 	"\aCluster\x12=\n" +
 	"\tGetStatus\x12\x1c.cutline.v1.GetStatusRequest\x1a\x12.cutline.v1.Status\x12Q\n" +
 	"\fDescribeNode\x12\x1f.cutline.v1.DescribeNodeRequest\x1a .cutline.v1.DescribeNodeResponse\x12H\n" +
@@ -939,42 +1051,45 @@ func file_cutline_v1_cluster_proto_rawDescGZIP() []byte {
 	return file_cutline_v1_cluster_proto_rawDescData
 }
 
+var file_cutline_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_cutline_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_cutline_v1_cluster_proto_goTypes = []any{
-	(*NodeIdentity)(nil),         // 0: cutline.v1.NodeIdentity
-	(*GetStatusRequest)(nil),     // 1: cutline.v1.GetStatusRequest
-	(*NodeStatus)(nil),           // 2: cutline.v1.NodeStatus
-	(*CellStatus)(nil),           // 3: cutline.v1.CellStatus
-	(*RootStatus)(nil),           // 4: cutline.v1.RootStatus
-	(*RetentionStatus)(nil),      // 5: cutline.v1.RetentionStatus
-	(*Status)(nil),               // 6: cutline.v1.Status
-	(*DescribeNodeRequest)(nil),  // 7: cutline.v1.DescribeNodeRequest
-	(*DescribeNodeResponse)(nil), // 8: cutline.v1.DescribeNodeResponse
-	(*BootstrapRequest)(nil),     // 9: cutline.v1.BootstrapRequest
-	(*BootstrapResponse)(nil),    // 10: cutline.v1.BootstrapResponse
-	(*JoinRequest)(nil),          // 11: cutline.v1.JoinRequest
-	(*JoinResponse)(nil),         // 12: cutline.v1.JoinResponse
+	(CellState)(0),               // 0: cutline.v1.CellState
+	(*NodeIdentity)(nil),         // 1: cutline.v1.NodeIdentity
+	(*GetStatusRequest)(nil),     // 2: cutline.v1.GetStatusRequest
+	(*NodeStatus)(nil),           // 3: cutline.v1.NodeStatus
+	(*CellStatus)(nil),           // 4: cutline.v1.CellStatus
+	(*RootStatus)(nil),           // 5: cutline.v1.RootStatus
+	(*RetentionStatus)(nil),      // 6: cutline.v1.RetentionStatus
+	(*Status)(nil),               // 7: cutline.v1.Status
+	(*DescribeNodeRequest)(nil),  // 8: cutline.v1.DescribeNodeRequest
+	(*DescribeNodeResponse)(nil), // 9: cutline.v1.DescribeNodeResponse
+	(*BootstrapRequest)(nil),     // 10: cutline.v1.BootstrapRequest
+	(*BootstrapResponse)(nil),    // 11: cutline.v1.BootstrapResponse
+	(*JoinRequest)(nil),          // 12: cutline.v1.JoinRequest
+	(*JoinResponse)(nil),         // 13: cutline.v1.JoinResponse
 }
 var file_cutline_v1_cluster_proto_depIdxs = []int32{
-	2,  // 0: cutline.v1.Status.nodes:type_name -> cutline.v1.NodeStatus
-	3,  // 1: cutline.v1.Status.cells:type_name -> cutline.v1.CellStatus
-	4,  // 2: cutline.v1.Status.root:type_name -> cutline.v1.RootStatus
-	5,  // 3: cutline.v1.Status.retention:type_name -> cutline.v1.RetentionStatus
-	0,  // 4: cutline.v1.DescribeNodeResponse.identity:type_name -> cutline.v1.NodeIdentity
-	0,  // 5: cutline.v1.JoinRequest.identity:type_name -> cutline.v1.NodeIdentity
-	1,  // 6: cutline.v1.Cluster.GetStatus:input_type -> cutline.v1.GetStatusRequest
-	7,  // 7: cutline.v1.Cluster.DescribeNode:input_type -> cutline.v1.DescribeNodeRequest
-	9,  // 8: cutline.v1.Cluster.Bootstrap:input_type -> cutline.v1.BootstrapRequest
-	11, // 9: cutline.v1.Cluster.Join:input_type -> cutline.v1.JoinRequest
-	6,  // 10: cutline.v1.Cluster.GetStatus:output_type -> cutline.v1.Status
-	8,  // 11: cutline.v1.Cluster.DescribeNode:output_type -> cutline.v1.DescribeNodeResponse
-	10, // 12: cutline.v1.Cluster.Bootstrap:output_type -> cutline.v1.BootstrapResponse
-	12, // 13: cutline.v1.Cluster.Join:output_type -> cutline.v1.JoinResponse
-	10, // [10:14] is the sub-list for method output_type
-	6,  // [6:10] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	0,  // 0: cutline.v1.CellStatus.state:type_name -> cutline.v1.CellState
+	3,  // 1: cutline.v1.Status.nodes:type_name -> cutline.v1.NodeStatus
+	4,  // 2: cutline.v1.Status.cells:type_name -> cutline.v1.CellStatus
+	5,  // 3: cutline.v1.Status.root:type_name -> cutline.v1.RootStatus
+	6,  // 4: cutline.v1.Status.retention:type_name -> cutline.v1.RetentionStatus
+	1,  // 5: cutline.v1.DescribeNodeResponse.identity:type_name -> cutline.v1.NodeIdentity
+	1,  // 6: cutline.v1.JoinRequest.identity:type_name -> cutline.v1.NodeIdentity
+	2,  // 7: cutline.v1.Cluster.GetStatus:input_type -> cutline.v1.GetStatusRequest
+	8,  // 8: cutline.v1.Cluster.DescribeNode:input_type -> cutline.v1.DescribeNodeRequest
+	10, // 9: cutline.v1.Cluster.Bootstrap:input_type -> cutline.v1.BootstrapRequest
+	12, // 10: cutline.v1.Cluster.Join:input_type -> cutline.v1.JoinRequest
+	7,  // 11: cutline.v1.Cluster.GetStatus:output_type -> cutline.v1.Status
+	9,  // 12: cutline.v1.Cluster.DescribeNode:output_type -> cutline.v1.DescribeNodeResponse
+	11, // 13: cutline.v1.Cluster.Bootstrap:output_type -> cutline.v1.BootstrapResponse
+	13, // 14: cutline.v1.Cluster.Join:output_type -> cutline.v1.JoinResponse
+	11, // [11:15] is the sub-list for method output_type
+	7,  // [7:11] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_cutline_v1_cluster_proto_init() }
@@ -987,13 +1102,14 @@ func file_cutline_v1_cluster_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutline_v1_cluster_proto_rawDesc), len(file_cutline_v1_cluster_proto_rawDesc)),
-			NumEnums:      0,
+			NumEnums:      1,
 			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_cutline_v1_cluster_proto_goTypes,
 		DependencyIndexes: file_cutline_v1_cluster_proto_depIdxs,
+		EnumInfos:         file_cutline_v1_cluster_proto_enumTypes,
 		MessageInfos:      file_cutline_v1_cluster_proto_msgTypes,
 	}.Build()
 	File_cutline_v1_cluster_proto = out.File

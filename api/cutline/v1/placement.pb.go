@@ -427,6 +427,201 @@ func (x *SplitCellResponse) GetCellId() uint64 {
 	return 0
 }
 
+type DecommissionNodeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Lets the node hold replicas again, unless it has left the cluster.
+	Cancel        bool `protobuf:"varint,2,opt,name=cancel,proto3" json:"cancel,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DecommissionNodeRequest) Reset() {
+	*x = DecommissionNodeRequest{}
+	mi := &file_cutline_v1_placement_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DecommissionNodeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DecommissionNodeRequest) ProtoMessage() {}
+
+func (x *DecommissionNodeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_placement_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DecommissionNodeRequest.ProtoReflect.Descriptor instead.
+func (*DecommissionNodeRequest) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *DecommissionNodeRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *DecommissionNodeRequest) GetCancel() bool {
+	if x != nil {
+		return x.Cancel
+	}
+	return false
+}
+
+type DecommissionNodeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DecommissionNodeResponse) Reset() {
+	*x = DecommissionNodeResponse{}
+	mi := &file_cutline_v1_placement_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DecommissionNodeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DecommissionNodeResponse) ProtoMessage() {}
+
+func (x *DecommissionNodeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_placement_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DecommissionNodeResponse.ProtoReflect.Descriptor instead.
+func (*DecommissionNodeResponse) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{9}
+}
+
+type CheckStopRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Names         []string               `protobuf:"bytes,1,rep,name=names,proto3" json:"names,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckStopRequest) Reset() {
+	*x = CheckStopRequest{}
+	mi := &file_cutline_v1_placement_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckStopRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckStopRequest) ProtoMessage() {}
+
+func (x *CheckStopRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_placement_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckStopRequest.ProtoReflect.Descriptor instead.
+func (*CheckStopRequest) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *CheckStopRequest) GetNames() []string {
+	if x != nil {
+		return x.Names
+	}
+	return nil
+}
+
+type CheckStopResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Safe  bool                   `protobuf:"varint,1,opt,name=safe,proto3" json:"safe,omitempty"`
+	// The number of groups without a majority that is up and caught up.
+	ProblemCount uint32 `protobuf:"varint,2,opt,name=problem_count,json=problemCount,proto3" json:"problem_count,omitempty"`
+	// Describes up to 20 of them.
+	Problems      []string `protobuf:"bytes,3,rep,name=problems,proto3" json:"problems,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CheckStopResponse) Reset() {
+	*x = CheckStopResponse{}
+	mi := &file_cutline_v1_placement_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CheckStopResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CheckStopResponse) ProtoMessage() {}
+
+func (x *CheckStopResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_placement_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CheckStopResponse.ProtoReflect.Descriptor instead.
+func (*CheckStopResponse) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *CheckStopResponse) GetSafe() bool {
+	if x != nil {
+		return x.Safe
+	}
+	return false
+}
+
+func (x *CheckStopResponse) GetProblemCount() uint32 {
+	if x != nil {
+		return x.ProblemCount
+	}
+	return 0
+}
+
+func (x *CheckStopResponse) GetProblems() []string {
+	if x != nil {
+		return x.Problems
+	}
+	return nil
+}
+
 var File_cutline_v1_placement_proto protoreflect.FileDescriptor
 
 const file_cutline_v1_placement_proto_rawDesc = "" +
@@ -459,13 +654,25 @@ const file_cutline_v1_placement_proto_rawDesc = "" +
 	"\x10SplitCellRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\",\n" +
 	"\x11SplitCellResponse\x12\x17\n" +
-	"\acell_id\x18\x01 \x01(\x04R\x06cellId2\xa5\x02\n" +
+	"\acell_id\x18\x01 \x01(\x04R\x06cellId\"E\n" +
+	"\x17DecommissionNodeRequest\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
+	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"\x1a\n" +
+	"\x18DecommissionNodeResponse\"(\n" +
+	"\x10CheckStopRequest\x12\x14\n" +
+	"\x05names\x18\x01 \x03(\tR\x05names\"h\n" +
+	"\x11CheckStopResponse\x12\x12\n" +
+	"\x04safe\x18\x01 \x01(\bR\x04safe\x12#\n" +
+	"\rproblem_count\x18\x02 \x01(\rR\fproblemCount\x12\x1a\n" +
+	"\bproblems\x18\x03 \x03(\tR\bproblems2\xce\x03\n" +
 	"\tPlacement\x127\n" +
 	"\aSetRule\x12\x1a.cutline.v1.SetRuleRequest\x1a\x10.cutline.v1.Rule\x12H\n" +
 	"\tListRules\x12\x1c.cutline.v1.ListRulesRequest\x1a\x1d.cutline.v1.ListRulesResponse\x12K\n" +
 	"\n" +
 	"DeleteRule\x12\x1d.cutline.v1.DeleteRuleRequest\x1a\x1e.cutline.v1.DeleteRuleResponse\x12H\n" +
-	"\tSplitCell\x12\x1c.cutline.v1.SplitCellRequest\x1a\x1d.cutline.v1.SplitCellResponseB5Z3github.com/muralto/cutline/api/cutline/v1;cutlinev1b\x06proto3"
+	"\tSplitCell\x12\x1c.cutline.v1.SplitCellRequest\x1a\x1d.cutline.v1.SplitCellResponse\x12]\n" +
+	"\x10DecommissionNode\x12#.cutline.v1.DecommissionNodeRequest\x1a$.cutline.v1.DecommissionNodeResponse\x12H\n" +
+	"\tCheckStop\x12\x1c.cutline.v1.CheckStopRequest\x1a\x1d.cutline.v1.CheckStopResponseB5Z3github.com/muralto/cutline/api/cutline/v1;cutlinev1b\x06proto3"
 
 var (
 	file_cutline_v1_placement_proto_rawDescOnce sync.Once
@@ -479,32 +686,40 @@ func file_cutline_v1_placement_proto_rawDescGZIP() []byte {
 	return file_cutline_v1_placement_proto_rawDescData
 }
 
-var file_cutline_v1_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_cutline_v1_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_cutline_v1_placement_proto_goTypes = []any{
-	(*Rule)(nil),               // 0: cutline.v1.Rule
-	(*SetRuleRequest)(nil),     // 1: cutline.v1.SetRuleRequest
-	(*ListRulesRequest)(nil),   // 2: cutline.v1.ListRulesRequest
-	(*ListRulesResponse)(nil),  // 3: cutline.v1.ListRulesResponse
-	(*DeleteRuleRequest)(nil),  // 4: cutline.v1.DeleteRuleRequest
-	(*DeleteRuleResponse)(nil), // 5: cutline.v1.DeleteRuleResponse
-	(*SplitCellRequest)(nil),   // 6: cutline.v1.SplitCellRequest
-	(*SplitCellResponse)(nil),  // 7: cutline.v1.SplitCellResponse
+	(*Rule)(nil),                     // 0: cutline.v1.Rule
+	(*SetRuleRequest)(nil),           // 1: cutline.v1.SetRuleRequest
+	(*ListRulesRequest)(nil),         // 2: cutline.v1.ListRulesRequest
+	(*ListRulesResponse)(nil),        // 3: cutline.v1.ListRulesResponse
+	(*DeleteRuleRequest)(nil),        // 4: cutline.v1.DeleteRuleRequest
+	(*DeleteRuleResponse)(nil),       // 5: cutline.v1.DeleteRuleResponse
+	(*SplitCellRequest)(nil),         // 6: cutline.v1.SplitCellRequest
+	(*SplitCellResponse)(nil),        // 7: cutline.v1.SplitCellResponse
+	(*DecommissionNodeRequest)(nil),  // 8: cutline.v1.DecommissionNodeRequest
+	(*DecommissionNodeResponse)(nil), // 9: cutline.v1.DecommissionNodeResponse
+	(*CheckStopRequest)(nil),         // 10: cutline.v1.CheckStopRequest
+	(*CheckStopResponse)(nil),        // 11: cutline.v1.CheckStopResponse
 }
 var file_cutline_v1_placement_proto_depIdxs = []int32{
-	0, // 0: cutline.v1.ListRulesResponse.rules:type_name -> cutline.v1.Rule
-	1, // 1: cutline.v1.Placement.SetRule:input_type -> cutline.v1.SetRuleRequest
-	2, // 2: cutline.v1.Placement.ListRules:input_type -> cutline.v1.ListRulesRequest
-	4, // 3: cutline.v1.Placement.DeleteRule:input_type -> cutline.v1.DeleteRuleRequest
-	6, // 4: cutline.v1.Placement.SplitCell:input_type -> cutline.v1.SplitCellRequest
-	0, // 5: cutline.v1.Placement.SetRule:output_type -> cutline.v1.Rule
-	3, // 6: cutline.v1.Placement.ListRules:output_type -> cutline.v1.ListRulesResponse
-	5, // 7: cutline.v1.Placement.DeleteRule:output_type -> cutline.v1.DeleteRuleResponse
-	7, // 8: cutline.v1.Placement.SplitCell:output_type -> cutline.v1.SplitCellResponse
-	5, // [5:9] is the sub-list for method output_type
-	1, // [1:5] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	0,  // 0: cutline.v1.ListRulesResponse.rules:type_name -> cutline.v1.Rule
+	1,  // 1: cutline.v1.Placement.SetRule:input_type -> cutline.v1.SetRuleRequest
+	2,  // 2: cutline.v1.Placement.ListRules:input_type -> cutline.v1.ListRulesRequest
+	4,  // 3: cutline.v1.Placement.DeleteRule:input_type -> cutline.v1.DeleteRuleRequest
+	6,  // 4: cutline.v1.Placement.SplitCell:input_type -> cutline.v1.SplitCellRequest
+	8,  // 5: cutline.v1.Placement.DecommissionNode:input_type -> cutline.v1.DecommissionNodeRequest
+	10, // 6: cutline.v1.Placement.CheckStop:input_type -> cutline.v1.CheckStopRequest
+	0,  // 7: cutline.v1.Placement.SetRule:output_type -> cutline.v1.Rule
+	3,  // 8: cutline.v1.Placement.ListRules:output_type -> cutline.v1.ListRulesResponse
+	5,  // 9: cutline.v1.Placement.DeleteRule:output_type -> cutline.v1.DeleteRuleResponse
+	7,  // 10: cutline.v1.Placement.SplitCell:output_type -> cutline.v1.SplitCellResponse
+	9,  // 11: cutline.v1.Placement.DecommissionNode:output_type -> cutline.v1.DecommissionNodeResponse
+	11, // 12: cutline.v1.Placement.CheckStop:output_type -> cutline.v1.CheckStopResponse
+	7,  // [7:13] is the sub-list for method output_type
+	1,  // [1:7] is the sub-list for method input_type
+	1,  // [1:1] is the sub-list for extension type_name
+	1,  // [1:1] is the sub-list for extension extendee
+	0,  // [0:1] is the sub-list for field type_name
 }
 
 func init() { file_cutline_v1_placement_proto_init() }
@@ -519,7 +734,7 @@ func file_cutline_v1_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutline_v1_placement_proto_rawDesc), len(file_cutline_v1_placement_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

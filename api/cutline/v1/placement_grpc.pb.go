@@ -19,10 +19,12 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	Placement_SetRule_FullMethodName    = "/cutline.v1.Placement/SetRule"
-	Placement_ListRules_FullMethodName  = "/cutline.v1.Placement/ListRules"
-	Placement_DeleteRule_FullMethodName = "/cutline.v1.Placement/DeleteRule"
-	Placement_SplitCell_FullMethodName  = "/cutline.v1.Placement/SplitCell"
+	Placement_SetRule_FullMethodName          = "/cutline.v1.Placement/SetRule"
+	Placement_ListRules_FullMethodName        = "/cutline.v1.Placement/ListRules"
+	Placement_DeleteRule_FullMethodName       = "/cutline.v1.Placement/DeleteRule"
+	Placement_SplitCell_FullMethodName        = "/cutline.v1.Placement/SplitCell"
+	Placement_DecommissionNode_FullMethodName = "/cutline.v1.Placement/DecommissionNode"
+	Placement_CheckStop_FullMethodName        = "/cutline.v1.Placement/CheckStop"
 )
 
 // PlacementClient is the client API for Placement service.
@@ -42,6 +44,12 @@ type PlacementClient interface {
 	// SplitCell makes a key the first key of a cell. It succeeds if the key already
 	// is one, and is INVALID inside a key group. It needs only that cell, not the root.
 	SplitCell(ctx context.Context, in *SplitCellRequest, opts ...grpc.CallOption) (*SplitCellResponse, error)
+	// DecommissionNode starts to move all replicas off a node, which then leaves
+	// the cluster. It is CONDITION_FAILED if a rule would lack zones.
+	DecommissionNode(ctx context.Context, in *DecommissionNodeRequest, opts ...grpc.CallOption) (*DecommissionNodeResponse, error)
+	// CheckStop tells whether every cell and the root keep a majority if some
+	// nodes stop now. It does not need the root.
+	CheckStop(ctx context.Context, in *CheckStopRequest, opts ...grpc.CallOption) (*CheckStopResponse, error)
 }
 
 type placementClient struct {
@@ -92,6 +100,26 @@ func (c *placementClient) SplitCell(ctx context.Context, in *SplitCellRequest, o
 	return out, nil
 }
 
+func (c *placementClient) DecommissionNode(ctx context.Context, in *DecommissionNodeRequest, opts ...grpc.CallOption) (*DecommissionNodeResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DecommissionNodeResponse)
+	err := c.cc.Invoke(ctx, Placement_DecommissionNode_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *placementClient) CheckStop(ctx context.Context, in *CheckStopRequest, opts ...grpc.CallOption) (*CheckStopResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(CheckStopResponse)
+	err := c.cc.Invoke(ctx, Placement_CheckStop_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PlacementServer is the server API for Placement service.
 // All implementations must embed UnimplementedPlacementServer
 // for forward compatibility.
@@ -109,6 +137,12 @@ type PlacementServer interface {
 	// SplitCell makes a key the first key of a cell. It succeeds if the key already
 	// is one, and is INVALID inside a key group. It needs only that cell, not the root.
 	SplitCell(context.Context, *SplitCellRequest) (*SplitCellResponse, error)
+	// DecommissionNode starts to move all replicas off a node, which then leaves
+	// the cluster. It is CONDITION_FAILED if a rule would lack zones.
+	DecommissionNode(context.Context, *DecommissionNodeRequest) (*DecommissionNodeResponse, error)
+	// CheckStop tells whether every cell and the root keep a majority if some
+	// nodes stop now. It does not need the root.
+	CheckStop(context.Context, *CheckStopRequest) (*CheckStopResponse, error)
 	mustEmbedUnimplementedPlacementServer()
 }
 
@@ -130,6 +164,12 @@ func (UnimplementedPlacementServer) DeleteRule(context.Context, *DeleteRuleReque
 }
 func (UnimplementedPlacementServer) SplitCell(context.Context, *SplitCellRequest) (*SplitCellResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SplitCell not implemented")
+}
+func (UnimplementedPlacementServer) DecommissionNode(context.Context, *DecommissionNodeRequest) (*DecommissionNodeResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DecommissionNode not implemented")
+}
+func (UnimplementedPlacementServer) CheckStop(context.Context, *CheckStopRequest) (*CheckStopResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CheckStop not implemented")
 }
 func (UnimplementedPlacementServer) mustEmbedUnimplementedPlacementServer() {}
 func (UnimplementedPlacementServer) testEmbeddedByValue()                   {}
@@ -224,6 +264,42 @@ func _Placement_SplitCell_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Placement_DecommissionNode_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DecommissionNodeRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PlacementServer).DecommissionNode(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Placement_DecommissionNode_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PlacementServer).DecommissionNode(ctx, req.(*DecommissionNodeRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Placement_CheckStop_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CheckStopRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PlacementServer).CheckStop(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Placement_CheckStop_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PlacementServer).CheckStop(ctx, req.(*CheckStopRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Placement_ServiceDesc is the grpc.ServiceDesc for Placement service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -246,6 +322,14 @@ var Placement_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SplitCell",
 			Handler:    _Placement_SplitCell_Handler,
+		},
+		{
+			MethodName: "DecommissionNode",
+			Handler:    _Placement_DecommissionNode_Handler,
+		},
+		{
+			MethodName: "CheckStop",
+			Handler:    _Placement_CheckStop_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -132,12 +132,13 @@ func (s *State) joinNode(node directory.Node) *cutlinev1.Error {
 		return nil
 	}
 	next := s.Directory.Clone()
+	node.Decommissioning = false
 	if replaced := next.FindNodeByName(node.Name); replaced != nil {
 		if replaced.Region != node.Region || replaced.Zone != node.Zone {
 			return newInvalid("node %q is registered in region %q, zone %q; it cannot join in region %q, zone %q",
 				node.Name, replaced.Region, replaced.Zone, node.Region, node.Zone)
 		}
-		replaced.Retired = true
+		replaced.Retired, replaced.Decommissioning, node.Decommissioning = true, false, replaced.Decommissioning
 	}
 	node.ID, node.Retired = directory.NodeID(len(next.Nodes)+1), false
 	next.Nodes = append(next.Nodes, node)
@@ -164,7 +165,7 @@ func (s *State) updateMembership(update *MembershipUpdate) *cutlinev1.Error {
 	}
 	next := s.Directory.Clone()
 	if isCell {
-		next.Cells[cellIndex].Membership = update.Membership
+		next.SetMembership(cellIndex, update.Membership)
 	} else {
 		next.Root = update.Membership
 	}

@@ -2,12 +2,16 @@ package state
 
 import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/placement"
 )
 
 // PlacementChange changes what the balancers act on. Exactly one field is set.
 type PlacementChange struct {
 	UpdateRule *placement.RuleUpdate `json:"update_rule,omitempty"`
+	UpdateNode *placement.NodeUpdate `json:"update_node,omitempty"`
+	// RetireNode ends the decommissioning of a node, unless that was cancelled or a group has the node.
+	RetireNode directory.NodeID `json:"retire_node,omitempty"`
 }
 
 func (s *State) applyPlacementChange(change *PlacementChange) *cutlinev1.Error {
@@ -16,6 +20,13 @@ func (s *State) applyPlacementChange(change *PlacementChange) *cutlinev1.Error {
 	switch {
 	case change.UpdateRule != nil:
 		next.Rules, err = placement.UpdateRules(s.Directory, *change.UpdateRule)
+	case change.UpdateNode != nil:
+		next.Nodes, err = placement.UpdateNodes(s.Directory, *change.UpdateNode)
+	case change.RetireNode != 0:
+		if !placement.IsDrained(next, next.GetNode(change.RetireNode)) {
+			return newInvalid("node %d is not drained", change.RetireNode)
+		}
+		next.GetNode(change.RetireNode).Retired = true
 	default:
 		return newInvalid("the placement change has no operation")
 	}

@@ -1,0 +1,34 @@
+package client
+
+import (
+	"context"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+// DecommissionNode starts to move all replicas off the node with name, which may be down. The
+// node then leaves the cluster, and GetStatus no longer lists it. The call fails with
+// ErrConditionFailed if a rule would be left without enough zones, and may be repeated.
+func (c *Client) DecommissionNode(ctx context.Context, name string) error {
+	return c.updateNode(ctx, &cutlinev1.DecommissionNodeRequest{Name: name})
+}
+
+// CancelDecommission lets the node with name hold replicas again, unless it has left the cluster.
+func (c *Client) CancelDecommission(ctx context.Context, name string) error {
+	return c.updateNode(ctx, &cutlinev1.DecommissionNodeRequest{Name: name, Cancel: true})
+}
+
+func (c *Client) updateNode(ctx context.Context, request *cutlinev1.DecommissionNodeRequest) error {
+	_, err := callChange[cutlinev1.DecommissionNodeResponse](ctx, c, cutlinev1.Placement_DecommissionNode_FullMethodName, request)
+	return err
+}
+
+// CheckStop tells whether every cell and the root would keep a majority that is up and caught
+// up, if all nodes with names stopped now. It reserves nothing.
+func (c *Client) CheckStop(ctx context.Context, names ...string) (*cutlinev1.CheckStopResponse, error) {
+	response, err := callUnary[cutlinev1.CheckStopResponse](ctx, c, cutlinev1.Placement_CheckStop_FullMethodName, &cutlinev1.CheckStopRequest{Names: names})
+	if err != nil {
+		return nil, err
+	}
+	return response, nil
+}

@@ -1,0 +1,124 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/client"
+)
+
+const (
+	placementPollInterval = 500 * time.Millisecond
+	// minProgressTimeout allows for a balancer that takes over, and for a move that is cancelled and repeated.
+	minProgressTimeout = 30 * time.Second
+)
+
+func newNodeCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{Use: "node", Short: "Remove a node, or check that it can stop"}
+	command.AddCommand(newDecommissionCommand(options), newCheckStopCommand(options))
+	return command
+}
+
+func newDecommissionCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "decommission NAME",
+		Short: "Move all replicas off a node, and remove it from the cluster",
+		Long: `Move all replicas off a node, and remove it from the cluster.
+
+The node may be down. A running one exits when it has been removed. Interrupting this command
+does not stop the decommissioning; running it again waits again. The exit code is 4 if a rule
+would be left without enough zones.`,
+		Args: cobra.ExactArgs(1),
+	}
+	isCancel := command.Flags().Bool("cancel", false, "let the node hold replicas again")
+	isNoWait := command.Flags().Bool("no-wait", false, "return once the decommissioning has started")
+	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) (err error) {
+		name, state := arguments[0], "active"
+		if *isCancel {
+			err = store.CancelDecommission(ctx, name)
+		} else if state, err = "decommissioning", store.DecommissionNode(ctx, name); err == nil && !*isNoWait {
+			state, err = "decommissioned", options.waitForRemoval(ctx, store, name)
+		}
+		if err != nil {
+			return err
+		}
+		return options.printResult(object{{"name", name}, {"state", state}}, fmt.Sprintf("node %s is %s", formatText(name), state))
+	})
+	return command
+}
+
+func (o *globalOptions) waitForRemoval(ctx context.Context, store *client.Client, name string) error {
+	return o.waitForPlacement(ctx, store, "replicas on node "+formatText(name), func(status *cutlinev1.Status) (int, bool) {
+		index := slices.IndexFunc(status.Nodes, func(node *cutlinev1.NodeStatus) bool { return node.Name == name })
+		if index < 0 {
+			return 0, true
+		}
+		return int(status.Nodes[index].ReplicaCount), false
+	})
+}
+
+// waitForPlacement polls the status until measure reports the end. It fails if the remaining
+// count of subject does not fall while no replica is being copied.
+func (o *globalOptions) waitForPlacement(
+	ctx context.Context, store *client.Client, subject string, measure func(*cutlinev1.Status) (remainingCount int, isDone bool),
+) error {
+	timeout, previousCount, progressAt := max(o.timeout, minProgressTimeout), -1, time.Now()
+	for {
+		// A failure is not a refusal of the change, so it must not set the exit code.
+		status, err := store.GetStatus(ctx)
+		if err != nil {
+			return fmt.Errorf("the change goes on in the background, but its progress is unknown: %s", err.Error())
+		}
+		remainingCount, isDone := measure(status)
+		switch {
+		case isDone:
+			return nil
+		case remainingCount != previousCount:
+			fmt.Fprintf(o.stderr, "%s: %d\n", subject, remainingCount)
+			previousCount, progressAt = remainingCount, time.Now()
+		case slices.ContainsFunc(status.Cells, func(cell *cutlinev1.CellStatus) bool { return len(cell.Learners) > 0 }):
+			progressAt = time.Now()
+		case time.Since(progressAt) > timeout:
+			return fmt.Errorf("no progress for %v (%s: %d); the change goes on in the background\n%s", timeout, subject, remainingCount, strings.Join(status.Warnings, "\n"))
+		}
+		time.Sleep(placementPollInterval)
+	}
+}
+
+func newCheckStopCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "safe-to-stop NAME...",
+		Short: "Check that every cell and the root keep a majority without these nodes",
+		Long: `Check that every cell and the root keep a majority that is up and caught up if all the named
+nodes stop now. The exit code is 4 if not. The check reserves nothing, so run one at a time.`,
+		Example: "  cutline node safe-to-stop n1 --wait 5m && systemctl restart cutline",
+		Args:    cobra.MinimumNArgs(1),
+	}
+	wait := command.Flags().Duration("wait", 0, "repeat the check for up to this long until it passes")
+	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, names []string) error {
+		response, err := store.CheckStop(ctx, names...)
+		for deadline := time.Now().Add(*wait); err == nil && !response.Safe && time.Now().Before(deadline); {
+			time.Sleep(placementPollInterval)
+			response, err = store.CheckStop(ctx, names...)
+		}
+		if err != nil {
+			return err
+		}
+		text := "safe to stop"
+		if !response.Safe {
+			text = "not safe to stop:\n" + strings.Join(convertAll(response.Problems, formatText), "\n")
+		}
+		err = options.printResult(object{{"safe", response.Safe}, {"problem_count", response.ProblemCount}, {"problems", append([]string{}, response.Problems...)}}, text)
+		if err == nil && !response.Safe {
+			return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED, "%d groups would have no majority", response.ProblemCount)
+		}
+		return err
+	})
+	return command
+}

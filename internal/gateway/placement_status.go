@@ -1,0 +1,81 @@
+package gateway
+
+import (
+	"fmt"
+	"slices"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/keyspace"
+	"github.com/muralto/cutline/internal/placement"
+)
+
+// addPlacementStatus adds the states of nodes and cells to status, and the warnings.
+func addPlacementStatus(status *cutlinev1.Status, current *directory.Directory) {
+	nodes := make(map[string]*cutlinev1.NodeStatus, len(status.Nodes))
+	for _, node := range status.Nodes {
+		nodes[node.Name] = node
+	}
+	for index := range current.Nodes {
+		if described := &current.Nodes[index]; !described.Retired {
+			nodes[described.Name].Decommissioning = described.Decommissioning
+		}
+	}
+	boundaries := placement.ListRuleBoundaries(current.Rules)
+	for _, cell := range status.Cells {
+		rule, liveCount := current.ResolveRule(cell.Start), 0
+		isMoving := len(cell.Learners) > 0
+		cell.Misplaced = placement.FindBoundary(boundaries, keyspace.Range{Start: cell.Start, End: cell.End}) != nil
+		for _, name := range cell.Replicas {
+			node := nodes[name]
+			if cell.Region = node.Region; node.Live {
+				liveCount++
+			}
+			isMoving = isMoving || node.Decommissioning
+		}
+		for _, name := range slices.Concat(cell.Replicas, cell.Learners) {
+			cell.Misplaced = cell.Misplaced || nodes[name].Region != rule.Region
+			nodes[name].ReplicaCount++
+		}
+		switch {
+		case cell.Leader == "":
+			cell.State = cutlinev1.CellState_CELL_STATE_UNAVAILABLE
+		case liveCount < rule.ReplicaCount:
+			cell.State = cutlinev1.CellState_CELL_STATE_DEGRADED
+		case isMoving || cell.Misplaced:
+			cell.State = cutlinev1.CellState_CELL_STATE_MOVING
+		default:
+			cell.State = cutlinev1.CellState_CELL_STATE_HEALTHY
+		}
+	}
+	for _, name := range status.Root.Replicas {
+		nodes[name].ReplicaCount++
+	}
+	status.Warnings = append(status.Warnings, listPlacementWarnings(status)...)
+}
+
+// listPlacementWarnings names the nodes whose replicas are down, or must leave and cannot.
+func listPlacementWarnings(status *cutlinev1.Status) (warnings []string) {
+	type zone struct{ region, name string }
+	isUsable := make(map[zone]bool)
+	for _, node := range status.Nodes {
+		if node.Live && !node.Decommissioning {
+			isUsable[zone{node.Region, node.Zone}] = true
+		}
+	}
+	for _, node := range status.Nodes {
+		hasSubstitute := isUsable[zone{node.Region, node.Zone}]
+		if node.ReplicaCount == 0 || node.Live && hasSubstitute {
+			continue
+		}
+		warning := fmt.Sprintf("node %s is down, with %d replicas", node.Name, node.ReplicaCount)
+		if node.Live {
+			warning = fmt.Sprintf("node %s is being decommissioned, with %d replicas", node.Name, node.ReplicaCount)
+		}
+		if !hasSubstitute {
+			warning += fmt.Sprintf("; zone %s of region %s has no node to take them, and no zone gets two replicas of a cell", node.Zone, node.Region)
+		}
+		warnings = append(warnings, warning)
+	}
+	return warnings
+}
