@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -63,7 +64,8 @@ func (g *Gateway) ReadChanges(request replica.ChangeRequest, route ChangeRoute, 
 	owner := routes.findRoute(request.Range.Start)
 	cell := owner.cell
 	if request.Cell = cell.ID; route.failureCount > 1 {
-		g.lookUpRoute(owner, request.Range.Start)
+		// Only the owner of the last key reveals a split within the range.
+		g.lookUpRoute(owner, getLastKey(request.Range.Intersect(cell.Range)))
 	}
 	var target directory.NodeID
 	switch {
@@ -76,7 +78,9 @@ func (g *Gateway) ReadChanges(request replica.ChangeRequest, route ChangeRoute, 
 	case g.prefersLocalReplica(&request, &route):
 		target = g.self
 	default:
-		target = g.selectVoter(cell, int(g.self)+route.rotation)
+		if target = g.selectVoter(cell, int(g.self)+route.rotation); target == g.self {
+			target = g.selectVoter(cell, int(g.self)+route.rotation+1)
+		}
 	}
 	switch target {
 	case 0:
@@ -92,6 +96,18 @@ func (g *Gateway) ReadChanges(request replica.ChangeRequest, route ChangeRoute, 
 			done(page, err)
 		})
 	}
+}
+
+// getLastKey returns a key at or above every valid key of keys, and below its end.
+func getLastKey(keys keyspace.Range) []byte {
+	last := bytes.Clone(keys.End)
+	if index := len(last) - 1; index >= 0 {
+		if last[index] == 0 {
+			return last[:index]
+		}
+		last[index]--
+	}
+	return append(last, bytes.Repeat([]byte{0xff}, max(cutlinev1.MaxKeyBytes-len(last), 0))...)
 }
 
 func (g *Gateway) prefersLocalReplica(request *replica.ChangeRequest, route *ChangeRoute) bool {

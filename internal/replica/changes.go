@@ -2,6 +2,7 @@ package replica
 
 import (
 	"errors"
+	"math"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -93,6 +94,15 @@ func (r *replica) resumeChangeReads(now time.Duration) {
 	}
 	clear(r.changeReads[len(waiting):])
 	r.changeReads = waiting
+}
+
+// expireChangeReads runs on each tick. Without a leader no read waits longer, because another
+// replica may still make progress.
+func (r *replica) expireChangeReads(now time.Duration) {
+	if len(r.changeReads) > 0 && r.group.GetLeader() == 0 {
+		now = math.MaxInt64
+	}
+	r.resumeChangeReads(now)
 }
 
 // run checks ownership and takes the position in one task of the event loop, so the

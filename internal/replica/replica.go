@@ -24,8 +24,8 @@ import (
 type raftGroup interface {
 	GetID() directory.GroupID
 	GetLoop() executor.Executor
-	GetLeader() directory.NodeID
 	IsLeader() bool
+	GetLeader() directory.NodeID
 	IsAdmitted() bool
 	ReportCorruption(err error)
 	GetMembership() directory.Membership
@@ -197,7 +197,7 @@ func (r *replica) Tick() {
 		r.group.RequestFlush()
 	}
 	r.proposeKeyGroups()
-	r.resumeChangeReads(now)
+	r.expireChangeReads(now)
 	r.startMaintenance(now)
 	r.tickSplit(now)
 	r.publishMemoryBytes()
@@ -207,7 +207,6 @@ func (r *replica) Tick() {
 func (r *replica) HandleLeadershipChange() {
 	r.writes.expireProposals(math.MaxInt64, "leadership changed before it was applied")
 	r.writes.advanceAt, r.split.nextProposalAt = 0, 0
-	r.resumeChangeReads(math.MaxInt64)
 	r.group.RequestFlush()
 }
 

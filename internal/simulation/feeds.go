@@ -62,14 +62,6 @@ func (c *Client) StartFeed(record *checker.Feed, done func()) *FeedReader {
 // Stop ends the feed after its read in progress.
 func (r *FeedReader) Stop() { r.isStopped = true }
 
-// CountChanges returns the number of changes that have arrived.
-func (r *FeedReader) CountChanges() (changeCount int) {
-	for _, batch := range r.Record.Batches {
-		changeCount += len(batch.Changes)
-	}
-	return changeCount
-}
-
 func (r *FeedReader) open() {
 	target := chooseElement(r.client.random, r.client.nodes)
 	opener := target.GetRunning()
