@@ -6,6 +6,7 @@ import (
 	"context"
 	"encoding/base64"
 	"fmt"
+	"iter"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -38,7 +39,9 @@ func newChangesCommand(options *globalOptions) *cobra.Command {
 	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
 		feed.Replica = *replica
 		printer, isFirst := options.newChangePrinter(), true
-		for batch, err := range store.Changes(ctx, client.Prefix(arguments[0]), feed) {
+		for batch, err := range readAhead(ctx, func(ctx context.Context) iter.Seq2[client.ChangeBatch, error] {
+			return store.Changes(ctx, client.Prefix(arguments[0]), feed)
+		}) {
 			if err != nil {
 				return printer.finish(err, ctx.Err() != nil && feed.ToCut == nil)
 			}
@@ -119,6 +122,38 @@ func newHistoryCommand(options *globalOptions) *cobra.Command {
 		return printer.flush(nil)
 	})
 	return command
+}
+
+// readAhead runs the sequence of open on another goroutine, so that receiving overlaps with printing.
+func readAhead[Element any](ctx context.Context, open func(context.Context) iter.Seq2[Element, error]) iter.Seq2[Element, error] {
+	return func(yield func(Element, error) bool) {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		var finalErr error
+		elements, isAbandoned := make(chan Element, 2), make(chan struct{})
+		defer close(isAbandoned)
+		go func() {
+			defer close(elements)
+			for element, err := range open(ctx) {
+				if finalErr = err; err != nil {
+					return
+				}
+				select {
+				case elements <- element:
+				case <-isAbandoned:
+					return
+				}
+			}
+		}()
+		for element := range elements {
+			if !yield(element, nil) {
+				return
+			}
+		}
+		if finalErr != nil {
+			yield(*new(Element), finalErr)
+		}
+	}
 }
 
 // Tokens are in the standard Base64 of protobuf's JSON mapping, so they work with any gRPC tool.

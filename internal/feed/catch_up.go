@@ -56,7 +56,7 @@ func (h *Hub) startCatchUpReads() {
 		default:
 			// The next response resumes it.
 			if c.setState(statePaused); len(c.queue) == 0 {
-				s.owner.handleProgress(true)
+				s.owner.handleProgress()
 			}
 		}
 	}
@@ -103,7 +103,8 @@ func (h *Hub) handlePage(c *cursor, page history.ChangePage, err error) {
 	c.chargedBytes += c.queueBytes - previousBytes
 	h.catchUp.chargedBytes += c.queueBytes - previousBytes
 	c.pageBytes = min(c.pageBytes*pageGrowth, h.config.PageBytes)
-	c.raisePosition(page.Position)
+	c.raisePosition(page.Position, h.now)
+	c.subscription.owner.handleProgress()
 	switch {
 	case !page.HasMore && !c.isFull():
 		h.joinTail(c)

@@ -121,7 +121,7 @@ func (f *ChangeFeed) start(completedCut uint64, positions []rangePosition) *cutl
 		return newInvalidError("the feed starts after cut %d, which is above to_cut %d", completedCut, f.lastCut)
 	}
 	f.completedCut = completedCut
-	f.handleProgress(false)
+	f.handleProgress()
 	f.listCuts()
 	return f.subscription.start(positions)
 }
@@ -136,7 +136,7 @@ func (f *ChangeFeed) listCuts() {
 	hub.config.Root.ListCuts(listedCut+1, f.getRangeMessage(), stallTimeout, func(cuts []*cutlinev1.Cut, err error) {
 		f.handleRootResponse(err, func() *cutlinev1.Error {
 			f.cuts = append(f.cuts, cuts[:min(uint64(len(cuts)), f.lastCut-listedCut)]...)
-			f.handleProgress(false)
+			f.handleProgress()
 			var delay time.Duration
 			if hub.config.Gateway.GetClusterTime()-cuts[len(cuts)-1].SealedAt < maxJoinLag {
 				delay = startedAt + minListInterval - hub.now
@@ -150,7 +150,11 @@ func (f *ChangeFeed) listCuts() {
 	})
 }
 
-func (f *ChangeFeed) handleProgress(bool) { f.state.markDirty() }
+func (f *ChangeFeed) handleProgress() {
+	if len(f.cuts) > 0 || !f.hasResponded {
+		f.state.markDirty()
+	}
+}
 
 func (f *ChangeFeed) handleFailure(err *cutlinev1.Error) { f.state.fail(err) }
 
@@ -166,6 +170,7 @@ func (f *ChangeFeed) checkTimers() {
 	if !f.state.isWaiting || len(f.cuts) == 0 || f.state.hub.now-f.state.changedAt < stallTimeout {
 		return
 	}
+	f.refreshPositions()
 	for _, c := range f.cursors {
 		if c.position < c.limit && c.isSilent() {
 			f.state.fail(newUnavailableError("no reachable replica of %v has the writes of cut %d", c.keys, f.completedCut+1))
@@ -195,6 +200,7 @@ func (f *ChangeFeed) sendResponse() bool {
 	hub, previousCut := f.state.hub, f.completedCut
 	response, remainingBytes := new(cutlinev1.ChangesResponse), hub.getResponseBytes()
 	var changes []*cutlinev1.Change
+	f.refreshPositions()
 	for f.hasResponded && len(f.cuts) > 0 && !f.state.hasBacklog {
 		f.setLimits(f.cuts[0])
 		frontier, start := f.getFrontier(), len(changes)
@@ -209,6 +215,9 @@ func (f *ChangeFeed) sendResponse() bool {
 		f.cuts[0], f.cuts, f.isMidCut = nil, f.cuts[1:], false
 	}
 	f.resumeCursors()
+	if len(f.cuts) > 0 {
+		f.listenForProgress()
+	}
 	f.listCuts()
 	if f.hasResponded && f.completedCut == previousCut && len(changes) == 0 {
 		return false

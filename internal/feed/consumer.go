@@ -78,6 +78,7 @@ func (c *consumer) tick() {
 	switch {
 	case c.err != nil:
 	case !c.isWaiting && c.hub.now-c.changedAt > SlowConsumerTimeout:
+		c.hub.slowConsumerCount++
 		c.fail(newOverloadedError("the consumer is too slow: the stream was not read for %v; resume it with its last token", SlowConsumerTimeout))
 	default:
 		c.stream.checkTimers()

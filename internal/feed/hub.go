@@ -17,6 +17,7 @@ package feed
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -38,7 +39,7 @@ const (
 
 	// Each poll, and each response, delays the next round of its kind by a fixed cost. An idle node
 	// therefore reacts at once, and a busy one works in batches (journal/feeds.md).
-	pollCost, responseCost = 50 * time.Microsecond, 50 * time.Microsecond
+	pollCost, responseCost = 50 * time.Microsecond, 100 * time.Microsecond
 	minRoundInterval       = time.Millisecond
 	maxResponseInterval    = 8 * time.Millisecond
 )
@@ -63,15 +64,18 @@ type Config struct {
 // Hub holds the feeds of one node. Without a feed it has no timer, and replicas do nothing for it.
 type Hub struct {
 	config Config
+	usage  atomic.Pointer[Usage]
 	// now is the elapsed time at the start of the current task.
 	now time.Duration
 
 	consumers   []*consumer
 	tails       map[tailKey]*tail
 	cursorCount int
-	catchUp     catchUpQueue
-	polls       round[*tail]
-	responses   round[*consumer]
+	// slowConsumerCount is the number of streams that have failed because they were not read.
+	slowConsumerCount int
+	catchUp           catchUpQueue
+	polls             round[*tail]
+	responses         round[*consumer]
 	// mergeHeap and positions are scratch space.
 	mergeHeap mergeHeap
 	positions []rangePosition
@@ -83,10 +87,24 @@ func NewHub(config Config) *Hub {
 		config.PageBytes = cutlinev1.PageBytes
 	}
 	h := &Hub{config: config, tails: map[tailKey]*tail{}}
+	h.usage.Store(new(Usage))
 	h.polls = round[*tail]{hub: h, run: (*tail).poll, cost: pollCost, maxInterval: time.Second}
 	h.responses = round[*consumer]{hub: h, run: (*consumer).respond, cost: responseCost, maxInterval: maxResponseInterval}
 	return h
 }
+
+// Usage describes the feeds of a node.
+type Usage struct {
+	// RangeCount counts each feed once for each cell that it reads.
+	StreamCount, RangeCount int
+	// QueueBytes is the size of the changes that wait for their consumers. Feeds share most of them.
+	QueueBytes int
+	// SlowConsumerCount is the number of streams that have failed so far because they were not read.
+	SlowConsumerCount int
+}
+
+// GetUsage returns the usage as of the last tick.
+func (h *Hub) GetUsage() Usage { return *h.usage.Load() }
 
 // postTask runs task on the event loop after delay.
 func (h *Hub) postTask(delay time.Duration, task func()) {
@@ -109,12 +127,15 @@ func (h *Hub) addConsumer(added *consumer) {
 }
 
 func (h *Hub) tick() {
+	queueBytes := 0
 	for _, current := range h.consumers {
 		current.tick()
+		queueBytes += current.queueBytes
 	}
 	if h.consumers = slices.DeleteFunc(h.consumers, (*consumer).hasEnded); len(h.consumers) > 0 {
 		h.postTask(tickInterval, h.tick)
 	}
+	h.usage.Store(&Usage{StreamCount: len(h.consumers), RangeCount: h.cursorCount, QueueBytes: queueBytes, SlowConsumerCount: h.slowConsumerCount})
 }
 
 // round batches one kind of work.

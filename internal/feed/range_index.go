@@ -10,63 +10,79 @@ import (
 // rangeIndex finds the cursors that contain a key. It is an interval tree in an array: the
 // root of a subarray is its middle element.
 type rangeIndex struct {
-	// cursors are distinct, and ordered by their first key.
+	// cursors are distinct, and ordered by their first key. nodes[i] belongs to cursors[i].
 	cursors []*cursor
-	// hulls[i] is the smallest range that covers the subtree with root i.
-	hulls []keyspace.Range
+	nodes   []rangeNode
+}
+
+// rangeNode has its bounds in memory that all nodes share, so that a search has few cache misses.
+type rangeNode struct {
+	keys keyspace.Range
+	// subtreeEnd is the highest end in the subtree of the node.
+	subtreeEnd []byte
 }
 
 // newRangeIndex returns an immutable index of cursors, which it retains. They may have duplicates.
 func newRangeIndex(cursors []*cursor) *rangeIndex {
-	x := new(rangeIndex)
-	isListed := make(map[*cursor]bool, len(cursors))
-	x.cursors = slices.DeleteFunc(cursors, func(c *cursor) bool {
+	isListed, boundBytes := make(map[*cursor]bool, len(cursors)), 0
+	x := &rangeIndex{cursors: slices.DeleteFunc(cursors, func(c *cursor) bool {
 		isDuplicate := isListed[c]
-		isListed[c] = true
+		isListed[c], boundBytes = true, boundBytes+len(c.keys.Start)+len(c.keys.End)
 		return isDuplicate
-	})
+	})}
 	slices.SortStableFunc(x.cursors, func(a, b *cursor) int { return bytes.Compare(a.keys.Start, b.keys.Start) })
-	x.hulls = make([]keyspace.Range, len(x.cursors))
-	x.buildSubtree(0, len(x.cursors))
+	bounds := make([]byte, 0, boundBytes)
+	copyBound := func(bound []byte) []byte {
+		bounds = append(bounds, bound...)
+		return slices.Clip(bounds[len(bounds)-len(bound):])
+	}
+	x.nodes = make([]rangeNode, len(x.cursors))
+	for index, c := range x.cursors {
+		x.nodes[index].keys = keyspace.Range{Start: copyBound(c.keys.Start), End: copyBound(c.keys.End)}
+	}
+	setSubtreeEnds(x.nodes)
 	return x
 }
 
-func (x *rangeIndex) buildSubtree(low, high int) {
-	if low == high {
+func setSubtreeEnds(nodes []rangeNode) {
+	if len(nodes) == 0 {
 		return
 	}
-	middle := (low + high) / 2
-	hull := keyspace.Range{Start: x.cursors[low].keys.Start, End: x.cursors[middle].keys.End}
-	for _, child := range [2][2]int{{low, middle}, {middle + 1, high}} {
-		if x.buildSubtree(child[0], child[1]); child[0] < child[1] {
-			if covered := x.hulls[(child[0]+child[1])/2]; len(hull.End) > 0 && covered.EndsAfter(hull.End) {
-				hull.End = covered.End
-			}
+	root := &nodes[len(nodes)/2]
+	root.subtreeEnd = root.keys.End
+	for _, subtree := range [][]rangeNode{nodes[:len(nodes)/2], nodes[len(nodes)/2+1:]} {
+		if setSubtreeEnds(subtree); len(subtree) > 0 && len(root.subtreeEnd) > 0 && subtree[len(subtree)/2].hasSubtreeAfter(root.subtreeEnd) {
+			root.subtreeEnd = subtree[len(subtree)/2].subtreeEnd
 		}
 	}
-	x.hulls[middle] = hull
+}
+
+func (n *rangeNode) hasSubtreeAfter(key []byte) bool {
+	return keyspace.Range{End: n.subtreeEnd}.EndsAfter(key)
 }
 
 // getHull returns the smallest range that covers all cursors, of which there must be one.
-func (x *rangeIndex) getHull() keyspace.Range { return x.hulls[len(x.hulls)/2] }
+func (x *rangeIndex) getHull() keyspace.Range {
+	return keyspace.Range{Start: x.nodes[0].keys.Start, End: x.nodes[len(x.nodes)/2].subtreeEnd}
+}
 
 func (x *rangeIndex) visitContaining(key []byte, visit func(*cursor)) {
-	x.visitSubtree(0, len(x.cursors), key, visit)
+	x.visitSubtree(0, len(x.nodes), key, visit)
 }
 
 func (x *rangeIndex) visitSubtree(low, high int, key []byte, visit func(*cursor)) {
 	for low < high {
 		middle := (low + high) / 2
-		if !x.hulls[middle].EndsAfter(key) {
-			return
-		}
-		root := x.cursors[middle]
+		root := &x.nodes[middle]
 		if bytes.Compare(key, root.keys.Start) < 0 {
 			high = middle
 			continue
 		}
+		if !root.hasSubtreeAfter(key) {
+			return
+		}
 		if x.visitSubtree(low, middle, key, visit); root.keys.EndsAfter(key) {
-			visit(root)
+			visit(x.cursors[middle])
 		}
 		low = middle + 1
 	}

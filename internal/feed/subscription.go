@@ -27,9 +27,9 @@ type subscription struct {
 	keys         keyspace.Range
 	replica      string
 	withPrevious bool
-	// owner learns of changes to the cursors.
+	// owner learns of new changes and failures, and of other progress if it listens for that.
 	owner interface {
-		handleProgress(hasChanges bool)
+		handleProgress()
 		handleFailure(err *cutlinev1.Error)
 	}
 	// cursors are in key order, and cover keys.
@@ -52,8 +52,12 @@ type cursor struct {
 	subscription *subscription
 	keys         keyspace.Range
 	state        cursorState
-	// tail is set in stateTailing.
-	tail *tail
+	// tail is set in stateTailing, and roster once a poll of it has included the cursor. The
+	// position of the roster then counts too: see refreshPosition.
+	tail   *tail
+	roster *roster
+	// isListening is set while the cursor is among the listeners of its tail.
+	isListening bool
 
 	// queue is ordered by revision and key. Its changes are shared, and never modified.
 	queue      []*cutlinev1.Change
@@ -207,11 +211,32 @@ func (c *cursor) addQueueBytes(byteCount int) {
 }
 
 // raisePosition follows the additions of all changes through position.
-func (c *cursor) raisePosition(position int64) {
+func (c *cursor) raisePosition(position int64, now time.Duration) {
 	if position > c.position {
-		hasChanges := len(c.queue) > 0
-		c.position, c.progressedAt = position, c.subscription.consumer.hub.now
-		c.subscription.owner.handleProgress(hasChanges)
+		c.position, c.progressedAt = position, max(c.progressedAt, now)
+	}
+}
+
+// refreshPosition must precede each use of position and progressedAt in stateTailing. A poll
+// updates only its roster and the cursors that get a change, which saves a cache miss for each other.
+func (c *cursor) refreshPosition() {
+	if c.roster != nil {
+		c.raisePosition(c.roster.position, c.roster.progressedAt)
+	}
+}
+
+func (s *subscription) refreshPositions() {
+	for _, c := range s.cursors {
+		c.refreshPosition()
+	}
+}
+
+// listenForProgress makes the next poll of each tail call handleProgress, even without a change.
+func (s *subscription) listenForProgress() {
+	for _, c := range s.cursors {
+		if c.tail != nil && !c.isListening {
+			c.isListening, c.tail.listeners = true, append(c.tail.listeners, c)
+		}
 	}
 }
 

@@ -17,6 +17,14 @@ type tailKey struct {
 	withPrevious   bool
 }
 
+// roster is a fixed set of the members of a tail.
+type roster struct {
+	*rangeIndex
+	// Each cursor that points to the roster has all changes through position.
+	position     int64
+	progressedAt time.Duration
+}
+
 // tail polls one cell for all its up-to-date cursors. It has no position of its own: each poll
 // starts at the lowest position of its members, and each member skips what it already has.
 type tail struct {
@@ -25,10 +33,12 @@ type tail struct {
 	route gateway.ChangeRoute
 
 	// While isOutdated is set, members lacks the cursors in joined, and may hold some that have left.
-	members     *rangeIndex
+	members     *roster
 	joined      []*cursor
 	memberCount int
 	isOutdated  bool
+	// listeners wait for any progress.
+	listeners []*cursor
 
 	// pollNumber identifies the latest poll. isPolling is set until the next one is due, and after is
 	// the position at which it started.
@@ -46,7 +56,7 @@ func (h *Hub) joinTail(c *cursor) {
 	key := tailKey{start: string(h.config.Gateway.FindCellRange(c.keys.Start).Start), replica: s.replica, withPrevious: s.withPrevious}
 	t := h.tails[key]
 	if t == nil {
-		t = &tail{hub: h, key: key, route: c.route, members: new(rangeIndex)}
+		t = &tail{hub: h, key: key, route: c.route, members: &roster{rangeIndex: new(rangeIndex)}}
 		h.tails[key] = t
 	}
 	c.state, c.tail, t.isOutdated = stateTailing, t, true
@@ -57,11 +67,12 @@ func (h *Hub) joinTail(c *cursor) {
 	if !t.isPolling || c.position < t.after {
 		t.schedulePoll()
 	}
-	s.owner.handleProgress(false)
+	s.owner.handleProgress()
 }
 
 func (t *tail) removeMember(c *cursor) {
-	c.tail, t.isOutdated = nil, true
+	c.refreshPosition()
+	c.tail, c.roster, c.isListening, t.isOutdated = nil, nil, false, true
 	t.hub.catchUp.cursorCount++
 	if t.memberCount--; t.memberCount == 0 {
 		delete(t.hub.tails, t.key)
@@ -76,9 +87,14 @@ func (t *tail) schedulePoll() {
 }
 
 func (t *tail) updateMembers() {
-	if t.isOutdated {
-		t.members = newRangeIndex(slices.DeleteFunc(slices.Concat(t.members.cursors, t.joined), func(c *cursor) bool { return c.tail != t }))
-		t.joined, t.isOutdated = nil, false
+	if !t.isOutdated {
+		return
+	}
+	cursors := slices.DeleteFunc(slices.Concat(t.members.cursors, t.joined), func(c *cursor) bool { return c.tail != t })
+	t.members, t.joined, t.isOutdated = &roster{rangeIndex: newRangeIndex(cursors), position: math.MaxInt64}, nil, false
+	for _, c := range t.members.cursors {
+		c.refreshPosition()
+		c.roster, t.members.position = t.members, min(t.members.position, c.position)
 	}
 }
 
@@ -89,10 +105,7 @@ func (t *tail) poll() bool {
 	}
 	t.updateMembers()
 	t.pollNumber++
-	t.isPolling, t.after = true, math.MaxInt64
-	for _, c := range t.members.cursors {
-		t.after = min(t.after, c.position)
-	}
+	t.isPolling, t.after = true, t.members.position
 	h, number, members := t.hub, t.pollNumber, t.members
 	query := history.ChangeQuery{Range: t.members.getHull(), After: t.after, MaxBytes: h.config.PageBytes, WithPrevious: t.key.withPrevious}
 	h.config.Gateway.ReadChanges(replica.ChangeRequest{ChangeQuery: query, CanWait: true}, t.route, func(page history.ChangePage, err error) {
@@ -115,28 +128,42 @@ func (t *tail) poll() bool {
 }
 
 // handlePage passes page to the cursors that were members when its poll started.
-func (t *tail) handlePage(page *history.ChangePage, members *rangeIndex) error {
+func (t *tail) handlePage(page *history.ChangePage, members *roster) error {
 	changes, err := t.hub.decodeChanges(page, t.key.withPrevious)
 	if err != nil {
 		return err
 	}
 	var change *cutlinev1.Change
+	h := t.hub
 	addChange := func(c *cursor) {
-		if c.tail == t && change.Revision > c.position {
-			c.addChange(change)
+		if c.refreshPosition(); c.tail == t && change.Revision > c.position {
+			if c.addChange(change); !c.isListening {
+				c.isListening, t.listeners = true, append(t.listeners, c)
+			}
 		}
 	}
 	for _, change = range changes {
 		members.visitContaining(change.Key, addChange)
 	}
-	t.position = max(t.position, page.Position)
-	for _, c := range members.cursors {
+	if t.position = max(t.position, page.Position); members != t.members || t.isOutdated {
+		for _, c := range members.cursors {
+			if c.tail == t {
+				c.raisePosition(page.Position, h.now)
+			}
+		}
+	} else if page.Position > members.position {
+		members.position, members.progressedAt = page.Position, h.now
+	}
+	for _, c := range t.listeners {
 		if c.tail == t {
-			if c.raisePosition(page.Position); c.isFull() {
+			c.isListening = false
+			if c.subscription.owner.handleProgress(); c.isFull() {
 				c.setState(statePaused)
 			}
 		}
 	}
+	clear(t.listeners)
+	t.listeners = t.listeners[:0]
 	return nil
 }
 

@@ -51,6 +51,10 @@ func (t *tokenCodec) appendToken(buffer []byte, completedCut uint64, positions [
 		}
 		buffer, previous = codec.AppendInt(buffer, part.position-previous.position), part
 	}
+	return t.appendChecksum(buffer, start)
+}
+
+func (t *tokenCodec) appendChecksum(buffer []byte, start int) []byte {
 	return binary.LittleEndian.AppendUint32(buffer, uint32(xxh3.HashSeed(buffer[start:], t.seed)))
 }
 

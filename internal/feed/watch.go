@@ -165,11 +165,7 @@ func (w *watch) end() {
 	delete(w.session.byID, w.id)
 }
 
-func (w *watch) handleProgress(hasChanges bool) {
-	if hasChanges || w.isStarting || w.requiredRevision != 0 || w.isOrdered && len(w.cursors) > 1 {
-		w.markDirty()
-	}
-}
+func (w *watch) handleProgress() { w.markDirty() }
 
 func (w *watch) handleFailure(err *cutlinev1.Error) {
 	w.close()
@@ -267,7 +263,9 @@ func (w *watch) addUpdate(builder *responseBuilder) {
 		return
 	}
 	defer w.resumeCursors()
+	w.refreshPositions()
 	if w.isStarting && !w.checkStarted() {
+		w.listenForProgress()
 		return
 	}
 	frontier := int64(math.MaxInt64)
@@ -311,6 +309,7 @@ func (w *watch) requirePositions() {
 		}
 	}
 	if required != 0 {
+		w.listenForProgress()
 		for _, c := range w.cursors {
 			c.requirePosition(required)
 		}
