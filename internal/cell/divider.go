@@ -10,7 +10,7 @@ import (
 
 const (
 	// CopyBatch takes about 0.2 ms. A record costs its size plus recordCost, and a result resultCost.
-	copyBatchCost = 256 << 10
+	copyBatchCost = 512 << 10
 	recordCost    = 384
 	resultCost    = 96
 )

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -138,4 +139,36 @@ func FuzzApplySplit(f *testing.F) {
 		}
 		subject.restartCell(1)
 	})
+}
+
+// BenchmarkSplitSteps measures the longest tasks that the split of a cell with a million records
+// puts on an event loop, and their sums, which a split in one step would take.
+func BenchmarkSplitSteps(b *testing.B) {
+	const rowCount = 1_000_000
+	formatKey := func(number int) string { return fmt.Sprintf("vm/r00/%08d/placements/%012d", number/200, number) }
+	timeSteps := func(name string, runStep func() (isDone bool)) {
+		var durations []time.Duration
+		start := time.Now()
+		for isDone := false; !isDone; {
+			stepStart := time.Now()
+			isDone = runStep()
+			durations = append(durations, time.Since(stepStart))
+		}
+		b.ReportMetric(time.Since(start).Seconds()*1000, name+"-total-ms")
+		slices.Sort(durations)
+		b.ReportMetric(float64(durations[len(durations)/2].Microseconds()), name+"-median-µs")
+		b.ReportMetric(float64(durations[len(durations)-1].Microseconds()), name+"-max-µs")
+	}
+	for b.Loop() {
+		parent := newHarness(b, keyspace.Range{}).cell
+		for _, number := range rand.New(rand.NewPCG(1, 0)).Perm(rowCount) {
+			parent.LoadRecord(&record.Record{Key: []byte(formatKey(number)), Value: make([]byte, 200)})
+		}
+		timeSteps("middle", func() bool { return parent.FindMiddleKey() != nil })
+		_, state, _ := parent.ApplySplit(encodeSplit(1, formatKey(rowCount/2)))
+		divider := parent.NewDivider(state.Range, 1)
+		divider.SetState(state)
+		timeSteps("copy", divider.CopyBatch)
+		timeSteps("purge", func() bool { return !parent.PurgeBatch() })
+	}
 }
