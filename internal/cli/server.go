@@ -13,6 +13,7 @@ import (
 func newServerCommand(options *globalOptions) *cobra.Command {
 	var settings server.Options
 	var logLevel slog.Level
+	var logFormat string
 	command := &cobra.Command{
 		Use:   "server",
 		Short: "Run a node until SIGINT or SIGTERM",
@@ -25,9 +26,20 @@ func newServerCommand(options *globalOptions) *cobra.Command {
 			return applySettings(command.Flags(), os.Environ(), options.stderr)
 		},
 		RunE: func(command *cobra.Command, _ []string) error {
-			settings.Logger = slog.New(slog.NewTextHandler(options.stderr, &slog.HandlerOptions{Level: logLevel}))
+			switch handlerOptions := (&slog.HandlerOptions{Level: logLevel}); logFormat {
+			case "text":
+				settings.Logger = slog.New(slog.NewTextHandler(options.stderr, handlerOptions))
+			case "json":
+				settings.Logger = slog.New(slog.NewJSONHandler(options.stderr, handlerOptions)).With("node_name", settings.Name)
+			default:
+				return newUsageError("log-format is %q; it must be text or json", logFormat)
+			}
 			settings.TLS = options.tls
-			return server.Run(command.Context(), settings)
+			err := server.Run(command.Context(), settings)
+			if err != nil && logFormat == "json" {
+				settings.Logger.Error("the node has failed", "error", err)
+			}
+			return err
 		},
 	}
 	flags := command.Flags()
@@ -38,7 +50,7 @@ func newServerCommand(options *globalOptions) *cobra.Command {
 	flags.StringVar(&settings.DataDirectory, "data-dir", "", "`DIRECTORY` for the data of the node")
 	flags.StringVar(&settings.Listen, "listen", defaultEndpoint, "`HOST:PORT` for clients")
 	flags.StringVar(&settings.PeerListen, "peer-listen", "127.0.0.1:7401", "`HOST:PORT` for other nodes")
-	flags.StringVar(&settings.MetricsListen, "metrics-listen", "", "`HOST:PORT` for Prometheus metrics")
+	flags.StringVar(&settings.MetricsListen, "metrics-listen", "", "`HOST:PORT` for the status page, Prometheus metrics and probes")
 	flags.StringVar(&settings.AdvertiseHost, "advertise-host", "", "`HOST` under which others reach both listeners")
 	flags.StringSliceVar(&settings.Join, "join", nil, "client addresses of nodes of the cluster to join, as `HOST:PORT,...`")
 	flags.BoolVar(&settings.Insecure, "insecure", false, "allow listeners outside loopback without TLS, although traffic is neither encrypted nor authenticated")
@@ -48,6 +60,7 @@ func newServerCommand(options *globalOptions) *cobra.Command {
 	flags.Var((*byteSize)(&settings.DiskReserveBytes), "disk-reserve", "refuse growth below this much free disk space, such as 2GiB (default automatic)")
 	flags.DurationVar(&settings.ReplacementDelay, "replace-after", placement.DefaultReplacementDelay, "replace the replicas of a node that has been down for this long")
 	flags.Var((*byteSize)(&settings.MoveBytesPerSecond), "move-bandwidth", "bytes per second that this node receives for rebalancing (default 32MiB)")
+	flags.StringVar(&logFormat, "log-format", "text", "`FORMAT` of the log: text (key=value) or json")
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "lowest `LEVEL` to log: debug, info, warn or error")
 	return command
 }

@@ -93,9 +93,12 @@ func (c *call) finish(result *cutlinev1.Result) {
 	result.Id = c.id
 	if c.origin != nil {
 		c.origin.reply(c.originStartID, c.gateway.getLeaderHint(c.route), result)
-	} else {
-		c.done(result)
+		return
 	}
+	if result.Error != nil && result.Revision == 0 {
+		c.gateway.statistics.countFailure(result.Error.Code)
+	}
+	c.done(result)
 }
 
 // continueList prepends the earlier rows to result, and reports whether the list

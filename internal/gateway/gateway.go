@@ -75,6 +75,9 @@ type Gateway struct {
 	linksMutex  sync.RWMutex
 	// links is indexed by node ID.
 	links []*link
+
+	_          cpu.CacheLinePad
+	statistics Statistics
 }
 
 // New returns a Gateway that is registered with config.Endpoint.
@@ -156,6 +159,9 @@ func (g *Gateway) newBatch() *batch {
 // start validates a new call, and makes its first attempt.
 func (b *batch) start(c *call, timeout time.Duration) {
 	c.gateway, c.deadline = b.gateway, b.now+timeout
+	if isSampled(b.now, c.id) && c.origin == nil {
+		c.startTiming(b.now)
+	}
 	if err := c.operation.Validate(); err != nil {
 		c.finish(&cutlinev1.Result{Error: err})
 		return

@@ -83,6 +83,7 @@ func (d *dispatcher) addRequest(source *session, message []byte) error {
 	}
 	admitted := request.operations
 	if len(admitted) > 0 && d.usedCount.Load() >= maxDispatchedOperations && !d.isSparedFromShedding(source) {
+		source.server.shedCount.Add(uint64(len(admitted)))
 		return source.refuseOperations(request.callerIDs, errOverloaded)
 	}
 	if err := source.startOperations(len(admitted), byteCount); err != nil {

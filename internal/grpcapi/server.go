@@ -47,6 +47,7 @@ type Server struct {
 	store atomic.Pointer[storeBackend]
 
 	startTime time.Time
+	shedCount atomic.Uint64
 	pollers   pollerSet
 	// isPollingDisabled makes a test use the frame transport of other platforms.
 	isPollingDisabled bool
@@ -138,6 +139,12 @@ func (s *Server) registerFrameConnection() bool {
 }
 
 // getElapsed reads the monotonic clock.
+// IsDraining reports whether Drain or Stop was called.
+func (s *Server) IsDraining() bool { return s.draining.Err() != nil }
+
+// GetShedCount returns the number of operations that were refused as overloaded before routing.
+func (s *Server) GetShedCount() uint64 { return s.shedCount.Load() }
+
 func (s *Server) getElapsed() time.Duration { return time.Since(s.startTime) }
 
 func (s *Server) setBackend(backend *storeBackend) {

@@ -3,11 +3,13 @@ package root
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/checkpoint"
 	"github.com/muralto/cutline/internal/codec"
+	"github.com/muralto/cutline/internal/cut"
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/executor"
 	"github.com/muralto/cutline/internal/multiraft"
@@ -46,11 +48,13 @@ type machine struct {
 	log     *cutlog.Log
 	// encodeDirectory encodes state.Directory once, and is safe on a worker.
 	encodeDirectory func() []byte
-	retentionCache  retentionCache
-	waiters         []waiter
-	proposer        proposer
-	regions         regionMeter
-	isClosed        bool
+	// latest is state.Latest, for other goroutines.
+	latest         atomic.Pointer[cut.Cut]
+	retentionCache retentionCache
+	waiters        []waiter
+	proposer       proposer
+	regions        regionMeter
+	isClosed       bool
 
 	// hasCaughtUp is set once the machine holds every entry that was committed before
 	// it was loaded. Until then its latest cut may be older than before a restart.
@@ -89,6 +93,7 @@ func (m *machine) getElapsed() time.Duration { return m.service.config.Clock.Get
 // Start implements multiraft.Machine.
 func (m *machine) Start() {
 	m.checkpointedAt = m.getElapsed()
+	m.latest.Store(m.state.Latest)
 	m.publishDirectory()
 	m.service.machine.Store(m)
 	m.scheduleCut()
@@ -119,6 +124,7 @@ func (m *machine) Apply(data []byte) error {
 	}
 	if outcome.Cut != nil {
 		m.service.cutCount.Add(1)
+		m.latest.Store(outcome.Cut)
 		m.log.Append(outcome.Cut)
 		m.wakeWaiters(outcome.Cut)
 	}

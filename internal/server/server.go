@@ -25,6 +25,7 @@ import (
 	"github.com/muralto/cutline/internal/executor"
 	"github.com/muralto/cutline/internal/grpcapi"
 	"github.com/muralto/cutline/internal/linkemulation"
+	"github.com/muralto/cutline/internal/monitor"
 	"github.com/muralto/cutline/internal/multiraft"
 	"github.com/muralto/cutline/internal/node"
 	"github.com/muralto/cutline/internal/transport"
@@ -48,7 +49,8 @@ func Run(ctx context.Context, options Options) error {
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var running, caughtUp atomic.Pointer[node.Node]
+	var running atomic.Pointer[monitor.Running]
+	var caughtUp atomic.Pointer[node.Node]
 	guard, err := startGuard(ctx, options, identity, &caughtUp)
 	if err != nil {
 		return err
@@ -73,7 +75,11 @@ func Run(ctx context.Context, options Options) error {
 
 	go tuneGarbageCollector(ctx)
 	if options.MetricsListen != "" {
-		if err := serveMetrics(ctx, options, guard, &running); err != nil {
+		// The HTTP port stays open during a graceful stop, so that probes see it.
+		monitorContext, stopMonitor := context.WithCancel(context.WithoutCancel(ctx))
+		defer stopMonitor()
+		config := monitor.Config{Identity: identity, GetRunning: running.Load, HasCurrentGrants: func() bool { return guard == nil || caughtUp.Load() != nil }}
+		if err := serveMonitor(monitorContext, options, guard, config); err != nil {
 			return err
 		}
 	}
@@ -99,7 +105,7 @@ type instance struct {
 	// guard is nil without TLS.
 	guard *access.Guard
 	// running is set while the node accepts requests.
-	running *atomic.Pointer[node.Node]
+	running *atomic.Pointer[monitor.Running]
 	// caughtUp is set, under TLS, once the node's grants are current.
 	caughtUp *atomic.Pointer[node.Node]
 }
@@ -153,11 +159,11 @@ func (i *instance) runNode(ctx context.Context, api *grpcapi.Server, network tra
 		Logger: i.options.Logger, CoreCount: reserveProcessors(), Budgets: budgets,
 		Tuning: node.Tuning{Balancer: balancer.Settings{ReplacementDelay: i.options.ReplacementDelay}, MoveBytesPerSecond: i.options.MoveBytesPerSecond},
 		OnReady: func(ready *node.Node) {
-			i.running.Store(ready)
 			if i.guard != nil {
 				ready.CatchUpDirectory(func() { i.caughtUp.Store(ready) })
 			}
 			api.SetStore(grpcapi.StoreBackend{Gateway: ready.Gateway, Root: ready.Root, Feeds: ready.Feeds, Placement: ready, Access: ready})
+			i.running.Store(&monitor.Running{Node: ready, FrontEnd: api})
 			i.options.Logger.Info("serving", "endpoint", i.identity.ClientAddress, "cluster_id", ready.GetDirectory().ClusterID)
 		},
 		OnFailure: func(err error) { failures <- err },

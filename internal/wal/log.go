@@ -34,6 +34,7 @@ import (
 
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/executor"
+	"github.com/muralto/cutline/internal/latency"
 )
 
 const (
@@ -73,6 +74,7 @@ type Log struct {
 	flushTask func()
 
 	syncedSequence atomic.Uint64
+	latency        latency.Histogram
 	pendingBytes   atomic.Int64
 	sizeBytes      atomic.Int64
 	isDiskFull     atomic.Bool
@@ -179,6 +181,9 @@ func (l *Log) GetStallDuration() time.Duration {
 	return l.config.Clock.GetElapsed() - l.calls[0].startTime
 }
 
+// GetLatency returns the live histogram of the age of each batch when it was durable.
+func (l *Log) GetLatency() *latency.Histogram { return &l.latency }
+
 // GetSizeBytes returns the size of the segments in use, without the spare ones.
 func (l *Log) GetSizeBytes() int64 { return l.sizeBytes.Load() }
 
@@ -282,7 +287,11 @@ func (l *Log) advanceTail(records []Record, sectorCount uint64) {
 // dequeue removes a durable prefix from the queue, moves its callbacks to
 // l.callbacks, and posts the next flush unless the queue is now empty.
 func (l *Log) dequeue(callCount, recordCount int, encodedBytes int64) (isIdle bool) {
+	now := l.config.Clock.GetElapsed()
 	l.mutex.Lock()
+	if callCount > 0 {
+		l.latency.AddDuration(now - l.calls[0].startTime)
+	}
 	l.callbacks = l.callbacks[:0]
 	for _, call := range l.calls[:callCount] {
 		if call.done != nil {

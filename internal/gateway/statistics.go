@@ -1,0 +1,51 @@
+package gateway
+
+import (
+	"sync/atomic"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/latency"
+)
+
+const (
+	sampleBits = 8
+	// SampleInterval is the mean number of operations for each one that is timed. The others
+	// touch no shared counter.
+	SampleInterval = 1 << sampleBits
+)
+
+// Statistics describes the operations on keys that this node has received from clients.
+type Statistics struct {
+	// Reads and Writes hold the samples.
+	Reads, Writes latency.Histogram
+	// FailureCounts counts, by error code, all operations that no cell has evaluated.
+	FailureCounts [cutlinev1.ErrorCode_ERROR_CODE_INTERNAL + 1]atomic.Uint64
+}
+
+// GetStatistics returns the live totals since the start.
+func (g *Gateway) GetStatistics() *Statistics { return &g.statistics }
+
+// isSampled hashes the start time and the ID of a call, which costs less than a random number.
+func isSampled(now time.Duration, id uint64) bool {
+	const multiplier = 0x9e3779b97f4a7c15
+	return (uint64(now)+id)*multiplier>>(64-sampleBits) == 0
+}
+
+// startTiming makes c, which started at startTime, a sample.
+func (c *call) startTiming(startTime time.Duration) {
+	g, done, histogram := c.gateway, c.done, &c.gateway.statistics.Reads
+	if c.operation.GetType().IsWrite() {
+		histogram = &g.statistics.Writes
+	}
+	c.done = func(result *cutlinev1.Result) {
+		histogram.AddDuration(g.config.Clock.GetElapsed() - startTime)
+		done(result)
+	}
+}
+
+func (s *Statistics) countFailure(code cutlinev1.ErrorCode) {
+	if uint(code) < uint(len(s.FailureCounts)) {
+		s.FailureCounts[code].Add(1)
+	}
+}

@@ -1,0 +1,142 @@
+package monitor
+
+import (
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cut"
+	"github.com/muralto/cutline/internal/gateway"
+	"github.com/muralto/cutline/internal/latency"
+	"github.com/muralto/cutline/internal/node"
+)
+
+// collector exports the metrics of a node. No label names a key, a cell or another node,
+// so the number of series is the same in a cluster of any size.
+type collector struct{ config *Config }
+
+// Describe implements prometheus.Collector. The metrics depend on the state of the node, so
+// the collector is unchecked.
+func (*collector) Describe(chan<- *prometheus.Desc) {}
+
+// sink sends metrics. Labels are pairs of a name and a value.
+type sink chan<- prometheus.Metric
+
+func describeMetric(name, help string, labels []string) *prometheus.Desc {
+	values := prometheus.Labels{}
+	for index := 0; index < len(labels); index += 2 {
+		values[labels[index]] = strings.ToValidUTF8(labels[index+1], "\uFFFD")
+	}
+	return prometheus.NewDesc("cutline_"+name, help, nil, values)
+}
+
+func addGauge[Value int | int64 | uint64 | float64](metrics sink, name, help string, value Value, labels ...string) {
+	metrics <- prometheus.MustNewConstMetric(describeMetric(name, help, labels), prometheus.GaugeValue, float64(value))
+}
+
+func addFlag(metrics sink, name, help string, isSet bool) {
+	addGauge(metrics, name, help, map[bool]int{true: 1}[isSet])
+}
+
+func addCounter(metrics sink, name, help string, value uint64, labels ...string) {
+	metrics <- prometheus.MustNewConstMetric(describeMetric(name, help, labels), prometheus.CounterValue, float64(value))
+}
+
+func addHistogram(metrics sink, name, help string, histogram *latency.Histogram, weight uint64, labels ...string) {
+	count, sum, counts := histogram.GetTotals(weight)
+	metrics <- prometheus.MustNewConstHistogram(describeMetric(name, help, labels), count, sum, counts)
+}
+
+// Collect implements prometheus.Collector.
+func (c *collector) Collect(metrics chan<- prometheus.Metric) {
+	identity := c.config.Identity
+	addGauge(metrics, "node_info", "Always 1.", 1, "node", identity.Name, "region", identity.Region, "zone", identity.Zone)
+	addFlag(metrics, "ready", "1 while /readyz succeeds.", c.config.checkReady(false) == nil)
+	running := c.config.GetRunning()
+	if running == nil {
+		return
+	}
+	health := running.GetHealth()
+	collectReplicas(metrics, running, &health)
+	collectOperations(metrics, running)
+	collectStorage(metrics, running, &health)
+	collectReports(metrics, running.GetReportTotals())
+	if health.ClusterTime != 0 {
+		addGauge(metrics, "clock_offset_seconds", "The wall clock minus cluster time.", health.ClockOffset.Seconds())
+		if health.LatestCut != nil {
+			collectCut(metrics, health.LatestCut, health.ClusterTime)
+		}
+	}
+}
+
+func collectReplicas(metrics sink, running *Running, health *node.Health) {
+	addGauge(metrics, "replicas", "Replicas on this node.", health.ReplicaCount)
+	addGauge(metrics, "serving_replicas", "Replicas that are admitted and loaded.", health.ServingCount)
+	addGauge(metrics, "leaders", "Groups that this node leads.", health.LeaderCount)
+	addGauge(metrics, "leaderless_replicas", "Replicas on this node that know no live leader.", health.LeaderlessCount)
+	addGauge(metrics, "under_replicated_groups", "Groups that this node leads in which a voter is down or lost.", health.UnderReplicatedCount)
+	addCounter(metrics, "balancer_moves_total", "Moves of replicas and leaders that this node has requested.", uint64(running.Balancer.GetMoveCount()))
+	var highestRate float64
+	for _, load := range running.Replicas.ListLoads() {
+		highestRate = max(highestRate, load.WriteRate)
+	}
+	addGauge(metrics, "hottest_cell_writes_per_second", "The highest write rate of a cell on this node.", highestRate)
+}
+
+func collectOperations(metrics sink, running *Running) {
+	const durationHelp = "Time of the operations on keys that clients sent to this node, estimated from samples."
+	statistics := running.Gateway.GetStatistics()
+	addHistogram(metrics, "operation_duration_seconds", durationHelp, &statistics.Reads, gateway.SampleInterval, "kind", "read")
+	addHistogram(metrics, "operation_duration_seconds", durationHelp, &statistics.Writes, gateway.SampleInterval, "kind", "write")
+	for _, code := range []cutlinev1.ErrorCode{
+		cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED, cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE,
+		cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, cutlinev1.ErrorCode_ERROR_CODE_INTERNAL,
+	} {
+		count := statistics.FailureCounts[code].Load()
+		if code == cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED {
+			count += running.FrontEnd.GetShedCount()
+		}
+		addCounter(metrics, "failed_operations_total", "Operations on keys that were refused, or whose outcome is unknown.", count,
+			"code", strings.ToLower(strings.TrimPrefix(code.String(), "ERROR_CODE_")))
+	}
+}
+
+func collectStorage(metrics sink, running *Running, health *node.Health) {
+	// The usage is zero until its first measurement, which would look like a full disk.
+	if usage := running.GetUsage(); usage != (node.Usage{}) {
+		addGauge(metrics, "memory_bytes", "Memory that counts against --memory-budget.", usage.MemoryBytes)
+		addGauge(metrics, "disk_free_bytes", "Free space on the disk of the data directory.", usage.DiskFreeBytes)
+		addGauge(metrics, "disk_seconds_until_full", "Time until --disk-reserve is reached at the recent rate.", usage.SecondsUntilFull)
+	}
+	addFlag(metrics, "refusing_growth", "1 while puts and increments are refused for lack of memory or disk space.", health.IsRefusingGrowth)
+	fileCount, size := running.Replicas.GetHistoryUsage()
+	addGauge(metrics, "history_files", "History files of the cells on this node.", fileCount)
+	addGauge(metrics, "history_bytes", "Size of those files.", size)
+	addGauge(metrics, "wal_bytes", "Size of the WAL.", health.LogBytes)
+	addHistogram(metrics, "wal_sync_duration_seconds", "Time from the first append to a batch of the WAL until it is durable.", health.LogLatency, 1)
+	addGauge(metrics, "retention_configured_seconds", "The configured default retention window.", running.GetDirectory().Retention.Seconds())
+	if window := running.Replicas.GetRetention().Summary.DefaultWindow; window > 0 {
+		addGauge(metrics, "retention_window_seconds", "The default retention window, which disk pressure shortens.", window.Seconds())
+	}
+}
+
+func getAge(then, now int64) time.Duration { return time.Duration(max(0, now-then)) * time.Microsecond }
+
+func collectCut(metrics sink, latest *cut.Cut, now int64) {
+	addGauge(metrics, "cut_number", "The latest cut of this root replica.", latest.Number)
+	addGauge(metrics, "cut_age_seconds", "Time since that cut was sealed.", getAge(latest.SealedAt, now).Seconds())
+	addGauge(metrics, "cut_lag_seconds", "Time since the watermark of that cut. An idle cell adds up to a second.", getAge(latest.Watermark, now).Seconds())
+	addGauge(metrics, "lagging_ranges", "Ranges of that cut that are more than 2 s behind its seal time.", len(latest.BuildMessage(nil).Lagging))
+}
+
+func collectReports(metrics sink, totals node.ReportTotals) {
+	addCounter(metrics, "aggregator_messages_total", "Reports received as an aggregator.", totals.ReportCount)
+	addCounter(metrics, "aggregator_bytes_total", "Size of those reports.", totals.ReportBytes)
+	addCounter(metrics, "root_summaries_total", "Region summaries received as a root replica.", totals.SummaryCount)
+	addCounter(metrics, "root_summary_bytes_total", "Size of those summaries.", totals.SummaryBytes)
+	addCounter(metrics, "root_cuts_total", "Cuts that the root replica has applied.", totals.CutCount)
+	addCounter(metrics, "root_log_bytes_total", "Size of the entries that the root replica has applied.", totals.RootLogBytes)
+	addCounter(metrics, "root_calls_total", "Calls received as a root replica.", totals.RootCallCount)
+}

@@ -1,0 +1,112 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/muralto/cutline/internal/cut"
+	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/executor"
+	"github.com/muralto/cutline/internal/latency"
+)
+
+// Health describes a node at one instant.
+type Health struct {
+	ReplicaCount, ServingCount, LeaderCount int
+	// LeaderlessCount counts the replicas that know no live leader, and UnderReplicatedCount
+	// the groups that this node leads in which a voter is down or lost.
+	LeaderlessCount, UnderReplicatedCount int
+	IsRefusingGrowth                      bool
+	// ClusterTime is 0 unless it is valid. ClockOffset is the wall clock minus that.
+	ClusterTime int64
+	ClockOffset time.Duration
+	LogBytes    int64
+	// LatestCut is nil unless the node has a root replica.
+	LatestCut *cut.Cut
+	// LogLatency holds the time until each batch of the WAL was durable.
+	LogLatency *latency.Histogram
+}
+
+// GetHealth returns the current state. It does not wait for an event loop.
+func (n *Node) GetHealth() Health {
+	health := Health{
+		IsRefusingGrowth: n.checkGrowth() != nil, LogBytes: n.log.GetSizeBytes(), LatestCut: n.rootService.GetLatestCut(), LogLatency: n.log.GetLatency(),
+	}
+	if now, isValid := n.clock.GetClusterTime(); isValid {
+		health.ClusterTime, health.ClockOffset = now, time.Duration(n.config.Clock.GetWallTime()-now)*time.Microsecond
+	}
+	isDown := func(node directory.NodeID) bool {
+		return node == 0 || n.endpoint.IsRetired(node) || !n.endpoint.IsLive(node)
+	}
+	for _, group := range n.Host.ListGroups() {
+		health.ReplicaCount++
+		if group.IsServing() {
+			health.ServingCount++
+		}
+		if isDown(group.GetLeader()) {
+			health.LeaderlessCount++
+		} else if group.IsLeader() {
+			health.LeaderCount++
+			if slices.ContainsFunc(directory.ListNodes(group.GetMembership().ListVoters()), isDown) {
+				health.UnderReplicatedCount++
+			}
+		}
+	}
+	return health
+}
+
+// CheckReady returns an error unless the node can take requests of clients.
+func (n *Node) CheckReady() error {
+	if _, isValid := n.clock.GetClusterTime(); !isValid {
+		return errors.New("no peer has confirmed the clock")
+	}
+	if n.isStalled() {
+		return fmt.Errorf("a write to the WAL has taken more than %v", stallTimeout)
+	}
+	return nil
+}
+
+// CheckReplicas returns an error unless every replica of the node serves, and knows a leader.
+func (n *Node) CheckReplicas() error {
+	current, self := n.GetDirectory(), n.endpoint.GetNodeID()
+	groups := []directory.GroupID{directory.RootGroupID}
+	memberships := []directory.Membership{current.Root}
+	for index := range current.Cells {
+		groups, memberships = append(groups, current.Cells[index].ID), append(memberships, current.Cells[index].Membership)
+	}
+	isReplaced := func(node directory.NodeID) bool {
+		former := current.GetNode(node)
+		return former != nil && former.Retired && former.Name == n.config.Identity.Name
+	}
+	// A replica that a new disk has yet to get is known only to the directory.
+	for index, membership := range memberships {
+		for _, node := range directory.ListNodes(membership.ListVoters()) {
+			if (node == self && n.Host.GetGroup(groups[index]) == nil) || isReplaced(node) {
+				return fmt.Errorf("the replica of group %d is not yet restored", groups[index])
+			}
+		}
+	}
+	for _, group := range n.Host.ListGroups() {
+		if !group.IsServing() || !group.IsRecovered() || group.GetLeader() == 0 {
+			return fmt.Errorf("the replica of group %d is catching up, or has no leader", group.GetID())
+		}
+	}
+	return nil
+}
+
+// ProbeLoops calls done once every event loop of the node has run a task.
+func (n *Node) ProbeLoops(done func()) {
+	loops := []executor.Executor{n.controlLoop}
+	for _, group := range n.Host.ListGroups() {
+		if !slices.Contains(loops, group.GetLoop()) {
+			loops = append(loops, group.GetLoop())
+		}
+	}
+	for _, loop := range loops {
+		next := done
+		done = func() { loop.Post(next) }
+	}
+	done()
+}
