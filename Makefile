@@ -23,7 +23,7 @@ DEV_FLAGS ?=
 BENCH_FLAGS ?=
 SCENARIO_FLAGS ?=
 
-.PHONY: build test test-mutations lint verify install-lint generate demo bench
+.PHONY: build test test-mutations lint verify install-lint node-example generate demo bench
 
 build:
 	go build -o bin/cutline ./cmd/cutline
@@ -50,6 +50,10 @@ verify:
 
 install-lint:
 	go install $(GOLANGCI_LINT_PACKAGE)
+
+# Needs Node.js 20. TestNodeExample is skipped until this has run.
+node-example:
+	cd examples/node && npm ci --ignore-scripts && npm run build
 
 generate:
 	cd api && $(BUF) generate

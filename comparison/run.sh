@@ -6,7 +6,7 @@ set -euo pipefail
 
 fail_with_usage() {
 	echo "$1" >&2
-	echo "Usage: $0 etcd|oxia|dragonboat WORKLOAD [generator flags]" >&2
+	echo "Usage: $0 etcd|cutline-etcd-api|oxia|dragonboat WORKLOAD [generator flags]" >&2
 	exit 2
 }
 
@@ -23,6 +23,7 @@ export GOGC=${GOGC:-400}
 case $store in
 etcd) command -v "$ETCD" >/dev/null || fail_with_usage "ETCD=$ETCD is not an executable." ;;
 oxia) command -v "$OXIA" >/dev/null || fail_with_usage "OXIA=$OXIA is not an executable." ;;
+cutline-etcd-api) [ "$FIRST_CPU" = 0 ] || fail_with_usage "FIRST_CPU=$FIRST_CPU; cutline dev pins its nodes from CPU 0." ;;
 dragonboat) ;;
 *) fail_with_usage "Unknown store \"$store\"." ;;
 esac
@@ -86,6 +87,22 @@ run_etcd() {
 			--quota-backend-bytes $((8 << 30)) --snapshot-count 100000 --max-txn-ops 1024 --log-level error
 	done
 	run_generator --endpoints "$(list_addresses 0)"
+}
+
+# run_cutline-etcd-api runs the driver of etcd, unchanged, on Cutline.
+run_cutline-etcd-api() {
+	local binary=$work_directory/cutline index key_flags=()
+	for index in "${!generator_flags[@]}"; do
+		[ "${generator_flags[index]}" != --keys ] || key_flags=(--keys "${generator_flags[index + 1]}")
+	done
+	go build -C "$(dirname "$0")/.." -o "$binary" ./cmd/cutline
+	"$binary" dev --dir "$work_directory/cluster" --base-port "$BASE_PORT" --cpus-per-node "$CPUS_PER_NODE" --retention 2m \
+		--workload "$workload" "${key_flags[@]}" >"$work_directory/dev.log" 2>&1 &
+	until [ -e "$work_directory/cluster/cluster.json" ]; do
+		kill -0 $!
+		sleep 0.1
+	done
+	store=etcd run_generator --endpoints "$(list_addresses 0)"
 }
 
 run_oxia() {

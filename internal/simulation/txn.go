@@ -24,6 +24,15 @@ func (c *Cluster) StartTxnLoad() {
 				return
 			}
 			prefix := fmt.Sprintf("%s%05d/", cellPrefix, c.Scheduler.GetTime()/keyGroupLifetime)
+			if client.random.IntN(50) == 0 {
+				client.SplitCell([]byte(prefix+"txn/2"), func(err error) {
+					if err == nil {
+						c.Failf("a split inside the declared key group %q succeeded", prefix)
+					}
+					done()
+				})
+				return
+			}
 			operation := checker.NewTxnWorkloadRequest(client.random, prefix, lastRevisions[cellPrefix], client.newValue)
 			client.Execute(operation, func(record *checker.Operation) {
 				if record.Outcome == checker.OutcomeInvalid {

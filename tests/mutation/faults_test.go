@@ -45,6 +45,26 @@ var mutations = []mutation{
 		replacement: "",
 	},
 	{
+		name: "commit_part_of_transaction", path: "internal/cell/txn.go",
+		original:    "slices.Sorted(maps.Keys(t.writes)) {",
+		replacement: "slices.Sorted(maps.Keys(t.writes))[len(t.writes)/4:] {",
+	},
+	{
+		name: "commit_failed_transaction", path: "internal/cell/txn.go",
+		original:    "outcome.code = codeTxnFailed",
+		replacement: "outcome.code = codeTxnFailed; pending.commit(observer)",
+	},
+	{
+		name: "repeat_retried_transaction", path: "internal/cell/cell.go",
+		original:    "; isRetry {",
+		replacement: "; isRetry && !outcome.code.hasPayload() {",
+	},
+	{
+		name: "split_inside_key_group", path: "internal/cell/split.go",
+		original:    "case c.keyGroups.IsInsideGroup(key):",
+		replacement: "case false:",
+	},
+	{
 		name: "ignore_witnesses", path: "internal/peer/witness.go", scenario: "TestHistoryAfterLossOfMajorityWrites",
 		original:    "if !e.coversStamp(seen) {",
 		replacement: "if false {",

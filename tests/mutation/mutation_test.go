@@ -38,6 +38,7 @@ var safetyChecks = []struct {
 	{"invariant: one entry per index", regexp.MustCompile(`applies .* at index \d+ of group \d+, where `)},
 	{"invariant: reports are committed", regexp.MustCompile(`above its committed revision`)},
 	{"invariant: a child is saved before its parent moves on", regexp.MustCompile(`has given up the keys of`)},
+	{"invariant: no split divides a key group", regexp.MustCompile(`a split inside the declared key group`)},
 	{"invariant: revisions follow true time", regexp.MustCompile(`ahead of true time`)},
 	{"invariant: an undamaged disk keeps synced data", regexp.MustCompile(`without an injected cause: this node's data cannot be trusted`)},
 }
