@@ -23,7 +23,7 @@ const (
 var (
 	ciphertextPool = sync.Pool{New: func() any { return new([]byte) }}
 	// crypto/tls keeps a connection usable, and a partial record, after a temporary error.
-	errNoInput net.Error = os.ErrDeadlineExceeded.(net.Error)
+	errNoInput = os.ErrDeadlineExceeded
 )
 
 // recordPipe is the connection below a tls.Conn. After the handshake it collects all output
