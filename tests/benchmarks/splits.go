@@ -25,10 +25,11 @@ const (
 	saturationSeconds = 10
 )
 
-// splitTiming describes one split. The pauses are the latencies of the slowest put to either half.
+// splitTiming describes one split. The pauses are the latencies of the slowest put to either half:
+// in the second before the split, from its request until 100 ms after it, and in the next second.
 type splitTiming struct {
-	cellMiB                      float64
-	duration, pause, pauseAtRest time.Duration
+	cellMiB                                  float64
+	duration, pauseBefore, pause, pauseAfter time.Duration
 }
 
 // measureSplits splits the largest cell again and again, under the workload.
@@ -51,7 +52,7 @@ func measureSplits(ctx context.Context, e *environment) (string, error) {
 				if err != nil {
 					return err
 				}
-				fmt.Printf("Split %.0f MiB in %v; slowest put %v, and %v in as long a time afterwards.\n", timing.cellMiB, timing.duration, timing.pause, timing.pauseAtRest)
+				fmt.Printf("Split %.0f MiB in %v; slowest put %v before, %v during, %v after.\n", timing.cellMiB, timing.duration, timing.pauseBefore, timing.pause, timing.pauseAfter)
 				timings = append(timings, timing)
 			}
 			return nil
@@ -66,9 +67,10 @@ func measureSplits(ctx context.Context, e *environment) (string, error) {
 	findLongest := func(getTime func(splitTiming) time.Duration) float64 {
 		return getTime(slices.MaxFunc(timings, func(left, right splitTiming) int { return cmp.Compare(getTime(left), getTime(right)) })).Seconds() * 1000
 	}
-	return fmt.Sprintf("splits=%d first_cell_mib=%.0f max_pause_ms=%.1f max_pause_without_split_ms=%.1f max_split_ms=%.0f failed_requests=%d",
+	return fmt.Sprintf("splits=%d first_cell_mib=%.0f max_pause_ms=%.1f max_before_ms=%.1f max_after_ms=%.1f max_split_ms=%.0f failed_requests=%d",
 		len(timings), timings[0].cellMiB, findLongest(func(t splitTiming) time.Duration { return t.pause }),
-		findLongest(func(t splitTiming) time.Duration { return t.pauseAtRest }), findLongest(func(t splitTiming) time.Duration { return t.duration }), report.ErrorCount), nil
+		findLongest(func(t splitTiming) time.Duration { return t.pauseBefore }), findLongest(func(t splitTiming) time.Duration { return t.pauseAfter }),
+		findLongest(func(t splitTiming) time.Duration { return t.duration }), report.ErrorCount), nil
 }
 
 // timeSplit splits the largest cell at the middle one of its candidates.
@@ -85,20 +87,22 @@ func (e *environment) timeSplit(ctx context.Context, candidates [][]byte) (timin
 	key := string(candidates[len(candidates)/2])
 	probedKeys := []string{string(candidates[len(candidates)/2-1]) + "-probe", key + "-probe"}
 	timing.cellMiB = float64(cell.TableBytes) / (1 << 20)
+	waitFor := func(duration time.Duration) error {
+		sleepUntil(ctx, time.Now().Add(duration))
+		return ctx.Err()
+	}
+	if timing.pauseBefore, err = e.findSlowestPut(ctx, probedKeys, func() error { return waitFor(splitSettleTime) }); err != nil {
+		return timing, err
+	}
 	timing.pause, err = e.findSlowestPut(ctx, probedKeys, func() error {
 		start := time.Now()
 		_, err := e.client.SplitCell(ctx, key)
 		timing.duration = time.Since(start)
-		sleepUntil(ctx, time.Now().Add(splitSettleTime))
-		return err
+		return errors.Join(err, waitFor(splitSettleTime/10))
 	})
-	if err != nil {
-		return timing, err
+	if err == nil {
+		timing.pauseAfter, err = e.findSlowestPut(ctx, probedKeys, func() error { return waitFor(splitSettleTime) })
 	}
-	timing.pauseAtRest, err = e.findSlowestPut(ctx, probedKeys, func() error {
-		sleepUntil(ctx, time.Now().Add(timing.duration+splitSettleTime))
-		return nil
-	})
 	return timing, err
 }
 
