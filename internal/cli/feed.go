@@ -34,11 +34,13 @@ func newChangesCommand(options *globalOptions) *cobra.Command {
 	}
 	addCutFlag("from-cut", "start after cut `A`; 0 starts with the first write (default: the latest cut)", &feed.FromCut)
 	addCutFlag("to-cut", "end with cut `B` (default: do not end)", &feed.ToCut)
+	skipsEmptyCuts := command.Flags().Bool("skip-empty-cuts", false, "in JSON, as in text, mark the end only of cuts that have writes")
 	addResumeTokenFlag(command, "from-cut", &feed.ResumeToken)
 	replica := addReplicaFlag(command)
 	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
 		feed.Replica = *replica
 		printer, isFirst := options.newChangePrinter(), true
+		printer.marksEmptyCuts = options.isJSON() && !*skipsEmptyCuts
 		for batch, err := range readAhead(ctx, func(ctx context.Context) iter.Seq2[client.ChangeBatch, error] {
 			return store.Changes(ctx, client.Prefix(arguments[0]), feed)
 		}) {
@@ -172,9 +174,9 @@ type changePrinter struct {
 	options *globalOptions
 	writer  *bufio.Writer
 	// completedCut is that of the last marker. hasChanges is set if a change has followed it.
-	completedCut uint64
-	hasChanges   bool
-	resumeToken  []byte
+	completedCut               uint64
+	hasChanges, marksEmptyCuts bool
+	resumeToken                []byte
 }
 
 func (o *globalOptions) newChangePrinter() *changePrinter {
@@ -205,15 +207,17 @@ func (p *changePrinter) printChange(change *client.Change) {
 	p.hasChanges = true
 }
 
-// completeCuts prints the markers through cut. As text, only cuts with writes have one.
+// completeCuts prints the markers through cut.
 func (p *changePrinter) completeCuts(cut uint64) {
-	for ; p.completedCut < cut; p.hasChanges = false {
-		if p.completedCut++; p.options.isJSON() {
-			fmt.Fprintf(p.writer, `{"type":"end_of_cut","cut":%d}`+"\n", p.completedCut)
-		} else if p.hasChanges {
-			fmt.Fprintf(p.writer, "%d\tend of cut\n", p.completedCut)
-		}
+	format := "%d\tend of cut\n"
+	if p.options.isJSON() {
+		format = `{"type":"end_of_cut","cut":%d}` + "\n"
 	}
+	for ; p.completedCut < cut && (p.hasChanges || p.marksEmptyCuts); p.hasChanges = false {
+		p.completedCut++
+		fmt.Fprintf(p.writer, format, p.completedCut)
+	}
+	p.completedCut = max(p.completedCut, cut)
 }
 
 func (p *changePrinter) printProgress(update *client.WatchUpdate) {

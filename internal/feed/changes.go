@@ -15,6 +15,11 @@ const (
 	minQueuedCutCount = 64
 	// minListInterval separates the lists of a feed that has reached the latest cut.
 	minListInterval = 5 * time.Millisecond
+	// If the next change is at least minSkipGap after the last cut, the feed looks up the cut that was
+	// sealed skipMargin before that change, instead of listing all cuts up to it.
+	minSkipGap  = int64(5 * time.Second / time.Microsecond)
+	skipMargin  = int64(2 * time.Second / time.Microsecond)
+	skipTimeout = time.Second
 )
 
 // ChangeFeed reads the writes of consecutive cuts, ordered by cut, revision and key. That
@@ -27,11 +32,13 @@ type ChangeFeed struct {
 
 	// completedCut is the last cut that was delivered completely, and lastCut the last to deliver.
 	completedCut, lastCut uint64
-	// cuts follow completedCut.
+	// cuts follow completedCut. They are consecutive, except where no change lies in between.
 	cuts                    []*cutlinev1.Cut
 	isListing, hasResponded bool
 	// isMidCut is set if some changes of the next cut were delivered.
 	isMidCut bool
+	// sealedAt is that of completedCut, or 0 if the next cuts must be listed.
+	sealedAt int64
 }
 
 // OpenChanges returns the feed of request, which it retains. The caller must keep calling
@@ -127,12 +134,19 @@ func (f *ChangeFeed) start(completedCut uint64, positions []rangePosition) *cutl
 }
 
 func (f *ChangeFeed) listCuts() {
-	listedCut := f.completedCut + uint64(len(f.cuts))
+	listedCut := f.completedCut
+	if len(f.cuts) > 0 {
+		listedCut = f.cuts[len(f.cuts)-1].Number
+	}
 	if f.isListing || len(f.cuts) >= minQueuedCutCount || listedCut == f.lastCut || f.state.hasEnded() {
 		return
 	}
 	hub, startedAt := f.state.hub, f.state.hub.now
 	f.isListing = true
+	if nextRevision := f.getNextRevision(); len(f.cuts) == 0 && f.sealedAt != 0 && nextRevision >= f.sealedAt+minSkipGap {
+		f.skipCuts(&cutlinev1.GetCutRequest{Selector: &cutlinev1.GetCutRequest_SealedBy{SealedBy: nextRevision - skipMargin}})
+		return
+	}
 	hub.config.Root.ListCuts(listedCut+1, f.getRangeMessage(), stallTimeout, func(cuts []*cutlinev1.Cut, err error) {
 		f.handleRootResponse(err, func() *cutlinev1.Error {
 			f.cuts = append(f.cuts, cuts[:min(uint64(len(cuts)), f.lastCut-listedCut)]...)
@@ -145,6 +159,46 @@ func (f *ChangeFeed) listCuts() {
 				f.isListing = false
 				f.listCuts()
 			})
+			return nil
+		})
+	})
+}
+
+// getNextRevision returns the lowest revision that an undelivered change can have.
+func (c *cursor) getNextRevision() int64 {
+	if len(c.queue) > 0 {
+		return c.queue[0].Revision
+	}
+	return c.position + 1
+}
+
+func (f *ChangeFeed) getNextRevision() int64 {
+	nextRevision := int64(math.MaxInt64)
+	for _, c := range f.cursors {
+		nextRevision = min(nextRevision, c.getNextRevision())
+	}
+	return nextRevision
+}
+
+// skipCuts makes the cut of lookup the next one, if its positions show that it adds no change. Seal
+// times only select the candidate.
+func (f *ChangeFeed) skipCuts(lookup *cutlinev1.GetCutRequest) {
+	lookup.Ranges, f.sealedAt = f.getRangeMessage(), 0
+	f.state.hub.config.Root.GetCut(lookup, skipTimeout, func(found *cutlinev1.Cut, err error) {
+		f.handleRootResponse(nil, func() *cutlinev1.Error {
+			if err == nil && found.Number > f.lastCut {
+				f.skipCuts(&cutlinev1.GetCutRequest{Selector: &cutlinev1.GetCutRequest_Number{Number: f.lastCut}})
+				return nil
+			}
+			if err == nil && found.Number > f.completedCut {
+				f.setLimits(found)
+				if !slices.ContainsFunc(f.cursors, func(c *cursor) bool { return c.getNextRevision() <= c.limit }) {
+					f.cuts = append(f.cuts, found)
+					f.handleProgress()
+				}
+			}
+			f.isListing = false
+			f.listCuts()
 			return nil
 		})
 	})
@@ -205,13 +259,13 @@ func (f *ChangeFeed) sendResponse() bool {
 		f.setLimits(f.cuts[0])
 		frontier, start := f.getFrontier(), len(changes)
 		if changes, f.state.hasBacklog = f.takeChanges(changes, frontier, &remainingBytes); len(changes) > start {
-			response.Cuts = append(response.Cuts, &cutlinev1.CutChanges{Cut: f.completedCut + 1, Changes: slices.Clip(changes[start:])})
+			response.Cuts = append(response.Cuts, &cutlinev1.CutChanges{Cut: f.cuts[0].Number, Changes: slices.Clip(changes[start:])})
 			f.isMidCut = true
 		}
 		if frontier != math.MaxInt64 || f.state.hasBacklog {
 			break
 		}
-		f.completedCut++
+		f.completedCut, f.sealedAt = f.cuts[0].Number, f.cuts[0].SealedAt
 		f.cuts[0], f.cuts, f.isMidCut = nil, f.cuts[1:], false
 	}
 	f.resumeCursors()

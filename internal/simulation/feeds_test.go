@@ -171,6 +171,28 @@ func TestChangesAreIdenticalOnEveryReplica(t *testing.T) {
 	})
 }
 
+func TestChangesSkipCutsWithoutWrites(t *testing.T) {
+	config := Config{CellsPerRegion: 2, Retention: time.Hour, Tuning: node.Tuning{ReportInterval: 5 * time.Millisecond, PageBytes: 64 << 10}}
+	runScenario(t, scenarioOptions{Config: config, meanDelay: 10 * time.Millisecond}, func(s *scenario) {
+		first := s.getLatestCut(s.Nodes...)
+		var write *checker.Operation
+		for range 2 {
+			s.Scheduler.RunFor(12 * time.Second)
+			write = s.requireAcknowledged(s.putKey(formatKey(s.cell, "key"), s.Nodes...))
+			// The checker needs both cuts to verify the cut of the change.
+			s.waitForCut(&cutlinev1.GetCutRequest{Selector: &cutlinev1.GetCutRequest_Number{Number: s.waitForContainingCut(write, s.Nodes...).Number - 1}}, s.Nodes...)
+		}
+		reader := s.startFeed(checker.Feed{Kind: checker.FeedChanges, FromCut: first.Number}, getScenarioRange(s.cell), s.Nodes...)
+		s.waitForDelivery(time.Second, write, reader)
+		s.stopFeeds(reader)
+		longestStep, previousCut := uint64(0), first.Number
+		for _, batch := range reader.Record.Batches {
+			longestStep, previousCut = max(longestStep, batch.CompletedCut-previousCut), batch.CompletedCut
+		}
+		s.require(longestStep > 1000 && len(listChanges(reader)) == 2, "the feed has %d changes, and at most %d cuts in a response", len(listChanges(reader)), longestStep)
+	})
+}
+
 func TestOrderedWatchAdvancesIdleCells(t *testing.T) {
 	runScenario(t, scenarioOptions{Config: Config{CellsPerRegion: 3}}, func(s *scenario) {
 		s.StopLoad()

@@ -139,4 +139,34 @@ var mutations = []mutation{
 		original:    "case child.base.Index == 0:",
 		replacement: "case child.machine == nil && child.storeNumber == 0:",
 	},
+	{
+		name: "feed_skips_sealed_segments", path: "internal/history/changes.go",
+		original:    " || h.hasInactiveVersionAfter(query.After) {",
+		replacement: " {",
+	},
+	{
+		name: "feed_repeats_polled_changes", path: "internal/feed/tail.go",
+		original:    "c.tail == t && change.Revision > c.position {",
+		replacement: "c.tail == t {",
+	},
+	{
+		name: "feed_ignores_ownership", path: "internal/replica/changes.go",
+		original:    "c.Range.IsEmpty() || !owned.Intersect(c.Range).Equal(c.Range)",
+		replacement: "owned.IsEmpty()",
+	},
+	{
+		name: "feed_ends_cut_before_its_writes", path: "internal/feed/changes.go",
+		original:    "if frontier != math.MaxInt64 || f.state.hasBacklog {",
+		replacement: "if f.state.hasBacklog {",
+	},
+	{
+		name: "feed_resumes_after_undelivered_changes", path: "internal/feed/subscription.go",
+		original:    "rangePosition{c.keys.Start, c.delivered})",
+		replacement: "rangePosition{c.keys.Start, c.position})",
+	},
+	{
+		name: "watch_progress_overtakes_changes", path: "internal/feed/subscription.go",
+		original:    "delivered = min(delivered, c.delivered)",
+		replacement: "delivered = min(delivered, c.position)",
+	},
 }
