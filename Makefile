@@ -23,7 +23,12 @@ DEV_FLAGS ?=
 BENCH_FLAGS ?=
 SCENARIO_FLAGS ?=
 
-.PHONY: build test test-mutations lint verify install-lint node-example generate demo bench
+# The variables of `make release`.
+VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null || echo unknown)
+PLATFORMS ?= linux/amd64 linux/arm64 darwin/arm64
+RELEASE_DIRECTORY ?= dist
+
+.PHONY: release test-release build test test-mutations lint verify install-lint node-example generate demo bench
 
 build:
 	go build -o bin/cutline ./cmd/cutline
@@ -34,6 +39,13 @@ test:
 # Requires the simulation to catch each deliberate fault; see journal/deliberate-faults.md.
 test-mutations:
 	go test -count=1 -timeout=60m -v $(TEST_FLAGS) ./tests/mutation -mutations
+
+release:
+	@scripts/release.sh '$(RELEASE_DIRECTORY)' '$(VERSION)' $(PLATFORMS)
+
+# Runs the main job from an unpacked archive, and after `go install` of the committed HEAD.
+test-release:
+	go test -count=1 $(TEST_FLAGS) ./tests -run 'TestReleaseArchive|TestGoInstall' -release
 
 lint:
 	$(GOLANGCI_LINT) run ./...

@@ -46,7 +46,7 @@ func (s *secondsValue) Type() string { return "seconds" }
 
 func addBenchFlags(command *cobra.Command) *benchFlags {
 	f, flags := new(benchFlags), command.Flags()
-	flags.StringVar(&f.options.WorkloadName, "workload", "", "workload `FILE`, in the format of workloads/FORMAT.md (required)")
+	flags.StringVar(&f.options.WorkloadName, "workload", "", "workload `FILE`, in the format of workloads/FORMAT.md, or control-plane, hot-key, read-mostly or write-only (required)")
 	flags.Int64Var(&f.overrides.Seed, "seed", 0, "override seed")
 	flags.Int64Var(&f.overrides.KeyCount, "keys", 0, "override key_count")
 	flags.Float64Var(&f.overrides.BaseRate, "rate", 0, "override base_rate, in requests/s; without --clients, client_count scales with it")

@@ -27,7 +27,7 @@ func (f *planFlags) addFlags(command *cobra.Command) {
 	flags := command.Flags()
 	flags.IntVar(&f.cellCount, "cells", 0, fmt.Sprintf("number of cells (default %d per node)", provision.DefaultCellsPerNode))
 	flags.DurationVar(&f.retention, "retention", provision.DefaultRetention, "how long each cut stays readable")
-	flags.StringVar(&f.workloadPath, "workload", "", "workload `FILE` from which to derive placement rules and cell boundaries")
+	flags.StringVar(&f.workloadPath, "workload", "", "workload `FILE`, or a built-in name such as control-plane, from which to derive placement rules and cell boundaries")
 	flags.Int64Var(&f.keyCount, "keys", 0, "overrides key_count of the workload")
 }
 

@@ -1,11 +1,14 @@
 package cli
 
 import (
+	"errors"
+	"fmt"
 	"log/slog"
 	"os"
 
 	"github.com/spf13/cobra"
 
+	"github.com/muralto/cutline/internal/codec"
 	"github.com/muralto/cutline/internal/placement"
 	"github.com/muralto/cutline/internal/server"
 )
@@ -36,6 +39,9 @@ func newServerCommand(options *globalOptions) *cobra.Command {
 			}
 			settings.TLS = options.tls
 			err := server.Run(command.Context(), settings)
+			if errors.Is(err, codec.ErrNewerFormat) {
+				err = fmt.Errorf("%w; this is version %s, and another release of Cutline wrote that data: it is intact, so run that release or a newer one", err, describeVersion())
+			}
 			if err != nil && logFormat == "json" {
 				settings.Logger.Error("the node has failed", "error", err)
 			}

@@ -39,6 +39,8 @@ type invariants struct {
 	// onReport, if set, sees each valid report that a node sends.
 	onReport func(sender *environment.Process, report cut.Report)
 	onSplit  func(applier *Node, split directory.Split)
+	// hasUnsupportedEntry is set by a test that commits an entry which no replica can apply.
+	hasUnsupportedEntry bool
 }
 
 type referenceLog struct {
@@ -68,6 +70,9 @@ func newInvariants(cluster *Cluster) invariants {
 
 func (i *invariants) checkEntry(applier *Node, group directory.GroupID, index, term uint64, data []byte) {
 	log, entry := i.groups[group], referenceEntry{term: term, dataHash: xxh3.Hash(data)}
+	if i.hasUnsupportedEntry {
+		return
+	}
 	i.checkSavedChildren(applier, group)
 	switch offset := int(index) - 2; {
 	case offset < len(log.entries):

@@ -7,6 +7,8 @@ import (
 	"math"
 	"os"
 	"time"
+
+	"github.com/muralto/cutline/workloads"
 )
 
 const (
@@ -15,9 +17,13 @@ const (
 	maxSeconds = 1e9
 )
 
-// Load reads and validates the workload file at path.
+// Load reads and validates the workload file at path. A path such as "control-plane" is the
+// name of a built-in workload.
 func Load(path string) (*Workload, error) {
-	file, err := os.Open(path)
+	file, err := workloads.Files.Open(path + ".json")
+	if err != nil {
+		file, err = os.Open(path)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("read workload: %w", err)
 	}
