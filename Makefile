@@ -28,7 +28,7 @@ VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null
 PLATFORMS ?= linux/amd64 linux/arm64 darwin/arm64
 RELEASE_DIRECTORY ?= dist
 
-.PHONY: release test-release build test test-mutations lint verify install-lint node-example generate demo bench
+.PHONY: fixture release test-release build test test-mutations lint verify install-lint node-example generate demo bench
 
 build:
 	go build -o bin/cutline ./cmd/cutline
@@ -46,6 +46,11 @@ release:
 # Runs the main job from an unpacked archive, and after `go install` of the committed HEAD.
 test-release:
 	go test -count=1 $(TEST_FLAGS) ./tests -run 'TestReleaseArchive|TestGoInstall' -release
+
+# Writes the data directories that later versions must open. A release keeps its own, as FIXTURE=v1.0.0.
+FIXTURE ?= unreleased
+fixture:
+	go test -count=1 $(TEST_FLAGS) ./tests -run TestWriteFixture -write-fixture '$(FIXTURE)'
 
 lint:
 	$(GOLANGCI_LINT) run ./...

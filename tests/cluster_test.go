@@ -46,8 +46,12 @@ type testCluster struct {
 // the test fails, the directory with the logs and the data remains.
 func startCluster(t *testing.T, config devcluster.Config) *testCluster {
 	t.Helper()
-	directory, err := os.MkdirTemp("", "cutline-"+strings.ReplaceAll(t.Name(), "/", "-")+"-")
-	requireNoError(t, err)
+	directory := config.Directory
+	if directory == "" {
+		var err error
+		directory, err = os.MkdirTemp("", "cutline-"+strings.ReplaceAll(t.Name(), "/", "-")+"-")
+		requireNoError(t, err)
+	}
 	t.Cleanup(func() {
 		if t.Failed() {
 			t.Logf("the logs and data directories are in %s", directory)
