@@ -9,7 +9,7 @@ import (
 )
 
 const (
-	// CopyBatch takes about 0.2 ms. A record costs its size plus recordCost, and a result resultCost.
+	// CopyBatch takes about 0.5 ms. A record costs its size plus recordCost, and a result resultCost.
 	copyBatchCost = 512 << 10
 	recordCost    = 384
 	resultCost    = 96

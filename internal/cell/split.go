@@ -14,7 +14,7 @@ import (
 // revision are assigned when it is applied. Without a child it only announces a split.
 const splitEntryType = 0x80
 
-// purgeBatchSize records are deleted in about 50 µs.
+// purgeBatchSize records are deleted in about 0.1 ms.
 const purgeBatchSize = 128
 
 // EncodeSplitEntry returns an entry that performs split, or announces it if split.Child is 0.

@@ -20,8 +20,10 @@ import (
 // after the split, and meanwhile only stores the log of the child.
 
 const (
-	// splitStepInterval separates the steps of copying and purging, so they take a fifth of a loop.
-	splitStepInterval = time.Millisecond
+	// splitStepInterval separates the steps of copying and purging, so they take a third of a loop.
+	// A saturated loop runs them late, and makes up for that with up to maxCatchUpStepCount at once.
+	splitStepInterval   = time.Millisecond
+	maxCatchUpStepCount = 6
 	// The leader waits a further 1/followerMarginDivisor of its copying time for slower followers.
 	followerMarginDivisor = 4
 	// preparationTimeout is how long a finished copy waits for its split.
@@ -35,8 +37,10 @@ type splitState struct {
 	prepared           *cell.Divider
 	startedAt, readyAt time.Duration
 	// children are those of applied splits whose copies are unfinished, oldest first.
-	children                   []*pendingChild
-	isPurging, isStepScheduled bool
+	children  []*pendingChild
+	isPurging bool
+	// stepDueAt is the time of the next step, or 0 if none is scheduled.
+	stepDueAt time.Duration
 
 	// requestedKey is where this leader is splitting the cell, or nil.
 	requestedKey []byte
@@ -180,33 +184,41 @@ func (r *replica) copyForChild() {
 }
 
 func (r *replica) scheduleSplitStep() {
-	if !r.split.isStepScheduled {
-		r.split.isStepScheduled = true
-		r.loop.executor.PostAfter(splitStepInterval, r.runSplitStep)
+	if r.split.stepDueAt == 0 {
+		r.split.stepDueAt = r.config.Clock.GetElapsed() + splitStepInterval
+		r.loop.executor.PostAfter(splitStepInterval, r.runSplitSteps)
 	}
 }
 
-func (r *replica) runSplitStep() {
-	s, now := &r.split, r.config.Clock.GetElapsed()
-	s.isStepScheduled = false
-	switch {
-	case r.isClosed.Load():
-		return
+func (r *replica) runSplitSteps() {
+	now := r.config.Clock.GetElapsed()
+	stepCount := min(1+max(0, now-r.split.stepDueAt)/(2*splitStepInterval), maxCatchUpStepCount)
+	r.split.stepDueAt = 0
+	for range stepCount {
+		if r.isClosed.Load() || !r.runSplitStep(now) {
+			return
+		}
+	}
+	r.scheduleSplitStep()
+}
+
+func (r *replica) runSplitStep(now time.Duration) (mayHaveMore bool) {
+	switch s := &r.split; {
 	case len(s.children) > 0:
 		r.copyForChild()
 	case s.isPurging:
 		s.isPurging = r.purgeBatches()
 	case s.prepared == nil:
-		return
+		return false
 	case s.prepared.CopyBatch():
 		if s.readyAt == 0 {
 			s.readyAt = now
 		}
 		// Further results are copied with each tick.
 		r.advanceSplit(now)
-		return
+		return false
 	}
-	r.scheduleSplitStep()
+	return true
 }
 
 func (r *replica) purgeBatches() (mayHaveMore bool) {
