@@ -16,6 +16,8 @@ const Protocol = "cutline/1"
 const (
 	recordHeaderBytes = 5
 	maxRecordBytes    = 16 << 10
+	// minRecordOverheadBytes covers the header, the content type and the tag of TLS 1.3.
+	minRecordOverheadBytes = recordHeaderBytes + 1 + 16
 	// maxEncryptedBytes bounds the data that is encrypted ahead of the socket.
 	maxEncryptedBytes = 128 << 10
 )
@@ -105,6 +107,8 @@ type TLSConn struct {
 	ciphertext     *[]byte
 	unsent         []byte
 	encryptedBytes int
+	// maxUnreadBytes bounds the ciphertext that decryptInput has not yet decrypted.
+	maxUnreadBytes int
 }
 
 // StartTLS performs the handshake of role, which is tls.Client or tls.Server, on socket. The
@@ -154,16 +158,18 @@ func (c *TLSConn) writeEncrypted(data []byte, writeSocket func(ciphertext []byte
 }
 
 // decryptInput consumes all of ciphertext, and passes each record that it completes to
-// handleInput, in buffer. It returns false if any call did. io.EOF is the end of the input.
+// handleInput, in buffer of maxRecordBytes. It returns false if any call did. io.EOF is the end of the input.
 func (c *TLSConn) decryptInput(ciphertext, buffer []byte, handleInput func(data []byte) bool) (isReading bool, err error) {
 	c.pipe.isPolled, c.pipe.input, isReading = true, ciphertext, true
-	for err == nil {
+	// The bound saves the read that would only find no input. Each read returns one record.
+	for c.maxUnreadBytes += len(ciphertext); err == nil && c.maxUnreadBytes > 0; {
 		var length int
 		if length, err = c.session.Read(buffer); length > 0 {
+			c.maxUnreadBytes -= length + minRecordOverheadBytes
 			isReading = handleInput(buffer[:length]) && isReading
 		}
 	}
-	if c.pipe.input = nil; errors.Is(err, errNoInput) {
+	if c.pipe.input = nil; err == nil || errors.Is(err, errNoInput) {
 		return isReading, nil
 	}
 	return false, err
