@@ -25,6 +25,7 @@ import (
 var (
 	watchCount       = flag.Int("watches", 10_000, "watches of watch; their ranges divide the keys evenly")
 	watchClientCount = flag.Int("watch-clients", 100, "clients that share the watches")
+	isWatchRemote = flag.Bool("watch-remote", false, "make each node read its watches from the replicas of the next node")
 	feedRoundCount   = flag.Int("rounds", 1, "repetitions of the measurement of feed and watch")
 	feedInFlight     = flag.Int("in-flight", 0, "requests that feed and watch keep outstanding; 0 selects an open loop")
 )
@@ -219,12 +220,16 @@ func (e *environment) runWithWatches(ctx context.Context, spec *workload.Workloa
 		defer store.Close() //nolint:errcheck // no write is in flight
 		delivery := newDeliveryRecorder(total.start, total.end)
 		recorders = append(recorders, delivery)
+		var options client.WatchOptions
+		if *isWatchRemote {
+			options.Replica = e.cluster.ListNodes()[(clientIndex+1)%nodeCount].Name
+		}
 		for index := clientIndex; index < len(ranges); index += *watchClientCount {
 			started.Add(1)
 			watchers.Go(func() error {
 				markStarted := sync.OnceFunc(started.Done)
 				defer markStarted()
-				for update, err := range store.Watch(watchCtx, ranges[index], client.WatchOptions{}) {
+				for update, err := range store.Watch(watchCtx, ranges[index], options) {
 					delivery.addChanges(update.Changes)
 					if markStarted(); err != nil || endedAt.Load() != 0 && update.Revision >= endedAt.Load() {
 						return err
