@@ -118,7 +118,7 @@ func (v *verifier) checkRetention() {
 		if cut := v.cuts[read.Cut]; cut != nil {
 			snapshotTime = cut.SealedAt
 		}
-		isRetained := v.isPinned(read) || (read.Pin == "" && v.isInRetentionWindow(snapshotTime, read.Return))
+		isRetained := v.isPinned(read) || read.Pin == "" && (v.isInRetentionWindow(snapshotTime, read.Return) || v.isKeptByRule(read, snapshotTime))
 		isMissing := read.Outcome == OutcomeExpired || read.Outcome == OutcomeNotFound
 		if isRetained && v.report.countCheck(PromiseRetention, isMissing) {
 			v.report.addViolation(PromiseRetention, "a pinned or recent snapshot is missing: %s", formatEvent(read))
@@ -141,7 +141,7 @@ func (v *verifier) checkRetention() {
 func (v *verifier) isPinned(read *SnapshotRead) bool {
 	return slices.ContainsFunc(v.history.Pins, func(pin *Pin) bool {
 		return pin.Cut == read.Cut && pin.AsOf == read.AsOf && (read.Pin == "" || read.Pin == pin.Name) &&
-			pin.LiveFrom < read.Call && (pin.LiveUntil == 0 || read.Return < pin.LiveUntil)
+			containsRead(pin.Start, pin.End, read) && pin.LiveFrom < read.Call && (pin.LiveUntil == 0 || read.Return < pin.LiveUntil)
 	})
 }
 

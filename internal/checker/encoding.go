@@ -15,6 +15,7 @@ type historyLine struct {
 	SnapshotRead *SnapshotRead   `json:"snapshot_read,omitempty"`
 	Cut          *CutObservation `json:"cut,omitempty"`
 	Pin          *Pin            `json:"pin,omitempty"`
+	Window       *Window         `json:"window,omitempty"`
 	Feed         *Feed           `json:"feed,omitempty"`
 	Trailer      *historyTrailer `json:"trailer,omitempty"`
 }
@@ -47,6 +48,9 @@ func (h *History) Encode(writer io.Writer) error {
 	for _, pin := range h.Pins {
 		encodeLine(historyLine{Pin: pin})
 	}
+	for _, window := range h.Windows {
+		encodeLine(historyLine{Window: window})
+	}
 	for _, feed := range h.Feeds {
 		encodeLine(historyLine{Feed: feed})
 	}
@@ -78,6 +82,8 @@ func DecodeHistory(reader io.Reader) (*History, error) {
 			history.Cuts = append(history.Cuts, line.Cut)
 		case line.Pin != nil:
 			history.Pins = append(history.Pins, line.Pin)
+		case line.Window != nil:
+			history.Windows = append(history.Windows, line.Window)
 		case line.Feed != nil:
 			history.Feeds = append(history.Feeds, line.Feed)
 		case line.Trailer == nil:

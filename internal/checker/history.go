@@ -77,6 +77,7 @@ type History struct {
 	SnapshotReads []*SnapshotRead
 	Cuts          []*CutObservation
 	Pins          []*Pin
+	Windows       []*Window
 	Feeds         []*Feed
 	// Failures are the reasons why the run is incomplete. Each fails the check.
 	Failures []string
@@ -173,6 +174,9 @@ type Pin struct {
 	Name string `json:"name"`
 	Cut  uint64 `json:"cut,omitempty"`
 	AsOf int64  `json:"as_of,omitempty"`
+	// Start and End bound the pinned keys; an empty End is unbounded.
+	Start ByteString `json:"start,omitempty"`
+	End   ByteString `json:"end,omitempty"`
 	// LiveFrom is when the creation was acknowledged.
 	LiveFrom Timestamp `json:"live_from"`
 	// LiveUntil is when the deletion was first requested, or the earliest time at

@@ -192,6 +192,12 @@ var violationCases = []struct {
 		read.Rows = read.Rows[1:]
 	}},
 	{"recent cut expires", PromiseRetention, func(s *referenceStore) { markExpired(s.scanCut(s.sealCut())) }},
+	{"cut expires in the window of a rule", PromiseRetention, func(s *referenceStore) {
+		s.history.Windows = append(s.history.Windows, &Window{Retention: 3 * time.Hour, KeptFrom: s.now - Timestamp(time.Second)})
+		cut := s.sealCut()
+		s.now += Timestamp(time.Hour)
+		markExpired(s.scanCut(cut))
+	}},
 	{"pinned cut expires", PromiseRetention, func(s *referenceStore) {
 		cut := s.sealCut()
 		s.history.Pins = append(s.history.Pins, &Pin{Name: "pin", Cut: cut.Number, LiveFrom: s.now})

@@ -190,14 +190,23 @@ func (c *Client) Scan(options ScanOptions, done func(*checker.SnapshotRead)) {
 
 // CreatePin pins target under name without a TTL. The record is nil unless err is.
 func (c *Client) CreatePin(name string, target Target, done func(record *checker.Pin, err error)) {
+	c.CreateLimitedPin(name, target, keyspace.Range{}, done)
+}
+
+// CreateLimitedPin is CreatePin for keys.
+func (c *Client) CreateLimitedPin(name string, target Target, keys keyspace.Range, done func(record *checker.Pin, err error)) {
 	Request(chooseElement(c.random, c.nodes), 2*attemptTimeout, func(running *node.Node, respond func(*cutlinev1.Pin, error)) {
-		running.Root.CreatePin(&cutlinev1.CreatePinRequest{Name: name, Snapshot: target.getSnapshot()}, attemptTimeout, respond)
+		running.Root.CreatePin(&cutlinev1.CreatePinRequest{
+			Name: name, Snapshot: target.getSnapshot(), Range: &cutlinev1.KeyRange{Start: keys.Start, End: keys.End},
+		}, attemptTimeout, respond)
 	}, func(_ *cutlinev1.Pin, err error) {
 		if err != nil {
 			done(nil, err)
 			return
 		}
-		record := &checker.Pin{Name: name, Cut: target.Cut, AsOf: target.AsOf, LiveFrom: c.cluster.GetTimestamp()}
+		record := &checker.Pin{
+			Name: name, Cut: target.Cut, AsOf: target.AsOf, Start: checker.ByteString(keys.Start), End: checker.ByteString(keys.End), LiveFrom: c.cluster.GetTimestamp(),
+		}
 		c.cluster.History.Pins = append(c.cluster.History.Pins, record)
 		done(record, nil)
 	})

@@ -93,6 +93,7 @@ func RunRandom(reporter Reporter, seed uint64, log io.Writer) RunResult {
 	c.StartLoad(randomLoadDelay)
 	c.StartFeedLoad()
 	c.StartTxnLoad()
+	c.StartRetentionLoad()
 	i := &injector{Cluster: c, counts: make(map[string]int), copies: make(map[*Node]*environment.Snapshot)}
 	// The first seconds have no faults, so that each type of request succeeds.
 	c.Scheduler.RunFor(2 * time.Second)

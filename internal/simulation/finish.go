@@ -7,6 +7,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/checker"
 	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/keyspace"
 )
 
 // Finish heals the cluster, and requires it to recover unattended and to accept a
@@ -83,11 +84,11 @@ func (c *Cluster) scanReplicas(cell directory.Cell) {
 	}
 	for index := range c.config.ReplicaCount {
 		client := c.NewClient("final", c.ListReplicaNodes(cell.ID)[index])
-		scan := func(target Target) (checker.Outcome, string) {
+		scan := func(target Target, keys keyspace.Range) (checker.Outcome, string) {
 			// The balancer may move the replica meanwhile.
 			member := c.ListReplicaNodes(cell.ID)[index]
 			read := Await(c, func(done func(*checker.SnapshotRead)) {
-				client.Scan(ScanOptions{Target: target, Keys: cell.Range, Replica: member.Identity.Name}, done)
+				client.Scan(ScanOptions{Target: target, Keys: keys, Replica: member.Identity.Name}, done)
 			})
 			return read.Outcome, read.Error
 		}
@@ -97,11 +98,12 @@ func (c *Cluster) scanReplicas(cell directory.Cell) {
 			if cut.Watermark < lastRevision {
 				return checker.OutcomeRefused, fmt.Sprintf("cut %d has watermark %d, below revision %d", cut.Number, cut.Watermark, lastRevision)
 			}
-			return scan(Target{Cut: cut.Number})
+			return scan(Target{Cut: cut.Number}, cell.Range)
 		})
 		for _, pin := range c.History.Pins {
-			if pin.LiveUntil == 0 {
-				c.retryUntilSuccess(description+" at "+pin.Name, func() (checker.Outcome, string) { return scan(Target{Cut: pin.Cut, AsOf: pin.AsOf}) })
+			keys := cell.Range.Intersect(keyspace.Range{Start: []byte(pin.Start), End: []byte(pin.End)})
+			if pin.LiveUntil == 0 && !keys.IsEmpty() {
+				c.retryUntilSuccess(description+" at "+pin.Name, func() (checker.Outcome, string) { return scan(Target{Cut: pin.Cut, AsOf: pin.AsOf}, keys) })
 			}
 		}
 	}

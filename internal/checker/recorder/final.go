@@ -72,6 +72,9 @@ func (r *Recorder) Finish(ctx context.Context) *checker.History {
 	for _, name := range slices.Clone(r.pins.undeletedNames) {
 		w.deletePin(ctx, name) // pinTTL removes it if this fails
 	}
+	for _, prefix := range slices.Clone(r.windows.undeletedPrefixes) {
+		w.deleteWindowRule(ctx, prefix) // A rule that remains keeps only keys of the run, and the cut log.
+	}
 	w.deleteRules(ctx)
 	return &r.history
 }

@@ -41,6 +41,7 @@ type keyGroup struct {
 	prefix         string
 	keys           [registerCount + counterCount]keyState
 	operationCount int
+	hasWindowRule  bool
 	txn            txnState
 	// lastWrite is the newest acknowledged write, or nil.
 	lastWrite *checker.Operation

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/muralto/cutline/client"
 	"github.com/muralto/cutline/internal/checker"
 )
 
@@ -61,11 +62,18 @@ func (w *worker) runPinStep(ctx context.Context, candidate snapshotTarget) check
 
 func (w *worker) createPin(ctx context.Context, name string, target snapshotTarget) checker.Outcome {
 	liveUntil := w.getTimestamp() + checker.Timestamp(pinTTL-time.Minute)
-	if _, err := w.client.CreatePin(ctx, name, target.getSnapshot(), pinTTL); err != nil {
+	var keys client.Range
+	if target.isLimited = w.random.IntN(2) == 0; target.isLimited {
+		keys = client.Prefix(target.group.prefix)
+	}
+	if _, err := w.client.CreatePin(ctx, name, target.getSnapshot(), pinTTL, client.PinKeys(keys)); err != nil {
 		return checker.ClassifyError(err)
 	}
 	target.pin = name
-	record := &checker.Pin{Name: name, Cut: target.cut, AsOf: target.asOf, LiveFrom: w.getTimestamp(), LiveUntil: liveUntil}
+	record := &checker.Pin{
+		Name: name, Cut: target.cut, AsOf: target.asOf, Start: checker.ByteString(keys.Start), End: checker.ByteString(keys.End),
+		LiveFrom: w.getTimestamp(), LiveUntil: liveUntil,
+	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.history.Pins = append(w.history.Pins, record)

@@ -59,7 +59,8 @@ type Config struct {
 	// SplitCount splits are requested, SplitInterval apart.
 	SplitCount    int
 	SplitInterval time.Duration
-	// Retention is the cluster's retention window, or 0 if it is not known.
+	// Retention is the cluster's retention window, or 0 if it is not known. If set, some keys of
+	// the run get rules with a longer one.
 	Retention time.Duration
 	// RecoveryTimeout bounds the wait for the first status, and for the final reads.
 	RecoveryTimeout time.Duration
@@ -86,6 +87,7 @@ type Recorder struct {
 	highestRevision int64
 	snapshots       snapshotPool
 	pins            pinSet
+	windows         windowRules
 }
 
 // Start waits for the status of the cluster, and starts the clients. They run until

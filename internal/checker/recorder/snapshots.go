@@ -27,6 +27,8 @@ type snapshotTarget struct {
 	asOf  int64
 	pin   string
 	group *keyGroup
+	// isLimited is set if only the keys of group are kept.
+	isLimited bool
 }
 
 func (t snapshotTarget) getSnapshot() client.Snapshot {
@@ -87,6 +89,8 @@ func (w *worker) runSnapshotStep(ctx context.Context) checker.Outcome {
 		return w.watchCuts(ctx, earlierTarget.cut)
 	case percentile < 20:
 		return w.runPinStep(ctx, earlierTarget)
+	case percentile < 28 && w.config.Retention > 0:
+		return w.runWindowStep(ctx, cell)
 	case percentile < 50 && hasEarlierTarget:
 		if earlierTarget.cut != 0 {
 			answer, err := w.client.GetCut(ctx, earlierTarget.cut)
@@ -162,7 +166,7 @@ func (w *worker) recordCut(cut client.Cut, err error, observation checker.CutObs
 func (w *worker) readTarget(ctx context.Context, target snapshotTarget) checker.Outcome {
 	keys := client.Prefix(target.group.prefix)
 	percentile := w.random.IntN(100)
-	if next := target.group.cell.next; percentile < 10 && next != nil {
+	if next := target.group.cell.next; percentile < 10 && next != nil && !target.isLimited {
 		keys.End = client.Prefix(next.formatGroupPrefix(0)).End
 		return w.scanSnapshot(ctx, target, keys, "", maxScanRowCount).Outcome
 	}
