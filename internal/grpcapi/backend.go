@@ -74,5 +74,8 @@ type storeBackend struct {
 	newFrontEnd func(owner executor.Executor) frontEnd
 	openScan    func(request *cutlinev1.ScanRequest, digestOnly bool, done func(pageReader, error))
 
+	// forCalls is a copy whose keys suit unary calls.
+	forCalls *storeBackend
+
 	listBoundaries func(keys keyspace.Range) [][]byte
 }

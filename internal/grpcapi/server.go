@@ -74,6 +74,7 @@ func NewGuardedServer(cluster ClusterBackend, coreCount int, guard *access.Guard
 		grpc.StaticStreamWindowSize(cutlinev1.StreamWindowBytes),
 		grpc.StaticConnWindowSize(cutlinev1.ConnectionWindowBytes),
 		grpc.WriteBufferSize(writeBufferBytes),
+		grpc.NumStreamWorkers(uint32(min(coreCount*callWorkersPerCore, maxCallWorkers))),
 		grpc.MaxConcurrentStreams(maxCallsPerConnection),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveInterval}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
@@ -148,6 +149,8 @@ func (s *Server) GetShedCount() uint64 { return s.shedCount.Load() }
 func (s *Server) getElapsed() time.Duration { return time.Since(s.startTime) }
 
 func (s *Server) setBackend(backend *storeBackend) {
+	backend.forCalls = new(*backend)
+	backend.forCalls.keys = &combiningKeys{keyBackend: backend.keys}
 	s.store.Store(backend)
 	s.setHealth(healthv1.HealthCheckResponse_SERVING)
 }
