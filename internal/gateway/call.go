@@ -92,7 +92,7 @@ func (c *call) finish(result *cutlinev1.Result) {
 	}
 	result.Id = c.id
 	if c.origin != nil {
-		c.origin.reply(c.originStartID, c.gateway.getLeaderHint(c.route), result)
+		c.origin.reply(c.originStartID, c.route, result)
 		return
 	}
 	if result.Error != nil && result.Revision == 0 {

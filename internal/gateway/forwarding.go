@@ -35,9 +35,9 @@ type link struct {
 
 	mutex            sync.Mutex
 	isFlushScheduled bool
-	// inFlight[i] has forward ID firstID+i, and is nil once it has ended. The last
+	// inFlight[i] has forward ID firstID+i, and is zero once it has ended. The last
 	// unsentCount calls are in requests.
-	inFlight      []*call
+	inFlight      []forwardedAttempt
 	firstID       uint64
 	unsentCount   int
 	inFlightBytes int
@@ -47,6 +47,13 @@ type link struct {
 	// forward ID. A duplicate of a refused write could otherwise take effect.
 	peerStartID, nextPeerID uint64
 	replies                 []byte
+}
+
+// forwardedAttempt holds the size of its call, whose operation is in the cache of another core
+// when the reply arrives.
+type forwardedAttempt struct {
+	call      *call
+	sizeBytes int
 }
 
 func (g *Gateway) getLink(node directory.NodeID) *link {
@@ -100,7 +107,7 @@ func (l *link) forward(c *call, scope callScope, now time.Duration) {
 		l.requests = codec.AppendUint(codec.AppendUint(l.requests[:0], endpoint.GetStartID()), l.firstID+uint64(len(l.inFlight)))
 	}
 	l.requests = appendSized(codec.AppendUint(codec.AppendUint(l.requests, uint64(scope)), uint64(timeout.Milliseconds())), c.operation)
-	l.inFlight = append(l.inFlight, c)
+	l.inFlight = append(l.inFlight, forwardedAttempt{call: c, sizeBytes: c.getSizeBytes()})
 	l.unsentCount++
 	isLarge := len(l.requests) >= maxMessageBytes
 	l.mutex.Unlock()
@@ -109,7 +116,15 @@ func (l *link) forward(c *call, scope callScope, now time.Duration) {
 	}
 }
 
-func (l *link) reply(startID uint64, leader directory.NodeID, result *cutlinev1.Result) {
+func (l *link) reply(startID uint64, answered *route, result *cutlinev1.Result) {
+	leader, loop := directory.NodeID(0), l.gateway.config.Loop
+	if answered != nil {
+		if group := l.gateway.config.Host.GetGroup(answered.cellID); group != nil {
+			leader, loop = group.GetLeader(), group.GetLoop()
+		} else if voters := l.gateway.config.Host.GetTombstone(answered.cellID).Voters; len(voters) > 0 {
+			leader = voters[0].GetNode()
+		}
+	}
 	l.mutex.Lock()
 	if startID == l.peerStartID {
 		if len(l.replies) == 0 {
@@ -117,7 +132,8 @@ func (l *link) reply(startID uint64, leader directory.NodeID, result *cutlinev1.
 		}
 		l.replies = appendSized(codec.AppendUint(l.replies, uint64(leader)), result)
 	}
-	// A small message is sent from the loop, with the replies that are added until then.
+	// A small message is sent with the replies that are added until the next task of the cell's
+	// event loop. That is usually the caller, so no other thread is woken.
 	isLarge := len(l.replies) >= maxMessageBytes
 	needsTask := !l.isFlushScheduled
 	l.isFlushScheduled = true
@@ -125,7 +141,7 @@ func (l *link) reply(startID uint64, leader directory.NodeID, result *cutlinev1.
 	if isLarge {
 		l.flush()
 	} else if needsTask {
-		l.gateway.config.Loop.Post(l.flush)
+		loop.Post(l.flush)
 	}
 }
 
@@ -207,18 +223,6 @@ func (l *link) acceptForwarded(startID, firstID uint64, callCount int) bool {
 	return true
 }
 
-func (g *Gateway) getLeaderHint(answered *route) directory.NodeID {
-	if answered != nil {
-		if group := g.config.Host.GetGroup(answered.cell.ID); group != nil {
-			return group.GetLeader()
-		}
-		if voters := g.config.Host.GetTombstone(answered.cell.ID).Voters; len(voters) > 0 {
-			return voters[0].GetNode()
-		}
-	}
-	return 0
-}
-
 func (g *Gateway) handleReplies(from directory.NodeID, payload []byte) {
 	reader := codec.NewReader(payload)
 	current := g.routes.Load().directory
@@ -247,17 +251,20 @@ func (g *Gateway) handleReplies(from directory.NodeID, payload []byte) {
 func (l *link) takeCall(id uint64) *call {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if index := id - l.firstID; index < uint64(len(l.inFlight)-l.unsentCount) && l.inFlight[index] != nil {
+	if index := id - l.firstID; index < uint64(len(l.inFlight)-l.unsentCount) && l.inFlight[index].call != nil {
+		if next := int(index) + 1; next < len(l.inFlight) && l.inFlight[next].call != nil {
+			l.inFlight[next].call.Prefetch()
+		}
 		return l.removeCall(int(index))
 	}
 	return nil
 }
 
 // removeCall requires the mutex.
-func (l *link) removeCall(index int) (removed *call) {
-	removed, l.inFlight[index] = l.inFlight[index], nil
-	l.inFlightBytes -= removed.getSizeBytes()
-	return removed
+func (l *link) removeCall(index int) *call {
+	removed := l.inFlight[index]
+	l.inFlight[index], l.inFlightBytes = forwardedAttempt{}, l.inFlightBytes-removed.sizeBytes
+	return removed.call
 }
 
 func (g *Gateway) handlePeerLoss(node directory.NodeID) {
@@ -280,12 +287,12 @@ func (g *Gateway) expireForwards() {
 func (l *link) abandonCalls(matches func(*call) bool) {
 	var abandoned []*call
 	l.mutex.Lock()
-	for index, c := range l.inFlight[:len(l.inFlight)-l.unsentCount] {
-		if c != nil && matches(c) {
+	for index, sent := range l.inFlight[:len(l.inFlight)-l.unsentCount] {
+		if sent.call != nil && matches(sent.call) {
 			abandoned = append(abandoned, l.removeCall(index))
 		}
 	}
-	for len(l.inFlight) > 0 && l.inFlight[0] == nil {
+	for len(l.inFlight) > 0 && l.inFlight[0].call == nil {
 		l.inFlight, l.firstID = l.inFlight[1:], l.firstID+1
 	}
 	l.mutex.Unlock()
