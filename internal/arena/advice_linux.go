@@ -2,16 +2,27 @@ package arena
 
 import (
 	"os"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-// enableHugePages requests transparent huge pages for an unused chunk. The heap may
-// have mapped it with small pages before. A failure only costs speed.
-func enableHugePages(chunk []byte) {
-	_ = unix.Madvise(chunk, unix.MADV_HUGEPAGE)
-	unmapMemory(chunk)
+const hugePageBytes = 2 << 20
+
+// mapHugeChunk returns size bytes for which transparent huge pages are requested, or nil.
+func mapHugeChunk(size int) []byte {
+	mapped, err := unix.Mmap(-1, 0, size+hugePageBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
+	if err != nil {
+		return nil
+	}
+	chunk := mapped[-uintptr(unsafe.Pointer(&mapped[0]))%hugePageBytes:][:size:size]
+	EnableHugePages(chunk)
+	return chunk
 }
+
+// EnableHugePages requests transparent huge pages for memory, which starts at a page of the
+// operating system. A failure only costs speed.
+func EnableHugePages(memory []byte) { _ = unix.Madvise(memory, unix.MADV_HUGEPAGE) }
 
 // mapMemory takes the page faults of memory in a system call, during which the
 // goroutine does not delay the scheduler or the collector. A failure only defers them.

@@ -2,7 +2,10 @@
 
 package arena
 
-func enableHugePages([]byte) {}
+func mapHugeChunk(int) []byte { return nil }
+
+// EnableHugePages has no effect on this system.
+func EnableHugePages([]byte) {}
 
 func mapMemory([]byte) {}
 

@@ -1,12 +1,13 @@
 // Package arena allocates the bulk memory of a node in pages of one size, so that a
 // page that one structure frees is usable by any other.
 //
-// Pages are parts of large pointer-free chunks of the Go heap. The collector marks
-// only the chunks, freeing a page creates no garbage, and the kernel can back the
-// chunks with huge pages. Chunks start small, and live as long as their Arena.
+// Pages are parts of large pointer-free chunks, so freeing a page creates no garbage, and
+// the kernel can back the chunks with huge pages. Chunks start small, on the Go heap. The
+// large ones are mapped outside it where that is supported. All live as long as their Arena.
 package arena
 
 import (
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -35,7 +36,7 @@ const (
 type Page uint32
 
 // Arena is a page allocator. It is safe for concurrent use. The zero Arena is empty,
-// and maps each page on its first access.
+// has only chunks on the Go heap, and maps each page on its first access.
 type Arena struct {
 	// chunks only grows, and is stored with mutex held.
 	chunks atomic.Pointer[[][]byte]
@@ -60,7 +61,7 @@ func (a *Arena) AllocatePage() Page {
 	free := &a.idlePages
 	if len(*free) == 0 {
 		if free = &a.unmappedPages; len(*free) == 0 {
-			a.addChunk(allocateChunk(a.getNextChunkBytes()))
+			a.addChunk(a.allocateChunk(a.getNextChunkBytes()))
 		}
 	}
 	page := (*free)[len(*free)-1]
@@ -80,7 +81,7 @@ func (a *Arena) extendReserve() {
 	if len(a.unmappedPages) == 0 {
 		size := a.getNextChunkBytes()
 		a.mutex.Unlock()
-		chunk := allocateChunk(size)
+		chunk := a.allocateChunk(size)
 		a.mutex.Lock()
 		a.addChunk(chunk)
 	}
@@ -105,11 +106,26 @@ func (a *Arena) getNextChunkBytes() int {
 	return min(max(a.pageCount/2, minChunkPages), maxChunkPages) * PageBytes
 }
 
-func allocateChunk(size int) []byte {
-	chunk := make([]byte, size)
-	if size >= minHugeChunkBytes {
-		enableHugePages(chunk)
+// mappedBytes is the size of the chunks outside the Go heap, in all arenas.
+var mappedBytes atomic.Int64
+
+// GetMappedBytes returns the memory of all arenas that the Go runtime does not count.
+func GetMappedBytes() int64 { return mappedBytes.Load() }
+
+func (a *Arena) allocateChunk(size int) []byte {
+	if size < minHugeChunkBytes || a.workers == nil {
+		return make([]byte, size)
 	}
+	chunk := mapHugeChunk(size)
+	if chunk == nil {
+		return make([]byte, size)
+	}
+	mappedBytes.Add(int64(size))
+	// The addresses stay reserved, because the collector does not see what still refers to them.
+	runtime.AddCleanup(a, func(chunk []byte) {
+		unmapMemory(chunk)
+		mappedBytes.Add(-int64(len(chunk)))
+	}, chunk)
 	return chunk
 }
 
@@ -163,7 +179,7 @@ func getElementsPerPage[T any]() uint {
 	return PageBytes / uint(unsafe.Sizeof(element))
 }
 
-// GetFreeBytes returns the size of the free pages, which the Go heap counts as live.
+// GetFreeBytes returns the size of the free pages.
 func (a *Arena) GetFreeBytes() int64 {
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
