@@ -10,8 +10,15 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// maxTaskPasses bounds the generations of tasks in one round, so that they cannot starve the sockets.
-const maxTaskPasses = 4
+const (
+	// maxTaskPasses bounds the generations of tasks in one round, so that they cannot starve the sockets.
+	maxTaskPasses = 4
+	// The interval of a loaded poller is at most idleFactor times the duration of its recent rounds.
+	// A longer one would delay synchronous callers to save little CPU (journal/pacing.md).
+	idleFactor = 3
+	// averagedRoundCount is the time constant of that duration.
+	averagedRoundCount = 8
+)
 
 // PollerConfig configures a Poller. Its functions run on the goroutine of the Poller.
 type PollerConfig struct {
@@ -19,7 +26,7 @@ type PollerConfig struct {
 	GetElapsed func() time.Duration
 	// FinishReads runs in each round between the reads and the updates. It may be nil.
 	FinishReads func()
-	// IsLoaded reports whether the next round starts Interval after this one, in which
+	// IsLoaded reports whether the next round starts up to Interval after this one, in which
 	// activeCount sockets are updated. Otherwise it starts as soon as there is work.
 	IsLoaded func(activeCount int) bool
 	Interval time.Duration
@@ -116,6 +123,7 @@ func (p *Poller) interruptWait() {
 
 func (p *Poller) run() {
 	var events []unix.EpollEvent
+	var roundDuration time.Duration
 	for isRunning := true; isRunning; {
 		startAt := p.config.GetElapsed()
 		for _, event := range events {
@@ -130,7 +138,8 @@ func (p *Poller) run() {
 		isRunning = p.listNotifiedSockets()
 		isPaced := p.config.IsLoaded(len(p.listed))
 		if retryAt := p.updateSockets(); isPaced {
-			events = p.waitForInterval(startAt + p.config.Interval)
+			roundDuration += (min(p.config.GetElapsed()-startAt, p.config.Interval) - roundDuration) / averagedRoundCount
+			events = p.waitForInterval(startAt + min(p.config.Interval, idleFactor*roundDuration))
 		} else {
 			events = p.waitForWork(retryAt)
 		}
