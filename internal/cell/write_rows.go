@@ -14,38 +14,40 @@ const ownedCountShift = 16
 // revision. The cell owns the first row. The outcome records where the rows ended, so a
 // retry gets the same answer after a split.
 func (c *Cell) writeRows(write *command, observer Observer) (code outcomeCode, detail int64) {
-	var ownedCount, storedCount int64
-	rows, ahead := cutlinev1.NewRowReader(write.value), cutlinev1.NewRowReader(write.value)
-	for ; rows.ReadRow() && c.keys.EndsAfter(rows.Row.Key); ownedCount++ {
-		if ownedCount%table.PrefetchBatchSize == 0 {
-			c.prefetchRows(ahead)
+	var (
+		ownedCount, storedCount int64
+		keys, values            [table.PrefetchBatchSize][]byte
+		sourceRevisions         [table.PrefetchBatchSize]int64
+		batch                   table.AscendingBatch
+	)
+	for rows := cutlinev1.NewRowReader(write.value); ; {
+		rowCount := 0
+		for ; rowCount < len(keys) && rows.ReadRow() && c.keys.EndsAfter(rows.Row.Key); rowCount++ {
+			keys[rowCount], values[rowCount], sourceRevisions[rowCount] = rows.Row.Key, rows.Row.Value, rows.Row.SourceRevision
 		}
-		var current record.Record
-		entry := c.table.Find(rows.Row.Key, &current)
-		if entry.Exists() && write.flags&hasIfRevision != 0 {
-			continue
+		if rowCount == 0 {
+			return codeRowsWritten, ownedCount<<ownedCountShift | storedCount
 		}
-		c.version = record.Record{
-			Key: rows.Row.Key, Value: rows.Row.Value, SourceRevision: rows.Row.SourceRevision,
-			Revision: c.revision, CreateRevision: current.CreateRevision, Version: current.Version + 1, Principal: write.principal,
+		ownedCount += int64(rowCount)
+		batch.Prepare(c.table, keys[:rowCount])
+		for index, key := range keys[:rowCount] {
+			var current record.Record
+			entry := c.table.Find(key, &current)
+			if entry.Exists() && write.flags&hasIfRevision != 0 {
+				continue
+			}
+			c.version = record.Record{
+				Key: key, Value: values[index], SourceRevision: sourceRevisions[index],
+				Revision: c.revision, CreateRevision: current.CreateRevision, Version: current.Version + 1, Principal: write.principal,
+			}
+			if !entry.Exists() {
+				c.version.CreateRevision = c.revision
+			}
+			batch.Put(index, entry, &c.version)
+			observer.HandleVersion(&c.version)
+			storedCount++
 		}
-		if !entry.Exists() {
-			c.version.CreateRevision = c.revision
-		}
-		c.table.Put(entry, &c.version)
-		observer.HandleVersion(&c.version)
-		storedCount++
 	}
-	return codeRowsWritten, ownedCount<<ownedCountShift | storedCount
-}
-
-// prefetchRows prefetches the keys of the next table.PrefetchBatchSize rows.
-func (c *Cell) prefetchRows(rows *cutlinev1.RowReader) {
-	var prefetcher table.Prefetcher
-	for count := 0; count < table.PrefetchBatchSize && rows.ReadRow(); count++ {
-		prefetcher.AddKey(c.table, rows.Row.Key)
-	}
-	prefetcher.LoadBatch()
 }
 
 // buildRowsResult returns the result of an outcome with codeRowsWritten.

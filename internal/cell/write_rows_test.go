@@ -81,3 +81,34 @@ func TestSourceRevisionLastsUntilNextWrite(t *testing.T) {
 		t.Fatalf("row is %v; expected the new value without a source revision", row)
 	}
 }
+
+// BenchmarkRowWrites measures the apply of one row, in batches of 700. It needs about 2M iterations.
+func BenchmarkRowWrites(b *testing.B) {
+	const batchRows = 700
+	for name, getKey := range map[string]func(index uint64) uint64{
+		"ascending":   func(index uint64) uint64 { return index },
+		"interleaved": func(index uint64) uint64 { return index/batchRows%4<<40 | index },
+		"shuffled":    func(index uint64) uint64 { return index * 0x9e3779b97f4a7c15 >> 16 },
+	} {
+		b.Run(name, func(b *testing.B) {
+			subject, value := newHarness(b, keyspace.Range{}).cell, make([]byte, 160)
+			for start := 0; start < b.N; start += batchRows {
+				b.StopTimer()
+				keys := make([]string, batchRows)
+				for index := range keys {
+					keys[index] = fmt.Sprintf("vm/%012x", getKey(uint64(start+index)))
+				}
+				slices.Sort(keys)
+				write := newWrite(cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS, start, keys[0], "")
+				for _, key := range keys {
+					write.Value = cutlinev1.AppendBatchRow(write.Value, []byte(key), value, 0)
+				}
+				entry := encodeEntry(0, write)
+				b.StartTimer()
+				if err := subject.Apply(entry, discardingObserver{}); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+}

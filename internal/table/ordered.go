@@ -116,7 +116,7 @@ func (x *orderedIndex) findIDIndex(current *leaf, key []byte) int {
 	return start + countLowerKeys(ids[start:min(start+searchStride-1, len(ids))], 1)
 }
 
-func (x *orderedIndex) insertKey(key []byte, id recordID) {
+func (x *orderedIndex) insertKey(key []byte, id, successor recordID) {
 	if x.leaves.GetLength() == 0 {
 		x.root = x.allocateNode(0)
 	}
@@ -124,7 +124,7 @@ func (x *orderedIndex) insertKey(key []byte, id recordID) {
 	if isHighest {
 		x.highestKey = append(x.highestKey[:0], key...)
 	}
-	if x.insertBelow(x.root, x.height, key, id, isHighest) {
+	if x.insertBelow(x.root, x.height, key, id, successor, isHighest) {
 		previousRoot := x.root
 		x.height++
 		x.root = x.allocateNode(x.height)
@@ -134,14 +134,17 @@ func (x *orderedIndex) insertKey(key []byte, id recordID) {
 }
 
 // insertBelow inserts id into the subtree of node, and reports whether node must split.
-func (x *orderedIndex) insertBelow(node nodeID, height int, key []byte, id recordID, isHighest bool) (isFull bool) {
+func (x *orderedIndex) insertBelow(node nodeID, height int, key []byte, id, successor recordID, isHighest bool) (isFull bool) {
 	if height == 0 {
 		current := x.getLeaf(node)
 		var index int
-		if isHighest {
+		switch {
+		case isHighest:
 			index = int(current.count)
-		} else {
+		case successor == unknownSuccessor:
 			index = x.findIDIndex(current, key)
+		default:
+			index = findSuccessorIndex(current, successor)
 		}
 		current.count = uint32(len(slices.Insert(current.getIDs(), index, id)))
 		return current.count == leafCapacity
@@ -151,7 +154,7 @@ func (x *orderedIndex) insertBelow(node nodeID, height int, key []byte, id recor
 	if !isHighest {
 		index = current.findChildIndex(key)
 	}
-	if x.insertBelow(current.children[index].node, height-1, key, id, isHighest) {
+	if x.insertBelow(current.children[index].node, height-1, key, id, successor, isHighest) {
 		x.splitChild(current, index, height-1, isHighest)
 	}
 	return len(current.children) == innerCapacity

@@ -68,14 +68,16 @@ func (t *Table) Find(key []byte, found *record.Record) Entry {
 
 // Put copies row into the table. entry is the result of Find for row.Key. Keys
 // that arrive in ascending order skip the search of the ordered index.
-func (t *Table) Put(entry Entry, row *record.Record) {
+func (t *Table) Put(entry Entry, row *record.Record) { t.putBefore(unknownSuccessor, entry, row) }
+
+func (t *Table) putBefore(successor recordID, entry Entry, row *record.Record) {
 	if entry.Exists() {
 		t.records.replaceRecord(entry.id, row)
 		return
 	}
 	id := t.records.addRecord(row)
 	t.hashed.Insert(entry.hash, id)
-	t.ordered.insertKey(row.Key, id)
+	t.ordered.insertKey(row.Key, id, successor)
 }
 
 // Delete removes the record of entry, which must exist.

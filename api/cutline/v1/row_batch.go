@@ -32,7 +32,7 @@ func AppendBatchRow(buffer, key, value []byte, sourceRevision int64) []byte {
 
 // RowReader iterates over the rows of an encoded RowBatch without allocating.
 type RowReader struct {
-	// Row is the current row. It references the batch.
+	// Row has the key, the value and the source revision of the current row. It references the batch.
 	Row    Row
 	fields fieldReader
 }
@@ -42,6 +42,9 @@ func NewRowReader(batch []byte) *RowReader { return &RowReader{fields: fieldRead
 
 // ReadRow advances to the next row. It returns false at the end and after an error.
 func (r *RowReader) ReadRow() bool {
+	if r.readCanonicalRow() {
+		return true
+	}
 	for r.fields.err == nil && r.fields.readField() {
 		if r.fields.tag == elementTag {
 			r.Row = Row{}
@@ -50,6 +53,39 @@ func (r *RowReader) ReadRow() bool {
 		}
 	}
 	return false
+}
+
+// readCanonicalRow reads the next row if it has the fields of AppendBatchRow, in their order.
+// A replica decodes each row at least twice, and this is faster than the general path.
+func (r *RowReader) readCanonicalRow() bool {
+	content, remainder := cutBytesField(r.fields.data, elementTag)
+	key, content := cutBytesField(content, 1<<3|bytesField)
+	value, content := cutBytesField(content, 2<<3|bytesField)
+	if value == nil || r.fields.err != nil {
+		return false
+	}
+	var sourceRevision uint64
+	if len(content) > 0 {
+		var size int
+		if sourceRevision, size = protowire.ConsumeVarint(content[1:]); uint64(content[0]) != sourceRevisionTag || size != len(content)-1 {
+			return false
+		}
+	}
+	r.Row.Key, r.Row.Value, r.Row.SourceRevision, r.fields.data = key, value, int64(sourceRevision), remainder
+	return true
+}
+
+// cutBytesField returns nil twice unless data starts with a field that has tag, of one byte.
+func cutBytesField(data []byte, tag uint64) (content, remainder []byte) {
+	if len(data) < 2 || uint64(data[0]) != tag {
+		return nil, nil
+	}
+	length, size := binary.Uvarint(data[1:])
+	if size <= 0 || length > uint64(len(data)-1-size) {
+		return nil, nil
+	}
+	data = data[1+size:]
+	return data[:length:length], data[length:]
 }
 
 // GetRemainder returns the encoded rows that follow the current one.

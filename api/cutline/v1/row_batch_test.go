@@ -1,6 +1,7 @@
 package cutlinev1
 
 import (
+	"bytes"
 	"fmt"
 	"strings"
 	"testing"
@@ -72,7 +73,7 @@ func FuzzRowReader(f *testing.F) {
 		}
 		reader := NewRowReader(batch)
 		for index, row := range expected.Rows {
-			if !reader.ReadRow() || !proto.Equal(reader.Row.Clone(), row.Clone()) {
+			if !reader.ReadRow() || !bytes.Equal(reader.Row.Key, row.Key) || !bytes.Equal(reader.Row.Value, row.Value) || reader.Row.SourceRevision != row.SourceRevision {
 				t.Fatalf("row %d is %v; expected %v", index, &reader.Row, row)
 			}
 		}
