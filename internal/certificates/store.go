@@ -176,17 +176,26 @@ func (c *credentials) newConfig(protocols []string) *tls.Config {
 // NewServerConfig returns a configuration that follows reloads, and accepts the certificate
 // of any node or client. protocols are its application protocols.
 func (s *Store) NewServerConfig(protocols ...string) *tls.Config {
+	// Connections share a configuration, because each write reads it.
+	var shared atomic.Pointer[tls.Config]
 	return &tls.Config{MinVersion: tls.VersionTLS13, GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
-		current := s.current.Load()
-		config := current.newConfig(protocols)
-		config.Certificates = []tls.Certificate{current.certificate}
-		config.ClientAuth, config.ClientCAs = tls.RequireAndVerifyClientCert, current.pool
-		config.VerifyConnection = func(state tls.ConnectionState) error {
-			_, err := GetPeerIdentity(state)
-			return err
+		current, config := s.current.Load(), shared.Load()
+		if config == nil || config.ClientCAs != current.pool {
+			config = current.newServerConfig(protocols)
+			shared.Store(config)
 		}
 		return config, nil
 	}}
+}
+
+func (c *credentials) newServerConfig(protocols []string) *tls.Config {
+	config := c.newConfig(protocols)
+	config.Certificates, config.ClientAuth, config.ClientCAs = []tls.Certificate{c.certificate}, tls.RequireAndVerifyClientCert, c.pool
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		_, err := GetPeerIdentity(state)
+		return err
+	}
+	return config
 }
 
 // NewClientConfig returns the configuration of one connection to the node at address, which

@@ -119,6 +119,7 @@ func (s *Socket) update(now time.Duration) time.Duration {
 	if s.isDetached {
 		return 0
 	}
+	s.secured.prefetchState()
 	return s.handler.Update(now)
 }
 
@@ -131,6 +132,7 @@ func (s *Socket) handleEvents(events uint32) {
 		}
 		return
 	}
+	s.secured.prefetchState()
 	buffer := s.poller.readBuffer[:]
 	for range MaxTransfersPerRound {
 		length, errno := s.transferBytes(unix.SYS_RECVFROM, buffer)

@@ -8,6 +8,8 @@ import (
 	"net"
 	"os"
 	"sync"
+
+	"github.com/muralto/cutline/internal/cpucache"
 )
 
 // Protocol is the application protocol (ALPN) that selects frames within TLS.
@@ -121,6 +123,15 @@ func StartTLS(ctx context.Context, socket net.Conn, role func(net.Conn, *tls.Con
 	}
 	c.pipe.isEstablished = true
 	return c, nil
+}
+
+// prefetchState does nothing if c is nil. A poller visits thousands of connections in turn, so
+// their state is not in the cache.
+func (c *TLSConn) prefetchState() {
+	if c != nil {
+		cpucache.PrefetchValue(c)
+		cpucache.PrefetchValue(c.session)
+	}
 }
 
 // GetState returns the result of the handshake.
