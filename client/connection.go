@@ -146,6 +146,9 @@ func (c *Client) handleResponse(source *connection, response *cutlinev1.BatchRes
 		c.hasAuthenticated = true
 		c.updateConnections(now)
 	}
+	if response.Redirect != "" && c.config.FollowRedirects {
+		c.followRedirect(response.Redirect, now)
+	}
 	for _, result := range response.Results {
 		if pending := source.inFlight[result.Id]; pending != nil {
 			c.handleResult(pending, result, now)

@@ -33,6 +33,8 @@ const splitInterval = 1500 * time.Millisecond
 type testCluster struct {
 	// splitCount is the number of splits that recordAndVerify requests at most.
 	splitCount int
+	// moveCount is the number of moves to another region that it requests at most.
+	moveCount int
 	*devcluster.Cluster
 	t         *testing.T
 	directory string
@@ -252,7 +254,7 @@ func (c *testCluster) recordAndVerify(seed uint64, injectFaults func()) *checker
 	c.t.Helper()
 	run, err := recorder.Start(c.t.Context(), recorder.Config{
 		Endpoints: c.ListEndpoints(), Seed: seed, Retention: c.retention, RecoveryTimeout: waitTimeout, TLS: c.GetAdminFiles(),
-		SplitCount: c.splitCount, SplitInterval: splitInterval,
+		SplitCount: c.splitCount, SplitInterval: splitInterval, MoveCount: c.moveCount, MoveInterval: 3 * splitInterval,
 	})
 	requireNoError(c.t, err)
 	var history *checker.History
@@ -262,7 +264,7 @@ func (c *testCluster) recordAndVerify(seed uint64, injectFaults func()) *checker
 			history = run.Finish(c.t.Context())
 			report := checker.Verify(history, checker.Options{MinimumCounts: checker.AddTxnMinimumCounts(checker.NewMinimumCounts(10), 10)})
 			c.t.Logf("seed %d, %d splits:\n%v", seed, run.GetSplitCount(), report)
-			if !report.IsPassed() || c.splitCount > 0 && run.GetSplitCount() == 0 {
+			if !report.IsPassed() || c.splitCount > 0 && run.GetSplitCount() == 0 || c.moveCount > 0 && run.GetMoveCount() == 0 {
 				c.t.Fail()
 			}
 			if c.t.Failed() {

@@ -31,7 +31,7 @@ func TestRandomFaults(t *testing.T) {
 		t.Fatalf("-fault-duration is %v, but the test times out in %v; pass -timeout 0", *faultDuration, time.Until(deadline))
 	}
 	c := startCluster(t, devcluster.Config{RegionCount: 3, Plan: provision.Plan{CellCount: 8, Retention: 30 * time.Second}})
-	c.splitCount = 40
+	c.splitCount, c.moveCount = 40, 4
 	injector := &faultInjector{testCluster: c, random: rand.New(rand.NewPCG(*faultSeed, 0)), counts: map[string]int{}}
 	roundCount := max(1, int((*faultDuration+maxRoundDuration-1)/maxRoundDuration))
 	var finalPages []finalPage

@@ -138,7 +138,9 @@ func (w *walkthrough) runPolicyCache() {
 	// Without a placement rule, policy/ lives in r00.
 	requireNoError(t, w.Partition("r00"))
 	regionArguments := w.listClientArguments("r00")
-	runInRegion := func(arguments ...string) commandResult { return runBinary(t, slices.Concat(regionArguments, arguments)...) }
+	runInRegion := func(arguments ...string) commandResult {
+		return runBinary(t, slices.Concat(regionArguments, arguments)...)
+	}
 	w.setValue("1893456000000000", getInteger(t, runInRegion("put", "policy/acme/reader", "dave").parseObject(t), "revision"))
 	runInRegion("put", "policy/acme/writer", "erin").requireExitCode(t, 0)
 	lines := runInRegion(w.takeCommand("scan policy/")...).parseLines(t)

@@ -65,6 +65,9 @@ type Service struct {
 
 	// The remaining fields belong to Config.Loop.
 	outages outageTable
+	// frontEnd is nil until SetFrontEnd.
+	frontEnd   FrontEnd
+	clientRate float64
 	regionState
 	rootState
 }
@@ -76,6 +79,7 @@ func New(config Config) *Service {
 	s := &Service{config: config, self: config.Endpoint.GetNodeID(), outages: make(outageTable)}
 	config.Endpoint.Serve(peer.MethodPlacementReport, s.serveReport)
 	config.Endpoint.Serve(peer.MethodMove, s.serveMove)
+	config.Endpoint.Serve(peer.MethodRedirect, s.serveRedirect)
 	return s
 }
 
@@ -83,6 +87,7 @@ func New(config Config) *Service {
 func (s *Service) Start() {
 	executor.Repeat(s.config.Loop, s.config.Interval, func() {
 		s.updateOutages()
+		s.measureClients()
 		s.balanceRegion()
 		s.maintainRoot()
 	})

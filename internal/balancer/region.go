@@ -57,7 +57,7 @@ func buildNodeStates(cluster *directory.Directory, regions []string, reports rep
 	for index := range cluster.Nodes {
 		node := &cluster.Nodes[index]
 		if received := reports[node.ID]; received != nil {
-			state := received.Space
+			state := received.State
 			state.IsLive = true
 			states[node.ID] = state
 		} else if slices.Contains(regions, node.Region) {
@@ -99,6 +99,9 @@ func buildCellStates(cluster *directory.Directory, regions []string, reports rep
 func (s *Service) executePlan(plan placement.Plan) {
 	for _, move := range plan.Moves {
 		s.requestMove(move)
+	}
+	for _, redirect := range plan.Redirects {
+		s.requestRedirect(redirect)
 	}
 	for _, key := range plan.SplitKeys[:min(len(plan.SplitKeys), maxSplitCount-s.splitCount)] {
 		s.splitCount++

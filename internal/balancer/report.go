@@ -13,7 +13,7 @@ import (
 
 // report describes one node.
 type report struct {
-	Space             placement.NodeState `json:"space"`
+	State             placement.NodeState `json:"state"`
 	IsDecommissioning bool                `json:"is_decommissioning,omitempty"`
 	ReplicaCount      int                 `json:"replica_count"`
 	DeadNodes         []directory.NodeID  `json:"dead_nodes,omitempty"`
@@ -44,9 +44,10 @@ func (s *Service) serveReport(_ directory.NodeID, _ []byte, respond func([]byte,
 
 func (s *Service) buildReport(statuses []multiraft.LeaderStatus) *report {
 	built := &report{
-		Space: s.config.GetSpace(), ReplicaCount: len(s.config.Host.ListGroups()), DeadNodes: s.listDeadNodes(),
+		State: s.config.GetSpace(), ReplicaCount: len(s.config.Host.ListGroups()), DeadNodes: s.listDeadNodes(),
 		Led: make([]ledGroup, len(statuses)), ReadRates: make(map[directory.GroupID]int64),
 	}
+	built.State.ClientRate = s.clientRate
 	led := make(map[directory.GroupID]*ledGroup)
 	for index, status := range statuses {
 		built.Led[index] = ledGroup{LeaderStatus: status}

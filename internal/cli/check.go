@@ -35,7 +35,7 @@ waits for the cluster to recover, reads everything back from every replica, and 
 the history. A violation or an inconclusive result makes it exit 1.
 
 It writes new keys that contain "check-" to every cell, and leaves them there. The cells
-that its splits add remain too; --splits 0 adds none.`,
+that its splits and moves add remain too; --splits 0 --moves 0 adds none.`,
 		Example: "  cutline check --duration 10m --history-file history.jsonl\n  cutline check --verify history.jsonl",
 		Args:    cobra.ExactArgs(0),
 		RunE:    func(command *cobra.Command, _ []string) error { return options.runCheck(command.Context()) },
@@ -48,10 +48,11 @@ that its splits add remain too; --splits 0 adds none.`,
 	flags.DurationVar(&options.config.RecoveryTimeout, "recovery-timeout", recorder.DefaultRecoveryTimeout, "limit of the wait for recovery and of the final reads")
 	flags.IntVar(&options.maxRecordCount, "max-records", 4_000_000, "pace the clients to record about this many requests and rows (500 bytes of memory each)")
 	flags.IntVar(&options.config.SplitCount, "splits", 8, "cells to split during the run, among the keys in use")
+	flags.IntVar(&options.config.MoveCount, "moves", 2, "times that keys of the run move to another region, if there is one")
 	flags.IntVar(&options.minimumCount, "min-count", 10, "successful requests of each type that a conclusive history needs")
 	flags.StringVar(&options.historyFile, "history-file", "", "save the history in `FILE`")
 	flags.StringVar(&options.verifyFile, "verify", "", "verify the history in `FILE` instead of recording one")
-	for _, name := range []string{"duration", "clients", "seed", "retention", "recovery-timeout", "max-records", "splits", "history-file"} {
+	for _, name := range []string{"duration", "clients", "seed", "retention", "recovery-timeout", "max-records", "splits", "moves", "history-file"} {
 		command.MarkFlagsMutuallyExclusive("verify", name)
 	}
 	return command
@@ -64,8 +65,8 @@ func (o *checkOptions) validateFlags() error {
 	case o.config.ClientCount <= 0 || o.maxRecordCount <= 0 || o.minimumCount <= 0:
 		return newUsageError("--clients is %d, --max-records is %d and --min-count is %d; all must be positive",
 			o.config.ClientCount, o.maxRecordCount, o.minimumCount)
-	case o.config.SplitCount < 0:
-		return newUsageError("--splits is %d; it must not be negative", o.config.SplitCount)
+	case o.config.SplitCount < 0 || o.config.MoveCount < 0:
+		return newUsageError("--splits is %d and --moves is %d; they must not be negative", o.config.SplitCount, o.config.MoveCount)
 	case o.config.Retention < 0:
 		return newUsageError("--retention is %v; it must not be negative", o.config.Retention)
 	}
@@ -139,6 +140,7 @@ func (o *checkOptions) runRecorder(ctx context.Context) (*checker.History, error
 	o.config.Endpoints, o.config.TLS = o.endpoints, o.tls
 	o.config.RecordRate = max(1, int(float64(o.maxRecordCount)/o.duration.Seconds()))
 	o.config.SplitInterval = o.duration / time.Duration(o.config.SplitCount+1)
+	o.config.MoveInterval = o.duration / time.Duration(o.config.MoveCount+2)
 	run, err := recorder.Start(ctx, o.config)
 	if err != nil {
 		return nil, err
@@ -156,6 +158,7 @@ func (o *checkOptions) runRecorder(ctx context.Context) (*checker.History, error
 	}
 	fmt.Fprintf(o.stderr, "%d splits were confirmed. Waiting up to %v for recovery and the final reads.\n", run.GetSplitCount(), o.config.RecoveryTimeout)
 	history := run.Finish(context.WithoutCancel(ctx))
+	fmt.Fprintf(o.stderr, "%d moves to another region were confirmed.\n", run.GetMoveCount())
 	if ctx.Err() != nil {
 		history.Failures = append(history.Failures, "the run was interrupted")
 	}

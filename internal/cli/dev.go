@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/muralto/cutline/internal/devcluster"
+	"github.com/muralto/cutline/internal/placement"
 )
 
 const (
@@ -24,6 +25,7 @@ func newDevCommand(options *globalOptions) *cobra.Command {
 	var config devcluster.Config
 	var layout planFlags
 	var isProfiling bool
+	var replacementDelay time.Duration
 	command := &cobra.Command{
 		Use:   "dev",
 		Short: "Run a cluster on loopback until interrupted",
@@ -42,6 +44,9 @@ An existing directory restarts the same cluster, with its original ports, nodes 
 			if isProfiling {
 				config.ServerArguments = []string{"--profiling"}
 			}
+			if command.Flags().Changed("replace-after") {
+				config.ServerArguments = append(config.ServerArguments, "--replace-after", replacementDelay.String())
+			}
 			return runDevCluster(command.Context(), options, config)
 		},
 	}
@@ -52,10 +57,11 @@ An existing directory restarts the same cluster, with its original ports, nodes 
 	flags.IntVar(&config.NodesPerRegion, "nodes-per-region", devcluster.DefaultNodesPerRegion, "nodes in each region; node i is in zone i mod 3")
 	flags.BoolVar(&config.NoDelay, "no-delay", false, "remove the delays between regions")
 	flags.IntVar(&config.CPUsPerNode, "cpus-per-node", 0, "pin each node to this many consecutive CPUs, from CPU 0")
+	flags.DurationVar(&replacementDelay, "replace-after", placement.DefaultReplacementDelay, "replace the replicas of a node that has been down for this long")
 	flags.BoolVar(&isProfiling, "profiling", false, "serve /debug/pprof/ on the metrics port of each node")
 	flags.BoolVar(&config.UsesTLS, "tls", false, "use mutual TLS and access control, with certificates in DIRECTORY/certs")
 	layout.addFlags(command)
-	command.AddCommand(&cobra.Command{
+	command.AddCommand(newAddNodeCommand(options, &config.Directory), &cobra.Command{
 		Use:   "partition NAME...",
 		Short: "Isolate nodes or regions from the rest, for peer traffic",
 		Args:  cobra.MinimumNArgs(1),
@@ -79,6 +85,20 @@ An existing directory restarts the same cluster, with its original ports, nodes 
 	return command
 }
 
+func newAddNodeCommand(options *globalOptions, clusterDirectory *string) *cobra.Command {
+	command := &cobra.Command{Use: "add-node", Short: "Start one more node, which joins the running cluster", Args: cobra.NoArgs}
+	region := command.Flags().String("region", "", "region of the node (default r00)")
+	zone := command.Flags().String("zone", "", "zone of the node (default: node i of a region is in zone i mod 3)")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		added, err := devcluster.RequestNode(command.Context(), *clusterDirectory, *region, *zone)
+		if err != nil {
+			return err
+		}
+		return options.printResult(added, fmt.Sprintf("Node %s serves at %s, in zone %s.", added.Name, added.Endpoint, formatText(added.Zone)))
+	}
+	return command
+}
+
 // runDevCluster runs a cluster until ctx ends.
 func runDevCluster(ctx context.Context, options *globalOptions, config devcluster.Config) error {
 	startCtx, cancel := context.WithTimeout(ctx, devStartTimeout)
@@ -96,7 +116,7 @@ func runDevCluster(ctx context.Context, options *globalOptions, config devcluste
 		fmt.Sprintf("The cluster is ready; %s describes its %d nodes. Interrupt to stop it.\nexport %s=%s",
 			descriptionPath, len(endpoints), endpointsVariable, strings.Join(endpoints, ","))+options.formatTLSExports())
 	if err == nil {
-		<-ctx.Done()
+		cluster.ServeRequests(ctx)
 	}
 	return errors.Join(err, cluster.Stop())
 }

@@ -18,6 +18,9 @@ import (
 // verifyConcurrency is the number of digests that are computed at once.
 const verifyConcurrency = 24
 
+// maxVerifyAttemptCount is how often a range is read while its replicas keep moving.
+const maxVerifyAttemptCount = 5
+
 func newVerifyCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "verify",
@@ -31,16 +34,12 @@ func newVerifyCommand(options *globalOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		status, err := store.GetStatus(ctx)
+		keys := keyspace.ConvertRange(&cutlinev1.KeyRange{Prefix: []byte(*prefix), Start: []byte(pinnedKeys.Start), End: []byte(pinnedKeys.End)})
+		cells, results, err := fetchAllDigests(ctx, store, keys, snapshot)
 		if err != nil {
 			return err
 		}
-		status.Cells = clipCells(status.Cells, keyspace.ConvertRange(&cutlinev1.KeyRange{Prefix: []byte(*prefix), Start: []byte(pinnedKeys.Start), End: []byte(pinnedKeys.End)}))
-		results, err := fetchDigests(ctx, store, status, snapshot)
-		if err != nil {
-			return err
-		}
-		return options.reportDigests(status.Cells, results, snapshot)
+		return options.reportDigests(cells, results, snapshot)
 	})
 	return command
 }
@@ -87,6 +86,52 @@ type replicaDigest struct {
 	err    error
 }
 
+// fetchAllDigests is fetchDigests for the cells of keys. A cell with a failed replica is read
+// again if it has moved or split meanwhile.
+func fetchAllDigests(
+	ctx context.Context, store *client.Client, keys keyspace.Range, snapshot client.Snapshot,
+) (cells []*cutlinev1.CellStatus, results [][]replicaDigest, err error) {
+	status, err := store.GetStatus(ctx)
+	if err != nil {
+		return nil, nil, err
+	}
+	status.Cells = clipCells(status.Cells, keys)
+	for attempt := 1; len(status.Cells) > 0; attempt++ {
+		read := status.Cells
+		digests, err := fetchDigests(ctx, store, status, snapshot)
+		if err != nil {
+			return nil, nil, err
+		}
+		hasFailed := func(results []replicaDigest) bool {
+			return slices.ContainsFunc(results, func(result replicaDigest) bool { return result.err != nil })
+		}
+		var current, repeated []*cutlinev1.CellStatus
+		if attempt < maxVerifyAttemptCount && slices.ContainsFunc(digests, hasFailed) {
+			if status, err = store.GetStatus(ctx); err != nil {
+				return nil, nil, err
+			}
+			current = status.Cells
+		}
+		for index, cell := range read {
+			if hasFailed(digests[index]) {
+				owners := clipCells(convertAll(current, (*cutlinev1.CellStatus).CloneVT), keyspace.Range{Start: cell.Start, End: cell.End})
+				if len(owners) > 1 || len(owners) == 1 && !slices.Equal(owners[0].Replicas, cell.Replicas) {
+					repeated = append(repeated, owners...)
+					continue
+				}
+			}
+			for _, result := range digests[index] {
+				if errors.Is(result.err, client.ErrInvalid) {
+					return nil, nil, result.err
+				}
+			}
+			cells, results = append(cells, cell), append(results, digests[index])
+		}
+		status.Cells = repeated
+	}
+	return cells, results, nil
+}
+
 // fetchDigests returns the digests of the replicas of each cell in status. It fails
 // if the snapshot is unreadable, but not if a replica is.
 func fetchDigests(ctx context.Context, store *client.Client, status *cutlinev1.Status, snapshot client.Snapshot) ([][]replicaDigest, error) {
@@ -109,7 +154,7 @@ func fetchDigests(ctx context.Context, store *client.Client, status *cutlinev1.S
 					return nil
 				}
 				result.digest, result.err = store.Digest(ctx, getCellRange(cell), snapshot, client.FromReplica(result.node))
-				if ctx.Err() != nil || errors.Is(result.err, client.ErrExpired) || errors.Is(result.err, client.ErrInvalid) {
+				if ctx.Err() != nil || errors.Is(result.err, client.ErrExpired) {
 					return result.err
 				}
 				if result.err != nil && !isLive[result.node] {

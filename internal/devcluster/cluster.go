@@ -80,19 +80,24 @@ func (c *Cluster) prepareDirectory() error {
 		return err
 	}
 	c.nodes = selected.listNodes(config.Directory)
-	for index := range c.nodes {
-		c.nodes[index].Command = buildCommand(config, c.nodes, index)
-		if config.UsesTLS {
-			c.nodes[index].MetricsURL = "https://" + c.nodes[index].metricsAddress + "/metrics"
-		}
-	}
 	if err := checkPlan(config.Plan, c.nodes); err != nil {
 		return err
 	}
+	c.nodes = slices.DeleteFunc(c.nodes, isDecommissioned)
+	for index := range c.nodes {
+		c.setCommand(index)
+	}
 	return errors.Join(
-		c.issueCertificates(),
+		c.issueCertificates(c.nodes),
 		linkemulation.WriteFile(filepath.Join(config.Directory, linkFileName), conditions),
 		jsonfile.Write(filepath.Join(config.Directory, topologyFileName), selected))
+}
+
+func (c *Cluster) setCommand(index int) {
+	node := &c.nodes[index]
+	if node.Command = buildCommand(c.config, c.nodes, index); c.config.UsesTLS {
+		node.MetricsURL = "https://" + node.metricsAddress + "/metrics"
+	}
 }
 
 // startNodes fails as soon as a node exits before the cluster is ready.
@@ -144,7 +149,7 @@ func (c *Cluster) reportProgress(format string, arguments ...any) {
 
 func (c *Cluster) reportExit(reason error) { c.reportProgress("Warning: %v", reason) }
 
-// ListNodes returns the nodes, by region.
+// ListNodes returns the initial nodes, by region, then the added ones.
 func (c *Cluster) ListNodes() []Node {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -56,11 +56,12 @@ type Config struct {
 	Plan provision.Plan
 }
 
-// topology is the part of a Config that is fixed for the life of a cluster.
+// topology is the part of a Config that is fixed for the life of a cluster, and the nodes that joined later.
 type topology struct {
-	BasePort       int `json:"base_port"`
-	RegionCount    int `json:"region_count"`
-	NodesPerRegion int `json:"nodes_per_region"`
+	BasePort       int        `json:"base_port"`
+	RegionCount    int        `json:"region_count"`
+	NodesPerRegion int        `json:"nodes_per_region"`
+	AddedNodes     []nodeSpec `json:"added_nodes,omitempty"`
 }
 
 // applyDefaults also makes the paths absolute, so that a node's command works from
@@ -146,20 +147,27 @@ func (t topology) checkPorts() error {
 	return nil
 }
 
-// listNodes returns the nodes, by region, without their commands.
+// listNodes returns the initial nodes, by region, then the added ones, without their commands.
 func (t topology) listNodes(clusterDirectory string) []Node {
 	nodes := make([]Node, t.countNodes())
 	for index := range nodes {
 		region, regionIndex := fmt.Sprintf("r%02d", index/t.NodesPerRegion), index%t.NodesPerRegion
-		name, port := fmt.Sprintf("%s-n%d", region, regionIndex), t.BasePort+index*portsPerNode
-		nodes[index] = Node{
-			Name: name, Region: region, Zone: fmt.Sprintf("z%d", regionIndex%zoneCount),
-			Endpoint: formatAddress(port), PeerAddress: formatAddress(port + 1),
-			MetricsURL: "http://" + formatAddress(port+2) + "/metrics", metricsAddress: formatAddress(port + 2),
-			DataDirectory: filepath.Join(clusterDirectory, name), LogFile: filepath.Join(clusterDirectory, name+".log"),
-		}
+		nodes[index] = nodeSpec{
+			Name: fmt.Sprintf("%s-n%d", region, regionIndex), Region: region, Zone: fmt.Sprintf("z%d", regionIndex%zoneCount), Port: t.BasePort + index*portsPerNode,
+		}.describe(clusterDirectory)
+	}
+	for _, added := range t.AddedNodes {
+		nodes = append(nodes, added.describe(clusterDirectory))
 	}
 	return nodes
+}
+
+func (n nodeSpec) describe(clusterDirectory string) Node {
+	return Node{
+		Name: n.Name, Region: n.Region, Zone: n.Zone, Endpoint: formatAddress(n.Port), PeerAddress: formatAddress(n.Port + 1),
+		MetricsURL: "http://" + formatAddress(n.Port+2) + "/metrics", metricsAddress: formatAddress(n.Port + 2),
+		DataDirectory: filepath.Join(clusterDirectory, n.Name), LogFile: filepath.Join(clusterDirectory, n.Name+".log"),
+	}
 }
 
 // checkPlan returns the error that provisioning nodes with plan would give.

@@ -27,8 +27,8 @@ func (c *Cluster) GetAdminFiles() certificates.Files {
 	return GetAuthority(c.config.Directory).GetFiles(adminIdentity)
 }
 
-// issueCertificates creates the authority unless it exists, and renews all certificates.
-func (c *Cluster) issueCertificates() error {
+// issueCertificates creates the authority unless it exists, and renews the certificates of the administrator and of nodes.
+func (c *Cluster) issueCertificates(nodes []Node) error {
 	if !c.config.UsesTLS {
 		return nil
 	}
@@ -36,10 +36,14 @@ func (c *Cluster) issueCertificates() error {
 	if _, err := authority.Create(certificates.DefaultAuthorityLifetime); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	for _, node := range c.nodes {
+	for _, node := range nodes {
 		identities = append(identities, certificates.Identity{Role: certificates.RoleNode, Name: node.Name})
 	}
 	for _, identity := range identities {
+		if identity == adminIdentity && len(nodes) < len(c.nodes) {
+			// Clients are using these files.
+			continue
+		}
 		if _, err := authority.Issue(identity, nil, certificates.DefaultLifetime); err != nil {
 			return err
 		}

@@ -120,12 +120,19 @@ func (g *Gateway) lookUpRoute(stale *route, key []byte) {
 	})
 }
 
-// learnChildren adds the children of splits among the groups in answers.
-func (g *Gateway) learnChildren(answers leaderAnswers) {
+// learnRoutes adds the children of splits among the groups in answers, and the newer memberships.
+func (g *Gateway) learnRoutes(answers leaderAnswers) {
 	var hints []Hint
+	starts := make(map[directory.GroupID][]byte)
+	for _, cell := range g.routes.Load().directory.Cells {
+		starts[cell.ID] = cell.Range.Start
+	}
 	for _, node := range slices.Sorted(maps.Keys(answers)) {
 		for _, id := range slices.Sorted(maps.Keys(answers[node].Led)) {
-			if group := answers[node].Led[id]; len(group.Start) > 0 {
+			group := answers[node].Led[id]
+			if start, isKnown := starts[id]; isKnown {
+				hints = append(hints, Hint{Start: start, ID: id, Membership: group.Membership})
+			} else if len(group.Start) > 0 {
 				hints = append(hints, Hint{Start: group.Start, ID: id, Membership: group.Membership})
 			}
 		}

@@ -11,7 +11,7 @@ import (
 func (g *Gateway) GetStatus(timeout time.Duration, done func(*cutlinev1.Status, error)) {
 	current := g.routes.Load().directory
 	g.collectLeaders(current, false, timeout, func(answers leaderAnswers) {
-		g.learnChildren(answers)
+		g.learnRoutes(answers)
 		status := buildStatus(g.routes.Load().directory, answers)
 		g.addUsage(status, current, answers)
 		done(status, nil)

@@ -85,6 +85,9 @@ type session struct {
 	// endError is set once no more requests are accepted; io.EOF is the normal end.
 	endError error
 	isClosed bool
+	// startedCount counts all operations, and redirect is for the next response; see sessionSet.
+	startedCount int
+	redirect     string
 }
 
 // openSession returns a session whose first response is due. The transport must close it.
@@ -97,6 +100,7 @@ func (s *Server) openSession(source *dispatcher, notifySender func()) *session {
 			opened.endRequests(cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "the node is stopping"))
 		}),
 	}
+	s.sessions.addSession(opened)
 	return opened
 }
 
@@ -147,6 +151,7 @@ func (s *session) startOperations(operationCount, byteCount int) error {
 	s.isResponseDue = s.isResponseDue || operationCount == 0
 	if s.endError == nil {
 		s.runningCount += operationCount
+		s.startedCount += operationCount
 		s.runningBytes += byteCount
 	}
 	return s.endError
@@ -265,6 +270,9 @@ func (s *session) takeResponse(now time.Duration) (taken *response, retryAt time
 	s.unsentCount -= taken.resultCount
 	s.unsentBytes -= len(taken.frame) - frames.HeaderBytes
 	s.isResponseDue, s.lastSendAt = false, now
+	if s.redirect != "" {
+		taken.frame, s.redirect = cutlinev1.AppendRedirect(taken.frame, s.redirect), ""
+	}
 	s.recycleSlots()
 	s.mutex.Unlock()
 
@@ -279,6 +287,7 @@ func (s *session) takeResponse(now time.Duration) (taken *response, retryAt time
 
 // close discards all present and future results.
 func (s *session) close() {
+	s.server.sessions.removeSession(s)
 	for _, stopWatch := range s.stopWatches {
 		stopWatch()
 	}

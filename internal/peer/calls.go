@@ -27,6 +27,7 @@ const (
 	MethodReadChanges
 	MethodPlacementReport
 	MethodMove
+	MethodRedirect
 	methodCount
 )
 

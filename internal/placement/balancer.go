@@ -41,6 +41,8 @@ type NodeState struct {
 	FreeMemoryBytes, FreeDiskBytes int64
 	// IsFull is set while the node refuses writes for lack of space.
 	IsFull bool
+	// ClientRate is the number of operations per second that the node gets from clients.
+	ClientRate float64
 }
 
 // CellState is what a balancer knows of a cell.
@@ -93,6 +95,7 @@ type Plan struct {
 	Moves []Move
 	// SplitKeys are where cells must split, because the rules of their keys name different regions.
 	SplitKeys [][]byte
+	Redirects []Redirect
 }
 
 // Balancer decides the moves of one region. Its state only smooths and delays decisions, so
@@ -101,6 +104,7 @@ type Balancer struct {
 	roundCount      int
 	imbalancedCount int
 	isBalancing     bool
+	clients         clientWindow
 	histories       map[directory.GroupID]cellHistory
 	// boundaries caches ListRuleBoundaries for the directory with boundaryVersion.
 	boundaries      [][]byte
@@ -158,6 +162,7 @@ func (b *Balancer) PlanRound(view *View) Plan {
 	}
 	r.relieveFullNodes(own)
 	r.improveBalance(own)
+	r.planRedirects()
 	return r.plan
 }
 

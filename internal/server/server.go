@@ -40,6 +40,9 @@ const (
 	executorStopTimeout = 5 * time.Second
 )
 
+// DecommissionedFileName marks the data directory of a node that has left its cluster.
+const DecommissionedFileName = "DECOMMISSIONED"
+
 // Run runs a node until ctx ends or the node fails. Invalid options, and a data
 // directory that is in use, result in a *cutlinev1.Error with the code INVALID.
 func Run(ctx context.Context, options Options) error {
@@ -66,6 +69,9 @@ func Run(ctx context.Context, options Options) error {
 	}
 	// Closing a lock file that holds no data cannot lose anything.
 	defer func() { _ = lock.Close() }()
+	if _, err := os.Stat(filepath.Join(options.DataDirectory, DecommissionedFileName)); err == nil {
+		return newInvalid("the node of data directory %q has been decommissioned; empty the directory to join as a new node", options.DataDirectory)
+	}
 	disk, err := node.OpenDisk(node.DiskConfig{
 		FS: vfs.Default, Path: options.DataDirectory, GetFileIdentity: getFileIdentity, Random: newRandom(), Logger: options.Logger,
 	})
@@ -178,7 +184,7 @@ func (i *instance) runNode(ctx context.Context, api *grpcapi.Server, network tra
 	}
 	if errors.Is(err, node.ErrDecommissioned) {
 		i.options.Logger.Info("stopping, because this node has been decommissioned; its data directory may be deleted")
-		err = nil
+		err = os.WriteFile(filepath.Join(i.options.DataDirectory, DecommissionedFileName), nil, 0o600)
 	}
 	if err == nil {
 		api.Drain()

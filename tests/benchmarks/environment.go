@@ -37,7 +37,10 @@ type environment struct {
 	status *cutlinev1.Status
 	// failedNode names the node that the scenario has stopped, if any.
 	failedNode string
-	usesTLS    bool
+	// configureCluster, if set, changes the cluster of the scenario, which then has up to maxNodeCount nodes.
+	configureCluster func(*devcluster.Config)
+	maxNodeCount     int
+	usesTLS          bool
 }
 
 // readWorkload returns the workload at path for one region, with the sizes of the flags.
@@ -77,6 +80,9 @@ func (e *environment) startCluster(ctx context.Context, plan provision.Plan) (er
 	if e.isProfiling {
 		config.ServerArguments = []string{"--profiling"}
 	}
+	if e.configureCluster != nil {
+		e.configureCluster(&config)
+	}
 	if e.cluster, err = devcluster.Start(ctx, config); err != nil {
 		return err
 	}
@@ -109,11 +115,11 @@ func (e *environment) pinGenerator(ctx context.Context) error {
 	if e.cpusPerNode == 0 {
 		return nil
 	}
-	cpuCount := runtime.NumCPU() - nodeCount*e.cpusPerNode
+	cpuCount := runtime.NumCPU() - max(nodeCount, e.maxNodeCount)*e.cpusPerNode
 	if cpuCount < 1 {
 		return fmt.Errorf("-cpus-per-node %d leaves none of the %d CPUs for the generator", e.cpusPerNode, runtime.NumCPU())
 	}
-	cpus := fmt.Sprintf("%d-%d", e.firstCPU+nodeCount*e.cpusPerNode, e.firstCPU+runtime.NumCPU()-1)
+	cpus := fmt.Sprintf("%d-%d", e.firstCPU+max(nodeCount, e.maxNodeCount)*e.cpusPerNode, e.firstCPU+runtime.NumCPU()-1)
 	if output, err := exec.CommandContext(ctx, "taskset", "-a", "-c", "-p", cpus, strconv.Itoa(os.Getpid())).CombinedOutput(); err != nil {
 		return fmt.Errorf("pin the generator to CPUs %s: %w: %s", cpus, err, output)
 	}

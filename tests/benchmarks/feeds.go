@@ -25,7 +25,7 @@ import (
 var (
 	watchCount       = flag.Int("watches", 10_000, "watches of watch; their ranges divide the keys evenly")
 	watchClientCount = flag.Int("watch-clients", 100, "clients that share the watches")
-	isWatchRemote = flag.Bool("watch-remote", false, "make each node read its watches from the replicas of the next node")
+	isWatchRemote    = flag.Bool("watch-remote", false, "make each node read its watches from the replicas of the next node")
 	feedRoundCount   = flag.Int("rounds", 1, "repetitions of the measurement of feed and watch")
 	feedInFlight     = flag.Int("in-flight", 0, "requests that feed and watch keep outstanding; 0 selects an open loop")
 )

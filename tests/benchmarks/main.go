@@ -43,6 +43,9 @@ var scenarios = map[string]scenario{
 	"restart":    measureRestart,
 	"idle":       measureIdleLatency,
 	"split":      measureSplits,
+	"grow":       measureGrowth,
+	"replace":    measureReplacement,
+	"move":       measureRegionMove,
 	"saturation": measureSaturation,
 
 	"access":       measureAccess,

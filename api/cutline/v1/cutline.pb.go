@@ -1801,7 +1801,9 @@ type BatchResponse struct {
 	// The node's cluster time, from which callers derive write deadlines.
 	ClusterTime int64 `protobuf:"varint,2,opt,name=cluster_time,json=clusterTime,proto3" json:"cluster_time,omitempty"`
 	// The node is stopping: send further operations to another node.
-	Draining      bool `protobuf:"varint,3,opt,name=draining,proto3" json:"draining,omitempty"`
+	Draining bool `protobuf:"varint,3,opt,name=draining,proto3" json:"draining,omitempty"`
+	// The endpoint of a less busy node of the region. A client may move there.
+	Redirect      string `protobuf:"bytes,4,opt,name=redirect,proto3" json:"redirect,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1855,6 +1857,13 @@ func (x *BatchResponse) GetDraining() bool {
 		return x.Draining
 	}
 	return false
+}
+
+func (x *BatchResponse) GetRedirect() string {
+	if x != nil {
+		return x.Redirect
+	}
+	return ""
 }
 
 type ScanRequest struct {
@@ -3160,11 +3169,12 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\fBatchRequest\x125\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x15.cutline.v1.OperationR\n" +
-	"operations\"|\n" +
+	"operations\"\x98\x01\n" +
 	"\rBatchResponse\x12,\n" +
 	"\aresults\x18\x01 \x03(\v2\x12.cutline.v1.ResultR\aresults\x12!\n" +
 	"\fcluster_time\x18\x02 \x01(\x03R\vclusterTime\x12\x1a\n" +
-	"\bdraining\x18\x03 \x01(\bR\bdraining\"\xa4\x01\n" +
+	"\bdraining\x18\x03 \x01(\bR\bdraining\x12\x1a\n" +
+	"\bredirect\x18\x04 \x01(\tR\bredirect\"\xa4\x01\n" +
 	"\vScanRequest\x12*\n" +
 	"\x05range\x18\x01 \x01(\v2\x14.cutline.v1.KeyRangeR\x05range\x120\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x14.cutline.v1.SnapshotR\bsnapshot\x12\x18\n" +

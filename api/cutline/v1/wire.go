@@ -21,6 +21,7 @@ const (
 	elementTag     = 1<<3 | bytesField
 	clusterTimeTag = 2<<3 | varintField
 	drainingTag    = 3<<3 | varintField
+	redirectTag = 4<<3 | bytesField
 )
 
 var errMalformed = errors.New("the message is not valid protobuf")
@@ -207,6 +208,8 @@ func (b *ResponseBuffer) Decode(message []byte) error {
 			b.Response.ClusterTime = int64(reader.integer)
 		case drainingTag:
 			b.Response.Draining = reader.integer != 0
+		case redirectTag:
+			b.Response.Redirect = string(reader.content)
 		}
 	}
 	b.Response.Results = b.results.listUsed()
@@ -305,6 +308,11 @@ func AppendResponseStatus(buffer []byte, clusterTime int64, isDraining bool) []b
 		buffer = append(buffer, byte(drainingTag), 1)
 	}
 	return buffer
+}
+
+// AppendRedirect appends the field redirect to an encoded BatchResponse.
+func AppendRedirect(buffer []byte, endpoint string) []byte {
+	return protowire.AppendString(append(buffer, byte(redirectTag)), endpoint)
 }
 
 // Clone returns a copy of the known fields that shares no memory with r.

@@ -36,7 +36,7 @@ func (r *Recorder) Finish(ctx context.Context) *checker.History {
 	defer cancel()
 	endpoints := slices.Clone(r.config.Endpoints)
 	for _, region := range slices.Sorted(maps.Keys(r.endpointsByRegion)) {
-		endpoints = append(endpoints, r.endpointsByRegion[region]...)
+		endpoints = append(endpoints, r.listEndpoints(region)...)
 	}
 	finalClient, err := client.New(client.Config{Endpoints: endpoints, TLS: r.config.TLS})
 	if err != nil {
@@ -76,11 +76,12 @@ func (r *Recorder) Finish(ctx context.Context) *checker.History {
 		w.deleteWindowRule(ctx, prefix) // A rule that remains keeps only keys of the run, and the cut log.
 	}
 	w.deleteRules(ctx)
+	w.deleteMoveRules(ctx)
 	return &r.history
 }
 
 // CheckRecovered returns an error unless the root and every cell have a leader, all
-// their replicas are on live nodes, and no cell has a replica that is catching up.
+// their replicas are on live nodes, and no cell has a replica that is catching up or must move.
 func CheckRecovered(status *cutlinev1.Status) error {
 	isLive := map[string]bool{}
 	for _, node := range status.Nodes {
@@ -90,7 +91,7 @@ func CheckRecovered(status *cutlinev1.Status) error {
 		return isLive[leader] && !slices.ContainsFunc(replicas, func(name string) bool { return !isLive[name] })
 	}
 	for _, cell := range status.Cells {
-		if !isHealthy(cell.Leader, cell.Replicas) || len(cell.Learners) > 0 {
+		if !isHealthy(cell.Leader, cell.Replicas) || cell.State != cutlinev1.CellState_CELL_STATE_HEALTHY {
 			return fmt.Errorf("cell %d has leader %q, replicas %v and learners %v; node liveness is %v",
 				cell.Id, cell.Leader, cell.Replicas, cell.Learners, isLive)
 		}

@@ -59,6 +59,9 @@ type Config struct {
 	// SplitCount splits are requested, SplitInterval apart.
 	SplitCount    int
 	SplitInterval time.Duration
+	// With several regions, keys move between them MoveCount times, MoveInterval apart.
+	MoveCount    int
+	MoveInterval time.Duration
 	// Retention is the cluster's retention window, or 0 if it is not known. If set, some keys of
 	// the run get rules with a longer one.
 	Retention time.Duration
@@ -78,6 +81,7 @@ type Recorder struct {
 	cells             []*cellKeys
 	txnCells          []*txnCell
 	splitCount        atomic.Int64
+	moves             moveState
 
 	mutex       sync.Mutex
 	history     checker.History
@@ -138,6 +142,10 @@ func Start(ctx context.Context, config Config) (*Recorder, error) {
 		splitter := r.newWorker(clientIndex, regions[int(config.Seed%uint64(len(regions)))])
 		r.workers.Go(func() { splitter.runSessions(ctx, (*worker).runSplitStep) })
 	}
+	if config.MoveCount > 0 && len(regions) > 1 {
+		mover := r.newWorker(clientIndex+1, regions[0])
+		r.workers.Go(func() { mover.runSessions(ctx, (*worker).runMoveStep) })
+	}
 	return r, nil
 }
 
@@ -186,7 +194,7 @@ func (r *Recorder) newWorker(index int, region string) *worker {
 // that restarted nodes get clients again.
 func (w *worker) runSessions(ctx context.Context, runStep func(*worker, context.Context) checker.Outcome) {
 	for ctx.Err() == nil {
-		endpoints := slices.Clone(w.endpointsByRegion[w.region])
+		endpoints := w.listEndpoints(w.region)
 		w.random.Shuffle(len(endpoints), func(i, j int) { endpoints[i], endpoints[j] = endpoints[j], endpoints[i] })
 		// A client that cannot change nodes keeps asking an isolated or deposed one.
 		if w.random.IntN(3) == 0 {
