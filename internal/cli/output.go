@@ -123,6 +123,9 @@ func convertAll[Element, Converted any](elements []Element, convert func(Element
 // appendJSONBytes appends the member name, or name_base64 if data is not valid UTF-8.
 func appendJSONBytes(encoded []byte, name, data string) []byte {
 	encoded = append(append(encoded, '"'), name...)
+	if countPlainBytes(data) == len(data) && !strings.Contains(data, `"`) && !strings.Contains(data, `\`) {
+		return append(append(append(encoded, `":"`...), data...), '"')
+	}
 	if !utf8.ValidString(data) {
 		return append(base64.StdEncoding.AppendEncode(append(encoded, `_base64":"`...), []byte(data)), '"')
 	}
