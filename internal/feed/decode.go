@@ -1,31 +1,38 @@
 package feed
 
 import (
+	"cmp"
+
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/history"
 	"github.com/muralto/cutline/internal/record"
 )
 
-// changeOverheadBytes approximates the encoding of the other fields of a change.
-const changeOverheadBytes = 48
+const (
+	// changeOverheadBytes approximates the encoding of the other fields of a change.
+	changeOverheadBytes = 48
+	// The changes of a page are allocated in blocks, which double in size up to maxBlockChanges.
+	minBlockChanges, maxBlockChanges = 2, 256
+)
 
 func getChangeBytes(change *cutlinev1.Change) int {
 	return len(change.Key) + len(change.Value) + len(change.Previous.GetValue()) + changeOverheadBytes
 }
 
-// decodeChanges returns the changes of page, which they alias.
-func (h *Hub) decodeChanges(page *history.ChangePage, withPrevious bool) ([]*cutlinev1.Change, error) {
-	if len(page.Entries) == 0 {
-		return nil, nil
-	}
-	changeCount := page.CountEntries()
-	if withPrevious {
-		changeCount /= 2
-	}
-	storage, changes := make([]cutlinev1.Change, changeCount), make([]*cutlinev1.Change, 0, changeCount)
+// decodeChanges appends the changes of page, which they alias, to changes. It omits those whose keys
+// isSelected rejects, unless that is nil.
+func (h *Hub) decodeChanges(changes []*cutlinev1.Change, page *history.ChangePage, withPrevious bool, isSelected func(key []byte) bool) ([]*cutlinev1.Change, error) {
+	var block []cutlinev1.Change
 	var nameErr error
 	err := page.VisitVersions(withPrevious, func(version, previous *record.Record) {
-		change := &storage[len(changes)]
+		if isSelected != nil && !isSelected(version.Key) {
+			return
+		}
+		if len(block) == 0 {
+			block = make([]cutlinev1.Change, min(max(len(changes), minBlockChanges), maxBlockChanges))
+		}
+		change := &block[0]
+		changes, block = append(changes, change), block[1:]
 		change.Key, change.Revision, change.Deleted = version.Key, version.Revision, version.Deleted
 		change.CreateRevision, change.Version, change.SourceRevision = version.CreateRevision, version.Version, version.SourceRevision
 		if !version.Deleted {
@@ -43,10 +50,6 @@ func (h *Hub) decodeChanges(page *history.ChangePage, withPrevious bool) ([]*cut
 				SourceRevision: previous.SourceRevision,
 			}
 		}
-		changes = append(changes, change)
 	})
-	if err != nil {
-		return nil, err
-	}
-	return changes, nameErr
+	return changes, cmp.Or(err, nameErr)
 }

@@ -28,14 +28,19 @@ func TestRangeIndexFindsContainingCursors(t *testing.T) {
 			}
 		}
 		index := newRangeIndex(slices.Concat(cursors, cursors[:1]))
+		maxOverlap := 0
 		for number := range 200 {
 			key, visitCounts := formatKey(number), map[*cursor]int{}
 			index.visitContaining(key, func(c *cursor) { visitCounts[c]++ })
+			maxOverlap = max(maxOverlap, len(visitCounts))
 			for _, c := range cursors {
 				if isContained := c.keys.Contains(key); isContained != (visitCounts[c] == 1) || visitCounts[c] > 1 || isContained && !index.getHull().Contains(key) {
 					t.Fatalf("seed %d: key %q visits %v %d times, with hull %v", seed, key, c.keys, visitCounts[c], index.getHull())
 				}
 			}
+		}
+		if index.maxOverlap != maxOverlap {
+			t.Fatalf("seed %d: maxOverlap is %d; expected %d", seed, index.maxOverlap, maxOverlap)
 		}
 	}
 }

@@ -42,6 +42,13 @@ const (
 	pollCost, responseCost = 50 * time.Microsecond, 100 * time.Microsecond
 	minRoundInterval       = time.Millisecond
 	maxResponseInterval    = 8 * time.Millisecond
+	// Responses follow a round of polls by pollDuration, so that each stream gets one per round.
+	pollDuration = time.Millisecond
+	// A round that starts late shows that the CPUs are saturated. Its delay beyond normalLateness, times
+	// latenessFactor, lengthens the next intervals by up to maxBackoff, which leaves more time to writers.
+	normalLateness = 500 * time.Microsecond
+	latenessFactor = 4
+	maxBackoff     = 15 * time.Millisecond
 )
 
 // Root provides the cuts of the change feed.
@@ -76,7 +83,9 @@ type Hub struct {
 	catchUp           catchUpQueue
 	polls             round[*tail]
 	responses         round[*consumer]
-	// mergeHeap and positions are scratch space.
+	// The remaining fields are scratch space.
+	changes   []*cutlinev1.Change
+	matches   []match
 	mergeHeap mergeHeap
 	positions []rangePosition
 }
@@ -89,7 +98,7 @@ func NewHub(config Config) *Hub {
 	h := &Hub{config: config, tails: map[tailKey]*tail{}}
 	h.usage.Store(new(Usage))
 	h.polls = round[*tail]{hub: h, run: (*tail).poll, cost: pollCost, maxInterval: time.Second}
-	h.responses = round[*consumer]{hub: h, run: (*consumer).respond, cost: responseCost, maxInterval: maxResponseInterval}
+	h.responses = round[*consumer]{hub: h, run: (*consumer).respond, cost: responseCost, maxInterval: maxResponseInterval, leader: &h.polls}
 	return h
 }
 
@@ -149,16 +158,22 @@ type round[Item any] struct {
 	items, spare []Item
 	interval     time.Duration
 	dueAt        time.Duration
+	// startsAt is when runItems should run, and lateness the moving average of its delay.
+	startsAt, lateness time.Duration
+	// leader, if set, is the round whose results this one handles.
+	leader *round[*tail]
 }
 
 func (r *round[Item]) addItem(item Item) {
 	if r.items = append(r.items, item); len(r.items) == 1 {
+		r.startsAt = max(r.dueAt, r.hub.now)
 		r.hub.postTask(r.dueAt-r.hub.now, r.runItems)
 	}
 }
 
 func (r *round[Item]) runItems() {
 	items := r.items
+	r.lateness += (r.hub.now - r.startsAt - r.lateness) / 8
 	r.items, r.dueAt = r.spare, r.hub.now+max(r.interval, minRoundInterval)
 	var cost time.Duration
 	for _, item := range items {
@@ -166,8 +181,10 @@ func (r *round[Item]) runItems() {
 			cost += r.cost
 		}
 	}
-	r.interval = min(max(cost, minRoundInterval), r.maxInterval)
-	r.dueAt = r.hub.now + r.interval
+	r.interval = min(max(cost, minRoundInterval), r.maxInterval) + min(latenessFactor*max(r.lateness-normalLateness, 0), maxBackoff, 3*cost)
+	if r.dueAt = r.hub.now + r.interval; r.leader != nil && len(r.leader.items) > 0 {
+		r.dueAt = max(r.dueAt, min(r.leader.dueAt+pollDuration, r.hub.now+maxResponseInterval+maxBackoff))
+	}
 	clear(items)
 	r.spare = items[:0]
 }

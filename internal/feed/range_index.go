@@ -13,6 +13,8 @@ type rangeIndex struct {
 	// cursors are distinct, and ordered by their first key. nodes[i] belongs to cursors[i].
 	cursors []*cursor
 	nodes   []rangeNode
+	// maxOverlap is the highest number of cursors that contain one key.
+	maxOverlap int
 }
 
 // rangeNode has its bounds in memory that all nodes share, so that a search has few cache misses.
@@ -41,7 +43,26 @@ func newRangeIndex(cursors []*cursor) *rangeIndex {
 		x.nodes[index].keys = keyspace.Range{Start: copyBound(c.keys.Start), End: copyBound(c.keys.End)}
 	}
 	setSubtreeEnds(x.nodes)
+	x.maxOverlap = computeMaxOverlap(x.nodes)
 	return x
+}
+
+func computeMaxOverlap(nodes []rangeNode) (maxOverlap int) {
+	ends := make([][]byte, 0, len(nodes))
+	for index := range nodes {
+		if end := nodes[index].keys.End; len(end) > 0 {
+			ends = append(ends, end)
+		}
+	}
+	slices.SortFunc(ends, bytes.Compare)
+	endedCount := 0
+	for index := range nodes {
+		for endedCount < len(ends) && bytes.Compare(ends[endedCount], nodes[index].keys.Start) <= 0 {
+			endedCount++
+		}
+		maxOverlap = max(maxOverlap, index+1-endedCount)
+	}
+	return maxOverlap
 }
 
 func setSubtreeEnds(nodes []rangeNode) {

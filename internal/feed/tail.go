@@ -11,6 +11,16 @@ import (
 	"github.com/muralto/cutline/internal/replica"
 )
 
+// maxFullPageFanOut is the number of cursors per key beyond which the pages of a tail shrink, so that
+// the work and the memory for one page stay bounded.
+const maxFullPageFanOut = 16
+
+// match states that a cursor contains the key of a change.
+type match struct {
+	cursor      *cursor
+	changeIndex int
+}
+
 type tailKey struct {
 	// start is the first key of the cell.
 	start, replica string
@@ -107,7 +117,8 @@ func (t *tail) poll() bool {
 	t.pollNumber++
 	t.isPolling, t.after = true, t.members.position
 	h, number, members := t.hub, t.pollNumber, t.members
-	query := history.ChangeQuery{Range: t.members.getHull(), After: t.after, MaxBytes: h.config.PageBytes, WithPrevious: t.key.withPrevious}
+	pageBytes := max(h.config.PageBytes/max(members.maxOverlap/maxFullPageFanOut, 1), minPageBytes)
+	query := history.ChangeQuery{Range: t.members.getHull(), After: t.after, MaxBytes: pageBytes, WithPrevious: t.key.withPrevious}
 	h.config.Gateway.ReadChanges(replica.ChangeRequest{ChangeQuery: query, CanWait: true}, t.route, func(page history.ChangePage, err error) {
 		h.postTask(0, func() {
 			if err == nil && t.memberCount > 0 {
@@ -129,21 +140,32 @@ func (t *tail) poll() bool {
 
 // handlePage passes page to the cursors that were members when its poll started.
 func (t *tail) handlePage(page *history.ChangePage, members *roster) error {
-	changes, err := t.hub.decodeChanges(page, t.key.withPrevious)
+	h := t.hub
+	// Only the changes that some cursor needs are decoded, and none is queued unless all can be.
+	changeCount := 0
+	addMatch := func(c *cursor) { h.matches = append(h.matches, match{cursor: c, changeIndex: changeCount}) }
+	changes, err := h.decodeChanges(h.changes, page, t.key.withPrevious, func(key []byte) bool {
+		matchCount := len(h.matches)
+		if members.visitContaining(key, addMatch); len(h.matches) > matchCount {
+			changeCount++
+		}
+		return len(h.matches) > matchCount
+	})
+	defer func() {
+		clear(changes)
+		clear(h.matches)
+		h.changes, h.matches = changes[:0], h.matches[:0]
+	}()
 	if err != nil {
 		return err
 	}
-	var change *cutlinev1.Change
-	h := t.hub
-	addChange := func(c *cursor) {
+	for _, found := range h.matches {
+		c, change := found.cursor, changes[found.changeIndex]
 		if c.refreshPosition(); c.tail == t && change.Revision > c.position {
 			if c.addChange(change); !c.isListening {
 				c.isListening, t.listeners = true, append(t.listeners, c)
 			}
 		}
-	}
-	for _, change = range changes {
-		members.visitContaining(change.Key, addChange)
 	}
 	if t.position = max(t.position, page.Position); members != t.members || t.isOutdated {
 		for _, c := range members.cursors {
