@@ -76,6 +76,8 @@ func (p *planner) isBaseRedundant(base *tableFile) bool {
 			return false
 		}
 		without, isComplete := p.findChainFrom(older, span.Keys, base.revision)
+		// A delta that ends after base is read in any case, and may still hold other keys.
+		without.deltas = without.deltas[:countThrough(without.deltas, base.revision)]
 		return !isComplete || p.isBaseDue(without)
 	})
 }

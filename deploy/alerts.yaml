@@ -1,0 +1,74 @@
+# Prometheus alert rules. They expect the scrape job "cutline"; see docs/monitoring.md.
+groups:
+  - name: cutline
+    rules:
+      - alert: CutlineNodeDown
+        expr: up{job="cutline"} == 0 or cutline_ready == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is down or not ready."
+      - alert: CutlineLeaderlessGroups
+        expr: cutline_leaderless_replicas > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} know no leader."
+      - alert: CutlineUnderReplicatedGroups
+        expr: sum by (job) (cutline_under_replicated_groups) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} groups lack a live voter."
+      # Even the most current root replica has no new cut.
+      - alert: CutlineCutsStalled
+        expr: min by (job) (cutline_cut_age_seconds) > 10 or (count by (job) (cutline_ready) unless count by (job) (cutline_cut_age_seconds))
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "No cuts are published."
+      - alert: CutlineCutLag
+        expr: cutline_cut_lag_seconds > 10
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The latest cut on {{ $labels.instance }} is complete only through {{ $value | humanizeDuration }} ago."
+      - alert: CutlineLaggingRanges
+        expr: max by (job) (cutline_lagging_ranges) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} ranges lag behind the latest cut; `cutline cut latest` names them."
+      - alert: CutlineDiskFillingUp
+        expr: cutline_disk_seconds_until_full < 4 * 3600
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} is full in {{ $value | humanizeDuration }}."
+      - alert: CutlineWritesRefused
+        expr: cutline_refusing_growth == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} refuses puts and increments for lack of memory or disk space."
+      - alert: CutlineRetentionShrunk
+        expr: min by (job) (cutline_retention_window_seconds < cutline_retention_configured_seconds)
+        labels: {severity: warning}
+        annotations:
+          summary: "Disk pressure has shortened the default retention to {{ $value | humanizeDuration }}."
+      - alert: CutlineClockOffset
+        expr: abs(cutline_clock_offset_seconds) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The wall clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from cluster time."
+      - alert: CutlineCertificateExpiry
+        expr: cutline_certificate_expiry_seconds < 14 * 86400
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }}, or its authority, expires in {{ $value | humanizeDuration }}."
+      - alert: CutlineCertificateFilesRejected
+        expr: cutline_certificate_files_rejected == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The TLS files of {{ $labels.instance }} are not usable, so it would not restart."
