@@ -15,8 +15,8 @@ import (
 
 // usage describes the nodes since their last start.
 type usage struct {
-	// cpuSeconds and electionCount are sums, and the sizes are those of the largest node.
-	cpuSeconds                   float64
+	// cpuSeconds, writtenBytes and electionCount are sums, and the sizes are those of the largest node.
+	cpuSeconds, writtenBytes     float64
 	electionCount                int
 	residentMiB, peakResidentMiB float64
 }
@@ -28,10 +28,13 @@ func (e *environment) readUsage(ctx context.Context) (total usage, err error) {
 		residentKiB, residentErr := parseField(status, "VmRSS:")
 		peakKiB, peakErr := parseField(status, "VmHWM:")
 		cpuSeconds, cpuErr := readMetric(ctx, node, "process_cpu_seconds_total")
-		if err := errors.Join(statusErr, logErr, residentErr, peakErr, cpuErr); err != nil {
+		counters, countersErr := os.ReadFile(fmt.Sprintf("/proc/%d/io", node.PID))
+		writtenBytes, writtenErr := parseField(counters, "write_bytes:")
+		if err := errors.Join(countersErr, writtenErr, statusErr, logErr, residentErr, peakErr, cpuErr); err != nil {
 			return usage{}, fmt.Errorf("read the resource usage of node %s: %w", node.Name, err)
 		}
 		total.cpuSeconds += cpuSeconds
+		total.writtenBytes += writtenBytes
 		total.electionCount += bytes.Count(log, []byte("became the leader"))
 		total.residentMiB, total.peakResidentMiB = max(total.residentMiB, residentKiB/1024), max(total.peakResidentMiB, peakKiB/1024)
 	}
@@ -49,6 +52,7 @@ func (e *environment) measureUsage(ctx context.Context, action func() error) (us
 	}
 	final, err := e.readUsage(ctx)
 	final.cpuSeconds -= initial.cpuSeconds
+	final.writtenBytes -= initial.writtenBytes
 	final.electionCount -= initial.electionCount
 	return final, err
 }
