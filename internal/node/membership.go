@@ -28,7 +28,7 @@ const (
 // keeps its directory and collects no history.
 func (n *Node) syncWithRoot() {
 	n.Root.Sync(n.GetDirectory().Version, rootCallTimeout, func(current *directory.Directory, retention *cut.Retention, err error) {
-		n.controlLoop.PostAfter(syncInterval, n.syncWithRoot)
+		n.controlLoop.PostAfter(n.getSyncInterval(), n.syncWithRoot)
 		if err != nil {
 			return
 		}
@@ -158,4 +158,11 @@ func (n *Node) Join(identity *cutlinev1.NodeIdentity, timeout time.Duration, don
 		}
 		done(nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "node %q is running at %s; choose another name", identity.Name, namesake.PeerAddress))
 	})
+}
+
+// getSyncInterval keeps the calls to the root replica of a large region at 50 a second.
+func (n *Node) getSyncInterval() time.Duration {
+	current := n.GetDirectory()
+	nodeCount := len(current.ListRegionNodes(current.GetNode(n.endpoint.GetNodeID()).Region))
+	return max(syncInterval, time.Duration(nodeCount)*syncInterval/50)
 }

@@ -31,6 +31,8 @@ const (
 	// one tick in remotePingTickCount, or in half as many if
 	// IsResponsive needs its pongs.
 	remotePingTickCount = 4
+	// In a large region, an unanswered ping is repeated on one tick in repeatedPingTickCount.
+	repeatedPingTickCount = 20
 	// A clock reading is used if its round trip and its age are within these limits.
 	maxReadingRoundTrip = 100 * time.Millisecond
 	maxReadingAge       = 500 * time.Millisecond
@@ -135,7 +137,7 @@ func (e *Endpoint) checkLiveness(peers []*peerState, now time.Duration) {
 			continue
 		}
 		if !isDue && !watched.isPingPending && !watched.isDown.Load() && !watched.needsPongs.Load() && !watched.isPushNear(now) {
-			if budget == 0 {
+			if budget == 0 || len(e.regionNodes) > regionPingBudget {
 				watched.lastPongAt = now
 				continue
 			}
@@ -150,12 +152,16 @@ func (e *Endpoint) checkLiveness(peers []*peerState, now time.Duration) {
 		if isContinuous {
 			// The followers of the root must lose its leader at nearly the same time.
 			tickCount = 1
+		} else if len(e.regionNodes) > regionPingBudget && watched.isPingPending && (!watched.needsPongs.Load() || watched.isDown.Load()) {
+			// Repeated pings from a whole region would keep a slow peer overloaded.
+			tickCount = repeatedPingTickCount
 		}
 		watched.lastPongAt = min(now, watched.lastPongAt+ownDelay)
 		if now-watched.lastPongAt > timeout {
 			e.markDown(watched)
 		}
-		if watched.isPingPending = true; e.tickCount%tickCount == 0 {
+		isFirst := !watched.isPingPending && !watched.needsPongs.Load() && isDue
+		if watched.isPingPending = true; isFirst || e.tickCount%tickCount == 0 {
 			e.Send(watched.id, kindPing, ping)
 		}
 	}

@@ -57,7 +57,7 @@ func (c *call) startAttempt() {
 	config := &c.client.config
 	target := c.leader
 	if slices.Contains(c.tried, target) || !route.IsReachable(config.Endpoint, target) {
-		target = route.FindNearest(config.Endpoint, config.GetDirectory(), c.tried...)
+		target = route.FindNearest(config.Endpoint, config.GetDirectory(), slices.Concat(c.tried, c.client.listExcludedReplicas(c))...)
 	}
 	if target == 0 {
 		c.finishRound()
@@ -77,6 +77,8 @@ func (c *call) startAttempt() {
 		}
 		if err != nil {
 			received = &response{err: newUnavailable("call the root replica on node %d: %v", target, err)}
+		} else if cluster := config.GetDirectory(); received.err == nil && !received.isProvisional && isRegional(cluster, config.Endpoint.GetNodeID(), target) {
+			c.client.remoteSyncAt.Store(0)
 		}
 		config.Loop.Post(func() { c.handleResponse(received) })
 	})

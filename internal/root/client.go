@@ -35,6 +35,8 @@ type ClientConfig struct {
 type Client struct {
 	config       ClientConfig
 	requestCount atomic.Int64
+	// remoteSyncAt is the elapsed time from which a Sync in a large region may leave it, or 0.
+	remoteSyncAt atomic.Int64
 	followers    followers
 	// retention is the result of the last Sync.
 	retention atomic.Pointer[cut.Retention]

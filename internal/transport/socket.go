@@ -12,13 +12,17 @@ import (
 // otherwise delay the recovery from a partition by as long as the partition lasted.
 const stallTimeout = 4 * time.Second
 
+// keepAliveIdleTime is long because a node in a large region has hundreds of idle connections.
+// Pings, not keepalives, detect a failed peer.
+const keepAliveIdleTime = 15 * time.Second
+
 // setStallOptions makes the kernel close connection when its peer is unreachable.
 func setStallOptions(connection net.Conn) error {
 	socket, isTCP := connection.(*net.TCPConn)
 	if !isTCP {
 		return nil
 	}
-	keepAlive := net.KeepAliveConfig{Enable: true, Idle: stallTimeout / 2, Interval: time.Second, Count: 3}
+	keepAlive := net.KeepAliveConfig{Enable: true, Idle: keepAliveIdleTime, Interval: time.Second, Count: 3}
 	return errors.Join(socket.SetKeepAliveConfig(keepAlive), setUserTimeout(socket))
 }
 
