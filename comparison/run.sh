@@ -33,7 +33,7 @@ if [ "$store" != dragonboat ] && ! taskset -c "$GENERATOR_CPUS" true 2>/dev/null
 fi
 
 work_directory=$(mktemp -d -t cutline-comparison.XXXXXX)
-generator=$work_directory/comparison
+generator=${GENERATOR:-$work_directory/comparison}
 
 # stop_processes kills the jobs of this shell, and removes their data.
 stop_processes() {
@@ -91,11 +91,11 @@ run_etcd() {
 
 # run_cutline-etcd-api runs the driver of etcd, unchanged, on Cutline.
 run_cutline-etcd-api() {
-	local binary=$work_directory/cutline index key_flags=()
+	local binary=${CUTLINE:-$work_directory/cutline} index key_flags=()
 	for index in "${!generator_flags[@]}"; do
 		[ "${generator_flags[index]}" != --keys ] || key_flags=(--keys "${generator_flags[index + 1]}")
 	done
-	go build -C "$(dirname "$0")/.." -o "$binary" ./cmd/cutline
+	[ -n "${CUTLINE:-}" ] || go build -C "$(dirname "$0")/.." -o "$binary" ./cmd/cutline
 	"$binary" dev --dir "$work_directory/cluster" --base-port "$BASE_PORT" --cpus-per-node "$CPUS_PER_NODE" --retention 2m \
 		--workload "$workload" "${key_flags[@]}" >"$work_directory/dev.log" 2>&1 &
 	until [ -e "$work_directory/cluster/cluster.json" ]; do
@@ -136,5 +136,5 @@ run_dragonboat() {
 	"$generator" dragonboat merge "$work_directory"/result-{0,1,2}.json
 }
 
-go build -C "$(dirname "$0")" -o "$generator" .
+[ -n "${GENERATOR:-}" ] || go build -C "$(dirname "$0")" -o "$generator" .
 "run_$store"

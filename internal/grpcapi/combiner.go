@@ -2,7 +2,6 @@ package grpcapi
 
 import (
 	"sync"
-	"sync/atomic"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -10,10 +9,11 @@ import (
 
 // journal/etcd-api.md has the measurements behind these.
 const (
-	// From minCombinedCalls unary calls in progress, which take a node over 2 ms, further ones
-	// wait up to combineInterval. They then share read rounds and system calls.
-	minCombinedCalls = 256
-	combineInterval  = 500 * time.Microsecond
+	// From minCombinedRate unary calls per second and core, measured over rateWindow, calls wait
+	// up to combineInterval. They then share read rounds and system calls.
+	minCombinedRate = 8000
+	rateWindow      = 10 * time.Millisecond
+	combineInterval = 500 * time.Microsecond
 	// Reused goroutines save each call the growth of a stack. Further calls get new ones.
 	callWorkersPerCore, maxCallWorkers = 256, 1024
 )
@@ -22,11 +22,14 @@ const (
 // most one operation for each running call.
 type combiningKeys struct {
 	keyBackend
-	runningCount atomic.Int64
+	coreCount int
 
-	mutex      sync.Mutex
-	operations []*cutlinev1.Operation
-	callers    []combinedCaller
+	mutex       sync.Mutex
+	windowStart time.Time
+	callCount   int
+	isBusy      bool
+	operations  []*cutlinev1.Operation
+	callers     []combinedCaller
 }
 
 // combinedCaller holds the original ID of an operation, and its callback.
@@ -40,15 +43,13 @@ func (k *combiningKeys) Execute(operations []*cutlinev1.Operation, done func(*cu
 		k.keyBackend.Execute(operations, done)
 		return
 	}
-	if k.runningCount.Add(1) < minCombinedCalls {
-		k.keyBackend.Execute(operations, func(result *cutlinev1.Result) {
-			k.runningCount.Add(-1)
-			done(result)
-		})
-		return
-	}
 	operation := operations[0]
 	k.mutex.Lock()
+	if !k.recordCall() {
+		k.mutex.Unlock()
+		k.keyBackend.Execute(operations, done)
+		return
+	}
 	defer k.mutex.Unlock()
 	k.callers = append(k.callers, combinedCaller{operation.Id, done})
 	operation.Id, k.operations = uint64(len(k.operations)), append(k.operations, operation)
@@ -57,13 +58,22 @@ func (k *combiningKeys) Execute(operations []*cutlinev1.Operation, done func(*cu
 	}
 }
 
+// recordCall requires the mutex, and reports whether the node is busy.
+func (k *combiningKeys) recordCall() bool {
+	k.callCount++
+	if elapsed := time.Since(k.windowStart); elapsed >= rateWindow {
+		k.isBusy = float64(k.callCount) >= float64(k.coreCount*minCombinedRate)*elapsed.Seconds()
+		k.windowStart, k.callCount = time.Now(), 0
+	}
+	return k.isBusy
+}
+
 func (k *combiningKeys) executeBatch() {
 	k.mutex.Lock()
 	operations, callers := k.operations, k.callers
 	k.operations, k.callers = make([]*cutlinev1.Operation, 0, len(operations)), make([]combinedCaller, 0, len(callers))
 	k.mutex.Unlock()
 	k.keyBackend.Execute(operations, func(result *cutlinev1.Result) {
-		k.runningCount.Add(-1)
 		caller := callers[result.Id]
 		result.Id = caller.id
 		caller.done(result)

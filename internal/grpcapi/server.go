@@ -151,7 +151,7 @@ func (s *Server) getElapsed() time.Duration { return time.Since(s.startTime) }
 
 func (s *Server) setBackend(backend *storeBackend) {
 	backend.forCalls = new(*backend)
-	backend.forCalls.keys = &combiningKeys{keyBackend: backend.keys}
+	backend.forCalls.keys = &combiningKeys{keyBackend: backend.keys, coreCount: s.coreCount}
 	s.store.Store(backend)
 	s.setHealth(healthv1.HealthCheckResponse_SERVING)
 }

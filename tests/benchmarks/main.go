@@ -50,6 +50,7 @@ var scenarios = map[string]scenario{
 
 	"access":       measureAccess,
 	"operations":   measureOperations,
+	"txn":          measureTransactions,
 	"large-values": measureLargeValues,
 	"bulk":         measureBulk,
 	"feed":         measureFeed,
