@@ -65,9 +65,7 @@ type Service struct {
 
 	// The remaining fields belong to Config.Loop.
 	outages outageTable
-	// frontEnd is nil until SetFrontEnd.
-	frontEnd   FrontEnd
-	clientRate float64
+	processState
 	regionState
 	rootState
 }
@@ -87,7 +85,7 @@ func New(config Config) *Service {
 func (s *Service) Start() {
 	executor.Repeat(s.config.Loop, s.config.Interval, func() {
 		s.updateOutages()
-		s.measureClients()
+		s.measureProcess()
 		s.balanceRegion()
 		s.maintainRoot()
 	})

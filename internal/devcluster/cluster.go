@@ -25,6 +25,8 @@ import (
 // Cluster is a running cluster.
 type Cluster struct {
 	config Config
+	// environment is the same for all nodes, so that added ones are of equal size.
+	environment []string
 
 	mutex sync.Mutex
 	// directoryLock is nil after Stop.
@@ -84,6 +86,7 @@ func (c *Cluster) prepareDirectory() error {
 		return err
 	}
 	c.nodes = slices.DeleteFunc(c.nodes, isDecommissioned)
+	c.environment = buildEnvironment(config.CPUsPerNode, len(c.nodes))
 	for index := range c.nodes {
 		c.setCommand(index)
 	}
@@ -132,7 +135,7 @@ func (c *Cluster) startNodes(ctx context.Context) error {
 // startNode and writeDescription require mutex once Start has returned.
 func (c *Cluster) startNode(index int, onExit func(error)) error {
 	node := &c.nodes[index]
-	started, err := startProcess(*node, buildEnvironment(c.config.CPUsPerNode, len(c.nodes)), onExit)
+	started, err := startProcess(*node, c.environment, onExit)
 	if err == nil {
 		c.processes[node.Name], node.PID = started, started.command.Process.Pid
 	}

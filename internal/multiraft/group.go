@@ -37,14 +37,14 @@ type Group struct {
 	logger    *slog.Logger
 
 	// These fields are written on the loop, and read anywhere.
-	leaderNode       atomic.Uint32
-	membership       atomic.Pointer[directory.Membership]
-	isAdmitted       atomic.Bool
-	isLoaded         atomic.Bool
-	isRecovered      atomic.Bool
-	isVoter          atomic.Bool
-	spansRegions     atomic.Bool
-	isFetchCancelled atomic.Bool
+	leaderNode   atomic.Uint32
+	membership   atomic.Pointer[directory.Membership]
+	isAdmitted   atomic.Bool
+	isLoaded     atomic.Bool
+	isRecovered  atomic.Bool
+	isVoter      atomic.Bool
+	spansRegions atomic.Bool
+	isDeleted    atomic.Bool
 	// isSaved is set once a durable base record names a checkpoint.
 	isSaved    atomic.Bool
 	readStatus atomic.Pointer[readStatus]

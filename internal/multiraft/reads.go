@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -105,6 +106,9 @@ func (t *readTracker) advanceReads(confirmerBit uint64) {
 	g := t.group
 	// Admission may raise the term, so it is checked before the status is loaded.
 	isAdmitted := g.IsAdmitted()
+	if !isAdmitted && g.isDeleted.Load() {
+		t.expireReads(math.MaxInt64)
+	}
 	t.refreshStatus()
 	isLeader := t.status.leader == g.replicaID
 	for t.confirmedCount < len(t.reads) && isAdmitted {

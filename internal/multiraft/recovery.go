@@ -107,7 +107,7 @@ func (g *Group) tickRecovery(now time.Duration) {
 	}
 	request := fetchRequest{
 		source: source.GetNode(), group: g.id, minIndex: minIndex, minGeneration: g.replicaID.GetGeneration(),
-		path: g.getStorePath(storeNumber), isMove: g.isMoveTarget(), isCancelled: &g.isFetchCancelled,
+		path: g.getStorePath(storeNumber), isMove: g.isMoveTarget(), isCancelled: &g.isDeleted,
 	}
 	g.host.fetchCheckpoint(request, func(store *checkpoint.Store, err error) {
 		g.loadMachine(storeNumber, store, err)
@@ -169,7 +169,7 @@ func (g *Group) loadMachine(storeNumber uint64, store *checkpoint.Store, err err
 }
 
 func (g *Group) checkReplacement(metadata checkpoint.Metadata) error {
-	if g.isRemoved {
+	if g.isDeleted.Load() {
 		return errRemoved
 	}
 	if metadata.Index < g.base.Index {
@@ -187,7 +187,7 @@ func (g *Group) handleRecoveryFailure(storeNumber uint64, err error) {
 	}
 	g.failureCount++
 	g.nextRecoveryAt = g.loop.getNow() + recoveryRetryInterval
-	if g.failureCount&(g.failureCount-1) == 0 && !g.isRemoved {
+	if g.failureCount&(g.failureCount-1) == 0 && !g.isDeleted.Load() {
 		g.logger.Warn("could not load a checkpoint", "failure_count", g.failureCount, "error", err)
 	}
 	if storeNumber != g.storeNumber {

@@ -24,9 +24,8 @@ import (
 const noticeInterval = time.Second
 
 type removalState struct {
-	// removedBy is a membership that has removed the replica, or nil. isRemoved follows once it is deleted.
+	// removedBy is a membership that has removed the replica, or nil. isDeleted follows.
 	removedBy    *directory.Membership
-	isRemoved    bool
 	nextNoticeAt time.Duration
 }
 
@@ -39,7 +38,7 @@ func (g *Group) ObserveMembership(membership directory.Membership) {
 }
 
 func (g *Group) observeMembership(membership directory.Membership) {
-	if g.isRemoved || membership.Generation <= g.membership.Load().Generation {
+	if g.isDeleted.Load() || membership.Generation <= g.membership.Load().Generation {
 		return
 	}
 	g.recordWitnessMembership(membership)
@@ -106,19 +105,19 @@ func (m *message) decodeMembership() (_ directory.Membership, isValid bool) {
 // deleteIfRemoved requires removedBy. It first lets the replica apply its log, and the children of
 // its splits save their keys. The files go only after the tombstone is durable.
 func (g *Group) deleteIfRemoved() {
-	if g.isRemoved {
+	if g.isDeleted.Load() {
 		return
 	}
 	if g.drainRaft(); g.machine == nil && g.hasLocalStore || g.hasUnsavedChildren() {
 		return
 	}
 	membership := *g.removedBy
-	g.isRemoved = true
+	g.isDeleted.Store(true)
 	g.logger.Info("deleting the removed replica", "generation", membership.Generation)
 	g.closeMachine()
 	g.isAdmitted.Store(false)
-	g.isFetchCancelled.Store(true)
 	g.setLeader(0)
+	g.host.wakeConfirmers(^uint64(0))
 	// Nothing steps the library from here on, so it writes no record after the tombstone.
 	g.epoch++
 	l := g.loop
@@ -154,7 +153,7 @@ func (l *loop) handleAbsentReplica(received *message, other *Group) {
 		other.observeMembership(carried)
 	}
 	known := l.host.GetTombstone(received.group)
-	if other != nil && !other.isRemoved {
+	if other != nil && !other.isDeleted.Load() {
 		known = other.GetMembership()
 	}
 	switch {
@@ -163,7 +162,7 @@ func (l *loop) handleAbsentReplica(received *message, other *Group) {
 		if received.kind != kindMembershipNotice || carried.Generation < known.Generation {
 			l.send(received.group, kindMembershipNotice, &raftpb.Message{From: received.To, To: received.From, Context: known.AppendTo(nil)})
 		}
-	case other == nil || other.isRemoved:
+	case other == nil || other.isDeleted.Load():
 		l.handleUnknownReplica(received)
 	}
 }

@@ -19,6 +19,8 @@ const (
 	imbalanceRoundCount = 15
 	// Rates are averaged over about smoothingRoundCount rounds.
 	smoothingRoundCount = 20
+	// maxCorrection bounds the part of the mean load by which the measured CPU corrects a prediction.
+	maxCorrection = 0.5
 	// A cell that has moved for the balance stays for cooldownRoundCount rounds.
 	cooldownRoundCount = 30
 	// A node is the target of at most maxRepairCount moves, and the source or the target of
@@ -43,6 +45,8 @@ type NodeState struct {
 	IsFull bool
 	// ClientRate is the number of operations per second that the node gets from clients.
 	ClientRate float64
+	// CPUShare is the part of its cores that the node has used, or 0 if that is unknown.
+	CPUShare float64
 }
 
 // CellState is what a balancer knows of a cell.
@@ -104,8 +108,10 @@ type Balancer struct {
 	roundCount      int
 	imbalancedCount int
 	isBalancing     bool
-	clients         clientWindow
-	histories       map[directory.GroupID]cellHistory
+	// corrections holds what correctLoads adds to each node, relative to the mean load.
+	corrections map[directory.NodeID]float64
+	clients     clientWindow
+	histories   map[directory.GroupID]cellHistory
 	// boundaries caches ListRuleBoundaries for the directory with boundaryVersion.
 	boundaries      [][]byte
 	boundaryVersion uint64
@@ -135,6 +141,7 @@ func (b *Balancer) PlanRound(view *View) Plan {
 		b.boundaries, b.boundaryVersion = ListRuleBoundaries(view.Directory.Rules), view.Directory.Version
 	}
 	r := &round{Balancer: b, regionModel: buildModel(view), view: view}
+	r.correctLoads()
 	recordedGenerations := make(map[directory.GroupID]uint32)
 	for index := range view.Directory.Cells {
 		recordedGenerations[view.Directory.Cells[index].ID] = view.Directory.Cells[index].Membership.Generation
@@ -196,6 +203,27 @@ func (b *Balancer) smoothRates(view *View) {
 		histories[cell.ID], cell.ReadRate, cell.WriteRate = history, history.readRate, history.writeRate
 	}
 	b.histories = histories
+}
+
+// correctLoads adds to the predicted load of each node what its measured CPU shows beyond that:
+// the root, costly requests or a slower processor.
+func (r *round) correctLoads() {
+	nodes := slices.DeleteFunc(slices.Clone(r.nodes), func(node *modelNode) bool { return node.Region != r.view.Region || !node.isAvailable() })
+	meanShare, meanLoad := 0.0, 0.0
+	for _, node := range nodes {
+		meanShare += node.CPUShare / float64(len(nodes))
+		meanLoad += node.usage[dimensionLoad] / float64(len(nodes))
+	}
+	corrections := make(map[directory.NodeID]float64)
+	for _, node := range nodes {
+		// The CPU of a region without load says nothing about its cells.
+		if meanShare > 0 && meanLoad >= minScales[dimensionLoad] {
+			difference := min(max(node.CPUShare/meanShare-node.usage[dimensionLoad]/meanLoad, -maxCorrection), maxCorrection)
+			corrections[node.ID] = r.corrections[node.ID] + (difference-r.corrections[node.ID])/smoothingRoundCount
+			node.usage[dimensionLoad] += corrections[node.ID] * meanLoad
+		}
+	}
+	r.corrections = corrections
 }
 
 func (r *round) addMove(cell *modelCell, voters []*modelNode, reason string) {

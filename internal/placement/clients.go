@@ -11,7 +11,7 @@ const (
 	// Client rates are averaged over windows of clientWindowRoundCount rounds. Clients move after
 	// two windows in which a node differs from the mean by more than clientTolerance.
 	clientWindowRoundCount = 5
-	clientTolerance        = 0.1
+	clientTolerance        = 0.07
 	// minClientScale is the least mean, in operations per second, that clientTolerance refers to.
 	minClientScale = 2000
 )

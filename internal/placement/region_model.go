@@ -23,7 +23,7 @@ var (
 	// Disk use varies with each merge, so it counts little.
 	dimensionWeights = usage{4, 2, 0.5, 1, 1}
 	// Differences are relative to the mean of a region, or to these values if that is lower.
-	minScales = usage{10_000, 256 << 20, 2 << 30, 4, 4}
+	minScales = usage{5000, 256 << 20, 2 << 30, 4, 4}
 )
 
 // The CPU time of operations, in microseconds. Only the ratios matter.
