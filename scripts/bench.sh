@@ -35,6 +35,16 @@ get_cpu_seconds() {
 	done | awk '{ total += $1 } END { printf "%.2f", total }'
 }
 
+# get_steal_seconds prints the time for which a hypervisor has kept the machine's CPUs
+# waiting, or 0 where /proc is missing.
+get_steal_seconds() {
+	if [ -f /proc/stat ]; then
+		awk -v ticks_per_second="$(getconf CLK_TCK)" '$1 == "cpu" { print $9 / ticks_per_second }' /proc/stat
+	else
+		echo 0
+	fi
+}
+
 # list_peak_memory prints each node's peak resident size in KiB, or its current one
 # where /proc is missing.
 list_peak_memory() {
@@ -53,13 +63,15 @@ start_cluster --regions "$REGIONS" --nodes-per-region "$NODES_PER_REGION" --cell
 
 run_generator --load-only >/dev/null
 initial_cpu_seconds=$(get_cpu_seconds)
+initial_steal_seconds=$(get_steal_seconds)
 generator_exit_code=0
 run_generator --skip-load --output json >"$work_directory/result.json" || generator_exit_code=$?
-usage=$(list_peak_memory | awk -v initial="$initial_cpu_seconds" -v final="$(get_cpu_seconds)" '
+usage=$(list_peak_memory | awk -v initial="$initial_cpu_seconds" -v final="$(get_cpu_seconds)" \
+	-v initial_steal="$initial_steal_seconds" -v final_steal="$(get_steal_seconds)" '
 	{ total += $1; if ($1 > largest) largest = $1 }
 	END {
-		printf "{\"server_count\":%d,\"server_cpu_s\":%.2f,\"server_peak_memory_mib\":%.0f,\"max_server_peak_memory_mib\":%.0f}",
-			NR, final - initial, total / 1024, largest / 1024
+		printf "{\"server_count\":%d,\"server_cpu_s\":%.2f,\"server_peak_memory_mib\":%.0f,\"max_server_peak_memory_mib\":%.0f,\"steal_s\":%.1f}",
+			NR, final - initial, total / 1024, largest / 1024, final_steal - initial_steal
 	}')
 stop_cluster
 
