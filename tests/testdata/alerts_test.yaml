@@ -1,0 +1,46 @@
+# For `promtool test rules`: each series is healthy for 20 minutes, and then is not.
+rule_files: [../../deploy/alerts.yaml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'cutline_ready{job="cutline", instance="n1"}', values: "1+0x20 0+0x20"}
+      - {series: 'cutline_leaderless_replicas{job="cutline", instance="n1"}', values: "0+0x20 2+0x20"}
+      - {series: 'cutline_under_replicated_groups{job="cutline", instance="n1"}', values: "0+0x20 3+0x20"}
+      - {series: 'cutline_cut_age_seconds{job="cutline", instance="n1"}', values: "0.1+0x20 11+0x20"}
+      - {series: 'cutline_cut_lag_seconds{job="cutline", instance="n1"}', values: "1.2+0x20 12+0x20"}
+      - {series: 'cutline_lagging_ranges{job="cutline", instance="n1"}', values: "0+0x20 1+0x20"}
+      - {series: 'cutline_disk_seconds_until_full{job="cutline", instance="n1"}', values: "86400+0x20 3600+0x20"}
+      - {series: 'cutline_refusing_growth{job="cutline", instance="n1"}', values: "0+0x20 1+0x20"}
+      - {series: 'cutline_retention_configured_seconds{job="cutline", instance="n1"}', values: "3600+0x20 3600+0x20"}
+      - {series: 'cutline_retention_window_seconds{job="cutline", instance="n1"}', values: "3600+0x20 300+0x20"}
+      - {series: 'cutline_clock_offset_seconds{job="cutline", instance="n1"}', values: "0.1+0x20 -0.6+0x20"}
+      - {series: 'cutline_certificate_expiry_seconds{job="cutline", instance="n1"}', values: "2592000+0x20 86400+0x20"}
+      - {series: 'cutline_certificate_files_rejected{job="cutline", instance="n1"}', values: "0+0x20 1+0x20"}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 20m, exp_samples: []}
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 35m
+        exp_samples:
+          - {labels: '{alertname="CutlineNodeDown"}', value: 1}
+          - {labels: '{alertname="CutlineLeaderlessGroups"}', value: 1}
+          - {labels: '{alertname="CutlineUnderReplicatedGroups"}', value: 1}
+          - {labels: '{alertname="CutlineCutsStalled"}', value: 1}
+          - {labels: '{alertname="CutlineCutLag"}', value: 1}
+          - {labels: '{alertname="CutlineLaggingRanges"}', value: 1}
+          - {labels: '{alertname="CutlineDiskFillingUp"}', value: 1}
+          - {labels: '{alertname="CutlineWritesRefused"}', value: 1}
+          - {labels: '{alertname="CutlineRetentionShrunk"}', value: 1}
+          - {labels: '{alertname="CutlineClockOffset"}', value: 1}
+          - {labels: '{alertname="CutlineCertificateExpiry"}', value: 1}
+          - {labels: '{alertname="CutlineCertificateFilesRejected"}', value: 1}
+  # No root replica is scraped.
+  - interval: 1m
+    input_series:
+      - {series: 'cutline_ready{job="cutline", instance="n1"}', values: "1+0x5"}
+      - {series: 'up{job="cutline", instance="n2"}', values: "0+0x5"}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="CutlineCutsStalled"}', value: 1}
+          - {labels: '{alertname="CutlineNodeDown"}', value: 1}
