@@ -39,6 +39,9 @@ func (f *FrontEnd) AcceptGet(operation *cutlinev1.Operation, id uint64, handler 
 	}
 	current := f.getBatch()
 	found := current.routes.findRoute(operation.Key)
+	if isSampled(current.now, id) {
+		handler = &timedGet{gateway: f.gateway, handler: handler, startTime: current.now}
+	}
 	return found.remoteNodes == nil && f.reader.AcceptGet(found.cellID, replica.Get{
 		Key: operation.Key, Handler: handler, ID: id, Deadline: current.now + cutlinev1.GetTimeout(operation.TimeoutMs),
 	})

@@ -6,6 +6,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/latency"
+	"github.com/muralto/cutline/internal/replica"
 )
 
 const (
@@ -42,6 +43,19 @@ func (c *call) startTiming(startTime time.Duration) {
 		histogram.AddDuration(g.config.Clock.GetElapsed() - startTime)
 		done(result)
 	}
+}
+
+// timedGet is the handler of a get of a FrontEnd that is a sample.
+type timedGet struct {
+	gateway   *Gateway
+	handler   replica.GetHandler
+	startTime time.Duration
+}
+
+// FinishGet implements replica.GetHandler.
+func (t *timedGet) FinishGet(get *replica.Get, result *cutlinev1.Result) {
+	t.gateway.statistics.Reads.AddDuration(t.gateway.config.Clock.GetElapsed() - t.startTime)
+	t.handler.FinishGet(get, result)
 }
 
 func (s *Statistics) countFailure(code cutlinev1.ErrorCode) {
