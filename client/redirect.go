@@ -12,7 +12,8 @@ const maxLearnedEndpointCount = 8
 func (c *Client) followRedirect(address string, now time.Duration) {
 	preferred := &endpoint{address: address}
 	if index := slices.IndexFunc(c.endpoints, func(known *endpoint) bool { return known.address == address }); index >= 0 {
-		preferred, c.endpoints = c.endpoints[index], slices.Delete(c.endpoints, index, index+1)
+		preferred = c.endpoints[index]
+		c.endpoints = slices.Delete(c.endpoints, index, index+1)
 	}
 	for index := len(c.endpoints) - 1; index >= 0 && len(c.endpoints) >= len(c.config.Endpoints)+maxLearnedEndpointCount; index-- {
 		if known := c.endpoints[index]; known.connection == nil && !slices.Contains(c.config.Endpoints, known.address) {
