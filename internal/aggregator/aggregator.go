@@ -68,7 +68,7 @@ type Tuning struct {
 	// lag, and is off because the leader's load grows with the nodes (journal/cut-reports.md).
 	IsDirect bool
 	// ForwardsOnArrival makes a primary aggregator also send after each report. It gains about
-	// 1 ms of lag, and is off because it multiplies the messages (journal/cut-reports.md).
+	// 5 ms of lag, and is off because it multiplies the messages (journal/cut-reports.md).
 	ForwardsOnArrival bool
 }
 

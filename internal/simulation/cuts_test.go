@@ -81,8 +81,9 @@ func TestRootLeaderDiesWithCutsInFlight(t *testing.T) {
 
 func TestAggregatorDiesWithReportsInFlight(t *testing.T) {
 	runScenario(t, scenarioOptions{Config: Config{RegionCount: 3, CellsPerRegion: 2}, seedCount: 2}, func(s *scenario) {
+		// The first node without a root replica is the primary aggregator.
 		regionNodes := s.ListRegionNodes(2)
-		aggregator := regionNodes[slices.IndexFunc(regionNodes, func(candidate *Node) bool { return candidate.GetGroup(rootID) != nil })]
+		aggregator := regionNodes[slices.IndexFunc(regionNodes, func(candidate *Node) bool { return candidate.GetGroup(rootID) == nil })]
 		isLedElsewhere := func(cell directory.Cell) bool {
 			return cell.Region == aggregator.Identity.Region && s.ListReplicaNodes(cell.ID)[0] != aggregator
 		}

@@ -33,6 +33,8 @@ type environment struct {
 	directory string
 	cluster   *devcluster.Cluster
 	client    *client.Client
+	// readyAt is when every cell had a leader and was in a cut.
+	readyAt time.Time
 	// status is that after the start.
 	status *cutlinev1.Status
 	// failedNode names the node that the scenario has stopped, if any.
@@ -86,6 +88,7 @@ func (e *environment) startCluster(ctx context.Context, plan provision.Plan) (er
 	if e.cluster, err = devcluster.Start(ctx, config); err != nil {
 		return err
 	}
+	e.readyAt = time.Now()
 	if e.client, err = client.New(client.Config{Endpoints: e.cluster.ListEndpoints(), TLS: e.cluster.GetAdminFiles()}); err != nil {
 		return err
 	}

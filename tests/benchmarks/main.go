@@ -55,6 +55,7 @@ var scenarios = map[string]scenario{
 	"bulk":         measureBulk,
 	"feed":         measureFeed,
 	"watch":        measureWatches,
+	"cuts":         measureCuts,
 	"churn":        measureChurn,
 }
 

@@ -33,10 +33,10 @@ const (
 
 // settings holds the flags.
 type settings struct {
-	cellCount, nodesPerRegion, writeRate int
-	warmup, duration                     time.Duration
-	tuning                               aggregator.Tuning
-	profilePath                          string
+	cellCount, nodesPerRegion, writeRate, processorCount int
+	warmup, duration                                     time.Duration
+	tuning                                               aggregator.Tuning
+	profilePath                                          string
 	// A child process runs childNodes, with its files in workDirectory.
 	workDirectory, childNodes string
 }
@@ -45,6 +45,7 @@ func parseFlags() (s settings) {
 	flag.IntVar(&s.cellCount, "cells", 2400, "the number of synthetic cells")
 	flag.IntVar(&s.nodesPerRegion, "nodes-per-region", 40, "nodes in each of six regions, at least 5")
 	flag.IntVar(&s.writeRate, "write-rate", 1250, "writes/s of each cell")
+	flag.IntVar(&s.processorCount, "processors", 3, "GOMAXPROCS of each root replica and measured aggregator")
 	flag.DurationVar(&s.warmup, "warmup", 3*time.Second, "reports before the measured time")
 	flag.DurationVar(&s.duration, "duration", 10*time.Second, "the measured time")
 	flag.IntVar(&s.tuning.FanIn, "fan-in", 0, "senders of one aggregator; 0 selects the default")
@@ -135,8 +136,11 @@ func startChild(ctx context.Context, s settings, nodes []directory.NodeID, liste
 	}
 	arguments := append([]string{"-work-directory", s.workDirectory, "-child-nodes", strings.Join(names, ",")}, os.Args[1:]...)
 	started := &child{nodes: nodes, command: exec.CommandContext(ctx, os.Args[0], arguments...)}
-	// With few processors, idle threads add little to the CPU time of a node.
-	started.command.Env = append(os.Environ(), fmt.Sprintf("GOMAXPROCS=%d", 3+len(nodes)/64))
+	processorCount := s.processorCount
+	if len(nodes) > 1 {
+		processorCount = 3 + len(nodes)/64
+	}
+	started.command.Env = append(os.Environ(), fmt.Sprintf("GOMAXPROCS=%d", processorCount))
 	started.command.ExtraFiles, started.command.Stderr = files, os.Stderr
 	if started.input, err = started.command.StdinPipe(); err != nil {
 		return nil, err

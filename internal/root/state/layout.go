@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/muralto/cutline/internal/codec"
@@ -83,6 +84,39 @@ func (s *State) readCut(reader *codec.Reader) *cut.Cut {
 type ReportEncoder struct {
 	values []int64
 	entry  []byte
+	// slots holds the cells of cluster by ID, the order of the reports. A look-up in the directory
+	// for each report would take a third of the leader's time.
+	cluster *directory.Directory
+	slots   []cellSlot
+}
+
+type cellSlot struct {
+	cell       directory.GroupID
+	generation uint32
+	// rangeIndex is -1 for an unknown cell.
+	rangeIndex int32
+}
+
+// findSlot requires reports that are sorted by cell to be fast. It advances next past cell.
+func (e *ReportEncoder) findSlot(current *State, cell directory.GroupID, next *int) cellSlot {
+	for *next < len(e.slots) && e.slots[*next].cell < cell {
+		*next++
+	}
+	if *next < len(e.slots) && e.slots[*next].cell == cell {
+		return e.slots[*next]
+	}
+	if index, isFound := current.rangeIndexes[cell]; isFound {
+		return cellSlot{generation: current.Directory.Cells[index].Generation, rangeIndex: int32(index)}
+	}
+	return cellSlot{rangeIndex: -1}
+}
+
+func (e *ReportEncoder) buildSlots(cluster *directory.Directory) {
+	e.cluster, e.slots = cluster, e.slots[:0]
+	for index := range cluster.Cells {
+		e.slots = append(e.slots, cellSlot{cell: cluster.Cells[index].ID, generation: cluster.Cells[index].Generation, rangeIndex: int32(index)})
+	}
+	slices.SortFunc(e.slots, func(left, right cellSlot) int { return cmp.Compare(left.cell, right.cell) })
 }
 
 // EncodeEntry returns an entry with the reports that raise a position of current, or nil if
@@ -91,9 +125,13 @@ type ReportEncoder struct {
 func (e *ReportEncoder) EncodeEntry(current *State, now int64, reports []cut.Report) []byte {
 	latest, isChanged := current.Latest.Positions.Values, false
 	e.values = append(e.values[:0], make([]int64, len(latest))...)
+	if e.cluster != current.Directory {
+		e.buildSlots(current.Directory)
+	}
+	next := 0
 	for _, report := range reports {
-		index, isFound := current.rangeIndexes[report.Cell]
-		if isFound && report.Position > max(latest[index], e.values[index]) && report.Generation == current.Directory.Cells[index].Generation {
+		slot := e.findSlot(current, report.Cell, &next)
+		if index := slot.rangeIndex; index >= 0 && report.Generation == slot.generation && report.Position > max(latest[index], e.values[index]) {
 			e.values[index], isChanged = report.Position, true
 		}
 	}
