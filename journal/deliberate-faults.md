@@ -9,7 +9,7 @@ error, a panic, a timeout, an inconclusive history and a scenario's own assertio
 
 ## Results
 
-Random seeds catch all 14, in about 30 s on 6 cores; five must also be caught by a scenario. The seed is the first that catches the fault, and changes with the code.
+Random seeds catch all of them; five must also be caught by a scenario. The seed is the first that catches the fault, and changes with the code.
 
 | Fault | Effect | Caught in | Check |
 | --- | --- | --- | --- |
@@ -27,6 +27,12 @@ Random seeds catch all 14, in about 30 s on 6 cores; five must also be caught by
 | `collect_pinned_history` | Collection ignores pins | `TestRandomFaults/seed=1` | checker: retention |
 | `skip_clock_clamping` | Cluster time is never adjusted to the peers | `TestRandomFaults/seed=2` | invariant: revisions follow true time |
 | `ignore_after_revision` | Apply ignores `after_revision` | `TestRandomFaults/seed=2` | checker: causal_order |
+| `feed_skips_sealed_segments` | A poll reads only the active memory segment | `TestRandomFaults/seed=1` | checker: feed_complete |
+| `feed_repeats_polled_changes` | A cursor takes the changes of a shared poll that it already has | `TestRandomFaults/seed=1` | checker: feed_order |
+| `feed_ignores_ownership` | A cell answers for keys that it has split off | `TestRandomFaults/seed=2` | checker: feed_complete |
+| `feed_ends_cut_before_its_writes` | A cut ends before all cursors have reached it | `TestRandomFaults/seed=1` | checker: feed_order |
+| `feed_resumes_after_undelivered_changes` | A token holds what was read, not what was delivered | `TestRandomFaults/seed=1` | checker: feed_complete |
+| `watch_progress_overtakes_changes` | So does the progress of a watch | `TestRandomFaults/seed=1` | checker: feed_order |
 
 The checker names the promise that a client saw broken, not the cause: a write that is applied twice, or although it was
 refused, often shows first as `linearizable` or `durable`.
