@@ -197,7 +197,6 @@ func (g *Group) applyMembershipChange(data []byte) error {
 		switch {
 		case next.Contains(former):
 		case former == g.replicaID:
-			g.removedBy = cmp.Or(g.removedBy, &next)
 			g.loop.executor.Post(g.deleteIfRemoved)
 		case g.IsLeader():
 			delete(g.readiness, former)
@@ -210,6 +209,10 @@ func (g *Group) applyMembershipChange(data []byte) error {
 func (g *Group) storeMembership(membership directory.Membership) {
 	g.membership.Store(&membership)
 	g.isVoter.Store(membership.IsVoter(g.replicaID))
+	// The membership may be from a copied checkpoint, after which no notice has a higher generation.
+	if membership.HasRemoved(g.replicaID) {
+		g.removedBy = cmp.Or(g.removedBy, &membership)
+	}
 	// The voters of a cell span regions only while it moves to another one.
 	g.spansRegions.Store(g.id == directory.RootGroupID || membership.IsJoint() && slices.ContainsFunc(membership.ListVoters(), func(voter directory.ReplicaID) bool {
 		return !g.host.config.Endpoint.IsRegional(voter.GetNode())

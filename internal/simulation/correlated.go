@@ -32,9 +32,11 @@ const (
 
 // faultTarget is a cell, with its followers in random order.
 type faultTarget struct {
-	key       string
-	leader    *Node
-	followers []*Node
+	key        string
+	leader     *Node
+	followers  []*Node
+	cell       directory.GroupID
+	generation uint32
 }
 
 func (i *injector) runCorrelatedFaults() {
@@ -46,7 +48,7 @@ func (i *injector) runCorrelatedFaults() {
 		i.WaitUntil(RecoveryTimeout, "the cluster has recovered", func() bool { return i.damaged == nil && i.IsHealthy() })
 		key := GetKeyPrefix(chooseElement(i.random, i.Initial.Cells)) + "correlated"
 		fault, cell := correlatedFaults[index], i.FindCell([]byte(key))
-		target := faultTarget{key: key, leader: i.FindLeader(cell.ID)}
+		target := faultTarget{key: key, leader: i.FindLeader(cell.ID), cell: cell.ID, generation: i.GetMembership(cell.ID).Generation}
 		target.followers = slices.DeleteFunc(i.ListReplicaNodes(cell.ID), func(member *Node) bool { return member == target.leader })
 		i.random.Shuffle(len(target.followers), func(left, right int) {
 			target.followers[left], target.followers[right] = target.followers[right], target.followers[left]
@@ -73,11 +75,15 @@ func (i *injector) overwriteLargeValue(cell directory.Cell) {
 	}
 }
 
-// putTargetKey repeats a put through gateways until it is acknowledged.
+// putTargetKey repeats a put through gateways until it is acknowledged, or until a balancer has
+// changed the membership: the nodes that the fault leaves connected may then be no majority.
 func (i *injector) putTargetKey(target faultTarget, gateways ...*Node) {
 	client := i.NewClient("correlated", gateways...)
 	i.retryUntilSuccess("a put of "+target.key, func() (checker.Outcome, string) {
 		record := Await(i.Cluster, func(done func(*checker.Operation)) { client.Put(target.key, done) })
+		if i.GetMembership(target.cell).Generation != target.generation {
+			return checker.OutcomeOK, ""
+		}
 		return record.Outcome, record.Error
 	})
 }

@@ -110,6 +110,9 @@ func RunRandom(reporter Reporter, seed uint64, log io.Writer) RunResult {
 	c.Heal()
 	c.WaitUntil(RecoveryTimeout, "the cluster has recovered", c.IsHealthy)
 	c.WaitUntil(RecoveryTimeout, "a pin exists", func() bool { return len(c.workload.pins) > 0 })
+	for _, kind := range checker.FeedKinds {
+		c.WaitUntil(2*RecoveryTimeout, "a feed of kind "+string(kind)+" has returned a change", func() bool { return c.hasSuccessfulFeed(kind) })
+	}
 	c.Scheduler.RunFor(2 * time.Second)
 	c.Finish(1)
 	i.runCorrelatedFaults()

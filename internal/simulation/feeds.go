@@ -3,6 +3,7 @@ package simulation
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -259,5 +260,11 @@ func (c *Client) readRandomFeed(done func()) {
 		reader.ResponseDelay = chooseElement(c.random, []time.Duration{0, 0, 0, 20 * time.Millisecond, 400 * time.Millisecond})
 		reader.ReopenPercent = chooseElement(c.random, []int{0, 0, 2, 30})
 		c.cluster.Scheduler.Schedule(chooseDuration(c.random, 0, maxFeedDuration), reader.Stop)
+	})
+}
+
+func (c *Cluster) hasSuccessfulFeed(kind checker.FeedKind) bool {
+	return slices.ContainsFunc(c.History.Feeds, func(feed *checker.Feed) bool {
+		return feed.Kind == kind && feed.Outcome == checker.OutcomeOK && slices.ContainsFunc(feed.Batches, func(batch checker.FeedBatch) bool { return len(batch.Changes) > 0 })
 	})
 }
