@@ -55,3 +55,16 @@ faults therefore do not overlap with independent ones.
   beyond the end of the log. The scenario now restarts the third replica too, which leaves only its record as a witness.
 - `skip_wal_fsync` never reaches a client, because the node detects the loss and stops. The simulation permits that only after
   it has damaged the disk, and that invariant is what catches the fault.
+
+## Faults of splits
+
+| Fault | Effect | Check |
+| --- | --- | --- |
+| `drop_retry_results_at_split` | The child inherits no retry result | checker: cut_read |
+| `omit_writes_from_prepared_child` | Writes during the copy miss the child's table | checker: durable |
+| `read_keys_of_child_from_parent` | A get skips the check of ownership | checker: durable |
+| `scan_keys_of_child_from_parent` | A page continues beyond the parent's end | checker: as_of_read |
+| `report_position_for_range_before_split` | The root ignores the generation of a report | invariant: reports are committed |
+| `checkpoint_parent_before_child` | A parent writes a checkpoint while its child is unsaved | invariant: a child is saved before its parent moves on |
+| `install_parent_before_child` | A copy of a parent is installed before its child | the same |
+| `reset_child_on_replay` | A replayed split discards the child's log | invariant: one entry per index, or an undamaged disk keeps synced data |
