@@ -32,6 +32,7 @@ type fakeNode struct {
 	handleDigest    func(*cutlinev1.ScanRequest, grpc.ServerStreamingServer[cutlinev1.DigestResponse]) error
 	handleWatch     func(*cutlinev1.WatchCutsRequest, grpc.ServerStreamingServer[cutlinev1.Cut]) error
 	handleGetCut    func(context.Context, *cutlinev1.GetCutRequest) (*cutlinev1.Cut, error)
+	handleRenewPin  func(*cutlinev1.RenewPinRequest) (*cutlinev1.Pin, error)
 	handleCreatePin func(*cutlinev1.CreatePinRequest) (*cutlinev1.Pin, error)
 
 	address                         string
@@ -145,6 +146,10 @@ func (f *fakeNode) WatchCuts(request *cutlinev1.WatchCutsRequest, stream grpc.Se
 
 func (f *fakeNode) GetCut(ctx context.Context, request *cutlinev1.GetCutRequest) (*cutlinev1.Cut, error) {
 	return f.handleGetCut(ctx, request)
+}
+
+func (f *fakeNode) RenewPin(_ context.Context, request *cutlinev1.RenewPinRequest) (*cutlinev1.Pin, error) {
+	return f.handleRenewPin(request)
 }
 
 func (f *fakeNode) CreatePin(_ context.Context, request *cutlinev1.CreatePinRequest) (*cutlinev1.Pin, error) {
