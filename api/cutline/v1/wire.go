@@ -21,7 +21,7 @@ const (
 	elementTag     = 1<<3 | bytesField
 	clusterTimeTag = 2<<3 | varintField
 	drainingTag    = 3<<3 | varintField
-	redirectTag = 4<<3 | bytesField
+	redirectTag    = 4<<3 | bytesField
 )
 
 var errMalformed = errors.New("the message is not valid protobuf")
