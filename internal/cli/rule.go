@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"strconv"
 
@@ -99,7 +100,7 @@ func (o *globalOptions) printRules(rules ...client.Rule) error {
 	table := [][]string{{"PREFIX", "REGION", "REPLICAS", "RETENTION", "GROUP DEPTH"}}
 	for _, rule := range rules {
 		table = append(table, []string{
-			strconv.Quote(rule.Prefix), rule.Region, strconv.Itoa(rule.ReplicaCount), rule.Retention.String(), strconv.Itoa(rule.GroupDepth),
+			cmp.Or(rule.Prefix, "(all keys)"), rule.Region, strconv.Itoa(rule.ReplicaCount), rule.Retention.String(), strconv.Itoa(rule.GroupDepth),
 		})
 		if !o.isJSON() {
 			continue

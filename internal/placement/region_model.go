@@ -20,8 +20,9 @@ const (
 type usage [dimensionCount]float64
 
 var (
-	// Disk use varies with each merge, so it counts little.
-	dimensionWeights = usage{4, 2, 0.5, 1, 1}
+	// Disk use varies with each merge, so it counts little. So does the number of leaders, or it
+	// would keep the leaders of hot cells together.
+	dimensionWeights = usage{4, 2, 0.5, 1, 0.2}
 	// Differences are relative to the mean of a region, or to these values if that is lower.
 	minScales = usage{5000, 256 << 20, 2 << 30, 4, 4}
 )

@@ -240,7 +240,13 @@ func (c *Cluster) checkGroupHealth(group directory.GroupID) error {
 		return fmt.Errorf("no leader")
 	}
 	membership, initial := leader.GetGroup(group).GetMembership(), c.Initial.GetMembership(c.invariants.getOrigin(group))
-	if len(membership.Voters) != len(initial.Voters) || len(membership.Learners) != len(initial.Learners) || membership.IsChanging() {
+	voterCount, learnerCount := len(initial.Voters), len(initial.Learners)
+	if current := c.GetDirectory(); group == directory.RootGroupID && current.Nodes[len(current.Nodes)-1].Region >= formatRegion(c.config.RegionCount) {
+		// A region was added.
+		voters, learners := placement.PlaceRoot(current, (*directory.Node).IsActive)
+		voterCount, learnerCount = len(voters), len(learners)
+	}
+	if len(membership.Voters) != voterCount || len(membership.Learners) != learnerCount || membership.IsChanging() {
 		return fmt.Errorf("membership is %v", membership)
 	}
 	for _, member := range c.ListReplicaNodes(group) {

@@ -11,7 +11,7 @@ import (
 )
 
 // checkMembership records a membership that applier has applied. All replicas must agree on
-// each generation, and the voters of a cell must be in distinct zones of one region.
+// each generation, voters must change by joint consensus, and those of a cell must be in distinct zones of one region.
 func (i *invariants) checkMembership(applier *Node, group directory.GroupID, membership directory.Membership) {
 	c, log := i.cluster, i.groups[group]
 	if index := int(membership.Generation) - 1; index < len(log.memberships) {
@@ -19,6 +19,10 @@ func (i *invariants) checkMembership(applier *Node, group directory.GroupID, mem
 			c.Failf("%s applies membership %v of group %d, where %v was applied", applier.Identity.Name, membership, group, log.memberships[index])
 		}
 		return
+	}
+	previous := log.memberships[len(log.memberships)-1]
+	if !slices.Equal(slices.Sorted(slices.Values(previous.Voters)), slices.Sorted(slices.Values(membership.Voters))) && !slices.Equal(previous.Voters, membership.Outgoing) {
+		c.Failf("group %d changes its voters without joint consensus, from %v to %v", group, previous, membership)
 	}
 	log.memberships = append(log.memberships, membership)
 	if group != directory.RootGroupID {

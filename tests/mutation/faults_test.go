@@ -169,4 +169,19 @@ var mutations = []mutation{
 		original:    "delivered = min(delivered, c.delivered)",
 		replacement: "delivered = min(delivered, c.position)",
 	},
+	{
+		name: "move_ignores_zones", path: "internal/placement/region_model.go",
+		original:    "other.Zone == n.Zone {",
+		replacement: "false {",
+	},
+	{
+		name: "move_skips_joint_consensus", path: "internal/directory/membership_change.go",
+		original:    "if m.IsJoint() || hasSameElements(m.Voters, m.NextVoters) {",
+		replacement: "if m.IsChanging() {",
+	},
+	{
+		name: "move_forgets_removed_replicas", path: "internal/multiraft/removal.go",
+		original:    "case known.HasRemoved(recipient):",
+		replacement: "case known.HasRemoved(recipient) && received.kind == kindMembershipNotice:",
+	},
 }

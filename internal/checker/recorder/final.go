@@ -168,11 +168,14 @@ func (w *worker) scanCells(ctx context.Context, original *cellKeys, cut *checker
 	return nil
 }
 
-// scanReplicas scans keys on each replica: at cut, as of its watermark, and at the oldest pin.
+// scanReplicas scans keys on each replica: at cut, as of its watermark, and at the oldest pin of all keys.
 func (w *worker) scanReplicas(ctx context.Context, keys client.Range, cut *checker.CutObservation, replicas []string) error {
 	targets := []snapshotTarget{{cut: cut.Number}, {asOf: cut.Watermark}}
-	if len(w.pins.live) > 0 && w.pins.live[0].record.LiveUntil > w.getTimestamp() {
-		targets = append(targets, w.pins.live[0].target)
+	for _, pin := range w.pins.live {
+		if !pin.target.isLimited && pin.record.LiveUntil > w.getTimestamp() {
+			targets = append(targets, pin.target)
+			break
+		}
 	}
 	if len(replicas) == 0 {
 		return fmt.Errorf("the status names no replica for %q", keys.Start)

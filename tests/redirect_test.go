@@ -1,0 +1,59 @@
+package tests
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/internal/devcluster"
+)
+
+// All clients know one node. Only a redirect lets one of them work while that node is paused.
+func TestBusyNodeRedirectsClientsThatFollow(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Config{})
+	const busy, key = "r00-n2", "key"
+	_, err := c.client.Put(t.Context(), key, []byte("value"))
+	requireNoError(t, err)
+	ctx, cancel := context.WithCancel(t.Context())
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer cancel()
+	stores := make([]*client.Client, 7)
+	for index := range stores {
+		stores[index], err = client.New(client.Config{Endpoints: c.ListEndpoints(busy), FollowRedirects: index > 0, TLS: c.GetAdminFiles()})
+		requireNoError(t, err)
+		t.Cleanup(func() { _ = stores[index].Close() })
+		readers.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
+				// Reads fail while the node is paused.
+				_, _ = stores[index].Get(ctx, key)
+			}
+		})
+	}
+	canRead := func(store *client.Client) bool {
+		_, err := store.Get(newContext(t, refusalTimeout), key)
+		return err == nil
+	}
+	waitUntil(t, "a client has moved", func() error {
+		// The balancer acts after 10 s.
+		time.Sleep(12 * time.Second)
+		requireNoError(t, c.PauseNode(busy))
+		defer func() { requireNoError(t, c.ResumeNode(busy)) }()
+		// The signal takes effect with a delay.
+		waitUntil(t, "the client without FollowRedirects cannot read", func() error {
+			if canRead(stores[0]) {
+				return errors.New("it can")
+			}
+			return nil
+		})
+		if !slices.ContainsFunc(stores[1:], canRead) {
+			return errors.New("no client can read")
+		}
+		return nil
+	})
+}
