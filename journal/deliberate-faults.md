@@ -68,3 +68,11 @@ faults therefore do not overlap with independent ones.
 | `checkpoint_parent_before_child` | A parent writes a checkpoint while its child is unsaved | invariant: a child is saved before its parent moves on |
 | `install_parent_before_child` | A copy of a parent is installed before its child | the same |
 | `reset_child_on_replay` | A replayed split discards the child's log | invariant: one entry per index, or an undamaged disk keeps synced data |
+
+## Moves
+
+| Fault | First seed | Caught by |
+| --- | --- | --- |
+| `move_skips_joint_consensus` | 1 | The invariant that voters change by joint consensus |
+| `move_ignores_zones` | 2 | The invariant that voters are in distinct zones |
+| `move_forgets_removed_replicas` | 30 | An intact node takes itself for rolled back, because an outdated leader expects its deleted replica |
