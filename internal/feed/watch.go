@@ -272,7 +272,8 @@ func (w *watch) addUpdate(builder *responseBuilder) {
 	if w.isOrdered {
 		frontier = w.getFrontier()
 	}
-	changesStart, hasMore := len(builder.changes), false
+	changesStart := len(builder.changes)
+	var hasMore bool
 	if builder.changes, hasMore = w.takeChanges(builder.changes, frontier, &builder.remainingBytes); hasMore {
 		w.markDirty()
 	}
