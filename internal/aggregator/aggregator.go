@@ -64,12 +64,6 @@ type Tuning struct {
 	FanIn int
 	// MinRoundedCellCount is the size of the cluster from which busy cells round their positions.
 	MinRoundedCellCount int
-	// IsDirect makes each node send its report to the root leader. It gains about 2 ms of
-	// lag, and is off because the leader's load grows with the nodes (journal/cut-reports.md).
-	IsDirect bool
-	// ForwardsOnArrival makes a primary aggregator also send after each report. It gains about
-	// 5 ms of lag, and is off because it multiplies the messages (journal/cut-reports.md).
-	ForwardsOnArrival bool
 }
 
 // Config holds the dependencies of Start.
@@ -116,8 +110,8 @@ type stage struct {
 	// is set.
 	remainingSendCount int
 	// remainingRefreshCount is the number of refreshes until the stage is discarded.
-	remainingRefreshCount         int
-	isRefreshDue, isForwardPosted bool
+	remainingRefreshCount int
+	isRefreshDue          bool
 }
 
 // getRoundCount returns the number of intervals between the messages of s.
@@ -208,14 +202,12 @@ func (a *Aggregator) refreshStages() {
 
 func (a *Aggregator) runRound(s *stage) {
 	if cluster := a.config.GetDirectory(); cluster != a.cluster {
-		if a.cluster = cluster; !a.config.Tuning.IsDirect {
-			a.levels = planTree(cluster, a.config.Endpoint.GetNodeID(), a.config.Tuning.FanIn)
-		}
+		a.cluster, a.levels = cluster, planTree(cluster, a.config.Endpoint.GetNodeID(), a.config.Tuning.FanIn)
 	}
 	if s == &a.primary[0] {
 		a.collectPositions()
 	}
-	a.sendStage(s, true)
+	a.sendStage(s)
 }
 
 // collectPositions merges the positions of the cells that this node leads into level 0.
@@ -236,9 +228,8 @@ func (a *Aggregator) collectPositions() {
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	if a.mergeReports(&a.primary[0], a.reports); !a.config.Tuning.IsDirect {
-		a.mergeReports(&a.standby[0], a.reports)
-	}
+	a.mergeReports(&a.primary[0], a.reports)
+	a.mergeReports(&a.standby[0], a.reports)
 }
 
 func (a *Aggregator) receiveReport(_ directory.NodeID, payload []byte) {
@@ -258,15 +249,12 @@ func (a *Aggregator) mergeMessage(message []byte) {
 	target := &a.primary[header.Level+1]
 	if header.IsStandby {
 		target = &a.standby[header.Level+1]
-	} else if a.config.Tuning.ForwardsOnArrival && !target.isForwardPosted {
-		target.isForwardPosted = true
-		a.config.Loop.Post(func() { a.sendStage(target, false) })
 	}
 	a.mergeReports(target, reports)
 }
 
 // sendStage sends the positions of s that its destination may lack.
-func (a *Aggregator) sendStage(s *stage, isTimed bool) {
+func (a *Aggregator) sendStage(s *stage) {
 	endpoint, isTop := a.config.Endpoint, int(s.stream.Level) >= len(a.levels)
 	destination := a.selectDestination(s.stream)
 	a.mutex.Lock()
@@ -275,11 +263,9 @@ func (a *Aggregator) sendStage(s *stage, isTimed bool) {
 		firstRound, s.destination = 0, destination
 	}
 	a.message = s.table.FinishRoundAsMessage(a.message[:0], s.stream, firstRound)
-	if s.isRefreshDue, s.isForwardPosted = false, false; isTimed {
-		remainingCount := s.remainingSendCount - 1
-		if s.remainingSendCount = 0; remainingCount > 0 {
-			a.scheduleRounds(s, remainingCount)
-		}
+	remainingCount := s.remainingSendCount - 1
+	if s.isRefreshDue, s.remainingSendCount = false, 0; remainingCount > 0 {
+		a.scheduleRounds(s, remainingCount)
 	}
 	a.mutex.Unlock()
 	switch {

@@ -50,8 +50,6 @@ func parseFlags() (s settings) {
 	flag.DurationVar(&s.duration, "duration", 10*time.Second, "the measured time")
 	flag.IntVar(&s.tuning.FanIn, "fan-in", 0, "senders of one aggregator; 0 selects the default")
 	flag.IntVar(&s.tuning.MinRoundedCellCount, "min-rounded-cells", 0, "positions are exact below this number of cells; 0 selects the default")
-	flag.BoolVar(&s.tuning.IsDirect, "direct", false, "send each node's report to the root leader")
-	flag.BoolVar(&s.tuning.ForwardsOnArrival, "on-arrival", false, "forward each report on arrival")
 	flag.StringVar(&s.profilePath, "cpu-profile", "", "write a CPU profile of the root leader to this file")
 	flag.StringVar(&s.workDirectory, "work-directory", "", "set in a child process")
 	flag.StringVar(&s.childNodes, "child-nodes", "", "set in a child process")
