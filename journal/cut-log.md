@@ -17,8 +17,8 @@ The rejected options below were compared by reasoning, not built.
 **Storage.** One file per segment means either thousands of files per hour or look-ups that decode megabytes. Instead, each
 checkpoint writes one file with all new segments, and the manifest holds one index entry per segment. Memory grows only by
 that entry (under 100 bytes per 256 cuts). Because decoding a segment takes milliseconds, the newest 256 cuts are also held
-decoded, and waits for a recent write never reach a worker. Rounding positions to the interval would shrink entries and
-files further; it is not done.
+decoded, and waits for a recent write never reach a worker. [cut-reports.md](cut-reports.md) has the rounding of positions, which
+came later and shrinks entries and files to a tenth.
 
 **Floor and pins.** Reading the cut log during apply would break determinism, and a floor at segment boundaries would differ
 between replicas, whose checkpoints end segments at different cuts. So the entry carries the positions, and apply only checks
