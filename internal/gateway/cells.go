@@ -91,6 +91,16 @@ func (s *cellSurveyor) finishPart(revision int64, err error) {
 	}
 }
 
+// AdvanceCells starts to raise the cells that own keys above revision. A read as of revision
+// does that too, but only for a few cells at a time.
+func (g *Gateway) AdvanceCells(keys [][]byte, revision int64) {
+	operations := make([]*cutlinev1.Operation, len(keys))
+	for index, key := range keys {
+		operations[index] = &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_ADVANCE, Key: key, AfterRevision: revision}
+	}
+	g.Execute(operations, func(*cutlinev1.Result) {})
+}
+
 // DescribeNode returns the ID of this node, and the directory by which it routes.
 func (g *Gateway) DescribeNode() (directory.NodeID, *directory.Directory) {
 	return g.self, g.routes.Load().directory

@@ -78,7 +78,12 @@ func (b *etcdBackend) GetRevision(ctx context.Context, keys keyspace.Range) (int
 		return 0, err
 	}
 	survey, err := awaitRead(ctx, b.server, func(backend *storeBackend, done func(gateway.CellSurvey, error)) {
-		backend.cells.SurveyCells(keys, 0, getTimeout(ctx), done)
+		backend.cells.SurveyCells(keys, 0, getTimeout(ctx), func(survey gateway.CellSurvey, err error) {
+			if err == nil && len(survey.Boundaries) > 0 {
+				backend.cells.AdvanceCells(append(survey.Boundaries, keys.Start), survey.Revision)
+			}
+			done(survey, err)
+		})
 	})
 	return survey.Revision, err
 }
