@@ -179,8 +179,8 @@ func (s *Service) readRange(ctx context.Context, request *pb.RangeRequest, finis
 		return nil, err
 	}
 	result := &rangeResult{request: request}
-	revision, err := request.Revision, error(nil)
-	isComplete := false
+	revision, isComplete := request.Revision, false
+	var err error
 	if revision > 0 {
 		_, err = s.checkRevision(revision)
 	} else {
