@@ -84,7 +84,8 @@ func runSeeds(t *testing.T, options scenarioOptions, run func(s *scenario)) {
 			}
 			s.StartLoad(cmp.Or(options.meanDelay, 50*time.Millisecond))
 			s.Scheduler.RunFor(time.Second + chooseDuration(s.random, 0, 250*time.Millisecond))
-			s.require(s.countAcknowledgedWrites(0) > 0, "the load has no acknowledged write")
+			// A slow load may not have sent a write yet.
+			s.WaitUntil(20*max(0, options.meanDelay-time.Second/2), "the load has an acknowledged write", func() bool { return s.countAcknowledgedWrites(0) > 0 })
 			run(s)
 		})
 	}

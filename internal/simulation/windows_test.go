@@ -64,8 +64,10 @@ func (s *scenario) scanKeys(target Target, keys keyspace.Range) *checker.Snapsho
 	})
 }
 
+// waitForExpiry deletes the pins of the load, which may hold target by chance.
 func (s *scenario) waitForExpiry(target Target, keys keyspace.Range) {
 	s.WaitUntil(RecoveryTimeout, fmt.Sprintf("%v has expired at %+v", keys, target), func() bool {
+		s.deletePins()
 		s.Scheduler.RunFor(200 * time.Millisecond)
 		return s.scanKeys(target, keys).Outcome == checker.OutcomeExpired
 	})
@@ -331,7 +333,7 @@ func TestDiskPressureShrinksOnlyDefaultWindow(t *testing.T) {
 
 // The leader's log reaches back for far less time than the copy of the history takes.
 func TestCopyOfLongHistoryConverges(t *testing.T) {
-	config := Config{Retention: time.Hour, Tuning: node.Tuning{RetainedLogBytes: 32 << 10, FlushBytes: 8 << 10}}
+	config := Config{Retention: time.Hour, Tuning: node.Tuning{RetainedLogBytes: 16 << 10, FlushBytes: 8 << 10, LogSegmentBytes: 32 << 10, LogTargetBytes: 128 << 10}}
 	runScenario(t, scenarioOptions{Config: config, meanDelay: time.Second}, func(s *scenario) {
 		_, followers := s.getRoles(s.cell.ID)
 		follower, others := followers[1], excludeNodes(s.Nodes, followers[1])
@@ -340,7 +342,7 @@ func TestCopyOfLongHistoryConverges(t *testing.T) {
 		follower.Start()
 		follower.GetProcess().SetExecutorDelay("recovery", 100*time.Millisecond)
 		s.WaitUntil(2*time.Minute, "the follower has caught up", func() bool {
-			s.requireAcknowledged(s.putRandomValue(formatKey(s.cell, "large"), 2<<10, others...))
+			s.requireAcknowledged(s.putRandomValue(formatKey(s.cell, "large"), 4<<10, others...))
 			s.Scheduler.RunFor(500 * time.Millisecond)
 			return s.isCaughtUp(follower)
 		})
