@@ -49,7 +49,7 @@ func (g *Group) addWitness(replica directory.ReplicaID) *witness {
 func (g *Group) tickAdmission(now time.Duration) {
 	if g.IsAdmitted() {
 		// What the disk has lost may include the children of splits.
-		if !g.IsRecovered() && g.pendingWriteCount == 0 && g.applied.isAtLeast(g.voteFloor) && !(g.host.config.IsRestored && g.hasUnsavedChildren()) {
+		if !g.IsRecovered() && g.pendingWriteCount == 0 && g.applied.isAtLeast(g.voteFloor) && (!g.host.config.IsRestored || !g.hasUnsavedChildren()) {
 			g.isRecovered.Store(true)
 		}
 		return

@@ -121,7 +121,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "report_position_for_range_before_split", path: "internal/root/state/layout.go",
-		original:    " && report.Generation == current.Directory.Cells[index].Generation",
+		original:    " && report.Generation == slot.generation",
 		replacement: "",
 	},
 	{
