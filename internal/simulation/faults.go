@@ -88,6 +88,10 @@ func RunRandom(reporter Reporter, seed uint64, log io.Writer) RunResult {
 	if shape.IntN(4) == 0 {
 		config.Tuning.Splits.MaxCellBytes = 24 << 10
 	}
+	if seed%2 == 0 {
+		// Several levels of aggregators and rounded positions, as in a large cluster.
+		config.Tuning.Reports.FanIn, config.Tuning.Reports.MinRoundedCellCount = 2, 1
+	}
 	config.Tuning.Balancer = randomBalancerSettings
 	c := StartCluster(reporter, config)
 	c.StartLoad(randomLoadDelay)
