@@ -6,7 +6,7 @@ stalled the region until it was detected, and a loss of only its links to other 
 
 ## Options
 
-`go run ./tests/cutscale -warmup 2s -duration 4s` with the flags below, at 82abfb0, which has every option. The next change to the aggregator removes
+`go run ./tests/cutscale -warmup 2s -duration 4s` with the flags below, at 82abfb0, which has every option. Commit 232badd removes
 `-direct` and `-on-arrival`. Cells are synthetic: 2,400, with 1,250 writes/s each. A list holds one value for each run. CPU is a share of one core.
 
 | 40 nodes per region | Flags | Lag p99, ms | Bytes per cut | Root messages/s | Root CPU, % | Aggregator messages/s |
