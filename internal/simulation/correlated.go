@@ -32,11 +32,12 @@ const (
 
 // faultTarget is a cell, with its followers in random order.
 type faultTarget struct {
-	key        string
-	leader     *Node
-	followers  []*Node
-	cell       directory.GroupID
-	generation uint32
+	key       string
+	leader    *Node
+	followers []*Node
+	cell      directory.GroupID
+	// voters is sorted.
+	voters []directory.ReplicaID
 }
 
 func (i *injector) runCorrelatedFaults() {
@@ -48,7 +49,7 @@ func (i *injector) runCorrelatedFaults() {
 		i.WaitUntil(RecoveryTimeout, "the cluster has recovered", func() bool { return i.damaged == nil && i.IsHealthy() })
 		key := GetKeyPrefix(chooseElement(i.random, i.Initial.Cells)) + "correlated"
 		fault, cell := correlatedFaults[index], i.FindCell([]byte(key))
-		target := faultTarget{key: key, leader: i.FindLeader(cell.ID), cell: cell.ID, generation: i.GetMembership(cell.ID).Generation}
+		target := faultTarget{key: key, leader: i.FindLeader(cell.ID), cell: cell.ID, voters: i.listSortedVoters(cell.ID)}
 		target.followers = slices.DeleteFunc(i.ListReplicaNodes(cell.ID), func(member *Node) bool { return member == target.leader })
 		i.random.Shuffle(len(target.followers), func(left, right int) {
 			target.followers[left], target.followers[right] = target.followers[right], target.followers[left]
@@ -75,13 +76,17 @@ func (i *injector) overwriteLargeValue(cell directory.Cell) {
 	}
 }
 
+func (c *Cluster) listSortedVoters(group directory.GroupID) []directory.ReplicaID {
+	return slices.Sorted(slices.Values(c.GetMembership(group).ListVoters()))
+}
+
 // putTargetKey repeats a put through gateways until it is acknowledged, or until a balancer has
-// changed the membership: the nodes that the fault leaves connected may then be no majority.
+// changed the set of voters: the nodes that the fault leaves connected may then be no majority.
 func (i *injector) putTargetKey(target faultTarget, gateways ...*Node) {
 	client := i.NewClient("correlated", gateways...)
 	i.retryUntilSuccess("a put of "+target.key, func() (checker.Outcome, string) {
 		record := Await(i.Cluster, func(done func(*checker.Operation)) { client.Put(target.key, done) })
-		if i.GetMembership(target.cell).Generation != target.generation {
+		if !slices.Equal(i.listSortedVoters(target.cell), target.voters) {
 			return checker.OutcomeOK, ""
 		}
 		return record.Outcome, record.Error
