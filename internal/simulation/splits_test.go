@@ -185,7 +185,13 @@ func TestKeysOfUnsavedChildSurviveDiskLoss(t *testing.T) {
 		s.fillLog(formatKey(s.cell, ""), leader)
 		restartNodes(followers...)
 		s.Scheduler.RunFor(3 * time.Second)
-		s.require(s.countInstalledCheckpoints(followers[0], s.cell.ID) == 0, "a replica has given up the keys of the child")
+		// A copy from before the split, which the other follower can supply, gives up nothing.
+		splitIndex := s.invariants.groups[s.cell.ID].splitIndexes[0]
+		s.require(leader.GetGroup(s.cell.ID).GetCheckpointIndex() > splitIndex, "the leader has no checkpoint after the split at index %d", splitIndex)
+		for _, follower := range followers {
+			index := follower.GetGroup(s.cell.ID).GetCheckpointIndex()
+			s.require(index < splitIndex, "%s has a checkpoint at index %d, after the split at index %d", follower.Identity.Name, index, splitIndex)
+		}
 		leader.Kill()
 		leader.Machine.GetDisk().Wipe()
 		restartNodes(followers...)
