@@ -25,6 +25,23 @@ func (s *scenario) sendWrite(operation *cutlinev1.Operation, target *Node, done 
 	})
 }
 
+// sendBurst is sendWrite for operations that arrive at the same instant.
+func (s *scenario) sendBurst(operations []*cutlinev1.Operation, target *Node, done func(*cutlinev1.Result)) {
+	records := make([]*checker.Operation, len(operations))
+	for index, operation := range operations {
+		operation.Id, records[index] = uint64(index), s.History.BeginOperation("scenario", operation, s.GetTimestamp())
+	}
+	target.requests.Post(func() {
+		target.GetRunning().Gateway.Execute(operations, func(borrowed *cutlinev1.Result) {
+			result := borrowed.CloneVT()
+			s.Scheduler.Schedule(0, func() {
+				records[result.Id].Finish(result, s.GetTimestamp())
+				done(result)
+			})
+		})
+	})
+}
+
 // requireGrowthRefused requires that a put and an increment fail with NO_SPACE on every node.
 func (s *scenario) requireGrowthRefused() {
 	for _, target := range s.Nodes {
@@ -188,17 +205,18 @@ func TestOverloadIsShedPerCell(t *testing.T) {
 			slowed.SetDiskDelay(50 * time.Millisecond)
 		}
 		sentAt, shedCount, finishedCount := s.Scheduler.GetTime(), 0, 0
+		var burst []*cutlinev1.Operation
 		for index := range offeredCount {
-			operation := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_DELETE, Key: fmt.Append(nil, formatKey(s.cell, index))}
-			s.sendWrite(operation, leader, func(result *cutlinev1.Result) {
-				if finishedCount++; result.Error.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED {
-					shedCount++
-					s.require(result.Error.RetryAfterMs > 0, "refusal {%v} has no retry delay", result.Error)
-				} else {
-					s.require(result.Revision > 0, "an admitted write returned {%v}", result)
-				}
-			})
+			burst = append(burst, &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_DELETE, Key: fmt.Append(nil, formatKey(s.cell, index))})
 		}
+		s.sendBurst(burst, leader, func(result *cutlinev1.Result) {
+			if finishedCount++; result.Error.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED {
+				shedCount++
+				s.require(result.Error.RetryAfterMs > 0, "refusal {%v} has no retry delay", result.Error)
+			} else {
+				s.require(result.Revision > 0, "an admitted write returned {%v}", result)
+			}
+		})
 		s.stepUntil(time.Second, "a write has been shed", func() bool { return shedCount > 0 })
 		s.requireAcknowledged(s.putKey(formatKey(s.Initial.Cells[0], "key"), leader))
 		s.WaitUntil(failoverTimeout, "the burst has ended", func() bool { return finishedCount == offeredCount })
