@@ -183,9 +183,10 @@ func TestKeysOfUnsavedChildSurviveDiskLoss(t *testing.T) {
 		})
 		s.splitAt(s.formatNumberedKey(5), leader)
 		s.fillLog(formatKey(s.cell, ""), leader)
+		// The other follower could supply a copy from before the split.
+		s.blockLinks(followers[:1], followers[1:])
 		restartNodes(followers...)
 		s.Scheduler.RunFor(3 * time.Second)
-		// A copy from before the split, which the other follower can supply, gives up nothing.
 		splitIndex := s.invariants.groups[s.cell.ID].splitIndexes[0]
 		s.require(leader.GetGroup(s.cell.ID).GetCheckpointIndex() > splitIndex, "the leader has no checkpoint after the split at index %d", splitIndex)
 		for _, follower := range followers {
