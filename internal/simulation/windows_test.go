@@ -333,19 +333,23 @@ func TestDiskPressureShrinksOnlyDefaultWindow(t *testing.T) {
 
 // The leader's log reaches back for far less time than the copy of the history takes.
 func TestCopyOfLongHistoryConverges(t *testing.T) {
-	config := Config{Retention: time.Hour, Tuning: node.Tuning{RetainedLogBytes: 16 << 10, FlushBytes: 8 << 10, LogSegmentBytes: 32 << 10, LogTargetBytes: 128 << 10}}
+	config := Config{Retention: time.Hour, Tuning: node.Tuning{RetainedLogBytes: 256 << 10, FlushBytes: 8 << 10}}
 	runScenario(t, scenarioOptions{Config: config, meanDelay: time.Second}, func(s *scenario) {
 		_, followers := s.getRoles(s.cell.ID)
 		follower, others := followers[1], excludeNodes(s.Nodes, followers[1])
 		follower.Kill()
-		targets := s.writePolicies(150, others...)
+		targets := s.writePolicies(700, others...)
 		follower.Start()
-		follower.GetProcess().SetExecutorDelay("recovery", 100*time.Millisecond)
-		s.WaitUntil(2*time.Minute, "the follower has caught up", func() bool {
-			s.requireAcknowledged(s.putRandomValue(formatKey(s.cell, "large"), 4<<10, others...))
+		follower.GetProcess().SetExecutorDelay("recovery", 2*time.Second)
+		startTime := s.Scheduler.GetTime()
+		s.WaitUntil(2*time.Minute, "the follower has installed a copy", func() bool {
+			s.requireAcknowledged(s.putRandomValue(formatKey(s.cell, "large"), 2<<10, others...))
 			s.Scheduler.RunFor(500 * time.Millisecond)
-			return s.isCaughtUp(follower)
+			return s.countInstalledCheckpoints(follower, s.cell.ID) > 0
 		})
+		s.require(s.Scheduler.GetTime()-startTime > 20*time.Second, "the copy took only %v", s.Scheduler.GetTime()-startTime)
+		follower.GetProcess().SetExecutorDelay("recovery", 0)
+		s.WaitUntil(RecoveryTimeout, "the follower has caught up", func() bool { return s.isCaughtUp(follower) })
 		copyCount := s.countInstalledCheckpoints(follower, s.cell.ID)
 		s.require(copyCount == 1, "the follower installed %d checkpoints; expected 1", copyCount)
 		s.requirePolicies(targets[0], targets[len(targets)-1])
