@@ -85,7 +85,8 @@ version that it had 3 s ago. And it rewrote its file twice a second; for changes
 
 ## What 10,000 seeds found
 
-Seven seeds failed at a39dc16, none with a wrong answer. Three were [one bug](bugs/removed-replica-copied-its-removal.md). In three, no change feed had happened to succeed, so
+Seeds 1 to 10,000 ran at a39dc16, 336 of them with the fixes below applied. The passing ones of the others, with 80 further seeds, had 54,836 splits and 105M operations.
+Seven seeds failed, none with a wrong answer, and pass at that commit with the fixes. Three were [one bug](bugs/removed-replica-copied-its-removal.md). In three, no change feed had happened to succeed, so
 the history was inconclusive; a run now continues until each kind has. In one, a balancer moved a cell during a correlated fault, whose partition then left no majority for the put that the fault waited for.
 
 Two deliberate faults first went unnoticed. A report that covers the keys of a child too only makes readers wait, so an invariant now compares each cut with the children's revisions. A parent that
