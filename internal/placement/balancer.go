@@ -21,6 +21,9 @@ const (
 	smoothingRoundCount = 20
 	// maxCorrection bounds the part of the mean load by which the measured CPU corrects a prediction.
 	maxCorrection = 0.5
+	// Below a mean CPU share of fullCorrectionShare the correction shrinks, because the CPU
+	// of such nodes is mostly their fixed cost, which would hide an imbalance of their cells.
+	fullCorrectionShare = 0.25
 	// A cell that has moved for the balance stays for cooldownRoundCount rounds.
 	cooldownRoundCount = 30
 	// A node is the target of at most maxRepairCount moves, and the source or the target of
@@ -164,7 +167,7 @@ func (b *Balancer) PlanRound(view *View) Plan {
 		r.cancelIfTargetIsFull(cell)
 		r.followRules(cell)
 		r.replaceVoters(cell, ReasonDecommission, func(node *modelNode) bool { return node.Decommissioning })
-		cell.isSettled = cell.isSettled && cell.IsCaughtUp && b.roundCount >= b.histories[cell.ID].cooldownEnd &&
+		cell.isSettled = cell.isSettled && cell.IsCaughtUp &&
 			!slices.ContainsFunc(cell.voters, func(voter *modelNode) bool { return !voter.isAvailable() })
 	}
 	r.relieveFullNodes(own)
@@ -219,6 +222,7 @@ func (r *round) correctLoads() {
 		// The CPU of a region without load says nothing about its cells.
 		if meanShare > 0 && meanLoad >= minScales[dimensionLoad] {
 			difference := min(max(node.CPUShare/meanShare-node.usage[dimensionLoad]/meanLoad, -maxCorrection), maxCorrection)
+			difference *= min(1, meanShare/fullCorrectionShare)
 			corrections[node.ID] = r.corrections[node.ID] + (difference-r.corrections[node.ID])/smoothingRoundCount
 			node.usage[dimensionLoad] += corrections[node.ID] * meanLoad
 		}
@@ -328,7 +332,7 @@ func (r *round) relieveFullNodes(own []*modelCell) {
 		var largest *modelCell
 		for _, cell := range own {
 			index := slices.Index(cell.voters, node)
-			if index >= 0 && cell.isSettled && (largest == nil || cell.MemoryBytes+cell.DiskBytes > largest.MemoryBytes+largest.DiskBytes) &&
+			if index >= 0 && cell.isSettled && !r.isCoolingDown(cell) && (largest == nil || cell.MemoryBytes+cell.DiskBytes > largest.MemoryBytes+largest.DiskBytes) &&
 				r.selectNode(cell, cell.voters, index, node.Region) != nil {
 				largest = cell
 			}
@@ -346,6 +350,10 @@ type transfer struct {
 	target *modelNode
 }
 
+func (r *round) isCoolingDown(cell *modelCell) bool {
+	return r.roundCount < r.histories[cell.ID].cooldownEnd
+}
+
 func (r *round) improveBalance(own []*modelCell) {
 	if !r.isBalancing {
 		if r.imbalancedCount++; r.findTransfer(own, startTolerance, math.MaxInt).cell == nil {
@@ -359,12 +367,13 @@ func (r *round) improveBalance(own []*modelCell) {
 	isWaiting := slices.ContainsFunc(own, func(cell *modelCell) bool {
 		return !cell.isMovable || r.roundCount < r.histories[cell.ID].cooldownEnd-cooldownRoundCount/2
 	})
+	eligible := slices.DeleteFunc(slices.Clone(own), r.isCoolingDown)
 	if !isWaiting && r.findTransfer(own, stopTolerance, math.MaxInt).cell == nil {
 		r.isBalancing, r.imbalancedCount = false, 0
 		return
 	}
 	for {
-		best := r.findTransfer(own, stopTolerance, maxBalanceCount)
+		best := r.findTransfer(eligible, stopTolerance, maxBalanceCount)
 		if best.cell == nil {
 			return
 		}
