@@ -205,6 +205,7 @@ func (n *Node) assemble(records map[directory.GroupID][]wal.Record) (err error) 
 	n.Replicas.SetKeyGroups(n.GetDirectory().GetKeyGroups())
 	n.rootService = root.NewService(root.Config{
 		Endpoint: n.endpoint, Clock: n.clock, FlushWorkers: flushWorkers, ReadWorkers: readWorkers, Logger: config.Logger,
+		ResponseWorkers: executors.NewExecutor("cuts", workerCount), CoreCount: config.CoreCount,
 		SegmentCutCount: tuning.SegmentCutCount, CheckpointInterval: tuning.FlushInterval,
 		OnLeaderChange: func() { n.aggregator.HandleRootLeaderChange() },
 	})

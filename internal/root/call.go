@@ -70,6 +70,16 @@ func (c *call) startAttempt() {
 		request = slices.Clone(request)
 		request[0] |= flagNoWait
 	}
+	if class := getReadClass(request); class != classNone {
+		c.client.throttles[class].submitAttempt(c, attemptKey{target: target, request: string(request)})
+	} else {
+		c.client.sendRequest(target, request, remaining, c.handleResponse)
+	}
+}
+
+// sendRequest makes one attempt, and runs done on the loop.
+func (c *Client) sendRequest(target directory.NodeID, request []byte, remaining time.Duration, done func(*response)) {
+	config := &c.config
 	config.Endpoint.Call(target, peer.MethodRoot, request, min(remaining, attemptTimeout), func(encoded []byte, err error) {
 		var received *response
 		if err == nil {
@@ -78,9 +88,9 @@ func (c *call) startAttempt() {
 		if err != nil {
 			received = &response{err: newUnavailable("call the root replica on node %d: %v", target, err)}
 		} else if cluster := config.GetDirectory(); received.err == nil && !received.isProvisional && isRegional(cluster, config.Endpoint.GetNodeID(), target) {
-			c.client.remoteSyncAt.Store(0)
+			c.remoteSyncAt.Store(0)
 		}
-		config.Loop.Post(func() { c.handleResponse(received) })
+		config.Loop.Post(func() { done(received) })
 	})
 }
 
@@ -97,6 +107,9 @@ func (c *call) handleResponse(received *response) {
 		code != cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN:
 		c.done(nil, received.err)
 		return
+	case code == cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED && getReadClass(c.request) != classNone:
+		// The throttle delays the next attempt. It asks the same replica, so that overload does not spread.
+		c.tried, c.lastErr = c.tried[:len(c.tried)-1], received.err
 	case received.isPending:
 		c.tried, c.failedRoundCount, c.lastErr, c.isPending = c.tried[:0], 0, received.err, true
 	case c.lastErr == nil || c.getRemainingTime() > 0: // The deadline explains less than an earlier failure.

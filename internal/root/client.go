@@ -38,13 +38,18 @@ type Client struct {
 	// remoteSyncAt is the elapsed time from which a Sync in a large region may leave it, or 0.
 	remoteSyncAt atomic.Int64
 	followers    followers
+	throttles    [readClassCount]throttle
 	// retention is the result of the last Sync.
 	retention atomic.Pointer[cut.Retention]
 }
 
 // NewClient returns a Client.
 func NewClient(config ClientConfig) *Client {
-	return &Client{config: config, followers: followers{calls: make(map[listKey]*sharedList)}}
+	client := &Client{config: config, followers: followers{calls: make(map[listKey]*sharedList)}}
+	for class := range readClassCount {
+		client.throttles[class] = throttle{client: client, canShare: class == classSmall, queuedByKey: make(map[attemptKey]*attempt), interval: minSendInterval}
+	}
+	return client
 }
 
 // startCall passes a new call to start on the loop, unless invalid is set or too many
@@ -75,9 +80,9 @@ func startCall[Value any](c *Client, invalid *cutlinev1.Error, timeout time.Dura
 }
 
 // newRead returns the start function of a call without effects.
-func newRead(callType byte, argument []byte) func(*call) {
+func newRead(header byte, argument []byte) func(*call) {
 	return func(read *call) {
-		read.request = append([]byte{callType}, argument...)
+		read.request = append([]byte{header}, argument...)
 		read.startAttempt()
 	}
 }
@@ -96,7 +101,11 @@ func newChange(change state.Change) func(*call) {
 			commit.request, commit.leader = append([]byte{callCommit}, prepared.body...), prepared.leader
 			commit.startAttempt()
 		}}
-		newRead(callPrepare, change.Encode())(prepare)
+		header := byte(callPrepare)
+		if change.CreatePin != nil && change.CreatePin.CutNumber != 0 {
+			header |= flagLarge
+		}
+		newRead(header, change.Encode())(prepare)
 	}
 }
 
@@ -118,12 +127,14 @@ func unmarshalMessage[Message any, Pointer interface {
 // seal time waits for a later cut, so that its answer is final.
 func (c *Client) GetCut(request *cutlinev1.GetCutRequest, timeout time.Duration, done func(*cutlinev1.Cut, error)) {
 	_, invalid := buildQuery(request)
-	startCall(c, invalid, timeout, newRead(callGetCut, marshalMessage(request)), unmarshalMessage[cutlinev1.Cut], done)
+	header := callGetCut | getSizeFlag(c.config.GetDirectory(), request.GetRanges())
+	startCall(c, invalid, timeout, newRead(header, marshalMessage(request)), unmarshalMessage[cutlinev1.Cut], done)
 }
 
 func (c *Client) callListCuts(from uint64, ranges *cutlinev1.KeyRange, timeout time.Duration, done func([]*cutlinev1.Cut, error)) {
 	argument := marshalMessage(&cutlinev1.WatchCutsRequest{From: from, Ranges: ranges})
-	startCall(c, validateRanges(ranges), timeout, newRead(callListCuts, argument), decodeCuts, done)
+	header := callListCuts | getSizeFlag(c.config.GetDirectory(), ranges)
+	startCall(c, validateRanges(ranges), timeout, newRead(header, argument), decodeCuts, done)
 }
 
 func decodeCuts(body []byte) (cuts []*cutlinev1.Cut, _ error) {

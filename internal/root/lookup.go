@@ -28,10 +28,11 @@ type waiter struct {
 	resume    func()
 }
 
-// waitForCut calls resume once the latest cut satisfies query, or fails incoming.
+// waitForCut calls resume once the latest cut satisfies query and the class of incoming has
+// budget, or fails incoming.
 func (m *machine) waitForCut(incoming *request, query cut.Query, resume func()) {
 	if query.MinNumber = max(query.MinNumber, 1); query.IsSatisfiedBy(m.state.Latest) {
-		resume()
+		m.enqueueRead(incoming, resume)
 		return
 	}
 	if !incoming.canWait {
@@ -46,7 +47,7 @@ func (m *machine) wakeWaiters(latest *cut.Cut) {
 	m.waiters = slices.DeleteFunc(m.waiters, func(waiting waiter) bool {
 		isSatisfied := waiting.query.IsSatisfiedBy(latest)
 		if isSatisfied {
-			waiting.resume()
+			m.enqueueRead(waiting.request, waiting.resume)
 		}
 		return isSatisfied
 	})
@@ -183,7 +184,8 @@ func (m *machine) serveGetCut(incoming *request, argument []byte) {
 			incoming.fail(err)
 			return
 		}
-		incoming.succeed(marshalMessage(buildCutMessage(found, message.Ranges, m.state.Directory)))
+		cluster := m.state.Directory
+		m.respondOnWorker(incoming, func() []byte { return m.encodedCuts.encodeCut(found, message.Ranges, cluster) })
 	}
 	m.waitForCut(incoming, query, func() {
 		switch message.Selector.(type) {
@@ -215,17 +217,34 @@ func (m *machine) serveListCuts(incoming *request, argument []byte) {
 			incoming.fail(m.state.NewExpiredError(first))
 			return
 		}
-		var body []byte
-		cluster := m.state.Directory
-		m.log.Scan(cut.Query{MinNumber: first}, func(current *cut.Cut) bool {
-			body = codec.AppendBytes(body, marshalMessage(buildCutMessage(current, message.Ranges, cluster)))
-			return len(body) < maxListBytes && current.Number+1-first < maxListCutCount
-		}, func(err error) {
-			if err != nil {
-				incoming.fail(m.convertLogError(err))
-				return
+		m.respondWithCuts(incoming, first, message.Ranges)
+	})
+}
+
+// respondWithCuts requires that the cut with the number first is published and retained.
+func (m *machine) respondWithCuts(incoming *request, first uint64, ranges *cutlinev1.KeyRange) {
+	var body []byte
+	cluster := m.state.Directory
+	appendCut := func(current *cut.Cut) bool {
+		body = codec.AppendBytes(body, m.encodedCuts.encodeCut(current, ranges, cluster))
+		return len(body) < maxListBytes && current.Number+1-first < maxListCutCount
+	}
+	if recent := m.log.ListRecent(first); recent != nil {
+		m.respondOnWorker(incoming, func() []byte {
+			for _, current := range recent {
+				if !appendCut(current) {
+					break
+				}
 			}
-			incoming.succeed(body)
+			return body
 		})
+		return
+	}
+	m.log.Scan(cut.Query{MinNumber: first}, appendCut, func(err error) {
+		if err != nil {
+			incoming.fail(m.convertLogError(err))
+			return
+		}
+		m.respondOnWorker(incoming, func() []byte { return body })
 	})
 }

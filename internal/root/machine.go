@@ -52,6 +52,8 @@ type machine struct {
 	latest         atomic.Pointer[cut.Cut]
 	retentionCache retentionCache
 	waiters        []waiter
+	admission      readAdmission
+	encodedCuts    encodedCuts
 	proposer       proposer
 	regions        regionMeter
 	isClosed       bool
@@ -75,7 +77,7 @@ func loadMachine(service *Service, group raftGroup, store *checkpoint.Store) (mu
 	m := &machine{service: service, group: group, state: loaded}
 	m.log, err = cutlog.Open(cutlog.Config{
 		Store: store, Loop: group.GetLoop(), FlushWorkers: service.config.FlushWorkers,
-		ReadWorkers: service.config.ReadWorkers, SegmentCutCount: service.config.SegmentCutCount,
+		ReadWorkers: m.initializeAdmission(), SegmentCutCount: service.config.SegmentCutCount,
 		OnMergeError: func(err error) {
 			if !m.isClosed {
 				service.config.Logger.Warn("cut log maintenance failed", "error", m.convertLogError(err))
@@ -141,6 +143,7 @@ func (m *machine) Tick() {
 		m.group.ConfirmRead(func(err error) { m.isConfirming, m.hasCaughtUp = false, err == nil })
 	}
 	m.expireWaiters()
+	m.drainQueues()
 	m.expireCommits()
 	m.sampleRoundTrips()
 	m.scheduleCut()
@@ -169,6 +172,7 @@ func (m *machine) Close() {
 	m.isClosed = true
 	m.service.machine.CompareAndSwap(m, nil)
 	m.expireWaiters()
+	m.drainQueues()
 	m.failCommits("the root replica closed")
 }
 
@@ -196,7 +200,7 @@ func (m *machine) handleRequest(incoming *request) {
 	reader := codec.NewReader(incoming.payload)
 	header, argument := reader.ReadUint(), reader.ReadRest()
 	incoming.canWait = header&flagNoWait == 0
-	switch callType := header &^ flagNoWait; callType {
+	switch callType := header &^ (flagNoWait | flagLarge); callType {
 	case callGetCut:
 		m.serveGetCut(incoming, argument)
 	case callListCuts:

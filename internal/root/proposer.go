@@ -89,7 +89,7 @@ func (m *machine) servePrepare(incoming *request, change *state.Change) {
 	}
 	finish := func() {
 		change.PinChangeCount = m.state.PinChangeCount
-		incoming.succeed(change.Encode())
+		m.respondOnWorker(incoming, change.Encode)
 	}
 	pin := change.CreatePin
 	switch {

@@ -39,6 +39,9 @@ const (
 // future cut at once.
 const flagNoWait = 0x40
 
+// flagLarge, in the first byte of a request, selects its readClass.
+const flagLarge = 0x20
+
 // maxWait is how long a replica holds a request for a future cut. The client then
 // asks again, which bounds the life of a request that its caller has abandoned.
 const maxWait = time.Second
@@ -85,7 +88,9 @@ type request struct {
 	payload  []byte
 	canWait  bool
 	response response
-	send     func(encoded []byte)
+	// queue is nil for a request of classNone.
+	queue *readQueue
+	send  func(encoded []byte)
 }
 
 func (r *request) succeed(body []byte) {
@@ -119,7 +124,7 @@ func newOutcomeUnknown(format string, arguments ...any) *cutlinev1.Error {
 }
 
 func newOverloaded() *cutlinev1.Error {
-	err := cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED, "too many root requests are pending")
+	err := cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED, "the root has too many requests")
 	err.RetryAfterMs = uint32(maxRetryDelay.Milliseconds())
 	return err
 }

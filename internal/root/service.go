@@ -6,6 +6,7 @@
 //   - A cut is visible only after its entry is applied, on an admitted replica.
 //   - The leader proposes whatever has been reported, and waits for no region.
 //   - Cut look-ups and Sync need no leader.
+//   - Cut look-ups get a bounded share of a replica's CPU.
 //   - A look-up whose answer may have been collected fails as EXPIRED.
 //   - A change is reported as refused only if it was never sent to a leader.
 //
@@ -51,7 +52,12 @@ type Config struct {
 	Endpoint                  Endpoint
 	Clock                     clock.Clock
 	FlushWorkers, ReadWorkers executor.Executor
-	Logger                    *slog.Logger
+	// ResponseWorkers encode and send small responses, which must not wait for ReadWorkers and
+	// their lower priority; nil selects ReadWorkers.
+	ResponseWorkers executor.Executor
+	// CoreCount scales the budgets of requests for cuts.
+	CoreCount int
+	Logger    *slog.Logger
 	// OnLeaderChange, if set, runs on any goroutine after the result of GetLeader may have changed.
 	OnLeaderChange func()
 	// SegmentCutCount bounds the cuts in a segment of the cut log; 0 selects the default.
@@ -81,6 +87,7 @@ func NewInitialState(initial *directory.Directory) []byte { return state.New(ini
 // machine from Load has started.
 func NewService(config Config) *Service {
 	config.CheckpointInterval = cmp.Or(config.CheckpointInterval, defaultCheckpointInterval)
+	config.ResponseWorkers = cmp.Or(config.ResponseWorkers, config.ReadWorkers)
 	if config.OnLeaderChange == nil {
 		config.OnLeaderChange = func() {}
 	}
@@ -110,7 +117,7 @@ func (s *Service) receiveCall(from directory.NodeID, payload []byte, respond fun
 	case running == nil:
 		incoming.fail(s.newNoReplicaError())
 	default:
-		running.group.GetLoop().Post(func() { running.handleRequest(incoming) })
+		running.submitRequest(incoming)
 	}
 }
 

@@ -30,18 +30,23 @@ const (
 	rootCallsMetric = "cutline_root_calls_total"
 )
 
-// measureCuts measures the start, the idle cost, followers of cuts and the cut lag under faults,
-// on three nodes in each of six regions.
-func measureCuts(ctx context.Context, e *environment) (string, error) {
+// startCutCluster starts three nodes in each of six regions, and returns their workload.
+func (e *environment) startCutCluster(ctx context.Context) (*workload.Workload, error) {
 	spec, err := workload.Load(cutWorkloadPath)
 	if err != nil {
-		return "", err
+		return nil, err
 	}
 	spec.BaseRate, spec.Warmup = e.rate, e.warmup
 	e.configureCluster = func(config *devcluster.Config) { config.RegionCount = cutRegionCount }
 	e.maxNodeCount = cutRegionCount * nodeCount
+	return spec, e.startCluster(ctx, provision.Plan{Workload: spec})
+}
+
+// measureCuts measures the start, the idle cost, followers of cuts and the cut lag under faults.
+func measureCuts(ctx context.Context, e *environment) (string, error) {
 	startedAt := time.Now()
-	if err := e.startCluster(ctx, provision.Plan{Workload: spec}); err != nil {
+	spec, err := e.startCutCluster(ctx)
+	if err != nil {
 		return "", err
 	}
 	readyAt := e.readyAt

@@ -56,6 +56,7 @@ var scenarios = map[string]scenario{
 	"feed":         measureFeed,
 	"watch":        measureWatches,
 	"cuts":         measureCuts,
+	"cut-readers":  measureCutReaders,
 	"churn":        measureChurn,
 }
 
@@ -72,7 +73,7 @@ func parseFlags() (s settings) {
 	flag.IntVar(&s.scannerCount, "scanners", 3, "concurrent scans")
 	flag.IntVar(&s.cpusPerNode, "cpus-per-node", 0, "pin each node to this many CPUs, and this process to the remaining ones")
 	flag.IntVar(&s.firstCPU, "first-cpu", 0, "the first of the consecutive CPUs that this process may use")
-	flag.IntVar(&s.clientCount, "clients", 64, "clients of large-values")
+	flag.IntVar(&s.clientCount, "clients", 64, "clients of large-values, and of cut-readers on each node")
 	flag.IntVar(&s.valueBytes, "value-bytes", 160, "the size of each value of bulk")
 	flag.StringVar(&s.filter, "filter", "", "a regular expression that selects lines of operations by their SHAPE/MODE/OPERATION")
 	flag.DurationVar(&s.caseDuration, "case-duration", 200*time.Millisecond, "the time for each line of operations")

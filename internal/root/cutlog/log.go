@@ -138,6 +138,15 @@ func (l *Log) GetUnwrittenBytes() (size int) {
 	return size
 }
 
+// ListRecent returns the cuts from the number first, which must be published, through the
+// latest. It returns nil if they are not all held decoded. The result is safe on any goroutine.
+func (l *Log) ListRecent(first uint64) []*cut.Cut {
+	if first < l.recent[0].Number {
+		return nil
+	}
+	return slices.Clone(l.recent[first-l.recent[0].Number:])
+}
+
 // Scan calls visit with consecutive cuts, from the first that satisfies query,
 // until visit returns false or the log ends. That first cut must exist, and must
 // not be below the floor. visit runs inline or on a worker, and may retain only the
