@@ -75,5 +75,4 @@ The root replicas were saturated in every run under load, and sealed 66-98 cuts/
 
 **Why cuts stopped** is inferred from counters. The checks ask for all 2,400 ranges of each cut, about 220 KB, and create pins. The root leader went from 21 to 1,380
 calls/s, and its entries from 0.5 to 5 KB per cut: once a replica is silent for 250 ms, its callers turn to the next, and retries keep all of them
-overloaded. The rehearsal on 54 servers did not show it. It is not fixed. The remedies to try are a budget for calls on each replica, which refuses without redirecting, and
-never sending reads to the leader.
+overloaded. The rehearsal on 54 servers did not show it. It was [reproduced and fixed](bugs/cut-readers-stopped-cuts.md) later.

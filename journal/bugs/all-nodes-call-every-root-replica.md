@@ -13,4 +13,4 @@ region, and TCP keepalives start after 15 s instead of 2 s. These changes were m
 
 **Test.** `TestLargeRegionsSpareRemoteRootReplicas`.
 
-**What remains.** Requests of clients can still overload one-core replicas; see [cut-reports.md](../cut-reports.md#real-machines).
+Requests of clients [overloaded one-core replicas too](cut-readers-stopped-cuts.md).
