@@ -157,3 +157,40 @@ func TestPollerReadsRecordsHoweverTheyArrive(t *testing.T) {
 		})
 	}
 }
+
+// abandoningSocket closes its sending side after the first write, which is the ClientHello.
+type abandoningSocket struct{ *net.TCPConn }
+
+func (s abandoningSocket) Write(data []byte) (int, error) {
+	length, err := s.TCPConn.Write(data)
+	return length, errors.Join(err, s.CloseWrite(), net.ErrClosed)
+}
+
+func TestAbandonedHandshakeIsNotARejection(t *testing.T) {
+	authority := certtest.NewAuthority(t)
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	authority.Require(nil, err)
+	rejections := make(chan error, 2)
+	split := SplitTLSListener(listener, authority.IssueStore(certificates.RoleNode, "n1").NewServerConfig(Protocol),
+		func(net.Conn) { t.Error("a connection without a completed handshake was served") },
+		func(_ net.Addr, err error) { rejections <- err })
+	t.Cleanup(func() { _ = split.Close() })
+	address := listener.Addr().String()
+
+	// The server reports a rejection before it closes its sending side, which ends io.Copy.
+	socket := dialSocket(t, address)
+	config := authority.IssueStore(certificates.RoleClient, "dns").NewClientConfig(address, "n1", Protocol)
+	if err := tls.Client(abandoningSocket{socket}, config).Handshake(); !errors.Is(err, net.ErrClosed) {
+		t.Fatalf("the handshake returned %v; expected net.ErrClosed", err)
+	}
+	if byteCount, err := io.Copy(io.Discard, socket); byteCount == 0 || err != nil || len(rejections) != 0 {
+		t.Fatalf("the server sent %d bytes (error %v) and reported %d rejections; expected a ServerHello and none", byteCount, err, len(rejections))
+	}
+
+	socket = dialSocket(t, address)
+	_, err = socket.Write([]byte(Preface))
+	authority.Require(nil, err)
+	if _, err := io.Copy(io.Discard, socket); err != nil || len(rejections) != 1 {
+		t.Fatalf("a client without TLS caused %d rejections (error %v); expected 1", len(rejections), err)
+	}
+}

@@ -5,6 +5,7 @@ package frames
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"time"
@@ -23,12 +24,15 @@ var errTLSRequired = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAUTHENTIC
 	"the node requires mutual TLS (--tls-ca, --tls-cert and --tls-key), but the client does not use it")
 
 // SplitTLSListener is SplitListener for connections that complete a handshake with config.
-// Each is a *TLSConn, and Protocol selects frames. onRejection sees all other connections.
+// Each is a *TLSConn, and Protocol selects frames. onRejection sees all other connections,
+// except those that the client closes during the handshake, as a short-lived command does.
 func SplitTLSListener(listener net.Listener, config *tls.Config, serveFrames func(net.Conn), onRejection func(net.Addr, error)) net.Listener {
 	return startSplitListener(listener, serveFrames, func(ctx context.Context, socket net.Conn, firstByte byte) (net.Conn, bool) {
 		secured, err := acceptTLS(ctx, socket, firstByte, config)
 		if err != nil {
-			onRejection(socket.RemoteAddr(), err)
+			if !errors.Is(err, io.EOF) {
+				onRejection(socket.RemoteAddr(), err)
+			}
 			DiscardInput(socket)
 			return nil, false
 		}
