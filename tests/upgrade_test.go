@@ -11,6 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -94,6 +95,17 @@ func TestRollingRestartFailsNoRequest(t *testing.T) {
 	stopLoad()
 	requireNoError(t, group.Wait())
 	t.Logf("%d rounds of at least 3 requests", roundCount.Load())
+}
+
+func TestLogShowsVersionAndGracefulStop(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, devcluster.Config{})
+	node := cluster.ListNodes()[0]
+	requireNoError(t, cluster.StopNode(node.Name))
+	log := string(readFile(t, node.LogFile))
+	for _, expected := range []string{"msg=starting version=", `msg="stopping gracefully"`} {
+		requireEqual(t, "the number of log records with "+expected, strings.Count(log, expected), 1)
+	}
 }
 
 func TestNodeRefusesNewerData(t *testing.T) {

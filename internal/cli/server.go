@@ -38,6 +38,7 @@ func newServerCommand(options *globalOptions) *cobra.Command {
 				return newUsageError("log-format is %q; it must be text or json", logFormat)
 			}
 			settings.TLS = options.tls
+			settings.Logger.Info("starting", "version", describeVersion())
 			err := server.Run(command.Context(), settings)
 			if errors.Is(err, codec.ErrNewerFormat) {
 				err = fmt.Errorf("%w; this is version %s, and another release of Cutline wrote that data: it is intact, so run that release or a newer one", err, describeVersion())

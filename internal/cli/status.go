@@ -72,6 +72,7 @@ func formatStatus(status *cutlinev1.Status) string {
 		{"cluster", status.ClusterId},
 		{"root leader", formatNames(status.Root.GetLeader())},
 		{"root replicas", formatNames(status.Root.GetReplicas()...)},
+		{"root voters", formatNames(status.Root.GetVoters()...)},
 		{"default retention", status.Retention.DescribeWindow()},
 		{"oldest cut", strconv.FormatUint(max(1, status.Retention.GetOldestCut()), 10)},
 	}

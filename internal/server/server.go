@@ -182,6 +182,7 @@ func (i *instance) runNode(ctx context.Context, api *grpcapi.Server, network tra
 	select {
 	case err = <-failures:
 	case <-ctx.Done():
+		i.options.Logger.Info("stopping gracefully")
 	}
 	if errors.Is(err, node.ErrDecommissioned) {
 		i.options.Logger.Info("stopping, because this node has been decommissioned; its data directory may be deleted")
