@@ -10,6 +10,7 @@ import (
 	"github.com/muralto/cutline/internal/gateway"
 	"github.com/muralto/cutline/internal/keyspace"
 	"github.com/muralto/cutline/internal/replica"
+	"github.com/muralto/cutline/internal/root/state"
 )
 
 // ClusterBackend serves the calls that create and extend a cluster. Its methods may block.
@@ -26,11 +27,11 @@ type RootBackend interface {
 	CreatePin(request *cutlinev1.CreatePinRequest, timeout time.Duration, done func(*cutlinev1.Pin, error))
 	ListPins(timeout time.Duration, done func([]*cutlinev1.Pin, error))
 	GetPin(name string, timeout time.Duration, done func(*cutlinev1.Pin, error))
-	DeletePin(name string, timeout time.Duration, done func(error))
-	RenewPin(name string, timeout time.Duration, done func(*cutlinev1.Pin, error))
+	DeletePin(name string, expected *state.PinScope, timeout time.Duration, done func(error))
+	RenewPin(name string, expected *state.PinScope, timeout time.Duration, done func(*cutlinev1.Pin, error))
 	CreatePinSchedule(request *cutlinev1.PinSchedule, timeout time.Duration, done func(*cutlinev1.PinSchedule, error))
 	ListPinSchedules(timeout time.Duration, done func(*cutlinev1.ListPinSchedulesResponse, error))
-	DeletePinSchedule(name string, timeout time.Duration, done func(error))
+	DeletePinSchedule(name string, expected *state.PinScope, timeout time.Duration, done func(error))
 }
 
 // keyBackend is the part of the gateway that serves keys and status.

@@ -124,8 +124,12 @@ func (c *guardedCall) checkRequest(request any) (*access.Rights, error) {
 	if c.caller.Trusted.Err() != nil {
 		return nil, access.ErrNotTrusted
 	}
-	rights := c.caller.GetRights()
-	return rights, c.caller.RecordFailure(c.check(&checkedCall{rights, c.ctx, c.server}, request))
+	checked := &checkedCall{Rights: c.caller.GetRights(), ctx: c.ctx, server: c.server}
+	denial := c.check(checked, request)
+	if checked.pinScope != nil {
+		c.ctx = context.WithValue(c.ctx, checkedScopeKey{}, checked.pinScope)
+	}
+	return checked.Rights, c.caller.RecordFailure(denial)
 }
 
 // prepareResponse filters response, and charges its size but at least minUnits.
@@ -148,7 +152,7 @@ func (s *Server) interceptUnary(ctx context.Context, request any, info *grpc.Una
 	if err != nil {
 		return nil, err
 	}
-	response, err := handler(ctx, request)
+	response, err := handler(call.ctx, request)
 	if err != nil {
 		return nil, err
 	}

@@ -13,6 +13,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/access"
 	"github.com/muralto/cutline/internal/keyspace"
+	"github.com/muralto/cutline/internal/root/state"
 )
 
 // permissions holds what each method requires under TLS. A method without a row is denied to
@@ -104,6 +105,8 @@ type checkedCall struct {
 	*access.Rights
 	ctx    context.Context
 	server *Server
+	// pinScope is set by a check whose result holds only while a pin or schedule has this scope.
+	pinScope *state.PinScope
 }
 
 var (
@@ -207,7 +210,7 @@ func checkPinChange[Request interface{ GetName() string }](call *checkedCall, re
 	pin, err := awaitRead(call.ctx, call.server, func(backend *storeBackend, done func(*cutlinev1.Pin, error)) {
 		backend.root.GetPin(request.GetName(), getTimeout(call.ctx), done)
 	})
-	return cmp.Or(cutlinev1.ConvertError(err), call.checkOwner(getPinLevel(pin.GetTemporary()), pin.GetRange(), request.GetName()))
+	return cmp.Or(cutlinev1.ConvertError(err), call.checkOwner(pin.GetTemporary(), pin.GetRange(), request.GetName()))
 }
 
 func checkDeletePinSchedule(call *checkedCall, request *cutlinev1.DeletePinRequest) *cutlinev1.Error {
@@ -222,12 +225,14 @@ func checkDeletePinSchedule(call *checkedCall, request *cutlinev1.DeletePinReque
 	if index := slices.IndexFunc(listed.Schedules, func(schedule *cutlinev1.PinSchedule) bool { return schedule.Name == request.Name }); index >= 0 {
 		keys = listed.Schedules[index].Range
 	}
-	return call.checkOwner(access.Admin, keys, request.Name)
+	return call.checkOwner(false, keys, request.Name)
 }
 
 // checkOwner is CheckRange for the keys of the pin or schedule with name, which it does not reveal.
-func (c *checkedCall) checkOwner(level cutlinev1.AccessLevel, keys *cutlinev1.KeyRange, name string) *cutlinev1.Error {
-	if c.HasRange(level, keyspace.ConvertRange(keys)) {
+func (c *checkedCall) checkOwner(isTemporary bool, keys *cutlinev1.KeyRange, name string) *cutlinev1.Error {
+	c.pinScope = &state.PinScope{Keys: keyspace.ConvertRange(keys), IsTemporary: isTemporary}
+	level := getPinLevel(isTemporary)
+	if c.HasRange(level, c.pinScope.Keys) {
 		return nil
 	}
 	return c.NewDenial("has no %s grant for all keys of %.256q", level.GetName(), name)

@@ -5,7 +5,17 @@ import (
 	"unicode/utf8"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/root/state"
 )
+
+// checkedScopeKey is the context key of checkedCall.pinScope.
+type checkedScopeKey struct{}
+
+// getCheckedScope returns the scope on which the caller's grant was checked, or nil if the grant covers any.
+func getCheckedScope(ctx context.Context) *state.PinScope {
+	scope, _ := ctx.Value(checkedScopeKey{}).(*state.PinScope)
+	return scope
+}
 
 func (s *storeService) CreatePin(ctx context.Context, request *cutlinev1.CreatePinRequest) (*cutlinev1.Pin, error) {
 	// The generated decoder accepts any bytes, which other clients could not list.
@@ -34,13 +44,13 @@ func (s *storeService) ListPins(ctx context.Context, request *cutlinev1.ListPins
 
 func (s *storeService) DeletePin(ctx context.Context, request *cutlinev1.DeletePinRequest) (*cutlinev1.DeletePinResponse, error) {
 	return awaitChange(ctx, s.server, func(backend *storeBackend, done func(*cutlinev1.DeletePinResponse, error)) {
-		backend.root.DeletePin(request.Name, getTimeout(ctx), func(err error) { done(&cutlinev1.DeletePinResponse{}, err) })
+		backend.root.DeletePin(request.Name, getCheckedScope(ctx), getTimeout(ctx), func(err error) { done(&cutlinev1.DeletePinResponse{}, err) })
 	})
 }
 
 func (s *storeService) RenewPin(ctx context.Context, request *cutlinev1.RenewPinRequest) (*cutlinev1.Pin, error) {
 	return awaitChange(ctx, s.server, func(backend *storeBackend, done func(*cutlinev1.Pin, error)) {
-		backend.root.RenewPin(request.Name, getTimeout(ctx), done)
+		backend.root.RenewPin(request.Name, getCheckedScope(ctx), getTimeout(ctx), done)
 	})
 }
 
@@ -58,6 +68,6 @@ func (s *storeService) ListPinSchedules(ctx context.Context, _ *cutlinev1.ListPi
 
 func (s *storeService) DeletePinSchedule(ctx context.Context, request *cutlinev1.DeletePinRequest) (*cutlinev1.DeletePinResponse, error) {
 	return awaitChange(ctx, s.server, func(backend *storeBackend, done func(*cutlinev1.DeletePinResponse, error)) {
-		backend.root.DeletePinSchedule(request.Name, getTimeout(ctx), func(err error) { done(&cutlinev1.DeletePinResponse{}, err) })
+		backend.root.DeletePinSchedule(request.Name, getCheckedScope(ctx), getTimeout(ctx), func(err error) { done(&cutlinev1.DeletePinResponse{}, err) })
 	})
 }

@@ -140,13 +140,13 @@ func (s *Server) registerFrameConnection() bool {
 	return true
 }
 
-// getElapsed reads the monotonic clock.
 // IsDraining reports whether Drain or Stop was called.
 func (s *Server) IsDraining() bool { return s.draining.Err() != nil }
 
 // GetShedCount returns the number of operations that were refused as overloaded before routing.
 func (s *Server) GetShedCount() uint64 { return s.shedCount.Load() }
 
+// getElapsed reads the monotonic clock.
 func (s *Server) getElapsed() time.Duration { return time.Since(s.startTime) }
 
 func (s *Server) setBackend(backend *storeBackend) {

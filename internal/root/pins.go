@@ -92,14 +92,15 @@ func (c *Client) ListPins(timeout time.Duration, done func([]*cutlinev1.Pin, err
 		func(message *cutlinev1.ListPinsResponse, err error) { done(message.GetPins(), err) })
 }
 
-// DeletePin removes the pin with name, or fails as NOT_FOUND.
-func (c *Client) DeletePin(name string, timeout time.Duration, done func(error)) {
-	c.applyChange(validatePinName(name), state.Change{DeletePin: &name}, timeout, done)
+// DeletePin removes the pin with name, or fails as NOT_FOUND. If expected is not nil, a pin with
+// another scope counts as absent, as it does for RenewPin and DeletePinSchedule.
+func (c *Client) DeletePin(name string, expected *state.PinScope, timeout time.Duration, done func(error)) {
+	c.applyChange(validatePinName(name), state.Change{DeletePin: &name, ExpectedScope: expected}, timeout, done)
 }
 
 // RenewPin restarts the TTL of a temporary pin.
-func (c *Client) RenewPin(name string, timeout time.Duration, done func(*cutlinev1.Pin, error)) {
-	change := state.Change{Retention: &state.RetentionChange{RenewPin: name}}
+func (c *Client) RenewPin(name string, expected *state.PinScope, timeout time.Duration, done func(*cutlinev1.Pin, error)) {
+	change := state.Change{Retention: &state.RetentionChange{RenewPin: name}, ExpectedScope: expected}
 	startCall(c, validatePinName(name), timeout, newChange(change), unmarshalMessage[cutlinev1.Pin], done)
 }
 
@@ -134,8 +135,8 @@ func (c *Client) ListPinSchedules(timeout time.Duration, done func(*cutlinev1.Li
 }
 
 // DeletePinSchedule removes a schedule and its pin of a future time, or fails as NOT_FOUND.
-func (c *Client) DeletePinSchedule(name string, timeout time.Duration, done func(error)) {
-	change := state.Change{Retention: &state.RetentionChange{DeleteSchedule: name}}
+func (c *Client) DeletePinSchedule(name string, expected *state.PinScope, timeout time.Duration, done func(error)) {
+	change := state.Change{Retention: &state.RetentionChange{DeleteSchedule: name}, ExpectedScope: expected}
 	c.applyChange(validateName("schedule", name, maxScheduleNameBytes), change, timeout, done)
 }
 

@@ -130,7 +130,7 @@ func TestPinChangesTakeEffectOnce(t *testing.T) {
 	c.createPin("audit", 1, 0, codeOK)
 	c.createPin("audit", 1, 0, cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED)
 	runCall(c, codeOK, func(done func(any, error)) {
-		c.client.DeletePin("audit", testTimeout, func(err error) { done(nil, err) })
+		c.client.DeletePin("audit", nil, testTimeout, func(err error) { done(nil, err) })
 	})
 	c.scheduler.RunFor(time.Second)
 	runCall(c, codeNotFound, func(done func(*cutlinev1.Pin, error)) { c.client.GetPin("audit", testTimeout, done) })

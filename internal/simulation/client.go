@@ -218,6 +218,6 @@ func (c *Client) DeletePin(record *checker.Pin, done func(error)) {
 		record.LiveUntil = c.cluster.GetTimestamp()
 	}
 	Request(chooseElement(c.random, c.nodes), 2*attemptTimeout, func(running *node.Node, respond func(struct{}, error)) {
-		running.Root.DeletePin(record.Name, attemptTimeout, func(err error) { respond(struct{}{}, err) })
+		running.Root.DeletePin(record.Name, nil, attemptTimeout, func(err error) { respond(struct{}{}, err) })
 	}, func(_ struct{}, err error) { done(err) })
 }

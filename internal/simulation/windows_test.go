@@ -280,7 +280,7 @@ func TestTemporaryPinLastsOnlyWhileRenewed(t *testing.T) {
 		s.requireSuccess(err)
 		renewPin := func() error {
 			_, err := awaitRequest(s, chooseElement(s.random, s.Nodes), func(running *node.Node, respond func(*cutlinev1.Pin, error)) {
-				running.Root.RenewPin("hold", attemptTimeout, respond)
+				running.Root.RenewPin("hold", nil, attemptTimeout, respond)
 			})
 			return err
 		}

@@ -24,6 +24,8 @@ type Change struct {
 	// attempt. A pin change is rejected once any later result has been dropped,
 	// because that result may have been its own.
 	PinChangeCount uint64 `json:"pin_change_count,omitempty"`
+	// ExpectedScope, if set, is the scope that the pin or schedule to delete or renew must have.
+	ExpectedScope *PinScope `json:"expected_scope,omitempty"`
 
 	CreatePin        *PinRequest        `json:"create_pin,omitempty"`
 	DeletePin        *string            `json:"delete_pin,omitempty"`
@@ -84,6 +86,9 @@ func (s *State) applyChange(change *Change) *Result {
 	case change.Splits != nil:
 		return &Result{ID: change.ID, Error: s.applySplits(*change.Splits)}
 	case change.Retention != nil:
+		if err := s.checkScope(change); err != nil {
+			return &Result{ID: change.ID, Error: err}
+		}
 		return new(s.applyRetentionChange(change.ID, change.Retention))
 	case len(change.RegionOrder) > 0:
 		s.Directory = s.Directory.Clone()
@@ -106,7 +111,8 @@ func (s *State) applyChangeOnce(change *Change) *Result {
 			"more than %d changes were applied since the request started", maxPinResultCount)
 		return &result
 	}
-	switch {
+	switch result.Error = s.checkScope(change); {
+	case result.Error != nil:
 	case change.CreatePin != nil:
 		result.Pin, result.Error = s.createPin(change.CreatePin)
 	case change.Retention.hasStoredResult():

@@ -1,0 +1,26 @@
+package tests
+
+import (
+	"testing"
+	"time"
+
+	"github.com/muralto/cutline/internal/certificates"
+	"github.com/muralto/cutline/internal/devcluster"
+)
+
+func TestPrefixAdministratorDeletesOnlyOwnPins(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, devcluster.Config{UsesTLS: true})
+	authority, identity := devcluster.GetAuthority(cluster.directory), certificates.Identity{Role: certificates.RoleClient, Name: "owner"}
+	_, err := authority.Issue(identity, nil, time.Hour)
+	requireNoError(t, err)
+	cluster.runCommand("grant", "set", "owner", "a/", "admin").requireExitCode(t, 0)
+	ownerArguments := listTLSArguments(authority.GetFiles(identity))
+	for prefix, exitCode := range map[string]int{"a/": 0, "b/": 1} {
+		name := prefix[:1]
+		cluster.runCommand("pin", "create", name, "--prefix", prefix).requireExitCode(t, 0)
+		cluster.runCommand("pin", "schedule", "create", name, "--every", "day", "--ttl", "1h", "--prefix", prefix).requireExitCode(t, 0)
+		cluster.runCommand(append([]string{"pin", "delete", name}, ownerArguments...)...).requireExitCode(t, exitCode)
+		cluster.runCommand(append([]string{"pin", "schedule", "delete", name}, ownerArguments...)...).requireExitCode(t, exitCode)
+	}
+}
