@@ -9,7 +9,9 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"sync"
+	"sync/atomic"
 	"unicode/utf8"
 
 	"golang.org/x/sync/errgroup"
@@ -40,14 +42,17 @@ type ImportOptions struct {
 
 // Import stores the rows of a JSON Lines or CSV file, which it reads twice from its start:
 // the first pass checks every row, and an error names the line of the first bad one. The
-// last row of a repeated key wins.
+// last row of a repeated key wins. A sorted UTF-8 file is written from several offsets at once
+// if file is an io.ReaderAt.
 //
 // A row has the fields key and value, or key_base64 and value_base64 in their place. Other
 // fields are ignored. A CSV file names them in a header.
 func Import(ctx context.Context, store *client.Client, file io.ReadSeeker, options ImportOptions) (WriteResult, error) {
 	checkedCount, stopPhase := options.ReportProgress.startPhase(PhaseChecking, 0)
-	err := parseFile(ctx, file, options.Encoding, false, func(parsed *chunk) error {
+	var sections sectionList
+	layout, err := parseFile(ctx, file, options.Encoding, false, func(parsed *chunk) error {
 		checkedCount.Add(parsed.rowCount)
+		sections = sections.addSection(parsed.section)
 		return nil
 	})
 	stopPhase()
@@ -55,13 +60,18 @@ func Import(ctx context.Context, store *client.Client, file io.ReadSeeker, optio
 		return WriteResult{RowCount: checkedCount.Load()}, err
 	}
 	return writeRuns(ctx, store, client.Range{}, options.WriteOptions, 0, checkedCount.Load(), func(output *writer) error {
-		var rowCount int64
-		err := parseFile(ctx, file, options.Encoding, true, func(parsed *chunk) error {
-			rowCount += parsed.rowCount
+		var rowCount atomic.Int64
+		writeChunk := func(parsed *chunk) error {
+			rowCount.Add(parsed.rowCount)
 			return output.writeUnsorted(parsed.run, parsed.replacedCount)
-		})
-		if err == nil && rowCount != checkedCount.Load() {
-			return newInvalidError("the file changed during the import: it had %d rows, and now has %d", checkedCount.Load(), rowCount)
+		}
+		if source, canReadAt := file.(io.ReaderAt); canReadAt && layout.isVerbatim {
+			err = layout.parseSections(ctx, source, sections, writeChunk)
+		} else {
+			_, err = parseFile(ctx, file, options.Encoding, true, writeChunk)
+		}
+		if err == nil && rowCount.Load() != checkedCount.Load() {
+			return newInvalidError("the file changed during the import: it had %d rows, and now has %d", checkedCount.Load(), rowCount.Load())
 		}
 		return err
 	})
@@ -79,9 +89,9 @@ type textFormat interface {
 // chunk is a part of a file that holds whole rows.
 type chunk struct {
 	text *[]byte
-	// precedingLineCount is the number of lines before text.
-	precedingLineCount int
-	// The remaining fields are valid once parsed is closed.
+	// The keys of section are set only if no run is built.
+	section
+	// Those keys and the remaining fields are valid once parsed is closed.
 	parsed                  chan struct{}
 	err                     error
 	rowCount, replacedCount int64
@@ -93,34 +103,79 @@ var (
 	sorterPool = sync.Pool{New: func() any { return new(rowSorter) }}
 )
 
+// fileLayout is what a pass over a file has found out about it.
+type fileLayout struct {
+	format textFormat
+	// isVerbatim is set if the text after the preamble equals the bytes of the file before endOffset.
+	isVerbatim bool
+	endOffset  int64
+}
+
 // parseFile parses the chunks of file in parallel, and passes them to handleChunk in order.
-func parseFile(ctx context.Context, file io.ReadSeeker, textEncoding encoding.Encoding, buildsRuns bool, handleChunk func(*chunk) error) error {
+func parseFile(ctx context.Context, file io.ReadSeeker, textEncoding encoding.Encoding, buildsRuns bool, handleChunk func(*chunk) error) (layout fileLayout, err error) {
 	if _, err := file.Seek(0, io.SeekStart); err != nil {
-		return err
+		return layout, err
 	}
+	source := bufio.NewReaderSize(file, previewBytes)
+	start, err := source.Peek(1)
+	if err != nil && !errors.Is(err, io.EOF) {
+		return layout, err
+	}
+	// The byte order marks of UTF-16 start with 0xfe and 0xff.
+	layout.isVerbatim = textEncoding == nil && len(start) > 0 && start[0] < 0xfe
 	// encoding.Nop keeps invalid UTF-8, which is then reported instead of replaced.
 	decoder := unicode.BOMOverride(cmp.Or(textEncoding, encoding.Nop).NewDecoder())
-	text := bufio.NewReaderSize(transform.NewReader(bufio.NewReaderSize(file, previewBytes), decoder), previewBytes)
+	text := bufio.NewReaderSize(transform.NewReader(source, decoder), previewBytes)
 	preview, err := text.Peek(previewBytes)
 	if err != nil && !errors.Is(err, io.EOF) {
-		return err
+		return layout, err
 	}
 	if end := bytes.IndexAny(preview, "\r\n"); end >= 0 && bytes.HasPrefix(preview[end:], []byte("\r")) && !bytes.HasPrefix(preview[end:], []byte("\r\n")) {
-		text = bufio.NewReaderSize(carriageReturnReader{text}, previewBytes)
+		text, layout.isVerbatim = bufio.NewReaderSize(carriageReturnReader{text}, previewBytes), false
 	}
-	format, lineCount, err := readPreamble(text)
-	if err != nil {
-		return err
+	var lineCount int
+	if layout.format, lineCount, err = readPreamble(text); err != nil {
+		return layout, err
 	}
-	chunks := make(chan *chunk, workerCount)
+	if err := parseChunks(ctx, text, layout.format, lineCount, workerCount, buildsRuns, handleChunk); err != nil {
+		return layout, err
+	}
+	layout.endOffset, err = file.Seek(0, io.SeekCurrent)
+	return layout, err
+}
+
+// parseSections builds the runs of a verbatim file from several offsets at once, so that they
+// belong to different cells. It calls handleChunk concurrently, and in order within each section.
+func (l fileLayout) parseSections(ctx context.Context, file io.ReaderAt, sections sectionList, handleChunk func(*chunk) error) error {
+	startOffset := l.endOffset - sections.getSizeBytes()
+	sections = sections.mergeSections(workerCount)
+	// The last section also covers rows that were appended since the check, so that they are noticed.
+	sections[len(sections)-1].sizeBytes = math.MaxInt64
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
+	for _, part := range sections {
+		text := io.NewSectionReader(file, startOffset+part.offset, part.sizeBytes)
+		group.Go(func() error {
+			return parseChunks(ctx, text, l.format, part.precedingLineCount, (workerCount-1)/len(sections), true, handleChunk)
+		})
+	}
+	return group.Wait()
+}
+
+// parseChunks parses text, which follows lineCount lines, up to queueLength chunks ahead of
+// handleChunk. It passes at least one chunk.
+func parseChunks(ctx context.Context, text io.Reader, format textFormat, lineCount, queueLength int, buildsRuns bool, handleChunk func(*chunk) error) error {
+	chunks := make(chan *chunk, queueLength)
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() (err error) {
 		defer close(chunks)
+		var offset int64
 		for remainder := []byte{}; remainder != nil; {
-			next := &chunk{precedingLineCount: lineCount, parsed: make(chan struct{})}
+			next := &chunk{section: section{offset: offset, precedingLineCount: lineCount}, parsed: make(chan struct{})}
 			if remainder, err = next.readText(text, format, remainder); err != nil {
 				return err
 			}
+			next.sizeBytes = int64(len(*next.text))
+			offset += next.sizeBytes
 			lineCount += bytes.Count(*next.text, []byte{'\n'})
 			select {
 			case chunks <- next:
@@ -243,6 +298,8 @@ func (c *chunk) parseText(format textFormat, buildsRun bool) {
 		}
 		if c.rowCount++; buildsRun {
 			sorter.addRow(key, value)
+		} else {
+			c.includeKey(key)
 		}
 		return nil
 	})

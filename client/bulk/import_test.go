@@ -20,7 +20,7 @@ import (
 // parseRows returns the state that an import of text would leave.
 func parseRows(t testing.TB, text string, textEncoding encoding.Encoding) (map[string]string, error) {
 	rows := map[string]string{}
-	err := parseFile(context.Background(), strings.NewReader(text), textEncoding, true, func(parsed *chunk) error {
+	_, err := parseFile(context.Background(), strings.NewReader(text), textEncoding, true, func(parsed *chunk) error {
 		var previousKey []byte
 		for reader := cutlinev1.NewRowReader(parsed.run); reader.ReadRow(); previousKey = reader.Row.Key {
 			if bytes.Compare(reader.Row.Key, previousKey) <= 0 {

@@ -46,14 +46,32 @@ type batch struct {
 	encoded           []byte
 	firstKey, lastKey []byte
 	rowCount          int64
+	// ended is closed once the batch is no longer pending.
+	ended chan struct{}
 }
 
 func (b *batch) overlaps(other *batch) bool {
 	return bytes.Compare(b.firstKey, other.lastKey) <= 0 && bytes.Compare(other.firstKey, b.lastKey) <= 0
 }
 
+// sharesKey reports whether a key has a row in both b and other.
+func (b *batch) sharesKey(other *batch) bool {
+	left, right := cutlinev1.NewRowReader(b.encoded), cutlinev1.NewRowReader(other.encoded)
+	for hasRows := left.ReadRow() && right.ReadRow(); hasRows; {
+		switch order := bytes.Compare(left.Row.Key, right.Row.Key); {
+		case order < 0:
+			hasRows = left.ReadRow()
+		case order > 0:
+			hasRows = right.ReadRow()
+		default:
+			return true
+		}
+	}
+	return false
+}
+
 // writer sends sorted runs of rows in concurrent batches. A batch waits for each earlier
-// one whose keys overlap its own, so of two rows with one key the later is written last.
+// one with which it shares a key, so of two rows with one key the later is written last.
 // It is safe for concurrent use.
 type writer struct {
 	store         *client.Client
@@ -154,7 +172,7 @@ func (w *writer) writeRun(run []byte) error {
 func (w *writer) takeBatch(run []byte) *batch {
 	rows := cutlinev1.NewRowReader(run)
 	rows.ReadRow()
-	taken, cellEnd := &batch{firstKey: rows.Row.Key}, w.findCellEnd(rows.Row.Key)
+	taken, cellEnd := &batch{firstKey: rows.Row.Key, ended: make(chan struct{})}, w.findCellEnd(rows.Row.Key)
 	maxRowCount := int64(cutlinev1.MaxRowBatchRows)
 	if w.rowsPerSecond > 0 {
 		maxRowCount = min(maxRowCount, w.rowsPerSecond/100+1)
@@ -174,7 +192,7 @@ func (w *writer) startBatch(started *batch) error {
 	}
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for w.err == nil && (w.pendingBytes >= maxPendingBytes || len(w.pending) == maxPendingBatches || slices.ContainsFunc(w.pending, started.overlaps)) {
+	for w.err == nil && (w.pendingBytes >= maxPendingBytes || len(w.pending) == maxPendingBatches) {
 		w.changed.Wait()
 	}
 	if w.err != nil {
@@ -183,12 +201,38 @@ func (w *writer) startBatch(started *batch) error {
 	if len(w.pending) == 0 {
 		w.watchdog.Reset(w.store.GetTimeout())
 	}
+	var overlapping []*batch
+	for _, earlier := range w.pending {
+		if started.overlaps(earlier) {
+			overlapping = append(overlapping, earlier)
+		}
+	}
 	w.pending, w.pendingBytes = append(w.pending, started), w.pendingBytes+len(started.encoded)
 	go func() {
-		hasEffect, err := w.sendBatch(started)
+		hasEffect, err := false, w.waitForSharedKeys(started, overlapping)
+		if err == nil {
+			hasEffect, err = w.sendBatch(started)
+		}
 		w.finishBatch(started, hasEffect, err)
 	}()
 	return nil
+}
+
+// waitForSharedKeys waits for each of earlier that shares a key with next. It returns the
+// failure of any batch, because a failed one may still take effect.
+func (w *writer) waitForSharedKeys(next *batch, earlier []*batch) error {
+	for _, other := range slices.Backward(earlier) {
+		select {
+		case <-other.ended:
+		default:
+			if next.sharesKey(other) {
+				<-other.ended
+			}
+		}
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return w.err
 }
 
 // waitForRate delays a batch of rowCount rows. A stall earns at most 100 ms of credit.
@@ -256,7 +300,7 @@ func (w *writer) finishBatch(finished *batch, hasEffect bool, err error) {
 	w.pending = slices.DeleteFunc(w.pending, func(other *batch) bool { return other == finished })
 	w.pendingBytes -= len(finished.encoded)
 	w.hasEffect = w.hasEffect || hasEffect
-	if errors.Is(w.err, errNoProgress) && err != nil {
+	if errors.Is(w.err, errNoProgress) && err != nil && !errors.Is(err, errNoProgress) {
 		detail := cutlinev1.FindError(err)
 		w.err = newError(detail.GetCode(), "no progress for %v: %s", w.store.GetTimeout(), detail.GetMessage())
 	}
@@ -266,5 +310,6 @@ func (w *writer) finishBatch(finished *batch, hasEffect bool, err error) {
 	} else if err == nil {
 		w.watchdog.Reset(w.store.GetTimeout())
 	}
+	close(finished.ended)
 	w.changed.Broadcast()
 }
