@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/muralto/cutline/internal/checkpoint"
 	"github.com/muralto/cutline/internal/codec"
 	"github.com/muralto/cutline/internal/directory"
@@ -199,7 +201,7 @@ func (g *Group) handleRecoveryFailure(storeNumber uint64, err error) {
 
 func (g *Group) installMachine(machine Machine, store *checkpoint.Store, storeNumber uint64, metadata checkpoint.Metadata) {
 	g.closeMachine()
-	image := g.getImage()
+	image, leader, leaderTerm := g.getImage(), g.leader, g.hardState.Term
 	isLogKept := g.hasEntry(entryID{term: metadata.Term, index: metadata.Index})
 	if isLogKept {
 		image.entries = image.entries[metadata.Index-image.base.Index:]
@@ -217,6 +219,10 @@ func (g *Group) installMachine(machine Machine, store *checkpoint.Store, storeNu
 		g.logger.Info("installed a copied checkpoint", "index", metadata.Index)
 		g.storeNumber = storeNumber
 		g.writeBase(func() { g.removeStore(previousNumber) })
+		// This makes the leader probe now. By its next heartbeat it may have dropped the entries after the copy.
+		if leader != 0 && leader != g.replicaID && g.IsAdmitted() {
+			g.send(leader, kindRaft, raftpb.Message{Type: raftpb.MsgHeartbeatResp, Term: leaderTerm, Reject: true, Index: uint64(g.GetMembership().Generation)})
+		}
 	} else if !isLogKept {
 		g.writeBase(nil)
 	}

@@ -1,0 +1,13 @@
+# A follower copied checkpoints without end
+
+**Found by** `TestRowsAreStoredOnceThroughFaultsAndSplits`, in seed 3 of its first four.
+
+**Symptom.** After a partition, a follower installed a copied checkpoint of two cells every 250 ms for over 30 s, and never followed their logs.
+The cells kept serving from two replicas. No answer was wrong.
+
+**Cause.** After installing a copy, a follower waited for the leader's next heartbeat. If the cell wrote more than its share of the retained log
+in that interval, the entries after the copy were gone again. The simulation retains only about 3 KiB per cell, and batches of rows were the first load to
+exceed that. A node retains 1 GiB in all, which an import into few of many cells could exceed likewise.
+
+**Fix.** The follower prompts a probe as soon as it has installed the copy. Seed 3 had installed 883 copies when it failed; the four seeds
+now install 162 in all, and pass unchanged. A cell that exceeds its share during the copy itself still repeats it, until the load falls.
