@@ -18,7 +18,7 @@ func TestPrefixAdministratorDeletesOnlyOwnPins(t *testing.T) {
 	ownerArguments := listTLSArguments(authority.GetFiles(identity))
 	for prefix, exitCode := range map[string]int{"a/": 0, "b/": 1} {
 		name := prefix[:1]
-		cluster.runCommand("pin", "create", name, "--prefix", prefix).requireExitCode(t, 0)
+		cluster.runCommand("pin", "create", name, "--as-of", time.Now().Format(time.RFC3339Nano), "--prefix", prefix).requireExitCode(t, 0)
 		cluster.runCommand("pin", "schedule", "create", name, "--every", "day", "--ttl", "1h", "--prefix", prefix).requireExitCode(t, 0)
 		cluster.runCommand(append([]string{"pin", "delete", name}, ownerArguments...)...).requireExitCode(t, exitCode)
 		cluster.runCommand(append([]string{"pin", "schedule", "delete", name}, ownerArguments...)...).requireExitCode(t, exitCode)
