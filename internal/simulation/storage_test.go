@@ -282,7 +282,11 @@ func TestStalledCheckpointCopyTimesOut(t *testing.T) {
 		follower := followers[1]
 		s.outrunLog(follower)
 		follower.Start()
-		s.stepUntil(failoverTimeout, "a copy has begun", func() bool { return len(listFiles(follower, formatGroupPath(s.cell.ID)+"2/")) > 0 })
+		// A small copy is written in one task, so the stall must precede the response that grants its lease.
+		s.stepUntil(failoverTimeout, "the follower has loaded its own checkpoint", func() bool {
+			group := follower.GetGroup(s.cell.ID)
+			return group != nil && group.IsServing()
+		})
 		follower.GetProcess().SetExecutorStalled("recovery", true)
 		maxLogBytes := 2 * s.config.Tuning.LogTargetBytes
 		for writtenBytes := int64(0); writtenBytes < 2*maxLogBytes; writtenBytes += 32 << 10 {
@@ -290,6 +294,7 @@ func TestStalledCheckpointCopyTimesOut(t *testing.T) {
 			s.Scheduler.RunFor(150 * time.Millisecond)
 			s.require(sumFileBytes(leader, "/wal/") <= maxLogBytes, "the leader's WAL has %d bytes; the limit is %d", sumFileBytes(leader, "/wal/"), maxLogBytes)
 		}
+		s.require(s.countInstalledCheckpoints(follower, s.cell.ID) == 0, "the follower installed a copy during the stall")
 		follower.GetProcess().SetExecutorStalled("recovery", false)
 		s.WaitUntil(RecoveryTimeout, "the follower has caught up", func() bool { return s.isCaughtUp(follower) })
 		s.require(s.countLogLines("node="+follower.Identity.Name, "has ended") > 0, "the lease of the stalled copy did not expire")
