@@ -21,8 +21,8 @@ The first version rejected flags that it did not use while decoding, which [stop
 
 ## The client
 
-Import sorts 4 MiB at a time, and keeps the last row of a key. A batch waits for earlier batches whose key ranges overlap its own, so
-sorted input is fully pipelined and a repeated key ends with its last row. The file is parsed twice, so that a bad row writes nothing.
+Import sorts 4 MiB at a time, and keeps the last row of a key. A batch waits for earlier batches with which it shares a key, so
+a repeated key ends with its last row. The file is parsed twice, so that a bad row writes nothing.
 Spooling the parsed rows instead would need temporary space of the file's size.
 
 A backup's files hold rows in the encoding of the command, so restore sends slices of them. It verifies each file twice, because the
@@ -55,6 +55,29 @@ lockstep, and remembers each key's successor record, which stays valid while low
 
 A fast path for JSON strings of plain ASCII raised `scan --output json` from 0.82 to 1.29M rows/s.
 
+## Keeping more cells busy
+
+At first a sorted file reached one cell, and so one event loop of each node, at a time. A shuffled one waited for the slowest cell of every 4 MiB,
+because batches were ordered by key range.
+
+- **Sections.** The check records the lowest and highest key of each chunk, and merges chunks until each section lies below the next. Up to
+  eight sections are then written at once. They share no key, so their order is irrelevant. This needs offsets into the file, and so UTF-8.
+- **Order by key.** A batch merges its keys with those of each pending batch whose range overlaps, and waits only if one is shared.
+
+`make bench-bulk KEYS=2500000 CELLS=24 CPUS_PER_NODE=4`, one run each, in this order:
+
+| Million rows/s (peak MiB of the client) | Before | Sections | And order by key |
+| --- | --- | --- | --- |
+| Import, sorted CSV | 0.57 (280) | 0.69 (356) | 0.68 (330) |
+| Import, shuffled JSON Lines | 0.51 (234) | 0.53 (273) | 0.63 (275) |
+| Restore, which neither changes | 0.71 (272) | 0.66 (300) | 0.68 (288) |
+
+The last row shows noise of about 7%. It is also well below the earlier 0.96-0.98, at 3.8 µs of CPU per row and replica instead of 2.2. Whether the machine or
+the commits in between caused that was not determined.
+
+The memory of a restore seemed to grow, from 177 MiB at 2M rows to 324 at 8M. The smaller backup had files of about 3 MiB, one per cell. With full
+files of 8 MiB it was 279, 296 and 245 MiB at 4M, 8M and 16M rows.
+
 ## What remains
 
 The expectation was that CPU would stay the limit. It is not: the nodes use 6 to 7 of their 12 cores.
@@ -62,6 +85,7 @@ The expectation was that CPU would stay the limit. It is not: the nodes use 6 to
 - A row costs about 1.5 KB of disk writes: the WAL, a delta and a share of bases, on three replicas. The three nodes share one disk,
   which takes 1.5 GB/s during a restore. Without the disk, the rates are only 15-25% higher, so it is not the only limit.
 - The times include the check of the whole input, during which the nodes are idle.
-- A sorted file reaches one cell, and so one event loop of each node, at a time. A shuffled one waits for the slowest cell of every 4 MiB.
-  Reading a sorted file at several offsets, and ordering by key instead of by key range, were not tried.
+- With the [pipelining](#keeping-more-cells-busy), both imports are within 10% of a restore, so the remaining limit is common to all three.
+- One profile of a node during a restore, on a busy machine, has no single large item: system calls 40% (15% mapping arena pages, 6% WAL writes),
+  merging history 16%, applying rows 14%, copying 11%, and clearing new buffers 6%. Of the last, half is the copy of each command in `copyToSlot`.
 - First-touch page faults for the table and the unflushed history take 10-16% of a node's CPU.
