@@ -10,7 +10,7 @@ in that interval, the entries after the copy were gone again. The simulation ret
 exceed that. A node retains 1 GiB in all, which an import into few of many cells could exceed likewise.
 
 **Fix.** The follower prompts a probe as soon as it has installed the copy. Seed 3 had installed 883 copies when it failed; the four seeds
-now install 162 in all, and pass unchanged. A cell that exceeds its share during the copy itself still repeats it, until the load falls.
+now install 139 in all, and pass unchanged. A cell that exceeds its share during the copy itself still repeats it, until the load falls.
 
 `TestStalledCheckpointCopyTimesOut` failed after the fix. It stalled the follower when the first copy was already complete, and so depended on a
 second copy, which is no longer needed. It now stalls the first copy, and also requires that none is installed during the stall.
