@@ -33,8 +33,9 @@ RELEASE_DIRECTORY ?= dist
 build:
 	go build -o bin/cutline ./cmd/cutline
 
+# On two cores a package takes longer than the default timeout.
 test:
-	go test $(TEST_FLAGS) ./...
+	go test -timeout=60m $(TEST_FLAGS) ./...
 
 # Requires the simulation to catch each deliberate fault; see journal/deliberate-faults.md.
 test-mutations:

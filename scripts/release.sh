@@ -22,7 +22,7 @@ for platform in "$@"; do
 	mkdir -p "$root/workloads" "$root/api/cutline/v1"
 	CGO_ENABLED=0 GOOS=${platform%/*} GOARCH=${platform#*/} go build -trimpath -o "$root/cutline" \
 		-ldflags "-X github.com/muralto/cutline/internal/cli.releaseVersion=$version" ./cmd/cutline
-	cp -R README.md CHANGELOG.md docs deploy "$staging_directory/completions" "$root"
+	cp -R README.md CHANGELOG.md docs journal deploy "$staging_directory/completions" "$root"
 	cp workloads/*.json workloads/FORMAT.md "$root/workloads"
 	cp api/cutline/v1/*.proto "$root/api/cutline/v1"
 	find "$root" -name '*.go' -delete
