@@ -54,3 +54,13 @@ that row's p99 says little about the servers.
   by 4-5 ms. It was not measured on a network with cheap messages.
 - **Not built:** sending forwarded reads to one fixed replica of each node set. Writes alone keep all links busy, so it would save few
   frames. One connection per peer for both directions could save most of the bare acknowledgements.
+
+## After the new read path
+
+[performance.md](../docs/performance.md#many-machines) has the runs of 0611782. With 12 servers the median rose by 23%, and the one complete
+run with 24 is 22% above the earlier median; the machines were different ones. A separate program measured a 256-byte round trip between neighbouring machines.
+Its p99 was 4.2 ms while they were idle and 28 ms at saturation, as the median over 24 machines, so one hop alone then exceeds the 20 ms target.
+
+At saturation a server sends about 110,000 TCP segments/s for 115,000 requests/s, and its own process has 35% of the machine. In a local profile
+of 12 nodes, system calls took 38% and the scheduler 10%. The next steps are therefore fewer packets: one connection per peer for both
+directions, and one frame for both lanes. Neither was built.

@@ -12,9 +12,9 @@ hardly more than one write.
 | Stage | Interval | Applies |
 | --- | --- | --- |
 | Client sends | 1 ms | While earlier operations are in flight ([client-stream.md](client-stream.md)) |
-| Poller reads | 1 ms | From 64 unanswered operations per poller |
-| Event loop takes reads | 0.6 ms | From 15,000 attempts/s per loop |
-| Event loop takes writes | 2 ms | The same |
+| Poller reads | Up to 1 ms | From 64 unanswered operations per poller |
+| Event loop takes forwarded reads | 0.6 ms | From 15,000 per second and loop |
+| Event loop takes writes | 2 ms | From 4,000 per second and loop |
 | Responses | 0.5 ms | While the connection has other operations running |
 | Forwarded requests and results | See [forwarding.md](forwarding.md) | |
 
@@ -28,7 +28,9 @@ cluster the median get took 2.1 ms in three runs, against 0.32, 0.33 and 0.41 ms
 
 Adaptive pacing does nothing below its thresholds and is identical above them, so it has no case in which it loses to
 fixed pacing. Its own weak range is just above the threshold: 64 synchronous callers wait 2.7 ms for a get that takes one caller 0.4 ms,
-although the servers are almost idle. A threshold on the measured utilization of a loop would avoid that. It was not built.
+although the servers are almost idle. A poller's interval is therefore at most three times the duration of its recent rounds (c6df3f9). With 256
+operations in flight that gave 142, 125 and 132 thousand operations/s, against 105, 101 and 102 with a fixed interval, and a median read of
+1.6-1.8 ms against 2.3-2.4. At 460,000 requests/s the difference was within the noise. The interval of writes is still fixed.
 
 Single runs on an otherwise idle 32-core machine, with 9M keys and three nodes of 4 cores. Commit 6125c64 is the last with the
 environment variables that select the variants.

@@ -38,7 +38,7 @@ instead of 10, because the WAL cannot be truncated without them.
 | 3, 2 | 2.15M/s | 561K/s | |
 
 Three loops did not help the main job (p99 29 ms against 20 ms, within the noise of single runs), and more loops mean smaller batches.
-They were chosen for the saturated rates. A node has three loops for every four cores, and one poller for every two.
+They were chosen for the saturated rates. Since [reads left the loops](read-path.md), a node has one loop and one poller for every two cores.
 
 ## The collector's headroom
 
@@ -46,14 +46,26 @@ The live table is pointer-free, so its size adds little to marking. The frequenc
 headroom: a quarter of the live heap, between 128 MiB and 1.25 GiB. The upper bound follows from the memory target, which allows a node
 2 GiB beyond its data.
 
+## Huge pages for the heap
+
+SIGKILL cost as long an outage as a silent failure. The kernel frees the pages of a process before it closes its sockets: with 1.7 GB, of
+which 0.7 GB were small pages of the Go heap, a peer saw the close after 188-219 ms. The runtime has no setting for huge pages, but it
+reuses its lowest addresses first. A node therefore allocates 2 GiB at its start, advises huge pages for them and frees them. Large arena
+chunks moved out of the heap, or they would have filled that range.
+
+| | Small pages | Huge pages |
+| --- | --- | --- |
+| Close after SIGKILL, on a busy machine | 200, 188, 219 ms | 30, 19, 23 ms |
+| Write outage at 640,000 requests/s (with the changes to the read path) | 208, 285, 249 ms | 110, 91, 66 ms |
+
+The close should still take longer with more memory; it was not measured with 36M keys. A second process that shares the address space would make it
+independent of the size, and was not built. [read-path.md](read-path.md#the-gain-of-each-change) has the effect on the main job.
+
 ## What remains
 
-At 920,000 requests/s a node allocates 160 MB/s, mostly Raft entries, peer frames and the library's messages. It collects about every
-8 s, and with three nodes a third of all seconds have a collection somewhere. Those seconds have a p99 of about 50 ms: marking takes a
-quarter of the processors, the nodes have only an eighth to spare, and the backlog then drains slowly. The other seconds have about 15 ms.
-
-So the target of 10 ms needs two further things, neither of which was built:
-
-- No allocation per entry. That means reference-counted entry and frame buffers, and a Raft core that does not allocate its messages.
-- Less CPU per request, so that queues stay short. The profile is flat: system calls are about 30%, the Raft library 7%, and most of the
-  rest is cache misses and copies.
+- **Steal.** Tail latency follows the time for which the hypervisor keeps the CPUs waiting. Across 4 s runs of one build, the write p99 was
+  17-30 ms with up to 0.1 CPUs of steal and 22-46 ms with 0.4-1.2. In runs of a later build with 9 or more, the rate was mostly not served.
+- **Garbage collection.** At 920,000 requests/s a node allocates 113 MB/s: 42 for entries and frames, 32 in the Raft library, and 17 for
+  forwarded calls. Marking about 100,000 objects takes 50-80 ms of CPU on two of the four cores.
+- **Thread wake-ups.** A forwarded write wakes about ten threads, on cores that are 80% busy. Pollers and loops that read the peer sockets
+  themselves would halve that. It needs a connection per loop, and was not built.
