@@ -18,6 +18,8 @@ const (
 	// the transport and the kernel.
 	callCost         = 100 * time.Microsecond
 	responseByteCost = 10 * time.Nanosecond
+	// localCallCost is that of a call from this node, which needs no message.
+	localCallCost = 10 * time.Microsecond
 	// pinByteCost is higher because the prepared pin becomes an entry in the log of every replica.
 	pinByteCost = 250 * time.Nanosecond
 	// maxQueueDuration is how long a request may wait for the budget of its class.
@@ -77,10 +79,12 @@ func (m *machine) initializeAdmission() executor.Executor {
 		queue.byteCost, queue.maxQueuedCount, queue.maxRunningCount = responseByteCost, int64(160*coreShare), 1+int64(16*coreShare)
 	}
 	small, large := &admission.queues[classSmall], &admission.queues[classLarge]
-	small.maxQueuedCount, small.maxRunningCount = 32*small.maxQueuedCount, 4*small.maxRunningCount
+	small.maxQueuedCount, small.maxRunningCount = 32*small.maxQueuedCount, maxReadCount
 	admission.queues[classPin].byteCost = pinByteCost
-	// The log does not know the class of a read.
-	return &meteredExecutor{Executor: config.ReadWorkers, clock: config.Clock, budgets: []*cpuBudget{&small.budget, &large.budget}}
+	// The log does not know the class of a read. Its reads run at low priority, and must neither use
+	// the small budget nor block the small queue: a delayed request needs an older cut, which is in
+	// the log, so a backlog would never end.
+	return &meteredExecutor{Executor: config.ReadWorkers, clock: config.Clock, budgets: []*cpuBudget{&large.budget}}
 }
 
 // submitRequest passes incoming to the loop, or refuses it. It is safe for concurrent use.
@@ -96,7 +100,11 @@ func (m *machine) submitRequest(incoming *request) {
 		incoming.fail(newOverloaded())
 		return
 	}
-	callBudget.chargeCost(callCost)
+	if incoming.from == m.service.config.Endpoint.GetNodeID() {
+		callBudget.chargeCost(localCallCost)
+	} else {
+		callBudget.chargeCost(callCost)
+	}
 	incoming.queue = queue
 	admission.inboxMutex.Lock()
 	defer admission.inboxMutex.Unlock()

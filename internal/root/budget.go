@@ -11,6 +11,8 @@ import (
 const (
 	// A budget saves its unused share for at most maxBurstDuration.
 	maxBurstDuration = 250 * time.Millisecond
+	// maxBudgetDelay bounds the time for which past charges keep a budget exhausted.
+	maxBudgetDelay = time.Second
 	// maxTaskCost bounds the measured cost of one task, which includes any pause of the process.
 	maxTaskCost = 20 * time.Millisecond
 )
@@ -41,7 +43,7 @@ func (b *cpuBudget) chargeCost(cost time.Duration) {
 	now := b.clock.GetElapsed()
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
-	b.availableAt = max(b.availableAt, now) + time.Duration(float64(cost)/b.coreShare)
+	b.availableAt = min(max(b.availableAt, now)+time.Duration(float64(cost)/b.coreShare), now+maxBurstDuration+maxBudgetDelay)
 }
 
 // meteredExecutor charges the duration of each task from Post to all of budgets. That is
