@@ -47,13 +47,15 @@ The next steps would be a table for each region, and no merging on followers. Ne
 **The target of 25% of a core is missed.** At 2,400 cells, positions explain about 4 of the 67 points. The rest is about 5,000 socket operations and wake-ups a second,
 for summaries, entries and acknowledgements, and the emulated delay, which adds a timer and a wake-up to each message. `GOMAXPROCS=1` gives 52-57%. On a machine that was
 busy with other work, the same run took 42%, so much of it is the cost of waking idle virtual CPUs. Fewer messages would need a longer interval.
+`tests/messagefloor` does only that I/O: per second it reads 2,800 messages, writes 1,200 and syncs 200 times. It takes 40-41% in three runs, so the target is below what blocking sockets cost here.
 
 ## Idle cells
 
 2,400 idle cells on 18 nodes cost 32-47% of a core on each node, and 64% on the root leader. Sleeping report and cut timers, heartbeats on one tick, advance entries at the
 same second and fewer pings between regions together gave 16-23% and 29%, both on a busy machine. They were not measured one by one.
 **The target of 10% is missed.** The profile has 12% of a core and is flat: a quarter in the scheduler, a quarter in sockets, an eighth in the ticks of 400 replicas.
-The remainder of the CPU time is not in the profile. Quiescing idle groups, without ticks or heartbeats, was not built.
+The remainder of the CPU time is not in the profile. A second profile agreed: 29% in the scheduler, 30% in system calls, 14% in ticks, 6% in checkpoints and 4% in polling the file of emulated links.
+Quiescing idle groups, without ticks or heartbeats, was not built.
 
 ## Pings and status
 

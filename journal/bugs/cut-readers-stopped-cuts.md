@@ -21,6 +21,10 @@ bound was 16,384 pending requests. A caller that got no answer, or a refusal, as
 - Workers encode and send. The encodings of 16 large cuts are kept.
 - A refused node slows all its requests of that class, and asks the same replica again. Equal small requests that wait share one call.
 
+**A second bug, in the fix.** Reads of the cut log at first counted against the small budget too. In `make bench-cuts` on one CPU per node, lag samples never ended again after
+the first partition. The inferred cause: a delayed request needs an older cut, which costs more, so the backlog sustained itself. Commit ac40c93 removed that charge, and the samples
+recovered. No simulated test covers this, because tasks take no time there. The highest lag without the root leader's region was then 2.3 and 2.4 s, against 1.8 s in earlier builds; the cause was not found.
+
 Not built: never sending reads to the leader. It may be the only reachable replica, and it has the same budgets as the others.
 
 **Cost.** Heavy readers get far fewer answers, as the last row shows. The budgets count elapsed time on low-priority threads, which overstates the cost on a
