@@ -75,9 +75,9 @@ func (c *Client) DeleteRule(ctx context.Context, prefix string) error {
 }
 
 // SplitCell makes key the first key of a cell, and returns the ID of that. It succeeds if key
-// already is one, so it is safe to repeat after ErrOutcomeUnknown. A key inside a key group is ErrInvalid.
+// already is one, so it is repeated after a node failure until the timeout. A key inside a key group is ErrInvalid.
 func (c *Client) SplitCell(ctx context.Context, key string) (cellID uint64, _ error) {
-	response, err := callChange[cutlinev1.SplitCellResponse](ctx, c, cutlinev1.Placement_SplitCell_FullMethodName, &cutlinev1.SplitCellRequest{Key: []byte(key)})
+	response, err := callIdempotentChange[cutlinev1.SplitCellResponse](ctx, c, cutlinev1.Placement_SplitCell_FullMethodName, &cutlinev1.SplitCellRequest{Key: []byte(key)})
 	if err != nil {
 		return 0, err
 	}

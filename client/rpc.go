@@ -177,6 +177,28 @@ func callChange[Response any](ctx context.Context, c *Client, method string, req
 	return invokeUnary[Response](ctx, c, method, request, true)
 }
 
+// callIdempotentChange is callChange for a method that may take effect twice. It repeats a
+// request whose outcome is unknown, and then no longer reports a refusal.
+func callIdempotentChange[Response any](ctx context.Context, c *Client, method string, request any) (*Response, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.getTimeout(ctx))
+	defer cancel()
+	var unknown error
+	for failureCount := 1; ; failureCount++ {
+		response, err := callChange[Response](ctx, c, method, request)
+		if errors.Is(err, ErrRefused) && unknown != nil {
+			return nil, unknown
+		} else if !errors.Is(err, ErrOutcomeUnknown) {
+			return response, err
+		}
+		unknown = err
+		select {
+		case <-time.After(getBackoff(failureCount, nil)):
+		case <-ctx.Done():
+			return nil, unknown
+		}
+	}
+}
+
 func invokeUnary[Response any](ctx context.Context, c *Client, method string, request any, isChange bool) (*Response, error) {
 	state := rpc{client: c, timeout: c.getTimeout(ctx), isChange: isChange}
 	var response *Response

@@ -168,3 +168,22 @@ func TestPinChangeIsRepeatedOnlyAfterRefusal(t *testing.T) {
 		t.Fatalf("the node received %d attempts; expected 2", attemptCount.Load())
 	}
 }
+
+func TestIdempotentChangeIsRepeatedAndNeverEndsAsRefused(t *testing.T) {
+	for _, laterError := range []error{nil, cutlinev1.Errorf(unavailable, "scripted")} {
+		var attemptCount atomic.Int64
+		node := startNode(t, &fakeNode{handleCreatePin: func(*cutlinev1.CreatePinRequest) (*cutlinev1.Pin, error) {
+			if attemptCount.Add(1) == 1 {
+				return nil, errTransport
+			}
+			return &cutlinev1.Pin{}, laterError
+		}})
+		ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+		_, err := callIdempotentChange[cutlinev1.Pin](ctx, connectClient(t, node), cutlinev1.Store_CreatePin_FullMethodName, &cutlinev1.CreatePinRequest{})
+		if cancel(); laterError != nil {
+			checkError(t, err, ErrOutcomeUnknown)
+		} else if err != nil {
+			t.Fatalf("the second attempt returned %v", err)
+		}
+	}
+}
