@@ -47,7 +47,7 @@ a heap is collected every 2 s, which raises the p99 of all rows. The first run h
 
 ## Other variants
 
-Three runs of 4 s each, in an uncommitted build that selected them by environment variable.
+Three runs of 4 s each, on cd368d0 with the patch that commit 7f4cc1a holds. It selects them by environment variable.
 
 | Variant | Result | Kept |
 | --- | --- | --- |

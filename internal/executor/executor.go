@@ -4,12 +4,8 @@
 package executor
 
 import (
-	"github.com/muralto/cutline/internal/exp"
-	"golang.org/x/sys/unix"
 	"sync"
-	"sync/atomic"
 	"time"
-	"unsafe"
 )
 
 // Executor runs tasks asynchronously. Its methods never block, never run the task
@@ -50,7 +46,7 @@ type Goroutines struct {
 
 // NewExecutor implements Factory.
 func (g *Goroutines) NewExecutor(name string, workerCount int) Executor {
-	created := &pool{bound: name == "raft" && exp.Mode > 0, isSerial: workerCount == 1}
+	created := &pool{isSerial: workerCount == 1}
 	created.nonEmpty.L = &created.mutex
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
@@ -80,8 +76,6 @@ func (g *Goroutines) Stop() {
 }
 
 type pool struct {
-	bound     bool
-	sleeping  atomic.Uint32
 	isSerial  bool
 	mutex     sync.Mutex
 	nonEmpty  sync.Cond
@@ -95,12 +89,6 @@ func (p *pool) Post(task func()) {
 		p.queue = append(p.queue, task)
 	}
 	p.mutex.Unlock()
-	if p.bound {
-		if p.sleeping.Swap(0) == 1 {
-			unix.RawSyscall6(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&p.sleeping)), 129, 1, 0, 0, 0)
-		}
-		return
-	}
 	p.nonEmpty.Signal()
 }
 
@@ -110,20 +98,9 @@ func (p *pool) PostAfter(delay time.Duration, task func()) {
 
 func (p *pool) runWorker() {
 	var batch []func()
-	if p.bound {
-		exp.Bind()
-	}
 	for {
 		p.mutex.Lock()
 		for len(p.queue) == 0 && !p.isStopped {
-			if p.bound {
-				p.sleeping.Store(1)
-				p.mutex.Unlock()
-				ts := unix.Timespec{Nsec: 2e8}
-				unix.Syscall6(unix.SYS_FUTEX, uintptr(unsafe.Pointer(&p.sleeping)), 128, 1, uintptr(unsafe.Pointer(&ts)), 0, 0)
-				p.mutex.Lock()
-				continue
-			}
 			p.nonEmpty.Wait()
 		}
 		if p.isStopped {

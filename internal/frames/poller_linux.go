@@ -2,7 +2,6 @@ package frames
 
 import (
 	"context"
-	"github.com/muralto/cutline/internal/exp"
 	"net"
 	"runtime"
 	"sync"
@@ -124,9 +123,6 @@ func (p *Poller) interruptWait() {
 
 func (p *Poller) run() {
 	var events []unix.EpollEvent
-	if exp.Mode > 0 {
-		exp.Bind()
-	}
 	var roundDuration time.Duration
 	for isRunning := true; isRunning; {
 		startAt := p.config.GetElapsed()
@@ -143,7 +139,7 @@ func (p *Poller) run() {
 		isPaced := p.config.IsLoaded(len(p.listed))
 		if retryAt := p.updateSockets(); isPaced {
 			roundDuration += (min(p.config.GetElapsed()-startAt, p.config.Interval) - roundDuration) / averagedRoundCount
-			events = p.waitForInterval(startAt + min(p.config.Interval, xIdle*roundDuration))
+			events = p.waitForInterval(startAt + min(p.config.Interval, idleFactor*roundDuration))
 		} else {
 			events = p.waitForWork(retryAt)
 		}
@@ -192,11 +188,6 @@ func (p *Poller) updateSockets() (earliestRetryAt time.Duration) {
 
 func (p *Poller) waitForInterval(endAt time.Duration) []unix.EpollEvent {
 	if timeout := endAt - p.config.GetElapsed(); timeout > 0 {
-		if exp.Mode > 0 {
-			ts := unix.NsecToTimespec(int64(timeout))
-			unix.Nanosleep(&ts, nil)
-			return p.epoll.listEvents()
-		}
 		return p.epoll.waitForEvents(timeout, false)
 	}
 	return p.yieldProcessor()
@@ -204,9 +195,7 @@ func (p *Poller) waitForInterval(endAt time.Duration) []unix.EpollEvent {
 
 // yieldProcessor lets the goroutines run that this one has made runnable.
 func (p *Poller) yieldProcessor() []unix.EpollEvent {
-	if exp.Mode == 0 {
-		runtime.Gosched()
-	}
+	runtime.Gosched()
 	return p.epoll.listEvents()
 }
 
@@ -232,5 +221,3 @@ func (p *Poller) waitForWork(retryAt time.Duration) []unix.EpollEvent {
 	p.isInterruptible = false
 	return events
 }
-
-var xIdle = time.Duration(exp.Int("X_IDLE", 3))

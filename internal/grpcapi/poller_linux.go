@@ -2,7 +2,6 @@ package grpcapi
 
 import (
 	"errors"
-	"github.com/muralto/cutline/internal/exp"
 	"io"
 	"net"
 	"sync"
@@ -60,10 +59,10 @@ func (p *pollerSet) selectPoller(server *Server) *poller {
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.pollers) < exp.Int("X_POLLERS", 2) {
+	if len(p.pollers) < max(1, server.coreCount/coresPerPoller) {
 		shared := newDispatcher(backend.keys)
 		started, err := frames.StartPoller(server.closing, frames.PollerConfig{
-			GetElapsed: server.getElapsed, FinishReads: shared.executeOperations, Interval: time.Duration(exp.Int("X_PI", 1000)) * time.Microsecond,
+			GetElapsed: server.getElapsed, FinishReads: shared.executeOperations, Interval: pollInterval,
 			IsLoaded: func(activeCount int) bool { return activeCount > 0 && shared.usedCount.Load() >= minPacedOperations },
 		})
 		if err != nil {

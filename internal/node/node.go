@@ -7,7 +7,6 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"github.com/muralto/cutline/internal/exp"
 	"log/slog"
 	"math/rand/v2"
 	"sync/atomic"
@@ -44,7 +43,7 @@ const (
 // delay their batches again. journal/pacing.md has the measurements.
 var (
 	defaultReadPacing  = replica.Pacing{Interval: 600 * time.Microsecond, MinRate: 15_000}
-	defaultWritePacing = replica.Pacing{Interval: time.Duration(exp.Int("X_WI", 2000)) * time.Microsecond, MinRate: 4_000}
+	defaultWritePacing = replica.Pacing{Interval: 2 * time.Millisecond, MinRate: 4_000}
 )
 
 // Names of the executors that run background work.
@@ -196,7 +195,7 @@ func (n *Node) assemble(records map[directory.GroupID][]wal.Record) (err error) 
 	n.controlLoop, n.diskLoop = executors.NewExecutor("control", 1), executors.NewExecutor("disk", 1)
 	workerCount := max(1, config.CoreCount/4)
 	flushWorkers, readWorkers := executors.NewExecutor(FlushExecutor, workerCount+1), executors.NewExecutor(ReadExecutor, workerCount+1)
-	loops := make([]executor.Executor, exp.Int("X_LOOPS", 2))
+	loops := make([]executor.Executor, min(max(1, config.CoreCount/2), 16))
 	n.Replicas = replica.NewManager(replica.Config{
 		Clock: n.clock, FlushWorkers: flushWorkers, MergeWorkers: executors.NewExecutor(MergeExecutor, workerCount), ReadWorkers: readWorkers,
 		Logger: config.Logger, CheckGrowth: n.checkGrowth, FlushBytes: tuning.FlushBytes, FlushInterval: tuning.FlushInterval, PageBytes: tuning.PageBytes,

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"github.com/muralto/cutline/internal/exp"
 	"runtime"
 	"sync"
 
@@ -20,7 +19,7 @@ var niceValues = map[string]int{node.FlushExecutor: 5, node.MergeExecutor: 10, n
 // number of cores.
 var reserveProcessors = sync.OnceValue(func() int {
 	coreCount := runtime.GOMAXPROCS(0)
-	runtime.GOMAXPROCS(exp.Int("X_PROCS", coreCount+1+coreCount/2))
+	runtime.GOMAXPROCS(coreCount + 1 + coreCount/2)
 	return coreCount
 })
 
