@@ -22,7 +22,7 @@ var mutations = []mutation{
 	{
 		name: "report_uncommitted_position", path: "internal/replica/writes.go",
 		original:    "r.writes.advanceAt = now + advanceInterval",
-		replacement: "r.writes.advanceAt = now + advanceInterval; r.position.Store(entryTime)",
+		replacement: "r.position.Store(entryTime); r.writes.advanceAt = now + advanceInterval",
 	},
 	{
 		name: "skip_read_confirmation", path: "internal/multiraft/reads.go", scenario: "TestHistoryOfReadsOnResumedLeader",
