@@ -80,13 +80,6 @@ func (p Positions) hasSameRanges(other Positions) bool {
 	return len(p.Starts) == 0 || &p.Starts[0] == &other.Starts[0] || slices.EqualFunc(p.Starts, other.Starts, bytes.Equal)
 }
 
-// ShareRanges saves memory by replacing Starts with those of other, if they are equal.
-func (p *Positions) ShareRanges(other Positions) {
-	if p.hasSameRanges(other) {
-		p.Starts = other.Starts
-	}
-}
-
 // appendTo appends the number of ranges and their starts, or 0 if they equal those
 // of reference, then each value as the difference from the preceding one.
 func (p Positions) appendTo(buffer []byte, reference Positions) []byte {

@@ -37,19 +37,13 @@ type cellSurveyor struct {
 
 // SurveyCells reads every cell of keys linearizably, once its key groups have at least groupsVersion.
 func (g *Gateway) SurveyCells(keys keyspace.Range, groupsVersion uint64, timeout time.Duration, done func(CellSurvey, error)) {
-	current := g.routes.Load().directory
-	parts := []keyspace.Range{keys}
-	for _, cell := range current.Cells[current.FindCellIndex(keys.Start)+1:] {
-		if !keys.EndsAfter(cell.Range.Start) {
-			break
-		}
-		parts[len(parts)-1].End = cell.Range.Start
-		parts = append(parts, keyspace.Range{Start: cell.Range.Start, End: keys.End})
+	boundaries, parts := g.ListBoundaries(keys), []keyspace.Range{keys}
+	for _, boundary := range boundaries {
+		parts[len(parts)-1].End = boundary
+		parts = append(parts, keyspace.Range{Start: boundary, End: keys.End})
 	}
 	s := &cellSurveyor{gateway: g, groupsVersion: groupsVersion, deadline: g.config.Clock.GetElapsed() + timeout, done: done, pendingCount: len(parts)}
-	for _, part := range parts[1:] {
-		s.survey.Boundaries = append(s.survey.Boundaries, part.Start)
-	}
+	s.survey.Boundaries = boundaries
 	for _, part := range parts {
 		s.readFirstCell(part)
 	}

@@ -60,9 +60,6 @@ func (n *Network) AddMachine(address string) *Machine {
 	return added
 }
 
-// ListMachines returns the machines in the order in which they were added.
-func (n *Network) ListMachines() []*Machine { return slices.Clone(n.machines) }
-
 // SetDefaultLink sets the link between all machines for which SetLink was not called.
 func (n *Network) SetDefaultLink(link Link) { n.defaultLink = link }
 
