@@ -15,6 +15,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/bench"
+	"github.com/muralto/cutline/internal/devcluster"
 )
 
 const readMostlyPath = "../workloads/read-mostly.json"
@@ -28,13 +29,12 @@ func runCommand(t *testing.T, arguments ...string) (output string, err error) {
 }
 
 func findFreeAddresses(t *testing.T, count int) (addresses []string) {
-	for range count {
-		listener, err := net.Listen("tcp", "127.0.0.1:0")
-		if err != nil {
-			t.Fatal(err)
-		}
-		defer func() { _ = listener.Close() }()
-		addresses = append(addresses, listener.Addr().String())
+	var reservation devcluster.PortReservation
+	t.Cleanup(reservation.Release)
+	firstPort, err := reservation.ReserveFree(count)
+	requireNoError(t, err)
+	for index := range count {
+		addresses = append(addresses, net.JoinHostPort("127.0.0.1", strconv.Itoa(firstPort+index)))
 	}
 	return addresses
 }

@@ -20,8 +20,8 @@ var newFixtureName = flag.String("write-fixture", "", "write testdata/fixtures/`
 
 const (
 	fixtureDirectory = "testdata/fixtures"
-	// A node keeps its addresses, so every fixture uses the block of ports that starts here.
-	fixtureLockPort  = firstPort - portBlockSize
+	// A node keeps its addresses, so every fixture uses the ports from here, below those of reservePorts.
+	fixtureLockPort  = 4064
 	observationsName = "observations.json"
 )
 

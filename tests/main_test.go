@@ -28,12 +28,8 @@ const (
 	refusalTimeout = time.Second
 )
 
-// Ports are allocated in blocks, below the ephemeral range and that of devcluster.
-const (
-	firstPort      = 4096
-	portBlockSize  = 32
-	portBlockCount = 96
-)
+// reservedPortCount suffices for the initial nodes of every test.
+const reservedPortCount = 30
 
 var binaryPath = os.Getenv("CUTLINE_TEST_BINARY")
 
@@ -59,27 +55,14 @@ func buildAndRun(m *testing.M) int {
 	return m.Run()
 }
 
-// reservePorts returns the first of portBlockSize-1 free ports. A listener on the
-// port before them excludes other tests, in any process, even while a node is down.
+// reservePorts returns the first of reservedPortCount ports, which no other test takes until t ends.
 func reservePorts(t *testing.T) int {
 	t.Helper()
-	for block := range portBlockCount {
-		lockPort := firstPort + block*portBlockSize
-		lock, err := net.Listen("tcp", formatAddress(lockPort))
-		if err != nil {
-			continue
-		}
-		for port := lockPort + 1; port < lockPort+portBlockSize && err == nil; port++ {
-			err = devcluster.CheckPort(port)
-		}
-		if err == nil {
-			t.Cleanup(func() { _ = lock.Close() })
-			return lockPort + 1
-		}
-		requireNoError(t, lock.Close())
-	}
-	t.Fatalf("none of the %d port blocks from port %d is free", portBlockCount, firstPort)
-	return 0
+	var reservation devcluster.PortReservation
+	t.Cleanup(reservation.Release)
+	firstPort, err := reservation.ReserveFree(reservedPortCount)
+	requireNoError(t, err)
+	return firstPort
 }
 
 func formatAddress(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }

@@ -31,6 +31,7 @@ type Cluster struct {
 	mutex sync.Mutex
 	// directoryLock is nil after Stop.
 	directoryLock *os.File
+	ports         PortReservation
 	nodes         []Node
 	processes     map[string]*process
 }
@@ -78,7 +79,7 @@ func (c *Cluster) prepareDirectory() error {
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(checkPinning(config.FirstCPU, config.CPUsPerNode, selected.countNodes()), selected.selectPorts()); err != nil {
+	if err := errors.Join(checkPinning(config.FirstCPU, config.CPUsPerNode, selected.countNodes()), c.ports.reserveInitialNodes(&selected)); err != nil {
 		return err
 	}
 	c.nodes = selected.listNodes(config.Directory)
@@ -226,6 +227,7 @@ func (c *Cluster) Stop() error {
 		stops.Go(running.stopAndWait)
 	}
 	stops.Wait()
+	c.ports.Release()
 	err = errors.Join(err, c.directoryLock.Close())
 	c.directoryLock, c.processes = nil, nil
 	return err

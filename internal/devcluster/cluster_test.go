@@ -170,7 +170,7 @@ func TestNodesDoNotOutliveKilledLauncher(t *testing.T) {
 	checkErrorText(t, launcher.Wait(), "killed")
 	stored, err := readTopology(clusterDirectory)
 	checkNoError(t, err)
-	waitUntil(t, "the ports are free", func() bool { return stored.checkPorts() == nil })
+	waitUntil(t, "the ports are free", func() bool { return checkPorts(stored.BasePort, stored.countNodes()*portsPerNode) == nil })
 
 	_, err = Start(t.Context(), Config{Directory: clusterDirectory, ServerArguments: []string{"--fail"}})
 	checkErrorText(t, err, "injected start failure")

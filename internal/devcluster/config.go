@@ -2,16 +2,13 @@ package devcluster
 
 import (
 	"cmp"
-	"errors"
 	"fmt"
 	"io"
 	"math"
-	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
 	"strconv"
-	"syscall"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/provision"
@@ -23,14 +20,7 @@ const (
 	DefaultNodesPerRegion = 3
 )
 
-const (
-	zoneCount    = 3
-	portsPerNode = 3
-	// Free ports are drawn from below the ephemeral ranges of Linux and macOS, so
-	// that no outgoing connection takes the port of a node while it is stopped.
-	minFreePort, maxFreePort = 10000, 32000
-	freePortAttempts         = 50
-)
+const zoneCount = 3
 
 // Config describes a cluster. A zero field selects its default.
 type Config struct {
@@ -103,46 +93,6 @@ func (t topology) validateSize() error {
 		return newInvalid("%d regions of %d nodes exceed the limit of %d nodes", t.RegionCount, t.NodesPerRegion, maxNodeCount)
 	case t.BasePort < 0 || t.BasePort > math.MaxUint16+1-t.countNodes()*portsPerNode:
 		return newInvalid("base port is %d; %d nodes need %d ports from 1 to %d", t.BasePort, t.countNodes(), t.countNodes()*portsPerNode, math.MaxUint16)
-	}
-	return nil
-}
-
-// selectPorts checks that the ports are free. It sets BasePort if that is 0.
-func (t *topology) selectPorts() (err error) {
-	if t.BasePort != 0 {
-		return t.checkPorts()
-	}
-	for range freePortAttempts {
-		t.BasePort = minFreePort + rand.IntN(maxFreePort-minFreePort-t.countNodes()*portsPerNode+1)
-		if err = t.checkPorts(); err == nil {
-			break
-		}
-	}
-	return err
-}
-
-// CheckPort returns an error if a node could not listen on the loopback port. It binds
-// without listening: a child that another goroutine is starting inherits the socket for a
-// moment, and a listening one would keep the port busy.
-func CheckPort(port int) error {
-	socket, err := syscall.Socket(syscall.AF_INET, syscall.SOCK_STREAM, 0)
-	if err != nil {
-		return err
-	}
-	syscall.CloseOnExec(socket)
-	if err = syscall.SetsockoptInt(socket, syscall.SOL_SOCKET, syscall.SO_REUSEADDR, 1); err == nil {
-		err = syscall.Bind(socket, &syscall.SockaddrInet4{Port: port, Addr: [4]byte{127, 0, 0, 1}})
-	}
-	return errors.Join(err, syscall.Close(socket))
-}
-
-func (t topology) checkPorts() error {
-	lastPort := t.BasePort + t.countNodes()*portsPerNode - 1
-	for port := t.BasePort; port <= lastPort; port++ {
-		if err := CheckPort(port); err != nil {
-			return fmt.Errorf("the cluster needs ports %d to %d, but port %d is unavailable (%w); stop its user, or create a cluster with another --base-port",
-				t.BasePort, lastPort, port, err)
-		}
 	}
 	return nil
 }

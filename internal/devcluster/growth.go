@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -55,7 +54,7 @@ func (c *Cluster) AddNode(region, zone string) (Node, error) {
 		return Node{}, newInvalid("the cluster has no region %q", region)
 	}
 	added := nodeSpec{Name: fmt.Sprintf("%s-n%d", region, regionIndex), Region: region, Zone: cmp.Or(zone, fmt.Sprintf("z%d", regionIndex%zoneCount))}
-	if added.Port, err = stored.findNextPort(); err != nil {
+	if added.Port, err = c.ports.reserveAddedNode(stored); err != nil {
 		return Node{}, err
 	}
 	if err := checkPinning(c.config.FirstCPU, c.config.CPUsPerNode, len(c.nodes)+1); err != nil {
@@ -73,20 +72,6 @@ func (c *Cluster) AddNode(region, zone string) (Node, error) {
 		return Node{}, err
 	}
 	return c.nodes[index], c.writeDescription()
-}
-
-// findNextPort returns the first of three free ports after those of all nodes.
-func (t topology) findNextPort() (port int, err error) {
-	port = t.BasePort + t.countNodes()*portsPerNode
-	if len(t.AddedNodes) > 0 {
-		port = t.AddedNodes[len(t.AddedNodes)-1].Port + portsPerNode
-	}
-	for ; port+portsPerNode <= math.MaxUint16; port += portsPerNode {
-		if errors.Join(CheckPort(port), CheckPort(port+1), CheckPort(port+2)) == nil {
-			return port, nil
-		}
-	}
-	return 0, errors.New("no ports are free for another node")
 }
 
 // isDecommissioned reports whether node has left its cluster.
