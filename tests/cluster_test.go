@@ -262,7 +262,7 @@ func (c *testCluster) recordAndVerify(seed uint64, injectFaults func()) *checker
 		// Deferred, so that the history is also verified if injectFaults fails the test.
 		defer func() {
 			history = run.Finish(c.t.Context())
-			report := checker.Verify(history, checker.Options{MinimumCounts: checker.AddTxnMinimumCounts(checker.NewMinimumCounts(10), 10)})
+			report := checker.Verify(history, checker.Options{MinimumCounts: checker.AddRowsMinimumCounts(checker.AddTxnMinimumCounts(checker.NewMinimumCounts(10), 10), 10)})
 			c.t.Logf("seed %d, %d splits:\n%v", seed, run.GetSplitCount(), report)
 			if !report.IsPassed() || c.splitCount > 0 && run.GetSplitCount() == 0 || c.moveCount > 0 && run.GetMoveCount() == 0 {
 				c.t.Fail()

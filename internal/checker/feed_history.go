@@ -63,7 +63,7 @@ func ConvertChanges(converted []Change, cut uint64, changes ...*cutlinev1.Change
 	for _, change := range changes {
 		added := Change{Deleted: change.Deleted, Cut: cut, Row: Row{
 			Key: ByteString(change.Key), Value: ByteString(change.Value),
-			Revision: change.Revision, CreateRevision: change.CreateRevision, Version: change.Version,
+			Revision: change.Revision, CreateRevision: change.CreateRevision, Version: change.Version, SourceRevision: change.SourceRevision,
 		}}
 		if change.Previous != nil {
 			added.Previous = &ConvertRows(change.Previous)[0]

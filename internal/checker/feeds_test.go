@@ -18,9 +18,9 @@ func (s *referenceStore) recordFeed(kind FeedKind) *Feed {
 	last := s.sealCut()
 	s.scanCut(last)
 	batch := FeedBatch{Changes: []Change{
-		{Row: Row{"b", "second", created.Revision, created.Revision, 1}},
-		{Row: Row{"a", "third", updated.Revision, initial.Revision, 2}},
-		{Row: Row{"b", "", deleted.Revision, created.Revision, 2}, Deleted: true},
+		{Row: Row{"b", "second", created.Revision, created.Revision, 1, 0}},
+		{Row: Row{"a", "third", updated.Revision, initial.Revision, 2, 0}},
+		{Row: Row{"b", "", deleted.Revision, created.Revision, 2, 0}, Deleted: true},
 	}}
 	if kind == FeedChanges {
 		feed.FromCut, batch.CompletedCut = first.Number, last.Number

@@ -52,6 +52,7 @@ const (
 	KindAdvance   Kind = "advance"
 	KindTxn       Kind = "txn"
 	KindReadTxn   Kind = "read_txn"
+	KindWriteRows Kind = "write_rows"
 )
 
 // Outcome is what a client learned about a request.
@@ -90,6 +91,7 @@ type Row struct {
 	Revision       int64      `json:"revision"`
 	CreateRevision int64      `json:"create_revision"`
 	Version        uint64     `json:"version"`
+	SourceRevision int64      `json:"source_revision,omitempty"`
 }
 
 // Operation is a linearizable request and its response.
@@ -97,7 +99,7 @@ type Operation struct {
 	Client string     `json:"client"`
 	Kind   Kind       `json:"kind"`
 	Key    ByteString `json:"key"`
-	// End bounds the keys that a list covered; empty is unbounded.
+	// End bounds the keys that a list or a write of rows covered; empty is unbounded.
 	End           ByteString `json:"end,omitempty"`
 	Value         ByteString `json:"value,omitempty"`
 	IfRevision    *int64     `json:"if_revision,omitempty"`
@@ -113,10 +115,15 @@ type Operation struct {
 	Revision int64 `json:"revision,omitempty"`
 	Counter  int64 `json:"counter,omitempty"`
 	Rows     []Row `json:"rows,omitempty"`
-	// Txn is not 0 for a write of a transaction, and the same for all its writes.
+	// Txn is not 0 for a part of a transaction or of a write of rows, and the same for all its parts.
 	Txn int `json:"txn,omitempty"`
+	// IsRow is set for a part of a write of rows, which may have a SourceRevision.
+	IsRow          bool  `json:"is_row,omitempty"`
+	SourceRevision int64 `json:"source_revision,omitempty"`
+	// Repetitions holds the later results of a write of rows.
+	Repetitions []RowsResult `json:"repetitions,omitempty"`
 
-	// parts holds the writes of a transaction until Finish.
+	// parts holds the writes of a transaction or the rows until Finish.
 	parts []*Operation
 }
 
@@ -185,14 +192,15 @@ type Pin struct {
 }
 
 var operationKinds = map[cutlinev1.OperationType]Kind{
-	cutlinev1.OperationType_OPERATION_TYPE_GET:       KindGet,
-	cutlinev1.OperationType_OPERATION_TYPE_LIST:      KindList,
-	cutlinev1.OperationType_OPERATION_TYPE_PUT:       KindPut,
-	cutlinev1.OperationType_OPERATION_TYPE_DELETE:    KindDelete,
-	cutlinev1.OperationType_OPERATION_TYPE_INCREMENT: KindIncrement,
-	cutlinev1.OperationType_OPERATION_TYPE_ADVANCE:   KindAdvance,
-	cutlinev1.OperationType_OPERATION_TYPE_TXN:       KindTxn,
-	cutlinev1.OperationType_OPERATION_TYPE_READ_TXN:  KindReadTxn,
+	cutlinev1.OperationType_OPERATION_TYPE_GET:        KindGet,
+	cutlinev1.OperationType_OPERATION_TYPE_LIST:       KindList,
+	cutlinev1.OperationType_OPERATION_TYPE_PUT:        KindPut,
+	cutlinev1.OperationType_OPERATION_TYPE_DELETE:     KindDelete,
+	cutlinev1.OperationType_OPERATION_TYPE_INCREMENT:  KindIncrement,
+	cutlinev1.OperationType_OPERATION_TYPE_ADVANCE:    KindAdvance,
+	cutlinev1.OperationType_OPERATION_TYPE_TXN:        KindTxn,
+	cutlinev1.OperationType_OPERATION_TYPE_READ_TXN:   KindReadTxn,
+	cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS: KindWriteRows,
 }
 
 // BeginOperation records that client is about to send request. The outcome is
@@ -209,6 +217,8 @@ func (h *History) BeginOperation(client string, request *cutlinev1.Operation, no
 	h.Operations = append(h.Operations, operation)
 	if request.Type.IsTxn() {
 		h.beginTxn(operation, request)
+	} else if operation.Kind == KindWriteRows {
+		h.beginRows(operation, request)
 	}
 	return operation
 }
@@ -233,6 +243,8 @@ func (o *Operation) Finish(result *cutlinev1.Result, now Timestamp) {
 	}
 	if o.Kind == KindTxn || o.Kind == KindReadTxn {
 		o.finishTxn(result)
+	} else if o.Kind == KindWriteRows {
+		o.finishRows()
 	}
 }
 
@@ -285,7 +297,7 @@ func ConvertRows(rows ...*cutlinev1.Row) []Row {
 	for _, row := range rows {
 		converted = append(converted, Row{
 			Key: ByteString(row.Key), Value: ByteString(row.Value),
-			Revision: row.Revision, CreateRevision: row.CreateRevision, Version: row.Version,
+			Revision: row.Revision, CreateRevision: row.CreateRevision, Version: row.Version, SourceRevision: row.SourceRevision,
 		})
 	}
 	return converted

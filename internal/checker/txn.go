@@ -97,8 +97,14 @@ func (v *verifier) checkAtomicity() {
 		return
 	}
 	for _, number := range slices.Sorted(maps.Keys(a.parts)) {
-		if parts := a.parts[number]; parts[0].Outcome == OutcomeUnknown {
-			a.checkUnknownTxn(parts)
+		switch parts := a.parts[number]; {
+		case parts[0].Outcome != OutcomeUnknown:
+		case parts[0].IsRow:
+			for index, row := range parts {
+				a.checkUnknownTxn(parts[index:index+1], a.listImpliedParts(row))
+			}
+		default:
+			a.checkUnknownTxn(parts, parts)
 		}
 	}
 	for _, operation := range v.history.Operations {
@@ -111,12 +117,12 @@ func (v *verifier) checkAtomicity() {
 	}
 }
 
-// checkUnknownTxn finds a read that shows one of parts, and requires all of them in each read
+// checkUnknownTxn finds a read that shows one of witnesses, and requires all of parts in each read
 // that starts later or has a position from that revision on. For an acknowledged transaction,
 // the checks of single keys imply this.
-func (a *atomicityChecker) checkUnknownTxn(parts []*Operation) {
+func (a *atomicityChecker) checkUnknownTxn(witnesses, parts []*Operation) {
 	var first *keyRead
-	for _, part := range parts {
+	for _, part := range witnesses {
 		for index, read := range a.keys[part.Key].reads {
 			if part.Kind == KindPut && read.row != nil && read.row.Value == part.Value && (first == nil || read.getReturn() < first.getReturn()) {
 				first = &a.keys[part.Key].reads[index]
@@ -157,7 +163,7 @@ func (a *atomicityChecker) checkAtomicRead(read keyRead, start, end ByteString, 
 		}
 		isExplained := slices.ContainsFunc(key.writes, func(write *Operation) bool {
 			isSource := write.Outcome == OutcomeUnknown || (write.Outcome == OutcomeOK && write.Revision == row.Revision)
-			return isSource && canStore(write, row) && !slices.ContainsFunc(a.parts[write.Txn], isMissing)
+			return isSource && canStore(write, row) && !slices.ContainsFunc(a.listImpliedParts(write), isMissing)
 		})
 		if read.row = row; a.report.countCheck(PromiseAtomic, !isExplained) {
 			a.report.addViolation(PromiseAtomic, "a read has a row of a transaction, but not all of its writes: %v", read)

@@ -66,6 +66,7 @@ func Verify(history *History, options Options) *Report {
 		v.checkRevisionOrder(key)
 	}
 	v.checkAtomicity()
+	v.checkRowResults()
 	v.checkFeeds()
 	return v.report
 }
@@ -80,6 +81,9 @@ func (v *verifier) checkCoverage() {
 			name = "conditional_" + name
 		}
 		v.report.countRequest(name, operation.Outcome)
+		for range operation.Repetitions {
+			v.report.countRequest("repeated_"+string(operation.Kind), OutcomeOK)
+		}
 	}
 	for _, read := range v.history.SnapshotReads {
 		v.report.countRequest(string(read.getPromise()), read.Outcome)

@@ -37,6 +37,9 @@ func (v *verifier) checkProvenance(key *keyHistory) {
 			continue
 		}
 		put := puts[0]
+		if read.row.SourceRevision != put.SourceRevision {
+			v.report.addViolation(read.getPromise(), "%s has another source revision than %v", formatEvent(put), read)
+		}
 		if put.Outcome != OutcomeOK && put.Outcome != OutcomeUnknown {
 			v.report.addViolation(PromiseRefusal, "%s took effect: %v", formatEvent(put), read)
 			continue

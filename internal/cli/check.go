@@ -87,7 +87,11 @@ func (o *checkOptions) runCheck(ctx context.Context) error {
 	}
 	fmt.Fprintf(o.stderr, "Verifying %d operations, %d snapshot reads and %d cuts.\n",
 		len(history.Operations), len(history.SnapshotReads), len(history.Cuts))
-	report := checker.Verify(history, checker.Options{MinimumCounts: checker.AddTxnMinimumCounts(checker.AddFeedMinimumCounts(checker.NewMinimumCounts(o.minimumCount), o.minimumCount), o.minimumCount)})
+	minimumCounts := checker.NewMinimumCounts(o.minimumCount)
+	checker.AddFeedMinimumCounts(minimumCounts, o.minimumCount)
+	checker.AddTxnMinimumCounts(minimumCounts, o.minimumCount)
+	checker.AddRowsMinimumCounts(minimumCounts, o.minimumCount)
+	report := checker.Verify(history, checker.Options{MinimumCounts: minimumCounts})
 	err = errors.Join(err, o.printResult(struct {
 		IsPassed bool `json:"passed"`
 		*checker.Report

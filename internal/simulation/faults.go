@@ -97,6 +97,7 @@ func RunRandom(reporter Reporter, seed uint64, log io.Writer) RunResult {
 	c.StartLoad(randomLoadDelay)
 	c.StartFeedLoad()
 	c.StartTxnLoad()
+	c.StartRowsLoad()
 	c.StartRetentionLoad()
 	i := &injector{Cluster: c, counts: make(map[string]int), copies: make(map[*Node]*environment.Snapshot)}
 	// The first seconds have no faults, so that each type of request succeeds.

@@ -29,6 +29,9 @@ func (c *Cluster) Finish(minimumCount int) *checker.Report {
 	if c.workload.hasFeeds {
 		checker.AddFeedMinimumCounts(minimumCounts, minimumCount)
 	}
+	if c.workload.hasRows {
+		checker.AddRowsMinimumCounts(minimumCounts, minimumCount)
+	}
 	report := checker.Verify(&c.History, checker.Options{MinimumCounts: minimumCounts})
 	if !report.IsPassed() {
 		c.Failf("the history does not pass:\n%s", report)

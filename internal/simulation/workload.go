@@ -25,6 +25,7 @@ const (
 type workload struct {
 	isRunning      bool
 	hasFeeds       bool
+	hasRows        bool
 	activeCount    int
 	valueCount     int
 	meanDelay      time.Duration

@@ -60,6 +60,21 @@ var mutations = []mutation{
 		replacement: "; isRetry && !outcome.code.hasPayload() {",
 	},
 	{
+		name: "repeat_retried_rows", path: "internal/cell/cell.go",
+		original:    "; isRetry {",
+		replacement: "; isRetry && outcome.code != codeRowsWritten {",
+	},
+	{
+		name: "store_rows_of_next_cell", path: "internal/cell/write_rows.go",
+		original:    " && c.keys.EndsAfter(rows.Row.Key)",
+		replacement: "",
+	},
+	{
+		name: "overwrite_kept_row", path: "internal/cell/write_rows.go",
+		original:    "entry.Exists() && write.flags&hasIfRevision != 0",
+		replacement: "false",
+	},
+	{
 		name: "split_inside_key_group", path: "internal/cell/split.go",
 		original:    "case c.keyGroups.IsInsideGroup(key):",
 		replacement: "case false:",

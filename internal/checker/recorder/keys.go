@@ -179,8 +179,7 @@ func (w *worker) buildRequest(group *keyGroup, keyIndex int) *cutlinev1.Operatio
 			request.Min, request.Max = new(state.counter-1<<39), new(state.counter+1<<39)
 		}
 	default:
-		w.valueCount++
-		request.Type, request.Value = cutlinev1.OperationType_OPERATION_TYPE_PUT, fmt.Appendf(nil, "v%d.%d", w.index, w.valueCount)
+		request.Type, request.Value = cutlinev1.OperationType_OPERATION_TYPE_PUT, w.newValue()
 		if percentile < 65 {
 			request.IfRevision = new(state.revision)
 		} else if percentile < 70 {
@@ -210,12 +209,16 @@ func (w *worker) executeRequest(request *cutlinev1.Operation, timeout time.Durat
 		// The client library promises to add this bound.
 		operation.AfterRevision = max(operation.AfterRevision, seenRevision)
 	}
-	results := make(chan *cutlinev1.Result, 1)
-	w.client.Submit(request, timeout, func(result *cutlinev1.Result) { results <- result })
-	result := <-results
+	result := w.submitRequest(request, timeout)
 	operation.Finish(result, w.getTimestamp())
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.recordCount += len(operation.Rows)
 	return operation
+}
+
+func (w *worker) submitRequest(request *cutlinev1.Operation, timeout time.Duration) *cutlinev1.Result {
+	results := make(chan *cutlinev1.Result, 1)
+	w.client.Submit(request, timeout, func(result *cutlinev1.Result) { results <- result })
+	return <-results
 }

@@ -48,8 +48,8 @@ type Config struct {
 	// TLS, if set, holds the files of an administrator of all keys.
 	TLS client.TLSFiles
 	// ClientCount is the number of clients that use single keys, at least one per
-	// region. A quarter as many read cuts and snapshots, as many read feeds, and as many
-	// use transactions.
+	// region. A quarter as many read cuts and snapshots, as many read feeds, as many
+	// use transactions, and an eighth as many write batches of rows.
 	ClientCount int
 	// Seed determines the choices of each client, but not their interleaving.
 	Seed uint64
@@ -138,6 +138,7 @@ func Start(ctx context.Context, config Config) (*Recorder, error) {
 	startClients(config.ClientCount/4, (*worker).runSnapshotStep)
 	startClients(config.ClientCount/4, (*worker).runFeedStep)
 	startClients(config.ClientCount/4, (*worker).runTxnStep)
+	startClients(config.ClientCount/8, (*worker).runRowsStep)
 	if config.SplitCount > 0 {
 		splitter := r.newWorker(clientIndex, regions[int(config.Seed%uint64(len(regions)))])
 		r.workers.Go(func() { splitter.runSessions(ctx, (*worker).runSplitStep) })
@@ -181,6 +182,9 @@ type worker struct {
 	valueCount        int
 	feedCount         int
 	splitAttemptCount int
+	// lastRowWrite is the worker's last acknowledged write of rows, or nil.
+	lastRowWrite     *checker.Operation
+	repeatableWrites []rowWrite
 }
 
 func (r *Recorder) newWorker(index int, region string) *worker {

@@ -246,7 +246,7 @@ func findReplicas(status *cutlinev1.Status, key string) []string {
 func convertRow(row client.Row) checker.Row {
 	return checker.Row{
 		Key: checker.ByteString(row.Key), Value: checker.ByteString(row.Value),
-		Revision: row.Revision, CreateRevision: row.CreateRevision, Version: row.Version,
+		Revision: row.Revision, CreateRevision: row.CreateRevision, Version: row.Version, SourceRevision: row.SourceRevision,
 	}
 }
 

@@ -3,7 +3,6 @@ package recorder
 import (
 	"context"
 	"errors"
-	"fmt"
 	"slices"
 
 	"github.com/muralto/cutline/client"
@@ -51,10 +50,7 @@ func (w *worker) runTxnStep(ctx context.Context) checker.Outcome {
 	group := cell.group
 	group.operationCount++
 	group.txn.openCount++
-	request := checker.NewTxnWorkloadRequest(w.random, group.prefix, group.txn.lastRevision, func() []byte {
-		w.valueCount++
-		return fmt.Appendf(nil, "v%d.%d", w.index, w.valueCount)
-	})
+	request := checker.NewTxnWorkloadRequest(w.random, group.prefix, group.txn.lastRevision, w.newValue)
 	w.mutex.Unlock()
 
 	operation := w.executeRequest(request, w.chooseTimeout())
