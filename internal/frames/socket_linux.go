@@ -5,7 +5,6 @@ import (
 	"io"
 	"net"
 	"time"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -135,7 +134,7 @@ func (s *Socket) handleEvents(events uint32) {
 	s.secured.prefetchState()
 	buffer := s.poller.readBuffer[:]
 	for range MaxTransfersPerRound {
-		length, errno := s.transferBytes(unix.SYS_RECVFROM, buffer)
+		length, errno := transferBytes(unix.SYS_RECVFROM, uintptr(s.descriptor), buffer)
 		if errno != 0 && errno != unix.EAGAIN {
 			s.Detach(errno)
 		}
@@ -170,7 +169,7 @@ func (s *Socket) WriteAvailable(data []byte) ([]byte, error) {
 }
 
 func (s *Socket) writeRaw(data []byte) ([]byte, error) {
-	length, errno := s.transferBytes(unix.SYS_SENDTO, data)
+	length, errno := transferBytes(unix.SYS_SENDTO, uintptr(s.descriptor), data)
 	if errno != 0 && errno != unix.EAGAIN {
 		return data, errno
 	}
@@ -180,17 +179,4 @@ func (s *Socket) writeRaw(data []byte) ([]byte, error) {
 // WaitUntilWritable blocks a thread until a write can make progress or fail. It may return early.
 func (s *Socket) WaitUntilWritable() {
 	_, _ = unix.Poll([]unix.PollFd{{Fd: int32(s.descriptor), Events: unix.POLLOUT}}, -1)
-}
-
-// transferBytes never waits. It bypasses the scheduler, which would hand the processor to
-// another thread during a slow call.
-func (s *Socket) transferBytes(call uintptr, data []byte) (int, unix.Errno) {
-	for {
-		length, _, errno := unix.RawSyscall6(call, uintptr(s.descriptor), uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), unix.MSG_NOSIGNAL, 0, 0)
-		if errno == 0 {
-			return int(length), 0
-		} else if errno != unix.EINTR {
-			return 0, errno
-		}
-	}
 }

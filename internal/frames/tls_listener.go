@@ -52,7 +52,7 @@ func acceptTLS(ctx context.Context, socket net.Conn, firstByte byte, config *tls
 
 // DiscardInput lets the other side of a rejected socket read the reason before it is closed.
 func DiscardInput(socket net.Conn) {
-	if halfCloser, isTCP := socket.(*net.TCPConn); isTCP && halfCloser.CloseWrite() == nil && socket.SetReadDeadline(time.Now().Add(rejectionLinger)) == nil {
+	if halfCloser, isTCP := socket.(interface{ CloseWrite() error }); isTCP && halfCloser.CloseWrite() == nil && socket.SetReadDeadline(time.Now().Add(rejectionLinger)) == nil {
 		_, _ = io.CopyN(io.Discard, socket, maxReadBytes)
 	}
 }

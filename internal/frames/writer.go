@@ -24,9 +24,7 @@ func NewNonBlockingWriter(connection net.Conn) *NonBlockingWriter {
 	w.raw, _ = getRawConnection(connection)
 	w.secured, _ = connection.(*TLSConn)
 	w.writeSocket = func(descriptor uintptr) bool {
-		if length, err := syscall.Write(int(descriptor), w.unwritten); err == nil {
-			w.unwritten = w.unwritten[length:]
-		}
+		w.unwritten = w.unwritten[writeAvailable(descriptor, w.unwritten):]
 		return true
 	}
 	return w
@@ -43,7 +41,7 @@ func (w *NonBlockingWriter) WriteAvailable(data []byte) []byte {
 }
 
 func (w *NonBlockingWriter) writeRaw(data []byte) []byte {
-	if w.raw != nil {
+	if w.raw != nil && len(data) > 0 {
 		w.unwritten = data
 		_ = w.raw.Write(w.writeSocket)
 		data, w.unwritten = w.unwritten, nil

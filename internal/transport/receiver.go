@@ -10,6 +10,7 @@ import (
 
 	"github.com/muralto/cutline/internal/codec"
 	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/frames"
 )
 
 const (
@@ -46,7 +47,7 @@ func (t *TCP) serveConnection(socket net.Conn) {
 	closeOnCancel(ctx, socket)
 	t.configureSocket(socket)
 	var offer hello
-	connection, err := t.startTLS(ctx, socket, nil)
+	connection, err := t.startTLS(ctx, frames.NewReadSocket(socket), nil)
 	if err == nil {
 		offer, err = acceptHandshake(connection, t.clusterID, t.self, func(source directory.NodeID) error {
 			_, err := t.checkSource(connection, source)
