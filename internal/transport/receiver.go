@@ -47,7 +47,9 @@ func (t *TCP) serveConnection(socket net.Conn) {
 	closeOnCancel(ctx, socket)
 	t.configureSocket(socket)
 	var offer hello
-	connection, err := t.startTLS(ctx, frames.NewReadSocket(socket), nil)
+	inbound := &inboundSocket{ReadSocket: frames.NewReadSocket(socket)}
+	defer inbound.finishRound()
+	connection, err := t.startTLS(ctx, inbound, nil)
 	if err == nil {
 		offer, err = acceptHandshake(connection, t.clusterID, t.self, func(source directory.NodeID) error {
 			_, err := t.checkSource(connection, source)
@@ -68,6 +70,7 @@ func (t *TCP) serveConnection(socket net.Conn) {
 		}
 	}
 	key := inboundKey{offer.source, offer.lane}
+	t.allowDeferral(inbound, key)
 	if err := t.readFrames(key, connection); errors.Is(err, codec.ErrCorrupt) {
 		t.logger.logWarning("closing peer connection after a malformed frame", "peer", key.source, "lane", key.lane, "error", err)
 	}

@@ -27,7 +27,8 @@ type TCP struct {
 	// peers points to an immutable map.
 	peers atomic.Pointer[map[directory.NodeID]*peer]
 	// pacers is indexed by lane. LaneBulk is not paced.
-	pacers [LaneBulk]pacer
+	pacers   [LaneBulk]pacer
+	deferral deferral
 
 	// Start sets these before isStarted.
 	clusterID string
