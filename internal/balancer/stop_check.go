@@ -58,6 +58,8 @@ func (s *Service) CheckStop(names []string, timeout time.Duration, done func(*cu
 			if isAffected(led.Membership) && !led.Membership.HasQuorum(remains) {
 				remaining := slices.DeleteFunc(slices.Clone(led.Membership.ListVoters()), func(voter directory.ReplicaID) bool { return !remains(voter) })
 				problems[group] = fmt.Sprintf("would have %d of %d voters up and caught up", len(remaining), len(led.Membership.ListVoters()))
+			} else if isAffected(led.Membership) && len(led.FormerVoters) > 0 {
+				problems[group] = "is ending a change of its voters"
 			}
 		}
 		done(buildStopResponse(problems), nil)

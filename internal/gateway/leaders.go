@@ -24,8 +24,24 @@ type ledGroups map[directory.GroupID]ledGroup
 
 type ledGroup struct {
 	directory.Membership
+	// FormerVoters is the result of multiraft.Group.GetFormerVoters.
+	FormerVoters []directory.ReplicaID `json:"former_voters,omitempty"`
 	// Start is the first key of the child of a split, which the caller may not know yet.
 	Start []byte `json:"start,omitempty"`
+}
+
+// divideReplicas returns the voters on which the group's availability rests, and its other
+// replicas. A new voter counts only once no voter needs the outgoing ones.
+func (g ledGroup) divideReplicas() (voters, others []directory.ReplicaID) {
+	switch {
+	case g.IsJoint():
+		voters = g.Outgoing
+	case len(g.FormerVoters) > 0:
+		voters = g.FormerVoters
+	default:
+		voters = g.Voters
+	}
+	return voters, slices.DeleteFunc(g.ListReplicas(), func(member directory.ReplicaID) bool { return slices.Contains(voters, member) })
 }
 
 // leaderAnswers has an element for each node that has answered.
@@ -52,7 +68,7 @@ func (g *Gateway) serveStatus(_ directory.NodeID, payload []byte, respond func([
 	led := make(ledGroups)
 	for _, group := range g.config.Host.ListGroups() {
 		if group.IsLeader() {
-			described := ledGroup{Membership: group.GetMembership()}
+			described := ledGroup{Membership: group.GetMembership(), FormerVoters: group.GetFormerVoters()}
 			if group.GetID() >= directory.FirstChildID {
 				described.Start = g.config.Replicas.GetRange(group.GetID()).Start
 			}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -28,15 +29,17 @@ func buildStatus(current *directory.Directory, answers leaderAnswers) *cutlinev1
 		status.Nodes = append(status.Nodes, &cutlinev1.NodeStatus{
 			Name: node.Name, Region: node.Region, Zone: node.Zone, Live: answers[node.ID].Led != nil, Endpoint: node.ClientAddress,
 		})
-		for group, membership := range answers[node.ID].Led {
-			leaders[group], memberships[group] = node.Name, membership
+		for group, led := range answers[node.ID].Led {
+			if led.Generation >= memberships[group].Generation {
+				leaders[group], memberships[group] = node.Name, led
+			}
 		}
 	}
-	getMembership := func(group directory.GroupID, recorded directory.Membership) directory.Membership {
-		if memberships[group].Generation > recorded.Generation {
-			return memberships[group].Membership
+	divideReplicas := func(group directory.GroupID, recorded directory.Membership) (voters, others []directory.ReplicaID) {
+		if led, hasLeader := memberships[group]; hasLeader {
+			return led.divideReplicas()
 		}
-		return recorded
+		return ledGroup{Membership: recorded}.divideReplicas()
 	}
 	// A replica on a retired node is lost, so it is not listed.
 	listNames := func(replicas []directory.ReplicaID) (names []string) {
@@ -48,14 +51,14 @@ func buildStatus(current *directory.Directory, answers leaderAnswers) *cutlinev1
 		return names
 	}
 	for _, cell := range current.Cells {
-		membership := getMembership(cell.ID, cell.Membership)
+		voters, others := divideReplicas(cell.ID, cell.Membership)
 		status.Cells = append(status.Cells, &cutlinev1.CellStatus{
 			Id: uint64(cell.ID), Start: cell.Range.Start, End: cell.Range.End, Region: cell.Region, Leader: leaders[cell.ID],
-			Replicas: listNames(membership.Voters), Learners: listNames(membership.ListReplicas()[len(membership.Voters):]),
+			Replicas: listNames(voters), Learners: listNames(others),
 		})
 	}
-	root := getMembership(directory.RootGroupID, current.Root)
-	status.Root = &cutlinev1.RootStatus{Leader: leaders[directory.RootGroupID], Replicas: listNames(root.ListReplicas()), Voters: listNames(root.Voters)}
+	voters, others := divideReplicas(directory.RootGroupID, current.Root)
+	status.Root = &cutlinev1.RootStatus{Leader: leaders[directory.RootGroupID], Replicas: listNames(slices.Concat(voters, others)), Voters: listNames(voters)}
 	addPlacementStatus(status, current)
 	return status
 }

@@ -75,6 +75,7 @@ type Group struct {
 	admissionState
 	checkpointState
 	electionState
+	formerVoterState
 	leaderState
 	recoveryState
 	removalState

@@ -10,6 +10,8 @@ import (
 type LeaderStatus struct {
 	Group      directory.GroupID    `json:"group"`
 	Membership directory.Membership `json:"membership"`
+	// FormerVoters is the result of Group.GetFormerVoters.
+	FormerVoters []directory.ReplicaID `json:"former_voters,omitempty"`
 	// CaughtUp holds the leader, and the replicas that could take over at once.
 	CaughtUp []directory.ReplicaID `json:"caught_up"`
 	// CheckpointBytes is the size of the files that a new replica copies.
@@ -42,7 +44,7 @@ func (l *loop) inspectLeaders() (statuses []LeaderStatus) {
 		if !g.IsLeader() || g.machine == nil {
 			continue
 		}
-		status := LeaderStatus{Group: g.id, Membership: g.GetMembership(), CheckpointBytes: g.store.GetSizeBytes()}
+		status := LeaderStatus{Group: g.id, Membership: g.GetMembership(), FormerVoters: g.GetFormerVoters(), CheckpointBytes: g.store.GetSizeBytes()}
 		for _, member := range status.Membership.ListReplicas() {
 			if member == g.replicaID || g.isCaughtUp(member, now) {
 				status.CaughtUp = append(status.CaughtUp, member)

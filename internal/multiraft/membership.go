@@ -183,6 +183,9 @@ func (g *Group) applyMembershipChange(data []byte) error {
 	for _, change := range listRaftChanges(current, next) {
 		g.node.ApplyConfChange(change)
 	}
+	if current.IsJoint() {
+		g.retainFormerVoters(current.Outgoing)
+	}
 	g.storeMembership(next)
 	g.publishReadStatus()
 	g.change = changeState{}

@@ -187,6 +187,7 @@ func (g *Group) applyEntries(m *raftpb.Message) {
 			g.publishReadStatus()
 		}
 	}
+	g.releaseFormerVoters()
 	g.publishApplied()
 	g.deliverResponses(m.Responses)
 }

@@ -1,12 +1,26 @@
-# Loss of the leader at the end of a replica replacement (open)
+# A replacement was reported before the cell could lose its leader
 
 **Symptom.** `TestDamagedReplicaWaitsForIntactOne/corrupt_values` failed once: a write was refused for 90 s, with two of three nodes running.
-The logs show no lost write and no wrong answer; the test ended before its last read of all writes.
+No write was lost, and no answer was wrong.
 
-**Cause, from the logs.** Node 4 replaced node 2. The leader, node 1, applied the end of the joint configuration at 26.092-26.093 s.
-The test saw complete replication and killed it; its connections closed at 26.101 s. In groups 2, 3 and 4, neither survivor had applied that entry.
-They stayed in the joint configuration, whose outgoing voters {1, 2, 3} have no majority without node 1. In group 1, node 3 had applied it, and became the leader.
+**Cause.** Node 4 replaced node 2. The leader, node 1, applied the end of joint consensus; the test saw three replicas in `status`, and killed it 8 ms later.
+The Raft library uses a membership only once it is applied. Both survivors had the entry, but not its commit index, so they still needed a majority of the
+outgoing voters {1, 2, 3}. The window was wider than that: `status` counted the new voter from the start of joint consensus, and a commit index is not synced
+by itself, so a restart of the survivors reopened it.
 
-**Proposed fix, not built.** Report a replacement as complete only when the other voters have applied the final configuration.
-Check whether the safe-to-stop check has the same window. First reproduce the failure in the simulation, by killing the leader when it applies that entry,
-and confirm that its restart ends the outage. The test is unchanged.
+**Options.**
+
+| Option | Result |
+| --- | --- |
+| Let a voter campaign under a membership that is in its log but not applied | Unsafe with this library: a replica that has not applied the joint entry could be elected by the old voters at the same time |
+| Remove the dead voter first, without joint consensus | The same window, in a group of two |
+| Report the generation that each follower has applied | Does not survive a restart of the followers |
+| A fourth step in the membership | Exact, but changes every user of a membership |
+| Commit one more entry, and count the old voters until then | Chosen |
+
+**Fix.** An entry that is appended after the leader has applied the change carries its commit index, which followers sync with the entry. Once that entry is
+committed, every electable voter knows of the change. The leader proposes an empty one at once. Until it is applied, `status` lists the former voters, so the
+cell is `degraded`, and the safe-to-stop check fails. Losing the leader earlier is a second failure of a group of three, and lasts until it returns.
+
+**Tests.** `TestReportedReplacementSurvivesLossOfLeader` cuts the power of all voters as soon as `status` lists the new one; it failed for every seed before
+the fix. `TestReplacementIsNotReportedWhileItNeedsTheLeader` holds the window open. The test that found the bug is unchanged.
