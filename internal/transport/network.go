@@ -7,7 +7,7 @@ import "github.com/muralto/cutline/internal/directory"
 // MaxMessageBytes is the size limit of one message.
 const MaxMessageBytes = 64 << 20
 
-// Lane selects one of the connections to a peer.
+// Lane is a class of messages to a peer, with a queue of its own.
 type Lane uint8
 
 const (

@@ -8,7 +8,7 @@ import (
 const (
 	// maxUnpacedPeerCount is the number of regional peers of a node in a region of three.
 	maxUnpacedPeerCount = 2
-	// The interval between rounds limits a lane to 4,000 frames/s, for up to 24 peers.
+	// The interval between rounds limits a node to 4,000 frames/s, for up to 24 peers.
 	intervalPerPeer  = 250 * time.Microsecond
 	maxRoundInterval = 6 * time.Millisecond
 	// Pacing starts once it would have saved minSavedFrameCount frames within loadWindow.
@@ -17,11 +17,9 @@ const (
 	// pacingBackoff follows pacing that ended at once. A sequential client has a high frame
 	// rate too, but deferring its frames only delays it.
 	pacingBackoff = 50 * time.Millisecond
-	// maxDeferredBytes is the size at which a frame is written without waiting.
-	maxDeferredBytes = 256 << 10
 )
 
-// pacer bounds the rate of frames that one lane writes to the peers in this node's region.
+// pacer bounds the rate of frames on the control connections to the peers in this node's region.
 // A frame costs far more than a message in it, and the same traffic spread over more peers
 // makes more and smaller frames. So while many peers are busy, their frames are deferred, and
 // written in rounds whose interval grows with the number of peers (journal/forwarding.md).

@@ -35,7 +35,11 @@ func newPacingFixture(peerRegions []string) pacingFixture {
 }
 
 func (f pacingFixture) isFrameDeferred(peerIndex int, lane Lane) bool {
-	s := &f.findPeer(directory.NodeID(peerIndex + 2)).senders[lane]
+	destination := f.findPeer(directory.NodeID(peerIndex + 2))
+	if lane == LaneClient && destination.hasSharedConnection.Load() {
+		lane = LaneControl
+	}
+	s := &destination.senders[lane]
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return !s.isFrameDue()
@@ -87,8 +91,8 @@ func TestDeferralIsBoundedInTimeAndSize(t *testing.T) {
 		for index := range 3 * peerCount {
 			f.sendMessage(index%peerCount, LaneClient, 1)
 		}
-		if !f.isFrameDeferred(0, LaneClient) || f.sendMessage(0, LaneClient, maxDeferredBytes) {
-			t.Error("a small frame is due, or a frame of maxDeferredBytes is deferred")
+		if !f.isFrameDeferred(0, LaneClient) || f.sendMessage(0, LaneClient, maxSharedFrameBytes) {
+			t.Error("a small frame is due, or a frame of maxSharedFrameBytes is deferred")
 		}
 		time.Sleep(maxRoundInterval)
 		synctest.Wait()
@@ -138,7 +142,7 @@ func TestMessagesToManyPeersArriveOnceAndInOrder(t *testing.T) {
 			for index := range messageCount * peerCount {
 				var padding []byte
 				if index%1001 == 0 {
-					padding = make([]byte, maxDeferredBytes)
+					padding = make([]byte, maxSharedFrameBytes)
 				}
 				if !source.Send(destinations[index%peerCount].self, LaneClient, fmt.Appendf([]byte{byte(sender)}, "%d ", index/peerCount), padding) {
 					t.Errorf("Send refused message %d of sender %d", index, sender)

@@ -71,7 +71,7 @@ func (t *TCP) serveConnection(socket net.Conn) {
 	}
 	key := inboundKey{offer.source, offer.lane}
 	t.allowDeferral(inbound, key)
-	if err := t.readFrames(key, connection); errors.Is(err, codec.ErrCorrupt) {
+	if err := t.readFrames(key, connection, t.newAcknowledger(socket, key)); errors.Is(err, codec.ErrCorrupt) {
 		t.logger.logWarning("closing peer connection after a malformed frame", "peer", key.source, "lane", key.lane, "error", err)
 	}
 	if t.unregisterInbound(key, connection) && key.lane == LaneControl && t.ctx.Err() == nil {
@@ -80,7 +80,7 @@ func (t *TCP) serveConnection(socket net.Conn) {
 }
 
 // readFrames delivers the messages of connection until it fails.
-func (t *TCP) readFrames(key inboundKey, connection net.Conn) error {
+func (t *TCP) readFrames(key inboundKey, connection net.Conn, acknowledgements *acknowledger) error {
 	reader := frameReader{source: bufio.NewReaderSize(connection, readBufferBytes), limitBytes: maxPayloadBytes}
 	deliver := func(message []byte) { t.handler.HandleMessage(key.source, message) }
 	for isFirst, isSourceFinal := true, false; ; isFirst = false {
@@ -99,6 +99,7 @@ func (t *TCP) readFrames(key inboundKey, connection net.Conn) error {
 		if err := splitMessages(payload, deliver); err != nil {
 			return err
 		}
+		acknowledgements.recordFrame()
 	}
 }
 

@@ -11,25 +11,18 @@ import (
 )
 
 const (
-	// maxQueueBytes bounds the queue of a sender, except that an empty queue
-	// accepts any one message.
-	maxQueueBytes = 32 << 20
-	dialTimeout   = 2 * time.Second
-	minBackoff    = 5 * time.Millisecond
-	maxBackoff    = 80 * time.Millisecond
+	dialTimeout = 2 * time.Second
+	minBackoff  = 5 * time.Millisecond
+	maxBackoff  = 80 * time.Millisecond
 	// idleDialCount is the number of consecutive dials with no Send in between
 	// after which a sender stops dialing and forgets that they failed.
 	idleDialCount = 25
 )
 
-// framePool lets idle connections hold no send buffer.
-var framePool = sync.Pool{New: func() any { return new([]byte) }}
-
-// sender owns the outbound connection of one lane to one peer. Its queue is the
-// next frame: enqueue copies a message into it, and writes it without blocking if the
-// connection is idle, or leaves that to the lane's pacer. Otherwise the sender's goroutine
-// takes the whole frame and writes it. The goroutine exists only while the sender is
-// connected or dialing.
+// sender owns the outbound connection of one lane to one peer. enqueue copies a message
+// into the queue, and writes the next frame without blocking if the connection is idle, or
+// leaves that to the pacer. Otherwise the sender's goroutine takes the whole frame and writes
+// it. The goroutine exists only while the sender is connected or dialing.
 type sender struct {
 	network *TCP
 	peer    *peer
@@ -40,7 +33,7 @@ type sender struct {
 	countedWindowStartAt time.Time
 
 	mutex     sync.Mutex
-	frame     *[]byte // nil if the queue is empty
+	queue     frameQueue
 	isRunning bool
 	// isDeferred is set while the pacer is due to call writeDeferredFrame.
 	isDeferred bool
@@ -67,24 +60,19 @@ func sendSignal(channel chan<- struct{}) {
 	}
 }
 
-func (s *sender) enqueue(header, body []byte) bool {
-	size := len(header) + len(body)
+// enqueue adds a message of lane, which has a low priority if it is not the lane of s.
+func (s *sender) enqueue(lane Lane, header, body []byte) bool {
 	s.mutex.Lock()
 	s.dialCount = 0
 	if !s.isRunning {
 		s.isRunning = s.network.startGoroutine(s.maintainConnection)
 	}
-	if !s.isRunning || s.isRefusing || size > MaxMessageBytes || s.frame != nil && len(*s.frame)+size > maxQueueBytes {
+	if !s.isRunning || s.isRefusing || len(header)+len(body) > MaxMessageBytes || !s.queue.addMessage(header, body, lane != s.lane) {
 		s.mutex.Unlock()
 		return false
 	}
-	if s.frame == nil {
-		s.frame = framePool.Get().(*[]byte)
-		*s.frame = startFrame(*s.frame)
-	}
-	*s.frame = appendMessage(*s.frame, header, body)
-	if !s.isDeferred && s.lane != LaneBulk && s.peer.isRegional.Load() {
-		s.isDeferred = s.network.pacers[s.lane].deferFrame(s)
+	if !s.isDeferred && s.lane == LaneControl && s.peer.isRegional.Load() {
+		s.isDeferred = s.network.pacer.deferFrame(s)
 	}
 	s.writeAndUnlock()
 	return true
@@ -98,18 +86,19 @@ func (s *sender) writeDeferredFrame() {
 
 // isFrameDue requires the mutex.
 func (s *sender) isFrameDue() bool {
-	return s.frame != nil && (!s.isDeferred || len(*s.frame) >= maxDeferredBytes)
+	return s.queue.next != nil && (!s.isDeferred || s.queue.isNextFrameFull())
 }
 
 // writeAndUnlock releases the mutex, and writes the frame if it is due and the connection
 // is idle.
 func (s *sender) writeAndUnlock() {
-	frame, writer := s.frame, s.idleWriter
+	writer := s.idleWriter
 	if writer == nil || !s.isFrameDue() {
 		s.mutex.Unlock()
 		return
 	}
-	s.frame, s.idleWriter = nil, nil
+	frame := s.queue.takeFrame()
+	s.idleWriter = nil
 	s.mutex.Unlock()
 	if remainder := writer.WriteAvailable(finishFrame(*frame)); len(remainder) > 0 {
 		writer.remainders <- remainder
@@ -137,13 +126,17 @@ func (s *sender) setWriter(writer *directWriter) {
 	s.currentWriter, s.idleWriter = writer, nil
 }
 
-// takeFrame empties the queue, and returns nil if it was empty.
+// takeFrame returns nil if the queue is empty.
 func (s *sender) takeFrame() *[]byte {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	frame := s.frame
-	s.frame = nil
-	return frame
+	return s.queue.takeFrame()
+}
+
+func (s *sender) dropQueue() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.queue = frameQueue{}
 }
 
 func (s *sender) setRefusing(isRefusing bool) {
@@ -185,7 +178,7 @@ func (s *sender) maintainConnection() {
 			}
 		}
 		// The next connection may reach another process, so the queue is dropped.
-		s.takeFrame()
+		s.dropQueue()
 		if ctx.Err() != nil {
 			s.setRefusing(true)
 			return
@@ -211,6 +204,9 @@ func (s *sender) dialPeer(ctx context.Context) (net.Conn, error) {
 	}
 	defer closeOnCancel(ctx, connection)()
 	s.network.configureSocket(connection)
+	if s.lane == LaneControl && s.peer.hasSharedConnection.Load() {
+		limitUnsentBytes(connection)
+	}
 	if connection, err = s.network.startTLS(ctx, connection, s.peer); err != nil {
 		return nil, err
 	}

@@ -7,15 +7,36 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// setUserTimeout limits how long sent data may remain unacknowledged.
-func setUserTimeout(socket *net.TCPConn) error {
+// setTCPOption sets option to each of values in turn.
+func setTCPOption(connection net.Conn, option int, values ...int) error {
+	socket, isTCP := connection.(*net.TCPConn)
+	if !isTCP {
+		return nil
+	}
 	raw, err := socket.SyscallConn()
 	if err != nil {
 		return err
 	}
 	var optionErr error
 	err = raw.Control(func(descriptor uintptr) {
-		optionErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(stallTimeout.Milliseconds()))
+		for _, value := range values {
+			optionErr = errors.Join(optionErr, unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, option, value))
+		}
 	})
 	return errors.Join(err, optionErr)
+}
+
+// setUserTimeout limits how long sent data may remain unacknowledged.
+func setUserTimeout(socket *net.TCPConn) error {
+	return setTCPOption(socket, unix.TCP_USER_TIMEOUT, int(stallTimeout.Milliseconds()))
+}
+
+// limitUnsentBytes keeps a backlog out of the kernel's buffer, where no message could pass it.
+func limitUnsentBytes(connection net.Conn) {
+	_ = setTCPOption(connection, unix.TCP_NOTSENT_LOWAT, maxSharedFrameBytes) // A failure costs only latency.
+}
+
+// acknowledgeAndDelay sends a pending acknowledgement, and makes the kernel delay the next ones.
+func acknowledgeAndDelay(connection net.Conn) {
+	_ = setTCPOption(connection, unix.TCP_QUICKACK, 1, 0) // A failure costs only packets.
 }

@@ -8,3 +8,7 @@ import "net"
 // detected by keepalives while idle, and by the write deadline once its socket
 // buffer is full.
 func setUserTimeout(*net.TCPConn) error { return nil }
+
+func limitUnsentBytes(net.Conn) {}
+
+func acknowledgeAndDelay(net.Conn) {}

@@ -12,7 +12,9 @@ import (
 )
 
 // TCP is the Network of a real node. It has one connection for each peer, lane
-// and direction, which the sending side dials on first use.
+// and direction, which the sending side dials on first use. Within a region of more than three
+// nodes, LaneClient uses the connection of LaneControl with a low priority, which halves the
+// number of frames.
 //
 // A message is written at most once: when a connection or a dial fails, its queue
 // is dropped. The messages of one frame share an allocation, so a Handler that
@@ -25,9 +27,8 @@ type TCP struct {
 	ctx          context.Context
 	cancel       context.CancelFunc
 	// peers points to an immutable map.
-	peers atomic.Pointer[map[directory.NodeID]*peer]
-	// pacers is indexed by lane. LaneBulk is not paced.
-	pacers   [LaneBulk]pacer
+	peers    atomic.Pointer[map[directory.NodeID]*peer]
+	pacer    pacer
 	deferral deferral
 
 	// Start sets these before isStarted.
@@ -54,6 +55,10 @@ type peer struct {
 	senders [LaneCount]sender
 	// isRegional is set if the node is in this node's region.
 	isRegional atomic.Bool
+	// hasSharedConnection is set if LaneClient uses the sender of LaneControl. It is decided
+	// once, because a change would reorder messages. isMarked is guarded by TCP.mutex.
+	hasSharedConnection atomic.Bool
+	isMarked            bool
 }
 
 // NewTCP returns a Network that owns listener. Connections that arrive before
@@ -73,7 +78,7 @@ func NewTCP(listener net.Listener, logger *slog.Logger) *TCP {
 func (t *TCP) Start(clusterID string, self directory.NodeID, handler Handler) {
 	t.mutex.Lock()
 	t.clusterID, t.self, t.handler = clusterID, self, handler
-	t.markRegionalPeers()
+	t.markRegionalPeers(*t.peers.Load())
 	t.mutex.Unlock()
 	t.isStarted.Store(true)
 	t.startGoroutine(t.acceptConnections)
@@ -92,8 +97,8 @@ func (t *TCP) SetNodes(nodes []directory.Node) {
 			peers[node.ID] = t.newPeer(node)
 		}
 	}
+	t.markRegionalPeers(peers)
 	t.peers.Store(&peers)
-	t.markRegionalPeers()
 	for id, known := range previous {
 		if peers[id] != known {
 			known.cancel()
@@ -102,10 +107,18 @@ func (t *TCP) SetNodes(nodes []directory.Node) {
 }
 
 // markRegionalPeers requires the mutex.
-func (t *TCP) markRegionalPeers() {
-	self := t.findPeer(t.self)
-	for _, marked := range *t.peers.Load() {
-		marked.isRegional.Store(self != nil && marked.region == self.region)
+func (t *TCP) markRegionalPeers(peers map[directory.NodeID]*peer) {
+	self, regionalPeerCount := peers[t.self], 0
+	for _, marked := range peers {
+		if marked.isRegional.Store(self != nil && marked.region == self.region); marked != self && marked.isRegional.Load() {
+			regionalPeerCount++
+		}
+	}
+	for _, marked := range peers {
+		if self != nil && !marked.isMarked {
+			marked.isMarked = true
+			marked.hasSharedConnection.Store(marked.isRegional.Load() && regionalPeerCount > maxUnpacedPeerCount)
+		}
 	}
 }
 
@@ -127,7 +140,13 @@ func (t *TCP) findPeer(id directory.NodeID) *peer { return (*t.peers.Load())[id]
 // the last dial has failed.
 func (t *TCP) Send(to directory.NodeID, lane Lane, header, body []byte) bool {
 	destination := t.findPeer(to)
-	return destination != nil && t.isStarted.Load() && destination.senders[lane].enqueue(header, body)
+	if destination == nil || !t.isStarted.Load() {
+		return false
+	}
+	if lane == LaneClient && destination.hasSharedConnection.Load() {
+		return destination.senders[LaneControl].enqueue(lane, header, body)
+	}
+	return destination.senders[lane].enqueue(lane, header, body)
 }
 
 // Close closes the listener and all connections, and drops queued messages. The
