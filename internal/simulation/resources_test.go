@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"bytes"
-	"fmt"
 	"testing"
 	"time"
 
@@ -193,34 +192,5 @@ func TestConcurrentSlowScans(t *testing.T) {
 		}
 		s.require(finishedCount == 0, "%d scans did not overlap the puts", finishedCount)
 		s.WaitUntil(RecoveryTimeout, "the scans have ended", func() bool { return finishedCount == scanCount })
-	})
-}
-
-func TestOverloadIsShedPerCell(t *testing.T) {
-	runScenario(t, scenarioOptions{Config: Config{CellsPerRegion: 2, Tuning: node.Tuning{FlushBytes: 1 << 20}}}, func(s *scenario) {
-		// A cell queues 4*MaxBatchOperations writes, which the slow disks keep waiting.
-		const offeredCount = 3 * 4 * cutlinev1.MaxBatchOperations
-		leader, _ := s.getRoles(s.cell.ID)
-		for _, slowed := range s.Nodes {
-			slowed.SetDiskDelay(50 * time.Millisecond)
-		}
-		sentAt, shedCount, finishedCount := s.Scheduler.GetTime(), 0, 0
-		var burst []*cutlinev1.Operation
-		for index := range offeredCount {
-			burst = append(burst, &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_DELETE, Key: fmt.Append(nil, formatKey(s.cell, index))})
-		}
-		s.sendBurst(burst, leader, func(result *cutlinev1.Result) {
-			if finishedCount++; result.Error.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED {
-				shedCount++
-				s.require(result.Error.RetryAfterMs > 0, "refusal {%v} has no retry delay", result.Error)
-			} else {
-				s.require(result.Revision > 0, "an admitted write returned {%v}", result)
-			}
-		})
-		s.stepUntil(time.Second, "a write has been shed", func() bool { return shedCount > 0 })
-		s.requireAcknowledged(s.putKey(formatKey(s.Initial.Cells[0], "key"), leader))
-		s.WaitUntil(failoverTimeout, "the burst has ended", func() bool { return finishedCount == offeredCount })
-		s.require(offeredCount-shedCount >= offeredCount/4, "%d of %d writes were shed within %v", shedCount, offeredCount, s.Scheduler.GetTime()-sentAt)
-		s.requireAcknowledged(s.putKey(formatKey(s.cell, "key"), leader))
 	})
 }

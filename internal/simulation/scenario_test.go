@@ -84,11 +84,26 @@ func runSeeds(t *testing.T, options scenarioOptions, run func(s *scenario)) {
 			}
 			s.StartLoad(cmp.Or(options.meanDelay, 50*time.Millisecond))
 			s.Scheduler.RunFor(time.Second + chooseDuration(s.random, 0, 250*time.Millisecond))
-			// A slow load may not have sent a write yet.
-			s.WaitUntil(20*max(0, options.meanDelay-time.Second/2), "the load has an acknowledged write", func() bool { return s.countAcknowledgedWrites(0) > 0 })
+			s.waitForFirstWrite(options.meanDelay)
 			run(s)
 		})
 	}
+}
+
+// waitForFirstWrite waits only for a slow load that has not sent a write which can succeed.
+// Until one is acknowledged, the cluster must answer every operation within a second.
+func (s *scenario) waitForFirstWrite(meanDelay time.Duration) {
+	s.WaitUntil(20*max(0, meanDelay-time.Second/2), "the load has an acknowledged write", func() bool {
+		if s.countAcknowledgedWrites(0) > 0 {
+			return true
+		}
+		for _, operation := range s.History.Operations {
+			isAnswered := operation.Revision > 0
+			isPending := operation.Return == 0 && time.Duration(s.GetTimestamp()-operation.Call) < time.Second
+			s.require(isAnswered || isPending, "no write is acknowledged, and %s of %q is %s: %s", operation.Kind, operation.Key, operation.Outcome, operation.Error)
+		}
+		return false
+	})
 }
 
 func (s *scenario) require(condition bool, format string, arguments ...any) {

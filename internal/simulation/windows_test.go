@@ -64,10 +64,36 @@ func (s *scenario) scanKeys(target Target, keys keyspace.Range) *checker.Snapsho
 	})
 }
 
-// waitForExpiry deletes the pins of the load, which may hold target by chance.
+// listPositions returns the positions of target, of whose cut the History has an observation.
+func (s *scenario) listPositions(target Target) []checker.RangePosition {
+	if target.Cut == 0 {
+		return []checker.RangePosition{{Position: target.AsOf}}
+	}
+	return s.History.Cuts[slices.IndexFunc(s.History.Cuts, func(cut *checker.CutObservation) bool { return cut.Number == target.Cut && len(cut.Ranges) > 0 })].Ranges
+}
+
+// deletePinsAt deletes the pins of the load that by chance have the position of target for
+// some of keys. No other pin may keep target readable.
+func (s *scenario) deletePinsAt(target Target, keys keyspace.Range) {
+	convertRange := func(part checker.RangePosition) keyspace.Range {
+		return keys.Intersect(keyspace.Range{Start: []byte(part.Start), End: []byte(part.End)})
+	}
+	s.workload.pins = slices.DeleteFunc(s.workload.pins, func(pin *checker.Pin) bool {
+		for _, pinned := range s.listPositions(Target{Cut: pin.Cut, AsOf: pin.AsOf}) {
+			for _, awaited := range s.listPositions(target) {
+				if pinned.Position == awaited.Position && convertRange(pinned).Overlaps(convertRange(awaited)) {
+					s.NewClient("scenario", s.Nodes...).DeletePin(pin, func(error) {})
+					return true
+				}
+			}
+		}
+		return false
+	})
+}
+
 func (s *scenario) waitForExpiry(target Target, keys keyspace.Range) {
 	s.WaitUntil(RecoveryTimeout, fmt.Sprintf("%v has expired at %+v", keys, target), func() bool {
-		s.deletePins()
+		s.deletePinsAt(target, keys)
 		s.Scheduler.RunFor(200 * time.Millisecond)
 		return s.scanKeys(target, keys).Outcome == checker.OutcomeExpired
 	})
@@ -342,14 +368,16 @@ func TestCopyOfLongHistoryConverges(t *testing.T) {
 		follower.Start()
 		follower.GetProcess().SetExecutorDelay("recovery", 2*time.Second)
 		startTime := s.Scheduler.GetTime()
-		s.WaitUntil(2*time.Minute, "the follower has installed a copy", func() bool {
-			s.requireAcknowledged(s.putRandomValue(formatKey(s.cell, "large"), 2<<10, others...))
-			s.Scheduler.RunFor(500 * time.Millisecond)
-			return s.countInstalledCheckpoints(follower, s.cell.ID) > 0
-		})
+		writeUntil := func(timeout time.Duration, description string, condition func() bool) {
+			s.WaitUntil(timeout, description, func() bool {
+				s.requireAcknowledged(s.putRandomValue(formatKey(s.cell, "large"), 2<<10, others...))
+				s.Scheduler.RunFor(500 * time.Millisecond)
+				return condition()
+			})
+		}
+		writeUntil(2*time.Minute, "the follower has installed a copy", func() bool { return s.countInstalledCheckpoints(follower, s.cell.ID) > 0 })
 		s.require(s.Scheduler.GetTime()-startTime > 20*time.Second, "the copy took only %v", s.Scheduler.GetTime()-startTime)
-		follower.GetProcess().SetExecutorDelay("recovery", 0)
-		s.WaitUntil(RecoveryTimeout, "the follower has caught up", func() bool { return s.isCaughtUp(follower) })
+		writeUntil(RecoveryTimeout, "the follower has caught up", func() bool { return s.isCaughtUp(follower) })
 		copyCount := s.countInstalledCheckpoints(follower, s.cell.ID)
 		s.require(copyCount == 1, "the follower installed %d checkpoints; expected 1", copyCount)
 		s.requirePolicies(targets[0], targets[len(targets)-1])
