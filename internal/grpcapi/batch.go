@@ -35,15 +35,16 @@ func getResultSize(result *cutlinev1.Result) int { return result.SizeVT() + resu
 
 // shrinkResult returns a small replacement of a result for which there is no space
 // within limitBytes. The rows of a read become a refusal, which is safe to retry. The
-// outcome of a write is preserved, except that a transaction needs a retry to return it.
+// outcome of a write is preserved, except that a large success needs a retry to return it:
+// that of a transaction, or of a write of rows with a long next key.
 func shrinkResult(result *cutlinev1.Result, limitBytes int) *cutlinev1.Result {
 	failure := result.Error
 	switch {
 	case getResultSize(result) <= smallResultBytes:
 		return result
-	case failure == nil && result.IsTxn():
+	case failure == nil && (result.IsTxn() || result.Row == nil && len(result.Rows) == 0):
 		failure = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
-			"the %d-byte result of a transaction would take the response over %d bytes; repeat it with the same request_id", result.SizeVT(), limitBytes)
+			"a result of %d bytes would take the response over %d bytes; repeat the operation with the same request_id", result.SizeVT(), limitBytes)
 	case failure == nil:
 		failure = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED,
 			"a result of %d bytes would take the response over its limit of %d bytes; send fewer reads at once",
