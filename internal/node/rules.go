@@ -50,12 +50,14 @@ func (n *Node) updateRule(update placement.RuleUpdate, timeout time.Duration, do
 	})
 }
 
-// changePlacement commits change in the root, and adopts the resulting directory.
+// changePlacement commits change in the root, and adopts the resulting directory before it calls done.
 func (n *Node) changePlacement(change state.PlacementChange, timeout time.Duration, done func(*directory.Directory, error)) {
 	n.Root.ChangePlacement(change, timeout, func(current *directory.Directory, err error) {
-		if err == nil {
-			n.acceptDirectory(current)
-		}
-		done(current, err)
+		n.controlLoop.Post(func() {
+			if err == nil {
+				n.setDirectory(current)
+			}
+			done(current, err)
+		})
 	})
 }
