@@ -60,7 +60,7 @@ func UpdateRules(cluster *directory.Directory, update RuleUpdate) ([]directory.R
 }
 
 func (u RuleUpdate) applyTo(rule *directory.Rule) error {
-	if err := cutlinev1.ValidateBounds(u.Prefix); err != nil {
+	if err := validatePrefix(u.Prefix); err != nil {
 		return err
 	}
 	if u.Region != nil {

@@ -53,10 +53,18 @@ func sortKeys(keys [][]byte) [][]byte {
 	return slices.CompactFunc(keys, bytes.Equal)
 }
 
+// validatePrefix requires that a cell can split at prefix.
+func validatePrefix(prefix []byte) error {
+	if len(prefix) > cutlinev1.MaxKeyBytes {
+		return newInvalid("prefix has %d bytes; the limit is %d", len(prefix), cutlinev1.MaxKeyBytes)
+	}
+	return nil
+}
+
 func validateRules(rules []directory.Rule, nodes []directory.Node) error {
 	prefixes := make(map[string]bool, len(rules))
 	for _, rule := range rules {
-		if err := cutlinev1.ValidateBounds(rule.Prefix); err != nil {
+		if err := validatePrefix(rule.Prefix); err != nil {
 			return err
 		}
 		if prefixes[string(rule.Prefix)] {
