@@ -23,6 +23,9 @@ const (
 // be 100 times as large as in wire format.
 const maxDecodedOperations = 16 * MaxBatchOperations
 
+// maxDecodedElements does the same for other requests. One may cancel and start all watches of a stream.
+const maxDecodedElements = 2 * MaxWatchCount
+
 // EncodedMessage is a message in wire format, of which Codec sends a copy.
 type EncodedMessage []byte
 
@@ -99,15 +102,43 @@ func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
 		handler(buffer.ReadOnlyData())
 		return nil
 	}
-	if _, isBatch := value.(*BatchRequest); isBatch && buffer.Len() > maxDecodedOperations {
-		if _, err := SplitBatchRequest(nil, buffer.ReadOnlyData()); err != nil {
-			return err
-		}
-	}
 	if request, isTxn := value.(*TxnRequest); isTxn {
 		return unmarshalTxn(request, buffer.ReadOnlyData())
 	}
+	if buffer.Len() > maxDecodedOperations {
+		if err := checkElementCount(value, buffer.ReadOnlyData()); err != nil {
+			return err
+		}
+	}
 	return message.UnmarshalVT(buffer.ReadOnlyData())
+}
+
+// checkElementCount bounds the memory that decoding message into request takes.
+func checkElementCount(request any, message []byte) (err error) {
+	elementCount := 0
+	switch request.(type) {
+	case *BatchRequest:
+		_, err = SplitBatchRequest(nil, message)
+	case *UpdateAccessRequest, *WatchRequest, *CheckStopRequest:
+		elementCount = countFields(message)
+	case *WriteRowsRequest:
+		for reader := (fieldReader{data: message}); reader.readField(); {
+			if reader.tag == elementTag {
+				elementCount += countFields(reader.content)
+			}
+		}
+	}
+	if elementCount > maxDecodedElements {
+		return newInvalid("request has %d elements; the limit is %d", elementCount, maxDecodedElements)
+	}
+	return err
+}
+
+func countFields(message []byte) (fieldCount int) {
+	for reader := (fieldReader{data: message}); reader.readField(); {
+		fieldCount++
+	}
+	return fieldCount
 }
 
 func allocateBuffer(size int) mem.Buffer {

@@ -42,3 +42,17 @@ func FuzzCodecBoundsDecodedOperations(f *testing.F) {
 		}
 	})
 }
+
+// An empty element takes 2 bytes in a message, and more than 100 in memory.
+func TestCodecBoundsRequestsWithRepeatedFields(t *testing.T) {
+	elements := bytes.Repeat([]byte{byte(elementTag), 0}, maxDecodedElements+1)
+	rows, _ := proto.Marshal(wrapperspb.Bytes(elements))
+	for request, message := range map[proto.Message][]byte{
+		new(WriteRowsRequest): rows, new(UpdateAccessRequest): elements, new(WatchRequest): elements, new(CheckStopRequest): elements,
+	} {
+		err := Codec{}.Unmarshal(mem.BufferSlice{mem.SliceBuffer(message)}, request)
+		if FindError(err).GetCode() != ErrorCode_ERROR_CODE_INVALID || proto.Size(request) != 0 {
+			t.Errorf("%d bytes of a %T were decoded; the error is %v", proto.Size(request), request, err)
+		}
+	}
+}
