@@ -161,13 +161,8 @@ func (s *State) updateMembership(update *MembershipUpdate) *cutlinev1.Error {
 	if update.Membership.Generation <= s.Directory.GetMembership(update.Group).Generation {
 		return nil
 	}
-	if len(update.Membership.Voters) == 0 {
-		return newInvalid("membership generation %d of group %d has no voter", update.Membership.Generation, update.Group)
-	}
-	for _, replica := range update.Membership.ListReplicas() {
-		if s.Directory.GetNode(replica.GetNode()) == nil {
-			return newInvalid("replica %v of group %d is on an unknown node", replica, update.Group)
-		}
+	if err := s.Directory.ValidateMembership(update.Group, update.Membership); err != nil {
+		return newInvalid("membership generation %d: %v", update.Membership.Generation, err)
 	}
 	next := s.Directory.Clone()
 	if isCell {
