@@ -25,10 +25,7 @@ import (
 	"github.com/muralto/cutline/internal/certificates"
 )
 
-const (
-	defaultMaxOutstanding = 1 << 16
-	defaultSendInterval   = time.Millisecond
-)
+const defaultMaxOutstanding = 1 << 16
 
 // Config configures a Client.
 type Config struct {
@@ -41,7 +38,8 @@ type Config struct {
 	// fail at once with ErrRefused. The default is 65,536.
 	MaxOutstanding int
 	// SendInterval is how long an operation may wait for a larger batch while
-	// earlier ones are in flight. The default is 1 ms; a negative value disables it.
+	// earlier ones are in flight. By default it is 1 ms, and up to 4 ms while the node
+	// or the network is congested. A negative value disables it.
 	SendInterval time.Duration
 	// UseGRPCStream sends operations on keys over gRPC instead of plain frames. It is off
 	// by default because it costs both sides more CPU (journal/client-stream.md). Set it if
@@ -112,7 +110,6 @@ func New(config Config) (*Client, error) {
 	}
 	config.Timeout = cmp.Or(config.Timeout, cutlinev1.DefaultTimeout)
 	config.MaxOutstanding = cmp.Or(config.MaxOutstanding, defaultMaxOutstanding)
-	config.SendInterval = cmp.Or(config.SendInterval, defaultSendInterval)
 	store, err := certificates.Load(config.TLS)
 	if err != nil {
 		return nil, newInvalidError("load the TLS files: %v", err)

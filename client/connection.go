@@ -41,6 +41,7 @@ type connection struct {
 	isPinged, isPingDue bool
 	// roundTrip is the shortest time that any response has taken.
 	roundTrip      time.Duration
+	latency        recentLatency
 	lastResponseAt time.Duration
 
 	clock                              clusterClock

@@ -33,7 +33,7 @@ func (c *Client) checkSendDue(carrier *connection, now time.Duration) bool {
 	if carrier.isClosed || (len(carrier.queue) == 0 && !carrier.isPingDue) {
 		return false
 	}
-	delay := carrier.lastSendAt + c.config.SendInterval - now
+	delay := carrier.lastSendAt + carrier.getSendInterval(c.config.SendInterval) - now
 	if delay <= 0 || carrier.isPingDue || len(carrier.inFlight) == 0 || len(carrier.queue) >= fullBatchOperations {
 		return true
 	}
