@@ -15,6 +15,20 @@ the cost of a core per worker; it was not built. The delay is reported as `send_
 median, no client library) on a shared machine. The largest single item, 13% of the profile, is locking mutexes, most likely
 the cache miss in the revision table.
 
+## How many workers
+
+An open loop had one worker for each 50,000 requests/s of the base rate. In a survey of ten untuned workloads, two had a tail that was the generator's own:
+a worker fell behind in a burst, and when each request was a message of its own, because the client writes to an idle connection on the caller's goroutine.
+The count now follows the highest phase and the message rate. One run each, on three nodes of four cores:
+
+| Workload | Send delay p99, ms | Write p99, ms |
+| --- | --- | --- |
+| 100,000 requests/s with bursts of 6 times that | 25.5 before, 0.9 after | 31 before, 8.7 after |
+| 100,000 requests/s on 8,000 connections | 32 before, 0.9 after | 123 before, 5.9 after |
+
+The other eight had no error and no late scan: lists of 100 and 1,000 rows under churn, 8 kB values, Zipf 1.3 counters, 1,000 scans/s, ascending inserts,
+230-byte keys on one connection, and half the requests to other regions.
+
 ## Resuming transient keys
 
 An earlier run has inserted and deleted keys, so a later run cannot assume the initial FIFO queue. Options:

@@ -13,10 +13,13 @@ import (
 )
 
 const (
-	// An open loop has one worker for each workerRate requests/s. The number does
-	// not depend on the machine, so that the seed determines the arrivals.
-	workerRate     = 50_000
-	maxWorkerCount = 64
+	// A worker of an open loop issues up to workerRate requests/s, and up to workerMessageRate
+	// messages/s, of which a connection sends up to connectionMessageRate. The number of
+	// workers does not depend on the machine, so that the seed determines the arrivals.
+	workerRate            = 50_000
+	workerMessageRate     = 12_500
+	connectionMessageRate = 1000
+	maxWorkerCount        = 64
 	// A closed loop has one worker for each connection, up to maxClosedLoopWorkers.
 	maxClosedLoopWorkers = 256
 	// connectParallelism bounds the connections of a generator that open at once.
@@ -60,7 +63,7 @@ func newGenerator(r *run, part assignment) *generator {
 		g.classes = append(g.classes, class)
 	}
 	rate := spec.BaseRate / float64(spec.RegionCount*part.stripeCount)
-	workerCount := min(int(math.Ceil(rate/workerRate)), maxWorkerCount)
+	workerCount := g.countOpenLoopWorkers(rate)
 	inFlight := part.divideCount(r.options.InFlight, spec.RegionCount)
 	if r.options.InFlight > 0 {
 		workerCount = min(inFlight, max(runtime.GOMAXPROCS(0), min(g.countConnections(), maxClosedLoopWorkers)))
@@ -69,6 +72,23 @@ func newGenerator(r *run, part assignment) *generator {
 		g.workers = append(g.workers, newWorker(g, index, rate/float64(workerCount), getShare(inFlight, workerCount, index)))
 	}
 	return g
+}
+
+// countOpenLoopWorkers provides for the highest phase of every class at once.
+func (g *generator) countOpenLoopWorkers(rate float64) int {
+	var peakWeight float64
+	for _, class := range g.classes {
+		peakFactor := 1.0
+		for _, phase := range class.keys.Phases {
+			peakFactor = max(peakFactor, phase.RateFactor)
+		}
+		for _, weight := range class.keys.Mix {
+			peakWeight += weight * peakFactor
+		}
+	}
+	peakRate := rate * peakWeight / g.run.options.Workload.GetWeight()
+	messageRate := min(peakRate, float64(g.countConnections())*connectionMessageRate)
+	return int(math.Ceil(min(max(peakRate/workerRate, messageRate/workerMessageRate), maxWorkerCount)))
 }
 
 func (g *generator) countConnections() int {
