@@ -258,11 +258,12 @@ func (c *testCluster) recordAndVerify(seed uint64, injectFaults func()) *checker
 	})
 	requireNoError(c.t, err)
 	var history *checker.History
+	minimumCounts := recorder.NewMinimumCounts(10)
 	func() {
 		// Deferred, so that the history is also verified if injectFaults fails the test.
 		defer func() {
 			history = run.Finish(c.t.Context())
-			report := checker.Verify(history, checker.Options{MinimumCounts: checker.AddRowsMinimumCounts(checker.AddTxnMinimumCounts(checker.NewMinimumCounts(10), 10), 10)})
+			report := checker.Verify(history, checker.Options{MinimumCounts: minimumCounts})
 			c.t.Logf("seed %d, %d splits:\n%v", seed, run.GetSplitCount(), report)
 			if !report.IsPassed() || c.splitCount > 0 && run.GetSplitCount() == 0 || c.moveCount > 0 && run.GetMoveCount() == 0 {
 				c.t.Fail()
@@ -273,6 +274,7 @@ func (c *testCluster) recordAndVerify(seed uint64, injectFaults func()) *checker
 			}
 		}()
 		injectFaults()
+		run.WaitForCoverage(c.t.Context(), minimumCounts)
 	}()
 	return history
 }

@@ -299,7 +299,7 @@ func TestUnreadWatchStreamFailsExplicitly(t *testing.T) {
 		_, err := c.client.Put(ctx, "key", fmt.Appendf(nil, "%*d", 512<<10, index+1))
 		requireNoError(t, err)
 	}
-	time.Sleep(7 * time.Second)
+	c.waitForSeries(c.listNames()[0], "cutline_feed_slow_consumers_total", isPositive)
 	var token []byte
 	var changes []client.Change
 	for err == nil {

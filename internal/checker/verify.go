@@ -53,7 +53,7 @@ func Verify(history *History, options Options) *Report {
 	for _, failure := range history.Failures {
 		v.report.addInconclusive("%s", failure)
 	}
-	v.countFeeds()
+	v.countRequests()
 	v.checkCoverage()
 	v.checkCuts()
 	v.checkRetention()
@@ -71,7 +71,15 @@ func Verify(history *History, options Options) *Report {
 	return v.report
 }
 
-func (v *verifier) checkCoverage() {
+// CountRequests returns the Report.RequestCounts of history, and checks nothing.
+func CountRequests(history *History) map[string]int {
+	v := &verifier{history: history, report: newReport()}
+	v.countRequests()
+	return v.report.RequestCounts
+}
+
+func (v *verifier) countRequests() {
+	v.countFeeds()
 	for _, operation := range v.history.Operations {
 		if operation.Txn != 0 {
 			continue
@@ -100,6 +108,9 @@ func (v *verifier) checkCoverage() {
 			v.report.countRequest("cut_wait", cut.Outcome)
 		}
 	}
+}
+
+func (v *verifier) checkCoverage() {
 	if len(v.history.Operations) == 0 {
 		v.report.addInconclusive("the history has no operation")
 	}

@@ -87,11 +87,7 @@ func (o *checkOptions) runCheck(ctx context.Context) error {
 	}
 	fmt.Fprintf(o.stderr, "Verifying %d operations, %d snapshot reads and %d cuts.\n",
 		len(history.Operations), len(history.SnapshotReads), len(history.Cuts))
-	minimumCounts := checker.NewMinimumCounts(o.minimumCount)
-	checker.AddFeedMinimumCounts(minimumCounts, o.minimumCount)
-	checker.AddTxnMinimumCounts(minimumCounts, o.minimumCount)
-	checker.AddRowsMinimumCounts(minimumCounts, o.minimumCount)
-	report := checker.Verify(history, checker.Options{MinimumCounts: minimumCounts})
+	report := checker.Verify(history, checker.Options{MinimumCounts: recorder.NewMinimumCounts(o.minimumCount)})
 	err = errors.Join(err, o.printResult(struct {
 		IsPassed bool `json:"passed"`
 		*checker.Report
@@ -160,6 +156,7 @@ func (o *checkOptions) runRecorder(ctx context.Context) (*checker.History, error
 			fmt.Fprintf(o.stderr, "%v: %d records\n", time.Since(startTime).Round(time.Second), run.GetRecordCount())
 		}
 	}
+	run.WaitForCoverage(ctx, recorder.NewMinimumCounts(o.minimumCount))
 	fmt.Fprintf(o.stderr, "%d splits were confirmed. Waiting up to %v for recovery and the final reads.\n", run.GetSplitCount(), o.config.RecoveryTimeout)
 	history := run.Finish(context.WithoutCancel(ctx))
 	fmt.Fprintf(o.stderr, "%d moves to another region were confirmed.\n", run.GetMoveCount())

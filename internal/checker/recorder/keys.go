@@ -210,9 +210,10 @@ func (w *worker) executeRequest(request *cutlinev1.Operation, timeout time.Durat
 		operation.AfterRevision = max(operation.AfterRevision, seenRevision)
 	}
 	result := w.submitRequest(request, timeout)
-	operation.Finish(result, w.getTimestamp())
+	returnedAt := w.getTimestamp()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
+	operation.Finish(result, returnedAt)
 	w.recordCount += len(operation.Rows)
 	return operation
 }
