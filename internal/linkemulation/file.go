@@ -59,7 +59,8 @@ func ReadFile(path string) (Conditions, error) {
 // WriteFile atomically replaces the link file at path.
 func WriteFile(path string, conditions Conditions) error { return jsonfile.Write(path, conditions) }
 
-func (c Conditions) getOneWayDelay(fromRegion, toRegion string) time.Duration {
+// GetOneWayDelay returns half of the round trip between two regions.
+func (c Conditions) GetOneWayDelay(fromRegion, toRegion string) time.Duration {
 	row, column := slices.Index(c.Regions, fromRegion), slices.Index(c.Regions, toRegion)
 	if row < 0 || column < 0 {
 		return 0

@@ -136,7 +136,7 @@ func (n *Network) rebuildLinks() {
 	}
 	links := make(map[directory.NodeID]link, len(n.nodes))
 	for _, node := range n.nodes {
-		delay := n.conditions.getOneWayDelay(node.Region, self.Region)
+		delay := n.conditions.GetOneWayDelay(node.Region, self.Region)
 		if delay > 0 && n.queues[node.Region] == nil && n.ctx.Err() == nil {
 			queue := newDelayQueue()
 			n.queues[node.Region] = queue

@@ -39,7 +39,10 @@ func runChild(s settings) error {
 		if err := errors.Join(idErr, listenerErr); err != nil {
 			return err
 		}
-		network := transport.NewTCP(listener, slog.New(slog.DiscardHandler))
+		network, err := delayMessagesToLeader(transport.NewTCP(listener, slog.New(slog.DiscardHandler)), cluster, directory.NodeID(id))
+		if err != nil {
+			return err
+		}
 		if measured.id = directory.NodeID(id); !cluster.Root.HasNode(measured.id) {
 			measured.aggregators = append(measured.aggregators, startSyntheticNode(s, cluster, measured.id, network, measured.model))
 		} else if measured.root, err = startRootNode(s, cluster, measured.id, network); err != nil {
@@ -69,9 +72,12 @@ func runChild(s settings) error {
 
 // startRootNode returns once the node serves a cut with every cell. Only the first two root
 // replicas have a regional peer that validates their clocks, so the first one leads.
-func startRootNode(s settings, cluster *directory.Directory, id directory.NodeID, tcp transport.Network) (*node.Node, error) {
+func startRootNode(s settings, cluster *directory.Directory, id directory.NodeID, network transport.Network) (*node.Node, error) {
 	self, logger := cluster.GetNode(id), slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: slog.LevelError}))
-	network, networkErr := linkemulation.Wrap(tcp, filepath.Join(s.workDirectory, linkFileName), self.Name, logger)
+	var networkErr error
+	if id != cluster.Root.Voters[0].GetNode() {
+		network, networkErr = linkemulation.Wrap(network, filepath.Join(s.workDirectory, linkFileName), self.Name, logger)
+	}
 	disk, diskErr := openDisk(s, id)
 	if err := errors.Join(networkErr, diskErr); err != nil {
 		return nil, err

@@ -34,7 +34,7 @@ type process struct {
 
 // measurement covers one process during the measured time. All but Lags are rates per second.
 type measurement struct {
-	CPU float64
+	CPU, ContextSwitches float64
 	// MaxReports is that of the busiest aggregator.
 	MaxReports                              float64
 	Summaries, SummaryBytes, Cuts, LogBytes float64
@@ -44,15 +44,16 @@ type measurement struct {
 
 type totals struct {
 	node.ReportTotals
-	readAt       time.Time
-	cpu          time.Duration
-	reportCounts []uint64
+	readAt             time.Time
+	cpu                time.Duration
+	contextSwitchCount uint64
+	reportCounts       []uint64
 }
 
 func (p *process) readTotals() totals {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	read := totals{readAt: time.Now(), cpu: time.Duration(usage.Utime.Nano() + usage.Stime.Nano())}
+	read := totals{readAt: time.Now(), cpu: time.Duration(usage.Utime.Nano() + usage.Stime.Nano()), contextSwitchCount: uint64(usage.Nvcsw)}
 	if p.root != nil {
 		read.ReportTotals = p.root.GetReportTotals()
 	}
@@ -73,6 +74,7 @@ func (p *process) measureUntil(end time.Time) (result measurement) {
 	final := p.readTotals()
 	getRate := func(increase uint64) float64 { return float64(increase) / final.readAt.Sub(initial.readAt).Seconds() }
 	result.CPU = getRate(uint64(final.cpu-initial.cpu)) / float64(time.Second)
+	result.ContextSwitches = getRate(final.contextSwitchCount - initial.contextSwitchCount)
 	result.Summaries, result.SummaryBytes = getRate(final.SummaryCount-initial.SummaryCount), getRate(final.SummaryBytes-initial.SummaryBytes)
 	result.Cuts, result.LogBytes = getRate(final.CutCount-initial.CutCount), getRate(final.RootLogBytes-initial.RootLogBytes)
 	for index, count := range final.reportCounts {
@@ -109,25 +111,27 @@ func (p *process) sampleLags(end time.Time) (lags []float64) {
 
 // summary is the result of a run. CPU shares are of one core.
 type summary struct {
-	Flags                []string `json:"flags"`
-	CellCount            int      `json:"cell_count"`
-	LagP50               float64  `json:"lag_p50_ms"`
-	LagP99               float64  `json:"lag_p99_ms"`
-	CutRate              float64  `json:"cuts_per_s"`
-	LogBytesPerCut       float64  `json:"log_bytes_per_cut"`
-	RootCPUPercent       float64  `json:"root_cpu_percent"`
-	RootMessageRate      float64  `json:"root_messages_per_s"`
-	RootKilobyteRate     float64  `json:"root_received_kb_per_s"`
-	AggregatorCPUPercent float64  `json:"aggregator_cpu_percent"`
-	AggregatorRate       float64  `json:"aggregator_messages_per_s"`
-	TotalCPUPercent      float64  `json:"total_cpu_percent"`
+	Flags                 []string `json:"flags"`
+	CellCount             int      `json:"cell_count"`
+	LagP50                float64  `json:"lag_p50_ms"`
+	LagP99                float64  `json:"lag_p99_ms"`
+	CutRate               float64  `json:"cuts_per_s"`
+	LogBytesPerCut        float64  `json:"log_bytes_per_cut"`
+	RootCPUPercent        float64  `json:"root_cpu_percent"`
+	RootContextSwitchRate float64  `json:"root_context_switches_per_s"`
+	RootMessageRate       float64  `json:"root_messages_per_s"`
+	RootKilobyteRate      float64  `json:"root_received_kb_per_s"`
+	AggregatorCPUPercent  float64  `json:"aggregator_cpu_percent"`
+	AggregatorRate        float64  `json:"aggregator_messages_per_s"`
+	TotalCPUPercent       float64  `json:"total_cpu_percent"`
 }
 
 func summarizeMeasurements(s settings, cluster *directory.Directory, byFirstNode map[directory.NodeID]measurement) summary {
 	leader := byFirstNode[cluster.Root.Voters[0].GetNode()]
 	result := summary{
 		Flags: os.Args[1:], CellCount: s.cellCount, CutRate: math.Round(leader.Cuts), LogBytesPerCut: math.Round(leader.LogBytes / max(leader.Cuts, 1)),
-		RootCPUPercent: math.Round(100 * leader.CPU), RootMessageRate: math.Round(leader.Summaries), RootKilobyteRate: math.Round(leader.SummaryBytes / 1000),
+		RootContextSwitchRate: math.Round(leader.ContextSwitches),
+		RootCPUPercent:        math.Round(100 * leader.CPU), RootMessageRate: math.Round(leader.Summaries), RootKilobyteRate: math.Round(leader.SummaryBytes / 1000),
 	}
 	for _, id := range listMeasuredAggregators(cluster) {
 		result.AggregatorCPUPercent = max(result.AggregatorCPUPercent, math.Round(100*byFirstNode[id].CPU))
