@@ -103,7 +103,7 @@ func (m *machine) Start() {
 
 func (m *machine) publishDirectory() {
 	// Reports of a new cell or generation were ignored so far.
-	m.proposer.firstRound = 0
+	m.proposer.firstRound, m.proposer.isRetryDue = 0, true
 	m.service.cluster.Store(m.state.Directory)
 	m.encodeDirectory = sync.OnceValue(m.state.Directory.Encode)
 }
@@ -146,7 +146,9 @@ func (m *machine) Tick() {
 	m.drainQueues()
 	m.expireCommits()
 	m.sampleRoundTrips()
-	m.scheduleCut()
+	if m.proposer.isRetryDue {
+		m.scheduleCut()
+	}
 	m.collectCuts()
 }
 

@@ -21,8 +21,10 @@ const (
 
 // proposer holds the state that only a leader uses.
 type proposer struct {
-	// isCutScheduled is the only field that other goroutines use.
-	isCutScheduled atomic.Bool
+	// Other goroutines use only these two fields. hasNewPositions covers the current interval.
+	isCutScheduled, hasNewPositions atomic.Bool
+	// isRetryDue is set if positions may be unproposed although none arrives.
+	isRetryDue bool
 	// firstRound is the first round of Service.received that this leader has not proposed.
 	firstRound uint64
 	reports    []cut.Report
@@ -50,15 +52,26 @@ func (m *machine) HandleLeadershipChange() {
 	m.scheduleCut()
 }
 
-// scheduleCut requests a Flush at the next multiple of cutInterval if this replica leads. It
-// follows each new position, and each tick in case a proposal has failed. It is safe for
-// concurrent use.
+// scheduleCut requests a Flush at the next multiple of cutInterval if this replica leads. The
+// messages of other regions wait until then: summaries are not needed earlier, and a new commit
+// index travels with the next entry. It is safe for concurrent use.
 func (m *machine) scheduleCut() {
 	if !m.group.IsLeader() || m.proposer.isCutScheduled.Swap(true) {
 		return
 	}
-	m.group.GetLoop().PostAfter(cutInterval-m.getElapsed()%cutInterval, func() {
-		if m.proposer.isCutScheduled.Store(false); !m.isClosed {
+	if delay := cutInterval - m.getElapsed()%cutInterval; !m.service.config.Endpoint.DeferReceipt(delay, m.finishInterval) {
+		m.group.GetLoop().PostAfter(delay, m.finishInterval)
+	}
+}
+
+// finishInterval runs on any goroutine. Under load it starts the next interval at once, so that
+// no summary wakes the process.
+func (m *machine) finishInterval() {
+	if m.proposer.isCutScheduled.Store(false); m.proposer.hasNewPositions.Swap(false) {
+		m.scheduleCut()
+	}
+	m.group.GetLoop().Post(func() {
+		if !m.isClosed {
 			m.group.RequestFlush()
 		}
 	})
@@ -68,16 +81,16 @@ func (m *machine) scheduleCut() {
 // last proposal, without waiting for earlier entries.
 func (m *machine) Flush() {
 	now, isValid := m.service.config.Clock.GetClusterTime()
-	if !isValid || !m.group.IsLeader() {
+	pending := &m.proposer
+	if pending.isRetryDue = m.group.IsLeader(); !isValid || !pending.isRetryDue {
 		return
 	}
-	pending := &m.proposer
 	reports, nextRound := m.service.takeReports(pending.reports[:0], pending.firstRound)
 	pending.reports = reports
 	if entry := pending.encoder.EncodeEntry(m.state, now, reports); entry != nil && m.group.Propose(entry) != nil {
 		return
 	}
-	pending.firstRound = nextRound
+	pending.firstRound, pending.isRetryDue = nextRound, false
 }
 
 // servePrepare completes change with what its entry needs from the state and the cut

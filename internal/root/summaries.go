@@ -56,6 +56,7 @@ func (s *Service) receiveSummary(from directory.NodeID, payload []byte) {
 	isChanged := s.received.Merge(reports)
 	s.mutex.Unlock()
 	if running := s.machine.Load(); isChanged && running != nil {
+		running.proposer.hasNewPositions.Store(true)
 		running.scheduleCut()
 	}
 	if err != nil && !errors.Is(err, cut.ErrUnknownCellList) {
