@@ -76,6 +76,7 @@ type Group struct {
 	checkpointState
 	electionState
 	formerVoterState
+	heldOutput
 	leaderState
 	recoveryState
 	removalState
@@ -244,6 +245,7 @@ func (g *Group) send(to directory.ReplicaID, kind messageKind, m raftpb.Message)
 }
 
 func (g *Group) tick(now time.Duration) {
+	g.releaseAcknowledgement()
 	g.tickRecovery(now)
 	g.tickAdmission(now)
 	if g.IsLeader() {

@@ -44,6 +44,7 @@ type loop struct {
 	tickCount         uint64
 	isStalled         bool
 	isFlushScheduled  bool
+	hasAppendTimer    bool
 	dirty, spareDirty []*Group
 	outboxes          []*outbox
 	received          message
@@ -69,6 +70,8 @@ type logBatch struct {
 	payloads    []byte
 	updateBytes int
 	writes      []pendingWrite
+	// heldWriteCount writes need not start yet (holdAppend).
+	heldWriteCount int
 }
 
 // pendingWrite is what follows once the records of a flush are durable.
@@ -203,7 +206,7 @@ func (l *loop) flush() {
 }
 
 func (l *loop) submitOutput() {
-	if batch := l.batch; len(batch.writes) > 0 {
+	if batch := l.batch; len(batch.writes) > batch.heldWriteCount {
 		l.host.writtenLogBytes.Add(int64(batch.updateBytes))
 		l.host.config.Log.Append(batch.records, func() { l.executor.Post(func() { l.finishBatch(batch) }) })
 		if last := len(l.spareBatches) - 1; last >= 0 {

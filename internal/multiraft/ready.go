@@ -17,6 +17,7 @@ func (g *Group) prepareOutput() {
 		g.isFlushRequested = false
 		g.machine.Flush()
 		g.collectReady()
+		g.releaseCommitNotices()
 	}
 }
 
@@ -78,7 +79,7 @@ func (g *Group) handleReady(ready raft.Ready) {
 			g.offerCheckpoint(m)
 		case raftpb.MsgApp:
 			if len(m.Entries) == 0 && m.Commit > previousCommit {
-				g.loop.sendLazily(g.id, kindCommitNotice, m)
+				g.sendCommitNotice(m)
 			} else {
 				g.loop.send(g.id, kindRaft, m)
 			}
@@ -109,6 +110,7 @@ func (g *Group) appendToLog(m *raftpb.Message, mustSync bool) {
 	}
 	if mustSync || g.pendingWriteCount > 0 && len(m.Responses) > 0 {
 		g.addPendingWrite(m.Responses, nil)
+		g.holdAppend()
 	} else {
 		g.deliverResponses(m.Responses)
 	}
@@ -147,7 +149,9 @@ func (g *Group) deliverResponses(responses []raftpb.Message) {
 			if acknowledged == g.lastAcknowledged {
 				continue
 			}
-			g.lastAcknowledged = acknowledged
+			if g.lastAcknowledged = acknowledged; g.holdAcknowledgement(response) {
+				continue
+			}
 		}
 		g.loop.send(g.id, kindRaft, response)
 	}

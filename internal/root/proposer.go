@@ -64,6 +64,9 @@ func (m *machine) scheduleCut() {
 	}
 }
 
+// IsFlushScheduled implements multiraft.PeriodicMachine.
+func (m *machine) IsFlushScheduled() bool { return m.proposer.isCutScheduled.Load() }
+
 // finishInterval runs on any goroutine. Under load it starts the next interval at once, so that
 // no summary wakes the process.
 func (m *machine) finishInterval() {
