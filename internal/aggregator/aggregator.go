@@ -163,9 +163,9 @@ func (a *Aggregator) scheduleRounds(s *stage, roundCount int) {
 	s.remainingSendCount = max(s.remainingSendCount, roundCount)
 }
 
-// mergeReports requires a.mutex.
-func (a *Aggregator) mergeReports(s *stage, reports []cut.Report) {
-	if s.remainingRefreshCount = idleRefreshCount; s.table.Merge(reports) {
+// recordMerge follows a merge into the table of s. It requires a.mutex.
+func (a *Aggregator) recordMerge(s *stage, isChanged bool) {
+	if s.remainingRefreshCount = idleRefreshCount; isChanged {
 		a.scheduleRounds(s, sendCount)
 	}
 }
@@ -228,8 +228,8 @@ func (a *Aggregator) collectPositions() {
 	}
 	a.mutex.Lock()
 	defer a.mutex.Unlock()
-	a.mergeReports(&a.primary[0], a.reports)
-	a.mergeReports(&a.standby[0], a.reports)
+	a.recordMerge(&a.primary[0], a.primary[0].table.Merge(a.reports))
+	a.recordMerge(&a.standby[0], a.standby[0].table.Merge(a.reports))
 }
 
 func (a *Aggregator) receiveReport(_ directory.NodeID, payload []byte) {
@@ -240,9 +240,7 @@ func (a *Aggregator) receiveReport(_ directory.NodeID, payload []byte) {
 
 // mergeMessage drops a malformed message like a lost one.
 func (a *Aggregator) mergeMessage(message []byte) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	header, reports, err := a.decoder.Decode(message)
+	header, err := cut.DecodeHeader(message)
 	if err != nil || header.Level >= maxLevelCount {
 		return
 	}
@@ -250,7 +248,11 @@ func (a *Aggregator) mergeMessage(message []byte) {
 	if header.IsStandby {
 		target = &a.standby[header.Level+1]
 	}
-	a.mergeReports(target, reports)
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if isChanged, err := a.decoder.MergeInto(&target.table, message); err == nil {
+		a.recordMerge(target, isChanged)
+	}
 }
 
 // sendStage sends the positions of s that its destination may lack.

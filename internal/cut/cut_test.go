@@ -49,7 +49,7 @@ func TestReportEncodingIsExactAndCompact(t *testing.T) {
 		message := EncodeMessage(stream, reports)
 		IncrementRelayCount(message)
 		header, decoded, err := new(MessageDecoder).Decode(message)
-		assertEqual(t, "decoded message", []any{header, decoded, err}, []any{MessageHeader{Stream: stream, RelayCount: 1}, reports, nil})
+		assertEqual(t, "decoded message", []any{header, decoded, err}, []any{MessageHeader{Stream: stream, RelayCount: 1, HasCellList: true}, reports, nil})
 	}
 	size := len(EncodeMessage(stream, busy))
 	if t.Logf("%d reports take %d bytes", len(busy), size); size > 2*len(busy)+16 {

@@ -39,7 +39,8 @@ type Stream struct {
 type MessageHeader struct {
 	Stream
 	// RelayCount is the number of times that root replicas have forwarded the message.
-	RelayCount uint8
+	RelayCount  uint8
+	HasCellList bool
 }
 
 // FinishRoundAsMessage is FinishRound with a message as its result. The message has the
@@ -97,7 +98,7 @@ func encodeCellList(rows []reportRow) (buffer []byte) {
 	return buffer
 }
 
-func decodeCellList(encoded []byte) (cells []Report, _ error) {
+func decodeCellList(encoded []byte) (cells []listedCell, _ error) {
 	var first directory.GroupID
 	reader := codec.NewReader(encoded)
 	for reader.HasMore() {
@@ -108,10 +109,27 @@ func decodeCellList(encoded []byte) (cells []Report, _ error) {
 		}
 		first += directory.GroupID(distance)
 		for offset := range directory.GroupID(runLength) {
-			cells = append(cells, Report{Cell: first + offset, Generation: uint32(generation)})
+			cells = append(cells, listedCell{id: first + offset, generation: uint32(generation)})
 		}
 	}
 	return cells, reader.Err()
+}
+
+// DecodeHeader returns the header of message, and does not check its positions.
+func DecodeHeader(message []byte) (MessageHeader, error) {
+	reader := codec.NewReader(message)
+	header, _, _ := readHeader(reader)
+	return header, reader.Err()
+}
+
+func readHeader(reader *codec.Reader) (_ MessageHeader, listHash uint64, encodedList []byte) {
+	prefix, isStandby, origin := reader.ReadFixed(2), reader.ReadBool(), reader.ReadUint()
+	fixed, encodedList := reader.ReadFixed(8), reader.ReadBytes()
+	if reader.Err() != nil {
+		return MessageHeader{}, 0, nil
+	}
+	stream := Stream{Origin: directory.NodeID(origin), Level: prefix[1], IsStandby: isStandby}
+	return MessageHeader{Stream: stream, RelayCount: prefix[0], HasCellList: len(encodedList) > 0}, binary.LittleEndian.Uint64(fixed), encodedList
 }
 
 // MessageDecoder remembers the last cell list of each stream. Its zero value is ready
@@ -124,22 +142,26 @@ type MessageDecoder struct {
 
 type cellList struct {
 	hash  uint64
-	cells []Report
+	cells []listedCell
 }
 
-// Decode returns the reports of message, which are valid until the next call. The header
-// is also valid with ErrUnknownCellList.
-func (d *MessageDecoder) Decode(message []byte) (header MessageHeader, _ []Report, _ error) {
+type listedCell struct {
+	id         directory.GroupID
+	generation uint32
+	// rowIndex is where MergeInto last found the cell in a table. It is only a hint.
+	rowIndex uint32
+}
+
+// decodeColumn sets d.column to the position of each of the returned cells.
+func (d *MessageDecoder) decodeColumn(message []byte) (MessageHeader, []listedCell, error) {
 	reader := codec.NewReader(message)
-	prefix, isStandby, origin := reader.ReadFixed(2), reader.ReadBool(), reader.ReadUint()
-	fixed, encodedList := reader.ReadFixed(8), reader.ReadBytes()
+	header, hash, encodedList := readHeader(reader)
 	if err := reader.Err(); err != nil {
 		return header, nil, err
 	}
-	header = MessageHeader{RelayCount: prefix[0], Stream: Stream{Origin: directory.NodeID(origin), Level: prefix[1], IsStandby: isStandby}}
 	list, isFound := d.lists[header.Stream]
-	if hash := binary.LittleEndian.Uint64(fixed); !isFound || list.hash != hash {
-		if len(encodedList) == 0 {
+	if !isFound || list.hash != hash {
+		if !header.HasCellList {
 			return header, nil, ErrUnknownCellList
 		}
 		cells, err := decodeCellList(encodedList)
@@ -152,15 +174,53 @@ func (d *MessageDecoder) Decode(message []byte) (header MessageHeader, _ []Repor
 		list = cellList{hash: hash, cells: cells}
 		d.lists[header.Stream] = list
 	}
-	d.column, d.reports = slices.Grow(d.column[:0], len(list.cells))[:len(list.cells)], d.reports[:0]
+	d.column = slices.Grow(d.column[:0], len(list.cells))[:len(list.cells)]
 	ReadColumn(reader, d.column, 0)
 	if err := reader.Finish(); err != nil {
 		return header, nil, err
 	}
-	for index, position := range d.column {
-		if position != 0 {
-			d.reports = append(d.reports, Report{Cell: list.cells[index].Cell, Generation: list.cells[index].Generation, Position: position})
+	return header, list.cells, nil
+}
+
+// Decode returns the reports of message, which are valid until the next call. The header
+// is also valid with ErrUnknownCellList.
+func (d *MessageDecoder) Decode(message []byte) (MessageHeader, []Report, error) {
+	header, cells, err := d.decodeColumn(message)
+	if err != nil {
+		return header, nil, err
+	}
+	d.reports = d.reports[:0]
+	for index, cell := range cells {
+		if position := d.column[index]; position != 0 {
+			d.reports = append(d.reports, Report{Cell: cell.id, Generation: cell.generation, Position: position})
 		}
 	}
 	return header, d.reports, nil
+}
+
+// MergeInto is Decode followed by table.Merge. It searches for no row while the cells of the
+// stream and of table stay the same.
+func (d *MessageDecoder) MergeInto(table *ReportTable, message []byte) (isChanged bool, _ error) {
+	_, cells, err := d.decodeColumn(message)
+	rows, nextRowIndex := table.rows, 0
+	d.reports = d.reports[:0]
+	for index := range cells {
+		cell, position := &cells[index], d.column[index]
+		if position == 0 {
+			continue
+		}
+		if !hasCellAt(rows, int(cell.rowIndex), cell.id) {
+			cell.rowIndex = uint32(findRow(rows, cell.id, nextRowIndex))
+		}
+		if nextRowIndex = int(cell.rowIndex) + 1; !hasCellAt(rows, int(cell.rowIndex), cell.id) || rows[cell.rowIndex].Generation != cell.generation {
+			d.reports = append(d.reports, Report{Cell: cell.id, Generation: cell.generation, Position: position})
+		} else if row := &rows[cell.rowIndex]; position > row.Position {
+			row.Position, row.changeRound, isChanged = position, table.round, true
+		}
+	}
+	return table.Merge(d.reports) || isChanged, err
+}
+
+func hasCellAt(rows []reportRow, index int, cell directory.GroupID) bool {
+	return index < len(rows) && rows[index].Cell == cell
 }

@@ -2,7 +2,6 @@ package root
 
 import (
 	"errors"
-	"sync"
 	"sync/atomic"
 
 	"github.com/muralto/cutline/internal/codec"
@@ -17,9 +16,11 @@ type summaryState struct {
 	// leaderHint is the leader that a replica last named in reply to a summary, or 0.
 	leaderHint atomic.Uint32
 
-	// mutex guards the fields below.
-	mutex sync.Mutex
-	// received merges every summary that reached this node, whether or not it leads.
+	// inbox gets every summary that reaches this node, whether or not it leads.
+	inbox cut.Inbox
+
+	// The loop of the root group owns the fields below.
+	messages [][]byte
 	received cut.ReportTable
 	decoder  cut.MessageDecoder
 }
@@ -47,22 +48,25 @@ func (s *Service) receiveLeaderHint(_ directory.NodeID, payload []byte) {
 	}
 }
 
-// receiveSummary merges a summary, and relays it unless this node is the leader.
+// receiveSummary keeps a summary for the next cut that this node may propose.
 func (s *Service) receiveSummary(from directory.NodeID, payload []byte) {
 	s.summaryCount.Add(1)
 	s.summaryBytes.Add(uint64(len(payload)))
-	s.mutex.Lock()
-	header, reports, err := s.decoder.Decode(payload)
-	isChanged := s.received.Merge(reports)
-	s.mutex.Unlock()
-	if running := s.machine.Load(); isChanged && running != nil {
-		running.proposer.hasNewPositions.Store(true)
-		running.scheduleCut()
-	}
-	if err != nil && !errors.Is(err, cut.ErrUnknownCellList) {
+	header, err := cut.DecodeHeader(payload)
+	if err != nil {
 		s.config.Logger.Warn("dropped a malformed region summary", "from", from, "error", err)
 		return
 	}
+	s.relaySummary(from, header, payload)
+	isAdded := s.inbox.Add(header, payload)
+	if running := s.machine.Load(); isAdded && running != nil {
+		running.proposer.hasNewPositions.Store(true)
+		running.scheduleCut()
+	}
+}
+
+// relaySummary sends a summary toward the leader, unless this node is the leader.
+func (s *Service) relaySummary(from directory.NodeID, header cut.MessageHeader, payload []byte) {
 	endpoint, cluster := s.config.Endpoint, s.cluster.Load()
 	self, leader := endpoint.GetNodeID(), s.getReplicaLeader()
 	if leader == self || cluster == nil || header.RelayCount >= cut.MaxRelayCount {
@@ -83,8 +87,13 @@ func (s *Service) receiveSummary(from directory.NodeID, payload []byte) {
 // takeReports appends to reports the positions received in firstRound or later. It
 // also returns the round of the positions that are received from now on.
 func (s *Service) takeReports(reports []cut.Report, firstRound uint64) (_ []cut.Report, nextRound uint64) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
+	s.messages = s.inbox.TakeMessages(s.messages[:0])
+	for _, message := range s.messages {
+		if _, err := s.decoder.MergeInto(&s.received, message); err != nil && !errors.Is(err, cut.ErrUnknownCellList) {
+			s.config.Logger.Warn("dropped a malformed region summary", "error", err)
+		}
+	}
+	clear(s.messages)
 	reports = s.received.FinishRound(reports, firstRound)
 	return reports, s.received.GetRound()
 }
