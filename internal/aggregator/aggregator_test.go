@@ -1,6 +1,7 @@
 package aggregator
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -27,13 +28,22 @@ const (
 )
 
 type testCluster struct {
-	t                          *testing.T
-	scheduler                  *environment.Scheduler
-	cluster                    *directory.Directory
-	nodes                      []testNode // by ID
-	isLossy                    bool
+	t         *testing.T
+	scheduler *environment.Scheduler
+	cluster   *directory.Directory
+	nodes     []testNode // by ID
+	isLossy   bool
+	// clockSkew separates the clocks of consecutive nodes, which are then not valid.
+	clockSkew time.Duration
+	// lostStreams have lost a message since their destination last got a cell list.
+	lostStreams                map[streamLink]bool
 	leader                     directory.NodeID
 	position, notifiedPosition int64
+}
+
+type streamLink struct {
+	stream cut.Stream
+	to     directory.NodeID
 }
 
 type testNode struct {
@@ -43,9 +53,11 @@ type testNode struct {
 	isDown, isSilent bool
 	notify           func()
 	// summaries merges what a root replica has received.
-	summaries                       cut.ReportTable
-	decoder                         cut.MessageDecoder
-	sentSummaryCount, receivedCount int
+	summaries     cut.ReportTable
+	decoder       cut.MessageDecoder
+	receivedCount int
+	// These count the summaries that the node has sent in each tree.
+	primaryCount, standbyCount int
 }
 
 type testEndpoint struct {
@@ -61,7 +73,8 @@ func (e testEndpoint) GetRoundTrip(node directory.NodeID) time.Duration {
 func (e testEndpoint) GetElapsed() time.Duration { return e.scheduler.GetTime() }
 
 func (e testEndpoint) GetClusterTime() (int64, bool) {
-	return environment.InitialWallTime + e.GetElapsed().Microseconds(), true
+	offset := e.clockSkew * time.Duration(e.id)
+	return environment.InitialWallTime + (e.GetElapsed() + offset).Microseconds(), offset == 0
 }
 
 func (e testEndpoint) Subscribe(_ peer.Kind, handler func(directory.NodeID, []byte)) {
@@ -70,22 +83,38 @@ func (e testEndpoint) Subscribe(_ peer.Kind, handler func(directory.NodeID, []by
 
 func (e testEndpoint) Send(to directory.NodeID, kind peer.Kind, payload []byte) bool {
 	sender, receiver := &e.nodes[e.id], &e.nodes[to]
+	header, err := cut.DecodeHeader(payload)
+	if err != nil || header.Origin != e.id {
+		e.t.Fatalf("a message of node %d has header %+v and error %v", e.id, header, err)
+	}
+	link := streamLink{stream: header.Stream, to: to}
 	if e.isLossy || sender.isDown || sender.isSilent || receiver.isDown || receiver.isSilent {
+		e.lostStreams[link] = true
 		return true
+	}
+	if header.HasCellList {
+		delete(e.lostStreams, link)
 	}
 	if receiver.receivedCount++; kind == peer.KindNodeReport {
 		receiver.handler(e.id, payload)
 		return true
 	}
-	// A message without its cell list is lost, and the assertions show any effect.
-	_, reports, _ := receiver.decoder.Decode(payload)
+	_, reports, err := receiver.decoder.Decode(payload)
+	if err != nil && (!errors.Is(err, cut.ErrUnknownCellList) || !e.lostStreams[link]) {
+		e.t.Fatalf("node %d cannot decode a summary of node %d: %v", to, e.id, err)
+	}
 	receiver.summaries.Merge(reports)
-	sender.sentSummaryCount++
+	if header.IsStandby {
+		sender.standbyCount++
+	} else {
+		sender.primaryCount++
+	}
 	return true
 }
 
 func startCluster(t *testing.T, regionNodeCount int) *testCluster {
 	c := &testCluster{t: t, scheduler: environment.NewScheduler(1), leader: farRoot, position: 1, nodes: make([]testNode, localRoot+regionNodeCount)}
+	c.lostStreams = make(map[streamLink]bool)
 	c.cluster = &directory.Directory{Root: directory.Membership{Voters: []directory.ReplicaID{farRoot, nearRoot, localRoot}}}
 	for index, region := range append([]string{"far", "near"}, slices.Repeat([]string{"home"}, regionNodeCount)...) {
 		c.cluster.Nodes = append(c.cluster.Nodes, directory.Node{ID: directory.NodeID(index + 1), Region: region, Zone: fmt.Sprint(index % 3)})
@@ -120,21 +149,54 @@ func (c *testCluster) runRounds(roundCount int) {
 
 func (c *testCluster) resetCounts() {
 	for id := range c.nodes {
-		c.nodes[id].sentSummaryCount, c.nodes[id].receivedCount = 0, 0
+		c.nodes[id].primaryCount, c.nodes[id].standbyCount, c.nodes[id].receivedCount = 0, 0, 0
 	}
 }
 
 // assertDelivery checks that within roundCount intervals root has the current position
-// of each node that can send.
+// of each node that can send, one report for each other node, and nothing else.
 func (c *testCluster) assertDelivery(root directory.NodeID, roundCount int) {
 	c.t.Helper()
 	c.runRounds(roundCount)
 	reports := c.nodes[root].summaries.FinishRound(nil, 0)
-	for id := localRoot; id < len(c.nodes); id++ {
+	if len(reports) != len(c.nodes)-localRoot {
+		c.t.Fatalf("node %d has reports %v, expected %d", root, reports, len(c.nodes)-localRoot)
+	}
+	for index, report := range reports {
+		id := localRoot + index
 		expected := cut.Report{Cell: directory.GroupID(id), Position: c.position}
-		if !c.nodes[id].isDown && !c.nodes[id].isSilent && !slices.Contains(reports, expected) {
-			c.t.Fatalf("node %d lacks report %v; it has %v", root, expected, reports)
+		if c.nodes[id].isDown || c.nodes[id].isSilent {
+			expected.Position = min(report.Position, c.position-1)
 		}
+		if report != expected {
+			c.t.Fatalf("node %d has report %v, expected %v", root, report, expected)
+		}
+	}
+}
+
+// assertSummaryCounts checks the summaries of a region of three nodes since resetCounts.
+func (c *testCluster) assertSummaryCounts(maxPrimaryCount, maxStandbyCount int) {
+	c.t.Helper()
+	limits := map[int][2]int{primaryNode: {maxPrimaryCount, 0}, standbyNode: {0, maxStandbyCount}}
+	for id, node := range c.nodes {
+		if node.primaryCount > limits[id][0] || node.standbyCount > limits[id][1] {
+			c.t.Fatalf("node %d sent %d primary and %d standby summaries, expected at most %v", id, node.primaryCount, node.standbyCount, limits[id])
+		}
+	}
+}
+
+func TestEachChangeArrivesInTwoIntervalsWithOneSummaryPerInterval(t *testing.T) {
+	const roundCount = 10 * refreshRoundCount
+	for clockSkew := time.Duration(0); clockSkew < defaultInterval; clockSkew += 700 * time.Microsecond {
+		c := startCluster(t, 3)
+		c.clockSkew = clockSkew
+		c.runRounds(refreshRoundCount)
+		c.resetCounts()
+		for range roundCount / 2 {
+			c.position++
+			c.assertDelivery(farRoot, 2)
+		}
+		c.assertSummaryCounts(roundCount+roundCount/refreshRoundCount, roundCount/standbyRoundCount+roundCount/refreshRoundCount)
 	}
 }
 
@@ -149,7 +211,7 @@ func TestMessageRatesAreBoundedAtAnyRegionSize(t *testing.T) {
 		}
 		summaryCount := 0
 		for id, node := range c.nodes {
-			if summaryCount += node.sentSummaryCount; node.receivedCount > 4000 || id == localRoot && node.receivedCount > 60 {
+			if summaryCount += node.primaryCount + node.standbyCount; node.receivedCount > 4000 || id == localRoot && node.receivedCount > 60 {
 				t.Fatalf("node %d of %d received %d messages in a second", id, nodeCount, node.receivedCount)
 			}
 		}
@@ -166,11 +228,7 @@ func TestIdleRegionSendsFewSummaries(t *testing.T) {
 	c.runRounds(sendCount * standbyRoundCount)
 	c.resetCounts()
 	c.runRounds(10 * refreshRoundCount)
-	for id, node := range c.nodes {
-		if node.sentSummaryCount > 20 {
-			t.Fatalf("node %d sent %d summaries in 10 idle refresh intervals", id, node.sentSummaryCount)
-		}
-	}
+	c.assertSummaryCounts(20, 20)
 }
 
 func TestLossIsRepaired(t *testing.T) {
@@ -196,9 +254,14 @@ func TestNextCandidateReplacesAggregatorUntilItReturns(t *testing.T) {
 		c.position++
 		c.runRounds(1)
 	}
-	if count := c.nodes[standbyNode].sentSummaryCount; count > idleRoundCount/standbyRoundCount+idleRoundCount/refreshRoundCount {
-		t.Fatalf("the standby sent %d summaries in %d intervals, expected only those of the standby tree", count, idleRoundCount)
-	}
+	c.assertSummaryCounts(idleRoundCount+idleRoundCount/refreshRoundCount, idleRoundCount/standbyRoundCount+idleRoundCount/refreshRoundCount)
+}
+
+func TestRefreshesReachEveryRootReplicaWithoutKnownLeader(t *testing.T) {
+	c := startCluster(t, 3)
+	c.position, c.leader, c.nodes[localRoot].isDown = 2, 0, true
+	c.assertDelivery(nearRoot, 2)
+	c.assertDelivery(farRoot, 3*refreshRoundCount)
 }
 
 func TestStandbyTreeCoversUndetectedFailureOfAnyNode(t *testing.T) {

@@ -125,15 +125,36 @@ func FuzzDecode(f *testing.F) {
 	builder.Append(New(2, 6, newPositions(1, 2, 4)))
 	f.Add([]byte(builder.GetSegment()))
 	f.Add(EncodeMessage(Stream{}, []Report{{Cell: 2, Position: 9}, {Cell: 7, Position: 3}}))
+	f.Add(EncodeMessage(Stream{Origin: 3, Level: 1, IsStandby: true}, []Report{{Cell: 2, Position: 9}, {Cell: 3, Position: 9}, {Cell: 1 << 50, Generation: 4, Position: baseTime}}))
 	f.Add((&Retention{Floor: newPositions(1, 2), Pins: []Pin{{Positions: newPositions(0, 1)}}}).AppendTo(nil))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		_ = Segment(encoded).Visit(func(current *Cut) bool { return current.BuildMessage(&cutlinev1.KeyRange{}) != nil })
 		ReadRetention(codec.NewReader(encoded)).ListSpans(newRange("a", "x"))
-		if _, reports, err := new(MessageDecoder).Decode(encoded); err == nil && len(reports) == 1 {
-			_, decoded, _ := new(MessageDecoder).Decode(EncodeMessage(Stream{}, reports))
-			assertEqual(t, "reports", decoded, reports)
+		var merged ReportTable
+		header, reports, err := new(MessageDecoder).Decode(encoded)
+		_, mergeErr := new(MessageDecoder).MergeInto(&merged, encoded)
+		expected := listNewestReports(reports)
+		assertEqual(t, "merged reports and error", []any{merged.FinishRound(nil, 0), mergeErr}, []any{expected, err})
+		if len(reports) > 0 {
+			decodedHeader, decoded, err := new(MessageDecoder).Decode(EncodeMessage(header.Stream, reports))
+			assertEqual(t, "stream, reports and error", []any{decodedHeader.Stream, decoded, err}, []any{header.Stream, expected, nil})
 		}
 	})
+}
+
+// listNewestReports returns the highest report of each cell, sorted by cell. That is reports
+// itself for any message that a ReportTable has built.
+func listNewestReports(reports []Report) (newest []Report) {
+	byCell := map[directory.GroupID]Report{}
+	for _, report := range reports {
+		if known, isFound := byCell[report.Cell]; !isFound || report.Generation > known.Generation || report.Generation == known.Generation && report.Position > known.Position {
+			byCell[report.Cell] = report
+		}
+	}
+	for _, cell := range slices.Sorted(maps.Keys(byCell)) {
+		newest = append(newest, byCell[cell])
+	}
+	return newest
 }
 
 // BenchmarkVisitSegment decodes 256 cuts in which each of 2,400 ranges advances.
