@@ -270,6 +270,9 @@ func (l *link) removeCall(index int) *call {
 func (g *Gateway) handlePeerLoss(node directory.NodeID) {
 	if g.routes.Load().directory.GetNode(node) != nil {
 		g.getLink(node).abandonCalls(func(*call) bool { return true })
+		for _, forwarder := range g.listGetForwarders() {
+			forwarder.handlePeerLoss(node)
+		}
 	}
 }
 

@@ -11,15 +11,16 @@ import (
 // FrontEnd executes the operations of one serial executor, and serves the reads of local
 // replicas on that executor. Its methods must run there.
 type FrontEnd struct {
-	gateway *Gateway
-	reader  *replica.Reader
+	gateway   *Gateway
+	reader    *replica.Reader
+	forwarder *getForwarder
 	// batch is set from the first AcceptGet until Execute.
 	batch *batch
 }
 
 // NewFrontEnd returns a FrontEnd that belongs to owner, and lives as long as g.
 func (g *Gateway) NewFrontEnd(owner executor.Executor) *FrontEnd {
-	return &FrontEnd{gateway: g, reader: g.config.Replicas.NewReader(owner, failedGets{g})}
+	return &FrontEnd{gateway: g, reader: g.config.Replicas.NewReader(owner, failedGets{g}), forwarder: g.newGetForwarder(owner)}
 }
 
 func (f *FrontEnd) getBatch() *batch {
@@ -31,20 +32,23 @@ func (f *FrontEnd) getBatch() *batch {
 }
 
 // AcceptGet adds operation to the next Execute without retaining it, if it is a valid get
-// that a local replica can answer. Otherwise it returns false, and does nothing. The result
-// goes to handler on any goroutine, with id as the ID of the Get.
+// that a local replica or a known leader in this region can answer. Otherwise it returns false,
+// and does nothing. The result goes to handler on any goroutine, with id as the ID of the Get.
 func (f *FrontEnd) AcceptGet(operation *cutlinev1.Operation, id uint64, handler replica.GetHandler) bool {
 	if operation.Type != cutlinev1.OperationType_OPERATION_TYPE_GET || cutlinev1.ValidateKey(operation.Key) != nil {
 		return false
 	}
 	current := f.getBatch()
 	found := current.routes.findRoute(operation.Key)
-	if isSampled(current.now, id) {
-		handler = &timedGet{gateway: f.gateway, handler: handler, startTime: current.now}
+	if found.remoteNodes != nil {
+		return false
 	}
-	return found.remoteNodes == nil && f.reader.AcceptGet(found.cellID, replica.Get{
-		Key: operation.Key, Handler: handler, ID: id, Deadline: current.now + cutlinev1.GetTimeout(operation.TimeoutMs),
-	})
+	get := replica.Get{Key: operation.Key, Handler: handler, ID: id, Deadline: current.now + cutlinev1.GetTimeout(operation.TimeoutMs)}
+	if isSampled(current.now, id) {
+		get.Handler = &timedGet{gateway: f.gateway, handler: handler, startTime: current.now}
+	}
+	// The few gets that become calls keep the leader hint of a cell without writes current.
+	return f.reader.AcceptGet(found.cellID, get) || !isSampled(current.now, ^id) && f.forwarder.acceptGet(found, get, current.now)
 }
 
 // Execute is Gateway.Execute, and also starts the accepted gets.
@@ -53,6 +57,7 @@ func (f *FrontEnd) Execute(operations []*cutlinev1.Operation, done func(*cutline
 	f.batch = nil
 	current.execute(operations, done)
 	f.reader.ConfirmReads()
+	f.forwarder.sendRequests()
 }
 
 // failedGets continues a get whose first attempt has failed as an ordinary call.

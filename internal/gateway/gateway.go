@@ -52,6 +52,8 @@ type Config struct {
 	Root     Root
 	Clock    clock.Clock
 	Loop     executor.Executor
+	// GetLoops answer the gets that peers forward. There is at least one.
+	GetLoops []executor.Executor
 	// GetDiskFreeBytes is safe for concurrent use.
 	GetDiskFreeBytes func() int64
 	// Random is used only during New.
@@ -75,6 +77,9 @@ type Gateway struct {
 	linksMutex  sync.RWMutex
 	// links is indexed by node ID.
 	links []*link
+	// getForwarders is replaced, never modified, under linksMutex.
+	getForwarders atomic.Pointer[[]*getForwarder]
+	getServers    []*getServer
 
 	_          cpu.CacheLinePad
 	statistics Statistics
@@ -86,6 +91,11 @@ func New(config Config, initial *directory.Directory) *Gateway {
 	g.SetDirectory(initial)
 	config.Endpoint.Subscribe(peer.KindForward, g.handleForwarded)
 	config.Endpoint.Subscribe(peer.KindForwardReply, g.handleReplies)
+	for _, loop := range config.GetLoops {
+		g.getServers = append(g.getServers, g.newGetServer(loop))
+	}
+	config.Endpoint.Subscribe(peer.KindGets, g.handleGets)
+	config.Endpoint.Subscribe(peer.KindGetResults, g.handleGetResults)
 	config.Endpoint.SubscribeLoss(g.handlePeerLoss)
 	config.Endpoint.Serve(peer.MethodReadPage, g.servePage)
 	config.Endpoint.Serve(peer.MethodReadChanges, g.serveChanges)

@@ -36,7 +36,9 @@ type fixture struct {
 	transport.Network
 	scheduler *environment.Scheduler
 	// answer returns the result of an attempt on node 2, or nil for no reply.
-	answer     func(attemptIndex int) *cutlinev1.Result
+	answer func(attemptIndex int) *cutlinev1.Result
+	// sendOther, if set, takes the messages that hold no forwarded operations.
+	sendOther  func(kind peer.Kind, body []byte) bool
 	leaderHint uint64
 	attempts   []*cutlinev1.Operation
 	results    []*cutlinev1.Result
@@ -59,7 +61,7 @@ func newFixture(t *testing.T) *fixture {
 		t.Fatal(err)
 	}
 	replicas := replica.NewManager(replica.Config{Clock: nodeClock, Logger: slog.New(slog.DiscardHandler)})
-	f.Gateway = New(Config{Endpoint: endpoint, Host: host, Replicas: replicas, Clock: nodeClock, Loop: loop, Random: random}, cluster)
+	f.Gateway = New(Config{Endpoint: endpoint, Host: host, Replicas: replicas, Clock: nodeClock, Loop: loop, GetLoops: []executor.Executor{loop}, Random: random}, cluster)
 	return f
 }
 
@@ -67,7 +69,7 @@ func newFixture(t *testing.T) *fixture {
 func (f *fixture) Send(_ directory.NodeID, _ transport.Lane, header, body []byte) bool {
 	startID, _, calls, err := decodeForwarded(body)
 	if err != nil || peer.Kind(header[0]) != peer.KindForward {
-		return false
+		return f.sendOther != nil && f.sendOther(peer.Kind(header[0]), body)
 	}
 	for _, forwarded := range calls {
 		if result := f.answer(len(f.attempts)); result != nil {

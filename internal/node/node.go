@@ -225,8 +225,12 @@ func (n *Node) assemble(records map[directory.GroupID][]wal.Record) (err error) 
 		return err
 	}
 	n.serveConfirmations()
+	getLoops := make([]executor.Executor, workerCount)
+	for index := range getLoops {
+		getLoops[index] = executors.NewExecutor("gets", 1)
+	}
 	n.Gateway = gateway.New(gateway.Config{
-		Endpoint: n.endpoint, Host: n.Host, Replicas: n.Replicas, Root: n.Root, Clock: n.clock,
+		Endpoint: n.endpoint, Host: n.Host, Replicas: n.Replicas, Root: n.Root, Clock: n.clock, GetLoops: getLoops,
 		Loop: executors.NewExecutor("gateway", 1), Random: config.Random, GetDiskFreeBytes: func() int64 { return n.GetUsage().DiskFreeBytes },
 	}, n.GetDirectory())
 	n.Feeds = feed.NewHub(feed.Config{

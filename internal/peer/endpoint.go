@@ -45,6 +45,8 @@ const (
 	KindRegionSummary
 	KindRootLeader
 	KindRootRoundTrips
+	KindGets
+	KindGetResults
 	kindCount
 )
 
@@ -161,7 +163,7 @@ func (e *Endpoint) SubscribeLoss(listener func(directory.NodeID)) {
 // result guarantees that it will not be delivered.
 func (e *Endpoint) Send(to directory.NodeID, kind Kind, payload []byte) bool {
 	lane := transport.LaneControl
-	if kind == KindForward || kind == KindForwardReply {
+	if kind == KindForward || kind == KindForwardReply || kind == KindGets || kind == KindGetResults {
 		lane = transport.LaneClient
 	}
 	return e.sendOnLane(to, lane, kind, payload)
@@ -193,7 +195,7 @@ func (e *Endpoint) HandleMessage(from directory.NodeID, message []byte) {
 		// This node may need it to challenge the sender. A rolled-back sender's is only older.
 		e.handleDirectory(payload)
 	case e.witness(sender, stamp):
-		if (kind == kindResponse || kind == KindForwardReply) && !sender.hasReplied.Load() {
+		if (kind == kindResponse || kind == KindForwardReply || kind == KindGetResults) && !sender.hasReplied.Load() {
 			sender.hasReplied.Store(true)
 		}
 		e.deliver(from, kind, payload)
