@@ -76,6 +76,9 @@ type History struct {
 	sealedMutex sync.Mutex
 	sealed      []segment
 
+	// liveBytes is the last argument of SetLiveBytes.
+	liveBytes atomic.Int64
+
 	// flushMutex serializes flushes.
 	flushMutex sync.Mutex
 	// layoutMutex orders the stores to layout.
@@ -121,6 +124,11 @@ func (h *History) GetFlushedRevision() int64 { return h.layout.Load().flushedRev
 // GetUnflushedBytes returns the size of the versions that are only in memory,
 // including those of a flush that is running or has failed.
 func (h *History) GetUnflushedBytes() int { return h.active.size + int(h.sealedBytes.Load()) }
+
+// SetLiveBytes tells maintenance the size of the live records in memory, which exceeds their size
+// in a file. While the chain of the head is smaller than that, a new base would mostly copy it.
+// It is safe on any goroutine.
+func (h *History) SetLiveBytes(size int64) { h.liveBytes.Store(size) }
 
 // LoadLatest visits every live record at the flushed revision, in key order. The
 // record is valid only during visit.

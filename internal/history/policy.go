@@ -40,12 +40,13 @@ type planner struct {
 	keys         keyspace.Range
 	spans        []cut.Span
 	highestFloor int64
+	liveBytes    int64
 	// head is the chain of all keys at the head.
 	head chain
 }
 
 func (h *History) newPlanner(files *layout, retention *cut.Retention) *planner {
-	p := &planner{layout: files, config: &h.config, keys: h.GetStoredRange()}
+	p := &planner{layout: files, config: &h.config, keys: h.GetStoredRange(), liveBytes: h.liveBytes.Load()}
 	p.head, _ = files.findHeadChain()
 	p.highestFloor = retention.GetFloor(p.keys)
 	for _, span := range retention.ListSpans(p.keys) {
@@ -63,7 +64,7 @@ func (p *planner) planJob() *job {
 	if len(obsolete) > 0 {
 		return &job{obsolete: obsolete}
 	}
-	if p.isBaseDue(p.head) {
+	if p.isBaseDue(p.head) && !p.isHeadMostlyLive() {
 		return p.newBaseJob(p.headRevision, p.head)
 	}
 	if narrowing != nil {
@@ -81,6 +82,12 @@ func (p *planner) planJob() *job {
 func (p *planner) isBaseDue(c chain) bool {
 	deltaBytes := sumSizes(c.deltas)
 	return deltaBytes >= p.config.MinBaseIntervalBytes && (c.base == nil || deltaBytes >= c.base.getBaseIntervalBytes())
+}
+
+// isHeadMostlyLive reports whether the deltas of the head have mostly added keys, as in a load,
+// and are still few enough to read (journal/bulk-writes.md).
+func (p *planner) isHeadMostlyLive() bool {
+	return len(p.head.deltas) < maxOpenFiles && sumSizes(p.head.listFiles()) < p.liveBytes
 }
 
 // getBaseIntervalBytes returns the size of the deltas after which the base f is replaced:

@@ -31,6 +31,7 @@ func (r *replica) startMaintenance(now time.Duration) {
 	}
 	r.maintenance.dueAt = now + maintenanceInterval/2 + time.Duration(r.random.Int64N(int64(maintenanceInterval)))
 	r.maintenance.isRunning = true
+	r.history.SetLiveBytes(r.cell.GetTableBytes())
 	isVerifyDue := now >= r.maintenance.verifyAt
 	r.config.MergeWorkers.Post(func() {
 		retention := r.manager.GetRetention()
