@@ -18,6 +18,9 @@ const (
 	// Applied entries stay in memory for one to two compactionIntervals, for replicas that
 	// are slightly behind. Keeping them until a checkpoint slows the garbage collector.
 	compactionInterval = time.Second
+	// A base record repeats the entries that arrived during its checkpoint. If those exceed
+	// 1/maxRepeatedLogDivisor of the WAL's target size, it waits until the WAL needs it.
+	maxRepeatedLogDivisor = 1024
 )
 
 type checkpointState struct {
@@ -55,7 +58,8 @@ func (g *Group) tickCheckpoint(now time.Duration) {
 		return
 	}
 	hasNewEntries := g.machine != nil && (g.applied.index > g.base.Index || g.branchNumber != 0)
-	if g.isCheckpointRequested || g.branchNumber != 0 || g.host.writtenLogBytes.Load() >= g.dueLogBytes {
+	needsBaseRecord := g.isCheckpointRequested || g.branchNumber != 0 || g.host.writtenLogBytes.Load() >= g.dueLogBytes
+	if needsBaseRecord {
 		g.isCheckpointRequested, g.nextCheckpointAt = false, now+minCheckpointInterval
 		if !hasNewEntries {
 			g.writeBase(nil)
@@ -70,13 +74,13 @@ func (g *Group) tickCheckpoint(now time.Duration) {
 	machine.Checkpoint(metadata, func(err error) {
 		g.loop.executor.Post(func() {
 			if g.machine == machine {
-				g.finishCheckpoint(metadata, appendedBytes, err)
+				g.finishCheckpoint(metadata, appendedBytes, needsBaseRecord, err)
 			}
 		})
 	})
 }
 
-func (g *Group) finishCheckpoint(metadata checkpoint.Metadata, appendedBytes int, err error) {
+func (g *Group) finishCheckpoint(metadata checkpoint.Metadata, appendedBytes int, needsBaseRecord bool, err error) {
 	g.isCheckpointRunning = false
 	if err != nil {
 		g.logger.Warn("checkpoint failed", "index", metadata.Index, "error", err)
@@ -90,7 +94,10 @@ func (g *Group) finishCheckpoint(metadata checkpoint.Metadata, appendedBytes int
 		g.storeNumber, g.lastStoreNumber, g.branchNumber = g.branchNumber, max(g.lastStoreNumber, g.branchNumber), 0
 	}
 	g.base, g.appendedBytes = metadata, g.appendedBytes-appendedBytes
-	g.writeBase(nil)
+	// Without a base record, a restart finds the state of a crash right after the checkpoint.
+	if needsBaseRecord || int64(g.appendedBytes) <= g.host.config.LogTargetBytes/maxRepeatedLogDivisor {
+		g.writeBase(nil)
+	}
 	g.limitRetainedLog()
 }
 
