@@ -20,7 +20,9 @@ import (
 
 const (
 	// workerCount is the number of files or chunks that are processed at once.
-	workerCount      = 8
+	workerCount = 8
+	// checkWorkerCount is that number for the check of an import, during which the cluster is idle.
+	checkWorkerCount = 16
 	progressInterval = 2 * time.Second
 )
 

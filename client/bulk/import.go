@@ -50,15 +50,18 @@ type ImportOptions struct {
 func Import(ctx context.Context, store *client.Client, file io.ReadSeeker, options ImportOptions) (WriteResult, error) {
 	checkedCount, stopPhase := options.ReportProgress.startPhase(PhaseChecking, 0)
 	var sections sectionList
+	var sample keySample
 	layout, err := parseFile(ctx, file, options.Encoding, false, func(parsed *chunk) error {
 		checkedCount.Add(parsed.rowCount)
 		sections = sections.addSection(parsed.section)
+		sample.addKeys(parsed.sampler.keys)
 		return nil
 	})
 	stopPhase()
 	if err != nil || options.CheckOnly {
 		return WriteResult{RowCount: checkedCount.Load()}, err
 	}
+	presplitCells(ctx, store, client.Range{}, &sample)
 	return writeRuns(ctx, store, client.Range{}, options.WriteOptions, 0, checkedCount.Load(), func(output *writer) error {
 		var rowCount atomic.Int64
 		writeChunk := func(parsed *chunk) error {
@@ -89,8 +92,9 @@ type textFormat interface {
 // chunk is a part of a file that holds whole rows.
 type chunk struct {
 	text *[]byte
-	// The keys of section are set only if no run is built.
+	// The keys of section and of sampler are set only if no run is built.
 	section
+	sampler rowSampler
 	// Those keys and the remaining fields are valid once parsed is closed.
 	parsed                  chan struct{}
 	err                     error
@@ -106,9 +110,9 @@ var (
 // fileLayout is what a pass over a file has found out about it.
 type fileLayout struct {
 	format textFormat
-	// isVerbatim is set if the text after the preamble equals the bytes of the file before endOffset.
-	isVerbatim bool
-	endOffset  int64
+	// isVerbatim is set if the text after the preamble equals the bytes of the file from startOffset on.
+	isVerbatim  bool
+	startOffset int64
 }
 
 // parseFile parses the chunks of file in parallel, and passes them to handleChunk in order.
@@ -117,12 +121,15 @@ func parseFile(ctx context.Context, file io.ReadSeeker, textEncoding encoding.En
 		return layout, err
 	}
 	source := bufio.NewReaderSize(file, previewBytes)
-	start, err := source.Peek(1)
+	start, err := source.Peek(len(byteOrderMark))
 	if err != nil && !errors.Is(err, io.EOF) {
 		return layout, err
 	}
 	// The byte order marks of UTF-16 start with 0xfe and 0xff.
 	layout.isVerbatim = textEncoding == nil && len(start) > 0 && start[0] < 0xfe
+	if string(start) == byteOrderMark {
+		layout.startOffset = int64(len(start))
+	}
 	// encoding.Nop keeps invalid UTF-8, which is then reported instead of replaced.
 	decoder := unicode.BOMOverride(cmp.Or(textEncoding, encoding.Nop).NewDecoder())
 	text := bufio.NewReaderSize(transform.NewReader(source, decoder), previewBytes)
@@ -133,27 +140,34 @@ func parseFile(ctx context.Context, file io.ReadSeeker, textEncoding encoding.En
 	if end := bytes.IndexAny(preview, "\r\n"); end >= 0 && bytes.HasPrefix(preview[end:], []byte("\r")) && !bytes.HasPrefix(preview[end:], []byte("\r\n")) {
 		text, layout.isVerbatim = bufio.NewReaderSize(carriageReturnReader{text}, previewBytes), false
 	}
-	var lineCount int
-	if layout.format, lineCount, err = readPreamble(text); err != nil {
+	var preamble []byte
+	if layout.format, preamble, err = readPreamble(text); err != nil {
 		return layout, err
 	}
-	if err := parseChunks(ctx, text, layout.format, lineCount, workerCount, buildsRuns, handleChunk); err != nil {
-		return layout, err
+	var rows io.Reader = text
+	if layout.isVerbatim {
+		// The copies of the decoder would limit the check to about 1.5 GB/s.
+		if layout.startOffset, err = file.Seek(layout.startOffset+int64(len(preamble)), io.SeekStart); err != nil {
+			return layout, err
+		}
+		rows = file
 	}
-	layout.endOffset, err = file.Seek(0, io.SeekCurrent)
-	return layout, err
+	queueLength := workerCount
+	if !buildsRuns {
+		queueLength = checkWorkerCount
+	}
+	return layout, parseChunks(ctx, rows, layout.format, bytes.Count(preamble, []byte{'\n'}), queueLength, buildsRuns, handleChunk)
 }
 
 // parseSections builds the runs of a verbatim file from several offsets at once, so that they
 // belong to different cells. It calls handleChunk concurrently, and in order within each section.
 func (l fileLayout) parseSections(ctx context.Context, file io.ReaderAt, sections sectionList, handleChunk func(*chunk) error) error {
-	startOffset := l.endOffset - sections.getSizeBytes()
 	sections = sections.mergeSections(workerCount)
 	// The last section also covers rows that were appended since the check, so that they are noticed.
 	sections[len(sections)-1].sizeBytes = math.MaxInt64
 	group, ctx := errgroup.WithContext(ctx)
 	for _, part := range sections {
-		text := io.NewSectionReader(file, startOffset+part.offset, part.sizeBytes)
+		text := io.NewSectionReader(file, l.startOffset+part.offset, part.sizeBytes)
 		group.Go(func() error {
 			return parseChunks(ctx, text, l.format, part.precedingLineCount, (workerCount-1)/len(sections), true, handleChunk)
 		})
@@ -214,31 +228,31 @@ func (r carriageReturnReader) Read(buffer []byte) (int, error) {
 	return size, err
 }
 
-// readPreamble selects the format, and consumes the lines before the first row.
-func readPreamble(text *bufio.Reader) (format textFormat, lineCount int, err error) {
+// readPreamble selects the format, and consumes and returns the lines before the first row. They are
+// valid until the next read of text.
+func readPreamble(text *bufio.Reader) (format textFormat, preamble []byte, err error) {
 	preview, err := text.Peek(previewBytes)
 	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, 0, err
+		return nil, nil, err
 	}
 	content := bytes.TrimSpace(preview)
 	switch {
 	case bytes.HasPrefix(content, []byte("PK\x03\x04")), bytes.HasPrefix(content, []byte("\x1f\x8b")):
-		return nil, 0, newInvalidError("the file is compressed or a spreadsheet workbook; decompress it, or save it as CSV")
+		return nil, nil, newInvalidError("the file is compressed or a spreadsheet workbook; decompress it, or save it as CSV")
 	case bytes.IndexByte(content[:min(len(content), 2)], 0) >= 0:
-		return nil, 0, newInvalidError("line 1 has a NUL byte; if the file is UTF-16 without a byte order mark, give its encoding, such as utf-16le")
+		return nil, nil, newInvalidError("line 1 has a NUL byte; if the file is UTF-16 without a byte order mark, give its encoding, such as utf-16le")
 	case len(content) == 0 || content[0] == '{':
-		return jsonLinesFormat{}, 0, nil
+		return jsonLinesFormat{}, nil, nil
 	}
 	csvFormat, headerEnd, err := findCSVHeader(preview)
 	if err != nil {
 		if content[0] == '[' {
 			err = newInvalidError("the file is a JSON array; convert it to JSON Lines, for example with jq -c '.[]'")
 		}
-		return nil, 0, err
+		return nil, nil, err
 	}
-	lineCount = bytes.Count(preview[:headerEnd], []byte{'\n'})
 	_, err = text.Discard(headerEnd)
-	return csvFormat, lineCount, err
+	return csvFormat, preview[:headerEnd], err
 }
 
 // readText sets c.text to start and further rows of input. It returns the start of the
@@ -300,6 +314,7 @@ func (c *chunk) parseText(format textFormat, buildsRun bool) {
 			sorter.addRow(key, value)
 		} else {
 			c.includeKey(key)
+			c.sampler.addRow(key, value)
 		}
 		return nil
 	})

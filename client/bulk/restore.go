@@ -55,7 +55,8 @@ func Restore(ctx context.Context, store *client.Client, directory string, option
 	} else if err := requireEmptyRange(ctx, store, keys); err != nil {
 		return result, err
 	}
-	selections, err := checkFiles(ctx, directory, manifest, keys, options.ReportProgress)
+	var sample keySample
+	selections, err := checkFiles(ctx, directory, manifest, keys, &sample, options.ReportProgress)
 	if err != nil {
 		return result, err
 	}
@@ -65,6 +66,7 @@ func Restore(ctx context.Context, store *client.Client, directory string, option
 			return result, fmt.Errorf("restore the placement rules: %w", err)
 		}
 	}
+	presplitCells(ctx, store, keys, &sample)
 	selections = slices.DeleteFunc(selections, func(selected fileSelection) bool { return selected.rowCount == 0 })
 	var rowCount int64
 	for _, selected := range selections {
@@ -100,7 +102,7 @@ func writeFiles(output *writer, directory string, selections []fileSelection) er
 func VerifyBackup(ctx context.Context, directory string, reportProgress ProgressFunc) (*Manifest, error) {
 	manifest, err := readManifest(directory)
 	if err == nil {
-		_, err = checkFiles(ctx, directory, manifest, manifest.getRange(), reportProgress)
+		_, err = checkFiles(ctx, directory, manifest, manifest.getRange(), new(keySample), reportProgress)
 	}
 	return manifest, err
 }
@@ -112,8 +114,8 @@ type fileSelection struct {
 	rowCount               int64
 }
 
-// checkFiles verifies every file of manifest, and finds the rows of keys in each.
-func checkFiles(ctx context.Context, directory string, manifest *Manifest, keys client.Range, reportProgress ProgressFunc) ([]fileSelection, error) {
+// checkFiles verifies every file of manifest, finds the rows of keys in each, and adds them to sample.
+func checkFiles(ctx context.Context, directory string, manifest *Manifest, keys client.Range, sample *keySample, reportProgress ProgressFunc) ([]fileSelection, error) {
 	checkedCount, stopPhase := reportProgress.startPhase(PhaseChecking, manifest.RowCount)
 	defer stopPhase()
 	selections := make([]fileSelection, len(manifest.Files))
@@ -130,7 +132,7 @@ func checkFiles(ctx context.Context, directory string, manifest *Manifest, keys 
 			if err != nil {
 				return err
 			}
-			if selections[index], err = selectRows(file, content, keys, manifest.HighestRevision); err != nil {
+			if selections[index], err = selectRows(file, content, keys, manifest.HighestRevision, sample); err != nil {
 				return newInvalidError("backup %s is damaged: %s: %v", directory, file.Name, err)
 			}
 			checkedCount.Add(file.RowCount)
@@ -147,10 +149,11 @@ func checkFiles(ctx context.Context, directory string, manifest *Manifest, keys 
 }
 
 // selectRows validates the rows in content, which belongs to file, and finds those of keys.
-func selectRows(file File, content []byte, keys client.Range, highestRevision int64) (fileSelection, error) {
+func selectRows(file File, content []byte, keys client.Range, highestRevision int64, sample *keySample) (fileSelection, error) {
 	selected := fileSelection{file: file}
 	var previousKey []byte
 	var rowCount int64
+	var sampler rowSampler
 	rows := cutlinev1.NewRowReader(content)
 	for ; rows.ReadRow(); rowCount++ {
 		row, endOffset := &rows.Row, len(content)-len(rows.GetRemainder())
@@ -164,8 +167,10 @@ func selectRows(file File, content []byte, keys client.Range, highestRevision in
 			selected.startOffset = endOffset
 		} else if keys.End == "" || string(row.Key) < keys.End {
 			selected.endOffset, selected.rowCount = endOffset, selected.rowCount+1
+			sampler.addRow(row.Key, row.Value)
 		}
 	}
+	sample.addKeys(sampler.keys)
 	if rows.Err() == nil && rowCount != file.RowCount {
 		return selected, fmt.Errorf("it has %d rows; expected %d", rowCount, file.RowCount)
 	}

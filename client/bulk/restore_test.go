@@ -88,7 +88,7 @@ func TestRowsOfRangeAreSelected(t *testing.T) {
 	for keys, expected := range map[client.Range]string{
 		{}: "bcde", client.Between("c", "e"): "cd", client.Between("a", "c"): "b", client.Between("dd", ""): "e", client.Prefix("a"): "", client.Prefix("f"): "",
 	} {
-		selected, err := selectRows(File{RowCount: 4}, content, keys, 5)
+		selected, err := selectRows(File{RowCount: 4}, content, keys, 5, new(keySample))
 		if err != nil || selected.rowCount != int64(len(expected)) ||
 			(expected != "" && string(content[selected.startOffset:selected.endOffset]) != string(encodeRun(expected))) {
 			t.Errorf("selection of %v is %+v, error %v; expected the keys %q", keys, selected, err, expected)

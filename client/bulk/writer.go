@@ -18,8 +18,8 @@ import (
 const (
 	// targetBatchBytes bounds the time for which one batch occupies the event loop of a cell.
 	targetBatchBytes = 128 << 10
-	// maxPendingBytes leaves half of a node's budget for large writes to other clients.
-	maxPendingBytes   = 8 << 20
+	// maxPendingBytes leaves a quarter of a node's budget for large writes to other clients.
+	maxPendingBytes   = 12 << 20
 	maxPendingBatches = 1024
 	// rangeRefreshInterval is the shortest time between two requests for the cell ranges.
 	rangeRefreshInterval = 200 * time.Millisecond
