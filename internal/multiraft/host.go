@@ -50,7 +50,7 @@ type Config struct {
 	// LogTargetBytes is the size that the WAL should not exceed.
 	LogTargetBytes int64
 	// RetainedLogBytes bounds the applied entries that the node keeps in memory for
-	// lagging followers; 0 selects the default.
+	// lagging followers, and separately those for followers that copy a checkpoint; 0 selects the default.
 	RetainedLogBytes int
 	// PlanChange returns the arguments of Group.ChangeMembership for a group that this node
 	// leads, or nil. It runs on the loop, a few times a second.

@@ -18,6 +18,8 @@ const (
 	// leaseTimeout ends a copy that makes no progress.
 	leaseTimeout  = 10 * time.Second
 	maxChunkBytes = 1 << 20
+	// maxLoadTime is how long the log is kept for a peer that loads its copy and catches up.
+	maxLoadTime = 30 * time.Second
 )
 
 // Operations of a checkpointCall. The values are part of the peer protocol.
@@ -129,8 +131,14 @@ func (s *checkpointSource) openLease(opened *lease) ([]byte, error) {
 	return s.describeLease(opened), nil
 }
 
+func (s *checkpointSource) renewLease(held *lease) {
+	now := s.host.config.Clock.GetElapsed()
+	held.expiresAt = now + leaseTimeout
+	held.group.copiedUntil.Store(int64(now + maxLoadTime))
+}
+
 func (s *checkpointSource) describeLease(held *lease) []byte {
-	held.expiresAt = s.host.config.Clock.GetElapsed() + leaseTimeout
+	s.renewLease(held)
 	return append(codec.AppendUint(codec.AppendUint(nil, held.id), uint64(len(held.manifest))), held.getManifestChunk(0)...)
 }
 
@@ -142,7 +150,7 @@ func (s *checkpointSource) useLease(call checkpointCall) (chunk []byte, err erro
 		return nil, fmt.Errorf("lease %d has ended", call.leaseID)
 	}
 	held := s.leases[index]
-	held.expiresAt = s.host.config.Clock.GetElapsed() + leaseTimeout
+	s.renewLease(held)
 	switch call.operation {
 	case operationReadManifest:
 		return held.getManifestChunk(call.offset), nil

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/tracker"
@@ -36,6 +37,8 @@ type checkpointState struct {
 	nextCompactionAt time.Duration
 	// A checkpoint is due once the node has written dueLogBytes to the WAL.
 	dueLogBytes int64
+	// copiedUntil is the elapsed time until which a peer may be copying or loading a checkpoint.
+	copiedUntil atomic.Int64
 }
 
 // scheduleLogRelease makes the group release its WAL records at a random point before
@@ -115,13 +118,29 @@ func (g *Group) getReplicatedIndex() uint64 {
 // limitRetainedLog keeps the entries that only a lagging replica needs within the
 // group's share of Config.RetainedLogBytes.
 func (g *Group) limitRetainedLog() {
-	remainingBytes := g.host.config.RetainedLogBytes / max(4, len(*g.host.groups.Load()))
+	remainingBytes := g.host.config.RetainedLogBytes / max(4, g.countSharingGroups())
 	for _, entry := range slices.Backward(g.listEntries(g.getCompactedEntry().index+1, g.base.Index+1)) {
 		if remainingBytes -= entry.Size(); remainingBytes < 0 {
 			g.compactLog(entry.Index)
 			return
 		}
 	}
+}
+
+// countSharingGroups returns among how many groups the retained log of g is divided. Those
+// that a peer is copying have a second budget, since the copy is useless without the entries
+// that follow it.
+func (g *Group) countSharingGroups() (groupCount int) {
+	groups, now := *g.host.groups.Load(), int64(g.loop.getNow())
+	if now >= g.copiedUntil.Load() {
+		return len(groups)
+	}
+	for _, other := range groups {
+		if now < other.copiedUntil.Load() {
+			groupCount++
+		}
+	}
+	return groupCount
 }
 
 // compactLog drops the entries through index, which is applied, from memory. A replica

@@ -10,7 +10,10 @@ in that interval, the entries after the copy were gone again. The simulation ret
 exceed that. A node retains 1 GiB in all, which an import into few of many cells could exceed likewise.
 
 **Fix.** The follower prompts a probe as soon as it has installed the copy. Seed 3 had installed 883 copies when it failed; the four seeds
-now install 139 in all, and pass unchanged. A cell that exceeds its share during the copy itself still repeats it, until the load falls.
+now install 139 in all, and pass unchanged.
+
+A cell that exceeded its share during the copy itself still repeated it: with 100 groups on a node that share is 10 MiB, half a second of a cell at 100,000 writes/s.
+Groups that are being copied now divide a second budget among themselves alone. In `TestCopyOfBusyCellConverges` the follower had installed 4 and 5 copies in 5 s, and now installs one.
 
 `TestStalledCheckpointCopyTimesOut` failed after the fix. It stalled the follower when the first copy was already complete, and so depended on a
 second copy, which is no longer needed. It now stalls the first copy, and also requires that none is installed during the stall.
