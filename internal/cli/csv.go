@@ -17,7 +17,7 @@ const (
 
 // appendCSVRow appends row in the columns of csvHeader.
 func appendCSVRow(line []byte, row client.Row) []byte {
-	fields := [...]string{row.Key, string(row.Value)}
+	fields := [...]string{row.Key, viewString(row.Value)}
 	for index, data := range fields {
 		if isCSVText(data) {
 			line, fields[index] = appendCSVText(line, data), ""
@@ -50,15 +50,13 @@ func isCSVText(data string) bool {
 // appendCSVText also quotes the delimiters of other locales, so that no spreadsheet finds a
 // formula in the middle of data.
 func appendCSVText(line []byte, data string) []byte {
-	if !strings.ContainsAny(data, "\",;\t\n") && strings.TrimSpace(data) == data {
+	needsQuotes := len(strings.TrimSpace(data)) < len(data)
+	// IndexByte is vectorized, unlike ContainsAny.
+	for _, special := range []byte("\",;\t\n") {
+		needsQuotes = needsQuotes || strings.IndexByte(data, special) >= 0
+	}
+	if !needsQuotes {
 		return append(line, data...)
 	}
-	line = append(line, '"')
-	for {
-		before, after, hasQuote := strings.Cut(data, `"`)
-		if line, data = append(append(line, before...), '"'), after; !hasQuote {
-			return line
-		}
-		line = append(line, '"')
-	}
+	return append(appendEscapingQuotes(append(line, '"'), data, '"'), '"')
 }

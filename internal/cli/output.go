@@ -4,15 +4,18 @@ import (
 	"bufio"
 	"cmp"
 	"encoding/base64"
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"iter"
+	"slices"
 	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
 	"unicode/utf16"
 	"unicode/utf8"
+	"unsafe"
 
 	"github.com/muralto/cutline/client"
 )
@@ -64,14 +67,17 @@ func (o *globalOptions) printRows(rows iter.Seq2[client.Row, error]) error {
 	return writer.Flush()
 }
 
+// viewString returns data as a string without a copy. It is valid while data is unchanged.
+func viewString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
+
 func appendTextRow(line []byte, row client.Row) []byte {
 	line = append(appendText(line, row.Key), '\t')
-	return append(appendText(line, string(row.Value)), '\n')
+	return append(appendText(line, viewString(row.Value)), '\n')
 }
 
 func appendJSONRow(line []byte, row client.Row) []byte {
 	line = appendJSONBytes(append(line, '{'), "key", row.Key)
-	line = appendJSONBytes(append(line, ','), "value", string(row.Value))
+	line = appendJSONBytes(append(line, ','), "value", viewString(row.Value))
 	line = strconv.AppendInt(append(line, `,"revision":`...), row.Revision, 10)
 	line = strconv.AppendInt(append(line, `,"create_revision":`...), row.CreateRevision, 10)
 	line = strconv.AppendUint(append(line, `,"version":`...), row.Version, 10)
@@ -123,8 +129,8 @@ func convertAll[Element, Converted any](elements []Element, convert func(Element
 // appendJSONBytes appends the member name, or name_base64 if data is not valid UTF-8.
 func appendJSONBytes(encoded []byte, name, data string) []byte {
 	encoded = append(append(encoded, '"'), name...)
-	if countPlainBytes(data) == len(data) && !strings.Contains(data, `"`) && !strings.Contains(data, `\`) {
-		return append(append(append(encoded, `":"`...), data...), '"')
+	if countPlainBytes(data) == len(data) && !strings.Contains(data, `\`) {
+		return append(appendEscapingQuotes(append(encoded, `":"`...), data, '\\'), '"')
 	}
 	if !utf8.ValidString(data) {
 		return append(base64.StdEncoding.AppendEncode(append(encoded, `_base64":"`...), []byte(data)), '"')
@@ -148,6 +154,25 @@ func appendJSONBytes(encoded []byte, name, data string) []byte {
 	return append(append(encoded, data[start:]...), '"')
 }
 
+// appendEscapingQuotes appends data, with escape before each quotation mark.
+func appendEscapingQuotes(line []byte, data string, escape byte) []byte {
+	first := strings.IndexByte(data, '"')
+	if first < 0 {
+		return append(line, data...)
+	}
+	// Text with one quotation mark usually has many, so a search for each would be slower.
+	end := len(line) + first
+	line = append(slices.Grow(line, 2*len(data)), data[:first]...)[:len(line)+2*len(data)]
+	for _, character := range []byte(data[first:]) {
+		if line[end] = escape; character == '"' {
+			end++
+		}
+		line[end] = character
+		end++
+	}
+	return line[:end]
+}
+
 func isGraphic(character rune) bool {
 	return (character >= ' ' && character <= '~') || strconv.IsGraphic(character)
 }
@@ -169,6 +194,14 @@ func appendText(line []byte, data string) []byte {
 
 // countPlainBytes returns the length of the printable ASCII at the start of data.
 func countPlainBytes(data string) (count int) {
+	// A byte below ' ' borrows in the subtraction, and one above '~' has or gets its high bit in the addition.
+	const ones, highBits = 0x0101010101010101, 0x8080808080808080
+	for ; count+8 <= len(data); count += 8 {
+		word := binary.LittleEndian.Uint64([]byte(data[count : count+8]))
+		if (word|(word+ones)|(word-' '*ones))&highBits != 0 {
+			break
+		}
+	}
 	for count < len(data) && data[count]-' ' <= '~'-' ' {
 		count++
 	}

@@ -3,6 +3,7 @@ package cli
 import (
 	"math/rand/v2"
 	"strconv"
+	"strings"
 	"testing"
 )
 
@@ -17,4 +18,20 @@ func FuzzAppendQuoted(f *testing.F) {
 			t.Fatalf("the literal is %.200s; expected %.200s", actual, expected)
 		}
 	})
+}
+
+func TestPlainBytesEndAtEachOtherByte(t *testing.T) {
+	for _, plain := range []string{" ", "~"} {
+		for value := range 256 {
+			for index := range 20 {
+				data, expected := []byte(strings.Repeat(plain, 20)), 20
+				if data[index] = byte(value); value < ' ' || value > '~' {
+					expected = index
+				}
+				if count := countPlainBytes(string(data)); count != expected {
+					t.Fatalf("%q starts with %d plain bytes; expected %d", data, count, expected)
+				}
+			}
+		}
+	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
 	"github.com/muralto/cutline/client/bulk"
 )
@@ -43,13 +44,28 @@ func newScanCommand(options *globalOptions) *cobra.Command {
 		if command.Flags().Changed("divide") {
 			return options.printParts(ctx, store, keys, selected.snapshot, *partCount)
 		}
-		rows := store.Scan(ctx, keys, selected.snapshot, client.FromReplica(*replica))
+		rows := scanBorrowedRows(ctx, store, keys, selected.snapshot, client.FromReplica(*replica))
 		if !isTerminal(options.stdout) {
 			rows = options.reportScanProgress(rows)
 		}
 		return options.printRows(rows)
 	})
 	return command
+}
+
+// scanBorrowedRows is Client.Scan, but each row is valid only until the next one.
+func scanBorrowedRows(ctx context.Context, store *client.Client, keys client.Range, snapshot client.Snapshot, option client.ReadOption) iter.Seq2[client.Row, error] {
+	return func(yield func(client.Row, error) bool) {
+		err := store.ScanBorrowing(ctx, keys, snapshot, func(row *cutlinev1.Row) bool {
+			return yield(client.Row{
+				Key: viewString(row.Key), Value: row.Value,
+				Revision: row.Revision, CreateRevision: row.CreateRevision, Version: row.Version, SourceRevision: row.SourceRevision,
+			}, nil)
+		}, option)
+		if err != nil {
+			yield(client.Row{}, err)
+		}
+	}
 }
 
 // addKeyFlags adds the flag name, and name-base64 for a key that no argument can hold.

@@ -2,8 +2,10 @@ package main
 
 import (
 	"bufio"
+	"bytes"
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -23,6 +25,11 @@ import (
 // keyAlphabet spreads the keys over the cells of a new cluster, which divide the printable characters.
 const keyAlphabet = "!#$%&()*+-./0123456789:<=>?@ABCDEFGHIJKLMNOPQRSTUVWXYZ[]^_abcdefghijklmnopqrstuvwxyz{}~"
 
+var (
+	hasDocuments   = flag.Bool("documents", false, "give the rows of bulk long, skewed keys and JSON values of varying size")
+	hasShuffledCSV = flag.Bool("shuffled-csv", false, "make the shuffled file of bulk CSV, and the sorted one JSON Lines")
+)
+
 // bulkRun times the commands that move all rows.
 type bulkRun struct {
 	*environment
@@ -39,16 +46,20 @@ func measureBulk(ctx context.Context, e *environment) (summary string, err error
 		return "", err
 	}
 	defer func() { err = errors.Join(err, os.RemoveAll(fileDirectory)) }()
-	jsonPath, csvPath, backupPath := filepath.Join(fileDirectory, "rows.jsonl"), filepath.Join(fileDirectory, "rows.csv"), filepath.Join(fileDirectory, "backup")
+	rowsPath, backupPath := filepath.Join(fileDirectory, "rows"), filepath.Join(fileDirectory, "backup")
+	shuffledFormat, sortedFormat := "json", "csv"
+	if *hasShuffledCSV {
+		shuffledFormat, sortedFormat = sortedFormat, shuffledFormat
+	}
 	run := &bulkRun{environment: e}
 	for _, step := range []func() error{
-		func() error { return run.generateRows(jsonPath) },
-		func() error { return run.loadNewCluster(ctx, "import of shuffled JSON Lines", "import", jsonPath) },
-		func() error { return os.Remove(jsonPath) },
+		func() error { return run.generateRows(rowsPath, shuffledFormat) },
+		func() error { return run.loadNewCluster(ctx, "import of shuffled "+shuffledFormat, "import", rowsPath) },
+		func() error { return os.Remove(rowsPath) },
 		func() error { return run.timeCommand(ctx, "backup", io.Discard, "backup", backupPath) },
-		func() error { return run.exportRows(ctx, "json", os.DevNull) },
-		func() error { return run.exportRows(ctx, "csv", csvPath) },
-		func() error { return run.loadNewCluster(ctx, "import of sorted CSV", "import", csvPath) },
+		func() error { return run.exportRows(ctx, shuffledFormat, os.DevNull) },
+		func() error { return run.exportRows(ctx, sortedFormat, rowsPath) },
+		func() error { return run.loadNewCluster(ctx, "import of sorted "+sortedFormat, "import", rowsPath) },
 		func() error { return run.loadNewCluster(ctx, "restore", "restore", backupPath) },
 	} {
 		if err := step(); err != nil {
@@ -58,22 +69,47 @@ func measureBulk(ctx context.Context, e *environment) (summary string, err error
 	return "million rows/s (peak MiB of the client): " + strings.Join(run.figures, ", "), nil
 }
 
-func (r *bulkRun) generateRows(path string) error {
+func (r *bulkRun) generateRows(path, format string) error {
 	file, err := os.Create(path)
 	if err != nil {
 		return err
 	}
 	output, random := bufio.NewWriterSize(file, 1<<20), rand.New(rand.NewPCG(1, 2))
+	if format == "csv" {
+		fmt.Fprintln(output, "key,value")
+	}
 	var key, value []byte
 	for range r.keyCount {
-		key, value = fmt.Appendf(key[:0], "r00/%c%012x", keyAlphabet[random.IntN(len(keyAlphabet))], random.Uint64()>>16), value[:0]
-		for len(value) < r.valueBytes {
-			value = fmt.Appendf(value, "%016x", random.Uint64())
+		if *hasDocuments {
+			key, value = appendDocument(key[:0], value[:0], random, r.valueBytes)
+		} else {
+			key, value = appendOpaqueRow(key[:0], value[:0], random, r.valueBytes)
 		}
-		r.expected.AddRow(key, value[:r.valueBytes], 0)
-		fmt.Fprintf(output, "{\"key\":\"%s\",\"value\":\"%s\"}\n", key, value[:r.valueBytes])
+		if r.expected.AddRow(key, value, 0); format == "csv" {
+			fmt.Fprintf(output, "%s,\"%s\"\n", key, bytes.ReplaceAll(value, []byte(`"`), []byte(`""`)))
+		} else {
+			fmt.Fprintf(output, "{\"key\":\"%s\",\"value\":\"%s\"}\n", key, bytes.ReplaceAll(value, []byte(`"`), []byte(`\"`)))
+		}
 	}
 	return errors.Join(output.Flush(), file.Sync(), file.Close())
+}
+
+// appendOpaqueRow appends a key of 17 bytes in any cell, and a value of hexadecimal digits.
+func appendOpaqueRow(key, value []byte, random *rand.Rand, valueBytes int) (_, _ []byte) {
+	for len(value) < valueBytes {
+		value = fmt.Appendf(value, "%016x", random.Uint64())
+	}
+	return fmt.Appendf(key, "r00/%c%012x", keyAlphabet[random.IntN(len(keyAlphabet))], random.Uint64()>>16), value[:valueBytes]
+}
+
+// appendDocument appends a key of about 45 bytes, and a JSON object of valueBytes on average. All keys
+// lie in one cell of a new cluster, and few tenants have most of them.
+func appendDocument(key, value []byte, random *rand.Rand, valueBytes int) (_, _ []byte) {
+	value = fmt.Appendf(value, `{"generation":%d`, random.IntN(100))
+	for size := random.IntN(2*valueBytes) - 12; len(value) < size; {
+		value = fmt.Appendf(value, `,"label_%d":"%08x"`, len(value), random.Uint32())
+	}
+	return fmt.Appendf(key, "r00/vm/tenant-%d/instance-%016x", random.IntN(1<<random.IntN(16)), random.Uint64()), append(value, '}')
 }
 
 // loadNewCluster replaces the cluster, times a command that loads it, and checks every row.
@@ -110,7 +146,15 @@ func (r *bulkRun) exportRows(ctx context.Context, format, path string) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(r.timeCommand(ctx, "scan as "+format, file, "scan", "", "--output", format), file.Close())
+	return errors.Join(r.timeCommand(ctx, "scan as "+format, file, "scan", "", "--output", format), syncRegularFile(file), file.Close())
+}
+
+// syncRegularFile keeps the writeback of file out of the next measurement.
+func syncRegularFile(file *os.File) error {
+	if file.Name() == os.DevNull {
+		return nil
+	}
+	return file.Sync()
 }
 
 func (r *bulkRun) timeCommand(ctx context.Context, name string, output io.Writer, arguments ...string) error {
