@@ -42,9 +42,5 @@ func (c *Client) SetRateLimit(ctx context.Context, principal string, rate uint32
 // ListAccess returns the caller's own grants and limits, and those that it may change. If
 // principal is not empty, it returns only those of principal, and the default limit.
 func (c *Client) ListAccess(ctx context.Context, principal string) (*cutlinev1.ListAccessResponse, error) {
-	response, err := callUnary[cutlinev1.ListAccessResponse](ctx, c, cutlinev1.Access_ListAccess_FullMethodName, &cutlinev1.ListAccessRequest{Principal: principal})
-	if err != nil {
-		return nil, err
-	}
-	return response, nil
+	return callUnary[cutlinev1.ListAccessResponse](ctx, c, cutlinev1.Access_ListAccess_FullMethodName, &cutlinev1.ListAccessRequest{Principal: principal})
 }

@@ -73,7 +73,7 @@ func (c *Client) Changes(ctx context.Context, keys Range, options ChangesOptions
 		err := ConvertError(cutlinev1.ValidateBounds(request.Range.Start, request.Range.End))
 		if err == nil {
 			err = readStream(ctx, c, streamHandler[cutlinev1.ChangesResponse]{
-				openChannel: func(ctx context.Context, channel *grpc.ClientConn, _ time.Duration) (grpc.ServerStreamingClient[cutlinev1.ChangesResponse], error) {
+				open: func(ctx context.Context, channel *grpc.ClientConn, _ time.Duration) (grpc.ServerStreamingClient[cutlinev1.ChangesResponse], error) {
 					isResuming = hasYielded
 					return cutlinev1.NewFeedClient(channel).Changes(ctx, request)
 				},
@@ -117,7 +117,7 @@ func (c *Client) History(ctx context.Context, key string, options ...ReadOption)
 		}
 		if err == nil {
 			err = readStream(ctx, c, streamHandler[cutlinev1.HistoryResponse]{
-				openChannel: func(ctx context.Context, channel *grpc.ClientConn, _ time.Duration) (grpc.ServerStreamingClient[cutlinev1.HistoryResponse], error) {
+				open: func(ctx context.Context, channel *grpc.ClientConn, _ time.Duration) (grpc.ServerStreamingClient[cutlinev1.HistoryResponse], error) {
 					return cutlinev1.NewFeedClient(channel).History(ctx, request)
 				},
 				handleResponse: func(response *cutlinev1.HistoryResponse) (isProgress, isLast bool) {

@@ -198,3 +198,6 @@ func (c *Client) unlock() {
 		finished = next
 	}
 }
+
+// GetTimeout returns Config.Timeout, or its default.
+func (c *Client) GetTimeout() time.Duration { return c.config.Timeout }

@@ -135,8 +135,8 @@ func (c *Client) WatchCuts(ctx context.Context, from uint64, options ...CutOptio
 		}
 		request := &cutlinev1.WatchCutsRequest{From: from, Ranges: settings.Ranges}
 		err := readStream(ctx, c, streamHandler[cutlinev1.Cut]{
-			open: func(ctx context.Context, store cutlinev1.StoreClient, _ time.Duration) (grpc.ServerStreamingClient[cutlinev1.Cut], error) {
-				return store.WatchCuts(ctx, request)
+			open: func(ctx context.Context, channel *grpc.ClientConn, _ time.Duration) (grpc.ServerStreamingClient[cutlinev1.Cut], error) {
+				return cutlinev1.NewStoreClient(channel).WatchCuts(ctx, request)
 			},
 			handleResponse: func(message *cutlinev1.Cut) (isProgress, isLast bool) {
 				c.observeRevision(message.Watermark)

@@ -26,9 +26,10 @@ func (c *Client) updateNode(ctx context.Context, request *cutlinev1.Decommission
 // CheckStop tells whether every cell and the root would keep a majority that is up and caught
 // up, if all nodes with names stopped now. It reserves nothing.
 func (c *Client) CheckStop(ctx context.Context, names ...string) (*cutlinev1.CheckStopResponse, error) {
-	response, err := callUnary[cutlinev1.CheckStopResponse](ctx, c, cutlinev1.Placement_CheckStop_FullMethodName, &cutlinev1.CheckStopRequest{Names: names})
-	if err != nil {
-		return nil, err
-	}
-	return response, nil
+	return callUnary[cutlinev1.CheckStopResponse](ctx, c, cutlinev1.Placement_CheckStop_FullMethodName, &cutlinev1.CheckStopRequest{Names: names})
+}
+
+// GetStatus returns the nodes, the cells and the root, as one node sees them.
+func (c *Client) GetStatus(ctx context.Context) (*cutlinev1.Status, error) {
+	return callUnary[cutlinev1.Status](ctx, c, cutlinev1.Cluster_GetStatus_FullMethodName, &cutlinev1.GetStatusRequest{})
 }

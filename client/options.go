@@ -1,32 +1,8 @@
 package client
 
-import cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-
-// Range is the interval of keys [Start, End), in bytewise order. An empty End is
-// unbounded, so the zero Range holds every key.
-type Range struct {
-	Start, End string
-}
-
-// Prefix returns the range of the keys that start with prefix.
-func Prefix(prefix string) Range {
-	for length := len(prefix); length > 0; length-- {
-		if last := prefix[length-1]; last != 0xff {
-			return Range{Start: prefix, End: prefix[:length-1] + string([]byte{last + 1})}
-		}
-	}
-	return Range{Start: prefix}
-}
-
-// Between returns the range [start, end). An empty end is unbounded.
-func Between(start, end string) Range { return Range{Start: start, End: end} }
-
-// Contains reports whether key lies in r.
-func (r Range) Contains(key string) bool { return key >= r.Start && (r.End == "" || key < r.End) }
-
-func (r Range) buildMessage() *cutlinev1.KeyRange {
-	return &cutlinev1.KeyRange{Start: []byte(r.Start), End: []byte(r.End)}
-}
+import (
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
 
 // WriteOption modifies a Put, Delete or Increment.
 type WriteOption func(*cutlinev1.Operation)

@@ -208,15 +208,16 @@ func invokeUnary[Response any](ctx context.Context, c *Client, method string, re
 		response = new(Response)
 		return channel.Invoke(attemptContext, method, request, response)
 	})
-	return response, err
+	if err != nil {
+		return nil, err
+	}
+	return response, nil
 }
 
 // streamHandler describes a resumable server stream.
 type streamHandler[Response any] struct {
 	// open starts or resumes the stream; the node may take timeout for each response.
-	open func(ctx context.Context, store cutlinev1.StoreClient, timeout time.Duration) (grpc.ServerStreamingClient[Response], error)
-	// openChannel replaces open for a service other than Store.
-	openChannel func(ctx context.Context, channel *grpc.ClientConn, timeout time.Duration) (grpc.ServerStreamingClient[Response], error)
+	open func(ctx context.Context, channel *grpc.ClientConn, timeout time.Duration) (grpc.ServerStreamingClient[Response], error)
 	// handleResponse reports whether response was progress, and whether it is the
 	// last one that the caller needs.
 	handleResponse func(response *Response) (isProgress, isLast bool)
@@ -224,11 +225,6 @@ type streamHandler[Response any] struct {
 
 // readStream passes responses to handler, and reopens the stream after failures.
 func readStream[Response any](ctx context.Context, c *Client, handler streamHandler[Response]) error {
-	if handler.open != nil {
-		handler.openChannel = func(ctx context.Context, channel *grpc.ClientConn, timeout time.Duration) (grpc.ServerStreamingClient[Response], error) {
-			return handler.open(ctx, cutlinev1.NewStoreClient(channel), timeout)
-		}
-	}
 	state := rpc{client: c, timeout: c.config.Timeout}
 	return state.runAttempts(ctx, func(channel *grpc.ClientConn) error {
 		attemptContext, cancel := context.WithCancel(ctx)
@@ -237,7 +233,7 @@ func readStream[Response any](ctx context.Context, c *Client, handler streamHand
 		// The timer runs only while this goroutine waits for the node.
 		watchdog := time.AfterFunc(state.getRemainingTime()+maxResponseMargin, cancel)
 		defer watchdog.Stop()
-		stream, err := handler.openChannel(attemptContext, channel, timeout)
+		stream, err := handler.open(attemptContext, channel, timeout)
 		for err == nil {
 			var response *Response
 			if response, err = stream.Recv(); err != nil {

@@ -131,9 +131,9 @@ func (c *Client) ScanBorrowing(ctx context.Context, keys Range, snapshot Snapsho
 	needsPin, releasePin := !collectReadOptions(options).skipsPin, func() {}
 	defer func() { releasePin() }()
 	return readStream(ctx, c, streamHandler[cutlinev1.ScanResponse]{
-		open: func(ctx context.Context, store cutlinev1.StoreClient, timeout time.Duration) (grpc.ServerStreamingClient[cutlinev1.ScanResponse], error) {
+		open: func(ctx context.Context, channel *grpc.ClientConn, timeout time.Duration) (grpc.ServerStreamingClient[cutlinev1.ScanResponse], error) {
 			request.TimeoutMs = convertTimeout(timeout)
-			stream, err := store.Scan(ctx, request)
+			stream, err := cutlinev1.NewStoreClient(channel).Scan(ctx, request)
 			return bufferedScan{stream, buffer}, err
 		},
 		handleResponse: func(response *cutlinev1.ScanResponse) (isProgress, isLast bool) {
@@ -170,9 +170,9 @@ func (c *Client) Digest(ctx context.Context, keys Range, snapshot Snapshot, opti
 	var last *cutlinev1.DigestResponse
 	var highestKey []byte
 	err = readStream(ctx, c, streamHandler[cutlinev1.DigestResponse]{
-		open: func(ctx context.Context, store cutlinev1.StoreClient, timeout time.Duration) (grpc.ServerStreamingClient[cutlinev1.DigestResponse], error) {
+		open: func(ctx context.Context, channel *grpc.ClientConn, timeout time.Duration) (grpc.ServerStreamingClient[cutlinev1.DigestResponse], error) {
 			request.TimeoutMs = convertTimeout(timeout)
-			return store.Digest(ctx, request)
+			return cutlinev1.NewStoreClient(channel).Digest(ctx, request)
 		},
 		handleResponse: func(response *cutlinev1.DigestResponse) (isProgress, isLast bool) {
 			last, request.Snapshot = response, response.Snapshot
@@ -189,4 +189,12 @@ func (c *Client) Digest(ctx context.Context, keys Range, snapshot Snapshot, opti
 	digest := Digest{RowCount: last.RowCount, Snapshot: convertSnapshot(last.Snapshot)}
 	copy(digest.Hash[:], last.Digest)
 	return digest, nil
+}
+
+// ResolveSnapshot returns the cut or the time that snapshot selects now, so that several
+// reads of keys see the same state. It fails with ErrExpired if keys.Start is no longer
+// retained there.
+func (c *Client) ResolveSnapshot(ctx context.Context, keys Range, snapshot Snapshot) (Snapshot, error) {
+	digest, err := c.Digest(ctx, Between(keys.Start, keys.Start+"\x00"), snapshot)
+	return digest.Snapshot, err
 }

@@ -269,3 +269,14 @@ func (s *Store) Acquire() *Version {
 // wait for calls in progress, so the path must not be reused while one may run.
 // Versions stay readable until the directory is removed.
 func (s *Store) Close() { s.isClosed.Store(true) }
+
+// GetSizeBytes returns the size of the files in the current manifest. It does no I/O.
+func (s *Store) GetSizeBytes() (sizeBytes int64) {
+	s.mutex.Lock()
+	files := s.current.Manifest.Files
+	s.mutex.Unlock()
+	for _, file := range files {
+		sizeBytes += file.Size
+	}
+	return sizeBytes
+}

@@ -124,3 +124,47 @@ func readPositions(reader *codec.Reader, reference Positions) Positions {
 	}
 	return Positions{Starts: starts, Values: values}
 }
+
+// NewUniformPositions returns the positions of the snapshot as of position.
+func NewUniformPositions(position int64) Positions {
+	return Positions{Starts: [][]byte{nil}, Values: []int64{position}}
+}
+
+// Limit returns positions that equal p on keys, which must not be empty, and are 0 elsewhere.
+func (p Positions) Limit(keys keyspace.Range) Positions {
+	if keys.Equal(keyspace.Range{}) {
+		return p
+	}
+	var limited Positions
+	if len(keys.Start) > 0 {
+		limited.appendRange(nil, 0)
+	}
+	if limited.Extend(p, keys); len(keys.End) > 0 {
+		limited.appendRange(keys.End, 0)
+	}
+	return limited
+}
+
+// Extend gives keys the positions that they have in source. p must be under construction:
+// keys start after all its ranges.
+func (p *Positions) Extend(source Positions, keys keyspace.Range) {
+	for index, end := source.findOverlap(keys); index < end; index++ {
+		p.appendRange(source.GetRange(index).Intersect(keys).Start, source.Values[index])
+	}
+}
+
+// appendRange starts a range, unless the last one has the same position.
+func (p *Positions) appendRange(start []byte, position int64) {
+	if len(p.Values) == 0 || p.Values[len(p.Values)-1] != position {
+		p.Starts, p.Values = append(p.Starts, start), append(p.Values, position)
+	}
+}
+
+// appendStarts appends the boundaries of p that lie inside keys.
+func (p Positions) appendStarts(starts [][]byte, keys keyspace.Range) [][]byte {
+	first, end := p.findOverlap(keys)
+	if first < end {
+		first++
+	}
+	return append(starts, p.Starts[first:end]...)
+}

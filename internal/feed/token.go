@@ -8,7 +8,6 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/codec"
-	"github.com/muralto/cutline/internal/history"
 	"github.com/muralto/cutline/internal/keyspace"
 )
 
@@ -46,7 +45,7 @@ func (t *tokenCodec) appendToken(buffer []byte, completedCut uint64, positions [
 			if part.position == previous.position {
 				continue
 			}
-			sharedLength := history.GetCommonPrefixLength(previous.start, part.start)
+			sharedLength := keyspace.GetCommonPrefixLength(previous.start, part.start)
 			buffer = codec.AppendBytes(codec.AppendUint(buffer, uint64(sharedLength)), part.start[sharedLength:])
 		}
 		buffer, previous = codec.AppendInt(buffer, part.position-previous.position), part

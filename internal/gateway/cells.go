@@ -102,3 +102,16 @@ func (g *Gateway) DescribeNode() (directory.NodeID, *directory.Directory) {
 
 // GetMemoryBytes returns the memory that the replicas of this node use.
 func (g *Gateway) GetMemoryBytes() int64 { return g.config.Replicas.GetMemoryBytes() }
+
+// ListBoundaries returns the keys in keys, other than its start, at which a cell starts
+// according to this node's directory. The caller must not modify them.
+func (g *Gateway) ListBoundaries(keys keyspace.Range) (boundaries [][]byte) {
+	current := g.routes.Load().directory
+	for _, cell := range current.Cells[current.FindCellIndex(keys.Start)+1:] {
+		if !keys.EndsAfter(cell.Range.Start) {
+			break
+		}
+		boundaries = append(boundaries, cell.Range.Start)
+	}
+	return boundaries
+}

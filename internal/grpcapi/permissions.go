@@ -172,25 +172,6 @@ func checkGetCut(call *checkedCall, request *cutlinev1.GetCutRequest) *cutlinev1
 	return call.CheckAnyGrant()
 }
 
-// clipCut narrows the ranges of a cut to the readable keys, because a boundary between cells
-// is a key, or the start of one.
-func clipCut(rights *access.Rights, full *cutlinev1.Cut) *cutlinev1.Cut {
-	if rights.HasRange(access.Read, keyspace.Range{}) {
-		return full
-	}
-	clipPositions := func(positions []*cutlinev1.RangePosition) (clipped []*cutlinev1.RangePosition) {
-		for _, position := range positions {
-			for _, part := range rights.ListReadableParts(keyspace.Range{Start: position.Start, End: position.End}) {
-				clipped = append(clipped, &cutlinev1.RangePosition{Start: part.Start, End: part.End, Position: position.Position})
-			}
-		}
-		return clipped
-	}
-	return &cutlinev1.Cut{
-		Number: full.Number, Watermark: full.Watermark, SealedAt: full.SealedAt, Lagging: clipPositions(full.Lagging), Ranges: clipPositions(full.Ranges),
-	}
-}
-
 // getPinLevel returns what creating, renewing or deleting a pin requires on its keys.
 func getPinLevel(isTemporary bool) cutlinev1.AccessLevel {
 	if isTemporary {
@@ -236,37 +217,4 @@ func (c *checkedCall) checkOwner(isTemporary bool, keys *cutlinev1.KeyRange, nam
 		return nil
 	}
 	return c.NewDenial("has no %s grant for all keys of %.256q", level.GetName(), name)
-}
-
-// hidePins leaves the pins whose keys are readable. Any reader of its keys may delete a temporary
-// pin, so its random name is shown only to their administrators.
-func hidePins(rights *access.Rights, full *cutlinev1.ListPinsResponse) *cutlinev1.ListPinsResponse {
-	return &cutlinev1.ListPinsResponse{UnreachableNodes: full.UnreachableNodes, Pins: selectElements(full.Pins, func(pin *cutlinev1.Pin) bool {
-		keys := keyspace.ConvertRange(pin.Range)
-		return rights.HasRange(access.Admin, keys) || !pin.Temporary && rights.HasRange(access.Read, keys)
-	})}
-}
-
-func hidePinSchedules(rights *access.Rights, full *cutlinev1.ListPinSchedulesResponse) *cutlinev1.ListPinSchedulesResponse {
-	return &cutlinev1.ListPinSchedulesResponse{Schedules: selectElements(full.Schedules, func(schedule *cutlinev1.PinSchedule) bool {
-		return rights.HasRange(access.Read, keyspace.ConvertRange(schedule.Range))
-	})}
-}
-
-// hideRules leaves the rules that apply to some readable key.
-func hideRules(rights *access.Rights, full *cutlinev1.ListRulesResponse) *cutlinev1.ListRulesResponse {
-	return &cutlinev1.ListRulesResponse{Rules: selectElements(full.Rules, func(rule *cutlinev1.Rule) bool {
-		return len(rights.ListReadableParts(keyspace.NewPrefixRange(rule.Prefix))) > 0
-	})}
-}
-
-// hideBoundaries leaves the boundaries that are readable keys.
-func hideBoundaries(rights *access.Rights, full *cutlinev1.ListBoundariesResponse) *cutlinev1.ListBoundariesResponse {
-	return &cutlinev1.ListBoundariesResponse{Keys: selectElements(full.Keys, func(key []byte) bool {
-		return rights.HasKey(access.Read, key)
-	})}
-}
-
-func selectElements[Element any](elements []Element, isSelected func(Element) bool) []Element {
-	return slices.DeleteFunc(slices.Clone(elements), func(element Element) bool { return !isSelected(element) })
 }

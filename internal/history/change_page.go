@@ -34,9 +34,6 @@ type ChangePage struct {
 	HasMore bool
 }
 
-// GetCommonPrefixLength returns the length of the longest prefix of both a and b.
-func GetCommonPrefixLength(a, b []byte) int { return getCommonPrefixLength(a, b) }
-
 func appendChangeEntry(entries, key, body []byte) []byte {
 	entries = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(entries, uint32(len(key))), uint32(len(body)))
 	return append(append(entries, key...), body...)

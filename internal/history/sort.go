@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+
+	"github.com/muralto/cutline/internal/keyspace"
 )
 
 const (
@@ -47,7 +49,7 @@ func (s *sorter) sortItems(chunks *chunkList, items []sortItem, depth int) {
 		if index+prefetchDistance < len(items) {
 			chunks.prefetchEntry(items[index+prefetchDistance].location, keyPrefetchBytes)
 		}
-		prefix = prefix[:getCommonPrefixLength(prefix, chunks.getKey(items[index].location)[depth:])]
+		prefix = prefix[:keyspace.GetCommonPrefixLength(prefix, chunks.getKey(items[index].location)[depth:])]
 	}
 	depth += len(prefix)
 	var varyingBits uint64

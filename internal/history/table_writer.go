@@ -3,7 +3,6 @@ package history
 import (
 	"bytes"
 	"encoding/binary"
-	"math/bits"
 	"sync"
 
 	"github.com/zeebo/xxh3"
@@ -80,7 +79,7 @@ var tableWriterPool = sync.Pool{New: func() any { return new(tableWriter) }}
 func (w *tableWriter) appendEntry(added *entry) {
 	sharedLength := 0
 	if len(w.block) > 0 {
-		sharedLength = getCommonPrefixLength(w.lastKey, added.key)
+		sharedLength = keyspace.GetCommonPrefixLength(w.lastKey, added.key)
 	}
 	suffix := added.key[sharedLength:]
 	block := binary.AppendUvarint(binary.AppendUvarint(w.block, uint64(sharedLength)), uint64(len(suffix)))
@@ -97,17 +96,4 @@ func (w *tableWriter) writeBlock(file *checkpoint.FileWriter) error {
 	_, err := file.Write(w.block)
 	w.block = w.block[:0]
 	return err
-}
-
-func getCommonPrefixLength(a, b []byte) int {
-	length, limit := 0, min(len(a), len(b))
-	for ; length+8 <= limit; length += 8 {
-		if difference := binary.LittleEndian.Uint64(a[length:]) ^ binary.LittleEndian.Uint64(b[length:]); difference != 0 {
-			return length + bits.TrailingZeros64(difference)/8
-		}
-	}
-	for length < limit && a[length] == b[length] {
-		length++
-	}
-	return length
 }

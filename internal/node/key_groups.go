@@ -27,7 +27,7 @@ func (n *Node) awaitKeyGroups(current *directory.Directory, prefix []byte, timeo
 		}
 		if err != nil {
 			err = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
-				"the rule of prefix %q is stored, but not all of its cells have confirmed its key groups; repeat the request: %v", prefix, err)
+				"the rule of prefix %q has changed, but not all of its cells have confirmed its key groups; they adopt them in the background, and setting the group depth again waits for that: %v", prefix, err)
 		}
 		done(err)
 	})

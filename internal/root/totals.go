@@ -1,6 +1,10 @@
 package root
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+
+	"github.com/muralto/cutline/internal/cut"
+)
 
 // Totals counts the work of a Service since its start.
 type Totals struct {
@@ -22,4 +26,14 @@ func (s *Service) GetTotals() Totals {
 		SummaryCount: s.summaryCount.Load(), SummaryBytes: s.summaryBytes.Load(),
 		CutCount: s.cutCount.Load(), LogBytes: s.logBytes.Load(), CallCount: s.callCount.Load(),
 	}
+}
+
+// GetLatestCut returns the latest cut that the local root replica has applied, or nil.
+func (s *Service) GetLatestCut() *cut.Cut {
+	if running := s.machine.Load(); running != nil {
+		if latest := running.latest.Load(); latest != nil && latest.Number > 0 {
+			return latest
+		}
+	}
+	return nil
 }

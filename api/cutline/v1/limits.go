@@ -15,8 +15,10 @@ const (
 	// PageBytes is the size at which a page of a list or a scan ends.
 	PageBytes       = 1 << 20
 	MaxPinNameBytes = 256
-	RequestIDBytes  = 16
-	DefaultTimeout  = 10 * time.Second
+	// MaxWatchCount bounds the open watches of one Watch stream.
+	MaxWatchCount  = 100_000
+	RequestIDBytes = 16
+	DefaultTimeout = 10 * time.Second
 	// MaxTimeout bounds timeouts, and the distance of a write deadline from
 	// cluster time.
 	MaxTimeout = 60 * time.Second
