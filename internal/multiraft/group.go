@@ -297,6 +297,7 @@ func (g *Group) stepRaft(m *raftpb.Message, now time.Duration) {
 		if len(m.Entries) > 0 && (g.host.config.Log.GetPendingBytes() > maxAcceptingLogBytes || g.appendedBytes > maxAcceptingLogBytes) {
 			return
 		}
+		g.replicatedIndex = m.RejectHint
 		g.recordLeaderContact(m, now)
 	case raftpb.MsgHeartbeat:
 		// A heartbeat commits only entries that this replica has acknowledged.

@@ -78,6 +78,7 @@ func (g *Group) handleReady(ready raft.Ready) {
 		case raftpb.MsgSnap:
 			g.offerCheckpoint(m)
 		case raftpb.MsgApp:
+			m.RejectHint = g.replicatedIndex // The library does not use this field of a MsgApp.
 			if len(m.Entries) == 0 && m.Commit > previousCommit {
 				g.sendCommitNotice(m)
 			} else {
@@ -100,7 +101,8 @@ func (g *Group) handleReady(ready raft.Ready) {
 func (g *Group) appendToLog(m *raftpb.Message, mustSync bool) {
 	if mustSync {
 		mustSucceed(g.storage.Append(m.Entries))
-		g.appendedBytes += g.loop.batch.addUpdate(g.id, g.hardState, m.Entries)
+		byteCount := g.loop.batch.addUpdate(g.id, g.hardState, m.Entries)
+		g.appendedBytes, g.intervalBytes = g.appendedBytes+byteCount, g.intervalBytes+byteCount
 	}
 	// The library applies only entries that its storage holds. A committed entry is durable on
 	// a majority, so it need not wait for this disk; acknowledgements and votes do.

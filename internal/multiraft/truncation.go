@@ -19,9 +19,8 @@ const (
 	// Applied entries stay in memory for one to two compactionIntervals, for replicas that
 	// are slightly behind. Keeping them until a checkpoint slows the garbage collector.
 	compactionInterval = time.Second
-	// A base record repeats the entries that arrived during its checkpoint. If those exceed
-	// 1/maxRepeatedLogDivisor of the WAL's target size, it waits until the WAL needs it.
-	maxRepeatedLogDivisor = 1024
+	// Entries count as many from 1/largeLogDivisor of the WAL's target size on: 1 MiB by default.
+	largeLogDivisor = 1024
 )
 
 type checkpointState struct {
@@ -35,6 +34,11 @@ type checkpointState struct {
 	// compactableIndex was applied at least compactionInterval before nextCompactionAt.
 	compactableIndex uint64
 	nextCompactionAt time.Duration
+	// intervalBytes is the size of the entries that were appended in this compactionInterval.
+	intervalBytes int
+	// replicatedIndex is 0 unless the group appends many entries. The leader then sets it, and sends it
+	// in each MsgApp, so that no replica keeps a second of entries that all others have.
+	replicatedIndex uint64
 	// A checkpoint is due once the node has written dueLogBytes to the WAL.
 	dueLogBytes int64
 	// copiedUntil is the elapsed time until which a peer may be copying or loading a checkpoint.
@@ -53,9 +57,8 @@ func (g *Group) tickCheckpoint(now time.Duration) {
 	if g.isCheckpointRunning || g.hasUnsavedChildren() {
 		return
 	}
-	if now >= g.nextCompactionAt && g.machine != nil && g.branchNumber == 0 {
-		g.compactLog(min(g.compactableIndex, g.getReplicatedIndex()))
-		g.compactableIndex, g.nextCompactionAt = g.applied.index, now+compactionInterval
+	if g.machine != nil && g.branchNumber == 0 {
+		g.tickCompaction(now)
 	}
 	if now < g.nextCheckpointAt {
 		return
@@ -83,6 +86,25 @@ func (g *Group) tickCheckpoint(now time.Duration) {
 	})
 }
 
+func (g *Group) tickCompaction(now time.Duration) {
+	if g.IsLeader() {
+		if g.replicatedIndex = 0; g.isLargeLog(g.intervalBytes) {
+			g.replicatedIndex = g.getReplicatedIndex()
+		}
+	}
+	if g.replicatedIndex != 0 {
+		g.compactLog(min(g.replicatedIndex, g.applied.index))
+	}
+	if now >= g.nextCompactionAt {
+		g.compactLog(min(g.compactableIndex, g.getReplicatedIndex()))
+		g.compactableIndex, g.nextCompactionAt, g.intervalBytes = g.applied.index, now+compactionInterval, 0
+	}
+}
+
+func (g *Group) isLargeLog(byteCount int) bool {
+	return int64(byteCount) > g.host.config.LogTargetBytes/largeLogDivisor
+}
+
 func (g *Group) finishCheckpoint(metadata checkpoint.Metadata, appendedBytes int, needsBaseRecord bool, err error) {
 	g.isCheckpointRunning = false
 	if err != nil {
@@ -97,8 +119,9 @@ func (g *Group) finishCheckpoint(metadata checkpoint.Metadata, appendedBytes int
 		g.storeNumber, g.lastStoreNumber, g.branchNumber = g.branchNumber, max(g.lastStoreNumber, g.branchNumber), 0
 	}
 	g.base, g.appendedBytes = metadata, g.appendedBytes-appendedBytes
-	// Without a base record, a restart finds the state of a crash right after the checkpoint.
-	if needsBaseRecord || int64(g.appendedBytes) <= g.host.config.LogTargetBytes/maxRepeatedLogDivisor {
+	// A base record repeats the entries that arrived during the checkpoint, so with many it waits until
+	// the WAL needs it. A restart then finds the state of a crash right after the checkpoint.
+	if needsBaseRecord || !g.isLargeLog(g.appendedBytes) {
 		g.writeBase(nil)
 	}
 	g.limitRetainedLog()
