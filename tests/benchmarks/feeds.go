@@ -3,9 +3,12 @@ package main
 import (
 	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
+	"io"
+	"os"
 	"os/exec"
 	"strings"
 	"sync"
@@ -18,7 +21,6 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
-	"github.com/muralto/cutline/internal/bench"
 	"github.com/muralto/cutline/internal/workload"
 )
 
@@ -59,21 +61,43 @@ func (r *deliveryRecorder) format(duration time.Duration) string {
 		float64(r.histogram.ValueAtPercentile(50))/1000, float64(r.histogram.ValueAtPercentile(99))/1000)
 }
 
-// runMeasuredLoad runs spec, sets the measured interval of delivery, and describes the result.
+// generatorStartDelay lets "cutline bench" connect before its warm-up.
+const generatorStartDelay = 700 * time.Millisecond
+
+// runMeasuredLoad runs spec, sets the measured interval of delivery, and describes the result. The
+// generator is another process, so that the garbage collection of the consumers does not delay it.
 func (e *environment) runMeasuredLoad(ctx context.Context, spec *workload.Workload, delivery *deliveryRecorder) (string, error) {
-	var report *bench.Report
-	used, err := e.measureUsage(ctx, func() (err error) {
-		report, err = e.runGenerator(ctx, bench.Options{Workload: spec, SkipLoad: true, InFlight: *feedInFlight, OnStart: func(start time.Time) {
-			delivery.start.Store(start.Add(spec.Warmup).UnixMicro())
-			delivery.end.Store(start.Add(spec.Warmup + spec.Duration).UnixMicro())
-		}})
-		return err
-	})
-	if err != nil {
+	startTime := time.Now().Add(generatorStartDelay + spec.Warmup)
+	delivery.start.Store(startTime.UnixMicro())
+	delivery.end.Store(startTime.Add(spec.Duration).UnixMicro())
+	command := exec.CommandContext(ctx, e.binaryPath, "bench", "--skip-load", "--regions", "1", "--workload", e.workloadPath,
+		"--endpoints", strings.Join(e.cluster.ListEndpoints(), ","), "--keys", fmt.Sprint(e.keyCount), "--rate", fmt.Sprint(e.rate),
+		"--in-flight", fmt.Sprint(*feedInFlight), "--start-at", startTime.Add(-spec.Warmup).Format(time.RFC3339Nano),
+		"--warmup", fmt.Sprint(spec.Warmup.Seconds()), "--duration", fmt.Sprint(spec.Duration.Seconds()))
+	var output bytes.Buffer
+	command.Stdout, command.Stderr = io.MultiWriter(&output, os.Stdout), os.Stderr
+	if err := command.Start(); err != nil {
 		return "", err
 	}
-	return fmt.Sprintf("writes_per_s=%.0f write_p99_ms=%.1f server_cores=%.2f",
-		report.WritesPerSecond, report.WriteP99, used.cpuSeconds/(spec.Warmup+spec.Duration).Seconds()), nil
+	sleepUntil(ctx, startTime)
+	used, err := e.measureUsage(ctx, func() error {
+		sleepUntil(ctx, startTime.Add(spec.Duration))
+		return nil
+	})
+	if err = errors.Join(err, command.Wait()); err != nil {
+		return "", err
+	}
+	var report struct {
+		WritesPerSecond float64 `json:"writes_per_s"`
+		WriteP99        float64 `json:"write_p99_ms"`
+		ErrorCount      int     `json:"error_count"`
+	}
+	lines := bytes.TrimSpace(output.Bytes())
+	if err := json.Unmarshal(lines[bytes.LastIndexByte(lines, '\n')+1:], &report); err != nil {
+		return "", fmt.Errorf("decode the result of the generator: %w", err)
+	}
+	return fmt.Sprintf("writes_per_s=%.0f write_p99_ms=%.1f error_count=%d server_cores=%.2f",
+		report.WritesPerSecond, report.WriteP99, report.ErrorCount, used.cpuSeconds/spec.Duration.Seconds()), nil
 }
 
 // repeatRounds prints the result of each round, and returns the last.
