@@ -122,7 +122,12 @@ func (e *environment) pinGenerator(ctx context.Context) error {
 	if cpuCount < 1 {
 		return fmt.Errorf("-cpus-per-node %d leaves none of the %d CPUs for the generator", e.cpusPerNode, runtime.NumCPU())
 	}
-	cpus := fmt.Sprintf("%d-%d", e.firstCPU+max(nodeCount, e.maxNodeCount)*e.cpusPerNode, e.firstCPU+runtime.NumCPU()-1)
+	return e.pinToLastCPUs(ctx, cpuCount)
+}
+
+// pinToLastCPUs moves this process to the last cpuCount of its CPUs.
+func (e *environment) pinToLastCPUs(ctx context.Context, cpuCount int) error {
+	cpus := fmt.Sprintf("%d-%d", e.firstCPU+runtime.NumCPU()-cpuCount, e.firstCPU+runtime.NumCPU()-1)
 	if output, err := exec.CommandContext(ctx, "taskset", "-a", "-c", "-p", cpus, strconv.Itoa(os.Getpid())).CombinedOutput(); err != nil {
 		return fmt.Errorf("pin the generator to CPUs %s: %w: %s", cpus, err, output)
 	}

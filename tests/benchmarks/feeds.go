@@ -10,6 +10,7 @@ import (
 	"io"
 	"os"
 	"os/exec"
+	"runtime"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -64,16 +65,35 @@ func (r *deliveryRecorder) format(duration time.Duration) string {
 // generatorStartDelay lets "cutline bench" connect before its warm-up.
 const generatorStartDelay = 700 * time.Millisecond
 
+// getConsumerCPUCount returns the share of this process in the CPUs that the nodes leave.
+func (e *environment) getConsumerCPUCount() int {
+	return max((runtime.NumCPU()-nodeCount*e.cpusPerNode)*3/10, 1)
+}
+
+// startFeedWorkload is startWorkload, after which this process leaves most CPUs to the generator.
+func (e *environment) startFeedWorkload(ctx context.Context) (*workload.Workload, error) {
+	spec, err := e.startWorkload(ctx, e.workloadPath)
+	if err == nil && e.cpusPerNode > 0 {
+		err = e.pinToLastCPUs(ctx, e.getConsumerCPUCount())
+	}
+	return spec, err
+}
+
 // runMeasuredLoad runs spec, sets the measured interval of delivery, and describes the result. The
 // generator is another process, so that the garbage collection of the consumers does not delay it.
 func (e *environment) runMeasuredLoad(ctx context.Context, spec *workload.Workload, delivery *deliveryRecorder) (string, error) {
 	startTime := time.Now().Add(generatorStartDelay + spec.Warmup)
 	delivery.start.Store(startTime.UnixMicro())
 	delivery.end.Store(startTime.Add(spec.Duration).UnixMicro())
-	command := exec.CommandContext(ctx, e.binaryPath, "bench", "--skip-load", "--regions", "1", "--workload", e.workloadPath,
+	arguments := []string{e.binaryPath, "bench", "--skip-load", "--regions", "1", "--workload", e.workloadPath,
 		"--endpoints", strings.Join(e.cluster.ListEndpoints(), ","), "--keys", fmt.Sprint(e.keyCount), "--rate", fmt.Sprint(e.rate),
 		"--in-flight", fmt.Sprint(*feedInFlight), "--start-at", startTime.Add(-spec.Warmup).Format(time.RFC3339Nano),
-		"--warmup", fmt.Sprint(spec.Warmup.Seconds()), "--duration", fmt.Sprint(spec.Duration.Seconds()))
+		"--warmup", fmt.Sprint(spec.Warmup.Seconds()), "--duration", fmt.Sprint(spec.Duration.Seconds())}
+	if e.cpusPerNode > 0 {
+		cpus := fmt.Sprintf("%d-%d", e.firstCPU+nodeCount*e.cpusPerNode, e.firstCPU+runtime.NumCPU()-e.getConsumerCPUCount()-1)
+		arguments = append([]string{"taskset", "-c", cpus}, arguments...)
+	}
+	command := exec.CommandContext(ctx, arguments[0], arguments[1:]...)
 	var output bytes.Buffer
 	command.Stdout, command.Stderr = io.MultiWriter(&output, os.Stdout), os.Stderr
 	if err := command.Start(); err != nil {
@@ -142,7 +162,7 @@ func (c *lineCounter) Write(data []byte) (int, error) {
 // measureFeed follows all writes of the workload live. It then reads the same cuts again from the
 // history, with the Go client and with the command, and requires the same changes.
 func measureFeed(ctx context.Context, e *environment) (string, error) {
-	spec, err := e.startWorkload(ctx, e.workloadPath)
+	spec, err := e.startFeedWorkload(ctx)
 	if err != nil {
 		return "", err
 	}
@@ -210,7 +230,7 @@ func (e *environment) divideKeys(ctx context.Context, rangeCount int) ([]client.
 
 // measureWatches runs the workload without watches, and then with watches that receive each write once.
 func measureWatches(ctx context.Context, e *environment) (string, error) {
-	spec, err := e.startWorkload(ctx, e.workloadPath)
+	spec, err := e.startFeedWorkload(ctx)
 	if err != nil {
 		return "", err
 	}
