@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/internal/keyspace"
 )
 
 // One cell is applied by one event loop of each node, and splits by itself only after seconds of
@@ -79,11 +80,7 @@ func (s *keySample) chooseSplitKeys(cell client.Range) (splitKeys []string) {
 		// The shortest key near the boundary lies inside no key group that is smaller than the tolerance.
 		boundary, tolerance := part*len(keys)/partCount, len(keys)/partCount/16+1
 		if low, high := keys[boundary-tolerance], keys[boundary+tolerance]; low < high {
-			length := 0
-			for length < len(low) && low[length] == high[length] {
-				length++
-			}
-			splitKeys = append(splitKeys, high[:length+1])
+			splitKeys = append(splitKeys, high[:keyspace.GetCommonPrefixLength([]byte(low), []byte(high))+1])
 		}
 	}
 	return splitKeys

@@ -81,7 +81,7 @@ func (h *Hub) readPage(c *cursor) {
 func (h *Hub) handlePage(c *cursor, page history.ChangePage, err error) {
 	var changes []*cutlinev1.Change
 	if err == nil {
-		changes, err = h.decodeChanges(nil, &page, c.subscription.withPrevious, nil)
+		changes, err = h.decodeChanges(nil, &page, c.subscription.withPrevious)
 	}
 	if isFinal(err) {
 		c.subscription.owner.handleFailure(cutlinev1.ConvertError(err))

@@ -11,25 +11,26 @@ import (
 const (
 	// changeOverheadBytes approximates the encoding of the other fields of a change.
 	changeOverheadBytes = 48
-	// The changes of a page are allocated in blocks, which double in size up to maxBlockChanges.
-	minBlockChanges, maxBlockChanges = 2, 256
+	// The changes of a page are allocated in blocks of up to maxBlockChanges.
+	maxBlockChanges = 256
 )
 
 func getChangeBytes(change *cutlinev1.Change) int {
 	return len(change.Key) + len(change.Value) + len(change.Previous.GetValue()) + changeOverheadBytes
 }
 
-// decodeChanges appends the changes of page, which they alias, to changes. It omits those whose keys
-// isSelected rejects, unless that is nil.
-func (h *Hub) decodeChanges(changes []*cutlinev1.Change, page *history.ChangePage, withPrevious bool, isSelected func(key []byte) bool) ([]*cutlinev1.Change, error) {
+// decodeChanges appends the changes of page, which they alias, to changes.
+func (h *Hub) decodeChanges(changes []*cutlinev1.Change, page *history.ChangePage, withPrevious bool) ([]*cutlinev1.Change, error) {
 	var block []cutlinev1.Change
 	var nameErr error
+	remainingCount := page.CountEntries()
+	if withPrevious {
+		remainingCount /= 2
+	}
 	err := page.VisitVersions(withPrevious, func(version, previous *record.Record) {
-		if isSelected != nil && !isSelected(version.Key) {
-			return
-		}
 		if len(block) == 0 {
-			block = make([]cutlinev1.Change, min(max(len(changes), minBlockChanges), maxBlockChanges))
+			block = make([]cutlinev1.Change, min(remainingCount, maxBlockChanges))
+			remainingCount -= len(block)
 		}
 		change := &block[0]
 		changes, block = append(changes, change), block[1:]

@@ -8,6 +8,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sort"
+	"strings"
 	"testing"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -19,6 +20,10 @@ func formatKey(number int) []byte { return fmt.Appendf(nil, "key-%03d", number) 
 func TestRangeIndexFindsContainingCursors(t *testing.T) {
 	for seed := range uint64(200) {
 		random := rand.New(rand.NewPCG(seed, 0))
+		// With a long middle part, many abbreviated keys are equal.
+		formatKey := func(number int) []byte {
+			return fmt.Appendf(nil, "key-%02d%s%d", number/10, strings.Repeat("-", int(seed%2*8)), number%10)
+		}
 		var cursors []*cursor
 		for range 1 + random.IntN(40) {
 			start := random.IntN(100)

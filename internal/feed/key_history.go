@@ -52,7 +52,7 @@ func (k *KeyHistory) readPage(deadline time.Duration, done func(*cutlinev1.Histo
 			err = replica.ErrNotApplied
 		}
 		if err == nil {
-			response.Changes, err = k.hub.decodeChanges(nil, &page, false, nil)
+			response.Changes, err = k.hub.decodeChanges(nil, &page, false)
 		}
 		switch k.route.RecordOutcome(err == nil); {
 		case err == nil:

@@ -2,6 +2,8 @@ package feed
 
 import (
 	"bytes"
+	"encoding/binary"
+	"math"
 	"slices"
 
 	"github.com/muralto/cutline/internal/keyspace"
@@ -13,6 +15,9 @@ type rangeIndex struct {
 	// cursors are distinct, and ordered by their first key. nodes[i] belongs to cursors[i].
 	cursors []*cursor
 	nodes   []rangeNode
+	// abbreviated[i] holds the bounds of nodes[i] after prefix, in a tenth of the cache lines.
+	abbreviated []abbreviatedNode
+	prefix      []byte
 	// maxOverlap is the highest number of cursors that contain one key.
 	maxOverlap int
 }
@@ -23,6 +28,8 @@ type rangeNode struct {
 	// subtreeEnd is the highest end in the subtree of the node.
 	subtreeEnd []byte
 }
+
+type abbreviatedNode struct{ start, end, subtreeEnd uint64 }
 
 // newRangeIndex returns an immutable index of cursors, which it retains. They may have duplicates.
 func newRangeIndex(cursors []*cursor) *rangeIndex {
@@ -43,6 +50,7 @@ func newRangeIndex(cursors []*cursor) *rangeIndex {
 		x.nodes[index].keys = keyspace.Range{Start: copyBound(c.keys.Start), End: copyBound(c.keys.End)}
 	}
 	setSubtreeEnds(x.nodes)
+	x.abbreviateNodes()
 	x.maxOverlap = computeMaxOverlap(x.nodes)
 	return x
 }
@@ -87,22 +95,56 @@ func (x *rangeIndex) getHull() keyspace.Range {
 	return keyspace.Range{Start: x.nodes[0].keys.Start, End: x.nodes[len(x.nodes)/2].subtreeEnd}
 }
 
-func (x *rangeIndex) visitContaining(key []byte, visit func(*cursor)) {
-	x.visitSubtree(0, len(x.nodes), key, visit)
+// abbreviateKey returns the 8 bytes of key that follow x.prefix. A higher key never has a lower result.
+func (x *rangeIndex) abbreviateKey(key []byte) uint64 {
+	suffix, hasPrefix := bytes.CutPrefix(key, x.prefix)
+	if !hasPrefix && bytes.Compare(key, x.prefix) > 0 {
+		return math.MaxUint64
+	} else if !hasPrefix {
+		return 0
+	}
+	var padded [8]byte
+	copy(padded[:], suffix)
+	return binary.BigEndian.Uint64(padded[:])
 }
 
-func (x *rangeIndex) visitSubtree(low, high int, key []byte, visit func(*cursor)) {
+func (x *rangeIndex) abbreviateEnd(end []byte) uint64 {
+	if len(end) == 0 {
+		return math.MaxUint64
+	}
+	return x.abbreviateKey(end)
+}
+
+func (x *rangeIndex) abbreviateNodes() {
+	if len(x.nodes) == 0 {
+		return
+	}
+	// The first range often starts with its cell, far below the others.
+	first, last := x.nodes[min(1, len(x.nodes)-1)].keys.Start, x.nodes[len(x.nodes)-1].keys.Start
+	x.prefix, x.abbreviated = first[:keyspace.GetCommonPrefixLength(first, last)], make([]abbreviatedNode, len(x.nodes))
+	for index, node := range x.nodes {
+		x.abbreviated[index] = abbreviatedNode{x.abbreviateKey(node.keys.Start), x.abbreviateEnd(node.keys.End), x.abbreviateEnd(node.subtreeEnd)}
+	}
+}
+
+func (x *rangeIndex) visitContaining(key []byte, visit func(*cursor)) {
+	x.visitSubtree(0, len(x.nodes), key, x.abbreviateKey(key), visit)
+}
+
+// visitSubtree reads a node only if one of its abbreviated bounds equals abbreviatedKey.
+func (x *rangeIndex) visitSubtree(low, high int, key []byte, abbreviatedKey uint64, visit func(*cursor)) {
 	for low < high {
 		middle := (low + high) / 2
-		root := &x.nodes[middle]
-		if bytes.Compare(key, root.keys.Start) < 0 {
+		root, bounds := &x.nodes[middle], &x.abbreviated[middle]
+		if abbreviatedKey < bounds.start || abbreviatedKey == bounds.start && bytes.Compare(key, root.keys.Start) < 0 {
 			high = middle
 			continue
 		}
-		if !root.hasSubtreeAfter(key) {
+		if abbreviatedKey > bounds.subtreeEnd || abbreviatedKey == bounds.subtreeEnd && !root.hasSubtreeAfter(key) {
 			return
 		}
-		if x.visitSubtree(low, middle, key, visit); root.keys.EndsAfter(key) {
+		x.visitSubtree(low, middle, key, abbreviatedKey, visit)
+		if abbreviatedKey < bounds.end || abbreviatedKey == bounds.end && root.keys.EndsAfter(key) {
 			visit(x.cursors[middle])
 		}
 		low = middle + 1

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"bytes"
 	"math"
 	"slices"
 	"time"
@@ -14,6 +15,9 @@ import (
 // maxFullPageFanOut is the number of cursors per key beyond which the pages of a tail shrink, so that
 // the work and the memory for one page stay bounded.
 const maxFullPageFanOut = 16
+
+// maxPageBufferBytes bounds the memory that a tail keeps for its next page.
+const maxPageBufferBytes = 16 << 10
 
 // match states that a cursor contains the key of a change.
 type match struct {
@@ -55,6 +59,8 @@ type tail struct {
 	pollNumber             uint64
 	isPolling, isScheduled bool
 	after                  int64
+	// pageBuffer is the memory of the last page, until a poll takes it.
+	pageBuffer []byte
 
 	// position is the highest of any page. The cell is advanced while it is below requiredPosition.
 	position, requiredPosition int64
@@ -118,7 +124,8 @@ func (t *tail) poll() bool {
 	t.isPolling, t.after = true, t.members.position
 	h, number, members := t.hub, t.pollNumber, t.members
 	pageBytes := max(h.config.PageBytes/max(members.maxOverlap/maxFullPageFanOut, 1), minPageBytes)
-	query := history.ChangeQuery{Range: t.members.getHull(), After: t.after, MaxBytes: pageBytes, WithPrevious: t.key.withPrevious}
+	query := history.ChangeQuery{Range: t.members.getHull(), After: t.after, MaxBytes: pageBytes, WithPrevious: t.key.withPrevious, Buffer: t.pageBuffer}
+	t.pageBuffer = nil
 	h.config.Gateway.ReadChanges(replica.ChangeRequest{ChangeQuery: query, CanWait: true}, t.route, func(page history.ChangePage, err error) {
 		h.postTask(0, func() {
 			if err == nil && t.memberCount > 0 {
@@ -144,13 +151,17 @@ func (t *tail) handlePage(page *history.ChangePage, members *roster) error {
 	// Only the changes that some cursor needs are decoded, and none is queued unless all can be.
 	changeCount := 0
 	addMatch := func(c *cursor) { h.matches = append(h.matches, match{cursor: c, changeIndex: changeCount}) }
-	changes, err := h.decodeChanges(h.changes, page, t.key.withPrevious, func(key []byte) bool {
+	page.SelectEntries(t.key.withPrevious, func(key []byte) bool {
 		matchCount := len(h.matches)
 		if members.visitContaining(key, addMatch); len(h.matches) > matchCount {
 			changeCount++
 		}
 		return len(h.matches) > matchCount
 	})
+	if cap(page.Entries) <= maxPageBufferBytes {
+		t.pageBuffer, page.Entries = page.Entries, bytes.Clone(page.Entries)
+	}
+	changes, err := h.decodeChanges(h.changes, page, t.key.withPrevious)
 	defer func() {
 		clear(changes)
 		clear(h.matches)

@@ -21,7 +21,8 @@ type Session struct {
 	// watches may hold ended ones until the next tick.
 	watches []*watch
 	// dirty holds the watches that may have an update, oldest first.
-	dirty []*watch
+	dirty   []*watch
+	builder responseBuilder
 }
 
 type watch struct {
@@ -92,11 +93,12 @@ func (s *Session) RequestProgress(id uint64) {
 	})
 }
 
-// ReadNext passes the next response to done. Calls must not overlap. The changes in a response are
-// shared, and must not be modified. An error ends the session.
+// ReadNext passes the next response to done. Calls must not overlap. A response is valid until the
+// next call. Its changes are shared, and must not be modified. An error ends the session.
 func (s *Session) ReadNext(done func(*cutlinev1.WatchResponse, error)) {
 	s.consumer.hub.postTask(0, func() {
 		s.reader = done
+		s.builder.clearResponse()
 		s.consumer.startRead()
 	})
 }
@@ -199,28 +201,43 @@ func (s *Session) closeSubscriptions() {
 
 func (s *Session) sendError(err *cutlinev1.Error) { s.reader(nil, err) }
 
-// responseBuilder holds the memory that the updates of one response share.
+// responseBuilder holds the memory that the updates of one response share, and that later ones reuse.
 type responseBuilder struct {
+	response       cutlinev1.WatchResponse
 	updates        []cutlinev1.WatchUpdate
 	changes        []*cutlinev1.Change
 	tokens         []byte
 	remainingBytes int
 }
 
-// maxUpdatesPerResponse bounds what is allocated before the size of a response is known.
-const maxUpdatesPerResponse = 2048
+const (
+	// maxUpdatesPerResponse bounds what is allocated before the size of a response is known.
+	maxUpdatesPerResponse = 2048
+	// A builder keeps its memory if that has at most maxReusedCount updates and changes, and
+	// maxReusedTokenBytes.
+	maxReusedCount, maxReusedTokenBytes = 256, 8 << 10
+)
+
+// clearResponse releases the changes of the last response.
+func (b *responseBuilder) clearResponse() {
+	if max(cap(b.updates), cap(b.changes)) > maxReusedCount || cap(b.tokens) > maxReusedTokenBytes {
+		*b = responseBuilder{}
+	}
+	clear(b.updates)
+	clear(b.changes)
+	clear(b.response.Updates)
+	b.response.Updates, b.updates, b.changes, b.tokens = b.response.Updates[:0], b.updates[:0], b.changes[:0], b.tokens[:0]
+}
 
 func (s *Session) sendResponse() bool {
 	count := min(len(s.dirty), maxUpdatesPerResponse)
-	builder := responseBuilder{
-		updates: make([]cutlinev1.WatchUpdate, 0, count), changes: make([]*cutlinev1.Change, 0, 2*count), tokens: make([]byte, 0, 16*count),
-		remainingBytes: s.consumer.hub.getResponseBytes(),
-	}
+	builder := &s.builder
+	builder.updates, builder.remainingBytes = slices.Grow(builder.updates, count), s.consumer.hub.getResponseBytes()
 	takenCount := 0
 	for ; takenCount < count && builder.remainingBytes > 0; takenCount++ {
 		if w := s.dirty[takenCount]; !w.hasEnded {
 			w.isDirty = false
-			w.addUpdate(&builder)
+			w.addUpdate(builder)
 		}
 	}
 	s.dirty = slices.Delete(s.dirty, 0, takenCount)
@@ -231,11 +248,10 @@ func (s *Session) sendResponse() bool {
 	if len(builder.updates) == 0 {
 		return false
 	}
-	response := &cutlinev1.WatchResponse{Updates: make([]*cutlinev1.WatchUpdate, len(builder.updates))}
 	for index := range builder.updates {
-		response.Updates[index] = &builder.updates[index]
+		builder.response.Updates = append(builder.response.Updates, &builder.updates[index])
 	}
-	s.reader(response, nil)
+	s.reader(&builder.response, nil)
 	return true
 }
 

@@ -21,6 +21,8 @@ type ChangeQuery struct {
 	MaxBytes int
 	// WithPrevious adds the live record that each version replaced.
 	WithPrevious bool
+	// Buffer, if set, is memory that the page may use for its entries.
+	Buffer []byte
 }
 
 // ChangePage holds the selected versions through Position.
@@ -58,6 +60,26 @@ func (p *ChangePage) CountEntries() (count int) {
 		count++
 	}
 	return count
+}
+
+// SelectEntries removes, in place, the versions whose keys isSelected rejects. It keeps a truncated
+// remainder, for VisitVersions to report.
+func (p *ChangePage) SelectEntries(withPrevious bool, isSelected func(key []byte) bool) {
+	selected, remaining := p.Entries[:0], p.Entries
+	for {
+		key, _, rest, isValid := splitChangeEntry(remaining)
+		if isValid && withPrevious {
+			_, _, rest, isValid = splitChangeEntry(rest)
+		}
+		if !isValid {
+			p.Entries = append(selected, remaining...)
+			return
+		}
+		if isSelected(key) {
+			selected = append(selected, remaining[:len(remaining)-len(rest)]...)
+		}
+		remaining = rest
+	}
 }
 
 // VisitVersions passes each version to visit, with the record that it replaced or nil.

@@ -27,7 +27,7 @@ var ErrPreviousTooLarge = fmt.Errorf("the previous values of one revision exceed
 // every version was appended. It belongs to the event loop, and returns false unless the
 // page is near the end of the active segment.
 func (h *History) ReadRecentChanges(query *ChangeQuery, position int64) (ChangePage, bool) {
-	page := ChangePage{Position: position}
+	page := ChangePage{Entries: query.Buffer[:0], Position: position}
 	if query.After >= h.lastRevision {
 		return page, true
 	}
@@ -45,7 +45,7 @@ func (h *History) ReadRecentChanges(query *ChangeQuery, position int64) (ChangeP
 
 // hasInactiveVersionAfter reports whether a sealed segment or a file has a version above revision.
 func (h *History) hasInactiveVersionAfter(revision int64) bool {
-	if h.active.getEntry(0).revision <= revision {
+	if h.active.firstRevision <= revision {
 		return false
 	}
 	// A segment is dropped only after the layout has its delta.
@@ -97,7 +97,7 @@ func (s *segment) readChanges(start address, query *ChangeQuery, page *ChangePag
 		return true
 	})
 	if size > len(page.Entries) {
-		page.Entries = append(make([]byte, 0, size), page.Entries...)
+		page.Entries = slices.Grow(page.Entries, size-len(page.Entries))
 		s.visitEntries(start, func(_ address, key []byte, revision int64, encoded []byte) bool {
 			if revision > query.After && query.Range.Contains(key) {
 				page.Entries = append(page.Entries, encoded...)

@@ -188,5 +188,9 @@ func FuzzChangePage(f *testing.F) {
 		if entryCount := page.CountEntries(); versionCount > entryCount || withPrevious && versionCount > entryCount/2 {
 			t.Fatalf("%d entries have %d versions", entryCount, versionCount)
 		}
+		selected := ChangePage{Entries: slices.Clone(entries)}
+		if selected.SelectEntries(withPrevious, func([]byte) bool { return true }); !slices.Equal(selected.Entries, entries) {
+			t.Fatalf("the selection of all keys is %q; expected %q", selected.Entries, entries)
+		}
 	})
 }

@@ -36,8 +36,8 @@ const (
 // readers build the index on demand.
 type segment struct {
 	chunkList
-	size         int
-	lastRevision int64
+	size                        int
+	firstRevision, lastRevision int64
 	// index and storage are shared by all copies.
 	index   *segmentIndex
 	storage *segmentStorage
@@ -70,6 +70,7 @@ func (s *segment) appendVersion(version *record.Record, memory *arena.Arena) {
 	maxSize := entryHeaderBytes + len(version.Key) + record.MaxHeaderBytes + len(version.Value)
 	if maxSize > cap(s.lastChunk)-len(s.lastChunk) {
 		s.addChunk(maxSize, memory)
+		s.firstRevision = cmp.Or(s.firstRevision, version.Revision)
 	}
 	start := len(s.lastChunk)
 	s.lastChunk = version.AppendBody(append(s.lastChunk[:start+entryHeaderBytes], version.Key...))

@@ -191,7 +191,7 @@ func convertWatchResponse(response *cutlinev1.WatchResponse) (converted feedResp
 			return feedResponse{}, update.Error
 		}
 		batch := checker.FeedBatch{Changes: checker.ConvertChanges(nil, 0, update.Changes...), Revision: update.Revision, IsLagging: len(update.Lagging) > 0}
-		converted.batches, converted.resumeToken = append(converted.batches, batch), update.ResumeToken
+		converted.batches, converted.resumeToken = append(converted.batches, batch), slices.Clone(update.ResumeToken)
 	}
 	return converted, nil
 }
