@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/muralto/cutline/internal/clock"
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/transport"
 )
@@ -28,6 +29,7 @@ const PropagationDelay = 5 * pollInterval
 type Network struct {
 	inner    transport.Network
 	nodeName string
+	newAlarm func() clock.Alarm
 	// handler is set by Start, before inner delivers anything.
 	handler transport.Handler
 	ctx     context.Context
@@ -58,7 +60,7 @@ func Wrap(inner transport.Network, path, nodeName string, logger *slog.Logger) (
 	if err != nil {
 		return nil, err
 	}
-	network := &Network{inner: inner, nodeName: nodeName, conditions: conditions, queues: make(map[string]*delayQueue)}
+	network := &Network{inner: inner, nodeName: nodeName, newAlarm: clock.NewKernelAlarm, conditions: conditions, queues: make(map[string]*delayQueue)}
 	network.ctx, network.cancel = context.WithCancel(context.Background())
 	network.rebuildLinks()
 	network.goroutines.Go(func() { network.pollFile(path, logger) })
@@ -83,6 +85,16 @@ func (n *Network) SetNodes(nodes []directory.Node) {
 // Send implements transport.Network.
 func (n *Network) Send(to directory.NodeID, lane transport.Lane, header, body []byte) bool {
 	return n.getLink(to).isPartitioned || n.inner.Send(to, lane, header, body)
+}
+
+// DeferReceipt implements transport.Deferrer. It fails once a link is delayed, since the delay
+// of a message would then start only at its round.
+func (n *Network) DeferReceipt(delay time.Duration, done func()) bool {
+	n.mutex.Lock()
+	hasDelay := len(n.queues) > 0
+	n.mutex.Unlock()
+	deferrer, isDeferrer := n.inner.(transport.Deferrer)
+	return isDeferrer && !hasDelay && deferrer.DeferReceipt(delay, done)
 }
 
 // Close stops following the file and drops delayed messages. It does not close
@@ -138,9 +150,10 @@ func (n *Network) rebuildLinks() {
 	for _, node := range n.nodes {
 		delay := n.conditions.GetOneWayDelay(node.Region, self.Region)
 		if delay > 0 && n.queues[node.Region] == nil && n.ctx.Err() == nil {
-			queue := newDelayQueue()
+			queue := &delayQueue{alarm: n.newAlarm()}
+			context.AfterFunc(n.ctx, queue.alarm.Close)
 			n.queues[node.Region] = queue
-			n.goroutines.Go(func() { queue.deliverEvents(n.ctx, n.deliverEvent) })
+			n.goroutines.Go(func() { queue.deliverEvents(n.deliverEvent) })
 		}
 		isPartitioned := n.conditions.isIsolated(node) != n.conditions.isIsolated(self)
 		links[node.ID] = link{isPartitioned: isPartitioned, delay: delay, queue: n.queues[node.Region]}
@@ -161,7 +174,7 @@ func (n *Network) receiveEvent(received event) {
 
 func (n *Network) deliverEvent(delivered event) {
 	switch {
-	case n.getLink(delivered.from).isPartitioned:
+	case n.getLink(delivered.from).isPartitioned || n.ctx.Err() != nil:
 	case delivered.isDisconnect:
 		n.handler.HandleDisconnect(delivered.from)
 	default:

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/muralto/cutline/internal/clock"
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/transport"
 )
@@ -56,6 +57,7 @@ func newFixture(t *testing.T) *fixture {
 	if f.network, err = Wrap(f, f.path, "a1", slog.New(slog.DiscardHandler)); err != nil {
 		t.Fatal(err)
 	}
+	f.network.newAlarm = clock.NewRuntimeAlarm
 	t.Cleanup(func() { _ = f.network.Close() })
 	f.network.SetNodes([]directory.Node{
 		{ID: 1, Name: "a1", Region: "a"}, {ID: 2, Name: "a2", Region: "a"}, {ID: 3, Name: "b1", Region: "b"}, {ID: 4, Name: "c1", Region: "c"},
@@ -127,12 +129,12 @@ func TestPartitionIsSilentAndHeals(t *testing.T) {
 }
 
 func TestFullQueueDropsMessages(t *testing.T) {
-	queue, message := newDelayQueue(), make([]byte, 1<<20-eventOverheadBytes)
+	queue, message := &delayQueue{alarm: clock.NewRuntimeAlarm()}, make([]byte, 1<<20-eventOverheadBytes)
 	const capacity = maxQueueBytes >> 20
 	for range capacity + 10 {
 		queue.pushEvent(event{message: message})
 	}
-	queue.popEvent()
+	queue.popDueEvent()
 	queue.pushEvent(event{message: message, from: 7})
 	if len(queue.events) != capacity || queue.events[capacity-1].from != 7 {
 		t.Fatalf("the queue has %d events, expected %d that end with the newest", len(queue.events), capacity)

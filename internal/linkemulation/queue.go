@@ -1,10 +1,10 @@
 package linkemulation
 
 import (
-	"context"
 	"sync"
 	"time"
 
+	"github.com/muralto/cutline/internal/clock"
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/transport"
 )
@@ -28,14 +28,13 @@ func (e event) getSizeBytes() int { return len(e.message) + eventOverheadBytes }
 
 // delayQueue delivers events in arrival order, none before its due time.
 type delayQueue struct {
-	eventQueued chan struct{}
+	// alarm is set for the first event. The sender of that event sets it, and so wakes no goroutine.
+	alarm clock.Alarm
 
 	mutex     sync.Mutex
 	events    []event
 	sizeBytes int
 }
-
-func newDelayQueue() *delayQueue { return &delayQueue{eventQueued: make(chan struct{}, 1)} }
 
 func (q *delayQueue) pushEvent(pushed event) {
 	q.mutex.Lock()
@@ -43,17 +42,20 @@ func (q *delayQueue) pushEvent(pushed event) {
 	if q.sizeBytes+pushed.getSizeBytes() > maxQueueBytes {
 		return
 	}
-	q.events, q.sizeBytes = append(q.events, pushed), q.sizeBytes+pushed.getSizeBytes()
-	select {
-	case q.eventQueued <- struct{}{}:
-	default:
+	if q.events, q.sizeBytes = append(q.events, pushed), q.sizeBytes+pushed.getSizeBytes(); len(q.events) == 1 {
+		q.alarm.Set(time.Until(pushed.dueAt))
 	}
 }
 
-func (q *delayQueue) popEvent() (popped event, found bool) {
+// popDueEvent sets the alarm if the first event is not yet due.
+func (q *delayQueue) popDueEvent() (popped event, found bool) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	if len(q.events) == 0 {
+		return event{}, false
+	}
+	if delay := time.Until(q.events[0].dueAt); delay > 0 {
+		q.alarm.Set(delay)
 		return event{}, false
 	}
 	popped, q.events[0] = q.events[0], event{}
@@ -61,27 +63,11 @@ func (q *delayQueue) popEvent() (popped event, found bool) {
 	return popped, true
 }
 
-// deliverEvents calls deliver with each event when it is due, until ctx ends.
-func (q *delayQueue) deliverEvents(ctx context.Context, deliver func(event)) {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	for ctx.Err() == nil {
-		next, found := q.popEvent()
-		if !found {
-			select {
-			case <-q.eventQueued:
-			case <-ctx.Done():
-			}
-			continue
+// deliverEvents calls deliver with each event when it is due, until the alarm is closed.
+func (q *delayQueue) deliverEvents(deliver func(event)) {
+	for q.alarm.Wait() {
+		for next, found := q.popDueEvent(); found; next, found = q.popDueEvent() {
+			deliver(next)
 		}
-		if delay := time.Until(next.dueAt); delay > 0 {
-			timer.Reset(delay)
-			select {
-			case <-timer.C:
-			case <-ctx.Done():
-				return
-			}
-		}
-		deliver(next)
 	}
 }
