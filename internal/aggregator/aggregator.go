@@ -197,7 +197,7 @@ func (a *Aggregator) refreshStages() {
 			}
 		}
 	}
-	a.config.Loop.PostAfter(refreshRoundCount*a.config.Tuning.Interval, a.refreshStages)
+	a.config.Loop.PostAfter(executor.GetAlignedDelay(a.config.Clock, refreshRoundCount*a.config.Tuning.Interval, 0), a.refreshStages)
 }
 
 func (a *Aggregator) runRound(s *stage) {

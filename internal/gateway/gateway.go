@@ -102,9 +102,9 @@ func New(config Config, initial *directory.Directory) *Gateway {
 	config.Endpoint.Serve(peer.MethodStatus, g.serveStatus)
 	config.Endpoint.Serve(peer.MethodRoute, g.serveRoute)
 	config.Endpoint.Serve(peer.MethodSplit, g.serveSplit)
-	executor.Repeat(config.Loop, forwardCheckInterval, g.expireForwards)
+	executor.RepeatAligned(config.Loop, config.Clock, forwardCheckInterval, 0, g.expireForwards)
 	g.watchPairedNodes()
-	executor.Repeat(config.Loop, pairedWatchInterval, g.watchPairedNodes)
+	executor.RepeatAligned(config.Loop, config.Clock, pairedWatchInterval, 0, g.watchPairedNodes)
 	return g
 }
 

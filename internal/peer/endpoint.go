@@ -132,7 +132,7 @@ func (e *Endpoint) Start() {
 	e.lastTickAt = e.config.Clock.GetElapsed()
 	e.config.Network.Start(e.directory.Load().ClusterID, e.config.Self, e)
 	e.config.Loop.Post(e.tick)
-	executor.Repeat(e.config.Loop, tickInterval, e.tick)
+	executor.RepeatAligned(e.config.Loop, e.config.Clock, tickInterval, 0, e.tick)
 }
 
 // SetDirectory replaces the known nodes.
