@@ -20,10 +20,10 @@ import (
 	"github.com/muralto/cutline/internal/transport"
 )
 
-const pollInterval = 50 * time.Millisecond
+const pollInterval = 100 * time.Millisecond
 
 // PropagationDelay is the time after which running nodes follow a new link file.
-const PropagationDelay = 5 * pollInterval
+const PropagationDelay = 250 * time.Millisecond
 
 // Network is a transport.Network under the conditions of a link file.
 type Network struct {
@@ -110,11 +110,10 @@ func (n *Network) Close() error {
 func (n *Network) getLink(peer directory.NodeID) link { return (*n.links.Load())[peer] }
 
 func (n *Network) pollFile(path string, logger *slog.Logger) {
-	ticker := time.NewTicker(pollInterval)
-	defer ticker.Stop()
 	for wasValid := true; ; {
 		select {
-		case <-ticker.C:
+		// All nodes poll at the same instants, which are also those of their ticks.
+		case <-time.After(time.Until(time.Now().Truncate(pollInterval).Add(pollInterval))):
 		case <-n.ctx.Done():
 			return
 		}

@@ -46,6 +46,8 @@ type livenessState struct {
 	roundTrip  atomic.Int64
 	// responsiveUntil is the elapsed time until which the last pong counts as recent.
 	responsiveUntil atomic.Int64
+	// newPong waits for the next tick, so that the pong of a live peer does not wake the loop.
+	newPong atomic.Pointer[receivedPong]
 
 	// The remaining fields belong to Config.Loop.
 	watchUntil time.Duration
@@ -93,7 +95,7 @@ func (e *Endpoint) HandleDisconnect(node directory.NodeID) {
 }
 
 func (e *Endpoint) markDown(lost *peerState) {
-	if !lost.isDown.Swap(true) {
+	if lost.applyPong(); !lost.isDown.Swap(true) {
 		lost.directoryVersion = 0
 		e.config.Logger.Debug("peer is down", "peer", lost.id)
 		e.notifyLoss(lost.id)
@@ -122,6 +124,7 @@ func (e *Endpoint) checkLiveness(peers []*peerState, now time.Duration) {
 	for offset := range peers {
 		index := (firstIndex + offset) % len(peers)
 		watched := peers[index]
+		watched.applyPong()
 		wasAsked, hasReplied := watched.wasAsked.Swap(false), watched.hasReplied.Swap(false)
 		if wasAsked {
 			if now >= watched.watchUntil {
@@ -185,16 +188,32 @@ func (e *Endpoint) handlePong(from directory.NodeID, payload []byte) {
 	if reader.Finish() != nil || roundTrip < 0 {
 		return
 	}
-	e.config.Loop.Post(func() {
-		sender := e.getPeer(from)
-		sender.lastPongAt, sender.directoryVersion, sender.isPingPending = now, directoryVersion, false
-		sender.roundTrip.Store(int64(roundTrip))
-		sender.responsiveUntil.Store(int64(now + regionalSilenceTimeout))
-		sender.isDown.Store(false)
-		if roundTrip <= maxReadingRoundTrip {
-			sender.reading, sender.readingAt = reading, now-roundTrip/2
-		}
-	})
+	sender := e.getPeer(from)
+	sender.roundTrip.Store(int64(roundTrip))
+	sender.responsiveUntil.Store(int64(now + regionalSilenceTimeout))
+	sender.newPong.Store(&receivedPong{receivedAt: now, roundTrip: roundTrip, directoryVersion: directoryVersion, reading: reading})
+	if sender.isDown.Load() {
+		e.config.Loop.Post(sender.applyPong)
+	}
+}
+
+type receivedPong struct {
+	receivedAt, roundTrip time.Duration
+	directoryVersion      uint64
+	reading               clock.Reading
+}
+
+// applyPong runs on Config.Loop, before each decision about the peer.
+func (s *peerState) applyPong() {
+	pong := s.newPong.Swap(nil)
+	if pong == nil {
+		return
+	}
+	s.lastPongAt, s.directoryVersion, s.isPingPending = pong.receivedAt, pong.directoryVersion, false
+	s.isDown.Store(false)
+	if pong.roundTrip <= maxReadingRoundTrip {
+		s.reading, s.readingAt = pong.reading, pong.receivedAt-pong.roundTrip/2
+	}
 }
 
 func (e *Endpoint) adjustClock(peers []*peerState, now time.Duration) {
