@@ -57,6 +57,11 @@ func AppendEntryHeader(buffer []byte, entryTime int64) []byte {
 	return codec.AppendInt(append(buffer, entryFormatVersion), entryTime)
 }
 
+// IsAdvanceEntry reports whether the valid entry in data has no command.
+func IsAdvanceEntry(data []byte) bool {
+	return len(data) <= 1+binary.MaxVarintLen64 && !IsSplitEntry(data)
+}
+
 // AppendCommand appends a validated write to the entry in buffer.
 func AppendCommand(buffer []byte, operation *cutlinev1.Operation) []byte {
 	request := GetRequestKey(operation)

@@ -66,6 +66,7 @@ type replica struct {
 	random      *rand.Rand
 	split       splitState
 	load        loadState
+	idle        idleState
 
 	keyGroupsProposal keyGroupsProposal
 }
@@ -133,6 +134,7 @@ func (m *Manager) newReplica(id directory.GroupID, versions *history.History, st
 // Start implements multiraft.Machine.
 func (r *replica) Start() {
 	r.scheduleFlush(firstFlushSpread)
+	r.idle.flushSkipCount = r.random.IntN(idleFlushFactor)
 	r.publishMemoryBytes()
 	r.load.startWindow(r.config.Clock.GetElapsed())
 	r.manager.addReplica(r)
@@ -162,6 +164,7 @@ func (r *replica) Apply(data []byte) error {
 		return fmt.Errorf("apply an entry of cell %d after revision %d: %w", r.id, r.cell.GetRevision(), err)
 	}
 	r.flush.appliedBytes += len(data)
+	r.idle.hasNewCommands = r.idle.hasNewCommands || !cell.IsAdvanceEntry(data)
 	r.position.Store(r.cell.GetRevision())
 	if listener := &r.manager.positionListener; listener.Load() != nil && r.group.IsLeader() {
 		if notify := listener.Swap(nil); notify != nil {
@@ -192,6 +195,7 @@ func (r *replica) Flush() { r.proposeWrites() }
 // Tick implements multiraft.Machine.
 func (r *replica) Tick() {
 	now := r.config.Clock.GetElapsed()
+	r.tickIdle(now)
 	r.writes.expireProposals(now, "it was not applied in time")
 	if r.isAdvanceDue() {
 		r.group.RequestFlush()

@@ -242,10 +242,23 @@ func TestCorruptHistoryIsReported(t *testing.T) {
 func TestQuietReplicaFlushesWithinInterval(t *testing.T) {
 	f := newFixture(t)
 	f.writeCheckpoint()
+	f.submitOperations(f.newPut("key", "value"))
+	f.applyEntries()
 	if f.advanceTime(time.Second); f.replica.NeedsCheckpoint() {
 		t.Fatal("a checkpoint is due 1 s after the last")
 	}
 	if f.advanceTime(defaultFlushInterval); !f.replica.NeedsCheckpoint() {
 		t.Fatalf("no checkpoint is due after %v", defaultFlushInterval)
+	}
+}
+
+func TestIdleReplicaFlushesAfterSeveralIntervals(t *testing.T) {
+	f := newFixture(t)
+	f.writeCheckpoint()
+	for interval := 1; interval <= idleFlushFactor; interval++ {
+		f.advanceTime(defaultFlushInterval)
+		if f.applyEntries(); f.replica.NeedsCheckpoint() != (interval == idleFlushFactor) {
+			t.Fatalf("after %d intervals with only advance entries, NeedsCheckpoint is %t", interval, f.replica.NeedsCheckpoint())
+		}
 	}
 }

@@ -29,7 +29,7 @@ func (r *replica) startMaintenance(now time.Duration) {
 	if r.maintenance.isRunning || now < r.maintenance.dueAt {
 		return
 	}
-	r.maintenance.dueAt = now + maintenanceInterval/2 + time.Duration(r.random.Int64N(int64(maintenanceInterval)))
+	r.scheduleMaintenance(now)
 	r.maintenance.isRunning = true
 	r.history.SetLiveBytes(r.cell.GetTableBytes())
 	isVerifyDue := now >= r.maintenance.verifyAt

@@ -49,6 +49,7 @@ func (r *replica) Checkpoint(metadata checkpoint.Metadata, done func(error)) {
 	state := r.cell.CaptureState()
 	flush := r.history.StartFlush(state.Revision)
 	r.scheduleFlush(flushSpread)
+	r.idle.flushSkipCount = idleFlushFactor - 1
 	r.config.FlushWorkers.Post(func() {
 		err := flush.Run(metadata, state)
 		state.Release()

@@ -1,0 +1,41 @@
+package replica
+
+import "time"
+
+// An idle cell applies only advance entries. A node may have hundreds of them, so their
+// periodic work is rare, or shares its wake-ups (journal/wake-ups.md).
+
+const (
+	// idleFlushFactor lengthens the flush interval of a cell that has applied only advance
+	// entries since its last checkpoint. A restart replays up to 300 of them.
+	idleFlushFactor = 5
+	// A cell is idle once it has applied no command for idleDelay.
+	idleDelay = 2 * time.Second
+)
+
+type idleState struct {
+	// hasNewCommands covers the time since the last tick.
+	hasNewCommands bool
+	idleAt         time.Duration
+	// flushSkipCount is the number of flushes that may still be skipped.
+	flushSkipCount int
+}
+
+// tickIdle precedes the other work of a tick.
+func (r *replica) tickIdle(now time.Duration) {
+	if s := &r.idle; s.hasNewCommands {
+		s.hasNewCommands, s.idleAt, s.flushSkipCount = false, now+idleDelay, 0
+	} else if now >= r.flush.dueAt && s.flushSkipCount > 0 {
+		s.flushSkipCount--
+		r.flush.dueAt += r.config.FlushInterval
+	}
+}
+
+// scheduleMaintenance spreads the checks of busy cells, and gives those of idle ones one tick.
+func (r *replica) scheduleMaintenance(now time.Duration) {
+	if now >= r.idle.idleAt {
+		r.maintenance.dueAt = now.Truncate(maintenanceInterval) + maintenanceInterval
+	} else {
+		r.maintenance.dueAt = now + maintenanceInterval/2 + time.Duration(r.random.Int64N(int64(maintenanceInterval)))
+	}
+}
