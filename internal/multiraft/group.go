@@ -57,6 +57,8 @@ type Group struct {
 	epoch     uint64
 	hardState raftpb.HardState
 	leader    directory.ReplicaID
+	// wakeAt is the elapsed time before which the group needs no tick (sleep.go).
+	wakeAt time.Duration
 	// pendingWriteCount is the number of pendingWrite values of this group.
 	pendingWriteCount int
 	isDirty           bool
@@ -232,7 +234,7 @@ func (g *Group) hasLiveQuorum() bool { return g.membership.Load().HasQuorum(g.is
 
 func (g *Group) markDirty() {
 	if !g.isDirty {
-		g.isDirty = true
+		g.isDirty, g.wakeAt = true, 0
 		g.loop.dirty = append(g.loop.dirty, g)
 		g.loop.scheduleFlush()
 	}
@@ -245,6 +247,9 @@ func (g *Group) send(to directory.ReplicaID, kind messageKind, m raftpb.Message)
 }
 
 func (g *Group) tick(now time.Duration) {
+	if g.canSkipTick(now) {
+		return
+	}
 	g.releaseAcknowledgement()
 	g.tickRecovery(now)
 	g.tickAdmission(now)
@@ -258,9 +263,11 @@ func (g *Group) tick(now time.Duration) {
 	if g.machine != nil {
 		g.machine.Tick()
 	}
+	g.scheduleSleep(now)
 }
 
 func (g *Group) handleMessage(m *message, now time.Duration) {
+	g.wakeAt = 0
 	switch {
 	case m.kind == kindAdmissionQuery:
 		g.answerAdmissionQuery(m)

@@ -225,7 +225,7 @@ func (h *Host) Drain() { h.isDraining.Store(true) }
 func (h *Host) ReleaseLog(ids []directory.GroupID) {
 	for _, id := range ids {
 		if group := h.GetGroup(id); group != nil {
-			group.loop.executor.Post(func() { group.isCheckpointRequested = true })
+			group.loop.executor.Post(group.requestCheckpoint)
 		} else if owner := h.getLoop(id); id != 0 {
 			owner.executor.Post(func() { owner.renewTombstone(id) })
 		}

@@ -46,8 +46,7 @@ func (g *Group) tickLeader(now time.Duration) {
 		g.stepDown()
 		return
 	}
-	// The heartbeats of a loop share one tick, and so their messages, unless it has very many groups.
-	if (g.loop.tickCount+uint64(g.id)%uint64(1+len(g.loop.groups)/groupsPerHeartbeatTick))%heartbeatTicks == 0 {
+	if g.isHeartbeatDue() {
 		g.node.Tick()
 		g.markDirty()
 		g.announceReplicas()
@@ -70,6 +69,12 @@ func (g *Group) tickLeader(now time.Duration) {
 			return
 		}
 	}
+}
+
+// isHeartbeatDue gives the heartbeats of a loop one tick, and so their messages, unless it has
+// very many groups.
+func (g *Group) isHeartbeatDue() bool {
+	return (g.loop.tickCount+uint64(g.id)%uint64(1+len(g.loop.groups)/groupsPerHeartbeatTick))%heartbeatTicks == 0
 }
 
 func (g *Group) isTransferring() bool {

@@ -56,6 +56,7 @@ func (g *Group) closeMachine() {
 		return
 	}
 	machine := g.machine
+	g.wakeAt = 0
 	g.isLoaded.Store(false)
 	g.store.Close()
 	if g.branchNumber != 0 {

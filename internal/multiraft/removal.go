@@ -47,7 +47,7 @@ func (g *Group) observeMembership(membership directory.Membership) {
 		g.commitMembership(membership)
 	}
 	if isRemoved {
-		g.removedBy = &membership
+		g.removedBy, g.wakeAt = &membership, 0
 		g.deleteIfRemoved()
 	}
 }

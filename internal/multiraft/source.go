@@ -99,7 +99,9 @@ func (s *checkpointSource) handleCall(from directory.NodeID, payload []byte, res
 	default:
 		group.loop.executor.Post(func() {
 			if !group.IsServing() || group.branchNumber != 0 || group.base.Index < call.minIndex || uint64(group.base.Membership.Generation) < call.minGeneration {
-				group.isCheckpointRequested = group.isCheckpointRequested || group.IsServing()
+				if group.IsServing() {
+					group.requestCheckpoint()
+				}
 				respond(nil, fmt.Errorf("group %d has no checkpoint at or above index %d yet", call.group, call.minIndex))
 				return
 			}

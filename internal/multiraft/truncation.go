@@ -109,7 +109,8 @@ func (g *Group) finishCheckpoint(metadata checkpoint.Metadata, appendedBytes int
 	g.isCheckpointRunning = false
 	if err != nil {
 		g.logger.Warn("checkpoint failed", "index", metadata.Index, "error", err)
-		g.isCheckpointRequested, g.nextCheckpointAt = true, g.loop.getNow()+minCheckpointInterval
+		g.requestCheckpoint()
+		g.nextCheckpointAt = g.loop.getNow() + minCheckpointInterval
 		if errors.Is(err, codec.ErrCorrupt) {
 			g.ReportCorruption(err)
 		}

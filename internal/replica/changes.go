@@ -76,6 +76,7 @@ func (c *changeRead) start() {
 	if c.CanWait && !r.isClosed.Load() && r.position.Load() <= c.After {
 		c.timeoutAt = r.config.Clock.GetElapsed() + MaxChangeWait
 		r.changeReads = append(r.changeReads, c)
+		r.wakeGroup()
 	} else {
 		c.run()
 	}

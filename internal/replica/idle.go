@@ -16,7 +16,9 @@ const (
 type idleState struct {
 	// hasNewCommands covers the time since the last tick.
 	hasNewCommands bool
-	idleAt         time.Duration
+	// maySleep is set if the last result of GetIdleDeadline was in the future.
+	maySleep bool
+	idleAt   time.Duration
 	// flushSkipCount is the number of flushes that may still be skipped.
 	flushSkipCount int
 }
@@ -37,5 +39,27 @@ func (r *replica) scheduleMaintenance(now time.Duration) {
 		r.maintenance.dueAt = now.Truncate(maintenanceInterval) + maintenanceInterval
 	} else {
 		r.maintenance.dueAt = now + maintenanceInterval/2 + time.Duration(r.random.Int64N(int64(maintenanceInterval)))
+	}
+}
+
+// GetIdleDeadline implements multiraft.IdleMachine. New key groups and the end of a load window
+// wait for the next tick, which follows each heartbeat.
+func (r *replica) GetIdleDeadline(now time.Duration) (deadline time.Duration) {
+	split := &r.split
+	if now >= r.idle.idleAt && r.writes.getOldestWaiter() == nil && len(r.changeReads) == 0 && split.requestedKey == nil && split.prepared == nil && !split.isPurging {
+		deadline = min(r.maintenance.dueAt, r.flush.dueAt)
+		if r.group.IsLeader() {
+			deadline = min(deadline, r.writes.advanceAt)
+		}
+	}
+	r.idle.maySleep = deadline > now
+	return deadline
+}
+
+// wakeGroup follows a change that needs ticks, and that the group does not see.
+func (r *replica) wakeGroup() {
+	if r.idle.maySleep {
+		r.idle.maySleep = false
+		r.group.RequestFlush()
 	}
 }

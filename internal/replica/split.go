@@ -84,6 +84,7 @@ func (r *replica) requestSplit(key []byte) *cutlinev1.Error {
 	}
 	if r.split.requestedKey == nil {
 		r.split.requestedKey = key
+		r.wakeGroup()
 		r.advanceSplit(r.config.Clock.GetElapsed())
 	}
 	return newUnavailableError("cell %d is preparing a split at key %q", r.id, r.split.requestedKey)

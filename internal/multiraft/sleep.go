@@ -1,0 +1,48 @@
+package multiraft
+
+import "time"
+
+// A group with nothing pending sleeps: the loop skips its ticks. It keeps its heartbeats, so
+// CheckQuorum, the repair of a lagging follower and the planning of changes are those of any group.
+// Each message, proposal and request of the host wakes it, and it never sleeps for long.
+
+// maxSleep is above the interval of heartbeats, which wake a group anyway.
+const maxSleep = (heartbeatTicks + 1) * tickInterval
+
+// IdleMachine is a Machine that can do without ticks.
+type IdleMachine interface {
+	// GetIdleDeadline follows each Tick. It returns the elapsed time before which no further Tick
+	// is needed, unless an entry is applied, the leader changes or a flush is requested.
+	GetIdleDeadline(now time.Duration) time.Duration
+}
+
+// scheduleSleep follows each tick.
+func (g *Group) scheduleSleep(now time.Duration) {
+	g.wakeAt = 0
+	idle, canBeIdle := g.machine.(IdleMachine)
+	if !canBeIdle || g.isDirty || g.leader == 0 || !g.IsRecovered() || g.removedBy != nil || g.isRecovering || g.offered.index > g.hardState.Commit ||
+		g.isCheckpointRequested || g.branchNumber != 0 || len(g.unsavedChildren) > 0 || g.membership.Load().IsChanging() || g.membership.Load().IsJoint() {
+		return
+	}
+	g.wakeAt = min(idle.GetIdleDeadline(now), now+maxSleep)
+	if !g.IsLeader() {
+		g.wakeAt = min(g.wakeAt, g.lastLeaderContact+g.getTiming().leaderTimeout)
+	}
+}
+
+// canSkipTick also keeps the node of the leader monitored, as the tick of a follower does.
+func (g *Group) canSkipTick(now time.Duration) bool {
+	if now >= g.wakeAt || g.loop.isStalled || g.host.isDraining.Load() {
+		return false
+	}
+	if g.IsLeader() {
+		return !g.isHeartbeatDue()
+	}
+	return g.isLive(g.leader)
+}
+
+// IsSleeping reports whether the replica skips ticks. Its loop must be idle, as in a simulation.
+func (g *Group) IsSleeping() bool { return g.loop.getNow() < g.wakeAt }
+
+// requestCheckpoint makes a following tick start a checkpoint.
+func (g *Group) requestCheckpoint() { g.isCheckpointRequested, g.wakeAt = true, 0 }
