@@ -42,9 +42,13 @@ const (
 	// refreshRoundCount is the number of intervals between messages that carry all
 	// positions. They repair longer losses.
 	refreshRoundCount = 20
+	// A change of a position or of the destination is followed by fullRateRefreshCount refreshes.
+	// After those, only one in quietRefreshStride is sent.
+	fullRateRefreshCount = 2
+	quietRefreshStride   = 5
 	// idleRefreshCount is the number of refreshes without a report after which a node
 	// stops sending summaries.
-	idleRefreshCount = 5
+	idleRefreshCount = 2 * quietRefreshStride
 	// maxLevelCount suffices for a region of 2^maxLevelCount nodes at any fan-in.
 	maxLevelCount = 16
 )
@@ -112,6 +116,16 @@ type stage struct {
 	// remainingRefreshCount is the number of refreshes until the stage is discarded.
 	remainingRefreshCount int
 	isRefreshDue          bool
+	// quietRefreshCount is the number of refreshes, sent or not, since the last change.
+	quietRefreshCount int
+}
+
+// startRefresh reports whether s sends the refresh that is due.
+func (s *stage) startRefresh() bool {
+	s.remainingRefreshCount, s.quietRefreshCount = s.remainingRefreshCount-1, s.quietRefreshCount+1
+	isSent := s.quietRefreshCount <= fullRateRefreshCount || (s.quietRefreshCount-fullRateRefreshCount)%quietRefreshStride == 0
+	s.isRefreshDue = s.isRefreshDue || isSent
+	return isSent
 }
 
 // getRoundCount returns the number of intervals between the messages of s.
@@ -166,6 +180,7 @@ func (a *Aggregator) scheduleRounds(s *stage, roundCount int) {
 // recordMerge follows a merge into the table of s. It requires a.mutex.
 func (a *Aggregator) recordMerge(s *stage, isChanged bool) {
 	if s.remainingRefreshCount = idleRefreshCount; isChanged {
+		s.quietRefreshCount = 0
 		a.scheduleRounds(s, sendCount)
 	}
 }
@@ -190,8 +205,9 @@ func (a *Aggregator) refreshStages() {
 	for level := range a.primary {
 		for _, s := range []*stage{&a.primary[level], &a.standby[level]} {
 			if s.remainingRefreshCount > 0 {
-				s.remainingRefreshCount, s.isRefreshDue = s.remainingRefreshCount-1, true
-				a.scheduleRounds(s, 1)
+				if s.startRefresh() {
+					a.scheduleRounds(s, 1)
+				}
 			} else if s.remainingSendCount == 0 {
 				*s = stage{stream: s.stream}
 			}
@@ -259,7 +275,11 @@ func (a *Aggregator) mergeMessage(message []byte) {
 func (a *Aggregator) sendStage(s *stage) {
 	endpoint, isTop := a.config.Endpoint, int(s.stream.Level) >= len(a.levels)
 	destination := a.selectDestination(s.stream)
+	isRelayed := isTop && !s.stream.IsStandby && destination != a.config.GetRootLeader()
 	a.mutex.Lock()
+	if isRelayed || destination == 0 || destination != s.destination {
+		s.quietRefreshCount = 0
+	}
 	firstRound, isRefresh := max(s.table.GetRound()+1, sendCount)-sendCount, s.isRefreshDue
 	if isRefresh || destination != s.destination {
 		firstRound, s.destination = 0, destination

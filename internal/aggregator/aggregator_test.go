@@ -225,10 +225,28 @@ func TestMessageRatesAreBoundedAtAnyRegionSize(t *testing.T) {
 
 func TestIdleRegionSendsFewSummaries(t *testing.T) {
 	c := startCluster(t, 3)
-	c.runRounds(sendCount * standbyRoundCount)
+	c.runRounds(fullRateRefreshCount * refreshRoundCount)
 	c.resetCounts()
 	c.runRounds(10 * refreshRoundCount)
-	c.assertSummaryCounts(20, 20)
+	c.assertSummaryCounts(4, 4)
+}
+
+func TestIdleRegionRepairsLongLoss(t *testing.T) {
+	for lostRoundCount := refreshRoundCount; lostRoundCount < 2*idleRoundCount; lostRoundCount += 7 {
+		c := startCluster(t, 3)
+		c.position, c.isLossy = 2, true
+		c.runRounds(lostRoundCount)
+		c.isLossy = false
+		c.assertDelivery(farRoot, quietRefreshStride*refreshRoundCount+2)
+	}
+}
+
+func TestIdleRegionReachesReturningLeaderWithinOneRefresh(t *testing.T) {
+	c := startCluster(t, 3)
+	c.position, c.nodes[farRoot].isDown = 2, true
+	c.runRounds(idleRoundCount)
+	c.nodes[farRoot].isDown = false
+	c.assertDelivery(farRoot, refreshRoundCount+1)
 }
 
 func TestLossIsRepaired(t *testing.T) {
