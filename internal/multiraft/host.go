@@ -180,7 +180,7 @@ func (h *Host) Start() {
 	for _, each := range h.loops {
 		each.executor.Post(each.flush)
 		each.executor.Post(each.tick)
-		executor.RepeatAligned(each.executor, h.config.Clock, tickInterval, 0, each.tick)
+		executor.RepeatAligned(each.executor, h.config.Clock, tickInterval, tickPhase, each.tick)
 	}
 	executor.Repeat(h.config.Workers, leaseTimeout/2, h.source.expireLeases)
 }

@@ -18,6 +18,8 @@ import (
 
 const (
 	tickInterval = 50 * time.Millisecond
+	// tickPhase puts one tick between any two of package peer, which pings the nodes that it asked about.
+	tickPhase = time.Millisecond
 	// maxInboxBytes bounds the received messages that wait for one loop.
 	maxInboxBytes = 256 << 20
 	// maxOutboxBytes is the size at which messages to a peer are sent early.
