@@ -15,6 +15,10 @@ import (
 const (
 	heartbeatTicks     = 5
 	firstCampaignDelay = 5 * time.Millisecond
+	// rootSilenceTimeout is the silence after which a root leader that also answers no pings is
+	// forgotten. It covers the interval of heartbeats and one retransmission, and is below the
+	// timeout of a remote peer, because all cuts wait for the election.
+	rootSilenceTimeout = 700 * time.Millisecond
 	// maxCampaignBackoff bounds the exponent of the delay between elections.
 	maxCampaignBackoff = 4
 )
@@ -38,6 +42,8 @@ type electionState struct {
 	campaignAt        time.Duration
 	// leaderlessTermCount counts the terms that began since a leader was last known.
 	leaderlessTermCount int
+	// silentLeader was forgotten after rootSilenceTimeout, and delays no campaign; 0 once a leader is known.
+	silentLeader directory.ReplicaID
 }
 
 func (g *Group) getTiming() *timing {
@@ -59,7 +65,7 @@ func (g *Group) setLeader(leader directory.ReplicaID) {
 	g.publishReadStatus()
 	switch {
 	case leader != 0:
-		g.lastLeaderContact, g.leaderlessTermCount = now, 0
+		g.lastLeaderContact, g.leaderlessTermCount, g.silentLeader = now, 0, 0
 	case g.leaderlessTermCount > 0:
 		g.postponeCampaign(now)
 	default:
@@ -76,7 +82,7 @@ func (g *Group) scheduleFirstCampaign(now time.Duration) {
 		if voter == g.replicaID {
 			break
 		}
-		if g.isLive(voter) {
+		if g.isLive(voter) && voter != g.silentLeader {
 			g.campaignAt += g.getTiming().campaignStagger
 		}
 	}
@@ -134,7 +140,14 @@ func (g *Group) handlePeerLoss(node directory.NodeID, now time.Duration) {
 }
 
 func (g *Group) forgetLostLeader(now time.Duration) {
-	if g.leader != 0 && !g.IsLeader() && (g.loop.isStalled || !g.isLive(g.leader) || now-g.lastLeaderContact > g.getTiming().leaderTimeout) {
+	if g.leader == 0 || g.IsLeader() {
+		return
+	}
+	silence := now - g.lastLeaderContact
+	if g.id == directory.RootGroupID && silence > rootSilenceTimeout && !g.host.config.Endpoint.IsResponsive(g.leader.GetNode()) {
+		g.silentLeader = g.leader
+	}
+	if g.silentLeader != 0 || g.loop.isStalled || !g.isLive(g.leader) || silence > g.getTiming().leaderTimeout {
 		g.forgetLeader()
 	}
 }

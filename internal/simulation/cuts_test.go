@@ -188,3 +188,15 @@ func TestIdleCellAdvancesWatermark(t *testing.T) {
 		s.require(age < 1500*time.Millisecond && len(latest.Lagging) == 0, "with an idle cell the watermark is %v old, and %v lag", age, latest.Lagging)
 	})
 }
+
+func TestCutsResumeAfterRootLeaderRegionIsCutOff(t *testing.T) {
+	config := Config{RegionCount: 5, Tuning: node.Tuning{ReportInterval: 10 * time.Millisecond}}
+	runScenario(t, scenarioOptions{Config: config, seedCount: 3, meanDelay: 20 * time.Millisecond}, func(s *scenario) {
+		s.Scheduler.RunFor(2 * time.Second)
+		leader, followers := s.getRoles(rootID)
+		s.partitionNodes(s.ListRegionNodes(leader.RegionIndex)...)
+		observer := followers[slices.IndexFunc(followers, func(follower *Node) bool { return follower.RegionIndex != leader.RegionIndex })]
+		gap := s.measureLongestCutGap(observer, 3*time.Second)
+		s.require(gap < 1500*time.Millisecond, "%s applied no cut for %v", observer.Identity.Name, gap)
+	})
+}
