@@ -86,6 +86,10 @@ func (g *Group) scheduleFirstCampaign(now time.Duration) {
 			g.campaignAt += g.getTiming().campaignStagger
 		}
 	}
+	// Voters may notice a loss exactly one tick apart, which must not cancel the stagger.
+	if g.campaignAt > now {
+		g.campaignAt += time.Duration(g.loop.random.Int64N(int64(tickInterval / 2)))
+	}
 }
 
 // postponeCampaign leaves time for the running election. The delay doubles with
@@ -128,6 +132,10 @@ func (g *Group) IsLogAtLeast(other *Group) bool {
 func (g *Group) tickFollower(now time.Duration) {
 	g.forgetLostLeader(now)
 	g.campaignIfDue(now)
+	// Nodes tick at the same instants, so campaigns that waited for a tick would split the vote.
+	if delay := g.campaignAt - now; g.leader == 0 && delay > 0 && delay < tickInterval && g.isVoter.Load() && g.hasLiveQuorum() {
+		g.loop.executor.PostAfter(delay, func() { g.campaignIfDue(g.loop.getNow()) })
+	}
 }
 
 func (g *Group) handlePeerLoss(node directory.NodeID, now time.Duration) {
@@ -136,6 +144,7 @@ func (g *Group) handlePeerLoss(node directory.NodeID, now time.Duration) {
 	} else if g.GetLeader() == node {
 		g.forgetLeader()
 		g.scheduleFirstCampaign(now)
+		g.campaignAt = max(g.campaignAt, now+firstCampaignDelay)
 	}
 }
 

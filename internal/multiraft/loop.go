@@ -112,13 +112,11 @@ func (l *loop) handlePeerLoss(node directory.NodeID) {
 		group.handlePeerLoss(node, now)
 	}
 	// Campaign before the next tick, but after the other followers have seen the loss.
-	for _, delay := range []time.Duration{firstCampaignDelay, regionalTiming.campaignStagger} {
-		l.executor.PostAfter(delay, func() {
-			for _, group := range l.groups {
-				group.campaignIfDue(l.getNow())
-			}
-		})
-	}
+	l.executor.PostAfter(firstCampaignDelay, func() {
+		for _, group := range l.groups {
+			group.campaignIfDue(l.getNow())
+		}
+	})
 }
 
 // enqueue makes the loop handle its messages in payload. It is safe for concurrent use.

@@ -21,6 +21,8 @@ import (
 const (
 	regionalSilenceTimeout = 250 * time.Millisecond
 	remoteSilenceTimeout   = time.Second
+	// A timeout ends about on a tick. With a margin of tickJitter, that is the same tick on all nodes.
+	tickJitter = 5 * time.Millisecond
 	// watchDuration is how long pings continue after the last call of IsLive.
 	watchDuration = 10 * time.Second
 	// clockPeerCount regional peers are always pinged, for their clock readings.
@@ -160,7 +162,7 @@ func (e *Endpoint) checkLiveness(peers []*peerState, now time.Duration) {
 			tickCount = repeatedPingTickCount
 		}
 		watched.lastPongAt = min(now, watched.lastPongAt+ownDelay)
-		if now-watched.lastPongAt > timeout {
+		if now-watched.lastPongAt > timeout-tickJitter {
 			e.markDown(watched)
 		}
 		isFirst := !watched.isPingPending && !watched.needsPongs.Load() && isDue

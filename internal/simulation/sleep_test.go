@@ -70,8 +70,8 @@ func TestSleepingFollowersReplaceSilentLeader(t *testing.T) {
 func TestSleepingFollowersReplaceLeaderWithStalledLoop(t *testing.T) {
 	runIdleScenario(t, func(s idleScenario) {
 		s.leader.GetProcess().SetExecutorStalled("raft", true)
-		// The leader timeout is 1.5 s. A campaign follows within two staggers, and may need a second attempt.
-		s.waitForLeader(1900*time.Millisecond, s.cell.ID, s.followers...)
+		// The leader timeout is 1.5 s. A tick and the stagger of the first follower come after it.
+		s.waitForLeader(1700*time.Millisecond, s.cell.ID, s.followers...)
 		s.leader.GetProcess().SetExecutorStalled("raft", false)
 	})
 }
