@@ -20,7 +20,11 @@ import (
 	"github.com/muralto/cutline/internal/transport"
 )
 
-const pollInterval = 100 * time.Millisecond
+const (
+	pollInterval = 100 * time.Millisecond
+	// Due times are rounded up to deliveryInterval, so that the messages of a burst share a wake-up.
+	deliveryInterval = time.Millisecond
+)
 
 // PropagationDelay is the time after which running nodes follow a new link file.
 const PropagationDelay = 250 * time.Millisecond
@@ -166,7 +170,8 @@ func (n *Network) receiveEvent(received event) {
 	case source.queue == nil:
 		n.deliverEvent(received)
 	default:
-		received.dueAt = time.Now().Add(source.delay)
+		dueAt := time.Now().Add(source.delay)
+		received.dueAt = dueAt.Add((time.Second - time.Duration(dueAt.Nanosecond())) % deliveryInterval)
 		source.queue.pushEvent(received)
 	}
 }

@@ -29,9 +29,8 @@ const (
 	clockPeerCount = 4
 	// The nodes of a region together send about regionPingBudget optional pings on a tick.
 	regionPingBudget = 64
-	// A remote peer that is not asked about continuously is pinged on
-	// one tick in remotePingTickCount, or in half as many if
-	// IsResponsive needs its pongs.
+	// A remote peer that is not asked about continuously is pinged on one tick in
+	// remotePingTickCount, and any other, or one whose pongs IsResponsive needs, twice as often.
 	remotePingTickCount = 4
 	// In a large region, an unanswered ping is repeated on one tick in repeatedPingTickCount.
 	repeatedPingTickCount = 20
@@ -155,8 +154,7 @@ func (e *Endpoint) checkLiveness(peers []*peerState, now time.Duration) {
 			tickCount /= 2
 		}
 		if isContinuous {
-			// The followers of the root must lose its leader at nearly the same time.
-			tickCount = 1
+			tickCount = min(tickCount, remotePingTickCount/2)
 		} else if len(e.regionNodes) > regionPingBudget && watched.isPingPending && (!watched.needsPongs.Load() || watched.isDown.Load()) {
 			// Repeated pings from a whole region would keep a slow peer overloaded.
 			tickCount = repeatedPingTickCount
