@@ -75,6 +75,7 @@ func TestInvalidCommands(t *testing.T) {
 		{[]int{2, 4}, []string{"increment", "text"}},
 		{[]int{2, 4}, []string{"increment", "maximum"}},
 		{[]int{2, 5}, []string{"put", "text", "value", "--after-revision", nextYear, "--timeout", "2s"}},
+		{[]int{2}, []string{"scan", "", "--as-of", "1893456000"}},
 		{[]int{2, 5}, []string{"get", "text", "--as-of", nextYear, "--timeout", "2s"}},
 		{[]int{2, 5}, []string{"scan", "", "--replica", "no-such-node", "--timeout", "2s"}},
 		{[]int{5}, []string{"scan", "", "--cut", "1000000000000", "--timeout", "1s"}},

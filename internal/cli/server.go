@@ -67,6 +67,7 @@ func newServerCommand(options *globalOptions) *cobra.Command {
 	flags.Var((*byteSize)(&settings.DiskReserveBytes), "disk-reserve", "refuse growth below this much free disk space, such as 2GiB (default automatic)")
 	flags.DurationVar(&settings.ReplacementDelay, "replace-after", placement.DefaultReplacementDelay, "replace the replicas of a node that has been down for this long")
 	flags.Var((*byteSize)(&settings.MoveBytesPerSecond), "move-bandwidth", "bytes per second that this node receives for rebalancing (default 32MiB)")
+	flags.Var((*byteSize)(&settings.FlushBytes), "flush-size", "writes of a cell per history file, for benchmarks (default 16MiB)")
 	flags.StringVar(&logFormat, "log-format", "text", "`FORMAT` of the log: text (key=value) or json")
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "lowest `LEVEL` to log: debug, info, warn or error")
 	return command

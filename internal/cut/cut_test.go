@@ -96,6 +96,17 @@ func TestSegmentReturnsItsCuts(t *testing.T) {
 		assertEqual(t, "Append", builder.Append(expected[len(expected)-1]), true)
 	}
 	assertEqual(t, "Append with other ranges", builder.Append(New(208, 2*baseTime, newPositions(1))), false)
+	omittedCount := 0
+	for index, first := range expected {
+		var decoded []*Cut
+		assertEqual(t, "VisitFrom error", builder.GetSegment().VisitFrom(first.Number, func(current *Cut) bool {
+			decoded = append(decoded, current.Clone())
+			return true
+		}), nil)
+		omittedCount = len(expected) - len(decoded)
+		assertEqual(t, "cuts of VisitFrom", decoded, expected[min(omittedCount, index):])
+	}
+	assertEqual(t, "the last search omits most cuts", omittedCount > len(expected)/2, true)
 	for _, segment := range []Segment{builder.GetSegment(), keyframeOnly} {
 		var decoded []*Cut
 		assertEqual(t, "Visit error", segment.Visit(func(current *Cut) bool {
@@ -129,6 +140,7 @@ func FuzzDecode(f *testing.F) {
 	f.Add((&Retention{Floor: newPositions(1, 2), Pins: []Pin{{Positions: newPositions(0, 1)}}}).AppendTo(nil))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		_ = Segment(encoded).Visit(func(current *Cut) bool { return current.BuildMessage(&cutlinev1.KeyRange{}) != nil })
+		_ = Segment(encoded).VisitFrom(100, func(*Cut) bool { return true })
 		ReadRetention(codec.NewReader(encoded)).ListSpans(newRange("a", "x"))
 		var merged ReportTable
 		header, reports, err := new(MessageDecoder).Decode(encoded)

@@ -92,7 +92,7 @@ func (s *Scan) open(keys keyspace.Range, snapshot *cutlinev1.Snapshot, replicaNa
 	case *cutlinev1.Snapshot_Pin:
 		root.GetPin(selector.Pin, s.timeout, func(pin *cutlinev1.Pin, err error) {
 			if pinned := keyspace.ConvertRange(pin.GetRange()); err == nil && !keys.IsEmpty() && !pinned.Intersect(keys).Equal(keys) {
-				err = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "pin %q does not keep all keys of %v; it is limited to a range", pin.Name, keys)
+				err = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "pin %q keeps only the keys in %v; limit the read to those", pin.Name, pinned)
 			}
 			if err != nil {
 				done(err)

@@ -32,6 +32,8 @@ type Options struct {
 	// MoveBytesPerSecond limits the copies that only rebalance. 0 selects the default.
 	ReplacementDelay   time.Duration
 	MoveBytesPerSecond int64
+	// FlushBytes is the size of the writes of a cell per history file. 0 selects the default.
+	FlushBytes int64
 	// A zero budget selects the default.
 	MemoryBudgetBytes, DiskReserveBytes int64
 	Logger                              *slog.Logger
@@ -56,6 +58,9 @@ func (o *Options) getIdentity() (identity *cutlinev1.NodeIdentity, err error) {
 	}
 	if o.ReplacementDelay != 0 && o.ReplacementDelay < time.Second || o.MoveBytesPerSecond != 0 && o.MoveBytesPerSecond < 1<<20 {
 		return nil, newInvalid("--replace-after is %v and --move-bandwidth %d bytes; they must be at least 1s and 1MiB", o.ReplacementDelay, o.MoveBytesPerSecond)
+	}
+	if o.FlushBytes != 0 && (o.FlushBytes < 1<<10 || o.FlushBytes > 64<<20) {
+		return nil, newInvalid("--flush-size is %d bytes; it must be 1KiB to 64MiB", o.FlushBytes)
 	}
 	if o.MetricsListen != "" {
 		if _, _, err := o.checkListener("--metrics-listen", o.MetricsListen); err != nil {

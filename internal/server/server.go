@@ -163,7 +163,9 @@ func (i *instance) runNode(ctx context.Context, api *grpcapi.Server, network tra
 	started, err := node.Start(node.Config{
 		Disk: i.disk, Identity: i.identity, Executors: &executors, Clock: clock.System{}, Network: network, Random: newRandom(),
 		Logger: i.options.Logger, CoreCount: reserveProcessors(), Budgets: budgets,
-		Tuning: node.Tuning{Balancer: balancer.Settings{ReplacementDelay: i.options.ReplacementDelay}, MoveBytesPerSecond: i.options.MoveBytesPerSecond},
+		Tuning: node.Tuning{
+			Balancer: balancer.Settings{ReplacementDelay: i.options.ReplacementDelay}, MoveBytesPerSecond: i.options.MoveBytesPerSecond, FlushBytes: int(i.options.FlushBytes),
+		},
 		OnReady: func(ready *node.Node) {
 			if i.guard != nil {
 				ready.CatchUpDirectory(func() { i.caughtUp.Store(ready) })

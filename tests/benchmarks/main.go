@@ -53,6 +53,7 @@ var scenarios = map[string]scenario{
 	"txn":          measureTransactions,
 	"large-values": measureLargeValues,
 	"bulk":         measureBulk,
+	"old-cuts":     measureOldCuts,
 	"feed":         measureFeed,
 	"watch":        measureWatches,
 	"cuts":         measureCuts,

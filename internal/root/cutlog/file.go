@@ -12,7 +12,7 @@ import (
 // A file is a sequence of segments and an index, each sealed with formatVersion and a
 // checksum. The index holds, for each segment, the header of its last cut and its sealed
 // size. The manifest holds only a summary of each file.
-const formatVersion = 2
+const formatVersion = 3
 
 // logFile is the decoded summary of a file.
 type logFile struct {

@@ -81,7 +81,7 @@ func (v *view) scan(query *cut.Query, visit func(*cut.Cut) bool) error {
 	index, err := v.findStart(query)
 	isFound, isDone := false, false
 	for ; err == nil && !isDone && index < v.getSegmentCount(); index++ {
-		err = v.visitSegment(index, func(current *cut.Cut) bool {
+		err = v.visitSegment(index, query.MinNumber, func(current *cut.Cut) bool {
 			isFound = isFound || query.IsSatisfiedBy(current)
 			isDone = isFound && !visit(current)
 			return !isDone
@@ -110,7 +110,7 @@ func (v *view) findStart(query *cut.Query) (int, error) {
 	})
 	for high = min(high, v.getSegmentCount()-1); err == nil && low < high; {
 		middle, isSatisfied := (low+high+1)/2, false
-		err = v.visitSegment(middle, func(keyframe *cut.Cut) bool {
+		err = v.visitSegment(middle, 0, func(keyframe *cut.Cut) bool {
 			isSatisfied = query.IsSatisfiedBy(keyframe)
 			return false
 		})
@@ -123,9 +123,10 @@ func (v *view) findStart(query *cut.Query) (int, error) {
 	return low, err
 }
 
-func (v *view) visitSegment(index int, visit func(*cut.Cut) bool) error {
+// visitSegment may omit the cuts below minNumber.
+func (v *view) visitSegment(index int, minNumber uint64, visit func(*cut.Cut) bool) error {
 	if index >= v.writtenCount {
-		return v.unwritten[index-v.writtenCount].data.Visit(visit)
+		return v.unwritten[index-v.writtenCount].data.VisitFrom(minNumber, visit)
 	}
 	file := &v.files[sort.Search(len(v.files), func(fileIndex int) bool { return v.files[fileIndex].endIndex > index })]
 	segments, err := v.loadIndex(file)
@@ -137,5 +138,5 @@ func (v *view) visitSegment(index int, visit func(*cut.Cut) bool) error {
 	if err != nil {
 		return fmt.Errorf("read the segment that ends with cut %d: %w", entry.last.Number, err)
 	}
-	return cut.Segment(data).Visit(visit)
+	return cut.Segment(data).VisitFrom(minNumber, visit)
 }
