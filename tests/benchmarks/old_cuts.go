@@ -10,8 +10,6 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
 	"github.com/muralto/cutline/client/bulk"
@@ -22,10 +20,11 @@ import (
 const (
 	oldCutPrefix = "r00/audit/"
 	// oldCutMarker is written once, after the keys, so the first cut with it is the oldest that has them.
-	oldCutMarker      = "r00/loaded"
-	oldCutValueBytes  = 160
-	oldCutWriterCount = 12
-	oldCutSampleCount = 400
+	oldCutMarker        = "r00/loaded"
+	oldCutValueBytes    = 160
+	oldCutBatchRows     = 30
+	oldCutBatchInterval = 8 * time.Millisecond
+	oldCutSampleCount   = 400
 	// oldCutSpan is the number of cuts, from the oldest on, among which first reads choose.
 	oldCutSpan = 2000
 )
@@ -38,7 +37,7 @@ func formatOldCutKey(index int64) string { return fmt.Sprintf("%s%08d", oldCutPr
 // on every tick. It then times reads at the oldest and at the latest cut, in turn.
 func measureOldCuts(ctx context.Context, e *environment) (string, error) {
 	e.configureCluster = func(config *devcluster.Config) {
-		config.ServerArguments = append(config.ServerArguments, "--flush-size", "1KiB")
+		config.ServerArguments = append(config.ServerArguments, "--flush-size", "8KiB")
 		if *keptDirectory != "" {
 			config.Directory = *keptDirectory
 		}
@@ -103,21 +102,18 @@ func (e *environment) loadOldCutKeys(ctx context.Context) (cutNumber uint64, _ e
 	return oldest.Number, err
 }
 
-func (e *environment) overwriteOldCutKeys(ctx context.Context) error {
-	endTime := time.Now().Add(e.duration)
-	var writers errgroup.Group
-	for range oldCutWriterCount {
-		writers.Go(func() (err error) {
-			for err == nil && time.Now().Before(endTime) {
-				// A flush that lags makes the cell refuse writes.
-				if _, err = e.client.Put(ctx, formatOldCutKey(rand.Int64N(e.keyCount)), make([]byte, oldCutValueBytes)); errors.Is(err, client.ErrRefused) {
-					err = nil
-				}
-			}
-			return err
-		})
+// overwriteOldCutKeys uses few requests with a short timeout, because a flush is at least as large as the retry results.
+func (e *environment) overwriteOldCutKeys(ctx context.Context) (err error) {
+	for endTime := time.Now().Add(e.duration); err == nil && time.Now().Before(endTime); sleepUntil(ctx, time.Now().Add(oldCutBatchInterval)) {
+		var batch []byte
+		for first, offset := rand.Int64N(e.keyCount), int64(0); offset < min(oldCutBatchRows, e.keyCount-first); offset++ {
+			batch = cutlinev1.AppendBatchRow(batch, []byte(formatOldCutKey(first+offset)), make([]byte, oldCutValueBytes), 0)
+		}
+		writeCtx, cancel := context.WithTimeout(ctx, 3*time.Second)
+		_, err = e.client.WriteRowBatch(writeCtx, batch)
+		cancel()
 	}
-	return writers.Wait()
+	return err
 }
 
 // readOldCutRows gets one key, or scans several.
