@@ -71,9 +71,5 @@ func (s *ReadSocket) SetQuiet(isQuiet bool) error {
 	if isQuiet {
 		lowWaterBytes = quietBytes
 	}
-	var optionErr error
-	err := s.raw.Control(func(descriptor uintptr) {
-		optionErr = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_RCVLOWAT, lowWaterBytes)
-	})
-	return errors.Join(err, optionErr)
+	return SetSocketOption(s.raw, unix.SOL_SOCKET, unix.SO_RCVLOWAT, lowWaterBytes)
 }

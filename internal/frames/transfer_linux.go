@@ -1,6 +1,9 @@
 package frames
 
 import (
+	"errors"
+	"os"
+	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -24,4 +27,20 @@ func transferBytes(call, descriptor uintptr, data []byte) (int, unix.Errno) {
 func writeAvailable(descriptor uintptr, data []byte) int {
 	length, _ := transferBytes(unix.SYS_SENDTO, descriptor, data)
 	return length
+}
+
+// SetSocketOption sets an integer option to each of values in turn. Like transferBytes, it
+// bypasses the scheduler.
+func SetSocketOption(socket syscall.RawConn, level, option int, values ...int) error {
+	var optionErr error
+	err := socket.Control(func(descriptor uintptr) {
+		for _, value := range values {
+			argument := int32(value)
+			_, _, errno := unix.RawSyscall6(unix.SYS_SETSOCKOPT, descriptor, uintptr(level), uintptr(option), uintptr(unsafe.Pointer(&argument)), unsafe.Sizeof(argument), 0)
+			if errno != 0 {
+				optionErr = os.NewSyscallError("setsockopt", errno)
+			}
+		}
+	})
+	return errors.Join(err, optionErr)
 }

@@ -12,19 +12,25 @@ const framesPerAcknowledgement = 4
 type acknowledger struct {
 	socket     net.Conn
 	frameCount int
+	// deferred, if set, limits the effect to the frames that it reads in rounds.
+	deferred *inboundSocket
 }
 
-// newAcknowledger returns nil unless key names a connection that carries two lanes.
-func (t *TCP) newAcknowledger(socket net.Conn, key inboundKey) *acknowledger {
+// newAcknowledger returns nil unless key names a connection that carries two lanes, or
+// inbound takes part in rounds.
+func (t *TCP) newAcknowledger(inbound *inboundSocket, key inboundKey) *acknowledger {
+	if inbound.deferral != nil {
+		return &acknowledger{socket: inbound.Conn, deferred: inbound}
+	}
 	if source := t.findPeer(key.source); key.lane != LaneControl || source == nil || !source.hasSharedConnection.Load() {
 		return nil
 	}
-	return &acknowledger{socket: socket}
+	return &acknowledger{socket: inbound.Conn}
 }
 
 // recordFrame does nothing if a is nil.
 func (a *acknowledger) recordFrame() {
-	if a != nil {
+	if a != nil && (a.deferred == nil || a.deferred.isInRound) {
 		if a.frameCount++; a.frameCount%framesPerAcknowledgement == 0 {
 			acknowledgeAndDelay(a.socket)
 		}

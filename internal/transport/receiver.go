@@ -71,7 +71,7 @@ func (t *TCP) serveConnection(socket net.Conn) {
 	}
 	key := inboundKey{offer.source, offer.lane}
 	t.allowDeferral(inbound, key)
-	if err := t.readFrames(key, connection, t.newAcknowledger(socket, key)); errors.Is(err, codec.ErrCorrupt) {
+	if err := t.readFrames(key, connection, t.newAcknowledger(inbound, key)); errors.Is(err, codec.ErrCorrupt) {
 		t.logger.logWarning("closing peer connection after a malformed frame", "peer", key.source, "lane", key.lane, "error", err)
 	}
 	if t.unregisterInbound(key, connection) && key.lane == LaneControl && t.ctx.Err() == nil {

@@ -1,10 +1,11 @@
 package transport
 
 import (
-	"errors"
 	"net"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/muralto/cutline/internal/frames"
 )
 
 // setTCPOption sets option to each of values in turn.
@@ -17,13 +18,7 @@ func setTCPOption(connection net.Conn, option int, values ...int) error {
 	if err != nil {
 		return err
 	}
-	var optionErr error
-	err = raw.Control(func(descriptor uintptr) {
-		for _, value := range values {
-			optionErr = errors.Join(optionErr, unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, option, value))
-		}
-	})
-	return errors.Join(err, optionErr)
+	return frames.SetSocketOption(raw, unix.IPPROTO_TCP, option, values...)
 }
 
 // setUserTimeout limits how long sent data may remain unacknowledged.
