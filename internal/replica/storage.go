@@ -41,7 +41,8 @@ func (r *replica) scheduleFlush(spread float64) {
 
 // NeedsCheckpoint implements multiraft.Machine.
 func (r *replica) NeedsCheckpoint() bool {
-	return max(r.flush.appliedBytes, r.history.GetUnflushedBytes()) >= r.flush.dueBytes || r.config.Clock.GetElapsed() >= r.flush.dueAt
+	isDue := r.idle.flushSkipCount == 0 && r.config.Clock.GetElapsed() >= r.flush.dueAt
+	return isDue || max(r.flush.appliedBytes, r.history.GetUnflushedBytes()) >= r.flush.dueBytes
 }
 
 // Checkpoint implements multiraft.Machine.

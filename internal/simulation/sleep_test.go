@@ -137,3 +137,17 @@ func TestSleepingCellMovesReplica(t *testing.T) {
 		s.waitForSleep(s.leader, target)
 	})
 }
+
+func TestIdleCellRarelyWritesCheckpoint(t *testing.T) {
+	const flushInterval = 2 * time.Second
+	runScenario(t, scenarioOptions{Config: Config{Tuning: node.Tuning{FlushInterval: flushInterval}}}, func(s *scenario) {
+		s.StopLoad()
+		s.Scheduler.RunFor(5 * time.Second)
+		indexes := map[uint64]bool{}
+		for range 20 {
+			s.Scheduler.RunFor(flushInterval)
+			indexes[s.Nodes[0].GetGroup(s.cell.ID).GetCheckpointIndex()] = true
+		}
+		s.require(len(indexes) >= 4 && len(indexes) <= 6, "the cell had %d checkpoints in 20 flush intervals, expected one in five", len(indexes))
+	})
+}
