@@ -5,6 +5,7 @@ import (
 	"cmp"
 
 	"github.com/muralto/cutline/internal/keyspace"
+	"github.com/muralto/cutline/internal/timeslice"
 )
 
 // entry is an encoded version. Entries are ordered by key, then newest first.
@@ -42,6 +43,9 @@ func closeSources(sources []source) {
 
 // maxStepsBeforeSeek bounds the versions of a hot key that are skipped one by one.
 const maxStepsBeforeSeek = 32
+
+// Merging or sorting these numbers of entries takes about timeslice.Duration.
+const mergedEntriesPerSlice, sortedEntriesPerSlice = 256, 2048
 
 type cursor struct {
 	entry
@@ -134,7 +138,8 @@ func mergeSources(sources []source, selected selection, visit func(*entry) (bool
 	defer closeSources(sources)
 	heap, err := newCursorHeap(sources, selected.keys.Start, selected.position)
 	var key []byte
-	for err == nil && len(heap) > 0 && selected.keys.EndsAfter(heap[0].key) {
+	for index := 0; err == nil && len(heap) > 0 && selected.keys.EndsAfter(heap[0].key); index++ {
+		timeslice.YieldEvery(mergedEntriesPerSlice, index)
 		current := &heap[0].entry
 		key = append(key[:0], current.key...)
 		nextRevision := selected.position

@@ -12,6 +12,7 @@ import (
 	"github.com/muralto/cutline/internal/arena"
 	"github.com/muralto/cutline/internal/cpucache"
 	"github.com/muralto/cutline/internal/record"
+	"github.com/muralto/cutline/internal/timeslice"
 )
 
 // A chunk is a sequence of entries: the key's length (4 bytes), the body's length
@@ -142,6 +143,7 @@ func (c *chunkList) compare(a, b address) int {
 func (c *chunkList) mergeRuns(a, b []address) []address {
 	merged := make([]address, 0, len(a)+len(b))
 	for len(a) > 0 && len(b) > 0 {
+		timeslice.YieldEvery(mergedEntriesPerSlice, len(merged))
 		if c.compare(a[0], b[0]) < 0 {
 			merged, a = append(merged, a[0]), a[1:]
 		} else {
@@ -174,6 +176,7 @@ func (i *segmentIndex) extend(prefix segment) {
 		for remaining := chunks.getBytes(location); len(remaining) > 0; {
 			// Entries are chained by their lengths, so the processor cannot read ahead.
 			cpucache.PrefetchSlice(remaining[min(len(remaining), scanAheadBytes):], entryPrefetchBytes)
+			timeslice.YieldEvery(sortedEntriesPerSlice, len(entries.items))
 			entries.items = append(entries.items, sortItem{location: location})
 			size := entryHeaderBytes + binary.LittleEndian.Uint32(remaining) + binary.LittleEndian.Uint32(remaining[4:])
 			location, remaining = location+address(size), remaining[size:]

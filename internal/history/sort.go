@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/muralto/cutline/internal/keyspace"
+	"github.com/muralto/cutline/internal/timeslice"
 )
 
 const (
@@ -46,6 +47,7 @@ func (s *sorter) sortRun(chunks *chunkList) []address {
 func (s *sorter) sortItems(chunks *chunkList, items []sortItem, depth int) {
 	prefix := chunks.getKey(items[0].location)[depth:]
 	for index := 0; index < len(items) && len(prefix) > 0; index++ {
+		timeslice.YieldEvery(sortedEntriesPerSlice, index)
 		if index+prefetchDistance < len(items) {
 			chunks.prefetchEntry(items[index+prefetchDistance].location, keyPrefetchBytes)
 		}
@@ -54,6 +56,7 @@ func (s *sorter) sortItems(chunks *chunkList, items []sortItem, depth int) {
 	depth += len(prefix)
 	var varyingBits uint64
 	for index := range items {
+		timeslice.YieldEvery(sortedEntriesPerSlice, index)
 		items[index].abbreviatedKey = abbreviateKey(chunks.getKey(items[index].location)[depth:])
 		varyingBits |= items[index].abbreviatedKey ^ items[0].abbreviatedKey
 	}
@@ -72,6 +75,7 @@ func (s *sorter) sortItems(chunks *chunkList, items []sortItem, depth int) {
 	}
 	for start, end := 0, 0; start < len(items); start = end {
 		for ; end < len(items) && items[end].abbreviatedKey == items[start].abbreviatedKey; end++ {
+			timeslice.YieldEvery(sortedEntriesPerSlice/4, end)
 			if end+prefetchDistance < len(items) {
 				chunks.prefetchEntry(items[end+prefetchDistance].location, keyPrefetchBytes)
 			}
@@ -114,6 +118,9 @@ func sortByRadix(items, scratch []sortItem, varyingBits uint64) {
 			*offset++
 		}
 		input, output = output, input
+		if len(items) >= sortedEntriesPerSlice {
+			timeslice.Yield()
+		}
 	}
 	if &input[0] != &items[0] {
 		copy(items, input)

@@ -6,7 +6,6 @@ import (
 	"os"
 	"strconv"
 	"strings"
-	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -36,11 +35,10 @@ func getMemoryBytes() (int64, error) {
 	return totalBytes, nil
 }
 
-// lowerThreadPriority adds nice to the nice value of the calling thread, and asks for short
-// time slices, which kernels before 6.12 ignore. A failure only costs latency.
+// lowerThreadPriority adds nice to the nice value of the calling thread. A failure only costs latency.
 func lowerThreadPriority(nice int) {
 	if attributes, err := unix.SchedGetAttr(0, 0); err == nil {
-		attributes.Nice, attributes.Runtime = min(attributes.Nice+int32(nice), 19), uint64(200*time.Microsecond)
+		attributes.Nice = min(attributes.Nice+int32(nice), 19)
 		_ = unix.SchedSetAttr(0, attributes, 0)
 	}
 }

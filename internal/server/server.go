@@ -24,10 +24,12 @@ import (
 	"github.com/muralto/cutline/internal/clock"
 	"github.com/muralto/cutline/internal/executor"
 	"github.com/muralto/cutline/internal/grpcapi"
+	"github.com/muralto/cutline/internal/heap"
 	"github.com/muralto/cutline/internal/linkemulation"
 	"github.com/muralto/cutline/internal/monitor"
 	"github.com/muralto/cutline/internal/multiraft"
 	"github.com/muralto/cutline/internal/node"
+	"github.com/muralto/cutline/internal/timeslice"
 	"github.com/muralto/cutline/internal/transport"
 )
 
@@ -79,7 +81,10 @@ func Run(ctx context.Context, options Options) error {
 		return fmt.Errorf("open the data directory: %w", err)
 	}
 
-	go tuneGarbageCollector(ctx)
+	timeslice.Enable()
+	if memoryBytes, err := getMemoryBytes(); err == nil { // getBudgets reports the error.
+		heap.StartTuning(memoryBytes)
+	}
 	if options.MetricsListen != "" {
 		// The HTTP port stays open during a graceful stop, so that probes see it.
 		monitorContext, stopMonitor := context.WithCancel(context.WithoutCancel(ctx))

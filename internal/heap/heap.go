@@ -1,0 +1,122 @@
+// Package heap keeps the garbage collector and the page faults of the Go heap from delaying
+// requests (journal/scheduling.md).
+package heap
+
+import (
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"sync/atomic"
+	"time"
+	"unsafe"
+
+	"github.com/muralto/cutline/internal/arena"
+)
+
+const (
+	// Between collections the heap may grow by a quarter of the node's live memory, or by what
+	// it allocates in collectionInterval, within these bounds. Each collection delays requests.
+	minGarbageBytes    = 128 << 20
+	maxGarbageBytes    = 1280 << 20
+	collectionInterval = 10 * time.Second
+	// The allocation rate may claim at most the memory of the machine divided by memoryDivisor.
+	memoryDivisor = 16
+	// maxGarbagePercent bounds the growth after a sudden rise of the live heap, until the next tuning.
+	maxGarbagePercent = 2000
+	tuningInterval    = 250 * time.Millisecond
+	// averagedTuningCount is the time constant of the allocation rate.
+	averagedTuningCount = 8
+	// hugeHeapBytes covers the usual live heap and its garbage.
+	hugeHeapBytes = 2 << 30
+	// The heap is mapped ahead of its growth by what it allocates in mappingLead, if that is at least minLeadBytes.
+	mappingLead  = time.Second
+	minLeadBytes = 16 << 20
+)
+
+// addressRange is memory that the runtime owns. A slice would keep it from being reused.
+type addressRange struct{ start, size uintptr }
+
+// reserveHugeHeap makes the kernel back the start of the heap with huge pages. The runtime has no
+// setting for that, but it reuses its lowest addresses first, and they keep their advice. This
+// saves TLB misses, and a killed node closes its sockets only after the kernel has freed its
+// pages.
+func reserveHugeHeap(size int64) addressRange {
+	memory := make([]byte, size)
+	arena.EnableHugePages(memory)
+	reserved := addressRange{uintptr(unsafe.Pointer(unsafe.SliceData(memory))), uintptr(size)}
+	debug.FreeOSMemory()
+	return reserved
+}
+
+// heapUsage is what the tuning depends on.
+type heapUsage struct {
+	// liveBytes excludes arenaBytes, which the runtime does not count.
+	liveBytes, arenaBytes int64
+	// occupiedBytes includes garbage, and a collection starts before it reaches goalBytes.
+	occupiedBytes, goalBytes                int64
+	allocatedBytes, allocatedBytesPerSecond int64
+	machineBytes                            int64
+}
+
+func (u heapUsage) getGarbagePercent() int {
+	rateBytes := min(u.allocatedBytesPerSecond*int64(collectionInterval/time.Second), u.machineBytes/memoryDivisor)
+	garbageBytes := min(max((u.liveBytes+u.arenaBytes)/4, rateBytes, minGarbageBytes), maxGarbageBytes)
+	return int(min(1+100*garbageBytes/max(1, u.liveBytes), maxGarbagePercent))
+}
+
+// getMappedBytes returns the size of the start of the heap that must be mapped now.
+func (u heapUsage) getMappedBytes() int64 {
+	if leadBytes := u.allocatedBytesPerSecond * int64(mappingLead/time.Second); leadBytes >= minLeadBytes {
+		return min(u.occupiedBytes+leadBytes, u.goalBytes)
+	}
+	return 0
+}
+
+var isTuning atomic.Bool
+
+// StartTuning keeps the collector's headroom in proportion for the rest of the process's life,
+// unless GOGC is set. It also takes the page faults of a growing heap, each of which would stop an
+// event loop for up to 15 ms in a virtual machine. Only the first call has an effect.
+func StartTuning(machineBytes int64) {
+	if !isTuning.Swap(true) {
+		go tuneHeap(machineBytes)
+	}
+}
+
+func tuneHeap(machineBytes int64) {
+	reserved := reserveHugeHeap(min(hugeHeapBytes, machineBytes/4))
+	usage := heapUsage{machineBytes: machineBytes}
+	usage.readMetrics()
+	usage.allocatedBytesPerSecond = 0
+	var mappedBytes uintptr
+	for percent := 0; ; time.Sleep(tuningInterval) {
+		usage.readMetrics()
+		// SetGCPercent stops the world, so small changes are skipped.
+		if next := usage.getGarbagePercent(); (next > percent*11/10 || next < percent*9/10) && os.Getenv("GOGC") == "" {
+			percent = next
+			debug.SetGCPercent(percent)
+		}
+		// The runtime unmaps what exceeds its goal.
+		mappedBytes = min(mappedBytes, alignDown(usage.goalBytes))
+		if dueBytes := min(reserved.size, alignDown(usage.getMappedBytes())); dueBytes > mappedBytes {
+			mapPages(addressRange{reserved.start + mappedBytes, dueBytes - mappedBytes})
+			mappedBytes = dueBytes
+		}
+	}
+}
+
+func alignDown(size int64) uintptr { return uintptr(size) &^ uintptr(os.Getpagesize()-1) }
+
+// readMetrics is called once per tuningInterval.
+func (u *heapUsage) readMetrics() {
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/allocs:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"},
+	}
+	metrics.Read(samples)
+	getSample := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
+	rate := (getSample(2) - u.allocatedBytes) * int64(time.Second/tuningInterval)
+	u.liveBytes, u.goalBytes, u.allocatedBytes, u.occupiedBytes = getSample(0), getSample(1), getSample(2), getSample(3)+getSample(4)
+	u.arenaBytes = arena.GetMappedBytes()
+	u.allocatedBytesPerSecond += (rate - u.allocatedBytesPerSecond) / averagedTuningCount
+}

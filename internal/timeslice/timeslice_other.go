@@ -1,0 +1,7 @@
+//go:build !linux
+
+package timeslice
+
+func shortenSlices() {}
+
+func yieldCore() {}
