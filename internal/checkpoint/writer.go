@@ -12,13 +12,8 @@ import (
 	"github.com/muralto/cutline/internal/durable"
 )
 
-const (
-	// maxWriteBytes bounds one write call, so that the WAL never queues behind a large one.
-	maxWriteBytes = 256 << 10
-	// writebackBytes is the interval at which writeback of a large file is started,
-	// which keeps its final fsync short.
-	writebackBytes = 1 << 20
-)
+// maxWriteBytes bounds one write to the disk, so that the WAL never queues behind a large one.
+const maxWriteBytes = 256 << 10
 
 var bufferPool = sync.Pool{New: func() any { return new([maxWriteBytes]byte) }}
 
@@ -31,6 +26,8 @@ type FileWriter struct {
 	buffer []byte
 	size   int64
 	hasher *xxh3.Hasher
+	// lacksWriteback is set if the file system can only sync a whole file.
+	lacksWriteback bool
 	// err is the first failure; all later calls return it.
 	err error
 }
@@ -56,7 +53,6 @@ func (s *Store) createWriter(number uint64) (*FileWriter, error) {
 	if err != nil {
 		return nil, err
 	}
-	handle = vfs.NewSyncingFile(handle, vfs.SyncingFileOptions{BytesPerSync: writebackBytes, NoSyncOnClose: true})
 	return &FileWriter{store: s, number: number, handle: handle, hasher: xxh3.New(), buffer: bufferPool.Get().(*[maxWriteBytes]byte)[:0]}, nil
 }
 
@@ -69,6 +65,7 @@ func (w *FileWriter) Write(data []byte) (int, error) {
 		written += size
 		if len(w.buffer) == maxWriteBytes {
 			w.flushBuffer()
+			w.startWriteback(w.size + int64(written))
 		}
 	}
 	w.size += int64(written)
@@ -80,6 +77,13 @@ func (w *FileWriter) flushBuffer() {
 		_, _ = w.hasher.Write(w.buffer) // Write never fails.
 		_, w.err = w.handle.Write(w.buffer)
 		w.buffer = w.buffer[:0]
+	}
+}
+
+// startWriteback waits for the previous buffer to reach the disk, and submits the bytes up to endOffset.
+func (w *FileWriter) startWriteback(endOffset int64) {
+	if w.err == nil && !w.lacksWriteback {
+		w.lacksWriteback, w.err = w.handle.SyncTo(endOffset)
 	}
 }
 
