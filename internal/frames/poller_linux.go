@@ -30,6 +30,9 @@ type PollerConfig struct {
 	// activeCount sockets are updated. Otherwise it starts as soon as there is work.
 	IsLoaded func(activeCount int) bool
 	Interval time.Duration
+	// KeepsThread makes a loaded poller sleep in the kernel. It then stays on one thread and mostly
+	// on one core, and wakes no other thread, but the process needs a spare processor for it.
+	KeepsThread bool
 }
 
 // Poller serves many sockets on one goroutine, in rounds. A round reads all ready sockets,
@@ -187,15 +190,14 @@ func (p *Poller) updateSockets() (earliestRetryAt time.Duration) {
 }
 
 func (p *Poller) waitForInterval(endAt time.Duration) []unix.EpollEvent {
-	if timeout := endAt - p.config.GetElapsed(); timeout > 0 {
+	switch timeout := endAt - p.config.GetElapsed(); {
+	case timeout <= 0:
+		runtime.Gosched() // The goroutines that this one has made runnable may wait for its processor.
+	case p.config.KeepsThread:
+		_ = unix.Nanosleep(new(unix.NsecToTimespec(int64(timeout))), nil) // A signal only starts the round early.
+	default:
 		return p.epoll.waitForEvents(timeout, false)
 	}
-	return p.yieldProcessor()
-}
-
-// yieldProcessor lets the goroutines run that this one has made runnable.
-func (p *Poller) yieldProcessor() []unix.EpollEvent {
-	runtime.Gosched()
 	return p.epoll.listEvents()
 }
 

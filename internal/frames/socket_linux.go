@@ -67,6 +67,12 @@ func (s *Socket) Serve(handler SocketHandler) error {
 	return <-s.detached
 }
 
+// MoveTo returns the socket as one of target, after Serve has returned. It replaces s, on which
+// only Notify may still be called, and has no effect.
+func (s *Socket) MoveTo(target *Poller) *Socket {
+	return &Socket{descriptor: s.descriptor, poller: target, detached: make(chan error, 1), secured: s.secured}
+}
+
 // Close releases s, after Serve has returned and once no other method is running.
 func (s *Socket) Close() { _ = unix.Close(s.descriptor) } // The peer learns of any failure.
 

@@ -1,10 +1,13 @@
 package grpcapi
 
 import (
+	"bytes"
+	"cmp"
 	"errors"
 	"io"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/muralto/cutline/internal/access"
@@ -23,6 +26,8 @@ const (
 type poller struct {
 	*frames.Poller
 	dispatcher *dispatcher
+	// activeCount is the number of its connections that have sent an operation. It requires pollerSet.mutex.
+	activeCount int
 }
 
 // pollerSet holds the pollers of a server, which start with their first connection.
@@ -44,11 +49,36 @@ func (p *pollerSet) serveConnection(server *Server, connection net.Conn, caller 
 		return false
 	}
 	defer socket.Close()
-	served := &polledConnection{server: server, dispatcher: selected.dispatcher, socket: socket, caller: caller}
-	if _ = socket.Serve(served); served.session != nil { // The client has the reason, or is gone.
+	served := &polledConnection{server: server, pollers: p, poller: selected, socket: socket, caller: caller}
+	// The client has the reason of any other end, or is gone.
+	if errors.Is(socket.Serve(served), errMoved) {
+		served.poller, served.socket = served.move.target, socket.MoveTo(served.move.target.Poller)
+		_ = served.socket.Serve(served)
+	}
+	if served.session != nil {
 		served.session.close()
 	}
+	if served.countedBy != nil {
+		p.mutex.Lock()
+		defer p.mutex.Unlock()
+		served.countedBy.activeCount--
+	}
 	return true
+}
+
+// addActiveConnection returns the poller with the fewest active connections, preferably current.
+// The order in which connections open says nothing about their load: each client has an idle
+// standby, and the busiest poller limits the node (journal/read-path.md).
+func (p *pollerSet) addActiveConnection(current *poller) *poller {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for _, candidate := range p.pollers {
+		if candidate.activeCount < current.activeCount {
+			current = candidate
+		}
+	}
+	current.activeCount++
+	return current
 }
 
 // selectPoller returns nil if the server has no backend yet, or lacks file descriptors.
@@ -62,7 +92,7 @@ func (p *pollerSet) selectPoller(server *Server) *poller {
 	if len(p.pollers) < max(1, server.coreCount/coresPerPoller) {
 		shared := newDispatcher(backend.keys)
 		started, err := frames.StartPoller(server.closing, frames.PollerConfig{
-			GetElapsed: server.getElapsed, FinishReads: shared.executeOperations, Interval: pollInterval,
+			GetElapsed: server.getElapsed, FinishReads: shared.executeOperations, Interval: pollInterval, KeepsThread: true,
 			IsLoaded: func(activeCount int) bool { return activeCount > 0 && shared.usedCount.Load() >= minPacedOperations },
 		})
 		if err != nil {
@@ -71,7 +101,7 @@ func (p *pollerSet) selectPoller(server *Server) *poller {
 		if backend.newFrontEnd != nil {
 			shared.frontEnd = backend.newFrontEnd(started)
 		}
-		p.pollers = append(p.pollers, &poller{started, shared})
+		p.pollers = append(p.pollers, &poller{Poller: started, dispatcher: shared})
 	}
 	p.connectionCount++
 	return p.pollers[(p.connectionCount-1)%len(p.pollers)]
@@ -79,10 +109,16 @@ func (p *pollerSet) selectPoller(server *Server) *poller {
 
 // polledConnection is the frames.SocketHandler that carries a session.
 type polledConnection struct {
-	server     *Server
-	dispatcher *dispatcher
-	socket     *frames.Socket
-	caller     *access.Caller
+	server  *Server
+	pollers *pollerSet
+	poller  *poller
+	socket  *frames.Socket
+	// notified is socket, from its first update on.
+	notified atomic.Pointer[frames.Socket]
+	caller   *access.Caller
+	// countedBy is set by the first operation, and move from then until that poller serves the socket.
+	countedBy *poller
+	move      *connectionMove
 	// session is nil until the first update, and parser once input is discarded.
 	session *session
 	parser  *frames.Parser
@@ -95,24 +131,79 @@ type polledConnection struct {
 	hasReadEOF bool
 }
 
+var errMoved = errors.New("the connection moves to another poller")
+
+// connectionMove holds the input of at most one read, which waits for the next poller.
+type connectionMove struct {
+	target   *poller
+	messages [][]byte
+	endError error
+}
+
+func (c *polledConnection) handleMessage(message []byte) error {
+	if c.countedBy == nil && len(message) > 0 {
+		if c.countedBy = c.pollers.addActiveConnection(c.poller); c.countedBy != c.poller {
+			c.move = &connectionMove{target: c.countedBy}
+		}
+	}
+	if c.move != nil {
+		c.move.messages = append(c.move.messages, bytes.Clone(message))
+		return nil
+	}
+	return c.poller.dispatcher.addRequest(c.session, message)
+}
+
+// endRequests discards all further input.
+func (c *polledConnection) endRequests(err error) {
+	if c.parser = nil; c.move != nil {
+		c.move.endError = cmp.Or(c.move.endError, err)
+	} else {
+		c.session.endRequests(err)
+	}
+}
+
+// finishMove runs on the target of the move.
+func (c *polledConnection) finishMove() {
+	move := c.move
+	c.move = nil
+	c.notified.Store(c.socket)
+	c.session.setDispatcher(c.poller.dispatcher)
+	for _, message := range move.messages {
+		if err := c.handleMessage(message); err != nil {
+			move.endError = err
+			break
+		}
+	}
+	if move.endError != nil {
+		c.endRequests(move.endError)
+	}
+	c.poller.dispatcher.executeOperations()
+}
+
 func (c *polledConnection) HandleInput(data []byte) bool {
 	if len(data) == 0 {
 		c.hasReadEOF = true
-		c.session.endRequests(io.EOF)
+		c.endRequests(io.EOF)
 	} else if c.parser != nil {
 		if err := c.parser.Parse(data); err != nil {
-			c.parser = nil
-			c.session.endRequests(err)
+			c.endRequests(err)
 		}
 	}
-	return !c.session.isFull()
+	return c.move == nil && !c.session.isFull()
 }
 
 func (c *polledConnection) Update(now time.Duration) time.Duration {
 	if c.session == nil {
-		c.session = c.server.openSession(c.dispatcher, func() { c.socket.Notify() })
+		c.notified.Store(c.socket)
+		c.session = c.server.openSession(c.poller.dispatcher, func() { c.notified.Load().Notify() })
 		c.session.setCaller(c.caller)
-		c.parser = frames.NewRequestParser(func(message []byte) error { return c.dispatcher.addRequest(c.session, message) })
+		c.parser = frames.NewRequestParser(c.handleMessage)
+	}
+	if c.move != nil && c.move.target != c.poller {
+		c.socket.Detach(errMoved)
+		return 0
+	} else if c.move != nil {
+		c.finishMove()
 	}
 	retryAt, err := c.writeFrames(now)
 	isReading, isWriting := !c.hasReadEOF && !c.session.isFull(), len(c.unwritten) > 0

@@ -104,6 +104,13 @@ func (s *Server) openSession(source *dispatcher, notifySender func()) *session {
 	return opened
 }
 
+// setDispatcher replaces the dispatcher of a session that has had no operation. Only the transport may call it.
+func (s *session) setDispatcher(source *dispatcher) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.dispatcher = source
+}
+
 // unlockAndNotify releases the mutex, and notifies the transport if the urgency has risen.
 func (s *session) unlockAndNotify() {
 	current := s.getUrgency()
