@@ -14,10 +14,10 @@ import (
 
 // A process with many Clients, such as a load generator, would spend most of its time on
 // waking the goroutine of a connection for each response and each paced batch. Its
-// connections beyond maxUnpolledConnections therefore share a few pollers.
+// connections beyond maxUnpolledConnections therefore share pollers. Those run the callbacks, so
+// there is one for each processor.
 const (
 	maxUnpolledConnections = 8
-	coresPerPoller         = 2
 	// A poller with minPacedConnections active connections runs once per pollInterval.
 	minPacedConnections = 3
 	pollInterval        = 250 * time.Microsecond
@@ -45,7 +45,7 @@ func (p *pollerPool) addConnection(ctx context.Context) *frames.Poller {
 	if p.openCount++; p.openCount <= maxUnpolledConnections {
 		return nil
 	}
-	if len(p.pollers) < max(1, runtime.GOMAXPROCS(0)/coresPerPoller) {
+	if len(p.pollers) < runtime.GOMAXPROCS(0) {
 		running, stop := context.WithCancel(context.Background())
 		started, err := frames.StartPoller(running, frames.PollerConfig{
 			GetElapsed: p.getElapsed, Interval: pollInterval,

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/keyspace"
@@ -22,9 +23,12 @@ const (
 type revisionTable [1 << revisionSlotBits]revisionSlot
 
 type revisionSlot struct {
-	mutex    sync.Mutex
-	keyID    uint64
-	revision int64
+	mutex sync.Mutex
+	// keyChangeCount is odd while the slot changes its key. It lets readers skip the mutex,
+	// whose cache line would move between cores for each read of a hot key.
+	keyChangeCount atomic.Uint64
+	keyID          atomic.Uint64
+	revision       atomic.Int64
 }
 
 // getKeyID is unique, because indexes are below 2^40 and regions below 2^8.
@@ -32,28 +36,32 @@ func getKeyID(classIndex, region int, index uint64) uint64 {
 	return uint64(classIndex)<<48 | uint64(region)<<40 | index
 }
 
-func (t *revisionTable) lockSlot(keyID uint64) *revisionSlot {
+func (t *revisionTable) getSlot(keyID uint64) *revisionSlot {
 	const fibonacciMultiplier = 0x9e3779b97f4a7c15
-	slot := &t[keyID*fibonacciMultiplier>>(64-revisionSlotBits)]
-	slot.mutex.Lock()
-	return slot
+	return &t[keyID*fibonacciMultiplier>>(64-revisionSlotBits)]
 }
 
 // getRevision returns 0 if the key is not in the table.
 func (t *revisionTable) getRevision(keyID uint64) int64 {
-	slot := t.lockSlot(keyID)
-	defer slot.mutex.Unlock()
-	if slot.keyID != keyID {
+	slot := t.getSlot(keyID)
+	changeCount, storedKeyID, revision := slot.keyChangeCount.Load(), slot.keyID.Load(), slot.revision.Load()
+	if storedKeyID != keyID || changeCount%2 == 1 || changeCount != slot.keyChangeCount.Load() {
 		return 0
 	}
-	return slot.revision
+	return revision
 }
 
 func (t *revisionTable) recordRevision(keyID uint64, revision int64) {
-	slot := t.lockSlot(keyID)
+	slot := t.getSlot(keyID)
+	slot.mutex.Lock()
 	defer slot.mutex.Unlock()
-	if slot.keyID != keyID || revision > slot.revision {
-		slot.keyID, slot.revision = keyID, revision
+	if slot.keyID.Load() != keyID {
+		slot.keyChangeCount.Add(1)
+		slot.keyID.Store(keyID)
+		slot.revision.Store(revision)
+		slot.keyChangeCount.Add(1)
+	} else if revision > slot.revision.Load() {
+		slot.revision.Store(revision)
 	}
 }
 

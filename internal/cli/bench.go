@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"runtime/debug"
 	"strings"
 
@@ -17,8 +18,12 @@ import (
 	"github.com/muralto/cutline/internal/bench"
 )
 
-// benchGCPercent makes collections rare; the live heap of a generator is small.
-const benchGCPercent = 400
+// These make collections rare, each of which adds up to 20 ms to the measured latencies. The live
+// heap of a generator is small, so it also holds benchBallastBytes that it never touches.
+const (
+	benchGCPercent    = 400
+	benchBallastBytes = 128 << 20
+)
 
 // BenchRunner connects to a store and runs the generator on it.
 type BenchRunner func(ctx context.Context, options bench.Options) (*bench.Result, error)
@@ -63,6 +68,7 @@ func buildBenchCommand(name string, runBench BenchRunner, options *globalOptions
 		}
 		if os.Getenv("GOGC") == "" {
 			defer debug.SetGCPercent(debug.SetGCPercent(benchGCPercent))
+			defer runtime.KeepAlive(make([]byte, benchBallastBytes))
 		}
 		var samples []byte
 		if flags.cutSamplePath != "" {
