@@ -80,7 +80,7 @@ func (w *FileWriter) flushBuffer() {
 	}
 }
 
-// startWriteback waits for the previous buffer to reach the disk, and submits the bytes up to endOffset.
+// startWriteback submits the bytes up to endOffset to the disk, which also keeps the final fsync short.
 func (w *FileWriter) startWriteback(endOffset int64) {
 	if w.err == nil && !w.lacksWriteback {
 		w.lacksWriteback, w.err = w.handle.SyncTo(endOffset)

@@ -75,7 +75,7 @@ func Run(ctx context.Context, options Options) error {
 		return newInvalid("the node of data directory %q has been decommissioned; empty the directory to join as a new node", options.DataDirectory)
 	}
 	disk, err := node.OpenDisk(node.DiskConfig{
-		FS: vfs.Default, Path: options.DataDirectory, GetFileIdentity: getFileIdentity, Random: newRandom(), Logger: options.Logger,
+		FS: newFileSystem(), Path: options.DataDirectory, GetFileIdentity: getFileIdentity, Random: newRandom(), Logger: options.Logger,
 	})
 	if err != nil {
 		return fmt.Errorf("open the data directory: %w", err)

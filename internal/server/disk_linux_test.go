@@ -1,0 +1,53 @@
+package server
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+func TestRemoveFreesOnlyWhatNobodyElseCanRead(t *testing.T) {
+	checkSuccess := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	fileSystem, directory := &pacedFS{FS: vfs.Default}, t.TempDir()
+	content := bytes.Repeat([]byte{7}, 3*freeStepBytes)
+	names := []string{"linked", "open", "unused"}
+	for _, name := range names {
+		file, err := fileSystem.Create(filepath.Join(directory, name), vfs.WriteCategoryUnspecified)
+		checkSuccess(err)
+		_, writeErr := file.Write(bytes.Clone(content))
+		_, syncErr := file.SyncTo(int64(len(content)))
+		checkSuccess(errors.Join(writeErr, syncErr, file.Close()))
+	}
+	checkSuccess(os.Link(filepath.Join(directory, "linked"), filepath.Join(directory, "link")))
+	reader, err := os.Open(filepath.Join(directory, "open"))
+	checkSuccess(err)
+	defer func() { checkSuccess(reader.Close()) }()
+	for _, name := range names {
+		checkSuccess(fileSystem.Remove(filepath.Join(directory, name)))
+		if err := fileSystem.Remove(filepath.Join(directory, name)); !errors.Is(err, fs.ErrNotExist) {
+			t.Fatalf("the second removal of %s returned %v", name, err)
+		}
+	}
+	for isFreeing := true; isFreeing; time.Sleep(freeStepPause) {
+		fileSystem.mutex.Lock()
+		isFreeing = fileSystem.unfreedBytes > 0
+		fileSystem.mutex.Unlock()
+	}
+	linkedContent, linkErr := os.ReadFile(filepath.Join(directory, "link"))
+	openContent, readErr := io.ReadAll(reader)
+	if checkSuccess(errors.Join(linkErr, readErr)); !bytes.Equal(linkedContent, content) || !bytes.Equal(openContent, content) {
+		t.Fatalf("the link has %d bytes and the open file %d; expected %d", len(linkedContent), len(openContent), len(content))
+	}
+}
