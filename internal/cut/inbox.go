@@ -6,9 +6,14 @@ import (
 	"sync"
 )
 
-// maxQueuedMessageCount bounds the messages of one stream in an Inbox. A change is in three
-// consecutive messages, so the receiver may skip five intervals before a change waits for a refresh.
-const maxQueuedMessageCount = 4
+const (
+	// maxQueuedMessageCount bounds the messages of one stream in an Inbox. A change is in three
+	// consecutive messages, so the receiver may skip five intervals before a change waits for a refresh.
+	maxQueuedMessageCount = 4
+	// Decoding a message above largeMessageBytes takes a large part of an interval, so a backlog
+	// of them would delay the next cut and grow. It leaves room for only one other message.
+	largeMessageBytes = 4 << 10
+)
 
 // Inbox holds messages undecoded until their positions are needed. A receiver that cannot keep
 // up, or that never needs them, drops the older ones instead of delaying its connections. The
@@ -49,7 +54,7 @@ func (i *Inbox) Add(header MessageHeader, message []byte) (isAdded bool) {
 		i.nonEmpty = append(i.nonEmpty, queue)
 	}
 	queue.messages, queue.newest = append(queue.messages, queuedMessage{content: message, hasCellList: header.HasCellList}), message[1:]
-	if len(queue.messages) > maxQueuedMessageCount {
+	for len(queue.messages) > maxQueuedMessageCount || len(queue.messages) > 2 && len(message) > largeMessageBytes && !header.HasCellList {
 		dropped := 0
 		// The later messages may need the last cell list, and it comes with the positions of quiet cells.
 		if queue.messages[0].hasCellList && !slices.ContainsFunc(queue.messages[1:], func(later queuedMessage) bool { return later.hasCellList }) {

@@ -37,6 +37,22 @@ func TestInboxKeepsLastCellListAndNewestMessagesOfEachStream(t *testing.T) {
 	assertEqual(t, "message count", len(inbox.TakeMessages(nil)), 0)
 }
 
+func TestInboxKeepsOnlyNewestLargeMessageAndCellList(t *testing.T) {
+	var inbox Inbox
+	var table ReportTable
+	var sent [][]byte
+	for round := range uint64(5) {
+		reports := make([]Report, largeMessageBytes)
+		for index := range reports {
+			reports[index] = Report{Cell: directory.GroupID(index), Position: int64(round)<<20 + int64(index+1)}
+		}
+		table.Merge(reports)
+		sent = append(sent, table.FinishRoundAsMessage(nil, Stream{}, round))
+		addMessage(t, &inbox, sent[round])
+	}
+	assertEqual(t, "messages", inbox.TakeMessages(nil), [][]byte{sent[0], sent[4]})
+}
+
 func TestMergeIntoEqualsDecodeAndMerge(t *testing.T) {
 	random := rand.New(rand.NewPCG(4, 0))
 	var senders [3]ReportTable

@@ -1,5 +1,6 @@
 // Command messagefloor measures the CPU time that this machine needs for only the I/O of a root
-// leader: its messages over loopback TCP and one synced write per cut, without any logic.
+// leader: its messages over loopback TCP and its synced writes, without any logic. Like the leader,
+// it reads the connections of other regions once per cut.
 package main
 
 import (
@@ -14,14 +15,19 @@ import (
 	"runtime"
 	"syscall"
 	"time"
+
+	"github.com/muralto/cutline/internal/clock"
+	"github.com/muralto/cutline/internal/frames"
 )
 
 const (
 	interval = 5 * time.Millisecond
 	duration = 4 * time.Second
-	// senderCount connections bring 1,600 summaries/s, and each follower acknowledges 200 entries/s.
-	senderCount   = 8
+	// senderCount connections bring 200 messages/s each: 1,600 summaries and the acknowledgements
+	// of four voters. The first is from the leader's region.
+	senderCount   = 12
 	followerCount = 6
+	cutsPerSync   = 7
 	messageBytes  = 512
 	// processorCount is the default of tests/cutscale.
 	processorCount = 3
@@ -44,7 +50,7 @@ func main() {
 // the interval, as peers at different distances do.
 func runPeers(address string) error {
 	closed := make(chan struct{}, senderCount+followerCount)
-	for range senderCount + followerCount {
+	for index := range senderCount + followerCount {
 		connection, err := net.Dial("tcp", address)
 		if err != nil {
 			return err
@@ -53,6 +59,9 @@ func runPeers(address string) error {
 			discardMessages(connection)
 			closed <- struct{}{}
 		}()
+		if index >= senderCount {
+			continue
+		}
 		go func() {
 			time.Sleep(rand.N(interval))
 			message := make([]byte, messageBytes)
@@ -90,27 +99,51 @@ func runLeader() (err error) {
 	if err := errors.Join(exec.Command(os.Args[0], "-leader-address", listener.Addr().String()).Start(), listener.SetDeadline(time.Now().Add(duration))); err != nil {
 		return err
 	}
-	connections := make([]net.Conn, senderCount+followerCount)
-	for index := range connections {
-		if connections[index], err = listener.Accept(); err != nil {
-			return err
-		}
-		go discardMessages(connections[index])
+	senders, followers, err := acceptPeers(listener)
+	if err != nil {
+		return err
 	}
-	entry, ticks, startedAt, initialCPUTime, cutCount := make([]byte, messageBytes), time.Tick(interval), time.Now(), getCPUTime(), 0
+	go discardMessages(senders[0])
+	entry, buffer, alarm := make([]byte, messageBytes), make([]byte, 32<<10), clock.NewKernelAlarm()
+	startedAt, initialCPUTime, cutCount := time.Now(), getCPUTime(), 0
 	for ; time.Since(startedAt) < duration; cutCount++ {
-		<-ticks
-		for _, follower := range connections[:followerCount] {
-			if _, err := follower.Write(entry); err != nil {
+		alarm.Set(interval - time.Since(startedAt)%interval)
+		alarm.Wait()
+		for _, sender := range senders[1:] {
+			if _, err := sender.ReadAvailable(buffer); err != nil {
 				return err
 			}
 		}
-		_, writeErr := log.WriteAt(entry, 0)
-		if err := errors.Join(writeErr, log.Sync()); err != nil {
-			return err
+		for _, follower := range followers {
+			if len(follower.WriteAvailable(entry)) > 0 {
+				return errors.New("a follower does not read its entries")
+			}
+		}
+		if cutCount%cutsPerSync == 0 {
+			_, writeErr := log.WriteAt(entry, 0)
+			if err := errors.Join(writeErr, log.Sync()); err != nil {
+				return err
+			}
 		}
 	}
 	elapsed := time.Since(startedAt).Seconds()
 	fmt.Printf("%.0f%% of a core at %.0f cuts/s\n", 100*(getCPUTime()-initialCPUTime).Seconds()/elapsed, float64(cutCount)/elapsed)
 	return nil
+}
+
+// acceptPeers makes all senders but the first quiet.
+func acceptPeers(listener net.Listener) (senders []*frames.ReadSocket, followers []*frames.NonBlockingWriter, _ error) {
+	for index := range senderCount + followerCount {
+		connection, err := listener.Accept()
+		if err == nil && index < senderCount {
+			senders = append(senders, frames.NewReadSocket(connection))
+			err = senders[index].SetQuiet(index > 0)
+		} else if err == nil {
+			followers = append(followers, frames.NewNonBlockingWriter(connection))
+		}
+		if err != nil {
+			return nil, nil, err
+		}
+	}
+	return senders, followers, nil
 }
