@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
-	"strconv"
-	"strings"
 
 	"golang.org/x/sys/unix"
 )
@@ -20,19 +18,13 @@ func getFileIdentity(path string) (string, error) {
 	return fmt.Sprintf("%d/%d.%09d", status.Ino, status.Btime.Sec, status.Btime.Nsec), nil
 }
 
-// getMemoryBytes returns the memory of the machine, or the limit of the container if that is lower.
+// getMemoryBytes returns the memory of the machine, or the limit of the control group if that is lower.
 func getMemoryBytes() (int64, error) {
 	var system unix.Sysinfo_t
 	if err := unix.Sysinfo(&system); err != nil {
 		return 0, err
 	}
-	totalBytes := int64(system.Totalram) * int64(system.Unit)
-	// Outside a container the file is missing or holds "max".
-	content, _ := os.ReadFile("/sys/fs/cgroup/memory.max")
-	if limit, err := strconv.ParseInt(strings.TrimSpace(string(content)), 10, 64); err == nil {
-		return min(totalBytes, limit), nil
-	}
-	return totalBytes, nil
+	return min(int64(system.Totalram)*int64(system.Unit), readMemoryLimit(os.DirFS("/"))), nil
 }
 
 // lowerThreadPriority adds nice to the nice value of the calling thread. A failure only costs latency.
