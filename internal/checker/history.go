@@ -241,9 +241,10 @@ func (o *Operation) Finish(result *cutlinev1.Result, now Timestamp) {
 	if len(result.NextKey) != 0 {
 		o.End = ByteString(result.NextKey)
 	}
-	if o.Kind == KindTxn || o.Kind == KindReadTxn {
+	switch o.Kind {
+	case KindTxn, KindReadTxn:
 		o.finishTxn(result)
-	} else if o.Kind == KindWriteRows {
+	case KindWriteRows:
 		o.finishRows()
 	}
 }
