@@ -60,9 +60,12 @@ func (m *columnModel) addLiteral(value int64) {
 // base is near the values.
 func AppendColumn(buffer []byte, values []int64, base int64) []byte {
 	writer, model := bitWriter{buffer: buffer}, columnModel{lastLiteral: base}
-	for start, end := 0, 0; start < len(values); start = end {
-		value := values[start]
-		for end++; end < len(values) && values[end] == value; {
+	for len(values) > 0 {
+		if values[0] != 0 && (values[0] == model.recent[1] || values[0] == model.recent[2]) {
+			values = model.appendShortRuns(&writer, values)
+		}
+		value, end := values[0], 1
+		for end < len(values) && values[end] == value {
 			end++
 		}
 		if index := 1 + slices.Index(model.recent[1:], value); index > 0 {
@@ -80,9 +83,11 @@ func AppendColumn(buffer []byte, values []int64, base int64) []byte {
 			writer.writeBits(zigzag, literalLowBitCount)
 			model.addLiteral(value)
 		}
-		writer.writeGamma(uint64(end - start))
+		writer.writeGamma(uint64(end))
+		values = values[end:]
 	}
 	writer.writeBits(0, 7)
+	writer.flushBytes()
 	return writer.buffer
 }
 
@@ -91,6 +96,9 @@ func ReadColumn(reader *codec.Reader, values []int64, base int64) {
 	lookahead := *reader
 	source, model := bitReader{data: lookahead.ReadRest()}, columnModel{lastLiteral: base}
 	for len(values) > 0 {
+		if values = model.readShortRuns(&source, values); len(values) == 0 {
+			break
+		}
 		switch code := source.readGamma(); {
 		case code == 0 || code > recentValueCount:
 			reader.Fail()
@@ -126,8 +134,16 @@ type bitWriter struct {
 
 // writeBits writes the low bitCount bits of value. bitCount is at most 56.
 func (w *bitWriter) writeBits(value uint64, bitCount int) {
+	if w.pendingCount+bitCount >= 64 {
+		w.flushBytes()
+	}
 	w.pending |= (value & (1<<bitCount - 1)) << w.pendingCount
-	for w.pendingCount += bitCount; w.pendingCount >= 8; w.pendingCount -= 8 {
+	w.pendingCount += bitCount
+}
+
+// flushBytes leaves at most 7 bits pending.
+func (w *bitWriter) flushBytes() {
+	for ; w.pendingCount >= 8; w.pendingCount -= 8 {
 		w.buffer, w.pending = append(w.buffer, byte(w.pending)), w.pending>>8
 	}
 }

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/muralto/cutline/internal/codec"
@@ -18,7 +19,11 @@ func TestColumnReturnsItsValues(t *testing.T) {
 		for range random.IntN(20) {
 			palette = append(palette, baseTime+int64(random.Uint64())>>random.IntN(64))
 		}
-		values, base := make([]int64, random.IntN(100)), palette[random.IntN(len(palette))]
+		if random.IntN(2) == 0 {
+			// Few values make the short runs of rounded positions.
+			palette = palette[len(palette)-2-random.IntN(2):]
+		}
+		values, base := make([]int64, random.IntN(300)), palette[random.IntN(len(palette))]
 		for index := range values {
 			if values[index] = palette[random.IntN(len(palette))]; index > 0 && random.IntN(3) == 0 {
 				values[index] = values[index-1]
@@ -38,6 +43,7 @@ func TestColumnReturnsItsValues(t *testing.T) {
 
 func FuzzReadColumn(f *testing.F) {
 	f.Add(AppendColumn(nil, []int64{5, 5, 0, 9, 5, baseTime}, 3), uint8(6))
+	f.Add(AppendColumn(nil, slices.Repeat([]int64{5, 5, 6, 7, 7, 7, 6}, 30), 3), uint8(210))
 	f.Fuzz(func(t *testing.T, encoded []byte, count uint8) {
 		values, decoded, reader := make([]int64, count), make([]int64, count), codec.NewReader(encoded)
 		if ReadColumn(reader, values, 3); reader.Err() == nil {
@@ -91,4 +97,28 @@ func TestManyLaggingRangesAreMerged(t *testing.T) {
 		actual = append(actual, fmt.Sprintf("[%s, %s) %d", lagging.Start, lagging.End, lagging.Position))
 	}
 	assertEqual(t, "lagging ranges", actual, []string{"[00, 50) 951", "[51, ) 901"})
+}
+
+// BenchmarkColumn encodes and decodes 2,400 rounded positions that are 0 to 2 intervals behind.
+func BenchmarkColumn(b *testing.B) {
+	random := rand.New(rand.NewPCG(1, 0))
+	columns, encoded := make([][]int64, 64), make([][]byte, 64)
+	for index := range columns {
+		for range 2400 {
+			columns[index] = append(columns[index], baseTime-5000*random.Int64N(3))
+		}
+		encoded[index] = AppendColumn(nil, columns[index], baseTime)
+	}
+	b.Run("append", func(b *testing.B) {
+		var buffer []byte
+		for index := 0; b.Loop(); index++ {
+			buffer = AppendColumn(buffer[:0], columns[index%len(columns)], baseTime)
+		}
+	})
+	b.Run("read", func(b *testing.B) {
+		values := make([]int64, 2400)
+		for index := 0; b.Loop(); index++ {
+			ReadColumn(codec.NewReader(encoded[index%len(encoded)]), values, baseTime)
+		}
+	})
 }
