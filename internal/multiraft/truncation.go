@@ -36,8 +36,8 @@ type checkpointState struct {
 	nextCompactionAt time.Duration
 	// intervalBytes is the size of the entries that were appended in this compactionInterval.
 	intervalBytes int
-	// replicatedIndex is 0 unless the group appends many entries. The leader then sets it, and sends it
-	// in each MsgApp, so that no replica keeps a second of entries that all others have.
+	// replicatedIndex is an index that all replicas have had. The leader sends it in each MsgApp, so
+	// that a follower can still supply a lagging replica if it becomes the leader.
 	replicatedIndex uint64
 	// A checkpoint is due once the node has written dueLogBytes to the WAL.
 	dueLogBytes int64
@@ -88,15 +88,13 @@ func (g *Group) tickCheckpoint(now time.Duration) {
 
 func (g *Group) tickCompaction(now time.Duration) {
 	if g.IsLeader() {
-		if g.replicatedIndex = 0; g.isLargeLog(g.intervalBytes) {
-			g.replicatedIndex = g.getReplicatedIndex()
-		}
+		g.replicatedIndex = g.getReplicatedIndex()
 	}
-	if g.replicatedIndex != 0 {
+	if g.isLargeLog(g.intervalBytes) {
 		g.compactLog(min(g.replicatedIndex, g.applied.index))
 	}
 	if now >= g.nextCompactionAt {
-		g.compactLog(min(g.compactableIndex, g.getReplicatedIndex()))
+		g.compactLog(min(g.compactableIndex, g.replicatedIndex))
 		g.compactableIndex, g.nextCompactionAt, g.intervalBytes = g.applied.index, now+compactionInterval, 0
 	}
 }
@@ -128,14 +126,10 @@ func (g *Group) finishCheckpoint(metadata checkpoint.Metadata, appendedBytes int
 	g.limitRetainedLog()
 }
 
-// getReplicatedIndex returns an index that no other replica is known to lack.
+// getReplicatedIndex returns the highest applied index that all followers of this leader have.
 func (g *Group) getReplicatedIndex() uint64 {
 	index := g.applied.index
-	if g.IsLeader() {
-		g.visitFollowers(func(_ directory.ReplicaID, progress *tracker.Progress) { index = min(index, progress.Match) })
-	} else if slices.ContainsFunc(g.membership.Load().Voters, func(voter directory.ReplicaID) bool { return !g.isLive(voter) }) {
-		return 0
-	}
+	g.visitFollowers(func(_ directory.ReplicaID, progress *tracker.Progress) { index = min(index, progress.Match) })
 	return index
 }
 
