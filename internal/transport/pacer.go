@@ -9,8 +9,10 @@ const (
 	// maxUnpacedPeerCount is the number of regional peers of a node in a region of three.
 	maxUnpacedPeerCount = 2
 	// The interval between rounds limits a node to 4,000 frames/s, for up to 24 peers.
-	intervalPerPeer  = 250 * time.Microsecond
-	maxRoundInterval = 6 * time.Millisecond
+	intervalPerPeer = 250 * time.Microsecond
+	// A longer interval adds little to the round trip to another region.
+	intervalPerRemotePeer = time.Millisecond
+	maxRoundInterval      = 6 * time.Millisecond
 	// Pacing starts once it would have saved minSavedFrameCount frames within loadWindow.
 	loadWindow         = 4 * time.Millisecond
 	minSavedFrameCount = 8
@@ -19,13 +21,16 @@ const (
 	pacingBackoff = 50 * time.Millisecond
 )
 
-// pacer bounds the rate of frames on the control connections to the peers in this node's region.
+// pacer bounds the rate of frames on the control connections within this node's region, or on the
+// client connections to other regions.
 // A frame costs far more than a message in it, and the same traffic spread over more peers
 // makes more and smaller frames. So while many peers are busy, their frames are deferred, and
 // written in rounds whose interval grows with the number of peers (journal/forwarding.md).
 //
 // The mutex of a sender is locked before that of its pacer.
 type pacer struct {
+	intervalPerPeer time.Duration
+
 	mutex    sync.Mutex
 	isPacing bool
 	deferred []*sender
@@ -40,7 +45,7 @@ func (p *pacer) deferFrame(s *sender) bool {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if !p.isPacing && p.recordFrame(s, time.Now()) {
-		interval := getRoundInterval(p.peerCount)
+		interval := p.getRoundInterval(p.peerCount)
 		p.isPacing = s.network.startGoroutine(func() { p.runRounds(interval) })
 	}
 	if p.isPacing {
@@ -65,8 +70,8 @@ func (p *pacer) recordFrame(s *sender, now time.Time) bool {
 	return p.peerCount > maxUnpacedPeerCount && p.frameCount-p.peerCount >= minSavedFrameCount
 }
 
-func getRoundInterval(peerCount int) time.Duration {
-	return min(time.Duration(peerCount)*intervalPerPeer, maxRoundInterval)
+func (p *pacer) getRoundInterval(peerCount int) time.Duration {
+	return min(time.Duration(peerCount)*p.intervalPerPeer, maxRoundInterval)
 }
 
 // runRounds writes the deferred frames until a round has few of them.
@@ -84,6 +89,6 @@ func (p *pacer) runRounds(interval time.Duration) {
 		for _, s := range senders {
 			s.writeDeferredFrame()
 		}
-		interval = getRoundInterval(len(senders))
+		interval = p.getRoundInterval(len(senders))
 	}
 }

@@ -51,7 +51,7 @@ func (f pacingFixture) sendMessage(peerIndex int, lane Lane, sizeBytes int) bool
 	return f.isFrameDeferred(peerIndex, lane)
 }
 
-func TestOnlyManyBusyRegionalPeersArePaced(t *testing.T) {
+func TestOnlyManyBusyPeersArePaced(t *testing.T) {
 	home := func(count int) []string { return slices.Repeat([]string{"home"}, count) }
 	for name, test := range map[string]struct {
 		peerRegions []string
@@ -59,11 +59,13 @@ func TestOnlyManyBusyRegionalPeersArePaced(t *testing.T) {
 		period      time.Duration
 		isPaced     bool
 	}{
-		"five peers":         {home(5), LaneClient, 100 * time.Microsecond, true},
-		"control lane":       {home(23), LaneControl, 100 * time.Microsecond, true},
-		"bulk lane":          {home(5), LaneBulk, 100 * time.Microsecond, false},
-		"two regional peers": {append(home(2), "a", "b", "c"), LaneClient, 100 * time.Microsecond, false},
-		"pings only":         {home(23), LaneControl, 50 * time.Millisecond, false},
+		"five peers":          {home(5), LaneClient, 100 * time.Microsecond, true},
+		"control lane":        {home(23), LaneControl, 100 * time.Microsecond, true},
+		"bulk lane":           {home(5), LaneBulk, 100 * time.Microsecond, false},
+		"two regional peers":  {append(home(2), "a", "b"), LaneClient, 100 * time.Microsecond, false},
+		"other regions":       {[]string{"a", "b", "c"}, LaneClient, 100 * time.Microsecond, true},
+		"the root's messages": {append(home(2), "a", "b", "c"), LaneControl, 100 * time.Microsecond, false},
+		"pings only":          {home(23), LaneControl, 50 * time.Millisecond, false},
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			f, deferredCount := newPacingFixture(test.peerRegions), 0

@@ -71,8 +71,12 @@ func (s *sender) enqueue(lane Lane, header, body []byte) bool {
 		s.mutex.Unlock()
 		return false
 	}
-	if !s.isDeferred && s.lane == LaneControl && s.peer.isRegional.Load() {
-		s.isDeferred = s.network.pacer.deferFrame(s)
+	switch isRegional := s.peer.isRegional.Load(); {
+	case s.isDeferred:
+	case isRegional && s.lane == LaneControl:
+		s.isDeferred = s.network.regionalPacer.deferFrame(s)
+	case !isRegional && s.lane == LaneClient:
+		s.isDeferred = s.network.remotePacer.deferFrame(s)
 	}
 	s.writeAndUnlock()
 	return true

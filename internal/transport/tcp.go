@@ -27,9 +27,9 @@ type TCP struct {
 	ctx          context.Context
 	cancel       context.CancelFunc
 	// peers points to an immutable map.
-	peers    atomic.Pointer[map[directory.NodeID]*peer]
-	pacer    pacer
-	deferral deferral
+	peers                      atomic.Pointer[map[directory.NodeID]*peer]
+	regionalPacer, remotePacer pacer
+	deferral                   deferral
 
 	// Start sets these before isStarted.
 	clusterID string
@@ -69,6 +69,7 @@ func NewTCP(listener net.Listener, logger *slog.Logger) *TCP {
 		logger:   &limitedLogger{logger: logger, limits: make(map[string]warningLimit)},
 		inbound:  make(map[inboundKey]net.Conn),
 	}
+	network.regionalPacer.intervalPerPeer, network.remotePacer.intervalPerPeer = intervalPerPeer, intervalPerRemotePeer
 	network.ctx, network.cancel = context.WithCancel(context.Background())
 	network.peers.Store(new(map[directory.NodeID]*peer))
 	return network
