@@ -99,6 +99,10 @@ func (c cutlineConnection) FindCutBefore(ctx context.Context, instant time.Time)
 	return cut.Number, err
 }
 
+func (c cutlineConnection) KeepCut(keys keyspace.Range, cut uint64) (release func()) {
+	return c.KeepSnapshot(client.Between(string(keys.Start), string(keys.End)), client.AtCut(cut), time.Second)
+}
+
 func (c cutlineConnection) Scan(ctx context.Context, keys keyspace.Range, cut uint64, visit func(key, value []byte)) error {
 	return c.ScanBorrowing(ctx, client.Between(string(keys.Start), string(keys.End)), client.AtCut(cut), func(row *cutlinev1.Row) bool {
 		visit(row.Key, row.Value)

@@ -148,6 +148,8 @@ func (s *fakeStore) FindCutAfter(context.Context, time.Time, int64) (uint64, err
 
 func (s *fakeStore) FindCutBefore(context.Context, time.Time) (uint64, error) { return 2, nil }
 
+func (s *fakeStore) KeepCut(keyspace.Range, uint64) func() { return func() {} }
+
 func (s *fakeStore) Scan(_ context.Context, keys keyspace.Range, _ uint64, visit func(key, value []byte)) error {
 	s.mutex.Lock()
 	rows := s.listRows(keys, -1)

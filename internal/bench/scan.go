@@ -16,8 +16,10 @@ import (
 
 const (
 	minScanTimeLimit = 5 * time.Second
-	// scanStreamCount bounds the cells of one class and region that a scan reads at once.
-	scanStreamCount = 4
+	// A scan reads one in cellsPerScanStream cells of a class and region at once, and at least
+	// minScanStreamCount. The round trips of its pages limit each stream.
+	cellsPerScanStream = 8
+	minScanStreamCount = 4
 	// maxRunningScans bounds the scans of one entry; further scans fail.
 	maxRunningScans = 4096
 )
@@ -117,9 +119,14 @@ func (r *run) readScanPart(ctx context.Context, part scanPart, number int, cut u
 		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(scanStreamCount)
-	connections := part.generator.connections
-	for index, bounds := range splitRange(keyspace.NewPrefixRange(part.keys.Prefix), r.splitKeys) {
+	keys, connections := keyspace.NewPrefixRange(part.keys.Prefix), part.generator.connections
+	ranges := splitRange(keys, r.splitKeys)
+	group.SetLimit(max(minScanStreamCount, len(ranges)/cellsPerScanStream))
+	if len(ranges) > minScanStreamCount {
+		// The cut could expire before the scan of a later cell begins.
+		defer connections[0].(CutReader).KeepCut(keys, cut)()
+	}
+	for index, bounds := range ranges {
 		reader := connections[(number+index)%len(connections)].(CutReader)
 		group.Go(func() error {
 			checker := rowChecker{keys: &part.keys, bounds: bounds}

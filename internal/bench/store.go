@@ -46,6 +46,8 @@ type CutReader interface {
 	FindCutAfter(ctx context.Context, instant time.Time, revision int64) (uint64, error)
 	// FindCutBefore returns the newest cut published at or before instant.
 	FindCutBefore(ctx context.Context, instant time.Time) (uint64, error)
+	// KeepCut keeps keys readable at cut until release is called.
+	KeepCut(keys keyspace.Range, cut uint64) (release func())
 	// Scan calls visit for each row of keys at cut, in key order. visit does not
 	// retain its arguments.
 	Scan(ctx context.Context, keys keyspace.Range, cut uint64, visit func(key, value []byte)) error
