@@ -101,7 +101,7 @@ func (c *Client) startCall(operation *cutlinev1.Operation, timeout time.Duration
 	}
 
 	c.mutex.Lock()
-	defer c.unlock()
+	defer c.unlockAndFlush()
 	c.outstandingCount++
 	if c.outstandingCount > c.config.MaxOutstanding {
 		c.finishCall(pending, &cutlinev1.Result{Error: cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED,
@@ -130,7 +130,7 @@ func (c *Client) executeOperation(ctx context.Context, operation *cutlinev1.Oper
 			cause = ctx.Err()
 			c.abandonCall(pending, cause.Error())
 		}
-		c.unlock()
+		c.unlockAndFlush()
 		result = <-results
 	}
 	if result.Error != nil {

@@ -280,7 +280,7 @@ func TestValueIsReusableAfterCancellation(t *testing.T) {
 		value[0]++
 	}
 	c.mutex.Lock()
-	defer c.unlock()
+	defer c.unlockAndFlush()
 	if c.outstandingCount != 0 {
 		t.Fatalf("outstandingCount is %d", c.outstandingCount)
 	}

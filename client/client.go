@@ -87,9 +87,9 @@ type Client struct {
 	unrouted []*call
 	// delayed holds the calls that wait for their backoff to end.
 	delayed retryHeap
-	// finished holds the calls whose callbacks unlock must run.
+	// finished holds the calls whose callbacks unlockAndFlush must run.
 	finished *call
-	// due holds the connections on which unlock must send.
+	// due holds the connections on which unlockAndFlush must send.
 	due *connection
 
 	// timer runs handleTimer at timerAt. It is nil before the first call.
@@ -131,7 +131,7 @@ func (c *Client) Close() error {
 	c.pinReleases.Lock()
 	c.pinReleases.Unlock() //nolint:staticcheck // The lock only waits.
 	c.mutex.Lock()
-	defer c.unlock()
+	defer c.unlockAndFlush()
 	if c.isClosed {
 		return nil
 	}
@@ -176,9 +176,9 @@ func (c *Client) getTimeout(ctx context.Context) time.Duration {
 	return c.config.Timeout
 }
 
-// unlock releases the mutex, sends the batches that are due, then runs the callbacks of
+// unlockAndFlush releases the mutex, sends the batches that are due, then runs the callbacks of
 // the finished calls.
-func (c *Client) unlock() {
+func (c *Client) unlockAndFlush() {
 	var dueBuffer [targetConnectionCount]*connection
 	due := dueBuffer[:0]
 	for ; c.due != nil; c.due = c.due.nextDue {

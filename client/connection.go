@@ -65,7 +65,7 @@ func (c *Client) openConnection(target *endpoint, now time.Duration) {
 	go func() {
 		err := c.runStream(ctx, opened)
 		c.mutex.Lock()
-		defer c.unlock()
+		defer c.unlockAndFlush()
 		if !opened.isClosed {
 			now := c.getElapsed()
 			c.failConnection(opened, status.Convert(err).Message(), now)
@@ -130,7 +130,7 @@ func (c *Client) handleResponse(source *connection, response *cutlinev1.BatchRes
 	c.observeRevision(revision)
 
 	c.mutex.Lock()
-	defer c.unlock()
+	defer c.unlockAndFlush()
 	if source.isClosed {
 		return
 	}

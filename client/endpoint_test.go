@@ -12,7 +12,7 @@ import (
 func TestWriteMovesToStandby(t *testing.T) {
 	for name, handleOperation := range map[string]func(node *fakeNode) *cutlinev1.Result{
 		"silent":   func(node *fakeNode) *cutlinev1.Result { node.isSilent.Store(true); return nil },
-		"crashed":  func(node *fakeNode) *cutlinev1.Result { go node.stop(); return nil },
+		"crashed":  func(node *fakeNode) *cutlinev1.Result { go node.stopServer(); return nil },
 		"refusing": func(*fakeNode) *cutlinev1.Result { return newFailure(unavailable) },
 	} {
 		for _, usesGRPCStream := range []bool{false, true} {
@@ -37,7 +37,7 @@ func TestWriteMovesToStandby(t *testing.T) {
 
 func TestLostConnectionMakesRefusalUncertain(t *testing.T) {
 	first := &fakeNode{}
-	first.handleOperation = func(*cutlinev1.Operation) *cutlinev1.Result { go first.stop(); return nil }
+	first.handleOperation = func(*cutlinev1.Operation) *cutlinev1.Result { go first.stopServer(); return nil }
 	second := startNode(t, &fakeNode{handleOperation: respondInSequence(noSpace)})
 	_, err := connectClient(t, startNode(t, first), second).Put(t.Context(), "key", nil)
 	checkError(t, err, ErrOutcomeUnknown)
@@ -46,7 +46,7 @@ func TestLostConnectionMakesRefusalUncertain(t *testing.T) {
 func TestUnusableEndpointsAreSkipped(t *testing.T) {
 	t.Parallel()
 	stopped, starting, healthy := startNode(t, &fakeNode{}), startNode(t, &fakeNode{}), startNode(t, &fakeNode{})
-	stopped.stop()
+	stopped.stopServer()
 	starting.hasNoTime.Store(true)
 	endpoints := []string{stopped.address, listenOnLoopback(t).Addr().String(), listenOnLoopback(t).Addr().String(), starting.address}
 	for range 3 {

@@ -64,12 +64,12 @@ func startNode(t testing.TB, node *fakeNode) *fakeNode {
 	cutlinev1.RegisterStoreServer(node.server, node)
 	node.running, node.cancel = context.WithCancel(context.Background())
 	go func() { _ = node.server.Serve(frames.SplitListener(listener, node.serveFrames)) }()
-	t.Cleanup(node.stop)
+	t.Cleanup(node.stopServer)
 	return node
 }
 
-// stop closes the listener and all connections.
-func (f *fakeNode) stop() {
+// stopServer closes the listener and all connections.
+func (f *fakeNode) stopServer() {
 	f.cancel()
 	f.server.Stop()
 }
@@ -204,7 +204,7 @@ func connectConfiguredClient(t testing.TB, config Config, nodes ...*fakeNode) *C
 	c := newTestClient(t, config)
 	waitUntil(t, func() bool {
 		c.mutex.Lock()
-		defer c.unlock()
+		defer c.unlockAndFlush()
 		c.requestTicks(c.getElapsed())
 		return c.primary != nil && (len(nodes) == 1 || c.standby != nil)
 	})

@@ -102,10 +102,10 @@ func openPolledTransport(ctx context.Context, connection net.Conn, handleTimer f
 }
 
 func (t *polledTransport) readResponses(handleMessage func([]byte) error) error {
-	context.AfterFunc(t.ctx, t.shutdown)
+	context.AfterFunc(t.ctx, t.shutDownSocket)
 	t.parser = frames.NewResponseParser(handleMessage)
 	err := t.socket.Serve(t)
-	t.shutdown()
+	t.shutDownSocket()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.isClosed = true
@@ -113,8 +113,8 @@ func (t *polledTransport) readResponses(handleMessage func([]byte) error) error 
 	return err
 }
 
-// shutdown ends readResponses and a blocked send.
-func (t *polledTransport) shutdown() {
+// shutDownSocket ends readResponses and a blocked send.
+func (t *polledTransport) shutDownSocket() {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
 	if !t.isClosed {
@@ -151,7 +151,7 @@ func (t *polledTransport) stopTimer() { t.timerAt.Store(0) }
 
 func (t *polledTransport) trySend(frame []byte) []byte { return t.writeFrame(frame, false) }
 
-func (t *polledTransport) send(frame []byte) { t.writeFrame(frame, true) }
+func (t *polledTransport) sendFrame(frame []byte) { t.writeFrame(frame, true) }
 
 // writeFrame returns the rest of frame. A failure ends the connection, and leaves no rest.
 func (t *polledTransport) writeFrame(frame []byte, mayBlock bool) []byte {

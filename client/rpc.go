@@ -67,7 +67,7 @@ func (r *rpc) runAttempts(ctx context.Context, attempt func(*grpc.ClientConn) er
 		if isRetried && ctx.Err() == nil && !carrier.isClosed {
 			avoided = c.recordFailure(carrier.endpoint, failure, c.getElapsed())
 		}
-		c.unlock()
+		c.unlockAndFlush()
 		if failure == nil {
 			return nil
 		}
@@ -118,7 +118,7 @@ func (r *rpc) newFinalError(ctx context.Context) error {
 func (r *rpc) acquireConnection(ctx context.Context, avoided *endpoint) (*connection, error) {
 	c := r.client
 	c.mutex.Lock()
-	defer c.unlock()
+	defer c.unlockAndFlush()
 	c.requestTicks(c.getElapsed())
 	for {
 		if c.isClosed {
@@ -140,7 +140,7 @@ func (r *rpc) acquireConnection(ctx context.Context, avoided *endpoint) (*connec
 		}
 		changed := c.connectionsChanged
 		c.waiterCount++
-		c.unlock()
+		c.unlockAndFlush()
 		select {
 		case <-changed: // At least once a tick.
 		case <-ctx.Done():

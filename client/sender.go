@@ -18,7 +18,7 @@ const (
 	maxRetainedFrameBytes = 2 * fullBatchBytes
 )
 
-// requestSend makes unlock send the next batch of carrier if it is due, and otherwise
+// requestSend makes unlockAndFlush send the next batch of carrier if it is due, and otherwise
 // arranges for a later call.
 func (c *Client) requestSend(carrier *connection, now time.Duration) {
 	if !carrier.isSending && c.checkSendDue(carrier, now) {
@@ -46,7 +46,7 @@ func (c *Client) checkSendDue(carrier *connection, now time.Duration) bool {
 
 func (c *Client) handlePacingTimer(carrier *connection) {
 	c.mutex.Lock()
-	defer c.unlock()
+	defer c.unlockAndFlush()
 	carrier.isPacingTimerSet = false
 	c.requestSend(carrier, c.getElapsed())
 }
@@ -89,8 +89,8 @@ func (c *Client) sendBatch(carrier *connection) {
 
 // continueSending sends frame, and then all batches that are due.
 func (c *Client) continueSending(carrier *connection, frame []byte) {
-	for carrier.transport.send(frame); c.finishSend(carrier); {
-		carrier.transport.send(carrier.frame)
+	for carrier.transport.sendFrame(frame); c.finishSend(carrier); {
+		carrier.transport.sendFrame(carrier.frame)
 	}
 }
 
@@ -105,6 +105,6 @@ func (c *Client) finishSend(carrier *connection) bool {
 	if carrier.isSending = isDue; isDue {
 		c.encodeBatch(carrier, now)
 	}
-	c.unlock()
+	c.unlockAndFlush()
 	return isDue
 }

@@ -47,7 +47,7 @@ func (c *Client) scheduleTimer(wakeAt, now time.Duration) {
 
 func (c *Client) handleTimer() {
 	c.mutex.Lock()
-	defer c.unlock()
+	defer c.unlockAndFlush()
 	if c.isClosed {
 		return
 	}

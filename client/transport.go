@@ -30,8 +30,8 @@ type transport interface {
 	readResponses(handleMessage func(message []byte) error) error
 	// trySend sends what it can of frame without blocking, and returns the rest.
 	trySend(frame []byte) []byte
-	// send sends what trySend has returned, or a whole frame. Neither retains it.
-	send(frame []byte)
+	// sendFrame sends what trySend has returned, or a whole frame. Neither retains it.
+	sendFrame(frame []byte)
 	// setTimer makes the handleTimer function of the transport run once after delay, instead
 	// of at any earlier setting. It may still run after stopTimer.
 	setTimer(delay time.Duration)
@@ -67,7 +67,7 @@ func openFrameTransport(ctx context.Context, address string, store *certificates
 		context.AfterFunc(ctx, func() { _ = socket.Close() }) // Unanswered operations are retried.
 		opened = &frameTransport{newRuntimeTimer(handleTimer), socket, frames.NewNonBlockingWriter(socket)}
 	}
-	opened.send([]byte(frames.Preface))
+	opened.sendFrame([]byte(frames.Preface))
 	return opened, nil
 }
 
@@ -77,7 +77,7 @@ func (t *frameTransport) readResponses(handleMessage func([]byte) error) error {
 
 func (t *frameTransport) trySend(frame []byte) []byte { return t.writer.WriteAvailable(frame) }
 
-func (t *frameTransport) send(frame []byte) {
+func (t *frameTransport) sendFrame(frame []byte) {
 	if _, err := t.socket.Write(frame); err != nil {
 		// Nothing may follow a partial frame. Responses that have arrived are still read.
 		_ = frames.GetSocket(t.socket).(*net.TCPConn).CloseWrite()
@@ -101,6 +101,6 @@ func (t grpcTransport) readResponses(handleMessage func([]byte) error) error {
 
 func (t grpcTransport) trySend(frame []byte) []byte { return frame }
 
-func (t grpcTransport) send(frame []byte) {
+func (t grpcTransport) sendFrame(frame []byte) {
 	_ = t.stream.SendMsg(cutlinev1.EncodedMessage(frame[frames.HeaderBytes:])) // A failure ends the stream.
 }

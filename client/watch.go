@@ -83,7 +83,7 @@ type watcher struct {
 // readUpdates runs the watch on channel. It returns nil if the caller ends it.
 func (w *watcher) readUpdates(ctx context.Context, channel *grpc.ClientConn) error {
 	queue := w.client.watchStreams.startWatch(channel, w.request.CloneVT())
-	defer queue.close()
+	defer queue.closeQueue()
 	stall := time.NewTimer(min(watchStallTimeout, w.getRemainingTime()))
 	defer stall.Stop()
 	var updates []*cutlinev1.WatchUpdate

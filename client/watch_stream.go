@@ -103,9 +103,9 @@ func (s *watchStream) receiveResponses(ctx context.Context) {
 	s.set.mutex.Lock()
 	defer s.set.mutex.Unlock()
 	for _, queue := range s.queues {
-		queue.end(err)
+		queue.endWatch(err)
 	}
-	s.end()
+	s.endStream()
 }
 
 func (s *watchStream) sendRequests(stream cutlinev1.Feed_WatchClient) {
@@ -146,9 +146,9 @@ func (s *watchStream) dispatchUpdates(updates []*cutlinev1.WatchUpdate) {
 		switch queue := s.queues[update.Id]; {
 		case queue == nil:
 		case update.Error != nil:
-			queue.end(update.Error)
+			queue.endWatch(update.Error)
 		case queue.bytes > maxWatchQueueBytes || queue.bytes > 0 && s.queueBytes > maxWatchStreamBytes:
-			queue.end(errWatchOverflow)
+			queue.endWatch(errWatchOverflow)
 		default:
 			size := update.SizeVT()
 			queue.updates, queue.bytes, s.queueBytes = append(queue.updates, update), queue.bytes+size, s.queueBytes+size
@@ -157,7 +157,7 @@ func (s *watchStream) dispatchUpdates(updates []*cutlinev1.WatchUpdate) {
 	}
 }
 
-func (s *watchStream) end() {
+func (s *watchStream) endStream() {
 	if !s.hasEnded {
 		s.hasEnded = true
 		s.cancel()
@@ -173,8 +173,8 @@ func (q *watchQueue) signalReady() {
 	}
 }
 
-// end removes q from its stream, and ends that with its last watch.
-func (q *watchQueue) end(err error) {
+// endWatch removes q from its stream, and ends that with its last watch.
+func (q *watchQueue) endWatch(err error) {
 	s := q.stream
 	if q.err != nil {
 		return
@@ -184,7 +184,7 @@ func (q *watchQueue) end(err error) {
 	delete(s.queues, q.id)
 	s.cancels = append(s.cancels, q.id)
 	if s.changed.Broadcast(); len(s.queues) == 0 {
-		s.end()
+		s.endStream()
 	}
 }
 
@@ -201,11 +201,11 @@ func (q *watchQueue) takeUpdates(spare []*cutlinev1.WatchUpdate) ([]*cutlinev1.W
 	return updates, q.err
 }
 
-func (q *watchQueue) close() {
+func (q *watchQueue) closeQueue() {
 	s := q.stream
 	s.set.mutex.Lock()
 	defer s.set.mutex.Unlock()
-	q.end(context.Canceled)
+	q.endWatch(context.Canceled)
 	q.updates, q.bytes, s.queueBytes = nil, 0, s.queueBytes-q.bytes
 	s.changed.Broadcast()
 }

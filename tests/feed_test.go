@@ -71,8 +71,8 @@ func (s *commandStream) readThroughRevision(revision int64) []jsonObject {
 	})
 }
 
-// interrupt requires exit code 0, and returns the token on standard error.
-func (s *commandStream) interrupt() (resumeToken string) {
+// interruptCommand requires exit code 0, and returns the token on standard error.
+func (s *commandStream) interruptCommand() (resumeToken string) {
 	s.t.Helper()
 	requireNoError(s.t, s.command.Process.Signal(os.Interrupt))
 	requireNoError(s.t, s.command.Wait())
@@ -144,7 +144,7 @@ func TestFeedCommands(t *testing.T) {
 		t.Fatalf("the text %q lacks the escaped key", text)
 	}
 
-	token := live.interrupt()
+	token := live.interruptCommand()
 	revision, err = c.client.Put(ctx, "later", []byte("value"))
 	requireNoError(t, err)
 	last, err = c.client.FindCut(ctx, revision)

@@ -149,7 +149,7 @@ func (w *walkthrough) runPolicyCache() {
 	watch := w.startStream(regionArguments, w.takeCommand("watch")...)
 	revision := getInteger(t, runInRegion("delete", "policy/acme/owner").parseObject(t), "revision")
 	lines = append(lines, watch.readThroughRevision(revision)...)
-	watch.interrupt()
+	watch.interruptCommand()
 	w.setValue("TOKEN", lines[len(lines)-1]["resume_token"])
 	revision = getInteger(t, runInRegion("put", "policy/acme/reader", "frank").parseObject(t), "revision")
 	resumed := w.startStream(regionArguments, w.takeCommand("watch")...).readThroughRevision(revision)

@@ -26,8 +26,8 @@ func (s *section) includeKey(key []byte) {
 	}
 }
 
-// extend adds next, which follows s in the file.
-func (s *section) extend(next section) {
+// appendSection adds next, which follows s in the file.
+func (s *section) appendSection(next section) {
 	s.sizeBytes += next.sizeBytes
 	s.includeKey(next.lowestKey)
 	s.includeKey(next.highestKey)
@@ -44,7 +44,7 @@ func (l sectionList) addSection(next section) sectionList {
 		if len(last.highestKey) > 0 && bytes.Compare(last.highestKey, next.lowestKey) < 0 {
 			break
 		}
-		last.extend(next)
+		last.appendSection(next)
 		l, next = l[:len(l)-1], last
 	}
 	if l = append(l, next); len(l) == maxSectionCount {
@@ -60,7 +60,7 @@ func (l sectionList) mergeSections(maxCount int) sectionList {
 	shareBytes, merged := l.getSizeBytes()/int64(maxCount)+1, l[:1]
 	for _, next := range l[1:] {
 		if last := &merged[len(merged)-1]; last.offset/shareBytes == next.offset/shareBytes {
-			last.extend(next)
+			last.appendSection(next)
 		} else {
 			merged = append(merged, next)
 		}

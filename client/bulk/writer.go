@@ -50,7 +50,7 @@ type batch struct {
 	ended chan struct{}
 }
 
-func (b *batch) overlaps(other *batch) bool {
+func (b *batch) overlapsBatch(other *batch) bool {
 	return bytes.Compare(b.firstKey, other.lastKey) <= 0 && bytes.Compare(other.firstKey, b.lastKey) <= 0
 }
 
@@ -203,7 +203,7 @@ func (w *writer) startBatch(started *batch) error {
 	}
 	var overlapping []*batch
 	for _, earlier := range w.pending {
-		if started.overlaps(earlier) {
+		if started.overlapsBatch(earlier) {
 			overlapping = append(overlapping, earlier)
 		}
 	}

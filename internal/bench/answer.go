@@ -191,7 +191,7 @@ func (r *request) recordAnswer(outcome answer) bool {
 
 func (r *request) finishRequest() {
 	w := r.worker
-	r.release()
+	r.releaseRequest()
 	w.reuseSlot()
 	w.outstanding.Done()
 }

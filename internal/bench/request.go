@@ -71,7 +71,7 @@ func takeRequest() *request {
 	return r
 }
 
-func (r *request) release() {
+func (r *request) releaseRequest() {
 	if cap(r.value) > maxRetainedValueBytes {
 		r.value = nil
 	}
@@ -97,7 +97,7 @@ func (w *worker) startRequest(class *classState, arrival, now time.Duration) {
 	if !r.chooseKey() {
 		w.recordSkippedDelete(arrival)
 		w.releaseSlot()
-		r.release()
+		r.releaseRequest()
 		return
 	}
 	if r.kind.IsWrite() && g.run.isMeasured(arrival) {

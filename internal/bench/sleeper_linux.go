@@ -36,4 +36,4 @@ func (s *sleeper) sleepFor(delay time.Duration) {
 	time.Sleep(delay)
 }
 
-func (s *sleeper) close() { _ = s.file.Close() } // A timer holds no data.
+func (s *sleeper) closeTimer() { _ = s.file.Close() } // A timer holds no data.

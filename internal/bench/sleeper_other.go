@@ -11,4 +11,4 @@ func newSleeper(bool) *sleeper { return new(sleeper) }
 
 func (*sleeper) sleepFor(delay time.Duration) { time.Sleep(delay) }
 
-func (*sleeper) close() {}
+func (*sleeper) closeTimer() {}

@@ -82,7 +82,7 @@ func (w *worker) runOpenLoop(ctx context.Context) {
 		arrivals[index] = w.drawArrival(class, 0)
 	}
 	timer := newSleeper(run.options.UsesKernelTimer)
-	defer timer.close()
+	defer timer.closeTimer()
 	var lastWakeup time.Duration
 	for ctx.Err() == nil {
 		arrival := slices.Min(arrivals)

@@ -107,7 +107,7 @@ func (c *Cell) Apply(data []byte, observer Observer) error {
 		}
 		c.results.dropExpired(c.revision)
 	}
-	buffer.release(commands)
+	buffer.releaseCommands(commands)
 	c.version = record.Record{}
 	return err
 }
@@ -126,7 +126,7 @@ func (c *Cell) PrefetchEntry(prefetcher *table.Prefetcher, data []byte) {
 		c.prefetchCommands(prefetcher, commands)
 		c.prefetchedEntryCount++
 	}
-	buffer.release(commands)
+	buffer.releaseCommands(commands)
 }
 
 // commandBuffer is empty memory for decoding. The cells share it, so it stays in the CPU cache.
@@ -134,7 +134,7 @@ type commandBuffer []command
 
 var commandBufferPool = sync.Pool{New: func() any { return new(commandBuffer) }}
 
-func (b *commandBuffer) release(used []command) {
+func (b *commandBuffer) releaseCommands(used []command) {
 	clear(used)
 	*b = used[:0]
 	commandBufferPool.Put(b)

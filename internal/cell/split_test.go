@@ -34,8 +34,8 @@ func (o dividingObserver) HandleVersion(version *record.Record) {
 	}
 }
 
-// narrow returns the model of the half of m that has keys.
-func (m *naiveCell) narrow(keys keyspace.Range) *naiveCell {
+// narrowRange returns the model of the half of m that has keys.
+func (m *naiveCell) narrowRange(keys keyspace.Range) *naiveCell {
 	half := &naiveCell{keys: keys, revision: m.revision, rows: maps.Clone(m.rows), results: maps.Clone(m.results)}
 	maps.DeleteFunc(half.rows, func(key string, _ *cutlinev1.Row) bool { return !keys.Contains([]byte(key)) })
 	return half
@@ -90,7 +90,7 @@ func TestHalvesOfSplitMatchModel(t *testing.T) {
 				divider = parent.cell.NewDivider(childKeys, seed)
 			}
 			divider.SetState(state)
-			parentModel, childModel := model.narrow(keyspace.Range{Start: keys.Start, End: childKeys.Start}), model.narrow(childKeys)
+			parentModel, childModel := model.narrowRange(keyspace.Range{Start: keys.Start, End: childKeys.Start}), model.narrowRange(childKeys)
 			retryWrites := func(half *harness, halfModel *naiveCell) {
 				checkAllRows(t, half.cell, halfModel)
 				retried := sent[len(sent)-3000:]

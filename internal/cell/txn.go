@@ -26,9 +26,9 @@ type transaction struct {
 func (c *Cell) applyTxn(write *command, observer Observer) Outcome {
 	pending := transaction{cell: c, principal: write.principal, writes: map[string]record.Record{}}
 	outcome := Outcome{revision: c.revision, code: codeTxnExecuted}
-	payload, failure := pending.evaluate(&cutlinev1.Operation{Type: write.operationType, Key: write.key, Value: write.value})
+	payload, failure := pending.evaluateOperation(&cutlinev1.Operation{Type: write.operationType, Key: write.key, Value: write.value})
 	if failure == nil {
-		pending.commit(observer)
+		pending.commitWrites(observer)
 	} else {
 		outcome.code = codeTxnFailed
 		payload, _ = failure.MarshalVT() // It has no failing path.
@@ -38,7 +38,7 @@ func (c *Cell) applyTxn(write *command, observer Observer) Outcome {
 
 // readTxn evaluates a READ_TXN.
 func (c *Cell) readTxn(operation *cutlinev1.Operation, buffer *ResultBuffer) *cutlinev1.Result {
-	payload, failure := (&transaction{cell: c}).evaluate(operation)
+	payload, failure := (&transaction{cell: c}).evaluateOperation(operation)
 	if failure != nil {
 		return newErrorResult(failure, c.revision)
 	}
@@ -67,8 +67,8 @@ func (b *ResultBuffer) buildTxnResult(revision int64, response []byte) *cutlinev
 	return result
 }
 
-// evaluate returns the encoded response of the transaction in operation.
-func (t *transaction) evaluate(operation *cutlinev1.Operation) ([]byte, *cutlinev1.Error) {
+// evaluateOperation returns the encoded response of the transaction in operation.
+func (t *transaction) evaluateOperation(operation *cutlinev1.Operation) ([]byte, *cutlinev1.Error) {
 	request, failure := operation.DecodeTxn()
 	if failure == nil {
 		failure = t.cell.checkKeyGroup(operation.Key, request.ListAccesses())
@@ -87,8 +87,8 @@ func (t *transaction) evaluate(operation *cutlinev1.Operation) ([]byte, *cutline
 	return encoded, nil
 }
 
-// commit applies the writes in key order.
-func (t *transaction) commit(observer Observer) {
+// commitWrites applies the writes in key order.
+func (t *transaction) commitWrites(observer Observer) {
 	c := t.cell
 	var current record.Record
 	for _, key := range slices.Sorted(maps.Keys(t.writes)) {

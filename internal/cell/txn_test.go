@@ -53,7 +53,7 @@ func (h *txnHarness) HandleOutcome(_ *RequestKey, outcome Outcome) {
 	h.result = h.cell.BuildResult(outcome, h.operation, new(ResultBuffer)).Clone()
 }
 
-func (h *txnHarness) execute(operation *cutlinev1.Operation) *cutlinev1.Result {
+func (h *txnHarness) executeTxn(operation *cutlinev1.Operation) *cutlinev1.Result {
 	if h.operation, h.versions = operation, nil; !operation.Type.IsWrite() {
 		return h.cell.Read(operation, cutlinev1.PageBytes, new(ResultBuffer)).Clone()
 	}
@@ -64,7 +64,7 @@ func (h *txnHarness) execute(operation *cutlinev1.Operation) *cutlinev1.Result {
 }
 
 func (h *txnHarness) declareGroups(version uint64, depth int) {
-	h.execute(NewKeyGroupsOperation(keyspace.KeyGroups{Version: version, Rules: []keyspace.GroupRule{{Prefix: []byte("t/"), Depth: depth}}}))
+	h.executeTxn(NewKeyGroupsOperation(keyspace.KeyGroups{Version: version, Rules: []keyspace.GroupRule{{Prefix: []byte("t/"), Depth: depth}}}))
 }
 
 func (h *txnHarness) buildOperation(operations ...client.Op) *cutlinev1.Operation {
@@ -79,7 +79,7 @@ func (h *txnHarness) buildOperation(operations ...client.Op) *cutlinev1.Operatio
 
 func (h *txnHarness) requireCode(expected cutlinev1.ErrorCode, operations ...client.Op) *cutlinev1.Result {
 	h.t.Helper()
-	result := h.execute(h.buildOperation(operations...))
+	result := h.executeTxn(h.buildOperation(operations...))
 	if result.Error.GetCode() != expected || (expected != succeeded && len(h.versions) > 0) {
 		h.t.Fatalf("the error is %v after the versions %.200q; expected %v", result.Error, h.versions, expected)
 	}
@@ -150,13 +150,13 @@ func TestTxnRetryReturnsFirstResult(t *testing.T) {
 	}
 	var expected []*cutlinev1.Result
 	for _, operation := range operations {
-		expected = append(expected, h.execute(operation))
+		expected = append(expected, h.executeTxn(operation))
 	}
 	h.declareGroups(2, 0)
 	childState, parentState := h.splitCell("t/2/"), h.cell.CaptureState()
 	for _, h.cell = range []*Cell{h.cell, restoreState(t, parentState), restoreState(t, childState)} {
 		for index, operation := range operations {
-			if result := h.execute(operation); !proto.Equal(result, expected[index]) || len(h.versions) > 0 {
+			if result := h.executeTxn(operation); !proto.Equal(result, expected[index]) || len(h.versions) > 0 {
 				t.Fatalf("retry %d in %v wrote %q and returned %.200v", index, h.cell.keys, h.versions, result)
 			}
 		}
@@ -193,7 +193,7 @@ func FuzzApplyTxn(f *testing.F) {
 		h.requireCode(succeeded, newPutOp("t/1/a"), newPutOp("t/1/b"))
 		operation := h.buildOperation(newPutOp("t/1/a"))
 		operation.Value = value
-		if result := h.execute(operation); result.Error != nil && len(h.versions) > 0 {
+		if result := h.executeTxn(operation); result.Error != nil && len(h.versions) > 0 {
 			t.Fatalf("the error is %v after the versions %q", result.Error, h.versions)
 		}
 	})

@@ -103,7 +103,7 @@ func (c *feedChecker) indexKeys() {
 	slices.SortStableFunc(c.reads, func(a, b positionedRead) int { return cmp.Compare(a.position, b.position) })
 }
 
-func (f *Feed) contains(key ByteString) bool { return key >= f.Start && isBelowEnd(key, f.End) }
+func (f *Feed) containsKey(key ByteString) bool { return key >= f.Start && isBelowEnd(key, f.End) }
 
 func compareChanges(a, b *Change) int {
 	return cmp.Or(cmp.Compare(a.Cut, b.Cut), cmp.Compare(a.Revision, b.Revision), cmp.Compare(a.Key, b.Key))
@@ -120,7 +120,7 @@ func (c *feedChecker) checkOrder(feed *Feed) map[ByteString][]*Change {
 		for index := range batch.Changes {
 			change := &batch.Changes[index]
 			earlier := changesByKey[change.Key]
-			isOrdered := feed.contains(change.Key) && change.Revision > progress.Revision &&
+			isOrdered := feed.containsKey(change.Key) && change.Revision > progress.Revision &&
 				(feed.Kind == FeedWatch || compareChanges(last, change) < 0) &&
 				(len(earlier) == 0 || earlier[len(earlier)-1].Revision < change.Revision) &&
 				(feed.Kind != FeedChanges || change.Cut > progress.CompletedCut && change.Cut <= batch.CompletedCut+1 && c.isInFirstCut(change))
@@ -261,7 +261,7 @@ func (c *feedChecker) checkCompleteness(feed *Feed, interval feedInterval, chang
 		if write.revision > interval.highest {
 			break
 		}
-		if !feed.contains(write.key) || write.revision > interval.getThrough(write.key) {
+		if !feed.containsKey(write.key) || write.revision > interval.getThrough(write.key) {
 			continue
 		}
 		source := c.acknowledged[write]
@@ -294,7 +294,7 @@ func (c *feedChecker) checkReplay(feed *Feed, interval feedInterval, changesByKe
 		if read.position > interval.highest {
 			break
 		}
-		if !feed.contains(read.key) || read.position < interval.getAfter(read.key) || read.position > interval.getThrough(read.key) {
+		if !feed.containsKey(read.key) || read.position < interval.getAfter(read.key) || read.position > interval.getThrough(read.key) {
 			continue
 		}
 		changes := changesByKey[read.key]

@@ -34,7 +34,7 @@ func NewImport(fileSystem vfs.FS, path string, manifest *Manifest) (*Import, err
 	if err := durable.CreateDirectory(fileSystem, path); err != nil {
 		return nil, err
 	}
-	manifest = manifest.clone()
+	manifest = manifest.cloneManifest()
 	return &Import{store: newStore(fileSystem, path, manifest), manifest: manifest, remainingFiles: manifest.Files}, nil
 }
 
@@ -45,7 +45,7 @@ func (i *Import) Continue(manifest *Manifest) error {
 		return fmt.Errorf("import checkpoint %s: %w", i.store.path, err)
 	}
 	previous := i.store
-	i.manifest = manifest.clone()
+	i.manifest = manifest.cloneManifest()
 	i.store, i.remainingFiles = newStore(previous.fs, previous.path, i.manifest), nil
 	// A source that has replaced its checkpoint may use a number again.
 	hasFile := func(version *Version, file File) bool {

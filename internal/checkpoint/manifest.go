@@ -81,6 +81,6 @@ func (m *Manifest) validateFiles() error {
 	return nil
 }
 
-func (m *Manifest) clone() *Manifest {
+func (m *Manifest) cloneManifest() *Manifest {
 	return &Manifest{Metadata: m.Metadata, State: slices.Clone(m.State), Files: slices.Clone(m.Files)}
 }

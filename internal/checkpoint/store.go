@@ -163,7 +163,7 @@ func (s *Store) Update(change func(*Manifest)) error {
 		return err
 	}
 	previous := s.current // Only Update changes it.
-	manifest := previous.Manifest.clone()
+	manifest := previous.Manifest.cloneManifest()
 	change(manifest)
 	if err := s.retainFiles(manifest); err != nil {
 		return fmt.Errorf("update checkpoint %s: %w", s.path, err)

@@ -45,7 +45,7 @@ func newChangesCommand(options *globalOptions) *cobra.Command {
 			return store.Changes(ctx, client.Prefix(arguments[0]), feed)
 		}) {
 			if err != nil {
-				return printer.finish(err, ctx.Err() != nil && feed.ToCut == nil)
+				return printer.finishFeed(err, ctx.Err() != nil && feed.ToCut == nil)
 			}
 			if isFirst {
 				printer.completedCut, isFirst = batch.CompletedCut, false
@@ -55,7 +55,7 @@ func newChangesCommand(options *globalOptions) *cobra.Command {
 				printer.printChange(&batch.Changes[index])
 			}
 			printer.completeCuts(batch.CompletedCut)
-			if err := printer.flush(batch.ResumeToken); err != nil {
+			if err := printer.flushLines(batch.ResumeToken); err != nil {
 				return err
 			}
 		}
@@ -86,7 +86,7 @@ func newWatchCommand(options *globalOptions) *cobra.Command {
 		printer, laggingCount := options.newChangePrinter(), 0
 		for update, err := range store.Watch(ctx, client.Prefix(arguments[0]), watch) {
 			if err != nil {
-				return printer.finish(err, ctx.Err() != nil)
+				return printer.finishFeed(err, ctx.Err() != nil)
 			}
 			for index := range update.Changes {
 				printer.printChange(&update.Changes[index])
@@ -97,7 +97,7 @@ func newWatchCommand(options *globalOptions) *cobra.Command {
 				laggingCount = len(update.Lagging)
 				fmt.Fprintf(options.stderr, "%d ranges are lagging; the watch is complete through %s\n", laggingCount, formatTime(update.Revision))
 			}
-			if err := printer.flush(update.ResumeToken); err != nil {
+			if err := printer.flushLines(update.ResumeToken); err != nil {
 				return err
 			}
 		}
@@ -113,7 +113,7 @@ func newHistoryCommand(options *globalOptions) *cobra.Command {
 		printer, versionCount := options.newChangePrinter(), 0
 		for change, err := range store.History(ctx, arguments[0], client.FromReplica(*replica)) {
 			if err != nil {
-				return cmp.Or(err, printer.flush(nil))
+				return cmp.Or(err, printer.flushLines(nil))
 			}
 			printer.printChange(&change)
 			versionCount++
@@ -121,7 +121,7 @@ func newHistoryCommand(options *globalOptions) *cobra.Command {
 		if versionCount == 0 {
 			return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND, "key %q has no retained version", arguments[0])
 		}
-		return printer.flush(nil)
+		return printer.flushLines(nil)
 	})
 	return command
 }
@@ -230,13 +230,13 @@ func (p *changePrinter) printProgress(update *client.WatchUpdate) {
 	_, _ = p.writer.Write(append(line, '\n'))
 }
 
-func (p *changePrinter) flush(resumeToken []byte) error {
+func (p *changePrinter) flushLines(resumeToken []byte) error {
 	p.resumeToken = resumeToken
 	return p.writer.Flush()
 }
 
-// finish returns the result of a feed that err has ended. An interrupt is the normal end of an endless feed.
-func (p *changePrinter) finish(err error, isInterrupted bool) error {
+// finishFeed returns the result of a feed that err has ended. An interrupt is the normal end of an endless feed.
+func (p *changePrinter) finishFeed(err error, isInterrupted bool) error {
 	if p.resumeToken != nil && getExitCode(err) != exitExpired {
 		fmt.Fprintf(p.options.stderr, "Continue with --resume-token %s\n", base64.StdEncoding.EncodeToString(p.resumeToken))
 	}

@@ -72,7 +72,7 @@ type txnParser struct {
 	thenClauses, elseClauses []txnClause
 }
 
-func (p *txnParser) fail(format string, arguments ...any) {
+func (p *txnParser) recordError(format string, arguments ...any) {
 	if p.err == nil {
 		p.err = newUsageError(format, arguments...)
 	}
@@ -80,7 +80,7 @@ func (p *txnParser) fail(format string, arguments ...any) {
 
 func (p *txnParser) readArgument(name string) string {
 	if len(p.arguments) == 0 {
-		p.fail("clause %q lacks its %s", p.clauseName, name)
+		p.recordError("clause %q lacks its %s", p.clauseName, name)
 		return ""
 	}
 	argument := p.arguments[0]
@@ -92,7 +92,7 @@ func (p *txnParser) readInteger(name string) int64 {
 	var parsed optionalInteger
 	text := p.readArgument(name)
 	if err := parsed.Set(text); err != nil {
-		p.fail("%s of clause %q is %q; %v", name, p.clauseName, text, err)
+		p.recordError("%s of clause %q is %q; %v", name, p.clauseName, text, err)
 	}
 	return parsed.value
 }
@@ -137,7 +137,7 @@ func (p *txnParser) parseClause() {
 	case "list":
 		op = client.OpList(client.Prefix(readKey()), 0)
 	default:
-		p.fail("clause %q is unknown or repeated; see cutline txn --help", p.clauseName)
+		p.recordError("clause %q is unknown or repeated; see cutline txn --help", p.clauseName)
 	}
 	if clause := (txnClause{p.clauseName, key}); p.hasElse {
 		p.txn.Else, p.elseClauses = append(p.txn.Else, op), append(p.elseClauses, clause)
@@ -148,7 +148,7 @@ func (p *txnParser) parseClause() {
 
 func (p *txnParser) addCondition(condition client.Condition) {
 	if p.hasElse || len(p.txn.Then) > 0 {
-		p.fail("condition %q must precede all operations", p.clauseName)
+		p.recordError("condition %q must precede all operations", p.clauseName)
 	}
 	p.txn.If = append(p.txn.If, condition)
 }

@@ -53,9 +53,9 @@ func (p Positions) findOverlap(keys keyspace.Range) (first, end int) {
 	return p.findIndex(keys.Start), sort.Search(len(p.Starts), func(index int) bool { return !keys.EndsAfter(p.Starts[index]) })
 }
 
-// restrict returns positions that equal p on the ranges that overlap kept, and are
+// restrictRanges returns positions that equal p on the ranges that overlap kept, and are
 // 0 elsewhere. Adjacent ranges that overlap no element of kept become one.
-func (p Positions) restrict(kept []keyspace.Range) Positions {
+func (p Positions) restrictRanges(kept []keyspace.Range) Positions {
 	isKept := make([]bool, len(p.Starts))
 	for _, keys := range kept {
 		for index, end := p.findOverlap(keys); index < end; index++ {

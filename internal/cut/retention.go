@@ -95,7 +95,7 @@ func (r *Retention) ListSpans(keys keyspace.Range) []Span {
 // floor either equals that of r or is 0, so it never permits more collection than r.
 // It omits the pins that the windows still cover.
 func (r *Retention) Restrict(kept []keyspace.Range) *Retention {
-	restricted := &Retention{RootIndex: r.RootIndex, Floor: r.Floor.restrict(kept), Summary: r.Summary}
+	restricted := &Retention{RootIndex: r.RootIndex, Floor: r.Floor.restrictRanges(kept), Summary: r.Summary}
 	highestFloor := slices.Max(restricted.Floor.Values)
 	for _, pin := range r.Pins {
 		if !slices.ContainsFunc(pin.Positions.Values, func(position int64) bool { return 0 < position && position < highestFloor }) {

@@ -104,15 +104,15 @@ func (t topology) listNodes(clusterDirectory string) []Node {
 		region, regionIndex := fmt.Sprintf("r%02d", index/t.NodesPerRegion), index%t.NodesPerRegion
 		nodes[index] = nodeSpec{
 			Name: fmt.Sprintf("%s-n%d", region, regionIndex), Region: region, Zone: fmt.Sprintf("z%d", regionIndex%zoneCount), Port: t.BasePort + index*portsPerNode,
-		}.describe(clusterDirectory)
+		}.describeNode(clusterDirectory)
 	}
 	for _, added := range t.AddedNodes {
-		nodes = append(nodes, added.describe(clusterDirectory))
+		nodes = append(nodes, added.describeNode(clusterDirectory))
 	}
 	return nodes
 }
 
-func (n nodeSpec) describe(clusterDirectory string) Node {
+func (n nodeSpec) describeNode(clusterDirectory string) Node {
 	return Node{
 		Name: n.Name, Region: n.Region, Zone: n.Zone, Endpoint: formatAddress(n.Port), PeerAddress: formatAddress(n.Port + 1),
 		MetricsURL: "http://" + formatAddress(n.Port+2) + "/metrics", metricsAddress: formatAddress(n.Port + 2),

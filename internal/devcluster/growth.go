@@ -61,7 +61,7 @@ func (c *Cluster) AddNode(region, zone string) (Node, error) {
 		return Node{}, err
 	}
 	stored.AddedNodes = append(stored.AddedNodes, added)
-	c.nodes = append(c.nodes, added.describe(c.config.Directory))
+	c.nodes = append(c.nodes, added.describeNode(c.config.Directory))
 	index := len(c.nodes) - 1
 	c.setCommand(index)
 	if err = errors.Join(c.issueCertificates(c.nodes[index:]), jsonfile.Write(filepath.Join(c.config.Directory, topologyFileName), stored)); err == nil {

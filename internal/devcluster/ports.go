@@ -27,7 +27,7 @@ type PortReservation struct {
 func (r *PortReservation) ReserveFree(portCount int) (firstPort int, err error) {
 	for range freePortAttempts {
 		firstPort = minFreePort + rand.IntN(maxFreePort-minFreePort-portCount+1)
-		if err = r.reserve(firstPort, portCount); err == nil {
+		if err = r.reservePorts(firstPort, portCount); err == nil {
 			return firstPort, nil
 		}
 	}
@@ -42,8 +42,8 @@ func (r *PortReservation) Release() {
 	r.sockets = nil
 }
 
-// reserve takes all of the ports or none.
-func (r *PortReservation) reserve(firstPort, portCount int) error {
+// reservePorts takes all of the ports or none.
+func (r *PortReservation) reservePorts(firstPort, portCount int) error {
 	var added PortReservation
 	defer added.Release()
 	for port := firstPort; port < firstPort+portCount; port++ {
@@ -66,7 +66,7 @@ func (r *PortReservation) reserveInitialNodes(selected *topology) (err error) {
 	portCount := selected.countNodes() * portsPerNode
 	if selected.BasePort == 0 {
 		selected.BasePort, err = r.ReserveFree(portCount)
-	} else if r.reserve(selected.BasePort, portCount) != nil {
+	} else if r.reservePorts(selected.BasePort, portCount) != nil {
 		err = checkPorts(selected.BasePort, portCount)
 	}
 	return err
@@ -79,7 +79,7 @@ func (r *PortReservation) reserveAddedNode(stored topology) (port int, err error
 		port = stored.AddedNodes[len(stored.AddedNodes)-1].Port + portsPerNode
 	}
 	for ; port+portsPerNode <= math.MaxUint16; port += portsPerNode {
-		if r.reserve(port, portsPerNode) == nil {
+		if r.reservePorts(port, portsPerNode) == nil {
 			return port, nil
 		}
 	}

@@ -11,7 +11,7 @@ func TestReservedPortsAreExclusiveWithoutListener(t *testing.T) {
 	defer second.Release()
 	firstPort, err := first.ReserveFree(2 * portsPerNode)
 	checkNoError(t, err)
-	checkErrorText(t, second.reserve(firstPort+1, 1), "address already in use")
+	checkErrorText(t, second.reservePorts(firstPort+1, 1), "address already in use")
 
 	addedPort, err := second.reserveAddedNode(topology{BasePort: firstPort, RegionCount: 1, NodesPerRegion: 1})
 	checkNoError(t, err)
@@ -33,5 +33,5 @@ func TestStoppedNodeKeepsItsPorts(t *testing.T) {
 	checkNoError(t, err)
 	var other PortReservation
 	defer other.Release()
-	checkErrorText(t, other.reserve(stored.BasePort, portsPerNode), "address already in use")
+	checkErrorText(t, other.reservePorts(stored.BasePort, portsPerNode), "address already in use")
 }

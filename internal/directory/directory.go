@@ -151,13 +151,13 @@ func Decode(encoded []byte) (*Directory, error) {
 	if err := json.Unmarshal(encoded[1:], decoded); err != nil {
 		return nil, fmt.Errorf("decode directory: %w", err)
 	}
-	if err := decoded.validate(); err != nil {
+	if err := decoded.validateContent(); err != nil {
 		return nil, fmt.Errorf("invalid directory: %w", err)
 	}
 	return decoded, nil
 }
 
-func (d *Directory) validate() error {
+func (d *Directory) validateContent() error {
 	if d.ClusterID == "" || len(d.Cells) == 0 || d.Retention <= 0 {
 		return errors.New("cluster_id, cells and a positive retention are required")
 	}

@@ -186,7 +186,7 @@ func DecodeUpdate(encoded []byte, base *Directory) (*Directory, error) {
 			return nil, fmt.Errorf("the directory update has principal index %d after %d principals", changed.Index, count)
 		}
 	}
-	if err := next.validate(); err != nil {
+	if err := next.validateContent(); err != nil {
 		return nil, fmt.Errorf("invalid directory update: %w", err)
 	}
 	return &next, nil

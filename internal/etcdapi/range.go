@@ -200,7 +200,7 @@ func (s *Service) readRange(ctx context.Context, request *pb.RangeRequest, finis
 func (s *Service) readCurrent(ctx context.Context, result *rangeResult) (revision int64, isComplete bool, err error) {
 	request := result.request
 	if len(request.RangeEnd) == 0 {
-		found, err := s.execute(ctx, &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_GET, Key: request.Key})
+		found, err := s.executeOperation(ctx, &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_GET, Key: request.Key})
 		if found.GetRow() != nil {
 			result.addRow(request.Key, found.Row, false)
 		}
@@ -208,7 +208,7 @@ func (s *Service) readCurrent(ctx context.Context, result *rangeResult) (revisio
 	}
 	keys := convertRange(request.Key, request.RangeEnd)
 	if s.backend.IsSingleCell(keys) {
-		page, err := s.execute(ctx, &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_LIST, Key: keys.Start, End: keys.End})
+		page, err := s.executeOperation(ctx, &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_LIST, Key: keys.Start, End: keys.End})
 		if err != nil {
 			return 0, false, err
 		}

@@ -108,8 +108,8 @@ func (s *Service) observeRevision(revision int64) {
 	}
 }
 
-// execute runs operation. Its error is not yet converted.
-func (s *Service) execute(ctx context.Context, operation *cutlinev1.Operation) (*cutlinev1.Result, error) {
+// executeOperation runs operation. Its error is not yet converted.
+func (s *Service) executeOperation(ctx context.Context, operation *cutlinev1.Operation) (*cutlinev1.Result, error) {
 	if operation.Type.IsWrite() {
 		operation.AfterRevision = s.highestRevision.Load()
 	}

@@ -22,7 +22,7 @@ func (s *Service) Put(ctx context.Context, request *pb.PutRequest) (*pb.PutRespo
 	if err := validatePut(request); err != nil {
 		return nil, err
 	}
-	result, err := s.execute(ctx, &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_PUT, Key: request.Key, Value: request.Value})
+	result, err := s.executeOperation(ctx, &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_PUT, Key: request.Key, Value: request.Value})
 	if err != nil {
 		return nil, convertError(err)
 	}
@@ -68,7 +68,7 @@ func (s *Service) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnRespo
 	} else if failure != nil {
 		return nil, failure
 	}
-	result, err := s.execute(ctx, operation)
+	result, err := s.executeOperation(ctx, operation)
 	if err != nil {
 		return nil, convertError(err)
 	}

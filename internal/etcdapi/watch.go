@@ -177,14 +177,14 @@ func (w *watchStream) createWatch(request *pb.WatchCreateRequest) error {
 	}
 	start.FromRevision = new(request.StartRevision - 1)
 	w.session.StartWatch(start)
-	return w.send(added, request.StartRevision-1, &pb.WatchResponse{Created: true})
+	return w.sendResponse(added, request.StartRevision-1, &pb.WatchResponse{Created: true})
 }
 
 func (w *watchStream) refuseWatch(revision int64, cause error) error {
-	return w.send(&watch{id: invalidWatchID}, revision, &pb.WatchResponse{Created: true, Canceled: true, CancelReason: status.Convert(cause).Message()})
+	return w.sendResponse(&watch{id: invalidWatchID}, revision, &pb.WatchResponse{Created: true, Canceled: true, CancelReason: status.Convert(cause).Message()})
 }
 
-func (w *watchStream) send(source *watch, revision int64, response *pb.WatchResponse) error {
+func (w *watchStream) sendResponse(source *watch, revision int64, response *pb.WatchResponse) error {
 	response.Header, response.WatchId, source.sentRevision = w.service.newHeader(revision), source.id, revision
 	return w.stream.Send(response)
 }
@@ -197,7 +197,7 @@ func (w *watchStream) forgetWatch(ended *watch) {
 func (w *watchStream) endWatch(ended *watch, response *pb.WatchResponse) error {
 	w.forgetWatch(ended)
 	response.Canceled = true
-	return w.send(ended, ended.sentRevision, response)
+	return w.sendResponse(ended, ended.sentRevision, response)
 }
 
 // newResumableError ends a call such that clients reconnect, and resume each watch after its
@@ -247,7 +247,7 @@ func (w *watchStream) handleUpdate(target *watch, update *cutlinev1.WatchUpdate)
 		if len(update.Changes) > 0 {
 			revision = update.Changes[0].Revision - 1
 		}
-		if err := w.send(target, revision, &pb.WatchResponse{Created: true}); err != nil {
+		if err := w.sendResponse(target, revision, &pb.WatchResponse{Created: true}); err != nil {
 			return err
 		}
 	}
@@ -259,7 +259,7 @@ func (w *watchStream) handleUpdate(target *watch, update *cutlinev1.WatchUpdate)
 			continue
 		}
 		if target.request.Fragment && byteCount >= fragmentBytes {
-			if err := w.send(target, update.Revision, &pb.WatchResponse{Events: events, Fragment: true}); err != nil {
+			if err := w.sendResponse(target, update.Revision, &pb.WatchResponse{Events: events, Fragment: true}); err != nil {
 				return err
 			}
 			events, byteCount = nil, 0
@@ -267,7 +267,7 @@ func (w *watchStream) handleUpdate(target *watch, update *cutlinev1.WatchUpdate)
 		events, byteCount = append(events, event), byteCount+change.SizeVT()
 	}
 	if len(events) > 0 {
-		if err := w.send(target, update.Revision, &pb.WatchResponse{Events: events}); err != nil {
+		if err := w.sendResponse(target, update.Revision, &pb.WatchResponse{Events: events}); err != nil {
 			return err
 		}
 	}
@@ -276,7 +276,7 @@ func (w *watchStream) handleUpdate(target *watch, update *cutlinev1.WatchUpdate)
 		if isRequested {
 			target.progressRevision = 0
 		}
-		return w.send(target, update.Revision, &pb.WatchResponse{})
+		return w.sendResponse(target, update.Revision, &pb.WatchResponse{})
 	}
 	return nil
 }

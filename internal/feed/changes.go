@@ -48,9 +48,9 @@ func (h *Hub) OpenChanges(request *cutlinev1.ChangesRequest) *ChangeFeed {
 	f.state = consumer{hub: h, stream: f}
 	f.consumer, f.owner, f.replica = &f.state, f, request.Replica
 	h.postTask(0, func() {
-		f.state.open()
-		if err := f.open(request); err != nil {
-			f.state.fail(err)
+		f.state.registerConsumer()
+		if err := f.openFeed(request); err != nil {
+			f.state.failConsumer(err)
 		}
 	})
 	return f
@@ -66,13 +66,13 @@ func (f *ChangeFeed) ReadNext(done func(*cutlinev1.ChangesResponse, error)) {
 }
 
 // Close ends the feed.
-func (f *ChangeFeed) Close() { f.state.close() }
+func (f *ChangeFeed) Close() { f.state.closeConsumer() }
 
 func (f *ChangeFeed) getRangeMessage() *cutlinev1.KeyRange {
 	return &cutlinev1.KeyRange{Start: f.keys.Start, End: f.keys.End}
 }
 
-func (f *ChangeFeed) open(request *cutlinev1.ChangesRequest) (err *cutlinev1.Error) {
+func (f *ChangeFeed) openFeed(request *cutlinev1.ChangesRequest) (err *cutlinev1.Error) {
 	hub := f.state.hub
 	if err := f.setRange(request.Range); err != nil {
 		return err
@@ -93,9 +93,9 @@ func (f *ChangeFeed) open(request *cutlinev1.ChangesRequest) (err *cutlinev1.Err
 		return err
 	case firstCut == nil:
 	case len(positions) > 0 || *firstCut > f.lastCut:
-		return f.start(*firstCut, positions)
+		return f.startFeed(*firstCut, positions)
 	case *firstCut == 0:
-		return f.start(0, []rangePosition{{start: f.keys.Start}})
+		return f.startFeed(0, []rangePosition{{start: f.keys.Start}})
 	default:
 		lookup.Selector = &cutlinev1.GetCutRequest_Number{Number: *firstCut}
 	}
@@ -104,7 +104,7 @@ func (f *ChangeFeed) open(request *cutlinev1.ChangesRequest) (err *cutlinev1.Err
 			for _, part := range found.Ranges {
 				positions = append(positions, rangePosition{f.keys.Intersect(keyspace.Range{Start: part.Start}).Start, part.Position})
 			}
-			return f.start(found.Number, positions)
+			return f.startFeed(found.Number, positions)
 		})
 	})
 	return nil
@@ -118,19 +118,19 @@ func (f *ChangeFeed) handleRootResponse(err error, handle func() *cutlinev1.Erro
 			failure = handle()
 		}
 		if failure != nil {
-			f.state.fail(failure)
+			f.state.failConsumer(failure)
 		}
 	})
 }
 
-func (f *ChangeFeed) start(completedCut uint64, positions []rangePosition) *cutlinev1.Error {
+func (f *ChangeFeed) startFeed(completedCut uint64, positions []rangePosition) *cutlinev1.Error {
 	if completedCut > f.lastCut {
 		return newInvalidError("the feed starts after cut %d, which is above to_cut %d", completedCut, f.lastCut)
 	}
 	f.completedCut = completedCut
 	f.handleProgress()
 	f.listCuts()
-	return f.subscription.start(positions)
+	return f.startCursors(positions)
 }
 
 func (f *ChangeFeed) listCuts() {
@@ -210,10 +210,10 @@ func (f *ChangeFeed) handleProgress() {
 	}
 }
 
-func (f *ChangeFeed) handleFailure(err *cutlinev1.Error) { f.state.fail(err) }
+func (f *ChangeFeed) handleFailure(err *cutlinev1.Error) { f.state.failConsumer(err) }
 
 func (f *ChangeFeed) closeSubscriptions() {
-	f.close()
+	f.closeCursors()
 	f.cuts = nil
 }
 
@@ -227,7 +227,7 @@ func (f *ChangeFeed) checkTimers() {
 	f.refreshPositions()
 	for _, c := range f.cursors {
 		if c.position < c.limit && c.isSilent() {
-			f.state.fail(newUnavailableError("no reachable replica of %v has the writes of cut %d", c.keys, f.completedCut+1))
+			f.state.failConsumer(newUnavailableError("no reachable replica of %v has the writes of cut %d", c.keys, f.completedCut+1))
 			return
 		}
 	}

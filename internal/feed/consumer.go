@@ -32,7 +32,7 @@ type consumer struct {
 	err        *cutlinev1.Error
 }
 
-func (c *consumer) open() {
+func (c *consumer) registerConsumer() {
 	c.changedAt = c.hub.now
 	c.hub.addConsumer(c)
 }
@@ -60,7 +60,7 @@ func (c *consumer) markDirty() {
 	}
 }
 
-func (c *consumer) respond() bool {
+func (c *consumer) answerRead() bool {
 	c.isScheduled = false
 	return c.isWaiting && c.sendResponse()
 }
@@ -74,19 +74,19 @@ func (c *consumer) sendResponse() bool {
 	return isSent
 }
 
-func (c *consumer) tick() {
+func (c *consumer) handleTick() {
 	switch {
 	case c.err != nil:
 	case !c.isWaiting && c.hub.now-c.changedAt > SlowConsumerTimeout:
 		c.hub.slowConsumerCount++
-		c.fail(newOverloadedError("the consumer is too slow: the stream was not read for %v; resume it with its last token", SlowConsumerTimeout))
+		c.failConsumer(newOverloadedError("the consumer is too slow: the stream was not read for %v; resume it with its last token", SlowConsumerTimeout))
 	default:
 		c.stream.checkTimers()
 	}
 }
 
-// fail frees the subscriptions. The waiting read and all later ones get err.
-func (c *consumer) fail(err *cutlinev1.Error) {
+// failConsumer frees the subscriptions. The waiting read and all later ones get err.
+func (c *consumer) failConsumer(err *cutlinev1.Error) {
 	if c.err != nil {
 		return
 	}
@@ -98,8 +98,8 @@ func (c *consumer) fail(err *cutlinev1.Error) {
 	}
 }
 
-func (c *consumer) close() {
-	c.hub.postTask(0, func() { c.fail(newUnavailableError("the stream is closed")) })
+func (c *consumer) closeConsumer() {
+	c.hub.postTask(0, func() { c.failConsumer(newUnavailableError("the stream is closed")) })
 }
 
 // getResponseBytes returns the size at which a response ends.

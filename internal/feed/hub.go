@@ -97,8 +97,8 @@ func NewHub(config Config) *Hub {
 	}
 	h := &Hub{config: config, tails: map[tailKey]*tail{}}
 	h.usage.Store(new(Usage))
-	h.polls = round[*tail]{hub: h, run: (*tail).poll, cost: pollCost, maxInterval: time.Second}
-	h.responses = round[*consumer]{hub: h, run: (*consumer).respond, cost: responseCost, maxInterval: maxResponseInterval, leader: &h.polls}
+	h.polls = round[*tail]{hub: h, run: (*tail).startPoll, cost: pollCost, maxInterval: time.Second}
+	h.responses = round[*consumer]{hub: h, run: (*consumer).answerRead, cost: responseCost, maxInterval: maxResponseInterval, leader: &h.polls}
 	return h
 }
 
@@ -131,18 +131,18 @@ func (h *Hub) postTask(delay time.Duration, task func()) {
 
 func (h *Hub) addConsumer(added *consumer) {
 	if h.consumers = append(h.consumers, added); len(h.consumers) == 1 {
-		h.postTask(tickInterval, h.tick)
+		h.postTask(tickInterval, h.handleTick)
 	}
 }
 
-func (h *Hub) tick() {
+func (h *Hub) handleTick() {
 	queueBytes := 0
 	for _, current := range h.consumers {
-		current.tick()
+		current.handleTick()
 		queueBytes += current.queueBytes
 	}
 	if h.consumers = slices.DeleteFunc(h.consumers, (*consumer).hasEnded); len(h.consumers) > 0 {
-		h.postTask(tickInterval, h.tick)
+		h.postTask(tickInterval, h.handleTick)
 	}
 	h.usage.Store(&Usage{StreamCount: len(h.consumers), RangeCount: h.cursorCount, QueueBytes: queueBytes, SlowConsumerCount: h.slowConsumerCount})
 }

@@ -95,10 +95,10 @@ func (s *subscription) setRange(keys *cutlinev1.KeyRange) *cutlinev1.Error {
 	return nil
 }
 
-// start creates the cursors. The first of positions starts at s.keys.Start.
-func (s *subscription) start(positions []rangePosition) *cutlinev1.Error {
+// startCursors creates the cursors. The first of positions starts at s.keys.Start.
+func (s *subscription) startCursors(positions []rangePosition) *cutlinev1.Error {
 	if s.cursors = s.newCursors(positions, s.keys.End); s.consumer.hub.cursorCount > maxCursorCount {
-		s.close()
+		s.closeCursors()
 		return newOverloadedError("the feeds of this node read %d ranges; that is the limit", maxCursorCount)
 	}
 	s.resumeCursors()
@@ -134,7 +134,7 @@ func (s *subscription) splitCursor(index int, key []byte) {
 	if next, isFound := slices.BinarySearchFunc(positions, key, func(part rangePosition, key []byte) int { return bytes.Compare(part.start, key) }); !isFound {
 		positions = slices.Insert(positions, next, rangePosition{start: key, position: positions[next-1].position})
 	}
-	replaced.close()
+	replaced.closeCursor()
 	s.cursors = slices.Replace(s.cursors, index, index+1, s.newCursors(positions, replaced.keys.End)...)
 }
 
@@ -153,9 +153,9 @@ func (s *subscription) resumeCursors() {
 	}
 }
 
-func (s *subscription) close() {
+func (s *subscription) closeCursors() {
 	for _, c := range s.cursors {
-		c.close()
+		c.closeCursor()
 	}
 	s.cursors = nil
 }
@@ -248,7 +248,7 @@ func (c *cursor) setState(state cursorState) {
 	c.state = state
 }
 
-func (c *cursor) close() {
+func (c *cursor) closeCursor() {
 	c.setState(stateClosed)
 	c.addQueueBytes(-c.queueBytes)
 	c.queue, c.isMidRevision = nil, false

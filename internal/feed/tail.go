@@ -114,8 +114,8 @@ func (t *tail) updateMembers() {
 	}
 }
 
-// poll starts a poll, even if an earlier one is in progress.
-func (t *tail) poll() bool {
+// startPoll starts a poll, even if an earlier one is in progress.
+func (t *tail) startPoll() bool {
 	if t.isScheduled = false; t.memberCount == 0 {
 		return false
 	}

@@ -45,7 +45,7 @@ type watch struct {
 func (h *Hub) OpenSession() *Session {
 	s := &Session{byID: map[uint64]*watch{}, checkRange: func(keyspace.Range) *cutlinev1.Error { return nil }}
 	s.consumer = consumer{hub: h, stream: s}
-	h.postTask(0, s.consumer.open)
+	h.postTask(0, s.consumer.registerConsumer)
 	return s
 }
 
@@ -55,12 +55,12 @@ func (s *Session) HandleRequest(request *cutlinev1.WatchRequest, done func()) {
 	s.consumer.hub.postTask(0, func() {
 		for _, id := range request.Cancel {
 			if canceled := s.byID[id]; canceled != nil {
-				canceled.end()
+				canceled.endWatch()
 			}
 		}
 		for _, start := range request.Start {
 			if w := s.addWatch(start.Id); w != nil {
-				if err := w.start(start); err != nil {
+				if err := w.startWatch(start); err != nil {
 					w.handleFailure(err)
 				}
 			}
@@ -104,14 +104,14 @@ func (s *Session) ReadNext(done func(*cutlinev1.WatchResponse, error)) {
 }
 
 // Close ends all watches.
-func (s *Session) Close() { s.consumer.close() }
+func (s *Session) Close() { s.consumer.closeConsumer() }
 
 // addWatch returns nil if the session has failed.
 func (s *Session) addWatch(id uint64) *watch {
 	if s.byID[id] != nil {
-		s.consumer.fail(newInvalidError("watch ID %d is in use", id))
+		s.consumer.failConsumer(newInvalidError("watch ID %d is in use", id))
 	} else if len(s.byID) == cutlinev1.MaxWatchCount {
-		s.consumer.fail(newInvalidError("the stream has %d watches; that is the limit", cutlinev1.MaxWatchCount))
+		s.consumer.failConsumer(newInvalidError("the stream has %d watches; that is the limit", cutlinev1.MaxWatchCount))
 	}
 	if s.consumer.hasEnded() {
 		return nil
@@ -130,7 +130,7 @@ func (s *Session) dropEndedWatches() {
 	s.watches, s.dirty = slices.DeleteFunc(s.watches, hasEnded), slices.DeleteFunc(s.dirty, hasEnded)
 }
 
-func (w *watch) start(request *cutlinev1.StartWatch) *cutlinev1.Error {
+func (w *watch) startWatch(request *cutlinev1.StartWatch) *cutlinev1.Error {
 	config := &w.consumer.hub.config
 	if err := w.setRange(request.Range); err != nil {
 		return err
@@ -158,11 +158,11 @@ func (w *watch) start(request *cutlinev1.StartWatch) *cutlinev1.Error {
 			return err
 		}
 	}
-	return w.subscription.start(positions)
+	return w.startCursors(positions)
 }
 
-func (w *watch) end() {
-	w.close()
+func (w *watch) endWatch() {
+	w.closeCursors()
 	w.hasEnded = true
 	delete(w.session.byID, w.id)
 }
@@ -170,7 +170,7 @@ func (w *watch) end() {
 func (w *watch) handleProgress() { w.markDirty() }
 
 func (w *watch) handleFailure(err *cutlinev1.Error) {
-	w.close()
+	w.closeCursors()
 	w.err = err
 	w.markDirty()
 }
@@ -194,7 +194,7 @@ func (s *Session) checkTimers() {
 
 func (s *Session) closeSubscriptions() {
 	for _, w := range s.watches {
-		w.close()
+		w.closeCursors()
 	}
 	s.byID, s.watches, s.dirty = nil, nil, nil
 }
@@ -275,7 +275,7 @@ func (w *watch) addUpdate(builder *responseBuilder) {
 	if w.err != nil {
 		builder.updates = append(builder.updates, cutlinev1.WatchUpdate{Id: w.id, Error: w.err})
 		builder.remainingBytes -= len(w.err.Message)
-		w.end()
+		w.endWatch()
 		return
 	}
 	defer w.resumeCursors()

@@ -49,13 +49,13 @@ func newSocketSet() (*socketSet, error) {
 		s.outerRaw, err = s.outerFile.SyscallConn()
 	}
 	if err != nil {
-		s.close()
+		s.closeDescriptors()
 		return nil, err
 	}
 	return s, nil
 }
 
-func (s *socketSet) close() {
+func (s *socketSet) closeDescriptors() {
 	// These descriptors hold no data, and may be invalid after a failure to create them.
 	_, _, _ = unix.Close(s.sockets), unix.Close(s.timer), s.outerFile.Close()
 }

@@ -70,7 +70,7 @@ func StartPoller(ctx context.Context, config PollerConfig) (*Poller, error) {
 		p.isStopped = true
 		p.interruptWait()
 	})
-	go p.run()
+	go p.runLoop()
 	return p, nil
 }
 
@@ -124,7 +124,7 @@ func (p *Poller) interruptWait() {
 	}
 }
 
-func (p *Poller) run() {
+func (p *Poller) runLoop() {
 	var events []unix.EpollEvent
 	var roundDuration time.Duration
 	for isRunning := true; isRunning; {
@@ -150,7 +150,7 @@ func (p *Poller) run() {
 	for _, socket := range p.sockets {
 		socket.Detach(net.ErrClosed)
 	}
-	p.epoll.close()
+	p.epoll.closeDescriptors()
 }
 
 func (p *Poller) listSocket(socket *Socket) {
@@ -176,7 +176,7 @@ func (p *Poller) listNotifiedSockets() bool {
 func (p *Poller) updateSockets() (earliestRetryAt time.Duration) {
 	now, remaining := p.config.GetElapsed(), p.listed[:0]
 	for _, socket := range p.listed {
-		retryAt := socket.update(now)
+		retryAt := socket.updateHandler(now)
 		if socket.isListed = retryAt != 0; socket.isListed {
 			remaining = append(remaining, socket)
 			if earliestRetryAt == 0 || retryAt < earliestRetryAt {

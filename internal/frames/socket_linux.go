@@ -116,7 +116,7 @@ func (s *Socket) setEvents(operation int, events uint32) {
 	}
 }
 
-func (s *Socket) update(now time.Duration) time.Duration {
+func (s *Socket) updateHandler(now time.Duration) time.Duration {
 	if !s.isAttached {
 		s.isAttached, s.poller.sockets[int32(s.descriptor)] = true, s
 		s.setEvents(unix.EPOLL_CTL_ADD, unix.EPOLLIN)

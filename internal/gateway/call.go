@@ -79,10 +79,10 @@ func (c *call) FinishAttempt(result *cutlinev1.Result) {
 			return
 		}
 	}
-	c.finish(result)
+	c.finishCall(result)
 }
 
-func (c *call) finish(result *cutlinev1.Result) {
+func (c *call) finishCall(result *cutlinev1.Result) {
 	// Only the cell can settle an earlier attempt, and its errors carry a revision.
 	if err := result.Error; c.isOutcomeUnknown && err != nil && result.Revision == 0 && err.Code != cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN {
 		result = newFailure(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "an attempt may have taken effect; the last one failed: %s", err.Message)
@@ -92,7 +92,7 @@ func (c *call) finish(result *cutlinev1.Result) {
 	}
 	result.Id = c.id
 	if c.origin != nil {
-		c.origin.reply(c.originStartID, c.route, result)
+		c.origin.addReply(c.originStartID, c.route, result)
 		return
 	}
 	if result.Error != nil && result.Revision == 0 {
@@ -119,8 +119,8 @@ func (c *call) continueList(result *cutlinev1.Result) bool {
 	batch, result := c.gateway.newBatch(), result.CloneVT()
 	c.listed, c.route, c.failureCount = result, batch.routes.findRoute(result.NextKey), 0
 	c.operation = &cutlinev1.Operation{Type: c.operation.Type, Key: result.NextKey, End: c.operation.End, Limit: uint32(remainingCount), TimeoutMs: c.operation.TimeoutMs}
-	batch.attempt(c)
-	batch.submit()
+	batch.startAttempt(c)
+	batch.submitAttempts()
 	return true
 }
 
@@ -172,7 +172,7 @@ func (g *Gateway) runRetries() {
 		if c.route = batch.routes.findRoute(c.operation.Key); c.route.remoteNodes == nil || c.scope != scopeOrigin || c.requiredNode != 0 {
 			g.lookUpRoute(c.route, c.operation.Key)
 		}
-		batch.attempt(c)
+		batch.startAttempt(c)
 	}
-	batch.submit()
+	batch.submitAttempts()
 }

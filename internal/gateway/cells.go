@@ -52,7 +52,7 @@ func (g *Gateway) SurveyCells(keys keyspace.Range, groupsVersion uint64, timeout
 func (s *cellSurveyor) readFirstCell(part keyspace.Range) {
 	g := s.gateway
 	operation := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_DESCRIBE_CELL, Key: part.Start}
-	g.execute(operation, 0, s.deadline-g.config.Clock.GetElapsed(), func(result *cutlinev1.Result) {
+	g.executeOperation(operation, 0, s.deadline-g.config.Clock.GetElapsed(), func(result *cutlinev1.Result) {
 		switch {
 		case result.Error != nil:
 			s.finishPart(0, result.Error.CloneVT())

@@ -85,8 +85,8 @@ func appendSized(buffer []byte, message sizedMessage) []byte {
 	return buffer[:len(buffer)+size]
 }
 
-// forward adds c to the next request message. The caller then calls flush.
-func (l *link) forward(c *call, scope callScope, now time.Duration) {
+// forwardCall adds c to the next request message. The caller then calls flush.
+func (l *link) forwardCall(c *call, scope callScope, now time.Duration) {
 	endpoint := l.gateway.config.Endpoint
 	roundTrip, timeout := endpoint.GetRoundTrip(l.node), time.Duration(0)
 	if scope == scopeRegion {
@@ -112,11 +112,11 @@ func (l *link) forward(c *call, scope callScope, now time.Duration) {
 	isLarge := len(l.requests) >= maxMessageBytes
 	l.mutex.Unlock()
 	if isLarge {
-		l.flush()
+		l.flushMessages()
 	}
 }
 
-func (l *link) reply(startID uint64, answered *route, result *cutlinev1.Result) {
+func (l *link) addReply(startID uint64, answered *route, result *cutlinev1.Result) {
 	leader, loop := directory.NodeID(0), l.gateway.config.Loop
 	if answered != nil {
 		if group := l.gateway.config.Host.GetGroup(answered.cellID); group != nil {
@@ -139,13 +139,13 @@ func (l *link) reply(startID uint64, answered *route, result *cutlinev1.Result) 
 	l.isFlushScheduled = true
 	l.mutex.Unlock()
 	if isLarge {
-		l.flush()
+		l.flushMessages()
 	} else if needsTask {
-		loop.Post(l.flush)
+		loop.Post(l.flushMessages)
 	}
 }
 
-func (l *link) flush() {
+func (l *link) flushMessages() {
 	endpoint := l.gateway.config.Endpoint
 	var unsent []*call
 	l.mutex.Lock()
@@ -205,9 +205,9 @@ func (g *Gateway) handleForwarded(from directory.NodeID, payload []byte) {
 	batch := g.newBatch()
 	for _, c := range calls {
 		c.origin, c.originStartID = origin, startID
-		batch.start(c, c.deadline)
+		batch.startCall(c, c.deadline)
 	}
-	batch.submit()
+	batch.submitAttempts()
 }
 
 func (l *link) acceptForwarded(startID, firstID uint64, callCount int) bool {

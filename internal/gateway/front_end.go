@@ -55,7 +55,7 @@ func (f *FrontEnd) AcceptGet(operation *cutlinev1.Operation, id uint64, handler 
 func (f *FrontEnd) Execute(operations []*cutlinev1.Operation, done func(*cutlinev1.Result)) {
 	current := f.getBatch()
 	f.batch = nil
-	current.execute(operations, done)
+	current.executeOperations(operations, done)
 	f.reader.ConfirmReads()
 	f.forwarder.sendRequests()
 }

@@ -120,28 +120,28 @@ func (g *Gateway) GetClusterTime() int64 {
 // may modify an operation until done is called for it. A result is valid only
 // during that call.
 func (g *Gateway) Execute(operations []*cutlinev1.Operation, done func(*cutlinev1.Result)) {
-	g.newBatch().execute(operations, done)
+	g.newBatch().executeOperations(operations, done)
 }
 
-// execute starts operations, and ends b.
-func (b *batch) execute(operations []*cutlinev1.Operation, done func(*cutlinev1.Result)) {
+// executeOperations starts operations, and ends b.
+func (b *batch) executeOperations(operations []*cutlinev1.Operation, done func(*cutlinev1.Result)) {
 	// A pool of calls costs more: their cache lines would move between cores twice.
 	for chunk := range slices.Chunk(operations, callsPerAllocation) {
 		calls := make([]call, len(chunk))
 		for index, operation := range chunk {
 			c := &calls[index]
 			c.operation, c.id, c.done = operation, operation.GetId(), done
-			b.start(c, cutlinev1.GetTimeout(operation.GetTimeoutMs()))
+			b.startCall(c, cutlinev1.GetTimeout(operation.GetTimeoutMs()))
 		}
 	}
-	b.submit()
+	b.submitAttempts()
 }
 
-// execute runs one operation, on the replica of target unless that is 0.
-func (g *Gateway) execute(operation *cutlinev1.Operation, target directory.NodeID, timeout time.Duration, done func(*cutlinev1.Result)) {
+// executeOperation runs one operation, on the replica of target unless that is 0.
+func (g *Gateway) executeOperation(operation *cutlinev1.Operation, target directory.NodeID, timeout time.Duration, done func(*cutlinev1.Result)) {
 	batch := g.newBatch()
-	batch.start(&call{operation: operation, requiredNode: target, done: done}, timeout)
-	batch.submit()
+	batch.startCall(&call{operation: operation, requiredNode: target, done: done}, timeout)
+	batch.submitAttempts()
 }
 
 // batch dispatches calls that arrived together.
@@ -166,19 +166,19 @@ func (g *Gateway) newBatch() *batch {
 	return b
 }
 
-// start validates a new call, and makes its first attempt.
-func (b *batch) start(c *call, timeout time.Duration) {
+// startCall validates a new call, and makes its first attempt.
+func (b *batch) startCall(c *call, timeout time.Duration) {
 	c.gateway, c.deadline = b.gateway, b.now+timeout
 	if isSampled(b.now, c.id) && c.origin == nil {
 		c.startTiming(b.now)
 	}
 	if err := c.operation.Validate(); err != nil {
-		c.finish(&cutlinev1.Result{Error: err})
+		c.finishCall(&cutlinev1.Result{Error: err})
 		return
 	}
 	if valueBytes := len(c.operation.Value); valueBytes >= minLargeValueBytes && c.scope == scopeOrigin {
 		if refusal := b.gateway.largeWrites.reserveBytes(valueBytes, b.now); refusal != nil {
-			c.finish(&cutlinev1.Result{Error: refusal})
+			c.finishCall(&cutlinev1.Result{Error: refusal})
 			return
 		}
 		c.reservedBytes = int32(valueBytes)
@@ -187,11 +187,11 @@ func (b *batch) start(c *call, timeout time.Duration) {
 	if c.operation.Type == cutlinev1.OperationType_OPERATION_TYPE_LIST && c.operation.Limit == 0 {
 		c.operation.Limit = cutlinev1.DefaultListRows
 	}
-	b.attempt(c)
+	b.startAttempt(c)
 }
 
-// attempt passes c to a local replica or to a peer.
-func (b *batch) attempt(c *call) {
+// startAttempt passes c to a local replica or to a peer.
+func (b *batch) startAttempt(c *call) {
 	if c.operation.Type.IsWrite() && c.scope == scopeOrigin {
 		if err := b.prepareWrite(c); err != nil {
 			c.FinishAttempt(&cutlinev1.Result{Error: err})
@@ -213,16 +213,16 @@ func (b *batch) attempt(c *call) {
 		if index < 0 {
 			index, b.links = len(b.links), append(b.links, b.gateway.getLink(target))
 		}
-		b.links[index].forward(c, scope, b.now)
+		b.links[index].forwardCall(c, scope, b.now)
 	}
 }
 
-func (b *batch) submit() {
+func (b *batch) submitAttempts() {
 	if len(b.attempts) > 0 {
 		b.gateway.config.Replicas.Submit(b.attempts)
 	}
 	for _, used := range b.links {
-		used.flush()
+		used.flushMessages()
 	}
 	clear(b.attempts)
 	clear(b.links)

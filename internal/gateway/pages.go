@@ -28,7 +28,7 @@ type pageRead struct {
 	done         func(*replica.Page, error)
 }
 
-func (r *pageRead) attempt() {
+func (r *pageRead) startAttempt() {
 	g := r.gateway
 	target, owner := r.requiredNode, g.routes.Load().findRoute(r.request.Range.Start)
 	if r.request.Cell = owner.cell.ID; r.failureCount > 1 {
@@ -74,9 +74,9 @@ func (r *pageRead) finishAttempt(page *replica.Page, err error) {
 		// The result does not matter: the next attempts show whether the cell has advanced.
 		r.needsAdvance = false
 		advance := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_ADVANCE, Key: r.request.Range.Start, AfterRevision: r.request.Position}
-		g.execute(advance, 0, remaining, func(*cutlinev1.Result) {})
+		g.executeOperation(advance, 0, remaining, func(*cutlinev1.Result) {})
 	}
-	g.config.Loop.PostAfter(delay, r.attempt)
+	g.config.Loop.PostAfter(delay, r.startAttempt)
 }
 
 func (g *Gateway) servePage(_ directory.NodeID, payload []byte, respond func([]byte, error)) {

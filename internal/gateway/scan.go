@@ -72,7 +72,7 @@ func (s *Scan) unlockAndAdvance() {
 			next.page, next.err = page, err
 			s.unlockAndAdvance()
 		}
-		read.attempt()
+		read.startAttempt()
 	}
 	if deliver != nil {
 		deliver()

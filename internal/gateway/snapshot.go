@@ -31,7 +31,7 @@ func (g *Gateway) Get(request *cutlinev1.GetRequest, timeout time.Duration, done
 			return
 		}
 	}
-	g.execute(&cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_GET, Key: request.Key}, target, timeout, func(result *cutlinev1.Result) {
+	g.executeOperation(&cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_GET, Key: request.Key}, target, timeout, func(result *cutlinev1.Result) {
 		if result.Error != nil {
 			done(nil, result.Error.CloneVT())
 			return
@@ -47,7 +47,7 @@ func (g *Gateway) Get(request *cutlinev1.GetRequest, timeout time.Duration, done
 func (g *Gateway) getAtSnapshot(request *cutlinev1.GetRequest, timeout time.Duration, done func(*cutlinev1.GetResponse, error)) {
 	deadline := g.config.Clock.GetElapsed() + timeout
 	scan := &Scan{gateway: g, timeout: timeout}
-	scan.open(keyspace.NewKeyRange(request.Key), request.Snapshot, request.Replica, func(err error) {
+	scan.openSnapshot(keyspace.NewKeyRange(request.Key), request.Snapshot, request.Replica, func(err error) {
 		if err != nil {
 			done(nil, err)
 			return
@@ -75,7 +75,7 @@ func (g *Gateway) OpenScan(request *cutlinev1.ScanRequest, digestOnly bool, done
 		return
 	}
 	scan := &Scan{gateway: g, timeout: cutlinev1.GetTimeout(request.TimeoutMs), isDigestOnly: digestOnly}
-	scan.open(keyspace.ConvertRange(request.Range), request.Snapshot, request.Replica, func(err error) {
+	scan.openSnapshot(keyspace.ConvertRange(request.Range), request.Snapshot, request.Replica, func(err error) {
 		if err != nil {
 			done(nil, err)
 			return
@@ -84,8 +84,8 @@ func (g *Gateway) OpenScan(request *cutlinev1.ScanRequest, digestOnly bool, done
 	})
 }
 
-// open resolves snapshot to a position for each part of keys.
-func (s *Scan) open(keys keyspace.Range, snapshot *cutlinev1.Snapshot, replicaName string, done func(error)) {
+// openSnapshot resolves snapshot to a position for each part of keys.
+func (s *Scan) openSnapshot(keys keyspace.Range, snapshot *cutlinev1.Snapshot, replicaName string, done func(error)) {
 	root := s.gateway.config.Root
 	request := &cutlinev1.GetCutRequest{Ranges: &cutlinev1.KeyRange{Start: keys.Start, End: keys.End}}
 	switch selector := snapshot.GetSelector().(type) {
@@ -98,7 +98,7 @@ func (s *Scan) open(keys keyspace.Range, snapshot *cutlinev1.Snapshot, replicaNa
 				done(err)
 				return
 			}
-			s.open(keys, pin.Snapshot, replicaName, done)
+			s.openSnapshot(keys, pin.Snapshot, replicaName, done)
 		})
 		return
 	case *cutlinev1.Snapshot_AsOf:

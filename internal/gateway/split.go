@@ -27,10 +27,10 @@ func (g *Gateway) SplitCell(key []byte, timeout time.Duration, done func(*direct
 		return
 	}
 	request := &splitRequest{gateway: g, key: key, deadline: g.config.Clock.GetElapsed() + timeout, done: done}
-	request.attempt()
+	request.startAttempt()
 }
 
-func (r *splitRequest) attempt() {
+func (r *splitRequest) startAttempt() {
 	g := r.gateway
 	owner := g.routes.Load().findRoute(r.key)
 	if bytes.Equal(owner.cell.Range.Start, r.key) {
@@ -60,7 +60,7 @@ func (r *splitRequest) finishAttempt(hint []byte, err error) {
 	r.attemptCount++
 	switch delay := getRetryDelay(r.attemptCount); {
 	case g.config.Clock.GetElapsed()+delay < r.deadline:
-		g.config.Loop.PostAfter(delay, r.attempt)
+		g.config.Loop.PostAfter(delay, r.startAttempt)
 	case r.isSent:
 		r.done(nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "the split at key %q was not confirmed before the timeout; the last attempt: %v", r.key, err))
 	default:

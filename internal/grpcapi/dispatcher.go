@@ -76,8 +76,8 @@ func newDispatcher(backend keyBackend) *dispatcher {
 // retain message. After an error none of them is executed, and the session must end.
 func (d *dispatcher) addRequest(source *session, message []byte) error {
 	request := &d.request
-	defer request.clear()
-	byteCount, err := request.decode(source, message)
+	defer request.clearOperations()
+	byteCount, err := request.decodeMessage(source, message)
 	if err != nil {
 		return cmp.Or(cutlinev1.FindError(err), cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "request of %d bytes: %v", len(message), err))
 	}
@@ -184,9 +184,9 @@ func (d *dispatcher) refillSlots() {
 	d.mutex.Unlock()
 }
 
-// release drops a large buffer of a finished slot, and returns the slot. It writes nothing
+// releaseSlot drops a large buffer of a finished slot, and returns the slot. It writes nothing
 // otherwise, so the cache lines of the slot stay shared.
-func (s *operationSlot) release() *operationSlot {
+func (s *operationSlot) releaseSlot() *operationSlot {
 	if cap(s.encoded) > maxRetainedSlotBytes {
 		s.encoded, s.Operation = nil, cutlinev1.Operation{}
 	}

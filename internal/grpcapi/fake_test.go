@@ -130,7 +130,7 @@ func startUninitializedServer(t *testing.T, backend *fakeBackend) *fixture {
 	return &fixture{Server: server, StoreClient: cutlinev1.NewStoreClient(channel), address: listener.Addr().String(), backend: backend, channel: channel}
 }
 
-func (f *fixture) initialize() *fixture {
+func (f *fixture) initializeServer() *fixture {
 	f.setBackend(&storeBackend{keys: f.backend, root: f.backend, openScan: func(_ *cutlinev1.ScanRequest, _ bool, done func(pageReader, error)) {
 		done(&fakeScan{pages: f.backend.pages}, nil)
 	}})
@@ -138,7 +138,7 @@ func (f *fixture) initialize() *fixture {
 }
 
 func startServer(t *testing.T, backend *fakeBackend) *fixture {
-	return startUninitializedServer(t, backend).initialize()
+	return startUninitializedServer(t, backend).initializeServer()
 }
 
 var largeValue = make([]byte, cutlinev1.MaxValueBytes)

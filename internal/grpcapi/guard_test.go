@@ -347,7 +347,7 @@ func TestOverloadShedsThePrincipalThatCausesIt(t *testing.T) {
 		message, err := request.MarshalVT()
 		checkSuccess(t, err)
 		opened, previousCount := f.openSession(shared, func() {}), backend.operationCount.Load()
-		t.Cleanup(opened.close)
+		t.Cleanup(opened.closeSession)
 		opened.setCaller(caller)
 		checkSuccess(t, shared.addRequest(opened, message))
 		shared.executeOperations()

@@ -31,15 +31,15 @@ var permissions = map[string]permission{
 	cutlinev1.Store_Scan_FullMethodName:   requireRange(access.Read, (*cutlinev1.ScanRequest).GetRange),
 	cutlinev1.Store_Digest_FullMethodName: {check: requireRange(access.Read, (*cutlinev1.ScanRequest).GetRange).check, responseBytes: cutlinev1.PageBytes},
 
-	cutlinev1.Store_GetCut_FullMethodName:    require(checkGetCut).filtering(filterResponse(clipCut)),
-	cutlinev1.Store_WatchCuts_FullMethodName: anyGrant.filtering(filterResponse(clipCut)),
+	cutlinev1.Store_GetCut_FullMethodName:    require(checkGetCut).addFilter(filterResponse(clipCut)),
+	cutlinev1.Store_WatchCuts_FullMethodName: anyGrant.addFilter(filterResponse(clipCut)),
 
 	cutlinev1.Store_CreatePin_FullMethodName:         require(checkCreatePin),
-	cutlinev1.Store_ListPins_FullMethodName:          anyGrant.filtering(filterResponse(hidePins)),
+	cutlinev1.Store_ListPins_FullMethodName:          anyGrant.addFilter(filterResponse(hidePins)),
 	cutlinev1.Store_DeletePin_FullMethodName:         require(checkPinChange[*cutlinev1.DeletePinRequest]),
 	cutlinev1.Store_RenewPin_FullMethodName:          require(checkPinChange[*cutlinev1.RenewPinRequest]),
 	cutlinev1.Store_CreatePinSchedule_FullMethodName: requireRange(access.Admin, (*cutlinev1.PinSchedule).GetRange),
-	cutlinev1.Store_ListPinSchedules_FullMethodName:  anyGrant.filtering(filterResponse(hidePinSchedules)),
+	cutlinev1.Store_ListPinSchedules_FullMethodName:  anyGrant.addFilter(filterResponse(hidePinSchedules)),
 	cutlinev1.Store_DeletePinSchedule_FullMethodName: require(checkDeletePinSchedule),
 
 	cutlinev1.Feed_Changes_FullMethodName: requireRange(access.Read, (*cutlinev1.ChangesRequest).GetRange),
@@ -48,7 +48,7 @@ var permissions = map[string]permission{
 	cutlinev1.Feed_Watch_FullMethodName: anyGrant,
 
 	cutlinev1.Bulk_WriteRows_FullMethodName:      perOperation,
-	cutlinev1.Bulk_ListBoundaries_FullMethodName: anyGrant.filtering(filterResponse(hideBoundaries)),
+	cutlinev1.Bulk_ListBoundaries_FullMethodName: anyGrant.addFilter(filterResponse(hideBoundaries)),
 
 	cutlinev1.Placement_SetRule_FullMethodName:    requirePrefix(access.Admin, (*cutlinev1.SetRuleRequest).GetPrefix),
 	cutlinev1.Placement_DeleteRule_FullMethodName: requirePrefix(access.Admin, (*cutlinev1.DeleteRuleRequest).GetPrefix),
@@ -56,7 +56,7 @@ var permissions = map[string]permission{
 	cutlinev1.Placement_SplitCell_FullMethodName:        requireAllKeys(access.Admin),
 	cutlinev1.Placement_DecommissionNode_FullMethodName: requireAllKeys(access.Admin),
 	cutlinev1.Placement_CheckStop_FullMethodName:        requireAllKeys(access.Read),
-	cutlinev1.Placement_ListRules_FullMethodName:        anyGrant.filtering(filterResponse(hideRules)),
+	cutlinev1.Placement_ListRules_FullMethodName:        anyGrant.addFilter(filterResponse(hideRules)),
 
 	cutlinev1.Access_UpdateAccess_FullMethodName: require(checkUpdateAccess),
 	cutlinev1.Access_ListAccess_FullMethodName:   anyGrant,
@@ -147,7 +147,7 @@ func requireAllKeys(level cutlinev1.AccessLevel) permission {
 	return permission{check: func(call *checkedCall, _ any) *cutlinev1.Error { return call.CheckRange(level, keyspace.Range{}) }}
 }
 
-func (p permission) filtering(filter func(*access.Rights, any) any) permission {
+func (p permission) addFilter(filter func(*access.Rights, any) any) permission {
 	p.filter = filter
 	return p
 }

@@ -56,7 +56,7 @@ func (p *pollerSet) serveConnection(server *Server, connection net.Conn, caller 
 		_ = served.socket.Serve(served)
 	}
 	if served.session != nil {
-		served.session.close()
+		served.session.closeSession()
 	}
 	if served.countedBy != nil {
 		p.mutex.Lock()
@@ -238,7 +238,7 @@ func (c *polledConnection) writeFrames(now time.Duration) (retryAt time.Duration
 // takeFrame sets unwritten to the next frame, if one is due.
 func (c *polledConnection) takeFrame(now time.Duration) (retryAt time.Duration) {
 	if c.sending != nil {
-		c.sending.release()
+		c.sending.releaseResponse()
 	}
 	if c.sending, c.unwritten = nil, nil; c.closeAt != 0 {
 		return 0

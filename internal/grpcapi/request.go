@@ -19,8 +19,8 @@ type decodedRequest struct {
 	operations []*cutlinev1.Operation
 }
 
-// decode requires an empty r, and returns the sum of getRequestBytes.
-func (r *decodedRequest) decode(source *session, message []byte) (byteCount int, err error) {
+// decodeMessage requires an empty r, and returns the sum of getRequestBytes.
+func (r *decodedRequest) decodeMessage(source *session, message []byte) (byteCount int, err error) {
 	r.source = source
 	if r.elements, err = cutlinev1.SplitBatchRequest(r.elements, message); err != nil {
 		return 0, err
@@ -46,8 +46,8 @@ func (r *decodedRequest) getRequestBytes(index uint64) int {
 	return len(r.elements[index])
 }
 
-// clear empties r, and drops its references to the message.
-func (r *decodedRequest) clear() {
+// clearOperations empties r, and drops its references to the message.
+func (r *decodedRequest) clearOperations() {
 	clear(r.elements)
 	clear(r.buffers)
 	if cap(r.buffers) > maxRetainedOperations {

@@ -37,7 +37,7 @@ func TestHealthFollowsLifecycle(t *testing.T) {
 	checkHealth(healthv1.HealthCheckResponse_NOT_SERVING)
 	_, err := f.Put(t.Context(), request)
 	checkCode(t, err, cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE)
-	f.initialize()
+	f.initializeServer()
 	checkHealth(healthv1.HealthCheckResponse_SERVING)
 	f.Drain()
 	checkHealth(healthv1.HealthCheckResponse_NOT_SERVING)

@@ -47,7 +47,7 @@ func newResponse() *response {
 	return created
 }
 
-func (r *response) release() { responsePool.Put(r) }
+func (r *response) releaseResponse() { responsePool.Put(r) }
 
 // urgency is how soon a session has something to send.
 type urgency uint8
@@ -202,7 +202,7 @@ func (s *session) addResult(callerID uint64, requestBytes int, slot *operationSl
 	s.runningCount--
 	s.runningBytes -= requestBytes
 	if s.finishedCount++; slot != nil {
-		s.finishedSlots = append(s.finishedSlots, slot.release())
+		s.finishedSlots = append(s.finishedSlots, slot.releaseSlot())
 	}
 	if !s.isClosed {
 		s.encodeResult(&result)
@@ -292,8 +292,8 @@ func (s *session) takeResponse(now time.Duration) (taken *response, retryAt time
 	return taken, 0, nil
 }
 
-// close discards all present and future results.
-func (s *session) close() {
+// closeSession discards all present and future results.
+func (s *session) closeSession() {
 	s.server.sessions.removeSession(s)
 	for _, stopWatch := range s.stopWatches {
 		stopWatch()

@@ -118,14 +118,14 @@ func TestSessionDoesNotAllocatePerOperation(t *testing.T) {
 	const operationCount = 1000
 	shared := newDispatcher(&immediateBackend{result: cutlinev1.Result{Row: &cutlinev1.Row{Value: []byte("value")}}})
 	current := NewServer(nil, 1).openSession(shared, func() {})
-	defer current.close()
+	defer current.closeSession()
 	message, err := buildBatch(typeGet, operationCount).MarshalVT()
 	checkSuccess(t, err)
 	allocationCount := testing.AllocsPerRun(50, func() {
 		checkSuccess(t, shared.addRequest(current, message))
 		shared.executeOperations()
 		taken, _, _ := current.takeResponse(time.Second)
-		taken.release()
+		taken.releaseResponse()
 	})
 	// The race detector makes pools drop some responses.
 	if allocationCount > 20 || shared.usedCount.Load() != 0 {
@@ -143,7 +143,7 @@ func TestDispatcherRefusesExcessUntilOperationsFinish(t *testing.T) {
 	checkSuccess(t, err)
 	sendBatch := func() *session {
 		opened := server.openSession(shared, func() {})
-		t.Cleanup(opened.close)
+		t.Cleanup(opened.closeSession)
 		checkSuccess(t, shared.addRequest(opened, message))
 		shared.executeOperations()
 		return opened

@@ -87,7 +87,7 @@ func (s *Server) runSession(ctx context.Context, caller *access.Caller, transpor
 	senderWakeups, readerWakeups := make(chan struct{}, 1), make(chan struct{}, 1)
 	current := s.openSession(newDispatcher(backend.keys), func() { signalWakeup(senderWakeups) })
 	current.setCaller(caller)
-	defer current.close()
+	defer current.closeSession()
 	go func() {
 		current.endRequests(transport.readRequests(func(message []byte) error {
 			err := current.dispatcher.addRequest(current, message)
@@ -110,7 +110,7 @@ func (s *Server) runSession(ctx context.Context, caller *access.Caller, transpor
 		taken, retryAt, err := current.takeResponse(now)
 		if taken != nil {
 			err = transport.sendFrame(taken.frame)
-			taken.release()
+			taken.releaseResponse()
 			signalWakeup(readerWakeups)
 		}
 		if err != nil {

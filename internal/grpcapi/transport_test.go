@@ -67,7 +67,7 @@ type testTransport struct{ usesFrames, isPollingDisabled bool }
 func (k testTransport) startServer(t *testing.T, backend *fakeBackend) *fixture {
 	f := startUninitializedServer(t, backend)
 	f.isPollingDisabled = k.isPollingDisabled
-	return f.initialize()
+	return f.initializeServer()
 }
 
 func (k testTransport) openStream(t *testing.T, f *fixture) (stream testStream) {

@@ -55,7 +55,7 @@ func newBenchmarkCell(b *testing.B) *benchmarkCell {
 	return cell
 }
 
-func (c *benchmarkCell) write(key []byte) {
+func (c *benchmarkCell) writeKey(key []byte) {
 	c.version.Key = key
 	c.version.Revision++
 	c.history.Append(&c.version)
@@ -64,11 +64,11 @@ func (c *benchmarkCell) write(key []byte) {
 func (c *benchmarkCell) writeSkewed(count int) {
 	for range count {
 		offset := int(c.version.Revision%skewedKeyCount) * keyBytes
-		c.write(c.skewedKeys[offset : offset+keyBytes])
+		c.writeKey(c.skewedKeys[offset : offset+keyBytes])
 	}
 }
 
-func (c *benchmarkCell) flush(b *testing.B) {
+func (c *benchmarkCell) flushHistory(b *testing.B) {
 	requireSuccess(b, c.history.StartFlush(c.version.Revision).Run(checkpoint.Metadata{}, strings.NewReader("")))
 }
 
@@ -89,7 +89,7 @@ func BenchmarkWrite(b *testing.B) {
 	start := getCPUTime()
 	for b.Loop() {
 		cell.writeSkewed(versionsPerFlush)
-		cell.flush(b)
+		cell.flushHistory(b)
 		requireSuccess(b, cell.history.Maintain(newRetention(cell.version.Revision)))
 	}
 	b.ReportMetric(float64(getCPUTime()-start)/float64(b.N*versionsPerFlush), "cpu-ns/version")
@@ -99,13 +99,13 @@ func BenchmarkWrite(b *testing.B) {
 func BenchmarkRead(b *testing.B) {
 	cell := newBenchmarkCell(b)
 	for _, key := range cell.keys {
-		cell.write(key)
+		cell.writeKey(key)
 	}
-	cell.flush(b)
+	cell.flushHistory(b)
 	requireSuccess(b, cell.history.Maintain(newRetention(cell.version.Revision)))
 	for range 5 {
 		cell.writeSkewed(versionsPerFlush)
-		cell.flush(b)
+		cell.flushHistory(b)
 	}
 	cell.writeSkewed(versionsPerFlush / 2)
 	for _, rowCount := range []int{1, 200, 4000} {

@@ -46,7 +46,7 @@ func (l *layout) findChain(keys keyspace.Range, position int64) (chain, bool) {
 func (l *layout) findChainFrom(bases []*tableFile, keys keyspace.Range, position int64) (chain, bool) {
 	found := chain{keys: keys}
 	for index := len(bases) - 1; index >= 0 && found.base == nil; index-- {
-		if bases[index].covers(keys) {
+		if bases[index].coversRange(keys) {
 			found.base = bases[index]
 		}
 	}
@@ -54,7 +54,7 @@ func (l *layout) findChainFrom(bases []*tableFile, keys keyspace.Range, position
 	start := countThrough(l.deltas, reachedRevision)
 	end := start
 	for ; reachedRevision < position; end++ {
-		if end == len(l.deltas) || l.deltas[end].afterRevision > reachedRevision || !l.deltas[end].covers(keys) {
+		if end == len(l.deltas) || l.deltas[end].afterRevision > reachedRevision || !l.deltas[end].coversRange(keys) {
 			return chain{}, false
 		}
 		reachedRevision = l.deltas[end].revision

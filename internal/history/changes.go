@@ -138,7 +138,7 @@ func (v *View) ReadChanges(query ChangeQuery, position int64) (ChangePage, error
 	isFull := func() bool { return len(page.Entries) >= query.MaxBytes/2+1 }
 	deltas := files.deltas[countThrough(files.deltas, query.After):]
 	for index := 0; page.Position < files.headRevision; index++ {
-		if index == len(deltas) || deltas[index].afterRevision > page.Position || !deltas[index].covers(query.Range) {
+		if index == len(deltas) || deltas[index].afterRevision > page.Position || !deltas[index].coversRange(query.Range) {
 			return ChangePage{}, fmt.Errorf("%w: changes after revision %d of %v", ErrExpired, page.Position, query.Range)
 		}
 		part.After, part.MaxBytes = page.Position, query.MaxBytes-len(page.Entries)
@@ -176,7 +176,7 @@ func (v *View) finishPage(page ChangePage, query *ChangeQuery, position int64) (
 // each page takes one pass over query.Range.
 func (v *View) readDeltaChanges(delta *tableFile, query *ChangeQuery) (ChangePage, error) {
 	input := &fileSource{version: v.version, file: delta, staysOpen: true, blockIndex: -1}
-	defer input.close()
+	defer input.closeSource()
 	page := ChangePage{Position: delta.revision}
 	index, err := input.loadIndex()
 	if err != nil {
@@ -203,8 +203,8 @@ func (v *View) readDeltaChanges(delta *tableFile, query *ChangeQuery) (ChangePag
 		sortBytes = max(sortBytes, 2*len(page.Entries))
 	}
 	var current entry
-	isValid, err := input.seek(query.Range.Start, math.MaxInt64, &current)
-	for ; isValid && query.Range.EndsAfter(current.key); isValid, err = input.step(&current) {
+	isValid, err := input.seekEntry(query.Range.Start, math.MaxInt64, &current)
+	for ; isValid && query.Range.EndsAfter(current.key); isValid, err = input.readNextEntry(&current) {
 		if current.revision > page.Position {
 			nextRevision = min(nextRevision, current.revision)
 		} else if current.revision > query.After {
@@ -301,12 +301,12 @@ func (v *View) ReadKeyVersions(query ChangeQuery, floor int64, pinned []int64, p
 // readable, and after which none of its versions was collected.
 func (l *layout) getOldestGaplessPosition(key keyspace.Range) int64 {
 	oldest := l.headRevision
-	for index := len(l.deltas) - 1; index >= 0 && l.deltas[index].revision >= oldest && l.deltas[index].covers(key); index-- {
+	for index := len(l.deltas) - 1; index >= 0 && l.deltas[index].revision >= oldest && l.deltas[index].coversRange(key); index-- {
 		oldest = min(oldest, l.deltas[index].afterRevision)
 	}
 	if _, isReadable := l.findChain(key, oldest); isReadable {
 		return oldest
 	}
 	later := l.bases[countThrough(l.bases, oldest):]
-	return later[slices.IndexFunc(later, func(base *tableFile) bool { return base.covers(key) })].revision
+	return later[slices.IndexFunc(later, func(base *tableFile) bool { return base.coversRange(key) })].revision
 }

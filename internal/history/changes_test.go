@@ -93,12 +93,12 @@ func TestChangesMatchModel(t *testing.T) {
 			s.writeBatch()
 			switch s.random.IntN(12) {
 			case 0, 1:
-				s.flush()
+				s.flushHistory()
 			case 2:
 				s.startFlush() // It never runs, and leaves a sealed segment.
 			case 3:
 				s.floor = max(s.floor, min(s.choosePosition(), s.revision))
-				s.maintain(s.floor)
+				s.runMaintenance(s.floor)
 			}
 			query := ChangeQuery{After: s.choosePosition(), MaxBytes: 1 << s.random.IntN(18), WithPrevious: s.random.IntN(4) == 0}
 			query.Range = []keyspace.Range{{}, keyspace.NewKeyRange([]byte(s.generateKey())), keyspace.NewPrefixRange([]byte(s.generateKey()))}[s.random.IntN(3)]
@@ -123,10 +123,10 @@ func TestChangesAtEveryFloor(t *testing.T) {
 		for index := range writeCount {
 			h.revision += 100 * second
 			h.appendVersion("key", strings.Repeat("v", index%3))
-			h.flush()
-			h.maintain(min(floor, h.revision))
+			h.flushHistory()
+			h.runMaintenance(min(floor, h.revision))
 		}
-		h.reopen(memory)
+		h.reopenHistory(memory)
 		for after := floor - 1; after <= floor+1; after++ {
 			h.checkChanges(ChangeQuery{After: after, MaxBytes: 1}, floor)
 		}
@@ -139,15 +139,15 @@ func TestChangesAtEveryFloor(t *testing.T) {
 // A split seals the active segment without a flush.
 func TestChangesAcrossSplit(t *testing.T) {
 	parent := newHarness(t, vfs.NewMem(), Config{})
-	parent.write("a", "1")
-	parent.write("n", "2")
+	parent.writeKey("a", "1")
+	parent.writeKey("n", "2")
 	child := *parent
 	var err error
 	child.history, _, err = parent.history.Branch(keyspace.Range{Start: []byte("m")}, "/child")
 	requireSuccess(t, err)
 	child.versions = slices.Clone(parent.versions)
-	parent.write("b", "3")
-	child.write("o", "4")
+	parent.writeKey("b", "3")
+	child.writeKey("o", "4")
 	parent.checkChanges(ChangeQuery{Range: keyspace.Range{End: []byte("m")}, MaxBytes: 1 << 10}, 0)
 	child.checkChanges(ChangeQuery{Range: keyspace.Range{Start: []byte("m")}, MaxBytes: 1 << 10}, 0)
 }
@@ -158,11 +158,11 @@ func TestKeyVersionsHavePinsFloorAndLaterWrites(t *testing.T) {
 	for _, value := range []string{"1", "2", "3", "4", "5", "6", "", "8"} {
 		h.revision += interval
 		h.appendVersion("key", value)
-		h.write("other", "value")
-		h.flush()
+		h.writeKey("other", "value")
+		h.flushHistory()
 	}
 	pinned, floor := []int64{2*interval + 5, 2*interval + 6}, 5*interval+10
-	h.maintain(floor, pinned...)
+	h.runMaintenance(floor, pinned...)
 	view := h.history.NewView()
 	defer view.Release()
 	for _, maxBytes := range []int{1, 1 << 20} {

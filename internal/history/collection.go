@@ -28,13 +28,13 @@ func (p *planner) planCollection() (obsolete []*tableFile, narrowing *job) {
 	var oldestKeys, keys keyspace.Set
 	// Chains of positions above a floor need no other files at or below it.
 	for _, file := range slices.Concat(p.deltas[:countThrough(p.deltas, p.highestFloor)], p.bases[:countThrough(p.bases, p.highestFloor)]) {
-		if p.head.contains(file) {
+		if p.head.containsFile(file) {
 			continue
 		}
 		hasUnneededKeys, readers := false, chainSpans[file]
 		keys = keys[:0]
 		for index, span := range p.spans {
-			if !file.covers(span.Keys) {
+			if !file.coversRange(span.Keys) {
 				continue
 			}
 			if _, isRead := slices.BinarySearch(readers, index); isRead || file.revision > span.Floor {
@@ -60,7 +60,7 @@ func (p *planner) planCollection() (obsolete []*tableFile, narrowing *job) {
 	return nil, p.newRewriteJob(output, oldestKeys, []*tableFile{oldest})
 }
 
-func (c chain) contains(file *tableFile) bool {
+func (c chain) containsFile(file *tableFile) bool {
 	if file.isBase || len(c.deltas) == 0 {
 		return file == c.base
 	}
@@ -72,7 +72,7 @@ func (c chain) contains(file *tableFile) bool {
 func (p *planner) isBaseRedundant(base *tableFile) bool {
 	older := p.bases[:countThrough(p.bases, base.revision-1)]
 	return !slices.ContainsFunc(p.spans, func(span cut.Span) bool {
-		if span.Floor >= base.revision || !base.covers(span.Keys) {
+		if span.Floor >= base.revision || !base.coversRange(span.Keys) {
 			return false
 		}
 		without, isComplete := p.findChainFrom(older, span.Keys, base.revision)
@@ -96,7 +96,7 @@ func (h *History) AddPinnedBytes(retention *cut.Retention, sizes map[string]int6
 			atFloor, _ := p.findChain(span.Keys, span.Floor)
 			atPin, _ := p.findChain(span.Keys, position)
 			for _, file := range atPin.listFiles() {
-				if file.revision <= span.Floor && !atFloor.contains(file) && !isCounted[file] {
+				if file.revision <= span.Floor && !atFloor.containsFile(file) && !isCounted[file] {
 					isCounted[file] = true
 					sizes[pin.Name] += file.size
 				}

@@ -108,7 +108,7 @@ func TestWindowsAgainstModel(t *testing.T) {
 				switch choice := s.random.IntN(100); {
 				case choice < 35:
 					s.writeBatch()
-					s.flush()
+					s.flushHistory()
 				case choice < 45:
 					s.revision += int64(s.random.IntN(100)) * second
 				case choice < 70:
@@ -122,7 +122,7 @@ func TestWindowsAgainstModel(t *testing.T) {
 				case choice < 98:
 					s.writeBatch()
 				default:
-					s.crash()
+					s.simulateCrash()
 				}
 			}
 			if !hasNarrowedFile {
@@ -144,21 +144,21 @@ func TestLongWindowCostsOnlyItsOwnVersions(t *testing.T) {
 	fileSystem, value := vfs.NewMem(), strings.Repeat("v", 200)
 	h := newHarness(t, fileSystem, Config{MinBaseIntervalBytes: 16 << 10})
 	for index := range policyCount {
-		h.write(fmt.Sprint("policy/", index), value)
+		h.writeKey(fmt.Sprint("policy/", index), value)
 	}
 	runMinute := func() (fileCount int, size int64) {
 		for index := range 60 {
 			h.history.Append(h.newVersion(fmt.Sprint("vm/", index), value))
 		}
 		h.revision += minute
-		h.flush()
+		h.flushHistory()
 		h.maintainRetention(newPolicyRetention(h.revision-policyMinutes*minute, h.revision-2*minute))
 		return measureDisk(t, fileSystem)
 	}
 	// The window holds its versions and as many bytes of bases; the other keys hold a few minutes.
 	const otherBytes = 10 * 110 * rowBytes
 	for index := range 2 * policyMinutes {
-		h.write(fmt.Sprint("policy/", index%policyCount), value)
+		h.writeKey(fmt.Sprint("policy/", index%policyCount), value)
 		if fileCount, size := runMinute(); size > 2*(policyMinutes+2*policyCount)*rowBytes+otherBytes || fileCount > policyMinutes/8 {
 			t.Fatalf("minute %d: %d files have %d bytes", index, fileCount, size)
 		}
@@ -169,7 +169,7 @@ func TestLongWindowCostsOnlyItsOwnVersions(t *testing.T) {
 
 	// Deleted policies are freed once their window has passed, although nothing more is written to them.
 	for index := range policyCount {
-		h.write(fmt.Sprint("policy/", index), "")
+		h.writeKey(fmt.Sprint("policy/", index), "")
 	}
 	for range policyMinutes + 10 {
 		runMinute()
@@ -185,16 +185,16 @@ func TestOldFilesAreVerifiedAfterOpen(t *testing.T) {
 	fileSystem := vfs.NewMem()
 	h := newHarness(t, fileSystem, Config{MinBaseIntervalBytes: 1, OpenVerifyBytes: 1})
 	for range 5 {
-		h.write("key", strings.Repeat("v", 1<<len(h.versions)<<8))
-		h.flush()
-		h.maintain(0)
+		h.writeKey("key", strings.Repeat("v", 1<<len(h.versions)<<8))
+		h.flushHistory()
+		h.runMaintenance(0)
 	}
 	file, err := fileSystem.OpenReadWrite(fmt.Sprintf("%s/%08d.data", storePath, h.history.layout.Load().bases[0].number), vfs.WriteCategoryUnspecified)
 	requireSuccess(t, err)
 	_, err = file.WriteAt([]byte("damage"), 40)
 	requireSuccess(t, errors.Join(err, file.Close()))
 
-	h.reopen(fileSystem)
+	h.reopenHistory(fileSystem)
 	if err := h.checkPosition(1); !errors.Is(err, codec.ErrCorrupt) {
 		t.Fatalf("a read of the damaged file returned %v", err)
 	}

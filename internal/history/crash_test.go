@@ -44,7 +44,7 @@ func checkRestartAfterCrashes(t *testing.T, config Config) (layouts []*layout) {
 				floor int64
 			)
 			for err == nil {
-				h.write(fmt.Sprint("key", len(h.versions)%3), fmt.Sprint(len(h.versions)))
+				h.writeKey(fmt.Sprint("key", len(h.versions)%3), fmt.Sprint(len(h.versions)))
 				if err = h.startFlush()(); err == nil {
 					floor = h.revision - 1
 					err = h.history.Maintain(newRetention(floor))
@@ -55,7 +55,7 @@ func checkRestartAfterCrashes(t *testing.T, config Config) (layouts []*layout) {
 			}
 			for range 2 {
 				durableRevision := h.history.GetFlushedRevision()
-				h.reopen(disk.Mount())
+				h.reopenHistory(disk.Mount())
 				if actual := h.history.GetFlushedRevision(); actual < durableRevision {
 					t.Fatalf("crash at operation %d: restart found revision %d after %d", operationCount, actual, durableRevision)
 				}
@@ -73,18 +73,18 @@ func TestCollectionFreesFullDisk(t *testing.T) {
 	h := newHarness(t, disk.Mount(), Config{MinBaseIntervalBytes: 1})
 	value := strings.Repeat("v", 100_000)
 	for range 5 {
-		h.write("key", value)
-		h.flush()
-		h.maintain(0)
+		h.writeKey("key", value)
+		h.flushHistory()
+		h.runMaintenance(0)
 	}
 	disk.SetCapacity(disk.GetUsedBytes() + 50_000)
-	h.write("key", value)
+	h.writeKey("key", value)
 	if err := h.startFlush()(); !errors.Is(err, syscall.ENOSPC) || errors.Is(err, codec.ErrCorrupt) {
 		t.Fatalf("error %v, expected only ENOSPC", err)
 	}
 	requireSuccess(t, h.checkPosition(h.revision))
-	h.maintain(h.revision)
-	h.flush()
+	h.runMaintenance(h.revision)
+	h.flushHistory()
 	disk.Crash(environment.CrashPowerLoss)
-	h.reopen(disk.Mount())
+	h.reopenHistory(disk.Mount())
 }

@@ -33,7 +33,7 @@ func TestCrashAtEveryFileOperation(t *testing.T) {
 		}
 		for _, percent := range []int{0, 50, 100} {
 			restarted := *h
-			restarted.reopen(memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}))
+			restarted.reopenHistory(memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: random}))
 			if actual, durable := restarted.history.GetFlushedRevision(), h.history.GetFlushedRevision(); actual < durable {
 				t.Fatalf("restart found revision %d after %d was durable", actual, durable)
 			}
@@ -45,13 +45,13 @@ func TestCrashAtEveryFileOperation(t *testing.T) {
 	})), Config{MinBaseIntervalBytes: 4000})
 	for round := range 16 {
 		for index := range 6 {
-			h.write(fmt.Sprint("counter", index%4), fmt.Sprintf("%060d", len(h.versions)))
+			h.writeKey(fmt.Sprint("counter", index%4), fmt.Sprintf("%060d", len(h.versions)))
 		}
-		h.write(fmt.Sprint("counter", round%4), "")
+		h.writeKey(fmt.Sprint("counter", round%4), "")
 		h.revision += 20 * second
-		h.flush()
+		h.flushHistory()
 		floor = max(0, h.revision-120*second)
-		h.maintain(floor, pin)
+		h.runMaintenance(floor, pin)
 	}
 }
 
@@ -66,9 +66,9 @@ func TestDamageIsCorruption(t *testing.T) {
 	fileSystem := vfs.NewMem()
 	h := newHarness(t, fileSystem, Config{MinBaseIntervalBytes: 1, BlockBytes: 128})
 	for index := range 24 {
-		h.write(fmt.Sprint("key", index%20), fmt.Sprint("value", index))
+		h.writeKey(fmt.Sprint("key", index%20), fmt.Sprint("value", index))
 	}
-	h.flush()
+	h.flushHistory()
 	path := fileSystem.PathJoin(storePath, "00000001.data")
 	file, err := fileSystem.Open(path)
 	requireSuccess(t, err)
@@ -77,7 +77,7 @@ func TestDamageIsCorruption(t *testing.T) {
 
 	checkDamage := func(name string, damaged []byte) {
 		replaceFile(t, fileSystem, path, intact)
-		h.reopen(fileSystem)
+		h.reopenHistory(fileSystem)
 		h.history, err = Open(h.config) // Unlike after reopen, no reader is cached.
 		requireSuccess(t, err)
 		replaceFile(t, fileSystem, path, damaged)
@@ -111,9 +111,9 @@ func TestEveryReadFailureIsReported(t *testing.T) {
 	})), Config{BlockBytes: 128})
 	for range 3 {
 		for index := range 120 {
-			h.write(fmt.Sprint("key", min(index, 10)*7%11), fmt.Sprint("value", len(h.versions))) // One key is hot.
+			h.writeKey(fmt.Sprint("key", min(index, 10)*7%11), fmt.Sprint("value", len(h.versions))) // One key is hot.
 		}
-		h.flush()
+		h.flushHistory()
 	}
 	for failingRead := 1; ; failingRead++ {
 		remainingCount = failingRead
@@ -139,7 +139,7 @@ func TestFailedUpdatesDoNotFillDisk(t *testing.T) {
 	h := newHarness(t, fileSystem, Config{})
 	isFailing = true
 	for index := range 10 {
-		h.write(fmt.Sprint("key", index), "value")
+		h.writeKey(fmt.Sprint("key", index), "value")
 		if err := h.startFlush()(); !errors.Is(err, errorfs.ErrInjected) {
 			t.Fatalf("error %v, expected the injected one", err)
 		}
@@ -148,8 +148,8 @@ func TestFailedUpdatesDoNotFillDisk(t *testing.T) {
 		t.Fatalf("failed flushes left %d files, expected at most the manifest and one delta", fileCount)
 	}
 	isFailing = false
-	h.flush()
-	h.reopen(fileSystem)
+	h.flushHistory()
+	h.reopenHistory(fileSystem)
 	h.history.Close()
 	if err := h.startFlush()(); !errors.Is(err, checkpoint.ErrClosed) {
 		t.Fatalf("flush after Close: error %v, expected ErrClosed", err)
@@ -179,7 +179,7 @@ func TestConcurrentScansAreExactOrExpired(t *testing.T) {
 		}
 	})
 	for index := range 3000 {
-		h.write(fmt.Sprint("key", index*7%53), []string{"", fmt.Sprint(index), "other"}[index%3])
+		h.writeKey(fmt.Sprint("key", index*7%53), []string{"", fmt.Sprint(index), "other"}[index%3])
 		if index%50 == 0 {
 			flushes <- h.startFlush()
 		}
@@ -218,7 +218,7 @@ func scanPages(view *View, position int64) (rows []string, err error) {
 
 func FuzzDecodeLayout(f *testing.F) {
 	f.Add(progress{headRevision: 9, flushedRevision: 12}.encodeState([]byte("state")),
-		description{isBase: true, revision: 5}.encode(), description{afterRevision: 3, revision: 9}.encode(), int64(7))
+		description{isBase: true, revision: 5}.encodeDescription(), description{afterRevision: 3, revision: 9}.encodeDescription(), int64(7))
 	f.Fuzz(func(t *testing.T, state, firstDescription, secondDescription []byte, position int64) {
 		files, err := decodeLayout(&checkpoint.Manifest{State: state, Files: []checkpoint.File{
 			{Number: 1, Description: firstDescription}, {Number: 2, Description: secondDescription},

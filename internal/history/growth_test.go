@@ -13,10 +13,10 @@ func TestBaseWaitsWhileDeltasAreMostlyLive(t *testing.T) {
 	h := newHarness(t, vfs.NewMem(), Config{MinBaseIntervalBytes: 1})
 	writeDelta := func(keyPrefix int) (baseCount int) {
 		for index := range rowsPerDelta {
-			h.write(fmt.Sprint(keyPrefix, "/", index), strings.Repeat("v", rowBytes*3/4))
+			h.writeKey(fmt.Sprint(keyPrefix, "/", index), strings.Repeat("v", rowBytes*3/4))
 		}
-		h.flush()
-		h.maintain(0)
+		h.flushHistory()
+		h.runMaintenance(0)
 		requireSuccess(t, h.checkPosition(h.revision))
 		return len(h.history.layout.Load().bases)
 	}

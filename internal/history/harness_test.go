@@ -72,13 +72,13 @@ func newHarness(t testing.TB, fileSystem vfs.FS, config Config) *harness {
 	_, err := checkpoint.Create(fileSystem, storePath, checkpoint.Manifest{State: NewInitialState([]byte(formatState(0)))})
 	requireSuccess(t, err)
 	h := &harness{TB: t, config: config}
-	h.reopen(fileSystem)
+	h.reopenHistory(fileSystem)
 	return h
 }
 
-// reopen restarts on fileSystem, checks that the metadata, the state and the rows
+// reopenHistory restarts on fileSystem, checks that the metadata, the state and the rows
 // belong to one flush, and replays the later versions as a WAL would.
-func (h *harness) reopen(fileSystem vfs.FS) {
+func (h *harness) reopenHistory(fileSystem vfs.FS) {
 	h.Helper()
 	var err error
 	h.config.Store, err = checkpoint.Open(fileSystem, storePath)
@@ -118,8 +118,8 @@ func (h *harness) appendVersion(key, value string) {
 	h.history.Append(&h.versions[len(h.versions)-1])
 }
 
-// write is appendVersion at the next revision.
-func (h *harness) write(key, value string) {
+// writeKey is appendVersion at the next revision.
+func (h *harness) writeKey(key, value string) {
 	h.revision++
 	h.appendVersion(key, value)
 }
@@ -131,7 +131,7 @@ func (h *harness) startFlush() func() error {
 	}
 }
 
-func (h *harness) flush() { requireSuccess(h, h.startFlush()()) }
+func (h *harness) flushHistory() { requireSuccess(h, h.startFlush()()) }
 
 // newRetention returns a retention with the same floor and pins for all keys.
 func newRetention(floor int64, pinned ...int64) *cut.Retention {
@@ -142,7 +142,7 @@ func newRetention(floor int64, pinned ...int64) *cut.Retention {
 	return retention
 }
 
-func (h *harness) maintain(floor int64, pinned ...int64) {
+func (h *harness) runMaintenance(floor int64, pinned ...int64) {
 	h.Helper()
 	requireSuccess(h, h.history.Maintain(newRetention(floor, pinned...)))
 	if h.history.newPlanner(h.history.layout.Load(), newRetention(floor, pinned...)).planJob() != nil {

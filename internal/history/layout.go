@@ -43,7 +43,7 @@ type description struct {
 	coverage keyspace.Set
 }
 
-func (f *tableFile) covers(keys keyspace.Range) bool {
+func (f *tableFile) coversRange(keys keyspace.Range) bool {
 	return f.coverage == nil || f.coverage.ContainsRange(keys)
 }
 
@@ -54,7 +54,7 @@ func (f *tableFile) getCoverage() keyspace.Set {
 	return f.coverage
 }
 
-func (d description) encode() []byte {
+func (d description) encodeDescription() []byte {
 	buffer := codec.AppendInt(codec.AppendBool(nil, d.isBase), d.afterRevision)
 	buffer = codec.AppendUint(codec.AppendInt(codec.AppendInt(buffer, d.revision), d.indexBytes), d.indexChecksum)
 	for _, keys := range d.coverage {

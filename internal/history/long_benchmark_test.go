@@ -22,20 +22,20 @@ const (
 // the revision in the middle of each delta.
 func (c *benchmarkCell) writeInterval(b *testing.B, deltaCount int) (positions []int64) {
 	for _, key := range c.keys {
-		c.write(key)
+		c.writeKey(key)
 	}
-	c.flush(b)
+	c.flushHistory(b)
 	requireSuccess(b, c.history.Maintain(newRetention(0)))
 	for range deltaCount {
 		c.writeSkewed(versionsPerFlush)
-		c.flush(b)
+		c.flushHistory(b)
 		positions = append(positions, c.version.Revision-versionsPerFlush/2)
 	}
 	return positions
 }
 
-// reopen continues on fileSystem at path.
-func (c *benchmarkCell) reopen(b *testing.B, fileSystem vfs.FS, path string) {
+// reopenHistory continues on fileSystem at path.
+func (c *benchmarkCell) reopenHistory(b *testing.B, fileSystem vfs.FS, path string) {
 	store, err := checkpoint.Open(fileSystem, path)
 	requireSuccess(b, err)
 	c.history, err = Open(Config{Store: store, MinBaseIntervalBytes: 1})
@@ -50,14 +50,14 @@ func BenchmarkLongHistory(b *testing.B) {
 	cell, memory, path := newBenchmarkCell(b), vfs.NewMem(), b.TempDir()
 	_, err := checkpoint.Create(memory, storePath, checkpoint.Manifest{State: NewInitialState(nil)})
 	requireSuccess(b, err)
-	cell.reopen(b, memory, storePath)
+	cell.reopenHistory(b, memory, storePath)
 	oldest := cell.writeInterval(b, deltasPerBase)
 	cell.version.Deleted = true
 	cell.writeInterval(b, 0)
 	cell.version.Deleted = false
 	for fileCount := 0; fileCount < longFileCount; fileCount, _ = cell.history.GetFileUsage() {
-		cell.write(cell.keys[0])
-		cell.flush(b)
+		cell.writeKey(cell.keys[0])
+		cell.flushHistory(b)
 		requireSuccess(b, cell.history.Maintain(newRetention(0)))
 	}
 	cell.writeInterval(b, 0)
@@ -66,10 +66,10 @@ func BenchmarkLongHistory(b *testing.B) {
 
 	b.Run("open", func(b *testing.B) {
 		for b.Loop() {
-			cell.reopen(b, vfs.Default, path)
+			cell.reopenHistory(b, vfs.Default, path)
 		}
 	})
-	cell.reopen(b, vfs.Default, path)
+	cell.reopenHistory(b, vfs.Default, path)
 	b.Run("plan", func(b *testing.B) {
 		retention := newRetention(oldest[0])
 		for b.Loop() {
@@ -78,7 +78,7 @@ func BenchmarkLongHistory(b *testing.B) {
 	})
 	b.Run("update_manifest", func(b *testing.B) {
 		for b.Loop() {
-			cell.flush(b)
+			cell.flushHistory(b)
 		}
 		b.ReportMetric(float64(len(cell.history.layout.Load().manifest.Encode())), "manifest-bytes")
 	})
@@ -92,7 +92,7 @@ func BenchmarkLongHistory(b *testing.B) {
 			}
 		}
 		cell.writeSkewed(versionsPerFlush / 2)
-		cell.flush(b)
+		cell.flushHistory(b)
 	}
 }
 

@@ -15,29 +15,29 @@ type entry struct {
 	body     []byte
 }
 
-func (e *entry) compare(key []byte, revision int64) int {
+func (e *entry) compareVersion(key []byte, revision int64) int {
 	if order := bytes.Compare(e.key, key); order != 0 {
 		return order
 	}
 	return cmp.Compare(revision, e.revision)
 }
 
-// source iterates forward over sorted entries. seek and step set current, which is
+// source iterates forward over sorted entries. seekEntry and readNextEntry set current, which is
 // valid until the next call, and return false at the end.
 type source interface {
-	// seek moves to the first entry that is not before key at revision. The current
+	// seekEntry moves to the first entry that is not before key at revision. The current
 	// entry, if any, must be before that.
-	seek(key []byte, revision int64, current *entry) (bool, error)
-	step(current *entry) (bool, error)
+	seekEntry(key []byte, revision int64, current *entry) (bool, error)
+	readNextEntry(current *entry) (bool, error)
 	// mayContainKey returns false only if no entry has key, or with an error.
 	mayContainKey(key []byte) (bool, error)
-	// close may be called more than once.
-	close()
+	// closeSource may be called more than once.
+	closeSource()
 }
 
 func closeSources(sources []source) {
 	for _, input := range sources {
-		input.close()
+		input.closeSource()
 	}
 }
 
@@ -58,11 +58,11 @@ type cursor struct {
 // entry must be before it.
 func (c *cursor) advanceTo(key []byte, revision int64) (bool, error) {
 	for range maxStepsBeforeSeek {
-		if isValid, err := c.source.step(&c.entry); !isValid || c.compare(key, revision) >= 0 {
+		if isValid, err := c.source.readNextEntry(&c.entry); !isValid || c.compareVersion(key, revision) >= 0 {
 			return isValid, err
 		}
 	}
-	return c.source.seek(key, revision, &c.entry)
+	return c.source.seekEntry(key, revision, &c.entry)
 }
 
 // cursorHeap is a binary min-heap. It does not use container/heap, whose indirect
@@ -75,7 +75,7 @@ func newCursorHeap(sources []source, key []byte, revision int64) (cursorHeap, er
 	for index, input := range sources {
 		current := &cursors[index]
 		current.source, current.recency = input, index
-		isValid, err := input.seek(key, revision, &current.entry)
+		isValid, err := input.seekEntry(key, revision, &current.entry)
 		if err != nil {
 			return nil, err
 		}
@@ -90,7 +90,7 @@ func newCursorHeap(sources []source, key []byte, revision int64) (cursorHeap, er
 }
 
 func (h cursorHeap) isBefore(a, b int) bool {
-	order := h[a].compare(h[b].key, h[b].revision)
+	order := h[a].compareVersion(h[b].key, h[b].revision)
 	return order < 0 || order == 0 && h[a].recency > h[b].recency
 }
 
@@ -108,7 +108,7 @@ func (h cursorHeap) siftDown(parent int) {
 
 // advanceTo moves every cursor that is before key at revision.
 func (h *cursorHeap) advanceTo(key []byte, revision int64) error {
-	for len(*h) > 0 && (*h)[0].compare(key, revision) < 0 {
+	for len(*h) > 0 && (*h)[0].compareVersion(key, revision) < 0 {
 		isValid, err := (*h)[0].advanceTo(key, revision)
 		if err != nil {
 			return err
@@ -164,7 +164,7 @@ func findNewest(sources []source, key []byte, position int64, visit func(*entry)
 	for index := len(sources) - 1; index >= 0; index-- {
 		isValid, err := sources[index].mayContainKey(key)
 		if isValid {
-			isValid, err = sources[index].seek(key, position, &current)
+			isValid, err = sources[index].seekEntry(key, position, &current)
 		}
 		if err != nil {
 			return err
@@ -173,7 +173,7 @@ func findNewest(sources []source, key []byte, position int64, visit func(*entry)
 			_, err := visit(&current)
 			return err
 		}
-		sources[index].close()
+		sources[index].closeSource()
 	}
 	return nil
 }

@@ -139,15 +139,15 @@ func (s *scenario) runStep() {
 	case choice < 98:
 		s.failurePercent = []int{0, 0, 2, 15}[s.random.IntN(4)]
 	default:
-		s.crash()
+		s.simulateCrash()
 	}
 }
 
-func (s *scenario) crash() {
+func (s *scenario) simulateCrash() {
 	durableRevision := s.history.GetFlushedRevision()
 	s.memory = s.memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100 * s.random.IntN(2), RNG: rand.New(rand.NewPCG(0, 0))})
 	s.failurePercent, s.views, s.pendingFlush = 0, nil, nil
-	s.reopen(s.wrapDisk())
+	s.reopenHistory(s.wrapDisk())
 	if s.history.GetFlushedRevision() < durableRevision {
 		s.Fatalf("restart found revision %d after %d was durable", s.history.GetFlushedRevision(), durableRevision)
 	}
@@ -168,9 +168,9 @@ func TestAgainstModel(t *testing.T) {
 			for range 400 {
 				s.runStep()
 			}
-			s.crash()
-			s.flush()
-			s.maintain(s.floor, s.pinned...)
+			s.simulateCrash()
+			s.flushHistory()
+			s.runMaintenance(s.floor, s.pinned...)
 			if size := s.history.GetUnflushedBytes(); size != 0 {
 				t.Fatalf("%d bytes are unflushed after a flush", size)
 			}

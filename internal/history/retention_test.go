@@ -23,11 +23,11 @@ func TestCollectionAtEveryRevision(t *testing.T) {
 					h.revision += interval
 					h.appendVersion(write[0], write[1])
 					if (index+1)%flushInterval == 0 {
-						h.flush()
-						h.maintain(min(floor, h.revision))
+						h.flushHistory()
+						h.runMaintenance(min(floor, h.revision))
 					}
 				}
-				h.reopen(fileSystem.CrashClone(vfs.CrashCloneCfg{}))
+				h.reopenHistory(fileSystem.CrashClone(vfs.CrashCloneCfg{}))
 				requireSuccess(t, h.checkPosition(floor))
 				requireSuccess(t, h.checkPosition(floor+1))
 				// With a delta for each write, the floor is a file boundary.
@@ -52,7 +52,7 @@ func TestDiskUseLevelsOff(t *testing.T) {
 			h := newHarness(t, fileSystem, Config{MinBaseIntervalBytes: 1})
 			overwriteKeys := func(count int) {
 				for range count {
-					h.write(fmt.Sprint("key", len(h.versions)%keyCount), strings.Repeat("v", 200))
+					h.writeKey(fmt.Sprint("key", len(h.versions)%keyCount), strings.Repeat("v", 200))
 				}
 			}
 			overwriteKeys(2 * keyCount)
@@ -63,8 +63,8 @@ func TestDiskUseLevelsOff(t *testing.T) {
 			for minute := range 300 {
 				overwriteKeys(load.writesPerMinute)
 				h.revision += 60 * second
-				h.flush()
-				h.maintain(h.revision-int64(load.retentionMinutes)*60*second, pin)
+				h.flushHistory()
+				h.runMaintenance(h.revision-int64(load.retentionMinutes)*60*second, pin)
 				fileCount, size := measureDisk(t, fileSystem)
 				if minute > 2*load.retentionMinutes+2 && (size > maxSize || fileCount > 10+load.retentionMinutes) {
 					t.Fatalf("minute %d: %d files have %d bytes; the limit is %d bytes", minute, fileCount, size, maxSize)
@@ -79,29 +79,29 @@ func TestIdleCellFreesDeletedData(t *testing.T) {
 	fileSystem := vfs.NewMem()
 	h := newHarness(t, fileSystem, Config{MinBaseIntervalBytes: 1})
 	for _, value := range []string{strings.Repeat("v", 1<<20), ""} {
-		h.write("key", value)
-		h.flush()
-		h.maintain(0)
+		h.writeKey("key", value)
+		h.flushHistory()
+		h.runMaintenance(0)
 		requireSuccess(t, h.checkPosition(1))
 	}
 	h.revision += 120 * second
-	h.maintain(h.revision)
+	h.runMaintenance(h.revision)
 	if fileCount, size := measureDisk(t, fileSystem); fileCount != 2 || size > 2000 {
 		t.Fatalf("%d files have %d bytes, expected a manifest and an empty base", fileCount, size)
 	}
-	h.reopen(fileSystem)
+	h.reopenHistory(fileSystem)
 }
 
 func TestOldPinBecomesBase(t *testing.T) {
 	h := newHarness(t, vfs.NewMem(), Config{})
 	for index := range 3 {
-		h.write("a", fmt.Sprint(index))
-		h.write("b", fmt.Sprint(index))
-		h.flush()
+		h.writeKey("a", fmt.Sprint(index))
+		h.writeKey("b", fmt.Sprint(index))
+		h.flushHistory()
 	}
 	const pin = 3
 	h.revision += 120 * second
-	h.maintain(h.revision, pin)
+	h.runMaintenance(h.revision, pin)
 	if files := h.history.layout.Load(); len(files.deltas) != 0 || len(files.bases) != 2 || files.bases[0].revision != pin {
 		t.Fatalf("%d deltas and %d bases remain, expected only the bases of the pin and the head", len(files.deltas), len(files.bases))
 	}
@@ -118,14 +118,14 @@ func TestOldPinBecomesBase(t *testing.T) {
 func TestGapOfOneRevisionIsExpired(t *testing.T) {
 	h := newHarness(t, vfs.NewMem(), Config{})
 	for _, value := range []string{"pinned", ""} {
-		h.write("key", value)
-		h.flush()
+		h.writeKey("key", value)
+		h.flushHistory()
 	}
 	floor := h.revision + 120*second
 	h.revision = floor
-	h.write("other", "value")
-	h.flush()
-	h.maintain(floor, 1)
+	h.writeKey("other", "value")
+	h.flushHistory()
+	h.runMaintenance(floor, 1)
 	requireSuccess(t, errors.Join(h.checkPosition(1), h.checkPosition(floor)))
 	if err := h.checkPosition(2); !errors.Is(err, ErrExpired) {
 		t.Fatalf("read in the gap: error %v, expected ErrExpired", err)
@@ -136,11 +136,11 @@ func TestNarrowerRangeClipsFiles(t *testing.T) {
 	fileSystem := vfs.NewMem()
 	h := newHarness(t, fileSystem, Config{})
 	for _, key := range []string{"a", "b", "c", "d"} {
-		h.write(key, "value")
+		h.writeKey(key, "value")
 	}
-	h.flush()
+	h.flushHistory()
 	h.config.Range = keyspace.Range{Start: []byte("b"), End: []byte("d")}
-	h.reopen(fileSystem)
+	h.reopenHistory(fileSystem)
 	requireSuccess(t, h.checkPosition(h.revision))
 }
 
@@ -174,11 +174,11 @@ func TestFileDescriptorsAreBounded(t *testing.T) {
 	fileSystem := &countingFS{FS: vfs.NewMem()}
 	h := newHarness(t, fileSystem, Config{})
 	for index := range 3 * maxOpenFiles {
-		h.write(fmt.Sprint("key", index), "value")
-		h.flush()
+		h.writeKey(fmt.Sprint("key", index), "value")
+		h.flushHistory()
 	}
 	requireSuccess(t, h.checkPosition(h.revision))
-	h.maintain(0)
+	h.runMaintenance(0)
 	requireSuccess(t, h.checkPosition(h.revision/2))
 	if fileSystem.openCount != 0 || fileSystem.maxOpenCount > maxOpenFiles+1 {
 		t.Fatalf("%d files are open, and %d were at most", fileSystem.openCount, fileSystem.maxOpenCount)

@@ -132,8 +132,8 @@ func (c *chunkList) prefetchEntry(location address, maxBytes uintptr) {
 	cpucache.PrefetchSlice(c.getBytes(location), maxBytes)
 }
 
-// compare orders entries by key, then the later one first.
-func (c *chunkList) compare(a, b address) int {
+// compareEntries orders entries by key, then the later one first.
+func (c *chunkList) compareEntries(a, b address) int {
 	if order := bytes.Compare(c.getKey(a), c.getKey(b)); order != 0 {
 		return order
 	}
@@ -144,7 +144,7 @@ func (c *chunkList) mergeRuns(a, b []address) []address {
 	merged := make([]address, 0, len(a)+len(b))
 	for len(a) > 0 && len(b) > 0 {
 		timeslice.YieldEvery(mergedEntriesPerSlice, len(merged))
-		if c.compare(a[0], b[0]) < 0 {
+		if c.compareEntries(a[0], b[0]) < 0 {
 			merged, a = append(merged, a[0]), a[1:]
 		} else {
 			merged, b = append(merged, b[0]), b[1:]
@@ -165,8 +165,8 @@ type segmentIndex struct {
 	runs   [][]address
 }
 
-// extend indexes the entries of prefix that are not yet in a run.
-func (i *segmentIndex) extend(prefix segment) {
+// extendIndex indexes the entries of prefix that are not yet in a run.
+func (i *segmentIndex) extendIndex(prefix segment) {
 	chunks := &prefix.chunkList
 	entries := sorterPool.Get().(*sorter)
 	defer sorterPool.Put(entries)
@@ -197,7 +197,7 @@ func listSegmentSources(segments []segment) []source {
 		index := prefix.index
 		index.mutex.Lock()
 		if index.size < prefix.size {
-			index.extend(prefix)
+			index.extendIndex(prefix)
 		}
 		for _, run := range index.runs {
 			sources = append(sources, &runSource{chunks: index.chunks, run: run})
@@ -214,15 +214,15 @@ type runSource struct {
 	run []address
 }
 
-func (s *runSource) seek(key []byte, revision int64, current *entry) (bool, error) {
+func (s *runSource) seekEntry(key []byte, revision int64, current *entry) (bool, error) {
 	s.run = s.run[sort.Search(len(s.run), func(index int) bool {
 		candidate := s.chunks.getEntry(s.run[index])
-		return candidate.compare(key, revision) >= 0
+		return candidate.compareVersion(key, revision) >= 0
 	}):]
 	return s.loadEntry(current), nil
 }
 
-func (s *runSource) step(current *entry) (bool, error) {
+func (s *runSource) readNextEntry(current *entry) (bool, error) {
 	if s.run = s.run[1:]; len(s.run) > prefetchDistance {
 		s.chunks.prefetchEntry(s.run[prefetchDistance], entryPrefetchBytes)
 	}
@@ -239,4 +239,4 @@ func (s *runSource) loadEntry(current *entry) bool {
 
 func (*runSource) mayContainKey([]byte) (bool, error) { return true, nil }
 
-func (*runSource) close() {}
+func (*runSource) closeSource() {}

@@ -73,7 +73,7 @@ func (x *tableIndex) findBlock(key []byte, revision int64) int {
 	return sort.Search(len(x.blocks), func(index int) bool {
 		block := &x.blocks[index]
 		last := entry{key: x.encoded[block.keyStart:block.keyEnd], revision: block.revision}
-		return last.compare(key, revision) >= 0
+		return last.compareVersion(key, revision) >= 0
 	})
 }
 

@@ -49,7 +49,7 @@ func TestSortMatchesComparisonSort(t *testing.T) {
 			versions.appendVersion(&record.Record{Key: key, Revision: int64(index)}, memory)
 		}
 		sorted := listSegmentSources([]segment{versions})[0].(*runSource)
-		if len(slices.Compact(slices.Clone(sorted.run))) != count || !slices.IsSortedFunc(sorted.run, sorted.chunks.compare) {
+		if len(slices.Compact(slices.Clone(sorted.run))) != count || !slices.IsSortedFunc(sorted.run, sorted.chunks.compareEntries) {
 			t.Fatalf("the run of %d entries has %d, or is not sorted", count, len(sorted.run))
 		}
 	}
@@ -62,11 +62,11 @@ func TestViewKeepsPagesUntilRelease(t *testing.T) {
 	var views []heldView
 	for round := range 4 {
 		for index := range 1000 {
-			h.write(fmt.Sprint("key", index), fmt.Sprintf("%0100d", h.revision))
+			h.writeKey(fmt.Sprint("key", index), fmt.Sprintf("%0100d", h.revision))
 		}
 		views = append(views, heldView{View: h.history.NewView(), revision: h.revision})
 		if round < 3 {
-			h.flush()
+			h.flushHistory()
 		}
 	}
 	h.history.Close()
@@ -106,7 +106,7 @@ func FuzzDecodeBlock(f *testing.F) {
 		input := fileSource{file: &tableFile{}, index: &tableIndex{blocks: make([]blockHandle, 1)}, buffers: &readBuffers{}, remaining: block}
 		for isValid := true; isValid; {
 			var err error
-			if isValid, err = input.step(&entry{}); err != nil && !errors.Is(err, codec.ErrCorrupt) {
+			if isValid, err = input.readNextEntry(&entry{}); err != nil && !errors.Is(err, codec.ErrCorrupt) {
 				t.Fatalf("unclassified error %v", err)
 			}
 		}

@@ -154,7 +154,7 @@ func (s *fileSource) mayContainKey(key []byte) (_ bool, err error) {
 	return err == nil && s.index.filter.mayContainHash(xxh3.Hash(key)), err
 }
 
-func (s *fileSource) seek(key []byte, revision int64, current *entry) (isValid bool, err error) {
+func (s *fileSource) seekEntry(key []byte, revision int64, current *entry) (isValid bool, err error) {
 	if s.index, err = s.loadIndex(); err != nil {
 		return false, err
 	}
@@ -168,13 +168,13 @@ func (s *fileSource) seek(key []byte, revision int64, current *entry) (isValid b
 		}
 	}
 	for {
-		if isValid, err := s.step(current); !isValid || current.compare(key, revision) >= 0 {
+		if isValid, err := s.readNextEntry(current); !isValid || current.compareVersion(key, revision) >= 0 {
 			return isValid, err
 		}
 	}
 }
 
-func (s *fileSource) step(current *entry) (bool, error) {
+func (s *fileSource) readNextEntry(current *entry) (bool, error) {
 	if len(s.remaining) == 0 {
 		if s.blockIndex+1 == len(s.index.blocks) {
 			return false, nil
@@ -208,7 +208,7 @@ func readLength(buffer []byte) (length uint64, rest []byte) {
 	return length, buffer[size:]
 }
 
-func (s *fileSource) close() {
+func (s *fileSource) closeSource() {
 	if s.buffers != nil {
 		readBuffersPool.Put(s.buffers)
 		s.buffers = nil

@@ -59,7 +59,7 @@ func (h *History) writeFile(content description, parts ...filePart) (checkpoint.
 		return checkpoint.File{}, err
 	}
 	content.indexBytes, content.indexChecksum = int64(len(writer.index)), xxh3.Hash(writer.index)
-	return file.Finish(content.encode())
+	return file.Finish(content.encodeDescription())
 }
 
 // tableWriter encodes the blocks and the index of a file.

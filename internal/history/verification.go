@@ -20,7 +20,7 @@ func (h *History) verifyRecentFiles(version *checkpoint.Version, files *layout) 
 	remainingBytes, tables := h.config.OpenVerifyBytes, slices.Concat(files.bases, files.deltas)
 	slices.SortStableFunc(tables, func(left, right *tableFile) int { return cmp.Compare(right.revision, left.revision) })
 	for _, file := range tables {
-		if !head.contains(file) {
+		if !head.containsFile(file) {
 			if remainingBytes -= file.size; remainingBytes < 0 {
 				h.unverified = append(h.unverified, file.number)
 				continue

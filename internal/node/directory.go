@@ -50,9 +50,9 @@ func (n *Node) setDirectory(current *directory.Directory) {
 			// This process holds the successor's address, so an older disk has replaced the successor's.
 			n.reportDataLoss(err)
 		} else if successor == nil {
-			n.fail(ErrDecommissioned)
+			n.reportFailure(ErrDecommissioned)
 		} else {
-			n.fail(err)
+			n.reportFailure(err)
 		}
 		return
 	}

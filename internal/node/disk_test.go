@@ -119,14 +119,14 @@ func TestCheckIdentityNamesTheMismatch(t *testing.T) {
 }
 
 func FuzzDecodeNodeRecord(f *testing.F) {
-	f.Add(nodeRecord{Starts: []peer.Stamp{{StartID: 1 << 60, Sequence: 2}}, Witnessed: []peer.Witnessed{{Node: 3}}, LastTime: 4}.encode().Payload)
+	f.Add(nodeRecord{Starts: []peer.Stamp{{StartID: 1 << 60, Sequence: 2}}, Witnessed: []peer.Witnessed{{Node: 3}}, LastTime: 4}.encodeRecord().Payload)
 	f.Add([]byte("{"))
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		decoded, err := decodeNodeRecord([]wal.Record{{Payload: payload}})
 		if errors.Is(err, codec.ErrCorrupt) {
 			return
 		}
-		if repeated, repeatedErr := decodeNodeRecord([]wal.Record{decoded.encode()}); errors.Join(err, repeatedErr) != nil || !reflect.DeepEqual(repeated, decoded) {
+		if repeated, repeatedErr := decodeNodeRecord([]wal.Record{decoded.encodeRecord()}); errors.Join(err, repeatedErr) != nil || !reflect.DeepEqual(repeated, decoded) {
 			t.Fatalf("%+v became %+v, errors %v and %v", decoded, repeated, err, repeatedErr)
 		}
 	})

@@ -27,7 +27,7 @@ func (d *Disk) Initialize(first *directory.Directory, tuning Tuning) error {
 	if err := durable.CreateDirectory(fileSystem, groupsPath); err != nil {
 		return err
 	}
-	records := []wal.Record{nodeRecord{}.encode()}
+	records := []wal.Record{nodeRecord{}.encodeRecord()}
 	var err error
 	createReplica := func(group directory.GroupID, membership directory.Membership, getState func() []byte) {
 		if err == nil && first.Version == directory.InitialVersion && membership.HasNode(self.ID) {

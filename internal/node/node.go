@@ -136,7 +136,7 @@ func Start(config Config) (*Node, error) {
 	config.Tuning.LogTargetBytes = cmp.Or(config.Tuning.LogTargetBytes, defaultLogTargetBytes)
 	n := &Node{config: config, reporting: make(map[directory.GroupID]bool)}
 	n.splitReports = make(map[directory.GroupID]*splitReport)
-	err := n.open()
+	err := n.recoverState()
 	if errors.Is(err, codec.ErrCorrupt) {
 		err = fmt.Errorf("%w: %w", ErrDataLost, err)
 	}
@@ -144,11 +144,11 @@ func Start(config Config) (*Node, error) {
 		return nil, errors.Join(err, n.Close())
 	}
 	// No message may carry the new start ID before that is durable.
-	n.log.Append([]wal.Record{n.record.encode()}, func() { n.controlLoop.Post(n.start) })
+	n.log.Append([]wal.Record{n.record.encodeRecord()}, func() { n.controlLoop.Post(n.startComponents) })
 	return n, nil
 }
 
-func (n *Node) open() error {
+func (n *Node) recoverState() error {
 	config, disk := &n.config, n.config.Disk
 	current, err := disk.loadDirectory()
 	if err != nil {
@@ -170,7 +170,7 @@ func (n *Node) open() error {
 	n.log, records, err = wal.Open(wal.Config{
 		FS: disk.config.FS, Directory: disk.getDataPath(logName), Executor: config.Executors.NewExecutor("wal", 1),
 		Clock: config.Clock, Logger: config.Logger, SegmentBytes: config.Tuning.LogSegmentBytes, TargetBytes: config.Tuning.LogTargetBytes,
-		OnPressure: func(groups []directory.GroupID) { n.Host.ReleaseLog(groups) }, OnFailure: n.fail,
+		OnPressure: func(groups []directory.GroupID) { n.Host.ReleaseLog(groups) }, OnFailure: n.reportFailure,
 	})
 	if err != nil {
 		return fmt.Errorf("open the WAL: %w", err)
@@ -186,11 +186,11 @@ func (n *Node) open() error {
 		Starts: n.record.Starts, Witnessed: n.record.Witnessed, GetSyncedSequence: n.log.GetSyncedSequence,
 		IsStalled: n.isStalled, OnRollback: n.reportDataLoss, OnDirectory: n.acceptDirectory,
 	}, current)
-	return n.assemble(records)
+	return n.assembleComponents(records)
 }
 
-// assemble creates the parts that use the endpoint. None sends before start.
-func (n *Node) assemble(records map[directory.GroupID][]wal.Record) (err error) {
+// assembleComponents creates the parts that use the endpoint. None sends before start.
+func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (err error) {
 	config, disk, tuning, executors := &n.config, n.config.Disk, n.config.Tuning, n.config.Executors
 	n.controlLoop, n.diskLoop = executors.NewExecutor("control", 1), executors.NewExecutor("disk", 1)
 	workerCount := max(1, config.CoreCount/4)
@@ -219,7 +219,7 @@ func (n *Node) assemble(records map[directory.GroupID][]wal.Record) (err error) 
 		Load: n.loadMachine, PlanChange: n.planChange, IsStalled: n.isStalled, IsRestored: disk.isRestored, RetainedLogBytes: tuning.RetainedLogBytes,
 		LogTargetBytes:     tuning.LogTargetBytes,
 		MoveBytesPerSecond: tuning.MoveBytesPerSecond, ObserveMembership: config.ObserveMembership,
-		IsEligible: n.isEligible, OnFailure: n.fail, OnRollback: n.reportDataLoss, ObserveApply: config.ObserveApply,
+		IsEligible: n.isEligible, OnFailure: n.reportFailure, OnRollback: n.reportDataLoss, ObserveApply: config.ObserveApply,
 	}, records)
 	if err != nil {
 		return err
@@ -239,7 +239,7 @@ func (n *Node) assemble(records map[directory.GroupID][]wal.Record) (err error) 
 	return n.loadHints()
 }
 
-func (n *Node) start() {
+func (n *Node) startComponents() {
 	tuning := n.config.Tuning.Reports
 	tuning.Interval = n.config.Tuning.ReportInterval
 	n.aggregator = aggregator.Start(aggregator.Config{
@@ -304,9 +304,9 @@ func (n *Node) loadMachine(group *multiraft.Group, store *checkpoint.Store) (mul
 
 func (n *Node) isStalled() bool { return n.log.GetStallDuration() > stallTimeout }
 
-func (n *Node) reportDataLoss(cause error) { n.fail(fmt.Errorf("%w: %w", ErrDataLost, cause)) }
+func (n *Node) reportDataLoss(cause error) { n.reportFailure(fmt.Errorf("%w: %w", ErrDataLost, cause)) }
 
-func (n *Node) fail(err error) {
+func (n *Node) reportFailure(err error) {
 	if !n.hasFailed.Swap(true) {
 		n.config.OnFailure(err)
 	}

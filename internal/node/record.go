@@ -26,7 +26,7 @@ type nodeRecord struct {
 	LastTime int64 `json:"last_time"`
 }
 
-func (r nodeRecord) encode() wal.Record {
+func (r nodeRecord) encodeRecord() wal.Record {
 	payload, err := json.Marshal(r)
 	if err != nil {
 		panic(fmt.Sprintf("encode the node record: %v", err))
@@ -47,5 +47,5 @@ func (n *Node) saveRecord() {
 	if now, isValid := n.clock.GetClusterTime(); isValid {
 		n.record.LastTime = now
 	}
-	n.log.Append([]wal.Record{n.record.encode()}, func() { n.controlLoop.PostAfter(nodeRecordInterval, n.saveRecord) })
+	n.log.Append([]wal.Record{n.record.encodeRecord()}, func() { n.controlLoop.PostAfter(nodeRecordInterval, n.saveRecord) })
 }

@@ -131,8 +131,8 @@ func NewEndpoint(config Config, initial *directory.Directory) *Endpoint {
 func (e *Endpoint) Start() {
 	e.lastTickAt = e.config.Clock.GetElapsed()
 	e.config.Network.Start(e.directory.Load().ClusterID, e.config.Self, e)
-	e.config.Loop.Post(e.tick)
-	executor.RepeatAligned(e.config.Loop, e.config.Clock, tickInterval, 0, e.tick)
+	e.config.Loop.Post(e.handleTick)
+	executor.RepeatAligned(e.config.Loop, e.config.Clock, tickInterval, 0, e.handleTick)
 }
 
 // SetDirectory replaces the known nodes.
@@ -172,7 +172,7 @@ func (e *Endpoint) Send(to directory.NodeID, kind Kind, payload []byte) bool {
 func (e *Endpoint) sendOnLane(to directory.NodeID, lane transport.Lane, kind Kind, payload []byte) bool {
 	if to == e.config.Self {
 		copied := slices.Clone(payload)
-		e.config.Loop.Post(func() { e.deliver(to, kind, copied) })
+		e.config.Loop.Post(func() { e.deliverMessage(to, kind, copied) })
 		return true
 	}
 	header := make([]byte, 1, headerBytes)
@@ -194,15 +194,15 @@ func (e *Endpoint) HandleMessage(from directory.NodeID, message []byte) {
 	case kind == kindDirectory:
 		// This node may need it to challenge the sender. A rolled-back sender's is only older.
 		e.handleDirectory(payload)
-	case e.witness(sender, stamp):
+	case e.witnessStamp(sender, stamp):
 		if (kind == kindResponse || kind == KindForwardReply || kind == KindGetResults) && !sender.hasReplied.Load() {
 			sender.hasReplied.Store(true)
 		}
-		e.deliver(from, kind, payload)
+		e.deliverMessage(from, kind, payload)
 	}
 }
 
-func (e *Endpoint) deliver(from directory.NodeID, kind Kind, payload []byte) {
+func (e *Endpoint) deliverMessage(from directory.NodeID, kind Kind, payload []byte) {
 	if handler := e.subscribers[kind]; handler != nil {
 		handler(from, payload)
 	}
@@ -227,7 +227,7 @@ func (e *Endpoint) listPeers() []*peerState {
 	return slices.SortedFunc(maps.Values(*e.peers.Load()), func(left, right *peerState) int { return int(left.id) - int(right.id) })
 }
 
-func (e *Endpoint) tick() {
+func (e *Endpoint) handleTick() {
 	now := e.config.Clock.GetElapsed()
 	if current := e.directory.Load(); current != e.tickDirectory {
 		e.tickDirectory, e.regionNodes = current, current.ListRegionNodes(current.GetNode(e.config.Self).Region)

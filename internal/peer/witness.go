@@ -81,8 +81,8 @@ func (e *Endpoint) ListWitnessed() []Witnessed {
 	return witnessed
 }
 
-// witness records stamp, and reports whether its message may be delivered.
-func (e *Endpoint) witness(sender *peerState, stamp Stamp) bool {
+// witnessStamp records stamp, and reports whether its message may be delivered.
+func (e *Endpoint) witnessStamp(sender *peerState, stamp Stamp) bool {
 	sender.witnessMutex.Lock()
 	defer sender.witnessMutex.Unlock()
 	if sender.stamp.StartID == 0 || sender.stamp.StartID == stamp.StartID {

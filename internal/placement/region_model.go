@@ -34,7 +34,7 @@ const (
 	readCost         = 1
 )
 
-func (u *usage) add(other usage, factor float64) {
+func (u *usage) addScaled(other usage, factor float64) {
 	for dimension := range u {
 		u[dimension] += factor * other[dimension]
 	}
@@ -93,7 +93,7 @@ func buildModel(view *View) *regionModel {
 			scales[node.Region] = new(usage)
 		}
 		node.scale = scales[node.Region]
-		node.scale.add(node.usage, 1/float64(max(1, activeCounts[node.Region])))
+		node.scale.addScaled(node.usage, 1/float64(max(1, activeCounts[node.Region])))
 	}
 	for _, scale := range scales {
 		for dimension := range scale {
@@ -146,7 +146,7 @@ func (m *regionModel) countMove(cell *modelCell, previous []directory.NodeID) {
 // addToVoters adds the usage of c to its voters if sign is 1, and removes it if sign is -1.
 func (c *modelCell) addToVoters(sign int) {
 	for index, voter := range c.voters {
-		voter.usage.add(c.getUsage(index), float64(sign))
+		voter.usage.addScaled(c.getUsage(index), float64(sign))
 		for _, peer := range c.voters {
 			if voter.sharedCellCounts[peer.ID] += sign; voter.sharedCellCounts[peer.ID] == 0 {
 				delete(voter.sharedCellCounts, peer.ID)
@@ -159,7 +159,7 @@ func (c *modelCell) addToVoters(sign int) {
 func (c *modelCell) getUsage(index int) usage {
 	total := c.replicaUsage
 	if index == 0 {
-		total.add(c.leaderUsage, 1)
+		total.addScaled(c.leaderUsage, 1)
 	}
 	return total
 }

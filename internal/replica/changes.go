@@ -50,10 +50,10 @@ func (m *Manager) ReadChanges(request ChangeRequest, done func(history.ChangePag
 	read := &changeRead{ChangeRequest: request, target: target, done: done}
 	read.MaxBytes = min(max(read.MaxBytes, 1), m.config.PageBytes)
 	if m.changeReadCount.Add(1) > maxChangeReadCount {
-		read.fail(newOverloadedError("%d reads of changes are waiting on the node of cell %d", maxChangeReadCount, request.Cell))
+		read.failRead(newOverloadedError("%d reads of changes are waiting on the node of cell %d", maxChangeReadCount, request.Cell))
 		return
 	}
-	target.loop.executor.Post(read.start)
+	target.loop.executor.Post(read.startRead)
 }
 
 // GetPosition returns the position of the local replica of a cell, or 0.
@@ -64,21 +64,21 @@ func (m *Manager) GetPosition(cell directory.GroupID) int64 {
 	return 0
 }
 
-func (c *changeRead) finish(page history.ChangePage, err error) {
+func (c *changeRead) finishRead(page history.ChangePage, err error) {
 	c.target.manager.changeReadCount.Add(-1)
 	c.done(page, err)
 }
 
-func (c *changeRead) fail(err error) { c.finish(history.ChangePage{}, err) }
+func (c *changeRead) failRead(err error) { c.finishRead(history.ChangePage{}, err) }
 
-func (c *changeRead) start() {
+func (c *changeRead) startRead() {
 	r := c.target
 	if c.CanWait && !r.isClosed.Load() && r.position.Load() <= c.After {
 		c.timeoutAt = r.config.Clock.GetElapsed() + MaxChangeWait
 		r.changeReads = append(r.changeReads, c)
 		r.wakeGroup()
 	} else {
-		c.run()
+		c.readPage()
 	}
 }
 
@@ -88,7 +88,7 @@ func (r *replica) resumeChangeReads(now time.Duration) {
 	position, waiting := r.position.Load(), r.changeReads[:0]
 	for _, read := range r.changeReads {
 		if position > read.After || read.timeoutAt <= now {
-			read.run()
+			read.readPage()
 		} else {
 			waiting = append(waiting, read)
 		}
@@ -106,33 +106,33 @@ func (r *replica) expireChangeReads(now time.Duration) {
 	r.resumeChangeReads(now)
 }
 
-// run checks ownership and takes the position in one task of the event loop, so the
+// readPage checks ownership and takes the position in one task of the event loop, so the
 // position is valid for the whole range.
-func (c *changeRead) run() {
+func (c *changeRead) readPage() {
 	r := c.target
 	if r.isClosed.Load() {
-		c.fail(r.newClosedError())
+		c.failRead(r.newClosedError())
 		return
 	}
 	if owned := r.cell.GetRange(); c.Range.IsEmpty() || !owned.Intersect(c.Range).Equal(c.Range) {
-		c.fail(newUnavailableError("cell %d does not own all of %v", r.id, c.Range))
+		c.failRead(newUnavailableError("cell %d does not own all of %v", r.id, c.Range))
 		return
 	}
 	position, retention := r.position.Load(), r.manager.retention.Load()
 	floor := retention.GetFloor(c.Range)
 	if c.After < floor && !c.IsKeyHistory {
-		c.fail(c.newExpiredError())
+		c.failRead(c.newExpiredError())
 		return
 	}
 	if !c.IsKeyHistory {
 		if page, isRead := r.history.ReadRecentChanges(&c.ChangeQuery, position); isRead {
-			c.finish(page, nil)
+			c.finishRead(page, nil)
 			return
 		}
 	}
 	if r.manager.pageCost.Add(changePageCost) > maxPageCost/2 {
 		r.manager.pageCost.Add(-changePageCost)
-		c.fail(newOverloadedError("too many reads of history are waiting on the node of cell %d", r.id))
+		c.failRead(newOverloadedError("too many reads of history are waiting on the node of cell %d", r.id))
 		return
 	}
 	view := r.history.NewView()
@@ -146,7 +146,7 @@ func (c *changeRead) run() {
 		}
 		view.Release()
 		r.manager.pageCost.Add(-changePageCost)
-		c.finish(page, c.convertError(err))
+		c.finishRead(page, c.convertError(err))
 	})
 }
 

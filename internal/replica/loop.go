@@ -55,8 +55,8 @@ type inbox struct {
 
 func newEventLoop(loopExecutor executor.Executor, manager *Manager) *eventLoop {
 	l := &eventLoop{executor: loopExecutor, clock: manager.config.Clock, reader: manager.NewReader(loopExecutor, nil)}
-	l.reads.loop, l.reads.drainTask, l.reads.pacer.pacing = l, l.reads.drain, manager.config.ReadPacing
-	l.writes.loop, l.writes.drainTask, l.writes.pacer.pacing, l.writes.isWrite = l, l.writes.drain, manager.config.WritePacing, true
+	l.reads.loop, l.reads.drainTask, l.reads.pacer.pacing = l, l.reads.drainAttempts, manager.config.ReadPacing
+	l.writes.loop, l.writes.drainTask, l.writes.pacer.pacing, l.writes.isWrite = l, l.writes.drainAttempts, manager.config.WritePacing, true
 	return l
 }
 
@@ -106,8 +106,8 @@ func (i *inbox) scheduleDrain(delay time.Duration) {
 	}
 }
 
-// drain passes the waiting attempts to their replicas.
-func (i *inbox) drain() {
+// drainAttempts passes the waiting attempts to their replicas.
+func (i *inbox) drainAttempts() {
 	now := i.loop.clock.GetElapsed()
 	i.mutex.Lock()
 	batch := i.attempts

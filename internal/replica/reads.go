@@ -184,7 +184,7 @@ func (r *Reader) finishRound(round *readRound, err error) {
 	if err != nil {
 		refusal := round.queue.target.convertGroupError(err)
 		round.visitReads(func(read confirmedRead) { r.finishRead(&read, &cutlinev1.Result{Error: cloneError(refusal)}) })
-		round.release()
+		round.releaseRound()
 		return
 	}
 	if len(r.confirmed) == 0 {
@@ -204,7 +204,7 @@ func (round *readRound) visitReads(visit func(confirmedRead)) {
 	}
 }
 
-func (round *readRound) release() {
+func (round *readRound) releaseRound() {
 	clear(round.attempts)
 	clear(round.gets)
 	round.attempts, round.gets, round.keys = round.attempts[:0], round.gets[:0], round.keys[:0]
@@ -234,7 +234,7 @@ func (r *Reader) evaluateReads() {
 		remaining = remaining[count:]
 	}
 	for _, round := range r.confirmed {
-		round.release()
+		round.releaseRound()
 	}
 	clear(r.confirmed)
 	clear(r.contended)

@@ -97,7 +97,7 @@ func (m *machine) submitRequest(incoming *request) {
 	admission := &m.admission
 	queue, callBudget := &admission.queues[class], &admission.callBudget
 	if m.service.requestCount.Load() > maxReadCount || queue.queuedCount.Load() >= queue.maxQueuedCount || callBudget.getDelay() > 0 {
-		incoming.fail(newOverloaded())
+		incoming.sendError(newOverloaded())
 		return
 	}
 	if incoming.from == m.service.config.Endpoint.GetNodeID() {
@@ -161,12 +161,12 @@ func (m *machine) drainQueue(queue *readQueue) {
 		queue.queuedCount.Add(-1)
 		switch {
 		case m.isClosed:
-			read.request.fail(m.service.newNoReplicaError())
+			read.request.sendError(m.service.newNoReplicaError())
 		case isExpired && delay == 0 && queue.runningCount.Load() >= queue.maxRunningCount && m.getElapsed()-queue.startedAt >= maxQueueDuration/2:
 			// The workers or the disk are stalled, so the caller should try another replica.
-			read.request.fail(newUnavailable("reads of cuts on node %d are stalled", m.service.config.Endpoint.GetNodeID()))
+			read.request.sendError(newUnavailable("reads of cuts on node %d are stalled", m.service.config.Endpoint.GetNodeID()))
 		case isExpired:
-			read.request.fail(newOverloaded())
+			read.request.sendError(newOverloaded())
 		default:
 			m.startRead(queue, read)
 		}
@@ -199,5 +199,5 @@ func (m *machine) respondOnWorker(incoming *request, encodeBody func() []byte) {
 	if incoming.queue != nil {
 		workers = incoming.queue.workers
 	}
-	workers.Post(func() { incoming.succeed(encodeBody()) })
+	workers.Post(func() { incoming.sendBody(encodeBody()) })
 }

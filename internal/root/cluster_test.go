@@ -136,7 +136,7 @@ func (n *testNode) Serve(_ peer.Method, handler func(directory.NodeID, []byte, f
 	n.receiveCall = handler
 }
 
-func (n *testNode) deliver(to directory.NodeID, delay time.Duration, task func()) {
+func (n *testNode) deliverMessage(to directory.NodeID, delay time.Duration, task func()) {
 	n.loop.PostAfter(delay, func() {
 		if n.IsLive(to) {
 			task()
@@ -149,7 +149,7 @@ func (n *testNode) Send(to directory.NodeID, kind peer.Kind, payload []byte) boo
 		return true
 	}
 	payload = slices.Clone(payload)
-	n.deliver(to, testLatency, func() { n.nodes[to].receiveMessage(n.id, payload) })
+	n.deliverMessage(to, testLatency, func() { n.nodes[to].receiveMessage(n.id, payload) })
 	return true
 }
 
@@ -163,9 +163,9 @@ func (n *testNode) Call(to directory.NodeID, _ peer.Method, request []byte, time
 	}
 	n.loop.PostAfter(timeout, func() { finish(nil, peer.ErrNoResponse) })
 	for _, delay := range []time.Duration{testLatency, 50 * testLatency} {
-		n.deliver(to, delay, func() {
+		n.deliverMessage(to, delay, func() {
 			n.nodes[to].receiveCall(n.id, request, func(response []byte, err error) {
-				n.deliver(to, testLatency, func() { finish(response, err) })
+				n.deliverMessage(to, testLatency, func() { finish(response, err) })
 			})
 		})
 	}

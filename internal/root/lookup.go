@@ -67,7 +67,7 @@ func (m *machine) expireWaiters() {
 
 func (m *machine) failUnpublished(incoming *request, isCurrent bool) {
 	incoming.response.isPending = isCurrent
-	incoming.fail(newUnavailable("the cut is not yet published; the latest cut on node %d is %d",
+	incoming.sendError(newUnavailable("the cut is not yet published; the latest cut on node %d is %d",
 		m.service.config.Endpoint.GetNodeID(), m.state.Latest.Number))
 }
 
@@ -171,17 +171,17 @@ func buildCutMessage(source *cut.Cut, ranges *cutlinev1.KeyRange, cluster *direc
 func (m *machine) serveGetCut(incoming *request, argument []byte) {
 	message := new(cutlinev1.GetCutRequest)
 	if err := message.UnmarshalVT(argument); err != nil {
-		incoming.fail(newInvalid("decode cut request: %v", err))
+		incoming.sendError(newInvalid("decode cut request: %v", err))
 		return
 	}
 	query, err := buildQuery(message)
 	if err != nil {
-		incoming.fail(err)
+		incoming.sendError(err)
 		return
 	}
 	done := func(found *cut.Cut, err *cutlinev1.Error) {
 		if err != nil {
-			incoming.fail(err)
+			incoming.sendError(err)
 			return
 		}
 		cluster := m.state.Directory
@@ -205,7 +205,7 @@ func (m *machine) serveGetCut(incoming *request, argument []byte) {
 func (m *machine) serveListCuts(incoming *request, argument []byte) {
 	message := new(cutlinev1.WatchCutsRequest)
 	if err := message.UnmarshalVT(argument); err != nil {
-		incoming.fail(newInvalid("decode cut list request: %v", err))
+		incoming.sendError(newInvalid("decode cut list request: %v", err))
 		return
 	}
 	m.waitForCut(incoming, cut.Query{MinNumber: message.From}, func() {
@@ -214,7 +214,7 @@ func (m *machine) serveListCuts(incoming *request, argument []byte) {
 			first, incoming.response.isProvisional = m.state.Latest.Number, !m.hasCaughtUp
 		}
 		if first < m.state.Floor.Number {
-			incoming.fail(m.state.NewExpiredError(first))
+			incoming.sendError(m.state.NewExpiredError(first))
 			return
 		}
 		m.respondWithCuts(incoming, first, message.Ranges)
@@ -242,7 +242,7 @@ func (m *machine) respondWithCuts(incoming *request, first uint64, ranges *cutli
 	}
 	m.log.Scan(cut.Query{MinNumber: first}, appendCut, func(err error) {
 		if err != nil {
-			incoming.fail(m.convertLogError(err))
+			incoming.sendError(m.convertLogError(err))
 			return
 		}
 		m.respondOnWorker(incoming, func() []byte { return body })

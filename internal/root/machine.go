@@ -195,7 +195,7 @@ func (m *machine) isCurrent() bool {
 
 func (m *machine) handleRequest(incoming *request) {
 	if m.isClosed || !m.group.IsAdmitted() {
-		incoming.fail(m.service.newNoReplicaError())
+		incoming.sendError(m.service.newNoReplicaError())
 		return
 	}
 	incoming.response.leader, incoming.response.rootIndex = m.getReachableLeader(), m.state.Index
@@ -219,14 +219,14 @@ func (m *machine) handleRequest(incoming *request) {
 		m.serveSync(incoming, codec.NewReader(argument))
 	case callPrepare, callCommit:
 		if change, err := state.DecodeChange(argument); err != nil {
-			incoming.fail(newInvalid("%v", err))
+			incoming.sendError(newInvalid("%v", err))
 		} else if callType == callPrepare {
 			m.servePrepare(incoming, change)
 		} else {
 			m.serveCommit(incoming, change)
 		}
 	default:
-		incoming.fail(newInvalid("root call type %d is not supported", callType))
+		incoming.sendError(newInvalid("root call type %d is not supported", callType))
 	}
 }
 
@@ -234,7 +234,7 @@ func (m *machine) handleRequest(incoming *request) {
 func (m *machine) confirmRead(incoming *request, serve func()) {
 	m.group.ConfirmRead(func(err error) {
 		if err != nil {
-			incoming.fail(newUnavailable("confirm the root state on node %d: %v", m.service.config.Endpoint.GetNodeID(), err))
+			incoming.sendError(newUnavailable("confirm the root state on node %d: %v", m.service.config.Endpoint.GetNodeID(), err))
 			return
 		}
 		serve()
@@ -251,7 +251,7 @@ func (m *machine) serveSync(incoming *request, arguments *codec.Reader) {
 		if current.Version > knownVersion {
 			encodedDirectory = m.service.directoryUpdates.Encode(current, baseVersion)
 		}
-		incoming.succeed(append(codec.AppendBytes(nil, encodedDirectory), encodeRetention()...))
+		incoming.sendBody(append(codec.AppendBytes(nil, encodedDirectory), encodeRetention()...))
 	})
 }
 

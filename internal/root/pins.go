@@ -143,10 +143,10 @@ func (c *Client) DeletePinSchedule(name string, expected *state.PinScope, timeou
 func (m *machine) serveGetPin(incoming *request, name string) {
 	pin, err := m.state.GetPin(name)
 	if err != nil {
-		incoming.fail(err)
+		incoming.sendError(err)
 		return
 	}
-	incoming.succeed(marshalMessage(pin.BuildMessage()))
+	incoming.sendBody(marshalMessage(pin.BuildMessage()))
 }
 
 func (m *machine) serveListPins(incoming *request) {
@@ -156,7 +156,7 @@ func (m *machine) serveListPins(incoming *request) {
 		for index := range pins {
 			message.Pins = append(message.Pins, pins[index].BuildMessage())
 		}
-		incoming.succeed(marshalMessage(&message))
+		incoming.sendBody(marshalMessage(&message))
 	})
 }
 
@@ -165,19 +165,19 @@ func (m *machine) serveListPinSchedules(incoming *request) {
 	for _, schedule := range m.state.Schedules {
 		message.Schedules = append(message.Schedules, schedule.BuildMessage())
 	}
-	incoming.succeed(marshalMessage(&message))
+	incoming.sendBody(marshalMessage(&message))
 }
 
 // prepareSchedule plans the first pin of created, and calls finish, or fails incoming.
 func (m *machine) prepareSchedule(incoming *request, created *state.ScheduleRequest, finish func()) {
 	now, isValid := m.service.config.Clock.GetClusterTime()
 	if !isValid {
-		incoming.fail(newUnavailable("node %d has no valid cluster time", m.service.config.Endpoint.GetNodeID()))
+		incoming.sendError(newUnavailable("node %d has no valid cluster time", m.service.config.Endpoint.GetNodeID()))
 		return
 	}
 	var err error
 	if created.FirstPin, err = created.Schedule.PlanPin(max(now, m.state.Time)); err != nil {
-		incoming.fail(newInvalid("%v", err))
+		incoming.sendError(newInvalid("%v", err))
 		return
 	}
 	finish()

@@ -31,6 +31,6 @@ func (m *machine) serveListRules(incoming *request) {
 		for _, rule := range cluster.Rules {
 			message.Rules = append(message.Rules, cluster.BuildRuleMessage(rule))
 		}
-		incoming.succeed(marshalMessage(&message))
+		incoming.sendBody(marshalMessage(&message))
 	})
 }

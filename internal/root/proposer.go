@@ -100,7 +100,7 @@ func (m *machine) Flush() {
 // log. Whether the change succeeds is decided only when the entry is applied.
 func (m *machine) servePrepare(incoming *request, change *state.Change) {
 	if incoming.response.leader == 0 {
-		incoming.fail(newUnavailable("the root replica on node %d cannot reach a leader", m.service.config.Endpoint.GetNodeID()))
+		incoming.sendError(newUnavailable("the root replica on node %d cannot reach a leader", m.service.config.Endpoint.GetNodeID()))
 		return
 	}
 	finish := func() {
@@ -110,7 +110,7 @@ func (m *machine) servePrepare(incoming *request, change *state.Change) {
 	pin := change.CreatePin
 	switch {
 	case change.HasStoredResult() && !m.hasCaughtUp:
-		incoming.fail(newUnavailable("the root replica on node %d is catching up", m.service.config.Endpoint.GetNodeID()))
+		incoming.sendError(newUnavailable("the root replica on node %d is catching up", m.service.config.Endpoint.GetNodeID()))
 	case change.Retention != nil && change.Retention.CreateSchedule != nil:
 		m.prepareSchedule(incoming, change.Retention.CreateSchedule, finish)
 	case pin == nil || pin.SourcePin != "" || pin.AsOf != 0:
@@ -123,7 +123,7 @@ func (m *machine) servePrepare(incoming *request, change *state.Change) {
 				if err == nil {
 					pin.SetCut(found)
 				} else if err.Code != cutlinev1.ErrorCode_ERROR_CODE_EXPIRED {
-					incoming.fail(err)
+					incoming.sendError(err)
 					return
 				}
 				finish()
@@ -135,16 +135,16 @@ func (m *machine) servePrepare(incoming *request, change *state.Change) {
 func (m *machine) serveCommit(incoming *request, change *state.Change) {
 	now, isValid := m.service.config.Clock.GetClusterTime()
 	if !isValid && (change.CreatePin != nil || change.Retention != nil) {
-		incoming.fail(newUnavailable("node %d has no valid cluster time", m.service.config.Endpoint.GetNodeID()))
+		incoming.sendError(newUnavailable("node %d has no valid cluster time", m.service.config.Endpoint.GetNodeID()))
 		return
 	}
 	if !isValid {
 		now = 0
 	}
 	if len(m.proposer.commits) >= maxCommitCount {
-		incoming.fail(newOverloaded())
+		incoming.sendError(newOverloaded())
 	} else if err := m.group.Propose(state.EncodeChangeEntry(now, change)); err != nil {
-		incoming.fail(newUnavailable("propose on node %d: %v", m.service.config.Endpoint.GetNodeID(), err))
+		incoming.sendError(newUnavailable("propose on node %d: %v", m.service.config.Endpoint.GetNodeID(), err))
 	} else {
 		m.proposer.commits = append(m.proposer.commits, commit{request: incoming, change: change, proposedAt: m.getElapsed()})
 	}
@@ -157,16 +157,16 @@ func (m *machine) finishCommits(result *state.Result) {
 		case waiting.change.ID != result.ID:
 			return false
 		case result.Error != nil:
-			waiting.request.fail(result.Error)
+			waiting.request.sendError(result.Error)
 		case result.Pin != nil:
-			waiting.request.succeed(marshalMessage(result.Pin.BuildMessage()))
+			waiting.request.sendBody(marshalMessage(result.Pin.BuildMessage()))
 		case waiting.change.Access != nil:
-			waiting.request.succeed(codec.AppendUint(nil, m.state.Directory.Version))
+			waiting.request.sendBody(codec.AppendUint(nil, m.state.Directory.Version))
 		case waiting.change.Join != nil || waiting.change.Placement != nil:
 			encodeDirectory := m.encodeDirectory
-			m.service.config.ReadWorkers.Post(func() { waiting.request.succeed(encodeDirectory()) })
+			m.service.config.ReadWorkers.Post(func() { waiting.request.sendBody(encodeDirectory()) })
 		default:
-			waiting.request.succeed(nil)
+			waiting.request.sendBody(nil)
 		}
 		return true
 	})
@@ -174,14 +174,14 @@ func (m *machine) finishCommits(result *state.Result) {
 
 func (m *machine) expireCommits() {
 	for len(m.proposer.commits) > 0 && m.getElapsed()-m.proposer.commits[0].proposedAt >= commitTimeout {
-		m.proposer.commits[0].request.fail(newOutcomeUnknown("the change was not committed within %v", commitTimeout))
+		m.proposer.commits[0].request.sendError(newOutcomeUnknown("the change was not committed within %v", commitTimeout))
 		m.proposer.commits = slices.Delete(m.proposer.commits, 0, 1)
 	}
 }
 
 func (m *machine) failCommits(reason string) {
 	for _, waiting := range m.proposer.commits {
-		waiting.request.fail(newOutcomeUnknown("%s before the change was applied", reason))
+		waiting.request.sendError(newOutcomeUnknown("%s before the change was applied", reason))
 	}
 	m.proposer.commits = nil
 }

@@ -59,7 +59,7 @@ type response struct {
 	body      []byte
 }
 
-func (r *response) encode() []byte {
+func (r *response) encodeResponse() []byte {
 	buffer := codec.AppendUint(codec.AppendUint(make([]byte, 0, 32+len(r.body)), uint64(r.leader)), r.rootIndex)
 	buffer = codec.AppendBool(codec.AppendBool(buffer, r.isProvisional), r.isPending)
 	if buffer = codec.AppendUint(buffer, uint64(r.err.GetCode())); r.err != nil {
@@ -93,14 +93,14 @@ type request struct {
 	send  func(encoded []byte)
 }
 
-func (r *request) succeed(body []byte) {
+func (r *request) sendBody(body []byte) {
 	r.response.body = body
-	r.send(r.response.encode())
+	r.send(r.response.encodeResponse())
 }
 
-func (r *request) fail(err *cutlinev1.Error) {
+func (r *request) sendError(err *cutlinev1.Error) {
 	r.response.err = err
-	r.send(r.response.encode())
+	r.send(r.response.encodeResponse())
 }
 
 func marshalMessage(message interface{ MarshalVT() ([]byte, error) }) []byte {

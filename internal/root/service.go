@@ -114,9 +114,9 @@ func (s *Service) receiveCall(from directory.NodeID, payload []byte, respond fun
 	running := s.machine.Load()
 	switch {
 	case s.requestCount.Add(1) > maxRequestCount:
-		incoming.fail(newOverloaded())
+		incoming.sendError(newOverloaded())
 	case running == nil:
-		incoming.fail(s.newNoReplicaError())
+		incoming.sendError(s.newNoReplicaError())
 	default:
 		running.submitRequest(incoming)
 	}

@@ -178,8 +178,8 @@ func TestClientLeavesReplicaThatReceivesNoEntries(t *testing.T) {
 }
 
 func FuzzDecodeResponse(f *testing.F) {
-	f.Add((&response{leader: 1, isPending: true, err: newOverloaded()}).encode())
-	f.Add((&response{rootIndex: 7, body: []byte{2, 8, 1}}).encode())
+	f.Add((&response{leader: 1, isPending: true, err: newOverloaded()}).encodeResponse())
+	f.Add((&response{rootIndex: 7, body: []byte{2, 8, 1}}).encodeResponse())
 	f.Fuzz(func(_ *testing.T, encoded []byte) {
 		if decoded, err := decodeResponse(encoded); err == nil {
 			_, _ = decodeCuts(decoded.body)

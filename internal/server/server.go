@@ -95,7 +95,7 @@ func Run(ctx context.Context, options Options) error {
 		}
 	}
 	for {
-		err := (&instance{options: options, identity: identity, disk: disk, guard: guard, running: &running, caughtUp: &caughtUp}).run(ctx)
+		err := (&instance{options: options, identity: identity, disk: disk, guard: guard, running: &running, caughtUp: &caughtUp}).runInstance(ctx)
 		if !errors.Is(err, node.ErrDataLost) {
 			return err
 		}
@@ -121,7 +121,7 @@ type instance struct {
 	caughtUp *atomic.Pointer[node.Node]
 }
 
-func (i *instance) run(ctx context.Context) error {
+func (i *instance) runInstance(ctx context.Context) error {
 	clientListener, err := net.Listen("tcp", i.options.Listen)
 	if err != nil {
 		return err

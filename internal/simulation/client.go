@@ -61,15 +61,15 @@ func (c *Client) Execute(operation *cutlinev1.Operation, done func(*checker.Oper
 		operation.Deadline = c.cluster.GetTrueTime() + writeLifetime.Microseconds()
 	}
 	record := c.cluster.History.BeginOperation(c.name, operation, c.cluster.GetTimestamp())
-	c.attempt(operation, 1, func(result *cutlinev1.Result) {
+	c.startAttempt(operation, 1, func(result *cutlinev1.Result) {
 		record.Finish(result, c.cluster.GetTimestamp())
 		c.highestRevision = max(c.highestRevision, result.Revision)
 		done(record)
 	})
 }
 
-// attempt runs attempt number attemptCount. All earlier attempts had an unknown outcome.
-func (c *Client) attempt(operation *cutlinev1.Operation, attemptCount int, done func(*cutlinev1.Result)) {
+// startAttempt runs attempt number attemptCount. All earlier attempts had an unknown outcome.
+func (c *Client) startAttempt(operation *cutlinev1.Operation, attemptCount int, done func(*cutlinev1.Result)) {
 	target := chooseElement(c.random, c.nodes)
 	Request(target, attemptTimeout, func(running *node.Node, respond func(*cutlinev1.Result, error)) {
 		target.selectExecute(running)([]*cutlinev1.Operation{proto.CloneOf(operation)}, func(result *cutlinev1.Result) { respond(result.CloneVT(), nil) })
@@ -86,7 +86,7 @@ func (c *Client) attempt(operation *cutlinev1.Operation, attemptCount int, done 
 		case !isUnknown || !operation.Type.IsWrite():
 			done(result)
 		case attemptCount < maxAttemptCount:
-			c.attempt(operation, attemptCount+1, done)
+			c.startAttempt(operation, attemptCount+1, done)
 		default:
 			done(&cutlinev1.Result{Error: ErrTimedOut})
 		}

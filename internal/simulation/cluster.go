@@ -120,7 +120,7 @@ func (c *Cluster) createNodes() {
 			})
 			disk, err := created.openDisk(created.Machine.GetDisk().Mount())
 			c.requireSuccess(err)
-			c.Nodes, disks, identities = append(c.Nodes, created), append(disks, disk), append(identities, created.describe(disk))
+			c.Nodes, disks, identities = append(c.Nodes, created), append(disks, disk), append(identities, created.describeIdentity(disk))
 		}
 	}
 	var err error

@@ -106,9 +106,9 @@ func (i *injector) cutPowerBeforeSync(target faultTarget) {
 
 // resumeDeposedLeader resumes a paused leader with reads of a key that its successor has written.
 func (i *injector) resumeDeposedLeader(target faultTarget) {
-	resume := i.pause(target.leader)
+	resume := i.pauseNode(target.leader)
 	if i.random.IntN(4) != 0 {
-		i.block([]*Node{target.leader}, i.Nodes, true)
+		i.blockLinks([]*Node{target.leader}, i.Nodes, true)
 	}
 	i.putTargetKey(target, target.followers...)
 	reader := i.NewClient("correlated", target.leader)
@@ -131,7 +131,7 @@ func (i *injector) loseMajorityWrites(target faultTarget, isBlockRollback bool) 
 		i.putTargetKey(target, target.leader)
 		i.Scheduler.RunFor(witnessDelay)
 	}
-	unblock := i.block(append([]*Node{victim}, holders...), i.Nodes, true)
+	unblock := i.blockLinks(append([]*Node{victim}, holders...), i.Nodes, true)
 	i.Scheduler.RunFor(chooseDuration(i.random, 0, 200*time.Millisecond))
 	unwitnessed := disk.TakeSnapshot()
 	i.putTargetKey(target, target.leader)
@@ -143,7 +143,7 @@ func (i *injector) loseMajorityWrites(target faultTarget, isBlockRollback bool) 
 		}
 	})
 	unblock()
-	i.block(holders, i.Nodes, true)
+	i.blockLinks(holders, i.Nodes, true)
 	if i.random.IntN(4) != 0 {
 		// The other replicas forget all that they have not saved as witnesses.
 		cutPower(target.followers[len(target.followers)/2:])()

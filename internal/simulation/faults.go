@@ -48,10 +48,10 @@ var faults = []struct {
 	{"crash_during_io", 3, (*injector).armCrash},
 	{"region_power_loss", 2, func(i *injector, victim *Node) func() { return cutPower(i.ListRegionNodes(victim.RegionIndex)) }},
 	{"total_power_loss", 1, func(i *injector, _ *Node) func() { return cutPower(i.Nodes) }},
-	{"pause", 3, (*injector).pause},
-	{"node_partition", 3, func(i *injector, victim *Node) func() { return i.block([]*Node{victim}, i.Nodes, true) }},
+	{"pause", 3, (*injector).pauseNode},
+	{"node_partition", 3, func(i *injector, victim *Node) func() { return i.blockLinks([]*Node{victim}, i.Nodes, true) }},
 	{"region_partition", 2, func(i *injector, victim *Node) func() {
-		return i.block(i.ListRegionNodes(victim.RegionIndex), i.Nodes, true)
+		return i.blockLinks(i.ListRegionNodes(victim.RegionIndex), i.Nodes, true)
 	}},
 	{"one_way_partition", 3, (*injector).blockOneWay},
 	{"unreliable_links", 3, (*injector).degradeLinks},
@@ -168,7 +168,7 @@ func (i *injector) armCrash(victim *Node) func() {
 	return victim.ClearDiskFaults
 }
 
-func (i *injector) pause(victim *Node) func() {
+func (i *injector) pauseNode(victim *Node) func() {
 	process := victim.GetProcess()
 	if process == nil {
 		return nil
@@ -177,8 +177,8 @@ func (i *injector) pause(victim *Node) func() {
 	return process.Resume
 }
 
-// block drops what senders send to the receivers that are not senders.
-func (i *injector) block(senders, receivers []*Node, isTwoWay bool) (end func()) {
+// blockLinks drops what senders send to the receivers that are not senders.
+func (i *injector) blockLinks(senders, receivers []*Node, isTwoWay bool) (end func()) {
 	setBlocked := func(isBlocked bool) {
 		for _, from := range senders {
 			for _, to := range receivers {
@@ -198,9 +198,9 @@ func (i *injector) block(senders, receivers []*Node, isTwoWay bool) (end func())
 func (i *injector) blockOneWay(victim *Node) func() {
 	others := slices.DeleteFunc(slices.Clone(i.Nodes), func(other *Node) bool { return other == victim || i.random.IntN(3) == 0 })
 	if i.random.IntN(2) == 0 {
-		return i.block(others, []*Node{victim}, false)
+		return i.blockLinks(others, []*Node{victim}, false)
 	}
-	return i.block([]*Node{victim}, others, false)
+	return i.blockLinks([]*Node{victim}, others, false)
 }
 
 func (i *injector) degradeLinks(victim *Node) func() {

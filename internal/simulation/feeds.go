@@ -56,14 +56,14 @@ type feedResponse struct {
 func (c *Client) StartFeed(record *checker.Feed, done func()) *FeedReader {
 	record.Client, record.Call = c.name, c.cluster.GetTimestamp()
 	r := &FeedReader{Record: record, client: c, done: done}
-	r.open()
+	r.openFeed()
 	return r
 }
 
 // Stop ends the feed after its read in progress.
 func (r *FeedReader) Stop() { r.isStopped = true }
 
-func (r *FeedReader) open() {
+func (r *FeedReader) openFeed() {
 	target := chooseElement(r.client.random, r.client.nodes)
 	opener := target.GetRunning()
 	Request(target, feedReadTimeout, r.openStream, func(stream feedStream, err error) {
@@ -100,7 +100,7 @@ func (r *FeedReader) readNext(target *Node, opener *node.Node, stream feedStream
 		}
 		switch {
 		case err == nil && response.isLast:
-			r.finish(nil)
+			r.finishFeed(nil)
 		case err != nil || r.isStopped || r.client.random.IntN(100) < r.ReopenPercent:
 			closeStream(err)
 		default:
@@ -115,20 +115,20 @@ func (r *FeedReader) handleEnd(err error) {
 	case cutlinev1.FindError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_INTERNAL:
 		r.client.cluster.Failf("feed %v failed: %v", r.Record, err)
 	case outcome == checker.OutcomeExpired || outcome == checker.OutcomeInvalid:
-		r.finish(err)
+		r.finishFeed(err)
 	case r.isStopped && r.Record.Kind == checker.FeedHistory:
-		r.finish(cmp.Or(err, error(ErrTimedOut)))
+		r.finishFeed(cmp.Or(err, error(ErrTimedOut)))
 	case r.isStopped:
-		r.finish(err)
+		r.finishFeed(err)
 	default:
 		if err != nil {
 			r.Errors = append(r.Errors, err)
 		}
-		r.client.cluster.Scheduler.Schedule(feedRetryDelay, r.open)
+		r.client.cluster.Scheduler.Schedule(feedRetryDelay, r.openFeed)
 	}
 }
 
-func (r *FeedReader) finish(err error) {
+func (r *FeedReader) finishFeed(err error) {
 	r.HasEnded = true
 	r.client.cluster.History.FinishFeed(r.Record, err, r.client.cluster.GetTimestamp())
 	r.done()

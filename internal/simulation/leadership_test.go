@@ -81,7 +81,7 @@ func TestRetriedWritesApplyOnce(t *testing.T) {
 		}
 		retryWrite := func(index int, gateways []*Node) *cutlinev1.Result {
 			return Await(s.Cluster, func(done func(*cutlinev1.Result)) {
-				s.NewClient("retry", gateways...).attempt(operations[index], 2, done)
+				s.NewClient("retry", gateways...).startAttempt(operations[index], 2, done)
 			})
 		}
 		requireFirstResults := func(gateways []*Node) {

@@ -202,15 +202,15 @@ func (i *injector) moveBehindStaleReplica(target faultTarget) {
 			voters, zones = append(voters, other.GetID()), append(zones, other.Identity.Zone)
 		}
 	}
-	unblock := i.block([]*Node{stale}, i.Nodes, true)
+	unblock := i.blockLinks([]*Node{stale}, i.Nodes, true)
 	generation := i.GetMembership(cell.ID).Generation
 	target.leader.GetGroup(cell.ID).ChangeMembership(generation, voters, nil)
 	i.Scheduler.RunUntil(RecoveryTimeout/3, func() bool { return i.GetMembership(cell.ID).Generation >= generation+2+uint32(i.config.Seed%2) })
 	// In joint consensus, the old voters alone must decide nothing.
-	heal := i.block(i.ListRegionNodes(stale.RegionIndex), i.Nodes, true)
+	heal := i.blockLinks(i.ListRegionNodes(stale.RegionIndex), i.Nodes, true)
 	if i.random.IntN(2) == 0 {
 		unblock()
-		heal = i.block(i.ListRegionNodes(stale.RegionIndex), i.Nodes, true)
+		heal = i.blockLinks(i.ListRegionNodes(stale.RegionIndex), i.Nodes, true)
 	}
 	for range 4 {
 		for _, gateways := range [][]*Node{others, {target.leader}} {

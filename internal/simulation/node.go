@@ -171,7 +171,7 @@ func (n *Node) Start() {
 	case disk.IsInitialized():
 		n.startNode(process, disk)
 	default:
-		n.join(process, disk)
+		n.joinCluster(process, disk)
 	}
 }
 
@@ -181,23 +181,23 @@ func (n *Node) openDisk(fileSystem *environment.FileSystem) (*node.Disk, error) 
 	})
 }
 
-func (n *Node) describe(disk *node.Disk) *cutlinev1.NodeIdentity {
+func (n *Node) describeIdentity(disk *node.Disk) *cutlinev1.NodeIdentity {
 	identity := proto.CloneOf(n.Identity)
 	identity.DiskId = disk.GetID()
 	return identity
 }
 
-// join asks random nodes to add this one, until one does.
-func (n *Node) join(process *environment.Process, disk *node.Disk) {
+// joinCluster asks random nodes to add this one, until one does.
+func (n *Node) joinCluster(process *environment.Process, disk *node.Disk) {
 	Request(chooseElement(n.cluster.random, n.cluster.Nodes), 2*joinTimeout, func(running *node.Node, respond func(*directory.Directory, error)) {
-		running.Join(n.describe(disk), joinTimeout, respond)
+		running.Join(n.describeIdentity(disk), joinTimeout, respond)
 	}, func(first *directory.Directory, err error) {
 		if !process.IsAlive() {
 			return
 		}
 		n.requests.PostAfter(pollInterval, func() {
 			if err != nil {
-				n.join(process, disk)
+				n.joinCluster(process, disk)
 			} else if err := disk.Initialize(first, n.cluster.config.Tuning); err != nil {
 				n.handleFailure(process, disk, err)
 			} else {

@@ -39,7 +39,7 @@ func (c *Client) writeRegisterRows(done func()) {
 		if record.Outcome == checker.OutcomeOK && c.random.IntN(2) == 0 {
 			maxDelay := chooseElement(c.random, []time.Duration{pollInterval, writeLifetime})
 			c.cluster.Scheduler.Schedule(chooseDuration(c.random, 0, maxDelay), func() {
-				c.attempt(operation, maxAttemptCount, func(result *cutlinev1.Result) { record.RecordRepetition(result) })
+				c.startAttempt(operation, maxAttemptCount, func(result *cutlinev1.Result) { record.RecordRepetition(result) })
 			})
 		}
 		done()

@@ -199,7 +199,7 @@ func (i *injector) interruptNodes(victims []*Node, occasion string, group, saved
 			victim.Machine.GetDisk().ArmCrash(1+i.random.IntN(60), chooseElement(i.random, []environment.CrashKind{environment.CrashKill, environment.CrashPowerLoss}))
 			end = victim.ClearDiskFaults
 		case 3:
-			end = i.pause(victim)
+			end = i.pauseNode(victim)
 		case 4:
 			victim.InjectDiskFault(environment.Fault{Operations: environment.OperationMetadata, PathSubstring: fmt.Sprintf("/groups/%d-", saved)})
 			end = func() {
@@ -207,7 +207,7 @@ func (i *injector) interruptNodes(victims []*Node, occasion string, group, saved
 				cutPower([]*Node{victim})()
 			}
 		default:
-			end = i.block([]*Node{victim}, i.Nodes, true)
+			end = i.blockLinks([]*Node{victim}, i.Nodes, true)
 		}
 		if end != nil {
 			i.Logf("fault %d in %s of group %d on %s for %v", kind, occasion, group, victim.Identity.Name, duration)
@@ -230,11 +230,11 @@ func (c *Cluster) splitAt(key string, gateways ...*Node) {
 func (i *injector) retryAcrossSplit(target faultTarget) {
 	stale, others := target.followers[0], append([]*Node{target.leader}, target.followers[1:]...)
 	client, key := i.NewClient("correlated", others...), fmt.Sprintf("%s-%d", target.key, len(i.History.Operations))
-	unblock := i.block([]*Node{stale}, i.Nodes, true)
+	unblock := i.blockLinks([]*Node{stale}, i.Nodes, true)
 	increment := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_INCREMENT, Key: []byte(key), Delta: 1}
 	Await(i.Cluster, func(done func(*checker.Operation)) { client.Execute(increment, done) })
 	i.splitAt(key, others...)
-	Await(i.Cluster, func(done func(*cutlinev1.Result)) { client.attempt(increment, 2, done) })
+	Await(i.Cluster, func(done func(*cutlinev1.Result)) { client.startAttempt(increment, 2, done) })
 	Await(i.Cluster, func(done func(*checker.Operation)) { client.Get(key, done) })
 	write := Await(i.Cluster, func(done func(*checker.Operation)) { client.Put(key+"/register", done) })
 	reader := i.NewClient("correlated", stale)

@@ -53,7 +53,7 @@ func (l *rowLoad) writeRows(client *Client, keys []string, done func()) {
 		command.puts = append(command.puts, l.History.BeginOperation(client.name, put, l.GetTimestamp()))
 	}
 	l.commands = append(l.commands, command)
-	client.attempt(command.operation, 1, func(result *cutlinev1.Result) {
+	client.startAttempt(command.operation, 1, func(result *cutlinev1.Result) {
 		command.result = result
 		storedCount := len(keys)
 		if len(result.NextKey) != 0 {
@@ -85,7 +85,7 @@ func (l *rowLoad) writeRows(client *Client, keys []string, done func()) {
 func (l *rowLoad) repeatCommand(client *Client, command *rowCommand) {
 	first := command.result
 	isSplit := l.FindCell(command.operation.Key).ID != l.FindCell([]byte(command.puts[first.Counter-1].Key)).ID
-	client.attempt(command.operation, maxAttemptCount, func(result *cutlinev1.Result) {
+	client.startAttempt(command.operation, maxAttemptCount, func(result *cutlinev1.Result) {
 		if result.Error != nil {
 			return
 		}

@@ -204,7 +204,7 @@ func TestBitFlipInEverySyncedSectorIsDetected(t *testing.T) {
 				verifyFlip(segments.getPath(segments.getNumber(position)), 8*segments.getOffset(position)+bitIndex)
 			}
 		}
-		for bitIndex := range int64(8 * len(codec.Seal(formatVersion, segments.manifest.encode()))) {
+		for bitIndex := range int64(8 * len(codec.Seal(formatVersion, segments.manifest.encodePayload()))) {
 			verifyFlip(segments.getManifestPath(), bitIndex)
 		}
 	}

@@ -29,10 +29,10 @@ func FuzzDecodeRecords(f *testing.F) {
 }
 
 func FuzzDecodeManifest(f *testing.F) {
-	f.Add(manifest{sectorsPerSegment: 8, start: location{9, 3}, lastSegment: 2, epoch: 1}.encode())
-	f.Add(manifest{}.encode())
+	f.Add(manifest{sectorsPerSegment: 8, start: location{9, 3}, lastSegment: 2, epoch: 1}.encodePayload())
+	f.Add(manifest{}.encodePayload())
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		if decoded, err := decodeManifest(payload); err == nil && !bytes.Equal(decoded.encode(), payload) {
+		if decoded, err := decodeManifest(payload); err == nil && !bytes.Equal(decoded.encodePayload(), payload) {
 			t.Fatalf("%x decodes to %+v, which has another encoding", payload, decoded)
 		}
 	})

@@ -134,7 +134,7 @@ func newLog(config Config, segments *segmentSet) *Log {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
 	log := &Log{config: config, segments: segments, writer: batchWriter{segments: segments}, tail: segments.manifest.start}
-	log.flushTask = log.flush
+	log.flushTask = log.flushBatch
 	log.required = make(map[directory.GroupID]location)
 	return log
 }
@@ -195,8 +195,8 @@ func (l *Log) IsDiskFull() bool { return l.isDiskFull.Load() }
 // Close releases the files. The executor must have stopped.
 func (l *Log) Close() error { return l.segments.closeFile() }
 
-// flush makes one batch durable and runs its callbacks.
-func (l *Log) flush() {
+// flushBatch makes one batch durable and runs its callbacks.
+func (l *Log) flushBatch() {
 	l.hasAppended = true
 	calls, records, encodedBytes := l.selectBatch()
 	if len(calls) == 0 {
@@ -204,12 +204,12 @@ func (l *Log) flush() {
 	}
 	if len(records) > 0 {
 		// The additional sector is for the marker.
-		hasSpace, err := l.segments.extend(l.tail.position + countSectors(encodedBytes) + 1)
+		hasSpace, err := l.segments.extendSegments(l.tail.position + countSectors(encodedBytes) + 1)
 		if err == nil && hasSpace {
 			err = l.writeBatch(records, encodedBytes)
 		}
 		if err != nil {
-			l.fail(err)
+			l.recordFailure(err)
 			return
 		}
 		if !hasSpace {
@@ -218,11 +218,11 @@ func (l *Log) flush() {
 			return
 		}
 	}
-	isIdle := l.dequeue(len(calls), len(records), encodedBytes)
+	isIdle := l.dequeueCalls(len(calls), len(records), encodedBytes)
 	// The marker costs about 3% of an fsync (journal/wal-format.md).
 	if isIdle && l.writer.needsMarker {
 		if err := l.writer.writeMarker(l.tail.position); err != nil {
-			l.fail(err)
+			l.recordFailure(err)
 			return
 		}
 	}
@@ -257,14 +257,14 @@ func (l *Log) selectBatch() (calls []appendCall, records []Record, encodedBytes 
 }
 
 func (l *Log) writeBatch(records []Record, encodedBytes int64) error {
-	l.writer.begin(l.tail.position, l.segments.manifest.epoch, encodedBytes)
+	l.writer.beginBatch(l.tail.position, l.segments.manifest.epoch, encodedBytes)
 	var header [maxRecordHeaderBytes]byte
 	for index := range records {
-		l.writer.write(records[index].appendHeader(header[:0]))
-		l.writer.write(records[index].Payload)
-		l.writer.write(records[index].Suffix)
+		l.writer.writeBytes(records[index].appendHeader(header[:0]))
+		l.writer.writeBytes(records[index].Payload)
+		l.writer.writeBytes(records[index].Suffix)
 	}
-	if err := l.writer.commit(); err != nil {
+	if err := l.writer.commitBatch(); err != nil {
 		return err
 	}
 	l.advanceTail(records, countSectors(encodedBytes))
@@ -284,9 +284,9 @@ func (l *Log) advanceTail(records []Record, sectorCount uint64) {
 	l.syncedSequence.Store(end.sequence)
 }
 
-// dequeue removes a durable prefix from the queue, moves its callbacks to
+// dequeueCalls removes a durable prefix from the queue, moves its callbacks to
 // l.callbacks, and posts the next flush unless the queue is now empty.
-func (l *Log) dequeue(callCount, recordCount int, encodedBytes int64) (isIdle bool) {
+func (l *Log) dequeueCalls(callCount, recordCount int, encodedBytes int64) (isIdle bool) {
 	now := l.config.Clock.GetElapsed()
 	l.mutex.Lock()
 	if callCount > 0 {
@@ -309,9 +309,9 @@ func (l *Log) dequeue(callCount, recordCount int, encodedBytes int64) (isIdle bo
 	return isIdle
 }
 
-// fail stops the log. Nothing is retried, because the kernel may have marked the
+// recordFailure stops the log. Nothing is retried, because the kernel may have marked the
 // unwritten pages as clean.
-func (l *Log) fail(err error) {
+func (l *Log) recordFailure(err error) {
 	l.mutex.Lock()
 	l.hasFailed = true
 	l.mutex.Unlock()

@@ -33,7 +33,7 @@ type manifest struct {
 	epoch uint32
 }
 
-func (m manifest) encode() []byte {
+func (m manifest) encodePayload() []byte {
 	buffer := make([]byte, 0, manifestBytes)
 	for _, value := range []uint64{m.sectorsPerSegment, m.start.position, m.start.sequence, m.lastSegment} {
 		buffer = binary.LittleEndian.AppendUint64(buffer, value)
@@ -61,13 +61,13 @@ func decodeManifest(payload []byte) (manifest, error) {
 // getEnd returns the position that follows the last segment.
 func (m manifest) getEnd() uint64 { return m.lastSegment * m.sectorsPerSegment }
 
-// overwrite durably replaces the content of the existing file at path with m.
-func (m manifest) overwrite(fileSystem vfs.FS, path string) error {
+// overwriteFile durably replaces the content of the existing file at path with m.
+func (m manifest) overwriteFile(fileSystem vfs.FS, path string) error {
 	file, err := fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
 	}
-	if _, err = file.WriteAt(codec.Seal(formatVersion, m.encode()), 0); err == nil {
+	if _, err = file.WriteAt(codec.Seal(formatVersion, m.encodePayload()), 0); err == nil {
 		err = file.SyncData()
 	}
 	return errors.Join(err, file.Close())

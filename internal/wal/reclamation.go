@@ -49,7 +49,7 @@ func (l *Log) trackRecord(record *Record) {
 // batch, and from a timer while space is short.
 func (l *Log) maintainSpace() {
 	if err := l.reclaimSegments(); err != nil {
-		l.fail(err)
+		l.recordFailure(err)
 		return
 	}
 	if l.IsDiskFull() || l.GetSizeBytes() > l.config.TargetBytes {
@@ -73,7 +73,7 @@ func (l *Log) reclaimSegments() error {
 		if l.segments.isDiskFull {
 			retainedBytes = 0
 		}
-		if err := l.segments.truncate(start, retainedBytes); err != nil {
+		if err := l.segments.truncateSegments(start, retainedBytes); err != nil {
 			return err
 		}
 	}
@@ -115,7 +115,7 @@ func (l *Log) handleTimer() {
 	l.isTimerSet, l.segments.isDiskFull = false, false
 	if l.isStalled {
 		l.isStalled = false
-		l.flush()
+		l.flushBatch()
 	} else {
 		l.maintainSpace()
 	}

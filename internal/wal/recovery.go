@@ -21,7 +21,7 @@ func Open(config Config) (*Log, map[directory.GroupID][]Record, error) {
 		return nil, nil, fmt.Errorf("open WAL in %s: %w", config.Directory, err)
 	}
 	log := newLog(config, segments)
-	groups, last, err := log.replay()
+	groups, last, err := log.replayBatches()
 	if err == nil {
 		err = log.prepareWrites(last)
 	}
@@ -40,9 +40,9 @@ type storedBatch struct {
 	payload []byte
 }
 
-// replay advances the tail over all complete batches. It returns the records that
+// replayBatches advances the tail over all complete batches. It returns the records that
 // are not obsolete, and the last batch.
-func (l *Log) replay() (groups map[directory.GroupID][]Record, last storedBatch, err error) {
+func (l *Log) replayBatches() (groups map[directory.GroupID][]Record, last storedBatch, err error) {
 	groups = make(map[directory.GroupID][]Record)
 	reader := sectorReader{segments: l.segments}
 	l.syncedSequence.Store(l.tail.sequence)
@@ -77,9 +77,9 @@ func (l *Log) replay() (groups map[directory.GroupID][]Record, last storedBatch,
 // fsync their pages count as clean, so both are written again.
 func (l *Log) prepareWrites(last storedBatch) error {
 	if len(last.payload) > 0 {
-		l.writer.begin(last.first.position, last.first.epoch, int64(len(last.payload)))
-		l.writer.write(last.payload)
-		if err := l.writer.commit(); err != nil {
+		l.writer.beginBatch(last.first.position, last.first.epoch, int64(len(last.payload)))
+		l.writer.writeBytes(last.payload)
+		if err := l.writer.commitBatch(); err != nil {
 			return err
 		}
 	}

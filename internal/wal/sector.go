@@ -86,15 +86,15 @@ type batchWriter struct {
 	needsMarker bool
 }
 
-// begin starts a batch of encodedBytes at position.
-func (w *batchWriter) begin(position uint64, epoch uint32, encodedBytes int64) {
+// beginBatch starts a batch of encodedBytes at position.
+func (w *batchWriter) beginBatch(position uint64, epoch uint32, encodedBytes int64) {
 	sectorCount := countSectors(encodedBytes)
 	w.next = sectorHeader{position: position, epoch: epoch, sectorCount: uint32(sectorCount)}
 	w.buffer = slices.Grow(w.buffer[:0], int(min(sectorCount*sectorBytes, maxWriteBytes)))
 }
 
-// write appends data to the batch. commit returns its errors.
-func (w *batchWriter) write(data []byte) {
+// writeBytes appends data to the batch. commit returns its errors.
+func (w *batchWriter) writeBytes(data []byte) {
 	for len(data) > 0 {
 		if len(w.buffer) == maxWriteBytes {
 			w.writeBuffer()
@@ -107,8 +107,8 @@ func (w *batchWriter) write(data []byte) {
 	}
 }
 
-// commit makes the batch durable.
-func (w *batchWriter) commit() error {
+// commitBatch makes the batch durable.
+func (w *batchWriter) commitBatch() error {
 	if usedBytes := len(w.buffer) % sectorBytes; usedBytes > 0 {
 		w.buffer = append(w.buffer, zeroSector[usedBytes:]...)
 	}

@@ -51,7 +51,7 @@ func createSegmentSet(fileSystem vfs.FS, directory string, sectorsPerSegment uin
 	if err := durable.SyncDirectory(fileSystem, directory); err != nil {
 		return nil, err
 	}
-	return s, durable.WriteFile(fileSystem, s.getManifestPath(), formatVersion, s.manifest.encode())
+	return s, durable.WriteFile(fileSystem, s.getManifestPath(), formatVersion, s.manifest.encodePayload())
 }
 
 // openSegmentSet reads the manifest and checks that the segments in use have their
@@ -124,7 +124,7 @@ func (s *segmentSet) getAllocatedEnd() uint64 {
 }
 
 func (s *segmentSet) storeManifest(next manifest) error {
-	if err := next.overwrite(s.fileSystem, s.getManifestPath()); err != nil {
+	if err := next.overwriteFile(s.fileSystem, s.getManifestPath()); err != nil {
 		return err
 	}
 	s.manifest = next
@@ -201,9 +201,9 @@ func (s *segmentSet) adoptSpares() error {
 	return nil
 }
 
-// extend puts segments into use until they cover the positions below end. It
+// extendSegments puts segments into use until they cover the positions below end. It
 // returns false if the disk is full.
-func (s *segmentSet) extend(end uint64) (hasSpace bool, err error) {
+func (s *segmentSet) extendSegments(end uint64) (hasSpace bool, err error) {
 	if end <= s.manifest.getEnd() {
 		return true, nil
 	}
@@ -237,9 +237,9 @@ func (s *segmentSet) extend(end uint64) (hasSpace bool, err error) {
 	return true, s.storeManifest(next)
 }
 
-// truncate turns the segments before start into spares. It then deletes spares
+// truncateSegments turns the segments before start into spares. It then deletes spares
 // until one remains, or the others and the segments in use fit in retainedBytes.
-func (s *segmentSet) truncate(start location, retainedBytes int64) error {
+func (s *segmentSet) truncateSegments(start location, retainedBytes int64) error {
 	oldFirst, newFirst := s.getFirstNumber(), s.getNumber(start.position)
 	if newFirst == oldFirst {
 		return nil

@@ -39,8 +39,8 @@ type zipf struct {
 
 func newZipf(size uint64, theta float64) zipf {
 	z := zipf{size: size, theta: theta}
-	z.lowIntegral, z.highIntegral = z.integrate(1.5)-1, z.integrate(float64(size)+0.5)
-	z.acceptanceDistance = 2 - z.invertIntegral(z.integrate(2.5)-math.Pow(2, -theta))
+	z.lowIntegral, z.highIntegral = z.integrateDensity(1.5)-1, z.integrateDensity(float64(size)+0.5)
+	z.acceptanceDistance = 2 - z.invertIntegral(z.integrateDensity(2.5)-math.Pow(2, -theta))
 	return z
 }
 
@@ -52,14 +52,14 @@ func (z *zipf) drawRank(random *rand.Rand) uint64 {
 		integral := z.highIntegral + random.Float64()*(z.lowIntegral-z.highIntegral)
 		point := z.invertIntegral(integral)
 		rank := min(max(math.Floor(point+0.5), 1), float64(z.size))
-		if rank-point <= z.acceptanceDistance || integral >= z.integrate(rank+0.5)-math.Pow(rank, -z.theta) {
+		if rank-point <= z.acceptanceDistance || integral >= z.integrateDensity(rank+0.5)-math.Pow(rank, -z.theta) {
 			return uint64(rank)
 		}
 	}
 }
 
-// integrate returns the integral of 1/x^theta from 1 to point.
-func (z *zipf) integrate(point float64) float64 {
+// integrateDensity returns the integral of 1/x^theta from 1 to point.
+func (z *zipf) integrateDensity(point float64) float64 {
 	if z.theta == 1 {
 		return math.Log(point)
 	}

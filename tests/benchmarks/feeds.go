@@ -57,7 +57,7 @@ func (r *deliveryRecorder) addChanges(changes []client.Change) {
 	}
 }
 
-func (r *deliveryRecorder) format(duration time.Duration) string {
+func (r *deliveryRecorder) formatSummary(duration time.Duration) string {
 	return fmt.Sprintf("delivered_per_s=%.0f delivery_p50_ms=%.1f delivery_p99_ms=%.1f", float64(r.histogram.TotalCount())/duration.Seconds(),
 		float64(r.histogram.ValueAtPercentile(50))/1000, float64(r.histogram.ValueAtPercentile(99))/1000)
 }
@@ -210,7 +210,7 @@ func measureFeed(ctx context.Context, e *environment) (string, error) {
 		if err := command.Run(); err != nil || int(lineCount) != live.count+int(last.Number-first.Number) {
 			return "", errors.Join(err, fmt.Errorf("the command printed %d lines for %d changes in %d cuts", lineCount, live.count, last.Number-first.Number))
 		}
-		return fmt.Sprintf("%s %s change_count=%d replayed_per_s=%.0f printed_per_s=%.0f", load, delivery.format(spec.Duration),
+		return fmt.Sprintf("%s %s change_count=%d replayed_per_s=%.0f printed_per_s=%.0f", load, delivery.formatSummary(spec.Duration),
 			live.count, float64(live.count)/clientDuration.Seconds(), float64(live.count)/time.Since(start).Seconds()), nil
 	})
 }
@@ -292,5 +292,5 @@ func (e *environment) runWithWatches(ctx context.Context, spec *workload.Workloa
 	for _, delivery := range recorders {
 		total.histogram.Merge(delivery.histogram)
 	}
-	return summary + " " + total.format(spec.Duration), err
+	return summary + " " + total.formatSummary(spec.Duration), err
 }

@@ -52,7 +52,7 @@ var mutations = []mutation{
 	{
 		name: "commit_failed_transaction", path: "internal/cell/txn.go",
 		original:    "outcome.code = codeTxnFailed",
-		replacement: "outcome.code = codeTxnFailed; pending.commit(observer)",
+		replacement: "outcome.code = codeTxnFailed; pending.commitWrites(observer)",
 	},
 	{
 		name: "repeat_retried_transaction", path: "internal/cell/cell.go",

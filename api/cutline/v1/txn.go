@@ -107,7 +107,7 @@ func (t *TxnRequest) BuildOperation() (*Operation, *Error) {
 	if err := checkTxnEncoding(encoded); err != nil {
 		return nil, err
 	}
-	accesses, err := request.validate()
+	accesses, err := request.validateAccesses()
 	if err != nil {
 		return nil, err
 	}
@@ -136,7 +136,7 @@ func (o *Operation) DecodeTxn() (*TxnRequest, *Error) {
 	if err := request.UnmarshalVTUnsafe(o.Value); err != nil {
 		return nil, newInvalid("value is not an encoded TxnRequest: %v", err)
 	}
-	accesses, err := request.validate()
+	accesses, err := request.validateAccesses()
 	switch {
 	case err != nil:
 		return nil, err
@@ -244,8 +244,8 @@ func (c *txnCounts) addRequest(message []byte, outerCount *int) error {
 	return reader.err
 }
 
-// validate returns the accesses of t, of which there is at least one.
-func (t *TxnRequest) validate() ([]TxnAccess, *Error) {
+// validateAccesses returns the accesses of t, of which there is at least one.
+func (t *TxnRequest) validateAccesses() ([]TxnAccess, *Error) {
 	if _, err := t.validateBranches(); err != nil {
 		return nil, err
 	}
@@ -275,7 +275,7 @@ func (t *TxnRequest) validateBranches() (writes []*TxnOperation, err *Error) {
 	for _, branch := range [...][]*TxnOperation{t.Success, t.Failure} {
 		branchStart := len(writes)
 		for index, operation := range branch {
-			added, err := operation.validate(index)
+			added, err := operation.validateWrites(index)
 			if err != nil {
 				return nil, err
 			}
@@ -292,8 +292,8 @@ func (t *TxnRequest) validateBranches() (writes []*TxnOperation, err *Error) {
 	return writes, nil
 }
 
-// validate returns the writes of o, which has index in its branch.
-func (o *TxnOperation) validate(index int) ([]*TxnOperation, *Error) {
+// validateWrites returns the writes of o, which has index in its branch.
+func (o *TxnOperation) validateWrites(index int) ([]*TxnOperation, *Error) {
 	put, increment := o.GetPut(), o.GetIncrement()
 	switch {
 	case o.GetRead() != nil:

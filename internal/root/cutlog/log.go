@@ -172,7 +172,7 @@ func (l *Log) Scan(query cut.Query, visit func(*cut.Cut) bool, done func(error))
 		snapshot.unwritten = append(slices.Clip(l.unwritten), l.getOpenSegment())
 	}
 	l.config.ReadWorkers.Post(func() {
-		err := snapshot.scan(&query, visit)
+		err := snapshot.scanCuts(&query, visit)
 		snapshot.version.Release()
 		l.config.Loop.Post(func() {
 			l.pendingReadCount--

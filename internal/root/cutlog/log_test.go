@@ -42,7 +42,7 @@ func newFixture(t *testing.T, seed uint64) *fixture {
 	}
 	_, err := checkpoint.Create(f.machine.StartProcess().GetFileSystem(), storePath, checkpoint.Manifest{})
 	f.assertNoError(err)
-	f.restart()
+	f.restartLog()
 	return f
 }
 
@@ -53,9 +53,9 @@ func (f *fixture) assertNoError(err error) {
 	}
 }
 
-// restart loses power, opens the last checkpoint and replays the later cuts. The
+// restartLog loses power, opens the last checkpoint and replays the later cuts. The
 // manifest holds the latest cut number as Index, and the floor as Term.
-func (f *fixture) restart() {
+func (f *fixture) restartLog() {
 	f.machine.PowerLoss()
 	process := f.machine.StartProcess()
 	store, err := checkpoint.Open(process.GetFileSystem(), storePath)
@@ -158,7 +158,7 @@ func TestLogMatchesModel(t *testing.T) {
 					f.machine.GetDisk().InjectFault(environment.Fault{Operations: environment.OperationModify, SkipCount: f.random.IntN(10), FailureCount: 1})
 				case choice < 80:
 					f.machine.GetDisk().ClearFaults()
-					f.restart()
+					f.restartLog()
 				default:
 					f.scheduler.RunFor(time.Millisecond)
 				}
@@ -194,7 +194,7 @@ func TestLongLogNeedsFewFiles(t *testing.T) {
 	const checkpointCount, retainedCutCount = 1200, 3000
 	f := newFixture(t, 1)
 	f.mergeFileCount = 8
-	f.restart()
+	f.restartLog()
 	for round := range checkpointCount {
 		for range 3 {
 			f.appendCut()
@@ -207,7 +207,7 @@ func TestLongLogNeedsFewFiles(t *testing.T) {
 			f.scheduler.RunFor(time.Millisecond)
 		}
 		if round%97 == 96 {
-			f.restart()
+			f.restartLog()
 		}
 		f.finishWork()
 		f.assertNoError(f.mergeErr)

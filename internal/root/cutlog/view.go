@@ -74,7 +74,7 @@ func (v *view) searchSegments(matches func(cut.Header) bool) (int, error) {
 	return firstIndex + sort.Search(len(segments), func(index int) bool { return matches(segments[index].last) }), nil
 }
 
-func (v *view) scan(query *cut.Query, visit func(*cut.Cut) bool) error {
+func (v *view) scanCuts(query *cut.Query, visit func(*cut.Cut) bool) error {
 	if err := v.loadFiles(); err != nil {
 		return err
 	}

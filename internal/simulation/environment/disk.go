@@ -48,7 +48,7 @@ func NewDisk(seed uint64) *Disk {
 func (d *Disk) Mount() *FileSystem {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.crash(CrashKill)
+	d.simulateCrash(CrashKill)
 	d.mounted = &FileSystem{disk: d, locked: map[*inode]bool{}}
 	return d.mounted
 }
@@ -69,10 +69,10 @@ const (
 func (d *Disk) Crash(kind CrashKind) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.crash(kind)
+	d.simulateCrash(kind)
 }
 
-func (d *Disk) crash(kind CrashKind) {
+func (d *Disk) simulateCrash(kind CrashKind) {
 	if d.mounted != nil {
 		d.mounted.crashKind.Store(int32(kind))
 		d.mounted, d.crashAt = nil, 0
@@ -87,7 +87,7 @@ func (d *Disk) crash(kind CrashKind) {
 	}
 	for _, operation := range d.unsyncedOperations {
 		if d.random.Float64() < survivalProbability && operation.canPersist() {
-			operation.persist()
+			operation.persistOperation()
 		}
 	}
 	d.root.walkTree("", func(_ string, node *inode) {
@@ -191,7 +191,7 @@ func (d *Disk) ClearFaults() {
 func (d *Disk) applyFaults(operation Operation, path string) error {
 	if operation&OperationModify != 0 {
 		if d.modificationCount++; d.modificationCount == d.crashAt {
-			d.crash(d.crashKind)
+			d.simulateCrash(d.crashKind)
 			return ErrCrashed
 		}
 	}
@@ -234,8 +234,8 @@ func (d *Disk) getAvailableBytes() int64 {
 	return max(0, d.capacityBytes-d.usedBytes) / SectorBytes * SectorBytes
 }
 
-// allocate reserves the space of node up to offset end, which is available.
-func (d *Disk) allocate(node *inode, end int64) {
+// allocateSpace reserves the space of node up to offset end, which is available.
+func (d *Disk) allocateSpace(node *inode, end int64) {
 	growth := max(0, roundUpToSector(end)-node.cached.allocatedBytes)
 	node.cached.allocatedBytes += growth
 	if node.linkCount > 0 {
@@ -324,8 +324,8 @@ func (d *Disk) TruncateFile(path string, size int64) error {
 		}
 		node.syncData()
 		d.usedBytes -= node.cached.allocatedBytes - roundUpToSector(size)
-		node.cached.resize(size)
-		node.durable.resize(size)
+		node.cached.resizeContent(size)
+		node.durable.resizeContent(size)
 		return nil
 	})
 }
@@ -334,7 +334,7 @@ func (d *Disk) TruncateFile(path string, size int64) error {
 func (d *Disk) Wipe() {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.crash(CrashKill)
+	d.simulateCrash(CrashKill)
 	d.setRoot(d.newDirectory())
 }
 
@@ -353,15 +353,15 @@ func (d *Disk) TakeSnapshot() *Snapshot {
 // RestoreFiles kills the mounted FileSystem and replaces all files with durable
 // copies of those in snapshot, which have new identities.
 func (d *Disk) RestoreFiles(snapshot *Snapshot) {
-	d.restore(snapshot, func(identity) identity { return d.newIdentity() })
+	d.restoreTree(snapshot, func(identity) identity { return d.newIdentity() })
 }
 
 // RestoreBlocks is RestoreFiles at the level of the medium: identities are kept.
-func (d *Disk) RestoreBlocks(snapshot *Snapshot) { d.restore(snapshot, keepIdentity) }
+func (d *Disk) RestoreBlocks(snapshot *Snapshot) { d.restoreTree(snapshot, keepIdentity) }
 
-func (d *Disk) restore(snapshot *Snapshot, getIdentity func(identity) identity) {
+func (d *Disk) restoreTree(snapshot *Snapshot, getIdentity func(identity) identity) {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
-	d.crash(CrashKill)
+	d.simulateCrash(CrashKill)
 	d.setRoot(snapshot.root.cloneTree(getIdentity, map[*inode]*inode{}))
 }

@@ -78,7 +78,7 @@ func (e *endpoint) Send(to directory.NodeID, lane transport.Lane, header, body [
 			switch {
 			case !source.canReach(destination):
 			case receiver.IsAlive():
-				receiver.endpoint.receive(delivery{from: e.self, message: message})
+				receiver.endpoint.receiveMessage(delivery{from: e.self, message: message})
 			default:
 				e.scheduleDisconnect(target, destination, 0)
 			}
@@ -106,7 +106,7 @@ func (e *endpoint) scheduleDisconnect(target *peer, remote *Machine, delay time.
 	e.process.scheduler.Schedule(delay+local.network.drawOrderedDelay(remote, local, transport.LaneControl), func() {
 		target.isDisconnecting = false
 		if remote.canReach(local) {
-			e.receive(delivery{from: target.id, isDisconnect: true})
+			e.receiveMessage(delivery{from: target.id, isDisconnect: true})
 		}
 	})
 }
@@ -125,9 +125,9 @@ func (e *endpoint) closeConnections() {
 	}
 }
 
-func (e *endpoint) receive(arrived delivery) {
+func (e *endpoint) receiveMessage(arrived delivery) {
 	if !e.process.isPaused && len(e.backlog) == 0 {
-		e.deliver(arrived)
+		e.deliverMessage(arrived)
 	} else if len(e.backlog) < maxBacklogLength {
 		e.backlog = append(e.backlog, arrived)
 	}
@@ -137,11 +137,11 @@ func (e *endpoint) deliverBacklog() {
 	for len(e.backlog) > 0 && !e.process.isPaused {
 		next := e.backlog[0]
 		e.backlog[0], e.backlog = delivery{}, e.backlog[1:]
-		e.deliver(next)
+		e.deliverMessage(next)
 	}
 }
 
-func (e *endpoint) deliver(arrived delivery) {
+func (e *endpoint) deliverMessage(arrived delivery) {
 	switch {
 	case !e.process.IsAlive():
 	case arrived.isDisconnect:

@@ -52,7 +52,7 @@ func (p *Process) SetExecutorStalled(name string, isStalled bool) {
 
 func (p *Process) dispatchAll() {
 	for _, queue := range p.executors {
-		queue.dispatch()
+		queue.dispatchTasks()
 	}
 }
 
@@ -72,7 +72,7 @@ type taskQueue struct {
 func (q *taskQueue) Post(task func()) {
 	if q.process.IsAlive() {
 		q.tasks = append(q.tasks, task)
-		q.dispatch()
+		q.dispatchTasks()
 	}
 }
 
@@ -86,8 +86,8 @@ func (q *taskQueue) canRun() bool {
 	return q.process.IsAlive() && !q.process.isPaused && !q.conditions.isStalled
 }
 
-// dispatch schedules a worker for each queued task, up to workerCount.
-func (q *taskQueue) dispatch() {
+// dispatchTasks schedules a worker for each queued task, up to workerCount.
+func (q *taskQueue) dispatchTasks() {
 	for q.canRun() && q.busyCount < min(q.workerCount, len(q.tasks)-q.head) {
 		scheduler, limit := q.process.scheduler, maxSerialLatency
 		if scheduler.random.Uint32N(spikeInterval) == 0 {
@@ -117,5 +117,5 @@ func (q *taskQueue) runWorker() {
 		q.tasks, q.head = q.tasks[:count], 0
 	}
 	task()
-	q.dispatch()
+	q.dispatchTasks()
 }

@@ -64,7 +64,7 @@ func (f *file) ReadAt(buffer []byte, offset int64) (size int, err error) {
 		case offset < 0:
 			return syscall.EINVAL
 		}
-		size = f.node.read(buffer, offset)
+		size = f.node.readBytes(buffer, offset)
 		return nil
 	})
 	if err == nil && size < len(buffer) {
@@ -98,8 +98,8 @@ func (f *file) WriteAt(data []byte, offset int64) (size int, err error) {
 		}
 		if end > offset {
 			size = int(end - offset)
-			disk.allocate(f.node, end)
-			f.node.write(data[:size], offset)
+			disk.allocateSpace(f.node, end)
+			f.node.writeBytes(data[:size], offset)
 		}
 		return failure
 	})
@@ -117,7 +117,7 @@ func (f *file) Preallocate(offset, length int64) error {
 		case offset+length > f.node.cached.allocatedBytes+disk.getAvailableBytes():
 			return syscall.ENOSPC
 		default:
-			disk.allocate(f.node, offset+length)
+			disk.allocateSpace(f.node, offset+length)
 			return nil
 		}
 	})

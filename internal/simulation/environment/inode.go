@@ -44,12 +44,12 @@ type content struct {
 	entries map[string]*inode
 }
 
-func (c *content) clone() content {
+func (c *content) cloneContent() content {
 	return content{slices.Clone(c.sectors), c.size, c.allocatedBytes, maps.Clone(c.entries)}
 }
 
-// resize sets the size, and discards the data and allocation after it.
-func (c *content) resize(size int64) {
+// resizeContent sets the size, and discards the data and allocation after it.
+func (c *content) resizeContent(size int64) {
 	c.size, c.allocatedBytes = size, roundUpToSector(size)
 	c.sectors = c.sectors[:min(int64(len(c.sectors)), c.allocatedBytes/SectorBytes)]
 	if usedBytes := size % SectorBytes; usedBytes > 0 {
@@ -82,7 +82,7 @@ func (n *inode) isDirectory() bool { return n.cached.entries != nil }
 
 func (n *inode) listNames() []string { return slices.Sorted(maps.Keys(n.cached.entries)) }
 
-func (n *inode) read(buffer []byte, offset int64) int {
+func (n *inode) readBytes(buffer []byte, offset int64) int {
 	size := int(max(0, min(int64(len(buffer)), n.cached.size-offset)))
 	for rest := buffer[:size]; len(rest) > 0; {
 		copied := copy(rest, n.cached.sectors.getSector(offset / SectorBytes)[offset%SectorBytes:])
@@ -91,8 +91,8 @@ func (n *inode) read(buffer []byte, offset int64) int {
 	return size
 }
 
-// write stores data in the page cache. The caller has allocated the space.
-func (n *inode) write(data []byte, offset int64) {
+// writeBytes stores data in the page cache. The caller has allocated the space.
+func (n *inode) writeBytes(data []byte, offset int64) {
 	end := offset + int64(len(data))
 	values := make([]sector, roundUpToSector(end)/SectorBytes-offset/SectorBytes)
 	for valueIndex := range values {
@@ -136,10 +136,10 @@ func (n *inode) losePower(random *rand.Rand, survivalProbability float64) {
 		} else if random.Float64() < survivalProbability {
 			size = max(size, random.Int64N(n.cached.size)/SectorBytes*SectorBytes)
 		}
-		n.durable.resize(size)
+		n.durable.resizeContent(size)
 		n.durable.allocatedBytes = max(n.durable.allocatedBytes, allocatedBytes)
 	}
-	n.cached = n.durable.clone()
+	n.cached = n.durable.cloneContent()
 	n.markClean()
 }
 
@@ -168,12 +168,12 @@ func (n *inode) cloneTree(getIdentity func(identity) identity, copies map[*inode
 	if existing := copies[n]; existing != nil {
 		return existing
 	}
-	copied := &inode{identity: getIdentity(n.identity), cached: n.cached.clone()}
+	copied := &inode{identity: getIdentity(n.identity), cached: n.cached.cloneContent()}
 	copies[n] = copied
 	for _, name := range n.listNames() {
 		copied.cached.entries[name] = n.cached.entries[name].cloneTree(getIdentity, copies)
 	}
-	copied.durable = copied.cached.clone()
+	copied.durable = copied.cached.cloneContent()
 	return copied
 }
 

@@ -32,7 +32,7 @@ func (c entryChange) applyTo(entries map[string]*inode) {
 // directoryOperation is atomic. A rename has two changes, and the others have one.
 type directoryOperation []entryChange
 
-func (o directoryOperation) persist() {
+func (o directoryOperation) persistOperation() {
 	for _, change := range o {
 		change.applyTo(change.directory.durable.entries)
 	}
@@ -141,7 +141,7 @@ func (d *Disk) syncDirectory(directory *inode) {
 		selected, d.unsyncedOperations[index] = append(selected, operation), nil
 	}
 	for _, operation := range slices.Backward(selected) {
-		operation.persist()
+		operation.persistOperation()
 	}
 	d.unsyncedOperations = slices.DeleteFunc(d.unsyncedOperations, func(operation directoryOperation) bool { return operation == nil })
 }

@@ -38,7 +38,7 @@ type event struct {
 	run      func()
 }
 
-func (e *event) precedes(other *event) bool {
+func (e *event) precedesEvent(other *event) bool {
 	return e.time < other.time || e.time == other.time && e.sequence < other.sequence
 }
 
@@ -76,7 +76,7 @@ func (s *Scheduler) Schedule(delay time.Duration, task func()) {
 	s.heap = append(s.heap, added)
 	for index > 0 {
 		parent := (index - 1) / 2
-		if !added.precedes(&s.heap[parent]) {
+		if !added.precedesEvent(&s.heap[parent]) {
 			break
 		}
 		s.heap[index], index = s.heap[parent], parent
@@ -89,10 +89,10 @@ func (s *Scheduler) popEvent() event {
 	first, last := s.heap[0], s.heap[count]
 	index := 0
 	for child := 1; child < count; child = 2*index + 1 {
-		if child+1 < count && s.heap[child+1].precedes(&s.heap[child]) {
+		if child+1 < count && s.heap[child+1].precedesEvent(&s.heap[child]) {
 			child++
 		}
-		if !s.heap[child].precedes(&last) {
+		if !s.heap[child].precedesEvent(&last) {
 			break
 		}
 		s.heap[index], index = s.heap[child], child
