@@ -68,18 +68,18 @@ func (g *Group) tickAdmission(now time.Duration) {
 		isReplyRequired = !hasReplied(voter) && g.host.config.IsRestored || isReplyRequired
 	}
 	if membership.HasQuorum(hasReplied) && !isReplyRequired {
-		g.admit(now)
+		g.admitReplica(now)
 		return
 	}
 	// The highest generation comes from whichever witness replies, so all are asked.
 	for _, queried := range g.witnesses {
 		if queried.replica != g.replicaID {
-			g.send(queried.replica, kindAdmissionQuery, raftpb.Message{})
+			g.sendMessage(queried.replica, kindAdmissionQuery, raftpb.Message{})
 		}
 	}
 }
 
-func (g *Group) admit(now time.Duration) {
+func (g *Group) admitReplica(now time.Duration) {
 	if g.host.config.IsRestored {
 		// Restarting the library rewinds it to the checkpoint, so the Machine is
 		// loaded only after this point (tickRecovery).
@@ -100,7 +100,7 @@ func (g *Group) admit(now time.Duration) {
 func (g *Group) answerAdmissionQuery(m *message) {
 	g.drainRaft()
 	last := g.getLastEntry()
-	g.send(m.getSender(), kindAdmissionReply, raftpb.Message{
+	g.sendMessage(m.getSender(), kindAdmissionReply, raftpb.Message{
 		Term: g.hardState.Term, Index: last.index, LogTerm: last.term, Context: g.GetMembership().AppendTo(nil),
 	})
 }

@@ -68,7 +68,7 @@ func (h *Host) getConfirmer(owner executor.Executor) *Confirmer {
 		host: h, index: len(previous), executor: owner, trackers: make(map[directory.GroupID]*readTracker),
 		firstRound: h.firstReadRound, lastRound: h.firstReadRound - 1,
 	}
-	c.runTask, c.tickTask = c.run, c.tick
+	c.runTask, c.tickTask = c.runRound, c.handleTick
 	h.confirmers.Store(new(append(slices.Clip(previous), c)))
 	return c
 }
@@ -117,8 +117,8 @@ func (c *Confirmer) scheduleRun(replies *receivedReplies) {
 	}
 }
 
-// run handles the replies, finishes reads and starts a round for the others.
-func (c *Confirmer) run() {
+// runRound handles the replies, finishes reads and starts a round for the others.
+func (c *Confirmer) runRound() {
 	c.mutex.Lock()
 	received := c.received
 	c.received, c.isScheduled = c.spareReceived, false
@@ -182,11 +182,11 @@ func (c *Confirmer) addProbe(probe readProbe) {
 	message.encoded = probe.appendTo(message.encoded)
 }
 
-// tick repeats itself while there are trackers.
-func (c *Confirmer) tick() {
+// handleTick repeats itself while there are trackers.
+func (c *Confirmer) handleTick() {
 	now := c.host.config.Clock.GetElapsed()
 	for index := 0; index < len(c.active); index++ {
-		c.active[index].tick(now)
+		c.active[index].handleTick(now)
 	}
 	maps.DeleteFunc(c.trackers, func(_ directory.GroupID, tracker *readTracker) bool { return !tracker.isActive })
 	c.scheduleRun(nil)

@@ -41,7 +41,7 @@ func TestMessagesRoundTrip(t *testing.T) {
 func decodeMessages(payload []byte, visit func(*message)) (decodeError error) {
 	err := splitMessages(payload, func(group directory.GroupID, body []byte) {
 		decoded := new(message)
-		if decodeError = errors.Join(decodeError, decoded.decode(group, body)); decodeError == nil {
+		if decodeError = errors.Join(decodeError, decoded.decodeBody(group, body)); decodeError == nil {
 			visit(decoded)
 		}
 	})
@@ -96,7 +96,7 @@ func newUpdateRecord(commit uint64, entries []raftpb.Entry) wal.Record {
 
 func TestReplayDiscardsOverwrittenEntries(t *testing.T) {
 	expected := newTestImage()
-	image, err := replayRecords([]wal.Record{expected.encode(2), newUpdateRecord(7, newEntries(3, 8, 8))})
+	image, err := replayRecords([]wal.Record{expected.encodeRecord(2), newUpdateRecord(7, newEntries(3, 8, 8))})
 	expected.hardState, expected.entries = raftpb.HardState{Term: 3, Vote: 2, Commit: 7}, append(newEntries(2, 6, 7), newEntries(3, 8, 8)...)
 	if err != nil || !reflect.DeepEqual(image, expected) {
 		t.Fatalf("replayed %+v with error %v, expected %+v", image, err, expected)
@@ -104,7 +104,7 @@ func TestReplayDiscardsOverwrittenEntries(t *testing.T) {
 }
 
 func TestReplayRejectsInconsistentRecords(t *testing.T) {
-	base := newTestImage().encode(2)
+	base := newTestImage().encodeRecord(2)
 	for name, records := range map[string][]wal.Record{
 		"no base":               {newUpdateRecord(0, nil)},
 		"gap":                   {base, newUpdateRecord(6, newEntries(3, 11, 11))},
@@ -119,25 +119,25 @@ func TestReplayRejectsInconsistentRecords(t *testing.T) {
 }
 
 func FuzzReplayRecords(f *testing.F) {
-	f.Add(newTestImage().encode(2).Payload, newUpdateRecord(7, newEntries(3, 8, 8)).Payload)
+	f.Add(newTestImage().encodeRecord(2).Payload, newUpdateRecord(7, newEntries(3, 8, 8)).Payload)
 	f.Fuzz(func(t *testing.T, base, update []byte) {
 		image, err := replayRecords([]wal.Record{{IsBase: true, Payload: base}, {Payload: update}})
 		if err != nil {
 			return
 		}
-		encoded := image.encode(2)
-		if repeated, err := replayRecords([]wal.Record{encoded}); err != nil || !bytes.Equal(repeated.encode(2).Payload, encoded.Payload) {
+		encoded := image.encodeRecord(2)
+		if repeated, err := replayRecords([]wal.Record{encoded}); err != nil || !bytes.Equal(repeated.encodeRecord(2).Payload, encoded.Payload) {
 			t.Fatalf("%+v became %+v, error %v", image, repeated, err)
 		}
 	})
 }
 
 func FuzzDecodeCheckpointCall(f *testing.F) {
-	f.Add(checkpointCall{operation: operationRead, group: 2, minIndex: 3, leaseID: 4, fileNumber: 5, offset: 6, size: maxChunkBytes}.encode())
-	f.Add(checkpointCall{size: maxChunkBytes + 1}.encode())
+	f.Add(checkpointCall{operation: operationRead, group: 2, minIndex: 3, leaseID: 4, fileNumber: 5, offset: 6, size: maxChunkBytes}.encodePayload())
+	f.Add(checkpointCall{size: maxChunkBytes + 1}.encodePayload())
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		if call, err := decodeCheckpointCall(payload); err == nil {
-			if repeated, err := decodeCheckpointCall(call.encode()); err != nil || repeated != call || call.size > maxChunkBytes {
+			if repeated, err := decodeCheckpointCall(call.encodePayload()); err != nil || repeated != call || call.size > maxChunkBytes {
 				t.Fatalf("accepted %+v, which became %+v, error %v", call, repeated, err)
 			}
 		}
@@ -159,6 +159,6 @@ func FuzzReadProbesAndReplies(f *testing.F) {
 		// Without a leader no probe is sent, so no reply may confirm the read.
 		g.ConfirmRead(func(error) { t.Fatal("a reply without a probe confirmed the read") })
 		g.host.handleReadReplies(2, payload)
-		g.loop.confirmer.run()
+		g.loop.confirmer.runRound()
 	})
 }

@@ -86,7 +86,7 @@ func (h *Host) fetchCheckpoint(request fetchRequest, done func(*checkpoint.Store
 
 func (f *fetch) startRound() {
 	f.manifest, f.roundStartedAt = nil, f.host.config.Clock.GetElapsed()
-	f.call(f.handleLease, checkpointCall{operation: operationOpen, minIndex: f.minIndex, minGeneration: uint64(f.minGeneration)})
+	f.callSource(f.handleLease, checkpointCall{operation: operationOpen, minIndex: f.minIndex, minGeneration: uint64(f.minGeneration)})
 }
 
 // reserveDelay returns how long a response of byteCount bytes must wait for the bandwidth limit.
@@ -98,20 +98,20 @@ func (f *fetch) reserveDelay(byteCount int) time.Duration {
 	return limiter.reserveDelay(f.requestedAt, f.host.config.Clock.GetElapsed(), time.Duration(byteCount)*time.Second/time.Duration(rate))
 }
 
-// send repeats request until it gets a response. done runs on any goroutine.
-func (f *fetch) send(request checkpointCall, attempt int, done func([]byte, error)) {
-	f.host.config.Endpoint.Call(f.source, peer.MethodCheckpoint, request.encode(), time.Duration(attempt)*fetchCallTimeout, func(response []byte, err error) {
+// sendRequest repeats request until it gets a response. done runs on any goroutine.
+func (f *fetch) sendRequest(request checkpointCall, attempt int, done func([]byte, error)) {
+	f.host.config.Endpoint.Call(f.source, peer.MethodCheckpoint, request.encodePayload(), time.Duration(attempt)*fetchCallTimeout, func(response []byte, err error) {
 		if errors.Is(err, peer.ErrNoResponse) && attempt < fetchAttemptCount {
-			f.send(request, attempt+1, done)
+			f.sendRequest(request, attempt+1, done)
 		} else {
 			done(response, err)
 		}
 	})
 }
 
-// call sends requests at once. On a worker, it then passes each response in order to handle,
+// callSource sends requests at once. On a worker, it then passes each response in order to handle,
 // with whether it is the last.
-func (f *fetch) call(handle func(response []byte, isLast bool) error, requests ...checkpointCall) {
+func (f *fetch) callSource(handle func(response []byte, isLast bool) error, requests ...checkpointCall) {
 	responses, errs := make([][]byte, len(requests)), make([]error, len(requests))
 	handleResponses := func() {
 		for index, request := range requests {
@@ -126,7 +126,7 @@ func (f *fetch) call(handle func(response []byte, isLast bool) error, requests .
 				err = f.finishImport()
 			}
 			if err != nil {
-				f.fail(request, err)
+				f.handleFailure(request, err)
 				return
 			}
 		}
@@ -135,7 +135,7 @@ func (f *fetch) call(handle func(response []byte, isLast bool) error, requests .
 	f.requestedAt = f.host.config.Clock.GetElapsed()
 	for index, request := range requests {
 		request.group, request.leaseID = f.group, f.leaseID
-		f.send(request, 1, func(response []byte, err error) {
+		f.sendRequest(request, 1, func(response []byte, err error) {
 			responses[index], errs[index] = response, err
 			if byteCount.Add(int64(len(response))); responseCount.Add(1) == int64(len(requests)) {
 				f.host.config.Workers.PostAfter(f.reserveDelay(int(byteCount.Load())), handleResponses)
@@ -155,7 +155,7 @@ func (f *fetch) handleManifestChunk(chunk []byte, _ bool) error {
 		return fmt.Errorf("the manifest ends after %d of %d bytes", len(f.manifest), f.manifestSize)
 	}
 	if f.manifest = append(f.manifest, chunk...); uint64(len(f.manifest)) < f.manifestSize {
-		f.call(f.handleManifestChunk, checkpointCall{operation: operationReadManifest, offset: uint64(len(f.manifest))})
+		f.callSource(f.handleManifestChunk, checkpointCall{operation: operationReadManifest, offset: uint64(len(f.manifest))})
 		return nil
 	}
 	manifest, err := checkpoint.DecodeManifest(f.manifest)
@@ -190,7 +190,7 @@ func (f *fetch) requestChunks() error {
 		requests = append(requests, checkpointCall{operation: operationRead, fileNumber: chunk.Number, offset: uint64(chunk.Offset), size: uint64(chunk.Size)})
 	}
 	if len(requests) > 0 {
-		f.call(f.handleChunk, requests...)
+		f.callSource(f.handleChunk, requests...)
 		return nil
 	}
 	if round := f.host.config.Clock.GetElapsed() - f.roundStartedAt; round >= minRepeatedRound && (f.previousRound == 0 || round < f.previousRound) {
@@ -211,7 +211,7 @@ func (f *fetch) finishImport() error {
 	return nil
 }
 
-func (f *fetch) fail(request checkpointCall, err error) {
+func (f *fetch) handleFailure(request checkpointCall, err error) {
 	if f.imported != nil {
 		f.imported.Abort()
 	}
@@ -226,5 +226,5 @@ func (f *fetch) fail(request checkpointCall, err error) {
 // closeLease ignores the response, because the source also expires leases.
 func (f *fetch) closeLease(request checkpointCall) {
 	request.group, request.leaseID = f.group, f.leaseID
-	f.host.config.Endpoint.Call(f.source, peer.MethodCheckpoint, request.encode(), fetchCallTimeout, func([]byte, error) {})
+	f.host.config.Endpoint.Call(f.source, peer.MethodCheckpoint, request.encodePayload(), fetchCallTimeout, func([]byte, error) {})
 }

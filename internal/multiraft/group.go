@@ -240,13 +240,13 @@ func (g *Group) markDirty() {
 	}
 }
 
-// send sends one of the host's own messages.
-func (g *Group) send(to directory.ReplicaID, kind messageKind, m raftpb.Message) {
+// sendMessage sends one of the host's own messages.
+func (g *Group) sendMessage(to directory.ReplicaID, kind messageKind, m raftpb.Message) {
 	m.From, m.To = uint64(g.replicaID), uint64(to)
-	g.loop.send(g.id, kind, &m)
+	g.loop.sendMessage(g.id, kind, &m)
 }
 
-func (g *Group) tick(now time.Duration) {
+func (g *Group) handleTick(now time.Duration) {
 	if g.canSkipTick(now) {
 		return
 	}

@@ -99,7 +99,7 @@ func TestReadIgnoresOutdatedReplies(t *testing.T) {
 	finishedCount := 0
 	for range 2 {
 		g.ConfirmRead(func(error) { finishedCount++ })
-		g.loop.confirmer.run()
+		g.loop.confirmer.runRound()
 	}
 	confirmer := g.loop.confirmer
 	firstRound, lastRound := confirmer.firstRound, confirmer.lastRound
@@ -117,7 +117,7 @@ func TestReadIgnoresOutdatedReplies(t *testing.T) {
 	} {
 		reply := readReply{group: g.id, voter: directory.ReplicaID(step.from), term: step.term, generation: step.generation, readIndex: step.commit}
 		confirmer.scheduleRun(&receivedReplies{from: reply.voter.GetNode(), round: step.round, encoded: reply.appendTo(nil)})
-		confirmer.run()
+		confirmer.runRound()
 		if finishedCount != step.expectedCount {
 			t.Fatalf("%s: %d reads finished, expected %d", step.name, finishedCount, step.expectedCount)
 		}

@@ -61,7 +61,7 @@ func (g *Group) holdAcknowledgement(m *raftpb.Message) bool {
 
 func (g *Group) releaseAcknowledgement() {
 	if g.heldAcknowledgement != nil {
-		g.loop.send(g.id, kindRaft, g.heldAcknowledgement)
+		g.loop.sendMessage(g.id, kindRaft, g.heldAcknowledgement)
 		g.heldAcknowledgement = nil
 	}
 }

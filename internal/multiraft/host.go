@@ -103,7 +103,7 @@ func CreateReplica(fileSystem vfs.FS, path string, node directory.NodeID, group 
 		return wal.Record{}, fmt.Errorf("create the checkpoint of group %d: %w", group, err)
 	}
 	store.Close()
-	return initial.encode(group), nil
+	return initial.encodeRecord(group), nil
 }
 
 // newInitialImage returns the state of one of the first replicas of a group, without a checkpoint.
@@ -178,9 +178,9 @@ func (h *Host) removeUnusedStores(usedStores map[string]bool) error {
 // Start loads the checkpoints and begins to tick.
 func (h *Host) Start() {
 	for _, each := range h.loops {
-		each.executor.Post(each.flush)
-		each.executor.Post(each.tick)
-		executor.RepeatAligned(each.executor, h.config.Clock, tickInterval, tickPhase, each.tick)
+		each.executor.Post(each.flushGroups)
+		each.executor.Post(each.handleTick)
+		executor.RepeatAligned(each.executor, h.config.Clock, tickInterval, tickPhase, each.handleTick)
 	}
 	executor.Repeat(h.config.Workers, leaseTimeout/2, h.source.expireLeases)
 }
@@ -241,7 +241,7 @@ func (h *Host) handleMessages(from directory.NodeID, payload []byte) {
 	}
 	for index, target := range h.loops {
 		if loopMask&(1<<index) != 0 {
-			target.enqueue(from, payload)
+			target.enqueuePayload(from, payload)
 		}
 	}
 }

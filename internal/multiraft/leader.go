@@ -142,9 +142,9 @@ func (g *Group) visitFollowers(visit func(directory.ReplicaID, *tracker.Progress
 func (g *Group) announceReplicas() {
 	g.visitFollowers(func(replica directory.ReplicaID, progress *tracker.Progress) {
 		if progress.Match == 0 && progress.IsLearner {
-			g.send(replica, kindExpectLearner, raftpb.Message{Context: g.GetMembership().AppendTo(nil)})
+			g.sendMessage(replica, kindExpectLearner, raftpb.Message{Context: g.GetMembership().AppendTo(nil)})
 		} else if progress.Match == 0 {
-			g.send(replica, kindExpectVoter, raftpb.Message{Context: g.GetMembership().AppendTo(nil)})
+			g.sendMessage(replica, kindExpectVoter, raftpb.Message{Context: g.GetMembership().AppendTo(nil)})
 		}
 	})
 }
@@ -162,6 +162,6 @@ func (g *Group) reportUnreachable(node directory.NodeID) {
 // heartbeat, and repeats the offer until a probe succeeds.
 func (g *Group) offerCheckpoint(m *raftpb.Message) {
 	metadata := m.Snapshot.Metadata
-	g.send(directory.ReplicaID(m.To), kindCheckpointOffer, raftpb.Message{Index: metadata.Index, LogTerm: metadata.Term})
+	g.sendMessage(directory.ReplicaID(m.To), kindCheckpointOffer, raftpb.Message{Index: metadata.Index, LogTerm: metadata.Term})
 	g.node.ReportSnapshot(m.To, raft.SnapshotFinish)
 }

@@ -94,7 +94,7 @@ func (l *loop) addGroup(id directory.GroupID, image *replicaImage) *Group {
 
 func (l *loop) getNow() time.Duration { return l.host.config.Clock.GetElapsed() }
 
-func (l *loop) tick() {
+func (l *loop) handleTick() {
 	now := l.getNow()
 	l.tickCount++
 	if isStalled := l.host.config.IsStalled(); isStalled != l.isStalled {
@@ -102,7 +102,7 @@ func (l *loop) tick() {
 		l.host.config.Logger.Warn("disk state changed", "is_stalled", isStalled)
 	}
 	for _, group := range l.groups {
-		group.tick(now)
+		group.handleTick(now)
 	}
 }
 
@@ -119,8 +119,8 @@ func (l *loop) handlePeerLoss(node directory.NodeID) {
 	})
 }
 
-// enqueue makes the loop handle its messages in payload. It is safe for concurrent use.
-func (l *loop) enqueue(from directory.NodeID, payload []byte) {
+// enqueuePayload makes the loop handle its messages in payload. It is safe for concurrent use.
+func (l *loop) enqueuePayload(from directory.NodeID, payload []byte) {
 	if l.inboxBytes.Load() > maxInboxBytes {
 		return
 	}
@@ -141,7 +141,7 @@ func (l *loop) enqueue(from directory.NodeID, payload []byte) {
 
 func (l *loop) handleMessage(from directory.NodeID, id directory.GroupID, body []byte, now time.Duration) {
 	received := &l.received
-	if err := received.decode(id, body); err != nil {
+	if err := received.decodeBody(id, body); err != nil {
 		l.host.config.Logger.Warn("dropped a malformed group message", "peer", from, "error", err)
 		return
 	}
@@ -177,12 +177,12 @@ func (l *loop) handleUnknownReplica(received *message) {
 func (l *loop) scheduleFlush() {
 	if !l.isFlushScheduled {
 		l.isFlushScheduled = true
-		l.executor.Post(l.flush)
+		l.executor.Post(l.flushGroups)
 	}
 }
 
-// flush runs the dirty groups until they have nothing left to do without I/O.
-func (l *loop) flush() {
+// flushGroups runs the dirty groups until they have nothing left to do without I/O.
+func (l *loop) flushGroups() {
 	for isFirst := true; isFirst || len(l.dirty) > 0; isFirst = false {
 		groups := l.dirty
 		l.dirty = l.spareDirty[:0]
@@ -240,7 +240,7 @@ func (l *loop) finishBatch(batch *logBatch) {
 	}
 }
 
-func (l *loop) send(group directory.GroupID, kind messageKind, m *raftpb.Message) {
+func (l *loop) sendMessage(group directory.GroupID, kind messageKind, m *raftpb.Message) {
 	pending := l.addToOutbox(group, kind, m)
 	if pending.isUrgent = true; len(pending.buffer) >= maxOutboxBytes {
 		l.sendOutbox(pending)

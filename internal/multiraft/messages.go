@@ -72,8 +72,8 @@ func splitMessages(payload []byte, visit func(group directory.GroupID, body []by
 	return reader.Err()
 }
 
-// decode replaces m with the message of group in body, which its slices alias.
-func (m *message) decode(group directory.GroupID, body []byte) error {
+// decodeBody replaces m with the message of group in body, which its slices alias.
+func (m *message) decodeBody(group directory.GroupID, body []byte) error {
 	reader := codec.NewReader(body)
 	kind := reader.ReadUint()
 	m.group, m.kind, m.Type = group, messageKind(kind), raftpb.MessageType(reader.ReadUint())

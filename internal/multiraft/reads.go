@@ -155,7 +155,7 @@ func (t *readTracker) expireReads(latestArrival time.Duration) {
 	}
 }
 
-func (t *readTracker) tick(now time.Duration) {
+func (t *readTracker) handleTick(now time.Duration) {
 	t.expireReads(now - t.group.getTiming().readTimeout)
 	// A probe or its reply may have been lost.
 	if t.confirmedCount < len(t.reads) && now-t.reads[t.confirmedCount].arrivedAt >= tickInterval/2 {

@@ -82,16 +82,16 @@ func (g *Group) handleReady(ready raft.Ready) {
 			if len(m.Entries) == 0 && m.Commit > previousCommit {
 				g.sendCommitNotice(m)
 			} else {
-				g.loop.send(g.id, kindRaft, m)
+				g.loop.sendMessage(g.id, kindRaft, m)
 			}
 		case raftpb.MsgHeartbeatResp:
 			// The heartbeat of commitMembership has no sender.
 			if m.To != raft.None {
 				m.Reject, m.Index = !g.isReadyToLead(), uint64(g.membership.Load().Generation)
-				g.loop.send(g.id, kindRaft, m)
+				g.loop.sendMessage(g.id, kindRaft, m)
 			}
 		default:
-			g.loop.send(g.id, kindRaft, m)
+			g.loop.sendMessage(g.id, kindRaft, m)
 		}
 	}
 }
@@ -121,7 +121,7 @@ func (g *Group) appendToLog(m *raftpb.Message, mustSync bool) {
 // writeBase writes the complete Raft state to the WAL, which makes the group's
 // earlier records obsolete. done, if set, runs on the loop once it is durable.
 func (g *Group) writeBase(done func()) {
-	g.loop.batch.records = append(g.loop.batch.records, g.getImage().encode(g.id))
+	g.loop.batch.records = append(g.loop.batch.records, g.getImage().encodeRecord(g.id))
 	g.addPendingWrite(nil, done)
 	if g.storeNumber != 0 && !g.isSaved.Load() {
 		g.addPendingWrite(nil, func() { g.isSaved.Store(true) })
@@ -155,7 +155,7 @@ func (g *Group) deliverResponses(responses []raftpb.Message) {
 				continue
 			}
 		}
-		g.loop.send(g.id, kindRaft, response)
+		g.loop.sendMessage(g.id, kindRaft, response)
 	}
 }
 

@@ -26,7 +26,7 @@ type replicaImage struct {
 	entries []raftpb.Entry
 }
 
-func (image *replicaImage) encode(group directory.GroupID) wal.Record {
+func (image *replicaImage) encodeRecord(group directory.GroupID) wal.Record {
 	size := 256
 	for index := range image.entries {
 		size += image.entries[index].Size()

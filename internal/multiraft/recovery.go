@@ -222,7 +222,7 @@ func (g *Group) installMachine(machine Machine, store *checkpoint.Store, storeNu
 		g.writeBase(func() { g.removeStore(previousNumber) })
 		// This makes the leader probe now. By its next heartbeat it may have dropped the entries after the copy.
 		if leader != 0 && leader != g.replicaID && g.IsAdmitted() {
-			g.send(leader, kindRaft, raftpb.Message{Type: raftpb.MsgHeartbeatResp, Term: leaderTerm, Reject: true, Index: uint64(g.GetMembership().Generation)})
+			g.sendMessage(leader, kindRaft, raftpb.Message{Type: raftpb.MsgHeartbeatResp, Term: leaderTerm, Reject: true, Index: uint64(g.GetMembership().Generation)})
 		}
 	} else if !isLogKept {
 		g.writeBase(nil)

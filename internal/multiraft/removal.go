@@ -69,7 +69,7 @@ func (g *Group) commitMembership(membership directory.Membership) {
 }
 
 func (g *Group) sendNotice(to directory.ReplicaID) {
-	g.send(to, kindMembershipNotice, raftpb.Message{Context: g.GetMembership().AppendTo(nil)})
+	g.sendMessage(to, kindMembershipNotice, raftpb.Message{Context: g.GetMembership().AppendTo(nil)})
 }
 
 func (g *Group) tickRemoval(now time.Duration) {
@@ -133,7 +133,7 @@ func (g *Group) deleteIfRemoved() {
 func encodeTombstone(group directory.GroupID, membership directory.Membership) wal.Record {
 	var image replicaImage
 	image.base.Membership = membership
-	return image.encode(group)
+	return image.encodeRecord(group)
 }
 
 // renewTombstone releases the WAL segment that holds the tombstone of group, if it has one.
@@ -160,7 +160,7 @@ func (l *loop) handleAbsentReplica(received *message, other *Group) {
 	case known.HasRemoved(recipient):
 		// Two tombstones must not answer each other forever.
 		if received.kind != kindMembershipNotice || carried.Generation < known.Generation {
-			l.send(received.group, kindMembershipNotice, &raftpb.Message{From: received.To, To: received.From, Context: known.AppendTo(nil)})
+			l.sendMessage(received.group, kindMembershipNotice, &raftpb.Message{From: received.To, To: received.From, Context: known.AppendTo(nil)})
 		}
 	case other == nil || other.isDeleted.Load():
 		l.handleUnknownReplica(received)

@@ -42,7 +42,7 @@ type checkpointCall struct {
 	minIndex, minGeneration, leaseID, fileNumber, offset, size uint64
 }
 
-func (call checkpointCall) encode() (payload []byte) {
+func (call checkpointCall) encodePayload() (payload []byte) {
 	for _, field := range []uint64{call.operation, uint64(call.group), call.minIndex, call.minGeneration, call.leaseID, call.fileNumber, call.offset, call.size} {
 		payload = codec.AppendUint(payload, field)
 	}

@@ -104,7 +104,7 @@ func (g *Group) CreateChild(split directory.Split) *Child {
 		}
 		// The first leader may have sent entries before this replica existed.
 		if leader != 0 && leader != child.replicaID.GetNode() && child.IsAdmitted() {
-			child.send(directory.NewReplicaID(leader, 1), kindRaft, raftpb.Message{Type: raftpb.MsgHeartbeatResp, Term: 1, Reject: true})
+			child.sendMessage(directory.NewReplicaID(leader, 1), kindRaft, raftpb.Message{Type: raftpb.MsgHeartbeatResp, Term: 1, Reject: true})
 		}
 	})
 	// The followers create their replicas only when they learn that the split is committed.

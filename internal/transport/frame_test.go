@@ -78,13 +78,13 @@ func FuzzDecodeFrame(f *testing.F) {
 }
 
 func FuzzDecodeHello(f *testing.F) {
-	f.Add(hello{"cluster", 1, 2, LaneBulk}.encode()[len(protocolMagic)+frameHeaderBytes:])
+	f.Add(hello{"cluster", 1, 2, LaneBulk}.encodeHello()[len(protocolMagic)+frameHeaderBytes:])
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		decoded, err := decodeHello(payload)
 		if err != nil || len(payload) > maxHandshakeBytes {
 			return
 		}
-		if again, err := readHello(bytes.NewReader(decoded.encode())); err != nil || again != decoded || decoded.lane >= LaneCount {
+		if again, err := readHello(bytes.NewReader(decoded.encodeHello())); err != nil || again != decoded || decoded.lane >= LaneCount {
 			t.Fatalf("decoded %+v, then %+v, %v", decoded, again, err)
 		}
 	})

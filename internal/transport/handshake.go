@@ -30,7 +30,7 @@ type hello struct {
 	lane                Lane
 }
 
-func (h hello) encode() []byte {
+func (h hello) encodeHello() []byte {
 	frame := codec.AppendBytes(codec.AppendUint(startFrame(nil), protocolVersion), []byte(h.clusterID))
 	for _, field := range []uint64{uint64(h.source), uint64(h.destination), uint64(h.lane)} {
 		frame = codec.AppendUint(frame, field)
@@ -87,7 +87,7 @@ func offerHandshake(connection net.Conn, offer hello) error {
 	if err := connection.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return err
 	}
-	if _, err := connection.Write(offer.encode()); err != nil {
+	if _, err := connection.Write(offer.encodeHello()); err != nil {
 		return fmt.Errorf("send handshake: %w", err)
 	}
 	reason, err := readHandshakeFrame(connection)

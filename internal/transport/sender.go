@@ -60,8 +60,8 @@ func sendSignal(channel chan<- struct{}) {
 	}
 }
 
-// enqueue adds a message of lane, which has a low priority if it is not the lane of s.
-func (s *sender) enqueue(lane Lane, header, body []byte) bool {
+// enqueueMessage adds a message of lane, which has a low priority if it is not the lane of s.
+func (s *sender) enqueueMessage(lane Lane, header, body []byte) bool {
 	s.mutex.Lock()
 	s.dialCount = 0
 	if !s.isRunning {

@@ -145,9 +145,9 @@ func (t *TCP) Send(to directory.NodeID, lane Lane, header, body []byte) bool {
 		return false
 	}
 	if lane == LaneClient && destination.hasSharedConnection.Load() {
-		return destination.senders[LaneControl].enqueue(lane, header, body)
+		return destination.senders[LaneControl].enqueueMessage(lane, header, body)
 	}
-	return destination.senders[lane].enqueue(lane, header, body)
+	return destination.senders[lane].enqueueMessage(lane, header, body)
 }
 
 // Close closes the listener and all connections, and drops queued messages. The

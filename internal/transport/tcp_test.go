@@ -252,10 +252,10 @@ func TestHandshakeRejections(t *testing.T) {
 	node := startNode(t, 2, "127.0.0.1:0")
 	newerVersion := finishFrame(codec.AppendUint(startFrame(nil), protocolVersion+1))
 	for expected, offer := range map[string][]byte{
-		`cluster "other"`:    hello{"other", 1, 2, LaneControl}.encode(),
-		"expected node 3":    hello{testClusterID, 1, 3, LaneControl}.encode(),
-		"source 0":           hello{testClusterID, 0, 2, LaneControl}.encode(),
-		"lane 3":             hello{testClusterID, 1, 2, LaneCount}.encode(),
+		`cluster "other"`:    hello{"other", 1, 2, LaneControl}.encodeHello(),
+		"expected node 3":    hello{testClusterID, 1, 3, LaneControl}.encodeHello(),
+		"source 0":           hello{testClusterID, 0, 2, LaneControl}.encodeHello(),
+		"lane 3":             hello{testClusterID, 1, 2, LaneCount}.encodeHello(),
 		"protocol version 2": append([]byte(protocolMagic), newerVersion...),
 		`starts with "GET "`: []byte("GET "),
 	} {
