@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync"
@@ -45,6 +46,10 @@ func readTxnExample(t *testing.T, language string) string {
 	return block
 }
 
+func maskRevisions(output string) string {
+	return regexp.MustCompile(`revision \d{16}`).ReplaceAllString(output, "revision N")
+}
+
 func TestTxnCommands(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, devcluster.Config{})
@@ -52,7 +57,7 @@ func TestTxnCommands(t *testing.T) {
 	for _, step := range strings.Split(readTxnExample(t, "console"), "$ cutline ")[1:] {
 		line, expected, _ := strings.Cut(step, "\n")
 		result := c.runCommand(append([]string{"--output", "text"}, strings.Fields(line)...)...)
-		if !strings.Contains(result.stdout+result.stderr, expected) || (result.exitCode == 4) != strings.HasPrefix(expected, "cutline:") {
+		if !strings.Contains(maskRevisions(result.stdout+result.stderr), maskRevisions(expected)) || (result.exitCode == 4) != strings.HasPrefix(expected, "cutline:") {
 			t.Fatalf("expected the output %q: %v", expected, result)
 		}
 	}
