@@ -10,13 +10,15 @@ import (
 )
 
 const (
-	// A removed file is freed in steps of freeStepBytes, with a pause after each. Beyond
-	// maxUnfreedBytes, files are freed at once.
+	// A removed file is freed in steps of freeStepBytes, with a pause after each. Files are freed at
+	// once while maxUnfreedCount are waiting, or more bytes than the disk has available.
 	freeStepBytes   = 2 << 20
 	freeStepPause   = 2 * time.Millisecond
-	maxUnfreedBytes = 512 << 20
-	// maxWritebackBytes bounds the writeback of one file that has been started and has not ended.
-	maxWritebackBytes = 4 << 20
+	maxUnfreedCount = 2048
+	// maxWritebackBytes bounds the earlier writeback of a file that may still be running when a step
+	// starts. Beyond largeFileBytes none may: such a file is a base or a copy, which no write waits for.
+	maxWritebackBytes = 1 << 20
+	largeFileBytes    = 16 << 20
 )
 
 // pacedFS keeps the requests that background work sends to the disk short, because an fsync of
@@ -37,7 +39,7 @@ type unfreedFile struct {
 
 func newFileSystem() vfs.FS { return &pacedFS{FS: vfs.Default} }
 
-// Remove removes the name at once, and frees the space of a large file within about a second.
+// Remove removes the name at once, and frees the space of a large file at about 500 MB/s.
 func (f *pacedFS) Remove(path string) error {
 	info, err := os.Lstat(path)
 	if err != nil || !info.Mode().IsRegular() || info.Size() <= freeStepBytes {
@@ -69,9 +71,11 @@ func isLastReference(file *os.File) bool {
 
 // enqueueFile takes over file, or returns false if too much is waiting.
 func (f *pacedFS) enqueueFile(file unfreedFile) bool {
+	var space unix.Statfs_t
+	err := unix.Fstatfs(int(file.Fd()), &space)
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
-	if f.unfreedBytes >= maxUnfreedBytes {
+	if err != nil || len(f.unfreed) >= maxUnfreedCount || uint64(f.unfreedBytes+file.size) > space.Bavail*uint64(space.Bsize) {
 		return false
 	}
 	f.unfreed, f.unfreedBytes = append(f.unfreed, file), f.unfreedBytes+file.size
@@ -91,12 +95,13 @@ func (f *pacedFS) freeFiles() {
 			time.Sleep(freeStepPause)
 		}
 		_ = file.Close() // It frees the rest, also after a failure.
+		time.Sleep(freeStepPause)
 		f.mutex.Lock()
 		f.unfreed, f.unfreedBytes = f.unfreed[1:], f.unfreedBytes-file.size
 	}
 }
 
-// Create returns a file whose SyncTo rarely waits.
+// Create returns a file whose SyncTo keeps little writeback in flight.
 func (f *pacedFS) Create(path string, category vfs.DiskWriteCategory) (vfs.File, error) {
 	file, err := f.FS.Create(path, category)
 	if err != nil {
@@ -113,8 +118,10 @@ type pacedFile struct {
 // SyncTo starts the writeback of the bytes before endOffset. That of the embedded file first waits
 // for all earlier ones, which limits a writer of small steps on a busy disk.
 func (f *pacedFile) SyncTo(endOffset int64) (isFullSync bool, err error) {
-	if endOffset > maxWritebackBytes {
-		isFullSync, err = f.File.SyncTo(endOffset - maxWritebackBytes)
+	if endOffset > largeFileBytes {
+		isFullSync, err = f.File.SyncTo(f.submittedBytes)
+	} else if f.submittedBytes > maxWritebackBytes {
+		isFullSync, err = f.File.SyncTo(f.submittedBytes - maxWritebackBytes)
 	}
 	// Sync reports any failure of this writeback, and repeats one that did not start.
 	_ = unix.SyncFileRange(int(f.Fd()), f.submittedBytes, endOffset-f.submittedBytes, unix.SYNC_FILE_RANGE_WRITE)
