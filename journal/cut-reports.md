@@ -39,23 +39,16 @@ cuts for a round trip at each split; instead the number of ranges identifies the
 
 ## Where it saturates
 
-The root leader needs about 1.8% of a core for each 1,000 cells, which is 90 ns for a position, and the rest for messages. At 72,000 cells it seals
-157 instead of 200 cuts/s. At 240,000 cells no cut held every cell within 60-80 s, in three runs. Merging would need about four cores,
-and runs under one mutex; a stack dump of a follower showed its receivers in that merge. Raft messages share the connections of the summaries, so they wait too.
-The next steps would be a table for each region, and no merging on followers. Neither was built, since the design holds to ten times the target.
+At first, 240,000 cells gave no complete cut within 60-80 s, in three runs. That was a defect. Every root replica merged each summary as it arrived, under one mutex, which would have needed
+about four cores. The receivers fell behind without bound, and so did the Raft messages on their connections.
 
-**The target of 25% of a core is missed.** At 2,400 cells, positions explain about 4 of the 67 points. The rest is about 5,000 socket operations and wake-ups a second,
-for summaries, entries and acknowledgements, and the emulated delay, which adds a timer and a wake-up to each message. `GOMAXPROCS=1` gives 52-57%. On a machine that was
-busy with other work, the same run took 42%, so much of it is the cost of waking idle virtual CPUs. Fewer messages would need a longer interval.
-`tests/messagefloor` does only that I/O: per second it reads 2,800 messages, writes 1,200 and syncs 200 times. It takes 40-41% in three runs, so the target is below what blocking sockets cost here.
+Summaries now wait undecoded, the newest few of each sender, and only the leader decodes them, for a cut (16c76f0). An overloaded leader seals fewer cuts instead: 13 a second at 240,000 cells, with a lag p99 of 683 ms.
+Keeping two large summaries instead of four (793fc54) gave 13-15, so nothing measurable. The cost is at 72,000 cells, where decoding had run beside the leader's loop: 120 cuts/s against 157, for 124% of a core against 191.
 
-## Idle cells
+**The limit** is that loop, which is one thread. At 240,000 cells, 43% of the profile is cache misses on its table of 8 MB, in which the cells of all regions interleave; 16% is the entry, and 12% decoding.
+A table for each sender would remove most of the misses. It was not built, since 200 cuts/s hold to ten times the target.
 
-2,400 idle cells on 18 nodes cost 32-47% of a core on each node, and 64% on the root leader. Sleeping report and cut timers, heartbeats on one tick, advance entries at the
-same second and fewer pings between regions together gave 16-23% and 29%, both on a busy machine. They were not measured one by one.
-**The target of 10% is missed.** The profile has 12% of a core and is flat: a quarter in the scheduler, a quarter in sockets, an eighth in the ticks of 400 replicas.
-The remainder of the CPU time is not in the profile. A second profile agreed: 29% in the scheduler, 30% in system calls, 14% in ticks, 6% in checkpoints and 4% in polling the file of emulated links.
-Quiescing idle groups, without ticks or heartbeats, was not built.
+[wake-ups.md](wake-ups.md) covers the CPU time at 2,400 cells, and that of idle nodes.
 
 ## Pings and status
 
@@ -65,7 +58,7 @@ request without a reply. A status went to all nodes, and now goes through one no
 ## Real machines
 
 One-core virtual machines whose traffic passes through tunnels on their own core. About 3,000 messages/s saturate one, with the server at only 20% of the CPU.
-The root replicas were saturated in every run under load, and sealed 66-98 cuts/s.
+The root replicas were saturated in every run under load, and until the last sealed 66-98 cuts/s.
 
 | Run | Servers | Writes/s | What happened |
 | --- | --- | --- | --- |
@@ -74,6 +67,7 @@ The root replicas were saturated in every run under load, and sealed 66-98 cuts/
 | 8c97c5c | 960 | | [The start failed](bugs/all-nodes-call-every-root-replica.md). |
 | 8c97c5c with the change of 824ae61 | 960 | 9,600 | Lag p50 501 ms, p99 1,534 ms, until four checks started. **Cuts then stopped** for most of six minutes, until the checks and the generators had ended, and resumed without intervention. Writes went on: 0.19% of 1.9M failed. The checks found no violation, and were inconclusive. |
 | The same cluster | 960 | 2,400 | One check at a twelfth of the rate, and a quarter of the lag samples. Cuts continued through all faults. The generators of three regions missed the start. The check found no violation and read every replica, but too few requests of some types made it inconclusive. |
+| 80eb01a | 54 | 1,200 | With the budgets for readers. Four concurrent checks passed through the faults, and cuts continued. Lag p99 500 ms without the checks, and 726 ms with them. The leader's machine was saturated, with the server at 19% of it, and sealed 23-62 cuts/s: fewer than in the earlier runs, on other machines, and the cause was not found. |
 
 **Why cuts stopped** is inferred from counters. The checks ask for all 2,400 ranges of each cut, about 220 KB, and create pins. The root leader went from 21 to 1,380
 calls/s, and its entries from 0.5 to 5 KB per cut: once a replica is silent for 250 ms, its callers turn to the next, and retries keep all of them
