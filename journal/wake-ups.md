@@ -57,8 +57,8 @@ Context switches per second of 18 idle nodes with 2,400 cells. One run each, on 
 | Half the pings to a remote leader | 7955c88 | 780 | 1,370 |
 | Idle cells skip four of five checkpoints | 93c53a5 | 690 | 1,250 |
 
-At 93c53a5, one run without other work gave 7.7-9.4% of a core on the nodes without a root replica, 9.8-10.8% on the root's followers and 14.6% on its leader. **The target is missed on those,** and on every node while
-the hypervisor withholds CPUs. Of the leader's profile, a third is the scheduler, a third sockets and emulated delays, which wake it twice for each remote message, and a sixth the ticks, heartbeats and advance
+At 93c53a5, one run without other work gave 7.7-9.4% of a core on the nodes without a root replica, 9.8-10.8% on the root's followers and 14.6% on its leader. In two consecutive runs of `make bench-cuts`, the median and the busiest node took 7.6 and 11.0% at f814e5e, and 25.9 and 41.9% before.
+**The target is missed on the root leader,** and on every node while the hypervisor withholds CPUs. Of the leader's profile, a third is the scheduler, a third sockets and emulated delays, which wake it twice for each remote message, and a sixth the ticks, heartbeats and advance
 entries of its 400 replicas. Fewer pings would slow failure detection.
 
 - **Sleeping groups keep their heartbeats.** Those were 6% of a node's profile, and they carry CheckQuorum, the repair of followers and the readiness of the preferred leader. Stopping them would need
@@ -71,4 +71,4 @@ entries of its 400 replicas. Fewer pings would slow failure detection.
 ## Loss of the root's region
 
 Followers waited 1 s for pings. They now also give up a leader whose log is silent for 700 ms and whose node answers no pings (469e094). Requiring both keeps a leader with a slow loop in office. In 20 simulated seeds
-the time without a cut fell from 1.55-1.71 s to 1.27-1.42 s.
+the time without a cut fell from 1.55-1.71 s to 1.27-1.42 s. In those two runs of `make bench-cuts`, the highest lag fell from 1.89 to 1.53 s.
