@@ -78,14 +78,55 @@ the commits in between caused that was not determined.
 The memory of a restore seemed to grow, from 177 MiB at 2M rows to 324 at 8M. The smaller backup had files of about 3 MiB, one per cell. With full
 files of 8 MiB it was 279, 296 and 245 MiB at 4M, 8M and 16M rows.
 
+## The roofline
+
+At this point the three commands reached 0.63 to 0.90M rows/s, and a Go profile had looked flat. `perf`, with kernel symbols, had one large item: **43% of the nodes' CPU
+cleared new huge pages**. Mapping 1 GiB takes 0.05 s if the guest has just freed it, and [3.5 s](live-table.md#second-design-an-arena) otherwise. The system time of one command varies
+from 6 to 21 s, and that explains the runs that had differed without a known cause. The second limit is the disk that the three nodes share.
+
+| Limit, for rows of 177 bytes | Cost of a row | Million rows/s |
+| --- | --- | --- |
+| The disk: 1.3 GB/s into new blocks for one writer; 0.8 for three in a busy hour | The WAL and a delta on three replicas: 1.16 KB, or 1.06 KB until the command ends | 1.1-1.2; 0.7 in that hour |
+| 4 cores, with pages that the host has backed | 2.0 µs sorted, 2.4 µs shuffled, on each replica | 2.0; 1.7 |
+| The same with new pages | 0.8 µs more for the table, and about 2 s per node for buffers | 1.1; 1.0 at 2.5M rows |
+| Two event loops, shuffled | 1.2 µs | 1.7 |
+
+The check of the input adds 0.1 to 0.3 s. So the work was to write fewer bytes and to touch fewer pages.
+
+## Fewer bytes and fewer pages
+
+2.5M rows into 24 cells, or into one. Each row of the table adds one change, and is one run of each case. System time shows how many new pages a run met, so the
+bytes and the user time are the reliable figures.
+
+| Change | Restore: s (GB to disk) | Into one cell | Shuffled import: s (user, system CPU s) |
+| --- | --- | --- | --- |
+| Before | 3.44 (3.75) | 3.91 (5.33) | 2.79 (14.6, 6.2) |
+| No base while the chain is smaller than the live table (c2f5bc2) | 2.31 (2.97) | 3.95 (3.86) | 2.78 (13.4, 6.8) |
+| No base record in the WAL that would repeat 1 MiB of entries (019302f) | 2.07 (2.75) | 3.70 (3.05) | 3.19 (14.2, 10.0) |
+| Insertion into the leaf that the batch has found (an early form of 31dfec8) | 1.97 (2.77) | 3.04 (3.01) | 2.77 (12.2, 9.1) |
+| Splits before the load (dc0ec09), which take 0.12-0.15 s | 2.39 (2.78) | 2.83 (2.88) | 3.39 (12.4, 15.7) |
+| A window of 14 MiB instead of 8; 12 were kept, within the node's budget of 16 | 2.27 | 2.42 | 2.55 (12.4, 6.5) |
+| A larger budget and window, which the stream limits to 16 MiB: not kept | 2.05 | 2.30 | 2.42 (11.9, 6.0) |
+
+- **Bases.** In a load a base only copies the deltas. Counting new keys in each delta was rejected on paper: a queue creates keys all the time and has none. The size of the
+  live table is exact, and already known. A chain still ends at 32 deltas.
+- **The leaf search** later kept each candidate's slot between its steps. User time fell from 12.2-12.4 to 10.1-10.3 s; other commits lie in between.
+- **Splits.** The keys of a real load, such as `vm/`, lie in one cell of a new cluster, and so on one event loop of each node. The check samples a key per 128 KiB, and a nearly empty
+  cell is split into parts of 64 MiB, the size of the main job's cells. The split key is the shortest one near the boundary, so it avoids key groups without knowing the rules.
+- **The log in memory.** Each replica kept 1 to 2 s of entries, which was most of the load. Shortening that time would send a follower that lags by 300 ms to a
+  checkpoint copy after a failover. Instead a busy leader sends the index that all replicas have (821e261).
+
+| Alternating, each after 3 s without a cluster: s (system CPU s) | Before 821e261 | After |
+| --- | --- | --- |
+| Shuffled import | 3.44 (19.2), 2.67 (12.7) | 2.30 (7.4), 2.29 (7.4) |
+| Restore | 2.55 (14.8), 2.68 (14.3) | 2.11 (7.5), 2.16 (8.1) |
+
+`scan` copied each row three times, and tested each byte. Borrowed rows, and tests of 8 bytes at once, raised CSV from 0.96 to 2.11M rows/s and JSON from 1.43 to 2.84 (bf3b794, one run each).
+
 ## What remains
 
-The expectation was that CPU would stay the limit. It is not: the nodes use 6 to 7 of their 12 cores.
-
-- A row costs about 1.5 KB of disk writes: the WAL, a delta and a share of bases, on three replicas. The three nodes share one disk,
-  which takes 1.5 GB/s during a restore. Without the disk, the rates are only 15-25% higher, so it is not the only limit.
-- The times include the check of the whole input, during which the nodes are idle.
-- With the [pipelining](#keeping-more-cells-busy), both imports are within 10% of a restore, so the remaining limit is common to all three.
-- One profile of a node during a restore, on a busy machine, has no single large item: system calls 40% (15% mapping arena pages, 6% WAL writes),
-  merging history 16%, applying rows 14%, copying 11%, and clearing new buffers 6%. Of the last, half is the copy of each command in `copyToSlot`.
-- First-touch page faults for the table and the unflushed history take 10-16% of a node's CPU.
+- **The collector's headroom** now [follows the allocation rate](scheduling.md), for the main job's sake, so a load grows the heap to its maximum of 1.25 GiB of new pages again. Leaving objects above
+  32 KiB out of that rate took a shuffled import from 3.18 and 3.62 s to 2.82 and 2.92 s, in a busy hour, and the main job kept its maximal headroom. That change is not merged.
+- **The disk** bounds bytes, not rows. Compressing batches would save at most the WAL's half, and cost decompression on the event loops; it was not built.
+- Sorting the whole file would make every insertion ascending, but needs temporary space of its size.
+- The children of a split start with their parent's leader, and five cells divide unevenly over two event loops.

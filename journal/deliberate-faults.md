@@ -20,6 +20,9 @@ Random seeds catch all of them; five must also be caught by a scenario. The seed
 | `read_before_read_index_is_applied` | A confirmed read does not wait for apply | `TestRandomFaults/seed=1` | checker: durable |
 | `drop_retry_results_at_apply` | Apply stores no retry result | `TestRandomFaults/seed=1` | checker: linearizable |
 | `drop_retry_results_from_checkpoints` | Checkpoints omit the retry results | `TestRandomFaults/seed=3` | checker: durable |
+| `repeat_retried_rows` | Apply stores no retry result for a batch of rows | `TestRandomFaults/seed=1` | checker: durable |
+| `store_rows_of_next_cell` | A batch does not end at the end of its cell | `TestRandomFaults/seed=1` | checker: durable |
+| `overwrite_kept_row` | A batch replaces the keys that it must keep | `TestRandomFaults/seed=1` | checker: linearizable |
 | `ignore_witnesses` | A node answers every challenge with a proof | `TestRandomFaults/seed=1` | invariant: one entry per index |
 | `treat_restored_copy_as_restart` | A copied directory is admitted by a majority | `TestRandomFaults/seed=7` | invariant: one entry per index |
 | `report_unknown_outcome_as_refused` | The gateway forgets an attempt with an unknown outcome | `TestRandomFaults/seed=6` | checker: durable |

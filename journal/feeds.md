@@ -49,6 +49,21 @@ gave 10, 1, 11 and 16%, and the runs without watches alone varied from 230,000 t
 What remains is mostly cache misses, and about 60 µs of system calls per gRPC response. At 920,000 requests/s the delivery p99 is about that of the writes themselves, which is above 20 ms
 even without watches.
 
+## A second profile
+
+With 10,000 watches the write p99 rose from 24 to 37 ms, and the guess was that polls and responses cost too much CPU.
+
+- **Part of it was the benchmark.** The watches ran in the generator's process and on its CPUs, and its send delay p99 rose from 2.7 to 9.5 ms with them. In another process it still
+  rose to 6.3 and 8.8 ms, and with separate CPUs to 3.7 and 2.0 (2f944a3, 5b5763d). The consumers use 2.3 cores.
+- **A node spent 15% of its CPU on them**, or 0.3 of its cores: the hub 6.4, gRPC 6.1, of which the write to the socket 2.6, and the replicas 2.5. No other function had more than 1.0, and nearly all of it is cache misses.
+- **Allocation.** A poll allocated a copy of every write of its cell, although two thirds belong to the watches of other nodes, and each response allocated its updates. Both are now
+  reused, keys are matched before a version is decoded, and the index of ranges compares 8 abbreviated bytes first (c304e40). The gain, estimated from the profile at 2 to 3% of a node, is below
+  the variation between runs and was not measured by itself.
+- **Not built:** watches on the plain frame connection, which would save the two goroutine handoffs of each gRPC response, about 4% of a node.
+
+None of this decides the target. A delivery includes the commit, and its p99 followed the write p99 in every run, within a few milliseconds in most. The nodes use 9 of their 12 cores without watches, so
+0.7 more lengthen the tail of both.
+
 ## The command
 
 `changes` printed 396,000 JSON lines per second while it received and printed on one goroutine, and 509,000 to 607,000 with two.

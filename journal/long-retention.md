@@ -49,9 +49,21 @@ the layout did not have to change. Three costs did grow with the number of files
 measured separately: opening a file searched the manifest linearly, the check for maintenance ran on the event loop, and a restart
 verified every file.
 
-What remains depends on the chain, not on its age: each delta adds about 20 µs to a short scan, to open it and read one block. The
-first look-up of an old cut decodes half a segment on average, 7-9 ms at 2,400 ranges, so the last 16 results are cached. Shorter
-segments would cut that time, but each repeats all range boundaries.
+What remains depends on the chain, not on its age: each delta adds about 20 µs to a short scan, to open it and read one block.
+
+The first look-up of an old cut decoded half a segment on average, and the last 16 results are cached.
+
+| Option | First look-up at 2,400 ranges, ms | Bytes per cut |
+| --- | --- | --- |
+| Segments of 256 cuts | 6.9-8.9 | 1,138 |
+| Segments of 32 cuts, each of which repeats all range boundaries | Reasoned: about 1.2 | About twice as many |
+| Decoding backwards until every position is known | Reasoned: an idle cell rises once in 200 cuts, so it saves nothing | |
+| **Each delta has its length, and some hold all positions** (7da0595) | 0.76-0.88 | 1,123 |
+
+A complete delta is due after 8 times its own size, so it adds at most an eighth where few cells are busy.
+
+Through a real client the history had to be built on a running cluster. A cell flushes at most once a tick, so 8,000 files take seven minutes. The first attempt got 5 files a second
+instead of 20: a flush is at least as large as the retry results, and single puts soon had 200 kB of those.
 
 ## Copies
 

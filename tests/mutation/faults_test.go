@@ -61,8 +61,8 @@ var mutations = []mutation{
 	},
 	{
 		name: "repeat_retried_rows", path: "internal/cell/cell.go",
-		original:    "; isRetry {",
-		replacement: "; isRetry && outcome.code != codeRowsWritten {",
+		original:    "c.results.addOutcome(&write.request, outcome)",
+		replacement: "if outcome.code != codeRowsWritten { c.results.addOutcome(&write.request, outcome) }",
 	},
 	{
 		name: "store_rows_of_next_cell", path: "internal/cell/write_rows.go",
