@@ -235,7 +235,7 @@ func (g *Group) installMachine(machine Machine, store *checkpoint.Store, storeNu
 
 func (g *Group) removeStore(storeNumber uint64) {
 	g.host.config.Workers.Post(func() {
-		if err := g.host.config.FS.RemoveAll(g.getStorePath(storeNumber)); err != nil {
+		if err := checkpoint.Remove(g.host.config.FS, g.getStorePath(storeNumber)); err != nil {
 			g.logger.Warn("could not remove an obsolete checkpoint until the next start", "error", err)
 		}
 	})
