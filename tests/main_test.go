@@ -31,10 +31,14 @@ const (
 // reservedPortCount suffices for the initial nodes of every test.
 const reservedPortCount = 30
 
-var binaryPath = os.Getenv("CUTLINE_TEST_BINARY")
+const binaryVariable = "CUTLINE_TEST_BINARY"
+
+var binaryPath = os.Getenv(binaryVariable)
 
 func TestMain(m *testing.M) {
 	if binaryPath != "" {
+		// A server that inherits the variable would warn that it is not a setting.
+		_ = os.Unsetenv(binaryVariable) // It fails only for an invalid name.
 		os.Exit(m.Run())
 	}
 	os.Exit(buildAndRun(m))
