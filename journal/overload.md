@@ -36,3 +36,8 @@ The price falls on the client: while it spends the burst, the generator sent up 
   the bound, and a client that reads no responses gives up its slots as soon as they finish.
 - Unary calls and `Batch` do not pass a poller, so only the bounds of each connection and cell apply to them.
 - With 4-core nodes, twice the peak rate is more than the generator can offer from the remaining 20 cores.
+
+## Against the measured peak
+
+With the peak of a closed loop as the reference, twice that load gives a goodput of 75% and 77% (2805e7e). In the run without steal it rose from 0.8M to 1.0M/s within 8 s, probably
+as the clients used up their bursts of retries. A refusal waits for the poller's round, which is about as long as the work that its bound admits. Shorter rounds were not built.

@@ -55,3 +55,17 @@ Three runs of 4 s each, on cd368d0 with the patch that commit 7f4cc1a holds. It 
 | Three pollers | 0.1-0.2 cores more; read-mostly 3.01, 2.88, 3.21M against 2.60, 2.84, 2.76M before the smaller get, and no gain after it | No |
 | Poller interval of 1.5 ms | 0.1-0.2 cores less, and 0.4-0.7 ms more on the median read; the same p99 | No |
 | Write interval of 1 ms | 0.1 cores more, and 0.2-2.3 ms less on the median write; the same p99 | No |
+
+## The busiest poller, on both sides
+
+In read-mostly.json the ten pollers of the generator were busy all the time, with half of its cores idle. On the server, connections were assigned to pollers
+in the order in which they opened, although half of them are idle standbys. Runs of 4 s with 1M keys, alternating:
+
+| Version | M ops/s |
+| --- | --- |
+| Before | 3.07, 3.17, 3.14 |
+| A connection moves with its first operation (c4a6cd6), the generator reads revisions without a mutex, and the [other changes](scheduling.md#attributing-the-tail) | 3.27, 3.50, 3.02 |
+| Also one client poller per processor (c3124c4) | 3.51, 3.47, 3.51 |
+
+Evaluating reads between the sockets of a long round gained nothing, but that was tried while the generator was the limit. Write-only did not gain: 910, 1,018 and 1,203
+thousand puts/s before, and 910, 1,015 and 982 with the second row.

@@ -61,11 +61,66 @@ chunks moved out of the heap, or they would have filled that range.
 The close should still take longer with more memory; it was not measured with 36M keys. A second process that shares the address space would make it
 independent of the size, and was not built. [read-path.md](read-path.md#the-gain-of-each-change) has the effect on the main job.
 
+## Attributing the tail
+
+A temporary build logged each slow request, and each poller round, loop batch, fsync and collection above 2.5 ms. Kernel traces gave run queues and block requests.
+These are single runs at 920,000 requests/s with 3-6M keys.
+
+| Finding | Evidence |
+| --- | --- |
+| Of the 15% of writes above 10 ms, 5.5 points met a slow fsync, 4.0 a slow poller round, 2.2 a collection and 2.2 a slow loop | With 0.7 CPUs of steal |
+| A slow fsync is mostly the run queue | The disk took a median of 84 µs for the write and 59 µs for the flush; the call took a mean of 620 µs |
+| Threads wait behind each other | 14,000 wake-ups/s per node wait 2.2 s/s in total, a third of it while another core of the node is idle |
+| Loops stop while the heap grows | 13 batches/s per node took over 8 ms. With the heap mapped ahead, 0.1 did |
+| Background writes delay the WAL | A flush of the disk took 60 µs after small writes, and 277 µs after one of 1-2 MiB, which itself took 560 µs |
+
+The first comparisons of scheduling variants were worthless. They raised `GOGC` to exclude collections, which made the heap grow, and so measured page faults.
+
+| Variant, switched every second within a run | Result | Kept |
+| --- | --- | --- |
+| Headroom of 10 s of allocation, mapped ahead (31b81a0) | A collection every 9 s instead of every 4 s with 6M keys | Yes |
+| Time slices of 100 µs, and yields in background work (31b81a0) | Mean fsync 434 against 511 µs; with a collection in each second, write p99 14.7 against 19.3 ms. Only the slices were switched; the yields have no gain of their own above the noise | Yes |
+| Pollers sleep in the kernel (c4a6cd6) | 0.04-0.12 cores less in five of six runs | Yes |
+| Pollers yield too | Their rounds grow by a third, and the read p99 by 1-13 ms | No |
+| Pollers pinned, or with long slices | No gain, and longer stalls during collections | No |
+| 4, 5 or 6 processors instead of 7 | No gain | No |
+| Write interval of 1 ms; client interval of 0.5 ms | 0.1-0.15 and 0.05 cores more, and at most 0.3 ms less at the median | No |
+| Write batches aligned across nodes; delayed TCP acknowledgements | Within the noise | No |
+
+Together (up to c3124c4, with 3M keys, alternating), they changed the write p99 from 30, 14 and 18 ms to 23, 15 and 14, and the read p99 from 25, 11 and 14 to 17, 10 and 10.
+With one client per connection the p99 is now 17-21 ms, against 15-17 at 7138960 on another day; the two did not alternate.
+
+## The disk
+
+Removing a file of 128 MiB from ext4 with `discard` stopped a concurrent fsync for 30, 28 and 38 ms. Truncating it in steps of 2 MiB first gave 8, 10 and 11 ms, on a busy machine.
+
+| Commit | Change | Result |
+| --- | --- | --- |
+| d78b4b1 | Write back each 256 KiB, after waiting for the previous step | Flush workers were busy all the time in write-only.json |
+| 2805e7e | 4 MiB in flight per file; free in steps, up to a backlog of 512 MiB | A mistake. The full main job had a p99 of 200-300 ms in its first 3-16 s, and a write p99 of 189, 94 and 46 ms |
+| 0fd3bfe | 1 MiB in flight, and one step for large files; a backlog up to the available space | Those seconds have 20-50 ms, and the write p99 is 34 ms (one run) |
+
+The two parts of the last change were not timed separately. 7138960 had a write p99 of 17, 26 and 50 ms, so **the full job shows no gain**. Since then, loads
+no longer write bases, which probably moves that work to the start of the measured time; the files of that burst were not listed.
+
+## Runs on a busy host
+
+Single runs of 2805e7e, with the commands of the scenarios in docs/performance.md. Steal is in CPU seconds. No answer was wrong.
+
+| Scenario | Steal | Result |
+| --- | --- | --- |
+| One client per connection | 320; 249; 50 | Most requests timed out; the same; write p99 40 ms |
+| Hot key | 397; 62; 83 | Most requests timed out, and cells lost their leaders; write p99 of other cells 10.5 ms; 21 ms |
+| SIGKILL | 172; 99 | Outage 481 ms, without recovery of the p99; 90 ms |
+| Silent failure | 236; 103 | Outage 2,567 ms, with a p99 of 2.6 s before the fault; 356 ms |
+| Graceful restart | 70; 102 | No failed request; worst second 950 ms; 1,507 ms |
+
 ## What remains
 
-- **Steal.** Tail latency follows the time for which the hypervisor keeps the CPUs waiting. Across 4 s runs of one build, the write p99 was
-  17-30 ms with up to 0.1 CPUs of steal and 22-46 ms with 0.4-1.2. In runs of a later build with 9 or more, the rate was mostly not served.
-- **Garbage collection.** At 920,000 requests/s a node allocates 113 MB/s: 42 for entries and frames, 32 in the Raft library, and 17 for
-  forwarded calls. Marking about 100,000 objects takes 50-80 ms of CPU on two of the four cores.
-- **Thread wake-ups.** A forwarded write wakes about ten threads, on cores that are 80% busy. Pollers and loops that read the peer sockets
-  themselves would halve that. It needs a connection per loop, and was not built.
+- **A burst of writes, probably bases.** From 38 s after a load of 36M keys, the disk takes 550-680 MB/s instead of 210 for 36 s. Spreading those merges over minutes is the next step.
+- **Garbage collection.** Marking 100,000-160,000 objects takes 30-55 ms on two cores, every 9 s on each node, and sets the p99.9. A node allocates 140 MB/s, 60 of them in the Raft library.
+- **The base path.** Without either, the write p99 is 11-13 ms, and 10 ms at less than half the load. Batching intervals add up to 4.5 ms, a bare fsync has a p99 of 2.7-3.4 ms,
+  and a bare timer is 1.1-1.6 ms late. Shorter intervals cost more CPU than they save time, so only fewer wake-ups would help.
+- **Thread wake-ups.** The scheduler takes 6.5% of the cores. Loops that read the peer sockets themselves might halve that, but a long batch would then delay
+  pings and cause elections. It was not built.
+- **Steal.** With 2.8 CPUs of it, the median write takes 8.6 ms instead of 5.8.
