@@ -36,3 +36,9 @@ The 30-second default of `TestRandomFaults` passed. A 4-minute run with `-fault-
 node's `directory` file was inverted, the node kept dialing the former node IDs of replaced peers, so its peers considered it dead.
 At first the test corrupted half of a node's files at once, which almost always includes the identity or a manifest. It now
 often corrupts a single file, which is the case that failed.
+
+## A scan that outlasted the end of a run
+
+Seeds 104956 and 109465 failed because a client had not stopped a minute after the load. It was not stuck: it scanned all keys of six regions in
+pages of 256 bytes, at one round trip each, and returned 1,789 and 1,467 correct rows after 79 and 67 s. The batched writes of rows had made runs that large.
+The limit of a minute still holds for every other request. Such a scan must now return a higher key within each minute.

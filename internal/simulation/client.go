@@ -146,6 +146,8 @@ type ScanOptions struct {
 	Replica string
 	// PageDelay is the time that the client takes for each page.
 	PageDelay time.Duration
+	// ObservePage, if set, sees each page.
+	ObservePage func(*replica.Page)
 }
 
 // Scan reads a snapshot through one node.
@@ -172,6 +174,9 @@ func (c *Client) Scan(options ScanOptions, done func(*checker.SnapshotRead)) {
 		Request(target, attemptTimeout, func(_ *node.Node, respond func(*replica.Page, error)) { scan.ReadNext(respond) }, func(page *replica.Page, err error) {
 			if err == nil {
 				read.Rows = append(read.Rows, checker.ConvertRows(page.Rows...)...)
+				if options.ObservePage != nil {
+					options.ObservePage(page)
+				}
 			}
 			if err != nil || len(page.NextKey) == 0 {
 				finish(err)

@@ -10,6 +10,7 @@ import (
 	"github.com/muralto/cutline/internal/checker"
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/keyspace"
+	"github.com/muralto/cutline/internal/replica"
 )
 
 const (
@@ -23,17 +24,19 @@ const (
 
 // workload is the state that the clients of StartLoad share.
 type workload struct {
-	isRunning      bool
-	hasFeeds       bool
-	hasRows        bool
-	activeCount    int
-	valueCount     int
-	meanDelay      time.Duration
-	lastWrite      *checker.Operation
-	knownRevisions map[string]int64
-	targets        []Target
-	pins           []*checker.Pin
-	pinCount       int
+	isRunning   bool
+	hasFeeds    bool
+	hasRows     bool
+	activeCount int
+	// openEndedScanCount clients are scanning to the last key. Such scans have returned scannedRowCount rows.
+	openEndedScanCount, scannedRowCount int
+	valueCount                          int
+	meanDelay                           time.Duration
+	lastWrite                           *checker.Operation
+	knownRevisions                      map[string]int64
+	targets                             []Target
+	pins                                []*checker.Pin
+	pinCount                            int
 }
 
 // StartLoad starts clients in every region. Each waits meanDelay on average between requests.
@@ -53,8 +56,14 @@ func (c *Cluster) StartLoad(meanDelay time.Duration) {
 
 // StopLoad waits for the requests in progress.
 func (c *Cluster) StopLoad() {
-	c.workload.isRunning = false
-	c.WaitUntil(time.Minute, "the clients have stopped", func() bool { return c.workload.activeCount == 0 })
+	w := &c.workload
+	w.isRunning = false
+	c.WaitUntil(time.Minute, "the clients have stopped", func() bool { return w.activeCount == w.openEndedScanCount })
+	// A scan to the last key takes a round trip between regions for every few rows, so each of its pages has a timeout.
+	for w.activeCount > 0 {
+		scannedRowCount := w.scannedRowCount
+		c.WaitUntil(time.Minute, "the clients have stopped, or a scan has advanced", func() bool { return w.activeCount == 0 || w.scannedRowCount > scannedRowCount })
+	}
 }
 
 func (w *workload) runClient(client *Client, send func(done func())) {
@@ -184,7 +193,28 @@ func (c *Client) scanTarget(target Target, done func()) {
 	if percentile := c.random.IntN(100); percentile < 60 {
 		options.Replica = chooseElement(c.random, c.cluster.ListReplicaNodes(cell.ID)).Identity.Name
 	} else if percentile < 63 {
-		options.Keys.End = nil
+		c.scanToLastKey(options, done)
+		return
 	}
 	c.Scan(options, func(*checker.SnapshotRead) { done() })
+}
+
+func (c *Client) scanToLastKey(options ScanOptions, done func()) {
+	w := &c.cluster.workload
+	w.openEndedScanCount++
+	var lastKey []byte
+	options.Keys.End = nil
+	options.ObservePage = func(page *replica.Page) {
+		for _, row := range page.Rows {
+			if bytes.Compare(row.Key, lastKey) <= 0 {
+				c.cluster.Failf("a scan returned key %q after %q", row.Key, lastKey)
+			}
+			lastKey = append(lastKey[:0], row.Key...)
+			w.scannedRowCount++
+		}
+	}
+	c.Scan(options, func(*checker.SnapshotRead) {
+		w.openEndedScanCount--
+		done()
+	})
 }
