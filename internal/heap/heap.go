@@ -16,6 +16,8 @@ import (
 const (
 	// Between collections the heap may grow by a quarter of the node's live memory, or by what
 	// it allocates in collectionInterval, within these bounds. Each collection delays requests.
+	// Large buffers do not count: a bulk load would touch a gigabyte of new pages instead of
+	// reusing them (journal/bulk-writes.md).
 	minGarbageBytes    = 128 << 20
 	maxGarbageBytes    = 1280 << 20
 	collectionInterval = 10 * time.Second
@@ -56,10 +58,12 @@ type heapUsage struct {
 	occupiedBytes, goalBytes                int64
 	allocatedBytes, allocatedBytesPerSecond int64
 	machineBytes                            int64
+	// largeBytes and largeBytesPerSecond are the part of the allocations that has no size class.
+	largeBytes, largeBytesPerSecond int64
 }
 
 func (u heapUsage) getGarbagePercent() int {
-	rateBytes := min(u.allocatedBytesPerSecond*int64(collectionInterval/time.Second), u.machineBytes/memoryDivisor)
+	rateBytes := min((u.allocatedBytesPerSecond-u.largeBytesPerSecond)*int64(collectionInterval/time.Second), u.machineBytes/memoryDivisor)
 	garbageBytes := min(max((u.liveBytes+u.arenaBytes)/4, rateBytes, minGarbageBytes), maxGarbageBytes)
 	return int(min(1+100*garbageBytes/max(1, u.liveBytes), maxGarbagePercent))
 }
@@ -87,7 +91,7 @@ func tuneHeap(machineBytes int64) {
 	reserved := reserveHugeHeap(min(hugeHeapBytes, machineBytes/4))
 	usage := heapUsage{machineBytes: machineBytes}
 	usage.readMetrics()
-	usage.allocatedBytesPerSecond = 0
+	usage.allocatedBytesPerSecond, usage.largeBytesPerSecond = 0, 0
 	var mappedBytes uintptr
 	for percent := 0; ; time.Sleep(tuningInterval) {
 		usage.readMetrics()
@@ -111,7 +115,7 @@ func alignDown(size int64) uintptr { return uintptr(size) &^ uintptr(os.Getpages
 func (u *heapUsage) readMetrics() {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/gc/heap/allocs:bytes"},
-		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}, {Name: "/gc/heap/allocs-by-size:bytes"},
 	}
 	metrics.Read(samples)
 	getSample := func(index int) int64 { return int64(samples[index].Value.Uint64()) }
@@ -119,4 +123,16 @@ func (u *heapUsage) readMetrics() {
 	u.liveBytes, u.goalBytes, u.allocatedBytes, u.occupiedBytes = getSample(0), getSample(1), getSample(2), getSample(3)+getSample(4)
 	u.arenaBytes = arena.GetMappedBytes()
 	u.allocatedBytesPerSecond += (rate - u.allocatedBytesPerSecond) / averagedTuningCount
+	largeBytes := u.allocatedBytes - sumSizeClasses(samples[5].Value.Float64Histogram())
+	largeRate := (largeBytes - u.largeBytes) * int64(time.Second/tuningInterval)
+	u.largeBytes, u.largeBytesPerSecond = largeBytes, u.largeBytesPerSecond+(largeRate-u.largeBytesPerSecond)/averagedTuningCount
+}
+
+// sumSizeClasses returns the bytes of all buckets of sizes but the last, which is unbounded.
+// A bucket ends one byte above the size of its class.
+func sumSizeClasses(sizes *metrics.Float64Histogram) (byteCount int64) {
+	for index, count := range sizes.Counts[:len(sizes.Counts)-1] {
+		byteCount += int64(count) * (int64(sizes.Buckets[index+1]) - 1)
+	}
+	return byteCount
 }
