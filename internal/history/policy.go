@@ -14,9 +14,6 @@ const (
 	minMergeInputs = 4
 	maxMergeBytes  = 32 << 20
 
-	// maxExcessPercent spreads the first bases after a load; see isHeadMostlyLive.
-	maxExcessPercent = 50
-
 	// A base that only frees space is written once the floor is this far (in
 	// revisions, which are microseconds) beyond the base or the pin: a minute, or as
 	// long as the rewrite takes at 64 kB/s. That bounds the I/O of a quiet cell.
@@ -88,12 +85,9 @@ func (p *planner) isBaseDue(c chain) bool {
 }
 
 // isHeadMostlyLive reports whether the deltas of the head have mostly added keys, as in a load,
-// and are still few enough to read (journal/bulk-writes.md). The files may exceed the live bytes
-// by a pseudorandom share of up to a half, or all cells of a load would write their bases at once.
-// The head has a delta.
+// and are still few enough to read (journal/bulk-writes.md).
 func (p *planner) isHeadMostlyLive() bool {
-	excessPercent := int64(p.head.deltas[0].indexChecksum % maxExcessPercent)
-	return len(p.head.deltas) < maxOpenFiles && sumSizes(p.head.listFiles()) < p.liveBytes*(100+excessPercent)/100
+	return len(p.head.deltas) < maxOpenFiles && sumSizes(p.head.listFiles()) < p.liveBytes
 }
 
 // getBaseIntervalBytes returns the size of the deltas after which the base f is replaced:
