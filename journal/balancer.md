@@ -25,6 +25,7 @@ The load of a node was first predicted from its cells alone, because a predictio
 | --- | --- | --- |
 | Predicted load, and redirects of clients at 10% | One shared machine, 80,000 requests/s, one run | 21% after 50 s, and 16% after 90 s |
 | Corrected by measured CPU, redirects at 7% | 12 machines, 40,000 requests/s, one run | 10% after 30 s; 5 to 14% in 16 of the next 17 windows of 10 s, and 20% in one |
+| The same, at f3e6645 | One machine, 200,000 requests/s, one run | 7% after 30 s, and 4 to 8% in the next 8 windows |
 
 The two runs differ in their machines, so the gain of the correction alone is not measured. The correction is averaged over 20 s, bounded by half the mean, and
 ignored in a region without load.

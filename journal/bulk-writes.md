@@ -125,8 +125,9 @@ bytes and the user time are the reliable figures.
 
 ## What remains
 
-- **The collector's headroom** now [follows the allocation rate](scheduling.md), for the main job's sake, so a load grows the heap to its maximum of 1.25 GiB of new pages again. Leaving objects above
-  32 KiB out of that rate took a shuffled import from 3.18 and 3.62 s to 2.82 and 2.92 s, in a busy hour, and the main job kept its maximal headroom. That change is not merged.
+- **The collector's headroom** [follows the allocation rate](scheduling.md), so a load grew the heap to its maximum of 1.25 GiB of new pages. Leaving objects above
+  32 KiB out of that rate (81f9153) took a shuffled import from 3.18 and 3.62 s to 2.82 and 2.92 s, in a busy hour, and the main job kept its maximal headroom.
+  That import still takes 26-34 CPU seconds on new nodes, against 7-12 for the sorted one that follows it; order and new pages were not separated.
 - **The disk** bounds bytes, not rows. Compressing batches would save at most the WAL's half, and cost decompression on the event loops; it was not built.
 - Sorting the whole file would make every insertion ascending, but needs temporary space of its size.
 - The children of a split start with their parent's leader, and five cells divide unevenly over two event loops.

@@ -59,6 +59,11 @@ Whether the child's first flush makes them more frequent was not isolated.
 | 1.2M keys, 20,000 requests/s, after `sync` (dc30418) | 21.6, 17.2, 21.6 | 18.5, 8.6, 6.1 |
 | 1.5M keys, the same rate, no `sync` (3e7d44c) | 21.9, 34.1, 48.0 | 23.8, 27.5, 15.0 |
 | 96 cells, 1M keys, 920,000 requests/s (3e7d44c) | 27.9, 52.1, 43.9 | 24.3, 80.8, 30.8 |
+| 1.2M keys, 20,000 requests/s (73d29e3) | 47.5, 33.6, 49.9 | 7.5, 14.7, 21.4 |
+| The first split of those runs, on tmpfs | 9.6, 7.0, 5.7 | 5.7, 4.6, 4.6 |
+
+The last two rows isolate the disk. The slowest put was each time in the first split, which follows the load; without a disk, that split takes under 10 ms.
+It is slower than at dc30418, probably because loads now postpone their bases. That was not traced.
 
 ## When to split by load
 
