@@ -103,6 +103,17 @@ Removing a file of 128 MiB from ext4 with `discard` stopped a concurrent fsync f
 The two parts of the last change were not timed separately. 7138960 had a write p99 of 17, 26 and 50 ms, so **the full job shows no gain**. Since then, loads
 no longer write bases, which probably moves that work to the start of the measured time; the files of that burst were not listed.
 
+Commit a6579b6 spread those bases, by letting each cell's files exceed its live size by a pseudorandom 0 to 49%. With 9M keys and 20 s, alternated, the write p99 was
+28.7, 19.2 and 18.8 ms with it and 24.6, 20.0 and 20.3 without. One full run of each then filled the disk of another machine, so neither gives a p99:
+
+| Commit | Free at the start | Writes refused | Steal, CPU seconds | Note |
+| --- | --- | --- | --- | --- |
+| a6579b6, spread | About 52 GB | 259,750, in the last 5 s | 13 | The write p99 was 29.7 ms although 0.7% counted as infinite |
+| d26a057, reverted | 56 GB | 1,192,311 | 621 | Usage peaked twice, 3 minutes apart |
+
+The revert rested on a wrong guess: that the spreading had filled the disk. It stays, because no gain is shown, but the first row deserves a repetition on a larger disk.
+Whether postponing the bases of a load raised the peak usage was not measured.
+
 ## Runs on a busy host
 
 Single runs of 2805e7e, with the commands of the scenarios in docs/performance.md. Steal is in CPU seconds. No answer was wrong.
