@@ -228,7 +228,7 @@ func (c *Cluster) Stop() error {
 	}
 	stops.Wait()
 	c.ports.Release()
-	err = errors.Join(err, c.directoryLock.Close())
+	err = errors.Join(err, unlockDirectory(c.directoryLock))
 	c.directoryLock, c.processes = nil, nil
 	return err
 }

@@ -49,7 +49,7 @@ type Node struct {
 }
 
 // lockDirectory creates clusterDirectory, and excludes other launchers from it
-// until the returned file is closed.
+// until unlockDirectory.
 func lockDirectory(clusterDirectory string) (*os.File, error) {
 	if err := os.MkdirAll(clusterDirectory, 0o755); err != nil {
 		return nil, newInvalid("create the cluster directory: %v", err)
@@ -66,6 +66,12 @@ func lockDirectory(clusterDirectory string) (*os.File, error) {
 		return nil, fmt.Errorf("lock %s: %w", file.Name(), err)
 	}
 	return file, nil
+}
+
+// unlockDirectory releases the lock before it closes the file: a child that another goroutine
+// is starting inherits the descriptor for a moment, and would keep the lock.
+func unlockDirectory(lock *os.File) error {
+	return errors.Join(syscall.Flock(int(lock.Fd()), syscall.LOCK_UN), lock.Close())
 }
 
 func removeDescription(clusterDirectory string) error {
