@@ -18,7 +18,7 @@ import (
 // version starts its hello with the version number.
 const (
 	protocolMagic     = "CUTL"
-	protocolVersion   = 1
+	protocolVersion   = 2
 	maxHandshakeBytes = 4096
 	handshakeTimeout  = 2 * time.Second
 )
@@ -66,7 +66,7 @@ func decodeHello(payload []byte) (hello, error) {
 	if err := reader.Finish(); err != nil {
 		return hello{}, fmt.Errorf("decode handshake: %w", err)
 	}
-	if source == 0 || max(source, destination) > math.MaxUint32 || lane >= uint64(LaneCount) {
+	if source == 0 || max(source, destination) > math.MaxUint32 || lane >= uint64(connectionCount) {
 		return hello{}, fmt.Errorf("%w: handshake has source %d, destination %d and lane %d", codec.ErrCorrupt, source, destination, lane)
 	}
 	return hello{string(clusterID), directory.NodeID(source), directory.NodeID(destination), Lane(lane)}, nil

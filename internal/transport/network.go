@@ -10,16 +10,27 @@ const MaxMessageBytes = 64 << 20
 // Lane is a class of messages to a peer, with a queue of its own.
 type Lane uint8
 
+// Each of the first three lanes has a connection, and the others use one of those.
 const (
-	// LaneControl carries Raft traffic, reports and heartbeats.
+	// LaneControl carries replication and read confirmation.
 	LaneControl Lane = iota
 	// LaneClient carries forwarded client operations and small calls.
 	LaneClient
 	// LaneBulk carries scan pages and file transfers.
 	LaneBulk
+	// LaneLiveness carries pings, votes and reports, ahead of LaneControl on its connection.
+	LaneLiveness
+	// LaneReply carries the results of LaneClient, ahead of that lane on its connection.
+	LaneReply
 	// LaneCount is the number of lanes.
 	LaneCount
+
+	connectionCount = LaneBulk + 1
 )
+
+// LanesByPriority starts with the lane that waits for no other. Work that finishes admitted
+// requests precedes new requests, so an overloaded link drains instead of admitting more.
+var LanesByPriority = [LaneCount]Lane{LaneLiveness, LaneControl, LaneReply, LaneClient, LaneBulk}
 
 // Network delivers messages on a best-effort basis: a message may be lost,
 // delayed, duplicated or reordered, but never altered, and all copies of it reach

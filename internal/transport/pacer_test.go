@@ -27,7 +27,7 @@ func newPacingFixture(peerRegions []string) pacingFixture {
 	}
 	network.SetNodes(nodes)
 	for _, destination := range *network.peers.Load() {
-		for lane := range LaneCount {
+		for lane := range connectionCount {
 			destination.senders[lane].isRunning = true
 		}
 	}
@@ -93,8 +93,8 @@ func TestDeferralIsBoundedInTimeAndSize(t *testing.T) {
 		for index := range 3 * peerCount {
 			f.sendMessage(index%peerCount, LaneClient, 1)
 		}
-		if !f.isFrameDeferred(0, LaneClient) || f.sendMessage(0, LaneClient, maxSharedFrameBytes) {
-			t.Error("a small frame is due, or a frame of maxSharedFrameBytes is deferred")
+		if !f.isFrameDeferred(0, LaneClient) || f.sendMessage(0, LaneClient, fullFrameBytes) {
+			t.Error("a small frame is due, or a frame of fullFrameBytes is deferred")
 		}
 		time.Sleep(maxRoundInterval)
 		synctest.Wait()
@@ -144,7 +144,7 @@ func TestMessagesToManyPeersArriveOnceAndInOrder(t *testing.T) {
 			for index := range messageCount * peerCount {
 				var padding []byte
 				if index%1001 == 0 {
-					padding = make([]byte, maxSharedFrameBytes)
+					padding = make([]byte, fullFrameBytes)
 				}
 				if !source.Send(destinations[index%peerCount].self, LaneClient, fmt.Appendf([]byte{byte(sender)}, "%d ", index/peerCount), padding) {
 					t.Errorf("Send refused message %d of sender %d", index, sender)

@@ -1,27 +1,34 @@
 package transport
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
 
 const (
-	// maxQueueBytes bounds the messages of one lane in a queue, except that an empty queue
+	// maxQueueBytes bounds the messages of one lane in a queue, except that an empty lane
 	// accepts any one message.
 	maxQueueBytes = 32 << 20
-	// maxSharedFrameBytes is the size up to which low-priority messages fill a frame.
-	maxSharedFrameBytes = 256 << 10
+	// fullFrameBytes is the size from which a frame takes no further messages. It bounds how long
+	// a new message waits for those of a lower priority.
+	fullFrameBytes = 256 << 10
 )
 
 // framePool lets idle connections hold no send buffer.
 var framePool = sync.Pool{New: func() any { return new([]byte) }}
 
-// frameQueue holds the unsent messages of a connection, as the frames that will carry them.
-// Messages of one priority keep their order. An ordinary message joins the next frame, and so
-// passes all but maxSharedFrameBytes, or one message, of low priority.
+// frameQueue holds the unsent messages of a connection. The messages of one lane keep their order,
+// and a frame takes those of a lane only after all that wait in lanes of a higher priority.
 type frameQueue struct {
-	// next is nil if the queue is empty.
-	next *[]byte
-	// backlog holds the later frames, which have only low-priority messages.
-	backlog      []*[]byte
-	backlogBytes int
+	lanes [LaneCount]laneQueue
+	// sizeBytes is the sum over lanes. Even an empty message has a size, that of its length prefix.
+	sizeBytes int
+}
+
+// laneQueue holds the messages of one lane, divided into unfinished frames.
+type laneQueue struct {
+	frames    []*[]byte
+	sizeBytes int
 }
 
 func newFrame() *[]byte {
@@ -30,47 +37,59 @@ func newFrame() *[]byte {
 	return frame
 }
 
-// addMessage returns false if the queue is full.
-func (q *frameQueue) addMessage(header, body []byte, isLowPriority bool) bool {
+// addMessage returns false if lane is full.
+func (q *frameQueue) addMessage(lane Lane, header, body []byte) bool {
+	queue := &q.lanes[lane]
 	size := len(header) + len(body)
-	switch {
-	case q.next == nil:
-		q.next = newFrame()
-	case isLowPriority && (len(q.backlog) > 0 || len(*q.next)+size > maxSharedFrameBytes):
-		return q.addToBacklog(header, body)
-	case len(*q.next)+size > maxQueueBytes:
+	if queue.sizeBytes > 0 && queue.sizeBytes+size > maxQueueBytes {
 		return false
 	}
-	*q.next = appendMessage(*q.next, header, body)
+	if len(queue.frames) == 0 || len(*queue.frames[len(queue.frames)-1])+size > fullFrameBytes {
+		queue.frames = append(queue.frames, newFrame())
+	}
+	last := queue.frames[len(queue.frames)-1]
+	previousLength := len(*last)
+	*last = appendMessage(*last, header, body)
+	queue.sizeBytes += len(*last) - previousLength
+	q.sizeBytes += len(*last) - previousLength
 	return true
 }
 
-func (q *frameQueue) addToBacklog(header, body []byte) bool {
-	size := len(header) + len(body)
-	if len(q.backlog) > 0 && q.backlogBytes+size > maxQueueBytes {
-		return false
-	}
-	if len(q.backlog) == 0 || len(*q.backlog[len(q.backlog)-1])+size > maxSharedFrameBytes {
-		q.backlog, q.backlogBytes = append(q.backlog, newFrame()), q.backlogBytes+frameHeaderBytes
-	}
-	last := q.backlog[len(q.backlog)-1]
-	q.backlogBytes -= len(*last)
-	*last = appendMessage(*last, header, body)
-	q.backlogBytes += len(*last)
-	return true
-}
+func (q *frameQueue) isEmpty() bool { return q.sizeBytes == 0 }
 
 // isNextFrameFull reports whether the next frame gains little from further messages.
-func (q *frameQueue) isNextFrameFull() bool {
-	return len(q.backlog) > 0 || q.next != nil && len(*q.next) >= maxSharedFrameBytes
-}
+func (q *frameQueue) isNextFrameFull() bool { return q.sizeBytes >= fullFrameBytes }
 
 // takeFrame removes the next frame, which the caller finishes, and returns nil if there is none.
 func (q *frameQueue) takeFrame() *[]byte {
-	frame := q.next
-	if q.next = nil; len(q.backlog) > 0 {
-		q.next, q.backlog[0], q.backlog = q.backlog[0], nil, q.backlog[1:]
-		q.backlogBytes -= len(*q.next)
+	var frame *[]byte
+	for _, lane := range LanesByPriority {
+		queue := &q.lanes[lane]
+		if len(queue.frames) == 0 {
+			continue
+		}
+		first := queue.frames[0]
+		messages := (*first)[frameHeaderBytes:]
+		switch {
+		case frame == nil:
+			frame = first
+		case len(*frame) >= fullFrameBytes || len(*frame)+len(messages) > maxPayloadBytes:
+			return frame
+		default:
+			*frame = append(*frame, messages...)
+			framePool.Put(first)
+		}
+		queue.removeFirstFrame(len(messages))
+		q.sizeBytes -= len(messages)
+		if len(queue.frames) > 0 {
+			break
+		}
 	}
 	return frame
+}
+
+// removeFirstFrame shifts the others, of which there are few, so that frames keeps its capacity.
+func (q *laneQueue) removeFirstFrame(messageBytes int) {
+	q.frames = slices.Delete(q.frames, 0, 1)
+	q.sizeBytes -= messageBytes
 }

@@ -3,62 +3,90 @@ package transport
 import (
 	"encoding/binary"
 	"math/rand/v2"
+	"slices"
 	"testing"
 
 	"github.com/muralto/cutline/internal/directory"
 )
 
-func TestQueueKeepsOrderPriorityAndBounds(t *testing.T) {
-	const ordinary, low = 0, 1
-	random, body := rand.New(rand.NewPCG(1, 2)), make([]byte, 2<<20)
-	var queue frameQueue
-	var addedCounts, takenCounts, refusedCounts [2]uint32
-	takeFrame := func() {
-		frame, lowSizes := queue.takeFrame(), []int{}
-		if frame == nil {
-			return
-		}
-		err := splitMessages((*frame)[frameHeaderBytes:], func(message []byte) {
-			priority := message[0]
-			if number := binary.LittleEndian.Uint32(message[1:]); number != takenCounts[priority] {
-				t.Fatalf("message %d of priority %d is next, expected %d", number, priority, takenCounts[priority])
-			}
-			if takenCounts[priority]++; priority == low {
-				lowSizes = append(lowSizes, len(message))
-			}
-		})
-		lowBytes := 0
-		for _, size := range lowSizes {
-			lowBytes += size
-		}
-		if err != nil || takenCounts[ordinary] != addedCounts[ordinary] || len(lowSizes) > 1 && lowBytes > maxSharedFrameBytes {
-			t.Fatalf("a frame has error %v and %d bytes of low priority, and leaves %d ordinary messages", err, lowBytes, addedCounts[ordinary]-takenCounts[ordinary])
-		}
-		framePool.Put(frame)
+// queueModel counts the messages that have passed a frameQueue, by lane.
+type queueModel struct {
+	queue                                   frameQueue
+	addedCounts, takenCounts, refusedCounts [LaneCount]uint32
+}
+
+func (m *queueModel) addMessage(lane Lane, body []byte) {
+	header := binary.LittleEndian.AppendUint32([]byte{byte(lane)}, m.addedCounts[lane])
+	if m.queue.addMessage(lane, header, body) {
+		m.addedCounts[lane]++
+	} else {
+		m.refusedCounts[lane]++
 	}
+}
+
+// checkNextFrame takes a frame, and checks its size and the order of its messages.
+func (m *queueModel) checkNextFrame(t *testing.T) {
+	frame := m.queue.takeFrame()
+	if frame == nil {
+		return
+	}
+	precedingBytes := 0
+	err := splitMessages((*frame)[frameHeaderBytes:], func(message []byte) {
+		lane := Lane(message[0])
+		if number := binary.LittleEndian.Uint32(message[1:]); number != m.takenCounts[lane] {
+			t.Fatalf("message %d of lane %d is next, expected %d", number, lane, m.takenCounts[lane])
+		}
+		for _, higher := range LanesByPriority[:slices.Index(LanesByPriority[:], lane)] {
+			if m.takenCounts[higher] != m.addedCounts[higher] {
+				t.Fatalf("a message of lane %d has passed one of lane %d", lane, higher)
+			}
+		}
+		if precedingBytes > 2*fullFrameBytes {
+			t.Fatalf("a message follows %d bytes in its frame", precedingBytes)
+		}
+		m.takenCounts[lane]++
+		precedingBytes += len(message)
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	framePool.Put(frame)
+}
+
+func TestQueueKeepsOrderPriorityAndBounds(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	body := make([]byte, 2<<20)
+	var model queueModel
 	for step := range 6000 {
 		// Frames are taken faster and slower than messages are added, in turn.
 		if random.IntN(10) < []int{7, 1}[step/1500%2] {
-			takeFrame()
+			model.checkNextFrame(t)
 			continue
 		}
-		priority := min(random.IntN(4), low)
-		header := binary.LittleEndian.AppendUint32([]byte{byte(priority)}, addedCounts[priority])
-		if queue.addMessage(header, body[:random.IntN(len(body)>>random.IntN(16))], priority == low) {
-			addedCounts[priority]++
-		} else {
-			refusedCounts[priority]++
-		}
-		if queue.backlogBytes > maxQueueBytes+maxSharedFrameBytes {
-			t.Fatalf("the backlog has %d bytes", queue.backlogBytes)
+		lane := LanesByPriority[min(random.IntN(12), 3)]
+		model.addMessage(lane, body[:random.IntN(len(body)>>random.IntN(16))])
+		if size := model.queue.lanes[lane].sizeBytes; size > maxQueueBytes+fullFrameBytes {
+			t.Fatalf("lane %d has %d bytes", lane, size)
 		}
 	}
-	for queue.next != nil {
-		takeFrame()
+	for !model.queue.isEmpty() {
+		model.checkNextFrame(t)
 	}
-	if takenCounts != addedCounts || queue.backlogBytes != 0 || refusedCounts[ordinary] > 0 || refusedCounts[low] == 0 {
-		t.Errorf("%v messages were added, %v taken and %v refused, and %d bytes remain; expected only refusals of low priority",
-			addedCounts, takenCounts, refusedCounts, queue.backlogBytes)
+	expectedRefusals := [LaneCount]uint32{LaneClient: max(1, model.refusedCounts[LaneClient])}
+	if model.takenCounts != model.addedCounts || model.refusedCounts != expectedRefusals {
+		t.Errorf("%v messages were added, %v taken and %v refused; expected refusals only in LaneClient",
+			model.addedCounts, model.takenCounts, model.refusedCounts)
+	}
+}
+
+func TestLargestMessageGetsItsOwnFrame(t *testing.T) {
+	var queue frameQueue
+	queue.addMessage(LaneControl, nil, make([]byte, MaxMessageBytes))
+	queue.addMessage(LaneLiveness, nil, make([]byte, 100))
+	for range 2 {
+		if size := len(*queue.takeFrame()) - frameHeaderBytes; size > maxPayloadBytes {
+			t.Fatalf("a payload has %d bytes, and its receiver accepts %d", size, maxPayloadBytes)
+		}
 	}
 }
 

@@ -60,15 +60,23 @@ func sendSignal(channel chan<- struct{}) {
 	}
 }
 
-// enqueueMessage adds a message of lane, which has a low priority if it is not the lane of s.
+// enqueueMessage adds a message of lane, which need not be the lane that names the connection.
 func (s *sender) enqueueMessage(lane Lane, header, body []byte) bool {
 	s.mutex.Lock()
 	s.dialCount = 0
 	if !s.isRunning {
 		s.isRunning = s.network.startGoroutine(s.maintainConnection)
 	}
-	if !s.isRunning || s.isRefusing || len(header)+len(body) > MaxMessageBytes || !s.queue.addMessage(header, body, lane != s.lane) {
+	if !s.isRunning || s.isRefusing {
 		s.mutex.Unlock()
+		return false
+	}
+	size := len(header) + len(body)
+	isQueued := size <= MaxMessageBytes && s.queue.addMessage(lane, header, body)
+	if !isQueued {
+		s.mutex.Unlock()
+		s.network.logger.logWarning("dropped a message that does not fit the send queue",
+			"peer", s.peer.id, "lane", lane, "bytes", size)
 		return false
 	}
 	switch isRegional := s.peer.isRegional.Load(); {
@@ -90,7 +98,7 @@ func (s *sender) writeDeferredFrame() {
 
 // isFrameDue requires the mutex.
 func (s *sender) isFrameDue() bool {
-	return s.queue.next != nil && (!s.isDeferred || s.queue.isNextFrameFull())
+	return !s.queue.isEmpty() && (!s.isDeferred || s.queue.isNextFrameFull())
 }
 
 // writeAndUnlock releases the mutex, and writes the frame if it is due and the connection
@@ -208,7 +216,7 @@ func (s *sender) dialPeer(ctx context.Context) (net.Conn, error) {
 	}
 	defer closeOnCancel(ctx, connection)()
 	s.network.configureSocket(connection)
-	if s.lane == LaneControl && s.peer.hasSharedConnection.Load() {
+	if s.lane == LaneControl {
 		limitUnsentBytes(connection)
 	}
 	if connection, err = s.network.startTLS(ctx, connection, s.peer); err != nil {

@@ -28,7 +28,7 @@ func setUserTimeout(socket *net.TCPConn) error {
 
 // limitUnsentBytes keeps a backlog out of the kernel's buffer, where no message could pass it.
 func limitUnsentBytes(connection net.Conn) {
-	_ = setTCPOption(connection, unix.TCP_NOTSENT_LOWAT, maxSharedFrameBytes) // A failure costs only latency.
+	_ = setTCPOption(connection, unix.TCP_NOTSENT_LOWAT, fullFrameBytes) // A failure costs only latency.
 }
 
 // acknowledgeAndDelay sends a pending acknowledgement, and makes the kernel delay the next ones.

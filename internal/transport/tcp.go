@@ -11,7 +11,7 @@ import (
 	"github.com/muralto/cutline/internal/directory"
 )
 
-// TCP is the Network of a real node. It has one connection for each peer, lane
+// TCP is the Network of a real node. It has up to three connections for each peer
 // and direction, which the sending side dials on first use. Within a region of more than three
 // nodes, LaneClient uses the connection of LaneControl with a low priority, which halves the
 // number of frames.
@@ -52,7 +52,7 @@ type peer struct {
 	region  string
 	ctx     context.Context
 	cancel  context.CancelFunc
-	senders [LaneCount]sender
+	senders [connectionCount]sender
 	// isRegional is set if the node is in this node's region.
 	isRegional atomic.Bool
 	// hasSharedConnection is set if LaneClient uses the sender of LaneControl. It is decided
@@ -126,7 +126,7 @@ func (t *TCP) markRegionalPeers(peers map[directory.NodeID]*peer) {
 func (t *TCP) newPeer(node directory.Node) *peer {
 	created := &peer{id: node.ID, name: node.Name, address: node.PeerAddress, region: node.Region}
 	created.ctx, created.cancel = context.WithCancel(t.ctx)
-	for lane := range LaneCount {
+	for lane := range connectionCount {
 		created.senders[lane] = sender{
 			network: t, peer: created, lane: lane, backoffReset: make(chan struct{}, 1),
 		}
@@ -144,10 +144,19 @@ func (t *TCP) Send(to directory.NodeID, lane Lane, header, body []byte) bool {
 	if destination == nil || !t.isStarted.Load() {
 		return false
 	}
-	if lane == LaneClient && destination.hasSharedConnection.Load() {
-		return destination.senders[LaneControl].enqueueMessage(lane, header, body)
+	return destination.selectSender(lane).enqueueMessage(lane, header, body)
+}
+
+// selectSender returns the sender whose connection carries lane.
+func (p *peer) selectSender(lane Lane) *sender {
+	switch {
+	case lane == LaneBulk:
+		return &p.senders[LaneBulk]
+	case lane == LaneLiveness || lane == LaneControl || p.hasSharedConnection.Load():
+		return &p.senders[LaneControl]
+	default:
+		return &p.senders[LaneClient]
 	}
-	return destination.senders[lane].enqueueMessage(lane, header, body)
 }
 
 // Close closes the listener and all connections, and drops queued messages. The
