@@ -256,7 +256,7 @@ func TestHandshakeRejections(t *testing.T) {
 		"expected node 3":    hello{testClusterID, 1, 3, LaneControl}.encodeHello(),
 		"source 0":           hello{testClusterID, 0, 2, LaneControl}.encodeHello(),
 		"lane 3":             hello{testClusterID, 1, 2, connectionCount}.encodeHello(),
-		"protocol version 2": append([]byte(protocolMagic), newerVersion...),
+		"protocol version 3": append([]byte(protocolMagic), newerVersion...),
 		`starts with "GET "`: []byte("GET "),
 	} {
 		connection := dialNode(t, node)
