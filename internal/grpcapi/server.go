@@ -19,7 +19,6 @@ import (
 	"google.golang.org/grpc/health"
 	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
-	"google.golang.org/grpc/reflection"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/access"
@@ -92,7 +91,7 @@ func NewGuardedServer(cluster ClusterBackend, coreCount int, guard *access.Guard
 	cutlinev1.RegisterFeedServer(s.grpcServer, &feedService{server: s})
 	etcdapi.Register(s.grpcServer, &etcdBackend{storeService{server: s}})
 	healthv1.RegisterHealthServer(s.grpcServer, s.health)
-	reflection.Register(s.grpcServer)
+	registerReflection(s.grpcServer)
 	return s
 }
 
