@@ -4,6 +4,8 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
+	"regexp"
+	"strings"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -91,10 +93,34 @@ func (o *Options) getAdvertisedAddress(flag, address string) (string, error) {
 		return "", err
 	}
 	if o.AdvertiseHost != "" {
-		host = o.AdvertiseHost
+		host, err = parseAdvertiseHost(o.AdvertiseHost)
+		if err != nil {
+			return "", err
+		}
 	}
-	if parsed, _ := netip.ParseAddr(host); host == "" || parsed.IsUnspecified() || port == "0" {
-		return "", newInvalid("other nodes cannot connect to %s %q; give a port, and a host or --advertise-host", flag, address)
+	parsed, _ := netip.ParseAddr(host)
+	portNumber, err := net.LookupPort("tcp", port)
+	if host == "" || parsed.IsUnspecified() || err != nil || portNumber == 0 {
+		return "", newInvalid("other nodes cannot connect to %s %q; give a port, and a host or --advertise-host",
+			flag, address)
 	}
 	return net.JoinHostPort(host, port), nil
+}
+
+// hostNamePattern requires that the last label is not a number, which excludes a mistyped IPv4 address.
+var hostNamePattern = regexp.MustCompile(`^([\w-]+\.)*[\w-]*[A-Za-z_-][\w-]*\.?$`)
+
+// parseAdvertiseHost returns host without the brackets of an IPv6 address. The directory stores the
+// result permanently, so a host that no node can dial must be refused before the node joins a cluster.
+func parseAdvertiseHost(host string) (string, error) {
+	if strings.HasPrefix(host, "[") && strings.HasSuffix(host, "]") {
+		unbracketed := host[1 : len(host)-1]
+		if parsed, err := netip.ParseAddr(unbracketed); err == nil && parsed.Is6() {
+			return unbracketed, nil
+		}
+	}
+	if _, err := netip.ParseAddr(host); err != nil && !hostNamePattern.MatchString(host) {
+		return "", newInvalid("--advertise-host %q is not a host name or an IP address without a port", host)
+	}
+	return host, nil
 }
