@@ -78,15 +78,21 @@ func TestInvalidCommands(t *testing.T) {
 		{[]int{2}, []string{"scan", "", "--as-of", "1893456000"}},
 		{[]int{2, 5}, []string{"get", "text", "--as-of", nextYear, "--timeout", "2s"}},
 		{[]int{2, 5}, []string{"scan", "", "--replica", "no-such-node", "--timeout", "2s"}},
-		{[]int{5}, []string{"scan", "", "--cut", "1000000000000", "--timeout", "1s"}},
-		{[]int{5}, []string{"cut", "show", "1000000000000", "--timeout", "1s"}},
+		{[]int{5}, []string{"scan", "", "--cut", "700000", "--timeout", "1s"}},
+		{[]int{5}, []string{"cut", "show", "700000", "--timeout", "1s"}},
+		{[]int{2}, []string{"scan", "", "--cut", "999999999999"}},
+		{[]int{2}, []string{"get", "text", "--cut", "999999999999"}},
+		{[]int{2}, []string{"cut", "show", "999999999999"}},
+		{[]int{2}, []string{"verify", "--cut", "999999999999"}},
+		{[]int{2}, []string{"pin", "create", "future", "--cut", "999999999999"}},
+		{[]int{2}, []string{"changes", "", "--from-cut", "999999999999"}},
 	} {
 		if result := c.runCommand(testCase.arguments...); !slices.Contains(testCase.exitCodes, result.exitCode) ||
 			result.stdout != "" || !strings.HasPrefix(result.stderr, "cutline: ") {
 			t.Errorf("expected an exit code in %v, a message and no output: %v", testCase.exitCodes, result)
 		}
 	}
-	if result := c.runCommand("cut", "show", "1000000000000", "--timeout", "1s"); !strings.Contains(result.stderr, "not yet published") {
+	if result := c.runCommand("cut", "show", "700000", "--timeout", "1s"); !strings.Contains(result.stderr, "not yet published") {
 		t.Errorf("expected a message that the cut is not yet published: %v", result)
 	}
 	requireRow(t, c.runCommand("get", "empty").parseObject(t), "empty", "", emptyRevision)

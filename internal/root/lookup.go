@@ -18,6 +18,8 @@ const (
 	// A response to callListCuts ends once it reaches either limit.
 	maxListCutCount = 256
 	maxListBytes    = 256 << 10
+	// maxCutLead is how far a requested cut number may exceed the latest: an hour at the highest cut rate.
+	maxCutLead = uint64(time.Hour / cutInterval)
 )
 
 // waiter is a request that continues once a cut satisfies query.
@@ -35,11 +37,27 @@ func (m *machine) waitForCut(incoming *request, query cut.Query, resume func()) 
 		m.enqueueRead(incoming, resume)
 		return
 	}
+	if m.exceedsCutLead(query) {
+		// Without the confirmation, a replica that is far behind would call a published cut invalid.
+		m.confirmRead(incoming, func() {
+			if m.exceedsCutLead(query) {
+				incoming.sendError(newInvalid("cut %d is far in the future; the latest cut is %d",
+					query.MinNumber, m.state.Latest.Number))
+				return
+			}
+			m.waitForCut(incoming, query, resume)
+		})
+		return
+	}
 	if !incoming.canWait {
 		m.failUnpublished(incoming, m.isCurrent())
 		return
 	}
 	m.waiters = append(m.waiters, waiter{request: incoming, query: query, startedAt: m.getElapsed(), resume: resume})
+}
+
+func (m *machine) exceedsCutLead(query cut.Query) bool {
+	return query.MinNumber > m.state.Latest.Number+maxCutLead
 }
 
 // wakeWaiters relies on no resume function adding a waiter.

@@ -191,7 +191,7 @@ func FuzzDecodeResponse(f *testing.F) {
 func TestFutureCutIsReportedAsUnpublished(t *testing.T) {
 	c := startCluster(t)
 	c.reportPosition(c.getTime())
-	request := &cutlinev1.GetCutRequest{Selector: &cutlinev1.GetCutRequest_Number{Number: 1 << 40}}
+	request := &cutlinev1.GetCutRequest{Selector: &cutlinev1.GetCutRequest_Number{Number: maxCutLead}}
 	for _, timeout := range []time.Duration{3 * testLatency, maxWait / 2, maxWait, attemptTimeout, testTimeout} {
 		startedAt := c.scheduler.GetTime()
 		message := runCall(c, codeUnavailable, func(done func(string, error)) {
