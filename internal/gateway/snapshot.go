@@ -92,7 +92,10 @@ func (s *Scan) openSnapshot(keys keyspace.Range, snapshot *cutlinev1.Snapshot, r
 	case *cutlinev1.Snapshot_Pin:
 		root.GetPin(selector.Pin, s.timeout, func(pin *cutlinev1.Pin, err error) {
 			if pinned := keyspace.ConvertRange(pin.GetRange()); err == nil && !keys.IsEmpty() && !pinned.Intersect(keys).Equal(keys) {
-				err = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "pin %q keeps only the keys in %v; limit the read to those", pin.Name, pinned)
+				// The message omits the range of the pin, whose bounds the caller may have no grant to read.
+				err = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID,
+					"pin %q does not keep all keys in %v; limit the read to its range (see `cutline pin list`)",
+					pin.Name, keys)
 			}
 			if err != nil {
 				done(err)

@@ -8,23 +8,41 @@ import (
 	"github.com/muralto/cutline/internal/keyspace"
 )
 
-// clipCut narrows the ranges of a cut to the readable keys, because a boundary between cells
+// cutRequest is a GetCutRequest or a WatchCutsRequest.
+type cutRequest interface{ GetRanges() *cutlinev1.KeyRange }
+
+// filterCut narrows the ranges of a cut to the readable keys, because a boundary between cells
 // is a key, or the start of one.
-func clipCut(rights *access.Rights, full *cutlinev1.Cut) *cutlinev1.Cut {
+func filterCut(rights *access.Rights, request, response any) any {
+	full := response.(*cutlinev1.Cut)
 	if rights.HasRange(access.Read, keyspace.Range{}) {
 		return full
 	}
-	clipPositions := func(positions []*cutlinev1.RangePosition) (clipped []*cutlinev1.RangePosition) {
-		for _, position := range positions {
-			for _, part := range rights.ListReadableParts(keyspace.Range{Start: position.Start, End: position.End}) {
-				clipped = append(clipped, &cutlinev1.RangePosition{Start: part.Start, End: part.End, Position: position.Position})
+	requestedKeys := keyspace.ConvertRange(request.(cutRequest).GetRanges())
+	return &cutlinev1.Cut{
+		Number:    full.Number,
+		Watermark: full.Watermark,
+		SealedAt:  full.SealedAt,
+		Lagging:   clipPositions(rights, full.Lagging, keyspace.Range{}),
+		Ranges:    clipPositions(rights, full.Ranges, requestedKeys),
+	}
+}
+
+// clipPositions returns the readable parts of positions that overlap requestedKeys. A readable part
+// outside requestedKeys would show that both lie in one cell, and a binary search over requestedKeys
+// would then reveal an unreadable boundary of that cell.
+func clipPositions(
+	rights *access.Rights, positions []*cutlinev1.RangePosition, requestedKeys keyspace.Range,
+) (clipped []*cutlinev1.RangePosition) {
+	for _, position := range positions {
+		for _, keys := range rights.ListReadableParts(keyspace.Range{Start: position.Start, End: position.End}) {
+			if keys.Overlaps(requestedKeys) {
+				part := &cutlinev1.RangePosition{Start: keys.Start, End: keys.End, Position: position.Position}
+				clipped = append(clipped, part)
 			}
 		}
-		return clipped
 	}
-	return &cutlinev1.Cut{
-		Number: full.Number, Watermark: full.Watermark, SealedAt: full.SealedAt, Lagging: clipPositions(full.Lagging), Ranges: clipPositions(full.Ranges),
-	}
+	return clipped
 }
 
 // hidePins leaves the pins whose keys are readable. Any reader of its keys may delete a temporary

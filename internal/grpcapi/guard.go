@@ -133,9 +133,9 @@ func (c *guardedCall) checkRequest(request any) (*access.Rights, error) {
 }
 
 // prepareResponse filters response, and charges its size but at least minUnits.
-func (c *guardedCall) prepareResponse(rights *access.Rights, response any, minUnits int) any {
+func (c *guardedCall) prepareResponse(rights *access.Rights, request, response any, minUnits int) any {
 	if c.filter != nil {
-		response = c.filter(rights, response)
+		response = c.filter(rights, request, response)
 	}
 	if sized, isSized := response.(interface{ SizeVT() int }); isSized && !c.isUnmetered && rights.HasRateLimit() {
 		c.caller.ChargeUnits(max(max(sized.SizeVT(), c.responseBytes)/access.UnitBytes, minUnits))
@@ -156,7 +156,7 @@ func (s *Server) interceptUnary(ctx context.Context, request any, info *grpc.Una
 	if err != nil {
 		return nil, err
 	}
-	return call.prepareResponse(rights, response, 0), nil
+	return call.prepareResponse(rights, request, response, 0), nil
 }
 
 func (s *Server) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
@@ -205,7 +205,7 @@ func (g *guardedStream) SendMsg(response any) error {
 	if err != nil {
 		return err
 	}
-	return g.ServerStream.SendMsg(g.call.prepareResponse(rights, response, 1))
+	return g.ServerStream.SendMsg(g.call.prepareResponse(rights, g.request, response, 1))
 }
 
 // guardedKeys executes only the operations that its caller may.

@@ -328,7 +328,7 @@ func TestResponsesShowOnlyReadableKeys(t *testing.T) {
 		},
 	} {
 		original := proto.Clone(pair[0])
-		if actual := permissions[method].filter(caller.GetRights(), pair[0]).(proto.Message); !proto.Equal(actual, pair[1]) || !proto.Equal(pair[0], original) {
+		if actual := permissions[method].filter(caller.GetRights(), &cutlinev1.GetCutRequest{}, pair[0]).(proto.Message); !proto.Equal(actual, pair[1]) || !proto.Equal(pair[0], original) {
 			t.Errorf("%s returns %v and leaves %v; expected %v", method, actual, pair[0], pair[1])
 		}
 	}

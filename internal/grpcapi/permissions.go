@@ -31,8 +31,8 @@ var permissions = map[string]permission{
 	cutlinev1.Store_Scan_FullMethodName:   requireRange(access.Read, (*cutlinev1.ScanRequest).GetRange),
 	cutlinev1.Store_Digest_FullMethodName: {check: requireRange(access.Read, (*cutlinev1.ScanRequest).GetRange).check, responseBytes: cutlinev1.PageBytes},
 
-	cutlinev1.Store_GetCut_FullMethodName:    require(checkGetCut).addFilter(filterResponse(clipCut)),
-	cutlinev1.Store_WatchCuts_FullMethodName: anyGrant.addFilter(filterResponse(clipCut)),
+	cutlinev1.Store_GetCut_FullMethodName:    require(checkGetCut).addFilter(filterCut),
+	cutlinev1.Store_WatchCuts_FullMethodName: anyGrant.addFilter(filterCut),
 
 	cutlinev1.Store_CreatePin_FullMethodName:         require(checkCreatePin),
 	cutlinev1.Store_ListPins_FullMethodName:          anyGrant.addFilter(filterResponse(hidePins)),
@@ -93,7 +93,7 @@ type permission struct {
 	check func(call *checkedCall, request any) *cutlinev1.Error
 	// filter, if set, returns response without what the caller may not see. It does not modify
 	// response, which may be shared.
-	filter func(rights *access.Rights, response any) any
+	filter func(rights *access.Rights, request, response any) any
 	// The rate limit is charged for the call, unless countsOperations, and for each response as
 	// if it had at least responseBytes. isUnmetered disables both.
 	countsOperations, isUnmetered bool
@@ -147,14 +147,14 @@ func requireAllKeys(level cutlinev1.AccessLevel) permission {
 	return permission{check: func(call *checkedCall, _ any) *cutlinev1.Error { return call.CheckRange(level, keyspace.Range{}) }}
 }
 
-func (p permission) addFilter(filter func(*access.Rights, any) any) permission {
+func (p permission) addFilter(filter func(rights *access.Rights, request, response any) any) permission {
 	p.filter = filter
 	return p
 }
 
 // filterResponse adapts a filter of one type of response.
-func filterResponse[Response any](filter func(*access.Rights, Response) Response) func(*access.Rights, any) any {
-	return func(rights *access.Rights, response any) any { return filter(rights, response.(Response)) }
+func filterResponse[Response any](filter func(*access.Rights, Response) Response) func(*access.Rights, any, any) any {
+	return func(rights *access.Rights, _, response any) any { return filter(rights, response.(Response)) }
 }
 
 func checkJoin(call *checkedCall, request *cutlinev1.JoinRequest) *cutlinev1.Error {
@@ -180,17 +180,38 @@ func getPinLevel(isTemporary bool) cutlinev1.AccessLevel {
 	return access.Admin
 }
 
+// checkCreatePin also requires a readable key in the source pin, if there is one. That pin may be
+// replaced before the change is applied. This is safe, because the root intersects its range with
+// request.Range, so the new pin never holds or reveals a key outside the checked range.
 func checkCreatePin(call *checkedCall, request *cutlinev1.CreatePinRequest) *cutlinev1.Error {
-	return call.CheckRange(getPinLevel(request.Temporary), keyspace.ConvertRange(request.Range))
+	if err := call.CheckRange(getPinLevel(request.Temporary), keyspace.ConvertRange(request.Range)); err != nil {
+		return err
+	}
+	sourceName := request.Snapshot.GetPin()
+	if sourceName == "" || call.HasRange(access.Read, keyspace.Range{}) {
+		return nil
+	}
+	source, err := call.fetchPin(sourceName)
+	if err != nil {
+		return cutlinev1.ConvertError(err)
+	}
+	if len(call.ListReadableParts(keyspace.ConvertRange(source.Range))) == 0 {
+		return call.NewDenial("has no read grant for any key of pin %.256q", sourceName)
+	}
+	return nil
+}
+
+func (c *checkedCall) fetchPin(name string) (*cutlinev1.Pin, error) {
+	return awaitRead(c.ctx, c.server, func(backend *storeBackend, done func(*cutlinev1.Pin, error)) {
+		backend.root.GetPin(name, getTimeout(c.ctx), done)
+	})
 }
 
 func checkPinChange[Request interface{ GetName() string }](call *checkedCall, request Request) *cutlinev1.Error {
 	if err := call.CheckAnyGrant(); err != nil || call.HasRange(access.Admin, keyspace.Range{}) {
 		return err
 	}
-	pin, err := awaitRead(call.ctx, call.server, func(backend *storeBackend, done func(*cutlinev1.Pin, error)) {
-		backend.root.GetPin(request.GetName(), getTimeout(call.ctx), done)
-	})
+	pin, err := call.fetchPin(request.GetName())
 	return cmp.Or(cutlinev1.ConvertError(err), call.checkOwner(pin.GetTemporary(), pin.GetRange(), request.GetName()))
 }
 

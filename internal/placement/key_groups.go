@@ -12,7 +12,7 @@ func validateKeyGroups(cluster *directory.Directory, rules []directory.Rule, pre
 	groups := directory.CollectKeyGroups(rules)
 	for _, boundary := range ListRuleBoundaries(rules) {
 		if groups.IsInsideGroup(boundary) {
-			return newInvalid("the placement rules need a cell boundary at %q, inside the key group %q", boundary, groups.FindGroupPrefix(boundary))
+			return newBoundaryConflict(prefix, boundary, groups.FindGroupPrefix(boundary))
 		}
 	}
 	for _, changed := range groups.Rules {
@@ -44,4 +44,15 @@ func CheckCellBoundary(rule keyspace.GroupRule, boundary []byte) error {
 	}
 	return newInvalid("group depth %d cannot be declared for prefix %q: the cell boundary %q lies inside the group %q",
 		rule.Depth, rule.Prefix, boundary, keyspace.KeyGroups{Rules: []keyspace.GroupRule{rule}}.FindGroupPrefix(boundary))
+}
+
+// newBoundaryConflict names boundary and groupPrefix only if boundary lies in changedPrefix or ends it.
+// The caller may have no grant to read any other key.
+func newBoundaryConflict(changedPrefix, boundary, groupPrefix []byte) error {
+	changedKeys := keyspace.NewPrefixRange(changedPrefix)
+	if !changedKeys.Contains(boundary) && !bytes.Equal(changedKeys.End, boundary) {
+		return newInvalid("the placement rules outside prefix %q need a cell boundary inside a key group; "+
+			"a change of the rule of the empty prefix names it", changedPrefix)
+	}
+	return newInvalid("the placement rules need a cell boundary at %q, inside the key group %q", boundary, groupPrefix)
 }

@@ -1,0 +1,72 @@
+package tests
+
+import (
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/devcluster"
+)
+
+const secretPrefix = "secret/acme-merger/"
+
+func TestPinRangeIsNotDisclosed(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Config{UsesTLS: true})
+	caller := c.newPrincipal("caller", c.ListEndpoints(), "public/", "admin")
+	c.runCommand("put", "public/a", "1").requireExitCode(t, 0)
+	pinnedTime := time.Now().Add(500 * time.Millisecond).Format(time.RFC3339Nano)
+	c.runCommand("pin", "create", "audit", "--as-of", pinnedTime, "--prefix", secretPrefix).requireExitCode(t, 0)
+	c.runCommand("pin", "create", "all-keys", "--as-of", pinnedTime).requireExitCode(t, 0)
+
+	for _, testCase := range []struct {
+		exitCode  int
+		arguments []string
+	}{
+		{2, []string{"get", "public/a"}},
+		{2, []string{"scan", "public/"}},
+		{2, []string{"backup", filepath.Join(t.TempDir(), "backup"), "--prefix", "public/"}},
+		{1, []string{"pin", "create", "copy", "--prefix", "public/"}},
+	} {
+		result := caller.runCommand(append(testCase.arguments, "--pin", "audit")...)
+		if result.exitCode != testCase.exitCode || strings.Contains(result.stdout+result.stderr, "secret") {
+			t.Errorf("expected exit code %d and no key of the pin: %v", testCase.exitCode, result)
+		}
+		// A pin of all keys serves every principal for its own keys.
+		caller.runCommand(append(testCase.arguments, "--pin", "all-keys")...).requireExitCode(t, 0)
+	}
+}
+
+// If the response depended on the side of a cell boundary on which an unreadable key lies, a binary
+// search would reveal that boundary.
+func TestCutRangesDoNotDiscloseCellBoundaries(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Config{UsesTLS: true})
+	const readablePrefix = "secret/0-readable/"
+	caller := c.newPrincipal("caller", c.ListEndpoints(), readablePrefix, "read")
+	c.runCommand("cell", "split", secretPrefix).requireExitCode(t, 0)
+	security := grpc.WithTransportCredentials(credentials.NewTLS(loadClientConfig(t, caller.files)))
+	channel, err := grpc.NewClient("passthrough:///"+c.ListEndpoints()[0], security, grpc.WithNoProxy())
+	requireNoError(t, err)
+	t.Cleanup(func() { _ = channel.Close() })
+	store := cutlinev1.NewStoreClient(channel)
+
+	for prefix, expectedCount := range map[string]int{"": 1, readablePrefix: 1, "secret/a/": 0, "secret/b/": 0} {
+		ctx := newContext(t, waitTimeout)
+		ranges := &cutlinev1.KeyRange{Prefix: []byte(prefix)}
+		found, err := store.GetCut(ctx, &cutlinev1.GetCutRequest{Ranges: ranges})
+		requireNoError(t, err)
+		requireEqual(t, "the range count of GetCut for prefix "+prefix, len(found.Ranges), expectedCount)
+
+		stream, err := store.WatchCuts(ctx, &cutlinev1.WatchCutsRequest{Ranges: ranges})
+		requireNoError(t, err)
+		found, err = stream.Recv()
+		requireNoError(t, err)
+		requireEqual(t, "the range count of WatchCuts for prefix "+prefix, len(found.Ranges), expectedCount)
+	}
+}
