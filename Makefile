@@ -48,9 +48,9 @@ release:
 test-release:
 	go test -count=1 $(TEST_FLAGS) ./tests -run 'TestReleaseArchive|TestGoInstall' -release
 
-# Writes the data directories that later versions must open. A release keeps its own, as FIXTURE=v1.0.0.
-FIXTURE ?= unreleased
+# Adds the data directories that later versions must open, as FIXTURE=v1.0.0. An existing name is refused.
 fixture:
+	$(if $(FIXTURE),,$(error set FIXTURE to the name of the new fixture))
 	go test -count=1 $(TEST_FLAGS) ./tests -run TestWriteFixture -write-fixture '$(FIXTURE)'
 
 lint:

@@ -1,22 +1,20 @@
 package tests
 
 import (
+	"crypto/sha256"
 	"encoding/json"
-	"flag"
 	"fmt"
 	"net"
 	"os"
 	"path/filepath"
 	"reflect"
-	"strings"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/muralto/cutline/internal/devcluster"
 	"github.com/muralto/cutline/internal/provision"
 )
-
-var newFixtureName = flag.String("write-fixture", "", "write testdata/fixtures/`NAME`.tar.gz with the current formats")
 
 const (
 	fixtureDirectory = "testdata/fixtures"
@@ -29,17 +27,15 @@ const (
 type observation struct {
 	Arguments []string
 	Output    string
+	// DescribesBackup means that Output holds the rows of the backup in the fixture.
+	DescribesBackup bool `json:",omitempty"`
 }
 
-// fixtureQueries read everything that writeFixtureData stores.
-var fixtureQueries = [][]string{
-	{"list", ""},
-	{"scan", "", "--pin", "before-split"},
-	{"scan", "tenant/", "--pin", "tenants"},
-	{"history", "tenant/1/cpus"},
-	{"history", "tenant/1/deleted"},
-	{"rule", "list"},
-	{"grant", "list"},
+// frozenFixtureChecksums holds the SHA-256 of every fixture. A fixture that a later version rewrote
+// would hold that version's formats, and would open whether or not the stored data of users does.
+var frozenFixtureChecksums = map[string]string{
+	"before-33a7810.tar.gz": "37c5f2610b050cdb15a0a0e6be7a5779637ac36a37bfe8fa933620345cf1e73a",
+	"33a7810.tar.gz":        "76ce41759ae5674d6b057c9009837043f447ed6fd1d24bcfc58f45c05c46326b",
 }
 
 func getFixtureConfig(t *testing.T) devcluster.Config {
@@ -50,7 +46,8 @@ func getFixtureConfig(t *testing.T) devcluster.Config {
 		}
 		return err
 	})
-	return devcluster.Config{BasePort: fixtureLockPort + 1, UsesTLS: true, Plan: provision.Plan{CellCount: 1}}
+	plan := provision.Plan{CellCount: 2}
+	return devcluster.Config{BasePort: fixtureLockPort + 1, UsesTLS: true, NoDelay: true, Plan: plan}
 }
 
 // TestFixturesOpen starts the data directories, and restores the backups, of earlier versions.
@@ -70,12 +67,27 @@ func TestFixturesOpen(t *testing.T) {
 			requireNoError(t, err)
 			requireNoError(t, json.Unmarshal(content, &observations))
 
+			firstNodes, err := filepath.Glob(filepath.Join(config.Directory, "r*-n0"))
+			requireNoError(t, err)
+			config.RegionCount = len(firstNodes)
+
 			cluster := startCluster(t, config)
 			for _, expected := range observations {
 				cluster.requireObservation(expected)
+				if expected.DescribesBackup {
+					requireBackupRestores(t, filepath.Join(config.Directory, "backup"), expected)
+				}
 			}
 			cluster.runCommand("verify").requireExitCode(t, 0)
 			cluster.runCommand("restore", filepath.Join(config.Directory, "backup"), "--check").requireExitCode(t, 0)
+
+			// The second start reads whatever the first one migrated.
+			cluster.killNodes(cluster.listNames()...)
+			requireNoError(t, cluster.Stop())
+			cluster = startCluster(t, config)
+			for _, expected := range observations {
+				cluster.requireObservation(expected)
+			}
 			// Cells refuse writes while the clock is behind their revisions.
 			if cut := cluster.runCommand("cut", "latest").parseObject(t); getInteger(t, cut, "watermark") <= time.Now().UnixMicro() {
 				cluster.runCommand("txn", "if-value", "tenant/1/cpus", "8", "put", "tenant/1/cpus", "0", "put", "tenant/1/vm", "").requireExitCode(t, 0)
@@ -84,73 +96,65 @@ func TestFixturesOpen(t *testing.T) {
 	}
 }
 
-// requireObservation accepts fields that a later version has added.
+func TestFixturesAreFrozen(t *testing.T) {
+	t.Parallel()
+	entries, err := os.ReadDir(fixtureDirectory)
+	requireNoError(t, err)
+	requireEqual(t, "the number of files in "+fixtureDirectory, len(entries), len(frozenFixtureChecksums))
+	for name, expected := range frozenFixtureChecksums {
+		content, err := os.ReadFile(filepath.Join(fixtureDirectory, name))
+		requireNoError(t, err)
+		requireEqual(t, "the SHA-256 of "+name, fmt.Sprintf("%x", sha256.Sum256(content)), expected)
+	}
+}
+
+// parseStableLines omits what changes as time passes: the pins of schedules, the next time of a
+// schedule, and the disk space of a pin.
+func parseStableLines(t *testing.T, result commandResult) []jsonObject {
+	t.Helper()
+	lines := slices.DeleteFunc(result.parseLines(t), func(line jsonObject) bool { return line["schedule"] != nil })
+	for _, line := range lines {
+		delete(line, "next_time")
+		delete(line, "disk_bytes")
+	}
+	return lines
+}
+
 func (c *testCluster) requireObservation(expected observation) {
 	c.t.Helper()
-	result := c.runCommand(expected.Arguments...)
-	lines, expectedLines := result.parseLines(c.t), commandResult{stdout: expected.Output}.parseLines(c.t)
-	requireEqual(c.t, fmt.Sprintf("the number of lines of %q", expected.Arguments), len(lines), len(expectedLines))
+	requireFields(c.t, c.runCommand(expected.Arguments...), parseStableLines(c.t, commandResult{stdout: expected.Output}))
+}
+
+// requireFields accepts fields that a later version has added.
+func requireFields(t *testing.T, result commandResult, expectedLines []jsonObject) {
+	t.Helper()
+	lines := parseStableLines(t, result)
+	requireEqual(t, fmt.Sprintf("the number of lines of %q", result.arguments), len(lines), len(expectedLines))
 	for index, expectedLine := range expectedLines {
 		for name, value := range expectedLine {
 			if !reflect.DeepEqual(lines[index][name], value) {
-				c.t.Fatalf("line %d has %s %v; expected %v: %v", index+1, name, lines[index][name], value, result)
+				t.Fatalf("line %d has %s %v; expected %v: %v", index+1, name, lines[index][name], value, result)
 			}
 		}
 	}
 }
 
-func TestWriteFixture(t *testing.T) {
-	if *newFixtureName == "" {
-		t.Skip("make fixture runs it")
+// requireBackupRestores restores backupDirectory into a new cluster, which must then hold the rows of source.
+func requireBackupRestores(t *testing.T, backupDirectory string, source observation) {
+	t.Helper()
+	expectedRows := commandResult{stdout: source.Output}.parseLines(t)
+	for _, row := range expectedRows {
+		row["source_revision"] = row["revision"]
+		delete(row, "revision")
+		delete(row, "create_revision")
+		delete(row, "version")
 	}
-	cluster := startCluster(t, getFixtureConfig(t))
-	cluster.writeFixtureData()
-	var observations []observation
-	firstCut := getInteger(t, cluster.runCommand("pin", "list").parseLines(t)[0], "cut")
-	changes := []string{"changes", "tenant/", "--from-cut", fmt.Sprint(firstCut), "--to-cut", fmt.Sprint(cluster.waitForCompleteCut().GetCut())}
-	for _, arguments := range append(fixtureQueries, changes) {
-		output := cluster.runCommand(arguments...).requireExitCode(t, 0).stdout
-		if output == "" {
-			t.Fatalf("%q prints nothing", arguments)
-		}
-		observations = append(observations, observation{arguments, output})
+	cluster := startCluster(t, devcluster.Config{RegionCount: 2, NoDelay: true})
+	cluster.runCommand("restore", backupDirectory).requireExitCode(t, 0)
+	requireFields(t, cluster.runCommand("list", ""), expectedRows)
+	rules := cluster.runCommand("rule", "list").parseLines(t)
+	index := slices.IndexFunc(rules, func(rule jsonObject) bool { return rule["prefix"] == "tenant/" })
+	if index < 0 || getInteger(t, rules[index], "group_depth") != 2 {
+		t.Fatalf("the restored rules are %v; expected group_depth 2 for prefix tenant/", rules)
 	}
-	// The last writes are only in the WAL.
-	cluster.killNodes(cluster.listNames()...)
-	content, err := json.MarshalIndent(observations, "", "  ")
-	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(filepath.Join(cluster.directory, observationsName), content, 0o600))
-	requireNoError(t, os.MkdirAll(fixtureDirectory, 0o755))
-	// The certificates are left out; the launcher creates a new authority.
-	runProgram(t, ".", nil, "tar", append([]string{
-		"--sort=name", "--owner=0", "--group=0", "--numeric-owner", "-C", cluster.directory,
-		"-czf", filepath.Join(fixtureDirectory, *newFixtureName+".tar.gz"), observationsName, "backup",
-	}, cluster.listNames()...)...)
-}
-
-func (c *testCluster) writeFixtureData() {
-	runCommands := func(commands ...string) {
-		for _, command := range commands {
-			c.runCommand(strings.Fields(command)...).requireExitCode(c.t, 0)
-		}
-	}
-	createPin := func(arguments string) {
-		runCommands(fmt.Sprintf("pin create %s --cut %d", arguments, c.waitForCompleteCut().GetCut()))
-	}
-	backupDirectory := filepath.Join(c.directory, "backup")
-	runCommands("rule set tenant/ --group-depth 2 --retention 87600h", "grant set billing tenant/ read", "limit set billing 1000",
-		"put policy/1 allow", "put \xff\x01 \xfe", "put tenant/1/deleted x", "txn if-absent tenant/1/vm increment tenant/1/cpus 4 put tenant/1/vm 4")
-	createPin("before-split")
-	runCommands("backup "+backupDirectory, "delete tenant/1/deleted", "delete policy/1", "cell split tenant/", "cell split tenant/2/", "put tenant/2/vm 2")
-	createPin("tenants --prefix tenant/")
-	waitUntil(c.t, "every replica has a history file", func() error {
-		directories, err := filepath.Glob(filepath.Join(c.directory, "*", "data-*", "groups", "*"))
-		for _, directory := range directories {
-			if entries, err := os.ReadDir(directory); len(entries) < 2 {
-				return fmt.Errorf("%s has only %v (error %w)", directory, entries, err)
-			}
-		}
-		return err
-	})
-	runCommands("restore "+backupDirectory+" --prefix policy/", "cell split tenant/3/", "txn increment tenant/1/cpus 4 put tenant/1/vm 8", "put tenant/3/vm 1")
 }

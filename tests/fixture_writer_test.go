@@ -1,0 +1,189 @@
+package tests
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"flag"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+)
+
+var newFixtureName = flag.String("write-fixture", "", "add testdata/fixtures/`NAME`.tar.gz with the current formats")
+
+// walOnlyValue is in the last writes of a fixture, which no history file or manifest may hold.
+const walOnlyValue = "only-in-the-WAL"
+
+// fixtureQueries read everything that writeFixtureHistory and writeFixtureTail store.
+var fixtureQueries = [][]string{
+	{"list", ""},
+	{"scan", "tenant/", "--pin", "tenants"},
+	{"scan", "tenant/4/", "--pin", "by-time"},
+	{"history", "tenant/1/cpus"},
+	{"history", "tenant/1/deleted"},
+	{"history", "tenant/4/row/007"},
+	{"history", "tenant/5/row/007"},
+	{"rule", "list"},
+	{"grant", "list"},
+	{"pin", "list"},
+	{"pin", "schedule", "list"},
+}
+
+func TestWriteFixture(t *testing.T) {
+	if *newFixtureName == "" {
+		t.Skip("make fixture runs it")
+	}
+	archive := filepath.Join(fixtureDirectory, *newFixtureName+".tar.gz")
+	if _, err := os.Stat(archive); !errors.Is(err, fs.ErrNotExist) {
+		t.Fatalf("%s exists, and a fixture is never rewritten; choose another name (error %v)", archive, err)
+	}
+	// A small flush size yields bases and deltas from little data.
+	t.Setenv("CUTLINE_FLUSH_SIZE", "64KiB")
+	config := getFixtureConfig(t)
+	config.RegionCount = 2
+	cluster := startCluster(t, config)
+	cluster.writeFixtureHistory()
+	firstCut := fmt.Sprint(cluster.waitForCompleteCut().GetCut())
+	cluster.writeFixtureTail()
+	lastCut := fmt.Sprint(cluster.waitForCompleteCut().GetCut())
+
+	observations := []observation{
+		{Arguments: []string{"scan", "", "--pin", "before-split"}, DescribesBackup: true},
+		{Arguments: []string{"changes", "tenant/", "--from-cut", firstCut, "--to-cut", lastCut}},
+		{Arguments: []string{"scan", "tenant/", "--cut", firstCut}},
+	}
+	for _, arguments := range fixtureQueries {
+		observations = append(observations, observation{Arguments: arguments})
+	}
+	for index := range observations {
+		current := &observations[index]
+		current.Output = cluster.runCommand(current.Arguments...).requireExitCode(t, 0).stdout
+		if current.Output == "" {
+			t.Fatalf("%q prints nothing", current.Arguments)
+		}
+	}
+	cluster.killNodes(cluster.listNames()...)
+	requireEqual(t, "the number of WAL segments with the last writes", cluster.countFilesWithTail("wal/*"), replicaCount)
+	requireEqual(t, "the number of replica files with the last writes", cluster.countFilesWithTail("groups/*/*"), 0)
+
+	content, err := json.MarshalIndent(observations, "", "  ")
+	requireNoError(t, err)
+	requireNoError(t, os.WriteFile(filepath.Join(cluster.directory, observationsName), content, 0o600))
+	// The certificates are left out; the launcher creates a new authority.
+	runProgram(t, ".", nil, "tar", append([]string{
+		"--sort=name", "--owner=0", "--group=0", "--numeric-owner", "-C", cluster.directory,
+		"-czf", archive, observationsName, "backup",
+	}, cluster.listNames()...)...)
+}
+
+// countFilesWithTail counts the files of all nodes that match pattern and contain walOnlyValue.
+func (c *testCluster) countFilesWithTail(pattern string) (fileCount int) {
+	paths, err := filepath.Glob(filepath.Join(c.directory, "*", "data-*", pattern))
+	requireNoError(c.t, err)
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		requireNoError(c.t, err)
+		if bytes.Contains(content, []byte(walOnlyValue)) {
+			fileCount++
+		}
+	}
+	return fileCount
+}
+
+func (c *testCluster) runFixtureCommands(commands ...string) {
+	c.t.Helper()
+	for _, command := range commands {
+		c.runCommand(strings.Fields(command)...).requireExitCode(c.t, 0)
+	}
+}
+
+func (c *testCluster) createFixturePin(arguments string) {
+	c.runFixtureCommands(fmt.Sprintf("pin create %s --cut %d", arguments, c.waitForCompleteCut().GetCut()))
+}
+
+// importFixtureRows writes rowCount keys with prefix as row batches.
+func (c *testCluster) importFixtureRows(prefix string, rowCount int, value string) {
+	var content []byte
+	for index := range rowCount {
+		content = fmt.Appendf(content, `{"key":"%srow/%03d","value":"%s %d"}`+"\n", prefix, index, value, index)
+	}
+	path := filepath.Join(c.directory, "import.jsonl")
+	requireNoError(c.t, os.WriteFile(path, content, 0o600))
+	c.runFixtureCommands("import " + path)
+}
+
+// writeFixtureHistory writes the backup, the state of the root, and the data of bases and deltas.
+func (c *testCluster) writeFixtureHistory() {
+	c.runFixtureCommands(
+		"rule set tenant/ --group-depth 2 --retention 87600h",
+		"grant set billing tenant/ read", "grant set dns policy/ write", "limit set billing 1000",
+		"pin schedule create close --every month --time-zone Europe/Berlin --prefix tenant/ --ttl 8760h",
+		"put policy/1 allow", "put \xff\x01 \xfe", "put tenant/1/deleted x", "put r01/remote 1", "put moved/1 1",
+		"txn if-absent tenant/1/vm increment tenant/1/cpus 4 put tenant/1/vm 4")
+	c.importFixtureRows("tenant/4/", 400, "first")
+	c.createFixturePin("before-split")
+	c.runFixtureCommands(
+		"backup "+filepath.Join(c.directory, "backup")+" --pin before-split",
+		"delete tenant/1/deleted", "delete policy/1", "cell split tenant/", "cell split tenant/2/",
+		"put tenant/2/vm 2", "rule set moved/ --region r01 --wait")
+	c.createFixturePin("tenants --prefix tenant/")
+	// Overwrites make the deltas outgrow the live data, which causes bases.
+	for round := range 8 {
+		c.importFixtureRows("tenant/4/", 400, strings.Repeat(fmt.Sprint(round), 200))
+		if round == 4 {
+			revision := getInteger(c.t, c.runCommand("delete", "tenant/4/row/008").parseObject(c.t), "revision")
+			c.runFixtureCommands(fmt.Sprintf("pin create by-time --as-of %d --ttl 87600h", revision))
+		}
+	}
+	c.runFixtureCommands("txn delete-prefix tenant/4/row/1 put tenant/4/row/007 after-the-last-base")
+	waitUntil(c.t, "every replica has a history file", func() error {
+		directories, err := filepath.Glob(filepath.Join(c.directory, "*", "data-*", "groups", "*"))
+		for _, directory := range directories {
+			if entries, err := os.ReadDir(directory); len(entries) < 2 {
+				return fmt.Errorf("%s has only %v (error %w)", directory, entries, err)
+			}
+		}
+		return err
+	})
+}
+
+// writeFixtureTail writes every kind of log entry, shortly before the nodes are killed.
+func (c *testCluster) writeFixtureTail() {
+	c.runFixtureCommands("restore "+filepath.Join(c.directory, "backup")+" --prefix policy/", "cell split tenant/3/")
+	c.importFixtureRows("tenant/5/", 30, walOnlyValue)
+	c.runFixtureCommands(
+		"txn increment tenant/1/cpus 4 put tenant/1/vm 8",
+		"put tenant/3/vm "+walOnlyValue+" --if-absent",
+		"increment tenant/3/count --by 5 --max 9",
+		"delete tenant/5/row/007",
+		"txn if-exists tenant/5/row/001 delete-prefix tenant/5/row/01 put tenant/5/then "+walOnlyValue+" list tenant/5/",
+		"put r01/remote 2", "grant set auditor tenant/5/ admin", "rule set tenant/6/ --retention 87600h")
+	c.runCommand("txn", "if-value", "tenant/5/then", "other", "delete", "tenant/5/then",
+		"else", "put", "tenant/5/else", walOnlyValue, "get", "tenant/5/then").requireExitCode(c.t, 4)
+	c.writeFixtureEtcdTxn()
+	c.createFixturePin("last --prefix tenant/5/")
+}
+
+// writeFixtureEtcdTxn uses the parts of a Txn that the command line cannot express.
+func (c *testCluster) writeFixtureEtcdTxn() {
+	transport := grpc.WithTransportCredentials(credentials.NewTLS(loadClientConfig(c.t, c.GetAdminFiles())))
+	channel, err := grpc.NewClient(c.ListEndpoints()[0], transport, grpc.WithNoProxy())
+	requireNoError(c.t, err)
+	defer func() { requireNoError(c.t, channel.Close()) }()
+	key := []byte("tenant/5/then")
+	put := &etcdpb.PutRequest{Key: key, IgnoreValue: true, PrevKv: true}
+	response, err := etcdpb.NewKVClient(channel).Txn(newContext(c.t, waitTimeout), &etcdpb.TxnRequest{
+		Compare: []*etcdpb.Compare{{Key: key, TargetUnion: &etcdpb.Compare_Version{Version: 1}}},
+		Success: []*etcdpb.RequestOp{{Request: &etcdpb.RequestOp_RequestPut{RequestPut: put}}},
+	})
+	requireNoError(c.t, err)
+	requireEqual(c.t, "whether the etcd Txn succeeded", response.Succeeded, true)
+}
