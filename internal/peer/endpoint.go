@@ -90,6 +90,8 @@ type Endpoint struct {
 	peersMutex sync.Mutex
 	calls      callTable
 
+	clockSpread clockSpreadState
+
 	// The remaining fields belong to Config.Loop.
 	lastTickAt time.Duration
 	tickCount  uint64
@@ -109,6 +111,8 @@ type peerState struct {
 	_ cpu.CacheLinePad
 	livenessState
 	directoryState
+	// clockBounds belongs to Config.Loop.
+	clockBounds clockBounds
 }
 
 // NewEndpoint returns an Endpoint that is not yet started.
@@ -235,6 +239,7 @@ func (e *Endpoint) handleTick() {
 	peers := e.listPeers()
 	e.checkLiveness(peers, now)
 	e.adjustClock(peers, now)
+	e.updateClockSpread(peers)
 	e.pushDirectory(peers, now)
 	e.failCalls(func(call *pendingCall) bool { return now >= call.deadline })
 	e.lastTickAt = now

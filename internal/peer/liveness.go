@@ -211,6 +211,7 @@ func (s *peerState) applyPong() {
 	}
 	s.lastPongAt, s.directoryVersion, s.isPingPending = pong.receivedAt, pong.directoryVersion, false
 	s.isDown.Store(false)
+	s.clockBounds.addPong(pong)
 	if pong.roundTrip <= maxReadingRoundTrip {
 		s.reading, s.readingAt = pong.reading, pong.receivedAt-pong.roundTrip/2
 	}

@@ -1,0 +1,54 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+)
+
+// requireTimeBounds requires that the bounds of each of observers are those of the clocks of
+// measured. They may be narrower by the delay of a message, which is at most maxError.
+func (s *scenario) requireTimeBounds(observers, measured []*Node, maxError time.Duration) {
+	earliest := measured[0].running.Gateway.GetClusterTime()
+	latest := earliest
+	for _, member := range measured {
+		earliest = min(earliest, member.running.Gateway.GetClusterTime())
+		latest = max(latest, member.running.Gateway.GetClusterTime())
+	}
+	for _, observer := range observers {
+		bounds := observer.running.Gateway.GetTimeBounds()
+		for _, boundError := range []int64{bounds.Earliest - earliest, latest - bounds.Latest} {
+			s.require(boundError >= -100 && boundError <= maxError.Microseconds(),
+				"%s has the bounds %+v; the clocks span [%d, %d]", observer.Identity.Name, bounds, earliest, latest)
+		}
+	}
+}
+
+// measureAllClocks runs until each node has pinged all others several times.
+func (s *scenario) measureAllClocks() {
+	s.waitForHealth()
+	for _, observer := range s.Nodes {
+		observer.running.Gateway.GetTimeBounds()
+	}
+	s.Scheduler.RunFor(3 * time.Second)
+}
+
+func TestTimeBoundsCoverClocksOfAllRegions(t *testing.T) {
+	runScenario(t, scenarioOptions{Config: Config{RegionCount: 2}}, func(s *scenario) {
+		s.measureAllClocks()
+		s.requireTimeBounds(s.Nodes, s.Nodes, 5*time.Millisecond)
+
+		// These offsets are within the tolerance of cluster time, so they persist.
+		const offset = 90 * time.Millisecond
+		skewed := s.ListRegionNodes(1)
+		for index, step := range []time.Duration{offset, -offset} {
+			skewed[index].Machine.StepClock(step)
+			restartNodes(skewed[index])
+			s.waitForHealth()
+		}
+		s.measureAllClocks()
+		span := skewed[0].running.Gateway.GetClusterTime() - skewed[1].running.Gateway.GetClusterTime()
+		s.require(span > offset.Microseconds(), "the clocks span %d µs; expected more than %v", span, offset)
+		s.requireTimeBounds(skewed, s.Nodes, 5*time.Millisecond)
+		s.requireTimeBounds(s.ListRegionNodes(0), s.Nodes, 60*time.Millisecond)
+	})
+}
