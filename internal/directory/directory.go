@@ -32,7 +32,8 @@ type Node struct {
 	// Decommissioning is set while the replicas of the node move to others, and stays set afterwards.
 	Decommissioning bool `json:"decommissioning,omitempty"`
 	// Retired is set once a node with the same name and another disk has joined, or its
-	// decommissioning has ended. The replicas of a retired node are replaced.
+	// decommissioning has ended. The replicas of a retired node are replaced. It is cleared if the
+	// disk returns at the address of its successor.
 	Retired bool `json:"retired,omitempty"`
 }
 

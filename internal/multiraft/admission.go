@@ -92,12 +92,21 @@ func (g *Group) admitReplica(now time.Duration) {
 		g.restartRaft(image)
 		g.writeBase(nil)
 	}
-	g.witnesses = nil
-	g.isAdmitted.Store(true)
+	g.markAdmitted()
 	g.scheduleFirstCampaign(now)
 }
 
+func (g *Group) markAdmitted() {
+	g.host.config.Endpoint.StartParticipation()
+	g.witnesses = nil
+	g.isAdmitted.Store(true)
+}
+
 func (g *Group) answerAdmissionQuery(m *message) {
+	// Without this check, two older disks would admit each other before a witness has answered either.
+	if !g.host.config.Endpoint.IsDiskVerified() {
+		return
+	}
 	g.drainRaft()
 	last := g.getLastEntry()
 	g.sendMessage(m.getSender(), kindAdmissionReply, raftpb.Message{

@@ -99,8 +99,7 @@ func (g *Group) CreateChild(split directory.Split) *Child {
 	host.postToChild(split, func(child *Group) {
 		child.isAwaitingParent = true
 		if isVouchedFor && !child.IsAdmitted() {
-			child.witnesses = nil
-			child.isAdmitted.Store(true)
+			child.markAdmitted()
 		}
 		// The first leader may have sent entries before this replica existed.
 		if leader != 0 && leader != child.replicaID.GetNode() && child.IsAdmitted() {

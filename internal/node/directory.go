@@ -1,7 +1,6 @@
 package node
 
 import (
-	"fmt"
 	"slices"
 	"time"
 
@@ -21,6 +20,7 @@ const (
 // syncWithRoot fetches the directory and the retention. Without the root, the node
 // keeps its directory and collects no history.
 func (n *Node) syncWithRoot() {
+	n.requestReinstatement()
 	n.Root.Sync(n.GetDirectory().Version, rootCallTimeout, func(current *directory.Directory, retention *cut.Retention, err error) {
 		n.controlLoop.PostAfter(n.getSyncInterval(), n.syncWithRoot)
 		if err != nil {
@@ -44,22 +44,15 @@ func (n *Node) setDirectory(current *directory.Directory) {
 	if current.Version <= n.GetDirectory().Version || self == nil {
 		return
 	}
-	if self.Retired {
-		err := fmt.Errorf("node %q was replaced by another with the same name", self.Name)
-		if successor := current.FindNodeByName(self.Name); successor != nil && successor.PeerAddress == self.PeerAddress {
-			// This process holds the successor's address, so an older disk has replaced the successor's.
-			n.reportDataLoss(err)
-		} else if successor == nil {
-			n.reportFailure(ErrDecommissioned)
-		} else {
-			n.reportFailure(err)
-		}
+	if err := n.checkRetirement(current); err != nil {
+		n.reportFailure(err)
 		return
 	}
 	n.endpoint.SetDirectory(current)
 	n.Gateway.SetDirectory(current)
 	n.Replicas.SetKeyGroups(current.GetKeyGroups())
 	n.directory.Store(current)
+	n.requestReinstatement()
 }
 
 // updateDisk saves a new directory, and accepts a restored disk once every replica has recovered.

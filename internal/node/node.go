@@ -119,10 +119,11 @@ type Node struct {
 	budgetState
 	splitState
 
-	// controlLoop runs periodic work that does no I/O. It owns record and reporting.
-	controlLoop executor.Executor
-	record      nodeRecord
-	reporting   map[directory.GroupID]bool
+	// controlLoop runs periodic work that does no I/O. It owns record, reporting and isReinstating.
+	controlLoop   executor.Executor
+	record        nodeRecord
+	reporting     map[directory.GroupID]bool
+	isReinstating bool
 	// diskLoop owns Config.Disk and the fields that follow it.
 	diskLoop       executor.Executor
 	savedVersion   uint64
@@ -184,7 +185,7 @@ func (n *Node) recoverState() error {
 	n.endpoint = peer.NewEndpoint(peer.Config{
 		Self: self.ID, Network: config.Network, Clock: n.clock, Loop: config.Executors.NewExecutor("peer", 1), Logger: config.Logger,
 		Starts: n.record.Starts, Witnessed: n.record.Witnessed, GetSyncedSequence: n.log.GetSyncedSequence,
-		IsStalled: n.isStalled, OnRollback: n.reportDataLoss, OnDirectory: n.acceptDirectory,
+		IsStalled: n.isStalled, OnRollback: n.reportDataLoss, OnDirectory: n.acceptDirectory, DefersStamps: true,
 	}, current)
 	return n.assembleComponents(records)
 }

@@ -47,6 +47,9 @@ const (
 	KindRootRoundTrips
 	KindGets
 	KindGetResults
+	kindStamp
+	kindStampQuery
+	kindStampReply
 	kindCount
 )
 
@@ -70,6 +73,8 @@ type Config struct {
 	Witnessed []Witnessed
 	// GetSyncedSequence returns the sequence of the last fsynced WAL batch.
 	GetSyncedSequence func() uint64
+	// DefersStamps makes messages carry sequence 0, which peers do not keep, until StartParticipation.
+	DefersStamps bool
 	// IsStalled reports whether the disk is stalled. Peers then see the node as down.
 	IsStalled func() bool
 	// OnRollback reports that a peer has seen more than this disk holds.
@@ -89,6 +94,9 @@ type Endpoint struct {
 	peers      atomic.Pointer[map[directory.NodeID]*peerState]
 	peersMutex sync.Mutex
 	calls      callTable
+	// isParticipating is set by StartParticipation.
+	isParticipating atomic.Bool
+	verification    verificationState
 
 	clockSpread clockSpreadState
 
@@ -120,7 +128,9 @@ func NewEndpoint(config Config, initial *directory.Directory) *Endpoint {
 	e := &Endpoint{config: config}
 	e.peers.Store(&map[directory.NodeID]*peerState{})
 	for _, witnessed := range config.Witnessed {
-		e.getPeer(witnessed.Node).stamp = witnessed.Stamp
+		known := e.getPeer(witnessed.Node)
+		known.stamp = witnessed.Stamp
+		known.acceptedStartID = witnessed.StartID
 	}
 	e.calls.pending = make(map[uint64]*pendingCall)
 	e.Subscribe(kindPing, e.handlePing)
@@ -134,6 +144,7 @@ func NewEndpoint(config Config, initial *directory.Directory) *Endpoint {
 // Start begins to exchange messages.
 func (e *Endpoint) Start() {
 	e.lastTickAt = e.config.Clock.GetElapsed()
+	e.startVerification(e.lastTickAt)
 	e.config.Network.Start(e.directory.Load().ClusterID, e.config.Self, e)
 	e.config.Loop.Post(e.handleTick)
 	executor.RepeatAligned(e.config.Loop, e.config.Clock, tickInterval, 0, e.handleTick)
@@ -195,6 +206,10 @@ func (e *Endpoint) HandleMessage(from directory.NodeID, message []byte) {
 		e.handleChallenge(sender, payload)
 	case kind == kindProof:
 		e.handleProof(sender, stamp, payload)
+	case kind == kindStampQuery:
+		e.handleStampQuery(sender, stamp)
+	case kind == kindStampReply:
+		e.handleStampReply(sender, payload)
 	case kind == kindDirectory:
 		// This node may need it to challenge the sender. A rolled-back sender's is only older.
 		e.handleDirectory(payload)
@@ -235,12 +250,14 @@ func (e *Endpoint) handleTick() {
 	now := e.config.Clock.GetElapsed()
 	if current := e.directory.Load(); current != e.tickDirectory {
 		e.tickDirectory, e.regionNodes = current, current.ListRegionNodes(current.GetNode(e.config.Self).Region)
+		e.verification.remoteWitness = selectRemoteWitness(current, e.config.Self)
 	}
 	peers := e.listPeers()
 	e.checkLiveness(peers, now)
 	e.adjustClock(peers, now)
 	e.updateClockSpread(peers)
 	e.pushDirectory(peers, now)
+	e.tickVerification(now)
 	e.failCalls(func(call *pendingCall) bool { return now >= call.deadline })
 	e.lastTickAt = now
 }

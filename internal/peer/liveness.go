@@ -92,7 +92,10 @@ func (e *Endpoint) GetRoundTrip(node directory.NodeID) time.Duration {
 
 // HandleDisconnect implements transport.Handler.
 func (e *Endpoint) HandleDisconnect(node directory.NodeID) {
-	e.config.Loop.Post(func() { e.markDown(e.getPeer(node)) })
+	e.config.Loop.Post(func() {
+		e.markDown(e.getPeer(node))
+		e.removePendingWitness(node)
+	})
 }
 
 func (e *Endpoint) markDown(lost *peerState) {

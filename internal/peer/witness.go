@@ -15,6 +15,10 @@ import (
 // that holds the kept Stamp. If the sender's disk covers that Stamp it replies
 // with a proof, and the receiver accepts the new start. Otherwise the sender has
 // lost durable state, and stops.
+//
+// A start in which no replica is admitted yet has neither voted nor acknowledged. Its
+// messages carry sequence 0, which receivers do not keep. Otherwise one start on an
+// older directory would make the intact directory, which lacks that start, appear rolled back.
 
 const (
 	// startNonceBits of a start ID are random, so that a rolled-back disk does not
@@ -39,8 +43,10 @@ type Witnessed struct {
 }
 
 type witnessState struct {
-	witnessMutex    sync.Mutex
-	stamp           Stamp
+	witnessMutex sync.Mutex
+	stamp        Stamp
+	// acceptedStartID names the start whose messages are delivered.
+	acceptedStartID uint64
 	nextChallengeAt time.Duration
 }
 
@@ -64,7 +70,14 @@ func readStamp(reader *codec.Reader) Stamp {
 	return Stamp{StartID: readFixed(reader), Sequence: readFixed(reader)}
 }
 
+// StartParticipation makes peers keep the stamps of this start. It must precede the admission of
+// any replica, or a later rollback of that replica's votes and acknowledgements would go undetected.
+func (e *Endpoint) StartParticipation() { e.isParticipating.Store(true) }
+
 func (e *Endpoint) getStamp() Stamp {
+	if e.config.DefersStamps && !e.isParticipating.Load() {
+		return Stamp{StartID: e.GetStartID()}
+	}
 	return Stamp{StartID: e.GetStartID(), Sequence: e.config.GetSyncedSequence()}
 }
 
@@ -85,8 +98,8 @@ func (e *Endpoint) ListWitnessed() []Witnessed {
 func (e *Endpoint) witnessStamp(sender *peerState, stamp Stamp) bool {
 	sender.witnessMutex.Lock()
 	defer sender.witnessMutex.Unlock()
-	if sender.stamp.StartID == 0 || sender.stamp.StartID == stamp.StartID {
-		sender.stamp = Stamp{StartID: stamp.StartID, Sequence: max(stamp.Sequence, sender.stamp.Sequence)}
+	if sender.acceptedStartID == 0 || sender.acceptedStartID == stamp.StartID {
+		sender.acceptStamp(stamp)
 		return true
 	}
 	if now := e.config.Clock.GetElapsed(); now >= sender.nextChallengeAt {
@@ -96,18 +109,30 @@ func (e *Endpoint) witnessStamp(sender *peerState, stamp Stamp) bool {
 	return false
 }
 
+// acceptStamp requires witnessMutex.
+func (s *witnessState) acceptStamp(stamp Stamp) {
+	s.acceptedStartID = stamp.StartID
+	if stamp.Sequence != 0 && (stamp.StartID != s.stamp.StartID || stamp.Sequence > s.stamp.Sequence) {
+		s.stamp = stamp
+	}
+}
+
 func (e *Endpoint) handleChallenge(sender *peerState, payload []byte) {
 	reader := codec.NewReader(payload)
 	seen := readStamp(reader)
-	if reader.Finish() != nil {
-		return
+	if reader.Finish() == nil && e.checkStamp(sender.id, seen) {
+		e.Send(sender.id, kindProof, payload)
 	}
+}
+
+// checkStamp reports whether this disk covers what witness has seen, and calls OnRollback if not.
+func (e *Endpoint) checkStamp(witness directory.NodeID, seen Stamp) bool {
 	if !e.coversStamp(seen) {
 		e.config.OnRollback(fmt.Errorf("node %d has seen WAL sequence %d of start %d, which this disk does not hold",
-			sender.id, seen.Sequence, seen.StartID>>startNonceBits))
-		return
+			witness, seen.Sequence, seen.StartID>>startNonceBits))
+		return false
 	}
-	e.Send(sender.id, kindProof, payload)
+	return true
 }
 
 // coversStamp reports whether this disk holds the state that seen names.
@@ -125,8 +150,8 @@ func (e *Endpoint) handleProof(sender *peerState, stamp Stamp, payload []byte) {
 	proven := readStamp(codec.NewReader(payload))
 	sender.witnessMutex.Lock()
 	defer sender.witnessMutex.Unlock()
-	if proven == sender.stamp && stamp.StartID != proven.StartID {
-		sender.stamp = stamp
+	if proven == sender.stamp && stamp.StartID != sender.acceptedStartID {
+		sender.acceptStamp(stamp)
 		e.config.Loop.Post(func() { e.notifyLoss(sender.id) })
 	}
 }

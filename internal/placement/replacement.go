@@ -1,6 +1,7 @@
 package placement
 
 import (
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/directory"
 )
 
@@ -23,4 +24,38 @@ func PlanReplacement(cluster *directory.Directory, current directory.Membership,
 		return nil, nil
 	}
 	return voters, learners
+}
+
+// FindLocalSuccessor returns the node that has taken the name of retired at its address and in its
+// zone, or nil. Unlike a successor at another address, it cannot be running while retired is.
+func FindLocalSuccessor(cluster *directory.Directory, retired *directory.Node) *directory.Node {
+	successor := cluster.FindNodeByName(retired.Name)
+	if successor == nil || successor.PeerAddress != retired.PeerAddress ||
+		successor.Region != retired.Region || successor.Zone != retired.Zone {
+		return nil
+	}
+	return successor
+}
+
+// ReinstateNode returns the nodes of cluster after the node with id has taken its name back from its
+// local successor. Its errors are *cutlinev1.Error values.
+func ReinstateNode(cluster *directory.Directory, id directory.NodeID) ([]directory.Node, error) {
+	next := cluster.Clone()
+	reinstated := next.GetNode(id)
+	if reinstated == nil {
+		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND, "the cluster has no node with ID %d", id)
+	}
+	if !reinstated.Retired {
+		return next.Nodes, nil
+	}
+	successor := FindLocalSuccessor(next, reinstated)
+	if successor == nil {
+		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,
+			"node %q has no successor at address %s", reinstated.Name, reinstated.PeerAddress)
+	}
+	reinstated.Retired = false
+	reinstated.Decommissioning = successor.Decommissioning
+	successor.Retired = true
+	successor.Decommissioning = false
+	return next.Nodes, nil
 }

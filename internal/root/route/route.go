@@ -37,9 +37,11 @@ func FindNearest(peers Peers, cluster *directory.Directory, excluded ...director
 	candidates := make([]candidate, 0, 8)
 	for index, replica := range cluster.Root.ListReplicas() {
 		switch node := cluster.GetNode(replica.GetNode()); {
-		case node.Retired || slices.Contains(excluded, node.ID):
+		case slices.Contains(excluded, node.ID):
 		case node == self:
+			// A retired node needs its own replica to be reinstated, if the others are retired or down.
 			return node.ID
+		case node.Retired:
 		case self != nil && node.Region == self.Region && index == 0:
 			candidates = append(candidates, candidate{node: node.ID, distance: time.Nanosecond})
 		case self != nil && node.Region == self.Region:

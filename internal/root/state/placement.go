@@ -12,6 +12,8 @@ type PlacementChange struct {
 	UpdateNode *placement.NodeUpdate `json:"update_node,omitempty"`
 	// RetireNode ends the decommissioning of a node, unless that was cancelled or a group has the node.
 	RetireNode directory.NodeID `json:"retire_node,omitempty"`
+	// ReinstateNode gives a retired node its name back, and retires its successor at the same address.
+	ReinstateNode directory.NodeID `json:"reinstate_node,omitempty"`
 }
 
 func (s *State) applyPlacementChange(change *PlacementChange) *cutlinev1.Error {
@@ -27,6 +29,8 @@ func (s *State) applyPlacementChange(change *PlacementChange) *cutlinev1.Error {
 			return newInvalid("node %d is not drained", change.RetireNode)
 		}
 		next.GetNode(change.RetireNode).Retired = true
+	case change.ReinstateNode != 0:
+		next.Nodes, err = placement.ReinstateNode(s.Directory, change.ReinstateNode)
 	default:
 		return newInvalid("the placement change has no operation")
 	}

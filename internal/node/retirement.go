@@ -1,0 +1,49 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/placement"
+	"github.com/muralto/cutline/internal/root/state"
+)
+
+// A node is retired when another disk joins under its name, which also happens when it starts
+// before its volume is mounted. Retirement is therefore no evidence that a disk has lost anything,
+// and never makes a node abandon data that a group may need. Only witnesses and admission decide
+// whether a replica may vote.
+
+// checkRetirement returns the error with which this node must stop under current, or nil.
+func (n *Node) checkRetirement(current *directory.Directory) error {
+	self := current.GetNode(n.endpoint.GetNodeID())
+	switch {
+	case !self.Retired || placement.FindLocalSuccessor(current, self) != nil:
+		return nil
+	case current.HasReplicaOn(self.ID):
+		// A group may have no quorum without this node, so it runs until its replicas have moved.
+		return nil
+	case current.FindNodeByName(self.Name) == nil:
+		return ErrDecommissioned
+	default:
+		return fmt.Errorf("node %q was replaced by another with the same name", self.Name)
+	}
+}
+
+// requestReinstatement asks the root to give this node its name back, if a disk that ran at the
+// same address has taken it. It runs on controlLoop, and is repeated until the directory shows the result.
+func (n *Node) requestReinstatement() {
+	current := n.GetDirectory()
+	self := current.GetNode(n.endpoint.GetNodeID())
+	if !self.Retired || n.isReinstating || placement.FindLocalSuccessor(current, self) == nil {
+		return
+	}
+	n.config.Logger.Warn("another data directory has taken the name of this node; requesting reinstatement")
+	n.isReinstating = true
+	change := state.PlacementChange{ReinstateNode: self.ID}
+	n.changePlacement(change, rootCallTimeout, func(_ *directory.Directory, err error) {
+		if err != nil {
+			n.config.Logger.Warn("the root has not reinstated this node yet", "error", err)
+		}
+		n.controlLoop.Post(func() { n.isReinstating = false })
+	})
+}
