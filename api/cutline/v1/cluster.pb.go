@@ -87,7 +87,9 @@ type NodeIdentity struct {
 	PeerAddress   string                 `protobuf:"bytes,4,opt,name=peer_address,json=peerAddress,proto3" json:"peer_address,omitempty"`
 	ClientAddress string                 `protobuf:"bytes,5,opt,name=client_address,json=clientAddress,proto3" json:"client_address,omitempty"`
 	// Identifies the data directory. An emptied directory gets a new one.
-	DiskId        string `protobuf:"bytes,6,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	DiskId string `protobuf:"bytes,6,opt,name=disk_id,json=diskId,proto3" json:"disk_id,omitempty"`
+	// The highest feature level that the release of the node supports.
+	FeatureLevel  uint32 `protobuf:"varint,7,opt,name=feature_level,json=featureLevel,proto3" json:"feature_level,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -162,6 +164,13 @@ func (x *NodeIdentity) GetDiskId() string {
 		return x.DiskId
 	}
 	return ""
+}
+
+func (x *NodeIdentity) GetFeatureLevel() uint32 {
+	if x != nil {
+		return x.FeatureLevel
+	}
+	return 0
 }
 
 type GetStatusRequest struct {
@@ -956,14 +965,15 @@ var File_cutline_v1_cluster_proto protoreflect.FileDescriptor
 const file_cutline_v1_cluster_proto_rawDesc = "" +
 	"\n" +
 	"\x18cutline/v1/cluster.proto\x12\n" +
-	"cutline.v1\"\xb1\x01\n" +
+	"cutline.v1\"\xd6\x01\n" +
 	"\fNodeIdentity\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x12\n" +
 	"\x04zone\x18\x03 \x01(\tR\x04zone\x12!\n" +
 	"\fpeer_address\x18\x04 \x01(\tR\vpeerAddress\x12%\n" +
 	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\x12\x17\n" +
-	"\adisk_id\x18\x06 \x01(\tR\x06diskId\"\x12\n" +
+	"\adisk_id\x18\x06 \x01(\tR\x06diskId\x12#\n" +
+	"\rfeature_level\x18\a \x01(\rR\ffeatureLevel\"\x12\n" +
 	"\x10GetStatusRequest\"\xbb\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
