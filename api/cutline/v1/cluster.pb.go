@@ -32,6 +32,10 @@ const (
 	CellState_CELL_STATE_DEGRADED CellState = 3
 	// No reachable node leads the cell.
 	CellState_CELL_STATE_UNAVAILABLE CellState = 4
+	// The leader refuses puts and increments for lack of memory or disk space.
+	CellState_CELL_STATE_REFUSING_PUTS CellState = 5
+	// The observer is cut off from all replicas of the cell.
+	CellState_CELL_STATE_UNKNOWN CellState = 6
 )
 
 // Enum value maps for CellState.
@@ -42,13 +46,17 @@ var (
 		2: "CELL_STATE_MOVING",
 		3: "CELL_STATE_DEGRADED",
 		4: "CELL_STATE_UNAVAILABLE",
+		5: "CELL_STATE_REFUSING_PUTS",
+		6: "CELL_STATE_UNKNOWN",
 	}
 	CellState_value = map[string]int32{
-		"CELL_STATE_UNSPECIFIED": 0,
-		"CELL_STATE_HEALTHY":     1,
-		"CELL_STATE_MOVING":      2,
-		"CELL_STATE_DEGRADED":    3,
-		"CELL_STATE_UNAVAILABLE": 4,
+		"CELL_STATE_UNSPECIFIED":   0,
+		"CELL_STATE_HEALTHY":       1,
+		"CELL_STATE_MOVING":        2,
+		"CELL_STATE_DEGRADED":      3,
+		"CELL_STATE_UNAVAILABLE":   4,
+		"CELL_STATE_REFUSING_PUTS": 5,
+		"CELL_STATE_UNKNOWN":       6,
 	}
 )
 
@@ -222,9 +230,11 @@ type NodeStatus struct {
 	HistoryBytes    uint64 `protobuf:"varint,8,opt,name=history_bytes,json=historyBytes,proto3" json:"history_bytes,omitempty"`
 	Decommissioning bool   `protobuf:"varint,14,opt,name=decommissioning,proto3" json:"decommissioning,omitempty"`
 	// The replicas of cells and of the root on the node.
-	ReplicaCount  uint32 `protobuf:"varint,15,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ReplicaCount uint32 `protobuf:"varint,15,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
+	// The node has not answered, but may be running, because the observer is cut off.
+	LivenessUnknown bool `protobuf:"varint,16,opt,name=liveness_unknown,json=livenessUnknown,proto3" json:"liveness_unknown,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *NodeStatus) Reset() {
@@ -325,6 +335,13 @@ func (x *NodeStatus) GetReplicaCount() uint32 {
 		return x.ReplicaCount
 	}
 	return 0
+}
+
+func (x *NodeStatus) GetLivenessUnknown() bool {
+	if x != nil {
+		return x.LivenessUnknown
+	}
+	return false
 }
 
 type CellStatus struct {
@@ -469,8 +486,10 @@ type RootStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Leader string                 `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
 	// The nodes of all replicas, voting or not.
-	Replicas      []string `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
-	Voters        []string `protobuf:"bytes,3,rep,name=voters,proto3" json:"voters,omitempty"`
+	Replicas []string `protobuf:"bytes,2,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	Voters   []string `protobuf:"bytes,3,rep,name=voters,proto3" json:"voters,omitempty"`
+	// The observer reaches a quorum and a leader, and a replica has a cut from the last 4 s.
+	CutsAdvancing bool `protobuf:"varint,4,opt,name=cuts_advancing,json=cutsAdvancing,proto3" json:"cuts_advancing,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -524,6 +543,13 @@ func (x *RootStatus) GetVoters() []string {
 		return x.Voters
 	}
 	return nil
+}
+
+func (x *RootStatus) GetCutsAdvancing() bool {
+	if x != nil {
+		return x.CutsAdvancing
+	}
+	return false
 }
 
 // RetentionStatus is what the answering node last learned from the root. Only
@@ -615,7 +641,11 @@ type Status struct {
 	Root      *RootStatus            `protobuf:"bytes,4,opt,name=root,proto3" json:"root,omitempty"`
 	Retention *RetentionStatus       `protobuf:"bytes,5,opt,name=retention,proto3" json:"retention,omitempty"`
 	// Conditions that need an operator, such as a zone without a live node.
-	Warnings      []string `protobuf:"bytes,15,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	Warnings []string `protobuf:"bytes,15,rep,name=warnings,proto3" json:"warnings,omitempty"`
+	// The name of the node that has asked the others.
+	Observer string `protobuf:"bytes,16,opt,name=observer,proto3" json:"observer,omitempty"`
+	// The observer reaches no other node, or too few regions for a quorum of the root.
+	CutOff        bool `protobuf:"varint,17,opt,name=cut_off,json=cutOff,proto3" json:"cut_off,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -690,6 +720,20 @@ func (x *Status) GetWarnings() []string {
 		return x.Warnings
 	}
 	return nil
+}
+
+func (x *Status) GetObserver() string {
+	if x != nil {
+		return x.Observer
+	}
+	return ""
+}
+
+func (x *Status) GetCutOff() bool {
+	if x != nil {
+		return x.CutOff
+	}
+	return false
 }
 
 type DescribeNodeRequest struct {
@@ -974,7 +1018,7 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\x12\x17\n" +
 	"\adisk_id\x18\x06 \x01(\tR\x06diskId\x12#\n" +
 	"\rfeature_level\x18\a \x01(\rR\ffeatureLevel\"\x12\n" +
-	"\x10GetStatusRequest\"\xbb\x02\n" +
+	"\x10GetStatusRequest\"\xe6\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -986,7 +1030,8 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	"\fmemory_bytes\x18\a \x01(\x04R\vmemoryBytes\x12#\n" +
 	"\rhistory_bytes\x18\b \x01(\x04R\fhistoryBytes\x12(\n" +
 	"\x0fdecommissioning\x18\x0e \x01(\bR\x0fdecommissioning\x12#\n" +
-	"\rreplica_count\x18\x0f \x01(\rR\freplicaCount\"\xda\x02\n" +
+	"\rreplica_count\x18\x0f \x01(\rR\freplicaCount\x12)\n" +
+	"\x10liveness_unknown\x18\x10 \x01(\bR\x0flivenessUnknown\"\xda\x02\n" +
 	"\n" +
 	"CellStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -1003,19 +1048,20 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	" \x01(\x04R\n" +
 	"tableBytes\x12+\n" +
 	"\x05state\x18\x0f \x01(\x0e2\x15.cutline.v1.CellStateR\x05state\x12\x1c\n" +
-	"\tmisplaced\x18\x0e \x01(\bR\tmisplaced\"X\n" +
+	"\tmisplaced\x18\x0e \x01(\bR\tmisplaced\"\x7f\n" +
 	"\n" +
 	"RootStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x1a\n" +
 	"\breplicas\x18\x02 \x03(\tR\breplicas\x12\x16\n" +
-	"\x06voters\x18\x03 \x03(\tR\x06voters\"\xc6\x01\n" +
+	"\x06voters\x18\x03 \x03(\tR\x06voters\x12%\n" +
+	"\x0ecuts_advancing\x18\x04 \x01(\bR\rcutsAdvancing\"\xc6\x01\n" +
 	"\x0fRetentionStatus\x120\n" +
 	"\x14configured_window_ms\x18\x01 \x01(\x04R\x12configuredWindowMs\x12\x1b\n" +
 	"\twindow_ms\x18\x02 \x01(\x04R\bwindowMs\x12\x1b\n" +
 	"\tshrunk_by\x18\x03 \x01(\tR\bshrunkBy\x12\x1d\n" +
 	"\n" +
 	"oldest_cut\x18\x04 \x01(\x04R\toldestCut\x12(\n" +
-	"\x10oldest_sealed_at\x18\x05 \x01(\x03R\x0eoldestSealedAt\"\x86\x02\n" +
+	"\x10oldest_sealed_at\x18\x05 \x01(\x03R\x0eoldestSealedAt\"\xbb\x02\n" +
 	"\x06Status\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\x12,\n" +
@@ -1023,7 +1069,9 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	"\x05cells\x18\x03 \x03(\v2\x16.cutline.v1.CellStatusR\x05cells\x12*\n" +
 	"\x04root\x18\x04 \x01(\v2\x16.cutline.v1.RootStatusR\x04root\x129\n" +
 	"\tretention\x18\x05 \x01(\v2\x1b.cutline.v1.RetentionStatusR\tretention\x12\x1a\n" +
-	"\bwarnings\x18\x0f \x03(\tR\bwarnings\"\x15\n" +
+	"\bwarnings\x18\x0f \x03(\tR\bwarnings\x12\x1a\n" +
+	"\bobserver\x18\x10 \x01(\tR\bobserver\x12\x17\n" +
+	"\acut_off\x18\x11 \x01(\bR\x06cutOff\"\x15\n" +
 	"\x13DescribeNodeRequest\"\x98\x01\n" +
 	"\x14DescribeNodeResponse\x124\n" +
 	"\bidentity\x18\x01 \x01(\v2\x18.cutline.v1.NodeIdentityR\bidentity\x12\x1d\n" +
@@ -1036,13 +1084,15 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	"\vJoinRequest\x124\n" +
 	"\bidentity\x18\x01 \x01(\v2\x18.cutline.v1.NodeIdentityR\bidentity\",\n" +
 	"\fJoinResponse\x12\x1c\n" +
-	"\tdirectory\x18\x01 \x01(\fR\tdirectory*\x8b\x01\n" +
+	"\tdirectory\x18\x01 \x01(\fR\tdirectory*\xc1\x01\n" +
 	"\tCellState\x12\x1a\n" +
 	"\x16CELL_STATE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12CELL_STATE_HEALTHY\x10\x01\x12\x15\n" +
 	"\x11CELL_STATE_MOVING\x10\x02\x12\x17\n" +
 	"\x13CELL_STATE_DEGRADED\x10\x03\x12\x1a\n" +
-	"\x16CELL_STATE_UNAVAILABLE\x10\x042\xa0\x02\n" +
+	"\x16CELL_STATE_UNAVAILABLE\x10\x04\x12\x1c\n" +
+	"\x18CELL_STATE_REFUSING_PUTS\x10\x05\x12\x16\n" +
+	"\x12CELL_STATE_UNKNOWN\x10\x062\xa0\x02\n" +
 	"\aCluster\x12=\n" +
 	"\tGetStatus\x12\x1c.cutline.v1.GetStatusRequest\x1a\x12.cutline.v1.Status\x12Q\n" +
 	"\fDescribeNode\x12\x1f.cutline.v1.DescribeNodeRequest\x1a .cutline.v1.DescribeNodeResponse\x12H\n" +
