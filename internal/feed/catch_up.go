@@ -67,6 +67,10 @@ func (h *Hub) readPage(c *cursor) {
 	h.catchUp.readCount++
 	h.catchUp.chargedBytes += pageBytes
 	query := history.ChangeQuery{Range: c.keys, After: c.position, MaxBytes: pageBytes, WithPrevious: s.withPrevious}
+	if c.hasPartialRevision() {
+		query.Range.Start = c.nextKey
+		query.MaxBytes = 1
+	}
 	h.config.Gateway.ReadChanges(replica.ChangeRequest{ChangeQuery: query}, c.route, func(page history.ChangePage, err error) {
 		h.postTask(0, func() {
 			h.catchUp.readCount--
@@ -78,7 +82,23 @@ func (h *Hub) readPage(c *cursor) {
 	})
 }
 
+// convertRevisionPart makes page, which continues the partial revision of c, valid for all keys of c.
+func (c *cursor) convertRevisionPart(page *history.ChangePage) error {
+	if len(page.Entries) == 0 {
+		return replica.ErrNotApplied
+	}
+	// The query omitted the keys below nextKey, so a higher position would skip their later changes.
+	if revision := c.getReadRevision(); page.Position > revision {
+		page.Position = revision
+		page.HasMore = true
+	}
+	return nil
+}
+
 func (h *Hub) handlePage(c *cursor, page history.ChangePage, err error) {
+	if err == nil && c.hasPartialRevision() {
+		err = c.convertRevisionPart(&page)
+	}
 	var changes []*cutlinev1.Change
 	if err == nil {
 		changes, err = h.decodeChanges(nil, &page, c.subscription.withPrevious)
@@ -104,6 +124,11 @@ func (h *Hub) handlePage(c *cursor, page history.ChangePage, err error) {
 	h.catchUp.chargedBytes += c.queueBytes - previousBytes
 	c.pageBytes = min(c.pageBytes*pageGrowth, h.config.PageBytes)
 	c.raisePosition(page.Position, h.now)
+	c.nextKey = nil
+	if len(page.NextKey) > 0 {
+		c.nextKey = slices.Clone(page.NextKey)
+		c.progressedAt = h.now
+	}
 	c.subscription.owner.handleProgress()
 	switch {
 	case !page.HasMore && !c.isFull():

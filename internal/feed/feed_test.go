@@ -54,9 +54,11 @@ func compareChanges(a, b *cutlinev1.Change) int {
 	return cmp.Or(cmp.Compare(a.Revision, b.Revision), bytes.Compare(a.Key, b.Key))
 }
 
+const lastRevision = 6
+
 // newRandomSubscription returns cursors whose changes share few revisions, and all changes in order.
 func newRandomSubscription(random *rand.Rand) (s *subscription, changes []*cutlinev1.Change) {
-	const keysPerCursor, lastRevision = 10, 6
+	const keysPerCursor = 10
 	s, value := &subscription{consumer: &consumer{hub: new(Hub)}}, make([]byte, cutlinev1.MaxValueBytes)
 	for index := range 1 + random.IntN(5) {
 		c := &cursor{subscription: s, position: lastRevision, limit: math.MaxInt64}
@@ -75,14 +77,48 @@ func newRandomSubscription(random *rand.Rand) (s *subscription, changes []*cutli
 	return s, changes
 }
 
+// queueChanges moves the first changeCount of unread to the queue of c, as a page that may end within a revision.
+func queueChanges(c *cursor, unread []*cutlinev1.Change, changeCount int) []*cutlinev1.Change {
+	changeCount = min(changeCount, len(unread))
+	for _, change := range unread[:changeCount] {
+		c.addChange(change)
+	}
+	c.position = lastRevision
+	c.nextKey = nil
+	if changeCount < len(unread) {
+		next := unread[changeCount]
+		c.position = next.Revision - 1
+		if unread[changeCount-1].Revision == next.Revision {
+			c.nextKey = next.Key
+		}
+	}
+	return unread[changeCount:]
+}
+
 func TestTokenDescribesExactlyTheDeliveredChanges(t *testing.T) {
 	dividedRevisionCount := 0
-	for seed := range uint64(300) {
+	for seed := range uint64(600) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		s, expected := newRandomSubscription(random)
 		tokens := newTokenCodec(watchToken, "cluster", s.keys)
 		var delivered []*cutlinev1.Change
-		for hasMore := true; hasMore; {
+		// With the lower seeds, the first page of each cursor has all its changes.
+		pageChangeCount := math.MaxInt
+		if seed >= 300 {
+			pageChangeCount = 1 + int(seed%4)
+		}
+		unread := make([][]*cutlinev1.Change, len(s.cursors))
+		for index, c := range s.cursors {
+			unread[index] = c.queue
+			c.queue = nil
+			c.addQueueBytes(-c.queueBytes)
+		}
+		for hasMore := true; hasMore || len(slices.Concat(unread...)) > 0; {
+			for index, c := range s.cursors {
+				if len(c.queue) == 0 {
+					unread[index] = queueChanges(c, unread[index], pageChangeCount)
+				}
+			}
 			remainingBytes, start := 1<<random.IntN(20), len(delivered)
 			delivered, hasMore = s.takeChanges(delivered, s.getFrontier(), &remainingBytes)
 			if size := (&cutlinev1.WatchUpdate{Changes: delivered[start:]}).SizeVT(); size >= cutlinev1.MaxBatchBytes {

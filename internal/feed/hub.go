@@ -8,7 +8,8 @@
 //
 // Invariants:
 //   - The queue of a cursor holds exactly the changes of its range that are at or below its
-//     position and are not yet delivered.
+//     position and are not yet delivered. If a page ends within a revision, the queue also holds
+//     the undelivered changes of that revision below the next key of the cursor.
 //   - Progress and resume tokens are computed from what was delivered, never from positions.
 //
 // Exported methods are safe for concurrent use and never block. Callbacks run on the event

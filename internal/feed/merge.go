@@ -3,6 +3,7 @@ package feed
 import (
 	"container/heap"
 	"math"
+	"slices"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
@@ -34,12 +35,12 @@ func (h *mergeHeap) Pop() any {
 }
 
 // getFrontier returns the highest revision through which all cursors have all changes within
-// their limits.
+// their limits. Some cursors may have only the first part of that revision.
 func (s *subscription) getFrontier() int64 {
 	frontier := int64(math.MaxInt64)
 	for _, c := range s.cursors {
 		if c.position < c.limit {
-			frontier = min(frontier, c.position)
+			frontier = min(frontier, c.getReadRevision())
 		}
 	}
 	return frontier
@@ -49,11 +50,20 @@ func (s *subscription) getFrontier() int64 {
 // them to changes, ordered by revision and key, and subtracts their sizes from remainingBytes. It
 // stops once that is used up, and then reports that changes remain.
 func (s *subscription) takeChanges(changes []*cutlinev1.Change, frontier int64, remainingBytes *int) (_ []*cutlinev1.Change, hasMore bool) {
-	getBound := func(c *cursor) int64 { return min(frontier, c.limit, c.position) }
+	partialIndex := slices.IndexFunc(s.cursors, func(c *cursor) bool { return c.position < min(frontier, c.limit) })
+	getBound := func(index int) int64 {
+		c := s.cursors[index]
+		bound := min(frontier, c.limit, c.getReadRevision())
+		if 0 <= partialIndex && partialIndex < index {
+			// An earlier cursor has not read all of revision frontier, and its remaining keys come first.
+			return min(bound, frontier-1)
+		}
+		return bound
+	}
 	pending := &s.consumer.hub.mergeHeap
 	*pending = (*pending)[:0]
 	for index, c := range s.cursors {
-		if len(c.queue) > 0 && c.queue[0].Revision <= getBound(c) {
+		if len(c.queue) > 0 && c.queue[0].Revision <= getBound(index) {
 			*pending = append(*pending, mergeItem{revision: c.queue[0].Revision, index: index})
 		}
 	}
@@ -72,7 +82,7 @@ func (s *subscription) takeChanges(changes []*cutlinev1.Change, frontier int64, 
 		changes, last = append(changes, change), next
 		revisionBytes += getChangeBytes(change)
 		*remainingBytes -= getChangeBytes(change)
-		if len(c.queue) > 0 && c.queue[0].Revision <= getBound(c) {
+		if len(c.queue) > 0 && c.queue[0].Revision <= getBound(next.index) {
 			(*pending)[0].revision = c.queue[0].Revision
 			heap.Fix(pending, 0)
 		} else {
@@ -80,7 +90,7 @@ func (s *subscription) takeChanges(changes []*cutlinev1.Change, frontier int64, 
 		}
 	}
 	for index, c := range s.cursors {
-		delivered := getBound(c)
+		delivered := getBound(index)
 		if hasMore {
 			// Everything before the next change was delivered. Equal positions keep the token short.
 			next := (*pending)[0]
@@ -88,7 +98,7 @@ func (s *subscription) takeChanges(changes []*cutlinev1.Change, frontier int64, 
 				delivered--
 			}
 		}
-		c.delivered = max(c.delivered, delivered)
+		c.delivered = max(c.delivered, min(delivered, c.position))
 	}
 	return changes, hasMore
 }
@@ -100,7 +110,7 @@ func (c *cursor) popChange() *cutlinev1.Change {
 	} else if c.queue = c.queue[1:]; len(c.queue) == 0 {
 		c.queue = nil
 	}
-	c.isMidRevision = len(c.queue) > 0 && c.queue[0].Revision == change.Revision
+	c.isMidRevision = change.Revision > c.position || len(c.queue) > 0 && c.queue[0].Revision == change.Revision
 	c.addQueueBytes(-getChangeBytes(change))
 	return change
 }

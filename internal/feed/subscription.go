@@ -63,8 +63,11 @@ type cursor struct {
 	queue      []*cutlinev1.Change
 	queueBytes int
 	position   int64
+	// nextKey is set while the cursor has read revision position+1 only for the keys below it. Such a
+	// cursor joins no tail, which would queue those changes again.
+	nextKey []byte
 	// delivered is the revision through which all changes have left the queue. isMidRevision means
-	// that so have those with the revision of queue[0] and a lower key.
+	// that so have those with the revision of the next change and a lower key.
 	delivered     int64
 	isMidRevision bool
 	// limit is the highest revision that takeChanges may deliver.
@@ -145,7 +148,8 @@ func (s *subscription) resumeCursors() {
 		if c.state != statePaused || c.queueBytes > hub.getPageBytes(c)/2 {
 			continue
 		}
-		if c.progressedAt = hub.now; c.position >= hub.config.Gateway.GetClusterTime()-maxJoinLag && !c.isFull() {
+		c.progressedAt = hub.now
+		if c.position >= hub.config.Gateway.GetClusterTime()-maxJoinLag && !c.isFull() && !c.hasPartialRevision() {
 			hub.joinTail(c)
 		} else {
 			hub.scheduleCatchUp(c)
@@ -178,11 +182,25 @@ func (s *subscription) appendDelivered(positions []rangePosition) []rangePositio
 }
 
 func (c *cursor) appendDelivered(positions []rangePosition) []rangePosition {
-	if c.isMidRevision {
+	switch {
+	case !c.isMidRevision:
+		return append(positions, rangePosition{c.keys.Start, c.delivered})
+	case len(c.queue) == 0:
+		return append(positions, rangePosition{c.keys.Start, c.position + 1}, rangePosition{c.nextKey, c.delivered})
+	default:
 		next := c.queue[0]
 		return append(positions, rangePosition{c.keys.Start, next.Revision}, rangePosition{next.Key, c.delivered})
 	}
-	return append(positions, rangePosition{c.keys.Start, c.delivered})
+}
+
+func (c *cursor) hasPartialRevision() bool { return len(c.nextKey) > 0 }
+
+// getReadRevision returns the highest revision that c has read, completely or in part.
+func (c *cursor) getReadRevision() int64 {
+	if c.hasPartialRevision() {
+		return c.position + 1
+	}
+	return c.position
 }
 
 // isSilent reports whether the cell of c has failed to raise its position for some time.

@@ -147,6 +147,10 @@ func (t *tail) startPoll() bool {
 
 // handlePage passes page to the cursors that were members when its poll started.
 func (t *tail) handlePage(page *history.ChangePage, members *roster) error {
+	if len(page.NextKey) > 0 {
+		t.removeMembersThrough(page.Position, members)
+		return nil
+	}
 	h := t.hub
 	// Only the changes that some cursor needs are decoded, and none is queued unless all can be.
 	changeCount := 0
@@ -198,6 +202,17 @@ func (t *tail) handlePage(page *history.ChangePage, members *roster) error {
 	clear(t.listeners)
 	t.listeners = t.listeners[:0]
 	return nil
+}
+
+// removeMembersThrough makes those of members that are at or below position read their own pages. The next
+// revision needs several pages, which each of them reads at the pace of its consumer.
+func (t *tail) removeMembersThrough(position int64, members *roster) {
+	for _, c := range members.cursors {
+		c.refreshPosition()
+		if c.tail == t && c.position <= position {
+			t.hub.scheduleCatchUp(c)
+		}
+	}
 }
 
 func (t *tail) handleFailure(err error) {

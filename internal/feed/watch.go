@@ -260,7 +260,7 @@ func (s *Session) sendResponse() bool {
 func (w *watch) checkStarted() bool {
 	isStarted := true
 	for _, c := range w.cursors {
-		if c.position == c.delivered && !c.isSilent() {
+		if c.getReadRevision() == c.delivered && !c.isSilent() {
 			c.requirePosition(c.position + 1)
 			isStarted = false
 		}

@@ -145,11 +145,17 @@ func decodeChangeRequest(payload []byte) (request replica.ChangeRequest, _ error
 }
 
 func encodeChangePage(page history.ChangePage) []byte {
-	return append(codec.AppendBool(codec.AppendInt(make([]byte, 0, 16+len(page.Entries)), page.Position), page.HasMore), page.Entries...)
+	payload := make([]byte, 0, 16+len(page.NextKey)+len(page.Entries))
+	payload = codec.AppendInt(payload, page.Position)
+	payload = codec.AppendBool(payload, page.HasMore)
+	payload = codec.AppendBytes(payload, page.NextKey)
+	return append(payload, page.Entries...)
 }
 
 func decodeChangePage(payload []byte) (history.ChangePage, error) {
 	reader := codec.NewReader(payload)
-	page := history.ChangePage{Position: reader.ReadInt(), HasMore: reader.ReadBool(), Entries: reader.ReadRest()}
+	page := history.ChangePage{
+		Position: reader.ReadInt(), HasMore: reader.ReadBool(), NextKey: reader.ReadBytes(), Entries: reader.ReadRest(),
+	}
 	return page, reader.Err()
 }

@@ -12,12 +12,16 @@ import (
 	"github.com/muralto/cutline/internal/record"
 )
 
+// maxRevisionPartBytes is the size at which a page ends within a revision. A small transaction can
+// rewrite or delete any amount of data, so a whole revision may exceed the limit of a peer message.
+const maxRevisionPartBytes = 8 << 20
+
 // ChangeQuery selects the versions of Range, tombstones included, whose revisions are
 // above After.
 type ChangeQuery struct {
 	Range keyspace.Range
 	After int64
-	// A page ends with the first revision at which it has MaxBytes.
+	// A page ends with the first revision at which it has MaxBytes, or within it: see ChangePage.NextKey.
 	MaxBytes int
 	// WithPrevious adds the live record that each version replaced.
 	WithPrevious bool
@@ -34,6 +38,10 @@ type ChangePage struct {
 	Position int64
 	// HasMore is set if the history continues after Position.
 	HasMore bool
+	// NextKey is set if the page ends within revision Position+1. Entries then ends with the versions of
+	// that revision whose keys are below NextKey, of which there is at least one. A query from NextKey,
+	// after Position and with a MaxBytes of 1, returns the next part of that revision and no other version.
+	NextKey []byte
 }
 
 func appendChangeEntry(entries, key, body []byte) []byte {
@@ -109,40 +117,64 @@ func (p *ChangePage) VisitVersions(withPrevious bool, visit func(version, previo
 	return nil
 }
 
-// sortEntries orders the entries of p, and keeps the last of those with equal revision
-// and key. It then lowers Position to the first revision at which p has maxBytes.
+// entryReference is one encoded entry, in the memory of a page or a segment.
+type entryReference struct {
+	revision int64
+	// index is the order in which the entries were appended.
+	index   int
+	encoded []byte
+}
+
+func (e *entryReference) getKey() []byte {
+	key, _, _, _ := splitChangeEntry(e.encoded)
+	return key
+}
+
+// sortEntries replaces the entries of p with the result of appendSortedEntries.
 func (p *ChangePage) sortEntries(maxBytes int) {
-	type item struct {
-		revision   int64
-		start, end uint32
+	references := make([]entryReference, 0, p.CountEntries())
+	for remaining := p.Entries; len(remaining) > 0; {
+		_, body, rest, _ := splitChangeEntry(remaining)
+		encoded := remaining[:len(remaining)-len(rest)]
+		references = append(references, entryReference{record.GetRevision(body), len(references), encoded})
+		remaining = rest
 	}
-	unsorted := p.Entries
-	items := make([]item, 0, p.CountEntries())
-	for rest := unsorted; len(rest) > 0; {
-		start := len(unsorted) - len(rest)
-		var body []byte
-		_, body, rest, _ = splitChangeEntry(rest)
-		items = append(items, item{record.GetRevision(body), uint32(start), uint32(len(unsorted) - len(rest))})
-	}
-	compareKeys := func(a, b item) int {
-		keyA, _, _, _ := splitChangeEntry(unsorted[a.start:])
-		keyB, _, _, _ := splitChangeEntry(unsorted[b.start:])
-		return bytes.Compare(keyA, keyB)
-	}
-	slices.SortFunc(items, func(a, b item) int {
+	p.Entries = make([]byte, 0, len(p.Entries))
+	p.appendSortedEntries(references, maxBytes)
+}
+
+// appendSortedEntries appends references to p, ordered by revision and key, and keeps the last of those
+// with equal revision and key. It lowers Position to the first revision at which p has maxBytes, or
+// ends p within a revision that exceeds maxRevisionPartBytes.
+func (p *ChangePage) appendSortedEntries(references []entryReference, maxBytes int) {
+	slices.SortFunc(references, func(a, b entryReference) int {
 		if a.revision != b.revision {
 			return cmp.Compare(a.revision, b.revision)
 		}
-		return cmp.Or(compareKeys(a, b), cmp.Compare(b.start, a.start))
+		return cmp.Or(bytes.Compare(a.getKey(), b.getKey()), cmp.Compare(b.index, a.index))
 	})
-	p.Entries = make([]byte, 0, len(unsorted))
-	for index, current := range items {
-		if index > 0 && current.revision != items[index-1].revision && len(p.Entries) >= maxBytes {
-			p.Position = current.revision - 1
+	revisionStart := len(p.Entries)
+	for index, current := range references {
+		switch {
+		case index == 0:
+		case current.revision != references[index-1].revision:
+			if len(p.Entries) >= maxBytes {
+				p.endBefore(current.revision, nil)
+				return
+			}
+			revisionStart = len(p.Entries)
+		case bytes.Equal(current.getKey(), references[index-1].getKey()):
+			continue
+		case len(p.Entries)-revisionStart >= maxRevisionPartBytes:
+			p.endBefore(current.revision, current.getKey())
 			return
 		}
-		if index == 0 || current.revision != items[index-1].revision || compareKeys(current, items[index-1]) != 0 {
-			p.Entries = append(p.Entries, unsorted[current.start:current.end]...)
-		}
+		p.Entries = append(p.Entries, current.encoded...)
 	}
+}
+
+// endBefore records that p ends before the version of key at revision, or before all of revision if key is nil.
+func (p *ChangePage) endBefore(revision int64, key []byte) {
+	p.Position = revision - 1
+	p.NextKey = bytes.Clone(key)
 }

@@ -16,12 +16,7 @@ const (
 	maxRecentBytes = 128 << 10
 	// maxDeltasPerPage bounds the work of a page for a range with few versions.
 	maxDeltasPerPage = 64
-	// maxPreviousBytes bounds the replaced records of one revision.
-	maxPreviousBytes = 24 << 20
 )
-
-// ErrPreviousTooLarge reports a revision whose replaced records do not fit into a page.
-var ErrPreviousTooLarge = fmt.Errorf("the previous values of one revision exceed %d bytes", maxPreviousBytes)
 
 // ReadRecentChanges returns the page of query through position, the revision through which
 // every version was appended. It belongs to the event loop, and returns false unless the
@@ -96,17 +91,23 @@ func (s *segment) readChanges(start address, query *ChangeQuery, page *ChangePag
 		last = location
 		return true
 	})
-	if size > len(page.Entries) {
-		page.Entries = slices.Grow(page.Entries, size-len(page.Entries))
+	remainingBytes := size - len(page.Entries)
+	if remainingBytes > 0 {
+		page.Entries = slices.Grow(page.Entries, min(remainingBytes, maxRevisionPartBytes))
+		var references []entryReference
 		s.visitEntries(start, func(_ address, key []byte, revision int64, encoded []byte) bool {
-			if revision > query.After && query.Range.Contains(key) {
+			if revision <= query.After || !query.Range.Contains(key) {
+				return true
+			}
+			if hasTies {
+				references = append(references, entryReference{revision, len(references), encoded})
+			} else {
 				page.Entries = append(page.Entries, encoded...)
 			}
-			return len(page.Entries) < size
+			remainingBytes -= len(encoded)
+			return remainingBytes > 0
 		})
-	}
-	if hasTies {
-		page.sortEntries(math.MaxInt)
+		page.appendSortedEntries(references, math.MaxInt)
 	}
 	return changeHint{index: s.index, location: last}
 }
@@ -146,7 +147,9 @@ func (v *View) ReadChanges(query ChangeQuery, position int64) (ChangePage, error
 		if err != nil {
 			return ChangePage{}, err
 		}
-		if page.Position = added.Position; len(page.Entries) == 0 {
+		page.Position = added.Position
+		page.NextKey = added.NextKey
+		if len(page.Entries) == 0 {
 			page.Entries = added.Entries
 		} else {
 			page.Entries = append(page.Entries, added.Entries...)
@@ -193,7 +196,8 @@ func (v *View) readDeltaChanges(delta *tableFile, query *ChangeQuery) (ChangePag
 		page.Position = min(page.Position, query.After+1+int64(span))
 		page.Entries = make([]byte, 0, query.MaxBytes*3/2)
 	}
-	// No version of the range is in (page.Position, nextRevision).
+	// No version of the range is in (page.Position, nextRevision). Once page.NextKey is set, all further
+	// keys are above it, so omitting their versions above page.Position leaves no gap in the last revision.
 	nextRevision, sortBytes := delta.revision+1, 2*query.MaxBytes
 	sortEntries := func() {
 		unsortedPosition := page.Position
@@ -229,7 +233,7 @@ func (x *tableIndex) getRangeBytes(keys keyspace.Range) int64 {
 
 // addPreviousRecords returns page in the format of ChangeQuery.WithPrevious.
 func (v *View) addPreviousRecords(page ChangePage, maxBytes int) (ChangePage, error) {
-	extended := ChangePage{Position: page.Position}
+	extended := ChangePage{Position: page.Position, NextKey: page.NextKey}
 	var lastRevision int64
 	var revisionStart int
 	var previousBody []byte
@@ -238,11 +242,13 @@ func (v *View) addPreviousRecords(page ChangePage, maxBytes int) (ChangePage, er
 		if revision != lastRevision {
 			lastRevision, revisionStart = revision, len(extended.Entries)
 		}
-		if revisionStart >= maxBytes || revisionStart > 0 && len(extended.Entries) > maxPreviousBytes {
-			return ChangePage{Entries: extended.Entries[:revisionStart], Position: revision - 1}, nil
+		if revisionStart >= maxBytes {
+			extended.endBefore(revision, nil)
+			break
 		}
-		if len(extended.Entries) > maxPreviousBytes {
-			return ChangePage{}, fmt.Errorf("%w: revision %d", ErrPreviousTooLarge, revision)
+		if len(extended.Entries)-revisionStart >= maxRevisionPartBytes {
+			extended.endBefore(revision, key)
+			break
 		}
 		previousBody = previousBody[:0]
 		err := v.Read(keyspace.NewKeyRange(key), revision-1, func(previous *record.Record) bool {

@@ -47,25 +47,40 @@ func (m model) listChanges(query ChangeQuery, position int64) (changes []string)
 
 // readAllChanges reads pages from query.After to the end, as a replica does.
 func (h *harness) readAllChanges(query ChangeQuery) (changes []string, recentPageCount int, err error) {
+	var nextKey []byte
 	for hasMore := true; hasMore; {
-		page, isRecent := h.history.ReadRecentChanges(&query, h.revision)
+		part := query
+		if nextKey != nil {
+			part.Range.Start = nextKey
+			part.MaxBytes = 1
+		}
+		page, isRecent := h.history.ReadRecentChanges(&part, h.revision)
 		if isRecent {
 			recentPageCount++
 		} else {
 			view := h.history.NewView()
-			page, err = view.ReadChanges(query, h.revision)
+			page, err = view.ReadChanges(part, h.revision)
 			view.Release()
 			if err != nil {
 				return changes, 0, err
 			}
 		}
-		if page.HasMore != (page.Position < h.revision) || page.HasMore && page.Position <= query.After {
+		if len(page.Entries) > part.MaxBytes+maxRevisionPartBytes+2<<20 {
+			h.Fatalf("the page after %d has %d bytes with MaxBytes %d", query.After, len(page.Entries), part.MaxBytes)
+		}
+		isProgress := page.Position > query.After || bytes.Compare(page.NextKey, nextKey) > 0
+		if page.HasMore != (page.Position < h.revision) || page.HasMore && !isProgress {
 			h.Fatalf("the page after %d has position %d and HasMore %v at revision %d", query.After, page.Position, page.HasMore, h.revision)
 		}
 		requireSuccess(h, page.VisitVersions(query.WithPrevious, func(version, previous *record.Record) {
 			changes = append(changes, formatChange(version, previous))
 		}))
-		query.After, hasMore = page.Position, page.HasMore
+		if nextKey != nil {
+			page.Position = min(page.Position, query.After+1)
+		}
+		query.After = page.Position
+		nextKey = page.NextKey
+		hasMore = page.Position < h.revision
 	}
 	return changes, recentPageCount, nil
 }
@@ -110,6 +125,27 @@ func TestChangesMatchModel(t *testing.T) {
 	}
 	if recentPageCount == 0 || expiredCount == 0 {
 		t.Fatalf("%d pages came from the active segment, and %d reads expired; both must be positive", recentPageCount, expiredCount)
+	}
+}
+
+func TestPagesEndWithinLargeRevisions(t *testing.T) {
+	const keyCount, valueBytes = 100, 128 << 10
+	h := newHarness(t, vfs.NewMem(), Config{})
+	random := rand.New(rand.NewPCG(1, 0))
+	// The deletes of the second revision are large only with their previous records.
+	for _, value := range []string{strings.Repeat("v", valueBytes), ""} {
+		h.writeKey("key-z", "before")
+		h.revision += second
+		for _, index := range random.Perm(keyCount) {
+			h.appendVersion(fmt.Sprint("key-", index), "replaced within the revision")
+			h.appendVersion(fmt.Sprint("key-", index), value)
+		}
+		h.writeKey("key-", "after")
+	}
+	for range 2 {
+		h.checkChanges(ChangeQuery{MaxBytes: 1 << 20}, 0)
+		h.checkChanges(ChangeQuery{MaxBytes: 1 << 20, WithPrevious: true}, 0)
+		h.flushHistory()
 	}
 }
 

@@ -31,7 +31,11 @@ const (
 	methodCount
 )
 
-const maxPendingCallCount = 1 << 16
+const (
+	maxPendingCallCount = 1 << 16
+	// maxCallBodyBytes leaves room for the headers of a call and of its message.
+	maxCallBodyBytes = transport.MaxMessageBytes - 1<<10
+)
 
 // ErrNoResponse ends a call that timed out or whose peer is down. The call may
 // have run.
@@ -64,9 +68,14 @@ func (e *Endpoint) Serve(method Method, handler func(from directory.NodeID, requ
 }
 
 // Call runs method on node to, which may be this node. done runs exactly once, on
-// any goroutine but never inline. Its error is ErrNoResponse or the handler's error
-// as a *cutlinev1.Error. The request may be delivered more than once.
+// any goroutine but never inline. Its error is ErrNoResponse, or a *cutlinev1.Error: that of the
+// handler, or INTERNAL if the request or the response exceeds maxCallBodyBytes.
+// The request may be delivered more than once.
 func (e *Endpoint) Call(to directory.NodeID, method Method, request []byte, timeout time.Duration, done func(response []byte, err error)) {
+	if err := checkCallSize("request", method, request); err != nil {
+		e.config.Loop.Post(func() { done(nil, err) })
+		return
+	}
 	isLive := e.IsLive(to)
 	e.calls.mutex.Lock()
 	if !isLive || len(e.calls.pending) >= maxPendingCallCount {
@@ -87,6 +96,16 @@ func (e *Endpoint) Call(to directory.NodeID, method Method, request []byte, time
 	}
 }
 
+// checkCallSize returns an error if body exceeds maxCallBodyBytes. The transport would drop such a message,
+// and the caller would take the timeout for a network fault and repeat the call without end.
+func checkCallSize(kind string, method Method, body []byte) error {
+	if len(body) <= maxCallBodyBytes {
+		return nil
+	}
+	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INTERNAL,
+		"the %s of peer method %d has %d bytes; the limit is %d", kind, method, len(body), maxCallBodyBytes)
+}
+
 func (e *Endpoint) handleRequest(from directory.NodeID, payload []byte) {
 	reader := codec.NewReader(payload)
 	callID, method := reader.ReadFixed(16), reader.ReadUint()
@@ -94,6 +113,9 @@ func (e *Endpoint) handleRequest(from directory.NodeID, payload []byte) {
 		return
 	}
 	e.calls.handlers[method](from, reader.ReadRest(), func(response []byte, err error) {
+		if err == nil {
+			err = checkCallSize("response", Method(method), response)
+		}
 		if err != nil {
 			// MarshalVT fails only for a nested message, and Error has none.
 			response, _ = cutlinev1.ConvertError(err).MarshalVT()

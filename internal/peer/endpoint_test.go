@@ -2,8 +2,10 @@ package peer
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"github.com/muralto/cutline/internal/clock"
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/simulation/environment"
+	"github.com/muralto/cutline/internal/transport"
 )
 
 // testNode is one of two nodes of a region. Its config stands for its disk.
@@ -103,6 +106,23 @@ func TestCallEndsOnceDespiteDuplicates(t *testing.T) {
 			if scheduler.RunFor(2 * time.Second); !slices.Equal(results, []string{expected}) || len(first.calls.pending) != 0 {
 				t.Errorf("call %q to node %d has results %q, expected %q", request, to, results, expected)
 			}
+		}
+	}
+}
+
+func TestOversizedCallFailsWithItsSize(t *testing.T) {
+	scheduler, _, first, second := startPair()
+	oversized := make([]byte, transport.MaxMessageBytes)
+	second.Serve(MethodReadChanges, func(_ directory.NodeID, _ []byte, respond func([]byte, error)) {
+		respond(oversized, nil)
+	})
+	for kind, request := range map[string][]byte{"request": oversized, "response": nil} {
+		var failure error
+		first.Call(2, MethodReadChanges, request, time.Minute, func(_ []byte, err error) { failure = err })
+		scheduler.RunFor(time.Second)
+		expected := fmt.Sprintf("the %s of peer method %d has %d bytes", kind, MethodReadChanges, len(oversized))
+		if !strings.HasPrefix(cutlinev1.FindError(failure).GetMessage(), expected) {
+			t.Errorf("the call ended with error %v; expected %q", failure, expected)
 		}
 	}
 }

@@ -158,8 +158,6 @@ func (c *changeRead) convertError(err error) error {
 		return nil
 	case errors.Is(err, history.ErrExpired):
 		return c.newExpiredError()
-	case errors.Is(err, history.ErrPreviousTooLarge):
-		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "%v", err)
 	}
 	c.target.reportIfCorrupt(err)
 	return newUnavailableError("read the changes of cell %d after revision %d: %v", c.Cell, c.After, err)
