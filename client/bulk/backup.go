@@ -33,13 +33,8 @@ func Backup(ctx context.Context, store *client.Client, directory string, options
 	if options.Parallelism < 0 {
 		return nil, newInvalidError("parallelism is %d; it must not be negative", options.Parallelism)
 	}
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := prepareDirectory(directory); err != nil {
 		return nil, newInvalidError("%v", err)
-	}
-	if entries, err := os.ReadDir(directory); err != nil {
-		return nil, newInvalidError("%v", err)
-	} else if len(entries) > 0 {
-		return nil, newInvalidError("directory %s is not empty; a backup needs a new or empty one", directory)
 	}
 	snapshot, err := store.ResolveSnapshot(ctx, options.Keys, options.Snapshot)
 	if err != nil {
@@ -81,6 +76,27 @@ func Backup(ctx context.Context, store *client.Client, directory string, options
 		return nil, err
 	}
 	return manifest, nil
+}
+
+// volumeDirectoryNames are created by file systems and storage servers at the root of an empty volume.
+var volumeDirectoryNames = []string{
+	"lost+found", ".snapshot", ".snapshots", ".zfs", ".fseventsd", ".Spotlight-V100", ".Trashes",
+	"System Volume Information", "$RECYCLE.BIN",
+}
+
+// prepareDirectory creates directory, or checks that it is empty.
+func prepareDirectory(directory string) error {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	entries, err := os.ReadDir(directory)
+	for _, entry := range entries {
+		if !entry.IsDir() || !slices.Contains(volumeDirectoryNames, entry.Name()) {
+			return fmt.Errorf("directory %s is not empty: it holds %q; a backup needs a new or empty one",
+				directory, entry.Name())
+		}
+	}
+	return err
 }
 
 func fetchLowestPosition(ctx context.Context, store *client.Client, keys client.Range, snapshot client.Snapshot) (int64, error) {
