@@ -196,3 +196,13 @@ func TestBulkCommandsNeedOnlyGrantsForTheirKeys(t *testing.T) {
 	runAsLoader("restore", directory, "--prefix", "z/").requireExitCode(t, 0)
 	cluster.requireValues(values)
 }
+
+func TestImportOfHistoryDoesNotRecreateDeletedKey(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Config{})
+	c.runWrite("put", "a", "1")
+	c.runWrite("delete", "a")
+	history := c.runCommand("history", "a").requireExitCode(t, 0).stdout
+	c.runCommand("import", writeTemporaryFile(t, history)).requireMessage(t, 2, `line 2: the row has the type "delete"`)
+	c.requireValues(nil)
+}

@@ -10,71 +10,38 @@ import (
 	"strings"
 )
 
-const csvDelimiters = ",;\t|"
+// Padding selects what Import does with the spaces around a CSV field.
+type Padding string
+
+const (
+	// PaddingDefault stores them, unless the header has such spaces too. They could then be
+	// either data or layout, so a key or a value that has them is an error.
+	PaddingDefault Padding = ""
+	// PaddingKeep stores them.
+	PaddingKeep Padding = "keep"
+	// PaddingTrim removes those that are outside quotation marks.
+	PaddingTrim Padding = "trim"
+)
 
 // csvFormat reads the rows below a header. The header decides the dialect.
 type csvFormat struct {
 	delimiter rune
-	// isPadded is set if the header has spaces after its delimiters.
+	padding   Padding
+	// isPadded is set if the header has spaces around a name.
 	isPadded bool
-	// header ends with the last column that has a name.
+	// header holds the trimmed names in lower case, and ends with the last column that has one.
 	header []string
 	// columns holds the index of each of fieldNames, or -1.
 	columns [len(fieldNames)]int
 }
 
-// findCSVHeader returns the format that the first header in preview defines, and the end
-// of its line. The lines before it are titles.
-func findCSVHeader(preview []byte) (format *csvFormat, headerEnd int, err error) {
-	line := 0
-	for content := range bytes.Lines(preview) {
-		line, headerEnd = line+1, headerEnd+len(content)
-		for _, delimiter := range csvDelimiters {
-			if format, err := parseCSVHeader(content, delimiter); err != nil {
-				return nil, 0, newInvalidError("line %d: %v", line, err)
-			} else if format != nil {
-				return format, headerEnd, nil
-			}
-		}
-	}
-	firstLine, _, _ := bytes.Cut(preview, []byte{'\n'})
-	return nil, 0, newInvalidError(
-		`line 1 is %.60q; expected a JSON object, or a CSV header with the columns "key" and "value", separated by commas, semicolons, tabs or bars`,
-		bytes.TrimSpace(firstLine))
-}
-
-// parseCSVHeader returns nil if line is not a header with delimiter.
-func parseCSVHeader(line []byte, delimiter rune) (*csvFormat, error) {
-	format := &csvFormat{
-		delimiter: delimiter, isPadded: delimiter != '\t' && bytes.Contains(bytes.TrimSpace(line), []byte{byte(delimiter), ' '}), columns: [...]int{-1, -1, -1, -1},
-	}
-	names, _ := format.newReader(line).Read() // A title need not be valid CSV.
-	repeatedName := ""
-	for column, name := range names {
-		if name = strings.TrimSpace(name); name != "" {
-			format.header = names[:column+1]
-		}
-		if field := findField([]byte(name)); field >= 0 {
-			if format.columns[field] >= 0 {
-				repeatedName = name
-			}
-			format.columns[field] = column
-		}
-	}
-	for _, field := range [...]int{keyField, valueField} {
-		if format.columns[field] < 0 && format.columns[field+base64Offset] < 0 {
-			return nil, nil
-		}
-	}
-	if repeatedName != "" {
-		return nil, fmt.Errorf("the header has two columns named %q", repeatedName)
-	}
-	return format, nil
-}
-
-func (f *csvFormat) newReader(text []byte) *csv.Reader {
+func (f *csvFormat) newReader(text []byte, trimsLeadingSpace bool) *csv.Reader {
 	reader := csv.NewReader(bytes.NewReader(text))
-	reader.Comma, reader.TrimLeadingSpace, reader.FieldsPerRecord, reader.ReuseRecord = f.delimiter, f.isPadded, -1, true
+	reader.Comma = f.delimiter
+	// TrimLeadingSpace would also remove the tab that ends an empty field.
+	reader.TrimLeadingSpace = trimsLeadingSpace && f.delimiter != '\t'
+	reader.FieldsPerRecord = -1
+	reader.ReuseRecord = true
 	return reader
 }
 
@@ -84,7 +51,8 @@ func (*csvFormat) findRowsEnd(text []byte) int {
 	quoteCount := bytes.Count(text, []byte{'"'})
 	for {
 		index := bytes.LastIndexByte(text, '\n')
-		if quoteCount -= bytes.Count(text[index+1:], []byte{'"'}); quoteCount%2 == 0 || index < 0 {
+		quoteCount -= bytes.Count(text[index+1:], []byte{'"'})
+		if quoteCount%2 == 0 || index < 0 {
 			return index + 1
 		}
 		text = text[:index]
@@ -92,30 +60,28 @@ func (*csvFormat) findRowsEnd(text []byte) int {
 }
 
 func (f *csvFormat) parseRows(text []byte, addRow func(key, value []byte) error) (line int, err error) {
-	reader := f.newReader(text)
+	reader := f.newReader(text, f.padding == PaddingTrim)
 	var fields rowFields
 	for {
+		startOffset := reader.InputOffset()
 		record, err := reader.Read()
 		if errors.Is(err, io.EOF) {
 			return 0, nil
 		} else if malformed, isMalformed := errors.AsType[*csv.ParseError](err); isMalformed {
-			return malformed.StartLine, fmt.Errorf(`%w; put such a field in quotation marks, and double those inside it`, malformed.Err)
+			return malformed.StartLine, f.describeParseError(malformed.Err)
 		} else if err != nil {
 			return 0, err
 		}
-		if !slices.ContainsFunc(record, hasContent) || f.isRepeatedHeader(record) {
+		// The reader skips the empty lines before a record.
+		source := bytes.TrimLeft(text[startOffset:reader.InputOffset()], "\r\n")
+		if isEmptyRow(record, source) {
 			continue
 		}
-		if len(record) < len(f.header) || slices.ContainsFunc(record[len(f.header):], hasContent) {
-			err = fmt.Errorf("the row has %d fields, and the header %d; a field that holds %q must be in quotation marks", len(record), len(f.header), f.delimiter)
-		} else {
-			for field, column := range f.columns {
-				if column >= 0 {
-					fields.text[field], fields.isPresent[field] = append(fields.text[field], record[column]...), true
-				}
-			}
-			err = fields.addTo(addRow)
+		if f.padding == PaddingTrim {
+			trimUnquotedFields(reader, record, source)
 		}
+		f.restoreCarriageReturns(record, source)
+		err = f.addRecord(record, &fields, addRow)
 		if err != nil {
 			line, _ = reader.FieldPos(0)
 			return line, err
@@ -123,11 +89,109 @@ func (f *csvFormat) parseRows(text []byte, addRow func(key, value []byte) error)
 	}
 }
 
+func (f *csvFormat) describeParseError(cause error) error {
+	if f.isPadded && f.padding != PaddingTrim && errors.Is(cause, csv.ErrBareQuote) {
+		return fmt.Errorf("%w; if spaces precede an opening quotation mark, give --padding trim", cause)
+	}
+	return fmt.Errorf("%w; put such a field in quotation marks, and double those inside it", cause)
+}
+
+// addRecord passes record to addRow, unless it repeats the header. fields is a reusable buffer.
+func (f *csvFormat) addRecord(record []string, fields *rowFields, addRow func(key, value []byte) error) error {
+	if f.isSecondHeader(record) {
+		return f.checkSecondHeader(record)
+	}
+	if !f.hasHeaderWidth(record) {
+		return fmt.Errorf("the row has %d fields, and the header %d; a field that holds %q must be in quotation marks",
+			len(record), len(f.header), f.delimiter)
+	}
+	if f.isTotalRow(record) {
+		return fmt.Errorf("the row %q has no value, and could be the totals of a spreadsheet; "+
+			"remove it, or use JSON Lines to store such a row", record[f.columns[keyField]])
+	}
+	if f.lacksValueColumn() && record[f.columns[valueField+base64Offset]] == "" {
+		return errors.New(`"value_base64" is empty, and the header is that of an export without its column "value"; ` +
+			"add that column")
+	}
+	for field, column := range f.columns {
+		if column < 0 {
+			continue
+		}
+		if f.isPadded && f.padding == PaddingDefault && field != typeField && hasPadding(record[column]) {
+			return fmt.Errorf("the %s %.40q has spaces around it, like a name in the header; "+
+				"give --padding keep to store them, or --padding trim to remove them", fieldNames[field], record[column])
+		}
+		fields.text[field] = append(fields.text[field], record[column]...)
+		fields.isPresent[field] = true
+	}
+	return fields.addTo(addRow)
+}
+
+var totalLabels = []string{"Total", "TOTAL", "Totals", "Subtotal", "Grand Total", "Sum"}
+
+// isTotalRow reports whether record has one of totalLabels as its key, no value, and content in another
+// column. The row of such a key in an export has a version.
+func (f *csvFormat) isTotalRow(record []string) bool {
+	keyColumn := f.columns[keyField]
+	if keyColumn < 0 || !slices.Contains(totalLabels, record[keyColumn]) {
+		return false
+	}
+	dataColumns := []int{f.columns[valueField], f.columns[valueField+base64Offset], slices.Index(f.header, "version")}
+	if slices.ContainsFunc(dataColumns, func(column int) bool { return column >= 0 && record[column] != "" }) {
+		return false
+	}
+	return slices.ContainsFunc(record[keyColumn+1:], hasContent)
+}
+
+// lacksValueColumn reports whether the header has both forms of the key, as an export does, but
+// only the base64 form of the value. Every value that is text would then be stored as empty.
+func (f *csvFormat) lacksValueColumn() bool {
+	return f.columns[valueField] < 0 && f.columns[keyField] >= 0 && f.columns[keyField+base64Offset] >= 0
+}
+
+// hasHeaderWidth reports whether record has a field for each column, and no content beyond them.
+func (f *csvFormat) hasHeaderWidth(record []string) bool {
+	return len(record) >= len(f.header) && !slices.ContainsFunc(record[len(f.header):], hasContent)
+}
+
 func hasContent(field string) bool { return strings.TrimSpace(field) != "" }
 
-// isRepeatedHeader recognizes the header of a concatenated file. With only two columns it
-// could be a row, and is stored as one.
-func (f *csvFormat) isRepeatedHeader(record []string) bool {
-	return len(f.header) > 2 && len(record) >= len(f.header) &&
-		strings.TrimPrefix(record[0], byteOrderMark) == f.header[0] && slices.Equal(record[1:len(f.header)], f.header[1:])
+func hasPadding(field string) bool { return len(strings.TrimSpace(field)) < len(field) }
+
+// isEmptyRow reports whether record, whose text is source, has no data. Quoted spaces are data.
+func isEmptyRow(record []string, source []byte) bool {
+	if slices.ContainsFunc(record, hasContent) {
+		return false
+	}
+	return bytes.IndexByte(source, '"') < 0 || strings.Join(record, "") == ""
+}
+
+// trimUnquotedFields trims the last record of reader, whose text is source.
+func trimUnquotedFields(reader *csv.Reader, record []string, source []byte) {
+	sourceLine, _ := reader.FieldPos(0)
+	for index, field := range record {
+		line, column := reader.FieldPos(index)
+		for ; sourceLine < line; sourceLine++ {
+			_, source, _ = bytes.Cut(source, []byte{'\n'})
+		}
+		if column > len(source) || source[column-1] != '"' {
+			record[index] = strings.TrimSpace(field)
+		}
+	}
+}
+
+// restoreCarriageReturns reverts the conversion of CRLF to LF that csv.Reader applies inside quotation
+// marks. If every line of source ends with CRLF, that is the line ending of the file, and is not data.
+func (f *csvFormat) restoreCarriageReturns(record []string, source []byte) {
+	content := bytes.TrimRight(source, "\r\n")
+	if bytes.IndexByte(content, '\r') < 0 || bytes.Count(source, []byte("\r\n")) == bytes.Count(source, []byte("\n")) {
+		return
+	}
+	doubled := bytes.ReplaceAll(content, []byte("\r\n"), []byte("\r\r\n"))
+	exactRecord, _ := f.newReader(doubled, f.padding == PaddingTrim).Read() // source is a valid record.
+	for index, field := range exactRecord {
+		if strings.Contains(field, "\r\n") {
+			record[index] = field
+		}
+	}
 }

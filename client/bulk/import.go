@@ -36,6 +36,8 @@ type ImportOptions struct {
 	WriteOptions
 	// Encoding is that of a file without a byte order mark. The default is UTF-8.
 	Encoding encoding.Encoding
+	// Padding applies to CSV files.
+	Padding Padding
 	// CheckOnly ends Import after the check, without using its client.
 	CheckOnly bool
 }
@@ -46,12 +48,15 @@ type ImportOptions struct {
 // if file is an io.ReaderAt.
 //
 // A row has the fields key and value, or key_base64 and value_base64 in their place. Other
-// fields are ignored. A CSV file names them in a header.
+// fields are ignored. A CSV file names them in a header. A delete from a feed is an error.
 func Import(ctx context.Context, store *client.Client, file io.ReadSeeker, options ImportOptions) (WriteResult, error) {
+	if options.Padding != PaddingDefault && options.Padding != PaddingKeep && options.Padding != PaddingTrim {
+		return WriteResult{}, newInvalidError("padding is %q; it must be keep or trim", options.Padding)
+	}
 	checkedCount, stopPhase := options.ReportProgress.startPhase(PhaseChecking, 0)
 	var sections sectionList
 	var sample keySample
-	layout, err := parseFile(ctx, file, options.Encoding, false, func(parsed *chunk) error {
+	layout, err := parseFile(ctx, file, options, false, func(parsed *chunk) error {
 		checkedCount.Add(parsed.rowCount)
 		sections = sections.addSection(parsed.section)
 		sample.addKeys(parsed.sampler.keys)
@@ -71,7 +76,7 @@ func Import(ctx context.Context, store *client.Client, file io.ReadSeeker, optio
 		if source, canReadAt := file.(io.ReaderAt); canReadAt && layout.isVerbatim {
 			err = layout.parseSections(ctx, source, sections, writeChunk)
 		} else {
-			_, err = parseFile(ctx, file, options.Encoding, true, writeChunk)
+			_, err = parseFile(ctx, file, options, true, writeChunk)
 		}
 		if err == nil && rowCount.Load() != checkedCount.Load() {
 			return newInvalidError("the file changed during the import: it had %d rows, and now has %d", checkedCount.Load(), rowCount.Load())
@@ -116,7 +121,7 @@ type fileLayout struct {
 }
 
 // parseFile parses the chunks of file in parallel, and passes them to handleChunk in order.
-func parseFile(ctx context.Context, file io.ReadSeeker, textEncoding encoding.Encoding, buildsRuns bool, handleChunk func(*chunk) error) (layout fileLayout, err error) {
+func parseFile(ctx context.Context, file io.ReadSeeker, options ImportOptions, buildsRuns bool, handleChunk func(*chunk) error) (layout fileLayout, err error) {
 	if _, err := file.Seek(0, io.SeekStart); err != nil {
 		return layout, err
 	}
@@ -126,12 +131,12 @@ func parseFile(ctx context.Context, file io.ReadSeeker, textEncoding encoding.En
 		return layout, err
 	}
 	// The byte order marks of UTF-16 start with 0xfe and 0xff.
-	layout.isVerbatim = textEncoding == nil && len(start) > 0 && start[0] < 0xfe
+	layout.isVerbatim = options.Encoding == nil && len(start) > 0 && start[0] < 0xfe
 	if string(start) == byteOrderMark {
 		layout.startOffset = int64(len(start))
 	}
 	// encoding.Nop keeps invalid UTF-8, which is then reported instead of replaced.
-	decoder := unicode.BOMOverride(cmp.Or(textEncoding, encoding.Nop).NewDecoder())
+	decoder := unicode.BOMOverride(cmp.Or(options.Encoding, encoding.Nop).NewDecoder())
 	text := bufio.NewReaderSize(transform.NewReader(source, decoder), previewBytes)
 	preview, err := text.Peek(previewBytes)
 	if err != nil && !errors.Is(err, io.EOF) {
@@ -141,7 +146,8 @@ func parseFile(ctx context.Context, file io.ReadSeeker, textEncoding encoding.En
 		text, layout.isVerbatim = bufio.NewReaderSize(carriageReturnReader{text}, previewBytes), false
 	}
 	var preamble []byte
-	if layout.format, preamble, err = readPreamble(text); err != nil {
+	layout.format, preamble, err = readPreamble(text, options.Padding)
+	if err != nil {
 		return layout, err
 	}
 	var rows io.Reader = text
@@ -230,7 +236,7 @@ func (r carriageReturnReader) Read(buffer []byte) (int, error) {
 
 // readPreamble selects the format, and consumes and returns the lines before the first row. They are
 // valid until the next read of text.
-func readPreamble(text *bufio.Reader) (format textFormat, preamble []byte, err error) {
+func readPreamble(text *bufio.Reader, padding Padding) (format textFormat, preamble []byte, err error) {
 	preview, err := text.Peek(previewBytes)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, nil, err
@@ -246,11 +252,12 @@ func readPreamble(text *bufio.Reader) (format textFormat, preamble []byte, err e
 	}
 	csvFormat, headerEnd, err := findCSVHeader(preview)
 	if err != nil {
-		if content[0] == '[' {
+		if csvFormat == nil && content[0] == '[' {
 			err = newInvalidError("the file is a JSON array; convert it to JSON Lines, for example with jq -c '.[]'")
 		}
 		return nil, nil, err
 	}
+	csvFormat.padding = padding
 	_, err = text.Discard(headerEnd)
 	return csvFormat, preview[:headerEnd], err
 }
@@ -324,11 +331,13 @@ func (c *chunk) parseText(format textFormat, buildsRun bool) {
 }
 
 // The names of the fields of a row. The base64 form of a field follows at base64Offset.
-var fieldNames = [...]string{"key", "value", "key_base64", "value_base64"}
+var fieldNames = [...]string{"key", "value", "key_base64", "value_base64", "type"}
 
 const (
 	keyField, valueField = 0, 1
 	base64Offset         = 2
+	// typeField is "put" or "delete" in the output of a feed.
+	typeField = 4
 )
 
 // rowFields holds the text of the fields of one row, in the order of fieldNames.
@@ -337,8 +346,19 @@ type rowFields struct {
 	isPresent [len(fieldNames)]bool
 }
 
+// isDelete reports whether the row is a delete from a feed, which would be stored as an empty value.
+// Such a row has no value, so the type of a row that has one is a field of the user's.
+func (f *rowFields) isDelete() bool {
+	hasValue := len(f.text[valueField]) > 0 || len(f.text[valueField+base64Offset]) > 0
+	return !hasValue && bytes.EqualFold(bytes.TrimSpace(f.text[typeField]), []byte("delete"))
+}
+
 // addTo passes the row to addRow, and resets f.
 func (f *rowFields) addTo(addRow func(key, value []byte) error) (err error) {
+	if f.isDelete() {
+		return errors.New(`the row has the type "delete", and an import cannot delete a key; ` +
+			"import the output of scan or list instead of a feed")
+	}
 	for _, field := range [...]int{keyField, valueField} {
 		switch encoded := f.text[field+base64Offset]; {
 		case !f.isPresent[field] && !f.isPresent[field+base64Offset]:

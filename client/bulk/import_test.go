@@ -19,8 +19,12 @@ import (
 
 // parseRows returns the state that an import of text would leave.
 func parseRows(t testing.TB, text string, textEncoding encoding.Encoding) (map[string]string, error) {
+	return parseRowsWithOptions(t, text, ImportOptions{Encoding: textEncoding})
+}
+
+func parseRowsWithOptions(t testing.TB, text string, options ImportOptions) (map[string]string, error) {
 	rows := map[string]string{}
-	_, err := parseFile(context.Background(), strings.NewReader(text), textEncoding, true, func(parsed *chunk) error {
+	_, err := parseFile(context.Background(), strings.NewReader(text), options, true, func(parsed *chunk) error {
 		var previousKey []byte
 		for reader := cutlinev1.NewRowReader(parsed.run); reader.ReadRow(); previousKey = reader.Row.Key {
 			if bytes.Compare(reader.Row.Key, previousKey) <= 0 {
@@ -50,7 +54,7 @@ func TestSavedFormsReadAlike(t *testing.T) {
 	forms := map[string]string{
 		"semicolons":           "key;value\nb;\"é, \"\"x\"\"\"\na;1\nc;\n",
 		"tabs":                 "key\tvalue\nb\t\"é, \"\"x\"\"\"\na\t1\nc\t\n",
-		"spaces after commas":  "key, value\nb, \"é, \"\"x\"\"\"\na, 1\nc, \n",
+		"spaces in the header": strings.Replace(cleanCSV, ",", ", ", 1),
 		"title and empty rows": "Export \"2030\",\nsep=,\n,\n" + cleanCSV + ",\n\n",
 		"other columns":        "Note,\"VALUE \",Key,,\nn,\"é, \"\"x\"\"\",b,,\n,1,a\nn,,c,,\n",
 		"concatenated CSV":     "key,value,n\na,1,\n\ufeffkey,value,n\nb,\"é, \"\"x\"\"\",\nc,,\n",
@@ -140,9 +144,13 @@ func TestRowsAndLinesCarryAcrossChunks(t *testing.T) {
 func FuzzParseFile(f *testing.F) {
 	f.Add("title\nkey;value;key_base64\n\"a\";b;\n;;YQ==")
 	f.Add(`{"key":"a\u00e9","value":{"b":[1]}}`)
+	f.Add("t,\n\nkey, value,type\n\r\n a , \"1\r\n2\", put\nkey,value,type\n")
 	f.Fuzz(func(t *testing.T, text string) {
-		if _, err := parseRows(t, text, nil); err != nil && !errors.Is(err, client.ErrInvalid) {
-			t.Fatalf("error %v does not wrap ErrInvalid", err)
+		for _, padding := range []Padding{PaddingDefault, PaddingKeep, PaddingTrim} {
+			_, err := parseRowsWithOptions(t, text, ImportOptions{Padding: padding})
+			if err != nil && !errors.Is(err, client.ErrInvalid) {
+				t.Fatalf("error %v does not wrap ErrInvalid", err)
+			}
 		}
 	})
 }

@@ -61,6 +61,10 @@ func readObject(decoder *jsontext.Decoder, fields *rowFields) error {
 			return err
 		case field < 0:
 			continue
+		case field == typeField:
+			if value.Kind() == '"' {
+				fields.text[field], _ = jsontext.AppendUnquote(fields.text[field][:0], value)
+			}
 		case fields.isPresent[field]:
 			return fmt.Errorf("field %q is repeated", fieldNames[field])
 		case value.Kind() == '"':
@@ -77,9 +81,9 @@ func readObject(decoder *jsontext.Decoder, fields *rowFields) error {
 }
 
 // findField returns the index of name in fieldNames, whatever its case, or -1.
-func findField(name []byte) int {
+func findField[Text string | []byte](name Text) int {
 	for field, expected := range fieldNames {
-		if len(name) == len(expected) && bytes.EqualFold(name, []byte(expected)) {
+		if len(name) == len(expected) && bytes.EqualFold([]byte(name), []byte(expected)) {
 			return field
 		}
 	}

@@ -55,7 +55,7 @@ func TestSortedFileIsParsedInSections(t *testing.T) {
 	}
 	file := strings.NewReader(string(text))
 	var sections sectionList
-	layout, err := parseFile(t.Context(), file, nil, false, func(parsed *chunk) error {
+	layout, err := parseFile(t.Context(), file, ImportOptions{}, false, func(parsed *chunk) error {
 		sections = sections.addSection(parsed.section)
 		return nil
 	})

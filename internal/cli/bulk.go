@@ -102,6 +102,8 @@ func newImportCommand(options *globalOptions) *cobra.Command {
 		}
 		return err
 	})
+	flags.StringVar((*string)(&settings.Padding), "padding", "",
+		"`MODE` for the spaces around CSV fields: keep or trim (default keep, unless the header has them too)")
 	flags.BoolVar(&settings.CheckOnly, "check", false, "only check the file; needs no cluster")
 	rate := addRateFlag(command)
 	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {

@@ -1,0 +1,71 @@
+package bulk
+
+import (
+	"errors"
+	"maps"
+	"strings"
+	"testing"
+
+	"github.com/muralto/cutline/client"
+)
+
+func TestAmbiguousRowIsRejected(t *testing.T) {
+	const put = `{"key":"a","value":"1","type":"put"}` + "\n"
+	for _, testCase := range []struct{ text, expected string }{
+		{put + `{"key":"a","value":"","type":"delete"}`, `line 2: the row has the type "delete"`},
+		{put + `{"Type":"DELETE","key":"a"}`, `line 2: the row has the type "delete"`},
+		{"type,key,value\nput,a,1\ndelete,a,\n", `line 3: the row has the type "delete"`},
+		{"a,1\nkey,value\nz,2\n", `line 1: "a,1" could be a row, but the header is on line 2`},
+		{"\na,\nkey,value\n", `line 2: "a," could be a row`},
+		{"a,1\n\nkey,value\n", `line 1: "a,1" could be a row`},
+		{"[a],1\nkey,value\n", `line 1: "[a],1" could be a row`},
+		{"a,\"b\nc\",5\nkey,value,revision\n", "could be a row, but the header is on line 3"},
+		{"a,,5\nkey,value,revision\n", `line 1: "a,,5" could be a row`},
+		{",1,YQ==\nkey,value,key_base64\n", `line 1: ",1,YQ==" could be a row`},
+		{"key,value\na,1\nkey,value\nb,2\n", "line 3: the line repeats the header"},
+		{"key,value\na,1\nKey, Value\nb,2\n", "line 3: the line repeats the header"},
+		{"key,value\na,1\nvalue,key\n2,b\n", `line 3: a second header has the columns ["value" "key"]`},
+		{"key,value\na,1\nkey,value_base64\nb,Mg==\n", "line 3: a second header"},
+		{"key,value,revision\na,1,5\nrevision,key,value\n5,b,2\n", "line 3: a second header"},
+		{"key,value,5\nkey,value,revision\n", "line 2: a second header"},
+		{"key,key_base64,value_base64\na,,\n", `line 2: "value_base64" is empty`},
+		{"key,value,revision,version\na,1,5,1\nTotal,,5,\n", `line 3: the row "Total" has no value`},
+		{"key, value\na,1\nb,  2\n", `line 3: the value "  2" has spaces around it`},
+		{"key |value\na   |1\n", `line 2: the key "a   " has spaces around it`},
+		{"key, value\na, \"1\"\n", "give --padding trim"},
+	} {
+		rows, err := parseRows(t, testCase.text, nil)
+		if !errors.Is(err, client.ErrInvalid) || !strings.Contains(err.Error(), testCase.expected) {
+			t.Errorf("%q: rows are %q, error %v; expected %q", testCase.text, rows, err, testCase.expected)
+		}
+	}
+}
+
+func TestUnambiguousRowIsStoredExactly(t *testing.T) {
+	type rows = map[string]string
+	for _, testCase := range []struct {
+		text     string
+		padding  Padding
+		expected rows
+	}{
+		{"key,value\n a ,  1 \n\" \",\n , \n", PaddingDefault, rows{" a ": "  1 ", " ": ""}},
+		{"key, value\na,  1 \n", PaddingKeep, rows{"a": "  1 "}},
+		{"value, key\n\n \" 1\n\", a \n 2 , \"b \"\n , c", PaddingTrim, rows{"a": " 1\n", "b ": "2", "c": ""}},
+		{"note\tkey\tvalue\n\t a\t1 \n", PaddingTrim, rows{"a": "1"}},
+		{"key,value,revision\nkey,value,5\nvalue,key,6\n", PaddingDefault, rows{"key": "value", "value": "key"}},
+		{"key,value\na,1\n\ufeffkey,value\nb,2\n", PaddingDefault, rows{"a": "1", "b": "2"}},
+		{"key,value,note\na,1,\nKey,Value,Note\n", PaddingDefault, rows{"a": "1"}},
+		{"Title,,\nkey,value,revision\na,1,5\n", PaddingDefault, rows{"a": "1"}},
+		{"key,value,revision,version\nTotal,,5,1\n", PaddingDefault, rows{"Total": ""}},
+		{"sep=;\nkey;value\na;1\n", PaddingDefault, rows{"a": "1"}},
+		{"key,value,type\na,allow,delete\nb,,put\n", PaddingDefault, rows{"a": "allow", "b": ""}},
+		{`{"key":"a","value":"","type":7}`, PaddingDefault, rows{"a": ""}},
+		{"key,value\na,\"1\r\n2\"\nb,\"1\n2\r\n\"\r\n", PaddingDefault, rows{"a": "1\r\n2", "b": "1\n2\r\n"}},
+		{"key,value\r\na,\"1\r\n2\"\r\nb,\"1\n2\"\r\n", PaddingDefault, rows{"a": "1\n2", "b": "1\n2"}},
+	} {
+		actual, err := parseRowsWithOptions(t, testCase.text, ImportOptions{Padding: testCase.padding})
+		if err != nil || !maps.Equal(actual, testCase.expected) {
+			t.Errorf("%q: rows are %q, error %v; expected %q", testCase.text, actual, err, testCase.expected)
+		}
+	}
+}
