@@ -47,6 +47,8 @@ An existing directory restarts the same cluster, with its original ports, nodes 
 			if command.Flags().Changed("replace-after") {
 				config.ServerArguments = append(config.ServerArguments, "--replace-after", replacementDelay.String())
 			}
+			options.startLogQueue()
+			config.Plan.Progress = options.stderr
 			return runDevCluster(command.Context(), options, config)
 		},
 	}

@@ -19,6 +19,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/internal/logqueue"
 )
 
 // Exit codes. Scripts depend on them.
@@ -79,6 +80,8 @@ type globalOptions struct {
 	tls client.TLSFiles
 
 	stdout, stderr io.Writer
+	// logQueue is nil until startLogQueue, and then equals stderr.
+	logQueue *logqueue.Writer
 	// hasStarted is set once the command line is parsed; earlier errors are usage errors.
 	hasStarted bool
 }
@@ -86,6 +89,7 @@ type globalOptions struct {
 // RunCommand runs the command that arguments select, and returns its exit code.
 func RunCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
 	options := &globalOptions{stdout: stdout, stderr: stderr}
+	defer options.drainLogQueue()
 	root := newRootCommand(options)
 	root.SetArgs(append([]string{}, arguments...)) // With nil, cobra would read os.Args.
 	root.SetIn(stdin)
@@ -95,9 +99,9 @@ func RunCommand(ctx context.Context, arguments []string, stdin io.Reader, stdout
 	if err == nil {
 		return exitSuccess
 	}
-	fmt.Fprintf(stderr, "cutline: %s\n", escapeMessage(strings.TrimSpace(err.Error())))
+	fmt.Fprintf(options.stderr, "cutline: %s\n", escapeMessage(strings.TrimSpace(err.Error())))
 	if !options.hasStarted {
-		fmt.Fprintf(stderr, "Run '%s --help' for usage.\n", command.CommandPath())
+		fmt.Fprintf(options.stderr, "Run '%s --help' for usage.\n", command.CommandPath())
 		return exitInvalid
 	}
 	return getExitCode(err)

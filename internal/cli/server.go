@@ -35,6 +35,7 @@ func newServerCommand(options *globalOptions) *cobra.Command {
 		Example: "  cutline server --name n1 --region eu --zone a --data-dir /var/lib/cutline \\\n    --tls-ca certs/ca.crt --tls-cert certs/node-n1.crt --tls-key certs/node-n1.key",
 		Args:    cobra.ExactArgs(0),
 		PreRunE: func(command *cobra.Command, _ []string) error {
+			options.startLogQueue()
 			return applySettings(command.Flags(), os.Environ(), options.stderr)
 		},
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -46,9 +47,12 @@ func newServerCommand(options *globalOptions) *cobra.Command {
 			default:
 				return newUsageError("log-format is %q; it must be text or json", logFormat)
 			}
+			options.logQueue.SetDropReporter(func(droppedCount uint64) {
+				settings.Logger.Error("dropped log lines that standard error did not accept", "line_count", droppedCount)
+			})
 			settings.TLS = options.tls
 			settings.Logger.Info("starting", "version", describeVersion())
-			err := server.Run(command.Context(), settings)
+			err := server.Run(command.Context(), settings, options.logQueue.GetDroppedCount)
 			if errors.Is(err, codec.ErrNewerFormat) {
 				err = fmt.Errorf("%w; this is version %s, and another release of Cutline wrote that data: it is intact, so run that release or a newer one", err, describeVersion())
 			}

@@ -9,6 +9,8 @@ import (
 	"net"
 	"syscall"
 	"time"
+
+	"github.com/muralto/cutline/internal/connlimit"
 )
 
 const (
@@ -33,7 +35,7 @@ type splitListener struct {
 
 // SplitListener takes over listener. It calls serveFrames on a new goroutine for each
 // connection that starts like Preface, and the returned listener accepts all others.
-// No byte of a connection is consumed.
+// No byte of a connection is consumed. serveFrames returns once its connection has ended.
 func SplitListener(listener net.Listener, serveFrames func(net.Conn)) net.Listener {
 	return startSplitListener(listener, serveFrames, func(_ context.Context, socket net.Conn, firstByte byte) (net.Conn, bool) {
 		return socket, firstByte == Preface[0]
@@ -74,17 +76,23 @@ func (l *splitListener) routeConnection(socket net.Conn) {
 		closeConnection()
 		return
 	}
-	switch connection, isFrames := l.classify(l.open, socket, firstByte); {
-	case connection == nil:
+	connection, isFrames := l.classify(l.open, socket, firstByte)
+	if connection == nil {
 		closeConnection()
-	case isFrames:
+		return
+	}
+	connlimit.SetEvictable(socket, false)
+	if isFrames {
+		// Poller.TakeSocket closes socket, and continues on a duplicate of its file descriptor.
+		connlimit.RetainSlot(socket)
+		defer connlimit.ReleaseSlot(socket)
 		l.serveFrames(connection)
-	default:
-		select {
-		case l.others <- connection:
-		case <-l.open.Done():
-			closeConnection()
-		}
+		return
+	}
+	select {
+	case l.others <- connection:
+	case <-l.open.Done():
+		closeConnection()
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -47,7 +46,8 @@ const DecommissionedFileName = "DECOMMISSIONED"
 
 // Run runs a node until ctx ends or the node fails. Invalid options, and a data
 // directory that is in use, result in a *cutlinev1.Error with the code INVALID.
-func Run(ctx context.Context, options Options) error {
+// getDroppedLineCount counts the records of options.Logger that were not written.
+func Run(ctx context.Context, options Options, getDroppedLineCount func() uint64) error {
 	identity, err := options.getIdentity()
 	if err != nil {
 		return err
@@ -85,17 +85,23 @@ func Run(ctx context.Context, options Options) error {
 	if memoryBytes, err := getMemoryBytes(); err == nil { // getBudgets reports the error.
 		heap.StartTuning(memoryBytes)
 	}
+	limiters := newPortLimiters(func() int { return countNodes(running.Load()) }, options.Logger)
 	if options.MetricsListen != "" {
 		// The HTTP port stays open during a graceful stop, so that probes see it.
 		monitorContext, stopMonitor := context.WithCancel(context.WithoutCancel(ctx))
 		defer stopMonitor()
 		config := monitor.Config{Identity: identity, GetRunning: running.Load, HasCurrentGrants: func() bool { return guard == nil || caughtUp.Load() != nil }}
-		if err := serveMonitor(monitorContext, options, guard, config); err != nil {
+		config.Collectors = append(listLogCollectors(getDroppedLineCount), limiters.collectors...)
+		if err := serveMonitor(monitorContext, options, guard, limiters.monitor, config); err != nil {
 			return err
 		}
 	}
 	for {
-		err := (&instance{options: options, identity: identity, disk: disk, guard: guard, running: &running, caughtUp: &caughtUp}).runInstance(ctx)
+		current := &instance{
+			options: options, identity: identity, disk: disk, limiters: limiters,
+			guard: guard, running: &running, caughtUp: &caughtUp,
+		}
+		err := current.runInstance(ctx)
 		if !errors.Is(err, node.ErrDataLost) {
 			return err
 		}
@@ -106,6 +112,19 @@ func Run(ctx context.Context, options Options) error {
 	}
 }
 
+// countNodes returns the number of nodes that are not retired, or 0 if running is nil.
+func countNodes(running *monitor.Running) (nodeCount int) {
+	if running == nil {
+		return 0
+	}
+	for _, member := range running.Node.GetDirectory().Nodes {
+		if !member.Retired {
+			nodeCount++
+		}
+	}
+	return nodeCount
+}
+
 func newRandom() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }
 
 // instance is the life of a node under one disk ID.
@@ -113,6 +132,7 @@ type instance struct {
 	options  Options
 	identity *cutlinev1.NodeIdentity
 	disk     *node.Disk
+	limiters *portLimiters
 	// guard is nil without TLS.
 	guard *access.Guard
 	// running is set while the node accepts requests.
@@ -122,7 +142,7 @@ type instance struct {
 }
 
 func (i *instance) runInstance(ctx context.Context) error {
-	clientListener, err := net.Listen("tcp", i.options.Listen)
+	clientListener, err := i.limiters.client.Listen(i.options.Listen)
 	if err != nil {
 		return err
 	}
@@ -136,7 +156,7 @@ func (i *instance) runInstance(ctx context.Context) error {
 	}()
 	defer api.Stop(0)
 
-	peerListener, err := net.Listen("tcp", i.options.PeerListen)
+	peerListener, err := i.limiters.peer.Listen(i.options.PeerListen)
 	if err != nil {
 		return err
 	}

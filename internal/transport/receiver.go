@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/muralto/cutline/internal/codec"
+	"github.com/muralto/cutline/internal/connlimit"
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/frames"
 )
@@ -40,8 +41,9 @@ func (t *TCP) acceptConnections() {
 	}
 }
 
-func (t *TCP) serveConnection(socket net.Conn) {
-	defer func() { _ = socket.Close() }()
+func (t *TCP) serveConnection(accepted net.Conn) {
+	defer func() { _ = accepted.Close() }()
+	socket := connlimit.UnwrapSocket(accepted)
 	ctx, cancel := context.WithCancel(t.ctx)
 	defer cancel()
 	closeOnCancel(ctx, socket)
@@ -63,6 +65,8 @@ func (t *TCP) serveConnection(socket net.Conn) {
 		}
 		return
 	}
+	// The limit covers only handshakes. The descriptors of peers are reserved, and no peer is refused.
+	connlimit.ReleaseSlot(accepted)
 	t.closeOnceUntrusted(ctx, connection)
 	if source := t.findPeer(offer.source); source != nil {
 		for lane := range source.senders {
