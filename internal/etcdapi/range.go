@@ -28,6 +28,10 @@ const (
 	rowOverheadBytes = 128
 )
 
+func getRowBytes(row *mvccpb.KeyValue) int64 {
+	return int64(len(row.Key) + len(row.Value) + rowOverheadBytes)
+}
+
 // errLimitReached ends a scan that needs no more rows.
 var errLimitReached = errors.New("the limit is reached")
 
@@ -143,7 +147,7 @@ func (s *Service) Range(ctx context.Context, request *pb.RangeRequest) (*pb.Rang
 			size, countedRows = 0, 0 // Sorting may have replaced rows.
 		}
 		for _, row := range result.rows[countedRows:] {
-			size += int64(len(row.Key) + len(row.Value) + rowOverheadBytes)
+			size += getRowBytes(row)
 		}
 		totalBytes := s.heldBytes.Add(size - heldBytes)
 		if heldBytes, countedRows = size, len(result.rows); size > maxRangeBytes {
@@ -179,38 +183,38 @@ func (s *Service) readRange(ctx context.Context, request *pb.RangeRequest, finis
 		return nil, err
 	}
 	result := &rangeResult{request: request}
-	revision, isComplete := request.Revision, false
+	var headerRevision int64
+	var isComplete bool
 	var err error
-	if revision > 0 {
-		_, err = s.checkRevision(revision)
+	snapshotRevision := request.Revision
+	if request.Revision > 0 {
+		// As in etcd, the header has the current revision, whichever revision is read.
+		headerRevision, err = s.awaitHeaderRevision(ctx, request.Revision)
 	} else {
-		revision, isComplete, err = s.readCurrent(ctx, result)
+		headerRevision, isComplete, err = s.readCurrent(ctx, result)
+		snapshotRevision = headerRevision
 	}
 	if err == nil && !isComplete {
-		err = s.readSnapshot(ctx, result, revision, finishPage)
+		err = s.readSnapshot(ctx, result, snapshotRevision, finishPage)
 	}
 	if err != nil {
 		return nil, convertError(err)
 	}
-	return result.buildResponse(s.newHeader(revision)), nil
+	return result.buildResponse(s.newHeader(headerRevision)), nil
 }
 
-// readCurrent returns a revision that includes every acknowledged write to the range. If one
-// cell can return all rows at once, it also completes result.
+// readCurrent returns the revision of a read of the current rows. If one cell can return all rows
+// at once, it also completes result.
 func (s *Service) readCurrent(ctx context.Context, result *rangeResult) (revision int64, isComplete bool, err error) {
 	request := result.request
-	if len(request.RangeEnd) == 0 {
-		found, err := s.executeOperation(ctx, &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_GET, Key: request.Key})
-		if found.GetRow() != nil {
-			result.addRow(request.Key, found.Row, false)
-		}
-		return found.GetRevision(), true, err
-	}
 	keys := convertRange(request.Key, request.RangeEnd)
-	if s.backend.IsSingleCell(keys) {
-		page, err := s.executeOperation(ctx, &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_LIST, Key: keys.Start, End: keys.End})
+	if len(request.RangeEnd) == 0 || keys.IsEmpty() || s.backend.FindCellRange(keys.Start).Intersect(keys).Equal(keys) {
+		page, err := s.readFirstPage(ctx, request, keys)
 		if err != nil {
 			return 0, false, err
+		}
+		if page.Row != nil {
+			result.addRow(request.Key, page.Row, false)
 		}
 		if len(page.NextKey) == 0 && page.Counter == 0 {
 			for _, row := range page.Rows {
@@ -219,10 +223,30 @@ func (s *Service) readCurrent(ctx context.Context, result *rangeResult) (revisio
 			return page.Revision, true, nil
 		}
 	}
-	// Reading at this revision advances the cells that are behind it, which closes it.
-	revision, err = s.backend.GetRevision(ctx, keys)
-	s.observeRevision(revision)
-	return max(revision, 1), false, err
+	current, err := s.getCurrentRevision(ctx)
+	if err != nil {
+		return 0, false, err
+	}
+	revision, err = s.backend.SelectRevision(ctx, keys, current)
+	if err != nil {
+		return 0, false, err
+	}
+	return revision, false, s.waitUntilPassed(ctx, revision)
+}
+
+// readFirstPage reads the start of keys with one get or one list.
+func (s *Service) readFirstPage(
+	ctx context.Context, request *pb.RangeRequest, keys keyspace.Range,
+) (*cutlinev1.Result, error) {
+	operation := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_GET, Key: request.Key}
+	if len(request.RangeEnd) > 0 {
+		operation.Type = cutlinev1.OperationType_OPERATION_TYPE_LIST
+		operation.End = keys.End
+	}
+	if request.Serializable {
+		return s.executeSerializableRead(ctx, operation)
+	}
+	return s.executeRead(ctx, operation, keys)
 }
 
 // readSnapshot completes result as of revision. Rows beyond the limit are only counted, on the

@@ -1,15 +1,16 @@
 // Package etcdapi serves the etcd v3 API by translating its requests for the request handler
 // of a node. docs/etcd.md has the compatibility table.
 //
-// The revision in a response header is closed for the keys that the request covered. A request
-// whose etcd semantics cannot be kept fails, and has no effect. All methods are safe for
-// concurrent use.
+// The revision in a response header covers every write that was acknowledged before the call; see
+// revisions.go. A request whose etcd semantics cannot be kept fails, and has no effect. All methods
+// are safe for concurrent use.
 package etcdapi
 
 import (
 	"context"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/zeebo/xxh3"
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -22,6 +23,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/feed"
+	"github.com/muralto/cutline/internal/gateway"
 	"github.com/muralto/cutline/internal/keyspace"
 	"github.com/muralto/cutline/internal/replica"
 )
@@ -44,10 +46,16 @@ type Backend interface {
 	GetMemoryBytes() int64
 	// Execute returns a result without an error, which the caller owns.
 	Execute(ctx context.Context, operation *cutlinev1.Operation) (*cutlinev1.Result, error)
-	// IsSingleCell is a hint that one cell owns keys.
-	IsSingleCell(keys keyspace.Range) bool
-	// GetRevision returns a revision that is at least that of every acknowledged write to keys.
-	GetRevision(ctx context.Context, keys keyspace.Range) (int64, error)
+	GetTimeBounds() (gateway.TimeBounds, error)
+	// GetTimeout returns the time that the node may spend on the call of ctx.
+	GetTimeout(ctx context.Context) time.Duration
+	// FindCellRange returns the keys of the cell that owns key. The cell may have split since.
+	FindCellRange(key []byte) keyspace.Range
+	// AdvanceCell raises the cell that owns key above revision. It has no caller, and checks no rights.
+	AdvanceCell(key []byte, revision int64, timeout time.Duration) error
+	// SelectRevision returns a revision that is at least minRevision and that of every acknowledged
+	// write to keys, and starts to advance their cells to it.
+	SelectRevision(ctx context.Context, keys keyspace.Range, minRevision int64) (int64, error)
 	// ReadPages passes the pages of keys as of revision to handlePage, until that fails.
 	ReadPages(ctx context.Context, keys keyspace.Range, revision int64, isCountOnly bool, handlePage func(*replica.Page) error) error
 	CheckAnyGrant(ctx context.Context) error
@@ -66,16 +74,23 @@ type Service struct {
 	backend Backend
 	// identity holds the constant fields of a header, once the node has started.
 	identity atomic.Pointer[pb.ResponseHeader]
-	// highestRevision is below the revision of each later write through this node. An etcd
-	// client cannot send after_revision, and expects consecutive writes to be ordered.
+	// highestRevision is the highest revision that all clocks are known to have passed. It keeps the
+	// calls through this node in order if cluster time is adjusted backwards.
 	highestRevision atomic.Int64
+	advancer        advancer
 	// heldBytes is the size of the rows that running range reads have collected.
 	heldBytes atomic.Int64
+	// bufferedEventBytes is the total of the bufferedBytes of all watch streams.
+	bufferedEventBytes atomic.Int64
+}
+
+func newService(backend Backend) *Service {
+	return &Service{backend: backend, advancer: advancer{backend: backend, nextRounds: map[string]*advanceRound{}}}
 }
 
 // Register adds the services to server. gRPC answers all other methods with UNIMPLEMENTED.
 func Register(server grpc.ServiceRegistrar, backend Backend) *Service {
-	service := &Service{backend: backend}
+	service := newService(backend)
 	pb.RegisterKVServer(server, service)
 	pb.RegisterWatchServer(server, service)
 	server.RegisterService(selectMethods(pb.Cluster_ServiceDesc, "MemberList"), service)
@@ -100,22 +115,6 @@ func (s *Service) newHeader(revision int64) *pb.ResponseHeader {
 		}
 	}
 	return &pb.ResponseHeader{ClusterId: identity.GetClusterId(), MemberId: identity.GetMemberId(), Revision: revision, RaftTerm: raftTerm}
-}
-
-func (s *Service) observeRevision(revision int64) {
-	for highest := s.highestRevision.Load(); revision > highest && !s.highestRevision.CompareAndSwap(highest, revision); {
-		highest = s.highestRevision.Load()
-	}
-}
-
-// executeOperation runs operation. Its error is not yet converted.
-func (s *Service) executeOperation(ctx context.Context, operation *cutlinev1.Operation) (*cutlinev1.Result, error) {
-	if operation.Type.IsWrite() {
-		operation.AfterRevision = s.highestRevision.Load()
-	}
-	result, err := s.backend.Execute(ctx, operation)
-	s.observeRevision(result.GetRevision())
-	return result, err
 }
 
 // describeMember fails until the node has a cluster time.

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/keyspace"
 )
 
 // Put needs a transaction only for its options.
@@ -22,7 +23,8 @@ func (s *Service) Put(ctx context.Context, request *pb.PutRequest) (*pb.PutRespo
 	if err := validatePut(request); err != nil {
 		return nil, err
 	}
-	result, err := s.executeOperation(ctx, &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_PUT, Key: request.Key, Value: request.Value})
+	put := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_PUT, Key: request.Key, Value: request.Value}
+	result, err := s.executeWrite(ctx, put)
 	if err != nil {
 		return nil, convertError(err)
 	}
@@ -56,11 +58,11 @@ func (s *Service) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnRespo
 		if err := s.backend.CheckAnyGrant(ctx); err != nil {
 			return nil, convertError(err)
 		}
-		self, err := s.describeMember()
+		revision, err := s.awaitHeaderRevision(ctx, 0)
 		if err != nil {
 			return nil, err
 		}
-		return convertResponse(request, buildEmptyResponse(converted), s.newHeader(self.ClusterTime)), nil
+		return convertResponse(request, buildEmptyResponse(converted), s.newHeader(revision)), nil
 	}
 	operation, failure := converted.BuildOperation()
 	if failure != nil && strings.HasPrefix(failure.Message, cutlinev1.DuplicateKeyMessage) {
@@ -68,7 +70,13 @@ func (s *Service) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnRespo
 	} else if failure != nil {
 		return nil, failure
 	}
-	result, err := s.executeOperation(ctx, operation)
+	var result *cutlinev1.Result
+	var err error
+	if operation.Type.IsWrite() {
+		result, err = s.executeWrite(ctx, operation)
+	} else {
+		result, err = s.executeRead(ctx, operation, keyspace.NewKeyRange(operation.Key))
+	}
 	if err != nil {
 		return nil, convertError(err)
 	}

@@ -1,9 +1,9 @@
 package etcdapi
 
 import (
+	"cmp"
 	"errors"
 	"io"
-	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -19,8 +19,6 @@ import (
 const (
 	// progressInterval is how long a watch with progress_notify stays without a response.
 	progressInterval = 5 * time.Second
-	// fragmentBytes is the size at which a fragment ends.
-	fragmentBytes = 512 << 10
 	// invalidWatchID marks the response to a watch that was not created.
 	invalidWatchID = -1
 )
@@ -39,15 +37,23 @@ type watchStream struct {
 	// creating is the watch whose first update is awaited. Clients match the responses to
 	// their create requests by order, so no request is handled meanwhile.
 	creating *watch
+	// bufferedBytes is the total of the bufferedBytes of its watches.
+	bufferedBytes int64
 }
 
 type watch struct {
 	id        int64
 	sessionID uint64
 	request   *pb.WatchCreateRequest
-	// sentRevision is that of the last response. progressRevision, unless it is 0, is the
-	// revision from which requested progress is reported.
-	sentRevision, progressRevision int64
+	// sentRevision is that of the last response.
+	sentRevision int64
+	// These are the revisions that the oldest and the newest unanswered progress request require.
+	// firstProgressRevision is 0 if there is no such request.
+	firstProgressRevision int64
+	lastProgressRevision  int64
+	// bufferedEvents belong to one revision that has further changes. bufferedBytes is their size.
+	bufferedEvents []*mvccpb.Event
+	bufferedBytes  int64
 }
 
 // received is a message or the error that ends its source.
@@ -65,6 +71,7 @@ func (s *Service) Watch(stream pb.Watch_WatchServer) error {
 	}
 	defer session.Close()
 	w := &watchStream{service: s, stream: stream, session: session, byID: map[int64]*watch{}, bySessionID: map[uint64]*watch{}}
+	defer func() { s.bufferedEventBytes.Add(-w.bufferedBytes) }()
 	requests, responses := make(chan received[*pb.WatchRequest]), make(chan received[*cutlinev1.WatchResponse], 1)
 	go receiveRequests(stream, requests)
 	deliver := func(response *cutlinev1.WatchResponse, err error) {
@@ -118,21 +125,13 @@ func (w *watchStream) handleRequest(request *pb.WatchRequest) error {
 			return w.endWatch(canceled, &pb.WatchResponse{})
 		}
 	case *pb.WatchRequest_ProgressRequest:
-		// The watches are at different revisions, so each gets a response of its own.
-		self, err := w.service.describeMember()
-		for _, open := range w.byID {
-			if open.progressRevision == 0 {
-				open.progressRevision = self.ClusterTime
-			}
-			w.session.RequestProgress(open.sessionID)
-		}
-		return err
+		return w.requestProgress()
 	}
 	return nil
 }
 
 func (w *watchStream) createWatch(request *pb.WatchCreateRequest) error {
-	self, err := w.service.describeMember()
+	current, err := w.service.awaitHeaderRevision(w.stream.Context(), 0)
 	if err != nil {
 		return err
 	}
@@ -154,11 +153,11 @@ func (w *watchStream) createWatch(request *pb.WatchCreateRequest) error {
 			err = convertError(w.service.backend.CheckRead(w.stream.Context(), keys))
 		}
 		if err == nil {
-			_, err = w.service.checkRevision(request.StartRevision - 1)
+			_, err = w.service.awaitHeaderRevision(w.stream.Context(), request.StartRevision-1)
 		}
 	}
 	if err != nil {
-		return w.refuseWatch(self.ClusterTime, err)
+		return w.refuseWatch(current, err)
 	}
 	w.lastSessionID++
 	added := &watch{id: request.WatchId, sessionID: w.lastSessionID, request: request}
@@ -172,12 +171,16 @@ func (w *watchStream) createWatch(request *pb.WatchCreateRequest) error {
 	start := &cutlinev1.StartWatch{Id: added.sessionID, Range: &cutlinev1.KeyRange{Start: keys.Start, End: keys.End}, Ordered: true, WithPrevious: request.PrevKv}
 	if request.StartRevision == 0 {
 		w.creating = added
+		start.FromRevision = &current
 		w.session.StartWatch(start)
 		return nil
 	}
 	start.FromRevision = new(request.StartRevision - 1)
 	w.session.StartWatch(start)
-	return w.sendResponse(added, request.StartRevision-1, &pb.WatchResponse{Created: true})
+	// As in etcd, this header has the current revision. It does not state which events were sent.
+	err = w.sendResponse(added, max(current, request.StartRevision-1), &pb.WatchResponse{Created: true})
+	added.sentRevision = request.StartRevision - 1
+	return err
 }
 
 func (w *watchStream) refuseWatch(revision int64, cause error) error {
@@ -185,13 +188,19 @@ func (w *watchStream) refuseWatch(revision int64, cause error) error {
 }
 
 func (w *watchStream) sendResponse(source *watch, revision int64, response *pb.WatchResponse) error {
-	response.Header, response.WatchId, source.sentRevision = w.service.newHeader(revision), source.id, revision
+	if err := w.service.waitUntilPassed(w.stream.Context(), revision); err != nil {
+		return err
+	}
+	response.Header = w.service.newHeader(revision)
+	response.WatchId = source.id
+	source.sentRevision = revision
 	return w.stream.Send(response)
 }
 
 func (w *watchStream) forgetWatch(ended *watch) {
 	delete(w.byID, ended.id)
 	delete(w.bySessionID, ended.sessionID)
+	w.takeBufferedEvents(ended)
 }
 
 func (w *watchStream) endWatch(ended *watch, response *pb.WatchResponse) error {
@@ -251,49 +260,41 @@ func (w *watchStream) handleUpdate(target *watch, update *cutlinev1.WatchUpdate)
 			return err
 		}
 	}
-	var events []*mvccpb.Event
-	byteCount := 0
-	for _, change := range update.Changes {
-		event := convertChange(change, target.request.Filters)
-		if event == nil {
-			continue
-		}
-		if target.request.Fragment && byteCount >= fragmentBytes {
-			if err := w.sendResponse(target, update.Revision, &pb.WatchResponse{Events: events, Fragment: true}); err != nil {
-				return err
-			}
-			events, byteCount = nil, 0
-		}
-		events, byteCount = append(events, event), byteCount+change.SizeVT()
+	if err := w.sendChanges(target, update); err != nil {
+		return err
 	}
-	if len(events) > 0 {
-		if err := w.sendResponse(target, update.Revision, &pb.WatchResponse{Events: events}); err != nil {
-			return err
-		}
+	if len(target.bufferedEvents) > 0 {
+		return w.enforceBufferLimits(target)
 	}
-	isRequested := target.progressRevision != 0 && update.Revision >= target.progressRevision
-	if isRequested || (target.request.ProgressNotify && update.Revision-target.sentRevision >= progressInterval.Microseconds()) {
-		if isRequested {
-			target.progressRevision = 0
-		}
-		return w.sendResponse(target, update.Revision, &pb.WatchResponse{})
+	return w.sendProgress(target, update.Revision)
+}
+
+// requestProgress makes each watch report a revision at or above the current one. The watches are
+// at different revisions, so each gets a response of its own.
+func (w *watchStream) requestProgress() error {
+	current, err := w.service.awaitHeaderRevision(w.stream.Context(), 0)
+	if err != nil {
+		return err
+	}
+	for _, open := range w.byID {
+		open.firstProgressRevision = cmp.Or(open.firstProgressRevision, current)
+		open.lastProgressRevision = current
+		w.session.RequestProgress(open.sessionID)
 	}
 	return nil
 }
 
-// convertChange returns nil if one of filters excludes change.
-func convertChange(change *cutlinev1.Change, filters []pb.WatchCreateRequest_FilterType) *mvccpb.Event {
-	event, filter := &mvccpb.Event{Kv: &mvccpb.KeyValue{Key: change.Key, ModRevision: change.Revision}}, pb.WatchCreateRequest_NOPUT
-	if change.Deleted {
-		event.Type, filter = mvccpb.Event_DELETE, pb.WatchCreateRequest_NODELETE
-	} else {
-		event.Kv.Value, event.Kv.CreateRevision, event.Kv.Version = change.Value, change.CreateRevision, int64(change.Version)
-	}
-	if slices.Contains(filters, filter) {
+// sendProgress reports that all events through revision were sent, if such a report is due.
+func (w *watchStream) sendProgress(target *watch, revision int64) error {
+	isRequested := target.firstProgressRevision != 0 && revision >= target.firstProgressRevision
+	isPeriodic := target.request.ProgressNotify && revision-target.sentRevision >= progressInterval.Microseconds()
+	if !isRequested && !isPeriodic {
 		return nil
 	}
-	if change.Previous != nil {
-		event.PrevKv = convertRow(change.Key, change.Previous)
+	if revision >= target.lastProgressRevision {
+		target.firstProgressRevision = 0
+	} else if isRequested {
+		target.firstProgressRevision = target.lastProgressRevision
 	}
-	return event
+	return w.sendResponse(target, revision, &pb.WatchResponse{})
 }

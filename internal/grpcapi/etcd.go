@@ -2,6 +2,7 @@ package grpcapi
 
 import (
 	"context"
+	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/access"
@@ -40,13 +41,52 @@ func (b *etcdBackend) Execute(ctx context.Context, operation *cutlinev1.Operatio
 	return result, err
 }
 
-func (b *etcdBackend) IsSingleCell(keys keyspace.Range) bool {
+func (b *etcdBackend) GetTimeBounds() (gateway.TimeBounds, error) {
+	backend, err := b.server.getBackend()
+	if err != nil {
+		return gateway.TimeBounds{}, err
+	}
+	if backend.cells == nil {
+		now := backend.keys.GetClusterTime()
+		return gateway.TimeBounds{Earliest: now, Latest: now}, nil
+	}
+	return backend.cells.GetTimeBounds(), nil
+}
+
+func (b *etcdBackend) GetTimeout(ctx context.Context) time.Duration { return getTimeout(ctx) }
+
+func (b *etcdBackend) FindCellRange(key []byte) keyspace.Range {
 	backend, err := b.server.getBackend()
 	if err != nil || backend.cells == nil {
-		return false
+		return keyspace.Range{}
 	}
-	_, current := backend.cells.DescribeNode()
-	return keys.IsEmpty() || current.Cells[current.FindCellIndex(keys.Start)].Range.Intersect(keys).Equal(keys)
+	return backend.cells.FindCellRange(key)
+}
+
+func (b *etcdBackend) AdvanceCell(key []byte, revision int64, timeout time.Duration) error {
+	advance := &cutlinev1.Operation{
+		Type:          cutlinev1.OperationType_OPERATION_TYPE_ADVANCE,
+		Key:           key,
+		AfterRevision: revision,
+		TimeoutMs:     uint32(timeout.Milliseconds()),
+	}
+	backend, err := b.server.getBackend()
+	if err != nil {
+		return err
+	}
+	failures := make(chan *cutlinev1.Error, 1)
+	backend.keys.Execute([]*cutlinev1.Operation{advance}, func(result *cutlinev1.Result) {
+		failures <- result.Error.CloneVT()
+	})
+	select {
+	case failure := <-failures:
+		if failure != nil {
+			return failure
+		}
+		return nil
+	case <-b.server.stopping.Done():
+		return newStoppingError()
+	}
 }
 
 func (b *etcdBackend) CheckAnyGrant(ctx context.Context) error {
@@ -73,13 +113,14 @@ func (b *etcdBackend) admitRead(ctx context.Context, keys keyspace.Range) error 
 	return b.CheckRead(ctx, keys)
 }
 
-func (b *etcdBackend) GetRevision(ctx context.Context, keys keyspace.Range) (int64, error) {
+func (b *etcdBackend) SelectRevision(ctx context.Context, keys keyspace.Range, minRevision int64) (int64, error) {
 	if err := b.admitRead(ctx, keys); err != nil {
 		return 0, err
 	}
 	survey, err := awaitRead(ctx, b.server, func(backend *storeBackend, done func(gateway.CellSurvey, error)) {
 		backend.cells.SurveyCells(keys, 0, getTimeout(ctx), func(survey gateway.CellSurvey, err error) {
-			if err == nil && len(survey.Boundaries) > 0 {
+			if err == nil && (len(survey.Boundaries) > 0 || survey.Revision < minRevision) {
+				survey.Revision = max(survey.Revision, minRevision)
 				backend.cells.AdvanceCells(append(survey.Boundaries, keys.Start), survey.Revision)
 			}
 			done(survey, err)

@@ -1,0 +1,194 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"golang.org/x/sync/errgroup"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/internal/certificates"
+	"github.com/muralto/cutline/internal/devcluster"
+)
+
+// connectToEachNode returns one etcd client for each node.
+func (c *testCluster) connectToEachNode() (stores []*clientv3.Client) {
+	for _, endpoint := range c.ListEndpoints() {
+		stores = append(stores, connectEtcdClient(c.t, certificates.Files{}, endpoint))
+	}
+	return stores
+}
+
+// getCreatedHeader returns the header of the response that confirms a watch of key.
+func getCreatedHeader(ctx context.Context, store *clientv3.Client, key string, start int64) *pb.ResponseHeader {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	return (<-store.Watch(ctx, key, clientv3.WithRev(start), clientv3.WithCreatedNotify())).Header
+}
+
+// The key "z" is in another cell than the keys of the calls, and is written through another node.
+func TestEtcdAPIHeadersAreOrderedWithWritesToOtherCells(t *testing.T) {
+	c := startCluster(t, devcluster.Config{})
+	ctx := c.ctx
+	stores := c.connectToEachNode()
+	reader := stores[1]
+	oldRevision := requireValue(reader.Put(ctx, "a", "")).Header.Revision
+	getHeader := func(key string, options ...clientv3.OpOption) *pb.ResponseHeader {
+		return requireValue(reader.Get(ctx, key, options...)).Header
+	}
+	getTxnHeader := func(operations ...clientv3.Op) *pb.ResponseHeader {
+		return requireValue(reader.Txn(ctx).Then(operations...).Commit()).Header
+	}
+	for name, sendCall := range map[string]func() *pb.ResponseHeader{
+		"get":                   func() *pb.ResponseHeader { return getHeader("a") },
+		"range in one cell":     func() *pb.ResponseHeader { return getHeader("a", clientv3.WithPrefix()) },
+		"range in two cells":    func() *pb.ResponseHeader { return getHeader("g/", clientv3.WithPrefix()) },
+		"get at a revision":     func() *pb.ResponseHeader { return getHeader("a", clientv3.WithRev(oldRevision)) },
+		"read-only transaction": func() *pb.ResponseHeader { return getTxnHeader(clientv3.OpGet("a")) },
+		"empty transaction":     func() *pb.ResponseHeader { return getTxnHeader() },
+		"delete":                func() *pb.ResponseHeader { return getTxnHeader(clientv3.OpDelete("absent")) },
+		"watch":                 func() *pb.ResponseHeader { return getCreatedHeader(ctx, reader, "a", 0) },
+		"watch from a revision": func() *pb.ResponseHeader { return getCreatedHeader(ctx, reader, "a", oldRevision) },
+	} {
+		for range 20 {
+			before := requireValue(stores[0].Put(ctx, "z", "")).Header.Revision
+			revision := sendCall().GetRevision()
+			after := requireValue(c.native.Put(ctx, "z", nil))
+			if revision < before || revision >= after {
+				t.Errorf("%s has revision %d between writes at %d and %d", name, revision, before, after)
+				break
+			}
+			row := requireValue(stores[2].Get(ctx, "z", clientv3.WithRev(revision))).Kvs[0]
+			if row.ModRevision != before {
+				t.Fatalf("the row at the revision of %s is %v; expected revision %d", name, row, before)
+			}
+		}
+	}
+}
+
+// Each case tries to move the cell of "a" a second ahead of the cell of "z".
+func TestEtcdAPIFutureRevisionsHideNoWrite(t *testing.T) {
+	c := startCluster(t, devcluster.Config{})
+	ctx := c.ctx
+	stores := c.connectToEachNode()
+	for name, useRevision := range map[string]func(future int64){
+		"get":        func(future int64) { requireValue(stores[0].Get(ctx, "a", clientv3.WithRev(future))) },
+		"watch":      func(future int64) { stores[0].Watch(ctx, "a", clientv3.WithRev(future)) },
+		"native put": func(future int64) { requireValue(c.native.Put(ctx, "a", nil, client.AfterRevision(future))) },
+	} {
+		useRevision(requireValue(c.native.Put(ctx, "z", nil)) + time.Second.Microseconds())
+		revision := requireValue(stores[0].Get(ctx, "a")).Header.Revision
+		requireValue(stores[1].Put(ctx, "z", "first"))
+		// This write is above revision in any case, so that a missed event fails without a timeout.
+		requireValue(c.native.Put(ctx, "z", []byte("second"), client.AfterRevision(revision)))
+		response := <-stores[2].Watch(ctx, "z", clientv3.WithRev(revision+1))
+		if len(response.Events) == 0 || string(response.Events[0].Kv.Value) != "first" {
+			t.Errorf("after a future %s, the watch after revision %d starts with %v", name, revision, response.Events)
+		}
+	}
+}
+
+// Clients get and put keys of several cells through all nodes, while cells split and nodes are
+// killed. No header may be below one that was returned before its call, and a put must be above it.
+func TestEtcdAPIHeadersNeverDecreaseDuringFaults(t *testing.T) {
+	c := startCluster(t, devcluster.Config{})
+	stores := c.connectToEachNode()
+	loadCtx, stopLoad := context.WithCancel(c.ctx)
+	var clients sync.WaitGroup
+	defer clients.Wait()
+	defer stopLoad()
+	var mutex sync.Mutex
+	var highestRevision, callCount atomic.Int64
+	for index := range 12 {
+		random := rand.New(rand.NewPCG(1, uint64(index)))
+		store := stores[index%len(stores)]
+		clients.Go(func() {
+			for loadCtx.Err() == nil && !t.Failed() {
+				key := fmt.Sprint("k/", random.IntN(10))
+				minRevision := highestRevision.Load()
+				var header *pb.ResponseHeader
+				if random.IntN(4) == 0 {
+					response, _ := store.Put(loadCtx, key, "")
+					header = (*pb.PutResponse)(response).GetHeader()
+					minRevision++
+				} else {
+					response, _ := store.Get(loadCtx, key)
+					header = (*pb.RangeResponse)(response).GetHeader()
+				}
+				if header == nil {
+					continue // A call may fail while its node is down.
+				}
+				if header.Revision < minRevision {
+					t.Errorf("a call on %q has revision %d; expected at least %d", key, header.Revision, minRevision)
+				}
+				mutex.Lock()
+				highestRevision.Store(max(highestRevision.Load(), header.Revision))
+				mutex.Unlock()
+				callCount.Add(1)
+			}
+		})
+	}
+	waitForProgress := func() {
+		firstCount := callCount.Load()
+		requireNoError(t, waitUntil(c.ctx, func() bool { return t.Failed() || callCount.Load() > firstCount+500 }))
+	}
+	for index, node := range c.ListNodes() {
+		waitForProgress()
+		requireNoError(t, getError(c.native.SplitCell(c.ctx, fmt.Sprint("k/", 1+3*index))))
+		requireNoError(t, c.KillNode(node.Name))
+		waitForProgress()
+		requireNoError(t, c.RestartNode(node.Name))
+	}
+	waitForProgress()
+}
+
+// putRows writes rowCount keys that start with prefix.
+func (c *testCluster) putRows(prefix string, rowCount, valueBytes int) {
+	var writers errgroup.Group
+	writers.SetLimit(max(1, min(256, (4<<20)/valueBytes)))
+	value := []byte(strings.Repeat("v", valueBytes))
+	for index := range rowCount {
+		writers.Go(func() error { return getError(c.native.Put(c.ctx, fmt.Sprint(prefix, index), value)) })
+	}
+	requireNoError(c.t, writers.Wait())
+}
+
+// clientv3 resumes after the revision of the last event that it has delivered. A disconnection
+// therefore loses events if and only if a delivered response ends within a revision.
+func TestEtcdAPIWatchDeliversLargeRevisionAtomically(t *testing.T) {
+	c := startCluster(t, devcluster.Config{})
+	const rowCount = cutlinev1.MaxTxnRows
+	prefix := "g/1/" + strings.Repeat("k", 500)
+	c.putRows(prefix, rowCount, 100)
+	// All watches share one stream, so their responses must not interleave within a revision.
+	startWatches := func(start int64) []clientv3.WatchChan {
+		keys := clientv3.WithPrefix()
+		return []clientv3.WatchChan{
+			c.etcd.Watch(c.ctx, "g/1/", keys, clientv3.WithRev(start)),
+			c.etcd.Watch(c.ctx, "g/", keys, clientv3.WithRev(start), clientv3.WithPrevKV()),
+			c.etcd.Watch(c.ctx, "g/", keys, clientv3.WithRev(start), clientv3.WithFragment()),
+		}
+	}
+	live := startWatches(0)
+	revision := requireValue(c.etcd.Delete(c.ctx, prefix, clientv3.WithPrefix())).Header.Revision
+	for index, watch := range append(live, startWatches(revision)...) {
+		response := <-watch
+		keys := map[string]bool{}
+		for _, event := range response.Events {
+			keys[string(event.Kv.Key)] = true
+		}
+		if len(response.Events) != rowCount || len(keys) != rowCount || response.Header.GetRevision() < revision {
+			t.Errorf("watch %d got %d events of %d keys at revision %d, and the error %v; expected %d at %d",
+				index, len(response.Events), len(keys), response.Header.GetRevision(), response.Err(), rowCount, revision)
+		}
+	}
+}
