@@ -9,6 +9,9 @@ next 80 MiB of writes. That held for the client port, the peer port and the HTTP
 connection evicts the oldest one without a handshake. Reads and writes do not pass through the limiter. A poller continues on a duplicate of
 the descriptor and closes the original, so a frame connection keeps its slot until its session ends.
 
+At that limit, on one machine, `cutline check --duration 25s` passed with 393,306 operations while 68,895 silent connections were opened to
+the nine ports of three nodes. Samples at intervals of 1 s found at most 499 descriptors in a node (one run).
+
 These options were considered, and not built:
 
 | Option | Why not |
