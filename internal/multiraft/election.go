@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -39,6 +40,10 @@ var (
 
 type electionState struct {
 	lastLeaderContact time.Duration
+	// isCampaigning is set from a campaign until a leader is known.
+	isCampaigning    bool
+	wonElectionCount atomic.Uint64
+
 	campaignAt        time.Duration
 	// leaderlessTermCount counts the terms that began since a leader was last known.
 	leaderlessTermCount int
@@ -53,12 +58,20 @@ func (g *Group) getTiming() *timing {
 	return &regionalTiming
 }
 
+// GetWonElectionCount returns how often this replica has become the leader other than by a
+// transfer or a split. It is safe for concurrent use.
+func (g *Group) GetWonElectionCount() uint64 { return g.wonElectionCount.Load() }
+
 // setLeader follows a change of the leader or of the term.
 func (g *Group) setLeader(leader directory.ReplicaID) {
 	now := g.loop.getNow()
 	if leader == g.replicaID {
 		g.logger.Info("became the leader", "term", g.hardState.Term)
 	}
+	if leader == g.replicaID && g.isCampaigning {
+		g.wonElectionCount.Add(1)
+	}
+	g.isCampaigning = g.isCampaigning && leader == 0
 	g.leader = leader
 	g.leaderNode.Store(uint32(leader.GetNode()))
 	g.leaderState = leaderState{}
@@ -178,6 +191,7 @@ func (g *Group) campaignIfDue(now time.Duration) {
 	}
 	// A campaign that the library declines is repeated like one that fails.
 	_ = g.node.Campaign()
+	g.isCampaigning = true
 	g.postponeCampaign(now)
 	g.markDirty()
 }

@@ -118,7 +118,7 @@ func (t *TCP) markRegionalPeers(peers map[directory.NodeID]*peer) {
 	for _, marked := range peers {
 		if self != nil && !marked.isMarked {
 			marked.isMarked = true
-			marked.hasSharedConnection.Store(marked.isRegional.Load() && regionalPeerCount > maxUnpacedPeerCount)
+			marked.hasSharedConnection.Store(marked.isRegional.Load() && SharesConnections(regionalPeerCount))
 		}
 	}
 }
@@ -149,14 +149,7 @@ func (t *TCP) Send(to directory.NodeID, lane Lane, header, body []byte) bool {
 
 // selectSender returns the sender whose connection carries lane.
 func (p *peer) selectSender(lane Lane) *sender {
-	switch {
-	case lane == LaneBulk:
-		return &p.senders[LaneBulk]
-	case lane == LaneLiveness || lane == LaneControl || p.hasSharedConnection.Load():
-		return &p.senders[LaneControl]
-	default:
-		return &p.senders[LaneClient]
-	}
+	return &p.senders[SelectConnection(lane, p.hasSharedConnection.Load())]
 }
 
 // Close closes the listener and all connections, and drops queued messages. The

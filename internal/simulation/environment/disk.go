@@ -28,6 +28,7 @@ type Disk struct {
 	capacityBytes      int64
 	usedBytes          int64
 	mounted            *FileSystem
+	transferCounts     transferCounts
 
 	dropsAllUnsynced  bool
 	faults            []Fault

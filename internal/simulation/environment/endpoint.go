@@ -23,11 +23,16 @@ type endpoint struct {
 	peers   map[directory.NodeID]*peer
 	// backlog holds the deliveries that arrived during a pause.
 	backlog []delivery
+	// connections and inboxes exist only where bandwidth or CPU is limited.
+	connections map[connectionKey]*connection
+	inboxes     map[connectionKey]*inbox
 }
 
 type peer struct {
 	id      directory.NodeID
 	address string
+	// hasSharedConnection means that client messages use the control connection.
+	hasSharedConnection bool
 	// isDisconnecting is set while a HandleDisconnect for the peer is in flight.
 	isDisconnecting bool
 }
@@ -45,8 +50,17 @@ func (e *endpoint) Start(clusterID string, self directory.NodeID, handler transp
 
 func (e *endpoint) SetNodes(nodes []directory.Node) {
 	e.peers = make(map[directory.NodeID]*peer, len(nodes))
+	nodeCounts := make(map[string]int)
+	var ownRegion string
 	for _, node := range nodes {
-		e.peers[node.ID] = &peer{id: node.ID, address: node.PeerAddress}
+		nodeCounts[node.Region]++
+		if node.PeerAddress == e.process.machine.address {
+			ownRegion = node.Region
+		}
+	}
+	for _, node := range nodes {
+		isShared := node.Region == ownRegion && transport.SharesConnections(nodeCounts[ownRegion]-1)
+		e.peers[node.ID] = &peer{id: node.ID, address: node.PeerAddress, hasSharedConnection: isShared}
 	}
 }
 
@@ -56,7 +70,8 @@ func (e *endpoint) Send(to directory.NodeID, lane transport.Lane, header, body [
 		return false
 	}
 	source := e.process.machine
-	network, scheduler := source.network, e.process.scheduler
+	network := source.network
+	e.process.cpu.messageBytes += int64(len(header) + len(body))
 	destination := network.byAddress[target.address]
 	if destination == nil || !source.canReach(destination) {
 		return true
@@ -69,14 +84,28 @@ func (e *endpoint) Send(to directory.NodeID, lane transport.Lane, header, body [
 		e.scheduleDisconnect(target, destination, link.Latency)
 		return !wasDisconnecting
 	}
+	if limited := e.findConnection(target, receiver, lane); limited != nil {
+		return limited.enqueueMessage(lane, header, body)
+	}
+	e.transmitMessage(target, receiver, lane, header, body)
+	return true
+}
+
+// transmitMessage applies the conditions of the link to a message that has left its sender.
+func (e *endpoint) transmitMessage(target *peer, receiver *Process, lane transport.Lane, header, body []byte) {
+	source, destination := e.process.machine, receiver.machine
+	network, scheduler := source.network, e.process.scheduler
+	link := network.GetLink(source, destination)
 	if scheduler.drawBool(link.LossProbability) {
-		return true
+		return
 	}
 	transmit := func(delay time.Duration) {
 		message := slices.Concat(header, body)
 		scheduler.Schedule(delay, func() {
 			switch {
 			case !source.canReach(destination):
+			case receiver.IsAlive() && receiver.cpu.isLimited():
+				receiver.endpoint.getInbox(e.process, lane).addDelivery(delivery{from: e.self, message: message})
 			case receiver.IsAlive():
 				receiver.endpoint.receiveMessage(delivery{from: e.self, message: message})
 			default:
@@ -92,7 +121,6 @@ func (e *endpoint) Send(to directory.NodeID, lane transport.Lane, header, body [
 		delay += scheduler.drawDuration(link.ReorderDelay)
 	}
 	transmit(delay)
-	return true
 }
 
 // scheduleDisconnect lets remote, the machine of target, reset the connection after

@@ -33,6 +33,7 @@ func (p *Process) getConditions(name string) *executorConditions {
 func (p *Process) NewExecutor(name string, workerCount int) executor.Executor {
 	queue := &taskQueue{process: p, conditions: p.getConditions(name), workerCount: max(workerCount, 1)}
 	queue.runWorkerEvent = queue.runWorker
+	queue.thread.name = name
 	p.executors = append(p.executors, queue)
 	return queue
 }
@@ -64,9 +65,10 @@ type taskQueue struct {
 	// tasks[head:] are queued.
 	tasks []func()
 	head  int
-	// busyCount is the number of scheduled calls of runWorker.
-	busyCount      int
-	runWorkerEvent func()
+	// busyCount workers are about to take a task, and occupiedCount are paying the cost of one.
+	busyCount, occupiedCount int
+	runWorkerEvent           func()
+	thread                   thread
 }
 
 func (q *taskQueue) Post(task func()) {
@@ -86,9 +88,13 @@ func (q *taskQueue) canRun() bool {
 	return q.process.IsAlive() && !q.process.isPaused && !q.conditions.isStalled
 }
 
+func (q *taskQueue) needsWorker() bool {
+	return q.canRun() && q.busyCount < min(q.workerCount-q.occupiedCount, len(q.tasks)-q.head)
+}
+
 // dispatchTasks schedules a worker for each queued task, up to workerCount.
 func (q *taskQueue) dispatchTasks() {
-	for q.canRun() && q.busyCount < min(q.workerCount, len(q.tasks)-q.head) {
+	for q.needsWorker() {
 		scheduler, limit := q.process.scheduler, maxSerialLatency
 		if scheduler.random.Uint32N(spikeInterval) == 0 {
 			limit = maxSpikeLatency
@@ -101,6 +107,42 @@ func (q *taskQueue) dispatchTasks() {
 }
 
 func (q *taskQueue) runWorker() {
+	if q.process.cpu.isLimited() || q.process.machine.hasSlowDisk() {
+		q.submitWorker()
+		return
+	}
+	q.runTask()
+	q.dispatchTasks()
+}
+
+// submitWorker runs a task once it gets a core. Its worker then stays occupied for the CPU cost
+// of the task, and after that for its disk time.
+func (q *taskQueue) submitWorker() {
+	machine := q.process.machine
+	var pending transferCounts
+	start := func() {
+		before := machine.disk.getTransferCounts()
+		q.occupiedCount++
+		q.runTask()
+		after := machine.disk.getTransferCounts()
+		pending.writtenBytes = after.writtenBytes - before.writtenBytes
+		pending.syncCount = after.syncCount - before.syncCount
+	}
+	finish := func() { machine.waitForDisk(pending, q.releaseWorker) }
+	q.process.cpu.submitJob(&job{thread: &q.thread, start: start, finish: finish})
+}
+
+// releaseWorker continues with a queued task at once, because the worker need not be woken.
+func (q *taskQueue) releaseWorker() {
+	q.occupiedCount--
+	if q.needsWorker() && q.conditions.delay == 0 {
+		q.busyCount++
+		q.submitWorker()
+	}
+	q.dispatchTasks()
+}
+
+func (q *taskQueue) runTask() {
 	q.busyCount--
 	if !q.canRun() {
 		return
@@ -117,5 +159,4 @@ func (q *taskQueue) runWorker() {
 		q.tasks, q.head = q.tasks[:count], 0
 	}
 	task()
-	q.dispatchTasks()
 }

@@ -65,6 +65,7 @@ func (f *file) ReadAt(buffer []byte, offset int64) (size int, err error) {
 			return syscall.EINVAL
 		}
 		size = f.node.readBytes(buffer, offset)
+		f.fileSystem.disk.transferCounts.readBytes += int64(size)
 		return nil
 	})
 	if err == nil && size < len(buffer) {
@@ -100,6 +101,7 @@ func (f *file) WriteAt(data []byte, offset int64) (size int, err error) {
 			size = int(end - offset)
 			disk.allocateSpace(f.node, end)
 			f.node.writeBytes(data[:size], offset)
+			disk.transferCounts.writtenBytes += int64(size)
 		}
 		return failure
 	})
@@ -135,6 +137,7 @@ func (f *file) Stat() (info vfs.FileInfo, err error) {
 
 func (f *file) Sync() error {
 	return f.runOperation(OperationSync, "sync", func(injected error) error {
+		f.fileSystem.disk.transferCounts.syncCount++
 		switch {
 		case injected != nil:
 			f.node.markClean()

@@ -25,6 +25,10 @@ type Machine struct {
 	isPoweredOff bool
 	// routes holds the state of the link to each machine, by its index.
 	routes []route
+
+	cpu                         CPU
+	firstStopAt, syncLatency    time.Duration
+	egress, ingress, diskWrites device
 }
 
 // GetAddress returns the peer address of m.
@@ -60,7 +64,12 @@ func (m *Machine) StartProcess() *Process {
 		clockOrigin: scheduler.now - scheduler.drawDuration(time.Second),
 		conditions:  make(map[string]*executorConditions),
 	}
-	process.endpoint.process = process
+	process.cpu.process = process
+	process.endpoint = endpoint{
+		process:     process,
+		connections: make(map[connectionKey]*connection),
+		inboxes:     make(map[connectionKey]*inbox),
+	}
 	m.process, m.isPoweredOff = process, false
 	return process
 }
@@ -81,6 +90,7 @@ type Process struct {
 	scheduler   *Scheduler
 	fileSystem  *FileSystem
 	endpoint    endpoint
+	cpu         cpuScheduler
 	clockOrigin time.Duration
 	executors   []*taskQueue
 	conditions  map[string]*executorConditions
@@ -149,5 +159,6 @@ func (p *Process) IsPaused() bool { return p.isPaused }
 func (p *Process) Resume() {
 	p.isPaused = false
 	p.dispatchAll()
+	p.cpu.scheduleDispatch()
 	p.scheduler.Schedule(p.scheduler.drawDuration(maxPoolLatency), p.endpoint.deliverBacklog)
 }

@@ -10,7 +10,8 @@
 //	process.PowerLoss()
 //
 // The same seed and the same calls give the same run. Tasks take no virtual time;
-// latency is added between them.
+// latency is added between them. Machines are infinitely fast unless SetCPU,
+// SetBandwidth or SetDiskSpeed limits them.
 //
 // Only a Disk and its FileSystem, which also work without a Scheduler, are safe for
 // concurrent use. Everything else belongs to the goroutine that runs the Scheduler.
