@@ -69,3 +69,9 @@ func TestHistoryOfPinAfterCollection(t *testing.T) {
 		s.Scheduler.RunFor(2 * s.config.Retention)
 	})
 }
+
+func TestHistoryOfForwardedGetsWithDuplicateResults(t *testing.T) {
+	runScenario(t, scenarioOptions{Config: Config{NodesPerRegion: 4}, seedCount: 2}, func(s *scenario) {
+		s.require(s.duplicateGetResults(), "every node has a replica of every cell")
+	})
+}

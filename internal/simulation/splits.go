@@ -47,9 +47,10 @@ func (i *invariants) applySplitEntry(applier *Node, parent *referenceLog, index 
 // applyRootEntry requires that no cut gives a child a position that it has not committed, as a
 // report of its parent could.
 func (i *invariants) applyRootEntry(data []byte) {
-	// An entry that fails changes nothing, and stops the node that applies it.
 	outcome, err := i.root.Apply(data)
-	if err != nil || outcome.Cut == nil {
+	// A node with an injected disk fault is permitted to stop, which would hide an entry that it cannot apply.
+	i.cluster.requireSuccess(err)
+	if outcome.Cut == nil {
 		return
 	}
 	for _, id := range i.children {

@@ -90,6 +90,12 @@ var mutations = []mutation{
 		replacement: "_ = markerIdentity",
 	},
 	{
+		name: "accept_result_of_earlier_get", path: "internal/gateway/get_forwarder.go",
+		scenario:    "TestHistoryOfForwardedGetsWithDuplicateResults",
+		original:    "slot.id += maxSlotCount",
+		replacement: "",
+	},
+	{
 		name: "report_unknown_outcome_as_refused", path: "internal/gateway/call.go",
 		original:    "c.isOutcomeUnknown && err != nil",
 		replacement: "false && err != nil",
