@@ -44,7 +44,7 @@ type electionState struct {
 	isCampaigning    bool
 	wonElectionCount atomic.Uint64
 
-	campaignAt        time.Duration
+	campaignAt time.Duration
 	// leaderlessTermCount counts the terms that began since a leader was last known.
 	leaderlessTermCount int
 	// silentLeader was forgotten after rootSilenceTimeout, and delays no campaign; 0 once a leader is known.

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"encoding/binary"
-	"errors"
 	"math/rand/v2"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/checker"
-	"github.com/muralto/cutline/internal/gateway"
 	"github.com/muralto/cutline/internal/keyspace"
 	"github.com/muralto/cutline/internal/node"
 	"github.com/muralto/cutline/internal/replica"
@@ -163,34 +161,18 @@ func (c *Client) Scan(options ScanOptions, done func(*checker.SnapshotRead)) {
 		c.cluster.History.SnapshotReads = append(c.cluster.History.SnapshotReads, read)
 		done(read)
 	}
-	target := chooseElement(c.random, c.nodes)
-	opener := target.GetRunning()
-	var readPage func(*gateway.Scan, error)
-	readPage = func(scan *gateway.Scan, err error) {
-		if err != nil || target.GetRunning() != opener {
-			finish(errors.Join(err, ErrNotSent))
-			return
+	recordPage := func(page *replica.Page) {
+		read.Rows = append(read.Rows, checker.ConvertRows(page.Rows...)...)
+		if options.ObservePage != nil {
+			options.ObservePage(page)
 		}
-		Request(target, attemptTimeout, func(_ *node.Node, respond func(*replica.Page, error)) { scan.ReadNext(respond) }, func(page *replica.Page, err error) {
-			if err == nil {
-				read.Rows = append(read.Rows, checker.ConvertRows(page.Rows...)...)
-				if options.ObservePage != nil {
-					options.ObservePage(page)
-				}
-			}
-			if err != nil || len(page.NextKey) == 0 {
-				finish(err)
-				return
-			}
-			c.cluster.Scheduler.Schedule(options.PageDelay, func() { readPage(scan, nil) })
-		})
 	}
-	Request(target, 2*attemptTimeout, func(running *node.Node, respond func(*gateway.Scan, error)) {
-		running.Gateway.OpenScan(&cutlinev1.ScanRequest{
-			Range: &cutlinev1.KeyRange{Start: options.Keys.Start, End: options.Keys.End}, Snapshot: options.getSnapshot(),
-			Replica: options.Replica, TimeoutMs: uint32(serverTimeout.Milliseconds()),
-		}, false, respond)
-	}, readPage)
+	target := chooseElement(c.random, c.nodes)
+	reader := pageReader{target: target, timeout: attemptTimeout, pageDelay: options.PageDelay, handlePage: recordPage}
+	reader.readPages(&cutlinev1.ScanRequest{
+		Range: &cutlinev1.KeyRange{Start: options.Keys.Start, End: options.Keys.End}, Snapshot: options.getSnapshot(),
+		Replica: options.Replica, TimeoutMs: uint32(serverTimeout.Milliseconds()),
+	}, finish)
 }
 
 // CreatePin pins target under name without a TTL. The record is nil unless err is.
