@@ -5,13 +5,17 @@ import (
 	"time"
 
 	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/multiraft"
 	"github.com/muralto/cutline/internal/placement"
 )
 
 // retirementDelay is how long a drained node must be down to be retired without its confirmation.
 const retirementDelay = 3 * time.Second
 
-type rootState struct{ isRetiring bool }
+type rootState struct {
+	isRetiring bool
+	rootSpaceState
+}
 
 // maintainRoot does the work of the node that leads the root.
 func (s *Service) maintainRoot() {
@@ -42,9 +46,15 @@ func (s *Service) maintainRoot() {
 		isReady = isReady && (!isPromoted || s.config.Endpoint.IsLive(node))
 	}
 	if isReady {
-		s.config.Logger.Info("moving the root", "voters", s.listNames(voters), "learners", s.listNames(learners))
-		group.ChangeMembership(current.Generation, voters, learners)
+		s.moveRoot(group, current.Generation, voters, learners)
+	} else {
+		s.checkRootSpace(group, cluster, current)
 	}
+}
+
+func (s *Service) moveRoot(group *multiraft.Group, generation uint32, voters, learners []directory.NodeID) {
+	s.config.Logger.Info("moving the root", "voters", s.listNames(voters), "learners", s.listNames(learners))
+	group.ChangeMembership(generation, voters, learners)
 }
 
 // retireDrainedNodes ends the decommissioning of the nodes without replicas. The directory may

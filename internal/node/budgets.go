@@ -12,6 +12,8 @@ const (
 	budgetInterval = 200 * time.Millisecond
 	// The fill rate of the disk is averaged over about fillRateSampleCount intervals.
 	fillRateSampleCount = 600
+	// Replicas move off a disk that has less than lowDiskReserveFactor times its reserve free.
+	lowDiskReserveFactor = 2
 )
 
 // Budgets bound the growth of a node. Beyond either, the cells that it leads refuse
@@ -21,6 +23,10 @@ type Budgets struct {
 	MemoryBytes int64
 	// DiskReserveBytes must stay free, for the WAL, flushes and merges.
 	DiskReserveBytes int64
+	// MayShrinkRetention lets disk pressure on this node shorten the default window of the whole cluster,
+	// which delays the refusal of writes. It is off by default because it deletes promised history. Turn it
+	// on where writes matter more than history (journal/disk-pressure.md).
+	MayShrinkRetention bool
 }
 
 // Usage describes the resources of a node.
@@ -30,6 +36,8 @@ type Usage struct {
 	DiskFillRate float64
 	// SecondsUntilFull is the time until the disk reserve is reached at that rate.
 	SecondsUntilFull float64
+	// IsDiskLow is set below lowDiskReserveFactor times the reserve.
+	IsDiskLow bool
 }
 
 type budgetState struct {
@@ -61,6 +69,11 @@ func (n *Node) checkBudgets() {
 	}
 	if usage.DiskFillRate > 0 {
 		usage.SecondsUntilFull = float64(max(0, usage.DiskFreeBytes-budgets.DiskReserveBytes)) / usage.DiskFillRate
+	}
+	usage.IsDiskLow = usage.DiskFreeBytes/lowDiskReserveFactor < budgets.DiskReserveBytes
+	if usage.IsDiskLow && !n.GetUsage().IsDiskLow {
+		n.config.Logger.Warn("disk space is low; replicas move to nodes with space, and puts are refused at the reserve",
+			"disk_free_bytes", usage.DiskFreeBytes, "disk_reserve_bytes", budgets.DiskReserveBytes)
 	}
 	n.usage.Store(usage)
 

@@ -32,7 +32,8 @@ func (n *Node) getSpace() placement.NodeState {
 	if usage == nil {
 		return placement.NodeState{}
 	}
-	space := placement.NodeState{FreeMemoryBytes: math.MaxInt64, FreeDiskBytes: usage.DiskFreeBytes - 2*budgets.DiskReserveBytes, IsFull: n.checkGrowth() != nil}
+	space := placement.NodeState{FreeMemoryBytes: math.MaxInt64, IsFull: n.checkGrowth() != nil}
+	space.FreeDiskBytes = usage.DiskFreeBytes - lowDiskReserveFactor*budgets.DiskReserveBytes
 	if budgets.MemoryBytes > 0 {
 		space.FreeMemoryBytes = budgets.MemoryBytes/10*9 - usage.MemoryBytes
 	}

@@ -236,3 +236,27 @@ func TestReplacedMachinesHandOverTheirReplicas(t *testing.T) {
 		s.requireRecovery(writes)
 	})
 }
+
+// The volumes were copied to new ones while empty directories had taken the names of their nodes.
+func TestCopiesOfRetiredDisksAreReinstated(t *testing.T) {
+	t.Parallel()
+	for victimCount := 1; victimCount <= 3; victimCount++ {
+		t.Run(fmt.Sprintf("nodes=%d", victimCount), func(t *testing.T) {
+			options := scenarioOptions{Config: Config{RegionCount: 3}, meanDelay: 200 * time.Millisecond}
+			runScenario(t, options, func(s *scenario) {
+				victims := s.ListRegionNodes(2)[:victimCount]
+				writes := s.writeToEveryCell()
+				intactImages := stopNodes(victims...)
+				startOnWrongDirectories(mountEmptyDirectory, nil, victims...)
+				s.Scheduler.RunFor(wrongDirectoryDuration)
+				stopNodes(victims...)
+				for _, victim := range victims {
+					victim.Machine.GetDisk().RestoreFiles(intactImages[victim])
+					victim.MayLoseData = false
+					victim.Start()
+				}
+				s.requireRecovery(writes)
+			})
+		})
+	}
+}

@@ -326,6 +326,7 @@ func TestTemporaryPinLastsOnlyWhileRenewed(t *testing.T) {
 
 func TestDiskPressureShrinksOnlyDefaultWindow(t *testing.T) {
 	config := Config{Retention: 12 * time.Minute, Tuning: slowTuning, Budgets: node.Budgets{DiskReserveBytes: 64 << 20}}
+	config.Budgets.MayShrinkRetention = true
 	runScenario(t, scenarioOptions{Config: config, meanDelay: 5 * time.Second}, func(s *scenario) {
 		s.History.Retention = state.MinShrunkWindow
 		s.setRetention(s.formatPolicyPrefix(), config.Retention, nil)
