@@ -14,6 +14,7 @@ wrong. Lengthening a rule needs no code: the floor stays until the window has ca
 Disk pressure uses the same fact. The root stores only the time and the size of the last step; the window grows from there at one
 second per second. There is no message that ends the pressure, and none that a dead node could fail to send. The step applies to
 the whole cluster, because the cut log must shrink too, and a scan of all keys would fail anyway (per node: reasoned).
+Shrinking has since become [an opt-in](disk-pressure.md).
 
 ## A prefix inside a cell
 

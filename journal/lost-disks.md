@@ -28,3 +28,36 @@ handle two configurations.
 **The marker file is recreated at each start.** A restore that overwrites files in place keeps their inodes. With a new marker per
 start, the restored identity file names a marker that is gone or differs, if the node has restarted since the copy. `ctime` would
 catch more, but `chown` changes it too, and a false alarm makes a group wait for all of its voters.
+
+## A start on the wrong directory
+
+A node that starts before its volume is mounted sees an empty directory, or an older one under the mount point. It joined as a new
+node and retired the real disk, which abandoned its data on its return. One such start of a region's three nodes lost its cells.
+`TestIntactDisksReturnAfterStartOnWrongDirectories` combines seven sets of nodes with three kinds of directory; 15 of the 21 cases
+failed. In 13 an intact disk abandoned its data. In two, older directories admitted each other and committed a second history.
+
+**Retirement is reversible.** The first idea was to refuse the join while a group needs the old disk. It was not built: a group can
+need the disk a moment after the check (`TestRetiredDiskRestoresQuorumOfRoot`), and one group that is lost for good would block the
+repair of all others on that node. Safety never depended on retirement, since a retired node votes until it learns of it. A
+returning disk therefore takes its name back, or, if its successor has another address, runs until its replicas have moved.
+
+**Witnesses keep only the stamps of a start that has admitted a replica.** A peer that had seen nothing newer recorded the start of
+an older copy, and then reported the intact disk as rolled back. Without this change, both seeds of
+`TestUnadmittedCopyDoesNotInvalidateIntactDisk` fail.
+
+**A node answers admission queries only after its own witnesses have answered.** Without this change, the two cases above and
+`TestIdleRegionOnOlderDirectoriesServesNothing` fail. Delaying the node's own admission instead would slow every single restart. The
+table gives the simulated time from a power loss until a replica is admitted, for three seeds:
+
+| Restart | Without the wait | With it |
+| --- | --- | --- |
+| One node | 79 to 93 ms | 79 to 93 ms |
+| A region | 80 to 93 ms | 236 to 279 ms |
+| A region whose packets to other regions are dropped | 79 to 93 ms | 2.08 to 2.09 s |
+
+**Every node has a witness in another region.** At first no test failed without this, because each gateway pings a node in every
+region that has cells. It matters when one region holds all cells, which the test of the idle region now sets up.
+
+**A copy of a removed replica needs only a majority.** Reinstating copies at first left a group without its third voter: the copy's old
+replica waited for every voter, including the retired successor, and a node cannot get a new replica until the old one is deleted.
+The entry that removed the replica is on a majority, and follows everything that the replica has promised.

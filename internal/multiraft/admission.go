@@ -63,6 +63,11 @@ func (g *Group) tickAdmission(now time.Duration) {
 	if !slices.Contains(membership.Outgoing, g.replicaID) && (membership.IsJoint() || membership.IsChanging() && !membership.IsVoter(g.replicaID)) {
 		required = membership.NextVoters
 	}
+	if membership.HasRemoved(g.replicaID) {
+		// A majority holds the entry of the removal, which supersedes every promise of this replica. Waiting
+		// for a voter that is gone would keep this replica from being deleted, and its node from replacing that voter.
+		required = nil
+	}
 	isReplyRequired := false
 	for _, voter := range required {
 		isReplyRequired = !hasReplied(voter) && g.host.config.IsRestored || isReplyRequired

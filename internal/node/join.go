@@ -13,6 +13,7 @@ const probeTimeout = time.Second
 
 // Join adds the node with identity to the cluster, and returns a directory that
 // contains it. A node of the same name is retired, unless it is running elsewhere.
+// Its disk stays usable; see retirement.go.
 func (n *Node) Join(identity *cutlinev1.NodeIdentity, timeout time.Duration, done func(*directory.Directory, error)) {
 	// A founding node that `init` did not reach creates its replicas like the others.
 	if n.initial != nil && n.initial.FindNodeByDisk(identity.DiskId) != nil {

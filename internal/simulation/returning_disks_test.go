@@ -126,10 +126,16 @@ func TestIntactDisksReturnAfterClusterStartsEmpty(t *testing.T) {
 	})
 }
 
-// Without load, most nodes of a large region send no request to another region.
+// In a region that holds all cells, only the root replica has messages for another region.
 func TestIdleRegionOnOlderDirectoriesServesNothing(t *testing.T) {
 	config := Config{RegionCount: 3, NodesPerRegion: 6, CellsPerRegion: 2}
 	runScenario(t, scenarioOptions{Config: config}, func(s *scenario) {
+		for _, prefix := range []string{"", formatRegion(1)} {
+			s.requireSuccess(Await(s.Cluster, func(done func(error)) {
+				s.NewClient("scenario", s.Nodes...).SetRegion(prefix, formatRegion(2), done)
+			}))
+		}
+		s.waitForHealth()
 		s.StopLoad()
 		s.Scheduler.RunFor(failoverTimeout)
 		victims := s.ListRegionNodes(2)

@@ -24,7 +24,8 @@ func IsReachable(peers Peers, node directory.NodeID) bool {
 }
 
 // FindNearest returns the nearest reachable node that has a root replica and is
-// neither retired nor in excluded, or 0. The order is: this node, the nodes of its
+// not in excluded, or 0. Retired nodes other than this one are skipped.
+// The order is: this node, the nodes of its
 // region with the preferred leader last, then the others by round-trip time. Liveness is
 // queried in that order and no further than necessary, because a query starts the
 // monitoring of a peer.
