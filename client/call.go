@@ -191,6 +191,7 @@ func (c *Client) handleResult(pending *call, result *cutlinev1.Result, now time.
 	switch {
 	case isApplied:
 		source.recordSuccess(now)
+		pending.sampleLatency(now)
 		c.retryBudget.recordSuccess()
 		c.finishCall(pending, result)
 	case isRetryable(code) && (code != cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED || c.retryBudget.takeRetry(now)):

@@ -147,6 +147,9 @@ func (c *Client) ScanBorrowing(ctx context.Context, keys Range, snapshot Snapsho
 					return true, true
 				}
 			}
+			if len(response.NextKey) > 0 {
+				waitForScanRate(ctx, response.Rows)
+			}
 			return true, len(response.NextKey) == 0
 		},
 	})

@@ -46,6 +46,8 @@ type call struct {
 	// deadline and dueAt are elapsed times. dueAt is when a forwarded attempt times
 	// out, or when the next attempt starts.
 	deadline, dueAt time.Duration
+	// sampledAt is the start of a call whose latency is measured, and otherwise 0.
+	sampledAt time.Duration
 	// listed holds the rows of the cells that a list has passed.
 	listed *cutlinev1.Result
 
@@ -89,6 +91,9 @@ func (c *call) finishCall(result *cutlinev1.Result) {
 	}
 	if c.reservedBytes > 0 {
 		c.gateway.largeWrites.releaseBytes(int(c.reservedBytes))
+	}
+	if c.sampledAt != 0 {
+		c.recordLatency(result)
 	}
 	result.Id = c.id
 	if c.origin != nil {

@@ -23,6 +23,7 @@ import (
 	"github.com/muralto/cutline/internal/clock"
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/executor"
+	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/multiraft"
 	"github.com/muralto/cutline/internal/peer"
 	"github.com/muralto/cutline/internal/replica"
@@ -52,6 +53,8 @@ type Config struct {
 	Root     Root
 	Clock    clock.Clock
 	Loop     executor.Executor
+	// Background paces scans and bulk writes, and receives the latencies of other requests.
+	Background *flow.Throttle
 	// GetLoops answer the gets that peers forward. There is at least one.
 	GetLoops []executor.Executor
 	// GetDiskFreeBytes is safe for concurrent use.
@@ -169,8 +172,8 @@ func (g *Gateway) newBatch() *batch {
 // startCall validates a new call, and makes its first attempt.
 func (b *batch) startCall(c *call, timeout time.Duration) {
 	c.gateway, c.deadline = b.gateway, b.now+timeout
-	if isSampled(b.now, c.id) && c.origin == nil {
-		c.startTiming(b.now)
+	if isSampled(b.now, c.id) {
+		c.sampledAt = b.now
 	}
 	if err := c.operation.Validate(); err != nil {
 		c.finishCall(&cutlinev1.Result{Error: err})
@@ -186,6 +189,10 @@ func (b *batch) startCall(c *call, timeout time.Duration) {
 	c.route = b.routes.findRoute(c.operation.Key)
 	if c.operation.Type == cutlinev1.OperationType_OPERATION_TYPE_LIST && c.operation.Limit == 0 {
 		c.operation.Limit = cutlinev1.DefaultListRows
+	}
+	if c.operation.Type == cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS && c.scope != scopeReplica {
+		b.gateway.startRowBatch(c)
+		return
 	}
 	b.startAttempt(c)
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/muralto/cutline/internal/codec"
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/executor"
+	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/keyspace"
 	"github.com/muralto/cutline/internal/multiraft"
 	"github.com/muralto/cutline/internal/peer"
@@ -61,7 +62,11 @@ func newFixture(t *testing.T) *fixture {
 		t.Fatal(err)
 	}
 	replicas := replica.NewManager(replica.Config{Clock: nodeClock, Logger: slog.New(slog.DiscardHandler)})
-	f.Gateway = New(Config{Endpoint: endpoint, Host: host, Replicas: replicas, Clock: nodeClock, Loop: loop, GetLoops: []executor.Executor{loop}, Random: random}, cluster)
+	background := flow.NewThrottle(flow.ThrottleConfig{GetElapsed: nodeClock.GetElapsed, PostAfter: loop.PostAfter})
+	f.Gateway = New(Config{
+		Background: background, Endpoint: endpoint, Host: host, Replicas: replicas, Clock: nodeClock,
+		Loop: loop, GetLoops: []executor.Executor{loop}, Random: random,
+	}, cluster)
 	return f
 }
 

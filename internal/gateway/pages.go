@@ -45,17 +45,24 @@ func (r *pageRead) startAttempt() {
 	case 0:
 		r.finishAttempt(nil, peer.ErrNoResponse)
 	case g.self:
-		g.config.Replicas.ReadPage(r.request, r.finishAttempt)
+		g.readThrottledPage(r.request, g.config.Replicas.ReadPage, r.finishAttempt)
 	default:
-		timeout := min(pageCallTimeout, r.deadline-g.config.Clock.GetElapsed())
-		g.config.Endpoint.Call(target, peer.MethodReadPage, encodePageRequest(r.request), timeout, func(response []byte, err error) {
-			var page *replica.Page
-			if err == nil {
-				page, err = decodePage(response)
-			}
-			r.finishAttempt(page, err)
-		})
+		g.readThrottledPage(r.request, func(request replica.PageRequest, done func(*replica.Page, error)) {
+			r.readFromPeer(target, request, done)
+		}, r.finishAttempt)
 	}
+}
+
+func (r *pageRead) readFromPeer(target directory.NodeID, request replica.PageRequest, done func(*replica.Page, error)) {
+	config := &r.gateway.config
+	timeout := min(pageCallTimeout, r.deadline-config.Clock.GetElapsed())
+	config.Endpoint.Call(target, peer.MethodReadPage, encodePageRequest(request), timeout, func(response []byte, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		done(decodePage(response))
+	})
 }
 
 func (r *pageRead) finishAttempt(page *replica.Page, err error) {
@@ -86,7 +93,7 @@ func (g *Gateway) servePage(_ directory.NodeID, payload []byte, respond func([]b
 		return
 	}
 	request.Cell = g.routes.Load().findRoute(request.Range.Start).cell.ID
-	g.config.Replicas.ReadPage(request, func(page *replica.Page, err error) {
+	g.readThrottledPage(request, g.config.Replicas.ReadPage, func(page *replica.Page, err error) {
 		switch {
 		case errors.Is(err, replica.ErrNotApplied):
 			respond(nil, nil)
@@ -101,13 +108,16 @@ func (g *Gateway) servePage(_ directory.NodeID, payload []byte, respond func([]b
 
 func encodePageRequest(request replica.PageRequest) []byte {
 	payload := codec.AppendInt(codec.AppendUint(nil, uint64(request.Cell)), request.Position)
+	payload = codec.AppendUint(payload, uint64(request.MaxBytes))
+	payload = codec.AppendBool(payload, request.IsContinuation)
 	return codec.AppendBytes(codec.AppendBytes(codec.AppendBool(payload, request.DigestOnly), request.Range.Start), request.Range.End)
 }
 
 func decodePageRequest(payload []byte) (replica.PageRequest, error) {
 	reader := codec.NewReader(payload)
 	request := replica.PageRequest{
-		Cell: directory.GroupID(reader.ReadUint()), Position: reader.ReadInt(), DigestOnly: reader.ReadBool(),
+		Cell: directory.GroupID(reader.ReadUint()), Position: reader.ReadInt(),
+		MaxBytes: int(reader.ReadUint()), IsContinuation: reader.ReadBool(), DigestOnly: reader.ReadBool(),
 		Range: keyspace.Range{Start: reader.ReadBytes(), End: reader.ReadBytes()},
 	}
 	return request, reader.Finish()
@@ -115,6 +125,7 @@ func decodePageRequest(payload []byte) (replica.PageRequest, error) {
 
 func encodePage(page *replica.Page) []byte {
 	payload := codec.AppendUint(codec.AppendUint(codec.AppendUint(nil, page.Digest[0]), page.Digest[1]), page.RowCount)
+	payload = codec.AppendUint(payload, uint64(page.CostBytes))
 	return appendSized(payload, &cutlinev1.ScanResponse{Rows: page.Rows, NextKey: page.NextKey})
 }
 
@@ -125,8 +136,10 @@ func decodePage(payload []byte) (*replica.Page, error) {
 	}
 	reader := codec.NewReader(payload)
 	page := &replica.Page{Digest: record.Digest{reader.ReadUint(), reader.ReadUint()}, RowCount: reader.ReadUint()}
+	page.CostBytes = int(min(reader.ReadUint(), cutlinev1.MaxBatchBytes))
 	var rows cutlinev1.ScanResponse
-	if err := errors.Join(rows.UnmarshalVT(reader.ReadBytes()), reader.Finish()); err != nil {
+	// The rows reference payload, which belongs to the caller.
+	if err := errors.Join(rows.UnmarshalVTUnsafe(reader.ReadBytes()), reader.Finish()); err != nil {
 		return nil, err
 	}
 	page.Rows, page.NextKey = rows.Rows, rows.NextKey

@@ -89,7 +89,10 @@ func (s *Scan) takePage() (*replica.Page, error) {
 	case first.err != nil:
 		return nil, first.err
 	case len(page.NextKey) > 0:
-		first.request.Range.Start, first.page, first.isRequested = page.NextKey, nil, false
+		first.request.Range.Start = page.NextKey
+		first.request.IsContinuation = true
+		first.page = nil
+		first.isRequested = false
 	default:
 		s.segments[0], s.segments = nil, s.segments[1:]
 		if len(s.segments) > 0 {

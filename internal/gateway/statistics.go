@@ -33,15 +33,20 @@ func isSampled(now time.Duration, id uint64) bool {
 	return (uint64(now)+id)*multiplier>>(64-sampleBits) == 0
 }
 
-// startTiming makes c, which started at startTime, a sample.
-func (c *call) startTiming(startTime time.Duration) {
-	g, done, histogram := c.gateway, c.done, &c.gateway.statistics.Reads
-	if c.operation.GetType().IsWrite() {
-		histogram = &g.statistics.Writes
+// recordLatency measures a sampled call that ends with result.
+func (c *call) recordLatency(result *cutlinev1.Result) {
+	g := c.gateway
+	duration := g.config.Clock.GetElapsed() - c.sampledAt
+	// Only a result from a cell has a revision. Refusals are fast, and would hide congestion.
+	if result.Revision != 0 && c.isForeground() {
+		g.config.Background.RecordRequest(duration)
 	}
-	c.done = func(result *cutlinev1.Result) {
-		histogram.AddDuration(g.config.Clock.GetElapsed() - startTime)
-		done(result)
+	switch {
+	case c.origin != nil:
+	case c.operation.GetType().IsWrite():
+		g.statistics.Writes.AddDuration(duration)
+	default:
+		g.statistics.Reads.AddDuration(duration)
 	}
 }
 
@@ -54,7 +59,9 @@ type timedGet struct {
 
 // FinishGet implements replica.GetHandler.
 func (t *timedGet) FinishGet(get *replica.Get, result *cutlinev1.Result) {
-	t.gateway.statistics.Reads.AddDuration(t.gateway.config.Clock.GetElapsed() - t.startTime)
+	duration := t.gateway.config.Clock.GetElapsed() - t.startTime
+	t.gateway.statistics.Reads.AddDuration(duration)
+	t.gateway.config.Background.RecordRequest(duration)
 	t.handler.FinishGet(get, result)
 }
 

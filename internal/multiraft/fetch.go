@@ -138,7 +138,10 @@ func (f *fetch) callSource(handle func(response []byte, isLast bool) error, requ
 		f.sendRequest(request, 1, func(response []byte, err error) {
 			responses[index], errs[index] = response, err
 			if byteCount.Add(int64(len(response))); responseCount.Add(1) == int64(len(requests)) {
-				f.host.config.Workers.PostAfter(f.reserveDelay(int(byteCount.Load())), handleResponses)
+				receivedBytes := int(byteCount.Load())
+				f.host.config.Background.AdmitWork(receivedBytes, func() {
+					f.host.config.Workers.PostAfter(f.reserveDelay(receivedBytes), handleResponses)
+				})
 			}
 		})
 	}

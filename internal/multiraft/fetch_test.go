@@ -13,6 +13,7 @@ import (
 	"github.com/muralto/cutline/internal/checkpoint"
 	"github.com/muralto/cutline/internal/clock"
 	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/peer"
 	"github.com/muralto/cutline/internal/simulation/environment"
 	"github.com/muralto/cutline/internal/transport"
@@ -27,6 +28,9 @@ func startCopyHost(machine *environment.Machine, id directory.NodeID) *Host {
 		Starts: peer.AppendStart(nil, 0, 0), GetSyncedSequence: func() uint64 { return 0 }, IsStalled: func() bool { return false },
 	}, &directory.Directory{Nodes: []directory.Node{{ID: 1, PeerAddress: "source"}, {ID: 2, PeerAddress: "receiver"}}})
 	host := &Host{config: Config{FS: vfs.NewMem(), Endpoint: endpoint, Clock: nodeClock, Workers: process.NewExecutor("recovery", 2)}}
+	host.config.Background = flow.NewThrottle(flow.ThrottleConfig{
+		GetElapsed: nodeClock.GetElapsed, PostAfter: host.config.Workers.PostAfter,
+	})
 	host.source.host = host
 	endpoint.Serve(peer.MethodCheckpoint, host.source.handleCall)
 	endpoint.Start()

@@ -19,6 +19,7 @@ import (
 	"github.com/muralto/cutline/internal/clock"
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/executor"
+	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/peer"
 	"github.com/muralto/cutline/internal/wal"
 )
@@ -38,6 +39,8 @@ type Config struct {
 	Random  *rand.Rand
 	Logger  *slog.Logger
 	Load    Loader
+	// Background paces the copies of checkpoints, at both ends.
+	Background *flow.Throttle
 	// IsStalled reports whether the disk is stalled. The node then leads no group.
 	IsStalled func() bool
 	// IsRestored is set if the data directory is a copy, which may be outdated.
@@ -150,6 +153,7 @@ func NewHost(config Config, records map[directory.GroupID][]wal.Record) (*Host, 
 		return nil, err
 	}
 	config.Endpoint.Subscribe(peer.KindGroup, h.handleMessages)
+	config.Endpoint.Subscribe(peer.KindVotes, h.handleMessages)
 	config.Endpoint.Subscribe(peer.KindReadProbes, h.handleProbes)
 	config.Endpoint.Subscribe(peer.KindReadReplies, h.handleReadReplies)
 	config.Endpoint.SubscribeLoss(func(node directory.NodeID) {

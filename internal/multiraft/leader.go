@@ -162,6 +162,7 @@ func (g *Group) reportUnreachable(node directory.NodeID) {
 // heartbeat, and repeats the offer until a probe succeeds.
 func (g *Group) offerCheckpoint(m *raftpb.Message) {
 	metadata := m.Snapshot.Metadata
-	g.sendMessage(directory.ReplicaID(m.To), kindCheckpointOffer, raftpb.Message{Index: metadata.Index, LogTerm: metadata.Term})
+	offer := raftpb.Message{Term: m.Term, Index: metadata.Index, LogTerm: metadata.Term}
+	g.sendMessage(directory.ReplicaID(m.To), kindCheckpointOffer, offer)
 	g.node.ReportSnapshot(m.To, raft.SnapshotFinish)
 }

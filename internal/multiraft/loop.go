@@ -56,7 +56,9 @@ type loop struct {
 }
 
 type outbox struct {
-	node   directory.NodeID
+	node directory.NodeID
+	// kind is KindGroup or KindVotes.
+	kind   peer.Kind
 	buffer []byte
 	// isUrgent is set if buffer must be sent with the next flush.
 	isUrgent bool
@@ -259,9 +261,16 @@ func (l *loop) sendLazily(group directory.GroupID, kind messageKind, m *raftpb.M
 
 func (l *loop) addToOutbox(group directory.GroupID, kind messageKind, m *raftpb.Message) *outbox {
 	node := directory.ReplicaID(m.To).GetNode()
-	index := slices.IndexFunc(l.outboxes, func(candidate *outbox) bool { return candidate.node == node })
+	peerKind := peer.KindGroup
+	switch m.Type {
+	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp:
+		peerKind = peer.KindVotes
+	}
+	index := slices.IndexFunc(l.outboxes, func(candidate *outbox) bool {
+		return candidate.node == node && candidate.kind == peerKind
+	})
 	if index < 0 {
-		created := &outbox{node: node}
+		created := &outbox{node: node, kind: peerKind}
 		created.handleTimer = func() { l.handleOutboxTimer(created) }
 		index, l.outboxes = len(l.outboxes), append(l.outboxes, created)
 	}
@@ -280,6 +289,6 @@ func (l *loop) handleOutboxTimer(pending *outbox) {
 }
 
 func (l *loop) sendOutbox(pending *outbox) {
-	l.host.config.Endpoint.Send(pending.node, peer.KindGroup, pending.buffer)
+	l.host.config.Endpoint.Send(pending.node, pending.kind, pending.buffer)
 	pending.buffer, pending.isUrgent, pending.isTimerObsolete = pending.buffer[:0], false, true
 }

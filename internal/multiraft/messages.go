@@ -21,7 +21,7 @@ const (
 	// kindAdmissionReply: Term is the sender's term, Index and LogTerm name its last
 	// entry, and Context is its membership.
 	kindAdmissionReply
-	// kindCheckpointOffer replaces MsgSnap: Index and LogTerm name the checkpoint.
+	// kindCheckpointOffer replaces MsgSnap: Term is the leader's, and Index and LogTerm name the checkpoint.
 	kindCheckpointOffer
 	// kindMembershipNotice: Context is a committed membership.
 	kindMembershipNotice

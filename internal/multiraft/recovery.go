@@ -76,6 +76,16 @@ func (g *Group) closeMachine() {
 
 func (g *Group) handleCheckpointOffer(m *message) {
 	g.offered = entryID{term: m.LogTerm, index: m.Index}
+	if g.machine == nil || m.Index > g.hardState.Commit {
+		return
+	}
+	// This replica needs no copy, so it answers as to an empty append after the offered entry. The leader's own probe
+	// may never come: if it drops further entries before each heartbeat, it only repeats its offer.
+	g.lastAcknowledged = entryID{}
+	g.stepRaft(&raftpb.Message{
+		Type: raftpb.MsgApp, From: m.From, To: m.To, Term: m.Term,
+		Index: m.Index, LogTerm: m.LogTerm, RejectHint: g.replicatedIndex,
+	}, g.loop.getNow())
 }
 
 func (g *Group) tickRecovery(now time.Duration) {

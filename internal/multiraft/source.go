@@ -93,7 +93,9 @@ func (s *checkpointSource) handleCall(from directory.NodeID, payload []byte, res
 	case err != nil:
 		respond(nil, err)
 	case call.operation != operationOpen:
-		workers.Post(func() { respond(s.useLease(call)) })
+		s.host.config.Background.AdmitWork(int(call.size), func() {
+			workers.Post(func() { respond(s.useLease(call)) })
+		})
 	case group == nil:
 		respond(nil, fmt.Errorf("group %d has no replica here", call.group))
 	default:

@@ -43,6 +43,8 @@ type checkpointState struct {
 	dueLogBytes int64
 	// copiedUntil is the elapsed time until which a peer may be copying or loading a checkpoint.
 	copiedUntil atomic.Int64
+	// retainedBytes is at least the size of the entries in memory that the checkpoint covers.
+	retainedBytes atomic.Int64
 }
 
 // scheduleLogRelease makes the group release its WAL records at a random point before
@@ -133,32 +135,45 @@ func (g *Group) getReplicatedIndex() uint64 {
 	return index
 }
 
-// limitRetainedLog keeps the entries that only a lagging replica needs within the
-// group's share of Config.RetainedLogBytes.
+// limitRetainedLog drops the oldest of the entries that only a lagging replica needs, down to the
+// group's allowance.
 func (g *Group) limitRetainedLog() {
-	remainingBytes := g.host.config.RetainedLogBytes / max(4, g.countSharingGroups())
+	allowance := g.getRetainedLogAllowance()
+	retainedBytes := 0
 	for _, entry := range slices.Backward(g.listEntries(g.getCompactedEntry().index+1, g.base.Index+1)) {
-		if remainingBytes -= entry.Size(); remainingBytes < 0 {
+		if retainedBytes+entry.Size() > allowance {
 			g.compactLog(entry.Index)
-			return
+			break
 		}
+		retainedBytes += entry.Size()
 	}
+	g.retainedBytes.Store(int64(retainedBytes))
 }
 
-// countSharingGroups returns among how many groups the retained log of g is divided. Those
-// that a peer is copying have a second budget, since the copy is useless without the entries
+// getRetainedLogAllowance returns the group's share of Config.RetainedLogBytes, or what the other groups leave
+// unused if that is more. Few groups lag at once, and a follower that is beyond the log needs a copy of its whole
+// cell. The groups that a peer is copying share a second budget, since a copy is useless without the entries
 // that follow it.
-func (g *Group) countSharingGroups() (groupCount int) {
-	groups, now := *g.host.groups.Load(), int64(g.loop.getNow())
-	if now >= g.copiedUntil.Load() {
-		return len(groups)
-	}
-	for _, other := range groups {
-		if now < other.copiedUntil.Load() {
-			groupCount++
+func (g *Group) getRetainedLogAllowance() int {
+	budget := g.host.config.RetainedLogBytes
+	now := int64(g.loop.getNow())
+	isCopied := now < g.copiedUntil.Load()
+	sharingCount := 0
+	for _, other := range *g.host.groups.Load() {
+		if !isCopied || now < other.copiedUntil.Load() {
+			sharingCount++
 		}
 	}
-	return groupCount
+	unusedBytes := budget - int(g.host.GetRetainedLogBytes()-g.retainedBytes.Load())
+	return min(max(budget/max(1, sharingCount), unusedBytes), budget/4)
+}
+
+// GetRetainedLogBytes returns the size of the entries that the node keeps only for lagging replicas.
+func (h *Host) GetRetainedLogBytes() (total int64) {
+	for _, group := range *h.groups.Load() {
+		total += group.retainedBytes.Load()
+	}
+	return total
 }
 
 // compactLog drops the entries through index, which is applied, from memory. A replica
@@ -168,6 +183,9 @@ func (g *Group) compactLog(index uint64) {
 		_, err := g.storage.CreateSnapshot(index, nil, nil)
 		mustSucceed(err)
 		mustSucceed(g.storage.Compact(index))
+	}
+	if index >= g.base.Index {
+		g.retainedBytes.Store(0)
 	}
 }
 

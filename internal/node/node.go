@@ -21,6 +21,7 @@ import (
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/executor"
 	"github.com/muralto/cutline/internal/feed"
+	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/gateway"
 	"github.com/muralto/cutline/internal/multiraft"
 	"github.com/muralto/cutline/internal/peer"
@@ -34,6 +35,10 @@ const (
 	logName               = "wal"
 	groupsName            = "groups"
 	defaultLogTargetBytes = 1 << 30
+	// Background work always gets backgroundFloorPerCore bytes per second for each core, and for at
+	// least minBackgroundCoreCount cores.
+	backgroundFloorPerCore = 2 << 20
+	minBackgroundCoreCount = 4
 	// stallTimeout is how long a WAL write may take before the node gives up its
 	// leaderships and appears down to its peers.
 	stallTimeout = 2 * time.Second
@@ -105,6 +110,8 @@ type Node struct {
 	Replicas *replica.Manager
 	Feeds    *feed.Hub
 	Balancer *balancer.Service
+	// Background paces the scans, bulk writes and replica copies of the node.
+	Background *flow.Throttle
 
 	config      Config
 	log         *wal.Log
@@ -182,8 +189,14 @@ func (n *Node) recoverState() error {
 	delete(records, nodeRecordGroup)
 	n.record.Starts = peer.AppendStart(n.record.Starts, n.log.GetSyncedSequence(), config.Random.Uint64())
 	n.clock = clock.NewCluster(config.Clock, n.record.LastTime)
+	n.Background = flow.NewThrottle(flow.ThrottleConfig{
+		FloorBytesPerSecond: max(config.CoreCount, minBackgroundCoreCount) * backgroundFloorPerCore,
+		GetElapsed:          n.clock.GetElapsed,
+		PostAfter:           config.Executors.NewExecutor("throttle", 1).PostAfter,
+	})
 	n.endpoint = peer.NewEndpoint(peer.Config{
-		Self: self.ID, Network: config.Network, Clock: n.clock, Loop: config.Executors.NewExecutor("peer", 1), Logger: config.Logger,
+		Background: n.Background,
+		Self:       self.ID, Network: config.Network, Clock: n.clock, Loop: config.Executors.NewExecutor("peer", 1), Logger: config.Logger,
 		Starts: n.record.Starts, Witnessed: n.record.Witnessed, GetSyncedSequence: n.log.GetSyncedSequence,
 		IsStalled: n.isStalled, OnRollback: n.reportDataLoss, OnDirectory: n.acceptDirectory, DefersStamps: true,
 	}, current)
@@ -215,7 +228,8 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		loops[index] = executors.NewExecutor("raft", 1)
 	}
 	n.Host, err = multiraft.NewHost(multiraft.Config{
-		FS: disk.config.FS, Directory: disk.getDataPath(groupsName), Log: n.log, Endpoint: n.endpoint, Clock: n.clock,
+		Background: n.Background,
+		FS:         disk.config.FS, Directory: disk.getDataPath(groupsName), Log: n.log, Endpoint: n.endpoint, Clock: n.clock,
 		Loops: loops, Workers: executors.NewExecutor("recovery", max(2, config.CoreCount)), Random: n.newRandom(), Logger: config.Logger,
 		Load: n.loadMachine, PlanChange: n.planChange, IsStalled: n.isStalled, IsRestored: disk.isRestored, RetainedLogBytes: tuning.RetainedLogBytes,
 		LogTargetBytes:     tuning.LogTargetBytes,
@@ -231,7 +245,8 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		getLoops[index] = executors.NewExecutor("gets", 1)
 	}
 	n.Gateway = gateway.New(gateway.Config{
-		Endpoint: n.endpoint, Host: n.Host, Replicas: n.Replicas, Root: n.Root, Clock: n.clock, GetLoops: getLoops,
+		Background: n.Background,
+		Endpoint:   n.endpoint, Host: n.Host, Replicas: n.Replicas, Root: n.Root, Clock: n.clock, GetLoops: getLoops,
 		Loop: executors.NewExecutor("gateway", 1), Random: config.Random, GetDiskFreeBytes: func() int64 { return n.GetUsage().DiskFreeBytes },
 	}, n.GetDirectory())
 	n.Feeds = feed.NewHub(feed.Config{

@@ -21,6 +21,7 @@ import (
 	"github.com/muralto/cutline/internal/codec"
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/executor"
+	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/transport"
 )
 
@@ -50,8 +51,22 @@ const (
 	kindStamp
 	kindStampQuery
 	kindStampReply
+	KindVotes
 	kindCount
 )
+
+func (k Kind) getLane() transport.Lane {
+	switch k {
+	case KindGroup, KindReadProbes, KindReadReplies:
+		return transport.LaneControl
+	case KindForwardReply, KindGetResults:
+		return transport.LaneReply
+	case KindForward, KindGets:
+		return transport.LaneClient
+	default:
+		return transport.LaneLiveness
+	}
+}
 
 const (
 	tickInterval = 50 * time.Millisecond
@@ -77,6 +92,8 @@ type Config struct {
 	DefersStamps bool
 	// IsStalled reports whether the disk is stalled. Peers then see the node as down.
 	IsStalled func() bool
+	// Background, if set, receives regional round trips, and overflows of the bulk lane.
+	Background *flow.Throttle
 	// OnRollback reports that a peer has seen more than this disk holds.
 	OnRollback func(error)
 	// OnDirectory receives a directory that a peer has pushed. It must not block.
@@ -94,6 +111,8 @@ type Endpoint struct {
 	peers      atomic.Pointer[map[directory.NodeID]*peerState]
 	peersMutex sync.Mutex
 	calls      callTable
+	// isStalled is the result of Config.IsStalled at the last tick.
+	isStalled atomic.Bool
 	// isParticipating is set by StartParticipation.
 	isParticipating atomic.Bool
 	verification    verificationState
@@ -115,6 +134,7 @@ type peerState struct {
 	witnessState
 	// hasReplied is set by a response to a request, and cleared on each tick.
 	hasReplied atomic.Bool
+	silenceState
 	// Each message writes the fields above, and each request reads those below.
 	_ cpu.CacheLinePad
 	livenessState
@@ -177,11 +197,7 @@ func (e *Endpoint) SubscribeLoss(listener func(directory.NodeID)) {
 // Send sends payload, which it does not retain, on a best-effort basis. A false
 // result guarantees that it will not be delivered.
 func (e *Endpoint) Send(to directory.NodeID, kind Kind, payload []byte) bool {
-	lane := transport.LaneControl
-	if kind == KindForward || kind == KindForwardReply || kind == KindGets || kind == KindGetResults {
-		lane = transport.LaneClient
-	}
-	return e.sendOnLane(to, lane, kind, payload)
+	return e.sendOnLane(to, kind.getLane(), kind, payload)
 }
 
 func (e *Endpoint) sendOnLane(to directory.NodeID, lane transport.Lane, kind Kind, payload []byte) bool {
@@ -192,15 +208,18 @@ func (e *Endpoint) sendOnLane(to directory.NodeID, lane transport.Lane, kind Kin
 	}
 	header := make([]byte, 1, headerBytes)
 	header[0] = byte(kind)
+	if e.isStalled.Load() || e.getPeer(to).isDown.Load() {
+		header[0] |= impairedFlag
+	}
 	return e.config.Network.Send(to, lane, e.getStamp().appendTo(header), payload)
 }
 
 // HandleMessage implements transport.Handler.
 func (e *Endpoint) HandleMessage(from directory.NodeID, message []byte) {
-	if len(message) < headerBytes || Kind(message[0]) >= kindCount {
+	if len(message) < headerBytes || Kind(message[0]&^impairedFlag) >= kindCount {
 		return
 	}
-	kind, stamp, payload := Kind(message[0]), readStamp(codec.NewReader(message[1:])), message[headerBytes:]
+	kind, stamp, payload := Kind(message[0]&^impairedFlag), readStamp(codec.NewReader(message[1:])), message[headerBytes:]
 	switch sender := e.getPeer(from); {
 	case kind == kindChallenge:
 		e.handleChallenge(sender, payload)
@@ -217,6 +236,7 @@ func (e *Endpoint) HandleMessage(from directory.NodeID, message []byte) {
 		if (kind == kindResponse || kind == KindForwardReply || kind == KindGetResults) && !sender.hasReplied.Load() {
 			sender.hasReplied.Store(true)
 		}
+		sender.recordMessage(message[0]&impairedFlag != 0)
 		e.deliverMessage(from, kind, payload)
 	}
 }
@@ -252,6 +272,7 @@ func (e *Endpoint) handleTick() {
 		e.tickDirectory, e.regionNodes = current, current.ListRegionNodes(current.GetNode(e.config.Self).Region)
 		e.verification.remoteWitness = selectRemoteWitness(current, e.config.Self)
 	}
+	e.isStalled.Store(e.config.IsStalled())
 	peers := e.listPeers()
 	e.checkLiveness(peers, now)
 	e.adjustClock(peers, now)

@@ -10,8 +10,8 @@ import (
 	"github.com/muralto/cutline/internal/directory"
 )
 
-// A node watches the peers whose liveness it has asked about. A peer is live while it
-// answers pings, so a link that works in one direction counts as down at both ends.
+// A node watches the peers whose liveness it has asked about. A peer becomes live by
+// answering a ping, and stays so while any of its messages arrive (silence.go).
 //
 // A gateway sooner or later talks to every node of its region, so pinging all watched peers
 // on each tick would cost a message per pair of nodes. A peer is pinged while it is asked
@@ -59,7 +59,7 @@ type livenessState struct {
 	readingAt                       time.Duration
 }
 
-// IsLive reports whether node answers pings. It is true for a node that was not
+// IsLive reports whether node is heard, and hears this node. It is true for a node that was not
 // asked about recently.
 func (e *Endpoint) IsLive(node directory.NodeID) bool {
 	if node == e.config.Self {
@@ -121,7 +121,7 @@ func (e *Endpoint) IsRegional(node directory.NodeID) bool {
 
 func (e *Endpoint) checkLiveness(peers []*peerState, now time.Duration) {
 	// While this node did not run, it could not receive pongs.
-	ownDelay := max(0, now-e.lastTickAt-2*tickInterval)
+	ownDelay := max(0, now-e.lastTickAt-tickInterval-2*tickJitter)
 	ping, budget := codec.AppendInt(nil, int64(now)), max(1, regionPingBudget/max(1, len(e.regionNodes)))
 	firstIndex := e.nextOptionalIndex
 	e.tickCount++
@@ -129,6 +129,7 @@ func (e *Endpoint) checkLiveness(peers []*peerState, now time.Duration) {
 		index := (firstIndex + offset) % len(peers)
 		watched := peers[index]
 		watched.applyPong()
+		watched.applyMessages(e.lastTickAt)
 		wasAsked, hasReplied := watched.wasAsked.Swap(false), watched.hasReplied.Swap(false)
 		if wasAsked {
 			if now >= watched.watchUntil {
@@ -162,8 +163,8 @@ func (e *Endpoint) checkLiveness(peers []*peerState, now time.Duration) {
 			// Repeated pings from a whole region would keep a slow peer overloaded.
 			tickCount = repeatedPingTickCount
 		}
-		watched.lastPongAt = min(now, watched.lastPongAt+ownDelay)
-		if now-watched.lastPongAt > timeout-tickJitter {
+		watched.excuseSilence(ownDelay, now)
+		if watched.hasTimedOut(timeout, now) {
 			e.markDown(watched)
 		}
 		isFirst := !watched.isPingPending && !watched.needsPongs.Load() && isDue
@@ -192,6 +193,9 @@ func (e *Endpoint) handlePong(from directory.NodeID, payload []byte) {
 		return
 	}
 	sender := e.getPeer(from)
+	if e.config.Background != nil && e.IsRegional(from) {
+		e.config.Background.RecordRoundTrip(roundTrip)
+	}
 	sender.roundTrip.Store(int64(roundTrip))
 	sender.responsiveUntil.Store(int64(now + regionalSilenceTimeout))
 	sender.newPong.Store(&receivedPong{receivedAt: now, roundTrip: roundTrip, directoryVersion: directoryVersion, reading: reading})
@@ -214,6 +218,7 @@ func (s *peerState) applyPong() {
 	}
 	s.lastPongAt, s.directoryVersion, s.isPingPending = pong.receivedAt, pong.directoryVersion, false
 	s.isDown.Store(false)
+	s.silenceTimeout.RecordRoundTrip(pong.roundTrip, pong.receivedAt)
 	s.clockBounds.addPong(pong)
 	if pong.roundTrip <= maxReadingRoundTrip {
 		s.reading, s.readingAt = pong.reading, pong.receivedAt-pong.roundTrip/2

@@ -29,6 +29,21 @@ type PageRequest struct {
 	Range      keyspace.Range
 	Position   int64
 	DigestOnly bool
+	// MaxBytes, unless it is 0, ends the page before Config.PageBytes.
+	MaxBytes int
+	// IsContinuation is set if the previous page of the scan ended within this cell.
+	IsContinuation bool
+}
+
+// IsSingleKey reports whether the range can hold only one row.
+func (r *PageRequest) IsSingleKey() bool { return isSingleKey(r.Range) }
+
+// GetPageBytes returns the size at which the page of request ends.
+func (m *Manager) GetPageBytes(request *PageRequest) int {
+	if request.MaxBytes > 0 {
+		return min(request.MaxBytes, m.config.PageBytes)
+	}
+	return m.config.PageBytes
 }
 
 // Page holds the first rows of a PageRequest: Rows, or Digest if DigestOnly is set.
@@ -38,6 +53,8 @@ type Page struct {
 	RowCount uint64
 	// NextKey is the start of the next page, and is empty if Range is exhausted.
 	NextKey []byte
+	// CostBytes is the size of the rows that were read, divided by digestPageFactor for a digest.
+	CostBytes int
 
 	// buffer holds Rows, if they are from rowBufferPool.
 	buffer *cell.RowBuffer
@@ -97,7 +114,7 @@ func (m *Manager) ReadPage(request PageRequest, done func(*Page, error)) {
 		}
 		view := target.history.NewView()
 		m.config.ReadWorkers.Post(func() {
-			page, err := readPage(view, &request, m.config.PageBytes)
+			page, err := readPage(view, &request, m.GetPageBytes(&request))
 			view.Release()
 			if err = target.convertPageError(&request, err); err != nil {
 				page = nil
@@ -161,6 +178,10 @@ func readPage(view *history.View, request *PageRequest, pageBytes int) (*Page, e
 		return true
 	})
 	page.Rows = rows.ListRows()
+	page.CostBytes = byteCount
+	if request.DigestOnly {
+		page.CostBytes /= digestPageFactor
+	}
 	return page, err
 }
 

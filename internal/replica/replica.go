@@ -196,7 +196,7 @@ func (r *replica) Flush() { r.proposeWrites() }
 func (r *replica) Tick() {
 	now := r.config.Clock.GetElapsed()
 	r.tickIdle(now)
-	r.writes.expireProposals(now, "it was not applied in time")
+	r.writes.expireProposals(now)
 	if r.isAdvanceDue() {
 		r.group.RequestFlush()
 	}
@@ -209,7 +209,7 @@ func (r *replica) Tick() {
 
 // HandleLeadershipChange implements multiraft.Machine.
 func (r *replica) HandleLeadershipChange() {
-	r.writes.expireProposals(math.MaxInt64, "leadership changed before it was applied")
+	r.writes.abandonProposals("leadership changed before it was applied")
 	r.writes.advanceAt, r.split.nextProposalAt = 0, 0
 	r.group.RequestFlush()
 }
@@ -224,7 +224,7 @@ func (r *replica) Close() {
 	r.cellMutex.Lock()
 	r.cell.Release()
 	r.cellMutex.Unlock()
-	r.writes.expireProposals(math.MaxInt64, "the replica closed before it was applied")
+	r.writes.abandonProposals("the replica closed before it was applied")
 	r.writes.usage.failAttempts(r.writes.unproposed, r.newClosedError())
 	r.writes.unproposed = nil
 }

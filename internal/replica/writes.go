@@ -14,6 +14,7 @@ const (
 	// targetEntryBytes is the size at which further writes go into another entry.
 	targetEntryBytes = 2 << 20
 	proposalTimeout  = 1500 * time.Millisecond
+	timeoutCause     = "it was not applied in time"
 	// advanceInterval is the longest time for which a leader proposes nothing.
 	advanceInterval = time.Second
 
@@ -29,6 +30,7 @@ type writeQueue struct {
 	// waiters[finishedCount:] are the proposed attempts, in the order of the log.
 	waiters       []waiter
 	finishedCount int
+	overdue       overdueWrites
 	// advanceAt is the elapsed time at which an advance entry is due.
 	advanceAt time.Duration
 }
@@ -41,6 +43,9 @@ type waiter struct {
 }
 
 func (r *replica) acceptWrite(attempt *Attempt) {
+	if r.attachRetry(attempt) {
+		return
+	}
 	if err := r.checkWrite(attempt.Operation); err != nil {
 		attempt.finishWithError(err)
 	} else if r.writes.usage.reserveAttempt(attempt, "writes") {
@@ -133,8 +138,14 @@ func (q *writeQueue) getOldestWaiter() *waiter {
 // so only the oldest can be answered. The outcome is committed, and therefore valid for any
 // attempt of request, whichever entry carried it.
 func (r *replica) HandleOutcome(request *cell.RequestKey, outcome cell.Outcome) {
+	if len(r.writes.overdue.byRequest) > 0 {
+		r.finishOverdueWrite(request, outcome)
+	}
 	if oldest := r.writes.getOldestWaiter(); oldest != nil && oldest.request == *request {
-		r.writes.finishOldestWaiter(r.cell.BuildResult(outcome, oldest.Operation, &r.loop.results))
+		attempt := oldest.Attempt
+		r.writes.removeOldestWaiter()
+		r.writes.usage.releaseAttempt(&attempt)
+		attempt.Done.FinishAttempt(r.cell.BuildResult(outcome, attempt.Operation, &r.loop.results))
 	}
 }
 
@@ -145,27 +156,45 @@ func (q *writeQueue) prefetchWaiters() {
 	}
 }
 
-func (q *writeQueue) finishOldestWaiter(result *cutlinev1.Result) {
-	oldest := q.getOldestWaiter()
-	attempt := oldest.Attempt
-	*oldest = waiter{}
-	if q.finishedCount++; q.finishedCount+waiterPrefetchDistance <= len(q.waiters) {
+func (q *writeQueue) removeOldestWaiter() {
+	q.waiters[q.finishedCount] = waiter{}
+	q.finishedCount++
+	if q.finishedCount+waiterPrefetchDistance <= len(q.waiters) {
 		q.waiters[q.finishedCount+waiterPrefetchDistance-1].Done.Prefetch()
 	}
-	q.usage.releaseAttempt(&attempt)
-	attempt.Done.FinishAttempt(result)
 }
 
-// expireProposals fails the attempts whose timeout is at or before now. cause completes
-// their error message.
-func (q *writeQueue) expireProposals(now time.Duration, cause string) {
+// finishAsUnknown fails a proposed attempt. cause completes the error message.
+func (w *waiter) finishAsUnknown(cause string) {
+	w.finishWithError(&cutlinev1.Error{
+		Code:    cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
+		Message: fmt.Sprintf("the write was proposed to cell %d, but %s", w.Cell, cause),
+	})
+}
+
+// expireProposals fails the attempts whose timeout is at or before now. Their writes become overdue.
+func (q *writeQueue) expireProposals(now time.Duration) {
 	for oldest := q.getOldestWaiter(); oldest != nil && oldest.timeoutAt <= now; oldest = q.getOldestWaiter() {
-		q.finishOldestWaiter(&cutlinev1.Result{Error: &cutlinev1.Error{
-			Code:    cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
-			Message: fmt.Sprintf("the write was proposed to cell %d, but %s", oldest.Cell, cause),
-		}})
+		expired := *oldest
+		q.removeOldestWaiter()
+		q.keepCredit(&expired)
+		expired.finishAsUnknown(timeoutCause)
 	}
+	q.overdue.expireRetries(now)
 	if q.getOldestWaiter() == nil && cap(q.waiters) > maxRetainedWaiters {
-		q.waiters, q.finishedCount = nil, 0
+		q.waiters = nil
+		q.finishedCount = 0
+	}
+}
+
+// abandonProposals fails all proposed attempts and returns their credits, because this replica may
+// never apply their entries.
+func (q *writeQueue) abandonProposals(cause string) {
+	q.abandonOverdueWrites(cause)
+	for oldest := q.getOldestWaiter(); oldest != nil; oldest = q.getOldestWaiter() {
+		abandoned := *oldest
+		q.removeOldestWaiter()
+		q.usage.releaseAttempt(&abandoned.Attempt)
+		abandoned.finishAsUnknown(cause)
 	}
 }

@@ -23,3 +23,21 @@ func TestNewLeaderSuppliesLaggingFollowerFromItsLog(t *testing.T) {
 		s.require(copyCount == 0, "the lagging follower installed %d checkpoints; expected 0", copyCount)
 	})
 }
+
+// The cell writes four times an equal share of the retained log, which the other cells do not use.
+func TestLaggingFollowerOfOneBusyCellNeedsNoCopy(t *testing.T) {
+	config := Config{CellsPerRegion: 31, Tuning: node.Tuning{RetainedLogBytes: 1 << 20}}
+	runScenario(t, scenarioOptions{Config: config, seedCount: 2}, func(s *scenario) {
+		leader, followers := s.getRoles(s.cell.ID)
+		lagging := followers[1]
+		lagging.Kill()
+		for range 32 {
+			s.requireAcknowledged(s.putRandomValue(formatKey(s.cell, "large"), 4<<10, leader))
+			s.Scheduler.RunFor(100 * time.Millisecond)
+		}
+		lagging.Start()
+		s.WaitUntil(RecoveryTimeout, "the follower has caught up", func() bool { return s.isCaughtUp(lagging) })
+		copyCount := s.countInstalledCheckpoints(lagging, s.cell.ID)
+		s.require(copyCount == 0, "the lagging follower installed %d checkpoints; expected 0", copyCount)
+	})
+}

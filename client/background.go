@@ -1,0 +1,51 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/flow"
+)
+
+const (
+	// minScanBytesPerSecond is the rate that the scans of a process keep while they delay its other requests.
+	minScanBytesPerSecond = 64 << 20
+	// The latency of one attempt in latencySampleInterval is passed to the throttle.
+	latencySampleInterval = 128
+)
+
+// getScanThrottle returns the throttle of all Clients, because they share the link and the processors of this
+// process. Many nodes together can send more than it can receive, and none of them would notice.
+var getScanThrottle = sync.OnceValue(func() *flow.Throttle {
+	startTime := time.Now()
+	return flow.NewThrottle(flow.ThrottleConfig{
+		FloorBytesPerSecond: minScanBytesPerSecond,
+		GetElapsed:          func() time.Duration { return time.Since(startTime) },
+		PostAfter:           func(delay time.Duration, task func()) { time.AfterFunc(delay, task) },
+	})
+})
+
+// sampleLatency measures some of the attempts that a cell has answered.
+func (p *call) sampleLatency(now time.Duration) {
+	isSample := p.operation.Id%latencySampleInterval == 0
+	if isSample && p.operation.Type != cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS {
+		getScanThrottle().RecordRequest(now - p.attemptSentAt)
+	}
+}
+
+// waitForScanRate returns once the page after one with rows may be received, or ctx has ended. The flow
+// control of gRPC passes the delay on to the node.
+func waitForScanRate(ctx context.Context, rows []*cutlinev1.Row) {
+	byteCount := 0
+	for _, row := range rows {
+		byteCount += len(row.Key) + len(row.Value)
+	}
+	admitted := make(chan struct{})
+	getScanThrottle().AdmitWork(byteCount, func() { close(admitted) })
+	select {
+	case <-admitted:
+	case <-ctx.Done():
+	}
+}

@@ -1,0 +1,72 @@
+package flow
+
+import "time"
+
+const (
+	// adjustmentInterval is the least time between two changes of the rate.
+	adjustmentInterval = 100 * time.Millisecond
+	// decreaseInterval separates two halvings, because the samples just after one still show the earlier rate.
+	decreaseInterval = 2 * adjustmentInterval
+	// maxBytesPerSecond is above what any node can do, so it stands for no limit.
+	maxBytesPerSecond = 64 << 30
+	// In each interval with normal latencies the rate grows by growthFactor, or by idleGrowthFactor
+	// if there is no foreground work to protect.
+	growthFactor     = 1.08
+	idleGrowthFactor = 2
+	// Beside foreground work, the rate is at most headroomFactor times what is used, or times the floor.
+	// Work that starts suddenly therefore starts slowly.
+	headroomFactor = 3
+)
+
+// backgroundRate is the controller of a Throttle. The rate rises slowly while latencies are normal,
+// and halves when they are not (journal/background-work.md).
+type backgroundRate struct {
+	floor, bytesPerSecond float64
+	// requests measures foreground requests. roundTrips measures pings, which protect the
+	// liveness of a node that has few requests.
+	requests, roundTrips congestionDetector
+	hasOverflowed        bool
+	// usedBytes counts the work since adjustedAt, and usedRate averages the earlier intervals.
+	usedBytes                  int
+	usedRate                   float64
+	adjustedAt, nextDecreaseAt time.Duration
+}
+
+func newBackgroundRate(floor float64, now time.Duration) backgroundRate {
+	return backgroundRate{
+		floor:          floor,
+		bytesPerSecond: maxBytesPerSecond,
+		requests:       congestionDetector{quantile: 0.9, minTolerance: 2 * time.Millisecond},
+		roundTrips:     congestionDetector{quantile: 0.5, minTolerance: 50 * time.Millisecond},
+		adjustedAt:     now,
+	}
+}
+
+// adjustRate does nothing within adjustmentInterval of its last effect.
+func (r *backgroundRate) adjustRate(now time.Duration) {
+	elapsed := now - r.adjustedAt
+	if elapsed < adjustmentInterval {
+		return
+	}
+	// One page can be the work of several intervals, so a single interval says little.
+	weight := min(1, elapsed.Seconds()/(4*adjustmentInterval).Seconds())
+	r.usedRate += weight * (float64(r.usedBytes)/elapsed.Seconds() - r.usedRate)
+	isMinimal := min(r.usedRate, r.bytesPerSecond) < 1.5*r.floor
+	requests := r.requests.judgeSamples(now, isMinimal)
+	roundTrips := r.roundTrips.judgeSamples(now, isMinimal)
+	ceiling := headroomFactor * max(r.usedRate, r.floor)
+	switch {
+	case r.hasOverflowed || requests == verdictCongested || roundTrips == verdictCongested:
+		if now >= r.nextDecreaseAt {
+			r.bytesPerSecond = max(min(r.bytesPerSecond, ceiling/2)/2, r.floor)
+			r.nextDecreaseAt = now + decreaseInterval
+		}
+	case requests == verdictNormal:
+		r.bytesPerSecond = min(r.bytesPerSecond*growthFactor, ceiling)
+	case requests == verdictIdle && roundTrips != verdictPending:
+		r.bytesPerSecond = min(r.bytesPerSecond*idleGrowthFactor, maxBytesPerSecond)
+	}
+	r.hasOverflowed = false
+	r.usedBytes = 0
+	r.adjustedAt = now
+}

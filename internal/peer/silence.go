@@ -1,0 +1,74 @@
+package peer
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/muralto/cutline/internal/flow"
+)
+
+// Any message shows that its sender runs. If only pongs counted, a busy peer whose pongs are late
+// would be declared down in the middle of sending, and its cells would hold elections.
+//
+// A message does not show that the sender hears this node, or that its disk works. A leader that lacks either
+// would keep its followers from replacing it. A sender therefore marks its messages while it sees the recipient
+// as down, or while its disk is stalled, and only pongs count from then on. A link that works in one direction is
+// thus down at both ends.
+
+const (
+	// impairedFlag is that mark. It is added to the kind in the header.
+	impairedFlag = 0x80
+	// maxPongDelay is how much longer than other messages pongs may be missing. It applies to a peer that
+	// does not hear this node, but does not watch it either.
+	maxPongDelay = time.Second
+)
+
+// Values of silenceState.lastMessage.
+const (
+	messageNone uint32 = iota
+	messageNormal
+	messageImpaired
+)
+
+type silenceState struct {
+	// lastMessage describes the last message since the previous tick.
+	lastMessage atomic.Uint32
+
+	// The remaining fields belong to Config.Loop.
+	lastMessageAt  time.Duration
+	silenceTimeout flow.SilenceTimeout
+}
+
+// recordMessage is safe for concurrent use.
+func (s *silenceState) recordMessage(isImpaired bool) {
+	message := messageNormal
+	if isImpaired {
+		message = messageImpaired
+	}
+	if s.lastMessage.Load() != message {
+		s.lastMessage.Store(message)
+	}
+}
+
+// applyMessages dates the messages since the previous tick to that tick, so that a failure is
+// detected no later than by pongs alone.
+func (s *silenceState) applyMessages(previousTickAt time.Duration) {
+	switch s.lastMessage.Swap(messageNone) {
+	case messageNormal:
+		s.lastMessageAt = previousTickAt
+	case messageImpaired:
+		s.lastMessageAt = 0
+	}
+}
+
+// excuseSilence discounts ownDelay, a time in which this node could not receive.
+func (s *peerState) excuseSilence(ownDelay, now time.Duration) {
+	s.lastPongAt = min(now, s.lastPongAt+ownDelay)
+	s.lastMessageAt = min(now, s.lastMessageAt+ownDelay)
+}
+
+// hasTimedOut reports whether the peer is down. A peer with long round trips gets more than minTimeout.
+func (s *peerState) hasTimedOut(minTimeout, now time.Duration) bool {
+	timeout := s.silenceTimeout.GetTimeout(minTimeout, now) - tickJitter
+	return now-max(s.lastPongAt, s.lastMessageAt) > timeout || now-s.lastPongAt > timeout+maxPongDelay
+}
