@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -190,5 +191,24 @@ func TestEtcdAPIWatchDeliversLargeRevisionAtomically(t *testing.T) {
 			t.Errorf("watch %d got %d events of %d keys at revision %d, and the error %v; expected %d at %d",
 				index, len(response.Events), len(keys), response.Header.GetRevision(), response.Err(), rowCount, revision)
 		}
+	}
+}
+
+func TestEtcdAPIWatchFailsAtRevisionAboveBufferLimit(t *testing.T) {
+	c := startCluster(t, devcluster.Config{})
+	const rowCount = 260
+	c.putRows("g/1/", rowCount, cutlinev1.MaxValueBytes)
+	revision := requireValue(c.etcd.Delete(c.ctx, "g/1/", clientv3.WithPrefix())).Header.Revision
+	requireValue(c.etcd.Put(c.ctx, "g/1/later", ""))
+	readFirstResponse := func(start int64) clientv3.WatchResponse {
+		return <-c.etcd.Watch(c.ctx, "g/1/", clientv3.WithPrefix(), clientv3.WithRev(start), clientv3.WithPrevKV())
+	}
+	failure := readFirstResponse(revision)
+	if len(failure.Events) > 0 || !errors.Is(failure.Err(), rpctypes.ErrCompacted) {
+		t.Fatalf("the watch got %d of %d events, and the error %v", len(failure.Events), rowCount, failure.Err())
+	}
+	resumed := readFirstResponse(failure.CompactRevision)
+	if len(resumed.Events) != 1 || string(resumed.Events[0].Kv.Key) != "g/1/later" {
+		t.Errorf("the watch from compact_revision got %d events, and the error %v", len(resumed.Events), resumed.Err())
 	}
 }
