@@ -247,7 +247,7 @@ func (b *batch) prepareWrite(c *call) *cutlinev1.Error {
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "after_revision %d is far ahead of cluster time %d", operation.AfterRevision, now)
 	case operation.Deadline > now+cutlinev1.MaxTimeout.Microseconds()+maxClockSkew:
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "deadline %d is more than %v ahead of cluster time %d", operation.Deadline, cutlinev1.MaxTimeout, now)
-	case operation.AfterRevision > now+maxRevisionLead:
+	case operation.AfterRevision > now && operation.AfterRevision > now+b.gateway.getMaxRevisionLead(operation.Type):
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "after_revision %d is ahead of cluster time %d", operation.AfterRevision, now)
 	}
 	if len(operation.RequestId) == 0 {

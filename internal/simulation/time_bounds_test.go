@@ -52,3 +52,16 @@ func TestTimeBoundsCoverClocksOfAllRegions(t *testing.T) {
 		s.requireTimeBounds(s.ListRegionNodes(0), s.Nodes, 60*time.Millisecond)
 	})
 }
+
+// If a read moved its cell into the future, later writes to it would have revisions above the time
+// bounds, and the etcd header revisions of other cells would omit them.
+func TestReadAsOfFutureTimeKeepsRevisionsWithinTimeBounds(t *testing.T) {
+	runScenario(t, scenarioOptions{}, func(s *scenario) {
+		reader := s.Nodes[0]
+		// The scan waits for its time, which must therefore be within its timeout.
+		s.requireScan(Target{AsOf: s.GetTrueTime() + attemptTimeout.Microseconds()/2}, s.cell.Range, reader)
+		write := s.requireAcknowledged(s.putKey(formatKey(s.cell, "key"), reader))
+		bounds := reader.running.Gateway.GetTimeBounds()
+		s.require(write.Revision < bounds.Latest, "a write has revision %d, above the bounds %+v", write.Revision, bounds)
+	})
+}
