@@ -56,7 +56,8 @@ table gives the simulated time from a power loss until a replica is admitted, fo
 | A region whose packets to other regions are dropped | 79 to 93 ms | 2.08 to 2.09 s |
 
 **Every node has a witness in another region.** At first no test failed without this, because each gateway pings a node in every
-region that has cells. It matters when one region holds all cells, which the test of the idle region now sets up.
+region that has cells. It matters when one region holds all cells and is larger than the others, which the test
+of the idle region now sets up.
 
 **A copy of a removed replica needs only a majority.** Reinstating copies at first left a group without its third voter: the copy's old
 replica waited for every voter, including the retired successor, and a node cannot get a new replica until the old one is deleted.

@@ -126,13 +126,17 @@ func TestIntactDisksReturnAfterClusterStartsEmpty(t *testing.T) {
 	})
 }
 
-// In a region that holds all cells, only the root replica has messages for another region.
+// The region holds all cells and is larger than the others, so most of its nodes are no gateway's paired node.
 func TestIdleRegionOnOlderDirectoriesServesNothing(t *testing.T) {
-	config := Config{RegionCount: 3, NodesPerRegion: 6, CellsPerRegion: 2}
+	config := Config{RegionCount: 3, CellsPerRegion: 2}
 	runScenario(t, scenarioOptions{Config: config}, func(s *scenario) {
+		for index := range 6 {
+			s.AddNode(2, fmt.Sprintf("z%d", index%3))
+		}
+		s.waitForHealth()
 		for _, prefix := range []string{"", formatRegion(1)} {
 			s.requireSuccess(Await(s.Cluster, func(done func(error)) {
-				s.NewClient("scenario", s.Nodes...).SetRegion(prefix, formatRegion(2), done)
+				s.NewClient("scenario", s.Nodes[0]).SetRegion(prefix, formatRegion(2), done)
 			}))
 		}
 		s.waitForHealth()
