@@ -59,7 +59,7 @@ func TestReadAsOfFutureTimeKeepsRevisionsWithinTimeBounds(t *testing.T) {
 	runScenario(t, scenarioOptions{}, func(s *scenario) {
 		reader := s.Nodes[0]
 		// The scan waits for its time, which must therefore be within its timeout.
-		s.requireScan(Target{AsOf: s.GetTrueTime() + attemptTimeout.Microseconds()/2}, s.cell.Range, reader)
+		s.requireScan(Target{AsOf: s.GetTrueTime() + serverTimeout.Microseconds()/2}, s.cell.Range, reader)
 		write := s.requireAcknowledged(s.putKey(formatKey(s.cell, "key"), reader))
 		bounds := reader.running.Gateway.GetTimeBounds()
 		s.require(write.Revision < bounds.Latest, "a write has revision %d, above the bounds %+v", write.Revision, bounds)
