@@ -12,6 +12,7 @@ import (
 	"sort"
 	"time"
 
+	"github.com/muralto/cutline/internal/codec"
 	"github.com/muralto/cutline/internal/keyspace"
 )
 
@@ -35,6 +36,8 @@ type Node struct {
 	// decommissioning has ended. The replicas of a retired node are replaced. It is cleared if the
 	// disk returns at the address of its successor.
 	Retired bool `json:"retired,omitempty"`
+	// FeatureLevel is the level that the node last advertised.
+	FeatureLevel FeatureLevel `json:"feature_level,omitempty"`
 }
 
 // IsActive reports whether n, which may be nil, may get replicas.
@@ -56,6 +59,8 @@ type Directory struct {
 	ClusterID string `json:"cluster_id"`
 	// Version increases with each change.
 	Version uint64 `json:"version"`
+	// FeatureLevel is the level that nodes may use. It never decreases.
+	FeatureLevel FeatureLevel `json:"feature_level,omitempty"`
 	// Nodes[i] has ID i+1.
 	Nodes []Node `json:"nodes"`
 	// Cells are in key order and cover every key.
@@ -145,11 +150,14 @@ func (d *Directory) Encode() []byte {
 
 // Decode parses and validates what Encode returned.
 func Decode(encoded []byte) (*Directory, error) {
-	if len(encoded) == 0 || encoded[0] != formatVersion {
-		return nil, fmt.Errorf("directory does not have format version %d", formatVersion)
+	if len(encoded) == 0 {
+		return nil, fmt.Errorf("%w: the directory has no format version", codec.ErrCorrupt)
+	}
+	if version := encoded[0]; version != formatVersion {
+		return nil, fmt.Errorf("%w: directory has version %d, supported %d", codec.ErrNewerFormat, version, formatVersion)
 	}
 	decoded := new(Directory)
-	if err := json.Unmarshal(encoded[1:], decoded); err != nil {
+	if err := codec.DecodeJSON(encoded[1:], decoded); err != nil {
 		return nil, fmt.Errorf("decode directory: %w", err)
 	}
 	if err := decoded.validateContent(); err != nil {
@@ -166,6 +174,9 @@ func (d *Directory) validateContent() error {
 		if int(node.ID) != index+1 {
 			return fmt.Errorf("node at index %d has ID %d", index, node.ID)
 		}
+	}
+	if err := d.Access.checkLevels(); err != nil {
+		return err
 	}
 	var expectedStart []byte
 	seenIDs := make(map[GroupID]bool, len(d.Cells))

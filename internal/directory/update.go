@@ -7,6 +7,8 @@ import (
 	"reflect"
 	"slices"
 	"sync"
+
+	"github.com/muralto/cutline/internal/codec"
 )
 
 const (
@@ -152,7 +154,7 @@ func DecodeUpdate(encoded []byte, base *Directory) (*Directory, error) {
 		return Decode(encoded)
 	}
 	var changes update
-	if err := json.Unmarshal(encoded[1:], &changes); err != nil {
+	if err := codec.DecodeJSON(encoded[1:], &changes); err != nil {
 		return nil, fmt.Errorf("decode a directory update: %w", err)
 	}
 	if changes.BaseVersion != base.Version {

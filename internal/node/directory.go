@@ -1,9 +1,12 @@
 package node
 
 import (
+	"cmp"
+	"errors"
 	"slices"
 	"time"
 
+	"github.com/muralto/cutline/internal/codec"
 	"github.com/muralto/cutline/internal/cut"
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/multiraft"
@@ -23,10 +26,15 @@ func (n *Node) syncWithRoot() {
 	n.requestReinstatement()
 	n.Root.Sync(n.GetDirectory().Version, rootCallTimeout, func(current *directory.Directory, retention *cut.Retention, err error) {
 		n.controlLoop.PostAfter(n.getSyncInterval(), n.syncWithRoot)
+		if errors.Is(err, codec.ErrNewerFormat) {
+			// The node would otherwise keep its outdated grants and routes for good.
+			n.reportFailure(err)
+		}
 		if err != nil {
 			return
 		}
 		n.Replicas.SetRetention(retention)
+		n.advertiseFeatureLevel(cmp.Or(current, n.GetDirectory()))
 		if current != nil {
 			n.acceptDirectory(current)
 		}
@@ -47,6 +55,13 @@ func (n *Node) setDirectory(current *directory.Directory) {
 	if err := n.checkRetirement(current); err != nil {
 		n.reportFailure(err)
 		return
+	}
+	if err := n.checkFeatureLevel(current); err != nil {
+		n.reportFailure(err)
+		return
+	}
+	if current.FeatureLevel > n.GetDirectory().FeatureLevel {
+		n.config.Logger.Info("the cluster has enabled a feature level", "feature_level", current.FeatureLevel)
 	}
 	n.endpoint.SetDirectory(current)
 	n.Gateway.SetDirectory(current)

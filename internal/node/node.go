@@ -81,7 +81,7 @@ type Tuning struct {
 type Config struct {
 	// Disk must be initialized. The node uses it until its executors have stopped.
 	Disk *Disk
-	// Identity must match the directory's description of the node.
+	// Identity must match the directory's description of the node, except in its feature level.
 	Identity  *cutlinev1.NodeIdentity
 	Executors executor.Factory
 	Clock     clock.Source
@@ -164,6 +164,9 @@ func (n *Node) recoverState() error {
 	}
 	self := current.FindNodeByDisk(disk.GetID())
 	if err := CheckIdentity(self, config.Identity); err != nil {
+		return err
+	}
+	if err := n.checkFeatureLevel(current); err != nil {
 		return err
 	}
 	n.directory.Store(current)

@@ -44,10 +44,12 @@ func BuildDirectory(clusterID string, nodes []*cutlinev1.NodeIdentity, layout La
 	if err != nil {
 		return nil, err
 	}
-	return &directory.Directory{
+	initial := &directory.Directory{
 		ClusterID: clusterID, Version: directory.InitialVersion, Nodes: members, Cells: cells,
 		Root: placeRoot(members), Rules: slices.Clone(layout.Rules), Retention: layout.Retention,
-	}, nil
+	}
+	initial.FeatureLevel = initial.FindCommonFeatureLevel()
+	return initial, nil
 }
 
 // buildNodes validates identities, and assigns node IDs in the order of names.
@@ -63,6 +65,7 @@ func buildNodes(identities []*cutlinev1.NodeIdentity) ([]directory.Node, error) 
 			ID: directory.NodeID(index + 1), DiskID: identity.GetDiskId(), Name: identity.GetName(),
 			Region: identity.GetRegion(), Zone: identity.GetZone(),
 			PeerAddress: identity.GetPeerAddress(), ClientAddress: identity.GetClientAddress(),
+			FeatureLevel: directory.FeatureLevel(identity.GetFeatureLevel()),
 		}
 		if node.Region == "" || node.Zone == "" {
 			return nil, newInvalid("node %q has region %q and zone %q; both are required", node.Name, node.Region, node.Zone)

@@ -155,6 +155,7 @@ func (c *Client) Join(identity *cutlinev1.NodeIdentity, timeout time.Duration, d
 	change := state.Change{Join: &directory.Node{
 		DiskID: identity.GetDiskId(), Name: identity.GetName(), Region: identity.GetRegion(), Zone: identity.GetZone(),
 		PeerAddress: identity.GetPeerAddress(), ClientAddress: identity.GetClientAddress(),
+		FeatureLevel: directory.FeatureLevel(identity.GetFeatureLevel()),
 	}}
 	startCall(c, nil, timeout, newChange(change), directory.Decode, done)
 }
@@ -172,17 +173,22 @@ type syncResult struct {
 
 // Sync returns the directory if its version exceeds knownVersion, else nil, and the
 // retention for the cells of this node's region. It prefers a replica that follows a
-// leader, and otherwise returns the newest state among the reachable replicas.
+// leader, and otherwise returns the newest state among the reachable replicas. The error
+// wraps codec.ErrNewerFormat if the directory needs a later release.
 func (c *Client) Sync(knownVersion uint64, timeout time.Duration, done func(*directory.Directory, *cut.Retention, error)) {
 	known := cmp.Or(c.retention.Load(), new(cut.Retention))
 	base := c.config.GetDirectory()
 	request := newRead(callSync, codec.AppendUint(codec.AppendUint(codec.AppendUint(nil, knownVersion), known.RootIndex), base.Version))
-	decode := func(body []byte) (syncResult, error) { return decodeSyncResult(body, base) }
+	var decodeErr error
+	decode := func(body []byte) (result syncResult, _ error) {
+		result, decodeErr = decodeSyncResult(body, base)
+		return result, decodeErr
+	}
 	startCall(c, nil, timeout, request, decode, func(result syncResult, err error) {
 		if result.retention != nil {
 			c.retention.Store(result.retention)
 		}
-		done(result.directory, cmp.Or(result.retention, known), err)
+		done(result.directory, cmp.Or(result.retention, known), cmp.Or(decodeErr, err))
 	})
 }
 

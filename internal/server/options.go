@@ -10,6 +10,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/certificates"
+	"github.com/muralto/cutline/internal/directory"
 )
 
 // Options configure a node.
@@ -70,6 +71,7 @@ func (o *Options) getIdentity() (identity *cutlinev1.NodeIdentity, err error) {
 		}
 	}
 	identity = &cutlinev1.NodeIdentity{Name: o.Name, Region: o.Region, Zone: o.Zone}
+	identity.FeatureLevel = uint32(directory.SupportedFeatureLevel)
 	if identity.ClientAddress, err = o.getAdvertisedAddress("--listen", o.Listen); err != nil {
 		return nil, err
 	}

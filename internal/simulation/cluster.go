@@ -47,6 +47,8 @@ type Config struct {
 	Retention time.Duration
 	Tuning    node.Tuning
 	Budgets   node.Budgets
+	// HasInitialFeatureLevel makes new nodes advertise level 0, until a test changes their Identity.
+	HasInitialFeatureLevel bool
 	// Log, if set, receives the logs of the nodes and the injected faults.
 	Log io.Writer
 }

@@ -55,6 +55,9 @@ type Node struct {
 }
 
 func newNode(cluster *Cluster, regionIndex int, identity *cutlinev1.NodeIdentity) *Node {
+	if !cluster.config.HasInitialFeatureLevel {
+		identity.FeatureLevel = uint32(directory.SupportedFeatureLevel)
+	}
 	n := &Node{Machine: cluster.Network.AddMachine(identity.PeerAddress), Identity: identity, RegionIndex: regionIndex, cluster: cluster}
 	cluster.nodesByName[identity.Name], n.logger = n, slog.New(slog.DiscardHandler)
 	if output := cluster.config.Log; output != nil {

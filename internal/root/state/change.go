@@ -1,13 +1,9 @@
 package state
 
 import (
-	"encoding/json"
-	"errors"
-	"fmt"
 	"slices"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/codec"
 	"github.com/muralto/cutline/internal/directory"
 )
 
@@ -36,6 +32,8 @@ type Change struct {
 	Access           *AccessChange      `json:"access,omitempty"`
 	Splits           *[]directory.Split `json:"splits,omitempty"`
 	RegionOrder      []string           `json:"region_order,omitempty"`
+
+	FeatureLevel *FeatureLevelUpdate `json:"feature_level,omitempty"`
 }
 
 // MembershipUpdate records the membership of the root or of a cell.
@@ -54,23 +52,6 @@ type Result struct {
 
 // Encode returns the encoding of c.
 func (c *Change) Encode() []byte { return encodeJSON(c) }
-
-// DecodeChange parses what Change.Encode returned. State.Apply accepts every change
-// that DecodeChange returns.
-func DecodeChange(encoded []byte) (*Change, error) {
-	change := new(Change)
-	err := json.Unmarshal(encoded, change)
-	switch {
-	case err != nil:
-	case change.CreatePin != nil || change.Retention != nil || len(change.RegionOrder) > 0:
-	case change.DeletePin == nil && change.Placement == nil && change.Access == nil && change.Join == nil && change.Splits == nil && change.UpdateMembership == nil:
-		err = errors.New("no operation is set")
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%w: decode root change: %w", codec.ErrCorrupt, err)
-	}
-	return change, nil
-}
 
 // HasStoredResult reports whether the state keeps the result of c, because a repetition
 // of c could undo a later change.
@@ -94,6 +75,8 @@ func (s *State) applyChange(change *Change) *Result {
 		s.Directory = s.Directory.Clone()
 		s.Directory.RegionOrder, s.Directory.Version = change.RegionOrder, s.Directory.Version+1
 		return &Result{ID: change.ID}
+	case change.FeatureLevel != nil:
+		return &Result{ID: change.ID, Error: s.updateFeatureLevel(change.FeatureLevel)}
 	case change.Join != nil:
 		return &Result{ID: change.ID, Error: s.joinNode(*change.Join)}
 	default:
@@ -133,6 +116,9 @@ func (s *State) joinNode(node directory.Node) *cutlinev1.Error {
 	if node.DiskID == "" || node.Name == "" || node.Region == "" || node.PeerAddress == "" {
 		return newInvalid("disk ID %q, name %q, region %q and peer address %q of a joining node must not be empty",
 			node.DiskID, node.Name, node.Region, node.PeerAddress)
+	}
+	if err := s.Directory.CheckFeatureLevel(node.Name, node.FeatureLevel); err != nil {
+		return newInvalid("%v", err)
 	}
 	if s.Directory.FindNodeByDisk(node.DiskID) != nil {
 		return nil

@@ -79,6 +79,7 @@ func (s *State) Apply(entry []byte) (Outcome, error) {
 		if outcome.Result = s.applyChange(change); s.Latest != previous {
 			outcome.Cut = s.Latest
 		}
+		s.raiseFeatureLevel()
 		return outcome, nil
 	default:
 		return Outcome{Cut: s.sealCut(values)}, nil

@@ -15,6 +15,7 @@ package state
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 
 	"github.com/muralto/cutline/internal/codec"
@@ -87,6 +88,10 @@ func Decode(encoded []byte) (*State, error) {
 		return nil, fmt.Errorf("decode root state: %w", err)
 	}
 	decoded, err := decodePayload(payload)
+	if errors.Is(err, codec.ErrNewerFormat) {
+		// The state is intact. As ErrCorrupt, it would be discarded.
+		return nil, fmt.Errorf("decode root state: %w", err)
+	}
 	if err != nil {
 		return nil, fmt.Errorf("decode root state: %w: %w", codec.ErrCorrupt, err)
 	}
@@ -95,8 +100,13 @@ func Decode(encoded []byte) (*State, error) {
 
 func decodePayload(payload []byte) (decoded *State, err error) {
 	reader, decoded := codec.NewReader(payload), new(State)
-	if err := json.Unmarshal(reader.ReadBytes(), decoded); err != nil {
+	if err := codec.DecodeJSON(reader.ReadBytes(), decoded); err != nil {
 		return nil, err
+	}
+	for index := range decoded.Schedules {
+		if err := decoded.Schedules[index].checkPeriod(); err != nil {
+			return nil, err
+		}
 	}
 	if decoded.Directory, err = directory.Decode(reader.ReadBytes()); err != nil {
 		return nil, err

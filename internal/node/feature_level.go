@@ -1,0 +1,26 @@
+package node
+
+import (
+	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/root/state"
+)
+
+func (n *Node) getSupportedFeatureLevel() directory.FeatureLevel {
+	return directory.FeatureLevel(n.config.Identity.FeatureLevel)
+}
+
+// checkFeatureLevel fails if the logs of the cluster may hold entries that this node cannot apply.
+func (n *Node) checkFeatureLevel(current *directory.Directory) error {
+	return current.CheckFeatureLevel(n.config.Identity.Name, n.getSupportedFeatureLevel())
+}
+
+// advertiseFeatureLevel tells the root which level this node supports, until the directory shows
+// it. It follows each sync with the root, on any goroutine. Once would not be enough: a delayed
+// update of the previous process can be applied after that of this one.
+func (n *Node) advertiseFeatureLevel(current *directory.Directory) {
+	update := state.FeatureLevelUpdate{Node: n.endpoint.GetNodeID(), Level: n.getSupportedFeatureLevel()}
+	if self := current.GetNode(update.Node); self != nil && self.FeatureLevel != update.Level {
+		// The next sync repeats an update that has failed.
+		n.Root.UpdateFeatureLevel(update, rootCallTimeout, func(error) {})
+	}
+}

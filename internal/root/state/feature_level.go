@@ -1,0 +1,39 @@
+package state
+
+import (
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/directory"
+)
+
+// FeatureLevelUpdate records the level that the running release of a node supports.
+type FeatureLevelUpdate struct {
+	Node  directory.NodeID       `json:"node"`
+	Level directory.FeatureLevel `json:"level"`
+}
+
+// updateFeatureLevel also accepts a lower level than before, so that an upgrade can be rolled
+// back until its level is enabled.
+func (s *State) updateFeatureLevel(update *FeatureLevelUpdate) *cutlinev1.Error {
+	node := s.Directory.GetNode(update.Node)
+	if node == nil {
+		return newInvalid("node %d does not exist", update.Node)
+	}
+	if err := s.Directory.CheckFeatureLevel(node.Name, update.Level); err != nil {
+		return newInvalid("%v", err)
+	}
+	if node.FeatureLevel != update.Level {
+		s.Directory = s.Directory.Clone()
+		s.Directory.GetNode(update.Node).FeatureLevel = update.Level
+		s.Directory.Version++
+	}
+	return nil
+}
+
+// raiseFeatureLevel follows every change, because the removal of a node can enable a level too.
+func (s *State) raiseFeatureLevel() {
+	if common := s.Directory.FindCommonFeatureLevel(); common > s.Directory.FeatureLevel {
+		s.Directory = s.Directory.Clone()
+		s.Directory.FeatureLevel = common
+		s.Directory.Version++
+	}
+}
