@@ -14,6 +14,25 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} replicas on {{ $labels.instance }} know no leader."
+      # The root replica of a region that is cut off has its own alert.
+      - alert: CutlineQuorumLost
+        expr: cutline_replicas_without_quorum - cutline_region_cut_off > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} replicas on {{ $labels.instance }} reach no majority of their voters."
+      - alert: CutlineRootLeaderless
+        expr: cutline_root_leaderless == 1 unless cutline_region_cut_off == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The root replica on {{ $labels.instance }} knows no leader."
+      - alert: CutlineRegionCutOff
+        expr: cutline_region_cut_off == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "The region of {{ $labels.instance }} is cut off, and receives no new cuts."
       - alert: CutlineUnderReplicatedGroups
         expr: sum by (job) (cutline_under_replicated_groups) > 0
         for: 10m
@@ -61,6 +80,13 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The wall clock of {{ $labels.instance }} is {{ $value | humanizeDuration }} from cluster time."
+      # If all clocks of a region have the same error, only an external clock shows it.
+      - alert: CutlineClusterTimeOffset
+        expr: abs(cutline_cluster_time_seconds - timestamp(cutline_cluster_time_seconds)) > 2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Cluster time on {{ $labels.instance }} is {{ $value | humanizeDuration }} from Prometheus's clock."
       - alert: CutlineCertificateExpiry
         expr: cutline_certificate_expiry_seconds < 14 * 86400
         labels: {severity: warning}

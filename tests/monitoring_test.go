@@ -206,7 +206,8 @@ func TestAlertsAndDashboardUseExportedMetrics(t *testing.T) {
 		c.killNodes(c.listNames()[2])
 		requireAlerts("CutlineNodeDown", "CutlineUnderReplicatedGroups")
 		c.killNodes(c.listNames()[1])
-		requireAlerts("CutlineCutLag", "CutlineCutsStalled", "CutlineLeaderlessGroups", "CutlineNodeDown")
+		requireAlerts("CutlineCutLag", "CutlineCutsStalled", "CutlineLeaderlessGroups", "CutlineNodeDown",
+			"CutlineQuorumLost", "CutlineRootLeaderless")
 	})
 }
 

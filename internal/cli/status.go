@@ -33,6 +33,13 @@ func formatCellState(state cutlinev1.CellState) string {
 	return strings.ToLower(strings.TrimPrefix(state.String(), "CELL_STATE_"))
 }
 
+func formatLiveness(node *cutlinev1.NodeStatus) string {
+	if node.LivenessUnknown {
+		return "unknown"
+	}
+	return strconv.FormatBool(node.Live)
+}
+
 func convertStatus(status *cutlinev1.Status) object {
 	convertNames := func(names []string) []string { return append([]string{}, names...) }
 	convertNode := func(node *cutlinev1.NodeStatus) object {
@@ -40,6 +47,7 @@ func convertStatus(status *cutlinev1.Status) object {
 			{"name", node.Name}, {"region", node.Region}, {"zone", node.Zone}, {"live", node.Live}, {"endpoint", node.Endpoint},
 			{"decommissioning", node.Decommissioning}, {"replica_count", node.ReplicaCount},
 			{"disk_free_bytes", node.DiskFreeBytes}, {"memory_bytes", node.MemoryBytes}, {"history_bytes", node.HistoryBytes},
+			{"liveness_unknown", node.LivenessUnknown},
 		}
 	}
 	convertCell := func(cell *cutlinev1.CellStatus) object {
@@ -51,6 +59,8 @@ func convertStatus(status *cutlinev1.Status) object {
 	}
 	return object{
 		{"cluster_id", status.ClusterId},
+		{"observer", status.Observer},
+		{"cut_off", status.CutOff},
 		{"warnings", convertNames(status.Warnings)},
 		{"nodes", convertAll(status.Nodes, convertNode)},
 		{"cells", convertAll(status.Cells, convertCell)},
@@ -58,6 +68,7 @@ func convertStatus(status *cutlinev1.Status) object {
 			{"leader", status.Root.GetLeader()},
 			{"replicas", convertNames(status.Root.GetReplicas())},
 			{"voters", convertNames(status.Root.GetVoters())},
+			{"cuts_advancing", status.Root.GetCutsAdvancing()},
 		}},
 		{"retention", object{
 			{"configured_window_ms", status.Retention.GetConfiguredWindowMs()}, {"window_ms", status.Retention.GetWindowMs()},
@@ -70,6 +81,7 @@ func formatStatus(status *cutlinev1.Status) string {
 	formatNames := func(names ...string) string { return cmp.Or(strings.Join(names, ","), "-") }
 	summary := [][]string{
 		{"cluster", status.ClusterId},
+		{"seen from", formatNames(status.Observer)},
 		{"root leader", formatNames(status.Root.GetLeader())},
 		{"root replicas", formatNames(status.Root.GetReplicas()...)},
 		{"root voters", formatNames(status.Root.GetVoters()...)},
@@ -85,7 +97,7 @@ func formatStatus(status *cutlinev1.Status) string {
 		if node.Decommissioning {
 			replicas += " (decommissioning)"
 		}
-		nodes = append(nodes, []string{node.Name, node.Region, node.Zone, strconv.FormatBool(node.Live), replicas, node.Endpoint})
+		nodes = append(nodes, []string{node.Name, node.Region, node.Zone, formatLiveness(node), replicas, node.Endpoint})
 	}
 	cells := [][]string{{"CELL", "STATE", "REGION", "LEADER", "REPLICAS", "LEARNERS", "RANGE"}}
 	for _, cell := range status.Cells {

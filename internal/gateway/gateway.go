@@ -24,6 +24,7 @@ import (
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/executor"
 	"github.com/muralto/cutline/internal/flow"
+	"github.com/muralto/cutline/internal/health"
 	"github.com/muralto/cutline/internal/multiraft"
 	"github.com/muralto/cutline/internal/peer"
 	"github.com/muralto/cutline/internal/replica"
@@ -59,6 +60,8 @@ type Config struct {
 	GetLoops []executor.Executor
 	// GetDiskFreeBytes is safe for concurrent use.
 	GetDiskFreeBytes func() int64
+	// BuildHealthReport is safe for concurrent use.
+	BuildHealthReport func() health.Report
 	// Random is used only during New.
 	Random *rand.Rand
 }

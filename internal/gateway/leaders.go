@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/health"
 	"github.com/muralto/cutline/internal/peer"
 )
 
@@ -48,8 +49,9 @@ func (g ledGroup) divideReplicas() (voters, others []directory.ReplicaID) {
 type leaderAnswers map[directory.NodeID]nodeAnswer
 
 type nodeAnswer struct {
-	Led   ledGroups `json:"led"`
-	Usage nodeUsage `json:"usage"`
+	Led    ledGroups     `json:"led"`
+	Usage  nodeUsage     `json:"usage"`
+	Health health.Report `json:"health"`
 }
 
 type statusRequest struct {
@@ -75,7 +77,10 @@ func (g *Gateway) serveStatus(_ directory.NodeID, payload []byte, respond func([
 			led[group.GetID()] = described
 		}
 	}
-	g.measureUsage(request.WithPins, func(usage nodeUsage) { respond(json.Marshal(leaderAnswers{g.self: {Led: led, Usage: usage}})) })
+	g.measureUsage(request.WithPins, func(usage nodeUsage) {
+		answer := nodeAnswer{Led: led, Usage: usage, Health: g.config.BuildHealthReport()}
+		respond(json.Marshal(leaderAnswers{g.self: answer}))
+	})
 }
 
 // collectLeaders asks the nodes of current that are not retired which groups they lead, and for their usage.

@@ -6,12 +6,13 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/health"
 	"github.com/muralto/cutline/internal/keyspace"
 	"github.com/muralto/cutline/internal/placement"
 )
 
-// addPlacementStatus adds the states of nodes and cells to status, and the warnings.
-func addPlacementStatus(status *cutlinev1.Status, current *directory.Directory) {
+// addPlacementStatus adds the states of nodes and cells to status, which has passed health.MarkIsolation.
+func addPlacementStatus(status *cutlinev1.Status, current *directory.Directory, reports map[string]health.Report) {
 	nodes := make(map[string]*cutlinev1.NodeStatus, len(status.Nodes))
 	for _, node := range status.Nodes {
 		nodes[node.Name] = node
@@ -21,6 +22,7 @@ func addPlacementStatus(status *cutlinev1.Status, current *directory.Directory) 
 			nodes[described.Name].Decommissioning = described.Decommissioning
 		}
 	}
+	isLivenessKnown := func(name string) bool { return !nodes[name].LivenessUnknown }
 	boundaries := placement.ListRuleBoundaries(current.Rules)
 	for _, cell := range status.Cells {
 		rule, liveCount := current.ResolveRule(cell.Start), 0
@@ -38,8 +40,12 @@ func addPlacementStatus(status *cutlinev1.Status, current *directory.Directory) 
 			nodes[name].ReplicaCount++
 		}
 		switch {
+		case cell.Leader == "" && status.CutOff && !slices.ContainsFunc(cell.Replicas, isLivenessKnown):
+			cell.State = cutlinev1.CellState_CELL_STATE_UNKNOWN
 		case cell.Leader == "":
 			cell.State = cutlinev1.CellState_CELL_STATE_UNAVAILABLE
+		case reports[cell.Leader].HasWarning(health.KindRefusingPuts):
+			cell.State = cutlinev1.CellState_CELL_STATE_REFUSING_PUTS
 		case liveCount < rule.ReplicaCount:
 			cell.State = cutlinev1.CellState_CELL_STATE_DEGRADED
 		case isMoving || cell.Misplaced:
@@ -51,7 +57,6 @@ func addPlacementStatus(status *cutlinev1.Status, current *directory.Directory) 
 	for _, name := range status.Root.Replicas {
 		nodes[name].ReplicaCount++
 	}
-	status.Warnings = append(status.Warnings, listPlacementWarnings(status)...)
 }
 
 // listPlacementWarnings names the nodes whose replicas are down, or must leave and cannot.
@@ -65,7 +70,7 @@ func listPlacementWarnings(status *cutlinev1.Status) (warnings []string) {
 	}
 	for _, node := range status.Nodes {
 		hasSubstitute := isUsable[zone{node.Region, node.Zone}]
-		if node.ReplicaCount == 0 || node.Live && hasSubstitute {
+		if node.ReplicaCount == 0 || node.LivenessUnknown || node.Live && hasSubstitute {
 			continue
 		}
 		warning := fmt.Sprintf("node %s is down, with %d replicas", node.Name, node.ReplicaCount)

@@ -6,17 +6,42 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/health"
 )
 
-// GetStatus asks every node which groups it leads. It does not need the root.
+// GetStatus asks every node which groups it leads, and for its health. It does not need the root.
 func (g *Gateway) GetStatus(timeout time.Duration, done func(*cutlinev1.Status, error)) {
 	current := g.routes.Load().directory
+	startTime := g.GetClusterTime()
 	g.collectLeaders(current, false, timeout, func(answers leaderAnswers) {
 		g.learnRoutes(answers)
-		status := buildStatus(g.routes.Load().directory, answers)
+		updated := g.routes.Load().directory
+		status := buildStatus(updated, answers)
+		status.Observer = updated.GetNode(g.self).Name
 		g.addUsage(status, current, answers)
+		observation := health.Observation{
+			Status:    status,
+			Reports:   collectReports(updated, answers),
+			StartTime: startTime,
+			EndTime:   g.GetClusterTime(),
+		}
+		health.MarkIsolation(status)
+		addPlacementStatus(status, updated, observation.Reports)
+		observation.AddWarnings()
+		status.Warnings = append(status.Warnings, listPlacementWarnings(status)...)
 		done(status, nil)
 	})
+}
+
+// collectReports returns the health report of each node that has answered, by name.
+func collectReports(current *directory.Directory, answers leaderAnswers) map[string]health.Report {
+	reports := make(map[string]health.Report, len(answers))
+	for id, answer := range answers {
+		if node := current.GetNode(id); node != nil && !node.Retired {
+			reports[node.Name] = answer.Health
+		}
+	}
+	return reports
 }
 
 func buildStatus(current *directory.Directory, answers leaderAnswers) *cutlinev1.Status {
@@ -59,6 +84,5 @@ func buildStatus(current *directory.Directory, answers leaderAnswers) *cutlinev1
 	}
 	voters, others := divideReplicas(directory.RootGroupID, current.Root)
 	status.Root = &cutlinev1.RootStatus{Leader: leaders[directory.RootGroupID], Replicas: listNames(slices.Concat(voters, others)), Voters: listNames(voters)}
-	addPlacementStatus(status, current)
 	return status
 }

@@ -36,8 +36,8 @@ func addGauge[Value int | int64 | uint64 | float64](metrics sink, name, help str
 	metrics <- prometheus.MustNewConstMetric(describeMetric(name, help, labels), prometheus.GaugeValue, float64(value))
 }
 
-func addFlag(metrics sink, name, help string, isSet bool) {
-	addGauge(metrics, name, help, map[bool]int{true: 1}[isSet])
+func addFlag(metrics sink, name, help string, isSet bool, labels ...string) {
+	addGauge(metrics, name, help, map[bool]int{true: 1}[isSet], labels...)
 }
 
 func addCounter(metrics sink, name, help string, value uint64, labels ...string) {
@@ -60,11 +60,13 @@ func (c *collector) Collect(metrics chan<- prometheus.Metric) {
 	}
 	health := running.GetHealth()
 	collectReplicas(metrics, running, &health)
+	collectWarnings(metrics, running, &health)
 	collectOperations(metrics, running)
 	collectStorage(metrics, running, &health)
 	collectReports(metrics, running.GetReportTotals())
 	if health.ClusterTime != 0 {
 		addGauge(metrics, "clock_offset_seconds", "The wall clock minus cluster time.", health.ClockOffset.Seconds())
+		addGauge(metrics, "cluster_time_seconds", "Cluster time, in Unix seconds.", float64(health.ClusterTime)/1e6)
 		if health.LatestCut != nil {
 			collectCut(metrics, health.LatestCut, health.ClusterTime)
 		}
@@ -83,6 +85,20 @@ func collectReplicas(metrics sink, running *Running, health *node.Health) {
 		highestRate = max(highestRate, load.WriteRate)
 	}
 	addGauge(metrics, "hottest_cell_writes_per_second", "The highest write rate of a cell on this node.", highestRate)
+}
+
+func collectWarnings(metrics sink, running *Running, health *node.Health) {
+	addGauge(metrics, "replicas_without_quorum", "Leaderless replicas that reach no majority of their voters.",
+		health.WithoutQuorumCount)
+	addFlag(metrics, "root_leaderless", "1 while a root replica on this node knows no live leader.",
+		health.IsRootLeaderless)
+	addFlag(metrics, "region_cut_off", "1 while a root replica on this node reaches too few regions for a quorum.",
+		health.IsRegionCutOff)
+	report := running.BuildHealthReport()
+	for _, kind := range node.ListWarningKinds() {
+		addFlag(metrics, "node_warning", "1 while this node adds a warning of this kind to the status.",
+			report.HasWarning(kind), "kind", string(kind))
+	}
 }
 
 func collectOperations(metrics sink, running *Running) {

@@ -13,7 +13,6 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/cut"
 )
 
 const (
@@ -38,6 +37,8 @@ type pageView struct {
 	Cells      table[*cellView]
 	Stragglers table[*cellView]
 	HotCells   []*cellView
+	// HasCurrentCut is false if the lag of the cells is unknown, because no recent cut is reachable.
+	HasCurrentCut bool
 }
 
 type table[Row any] struct {
@@ -64,6 +65,8 @@ type regionView struct {
 	Name                                          string
 	NodeCount, LiveCount, CellCount, ProblemCount int
 	ReadRate, WriteRate                           uint64
+	// UnknownCount counts the nodes whose liveness is unknown.
+	UnknownCount int
 }
 
 type nodeView struct {
@@ -81,6 +84,9 @@ type cellView struct {
 	Lag time.Duration
 }
 
+// IsUnknown reports whether the observer is cut off from all replicas of the cell.
+func (c *cellView) IsUnknown() bool { return c.State == cutlinev1.CellState_CELL_STATE_UNKNOWN }
+
 func (c *cellView) getWork() uint64 { return c.WritesPerS*readsPerWrite + c.ReadsPerS }
 
 func newPageView(self string, observed observation, showsAll bool) *pageView {
@@ -94,24 +100,42 @@ func newPageView(self string, observed observation, showsAll bool) *pageView {
 	view.HotCells = selectRows(cells, func(cell *cellView) bool { return cell.getWork() > 0 })
 	slices.SortStableFunc(view.HotCells, func(left, right *cellView) int { return cmp.Compare(right.getWork(), left.getWork()) })
 	view.HotCells = view.HotCells[:min(len(view.HotCells), maxHotCellCount)]
-	isDown, hasProblem := func(node *nodeView) bool { return !node.Live }, func(cell *cellView) bool { return cell.Problem != "" }
-	view.addProblem(len(selectRows(nodes, isDown)), len(nodes), "nodes down")
-	view.addProblem(len(selectRows(cells, func(cell *cellView) bool { return cell.Leader == "" })), len(cells), "cells without a leader")
-	view.addProblem(len(selectRows(cells, func(cell *cellView) bool { return cell.Problem == underReplicated })), len(cells), "cells under-replicated")
-	view.addProblem(len(stragglers), len(cells), "cells lagging")
-	if observed.status.Root.GetLeader() == "" {
-		view.Problems = append(view.Problems, "No reachable node leads the root")
+	isDown := func(node *nodeView) bool { return !node.Live && !node.LivenessUnknown }
+	hasProblem := func(cell *cellView) bool { return cell.Problem != "" }
+	countCells := func(problem string) int {
+		return len(selectRows(cells, func(cell *cellView) bool { return cell.Problem == problem }))
 	}
+	view.addProblem(len(selectRows(nodes, isDown)), len(nodes), "nodes down")
+	view.addProblem(countCells(noLeader), len(cells), "cells without a leader")
+	view.addProblem(countCells(refusingPuts), len(cells), "cells refusing puts")
+	view.addProblem(countCells(underReplicated), len(cells), "cells under-replicated")
+	view.addProblem(len(stragglers), len(cells), "cells lagging")
 	if retention := observed.status.Retention; retention.GetShrunkBy() != "" {
 		view.Problems = append(view.Problems, "Default retention is "+retention.DescribeWindow())
 	}
-	view.Problems = append(view.Problems, observed.status.Warnings...)
+	if observed.status.CutOff {
+		// The first warning names the partition, which explains the other problems.
+		view.Problems = slices.Concat(observed.status.Warnings, view.Problems)
+	} else {
+		view.Problems = append(view.Problems, observed.status.Warnings...)
+	}
 	view.Nodes, view.Cells = newTable(moveToFront(nodes, isDown), showsAll), newTable(moveToFront(cells, hasProblem), showsAll)
 	view.Stragglers = newTable(stragglers, showsAll)
 	return view
 }
 
-const underReplicated = "under-replicated"
+// The values of cellView.Problem that follow from the state of a cell.
+const (
+	noLeader        = "no leader"
+	refusingPuts    = "refusing puts"
+	underReplicated = "under-replicated"
+)
+
+var problemsByState = map[cutlinev1.CellState]string{
+	cutlinev1.CellState_CELL_STATE_UNAVAILABLE:   noLeader,
+	cutlinev1.CellState_CELL_STATE_REFUSING_PUTS: refusingPuts,
+	cutlinev1.CellState_CELL_STATE_DEGRADED:      underReplicated,
+}
 
 func (v *pageView) buildRows(status *cutlinev1.Status) (nodes []*nodeView, cells []*cellView) {
 	nodesByName := map[string]*nodeView{}
@@ -134,10 +158,9 @@ func (v *pageView) buildRows(status *cutlinev1.Status) (nodes []*nodeView, cells
 			}
 		}
 		row := &cellView{CellStatus: cell, IsMoving: cell.State == cutlinev1.CellState_CELL_STATE_MOVING}
-		if leader := nodesByName[cell.Leader]; leader == nil {
-			row.Problem = "no leader"
-		} else if leader.LeaderCount++; cell.State == cutlinev1.CellState_CELL_STATE_DEGRADED {
-			row.Problem = underReplicated
+		row.Problem = problemsByState[cell.State]
+		if leader := nodesByName[cell.Leader]; leader != nil {
+			leader.LeaderCount++
 		}
 		cells = append(cells, row)
 	}
@@ -158,8 +181,10 @@ func (v *pageView) addCuts(observed observation, cells []*cellView) {
 		v.Problems = append(v.Problems, "No root replica has answered")
 		return
 	}
-	if age := getAge(cuts[0].SealedAt, observed.time.UnixMicro()); age > statusTimeout+cut.LagThreshold {
-		v.Problems = append(v.Problems, fmt.Sprintf("The latest cut is %s old", formatDuration(age)))
+	// An old cut shows which cells were lagging at its seal, and not which are lagging now.
+	v.HasCurrentCut = observed.status.Root.GetCutsAdvancing()
+	if !v.HasCurrentCut {
+		return
 	}
 	for _, lagging := range cuts[0].Lagging {
 		first := sort.Search(len(cells), func(index int) bool { return bytes.Compare(cells[index].Start, lagging.Start) > 0 }) - 1
@@ -182,6 +207,9 @@ func (v *pageView) addRegions(nodes []*nodeView, cells []*cellView) {
 		region := getRegion(node.Region)
 		if region.NodeCount++; node.Live {
 			region.LiveCount++
+		}
+		if node.LivenessUnknown {
+			region.UnknownCount++
 		}
 	}
 	for _, cell := range cells {

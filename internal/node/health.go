@@ -9,6 +9,7 @@ import (
 	"github.com/muralto/cutline/internal/cut"
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/executor"
+	"github.com/muralto/cutline/internal/health"
 	"github.com/muralto/cutline/internal/latency"
 )
 
@@ -19,6 +20,10 @@ type Health struct {
 	// the groups that this node leads in which a voter is down or lost.
 	LeaderlessCount, UnderReplicatedCount int
 	IsRefusingGrowth                      bool
+	// WithoutQuorumCount counts the leaderless replicas that reach no majority of their voters.
+	WithoutQuorumCount int
+	// These are false unless the node has a root replica.
+	IsRootLeaderless, IsRegionCutOff bool
 	// ClusterTime is 0 unless it is valid. ClockOffset is the wall clock minus that.
 	ClusterTime int64
 	ClockOffset time.Duration
@@ -31,30 +36,68 @@ type Health struct {
 
 // GetHealth returns the current state. It does not wait for an event loop.
 func (n *Node) GetHealth() Health {
-	health := Health{
-		IsRefusingGrowth: n.checkGrowth() != nil, LogBytes: n.log.GetSizeBytes(), LatestCut: n.rootService.GetLatestCut(), LogLatency: n.log.GetLatency(),
+	result := Health{
+		IsRefusingGrowth: n.checkGrowth() != nil,
+		ClockOffset:      n.getClockOffset(),
+		LogBytes:         n.log.GetSizeBytes(),
+		LatestCut:        n.rootService.GetLatestCut(),
+		LogLatency:       n.log.GetLatency(),
 	}
 	if now, isValid := n.clock.GetClusterTime(); isValid {
-		health.ClusterTime, health.ClockOffset = now, time.Duration(n.config.Clock.GetWallTime()-now)*time.Microsecond
-	}
-	isDown := func(node directory.NodeID) bool {
-		return node == 0 || n.endpoint.IsRetired(node) || !n.endpoint.IsLive(node)
+		result.ClusterTime = now
 	}
 	for _, group := range n.Host.ListGroups() {
-		health.ReplicaCount++
+		result.ReplicaCount++
 		if group.IsServing() {
-			health.ServingCount++
+			result.ServingCount++
 		}
-		if isDown(group.GetLeader()) {
-			health.LeaderlessCount++
+		voters := directory.ListNodes(group.GetMembership().ListVoters())
+		// A query of liveness starts pings to that node, so a follower with a live leader makes no other.
+		if n.isDown(group.GetLeader()) {
+			n.addLeaderlessReplica(&result, group.GetID(), voters)
 		} else if group.IsLeader() {
-			health.LeaderCount++
-			if slices.ContainsFunc(directory.ListNodes(group.GetMembership().ListVoters()), isDown) {
-				health.UnderReplicatedCount++
+			result.LeaderCount++
+			if slices.ContainsFunc(voters, n.isDown) {
+				result.UnderReplicatedCount++
 			}
 		}
 	}
-	return health
+	return result
+}
+
+func (n *Node) isDown(node directory.NodeID) bool {
+	return node == 0 || n.endpoint.IsRetired(node) || !n.endpoint.IsLive(node)
+}
+
+// addLeaderlessReplica counts a replica of group that knows no live leader, and records the cause.
+func (n *Node) addLeaderlessReplica(result *Health, group directory.GroupID, voters []directory.NodeID) {
+	result.LeaderlessCount++
+	liveVoters := slices.DeleteFunc(slices.Clone(voters), n.isDown)
+	// A new replica knows no voters until it has received a checkpoint.
+	if len(voters) > 0 && !health.HasQuorum(len(liveVoters), len(voters)) {
+		result.WithoutQuorumCount++
+	}
+	if group == directory.RootGroupID {
+		result.IsRootLeaderless = true
+		result.IsRegionCutOff = n.isRegionCutOff(voters)
+	}
+}
+
+func (n *Node) isRegionCutOff(rootVoters []directory.NodeID) bool {
+	current := n.GetDirectory()
+	reachableRegions := map[string]bool{n.config.Identity.Region: true}
+	var voterRegions []string
+	for _, id := range rootVoters {
+		voter := current.GetNode(id)
+		if voter == nil {
+			continue
+		}
+		voterRegions = append(voterRegions, voter.Region)
+		if !n.isDown(id) {
+			reachableRegions[voter.Region] = true
+		}
+	}
+	return health.IsRegionCutOff(voterRegions, reachableRegions)
 }
 
 // CheckReady returns an error unless the node can take requests of clients.

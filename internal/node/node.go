@@ -251,6 +251,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		Background: n.Background,
 		Endpoint:   n.endpoint, Host: n.Host, Replicas: n.Replicas, Root: n.Root, Clock: n.clock, GetLoops: getLoops,
 		Loop: executors.NewExecutor("gateway", 1), Random: config.Random, GetDiskFreeBytes: func() int64 { return n.GetUsage().DiskFreeBytes },
+		BuildHealthReport: n.BuildHealthReport,
 	}, n.GetDirectory())
 	n.Feeds = feed.NewHub(feed.Config{
 		Gateway: n.Gateway, Root: n.Root, Clock: n.clock, Loop: executors.NewExecutor("feed", 1), GetDirectory: n.GetDirectory, PageBytes: tuning.PageBytes,

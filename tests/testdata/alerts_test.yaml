@@ -5,6 +5,14 @@ tests:
     input_series:
       - {series: 'cutline_ready{job="cutline", instance="n1"}', values: "1+0x20 0+0x20"}
       - {series: 'cutline_leaderless_replicas{job="cutline", instance="n1"}', values: "0+0x20 2+0x20"}
+      - {series: 'cutline_replicas_without_quorum{job="cutline", instance="n1"}', values: "0+0x20 2+0x20"}
+      - {series: 'cutline_root_leaderless{job="cutline", instance="n1"}', values: "0+0x20 1+0x20"}
+      - {series: 'cutline_region_cut_off{job="cutline", instance="n1"}', values: "0+0x41"}
+      # Node n2 is cut off, which raises neither CutlineQuorumLost nor CutlineRootLeaderless.
+      - {series: 'cutline_replicas_without_quorum{job="cutline", instance="n2"}', values: "0+0x20 1+0x20"}
+      - {series: 'cutline_root_leaderless{job="cutline", instance="n2"}', values: "0+0x20 1+0x20"}
+      - {series: 'cutline_region_cut_off{job="cutline", instance="n2"}', values: "0+0x20 1+0x20"}
+      - {series: 'cutline_cluster_time_seconds{job="cutline", instance="n1"}', values: "0+60x20 1270+60x20"}
       - {series: 'cutline_under_replicated_groups{job="cutline", instance="n1"}', values: "0+0x20 3+0x20"}
       - {series: 'cutline_cut_age_seconds{job="cutline", instance="n1"}', values: "0.1+0x20 11+0x20"}
       - {series: 'cutline_cut_lag_seconds{job="cutline", instance="n1"}', values: "1.2+0x20 12+0x20"}
@@ -23,6 +31,10 @@ tests:
         exp_samples:
           - {labels: '{alertname="CutlineNodeDown"}', value: 1}
           - {labels: '{alertname="CutlineLeaderlessGroups"}', value: 1}
+          - {labels: '{alertname="CutlineQuorumLost"}', value: 1}
+          - {labels: '{alertname="CutlineRootLeaderless"}', value: 1}
+          - {labels: '{alertname="CutlineRegionCutOff"}', value: 1}
+          - {labels: '{alertname="CutlineClusterTimeOffset"}', value: 1}
           - {labels: '{alertname="CutlineUnderReplicatedGroups"}', value: 1}
           - {labels: '{alertname="CutlineCutsStalled"}', value: 1}
           - {labels: '{alertname="CutlineCutLag"}', value: 1}

@@ -1,0 +1,76 @@
+package node
+
+import (
+	"time"
+
+	"github.com/muralto/cutline/internal/health"
+)
+
+// warningChecks holds the conditions that a node detects by itself. Each row appears in the status, on the
+// status page and as a series of the metric cutline_node_warning.
+var warningChecks = []struct {
+	kind health.Kind
+	// describe returns a health.NodeWarning.Message, or "" while the condition is absent. It runs on any
+	// goroutine, and must not block.
+	describe func(*Node) string
+}{
+	{health.KindRefusingPuts, (*Node).describeRefusedPuts},
+	{health.KindClockOffset, (*Node).describeClockOffset},
+}
+
+// ListWarningKinds returns the kinds that the result of BuildHealthReport can have.
+func ListWarningKinds() (kinds []health.Kind) {
+	for _, check := range warningChecks {
+		kinds = append(kinds, check.kind)
+	}
+	return kinds
+}
+
+// BuildHealthReport returns what the node adds to a status. It does not wait for an event loop.
+func (n *Node) BuildHealthReport() (report health.Report) {
+	for _, check := range warningChecks {
+		if message := check.describe(n); message != "" {
+			report.Warnings = append(report.Warnings, health.NodeWarning{Kind: check.kind, Message: message})
+		}
+	}
+	now, isValid := n.clock.GetClusterTime()
+	if !isValid {
+		return report
+	}
+	report.ClusterTime = now
+	if latest := n.rootService.GetLatestCut(); latest != nil {
+		sealTime := time.UnixMicro(latest.SealedAt)
+		report.LatestCut = &health.CutSummary{
+			Number:            latest.Number,
+			Age:               time.UnixMicro(now).Sub(sealTime),
+			Lag:               sealTime.Sub(time.UnixMicro(latest.Watermark)),
+			LaggingRangeCount: len(latest.BuildMessage(nil).Lagging),
+		}
+	}
+	return report
+}
+
+func (n *Node) describeRefusedPuts() string {
+	refusal := n.checkGrowth()
+	if refusal == nil {
+		return ""
+	}
+	return "refuses puts and increments in the cells that it leads: " + refusal.Message
+}
+
+func (n *Node) describeClockOffset() string {
+	offset := n.getClockOffset()
+	if offset.Abs() <= health.MaxClockOffset {
+		return ""
+	}
+	return "has a clock offset: its wall clock is " + health.DescribeOffset(offset) + " cluster time"
+}
+
+// getClockOffset returns the wall clock minus cluster time, or 0 while cluster time is not valid.
+func (n *Node) getClockOffset() time.Duration {
+	now, isValid := n.clock.GetClusterTime()
+	if !isValid {
+		return 0
+	}
+	return time.UnixMicro(n.config.Clock.GetWallTime()).Sub(time.UnixMicro(now))
+}
