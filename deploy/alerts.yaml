@@ -64,6 +64,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The disk of {{ $labels.instance }} is full in {{ $value | humanizeDuration }}."
+      - alert: CutlineDiskLow
+        expr: cutline_disk_low == 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The disk of {{ $labels.instance }} has less than twice its reserve free."
       - alert: CutlineWritesRefused
         expr: cutline_refusing_growth == 1
         labels: {severity: critical}

@@ -78,6 +78,8 @@ func newServerCommand(options *globalOptions) *cobra.Command {
 	flags.StringVar(&settings.LinkFile, "link-file", "", "`FILE` with emulated delays and partitions, for tests")
 	flags.Var((*byteSize)(&settings.MemoryBudgetBytes), "memory-budget", "refuse growth above this much data in memory, such as 8GiB (default automatic)")
 	flags.Var((*byteSize)(&settings.DiskReserveBytes), "disk-reserve", "refuse growth below this much free disk space, such as 2GiB (default automatic)")
+	flags.BoolVar(&settings.MayShrinkRetention, "shrink-retention", false,
+		"while this disk is low, delete history of the whole cluster early, down to a default window of 5 minutes")
 	flags.DurationVar(&settings.ReplacementDelay, "replace-after", placement.DefaultReplacementDelay, "replace the replicas of a node that has been down for this long")
 	flags.Var((*byteSize)(&settings.MoveBytesPerSecond), "move-bandwidth", "bytes per second that this node receives for rebalancing (default 32MiB)")
 	flags.Var((*byteSize)(&settings.FlushBytes), "flush-size", "writes of a cell per history file, for benchmarks (default 16MiB)")

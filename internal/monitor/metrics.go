@@ -125,6 +125,7 @@ func collectStorage(metrics sink, running *Running, health *node.Health) {
 		addGauge(metrics, "memory_bytes", "Memory that counts against --memory-budget.", usage.MemoryBytes)
 		addGauge(metrics, "disk_free_bytes", "Free space on the disk of the data directory.", usage.DiskFreeBytes)
 		addGauge(metrics, "disk_seconds_until_full", "Time until --disk-reserve is reached at the recent rate.", usage.SecondsUntilFull)
+		addFlag(metrics, "disk_low", "1 while less than twice --disk-reserve is free.", usage.IsDiskLow)
 	}
 	addFlag(metrics, "refusing_growth", "1 while puts and increments are refused for lack of memory or disk space.", health.IsRefusingGrowth)
 	fileCount, size := running.Replicas.GetHistoryUsage()
@@ -139,7 +140,7 @@ func collectStorage(metrics sink, running *Running, health *node.Health) {
 	addHistogram(metrics, "wal_sync_duration_seconds", "Time from the first append to a batch of the WAL until it is durable.", health.LogLatency, 1)
 	addGauge(metrics, "retention_configured_seconds", "The configured default retention window.", running.GetDirectory().Retention.Seconds())
 	if window := running.Replicas.GetRetention().Summary.DefaultWindow; window > 0 {
-		addGauge(metrics, "retention_window_seconds", "The default retention window, which disk pressure shortens.", window.Seconds())
+		addGauge(metrics, "retention_window_seconds", "The default retention window, which --shrink-retention can shorten.", window.Seconds())
 	}
 }
 

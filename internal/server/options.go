@@ -39,7 +39,9 @@ type Options struct {
 	FlushBytes int64
 	// A zero budget selects the default.
 	MemoryBudgetBytes, DiskReserveBytes int64
-	Logger                              *slog.Logger
+	// MayShrinkRetention is node.Budgets.MayShrinkRetention.
+	MayShrinkRetention bool
+	Logger             *slog.Logger
 }
 
 func newInvalid(format string, arguments ...any) error {

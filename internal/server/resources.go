@@ -27,7 +27,8 @@ func getBudgets(options Options) (node.Budgets, error) {
 		return node.Budgets{}, fmt.Errorf("measure the disk: %w", err)
 	}
 	return node.Budgets{
-		MemoryBytes:      cmp.Or(options.MemoryBudgetBytes, memoryBytes/100*defaultMemoryPercent),
-		DiskReserveBytes: cmp.Or(options.DiskReserveBytes, int64(min(space.TotalBytes/10, maxDefaultDiskReserveBytes))),
+		MemoryBytes:        cmp.Or(options.MemoryBudgetBytes, memoryBytes/100*defaultMemoryPercent),
+		DiskReserveBytes:   cmp.Or(options.DiskReserveBytes, int64(min(space.TotalBytes/10, maxDefaultDiskReserveBytes))),
+		MayShrinkRetention: options.MayShrinkRetention,
 	}, nil
 }

@@ -18,6 +18,7 @@ tests:
       - {series: 'cutline_cut_lag_seconds{job="cutline", instance="n1"}', values: "1.2+0x20 12+0x20"}
       - {series: 'cutline_lagging_ranges{job="cutline", instance="n1"}', values: "0+0x20 1+0x20"}
       - {series: 'cutline_disk_seconds_until_full{job="cutline", instance="n1"}', values: "86400+0x20 3600+0x20"}
+      - {series: 'cutline_disk_low{job="cutline", instance="n1"}', values: "0+0x20 1+0x20"}
       - {series: 'cutline_refusing_growth{job="cutline", instance="n1"}', values: "0+0x20 1+0x20"}
       - {series: 'cutline_retention_configured_seconds{job="cutline", instance="n1"}', values: "3600+0x20 3600+0x20"}
       - {series: 'cutline_retention_window_seconds{job="cutline", instance="n1"}', values: "3600+0x20 300+0x20"}
@@ -40,6 +41,7 @@ tests:
           - {labels: '{alertname="CutlineCutLag"}', value: 1}
           - {labels: '{alertname="CutlineLaggingRanges"}', value: 1}
           - {labels: '{alertname="CutlineDiskFillingUp"}', value: 1}
+          - {labels: '{alertname="CutlineDiskLow"}', value: 1}
           - {labels: '{alertname="CutlineWritesRefused"}', value: 1}
           - {labels: '{alertname="CutlineRetentionShrunk"}', value: 1}
           - {labels: '{alertname="CutlineClockOffset"}', value: 1}
