@@ -90,7 +90,8 @@ func (c *Client) fetchCut(ctx context.Context, request *cutlinev1.GetCutRequest,
 	return convertCut(message), nil
 }
 
-// GetLatestCut returns the latest cut that the nearest root replica has applied.
+// GetLatestCut returns the latest cut that the nearest root replica has applied, however old it is.
+// ResolveSnapshot refuses a stale one.
 func (c *Client) GetLatestCut(ctx context.Context, options ...CutOption) (Cut, error) {
 	return c.fetchCut(ctx, &cutlinev1.GetCutRequest{}, options)
 }

@@ -30,7 +30,8 @@ type Snapshot struct {
 	pin  string
 }
 
-// LatestCut selects the latest cut at the start of the read.
+// LatestCut selects the latest cut at the start of the read. The read fails with ErrRefused while that cut
+// is stale: sealed more than 2 s ago, or lagging for one of the keys.
 func LatestCut() Snapshot { return Snapshot{} }
 
 // AtCut selects the cut with number.
@@ -196,8 +197,12 @@ func (c *Client) Digest(ctx context.Context, keys Range, snapshot Snapshot, opti
 
 // ResolveSnapshot returns the cut or the time that snapshot selects now, so that several
 // reads of keys see the same state. It fails with ErrExpired if keys.Start is no longer
-// retained there.
+// retained there, and with ErrRefused if the latest cut is stale for keys.
 func (c *Client) ResolveSnapshot(ctx context.Context, keys Range, snapshot Snapshot) (Snapshot, error) {
+	if snapshot.kind == snapshotLatest {
+		latest, err := c.fetchCut(ctx, &cutlinev1.GetCutRequest{Ranges: keys.buildMessage(), RequireCurrent: true}, nil)
+		return AtCut(latest.Number), err
+	}
 	digest, err := c.Digest(ctx, Between(keys.Start, keys.Start+"\x00"), snapshot)
 	return digest.Snapshot, err
 }

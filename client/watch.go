@@ -78,6 +78,8 @@ type watcher struct {
 	rpc
 	request *cutlinev1.StartWatch
 	yield   func(WatchUpdate, error) bool
+	// lagging is that of the last update.
+	lagging []*cutlinev1.RangePosition
 }
 
 // readUpdates runs the watch on channel. It returns nil if the caller ends it.
@@ -99,12 +101,17 @@ func (w *watcher) readUpdates(ctx context.Context, channel *grpc.ClientConn) err
 		updates, err = queue.takeUpdates(updates)
 		isProgress := false
 		for _, update := range updates {
-			isProgress = isProgress || !bytes.Equal(update.ResumeToken, w.request.ResumeToken)
+			hasAdvanced := !bytes.Equal(update.ResumeToken, w.request.ResumeToken)
+			isProgress = isProgress || hasAdvanced
+			// A node that resumes the watch needs 2 s to find that the same ranges are still silent.
+			if hasAdvanced || len(update.Lagging) > 0 {
+				w.lagging = update.Lagging
+			}
 			w.request.ResumeToken = update.ResumeToken
 			w.client.observeRevision(update.Revision)
 			converted := WatchUpdate{
 				Changes:  w.client.appendChanges(make([]Change, 0, len(update.Changes)), update.Changes, 0),
-				Revision: update.Revision, ResumeToken: update.ResumeToken, Lagging: convertPositions(update.Lagging),
+				Revision: update.Revision, ResumeToken: update.ResumeToken, Lagging: convertPositions(w.lagging),
 			}
 			if !w.yield(converted, nil) {
 				return nil

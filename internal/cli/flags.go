@@ -90,7 +90,7 @@ func parseTime(text string) (int64, error) {
 		}
 		microseconds = parsed.UnixMicro()
 	} else if microseconds >= 1e9 && microseconds < 1e14 {
-		// As a revision it would be before 1974, and select an empty state.
+		// As a revision it would be before 1974.
 		return 0, newUsageError("%q looks like Unix seconds or milliseconds; give Unix microseconds, or an RFC 3339 time such as 2030-01-31T12:00:00Z", text)
 	}
 	if microseconds <= 0 {

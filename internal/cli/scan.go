@@ -25,7 +25,7 @@ const (
 func newScanCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "scan PREFIX",
-		Short: "List the rows with a prefix in a snapshot, by default the latest cut",
+		Short: "List the rows with a prefix in a snapshot, by default the latest cut unless it is stale",
 		Example: "  cutline scan policy/ --cut 88412 --output csv\n" +
 			"  cutline scan vm/ --divide 8 --output json   # the cut, start and end for each of 8 workers",
 		Args:        cobra.ExactArgs(1),

@@ -30,7 +30,7 @@ func newVerifyCommand(options *globalOptions) *cobra.Command {
 	selected := addSnapshotFlags(command)
 	prefix := command.Flags().String("prefix", "", "compare only the keys with `PREFIX`; a pin also limits them to its own")
 	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, _ []string) error {
-		snapshot, pinnedKeys, err := resolveSnapshot(ctx, store, selected)
+		snapshot, pinnedKeys, err := resolveSnapshot(ctx, store, selected, *prefix)
 		if err != nil {
 			return err
 		}
@@ -46,11 +46,13 @@ func newVerifyCommand(options *globalOptions) *cobra.Command {
 
 // resolveSnapshot returns the cut or the time that selected stands for now, and the keys that
 // it is limited to.
-func resolveSnapshot(ctx context.Context, store *client.Client, selected *snapshotFlags) (client.Snapshot, client.Range, error) {
+func resolveSnapshot(
+	ctx context.Context, store *client.Client, selected *snapshotFlags, prefix string,
+) (client.Snapshot, client.Range, error) {
 	switch {
 	case !selected.isSet:
-		latest, err := store.GetLatestCut(ctx)
-		return client.AtCut(latest.Number), client.Range{}, err
+		latest, err := store.ResolveSnapshot(ctx, client.Prefix(prefix), client.LatestCut())
+		return latest, client.Range{}, err
 	case selected.pinName != "":
 		pins, err := store.ListPins(ctx)
 		if err != nil {

@@ -57,6 +57,9 @@ type Cell struct {
 // Directory describes a cluster.
 type Directory struct {
 	ClusterID string `json:"cluster_id"`
+	// CreatedAt is a time below every revision of the cluster, in Unix microseconds. It is 0 if the
+	// version that created the cluster did not record it.
+	CreatedAt int64 `json:"created_at,omitempty"`
 	// Version increases with each change.
 	Version uint64 `json:"version"`
 	// FeatureLevel is the level that nodes may use. It never decreases.

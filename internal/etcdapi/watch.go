@@ -235,6 +235,8 @@ func (w *watchStream) handleResponse(response *cutlinev1.WatchResponse, err erro
 func (w *watchStream) handleFailure(failed *watch, failure *cutlinev1.Error) error {
 	self, err := w.service.describeMember()
 	switch {
+	case failure.Code == cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE && requiresLeader(w.stream.Context()):
+		return rpctypes.ErrGRPCNoLeader
 	case err != nil || failure.Code.IsRefusal():
 		return newResumableError(failure)
 	case failed == w.creating:

@@ -92,6 +92,7 @@ func (f *ChangeFeed) openFeed(request *cutlinev1.ChangesRequest) (err *cutlinev1
 	case err != nil:
 		return err
 	case firstCut == nil:
+		lookup.RequireCurrent = true
 	case len(positions) > 0 || *firstCut > f.lastCut:
 		return f.startFeed(*firstCut, positions)
 	case *firstCut == 0:

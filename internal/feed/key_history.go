@@ -25,6 +25,10 @@ func (h *Hub) OpenHistory(request *cutlinev1.HistoryRequest, done func(*KeyHisto
 		done(nil, newInvalidError("after_revision is %d; it must not be negative", request.AfterRevision))
 		return
 	}
+	if err := h.config.GetDirectory().CheckExistedAt("after_revision", request.AfterRevision); err != nil {
+		done(nil, err)
+		return
+	}
 	h.config.Gateway.Get(&cutlinev1.GetRequest{Key: request.Key, Replica: request.Replica}, stallTimeout, func(current *cutlinev1.GetResponse, err error) {
 		if err != nil {
 			done(nil, err)

@@ -204,8 +204,10 @@ func (c *cursor) getReadRevision() int64 {
 }
 
 // isSilent reports whether the cell of c has failed to raise its position for some time.
-func (c *cursor) isSilent() bool {
-	return c.state != statePaused && c.subscription.consumer.hub.now-c.progressedAt >= cut.LagThreshold
+func (c *cursor) isSilent() bool { return c.isSilentFor(cut.LagThreshold) }
+
+func (c *cursor) isSilentFor(duration time.Duration) bool {
+	return c.state != statePaused && c.subscription.consumer.hub.now-c.progressedAt >= duration
 }
 
 func (c *cursor) isFull() bool {

@@ -9,8 +9,13 @@ import (
 	"github.com/muralto/cutline/internal/keyspace"
 )
 
-// progressInterval is how long a watch goes without an update.
-const progressInterval = time.Second
+const (
+	// progressInterval is how long a watch goes without an update.
+	progressInterval = time.Second
+	// watchStallTimeout is how long silent cells may block a whole watch before it fails, so that the client
+	// can try another node. It exceeds the advance interval of an idle cell plus a change of its leader.
+	watchStallTimeout = 5 * time.Second
+)
 
 // Session holds the watches of one client stream.
 type Session struct {
@@ -154,6 +159,9 @@ func (w *watch) startWatch(request *cutlinev1.StartWatch) *cutlinev1.Error {
 		if request.FromRevision != nil {
 			positions[0].position = *request.FromRevision
 		}
+		if err := config.GetDirectory().CheckExistedAt("from_revision", request.GetFromRevision()); err != nil {
+			return err
+		}
 		if err := config.Gateway.CheckRevision("from_revision", positions[0].position); err != nil {
 			return err
 		}
@@ -293,6 +301,11 @@ func (w *watch) addUpdate(builder *responseBuilder) {
 	if builder.changes, hasMore = w.takeChanges(builder.changes, frontier, &builder.remainingBytes); hasMore {
 		w.markDirty()
 	}
+	if len(builder.changes) == changesStart && w.isStalled(frontier) {
+		w.handleFailure(newUnavailableError(
+			"the watch of %v has made no progress for %v: this node reaches no current replica", w.keys, watchStallTimeout))
+		return
+	}
 	w.requirePositions()
 	delivered := w.getDelivered()
 	if w.requiredRevision != 0 && delivered >= w.requiredRevision {
@@ -313,6 +326,22 @@ func (w *watch) addUpdate(builder *responseBuilder) {
 		builder.remainingBytes -= part.SizeVT()
 	}
 	w.isStarting, w.isProgressDue, w.updatedAt = false, false, hub.now
+}
+
+// isStalled reports whether w can deliver nothing because of cells that have been silent for
+// watchStallTimeout: all of its cells, or for an ordered watch one that holds back frontier.
+func (w *watch) isStalled(frontier int64) bool {
+	stalledCount := 0
+	for _, c := range w.cursors {
+		if !c.isSilentFor(watchStallTimeout) {
+			continue
+		}
+		if c.getReadRevision() == frontier {
+			return true
+		}
+		stalledCount++
+	}
+	return stalledCount == len(w.cursors)
 }
 
 // requirePositions advances the idle cells that hold back an ordered change or requested progress.

@@ -114,6 +114,8 @@ func (s *Scan) openSnapshot(keys keyspace.Range, snapshot *cutlinev1.Snapshot, r
 		return
 	case *cutlinev1.Snapshot_Cut:
 		request.Selector = &cutlinev1.GetCutRequest_Number{Number: selector.Cut}
+	default:
+		request.RequireCurrent = true
 	}
 	root.GetCut(request, s.timeout, func(cut *cutlinev1.Cut, err error) {
 		s.snapshot = &cutlinev1.Snapshot{Selector: &cutlinev1.Snapshot_Cut{Cut: cut.GetNumber()}}
@@ -127,6 +129,9 @@ func (s *Scan) openSnapshot(keys keyspace.Range, snapshot *cutlinev1.Snapshot, r
 }
 
 func (g *Gateway) checkAsOf(asOf int64) error {
+	if err := g.routes.Load().directory.CheckExistedAt("as_of", asOf); err != nil {
+		return err
+	}
 	switch now := g.GetClusterTime(); {
 	case asOf <= 0:
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "as_of is %d; it must be positive", asOf)

@@ -42,13 +42,16 @@ func Initialize(ctx context.Context, endpoints []string, plan Plan) error {
 		return resumeBootstrap(ctx, nodes, members, plan)
 	}
 	var identities []*cutlinev1.NodeIdentity
+	var descriptions []*cutlinev1.DescribeNodeResponse
 	for _, described := range nodes {
+		descriptions = append(descriptions, described.description)
 		identities = append(identities, described.description.GetIdentity())
 	}
 	initial, err := plan.BuildDirectory(rand.Text(), identities)
 	if err != nil {
 		return err
 	}
+	initial.CreatedAt = computeCreationTime(descriptions)
 	plan.reportProgress("Creating cluster %s with %d nodes and %d cells.", initial.ClusterID, len(initial.Nodes), len(initial.Cells))
 	return bootstrapNodes(ctx, nodes, initial.ClusterID, initial.Encode())
 }

@@ -126,7 +126,10 @@ func unmarshalMessage[Message any, Pointer interface {
 // collected is EXPIRED, unless it is pinned and requested by number. A request by
 // seal time waits for a later cut, so that its answer is final.
 func (c *Client) GetCut(request *cutlinev1.GetCutRequest, timeout time.Duration, done func(*cutlinev1.Cut, error)) {
-	_, invalid := buildQuery(request)
+	invalid := c.checkCutRequest(request)
+	if request.GetRequireCurrent() {
+		done = c.requireCurrentCut(done)
+	}
 	header := callGetCut | getSizeFlag(c.config.GetDirectory(), request.GetRanges())
 	startCall(c, invalid, timeout, newRead(header, marshalMessage(request)), unmarshalMessage[cutlinev1.Cut], done)
 }

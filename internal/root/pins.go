@@ -70,13 +70,26 @@ func validatePinRequest(request *cutlinev1.CreatePinRequest) *cutlinev1.Error {
 // CreatePin pins a snapshot, and waits if it is a cut that is not yet published. It
 // fails as CONDITION_FAILED if the name is in use, as EXPIRED if the snapshot is
 // neither retained nor pinned for all its keys, and as NO_SPACE at the limit of pins.
+// It refuses to pin the latest cut if that is stale for the keys.
 func (c *Client) CreatePin(request *cutlinev1.CreatePinRequest, timeout time.Duration, done func(*cutlinev1.Pin, error)) {
 	snapshot := request.GetSnapshot()
 	change := state.Change{CreatePin: &state.PinRequest{
 		Name: request.GetName(), TTL: time.Duration(request.GetTtlMs()) * time.Millisecond, IsTemporary: request.GetTemporary(),
 		CutNumber: snapshot.GetCut(), AsOf: snapshot.GetAsOf(), SourcePin: snapshot.GetPin(), Keys: keyspace.ConvertRange(request.GetRange()),
 	}}
-	startCall(c, validatePinRequest(request), timeout, newChange(change), unmarshalMessage[cutlinev1.Pin], done)
+	invalid := cmp.Or(validatePinRequest(request), c.config.GetDirectory().CheckExistedAt("as_of", snapshot.GetAsOf()))
+	deadline := c.config.Clock.GetElapsed() + timeout
+	submitChange := func(refusal *cutlinev1.Error) {
+		remaining := deadline - c.config.Clock.GetElapsed()
+		startCall(c, refusal, remaining, newChange(change), unmarshalMessage[cutlinev1.Pin], done)
+	}
+	if invalid != nil || snapshot.GetSelector() != nil {
+		submitChange(invalid)
+		return
+	}
+	// The root pins this cut or a later one, whose positions are at least as high.
+	lookup := &cutlinev1.GetCutRequest{Ranges: cmp.Or(request.Range, new(cutlinev1.KeyRange)), RequireCurrent: true}
+	c.GetCut(lookup, timeout, func(_ *cutlinev1.Cut, err error) { submitChange(cutlinev1.ConvertError(err)) })
 }
 
 // GetPin returns the pin with name, or NOT_FOUND. It sees every pin change that was

@@ -53,7 +53,7 @@ func (e *enrollment) getIdentity() *cutlinev1.NodeIdentity {
 func (e *enrollment) DescribeNode() *cutlinev1.DescribeNodeResponse {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	response := &cutlinev1.DescribeNodeResponse{Identity: e.getIdentity()}
+	response := &cutlinev1.DescribeNodeResponse{Identity: e.getIdentity(), WallTime: time.Now().UnixMicro()}
 	if e.first != nil {
 		response.ClusterId = e.first.ClusterID
 		if e.first.Version == directory.InitialVersion {

@@ -779,8 +779,10 @@ type DescribeNodeResponse struct {
 	ClusterId string `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	// The directory that this node was bootstrapped with, if any.
 	InitialDirectory []byte `protobuf:"bytes,3,opt,name=initial_directory,json=initialDirectory,proto3" json:"initial_directory,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The clock of the machine, in Unix microseconds.
+	WallTime      int64 `protobuf:"varint,4,opt,name=wall_time,json=wallTime,proto3" json:"wall_time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *DescribeNodeResponse) Reset() {
@@ -832,6 +834,13 @@ func (x *DescribeNodeResponse) GetInitialDirectory() []byte {
 		return x.InitialDirectory
 	}
 	return nil
+}
+
+func (x *DescribeNodeResponse) GetWallTime() int64 {
+	if x != nil {
+		return x.WallTime
+	}
+	return 0
 }
 
 type BootstrapRequest struct {
@@ -1072,12 +1081,13 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	"\bwarnings\x18\x0f \x03(\tR\bwarnings\x12\x1a\n" +
 	"\bobserver\x18\x10 \x01(\tR\bobserver\x12\x17\n" +
 	"\acut_off\x18\x11 \x01(\bR\x06cutOff\"\x15\n" +
-	"\x13DescribeNodeRequest\"\x98\x01\n" +
+	"\x13DescribeNodeRequest\"\xb5\x01\n" +
 	"\x14DescribeNodeResponse\x124\n" +
 	"\bidentity\x18\x01 \x01(\v2\x18.cutline.v1.NodeIdentityR\bidentity\x12\x1d\n" +
 	"\n" +
 	"cluster_id\x18\x02 \x01(\tR\tclusterId\x12+\n" +
-	"\x11initial_directory\x18\x03 \x01(\fR\x10initialDirectory\"0\n" +
+	"\x11initial_directory\x18\x03 \x01(\fR\x10initialDirectory\x12\x1b\n" +
+	"\twall_time\x18\x04 \x01(\x03R\bwallTime\"0\n" +
 	"\x10BootstrapRequest\x12\x1c\n" +
 	"\tdirectory\x18\x01 \x01(\fR\tdirectory\"\x13\n" +
 	"\x11BootstrapResponse\"C\n" +

@@ -242,6 +242,7 @@ func (m *DescribeNodeResponse) CloneVT() *DescribeNodeResponse {
 	r := new(DescribeNodeResponse)
 	r.Identity = m.Identity.CloneVT()
 	r.ClusterId = m.ClusterId
+	r.WallTime = m.WallTime
 	if rhs := m.InitialDirectory; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -978,6 +979,11 @@ func (m *DescribeNodeResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WallTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallTime))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.InitialDirectory) > 0 {
 		i -= len(m.InitialDirectory)
 		copy(dAtA[i:], m.InitialDirectory)
@@ -1440,6 +1446,9 @@ func (m *DescribeNodeResponse) SizeVT() (n int) {
 	l = len(m.InitialDirectory)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WallTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WallTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3302,6 +3311,25 @@ func (m *DescribeNodeResponse) UnmarshalVT(dAtA []byte) error {
 				m.InitialDirectory = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallTime", wireType)
+			}
+			m.WallTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WallTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5516,6 +5544,25 @@ func (m *DescribeNodeResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			}
 			m.InitialDirectory = dAtA[iNdEx:postIndex]
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallTime", wireType)
+			}
+			m.WallTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WallTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -460,7 +460,9 @@ func (x *KeyRange) GetEnd() []byte {
 	return nil
 }
 
-// Snapshot selects an immutable state. With no field set it is the latest cut.
+// Snapshot selects an immutable state. With no field set it is the latest cut, and the
+// request is refused if that is stale for its keys; see GetCutRequest.require_current.
+// A time before the creation of the cluster is expired.
 type Snapshot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Types that are valid to be assigned to Selector:
@@ -2133,9 +2135,12 @@ type GetCutRequest struct {
 	//	*GetCutRequest_SealedBy
 	Selector isGetCutRequest_Selector `protobuf_oneof:"selector"`
 	// If present, Cut.ranges holds the ranges that overlap this one.
-	Ranges        *KeyRange `protobuf:"bytes,5,opt,name=ranges,proto3" json:"ranges,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Ranges *KeyRange `protobuf:"bytes,5,opt,name=ranges,proto3" json:"ranges,omitempty"`
+	// Fails as ERROR_CODE_UNAVAILABLE if the latest cut is stale: if it was sealed more
+	// than 2 s ago, or if one of Cut.ranges is lagging. It excludes a selector.
+	RequireCurrent bool `protobuf:"varint,6,opt,name=require_current,json=requireCurrent,proto3" json:"require_current,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetCutRequest) Reset() {
@@ -2216,6 +2221,13 @@ func (x *GetCutRequest) GetRanges() *KeyRange {
 		return x.Ranges
 	}
 	return nil
+}
+
+func (x *GetCutRequest) GetRequireCurrent() bool {
+	if x != nil {
+		return x.RequireCurrent
+	}
+	return false
 }
 
 type isGetCutRequest_Selector interface {
@@ -3192,7 +3204,7 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\bsnapshot\x18\x04 \x01(\v2\x14.cutline.v1.SnapshotR\bsnapshot\">\n" +
 	"\x0eWriteReference\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x03R\brevision\"\xed\x01\n" +
+	"\brevision\x18\x02 \x01(\x03R\brevision\"\x96\x02\n" +
 	"\rGetCutRequest\x12\x18\n" +
 	"\x06number\x18\x01 \x01(\x04H\x00R\x06number\x12+\n" +
 	"\x10complete_through\x18\x02 \x01(\x03H\x00R\x0fcompleteThrough\x12<\n" +
@@ -3200,7 +3212,8 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"containing\x18\x03 \x01(\v2\x1a.cutline.v1.WriteReferenceH\x00R\n" +
 	"containing\x12\x1d\n" +
 	"\tsealed_by\x18\x04 \x01(\x03H\x00R\bsealedBy\x12,\n" +
-	"\x06ranges\x18\x05 \x01(\v2\x14.cutline.v1.KeyRangeR\x06rangesB\n" +
+	"\x06ranges\x18\x05 \x01(\v2\x14.cutline.v1.KeyRangeR\x06ranges\x12'\n" +
+	"\x0frequire_current\x18\x06 \x01(\bR\x0erequireCurrentB\n" +
 	"\n" +
 	"\bselector\"i\n" +
 	"\rRangePosition\x12\x14\n" +

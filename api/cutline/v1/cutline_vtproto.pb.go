@@ -777,6 +777,7 @@ func (m *GetCutRequest) CloneVT() *GetCutRequest {
 	}
 	r := new(GetCutRequest)
 	r.Ranges = m.Ranges.CloneVT()
+	r.RequireCurrent = m.RequireCurrent
 	if m.Selector != nil {
 		r.Selector = m.Selector.(interface {
 			CloneVT() isGetCutRequest_Selector
@@ -2823,6 +2824,16 @@ func (m *GetCutRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		}
 		i -= size
 	}
+	if m.RequireCurrent {
+		i--
+		if m.RequireCurrent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Ranges != nil {
 		size, err := m.Ranges.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4310,6 +4321,9 @@ func (m *GetCutRequest) SizeVT() (n int) {
 	if m.Ranges != nil {
 		l = m.Ranges.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RequireCurrent {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8924,6 +8938,26 @@ func (m *GetCutRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequireCurrent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequireCurrent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14861,6 +14895,26 @@ func (m *GetCutRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequireCurrent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequireCurrent = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -140,7 +140,7 @@ type ChangesRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Range *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
 	// The stream starts with the cut after this one; 0 starts with the first write.
-	// If absent, it is the latest cut.
+	// If absent, it is the latest cut, and the stream is refused if that is stale for range.
 	FromCut *uint64 `protobuf:"varint,2,opt,name=from_cut,json=fromCut,proto3,oneof" json:"from_cut,omitempty"`
 	// The last cut of the stream. If absent, the stream does not end.
 	ToCut *uint64 `protobuf:"varint,3,opt,name=to_cut,json=toCut,proto3,oneof" json:"to_cut,omitempty"`
@@ -497,7 +497,8 @@ type WatchUpdate struct {
 	ResumeToken []byte `protobuf:"bytes,4,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
 	// The parts of the range whose cells have been silent for 2 s.
 	Lagging []*RangePosition `protobuf:"bytes,5,rep,name=lagging,proto3" json:"lagging,omitempty"`
-	// Ends the watch. No other field but id is set.
+	// Ends the watch. No other field but id is set. It is ERROR_CODE_UNAVAILABLE if silent
+	// cells have blocked the whole range for 5 s.
 	Error         *Error `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

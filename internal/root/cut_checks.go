@@ -1,0 +1,67 @@
+package root
+
+import (
+	"cmp"
+	"fmt"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cut"
+)
+
+// checkCutRequest returns the error of a request that no root replica needs to see.
+func (c *Client) checkCutRequest(request *cutlinev1.GetCutRequest) *cutlinev1.Error {
+	if request.GetRequireCurrent() && request.GetSelector() != nil {
+		return newInvalid("require_current applies only to the latest cut, and excludes a selector")
+	}
+	_, invalid := buildQuery(request)
+	cluster := c.config.GetDirectory()
+	return cmp.Or(invalid,
+		cluster.CheckExistedAt("complete_through", request.GetCompleteThrough()),
+		cluster.CheckExistedAt("revision", request.GetContaining().GetRevision()))
+}
+
+// requireCurrentCut returns a callback that passes its result to done, but replaces a stale cut with an error.
+func (c *Client) requireCurrentCut(done func(*cutlinev1.Cut, error)) func(*cutlinev1.Cut, error) {
+	return func(latest *cutlinev1.Cut, err error) {
+		if err == nil {
+			err = c.checkCutIsCurrent(latest)
+		}
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		done(latest, nil)
+	}
+}
+
+// checkCutIsCurrent returns an error if latest is stale for its Ranges. The seal time needs a check of its
+// own: a root replica that has lost its quorum keeps a last cut in which no range is lagging.
+func (c *Client) checkCutIsCurrent(latest *cutlinev1.Cut) error {
+	now, isValid := c.config.Clock.GetClusterTime()
+	if !isValid {
+		return newStaleCutError(latest, "this node has no valid cluster time to determine its age")
+	}
+	threshold := cut.LagThreshold.Microseconds()
+	if age := now - latest.SealedAt; age > threshold {
+		return newStaleCutError(latest, fmt.Sprintf("this node has received no cut for %v", convertAge(age)))
+	}
+	for _, part := range latest.Ranges {
+		if part.Position == 0 {
+			return newStaleCutError(latest, "a cell of the requested keys has not reported a position yet")
+		}
+		if age := latest.SealedAt - part.Position; age > threshold {
+			return newStaleCutError(latest, fmt.Sprintf("a cell of the requested keys is lagging by %v", convertAge(age)))
+		}
+	}
+	return nil
+}
+
+func convertAge(microseconds int64) time.Duration {
+	return (time.Duration(microseconds) * time.Microsecond).Round(time.Millisecond)
+}
+
+func newStaleCutError(latest *cutlinev1.Cut, cause string) error {
+	return newUnavailable("the latest cut, %d, is stale: %s; select a snapshot with --as-of or --cut "+
+		"(for changes, --from-cut)", latest.Number, cause)
+}

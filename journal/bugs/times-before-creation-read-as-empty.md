@@ -1,0 +1,24 @@
+# Times before the creation of a cluster read as empty
+
+**Symptom.** On a restored cluster, `scan --as-of` with a revision of the source cluster exited 0 without rows. An etcd watch from such a revision
+continued without an error, so its client kept keys that the restore had discarded.
+
+**Cause.** Floors start at 0, and first rise one retention window after the first cut. Until then every earlier time counted as retained.
+
+**Options.** Only the last was built.
+
+| Lower bound | Assessment |
+| --- | --- |
+| The positions of the first cut | A write can precede them, and an as-of read must not need the root. |
+| The first revision of each cell | It changes the cell state's format. The bounds differ, so a scan as of one cell's first write could fail in another. |
+| The clock of `cutline init` | If that clock is ahead, reads at current revisions fail as expired. |
+| The clocks of the nodes | Revisions come from them. |
+
+**Fix.** `init` stores the lowest cluster time at which a node can start in the directory, as `created_at`. Each node has a durable copy, so the check
+needs no root. As-of reads, pins, cut lookups, watches and key histories below it fail as expired. Revision 0 (etcd's `start_revision` 1) names no time, and
+still selects the first write.
+
+**Limits.** A cluster that an earlier version created has no `created_at`, and relies on its floors. If the source cluster still wrote after the
+new one was created, those revisions are also valid times of the new one.
+
+**Tests.** `tests.TestTimesBeforeClusterCreationAreExpired` and `provision.TestCreationTimeIsLowestPossibleClusterTime`.
