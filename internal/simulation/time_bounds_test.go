@@ -33,7 +33,9 @@ func (s *scenario) measureAllClocks() {
 }
 
 func TestTimeBoundsCoverClocksOfAllRegions(t *testing.T) {
-	runScenario(t, scenarioOptions{Config: Config{RegionCount: 2}}, func(s *scenario) {
+	// With this many nodes and so little load, most pairs of nodes exchange no other ping.
+	options := scenarioOptions{Config: Config{RegionCount: 2, NodesPerRegion: 6}, meanDelay: 500 * time.Millisecond}
+	runScenario(t, options, func(s *scenario) {
 		s.measureAllClocks()
 		s.requireTimeBounds(s.Nodes, s.Nodes, 5*time.Millisecond)
 
@@ -45,6 +47,8 @@ func TestTimeBoundsCoverClocksOfAllRegions(t *testing.T) {
 			restartNodes(skewed[index])
 			s.waitForHealth()
 		}
+		// The measurements from the pings of the restarts expire meanwhile.
+		s.Scheduler.RunFor(80 * time.Second)
 		s.measureAllClocks()
 		span := skewed[0].running.Gateway.GetClusterTime() - skewed[1].running.Gateway.GetClusterTime()
 		s.require(span > offset.Microseconds(), "the clocks span %d µs; expected more than %v", span, offset)
