@@ -381,6 +381,29 @@ func TestEtcdAPIAppliesGrants(t *testing.T) {
 	}
 }
 
+func TestEtcdAPIListsAlarmOfFullNode(t *testing.T) {
+	c := startCluster(t, devcluster.Config{ServerArguments: []string{"--memory-budget", "16MiB"}})
+	stores := c.connectToEachNode()
+	listAlarms := func() (alarms []*pb.AlarmMember) {
+		for _, store := range stores {
+			alarms = append(alarms, requireValue(store.AlarmList(c.ctx)).Alarms...)
+		}
+		return alarms
+	}
+	if alarms := listAlarms(); len(alarms) > 0 {
+		t.Fatalf("an empty cluster has the alarms %v", alarms)
+	}
+	value := strings.Repeat("v", cutlinev1.MaxValueBytes)
+	keyCount := 0
+	requireNoError(t, waitUntil(c.ctx, func() bool {
+		keyCount++
+		_, err := c.etcd.Put(c.ctx, fmt.Sprint("k/", keyCount), value)
+		// A flush may free memory after the refusal, and then further puts use it again.
+		alarms := listAlarms()
+		return errors.Is(err, rpctypes.ErrNoSpace) && len(alarms) > 0 && alarms[0].Alarm == pb.AlarmType_NOSPACE
+	}))
+}
+
 func TestEtcdctl(t *testing.T) {
 	c := startCluster(t, devcluster.Config{})
 	binary := strings.TrimSpace(string(requireValue(exec.Command("go", "tool", "-n", "etcdctl").Output())))

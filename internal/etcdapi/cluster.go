@@ -54,17 +54,20 @@ func (s *Service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusRe
 	}, nil
 }
 
-// Alarm lists no alarm, because a node accepts writes again as soon as it has space. The health
-// check of etcdctl calls it.
+// Alarm lists NOSPACE while this node refuses puts. The health check of etcdctl calls it.
 func (s *Service) Alarm(ctx context.Context, request *pb.AlarmRequest) (*pb.AlarmResponse, error) {
 	if request.Action != pb.AlarmRequest_GET {
 		return nil, newUnsupportedError("alarms cannot be changed; the action is %v", request.Action)
 	}
-	_, header, err := s.describeMemberWithHeader(ctx)
+	self, header, err := s.describeMemberWithHeader(ctx)
 	if err != nil {
 		return nil, err
 	}
-	return &pb.AlarmResponse{Header: header}, nil
+	response := &pb.AlarmResponse{Header: header}
+	if self.IsRefusingGrowth {
+		response.Alarms = []*pb.AlarmMember{{MemberID: uint64(self.ID), Alarm: pb.AlarmType_NOSPACE}}
+	}
+	return response, nil
 }
 
 // Compact deletes nothing: only retention and pins decide what history is kept.

@@ -37,6 +37,8 @@ type Member struct {
 	Directory   *directory.Directory
 	ClusterTime int64
 	UsesTLS     bool
+	// IsRefusingGrowth is set while the node refuses puts for lack of memory or disk space.
+	IsRefusingGrowth bool
 }
 
 // Backend is the request handler of a node. Its methods block, check the rights of the caller

@@ -103,6 +103,9 @@ func (g *Gateway) DescribeNode() (directory.NodeID, *directory.Directory) {
 // GetMemoryBytes returns the memory that the replicas of this node use.
 func (g *Gateway) GetMemoryBytes() int64 { return g.config.Replicas.GetMemoryBytes() }
 
+// IsRefusingGrowth reports whether this node refuses puts for lack of space.
+func (g *Gateway) IsRefusingGrowth() bool { return g.config.Replicas.IsRefusingGrowth() }
+
 // ListBoundaries returns the keys in keys, other than its start, at which a cell starts
 // according to this node's directory. The caller must not modify them.
 func (g *Gateway) ListBoundaries(keys keyspace.Range) (boundaries [][]byte) {

@@ -23,6 +23,7 @@ func (b *etcdBackend) DescribeMember() (etcdapi.Member, error) {
 	}
 	member := etcdapi.Member{ClusterTime: backend.keys.GetClusterTime(), UsesTLS: b.server.guard != nil}
 	member.ID, member.Directory = backend.cells.DescribeNode()
+	member.IsRefusingGrowth = backend.cells.IsRefusingGrowth()
 	return member, nil
 }
 
