@@ -5,6 +5,8 @@ and gets its speed from batched streams.
 
 ## Revisions
 
+This was the first design. Its headers went backwards across cells; [Header revisions](etcd-header-revisions.md) has the correction.
+
 | Request | Header revision |
 | --- | --- |
 | A key, or a range that one cell returns in one page | That cell's revision, from one linearizable read. |
