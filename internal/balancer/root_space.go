@@ -40,6 +40,7 @@ func (s *Service) checkRootSpace(group *multiraft.Group, cluster *directory.Dire
 			s.isCheckingSpace = false
 			return
 		}
+		rootBytes := led.CheckpointBytes
 		s.collectReports(candidates, callTimeout, func(candidateReports reportTable) {
 			s.isCheckingSpace = false
 			freeDiskBytes := make(map[directory.NodeID]int64)
@@ -47,7 +48,7 @@ func (s *Service) checkRootSpace(group *multiraft.Group, cluster *directory.Dire
 				freeDiskBytes[candidate] = received.State.FreeDiskBytes
 			}
 			for _, source := range sources {
-				voters, learners := placement.PlanRootSpaceMove(cluster, current, source, led.CheckpointBytes, freeDiskBytes)
+				voters, learners := placement.PlanRootSpaceMove(cluster, current, source, rootBytes, freeDiskBytes)
 				if voters != nil {
 					s.moveRoot(group, current.Generation, voters, learners)
 					return

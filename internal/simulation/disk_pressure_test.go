@@ -46,11 +46,13 @@ func TestReplicasLeaveLowDisk(t *testing.T) {
 			low.SetDiskCapacity(largeDiskReserveBytes * 3 / 2)
 		}
 		for _, low := range lowNodes {
-			s.WaitUntil(time.Minute, low.Identity.Name+" has no replica", func() bool { return countReplicas(low) == 0 })
+			isDrained := func() bool { return countReplicas(low) == 0 }
+			s.WaitUntil(time.Minute, low.Identity.Name+" has no replica", isDrained)
 		}
 		s.waitForHealth()
 		generation := s.GetMembership(rootID).Generation
 		s.Scheduler.RunFor(25 * time.Second)
-		s.require(s.GetMembership(rootID).Generation == generation, "the root moved again, to %v", s.GetMembership(rootID))
+		final := s.GetMembership(rootID)
+		s.require(final.Generation == generation, "the root moved again, to %v", final)
 	})
 }
