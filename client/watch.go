@@ -42,6 +42,9 @@ type WatchUpdate struct {
 	ResumeToken []byte
 	// Lagging holds the parts of the range whose cells have been silent for 2 s.
 	Lagging []RangePosition
+	// Incomplete is set while a revision above 2 MiB may have been delivered only in part. To apply
+	// whole transactions, buffer Changes until an update does not have it.
+	Incomplete bool
 }
 
 // Watch yields the writes to keys as they commit, and a progress event about once a second. It
@@ -112,6 +115,7 @@ func (w *watcher) readUpdates(ctx context.Context, channel *grpc.ClientConn) err
 			converted := WatchUpdate{
 				Changes:  w.client.appendChanges(make([]Change, 0, len(update.Changes)), update.Changes, 0),
 				Revision: update.Revision, ResumeToken: update.ResumeToken, Lagging: convertPositions(w.lagging),
+				Incomplete: update.Incomplete,
 			}
 			if !w.yield(converted, nil) {
 				return nil

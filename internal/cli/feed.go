@@ -223,6 +223,7 @@ func (p *changePrinter) completeCuts(cut uint64) {
 func (p *changePrinter) printProgress(update *client.WatchUpdate) {
 	line, _ := object{
 		{"type", "progress"}, {"revision", update.Revision}, {"resume_token", update.ResumeToken},
+		{"incomplete", update.Incomplete},
 		{"lagging", convertAll(update.Lagging, func(part client.RangePosition) object {
 			return object{{"start", part.Start}, {"end", part.End}, {"position", part.Position}}
 		})},

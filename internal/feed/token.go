@@ -14,6 +14,7 @@ import (
 // A resume token is a cut number, a position for each part of a range, and a checksum. It names
 // no cell, so it outlasts splits and moves. Each part but the first has its start, as the length
 // of the prefix that it shares with the previous start and the rest. Positions are differences.
+// Instead of a cut number, the token of a watch has the revision that it has delivered in part, or 0.
 
 const tokenChecksumBytes = 4
 

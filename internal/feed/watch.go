@@ -38,6 +38,8 @@ type watch struct {
 	tokens    tokenCodec
 	// While requiredRevision is not 0, an update is due once all changes through it are delivered.
 	requiredRevision int64
+	// resumedRevision is the revision within which the resume token was issued, or 0.
+	resumedRevision int64
 	// isStarting is set until the first update of a new watch, which waits for an answer from each cell.
 	isStarting                       bool
 	isDirty, isProgressDue, hasEnded bool
@@ -150,7 +152,10 @@ func (w *watch) startWatch(request *cutlinev1.StartWatch) *cutlinev1.Error {
 	positions := []rangePosition{{start: w.keys.Start, position: config.Gateway.GetClusterTime()}}
 	if len(request.ResumeToken) > 0 {
 		var err *cutlinev1.Error
-		if _, positions, err = w.tokens.decodeToken(request.ResumeToken); err != nil {
+		var resumedRevision uint64
+		resumedRevision, positions, err = w.tokens.decodeToken(request.ResumeToken)
+		w.resumedRevision = int64(resumedRevision)
+		if err != nil {
 			return err
 		} else if len(positions) == 0 {
 			return newInvalidError("resume_token has no position")
@@ -316,16 +321,36 @@ func (w *watch) addUpdate(builder *responseBuilder) {
 	}
 	hub, tokenStart := w.consumer.hub, len(builder.tokens)
 	hub.positions = w.appendDelivered(hub.positions[:0])
-	builder.tokens = w.tokens.appendToken(builder.tokens, 0, hub.positions)
+	incompleteRevision := w.findIncompleteRevision(delivered)
+	builder.tokens = w.tokens.appendToken(builder.tokens, uint64(incompleteRevision), hub.positions)
 	builder.updates = append(builder.updates, cutlinev1.WatchUpdate{
 		Id: w.id, Changes: slices.Clip(builder.changes[changesStart:]), Revision: delivered,
 		ResumeToken: slices.Clip(builder.tokens[tokenStart:]), Lagging: w.listLagging(),
+		Incomplete: incompleteRevision != 0,
 	})
 	builder.remainingBytes -= len(builder.tokens) - tokenStart
 	for _, part := range builder.updates[len(builder.updates)-1].Lagging {
 		builder.remainingBytes -= part.SizeVT()
 	}
 	w.isStarting, w.isProgressDue, w.updatedAt = false, false, hub.now
+}
+
+// findIncompleteRevision returns the highest revision that may have been delivered only in part, or 0.
+// The cursors of a resumed watch do not show such a revision, so it counts until all have passed it.
+func (w *watch) findIncompleteRevision(delivered int64) (revision int64) {
+	if delivered < w.resumedRevision {
+		revision = w.resumedRevision
+	}
+	for _, c := range w.cursors {
+		switch {
+		case !c.isMidRevision:
+		case len(c.queue) == 0:
+			revision = max(revision, c.position+1)
+		default:
+			revision = max(revision, c.queue[0].Revision)
+		}
+	}
+	return revision
 }
 
 // isStalled reports whether w can deliver nothing because of cells that have been silent for

@@ -490,7 +490,7 @@ func (x *StartWatch) GetReplica() string {
 type WatchUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
-	// The writes of a transaction are in one update.
+	// The writes of a transaction are in one update, unless incomplete is set.
 	Changes []*Change `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
 	// Every write of the watch through this revision has been sent.
 	Revision    int64  `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
@@ -499,7 +499,10 @@ type WatchUpdate struct {
 	Lagging []*RangePosition `protobuf:"bytes,5,rep,name=lagging,proto3" json:"lagging,omitempty"`
 	// Ends the watch. No other field but id is set. It is ERROR_CODE_UNAVAILABLE if silent
 	// cells have blocked the whole range for 5 s.
-	Error         *Error `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
+	Error *Error `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
+	// Set while a revision above 2 MiB may have been sent only in part. To apply whole
+	// transactions, buffer the changes until an update does not have it.
+	Incomplete    bool `protobuf:"varint,7,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -574,6 +577,13 @@ func (x *WatchUpdate) GetError() *Error {
 		return x.Error
 	}
 	return nil
+}
+
+func (x *WatchUpdate) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
+	}
+	return false
 }
 
 type WatchResponse struct {
@@ -780,14 +790,17 @@ const file_cutline_v1_feed_proto_rawDesc = "" +
 	"\aordered\x18\x05 \x01(\bR\aordered\x12#\n" +
 	"\rwith_previous\x18\x06 \x01(\bR\fwithPrevious\x12\x18\n" +
 	"\areplica\x18\a \x01(\tR\areplicaB\x10\n" +
-	"\x0e_from_revision\"\xe8\x01\n" +
+	"\x0e_from_revision\"\x88\x02\n" +
 	"\vWatchUpdate\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\achanges\x18\x02 \x03(\v2\x12.cutline.v1.ChangeR\achanges\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x03R\brevision\x12!\n" +
 	"\fresume_token\x18\x04 \x01(\fR\vresumeToken\x123\n" +
 	"\alagging\x18\x05 \x03(\v2\x19.cutline.v1.RangePositionR\alagging\x12'\n" +
-	"\x05error\x18\x06 \x01(\v2\x11.cutline.v1.ErrorR\x05error\"B\n" +
+	"\x05error\x18\x06 \x01(\v2\x11.cutline.v1.ErrorR\x05error\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\a \x01(\bR\n" +
+	"incomplete\"B\n" +
 	"\rWatchResponse\x121\n" +
 	"\aupdates\x18\x01 \x03(\v2\x17.cutline.v1.WatchUpdateR\aupdates\"c\n" +
 	"\x0eHistoryRequest\x12\x10\n" +
