@@ -190,7 +190,8 @@ func TestEtcdAPIWatchDeliversLargeRevisionAtomically(t *testing.T) {
 		}
 		if len(response.Events) != rowCount || len(keys) != rowCount || response.Header.GetRevision() < revision {
 			t.Errorf("watch %d got %d events of %d keys at revision %d, and the error %v; expected %d at %d",
-				index, len(response.Events), len(keys), response.Header.GetRevision(), response.Err(), rowCount, revision)
+				index, len(response.Events), len(keys), response.Header.GetRevision(), response.Err(),
+				rowCount, revision)
 		}
 	}
 }

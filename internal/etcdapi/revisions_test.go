@@ -98,7 +98,8 @@ func TestHeadersAreOrderedWithNativeWritesDespiteClockOffsets(t *testing.T) {
 			}
 			after := backend.commitEntry("behind", 0)
 			if revision := response.GetHeader().GetRevision(); revision < before || revision >= after {
-				t.Errorf("%T has revision %d and the error %v between writes at %d and %d", response, revision, err, before, after)
+				t.Errorf("%T has revision %d and the error %v between writes at %d and %d",
+					response, revision, err, before, after)
 			}
 		}
 	})
@@ -126,7 +127,8 @@ func TestConcurrentReadsShareAdvanceEntries(t *testing.T) {
 		readConcurrently(t, service, slices.Repeat([]string{"key"}, 1000))
 		synctest.Wait()
 		if backend.advanceCount > 2 || len(service.advancer.nextRounds) != 0 {
-			t.Errorf("the reads took %d advance entries, and left %v", backend.advanceCount, service.advancer.nextRounds)
+			t.Errorf("the reads took %d advance entries, and left %v",
+				backend.advanceCount, service.advancer.nextRounds)
 		}
 	})
 }

@@ -23,7 +23,9 @@ func (s *Service) Put(ctx context.Context, request *pb.PutRequest) (*pb.PutRespo
 	if err := validatePut(request); err != nil {
 		return nil, err
 	}
-	put := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_PUT, Key: request.Key, Value: request.Value}
+	put := &cutlinev1.Operation{
+		Type: cutlinev1.OperationType_OPERATION_TYPE_PUT, Key: request.Key, Value: request.Value,
+	}
 	result, err := s.executeWrite(ctx, put)
 	if err != nil {
 		return nil, convertError(err)

@@ -102,11 +102,15 @@ func getEventBytes(event *mvccpb.Event) int64 {
 
 // convertChange returns nil if one of filters excludes change.
 func convertChange(change *cutlinev1.Change, filters []pb.WatchCreateRequest_FilterType) *mvccpb.Event {
-	event, filter := &mvccpb.Event{Kv: &mvccpb.KeyValue{Key: change.Key, ModRevision: change.Revision}}, pb.WatchCreateRequest_NOPUT
+	event := &mvccpb.Event{Kv: &mvccpb.KeyValue{Key: change.Key, ModRevision: change.Revision}}
+	filter := pb.WatchCreateRequest_NOPUT
 	if change.Deleted {
-		event.Type, filter = mvccpb.Event_DELETE, pb.WatchCreateRequest_NODELETE
+		event.Type = mvccpb.Event_DELETE
+		filter = pb.WatchCreateRequest_NODELETE
 	} else {
-		event.Kv.Value, event.Kv.CreateRevision, event.Kv.Version = change.Value, change.CreateRevision, int64(change.Version)
+		event.Kv.Value = change.Value
+		event.Kv.CreateRevision = change.CreateRevision
+		event.Kv.Version = int64(change.Version)
 	}
 	if slices.Contains(filters, filter) {
 		return nil

@@ -66,6 +66,7 @@ func TestReadAsOfFutureTimeKeepsRevisionsWithinTimeBounds(t *testing.T) {
 		s.requireScan(Target{AsOf: s.GetTrueTime() + serverTimeout.Microseconds()/2}, s.cell.Range, reader)
 		write := s.requireAcknowledged(s.putKey(formatKey(s.cell, "key"), reader))
 		bounds := reader.running.Gateway.GetTimeBounds()
-		s.require(write.Revision < bounds.Latest, "a write has revision %d, above the bounds %+v", write.Revision, bounds)
+		s.require(write.Revision < bounds.Latest,
+			"a write has revision %d, above the bounds %+v", write.Revision, bounds)
 	})
 }
