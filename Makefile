@@ -28,7 +28,7 @@ VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null
 PLATFORMS ?= linux/amd64 linux/arm64 darwin/arm64
 RELEASE_DIRECTORY ?= dist
 
-.PHONY: fixture release test-release build test test-mutations lint verify install-lint node-example generate demo bench
+.PHONY: fixture release test-release build test test-race test-mutations lint verify install-lint node-example generate demo bench
 
 build:
 	go build -o bin/cutline ./cmd/cutline
@@ -36,6 +36,11 @@ build:
 # On two cores a package takes longer than the default timeout.
 test:
 	go test -timeout=60m $(TEST_FLAGS) ./...
+
+# The tests in ./tests then also build the nodes and commands with the race detector. The simulation is
+# left out: each of its clusters runs on one goroutine, and takes over ten times as long with the detector.
+test-race:
+	go test -race -timeout=60m $(TEST_FLAGS) $$(go list ./... | grep -v '/internal/simulation$$')
 
 # Requires the simulation to catch each deliberate fault; see journal/deliberate-faults.md.
 test-mutations:
@@ -57,7 +62,7 @@ lint:
 	$(GOLANGCI_LINT) run ./...
 	cd comparison && $(GOLANGCI_LINT) run ./...
 
-# Everything that CI checks.
+# CI runs verify, test-race and test-mutations.
 verify:
 	go build ./...
 	go vet ./...

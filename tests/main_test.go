@@ -52,9 +52,13 @@ func buildAndRun(m *testing.M) int {
 	}
 	defer os.RemoveAll(outputDirectory) //nolint:errcheck // temporary files
 	binaryPath = filepath.Join(outputDirectory, "cutline")
-	if output, err := exec.Command("go", "build", "-o", binaryPath, "../cmd/cutline").CombinedOutput(); err != nil {
+	build := exec.Command("go", "build", fmt.Sprint("-race=", hasRaceDetector()), "-o", binaryPath, "../cmd/cutline")
+	if output, err := build.CombinedOutput(); err != nil {
 		fmt.Fprintf(os.Stderr, "go build: %v\n%s", err, output)
 		return 1
+	}
+	if hasRaceDetector() {
+		return runAndReportRaces(m, outputDirectory)
 	}
 	return m.Run()
 }

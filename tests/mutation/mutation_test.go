@@ -9,11 +9,16 @@ import (
 	"encoding/json"
 	"flag"
 	"fmt"
+	"go/parser"
+	"go/token"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 )
 
@@ -50,9 +55,24 @@ var testNameLine = regexp.MustCompile(`^=== (?:RUN|NAME|CONT) +(\S+)`)
 
 type violation struct{ testName, checkName, message string }
 
+// TestMutationsApply fails, without building anything, once a change of the source has outdated a mutation.
 func TestMutationsApply(t *testing.T) {
+	paths, err := filepath.Glob(filepath.Join(repositoryRoot, simulationPackage, "*_test.go"))
+	requireSuccess(t, err)
+	var scenarios strings.Builder
+	for _, path := range paths {
+		source, err := os.ReadFile(path)
+		requireSuccess(t, err)
+		scenarios.Write(source)
+	}
 	for _, applied := range mutations {
-		t.Run(applied.name, func(t *testing.T) { mutateSource(t, applied) })
+		t.Run(applied.name, func(t *testing.T) {
+			_, err := parser.ParseFile(token.NewFileSet(), applied.path, mutateSource(t, applied), parser.SkipObjectResolution)
+			requireSuccess(t, err)
+			if applied.scenario != "" && !strings.Contains(scenarios.String(), "func "+applied.scenario+"(") {
+				t.Fatalf("%s has no test %s", simulationPackage, applied.scenario)
+			}
+		})
 	}
 }
 
@@ -74,15 +94,53 @@ func TestSimulationCatchesMutations(t *testing.T) {
 				t.Logf("| %s | %s | %s |\n%s", applied.name, found.testName, found.checkName, found.message)
 			}
 			if applied.scenario != "" {
-				requireCaught(applied.scenario, findViolation(t, binary, applied.scenario))
+				requireCaught(applied.scenario, findAnyViolation(t, binary, applied.scenario))
 			}
-			var found *violation
-			for seed := 1; seed <= seedCount && found == nil; seed++ {
-				found = findViolation(t, binary, fmt.Sprintf("TestRandomFaults/seed=%d", seed))
-			}
-			requireCaught("TestRandomFaults", found)
+			requireCaught("TestRandomFaults", searchSeeds(t, binary))
 		})
 	}
+}
+
+// searchSeeds returns nil if no seed has a violation. Most faults show in the first seed, so the
+// number of seeds that run at once starts at 1, and doubles.
+func searchSeeds(t *testing.T, binary string) *violation {
+	for firstSeed := 1; firstSeed <= seedCount; firstSeed *= 2 {
+		var testNames []string
+		for seed := firstSeed; seed < 2*firstSeed && seed <= seedCount; seed++ {
+			testNames = append(testNames, fmt.Sprintf("TestRandomFaults/seed=%d", seed))
+		}
+		if found := findAnyViolation(t, binary, testNames...); found != nil {
+			return found
+		}
+	}
+	return nil
+}
+
+// processSlots limits the running simulations of all mutations to one per core.
+var processSlots = make(chan struct{}, runtime.GOMAXPROCS(0))
+
+// findAnyViolation runs tests in parallel until one has a safety violation, and returns nil if none has.
+func findAnyViolation(t *testing.T, binary string, testNames ...string) *violation {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	var first atomic.Pointer[violation]
+	var runs sync.WaitGroup
+	for _, testName := range testNames {
+		processSlots <- struct{}{}
+		runs.Go(func() {
+			defer func() { <-processSlots }()
+			found, err := findViolation(ctx, binary, testName)
+			if err != nil && ctx.Err() == nil {
+				t.Errorf("run %s: %v", testName, err)
+			}
+			if found != nil {
+				first.CompareAndSwap(nil, found)
+				cancel()
+			}
+		})
+	}
+	runs.Wait()
+	return first.Load()
 }
 
 func mutateSource(t *testing.T, applied mutation) string {
@@ -111,12 +169,20 @@ func buildSimulation(t *testing.T, buildFlags ...string) (binary string) {
 }
 
 // findViolation runs a test until its first safety violation, and returns nil if it has none.
-func findViolation(t *testing.T, binary, testName string) *violation {
-	ctx, cancel := context.WithCancel(t.Context())
-	command := exec.CommandContext(ctx, binary, seedsFlag, "-test.v", "-test.parallel=1", "-test.timeout=10m", "-test.run", formatRunPattern(testName))
+func findViolation(ctx context.Context, binary, testName string) (*violation, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	command := exec.CommandContext(ctx, binary,
+		seedsFlag, "-test.v", "-test.parallel=1", "-test.timeout=10m", "-test.run", formatRunPattern(testName))
+	// A simulation has one thread, and the garbage collectors of many would otherwise compete for all cores.
+	command.Env = append(os.Environ(), "GOMAXPROCS=2")
 	output, err := command.StdoutPipe()
-	requireSuccess(t, err)
-	requireSuccess(t, command.Start())
+	if err != nil {
+		return nil, err
+	}
+	if err := command.Start(); err != nil {
+		return nil, err
+	}
 	defer func() {
 		cancel()
 		// The exit status does not tell a safety violation from another failure.
@@ -131,12 +197,12 @@ func findViolation(t *testing.T, binary, testName string) *violation {
 		}
 		for _, check := range safetyChecks {
 			if match := check.pattern.FindStringSubmatchIndex(line); match != nil {
-				return &violation{testName, string(check.pattern.ExpandString(nil, check.name, line, match)), fmt.Sprintf("%.300s", line)}
+				checkName := string(check.pattern.ExpandString(nil, check.name, line, match))
+				return &violation{testName, checkName, fmt.Sprintf("%.300s", line)}, nil
 			}
 		}
 	}
-	requireSuccess(t, lines.Err())
-	return nil
+	return nil, lines.Err()
 }
 
 func formatRunPattern(testName string) string {
