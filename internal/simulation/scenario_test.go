@@ -32,6 +32,8 @@ const (
 func TestMain(m *testing.M) {
 	// The heaps are small and short-lived, so this saves a quarter of the CPU time.
 	debug.SetGCPercent(400)
+	// The heaps of overloaded clusters are large, and would otherwise grow to five times their live size.
+	debug.SetMemoryLimit(6 << 30)
 	m.Run()
 }
 

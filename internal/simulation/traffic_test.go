@@ -17,10 +17,15 @@ var smallMachine = Hardware{
 	NetworkBytesPerSecond: 25 << 20,
 }
 
+// limitedClusterSlots bounds the clusters that run at once, because full queues take gigabytes.
+var limitedClusterSlots = make(chan struct{}, 3)
+
 // startLimitedCluster returns one region with the sizes of a server, because queues of that size are
 // what overload fills. Leaders have had the time to return to their preferred replicas.
 func startLimitedCluster(t *testing.T, nodeCount, cellCount int, hardware Hardware) *Cluster {
 	t.Parallel()
+	limitedClusterSlots <- struct{}{}
+	t.Cleanup(func() { <-limitedClusterSlots })
 	config := Config{
 		Seed: *firstSeed, RegionCount: 1, NodesPerRegion: nodeCount, CellsPerRegion: cellCount, Retention: time.Minute,
 		Tuning: node.Tuning{
