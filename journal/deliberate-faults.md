@@ -9,7 +9,7 @@ error, a panic, a timeout, an inconclusive history and a scenario's own assertio
 
 ## Results
 
-Random seeds catch all of them; five must also be caught by a scenario. The seed is the first that catches the fault, and changes with the code.
+Random seeds catch all of them; some must also be caught by a scenario. The seed is the first that catches the fault, and changes with the code.
 
 | Fault | Effect | Caught in | Check |
 | --- | --- | --- | --- |
@@ -78,4 +78,27 @@ faults therefore do not overlap with independent ones.
 | --- | --- | --- |
 | `move_skips_joint_consensus` | 1 | The invariant that voters change by joint consensus |
 | `move_ignores_zones` | 2 | The invariant that voters are in distinct zones |
-| `move_forgets_removed_replicas` | 30 | An intact node takes itself for rolled back, because an outdated leader expects its deleted replica |
+| `move_forgets_removed_replicas` | 1 | An intact node takes itself for rolled back, because an outdated leader expects its deleted replica |
+
+## Late duplicates
+
+Two faults need a message that arrives again after its receiver has moved on. Random links duplicate messages, but rarely at the right time.
+
+| Fault | Before | With `late_duplicates.go` at the end of each random run |
+| --- | --- | --- |
+| `accept_result_of_earlier_get` | It had been deleted, because the random runs did not catch it. | Caught in seed 1, by `checker: durable` |
+| `move_forgets_removed_replicas` | Unrelated changes had moved its catch from seed 30 to seed 148 of the permitted 200. | Caught in 12 of the first 12 seeds |
+
+The reason given for the deletion, too few concurrent gets, was a wrong guess. One sequential client suffices. The fault needs a gateway in the cell's
+region without a replica, and a duplicate of a result that arrives during a later get, after a put. Raising the number of seeds was the other option for the
+second fault. It would have cost minutes, and left the catch to chance.
+
+## In CI
+
+Neither the deliberate faults nor the race detector ran in CI, so a check could lose its power unnoticed. The seeds of one fault used to run in
+sequence. They now run in rounds of 1, 2, 4 and so on, on one process per core, because most faults show in the first seed. All faults took 143 s and
+23 CPU-minutes on a shared 32-core machine, including the search through seed 148.
+
+With the race detector, the simulation package had not finished after 94 CPU-minutes. Each of its clusters runs on one goroutine, so it is left out.
+The concurrency of a real node shows in `tests/`, where `go test -race` used to instrument only the test process. The nodes are now built with the
+detector too, and write their reports to files that the test binary reads at its end, because a killed node has no exit code to report a race with.

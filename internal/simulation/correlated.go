@@ -63,39 +63,10 @@ func (i *injector) runCorrelatedFaults() {
 	if i.duplicateGetResults() {
 		i.counts["duplicate_get_results"]++
 	}
-}
-
-// duplicateGetResults alternates puts and gets of a key through a node of its region without a replica.
-// That node receives each result again while later gets wait. It returns false if there is no such node.
-func (c *Cluster) duplicateGetResults() bool {
-	for _, initial := range c.Initial.Cells {
-		key := GetKeyPrefix(initial) + "forwarded"
-		members := c.ListReplicaNodes(c.FindCell([]byte(key)).ID)
-		outsiders := slices.DeleteFunc(c.ListRegionNodes(members[0].RegionIndex), func(candidate *Node) bool {
-			return slices.Contains(members, candidate)
-		})
-		if len(outsiders) == 0 {
-			continue
-		}
-		for _, member := range members {
-			link := c.Network.GetLink(member.Machine, outsiders[0].Machine)
-			link.DuplicateProbability = 1
-			link.ReorderDelay = 20 * time.Millisecond
-			c.Network.SetLink(member.Machine, outsiders[0].Machine, link)
-		}
-		client := c.NewClient("forwarded", outsiders[0])
-		for range 20 {
-			Await(c, func(done func(*checker.Operation)) { client.Put(key, done) })
-			// Only every other operation passes the front end, which forwards gets without a call.
-			for range 2 {
-				c.Scheduler.RunFor(time.Microsecond)
-				Await(c, func(done func(*checker.Operation)) { client.Get(key, done) })
-			}
-		}
-		c.ResetLinks()
-		return true
+	i.WaitUntil(RecoveryTimeout, "the cluster has recovered", i.IsHealthy)
+	if i.delayMessagesPastRemoval() {
+		i.counts["messages_after_removal"]++
 	}
-	return false
 }
 
 // overwriteLargeValue makes cell write new bases, so that only pins need its older files.

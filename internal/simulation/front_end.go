@@ -27,3 +27,15 @@ func (n *Node) executeOnFrontEnd(running *node.Node, operations []*cutlinev1.Ope
 	})
 	n.frontEnd.Execute(remaining, func(result *cutlinev1.Result) { handler(result.Id, result) })
 }
+
+// selectExecute alternates between the two ways in which a server passes on operations. It
+// runs within a Request.
+func (n *Node) selectExecute(running *node.Node) func([]*cutlinev1.Operation, func(*cutlinev1.Result)) {
+	n.operationCount++
+	if n.operationCount%2 == 0 {
+		return running.Gateway.Execute
+	}
+	return func(operations []*cutlinev1.Operation, done func(*cutlinev1.Result)) {
+		n.executeOnFrontEnd(running, operations, func(_ uint64, result *cutlinev1.Result) { done(result) })
+	}
+}

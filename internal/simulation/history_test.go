@@ -75,3 +75,9 @@ func TestHistoryOfForwardedGetsWithDuplicateResults(t *testing.T) {
 		s.require(s.duplicateGetResults(), "every node has a replica of every cell")
 	})
 }
+
+func TestHistoryWithLateMessagesToRemovedVoter(t *testing.T) {
+	runScenario(t, scenarioOptions{Config: Config{NodesPerRegion: 6}, seedCount: 2}, func(s *scenario) {
+		s.require(s.delayMessagesPastRemoval(), "no voter can move")
+	})
+}

@@ -3,7 +3,6 @@ package simulation
 import (
 	"errors"
 	"log/slog"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -14,7 +13,6 @@ import (
 	"github.com/muralto/cutline/internal/gateway"
 	"github.com/muralto/cutline/internal/multiraft"
 	"github.com/muralto/cutline/internal/node"
-	"github.com/muralto/cutline/internal/replica"
 	"github.com/muralto/cutline/internal/simulation/environment"
 )
 
@@ -278,7 +276,6 @@ func Request[Response any](target *Node, timeout time.Duration, send func(runnin
 			}
 		})
 	}
-	const clientLatency = 100 * time.Microsecond
 	if running == nil {
 		finishAfter(clientLatency, none, ErrNotSent)
 		return
@@ -295,23 +292,3 @@ func Request[Response any](target *Node, timeout time.Duration, send func(runnin
 		})
 	})
 }
-
-// selectExecute alternates between the two ways in which a server passes on operations. It
-// runs within a Request.
-func (n *Node) selectExecute(running *node.Node) func([]*cutlinev1.Operation, func(*cutlinev1.Result)) {
-	if n.operationCount++; n.operationCount%2 == 0 {
-		return running.Gateway.Execute
-	}
-	if n.frontEnd == nil {
-		n.frontEnd = running.Gateway.NewFrontEnd(n.requests)
-	}
-	return func(operations []*cutlinev1.Operation, done func(*cutlinev1.Result)) {
-		n.frontEnd.Execute(slices.DeleteFunc(operations, func(operation *cutlinev1.Operation) bool {
-			return n.frontEnd.AcceptGet(operation, 0, getHandler(done))
-		}), done)
-	}
-}
-
-type getHandler func(*cutlinev1.Result)
-
-func (h getHandler) FinishGet(_ *replica.Get, result *cutlinev1.Result) { h(result) }

@@ -202,6 +202,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "move_forgets_removed_replicas", path: "internal/multiraft/removal.go",
+		scenario:    "TestHistoryWithLateMessagesToRemovedVoter",
 		original:    "case known.HasRemoved(recipient):",
 		replacement: "case known.HasRemoved(recipient) && received.kind == kindMembershipNotice:",
 	},
