@@ -41,6 +41,8 @@ type invariants struct {
 	onSplit  func(applier *Node, split directory.Split)
 	// hasUnsupportedEntry is set by a test that commits an entry which no replica can apply.
 	hasUnsupportedEntry bool
+	// injectedRootEntry is the only root entry that may fail to apply. A test has proposed it on purpose.
+	injectedRootEntry []byte
 }
 
 type referenceLog struct {

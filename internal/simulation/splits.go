@@ -48,6 +48,9 @@ func (i *invariants) applySplitEntry(applier *Node, parent *referenceLog, index 
 // report of its parent could.
 func (i *invariants) applyRootEntry(data []byte) {
 	outcome, err := i.root.Apply(data)
+	if err != nil && string(data) == string(i.injectedRootEntry) {
+		return
+	}
 	// A node with an injected disk fault is permitted to stop, which would hide an entry that it cannot apply.
 	i.cluster.requireSuccess(err)
 	if outcome.Cut == nil {

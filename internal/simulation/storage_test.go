@@ -312,7 +312,8 @@ func TestFailedApplyStopsNode(t *testing.T) {
 			member.MayFail = true
 		}
 		group, process := leader.GetGroup(rootID), leader.GetProcess()
-		group.GetLoop().Post(func() { s.requireSuccess(group.Propose([]byte{0xff})) })
+		s.invariants.injectedRootEntry = []byte{0xff}
+		group.GetLoop().Post(func() { s.requireSuccess(group.Propose(s.invariants.injectedRootEntry)) })
 		s.stepUntil(time.Second, "the leader has stopped", func() bool { return !process.IsAlive() })
 		committedCount := s.getCommittedCount(rootID)
 		s.Scheduler.RunFor(failoverTimeout)
