@@ -46,6 +46,9 @@ type NodeState struct {
 	FreeMemoryBytes, FreeDiskBytes int64
 	// IsFull is set while the node refuses writes for lack of space.
 	IsFull bool
+	// IsSlow is set while the peers of the node have demoted it. Such a node hands over its
+	// leaderships and clients by itself, and takes them back once it is healthy.
+	IsSlow bool
 	// ClientRate is the number of operations per second that the node gets from clients.
 	ClientRate float64
 	// CPUShare is the part of its cores that the node has used, or 0 if that is unknown.
