@@ -19,7 +19,11 @@ func buildCommand(config Config, nodes []Node, index int) []string {
 	var command, joinEndpoints []string
 	if config.CPUsPerNode > 0 {
 		firstCPU := config.FirstCPU + index*config.CPUsPerNode
-		command = []string{"taskset", "-c", fmt.Sprintf("%d-%d", firstCPU, firstCPU+config.CPUsPerNode-1)}
+		lastCPU := firstCPU + config.CPUsPerNode - 1
+		if index < config.SmallNodeCount {
+			lastCPU -= config.CPUsPerNode / 2
+		}
+		command = []string{"taskset", "-c", fmt.Sprintf("%d-%d", firstCPU, lastCPU)}
 	}
 	for offset := range min(len(nodes)-1, maxJoinEndpoints) {
 		joinEndpoints = append(joinEndpoints, nodes[(index+1+offset)%len(nodes)].Endpoint)

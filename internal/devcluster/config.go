@@ -38,6 +38,8 @@ type Config struct {
 	NoDelay bool
 	// CPUsPerNode pins the nodes to consecutive CPUs from FirstCPU. It needs taskset.
 	CPUsPerNode, FirstCPU int
+	// The first SmallNodeCount nodes are pinned to only half of their CPUsPerNode, rounded up.
+	SmallNodeCount int
 	// UsesTLS makes the nodes use mutual TLS, under the authority of GetAuthority.
 	UsesTLS bool
 	// ServerArguments are appended to the command of every node.

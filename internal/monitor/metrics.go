@@ -80,6 +80,8 @@ func collectReplicas(metrics sink, running *Running, health *node.Health) {
 	addGauge(metrics, "leaderless_replicas", "Replicas on this node that know no live leader.", health.LeaderlessCount)
 	addGauge(metrics, "under_replicated_groups", "Groups that this node leads in which a voter is down or lost.", health.UnderReplicatedCount)
 	addCounter(metrics, "balancer_moves_total", "Moves of replicas and leaders that this node has requested.", uint64(running.Balancer.GetMoveCount()))
+	addCounter(metrics, "move_copied_bytes_total", "Bytes that moves of replicas have copied to this node.",
+		running.Host.GetMovedBytes())
 	var highestRate float64
 	for _, load := range running.Replicas.ListLoads() {
 		highestRate = max(highestRate, load.WriteRate)

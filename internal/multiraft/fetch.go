@@ -89,6 +89,9 @@ func (f *fetch) startRound() {
 	f.callSource(f.handleLease, checkpointCall{operation: operationOpen, minIndex: f.minIndex, minGeneration: uint64(f.minGeneration)})
 }
 
+// GetMovedBytes returns the checkpoint bytes that this node has received for moves, which excludes repairs.
+func (h *Host) GetMovedBytes() uint64 { return h.movedBytes.Load() }
+
 // reserveDelay returns how long a response of byteCount bytes must wait for the bandwidth limit.
 func (f *fetch) reserveDelay(byteCount int) time.Duration {
 	limiter, rate := &f.pacer, int64(fetchBytesPerSecond)
@@ -139,6 +142,9 @@ func (f *fetch) callSource(handle func(response []byte, isLast bool) error, requ
 			responses[index], errs[index] = response, err
 			if byteCount.Add(int64(len(response))); responseCount.Add(1) == int64(len(requests)) {
 				receivedBytes := int(byteCount.Load())
+				if f.isMove {
+					f.host.movedBytes.Add(uint64(receivedBytes))
+				}
 				f.host.config.Background.AdmitWork(receivedBytes, func() {
 					f.host.config.Workers.PostAfter(f.reserveDelay(receivedBytes), handleResponses)
 				})

@@ -86,6 +86,7 @@ type Host struct {
 	firstReadRound uint64
 	isDraining     atomic.Bool
 	movePacer      pacer
+	movedBytes     atomic.Uint64
 	fetchCount     atomic.Int32
 	branchCount    atomic.Uint64
 	_              cpu.CacheLinePad

@@ -44,6 +44,7 @@ var scenarios = map[string]scenario{
 	"idle":       measureIdleLatency,
 	"split":      measureSplits,
 	"grow":       measureGrowth,
+	"balance":    measureBalancerMoves,
 	"replace":    measureReplacement,
 	"move":       measureRegionMove,
 	"saturation": measureSaturation,

@@ -67,6 +67,11 @@ func measureGrowth(ctx context.Context, e *environment) (string, error) {
 	for seconds := range slices.Chunk(report.Timeline, int(cpuWindow.Seconds())) {
 		windowP99s = append(windowP99s, getMeanP99(seconds))
 	}
+	moves, err := e.readMoveTotals(ctx)
+	if err != nil {
+		return "", err
+	}
+	fmt.Printf("%d replicas and %d leaders have moved.\n", moves.replicaCount, moves.leaderCount)
 	return fmt.Sprintf("balanced_s=%s last_cpu_deviation=%.2f p99_before_ms=%.1f worst_window_p99_ms=%.1f p99_last_ms=%.1f failed_requests=%d",
 		balanced, deviations[len(deviations)-1], windowP99s[0], slices.Max(windowP99s[1:]), windowP99s[len(windowP99s)-1], report.ErrorCount), nil
 }
