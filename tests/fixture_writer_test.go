@@ -71,7 +71,7 @@ func TestWriteFixture(t *testing.T) {
 		}
 	}
 	cluster.killNodes(cluster.listNames()...)
-	requireEqual(t, "the number of WAL segments with the last writes", cluster.countFilesWithTail("wal/*"), replicaCount)
+	requireEqual(t, "the number of WAL files with the last writes", cluster.countFilesWithTail("wal/*"), replicaCount)
 	requireEqual(t, "the number of replica files with the last writes", cluster.countFilesWithTail("groups/*/*"), 0)
 
 	content, err := json.MarshalIndent(observations, "", "  ")
@@ -164,7 +164,8 @@ func (c *testCluster) writeFixtureTail() {
 		"put tenant/3/vm "+walOnlyValue+" --if-absent",
 		"increment tenant/3/count --by 5 --max 9",
 		"delete tenant/5/row/007",
-		"txn if-exists tenant/5/row/001 delete-prefix tenant/5/row/01 put tenant/5/then "+walOnlyValue+" list tenant/5/",
+		"txn if-exists tenant/5/row/001 delete-prefix tenant/5/row/01 "+
+			"put tenant/5/then "+walOnlyValue+" list tenant/5/",
 		"put r01/remote 2", "grant set auditor tenant/5/ admin", "rule set tenant/6/ --retention 87600h")
 	c.runCommand("txn", "if-value", "tenant/5/then", "other", "delete", "tenant/5/then",
 		"else", "put", "tenant/5/else", walOnlyValue, "get", "tenant/5/then").requireExitCode(c.t, 4)

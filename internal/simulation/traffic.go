@@ -135,7 +135,8 @@ func (t *Traffic) accessAllKeys(isWrite bool) {
 				continue
 			}
 			if c.Scheduler.GetTime() > deadline {
-				c.Failf("a request for key %q still fails after %v: %v", request.key.name, RecoveryTimeout, request.failure)
+				c.Failf("a request for key %q still fails after %v: %v",
+					request.key.name, RecoveryTimeout, request.failure)
 			}
 			remaining = append(remaining, request.key)
 			c.Scheduler.RunFor(time.Millisecond)
@@ -243,7 +244,8 @@ func (t *Traffic) finishRequest(request *trafficRequest, result *cutlinev1.Resul
 	case request.failure == nil:
 		t.checkGet(request, result.Row)
 	case request.isRefused() && request.isObserved:
-		t.cluster.Failf("violation of refusal: a put of %q was read, and then refused: %v", request.key.name, request.failure)
+		t.cluster.Failf("violation of refusal: a put of %q was read, and then refused: %v",
+			request.key.name, request.failure)
 	case !request.isRefused() && request.failure.Code != cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN:
 		t.cluster.Failf("a request for key %q failed: %v", request.key.name, request.failure)
 	}
@@ -261,7 +263,8 @@ func (t *Traffic) checkGet(get *trafficRequest, row *cutlinev1.Row) {
 	}
 	put := t.findPut(row.Value)
 	if put == nil || put.key != key {
-		t.cluster.Failf("violation of linearizable: a get of %q returned %.16x, which no put of it wrote", key.name, row.Value)
+		t.cluster.Failf("violation of linearizable: a get of %q returned %.16x, which no put of it wrote",
+			key.name, row.Value)
 		return
 	}
 	if put.isRefused() {

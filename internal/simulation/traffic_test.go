@@ -61,7 +61,8 @@ func TestTrafficBelowCapacityIsServedInFull(t *testing.T) {
 	if math.Abs(report.Goodput-rate) > 0.05*rate || report.GetErrorFraction() > 0 || report.TermCount > 0 {
 		t.Fatalf("expected a goodput of %d/s without errors or new terms", rate)
 	}
-	if report.Reads.P50 < 2*clientLatency || report.Writes.P99 <= report.Writes.P50 || report.Writes.Max > time.Second/20 {
+	if report.Reads.P50 < 2*clientLatency || report.Writes.P99 <= report.Writes.P50 ||
+		report.Writes.Max > time.Second/20 {
 		t.Fatal("expected latencies of a few round trips")
 	}
 }

@@ -67,7 +67,8 @@ func TestMutationsApply(t *testing.T) {
 	}
 	for _, applied := range mutations {
 		t.Run(applied.name, func(t *testing.T) {
-			_, err := parser.ParseFile(token.NewFileSet(), applied.path, mutateSource(t, applied), parser.SkipObjectResolution)
+			mutated := mutateSource(t, applied)
+			_, err := parser.ParseFile(token.NewFileSet(), applied.path, mutated, parser.SkipObjectResolution)
 			requireSuccess(t, err)
 			if applied.scenario != "" && !strings.Contains(scenarios.String(), "func "+applied.scenario+"(") {
 				t.Fatalf("%s has no test %s", simulationPackage, applied.scenario)

@@ -132,7 +132,8 @@ func (s *cpuScheduler) runSlice(running *job) {
 		previousBytes := s.countProcessedBytes()
 		running.start()
 		running.start = nil
-		running.remainingCost = cpu.TaskCost + getTransferTime(s.countProcessedBytes()-previousBytes, cpu.BytesPerSecond)
+		processedBytes := s.countProcessedBytes() - previousBytes
+		running.remainingCost = cpu.TaskCost + getTransferTime(processedBytes, cpu.BytesPerSecond)
 	}
 	duration := min(running.remainingCost, timeSlice)
 	running.remainingCost -= duration

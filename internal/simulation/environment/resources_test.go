@@ -68,7 +68,8 @@ func TestPeriodicStopsHoldTasksAndMessages(t *testing.T) {
 	slow := CPU{TaskCost: time.Millisecond, StopDuration: 85 * time.Millisecond, StopPeriod: 100 * time.Millisecond}
 	c.machines[2].SetCPU(slow)
 	runCount := repeatTask(c.processes[2], "loop", func() {
-		requireBetween(t, "the phase of a task", c.scheduler.GetTime()%slow.StopPeriod, slow.StopDuration, slow.StopPeriod)
+		phase := c.scheduler.GetTime() % slow.StopPeriod
+		requireBetween(t, "the phase of a task", phase, slow.StopDuration, slow.StopPeriod)
 	})
 	c.sendMessage(1, 2, "held")
 	c.scheduler.RunUntil(time.Second, func() bool { return len(c.events) > 0 })
