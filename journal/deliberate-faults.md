@@ -97,8 +97,10 @@ second fault. It would have cost minutes, and left the catch to chance.
 
 Neither the deliberate faults nor the race detector ran in CI, so a check could lose its power unnoticed. The seeds of one fault used to run in
 sequence. They now run in rounds of 1, 2, 4 and so on, on one process per core, because most faults show in the first seed. All faults took 143 s and
-23 CPU-minutes on a shared 32-core machine, including the search through seed 148.
+23 CPU-minutes on a shared 32-core machine, including the search through seed 148. With the late duplicates they took 41 s and
+15 CPU-minutes, under less load. `make verify` then took 120 s, and `make test-race` 207 s.
 
 With the race detector, the simulation package had not finished after 94 CPU-minutes. Each of its clusters runs on one goroutine, so it is left out.
 The concurrency of a real node shows in `tests/`, where `go test -race` used to instrument only the test process. The nodes are now built with the
 detector too, and write their reports to files that the test binary reads at its end, because a killed node has no exit code to report a race with.
+A race that was added to the server on purpose failed the run, although every test passed. The detector found no other.
