@@ -3,11 +3,13 @@ package gateway
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/codec"
 	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/peer"
 )
 
@@ -32,6 +34,8 @@ const (
 type link struct {
 	gateway *Gateway
 	node    directory.NodeID
+	// bypassUntil is the elapsed time until which the link counts as backlogged, because a getForwarder found it so.
+	bypassUntil atomic.Int64
 
 	mutex            sync.Mutex
 	isFlushScheduled bool
@@ -42,6 +46,7 @@ type link struct {
 	unsentCount   int
 	inFlightBytes int
 	requests      []byte
+	credits       flow.LinkCredits
 
 	// The peer's operations are accepted only in the order of their start ID and
 	// forward ID. A duplicate of a refused write could otherwise take effect.
@@ -54,6 +59,7 @@ type link struct {
 type forwardedAttempt struct {
 	call      *call
 	sizeBytes int
+	offset    flow.LinkOffset
 }
 
 func (g *Gateway) getLink(node directory.NodeID) *link {
@@ -85,35 +91,43 @@ func appendSized(buffer []byte, message sizedMessage) []byte {
 	return buffer[:len(buffer)+size]
 }
 
-// forwardCall adds c to the next request message. The caller then calls flush.
-func (l *link) forwardCall(c *call, scope callScope, now time.Duration) {
+// forwardCall adds c to the next request message. The caller then calls flushMessages. It returns
+// false, and sends nothing, if the link has no credit.
+func (l *link) forwardCall(c *call, scope callScope, now time.Duration) bool {
+	if int64(now) < l.bypassUntil.Load() {
+		return false
+	}
 	endpoint := l.gateway.config.Endpoint
 	roundTrip, timeout := endpoint.GetRoundTrip(l.node), time.Duration(0)
 	if scope == scopeRegion {
 		timeout = max(0, min(c.deadline-now-roundTrip, maxRegionTimeout))
 	}
 	c.dueAt = now + timeout + replicaTimeout + roundTrip
+	maxDelay := maxRegionalLinkDelay
+	if c.route.remoteNodes != nil {
+		maxDelay = maxRemoteLinkDelay
+	}
+	sizeBytes := c.getSizeBytes()
 
 	l.mutex.Lock()
-	if l.inFlightBytes+c.getSizeBytes() > maxInFlightBytes {
+	if l.inFlightBytes+sizeBytes > maxInFlightBytes || !l.credits.HasCredit(now, maxDelay) {
 		l.mutex.Unlock()
-		result := newFailure(cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED, "too many operations are waiting for a node of cell %d", c.route.cell.ID)
-		result.Error.RetryAfterMs = 50
-		c.FinishAttempt(result)
-		return
+		return false
 	}
-	l.inFlightBytes += c.getSizeBytes()
+	offset := l.credits.RecordRequest(sizeBytes, now)
+	l.inFlightBytes += sizeBytes
 	if l.unsentCount == 0 {
 		l.requests = codec.AppendUint(codec.AppendUint(l.requests[:0], endpoint.GetStartID()), l.firstID+uint64(len(l.inFlight)))
 	}
 	l.requests = appendSized(codec.AppendUint(codec.AppendUint(l.requests, uint64(scope)), uint64(timeout.Milliseconds())), c.operation)
-	l.inFlight = append(l.inFlight, forwardedAttempt{call: c, sizeBytes: c.getSizeBytes()})
+	l.inFlight = append(l.inFlight, forwardedAttempt{call: c, sizeBytes: sizeBytes, offset: offset})
 	l.unsentCount++
 	isLarge := len(l.requests) >= maxMessageBytes
 	l.mutex.Unlock()
 	if isLarge {
 		l.flushMessages()
 	}
+	return true
 }
 
 func (l *link) addReply(startID uint64, answered *route, result *cutlinev1.Result) {
@@ -255,6 +269,7 @@ func (l *link) takeCall(id uint64) *call {
 		if next := int(index) + 1; next < len(l.inFlight) && l.inFlight[next].call != nil {
 			l.inFlight[next].call.Prefetch()
 		}
+		l.credits.RecordAnswer(l.inFlight[index].offset)
 		return l.removeCall(int(index))
 	}
 	return nil

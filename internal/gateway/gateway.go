@@ -219,11 +219,7 @@ func (b *batch) startAttempt(c *call) {
 			b.reader.AcceptRead(&attempt)
 		}
 	default:
-		index := slices.IndexFunc(b.links, func(used *link) bool { return used.node == target })
-		if index < 0 {
-			index, b.links = len(b.links), append(b.links, b.gateway.getLink(target))
-		}
-		b.links[index].forwardCall(c, scope, b.now)
+		b.forwardAttempt(c, target, scope)
 	}
 }
 

@@ -41,17 +41,23 @@ type fixture struct {
 	// sendOther, if set, takes the messages that hold no forwarded operations.
 	sendOther  func(kind peer.Kind, body []byte) bool
 	leaderHint uint64
+	lastTarget directory.NodeID
 	attempts   []*cutlinev1.Operation
 	results    []*cutlinev1.Result
 }
 
-func newFixture(t *testing.T) *fixture {
+// newFixture adds a replica of the cell on each of followers.
+func newFixture(t *testing.T, followers ...directory.NodeID) *fixture {
 	f := &fixture{scheduler: environment.NewScheduler(1), answer: func(int) *cutlinev1.Result { return nil }}
 	process := environment.NewNetwork(f.scheduler).AddMachine("node").StartProcess()
 	nodeClock, loop, random := clock.NewCluster(process, 0), process.NewExecutor("loop", 1), rand.New(rand.NewPCG(1, 1))
 	nodeClock.Adjust([]clock.Reading{nodeClock.GetReading()})
 	cluster := &directory.Directory{
 		Nodes: []directory.Node{{ID: 1}, {ID: 2}}, Cells: []directory.Cell{{ID: 2, Membership: directory.Membership{Voters: []directory.ReplicaID{2}}}},
+	}
+	for _, node := range followers {
+		cluster.Nodes = append(cluster.Nodes, directory.Node{ID: node})
+		cluster.Cells[0].Membership.Voters = append(cluster.Cells[0].Membership.Voters, directory.ReplicaID(node))
 	}
 	f.Network = process.GetNetwork()
 	endpoint := peer.NewEndpoint(peer.Config{
@@ -71,15 +77,16 @@ func newFixture(t *testing.T) *fixture {
 }
 
 // Send implements transport.Network, and answers as node 2.
-func (f *fixture) Send(_ directory.NodeID, _ transport.Lane, header, body []byte) bool {
+func (f *fixture) Send(to directory.NodeID, _ transport.Lane, header, body []byte) bool {
 	startID, _, calls, err := decodeForwarded(body)
 	if err != nil || peer.Kind(header[0]) != peer.KindForward {
 		return f.sendOther != nil && f.sendOther(peer.Kind(header[0]), body)
 	}
+	f.lastTarget = to
 	for _, forwarded := range calls {
 		if result := f.answer(len(f.attempts)); result != nil {
 			result.Id = forwarded.id
-			f.scheduler.Schedule(time.Millisecond, func() { f.handleReplies(2, encodeReply(startID, f.leaderHint, result)) })
+			f.scheduler.Schedule(time.Millisecond, func() { f.handleReplies(to, encodeReply(startID, f.leaderHint, result)) })
 		}
 		f.attempts = append(f.attempts, forwarded.operation)
 	}

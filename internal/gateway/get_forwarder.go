@@ -9,6 +9,7 @@ import (
 	"github.com/muralto/cutline/internal/cpucache"
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/executor"
+	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/peer"
 	"github.com/muralto/cutline/internal/replica"
 )
@@ -49,7 +50,8 @@ type getForwarder struct {
 
 	slots       []getSlot
 	freeIndexes []uint32
-	// requests is indexed by node ID, and destinations lists those that are not empty.
+	// credits and requests are indexed by node ID, and destinations lists the requests that are not empty.
+	credits      []flow.LinkCredits
 	requests     [][]byte
 	destinations []directory.NodeID
 	response     cutlinev1.ResponseBuffer
@@ -62,6 +64,7 @@ type getSlot struct {
 	// node is 0 while the slot is free.
 	node   directory.NodeID
 	sentAt time.Duration
+	offset flow.LinkOffset
 }
 
 func (g *Gateway) newGetForwarder(owner executor.Executor) *getForwarder {
@@ -82,10 +85,18 @@ func (g *Gateway) listGetForwarders() []*getForwarder {
 }
 
 // acceptGet adds a copy of get to the next sendRequests. It returns false, and does nothing,
-// unless another node is known to lead the cell of found, and a slot is free.
+// unless another node is known to lead the cell of found, its link has credit, and a slot is free.
 func (f *getForwarder) acceptGet(found *route, get replica.Get, now time.Duration) bool {
 	node, config := directory.NodeID(found.leaderHint.Load()), &f.gateway.config
 	if node == 0 || node == f.gateway.self || config.Host.GetGroup(found.cellID) != nil || !config.Endpoint.IsLive(node) {
+		return false
+	}
+	for len(f.requests) <= int(node) {
+		f.requests = append(f.requests, nil)
+		f.credits = append(f.credits, flow.LinkCredits{})
+	}
+	if !f.credits[node].HasCredit(now, maxRegionalLinkDelay) {
+		f.gateway.getLink(node).bypassUntil.Store(int64(now + bypassDuration))
 		return false
 	}
 	slot := f.takeSlot()
@@ -94,9 +105,7 @@ func (f *getForwarder) acceptGet(found *route, get replica.Get, now time.Duratio
 	}
 	get.Key = append(slot.get.Key[:0], get.Key...)
 	slot.get, slot.node, slot.sentAt = get, node, now
-	for len(f.requests) <= int(node) {
-		f.requests = append(f.requests, nil)
-	}
+	slot.offset = f.credits[node].RecordRequest(callOverheadBytes+len(get.Key), now)
 	request := f.requests[node]
 	if len(request) == 0 {
 		request, f.destinations = f.origin.appendTo(request), append(f.destinations, node)
@@ -175,20 +184,32 @@ func (f *getForwarder) handleResults(messages []peerMessage) time.Duration {
 			}
 		}
 		for _, result := range f.response.Response.Results {
-			f.finishGet(message.from, result.Id, result)
+			if slot := f.findSlot(message.from, result.Id); slot != nil {
+				f.credits[message.from].RecordAnswer(slot.offset)
+				f.finishGet(message.from, result.Id, result)
+			}
 		}
 	}
 	return 0
 }
 
+// findSlot returns nil unless the get with id is waiting for node.
+func (f *getForwarder) findSlot(node directory.NodeID, id uint64) *getSlot {
+	index := int(id % maxSlotCount)
+	if index >= len(f.slots) || f.slots[index].id != id || f.slots[index].node != node {
+		return nil
+	}
+	return &f.slots[index]
+}
+
 // finishGet ignores result unless the get with id is waiting for node.
 func (f *getForwarder) finishGet(node directory.NodeID, id uint64, result *cutlinev1.Result) {
-	index := uint32(id % maxSlotCount)
-	if int(index) >= len(f.slots) || f.slots[index].id != id || f.slots[index].node != node {
+	slot := f.findSlot(node, id)
+	if slot == nil {
 		return
 	}
-	slot := &f.slots[index]
-	if slot.node = 0; result.Error != nil {
+	slot.node = 0
+	if result.Error != nil {
 		failedGets{f.gateway}.FinishGet(&slot.get, result)
 	} else {
 		slot.get.Handler.FinishGet(&slot.get, result)
@@ -196,7 +217,7 @@ func (f *getForwarder) finishGet(node directory.NodeID, id uint64, result *cutli
 	if slot.get.Handler = nil; cap(slot.get.Key) > maxRetainedKeyBytes {
 		slot.get.Key = nil
 	}
-	f.freeIndexes = append(f.freeIndexes, index)
+	f.freeIndexes = append(f.freeIndexes, uint32(id%maxSlotCount))
 }
 
 // expireGets repeats itself while gets are waiting.

@@ -1,0 +1,56 @@
+package flow
+
+import "time"
+
+const (
+	// A link is backlogged once it has at least minBacklogBytes of unacknowledged requests, and nothing that was
+	// sent within its delay limit has been answered.
+	minBacklogBytes = 256 << 10
+	// A backlogged link takes one request per probeInterval, and at most probeBytesPerSecond. Without these
+	// probes, a link whose last requests or replies were lost would stay backlogged forever.
+	probeInterval       = 100 * time.Millisecond
+	probeBytesPerSecond = 1 << 20
+)
+
+// LinkCredits bounds the requests that wait for one peer. A link delivers in order, so an answer
+// acknowledges its own request and all earlier ones, and a slow cell behind a fast link holds no credit.
+//
+// Neither a timeout nor the silence of the peer returns a credit. The request may then still be in a queue of
+// the link, and its retry would add to the backlog that caused the failure.
+//
+// The zero value has no request. It is not safe for concurrent use.
+type LinkCredits struct {
+	sentBytes    int64
+	acknowledged LinkOffset
+	nextProbeAt  time.Duration
+}
+
+// LinkOffset identifies a request within the traffic of its link.
+type LinkOffset struct {
+	sentBytes int64
+	sentAt    time.Duration
+}
+
+// HasCredit reports whether a request may be sent on a link whose delay limit is maxDelay.
+func (c *LinkCredits) HasCredit(now, maxDelay time.Duration) bool {
+	isBacklogged := c.sentBytes-c.acknowledged.sentBytes >= minBacklogBytes && now-c.acknowledged.sentAt > maxDelay
+	return !isBacklogged || now >= c.nextProbeAt
+}
+
+// RecordRequest counts a request, and returns the argument of its RecordAnswer.
+func (c *LinkCredits) RecordRequest(sizeBytes int, now time.Duration) LinkOffset {
+	if c.sentBytes == c.acknowledged.sentBytes {
+		// The time for which the link was idle is no delay.
+		c.acknowledged.sentAt = now
+	}
+	c.sentBytes += int64(sizeBytes)
+	c.nextProbeAt = now + max(probeInterval, time.Duration(sizeBytes)*time.Second/probeBytesPerSecond)
+	return LinkOffset{sentBytes: c.sentBytes, sentAt: now}
+}
+
+// RecordAnswer returns the credits of the request at offset, and of all earlier ones.
+func (c *LinkCredits) RecordAnswer(offset LinkOffset) {
+	if offset.sentBytes > c.acknowledged.sentBytes {
+		c.acknowledged = offset
+	}
+}
