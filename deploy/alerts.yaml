@@ -58,6 +58,19 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} ranges lag behind the latest cut; `cutline cut latest` names them."
+      # The range keeps the alert firing for a node that is demoted repeatedly.
+      - alert: CutlineSlowNode
+        expr: max_over_time(cutline_slow_penalty_ratio[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is much slower than its region, and has lost leaderships and clients."
+      - alert: CutlineBackgroundThrottled
+        expr: rate(cutline_background_throttled_milliseconds_total[5m]) > 900
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Scans, bulk writes or replica copies on {{ $labels.instance }} are throttled continuously."
       - alert: CutlineDiskFillingUp
         expr: cutline_disk_seconds_until_full < 4 * 3600
         for: 10m

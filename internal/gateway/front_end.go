@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/executor"
 	"github.com/muralto/cutline/internal/replica"
 )
@@ -14,13 +15,20 @@ type FrontEnd struct {
 	gateway   *Gateway
 	reader    *replica.Reader
 	forwarder *getForwarder
+	lateGets  lateGetMonitor
 	// batch is set from the first AcceptGet until Execute.
 	batch *batch
 }
 
 // NewFrontEnd returns a FrontEnd that belongs to owner, and lives as long as g.
 func (g *Gateway) NewFrontEnd(owner executor.Executor) *FrontEnd {
-	return &FrontEnd{gateway: g, reader: g.config.Replicas.NewReader(owner, failedGets{g}), forwarder: g.newGetForwarder(owner)}
+	forwarder := g.newGetForwarder(owner)
+	return &FrontEnd{
+		gateway:   g,
+		reader:    g.config.Replicas.NewReader(owner, failedGets{g}),
+		forwarder: forwarder,
+		lateGets:  lateGetMonitor{forwarder: forwarder},
+	}
 }
 
 func (f *FrontEnd) getBatch() *batch {
@@ -47,8 +55,17 @@ func (f *FrontEnd) AcceptGet(operation *cutlinev1.Operation, id uint64, handler 
 	if isSampled(current.now, id) {
 		get.Handler = &timedGet{gateway: f.gateway, handler: handler, startTime: current.now}
 	}
-	// The few gets that become calls keep the leader hint of a cell without writes current.
-	return f.reader.AcceptGet(found.cellID, get) || !isSampled(current.now, ^id) && f.forwarder.acceptGet(found, get, current.now)
+	if f.reader.AcceptGet(found.cellID, get) {
+		return true
+	}
+	// The few gets that become calls keep the leader hint of a cell without writes current. A call
+	// also replaces a hint that names a slow node.
+	leader := directory.NodeID(found.leaderHint.Load())
+	if isSampled(current.now, ^id) || f.gateway.isAvoided(leader, found.cellID) {
+		return false
+	}
+	f.lateGets.recordGet()
+	return f.forwarder.acceptGet(found, get, current.now)
 }
 
 // Execute is Gateway.Execute, and also starts the accepted gets.

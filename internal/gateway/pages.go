@@ -38,7 +38,7 @@ func (r *pageRead) startAttempt() {
 		if group := g.config.Host.GetGroup(r.request.Cell); group != nil && group.IsServing() && r.failureCount%2 == 0 {
 			target = g.self
 		} else {
-			target = g.selectVoter(owner.cell, int(g.self)+r.failureCount/2)
+			target = g.selectPageSource(owner.cell, r.failureCount/2)
 		}
 	}
 	switch target {

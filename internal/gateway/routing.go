@@ -107,11 +107,22 @@ func (g *Gateway) selectTarget(c *call) (directory.NodeID, callScope) {
 		return g.selectPairedNode(c.route.remoteNodes, int(c.failureCount)), scopeRegion
 	}
 	leader := directory.NodeID(c.route.leaderHint.Load())
+	isRead := !c.operation.Type.IsWrite()
+	isLocalBehind := false
 	if group := g.config.Host.GetGroup(c.route.cell.ID); group != nil && group.GetLeader() != 0 {
-		if !c.operation.Type.IsWrite() && group.IsServingVoter() && c.failureCount == 0 {
+		isLocalBehind = group.IsBehind()
+		if isRead && !isLocalBehind && c.failureCount == 0 {
 			return g.self, scopeReplica
 		}
 		leader = group.GetLeader()
+	}
+	// Unless the local replica is behind, the first attempt of a read has used the link to the leader.
+	// The second one avoids that link, which may be the only slow one.
+	needsOtherLink := c.failureCount == 1 && !isLocalBehind && leader != g.self
+	if isRead && (needsOtherLink || g.isAvoided(leader, c.route.cellID)) {
+		if follower := g.selectRemoteFollower(c.route.cell, leader); follower != 0 {
+			return follower, scopeReplica
+		}
 	}
 	// Every third retry ignores the known leader, which may be deposed.
 	if leader != 0 && c.failureCount%3 != 2 && endpoint.IsLive(leader) {
@@ -120,15 +131,51 @@ func (g *Gateway) selectTarget(c *call) (directory.NodeID, callScope) {
 	return g.selectVoter(c.route.cell, int(c.failureCount+c.failureCount/3)), scopeReplica
 }
 
-// selectVoter returns the first live voter of cell from index rotation on, or 0.
-func (g *Gateway) selectVoter(cell *directory.Cell, rotation int) directory.NodeID {
+// isAvoided reports whether node is too slow for the reads of a cell.
+func (g *Gateway) isAvoided(node directory.NodeID, cellID directory.GroupID) bool {
+	return g.config.Endpoint.IsAvoided(node, uint64(cellID))
+}
+
+// IsSlowForClient reports whether this node asks the client with key to prefer another node.
+func (g *Gateway) IsSlowForClient(key uint64) bool { return g.config.Endpoint.IsAvoided(g.self, key) }
+
+// findVoter returns the first voter of cell from index rotation on that matches, or 0.
+func findVoter(cell *directory.Cell, rotation int, matches func(directory.NodeID) bool) directory.NodeID {
 	voters := cell.Membership.Voters
 	for offset := range voters {
-		if node := voters[(rotation+offset)%len(voters)].GetNode(); g.config.Endpoint.IsLive(node) {
+		if node := voters[(rotation+offset)%len(voters)].GetNode(); matches(node) {
 			return node
 		}
 	}
 	return 0
+}
+
+// selectVoter returns the first live voter of cell from index rotation on, or 0.
+func (g *Gateway) selectVoter(cell *directory.Cell, rotation int) directory.NodeID {
+	return findVoter(cell, rotation, g.config.Endpoint.IsLive)
+}
+
+// selectPageSource returns the voter from which this node reads pages of cell, or 0. Only the first
+// selection avoids slow nodes, so that retries reach every replica.
+func (g *Gateway) selectPageSource(cell *directory.Cell, retryCount int) directory.NodeID {
+	if retryCount == 0 {
+		source := findVoter(cell, int(g.self), func(node directory.NodeID) bool { return g.isHealthy(node, cell.ID) })
+		if source != 0 {
+			return source
+		}
+	}
+	return g.selectVoter(cell, int(g.self)+retryCount)
+}
+
+// selectRemoteFollower returns a healthy voter of cell other than this node and leader, or 0.
+func (g *Gateway) selectRemoteFollower(cell *directory.Cell, leader directory.NodeID) directory.NodeID {
+	return findVoter(cell, int(g.self), func(node directory.NodeID) bool {
+		return node != leader && node != g.self && g.isHealthy(node, cell.ID)
+	})
+}
+
+func (g *Gateway) isHealthy(node directory.NodeID, cellID directory.GroupID) bool {
+	return g.config.Endpoint.IsLive(node) && !g.isAvoided(node, cellID)
 }
 
 // selectPairedNode returns the node through which this one reaches the region of
@@ -136,12 +183,18 @@ func (g *Gateway) selectVoter(cell *directory.Cell, rotation int) directory.Node
 // partition has an unknown outcome, while one that is held back ends as refused.
 func (g *Gateway) selectPairedNode(nodes []directory.NodeID, rotation int) directory.NodeID {
 	candidateCount := min(len(nodes), pairedCandidateCount)
+	var slowNode directory.NodeID
 	for offset := range candidateCount {
-		if node := nodes[(int(g.self)+(rotation+offset)%candidateCount)%len(nodes)]; g.config.Endpoint.IsResponsive(node) {
+		node := nodes[(int(g.self)+(rotation+offset)%candidateCount)%len(nodes)]
+		switch {
+		case !g.config.Endpoint.IsResponsive(node):
+		case rotation == 0 && g.config.Endpoint.IsAvoided(node, uint64(g.self)):
+			slowNode = node
+		default:
 			return node
 		}
 	}
-	return 0
+	return slowNode
 }
 
 // watchPairedNodes keeps one node of each other region monitored, so that the first

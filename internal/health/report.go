@@ -25,6 +25,8 @@ type Kind string
 const (
 	KindRefusingPuts Kind = "refusing_puts"
 	KindClockOffset  Kind = "clock_offset"
+	KindSlow         Kind = "slow"
+	KindThrottling   Kind = "throttling"
 )
 
 // NodeWarning is a condition of one node that needs an operator.

@@ -62,6 +62,7 @@ func (c *collector) Collect(metrics chan<- prometheus.Metric) {
 	collectReplicas(metrics, running, &health)
 	collectWarnings(metrics, running, &health)
 	collectOperations(metrics, running)
+	collectFlowControl(metrics, running)
 	collectStorage(metrics, running, &health)
 	collectReports(metrics, running.GetReportTotals())
 	if health.ClusterTime != 0 {

@@ -11,6 +11,7 @@ import (
 	"github.com/muralto/cutline/internal/cpucache"
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/executor"
+	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/peer"
 )
 
@@ -41,6 +42,8 @@ type Confirmer struct {
 	firstRound, lastRound uint64
 	probeMessages         []probeMessage
 	isRunDue, hasTimer    bool
+	// rerouteBudget limits the reads that fail early or bypass their replica.
+	rerouteBudget flow.RerouteBudget
 }
 
 type receivedReplies struct {
@@ -68,6 +71,7 @@ func (h *Host) getConfirmer(owner executor.Executor) *Confirmer {
 		host: h, index: len(previous), executor: owner, trackers: make(map[directory.GroupID]*readTracker),
 		firstRound: h.firstReadRound, lastRound: h.firstReadRound - 1,
 	}
+	c.rerouteBudget.FloorPerSecond = minReroutesPerSecond
 	c.runTask, c.tickTask = c.runRound, c.handleTick
 	h.confirmers.Store(new(append(slices.Clip(previous), c)))
 	return c
@@ -81,14 +85,18 @@ func (h *Host) listConfirmers() []*Confirmer {
 }
 
 // ConfirmReadWith is ConfirmRead for the executor of c, which must be the caller and runs done.
-// The Machine may have been closed when done runs.
-func (g *Group) ConfirmReadWith(c *Confirmer, done func(error)) {
+// The Machine may have been closed when done runs. readCount is the number of client reads that wait for
+// it. If that is not 0, a late confirmation may fail early, so that they go to another replica.
+func (g *Group) ConfirmReadWith(c *Confirmer, readCount int, done func(error)) {
 	tracker := c.trackers[g.id]
 	if tracker == nil || tracker.group != g {
 		tracker = &readTracker{group: g, status: g.readStatus.Load()}
 		c.trackers[g.id] = tracker
 	}
-	tracker.reads = append(tracker.reads, pendingRead{round: c.lastRound + 1, arrivedAt: c.host.config.Clock.GetElapsed(), done: done})
+	tracker.reads = append(tracker.reads, pendingRead{
+		round: c.lastRound + 1, arrivedAt: c.host.config.Clock.GetElapsed(), readCount: readCount, done: done,
+	})
+	c.rerouteBudget.RecordReads(readCount)
 	tracker.needsRound = true
 	if !tracker.isActive {
 		tracker.isActive, c.active = true, append(c.active, tracker)
@@ -186,6 +194,7 @@ func (c *Confirmer) addProbe(probe readProbe) {
 func (c *Confirmer) handleTick() {
 	now := c.host.config.Clock.GetElapsed()
 	for index := 0; index < len(c.active); index++ {
+		c.failLateReads(c.active[index], now)
 		c.active[index].handleTick(now)
 	}
 	maps.DeleteFunc(c.trackers, func(_ directory.GroupID, tracker *readTracker) bool { return !tracker.isActive })

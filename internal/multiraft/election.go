@@ -91,11 +91,16 @@ func (g *Group) setLeader(leader directory.ReplicaID) {
 
 func (g *Group) scheduleFirstCampaign(now time.Duration) {
 	g.campaignAt = now
+	isSelfAvoided := g.isAvoided(g.replicaID)
+	isBeforeSelf := true
 	for _, voter := range g.membership.Load().ListVoters() {
-		if voter == g.replicaID {
-			break
+		isBeforeSelf = isBeforeSelf && voter != g.replicaID
+		hasPriority := isBeforeSelf
+		if g.isAvoided(voter) != isSelfAvoided {
+			// Voters on slow nodes campaign last.
+			hasPriority = isSelfAvoided
 		}
-		if g.isLive(voter) && voter != g.silentLeader {
+		if hasPriority && g.isLive(voter) && voter != g.silentLeader {
 			g.campaignAt += g.getTiming().campaignStagger
 		}
 	}

@@ -45,6 +45,8 @@ type Group struct {
 	isVoter      atomic.Bool
 	spansRegions atomic.Bool
 	isDeleted    atomic.Bool
+	// laggingIndex is set by confirmers, and is 0 unless the replica lags (late_reads.go).
+	laggingIndex atomic.Uint64
 	// isSaved is set once a durable base record names a checkpoint.
 	isSaved    atomic.Bool
 	readStatus atomic.Pointer[readStatus]
@@ -79,6 +81,7 @@ type Group struct {
 	electionState
 	formerVoterState
 	heldOutput
+	lagState
 	leaderState
 	recoveryState
 	removalState
@@ -258,6 +261,7 @@ func (g *Group) handleTick(now time.Duration) {
 	} else {
 		g.tickFollower(now)
 	}
+	g.tickLag(now)
 	g.tickCheckpoint(now)
 	g.tickRemoval(now)
 	if g.machine != nil {

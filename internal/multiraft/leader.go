@@ -55,20 +55,42 @@ func (g *Group) tickLeader(now time.Duration) {
 		return
 	}
 	g.changeMembership(now)
-	if g.isTransferring() {
+	// A follower ignores a transfer while it has a membership change to apply.
+	if g.isTransferring() || g.change.isProposed {
 		return
 	}
+	if successor := g.selectSuccessor(membership, isDraining, now); successor != 0 {
+		g.node.TransferLeader(uint64(successor))
+		g.isTransferStarted = true
+		delete(g.readiness, successor)
+		g.markDirty()
+	}
+}
+
+// selectSuccessor returns the voter that should take over the leadership now, or 0. A voter on a slow
+// node is selected only if this replica is draining, and no other is ready.
+func (g *Group) selectSuccessor(
+	membership *directory.Membership, isDraining bool, now time.Duration,
+) directory.ReplicaID {
+	isLeaving := isDraining || g.isAvoided(g.replicaID)
+	var fallback directory.ReplicaID
 	for index, voter := range membership.Voters {
 		isPreferred := index == 0 && now-g.readiness[voter].since >= preferredLeaderDelay
-		// A follower ignores a transfer while it has a membership change to apply.
-		if (isDraining || isPreferred) && !g.change.isProposed && g.readiness[voter].generation == membership.Generation && g.isCaughtUp(voter, now) {
-			g.node.TransferLeader(uint64(voter))
-			g.isTransferStarted = true
-			delete(g.readiness, voter)
-			g.markDirty()
-			return
+		isCandidate := (isLeaving || isPreferred) && g.readiness[voter].generation == membership.Generation
+		switch {
+		case !isCandidate || !g.isCaughtUp(voter, now):
+		case !g.isAvoided(voter):
+			return voter
+		case isDraining:
+			fallback = voter
 		}
 	}
+	return fallback
+}
+
+// isAvoided reports whether the node of voter is too slow to lead this group.
+func (g *Group) isAvoided(voter directory.ReplicaID) bool {
+	return g.host.config.Endpoint.IsAvoided(voter.GetNode(), uint64(g.id))
 }
 
 // isHeartbeatDue gives the heartbeats of a loop one tick, and so their messages, unless it has

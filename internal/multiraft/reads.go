@@ -31,6 +31,8 @@ type readTracker struct {
 	replies      []answeredRound
 	leaderRound  uint64
 	leaderCommit uint64
+	// awaitedIndex is the read index that the oldest read had at the last tick, or 0.
+	awaitedIndex uint64
 }
 
 type pendingRead struct {
@@ -38,6 +40,8 @@ type pendingRead struct {
 	round     uint64
 	index     uint64
 	arrivedAt time.Duration
+	// readCount is the number of client reads that wait for this one. It is 0 if it must not fail early.
+	readCount int
 	done      func(error)
 }
 
@@ -49,7 +53,7 @@ type answeredRound struct {
 
 // ConfirmRead calls done on the loop: with nil once the Machine holds every entry
 // that was committed before this call, otherwise with ErrUnavailable.
-func (g *Group) ConfirmRead(done func(error)) { g.ConfirmReadWith(g.loop.confirmer, done) }
+func (g *Group) ConfirmRead(done func(error)) { g.ConfirmReadWith(g.loop.confirmer, 0, done) }
 
 // refreshStatus discards the replies if the term, the leader or the membership has changed.
 func (t *readTracker) refreshStatus() {

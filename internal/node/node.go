@@ -202,6 +202,7 @@ func (n *Node) recoverState() error {
 		Self:       self.ID, Network: config.Network, Clock: n.clock, Loop: config.Executors.NewExecutor("peer", 1), Logger: config.Logger,
 		Starts: n.record.Starts, Witnessed: n.record.Witnessed, GetSyncedSequence: n.log.GetSyncedSequence,
 		IsStalled: n.isStalled, OnRollback: n.reportDataLoss, OnDirectory: n.acceptDirectory, DefersStamps: true,
+		SyncLatency: n.log.GetLatency(),
 	}, current)
 	return n.assembleComponents(records)
 }

@@ -16,6 +16,8 @@ var warningChecks = []struct {
 }{
 	{health.KindRefusingPuts, (*Node).describeRefusedPuts},
 	{health.KindClockOffset, (*Node).describeClockOffset},
+	{health.KindSlow, (*Node).describeSlowness},
+	{health.KindThrottling, (*Node).describeThrottling},
 }
 
 // ListWarningKinds returns the kinds that the result of BuildHealthReport can have.

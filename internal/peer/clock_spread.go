@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/muralto/cutline/internal/clock"
-	"github.com/muralto/cutline/internal/codec"
 )
 
 // A peer reads its clock between the departure of a ping and the arrival of its pong, so each pong
@@ -112,7 +111,7 @@ func (e *Endpoint) updateClockSpread(peers []*peerState) {
 		nodes := e.tickDirectory.Nodes
 		next := &nodes[(e.tickCount+uint64(e.config.Self))%uint64(len(nodes))]
 		if !next.Retired && next.ID != e.config.Self {
-			e.Send(next.ID, kindPing, codec.AppendInt(nil, int64(now)))
+			e.Send(next.ID, kindPing, e.getPeer(next.ID).speed.encodePing(now))
 		}
 	}
 }

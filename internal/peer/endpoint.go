@@ -22,6 +22,7 @@ import (
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/executor"
 	"github.com/muralto/cutline/internal/flow"
+	"github.com/muralto/cutline/internal/latency"
 	"github.com/muralto/cutline/internal/transport"
 )
 
@@ -94,6 +95,8 @@ type Config struct {
 	IsStalled func() bool
 	// Background, if set, receives regional round trips, and overflows of the bulk lane.
 	Background *flow.Throttle
+	// SyncLatency, if set, is the live histogram of the WAL, by which a slow disk is detected.
+	SyncLatency *latency.Histogram
 	// OnRollback reports that a peer has seen more than this disk holds.
 	OnRollback func(error)
 	// OnDirectory receives a directory that a peer has pushed. It must not block.
@@ -118,6 +121,7 @@ type Endpoint struct {
 	verification    verificationState
 
 	clockSpread clockSpreadState
+	speed       ownSpeed
 
 	// The remaining fields belong to Config.Loop.
 	lastTickAt time.Duration
@@ -141,6 +145,7 @@ type peerState struct {
 	directoryState
 	// clockBounds belongs to Config.Loop.
 	clockBounds clockBounds
+	speed       peerSpeed
 }
 
 // NewEndpoint returns an Endpoint that is not yet started.
@@ -275,6 +280,7 @@ func (e *Endpoint) handleTick() {
 	e.isStalled.Store(e.config.IsStalled())
 	peers := e.listPeers()
 	e.checkLiveness(peers, now)
+	e.updatePenalties(peers, now)
 	e.adjustClock(peers, now)
 	e.updateClockSpread(peers)
 	e.pushDirectory(peers, now)

@@ -122,7 +122,7 @@ func (e *Endpoint) IsRegional(node directory.NodeID) bool {
 func (e *Endpoint) checkLiveness(peers []*peerState, now time.Duration) {
 	// While this node did not run, it could not receive pongs.
 	ownDelay := max(0, now-e.lastTickAt-tickInterval-2*tickJitter)
-	ping, budget := codec.AppendInt(nil, int64(now)), max(1, regionPingBudget/max(1, len(e.regionNodes)))
+	budget := max(1, regionPingBudget/max(1, len(e.regionNodes)))
 	firstIndex := e.nextOptionalIndex
 	e.tickCount++
 	for offset := range peers {
@@ -169,23 +169,29 @@ func (e *Endpoint) checkLiveness(peers []*peerState, now time.Duration) {
 		}
 		isFirst := !watched.isPingPending && !watched.needsPongs.Load() && isDue
 		if watched.isPingPending = true; isFirst || e.tickCount%tickCount == 0 {
-			e.Send(watched.id, kindPing, ping)
+			e.Send(watched.id, kindPing, watched.speed.encodePing(now))
 		}
 	}
 }
 
-func (e *Endpoint) handlePing(from directory.NodeID, sentAt []byte) {
-	if e.config.IsStalled() {
+func (e *Endpoint) handlePing(from directory.NodeID, payload []byte) {
+	reader := codec.NewReader(payload)
+	observedRoundTrip := time.Duration(reader.ReadInt())
+	sentAt := reader.ReadRest()
+	if reader.Err() != nil || e.config.IsStalled() {
 		return
 	}
+	e.getPeer(from).speed.recordPing(observedRoundTrip, e.config.Clock.GetElapsed())
 	reading := e.config.Clock.GetReading()
-	pong := codec.AppendUint(make([]byte, 0, 32), uint64(reading.Trust))
+	pong := appendNodeReport(make([]byte, 0, 64), e.GetSpeedStatus().NodeReport)
+	pong = codec.AppendUint(pong, uint64(reading.Trust))
 	pong = codec.AppendInt(codec.AppendInt(pong, reading.ClusterTime), reading.WallTime)
 	e.Send(from, kindPong, append(codec.AppendUint(pong, e.directory.Load().Version), sentAt...))
 }
 
 func (e *Endpoint) handlePong(from directory.NodeID, payload []byte) {
 	reader := codec.NewReader(payload)
+	report := readNodeReport(reader, from)
 	reading := clock.Reading{Trust: clock.Trust(reader.ReadUint()), ClusterTime: reader.ReadInt(), WallTime: reader.ReadInt()}
 	directoryVersion, now := reader.ReadUint(), e.config.Clock.GetElapsed()
 	roundTrip := now - time.Duration(reader.ReadInt())
@@ -196,6 +202,7 @@ func (e *Endpoint) handlePong(from directory.NodeID, payload []byte) {
 	if e.config.Background != nil && e.IsRegional(from) {
 		e.config.Background.RecordRoundTrip(roundTrip)
 	}
+	sender.speed.recordPong(report, roundTrip, now)
 	sender.roundTrip.Store(int64(roundTrip))
 	sender.responsiveUntil.Store(int64(now + regionalSilenceTimeout))
 	sender.newPong.Store(&receivedPong{receivedAt: now, roundTrip: roundTrip, directoryVersion: directoryVersion, reading: reading})

@@ -78,7 +78,9 @@ func (f *fixture) CreateChild(directory.Split) *multiraft.Child { return nil }
 
 func (f *fixture) GetConfirmer(executor.Executor) *multiraft.Confirmer { return nil }
 
-func (f *fixture) ConfirmReadWith(_ *multiraft.Confirmer, done func(error)) {
+func (*fixture) AdmitBypass(*multiraft.Confirmer) bool { return false }
+
+func (f *fixture) ConfirmReadWith(_ *multiraft.Confirmer, _ int, done func(error)) {
 	f.pendingConfirmations = append(f.pendingConfirmations, done)
 }
 

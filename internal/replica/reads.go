@@ -114,10 +114,13 @@ func (r *Reader) AcceptRead(attempt *Attempt) {
 }
 
 // AcceptGet adds a copy of get and its valid key to the next ConfirmReads. It returns false, and
-// does nothing, unless a local replica of the cell has capacity and knows its leader.
+// does nothing, unless a local replica of the cell has capacity, knows its leader and is not behind it.
 func (r *Reader) AcceptGet(cellID directory.GroupID, get Get) bool {
 	queue := r.findQueue(cellID)
 	if queue == nil || queue.usage.isFull() || queue.target.group.GetLeader() == 0 {
+		return false
+	}
+	if queue.target.group.AdmitBypass(r.getConfirmer(queue)) {
 		return false
 	}
 	queue.usage.attemptCount++
@@ -165,13 +168,18 @@ func (r *Reader) joinRound(queue *readQueue, key []byte) *readRound {
 	return queue.open
 }
 
+func (r *Reader) getConfirmer(queue *readQueue) *multiraft.Confirmer {
+	if r.confirmer == nil {
+		r.confirmer = queue.target.group.GetConfirmer(r.executor)
+	}
+	return r.confirmer
+}
+
 // ConfirmReads starts one quorum round for all reads that have been accepted.
 func (r *Reader) ConfirmReads() {
 	for _, queue := range r.accepting {
-		if r.confirmer == nil {
-			r.confirmer = queue.target.group.GetConfirmer(r.executor)
-		}
-		queue.target.group.ConfirmReadWith(r.confirmer, queue.open.done)
+		readCount := len(queue.open.gets) + len(queue.open.attempts)
+		queue.target.group.ConfirmReadWith(r.getConfirmer(queue), readCount, queue.open.done)
 		queue.open = nil
 	}
 	clear(r.accepting)

@@ -35,7 +35,8 @@ type raftGroup interface {
 	RequestFlush()
 	Propose(data []byte) error
 	GetConfirmer(owner executor.Executor) *multiraft.Confirmer
-	ConfirmReadWith(confirmer *multiraft.Confirmer, done func(error))
+	ConfirmReadWith(confirmer *multiraft.Confirmer, readCount int, done func(error))
+	AdmitBypass(confirmer *multiraft.Confirmer) bool
 }
 
 // replica is the multiraft.Machine of one cell.

@@ -58,3 +58,16 @@ tests:
         exp_samples:
           - {labels: '{alertname="CutlineCutsStalled"}', value: 1}
           - {labels: '{alertname="CutlineNodeDown"}', value: 1}
+  # n1 is demoted repeatedly and always throttles. n2 is demoted once, and throttles half of the time.
+  - interval: 1m
+    input_series:
+      - {series: 'cutline_slow_penalty_ratio{job="cutline", instance="n1"}', values: "0+0x30 1 0 1 0 1 0 1 0 1 1"}
+      - {series: 'cutline_slow_penalty_ratio{job="cutline", instance="n2"}', values: "0+0x38 1 0"}
+      - {series: 'cutline_background_throttled_milliseconds_total{job="cutline", instance="n1"}', values: "0+60000x40"}
+      - {series: 'cutline_background_throttled_milliseconds_total{job="cutline", instance="n2"}', values: "0+30000x40"}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="CutlineSlowNode"}', value: 1}
+          - {labels: '{alertname="CutlineBackgroundThrottled"}', value: 1}
