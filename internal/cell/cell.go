@@ -83,7 +83,8 @@ func (c *Cell) LoadRecord(row *record.Record) {
 }
 
 // Apply executes a log entry, and retains no reference to data. If the entry is
-// malformed or has an unknown version, it returns an error and changes nothing.
+// malformed, or holds anything that this release does not know, it returns an error and
+// changes nothing.
 func (c *Cell) Apply(data []byte, observer Observer) error {
 	buffer := commandBufferPool.Get().(*commandBuffer)
 	entryTime, commands, err := decodeEntry(data, *buffer)
@@ -157,7 +158,7 @@ func (c *Cell) applyCommand(write *command, entryTime int64, observer Observer) 
 		return Outcome{revision: c.revision, code: codeExpired}
 	}
 	if outcome, isRetry := c.results.findOutcome(&write.request); isRetry {
-		return outcome
+		return c.limitStoredOutcome(write, outcome, entryTime)
 	}
 	if write.operationType == CommandSetKeyGroups {
 		return c.applyKeyGroups(write)
@@ -166,7 +167,7 @@ func (c *Cell) applyCommand(write *command, entryTime int64, observer Observer) 
 		return Outcome{revision: c.revision, code: codeNotOwned}
 	}
 	if write.operationType == cutlinev1.OperationType_OPERATION_TYPE_TXN {
-		return c.applyTxn(write, observer)
+		return c.applyTxn(write, entryTime, observer)
 	}
 	outcome := Outcome{revision: c.revision}
 	if write.operationType != cutlinev1.OperationType_OPERATION_TYPE_ADVANCE {

@@ -3,9 +3,11 @@ package cell
 import (
 	"encoding/binary"
 	"fmt"
+	"slices"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/codec"
+	"github.com/muralto/cutline/internal/directory"
 )
 
 // An entry is its format version, its time as a varint, and commands up to its
@@ -13,6 +15,11 @@ import (
 // after_revision, the key, the fields that the flags announce, and the value of a
 // put or the delta of an increment.
 const entryFormatVersion = 1
+
+// commandBoundedTxn is a transaction whose value is followed by its cost limit. It needs
+// directory.FeatureLevelBoundedTxn. A replica stops at one with a field that it does not know,
+// whereas the command of the type TXN ignores such fields, because released logs have them.
+const commandBoundedTxn cutlinev1.OperationType = 64
 
 const (
 	hasIfRevision = 1 << iota
@@ -42,6 +49,8 @@ func GetRequestKey(operation *cutlinev1.Operation) RequestKey {
 type command struct {
 	operationType cutlinev1.OperationType
 	flags         byte
+	// isBounded marks a commandBoundedTxn, whose operationType is TXN.
+	isBounded     bool
 	principal     uint32
 	request       RequestKey
 	afterRevision int64
@@ -49,6 +58,7 @@ type command struct {
 	ifRevision    int64
 	delta         int64
 	min, max      int64
+	costLimit     int64
 }
 
 // AppendEntryHeader starts an entry with entryTime, in Unix microseconds. Without
@@ -91,6 +101,24 @@ func AppendCommand(buffer []byte, operation *cutlinev1.Operation) []byte {
 	return buffer
 }
 
+// AppendBoundedTxn is AppendCommand for a TXN that has no effect if its cost exceeds costLimit.
+func AppendBoundedTxn(buffer []byte, operation *cutlinev1.Operation, costLimit int64) []byte {
+	typeIndex := len(buffer)
+	buffer = AppendCommand(buffer, operation)
+	buffer[typeIndex] = byte(commandBoundedTxn)
+	return codec.AppendInt(buffer, costLimit)
+}
+
+// GetFeatureLevel returns the level that a node needs to apply the valid entry in data.
+func GetFeatureLevel(data []byte) directory.FeatureLevel {
+	// A split entry has no commands.
+	_, commands, _ := decodeEntry(data, nil)
+	if slices.ContainsFunc(commands, func(decoded command) bool { return decoded.isBounded }) {
+		return directory.FeatureLevelBoundedTxn
+	}
+	return directory.FeatureLevelInitial
+}
+
 // decodeEntry returns the time of an entry, and appends its commands to commands.
 func decodeEntry(data []byte, commands []command) (int64, []command, error) {
 	if len(data) == 0 {
@@ -106,7 +134,9 @@ func decodeEntry(data []byte, commands []command) (int64, []command, error) {
 	}
 	for reader.HasMore() {
 		commands = append(commands, command{})
-		readCommand(reader, &commands[len(commands)-1])
+		if err := readCommand(reader, &commands[len(commands)-1]); err != nil && reader.Err() == nil {
+			return 0, commands, fmt.Errorf("%w: command %d of a cell entry: %w", codec.ErrNewerFormat, len(commands), err)
+		}
 	}
 	if err := reader.Err(); err != nil {
 		return 0, commands, fmt.Errorf("cell entry of %d bytes, after %d commands: %w", len(data), len(commands), err)
@@ -114,13 +144,17 @@ func decodeEntry(data []byte, commands []command) (int64, []command, error) {
 	return entryTime, commands, nil
 }
 
-func readCommand(reader *codec.Reader, decoded *command) {
+// readCommand fails reader if the command is malformed, and returns an error if it needs a later release.
+func readCommand(reader *codec.Reader, decoded *command) error {
 	const deadlineOffset = 2 + cutlinev1.RequestIDBytes
 	header := reader.ReadFixed(deadlineOffset + 8)
 	if header == nil {
-		return
+		return nil
 	}
 	decoded.operationType, decoded.flags = cutlinev1.OperationType(header[0]), header[1]
+	if decoded.flags&^knownFlags != 0 {
+		return fmt.Errorf("its flags %#x are unknown", decoded.flags)
+	}
 	copy(decoded.request.ID[:], header[2:])
 	decoded.request.Deadline = int64(binary.LittleEndian.Uint64(header[deadlineOffset:]))
 	decoded.afterRevision = reader.ReadInt()
@@ -138,29 +172,43 @@ func readCommand(reader *codec.Reader, decoded *command) {
 		decoded.value = reader.ReadBytes()
 	case cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS:
 		decoded.value = reader.ReadBytes()
-		if cutlinev1.ValidateRowBatch(decoded.key, decoded.value, decoded.afterRevision) != nil || decoded.flags&^knownFlags != 0 {
+		if cutlinev1.ValidateRowBatch(decoded.key, decoded.value, decoded.afterRevision) != nil {
 			reader.Fail()
 		}
-		return
-	case cutlinev1.OperationType_OPERATION_TYPE_TXN:
-		// Apply validates the transaction, and an invalid one only fails itself.
-		if decoded.value = reader.ReadBytes(); decoded.flags&^hasPrincipal != 0 {
-			reader.Fail()
-		}
-		return
+		return nil
+	case cutlinev1.OperationType_OPERATION_TYPE_TXN, commandBoundedTxn:
+		return readTxnCommand(reader, decoded)
 	case CommandSetKeyGroups:
 		decoded.value = reader.ReadBytes()
 		checkKeyGroups(reader, decoded.value)
-		return
+		return nil
 	case cutlinev1.OperationType_OPERATION_TYPE_INCREMENT:
 		decoded.delta = reader.ReadInt()
 	case cutlinev1.OperationType_OPERATION_TYPE_DELETE, cutlinev1.OperationType_OPERATION_TYPE_ADVANCE:
 	default:
-		reader.Fail()
+		return fmt.Errorf("its type %d is unknown", decoded.operationType)
 	}
 	// The key of an advance is a range bound, and is never stored.
 	isKeyValid := decoded.operationType == cutlinev1.OperationType_OPERATION_TYPE_ADVANCE || cutlinev1.ValidateKey(decoded.key) == nil
-	if !isKeyValid || len(decoded.value) > cutlinev1.MaxValueBytes || decoded.flags&^knownFlags != 0 {
+	if !isKeyValid || len(decoded.value) > cutlinev1.MaxValueBytes {
 		reader.Fail()
 	}
+	return nil
+}
+
+// readTxnCommand reads the rest of a transaction. Apply validates it, and one that is invalid for
+// a reason that every release knows only fails itself.
+func readTxnCommand(reader *codec.Reader, decoded *command) error {
+	decoded.value = reader.ReadBytes()
+	decoded.costLimit = NoCostLimit
+	if decoded.flags&^hasPrincipal != 0 {
+		reader.Fail()
+	}
+	if decoded.operationType != commandBoundedTxn {
+		return nil
+	}
+	decoded.operationType = cutlinev1.OperationType_OPERATION_TYPE_TXN
+	decoded.isBounded = true
+	decoded.costLimit = reader.ReadInt()
+	return cutlinev1.CheckTxnFields(decoded.value)
 }

@@ -24,6 +24,9 @@ const (
 	codeExpired
 	codeNotOwned
 	codeAfterRevisionTooHigh
+	// The revision and the detail of these are the entry time and the cost of a CostExcess.
+	codeOverCostLimit
+	codeStoredResultOverCostLimit
 )
 
 // Outcome is the pointer-free result of a write.
@@ -50,6 +53,11 @@ func (o Outcome) BuildResult(operation *cutlinev1.Operation, buffer *ResultBuffe
 	if o.code == codeNotOwned {
 		// A revision would settle earlier attempts, which the owner may have executed.
 		return newErrorResult(newNotOwnedError(operation.Key), 0)
+	}
+	if o.IsOverCostLimit() {
+		// Another attempt may have executed, or may still execute, so this has no revision either.
+		const unavailable = cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE
+		return newErrorResult(cutlinev1.Errorf(unavailable, "the transaction needs a cost limit of %d", o.detail), 0)
 	}
 	return newErrorResult(o.buildError(operation), o.revision)
 }

@@ -45,7 +45,10 @@ func (s *resultSet) addOutcomeWithPayload(request *RequestKey, outcome Outcome, 
 	if !isFound {
 		s.insertBucket(bucketIndex, request.Deadline>>bucketBits)
 	}
-	outcome.detail = s.buckets[bucketIndex].payloads.addPayload(payload)
+	payloads := &s.buckets[bucketIndex].payloads
+	previousBytes := payloads.memoryBytes
+	outcome.detail = payloads.addPayload(payload)
+	s.payloadBytes += payloads.memoryBytes - previousBytes
 	s.addOutcome(request, outcome)
 	return outcome
 }

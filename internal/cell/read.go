@@ -21,7 +21,8 @@ func (c *Cell) PrefetchKey(prefetcher *table.Prefetcher, key []byte) { prefetche
 type ResultBuffer struct {
 	result cutlinev1.Result
 	// rows[i] is reused as the i-th row of each result.
-	rows []*cutlinev1.Row
+	rows    []*cutlinev1.Row
+	txnCost int64
 }
 
 func (b *ResultBuffer) startResult(revision int64) *cutlinev1.Result {

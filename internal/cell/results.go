@@ -59,6 +59,8 @@ type resultSet struct {
 	numbers []int64
 	buckets []*resultBucket
 	memory  *arena.Arena
+	// payloadBytes is the memory of the payloads of all buckets.
+	payloadBytes int64
 }
 
 func getDeadlineOffset(deadline int64) uint32 { return uint32(deadline & (1<<bucketBits - 1)) }
@@ -136,6 +138,7 @@ func (s *resultSet) dropExpired(revision int64) {
 // dropBuckets drops the first count buckets.
 func (s *resultSet) dropBuckets(count int) {
 	for _, bucket := range s.buckets[:count] {
+		s.payloadBytes -= bucket.payloads.memoryBytes
 		bucket.index.Release()
 		bucket.releaseResults()
 	}
@@ -154,7 +157,7 @@ func (s *resultSet) captureLogs() []resultLog {
 
 func (s *resultSet) getMemoryBytes() (total int64) {
 	for _, bucket := range s.buckets {
-		total += bucket.results.GetMemoryBytes() + bucket.index.GetMemoryBytes() + bucket.payloads.memoryBytes
+		total += bucket.results.GetMemoryBytes() + bucket.index.GetMemoryBytes()
 	}
-	return total
+	return total + s.payloadBytes
 }

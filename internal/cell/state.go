@@ -114,9 +114,13 @@ func Restore(encoded []byte, hashSeed uint64, memory *arena.Arena) (*Cell, error
 	for reader.HasMore() {
 		copy(request.ID[:], reader.ReadFixed(len(request.ID)))
 		code := reader.ReadUint()
+		if code >= uint64(codeExpired) {
+			restored.Release()
+			return nil, fmt.Errorf("%w: cell state has a result with code %d", codec.ErrNewerFormat, code)
+		}
 		request.Deadline += reader.ReadInt()
 		outcome = Outcome{revision: outcome.revision + reader.ReadInt(), code: outcomeCode(code)}
-		if _, isRepeated := restored.results.findOutcome(&request); isRepeated || code >= uint64(codeExpired) || outcome.revision > restored.revision {
+		if _, isRepeated := restored.results.findOutcome(&request); isRepeated || outcome.revision > restored.revision {
 			reader.Fail()
 			break
 		}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 
@@ -20,28 +21,51 @@ type transaction struct {
 	// writes holds the new version, or the tombstone, of each key.
 	writes          map[string]record.Record
 	visitedRowCount int
+	cost, costLimit int64
 }
 
-// applyTxn executes a TXN command, and stores its result for retries.
-func (c *Cell) applyTxn(write *command, observer Observer) Outcome {
-	pending := transaction{cell: c, principal: write.principal, writes: map[string]record.Record{}}
+// applyTxn executes a TXN command and stores its result for retries, unless it exceeds its cost limit.
+func (c *Cell) applyTxn(write *command, entryTime int64, observer Observer) Outcome {
+	pending := transaction{
+		cell: c, principal: write.principal, writes: map[string]record.Record{}, costLimit: write.costLimit,
+	}
+	operation := &cutlinev1.Operation{Type: write.operationType, Key: write.key, Value: write.value}
+	response, failure := pending.evaluateOperation(operation)
+	if failure == errCostLimit {
+		estimate := min(max(2*pending.cost, costLimitFactor*write.costLimit), NoCostLimit)
+		return Outcome{revision: entryTime, detail: estimate, code: codeOverCostLimit}
+	}
 	outcome := Outcome{revision: c.revision, code: codeTxnExecuted}
-	payload, failure := pending.evaluateOperation(&cutlinev1.Operation{Type: write.operationType, Key: write.key, Value: write.value})
+	var result interface {
+		SizeVT() int
+		MarshalVT() ([]byte, error)
+	} = response
+	if failure != nil {
+		outcome.code = codeTxnFailed
+		result = failure
+	}
+	pending.cost += int64(result.SizeVT())
+	if pending.cost > pending.costLimit {
+		return Outcome{revision: entryTime, detail: pending.cost, code: codeOverCostLimit}
+	}
+	// The response aliases the table, so it is encoded before the writes. That has no failing path.
+	payload, _ := result.MarshalVT()
 	if failure == nil {
 		pending.commitWrites(observer)
-	} else {
-		outcome.code = codeTxnFailed
-		payload, _ = failure.MarshalVT() // It has no failing path.
 	}
 	return c.results.addOutcomeWithPayload(&write.request, outcome, payload)
 }
 
 // readTxn evaluates a READ_TXN.
 func (c *Cell) readTxn(operation *cutlinev1.Operation, buffer *ResultBuffer) *cutlinev1.Result {
-	payload, failure := (&transaction{cell: c}).evaluateOperation(operation)
+	pending := transaction{cell: c, costLimit: NoCostLimit}
+	response, failure := pending.evaluateOperation(operation)
+	buffer.txnCost = pending.cost
 	if failure != nil {
 		return newErrorResult(failure, c.revision)
 	}
+	payload, _ := response.MarshalVT() // It has no failing path.
+	buffer.txnCost += int64(len(payload))
 	return buffer.buildTxnResult(c.revision, payload)
 }
 
@@ -67,9 +91,9 @@ func (b *ResultBuffer) buildTxnResult(revision int64, response []byte) *cutlinev
 	return result
 }
 
-// evaluateOperation returns the encoded response of the transaction in operation.
-func (t *transaction) evaluateOperation(operation *cutlinev1.Operation) ([]byte, *cutlinev1.Error) {
-	request, failure := operation.DecodeTxn()
+// evaluateOperation returns the response of the transaction in operation.
+func (t *transaction) evaluateOperation(operation *cutlinev1.Operation) (*cutlinev1.TxnResponse, *cutlinev1.Error) {
+	request, failure := operation.DecodeCommittedTxn()
 	if failure == nil {
 		failure = t.cell.checkKeyGroup(operation.Key, request.ListAccesses())
 	}
@@ -83,8 +107,7 @@ func (t *transaction) evaluateOperation(operation *cutlinev1.Operation) ([]byte,
 	if size := response.SizeVT(); size > cutlinev1.MaxTxnBytes {
 		return nil, newInvalidError("the response of the transaction would have %d bytes; the limit is %d", size, cutlinev1.MaxTxnBytes)
 	}
-	encoded, _ := response.MarshalVT() // It has no failing path.
-	return encoded, nil
+	return response, nil
 }
 
 // commitWrites applies the writes in key order.
@@ -107,11 +130,11 @@ func (t *transaction) commitWrites(observer Observer) {
 func (t *transaction) executeRequest(request *cutlinev1.TxnRequest) (*cutlinev1.TxnResponse, *cutlinev1.Error) {
 	response, branch := &cutlinev1.TxnResponse{Succeeded: true}, request.Success
 	for _, condition := range request.Conditions {
-		rows, failure := t.listStoredRows(condition.Key, condition.End)
+		isMet, failure := t.evaluateCondition(condition)
 		if failure != nil {
 			return nil, failure
 		}
-		if !isConditionMet(condition, rows) {
+		if !isMet {
 			response.Succeeded, branch = false, request.Failure
 			break
 		}
@@ -139,64 +162,95 @@ func (t *transaction) executeRequest(request *cutlinev1.TxnRequest) (*cutlinev1.
 	return response, nil
 }
 
-func isConditionMet(condition *cutlinev1.TxnCondition, rows []record.Record) bool {
-	if len(rows) == 0 {
-		if _, isValue := condition.Target.(*cutlinev1.TxnCondition_Value); isValue {
-			return false
-		}
-		rows = []record.Record{{}}
-	}
-	return !slices.ContainsFunc(rows, func(row record.Record) bool {
-		var order int
-		switch target := condition.Target.(type) {
-		case *cutlinev1.TxnCondition_Value:
-			order = bytes.Compare(row.Value, target.Value)
-		case *cutlinev1.TxnCondition_Revision:
-			order = cmp.Compare(row.Revision, target.Revision)
-		case *cutlinev1.TxnCondition_CreateRevision:
-			order = cmp.Compare(row.CreateRevision, target.CreateRevision)
-		case *cutlinev1.TxnCondition_Version:
-			order = cmp.Compare(int64(row.Version), target.Version)
-		}
-		return !condition.Comparison.Accepts(order)
+// evaluateCondition visits all rows, also after one that fails, because they count towards MaxTxnRows.
+func (t *transaction) evaluateCondition(condition *cutlinev1.TxnCondition) (isMet bool, failure *cutlinev1.Error) {
+	isMet = true
+	hasRows := false
+	failure = t.visitStoredRows(condition.Key, condition.End, func(row *record.Record) {
+		hasRows = true
+		isMet = isMet && isConditionMet(condition, row)
 	})
+	if !hasRows {
+		_, isValue := condition.Target.(*cutlinev1.TxnCondition_Value)
+		isMet = !isValue && isConditionMet(condition, new(record.Record))
+	}
+	return isMet, failure
 }
 
-// listStoredRows returns the rows of key, or of [key, end), before the transaction.
-func (t *transaction) listStoredRows(key, end []byte) (rows []record.Record, failure *cutlinev1.Error) {
+func isConditionMet(condition *cutlinev1.TxnCondition, row *record.Record) bool {
+	var order int
+	switch target := condition.Target.(type) {
+	case *cutlinev1.TxnCondition_Value:
+		order = bytes.Compare(row.Value, target.Value)
+	case *cutlinev1.TxnCondition_Revision:
+		order = cmp.Compare(row.Revision, target.Revision)
+	case *cutlinev1.TxnCondition_CreateRevision:
+		order = cmp.Compare(row.CreateRevision, target.CreateRevision)
+	case *cutlinev1.TxnCondition_Version:
+		order = cmp.Compare(int64(row.Version), target.Version)
+	}
+	return condition.Comparison.Accepts(order)
+}
+
+// visitStoredRows visits the rows of key, or of [key, end), before the transaction.
+func (t *transaction) visitStoredRows(key, end []byte, visit func(*record.Record)) *cutlinev1.Error {
 	if len(end) == 0 {
 		var found record.Record
 		if t.cell.table.Find(key, &found).Exists() {
-			rows = append(rows, found)
+			visit(&found)
 		}
-		return rows, nil
+		return nil
 	}
 	for row := range t.cell.table.Scan(keyspace.Range{Start: key, End: end}) {
-		if t.visitedRowCount++; t.visitedRowCount > cutlinev1.MaxTxnRows {
-			return nil, newInvalidError("the ranges of the transaction hold more than the limit of %d rows", cutlinev1.MaxTxnRows)
+		t.visitedRowCount++
+		if t.visitedRowCount > cutlinev1.MaxTxnRows {
+			return newInvalidError("the ranges of the transaction hold more than the limit of %d rows", cutlinev1.MaxTxnRows)
 		}
-		rows = append(rows, *row)
+		if failure := t.addCost(rowCost); failure != nil {
+			return failure
+		}
+		visit(row)
 	}
-	return rows, nil
+	return nil
 }
 
-// listRows returns the rows of key, or of [key, end), after the writes so far.
-func (t *transaction) listRows(key, end []byte) ([]record.Record, *cutlinev1.Error) {
-	rows, failure := t.listStoredRows(key, end)
-	rows = slices.DeleteFunc(rows, func(row record.Record) bool {
-		_, isWritten := t.writes[string(row.Key)]
-		return isWritten
+// listRows returns the first limit rows of key, or of [key, end), after the writes so far, and the
+// number of all rows.
+func (t *transaction) listRows(key, end []byte, limit uint64) ([]record.Record, uint64, *cutlinev1.Error) {
+	if version, isWritten := t.writes[string(key)]; isWritten && len(end) == 0 {
+		if version.Deleted {
+			return nil, 0, nil
+		}
+		return []record.Record{version}[:min(limit, 1)], 1, nil
+	}
+	var rows []record.Record
+	var rowCount uint64
+	failure := t.visitStoredRows(key, end, func(row *record.Record) {
+		if _, isWritten := t.writes[string(row.Key)]; isWritten {
+			return
+		}
+		rowCount++
+		if rowCount <= limit {
+			rows = append(rows, *row)
+		}
 	})
+	if len(end) == 0 {
+		return rows, rowCount, failure
+	}
+	if failure := cmp.Or(failure, t.addCost(pendingWriteCost*len(t.writes))); failure != nil {
+		return nil, 0, failure
+	}
 	storedCount := len(rows)
 	for _, version := range t.writes {
 		if !version.Deleted && (cutlinev1.TxnAccess{Key: key, End: end}).Contains(version.Key) {
 			rows = append(rows, version)
+			rowCount++
 		}
 	}
 	if len(rows) > storedCount {
 		slices.SortFunc(rows, func(left, right record.Record) int { return bytes.Compare(left.Key, right.Key) })
 	}
-	return rows, failure
+	return rows[:min(limit, rowCount)], rowCount, nil
 }
 
 func convertRows(records []record.Record, hasValues bool) []*cutlinev1.Row {
@@ -212,14 +266,13 @@ func convertRows(records []record.Record, hasValues bool) []*cutlinev1.Row {
 }
 
 func (t *transaction) executeRead(read *cutlinev1.TxnRead, result *cutlinev1.TxnResult) *cutlinev1.Error {
-	rows, failure := t.listRows(read.Key, read.End)
-	result.Count = uint64(len(rows))
-	if read.Limit > 0 {
-		rows = rows[:min(uint64(read.Limit), result.Count)]
+	limit := uint64(cmp.Or(read.Limit, math.MaxUint32))
+	if read.CountOnly {
+		limit = 0
 	}
-	if !read.CountOnly {
-		result.Rows = convertRows(rows, !read.KeysOnly)
-	}
+	rows, rowCount, failure := t.listRows(read.Key, read.End, limit)
+	result.Count = rowCount
+	result.Rows = convertRows(rows, !read.KeysOnly)
 	return failure
 }
 
@@ -241,6 +294,9 @@ func (t *transaction) executePut(put *cutlinev1.TxnPut, result *cutlinev1.TxnRes
 		return Outcome{code: codeNotFound}.buildError(&cutlinev1.Operation{Key: put.Key})
 	}
 	if put.KeepValue {
+		if failure := t.addCost(len(current.Value)); failure != nil {
+			return failure
+		}
 		value = bytes.Clone(current.Value)
 	}
 	if exists && put.ReturnPrevious {
@@ -251,11 +307,15 @@ func (t *transaction) executePut(put *cutlinev1.TxnPut, result *cutlinev1.TxnRes
 }
 
 func (t *transaction) executeDelete(deletion *cutlinev1.TxnDelete, result *cutlinev1.TxnResult) *cutlinev1.Error {
-	rows, failure := t.listRows(deletion.Key, deletion.End)
-	if result.Count = uint64(len(rows)); deletion.ReturnPrevious {
+	rows, rowCount, failure := t.listRows(deletion.Key, deletion.End, math.MaxUint32)
+	result.Count = rowCount
+	if deletion.ReturnPrevious {
 		result.Rows = convertRows(rows, true)
 	}
 	for index := range rows {
+		if failure := t.addCost(len(rows[index].Key)); failure != nil {
+			return failure
+		}
 		t.addVersion(&rows[index], bytes.Clone(rows[index].Key), nil, true)
 	}
 	return failure

@@ -90,7 +90,6 @@ func (s *storeService) Batch(ctx context.Context, request *cutlinev1.BatchReques
 		// spareBytes is the space beyond smallResultBytes for each result.
 		spareBytes := cutlinev1.MaxBatchBytes - responseHeaderBytes - len(operations)*smallResultBytes
 		backend.keys.Execute(operations, func(result *cutlinev1.Result) {
-			result = result.Clone()
 			index := result.Id
 			result.Id = callerIDs[index]
 			extraBytes := max(getResultSize(result)-smallResultBytes, 0)
@@ -101,7 +100,7 @@ func (s *storeService) Batch(ctx context.Context, request *cutlinev1.BatchReques
 			} else {
 				spareBytes -= extraBytes
 			}
-			results[index] = result
+			results[index] = result.Clone()
 			if remainingCount--; remainingCount == 0 {
 				sendResponse()
 			}

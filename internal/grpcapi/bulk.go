@@ -14,6 +14,9 @@ type bulkService struct {
 }
 
 func (b *bulkService) WriteRows(ctx context.Context, request *cutlinev1.WriteRowsRequest) (*cutlinev1.WriteRowsResponse, error) {
+	if failure := cutlinev1.CheckKnownFields(request, request.Options, request.Batch); failure != nil {
+		return nil, failure
+	}
 	operation := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS}
 	if request.KeepExisting {
 		operation.IfRevision = new(int64)
@@ -22,6 +25,9 @@ func (b *bulkService) WriteRows(ctx context.Context, request *cutlinev1.WriteRow
 		AfterRevision: request.Options.GetAfterRevision(), RequestId: request.Options.GetRequestId(), Deadline: request.Options.GetDeadline(),
 	}
 	for index, row := range request.Batch.GetRows() {
+		if failure := cutlinev1.CheckKnownFields(row); failure != nil {
+			return nil, failure
+		}
 		if index == 0 {
 			operation.Key = row.Key
 		}

@@ -20,6 +20,9 @@ func (s *storeService) Get(ctx context.Context, request *cutlinev1.GetRequest) (
 }
 
 func (s *storeService) Put(ctx context.Context, request *cutlinev1.PutRequest) (*cutlinev1.WriteResponse, error) {
+	if failure := cutlinev1.CheckKnownFields(request, request.Options); failure != nil {
+		return nil, failure
+	}
 	result, err := s.executeOperation(ctx, request.Options, &cutlinev1.Operation{
 		Type: cutlinev1.OperationType_OPERATION_TYPE_PUT, Key: request.Key, Value: request.Value, IfRevision: request.IfRevision})
 	if err != nil {
@@ -29,6 +32,9 @@ func (s *storeService) Put(ctx context.Context, request *cutlinev1.PutRequest) (
 }
 
 func (s *storeService) Delete(ctx context.Context, request *cutlinev1.DeleteRequest) (*cutlinev1.WriteResponse, error) {
+	if failure := cutlinev1.CheckKnownFields(request, request.Options); failure != nil {
+		return nil, failure
+	}
 	result, err := s.executeOperation(ctx, request.Options, &cutlinev1.Operation{
 		Type: cutlinev1.OperationType_OPERATION_TYPE_DELETE, Key: request.Key, IfRevision: request.IfRevision})
 	if err != nil {
@@ -38,6 +44,9 @@ func (s *storeService) Delete(ctx context.Context, request *cutlinev1.DeleteRequ
 }
 
 func (s *storeService) Increment(ctx context.Context, request *cutlinev1.IncrementRequest) (*cutlinev1.IncrementResponse, error) {
+	if failure := cutlinev1.CheckKnownFields(request, request.Options); failure != nil {
+		return nil, failure
+	}
 	result, err := s.executeOperation(ctx, request.Options, &cutlinev1.Operation{
 		Type: cutlinev1.OperationType_OPERATION_TYPE_INCREMENT, Key: request.Key, Delta: request.Delta, Min: request.Min, Max: request.Max})
 	if err != nil {

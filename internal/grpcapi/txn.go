@@ -7,6 +7,9 @@ import (
 )
 
 func (s *storeService) Txn(ctx context.Context, request *cutlinev1.TxnRequest) (*cutlinev1.TxnResponse, error) {
+	if failure := cutlinev1.CheckKnownFields(request.Options); failure != nil {
+		return nil, failure
+	}
 	operation, failure := request.BuildOperation()
 	if failure != nil {
 		return nil, failure

@@ -219,7 +219,9 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		Logger: config.Logger, CheckGrowth: n.checkGrowth, FlushBytes: tuning.FlushBytes, FlushInterval: tuning.FlushInterval, PageBytes: tuning.PageBytes,
 		ReadPacing: cmp.Or(tuning.ReadPacing, defaultReadPacing), WritePacing: cmp.Or(tuning.WritePacing, defaultWritePacing),
 		Splits: tuning.Splits, LoopCount: len(loops), OnSplits: n.handleSplits,
+		MemoryBudget: config.Budgets.MemoryBytes,
 	})
+	n.Replicas.SetFeatureLevel(n.GetDirectory().FeatureLevel)
 	n.Replicas.SetKeyGroups(n.GetDirectory().GetKeyGroups())
 	n.rootService = root.NewService(root.Config{
 		Endpoint: n.endpoint, Clock: n.clock, FlushWorkers: flushWorkers, ReadWorkers: readWorkers, Logger: config.Logger,

@@ -20,6 +20,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/cpu"
+
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/arena"
 	"github.com/muralto/cutline/internal/clock"
@@ -42,6 +44,8 @@ type Config struct {
 	// CheckGrowth runs on an event loop before puts and increments are proposed, and
 	// refuses them by returning an error. Merge workers call it too. It may be nil.
 	CheckGrowth func() *cutlinev1.Error
+	// MemoryBudget is that of the node, and bounds the results of transactions; 0 is no bound.
+	MemoryBudget int64
 	// A cell flushes its history after about FlushBytes or FlushInterval. A page
 	// ends at PageBytes. Zero values select the defaults.
 	FlushBytes    int
@@ -68,9 +72,16 @@ type Manager struct {
 	pageCost        atomic.Int64
 	changeReadCount atomic.Int64
 
+	featureLevel atomic.Uint32
+
 	// mutex serializes the writers of registry and retention.
 	mutex    sync.Mutex
 	registry atomic.Pointer[registry]
+
+	_          cpu.CacheLinePad
+	txnAccount txnAccount
+	// proposedCost is the sum of the cost limits that txnAccount has reserved.
+	proposedCost atomic.Int64
 }
 
 // registry is an immutable list of the started replicas and their event loops.

@@ -58,6 +58,8 @@ type Reader struct {
 	confirmed    []*readRound
 	evaluateTask func()
 
+	txns txnReads
+
 	// Scratch space of evaluateReads.
 	batch, contended []confirmedRead
 	getOperation     cutlinev1.Operation
@@ -224,6 +226,7 @@ func (round *readRound) releaseRound() {
 // evaluateReads waits for a cell that is applying an entry only after it has read the
 // others, and then holds no other lock.
 func (r *Reader) evaluateReads() {
+	r.txns.taskCost = 0
 	for _, round := range r.confirmed {
 		round.visitReads(func(read confirmedRead) {
 			if r.batch = append(r.batch, read); len(r.batch) == table.PrefetchBatchSize {
@@ -279,10 +282,10 @@ func (r *Reader) evaluateBatch(batch []confirmedRead, mayWait bool) {
 	}
 	r.prefetcher.LoadBatch()
 	for index := range batch {
-		if read := &batch[index]; read.queue.isLocked {
-			r.finishRead(read, r.evaluateRead(read))
-		} else {
+		if read := &batch[index]; !read.queue.isLocked {
 			r.contended = append(r.contended, *read)
+		} else if read.attempt == nil || !r.deferTxn(read) {
+			r.finishRead(read, r.evaluateRead(read))
 		}
 	}
 	for index := range batch {
@@ -306,6 +309,9 @@ func (r *Reader) evaluateRead(read *confirmedRead) *cutlinev1.Result {
 		operation.Key = read.key
 	}
 	result := target.cell.Read(operation, target.config.PageBytes, &r.results)
+	if operation.Type.IsTxn() {
+		r.txns.taskCost += r.results.GetTxnCost() + requestByteCost*int64(len(operation.Value))
+	}
 	queue.resultBytes += len(result.Row.GetValue())
 	for _, row := range result.Rows {
 		queue.resultBytes += len(row.Key) + len(row.Value)

@@ -60,6 +60,7 @@ type replica struct {
 	isClosed    atomic.Bool
 
 	writes writeQueue
+	txns   txnState
 	// changeReads wait for a higher position.
 	changeReads []*changeRead
 	flush       flushSchedule
@@ -137,6 +138,7 @@ func (r *replica) Start() {
 	r.scheduleFlush(firstFlushSpread)
 	r.idle.flushSkipCount = r.random.IntN(idleFlushFactor)
 	r.publishMemoryBytes()
+	r.publishTxnResultBytes()
 	r.load.startWindow(r.config.Clock.GetElapsed())
 	r.manager.addReplica(r)
 	if splits := r.ListSplits(); len(splits) > 0 {
@@ -164,6 +166,7 @@ func (r *replica) Apply(data []byte) error {
 	if err != nil {
 		return fmt.Errorf("apply an entry of cell %d after revision %d: %w", r.id, r.cell.GetRevision(), err)
 	}
+	r.publishTxnResultBytes()
 	r.flush.appliedBytes += len(data)
 	r.idle.hasNewCommands = r.idle.hasNewCommands || !cell.IsAdvanceEntry(data)
 	r.position.Store(r.cell.GetRevision())
@@ -211,6 +214,7 @@ func (r *replica) Tick() {
 // HandleLeadershipChange implements multiraft.Machine.
 func (r *replica) HandleLeadershipChange() {
 	r.writes.abandonProposals("leadership changed before it was applied")
+	r.abandonTxns()
 	r.writes.advanceAt, r.split.nextProposalAt = 0, 0
 	r.group.RequestFlush()
 }
@@ -226,6 +230,7 @@ func (r *replica) Close() {
 	r.cell.Release()
 	r.cellMutex.Unlock()
 	r.writes.abandonProposals("the replica closed before it was applied")
+	r.abandonTxns()
 	r.writes.usage.failAttempts(r.writes.unproposed, r.newClosedError())
 	r.writes.unproposed = nil
 }

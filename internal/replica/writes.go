@@ -48,7 +48,12 @@ func (r *replica) acceptWrite(attempt *Attempt) {
 	}
 	if err := r.checkWrite(attempt.Operation); err != nil {
 		attempt.finishWithError(err)
-	} else if r.writes.usage.reserveAttempt(attempt, "writes") {
+		return
+	}
+	if attempt.Operation.Type.IsTxn() && !r.admitTxn(attempt) {
+		return
+	}
+	if r.writes.usage.reserveAttempt(attempt, "writes") {
 		r.writes.unproposed = append(r.writes.unproposed, *attempt)
 		r.group.RequestFlush()
 	}
@@ -104,7 +109,11 @@ func (r *replica) proposeEntry(attempts []Attempt) (proposedCount int, refusal *
 	}
 	entry := cell.AppendEntryHeader(r.loop.entryBuffer[:0], entryTime)
 	for ; proposedCount < len(attempts) && len(entry) < targetEntryBytes; proposedCount++ {
-		entry = cell.AppendCommand(entry, attempts[proposedCount].Operation)
+		if attempt := &attempts[proposedCount]; attempt.Operation.Type.IsTxn() {
+			entry = r.appendTxn(entry, attempt, entryTime)
+		} else {
+			entry = cell.AppendCommand(entry, attempt.Operation)
+		}
 	}
 	r.loop.entryBuffer = entry
 	if err := r.group.Propose(entry); err != nil {
@@ -138,6 +147,9 @@ func (q *writeQueue) getOldestWaiter() *waiter {
 // so only the oldest can be answered. The outcome is committed, and therefore valid for any
 // attempt of request, whichever entry carried it.
 func (r *replica) HandleOutcome(request *cell.RequestKey, outcome cell.Outcome) {
+	if (len(r.txns.proposed) > 0 || outcome.IsOverCostLimit()) && !r.settleTxn(request, outcome) {
+		return
+	}
 	if len(r.writes.overdue.byRequest) > 0 {
 		r.finishOverdueWrite(request, outcome)
 	}

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/executor"
 	"github.com/muralto/cutline/internal/gateway"
@@ -225,6 +226,10 @@ func (n *Node) startNode(process *environment.Process, disk *node.Disk) {
 			c.invariants.checkMembership(n, group, membership)
 		},
 		ObserveApply: func(group directory.GroupID, index, term uint64, data []byte) {
+			if group != directory.RootGroupID && n.Identity.FeatureLevel < uint32(directory.SupportedFeatureLevel) &&
+				n.Identity.FeatureLevel < uint32(cell.GetFeatureLevel(data)) {
+				c.Failf("entry %d of group %d needs a feature level that node %s lacks", index, group, n.Identity.Name)
+			}
 			c.invariants.checkEntry(n, group, index, term, data)
 		},
 	})

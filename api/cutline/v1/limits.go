@@ -90,6 +90,8 @@ func (o *Operation) Validate() *Error {
 
 func (o *Operation) validateWrite() *Error {
 	switch {
+	case len(o.unknownFields) > 0:
+		return newUnknownFieldError(o.unknownFields, "Operation")
 	case len(o.Value) > MaxValueBytes && !o.Type.IsTxn() && o.Type != OperationType_OPERATION_TYPE_WRITE_ROWS:
 		return newInvalid("value has %d bytes; the limit is %d", len(o.Value), MaxValueBytes)
 	case o.GetIfRevision() < 0:

@@ -140,5 +140,12 @@ func (o *Operation) validateRowWrite() *Error {
 	if err := o.validateWrite(); err != nil {
 		return err
 	}
-	return ValidateRowBatch(o.Key, o.Value, o.AfterRevision)
+	if err := ValidateRowBatch(o.Key, o.Value, o.AfterRevision); err != nil {
+		return err
+	}
+	// Released logs may hold unknown fields, so this is no part of ValidateRowBatch, which Apply calls.
+	if err := rowBatchMessage.checkFields(o.Value, 0); err != nil {
+		return newInvalid("row batch of %d bytes: %v", len(o.Value), err)
+	}
+	return nil
 }

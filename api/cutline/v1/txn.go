@@ -104,7 +104,7 @@ func (t *TxnRequest) canGrow() bool {
 func (t *TxnRequest) BuildOperation() (*Operation, *Error) {
 	request := &TxnRequest{Conditions: t.Conditions, Success: t.Success, Failure: t.Failure, unknownFields: t.unknownFields}
 	encoded, _ := request.MarshalVT() // It has no failing path.
-	if err := checkTxnEncoding(encoded); err != nil {
+	if err := validateTxnEncoding(encoded); err != nil {
 		return nil, err
 	}
 	accesses, err := request.validateAccesses()
@@ -129,9 +129,22 @@ func (t OperationType) IsTxn() bool {
 
 // DecodeTxn returns the valid transaction in o.Value, which it references.
 func (o *Operation) DecodeTxn() (*TxnRequest, *Error) {
+	if err := validateTxnEncoding(o.Value); err != nil {
+		return nil, err
+	}
+	return o.unmarshalTxnValue()
+}
+
+// DecodeCommittedTxn is DecodeTxn for the log of a cell. It ignores unknown fields, as the release
+// did that could commit them.
+func (o *Operation) DecodeCommittedTxn() (*TxnRequest, *Error) {
 	if err := checkTxnEncoding(o.Value); err != nil {
 		return nil, err
 	}
+	return o.unmarshalTxnValue()
+}
+
+func (o *Operation) unmarshalTxnValue() (*TxnRequest, *Error) {
 	request := new(TxnRequest)
 	if err := request.UnmarshalVTUnsafe(o.Value); err != nil {
 		return nil, newInvalid("value is not an encoded TxnRequest: %v", err)
@@ -187,6 +200,17 @@ func unmarshalTxn(request *TxnRequest, message []byte) error {
 		return nil
 	}
 	return request.UnmarshalVT(message)
+}
+
+// validateTxnEncoding is checkTxnEncoding, and also refuses unknown fields.
+func validateTxnEncoding(message []byte) *Error {
+	if err := checkTxnEncoding(message); err != nil {
+		return err
+	}
+	if err := CheckTxnFields(message); err != nil {
+		return newInvalid("transaction of %d bytes: %v", len(message), err)
+	}
+	return nil
 }
 
 // checkTxnEncoding checks the size and the counts of an encoded TxnRequest, which bounds

@@ -11,7 +11,7 @@ import (
 )
 
 // This file encodes and decodes the messages of a stream without allocating. The
-// format is standard protobuf; unknown fields are skipped.
+// format is standard protobuf; unknown fields are skipped, except in an Operation.
 
 const (
 	varintField = uint64(protowire.VarintType)
@@ -107,7 +107,7 @@ type OperationBuffer struct {
 func (b *OperationBuffer) Decode(message []byte) error {
 	b.Operation = Operation{}
 	o, reader := &b.Operation, fieldReader{data: message}
-	for reader.readField() {
+	for field := message; reader.readField(); field = reader.data {
 		switch reader.tag {
 		case 1<<3 | varintField:
 			o.Id = reader.integer
@@ -139,6 +139,9 @@ func (b *OperationBuffer) Decode(message []byte) error {
 			o.TimeoutMs = uint32(reader.integer)
 		case 30<<3 | varintField:
 			o.Principal = uint32(reader.integer)
+		default:
+			// One unknown field is enough for Validate to refuse a write.
+			o.unknownFields = slices.Clip(field[:len(field)-len(reader.data)])
 		}
 	}
 	return reader.err

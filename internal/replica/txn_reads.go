@@ -1,0 +1,72 @@
+package replica
+
+import "time"
+
+// A read-only transaction may visit 10,000 rows, under the lock of its cell and on an executor that
+// serves other requests too. A Reader therefore evaluates only so many in one task, and the others
+// in later ones. That is linearizable, because each is still evaluated after its confirmation.
+
+const (
+	// maxTxnCostPerTask is the cost of about 32,000 rows.
+	maxTxnCostPerTask = 1 << 20
+	// requestByteCost stands for decoding a request, and for looking up its single keys.
+	requestByteCost = 8
+	// txnPause lets the executor poll its sockets, and lets Apply take the lock.
+	txnPause = 500 * time.Microsecond
+	// maxTxnDelay keeps a deferred attempt within the time that Attempt.Done promises.
+	maxTxnDelay = time.Second
+)
+
+// txnReads is the part of a Reader that paces transactions.
+type txnReads struct {
+	// taskCost is the cost of the transactions in the current task.
+	taskCost int64
+	// deferred is ordered by expiresAt.
+	deferred    []deferredTxn
+	isScheduled bool
+}
+
+type deferredTxn struct {
+	read      confirmedRead
+	expiresAt time.Duration
+}
+
+// deferTxn reports whether read, an attempt, is a transaction that it has left to a later task.
+func (r *Reader) deferTxn(read *confirmedRead) bool {
+	if r.txns.taskCost < maxTxnCostPerTask || !read.attempt.Operation.Type.IsTxn() {
+		return false
+	}
+	// The round that holds the attempt is reused.
+	copied := confirmedRead{queue: read.queue, key: read.key, attempt: new(*read.attempt)}
+	expiresAt := r.manager.config.Clock.GetElapsed() + maxTxnDelay
+	r.txns.deferred = append(r.txns.deferred, deferredTxn{read: copied, expiresAt: expiresAt})
+	r.scheduleDeferredTxns()
+	return true
+}
+
+func (r *Reader) scheduleDeferredTxns() {
+	if !r.txns.isScheduled && len(r.txns.deferred) > 0 {
+		r.txns.isScheduled = true
+		r.executor.PostAfter(txnPause, r.evaluateDeferredTxns)
+	}
+}
+
+func (r *Reader) evaluateDeferredTxns() {
+	r.txns.isScheduled = false
+	r.txns.taskCost = 0
+	now := r.manager.config.Clock.GetElapsed()
+	for len(r.txns.deferred) > 0 && r.txns.taskCost < maxTxnCostPerTask {
+		oldest := r.txns.deferred[0]
+		r.txns.deferred[0] = deferredTxn{}
+		r.txns.deferred = r.txns.deferred[1:]
+		if now < oldest.expiresAt {
+			r.evaluateBatch([]confirmedRead{oldest.read}, true)
+			continue
+		}
+		attempt := oldest.read.attempt
+		oldest.read.queue.usage.releaseAttempt(attempt)
+		attempt.finishWithError(newOverloadedError(
+			"a read-only transaction of cell %d has waited %v for earlier ones", attempt.Cell, maxTxnDelay))
+	}
+	r.scheduleDeferredTxns()
+}
