@@ -1,0 +1,28 @@
+# Strict decoding and feature levels
+
+## Problem
+
+Apply ignored what it did not understand, so replicas of two releases could diverge. At 33a7810 a transaction with an unknown field
+in a condition committed, and the root applied 9 of the 10 changes in `TestApplyStopsAtChangeThatItDoesNotUnderstand` without stopping.
+
+## Options
+
+These were compared by reasoning, not measured.
+
+| Option | Result |
+| --- | --- |
+| Make the existing transaction command strict | Rejected: a released log may hold an unknown field, and must replay. A new command type is strict, and the old one stays lenient. |
+| Each cell's leader asks its peers for their level | Rejected: a replica can later move to any node. |
+| The root's leader proposes a level | Rejected: an older node could join between its check and its entry. |
+| Apply raises the level to the lowest that the nodes have advertised | Chosen. Joins and advertisements are in one log, so they cannot race. A retired node counts while it has replicas. |
+
+Root state of a later release must not count as corrupt, because a corrupt checkpoint is discarded.
+
+## Adding an entry kind or a field
+
+1. Add a `directory.FeatureLevel`, and raise `SupportedFeatureLevel`.
+2. Refuse the request before proposing until the level is enabled (`Manager.hasFeatureLevel`, `Directory.FeatureLevel`).
+3. Omit a new JSON field while it is zero, and never remove a released one.
+4. Give a new field of a transaction or a row a new command type. The commands `TXN` and `WRITE_ROWS` must go on ignoring it.
+
+`WRITE_ROWS` has no strict command yet: its unknown fields are refused before proposing, and ignored at apply.
