@@ -22,6 +22,8 @@ type Conditions struct {
 	// Isolated names nodes and regions. Their nodes reach each other, but no other
 	// node, in either direction.
 	Isolated []string `json:"isolated,omitempty"`
+	// NodeDelayMilliseconds is added to what a node sends, by its name.
+	NodeDelayMilliseconds map[string]uint16 `json:"node_delay_ms,omitempty"`
 }
 
 // DecodeConditions parses and validates the content of a link file.

@@ -44,7 +44,7 @@ type Network struct {
 	mutex      sync.Mutex
 	conditions Conditions
 	nodes      []directory.Node
-	queues     map[string]*delayQueue // by source region
+	queues     map[string]*delayQueue // by source region, or delayed node
 	goroutines sync.WaitGroup
 }
 
@@ -152,14 +152,20 @@ func (n *Network) rebuildLinks() {
 	links := make(map[directory.NodeID]link, len(n.nodes))
 	for _, node := range n.nodes {
 		delay := n.conditions.GetOneWayDelay(node.Region, self.Region)
-		if delay > 0 && n.queues[node.Region] == nil && n.ctx.Err() == nil {
+		source := node.Region
+		if nodeDelay, isDelayed := n.conditions.NodeDelayMilliseconds[node.Name]; isDelayed {
+			// In the queue of its region, the node would also delay its neighbors.
+			source += "/" + node.Name
+			delay += time.Duration(nodeDelay) * time.Millisecond
+		}
+		if delay > 0 && n.queues[source] == nil && n.ctx.Err() == nil {
 			queue := &delayQueue{alarm: n.newAlarm()}
 			context.AfterFunc(n.ctx, queue.alarm.Close)
-			n.queues[node.Region] = queue
+			n.queues[source] = queue
 			n.goroutines.Go(func() { queue.deliverEvents(n.deliverEvent) })
 		}
 		isPartitioned := n.conditions.isIsolated(node) != n.conditions.isIsolated(self)
-		links[node.ID] = link{isPartitioned: isPartitioned, delay: delay, queue: n.queues[node.Region]}
+		links[node.ID] = link{isPartitioned: isPartitioned, delay: delay, queue: n.queues[source]}
 	}
 	n.links.Store(&links)
 }

@@ -25,6 +25,8 @@ type settings struct {
 	cellCount, scannerCount     int
 	cpusPerNode, firstCPU       int
 	clientCount, valueBytes     int
+	regionNodeCount             int
+	slowNodeCount               int
 	filter                      string
 	caseDuration                time.Duration
 	isProfiling                 bool
@@ -48,6 +50,10 @@ var scenarios = map[string]scenario{
 	"replace":    measureReplacement,
 	"move":       measureRegionMove,
 	"saturation": measureSaturation,
+
+	"slow-cpu":    newSlowNodeScenario(newPeriodicStop(70*time.Millisecond, 110*time.Millisecond)),
+	"starved-cpu": newSlowNodeScenario(newPeriodicStop(85*time.Millisecond, 100*time.Millisecond)),
+	"slow-link":   newSlowNodeScenario(delayPackets),
 
 	"access":       measureAccess,
 	"operations":   measureOperations,
@@ -77,6 +83,8 @@ func parseFlags() (s settings) {
 	flag.IntVar(&s.firstCPU, "first-cpu", 0, "the first of the consecutive CPUs that this process may use")
 	flag.IntVar(&s.clientCount, "clients", 64, "clients of large-values, and of cut-readers on each node")
 	flag.IntVar(&s.valueBytes, "value-bytes", 160, "the size of each value of bulk")
+	flag.IntVar(&s.regionNodeCount, "nodes", 6, "the nodes of slow-cpu, starved-cpu and slow-link")
+	flag.IntVar(&s.slowNodeCount, "slow-nodes", 1, "how many of those are slow")
 	flag.StringVar(&s.filter, "filter", "", "a regular expression that selects lines of operations by their SHAPE/MODE/OPERATION")
 	flag.DurationVar(&s.caseDuration, "case-duration", 200*time.Millisecond, "the time for each line of operations")
 	flag.BoolVar(&s.isProfiling, "profiling", false, "serve /debug/pprof/ on the metrics port of each node")
