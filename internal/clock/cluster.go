@@ -9,6 +9,8 @@ import (
 const (
 	// tolerance is how far cluster time may lie from the regional median.
 	tolerance = int64(100 * time.Millisecond / time.Microsecond)
+	// maxFollowedStep is the largest step of wall clocks that a running node follows, in microseconds.
+	maxFollowedStep = int64(time.Second / time.Microsecond)
 	// agreementTimeout is how long a starting node waits for a clock that agrees
 	// with its own before it selects among clocks that disagree.
 	agreementTimeout = 2 * time.Second
@@ -41,6 +43,8 @@ type Cluster struct {
 	// offset is cluster time minus elapsed time, in microseconds.
 	offset atomic.Int64
 	trust  atomic.Uint32
+	// startWallOffset is wall time minus elapsed time at the start of the node, in microseconds.
+	startWallOffset int64
 	// disagreeingSince is the last elapsed time at which no peer had a reading.
 	disagreeingSince time.Duration
 }
@@ -50,6 +54,7 @@ type Cluster struct {
 func NewCluster(source Source, lastTime int64) *Cluster {
 	created := &Cluster{source: source, disagreeingSince: source.GetElapsed()}
 	wallTime := source.GetWallTime()
+	created.startWallOffset = wallTime - source.GetElapsed().Microseconds()
 	created.offset.Store(max(wallTime, lastTime) - source.GetElapsed().Microseconds())
 	if wallTime >= lastTime-2*tolerance {
 		created.trust.Store(uint32(TrustStarting))
@@ -106,9 +111,12 @@ func (c *Cluster) Adjust(peers []Reading) {
 		}
 	}
 	adjusted := min(max(own.ClusterTime, lower-tolerance), upper+tolerance)
-	// Follow a majority of wall clocks forward, as after a suspend of all machines.
+	// Follow a majority of wall clocks forward, except through a large step since the start of this
+	// node. Revisions never fall, so a wrong step would be permanent, and would expire history and pins.
 	lowerWallTime, _ := getMedians(wallTimes)
-	if adjusted < lowerWallTime-2*tolerance {
+	unsteppedWallTime := c.startWallOffset + c.GetElapsed().Microseconds()
+	maxFollowedTime := max(adjusted, unsteppedWallTime) + maxFollowedStep
+	if adjusted < lowerWallTime-2*tolerance && lowerWallTime <= maxFollowedTime {
 		adjusted = lowerWallTime
 	}
 	c.offset.Add(adjusted - own.ClusterTime)

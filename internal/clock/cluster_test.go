@@ -69,12 +69,37 @@ func TestClockFollowsOnlyAMajorityOfWallClocks(t *testing.T) {
 	elapsed := new(time.Duration)
 	sources := []*fakeSource{{elapsed: elapsed}, {elapsed: elapsed}, {elapsed: elapsed}}
 	clocks := []*Cluster{NewCluster(sources[0], 0), NewCluster(sources[1], 0), NewCluster(sources[2], 0)}
-	for steppedIndex, expected := range []time.Duration{0, time.Hour} {
-		sources[steppedIndex].skew = time.Hour
+	for steppedIndex, expected := range []time.Duration{0, time.Second} {
+		sources[steppedIndex].skew = time.Second
 		exchangeReadings(elapsed, clocks, func(index int, lead time.Duration) {
 			if lead != expected {
 				t.Fatalf("with %d stepped wall clocks, clock %d is %v ahead, expected %v", steppedIndex+1, index, lead, expected)
 			}
 		})
+	}
+}
+
+func TestLargeStepIsFollowedOnlyAfterRestart(t *testing.T) {
+	const year = 365 * 24 * time.Hour
+	for _, step := range []time.Duration{-year, -3 * time.Second, 3 * time.Second, time.Hour, year} {
+		elapsed := new(time.Duration)
+		sources := []*fakeSource{{elapsed: elapsed}, {elapsed: elapsed}, {elapsed: elapsed}}
+		clocks := []*Cluster{NewCluster(sources[0], 0), NewCluster(sources[1], 0), NewCluster(sources[2], 0)}
+		requireLead := func(expected time.Duration) {
+			exchangeReadings(elapsed, clocks, func(index int, lead time.Duration) {
+				if lead != expected {
+					t.Fatalf("after a step of %v, clock %d is %v ahead, expected %v", step, index, lead, expected)
+				}
+			})
+		}
+		for _, source := range sources {
+			source.skew = step
+			requireLead(0)
+		}
+		for index, source := range sources {
+			lastTime, _ := clocks[index].GetClusterTime()
+			clocks[index] = NewCluster(source, lastTime)
+		}
+		requireLead(max(step, 0))
 	}
 }

@@ -65,6 +65,9 @@ func (r *replica) checkWrite(operation *cutlinev1.Operation) *cutlinev1.Error {
 	if !r.group.IsLeader() {
 		return r.convertGroupError(multiraft.ErrNotLeader)
 	}
+	if err := r.checkAfterRevision(operation.AfterRevision); err != nil {
+		return err
+	}
 	if operation.Type == cutlinev1.OperationType_OPERATION_TYPE_ADVANCE || operation.Type == cell.CommandSetKeyGroups {
 		return nil
 	}
@@ -105,7 +108,7 @@ func (r *replica) proposeWrites() {
 func (r *replica) proposeEntry(attempts []Attempt) (proposedCount int, refusal *cutlinev1.Error) {
 	entryTime, isValid := r.config.Clock.GetClusterTime()
 	if !isValid {
-		return 0, newUnavailableError("the leader of cell %d has not yet validated its clock", r.id)
+		return 0, r.newInvalidClockError()
 	}
 	entry := cell.AppendEntryHeader(r.loop.entryBuffer[:0], entryTime)
 	for ; proposedCount < len(attempts) && len(entry) < targetEntryBytes; proposedCount++ {
