@@ -45,9 +45,9 @@ type Config struct {
 	// by default because it costs both sides more CPU (journal/client-stream.md). Set it if
 	// the endpoints are gRPC proxies.
 	UseGRPCStream bool
-	// FollowRedirects lets a node move the Client to a less busy node of its region, also to
-	// one that is not in Endpoints. New nodes thereby get their share of the requests. It is off
-	// by default because it needs the advertised addresses of all nodes to be reachable, as they
+	// FollowRedirects lets a busy node move the Client to a node of its region that is not in
+	// Endpoints; among Endpoints it always may. New nodes thereby get their share of the requests. It
+	// is off by default because it needs the advertised addresses of all nodes to be reachable, as they
 	// are not behind a proxy or a tunnel (journal/balancer.md).
 	FollowRedirects bool
 	// TLS enables mutual TLS. The files are read again for each new connection, so they may

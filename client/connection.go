@@ -147,7 +147,7 @@ func (c *Client) handleResponse(source *connection, response *cutlinev1.BatchRes
 		c.hasAuthenticated = true
 		c.updateConnections(now)
 	}
-	if response.Redirect != "" && c.config.FollowRedirects {
+	if response.Redirect != "" {
 		c.followRedirect(response.Redirect, now)
 	}
 	for _, result := range response.Results {

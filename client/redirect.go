@@ -9,7 +9,13 @@ import (
 const maxLearnedEndpointCount = 8
 
 // followRedirect makes address the most preferred endpoint. Calls move there once it is ready.
+//
+// Without Config.FollowRedirects it ignores an address that is not configured. Behind a tunnel, an
+// advertised address may belong to another cluster, which would then receive the writes.
 func (c *Client) followRedirect(address string, now time.Duration) {
+	if !c.config.FollowRedirects && !slices.Contains(c.config.Endpoints, address) {
+		return
+	}
 	preferred := &endpoint{address: address}
 	if index := slices.IndexFunc(c.endpoints, func(known *endpoint) bool { return known.address == address }); index >= 0 {
 		preferred = c.endpoints[index]

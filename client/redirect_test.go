@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
 
 func TestRedirectReordersAndBoundsEndpoints(t *testing.T) {
-	c, err := New(Config{Endpoints: []string{"a:1", "b:1", "c:1"}})
+	c, err := New(Config{Endpoints: []string{"a:1", "b:1", "c:1"}, FollowRedirects: true})
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -30,5 +32,23 @@ func TestRedirectReordersAndBoundsEndpoints(t *testing.T) {
 	}
 	if addresses := listAddresses(); len(addresses) != 3+maxLearnedEndpointCount || !slices.Contains(addresses, "b:1") {
 		t.Fatalf("the endpoints are %q; expected the configured ones and %d more", addresses, maxLearnedEndpointCount)
+	}
+}
+
+func TestDefaultClientFollowsRedirectsOnlyAmongItsEndpoints(t *testing.T) {
+	first := startNode(t, &fakeNode{})
+	second := startNode(t, &fakeNode{})
+	unlisted := startNode(t, &fakeNode{})
+	c := connectClient(t, first, second)
+	for _, address := range []string{second.address, unlisted.address} {
+		c.mutex.Lock()
+		source := c.primary
+		c.mutex.Unlock()
+		c.handleResponse(source, &cutlinev1.BatchResponse{ClusterTime: fakeClusterTime, Redirect: address})
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(c.endpoints) != 2 || c.endpoints[0].address != second.address {
+		t.Fatalf("the first of %d endpoints is %s; expected %s", len(c.endpoints), c.endpoints[0].address, second.address)
 	}
 }

@@ -53,7 +53,6 @@ func (s *CutlineStore) Connect(region, group int) (Connection, error) {
 	config := s.ClientConfig
 	// The run bounds the outstanding operations itself.
 	config.Endpoints, config.MaxOutstanding = orderEndpoints(s.endpoints[region], group), maxInFlight
-	config.FollowRedirects = true
 	connected, err := client.New(config)
 	if err != nil {
 		return nil, err

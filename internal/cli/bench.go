@@ -40,6 +40,8 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 		return options.runBench(ctx, runOptions, clientConfig)
 	}, options)
 	command.Flags().BoolVar(&clientConfig.UseGRPCStream, "grpc-stream", false, "send operations over the gRPC stream instead of plain frames")
+	command.Flags().BoolVar(&clientConfig.FollowRedirects, "follow-redirects", false,
+		"let clients also move to nodes that join during the run")
 	command.Flags().DurationVar(&clientConfig.SendInterval, "send-interval", 0,
 		"how long a busy client waits for a larger batch; 0 is the client's default, and a negative value disables it")
 	return command
