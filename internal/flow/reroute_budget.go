@@ -11,9 +11,10 @@ const (
 )
 
 // GetLateReadAge returns the age at which a read goes to a second replica, in a region with medianRoundTrip.
-func GetLateReadAge(medianRoundTrip time.Duration) time.Duration {
+// leaderRoundTrip is that in the NodeReport of the leader. Every replica would wait that long for it.
+func GetLateReadAge(medianRoundTrip, leaderRoundTrip time.Duration) time.Duration {
 	// A forwarded read takes two round trips.
-	return max(MinLateReadAge, slowFactor*2*medianRoundTrip)
+	return max(MinLateReadAge, 2*slowFactor*medianRoundTrip, 2*2*leaderRoundTrip)
 }
 
 // RerouteBudget limits the reads that go to a second replica. Under overload all reads are late, and

@@ -26,8 +26,11 @@ func (m *lateGetMonitor) scheduleCheck() {
 func (m *lateGetMonitor) rerouteLateGets() {
 	f := m.forwarder
 	now := f.gateway.config.Clock.GetElapsed()
-	lateAge := f.gateway.config.Endpoint.GetLateReadAge()
 	f.abandonGets(func(slot *getSlot) bool {
+		if now-slot.sentAt < flow.MinLateReadAge {
+			return false
+		}
+		lateAge := f.gateway.config.Endpoint.GetLateReadAge(slot.node)
 		// Close to the deadline, the first attempt is more likely to succeed than a second one.
 		return now-slot.sentAt >= lateAge && slot.get.Deadline-now > lateAge && m.budget.AdmitReads(1, now)
 	})

@@ -85,8 +85,8 @@ func (h *Host) listConfirmers() []*Confirmer {
 }
 
 // ConfirmReadWith is ConfirmRead for the executor of c, which must be the caller and runs done.
-// The Machine may have been closed when done runs. readCount is the number of client reads that wait for
-// it. If that is not 0, a late confirmation may fail early, so that they go to another replica.
+// The Machine may have been closed when done runs. readCount is the number of waiting client reads that
+// could go to another replica. If that is not 0, done may run with ErrLate before it runs with the result.
 func (g *Group) ConfirmReadWith(c *Confirmer, readCount int, done func(error)) {
 	tracker := c.trackers[g.id]
 	if tracker == nil || tracker.group != g {
@@ -194,7 +194,7 @@ func (c *Confirmer) addProbe(probe readProbe) {
 func (c *Confirmer) handleTick() {
 	now := c.host.config.Clock.GetElapsed()
 	for index := 0; index < len(c.active); index++ {
-		c.failLateReads(c.active[index], now)
+		c.reportLateReads(c.active[index], now)
 		c.active[index].handleTick(now)
 	}
 	maps.DeleteFunc(c.trackers, func(_ directory.GroupID, tracker *readTracker) bool { return !tracker.isActive })

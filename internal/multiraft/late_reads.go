@@ -1,9 +1,13 @@
 package multiraft
 
-import "time"
+import (
+	"errors"
+	"time"
+)
 
 // A read on a follower waits for the leader's reply, and then for the local apply. If either is late,
-// the read fails, and its gateway repeats it on another replica. A read has no effect, so that is safe.
+// a first attempt fails, and its gateway repeats it on another replica. Later attempts wait: if the leader is
+// slow, every replica is late, and the read would move between them until its deadline.
 
 const (
 	// minLagDuration is the least time for which reads bypass a replica that has delayed one.
@@ -11,6 +15,9 @@ const (
 	// A read that leaves the local replica is still evaluated only once, so the budget has a floor.
 	minReroutesPerSecond = 5000
 )
+
+// ErrLate reports that a confirmation is late. It is still pending.
+var ErrLate = errors.New("the replica is late in confirming the read")
 
 type lagState struct {
 	// laggingUntil is 0 until a tick has seen Group.laggingIndex.
@@ -39,30 +46,29 @@ func (g *Group) tickLag(now time.Duration) {
 	}
 }
 
-// failLateReads runs on each tick of c.
-func (c *Confirmer) failLateReads(tracker *readTracker, now time.Duration) {
-	g := tracker.group
-	awaitedIndex := tracker.awaitedIndex
+// reportLateReads runs on each tick of c.
+func (c *Confirmer) reportLateReads(tracker *readTracker, now time.Duration) {
+	g, leader := tracker.group, tracker.status.leader
+	// A read that was confirmed since the last tick is probably about to finish.
+	isApplyLate := tracker.awaitedIndex > g.appliedIndex.Load()
 	tracker.awaitedIndex = 0
-	if tracker.status.leader == g.replicaID {
+	if len(tracker.reads) == 0 || leader == g.replicaID {
 		// No replica is faster than the leader.
 		return
 	}
-	latestArrival := now - c.host.config.Endpoint.GetLateReadAge()
-	for len(tracker.reads) > 0 {
-		read := &tracker.reads[0]
-		// A read that was confirmed since the last tick is probably about to finish.
-		isProgressing := read.index != 0 && awaitedIndex <= g.appliedIndex.Load()
-		// No other replica could confirm a read during an election.
-		needsElection := read.index == 0 && tracker.status.leader == 0
-		isLate := read.arrivedAt <= latestArrival && read.readCount > 0 && !isProgressing && !needsElection
-		if isLate && read.index != 0 {
+	tracker.awaitedIndex = tracker.reads[0].index
+	latestArrival := now - c.host.config.Endpoint.GetLateReadAge(leader.GetNode())
+	for index := 0; index < len(tracker.reads) && tracker.reads[index].arrivedAt <= latestArrival; index++ {
+		read := &tracker.reads[index]
+		if isApplyLate {
 			g.laggingIndex.Store(max(read.index, tracker.leaderCommit))
-		}
-		if !isLate || !c.rerouteBudget.AdmitReads(read.readCount, now) {
-			tracker.awaitedIndex = read.index
+		} else if read.index != 0 || leader == 0 {
+			// No other replica could confirm a read during an election.
 			return
 		}
-		tracker.finishOldestRead(ErrUnavailable)
+		if read.readCount > 0 && c.rerouteBudget.AdmitReads(read.readCount, now) {
+			read.readCount = 0
+			read.done(ErrLate)
+		}
 	}
 }

@@ -40,7 +40,7 @@ type pendingRead struct {
 	round     uint64
 	index     uint64
 	arrivedAt time.Duration
-	// readCount is the number of client reads that wait for this one. It is 0 if it must not fail early.
+	// readCount is that of ConfirmReadWith, and 0 once done has received ErrLate.
 	readCount int
 	done      func(error)
 }

@@ -60,9 +60,15 @@ func (e *Endpoint) GetSpeedStatus() SpeedStatus {
 	return SpeedStatus{}
 }
 
-// GetLateReadAge returns the age at which a read within the region goes to a second replica.
-func (e *Endpoint) GetLateReadAge() time.Duration {
-	return flow.GetLateReadAge(e.GetSpeedStatus().MedianRoundTrip)
+// GetLateReadAge returns the age at which a read that waits for leader goes to a second replica.
+func (e *Endpoint) GetLateReadAge(leader directory.NodeID) time.Duration {
+	var leaderRoundTrip time.Duration
+	if known := (*e.peers.Load())[leader]; known != nil {
+		known.speed.mutex.Lock()
+		leaderRoundTrip = known.speed.report.RoundTrip
+		known.speed.mutex.Unlock()
+	}
+	return flow.GetLateReadAge(e.GetSpeedStatus().MedianRoundTrip, leaderRoundTrip)
 }
 
 // IsAvoided reports whether node, which may be this one, is too slow for the work with key.

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"errors"
 	"maps"
 	"time"
 
@@ -180,8 +181,7 @@ func (r *Reader) getConfirmer(queue *readQueue) *multiraft.Confirmer {
 // ConfirmReads starts one quorum round for all reads that have been accepted.
 func (r *Reader) ConfirmReads() {
 	for _, queue := range r.accepting {
-		readCount := len(queue.open.gets) + len(queue.open.attempts)
-		queue.target.group.ConfirmReadWith(r.getConfirmer(queue), readCount, queue.open.done)
+		queue.target.group.ConfirmReadWith(r.getConfirmer(queue), len(queue.open.gets), queue.open.done)
 		queue.open = nil
 	}
 	clear(r.accepting)
@@ -192,9 +192,7 @@ func (r *Reader) ConfirmReads() {
 // overlap. Any instant after its confirmation is a valid linearization point for a read.
 func (r *Reader) finishRound(round *readRound, err error) {
 	if err != nil {
-		refusal := round.queue.target.convertGroupError(err)
-		round.visitReads(func(read confirmedRead) { r.finishRead(&read, &cutlinev1.Result{Error: cloneError(refusal)}) })
-		round.releaseRound()
+		r.failRound(round, err)
 		return
 	}
 	if len(r.confirmed) == 0 {
@@ -203,6 +201,23 @@ func (r *Reader) finishRound(round *readRound, err error) {
 	r.confirmed, round.queue.resultBytes = append(r.confirmed, round), 0
 	cpucache.PrefetchSlice(round.gets, 2*cpucache.LineBytes)
 	cpucache.PrefetchSlice(round.keys, 2*cpucache.LineBytes)
+}
+
+// failRound ends the reads of round. multiraft.ErrLate ends only its gets, which are first attempts,
+// and the round stays pending.
+func (r *Reader) failRound(round *readRound, err error) {
+	isFinal := !errors.Is(err, multiraft.ErrLate)
+	refusal := round.queue.target.convertGroupError(err)
+	round.visitReads(func(read confirmedRead) {
+		if isFinal || read.get != nil {
+			r.finishRead(&read, &cutlinev1.Result{Error: cloneError(refusal)})
+		}
+	})
+	clear(round.gets)
+	round.gets = round.gets[:0]
+	if isFinal {
+		round.releaseRound()
+	}
 }
 
 func (round *readRound) visitReads(visit func(confirmedRead)) {

@@ -148,3 +148,19 @@ func TestGetsBypassLaggingReplica(t *testing.T) {
 	checkAtMost(t, "the p50 of gets", report.Reads.P50, 5*time.Millisecond)
 	checkAtMost(t, "the p99 of gets", report.Reads.P99, 150*time.Millisecond)
 }
+
+// Every replica waits for the leader, so a read must not move between them repeatedly.
+func TestGetsOfSlowLeaderMoveAtMostOnce(t *testing.T) {
+	c := startLimitedCluster(t, 6, 6, Hardware{})
+	cells := c.Initial.Cells[:1]
+	leader := c.FindLeader(cells[0].ID)
+	config := TrafficConfig{Rate: 500, ReadFraction: 1, Cells: cells, Gateways: excludeNodes(c.Nodes, leader)}
+	traffic := c.StartTraffic(config)
+	c.Scheduler.RunFor(time.Second)
+	leader.AddPacketDelay(slowPacketDelay)
+	// The window ends before the demotion.
+	window := c.RunWindow(2 * time.Second)
+	traffic.Stop()
+	slow := logWindow(t, "slow leader", traffic, window)
+	checkAtMost(t, "the p99 of gets", slow.Reads.P99, slowPacketDelay*5/2)
+}
