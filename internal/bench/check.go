@@ -3,6 +3,8 @@ package bench
 import (
 	"bytes"
 	"fmt"
+	"math"
+	"regexp"
 	"sync"
 	"sync/atomic"
 
@@ -65,6 +67,12 @@ func (t *revisionTable) recordRevision(keyID uint64, revision int64) {
 	}
 }
 
+// checkKeyPattern matches the keys of "cutline check", which writes to every cell and may run beside the load.
+var checkKeyPattern = regexp.MustCompile(`check-[a-z2-7]{8}/`)
+
+// checkKeyIndex is the index that checkRow returns for such a key.
+const checkKeyIndex = math.MaxUint64
+
 // rowChecker checks the rows of a list or a scan as they arrive.
 type rowChecker struct {
 	keys *workload.PrefixRange
@@ -76,7 +84,6 @@ type rowChecker struct {
 
 // checkRow returns the index of key.
 func (c *rowChecker) checkRow(key, value []byte) (uint64, error) {
-	c.rowCount++
 	if bytes.Compare(key, c.previousKey) <= 0 {
 		return 0, fmt.Errorf("key %q follows key %q", key, c.previousKey)
 	}
@@ -85,6 +92,10 @@ func (c *rowChecker) checkRow(key, value []byte) (uint64, error) {
 		return 0, fmt.Errorf("key %q is outside the requested range %v", key, c.bounds)
 	}
 	index, isValid := c.keys.KeySet.ParseKey(key, c.keys.Region)
+	if !isValid && checkKeyPattern.Match(key) {
+		return checkKeyIndex, nil
+	}
+	c.rowCount++
 	if !isValid {
 		return 0, fmt.Errorf("key %q is not a key of this workload, seed and key count", key)
 	}
@@ -115,6 +126,7 @@ func checkList(keys *workload.PrefixRange, rows []*cutlinev1.Row, drawnKey []byt
 	verified := *keys
 	verified.StableCount = min(keys.StableCount, maxVerifiedListKeys)
 	var verifiedCount uint64
+	var lastWorkloadKey []byte
 	for _, row := range rows {
 		index, err := checker.checkRow(row.Key, row.Value)
 		if err == nil && bytes.Equal(row.Key, drawnKey) {
@@ -126,12 +138,18 @@ func checkList(keys *workload.PrefixRange, rows []*cutlinev1.Row, drawnKey []byt
 		if index < verified.FirstStableIndex+verified.StableCount {
 			verifiedCount++
 		}
+		if index != checkKeyIndex {
+			lastWorkloadKey = row.Key
+		}
 	}
 	if len(rows) < limit {
 		return checkStableCount(keys, checker.stableCount)
 	}
-	if expected := verified.CountStableKeysThrough(checker.previousKey); verifiedCount != expected {
-		return fmt.Errorf("the rows through %q omit %d stable keys", checker.previousKey, expected-verifiedCount)
+	if lastWorkloadKey == nil {
+		return nil
+	}
+	if expected := verified.CountStableKeysThrough(lastWorkloadKey); verifiedCount != expected {
+		return fmt.Errorf("the rows through %q omit %d stable keys", lastWorkloadKey, expected-verifiedCount)
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/client/bulk"
 	"github.com/muralto/cutline/internal/keyspace"
 )
 
@@ -98,13 +99,28 @@ func (c cutlineConnection) FindCutBefore(ctx context.Context, instant time.Time)
 	return cut.Number, err
 }
 
+func convertRange(keys keyspace.Range) client.Range {
+	return client.Between(string(keys.Start), string(keys.End))
+}
+
 func (c cutlineConnection) KeepCut(keys keyspace.Range, cut uint64) (release func()) {
-	return c.KeepSnapshot(client.Between(string(keys.Start), string(keys.End)), client.AtCut(cut), time.Second)
+	return c.KeepSnapshot(convertRange(keys), client.AtCut(cut), time.Second)
+}
+
+func (c cutlineConnection) DivideCut(
+	ctx context.Context, keys keyspace.Range, cut uint64, partCount int,
+) ([]keyspace.Range, error) {
+	parts, err := bulk.DivideCut(ctx, c.Client, convertRange(keys), cut, partCount)
+	ranges := make([]keyspace.Range, len(parts))
+	for index, part := range parts {
+		ranges[index] = keyspace.Range{Start: []byte(part.Start), End: []byte(part.End)}
+	}
+	return ranges, err
 }
 
 func (c cutlineConnection) Scan(ctx context.Context, keys keyspace.Range, cut uint64, visit func(key, value []byte)) error {
-	return c.ScanBorrowing(ctx, client.Between(string(keys.Start), string(keys.End)), client.AtCut(cut), func(row *cutlinev1.Row) bool {
+	return c.ScanBorrowing(ctx, convertRange(keys), client.AtCut(cut), func(row *cutlinev1.Row) bool {
 		visit(row.Key, row.Value)
 		return true
-	})
+	}, client.WithoutPin())
 }

@@ -150,6 +150,14 @@ func (s *fakeStore) FindCutBefore(context.Context, time.Time) (uint64, error) { 
 
 func (s *fakeStore) KeepCut(keyspace.Range, uint64) func() { return func() {} }
 
+// DivideCut gives each part one cell, and the last part all others.
+func (s *fakeStore) DivideCut(_ context.Context, keys keyspace.Range, _ uint64, count int) ([]keyspace.Range, error) {
+	parts := splitRange(keys, s.splitKeys)
+	parts = parts[:min(count, len(parts))]
+	parts[len(parts)-1].End = keys.End
+	return parts, nil
+}
+
 func (s *fakeStore) Scan(_ context.Context, keys keyspace.Range, _ uint64, visit func(key, value []byte)) error {
 	s.mutex.Lock()
 	rows := s.listRows(keys, -1)

@@ -2,7 +2,6 @@ package bench
 
 import (
 	"encoding/json"
-	"fmt"
 	"math"
 	"time"
 
@@ -13,6 +12,8 @@ const (
 	// infiniteDuration is the latency of a request that failed.
 	infiniteDuration     time.Duration = math.MaxInt64
 	maxHistogramDuration               = 24 * time.Hour
+	// maxBucketSampleCount keeps the sum over a decoded histogram from overflowing.
+	maxBucketSampleCount = 1 << 40
 )
 
 // Histogram counts durations with three significant digits, down to a microsecond.
@@ -22,10 +23,10 @@ type Histogram struct {
 	infiniteCount int64
 }
 
-// encodedHistogram maps microseconds to counts.
 type encodedHistogram struct {
-	Counts        map[int64]int64 `json:"counts"`
-	InfiniteCount int64           `json:"infinite_count"`
+	// Counts is the output of packCounts.
+	Counts        []byte `json:"counts"`
+	InfiniteCount int64  `json:"infinite_count"`
 }
 
 func (h *Histogram) getFinite() *hdrhistogram.Histogram {
@@ -64,15 +65,9 @@ func (h *Histogram) getQuantile(share float64) time.Duration {
 	return time.Duration(h.finite.ValueAtPercentile(100*rank/finiteCount)) * time.Microsecond
 }
 
-// MarshalJSON encodes the buckets that are not empty.
+// MarshalJSON encodes all buckets, without loss.
 func (h *Histogram) MarshalJSON() ([]byte, error) {
-	encoded := encodedHistogram{Counts: map[int64]int64{}, InfiniteCount: h.infiniteCount}
-	for _, bucket := range h.getFinite().Distribution() {
-		if bucket.Count > 0 {
-			encoded.Counts[bucket.From] = bucket.Count
-		}
-	}
-	return json.Marshal(encoded)
+	return json.Marshal(encodedHistogram{packCounts(h.getFinite().Export().Counts), h.infiniteCount})
 }
 
 // UnmarshalJSON inverts MarshalJSON.
@@ -82,10 +77,12 @@ func (h *Histogram) UnmarshalJSON(data []byte) error {
 		return err
 	}
 	*h = Histogram{infiniteCount: encoded.InfiniteCount}
-	for microseconds, count := range encoded.Counts {
-		if microseconds < 0 || count < 0 || h.getFinite().RecordValues(microseconds, count) != nil {
-			return fmt.Errorf("histogram bucket of %d microseconds with count %d is out of range", microseconds, count)
-		}
+	snapshot := h.getFinite().Export()
+	counts, err := unpackCounts(encoded.Counts, len(snapshot.Counts), maxBucketSampleCount)
+	if err != nil {
+		return err
 	}
+	snapshot.Counts = counts
+	h.finite = hdrhistogram.Import(snapshot)
 	return nil
 }

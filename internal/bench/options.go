@@ -34,6 +34,10 @@ type Options struct {
 	UsesKernelTimer bool
 	// HasTimeline adds the goodput and the p99 of each measured second to the result.
 	HasTimeline bool
+	// HasUndividedScans makes one process read all keys that a scan has in a region. It is off by default
+	// because the link of that process then limits the scan. Set it to model a job with a single reader
+	// (journal/divided-scans.md).
+	HasUndividedScans bool
 	// CutSampleRate bounds the cut lag samples per second in each region; 0 selects 20.
 	CutSampleRate int
 	// OnCutSample, if set, sees each sample of the measured time. Calls do not overlap.

@@ -41,6 +41,7 @@ type Percentiles struct {
 type ScanReport struct {
 	Prefix        string      `json:"prefix"`
 	RowCount      uint64      `json:"row_count"`
+	MaxRowCount   uint64      `json:"max_row_count"`
 	RowsPerSecond float64     `json:"rows_per_s"`
 	Duration      Percentiles `json:"duration"`
 	LateCount     int64       `json:"late_count"`
@@ -63,14 +64,15 @@ type Report struct {
 	ErrorShare             float64      `json:"error_share"`
 	Counts
 
-	InRegionWrites Percentiles    `json:"in_region_writes"`
-	RemoteWrites   Percentiles    `json:"remote_writes"`
-	InRegionReads  Percentiles    `json:"in_region_reads"`
-	RemoteReads    Percentiles    `json:"remote_reads"`
-	SendDelay      Percentiles    `json:"send_delay"`
-	CutLags        []Percentiles  `json:"cut_lag_by_region"`
-	Scans          []ScanReport   `json:"scans"`
-	Timeline       []SecondReport `json:"timeline,omitempty"`
+	InRegionWrites Percentiles       `json:"in_region_writes"`
+	RemoteWrites   Percentiles       `json:"remote_writes"`
+	InRegionReads  Percentiles       `json:"in_region_reads"`
+	RemoteReads    Percentiles       `json:"remote_reads"`
+	SendDelay      Percentiles       `json:"send_delay"`
+	CutLags        []Percentiles     `json:"cut_lag_by_region"`
+	Scans          []ScanReport      `json:"scans"`
+	Timeline       []SecondReport    `json:"timeline,omitempty"`
+	Generators     []GeneratorReport `json:"generators,omitempty"`
 
 	LoadedKeyCount uint64            `json:"loaded_key_count"`
 	LoadSeconds    float64           `json:"load_s"`
@@ -105,6 +107,7 @@ func (r *Result) BuildReport() *Report {
 		SendDelay:      r.SendDelay.getPercentiles(),
 		Scans:          []ScanReport{},
 		Timeline:       r.Timeline.buildReport(),
+		Generators:     r.Generators,
 		LoadedKeyCount: r.LoadedKeyCount,
 		LoadSeconds:    r.LoadDuration.Round(time.Millisecond).Seconds(),
 		WorkloadName:   r.WorkloadName,
@@ -139,6 +142,7 @@ func (s *ScanResult) buildReport() ScanReport {
 	var totalDuration time.Duration
 	for _, outcome := range s.Outcomes {
 		report.RowCount += outcome.RowCount
+		report.MaxRowCount = max(report.MaxRowCount, outcome.RowCount)
 		totalDuration += outcome.Duration
 		if outcome.HasFailed {
 			report.ErrorCount++
@@ -199,6 +203,7 @@ func (r *Report) writeTraffic(text *strings.Builder) {
 		fmt.Fprintf(text, "Scan %q: %d scans, %d rows, %.0f rows/s, p50 %v, max %v, %d late, %d failed\n",
 			scan.Prefix, scan.Duration.Count, scan.RowCount, scan.RowsPerSecond, scan.Duration.P50, scan.Duration.Max, scan.LateCount, scan.ErrorCount)
 	}
+	r.writeGenerators(text)
 	fmt.Fprintf(text, "Longest write outage: %v\n", r.MaxWriteOutage)
 	fmt.Fprintf(text, "Errors: %d of %d requests (%.4f%%), and %d during warm-up\n", r.ErrorCount, r.RequestCount, 100*r.ErrorShare, r.WarmupErrorCount)
 	for _, example := range r.ErrorExamples {

@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	resultFormatVersion = 1
+	resultFormatVersion = 2
 	maxExampleCount     = 10
 )
 
@@ -30,6 +30,7 @@ type Settings struct {
 	InFlight             int     `json:"in_flight"`
 	ProcessCount         int     `json:"process_count"`
 	IsLoadOnly           bool    `json:"load_only"`
+	HasUndividedScans    bool    `json:"undivided_scans"`
 }
 
 // Traffic measures the reads or the writes of a run.
@@ -72,6 +73,18 @@ type ScanOutcome struct {
 	RowCount  uint64        `json:"row_count"`
 	Duration  time.Duration `json:"duration_ns"`
 	HasFailed bool          `json:"failed,omitempty"`
+	// StableCount and ExpectedStableCount cover the keys that processes have divided. No process knows how
+	// many stable keys its own range has, so only the sums over all processes must be equal.
+	StableCount         uint64 `json:"stable_count,omitempty"`
+	ExpectedStableCount uint64 `json:"expected_stable_count,omitempty"`
+}
+
+func (o *ScanOutcome) addPart(part ScanOutcome) {
+	o.RowCount += part.RowCount
+	o.Duration = max(o.Duration, part.Duration)
+	o.HasFailed = o.HasFailed || part.HasFailed
+	o.StableCount += part.StableCount
+	o.ExpectedStableCount += part.ExpectedStableCount
 }
 
 // ScanResult holds the scans of one entry of the workload, by sequence number.
@@ -95,6 +108,8 @@ type Result struct {
 	CutLags        []Histogram   `json:"cut_lags"`
 	MaxWriteOutage time.Duration `json:"max_write_outage_ns"`
 	Scans          []ScanResult  `json:"scans"`
+	// Generators has one element per process.
+	Generators []GeneratorReport `json:"generators"`
 }
 
 func appendExamples(examples []string, messages ...string) []string {
@@ -149,7 +164,21 @@ func (s *ScanResult) addOutcome(number int, part ScanOutcome) {
 		s.Outcomes = map[int]ScanOutcome{}
 	}
 	known := s.Outcomes[number]
-	s.Outcomes[number] = ScanOutcome{known.RowCount + part.RowCount, max(known.Duration, part.Duration), known.HasFailed || part.HasFailed}
+	known.addPart(part)
+	s.Outcomes[number] = known
+}
+
+// checkDividedScans counts each scan that has omitted a stable key as a wrong answer. r covers all processes.
+func (r *Result) checkDividedScans() {
+	for _, scan := range r.Scans {
+		for _, number := range slices.Sorted(maps.Keys(scan.Outcomes)) {
+			outcome := scan.Outcomes[number]
+			if !outcome.HasFailed && outcome.StableCount != outcome.ExpectedStableCount {
+				r.addWrongAnswer(fmt.Sprintf("scan %d of %q", number, scan.Prefix),
+					fmt.Errorf("the processes read %d stable keys; expected %d", outcome.StableCount, outcome.ExpectedStableCount))
+			}
+		}
+	}
 }
 
 // MergeResults combines the results of all processes of one run.
@@ -176,12 +205,17 @@ func MergeResults(results []*Result) (*Result, error) {
 	if !isComplete {
 		return nil, fmt.Errorf("the results have process indexes %v; each of 0 to %d is required once", merged.ProcessIndexes, merged.Settings.ProcessCount-1)
 	}
+	merged.checkDividedScans()
+	slices.SortFunc(merged.Generators, func(left, right GeneratorReport) int {
+		return left.ProcessIndex - right.ProcessIndex
+	})
 	return merged, nil
 }
 
 func (r *Result) addResult(other *Result) {
 	maps.Copy(r.Overrides, other.Overrides)
 	r.ProcessIndexes = append(r.ProcessIndexes, other.ProcessIndexes...)
+	r.Generators = append(r.Generators, other.Generators...)
 	r.LoadedKeyCount += other.LoadedKeyCount
 	r.LoadDuration = max(r.LoadDuration, other.LoadDuration)
 	r.MaxWriteOutage = max(r.MaxWriteOutage, other.MaxWriteOutage)

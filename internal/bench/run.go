@@ -96,6 +96,7 @@ func newRun(store Store, options Options) (*run, error) {
 			WarmupSeconds: spec.Warmup.Seconds(), DurationSeconds: spec.Duration.Seconds(),
 			RegionCount: spec.RegionCount, ClientCount: spec.ClientCount, ClientsPerConnection: spec.ClientsPerConnection,
 			InFlight: options.InFlight, ProcessCount: options.ProcessCount, IsLoadOnly: options.LoadOnly,
+			HasUndividedScans: options.HasUndividedScans,
 		},
 	}
 	for _, scan := range spec.Scans {
@@ -183,8 +184,8 @@ func (r *run) runTraffic(ctx context.Context) {
 	for entryIndex := range spec.Scans {
 		scans.Go(func() { r.runScans(ctx, entryIndex) })
 	}
+	usage := r.measureCPU(ctx)
 	workers.Wait()
-	sleepUntil(ctx, r.start.Add(r.end))
 	finish := r.getElapsed()
 	scans.Wait()
 	if ctx.Err() != nil {
@@ -195,6 +196,8 @@ func (r *run) runTraffic(ctx context.Context) {
 		r.result.MaxWriteOutage = max(r.result.MaxWriteOutage, r.outages[cell].getLongestOutage(finish))
 	}
 	r.visitMeasurements(r.result.addMeasurements)
+	usage.SendDelay = r.result.SendDelay.getPercentiles()
+	r.result.Generators = []GeneratorReport{usage}
 }
 
 func (r *run) visitMeasurements(visit func(*Measurements)) {

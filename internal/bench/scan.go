@@ -20,6 +20,8 @@ const (
 	// minScanStreamCount. The round trips of its pages limit each stream.
 	cellsPerScanStream = 8
 	minScanStreamCount = 4
+	// minDividedKeyCount is the number of stable keys from which the processes of a region share a scan.
+	minDividedKeyCount = 10_000
 	// maxRunningScans bounds the scans of one entry; further scans fail.
 	maxRunningScans = 4096
 )
@@ -31,6 +33,8 @@ func getScanTimeLimit(period time.Duration) time.Duration { return max(period, m
 type scanPart struct {
 	generator *generator
 	keys      workload.PrefixRange
+	// readerCount processes divide keys by range, of which this one has readerIndex.
+	readerIndex, readerCount int
 }
 
 // runScans runs the scans of entry number entryIndex, and returns once all have ended.
@@ -53,8 +57,9 @@ func (r *run) runScans(ctx context.Context, entryIndex int) {
 			continue
 		}
 		executeScan := func() error {
-			rowCount, err := r.executeScan(ctx, entry, number, start, firstCut, parts)
-			r.recordScan(entryIndex, number, ScanOutcome{RowCount: rowCount, Duration: r.getElapsed() - start}, err)
+			outcome, err := r.executeScan(ctx, entry, number, start, firstCut, parts)
+			outcome.Duration = r.getElapsed() - start
+			r.recordScan(entryIndex, number, outcome, err)
 			return nil
 		}
 		if firstCutErr != nil {
@@ -67,15 +72,22 @@ func (r *run) runScans(ctx context.Context, entryIndex int) {
 }
 
 // listScanParts returns the parts of scan number that this process reads. All
-// processes draw the same scan, and exactly one reads each part.
+// processes draw the same scan, and exactly one reads each key.
 func (r *run) listScanParts(entryIndex, number int) []scanPart {
 	spec := r.options.Workload
 	random := rand.New(rand.NewPCG(^uint64(spec.Seed), uint64(entryIndex)<<48|uint64(number)))
 	var parts []scanPart
 	for index, keys := range r.dataset.DrawScan(random, spec.Scans[entryIndex].Prefix) {
 		for _, g := range r.generators {
-			if g.region == keys.Region && (number+index/spec.RegionCount)%g.stripeCount == g.stripe {
-				parts = append(parts, scanPart{g, keys})
+			part := scanPart{generator: g, keys: keys, readerCount: 1}
+			// Without a common start, processes read different cuts, whose parts need not fit together.
+			if keys.StableCount >= minDividedKeyCount && !r.options.HasUndividedScans && !r.options.StartAt.IsZero() {
+				part.readerCount = g.stripeCount
+			}
+			firstStripe := (number + index/spec.RegionCount) % g.stripeCount
+			part.readerIndex = (g.stripe + g.stripeCount - firstStripe) % g.stripeCount
+			if g.region == keys.Region && part.readerIndex < part.readerCount {
+				parts = append(parts, part)
 			}
 		}
 	}
@@ -85,29 +97,55 @@ func (r *run) listScanParts(entryIndex, number int) []scanPart {
 // executeScan reads parts at one cut. The cut depends only on the scheduled start, so
 // processes that share a start time read the same one. A scan is canceled once it is
 // late and the run is over.
-func (r *run) executeScan(ctx context.Context, entry workload.Scan, number int, start time.Duration, firstCut uint64, parts []scanPart) (uint64, error) {
+func (r *run) executeScan(
+	ctx context.Context, entry workload.Scan, number int, start time.Duration, firstCut uint64, parts []scanPart,
+) (ScanOutcome, error) {
 	ctx, cancel := context.WithDeadline(ctx, r.start.Add(max(r.end, start+getScanTimeLimit(entry.Period))))
 	defer cancel()
 	cut := firstCut
 	if start > entry.CutAge {
 		aged, err := r.cutReaders[parts[0].keys.Region].FindCutBefore(ctx, r.start.Add(start-entry.CutAge))
 		if err != nil {
-			return 0, fmt.Errorf("find the cut of %v ago: %w", entry.CutAge, err)
+			return ScanOutcome{}, fmt.Errorf("find the cut of %v ago: %w", entry.CutAge, err)
 		}
 		cut = max(cut, aged)
 	}
-	var rowCount atomic.Uint64
+	outcomes := make([]ScanOutcome, len(parts))
 	group, ctx := errgroup.WithContext(ctx)
-	for _, part := range parts {
-		group.Go(func() error { return r.readScanPart(ctx, part, number, cut, &rowCount) })
+	for index, part := range parts {
+		group.Go(func() (err error) {
+			outcomes[index], err = r.readScanPart(ctx, part, number, cut)
+			return err
+		})
 	}
 	err := group.Wait()
-	return rowCount.Load(), err
+	var total ScanOutcome
+	for _, outcome := range outcomes {
+		total.addPart(outcome)
+	}
+	return total, err
+}
+
+// findRange returns the keys that this process reads at cut. There are none if p has fewer cells than readers.
+func (p scanPart) findRange(ctx context.Context, cut uint64) (keys keyspace.Range, hasKeys bool, err error) {
+	keys = keyspace.NewPrefixRange(p.keys.Prefix)
+	if p.readerCount == 1 {
+		return keys, true, nil
+	}
+	ranges, err := p.generator.connections[0].(CutReader).DivideCut(ctx, keys, cut, p.readerCount)
+	if err != nil || p.readerIndex >= len(ranges) {
+		return keys, false, err
+	}
+	return ranges[p.readerIndex], true, nil
 }
 
 // readScanPart reads and checks part, with one stream for each cell.
-func (r *run) readScanPart(ctx context.Context, part scanPart, number int, cut uint64, rowCount *atomic.Uint64) error {
-	var stableCount atomic.Uint64
+func (r *run) readScanPart(ctx context.Context, part scanPart, number int, cut uint64) (ScanOutcome, error) {
+	keys, hasKeys, err := part.findRange(ctx, cut)
+	if !hasKeys {
+		return ScanOutcome{}, err
+	}
+	var rowCount, stableCount atomic.Uint64
 	var reportOnce sync.Once
 	reportViolation := func(violation error) {
 		if violation != nil {
@@ -119,13 +157,11 @@ func (r *run) readScanPart(ctx context.Context, part scanPart, number int, cut u
 		}
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	keys, connections := keyspace.NewPrefixRange(part.keys.Prefix), part.generator.connections
+	connections := part.generator.connections
 	ranges := splitRange(keys, r.splitKeys)
 	group.SetLimit(max(minScanStreamCount, len(ranges)/cellsPerScanStream))
-	if len(ranges) > minScanStreamCount {
-		// The cut could expire before the scan of a later cell begins.
-		defer connections[0].(CutReader).KeepCut(keys, cut)()
-	}
+	// The cut could expire before the scan of a later cell begins.
+	defer connections[0].(CutReader).KeepCut(keys, cut)()
 	for index, bounds := range ranges {
 		reader := connections[(number+index)%len(connections)].(CutReader)
 		group.Go(func() error {
@@ -139,11 +175,19 @@ func (r *run) readScanPart(ctx context.Context, part scanPart, number int, cut u
 			return err
 		})
 	}
-	if err := group.Wait(); err != nil {
-		return err
+	err = group.Wait()
+	outcome := ScanOutcome{RowCount: rowCount.Load()}
+	switch {
+	case err != nil:
+	case part.readerCount == 1:
+		reportViolation(checkStableCount(&part.keys, stableCount.Load()))
+	default:
+		outcome.StableCount = stableCount.Load()
+		if part.readerIndex == 0 {
+			outcome.ExpectedStableCount = part.keys.StableCount
+		}
 	}
-	reportViolation(checkStableCount(&part.keys, stableCount.Load()))
-	return nil
+	return outcome, err
 }
 
 // splitRange divides keys at the sorted splitKeys.

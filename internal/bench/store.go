@@ -48,7 +48,9 @@ type CutReader interface {
 	FindCutBefore(ctx context.Context, instant time.Time) (uint64, error)
 	// KeepCut keeps keys readable at cut until release is called.
 	KeepCut(keys keyspace.Range, cut uint64) (release func())
+	// DivideCut divides keys into at most partCount ranges, which depend only on the arguments.
+	DivideCut(ctx context.Context, keys keyspace.Range, cut uint64, partCount int) ([]keyspace.Range, error)
 	// Scan calls visit for each row of keys at cut, in key order. visit does not
-	// retain its arguments.
+	// retain its arguments. The caller keeps the cut readable with KeepCut.
 	Scan(ctx context.Context, keys keyspace.Range, cut uint64, visit func(key, value []byte)) error
 }

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"encoding/json"
 	"math"
 	"math/bits"
 	"time"
@@ -20,7 +21,31 @@ type Second struct {
 	// AchievedCount counts the successful answers in this second.
 	AchievedCount int64 `json:"achieved_count"`
 	// LatencyCounts covers the in-region requests that arrived in this second.
-	LatencyCounts [timelineBucketCount]uint32 `json:"latency_counts"`
+	LatencyCounts latencyCounts `json:"latency_counts"`
+}
+
+type latencyCounts [timelineBucketCount]uint32
+
+// MarshalJSON encodes c with packCounts.
+func (c *latencyCounts) MarshalJSON() ([]byte, error) {
+	counts := make([]int64, len(c))
+	for bucket, count := range c {
+		counts[bucket] = int64(count)
+	}
+	return json.Marshal(packCounts(counts))
+}
+
+// UnmarshalJSON inverts MarshalJSON.
+func (c *latencyCounts) UnmarshalJSON(data []byte) error {
+	var packed []byte
+	if err := json.Unmarshal(data, &packed); err != nil {
+		return err
+	}
+	counts, err := unpackCounts(packed, len(c), math.MaxUint32)
+	for bucket, count := range counts {
+		c[bucket] = uint32(count)
+	}
+	return err
 }
 
 // Timeline has one element for each second of the measured time.

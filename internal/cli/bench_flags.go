@@ -59,6 +59,8 @@ func addBenchFlags(command *cobra.Command) *benchFlags {
 	flags.BoolVar(&f.options.LoadOnly, "load-only", false, "load the keys and run no traffic")
 	flags.IntVar(&f.options.InFlight, "in-flight", 0, "run a closed loop with `N` requests outstanding over all processes")
 	flags.BoolVar(&f.options.HasTimeline, "timeline", false, "report the goodput and the p99 of each second")
+	flags.BoolVar(&f.options.HasUndividedScans, "undivided-scans", false,
+		"let one process read all keys that a scan has in a region, instead of dividing them")
 	flags.IntVar(&f.options.CutSampleRate, "cut-sample-rate", 0, "sample the cut lag of up to `N` writes a second in each region (default 20)")
 	flags.StringVar(&f.cutSamplePath, "cut-sample-file", "", "write each cut lag sample to `FILE`, as JSON Lines")
 	flags.IntVar(&f.options.ProcessIndex, "process-index", 0, "index of this process, from 0")
