@@ -6,21 +6,31 @@ import (
 	"time"
 )
 
+// Times and offsets of type int64 are in microseconds.
 const (
+	second = int64(time.Second / time.Microsecond)
 	// tolerance is how far cluster time may lie from the regional median.
-	tolerance = int64(100 * time.Millisecond / time.Microsecond)
-	// maxFollowedStep is the largest step of wall clocks that a running node follows, in microseconds.
-	maxFollowedStep = int64(time.Second / time.Microsecond)
-	// agreementTimeout is how long a starting node waits for a clock that agrees
-	// with its own before it selects among clocks that disagree.
-	agreementTimeout = 2 * time.Second
+	tolerance = second / 10
+	// MaxWallClockLead is how far cluster time stays behind the median wall clock of its region
+	// before it follows.
+	MaxWallClockLead = 2 * tolerance
+	// maxStep is the largest step that the wall clocks of one region can cause.
+	maxStep = second
+	// MaxRegionOffset is the largest offset at which the times of two regions agree.
+	MaxRegionOffset = 2 * second
+	// MaxRevisionLead is how far after_revision may be ahead of cluster time before a write waits.
+	// It bounds how far revisions can run ahead.
+	MaxRevisionLead = second
+	// MaxSkew is the lead above which a time from a caller is invalid.
+	MaxSkew = 5 * second
 )
 
 // Trust ranks the clock of a node.
 type Trust uint8
 
 const (
-	// TrustSuspect marks a wall clock that is behind a time that the node has used.
+	// TrustSuspect marks a node whose wall clock is behind its recorded time, or implausibly far
+	// beyond it. Its Reading.ClusterTime continues from the recorded time.
 	TrustSuspect Trust = iota
 	// TrustStarting marks a wall clock that no peer has confirmed.
 	TrustStarting
@@ -33,32 +43,42 @@ type Reading struct {
 	Trust       Trust
 	ClusterTime int64
 	WallTime    int64
+	// AcceptedTime is the time that an operator has named, or 0.
+	AcceptedTime int64
 }
 
-// Cluster is the Clock of a node. It starts at the wall time, runs on the
-// monotonic clock, and is clamped to the median of the node's regional peers, so
-// that one bad wall clock has no effect on it.
+// Cluster is the Clock of a node. It starts at a time that its peers confirm (start.go), runs on
+// the monotonic clock, and is clamped to the median of the node's regional peers, so that one bad
+// wall clock has no effect on it. Revisions never decrease, so a step forward cannot be undone;
+// steps.go decides which ones are taken.
 type Cluster struct {
 	source Source
 	// offset is cluster time minus elapsed time, in microseconds.
-	offset atomic.Int64
-	trust  atomic.Uint32
-	// startWallOffset is wall time minus elapsed time at the start of the node, in microseconds.
-	startWallOffset int64
-	// disagreeingSince is the last elapsed time at which no peer had a reading.
-	disagreeingSince time.Duration
+	offset       atomic.Int64
+	trust        atomic.Uint32
+	acceptedTime atomic.Int64
+	majority     atomic.Pointer[majorityTime]
+	// isMajorityRequested is set by GetMajorityTime, and cleared by Adjust.
+	isMajorityRequested atomic.Bool
+
+	// The remaining fields belong to the caller of Adjust.
+	start startState
+	steps stepState
+	// surveyUntil is the elapsed time until which Adjust needs the readings of other regions.
+	surveyUntil time.Duration
 }
 
 // NewCluster returns a clock that is not yet valid. lastTime is the latest cluster
 // time that the node has recorded, or 0.
 func NewCluster(source Source, lastTime int64) *Cluster {
-	created := &Cluster{source: source, disagreeingSince: source.GetElapsed()}
-	wallTime := source.GetWallTime()
-	created.startWallOffset = wallTime - source.GetElapsed().Microseconds()
-	created.offset.Store(max(wallTime, lastTime) - source.GetElapsed().Microseconds())
-	if wallTime >= lastTime-2*tolerance {
+	elapsed := source.GetElapsed()
+	created := &Cluster{source: source, start: startState{lastTime: lastTime, waitingSince: elapsed}}
+	startTime := lastTime
+	if wallTime := source.GetWallTime(); isPlausibleStart(wallTime, lastTime) {
+		startTime = max(wallTime, lastTime)
 		created.trust.Store(uint32(TrustStarting))
 	}
+	created.offset.Store(startTime - elapsed.Microseconds())
 	return created
 }
 
@@ -76,51 +96,64 @@ func (c *Cluster) GetClusterTime() (now int64, isValid bool) {
 func (c *Cluster) GetReading() Reading {
 	trust := Trust(c.trust.Load())
 	now, _ := c.GetClusterTime()
-	return Reading{Trust: trust, ClusterTime: now, WallTime: c.source.GetWallTime()}
+	return Reading{Trust: trust, ClusterTime: now, WallTime: c.source.GetWallTime(), AcceptedTime: c.acceptedTime.Load()}
 }
 
-// Adjust clamps the clock to the current readings of regional peers. Calls must
-// not overlap.
-func (c *Cluster) Adjust(peers []Reading) {
+// Adjust corrects the clock with the current readings of regional peers and of the other regions.
+// Calls must not overlap.
+func (c *Cluster) Adjust(peers []Reading, regions RemoteRegions) {
+	own := c.GetReading()
+	if c.isMajorityRequested.Swap(false) || hasDistantTime(own, peers, regions) {
+		c.requestSurvey()
+	}
 	if len(peers) == 0 {
-		c.disagreeingSince = c.GetElapsed()
+		c.start.waitingSince = c.GetElapsed()
+		c.steps.isAgreed = false
+		c.updateMajorityTime(own.ClusterTime, regions)
 		return
 	}
-	own := c.GetReading()
 	readings := append(slices.Clip(peers), own)
-	bestTrust := TrustSuspect
-	for _, reading := range readings {
-		bestTrust = max(bestTrust, reading.Trust)
+	adjusted, isSelected := c.selectTime(own, readings, regions)
+	if !isSelected {
+		return
 	}
-	var times, wallTimes []int64
+	adjusted = c.followWallClocks(adjusted, own, readings, regions)
+	adjusted = regions.catchUpTime(adjusted)
+	c.updateMajorityTime(adjusted, regions)
+	c.offset.Add(adjusted - own.ClusterTime)
+	c.trust.Store(uint32(TrustValid))
+}
+
+// selectTime returns the time of this node within its region. readings includes own.
+func (c *Cluster) selectTime(own Reading, readings []Reading, regions RemoteRegions) (selected int64, isSelected bool) {
+	validTimes := listClusterTimes(readings, TrustValid)
+	if len(validTimes) == 0 {
+		return c.selectStartTime(own, readings, regions)
+	}
+	lower, upper := getMedians(validTimes)
+	if own.Trust != TrustValid {
+		return joinTime(own, lower, upper), true
+	}
+	return min(max(own.ClusterTime, lower-tolerance), upper+tolerance), true
+}
+
+// listClusterTimes returns the cluster times of the readings that have trust.
+func listClusterTimes(readings []Reading, trust Trust) (times []int64) {
 	for _, reading := range readings {
-		wallTimes = append(wallTimes, reading.WallTime)
-		if reading.Trust == bestTrust {
+		if reading.Trust == trust {
 			times = append(times, reading.ClusterTime)
 		}
 	}
-	lower, upper := getMedians(times)
-	if bestTrust != TrustValid {
-		if isAgreed := len(times) > 1 && upper-lower <= tolerance; !isAgreed {
-			if c.GetElapsed()-c.disagreeingSince < agreementTimeout {
-				return
-			}
-			// A time that is too low is corrected below once a majority of wall clocks
-			// is known. A time that is too high would expire history.
-			upper = lower
-		}
+	return times
+}
+
+// getMedianWallTime returns the highest time that most wall clocks of readings have reached.
+func getMedianWallTime(readings []Reading) int64 {
+	wallTimes := make([]int64, len(readings))
+	for index, reading := range readings {
+		wallTimes[index] = reading.WallTime
 	}
-	adjusted := min(max(own.ClusterTime, lower-tolerance), upper+tolerance)
-	// Follow a majority of wall clocks forward, except through a large step since the start of this
-	// node. Revisions never fall, so a wrong step would be permanent, and would expire history and pins.
-	lowerWallTime, _ := getMedians(wallTimes)
-	unsteppedWallTime := c.startWallOffset + c.GetElapsed().Microseconds()
-	maxFollowedTime := max(adjusted, unsteppedWallTime) + maxFollowedStep
-	if adjusted < lowerWallTime-2*tolerance && lowerWallTime <= maxFollowedTime {
-		adjusted = lowerWallTime
-	}
-	c.offset.Add(adjusted - own.ClusterTime)
-	c.trust.Store(uint32(TrustValid))
+	return getLowerMedian(wallTimes)
 }
 
 // getMedians sorts values and returns the lower and the upper median.
@@ -128,3 +161,10 @@ func getMedians(values []int64) (lower, upper int64) {
 	slices.Sort(values)
 	return values[(len(values)-1)/2], values[len(values)/2]
 }
+
+func getLowerMedian(values []int64) int64 {
+	lower, _ := getMedians(values)
+	return lower
+}
+
+func getDistance(left, right int64) int64 { return max(left-right, right-left) }

@@ -25,7 +25,7 @@ func exchangeReadings(elapsed *time.Duration, clocks []*Cluster, check func(inde
 			readings = append(readings, sampled.GetReading())
 		}
 		for index, adjusted := range clocks {
-			adjusted.Adjust(slices.Delete(slices.Clone(readings), index, index+1))
+			adjusted.Adjust(slices.Delete(slices.Clone(readings), index, index+1), nil)
 			if now, isValid := adjusted.GetClusterTime(); isValid {
 				check(index, time.Duration(now-initialTime)*time.Microsecond-*elapsed)
 			}
@@ -79,7 +79,7 @@ func TestClockFollowsOnlyAMajorityOfWallClocks(t *testing.T) {
 	}
 }
 
-func TestLargeStepIsFollowedOnlyAfterRestart(t *testing.T) {
+func TestLargeStepIsFollowedOnlyAsPlausibleDowntime(t *testing.T) {
 	const year = 365 * 24 * time.Hour
 	for _, step := range []time.Duration{-year, -3 * time.Second, 3 * time.Second, time.Hour, year} {
 		elapsed := new(time.Duration)
@@ -100,6 +100,10 @@ func TestLargeStepIsFollowedOnlyAfterRestart(t *testing.T) {
 			lastTime, _ := clocks[index].GetClusterTime()
 			clocks[index] = NewCluster(source, lastTime)
 		}
-		requireLead(max(step, 0))
+		if step == year {
+			requireLead(0)
+		} else {
+			requireLead(max(step, 0))
+		}
 	}
 }

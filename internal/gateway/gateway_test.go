@@ -51,7 +51,7 @@ func newFixture(t *testing.T, followers ...directory.NodeID) *fixture {
 	f := &fixture{scheduler: environment.NewScheduler(1), answer: func(int) *cutlinev1.Result { return nil }}
 	process := environment.NewNetwork(f.scheduler).AddMachine("node").StartProcess()
 	nodeClock, loop, random := clock.NewCluster(process, 0), process.NewExecutor("loop", 1), rand.New(rand.NewPCG(1, 1))
-	nodeClock.Adjust([]clock.Reading{nodeClock.GetReading()})
+	nodeClock.Adjust([]clock.Reading{nodeClock.GetReading()}, nil)
 	cluster := &directory.Directory{
 		Nodes: []directory.Node{{ID: 1}, {ID: 2}}, Cells: []directory.Cell{{ID: 2, Membership: directory.Membership{Voters: []directory.ReplicaID{2}}}},
 	}

@@ -91,6 +91,8 @@ type Config struct {
 	CoreCount int
 	Budgets   Budgets
 	Tuning    Tuning
+	// AcceptedTime, unless 0, is the argument of clock.Cluster.AcceptTime.
+	AcceptedTime int64
 	// OnReady runs on any goroutine once the node accepts requests.
 	OnReady func(*Node)
 	// OnFailure runs once, on any goroutine, if the node must be stopped. It must not block.
@@ -191,7 +193,8 @@ func (n *Node) recoverState() error {
 	}
 	delete(records, nodeRecordGroup)
 	n.record.Starts = peer.AppendStart(n.record.Starts, n.log.GetSyncedSequence(), config.Random.Uint64())
-	n.clock = clock.NewCluster(config.Clock, n.record.LastTime)
+	n.clock = clock.NewCluster(config.Clock, max(n.record.LastTime, current.CreatedAt))
+	n.clock.AcceptTime(config.AcceptedTime)
 	n.Background = flow.NewThrottle(flow.ThrottleConfig{
 		FloorBytesPerSecond: max(config.CoreCount, minBackgroundCoreCount) * backgroundFloorPerCore,
 		GetElapsed:          n.clock.GetElapsed,

@@ -128,6 +128,7 @@ type Endpoint struct {
 	tickCount  uint64
 	// regionNodes are those of this node's region in tickDirectory.
 	regionNodes   []directory.NodeID
+	remoteRegions remoteRegions
 	tickDirectory *directory.Directory
 	// nextOptionalIndex rotates the optional pings over the peers.
 	nextOptionalIndex int
@@ -275,6 +276,7 @@ func (e *Endpoint) handleTick() {
 	now := e.config.Clock.GetElapsed()
 	if current := e.directory.Load(); current != e.tickDirectory {
 		e.tickDirectory, e.regionNodes = current, current.ListRegionNodes(current.GetNode(e.config.Self).Region)
+		e.remoteRegions = listRemoteRegions(current, e.config.Self)
 		e.verification.remoteWitness = selectRemoteWitness(current, e.config.Self)
 	}
 	e.isStalled.Store(e.config.IsStalled())

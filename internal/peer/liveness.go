@@ -1,7 +1,6 @@
 package peer
 
 import (
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -25,8 +24,6 @@ const (
 	tickJitter = 5 * time.Millisecond
 	// watchDuration is how long pings continue after the last call of IsLive.
 	watchDuration = 10 * time.Second
-	// clockPeerCount regional peers are always pinged, for their clock readings.
-	clockPeerCount = 4
 	// The nodes of a region together send about regionPingBudget optional pings on a tick.
 	regionPingBudget = 64
 	// A remote peer that is not asked about continuously is pinged on one tick in
@@ -34,9 +31,6 @@ const (
 	remotePingTickCount = 4
 	// In a large region, an unanswered ping is repeated on one tick in repeatedPingTickCount.
 	repeatedPingTickCount = 20
-	// A clock reading is used if its round trip and its age are within these limits.
-	maxReadingRoundTrip = 100 * time.Millisecond
-	maxReadingAge       = 500 * time.Millisecond
 )
 
 type livenessState struct {
@@ -55,8 +49,7 @@ type livenessState struct {
 	// lastPongAt is also advanced on a tick that owes the peer no ping.
 	lastPongAt                      time.Duration
 	isPingPending, wasAskedLastTick bool
-	reading                         clock.Reading
-	readingAt                       time.Duration
+	clockSamples                    clockSamples
 }
 
 // IsLive reports whether node is heard, and hears this node. It is true for a node that was not
@@ -186,6 +179,7 @@ func (e *Endpoint) handlePing(from directory.NodeID, payload []byte) {
 	pong := appendNodeReport(make([]byte, 0, 64), e.GetSpeedStatus().NodeReport)
 	pong = codec.AppendUint(pong, uint64(reading.Trust))
 	pong = codec.AppendInt(codec.AppendInt(pong, reading.ClusterTime), reading.WallTime)
+	pong = codec.AppendInt(pong, reading.AcceptedTime)
 	e.Send(from, kindPong, append(codec.AppendUint(pong, e.directory.Load().Version), sentAt...))
 }
 
@@ -193,6 +187,7 @@ func (e *Endpoint) handlePong(from directory.NodeID, payload []byte) {
 	reader := codec.NewReader(payload)
 	report := readNodeReport(reader, from)
 	reading := clock.Reading{Trust: clock.Trust(reader.ReadUint()), ClusterTime: reader.ReadInt(), WallTime: reader.ReadInt()}
+	reading.AcceptedTime = reader.ReadInt()
 	directoryVersion, now := reader.ReadUint(), e.config.Clock.GetElapsed()
 	roundTrip := now - time.Duration(reader.ReadInt())
 	if reader.Finish() != nil || roundTrip < 0 {
@@ -227,26 +222,5 @@ func (s *peerState) applyPong() {
 	s.isDown.Store(false)
 	s.silenceTimeout.RecordRoundTrip(pong.roundTrip, pong.receivedAt)
 	s.clockBounds.addPong(pong)
-	if pong.roundTrip <= maxReadingRoundTrip {
-		s.reading, s.readingAt = pong.reading, pong.receivedAt-pong.roundTrip/2
-	}
-}
-
-func (e *Endpoint) adjustClock(peers []*peerState, now time.Duration) {
-	regionNodes := e.regionNodes
-	ownIndex := slices.Index(regionNodes, e.config.Self)
-	for distance := 1; distance <= min(clockPeerCount, len(regionNodes)); distance++ {
-		e.IsLive(regionNodes[(ownIndex+distance)%len(regionNodes)])
-	}
-	var readings []clock.Reading
-	for _, sampled := range peers {
-		age := now - sampled.readingAt
-		if sampled.readingAt != 0 && age <= maxReadingAge && e.IsRegional(sampled.id) {
-			reading := sampled.reading
-			reading.ClusterTime += age.Microseconds()
-			reading.WallTime += age.Microseconds()
-			readings = append(readings, reading)
-		}
-	}
-	e.config.Clock.Adjust(readings)
+	s.clockSamples.addPong(pong)
 }

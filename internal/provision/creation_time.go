@@ -3,13 +3,10 @@ package provision
 import (
 	"math"
 	"slices"
-	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/clock"
 )
-
-// maxClockLag is how far package clock lets cluster time stay behind the median wall clock of a region.
-const maxClockLag = 200 * time.Millisecond
 
 // computeCreationTime returns the lowest cluster time at which one of the described nodes can start. The
 // clock of this process does not count: if it were ahead, reads at the first revisions would fail as expired.
@@ -23,7 +20,7 @@ func computeCreationTime(descriptions []*cutlinev1.DescribeNodeResponse) int64 {
 	for _, times := range timesByRegion {
 		slices.Sort(times)
 		median := times[(len(times)-1)/2]
-		creationTime = min(creationTime, max(times[0], median-maxClockLag.Microseconds()))
+		creationTime = min(creationTime, max(times[0], median-clock.MaxWallClockLead))
 	}
 	return creationTime
 }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/clock"
 )
 
 func TestCreationTimeIsLowestPossibleClusterTime(t *testing.T) {
@@ -15,7 +16,7 @@ func TestCreationTimeIsLowestPossibleClusterTime(t *testing.T) {
 		expected        time.Duration
 	}{
 		{[][]time.Duration{{0, -time.Millisecond, time.Hour}}, -time.Millisecond},
-		{[][]time.Duration{{0, 0, -time.Hour}}, -maxClockLag},
+		{[][]time.Duration{{0, 0, -time.Hour}}, -time.Duration(clock.MaxWallClockLead) * time.Microsecond},
 		{[][]time.Duration{{0, 0, 0}, {time.Hour, time.Hour, time.Hour}}, 0},
 		{[][]time.Duration{{0, 0, 0}, {0, -time.Hour, -time.Hour}}, -time.Hour},
 	} {

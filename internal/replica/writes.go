@@ -33,6 +33,8 @@ type writeQueue struct {
 	overdue       overdueWrites
 	// advanceAt is the elapsed time at which an advance entry is due.
 	advanceAt time.Duration
+	// lastEntryTime is the cluster time of the last entry that this replica has built, or 0.
+	lastEntryTime int64
 }
 
 // waiter is a proposed attempt.
@@ -65,7 +67,7 @@ func (r *replica) checkWrite(operation *cutlinev1.Operation) *cutlinev1.Error {
 	if !r.group.IsLeader() {
 		return r.convertGroupError(multiraft.ErrNotLeader)
 	}
-	if err := r.checkAfterRevision(operation.AfterRevision); err != nil {
+	if err := r.checkWriteTimes(operation); err != nil {
 		return err
 	}
 	if operation.Type == cutlinev1.OperationType_OPERATION_TYPE_ADVANCE || operation.Type == cell.CommandSetKeyGroups {
@@ -110,6 +112,7 @@ func (r *replica) proposeEntry(attempts []Attempt) (proposedCount int, refusal *
 	if !isValid {
 		return 0, r.newInvalidClockError()
 	}
+	r.writes.lastEntryTime = entryTime
 	entry := cell.AppendEntryHeader(r.loop.entryBuffer[:0], entryTime)
 	for ; proposedCount < len(attempts) && len(entry) < targetEntryBytes; proposedCount++ {
 		if attempt := &attempts[proposedCount]; attempt.Operation.Type.IsTxn() {

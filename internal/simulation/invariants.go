@@ -26,6 +26,9 @@ const maxRevisionLead = 2 * time.Second
 //   - A node keeps the keys of a child until it has saved the child.
 //   - A bad clock does not move revisions into the future.
 type invariants struct {
+	// expectedLead is how far a scenario has deliberately moved cluster time ahead of true time.
+	expectedLead time.Duration
+
 	cluster *Cluster
 	groups  map[directory.GroupID]*referenceLog
 	// root has applied the entries of the root, and children lists the cells from splits.
@@ -91,7 +94,7 @@ func (i *invariants) checkEntry(applier *Node, group directory.GroupID, index, t
 			i.applySplitEntry(applier, log, index, data)
 		} else if len(data) > 0 {
 			i.cluster.requireSuccess(log.cell.Apply(data, discardingObserver{}))
-			if lead := time.Duration(log.cell.GetRevision()-i.cluster.GetTrueTime()) * time.Microsecond; lead > maxRevisionLead {
+			if lead := time.Duration(log.cell.GetRevision()-i.cluster.GetTrueTime()) * time.Microsecond; lead > maxRevisionLead+i.expectedLead {
 				i.cluster.Failf("the revision of cell %d is %v ahead of true time", group, lead)
 			}
 		}

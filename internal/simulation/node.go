@@ -37,6 +37,8 @@ type Node struct {
 	MayLoseData bool
 	// AbandonCount is how often the node has found its data untrustworthy.
 	AbandonCount int
+	// AcceptedTime is node.Config.AcceptedTime for the next start.
+	AcceptedTime int64
 
 	cluster *Cluster
 	logger  *slog.Logger
@@ -216,6 +218,7 @@ func (n *Node) startNode(process *environment.Process, disk *node.Disk) {
 		Network: &observedNetwork{Network: process.GetNetwork(), invariants: &c.invariants, process: process},
 		// Nodes differ in their number of event loops.
 		CoreCount: 2 + 2*c.random.IntN(2), Budgets: c.config.Budgets, Tuning: c.config.Tuning,
+		AcceptedTime: n.AcceptedTime,
 		OnReady: func(ready *node.Node) {
 			if process.IsAlive() {
 				n.running, n.id = ready, ready.GetDirectory().FindNodeByDisk(disk.GetID()).ID

@@ -1,0 +1,115 @@
+package clock
+
+import "time"
+
+const (
+	// agreementTimeout is how long a starting node waits for clocks that agree with its own before
+	// it selects among those that it has.
+	agreementTimeout = 2 * time.Second
+	// maxPlausibleDowntime is the largest lead over the recorded time at which a wall clock counts.
+	maxPlausibleDowntime = 7 * 24 * 3600 * second
+)
+
+type startState struct {
+	// lastTime is the argument of NewCluster.
+	lastTime int64
+	// waitingSince is the last elapsed time at which no regional peer had a reading.
+	waitingSince time.Duration
+	// rejectedOffset, unless 0, is the higher time of a tie at the start, minus elapsed time.
+	rejectedOffset int64
+}
+
+func isPlausibleStart(wallTime, lastTime int64) bool {
+	downtime := wallTime - lastTime
+	return lastTime == 0 || downtime >= -MaxWallClockLead && downtime <= maxPlausibleDowntime
+}
+
+// joinTime returns the first time of a node in a region whose medians are lower and upper. It
+// prefers the wall clock, which is more precise than a reading that has crossed the network.
+func joinTime(own Reading, lower, upper int64) int64 {
+	if own.WallTime >= lower-tolerance && own.WallTime <= upper+tolerance {
+		return own.WallTime
+	}
+	return lower
+}
+
+// selectStartTime returns the first time of a region in which no node has a valid time.
+func (c *Cluster) selectStartTime(own Reading, readings []Reading, regions RemoteRegions) (int64, bool) {
+	// Below a time that the region has used, its cells would find every deadline expired.
+	usedTime := c.start.lastTime
+	for _, recordedTime := range listClusterTimes(readings, TrustSuspect) {
+		usedTime = max(usedTime, recordedTime)
+	}
+	hasTimedOut := c.GetElapsed()-c.start.waitingSince >= agreementTimeout
+	wallTimes := listClusterTimes(readings, TrustStarting)
+	hasWallTime := len(wallTimes) > 0
+	selected := usedTime
+	isAgreed := false
+	if hasWallTime {
+		// The lower median counts, because only a time that is too low can be corrected later.
+		lower, upper := getMedians(wallTimes)
+		selected = max(lower, usedTime)
+		isAgreed = len(wallTimes) > 1 && upper-lower <= tolerance
+		if hasTimedOut && upper-lower > tolerance && len(regions) == 0 {
+			c.start.rejectedOffset = upper - c.GetElapsed().Microseconds()
+		}
+	}
+	if !hasWallTime || selected-usedTime > maxStep {
+		// The region alone cannot tell a downtime from an error that its wall clocks share.
+		c.requestSurvey()
+		isAgreed = isAgreed && regions.canDecideStart(selected)
+		selected = max(usedTime, regions.correctStartTime(selected, hasWallTime))
+	}
+	return joinTime(own, selected, selected), isAgreed || hasTimedOut
+}
+
+// resolveStartTie accepts wallTime, the median of the region, if it is the time that lost a tie at
+// the start. A cluster of one region has no other region to catch up to, so one slow wall clock
+// would otherwise leave it behind for good.
+func (c *Cluster) resolveStartTie(wallTime int64) {
+	rejectedTime := c.start.rejectedOffset + c.GetElapsed().Microseconds()
+	if c.start.rejectedOffset != 0 && getDistance(wallTime, rejectedTime) <= maxStep {
+		c.start.rejectedOffset = 0
+		// The window ends once the regional peers have had time to adopt it.
+		c.AcceptTime(wallTime + agreementTimeout.Microseconds() - acceptanceWindow)
+	}
+}
+
+// listStartTimes returns the time of each region that is valid, or has two plausible wall clocks.
+func (r RemoteRegions) listStartTimes() (times []int64) {
+	for _, readings := range r {
+		if validTimes := listClusterTimes(readings, TrustValid); len(validTimes) > 0 {
+			times = append(times, getLowerMedian(validTimes))
+		} else if wallTimes := listClusterTimes(readings, TrustStarting); len(wallTimes) > 1 {
+			times = append(times, getLowerMedian(wallTimes))
+		}
+	}
+	return times
+}
+
+// canDecideStart reports whether all regions have answered, or a majority agrees with proposed.
+func (r RemoteRegions) canDecideStart(proposed int64) bool {
+	times := r.listStartTimes()
+	return len(times) == len(r) || r.hasMajorityNear(proposed, times)
+}
+
+// correctStartTime returns the time of the other regions if it contradicts proposed, which is the
+// wall time of this region if isWallTime is set, and otherwise its recorded time.
+func (r RemoteRegions) correctStartTime(proposed int64, isWallTime bool) int64 {
+	times := r.listValidTimes()
+	if len(times) == 0 {
+		times = r.listStartTimes()
+	}
+	if len(times) == 0 {
+		return proposed
+	}
+	if !isWallTime {
+		return getLowerMedian(times)
+	}
+	// A wall time is only lowered here. Otherwise one region that is ahead would pass its error to
+	// each region that starts after it.
+	if median := getLowerMedian(append(times, proposed)); proposed-median > maxStep {
+		return median
+	}
+	return proposed
+}
