@@ -22,9 +22,11 @@ const (
 	FeatureLevelInitial FeatureLevel = iota
 	// FeatureLevelBoundedTxn adds the transaction command with a cost limit.
 	FeatureLevelBoundedTxn
+	// FeatureLevelTimeGaps adds the root entry and state for time that no leader has measured.
+	FeatureLevelTimeGaps
 
 	// SupportedFeatureLevel is the level of this release.
-	SupportedFeatureLevel = FeatureLevelBoundedTxn
+	SupportedFeatureLevel = FeatureLevelTimeGaps
 )
 
 // FindCommonFeatureLevel returns the highest level that every node has advertised, and at least

@@ -230,7 +230,8 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		Endpoint: n.endpoint, Clock: n.clock, FlushWorkers: flushWorkers, ReadWorkers: readWorkers, Logger: config.Logger,
 		ResponseWorkers: executors.NewExecutor("cuts", workerCount), CoreCount: config.CoreCount,
 		SegmentCutCount: tuning.SegmentCutCount, CheckpointInterval: tuning.FlushInterval,
-		OnLeaderChange: func() { n.aggregator.HandleRootLeaderChange() },
+		GetMajorityTime: n.clock.GetMajorityTime,
+		OnLeaderChange:  func() { n.aggregator.HandleRootLeaderChange() },
 	})
 	n.Root = root.NewClient(root.ClientConfig{Endpoint: n.endpoint, Clock: n.clock, Loop: n.controlLoop, Random: n.newRandom(), GetDirectory: n.GetDirectory})
 	for index := range loops {

@@ -55,6 +55,7 @@ type machine struct {
 	admission      readAdmission
 	encodedCuts    encodedCuts
 	proposer       proposer
+	entryClock     entryClock
 	regions        regionMeter
 	isClosed       bool
 
@@ -95,6 +96,8 @@ func (m *machine) getElapsed() time.Duration { return m.service.config.Clock.Get
 // Start implements multiraft.Machine.
 func (m *machine) Start() {
 	m.checkpointedAt = m.getElapsed()
+	m.entryClock.loadedAt = m.getElapsed()
+	m.resetEntryClock()
 	m.latest.Store(m.state.Latest)
 	m.publishDirectory()
 	m.service.machine.Store(m)

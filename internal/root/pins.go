@@ -183,7 +183,7 @@ func (m *machine) serveListPinSchedules(incoming *request) {
 
 // prepareSchedule plans the first pin of created, and calls finish, or fails incoming.
 func (m *machine) prepareSchedule(incoming *request, created *state.ScheduleRequest, finish func()) {
-	now, isValid := m.service.config.Clock.GetClusterTime()
+	now, isValid, _ := m.getMajorityTime()
 	if !isValid {
 		incoming.sendError(newUnavailable("node %d has no valid cluster time", m.service.config.Endpoint.GetNodeID()))
 		return

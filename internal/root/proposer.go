@@ -47,6 +47,7 @@ type commit struct {
 // so every position that is not yet applied is proposed again.
 func (m *machine) HandleLeadershipChange() {
 	m.proposer.firstRound = 0
+	m.resetEntryClock()
 	m.failCommits("the root leader changed")
 	m.service.config.OnLeaderChange()
 	m.scheduleCut()
@@ -83,7 +84,7 @@ func (m *machine) finishInterval() {
 // Flush implements multiraft.Machine. It proposes the positions that rose since the
 // last proposal, without waiting for earlier entries.
 func (m *machine) Flush() {
-	now, isValid := m.service.config.Clock.GetClusterTime()
+	now, isValid := m.prepareEntryTime()
 	pending := &m.proposer
 	if pending.isRetryDue = m.group.IsLeader(); !isValid || !pending.isRetryDue {
 		return
@@ -133,7 +134,7 @@ func (m *machine) servePrepare(incoming *request, change *state.Change) {
 }
 
 func (m *machine) serveCommit(incoming *request, change *state.Change) {
-	now, isValid := m.service.config.Clock.GetClusterTime()
+	now, isValid := m.prepareEntryTime()
 	if !isValid && (change.CreatePin != nil || change.Retention != nil) {
 		incoming.sendError(newUnavailable("node %d has no valid cluster time", m.service.config.Endpoint.GetNodeID()))
 		return

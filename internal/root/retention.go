@@ -21,7 +21,8 @@ const (
 // removal of expired pins, and for each window the newest cut that it has passed as a floor.
 // The next run repairs any failure.
 func (m *machine) collectCuts() {
-	now, isValid := m.service.config.Clock.GetClusterTime()
+	// On a follower, this call keeps the times of the other regions current for an election.
+	now, isValid := m.prepareEntryTime()
 	if !isValid || !m.group.IsLeader() || m.proposer.isCollecting || m.getElapsed()-m.proposer.collectedAt < collectInterval {
 		return
 	}

@@ -61,6 +61,8 @@ type Config struct {
 	Logger    *slog.Logger
 	// OnLeaderChange, if set, runs on any goroutine after the result of GetLeader may have changed.
 	OnLeaderChange func()
+	// GetMajorityTime is clock.Cluster.GetMajorityTime; nil selects the time of Clock.
+	GetMajorityTime func() (now int64, isConfirmed bool)
 	// SegmentCutCount bounds the cuts in a segment of the cut log; 0 selects the default.
 	SegmentCutCount int
 	// CheckpointInterval is the time between checkpoints; 0 selects the default.
@@ -91,6 +93,9 @@ func NewService(config Config) *Service {
 	config.ResponseWorkers = cmp.Or(config.ResponseWorkers, config.ReadWorkers)
 	if config.OnLeaderChange == nil {
 		config.OnLeaderChange = func() {}
+	}
+	if config.GetMajorityTime == nil {
+		config.GetMajorityTime = config.Clock.GetClusterTime
 	}
 	service := &Service{config: config}
 	config.Endpoint.Subscribe(peer.KindRegionSummary, service.receiveSummary)

@@ -56,10 +56,10 @@ func (s *scenario) restartWithClockStep(downtime, step time.Duration, nodes ...*
 }
 
 // moveRegionTime restarts a region while no other one can correct its stepped wall clocks.
-func (s *scenario) moveRegionTime(downtime, step time.Duration, region []*Node) {
+func (s *scenario) moveRegionTime(step time.Duration, region []*Node) {
 	s.invariants.expectedLead = max(0, step)
 	s.partitionNodes(region...)
-	s.restartWithClockStep(downtime, step, region...)
+	s.restartWithClockStep(0, step, region...)
 	s.Network.Heal()
 }
 
@@ -147,7 +147,7 @@ func TestIsolatedRegionWithWrongClocksResumesAndCatchesUp(t *testing.T) {
 func TestLeaderRefusesTimesFromGatewayWithWrongClock(t *testing.T) {
 	runSeeds(t, newClockOptions(3), func(s *scenario) {
 		region := s.ListRegionNodes(1)
-		s.moveRegionTime(0, time.Hour, region)
+		s.moveRegionTime(time.Hour, region)
 		s.Scheduler.RunFor(failoverTimeout)
 		s.requireTimeLead(time.Hour, maxTimeError, region...)
 		key := formatKey(s.cell, "key")

@@ -13,6 +13,7 @@ const (
 	entryReports = 1 + iota
 	entryFloor
 	entryChange
+	entryTimeGap
 )
 
 func appendEntryHeader(buffer []byte, entryType uint64, now int64) []byte {
@@ -48,6 +49,7 @@ func (s *State) Apply(entry []byte) (Outcome, error) {
 		values []int64
 		floor  *cut.Cut
 		change *Change
+		gap    TimeGap
 		err    error
 	)
 	switch entryType {
@@ -57,6 +59,8 @@ func (s *State) Apply(entry []byte) (Outcome, error) {
 		floor = s.readCut(reader)
 	case entryChange:
 		change, err = DecodeChange(reader.ReadRest())
+	case entryTimeGap:
+		gap = TimeGap{Start: reader.ReadInt(), End: now}
 	default:
 		err = fmt.Errorf("%w: entry type %d", codec.ErrNewerFormat, entryType)
 	}
@@ -67,9 +71,15 @@ func (s *State) Apply(entry []byte) (Outcome, error) {
 		return Outcome{}, fmt.Errorf("apply root entry %d: %w", s.Index+1, err)
 	}
 
-	s.Index, s.Time = s.Index+1, max(s.Time, now)
+	s.Index++
+	if entryType == entryTimeGap {
+		s.addTimeGap(gap)
+	}
+	s.Time = max(s.Time, now)
 	s.removeExpiredPins()
 	switch {
+	case entryType == entryTimeGap:
+		return Outcome{}, nil
 	case floor != nil:
 		s.raiseFloor(floor)
 		return Outcome{}, nil

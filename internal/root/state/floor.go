@@ -82,7 +82,8 @@ func (s *State) visitWindows(now int64, visit func(floor KeyFloor, window time.D
 // that the window has passed at now.
 func (s *State) ListDueExpiryTimes(now int64) (expiryTimes []int64) {
 	s.visitWindows(now, func(floor KeyFloor, window time.Duration) {
-		expiryTime, step := now-window.Microseconds(), min(window/floorStepsPerWindow, maxFloorStep)
+		expiryTime := s.getExpiryTime(now, window)
+		step := min(window/floorStepsPerWindow, maxFloorStep)
 		if floor.CutNumber < s.Latest.Number && floor.cut.SealedAt+step.Microseconds() <= expiryTime {
 			expiryTimes = append(expiryTimes, expiryTime)
 		}
@@ -102,7 +103,7 @@ func (s *State) planFloors(candidate *cut.Cut, now int64) []KeyFloor {
 	var floors []KeyFloor
 	isRaised := false
 	s.visitWindows(now, func(floor KeyFloor, window time.Duration) {
-		if candidate.Number > floor.CutNumber && candidate.SealedAt <= now-window.Microseconds() {
+		if candidate.Number > floor.CutNumber && candidate.SealedAt <= s.getExpiryTime(now, window) {
 			floor.CutNumber, floor.cut, isRaised = candidate.Number, candidate, true
 		}
 		if len(floors) == 0 || floors[len(floors)-1].CutNumber != floor.CutNumber {

@@ -31,6 +31,8 @@ type State struct {
 	Index uint64 `json:"index"`
 	// Time is the highest cluster time of any applied entry.
 	Time int64 `json:"time"`
+	// TimeGaps is sorted, and holds at least the gaps after the seal time of Floor.
+	TimeGaps []TimeGap `json:"time_gaps,omitempty"`
 	// Pins and Schedules are sorted by name, and Floors by key.
 	Pins      []Pin      `json:"pins"`
 	Schedules []Schedule `json:"schedules,omitempty"`

@@ -1,0 +1,74 @@
+package root
+
+import (
+	"time"
+
+	"github.com/muralto/cutline/internal/clock"
+	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/root/state"
+)
+
+// The time of the root state never decreases, and cuts, history and pins expire by it. A leader
+// therefore compares its cluster time with the other regions and with its own monotonic clock.
+
+const (
+	// maxUnmeasuredTime is how far entry times may run ahead of the monotonic clock without a
+	// state.TimeGap. It covers the offset between two leaders and the delay of a commit.
+	maxUnmeasuredTime = 500 * time.Millisecond
+	// majorityTimeout is how long a new leader waits for the times of most regions. The root can
+	// have a quorum while most regions are down, so it then continues with those that have answered.
+	majorityTimeout = 3 * time.Second
+)
+
+// entryClock is the time that a leader has measured since the last entry before its term.
+type entryClock struct {
+	// offset is the measured time minus elapsed time, in microseconds.
+	offset        int64
+	termStartedAt time.Duration
+	// loadedAt is the elapsed time at which the machine started.
+	loadedAt time.Duration
+}
+
+// resetEntryClock runs at the start of the machine and of each term.
+func (m *machine) resetEntryClock() {
+	m.entryClock.offset = m.state.Time - max(m.appliedAt, m.entryClock.loadedAt).Microseconds()
+	m.entryClock.termStartedAt = m.getElapsed()
+}
+
+// prepareEntryTime returns the time for the next entries of a leader. If the leader has not
+// measured all of that time, it first proposes the rest as a gap.
+func (m *machine) prepareEntryTime() (now int64, isValid bool) {
+	now, isValid, isConfirmed := m.getMajorityTime()
+	if !isValid || !m.group.IsLeader() {
+		return now, isValid
+	}
+	elapsed := m.getElapsed()
+	// Time that was measured while entry times stood still must not pay for a later step. A pin
+	// created meanwhile would expire early.
+	m.entryClock.offset = min(m.entryClock.offset, max(now, m.state.Time)-elapsed.Microseconds())
+	measuredTime := m.entryClock.offset + elapsed.Microseconds()
+	if now-measuredTime <= maxUnmeasuredTime.Microseconds() {
+		return now, true
+	}
+	if !isConfirmed && elapsed-m.entryClock.termStartedAt < majorityTimeout {
+		return 0, false
+	}
+	if m.state.Directory.FeatureLevel >= directory.FeatureLevelTimeGaps {
+		if err := m.group.Propose(state.EncodeTimeGapEntry(now, measuredTime)); err != nil {
+			return 0, false
+		}
+	}
+	m.entryClock.offset = now - elapsed.Microseconds()
+	return now, true
+}
+
+// getMajorityTime returns the cluster time of this node, or that of most regions if the two are
+// far apart. isConfirmed reports whether most regions have answered.
+func (m *machine) getMajorityTime() (now int64, isValid, isConfirmed bool) {
+	now, isValid = m.service.config.Clock.GetClusterTime()
+	majorityTime, isConfirmed := m.service.config.GetMajorityTime()
+	if max(now-majorityTime, majorityTime-now) > clock.MaxRegionOffset {
+		now = majorityTime
+	}
+	return now, isValid, isConfirmed
+}
