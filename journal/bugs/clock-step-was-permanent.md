@@ -2,12 +2,22 @@
 
 **Symptom.** Two of a region's three wall clocks stepped a year ahead for 1 s. Revisions stayed ahead, and cuts and pins expired.
 
-**Cause.** Cluster time followed a majority of wall clocks forward by any amount, and only the gateway checked `after_revision`.
+**Cause.** Cluster time followed a regional majority of wall clocks forward by any amount, the root expired by its leader's time,
+and only the gateway checked `after_revision`.
 
-**Fix.** A node follows the majority only to 1 s above its cluster time, or above the wall time of its start plus the elapsed
-time. The second bound lets a region recover after two starting nodes chose the lower of two times. The leader of a cell checks
-`after_revision` too.
+**Fix.** [The fault model](../../docs/fault-model.md#clocks) has the rules. These alternatives were compared by reasoning or by tests, not timed.
 
-**Remaining fault.** A node that starts while a majority of its region's wall clocks is ahead still adopts their time.
+| Option | Result |
+| --- | --- |
+| Limit each step of a running node to 1 s | The first fix. Small steps added up, and a restart adopted any wall time. |
+| A budget for steps, with no exception | `TestOneBadClockNeverMovesValidTimeAhead` failed: two starting nodes chose a clock that was an hour behind, and the third could not correct them. The time that lost such a tie now stays acceptable. |
+| Each node always samples all regions | Rejected for its traffic. Root replicas do so, and other nodes only while they see an offset; otherwise they send one ping in 10 s. |
+| A root leader with a wrong time proposes nothing | Rejected: cuts would stop while it leads. It seals with the median of the regions. |
+| The leader delays its floor entries | Not sufficient: Apply removes pins, and raises the floors of all windows, by the time of any entry. |
+| One expiry time that trails cluster time | Rejected: after a step of a year, new history would stay for a year. |
+| The log records each unmeasured interval as a gap | Chosen. Windows skip gaps, and pins move by them. A log without gap entries replays as before. |
 
-**Test.** `clock.TestLargeStepIsFollowedOnlyAfterRestart`.
+**Limits.** A region that starts alone cannot tell a downtime of up to 7 days from wrong clocks. Gaps need a feature level, so the
+downtime of the upgrade that enables it still counts as age.
+
+**Tests.** `clock_steps_test.go` and `clock_expiry_test.go` in the simulation. Each of ten rules was disabled in turn, and at least one test failed each time.
