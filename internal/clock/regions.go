@@ -72,6 +72,11 @@ func (r RemoteRegions) hasMajorityNear(ownTime int64, remoteTimes []int64) bool 
 	return regionCount >= r.getMajorityCount()
 }
 
+// confirmsWallTime reports whether most regions, and at least two, have the wallTime of this one.
+func (r RemoteRegions) confirmsWallTime(wallTime int64) bool {
+	return len(r) > 0 && r.hasMajorityNear(wallTime, r.listWallTimes())
+}
+
 // listValidTimes returns the cluster time of each region that has one.
 func (r RemoteRegions) listValidTimes() (times []int64) {
 	for _, readings := range r {

@@ -57,6 +57,10 @@ func (c *Cluster) selectStartTime(own Reading, readings []Reading, regions Remot
 	if !hasWallTime || selected-usedTime > maxStep {
 		// The region alone cannot tell a downtime from an error that its wall clocks share.
 		c.requestSurvey()
+		if wallTime := getMedianWallTime(readings); !hasWallTime && regions.confirmsWallTime(wallTime) {
+			// After a long downtime of the cluster, a later step would fail the writes in flight.
+			selected = wallTime
+		}
 		isAgreed = isAgreed && regions.canDecideStart(selected)
 		selected = max(usedTime, regions.correctStartTime(selected, hasWallTime))
 	}
@@ -94,7 +98,7 @@ func (r RemoteRegions) canDecideStart(proposed int64) bool {
 }
 
 // correctStartTime returns the time of the other regions if it contradicts proposed, which is the
-// wall time of this region if isWallTime is set, and otherwise its recorded time.
+// wall time of this region if isWallTime is set, and otherwise a fallback.
 func (r RemoteRegions) correctStartTime(proposed int64, isWallTime bool) int64 {
 	times := r.listValidTimes()
 	if len(times) == 0 {

@@ -47,7 +47,7 @@ func (c *Cluster) followWallClocks(now int64, own Reading, readings []Reading, r
 		return wallTime
 	}
 	c.requestSurvey()
-	isAgreed := len(regions) > 0 && regions.hasMajorityNear(wallTime, regions.listWallTimes())
+	isAgreed := regions.confirmsWallTime(wallTime)
 	c.steps.recordAgreement(isAgreed, lead, elapsed)
 	if isAgreed && elapsed-c.steps.agreedSince >= stepAgreementDuration {
 		return wallTime

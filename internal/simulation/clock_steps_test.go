@@ -130,6 +130,14 @@ func TestClusterRestartOutvotesClocksOfOneRegion(t *testing.T) {
 	})
 }
 
+func TestClusterStartsAtWallTimeOfMostRegionsAfterLongDowntime(t *testing.T) {
+	runSeeds(t, newClockOptions(2), func(s *scenario) {
+		s.invariants.expectedLead = oneYear
+		s.restartWithClockStep(0, oneYear, s.Nodes...)
+		s.requireTimeLead(oneYear, maxTimeError, s.Nodes...)
+	})
+}
+
 func TestIsolatedRegionWithWrongClocksResumesAndCatchesUp(t *testing.T) {
 	runScenario(t, newClockOptions(3), func(s *scenario) {
 		const downtime = 10 * time.Second

@@ -15,9 +15,9 @@ and only the gateway checked `after_revision`.
 | A root leader with a wrong time proposes nothing | Rejected: cuts would stop while it leads. It seals with the median of the regions. |
 | The leader delays its floor entries | Not sufficient: Apply removes pins, and raises the floors of all windows, by the time of any entry. |
 | One expiry time that trails cluster time | Rejected: after a step of a year, new history would stay for a year. |
-| The log records each unmeasured interval as a gap | Chosen. Windows skip gaps, and pins move by them. A log without gap entries replays as before. |
+| The log records each unmeasured interval as a gap | Chosen. Windows skip gaps, and pins stay longer by them. Moving `expires_at` itself failed `TestFixturesOpen`, so the delay is a field of its own. A log without gap entries replays as before. |
 
-**Limits.** A region that starts alone cannot tell a downtime of up to 7 days from wrong clocks. Gaps need a feature level, so the
-downtime of the upgrade that enables it still counts as age.
+**Limits.** A region that starts alone cannot tell a downtime of up to 7 days from wrong clocks. Gaps need a feature level, so a
+downtime before the cluster has enabled it can still count as age.
 
 **Tests.** `clock_steps_test.go` and `clock_expiry_test.go` in the simulation. Each of ten rules was disabled in turn, and at least one test failed each time.

@@ -30,6 +30,8 @@ type Pin struct {
 	CreatedAt int64          `json:"created_at"`
 	// ExpiresAt is 0 if the pin does not expire.
 	ExpiresAt int64 `json:"expires_at,omitempty"`
+	// ExpiryDelay is the part of the TTL that fell into a TimeGap. The pin stays that much longer.
+	ExpiryDelay int64 `json:"expiry_delay,omitempty"`
 	// RenewalTTL is 0 unless the pin is temporary.
 	RenewalTTL time.Duration `json:"renewal_ttl,omitempty"`
 	// Schedule is the name of the schedule that created the pin, if any.
@@ -109,7 +111,7 @@ func findNextExpiry(pins []Pin) int64 {
 	next := int64(math.MaxInt64)
 	for index := range pins {
 		if expiresAt := pins[index].ExpiresAt; expiresAt != 0 {
-			next = min(next, expiresAt)
+			next = min(next, expiresAt+pins[index].ExpiryDelay)
 		}
 	}
 	return next
@@ -149,7 +151,7 @@ func (s *State) HasExpiredPin(now int64) bool { return len(s.Pins) > 0 && s.next
 
 func (s *State) removeExpiredPins() {
 	if s.HasExpiredPin(s.Time) {
-		s.removePins(func(pin Pin) bool { return pin.ExpiresAt != 0 && pin.ExpiresAt <= s.Time })
+		s.removePins(func(pin Pin) bool { return pin.ExpiresAt != 0 && pin.ExpiresAt+pin.ExpiryDelay <= s.Time })
 	}
 }
 
@@ -267,6 +269,7 @@ func (s *State) renewPin(name string) (*Pin, *cutlinev1.Error) {
 		return nil, newConditionFailed("pin %q is not temporary", name)
 	}
 	renewed := *pin
+	renewed.ExpiryDelay = 0
 	renewed.ExpiresAt = s.Time + pin.RenewalTTL.Microseconds()
 	return s.storePin(renewed), nil
 }

@@ -55,7 +55,7 @@ type State struct {
 
 	// rangeIndexes maps each cell to its range in Latest.
 	rangeIndexes map[directory.GroupID]int
-	// nextPinExpiry is the earliest ExpiresAt of Pins, if there are any.
+	// nextPinExpiry is the earliest ExpiresAt plus ExpiryDelay of Pins, if there are any.
 	nextPinExpiry int64
 }
 

@@ -33,8 +33,8 @@ func (s *State) addTimeGap(gap TimeGap) {
 	}
 	pins := slices.Clone(s.Pins)
 	for index := range pins {
-		if pin := &pins[index]; pin.ExpiresAt > gap.Start {
-			pin.ExpiresAt += max(0, gap.End-max(gap.Start, pin.getTTLStart()))
+		if pin := &pins[index]; pin.ExpiresAt != 0 && pin.ExpiresAt+pin.ExpiryDelay > gap.Start {
+			pin.ExpiryDelay += max(0, gap.End-max(gap.Start, pin.getTTLStart()))
 		}
 	}
 	s.setPins(pins)
