@@ -45,7 +45,9 @@ func (s *Service) checkRootSpace(group *multiraft.Group, cluster *directory.Dire
 			s.isCheckingSpace = false
 			freeDiskBytes := make(map[directory.NodeID]int64)
 			for candidate, received := range candidateReports {
-				freeDiskBytes[candidate] = received.State.FreeDiskBytes
+				if !received.State.IsSlow {
+					freeDiskBytes[candidate] = received.State.FreeDiskBytes
+				}
 			}
 			for _, source := range sources {
 				voters, learners := placement.PlanRootSpaceMove(cluster, current, source, rootBytes, freeDiskBytes)

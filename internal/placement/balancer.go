@@ -1,7 +1,6 @@
 package placement
 
 import (
-	"bytes"
 	"math"
 	"slices"
 	"time"
@@ -11,19 +10,13 @@ import (
 )
 
 // Balancing starts once a move has been worth startTolerance for imbalanceRoundCount rounds
-// in a row, and goes on until none is worth stopTolerance; see getGain. journal/balancer.md
-// has the measurements.
+// in a row. It then makes the moves that are worth stopTolerance, and ends refinementRoundCount
+// rounds after the large imbalance has; see getGain. journal/balancer.md has the measurements.
 const (
-	startTolerance      = 0.2
-	stopTolerance       = 0.04
-	imbalanceRoundCount = 15
-	// Rates are averaged over about smoothingRoundCount rounds.
-	smoothingRoundCount = 20
-	// maxCorrection bounds the part of the mean load by which the measured CPU corrects a prediction.
-	maxCorrection = 0.5
-	// Below a mean CPU share of fullCorrectionShare the correction shrinks, because the CPU
-	// of such nodes is mostly their fixed cost, which would hide an imbalance of their cells.
-	fullCorrectionShare = 0.25
+	startTolerance       = 0.2
+	stopTolerance        = 0.04
+	imbalanceRoundCount  = 15
+	refinementRoundCount = 40
 	// A cell that has moved for the balance stays for cooldownRoundCount rounds.
 	cooldownRoundCount = 30
 	// A node is the target of at most maxRepairCount moves, and the source or the target of
@@ -113,22 +106,15 @@ type Plan struct {
 type Balancer struct {
 	roundCount      int
 	imbalancedCount int
-	isBalancing     bool
-	// corrections holds what correctLoads adds to each node, relative to the mean load.
-	corrections map[directory.NodeID]float64
-	clients     clientWindow
-	histories   map[directory.GroupID]cellHistory
+	// remainingRoundCount is positive while the region is being balanced.
+	remainingRoundCount int
+	clients             clientWindow
+	history             usageHistory
+	// cooldownEnds holds values of roundCount.
+	cooldownEnds map[directory.GroupID]int
 	// boundaries caches ListRuleBoundaries for the directory with boundaryVersion.
 	boundaries      [][]byte
 	boundaryVersion uint64
-}
-
-type cellHistory struct {
-	end                 []byte
-	sampleCount         int
-	readRate, writeRate float64
-	// cooldownEnd is a value of roundCount.
-	cooldownEnd int
 }
 
 // round is one call of PlanRound.
@@ -139,15 +125,14 @@ type round struct {
 	plan Plan
 }
 
-// PlanRound returns the next moves. It replaces the rates in view with their averages.
+// PlanRound returns the next moves.
 func (b *Balancer) PlanRound(view *View) Plan {
 	b.roundCount++
-	b.smoothRates(view)
+	b.history.addRound(view.Cells)
 	if b.boundaryVersion != view.Directory.Version {
 		b.boundaries, b.boundaryVersion = ListRuleBoundaries(view.Directory.Rules), view.Directory.Version
 	}
-	r := &round{Balancer: b, regionModel: buildModel(view), view: view}
-	r.correctLoads()
+	r := &round{Balancer: b, regionModel: buildModel(view, b.history.estimateCell), view: view}
 	recordedGenerations := make(map[directory.GroupID]uint32)
 	for index := range view.Directory.Cells {
 		recordedGenerations[view.Directory.Cells[index].ID] = view.Directory.Cells[index].Membership.Generation
@@ -192,47 +177,6 @@ func ListTargetRegions(cluster *directory.Directory, region string) []string {
 	return regions
 }
 
-func (b *Balancer) smoothRates(view *View) {
-	histories := make(map[directory.GroupID]cellHistory, len(view.Cells))
-	for index := range view.Cells {
-		cell := &view.Cells[index]
-		history := b.histories[cell.ID]
-		if cell.Leader != 0 {
-			if !bytes.Equal(history.end, cell.Range.End) {
-				// The cell has split.
-				history.end, history.sampleCount = cell.Range.End, 0
-			}
-			history.sampleCount = min(history.sampleCount+1, smoothingRoundCount)
-			history.readRate += (cell.ReadRate - history.readRate) / float64(history.sampleCount)
-			history.writeRate += (cell.WriteRate - history.writeRate) / float64(history.sampleCount)
-		}
-		histories[cell.ID], cell.ReadRate, cell.WriteRate = history, history.readRate, history.writeRate
-	}
-	b.histories = histories
-}
-
-// correctLoads adds to the predicted load of each node what its measured CPU shows beyond that:
-// the root, costly requests or a slower processor.
-func (r *round) correctLoads() {
-	nodes := slices.DeleteFunc(slices.Clone(r.nodes), func(node *modelNode) bool { return node.Region != r.view.Region || !node.isAvailable() })
-	meanShare, meanLoad := 0.0, 0.0
-	for _, node := range nodes {
-		meanShare += node.CPUShare / float64(len(nodes))
-		meanLoad += node.usage[dimensionLoad] / float64(len(nodes))
-	}
-	corrections := make(map[directory.NodeID]float64)
-	for _, node := range nodes {
-		// The CPU of a region without load says nothing about its cells.
-		if meanShare > 0 && meanLoad >= minScales[dimensionLoad] {
-			difference := min(max(node.CPUShare/meanShare-node.usage[dimensionLoad]/meanLoad, -maxCorrection), maxCorrection)
-			difference *= min(1, meanShare/fullCorrectionShare)
-			corrections[node.ID] = r.corrections[node.ID] + (difference-r.corrections[node.ID])/smoothingRoundCount
-			node.usage[dimensionLoad] += corrections[node.ID] * meanLoad
-		}
-	}
-	r.corrections = corrections
-}
-
 func (r *round) addMove(cell *modelCell, voters []*modelNode, reason string) {
 	cell.addToVoters(-1)
 	cell.voters, cell.isMovable, cell.isSettled = voters, false, false
@@ -256,12 +200,27 @@ func (r *round) isLost(node *modelNode) bool {
 }
 
 // selectNode returns the best node of region for the voter of cell at index, or nil.
-func (r *round) selectNode(cell *modelCell, voters []*modelNode, index int, region string) (selected *modelNode) {
-	added, lowestCost := cell.getUsage(index), math.Inf(1)
+func (r *round) selectNode(cell *modelCell, voters []*modelNode, index int, region string) *modelNode {
+	var healthy, slow []*modelNode
 	for _, node := range r.nodes {
 		if node.Region != region || !node.isAvailable() || !node.hasRoom(cell, 1) || !node.fitsAmong(voters, index) {
 			continue
 		}
+		if node.IsSlow {
+			slow = append(slow, node)
+		} else {
+			healthy = append(healthy, node)
+		}
+	}
+	candidates := healthy
+	// Without this exception, the cell would lack a replica for as long as the node is slow.
+	if len(healthy) == 0 && r.isLost(cell.voters[index]) {
+		candidates = slow
+	}
+	var selected *modelNode
+	added := cell.getUsage(index)
+	lowestCost := math.Inf(1)
+	for _, node := range candidates {
 		// A known peer is worth about as much as a tenth less usage.
 		if cost := node.getCost(added) * (1 + 0.1*float64(node.countNewPeers(voters, index))); cost < lowestCost {
 			selected, lowestCost = node, cost
@@ -288,9 +247,16 @@ func (r *round) replaceVoters(cell *modelCell, reason string, matches func(*mode
 			voters[index] = selected
 		}
 	}
-	if !slices.Equal(voters, cell.voters) {
-		r.addMove(cell, voters, reason)
+	if slices.Equal(voters, cell.voters) {
+		return
 	}
+	// The first voter is the preferred leader.
+	if voters[0].IsSlow && voters[0] != cell.voters[0] {
+		if healthy := slices.IndexFunc(voters, (*modelNode).isHealthy); healthy > 0 {
+			voters[0], voters[healthy] = voters[healthy], voters[0]
+		}
+	}
+	r.addMove(cell, voters, reason)
 }
 
 func (r *round) cancelIfTargetIsFull(cell *modelCell) {

@@ -22,6 +22,12 @@ type testRegion struct {
 	writeRates []float64
 	noise      float64
 	random     *rand.Rand
+	// editView, if set, changes the input of each round.
+	editView   func(*View)
+	roundCount int
+	moves      []Move
+	// copiedBytes sums the MemoryBytes of the replicas that have moved.
+	copiedBytes int64
 }
 
 func newTestRegion(t *testing.T, nodeCount, cellCount int) *testRegion {
@@ -69,6 +75,10 @@ func (r *testRegion) runRounds(roundCount int) (moveCount int) {
 				WriteRate: rate, ReadRate: 6 * rate, MemoryBytes: 100 << 20, DiskBytes: 200 << 20,
 			})
 		}
+		if r.editView != nil {
+			r.editView(view)
+		}
+		r.roundCount++
 		copyCounts := make(map[directory.NodeID]int)
 		for _, move := range r.balancer.PlanRound(view).Moves {
 			cell := r.cluster.FindCellByID(move.Cell)
@@ -76,7 +86,9 @@ func (r *testRegion) runRounds(roundCount int) (moveCount int) {
 				r.t.Fatalf("move %+v does not fit membership %v, or gives up a zone", move, cell.Membership)
 			}
 			cell.Membership = cell.Membership.BeginChange(move.Voters, nil)
+			r.moves = append(r.moves, move)
 			for _, learner := range cell.Membership.Learners {
+				r.copiedBytes += view.Cells[cell.ID-directory.FirstCellID].MemoryBytes
 				if copyCounts[learner.GetNode()]++; copyCounts[learner.GetNode()] > maxRepairCount {
 					r.t.Fatalf("node %d receives more than %d copies", learner.GetNode(), maxRepairCount)
 				}
@@ -92,7 +104,12 @@ func (r *testRegion) buildFinalModel() *regionModel {
 	for index, cell := range r.cluster.Cells {
 		view.Cells = append(view.Cells, CellState{Membership: cell.Membership, WriteRate: r.writeRates[index], ReadRate: 6 * r.writeRates[index]})
 	}
-	return buildModel(view)
+	return buildModel(view, getReportedUsage)
+}
+
+func getReportedUsage(cell *CellState) cellEstimate {
+	rates := cellRates{read: cell.ReadRate, write: cell.WriteRate}
+	return cellEstimate{size: cellSize{cell.MemoryBytes, cell.DiskBytes}, sustained: rates, latest: rates}
 }
 
 func (r *testRegion) getLoadDeviation() (deviation float64) {

@@ -36,6 +36,10 @@ func (r *round) planRedirects() {
 	window := &r.clients
 	sums := make(map[directory.NodeID]float64)
 	for _, node := range r.nodes {
+		// A slow node redirects its clients by itself.
+		if node.IsSlow {
+			continue
+		}
 		if previous, isKnown := window.rateSums[node.ID]; node.IsLive && node.Region == r.view.Region && (isKnown || window.roundCount == 0) {
 			sums[node.ID] = previous + node.ClientRate/clientWindowRoundCount
 		}

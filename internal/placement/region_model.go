@@ -58,6 +58,8 @@ type modelCell struct {
 	voters []*modelNode
 	// Each voter has replicaUsage, and the first one also leaderUsage.
 	replicaUsage, leaderUsage usage
+	// transientLoad is the load on all voters beyond the sustained load in their usage.
+	transientLoad float64
 	// isMovable is set if a move may start, and isSettled if also one that only improves the balance.
 	isMovable, isSettled bool
 }
@@ -71,7 +73,7 @@ type regionModel struct {
 	cells     []*modelCell
 }
 
-func buildModel(view *View) *regionModel {
+func buildModel(view *View, estimateCell func(*CellState) cellEstimate) *regionModel {
 	model := &regionModel{nodesByID: make(map[directory.NodeID]*modelNode)}
 	activeCounts := make(map[string]int)
 	for index := range view.Directory.Nodes {
@@ -85,7 +87,8 @@ func buildModel(view *View) *regionModel {
 		}
 	}
 	for index := range view.Cells {
-		model.addCell(&view.Cells[index], activeCounts)
+		cell := &view.Cells[index]
+		model.addCell(cell, estimateCell(cell), activeCounts)
 	}
 	scales := make(map[string]*usage)
 	for _, node := range model.nodes {
@@ -94,6 +97,11 @@ func buildModel(view *View) *regionModel {
 		}
 		node.scale = scales[node.Region]
 		node.scale.addScaled(node.usage, 1/float64(max(1, activeCounts[node.Region])))
+	}
+	// A difference in sustained load matters only in proportion to all load.
+	for _, cell := range model.cells {
+		leader := cell.voters[0]
+		leader.scale[dimensionLoad] += cell.transientLoad / float64(max(1, activeCounts[leader.Region]))
 	}
 	for _, scale := range scales {
 		for dimension := range scale {
@@ -104,7 +112,7 @@ func buildModel(view *View) *regionModel {
 }
 
 // addCell ignores a cell that is moving to a region outside the model.
-func (m *regionModel) addCell(state *CellState, activeCounts map[string]int) {
+func (m *regionModel) addCell(state *CellState, estimate cellEstimate, activeCounts map[string]int) {
 	cell, membership := &modelCell{CellState: state}, state.Membership
 	voters := membership.Voters
 	if membership.IsChanging() {
@@ -116,15 +124,26 @@ func (m *regionModel) addCell(state *CellState, activeCounts map[string]int) {
 	if slices.Contains(cell.voters, nil) {
 		return
 	}
-	// A node answers the reads of its own clients if it has a replica. The others go to the leader.
-	localShare := 1 / float64(max(len(voters), activeCounts[cell.voters[0].Region]))
-	cell.replicaUsage = usage{replicaWriteCost*state.WriteRate + readCost*state.ReadRate*localShare, float64(state.MemoryBytes), float64(state.DiskBytes), 1, 0}
-	cell.leaderUsage = usage{dimensionLoad: leaderWriteCost*state.WriteRate + 2*readCost*state.ReadRate*(1-localShare*float64(len(voters))), dimensionLeaders: 1}
+	nodeCount := activeCounts[cell.voters[0].Region]
+	replicaLoad, leaderLoad := predictLoads(estimate.sustained, len(voters), nodeCount)
+	cell.replicaUsage = usage{replicaLoad, float64(estimate.size.memoryBytes), float64(estimate.size.diskBytes), 1, 0}
+	cell.leaderUsage = usage{dimensionLoad: leaderLoad, dimensionLeaders: 1}
+	latestReplicaLoad, latestLeaderLoad := predictLoads(estimate.latest, len(voters), nodeCount)
+	cell.transientLoad = (latestReplicaLoad-replicaLoad)*float64(len(voters)) + latestLeaderLoad - leaderLoad
 	cell.addToVoters(1)
 	m.cells = append(m.cells, cell)
 	if membership.IsChanging() {
 		m.countMove(cell, directory.ListNodes(slices.Concat(membership.Outgoing, membership.Voters)[:len(voters)]))
 	}
+}
+
+// predictLoads returns the load that rates put on each voter of a cell, and on its leader in addition.
+func predictLoads(rates cellRates, voterCount, nodeCount int) (replicaLoad, leaderLoad float64) {
+	// A node answers the reads of its own clients if it has a replica. The others go to the leader.
+	localShare := 1 / float64(max(voterCount, nodeCount))
+	replicaLoad = replicaWriteCost*rates.write + readCost*rates.read*localShare
+	leaderLoad = leaderWriteCost*rates.write + 2*readCost*rates.read*(1-localShare*float64(voterCount))
+	return replicaLoad, leaderLoad
 }
 
 // countMove counts cell, which is moving away from the voters on previous.
@@ -164,8 +183,12 @@ func (c *modelCell) getUsage(index int) usage {
 	return total
 }
 
-// isAvailable reports whether n may get replicas and leaderships.
+// isAvailable reports whether n counts for the mean of its region. A slow node does, and keeps the
+// leaderships that it has handed over in its usage, so no move compensates for the handover.
 func (n *modelNode) isAvailable() bool { return n.IsLive && n.IsActive() }
+
+// isHealthy reports whether n may get replicas and leaderships.
+func (n *modelNode) isHealthy() bool { return n.isAvailable() && !n.IsSlow }
 
 // hasRoom reports whether n could hold copyCount replicas of cell.
 func (n *modelNode) hasRoom(cell *modelCell, copyCount int64) bool {

@@ -1,8 +1,11 @@
 package placement
 
 import (
+	"maps"
 	"math"
 	"slices"
+
+	"github.com/muralto/cutline/internal/directory"
 )
 
 // transfer gives the role of the voter of cell at index to target. If that is a voter too, they swap roles.
@@ -13,27 +16,37 @@ type transfer struct {
 }
 
 func (r *round) isCoolingDown(cell *modelCell) bool {
-	return r.roundCount < r.histories[cell.ID].cooldownEnd
+	return r.roundCount < r.cooldownEnds[cell.ID]
 }
 
 func (r *round) improveBalance(own []*modelCell) {
-	if !r.isBalancing {
-		if r.imbalancedCount++; r.findTransfer(own, startTolerance, math.MaxInt).cell == nil {
-			r.imbalancedCount = 0
-		}
-		if r.isBalancing = r.imbalancedCount >= imbalanceRoundCount; !r.isBalancing {
-			return
-		}
+	r.imbalancedCount++
+	if r.findTransfer(own, startTolerance, math.MaxInt).cell == nil {
+		r.imbalancedCount = 0
 	}
-	// Cells that are moving or cooling down may be worth another move afterwards.
-	isWaiting := slices.ContainsFunc(own, func(cell *modelCell) bool {
-		return !cell.isMovable || r.roundCount < r.histories[cell.ID].cooldownEnd-cooldownRoundCount/2
-	})
-	eligible := slices.DeleteFunc(slices.Clone(own), r.isCoolingDown)
-	if !isWaiting && r.findTransfer(own, stopTolerance, math.MaxInt).cell == nil {
-		r.isBalancing, r.imbalancedCount = false, 0
+	if r.imbalancedCount >= imbalanceRoundCount {
+		r.remainingRoundCount = refinementRoundCount
+	}
+	// Usage drifts by more than stopTolerance, so balancing would never end without this limit.
+	if r.remainingRoundCount == 0 {
 		return
 	}
+	isMoving := slices.ContainsFunc(own, func(cell *modelCell) bool { return !cell.isMovable })
+	previousCount := len(r.plan.Moves)
+	r.addTransfers(own)
+	// A round that only waits for moves does not count, or large cells would end less balanced.
+	if !isMoving || len(r.plan.Moves) > previousCount {
+		r.remainingRoundCount--
+	}
+}
+
+// addTransfers plans the transfers that are worth stopTolerance, up to the limit of each node.
+func (r *round) addTransfers(own []*modelCell) {
+	if r.cooldownEnds == nil {
+		r.cooldownEnds = make(map[directory.GroupID]int)
+	}
+	maps.DeleteFunc(r.cooldownEnds, func(_ directory.GroupID, end int) bool { return end <= r.roundCount })
+	eligible := slices.DeleteFunc(slices.Clone(own), r.isCoolingDown)
 	for {
 		best := r.findTransfer(eligible, stopTolerance, maxBalanceCount)
 		if best.cell == nil {
@@ -46,9 +59,7 @@ func (r *round) improveBalance(own []*modelCell) {
 			best.target.incomingCount++
 		}
 		voters[best.index] = best.target
-		history := r.histories[best.cell.ID]
-		history.cooldownEnd = r.roundCount + cooldownRoundCount
-		r.histories[best.cell.ID] = history
+		r.cooldownEnds[best.cell.ID] = r.roundCount + cooldownRoundCount
 		r.addMove(best.cell, voters, reason)
 	}
 }
@@ -58,19 +69,23 @@ func (r *round) improveBalance(own []*modelCell) {
 func (r *round) findTransfer(own []*modelCell, tolerance float64, moveLimit int) (best transfer) {
 	bestGain := 0.0
 	for _, cell := range own {
+		hasSlowVoter := slices.ContainsFunc(cell.voters, func(voter *modelNode) bool { return voter.IsSlow })
 		for index, source := range cell.voters {
 			if !cell.isSettled || source.outgoingCount >= moveLimit {
 				continue
 			}
+			// The removal of a healthy voter could transfer the leadership to the slow one.
+			isReplaceable := !hasSlowVoter || source.IsSlow
 			moved := cell.getUsage(index)
 			for _, target := range r.nodes {
-				if target == source || target.Region != source.Region || !target.isAvailable() || target.incomingCount >= moveLimit {
+				isEligible := target != source && target.Region == source.Region && target.isHealthy()
+				if !isEligible || target.incomingCount >= moveLimit {
 					continue
 				}
 				gain := 0.0
 				if index == 0 && !target.IsFull && slices.Contains(cell.voters, target) {
 					gain = getGain(source, target, cell.leaderUsage, tolerance)
-				} else if target.fitsAmong(cell.voters, index) && target.hasRoom(cell, 2) {
+				} else if isReplaceable && target.fitsAmong(cell.voters, index) && target.hasRoom(cell, 2) {
 					if gain = getGain(source, target, moved, tolerance); gain > bestGain {
 						gain /= math.Pow(newPeerPenalty, float64(target.countNewPeers(cell.voters, index)))
 					}
