@@ -65,7 +65,7 @@ type Service struct {
 
 	// The remaining fields belong to Config.Loop.
 	outages outageTable
-	processState
+	clientState
 	regionState
 	rootState
 }
@@ -85,7 +85,7 @@ func New(config Config) *Service {
 func (s *Service) Start() {
 	executor.Repeat(s.config.Loop, s.config.Interval, func() {
 		s.updateOutages()
-		s.measureProcess()
+		s.measureClients()
 		s.balanceRegion()
 		s.maintainRoot()
 	})

@@ -2,7 +2,6 @@ package balancer
 
 import (
 	"encoding/json"
-	"time"
 
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/peer"
@@ -17,27 +16,20 @@ type FrontEnd interface {
 	RedirectClients(rate float64, endpoint string)
 }
 
-// SetProcess lets the balancer spread the clients of frontEnd, and even out the CPU time that
-// getCPUTime returns: that of the process so far, divided by its number of cores.
-func (s *Service) SetProcess(frontEnd FrontEnd, getCPUTime func() time.Duration) {
-	s.config.Loop.Post(func() {
-		s.processState = processState{frontEnd: frontEnd, getCPUTime: getCPUTime, cpuTime: getCPUTime(), measuredAt: s.config.Clock.GetElapsed()}
-	})
+// SetFrontEnd lets the balancer spread the clients of frontEnd.
+func (s *Service) SetFrontEnd(frontEnd FrontEnd) {
+	s.config.Loop.Post(func() { s.frontEnd = frontEnd })
 }
 
-// processState is zero until SetProcess.
-type processState struct {
-	frontEnd             FrontEnd
-	getCPUTime           func() time.Duration
-	cpuTime, measuredAt  time.Duration
-	clientRate, cpuShare float64
+// clientState is zero until SetFrontEnd.
+type clientState struct {
+	frontEnd   FrontEnd
+	clientRate float64
 }
 
-func (s *Service) measureProcess() {
-	if now := s.config.Clock.GetElapsed(); s.frontEnd != nil && now > s.measuredAt {
-		cpuTime := s.getCPUTime()
-		s.clientRate, s.cpuShare = s.frontEnd.MeasureClients(), float64(cpuTime-s.cpuTime)/float64(now-s.measuredAt)
-		s.cpuTime, s.measuredAt = cpuTime, now
+func (s *Service) measureClients() {
+	if s.frontEnd != nil {
+		s.clientRate = s.frontEnd.MeasureClients()
 	}
 }
 

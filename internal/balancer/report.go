@@ -47,7 +47,7 @@ func (s *Service) buildReport(statuses []multiraft.LeaderStatus) *report {
 		State: s.config.GetSpace(), ReplicaCount: len(s.config.Host.ListGroups()), DeadNodes: s.listDeadNodes(),
 		Led: make([]ledGroup, len(statuses)), ReadRates: make(map[directory.GroupID]int64),
 	}
-	built.State.ClientRate, built.State.CPUShare = s.clientRate, s.cpuShare
+	built.State.ClientRate = s.clientRate
 	led := make(map[directory.GroupID]*ledGroup)
 	for index, status := range statuses {
 		built.Led[index] = ledGroup{LeaderStatus: status}

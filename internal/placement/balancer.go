@@ -44,8 +44,6 @@ type NodeState struct {
 	IsSlow bool
 	// ClientRate is the number of operations per second that the node gets from clients.
 	ClientRate float64
-	// CPUShare is the part of its cores that the node has used, or 0 if that is unknown.
-	CPUShare float64
 }
 
 // CellState is what a balancer knows of a cell.

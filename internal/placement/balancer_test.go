@@ -161,22 +161,16 @@ func TestGrowthConvergesWithoutOscillation(t *testing.T) {
 	}
 }
 
-// All cells cool down at once here, and the CPU of the nodes is mostly their fixed cost.
-func TestSmallRegionWithEvenCPUFillsAddedNodes(t *testing.T) {
-	for _, cpuShare := range []float64{0, 0.02, 0.1} {
-		r := newTestRegion(t, 3, 6)
-		for zone := range 3 {
-			r.addNode(zone)
-		}
-		for id, state := range r.states {
-			state.CPUShare = cpuShare
-			r.states[id] = state
-		}
-		r.runRounds(imbalanceRoundCount + cooldownRoundCount + 3)
-		for _, node := range r.buildFinalModel().nodes {
-			if replicaCount := node.usage[dimensionReplicas]; replicaCount < 2 {
-				t.Errorf("with a CPU share of %v, node %d has %v of 18 replicas", cpuShare, node.ID, replicaCount)
-			}
+// All cells cool down at once here.
+func TestSmallRegionFillsAddedNodes(t *testing.T) {
+	r := newTestRegion(t, 3, 6)
+	for zone := range 3 {
+		r.addNode(zone)
+	}
+	r.runRounds(imbalanceRoundCount + cooldownRoundCount + 3)
+	for _, node := range r.buildFinalModel().nodes {
+		if replicaCount := node.usage[dimensionReplicas]; replicaCount < 2 {
+			t.Errorf("node %d has %v of 18 replicas", node.ID, replicaCount)
 		}
 	}
 }

@@ -27,17 +27,6 @@ func runWithSeeds(t *testing.T, nodeCount, cellCount int, test func(*testing.T, 
 	}
 }
 
-// setCPUShares derives the CPU of each node from its cells. Most of it is a fixed cost, and every
-// second node has a processor of half the speed.
-func (r *testRegion) setCPUShares(view *View) {
-	for _, node := range buildModel(view, getReportedUsage).nodes {
-		share := 0.2 + 0.1*node.usage[dimensionLoad]/node.scale[dimensionLoad]
-		state := r.states[node.ID]
-		state.CPUShare = share * float64(1+node.ID%2) * (0.9 + 0.2*r.random.Float64())
-		r.states[node.ID] = state
-	}
-}
-
 // addMovingHotSpot adds share of the region's traffic to a cell that changes every 60 rounds.
 func (r *testRegion) addMovingHotSpot(share float64) {
 	hotIndex := 0
@@ -48,7 +37,6 @@ func (r *testRegion) addMovingHotSpot(share float64) {
 		addedRate := share * 1000 * float64(len(view.Cells))
 		view.Cells[hotIndex].WriteRate += addedRate
 		view.Cells[hotIndex].ReadRate += 6 * addedRate
-		r.setCPUShares(view)
 	}
 }
 
@@ -97,8 +85,7 @@ func TestLastingHotCellsAreSpreadOnce(t *testing.T) {
 	})
 }
 
-// The rates drift and the disk use follows the merges, so some move is always worth stopTolerance.
-func TestBalancingEndsDespiteDrift(t *testing.T) {
+func TestGrowthConvergesWhileUsageVaries(t *testing.T) {
 	runWithSeeds(t, 6, 400, func(t *testing.T, r *testRegion) {
 		r.editView = func(view *View) {
 			for index := range view.Cells {
@@ -108,7 +95,6 @@ func TestBalancingEndsDespiteDrift(t *testing.T) {
 				cell.ReadRate *= factor
 				cell.DiskBytes += int64((index*index+r.roundCount)%100) << 20
 			}
-			r.setCPUShares(view)
 		}
 		for index := range 6 {
 			r.addNode(index % 3)
@@ -125,6 +111,25 @@ func TestBalancingEndsDespiteDrift(t *testing.T) {
 			t.Error("expected a load deviation of at most 0.15 by round 180, and no move after round 300")
 		}
 	})
+}
+
+// The cells of one leader after another lose traffic, so some move is always worth stopTolerance.
+func TestBalancingEndsDespiteDrift(t *testing.T) {
+	r := newTestRegion(t, 9, 400)
+	for zone := range 3 {
+		r.addNode(zone)
+	}
+	r.editView = func(view *View) {
+		for index, cell := range view.Cells {
+			if int(cell.Leader) == 1+r.roundCount/10%12 {
+				r.writeRates[index] *= 0.985
+			}
+		}
+	}
+	r.runRounds(200)
+	if moveCount := r.runRounds(300); moveCount > 0 {
+		t.Fatalf("%d moves followed round 200; expected none", moveCount)
+	}
 }
 
 // startBulkLoad fills the cells in roundCount rounds. Each writer fills consecutive cells, one at a time.
@@ -144,7 +149,6 @@ func (r *testRegion) startBulkLoad(writerCount, roundCount int, cellBytes int64)
 			cell.WriteRate = float64(cell.MemoryBytes-getSize(index, r.roundCount-1)) / rowBytes
 			cell.ReadRate = 0
 		}
-		r.setCPUShares(view)
 	}
 }
 

@@ -195,7 +195,7 @@ func (i *instance) runNode(ctx context.Context, api *grpcapi.Server, network tra
 			if i.guard != nil {
 				ready.CatchUpDirectory(func() { i.caughtUp.Store(ready) })
 			}
-			ready.Balancer.SetProcess(api, getCPUTimePerCore)
+			ready.Balancer.SetFrontEnd(api)
 			api.SetStore(grpcapi.StoreBackend{Gateway: ready.Gateway, Root: ready.Root, Feeds: ready.Feeds, Placement: ready, Access: ready})
 			i.running.Store(&monitor.Running{Node: ready, FrontEnd: api})
 			i.options.Logger.Info("serving", "endpoint", i.identity.ClientAddress, "cluster_id", ready.GetDirectory().ClusterID)
