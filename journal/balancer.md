@@ -27,8 +27,8 @@ The load of a node was first predicted from its cells alone, because a predictio
 | Corrected by measured CPU, redirects at 7% | 12 machines, 40,000 requests/s, one run | 10% after 30 s; 5 to 14% in 16 of the next 17 windows of 10 s, and 20% in one |
 | The same, at f3e6645 | One machine, 200,000 requests/s, one run | 7% after 30 s, and 4 to 8% in the next 8 windows |
 
-The two runs differ in their machines, so the gain of the correction alone is not measured. The correction is averaged over 20 s, bounded by half the mean, and
-ignored in a region without load.
+The two runs differ in their machines, so the gain of the correction alone is not measured. The correction was averaged over 20 s, bounded by half the mean, and
+ignored in a region without load. It has since been [removed](#moves-that-never-ended).
 
 Clients must move too: a node that only hosts replicas neither receives nor answers their requests. This was not measured by itself.
 Hashing clients to nodes would need no balancer, but was not built: with some dozens of connections, the numbers per node would differ far more than 15% by chance.
@@ -37,6 +37,66 @@ A node instead picks streams whose rates add up to its surplus.
 `Config.FollowRedirects` is off by default. Behind a tunnel, an advertised loopback address may belong to another cluster.
 
 That first run also had a read of 1,074 ms: it waited on a replica that was being deleted, until its timeout. Such reads now fail at once and are retried.
+
+## Moves that never ended
+
+On 12 machines with 400 cells, the balancer made 469 moves during a load of 150M keys and the first minute of traffic.
+About nine in ten changed a leader. A model in which each round sees the result of the earlier moves
+(`closed_loop_test.go`) showed four causes.
+
+| Cause | Change |
+| --- | --- |
+| The correction was measured CPU minus predicted load. CPU is mostly a fixed cost, so a move lowered the prediction, and the correction rose by nearly as much, up to its bound. | The correction is removed. 33a7810 has its code. |
+| An average over 20 s follows a hot spot of 60 s, and the write position of a bulk load. | A cell's rate is the minimum of 8 windows of 10 s. Differences are relative to all load, sustained or not. |
+| A bulk load fills some cells before others. | Sizes are not updated while the region's memory grows by over 0.25% in 10 s. |
+| Balancing ended only after 15 s in which no move was worth 4%, and usage drifts by more. | It ends 40 rounds after the last difference of 20%. |
+
+### Each change's own gain, in the model
+
+The hot spot has 5% of the traffic of 400 cells on 12 nodes, and moves every 60 rounds; there are three seeds. For the
+first row, CPU was two thirds fixed cost, and half of the processors had half the speed. The bulk loads fill 24, 48 and
+396 cells with 1, 4 and 12 sequential writers. Copies take three rounds at any size, which overstates the copied shares.
+
+| Version | Hot spot: moves in rounds 1-120 | In rounds 121-420 | Bulk load: data copied, % |
+| --- | --- | --- | --- |
+| Before | 162, 161, 174 | 94, 131, 163 | 93, 96, 60 |
+| Before, without the correction | 45, 23, 33 | 86, 90, 68 | 118, 101, 21 |
+| All changes | 0, 18, 0 | 0, 0, 0 | 0, 1.2, 0.3 |
+| With one window instead of the minimum of 8 | 46, 27, 44 | 54, 65, 67 | 7.2, 36, 17 |
+| With differences relative to sustained load only | 12, 19, 0 | 0, 0, 0 | 0, 1.2, 0.3 |
+| With sizes updated during the load | 0, 18, 0 | 0, 0, 0 | 5.7, 12, 2.1 |
+| With the earlier end of balancing | 0, 17, 0 | 0, 0, 0 | 0, 1.2, 0.3 |
+
+The remaining moves are probably from the first 80 rounds, in which a new balancer has few windows to compare.
+
+**Wrong guesses.** The endless balancing mode looked like the main cause, but its limit gains almost nothing once the
+inputs are stable: 7 late moves against none in `TestBalancingEndsDespiteDrift`. It stays, because it bounds the moves
+for any input. And removing the correction alone made two of the three bulk loads worse.
+
+A longer average was not built: a hot spot that is large enough passes any threshold, and is then chased after it has gone.
+In the simulation, three hot spots in a row caused 39 moves before, and none now (`TestBalancerIgnoresMovingHotSpot`).
+
+### With real processes
+
+Both versions ran at the same time, each on 16 CPUs of one otherwise idle machine, and shared its disk. They swapped
+CPUs between runs. The commands are in [Performance](../docs/performance.md#placement).
+
+| Scenario | Figure | Before | After |
+| --- | --- | --- | --- |
+| `balance`: three nodes of 1 CPU and three of 2; one run | Replica and leader moves during the load | 77 and 39 | 11 and 0 |
+| | Data copied during the load | 12.3% | 0.8% |
+| | Duration of the load, s | 85 | 90 |
+| | Moves in the first 2 minutes of traffic | 36 and 21, which copied 7.1% | 0 |
+| | Moves in the next 2 minutes | 0 | 0 |
+| | Write and read p99, ms | 13.7 and 10.5 | **18.8 and 15.6** |
+| `grow`: from 6 to 12 nodes | Time until the CPU is within 15%, s | 40, 40, 40 | 30, 40, 40 |
+| | Last CPU deviation, % | 9, 8, 10 | 9, 10, 9 |
+| `saturation` from one cell | Requests/s in the last 10 s | 1.08M, 1.21M | 1.29M, 1.27M |
+
+**The cost.** The correction did unload the small nodes, and without it their region's p99 was about 5 ms higher. It gained nothing
+on equal nodes. It was removed nevertheless, because it cannot tell a busy node from one with a high fixed cost, and the earlier balancer copied a
+fifth of the data in that run. A node that really delays requests is demoted by its peers. Shares in proportion to a fixed
+capacity, such as the number of cores, could regain that latency without feedback; they were not built.
 
 ## Dead nodes
 

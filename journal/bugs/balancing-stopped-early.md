@@ -7,4 +7,5 @@ ended the balancing. A restart needs 15 rounds in a row above the higher toleran
 mostly their fixed cost, and the correction by measured CPU cancelled the predicted imbalance. No answer was wrong.
 
 **Fix.** That test now includes cells that are cooling down, and the correction shrinks below a mean CPU share of 25%.
-`TestSmallRegionWithEvenCPUFillsAddedNodes` covers both. The growth from 6 to 12 machines was not measured again.
+The growth from 6 to 12 machines was not measured again. Both mechanisms have since been
+[replaced](../balancer.md#moves-that-never-ended); `TestSmallRegionFillsAddedNodes` covers the case.
