@@ -6,6 +6,7 @@ import (
 	"context"
 	"iter"
 	"slices"
+	"sync"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
@@ -63,21 +64,42 @@ func (w *writer) writeUnsorted(run []byte, replacedCount int64) error {
 // WriteRows stores the keys and values of rows, which may come in any order, and copies
 // each before it takes the next. The last row of a repeated key wins. It stops at the first
 // invalid row, when earlier ones may have been written.
-func WriteRows(ctx context.Context, store *client.Client, rows iter.Seq2[[]byte, []byte], options WriteOptions) (WriteResult, error) {
+func WriteRows(
+	ctx context.Context, store *client.Client, rows iter.Seq2[[]byte, []byte], options WriteOptions,
+) (WriteResult, error) {
+	return WriteRowSets(ctx, store, []iter.Seq2[[]byte, []byte]{rows}, options)
+}
+
+// WriteRowSets is WriteRows for several sequences, each of which runs on its own goroutine. If two of
+// rowSets have a row with the same key, either may win.
+func WriteRowSets(
+	ctx context.Context, store *client.Client, rowSets []iter.Seq2[[]byte, []byte], options WriteOptions,
+) (WriteResult, error) {
 	return writeRuns(ctx, store, client.Range{}, options, 0, 0, func(output *writer) error {
-		var sorter rowSorter
-		var rowIndex int64
-		for key, value := range rows {
-			if err := cutlinev1.ValidateRow(key, value); err != nil {
-				return newInvalidError("row %d: %v", rowIndex, err)
-			}
-			rowIndex++
-			if sorter.addRow(key, value); len(sorter.encoded) >= runBytes {
-				if err := output.writeUnsorted(sorter.takeRun()); err != nil {
-					return err
-				}
-			}
+		var producers sync.WaitGroup
+		for _, rows := range rowSets {
+			producers.Go(func() { output.recordError(output.writeRowSet(rows)) })
 		}
-		return output.writeUnsorted(sorter.takeRun())
+		producers.Wait()
+		return nil
 	})
+}
+
+func (w *writer) writeRowSet(rows iter.Seq2[[]byte, []byte]) error {
+	var sorter rowSorter
+	var rowIndex int64
+	for key, value := range rows {
+		if err := cutlinev1.ValidateRow(key, value); err != nil {
+			return newInvalidError("row %d: %v", rowIndex, err)
+		}
+		rowIndex++
+		sorter.addRow(key, value)
+		if len(sorter.encoded) < runBytes {
+			continue
+		}
+		if err := w.writeUnsorted(sorter.takeRun()); err != nil {
+			return err
+		}
+	}
+	return w.writeUnsorted(sorter.takeRun())
 }

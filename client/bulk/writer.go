@@ -114,10 +114,9 @@ func writeRuns(
 	if err := w.fetchCellRanges(); err != nil {
 		return WriteResult{}, err
 	}
-	w.changed.L, w.watchdog = &w.mutex, time.AfterFunc(time.Hour, func() {
-		w.mutex.Lock()
-		defer w.mutex.Unlock()
-		w.err = cmp.Or(w.err, errNoProgress)
+	w.changed.L = &w.mutex
+	w.watchdog = time.AfterFunc(time.Hour, func() {
+		w.recordError(errNoProgress)
 		cancel()
 	})
 	w.watchdog.Stop()
@@ -140,6 +139,13 @@ func writeRuns(
 
 // errNoProgress marks the expiry of the watchdog until a batch reports its own cause.
 var errNoProgress = newError(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "no batch was written within the timeout")
+
+// recordError makes the operation fail with err, unless err is nil or the operation has already failed.
+func (w *writer) recordError(err error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.err = cmp.Or(w.err, err)
+}
 
 func (w *writer) fetchCellRanges() error {
 	ranges, err := w.store.ListCellRanges(w.ctx, w.keys)

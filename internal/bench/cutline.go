@@ -2,7 +2,9 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"iter"
 	"maps"
 	"slices"
 	"time"
@@ -58,7 +60,7 @@ func (s *CutlineStore) Connect(region, group int) (Connection, error) {
 	if err != nil {
 		return nil, err
 	}
-	return cutlineConnection{connected}, nil
+	return cutlineConnection{connected, &config}, nil
 }
 
 // orderEndpoints spreads groups evenly over their first endpoint, and the groups of
@@ -75,10 +77,33 @@ func rotateLeft(endpoints []string, distance int) []string {
 	return slices.Concat(endpoints[distance%len(endpoints):], endpoints[:distance%len(endpoints)])
 }
 
-// cutlineConnection implements Connection and CutReader.
-type cutlineConnection struct{ *client.Client }
+// cutlineConnection implements Connection, CutReader and RowLoader.
+type cutlineConnection struct {
+	*client.Client
+	config *client.Config
+}
 
-var _ CutReader = cutlineConnection{}
+var (
+	_ CutReader = cutlineConnection{}
+	_ RowLoader = cutlineConnection{}
+)
+
+// LoadRows uses a client of its own, which has the timeout of a load.
+func (c cutlineConnection) LoadRows(
+	ctx context.Context, rowSets []iter.Seq2[[]byte, []byte], reportProgress func(rowCount uint64),
+) (revision int64, err error) {
+	config := *c.config
+	config.Timeout = stallTimeout
+	loader, err := client.New(config)
+	if err != nil {
+		return 0, err
+	}
+	result, err := bulk.WriteRowSets(ctx, loader, rowSets, bulk.WriteOptions{
+		ReportProgress: func(progress bulk.Progress) { reportProgress(uint64(progress.RowCount)) },
+	})
+	reportProgress(uint64(result.RowCount))
+	return loader.GetHighestRevision(), errors.Join(err, loader.Close())
+}
 
 func (c cutlineConnection) Submit(operation *cutlinev1.Operation, timeout time.Duration, done func(*cutlinev1.Result)) {
 	c.SubmitBorrowing(operation, timeout, done)

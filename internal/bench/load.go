@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"iter"
 	"sync/atomic"
 	"time"
 
@@ -21,7 +22,19 @@ const (
 	// stallTimeout ends a pipeline whose operations only fail.
 	stallTimeout = time.Minute
 	retryDelay   = 100 * time.Millisecond
+	// rowSetCount is the number of goroutines that generate and sort the rows of one generator.
+	rowSetCount = 4
 )
+
+// RowLoader is implemented by the connections of a store that has bulk writes. Other stores are loaded with puts.
+type RowLoader interface {
+	// LoadRows stores the keys and values of rowSets, which share no key and may run concurrently. It returns
+	// a revision that covers them. It passes the number of stored rows to reportProgress, never
+	// concurrently, and a last time before it returns.
+	LoadRows(
+		ctx context.Context, rowSets []iter.Seq2[[]byte, []byte], reportProgress func(rowCount uint64),
+	) (revision int64, err error)
+}
 
 // pipelineAnswer is the result of operation number, which had byteCount bytes.
 type pipelineAnswer struct {
@@ -88,6 +101,10 @@ func (r *run) loadKeys(ctx context.Context) error {
 		for _, class := range generator.classes {
 			r.result.LoadedKeyCount += generator.countStableKeys(class) + class.queue.intervals[0].end
 		}
+		if loader, hasBulkWrites := generator.connections[0].(RowLoader); hasBulkWrites {
+			group.Go(func() error { return generator.loadRows(ctx, loader, &loadedCount) })
+			continue
+		}
 		pipelineCount := max(2, loadPipelineCount/generator.stripeCount)
 		for pipeline := range pipelineCount {
 			group.Go(func() error { return generator.loadShare(ctx, pipeline, pipelineCount, &loadedCount) })
@@ -109,8 +126,59 @@ func (g *generator) countStableKeys(class *classState) uint64 {
 	return getShare(class.keys.StableCount, uint64(g.stripeCount), uint64(g.stripe))
 }
 
-// loadShare writes one contiguous part of g's keys of each class. Pipelines start
+// selectLoadPart returns the size of one of partCount contiguous parts of the keys of class that g loads,
+// and a function that maps the numbers from 0 to keyCount-1 to the indexes of those keys.
+func (g *generator) selectLoadPart(
+	class *classState, part, partCount int,
+) (keyCount uint64, getIndex func(number uint64) uint64) {
+	stableCount := g.countStableKeys(class)
+	totalCount := stableCount + class.queue.intervals[0].end
+	first := totalCount * uint64(part) / uint64(partCount)
+	end := totalCount * uint64(part+1) / uint64(partCount)
+	return end - first, func(number uint64) uint64 {
+		if first+number >= stableCount {
+			return class.queue.getIndex(first + number - stableCount)
+		}
+		return uint64(g.stripe) + (first+number)*uint64(g.stripeCount)
+	}
+}
+
+// loadRows writes all keys of g in bulk.
+func (g *generator) loadRows(ctx context.Context, loader RowLoader, loadedCount *atomic.Uint64) error {
+	var rowSets []iter.Seq2[[]byte, []byte]
+	for part := range rowSetCount {
+		rowSets = append(rowSets, g.generateRows(part))
+	}
+	var reportedCount uint64
+	revision, err := loader.LoadRows(ctx, rowSets, func(rowCount uint64) {
+		loadedCount.Add(rowCount - reportedCount)
+		reportedCount = rowCount
+	})
+	g.run.recordLoadedRevision(revision)
+	return err
+}
+
+// generateRows yields one of rowSetCount parts of g's keys of each class, with their values. Parts start
 // with different classes, so that they load different cells at any time.
+func (g *generator) generateRows(part int) iter.Seq2[[]byte, []byte] {
+	return func(yield func(key, value []byte) bool) {
+		var key, value []byte
+		for offset := range g.classes {
+			class := g.classes[(part+offset)%len(g.classes)]
+			keyCount, getIndex := g.selectLoadPart(class, part, rowSetCount)
+			for number := range keyCount {
+				index := getIndex(number)
+				key = class.keys.AppendKey(key[:0], g.region, index)
+				value = class.keys.AppendInitialValue(value[:0], key, g.region, index)
+				if !yield(key, value) {
+					return
+				}
+			}
+		}
+	}
+}
+
+// loadShare writes one part of g's keys of each class with puts, in the order of generateRows.
 func (g *generator) loadShare(ctx context.Context, pipeline, pipelineCount int, loadedCount *atomic.Uint64) error {
 	var highestRevision int64
 	accept := func(_ uint64, result *cutlinev1.Result) {
@@ -119,23 +187,23 @@ func (g *generator) loadShare(ctx context.Context, pipeline, pipelineCount int, 
 	}
 	for offset := range g.classes {
 		class := g.classes[(pipeline+offset)%len(g.classes)]
-		keys, stableCount := class.keys, g.countStableKeys(class)
-		keyCount := stableCount + class.queue.intervals[0].end
-		first, end := keyCount*uint64(pipeline)/uint64(pipelineCount), keyCount*uint64(pipeline+1)/uint64(pipelineCount)
+		keyCount, getIndex := g.selectLoadPart(class, pipeline, pipelineCount)
 		build := func(number uint64) *cutlinev1.Operation {
-			index := uint64(g.stripe) + (first+number)*uint64(g.stripeCount)
-			if first+number >= stableCount {
-				index = class.queue.getIndex(first + number - stableCount)
-			}
-			key := keys.AppendKey(make([]byte, 0, keys.GetKeyBytes()), g.region, index)
-			return &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_PUT, Key: key, Value: keys.AppendInitialValue(nil, key, g.region, index)}
+			index := getIndex(number)
+			key := class.keys.AppendKey(make([]byte, 0, class.keys.GetKeyBytes()), g.region, index)
+			value := class.keys.AppendInitialValue(nil, key, g.region, index)
+			return &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_PUT, Key: key, Value: value}
 		}
-		if err := executeAll(ctx, g.connections[pipeline%len(g.connections)], end-first, build, accept); err != nil {
+		if err := executeAll(ctx, g.connections[pipeline%len(g.connections)], keyCount, build, accept); err != nil {
 			return err
 		}
 	}
-	g.run.mutex.Lock()
-	defer g.run.mutex.Unlock()
-	g.run.loadedRevision = max(g.run.loadedRevision, highestRevision)
+	g.run.recordLoadedRevision(highestRevision)
 	return nil
+}
+
+func (r *run) recordLoadedRevision(revision int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.loadedRevision = max(r.loadedRevision, revision)
 }
