@@ -12,9 +12,13 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
 
-// watchStallTimeout is how long a watch stays on a node without progress. Even an idle range
-// progresses about once a second.
-const watchStallTimeout = 4 * time.Second
+const (
+	// watchStallTimeout is how long a watch stays on a node without progress. Even an idle range
+	// progresses about once a second.
+	watchStallTimeout = 4 * time.Second
+	// minWatchResumeTimeout covers a new connection to another region, and the first update on it.
+	minWatchResumeTimeout = 1500 * time.Millisecond
+)
 
 // WatchOptions modifies Client.Watch.
 type WatchOptions struct {
@@ -83,13 +87,28 @@ type watcher struct {
 	yield   func(WatchUpdate, error) bool
 	// lagging is that of the last update.
 	lagging []*cutlinev1.RangePosition
+	// stallCount is the number of attempts that have timed out since the last progress.
+	stallCount int
+}
+
+// getResumeTimeout returns how long an attempt waits for its first progress. After a stall, a node that
+// reaches the cells makes progress at once, so the untried endpoints share the remaining time. With
+// watchStallTimeout for each, the three nodes of an isolated region would use up the default timeout.
+func (w *watcher) getResumeTimeout() time.Duration {
+	remainingTime := w.getRemainingTime()
+	timeout := min(watchStallTimeout, remainingTime)
+	untriedCount := len(w.client.config.Endpoints) - w.stallCount
+	if w.stallCount == 0 || untriedCount <= 0 {
+		return timeout
+	}
+	return min(timeout, max(minWatchResumeTimeout, remainingTime/time.Duration(untriedCount)))
 }
 
 // readUpdates runs the watch on channel. It returns nil if the caller ends it.
 func (w *watcher) readUpdates(ctx context.Context, channel *grpc.ClientConn) error {
 	queue := w.client.watchStreams.startWatch(channel, w.request.CloneVT())
 	defer queue.closeQueue()
-	stall := time.NewTimer(min(watchStallTimeout, w.getRemainingTime()))
+	stall := time.NewTimer(w.getResumeTimeout())
 	defer stall.Stop()
 	var updates []*cutlinev1.WatchUpdate
 	for {
@@ -98,6 +117,7 @@ func (w *watcher) readUpdates(ctx context.Context, channel *grpc.ClientConn) err
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-stall.C:
+			w.stallCount++
 			return newUnavailable("the watch has made no progress")
 		}
 		var err error
@@ -124,6 +144,7 @@ func (w *watcher) readUpdates(ctx context.Context, channel *grpc.ClientConn) err
 		if clear(updates); isProgress {
 			w.timeout = max(w.timeout, watchStallTimeout)
 			w.recordProgress()
+			w.stallCount = 0
 			stall.Reset(watchStallTimeout)
 		}
 		if err != nil {
