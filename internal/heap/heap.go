@@ -6,6 +6,7 @@ import (
 	"os"
 	"runtime/debug"
 	"runtime/metrics"
+	"strings"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -43,7 +44,12 @@ type addressRange struct{ start, size uintptr }
 // saves TLB misses, and a killed node closes its sockets only after the kernel has freed its
 // pages.
 func reserveHugeHeap(size int64) addressRange {
-	memory := make([]byte, size)
+	// If the allocation starts on a page that was in use, make would clear all of it, and so make it
+	// resident. A Builder allocates without clearing.
+	var builder strings.Builder
+	builder.Grow(int(size))
+	builder.WriteByte(0)
+	memory := unsafe.Slice(unsafe.StringData(builder.String()), size)
 	arena.EnableHugePages(memory)
 	reserved := addressRange{uintptr(unsafe.Pointer(unsafe.SliceData(memory))), uintptr(size)}
 	debug.FreeOSMemory()
