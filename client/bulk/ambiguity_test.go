@@ -51,6 +51,7 @@ func TestUnambiguousRowIsStoredExactly(t *testing.T) {
 		{"key,value\n a ,  1 \n\" \",\n , \n", PaddingDefault, rows{" a ": "  1 ", " ": ""}},
 		{"key, value\na,  1 \n", PaddingKeep, rows{"a": "  1 "}},
 		{"value, key\n\n \" 1\n\", a \n 2 , \"b \"\n , c", PaddingTrim, rows{"a": " 1\n", "b ": "2", "c": ""}},
+		{"key, value\nb, \"é, \"\"x\"\"\"\na, 1\nc, \n", PaddingTrim, rows{"a": "1", "b": `é, "x"`, "c": ""}},
 		{"note\tkey\tvalue\n\t a\t1 \n", PaddingTrim, rows{"a": "1"}},
 		{"key,value,revision\nkey,value,5\nvalue,key,6\n", PaddingDefault, rows{"key": "value", "value": "key"}},
 		{"key,value\na,1\n\ufeffkey,value\nb,2\n", PaddingDefault, rows{"a": "1", "b": "2"}},

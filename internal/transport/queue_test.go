@@ -31,6 +31,7 @@ func (m *queueModel) checkNextFrame(t *testing.T) {
 		return
 	}
 	precedingBytes := 0
+	var laneBytes [LaneCount]int
 	err := splitMessages((*frame)[frameHeaderBytes:], func(message []byte) {
 		lane := Lane(message[0])
 		if number := binary.LittleEndian.Uint32(message[1:]); number != m.takenCounts[lane] {
@@ -44,6 +45,10 @@ func (m *queueModel) checkNextFrame(t *testing.T) {
 		if precedingBytes > 2*fullFrameBytes {
 			t.Fatalf("a message follows %d bytes in its frame", precedingBytes)
 		}
+		if laneBytes[lane] > 0 && laneBytes[lane]+len(message) > fullFrameBytes {
+			t.Fatalf("several messages of lane %d take %d bytes of one frame", lane, laneBytes[lane]+len(message))
+		}
+		laneBytes[lane] += len(message)
 		m.takenCounts[lane]++
 		precedingBytes += len(message)
 	})
@@ -71,6 +76,11 @@ func TestQueueKeepsOrderPriorityAndBounds(t *testing.T) {
 	}
 	for !model.queue.isEmpty() {
 		model.checkNextFrame(t)
+	}
+	for lane, queue := range model.queue.lanes {
+		if queue.sizeBytes != 0 {
+			t.Errorf("lane %d of the empty queue counts %d bytes", lane, queue.sizeBytes)
+		}
 	}
 	expectedRefusals := [LaneCount]uint32{LaneClient: max(1, model.refusedCounts[LaneClient])}
 	if model.takenCounts != model.addedCounts || model.refusedCounts != expectedRefusals {
