@@ -26,6 +26,7 @@ func addPlacementStatus(status *cutlinev1.Status, current *directory.Directory, 
 	boundaries := placement.ListRuleBoundaries(current.Rules)
 	for _, cell := range status.Cells {
 		rule, liveCount := current.ResolveRule(cell.Start), 0
+		fullCount := 0
 		isMoving := len(cell.Learners) > 0
 		cell.Misplaced = placement.FindBoundary(boundaries, keyspace.Range{Start: cell.Start, End: cell.End}) != nil
 		for _, name := range cell.Replicas {
@@ -33,18 +34,22 @@ func addPlacementStatus(status *cutlinev1.Status, current *directory.Directory, 
 			if cell.Region = node.Region; node.Live {
 				liveCount++
 			}
+			if node.Live && reports[name].HasWarning(health.KindRefusingPuts) {
+				fullCount++
+			}
 			isMoving = isMoving || node.Decommissioning
 		}
 		for _, name := range slices.Concat(cell.Replicas, cell.Learners) {
 			cell.Misplaced = cell.Misplaced || nodes[name].Region != rule.Region
 			nodes[name].ReplicaCount++
 		}
+		needsFullReplica := fullCount > 0 && liveCount-fullCount <= len(cell.Replicas)/2
 		switch {
 		case cell.Leader == "" && status.CutOff && !slices.ContainsFunc(cell.Replicas, isLivenessKnown):
 			cell.State = cutlinev1.CellState_CELL_STATE_UNKNOWN
 		case cell.Leader == "":
 			cell.State = cutlinev1.CellState_CELL_STATE_UNAVAILABLE
-		case reports[cell.Leader].HasWarning(health.KindRefusingPuts):
+		case needsFullReplica || reports[cell.Leader].HasWarning(health.KindRefusingPuts):
 			cell.State = cutlinev1.CellState_CELL_STATE_REFUSING_PUTS
 		case liveCount < rule.ReplicaCount:
 			cell.State = cutlinev1.CellState_CELL_STATE_DEGRADED

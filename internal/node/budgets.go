@@ -6,6 +6,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/directory"
 )
 
 const (
@@ -16,8 +17,8 @@ const (
 	lowDiskReserveFactor = 2
 )
 
-// Budgets bound the growth of a node. Beyond either, the cells that it leads refuse
-// puts and increments; reads, deletes and collection go on.
+// Budgets bound the growth of a node. Beyond either, the cells that it leads, and those that have no
+// majority without it, refuse puts and increments; reads, deletes and collection go on.
 type Budgets struct {
 	// MemoryBytes bounds the live tables, unflushed history and retry results; 0 is no bound.
 	MemoryBytes int64
@@ -55,6 +56,26 @@ func (n *Node) GetUsage() Usage {
 
 func (n *Node) checkGrowth() *cutlinev1.Error { return n.growthError.Load() }
 
+// checkQuorumGrowth refuses growth of a cell that this node leads if its quorum needs a full follower.
+// Otherwise the cell would fill that follower completely, and then serve neither reads nor the deletes
+// that free space.
+func (n *Node) checkQuorumGrowth(membership directory.Membership) *cutlinev1.Error {
+	hasSpace := func(voter directory.ReplicaID) bool {
+		return !n.endpoint.IsPeerFull(voter.GetNode()) && n.endpoint.IsLive(voter.GetNode())
+	}
+	for _, voter := range membership.ListVoters() {
+		if !n.endpoint.IsPeerFull(voter.GetNode()) || !n.endpoint.IsLive(voter.GetNode()) {
+			continue
+		}
+		follower := n.GetDirectory().GetNode(voter.GetNode())
+		if follower != nil && !membership.HasQuorum(hasSpace) {
+			return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE,
+				"the disk or the memory of node %q is full, and the cell has no majority without it", follower.Name)
+		}
+	}
+	return nil
+}
+
 func (n *Node) checkBudgets() {
 	disk, budgets, name := n.config.Disk.config, n.config.Budgets, n.config.Identity.Name
 	space, err := disk.FS.GetDiskUsage(disk.Path)
@@ -85,6 +106,7 @@ func (n *Node) checkBudgets() {
 		refusal = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE, "node %q holds %d bytes in memory, above its budget of %d",
 			name, usage.MemoryBytes, budgets.MemoryBytes)
 	}
+	n.endpoint.SetFull(refusal != nil)
 	if wasRefusing := n.growthError.Swap(refusal) != nil; refusal != nil && !wasRefusing {
 		n.config.Logger.Error("refusing puts and increments", "reason", refusal.Message)
 	} else if refusal == nil && wasRefusing {

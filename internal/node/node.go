@@ -222,6 +222,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		Logger: config.Logger, CheckGrowth: n.checkGrowth, FlushBytes: tuning.FlushBytes, FlushInterval: tuning.FlushInterval, PageBytes: tuning.PageBytes,
 		ReadPacing: cmp.Or(tuning.ReadPacing, defaultReadPacing), WritePacing: cmp.Or(tuning.WritePacing, defaultWritePacing),
 		Splits: tuning.Splits, LoopCount: len(loops), OnSplits: n.handleSplits,
+		HasFullPeer: n.endpoint.HasFullPeer, CheckQuorumGrowth: n.checkQuorumGrowth,
 		MemoryBudget: config.Budgets.MemoryBytes,
 	})
 	n.Replicas.SetFeatureLevel(n.GetDirectory().FeatureLevel)

@@ -131,7 +131,7 @@ func (e *Endpoint) sampleRemoteClocks(now time.Duration) {
 	for _, nodes := range regions {
 		for offset := range min(nodeCount, len(nodes)) {
 			target := nodes[(round*nodeCount+offset)%len(nodes)]
-			e.Send(target, kindPing, e.getPeer(target).speed.encodePing(now))
+			e.sendPing(e.getPeer(target), now)
 		}
 	}
 }

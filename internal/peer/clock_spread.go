@@ -111,7 +111,7 @@ func (e *Endpoint) updateClockSpread(peers []*peerState) {
 		nodes := e.tickDirectory.Nodes
 		next := &nodes[(e.tickCount+uint64(e.config.Self))%uint64(len(nodes))]
 		if !next.Retired && next.ID != e.config.Self {
-			e.Send(next.ID, kindPing, e.getPeer(next.ID).speed.encodePing(now))
+			e.sendPing(e.getPeer(next.ID), now)
 		}
 	}
 }

@@ -115,7 +115,8 @@ type Endpoint struct {
 	peersMutex sync.Mutex
 	calls      callTable
 	// isStalled is the result of Config.IsStalled at the last tick.
-	isStalled atomic.Bool
+	isStalled           atomic.Bool
+	isFull, hasFullPeer atomic.Bool
 	// isParticipating is set by StartParticipation.
 	isParticipating atomic.Bool
 	verification    verificationState
@@ -147,6 +148,7 @@ type peerState struct {
 	// clockBounds belongs to Config.Loop.
 	clockBounds clockBounds
 	speed       peerSpeed
+	isFull      atomic.Bool
 }
 
 // NewEndpoint returns an Endpoint that is not yet started.
@@ -285,6 +287,7 @@ func (e *Endpoint) handleTick() {
 	e.updatePenalties(peers, now)
 	e.adjustClock(peers, now)
 	e.updateClockSpread(peers)
+	e.updateFullPeers(peers)
 	e.pushDirectory(peers, now)
 	e.tickVerification(now)
 	e.failCalls(func(call *pendingCall) bool { return now >= call.deadline })

@@ -162,24 +162,28 @@ func (e *Endpoint) checkLiveness(peers []*peerState, now time.Duration) {
 		}
 		isFirst := !watched.isPingPending && !watched.needsPongs.Load() && isDue
 		if watched.isPingPending = true; isFirst || e.tickCount%tickCount == 0 {
-			e.Send(watched.id, kindPing, watched.speed.encodePing(now))
+			e.sendPing(watched, now)
 		}
 	}
 }
 
 func (e *Endpoint) handlePing(from directory.NodeID, payload []byte) {
 	reader := codec.NewReader(payload)
+	isFull := reader.ReadBool()
 	observedRoundTrip := time.Duration(reader.ReadInt())
 	sentAt := reader.ReadRest()
 	if reader.Err() != nil || e.config.IsStalled() {
 		return
 	}
-	e.getPeer(from).speed.recordPing(observedRoundTrip, e.config.Clock.GetElapsed())
+	sender := e.getPeer(from)
+	sender.isFull.Store(isFull)
+	sender.speed.recordPing(observedRoundTrip, e.config.Clock.GetElapsed())
 	reading := e.config.Clock.GetReading()
 	pong := appendNodeReport(make([]byte, 0, 64), e.GetSpeedStatus().NodeReport)
 	pong = codec.AppendUint(pong, uint64(reading.Trust))
 	pong = codec.AppendInt(codec.AppendInt(pong, reading.ClusterTime), reading.WallTime)
 	pong = codec.AppendInt(pong, reading.AcceptedTime)
+	pong = codec.AppendBool(pong, e.isFull.Load())
 	e.Send(from, kindPong, append(codec.AppendUint(pong, e.directory.Load().Version), sentAt...))
 }
 
@@ -188,6 +192,7 @@ func (e *Endpoint) handlePong(from directory.NodeID, payload []byte) {
 	report := readNodeReport(reader, from)
 	reading := clock.Reading{Trust: clock.Trust(reader.ReadUint()), ClusterTime: reader.ReadInt(), WallTime: reader.ReadInt()}
 	reading.AcceptedTime = reader.ReadInt()
+	isFull := reader.ReadBool()
 	directoryVersion, now := reader.ReadUint(), e.config.Clock.GetElapsed()
 	roundTrip := now - time.Duration(reader.ReadInt())
 	if reader.Finish() != nil || roundTrip < 0 {
@@ -197,6 +202,7 @@ func (e *Endpoint) handlePong(from directory.NodeID, payload []byte) {
 	if e.config.Background != nil && e.IsRegional(from) {
 		e.config.Background.RecordRoundTrip(roundTrip)
 	}
+	sender.isFull.Store(isFull)
 	sender.speed.recordPong(report, roundTrip, now)
 	sender.roundTrip.Store(int64(roundTrip))
 	sender.responsiveUntil.Store(int64(now + regionalSilenceTimeout))

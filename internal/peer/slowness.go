@@ -88,10 +88,10 @@ func (e *Endpoint) IsAvoided(node directory.NodeID, key uint64) bool {
 	return true
 }
 
-func (s *peerSpeed) encodePing(now time.Duration) []byte {
+func (s *peerSpeed) appendPing(ping []byte, now time.Duration) []byte {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	ping := codec.AppendInt(make([]byte, 0, 16), int64(s.roundTrips.GetUpperQuartile(now)))
+	ping = codec.AppendInt(ping, int64(s.roundTrips.GetUpperQuartile(now)))
 	return codec.AppendInt(ping, int64(now))
 }
 

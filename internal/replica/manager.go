@@ -44,6 +44,10 @@ type Config struct {
 	// CheckGrowth runs on an event loop before puts and increments are proposed, and
 	// refuses them by returning an error. Merge workers call it too. It may be nil.
 	CheckGrowth func() *cutlinev1.Error
+	// CheckQuorumGrowth is CheckGrowth for the followers of one cell. It runs only while HasFullPeer,
+	// which may be nil, returns true.
+	CheckQuorumGrowth func(directory.Membership) *cutlinev1.Error
+	HasFullPeer       func() bool
 	// MemoryBudget is that of the node, and bounds the results of transactions; 0 is no bound.
 	MemoryBudget int64
 	// A cell flushes its history after about FlushBytes or FlushInterval. A page

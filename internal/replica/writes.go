@@ -73,10 +73,8 @@ func (r *replica) checkWrite(operation *cutlinev1.Operation) *cutlinev1.Error {
 	if operation.Type == cutlinev1.OperationType_OPERATION_TYPE_ADVANCE || operation.Type == cell.CommandSetKeyGroups {
 		return nil
 	}
-	if r.config.CheckGrowth != nil {
-		if err := r.config.CheckGrowth(); err != nil && operation.CanGrow() {
-			return cloneError(err)
-		}
+	if err := r.checkGrowth(); err != nil && operation.CanGrow() {
+		return cloneError(err)
 	}
 	return r.checkFlushBacklog()
 }
