@@ -74,7 +74,7 @@ func TestLeaderFailsWhileTxnIsProposedAgain(t *testing.T) {
 					returned := fmt.Sprint(response.Results[0].Counter)
 					stored := string(s.getKey(prefix+"count", followers...).Rows[0].Value)
 					s.require(returned == strconv.Itoa(round+1) && stored == returned,
-						"after %d transactions, the counter is returned as %s and stored as %s", round+1, returned, stored)
+						"after %d transactions, the result has %s and the counter %s", round+1, returned, stored)
 				}
 			})
 		})
