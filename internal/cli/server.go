@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -83,6 +84,15 @@ func newServerCommand(options *globalOptions) *cobra.Command {
 	flags.DurationVar(&settings.ReplacementDelay, "replace-after", placement.DefaultReplacementDelay, "replace the replicas of a node that has been down for this long")
 	flags.Var((*byteSize)(&settings.MoveBytesPerSecond), "move-bandwidth", "bytes per second that this node receives for rebalancing (default 32MiB)")
 	flags.Var((*byteSize)(&settings.FlushBytes), "flush-size", "writes of a cell per history file, for benchmarks (default 16MiB)")
+	flags.Func("accept-time", "let cluster time step forward to wall clocks within 15 minutes of this RFC 3339 `TIME`",
+		func(text string) error {
+			accepted, err := time.Parse(time.RFC3339, text)
+			if err != nil {
+				return errors.New("expected an RFC 3339 time, such as 2027-01-08T15:04:05Z")
+			}
+			settings.AcceptedTime = accepted.UnixMicro()
+			return nil
+		})
 	flags.StringVar(&logFormat, "log-format", "text", "`FORMAT` of the log: text (key=value) or json")
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "lowest `LEVEL` to log: debug, info, warn or error")
 	return command

@@ -39,6 +39,8 @@ type Options struct {
 	FlushBytes int64
 	// A zero budget selects the default.
 	MemoryBudgetBytes, DiskReserveBytes int64
+	// AcceptedTime is node.Config.AcceptedTime.
+	AcceptedTime int64
 	// MayShrinkRetention is node.Budgets.MayShrinkRetention.
 	MayShrinkRetention bool
 	Logger             *slog.Logger

@@ -188,6 +188,7 @@ func (i *instance) runNode(ctx context.Context, api *grpcapi.Server, network tra
 	started, err := node.Start(node.Config{
 		Disk: i.disk, Identity: i.identity, Executors: &executors, Clock: clock.System{}, Network: network, Random: newRandom(),
 		Logger: i.options.Logger, CoreCount: reserveProcessors(), Budgets: budgets,
+		AcceptedTime: i.options.AcceptedTime,
 		Tuning: node.Tuning{
 			Balancer: balancer.Settings{ReplacementDelay: i.options.ReplacementDelay}, MoveBytesPerSecond: i.options.MoveBytesPerSecond, FlushBytes: int(i.options.FlushBytes),
 		},
