@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -12,8 +13,8 @@ import (
 
 // A frame is a header and a payload. The header holds, in little-endian order:
 //
-//	bytes 0-3   the size of the payload
-//	bytes 4-7   the bitwise complement of that size
+//	bytes 0-3   the size of the payload, plus compressedFlag if it is an S2 block
+//	bytes 4-7   the bitwise complement of bytes 0-3
 //	bytes 8-15  the xxh3 hash of the payload
 //
 // The complement exposes a damaged size before the reader allocates or waits for
@@ -21,6 +22,7 @@ import (
 // preceded by its size as a varint.
 const (
 	frameHeaderBytes = 16
+	compressedFlag   = 1 << 31
 	maxPayloadBytes  = MaxMessageBytes + binary.MaxVarintLen32
 )
 
@@ -36,10 +38,13 @@ func appendMessage(frame, header, body []byte) []byte {
 }
 
 // finishFrame fills in the header that startFrame reserved, and returns frame.
-func finishFrame(frame []byte) []byte {
+func finishFrame(frame []byte) []byte { return finishFrameWithFlags(frame, 0) }
+
+func finishFrameWithFlags(frame []byte, flags uint32) []byte {
 	payload := frame[frameHeaderBytes:]
-	binary.LittleEndian.PutUint32(frame, uint32(len(payload)))
-	binary.LittleEndian.PutUint32(frame[4:], ^uint32(len(payload)))
+	sizeField := uint32(len(payload)) | flags
+	binary.LittleEndian.PutUint32(frame, sizeField)
+	binary.LittleEndian.PutUint32(frame[4:], ^sizeField)
 	binary.LittleEndian.PutUint64(frame[8:], xxh3.Hash(payload))
 	return frame
 }
@@ -57,19 +62,34 @@ func (r *frameReader) readPayload() ([]byte, error) {
 	if _, err := io.ReadFull(r.source, r.header[:]); err != nil {
 		return nil, err
 	}
-	size := binary.LittleEndian.Uint32(r.header[:])
-	if size != ^binary.LittleEndian.Uint32(r.header[4:]) {
+	sizeField := binary.LittleEndian.Uint32(r.header[:])
+	size := sizeField &^ compressedFlag
+	if sizeField != ^binary.LittleEndian.Uint32(r.header[4:]) {
 		return nil, fmt.Errorf("%w: invalid frame header %x", codec.ErrCorrupt, r.header)
 	}
 	if size > r.limitBytes {
 		return nil, fmt.Errorf("%w: frame has %d bytes; the limit is %d", codec.ErrCorrupt, size, r.limitBytes)
 	}
-	payload := make([]byte, size)
+	if sizeField&compressedFlag == 0 {
+		return r.readVerified(make([]byte, size))
+	}
+	buffer := newFrame()
+	defer framePool.Put(buffer)
+	*buffer = slices.Grow(*buffer, int(size))
+	compressed, err := r.readVerified((*buffer)[:size])
+	if err != nil {
+		return nil, err
+	}
+	return decompressPayload(compressed, r.limitBytes)
+}
+
+// readVerified fills payload, and returns it if it has the checksum in the header.
+func (r *frameReader) readVerified(payload []byte) ([]byte, error) {
 	if _, err := io.ReadFull(r.source, payload); err != nil {
 		return nil, err
 	}
 	if xxh3.Hash(payload) != binary.LittleEndian.Uint64(r.header[8:]) {
-		return nil, fmt.Errorf("%w: checksum mismatch in a frame of %d bytes", codec.ErrCorrupt, size)
+		return nil, fmt.Errorf("%w: checksum mismatch in a frame of %d bytes", codec.ErrCorrupt, len(payload))
 	}
 	return payload, nil
 }

@@ -112,7 +112,7 @@ func (s *sender) writeAndUnlock() {
 	frame := s.queue.takeFrame()
 	s.idleWriter = nil
 	s.mutex.Unlock()
-	if remainder := writer.WriteAvailable(finishFrame(*frame)); len(remainder) > 0 {
+	if remainder := writer.WriteAvailable(s.encodeFrame(frame)); len(remainder) > 0 {
 		writer.remainders <- remainder
 		return
 	}
@@ -250,7 +250,7 @@ func (s *sender) writeFrames(ctx context.Context, connection net.Conn) error {
 	for ctx.Err() == nil {
 		var err error
 		if frame := s.takeFrame(); frame != nil {
-			err = writeFrame(connection, finishFrame(*frame))
+			err = writeFrame(connection, s.encodeFrame(frame))
 			framePool.Put(frame)
 		} else if s.releaseWriter(writer) {
 			select {

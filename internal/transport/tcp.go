@@ -30,6 +30,7 @@ type TCP struct {
 	peers                      atomic.Pointer[map[directory.NodeID]*peer]
 	regionalPacer, remotePacer pacer
 	deferral                   deferral
+	isCompressing              atomic.Bool
 
 	// Start sets these before isStarted.
 	clusterID string

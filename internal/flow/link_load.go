@@ -1,0 +1,63 @@
+package flow
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// The estimate of a LinkLoad rises by 1/riseDivisor with each longer round trip, and falls by 1/fallDivisor
+	// with each shorter one. It settles at the 40th percentile, so one slow peer of two does not raise it.
+	riseDivisor = 60
+	fallDivisor = 40
+	// The estimate stays within these bounds, so that it reacts quickly after a long time at either.
+	minTypicalRoundTrip = 500 * time.Microsecond
+	maxTypicalRoundTrip = 2 * MaxPacketInterval
+	// MaxPacketInterval bounds the result of LinkLoad.GetPacketInterval.
+	MaxPacketInterval = 12 * time.Millisecond
+	// A network with a typical round trip of congestedRoundTrip counts as congested for congestionHoldTime.
+	// Without that time, relief would end the measures that brought it.
+	congestedRoundTrip = 5 * time.Millisecond
+	congestionHoldTime = 10 * time.Second
+)
+
+// LinkLoad judges the network of a node by its typical round trip within the region. Where that is long, packets
+// and bytes wait in queues, and processor time that saves either is well spent (journal/congested-networks.md).
+// The zero value is ready for use. It is safe for concurrent use.
+type LinkLoad struct {
+	// typicalRoundTrip is written under mutex.
+	typicalRoundTrip atomic.Int64
+	mutex            sync.Mutex
+	congestedUntil   time.Duration
+}
+
+// RecordRoundTrip adds a measurement that ended at now.
+func (l *LinkLoad) RecordRoundTrip(roundTrip, now time.Duration) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	typical := time.Duration(l.typicalRoundTrip.Load())
+	if roundTrip > typical {
+		typical += typical / riseDivisor
+	} else {
+		typical -= typical / fallDivisor
+	}
+	typical = min(max(typical, minTypicalRoundTrip), maxTypicalRoundTrip)
+	l.typicalRoundTrip.Store(int64(typical))
+	if typical >= congestedRoundTrip {
+		l.congestedUntil = now + congestionHoldTime
+	}
+}
+
+// GetPacketInterval returns the time between the frames of a busy client connection, in each direction.
+// A request takes two or three round trips, so waiting for both adds about a fifth to its latency.
+func (l *LinkLoad) GetPacketInterval() time.Duration {
+	return time.Duration(l.typicalRoundTrip.Load()) / 2
+}
+
+// IsCongested reports whether frames to peers should be compressed.
+func (l *LinkLoad) IsCongested(now time.Duration) bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return now < l.congestedUntil
+}

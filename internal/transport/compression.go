@@ -1,0 +1,65 @@
+package transport
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+
+	"github.com/muralto/cutline/internal/codec"
+)
+
+const (
+	// A payload below minCompressedBytes shares a packet with its headers, and gains nothing.
+	minCompressedBytes = 1 << 10
+	// A compressed payload is sent if it saves at least 1/minSavingDivisor of the size.
+	minSavingDivisor = 16
+)
+
+// Compressor is a Network that can trade processor time for bandwidth.
+type Compressor interface {
+	// SetCompression selects whether frames within the region are compressed. Those to other regions always are.
+	SetCompression(isEnabled bool)
+}
+
+// SetCompression implements Compressor.
+func (t *TCP) SetCompression(isEnabled bool) { t.isCompressing.Store(isEnabled) }
+
+// encodeFrame finishes frame, which it may replace by its compressed form, and returns the bytes to write.
+func (s *sender) encodeFrame(frame *[]byte) []byte {
+	shouldCompress := s.network.isCompressing.Load() || !s.peer.isRegional.Load()
+	if shouldCompress && compressFrame(frame) {
+		return finishFrameWithFlags(*frame, compressedFlag)
+	}
+	return finishFrame(*frame)
+}
+
+// compressFrame reports whether it has replaced the payload of frame.
+func compressFrame(frame *[]byte) bool {
+	payload := (*frame)[frameHeaderBytes:]
+	if len(payload) < minCompressedBytes {
+		return false
+	}
+	spare := newFrame()
+	defer framePool.Put(spare)
+	*spare = slices.Grow(*spare, s2.MaxEncodedLen(len(payload)))
+	compressedBytes := len(s2.Encode((*spare)[frameHeaderBytes:cap(*spare)], payload))
+	if compressedBytes > len(payload)-len(payload)/minSavingDivisor {
+		return false
+	}
+	*frame, *spare = (*spare)[:frameHeaderBytes+compressedBytes], *frame
+	return true
+}
+
+// decompressPayload returns the content of compressed in new memory, unless it has more than limitBytes.
+func decompressPayload(compressed []byte, limitBytes uint32) ([]byte, error) {
+	size, err := s2.DecodedLen(compressed)
+	if err == nil && size > int(limitBytes) {
+		return nil, fmt.Errorf("%w: frame expands to %d bytes; the limit is %d", codec.ErrCorrupt, size, limitBytes)
+	}
+	payload, err := s2.Decode(nil, compressed)
+	if err != nil {
+		return nil, fmt.Errorf("%w: decompress a frame of %d bytes: %w", codec.ErrCorrupt, len(compressed), err)
+	}
+	return payload, nil
+}
