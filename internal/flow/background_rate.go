@@ -36,8 +36,8 @@ func newBackgroundRate(floor float64, now time.Duration) backgroundRate {
 	return backgroundRate{
 		floor:          floor,
 		bytesPerSecond: maxBytesPerSecond,
-		requests:       congestionDetector{quantile: 0.9, minTolerance: 2 * time.Millisecond},
-		roundTrips:     congestionDetector{quantile: 0.5, minTolerance: 50 * time.Millisecond},
+		requests:       congestionDetector{quantile: 0.9, minThreshold: 5 * time.Millisecond},
+		roundTrips:     congestionDetector{quantile: 0.5, minThreshold: 50 * time.Millisecond},
 		adjustedAt:     now,
 	}
 }
@@ -69,4 +69,13 @@ func (r *backgroundRate) adjustRate(now time.Duration) {
 	r.hasOverflowed = false
 	r.usedBytes = 0
 	r.adjustedAt = now
+}
+
+// getRoundDuration returns about the time in which every waiting stream gets one page. A page is one burst of
+// work, so beside foreground requests it is no more than the allowance of the time that one of them takes.
+func (r *backgroundRate) getRoundDuration() time.Duration {
+	if !r.requests.isActive {
+		return maxRoundDuration
+	}
+	return min(max(r.requests.baseline, r.requests.minThreshold), maxRoundDuration)
 }

@@ -33,8 +33,8 @@ const (
 // request takes 1 ms on one cluster, and 100 ms on another.
 type congestionDetector struct {
 	quantile float64
-	// minTolerance is an increase over the baseline that is always normal.
-	minTolerance time.Duration
+	// minThreshold is a latency that is always normal.
+	minThreshold time.Duration
 
 	samples []time.Duration
 	// startAt is when samples was last emptied.
@@ -72,7 +72,7 @@ func (d *congestionDetector) judgeSamples(now time.Duration, isBackgroundMinimal
 	if d.baseline == 0 {
 		d.baseline = latency
 	}
-	tolerance := max(d.baseline/toleranceDivisor, d.minTolerance)
+	tolerance := max(d.baseline/toleranceDivisor, d.minThreshold-d.baseline)
 	threshold := d.baseline + tolerance
 	// The baseline rises only while background work is minimal. Otherwise it would follow the delay that
 	// the work causes. If the foreground itself becomes slower, the work first falls to its floor.

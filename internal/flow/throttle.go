@@ -8,10 +8,10 @@ import (
 const (
 	// maxBurst is the longest idle time whose allowance later work may use.
 	maxBurst = 20 * time.Millisecond
-	// roundDuration is about the time in which every waiting stream gets one page.
-	roundDuration = 100 * time.Millisecond
+	// maxRoundDuration bounds the time in which every waiting stream gets one page.
+	maxRoundDuration = 100 * time.Millisecond
 	// minPageBytes keeps the fixed cost of a page small beside that of its rows.
-	minPageBytes = 32 << 10
+	minPageBytes = 16 << 10
 )
 
 // ThrottleConfig holds the dependencies and the setting of a Throttle.
@@ -79,7 +79,8 @@ func (t *Throttle) lockAndRefill() {
 	}
 	t.rate.adjustRate(now)
 	rate := t.rate.bytesPerSecond
-	t.balanceBytes = min(t.balanceBytes+rate*elapsed.Seconds(), rate*maxBurst.Seconds())
+	burst := min(maxBurst, t.rate.getRoundDuration())
+	t.balanceBytes = min(t.balanceBytes+rate*elapsed.Seconds(), rate*burst.Seconds())
 }
 
 // RecordRequest adds the latency of a foreground request within the region. A sample of them suffices.
@@ -108,7 +109,7 @@ func (t *Throttle) RecordOverflow() {
 func (t *Throttle) GetPageBytes(maxBytes int) int {
 	t.lockAndRefill()
 	defer t.mutex.Unlock()
-	share := t.rate.bytesPerSecond * roundDuration.Seconds() / float64(len(t.waiting)+1)
+	share := t.rate.bytesPerSecond * t.rate.getRoundDuration().Seconds() / float64(len(t.waiting)+1)
 	return min(max(int(share), minPageBytes), maxBytes)
 }
 

@@ -4,13 +4,18 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/history"
 	"github.com/muralto/cutline/internal/replica"
 )
 
 const (
-	// firstPageCost is charged in advance for the first page of a cell, and is the least cost of any page. Most scans
-	// end within that page, and would wait for each other if each were charged a full one.
-	firstPageCost = 8 << 10
+	// minPageCost is the fixed cost of a page, as a number of bytes.
+	minPageCost = 4 << 10
+	// Most scans and feeds end within their first page, and would wait for each other if each were charged a full
+	// one in advance. They are charged 1/firstPageDivisor, and the rest once it is known.
+	firstPageDivisor = 4
+	// A feed that is more than maxLiveFeedLag behind is catching up, which is background work.
+	maxLiveFeedLag = int64(5 * time.Second / time.Microsecond)
 	// rowBatchCostFactor is the cost of a written byte, which is replicated and stored, beside a scanned one.
 	rowBatchCostFactor = 2
 	// Background work that would wait for longer than maxBackgroundDelay is refused. That bounds the queue, and
@@ -39,27 +44,62 @@ func (g *Gateway) readThrottledPage(request replica.PageRequest, readPage pageSo
 		readPage(request, done)
 		return
 	}
-	if refusal := g.checkBackgroundDelay(); refusal != nil {
-		done(nil, refusal)
-		return
-	}
-	throttle := g.config.Background
-	request.MaxBytes = throttle.GetPageBytes(g.config.Replicas.GetPageBytes(&request))
-	cost := request.MaxBytes
-	minCost := min(cost, firstPageCost)
+	request.MaxBytes = g.config.Background.GetPageBytes(g.config.Replicas.GetPageBytes(&request))
+	estimatedBytes := request.MaxBytes
 	if !request.IsContinuation {
-		cost = minCost
+		estimatedBytes /= firstPageDivisor
 	}
-	throttle.AdmitWork(cost, func() {
+	refusal := g.admitRead(estimatedBytes, func(reportSize func(int)) {
 		readPage(request, func(page *replica.Page, err error) {
-			usedBytes := 0
-			if err == nil {
-				usedBytes = max(page.CostBytes, minCost)
+			if err != nil {
+				reportSize(0)
+			} else {
+				reportSize(page.CostBytes)
 			}
-			throttle.ReturnBytes(cost - usedBytes)
 			done(page, err)
 		})
 	})
+	if refusal != nil {
+		done(nil, refusal)
+	}
+}
+
+// changeSource reads a page of changes from a local replica or from a peer.
+type changeSource func(request replica.ChangeRequest, done func(history.ChangePage, error))
+
+// readThrottledChanges reads a page of changes, as background work if its feed is catching up.
+func (g *Gateway) readThrottledChanges(
+	request replica.ChangeRequest, readChanges changeSource, done func(history.ChangePage, error),
+) {
+	isLive := request.CanWait || request.After+maxLiveFeedLag > g.GetClusterTime()
+	if isLive || request.IsKeyHistory {
+		readChanges(request, done)
+		return
+	}
+	request.MaxBytes = g.config.Background.GetPageBytes(request.MaxBytes)
+	refusal := g.admitRead(request.MaxBytes/firstPageDivisor, func(reportSize func(int)) {
+		readChanges(request, func(page history.ChangePage, err error) {
+			reportSize(len(page.Entries))
+			done(page, err)
+		})
+	})
+	if refusal != nil {
+		done(history.ChangePage{}, refusal)
+	}
+}
+
+// admitRead calls startRead once a background read is due, unless it returns a refusal. The read passes
+// its actual size to reportSize.
+func (g *Gateway) admitRead(estimatedBytes int, startRead func(reportSize func(byteCount int))) *cutlinev1.Error {
+	if refusal := g.checkBackgroundDelay(); refusal != nil {
+		return refusal
+	}
+	throttle := g.config.Background
+	minCost := min(estimatedBytes, minPageCost)
+	throttle.AdmitWork(estimatedBytes, func() {
+		startRead(func(byteCount int) { throttle.ReturnBytes(estimatedBytes - max(byteCount, minCost)) })
+	})
+	return nil
 }
 
 // startRowBatch makes the first attempt of c, a bulk write, as background work.

@@ -86,14 +86,21 @@ func (g *Gateway) ReadChanges(request replica.ChangeRequest, route ChangeRoute, 
 	case 0:
 		done(history.ChangePage{}, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "no node of cell %d in region %s is reachable", cell.ID, cell.Region))
 	case g.self:
-		g.config.Replicas.ReadChanges(request, done)
+		g.readThrottledChanges(request, g.config.Replicas.ReadChanges, done)
 	default:
-		g.config.Endpoint.Call(target, peer.MethodReadChanges, encodeChangeRequest(&request), pageCallTimeout, func(response []byte, err error) {
-			var page history.ChangePage
-			if err == nil {
-				page, err = decodeChangePage(response)
+		g.readThrottledChanges(request, g.newPeerChangeSource(target), done)
+	}
+}
+
+func (g *Gateway) newPeerChangeSource(target directory.NodeID) changeSource {
+	return func(request replica.ChangeRequest, done func(history.ChangePage, error)) {
+		payload := encodeChangeRequest(&request)
+		g.config.Endpoint.Call(target, peer.MethodReadChanges, payload, pageCallTimeout, func(response []byte, err error) {
+			if err != nil {
+				done(history.ChangePage{}, err)
+				return
 			}
-			done(page, err)
+			done(decodeChangePage(response))
 		})
 	}
 }
@@ -126,7 +133,9 @@ func (g *Gateway) serveChanges(_ directory.NodeID, payload []byte, respond func(
 		return
 	}
 	request.Cell = g.routes.Load().findRoute(request.Range.Start).cell.ID
-	g.config.Replicas.ReadChanges(request, func(page history.ChangePage, err error) { respond(encodeChangePage(page), err) })
+	g.readThrottledChanges(request, g.config.Replicas.ReadChanges, func(page history.ChangePage, err error) {
+		respond(encodeChangePage(page), err)
+	})
 }
 
 func encodeChangeRequest(request *replica.ChangeRequest) []byte {
