@@ -222,13 +222,13 @@ func (v *View) readDeltaChanges(delta *tableFile, query *ChangeQuery) (ChangePag
 	return page, err
 }
 
-// getRangeBytes returns the size of the blocks that may hold keys.
+// getRangeBytes returns the uncompressed size of the blocks that may hold keys.
 func (x *tableIndex) getRangeBytes(keys keyspace.Range) int64 {
 	end := len(x.blocks)
 	if len(keys.End) > 0 {
 		end = min(end, x.findBlock(keys.End, math.MaxInt64)+1)
 	}
-	return x.getStartOffset(end) - x.getStartOffset(x.findBlock(keys.Start, math.MaxInt64))
+	return x.getUncompressedStart(end) - x.getUncompressedStart(x.findBlock(keys.Start, math.MaxInt64))
 }
 
 // addPreviousRecords returns page in the format of ChangeQuery.WithPrevious.

@@ -176,7 +176,7 @@ func TestLongWindowCostsOnlyItsOwnVersions(t *testing.T) {
 	}
 	files := h.history.layout.Load()
 	narrowed := slices.DeleteFunc(slices.Concat(files.bases, files.deltas), func(file *tableFile) bool { return file.coverage == nil })
-	if size := sumSizes(narrowed); size > policyCount*rowBytes/4 {
+	if size := sumUncompressedSizes(narrowed); size > policyCount*rowBytes/4 {
 		t.Fatalf("%d files with %d bytes remain for the deleted policies", len(narrowed), size)
 	}
 }

@@ -42,13 +42,13 @@ type Config struct {
 	Memory *arena.Arena
 	// Range holds the keys of the cell. Records outside it are never read or merged.
 	Range keyspace.Range
-	// MinBaseIntervalBytes is the least size of the deltas between two consecutive
+	// MinBaseIntervalBytes is the least uncompressed size of the deltas between two consecutive
 	// bases of a busy cell. 0 selects 4 MiB.
 	MinBaseIntervalBytes int64
 	// IsSpaceLow, if set, reports that writes are refused for lack of space. Superseded
 	// versions are then freed sooner, at the cost of more I/O. It runs on any goroutine.
 	IsSpaceLow func() bool
-	// BlockBytes is the size of the data blocks of new files. 0 selects 16 KiB.
+	// BlockBytes is the uncompressed size of the data blocks of new files. 0 selects 16 KiB.
 	BlockBytes int
 	// MaxInlineStateBytes is the largest caller's state that a flush stores in the
 	// manifest. 0 selects 64 KiB.
@@ -126,7 +126,7 @@ func (h *History) GetFlushedRevision() int64 { return h.layout.Load().flushedRev
 func (h *History) GetUnflushedBytes() int { return h.active.size + int(h.sealedBytes.Load()) }
 
 // SetLiveBytes tells maintenance the size of the live records in memory, which exceeds their size
-// in a file. While the chain of the head is smaller than that, a new base would mostly copy it.
+// in an uncompressed file. While the chain of the head is smaller than that, a new base would mostly copy it.
 // It is safe on any goroutine.
 func (h *History) SetLiveBytes(size int64) { h.liveBytes.Store(size) }
 

@@ -12,8 +12,18 @@ import (
 	"github.com/muralto/cutline/internal/keyspace"
 )
 
-// formatVersion starts Manifest.State, and covers the descriptions and the files.
-const formatVersion = 4
+const (
+	// formatVersion starts Manifest.State, and covers the descriptions and the files. Version 5 adds
+	// compressed blocks. Its manifests may still list files of version 4.
+	formatVersion    = 5
+	minFormatVersion = 4
+)
+
+// These flags start a description.
+const (
+	baseFlag = 1 << iota
+	format5Flag
+)
 
 // progress is the part of Manifest.State that belongs to this package.
 type progress struct {
@@ -30,6 +40,15 @@ func (p progress) encodeState(callerState []byte) []byte {
 	return append(codec.AppendInt(codec.AppendInt(buffer, p.headRevision), p.flushedRevision), callerState...)
 }
 
+// upgradeState returns state, a valid Manifest.State, with the current formatVersion.
+func upgradeState(state []byte) []byte {
+	reader := codec.NewReader(state)
+	if reader.ReadUint() == formatVersion {
+		return state
+	}
+	return append(codec.AppendUint(nil, formatVersion), reader.ReadRest()...)
+}
+
 // description is the File.Description of a base or a delta.
 type description struct {
 	isBase bool
@@ -39,6 +58,10 @@ type description struct {
 	// The index is at the end of the file.
 	indexBytes    int64
 	indexChecksum uint64
+	// savedBytes is the uncompressed size of the blocks less their stored size.
+	savedBytes int64
+	// isFormat4 marks a file whose description and index have no saved bytes. Such files are only read.
+	isFormat4 bool
 	// coverage holds the keys whose versions the file has; nil stands for all keys of the cell.
 	coverage keyspace.Set
 }
@@ -55,8 +78,13 @@ func (f *tableFile) getCoverage() keyspace.Set {
 }
 
 func (d description) encodeDescription() []byte {
-	buffer := codec.AppendInt(codec.AppendBool(nil, d.isBase), d.afterRevision)
+	flags := uint64(format5Flag)
+	if d.isBase {
+		flags |= baseFlag
+	}
+	buffer := codec.AppendInt(codec.AppendUint(nil, flags), d.afterRevision)
 	buffer = codec.AppendUint(codec.AppendInt(codec.AppendInt(buffer, d.revision), d.indexBytes), d.indexChecksum)
+	buffer = codec.AppendInt(buffer, d.savedBytes)
 	for _, keys := range d.coverage {
 		buffer = codec.AppendBytes(codec.AppendBytes(buffer, keys.Start), keys.End)
 	}
@@ -65,9 +93,17 @@ func (d description) encodeDescription() []byte {
 
 func decodeDescription(encoded []byte) (description, error) {
 	reader := codec.NewReader(encoded)
+	flags := reader.ReadUint()
 	decoded := description{
-		isBase: reader.ReadBool(), afterRevision: reader.ReadInt(), revision: reader.ReadInt(),
+		isBase: flags&baseFlag != 0, isFormat4: flags&format5Flag == 0,
+		afterRevision: reader.ReadInt(), revision: reader.ReadInt(),
 		indexBytes: reader.ReadInt(), indexChecksum: reader.ReadUint(),
+	}
+	if !decoded.isFormat4 {
+		decoded.savedBytes = reader.ReadInt()
+	}
+	if flags > baseFlag|format5Flag || decoded.savedBytes < 0 {
+		reader.Fail()
 	}
 	for reader.HasMore() {
 		// The copies let the manifest that held encoded be freed.
@@ -101,8 +137,9 @@ func decodeLayout(manifest *checkpoint.Manifest, previous *layout) (*layout, err
 		return previous, nil
 	}
 	reader := codec.NewReader(manifest.State)
-	if version := reader.ReadUint(); reader.Err() == nil && version != formatVersion {
-		return nil, fmt.Errorf("%w: history has format %d, supported %d", codec.ErrNewerFormat, version, formatVersion)
+	if version := reader.ReadUint(); reader.Err() == nil && (version < minFormatVersion || version > formatVersion) {
+		return nil, fmt.Errorf("%w: history has format %d, supported %d to %d",
+			codec.ErrNewerFormat, version, minFormatVersion, formatVersion)
 	}
 	decoded := &layout{
 		progress: progress{headRevision: reader.ReadInt(), flushedRevision: reader.ReadInt()},

@@ -57,6 +57,8 @@ func (h *History) runNextJob(retention *cut.Retention) (hasRun bool, err error) 
 	}
 	// Concurrent flushes only add deltas after the head, so the plan is still valid.
 	return true, h.updateManifest(func(manifest *checkpoint.Manifest) {
+		// Under version 4, an older release would take the new file for damage and discard the replica.
+		manifest.State = upgradeState(manifest.State)
 		manifest.Files = append(slices.DeleteFunc(manifest.Files, func(listed checkpoint.File) bool { return isObsolete[listed.Number] }), added...)
 	})
 }

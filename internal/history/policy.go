@@ -8,6 +8,8 @@ import (
 	"github.com/muralto/cutline/internal/keyspace"
 )
 
+// All sizes in this file are uncompressed, so the schedule does not depend on how well values compress.
+
 const (
 	// A merge has between minMergeInputs and maxOpenFiles deltas, of at most
 	// maxMergeBytes in total. The deltas of a busy cell are too large for it.
@@ -80,26 +82,26 @@ func (p *planner) planJob() *job {
 
 // isBaseDue reports whether the deltas of c have outgrown its base.
 func (p *planner) isBaseDue(c chain) bool {
-	deltaBytes := sumSizes(c.deltas)
+	deltaBytes := sumUncompressedSizes(c.deltas)
 	return deltaBytes >= p.config.MinBaseIntervalBytes && (c.base == nil || deltaBytes >= c.base.getBaseIntervalBytes())
 }
 
 // isHeadMostlyLive reports whether the deltas of the head have mostly added keys, as in a load,
 // and are still few enough to read (journal/bulk-writes.md).
 func (p *planner) isHeadMostlyLive() bool {
-	return len(p.head.deltas) < maxOpenFiles && sumSizes(p.head.listFiles()) < p.liveBytes
+	return len(p.head.deltas) < maxOpenFiles && sumUncompressedSizes(p.head.listFiles()) < p.liveBytes
 }
 
 // getBaseIntervalBytes returns the size of the deltas after which the base f is replaced:
 // its own size, times a pseudorandom factor in [0.6, 1.4). The factor keeps cells with
 // equal sizes and write rates from writing their bases at the same time.
 func (f *tableFile) getBaseIntervalBytes() int64 {
-	return f.size * (60 + int64(f.indexChecksum%80)) / 100
+	return f.getUncompressedSize() * (60 + int64(f.indexChecksum%80)) / 100
 }
 
-func sumSizes(files []*tableFile) (size int64) {
+func sumUncompressedSizes(files []*tableFile) (size int64) {
 	for _, file := range files {
-		size += file.size
+		size += file.getUncompressedSize()
 	}
 	return size
 }
@@ -125,7 +127,7 @@ func (p *planner) newJob(output description, inputs []chain) *job {
 
 // isWorthRewriting reports whether a chain has been stale for long enough.
 func (c chain) isWorthRewriting(age int64) bool {
-	return len(c.deltas) > 0 && age >= minRewriteAge && age >= rewriteAgePerByte*sumSizes(c.listFiles())
+	return len(c.deltas) > 0 && age >= minRewriteAge && age >= rewriteAgePerByte*sumUncompressedSizes(c.listFiles())
 }
 
 // isFloorBaseDue reports whether a base at floor would free versions of atFloor, its chain.
@@ -235,10 +237,11 @@ func (p *planner) planNarrowMerge() *job {
 // a version is rewritten O(log n) times.
 func (p *planner) planDeltaMerge(deltas []*tableFile) *job {
 	for end := len(deltas); end >= minMergeInputs; end-- {
-		start, size := end-1, deltas[end-1].size
-		for start > 0 && end-start < maxOpenFiles && deltas[start-1].size <= min(2*size, maxMergeBytes-size) {
+		start, size := end-1, deltas[end-1].getUncompressedSize()
+		for start > 0 && end-start < maxOpenFiles &&
+			deltas[start-1].getUncompressedSize() <= min(2*size, maxMergeBytes-size) {
 			start--
-			size += deltas[start].size
+			size += deltas[start].getUncompressedSize()
 		}
 		if merged := deltas[start:end]; len(merged) >= minMergeInputs {
 			output := description{afterRevision: merged[0].afterRevision, revision: deltas[end-1].revision}

@@ -83,9 +83,11 @@ func TestViewKeepsPagesUntilRelease(t *testing.T) {
 }
 
 func FuzzDecodeIndex(f *testing.F) {
-	f.Add(appendIndexEntry(appendIndexEntry(codec.AppendBytes(nil, buildFilter(nil, []uint64{1})), []byte("a"), 1, 10, 0), []byte("b"), 2, 20, 0), uint16(30))
-	f.Fuzz(func(t *testing.T, encoded []byte, blockBytes uint16) {
-		index, err := decodeIndex(encoded, int64(blockBytes))
+	seed := appendIndexEntry(codec.AppendBytes(nil, buildFilter(nil, []uint64{1})), []byte("a"), 1, 10, 0, 0)
+	f.Add(appendIndexEntry(seed, []byte("b"), 2, 20, 7, 0), uint16(30), false)
+	f.Add(seed[:len(seed)-1], uint16(10), true)
+	f.Fuzz(func(t *testing.T, encoded []byte, blockBytes uint16, isFormat4 bool) {
+		index, err := decodeIndex(encoded, int64(blockBytes), isFormat4)
 		if err != nil {
 			return
 		}

@@ -11,6 +11,7 @@ import (
 
 	"github.com/muralto/cutline/internal/checkpoint"
 	"github.com/muralto/cutline/internal/codec"
+	"github.com/muralto/cutline/internal/compression"
 	"github.com/muralto/cutline/internal/record"
 )
 
@@ -31,6 +32,10 @@ type tableFile struct {
 	index          atomic.Pointer[tableIndex]
 	isRecentlyRead atomic.Bool
 }
+
+// getUncompressedSize returns the size that f would have without compression. The time of a read or a
+// merge follows this size, so maintenance plans with it.
+func (f *tableFile) getUncompressedSize() int64 { return f.size + f.savedBytes }
 
 // evictIdleIndexes drops the indexes that were not read since the previous call.
 func (l *layout) evictIdleIndexes() {
@@ -54,9 +59,10 @@ func listFileSources(version *checkpoint.Version, files []*tableFile) []source {
 
 // readBuffers is the reusable memory of a fileSource.
 type readBuffers struct {
-	// content holds whole blocks of the file.
-	content []byte
-	key     []byte
+	// content holds whole blocks of the file, as they are stored.
+	content      []byte
+	decompressed compression.Buffer
+	key          []byte
 }
 
 var readBuffersPool = sync.Pool{New: func() any { return new(readBuffers) }}
@@ -111,7 +117,7 @@ func (s *fileSource) loadIndex() (*tableIndex, error) {
 	if checksum := xxh3.Hash(encoded); checksum != s.file.indexChecksum {
 		return nil, s.newCorruptionError("index has checksum %016x, expected %016x", checksum, s.file.indexChecksum)
 	}
-	index, err := decodeIndex(encoded, blockBytes)
+	index, err := decodeIndex(encoded, blockBytes, s.file.isFormat4)
 	if err != nil {
 		return nil, fmt.Errorf("index of history file %d: %w", s.file.number, err)
 	}
@@ -141,12 +147,36 @@ func (s *fileSource) loadBlock(blockIndex int) error {
 			return err
 		}
 	}
-	block := content[start-s.contentOffset : end-s.contentOffset]
-	if checksum := xxh3.Hash(block); checksum != blocks[blockIndex].checksum {
-		return s.newCorruptionError("block at offset %d has checksum %016x, expected %016x", start, checksum, blocks[blockIndex].checksum)
+	block, err := s.decodeBlock(blockIndex, content[start-s.contentOffset:end-s.contentOffset])
+	if err != nil {
+		return err
 	}
-	s.blockIndex, s.remaining, s.buffers.key = blockIndex, block, s.buffers.key[:0]
+	s.blockIndex = blockIndex
+	s.remaining = block
+	s.buffers.key = s.buffers.key[:0]
 	return nil
+}
+
+// decodeBlock verifies the stored bytes of a block, and returns its entries.
+func (s *fileSource) decodeBlock(blockIndex int, stored []byte) ([]byte, error) {
+	handle := &s.index.blocks[blockIndex]
+	offset := s.index.getStartOffset(blockIndex)
+	if checksum := xxh3.Hash(stored); checksum != handle.checksum {
+		return nil, s.newCorruptionError("block at offset %d has checksum %016x, expected %016x",
+			offset, checksum, handle.checksum)
+	}
+	size := int(handle.uncompressedEnd - s.index.getUncompressedStart(blockIndex))
+	if size == len(stored) {
+		return stored, nil
+	}
+	block, err := s.buffers.decompressed.DecompressBlock(stored, size)
+	if err != nil {
+		return nil, s.newCorruptionError("block at offset %d: %v", offset, err)
+	}
+	if len(block) != size {
+		return nil, s.newCorruptionError("block at offset %d expands to %d bytes, expected %d", offset, len(block), size)
+	}
+	return block, nil
 }
 
 func (s *fileSource) mayContainKey(key []byte) (_ bool, err error) {

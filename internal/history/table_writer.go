@@ -9,6 +9,7 @@ import (
 
 	"github.com/muralto/cutline/internal/checkpoint"
 	"github.com/muralto/cutline/internal/codec"
+	"github.com/muralto/cutline/internal/compression"
 	"github.com/muralto/cutline/internal/keyspace"
 	"github.com/muralto/cutline/internal/record"
 )
@@ -29,6 +30,7 @@ func (h *History) writeFile(content description, parts ...filePart) (checkpoint.
 	writer := tableWriterPool.Get().(*tableWriter)
 	defer tableWriterPool.Put(writer)
 	writer.block, writer.blockEntries, writer.keyHashes = writer.block[:0], writer.blockEntries[:0], writer.keyHashes[:0]
+	writer.savedBytes = 0
 	writeEntry := func(current *entry) (bool, error) {
 		if content.isBase && record.IsTombstone(current.body) {
 			return true, nil
@@ -59,12 +61,16 @@ func (h *History) writeFile(content description, parts ...filePart) (checkpoint.
 		return checkpoint.File{}, err
 	}
 	content.indexBytes, content.indexChecksum = int64(len(writer.index)), xxh3.Hash(writer.index)
+	content.savedBytes = writer.savedBytes
 	return file.Finish(content.encodeDescription())
 }
 
 // tableWriter encodes the blocks and the index of a file.
 type tableWriter struct {
-	block []byte
+	block      []byte
+	compressed compression.Buffer
+	// savedBytes is what compression has saved in the blocks written so far.
+	savedBytes int64
 	// index is built from the three fields that follow it.
 	index, blockEntries []byte
 	keyHashes           []uint64
@@ -92,8 +98,12 @@ func (w *tableWriter) writeBlock(file *checkpoint.FileWriter) error {
 	if len(w.block) == 0 {
 		return nil
 	}
-	w.blockEntries = appendIndexEntry(w.blockEntries, w.lastKey, w.lastRevision, len(w.block), xxh3.Hash(w.block))
-	_, err := file.Write(w.block)
+	stored, _ := w.compressed.CompressBlock(w.block)
+	savedBytes := len(w.block) - len(stored)
+	w.savedBytes += int64(savedBytes)
+	checksum := xxh3.Hash(stored)
+	w.blockEntries = appendIndexEntry(w.blockEntries, w.lastKey, w.lastRevision, len(stored), savedBytes, checksum)
+	_, err := file.Write(stored)
 	w.block = w.block[:0]
 	return err
 }

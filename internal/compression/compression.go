@@ -1,0 +1,48 @@
+// Package compression compresses the blocks of history files and the pages of scans, in the block
+// format of S2. journal/compression.md compares the alternatives.
+package compression
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/klauspost/compress/s2"
+)
+
+// minSavingDivisor sets the least saving, 1/8 of a block, for which its readers pay for decompression.
+const minSavingDivisor = 8
+
+// Buffer is the reusable memory of one result, which is valid until the next call. The zero Buffer is ready.
+type Buffer struct{ content []byte }
+
+// CompressBlock returns the compressed form of block, which is then shorter than block. If that would
+// save too little, it returns block itself and false.
+func (b *Buffer) CompressBlock(block []byte) (_ []byte, isCompressed bool) {
+	maxEncodedBytes := s2.MaxEncodedLen(len(block))
+	if maxEncodedBytes < 0 {
+		return block, false // The format cannot represent a block of 4 GiB.
+	}
+	b.content = s2.Encode(slices.Grow(b.content[:0], maxEncodedBytes), block)
+	if len(b.content) >= len(block)-len(block)/minSavingDivisor {
+		return block, false
+	}
+	return b.content, true
+}
+
+// DecompressBlock reverses CompressBlock. It fails if the result would exceed maxBytes.
+func (b *Buffer) DecompressBlock(compressed []byte, maxBytes int) ([]byte, error) {
+	size, err := s2.DecodedLen(compressed)
+	if err != nil {
+		return nil, fmt.Errorf("read the size of a compressed block of %d bytes: %w", len(compressed), err)
+	}
+	// Without this check, a header of five bytes could allocate 4 GiB.
+	if size > maxBytes {
+		return nil, fmt.Errorf("compressed block expands to %d bytes; the limit is %d", size, maxBytes)
+	}
+	b.content = slices.Grow(b.content[:0], size)
+	block, err := s2.Decode(b.content, compressed)
+	if err != nil {
+		return nil, fmt.Errorf("decompress a block of %d bytes: %w", len(compressed), err)
+	}
+	return block, nil
+}
