@@ -29,8 +29,9 @@ func (b *Buffer) CompressBlock(block []byte) (_ []byte, isCompressed bool) {
 	return b.content, true
 }
 
-// DecompressBlock reverses CompressBlock. It fails if the result would exceed maxBytes.
-func (b *Buffer) DecompressBlock(compressed []byte, maxBytes int) ([]byte, error) {
+// AppendDecompressed reverses CompressBlock, and appends the block to buffer. It fails if the block
+// would exceed maxBytes.
+func AppendDecompressed(buffer, compressed []byte, maxBytes int) ([]byte, error) {
 	size, err := s2.DecodedLen(compressed)
 	if err != nil {
 		return nil, fmt.Errorf("read the size of a compressed block of %d bytes: %w", len(compressed), err)
@@ -39,10 +40,9 @@ func (b *Buffer) DecompressBlock(compressed []byte, maxBytes int) ([]byte, error
 	if size > maxBytes {
 		return nil, fmt.Errorf("compressed block expands to %d bytes; the limit is %d", size, maxBytes)
 	}
-	b.content = slices.Grow(b.content[:0], size)
-	block, err := s2.Decode(b.content, compressed)
-	if err != nil {
+	buffer = slices.Grow(buffer, size)
+	if _, err := s2.Decode(buffer[len(buffer):], compressed); err != nil {
 		return nil, fmt.Errorf("decompress a block of %d bytes: %w", len(compressed), err)
 	}
-	return block, nil
+	return buffer[:len(buffer)+size], nil
 }

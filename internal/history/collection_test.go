@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -141,14 +140,14 @@ func newPolicyRetention(policyFloor, otherFloor int64) *cut.Retention {
 
 func TestLongWindowCostsOnlyItsOwnVersions(t *testing.T) {
 	const minute, policyMinutes, policyCount, rowBytes = 60 * second, 600, 50, 250
-	fileSystem, value := vfs.NewMem(), strings.Repeat("v", 200)
+	fileSystem := vfs.NewMem()
 	h := newHarness(t, fileSystem, Config{MinBaseIntervalBytes: 16 << 10})
 	for index := range policyCount {
-		h.writeKey(fmt.Sprint("policy/", index), value)
+		h.writeKey(fmt.Sprint("policy/", index), h.drawValue(200))
 	}
 	runMinute := func() (fileCount int, size int64) {
 		for index := range 60 {
-			h.history.Append(h.newVersion(fmt.Sprint("vm/", index), value))
+			h.history.Append(h.newVersion(fmt.Sprint("vm/", index), h.drawValue(200)))
 		}
 		h.revision += minute
 		h.flushHistory()
@@ -158,7 +157,7 @@ func TestLongWindowCostsOnlyItsOwnVersions(t *testing.T) {
 	// The window holds its versions and as many bytes of bases; the other keys hold a few minutes.
 	const otherBytes = 10 * 110 * rowBytes
 	for index := range 2 * policyMinutes {
-		h.writeKey(fmt.Sprint("policy/", index%policyCount), value)
+		h.writeKey(fmt.Sprint("policy/", index%policyCount), h.drawValue(200))
 		if fileCount, size := runMinute(); size > 2*(policyMinutes+2*policyCount)*rowBytes+otherBytes || fileCount > policyMinutes/8 {
 			t.Fatalf("minute %d: %d files have %d bytes", index, fileCount, size)
 		}
@@ -185,7 +184,7 @@ func TestOldFilesAreVerifiedAfterOpen(t *testing.T) {
 	fileSystem := vfs.NewMem()
 	h := newHarness(t, fileSystem, Config{MinBaseIntervalBytes: 1, OpenVerifyBytes: 1})
 	for range 5 {
-		h.writeKey("key", strings.Repeat("v", 1<<len(h.versions)<<8))
+		h.writeKey("key", h.drawValue(1<<len(h.versions)<<8))
 		h.flushHistory()
 		h.runMaintenance(0)
 	}

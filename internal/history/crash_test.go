@@ -3,7 +3,6 @@ package history
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"syscall"
 	"testing"
 
@@ -71,7 +70,7 @@ func checkRestartAfterCrashes(t *testing.T, config Config) (layouts []*layout) {
 func TestCollectionFreesFullDisk(t *testing.T) {
 	disk := environment.NewDisk(1)
 	h := newHarness(t, disk.Mount(), Config{MinBaseIntervalBytes: 1})
-	value := strings.Repeat("v", 100_000)
+	value := h.drawValue(100_000)
 	for range 5 {
 		h.writeKey("key", value)
 		h.flushHistory()

@@ -3,6 +3,7 @@ package history
 import (
 	"fmt"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -116,6 +117,16 @@ func (h *harness) appendVersion(key, value string) {
 		Revision: h.revision, CreateRevision: h.revision / 2, Version: uint64(len(h.versions)), Principal: uint32(len(key)),
 	})
 	h.history.Append(&h.versions[len(h.versions)-1])
+}
+
+// drawValue returns an incompressible value of size bytes, which differs after each write.
+func (h *harness) drawValue(size int) string {
+	random := rand.NewPCG(1, uint64(len(h.versions)))
+	value := make([]byte, size)
+	for index := range value {
+		value[index] = byte(random.Uint64())
+	}
+	return string(value)
 }
 
 // writeKey is appendVersion at the next revision.

@@ -3,7 +3,6 @@ package history
 import (
 	"errors"
 	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -52,7 +51,7 @@ func TestDiskUseLevelsOff(t *testing.T) {
 			h := newHarness(t, fileSystem, Config{MinBaseIntervalBytes: 1})
 			overwriteKeys := func(count int) {
 				for range count {
-					h.writeKey(fmt.Sprint("key", len(h.versions)%keyCount), strings.Repeat("v", 200))
+					h.writeKey(fmt.Sprint("key", len(h.versions)%keyCount), h.drawValue(200))
 				}
 			}
 			overwriteKeys(2 * keyCount)
@@ -78,7 +77,7 @@ func TestDiskUseLevelsOff(t *testing.T) {
 func TestIdleCellFreesDeletedData(t *testing.T) {
 	fileSystem := vfs.NewMem()
 	h := newHarness(t, fileSystem, Config{MinBaseIntervalBytes: 1})
-	for _, value := range []string{strings.Repeat("v", 1<<20), ""} {
+	for _, value := range []string{h.drawValue(1 << 20), ""} {
 		h.writeKey("key", value)
 		h.flushHistory()
 		h.runMaintenance(0)

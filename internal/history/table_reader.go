@@ -60,8 +60,9 @@ func listFileSources(version *checkpoint.Version, files []*tableFile) []source {
 // readBuffers is the reusable memory of a fileSource.
 type readBuffers struct {
 	// content holds whole blocks of the file, as they are stored.
-	content      []byte
-	decompressed compression.Buffer
+	content []byte
+	// decompressed holds the current block if that is stored compressed.
+	decompressed []byte
 	key          []byte
 }
 
@@ -169,13 +170,14 @@ func (s *fileSource) decodeBlock(blockIndex int, stored []byte) ([]byte, error) 
 	if size == len(stored) {
 		return stored, nil
 	}
-	block, err := s.buffers.decompressed.DecompressBlock(stored, size)
+	block, err := compression.AppendDecompressed(s.buffers.decompressed[:0], stored, size)
 	if err != nil {
 		return nil, s.newCorruptionError("block at offset %d: %v", offset, err)
 	}
 	if len(block) != size {
 		return nil, s.newCorruptionError("block at offset %d expands to %d bytes, expected %d", offset, len(block), size)
 	}
+	s.buffers.decompressed = block
 	return block, nil
 }
 
