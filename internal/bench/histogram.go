@@ -2,6 +2,7 @@ package bench
 
 import (
 	"encoding/json"
+	"fmt"
 	"math"
 	"time"
 
@@ -24,9 +25,11 @@ type Histogram struct {
 }
 
 type encodedHistogram struct {
-	// Counts is the output of packCounts.
-	Counts        []byte `json:"counts"`
-	InfiniteCount int64  `json:"infinite_count"`
+	// PackedCounts is the output of packCounts.
+	PackedCounts []byte `json:"packed_counts"`
+	// Counts replaces it in files of format 1, and maps microseconds to counts.
+	Counts        map[int64]int64 `json:"counts,omitempty"`
+	InfiniteCount int64           `json:"infinite_count"`
 }
 
 func (h *Histogram) getFinite() *hdrhistogram.Histogram {
@@ -67,7 +70,8 @@ func (h *Histogram) getQuantile(share float64) time.Duration {
 
 // MarshalJSON encodes all buckets, without loss.
 func (h *Histogram) MarshalJSON() ([]byte, error) {
-	return json.Marshal(encodedHistogram{packCounts(h.getFinite().Export().Counts), h.infiniteCount})
+	packed := packCounts(h.getFinite().Export().Counts)
+	return json.Marshal(encodedHistogram{PackedCounts: packed, InfiniteCount: h.infiniteCount})
 }
 
 // UnmarshalJSON inverts MarshalJSON.
@@ -77,8 +81,16 @@ func (h *Histogram) UnmarshalJSON(data []byte) error {
 		return err
 	}
 	*h = Histogram{infiniteCount: encoded.InfiniteCount}
+	for microseconds, count := range encoded.Counts {
+		if microseconds < 0 || count < 0 || h.getFinite().RecordValues(microseconds, count) != nil {
+			return fmt.Errorf("histogram bucket of %d microseconds with count %d is out of range", microseconds, count)
+		}
+	}
+	if encoded.PackedCounts == nil {
+		return nil
+	}
 	snapshot := h.getFinite().Export()
-	counts, err := unpackCounts(encoded.Counts, len(snapshot.Counts), maxBucketSampleCount)
+	counts, err := unpackCounts(encoded.PackedCounts, len(snapshot.Counts), maxBucketSampleCount)
 	if err != nil {
 		return err
 	}

@@ -249,8 +249,8 @@ func decodeResult(data []byte) (*Result, error) {
 	if err := json.Unmarshal(data, result); err != nil {
 		return nil, err
 	}
-	if result.FormatVersion != resultFormatVersion {
-		return nil, fmt.Errorf("format_version is %d; expected %d", result.FormatVersion, resultFormatVersion)
+	if result.FormatVersion < 1 || result.FormatVersion > resultFormatVersion {
+		return nil, fmt.Errorf("format_version is %d; expected 1 to %d", result.FormatVersion, resultFormatVersion)
 	}
 	return result, nil
 }

@@ -37,6 +37,9 @@ func (c *latencyCounts) MarshalJSON() ([]byte, error) {
 
 // UnmarshalJSON inverts MarshalJSON.
 func (c *latencyCounts) UnmarshalJSON(data []byte) error {
+	if data[0] == '[' { // Files of format 1 have plain arrays.
+		return json.Unmarshal(data, (*[timelineBucketCount]uint32)(c))
+	}
 	var packed []byte
 	if err := json.Unmarshal(data, &packed); err != nil {
 		return err
