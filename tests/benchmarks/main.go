@@ -27,6 +27,7 @@ type settings struct {
 	clientCount, valueBytes     int
 	regionNodeCount             int
 	slowNodeCount               int
+	loadFactor                  float64
 	filter                      string
 	caseDuration                time.Duration
 	isProfiling                 bool
@@ -59,6 +60,7 @@ var scenarios = map[string]scenario{
 	"operations":   measureOperations,
 	"txn":          measureTransactions,
 	"large-values": measureLargeValues,
+	"put-overload": measurePutOverload,
 	"bulk":         measureBulk,
 	"old-cuts":     measureOldCuts,
 	"feed":         measureFeed,
@@ -81,10 +83,11 @@ func parseFlags() (s settings) {
 	flag.IntVar(&s.scannerCount, "scanners", 3, "concurrent scans")
 	flag.IntVar(&s.cpusPerNode, "cpus-per-node", 0, "pin each node to this many CPUs, and this process to the remaining ones")
 	flag.IntVar(&s.firstCPU, "first-cpu", 0, "the first of the consecutive CPUs that this process may use")
-	flag.IntVar(&s.clientCount, "clients", 64, "clients of large-values, and of cut-readers on each node")
-	flag.IntVar(&s.valueBytes, "value-bytes", 160, "the size of each value of bulk")
 	flag.IntVar(&s.regionNodeCount, "nodes", 6, "the nodes of slow-cpu, starved-cpu and slow-link")
 	flag.IntVar(&s.slowNodeCount, "slow-nodes", 1, "how many of those are slow")
+	flag.IntVar(&s.clientCount, "clients", 64, "clients of large-values and put-overload, and of cut-readers on each node")
+	flag.IntVar(&s.valueBytes, "value-bytes", 160, "the size of each value of bulk and put-overload")
+	flag.Float64Var(&s.loadFactor, "load-factor", 4, "the load of put-overload, as a multiple of the capacity")
 	flag.StringVar(&s.filter, "filter", "", "a regular expression that selects lines of operations by their SHAPE/MODE/OPERATION")
 	flag.DurationVar(&s.caseDuration, "case-duration", 200*time.Millisecond, "the time for each line of operations")
 	flag.BoolVar(&s.isProfiling, "profiling", false, "serve /debug/pprof/ on the metrics port of each node")
