@@ -22,8 +22,8 @@ const (
 )
 
 // call is one operation on keys, across all its attempts. Until it is finished, it
-// is in exactly one of Client.unrouted, Client.delayed, connection.queue and
-// connection.inFlight. A finished call may remain in the first three.
+// is in exactly one of Client.unrouted, Client.delayed, Client.deferred, connection.queue and
+// connection.inFlight. A finished call may remain in the first four.
 type call struct {
 	// operation has the ID and the timeout of the current attempt.
 	operation cutlinev1.Operation
@@ -39,6 +39,9 @@ type call struct {
 	// attemptExpiresAt is when the attempt in flight counts as lost.
 	attemptExpiresAt time.Duration
 	attemptSentAt    time.Duration
+	queuedAt         time.Duration
+	// windowBytes is the share of Client.sendWindow that the queued or running attempt holds.
+	windowBytes int
 	// connection carries the attempt in flight; it is nil if there is none.
 	connection *connection
 
@@ -103,6 +106,7 @@ func (c *Client) startCall(operation *cutlinev1.Operation, timeout time.Duration
 	c.mutex.Lock()
 	defer c.unlockAndFlush()
 	c.outstandingCount++
+	c.sendWindow.RecordSubmission()
 	if c.outstandingCount > c.config.MaxOutstanding {
 		c.finishCall(pending, &cutlinev1.Result{Error: cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED,
 			"the client has reached its limit of %d outstanding operations", c.config.MaxOutstanding)})
@@ -141,13 +145,18 @@ func (c *Client) executeOperation(ctx context.Context, operation *cutlinev1.Oper
 
 // routeCall queues the next attempt of pending.
 func (c *Client) routeCall(pending *call, now time.Duration) {
-	if c.isClosed {
+	c.releaseWindow(pending)
+	selected := c.selectConnection(pending.avoidedEndpoint)
+	switch {
+	case pending.result != nil:
+	case c.isClosed:
 		c.abandonCall(pending, closedReason)
-	} else if selected := c.selectConnection(pending.avoidedEndpoint); selected != nil {
+	case selected == nil:
+		c.unrouted = append(c.unrouted, pending)
+	case c.acquireWindow(pending, now):
+		pending.queuedAt = now
 		selected.queue = append(selected.queue, pending)
 		c.requestSend(selected, now)
-	} else {
-		c.unrouted = append(c.unrouted, pending)
 	}
 }
 
@@ -188,11 +197,17 @@ func (c *Client) handleResult(pending *call, result *cutlinev1.Result, now time.
 		(code == cutlinev1.ErrorCode_ERROR_CODE_INVALID && result.Revision != 0)
 	pending.endAttempt(isApplied || code.IsRefusal() || code == cutlinev1.ErrorCode_ERROR_CODE_INVALID ||
 		code == cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED)
+	if failure.GetNodeWide() {
+		c.sendWindow.RecordOverload(pending.windowBytes, time.Duration(failure.RetryAfterMs)*time.Millisecond, now)
+	}
 	switch {
 	case isApplied:
+		c.sendWindow.RecordService(pending.windowBytes)
 		source.recordSuccess(now)
 		pending.sampleLatency(now)
 		c.retryBudget.recordSuccess()
+		c.finishCall(pending, result)
+	case failure.GetNodeWide() && c.sendWindow.IsShedding() && !pending.isUncertain:
 		c.finishCall(pending, result)
 	case isRetryable(code) && (code != cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED || c.retryBudget.takeRetry(now)):
 		pending.avoidedEndpoint = c.recordFailure(source, failure, now)
@@ -207,6 +222,7 @@ func (c *Client) handleResult(pending *call, result *cutlinev1.Result, now time.
 // retryCall schedules the next attempt of pending, or fails it if that attempt
 // could not finish in time.
 func (c *Client) retryCall(pending *call, failure *cutlinev1.Error, now time.Duration) {
+	c.releaseWindow(pending)
 	pending.failureCount++
 	pending.lastFailure = failure
 	pending.retryAt = now + getBackoff(pending.failureCount, failure)
@@ -249,6 +265,7 @@ func (p *call) runCallback() {
 }
 
 func (c *Client) finishCall(pending *call, result *cutlinev1.Result) {
+	c.releaseWindow(pending)
 	result.Id = pending.callerID
 	pending.result = result
 	pending.nextFinished, c.finished = c.finished, pending

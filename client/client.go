@@ -17,12 +17,14 @@ import (
 	"cmp"
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/certificates"
+	"github.com/muralto/cutline/internal/flow"
 )
 
 const defaultMaxOutstanding = 1 << 16
@@ -87,6 +89,9 @@ type Client struct {
 	unrouted []*call
 	// delayed holds the calls that wait for their backoff to end.
 	delayed retryHeap
+	// deferred holds the calls that wait for space in sendWindow.
+	deferred   []*call
+	sendWindow flow.SendWindow
 	// finished holds the calls whose callbacks unlockAndFlush must run.
 	finished *call
 	// due holds the connections on which unlockAndFlush must send.
@@ -144,10 +149,11 @@ func (c *Client) Close() error {
 			c.closeConnection(target.connection, closedReason)
 		}
 	}
-	for _, pending := range append(c.unrouted, c.delayed...) {
+	for _, pending := range slices.Concat(c.unrouted, c.delayed, c.deferred) {
 		c.abandonCall(pending, closedReason)
 	}
 	c.unrouted, c.delayed = nil, nil
+	c.deferred = nil
 	close(c.connectionsChanged)
 	return nil
 }

@@ -75,17 +75,12 @@ func (c *Client) openConnection(target *endpoint, now time.Duration) {
 	}()
 }
 
-// closeConnection ends closed, and moves its calls to Client.unrouted.
+// closeConnection ends closed, and passes its calls on to other connections.
 func (c *Client) closeConnection(closed *connection, reason string) {
 	closed.isClosed = true
 	closed.cancel()
 	closed.endpoint.connection = nil
-	failure := newUnavailable("%s", reason)
-	for _, pending := range closed.inFlight {
-		pending.endAttempt(false)
-		pending.lastFailure = failure
-		c.unrouted = append(c.unrouted, pending)
-	}
+	c.retryLostAttempts(closed, newUnavailable("%s", reason))
 	c.unqueueCalls(closed)
 }
 
@@ -155,6 +150,7 @@ func (c *Client) handleResponse(source *connection, response *cutlinev1.BatchRes
 			c.handleResult(pending, result, now)
 		}
 	}
+	c.routeDeferredCalls(now)
 	c.requestSend(source, now)
 }
 

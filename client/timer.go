@@ -86,6 +86,7 @@ func (c *Client) handleTick(now time.Duration) {
 	}
 	c.unrouted = c.expireCalls(c.unrouted, now)
 	c.updateConnections(now)
+	c.checkOverload(now)
 }
 
 // expireCalls fails the calls that are too late to send, and returns the unfinished ones.

@@ -9,11 +9,13 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cpucache"
 	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/flow"
 )
 
 const (
-	retryInterval = 4 * time.Millisecond
-	maxRetryDelay = 48 * time.Millisecond
+	retryInterval      = 4 * time.Millisecond
+	maxRetryDelay      = 48 * time.Millisecond
+	largeRetryInterval = 16 * time.Millisecond
 	// maxRetryBytes bounds the calls that wait for a retry, so that an unavailable cell does
 	// not use up what the front end admits.
 	maxRetryBytes     = 8 << 20
@@ -57,6 +59,9 @@ type call struct {
 	isOutcomeUnknown bool
 	// reservedBytes is the share of Gateway.largeWrites.
 	reservedBytes int32
+	// peerQuotaBytes is the quota that the forwarding node has given the cell, or 0.
+	peerQuotaBytes int32
+	credit         flow.Credit
 }
 
 // getSizeBytes returns what c counts towards the limits of a link or the retry queue.
@@ -76,6 +81,11 @@ func (c *call) FinishAttempt(result *cutlinev1.Result) {
 		if c.scheduleRetry() {
 			return
 		}
+	case result.Error == errLinkBacklogged && c.isOutcomeUnknown:
+		// Only another attempt can settle the outcome, so the call waits for a credit.
+		if c.scheduleRetry() {
+			return
+		}
 	case result.Error == nil && c.scope == scopeOrigin && c.operation.Type == cutlinev1.OperationType_OPERATION_TYPE_LIST:
 		if c.continueList(result) {
 			return
@@ -89,9 +99,7 @@ func (c *call) finishCall(result *cutlinev1.Result) {
 	if err := result.Error; c.isOutcomeUnknown && err != nil && result.Revision == 0 && err.Code != cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN {
 		result = newFailure(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "an attempt may have taken effect; the last one failed: %s", err.Message)
 	}
-	if c.reservedBytes > 0 {
-		c.gateway.largeWrites.releaseBytes(int(c.reservedBytes))
-	}
+	c.releaseCredits(result)
 	if c.sampledAt != 0 {
 		c.recordLatency(result)
 	}
@@ -144,6 +152,10 @@ func (c *call) scheduleRetry() bool {
 	g := c.gateway
 	c.dueAt = g.config.Clock.GetElapsed() + getRetryDelay(int(c.failureCount))
 	c.failureCount++
+	if c.credit.IsHeld() {
+		admission, _ := c.selectAdmission()
+		admission.RecordFailure(&c.credit, g.config.Clock.GetElapsed())
+	}
 	isExpired := c.operation.Deadline != 0 && g.GetClusterTime() > c.operation.Deadline
 	g.retries.mutex.Lock()
 	defer g.retries.mutex.Unlock()
@@ -157,12 +169,29 @@ func (c *call) scheduleRetry() bool {
 	return true
 }
 
+// acquireRetryToken reports whether c may make its next attempt now. While a cell serves nothing, only one large write
+// per largeRetryInterval tries it. All of them together would saturate the links to its nodes.
+func (c *call) acquireRetryToken(now time.Duration) bool {
+	if len(c.operation.Value) < flow.MinCountedBytes || !c.credit.IsHeld() || c.failureCount == 1 {
+		return true
+	}
+	windows := c.route.windows
+	if now-windows.writes.GetLastServiceTime() <= maxRetryDelay || now+2*retryInterval >= c.deadline {
+		return true
+	}
+	if now < windows.nextLargeRetryAt {
+		return false
+	}
+	windows.nextLargeRetryAt = now + largeRetryInterval
+	return true
+}
+
 func (g *Gateway) runRetries() {
 	batch := g.newBatch()
 	var due []*call
 	g.retries.mutex.Lock()
 	g.retries.calls = slices.DeleteFunc(g.retries.calls, func(c *call) bool {
-		if c.dueAt > batch.now {
+		if c.dueAt > batch.now || !c.acquireRetryToken(batch.now) {
 			return false
 		}
 		due, g.retries.sizeBytes = append(due, c), g.retries.sizeBytes-c.getSizeBytes()

@@ -21,6 +21,7 @@ const (
 	maxRegionTimeout = 2 * time.Second
 	// maxMessageBytes is the size at which a message is sent without waiting for the loop.
 	maxMessageBytes = 1 << 20
+	scopeBits       = 2
 	// maxInFlightBytes bounds the calls that wait for one peer. Other regions have links of
 	// their own, so their calls never crowd out local ones.
 	maxInFlightBytes = 64 << 20
@@ -29,8 +30,8 @@ const (
 // link forwards operations to one peer, and answers those that the peer forwards.
 //
 // A request message is the start ID of the sender, the forward ID of its first
-// operation, then scope, timeout and Operation of each. A reply message is that
-// start ID, then a leader hint and a Result for each operation.
+// operation, then scope, timeout and Operation of each. The bits above the scope hold the quota
+// of a hot cell. A reply message is that start ID, then a leader hint and a Result for each operation.
 type link struct {
 	gateway *Gateway
 	node    directory.NodeID
@@ -91,7 +92,7 @@ func appendSized(buffer []byte, message sizedMessage) []byte {
 	return buffer[:len(buffer)+size]
 }
 
-// forwardCall adds c to the next request message. The caller then calls flushMessages. It returns
+// forwardCall adds c to the next request message. The caller then calls sendRequests. It returns
 // false, and sends nothing, if the link has no credit.
 func (l *link) forwardCall(c *call, scope callScope, now time.Duration) bool {
 	if int64(now) < l.bypassUntil.Load() {
@@ -108,6 +109,10 @@ func (l *link) forwardCall(c *call, scope callScope, now time.Duration) bool {
 		maxDelay = maxRemoteLinkDelay
 	}
 	sizeBytes := c.getSizeBytes()
+	scopeAndQuota := uint64(scope)
+	if c.credit.IsHeld() && c.operation.Type.IsWrite() {
+		scopeAndQuota |= uint64(c.route.windows.writes.GetQuota()) << scopeBits
+	}
 
 	l.mutex.Lock()
 	if l.inFlightBytes+sizeBytes > maxInFlightBytes || !l.credits.HasCredit(now, maxDelay) {
@@ -119,7 +124,8 @@ func (l *link) forwardCall(c *call, scope callScope, now time.Duration) bool {
 	if l.unsentCount == 0 {
 		l.requests = codec.AppendUint(codec.AppendUint(l.requests[:0], endpoint.GetStartID()), l.firstID+uint64(len(l.inFlight)))
 	}
-	l.requests = appendSized(codec.AppendUint(codec.AppendUint(l.requests, uint64(scope)), uint64(timeout.Milliseconds())), c.operation)
+	l.requests = codec.AppendUint(l.requests, scopeAndQuota)
+	l.requests = appendSized(codec.AppendUint(l.requests, uint64(timeout.Milliseconds())), c.operation)
 	l.inFlight = append(l.inFlight, forwardedAttempt{call: c, sizeBytes: sizeBytes, offset: offset})
 	l.unsentCount++
 	isLarge := len(l.requests) >= maxMessageBytes
@@ -159,6 +165,22 @@ func (l *link) addReply(startID uint64, answered *route, result *cutlinev1.Resul
 	}
 }
 
+// sendRequests sends the calls of forwardCall. A saturated node leaves that to the loop: the calls will wait in
+// a queue anyway, and the caller must stay available to refuse the excess promptly.
+func (l *link) sendRequests() {
+	if !l.gateway.admission.writes.IsSaturated() {
+		l.flushMessages()
+		return
+	}
+	l.mutex.Lock()
+	needsTask := !l.isFlushScheduled
+	l.isFlushScheduled = true
+	l.mutex.Unlock()
+	if needsTask {
+		l.gateway.config.Loop.Post(l.flushMessages)
+	}
+}
+
 func (l *link) flushMessages() {
 	endpoint := l.gateway.config.Endpoint
 	var unsent []*call
@@ -195,7 +217,9 @@ func decodeForwarded(payload []byte) (startID, firstID uint64, calls []*call, er
 		}
 		c, operation := &storage[0].call, &storage[0].OperationBuffer
 		storage = storage[1:]
-		scope, timeoutMilliseconds := reader.ReadUint(), reader.ReadUint()
+		scopeAndQuota, timeoutMilliseconds := reader.ReadUint(), reader.ReadUint()
+		scope := scopeAndQuota % (1 << scopeBits)
+		c.peerQuotaBytes = int32(min(scopeAndQuota>>scopeBits, flow.MaxAdmittedBytes))
 		c.operation, c.id, c.scope = &operation.Operation, firstID+uint64(len(calls)), callScope(scope)
 		c.deadline = time.Duration(min(timeoutMilliseconds, uint64(maxRegionTimeout.Milliseconds()))) * time.Millisecond
 		if operation.Decode(reader.ReadBytes()) != nil || scope != uint64(scopeRegion) && scope != uint64(scopeReplica) ||

@@ -87,6 +87,8 @@ type Gateway struct {
 	getForwarders atomic.Pointer[[]*getForwarder]
 	getServers    []*getServer
 
+	admission nodeAdmission
+
 	_          cpu.CacheLinePad
 	statistics Statistics
 }
@@ -94,6 +96,11 @@ type Gateway struct {
 // New returns a Gateway that is registered with config.Endpoint.
 func New(config Config, initial *directory.Directory) *Gateway {
 	g := &Gateway{config: config, self: config.Endpoint.GetNodeID(), requestIDPrefix: config.Random.Uint64()}
+	if len(config.GetLoops) > 1 {
+		// A node with 8 cores or more serves such a queue quickly, and its network alone may hold it.
+		g.admission.reads.MinQueueBytes = flow.LargeQueueBytes
+		g.admission.writes.MinQueueBytes = flow.LargeQueueBytes
+	}
 	g.SetDirectory(initial)
 	config.Endpoint.Subscribe(peer.KindForward, g.handleForwarded)
 	config.Endpoint.Subscribe(peer.KindForwardReply, g.handleReplies)
@@ -182,14 +189,11 @@ func (b *batch) startCall(c *call, timeout time.Duration) {
 		c.finishCall(&cutlinev1.Result{Error: err})
 		return
 	}
-	if valueBytes := len(c.operation.Value); valueBytes >= minLargeValueBytes && c.scope == scopeOrigin {
-		if refusal := b.gateway.largeWrites.reserveBytes(valueBytes, b.now); refusal != nil {
-			c.finishCall(&cutlinev1.Result{Error: refusal})
-			return
-		}
-		c.reservedBytes = int32(valueBytes)
-	}
 	c.route = b.routes.findRoute(c.operation.Key)
+	if refusal := b.acquireCredits(c); refusal != nil {
+		c.finishCall(&cutlinev1.Result{Error: refusal})
+		return
+	}
 	if c.operation.Type == cutlinev1.OperationType_OPERATION_TYPE_LIST && c.operation.Limit == 0 {
 		c.operation.Limit = cutlinev1.DefaultListRows
 	}
@@ -228,7 +232,7 @@ func (b *batch) submitAttempts() {
 		b.gateway.config.Replicas.Submit(b.attempts)
 	}
 	for _, used := range b.links {
-		used.flushMessages()
+		used.sendRequests()
 	}
 	clear(b.attempts)
 	clear(b.links)

@@ -39,6 +39,7 @@ func (b *largeWriteBudget) reserveBytes(byteCount int, now time.Duration) *cutli
 	refusal := cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED,
 		"the node has %d bytes of large values in progress; the limit is %d", b.usedBytes, maxLargeWriteBytes)
 	refusal.RetryAfterMs = uint32(max((b.lastRetryAt - now).Milliseconds(), 1))
+	refusal.NodeWide = true
 	return refusal
 }
 

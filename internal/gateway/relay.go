@@ -30,7 +30,9 @@ func (b *batch) forwardAttempt(c *call, target directory.NodeID, scope callScope
 		return
 	}
 	relay := b.gateway.selectRelay(c, target)
-	if relay == 0 || !b.useLink(relay).forwardCall(c, scopeRegion, b.now) {
+	// If the whole node is overloaded, a second hop only adds to the load.
+	isCongested := b.gateway.admission.writes.IsCongested(b.now) && c.operation.Type.IsWrite()
+	if relay == 0 || isCongested || !b.useLink(relay).forwardCall(c, scopeRegion, b.now) {
 		c.FinishAttempt(&cutlinev1.Result{Error: errLinkBacklogged})
 	}
 }

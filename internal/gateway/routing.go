@@ -37,6 +37,7 @@ type route struct {
 	// nextLookupAt is an elapsed time.
 	nextLookupAt atomic.Int64
 	lookupCount  atomic.Uint32
+	windows      *cellWindows
 }
 
 // buildRoutes replaces the routes, and keeps what they have learned.
@@ -62,6 +63,12 @@ func (g *Gateway) buildRoutes(current *directory.Directory) {
 			known := previous.findRoute(cell.Range.Start)
 			table.routes[index].leaderHint.Store(known.leaderHint.Load())
 			table.routes[index].lookupCount.Store(known.lookupCount.Load())
+			if known.cellID == cell.ID {
+				table.routes[index].windows = known.windows
+			}
+		}
+		if table.routes[index].windows == nil {
+			table.routes[index].windows = new(cellWindows)
 		}
 	}
 	packed := bytes.Join(table.starts, nil)

@@ -27,11 +27,13 @@ type Statistics struct {
 // GetStatistics returns the live totals since the start.
 func (g *Gateway) GetStatistics() *Statistics { return &g.statistics }
 
-// isSampled hashes the start time and the ID of a call, which costs less than a random number.
-func isSampled(now time.Duration, id uint64) bool {
+// hashCall hashes the start time and the ID of a call, which costs less than a random number.
+func hashCall(now time.Duration, id uint64) uint8 {
 	const multiplier = 0x9e3779b97f4a7c15
-	return (uint64(now)+id)*multiplier>>(64-sampleBits) == 0
+	return uint8((uint64(now) + id) * multiplier >> (64 - sampleBits))
 }
+
+func isSampled(now time.Duration, id uint64) bool { return hashCall(now, id) == 0 }
 
 // recordLatency measures a sampled call that ends with result.
 func (c *call) recordLatency(result *cutlinev1.Result) {

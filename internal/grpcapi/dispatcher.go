@@ -9,6 +9,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cpucache"
+	"github.com/muralto/cutline/internal/gateway"
 )
 
 const (
@@ -24,12 +25,10 @@ const (
 	maxDispatchedOperations = 24 << 10
 )
 
-var errOverloaded = &cutlinev1.Error{Code: cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED, Message: "the node is overloaded", RetryAfterMs: 50}
-
 // operationSlot holds one operation of a session, other than an accepted get, until its result is encoded. Each slot
 // has its own copy of the encoded operation, so a slow operation retains no other.
 type operationSlot struct {
-	// index is the ID under which the backend knows the operation, and callerID the client's.
+	// index is the low part of the ID under which the backend knows the operation, and callerID the client's.
 	index, callerID uint64
 	session         *session
 	requestBytes    int
@@ -60,6 +59,8 @@ type dispatcher struct {
 	_      cpu.CacheLinePad
 	// usedCount is the number of operations that are unanswered, or whose slots have not been recycled.
 	usedCount atomic.Int64
+	// busySessionCount is the number of sessions with unanswered operations.
+	busySessionCount atomic.Int64
 
 	mutex    sync.Mutex
 	recycled []*operationSlot
@@ -82,9 +83,10 @@ func (d *dispatcher) addRequest(source *session, message []byte) error {
 		return cmp.Or(cutlinev1.FindError(err), cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "request of %d bytes: %v", len(message), err))
 	}
 	admitted := request.operations
-	if len(admitted) > 0 && d.usedCount.Load() >= maxDispatchedOperations && !d.isSparedFromShedding(source) {
+	isOverloaded := d.usedCount.Load() >= maxDispatchedOperations
+	if len(admitted) > 0 && isOverloaded && !d.isExemptFromShedding(source, len(admitted)) {
 		source.server.shedCount.Add(uint64(len(admitted)))
-		return source.refuseOperations(request.callerIDs, errOverloaded)
+		return source.refuseOperations(request.callerIDs, gateway.ErrNodeOverloaded)
 	}
 	if err := source.startOperations(len(admitted), byteCount); err != nil {
 		return err
@@ -131,7 +133,8 @@ func (d *dispatcher) copyToSlot(operation *cutlinev1.Operation) {
 		slot.encoded = append(slot.encoded[:0], request.elements[operation.Id]...)
 		_ = slot.Decode(slot.encoded) // It has been decoded before.
 	}
-	slot.Operation.Id, slot.Operation.Principal = slot.index, operation.Principal
+	slot.Operation.Id = slot.index | uint64(slot.session.number)<<gateway.ConnectionShift
+	slot.Operation.Principal = operation.Principal
 	d.operations = append(d.operations, &slot.Operation)
 }
 
@@ -148,7 +151,7 @@ func (d *dispatcher) executeOperations() {
 }
 
 func (d *dispatcher) finishOperation(result *cutlinev1.Result) {
-	slot := d.getSlot(result.Id)
+	slot := d.getSlot(result.Id % (1 << gateway.ConnectionShift))
 	slot.session.addResult(slot.callerID, slot.requestBytes, slot, result)
 }
 

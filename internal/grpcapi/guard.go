@@ -247,7 +247,17 @@ func (s *session) setCaller(caller *access.Caller) {
 // then that of the principals who cause it.
 const minorPrincipalOperations = maxDispatchedOperations / 32
 
-// isSparedFromShedding requires that d is overloaded.
-func (d *dispatcher) isSparedFromShedding(source *session) bool {
-	return source.caller != nil && source.caller.AddPending(0) < minorPrincipalOperations && d.usedCount.Load() < 2*maxDispatchedOperations
+// isExemptFromShedding requires that d is overloaded. Without principals, a session is exempt while it has
+// less than a quarter of an equal share, including its operationCount new operations.
+func (d *dispatcher) isExemptFromShedding(source *session, operationCount int) bool {
+	usedCount := d.usedCount.Load()
+	switch {
+	case usedCount >= 2*maxDispatchedOperations:
+		return false
+	case source.caller != nil:
+		return source.caller.AddPending(0) < minorPrincipalOperations
+	default:
+		heldCount := int64(source.getRunningCount() + operationCount)
+		return heldCount < minorPrincipalOperations && 4*heldCount*d.busySessionCount.Load() < usedCount
+	}
 }

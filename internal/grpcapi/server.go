@@ -47,8 +47,10 @@ type Server struct {
 
 	startTime time.Time
 	shedCount atomic.Uint64
-	pollers   pollerSet
-	sessions  sessionSet
+	// unsentBytes is the sum of session.accountedBytes.
+	unsentBytes atomic.Int64
+	pollers     pollerSet
+	sessions    sessionSet
 	// isPollingDisabled makes a test use the frame transport of other platforms.
 	isPollingDisabled bool
 	// mutex orders additions to frameConnections before the start of Stop.

@@ -6,6 +6,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -69,12 +70,16 @@ type session struct {
 	stopWatches  []func() bool
 	// caller is nil without TLS.
 	caller *access.Caller
+	// number tells admission the sessions apart. It need not be unique.
+	number uint16
 
 	mutex sync.Mutex
 	// runningCount and runningBytes describe the operations without a result.
 	runningCount, runningBytes int
 	unsent                     []*response
 	unsentCount, unsentBytes   int
+	// accountedBytes is the share of Server.unsentBytes.
+	accountedBytes int
 	// finishedCount operations, some of which had finishedSlots, have not been passed to recycleSlots.
 	finishedCount int
 	finishedSlots []*operationSlot
@@ -90,9 +95,12 @@ type session struct {
 	redirect     string
 }
 
+var openedSessionCount atomic.Uint32
+
 // openSession returns a session whose first response is due. The transport must close it.
 func (s *Server) openSession(source *dispatcher, notifySender func()) *session {
 	opened := &session{server: s, dispatcher: source, notifySender: notifySender, isResponseDue: true}
+	opened.number = uint16(openedSessionCount.Add(1))
 	opened.stopWatches = []func() bool{
 		context.AfterFunc(s.draining, func() { _ = opened.startOperations(0, 0) }),
 		context.AfterFunc(s.stopping, func() {
@@ -150,6 +158,12 @@ func (s *session) isFull() bool {
 	return s.exceedsLimits()
 }
 
+func (s *session) getRunningCount() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.runningCount
+}
+
 // startOperations accepts a request, unless the session is ending. A request without
 // operations is a ping, which makes a response due.
 func (s *session) startOperations(operationCount, byteCount int) error {
@@ -157,6 +171,9 @@ func (s *session) startOperations(operationCount, byteCount int) error {
 	defer s.unlockAndNotify()
 	s.isResponseDue = s.isResponseDue || operationCount == 0
 	if s.endError == nil {
+		if s.runningCount == 0 && operationCount > 0 {
+			s.dispatcher.busySessionCount.Add(1)
+		}
 		s.runningCount += operationCount
 		s.startedCount += operationCount
 		s.runningBytes += byteCount
@@ -200,6 +217,9 @@ func (s *session) addResult(callerID uint64, requestBytes int, slot *operationSl
 	}
 	s.mutex.Lock()
 	s.runningCount--
+	if s.runningCount == 0 {
+		s.dispatcher.busySessionCount.Add(-1)
+	}
 	s.runningBytes -= requestBytes
 	if s.finishedCount++; slot != nil {
 		s.finishedSlots = append(s.finishedSlots, slot.releaseSlot())
@@ -219,6 +239,9 @@ func (s *session) encodeResult(result *cutlinev1.Result) {
 	if s.unsentBytes > maxUnsentBytes-cutlinev1.MaxBatchBytes && s.unsentBytes+getResultSize(result) > maxUnsentBytes {
 		result = shrinkResult(result, maxUnsentBytes)
 	}
+	if s.accountedBytes > 0 && s.server.GetUnsentBytes() >= maxNodeUnsentBytes {
+		result = shrinkResult(result, maxNodeUnsentBytes)
+	}
 	var last *response
 	if len(s.unsent) > 0 {
 		last = s.unsent[len(s.unsent)-1]
@@ -233,6 +256,7 @@ func (s *session) encodeResult(result *cutlinev1.Result) {
 	cpucache.PrefetchSpareCapacity(last.frame, 4*cpucache.LineBytes)
 	s.unsentCount++
 	s.unsentBytes += len(last.frame) - previousLength
+	s.accountUnsentBytes(s.unsentBytes)
 }
 
 // recycleSlots requires the mutex.
@@ -276,6 +300,7 @@ func (s *session) takeResponse(now time.Duration) (taken *response, retryAt time
 	}
 	s.unsentCount -= taken.resultCount
 	s.unsentBytes -= len(taken.frame) - frames.HeaderBytes
+	s.accountUnsentBytes(s.unsentBytes)
 	s.isResponseDue, s.lastSendAt = false, now
 	if s.redirect != "" {
 		taken.frame, s.redirect = cutlinev1.AppendRedirect(taken.frame, s.redirect), ""
@@ -301,5 +326,6 @@ func (s *session) closeSession() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isClosed, s.unsent, s.endError = true, nil, cmp.Or(s.endError, net.ErrClosed)
+	s.accountUnsentBytes(0)
 	s.recycleSlots()
 }

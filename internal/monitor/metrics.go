@@ -122,7 +122,16 @@ func collectOperations(metrics sink, running *Running) {
 	}
 }
 
+func collectMemoryAccount(metrics sink, running *Running) {
+	const name, help = "memory_account_bytes", "Memory that data, clients and lagging peers make this node hold."
+	addGauge(metrics, name, help, running.GetUsage().MemoryBytes, "use", "data")
+	addGauge(metrics, name, help, running.Host.GetRetainedLogBytes(), "use", "retained_log")
+	addGauge(metrics, name, help, running.Gateway.GetRequestBytes(), "use", "requests")
+	addGauge(metrics, name, help, running.FrontEnd.GetUnsentBytes(), "use", "responses")
+}
+
 func collectStorage(metrics sink, running *Running, health *node.Health) {
+	collectMemoryAccount(metrics, running)
 	// The usage is zero until its first measurement, which would look like a full disk.
 	if usage := running.GetUsage(); usage != (node.Usage{}) {
 		addGauge(metrics, "memory_bytes", "Memory that counts against --memory-budget.", usage.MemoryBytes)

@@ -25,6 +25,8 @@ type FrontEnd interface {
 	IsDraining() bool
 	// GetShedCount returns the number of operations that were refused before routing.
 	GetShedCount() uint64
+	// GetUnsentBytes returns the size of the results that wait for their clients.
+	GetUnsentBytes() int64
 }
 
 // Running is a node that has started.

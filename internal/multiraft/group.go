@@ -217,7 +217,7 @@ func (g *Group) Propose(data []byte) error {
 	case !g.hasLiveQuorum() || g.isTransferring():
 		return ErrUnavailable
 	case g.host.config.Log.GetPendingBytes() > maxProposingLogBytes:
-		return ErrOverloaded
+		return ErrLogBacklog
 	}
 	if g.node.Propose(bytes.Clone(data)) != nil {
 		if g.node.BasicStatus().RaftState != raft.StateLeader {

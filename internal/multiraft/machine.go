@@ -18,6 +18,7 @@ package multiraft
 
 import (
 	"errors"
+	"fmt"
 
 	"github.com/muralto/cutline/internal/checkpoint"
 )
@@ -27,6 +28,8 @@ var (
 	ErrNotLeader   = errors.New("this replica is not the leader")
 	ErrUnavailable = errors.New("no leader with a reachable majority")
 	ErrOverloaded  = errors.New("too many entries are waiting for the log")
+	// ErrLogBacklog is the ErrOverloaded of the WAL, which all groups of the node share.
+	ErrLogBacklog = fmt.Errorf("%w of the node", ErrOverloaded)
 )
 
 // Loader builds a Machine from the manifest of store. It runs on a worker, and may

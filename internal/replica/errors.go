@@ -26,7 +26,7 @@ func newOverloadedError(format string, arguments ...any) *cutlinev1.Error {
 
 // cloneError copies a refusal, because each result owns its error.
 func cloneError(err *cutlinev1.Error) *cutlinev1.Error {
-	return &cutlinev1.Error{Code: err.Code, Message: err.Message, RetryAfterMs: err.RetryAfterMs}
+	return &cutlinev1.Error{Code: err.Code, Message: err.Message, RetryAfterMs: err.RetryAfterMs, NodeWide: err.NodeWide}
 }
 
 func (r *replica) newClosedError() *cutlinev1.Error {
@@ -36,7 +36,9 @@ func (r *replica) newClosedError() *cutlinev1.Error {
 // convertGroupError returns the refusal for an error of Propose or ConfirmRead.
 func (r *replica) convertGroupError(err error) *cutlinev1.Error {
 	if errors.Is(err, multiraft.ErrOverloaded) {
-		return newOverloadedError("cell %d: %v", r.id, err)
+		refusal := newOverloadedError("cell %d: %v", r.id, err)
+		refusal.NodeWide = errors.Is(err, multiraft.ErrLogBacklog)
+		return refusal
 	}
 	return newUnavailableError("cell %d: %v", r.id, err)
 }

@@ -109,6 +109,10 @@ func (i *inbox) scheduleDrain(delay time.Duration) {
 // drainAttempts passes the waiting attempts to their replicas.
 func (i *inbox) drainAttempts() {
 	now := i.loop.clock.GetElapsed()
+	clusterTime, isValid := i.loop.clock.GetClusterTime()
+	if !isValid {
+		clusterTime = 0
+	}
 	i.mutex.Lock()
 	batch := i.attempts
 	i.attempts, i.isScheduled, i.dueAt = i.spare, false, now+i.pacer.recordBatch(now, len(batch))
@@ -120,6 +124,8 @@ func (i *inbox) drainAttempts() {
 		switch routed := &batch[index]; {
 		case routed.target.isClosed.Load():
 			routed.finishWithError(routed.target.newClosedError())
+		case i.isWrite && routed.isExpired(clusterTime):
+			routed.finishWithError(newDeadlineError(routed.Operation.Deadline, clusterTime))
 		case i.isWrite:
 			cpucache.PrefetchSlice(routed.Operation.Key, cpucache.LineBytes)
 			cpucache.PrefetchSlice(routed.Operation.Value, 8*cpucache.LineBytes)

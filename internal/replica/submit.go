@@ -36,6 +36,17 @@ func (a *Attempt) finishWithError(err *cutlinev1.Error) {
 	a.Done.FinishAttempt(&cutlinev1.Result{Error: err})
 }
 
+// isExpired reports whether the cell would reject the write for its deadline, after replicating it.
+func (a *Attempt) isExpired(clusterTime int64) bool {
+	return a.Operation.Deadline != 0 && a.Operation.Deadline < clusterTime
+}
+
+// newDeadlineError is no refusal, because only the log knows the outcome of an earlier attempt.
+func newDeadlineError(deadline, clusterTime int64) *cutlinev1.Error {
+	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
+		"deadline %d had passed at cluster time %d; an earlier attempt may have taken effect", deadline, clusterTime)
+}
+
 // failAttempts finishes each attempt with its own copy of err.
 func failAttempts(attempts []Attempt, err *cutlinev1.Error) {
 	for index := range attempts {

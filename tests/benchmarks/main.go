@@ -85,7 +85,7 @@ func parseFlags() (s settings) {
 	flag.IntVar(&s.firstCPU, "first-cpu", 0, "the first of the consecutive CPUs that this process may use")
 	flag.IntVar(&s.regionNodeCount, "nodes", 6, "the nodes of slow-cpu, starved-cpu and slow-link")
 	flag.IntVar(&s.slowNodeCount, "slow-nodes", 1, "how many of those are slow")
-	flag.IntVar(&s.clientCount, "clients", 64, "clients of large-values and put-overload, and of cut-readers on each node")
+	flag.IntVar(&s.clientCount, "clients", 64, "clients of large-values, put-overload and (per node) cut-readers")
 	flag.IntVar(&s.valueBytes, "value-bytes", 160, "the size of each value of bulk and put-overload")
 	flag.Float64Var(&s.loadFactor, "load-factor", 4, "the load of put-overload, as a multiple of the capacity")
 	flag.StringVar(&s.filter, "filter", "", "a regular expression that selects lines of operations by their SHAPE/MODE/OPERATION")

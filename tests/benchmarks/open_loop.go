@@ -142,7 +142,8 @@ func (e *environment) measurePutCapacity(senders []*putSender) (rate float64, fa
 	}
 	running.Wait()
 	end := int(capacityDuration.Seconds())
-	return float64(mergeSeconds(senders, 1, end).completedCount) / float64(end-1), mergeSeconds(senders, 0, end).failedCount
+	rate = float64(mergeSeconds(senders, 1, end).completedCount) / float64(end-1)
+	return rate, mergeSeconds(senders, 0, end).failedCount
 }
 
 // measurePutOverload offers a third of the capacity, then loadFactor times the capacity, then a third again. A
@@ -198,7 +199,8 @@ func measurePutOverload(ctx context.Context, e *environment) (string, error) {
 	modestDuring := mergeSeconds(modest, normalLoadSeconds, overloadEnd)
 	return fmt.Sprintf("capacity_per_s=%.0f closed_loop_failed=%d goodput_share=%.2f refusal_p99_ms=%.0f "+
 		"steady_refusal_p99_ms=%.0f "+
-		"p99_before_ms=%.0f p99_after_ms=%.0f failed_after=%d modest_p99_ms=%.0f modest_failed=%d peak_mib=%.0f elections=%d",
+		"p99_before_ms=%.0f p99_after_ms=%.0f failed_after=%d "+
+		"modest_p99_ms=%.0f modest_failed=%d peak_mib=%.0f elections=%d",
 		capacity, closedLoopFailedCount, float64(during.completedCount)/float64(overloadEnd-normalLoadSeconds)/capacity,
 		getQuantile(during.refused, 0.99), getQuantile(steady.refused, 0.99),
 		getQuantile(before.served, 0.99), getQuantile(after.served, 0.99),

@@ -248,7 +248,10 @@ type Error struct {
 	Message      string                 `protobuf:"bytes,2,opt,name=message,proto3" json:"message,omitempty"`
 	RetryAfterMs uint32                 `protobuf:"varint,3,opt,name=retry_after_ms,json=retryAfterMs,proto3" json:"retry_after_ms,omitempty"`
 	// The revision at which a condition or an absent key was evaluated.
-	Revision      int64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision int64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Set with OVERLOADED if the node as a whole has too much load, so the client should send less of everything.
+	// Otherwise the refusal concerns one cell, link or limit.
+	NodeWide      bool `protobuf:"varint,5,opt,name=node_wide,json=nodeWide,proto3" json:"node_wide,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -309,6 +312,13 @@ func (x *Error) GetRevision() int64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *Error) GetNodeWide() bool {
+	if x != nil {
+		return x.NodeWide
+	}
+	return false
 }
 
 type Row struct {
@@ -3053,12 +3063,13 @@ var File_cutline_v1_cutline_proto protoreflect.FileDescriptor
 const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\n" +
 	"\x18cutline/v1/cutline.proto\x12\n" +
-	"cutline.v1\x1a\x14cutline/v1/txn.proto\"\x8e\x01\n" +
+	"cutline.v1\x1a\x14cutline/v1/txn.proto\"\xab\x01\n" +
 	"\x05Error\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.cutline.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12\x1a\n" +
-	"\brevision\x18\x04 \x01(\x03R\brevision\"\xb5\x01\n" +
+	"\brevision\x18\x04 \x01(\x03R\brevision\x12\x1b\n" +
+	"\tnode_wide\x18\x05 \x01(\bR\bnodeWide\"\xb5\x01\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1a\n" +

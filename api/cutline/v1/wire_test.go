@@ -13,8 +13,9 @@ var (
 		RequestId: []byte("id"), Deadline: 1 << 50, Delta: -3, Min: new(int64(-4)), Max: new(int64(5)), End: []byte("e"), Limit: 6, TimeoutMs: 7, Principal: 7,
 	}
 	fullResult = &Result{
-		Id: 1, Error: &Error{Code: ErrorCode_ERROR_CODE_OVERLOADED, Message: "m", RetryAfterMs: 2, Revision: 3}, Revision: 4,
-		Row: fullRow, Counter: -5, Rows: []*Row{fullRow, {}}, NextKey: []byte("n"),
+		Id: 1, Revision: 4,
+		Error: &Error{Code: ErrorCode_ERROR_CODE_OVERLOADED, Message: "m", RetryAfterMs: 2, Revision: 3, NodeWide: true},
+		Row:   fullRow, Counter: -5, Rows: []*Row{fullRow, {}}, NextKey: []byte("n"),
 	}
 )
 

@@ -1,0 +1,125 @@
+package flow
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+)
+
+// The network holds each request for about 110 ms, and one in 50 for 350 ms, at any rate.
+func TestNetworkDelayCausesNoRefusal(t *testing.T) {
+	admission := &Admission{MinQueueBytes: LargeQueueBytes}
+	cells := make([]Window, 96)
+	random := rand.New(rand.NewPCG(1, 1))
+	due := map[time.Duration][]Credit{}
+	for now := time.Millisecond; now < 5*time.Second; now += time.Millisecond {
+		for _, credit := range due[now] {
+			admission.ReleaseCredit(credit, true, now)
+		}
+		for range 80 {
+			cell := &cells[random.IntN(len(cells))]
+			request := AdmissionRequest{Cell: cell, SizeBytes: 500, IsRetried: true, Random: uint8(random.Uint32())}
+			credit, decision := admission.AdmitRequest(request, now)
+			if decision != Admitted {
+				t.Fatalf("the decision at %v is %d", now, decision)
+			}
+			latency := time.Duration(20+random.IntN(180)) * time.Millisecond
+			if random.IntN(50) == 0 {
+				latency = 350 * time.Millisecond
+			}
+			if credit.IsHeld() {
+				due[now+latency] = append(due[now+latency], credit)
+			}
+		}
+	}
+}
+
+// The node serves one request per millisecond, in order. Source 1 offers ten times that.
+func TestGreedySourceIsRefusedAlone(t *testing.T) {
+	admission := new(Admission)
+	cells := make([]Window, 10)
+	var queue []Credit
+	offerRequest := func(source uint32, cell *Window, now time.Duration) Decision {
+		request := AdmissionRequest{Cell: cell, SizeBytes: 8 << 10, Source: source, IsRetried: true}
+		credit, decision := admission.AdmitRequest(request, now)
+		if decision == Admitted {
+			queue = append(queue, credit)
+		}
+		return decision
+	}
+	for now := time.Millisecond; now < 10*time.Second; now += time.Millisecond {
+		if now%(50*time.Millisecond) == 0 && offerRequest(2, &cells[0], now) != Admitted && now > time.Second {
+			t.Fatalf("the light source was refused at %v", now)
+		}
+		for index := range cells {
+			offerRequest(1, &cells[(index+int(now/time.Millisecond))%len(cells)], now)
+		}
+		if len(queue) == 0 || len(queue) > 400 {
+			t.Fatalf("the queue has %d requests at %v; expected 1 to 400", len(queue), now)
+		}
+		admission.ReleaseCredit(queue[0], true, now)
+		queue = queue[1:]
+	}
+}
+
+func TestRequestsWithoutRetriesAreRefusedOnlyBeyondLargeQueue(t *testing.T) {
+	admission := new(Admission)
+	request := AdmissionRequest{Cell: new(Window), SizeBytes: 8 << 10}
+	for now := time.Millisecond; now < 10*time.Second; now += time.Millisecond {
+		admission.AdmitRequest(request, now)
+	}
+	if actual := admission.GetAdmittedBytes(); actual < LargeQueueBytes || actual > LargeQueueBytes+9<<10 {
+		t.Fatalf("%d bytes were admitted; expected about %d", actual, LargeQueueBytes)
+	}
+}
+
+func TestHotCellQuotaEndsWithItsOverload(t *testing.T) {
+	limiter := hotCellLimiter{saturatedBytes: 1000}
+	cell := &Window{quotaBytes: 200, sheddingUntil: time.Hour}
+	limiter.recordOverload(cell, 0)
+	limiter.otherCells.baseline = time.Millisecond
+	for _, refusedBytes := range []int64{2000, 700} {
+		for range minSampleCount {
+			limiter.otherCells.addSample(time.Second)
+		}
+		cell.refusedBytes.Store(refusedBytes)
+		limiter.updateQuota(time.Minute)
+		if (cell.quotaBytes != 0) != (refusedBytes > limiter.saturatedBytes) {
+			t.Fatalf("the quota is %d after %d refused bytes", cell.quotaBytes, refusedBytes)
+		}
+	}
+}
+
+func TestSendWindowShedsOnlySustainedOverload(t *testing.T) {
+	for name, test := range map[string]struct {
+		// In each period, the node serves 100 requests and refuses one.
+		submittedCounts []int
+		expected        bool
+	}{
+		"finite burst":  {[]int{5000, 0, 0, 0, 0, 0}, false},
+		"closed loop":   {[]int{5000, 100, 101, 102, 101, 100}, false},
+		"mild overload": {[]int{140, 140, 140, 140, 140, 140, 140, 140}, false},
+		"open loop":     {[]int{400, 400, 400, 400}, true},
+	} {
+		var window SendWindow
+		var now time.Duration
+		for _, submittedCount := range test.submittedCounts {
+			for range submittedCount {
+				window.RecordSubmission()
+			}
+			for range 100 {
+				window.RecordService(1000)
+			}
+			window.RecordOverload(1000, 0, now)
+			now += sendPeriod
+			window.AdvancePeriod(now)
+		}
+		if window.IsShedding() != test.expected {
+			t.Errorf("%s: IsShedding is %t", name, window.IsShedding())
+		}
+		window.AdvancePeriod(now + sendPeriod)
+		if window.IsShedding() || window.limitBytes != 0 {
+			t.Errorf("%s: the window is %+v after a period without overload", name, window)
+		}
+	}
+}

@@ -1,0 +1,148 @@
+package flow
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+const (
+	// A queue is excessive if it holds more than was served in maxQueueDelay. By Little's law, a new request would
+	// then wait for longer than that. Unlike a measured latency, this is known before the late results arrive.
+	maxQueueDelay = 300 * time.Millisecond
+	// A window is slow for slowDuration after it has served a request in more than slowLatency.
+	slowLatency  = 50 * time.Millisecond
+	slowDuration = time.Second
+	// A window is shedding until it has not been congested for sheddingDuration. The second half of its queue
+	// then fills at pacingPercent of its service rate. Results arrive in batches, and if each batch were replaced
+	// at once, the stages of the write path would take turns instead of working in parallel.
+	sheddingDuration = time.Second
+	pacingPercent    = 150
+	pacingTolerance  = 20 * time.Millisecond
+	// A queue that is shorter than either of these is never congested, so a light load waits for a failover.
+	defaultMinQueueBytes = 256 << 10
+	minQueueLength       = 8
+)
+
+// excessState tracks whether a queue is over a limit.
+type excessState struct {
+	// activeFrom is 0 while the queue is within the limit.
+	activeFrom atomic.Int64
+}
+
+func (e *excessState) isActive(now time.Duration) bool {
+	from := e.activeFrom.Load()
+	return from != 0 && int64(now) >= from
+}
+
+func (e *excessState) compareQueue(queuedBytes, limitBytes int64, now time.Duration) {
+	if queuedBytes <= limitBytes {
+		e.activeFrom.Store(0)
+	} else if e.activeFrom.Load() == 0 {
+		// The requests of a batch have the same time, so the batch that reaches the limit is admitted whole.
+		e.activeFrom.Store(int64(now) + 1)
+	}
+}
+
+// Window measures the requests in progress for one cell, or for a whole node. Its zero value is empty.
+// The mutex of its Admission guards the fields that are not atomic.
+type Window struct {
+	// backlog is an excessive queue of any length, and congestion one that is long enough for refusals.
+	backlog, congestion excessState
+	// slowUntil, pausedUntil and servedAt are elapsed times, or 0.
+	slowUntil, pausedUntil, servedAt atomic.Int64
+	byteCount                        atomic.Int64
+	// isSaturated is set from half of the limit on, and while the window is shedding.
+	isSaturated atomic.Bool
+	// sharedQuota is quotaBytes for other threads. peerQuota is that of another node, and ends at peerQuotaUntil.
+	sharedQuota, peerQuota, peerQuotaUntil atomic.Int64
+	// refusedBytes counts from the last update of a hotCellLimiter.
+	refusedBytes atomic.Int64
+	// nodeBytes is the part of the queue of a cell that also counts for its node.
+	nodeBytes    atomic.Int64
+	requestCount int64
+
+	// servedBytes covers the period of maxQueueDelay that ends at periodEndAt.
+	servedBytes, previousServedBytes int64
+	periodEndAt                      time.Duration
+	// quotaBytes is the rate of a hot cell per maxQueueDelay, and otherwise 0.
+	quotaBytes    int64
+	sheddingUntil time.Duration
+}
+
+// GetLastServiceTime returns when a counted request was last served, or 0.
+func (w *Window) GetLastServiceTime() time.Duration { return time.Duration(w.servedAt.Load()) }
+
+func (w *Window) isSlow(now time.Duration) bool { return int64(now) < w.slowUntil.Load() }
+
+// isUnavailable reports whether a cell serves nothing, and most of its requests have had a failed attempt.
+func (w *Window) isUnavailable(now time.Duration) bool {
+	return now-w.GetLastServiceTime() > maxQueueDelay && 2*w.nodeBytes.Load() < w.byteCount.Load()
+}
+
+func (w *Window) advancePeriod(now time.Duration) {
+	if now < w.periodEndAt {
+		return
+	}
+	// The estimate falls by a quarter per period at most, so that it outlasts a short stall.
+	w.previousServedBytes = max(w.servedBytes, w.previousServedBytes*3/4)
+	for idle := now - w.periodEndAt; idle >= maxQueueDelay && w.previousServedBytes > 0; idle -= maxQueueDelay {
+		w.previousServedBytes = w.previousServedBytes * 3 / 4
+	}
+	w.servedBytes = 0
+	w.periodEndAt = now + maxQueueDelay
+}
+
+func (w *Window) recordService(byteCount int64, latency, now time.Duration) {
+	w.advancePeriod(now)
+	w.servedBytes += byteCount
+	w.servedAt.Store(int64(now))
+	if latency > slowLatency {
+		w.slowUntil.Store(int64(now + slowDuration))
+	} else {
+		w.slowUntil.Store(0)
+	}
+}
+
+// getServedBytes returns what was served in about the last maxQueueDelay.
+func (w *Window) getServedBytes() int64 { return max(w.servedBytes, w.previousServedBytes) }
+
+func (w *Window) isCongested(now time.Duration) bool {
+	return w.congestion.isActive(now) || int64(now) < w.pausedUntil.Load()
+}
+
+// changeQueue adds requests, or removes them if the counts are negative.
+func (w *Window) changeQueue(requestCount, byteCount, minQueueBytes int64, now time.Duration) {
+	w.advancePeriod(now)
+	// A window with a quota may be empty during each of its pauses, so the end of a pause counts too.
+	if w.isCongested(now) || int64(now-pacingTolerance/4) < w.pausedUntil.Load() {
+		w.sheddingUntil = now + sheddingDuration
+	}
+	w.requestCount += requestCount
+	queuedBytes := w.byteCount.Add(byteCount)
+	limitBytes := max(w.getServedBytes(), minQueueBytes, defaultMinQueueBytes)
+	isShedding := now < w.sheddingUntil
+	isHalfFull := queuedBytes > limitBytes/2 && w.requestCount >= minQueueLength/2
+	w.isSaturated.Store(isShedding || isHalfFull)
+	quotaBytes := w.selectQuota(now)
+	switch {
+	case quotaBytes != 0:
+		w.paceRequest(byteCount, quotaBytes, now)
+	case isShedding && isHalfFull:
+		w.paceRequest(byteCount, limitBytes*pacingPercent/100, now)
+	default:
+		w.pausedUntil.Store(0)
+	}
+	w.backlog.compareQueue(queuedBytes, w.getServedBytes(), now)
+	if w.requestCount < minQueueLength {
+		limitBytes = max(limitBytes, queuedBytes)
+	}
+	w.congestion.compareQueue(queuedBytes, limitBytes, now)
+}
+
+// paceRequest spreads the admitted requests evenly, at periodBytes per maxQueueDelay.
+func (w *Window) paceRequest(byteCount, periodBytes int64, now time.Duration) {
+	if byteCount > 0 {
+		interval := int64(maxQueueDelay) * byteCount / periodBytes
+		w.pausedUntil.Store(max(w.pausedUntil.Load(), int64(now-pacingTolerance)) + interval)
+	}
+}

@@ -1,0 +1,112 @@
+package flow
+
+import "time"
+
+const (
+	// A SendWindow grows by 1/sendGrowthDivisor of each served request, and shrinks by each refused one. About that
+	// share of what is sent to an overloaded node is therefore refused.
+	sendGrowthDivisor  = 16
+	minSendWindowBytes = 16 << 10
+	// maxSendPause bounds the pause of a window that is smaller than one request.
+	maxSendPause = 250 * time.Millisecond
+	// Overload is sustained once the backlog has grown for sustainedPeriodCount periods of sendPeriod, and would take
+	// as many to serve. Neither a finite burst nor a closed loop makes it grow for that long.
+	sendPeriod           = 500 * time.Millisecond
+	sustainedPeriodCount = 4
+)
+
+// SendWindow bounds the bytes that a client has in progress while its node is overloaded, because a node pays for
+// receiving a request even if it refuses it. The zero value bounds nothing. It is not safe for concurrent use.
+type SendWindow struct {
+	usedBytes int
+	// limitBytes is 0 while there is no limit.
+	limitBytes  int
+	pausedUntil time.Duration
+	isShedding  bool
+
+	// These describe the period that ends at periodEndAt.
+	submittedCount, servedCount int
+	hasOverload, wasFull        bool
+	periodEndAt                 time.Duration
+	// The backlog has grown by excessCount requests in the last growingPeriodCount periods.
+	excessCount, growingPeriodCount int
+}
+
+// IsShedding reports sustained overload. A request without space should then fail instead of waiting.
+func (w *SendWindow) IsShedding() bool { return w.isShedding }
+
+// CheckSpace reports whether another request may be sent.
+func (w *SendWindow) CheckSpace(now time.Duration) bool {
+	if w.limitBytes == 0 || w.usedBytes < w.limitBytes && now >= w.pausedUntil {
+		return true
+	}
+	w.wasFull = true
+	return false
+}
+
+// AddUsedBytes counts an attempt, or ends it if byteCount is negative.
+func (w *SendWindow) AddUsedBytes(byteCount int) { w.usedBytes += byteCount }
+
+// RecordSubmission counts a new request, whether it is sent or not.
+func (w *SendWindow) RecordSubmission() { w.submittedCount++ }
+
+// RecordService counts a request that a cell has evaluated.
+func (w *SendWindow) RecordService(sizeBytes int) {
+	w.servedCount++
+	if w.limitBytes != 0 && w.usedBytes >= w.limitBytes/2 {
+		w.limitBytes += sizeBytes / sendGrowthDivisor
+	}
+}
+
+// RecordOverload states that the node cannot take excessBytes of the used bytes. If that leaves no window,
+// nothing is sent for retryAfter.
+func (w *SendWindow) RecordOverload(excessBytes int, retryAfter, now time.Duration) {
+	w.hasOverload = true
+	if w.limitBytes == 0 {
+		w.limitBytes = w.usedBytes
+	}
+	w.limitBytes -= excessBytes
+	if w.limitBytes <= 0 && excessBytes >= minSendWindowBytes {
+		w.pausedUntil = now + min(retryAfter, maxSendPause)
+	}
+	w.limitBytes = max(w.limitBytes, minSendWindowBytes)
+}
+
+// RecordBackpressure states that the node has stopped reading, with unsentBytes of the used bytes still in the client.
+func (w *SendWindow) RecordBackpressure(unsentBytes int) {
+	w.hasOverload = true
+	readBytes := max(w.usedBytes-unsentBytes, minSendWindowBytes)
+	if w.limitBytes == 0 || readBytes < w.limitBytes {
+		w.limitBytes = readBytes
+	}
+}
+
+// AdvancePeriod must run several times per sendPeriod while requests are in progress.
+func (w *SendWindow) AdvancePeriod(now time.Duration) {
+	if now < w.periodEndAt {
+		return
+	}
+	isLimited := w.hasOverload || w.wasFull
+	excessCount := w.submittedCount - w.servedCount
+	if isLimited && excessCount > w.servedCount/8+2 {
+		w.excessCount += excessCount
+		w.growingPeriodCount++
+	} else {
+		w.excessCount = 0
+		w.growingPeriodCount = 0
+	}
+	isSustained := w.growingPeriodCount >= sustainedPeriodCount && w.excessCount > sustainedPeriodCount*w.servedCount
+	// A node that serves nothing is unavailable rather than overloaded, and requests wait for its recovery.
+	w.isShedding = isLimited && (w.isShedding || isSustained && w.servedCount > 0)
+	if !isLimited {
+		w.limitBytes = 0
+	} else if !w.hasOverload {
+		// The node has refused nothing, so the window is too small, or requests for a stalled cell fill it.
+		w.limitBytes *= 2
+	}
+	w.submittedCount = 0
+	w.servedCount = 0
+	w.hasOverload = false
+	w.wasFull = false
+	w.periodEndAt = now + sendPeriod
+}
