@@ -86,6 +86,13 @@ func (c *Cell) LoadRecord(row *record.Record) {
 // malformed, or holds anything that this release does not know, it returns an error and
 // changes nothing.
 func (c *Cell) Apply(data []byte, observer Observer) error {
+	if isCompressedEntry(data) {
+		return c.applyCompressedEntry(data, observer)
+	}
+	return c.applyCommands(data, observer)
+}
+
+func (c *Cell) applyCommands(data []byte, observer Observer) error {
 	buffer := commandBufferPool.Get().(*commandBuffer)
 	entryTime, commands, err := decodeEntry(data, *buffer)
 	if err == nil {

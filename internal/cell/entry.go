@@ -69,7 +69,7 @@ func AppendEntryHeader(buffer []byte, entryTime int64) []byte {
 
 // IsAdvanceEntry reports whether the valid entry in data has no command.
 func IsAdvanceEntry(data []byte) bool {
-	return len(data) <= 1+binary.MaxVarintLen64 && !IsSplitEntry(data)
+	return len(data) <= 1+binary.MaxVarintLen64 && !IsSplitEntry(data) && !isCompressedEntry(data)
 }
 
 // AppendCommand appends a validated write to the entry in buffer.
@@ -111,6 +111,9 @@ func AppendBoundedTxn(buffer []byte, operation *cutlinev1.Operation, costLimit i
 
 // GetFeatureLevel returns the level that a node needs to apply the valid entry in data.
 func GetFeatureLevel(data []byte) directory.FeatureLevel {
+	if isCompressedEntry(data) {
+		return directory.FeatureLevelCompressedEntries
+	}
 	// A split entry has no commands.
 	_, commands, _ := decodeEntry(data, nil)
 	if slices.ContainsFunc(commands, func(decoded command) bool { return decoded.isBounded }) {

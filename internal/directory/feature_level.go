@@ -24,9 +24,11 @@ const (
 	FeatureLevelBoundedTxn
 	// FeatureLevelTimeGaps adds the root entry and state for time that no leader has measured.
 	FeatureLevelTimeGaps
+	// FeatureLevelCompressedEntries adds the compressed cell entry.
+	FeatureLevelCompressedEntries
 
 	// SupportedFeatureLevel is the level of this release.
-	SupportedFeatureLevel = FeatureLevelTimeGaps
+	SupportedFeatureLevel = FeatureLevelCompressedEntries
 )
 
 // FindCommonFeatureLevel returns the highest level that every node has advertised, and at least

@@ -120,6 +120,7 @@ func (r *replica) proposeEntry(attempts []Attempt) (proposedCount int, refusal *
 		}
 	}
 	r.loop.entryBuffer = entry
+	entry = r.compressRowBatches(entry, attempts[:proposedCount])
 	if err := r.group.Propose(entry); err != nil {
 		return 0, r.convertGroupError(err)
 	}

@@ -44,6 +44,8 @@ type invariants struct {
 	onSplit  func(applier *Node, split directory.Split)
 	// hasUnsupportedEntry is set by a test that commits an entry which no replica can apply.
 	hasUnsupportedEntry bool
+	// highestEntryLevel is the highest feature level that an applied cell entry needs.
+	highestEntryLevel directory.FeatureLevel
 	// injectedRootEntry is the only root entry that may fail to apply. A test has proposed it on purpose.
 	injectedRootEntry []byte
 }
@@ -93,6 +95,7 @@ func (i *invariants) checkEntry(applier *Node, group directory.GroupID, index, t
 		} else if cell.IsSplitEntry(data) {
 			i.applySplitEntry(applier, log, index, data)
 		} else if len(data) > 0 {
+			i.highestEntryLevel = max(i.highestEntryLevel, cell.GetFeatureLevel(data))
 			i.cluster.requireSuccess(log.cell.Apply(data, discardingObserver{}))
 			if lead := time.Duration(log.cell.GetRevision()-i.cluster.GetTrueTime()) * time.Microsecond; lead > maxRevisionLead+i.expectedLead {
 				i.cluster.Failf("the revision of cell %d is %v ahead of true time", group, lead)
