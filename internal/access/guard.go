@@ -17,6 +17,8 @@ var (
 	// ErrNotTrusted ends a connection whose certificate was valid during the handshake.
 	ErrNotTrusted = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAUTHENTICATED,
 		"the certificate of this connection has expired, or its authority is no longer trusted")
+	// ErrRevoked refuses the certificate of a decommissioned node.
+	ErrRevoked = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "%v", certificates.ErrRevoked)
 	errNoRules = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
 		"the node is starting, or does not belong to a cluster yet (see cutline init, which needs the certificate of the client \"admin\")")
 )
@@ -83,6 +85,7 @@ func (g *Guard) findPrincipalID(identity certificates.Identity, current *directo
 type Caller struct {
 	guard    *Guard
 	identity certificates.Identity
+	issuedAt int64
 	account  *account
 	// Trusted ends once the caller's certificate is no longer trusted.
 	Trusted context.Context
@@ -95,10 +98,15 @@ func (g *Guard) OpenCaller(ctx context.Context, state tls.ConnectionState) (*Cal
 	if err != nil {
 		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAUTHENTICATED, "%v", err)
 	}
+	if g.Certificates.IsPeerRevoked(state) {
+		g.rejectedCount.Add(1)
+		return nil, ErrRevoked
+	}
 	if !g.Certificates.IsPeerTrusted(state) {
 		return nil, ErrNotTrusted
 	}
 	opened := &Caller{guard: g, identity: identity, Trusted: g.Certificates.WatchPeer(ctx, state)}
+	opened.issuedAt = certificates.GetIssueTime(state.VerifiedChains[0][0])
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.accounts[identity] == nil {
@@ -106,6 +114,14 @@ func (g *Guard) OpenCaller(ctx context.Context, state tls.ConnectionState) (*Cal
 	}
 	opened.account = g.accounts[identity]
 	return opened, nil
+}
+
+// GetIssueTime returns certificates.GetIssueTime of the caller's certificate, or 0 if c is nil.
+func (c *Caller) GetIssueTime() int64 {
+	if c == nil {
+		return 0
+	}
+	return c.issuedAt
 }
 
 // GetRights returns the rights under the node's current rules.

@@ -108,6 +108,7 @@ func (a Authority) Issue(identity Identity, hosts []string, lifetime time.Durati
 	}
 	if identity.Role == RoleNode {
 		template.ExtKeyUsage = append(template.ExtKeyUsage, x509.ExtKeyUsageServerAuth)
+		template.URIs = append(template.URIs, encodeIssueTime(time.Now()))
 		for _, host := range slices.Compact(slices.Sorted(slices.Values(append([]string{"localhost", "127.0.0.1", "::1"}, hosts...)))) {
 			if address := net.ParseIP(host); address != nil {
 				template.IPAddresses = append(template.IPAddresses, address)

@@ -20,8 +20,9 @@ type Store struct {
 	// requiredHost, unless it is empty, is a host that every version of the certificate names.
 	requiredHost string
 	current      atomic.Pointer[credentials]
+	revoked      atomic.Pointer[revocationList]
 	isRejecting  atomic.Bool
-	// mutex serializes changes of current.
+	// mutex serializes changes of current and revoked.
 	mutex sync.Mutex
 }
 
@@ -42,6 +43,7 @@ func loadStore(store *Store) (*Store, error) {
 	if !store.files.IsSet() {
 		return nil, nil
 	}
+	store.revoked.Store(newRevocationList(nil))
 	if err := store.Reload(); err != nil {
 		return nil, err
 	}
@@ -131,8 +133,11 @@ func (s *Store) GetExpiry() time.Time {
 func (s *Store) GetReloadSignal() <-chan struct{} { return s.current.Load().replaced }
 
 // GetPeerExpiry returns until when the other side of a connection is trusted. That is the
-// zero time if its authority has been removed.
+// zero time if its authority has been removed, or its certificate is revoked.
 func (s *Store) GetPeerExpiry(state tls.ConnectionState) time.Time {
+	if s.IsPeerRevoked(state) {
+		return time.Time{}
+	}
 	return s.current.Load().getExpiry(state.VerifiedChains)
 }
 
@@ -149,12 +154,14 @@ func (s *Store) WatchPeer(ctx context.Context, state tls.ConnectionState) contex
 		defer cancel()
 		for ctx.Err() == nil {
 			reloaded := s.GetReloadSignal()
+			revocationsReplaced := s.revoked.Load().replaced
 			remaining := time.Until(s.GetPeerExpiry(state))
 			if remaining <= 0 {
 				return
 			}
 			select {
 			case <-reloaded:
+			case <-revocationsReplaced:
 			case <-time.After(remaining):
 			case <-ctx.Done():
 			}
@@ -207,6 +214,11 @@ func (s *Store) NewClientConfig(address, nodeName string, protocols ...string) *
 	// By default a certificate of an authority that the node does not list is withheld, which hides the cause.
 	config.GetClientCertificate = func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &current.certificate, nil }
 	config.ServerName, _, _ = net.SplitHostPort(address) // Without a name the handshake fails.
-	config.VerifyConnection = func(state tls.ConnectionState) error { return CheckNode(state, nodeName) }
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if s.IsPeerRevoked(state) {
+			return ErrRevoked
+		}
+		return CheckNode(state, nodeName)
+	}
 	return config
 }

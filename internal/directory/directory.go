@@ -36,6 +36,9 @@ type Node struct {
 	// decommissioning has ended. The replicas of a retired node are replaced. It is cleared if the
 	// disk returns at the address of its successor.
 	Retired bool `json:"retired,omitempty"`
+	// RevokedAt is when the decommissioning of the node ended, in Unix microseconds, or 0. Certificates
+	// that were issued to Name until then are refused.
+	RevokedAt int64 `json:"revoked_at,omitempty"`
 	// FeatureLevel is the level that the node last advertised.
 	FeatureLevel FeatureLevel `json:"feature_level,omitempty"`
 }

@@ -17,7 +17,7 @@ import (
 type ClusterBackend interface {
 	DescribeNode() *cutlinev1.DescribeNodeResponse
 	Bootstrap(directory []byte) error
-	Join(ctx context.Context, identity *cutlinev1.NodeIdentity) (directory []byte, err error)
+	Join(ctx context.Context, identity *cutlinev1.NodeIdentity, certificateIssuedAt int64) (directory []byte, err error)
 }
 
 // RootBackend serves cuts and pins. Its methods do not block, and call done once.

@@ -84,7 +84,7 @@ func (f *fakeBackend) DescribeNode() *cutlinev1.DescribeNodeResponse {
 
 func (f *fakeBackend) Bootstrap([]byte) error { return errors.New("disk failure") }
 
-func (f *fakeBackend) Join(_ context.Context, identity *cutlinev1.NodeIdentity) ([]byte, error) {
+func (f *fakeBackend) Join(_ context.Context, identity *cutlinev1.NodeIdentity, _ int64) ([]byte, error) {
 	return []byte(identity.Name), nil
 }
 

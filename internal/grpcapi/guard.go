@@ -1,7 +1,9 @@
 package grpcapi
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"net"
 	"slices"
 	"time"
@@ -59,7 +61,11 @@ type callerCredentials struct {
 	server *Server
 }
 
-type callerInfo struct{ caller *access.Caller }
+// callerInfo has either a caller, or the refusal that ends every call of the connection.
+type callerInfo struct {
+	caller  *access.Caller
+	refusal error
+}
 
 func (callerInfo) AuthType() string { return "tls" }
 
@@ -77,24 +83,33 @@ func (c cancelingConn) Close() error {
 func (c callerCredentials) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	caller, err := c.server.openCaller(ctx, connection)
+	if errors.Is(err, access.ErrRevoked) {
+		// After a failed handshake, a joining node would retry without learning the cause.
+		time.AfterFunc(lingerTimeout, func() { _ = connection.Close() })
+		return cancelingConn{connection, cancel}, callerInfo{refusal: err}, nil
+	}
 	if err != nil {
 		cancel()
 		return nil, nil, err
 	}
 	// New calls are refused at once. Those in progress get time to send their outcome.
 	context.AfterFunc(caller.Trusted, func() { time.AfterFunc(lingerTimeout, func() { _ = connection.Close() }) })
-	return cancelingConn{connection, cancel}, callerInfo{caller}, nil
+	return cancelingConn{connection, cancel}, callerInfo{caller: caller}, nil
 }
 
 // getCaller returns nil if the server has no guard; otherwise no handler runs without a caller.
 func (s *Server) getCaller(ctx context.Context) *access.Caller {
-	if s.guard != nil {
-		if source, isKnown := peer.FromContext(ctx); isKnown {
-			info, _ := source.AuthInfo.(callerInfo)
-			return info.caller
-		}
+	if s.guard == nil {
+		return nil
 	}
-	return nil
+	return getCallerInfo(ctx).caller
+}
+
+func getCallerInfo(ctx context.Context) (info callerInfo) {
+	if source, isKnown := peer.FromContext(ctx); isKnown {
+		info, _ = source.AuthInfo.(callerInfo)
+	}
+	return info
 }
 
 // guardedCall is a call of a method under its permission.
@@ -109,7 +124,7 @@ func (s *Server) startCall(ctx context.Context, method string) (guardedCall, err
 	call := guardedCall{permission: permissions[method], ctx: ctx, server: s, caller: s.getCaller(ctx)}
 	switch {
 	case call.caller == nil:
-		return call, errNoCaller
+		return call, cmp.Or[error](getCallerInfo(ctx).refusal, errNoCaller)
 	case call.check == nil:
 		return call, call.caller.RecordFailure(call.caller.GetRights().NewDenial("cannot call %s, which has no permission", method))
 	case call.isUnmetered || call.countsOperations:

@@ -13,15 +13,18 @@ const probeTimeout = time.Second
 
 // Join adds the node with identity to the cluster, and returns a directory that
 // contains it. A node of the same name is retired, unless it is running elsewhere.
-// Its disk stays usable; see retirement.go.
-func (n *Node) Join(identity *cutlinev1.NodeIdentity, timeout time.Duration, done func(*directory.Directory, error)) {
+// Its disk stays usable; see retirement.go. certificateIssuedAt is 0 without TLS.
+func (n *Node) Join(
+	identity *cutlinev1.NodeIdentity, certificateIssuedAt int64, timeout time.Duration,
+	done func(*directory.Directory, error),
+) {
 	// A founding node that `init` did not reach creates its replicas like the others.
 	if n.initial != nil && n.initial.FindNodeByDisk(identity.DiskId) != nil {
 		done(n.initial, nil)
 		return
 	}
 	addNode := func() {
-		n.Root.Join(identity, timeout, func(current *directory.Directory, err error) {
+		n.Root.Join(identity, certificateIssuedAt, timeout, func(current *directory.Directory, err error) {
 			if err == nil {
 				n.acceptDirectory(current)
 			}

@@ -154,12 +154,19 @@ func decodeCuts(body []byte) (cuts []*cutlinev1.Cut, _ error) {
 
 // Join adds a node, unless its disk is known, and returns a directory that contains
 // it. A node with the same name is retired; its region and zone must match.
-func (c *Client) Join(identity *cutlinev1.NodeIdentity, timeout time.Duration, done func(*directory.Directory, error)) {
+// certificateIssuedAt is 0 without TLS.
+func (c *Client) Join(
+	identity *cutlinev1.NodeIdentity, certificateIssuedAt int64, timeout time.Duration,
+	done func(*directory.Directory, error),
+) {
 	change := state.Change{Join: &directory.Node{
 		DiskID: identity.GetDiskId(), Name: identity.GetName(), Region: identity.GetRegion(), Zone: identity.GetZone(),
 		PeerAddress: identity.GetPeerAddress(), ClientAddress: identity.GetClientAddress(),
 		FeatureLevel: directory.FeatureLevel(identity.GetFeatureLevel()),
 	}}
+	if c.config.GetDirectory().FeatureLevel >= directory.FeatureLevelRevocations {
+		change.CertificateIssuedAt = certificateIssuedAt
+	}
 	startCall(c, nil, timeout, newChange(change), directory.Decode, done)
 }
 

@@ -168,7 +168,7 @@ func TestClientLeavesReplicaThatReceivesNoEntries(t *testing.T) {
 	c.nodes[1].isRemoved = true
 	c.scheduler.RunFor(maxSilence)
 	identity := &cutlinev1.NodeIdentity{Name: "new", DiskId: "disk", Region: "a", PeerAddress: "new:1"}
-	joined := runCall(c, codeOK, func(done func(*directory.Directory, error)) { c.client.Join(identity, testTimeout, done) })
+	joined := runCall(c, codeOK, func(done func(*directory.Directory, error)) { c.client.Join(identity, 0, testTimeout, done) })
 	c.reportPosition(20)
 	assertEqual(t, "directory", c.runSync(1).directory, joined)
 	assertEqual(t, "directory at the known version", c.runSync(2).directory, (*directory.Directory)(nil))

@@ -91,7 +91,9 @@ func (e *enrollment) Bootstrap(encoded []byte) error {
 }
 
 // Join implements grpcapi.ClusterBackend.
-func (e *enrollment) Join(ctx context.Context, identity *cutlinev1.NodeIdentity) ([]byte, error) {
+func (e *enrollment) Join(
+	ctx context.Context, identity *cutlinev1.NodeIdentity, certificateIssuedAt int64,
+) ([]byte, error) {
 	running := e.running.Load()
 	if running == nil {
 		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "node %q is not serving a cluster", e.identity.Name)
@@ -101,7 +103,7 @@ func (e *enrollment) Join(ctx context.Context, identity *cutlinev1.NodeIdentity)
 	}
 	var joined *directory.Directory
 	done := make(chan error, 1)
-	running.Join(identity, joinTimeout, func(current *directory.Directory, err error) {
+	running.Join(identity, certificateIssuedAt, joinTimeout, func(current *directory.Directory, err error) {
 		joined = current
 		done <- err
 	})
@@ -141,7 +143,9 @@ func (e *enrollment) waitUntilInitialized(ctx context.Context) error {
 		if err == nil {
 			return e.Bootstrap(encoded)
 		}
-		if refusal := cutlinev1.FindError(err); refusal.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_INVALID {
+		refusal := cutlinev1.FindError(err)
+		if refusal.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_INVALID ||
+			refusal.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED {
 			return newInvalid("join through %s: %v", endpoint, refusal)
 		}
 		if attempt%50 == 49 {

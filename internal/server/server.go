@@ -176,10 +176,13 @@ func (i *instance) runInstance(ctx context.Context) error {
 	if err := enrollment.waitUntilInitialized(ctx); err != nil || ctx.Err() != nil {
 		return err
 	}
-	return i.runNode(ctx, api, network, failures)
+	return i.runNode(ctx, api, network, failures, tcp.GetDecommissionSignal())
 }
 
-func (i *instance) runNode(ctx context.Context, api *grpcapi.Server, network transport.Network, failures chan error) error {
+func (i *instance) runNode(
+	ctx context.Context, api *grpcapi.Server, network transport.Network, failures chan error,
+	decommissioned <-chan struct{},
+) error {
 	budgets, err := getBudgets(i.options)
 	if err != nil {
 		return err
@@ -209,6 +212,8 @@ func (i *instance) runNode(ctx context.Context, api *grpcapi.Server, network tra
 	}
 	select {
 	case err = <-failures:
+	case <-decommissioned:
+		err = node.ErrDecommissioned
 	case <-ctx.Done():
 		i.options.Logger.Info("stopping gracefully")
 	}

@@ -68,7 +68,7 @@ func TestNodeBelowEnabledLevelNeitherStartsNorJoins(t *testing.T) {
 
 		identity := &cutlinev1.NodeIdentity{Name: "new", DiskId: "new", Region: "r00", Zone: "z0", PeerAddress: "new:peer"}
 		_, err := awaitRequest(s, s.Nodes[0], func(running *node.Node, respond func(*directory.Directory, error)) {
-			running.Join(identity, joinTimeout, respond)
+			running.Join(identity, 0, joinTimeout, respond)
 		})
 		refusal := cutlinev1.FindError(err)
 		s.require(refusal.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_INVALID &&

@@ -194,7 +194,7 @@ func (n *Node) describeIdentity(disk *node.Disk) *cutlinev1.NodeIdentity {
 // joinCluster asks random nodes to add this one, until one does.
 func (n *Node) joinCluster(process *environment.Process, disk *node.Disk) {
 	Request(chooseElement(n.cluster.random, n.cluster.Nodes), 2*joinTimeout, func(running *node.Node, respond func(*directory.Directory, error)) {
-		running.Join(n.describeIdentity(disk), joinTimeout, respond)
+		running.Join(n.describeIdentity(disk), 0, joinTimeout, respond)
 	}, func(first *directory.Directory, err error) {
 		if !process.IsAlive() {
 			return

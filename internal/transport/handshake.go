@@ -94,6 +94,9 @@ func offerHandshake(connection net.Conn, offer hello) error {
 	if err != nil {
 		return fmt.Errorf("read handshake response: %w", err)
 	}
+	if string(reason) == errDecommissioned.Error() {
+		return errDecommissioned
+	}
 	if len(reason) > 0 {
 		return fmt.Errorf("handshake rejected: %s", reason)
 	}
@@ -109,7 +112,8 @@ func acceptHandshake(connection net.Conn, clusterID string, self directory.NodeI
 	}
 	offer, err := readHello(connection)
 	if err == nil {
-		err = cmp.Or(checkSource(offer.source), offer.checkDestination(clusterID, self))
+		// The cluster is checked first, because errDecommissioned would stop a node of another cluster.
+		err = cmp.Or(offer.checkDestination(clusterID, self), checkSource(offer.source))
 	}
 	if err != nil {
 		// The reason only improves the dialer's log, so a failure to send it is ignored.

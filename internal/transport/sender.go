@@ -224,6 +224,9 @@ func (s *sender) dialPeer(ctx context.Context) (net.Conn, error) {
 	}
 	offer := hello{clusterID: s.network.clusterID, source: s.network.self, destination: s.peer.id, lane: s.lane}
 	if err := offerHandshake(connection, offer); err != nil {
+		if errors.Is(err, errDecommissioned) {
+			sendSignal(s.network.decommissioned)
+		}
 		return nil, errors.Join(err, connection.Close())
 	}
 	return connection, nil

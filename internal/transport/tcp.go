@@ -23,9 +23,10 @@ type TCP struct {
 	listener net.Listener
 	logger   *limitedLogger
 	// certificates is nil without TLS.
-	certificates *certificates.Store
-	ctx          context.Context
-	cancel       context.CancelFunc
+	certificates   *certificates.Store
+	decommissioned chan struct{}
+	ctx            context.Context
+	cancel         context.CancelFunc
 	// peers points to an immutable map.
 	peers                      atomic.Pointer[map[directory.NodeID]*peer]
 	regionalPacer, remotePacer pacer
@@ -56,6 +57,8 @@ type peer struct {
 	senders [connectionCount]sender
 	// isRegional is set if the node is in this node's region.
 	isRegional atomic.Bool
+	// isDecommissioned is maintained only under TLS.
+	isDecommissioned atomic.Bool
 	// hasSharedConnection is set if LaneClient uses the sender of LaneControl. It is decided
 	// once, because a change would reorder messages. isMarked is guarded by TCP.mutex.
 	hasSharedConnection atomic.Bool
@@ -71,6 +74,7 @@ func NewTCP(listener net.Listener, logger *slog.Logger) *TCP {
 		inbound:  make(map[inboundKey]net.Conn),
 	}
 	network.regionalPacer.intervalPerPeer, network.remotePacer.intervalPerPeer = intervalPerPeer, intervalPerRemotePeer
+	network.decommissioned = make(chan struct{}, 1)
 	network.ctx, network.cancel = context.WithCancel(context.Background())
 	network.peers.Store(new(map[directory.NodeID]*peer))
 	return network
@@ -101,6 +105,7 @@ func (t *TCP) SetNodes(nodes []directory.Node) {
 	}
 	t.markRegionalPeers(peers)
 	t.peers.Store(&peers)
+	t.applyRevocations(nodes)
 	for id, known := range previous {
 		if peers[id] != known {
 			known.cancel()

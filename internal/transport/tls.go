@@ -55,14 +55,17 @@ func (t *TCP) checkSource(connection net.Conn, source directory.NodeID) (isFinal
 	if !isTLS {
 		return true, nil
 	}
+	if t.certificates.IsPeerRevoked(secured.GetState()) {
+		return true, t.getRevocationError(source)
+	}
 	if known := t.findPeer(source); known != nil {
 		return true, certificates.CheckNode(secured.GetState(), known.name)
 	}
 	return false, certificates.CheckNode(secured.GetState(), "")
 }
 
-// closeOnceUntrusted closes an accepted connection when its certificate expires or loses
-// its authority, unless ctx ends before.
+// closeOnceUntrusted closes an accepted connection when its certificate expires, is revoked or
+// loses its authority, unless ctx ends before.
 func (t *TCP) closeOnceUntrusted(ctx context.Context, connection net.Conn) {
 	if secured, isTLS := connection.(*frames.TLSConn); isTLS {
 		closeOnCancel(t.certificates.WatchPeer(ctx, secured.GetState()), connection)
@@ -93,10 +96,12 @@ func (s *sender) renewConnection(ctx context.Context, connection *frames.TLSConn
 	store, state := s.network.certificates, connection.GetState()
 	select {
 	case <-reloaded:
-	case <-time.After(time.Until(store.GetPeerExpiry(state))):
-	case <-ctx.Done():
+	case <-store.WatchPeer(ctx, state).Done():
 	}
 	for {
+		if store.IsPeerRevoked(state) {
+			return certificates.ErrRevoked
+		}
 		select {
 		case <-time.After(rand.N(maxRenewalDelay)):
 		case <-ctx.Done():

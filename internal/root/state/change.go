@@ -22,6 +22,8 @@ type Change struct {
 	PinChangeCount uint64 `json:"pin_change_count,omitempty"`
 	// ExpectedScope, if set, is the scope that the pin or schedule to delete or renew must have.
 	ExpectedScope *PinScope `json:"expected_scope,omitempty"`
+	// CertificateIssuedAt is the issue time of the certificate that requested Join, or 0 without TLS.
+	CertificateIssuedAt int64 `json:"certificate_issued_at,omitempty"`
 
 	CreatePin        *PinRequest        `json:"create_pin,omitempty"`
 	DeletePin        *string            `json:"delete_pin,omitempty"`
@@ -78,7 +80,7 @@ func (s *State) applyChange(change *Change) *Result {
 	case change.FeatureLevel != nil:
 		return &Result{ID: change.ID, Error: s.updateFeatureLevel(change.FeatureLevel)}
 	case change.Join != nil:
-		return &Result{ID: change.ID, Error: s.joinNode(*change.Join)}
+		return &Result{ID: change.ID, Error: s.joinNode(*change.Join, change.CertificateIssuedAt)}
 	default:
 		return &Result{ID: change.ID, Error: s.updateMembership(change.UpdateMembership)}
 	}
@@ -112,13 +114,16 @@ func (s *State) applyChangeOnce(change *Change) *Result {
 	return &result
 }
 
-func (s *State) joinNode(node directory.Node) *cutlinev1.Error {
+func (s *State) joinNode(node directory.Node, certificateIssuedAt int64) *cutlinev1.Error {
 	if node.DiskID == "" || node.Name == "" || node.Region == "" || node.PeerAddress == "" {
 		return newInvalid("disk ID %q, name %q, region %q and peer address %q of a joining node must not be empty",
 			node.DiskID, node.Name, node.Region, node.PeerAddress)
 	}
 	if err := s.Directory.CheckFeatureLevel(node.Name, node.FeatureLevel); err != nil {
 		return newInvalid("%v", err)
+	}
+	if err := s.checkJoinCertificate(node.Name, certificateIssuedAt); err != nil {
+		return err
 	}
 	if s.Directory.FindNodeByDisk(node.DiskID) != nil {
 		return nil

@@ -90,6 +90,7 @@ func (s *State) Apply(entry []byte) (Outcome, error) {
 			outcome.Cut = s.Latest
 		}
 		s.raiseFeatureLevel()
+		s.revokeCertificates()
 		return outcome, nil
 	default:
 		return Outcome{Cut: s.sealCut(values)}, nil

@@ -29,6 +29,7 @@ func (s *State) applyPlacementChange(change *PlacementChange) *cutlinev1.Error {
 			return newInvalid("node %d is not drained", change.RetireNode)
 		}
 		next.GetNode(change.RetireNode).Retired = true
+		s.recordRevocation(next.GetNode(change.RetireNode))
 	case change.ReinstateNode != 0:
 		next.Nodes, err = placement.ReinstateNode(s.Directory, change.ReinstateNode)
 	default:

@@ -1,0 +1,21 @@
+# A decommissioned node's certificate still got data
+
+**Symptom.** A decommissioned node, started on an empty directory with its old certificate, joined again and received four replicas.
+
+**Cause.** A certificate was checked only for its authority and its name. A name must stay usable, because a node that loses its disk joins again under it.
+
+**Fix.** The root records when a decommission ends, and every node refuses the certificates that were issued to that name until then. The root checks a
+join too, because the node that receives it may have an outdated directory.
+
+| Option | Result |
+| --- | --- |
+| A list of serial numbers | Rejected: the cluster does not know the certificates that a renewal has replaced, or that were never used. |
+| `NotBefore` | It is backdated by an hour, so a new certificate would be refused for that long. It remains the fallback. |
+| `NotBefore` plus an hour | Rejected: it exempts a recent certificate of a tool that does not backdate. |
+| The issue time in a subject alternative name | Chosen. |
+
+A node used to learn of its decommission from the directory, which it can no longer fetch. The rejection of its peer handshake now tells it. That
+reason depends on the node ID, so a successor that starts with the old certificate by mistake does not mark its data directory as decommissioned.
+
+**Tests.** `tests.TestDecommissionRevokesEarlierCertificates`, `transport.TestRevokedCertificateLosesItsPeerConnections` and
+`state.TestJoinNeedsCertificateFromAfterDecommission`.

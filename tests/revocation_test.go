@@ -1,0 +1,46 @@
+package tests
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/certificates"
+	"github.com/muralto/cutline/internal/devcluster"
+	"github.com/muralto/cutline/internal/server"
+)
+
+func TestDecommissionRevokesEarlierCertificates(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Config{UsesTLS: true})
+	const running, stopped = "r00-n0", "r00-n1"
+	c.addNode("z0")
+	c.addNode("z1")
+	c.runCommand("node", "decommission", running).requireExitCode(t, 0)
+	c.killNodes(stopped)
+	c.runCommand("node", "decommission", stopped).requireExitCode(t, 0)
+
+	// Both nodes learn of their decommission, although no peer accepts them.
+	runBinary(t, c.getNode(stopped).Command[1:]...).requireExitCode(t, 0)
+	c.waitForStatus("the node has exited", func(*cutlinev1.Status) bool { return !c.IsRunning(running) })
+	removed := c.getNode(running)
+	_, err := os.Stat(filepath.Join(removed.DataDirectory, server.DecommissionedFileName))
+	requireNoError(t, err)
+
+	requireNoError(t, os.RemoveAll(removed.DataDirectory))
+	runBinary(t, removed.Command[1:]...).requireMessage(t, 2, "the certificate was issued before")
+
+	identity := certificates.Identity{Role: certificates.RoleNode, Name: running}
+	_, err = devcluster.GetAuthority(c.directory).Issue(identity, nil, time.Hour)
+	requireNoError(t, err)
+	for _, description := range []string{"the new certificate has joined", "it has joined after a disk loss"} {
+		c.restartNodes(running)
+		c.waitForStatus(description, func(status *cutlinev1.Status) bool {
+			return findNode(status, running).GetLive()
+		})
+		c.killNodes(running)
+		requireNoError(t, os.RemoveAll(removed.DataDirectory))
+	}
+}
