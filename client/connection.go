@@ -46,6 +46,8 @@ type connection struct {
 
 	clock                              clusterClock
 	hasResponded, isDraining, isClosed bool
+	// isSlow is the field slow of the last response.
+	isSlow bool
 }
 
 func (n *connection) isReady() bool { return n.clock.isValid && !n.isDraining }
@@ -131,6 +133,7 @@ func (c *Client) handleResponse(source *connection, response *cutlinev1.BatchRes
 	}
 	now := c.getElapsed()
 	wasReady, hadResponded := source.isReady(), source.hasResponded
+	wasSlow := source.isSlow
 	source.recordResponse(response, now)
 	if source.isReady() {
 		source.endpoint.disconnectCount = 0
@@ -138,7 +141,7 @@ func (c *Client) handleResponse(source *connection, response *cutlinev1.BatchRes
 		c.connectionError = source.endpoint.address + ": the node is starting or stopping"
 		c.unqueueCalls(source)
 	}
-	if source.isReady() != wasReady || !hadResponded {
+	if source.isReady() != wasReady || source.isSlow != wasSlow || !hadResponded {
 		c.hasAuthenticated = true
 		c.updateConnections(now)
 	}
@@ -162,5 +165,6 @@ func (n *connection) recordResponse(response *cutlinev1.BatchResponse, now time.
 	n.hasResponded, n.isPinged, n.silence, n.pingAge = true, false, 0, 0
 	n.lastResponseAt = now
 	n.isDraining = n.isDraining || response.Draining
+	n.isSlow = response.Slow
 	n.clock.addSample(response.ClusterTime, now)
 }

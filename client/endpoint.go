@@ -91,7 +91,8 @@ func (c *Client) updateConnections(now time.Duration) {
 			c.closeConnection(current, "the connection is not needed")
 		case current.isReady():
 			c.rankConnection(current)
-			if !isDemoted {
+			// The connection to a slow node stays open, so that its pings reveal the recovery.
+			if !isDemoted && !current.isSlow {
 				healthyCount++
 			}
 		case !current.hasResponded && target.disconnectCount == 0 && now-current.openedAt < connectHeadStart:
@@ -111,14 +112,25 @@ func (c *Client) updateConnections(now time.Duration) {
 	}
 }
 
-// rankConnection makes candidate the primary or the standby connection if its
-// demotion ends before theirs.
+// rankConnection makes candidate the primary or the standby connection if it is better than they are.
 func (c *Client) rankConnection(candidate *connection) {
-	demotedUntil := candidate.endpoint.demotedUntil
-	if c.primary == nil || demotedUntil < c.primary.endpoint.demotedUntil {
-		c.primary, c.standby = candidate, c.primary
-	} else if c.standby == nil || demotedUntil < c.standby.endpoint.demotedUntil {
+	if candidate.isBetterThan(c.primary) {
+		c.standby = c.primary
+		c.primary = candidate
+	} else if candidate.isBetterThan(c.standby) {
 		c.standby = candidate
+	}
+}
+
+// isBetterThan ranks a node that is slow above one that fails requests. other may be nil.
+func (n *connection) isBetterThan(other *connection) bool {
+	switch {
+	case other == nil:
+		return true
+	case n.endpoint.demotedUntil != other.endpoint.demotedUntil:
+		return n.endpoint.demotedUntil < other.endpoint.demotedUntil
+	default:
+		return other.isSlow && !n.isSlow
 	}
 }
 

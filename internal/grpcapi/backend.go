@@ -37,6 +37,7 @@ type RootBackend interface {
 // keyBackend is the part of the gateway that serves keys and status.
 type keyBackend interface {
 	GetClusterTime() int64
+	IsSlowForClient(key uint64) bool
 	// Execute calls done once for each operation, which it borrows until that call
 	// starts. A result and all that it references are valid only during the call.
 	Execute(operations []*cutlinev1.Operation, done func(*cutlinev1.Result))

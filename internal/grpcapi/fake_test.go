@@ -34,6 +34,8 @@ type fakeBackend struct {
 	cutRequests    chan time.Duration
 }
 
+func (*fakeBackend) IsSlowForClient(uint64) bool { return false }
+
 func (f *fakeBackend) GetClusterTime() int64 { return fakeClusterTime }
 
 func (f *fakeBackend) Execute(operations []*cutlinev1.Operation, done func(*cutlinev1.Result)) {

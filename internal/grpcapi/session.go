@@ -313,6 +313,9 @@ func (s *session) takeResponse(now time.Duration) (taken *response, retryAt time
 		s.caller.ChargeUnits(len(taken.frame)/access.UnitBytes - taken.resultCount)
 	}
 	taken.frame = cutlinev1.AppendResponseStatus(taken.frame, s.dispatcher.backend.GetClusterTime(), s.server.draining.Err() != nil)
+	if s.dispatcher.backend.IsSlowForClient(uint64(s.number)) {
+		taken.frame = cutlinev1.AppendSlowFlag(taken.frame)
+	}
 	frames.FinishMessage(taken.frame)
 	return taken, 0, nil
 }

@@ -1815,7 +1815,9 @@ type BatchResponse struct {
 	// The node is stopping: send further operations to another node.
 	Draining bool `protobuf:"varint,3,opt,name=draining,proto3" json:"draining,omitempty"`
 	// The endpoint of a less busy node of the region. A client may move there.
-	Redirect      string `protobuf:"bytes,4,opt,name=redirect,proto3" json:"redirect,omitempty"`
+	Redirect string `protobuf:"bytes,4,opt,name=redirect,proto3" json:"redirect,omitempty"`
+	// The node is much slower than the others of its region: prefer another one until a response lacks this field.
+	Slow          bool `protobuf:"varint,5,opt,name=slow,proto3" json:"slow,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1876,6 +1878,13 @@ func (x *BatchResponse) GetRedirect() string {
 		return x.Redirect
 	}
 	return ""
+}
+
+func (x *BatchResponse) GetSlow() bool {
+	if x != nil {
+		return x.Slow
+	}
+	return false
 }
 
 type ScanRequest struct {
@@ -3192,12 +3201,13 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\fBatchRequest\x125\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x15.cutline.v1.OperationR\n" +
-	"operations\"\x98\x01\n" +
+	"operations\"\xac\x01\n" +
 	"\rBatchResponse\x12,\n" +
 	"\aresults\x18\x01 \x03(\v2\x12.cutline.v1.ResultR\aresults\x12!\n" +
 	"\fcluster_time\x18\x02 \x01(\x03R\vclusterTime\x12\x1a\n" +
 	"\bdraining\x18\x03 \x01(\bR\bdraining\x12\x1a\n" +
-	"\bredirect\x18\x04 \x01(\tR\bredirect\"\xa4\x01\n" +
+	"\bredirect\x18\x04 \x01(\tR\bredirect\x12\x12\n" +
+	"\x04slow\x18\x05 \x01(\bR\x04slow\"\xa4\x01\n" +
 	"\vScanRequest\x12*\n" +
 	"\x05range\x18\x01 \x01(\v2\x14.cutline.v1.KeyRangeR\x05range\x120\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x14.cutline.v1.SnapshotR\bsnapshot\x12\x18\n" +

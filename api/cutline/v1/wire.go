@@ -22,6 +22,7 @@ const (
 	clusterTimeTag = 2<<3 | varintField
 	drainingTag    = 3<<3 | varintField
 	redirectTag    = 4<<3 | bytesField
+	slowTag        = 5<<3 | varintField
 )
 
 var errMalformed = errors.New("the message is not valid protobuf")
@@ -213,6 +214,8 @@ func (b *ResponseBuffer) Decode(message []byte) error {
 			b.Response.Draining = reader.integer != 0
 		case redirectTag:
 			b.Response.Redirect = string(reader.content)
+		case slowTag:
+			b.Response.Slow = reader.integer != 0
 		}
 	}
 	b.Response.Results = b.results.listUsed()
@@ -312,6 +315,9 @@ func AppendResponseStatus(buffer []byte, clusterTime int64, isDraining bool) []b
 	}
 	return buffer
 }
+
+// AppendSlowFlag sets the field slow in an encoded BatchResponse.
+func AppendSlowFlag(buffer []byte) []byte { return append(buffer, byte(slowTag), 1) }
 
 // AppendRedirect appends the field redirect to an encoded BatchResponse.
 func AppendRedirect(buffer []byte, endpoint string) []byte {
