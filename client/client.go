@@ -67,6 +67,7 @@ type Client struct {
 	// pinReleases is read-locked for each pin of KeepSnapshot that is being released.
 	pinReleases  sync.RWMutex
 	watchStreams watchStreamSet
+	replicaNodes replicaNodeSet
 
 	mutex     sync.Mutex
 	isClosed  bool
@@ -141,6 +142,7 @@ func (c *Client) Close() error {
 		return nil
 	}
 	c.isClosed = true
+	c.replicaNodes.closeChannels()
 	if c.timer != nil {
 		c.timer.Stop()
 	}

@@ -26,6 +26,7 @@ const (
 // fakeNode is a Store server whose behavior a test scripts. Set its functions before start.
 type fakeNode struct {
 	cutlinev1.UnimplementedStoreServer
+	cutlinev1.UnimplementedBulkServer
 	// handleOperation returns the result, or nil to leave the operation unanswered.
 	handleOperation func(operation *cutlinev1.Operation) *cutlinev1.Result
 	handleScan      func(*cutlinev1.ScanRequest, grpc.ServerStreamingServer[cutlinev1.ScanResponse]) error
@@ -34,6 +35,8 @@ type fakeNode struct {
 	handleGetCut    func(context.Context, *cutlinev1.GetCutRequest) (*cutlinev1.Cut, error)
 	handleRenewPin  func(*cutlinev1.RenewPinRequest) (*cutlinev1.Pin, error)
 	handleCreatePin func(*cutlinev1.CreatePinRequest) (*cutlinev1.Pin, error)
+
+	handleLocateCells func() (*cutlinev1.LocateCellsResponse, error)
 
 	address                         string
 	server                          *grpc.Server
@@ -62,6 +65,7 @@ func startNode(t testing.TB, node *fakeNode) *fakeNode {
 	node.address = listener.Addr().String()
 	node.server = grpc.NewServer(grpc.ForceServerCodecV2(cutlinev1.Codec{}))
 	cutlinev1.RegisterStoreServer(node.server, node)
+	cutlinev1.RegisterBulkServer(node.server, node)
 	node.running, node.cancel = context.WithCancel(context.Background())
 	go func() { _ = node.server.Serve(frames.SplitListener(listener, node.serveFrames)) }()
 	t.Cleanup(node.stopServer)
@@ -134,6 +138,10 @@ func (f *fakeNode) serveStream(readRequests func(func([]byte) error) error, send
 
 func (f *fakeNode) Scan(request *cutlinev1.ScanRequest, stream grpc.ServerStreamingServer[cutlinev1.ScanResponse]) error {
 	return f.handleScan(request, stream)
+}
+
+func (f *fakeNode) LocateCells(context.Context, *cutlinev1.LocateCellsRequest) (*cutlinev1.LocateCellsResponse, error) {
+	return f.handleLocateCells()
 }
 
 func (f *fakeNode) Digest(request *cutlinev1.ScanRequest, stream grpc.ServerStreamingServer[cutlinev1.DigestResponse]) error {

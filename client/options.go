@@ -38,6 +38,7 @@ type readSettings struct {
 	snapshot *cutlinev1.Snapshot
 	replica  string
 	skipsPin bool
+	isLarge  bool
 }
 
 // AtSnapshot makes a Get read from snapshot.
@@ -48,6 +49,12 @@ func AtSnapshot(snapshot Snapshot) ReadOption {
 // FromReplica makes the replica on the node with name answer the read.
 func FromReplica(name string) ReadOption {
 	return func(settings *readSettings) { settings.replica = name }
+}
+
+// ExpectManyRows makes a Scan or a Digest at a cut or a time go to the nodes with the replicas from its
+// first row on, which costs a round trip. By default it does so once it has proved to be large.
+func ExpectManyRows() ReadOption {
+	return func(settings *readSettings) { settings.isLarge = true }
 }
 
 func collectReadOptions(options []ReadOption) readSettings {

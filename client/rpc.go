@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/grpc/status"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -221,37 +222,49 @@ type streamHandler[Response any] struct {
 	// handleResponse reports whether response was progress, and whether it is the
 	// last one that the caller needs.
 	handleResponse func(response *Response) (isProgress, isLast bool)
+	// handleHeader, if set, runs before the first response of each attempt. Its error ends the attempt.
+	handleHeader func(header metadata.MD) error
 }
 
 // readStream passes responses to handler, and reopens the stream after failures.
 func readStream[Response any](ctx context.Context, c *Client, handler streamHandler[Response]) error {
 	state := rpc{client: c, timeout: c.config.Timeout}
 	return state.runAttempts(ctx, func(channel *grpc.ClientConn) error {
-		attemptContext, cancel := context.WithCancel(ctx)
-		defer cancel()
-		timeout := state.getAttemptTimeout()
-		// The timer runs only while this goroutine waits for the node.
-		watchdog := time.AfterFunc(state.getRemainingTime()+maxResponseMargin, cancel)
-		defer watchdog.Stop()
-		stream, err := handler.open(attemptContext, channel, timeout)
-		for err == nil {
-			var response *Response
-			if response, err = stream.Recv(); err != nil {
-				break
-			}
-			watchdog.Stop()
-			isProgress, isLast := handler.handleResponse(response)
-			if isLast {
-				return nil
-			}
-			if isProgress {
-				state.recordProgress()
-			}
-			watchdog.Reset(state.timeout + maxResponseMargin)
-		}
-		if errors.Is(err, io.EOF) {
-			return newUnavailable("the stream ended before its last response")
-		}
-		return err
+		return handler.runAttempt(ctx, &state, channel)
 	})
+}
+
+// runAttempt opens the stream on channel, and returns nil once h has accepted its last response.
+func (h streamHandler[Response]) runAttempt(ctx context.Context, state *rpc, channel *grpc.ClientConn) error {
+	attemptContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	timeout := state.getAttemptTimeout()
+	// The timer runs only while this goroutine waits for the node.
+	watchdog := time.AfterFunc(state.getRemainingTime()+maxResponseMargin, cancel)
+	defer watchdog.Stop()
+	stream, err := h.open(attemptContext, channel, timeout)
+	for isFirst := true; err == nil; isFirst = false {
+		var response *Response
+		response, err = stream.Recv()
+		if err == nil && isFirst && h.handleHeader != nil {
+			header, _ := stream.Header() // It has arrived before the response.
+			err = h.handleHeader(header)
+		}
+		if err != nil {
+			break
+		}
+		watchdog.Stop()
+		isProgress, isLast := h.handleResponse(response)
+		if isLast {
+			return nil
+		}
+		if isProgress {
+			state.recordProgress()
+		}
+		watchdog.Reset(state.timeout + maxResponseMargin)
+	}
+	if errors.Is(err, io.EOF) {
+		return newUnavailable("the stream ended before its last response")
+	}
+	return err
 }

@@ -129,70 +129,84 @@ func (c *Client) ScanBorrowing(ctx context.Context, keys Range, snapshot Snapsho
 	}
 	buffer := scanBufferPool.Get().(*cutlinev1.ScanBuffer)
 	defer scanBufferPool.Put(buffer)
-	needsPin, releasePin := !collectReadOptions(options).skipsPin, func() {}
-	defer func() { releasePin() }()
-	return readStream(ctx, c, streamHandler[cutlinev1.ScanResponse]{
+	settings := collectReadOptions(options)
+	reader := scanReader{client: c, request: request, end: keys.End, visit: visit, needsPin: !settings.skipsPin}
+	defer reader.unpinSnapshot()
+	handler := streamHandler[cutlinev1.ScanResponse]{
 		open: func(ctx context.Context, channel *grpc.ClientConn, timeout time.Duration) (grpc.ServerStreamingClient[cutlinev1.ScanResponse], error) {
 			request.TimeoutMs = convertTimeout(timeout)
 			stream, err := cutlinev1.NewStoreClient(channel).Scan(ctx, request)
 			return bufferedScan{stream, buffer}, err
 		},
 		handleResponse: func(response *cutlinev1.ScanResponse) (isProgress, isLast bool) {
-			c.observeRevision(response.Snapshot.GetAsOf())
-			request.Snapshot, request.Range.Start = response.Snapshot, response.NextKey
-			if needsPin && len(response.NextKey) > 0 {
-				needsPin, releasePin = false, c.KeepSnapshot(Between(string(response.NextKey), keys.End), convertSnapshot(response.Snapshot), scanPinDelay)
-			}
-			for _, row := range response.Rows {
-				if c.observeRevision(row.Revision); !visit(row) {
-					return true, true
-				}
-			}
-			if len(response.NextKey) > 0 {
-				waitForScanRate(ctx, response.Rows)
-			}
-			return true, len(response.NextKey) == 0
+			reader.visitPage(ctx, response)
+			return true, reader.isStopped || len(response.NextKey) == 0
 		},
-	})
+	}
+	if settings.startsOnGateway(snapshot) {
+		hasRemainder, err := readUntilLarge(ctx, c, handler, func() bool { return reader.byteCount >= minLargeScanBytes })
+		if !hasRemainder {
+			return err
+		}
+		keys.Start = string(request.Range.Start)
+	}
+	reader.pinSnapshot()
+	for part := range c.locateParts(ctx, keys, request.Replica) {
+		request.Range = part.keys.buildMessage()
+		if err := readFromSource(ctx, c, part, handler); err != nil || reader.isStopped {
+			return err
+		}
+	}
+	return nil
 }
 
-// Digest is a hash of the rows of a range, independent of cell boundaries.
-type Digest struct {
-	Hash     [16]byte
-	RowCount uint64
-	// Snapshot is the cut or the time that was read.
-	Snapshot Snapshot
+// scanReader is the progress of one scan, across all its streams.
+type scanReader struct {
+	client *Client
+	// request resumes the current part of the scan, and end is the end of the last part.
+	request *cutlinev1.ScanRequest
+	end     string
+	visit   func(*cutlinev1.Row) bool
+	// isStopped is set once visit has returned false.
+	isStopped  bool
+	byteCount  int
+	needsPin   bool
+	releasePin func()
 }
 
-// Digest hashes the rows that Scan would yield, without transferring them. After a
-// failure it starts again at the same snapshot.
-func (c *Client) Digest(ctx context.Context, keys Range, snapshot Snapshot, options ...ReadOption) (Digest, error) {
-	request, err := buildScanRequest(keys, snapshot, options)
-	if err != nil {
-		return Digest{}, err
+func (r *scanReader) visitPage(ctx context.Context, response *cutlinev1.ScanResponse) {
+	r.client.observeRevision(response.Snapshot.GetAsOf())
+	r.request.Snapshot = response.Snapshot
+	r.request.Range.Start = response.NextKey
+	if len(response.NextKey) > 0 {
+		r.pinSnapshot()
 	}
-	var last *cutlinev1.DigestResponse
-	var highestKey []byte
-	err = readStream(ctx, c, streamHandler[cutlinev1.DigestResponse]{
-		open: func(ctx context.Context, channel *grpc.ClientConn, timeout time.Duration) (grpc.ServerStreamingClient[cutlinev1.DigestResponse], error) {
-			request.TimeoutMs = convertTimeout(timeout)
-			return cutlinev1.NewStoreClient(channel).Digest(ctx, request)
-		},
-		handleResponse: func(response *cutlinev1.DigestResponse) (isProgress, isLast bool) {
-			last, request.Snapshot = response, response.Snapshot
-			if isProgress = bytes.Compare(response.NextKey, highestKey) > 0; isProgress {
-				highestKey = response.NextKey
-			}
-			return isProgress, len(response.NextKey) == 0
-		},
-	})
-	if err != nil {
-		return Digest{}, err
+	for _, row := range response.Rows {
+		r.client.observeRevision(row.Revision)
+		r.byteCount += len(row.Key) + len(row.Value)
+		if !r.visit(row) {
+			r.isStopped = true
+			return
+		}
 	}
-	c.observeRevision(last.Snapshot.GetAsOf())
-	digest := Digest{RowCount: last.RowCount, Snapshot: convertSnapshot(last.Snapshot)}
-	copy(digest.Hash[:], last.Digest)
-	return digest, nil
+	if len(response.NextKey) > 0 || string(r.request.Range.End) != r.end {
+		waitForScanRate(ctx, response.Rows)
+	}
+}
+
+// pinSnapshot keeps the unread keys readable. The snapshot of request must be a cut or a time.
+func (r *scanReader) pinSnapshot() {
+	if r.needsPin {
+		r.needsPin = false
+		unread := Between(string(r.request.Range.Start), r.end)
+		r.releasePin = r.client.KeepSnapshot(unread, convertSnapshot(r.request.Snapshot), scanPinDelay)
+	}
+}
+
+func (r *scanReader) unpinSnapshot() {
+	if r.releasePin != nil {
+		r.releasePin()
+	}
 }
 
 // ResolveSnapshot returns the cut or the time that snapshot selects now, so that several

@@ -146,7 +146,7 @@ func (p *backupPart) copyRows(ctx context.Context, store *client.Client, keys cl
 			writeErr, content, rowCount = p.writeFile(content, rowCount), content[:0], 0
 		}
 		return writeErr == nil
-	}, client.WithoutPin())
+	}, client.WithoutPin(), client.ExpectManyRows())
 	p.highestRevision = highestRevision
 	if err = cmp.Or(writeErr, err); err != nil || rowCount == 0 {
 		return err

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -15,7 +16,7 @@ import (
 	"github.com/muralto/cutline/internal/keyspace"
 )
 
-// verifyConcurrency is the number of digests that are computed at once.
+// verifyConcurrency is the number of digests that are computed at once in each region.
 const verifyConcurrency = 24
 
 // maxVerifyAttemptCount is how often a range is read while its replicas keep moving.
@@ -35,6 +36,10 @@ func newVerifyCommand(options *globalOptions) *cobra.Command {
 			return err
 		}
 		keys := keyspace.ConvertRange(&cutlinev1.KeyRange{Prefix: []byte(*prefix), Start: []byte(pinnedKeys.Start), End: []byte(pinnedKeys.End)})
+		if selected.pinName == "" {
+			// The snapshot could expire before the digest of a later cell begins.
+			defer store.KeepSnapshot(client.Prefix(*prefix), snapshot, time.Second)()
+		}
 		cells, results, err := fetchAllDigests(ctx, store, keys, snapshot)
 		if err != nil {
 			return err
@@ -144,18 +149,25 @@ func fetchDigests(ctx context.Context, store *client.Client, status *cutlinev1.S
 	// A node that is not live costs one timeout, not one for each of its replicas.
 	var nodeErrors sync.Map
 	group, ctx := errgroup.WithContext(ctx)
-	group.SetLimit(verifyConcurrency)
+	slotsByRegion := map[string]chan struct{}{}
 	results := make([][]replicaDigest, len(status.Cells))
 	for cellIndex, cell := range status.Cells {
 		results[cellIndex] = convertAll(cell.Replicas, func(node string) replicaDigest { return replicaDigest{node: node} })
+		if slotsByRegion[cell.Region] == nil {
+			slotsByRegion[cell.Region] = make(chan struct{}, verifyConcurrency)
+		}
+		slots := slotsByRegion[cell.Region]
 		for replicaIndex := range cell.Replicas {
 			result := &results[cellIndex][replicaIndex]
 			group.Go(func() error {
+				slots <- struct{}{}
+				defer func() { <-slots }()
 				if err, hasFailed := nodeErrors.Load(result.node); hasFailed {
 					result.err = err.(error)
 					return nil
 				}
-				result.digest, result.err = store.Digest(ctx, getCellRange(cell), snapshot, client.FromReplica(result.node))
+				result.digest, result.err = store.Digest(ctx, getCellRange(cell), snapshot,
+					client.FromReplica(result.node), client.ExpectManyRows())
 				if ctx.Err() != nil || errors.Is(result.err, client.ErrExpired) {
 					return result.err
 				}

@@ -51,3 +51,14 @@ func (b *bulkService) ListBoundaries(ctx context.Context, request *cutlinev1.Lis
 		done(&cutlinev1.ListBoundariesResponse{Keys: backend.listBoundaries(keyspace.ConvertRange(request.Range))}, nil)
 	})
 }
+
+func (b *bulkService) LocateCells(
+	ctx context.Context, request *cutlinev1.LocateCellsRequest,
+) (*cutlinev1.LocateCellsResponse, error) {
+	if err := validateRange(request.Range); err != nil {
+		return nil, err
+	}
+	return awaitRead(ctx, b.server, func(backend *storeBackend, done func(*cutlinev1.LocateCellsResponse, error)) {
+		done(backend.cells.LocateCells(keyspace.ConvertRange(request.Range), request.Replica), nil)
+	})
+}

@@ -4,8 +4,10 @@ import (
 	"context"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/keyspace"
 	"github.com/muralto/cutline/internal/record"
 	"github.com/muralto/cutline/internal/replica"
 )
@@ -32,6 +34,7 @@ func (s *storeService) readPages(
 	ctx context.Context, request *cutlinev1.ScanRequest, digestOnly bool, sendPage func(*replica.Page, *cutlinev1.Snapshot) error,
 ) error {
 	scan, err := awaitRead(ctx, s.server, func(backend *storeBackend, done func(pageReader, error)) {
+		setScanHeader(ctx, backend, request)
 		backend.openScan(request, digestOnly, done)
 	})
 	if err != nil {
@@ -46,4 +49,17 @@ func (s *storeService) readPages(
 			return err
 		}
 	}
+}
+
+// setScanHeader tells the client which cluster answers request, and whether Bulk.LocateCells would help it.
+func setScanHeader(ctx context.Context, backend *storeBackend, request *cutlinev1.ScanRequest) {
+	if backend.cells == nil {
+		return
+	}
+	clusterID, isRelayed := backend.cells.DescribeScan(keyspace.ConvertRange(request.Range), request.Replica)
+	header := metadata.Pairs(cutlinev1.ClusterIDHeader, clusterID)
+	if isRelayed {
+		header.Set(cutlinev1.RelayHeader, "true")
+	}
+	_ = grpc.SetHeader(ctx, header) // It fails only if the stream has ended.
 }

@@ -164,6 +164,8 @@ func (e *environment) runGenerator(ctx context.Context, options bench.Options) (
 	if err != nil {
 		return nil, err
 	}
+	// Only this setting moves clients to the nodes that a scenario adds.
+	store.ClientConfig.FollowRedirects = e.maxNodeCount > len(e.status.Nodes)
 	options.ProcessCount, options.UsesKernelTimer, options.Progress = 1, true, os.Stderr
 	result, err := bench.Run(ctx, store, options)
 	if err != nil {

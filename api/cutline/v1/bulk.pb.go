@@ -280,6 +280,169 @@ func (x *ListBoundariesResponse) GetKeys() [][]byte {
 	return nil
 }
 
+type LocateCellsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Range *KeyRange              `protobuf:"bytes,1,opt,name=range,proto3" json:"range,omitempty"`
+	// If set, only the node with this name is considered.
+	Replica       string `protobuf:"bytes,2,opt,name=replica,proto3" json:"replica,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LocateCellsRequest) Reset() {
+	*x = LocateCellsRequest{}
+	mi := &file_cutline_v1_bulk_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LocateCellsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LocateCellsRequest) ProtoMessage() {}
+
+func (x *LocateCellsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_bulk_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LocateCellsRequest.ProtoReflect.Descriptor instead.
+func (*LocateCellsRequest) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_bulk_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *LocateCellsRequest) GetRange() *KeyRange {
+	if x != nil {
+		return x.Range
+	}
+	return nil
+}
+
+func (x *LocateCellsRequest) GetReplica() string {
+	if x != nil {
+		return x.Replica
+	}
+	return ""
+}
+
+type LocateCellsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The parts of the range, in key order.
+	Cells []*CellLocation `protobuf:"bytes,1,rep,name=cells,proto3" json:"cells,omitempty"`
+	// An advertised endpoint may lead the caller to another cluster. Compare this
+	// with the response header cutline-cluster-id of Scan and Digest.
+	ClusterId     string `protobuf:"bytes,2,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LocateCellsResponse) Reset() {
+	*x = LocateCellsResponse{}
+	mi := &file_cutline_v1_bulk_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LocateCellsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LocateCellsResponse) ProtoMessage() {}
+
+func (x *LocateCellsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_bulk_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LocateCellsResponse.ProtoReflect.Descriptor instead.
+func (*LocateCellsResponse) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_bulk_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *LocateCellsResponse) GetCells() []*CellLocation {
+	if x != nil {
+		return x.Cells
+	}
+	return nil
+}
+
+func (x *LocateCellsResponse) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
+}
+
+type CellLocation struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The part starts at the end of the previous one. The last ends with the range.
+	End []byte `protobuf:"bytes,1,opt,name=end,proto3" json:"end,omitempty"`
+	// The advertised endpoints of the healthy nodes with a replica. There are none if
+	// the answering node has one.
+	Endpoints     []string `protobuf:"bytes,2,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *CellLocation) Reset() {
+	*x = CellLocation{}
+	mi := &file_cutline_v1_bulk_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *CellLocation) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*CellLocation) ProtoMessage() {}
+
+func (x *CellLocation) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_bulk_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use CellLocation.ProtoReflect.Descriptor instead.
+func (*CellLocation) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_bulk_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *CellLocation) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *CellLocation) GetEndpoints() []string {
+	if x != nil {
+		return x.Endpoints
+	}
+	return nil
+}
+
 var File_cutline_v1_bulk_proto protoreflect.FileDescriptor
 
 const file_cutline_v1_bulk_proto_rawDesc = "" +
@@ -299,10 +462,21 @@ const file_cutline_v1_bulk_proto_rawDesc = "" +
 	"\x15ListBoundariesRequest\x12*\n" +
 	"\x05range\x18\x01 \x01(\v2\x14.cutline.v1.KeyRangeR\x05range\",\n" +
 	"\x16ListBoundariesResponse\x12\x12\n" +
-	"\x04keys\x18\x01 \x03(\fR\x04keys2\xa9\x01\n" +
+	"\x04keys\x18\x01 \x03(\fR\x04keys\"Z\n" +
+	"\x12LocateCellsRequest\x12*\n" +
+	"\x05range\x18\x01 \x01(\v2\x14.cutline.v1.KeyRangeR\x05range\x12\x18\n" +
+	"\areplica\x18\x02 \x01(\tR\areplica\"d\n" +
+	"\x13LocateCellsResponse\x12.\n" +
+	"\x05cells\x18\x01 \x03(\v2\x18.cutline.v1.CellLocationR\x05cells\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\">\n" +
+	"\fCellLocation\x12\x10\n" +
+	"\x03end\x18\x01 \x01(\fR\x03end\x12\x1c\n" +
+	"\tendpoints\x18\x02 \x03(\tR\tendpoints2\xf9\x01\n" +
 	"\x04Bulk\x12H\n" +
 	"\tWriteRows\x12\x1c.cutline.v1.WriteRowsRequest\x1a\x1d.cutline.v1.WriteRowsResponse\x12W\n" +
-	"\x0eListBoundaries\x12!.cutline.v1.ListBoundariesRequest\x1a\".cutline.v1.ListBoundariesResponseB5Z3github.com/muralto/cutline/api/cutline/v1;cutlinev1b\x06proto3"
+	"\x0eListBoundaries\x12!.cutline.v1.ListBoundariesRequest\x1a\".cutline.v1.ListBoundariesResponse\x12N\n" +
+	"\vLocateCells\x12\x1e.cutline.v1.LocateCellsRequest\x1a\x1f.cutline.v1.LocateCellsResponseB5Z3github.com/muralto/cutline/api/cutline/v1;cutlinev1b\x06proto3"
 
 var (
 	file_cutline_v1_bulk_proto_rawDescOnce sync.Once
@@ -316,31 +490,38 @@ func file_cutline_v1_bulk_proto_rawDescGZIP() []byte {
 	return file_cutline_v1_bulk_proto_rawDescData
 }
 
-var file_cutline_v1_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_cutline_v1_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
 var file_cutline_v1_bulk_proto_goTypes = []any{
 	(*RowBatch)(nil),               // 0: cutline.v1.RowBatch
 	(*WriteRowsRequest)(nil),       // 1: cutline.v1.WriteRowsRequest
 	(*WriteRowsResponse)(nil),      // 2: cutline.v1.WriteRowsResponse
 	(*ListBoundariesRequest)(nil),  // 3: cutline.v1.ListBoundariesRequest
 	(*ListBoundariesResponse)(nil), // 4: cutline.v1.ListBoundariesResponse
-	(*Row)(nil),                    // 5: cutline.v1.Row
-	(*WriteOptions)(nil),           // 6: cutline.v1.WriteOptions
-	(*KeyRange)(nil),               // 7: cutline.v1.KeyRange
+	(*LocateCellsRequest)(nil),     // 5: cutline.v1.LocateCellsRequest
+	(*LocateCellsResponse)(nil),    // 6: cutline.v1.LocateCellsResponse
+	(*CellLocation)(nil),           // 7: cutline.v1.CellLocation
+	(*Row)(nil),                    // 8: cutline.v1.Row
+	(*WriteOptions)(nil),           // 9: cutline.v1.WriteOptions
+	(*KeyRange)(nil),               // 10: cutline.v1.KeyRange
 }
 var file_cutline_v1_bulk_proto_depIdxs = []int32{
-	5, // 0: cutline.v1.RowBatch.rows:type_name -> cutline.v1.Row
-	0, // 1: cutline.v1.WriteRowsRequest.batch:type_name -> cutline.v1.RowBatch
-	6, // 2: cutline.v1.WriteRowsRequest.options:type_name -> cutline.v1.WriteOptions
-	7, // 3: cutline.v1.ListBoundariesRequest.range:type_name -> cutline.v1.KeyRange
-	1, // 4: cutline.v1.Bulk.WriteRows:input_type -> cutline.v1.WriteRowsRequest
-	3, // 5: cutline.v1.Bulk.ListBoundaries:input_type -> cutline.v1.ListBoundariesRequest
-	2, // 6: cutline.v1.Bulk.WriteRows:output_type -> cutline.v1.WriteRowsResponse
-	4, // 7: cutline.v1.Bulk.ListBoundaries:output_type -> cutline.v1.ListBoundariesResponse
-	6, // [6:8] is the sub-list for method output_type
-	4, // [4:6] is the sub-list for method input_type
-	4, // [4:4] is the sub-list for extension type_name
-	4, // [4:4] is the sub-list for extension extendee
-	0, // [0:4] is the sub-list for field type_name
+	8,  // 0: cutline.v1.RowBatch.rows:type_name -> cutline.v1.Row
+	0,  // 1: cutline.v1.WriteRowsRequest.batch:type_name -> cutline.v1.RowBatch
+	9,  // 2: cutline.v1.WriteRowsRequest.options:type_name -> cutline.v1.WriteOptions
+	10, // 3: cutline.v1.ListBoundariesRequest.range:type_name -> cutline.v1.KeyRange
+	10, // 4: cutline.v1.LocateCellsRequest.range:type_name -> cutline.v1.KeyRange
+	7,  // 5: cutline.v1.LocateCellsResponse.cells:type_name -> cutline.v1.CellLocation
+	1,  // 6: cutline.v1.Bulk.WriteRows:input_type -> cutline.v1.WriteRowsRequest
+	3,  // 7: cutline.v1.Bulk.ListBoundaries:input_type -> cutline.v1.ListBoundariesRequest
+	5,  // 8: cutline.v1.Bulk.LocateCells:input_type -> cutline.v1.LocateCellsRequest
+	2,  // 9: cutline.v1.Bulk.WriteRows:output_type -> cutline.v1.WriteRowsResponse
+	4,  // 10: cutline.v1.Bulk.ListBoundaries:output_type -> cutline.v1.ListBoundariesResponse
+	6,  // 11: cutline.v1.Bulk.LocateCells:output_type -> cutline.v1.LocateCellsResponse
+	9,  // [9:12] is the sub-list for method output_type
+	6,  // [6:9] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_cutline_v1_bulk_proto_init() }
@@ -355,7 +536,7 @@ func file_cutline_v1_bulk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutline_v1_bulk_proto_rawDesc), len(file_cutline_v1_bulk_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   8,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,6 +21,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	Bulk_WriteRows_FullMethodName      = "/cutline.v1.Bulk/WriteRows"
 	Bulk_ListBoundaries_FullMethodName = "/cutline.v1.Bulk/ListBoundaries"
+	Bulk_LocateCells_FullMethodName    = "/cutline.v1.Bulk/LocateCells"
 )
 
 // BulkClient is the client API for Bulk service.
@@ -35,6 +36,9 @@ type BulkClient interface {
 	// ListBoundaries returns the keys inside a range at which a cell starts. They
 	// divide a scan or a load among workers. They are hints, since cells split.
 	ListBoundaries(ctx context.Context, in *ListBoundariesRequest, opts ...grpc.CallOption) (*ListBoundariesResponse, error)
+	// LocateCells names the nodes that can scan each part of a range without relaying
+	// its pages. They are hints: every node can scan every key.
+	LocateCells(ctx context.Context, in *LocateCellsRequest, opts ...grpc.CallOption) (*LocateCellsResponse, error)
 }
 
 type bulkClient struct {
@@ -65,6 +69,16 @@ func (c *bulkClient) ListBoundaries(ctx context.Context, in *ListBoundariesReque
 	return out, nil
 }
 
+func (c *bulkClient) LocateCells(ctx context.Context, in *LocateCellsRequest, opts ...grpc.CallOption) (*LocateCellsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LocateCellsResponse)
+	err := c.cc.Invoke(ctx, Bulk_LocateCells_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BulkServer is the server API for Bulk service.
 // All implementations must embed UnimplementedBulkServer
 // for forward compatibility.
@@ -77,6 +91,9 @@ type BulkServer interface {
 	// ListBoundaries returns the keys inside a range at which a cell starts. They
 	// divide a scan or a load among workers. They are hints, since cells split.
 	ListBoundaries(context.Context, *ListBoundariesRequest) (*ListBoundariesResponse, error)
+	// LocateCells names the nodes that can scan each part of a range without relaying
+	// its pages. They are hints: every node can scan every key.
+	LocateCells(context.Context, *LocateCellsRequest) (*LocateCellsResponse, error)
 	mustEmbedUnimplementedBulkServer()
 }
 
@@ -92,6 +109,9 @@ func (UnimplementedBulkServer) WriteRows(context.Context, *WriteRowsRequest) (*W
 }
 func (UnimplementedBulkServer) ListBoundaries(context.Context, *ListBoundariesRequest) (*ListBoundariesResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListBoundaries not implemented")
+}
+func (UnimplementedBulkServer) LocateCells(context.Context, *LocateCellsRequest) (*LocateCellsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method LocateCells not implemented")
 }
 func (UnimplementedBulkServer) mustEmbedUnimplementedBulkServer() {}
 func (UnimplementedBulkServer) testEmbeddedByValue()              {}
@@ -150,6 +170,24 @@ func _Bulk_ListBoundaries_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Bulk_LocateCells_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(LocateCellsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BulkServer).LocateCells(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Bulk_LocateCells_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BulkServer).LocateCells(ctx, req.(*LocateCellsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Bulk_ServiceDesc is the grpc.ServiceDesc for Bulk service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -164,6 +202,10 @@ var Bulk_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListBoundaries",
 			Handler:    _Bulk_ListBoundaries_Handler,
+		},
+		{
+			MethodName: "LocateCells",
+			Handler:    _Bulk_LocateCells_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -1,0 +1,60 @@
+package gateway
+
+import (
+	"iter"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/keyspace"
+)
+
+// LocateCells divides keys at the cells, and names the nodes from which this one would fetch their pages.
+// The response holds no key outside keys, for which the caller may have no grant.
+func (g *Gateway) LocateCells(keys keyspace.Range, replicaName string) *cutlinev1.LocateCellsResponse {
+	current := g.routes.Load().directory
+	response := &cutlinev1.LocateCellsResponse{ClusterId: current.ClusterID}
+	for cell := range iterateCells(current, keys) {
+		location := &cutlinev1.CellLocation{End: keys.Intersect(cell.Range).End}
+		response.Cells = append(response.Cells, location)
+		if g.isReadLocally(current, cell, replicaName) {
+			continue
+		}
+		for _, voter := range cell.Membership.Voters {
+			node := current.GetNode(voter.GetNode())
+			if (replicaName == "" || node.Name == replicaName) && !node.Retired && g.isHealthy(node.ID, cell.ID) {
+				location.Endpoints = append(location.Endpoints, node.ClientAddress)
+			}
+		}
+	}
+	return response
+}
+
+// DescribeScan returns the ID of the cluster, and whether a scan of keys needs pages from other nodes.
+func (g *Gateway) DescribeScan(keys keyspace.Range, replicaName string) (clusterID string, isRelayed bool) {
+	current := g.routes.Load().directory
+	for cell := range iterateCells(current, keys) {
+		if !g.isReadLocally(current, cell, replicaName) {
+			return current.ClusterID, true
+		}
+	}
+	return current.ClusterID, false
+}
+
+func (g *Gateway) isReadLocally(current *directory.Directory, cell *directory.Cell, replicaName string) bool {
+	if replicaName != "" {
+		return current.GetNode(g.self).Name == replicaName
+	}
+	return findVoter(cell, 0, func(node directory.NodeID) bool { return node == g.self }) != 0
+}
+
+// iterateCells yields the cells that own a part of keys, in key order.
+func iterateCells(current *directory.Directory, keys keyspace.Range) iter.Seq[*directory.Cell] {
+	return func(yield func(*directory.Cell) bool) {
+		for index := current.FindCellIndex(keys.Start); index < len(current.Cells); index++ {
+			cell := &current.Cells[index]
+			if keys.Intersect(cell.Range).IsEmpty() || !yield(cell) {
+				return
+			}
+		}
+	}
+}
