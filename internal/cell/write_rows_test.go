@@ -82,6 +82,29 @@ func TestSourceRevisionLastsUntilNextWrite(t *testing.T) {
 	}
 }
 
+// The heap of a node grows by what it allocates in small objects in 10 s, and each new page costs a fault.
+func TestShuffledRowsCauseNoGarbage(t *testing.T) {
+	const batchCount, batchRowCount = 20, 1000
+	var entries [][]byte
+	for batchIndex := range batchCount {
+		var keys []string
+		for index := range batchRowCount {
+			keys = append(keys, fmt.Sprintf("%04d/%d", index, batchIndex))
+		}
+		entries = append(entries, encodeEntry(0, newRowWrite(batchIndex, 0, keys...)))
+	}
+	subject := newHarness(t, keyspace.Range{}).cell
+	allocationCount := testing.AllocsPerRun(batchCount-1, func() {
+		if err := subject.Apply(entries[0], discardingObserver{}); err != nil {
+			t.Fatal(err)
+		}
+		entries = entries[1:]
+	})
+	if allocationCount > 10 {
+		t.Fatalf("a batch of %d rows causes %v allocations; expected at most 10", batchRowCount, allocationCount)
+	}
+}
+
 // BenchmarkRowWrites measures the apply of one row, in batches of 700. It needs about 2M iterations.
 func BenchmarkRowWrites(b *testing.B) {
 	const batchRows = 700

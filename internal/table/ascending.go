@@ -147,34 +147,45 @@ func (b *AscendingBatch) Put(index int, entry Entry, row *record.Record) {
 	current.count = uint32(len(slices.Insert(current.getIDs(), findSuccessorIndex(current, successor), id)))
 }
 
+// startStep prefetches the location of the middle candidate of search, and reports whether there is one.
+func (x *orderedIndex) startStep(search *leafSearch) bool {
+	if len(search.ids) == 0 {
+		return false
+	}
+	search.location = x.records.getLocation(search.ids[len(search.ids)/2])
+	cpucache.PrefetchValue(search.location)
+	return true
+}
+
 // runSearches sets each successor whose leaf has a record with at least its key.
 func (x *orderedIndex) runSearches(searches []leafSearch) {
-	var storage [PrefetchBatchSize]*leafSearch
+	// running holds indexes, because an appended pointer would move searches to the heap.
+	var storage [PrefetchBatchSize]int
 	running := storage[:0]
-	startStep := func(search *leafSearch) {
-		if len(search.ids) > 0 {
-			search.location, running = x.records.getLocation(search.ids[len(search.ids)/2]), append(running, search)
-			cpucache.PrefetchValue(search.location)
-		}
-	}
 	for index := range searches {
 		searches[index].ids = searches[index].leaf.getIDs()
-		startStep(&searches[index])
+		if x.startStep(&searches[index]) {
+			running = append(running, index)
+		}
 	}
 	for len(running) > 0 {
-		for _, search := range running {
+		for _, index := range running {
+			search := &searches[index]
 			search.slot = x.records.getSlotAt(*search.location)
 			cpucache.PrefetchSlice(search.slot, min(keyOffset+uintptr(len(search.key)), maxPrefetchBytes))
 		}
 		stepped := running
 		running = running[:0]
-		for _, search := range stepped {
+		for _, index := range stepped {
+			search := &searches[index]
 			if middle := len(search.ids) / 2; bytes.Compare(decodeKey(search.slot), search.key) >= 0 {
 				*search.successor, search.ids = search.ids[middle], search.ids[:middle]
 			} else {
 				search.ids = search.ids[middle+1:]
 			}
-			startStep(search)
+			if x.startStep(search) {
+				running = append(running, index)
+			}
 		}
 	}
 }
