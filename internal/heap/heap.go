@@ -24,6 +24,12 @@ const (
 	collectionInterval = 10 * time.Second
 	// The allocation rate may claim at most the memory of the machine divided by memoryDivisor.
 	memoryDivisor = 16
+	// Garbage may take at most the memory budget divided by budgetDivisor. The runtime takes a percentage of
+	// the live heap, so the bound must also hold after a burst has raised a small live heap to burstLiveBytes.
+	budgetDivisor  = 2
+	burstLiveBytes = 64 << 20
+	// minGarbagePercent is the lowest percentage that the budget can require.
+	minGarbagePercent = 25
 	// maxGarbagePercent bounds the growth after a sudden rise of the live heap, until the next tuning.
 	maxGarbagePercent = 2000
 	tuningInterval    = 250 * time.Millisecond
@@ -64,6 +70,8 @@ type heapUsage struct {
 	occupiedBytes, goalBytes                int64
 	allocatedBytes, allocatedBytesPerSecond int64
 	machineBytes                            int64
+	// budgetBytes is the memory budget of the node; 0 is no bound.
+	budgetBytes int64
 	// largeBytes and largeBytesPerSecond are the part of the allocations that has no size class.
 	largeBytes, largeBytesPerSecond int64
 }
@@ -71,7 +79,13 @@ type heapUsage struct {
 func (u heapUsage) getGarbagePercent() int {
 	rateBytes := min((u.allocatedBytesPerSecond-u.largeBytesPerSecond)*int64(collectionInterval/time.Second), u.machineBytes/memoryDivisor)
 	garbageBytes := min(max((u.liveBytes+u.arenaBytes)/4, rateBytes, minGarbageBytes), maxGarbageBytes)
-	return int(min(1+100*garbageBytes/max(1, u.liveBytes), maxGarbagePercent))
+	percent := 100 * garbageBytes / max(1, u.liveBytes)
+	if u.budgetBytes > 0 {
+		// Below minGarbagePercent, a node that exceeds its budget would do little else than collect.
+		budgetPercent := 100 * min(u.budgetBytes/budgetDivisor, maxGarbageBytes) / max(u.liveBytes, burstLiveBytes)
+		percent = min(percent, max(budgetPercent, minGarbagePercent))
+	}
+	return int(min(1+percent, maxGarbagePercent))
 }
 
 // getMappedBytes returns the size of the start of the heap that must be mapped now.
@@ -86,16 +100,17 @@ var isTuning atomic.Bool
 
 // StartTuning keeps the collector's headroom in proportion for the rest of the process's life,
 // unless GOGC is set. It also takes the page faults of a growing heap, each of which would stop an
-// event loop for up to 15 ms in a virtual machine. Only the first call has an effect.
-func StartTuning(machineBytes int64) {
+// event loop for up to 15 ms in a virtual machine. Only the first call has an effect. budgetBytes
+// is the memory budget of the node.
+func StartTuning(machineBytes, budgetBytes int64) {
 	if !isTuning.Swap(true) {
-		go tuneHeap(machineBytes)
+		go tuneHeap(machineBytes, budgetBytes)
 	}
 }
 
-func tuneHeap(machineBytes int64) {
+func tuneHeap(machineBytes, budgetBytes int64) {
 	reserved := reserveHugeHeap(min(hugeHeapBytes, machineBytes/4))
-	usage := heapUsage{machineBytes: machineBytes}
+	usage := heapUsage{machineBytes: machineBytes, budgetBytes: budgetBytes}
 	usage.readMetrics()
 	usage.allocatedBytesPerSecond, usage.largeBytesPerSecond = 0, 0
 	var mappedBytes uintptr

@@ -32,3 +32,35 @@ func TestOnlyGrowingHeapIsMappedAhead(t *testing.T) {
 		}
 	}
 }
+
+func TestHeadroomRespectsMemoryBudget(t *testing.T) {
+	for _, budgetMiB := range []int64{64, 256, 1024} {
+		for _, liveMiB := range []int64{4, 64, 128} {
+			usage := heapUsage{
+				machineBytes: 64 << 30, allocatedBytesPerSecond: 1 << 30,
+				budgetBytes: budgetMiB * mebibyte, liveBytes: liveMiB * mebibyte,
+			}
+			// A burst raises the live heap to 64 MiB before the next tuning.
+			garbageMiB := max(liveMiB, 64) * int64(usage.getGarbagePercent()-1) / 100
+			if garbageMiB != budgetMiB/2 {
+				t.Errorf("the headroom is %d MiB at %d MiB live; expected %d", garbageMiB, liveMiB, budgetMiB/2)
+			}
+		}
+	}
+}
+
+func TestDefaultBudgetKeepsHeadroom(t *testing.T) {
+	for _, machineBytes := range []int64{4 << 30, 16 << 30, 256 << 30} {
+		for liveBytes := int64(16 * mebibyte); liveBytes <= machineBytes/4; liveBytes *= 2 {
+			usage := heapUsage{
+				machineBytes: machineBytes, allocatedBytesPerSecond: 1 << 30,
+				liveBytes: liveBytes, arenaBytes: liveBytes,
+			}
+			expected := usage.getGarbagePercent()
+			usage.budgetBytes = machineBytes / 100 * 60
+			if actual := usage.getGarbagePercent(); actual != expected {
+				t.Errorf("the percentage for %+v is %d; expected %d", usage, actual, expected)
+			}
+		}
+	}
+}

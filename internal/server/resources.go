@@ -17,6 +17,10 @@ const (
 	maxDefaultDiskReserveBytes = 2 << 30
 )
 
+func getMemoryBudget(options Options, machineBytes int64) int64 {
+	return cmp.Or(options.MemoryBudgetBytes, machineBytes/100*defaultMemoryPercent)
+}
+
 func getBudgets(options Options) (node.Budgets, error) {
 	memoryBytes, err := getMemoryBytes()
 	if err != nil {
@@ -27,7 +31,7 @@ func getBudgets(options Options) (node.Budgets, error) {
 		return node.Budgets{}, fmt.Errorf("measure the disk: %w", err)
 	}
 	return node.Budgets{
-		MemoryBytes:        cmp.Or(options.MemoryBudgetBytes, memoryBytes/100*defaultMemoryPercent),
+		MemoryBytes:        getMemoryBudget(options, memoryBytes),
 		DiskReserveBytes:   cmp.Or(options.DiskReserveBytes, int64(min(space.TotalBytes/10, maxDefaultDiskReserveBytes))),
 		MayShrinkRetention: options.MayShrinkRetention,
 	}, nil

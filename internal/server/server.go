@@ -83,7 +83,7 @@ func Run(ctx context.Context, options Options, getDroppedLineCount func() uint64
 
 	timeslice.Enable()
 	if memoryBytes, err := getMemoryBytes(); err == nil { // getBudgets reports the error.
-		heap.StartTuning(memoryBytes)
+		heap.StartTuning(memoryBytes, getMemoryBudget(options, memoryBytes))
 	}
 	limiters := newPortLimiters(func() int { return countNodes(running.Load()) }, options.Logger)
 	if options.MetricsListen != "" {
