@@ -24,6 +24,7 @@ type Kind string
 // The kinds of a NodeWarning.
 const (
 	KindRefusingPuts Kind = "refusing_puts"
+	KindLowDisk      Kind = "low_disk"
 	KindClockOffset  Kind = "clock_offset"
 	KindSlow         Kind = "slow"
 	KindThrottling   Kind = "throttling"

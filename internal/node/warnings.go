@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"time"
 
 	"github.com/muralto/cutline/internal/health"
@@ -15,6 +16,7 @@ var warningChecks = []struct {
 	describe func(*Node) string
 }{
 	{health.KindRefusingPuts, (*Node).describeRefusedPuts},
+	{health.KindLowDisk, (*Node).describeLowDisk},
 	{health.KindClockOffset, (*Node).describeClockOffset},
 	{health.KindSlow, (*Node).describeSlowness},
 	{health.KindThrottling, (*Node).describeThrottling},
@@ -58,6 +60,15 @@ func (n *Node) describeRefusedPuts() string {
 		return ""
 	}
 	return "refuses puts and increments in the cells that it leads: " + refusal.Message
+}
+
+func (n *Node) describeLowDisk() string {
+	usage := n.GetUsage()
+	if !usage.IsDiskLow {
+		return ""
+	}
+	return fmt.Sprintf("has low disk space: %d bytes are free, and the reserve is %d",
+		usage.DiskFreeBytes, n.config.Budgets.DiskReserveBytes)
 }
 
 func (n *Node) describeClockOffset() string {

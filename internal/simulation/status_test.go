@@ -75,6 +75,19 @@ func TestStatusWarnsOfReachedDiskReserve(t *testing.T) {
 	})
 }
 
+func TestStatusWarnsOfLowDiskBeforeTheReserve(t *testing.T) {
+	var config Config
+	config.Budgets.DiskReserveBytes = largeDiskReserveBytes
+	runScenario(t, scenarioOptions{Config: config}, func(s *scenario) {
+		limited := s.Nodes[2]
+		limited.SetDiskCapacity(largeDiskReserveBytes * 7 / 4)
+		status := s.waitForWarnings(s.Nodes[0], "node "+limited.Identity.Name+" has low disk space")
+		s.require(!hasWarning(status, "refuses puts"), "the reserve is reached: %v", status.Warnings)
+		limited.SetDiskCapacity(largeDiskReserveBytes * 4)
+		s.waitForNoWarning(s.Nodes[0])
+	})
+}
+
 func TestStatusWarnsOfClockOffset(t *testing.T) {
 	const year = 365 * 24 * time.Hour
 	runScenario(t, scenarioOptions{}, func(s *scenario) {
