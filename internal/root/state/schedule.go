@@ -138,6 +138,8 @@ func (s *State) newScheduledPin(schedule *Schedule, planned *PlannedPin) Pin {
 	return Pin{
 		Name: planned.Name, AsOf: planned.AsOf, Keys: schedule.Keys, Schedule: schedule.Name,
 		CreatedAt: s.Time, ExpiresAt: planned.AsOf + schedule.TTL.Microseconds(),
+		// A pin for a period that began within a gap is planned after it, and could otherwise expire at once.
+		ExpiryDelay: s.sumGapsAfter(planned.AsOf),
 	}
 }
 

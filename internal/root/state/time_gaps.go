@@ -46,6 +46,14 @@ func (s *State) addTimeGap(gap TimeGap) {
 	s.TimeGaps = gaps
 }
 
+// sumGapsAfter returns the length of the parts of all gaps that follow start.
+func (s *State) sumGapsAfter(start int64) (length int64) {
+	for _, gap := range s.TimeGaps {
+		length += max(0, gap.End-max(gap.Start, start))
+	}
+	return length
+}
+
 // getTTLStart returns a time before which the TTL of p does not run.
 func (p *Pin) getTTLStart() int64 {
 	if p.RenewalTTL != 0 {
