@@ -68,6 +68,7 @@ type Client struct {
 	pinReleases  sync.RWMutex
 	watchStreams watchStreamSet
 	replicaNodes replicaNodeSet
+	lagProber    lagProber
 
 	mutex     sync.Mutex
 	isClosed  bool
@@ -134,6 +135,7 @@ func New(config Config) (*Client, error) {
 // flight fails with ErrOutcomeUnknown. It first waits, for at most 4 s, until the pins of
 // finished scans are released.
 func (c *Client) Close() error {
+	defer c.lagProber.closeChannels()
 	c.pinReleases.Lock()
 	c.pinReleases.Unlock() //nolint:staticcheck // The lock only waits.
 	c.mutex.Lock()

@@ -53,11 +53,17 @@ type connection struct {
 func (n *connection) isReady() bool { return n.clock.isValid && !n.isDraining }
 func (n *connection) isBusy() bool  { return len(n.queue)+len(n.inFlight)+n.rpcCount > 0 }
 
+// openChannel returns a channel to address, which connects on first use.
+func (c *Client) openChannel(address string, options ...grpc.DialOption) (*grpc.ClientConn, error) {
+	options = append(options, c.certificates.NewDialOption())
+	return grpc.NewClient("passthrough:///"+address, append(options, dialOptions...)...)
+}
+
 func (c *Client) openConnection(target *endpoint, now time.Duration) {
 	ctx, cancel := context.WithCancel(context.Background())
 	opened := &connection{endpoint: target, cancel: cancel, openedAt: now, inFlight: map[uint64]*call{}}
 	opened.getChannel = sync.OnceValues(func() (*grpc.ClientConn, error) {
-		channel, err := grpc.NewClient("passthrough:///"+target.address, append([]grpc.DialOption{c.certificates.NewDialOption()}, dialOptions...)...)
+		channel, err := c.openChannel(target.address)
 		if err == nil {
 			context.AfterFunc(ctx, func() { _ = channel.Close() }) // It fails only if it is called twice.
 		}

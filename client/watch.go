@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"iter"
+	"math/rand/v2"
 	"time"
 
 	"google.golang.org/grpc"
@@ -66,13 +67,7 @@ func (c *Client) Watch(ctx context.Context, keys Range, options WatchOptions) it
 		}}
 		err := ConvertError(cutlinev1.ValidateBounds(w.request.Range.Start, w.request.Range.End))
 		if err == nil {
-			err = w.runAttempts(ctx, func(channel *grpc.ClientConn) error {
-				for {
-					if err := w.readUpdates(ctx, channel); !errors.Is(err, errWatchOverflow) {
-						return err
-					}
-				}
-			})
+			err = w.runAttempts(ctx, func(channel *grpc.ClientConn) error { return w.runAttempt(ctx, channel) })
 		}
 		if err != nil {
 			yield(WatchUpdate{}, err)
@@ -89,6 +84,48 @@ type watcher struct {
 	lagging []*cutlinev1.RangePosition
 	// stallCount is the number of attempts that have timed out since the last progress.
 	stallCount int
+	// probeAt is when the lagging ranges of the current node are probed, or 0 if it has reported none.
+	probeAt time.Duration
+	// alternative is the channel on which the watch continues after errWatchMoved.
+	alternative *grpc.ClientConn
+}
+
+var errWatchMoved = errors.New("another node reaches a lagging range of the watch")
+
+// runAttempt runs the watch on selected, and on the nodes that reach its lagging ranges. After a
+// failure of such a node the watch returns to selected, so that only an error of selected counts against it.
+func (w *watcher) runAttempt(ctx context.Context, selected *grpc.ClientConn) error {
+	for channel := selected; ; {
+		w.probeAt = 0
+		err := w.readUpdates(ctx, channel)
+		switch {
+		case errors.Is(err, errWatchOverflow):
+		case errors.Is(err, errWatchMoved):
+			channel = w.alternative
+		case err != nil && channel != selected && ctx.Err() == nil:
+			channel = selected
+		default:
+			return err
+		}
+	}
+}
+
+// checkLagging takes the lagging ranges of the last update on channel, and returns errWatchMoved or nil.
+func (w *watcher) checkLagging(channel *grpc.ClientConn, lagging []*cutlinev1.RangePosition) error {
+	now := w.client.getElapsed()
+	switch {
+	case len(lagging) == 0 || w.request.Replica != "":
+		w.probeAt = 0
+	case w.probeAt == 0:
+		w.probeAt = now + lagProbeInterval
+	case now >= w.probeAt:
+		// With a fixed choice, a cell that is down for all nodes would hide the other ranges.
+		w.alternative = w.client.findAlternativeChannel(channel, lagging[rand.IntN(len(lagging))])
+		if w.alternative != nil {
+			return errWatchMoved
+		}
+	}
+	return nil
 }
 
 // getResumeTimeout returns how long an attempt waits for its first progress. After a stall, a node that
@@ -140,6 +177,9 @@ func (w *watcher) readUpdates(ctx context.Context, channel *grpc.ClientConn) err
 			if !w.yield(converted, nil) {
 				return nil
 			}
+		}
+		if err == nil && isProgress {
+			err = w.checkLagging(channel, updates[len(updates)-1].Lagging)
 		}
 		if clear(updates); isProgress {
 			w.timeout = max(w.timeout, watchStallTimeout)

@@ -16,4 +16,8 @@ it is how an operator sees the lag.
 requires a leader, on which clientv3 closes the watch, and otherwise with an error on which it resumes. An unordered watch with one reachable
 cell continues, because a region must keep its watches without the others. Change feeds already ended after 3 s without a cut.
 
-**Tests.** `tests.TestStaleLatestCutIsRefused` and `tests.TestFeedsOfIsolatedNodeEnd`.
+Such a watch then stayed on the isolated node, although another endpoint had its remote keys. The Go client now probes a lagging range on its other endpoints,
+and moves the watch after a success. Moving without a probe would interrupt every watch whenever one cell is down. Demoting the node would also move the
+client's writes away from the only side that serves them.
+
+**Tests.** `tests.TestStaleLatestCutIsRefused`, `tests.TestUnorderedWatchDeliversBothSidesOfPartition` and `tests.TestFeedsOfIsolatedNodeEnd`.
