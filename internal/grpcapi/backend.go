@@ -24,7 +24,9 @@ type ClusterBackend interface {
 type RootBackend interface {
 	GetCut(request *cutlinev1.GetCutRequest, timeout time.Duration, done func(*cutlinev1.Cut, error))
 	ListCuts(from uint64, ranges *cutlinev1.KeyRange, timeout time.Duration, done func([]*cutlinev1.Cut, error))
-	CreatePin(request *cutlinev1.CreatePinRequest, timeout time.Duration, done func(*cutlinev1.Pin, error))
+	CreatePinAs(
+		principal uint32, request *cutlinev1.CreatePinRequest, timeout time.Duration, done func(*cutlinev1.Pin, error),
+	)
 	ListPins(timeout time.Duration, done func([]*cutlinev1.Pin, error))
 	GetPin(name string, timeout time.Duration, done func(*cutlinev1.Pin, error))
 	DeletePin(name string, expected *state.PinScope, timeout time.Duration, done func(error))

@@ -23,7 +23,8 @@ func (s *storeService) CreatePin(ctx context.Context, request *cutlinev1.CreateP
 		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "pin name %.256q is not valid UTF-8", request.Name)
 	}
 	return awaitChange(ctx, s.server, func(backend *storeBackend, done func(*cutlinev1.Pin, error)) {
-		backend.root.CreatePin(request, getTimeout(ctx), done)
+		principal := s.server.getCaller(ctx).GetRights().GetPrincipalID()
+		backend.root.CreatePinAs(principal, request, getTimeout(ctx), done)
 	})
 }
 

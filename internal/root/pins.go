@@ -7,6 +7,7 @@ import (
 	"unicode/utf8"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/keyspace"
 	"github.com/muralto/cutline/internal/root/state"
 )
@@ -72,11 +73,21 @@ func validatePinRequest(request *cutlinev1.CreatePinRequest) *cutlinev1.Error {
 // neither retained nor pinned for all its keys, and as NO_SPACE at the limit of pins.
 // It refuses to pin the latest cut if that is stale for the keys.
 func (c *Client) CreatePin(request *cutlinev1.CreatePinRequest, timeout time.Duration, done func(*cutlinev1.Pin, error)) {
+	c.CreatePinAs(0, request, timeout, done)
+}
+
+// CreatePinAs is CreatePin, and charges a temporary pin to the quota of principal, unless that is 0.
+func (c *Client) CreatePinAs(
+	principal uint32, request *cutlinev1.CreatePinRequest, timeout time.Duration, done func(*cutlinev1.Pin, error),
+) {
 	snapshot := request.GetSnapshot()
 	change := state.Change{CreatePin: &state.PinRequest{
 		Name: request.GetName(), TTL: time.Duration(request.GetTtlMs()) * time.Millisecond, IsTemporary: request.GetTemporary(),
 		CutNumber: snapshot.GetCut(), AsOf: snapshot.GetAsOf(), SourcePin: snapshot.GetPin(), Keys: keyspace.ConvertRange(request.GetRange()),
 	}}
+	if request.GetTemporary() && c.config.GetDirectory().FeatureLevel >= directory.FeatureLevelRevocations {
+		change.CreatePin.Principal = principal
+	}
 	invalid := cmp.Or(validatePinRequest(request), c.config.GetDirectory().CheckExistedAt("as_of", snapshot.GetAsOf()))
 	deadline := c.config.Clock.GetElapsed() + timeout
 	submitChange := func(refusal *cutlinev1.Error) {

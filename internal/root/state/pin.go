@@ -34,6 +34,8 @@ type Pin struct {
 	ExpiryDelay int64 `json:"expiry_delay,omitempty"`
 	// RenewalTTL is 0 unless the pin is temporary.
 	RenewalTTL time.Duration `json:"renewal_ttl,omitempty"`
+	// Principal is the ID of the creator of a temporary pin, and otherwise 0, as it is without TLS.
+	Principal uint32 `json:"principal,omitempty"`
 	// Schedule is the name of the schedule that created the pin, if any.
 	Schedule string `json:"schedule,omitempty"`
 
@@ -72,6 +74,8 @@ type PinRequest struct {
 	// TTL is 0 if the pin does not expire.
 	TTL         time.Duration `json:"ttl,omitempty"`
 	IsTemporary bool          `json:"is_temporary,omitempty"`
+	// Principal becomes Pin.Principal. It needs directory.FeatureLevelRevocations.
+	Principal uint32 `json:"principal,omitempty"`
 	// EncodedCut is cut CutNumber, so Apply does not read the cut log. It is empty if the
 	// cut had already expired.
 	EncodedCut []byte `json:"encoded_cut,omitempty"`
@@ -172,8 +176,24 @@ func (s *State) checkNewPin(request *PinRequest) *cutlinev1.Error {
 	if request.IsTemporary {
 		kind, limit = "temporary pins", MaxTemporaryPinCount
 	}
-	if s.countPins(func(pin *Pin) bool { return pin.Schedule == "" && (pin.RenewalTTL != 0) == request.IsTemporary }) >= limit {
+	isSameKind := func(pin *Pin) bool { return pin.Schedule == "" && (pin.RenewalTTL != 0) == request.IsTemporary }
+	freeCount := limit - s.countPins(isSameKind)
+	if freeCount <= 0 {
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE, "the limit of %d %s is reached; delete a pin first", limit, kind)
+	}
+	return s.checkPinQuota(request.Principal, freeCount)
+}
+
+// checkPinQuota lets a principal add a temporary pin only while it holds fewer than freeCount. A read
+// grant suffices to create one, so any reader could otherwise block the scans and backups of all others.
+func (s *State) checkPinQuota(principal uint32, freeCount int) *cutlinev1.Error {
+	if principal == 0 {
+		return nil
+	}
+	if heldCount := s.countPins(func(pin *Pin) bool { return pin.Principal == principal }); heldCount >= freeCount {
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE,
+			"the principal holds %d temporary pins, and the remaining %d are reserved for others; delete a pin first",
+			heldCount, freeCount)
 	}
 	return nil
 }
@@ -182,7 +202,7 @@ func (s *State) createPin(request *PinRequest) (*Pin, *cutlinev1.Error) {
 	if err := s.checkNewPin(request); err != nil {
 		return nil, err
 	}
-	pin := Pin{Name: request.Name, Keys: request.Keys, CreatedAt: s.Time}
+	pin := Pin{Name: request.Name, Keys: request.Keys, CreatedAt: s.Time, Principal: request.Principal}
 	if err := s.resolveSnapshot(request, &pin); err != nil {
 		return nil, err
 	}
