@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -36,6 +37,10 @@ type endpoint struct {
 	demotedUntil  time.Duration
 	// isRejected is set if the last connection failed to authenticate.
 	isRejected bool
+	// isPinned keeps the first endpoint of a Client in that position despite redirects.
+	isPinned bool
+	// lastOverloadAt is when the node last refused an attempt as overloaded, or 0.
+	lastOverloadAt time.Duration
 }
 
 func (e *endpoint) recordSuccess(now time.Duration) {
@@ -46,6 +51,7 @@ func (e *endpoint) recordSuccess(now time.Duration) {
 // returns the endpoint that the next attempt should avoid, or nil.
 func (c *Client) recordFailure(source *endpoint, failure *cutlinev1.Error, now time.Duration) *endpoint {
 	if failure.Code == cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED {
+		source.lastOverloadAt = now
 		// The node works, and moving the load would overload another one.
 		return nil
 	}
@@ -55,6 +61,13 @@ func (c *Client) recordFailure(source *endpoint, failure *cutlinev1.Error, now t
 		c.updateConnections(now)
 	}
 	return source
+}
+
+// hasOverloadSince reports whether a node has refused an attempt as overloaded after startedAt. It locks the mutex.
+func (c *Client) hasOverloadSince(startedAt time.Duration) bool {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	return slices.ContainsFunc(c.endpoints, func(source *endpoint) bool { return source.lastOverloadAt > startedAt })
 }
 
 // selectConnection returns the best ready connection, or nil. It returns one to

@@ -13,7 +13,7 @@ const maxLearnedEndpointCount = 8
 // Without Config.FollowRedirects it ignores an address that is not configured. Behind a tunnel, an
 // advertised address may belong to another cluster, which would then receive the writes.
 func (c *Client) followRedirect(address string, now time.Duration) {
-	if !c.config.FollowRedirects && !slices.Contains(c.config.Endpoints, address) {
+	if c.endpoints[0].isPinned || !c.config.FollowRedirects && !slices.Contains(c.config.Endpoints, address) {
 		return
 	}
 	preferred := &endpoint{address: address}

@@ -20,9 +20,15 @@ type RowBatchResult struct {
 // exist, and AfterRevision must cover every source revision. Package bulk writes any
 // number of rows with it.
 func (c *Client) WriteRowBatch(ctx context.Context, batch []byte, options ...WriteOption) (RowBatchResult, error) {
-	rows := cutlinev1.NewRowReader(batch)
-	rows.ReadRow() // Validation rejects a batch without a first row.
-	operation := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS, Key: rows.Row.Key, Value: batch}
+	operation := &cutlinev1.Operation{
+		Type: cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS, Key: getFirstKey(batch), Value: batch}
 	result, err := c.executeWrite(ctx, operation, options)
 	return RowBatchResult{Revision: result.GetRevision(), StoredCount: int(result.GetCounter()), NextKey: result.GetNextKey()}, err
+}
+
+// getFirstKey returns nil for a batch without a first row, which validation rejects.
+func getFirstKey(batch []byte) []byte {
+	rows := cutlinev1.NewRowReader(batch)
+	rows.ReadRow()
+	return rows.Row.Key
 }

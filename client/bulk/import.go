@@ -67,16 +67,23 @@ func Import(ctx context.Context, store *client.Client, file io.ReadSeeker, optio
 		return WriteResult{RowCount: checkedCount.Load()}, err
 	}
 	presplitCells(ctx, store, client.Range{}, &sample)
-	return writeRuns(ctx, store, client.Range{}, options.WriteOptions, 0, checkedCount.Load(), func(output *writer) error {
+	keys := sections.getKeyRange()
+	return writeRuns(ctx, store, keys, options.WriteOptions, 0, checkedCount.Load(), func(output *writer) error {
 		var rowCount atomic.Int64
-		writeChunk := func(parsed *chunk) error {
-			rowCount.Add(parsed.rowCount)
-			return output.writeUnsorted(parsed.run, parsed.replacedCount)
+		newChunkWriter := func() func(*chunk) error {
+			merger := runMerger{output: output}
+			return func(parsed *chunk) error {
+				rowCount.Add(parsed.rowCount)
+				if err := merger.addRun(parsed.run, parsed.replacedCount); err != nil || !parsed.isLast {
+					return err
+				}
+				return merger.flushRuns()
+			}
 		}
 		if source, canReadAt := file.(io.ReaderAt); canReadAt && layout.isVerbatim {
-			err = layout.parseSections(ctx, source, sections, writeChunk)
+			err = layout.parseSections(ctx, source, sections, newChunkWriter)
 		} else {
-			_, err = parseFile(ctx, file, options, true, writeChunk)
+			_, err = parseFile(ctx, file, options, true, newChunkWriter())
 		}
 		if err == nil && rowCount.Load() != checkedCount.Load() {
 			return newInvalidError("the file changed during the import: it had %d rows, and now has %d", checkedCount.Load(), rowCount.Load())
@@ -97,6 +104,8 @@ type textFormat interface {
 // chunk is a part of a file that holds whole rows.
 type chunk struct {
 	text *[]byte
+	// isLast marks the chunk that ends the file, or the section that is being written.
+	isLast bool
 	// The keys of section and of sampler are set only if no run is built.
 	section
 	sampler rowSampler
@@ -166,8 +175,10 @@ func parseFile(ctx context.Context, file io.ReadSeeker, options ImportOptions, b
 }
 
 // parseSections builds the runs of a verbatim file from several offsets at once, so that they
-// belong to different cells. It calls handleChunk concurrently, and in order within each section.
-func (l fileLayout) parseSections(ctx context.Context, file io.ReaderAt, sections sectionList, handleChunk func(*chunk) error) error {
+// belong to different cells. Each section gets a handler from newHandler, which receives its chunks in order.
+func (l fileLayout) parseSections(
+	ctx context.Context, file io.ReaderAt, sections sectionList, newHandler func() func(*chunk) error,
+) error {
 	sections = sections.mergeSections(workerCount)
 	// The last section also covers rows that were appended since the check, so that they are noticed.
 	sections[len(sections)-1].sizeBytes = math.MaxInt64
@@ -175,7 +186,7 @@ func (l fileLayout) parseSections(ctx context.Context, file io.ReaderAt, section
 	for _, part := range sections {
 		text := io.NewSectionReader(file, l.startOffset+part.offset, part.sizeBytes)
 		group.Go(func() error {
-			return parseChunks(ctx, text, l.format, part.precedingLineCount, (workerCount-1)/len(sections), true, handleChunk)
+			return parseChunks(ctx, text, l.format, part.precedingLineCount, (workerCount-1)/len(sections), true, newHandler())
 		})
 	}
 	return group.Wait()
@@ -194,6 +205,7 @@ func parseChunks(ctx context.Context, text io.Reader, format textFormat, lineCou
 			if remainder, err = next.readText(text, format, remainder); err != nil {
 				return err
 			}
+			next.isLast = remainder == nil
 			next.sizeBytes = int64(len(*next.text))
 			offset += next.sizeBytes
 			lineCount += bytes.Count(*next.text, []byte{'\n'})

@@ -53,7 +53,7 @@ func readObject(decoder *jsontext.Decoder, fields *rowFields) error {
 		if err != nil {
 			return err
 		}
-		name, _ := jsontext.AppendUnquote(nameStorage[:0], quotedName) // ReadValue has validated it.
+		name := appendUnquoted(nameStorage[:0], quotedName)
 		field := findField(name)
 		value, err := decoder.ReadValue()
 		switch {
@@ -63,12 +63,12 @@ func readObject(decoder *jsontext.Decoder, fields *rowFields) error {
 			continue
 		case field == typeField:
 			if value.Kind() == '"' {
-				fields.text[field], _ = jsontext.AppendUnquote(fields.text[field][:0], value)
+				fields.text[field] = appendUnquoted(fields.text[field][:0], value)
 			}
 		case fields.isPresent[field]:
 			return fmt.Errorf("field %q is repeated", fieldNames[field])
 		case value.Kind() == '"':
-			fields.text[field], _ = jsontext.AppendUnquote(fields.text[field], value)
+			fields.text[field] = appendUnquoted(fields.text[field], value)
 		case field == valueField && value.Kind() != 'n':
 			fields.text[field] = append(fields.text[field], value...)
 		default:
@@ -78,6 +78,15 @@ func readObject(decoder *jsontext.Decoder, fields *rowFields) error {
 	}
 	_, err := decoder.ReadToken()
 	return err
+}
+
+// appendUnquoted appends the content of quoted, a JSON string that the decoder has validated.
+func appendUnquoted(buffer, quoted []byte) []byte {
+	if bytes.IndexByte(quoted, '\\') < 0 {
+		return append(buffer, quoted[1:len(quoted)-1]...)
+	}
+	buffer, _ = jsontext.AppendUnquote(buffer, quoted)
+	return buffer
 }
 
 // findField returns the index of name in fieldNames, whatever its case, or -1.

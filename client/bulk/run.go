@@ -55,12 +55,6 @@ func (s *rowSorter) takeRun() (run []byte, replacedCount int64) {
 	return run, replacedCount
 }
 
-// writeUnsorted writes a result of rowSorter.takeRun.
-func (w *writer) writeUnsorted(run []byte, replacedCount int64) error {
-	w.finishedCount.Add(replacedCount)
-	return w.writeRun(run)
-}
-
 // WriteRows stores the keys and values of rows, which may come in any order, and copies
 // each before it takes the next. The last row of a repeated key wins. It stops at the first
 // invalid row, when earlier ones may have been written.
@@ -87,6 +81,7 @@ func WriteRowSets(
 
 func (w *writer) writeRowSet(rows iter.Seq2[[]byte, []byte]) error {
 	var sorter rowSorter
+	merger := runMerger{output: w}
 	var rowIndex int64
 	for key, value := range rows {
 		if err := cutlinev1.ValidateRow(key, value); err != nil {
@@ -97,9 +92,12 @@ func (w *writer) writeRowSet(rows iter.Seq2[[]byte, []byte]) error {
 		if len(sorter.encoded) < runBytes {
 			continue
 		}
-		if err := w.writeUnsorted(sorter.takeRun()); err != nil {
+		if err := merger.addRun(sorter.takeRun()); err != nil {
 			return err
 		}
 	}
-	return w.writeUnsorted(sorter.takeRun())
+	if err := merger.addRun(sorter.takeRun()); err != nil {
+		return err
+	}
+	return merger.flushRuns()
 }

@@ -1,6 +1,10 @@
 package bulk
 
-import "bytes"
+import (
+	"bytes"
+
+	"github.com/muralto/cutline/client"
+)
 
 // maxSectionCount bounds the memory of a sectionList.
 const maxSectionCount = 256
@@ -54,6 +58,11 @@ func (l sectionList) addSection(next section) sectionList {
 }
 
 func (l sectionList) getSizeBytes() int64 { return l[len(l)-1].offset + l[len(l)-1].sizeBytes }
+
+// getKeyRange returns a small range that holds all keys of the file. The caller may have no grant for other keys.
+func (l sectionList) getKeyRange() client.Range {
+	return client.Between(string(l[0].lowestKey), client.Prefix(string(l[len(l)-1].highestKey)).End)
+}
 
 // mergeSections returns at most maxCount sections of similar size, and invalidates l.
 func (l sectionList) mergeSections(maxCount int) sectionList {

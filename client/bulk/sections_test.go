@@ -64,14 +64,15 @@ func TestSortedFileIsParsedInSections(t *testing.T) {
 	}
 	var mutex sync.Mutex
 	counts := map[string]int{}
-	err = layout.parseSections(t.Context(), file, sections, func(parsed *chunk) error {
+	handleChunk := func(parsed *chunk) error {
 		mutex.Lock()
 		defer mutex.Unlock()
 		for rows := cutlinev1.NewRowReader(parsed.run); rows.ReadRow(); {
 			counts[string(rows.Row.Key)+string(rows.Row.Value)]++
 		}
 		return nil
-	})
+	}
+	err = layout.parseSections(t.Context(), file, sections, func() func(*chunk) error { return handleChunk })
 	if err != nil || len(counts) != rowCount {
 		t.Fatalf("%d rows, error %v; expected %d", len(counts), err, rowCount)
 	}

@@ -1,12 +1,10 @@
 package bulk
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"slices"
-	"sort"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,13 +14,16 @@ import (
 )
 
 const (
-	// targetBatchBytes bounds the time for which one batch occupies the event loop of a cell.
-	targetBatchBytes = 128 << 10
-	// maxPendingBytes leaves a quarter of a node's budget for large writes to other clients.
-	maxPendingBytes   = 12 << 20
-	maxPendingBatches = 1024
-	// rangeRefreshInterval is the shortest time between two requests for the cell ranges.
-	rangeRefreshInterval = 200 * time.Millisecond
+	// The pending batches, which are in flight or wait for the window of their node, may have minPendingBytes,
+	// or pendingBytesPerLeader for each node up to maxPendingBytes. One slow node then seldom idles the others.
+	minPendingBytes       = 12 << 20
+	pendingBytesPerLeader = 6 << 20
+	maxPendingBytes       = 64 << 20
+	maxPendingBatches     = 1024
+	// The cells are fetched after a batch has met a split, but at most once in minRefreshInterval, and otherwise
+	// once in maxRefreshInterval, because leaders change.
+	minRefreshInterval = 200 * time.Millisecond
+	maxRefreshInterval = 5 * time.Second
 )
 
 // WriteOptions are the options of every operation that writes rows.
@@ -41,47 +42,19 @@ type WriteResult struct {
 	RowCount, SkippedCount int64
 }
 
-// batch is a part of a sorted run that is sent as one command.
-type batch struct {
-	encoded           []byte
-	firstKey, lastKey []byte
-	rowCount          int64
-	// ended is closed once the batch is no longer pending.
-	ended chan struct{}
-}
-
-func (b *batch) overlapsBatch(other *batch) bool {
-	return bytes.Compare(b.firstKey, other.lastKey) <= 0 && bytes.Compare(other.firstKey, b.lastKey) <= 0
-}
-
-// sharesKey reports whether a key has a row in both b and other.
-func (b *batch) sharesKey(other *batch) bool {
-	left, right := cutlinev1.NewRowReader(b.encoded), cutlinev1.NewRowReader(other.encoded)
-	for hasRows := left.ReadRow() && right.ReadRow(); hasRows; {
-		switch order := bytes.Compare(left.Row.Key, right.Row.Key); {
-		case order < 0:
-			hasRows = left.ReadRow()
-		case order > 0:
-			hasRows = right.ReadRow()
-		default:
-			return true
-		}
-	}
-	return false
-}
-
 // writer sends sorted runs of rows in concurrent batches. A batch waits for each earlier
 // one with which it shares a key, so of two rows with one key the later is written last.
 // It is safe for concurrent use.
 type writer struct {
 	store         *client.Client
-	keys          client.Range
+	rows          *client.RowWriter
 	options       []client.WriteOption
 	rowsPerSecond int64
 	// finishedCount and skippedCount count rows.
 	finishedCount *atomic.Int64
 	skippedCount  atomic.Int64
-	cellRanges    atomic.Pointer[[]client.Range]
+	// refreshRequests holds an element once a batch has met a split.
+	refreshRequests chan struct{}
 
 	// ctx ends when the caller's does, or when no batch has finished for the timeout.
 	ctx      context.Context
@@ -92,7 +65,6 @@ type writer struct {
 	changed      sync.Cond
 	pending      []*batch
 	pendingBytes int
-	refreshedAt  time.Time
 	nextSendAt   time.Time
 	// err is the first failure. hasEffect is set once a row may have been stored.
 	err       error
@@ -105,15 +77,21 @@ func writeRuns(
 	ctx context.Context, store *client.Client, keys client.Range, options WriteOptions, afterRevision, totalRowCount int64,
 	produceRuns func(*writer) error,
 ) (WriteResult, error) {
+	rows, err := store.OpenRowWriter(ctx, keys)
+	if err != nil {
+		return WriteResult{}, err
+	}
+	defer func() { _ = rows.Close() }() // No batch is pending then.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	w := &writer{store: store, keys: keys, ctx: ctx, rowsPerSecond: options.RowsPerSecond, options: []client.WriteOption{client.AfterRevision(afterRevision)}}
+	w := &writer{
+		store: store, rows: rows, ctx: ctx, rowsPerSecond: options.RowsPerSecond,
+		options: []client.WriteOption{client.AfterRevision(afterRevision)}, refreshRequests: make(chan struct{}, 1),
+	}
 	if options.KeepExisting {
 		w.options = append(w.options, client.IfAbsent())
 	}
-	if err := w.fetchCellRanges(); err != nil {
-		return WriteResult{}, err
-	}
+	go w.refreshCells()
 	w.changed.L = &w.mutex
 	w.watchdog = time.AfterFunc(time.Hour, func() {
 		w.recordError(errNoProgress)
@@ -124,7 +102,7 @@ func writeRuns(
 	w.finishedCount, stopPhase = options.ReportProgress.startPhase(PhaseWriting, totalRowCount)
 	defer stopPhase()
 
-	err := produceRuns(w)
+	err = produceRuns(w)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for len(w.pending) > 0 {
@@ -147,18 +125,31 @@ func (w *writer) recordError(err error) {
 	w.err = cmp.Or(w.err, err)
 }
 
-func (w *writer) fetchCellRanges() error {
-	ranges, err := w.store.ListCellRanges(w.ctx, w.keys)
-	if err == nil {
-		w.cellRanges.Store(&ranges)
+// refreshCells keeps the cells of w.rows current until w.ctx ends.
+func (w *writer) refreshCells() {
+	for {
+		select {
+		case <-w.refreshRequests:
+		case <-time.After(maxRefreshInterval):
+		case <-w.ctx.Done():
+			return
+		}
+		_ = w.rows.RefreshCells(w.ctx) // Outdated cells only cost further commands.
+		time.Sleep(minRefreshInterval)
 	}
-	return err
 }
 
-// findCellEnd returns the end of the cell of key, which is empty if it is unbounded.
-func (w *writer) findCellEnd(key []byte) string {
-	ranges := *w.cellRanges.Load()
-	return ranges[sort.Search(len(ranges)-1, func(index int) bool { return string(key) < ranges[index].End })].End
+// countCells returns the number of cells from the first row of run, which is not empty, to the last.
+func (w *writer) countCells(run []byte) int {
+	rows := cutlinev1.NewRowReader(run)
+	rows.ReadRow()
+	firstIndex, _ := w.rows.FindCell(rows.Row.Key)
+	lastKey := rows.Row.Key
+	for rows.ReadRow() {
+		lastKey = rows.Row.Key
+	}
+	lastIndex, _ := w.rows.FindCell(lastKey)
+	return lastIndex - firstIndex + 1
 }
 
 // writeRun starts writing run, which holds valid encoded rows in ascending key order and
@@ -178,27 +169,22 @@ func (w *writer) writeRun(run []byte) error {
 func (w *writer) takeBatch(run []byte) *batch {
 	rows := cutlinev1.NewRowReader(run)
 	rows.ReadRow()
-	taken, cellEnd := &batch{firstKey: rows.Row.Key, ended: make(chan struct{})}, w.findCellEnd(rows.Row.Key)
+	_, cellEnd := w.rows.FindCell(rows.Row.Key)
 	maxRowCount := int64(cutlinev1.MaxRowBatchRows)
 	if w.rowsPerSecond > 0 {
 		maxRowCount = min(maxRowCount, w.rowsPerSecond/100+1)
 	}
-	for {
-		taken.encoded, taken.lastKey = run[:len(run)-len(rows.GetRemainder())], rows.Row.Key
-		if taken.rowCount++; taken.rowCount == maxRowCount || !rows.ReadRow() ||
-			len(run)-len(rows.GetRemainder()) > targetBatchBytes || (cellEnd != "" && string(rows.Row.Key) >= cellEnd) {
-			return taken
-		}
-	}
+	return cutBatch(run, cellEnd, maxRowCount)
 }
 
 func (w *writer) startBatch(started *batch) error {
 	if w.rowsPerSecond > 0 {
 		w.waitForRate(started.rowCount)
 	}
+	limitBytes := min(max(w.rows.CountLeaders()*pendingBytesPerLeader, minPendingBytes), maxPendingBytes)
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	for w.err == nil && (w.pendingBytes >= maxPendingBytes || len(w.pending) == maxPendingBatches) {
+	for w.err == nil && (w.pendingBytes >= limitBytes || len(w.pending) == maxPendingBatches) {
 		w.changed.Wait()
 	}
 	if w.err != nil {
@@ -259,10 +245,7 @@ func (w *writer) waitForRate(rowCount int64) {
 // sendBatch writes sent, in several commands if a cell has split.
 func (w *writer) sendBatch(sent *batch) (hasEffect bool, err error) {
 	for remaining := sent.encoded; len(remaining) > 0; {
-		// The client retries a command for as long as it can. The watchdog ends it earlier.
-		ctx, cancel := context.WithTimeout(w.ctx, cutlinev1.MaxTimeout)
-		result, err := w.store.WriteRowBatch(ctx, remaining, w.options...)
-		cancel()
+		result, err := w.sendCommand(remaining)
 		if err != nil {
 			return hasEffect || errors.Is(err, client.ErrOutcomeUnknown), err
 		}
@@ -272,12 +255,26 @@ func (w *writer) sendBatch(sent *batch) (hasEffect bool, err error) {
 			remaining = nil
 		} else {
 			remaining, rowCount = skipRowsBelow(remaining, string(result.NextKey))
-			w.refreshCellRanges()
+			w.requestRefresh()
 		}
 		w.finishedCount.Add(rowCount)
 		w.skippedCount.Add(rowCount - int64(result.StoredCount))
 	}
 	return hasEffect, nil
+}
+
+// sendCommand writes the leading rows of encoded that lie in one cell. A throttled node may refuse
+// them for longer than one request can last. They then had no effect, so a new request follows, until the
+// watchdog finds that no batch makes progress.
+func (w *writer) sendCommand(encoded []byte) (client.RowBatchResult, error) {
+	for {
+		startTime := time.Now()
+		result, err := w.rows.WriteRowBatch(w.ctx, encoded, w.options...)
+		hasTimedOut := time.Since(startTime) > cutlinev1.MaxTimeout/2
+		if !errors.Is(err, client.ErrRefused) || !hasTimedOut || w.ctx.Err() != nil {
+			return result, err
+		}
+	}
 }
 
 // skipRowsBelow removes the rows of run whose keys are below end, or all if end is empty.
@@ -288,15 +285,10 @@ func skipRowsBelow(run []byte, end string) (remaining []byte, skippedCount int64
 	return run, skippedCount
 }
 
-func (w *writer) refreshCellRanges() {
-	w.mutex.Lock()
-	isDue := time.Since(w.refreshedAt) >= rangeRefreshInterval
-	if isDue {
-		w.refreshedAt = time.Now()
-	}
-	w.mutex.Unlock()
-	if isDue {
-		_ = w.fetchCellRanges() // Outdated ranges only cost further commands.
+func (w *writer) requestRefresh() {
+	select {
+	case w.refreshRequests <- struct{}{}:
+	default:
 	}
 }
 

@@ -15,6 +15,9 @@ func (g *Gateway) LocateCells(keys keyspace.Range, replicaName string) *cutlinev
 	response := &cutlinev1.LocateCellsResponse{ClusterId: current.ClusterID}
 	for cell := range iterateCells(current, keys) {
 		location := &cutlinev1.CellLocation{End: keys.Intersect(cell.Range).End}
+		if leader := current.GetNode(g.findProbableLeader(cell)); leader != nil {
+			location.LeaderEndpoint = leader.ClientAddress
+		}
 		response.Cells = append(response.Cells, location)
 		if g.isReadLocally(current, cell, replicaName) {
 			continue
@@ -27,6 +30,15 @@ func (g *Gateway) LocateCells(keys keyspace.Range, replicaName string) *cutlinev
 		}
 	}
 	return response
+}
+
+// findProbableLeader returns the leader that the local replica of cell follows, or else the voter to which
+// leadership returns. It ignores the hint of the route, which only forwarded requests would keep current.
+func (g *Gateway) findProbableLeader(cell *directory.Cell) directory.NodeID {
+	if group := g.config.Host.GetGroup(cell.ID); group != nil && group.GetLeader() != 0 {
+		return group.GetLeader()
+	}
+	return g.selectVoter(cell, 0)
 }
 
 // DescribeScan returns the ID of the cluster, and whether a scan of keys needs pages from other nodes.

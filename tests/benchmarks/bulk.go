@@ -171,8 +171,10 @@ func (r *bulkRun) timeCommand(ctx context.Context, name string, output io.Writer
 	}
 	state := command.ProcessState
 	peakMiB, rate := int64(state.SysUsage().(*syscall.Rusage).Maxrss)>>10, float64(r.keyCount)/elapsed.Seconds()/1e6 //nolint:unconvert // Its type depends on the platform.
-	fmt.Printf("%s: %.2f million rows/s in %.2f s; client %.1f CPU seconds and %d MiB; nodes %.1f CPU seconds, %.2f GB to disk and %d elections\n",
-		name, rate, elapsed.Seconds(), (state.UserTime() + state.SystemTime()).Seconds(), peakMiB, nodes.cpuSeconds, nodes.writtenBytes/1e9, nodes.electionCount)
+	fmt.Printf("%s: %.2f million rows/s in %.2f s; client %.1f CPU seconds and %d MiB; ",
+		name, rate, elapsed.Seconds(), (state.UserTime() + state.SystemTime()).Seconds(), peakMiB)
+	fmt.Printf("nodes %.1f CPU seconds, %.0f MiB each, %.2f GB to disk and %d elections\n",
+		nodes.cpuSeconds, nodes.peakResidentMiB, nodes.writtenBytes/1e9, nodes.electionCount)
 	r.figures = append(r.figures, fmt.Sprintf("%s %.2f (%d)", name, rate, peakMiB))
 	return nil
 }

@@ -394,9 +394,11 @@ type CellLocation struct {
 	End []byte `protobuf:"bytes,1,opt,name=end,proto3" json:"end,omitempty"`
 	// The advertised endpoints of the healthy nodes with a replica. There are none if
 	// the answering node has one.
-	Endpoints     []string `protobuf:"bytes,2,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Endpoints []string `protobuf:"bytes,2,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
+	// The advertised endpoint of the probable leader, which stores rows without forwarding them.
+	LeaderEndpoint string `protobuf:"bytes,3,opt,name=leader_endpoint,json=leaderEndpoint,proto3" json:"leader_endpoint,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *CellLocation) Reset() {
@@ -443,6 +445,13 @@ func (x *CellLocation) GetEndpoints() []string {
 	return nil
 }
 
+func (x *CellLocation) GetLeaderEndpoint() string {
+	if x != nil {
+		return x.LeaderEndpoint
+	}
+	return ""
+}
+
 var File_cutline_v1_bulk_proto protoreflect.FileDescriptor
 
 const file_cutline_v1_bulk_proto_rawDesc = "" +
@@ -469,10 +478,11 @@ const file_cutline_v1_bulk_proto_rawDesc = "" +
 	"\x13LocateCellsResponse\x12.\n" +
 	"\x05cells\x18\x01 \x03(\v2\x18.cutline.v1.CellLocationR\x05cells\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\x02 \x01(\tR\tclusterId\">\n" +
+	"cluster_id\x18\x02 \x01(\tR\tclusterId\"g\n" +
 	"\fCellLocation\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\fR\x03end\x12\x1c\n" +
-	"\tendpoints\x18\x02 \x03(\tR\tendpoints2\xf9\x01\n" +
+	"\tendpoints\x18\x02 \x03(\tR\tendpoints\x12'\n" +
+	"\x0fleader_endpoint\x18\x03 \x01(\tR\x0eleaderEndpoint2\xf9\x01\n" +
 	"\x04Bulk\x12H\n" +
 	"\tWriteRows\x12\x1c.cutline.v1.WriteRowsRequest\x1a\x1d.cutline.v1.WriteRowsResponse\x12W\n" +
 	"\x0eListBoundaries\x12!.cutline.v1.ListBoundariesRequest\x1a\".cutline.v1.ListBoundariesResponse\x12N\n" +
