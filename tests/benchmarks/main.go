@@ -62,6 +62,7 @@ var scenarios = map[string]scenario{
 	"large-values": measureLargeValues,
 	"put-overload": measurePutOverload,
 	"bulk":         measureBulk,
+	"load":         measureLoad,
 	"old-cuts":     measureOldCuts,
 	"feed":         measureFeed,
 	"watch":        measureWatches,
@@ -83,7 +84,7 @@ func parseFlags() (s settings) {
 	flag.IntVar(&s.scannerCount, "scanners", 3, "concurrent scans")
 	flag.IntVar(&s.cpusPerNode, "cpus-per-node", 0, "pin each node to this many CPUs, and this process to the remaining ones")
 	flag.IntVar(&s.firstCPU, "first-cpu", 0, "the first of the consecutive CPUs that this process may use")
-	flag.IntVar(&s.regionNodeCount, "nodes", 6, "the nodes of slow-cpu, starved-cpu and slow-link")
+	flag.IntVar(&s.regionNodeCount, "nodes", 6, "the nodes of load, slow-cpu, starved-cpu and slow-link")
 	flag.IntVar(&s.slowNodeCount, "slow-nodes", 1, "how many of those are slow")
 	flag.IntVar(&s.clientCount, "clients", 64, "clients of large-values, put-overload and (per node) cut-readers")
 	flag.IntVar(&s.valueBytes, "value-bytes", 160, "the size of each value of bulk and put-overload")
