@@ -18,6 +18,7 @@ var dialOptions = []grpc.DialOption{
 	grpc.WithIdleTimeout(0),
 	grpc.WithStaticStreamWindowSize(cutlinev1.StreamWindowBytes),
 	grpc.WithStaticConnWindowSize(cutlinev1.ConnectionWindowBytes),
+	grpc.WithChainStreamInterceptor(acceptCompressedScans),
 	grpc.WithDefaultCallOptions(
 		grpc.ForceCodecV2(cutlinev1.Codec{}), grpc.MaxCallRecvMsgSize(cutlinev1.MaxMessageBytes)),
 }

@@ -163,7 +163,7 @@ func buildBatch(operationType cutlinev1.OperationType, count int) *cutlinev1.Bat
 	return request
 }
 
-func checkSuccess(t *testing.T, err error) {
+func checkSuccess(t testing.TB, err error) {
 	t.Helper()
 	if err != nil {
 		t.Fatal(err)

@@ -72,6 +72,7 @@ func NewGuardedServer(cluster ClusterBackend, coreCount int, guard *access.Guard
 	s := &Server{coreCount: coreCount, guard: guard, health: health.NewServer(), startTime: time.Now()}
 	s.grpcServer = grpc.NewServer(append(s.listGuardOptions(),
 		grpc.ForceServerCodecV2(cutlinev1.Codec{}),
+		grpc.StreamInterceptor(compressScans), // It precedes the chained interceptors.
 		grpc.MaxRecvMsgSize(cutlinev1.MaxMessageBytes),
 		grpc.StaticStreamWindowSize(cutlinev1.StreamWindowBytes),
 		grpc.StaticConnWindowSize(cutlinev1.ConnectionWindowBytes),

@@ -67,8 +67,10 @@ type generatedMessage interface {
 func (Codec) Name() string { return protocodec.Name }
 
 // Marshal returns the wire format of value.
-func (Codec) Marshal(value any) (mem.BufferSlice, error) {
+func (c Codec) Marshal(value any) (mem.BufferSlice, error) {
 	switch message := value.(type) {
+	case CompressibleMessage:
+		return c.marshalCompressible(message.Message)
 	case EncodedMessage:
 		buffer := allocateBuffer(len(message))
 		copy(buffer.ReadOnlyData(), message)
@@ -86,7 +88,10 @@ func (Codec) Marshal(value any) (mem.BufferSlice, error) {
 }
 
 // Unmarshal merges data into value, which does not reference data afterwards.
-func (Codec) Unmarshal(data mem.BufferSlice, value any) error {
+func (c Codec) Unmarshal(data mem.BufferSlice, value any) error {
+	if compressible, isCompressible := value.(CompressibleMessage); isCompressible {
+		return c.unmarshalCompressible(data, compressible.Message)
+	}
 	message, isGenerated := value.(generatedMessage)
 	handler, isHandler := value.(messageHandler)
 	if !isGenerated && !isHandler {
