@@ -19,10 +19,10 @@ type Buffer struct{ content []byte }
 // save too little, it returns block itself and false.
 func (b *Buffer) CompressBlock(block []byte) (_ []byte, isCompressed bool) {
 	maxEncodedBytes := s2.MaxEncodedLen(len(block))
-	if maxEncodedBytes < 0 || variant == "none" {
+	if maxEncodedBytes < 0 {
 		return block, false // The format cannot represent a block of 4 GiB.
 	}
-	b.content = encodeVariant(slices.Grow(b.content[:0], maxEncodedBytes), block)
+	b.content = s2.Encode(slices.Grow(b.content[:0], maxEncodedBytes), block)
 	if len(b.content) >= len(block)-len(block)/minSavingDivisor {
 		return block, false
 	}
@@ -32,9 +32,6 @@ func (b *Buffer) CompressBlock(block []byte) (_ []byte, isCompressed bool) {
 // AppendDecompressed reverses CompressBlock, and appends the block to buffer. It fails if the block
 // would exceed maxBytes.
 func AppendDecompressed(buffer, compressed []byte, maxBytes int) ([]byte, error) {
-	if variant == "zstd-1" || variant == "zstd-3" {
-		return zstdDecoder.DecodeAll(compressed, buffer)
-	}
 	size, err := s2.DecodedLen(compressed)
 	if err != nil {
 		return nil, fmt.Errorf("read the size of a compressed block of %d bytes: %w", len(compressed), err)

@@ -28,7 +28,6 @@ import (
 
 	"github.com/muralto/cutline/internal/arena"
 	"github.com/muralto/cutline/internal/checkpoint"
-	"github.com/muralto/cutline/internal/compression"
 	"github.com/muralto/cutline/internal/keyspace"
 	"github.com/muralto/cutline/internal/record"
 )
@@ -96,7 +95,7 @@ type History struct {
 // its recent files. Damage yields an error that wraps codec.ErrCorrupt.
 func Open(config Config) (*History, error) {
 	config.MinBaseIntervalBytes = cmp.Or(config.MinBaseIntervalBytes, 4<<20)
-	config.BlockBytes = cmp.Or(config.BlockBytes, compression.GetVariantBlockBytes(16<<10))
+	config.BlockBytes = cmp.Or(config.BlockBytes, 16<<10)
 	config.MaxInlineStateBytes = cmp.Or(config.MaxInlineStateBytes, 64<<10)
 	config.OpenVerifyBytes = cmp.Or(config.OpenVerifyBytes, 64<<20)
 	if config.Memory == nil {

@@ -27,7 +27,7 @@ const (
 )
 
 // compressionBlockBytes bounds the time in the encoder, whose assembly code Go cannot preempt.
-var compressionBlockBytes = compression.GetVariantBlockBytes(64 << 10)
+const compressionBlockBytes = 64 << 10
 
 // CompressibleMessage makes Codec compress Message if that saves enough, and accept it in either form.
 type CompressibleMessage struct{ Message any }
