@@ -90,6 +90,8 @@ type Admission struct {
 	totalBytes atomic.Int64
 	// dominantCell is the last cell for which isDominant was true.
 	dominantCell atomic.Pointer[Window]
+	// syncLatency is the last value of SetSyncLatency.
+	syncLatency atomic.Int64
 	// exemptBytes were admitted only because of isExempt.
 	exemptBytes       atomic.Int64
 	activeSourceCount atomic.Int64
@@ -98,6 +100,13 @@ type Admission struct {
 
 // GetAdmittedBytes returns an estimate of the cost of the requests in progress.
 func (a *Admission) GetAdmittedBytes() int64 { return a.totalBytes.Load() }
+
+// SetSyncLatency reports the median time that the nodes of the region take to make a write durable.
+func (a *Admission) SetSyncLatency(latency time.Duration) { a.syncLatency.Store(int64(latency)) }
+
+func (a *Admission) getQueueLimit() queueLimit {
+	return queueLimit{minBytes: a.MinQueueBytes, syncLatency: time.Duration(a.syncLatency.Load())}
+}
 
 // IsCongested reports whether the queue of the whole node is excessive.
 func (a *Admission) IsCongested(now time.Duration) bool { return a.node.isCongested(now) }
@@ -119,6 +128,9 @@ func (a *Admission) AdmitRequest(request AdmissionRequest, now time.Duration) (C
 	decision := Admitted
 	if request.IsRetried || a.GetAdmittedBytes() >= LargeQueueBytes {
 		decision = a.checkQueueDelay(request.Cell, now)
+	}
+	if decision != Admitted && request.SizeBytes < MinCountedBytes && request.Cell.admitAtMinimumRate(now) {
+		decision = Admitted
 	}
 	if decision != Admitted && !a.isExempt(request.Cell, sourceIndex, now) {
 		if weight != 0 {
@@ -214,7 +226,7 @@ func (a *Admission) RecordFailure(credit *Credit, now time.Duration) {
 // changeNodeQueue requires the mutex. sign is 1 or -1.
 func (a *Admission) changeNodeQueue(credit Credit, sign int64, now time.Duration) {
 	byteCount := sign * int64(credit.byteCount)
-	a.node.changeQueue(sign*int64(credit.requestCount), byteCount, a.MinQueueBytes, now)
+	a.node.changeQueue(sign*int64(credit.requestCount), byteCount, a.getQueueLimit(), now)
 	credit.cell.nodeBytes.Add(byteCount)
 	if a.isDominant(credit.cell) {
 		a.dominantCell.Store(credit.cell)
@@ -228,7 +240,7 @@ func (a *Admission) changeNodeQueue(credit Credit, sign int64, now time.Duration
 func (a *Admission) countCredit(credit Credit, sign int64, now time.Duration) {
 	requestCount := sign * int64(credit.requestCount)
 	byteCount := sign * int64(credit.byteCount)
-	credit.cell.changeQueue(requestCount, byteCount, a.MinQueueBytes, now)
+	credit.cell.changeQueue(requestCount, byteCount, a.getQueueLimit(), now)
 	a.totalBytes.Add(byteCount)
 	if !credit.hasFailed {
 		a.changeNodeQueue(credit, sign, now)

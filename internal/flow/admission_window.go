@@ -9,6 +9,8 @@ const (
 	// A queue is excessive if it holds more than was served in maxQueueDelay. By Little's law, a new request would
 	// then wait for longer than that. Unlike a measured latency, this is known before the late results arrive.
 	maxQueueDelay = 300 * time.Millisecond
+	// Queues shrink in proportion while the median WAL of the region takes more than maxSyncLatency.
+	maxSyncLatency = maxQueueDelay / 2
 	// A window is slow for slowDuration after it has served a request in more than slowLatency.
 	slowLatency  = 50 * time.Millisecond
 	slowDuration = time.Second
@@ -22,6 +24,22 @@ const (
 	defaultMinQueueBytes = 256 << 10
 	minQueueLength       = 8
 )
+
+// queueLimit holds what limits a queue apart from its own service rate.
+type queueLimit struct {
+	minBytes    int64
+	syncLatency time.Duration
+}
+
+func (l queueLimit) getBytes(servedBytes int64) int64 {
+	limitBytes := max(servedBytes, l.minBytes, defaultMinQueueBytes)
+	if l.syncLatency <= maxSyncLatency {
+		return limitBytes
+	}
+	// A write is served once the faster follower has it, so the service rate hides the backlog of the other.
+	// If most nodes have such a backlog, it would grow until their disks count as stalled.
+	return limitBytes * int64(maxSyncLatency) / int64(l.syncLatency)
+}
 
 // excessState tracks whether a queue is over a limit.
 type excessState struct {
@@ -51,6 +69,8 @@ type Window struct {
 	// slowUntil, pausedUntil and servedAt are elapsed times, or 0.
 	slowUntil, pausedUntil, servedAt atomic.Int64
 	byteCount                        atomic.Int64
+	// nextMinimumAt is the elapsed time from which admitAtMinimumRate succeeds again.
+	nextMinimumAt atomic.Int64
 	// isSaturated is set from half of the limit on, and while the window is shedding.
 	isSaturated atomic.Bool
 	// sharedQuota is quotaBytes for other threads. peerQuota is that of another node, and ends at peerQuotaUntil.
@@ -67,12 +87,21 @@ type Window struct {
 	// quotaBytes is the rate of a hot cell per maxQueueDelay, and otherwise 0.
 	quotaBytes    int64
 	sheddingUntil time.Duration
+	// hasLateResult is set if a request of the current period took more than half of maxQueueDelay.
+	hasLateResult bool
 }
 
 // GetLastServiceTime returns when a counted request was last served, or 0.
 func (w *Window) GetLastServiceTime() time.Duration { return time.Duration(w.servedAt.Load()) }
 
 func (w *Window) isSlow(now time.Duration) bool { return int64(now) < w.slowUntil.Load() }
+
+// admitAtMinimumRate succeeds once per maxQueueDelay, unless the cell itself is congested. A node that has
+// become slower would otherwise refuse all writes of the cell until its earlier queue has drained.
+func (w *Window) admitAtMinimumRate(now time.Duration) bool {
+	dueAt := w.nextMinimumAt.Load()
+	return int64(now) >= dueAt && !w.isCongested(now) && w.nextMinimumAt.CompareAndSwap(dueAt, int64(now+maxQueueDelay))
+}
 
 // isUnavailable reports whether a cell serves nothing, and most of its requests have had a failed attempt.
 func (w *Window) isUnavailable(now time.Duration) bool {
@@ -83,7 +112,12 @@ func (w *Window) advancePeriod(now time.Duration) {
 	if now < w.periodEndAt {
 		return
 	}
-	// The estimate falls by a quarter per period at most, so that it outlasts a short stall.
+	if w.hasLateResult {
+		// The rate has fallen. A queue of the earlier length would take seconds to serve.
+		w.previousServedBytes /= 2
+		w.hasLateResult = false
+	}
+	// Otherwise the estimate falls by a quarter per period at most, so that it outlasts a short stall.
 	w.previousServedBytes = max(w.servedBytes, w.previousServedBytes*3/4)
 	for idle := now - w.periodEndAt; idle >= maxQueueDelay && w.previousServedBytes > 0; idle -= maxQueueDelay {
 		w.previousServedBytes = w.previousServedBytes * 3 / 4
@@ -95,6 +129,7 @@ func (w *Window) advancePeriod(now time.Duration) {
 func (w *Window) recordService(byteCount int64, latency, now time.Duration) {
 	w.advancePeriod(now)
 	w.servedBytes += byteCount
+	w.hasLateResult = w.hasLateResult || latency > maxQueueDelay/2
 	w.servedAt.Store(int64(now))
 	if latency > slowLatency {
 		w.slowUntil.Store(int64(now + slowDuration))
@@ -111,7 +146,7 @@ func (w *Window) isCongested(now time.Duration) bool {
 }
 
 // changeQueue adds requests, or removes them if the counts are negative.
-func (w *Window) changeQueue(requestCount, byteCount, minQueueBytes int64, now time.Duration) {
+func (w *Window) changeQueue(requestCount, byteCount int64, limit queueLimit, now time.Duration) {
 	w.advancePeriod(now)
 	// A window with a quota may be empty during each of its pauses, so the end of a pause counts too.
 	if w.isCongested(now) || int64(now-pacingTolerance/4) < w.pausedUntil.Load() {
@@ -119,7 +154,7 @@ func (w *Window) changeQueue(requestCount, byteCount, minQueueBytes int64, now t
 	}
 	w.requestCount += requestCount
 	queuedBytes := w.byteCount.Add(byteCount)
-	limitBytes := max(w.getServedBytes(), minQueueBytes, defaultMinQueueBytes)
+	limitBytes := limit.getBytes(w.getServedBytes())
 	isShedding := now < w.sheddingUntil
 	isHalfFull := queuedBytes > limitBytes/2 && w.requestCount >= minQueueLength/2
 	w.isSaturated.Store(isShedding || isHalfFull)

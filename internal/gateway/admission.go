@@ -109,6 +109,9 @@ func (c *call) releaseCredits(result *cutlinev1.Result) {
 	}
 	if c.credit.IsHeld() {
 		admission, _ := c.selectAdmission()
+		if c.operation.Type.IsWrite() {
+			admission.SetSyncLatency(c.gateway.config.Endpoint.GetSpeedStatus().MedianSyncLatency)
+		}
 		admission.ReleaseCredit(c.credit, result.Revision != 0, c.gateway.config.Clock.GetElapsed())
 	}
 }
