@@ -34,10 +34,74 @@ The price falls on the client: while it spends the burst, the generator sent up 
 
 - A shared bound lets one cause starve everything. Calls that wait for an unavailable cell are therefore limited to 8 MiB, a third of
   the bound, and a client that reads no responses gives up its slots as soon as they finish.
-- Unary calls and `Batch` do not pass a poller, so only the bounds of each connection and cell apply to them.
+- Unary calls and `Batch` do not pass a poller, so this bound does not apply to them.
 - With 4-core nodes, twice the peak rate is more than the generator can offer from the remaining 20 cores.
 
 ## Against the measured peak
 
 With the peak of a closed loop as the reference, twice that load gives a goodput of 75% and 77% (2805e7e). In the run without steal it rose from 0.8M to 1.0M/s within 8 s, probably
 as the clients used up their bursts of retries. A refusal waits for the poller's round, which is about as long as the work that its bound admits. Shorter rounds were not built.
+
+## Admission by queue delay
+
+The bounds above count operations, and for puts their sum was still many seconds of work. In `TestFlowControlUnderOverload`, goodput fell to 5-35% of the
+capacity, five of nine cases had elections, and none had recovered 2 s after the end. [The manual](../docs/overload.md) describes the design.
+
+A fixed latency target of a few ms was ruled out: at the required peak on 12 machines, the network alone causes a median of 110 ms and a p99 of 350 ms. The
+window instead compares the queue with what was served recently. Only one small request in 16 is counted, because a counter for every operation had already
+proved too costly.
+
+### The gain of each mechanism
+
+These are simulation runs of 33c79cc with seed 1, each with one mechanism removed.
+
+| Removed | Goodput in the nine cases, % | Refusal p99, ms | Other effect |
+| --- | --- | --- | --- |
+| Nothing | 92-100 | 0.5-1.4 | Other cells have a put p99 of 4.7 ms beside a hot cell, and 4.5 beside a stalled one; about 4 before. |
+| The windows | 0-67, and once 103 | Up to 6,115 | |
+| Pacing while shedding | 90-100 | Up to 94 | It matters only at 256 KiB. At 8 KiB it costs about 5 points. |
+| Sending forwards from the loop while saturated | 94-100 | Up to 154 | |
+| The quota of a hot cell | | | Over 1% of the puts to other cells fail. |
+| One large retry per 16 ms | | | Other cells have a put p99 of 27 ms beside a stalled one. |
+
+With seeds 1 to 5, 54 of 55 cases pass; one has a refusal p99 of 54 ms. In the first 5 s of a hot cell, 265 of 7,539 other requests are still refused.
+
+Link credits were measured in `TestBackloggedLinkIsBypassedUntilItAnswers`. Without them, 5,000 requests caused 8,702 sends on the stalled link, and all were
+pending. With them, it gets fewer than 600, and none fails. They were not measured on a real collapsed link.
+
+The client's window, its paced failover and the dropping of expired writes were not timed separately.
+
+### Real processes
+
+`put-overload`, alternated three times. The manual has the command and all later figures.
+
+| Value, load | Goodput before; after, % | p99 2 s after the end, before; after, ms |
+| --- | --- | --- |
+| 128 B, 4x | 54, 60, 69; 84, 88, 86 | 42, 36, 43; 39, 68, 38 |
+| 8 KiB, 4x | 52, 79, 102; 84, 95, 83 | 7,999, 7,507, 8,480; 20, 17, 17 |
+| 256 KiB, 4x | 53, 66, 80; 78, 85, 104 | 7,040, 9,449, 9,448; 16, 16, 8 |
+| 8 KiB, 10x | 59, 99, 95; 89, 100, 96 | 5,859, 7,757, 6,573; 17, 11, 17 |
+| 256 KiB, 10x | 86, 103, 80; 87, 88, 93 | 9,395, 8,134, 9,494; 10, 14, 13 |
+
+The closed loop of the main workload on 2-core nodes, as the mean of two clusters, gave 954, 1,247 and 1,439 thousand requests/s before, and 935, 1,312 and 1,470 after.
+The first pair had much steal. An earlier series, beside the overload runs, gave 976, 1,344 and 1,366 before, and 1,257, 1,341 and 1,278 after. Neither shows a
+difference beyond the noise. The outage after SIGKILL was 73, 68 and 64 ms before, and 62, 51 and 43 after. No request failed in a graceful restart or on the hot key.
+
+### What failed
+
+- **Tolerating a burst** for 100 ms, as CoDel does, admits a second of work at 10x, and goodput at 128 B stayed at 7%. With 20 ms it was 50-92%. Only the batch
+  that reaches the limit is now admitted whole. Callers that do not retry get a floor of 12 MiB instead.
+- **Exempting every fast cell** from the window of the node let 24 cells overshoot together. Exempt requests now share an eighth of the queue.
+- **Halving the window while shedding** gained no goodput, and would shrink it without end on a network slower than that half.
+- **Pacing at 112%** of the service rate refilled the queue too slowly: 87-94% at 128 B. It is 150%.
+- **A quota at each gateway alone** missed the gateway on the leader, whose writes need no forwarding and so never queue. The p99 of other cells was 7-54 ms.
+  Forwarded writes now carry the quota.
+- **Returning link credits when a peer goes silent** was dropped before it was measured: a flapping link would get a new backlog each time.
+- **Tuning for 256 KiB** moved nothing: every setting gave 54-61 puts/s. The reference was wrong. The closed loop reaches 62-69 in its 2 s on a new cluster, but
+  56-60 at the time of the overload. The test now uses the mean of a closed loop before and one after.
+
+### What remains
+
+- The client waits for 2 s before it refuses locally, because until then overload looks like a finite burst. Its callers do not see refusals within 50 ms.
+- A light client is admitted, but waits in the same queues. Protecting its latency needs priorities in the event loops.
+- On a node with fewer than 8 cores, a steady write latency above 300 ms shrinks the window to its floor.
