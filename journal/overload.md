@@ -45,7 +45,7 @@ as the clients used up their bursts of retries. A refusal waits for the poller's
 ## Admission by queue delay
 
 The bounds above count operations, and for puts their sum was still many seconds of work. In `TestFlowControlUnderOverload`, goodput fell to 5-35% of the
-capacity, five of nine cases had elections, and none had recovered 2 s after the end. [The manual](../docs/overload.md) describes the design.
+capacity, four of nine cases had elections, and none had recovered 2 s after the end. [The manual](../docs/overload.md) describes the design.
 
 A fixed latency target of a few ms was ruled out: at the required peak on 12 machines, the network alone causes a median of 110 ms and a p99 of 350 ms. The
 window instead compares the queue with what was served recently. Only one small request in 16 is counted, because a counter for every operation had already
