@@ -31,7 +31,7 @@ var getScanThrottle = sync.OnceValue(func() *flow.Throttle {
 func (p *call) sampleLatency(now time.Duration) {
 	isSample := p.operation.Id%latencySampleInterval == 0
 	if isSample && p.operation.Type != cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS {
-		getScanThrottle().RecordRequest(now - p.attemptSentAt)
+		getScanThrottle().RecordRequest(now-p.attemptSentAt, latencySampleInterval)
 	}
 }
 

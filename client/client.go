@@ -40,7 +40,7 @@ type Config struct {
 	// fail at once with ErrRefused. The default is 65,536.
 	MaxOutstanding int
 	// SendInterval is how long an operation may wait for a larger batch while
-	// earlier ones are in flight. By default it is 1 ms, and up to 4 ms while the node
+	// earlier ones are in flight. By default it is 1 ms, and up to 12 ms while the node
 	// or the network is congested. A negative value disables it.
 	SendInterval time.Duration
 	// UseGRPCStream sends operations on keys over gRPC instead of plain frames. It is off

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/flow"
 )
 
 // connection is the operation stream to one node, and a gRPC channel for all other RPCs.
@@ -34,6 +35,8 @@ type connection struct {
 	nextDue          *connection
 	lastSendAt       time.Duration
 	isPacingTimerSet bool
+	// suggestedInterval is the send interval of the last response.
+	suggestedInterval time.Duration
 
 	// silence is the time since the last response, and pingAge the time since the
 	// first unanswered ping. They exclude the time in which this process did not run.
@@ -170,6 +173,7 @@ func (n *connection) recordResponse(response *cutlinev1.BatchResponse, now time.
 	}
 	n.hasResponded, n.isPinged, n.silence, n.pingAge = true, false, 0, 0
 	n.lastResponseAt = now
+	n.suggestedInterval = min(time.Duration(response.SendIntervalUs)*time.Microsecond, flow.MaxPacketInterval)
 	n.isDraining = n.isDraining || response.Draining
 	n.isSlow = response.Slow
 	n.clock.addSample(response.ClusterTime, now)

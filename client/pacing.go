@@ -35,5 +35,6 @@ func (n *connection) getSendInterval(configured time.Duration) time.Duration {
 		return configured
 	}
 	queueingDelay := min(n.latency.previous, n.latency.current) - n.roundTrip
-	return min(max(queueingDelay/queueingDelayDivisor, minSendInterval), maxSendInterval)
+	ownInterval := min(max(queueingDelay/queueingDelayDivisor, minSendInterval), maxSendInterval)
+	return max(ownInterval, n.suggestedInterval)
 }

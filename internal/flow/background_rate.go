@@ -16,12 +16,18 @@ const (
 	// Beside foreground work, the rate is at most headroomFactor times what is used, or times the floor.
 	// Work that starts suddenly therefore starts slowly.
 	headroomFactor = 3
+	// The floor grows with the foreground, which shows how fast the machine is. floorBytesPerRequest is
+	// about a tenth of what a typical request transfers.
+	floorBytesPerRequest = 48
 )
 
 // backgroundRate is the controller of a Throttle. The rate rises slowly while latencies are normal,
 // and halves when they are not (journal/background-work.md).
 type backgroundRate struct {
-	floor, bytesPerSecond float64
+	minFloor, bytesPerSecond float64
+	// requestCount counts the foreground requests since adjustedAt, and requestRate averages the earlier intervals.
+	requestCount int
+	requestRate  float64
 	// requests measures foreground requests. roundTrips measures pings, which protect the
 	// liveness of a node that has few requests.
 	requests, roundTrips congestionDetector
@@ -32,9 +38,9 @@ type backgroundRate struct {
 	adjustedAt, nextDecreaseAt time.Duration
 }
 
-func newBackgroundRate(floor float64, now time.Duration) backgroundRate {
+func newBackgroundRate(minFloor float64, now time.Duration) backgroundRate {
 	return backgroundRate{
-		floor:          floor,
+		minFloor:       minFloor,
 		bytesPerSecond: maxBytesPerSecond,
 		requests:       congestionDetector{quantile: 0.9, minThreshold: 5 * time.Millisecond},
 		roundTrips:     congestionDetector{quantile: 0.5, minThreshold: 50 * time.Millisecond},
@@ -51,14 +57,16 @@ func (r *backgroundRate) adjustRate(now time.Duration) {
 	// One page can be the work of several intervals, so a single interval says little.
 	weight := min(1, elapsed.Seconds()/(4*adjustmentInterval).Seconds())
 	r.usedRate += weight * (float64(r.usedBytes)/elapsed.Seconds() - r.usedRate)
-	isMinimal := min(r.usedRate, r.bytesPerSecond) < 1.5*r.floor
+	r.requestRate += weight * (float64(r.requestCount)/elapsed.Seconds() - r.requestRate)
+	floor := max(r.minFloor, floorBytesPerRequest*r.requestRate)
+	isMinimal := min(r.usedRate, r.bytesPerSecond) < 1.5*floor
 	requests := r.requests.judgeSamples(now, isMinimal)
 	roundTrips := r.roundTrips.judgeSamples(now, isMinimal)
-	ceiling := headroomFactor * max(r.usedRate, r.floor)
+	ceiling := headroomFactor * max(r.usedRate, floor)
 	switch {
 	case r.hasOverflowed || requests == verdictCongested || roundTrips == verdictCongested:
 		if now >= r.nextDecreaseAt {
-			r.bytesPerSecond = max(min(r.bytesPerSecond, ceiling/2)/2, r.floor)
+			r.bytesPerSecond = max(min(r.bytesPerSecond, ceiling/2)/2, floor)
 			r.nextDecreaseAt = now + decreaseInterval
 		}
 	case requests == verdictNormal:
@@ -68,6 +76,7 @@ func (r *backgroundRate) adjustRate(now time.Duration) {
 	}
 	r.hasOverflowed = false
 	r.usedBytes = 0
+	r.requestCount = 0
 	r.adjustedAt = now
 }
 

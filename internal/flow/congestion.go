@@ -14,6 +14,8 @@ const (
 	baselineWeight = 32
 	// A latency of up to 1/toleranceDivisor above the baseline is normal.
 	toleranceDivisor = 4
+	// So is one within noiseFactor times the noise, up to half of the baseline.
+	noiseFactor = 3
 )
 
 // verdict is what the recent samples of a congestionDetector show.
@@ -41,8 +43,8 @@ type congestionDetector struct {
 	startAt time.Duration
 	// isActive is set if there were enough samples then.
 	isActive bool
-	// baseline is 0 until the first measurement.
-	baseline time.Duration
+	// baseline is 0 until the first measurement. noise is the mean distance of such measurements from it.
+	baseline, noise time.Duration
 }
 
 func (d *congestionDetector) addSample(latency time.Duration) {
@@ -72,18 +74,21 @@ func (d *congestionDetector) judgeSamples(now time.Duration, isBackgroundMinimal
 	if d.baseline == 0 {
 		d.baseline = latency
 	}
-	tolerance := max(d.baseline/toleranceDivisor, d.minThreshold-d.baseline)
+	tolerance := max(d.baseline/toleranceDivisor, noiseFactor*d.noise, d.minThreshold-d.baseline)
 	threshold := d.baseline + tolerance
 	// The baseline rises only while background work is minimal. Otherwise it would follow the delay that
 	// the work causes. If the foreground itself becomes slower, the work first falls to its floor.
-	if isBackgroundMinimal || latency < d.baseline {
+	if isBackgroundMinimal || latency < d.baseline-d.noise {
 		// One long stall must not raise the baseline for many seconds.
-		d.baseline += (min(latency, 2*threshold) - d.baseline) / baselineWeight
+		distance := min(latency-d.baseline, d.baseline)
+		d.baseline += distance / baselineWeight
+		d.noise += (distance.Abs() - d.noise) / baselineWeight
+		d.noise = min(d.noise, d.baseline/(2*noiseFactor))
 	}
 	switch {
 	case latency > threshold:
 		return verdictCongested
-	case isBackgroundMinimal && latency > d.baseline+tolerance/4:
+	case isBackgroundMinimal && latency > d.baseline+d.baseline/16+d.noise && latency > d.minThreshold:
 		// The baseline is still rising. More work now would freeze it, with most of the tolerance used up.
 		return verdictPending
 	default:

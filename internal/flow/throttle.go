@@ -16,7 +16,7 @@ const (
 
 // ThrottleConfig holds the dependencies and the setting of a Throttle.
 type ThrottleConfig struct {
-	// FloorBytesPerSecond is the rate that background work gets under any load.
+	// FloorBytesPerSecond is the least rate that background work gets under any load.
 	FloorBytesPerSecond int
 	// GetElapsed reads a monotonic clock.
 	GetElapsed func() time.Duration
@@ -84,10 +84,12 @@ func (t *Throttle) lockAndRefill() {
 }
 
 // RecordRequest adds the latency of a foreground request within the region. A sample of them suffices.
-func (t *Throttle) RecordRequest(latency time.Duration) {
+// It stands for requestCount requests that clients sent to this process, which may be 0.
+func (t *Throttle) RecordRequest(latency time.Duration, requestCount int) {
 	t.lockAndRefill()
 	defer t.mutex.Unlock()
 	t.rate.requests.addSample(latency)
+	t.rate.requestCount += requestCount
 }
 
 // RecordRoundTrip adds the round trip of a ping within the region.

@@ -41,7 +41,7 @@ func newThrottleModel() *throttleModel {
 		m.recentBytes *= 0.98
 		if m.getLatency != nil {
 			latency := m.getLatency(10 * m.recentBytes)
-			m.RecordRequest(time.Duration(float64(latency) * (0.7 + 0.3*random.Float64())))
+			m.RecordRequest(time.Duration(float64(latency)*(0.7+0.3*random.Float64())), 1)
 		}
 		m.scheduler.Schedule(2*time.Millisecond, sendRequest)
 	}

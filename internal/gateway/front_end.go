@@ -52,7 +52,7 @@ func (f *FrontEnd) AcceptGet(operation *cutlinev1.Operation, id uint64, handler 
 		return false
 	}
 	get := replica.Get{Key: operation.Key, Handler: handler, ID: id, Deadline: current.now + cutlinev1.GetTimeout(operation.TimeoutMs)}
-	if isSampled(current.now, id) {
+	if isSampled(current.now, id) || f.gateway.isExtraSample(current.now) {
 		get.Handler = &timedGet{gateway: f.gateway, handler: handler, startTime: current.now}
 	}
 	if f.reader.AcceptGet(found.cellID, get) {

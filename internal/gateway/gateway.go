@@ -71,6 +71,8 @@ type Gateway struct {
 	config Config
 	self   directory.NodeID
 	routes atomic.Pointer[routingTable]
+	// nextExtraSampleAt is an elapsed time.
+	nextExtraSampleAt atomic.Int64
 
 	_ cpu.CacheLinePad
 
@@ -182,7 +184,7 @@ func (g *Gateway) newBatch() *batch {
 // startCall validates a new call, and makes its first attempt.
 func (b *batch) startCall(c *call, timeout time.Duration) {
 	c.gateway, c.deadline = b.gateway, b.now+timeout
-	if isSampled(b.now, c.id) {
+	if isSampled(b.now, c.id) || b.gateway.isExtraSample(b.now) {
 		c.sampledAt = b.now
 	}
 	if err := c.operation.Validate(); err != nil {

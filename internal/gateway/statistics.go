@@ -14,6 +14,8 @@ const (
 	// SampleInterval is the mean number of operations for each one that is timed. The others
 	// touch no shared counter.
 	SampleInterval = 1 << sampleBits
+	// extraSampleInterval gives the throttle enough samples for each of its decisions.
+	extraSampleInterval = 2 * time.Millisecond
 )
 
 // Statistics describes the operations on keys that this node has received from clients.
@@ -35,16 +37,35 @@ func hashCall(now time.Duration, id uint64) uint8 {
 
 func isSampled(now time.Duration, id uint64) bool { return hashCall(now, id) == 0 }
 
+// isExtraSample selects an operation for the throttle of background work, at most one in extraSampleInterval. At a
+// low rate the regular samples are too rare for it. Several goroutines may each select one, which is harmless.
+func (g *Gateway) isExtraSample(now time.Duration) bool {
+	if int64(now) < g.nextExtraSampleAt.Load() {
+		return false
+	}
+	g.nextExtraSampleAt.Store(int64(now + extraSampleInterval))
+	return true
+}
+
+// getSampleWeight returns the number of clients' operations that a sample stands for.
+func getSampleWeight(isRegularSample bool) int {
+	if isRegularSample {
+		return SampleInterval
+	}
+	return 0
+}
+
 // recordLatency measures a sampled call that ends with result.
 func (c *call) recordLatency(result *cutlinev1.Result) {
 	g := c.gateway
 	duration := g.config.Clock.GetElapsed() - c.sampledAt
+	isRegularSample := c.origin == nil && isSampled(c.sampledAt, c.id)
 	// Only a result from a cell has a revision. Refusals are fast, and would hide congestion.
 	if result.Revision != 0 && c.isForeground() {
-		g.config.Background.RecordRequest(duration)
+		g.config.Background.RecordRequest(duration, getSampleWeight(isRegularSample))
 	}
 	switch {
-	case c.origin != nil:
+	case !isRegularSample:
 	case c.operation.GetType().IsWrite():
 		g.statistics.Writes.AddDuration(duration)
 	default:
@@ -62,8 +83,11 @@ type timedGet struct {
 // FinishGet implements replica.GetHandler.
 func (t *timedGet) FinishGet(get *replica.Get, result *cutlinev1.Result) {
 	duration := t.gateway.config.Clock.GetElapsed() - t.startTime
-	t.gateway.statistics.Reads.AddDuration(duration)
-	t.gateway.config.Background.RecordRequest(duration)
+	isRegularSample := isSampled(t.startTime, get.ID)
+	if isRegularSample {
+		t.gateway.statistics.Reads.AddDuration(duration)
+	}
+	t.gateway.config.Background.RecordRequest(duration, getSampleWeight(isRegularSample))
 	t.handler.FinishGet(get, result)
 }
 

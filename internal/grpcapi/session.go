@@ -25,7 +25,7 @@ const (
 	// Beyond it they are replaced by refusals.
 	maxUnsentBytes = 32 << 20
 	// While other operations are running, a response follows the previous one after
-	// responseInterval, or once it has fullResponseResults or fullResponseBytes.
+	// responseInterval, or more on a congested network, or once it has fullResponseResults or fullResponseBytes.
 	responseInterval    = 500 * time.Microsecond
 	fullResponseResults = 256
 	fullResponseBytes   = 256 << 10
@@ -274,7 +274,8 @@ func (s *session) recycleSlots() {
 func (s *session) takeResponse(now time.Duration) (taken *response, retryAt time.Duration, err error) {
 	s.mutex.Lock()
 	s.knownUrgency = s.getUrgency()
-	dueAt := s.lastSendAt + responseInterval
+	interval := s.server.getPacketInterval()
+	dueAt := s.lastSendAt + interval
 	switch {
 	case s.knownUrgency == urgencyNone:
 		s.mutex.Unlock()
@@ -311,6 +312,9 @@ func (s *session) takeResponse(now time.Duration) (taken *response, retryAt time
 	if s.caller != nil {
 		// Each operation has paid for one unit.
 		s.caller.ChargeUnits(len(taken.frame)/access.UnitBytes - taken.resultCount)
+	}
+	if interval > responseInterval {
+		taken.frame = cutlinev1.AppendSendInterval(taken.frame, interval)
 	}
 	taken.frame = cutlinev1.AppendResponseStatus(taken.frame, s.dispatcher.backend.GetClusterTime(), s.server.draining.Err() != nil)
 	if s.dispatcher.backend.IsSlowForClient(uint64(s.number)) {

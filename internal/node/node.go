@@ -35,10 +35,8 @@ const (
 	logName               = "wal"
 	groupsName            = "groups"
 	defaultLogTargetBytes = 1 << 30
-	// Background work always gets backgroundFloorPerCore bytes per second for each core, and for at
-	// least minBackgroundCoreCount cores.
-	backgroundFloorPerCore = 2 << 20
-	minBackgroundCoreCount = 4
+	// Background work always gets backgroundFloorPerCore bytes per second for each core.
+	backgroundFloorPerCore = 512 << 10
 	// stallTimeout is how long a WAL write may take before the node gives up its
 	// leaderships and appears down to its peers.
 	stallTimeout = 2 * time.Second
@@ -196,7 +194,7 @@ func (n *Node) recoverState() error {
 	n.clock = clock.NewCluster(config.Clock, max(n.record.LastTime, current.CreatedAt))
 	n.clock.AcceptTime(config.AcceptedTime)
 	n.Background = flow.NewThrottle(flow.ThrottleConfig{
-		FloorBytesPerSecond: max(config.CoreCount, minBackgroundCoreCount) * backgroundFloorPerCore,
+		FloorBytesPerSecond: max(config.CoreCount, 1) * backgroundFloorPerCore,
 		GetElapsed:          n.clock.GetElapsed,
 		PostAfter:           config.Executors.NewExecutor("throttle", 1).PostAfter,
 	})

@@ -114,6 +114,7 @@ type Endpoint struct {
 	peers      atomic.Pointer[map[directory.NodeID]*peerState]
 	peersMutex sync.Mutex
 	calls      callTable
+	linkLoad   flow.LinkLoad
 	// isStalled is the result of Config.IsStalled at the last tick.
 	isStalled           atomic.Bool
 	isFull, hasFullPeer atomic.Bool
@@ -289,6 +290,7 @@ func (e *Endpoint) handleTick() {
 	e.updateClockSpread(peers)
 	e.updateFullPeers(peers)
 	e.pushDirectory(peers, now)
+	e.updateCompression(now)
 	e.tickVerification(now)
 	e.failCalls(func(call *pendingCall) bool { return now >= call.deadline })
 	e.lastTickAt = now

@@ -199,8 +199,8 @@ func (e *Endpoint) handlePong(from directory.NodeID, payload []byte) {
 		return
 	}
 	sender := e.getPeer(from)
-	if e.config.Background != nil && e.IsRegional(from) {
-		e.config.Background.RecordRoundTrip(roundTrip)
+	if e.IsRegional(from) {
+		e.recordRegionalRoundTrip(roundTrip, now)
 	}
 	sender.isFull.Store(isFull)
 	sender.speed.recordPong(report, roundTrip, now)

@@ -1817,9 +1817,12 @@ type BatchResponse struct {
 	// The endpoint of a less busy node of the region. A client may move there.
 	Redirect string `protobuf:"bytes,4,opt,name=redirect,proto3" json:"redirect,omitempty"`
 	// The node is much slower than the others of its region: prefer another one until a response lacks this field.
-	Slow          bool `protobuf:"varint,5,opt,name=slow,proto3" json:"slow,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Slow bool `protobuf:"varint,5,opt,name=slow,proto3" json:"slow,omitempty"`
+	// Unless it is 0, the node's network is congested. While operations are in flight,
+	// a client should send its requests at least this many microseconds apart.
+	SendIntervalUs uint32 `protobuf:"varint,6,opt,name=send_interval_us,json=sendIntervalUs,proto3" json:"send_interval_us,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BatchResponse) Reset() {
@@ -1885,6 +1888,13 @@ func (x *BatchResponse) GetSlow() bool {
 		return x.Slow
 	}
 	return false
+}
+
+func (x *BatchResponse) GetSendIntervalUs() uint32 {
+	if x != nil {
+		return x.SendIntervalUs
+	}
+	return 0
 }
 
 type ScanRequest struct {
@@ -3201,13 +3211,14 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\fBatchRequest\x125\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x15.cutline.v1.OperationR\n" +
-	"operations\"\xac\x01\n" +
+	"operations\"\xd6\x01\n" +
 	"\rBatchResponse\x12,\n" +
 	"\aresults\x18\x01 \x03(\v2\x12.cutline.v1.ResultR\aresults\x12!\n" +
 	"\fcluster_time\x18\x02 \x01(\x03R\vclusterTime\x12\x1a\n" +
 	"\bdraining\x18\x03 \x01(\bR\bdraining\x12\x1a\n" +
 	"\bredirect\x18\x04 \x01(\tR\bredirect\x12\x12\n" +
-	"\x04slow\x18\x05 \x01(\bR\x04slow\"\xa4\x01\n" +
+	"\x04slow\x18\x05 \x01(\bR\x04slow\x12(\n" +
+	"\x10send_interval_us\x18\x06 \x01(\rR\x0esendIntervalUs\"\xa4\x01\n" +
 	"\vScanRequest\x12*\n" +
 	"\x05range\x18\x01 \x01(\v2\x14.cutline.v1.KeyRangeR\x05range\x120\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x14.cutline.v1.SnapshotR\bsnapshot\x12\x18\n" +

@@ -656,6 +656,7 @@ func (m *BatchResponse) CloneVT() *BatchResponse {
 	r.Draining = m.Draining
 	r.Redirect = m.Redirect
 	r.Slow = m.Slow
+	r.SendIntervalUs = m.SendIntervalUs
 	if rhs := m.Results; rhs != nil {
 		tmpContainer := make([]*Result, len(rhs))
 		for k, v := range rhs {
@@ -2526,6 +2527,11 @@ func (m *BatchResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SendIntervalUs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SendIntervalUs))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Slow {
 		i--
 		if m.Slow {
@@ -4241,6 +4247,9 @@ func (m *BatchResponse) SizeVT() (n int) {
 	}
 	if m.Slow {
 		n += 2
+	}
+	if m.SendIntervalUs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SendIntervalUs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8211,6 +8220,25 @@ func (m *BatchResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Slow = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendIntervalUs", wireType)
+			}
+			m.SendIntervalUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SendIntervalUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14216,6 +14244,25 @@ func (m *BatchResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.Slow = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SendIntervalUs", wireType)
+			}
+			m.SendIntervalUs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SendIntervalUs |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

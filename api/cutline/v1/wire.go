@@ -6,6 +6,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -18,11 +19,12 @@ const (
 	bytesField  = uint64(protowire.BytesType)
 	// elementTag starts an element of BatchRequest.operations, BatchResponse.results
 	// or ScanResponse.rows.
-	elementTag     = 1<<3 | bytesField
-	clusterTimeTag = 2<<3 | varintField
-	drainingTag    = 3<<3 | varintField
-	redirectTag    = 4<<3 | bytesField
-	slowTag        = 5<<3 | varintField
+	elementTag      = 1<<3 | bytesField
+	clusterTimeTag  = 2<<3 | varintField
+	drainingTag     = 3<<3 | varintField
+	redirectTag     = 4<<3 | bytesField
+	slowTag         = 5<<3 | varintField
+	sendIntervalTag = 6<<3 | varintField
 )
 
 var errMalformed = errors.New("the message is not valid protobuf")
@@ -212,6 +214,8 @@ func (b *ResponseBuffer) Decode(message []byte) error {
 			b.Response.ClusterTime = int64(reader.integer)
 		case drainingTag:
 			b.Response.Draining = reader.integer != 0
+		case sendIntervalTag:
+			b.Response.SendIntervalUs = uint32(reader.integer)
 		case redirectTag:
 			b.Response.Redirect = string(reader.content)
 		case slowTag:
@@ -318,6 +322,11 @@ func AppendResponseStatus(buffer []byte, clusterTime int64, isDraining bool) []b
 
 // AppendSlowFlag sets the field slow in an encoded BatchResponse.
 func AppendSlowFlag(buffer []byte) []byte { return append(buffer, byte(slowTag), 1) }
+
+// AppendSendInterval appends the field send_interval_us to an encoded BatchResponse.
+func AppendSendInterval(buffer []byte, interval time.Duration) []byte {
+	return binary.AppendUvarint(append(buffer, byte(sendIntervalTag)), uint64(interval.Microseconds()))
+}
 
 // AppendRedirect appends the field redirect to an encoded BatchResponse.
 func AppendRedirect(buffer []byte, endpoint string) []byte {

@@ -1,0 +1,25 @@
+package peer
+
+import (
+	"time"
+
+	"github.com/muralto/cutline/internal/flow"
+	"github.com/muralto/cutline/internal/transport"
+)
+
+// GetLinkLoad returns the judgement of this node's network.
+func (e *Endpoint) GetLinkLoad() *flow.LinkLoad { return &e.linkLoad }
+
+// recordRegionalRoundTrip is safe for concurrent use.
+func (e *Endpoint) recordRegionalRoundTrip(roundTrip, now time.Duration) {
+	e.linkLoad.RecordRoundTrip(roundTrip, now)
+	if e.config.Background != nil {
+		e.config.Background.RecordRoundTrip(roundTrip)
+	}
+}
+
+func (e *Endpoint) updateCompression(now time.Duration) {
+	if compressor, canCompress := e.config.Network.(transport.Compressor); canCompress {
+		compressor.SetCompression(e.linkLoad.IsCongested(now))
+	}
+}
