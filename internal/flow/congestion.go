@@ -10,12 +10,14 @@ const (
 	minSampleCount = 10
 	maxSampleCount = 1024
 	maxSampleAge   = time.Second
-	// The baseline moves by 1/baselineWeight of its distance from each measurement.
-	baselineWeight = 32
-	// A latency of up to 1/toleranceDivisor above the baseline is normal.
-	toleranceDivisor = 4
-	// So is one within noiseFactor times the noise, up to half of the baseline.
-	noiseFactor = 3
+	// The baseline moves by 1/slowWeight of its distance from a measurement, or by 1/fastWeight if that is
+	// clearly lower. A baseline from an earlier, higher load would let background work take the difference.
+	slowWeight = 32
+	fastWeight = 4
+	// A latency is normal up to noiseFactor times the noise above the baseline, within these shares of the baseline.
+	noiseFactor       = 2
+	minToleratedShare = 0.2
+	maxToleratedShare = 0.5
 )
 
 // verdict is what the recent samples of a congestionDetector show.
@@ -43,8 +45,10 @@ type congestionDetector struct {
 	startAt time.Duration
 	// isActive is set if there were enough samples then.
 	isActive bool
-	// baseline is 0 until the first measurement. noise is the mean distance of such measurements from it.
-	baseline, noise time.Duration
+	// baseline and previous, the last measurement, are 0 until there is one.
+	baseline, previous time.Duration
+	// noise is the mean relative difference between consecutive measurements without background work.
+	noise float64
 }
 
 func (d *congestionDetector) addSample(latency time.Duration) {
@@ -71,27 +75,42 @@ func (d *congestionDetector) judgeSamples(now time.Duration, isBackgroundMinimal
 	}
 	slices.Sort(samples)
 	latency := samples[int(d.quantile*float64(len(samples)-1))]
-	if d.baseline == 0 {
-		d.baseline = latency
-	}
-	tolerance := max(d.baseline/toleranceDivisor, noiseFactor*d.noise, d.minThreshold-d.baseline)
-	threshold := d.baseline + tolerance
-	// The baseline rises only while background work is minimal. Otherwise it would follow the delay that
-	// the work causes. If the foreground itself becomes slower, the work first falls to its floor.
-	if isBackgroundMinimal || latency < d.baseline-d.noise {
-		// One long stall must not raise the baseline for many seconds.
-		distance := min(latency-d.baseline, d.baseline)
-		d.baseline += distance / baselineWeight
-		d.noise += (distance.Abs() - d.noise) / baselineWeight
-		d.noise = min(d.noise, d.baseline/(2*noiseFactor))
-	}
+	d.updateBaseline(max(latency, 1), isBackgroundMinimal)
+	tolerance := d.getTolerance()
 	switch {
-	case latency > threshold:
+	case latency <= d.minThreshold:
+		return verdictNormal
+	case latency > d.baseline+tolerance:
 		return verdictCongested
-	case isBackgroundMinimal && latency > d.baseline+d.baseline/16+d.noise && latency > d.minThreshold:
+	case isBackgroundMinimal && latency > d.baseline+tolerance/4:
 		// The baseline is still rising. More work now would freeze it, with most of the tolerance used up.
 		return verdictPending
 	default:
 		return verdictNormal
 	}
+}
+
+func (d *congestionDetector) getTolerance() time.Duration {
+	share := min(max(noiseFactor*d.noise, minToleratedShare), maxToleratedShare)
+	return time.Duration(share * float64(d.baseline))
+}
+
+// updateBaseline raises the baseline only while background work is minimal. Otherwise it would follow the delay
+// that the work causes. If the foreground itself becomes slower, the work first falls to its floor.
+func (d *congestionDetector) updateBaseline(latency time.Duration, isBackgroundMinimal bool) {
+	distance := latency - d.baseline
+	switch {
+	case d.baseline == 0:
+		d.baseline = latency
+	case distance < -d.getTolerance():
+		d.baseline += distance / fastWeight
+	case isBackgroundMinimal:
+		// One long stall must not raise the baseline for many seconds.
+		d.baseline += min(distance, d.baseline) / slowWeight
+		change := float64((latency - d.previous).Abs()) / float64(max(latency, d.previous))
+		d.noise += (change - d.noise) / slowWeight
+	case distance < 0:
+		d.baseline += distance / slowWeight
+	}
+	d.previous = latency
 }
