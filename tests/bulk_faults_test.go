@@ -114,8 +114,10 @@ func TestInterruptedOperationsAreNeverTakenAsComplete(t *testing.T) {
 	complete, failed, killed := filepath.Join(t.TempDir(), "complete"), t.TempDir(), t.TempDir()
 	source.runCommand("backup", complete).requireExitCode(t, 0)
 
-	// Without region r01, a backup writes the files of r00 and then waits.
+	// Without region r01, a backup writes the files of r00 and then waits. A partition blocks only the
+	// traffic between nodes, and a backup reads from replicas directly, so the nodes are also stopped.
 	requireNoError(t, source.Partition("r01"))
+	source.killNodes("r01-n0", "r01-n1", "r01-n2")
 	arguments := []string{"backup", "--endpoints", source.ListEndpoints("r00")[0], "--as-of", fmt.Sprint(source.client.GetHighestRevision())}
 	process := exec.CommandContext(t.Context(), binaryPath, append(arguments, killed, "--timeout", "60s")...)
 	requireNoError(t, process.Start())
