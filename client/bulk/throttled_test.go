@@ -70,8 +70,8 @@ func (n *throttledNode) admitBatch(operation *cutlinev1.Operation) (*cutlinev1.R
 	return result, delay
 }
 
-func TestThrottledImportSendsFewBytesTwice(t *testing.T) {
-	t.Parallel()
+// importThrottled imports rowCount rows of 1 kB, and returns how often the node received each byte.
+func importThrottled(t *testing.T, config client.Config, rowCount int64) float64 {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
@@ -82,14 +82,15 @@ func TestThrottledImportSendsFewBytesTwice(t *testing.T) {
 	cutlinev1.RegisterBulkServer(server, node)
 	go func() { _ = server.Serve(listener) }()
 	defer server.Stop()
-	store, err := client.New(client.Config{
-		Endpoints: []string{listener.Addr().String()}, UseGRPCStream: true, Timeout: time.Minute})
+	config.Endpoints = []string{listener.Addr().String()}
+	config.UseGRPCStream = true
+	config.Timeout = time.Minute
+	store, err := client.New(config)
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer func() { _ = store.Close() }()
 
-	const rowCount = 6000
 	text := []byte("key,value\n")
 	for index := range rowCount {
 		text = fmt.Appendf(text, "%d,%01000d\n", index, index)
@@ -100,9 +101,19 @@ func TestThrottledImportSendsFewBytesTwice(t *testing.T) {
 	}
 	node.mutex.Lock()
 	defer node.mutex.Unlock()
-	ratio := float64(node.receivedBytes) / float64(node.storedBytes)
+	return float64(node.receivedBytes) / float64(node.storedBytes)
+}
+
+func TestThrottledImportSendsFewBytesTwice(t *testing.T) {
+	t.Parallel()
+	ratio := importThrottled(t, client.Config{}, 6000)
 	t.Logf("the node received each byte %.2f times", ratio)
 	if ratio > 2 {
 		t.Error("expected at most 2 times")
 	}
+}
+
+func TestImportRepeatsBatchesThatItsClientRefuses(t *testing.T) {
+	t.Parallel()
+	importThrottled(t, client.Config{MaxOutstanding: 1}, 600)
 }

@@ -24,6 +24,8 @@ const (
 	// once in maxRefreshInterval, because leaders change.
 	minRefreshInterval = 200 * time.Millisecond
 	maxRefreshInterval = 5 * time.Second
+	// overloadDelay separates the requests of a batch, which an overloaded client may refuse at once.
+	overloadDelay = 200 * time.Millisecond
 )
 
 // WriteOptions are the options of every operation that writes rows.
@@ -263,15 +265,17 @@ func (w *writer) sendBatch(sent *batch) (hasEffect bool, err error) {
 	return hasEffect, nil
 }
 
-// sendCommand writes the leading rows of encoded that lie in one cell. A throttled node may refuse
-// them for longer than one request can last. They then had no effect, so a new request follows, until the
-// watchdog finds that no batch makes progress.
+// sendCommand writes the leading rows of encoded that lie in one cell. A request that ends as overloaded
+// had no effect, so a new one follows, until the watchdog finds that no batch makes progress.
 func (w *writer) sendCommand(encoded []byte) (client.RowBatchResult, error) {
 	for {
-		startTime := time.Now()
 		result, err := w.rows.WriteRowBatch(w.ctx, encoded, w.options...)
-		hasTimedOut := time.Since(startTime) > cutlinev1.MaxTimeout/2
-		if !errors.Is(err, client.ErrRefused) || !hasTimedOut || w.ctx.Err() != nil {
+		if cutlinev1.FindError(err).GetCode() != cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED {
+			return result, err
+		}
+		select {
+		case <-time.After(overloadDelay):
+		case <-w.ctx.Done():
 			return result, err
 		}
 	}
