@@ -158,8 +158,7 @@ func syncRegularFile(file *os.File) error {
 }
 
 func (r *bulkRun) timeCommand(ctx context.Context, name string, output io.Writer, arguments ...string) error {
-	command := exec.CommandContext(ctx, r.binaryPath, append(arguments, "--endpoints", strings.Join(r.cluster.ListEndpoints(), ","))...)
-	command.Stdout, command.Stderr = output, os.Stderr
+	command := r.newCommand(ctx, output, arguments...)
 	var elapsed time.Duration
 	nodes, err := r.measureUsage(ctx, func() error {
 		startTime := time.Now()
@@ -177,4 +176,13 @@ func (r *bulkRun) timeCommand(ctx context.Context, name string, output io.Writer
 		nodes.cpuSeconds, nodes.peakResidentMiB, nodes.writtenBytes/1e9, nodes.electionCount)
 	r.figures = append(r.figures, fmt.Sprintf("%s %.2f (%d)", name, rate, peakMiB))
 	return nil
+}
+
+// newCommand returns a cutline command for the cluster of the scenario.
+func (e *environment) newCommand(ctx context.Context, output io.Writer, arguments ...string) *exec.Cmd {
+	endpoints := strings.Join(e.cluster.ListEndpoints(), ",")
+	command := exec.CommandContext(ctx, e.binaryPath, append(arguments, "--endpoints", endpoints)...)
+	command.Stdout = output
+	command.Stderr = os.Stderr
+	return command
 }

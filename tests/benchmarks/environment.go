@@ -39,6 +39,8 @@ type environment struct {
 	status *cutlinev1.Status
 	// failedNode names the node that the scenario has stopped, if any.
 	failedNode string
+	// removedNodes names the nodes that it has decommissioned.
+	removedNodes []string
 	// configureCluster, if set, changes the cluster of the scenario, which then has up to maxNodeCount nodes.
 	configureCluster func(*devcluster.Config)
 	maxNodeCount     int
@@ -144,7 +146,8 @@ func (e *environment) stopCluster(hasFailed bool) (err error) {
 		return errors.Join(err, os.RemoveAll(e.directory))
 	}
 	for _, node := range e.cluster.ListNodes() {
-		if node.Name != e.failedNode && !e.cluster.IsRunning(node.Name) {
+		shouldRun := node.Name != e.failedNode && !slices.Contains(e.removedNodes, node.Name)
+		if shouldRun && !e.cluster.IsRunning(node.Name) {
 			err = errors.Join(err, fmt.Errorf("node %s has exited", node.Name))
 		}
 	}

@@ -43,6 +43,7 @@ var scenarios = map[string]scenario{
 	"hot-key":    measureHotKey,
 	"overload":   measureOverload,
 	"scan":       measureScans,
+	"background": measureBackgroundWork,
 	"restart":    measureRestart,
 	"idle":       measureIdleLatency,
 	"split":      measureSplits,
