@@ -15,7 +15,7 @@ import (
 
 const (
 	// While a getServer has minPacedGetCount unanswered gets, it takes requests once per
-	// getInterval, so that they share a read round.
+	// getInterval, or less often where round trips are long, so that they share a read round.
 	minPacedGetCount = 64
 	getInterval      = time.Millisecond
 	maxPrefetchBytes = 16 << 10
@@ -70,7 +70,7 @@ func (s *getServer) handleRequests(messages []peerMessage) time.Duration {
 	}
 	s.reader.ConfirmReads()
 	if len(messages) > 0 && s.waitingCount >= minPacedGetCount {
-		return getInterval
+		return max(getInterval, s.gateway.config.Endpoint.GetLinkLoad().GetReadInterval())
 	}
 	return 0
 }

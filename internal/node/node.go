@@ -221,7 +221,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		ReadPacing: cmp.Or(tuning.ReadPacing, defaultReadPacing), WritePacing: cmp.Or(tuning.WritePacing, defaultWritePacing),
 		Splits: tuning.Splits, LoopCount: len(loops), OnSplits: n.handleSplits,
 		HasFullPeer: n.endpoint.HasFullPeer, CheckQuorumGrowth: n.checkQuorumGrowth,
-		MemoryBudget: config.Budgets.MemoryBytes,
+		MemoryBudget: config.Budgets.MemoryBytes, GetWriteInterval: n.endpoint.GetLinkLoad().GetWriteInterval,
 	})
 	n.Replicas.SetFeatureLevel(n.GetDirectory().FeatureLevel)
 	n.Replicas.SetKeyGroups(n.GetDirectory().GetKeyGroups())

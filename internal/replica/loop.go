@@ -57,6 +57,7 @@ func newEventLoop(loopExecutor executor.Executor, manager *Manager) *eventLoop {
 	l := &eventLoop{executor: loopExecutor, clock: manager.config.Clock, reader: manager.NewReader(loopExecutor, nil)}
 	l.reads.loop, l.reads.drainTask, l.reads.pacer.pacing = l, l.reads.drainAttempts, manager.config.ReadPacing
 	l.writes.loop, l.writes.drainTask, l.writes.pacer.pacing, l.writes.isWrite = l, l.writes.drainAttempts, manager.config.WritePacing, true
+	l.writes.pacer.getMinInterval = manager.config.GetWriteInterval
 	return l
 }
 

@@ -21,6 +21,8 @@ type pacer struct {
 	windowStart  time.Duration
 	attemptCount int
 	isBusy       bool
+	// getMinInterval, if set, raises the interval of pacing to its result.
+	getMinInterval func() time.Duration
 }
 
 // recordBatch counts a batch, and returns the interval until the next one.
@@ -30,8 +32,12 @@ func (p *pacer) recordBatch(now time.Duration, attemptCount int) time.Duration {
 		p.isBusy = float64(p.attemptCount) >= float64(p.pacing.MinRate)*elapsed.Seconds()
 		p.windowStart, p.attemptCount = now, 0
 	}
-	if p.isBusy {
+	switch {
+	case !p.isBusy:
+		return 0
+	case p.getMinInterval == nil:
 		return p.pacing.Interval
+	default:
+		return max(p.pacing.Interval, p.getMinInterval())
 	}
-	return 0
 }
