@@ -30,9 +30,22 @@ type PollerConfig struct {
 	// activeCount sockets are updated. Otherwise it starts as soon as there is work.
 	IsLoaded func(activeCount int) bool
 	Interval time.Duration
+	// GetCongestedInterval, if set, returns the time between the rounds of a loaded poller whose requests wait
+	// for a slow network. A result of up to Interval has no effect.
+	GetCongestedInterval func() time.Duration
 	// KeepsThread makes a loaded poller sleep in the kernel. It then stays on one thread and mostly
 	// on one core, and wakes no other thread, but the process needs a spare processor for it.
 	KeepsThread bool
+}
+
+// getLoadedInterval returns the time between the rounds of a loaded poller, which take roundDuration each.
+func (c *PollerConfig) getLoadedInterval(roundDuration time.Duration) time.Duration {
+	if c.GetCongestedInterval != nil {
+		if interval := c.GetCongestedInterval(); interval > c.Interval {
+			return interval
+		}
+	}
+	return min(c.Interval, idleFactor*roundDuration)
 }
 
 // Poller serves many sockets on one goroutine, in rounds. A round reads all ready sockets,
@@ -142,7 +155,7 @@ func (p *Poller) runLoop() {
 		isPaced := p.config.IsLoaded(len(p.listed))
 		if retryAt := p.updateSockets(); isPaced {
 			roundDuration += (min(p.config.GetElapsed()-startAt, p.config.Interval) - roundDuration) / averagedRoundCount
-			events = p.waitForInterval(startAt + min(p.config.Interval, idleFactor*roundDuration))
+			events = p.waitForInterval(startAt + p.config.getLoadedInterval(roundDuration))
 		} else {
 			events = p.waitForWork(retryAt)
 		}

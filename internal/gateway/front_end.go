@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/directory"
@@ -29,6 +30,11 @@ func (g *Gateway) NewFrontEnd(owner executor.Executor) *FrontEnd {
 		forwarder: forwarder,
 		lateGets:  lateGetMonitor{forwarder: forwarder},
 	}
+}
+
+// GetPollInterval returns how long the busy executor of a FrontEnd may sleep between its rounds.
+func (g *Gateway) GetPollInterval() time.Duration {
+	return g.config.Endpoint.GetLinkLoad().GetPollInterval()
 }
 
 func (f *FrontEnd) getBatch() *batch {

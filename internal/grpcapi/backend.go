@@ -82,4 +82,6 @@ type storeBackend struct {
 	forCalls *storeBackend
 
 	listBoundaries func(keys keyspace.Range) [][]byte
+	// getPollInterval is the GetCongestedInterval of the pollers. It may be nil.
+	getPollInterval func() time.Duration
 }

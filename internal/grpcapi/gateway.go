@@ -19,14 +19,15 @@ type StoreBackend struct {
 // SetStore starts serving Store calls, and makes the server SERVING unless it is draining.
 func (s *Server) SetStore(backend StoreBackend) {
 	s.setBackend(&storeBackend{
-		keys:           backend.Gateway,
-		cells:          backend.Gateway,
-		root:           backend.Root,
-		feeds:          backend.Feeds,
-		placement:      backend.Placement,
-		access:         backend.Access,
-		listBoundaries: backend.Gateway.ListBoundaries,
-		newFrontEnd:    func(owner executor.Executor) frontEnd { return backend.Gateway.NewFrontEnd(owner) },
+		keys:            backend.Gateway,
+		cells:           backend.Gateway,
+		root:            backend.Root,
+		feeds:           backend.Feeds,
+		placement:       backend.Placement,
+		access:          backend.Access,
+		listBoundaries:  backend.Gateway.ListBoundaries,
+		getPollInterval: backend.Gateway.GetPollInterval,
+		newFrontEnd:     func(owner executor.Executor) frontEnd { return backend.Gateway.NewFrontEnd(owner) },
 		openScan: func(request *cutlinev1.ScanRequest, digestOnly bool, done func(pageReader, error)) {
 			backend.Gateway.OpenScan(request, digestOnly, func(scan *gateway.Scan, err error) { done(scan, err) })
 		},

@@ -16,7 +16,7 @@ import (
 
 const (
 	// While a poller has minPacedOperations unanswered operations, it reads requests and
-	// writes responses once per pollInterval. With fewer it reacts at once.
+	// writes responses once per pollInterval, or less often where round trips are long. With fewer it reacts at once.
 	pollInterval       = time.Millisecond
 	minPacedOperations = 64
 	coresPerPoller     = 2
@@ -93,7 +93,10 @@ func (p *pollerSet) selectPoller(server *Server) *poller {
 		shared := newDispatcher(backend.keys)
 		started, err := frames.StartPoller(server.closing, frames.PollerConfig{
 			GetElapsed: server.getElapsed, FinishReads: shared.executeOperations, Interval: pollInterval, KeepsThread: true,
-			IsLoaded: func(activeCount int) bool { return activeCount > 0 && shared.usedCount.Load() >= minPacedOperations },
+			GetCongestedInterval: backend.getPollInterval,
+			IsLoaded: func(activeCount int) bool {
+				return activeCount > 0 && shared.usedCount.Load() >= minPacedOperations
+			},
 		})
 		if err != nil {
 			return nil
