@@ -101,6 +101,13 @@ func (n *Network) DeferReceipt(delay time.Duration, done func()) bool {
 	return isDeferrer && !hasDelay && deferrer.DeferReceipt(delay, done)
 }
 
+// SetMinRoundInterval implements transport.FramePacer.
+func (n *Network) SetMinRoundInterval(interval time.Duration) {
+	if pacer, isPacer := n.inner.(transport.FramePacer); isPacer {
+		pacer.SetMinRoundInterval(interval)
+	}
+}
+
 // Close stops following the file and drops delayed messages. It does not close
 // the inner network.
 func (n *Network) Close() error {

@@ -291,6 +291,7 @@ func (e *Endpoint) handleTick() {
 	e.updateFullPeers(peers)
 	e.pushDirectory(peers, now)
 	e.updateCompression(now)
+	e.updateFrameInterval()
 	e.tickVerification(now)
 	e.failCalls(func(call *pendingCall) bool { return now >= call.deadline })
 	e.lastTickAt = now

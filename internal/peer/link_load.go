@@ -23,3 +23,9 @@ func (e *Endpoint) updateCompression(now time.Duration) {
 		compressor.SetCompression(e.linkLoad.IsCongested(now))
 	}
 }
+
+func (e *Endpoint) updateFrameInterval() {
+	if pacer, isPacer := e.config.Network.(transport.FramePacer); isPacer {
+		pacer.SetMinRoundInterval(e.linkLoad.GetFrameInterval())
+	}
+}

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -21,6 +22,18 @@ const (
 	pacingBackoff = 50 * time.Millisecond
 )
 
+// FramePacer is a Network that writes its frames in rounds while many peers are busy.
+type FramePacer interface {
+	// SetMinRoundInterval lengthens the rounds within the region to interval, or to their upper bound if that is
+	// less. It does not start rounds.
+	SetMinRoundInterval(interval time.Duration)
+}
+
+// SetMinRoundInterval implements FramePacer.
+func (t *TCP) SetMinRoundInterval(interval time.Duration) {
+	t.regionalPacer.minInterval.Store(int64(interval))
+}
+
 // pacer bounds the rate of frames on the control connections within this node's region, or on the
 // client connections to other regions.
 // A frame costs far more than a message in it, and the same traffic spread over more peers
@@ -30,6 +43,7 @@ const (
 // The mutex of a sender is locked before that of its pacer.
 type pacer struct {
 	intervalPerPeer time.Duration
+	minInterval     atomic.Int64
 
 	mutex    sync.Mutex
 	isPacing bool
@@ -71,7 +85,8 @@ func (p *pacer) recordFrame(s *sender, now time.Time) bool {
 }
 
 func (p *pacer) getRoundInterval(peerCount int) time.Duration {
-	return min(time.Duration(peerCount)*p.intervalPerPeer, maxRoundInterval)
+	interval := max(time.Duration(peerCount)*p.intervalPerPeer, time.Duration(p.minInterval.Load()))
+	return min(interval, maxRoundInterval)
 }
 
 // runRounds writes the deferred frames until a round has few of them.

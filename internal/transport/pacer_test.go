@@ -164,3 +164,36 @@ func TestMessagesToManyPeersArriveOnceAndInOrder(t *testing.T) {
 		}
 	}
 }
+
+func TestMinRoundIntervalLengthensOnlyRegionalRounds(t *testing.T) {
+	const peerCount = 4
+	for name, test := range map[string]struct {
+		region                string
+		minInterval, expected time.Duration
+	}{
+		"fast network": {"home", intervalPerPeer, peerCount * intervalPerPeer},
+		"slow network": {"home", 5 * time.Millisecond, 5 * time.Millisecond},
+		"upper bound":  {"home", time.Second, maxRoundInterval},
+		"other region": {"remote", time.Second, peerCount * intervalPerRemotePeer},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			f := newPacingFixture(slices.Repeat([]string{test.region}, peerCount))
+			defer f.goroutines.Wait()
+			f.SetMinRoundInterval(test.minInterval)
+			if f.sendMessage(0, LaneClient, 1) {
+				t.Errorf("%s: the frame of an idle node is deferred", name)
+			}
+			for index := range 4 * peerCount {
+				f.sendMessage(index%peerCount, LaneClient, 1)
+			}
+			startAt := time.Now()
+			for f.isFrameDeferred(0, LaneClient) {
+				time.Sleep(intervalPerPeer)
+				synctest.Wait()
+			}
+			if elapsed := time.Since(startAt); elapsed != test.expected {
+				t.Errorf("%s: the frame was deferred for %v, expected %v", name, elapsed, test.expected)
+			}
+		})
+	}
+}
