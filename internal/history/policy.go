@@ -4,6 +4,8 @@ import (
 	"math"
 	"slices"
 
+	"github.com/zeebo/xxh3"
+
 	"github.com/muralto/cutline/internal/cut"
 	"github.com/muralto/cutline/internal/keyspace"
 )
@@ -15,6 +17,9 @@ const (
 	// maxMergeBytes in total. The deltas of a busy cell are too large for it.
 	minMergeInputs = 4
 	maxMergeBytes  = 32 << 20
+
+	// A cell whose live table has loadGrowthFactor times the size of its base counts as newly loaded.
+	loadGrowthFactor = 4
 
 	// A base that only frees space is written once the floor is this far (in
 	// revisions, which are microseconds) beyond the base or the pin: a minute, or as
@@ -89,7 +94,18 @@ func (p *planner) isBaseDue(c chain) bool {
 // isHeadMostlyLive reports whether the deltas of the head have mostly added keys, as in a load,
 // and are still few enough to read (journal/bulk-writes.md).
 func (p *planner) isHeadMostlyLive() bool {
-	return len(p.head.deltas) < maxOpenFiles && sumUncompressedSizes(p.head.listFiles()) < p.liveBytes
+	return len(p.head.deltas) < maxOpenFiles && sumUncompressedSizes(p.head.listFiles()) < p.getLiveLimitBytes()
+}
+
+// getLiveLimitBytes returns the size below which the head is mostly live. A cell that was filled after its last
+// base has a pseudorandom factor in [1, 2). Without it, all cells of one load would write their first bases at the
+// same time, as soon as a few of their keys are overwritten (journal/pacing.md).
+func (p *planner) getLiveLimitBytes() int64 {
+	hasGrown := p.head.base == nil || p.head.base.getUncompressedSize() < p.liveBytes/loadGrowthFactor
+	if !hasGrown {
+		return p.liveBytes
+	}
+	return p.liveBytes * (100 + int64(xxh3.Hash(p.keys.Start)%100)) / 100
 }
 
 // getBaseIntervalBytes returns the size of the deltas after which the base f is replaced:
