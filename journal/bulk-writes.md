@@ -123,11 +123,66 @@ bytes and the user time are the reliable figures.
 
 `scan` copied each row three times, and tested each byte. Borrowed rows, and tests of 8 bytes at once, raised CSV from 0.96 to 2.11M rows/s and JSON from 1.43 to 2.84 (bf3b794, one run each).
 
+The collector's headroom [follows the allocation rate](scheduling.md), so a load grew the heap to its maximum of 1.25 GiB of new pages. Leaving objects above
+32 KiB out of that rate (81f9153) took a shuffled import from 3.18 and 3.62 s to 2.82 and 2.92 s, in a busy hour.
+
+## Bytes and hops on separate machines
+
+**Problem.** 150M keys of the main job took 185 s on 12 eight-core servers, whose networks carry 130-250 MB/s and whose disks write 160-280 MB/s. Half of their
+cores idled. The generator sent single puts through any node, so a row of about 250 bytes crossed the network four times and reached a disk six times.
+
+`make bench-load KEYS=6000000 CELLS=400 SCENARIO_FLAGS='-nodes 12'` counts those bytes on one machine. Three alternating runs:
+
+| | Million rows/s | Network bytes per row | Disk bytes per row | CPU µs per row |
+| --- | --- | --- | --- | --- |
+| Puts, to nodes of 0fa806d | 0.26, 0.27, 0.27 | 1,215 | 1,222-1,243 | 45-59 |
+| Row batches, at 063037e | 2.23, 2.17, 2.13 | 520 | 487-493 | 8.0 |
+| The same without merged runs | 2.13, 1.99, 1.92 | 523 | 481-493 | 8.6-8.9 |
+
+063037e also [compresses history files](compression.md), and its load ends before most history is flushed, so the disk column overstates the gain.
+Rehearsals on a shared machine, with 3M keys and two runs each, removed one change at a time. The network column there includes the traffic of other processes.
+
+| | Network bytes per row | Disk bytes per row |
+| --- | --- | --- |
+| All changes | 524, 527 | 449, 445 |
+| Without compressed entries | 938, 774 | 837, 839 |
+| Without routing to leaders | 806, 757 | 450, 456 |
+
+- **Row batches** alone (3bccd79) raised one such rehearsal from 0.08 to 0.34M rows/s. Drivers of other stores keep their puts.
+- **Compressed entries** (60187b5) had been rejected, because they save only the WAL's half of the disk. They also save on two of the three transfers. The leader compresses
+  a whole entry with S2, behind a feature level. Compression in the client would save on the third transfer too, but needs a new request, which every node on the way
+  must expand for validation and grants. It was not built.
+- **Routing** uses one `Client` for each leader, whose other endpoints are its fallback, so retries and failover needed no new path. It uses only configured
+  addresses: an advertised one may lead to another cluster.
+- **Merged runs.** 4 MiB of shuffled rows give each of 400 cells 10 KB. A producer now merges up to 32 MiB, until each cell has 96 KiB.
+- **A congestion window for each node** replaces the fixed 12 MiB, which 12 generators would have sent to a budget of 16 MiB. A mock node that stores 1 MiB/s received
+  each byte of a 6 MB import 4.91 times before, and 1.06 times after. The nodes' throttle delayed no batch in any of the runs above.
+
+## The shuffled import
+
+Three alternating runs of `make bench-bulk KEYS=2500000 CELLS=24 CPUS_PER_NODE=4`. Other commits lie between the two.
+
+| | 0fa806d | 063037e |
+| --- | --- | --- |
+| Shuffled import, million rows/s | 0.51, 0.95, 1.02 | 1.07, 1.10, 1.04 |
+| Its peak MiB of a node | 1,615-1,660 | 1,059-1,105 |
+| Its CPU seconds of the client | 10.3-11.3 | 8.7-9.2 |
+| Sorted import | 1.31, 1.24, 1.33 | 1.24, 1.18, 1.14 |
+| Restore | 1.37, 1.41, 1.33 | 1.19, 1.23, 0.95 |
+
+The run of 0.51 was the first on its machine, and met the most new pages. In two rehearsals on a shared machine, the new code reached 0.67 and 1.25.
+
+Half of the nodes' CPU cleared pages, and nearly half of those belonged to the Go heap. The first guess was that the last, small batch of each cell counted as
+a small allocation. Joining it to the one before, with the routing, saved only 150 MiB in one rehearsal. The heap profile then showed the cause: the 32 searches of
+`AscendingBatch.Prepare` escaped to the heap, because pointers to them were appended to a slice. That made 100 bytes of garbage per shuffled row, and 700 MB of
+headroom (f58e2ba). The client also no longer unquotes a JSON string that has no backslash.
+
 ## What remains
 
-- **The collector's headroom** [follows the allocation rate](scheduling.md), so a load grew the heap to its maximum of 1.25 GiB of new pages. Leaving objects above
-  32 KiB out of that rate (81f9153) took a shuffled import from 3.18 and 3.62 s to 2.82 and 2.92 s, in a busy hour, and the main job kept its maximal headroom.
-  That import still takes 26-34 CPU seconds on new nodes, against 7-12 for the sorted one that follows it; order and new pages were not separated.
-- **The disk** bounds bytes, not rows. Compressing batches would save at most the WAL's half, and cost decompression on the event loops; it was not built.
+- The new path has not run on separate machines. By extrapolation, each of 12 servers receives 6.5 GB and writes 6.1 GB for 150M keys, which
+  takes 50 s at 130 MB/s. History that is flushed or merged later adds to the writes.
+- Restore and sorted import of incompressible rows lost about 10% on one machine. Attempts to compress entries and history blocks, and the slow start of the
+  window, are candidates; they were not measured apart.
+- Half of the remaining network bytes are the client's uncompressed batches.
 - Sorting the whole file would make every insertion ascending, but needs temporary space of its size.
 - The children of a split start with their parent's leader, and five cells divide unevenly over two event loops.
