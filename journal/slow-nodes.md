@@ -92,6 +92,10 @@ control, and of 2.13 s with it. A timeline of the queues showed three causes, an
 
 Seeds 7-16 took no part in that choice. One of their 20 runs misses the target, with 2.10 s at seed 13, and none has an election.
 
+The runs with real processes above used 50,000 puts/s, about a fifth of the 232,000-243,000 that 33a7810 reached there in a closed loop. Half of that
+capacity was only rehearsed, once, on a shared machine where 117,000 puts/s were an overload before the fault. The outages were 4.5 s with two slow nodes
+and 5.9 s with three, without a leader change. The target of 2 s is therefore not established at that load.
+
 ## What remains
 
 - A node that stops for less than about a quarter of the time is not detected, and neither is one that alternates between slow and normal every second.
