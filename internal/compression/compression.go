@@ -1,5 +1,5 @@
-// Package compression compresses the blocks of history files and the pages of scans, in the block
-// format of S2. journal/compression.md compares the alternatives.
+// Package compression compresses the blocks of history files, scan pages, log entries and peer
+// frames, in the block format of S2. journal/compression.md compares the alternatives.
 package compression
 
 import (
@@ -18,18 +18,29 @@ type Buffer struct{ content []byte }
 // CompressBlock returns the compressed form of block, which is then shorter than block. If that would
 // save too little, it returns block itself and false.
 func (b *Buffer) CompressBlock(block []byte) (_ []byte, isCompressed bool) {
-	maxEncodedBytes := s2.MaxEncodedLen(len(block))
-	if maxEncodedBytes < 0 {
-		return block, false // The format cannot represent a block of 4 GiB.
-	}
-	b.content = s2.Encode(slices.Grow(b.content[:0], maxEncodedBytes), block)
-	if len(b.content) >= len(block)-len(block)/minSavingDivisor {
+	b.content, isCompressed = AppendCompressed(b.content[:0], block, len(block)-len(block)/minSavingDivisor-1)
+	if !isCompressed {
 		return block, false
 	}
 	return b.content, true
 }
 
-// AppendDecompressed reverses CompressBlock, and appends the block to buffer. It fails if the block
+// AppendCompressed appends the compressed form of block to buffer. If that form would exceed
+// maxBytes, it appends nothing and returns false.
+func AppendCompressed(buffer, block []byte, maxBytes int) (_ []byte, isAppended bool) {
+	maxEncodedBytes := s2.MaxEncodedLen(len(block))
+	if maxEncodedBytes < 0 {
+		return buffer, false // The format cannot represent a block of 4 GiB.
+	}
+	buffer = slices.Grow(buffer, maxEncodedBytes)
+	size := len(s2.Encode(buffer[len(buffer):cap(buffer)], block))
+	if size > maxBytes {
+		return buffer, false
+	}
+	return buffer[:len(buffer)+size], true
+}
+
+// AppendDecompressed reverses AppendCompressed, and appends the block to buffer. It fails if the block
 // would exceed maxBytes.
 func AppendDecompressed(buffer, compressed []byte, maxBytes int) ([]byte, error) {
 	size, err := s2.DecodedLen(compressed)

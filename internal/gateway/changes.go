@@ -5,6 +5,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/clock"
 	"github.com/muralto/cutline/internal/codec"
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/history"
@@ -51,7 +52,7 @@ func (g *Gateway) CheckRevision(name string, revision int64) *cutlinev1.Error {
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "%s is %d; it must not be negative", name, revision)
 	case now == 0:
 		return errClockNotValid
-	case revision > now+maxClockSkew:
+	case revision > now+clock.MaxSkew:
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "%s %d is in the future; cluster time is %d", name, revision, now)
 	}
 	return nil

@@ -30,15 +30,8 @@ import (
 	"github.com/muralto/cutline/internal/replica"
 )
 
-const (
-	// callsPerAllocation bounds the memory that one slow call retains.
-	callsPerAllocation = 32
-	// A write waits while its after_revision is more than maxRevisionLead ahead of
-	// cluster time, which bounds how far revisions can run ahead.
-	maxRevisionLead = int64(time.Second / time.Microsecond)
-	// maxClockSkew is the lead above which a time from a caller is invalid.
-	maxClockSkew = int64(5 * time.Second / time.Microsecond)
-)
+// callsPerAllocation bounds the memory that one slow call retains.
+const callsPerAllocation = 32
 
 // Root resolves snapshots.
 type Root interface {
@@ -248,9 +241,9 @@ func (b *batch) prepareWrite(c *call) *cutlinev1.Error {
 	switch {
 	case now == 0:
 		return errClockNotValid
-	case operation.AfterRevision > now+maxClockSkew:
+	case operation.AfterRevision > now+clock.MaxSkew:
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "after_revision %d is far ahead of cluster time %d", operation.AfterRevision, now)
-	case operation.Deadline > now+cutlinev1.MaxTimeout.Microseconds()+maxClockSkew:
+	case operation.Deadline > now+cutlinev1.MaxTimeout.Microseconds()+clock.MaxSkew:
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "deadline %d is more than %v ahead of cluster time %d", operation.Deadline, cutlinev1.MaxTimeout, now)
 	case operation.AfterRevision > now && operation.AfterRevision > now+b.gateway.getMaxRevisionLead(operation.Type):
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "after_revision %d is ahead of cluster time %d", operation.AfterRevision, now)
@@ -258,7 +251,7 @@ func (b *batch) prepareWrite(c *call) *cutlinev1.Error {
 	if len(operation.RequestId) == 0 {
 		id := binary.LittleEndian.AppendUint64(make([]byte, 0, cutlinev1.RequestIDBytes), b.gateway.requestIDPrefix)
 		operation.RequestId = binary.LittleEndian.AppendUint64(id, b.gateway.requestCount.Add(1))
-		operation.Deadline = now + (c.deadline - b.now).Microseconds() + 2*maxRevisionLead
+		operation.Deadline = now + (c.deadline - b.now).Microseconds() + 2*clock.MaxRevisionLead
 	}
 	return nil
 }

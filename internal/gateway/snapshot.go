@@ -4,6 +4,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/clock"
 	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/keyspace"
 	"github.com/muralto/cutline/internal/replica"
@@ -11,7 +12,7 @@ import (
 
 // MaxAsOfLead is how far the time of an as-of read may be ahead of this node's
 // cluster time. It admits every revision that a cell can have assigned.
-const MaxAsOfLead = maxRevisionLead + maxRevisionLead/2
+const MaxAsOfLead = clock.MaxRevisionLead + clock.MaxRevisionLead/2
 
 // Get reads one key, from request.Snapshot if that is set.
 func (g *Gateway) Get(request *cutlinev1.GetRequest, timeout time.Duration, done func(*cutlinev1.GetResponse, error)) {

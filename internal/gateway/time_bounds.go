@@ -1,6 +1,9 @@
 package gateway
 
-import cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+import (
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/clock"
+)
 
 // TimeBounds holds the lowest and the highest cluster time of any node, as far as this node has
 // measured them. Both are 0 while the clock of this node is not valid.
@@ -31,5 +34,5 @@ func (g *Gateway) getMaxRevisionLead(operationType cutlinev1.OperationType) int6
 	if operationType == cutlinev1.OperationType_OPERATION_TYPE_ADVANCE {
 		return g.config.Endpoint.GetClockSpread().Lead.Microseconds()
 	}
-	return maxRevisionLead
+	return clock.MaxRevisionLead
 }

@@ -2,11 +2,9 @@ package transport
 
 import (
 	"fmt"
-	"slices"
-
-	"github.com/klauspost/compress/s2"
 
 	"github.com/muralto/cutline/internal/codec"
+	"github.com/muralto/cutline/internal/compression"
 )
 
 const (
@@ -42,24 +40,20 @@ func compressFrame(frame *[]byte) bool {
 	}
 	spare := newFrame()
 	defer framePool.Put(spare)
-	*spare = slices.Grow(*spare, s2.MaxEncodedLen(len(payload)))
-	compressedBytes := len(s2.Encode((*spare)[frameHeaderBytes:cap(*spare)], payload))
-	if compressedBytes > len(payload)-len(payload)/minSavingDivisor {
+	encoded, isCompressed := compression.AppendCompressed(*spare, payload, len(payload)-len(payload)/minSavingDivisor)
+	*spare = encoded
+	if !isCompressed {
 		return false
 	}
-	*frame, *spare = (*spare)[:frameHeaderBytes+compressedBytes], *frame
+	*frame, *spare = *spare, *frame
 	return true
 }
 
 // decompressPayload returns the content of compressed in new memory, unless it has more than limitBytes.
 func decompressPayload(compressed []byte, limitBytes uint32) ([]byte, error) {
-	size, err := s2.DecodedLen(compressed)
-	if err == nil && size > int(limitBytes) {
-		return nil, fmt.Errorf("%w: frame expands to %d bytes; the limit is %d", codec.ErrCorrupt, size, limitBytes)
-	}
-	payload, err := s2.Decode(nil, compressed)
+	payload, err := compression.AppendDecompressed(nil, compressed, int(limitBytes))
 	if err != nil {
-		return nil, fmt.Errorf("%w: decompress a frame of %d bytes: %w", codec.ErrCorrupt, len(compressed), err)
+		return nil, fmt.Errorf("%w: frame: %w", codec.ErrCorrupt, err)
 	}
 	return payload, nil
 }
