@@ -114,11 +114,17 @@ func TestInterruptedOperationsAreNeverTakenAsComplete(t *testing.T) {
 	complete, failed, killed := filepath.Join(t.TempDir(), "complete"), t.TempDir(), t.TempDir()
 	source.runCommand("backup", complete).requireExitCode(t, 0)
 
-	// Without region r01, a backup writes the files of r00 and then waits. A partition blocks only the
-	// traffic between nodes, and a backup reads from replicas directly, so the nodes are also stopped.
+	// A partition blocks only the traffic between nodes. A backup reads from replicas directly, and must be whole.
 	requireNoError(t, source.Partition("r01"))
-	source.killNodes("r01-n0", "r01-n1", "r01-n2")
 	arguments := []string{"backup", "--endpoints", source.ListEndpoints("r00")[0], "--as-of", fmt.Sprint(source.client.GetHighestRevision())}
+	partitioned := t.TempDir()
+	runBinary(t, append(arguments, partitioned, "--timeout", "60s")...).requireExitCode(t, 0)
+	restored := startCluster(t, devcluster.Config{})
+	restored.runCommand("restore", partitioned, "--timeout", "60s").requireExitCode(t, 0)
+	restored.requireValues(values)
+
+	// Without region r01, a backup writes the files of r00 and then waits.
+	source.killNodes("r01-n0", "r01-n1", "r01-n2")
 	process := exec.CommandContext(t.Context(), binaryPath, append(arguments, killed, "--timeout", "60s")...)
 	requireNoError(t, process.Start())
 	waitUntil(t, "the backup has a file", func() error {

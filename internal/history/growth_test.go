@@ -12,29 +12,45 @@ import (
 )
 
 func TestBaseWaitsWhileDeltasAreMostlyLive(t *testing.T) {
-	const rowsPerDelta, rowBytes = 20, 200
+	// The files of a newly loaded cell may reach twice its live size, and those of any other cell its live size.
+	t.Run("loaded", func(t *testing.T) { checkBaseWaitsForOverwrites(t, 0, 12) })
+	t.Run("growing", func(t *testing.T) { checkBaseWaitsForOverwrites(t, 3, 3) })
+}
+
+// checkBaseWaitsForOverwrites writes 8 batches of new keys, of which baseBatchCount form the first
+// base. The others must cause no base, and at most maxOverwriteCount batches of overwrites must.
+func checkBaseWaitsForOverwrites(t *testing.T, baseBatchCount, maxOverwriteCount int) {
+	const rowsPerBatch, rowBytes = 20, 200
 	h := newHarness(t, vfs.NewMem(), Config{MinBaseIntervalBytes: 1})
-	writeDelta := func(keyPrefix int) (baseCount int) {
-		for index := range rowsPerDelta {
+	writeBatch := func(keyPrefix int) {
+		for index := range rowsPerBatch {
 			h.writeKey(fmt.Sprint(keyPrefix, "/", index), strings.Repeat("v", rowBytes*3/4))
 		}
 		h.flushHistory()
+	}
+	maintainFiles := func() (baseCount int) {
 		h.runMaintenance(0)
 		requireSuccess(t, h.checkPosition(h.revision))
 		return len(h.history.layout.Load().bases)
 	}
-	for deltaCount := 1; deltaCount <= 8; deltaCount++ {
-		h.history.SetLiveBytes(int64(deltaCount * rowsPerDelta * rowBytes))
-		if baseCount := writeDelta(deltaCount); baseCount != 0 {
-			t.Fatalf("%d deltas of new keys caused %d bases", deltaCount, baseCount)
+	for index := range baseBatchCount {
+		writeBatch(index + 1)
+	}
+	initialBaseCount := maintainFiles()
+	for batchCount := baseBatchCount + 1; batchCount <= 8; batchCount++ {
+		h.history.SetLiveBytes(int64(batchCount * rowsPerBatch * rowBytes))
+		writeBatch(batchCount)
+		if baseCount := maintainFiles(); baseCount != min(baseBatchCount, 1) {
+			t.Fatalf("%d batches of new keys caused %d bases", batchCount, baseCount)
 		}
 	}
-	for overwriteCount := 1; writeDelta(1) == 0; overwriteCount++ {
-		// The chain then has more than twice the live size.
-		if overwriteCount == 16 {
-			t.Fatalf("%d deltas of overwrites caused no base", overwriteCount)
+	for range maxOverwriteCount {
+		writeBatch(1)
+		if maintainFiles() > initialBaseCount {
+			return
 		}
 	}
+	t.Fatalf("%d batches of overwrites caused no base", maxOverwriteCount)
 }
 
 func TestLoadedCellsWriteTheirFirstBasesAtDifferentTimes(t *testing.T) {

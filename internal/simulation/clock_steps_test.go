@@ -58,6 +58,7 @@ func (s *scenario) restartWithClockStep(downtime, step time.Duration, nodes ...*
 // moveRegionTime restarts a region while no other one can correct its stepped wall clocks.
 func (s *scenario) moveRegionTime(step time.Duration, region []*Node) {
 	s.invariants.expectedLead = max(0, step)
+	s.invariants.leadingRegion = region[0].Identity.Region
 	s.partitionNodes(region...)
 	s.restartWithClockStep(0, step, region...)
 	s.Network.Heal()

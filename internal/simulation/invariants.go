@@ -28,6 +28,8 @@ const maxRevisionLead = 2 * time.Second
 type invariants struct {
 	// expectedLead is how far a scenario has deliberately moved cluster time ahead of true time.
 	expectedLead time.Duration
+	// leadingRegion, if set, is the only region whose cells may have expectedLead.
+	leadingRegion string
 
 	cluster *Cluster
 	groups  map[directory.GroupID]*referenceLog
@@ -97,10 +99,18 @@ func (i *invariants) checkEntry(applier *Node, group directory.GroupID, index, t
 		} else if len(data) > 0 {
 			i.highestEntryLevel = max(i.highestEntryLevel, cell.GetFeatureLevel(data))
 			i.cluster.requireSuccess(log.cell.Apply(data, discardingObserver{}))
-			if lead := time.Duration(log.cell.GetRevision()-i.cluster.GetTrueTime()) * time.Microsecond; lead > maxRevisionLead+i.expectedLead {
-				i.cluster.Failf("the revision of cell %d is %v ahead of true time", group, lead)
-			}
+			i.checkRevisionLead(applier, group, log.cell.GetRevision())
 		}
+	}
+}
+
+func (i *invariants) checkRevisionLead(applier *Node, group directory.GroupID, revision int64) {
+	maxLead := maxRevisionLead
+	if i.leadingRegion == "" || i.leadingRegion == applier.Identity.Region {
+		maxLead += i.expectedLead
+	}
+	if lead := time.Duration(revision-i.cluster.GetTrueTime()) * time.Microsecond; lead > maxLead {
+		i.cluster.Failf("the revision of cell %d is %v ahead of true time", group, lead)
 	}
 }
 
