@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"sync"
@@ -174,24 +175,31 @@ func measurePutOverload(ctx context.Context, e *environment) (string, error) {
 		greedyRates = append(greedyRates, factor*capacity/float64(len(greedy)))
 		modestRates = append(modestRates, modestRate)
 	}
+	var probes probeResults
 	used, err := e.measureUsage(ctx, func() error {
 		start := time.Now()
 		var running sync.WaitGroup
 		for _, sender := range greedy {
 			running.Go(func() { sender.runOpenLoop(ctx, start, greedyRates) })
 		}
-		modest[0].runOpenLoop(ctx, start, modestRates)
+		running.Go(func() { modest[0].runOpenLoop(ctx, start, modestRates) })
+		err := e.sendProbes(ctx, start.Add(normalLoadSeconds*time.Second), e.newLightProbes(), &probes)
 		running.Wait()
-		return ctx.Err()
+		return errors.Join(err, ctx.Err())
 	})
 	if err != nil {
 		return "", err
 	}
 	for index := range greedyRates {
 		second := mergeSeconds(greedy, index, index+1)
-		fmt.Printf("Second %d: goodput %d, p99 %.0f ms, %d failed\n",
-			index, second.completedCount, getQuantile(second.served, 0.99), second.failedCount)
+		light := mergeSeconds(modest, index, index+1)
+		fmt.Printf("Second %d: goodput %d, p99 %.0f ms, %d failed; modest client: p50 %.0f ms, p99 %.0f ms\n",
+			index, second.completedCount, getQuantile(second.served, 0.99), second.failedCount,
+			getQuantile(light.served, 0.5), getQuantile(light.served, 0.99))
 	}
+	fmt.Printf("Probes: %d served (p50 %.0f ms, p99 %.0f ms), %d refused (p99 %.0f ms), %d unknown\n",
+		len(probes.served), getQuantile(probes.served, 0.5), getQuantile(probes.served, 0.99),
+		len(probes.refused), getQuantile(probes.refused, 0.99), probes.unknownCount)
 	before := mergeSeconds(greedy, 0, normalLoadSeconds)
 	during := mergeSeconds(greedy, normalLoadSeconds, overloadEnd)
 	steady := mergeSeconds(greedy, normalLoadSeconds+3, overloadEnd)

@@ -33,7 +33,9 @@ func (r *probeResults) recordProbe(code cutlinev1.ErrorCode, latency time.Durati
 	switch {
 	case code.IsRefusal():
 		r.refused = append(r.refused, latency)
-	case code == cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED || code == cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND:
+	case code == cutlinev1.ErrorCode_ERROR_CODE_UNSPECIFIED,
+		code == cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,
+		code == cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND:
 		r.served = append(r.served, latency)
 	default:
 		r.unknownCount++
@@ -52,7 +54,7 @@ func measureOverload(ctx context.Context, e *environment) (string, error) {
 	used, err := e.measureUsage(ctx, func() (err error) {
 		var probing errgroup.Group
 		report, err = e.runGenerator(ctx, bench.Options{Workload: spec, SkipLoad: true, HasTimeline: true, OnStart: func(start time.Time) {
-			probing.Go(func() error { return e.sendProbes(ctx, start.Add(e.warmup), &probes) })
+			probing.Go(func() error { return e.sendProbes(ctx, start.Add(e.warmup), e.newLightProbes(), &probes) })
 		}})
 		return errors.Join(err, probing.Wait())
 	})
@@ -66,10 +68,30 @@ func measureOverload(ctx context.Context, e *environment) (string, error) {
 		getQuantile(probes.refused, 0.5), getQuantile(probes.refused, 0.99), used.peakResidentMiB, used.electionCount), nil
 }
 
-// sendProbes sends writes to all cells through one node, from start for the measured time.
-// Their condition never holds, so they pass through the log without an effect. It uses
+// probePattern describes batchSize operations in each interval.
+type probePattern struct {
+	interval       time.Duration
+	batchSize      int
+	buildOperation func(index int) *cutlinev1.Operation
+}
+
+// newLightProbes returns writes to all cells. Their condition never holds, so they pass through
+// the log without an effect.
+func (e *environment) newLightProbes() probePattern {
+	return probePattern{interval: probeInterval, batchSize: 1, buildOperation: func(index int) *cutlinev1.Operation {
+		return &cutlinev1.Operation{
+			Type:       cutlinev1.OperationType_OPERATION_TYPE_DELETE,
+			Key:        slices.Concat(e.status.Cells[index%len(e.status.Cells)].Start, []byte{0}),
+			IfRevision: new(int64(1)),
+		}
+	}}
+}
+
+// sendProbes sends pattern through one node, from start for the measured time. It uses
 // frames directly, because the Go client would repeat refused writes.
-func (e *environment) sendProbes(ctx context.Context, start time.Time, results *probeResults) error {
+func (e *environment) sendProbes(
+	ctx context.Context, start time.Time, pattern probePattern, results *probeResults,
+) error {
 	connection, err := new(net.Dialer).DialContext(ctx, "tcp", e.cluster.ListEndpoints()[0])
 	if err != nil {
 		return err
@@ -78,7 +100,9 @@ func (e *environment) sendProbes(ctx context.Context, start time.Time, results *
 	if _, err := connection.Write([]byte(frames.Preface)); err != nil {
 		return err
 	}
-	getSendTime := func(id uint64) time.Time { return start.Add(time.Duration(id) * probeInterval) }
+	getSendTime := func(id uint64) time.Time {
+		return start.Add(time.Duration(int(id)/pattern.batchSize) * pattern.interval)
+	}
 	var receiving errgroup.Group
 	receiving.Go(func() error {
 		return frames.NewResponseParser(func(message []byte) error {
@@ -90,11 +114,19 @@ func (e *environment) sendProbes(ctx context.Context, start time.Time, results *
 			return err
 		}).ReadAll(connection)
 	})
-	for id := uint64(0); id < uint64(e.duration/probeInterval) && err == nil && sleepUntil(ctx, getSendTime(id)); id++ {
-		err = sendOperation(connection, &cutlinev1.Operation{
-			Id: id, Type: cutlinev1.OperationType_OPERATION_TYPE_DELETE, Key: slices.Concat(e.status.Cells[int(id)%len(e.status.Cells)].Start, []byte{0}),
-			IfRevision: new(int64(1)), TimeoutMs: uint32(probeTimeout.Milliseconds()),
-		})
+	for batchIndex := range int(e.duration / pattern.interval) {
+		firstIndex := batchIndex * pattern.batchSize
+		if err != nil || !sleepUntil(ctx, getSendTime(uint64(firstIndex))) {
+			break
+		}
+		var operations []*cutlinev1.Operation
+		for index := firstIndex; index < firstIndex+pattern.batchSize; index++ {
+			operation := pattern.buildOperation(index)
+			operation.Id = uint64(index)
+			operation.TimeoutMs = uint32(probeTimeout.Milliseconds())
+			operations = append(operations, operation)
+		}
+		err = sendOperations(connection, operations...)
 	}
 	// The node answers all accepted operations, and then closes the connection.
 	if err := errors.Join(err, connection.(*net.TCPConn).CloseWrite()); err != nil {
@@ -106,8 +138,8 @@ func (e *environment) sendProbes(ctx context.Context, start time.Time, results *
 	return nil
 }
 
-func sendOperation(connection net.Conn, operation *cutlinev1.Operation) error {
-	message, err := (&cutlinev1.BatchRequest{Operations: []*cutlinev1.Operation{operation}}).MarshalVT()
+func sendOperations(connection net.Conn, operations ...*cutlinev1.Operation) error {
+	message, err := (&cutlinev1.BatchRequest{Operations: operations}).MarshalVT()
 	if err != nil {
 		return err
 	}
