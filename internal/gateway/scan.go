@@ -25,6 +25,8 @@ type Scan struct {
 	segments []*segment
 	// reader is the callback of the ReadNext that waits for segments[0].
 	reader func(*replica.Page, error)
+	// deliveredBytes is the size of the page that the caller holds until its next ReadNext.
+	deliveredBytes int
 }
 
 // segment is a part of a scan that has one cell and one position.
@@ -40,11 +42,31 @@ type segment struct {
 // GetSnapshot returns the cut or the time that the scan reads.
 func (s *Scan) GetSnapshot() *cutlinev1.Snapshot { return s.snapshot }
 
+// GetHeldBytes returns the size of the prefetched pages, and of the one that the caller is sending.
+func (s *Scan) GetHeldBytes() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	heldBytes := s.deliveredBytes
+	for _, next := range s.segments[:min(prefetchSegmentCount, len(s.segments))] {
+		heldBytes += getRowBytes(next.page)
+	}
+	return heldBytes
+}
+
+// getRowBytes returns 0 for a digest, and if page is nil.
+func getRowBytes(page *replica.Page) int {
+	if page == nil || len(page.Rows) == 0 {
+		return 0
+	}
+	return page.CostBytes
+}
+
 // ReadNext passes the next page to done. Calls must not overlap. The last page has
 // no NextKey.
 func (s *Scan) ReadNext(done func(*replica.Page, error)) {
 	s.mutex.Lock()
 	s.reader = done
+	s.deliveredBytes = 0
 	s.unlockAndAdvance()
 }
 
@@ -53,6 +75,7 @@ func (s *Scan) unlockAndAdvance() {
 	var deliver func()
 	if reader := s.reader; reader != nil && (len(s.segments) == 0 || s.segments[0].page != nil || s.segments[0].err != nil) {
 		page, err := s.takePage()
+		s.deliveredBytes = getRowBytes(page)
 		s.reader, deliver = nil, func() { reader(page, err) }
 	}
 	var requested []*segment

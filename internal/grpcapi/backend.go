@@ -62,6 +62,7 @@ func (sharedFrontEnd) AcceptGet(*cutlinev1.Operation, uint64, replica.GetHandler
 // pageReader is an open scan.
 type pageReader interface {
 	GetSnapshot() *cutlinev1.Snapshot
+	GetHeldBytes() int
 	ReadNext(done func(*replica.Page, error))
 }
 

@@ -96,6 +96,8 @@ func (f *fakeScan) GetSnapshot() *cutlinev1.Snapshot {
 	return &cutlinev1.Snapshot{Selector: &cutlinev1.Snapshot_Cut{Cut: 7}}
 }
 
+func (f *fakeScan) GetHeldBytes() int { return 0 }
+
 func (f *fakeScan) ReadNext(done func(*replica.Page, error)) {
 	if len(f.pages) == 0 {
 		done(nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_EXPIRED, "scripted"))

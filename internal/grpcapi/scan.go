@@ -40,6 +40,8 @@ func (s *storeService) readPages(
 	if err != nil {
 		return err
 	}
+	s.server.openScans.Store(scan, nil)
+	defer s.server.openScans.Delete(scan)
 	for {
 		page, err := awaitRead(ctx, s.server, func(_ *storeBackend, done func(*replica.Page, error)) { scan.ReadNext(done) })
 		if err != nil {
@@ -49,6 +51,14 @@ func (s *storeService) readPages(
 			return err
 		}
 	}
+}
+
+// GetScanPageBytes returns the size of the pages that the scans in progress hold.
+func (s *Server) GetScanPageBytes() (totalBytes int64) {
+	for scan := range s.openScans.Range {
+		totalBytes += int64(scan.(pageReader).GetHeldBytes())
+	}
+	return totalBytes
 }
 
 // setScanHeader tells the client which cluster answers request, and whether Bulk.LocateCells would help it.

@@ -49,8 +49,10 @@ type Server struct {
 	shedCount atomic.Uint64
 	// unsentBytes is the sum of session.accountedBytes.
 	unsentBytes atomic.Int64
-	pollers     pollerSet
-	sessions    sessionSet
+	// openScans has a pageReader as the key for each scan in progress.
+	openScans sync.Map
+	pollers   pollerSet
+	sessions  sessionSet
 	// isPollingDisabled makes a test use the frame transport of other platforms.
 	isPollingDisabled bool
 	// mutex orders additions to frameConnections before the start of Stop.

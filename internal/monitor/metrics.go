@@ -128,6 +128,8 @@ func collectMemoryAccount(metrics sink, running *Running) {
 	addGauge(metrics, name, help, running.Host.GetRetainedLogBytes(), "use", "retained_log")
 	addGauge(metrics, name, help, running.Gateway.GetRequestBytes(), "use", "requests")
 	addGauge(metrics, name, help, running.FrontEnd.GetUnsentBytes(), "use", "responses")
+	addGauge(metrics, name, help, running.FrontEnd.GetScanPageBytes(), "use", "scan_pages")
+	addGauge(metrics, name, help, running.GetPeerQueueBytes(), "use", "peer_queues")
 }
 
 func collectStorage(metrics sink, running *Running, health *node.Health) {

@@ -27,12 +27,16 @@ type FrontEnd interface {
 	GetShedCount() uint64
 	// GetUnsentBytes returns the size of the results that wait for their clients.
 	GetUnsentBytes() int64
+	// GetScanPageBytes returns the size of the pages that the scans in progress hold.
+	GetScanPageBytes() int64
 }
 
 // Running is a node that has started.
 type Running struct {
 	*node.Node
 	FrontEnd FrontEnd
+	// GetPeerQueueBytes returns the size of the messages that wait to be sent to peers.
+	GetPeerQueueBytes func() int64
 }
 
 // Config holds the dependencies of the handler.

@@ -176,12 +176,11 @@ func (i *instance) runInstance(ctx context.Context) error {
 	if err := enrollment.waitUntilInitialized(ctx); err != nil || ctx.Err() != nil {
 		return err
 	}
-	return i.runNode(ctx, api, network, failures, tcp.GetDecommissionSignal())
+	return i.runNode(ctx, api, network, failures, tcp)
 }
 
 func (i *instance) runNode(
-	ctx context.Context, api *grpcapi.Server, network transport.Network, failures chan error,
-	decommissioned <-chan struct{},
+	ctx context.Context, api *grpcapi.Server, network transport.Network, failures chan error, tcp *transport.TCP,
 ) error {
 	budgets, err := getBudgets(i.options)
 	if err != nil {
@@ -201,7 +200,7 @@ func (i *instance) runNode(
 			}
 			ready.Balancer.SetFrontEnd(api)
 			api.SetStore(grpcapi.StoreBackend{Gateway: ready.Gateway, Root: ready.Root, Feeds: ready.Feeds, Placement: ready, Access: ready})
-			i.running.Store(&monitor.Running{Node: ready, FrontEnd: api})
+			i.running.Store(&monitor.Running{Node: ready, FrontEnd: api, GetPeerQueueBytes: tcp.GetQueuedBytes})
 			i.options.Logger.Info("serving", "endpoint", i.identity.ClientAddress, "cluster_id", ready.GetDirectory().ClusterID)
 		},
 		OnFailure: func(err error) { failures <- err },
@@ -212,7 +211,7 @@ func (i *instance) runNode(
 	}
 	select {
 	case err = <-failures:
-	case <-decommissioned:
+	case <-tcp.GetDecommissionSignal():
 		err = node.ErrDecommissioned
 	case <-ctx.Done():
 		i.options.Logger.Info("stopping gracefully")

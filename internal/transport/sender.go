@@ -145,6 +145,12 @@ func (s *sender) takeFrame() *[]byte {
 	return s.queue.takeFrame()
 }
 
+func (s *sender) getQueuedBytes() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.queue.sizeBytes
+}
+
 func (s *sender) dropQueue() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()

@@ -113,6 +113,16 @@ func (t *TCP) SetNodes(nodes []directory.Node) {
 	}
 }
 
+// GetQueuedBytes returns the size of the messages in the send queues of all peers.
+func (t *TCP) GetQueuedBytes() (totalBytes int64) {
+	for _, destination := range *t.peers.Load() {
+		for index := range destination.senders {
+			totalBytes += int64(destination.senders[index].getQueuedBytes())
+		}
+	}
+	return totalBytes
+}
+
 // markRegionalPeers requires the mutex.
 func (t *TCP) markRegionalPeers(peers map[directory.NodeID]*peer) {
 	self, regionalPeerCount := peers[t.self], 0
