@@ -62,6 +62,8 @@ var scenarios = map[string]scenario{
 	"txn":          measureTransactions,
 	"large-values": measureLargeValues,
 	"put-overload": measurePutOverload,
+	"hot-cell":     measureHotCell,
+	"stalled-cell": measureStalledCell,
 	"bulk":         measureBulk,
 	"load":         measureLoad,
 	"old-cuts":     measureOldCuts,

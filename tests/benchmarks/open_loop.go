@@ -65,10 +65,24 @@ func (s *putSender) getSecond(instant time.Time) *putSecond {
 	return s.seconds[index]
 }
 
+func (s *putSender) buildPut() cutlinev1.Operation {
+	key := s.keys[rand.IntN(len(s.keys))]
+	return cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_PUT, Key: key, Value: s.value}
+}
+
+// newPutProbes returns rate puts per second like those of s.
+func (s *putSender) newPutProbes(rate float64) probePattern {
+	batchSize := 1 + int(rate*probeInterval.Seconds())
+	return probePattern{
+		interval:       time.Duration(float64(batchSize) / rate * float64(time.Second)),
+		batchSize:      batchSize,
+		buildOperation: func(int) *cutlinev1.Operation { return new(s.buildPut()) },
+	}
+}
+
 // submitPut measures from dueAt. Until repeatUntil, each result starts another put.
 func (s *putSender) submitPut(dueAt, repeatUntil time.Time) {
-	key := s.keys[rand.IntN(len(s.keys))]
-	put := cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_PUT, Key: key, Value: s.value}
+	put := s.buildPut()
 	s.pending.Add(1)
 	s.store.SubmitBorrowing(&put, 0, func(result *cutlinev1.Result) {
 		defer s.pending.Done()
@@ -148,7 +162,7 @@ func (e *environment) measurePutCapacity(senders []*putSender) (rate float64, fa
 }
 
 // measurePutOverload offers a third of the capacity, then loadFactor times the capacity, then a third again. A
-// modest client sends a few small puts throughout.
+// modest client sends a few small puts throughout. The puts of a probe count towards the goodput.
 func measurePutOverload(ctx context.Context, e *environment) (string, error) {
 	if err := e.startCluster(ctx, provision.Plan{}); err != nil {
 		return "", err
@@ -183,7 +197,9 @@ func measurePutOverload(ctx context.Context, e *environment) (string, error) {
 			running.Go(func() { sender.runOpenLoop(ctx, start, greedyRates) })
 		}
 		running.Go(func() { modest[0].runOpenLoop(ctx, start, modestRates) })
-		err := e.sendProbes(ctx, start.Add(normalLoadSeconds*time.Second), e.newLightProbes(), &probes)
+		// A probe with much less than an equal share would be exempt from refusals.
+		pattern := greedy[0].newPutProbes(capacity / float64(len(greedy)+nodeCount))
+		err := e.sendProbes(ctx, start.Add(normalLoadSeconds*time.Second), pattern, &probes)
 		running.Wait()
 		return errors.Join(err, ctx.Err())
 	})
@@ -202,16 +218,19 @@ func measurePutOverload(ctx context.Context, e *environment) (string, error) {
 		len(probes.refused), getQuantile(probes.refused, 0.99), probes.unknownCount)
 	before := mergeSeconds(greedy, 0, normalLoadSeconds)
 	during := mergeSeconds(greedy, normalLoadSeconds, overloadEnd)
+	during.completedCount += len(probes.served)
 	steady := mergeSeconds(greedy, normalLoadSeconds+3, overloadEnd)
 	after := mergeSeconds(greedy, overloadEnd+2, overloadEnd+recoverySeconds)
 	modestDuring := mergeSeconds(modest, normalLoadSeconds, overloadEnd)
 	return fmt.Sprintf("capacity_per_s=%.0f closed_loop_failed=%d goodput_share=%.2f refusal_p99_ms=%.0f "+
-		"steady_refusal_p99_ms=%.0f "+
+		"steady_refusal_p99_ms=%.0f refused_probes=%d probe_refusal_p99_ms=%.0f "+
 		"p99_before_ms=%.0f p99_after_ms=%.0f failed_after=%d "+
-		"modest_p99_ms=%.0f modest_failed=%d peak_mib=%.0f elections=%d",
+		"modest_p99_before_ms=%.0f modest_p99_ms=%.0f modest_failed=%d peak_mib=%.0f elections=%d",
 		capacity, closedLoopFailedCount, float64(during.completedCount)/float64(overloadEnd-normalLoadSeconds)/capacity,
 		getQuantile(during.refused, 0.99), getQuantile(steady.refused, 0.99),
+		len(probes.refused), getQuantile(probes.refused, 0.99),
 		getQuantile(before.served, 0.99), getQuantile(after.served, 0.99),
-		after.failedCount, getQuantile(modestDuring.served, 0.99), modestDuring.failedCount,
+		after.failedCount, getQuantile(mergeSeconds(modest, 0, normalLoadSeconds).served, 0.99),
+		getQuantile(modestDuring.served, 0.99), modestDuring.failedCount,
 		used.peakResidentMiB, used.electionCount), nil
 }

@@ -81,7 +81,7 @@ func (e *environment) newLightProbes() probePattern {
 	return probePattern{interval: probeInterval, batchSize: 1, buildOperation: func(index int) *cutlinev1.Operation {
 		return &cutlinev1.Operation{
 			Type:       cutlinev1.OperationType_OPERATION_TYPE_DELETE,
-			Key:        slices.Concat(e.status.Cells[index%len(e.status.Cells)].Start, []byte{0}),
+			Key:        buildCellKey(e.status.Cells[index%len(e.status.Cells)]),
 			IfRevision: new(int64(1)),
 		}
 	}}
