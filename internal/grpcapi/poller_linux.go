@@ -192,7 +192,9 @@ func (c *polledConnection) HandleInput(data []byte) bool {
 			c.endRequests(err)
 		}
 	}
-	return c.move == nil && !c.session.isFull()
+	// A saturated node reads each socket once per round. With more reads, the backlog of greedy connections
+	// would lengthen the rounds, for which the requests and the results of all others wait.
+	return c.move == nil && !c.session.isFull() && !c.poller.dispatcher.frontEnd.IsSaturated()
 }
 
 func (c *polledConnection) Update(now time.Duration) time.Duration {
