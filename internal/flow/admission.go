@@ -231,8 +231,7 @@ func (a *Admission) changeNodeQueue(credit Credit, sign int64, now time.Duration
 	if a.isDominant(credit.cell) {
 		a.dominantCell.Store(credit.cell)
 	}
-	isOverloaded := credit.cell.isCongested(now) || credit.cell.nodeBytes.Load() >= hotQueueBytes
-	if isOverloaded && 2*credit.cell.nodeBytes.Load() > a.node.byteCount.Load() {
+	if credit.cell.isCongested(now) && 2*credit.cell.nodeBytes.Load() > a.node.byteCount.Load() {
 		a.hotCell.recordOverload(credit.cell, now)
 	}
 }

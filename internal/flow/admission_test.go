@@ -73,50 +73,6 @@ func TestRequestsWithoutRetriesAreRefusedOnlyBeyondLargeQueue(t *testing.T) {
 	}
 }
 
-// The hot cell serves 16 requests per millisecond. Its queue is bounded by its connection, to less than maxQueueDelay.
-func TestHotCellWithBoundedQueueGetsQuota(t *testing.T) {
-	const sizeBytes = 8 << 10
-	for name, test := range map[string]struct {
-		queueBytes   int
-		otherLatency time.Duration
-		expected     bool
-	}{
-		"other cells are delayed":    {16 << 20, 100 * time.Millisecond, true},
-		"other cells are unaffected": {16 << 20, time.Millisecond, false},
-		"short queue":                {8 << 20, 100 * time.Millisecond, false},
-	} {
-		admission := new(Admission)
-		hot := AdmissionRequest{Cell: new(Window), SizeBytes: sizeBytes, Source: 1, IsRetried: true}
-		other := AdmissionRequest{Cell: new(Window), SizeBytes: sizeBytes, Source: 2, IsRetried: true}
-		var queue []Credit
-		otherLatency := time.Millisecond
-		for now := time.Second; now < 8*time.Second && hot.Cell.GetQuota() == 0; now += time.Millisecond {
-			if credit, _ := admission.AdmitRequest(other, now); credit.IsHeld() {
-				credit.admittedAt -= otherLatency
-				admission.ReleaseCredit(credit, true, now)
-			}
-			if now < 3*time.Second {
-				continue
-			}
-			otherLatency = test.otherLatency
-			for range test.queueBytes/sizeBytes - len(queue) {
-				if credit, _ := admission.AdmitRequest(hot, now); credit.IsHeld() {
-					queue = append(queue, credit)
-				}
-			}
-			for range min(16, len(queue)) {
-				admission.ReleaseCredit(queue[0], true, now)
-				queue = queue[1:]
-			}
-		}
-		// A new quota outlasts a period without refusals.
-		admission.hotCell.updateQuota(admission.hotCell.nextUpdateAt)
-		if quotaBytes := hot.Cell.GetQuota(); (quotaBytes != 0) != test.expected {
-			t.Errorf("%s: the quota is %d bytes", name, quotaBytes)
-		}
-	}
-}
-
 func TestHotCellQuotaEndsWithItsOverload(t *testing.T) {
 	limiter := hotCellLimiter{saturatedBytes: 1000}
 	cell := &Window{quotaBytes: 200, sheddingUntil: time.Hour}

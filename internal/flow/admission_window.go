@@ -20,8 +20,6 @@ const (
 	sheddingDuration = time.Second
 	pacingPercent    = 150
 	pacingTolerance  = 20 * time.Millisecond
-	// The limit of a shedding window is divided by sheddingQueueDivisor.
-	sheddingQueueDivisor = 6
 	// A queue that is shorter than either of these is never congested, so a light load waits for a failover.
 	defaultMinQueueBytes = 256 << 10
 	minQueueLength       = 8
@@ -158,10 +156,6 @@ func (w *Window) changeQueue(requestCount, byteCount int64, limit queueLimit, no
 	queuedBytes := w.byteCount.Add(byteCount)
 	limitBytes := limit.getBytes(w.getServedBytes())
 	isShedding := now < w.sheddingUntil
-	periodBytes := limitBytes
-	if isShedding {
-		limitBytes = limit.getBytes(w.getServedBytes() / sheddingQueueDivisor)
-	}
 	isHalfFull := queuedBytes > limitBytes/2 && w.requestCount >= minQueueLength/2
 	w.isSaturated.Store(isShedding || isHalfFull)
 	quotaBytes := w.selectQuota(now)
@@ -169,7 +163,7 @@ func (w *Window) changeQueue(requestCount, byteCount int64, limit queueLimit, no
 	case quotaBytes != 0:
 		w.paceRequest(byteCount, quotaBytes, now)
 	case isShedding && isHalfFull:
-		w.paceRequest(byteCount, periodBytes*pacingPercent/100, now)
+		w.paceRequest(byteCount, limitBytes*pacingPercent/100, now)
 	default:
 		w.pausedUntil.Store(0)
 	}

@@ -3,17 +3,12 @@ package flow
 import "time"
 
 const (
-	// A cell is hot once it has been overloaded for hotCellDelay. A failover or a burst ends sooner.
+	// A cell is hot once it has caused refusals for hotCellDelay. A failover or a burst ends sooner.
 	hotCellDelay = 2 * time.Second
 	// In each maxQueueDelay, the quota of a hot cell halves, or rises by 1/quotaGrowthDivisor. It stays above
 	// 1/minQuotaDivisor of what the cell served without a quota.
 	quotaGrowthDivisor = 20
 	minQuotaDivisor    = 8
-	// A queue of hotQueueBytes is an overload whatever its delay. A stream is not read beyond 16 MiB in progress,
-	// so one client never congests a cell that serves more than that in maxQueueDelay.
-	hotQueueBytes = 15 << 20
-	// The send window of a client hides its load during the first minQuotaDuration of a quota.
-	minQuotaDuration = 2 * sendPeriod
 )
 
 // hotCellLimiter slows a cell that is overloaded by itself, while the other cells suffer from it. A bounded queue
@@ -22,13 +17,10 @@ type hotCellLimiter struct {
 	// cell is nil while no cell is overloaded by itself.
 	cell            *Window
 	overloadedSince time.Duration
-	// overloadedUntil is sheddingDuration after the last recordOverload for cell.
-	overloadedUntil time.Duration
 	// servedBytes counts from overloadedSince.
 	servedBytes int64
 	// saturatedBytes is what cell served in a mean maxQueueDelay without a quota.
 	saturatedBytes int64
-	quotaStartAt   time.Duration
 	otherCells     congestionDetector
 	nextUpdateAt   time.Duration
 }
@@ -51,15 +43,12 @@ func (w *Window) selectQuota(now time.Duration) int64 {
 	return w.quotaBytes
 }
 
-// recordOverload names an overloaded cell that holds most of the queue of its node.
+// recordOverload names a congested cell that holds most of the queue of its node.
 func (l *hotCellLimiter) recordOverload(cell *Window, now time.Duration) {
 	if l.cell == nil {
 		l.cell = cell
 		l.overloadedSince = now
 		l.servedBytes = 0
-	}
-	if l.cell == cell {
-		l.overloadedUntil = now + sheddingDuration
 	}
 }
 
@@ -87,11 +76,11 @@ func (l *hotCellLimiter) updateQuota(now time.Duration) {
 	defer func() { cell.sharedQuota.Store(cell.quotaBytes) }()
 	offeredBytes := cell.quotaBytes + cell.refusedBytes.Swap(0)
 	switch {
-	case cell.quotaBytes != 0 && offeredBytes < l.saturatedBytes && now-l.quotaStartAt >= minQuotaDuration:
+	case cell.quotaBytes != 0 && offeredBytes < l.saturatedBytes:
 		// The cell could now serve all its load. Noise in the latency of the others must not keep it limited.
 		cell.quotaBytes = 0
 		l.cell = nil
-	case now >= max(cell.sheddingUntil, l.overloadedUntil) || cell.isUnavailable(now):
+	case now >= cell.sheddingUntil || cell.isUnavailable(now):
 		// A quota that was derived from the rate of an unavailable cell would delay its recovery.
 		cell.quotaBytes = 0
 		l.cell = nil
@@ -100,7 +89,6 @@ func (l *hotCellLimiter) updateQuota(now time.Duration) {
 		periodCount := int64((now - l.overloadedSince) / maxQueueDelay)
 		l.saturatedBytes = max(l.servedBytes/periodCount, defaultMinQueueBytes)
 		cell.quotaBytes = l.saturatedBytes / 2
-		l.quotaStartAt = now
 	case result == verdictCongested:
 		cell.quotaBytes = max(cell.quotaBytes/2, minQuotaBytes)
 	case result == verdictIdle || cell.quotaBytes >= l.saturatedBytes:

@@ -83,9 +83,6 @@ func (f *FrontEnd) Execute(operations []*cutlinev1.Operation, done func(*cutline
 	f.forwarder.sendRequests()
 }
 
-// IsSaturated reports whether the node refuses writes for their delay, or is close to that.
-func (f *FrontEnd) IsSaturated() bool { return f.gateway.admission.writes.IsSaturated() }
-
 // failedGets continues a get whose first attempt has failed as an ordinary call.
 type failedGets struct{ gateway *Gateway }
 

@@ -50,7 +50,6 @@ type keyBackend interface {
 
 // frontEnd executes the operations of a dispatcher; see gateway.FrontEnd.
 type frontEnd interface {
-	IsSaturated() bool
 	AcceptGet(operation *cutlinev1.Operation, id uint64, handler replica.GetHandler) bool
 	Execute(operations []*cutlinev1.Operation, done func(*cutlinev1.Result))
 }
@@ -59,8 +58,6 @@ type frontEnd interface {
 type sharedFrontEnd struct{ keyBackend }
 
 func (sharedFrontEnd) AcceptGet(*cutlinev1.Operation, uint64, replica.GetHandler) bool { return false }
-
-func (sharedFrontEnd) IsSaturated() bool { return false }
 
 // pageReader is an open scan.
 type pageReader interface {

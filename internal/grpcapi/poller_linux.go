@@ -192,9 +192,7 @@ func (c *polledConnection) HandleInput(data []byte) bool {
 			c.endRequests(err)
 		}
 	}
-	// A saturated node reads each socket once per round. With more reads, the backlog of greedy connections
-	// would lengthen the rounds, for which the requests and the results of all others wait.
-	return c.move == nil && !c.session.isFull() && !c.poller.dispatcher.frontEnd.IsSaturated()
+	return c.move == nil && !c.session.isFull()
 }
 
 func (c *polledConnection) Update(now time.Duration) time.Duration {
