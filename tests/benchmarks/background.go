@@ -1,12 +1,15 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -22,6 +25,9 @@ import (
 // importKeyDivisor is the number of the workload's keys for each row of the imported file.
 const importKeyDivisor = 8
 
+var backupDirectory = flag.String("backup-directory", "",
+	"where the scenario background writes its backups; the default is on the disk of the nodes")
+
 // backgroundJob is one command without a rate limit.
 type backgroundJob struct {
 	name string
@@ -32,6 +38,10 @@ type backgroundJob struct {
 
 // measureBackgroundWork times each job on an idle cluster, and compares the workload without and with it.
 func measureBackgroundWork(ctx context.Context, e *environment) (string, error) {
+	filter, err := regexp.Compile(e.filter)
+	if err != nil {
+		return "", fmt.Errorf("-filter: %w", err)
+	}
 	e.maxNodeCount = nodeCount + 2
 	e.configureCluster = func(config *devcluster.Config) {
 		config.ServerArguments = append(config.ServerArguments, "--move-bandwidth", "4GiB")
@@ -47,9 +57,12 @@ func measureBackgroundWork(ctx context.Context, e *environment) (string, error) 
 	}
 	var lines []string
 	for _, job := range jobs {
+		if !filter.MatchString(job.name) {
+			continue
+		}
 		line, err := e.measureJob(ctx, spec, job)
 		if err != nil {
-			return "", fmt.Errorf("%s: %w", job.name, err)
+			return strings.Join(lines, "; "), fmt.Errorf("%s: %w", job.name, err)
 		}
 		lines = append(lines, line)
 	}
@@ -58,7 +71,7 @@ func measureBackgroundWork(ctx context.Context, e *environment) (string, error) 
 
 func (e *environment) prepareBackgroundJobs() ([]backgroundJob, error) {
 	rowsPath := filepath.Join(e.directory, "rows")
-	backupPath := filepath.Join(e.directory, "backup")
+	backupPath := filepath.Join(cmp.Or(*backupDirectory, e.directory), filepath.Base(e.directory)+".backup")
 	rowSettings := e.settings
 	rowSettings.keyCount /= importKeyDivisor
 	generator := bulkRun{environment: &environment{settings: rowSettings}}
@@ -137,7 +150,12 @@ func (e *environment) measureJob(ctx context.Context, spec *workload.Workload, j
 		return "", err
 	}
 	loadedSeconds := time.Since(startTime).Seconds() / float64(runCount)
-	return fmt.Sprintf("%s idle_s=%.2f loaded_s=%.2f write_p99_ms=%.1f/%.1f ratio=%.2f errors=%d",
-		job.name, idleDuration.Seconds(), loadedSeconds, without.WriteP99, with.WriteP99,
-		with.WriteP99/without.WriteP99, with.ErrorCount), nil
+	return fmt.Sprintf("%s idle_s=%.2f loaded_s=%.2f write_p99_ms=%s read_p99_ms=%s send_p99_ms=%s errors=%d",
+		job.name, idleDuration.Seconds(), loadedSeconds, formatRatio(with.WriteP99, without.WriteP99),
+		formatRatio(with.ReadP99, without.ReadP99), formatRatio(with.SendDelay.P99, without.SendDelay.P99),
+		with.ErrorCount), nil
+}
+
+func formatRatio(with, without bench.Milliseconds) string {
+	return fmt.Sprintf("%.1f/%.1f=%.2f", with, without, with/without)
 }

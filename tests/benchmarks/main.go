@@ -92,7 +92,8 @@ func parseFlags() (s settings) {
 	flag.IntVar(&s.clientCount, "clients", 64, "clients of large-values, put-overload and (per node) cut-readers")
 	flag.IntVar(&s.valueBytes, "value-bytes", 160, "the size of each value of bulk and put-overload")
 	flag.Float64Var(&s.loadFactor, "load-factor", 4, "the load of put-overload, as a multiple of the capacity")
-	flag.StringVar(&s.filter, "filter", "", "a regular expression that selects lines of operations by their SHAPE/MODE/OPERATION")
+	flag.StringVar(&s.filter, "filter", "",
+		"a regular expression that selects jobs of background, or lines of operations by their SHAPE/MODE/OPERATION")
 	flag.DurationVar(&s.caseDuration, "case-duration", 200*time.Millisecond, "the time for each line of operations")
 	flag.BoolVar(&s.isProfiling, "profiling", false, "serve /debug/pprof/ on the metrics port of each node")
 	flag.Parse()
