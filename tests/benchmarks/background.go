@@ -22,8 +22,12 @@ import (
 	"github.com/muralto/cutline/internal/workload"
 )
 
-// importKeyDivisor is the number of the workload's keys for each row of the imported file.
-const importKeyDivisor = 8
+const (
+	// importKeyDivisor is the number of the workload's keys for each row of the imported file.
+	importKeyDivisor = 8
+	// idleDelay precedes each job on the idle cluster. A node keeps its limit for up to 2 s after the last request.
+	idleDelay = 3 * time.Second
+)
 
 var backupDirectory = flag.String("backup-directory", "",
 	"where the scenario background writes its backups; the default is on the disk of the nodes")
@@ -116,6 +120,7 @@ func (e *environment) waitForNode(ctx context.Context, name string) error {
 }
 
 func (e *environment) measureJob(ctx context.Context, spec *workload.Workload, job backgroundJob) (string, error) {
+	sleepUntil(ctx, time.Now().Add(idleDelay))
 	startTime := time.Now()
 	if err := job.run(ctx); err != nil {
 		return "", err
