@@ -32,6 +32,8 @@ type backgroundRate struct {
 	// liveness of a node that has few requests.
 	requests, roundTrips congestionDetector
 	hasOverflowed        bool
+	// isLimitedByRequests is set if the latest change of the rate followed the latency of requests.
+	isLimitedByRequests bool
 	// usedBytes counts the work since adjustedAt, and usedRate averages the earlier intervals.
 	usedBytes                  int
 	usedRate                   float64
@@ -69,8 +71,14 @@ func (r *backgroundRate) adjustRate(now time.Duration) {
 			r.bytesPerSecond = max(min(r.bytesPerSecond, ceiling/2)/2, floor)
 			r.nextDecreaseAt = now + decreaseInterval
 		}
+		r.isLimitedByRequests = !r.hasOverflowed && roundTrips != verdictCongested
 	case requests == verdictNormal:
 		r.bytesPerSecond = min(r.bytesPerSecond*growthFactor, ceiling)
+		r.isLimitedByRequests = true
+	case requests == verdictIdle && r.isLimitedByRequests:
+		// The requests that the limit protected have ended. Doubling from the floor would take another second.
+		r.bytesPerSecond = maxBytesPerSecond
+		r.isLimitedByRequests = false
 	case requests == verdictIdle && roundTrips != verdictPending:
 		r.bytesPerSecond = min(r.bytesPerSecond*idleGrowthFactor, maxBytesPerSecond)
 	}
