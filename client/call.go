@@ -198,6 +198,7 @@ func (c *Client) handleResult(pending *call, result *cutlinev1.Result, now time.
 	pending.endAttempt(isApplied || code.IsRefusal() || code == cutlinev1.ErrorCode_ERROR_CODE_INVALID ||
 		code == cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED)
 	if failure.GetNodeWide() {
+		source.overloadedUntil = now + overloadMemory
 		c.sendWindow.RecordOverload(pending.windowBytes, time.Duration(failure.RetryAfterMs)*time.Millisecond, now)
 	}
 	switch {
@@ -209,6 +210,9 @@ func (c *Client) handleResult(pending *call, result *cutlinev1.Result, now time.
 		c.finishCall(pending, result)
 	case failure.GetNodeWide() && c.sendWindow.IsShedding() && !pending.isUncertain:
 		c.finishCall(pending, result)
+	case failure.GetNodeWide() && c.canSpillOver(pending, source, now):
+		pending.avoidedEndpoint = source
+		c.spillCall(pending, failure, now)
 	case isRetryable(code) && (code != cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED || c.retryBudget.takeRetry(now)):
 		pending.avoidedEndpoint = c.recordFailure(source, failure, now)
 		c.retryCall(pending, failure, now)

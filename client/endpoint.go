@@ -35,6 +35,8 @@ type endpoint struct {
 	silenceCount  int
 	lastSuccessAt time.Duration
 	demotedUntil  time.Duration
+	// overloadedUntil is overloadMemory after the last refusal for overload of the whole node.
+	overloadedUntil time.Duration
 	// isRejected is set if the last connection failed to authenticate.
 	isRejected bool
 	// isPinned keeps the first endpoint of a Client in that position despite redirects.

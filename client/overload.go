@@ -15,7 +15,9 @@ const (
 	maxSendDelay = 250 * time.Millisecond
 	// The attempts that a failed connection has lost are repeated at resendBytesPerSecond.
 	resendBytesPerSecond = 128 << 20
-	sheddingReason       = "the client has been submitting more than the node can serve"
+	// A node gets no operations that another has refused for overloadMemory after a refusal of its own.
+	overloadMemory = time.Second
+	sheddingReason = "the client has been submitting more than the node can serve"
 )
 
 // errShedding is shared by all results, because it is the result of most calls while it occurs.
@@ -61,6 +63,22 @@ func (c *Client) shedCall(pending *call) {
 		failure = newFinalFailure(sheddingReason, pending.lastFailure, true)
 	}
 	c.finishCall(pending, &cutlinev1.Result{Error: failure})
+}
+
+// canSpillOver reports whether pending, which source has refused as overloaded, may go to the other connection.
+// The slowest machine of a region saturates while the others still have capacity. If all are overloaded,
+// the other node refuses too, which ends the spilling.
+func (c *Client) canSpillOver(pending *call, source *endpoint, now time.Duration) bool {
+	other := c.selectConnection(source)
+	return pending.failureCount == 0 && other != nil && now >= other.endpoint.overloadedUntil
+}
+
+// spillCall repeats pending at once, and outside the retry budget, because it adds no load to an overloaded node.
+func (c *Client) spillCall(pending *call, failure *cutlinev1.Error, now time.Duration) {
+	c.releaseWindow(pending)
+	pending.failureCount++
+	pending.lastFailure = failure
+	c.routeCall(pending, now)
 }
 
 func (c *Client) routeDeferredCalls(now time.Duration) {

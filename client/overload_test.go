@@ -83,3 +83,28 @@ func TestFailoverUsesRetryBudget(t *testing.T) {
 		t.Fatalf("the retry debt is %d; expected %d", c.retryBudget.debt, putCount*retryCost)
 	}
 }
+
+func TestRefusedOperationSpillsToStandbyUntilThatRefuses(t *testing.T) {
+	refuseOperation := func(*cutlinev1.Operation) *cutlinev1.Result {
+		return &cutlinev1.Result{Error: &cutlinev1.Error{Code: cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED, NodeWide: true}}
+	}
+	primary := startNode(t, &fakeNode{handleOperation: refuseOperation})
+	var isStandbyOverloaded atomic.Bool
+	standby := startNode(t, &fakeNode{handleOperation: func(operation *cutlinev1.Operation) *cutlinev1.Result {
+		if isStandbyOverloaded.Load() {
+			return refuseOperation(operation)
+		}
+		return &cutlinev1.Result{Revision: 1}
+	}})
+	c := connectClient(t, primary, standby)
+	if _, err := c.Put(t.Context(), "key", nil); err != nil || len(standby.getAttempts()) != 1 {
+		t.Fatalf("the put has error %v, after %d attempts on the standby", err, len(standby.getAttempts()))
+	}
+
+	isStandbyOverloaded.Store(true)
+	c.Submit(&cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_GET, Key: []byte("key")}, 0, func(*cutlinev1.Result) {})
+	waitUntil(t, func() bool { return len(primary.getAttempts()) >= 5 })
+	if attemptCount := len(standby.getAttempts()); attemptCount != 2 {
+		t.Fatalf("the overloaded standby had %d attempts, expected 2", attemptCount)
+	}
+}
