@@ -20,6 +20,9 @@ const (
 	// Without that time, relief would end the measures that brought it.
 	congestedRoundTrip = 5 * time.Millisecond
 	congestionHoldTime = 10 * time.Second
+	// One link is saturated if its round trip exceeds minSaturatedRoundTrip, and saturationFactor typical ones.
+	minSaturatedRoundTrip = 80 * time.Millisecond
+	saturationFactor      = 4
 )
 
 // LinkLoad judges the network of a node by its typical round trip within the region. Where that is long, packets
@@ -60,4 +63,10 @@ func (l *LinkLoad) IsCongested(now time.Duration) bool {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	return now < l.congestedUntil
+}
+
+// IsSaturated reports whether a link with roundTrip carries more than it can. Reads should then use another
+// replica, which leaves the link to replication and writes, since those have no other way.
+func (l *LinkLoad) IsSaturated(roundTrip time.Duration) bool {
+	return roundTrip > minSaturatedRoundTrip && int64(roundTrip) > saturationFactor*l.typicalRoundTrip.Load()
 }

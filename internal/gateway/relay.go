@@ -29,6 +29,12 @@ func (b *batch) forwardAttempt(c *call, target directory.NodeID, scope callScope
 	if b.useLink(target).forwardCall(c, scope, b.now) {
 		return
 	}
+	if c.scope == scopeRegion && !b.gateway.config.Endpoint.IsRegional(c.origin.node) {
+		// The origin repeats an unavailable call through another node. It would pass on a refusal for overload,
+		// and the client's retries would reach this link again.
+		c.finishCall(newFailure(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "%s", errLinkBacklogged.Message))
+		return
+	}
 	relay := b.gateway.selectRelay(c, target)
 	// If the whole node is overloaded, a second hop only adds to the load.
 	isCongested := b.gateway.admission.writes.IsCongested(b.now) && c.operation.Type.IsWrite()

@@ -138,9 +138,9 @@ func (g *Gateway) selectTarget(c *call) (directory.NodeID, callScope) {
 	return g.selectVoter(c.route.cell, int(c.failureCount+c.failureCount/3)), scopeReplica
 }
 
-// isAvoided reports whether node is too slow for the reads of a cell.
+// isAvoided reports whether node, or the link to it, is too slow for the reads of a cell.
 func (g *Gateway) isAvoided(node directory.NodeID, cellID directory.GroupID) bool {
-	return g.config.Endpoint.IsAvoided(node, uint64(cellID))
+	return g.config.Endpoint.IsAvoided(node, uint64(cellID)) || g.config.Endpoint.HasSaturatedLink(node)
 }
 
 // IsSlowForClient reports whether this node asks the client with key to prefer another node.

@@ -3,6 +3,7 @@ package peer
 import (
 	"time"
 
+	"github.com/muralto/cutline/internal/directory"
 	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/transport"
 )
@@ -28,4 +29,14 @@ func (e *Endpoint) updateFrameInterval() {
 	if pacer, isPacer := e.config.Network.(transport.FramePacer); isPacer {
 		pacer.SetMinRoundInterval(e.linkLoad.GetFrameInterval())
 	}
+}
+
+// HasSaturatedLink reports whether node is in this region, and its last round trip shows a queue on the link.
+func (e *Endpoint) HasSaturatedLink(node directory.NodeID) bool {
+	known := (*e.peers.Load())[node]
+	if known == nil || !e.linkLoad.IsSaturated(time.Duration(known.roundTrip.Load())) {
+		return false
+	}
+	// IsLive also keeps the pings going, which show when the queue has drained.
+	return e.IsRegional(node) && e.IsLive(node)
 }

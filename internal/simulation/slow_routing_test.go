@@ -164,3 +164,23 @@ func TestGetsOfSlowLeaderMoveAtMostOnce(t *testing.T) {
 	slow := logWindow(t, "slow leader", traffic, window)
 	checkAtMost(t, "the p99 of gets", slow.Reads.P99, slowPacketDelay*5/2)
 }
+
+// The rate is above the budget for late gets, so the gateway must avoid the link before a get is late.
+func TestGetsAvoidSaturatedLink(t *testing.T) {
+	const linkDelay = 120 * time.Millisecond
+	c := startLimitedCluster(t, 6, 6, Hardware{})
+	cells := c.Initial.Cells[:1]
+	leader := c.FindLeader(cells[0].ID)
+	gateways := excludeNodes(c.Nodes, c.ListReplicaNodes(cells[0].ID)...)[:1]
+	traffic := c.StartTraffic(TrafficConfig{Rate: 2000, ReadFraction: 1, Cells: cells, Gateways: gateways})
+	traffic.WriteAllKeys()
+	link := c.Network.GetLink(leader.Machine, gateways[0].Machine)
+	link.Latency += linkDelay
+	c.Network.SetLink(leader.Machine, gateways[0].Machine, link)
+	c.Scheduler.RunFor(time.Second)
+	window := c.RunWindow(2 * time.Second)
+	traffic.Stop()
+	slow := logWindow(t, "saturated link", traffic, window)
+	checkAtMost(t, "the p99 of gets", slow.Reads.P99, linkDelay/10)
+	checkAtMost(t, "the error fraction", slow.GetErrorFraction(), 0)
+}
