@@ -1,0 +1,55 @@
+# Background work, lanes and liveness
+
+## Problem
+
+One region of 12 eight-core servers served 3.83M requests/s until the large scans started. Then 13-25% of the requests failed. Scans had
+no rate limit, pings shared one queue with Raft entries, and only a pong showed that a peer was alive.
+
+The scans were only the trigger. The network of those machines was nearly full without them; [congested-networks.md](congested-networks.md)
+has that part.
+
+## The throttle
+
+`flow.Throttle` is a token bucket whose rate follows the 90th percentile of foreground latency. It compares that with a *baseline*, the
+same percentile while background work is at its floor. A fixed threshold cannot work: a normal request takes 1 ms on loopback, and 100 ms
+on the machines above. Request latency was chosen over round trips and fsync times, because it includes both, and is what the target names.
+
+`TestFlowControlOfGreedyScans` simulates six nodes at 70% of their capacity, with 48 greedy scans. Each row adds one change, and is one seed.
+
+| Version | Put p99 without; with scans, ms | What it showed |
+| --- | --- | --- |
+| No throttle | 8.6; 404 | |
+| The first throttle, with the lanes and liveness below | 8.6; 51 | A page of 800 KB occupied a link for 30 ms. One sample in 256 gave ten samples a second. |
+| Pages of one request's duration, one more sample every 2 ms, half the floor | 8.7; 23 | The floor alone was a sixth of the link. |
+| A floor of 48 bytes per foreground request, and a tolerance that follows the noise | 8.7; 11.4 | |
+| The same, after unrelated changes | 7.6; 25.7 | The baseline was still that of an earlier overload, and its descent counted as noise. |
+| A baseline that falls eight times faster than it rises | 7.6; 8.3 | Five more seeds had ratios of 1.10 to 1.22. |
+
+Two mistakes showed in the unit test's model, where the foreground triples its latency and 100 MB/s would be tolerable:
+
+- The rate stayed at 36 MB/s. We guessed that one congestion halved it twice, and separated the halvings by 200 ms. That gave 28 MB/s.
+- The real cause was that the baseline stopped rising as soon as the latency was just within the tolerance. The rate now stays at its floor
+  until the baseline has arrived.
+
+A fixed floor was rejected because no value suits both a simulated link of 25 MiB/s and a billing scan that needs 10 MB/s from each real server.
+
+The Go client has a throttle of its own, since twelve nodes can send more than one reader receives. Its gain is not proven: one run of 45 s
+with the old client and the new servers had no error.
+
+Merges are not throttled. They already run at a low kernel priority, and delaying them fills the disk.
+
+## Lanes and liveness
+
+- Pings and votes pass other messages within the existing connection. A connection of their own would add packets, which are the scarce resource.
+- Any message keeps a peer live. That alone would keep a leader whose link works in one direction, so a sender marks its messages while it
+  does not hear the recipient.
+- The silence timeout is four times the slowest recent round trip, from 250 ms to 1 s.
+
+These three were not measured separately. Together, a collapsed link with full queues for 70 s caused two changes of leader among 400 cells.
+
+## Credits and the retained log
+
+- A timed-out write keeps its credit while it is in the log, and its retry waits for that entry. Unit tests count the entries; the gain was not timed.
+- A cell may use the retained log that others leave, up to a quarter of the budget: 256 MiB instead of 10 MiB with 100 replicas.
+- That exposed a livelock, in 24 of 40 seeds of `TestCopyOfBusyCellConverges`. A leader that drops entries before each heartbeat only repeats its
+  offer of a checkpoint, and a follower that already had the offered entry did not answer. It now acknowledges the offer, and all 40 pass.
