@@ -100,6 +100,40 @@ difference beyond the noise. The outage after SIGKILL was 73, 68 and 64 ms befor
 - **Tuning for 256 KiB** moved nothing: every setting gave 54-61 puts/s. The reference was wrong. The closed loop reaches 62-69 in its 2 s on a new cluster, but
   56-60 at the time of the overload. The test now uses the mean of a closed loop before and one after.
 
+### Light clients and hot cells with real processes
+
+The causes were traced in single rehearsals on a shared machine.
+
+- **A light client waits in the node.** A probe without retries had the same p99 as the Go client (893 and 1,006 ms at 8 KiB), and 2% of it was refused. With the
+  limit of a shedding queue divided by 1, 6 and 20, its median was 252, 58 and 27 ms, and the client's p99 1,006, 138 and 197 ms. At 20, goodput fell to 64%.
+- **At 128 B that limit changed little** (713, 610 and 866 ms). The guess was the round of the poller, which reads up to 1 MiB from each socket. One read per
+  round alone changed the p99 from 547 to 443 ms at 128 B, from 992 to 731 at 8 KiB, and from 397 to 450 at 256 KiB, which is within the noise.
+- **A hot cell gets no quota.** A trace of each period showed a queue of at most 17 MB, which is the limit of a stream, and about 50 MB served. The window was
+  therefore not congested. Counting a queue of 15 MiB as overload lowered the p99 of other cells from 224 and 212 ms to 31. The first version ended its quota after
+  one period, in which nothing had been refused, and gave 81 ms.
+- **Goodput has no confirmed cause.** The capacity of one binary ranged from 5,745 to 24,105 puts/s at 8 KiB, and single seconds of one overload from 4,401 to
+  20,256. The nodes spent about two thirds of their time in the kernel while their memory grew. The poller, which receives the refused values, had 17% of a profile.
+- One rehearsal had 9 changes of leader, and three had a p99 of 3 to 5 s after the overload. Six runs with a trace in the client reproduced neither.
+
+Commit 5277258 has three variants: the quota (aa21041), one read per round (3ab79b5) and the divisor of 6. Commit 1b16a53 removes them. The two were alternated
+three times at 4x on an otherwise idle machine.
+
+| Without; with the variants | p99 of the light client or the other cells, ms | Refusal p99 of the node, ms | Goodput |
+| --- | --- | --- | --- |
+| 128 B | 532, 372, 461; 311, 326, 173 | 210, 69, 105; 106, 128, 51 | 68, 94, 71; 121, 84, 82% |
+| 8 KiB | 1,349, 2,327, 589; 216, 243, 214 | 114, 425, 85; 123, 45, 49 | 151, 111, 79; 131, 82, 97% |
+| 256 KiB | 1,411, 961, 1,186; 263, 186, 166 | 371, 166, 85; 30, 58, 37 | 53, 88, 112; 103, 84, 92% |
+| Hot cell, 8 KiB | 102, 90, 127; 25, 22, 28 | | 17,972, 17,463, 17,880; 2,457, 2,921, 2,658/s |
+| Hot cell, 128 B | 78, 75, 87; 86, 81, 83 | | 392, 392, 333; 350, 352, 342 thousand/s |
+
+The first run with the variants had only 24-48% of their later capacity, which inflates its percentages. The variants were removed although they lower latency:
+
+- Neither the light client nor the other cells come within twice their earlier p99.
+- The quota costs the hot cell 85% of its goodput. In a rehearsal, a closed loop of 4,000 puts to that cell had 416,343 failures with it. It had 81,545 without
+  it; in a repeat, these came from the limit of unflushed history.
+- A queue of 50 ms would shrink to its floor wherever a write takes longer than that, and it refuses more during a graceful restart. Neither case was measured.
+  It needs a lower bound from the latency without load.
+
 ### What remains
 
 - The client waits for 2 s before it refuses locally, because until then overload looks like a finite burst. Its callers do not see refusals within 50 ms.
