@@ -29,7 +29,7 @@ Random seeds catch all of them; some must also be caught by a scenario. The seed
 | `serve_snapshot_before_apply` | A page is read before its position is applied | `TestRandomFaults/seed=1` | checker: as_of_read |
 | `collect_pinned_history` | Collection ignores pins | `TestRandomFaults/seed=1` | checker: retention |
 | `skip_clock_clamping` | Cluster time is never adjusted to the peers | `TestRandomFaults/seed=2` | invariant: revisions follow true time |
-| `ignore_after_revision` | Apply ignores `after_revision` | `TestRandomFaults/seed=2` | checker: causal_order |
+| `ignore_after_revision` | Apply ignores `after_revision` | `TestRandomFaults/seed=1` | checker: causal_order |
 | `feed_skips_sealed_segments` | A poll reads only the active memory segment | `TestRandomFaults/seed=1` | checker: feed_complete |
 | `feed_repeats_polled_changes` | A cursor takes the changes of a shared poll that it already has | `TestRandomFaults/seed=1` | checker: feed_order |
 | `feed_ignores_ownership` | A cell answers for keys that it has split off | `TestRandomFaults/seed=2` | checker: feed_complete |
@@ -92,6 +92,11 @@ Two faults need a message that arrives again after its receiver has moved on. Ra
 The reason given for the deletion, too few concurrent gets, was a wrong guess. One sequential client suffices. The fault needs a gateway in the cell's
 region without a replica, and a duplicate of a result that arrives during a later get, after a put. Raising the number of seeds was the other option for the
 second fault. It would have cost minutes, and left the catch to chance.
+
+## Revisions ahead of the clock
+
+`ignore_after_revision` once showed in seed 2, and later survived all 200 seeds. It needs a revision that is still ahead of a leader's clock when the
+client's next write arrives there, which the runs had left to chance. Each run now ends with one put per cell whose `after_revision` is 200 ms ahead.
 
 ## In CI
 

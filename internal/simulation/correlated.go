@@ -67,6 +67,19 @@ func (i *injector) runCorrelatedFaults() {
 	if i.delayMessagesPastRemoval() {
 		i.counts["messages_after_removal"]++
 	}
+	i.putAfterFutureRevision()
+}
+
+// putAfterFutureRevision writes to each initial cell as a client that has seen the revision of a faster clock.
+// The clocks of a run agree so closely that a cell which ignores after_revision would otherwise pass.
+func (c *Cluster) putAfterFutureRevision() {
+	const lead = 200 * time.Millisecond
+	for _, initial := range c.Initial.Cells {
+		key := GetKeyPrefix(initial) + "causal"
+		client := c.NewClient("client of "+key, c.ListReplicaNodes(c.FindCell([]byte(key)).ID)...)
+		client.highestRevision = c.GetTrueTime() + lead.Microseconds()
+		Await(c, func(done func(*checker.Operation)) { client.Put(key, done) })
+	}
 }
 
 // overwriteLargeValue makes cell write new bases, so that only pins need its older files.
