@@ -3,6 +3,7 @@ package tests
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -39,21 +40,27 @@ func TestBusyNodeRedirectsClientsThatFollow(t *testing.T) {
 		_, err := store.Get(newContext(t, refusalTimeout), key)
 		return err == nil
 	}
+	// A pause restarts the 10 s for which the balancer must observe the node, so it cannot serve as a probe.
 	waitUntil(t, "a client has moved", func() error {
-		// The balancer acts after 10 s.
-		time.Sleep(12 * time.Second)
-		requireNoError(t, c.PauseNode(busy))
-		defer func() { requireNoError(t, c.ResumeNode(busy)) }()
-		// The signal takes effect with a delay.
-		waitUntil(t, "the client without FollowRedirects cannot read", func() error {
-			if canRead(stores[0]) {
-				return errors.New("it can")
-			}
-			return nil
-		})
+		const series, expectedCount = `cutline_operation_duration_seconds_count{kind="read"}`, 500
+		if readCount := c.scrapeNode("r00-n0")[series] + c.scrapeNode("r00-n1")[series]; readCount < expectedCount {
+			return fmt.Errorf("the other nodes have served %v reads; expected %d", readCount, expectedCount)
+		}
+		return nil
+	})
+	requireNoError(t, c.PauseNode(busy))
+	defer func() { requireNoError(t, c.ResumeNode(busy)) }()
+	// The signal takes effect with a delay.
+	waitUntil(t, "only clients with FollowRedirects can read", func() error {
+		if canRead(stores[0]) {
+			return errors.New("the client without FollowRedirects can read")
+		}
 		if !slices.ContainsFunc(stores[1:], canRead) {
 			return errors.New("no client can read")
 		}
 		return nil
 	})
+	if canRead(stores[0]) {
+		t.Fatal("the client without FollowRedirects has left its only endpoint")
+	}
 }
