@@ -98,6 +98,11 @@ second fault. It would have cost minutes, and left the catch to chance.
 `ignore_after_revision` once showed in seed 2, and later survived all 200 seeds. It needs a revision that is still ahead of a leader's clock when the
 client's next write arrives there, which the runs had left to chance. Each run now ends with one put per cell whose `after_revision` is 200 ms ahead.
 
+## Reports of impaired nodes
+
+Seed 20548, one of 1,500 new seeds, stopped at a report with an unknown cell list. The nodes were right. The invariant compared the first byte of a header
+with the kinds of reports, and so skipped each message with the flag of an impaired sender, here a node with a stalled disk. It now checks those too.
+
 ## In CI
 
 Neither the deliberate faults nor the race detector ran in CI, so a check could lose its power unnoticed. The seeds of one fault used to run in

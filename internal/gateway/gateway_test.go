@@ -79,8 +79,8 @@ func newFixture(t *testing.T, followers ...directory.NodeID) *fixture {
 // Send implements transport.Network, and answers as node 2.
 func (f *fixture) Send(to directory.NodeID, _ transport.Lane, header, body []byte) bool {
 	startID, _, calls, err := decodeForwarded(body)
-	if err != nil || peer.Kind(header[0]) != peer.KindForward {
-		return f.sendOther != nil && f.sendOther(peer.Kind(header[0]), body)
+	if err != nil || peer.GetKind(header) != peer.KindForward {
+		return f.sendOther != nil && f.sendOther(peer.GetKind(header), body)
 	}
 	f.lastTarget = to
 	for _, forwarded := range calls {

@@ -223,12 +223,15 @@ func (e *Endpoint) sendOnLane(to directory.NodeID, lane transport.Lane, kind Kin
 	return e.config.Network.Send(to, lane, e.getStamp().appendTo(header), payload)
 }
 
+// GetKind returns the kind in the header of a message, without the flags that share its byte.
+func GetKind(header []byte) Kind { return Kind(header[0] &^ impairedFlag) }
+
 // HandleMessage implements transport.Handler.
 func (e *Endpoint) HandleMessage(from directory.NodeID, message []byte) {
-	if len(message) < headerBytes || Kind(message[0]&^impairedFlag) >= kindCount {
+	if len(message) < headerBytes || GetKind(message) >= kindCount {
 		return
 	}
-	kind, stamp, payload := Kind(message[0]&^impairedFlag), readStamp(codec.NewReader(message[1:])), message[headerBytes:]
+	kind, stamp, payload := GetKind(message), readStamp(codec.NewReader(message[1:])), message[headerBytes:]
 	switch sender := e.getPeer(from); {
 	case kind == kindChallenge:
 		e.handleChallenge(sender, payload)

@@ -158,10 +158,10 @@ type observedNetwork struct {
 	process    *environment.Process
 }
 
-// Send relies on the header of a peer message starting with its kind.
+// Send implements transport.Network.
 func (n *observedNetwork) Send(to directory.NodeID, lane transport.Lane, header, body []byte) bool {
 	isSent := n.Network.Send(to, lane, header, body)
-	if kind := peer.Kind(header[0]); kind == peer.KindNodeReport || kind == peer.KindRegionSummary {
+	if kind := peer.GetKind(header); kind == peer.KindNodeReport || kind == peer.KindRegionSummary {
 		n.invariants.checkReports(n.process, body)
 	}
 	return isSent

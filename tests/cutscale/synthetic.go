@@ -108,7 +108,7 @@ func (n *syntheticNode) Send(to directory.NodeID, kind peer.Kind, payload []byte
 }
 
 func (n *syntheticNode) HandleMessage(from directory.NodeID, message []byte) {
-	if peer.Kind(message[0]) == peer.KindNodeReport {
+	if peer.GetKind(message) == peer.KindNodeReport {
 		n.receiveReport(from, message[1+stampBytes:])
 	}
 }
