@@ -19,11 +19,17 @@ func measureCapacity(t *testing.T, c *Cluster, valueBytes int) float64 {
 	return report.Goodput
 }
 
-// measureSustainedCapacity runs the closed loop of measureCapacity for large values on a cluster that has been
-// written to. On a new one, that loop is about 12% faster for its 2 s than it is at the time of the overload.
-func measureSustainedCapacity(t *testing.T, c *Cluster, valueBytes int, duration time.Duration) float64 {
+// measureControlCapacity runs a second cluster through the same steps, and then the closed loop of measureCapacity
+// in place of the overload. With large values, that loop is about 12% faster on a new cluster than at that time.
+func measureControlCapacity(t *testing.T, valueBytes int, normalDuration time.Duration, overload Window) float64 {
 	t.Helper()
+	c := newLimitedCluster(t, 3, 24, newMachineForValues(valueBytes))
+	normalRate := measureCapacity(t, c, valueBytes) / 3
+	normal := c.StartTraffic(TrafficConfig{Rate: normalRate, ValueBytes: valueBytes, KeysPerCell: 2})
+	runBaseline(c, normalDuration)
+	normal.Stop()
 	traffic := c.StartTraffic(TrafficConfig{InFlightCount: 16, ValueBytes: valueBytes, KeysPerCell: 2})
+	duration := overload.EndAt - overload.StartAt
 	window := c.RunWindow(duration)
 	traffic.Stop()
 	return logWindow(t, "sustained capacity", traffic, window).Goodput
@@ -55,9 +61,7 @@ func TestFlowControlUnderOverload(t *testing.T) {
 				afterWindow := c.RunWindow(normalDuration)
 				traffic.Stop()
 				if valueBytes >= 256<<10 {
-					// The overload lies between the two measurements.
-					duration := overloadWindow.EndAt - overloadWindow.StartAt
-					capacity = (capacity + measureSustainedCapacity(t, c, valueBytes, duration)) / 2
+					capacity = measureControlCapacity(t, valueBytes, normalDuration, overloadWindow)
 				}
 
 				before := logWindow(t, "before", traffic, beforeWindow)

@@ -26,6 +26,11 @@ func startLimitedCluster(t *testing.T, nodeCount, cellCount int, hardware Hardwa
 	t.Parallel()
 	limitedClusterSlots <- struct{}{}
 	t.Cleanup(func() { <-limitedClusterSlots })
+	return newLimitedCluster(t, nodeCount, cellCount, hardware)
+}
+
+// newLimitedCluster starts a further cluster in a test that has called startLimitedCluster.
+func newLimitedCluster(t *testing.T, nodeCount, cellCount int, hardware Hardware) *Cluster {
 	config := Config{
 		Seed: *firstSeed, RegionCount: 1, NodesPerRegion: nodeCount, CellsPerRegion: cellCount, Retention: time.Minute,
 		Tuning: node.Tuning{
