@@ -60,14 +60,17 @@ func TestFlowControlUnderOverload(t *testing.T) {
 				drainWindow := c.RunWindow(2 * time.Second)
 				afterWindow := c.RunWindow(normalDuration)
 				traffic.Stop()
+				maxLostFraction := 0.1
 				if valueBytes >= 256<<10 {
+					// This reference is lower than the first one, and exact, so it gets a tighter bound.
+					maxLostFraction = 0.05
 					capacity = measureControlCapacity(t, valueBytes, normalDuration, overloadWindow)
 				}
 
 				before := logWindow(t, "before", traffic, beforeWindow)
 				overloaded := logWindow(t, "overload", traffic, overloadWindow)
 				after := logWindow(t, "2 s after its end", traffic, afterWindow)
-				checkAtMost(t, "the lost fraction of the capacity", 1-overloaded.Goodput/capacity, 0.1)
+				checkAtMost(t, "the lost fraction of the capacity", 1-overloaded.Goodput/capacity, maxLostFraction)
 				checkAtMost(t, "the p99 of refusals", overloaded.Refusals.P99, 50*time.Millisecond)
 				checkAtMost(t, "the number of unknown outcomes", overloaded.UnknownCount, 0)
 				checkAtMost(t, "the election count", overloaded.ElectionCount+drainWindow.ElectionCount, 0)
