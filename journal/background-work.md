@@ -53,3 +53,19 @@ These three were not measured separately. Together, a collapsed link with full q
 - A cell may use the retained log that others leave, up to a quarter of the budget: 256 MiB instead of 10 MiB with 100 replicas.
 - That exposed a livelock, in 24 of 40 seeds of `TestCopyOfBusyCellConverges`. A leader that drops entries before each heartbeat only repeats its
   offer of a checkpoint, and a follower that already had the offered entry did not answer. It now acknowledges the offer, and all 40 pass.
+
+## Real processes at 70% of the main job
+
+[Performance](../docs/performance.md#background-work) has the commands and every run. The controller was not changed for these trials.
+
+- The import gains most. Without the throttle it raised the write p99 from about 10 ms to 94-122 ms, and with it to 11-14 ms on a quiet host.
+  It then takes at least four times as long.
+- The first runs timed the idle import right after a workload: 0.87, 0.90 and 0.80 s against 0.95, 0.80 and 0.63 s. Nodes may still have had their
+  limit. With a delay of 3 s in the scenario, the change of dac1648 and 32 cells, it took 0.73, 0.76 and 0.78 s against 0.80, 0.61 and 0.86 s.
+  The old version's own range is as large as the difference.
+- The first trial of copies used 12 cells to save time, since a decommission moves only about 2.5 replicas a second in both versions. The write p99
+  rose 1.5, 3.1 and 2.0 times. That trial mixed several causes: the cells split meanwhile, and one leadership transfer delays a twelfth of all writes.
+  With 32 cells none split, and the ratios were 1.19, 1.05 and 1.59. The remaining miss was not traced. The throttle paces neither leadership
+  transfers nor the loading of a finished copy. Copies with 96 cells were not measured.
+- The main job is not slower than at 33a7810: 174 CPU seconds against 175-177, and a write p99 of 19-20 ms against 21-24 ms, apart from one old
+  run with 204 CPU seconds of steal. An earlier comparison with 9M keys for 20 s had 267-272 CPU seconds at a4ad95f, and 242-245 at a6579b6.
