@@ -12,8 +12,9 @@ import (
 )
 
 func TestBaseWaitsWhileDeltasAreMostlyLive(t *testing.T) {
-	// The files of a newly loaded cell may reach twice its live size, and those of any other cell its live size.
-	t.Run("loaded", func(t *testing.T) { checkBaseWaitsForOverwrites(t, 0, 12) })
+	// The files of a newly loaded cell with this range may reach 1.38 times its live size, and those of any other
+	// cell its live size. That takes 6 and 2 batches of overwrites, and each bound permits one more.
+	t.Run("loaded", func(t *testing.T) { checkBaseWaitsForOverwrites(t, 0, 7) })
 	t.Run("growing", func(t *testing.T) { checkBaseWaitsForOverwrites(t, 3, 3) })
 }
 
