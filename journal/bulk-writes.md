@@ -179,8 +179,8 @@ headroom (f58e2ba). The client also no longer unquotes a JSON string that has no
 
 ## What remains
 
-- The new path has not run on separate machines. By extrapolation, each of 12 servers receives 6.5 GB and writes 6.1 GB for 150M keys, which
-  takes 50 s at 130 MB/s. History that is flushed or merged later adds to the writes.
+- By extrapolation, each of 12 servers receives 6.5 GB and writes 6.1 GB for 150M keys, which
+  takes 50 s at 130 MB/s. History that is flushed or merged later adds to the writes. One later run [on 12 such servers](../docs/performance.md#one-region) took 54 s.
 - Restore and sorted import of incompressible rows lost about 10% on one machine. Attempts to compress entries and history blocks, and the slow start of the
   window, are candidates; they were not measured apart.
 - Half of the remaining network bytes are the client's uncompressed batches.

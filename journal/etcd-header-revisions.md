@@ -50,7 +50,7 @@ revision through which it has sent all events, because a client that resumes fro
 ## Cost
 
 Three nodes on one machine of 32 cores, 20,000 keys, `clientv3`, 3 s per run. Six pairs of runs alternated between commit 77307aa and its
-parent. Other jobs shared the machine, with a load average between about 35 and 235, so the figures are noisy: one binary varies by a factor
+parent. The machine was shared, with a load average between about 35 and 235, so the figures are noisy: one binary varies by a factor
 of 4. No run had an error or a wrong answer.
 
 | Load | Unit | Before | After |
