@@ -98,7 +98,9 @@ difference beyond the noise. The outage after SIGKILL was 73, 68 and 64 ms befor
   Forwarded writes now carry the quota.
 - **Returning link credits when a peer goes silent** was dropped before it was measured: a flapping link would get a new backlog each time.
 - **Tuning for 256 KiB** moved nothing: every setting gave 54-61 puts/s. The reference was wrong. The closed loop reaches 62-69 in its 2 s on a new cluster, but
-  56-60 at the time of the overload. The test now uses the mean of a closed loop before and one after.
+  56-60 at the time of the overload. With seed 1, 90% of the initial 66 puts/s is above every closed loop at that time: 53-58 with 4 to 48 puts in flight, and 53-56 with
+  16 to 48 and the windows disabled. The mean of a closed loop before and one after was the next reference, but damage from the overload could lower it. The test now
+  requires 95% of a closed loop on a control cluster of the same age. That cluster shares any regression, so the test also requires 80% of the initial capacity.
 
 ### Light clients and hot cells with real processes
 

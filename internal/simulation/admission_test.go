@@ -20,7 +20,7 @@ func measureCapacity(t *testing.T, c *Cluster, valueBytes int) float64 {
 }
 
 // measureControlCapacity runs a second cluster through the same steps, and then the closed loop of measureCapacity
-// in place of the overload. With large values, that loop is about 12% faster on a new cluster than at that time.
+// in place of the overload. With large values, that loop is about 15% faster on a new cluster than at that time.
 func measureControlCapacity(t *testing.T, valueBytes int, normalDuration time.Duration, overload Window) float64 {
 	t.Helper()
 	c := newLimitedCluster(t, 3, 24, newMachineForValues(valueBytes))
@@ -60,16 +60,19 @@ func TestFlowControlUnderOverload(t *testing.T) {
 				drainWindow := c.RunWindow(2 * time.Second)
 				afterWindow := c.RunWindow(normalDuration)
 				traffic.Stop()
-				maxLostFraction := 0.1
-				if valueBytes >= 256<<10 {
-					// This reference is lower than the first one, and exact, so it gets a tighter bound.
-					maxLostFraction = 0.05
-					capacity = measureControlCapacity(t, valueBytes, normalDuration, overloadWindow)
-				}
 
 				before := logWindow(t, "before", traffic, beforeWindow)
 				overloaded := logWindow(t, "overload", traffic, overloadWindow)
 				after := logWindow(t, "2 s after its end", traffic, afterWindow)
+				maxLostFraction := 0.1
+				if valueBytes >= 256<<10 {
+					// The control cluster runs the same code, and also refuses puts. Without the bound on the initial
+					// capacity, a regression that slows both clusters would pass.
+					checkAtMost(t, "the lost fraction of the initial capacity", 1-overloaded.Goodput/capacity, 0.2)
+					// The control capacity is lower than the initial one, so it gets a tighter bound.
+					maxLostFraction = 0.05
+					capacity = measureControlCapacity(t, valueBytes, normalDuration, overloadWindow)
+				}
 				checkAtMost(t, "the lost fraction of the capacity", 1-overloaded.Goodput/capacity, maxLostFraction)
 				checkAtMost(t, "the p99 of refusals", overloaded.Refusals.P99, 50*time.Millisecond)
 				checkAtMost(t, "the number of unknown outcomes", overloaded.UnknownCount, 0)
