@@ -51,15 +51,16 @@ func TestBusyNodeRedirectsClientsThatFollow(t *testing.T) {
 	requireNoError(t, c.PauseNode(busy))
 	defer func() { requireNoError(t, c.ResumeNode(busy)) }()
 	// The signal takes effect with a delay.
-	waitUntil(t, "only clients with FollowRedirects can read", func() error {
+	waitUntil(t, "the client without FollowRedirects cannot read", func() error {
 		if canRead(stores[0]) {
 			return errors.New("the client without FollowRedirects can read")
 		}
-		if !slices.ContainsFunc(stores[1:], canRead) {
-			return errors.New("no client can read")
-		}
 		return nil
 	})
+	// A client has already moved, so one read each suffices. Polling would accept an outage of up to waitTimeout.
+	if !slices.ContainsFunc(stores[1:], canRead) {
+		t.Fatalf("no client with FollowRedirects can read within %v while %s is paused", refusalTimeout, busy)
+	}
 	if canRead(stores[0]) {
 		t.Fatal("the client without FollowRedirects has left its only endpoint")
 	}
