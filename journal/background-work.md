@@ -67,5 +67,15 @@ These three were not measured separately. Together, a collapsed link with full q
   rose 1.5, 3.1 and 2.0 times. That trial mixed several causes: the cells split meanwhile, and one leadership transfer delays a twelfth of all writes.
   With 32 cells none split, and the ratios were 1.19, 1.05 and 1.59. The remaining miss was not traced. The throttle paces neither leadership
   transfers nor the loading of a finished copy. Copies with 96 cells were not measured.
-- The main job is not slower than at 33a7810: 174 CPU seconds against 175-177, and a write p99 of 19-20 ms against 21-24 ms, apart from one old
+- The main job at 540c7cf was not slower than at 33a7810: 174 CPU seconds against 175-177, and a write p99 of 19-20 ms against 21-24 ms, apart from one old
   run with 204 CPU seconds of steal. An earlier comparison with 9M keys for 20 s had 267-272 CPU seconds at a4ad95f, and 242-245 at a6579b6.
+
+With 32 cells, one import on a quiet host raised the read p99 1.84 times, while the generator's own send delay rose from 0.9 to 3.2 ms. The command
+was competing with the generator for CPUs. On CPUs of its own it left the send delay at 0.9 ms, and raised the read p99 at most 1.24 times in three runs:
+
+```sh
+mkdir -p bin
+printf '#!/bin/sh\n[ "$1" = import ] && exec taskset -c 12-19 %s "$@"\nexec %s "$@"\n' $PWD/bin/cutline $PWD/bin/cutline > bin/pinned
+chmod +x bin/pinned
+make bench-background CPUS_PER_NODE=4 KEYS=3000000 RATE=640000 WARMUP=2 CELLS=32 DURATION=6 SCENARIO_FLAGS="-filter import -binary $PWD/bin/pinned"
+```
