@@ -79,3 +79,8 @@ printf '#!/bin/sh\n[ "$1" = import ] && exec taskset -c 12-19 %s "$@"\nexec %s "
 chmod +x bin/pinned
 make bench-background CPUS_PER_NODE=4 KEYS=3000000 RATE=640000 WARMUP=2 CELLS=32 DURATION=6 SCENARIO_FLAGS="-filter import -binary $PWD/bin/pinned"
 ```
+
+## A refusal that could take effect
+
+Reading the overdue writes together with the cost limits of transactions found a fault. Once a first attempt had timed out, its cost excess answered the oldest
+waiter, which could be a retry whose own entry then committed. An excess now answers only the proposal that caused it; `TestExcessOfOverdueTxnRefusesNoProposedRetry` has the interleaving.

@@ -159,6 +159,11 @@ func (r *replica) HandleOutcome(request *cell.RequestKey, outcome cell.Outcome) 
 		r.finishOverdueWrite(request, outcome)
 	}
 	if oldest := r.writes.getOldestWaiter(); oldest != nil && oldest.request == *request {
+		// The excess of another proposal must not refuse this attempt, whose command may still take effect.
+		proposal, isTxn := oldest.Done.(*txnProposal)
+		if outcome.IsOverCostLimit() && (!isTxn || proposal.excess.Cost == 0) {
+			return
+		}
 		attempt := oldest.Attempt
 		r.writes.removeOldestWaiter()
 		r.writes.usage.releaseAttempt(&attempt)
