@@ -84,3 +84,8 @@ make bench-background CPUS_PER_NODE=4 KEYS=3000000 RATE=640000 WARMUP=2 CELLS=32
 
 Reading the overdue writes together with the cost limits of transactions found a fault. Once a first attempt had timed out, its cost excess answered the oldest
 waiter, which could be a retry whose own entry then committed. An excess now answers only the proposal that caused it; `TestExcessOfOverdueTxnRefusesNoProposedRetry` has the interleaving.
+
+## Repairs are not background work
+
+At first every copy passed the throttle. Under overload on two-core machines, an emptied node then installed none of its nine replicas in 123 s, and all of them
+within 16 s of the load's end. A second lost disk in that time would have cost a majority. Only moves are throttled now; a repair keeps its limit of 100 MiB/s.

@@ -101,6 +101,16 @@ func (f *fetch) reserveDelay(byteCount int) time.Duration {
 	return limiter.reserveDelay(f.requestedAt, f.host.config.Clock.GetElapsed(), time.Duration(byteCount)*time.Second/time.Duration(rate))
 }
 
+// admitCopy calls start once byteCount bytes of a copy are due. Only a move is background work. Any other copy
+// restores a missing voter, and at the floor of the throttle its group would lack that voter throughout an overload.
+func (h *Host) admitCopy(isMove bool, byteCount int, start func()) {
+	if isMove {
+		h.config.Background.AdmitWork(byteCount, start)
+	} else {
+		start()
+	}
+}
+
 // sendRequest repeats request until it gets a response. done runs on any goroutine.
 func (f *fetch) sendRequest(request checkpointCall, attempt int, done func([]byte, error)) {
 	f.host.config.Endpoint.Call(f.source, peer.MethodCheckpoint, request.encodePayload(), time.Duration(attempt)*fetchCallTimeout, func(response []byte, err error) {
@@ -138,6 +148,7 @@ func (f *fetch) callSource(handle func(response []byte, isLast bool) error, requ
 	f.requestedAt = f.host.config.Clock.GetElapsed()
 	for index, request := range requests {
 		request.group, request.leaseID = f.group, f.leaseID
+		request.isMove = f.isMove
 		f.sendRequest(request, 1, func(response []byte, err error) {
 			responses[index], errs[index] = response, err
 			if byteCount.Add(int64(len(response))); responseCount.Add(1) == int64(len(requests)) {
@@ -145,7 +156,7 @@ func (f *fetch) callSource(handle func(response []byte, isLast bool) error, requ
 				if f.isMove {
 					f.host.movedBytes.Add(uint64(receivedBytes))
 				}
-				f.host.config.Background.AdmitWork(receivedBytes, func() {
+				f.host.admitCopy(f.isMove, receivedBytes, func() {
 					f.host.config.Workers.PostAfter(f.reserveDelay(receivedBytes), handleResponses)
 				})
 			}

@@ -39,7 +39,7 @@ type Config struct {
 	Random  *rand.Rand
 	Logger  *slog.Logger
 	Load    Loader
-	// Background paces the copies of checkpoints, at both ends.
+	// Background paces the copies of checkpoints for moves, at both ends.
 	Background *flow.Throttle
 	// IsStalled reports whether the disk is stalled. The node then leads no group.
 	IsStalled func() bool

@@ -40,13 +40,15 @@ type checkpointCall struct {
 	operation                                                  uint64
 	group                                                      directory.GroupID
 	minIndex, minGeneration, leaseID, fileNumber, offset, size uint64
+	// isMove is that of the fetchRequest.
+	isMove bool
 }
 
 func (call checkpointCall) encodePayload() (payload []byte) {
 	for _, field := range []uint64{call.operation, uint64(call.group), call.minIndex, call.minGeneration, call.leaseID, call.fileNumber, call.offset, call.size} {
 		payload = codec.AppendUint(payload, field)
 	}
-	return payload
+	return codec.AppendBool(payload, call.isMove)
 }
 
 func decodeCheckpointCall(payload []byte) (checkpointCall, error) {
@@ -54,6 +56,7 @@ func decodeCheckpointCall(payload []byte) (checkpointCall, error) {
 	call := checkpointCall{
 		operation: reader.ReadUint(), group: directory.GroupID(reader.ReadUint()), minIndex: reader.ReadUint(), minGeneration: reader.ReadUint(),
 		leaseID: reader.ReadUint(), fileNumber: reader.ReadUint(), offset: reader.ReadUint(), size: reader.ReadUint(),
+		isMove: reader.ReadBool(),
 	}
 	if call.operation > operationReadManifest || call.size > maxChunkBytes {
 		reader.Fail()
@@ -93,7 +96,7 @@ func (s *checkpointSource) handleCall(from directory.NodeID, payload []byte, res
 	case err != nil:
 		respond(nil, err)
 	case call.operation != operationOpen:
-		s.host.config.Background.AdmitWork(int(call.size), func() {
+		s.host.admitCopy(call.isMove, int(call.size), func() {
 			workers.Post(func() { respond(s.useLease(call)) })
 		})
 	case group == nil:

@@ -31,3 +31,25 @@ func TestCopyOfBusyCellConverges(t *testing.T) {
 		s.require(s.isCaughtUp(follower), "the follower has not caught up")
 	})
 }
+
+func TestRepairDoesNotWaitForBackgroundWork(t *testing.T) {
+	config := Config{Tuning: node.Tuning{RetainedLogBytes: 512 << 10}}
+	runScenario(t, scenarioOptions{Config: config}, func(s *scenario) {
+		_, followers := s.getRoles(s.cell.ID)
+		follower := followers[1]
+		s.outrunLog(follower)
+		follower.Start()
+		s.stepUntil(RecoveryTimeout, "the follower runs", func() bool { return follower.GetRunning() != nil })
+		// No rate repays this deficit within the test.
+		const deficitBytes = 1 << 50
+		for _, throttled := range s.Nodes {
+			throttled.GetRunning().Background.ReturnBytes(-deficitBytes)
+		}
+		s.WaitUntil(3*time.Second, "the follower has installed a copy", func() bool {
+			return s.countInstalledCheckpoints(follower, s.cell.ID) > 0
+		})
+		for _, throttled := range s.Nodes {
+			throttled.GetRunning().Background.ReturnBytes(deficitBytes)
+		}
+	})
+}
