@@ -35,13 +35,9 @@ func (p *call) sampleLatency(now time.Duration) {
 	}
 }
 
-// waitForScanRate returns once the page after one with rows may be received, or ctx has ended. The flow
+// waitForScanRate returns once the page after one of byteCount bytes may be received, or ctx has ended. The flow
 // control of gRPC passes the delay on to the node.
-func waitForScanRate(ctx context.Context, rows []*cutlinev1.Row) {
-	byteCount := 0
-	for _, row := range rows {
-		byteCount += len(row.Key) + len(row.Value)
-	}
+func waitForScanRate(ctx context.Context, byteCount int) {
 	admitted := make(chan struct{})
 	getScanThrottle().AdmitWork(byteCount, func() { close(admitted) })
 	select {

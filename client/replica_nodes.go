@@ -2,13 +2,10 @@ package client
 
 import (
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
 	"google.golang.org/grpc"
-
-	"github.com/muralto/cutline/internal/certificates"
 )
 
 const (
@@ -54,7 +51,7 @@ func (s *replicaNodeSet) selectAddress(addresses []string, now time.Duration) st
 }
 
 // openNode returns the node at address. Its channel connects on first use.
-func (s *replicaNodeSet) openNode(address string, store *certificates.Store) (*replicaNode, error) {
+func (s *replicaNodeSet) openNode(address string, c *Client) (*replicaNode, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.isClosed {
@@ -63,8 +60,7 @@ func (s *replicaNodeSet) openNode(address string, store *certificates.Store) (*r
 	if known := s.nodes[address]; known != nil {
 		return known, nil
 	}
-	options := append(slices.Clone(dialOptions), store.NewDialOption(), grpc.WithIdleTimeout(replicaIdleTimeout))
-	channel, err := grpc.NewClient("passthrough:///"+address, options...)
+	channel, err := c.openChannel(address, grpc.WithIdleTimeout(replicaIdleTimeout))
 	if err != nil {
 		return nil, err
 	}

@@ -75,7 +75,7 @@ func readFromSource[Response any](
 func readFromReplica[Response any](
 	ctx context.Context, c *Client, part readPart, handler streamHandler[Response],
 ) error {
-	node, err := c.replicaNodes.openNode(part.address, c.certificates)
+	node, err := c.replicaNodes.openNode(part.address, c)
 	if err != nil {
 		return err
 	}

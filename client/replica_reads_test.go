@@ -161,7 +161,7 @@ func TestUnreachableReplicasSuspendFurtherAttempts(t *testing.T) {
 	var nodes replicaNodeSet
 	defer nodes.closeChannels()
 	recordOutcome := func(address string, outcome error) {
-		node, err := nodes.openNode(address, nil) // It does not connect.
+		node, err := nodes.openNode(address, new(Client)) // It does not connect.
 		checkError(t, err, nil)
 		nodes.recordOutcome(node, outcome, 0)
 	}

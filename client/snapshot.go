@@ -181,6 +181,7 @@ func (r *scanReader) visitPage(ctx context.Context, response *cutlinev1.ScanResp
 	if len(response.NextKey) > 0 {
 		r.pinSnapshot()
 	}
+	previousByteCount := r.byteCount
 	for _, row := range response.Rows {
 		r.client.observeRevision(row.Revision)
 		r.byteCount += len(row.Key) + len(row.Value)
@@ -190,7 +191,7 @@ func (r *scanReader) visitPage(ctx context.Context, response *cutlinev1.ScanResp
 		}
 	}
 	if len(response.NextKey) > 0 || string(r.request.Range.End) != r.end {
-		waitForScanRate(ctx, response.Rows)
+		waitForScanRate(ctx, r.byteCount-previousByteCount)
 	}
 }
 
