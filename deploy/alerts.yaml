@@ -70,7 +70,7 @@ groups:
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "Scans, bulk writes or replica copies on {{ $labels.instance }} are throttled continuously."
+          summary: "Scans, bulk writes or replica moves on {{ $labels.instance }} are throttled continuously."
       - alert: CutlineDiskFillingUp
         expr: cutline_disk_seconds_until_full < 4 * 3600
         for: 10m

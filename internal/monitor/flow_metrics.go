@@ -6,7 +6,7 @@ import "github.com/muralto/cutline/internal/flow"
 func collectFlowControl(metrics sink, running *Running) {
 	background := running.Background.GetStatus()
 	addGauge(metrics, "background_limit_bytes_per_second",
-		"The current limit of scans, bulk writes and replica copies.", background.BytesPerSecond)
+		"The current limit of scans, bulk writes and replica moves.", background.BytesPerSecond)
 	addCounter(metrics, "background_bytes_total", "Size of that work.", uint64(background.TotalBytes))
 	addCounter(metrics, "background_throttled_milliseconds_total",
 		"Time in which some of that work waited for the limit.", uint64(background.ThrottledTime.Milliseconds()))

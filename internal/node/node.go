@@ -110,7 +110,7 @@ type Node struct {
 	Replicas *replica.Manager
 	Feeds    *feed.Hub
 	Balancer *balancer.Service
-	// Background paces the scans, bulk writes and replica copies of the node.
+	// Background paces the scans, bulk writes and replica moves of the node.
 	Background *flow.Throttle
 
 	config      Config

@@ -32,6 +32,6 @@ func (n *Node) describeThrottling() string {
 	if !status.IsThrottling {
 		return ""
 	}
-	return fmt.Sprintf("throttles scans, bulk writes and replica copies to %.0f MiB/s, to protect other requests",
+	return fmt.Sprintf("throttles scans, bulk writes and replica moves to %.0f MiB/s, to protect other requests",
 		status.BytesPerSecond/(1<<20))
 }
