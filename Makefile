@@ -40,7 +40,7 @@ test:
 # The tests in ./tests then also build the nodes and commands with the race detector. The simulation is
 # left out: each of its clusters runs on one goroutine, and takes over ten times as long with the detector.
 test-race:
-	go test -race -timeout=60m $(TEST_FLAGS) $$(go list ./... | grep -v '/internal/simulation$$')
+	go test -race -timeout=60m $(TEST_FLAGS) $$(go list ./... | grep -v '/internal/tools/simulation$$')
 
 # Requires the simulation to catch each deliberate fault; see journal/deliberate-faults.md.
 test-mutations:

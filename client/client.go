@@ -23,8 +23,8 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/certificates"
 	"github.com/muralto/cutline/internal/flow"
+	"github.com/muralto/cutline/internal/platform/certificates"
 )
 
 const defaultMaxOutstanding = 1 << 16

@@ -11,7 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/record"
+	"github.com/muralto/cutline/internal/model/record"
 )
 
 // digestStreamCount is the number of parts that a large digest reads at once.

@@ -4,7 +4,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/frames"
+	"github.com/muralto/cutline/internal/network/frames"
 )
 
 // A connection has no sending goroutine. Whoever makes a batch due encodes and writes it

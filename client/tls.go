@@ -8,8 +8,8 @@ import (
 	"slices"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/certificates"
-	"github.com/muralto/cutline/internal/frames"
+	"github.com/muralto/cutline/internal/network/frames"
+	"github.com/muralto/cutline/internal/platform/certificates"
 )
 
 // TLSFiles names the PEM files of mutual TLS: CAFile, CertFile and KeyFile.

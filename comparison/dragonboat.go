@@ -13,7 +13,7 @@ import (
 	"github.com/lni/dragonboat/v4/plugin/tan"
 	"github.com/spf13/cobra"
 
-	"github.com/muralto/cutline/internal/bench"
+	"github.com/muralto/cutline/internal/tools/bench"
 )
 
 const (

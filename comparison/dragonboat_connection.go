@@ -12,7 +12,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/workload"
+	"github.com/muralto/cutline/internal/tools/workload"
 )
 
 // groupRouter hashes keys to groups.

@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/bench"
-	"github.com/muralto/cutline/internal/devcluster"
+	"github.com/muralto/cutline/internal/tools/bench"
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 const readMostlyPath = "../workloads/read-mostly.json"

@@ -12,7 +12,7 @@ import (
 	"go.uber.org/zap"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/bench"
+	"github.com/muralto/cutline/internal/tools/bench"
 )
 
 const etcdStartTimeout = 30 * time.Second

@@ -16,8 +16,8 @@ import (
 	"google.golang.org/protobuf/reflect/protorange"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
-	"github.com/muralto/cutline/internal/certificates"
-	"github.com/muralto/cutline/internal/devcluster"
+	"github.com/muralto/cutline/internal/platform/certificates"
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 // revisionFields names the fields of requests and rows that hold a revision.

@@ -26,8 +26,8 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
-	"github.com/muralto/cutline/internal/certificates"
-	"github.com/muralto/cutline/internal/devcluster"
+	"github.com/muralto/cutline/internal/platform/certificates"
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 // The tests in the files etcd_api*_test.go use Cutline through the official etcd clients.

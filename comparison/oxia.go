@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/bench"
+	"github.com/muralto/cutline/internal/tools/bench"
 )
 
 type oxiaDriver struct {

@@ -47,7 +47,7 @@ A cell has 375,000 keys, and a quarter as many updates after its load. Times are
 
 ### The disk of a server
 
-`go test ./internal/history -run '^$' -bench WorkloadDisk -benchtime 1x` replays 7 minutes of the workload's write rates at a retention of 2 minutes, in virtual
+`go test ./internal/storage/history -run '^$' -bench WorkloadDisk -benchtime 1x` replays 7 minutes of the workload's write rates at a retention of 2 minutes, in virtual
 time, on 24 cells. It scales their files to the 100 replicas of a server. **This is an extrapolation** from one run each. It writes uniformly chosen keys, and omits
 pins, the cut log and the WAL of about 1 GiB.
 

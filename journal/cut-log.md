@@ -10,7 +10,7 @@ Apply may not read a disk, yet expiry and pins must be decided in the log, and b
 | Entry, absolute positions | 4,748 bytes | `go test -bench SealCut ./internal/root/state` |
 | Stored per cut, keyframe included | 4,876 bytes (3.5 GB per hour) | the same |
 | Generate, encode, apply and store one cut | 181-224 µs (under 5% of a core at 200 cuts/s) | the same |
-| Decode a whole segment of 256 cuts | 4.5-5.3 ms | `go test -bench VisitSegment ./internal/cut` |
+| Decode a whole segment of 256 cuts | 4.5-5.3 ms | `go test -bench VisitSegment ./internal/model/cut` |
 
 The rejected options below were compared by reasoning, not built.
 

@@ -46,9 +46,9 @@ With 40 seeds of independent faults, five deliberate faults (`acknowledge_before
 `ignore_witnesses`, `treat_restored_copy_as_restart` and `collect_pinned_history`) produced no violation from the checker or from the
 log, report and clock invariants. Each needs a particular coincidence, such as a power loss of a majority between an acknowledgement
 and its fsync, or a read that reaches a resumed leader before its first tick. Passing seeds therefore said little about these five
-properties. The scenarios in `internal/simulation/history_test.go` create the coincidences, and leave the verdict to the checks.
+properties. The scenarios in `internal/tools/simulation/history_test.go` create the coincidences, and leave the verdict to the checks.
 
-Each random run now has a second phase (`internal/simulation/correlated.go`) that creates them on a random cluster shape, cell and
+Each random run now has a second phase (`internal/tools/simulation/correlated.go`) that creates them on a random cluster shape, cell and
 replica, with random timing. It follows a complete `Finish`, so the first phase keeps its faults and checks. It starts each fault
 on a healthy cluster, because a block rollback is in the fault model only if the witnesses could save a newer sequence. Correlated
 faults therefore do not overlap with independent ones.

@@ -8,7 +8,7 @@ for 23,000 requests/s. The server used 31% of the machine, and the network stack
 
 ## Choice
 
-`internal/transport/pacer.go` defers the frames of a lane while more than two regional peers are busy, and writes them in rounds. The
+`internal/network/transport/pacer.go` defers the frames of a lane while more than two regional peers are busy, and writes them in rounds. The
 interval is 250 µs per peer of the last round, and at most 6 ms. A lane thus writes about 4,000 frames/s in a region of up to 25 nodes.
 
 - **It is in the transport, not in the gateway.** One mechanism merges requests with replies, and the messages of all Raft loops. The peer

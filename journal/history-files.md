@@ -9,7 +9,7 @@ The first version stored Pebble sstables. "A format of its own" describes what r
 
 ## Measurements
 
-`go test ./internal/history -run xxx -bench . -cpu 1` on a shared AMD EPYC virtual machine, with a warm page cache: 375,000
+`go test ./internal/storage/history -run xxx -bench . -cpu 1` on a shared AMD EPYC virtual machine, with a warm page cache: 375,000
 keys of 38 bytes, values of 200 bytes, Zipf writes. Reads see a base, 5 deltas and half a flush in memory, with a write
 between any two reads. Ranges cover three runs.
 

@@ -10,12 +10,12 @@ value bytes in memory, no growth under churn, and no large resize on an event lo
 - **Dense size classes.** Removing a record moves the last record of its class into the hole, so only the last slab of a
   class has free space and emptied slabs return to the Go heap. Free lists were rejected without measuring: after a shift in
   value sizes they leave every slab partly used. The price is a location table, because records move.
-- **Extendible hashing** over 4 KiB segments (`internal/hashindex`). An insert rehashes at most 415 slots.
+- **Extendible hashing** over 4 KiB segments (`internal/storage/hashindex`). An insert rehashes at most 415 slots.
 - **A B+ tree of record IDs.** Leaves hold no key bytes, and overwrites never touch the tree.
 
 ## Measurements
 
-`go test ./internal/table -bench Node`: 400 tables of 25,000 keys, 45-byte keys, values of 100-300 bytes, uniformly random
+`go test ./internal/storage/table -bench Node`: 400 tables of 25,000 keys, 45-byte keys, values of 100-300 bytes, uniformly random
 keys, on a shared AMD EPYC virtual machine without huge pages. Times include building the key. Ranges cover all runs.
 
 | Operation | One at a time | Prefetched, 4 keys | Prefetched, 32 keys |
@@ -56,7 +56,7 @@ about 0.15 µs for building the entries. Three alternating runs on the same shar
 The heap is 1.33 times the keys and values, against 1.32 before. Huge pages gain 0-22%, and prefetching across entries 0-10%.
 The other changes were measured only together, as the step from the first row to the second:
 
-- Slabs, hash segments, locations and leaves are 32 KiB pages of one allocator per node (`internal/arena`), so any freed page
+- Slabs, hash segments, locations and leaves are 32 KiB pages of one allocator per node (`internal/storage/arena`), so any freed page
   serves any structure. Small structures start on the heap, because a simulation has thousands of them. Slots above 4 KiB
   stay there.
 - A location names a page and an offset. The tables on the way to it are 8 times smaller, which leaves three loads that always

@@ -11,7 +11,7 @@ A request is one struct and a callback, with no goroutine or timer. A worker iss
 sleep, so the 1 ms granularity of `time.Sleep` delays sends but does not limit the rate. Spinning would remove that delay at
 the cost of a core per worker; it was not built. The delay is reported as `send_delay` instead.
 
-`go test -bench Generator -cpu 2 ./internal/bench` measured 1,617 and 1,654 ns and 4 allocations per put (Zipf 1.2, 200-byte
+`go test -bench Generator -cpu 2 ./internal/tools/bench` measured 1,617 and 1,654 ns and 4 allocations per put (Zipf 1.2, 200-byte
 median, no client library) on a shared machine. The largest single item, 13% of the profile, is locking mutexes, most likely
 the cache miss in the revision table.
 

@@ -21,7 +21,7 @@ at once, a restarted one reached quickly, and no message may reach two processes
 
 ## Measurements
 
-On loopback of a busy, shared AMD EPYC machine. `go test ./internal/transport -run none -bench . -cpu 2 -count 3 -benchtime 0.5s`
+On loopback of a busy, shared AMD EPYC machine. `go test ./internal/network/transport -run none -bench . -cpu 2 -count 3 -benchtime 0.5s`
 sends 256-byte messages; the time includes the receiver and a channel handoff.
 
 | Messages in flight | Time per message |

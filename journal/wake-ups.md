@@ -25,7 +25,7 @@ times: the first row had taken 66-71% without that.
 
 - **Reading once per cut** was expected to gain most, and gained 1 point here, and 7 on a busy machine. The monitor thread and the WAL still woke on each cut. The largest step was the fsync,
   which nothing waits for: the leader's own acknowledgement matters only when those of other regions arrive.
-- **Branch-free short runs** (80eb01a) decode 2,400 rounded positions in 16-20 µs instead of 53, and encode them in 26 instead of 39 (`go test -bench Column ./internal/cut`, busy machine). The gain for the
+- **Branch-free short runs** (80eb01a) decode 2,400 rounded positions in 16-20 µs instead of 53, and encode them in 26 instead of 39 (`go test -bench Column ./internal/model/cut`, busy machine). The gain for the
   leader was below the noise. A faster bit writer alone gained nothing, because the time went into mispredicted branches.
 
 **The target is missed:** 28-34% in the runs with less steal. The message pattern is no longer the limit. `tests/messagefloor`, which had taken 41% with the old pattern, takes 7-8% with the new one. A profile of the leader has:

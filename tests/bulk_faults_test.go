@@ -14,8 +14,8 @@ import (
 
 	"github.com/muralto/cutline/client"
 	"github.com/muralto/cutline/client/bulk"
-	"github.com/muralto/cutline/internal/devcluster"
-	"github.com/muralto/cutline/internal/provision"
+	"github.com/muralto/cutline/internal/control/provision"
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 // runDuringFaults repeats operation while each node in turn is killed or paused and cells

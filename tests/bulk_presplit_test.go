@@ -8,8 +8,8 @@ import (
 
 	"github.com/muralto/cutline/client"
 	"github.com/muralto/cutline/client/bulk"
-	"github.com/muralto/cutline/internal/devcluster"
-	"github.com/muralto/cutline/internal/provision"
+	"github.com/muralto/cutline/internal/control/provision"
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 // The file has 140 MiB, but repeats its keys, so that little of it is written.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/muralto/cutline/client"
 	"github.com/muralto/cutline/client/bulk"
-	"github.com/muralto/cutline/internal/devcluster"
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 func TestRowsGoToLeadersAmongConfiguredEndpoints(t *testing.T) {

@@ -14,9 +14,9 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
 	"github.com/muralto/cutline/client/bulk"
-	"github.com/muralto/cutline/internal/certificates"
-	"github.com/muralto/cutline/internal/devcluster"
-	"github.com/muralto/cutline/internal/provision"
+	"github.com/muralto/cutline/internal/control/provision"
+	"github.com/muralto/cutline/internal/platform/certificates"
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 // generateValues returns rowCount keys in all cells, with every kind of data that the formats escape.

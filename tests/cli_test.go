@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/muralto/cutline/internal/devcluster"
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 func requireRow(t *testing.T, row jsonObject, key, value string, revision int64) {

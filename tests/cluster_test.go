@@ -16,9 +16,9 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
-	"github.com/muralto/cutline/internal/checker"
-	"github.com/muralto/cutline/internal/checker/recorder"
-	"github.com/muralto/cutline/internal/devcluster"
+	"github.com/muralto/cutline/internal/tools/checker"
+	"github.com/muralto/cutline/internal/tools/checker/recorder"
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 const replicaCount = 3

@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/devcluster"
-	"github.com/muralto/cutline/internal/frames"
+	"github.com/muralto/cutline/internal/network/frames"
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 const (

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"testing"
 
-	"github.com/muralto/cutline/internal/devcluster"
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 const nodeA, nodeB, nodeC = "r00-n0", "r00-n1", "r00-n2"

@@ -22,8 +22,8 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
-	"github.com/muralto/cutline/internal/devcluster"
-	"github.com/muralto/cutline/internal/provision"
+	"github.com/muralto/cutline/internal/control/provision"
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 // commandStream is a running command with JSON output.

@@ -4,7 +4,7 @@ import (
 	"os"
 	"testing"
 
-	"github.com/muralto/cutline/internal/devcluster"
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 func TestMemoryBudgetLimitsCollectorHeadroom(t *testing.T) {

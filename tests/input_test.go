@@ -24,7 +24,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/devcluster"
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 func dialNode(t *testing.T, endpoint string) *grpc.ClientConn {

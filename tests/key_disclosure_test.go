@@ -10,7 +10,7 @@ import (
 	"google.golang.org/grpc/credentials"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/devcluster"
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 const secretPrefix = "secret/acme-merger/"

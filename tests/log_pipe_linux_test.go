@@ -9,7 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/muralto/cutline/internal/devcluster"
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 // openFullPipe returns a pipe on which the next write blocks.

@@ -17,7 +17,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/muralto/cutline/internal/devcluster"
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"testing"
 
 	"github.com/muralto/cutline/client"
-	"github.com/muralto/cutline/internal/devcluster"
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 func isZero(value float64) bool { return value == 0 }

@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/muralto/cutline/internal/certificates"
-	"github.com/muralto/cutline/internal/devcluster"
+	"github.com/muralto/cutline/internal/platform/certificates"
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 func TestPrefixAdministratorDeletesOnlyOwnPins(t *testing.T) {

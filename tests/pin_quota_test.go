@@ -9,9 +9,9 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
-	"github.com/muralto/cutline/internal/certificates"
-	"github.com/muralto/cutline/internal/devcluster"
+	"github.com/muralto/cutline/internal/platform/certificates"
 	"github.com/muralto/cutline/internal/root/state"
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 func TestOnePrincipalCannotExhaustTemporaryPins(t *testing.T) {

@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"github.com/muralto/cutline/client"
-	"github.com/muralto/cutline/internal/checker"
-	"github.com/muralto/cutline/internal/checker/recorder"
-	"github.com/muralto/cutline/internal/devcluster"
-	"github.com/muralto/cutline/internal/provision"
+	"github.com/muralto/cutline/internal/control/provision"
+	"github.com/muralto/cutline/internal/tools/checker"
+	"github.com/muralto/cutline/internal/tools/checker/recorder"
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 var (

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/muralto/cutline/client"
-	"github.com/muralto/cutline/internal/devcluster"
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 // All clients know one node. Only a redirect lets one of them work while that node is paused.

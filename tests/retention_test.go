@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"github.com/muralto/cutline/client"
-	"github.com/muralto/cutline/internal/devcluster"
-	"github.com/muralto/cutline/internal/provision"
+	"github.com/muralto/cutline/internal/control/provision"
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 func TestRulesPinsAndHoldsKeepTheirKeys(t *testing.T) {

@@ -7,9 +7,9 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/certificates"
-	"github.com/muralto/cutline/internal/devcluster"
+	"github.com/muralto/cutline/internal/platform/certificates"
 	"github.com/muralto/cutline/internal/server"
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 func TestDecommissionRevokesEarlierCertificates(t *testing.T) {

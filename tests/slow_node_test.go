@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/muralto/cutline/client"
-	"github.com/muralto/cutline/internal/devcluster"
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 func TestDefaultClientLeavesSlowNodeAndReturns(t *testing.T) {

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/muralto/cutline/internal/devcluster"
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 // waitForStatusText returns the output of `cutline status` through node once it matches pattern.

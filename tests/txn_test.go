@@ -17,7 +17,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
-	"github.com/muralto/cutline/internal/devcluster"
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 // reserveCPUs fails with client.ErrConditionFailed if the quota is exhausted. Repeating it, also

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/muralto/cutline/internal/devcluster"
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 func TestRegionSurvivesStartOnUnmountedVolumes(t *testing.T) {

@@ -20,9 +20,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/muralto/cutline/client"
-	"github.com/muralto/cutline/internal/codec"
-	"github.com/muralto/cutline/internal/devcluster"
-	"github.com/muralto/cutline/internal/provision"
+	"github.com/muralto/cutline/internal/control/provision"
+	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 // runRequests runs every kind of request on key until ctx ends, and checks each answer.

@@ -5,7 +5,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/muralto/cutline/internal/devcluster"
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 func TestNewVolumeHoldsDataDirectoryAndBackup(t *testing.T) {

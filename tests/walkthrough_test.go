@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/muralto/cutline/internal/devcluster"
-	"github.com/muralto/cutline/internal/provision"
+	"github.com/muralto/cutline/internal/control/provision"
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 // walkthrough runs the commands of docs/walkthrough.md in their order.

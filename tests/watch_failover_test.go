@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"github.com/muralto/cutline/client"
-	"github.com/muralto/cutline/internal/devcluster"
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 func TestWatchPassesThreeIsolatedEndpoints(t *testing.T) {

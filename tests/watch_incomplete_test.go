@@ -6,7 +6,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
-	"github.com/muralto/cutline/internal/devcluster"
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 func TestWatchMarksPartsOfLargeTransaction(t *testing.T) {

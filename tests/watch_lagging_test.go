@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"github.com/muralto/cutline/client"
-	"github.com/muralto/cutline/internal/devcluster"
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 // The watch has no start, and its first update names the other regions as lagging.

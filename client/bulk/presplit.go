@@ -10,7 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/muralto/cutline/client"
-	"github.com/muralto/cutline/internal/keyspace"
+	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
 // One cell is applied by one event loop of each node, and splits by itself only after seconds of

@@ -19,10 +19,10 @@ import (
 	"sync"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/directory"
-	"github.com/muralto/cutline/internal/keyspace"
-	"github.com/muralto/cutline/internal/record"
-	"github.com/muralto/cutline/internal/table"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/record"
+	"github.com/muralto/cutline/internal/storage/table"
 )
 
 const (

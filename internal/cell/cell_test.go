@@ -11,11 +11,11 @@ import (
 	"testing"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/arena"
-	"github.com/muralto/cutline/internal/codec"
-	"github.com/muralto/cutline/internal/keyspace"
-	"github.com/muralto/cutline/internal/record"
-	"github.com/muralto/cutline/internal/table"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/record"
+	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/storage/arena"
+	"github.com/muralto/cutline/internal/storage/table"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/muralto/cutline/internal/codec"
-	"github.com/muralto/cutline/internal/compression"
+	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/platform/compression"
 )
 
 // A compressed entry is compressedEntryType and a compressed block that holds an entry of commands. It

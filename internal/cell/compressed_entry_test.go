@@ -7,9 +7,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/muralto/cutline/internal/codec"
-	"github.com/muralto/cutline/internal/directory"
-	"github.com/muralto/cutline/internal/keyspace"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/platform/codec"
 )
 
 func encodeCompressibleEntry() []byte {

@@ -3,9 +3,9 @@ package cell
 import (
 	"bytes"
 
-	"github.com/muralto/cutline/internal/keyspace"
-	"github.com/muralto/cutline/internal/record"
-	"github.com/muralto/cutline/internal/table"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/record"
+	"github.com/muralto/cutline/internal/storage/table"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"math"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/codec"
-	"github.com/muralto/cutline/internal/keyspace"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/platform/codec"
 )
 
 // CommandSetKeyGroups replaces the key groups of a cell by those in its value, if they are

@@ -13,7 +13,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/keyspace"
+	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
 // naiveCell states the semantics of Cell directly, and never drops a result.

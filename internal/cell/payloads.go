@@ -1,6 +1,6 @@
 package cell
 
-import "github.com/muralto/cutline/internal/codec"
+import "github.com/muralto/cutline/internal/platform/codec"
 
 const (
 	// The chunks of a payloadLog double in size between these bounds, unless a payload is larger.

@@ -4,10 +4,10 @@ import (
 	"cmp"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/cpucache"
-	"github.com/muralto/cutline/internal/keyspace"
-	"github.com/muralto/cutline/internal/record"
-	"github.com/muralto/cutline/internal/table"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/record"
+	"github.com/muralto/cutline/internal/platform/cpucache"
+	"github.com/muralto/cutline/internal/storage/table"
 )
 
 // PrefetchHeader prefetches what every Read accesses. It is safe for concurrent use.

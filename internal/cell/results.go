@@ -7,8 +7,8 @@ import (
 	"github.com/zeebo/xxh3"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/arena"
-	"github.com/muralto/cutline/internal/hashindex"
+	"github.com/muralto/cutline/internal/storage/arena"
+	"github.com/muralto/cutline/internal/storage/hashindex"
 )
 
 const (

@@ -2,7 +2,7 @@ package cell
 
 import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/record"
+	"github.com/muralto/cutline/internal/model/record"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"testing"
 
-	"github.com/muralto/cutline/internal/record"
+	"github.com/muralto/cutline/internal/model/record"
 )
 
 func TestRowBufferKeepsRowsUntilReset(t *testing.T) {

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/muralto/cutline/internal/arena"
-	"github.com/muralto/cutline/internal/codec"
-	"github.com/muralto/cutline/internal/directory"
-	"github.com/muralto/cutline/internal/keyspace"
-	"github.com/muralto/cutline/internal/table"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/storage/arena"
+	"github.com/muralto/cutline/internal/storage/table"
 )
 
 const (

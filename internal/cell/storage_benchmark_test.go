@@ -10,11 +10,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/arena"
-	"github.com/muralto/cutline/internal/checkpoint"
-	"github.com/muralto/cutline/internal/cut"
-	"github.com/muralto/cutline/internal/history"
-	"github.com/muralto/cutline/internal/record"
+	"github.com/muralto/cutline/internal/model/cut"
+	"github.com/muralto/cutline/internal/model/record"
+	"github.com/muralto/cutline/internal/storage/arena"
+	"github.com/muralto/cutline/internal/storage/checkpoint"
+	"github.com/muralto/cutline/internal/storage/history"
 )
 
 // storedCell connects a cell to its history, as a replica does.

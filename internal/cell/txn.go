@@ -9,8 +9,8 @@ import (
 	"strconv"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/keyspace"
-	"github.com/muralto/cutline/internal/record"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/record"
 )
 
 // transaction evaluates a TxnRequest without changing the cell. Its records and rows

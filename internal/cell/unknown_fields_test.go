@@ -4,7 +4,7 @@ import (
 	"errors"
 	"testing"
 
-	"github.com/muralto/cutline/internal/codec"
+	"github.com/muralto/cutline/internal/platform/codec"
 )
 
 func TestUnknownTxnFieldIsRefusedStopsApplyAndReplaysAsReleased(t *testing.T) {

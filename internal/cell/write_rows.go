@@ -2,8 +2,8 @@ package cell
 
 import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/record"
-	"github.com/muralto/cutline/internal/table"
+	"github.com/muralto/cutline/internal/model/record"
+	"github.com/muralto/cutline/internal/storage/table"
 )
 
 // The detail of a write of rows holds the number of rows that the cell owned above

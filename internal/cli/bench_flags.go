@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/muralto/cutline/internal/bench"
-	"github.com/muralto/cutline/internal/workload"
+	"github.com/muralto/cutline/internal/tools/bench"
+	"github.com/muralto/cutline/internal/tools/workload"
 )
 
 // benchFlags holds the flags of the bench command.

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/certificates"
+	"github.com/muralto/cutline/internal/platform/certificates"
 )
 
 func newCertsCommand(options *globalOptions) *cobra.Command {

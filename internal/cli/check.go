@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/muralto/cutline/internal/checker"
-	"github.com/muralto/cutline/internal/checker/recorder"
+	"github.com/muralto/cutline/internal/tools/checker"
+	"github.com/muralto/cutline/internal/tools/checker/recorder"
 )
 
 const checkProgressInterval = 10 * time.Second

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/muralto/cutline/internal/devcluster"
-	"github.com/muralto/cutline/internal/placement"
+	"github.com/muralto/cutline/internal/control/placement"
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 const (

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/muralto/cutline/internal/provision"
-	"github.com/muralto/cutline/internal/workload"
+	"github.com/muralto/cutline/internal/control/provision"
+	"github.com/muralto/cutline/internal/tools/workload"
 )
 
 // readinessTimeout limits the wait for the first leaders and the first cut of a

@@ -10,7 +10,7 @@ import (
 
 	"google.golang.org/grpc/grpclog"
 
-	"github.com/muralto/cutline/internal/logqueue"
+	"github.com/muralto/cutline/internal/platform/logqueue"
 )
 
 // logDrainTimeout bounds the delay of an exit by a log that is not read.

@@ -19,7 +19,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
-	"github.com/muralto/cutline/internal/logqueue"
+	"github.com/muralto/cutline/internal/platform/logqueue"
 )
 
 // Exit codes. Scripts depend on them.

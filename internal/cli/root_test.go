@@ -12,7 +12,7 @@ import (
 	"google.golang.org/grpc"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/frames"
+	"github.com/muralto/cutline/internal/network/frames"
 )
 
 // scriptedCluster is a server whose answers depend only on the request.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/muralto/cutline/internal/codec"
-	"github.com/muralto/cutline/internal/placement"
+	"github.com/muralto/cutline/internal/control/placement"
+	"github.com/muralto/cutline/internal/platform/codec"
 	"github.com/muralto/cutline/internal/server"
 )
 

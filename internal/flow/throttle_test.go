@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/muralto/cutline/internal/flow"
-	"github.com/muralto/cutline/internal/simulation/environment"
+	"github.com/muralto/cutline/internal/tools/simulation/environment"
 )
 
 const (

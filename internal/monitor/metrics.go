@@ -7,10 +7,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/cut"
-	"github.com/muralto/cutline/internal/gateway"
-	"github.com/muralto/cutline/internal/latency"
+	"github.com/muralto/cutline/internal/frontend/gateway"
+	"github.com/muralto/cutline/internal/model/cut"
 	"github.com/muralto/cutline/internal/node"
+	"github.com/muralto/cutline/internal/platform/latency"
 )
 
 // collector exports the metrics of a node. No label names a key, a cell or another node,

@@ -11,9 +11,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/muralto/cutline/internal/codec"
-	"github.com/muralto/cutline/internal/directory"
-	"github.com/muralto/cutline/internal/durable"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/platform/durable"
 )
 
 const (

@@ -10,11 +10,11 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/codec"
-	"github.com/muralto/cutline/internal/directory"
-	"github.com/muralto/cutline/internal/peer"
-	"github.com/muralto/cutline/internal/simulation/environment"
-	"github.com/muralto/cutline/internal/wal"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/network/peer"
+	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/storage/wal"
+	"github.com/muralto/cutline/internal/tools/simulation/environment"
 )
 
 type testMachine struct {

@@ -1,7 +1,7 @@
 package node
 
 import (
-	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/root/state"
 )
 

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/muralto/cutline/internal/cut"
-	"github.com/muralto/cutline/internal/directory"
-	"github.com/muralto/cutline/internal/executor"
-	"github.com/muralto/cutline/internal/health"
-	"github.com/muralto/cutline/internal/latency"
+	"github.com/muralto/cutline/internal/control/health"
+	"github.com/muralto/cutline/internal/model/cut"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/platform/executor"
+	"github.com/muralto/cutline/internal/platform/latency"
 )
 
 // Health describes a node at one instant.

@@ -6,12 +6,12 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/directory"
-	"github.com/muralto/cutline/internal/durable"
-	"github.com/muralto/cutline/internal/multiraft"
-	"github.com/muralto/cutline/internal/replica"
+	"github.com/muralto/cutline/internal/cell/replica"
+	"github.com/muralto/cutline/internal/consensus/multiraft"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/platform/durable"
 	"github.com/muralto/cutline/internal/root"
-	"github.com/muralto/cutline/internal/wal"
+	"github.com/muralto/cutline/internal/storage/wal"
 )
 
 // Initialize makes the node a member of the cluster that first describes. With the

@@ -4,10 +4,10 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/directory"
-	"github.com/muralto/cutline/internal/gateway"
-	"github.com/muralto/cutline/internal/keyspace"
-	"github.com/muralto/cutline/internal/placement"
+	"github.com/muralto/cutline/internal/control/placement"
+	"github.com/muralto/cutline/internal/frontend/gateway"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
 // awaitKeyGroups waits until every cell of prefix has adopted the declarations of current.

@@ -3,8 +3,8 @@ package node
 import (
 	"time"
 
-	"github.com/muralto/cutline/internal/directory"
-	"github.com/muralto/cutline/internal/gateway"
+	"github.com/muralto/cutline/internal/frontend/gateway"
+	"github.com/muralto/cutline/internal/model/directory"
 )
 
 const membershipReportInterval = 500 * time.Millisecond

@@ -3,8 +3,8 @@ package node
 import (
 	"fmt"
 
-	"github.com/muralto/cutline/internal/directory"
-	"github.com/muralto/cutline/internal/placement"
+	"github.com/muralto/cutline/internal/control/placement"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/root/state"
 )
 

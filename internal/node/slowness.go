@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/muralto/cutline/internal/flow"
-	"github.com/muralto/cutline/internal/peer"
+	"github.com/muralto/cutline/internal/network/peer"
 )
 
 // GetSpeedStatus returns the last comparison of the node with its region.

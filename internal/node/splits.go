@@ -9,10 +9,10 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/codec"
-	"github.com/muralto/cutline/internal/directory"
-	"github.com/muralto/cutline/internal/durable"
-	"github.com/muralto/cutline/internal/gateway"
+	"github.com/muralto/cutline/internal/frontend/gateway"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/platform/durable"
 )
 
 const (

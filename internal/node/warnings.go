@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/muralto/cutline/internal/health"
+	"github.com/muralto/cutline/internal/control/health"
 )
 
 // warningChecks holds the conditions that a node detects by itself. Each row appears in the status, on the

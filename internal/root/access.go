@@ -3,7 +3,7 @@ package root
 import (
 	"time"
 
-	"github.com/muralto/cutline/internal/codec"
+	"github.com/muralto/cutline/internal/platform/codec"
 	"github.com/muralto/cutline/internal/root/state"
 )
 

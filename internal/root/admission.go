@@ -5,7 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/muralto/cutline/internal/executor"
+	"github.com/muralto/cutline/internal/platform/executor"
 )
 
 // Requests for cuts share the CPU and the event loop of a replica with Raft and reports, and must

@@ -4,8 +4,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/muralto/cutline/internal/clock"
-	"github.com/muralto/cutline/internal/executor"
+	"github.com/muralto/cutline/internal/platform/clock"
+	"github.com/muralto/cutline/internal/platform/executor"
 )
 
 const (

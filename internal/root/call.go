@@ -5,8 +5,8 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/directory"
-	"github.com/muralto/cutline/internal/peer"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/network/peer"
 	"github.com/muralto/cutline/internal/root/route"
 )
 

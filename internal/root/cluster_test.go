@@ -6,14 +6,14 @@ import (
 	"testing"
 	"time"
 
-	"github.com/muralto/cutline/internal/checkpoint"
-	"github.com/muralto/cutline/internal/cut"
-	"github.com/muralto/cutline/internal/directory"
-	"github.com/muralto/cutline/internal/executor"
-	"github.com/muralto/cutline/internal/keyspace"
-	"github.com/muralto/cutline/internal/multiraft"
-	"github.com/muralto/cutline/internal/peer"
-	"github.com/muralto/cutline/internal/simulation/environment"
+	"github.com/muralto/cutline/internal/consensus/multiraft"
+	"github.com/muralto/cutline/internal/model/cut"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/network/peer"
+	"github.com/muralto/cutline/internal/platform/executor"
+	"github.com/muralto/cutline/internal/storage/checkpoint"
+	"github.com/muralto/cutline/internal/tools/simulation/environment"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/cut"
+	"github.com/muralto/cutline/internal/model/cut"
 )
 
 // checkCutRequest returns the error of a request that no root replica needs to see.

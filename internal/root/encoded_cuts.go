@@ -4,8 +4,8 @@ import (
 	"sync"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/cut"
-	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/model/cut"
+	"github.com/muralto/cutline/internal/model/directory"
 )
 
 // encodedCutCount is the number of consecutive cuts whose encoding is kept.

@@ -3,8 +3,8 @@ package root
 import (
 	"time"
 
-	"github.com/muralto/cutline/internal/clock"
-	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/platform/clock"
 	"github.com/muralto/cutline/internal/root/state"
 )
 

@@ -6,8 +6,8 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/codec"
-	"github.com/muralto/cutline/internal/cut"
+	"github.com/muralto/cutline/internal/model/cut"
+	"github.com/muralto/cutline/internal/platform/codec"
 	"github.com/muralto/cutline/internal/root/state"
 )
 

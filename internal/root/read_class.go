@@ -2,8 +2,8 @@ package root
 
 import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/directory"
-	"github.com/muralto/cutline/internal/keyspace"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
 // readClass separates the requests for cuts by cost, so that expensive ones cannot use up the

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/muralto/cutline/internal/directory"
-	"github.com/muralto/cutline/internal/peer"
-	"github.com/muralto/cutline/internal/placement"
+	"github.com/muralto/cutline/internal/control/placement"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/network/peer"
 	"github.com/muralto/cutline/internal/root/state"
 )
 

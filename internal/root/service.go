@@ -21,14 +21,14 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/checkpoint"
-	"github.com/muralto/cutline/internal/clock"
-	"github.com/muralto/cutline/internal/directory"
-	"github.com/muralto/cutline/internal/executor"
-	"github.com/muralto/cutline/internal/multiraft"
-	"github.com/muralto/cutline/internal/peer"
+	"github.com/muralto/cutline/internal/consensus/multiraft"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/network/peer"
+	"github.com/muralto/cutline/internal/platform/clock"
+	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/root/route"
 	"github.com/muralto/cutline/internal/root/state"
+	"github.com/muralto/cutline/internal/storage/checkpoint"
 )
 
 const (

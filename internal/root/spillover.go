@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/model/directory"
 )
 
 // While the root has no leader, no replica has a final answer. If every node then asked every

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/model/directory"
 )
 
 // A refusal costs a replica as many messages as an answer. After one, a node therefore suspends

@@ -3,7 +3,7 @@ package root
 import (
 	"sync/atomic"
 
-	"github.com/muralto/cutline/internal/cut"
+	"github.com/muralto/cutline/internal/model/cut"
 )
 
 // Totals counts the work of a Service since its start.

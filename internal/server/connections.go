@@ -9,7 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/muralto/cutline/internal/connlimit"
+	"github.com/muralto/cutline/internal/network/connlimit"
 )
 
 const (

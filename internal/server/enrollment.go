@@ -11,7 +11,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/node"
 )
 

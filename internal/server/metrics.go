@@ -11,9 +11,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/muralto/cutline/internal/access"
-	"github.com/muralto/cutline/internal/connlimit"
+	"github.com/muralto/cutline/internal/frontend/access"
 	"github.com/muralto/cutline/internal/monitor"
+	"github.com/muralto/cutline/internal/network/connlimit"
 )
 
 // serveMonitor serves the HTTP port until ctx ends.

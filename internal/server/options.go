@@ -9,8 +9,8 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/certificates"
-	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/platform/certificates"
 )
 
 // Options configure a node.

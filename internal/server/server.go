@@ -18,18 +18,18 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/access"
-	"github.com/muralto/cutline/internal/balancer"
-	"github.com/muralto/cutline/internal/clock"
-	"github.com/muralto/cutline/internal/executor"
-	"github.com/muralto/cutline/internal/grpcapi"
-	"github.com/muralto/cutline/internal/heap"
-	"github.com/muralto/cutline/internal/linkemulation"
+	"github.com/muralto/cutline/internal/consensus/multiraft"
+	"github.com/muralto/cutline/internal/control/balancer"
+	"github.com/muralto/cutline/internal/frontend/access"
+	"github.com/muralto/cutline/internal/frontend/grpcapi"
 	"github.com/muralto/cutline/internal/monitor"
-	"github.com/muralto/cutline/internal/multiraft"
+	"github.com/muralto/cutline/internal/network/linkemulation"
+	"github.com/muralto/cutline/internal/network/transport"
 	"github.com/muralto/cutline/internal/node"
-	"github.com/muralto/cutline/internal/timeslice"
-	"github.com/muralto/cutline/internal/transport"
+	"github.com/muralto/cutline/internal/platform/clock"
+	"github.com/muralto/cutline/internal/platform/executor"
+	"github.com/muralto/cutline/internal/platform/timeslice"
+	"github.com/muralto/cutline/internal/server/heap"
 )
 
 const (

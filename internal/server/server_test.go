@@ -12,7 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/node"
 )
 

@@ -10,10 +10,10 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/access"
-	"github.com/muralto/cutline/internal/certificates"
-	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/frontend/access"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/node"
+	"github.com/muralto/cutline/internal/platform/certificates"
 )
 
 // startGuard loads the TLS files, and reloads them until ctx ends. It returns nil without TLS.

@@ -16,4 +16,4 @@ run lasted, so nothing that a client could do would free space. The status said 
 **What remains.** A full follower that its cell does not need still fills its disk, and then appears down. In a region of more than three
 nodes, different cells can so fill two nodes that share a third cell, if the balancer finds no space for their replicas in time.
 
-**Test.** `TestLeaderWithSpaceKeepsDiskReserveOfItsQuorum` in `internal/simulation`.
+**Test.** `TestLeaderWithSpaceKeepsDiskReserveOfItsQuorum` in `internal/tools/simulation`.

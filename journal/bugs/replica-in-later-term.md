@@ -8,8 +8,8 @@ resolves that by answering each message of the earlier term with an empty `MsgAp
 a `MsgAppResp` that repeats the last one, to keep commit notices unanswered, and only a `MsgApp` resets that state. The first
 response was lost. The leader then sent only heartbeats, and every response to them was dropped as a repetition.
 
-**Fix.** `deliverResponses` in `internal/multiraft/ready.go` always sends a response without an index.
+**Fix.** `deliverResponses` in `internal/consensus/multiraft/ready.go` always sends a response without an index.
 
-**Test.** `TestInterruptedElectionLeavesNoReplicaBehind` in `internal/simulation` interrupts an election at each of its steps and
+**Test.** `TestInterruptedElectionLeavesNoReplicaBehind` in `internal/tools/simulation` interrupts an election at each of its steps and
 then loses messages to the leader; without the fix, six of eight seeds fail. `TestEachHeartbeatOfAnEarlierTermIsAnswered` in
-`internal/multiraft` checks the responses.
+`internal/consensus/multiraft` checks the responses.

@@ -8,6 +8,6 @@ at 64 kB/s. A node that refuses puts writes almost nothing, so nothing else trig
 stays refused for up to 26 minutes, and one of 1 GB for over 4 hours.
 
 **Fix.** While the node refuses writes for lack of space, the wait is 20 times shorter (`lowSpaceAgeFactor` in
-`internal/history/policy.go`). It is not zero, because each flush would then rewrite the whole cell.
+`internal/storage/history/policy.go`). It is not zero, because each flush would then rewrite the whole cell.
 
-**Test.** `TestDiskBudget` in `internal/simulation`, with its timeout of 30 s again.
+**Test.** `TestDiskBudget` in `internal/tools/simulation`, with its timeout of 30 s again.

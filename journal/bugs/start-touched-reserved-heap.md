@@ -8,5 +8,5 @@ pages are all new. If it starts on a page that a collection has just freed, the 
 
 **Fix.** The reservation uses `strings.Builder.Grow`, which does not clear.
 
-**Test.** `TestReservationTouchesNoPages` in `internal/heap`. Its first version reserved twice, and passed without the fix: the first
+**Test.** `TestReservationTouchesNoPages` in `internal/server/heap`. Its first version reserved twice, and passed without the fix: the first
 reservation returns its pages to the kernel. It now frees a buffer with a plain collection first.

@@ -13,8 +13,8 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
-	"github.com/muralto/cutline/internal/certificates"
-	"github.com/muralto/cutline/internal/provision"
+	"github.com/muralto/cutline/internal/control/provision"
+	"github.com/muralto/cutline/internal/platform/certificates"
 )
 
 const (

@@ -17,9 +17,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/bench"
-	"github.com/muralto/cutline/internal/devcluster"
-	"github.com/muralto/cutline/internal/workload"
+	"github.com/muralto/cutline/internal/tools/bench"
+	"github.com/muralto/cutline/internal/tools/devcluster"
+	"github.com/muralto/cutline/internal/tools/workload"
 )
 
 const (

@@ -18,8 +18,8 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
-	"github.com/muralto/cutline/internal/provision"
-	"github.com/muralto/cutline/internal/record"
+	"github.com/muralto/cutline/internal/control/provision"
+	"github.com/muralto/cutline/internal/model/record"
 )
 
 // keyAlphabet spreads the keys over the cells of a new cluster, which divide the printable characters.

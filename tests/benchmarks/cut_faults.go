@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/muralto/cutline/internal/bench"
-	"github.com/muralto/cutline/internal/workload"
+	"github.com/muralto/cutline/internal/tools/bench"
+	"github.com/muralto/cutline/internal/tools/workload"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"github.com/muralto/cutline/client"
-	"github.com/muralto/cutline/internal/bench"
+	"github.com/muralto/cutline/internal/tools/bench"
 )
 
 const (

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"github.com/muralto/cutline/client"
-	"github.com/muralto/cutline/internal/devcluster"
-	"github.com/muralto/cutline/internal/provision"
-	"github.com/muralto/cutline/internal/workload"
+	"github.com/muralto/cutline/internal/control/provision"
+	"github.com/muralto/cutline/internal/tools/devcluster"
+	"github.com/muralto/cutline/internal/tools/workload"
 )
 
 const (

@@ -14,10 +14,10 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
-	"github.com/muralto/cutline/internal/bench"
-	"github.com/muralto/cutline/internal/devcluster"
-	"github.com/muralto/cutline/internal/provision"
-	"github.com/muralto/cutline/internal/workload"
+	"github.com/muralto/cutline/internal/control/provision"
+	"github.com/muralto/cutline/internal/tools/bench"
+	"github.com/muralto/cutline/internal/tools/devcluster"
+	"github.com/muralto/cutline/internal/tools/workload"
 )
 
 const (

@@ -22,7 +22,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
-	"github.com/muralto/cutline/internal/workload"
+	"github.com/muralto/cutline/internal/tools/workload"
 )
 
 var (

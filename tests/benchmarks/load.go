@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/muralto/cutline/internal/bench"
-	"github.com/muralto/cutline/internal/devcluster"
-	"github.com/muralto/cutline/internal/provision"
+	"github.com/muralto/cutline/internal/control/provision"
+	"github.com/muralto/cutline/internal/tools/bench"
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 // measureLoad times the load of the workload's keys. It also reports what a row costs all nodes together,

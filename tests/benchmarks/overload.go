@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/bench"
-	"github.com/muralto/cutline/internal/frames"
+	"github.com/muralto/cutline/internal/network/frames"
+	"github.com/muralto/cutline/internal/tools/bench"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
-	"github.com/muralto/cutline/internal/bench"
+	"github.com/muralto/cutline/internal/tools/bench"
 )
 
 const idleScanDuration = 5 * time.Second

@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/bench"
-	"github.com/muralto/cutline/internal/keyspace"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/tools/bench"
 )
 
 const (

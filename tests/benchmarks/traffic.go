@@ -7,9 +7,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/muralto/cutline/internal/bench"
-	"github.com/muralto/cutline/internal/keyspace"
-	"github.com/muralto/cutline/internal/workload"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/tools/bench"
+	"github.com/muralto/cutline/internal/tools/workload"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 	"os"
 	"strconv"
 
-	"github.com/muralto/cutline/internal/devcluster"
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 // usage describes the nodes since their last start.

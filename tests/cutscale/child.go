@@ -15,12 +15,12 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/clock"
-	"github.com/muralto/cutline/internal/directory"
-	"github.com/muralto/cutline/internal/executor"
-	"github.com/muralto/cutline/internal/linkemulation"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/network/linkemulation"
+	"github.com/muralto/cutline/internal/network/transport"
 	"github.com/muralto/cutline/internal/node"
-	"github.com/muralto/cutline/internal/transport"
+	"github.com/muralto/cutline/internal/platform/clock"
+	"github.com/muralto/cutline/internal/platform/executor"
 )
 
 func runChild(s settings) error {

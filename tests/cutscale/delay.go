@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/muralto/cutline/internal/clock"
-	"github.com/muralto/cutline/internal/directory"
-	"github.com/muralto/cutline/internal/linkemulation"
-	"github.com/muralto/cutline/internal/transport"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/network/linkemulation"
+	"github.com/muralto/cutline/internal/network/transport"
+	"github.com/muralto/cutline/internal/platform/clock"
 	"github.com/muralto/cutline/workloads"
 )
 

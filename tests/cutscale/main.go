@@ -19,8 +19,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/muralto/cutline/internal/aggregator"
-	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/root/aggregator"
 	"github.com/muralto/cutline/workloads"
 )
 

@@ -10,9 +10,9 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/aggregator"
-	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/node"
+	"github.com/muralto/cutline/internal/root/aggregator"
 )
 
 const (

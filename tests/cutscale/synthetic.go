@@ -6,13 +6,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/muralto/cutline/internal/aggregator"
-	"github.com/muralto/cutline/internal/clock"
-	"github.com/muralto/cutline/internal/cut"
-	"github.com/muralto/cutline/internal/directory"
-	"github.com/muralto/cutline/internal/executor"
-	"github.com/muralto/cutline/internal/peer"
-	"github.com/muralto/cutline/internal/transport"
+	"github.com/muralto/cutline/internal/model/cut"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/network/peer"
+	"github.com/muralto/cutline/internal/network/transport"
+	"github.com/muralto/cutline/internal/platform/clock"
+	"github.com/muralto/cutline/internal/platform/executor"
+	"github.com/muralto/cutline/internal/root/aggregator"
 )
 
 const (

@@ -16,8 +16,8 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/muralto/cutline/internal/clock"
-	"github.com/muralto/cutline/internal/frames"
+	"github.com/muralto/cutline/internal/network/frames"
+	"github.com/muralto/cutline/internal/platform/clock"
 )
 
 const (

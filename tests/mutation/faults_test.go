@@ -10,27 +10,27 @@ type mutation struct {
 
 var mutations = []mutation{
 	{
-		name: "acknowledge_before_fsync", path: "internal/multiraft/ready.go", scenario: "TestHistoryAfterPowerLossWithQueuedWrites",
+		name: "acknowledge_before_fsync", path: "internal/consensus/multiraft/ready.go", scenario: "TestHistoryAfterPowerLossWithQueuedWrites",
 		original:    "g.addPendingWrite(m.Responses, nil)",
 		replacement: "g.addPendingWrite(nil, nil); g.deliverResponses(m.Responses)",
 	},
 	{
-		name: "skip_wal_fsync", path: "internal/wal/segments.go",
+		name: "skip_wal_fsync", path: "internal/storage/wal/segments.go",
 		original:    "err := s.file.SyncData(); err != nil",
 		replacement: "err := error(nil); err != nil",
 	},
 	{
-		name: "report_uncommitted_position", path: "internal/replica/writes.go",
+		name: "report_uncommitted_position", path: "internal/cell/replica/writes.go",
 		original:    "r.writes.advanceAt = now + advanceInterval",
 		replacement: "r.position.Store(entryTime); r.writes.advanceAt = now + advanceInterval",
 	},
 	{
-		name: "skip_read_confirmation", path: "internal/multiraft/reads.go", scenario: "TestHistoryOfReadsOnResumedLeader",
+		name: "skip_read_confirmation", path: "internal/consensus/multiraft/reads.go", scenario: "TestHistoryOfReadsOnResumedLeader",
 		original:    "if !t.hasQuorumForRound(read.round) {",
 		replacement: "if !isLeader && !t.hasQuorumForRound(read.round) {",
 	},
 	{
-		name: "read_before_read_index_is_applied", path: "internal/multiraft/reads.go",
+		name: "read_before_read_index_is_applied", path: "internal/consensus/multiraft/reads.go",
 		original:    " && t.reads[0].index <= t.group.appliedIndex.Load()",
 		replacement: "",
 	},
@@ -80,7 +80,7 @@ var mutations = []mutation{
 		replacement: "case false:",
 	},
 	{
-		name: "ignore_witnesses", path: "internal/peer/witness.go", scenario: "TestHistoryAfterLossOfMajorityWrites",
+		name: "ignore_witnesses", path: "internal/network/peer/witness.go", scenario: "TestHistoryAfterLossOfMajorityWrites",
 		original:    "if !e.coversStamp(seen) {",
 		replacement: "if false {",
 	},
@@ -90,28 +90,28 @@ var mutations = []mutation{
 		replacement: "_ = markerIdentity",
 	},
 	{
-		name: "accept_result_of_earlier_get", path: "internal/gateway/get_forwarder.go",
+		name: "accept_result_of_earlier_get", path: "internal/frontend/gateway/get_forwarder.go",
 		scenario:    "TestHistoryOfForwardedGetsWithDuplicateResults",
 		original:    "slot.id += maxSlotCount",
 		replacement: "",
 	},
 	{
-		name: "report_unknown_outcome_as_refused", path: "internal/gateway/call.go",
+		name: "report_unknown_outcome_as_refused", path: "internal/frontend/gateway/call.go",
 		original:    "c.isOutcomeUnknown && err != nil",
 		replacement: "false && err != nil",
 	},
 	{
-		name: "serve_snapshot_before_apply", path: "internal/replica/pages.go",
+		name: "serve_snapshot_before_apply", path: "internal/cell/replica/pages.go",
 		original:    "if request.Position > r.position.Load() {",
 		replacement: "if false {",
 	},
 	{
-		name: "collect_pinned_history", path: "internal/history/collection.go", scenario: "TestHistoryOfPinAfterCollection",
+		name: "collect_pinned_history", path: "internal/storage/history/collection.go", scenario: "TestHistoryOfPinAfterCollection",
 		original:    "append([]int64{span.Floor}, span.Pinned...)",
 		replacement: "[]int64{span.Floor}",
 	},
 	{
-		name: "skip_clock_clamping", path: "internal/clock/cluster.go",
+		name: "skip_clock_clamping", path: "internal/platform/clock/cluster.go",
 		original:    "c.offset.Add(adjusted - own.ClusterTime)",
 		replacement: "_ = adjusted",
 	},
@@ -126,7 +126,7 @@ var mutations = []mutation{
 		replacement: "remainingCost -= resultCost",
 	},
 	{
-		name: "omit_writes_from_prepared_child", path: "internal/replica/replica.go",
+		name: "omit_writes_from_prepared_child", path: "internal/cell/replica/replica.go",
 		original:    "r.split.prepared.HandleVersion(version)",
 		replacement: "",
 	},
@@ -136,7 +136,7 @@ var mutations = []mutation{
 		replacement: "if false {",
 	},
 	{
-		name: "scan_keys_of_child_from_parent", path: "internal/replica/pages.go",
+		name: "scan_keys_of_child_from_parent", path: "internal/cell/replica/pages.go",
 		original:    "request.Range.End, nextCellKey = owned.End, owned.End",
 		replacement: "",
 	},
@@ -146,62 +146,62 @@ var mutations = []mutation{
 		replacement: "",
 	},
 	{
-		name: "checkpoint_parent_before_child", path: "internal/multiraft/truncation.go", scenario: "TestKeysOfUnsavedChildSurviveDiskLoss",
+		name: "checkpoint_parent_before_child", path: "internal/consensus/multiraft/truncation.go", scenario: "TestKeysOfUnsavedChildSurviveDiskLoss",
 		original:    " || g.hasUnsavedChildren()",
 		replacement: "",
 	},
 	{
-		name: "install_parent_before_child", path: "internal/multiraft/split.go", scenario: "TestKeysOfUnsavedChildSurviveDiskLoss",
+		name: "install_parent_before_child", path: "internal/consensus/multiraft/split.go", scenario: "TestKeysOfUnsavedChildSurviveDiskLoss",
 		original:    "if len(unsaved) == 0 {",
 		replacement: "if true {",
 	},
 	{
-		name: "reset_child_on_replay", path: "internal/multiraft/split.go", scenario: "TestReplayedSplitKeepsRaftStateOfChild",
+		name: "reset_child_on_replay", path: "internal/consensus/multiraft/split.go", scenario: "TestReplayedSplitKeepsRaftStateOfChild",
 		original:    "case child.base.Index == 0:",
 		replacement: "case child.machine == nil && child.storeNumber == 0:",
 	},
 	{
-		name: "feed_skips_sealed_segments", path: "internal/history/changes.go",
+		name: "feed_skips_sealed_segments", path: "internal/storage/history/changes.go",
 		original:    " || h.hasInactiveVersionAfter(query.After) {",
 		replacement: " {",
 	},
 	{
-		name: "feed_repeats_polled_changes", path: "internal/feed/tail.go",
+		name: "feed_repeats_polled_changes", path: "internal/frontend/feed/tail.go",
 		original:    "c.tail == t && change.Revision > c.position {",
 		replacement: "c.tail == t {",
 	},
 	{
-		name: "feed_ignores_ownership", path: "internal/replica/changes.go",
+		name: "feed_ignores_ownership", path: "internal/cell/replica/changes.go",
 		original:    "c.Range.IsEmpty() || !owned.Intersect(c.Range).Equal(c.Range)",
 		replacement: "owned.IsEmpty()",
 	},
 	{
-		name: "feed_ends_cut_before_its_writes", path: "internal/feed/changes.go",
+		name: "feed_ends_cut_before_its_writes", path: "internal/frontend/feed/changes.go",
 		original:    "if frontier != math.MaxInt64 || f.state.hasBacklog {",
 		replacement: "if f.state.hasBacklog {",
 	},
 	{
-		name: "feed_resumes_after_undelivered_changes", path: "internal/feed/subscription.go",
+		name: "feed_resumes_after_undelivered_changes", path: "internal/frontend/feed/subscription.go",
 		original:    "rangePosition{c.keys.Start, c.delivered})",
 		replacement: "rangePosition{c.keys.Start, c.position})",
 	},
 	{
-		name: "watch_progress_overtakes_changes", path: "internal/feed/subscription.go",
+		name: "watch_progress_overtakes_changes", path: "internal/frontend/feed/subscription.go",
 		original:    "delivered = min(delivered, c.delivered)",
 		replacement: "delivered = min(delivered, c.position)",
 	},
 	{
-		name: "move_ignores_zones", path: "internal/placement/region_model.go",
+		name: "move_ignores_zones", path: "internal/control/placement/region_model.go",
 		original:    "other.Zone == n.Zone {",
 		replacement: "false {",
 	},
 	{
-		name: "move_skips_joint_consensus", path: "internal/directory/membership_change.go",
+		name: "move_skips_joint_consensus", path: "internal/model/directory/membership_change.go",
 		original:    "if m.IsJoint() || hasSameElements(m.Voters, m.NextVoters) {",
 		replacement: "if m.IsChanging() {",
 	},
 	{
-		name: "move_forgets_removed_replicas", path: "internal/multiraft/removal.go",
+		name: "move_forgets_removed_replicas", path: "internal/consensus/multiraft/removal.go",
 		scenario:    "TestHistoryWithLateMessagesToRemovedVoter",
 		original:    "case known.HasRemoved(recipient):",
 		replacement: "case known.HasRemoved(recipient) && received.kind == kindMembershipNotice:",

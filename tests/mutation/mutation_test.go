@@ -24,7 +24,7 @@ import (
 
 const (
 	repositoryRoot    = "../.."
-	simulationPackage = "./internal/simulation"
+	simulationPackage = "./internal/tools/simulation"
 	// Every fault must be caught within seedCount seeds of the random simulation.
 	seedCount = 200
 )

@@ -8,7 +8,7 @@ import (
 
 	"google.golang.org/grpc/mem"
 
-	"github.com/muralto/cutline/internal/compression"
+	"github.com/muralto/cutline/internal/platform/compression"
 )
 
 // A client of Store.Scan that sends the request header CompressionHeader with the value S2Compression

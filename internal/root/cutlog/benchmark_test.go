@@ -6,9 +6,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/muralto/cutline/internal/checkpoint"
-	"github.com/muralto/cutline/internal/cut"
-	"github.com/muralto/cutline/internal/simulation/environment"
+	"github.com/muralto/cutline/internal/model/cut"
+	"github.com/muralto/cutline/internal/storage/checkpoint"
+	"github.com/muralto/cutline/internal/tools/simulation/environment"
 )
 
 // BenchmarkFindOldCut looks up cuts of 2,400 ranges in files on a simulated disk.

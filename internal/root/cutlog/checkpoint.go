@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/muralto/cutline/internal/checkpoint"
+	"github.com/muralto/cutline/internal/storage/checkpoint"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"fmt"
 	"iter"
 
-	"github.com/muralto/cutline/internal/checkpoint"
-	"github.com/muralto/cutline/internal/codec"
-	"github.com/muralto/cutline/internal/cut"
+	"github.com/muralto/cutline/internal/model/cut"
+	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/storage/checkpoint"
 )
 
 // A file is a sequence of segments and an index, each sealed with formatVersion and a

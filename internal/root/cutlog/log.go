@@ -19,10 +19,10 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/muralto/cutline/internal/checkpoint"
-	"github.com/muralto/cutline/internal/codec"
-	"github.com/muralto/cutline/internal/cut"
-	"github.com/muralto/cutline/internal/executor"
+	"github.com/muralto/cutline/internal/model/cut"
+	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/platform/executor"
+	"github.com/muralto/cutline/internal/storage/checkpoint"
 )
 
 const (

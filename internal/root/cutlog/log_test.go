@@ -10,10 +10,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/muralto/cutline/internal/checkpoint"
-	"github.com/muralto/cutline/internal/codec"
-	"github.com/muralto/cutline/internal/cut"
-	"github.com/muralto/cutline/internal/simulation/environment"
+	"github.com/muralto/cutline/internal/model/cut"
+	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/storage/checkpoint"
+	"github.com/muralto/cutline/internal/tools/simulation/environment"
 )
 
 const storePath = "/root"

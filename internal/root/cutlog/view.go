@@ -5,9 +5,9 @@ import (
 	"sort"
 	"sync/atomic"
 
-	"github.com/muralto/cutline/internal/checkpoint"
-	"github.com/muralto/cutline/internal/codec"
-	"github.com/muralto/cutline/internal/cut"
+	"github.com/muralto/cutline/internal/model/cut"
+	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/storage/checkpoint"
 )
 
 // fileCaches is what the views of a Log share.

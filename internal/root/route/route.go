@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/model/directory"
 )
 
 // Peers is a node's knowledge of the other nodes.

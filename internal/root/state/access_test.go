@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/model/directory"
 )
 
 func TestLateDuplicateOfGrantDoesNotUndoRevocation(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"slices"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/model/directory"
 )
 
 const maxPinResultCount = 1024

@@ -6,8 +6,8 @@ import (
 	"reflect"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/codec"
-	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/platform/codec"
 )
 
 // DecodeChange parses what Change.Encode returned, and fails unless this release understands all

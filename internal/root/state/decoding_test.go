@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/muralto/cutline/internal/codec"
-	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/platform/codec"
 )
 
 func TestApplyStopsAtChangeThatItDoesNotUnderstand(t *testing.T) {

@@ -3,8 +3,8 @@ package state
 import (
 	"fmt"
 
-	"github.com/muralto/cutline/internal/codec"
-	"github.com/muralto/cutline/internal/cut"
+	"github.com/muralto/cutline/internal/model/cut"
+	"github.com/muralto/cutline/internal/platform/codec"
 )
 
 // An entry holds its type, the cluster time of the proposer (0 if not valid) and a

@@ -2,7 +2,7 @@ package state
 
 import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/model/directory"
 )
 
 // FeatureLevelUpdate records the level that the running release of a node supports.

@@ -3,7 +3,7 @@ package state
 import (
 	"testing"
 
-	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/model/directory"
 )
 
 func newJoin(name, diskID string, level directory.FeatureLevel) Change {

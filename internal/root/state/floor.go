@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/muralto/cutline/internal/cut"
-	"github.com/muralto/cutline/internal/keyspace"
+	"github.com/muralto/cutline/internal/model/cut"
+	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/muralto/cutline/internal/codec"
-	"github.com/muralto/cutline/internal/cut"
-	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/model/cut"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/platform/codec"
 )
 
 // An entry names a range by its index in key order, among the ranges that the proposer had

@@ -2,7 +2,7 @@ package state
 
 import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/keyspace"
+	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
 // PinScope holds the properties of a pin or a schedule that decide who may change it.

@@ -5,7 +5,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/muralto/cutline/internal/keyspace"
+	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
 func TestChangeAppliesOnlyToExpectedScope(t *testing.T) {

@@ -2,8 +2,8 @@ package state
 
 import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/directory"
-	"github.com/muralto/cutline/internal/placement"
+	"github.com/muralto/cutline/internal/control/placement"
+	"github.com/muralto/cutline/internal/model/directory"
 )
 
 // PlacementChange changes what the balancers act on. Exactly one field is set.

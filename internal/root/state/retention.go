@@ -5,8 +5,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/muralto/cutline/internal/codec"
-	"github.com/muralto/cutline/internal/cut"
+	"github.com/muralto/cutline/internal/model/cut"
+	"github.com/muralto/cutline/internal/platform/codec"
 )
 
 // RetentionChange is a change of pins, schedules or windows. Exactly one field is set.

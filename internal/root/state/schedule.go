@@ -8,7 +8,7 @@ import (
 	_ "time/tzdata" // A root leader must know every zone, whatever its system has.
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/keyspace"
+	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
 // A schedule always has a pin for NextTime, which is in the future until the leader plans

@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/cut"
-	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/model/cut"
+	"github.com/muralto/cutline/internal/model/directory"
 )
 
 // applySplits records splits in order, and returns the error of the first that does not fit

@@ -3,8 +3,8 @@ package state
 import (
 	"testing"
 
-	"github.com/muralto/cutline/internal/cut"
-	"github.com/muralto/cutline/internal/directory"
+	"github.com/muralto/cutline/internal/model/cut"
+	"github.com/muralto/cutline/internal/model/directory"
 )
 
 func TestSplitsAddRangesInOrder(t *testing.T) {

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/muralto/cutline/internal/codec"
+	"github.com/muralto/cutline/internal/platform/codec"
 )
 
 // maxTimeGapCount bounds State.TimeGaps.

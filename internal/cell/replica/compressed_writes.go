@@ -1,0 +1,21 @@
+package replica
+
+import (
+	"slices"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell"
+	"github.com/muralto/cutline/internal/model/directory"
+)
+
+// compressRowBatches returns the form in which entry, which holds the commands of attempts, is proposed. It
+// may overwrite entry. Entries without a row batch stay as they are, because their latency matters more.
+func (r *replica) compressRowBatches(entry []byte, attempts []Attempt) []byte {
+	hasRowBatch := slices.ContainsFunc(attempts, func(attempt Attempt) bool {
+		return attempt.Operation.Type == cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS
+	})
+	if hasRowBatch && r.manager.hasFeatureLevel(directory.FeatureLevelCompressedEntries) {
+		return cell.CompressEntry(entry)
+	}
+	return entry
+}

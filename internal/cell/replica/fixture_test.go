@@ -1,0 +1,216 @@
+package replica
+
+import (
+	"bytes"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/consensus/multiraft"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/platform/executor"
+	"github.com/muralto/cutline/internal/storage/checkpoint"
+)
+
+const (
+	testCellID = directory.FirstCellID
+	storePath  = "/cell"
+
+	succeeded      = cutlinev1.ErrorCode_ERROR_CODE_UNSPECIFIED
+	unavailable    = cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE
+	overloaded     = cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED
+	noSpace        = cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE
+	outcomeUnknown = cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN
+	expired        = cutlinev1.ErrorCode_ERROR_CODE_EXPIRED
+)
+
+var testRange = keyspace.Range{Start: []byte("b"), End: []byte("y")}
+
+// fixture is one replica with a manually driven clock, executor and Raft group.
+type fixture struct {
+	t       *testing.T
+	fs      vfs.FS
+	store   *checkpoint.Store
+	manager *Manager
+	replica *replica
+
+	now                                time.Duration
+	isClockValid, isLeader, isAdmitted bool
+	isFlushRequested                   bool
+	proposeError, corruption           error
+	growthError                        *cutlinev1.Error
+	tasks                              []func()
+	entries                            [][]byte
+	pendingConfirmations               []func(error)
+	requestCount                       int
+}
+
+func newFixture(t *testing.T) *fixture {
+	f := &fixture{t: t, fs: vfs.NewMem(), now: time.Hour, isClockValid: true, isLeader: true, isAdmitted: true}
+	f.manager = NewManager(Config{
+		Clock: f, FlushWorkers: f, MergeWorkers: f, ReadWorkers: f, FlushBytes: 1000, PageBytes: 100,
+		CheckGrowth: func() *cutlinev1.Error { return f.growthError },
+	})
+	f.startReplica(checkpoint.Create(f.fs, storePath, checkpoint.Manifest{State: NewInitialState(directory.Cell{Range: testRange})}))
+	return f
+}
+
+func (f *fixture) GetElapsed() time.Duration       { return f.now }
+func (f *fixture) GetClusterTime() (int64, bool)   { return f.now.Microseconds(), f.isClockValid }
+func (f *fixture) Post(task func())                { f.tasks = append(f.tasks, task) }
+func (f *fixture) PostAfter(time.Duration, func()) { f.t.Fatal("a replica started a timer") }
+func (f *fixture) GetID() directory.GroupID        { return testCellID }
+func (f *fixture) GetLoop() executor.Executor      { return f }
+func (f *fixture) GetLeader() directory.NodeID     { return 1 }
+func (f *fixture) IsLeader() bool                  { return f.isLeader }
+func (f *fixture) IsAdmitted() bool                { return f.isAdmitted }
+func (f *fixture) ReportCorruption(err error)      { f.corruption = err }
+func (f *fixture) RequestFlush()                   { f.isFlushRequested = true }
+
+func (f *fixture) GetMembership() directory.Membership          { return directory.Membership{} }
+func (f *fixture) CanSplit() bool                               { return false }
+func (f *fixture) NewChildID() directory.GroupID                { return directory.FirstChildID }
+func (f *fixture) CreateChild(directory.Split) *multiraft.Child { return nil }
+
+func (f *fixture) GetConfirmer(executor.Executor) *multiraft.Confirmer { return nil }
+
+func (*fixture) AdmitBypass(*multiraft.Confirmer) bool { return false }
+
+func (f *fixture) ConfirmReadWith(_ *multiraft.Confirmer, _ int, done func(error)) {
+	f.pendingConfirmations = append(f.pendingConfirmations, done)
+}
+
+func (f *fixture) Propose(data []byte) error {
+	if f.proposeError == nil {
+		f.entries = append(f.entries, bytes.Clone(data))
+	}
+	return f.proposeError
+}
+
+func (f *fixture) requireSuccess(err error) {
+	f.t.Helper()
+	if err != nil {
+		f.t.Fatal(err)
+	}
+}
+
+func (f *fixture) startReplica(store *checkpoint.Store, err error) {
+	f.requireSuccess(err)
+	f.store = store
+	f.replica, err = f.manager.loadReplica(f, store)
+	f.requireSuccess(err)
+	f.replica.Start()
+}
+
+func (f *fixture) restartReplica() {
+	f.store.Close()
+	f.replica.Close()
+	f.startReplica(checkpoint.Open(f.fs, storePath))
+}
+
+func (f *fixture) runTasks() {
+	for len(f.tasks) > 0 {
+		task := f.tasks[0]
+		f.tasks = f.tasks[1:]
+		task()
+	}
+	if f.isFlushRequested && !f.replica.isClosed.Load() {
+		f.isFlushRequested = false
+		f.replica.Flush()
+	}
+}
+
+func (f *fixture) advanceTime(duration time.Duration) {
+	f.now += duration
+	f.replica.Tick()
+	f.runTasks()
+}
+
+func (f *fixture) applyEntries() {
+	for _, entry := range f.entries {
+		f.requireSuccess(f.replica.Apply(entry))
+	}
+	f.entries = nil
+}
+
+func (f *fixture) finishConfirmations(err error) {
+	for _, done := range f.pendingConfirmations {
+		done(err)
+	}
+	f.pendingConfirmations = nil
+}
+
+func (f *fixture) writeCheckpoint() {
+	f.replica.Checkpoint(checkpoint.Metadata{}, f.requireSuccess)
+	f.runTasks()
+}
+
+// call records the result of one attempt.
+type call struct {
+	t      *testing.T
+	result *cutlinev1.Result
+}
+
+func (*call) Prefetch() {}
+
+func (c *call) FinishAttempt(result *cutlinev1.Result) {
+	if c.result != nil {
+		c.t.Fatalf("result %v follows result %v", result, c.result)
+	}
+	c.result = result.CloneVT()
+}
+
+func (f *fixture) submitOperations(operations ...*cutlinev1.Operation) []*call {
+	calls, attempts := make([]*call, len(operations)), make([]Attempt, len(operations))
+	for index, operation := range operations {
+		calls[index] = &call{t: f.t}
+		attempts[index] = Attempt{Cell: testCellID, Operation: operation, Done: calls[index]}
+	}
+	f.manager.Submit(attempts)
+	f.runTasks()
+	return calls
+}
+
+func (f *fixture) checkCodes(expected cutlinev1.ErrorCode, calls ...*call) {
+	f.t.Helper()
+	for index, finished := range calls {
+		if finished.result == nil || finished.result.Error.GetCode() != expected {
+			f.t.Fatalf("result %d is {%v}, expected code %v", index, finished.result, expected)
+		}
+	}
+}
+
+func (f *fixture) newWrite(operationType cutlinev1.OperationType, key, value string) *cutlinev1.Operation {
+	f.requestCount++
+	return &cutlinev1.Operation{
+		Type: operationType, Key: []byte(key), Value: []byte(value), Delta: 1,
+		RequestId: fmt.Appendf(nil, "%016d", f.requestCount), Deadline: (f.now + 10*time.Second).Microseconds(),
+	}
+}
+
+func (f *fixture) newPut(key, value string) *cutlinev1.Operation {
+	return f.newWrite(cutlinev1.OperationType_OPERATION_TYPE_PUT, key, value)
+}
+
+func newGet(key string) *cutlinev1.Operation {
+	return &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_GET, Key: []byte(key)}
+}
+
+func (f *fixture) commitWrite(operation *cutlinev1.Operation) *cutlinev1.Result {
+	f.t.Helper()
+	calls := f.submitOperations(operation)
+	f.applyEntries()
+	f.checkCodes(succeeded, calls...)
+	return calls[0].result
+}
+
+func (f *fixture) readPage(request PageRequest) (page *Page, err error) {
+	request.Cell = testCellID
+	f.manager.ReadPage(request, func(result *Page, resultError error) { page, err = result, resultError })
+	f.runTasks()
+	return page, err
+}

@@ -1,0 +1,191 @@
+// Package replica hosts the cell replicas of a node. A replica connects a cell
+// state machine to its Raft group and its history: it proposes writes, confirms
+// reads, flushes and maintains the history, and serves pages of snapshots.
+//
+// A replica publishes its position only after an entry is applied and its versions
+// are in the history. A report therefore never exceeds a committed revision, and a
+// page is read only at a position through which the history is complete.
+//
+// The methods of Manager are safe for concurrent use and never block. All other
+// state belongs to the event loop of its Raft group, unless a comment says
+// otherwise. File I/O runs on workers.
+package replica
+
+import (
+	"cmp"
+	"log/slog"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/cpu"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/cut"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/platform/clock"
+	"github.com/muralto/cutline/internal/platform/executor"
+	"github.com/muralto/cutline/internal/storage/arena"
+)
+
+const (
+	defaultFlushBytes    = 16 << 20
+	defaultFlushInterval = 60 * time.Second
+)
+
+// Config holds the dependencies and the settings of a Manager.
+type Config struct {
+	Clock                                   clock.Clock
+	FlushWorkers, MergeWorkers, ReadWorkers executor.Executor
+	Logger                                  *slog.Logger
+	// CheckGrowth runs on an event loop before puts and increments are proposed, and
+	// refuses them by returning an error. Merge workers call it too. It may be nil.
+	CheckGrowth func() *cutlinev1.Error
+	// CheckQuorumGrowth is CheckGrowth for the followers of one cell. It runs only while HasFullPeer,
+	// which may be nil, returns true.
+	CheckQuorumGrowth func(directory.Membership) *cutlinev1.Error
+	HasFullPeer       func() bool
+	// MemoryBudget is that of the node, and bounds the results of transactions; 0 is no bound.
+	MemoryBudget int64
+	// A cell flushes its history after about FlushBytes or FlushInterval. A page
+	// ends at PageBytes. Zero values select the defaults.
+	FlushBytes    int
+	FlushInterval time.Duration
+	PageBytes     int
+	// These batch the attempts of Submit under load; a zero value never delays them.
+	ReadPacing, WritePacing Pacing
+	// GetWriteInterval, if set, raises the interval of WritePacing to its result. It runs on the event loops.
+	GetWriteInterval func() time.Duration
+	Splits           SplitPolicy
+	// LoopCount is the number of event loops of the node.
+	LoopCount int
+	// OnSplits receives, on the loop of a replica, the splits of its cell that it has applied or loaded.
+	OnSplits func([]directory.Split)
+}
+
+// Manager holds all cell replicas of a node.
+type Manager struct {
+	config    Config
+	memory    *arena.Arena
+	retention atomic.Pointer[cut.Retention]
+	keyGroups atomic.Pointer[keyspace.KeyGroups]
+	// positionListener is nil unless the node is idle.
+	positionListener atomic.Pointer[func()]
+	// pageCost is the total cost of the page reads that are queued or running.
+	pageCost        atomic.Int64
+	changeReadCount atomic.Int64
+
+	featureLevel atomic.Uint32
+
+	// mutex serializes the writers of registry and retention.
+	mutex    sync.Mutex
+	registry atomic.Pointer[registry]
+
+	_          cpu.CacheLinePad
+	txnAccount txnAccount
+	// proposedCost is the sum of the cost limits that txnAccount has reserved.
+	proposedCost atomic.Int64
+}
+
+// registry is an immutable list of the started replicas and their event loops.
+type registry struct {
+	byID map[directory.GroupID]*replica
+	// sorted is ordered by cell ID.
+	sorted []*replica
+	loops  []*eventLoop
+}
+
+// NewManager returns a Manager without replicas.
+func NewManager(config Config) *Manager {
+	config.FlushBytes = cmp.Or(config.FlushBytes, defaultFlushBytes)
+	config.FlushInterval = cmp.Or(config.FlushInterval, defaultFlushInterval)
+	config.PageBytes = cmp.Or(config.PageBytes, cutlinev1.PageBytes)
+	config.Logger = cmp.Or(config.Logger, slog.New(slog.DiscardHandler))
+	config.Splits = config.Splits.addDefaults()
+	manager := &Manager{config: config, memory: arena.New(config.ReadWorkers)}
+	manager.registry.Store(&registry{byID: map[directory.GroupID]*replica{}})
+	// The zero Retention retains everything.
+	manager.retention.Store(&cut.Retention{})
+	return manager
+}
+
+// AppendReports appends the positions of the admitted cells that this node leads,
+// ordered by cell ID.
+func (m *Manager) AppendReports(reports []cut.Report) []cut.Report {
+	for _, hosted := range m.registry.Load().sorted {
+		if hosted.group.IsLeader() && hosted.group.IsAdmitted() {
+			// A position from after a split is not one of the range before it, so it is read first.
+			position := hosted.position.Load()
+			reports = append(reports, cut.Report{Cell: hosted.id, Generation: uint32(len(hosted.ListSplits())), Position: position})
+		}
+	}
+	return reports
+}
+
+// NotifyOfPosition arranges one call of notify, on an event loop, after a cell that this node
+// leads has applied an entry. It replaces an earlier request.
+func (m *Manager) NotifyOfPosition(notify func()) { m.positionListener.Store(&notify) }
+
+// SetRetention tells the replicas which history to keep, unless retention is older
+// than the previous one. No history is collected before the first call.
+func (m *Manager) SetRetention(retention *cut.Retention) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	if retention.RootIndex >= m.retention.Load().RootIndex {
+		m.retention.Store(retention)
+	}
+}
+
+// GetMemoryBytes returns the size of the live tables, the unflushed history and
+// the retry results, as of the last tick of each replica.
+func (m *Manager) GetMemoryBytes() (total int64) {
+	for _, hosted := range m.registry.Load().sorted {
+		total += hosted.memoryBytes.Load()
+	}
+	return total
+}
+
+// addReplica assigns added its eventLoop, and makes it visible to requests.
+func (m *Manager) addReplica(added *replica) {
+	m.changeRegistry(func(next *registry) {
+		loopExecutor := added.group.GetLoop()
+		index := slices.IndexFunc(next.loops, func(loop *eventLoop) bool { return loop.executor == loopExecutor })
+		if index < 0 {
+			index, next.loops = len(next.loops), append(next.loops, newEventLoop(loopExecutor, m))
+		}
+		added.loop, next.byID[added.id] = next.loops[index], added
+	})
+}
+
+func (m *Manager) removeReplica(removed *replica) {
+	m.changeRegistry(func(next *registry) {
+		if next.byID[removed.id] == removed {
+			delete(next.byID, removed.id)
+		}
+	})
+}
+
+func (m *Manager) changeRegistry(change func(*registry)) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	previous := m.registry.Load()
+	next := &registry{byID: maps.Clone(previous.byID), loops: slices.Clone(previous.loops)}
+	change(next)
+	next.sorted = slices.SortedFunc(maps.Values(next.byID), func(left, right *replica) int { return cmp.Compare(left.id, right.id) })
+	m.registry.Store(next)
+}
+
+// findReplica returns the replica of a cell if it may answer requests.
+func (r *registry) findReplica(id directory.GroupID) (*replica, *cutlinev1.Error) {
+	found := r.byID[id]
+	switch {
+	case found == nil:
+		return nil, newUnavailableError("cell %d has no replica on this node", id)
+	case !found.group.IsAdmitted():
+		return nil, newUnavailableError("the replica of cell %d is waiting for its peers to verify its disk", id)
+	}
+	return found, nil
+}

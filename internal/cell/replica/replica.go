@@ -1,0 +1,249 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+
+	"golang.org/x/sys/cpu"
+
+	"github.com/muralto/cutline/internal/cell"
+	"github.com/muralto/cutline/internal/consensus/multiraft"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/record"
+	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/platform/executor"
+	"github.com/muralto/cutline/internal/storage/checkpoint"
+	"github.com/muralto/cutline/internal/storage/history"
+)
+
+// raftGroup is the part of multiraft.Group that a replica uses.
+type raftGroup interface {
+	GetID() directory.GroupID
+	GetLoop() executor.Executor
+	IsLeader() bool
+	GetLeader() directory.NodeID
+	IsAdmitted() bool
+	ReportCorruption(err error)
+	GetMembership() directory.Membership
+	CanSplit() bool
+	NewChildID() directory.GroupID
+	CreateChild(split directory.Split) *multiraft.Child
+	RequestFlush()
+	Propose(data []byte) error
+	GetConfirmer(owner executor.Executor) *multiraft.Confirmer
+	ConfirmReadWith(confirmer *multiraft.Confirmer, readCount int, done func(error))
+	AdmitBypass(confirmer *multiraft.Confirmer) bool
+}
+
+// replica is the multiraft.Machine of one cell.
+type replica struct {
+	// These fields do not change after Start, and any goroutine may read them.
+	id      directory.GroupID
+	manager *Manager
+	config  *Config
+	group   raftGroup
+	loop    *eventLoop
+	history *history.History
+	// The loop holds cellMutex to change the content of cell, and other goroutines to read it.
+	cell *cell.Cell
+
+	_         cpu.CacheLinePad
+	cellMutex sync.RWMutex
+	// position is the revision of the last applied entry.
+	position    atomic.Int64
+	descriptor  atomic.Pointer[descriptor]
+	memoryBytes atomic.Int64
+	isClosed    atomic.Bool
+
+	writes writeQueue
+	txns   txnState
+	// changeReads wait for a higher position.
+	changeReads []*changeRead
+	flush       flushSchedule
+	maintenance maintenanceSchedule
+	random      *rand.Rand
+	split       splitState
+	load        loadState
+	idle        idleState
+
+	keyGroupsProposal keyGroupsProposal
+}
+
+// NewInitialState returns the checkpoint state of an empty cell.
+func NewInitialState(description directory.Cell) []byte {
+	return history.NewInitialState((&cell.State{Range: description.Range}).Encode())
+}
+
+// Load is the multiraft.Loader of cells. It reads the whole live table, so it must
+// run on a worker.
+func (m *Manager) Load(group *multiraft.Group, store *checkpoint.Store) (multiraft.Machine, error) {
+	loaded, err := m.loadReplica(group, store)
+	if err != nil {
+		return nil, fmt.Errorf("load cell %d: %w", group.GetID(), err)
+	}
+	return loaded, nil
+}
+
+func (m *Manager) loadReplica(group raftGroup, store *checkpoint.Store) (*replica, error) {
+	versions, err := history.Open(history.Config{
+		Store: store, Memory: m.memory, MinBaseIntervalBytes: int64(m.config.FlushBytes / 4), MaxInlineStateBytes: m.config.FlushBytes / 64,
+		IsSpaceLow: func() bool { return m.config.CheckGrowth != nil && m.config.CheckGrowth() != nil },
+	})
+	if err != nil {
+		return nil, err
+	}
+	state, err := versions.ReadState()
+	if err != nil {
+		return nil, err
+	}
+	restored, err := cell.Restore(state, m.newRandom(group.GetID()).Uint64(), m.memory)
+	if err != nil {
+		return nil, err
+	}
+	if flushed := versions.GetFlushedRevision(); flushed != restored.GetRevision() {
+		restored.Release()
+		return nil, fmt.Errorf("%w: history ends at revision %d, and the state at %d", codec.ErrCorrupt, flushed, restored.GetRevision())
+	}
+	versions.SetRange(restored.GetRange())
+	if err := versions.LoadLatest(restored.LoadRecord); err != nil {
+		restored.Release()
+		return nil, err
+	}
+	loaded := m.newReplica(group.GetID(), versions, restored)
+	loaded.group = group
+	return loaded, nil
+}
+
+// newRandom returns a source that is reproducible in a simulation, and otherwise unknown to clients.
+func (m *Manager) newRandom(id directory.GroupID) *rand.Rand {
+	return rand.New(rand.NewPCG(uint64(id), uint64(m.config.Clock.GetElapsed())))
+}
+
+// newReplica returns a replica whose group the caller sets before Start.
+func (m *Manager) newReplica(id directory.GroupID, versions *history.History, state *cell.Cell) *replica {
+	created := &replica{
+		id: id, manager: m, config: &m.config, history: versions, cell: state, random: m.newRandom(id),
+	}
+	created.publishDescriptor()
+	created.position.Store(state.GetRevision())
+	return created
+}
+
+// Start implements multiraft.Machine.
+func (r *replica) Start() {
+	r.scheduleFlush(firstFlushSpread)
+	r.idle.flushSkipCount = r.random.IntN(idleFlushFactor)
+	r.publishMemoryBytes()
+	r.publishTxnResultBytes()
+	r.load.startWindow(r.config.Clock.GetElapsed())
+	r.manager.addReplica(r)
+	if splits := r.ListSplits(); len(splits) > 0 {
+		r.config.OnSplits(splits)
+	}
+}
+
+// Prefetch implements multiraft.Machine.
+func (r *replica) Prefetch(data []byte) {
+	r.writes.prefetchWaiters()
+	r.cell.PrefetchEntry(&r.loop.prefetcher, data)
+}
+
+// Apply implements multiraft.Machine.
+func (r *replica) Apply(data []byte) error {
+	r.loop.prefetcher.LoadBatch()
+	var err error
+	if cell.IsSplitEntry(data) {
+		err = r.applySplitEntry(data)
+	} else {
+		r.cellMutex.Lock()
+		err = r.cell.Apply(data, r)
+		r.cellMutex.Unlock()
+	}
+	if err != nil {
+		return fmt.Errorf("apply an entry of cell %d after revision %d: %w", r.id, r.cell.GetRevision(), err)
+	}
+	r.publishTxnResultBytes()
+	r.flush.appliedBytes += len(data)
+	r.idle.hasNewCommands = r.idle.hasNewCommands || !cell.IsAdvanceEntry(data)
+	r.position.Store(r.cell.GetRevision())
+	if listener := &r.manager.positionListener; listener.Load() != nil && r.group.IsLeader() {
+		if notify := listener.Swap(nil); notify != nil {
+			(*notify)()
+		}
+	}
+	if len(r.changeReads) > 0 {
+		r.resumeChangeReads(0)
+	}
+	return nil
+}
+
+// HandleVersion implements cell.Observer.
+func (r *replica) HandleVersion(version *record.Record) {
+	r.history.Append(version)
+	if r.split.prepared != nil {
+		r.split.prepared.HandleVersion(version)
+	}
+	if r.load.unsampledWriteCount++; r.load.unsampledWriteCount == writeSampleStride {
+		r.load.unsampledWriteCount = 0
+		r.load.addSample(version.Key, true)
+	}
+}
+
+// Flush implements multiraft.Machine.
+func (r *replica) Flush() { r.proposeWrites() }
+
+// Tick implements multiraft.Machine.
+func (r *replica) Tick() {
+	now := r.config.Clock.GetElapsed()
+	r.tickIdle(now)
+	r.writes.expireProposals(now)
+	if r.isAdvanceDue() {
+		r.group.RequestFlush()
+	}
+	r.proposeKeyGroups()
+	r.expireChangeReads(now)
+	r.startMaintenance(now)
+	r.tickSplit(now)
+	r.publishMemoryBytes()
+}
+
+// HandleLeadershipChange implements multiraft.Machine.
+func (r *replica) HandleLeadershipChange() {
+	r.writes.abandonProposals("leadership changed before it was applied")
+	r.abandonTxns()
+	r.writes.advanceAt, r.split.nextProposalAt = 0, 0
+	r.group.RequestFlush()
+}
+
+// Close implements multiraft.Machine.
+func (r *replica) Close() {
+	r.isClosed.Store(true)
+	r.manager.removeReplica(r)
+	r.resumeChangeReads(math.MaxInt64)
+	r.closeSplits()
+	r.history.Close()
+	r.cellMutex.Lock()
+	r.cell.Release()
+	r.cellMutex.Unlock()
+	r.writes.abandonProposals("the replica closed before it was applied")
+	r.abandonTxns()
+	r.writes.usage.failAttempts(r.writes.unproposed, r.newClosedError())
+	r.writes.unproposed = nil
+}
+
+func (r *replica) publishMemoryBytes() {
+	r.memoryBytes.Store(r.cell.GetMemoryBytes() + r.split.getMemoryBytes() + int64(r.history.GetUnflushedBytes()))
+}
+
+// reportIfCorrupt makes the host replace this replica if err shows a damaged file.
+// It is safe for concurrent use. The files of a closed replica may be gone, and the
+// group may already have another machine.
+func (r *replica) reportIfCorrupt(err error) {
+	if errors.Is(err, codec.ErrCorrupt) && !r.isClosed.Load() {
+		r.group.ReportCorruption(fmt.Errorf("cell %d: %w", r.id, err))
+	}
+}

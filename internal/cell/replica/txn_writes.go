@@ -1,0 +1,224 @@
+package replica
+
+import (
+	"math"
+	"sync"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell"
+	"github.com/muralto/cutline/internal/model/directory"
+)
+
+// A leader proposes a transaction with a small cost limit, which it reserves in the account of its
+// node. If Apply finds that the transaction needs more, the leader reserves that and proposes it
+// again, or refuses it. journal/transaction-costs.md has the alternatives.
+
+const (
+	// The first cost limit is baseCostLimit, plus the size of the request up to maxRequestCost, plus
+	// a sixteenth of what is left of spareCostBytes. The last saves most second proposals at low load.
+	baseCostLimit  = 2 << 10
+	maxRequestCost = 64 << 10
+	spareCostBytes = 4 << 20
+	// maxRaisedCost bounds the raised limits that are in the logs, and so the time for which other
+	// writes wait behind them. One transaction alone may exceed it.
+	maxRaisedCost = 16 << 20
+	// maxProposalCount ends an attempt whose cost keeps growing.
+	maxProposalCount = 8
+	// Results take at most a quarter of the memory budget, or minResultBytes. Transactions with a
+	// raised limit get half of that, so that they never lock out the others.
+	resultBudgetDivisor = 4
+	minResultBytes      = 8 * cutlinev1.MaxTxnBytes
+)
+
+// SetFeatureLevel permits the entries of level, which the cluster has enabled.
+func (m *Manager) SetFeatureLevel(level directory.FeatureLevel) { m.featureLevel.Store(uint32(level)) }
+
+func (m *Manager) hasFeatureLevel(level directory.FeatureLevel) bool {
+	return directory.FeatureLevel(m.featureLevel.Load()) >= level
+}
+
+// txnReservation is the share of a txnAccount that one proposal holds.
+type txnReservation struct{ resultBytes, raisedCost int64 }
+
+// txnAccount counts the results that all replicas of a node store, and the reservations of its
+// leaders. It is safe for concurrent use.
+type txnAccount struct {
+	mutex sync.Mutex
+	// resultBytes is stored or reserved.
+	resultBytes, raisedCost int64
+}
+
+// reserveCost returns a refusal, or nil if the caller must call releaseCost later.
+func (a *txnAccount) reserveCost(requested txnReservation, memoryBudget int64) *cutlinev1.Error {
+	limit := int64(math.MaxInt64)
+	if memoryBudget > 0 {
+		limit = max(memoryBudget/resultBudgetDivisor, minResultBytes)
+	}
+	if requested.raisedCost > 0 {
+		limit /= 2
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if requested.resultBytes > 0 && a.resultBytes+requested.resultBytes > limit {
+		return newOverloadedError("the node holds %d bytes for the results of recent transactions, and this one "+
+			"needs %d; the memory budget permits %d", a.resultBytes, requested.resultBytes, limit)
+	}
+	if requested.raisedCost > 0 && a.raisedCost > 0 && a.raisedCost+requested.raisedCost > maxRaisedCost {
+		return newOverloadedError("large transactions of %d bytes are in progress; the limit is %d",
+			a.raisedCost, maxRaisedCost)
+	}
+	a.resultBytes += requested.resultBytes
+	a.raisedCost += requested.raisedCost
+	return nil
+}
+
+func (a *txnAccount) releaseCost(released txnReservation) {
+	if released == (txnReservation{}) {
+		return
+	}
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.resultBytes -= released.resultBytes
+	a.raisedCost -= released.raisedCost
+}
+
+// txnState is the part of a replica that tracks transactions.
+type txnState struct {
+	// proposed is in the order of the log. A proposal stays in it after its attempt has timed out,
+	// because its entry can still add a result.
+	proposed []*txnProposal
+	// storedBytes is what the account counts for the results in the cell.
+	storedBytes int64
+}
+
+// txnProposal is one proposal of an attempt, and replaces its Done.
+type txnProposal struct {
+	owner   *replica
+	attempt Attempt
+	// costLimit is 0 while the cluster has not enabled commands with a limit.
+	costLimit     int64
+	reservation   txnReservation
+	proposalCount int
+	request       cell.RequestKey
+	entryTime     int64
+	isReleased    bool
+	// excess is set if the command has exceeded costLimit.
+	excess cell.CostExcess
+}
+
+// admitTxn reserves the first cost limit of attempt, or finishes it and returns false.
+func (r *replica) admitTxn(attempt *Attempt) bool {
+	if _, isAdmitted := attempt.Done.(*txnProposal); isAdmitted {
+		return true
+	}
+	proposal := &txnProposal{owner: r, attempt: *attempt, proposalCount: 1}
+	proposal.reservation.resultBytes = cutlinev1.MaxTxnBytes
+	if r.manager.hasFeatureLevel(directory.FeatureLevelBoundedTxn) {
+		spareBytes := max(0, spareCostBytes-r.manager.proposedCost.Load()) / 16
+		proposal.costLimit = baseCostLimit + int64(min(len(attempt.Operation.Value), maxRequestCost)) + spareBytes
+		proposal.reservation.resultBytes = proposal.costLimit
+	}
+	attempt.Done = proposal
+	return proposal.reserveCost()
+}
+
+// reserveCost finishes the attempt if it returns false.
+func (p *txnProposal) reserveCost() bool {
+	manager := p.owner.manager
+	if refusal := manager.txnAccount.reserveCost(p.reservation, manager.config.MemoryBudget); refusal != nil {
+		p.attempt.finishWithError(refusal)
+		return false
+	}
+	manager.proposedCost.Add(p.costLimit)
+	return true
+}
+
+func (p *txnProposal) releaseCost() {
+	if !p.isReleased {
+		p.isReleased = true
+		p.owner.manager.txnAccount.releaseCost(p.reservation)
+		p.owner.manager.proposedCost.Add(-p.costLimit)
+	}
+}
+
+// Prefetch implements Attempt.Done.
+func (p *txnProposal) Prefetch() { p.attempt.Done.Prefetch() }
+
+// FinishAttempt implements Attempt.Done.
+func (p *txnProposal) FinishAttempt(result *cutlinev1.Result) {
+	if p.entryTime == 0 || result.Error.GetCode() != cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN {
+		p.releaseCost()
+	}
+	if p.excess.Cost == 0 || p.proposalCount == maxProposalCount {
+		p.attempt.Done.FinishAttempt(result)
+		return
+	}
+	next := &txnProposal{owner: p.owner, attempt: p.attempt, proposalCount: p.proposalCount + 1}
+	// The margin covers the writes that are applied in between.
+	next.costLimit = p.excess.Cost + p.excess.Cost/8
+	next.reservation.raisedCost = next.costLimit
+	// A stored result needs no further memory, so its retry succeeds even if the account is full.
+	if !p.excess.IsStored {
+		next.reservation.resultBytes = min(next.costLimit, cutlinev1.MaxTxnBytes)
+	}
+	if next.reserveCost() {
+		repeated := p.attempt
+		repeated.Done = next
+		p.owner.acceptWrite(&repeated)
+	}
+}
+
+// appendTxn appends the command of attempt, which admitTxn has accepted, to entry.
+func (r *replica) appendTxn(entry []byte, attempt *Attempt, entryTime int64) []byte {
+	proposal := attempt.Done.(*txnProposal)
+	proposal.request = cell.GetRequestKey(attempt.Operation)
+	proposal.entryTime = entryTime
+	r.txns.dropReleased()
+	r.txns.proposed = append(r.txns.proposed, proposal)
+	if proposal.costLimit == 0 {
+		return cell.AppendCommand(entry, attempt.Operation)
+	}
+	return cell.AppendBoundedTxn(entry, attempt.Operation, proposal.costLimit)
+}
+
+func (s *txnState) dropReleased() {
+	for len(s.proposed) > 0 && s.proposed[0].isReleased {
+		s.proposed[0] = nil
+		s.proposed = s.proposed[1:]
+	}
+}
+
+// settleTxn replaces the reservation of an applied command by the size of its result. It returns
+// false for an excess that belongs to the command of an earlier leadership. That must answer no
+// attempt, because the attempt's own command is still in the log and may take effect.
+func (r *replica) settleTxn(request *cell.RequestKey, outcome cell.Outcome) bool {
+	r.txns.dropReleased()
+	if len(r.txns.proposed) == 0 || r.txns.proposed[0].request != *request {
+		return !outcome.IsOverCostLimit()
+	}
+	oldest := r.txns.proposed[0]
+	if outcome.IsOverCostLimit() {
+		if outcome.GetCostExcess().EntryTime != oldest.entryTime {
+			return false
+		}
+		oldest.excess = outcome.GetCostExcess()
+	}
+	r.publishTxnResultBytes()
+	oldest.releaseCost()
+	return true
+}
+
+// abandonTxns releases the reservations of entries that this replica may never apply.
+func (r *replica) abandonTxns() {
+	for _, proposal := range r.txns.proposed {
+		proposal.releaseCost()
+	}
+	r.txns.proposed = nil
+	r.publishTxnResultBytes()
+}
+
+func (r *replica) publishTxnResultBytes() {
+	storedBytes := r.cell.GetTxnResultBytes()
+	r.manager.txnAccount.releaseCost(txnReservation{resultBytes: r.txns.storedBytes - storedBytes})
+	r.txns.storedBytes = storedBytes
+}

@@ -1,0 +1,222 @@
+package replica
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell"
+	"github.com/muralto/cutline/internal/consensus/multiraft"
+)
+
+const (
+	// targetEntryBytes is the size at which further writes go into another entry.
+	targetEntryBytes = 2 << 20
+	proposalTimeout  = 1500 * time.Millisecond
+	timeoutCause     = "it was not applied in time"
+	// advanceInterval is the longest time for which a leader proposes nothing.
+	advanceInterval = time.Second
+
+	waiterPrefetchDistance = 4
+	maxRetainedWaiters     = 256
+)
+
+// writeQueue holds the writes of a cell from their arrival to their result.
+type writeQueue struct {
+	usage queueUsage
+	// unproposed waits for the next Flush.
+	unproposed []Attempt
+	// waiters[finishedCount:] are the proposed attempts, in the order of the log.
+	waiters       []waiter
+	finishedCount int
+	overdue       overdueWrites
+	// advanceAt is the elapsed time at which an advance entry is due.
+	advanceAt time.Duration
+	// lastEntryTime is the cluster time of the last entry that this replica has built, or 0.
+	lastEntryTime int64
+}
+
+// waiter is a proposed attempt.
+type waiter struct {
+	Attempt
+	request   cell.RequestKey
+	timeoutAt time.Duration
+}
+
+func (r *replica) acceptWrite(attempt *Attempt) {
+	if r.attachRetry(attempt) {
+		return
+	}
+	if err := r.checkWrite(attempt.Operation); err != nil {
+		attempt.finishWithError(err)
+		return
+	}
+	if attempt.Operation.Type.IsTxn() && !r.admitTxn(attempt) {
+		return
+	}
+	if r.writes.usage.reserveAttempt(attempt, "writes") {
+		r.writes.unproposed = append(r.writes.unproposed, *attempt)
+		r.group.RequestFlush()
+	}
+}
+
+// checkWrite applies the checks that must not be part of Apply, because their
+// results differ between replicas.
+func (r *replica) checkWrite(operation *cutlinev1.Operation) *cutlinev1.Error {
+	if !r.group.IsLeader() {
+		return r.convertGroupError(multiraft.ErrNotLeader)
+	}
+	if err := r.checkWriteTimes(operation); err != nil {
+		return err
+	}
+	if operation.Type == cutlinev1.OperationType_OPERATION_TYPE_ADVANCE || operation.Type == cell.CommandSetKeyGroups {
+		return nil
+	}
+	if err := r.checkGrowth(); err != nil && operation.CanGrow() {
+		return cloneError(err)
+	}
+	return r.checkFlushBacklog()
+}
+
+func (r *replica) isAdvanceDue() bool {
+	return r.group.IsLeader() && r.config.Clock.GetElapsed() >= r.writes.advanceAt
+}
+
+// proposeWrites proposes the writes that have arrived, or else an advance entry if
+// one is due.
+func (r *replica) proposeWrites() {
+	remaining := r.writes.unproposed
+	if len(remaining) == 0 && !r.isAdvanceDue() {
+		return
+	}
+	for {
+		proposedCount, err := r.proposeEntry(remaining)
+		if err != nil {
+			r.writes.usage.failAttempts(remaining, err)
+			break
+		}
+		if remaining = remaining[proposedCount:]; len(remaining) == 0 {
+			break
+		}
+	}
+	clear(r.writes.unproposed)
+	r.writes.unproposed = r.writes.unproposed[:0]
+}
+
+// proposeEntry proposes one entry with a prefix of attempts, and returns its length.
+func (r *replica) proposeEntry(attempts []Attempt) (proposedCount int, refusal *cutlinev1.Error) {
+	entryTime, isValid := r.config.Clock.GetClusterTime()
+	if !isValid {
+		return 0, r.newInvalidClockError()
+	}
+	r.writes.lastEntryTime = entryTime
+	entry := cell.AppendEntryHeader(r.loop.entryBuffer[:0], entryTime)
+	for ; proposedCount < len(attempts) && len(entry) < targetEntryBytes; proposedCount++ {
+		if attempt := &attempts[proposedCount]; attempt.Operation.Type.IsTxn() {
+			entry = r.appendTxn(entry, attempt, entryTime)
+		} else {
+			entry = cell.AppendCommand(entry, attempt.Operation)
+		}
+	}
+	r.loop.entryBuffer = entry
+	entry = r.compressRowBatches(entry, attempts[:proposedCount])
+	if err := r.group.Propose(entry); err != nil {
+		return 0, r.convertGroupError(err)
+	}
+	now := r.config.Clock.GetElapsed()
+	// Idle cells advance in the same second of cluster time, so they share messages, fsyncs and cuts.
+	r.writes.advanceAt = now + advanceInterval - time.Duration(entryTime)*time.Microsecond%advanceInterval
+	r.writes.addProposal(attempts[:proposedCount], now+proposalTimeout)
+	return proposedCount, nil
+}
+
+func (q *writeQueue) addProposal(attempts []Attempt, timeoutAt time.Duration) {
+	if q.finishedCount >= len(q.waiters)/2 {
+		q.waiters, q.finishedCount = slices.Delete(q.waiters, 0, q.finishedCount), 0
+	}
+	for _, attempt := range attempts {
+		q.waiters = append(q.waiters, waiter{Attempt: attempt, request: cell.GetRequestKey(attempt.Operation), timeoutAt: timeoutAt})
+	}
+}
+
+// getOldestWaiter returns nil if no proposed attempt is waiting.
+func (q *writeQueue) getOldestWaiter() *waiter {
+	if q.finishedCount == len(q.waiters) {
+		return nil
+	}
+	return &q.waiters[q.finishedCount]
+}
+
+// HandleOutcome implements cell.Observer. The proposals of one term are applied in order,
+// so only the oldest can be answered. The outcome is committed, and therefore valid for any
+// attempt of request, whichever entry carried it.
+func (r *replica) HandleOutcome(request *cell.RequestKey, outcome cell.Outcome) {
+	if (len(r.txns.proposed) > 0 || outcome.IsOverCostLimit()) && !r.settleTxn(request, outcome) {
+		return
+	}
+	if len(r.writes.overdue.byRequest) > 0 {
+		r.finishOverdueWrite(request, outcome)
+	}
+	if oldest := r.writes.getOldestWaiter(); oldest != nil && oldest.request == *request {
+		// The excess of another proposal must not refuse this attempt, whose command may still take effect.
+		proposal, isTxn := oldest.Done.(*txnProposal)
+		if outcome.IsOverCostLimit() && (!isTxn || proposal.excess.Cost == 0) {
+			return
+		}
+		attempt := oldest.Attempt
+		r.writes.removeOldestWaiter()
+		r.writes.usage.releaseAttempt(&attempt)
+		attempt.Done.FinishAttempt(r.cell.BuildResult(outcome, attempt.Operation, &r.loop.results))
+	}
+}
+
+// prefetchWaiters prefetches what the results of the next attempts need.
+func (q *writeQueue) prefetchWaiters() {
+	for index := q.finishedCount; index < min(q.finishedCount+waiterPrefetchDistance, len(q.waiters)); index++ {
+		q.waiters[index].Done.Prefetch()
+	}
+}
+
+func (q *writeQueue) removeOldestWaiter() {
+	q.waiters[q.finishedCount] = waiter{}
+	q.finishedCount++
+	if q.finishedCount+waiterPrefetchDistance <= len(q.waiters) {
+		q.waiters[q.finishedCount+waiterPrefetchDistance-1].Done.Prefetch()
+	}
+}
+
+// finishAsUnknown fails a proposed attempt. cause completes the error message.
+func (w *waiter) finishAsUnknown(cause string) {
+	w.finishWithError(&cutlinev1.Error{
+		Code:    cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
+		Message: fmt.Sprintf("the write was proposed to cell %d, but %s", w.Cell, cause),
+	})
+}
+
+// expireProposals fails the attempts whose timeout is at or before now. Their writes become overdue.
+func (q *writeQueue) expireProposals(now time.Duration) {
+	for oldest := q.getOldestWaiter(); oldest != nil && oldest.timeoutAt <= now; oldest = q.getOldestWaiter() {
+		expired := *oldest
+		q.removeOldestWaiter()
+		q.keepCredit(&expired)
+		expired.finishAsUnknown(timeoutCause)
+	}
+	q.overdue.expireRetries(now)
+	if q.getOldestWaiter() == nil && cap(q.waiters) > maxRetainedWaiters {
+		q.waiters = nil
+		q.finishedCount = 0
+	}
+}
+
+// abandonProposals fails all proposed attempts and returns their credits, because this replica may
+// never apply their entries.
+func (q *writeQueue) abandonProposals(cause string) {
+	q.abandonOverdueWrites(cause)
+	for oldest := q.getOldestWaiter(); oldest != nil; oldest = q.getOldestWaiter() {
+		abandoned := *oldest
+		q.removeOldestWaiter()
+		q.usage.releaseAttempt(&abandoned.Attempt)
+		abandoned.finishAsUnknown(cause)
+	}
+}

@@ -1,0 +1,164 @@
+package multiraft
+
+import (
+	"bytes"
+	"errors"
+	"reflect"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/storage/checkpoint"
+	"github.com/muralto/cutline/internal/storage/wal"
+)
+
+func newEntries(term, firstIndex, lastIndex uint64) (entries []raftpb.Entry) {
+	for index := firstIndex; index <= lastIndex; index++ {
+		entries = append(entries, raftpb.Entry{Term: term, Index: index, Type: raftpb.EntryType(index%2) * raftpb.EntryConfChangeV2, Data: []byte{byte(index)}})
+	}
+	return entries
+}
+
+func newAppendMessage() *raftpb.Message {
+	return &raftpb.Message{
+		Type: raftpb.MsgApp, From: 1, To: 2, Term: 3, LogTerm: 2, Index: 5, Commit: 4, RejectHint: 7, Reject: true,
+		Context: []byte("context"), Entries: newEntries(3, 6, 8),
+	}
+}
+
+func TestMessagesRoundTrip(t *testing.T) {
+	original := newAppendMessage()
+	var decoded []message
+	err := decodeMessages(appendMessage(appendMessage(nil, 2, kindRaft, original), 3, kindCommitHint, original), func(m *message) { decoded = append(decoded, *m) })
+	if expected := []message{{2, kindRaft, *original}, {3, kindCommitHint, *original}}; err != nil || !reflect.DeepEqual(decoded, expected) {
+		t.Fatalf("decoded %+v with error %v, expected %+v", decoded, err, expected)
+	}
+}
+
+// decodeMessages decodes all messages of payload, as the loops do together.
+func decodeMessages(payload []byte, visit func(*message)) (decodeError error) {
+	err := splitMessages(payload, func(group directory.GroupID, body []byte) {
+		decoded := new(message)
+		if decodeError = errors.Join(decodeError, decoded.decodeBody(group, body)); decodeError == nil {
+			visit(decoded)
+		}
+	})
+	return errors.Join(err, decodeError)
+}
+
+func TestDecodeRejectsMessagesThatRaftMustNotSee(t *testing.T) {
+	for name, change := range map[string]func(*message){
+		"node record group":  func(m *message) { m.group = 0 },
+		"unknown kind":       func(m *message) { m.kind = messageKindCount },
+		"term 0":             func(m *message) { m.Term = 0 },
+		"gap before entries": func(m *message) { m.Index-- },
+		"proposal":           func(m *message) { m.Type = raftpb.MsgProp },
+		"snapshot":           func(m *message) { m.Type = raftpb.MsgSnap },
+		"local message":      func(m *message) { m.Type = raftpb.MsgStorageAppendResp },
+	} {
+		invalid := &message{group: 2, Message: *newAppendMessage()}
+		change(invalid)
+		err := decodeMessages(appendMessage(nil, invalid.group, invalid.kind, &invalid.Message), func(*message) { t.Errorf("%s: delivered", name) })
+		if !errors.Is(err, codec.ErrCorrupt) {
+			t.Errorf("%s: error is %v, expected ErrCorrupt", name, err)
+		}
+	}
+}
+
+func FuzzDecodeMessages(f *testing.F) {
+	f.Add(appendMessage(nil, 2, kindRaft, newAppendMessage()))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		_ = decodeMessages(payload, func(m *message) {
+			encoded := appendMessage(nil, m.group, m.kind, &m.Message)
+			if err := decodeMessages(encoded, func(repeated *message) {
+				if !reflect.DeepEqual(repeated, m) {
+					t.Fatalf("%+v became %+v", m, repeated)
+				}
+			}); err != nil {
+				t.Fatal(err)
+			}
+		})
+	})
+}
+
+func newTestImage() *replicaImage {
+	return &replicaImage{
+		id: 1, storeNumber: 4, hardState: raftpb.HardState{Term: 2, Vote: 1, Commit: 6}, entries: newEntries(2, 6, 9),
+		base: checkpoint.Metadata{Index: 5, Term: 2, Membership: directory.Membership{Generation: 1, Voters: []directory.ReplicaID{1, 2, 3}}},
+	}
+}
+
+func newUpdateRecord(commit uint64, entries []raftpb.Entry) wal.Record {
+	return wal.Record{Payload: appendUpdate(nil, raftpb.HardState{Term: 3, Vote: 2, Commit: commit}, entries)}
+}
+
+func TestReplayDiscardsOverwrittenEntries(t *testing.T) {
+	expected := newTestImage()
+	image, err := replayRecords([]wal.Record{expected.encodeRecord(2), newUpdateRecord(7, newEntries(3, 8, 8))})
+	expected.hardState, expected.entries = raftpb.HardState{Term: 3, Vote: 2, Commit: 7}, append(newEntries(2, 6, 7), newEntries(3, 8, 8)...)
+	if err != nil || !reflect.DeepEqual(image, expected) {
+		t.Fatalf("replayed %+v with error %v, expected %+v", image, err, expected)
+	}
+}
+
+func TestReplayRejectsInconsistentRecords(t *testing.T) {
+	base := newTestImage().encodeRecord(2)
+	for name, records := range map[string][]wal.Record{
+		"no base":               {newUpdateRecord(0, nil)},
+		"gap":                   {base, newUpdateRecord(6, newEntries(3, 11, 11))},
+		"entry in checkpoint":   {base, newUpdateRecord(6, newEntries(3, 5, 6))},
+		"commit beyond the log": {base, newUpdateRecord(10, nil)},
+		"commit before the log": {base, newUpdateRecord(4, nil)},
+	} {
+		if _, err := replayRecords(records); !errors.Is(err, codec.ErrCorrupt) {
+			t.Errorf("%s: error is %v, expected ErrCorrupt", name, err)
+		}
+	}
+}
+
+func FuzzReplayRecords(f *testing.F) {
+	f.Add(newTestImage().encodeRecord(2).Payload, newUpdateRecord(7, newEntries(3, 8, 8)).Payload)
+	f.Fuzz(func(t *testing.T, base, update []byte) {
+		image, err := replayRecords([]wal.Record{{IsBase: true, Payload: base}, {Payload: update}})
+		if err != nil {
+			return
+		}
+		encoded := image.encodeRecord(2)
+		if repeated, err := replayRecords([]wal.Record{encoded}); err != nil || !bytes.Equal(repeated.encodeRecord(2).Payload, encoded.Payload) {
+			t.Fatalf("%+v became %+v, error %v", image, repeated, err)
+		}
+	})
+}
+
+func FuzzDecodeCheckpointCall(f *testing.F) {
+	f.Add(checkpointCall{operation: operationRead, group: 2, minIndex: 3, leaseID: 4, fileNumber: 5, offset: 6, size: maxChunkBytes}.encodePayload())
+	f.Add(checkpointCall{size: maxChunkBytes + 1}.encodePayload())
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		if call, err := decodeCheckpointCall(payload); err == nil {
+			if repeated, err := decodeCheckpointCall(call.encodePayload()); err != nil || repeated != call || call.size > maxChunkBytes {
+				t.Fatalf("accepted %+v, which became %+v, error %v", call, repeated, err)
+			}
+		}
+	})
+}
+
+func FuzzReadProbesAndReplies(f *testing.F) {
+	id := roundID{round: 100}
+	f.Add(readProbe{group: 2, sender: 2, recipient: 1}.appendTo(id.appendTo(nil)))
+	f.Add(readReply{group: 2, voter: 2, term: 2, generation: 1, readIndex: 5}.appendTo(append(id.appendTo(nil), 0)))
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		g := newTestGroup(Config{})
+		g.host.groups.Store(&map[directory.GroupID]*Group{g.id: g})
+		g.host.loops, g.loop.executor = []*loop{g.loop}, g.loop.confirmer.executor
+		receiveAdmissionReply(g, 2, 2, entryID{})
+		if reply := new(probeResponder).buildReply(g.host, 2, payload); len(reply) > 32*len(payload) {
+			t.Fatalf("a probe message of %d bytes has a reply of %d", len(payload), len(reply))
+		}
+		// Without a leader no probe is sent, so no reply may confirm the read.
+		g.ConfirmRead(func(error) { t.Fatal("a reply without a probe confirmed the read") })
+		g.host.handleReadReplies(2, payload)
+		g.loop.confirmer.runRound()
+	})
+}

@@ -1,0 +1,148 @@
+package multiraft
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"testing"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/network/peer"
+	"github.com/muralto/cutline/internal/platform/clock"
+	"github.com/muralto/cutline/internal/tools/simulation/environment"
+)
+
+// newTestGroup returns replica 1 of voters 1, 2 and 3. Its loop never flushes, so its
+// messages stay in the outboxes and its writes stay pending.
+func newTestGroup(config Config) *Group {
+	process := environment.NewNetwork(environment.NewScheduler(1)).AddMachine("node").StartProcess()
+	nodeClock := clock.NewCluster(process, 0)
+	config.Clock, config.Logger = nodeClock, slog.New(slog.DiscardHandler)
+	config.Endpoint = peer.NewEndpoint(peer.Config{Self: 1, Network: process.GetNetwork(), Clock: nodeClock, Starts: []peer.Stamp{{StartID: 1}}, GetSyncedSequence: func() uint64 { return 0 }}, &directory.Directory{})
+	host := &Host{config: config, firstReadRound: 100}
+	confirmer := host.getConfirmer(process.NewExecutor("loop", 1))
+	return newGroup(&loop{host: host, confirmer: confirmer, batch: new(logBatch), isFlushScheduled: true, random: rand.New(rand.NewPCG(1, 1))}, 2, newTestImage())
+}
+
+func receiveMessage(g *Group, kind messageKind, m raftpb.Message) {
+	m.To = uint64(g.replicaID)
+	g.handleMessage(&message{group: g.id, kind: kind, Message: m}, 0)
+	g.drainRaft()
+}
+
+func receiveAdmissionReply(g *Group, from uint64, term uint64, last entryID) {
+	receiveMessage(g, kindAdmissionReply, raftpb.Message{From: from, Term: term, Index: last.index, LogTerm: last.term, Context: g.GetMembership().AppendTo(nil)})
+	g.tickAdmission(0)
+}
+
+func syncWrites(g *Group) {
+	batch := g.loop.batch
+	g.loop.batch = new(logBatch)
+	g.loop.finishBatch(batch)
+}
+
+// takeVoteGrant empties the outboxes, and reports whether they held a granted vote.
+func takeVoteGrant(t *testing.T, g *Group) (isGranted bool) {
+	for _, pending := range g.loop.outboxes {
+		if err := decodeMessages(pending.buffer, func(m *message) { isGranted = isGranted || m.Type == raftpb.MsgVoteResp && !m.Reject }); err != nil {
+			t.Fatal(err)
+		}
+		pending.buffer = nil
+	}
+	return isGranted
+}
+
+func TestVoteNeedsAdmissionAndFsync(t *testing.T) {
+	g := newTestGroup(Config{})
+	request := raftpb.Message{Type: raftpb.MsgVote, From: 2, Term: 3, LogTerm: 2, Index: 9}
+	g.tickAdmission(0)
+	receiveMessage(g, kindRaft, request)
+	if syncWrites(g); takeVoteGrant(t, g) {
+		t.Fatal("the replica voted before its admission")
+	}
+	receiveAdmissionReply(g, 3, 2, entryID{})
+	if receiveMessage(g, kindRaft, request); takeVoteGrant(t, g) {
+		t.Fatal("the replica voted before the vote was durable")
+	}
+	if syncWrites(g); !takeVoteGrant(t, g) {
+		t.Fatal("the admitted replica did not vote")
+	}
+}
+
+func TestRestoredReplicaRespectsWhatItMayHaveForgotten(t *testing.T) {
+	g := newTestGroup(Config{IsRestored: true})
+	if receiveAdmissionReply(g, 3, 2, entryID{term: 2, index: 9}); g.IsAdmitted() {
+		t.Fatal("a restored replica was admitted without the reply of voter 2")
+	}
+	receiveAdmissionReply(g, 2, 4, entryID{term: 4, index: 20})
+	var grants []bool
+	for _, request := range []raftpb.Message{{Term: 4, Index: 20}, {Term: 5, Index: 19}, {Term: 5, Index: 20}} {
+		request.Type, request.From, request.LogTerm = raftpb.MsgVote, 3, 4
+		receiveMessage(g, kindRaft, request)
+		syncWrites(g)
+		grants = append(grants, takeVoteGrant(t, g))
+	}
+	if expected := []bool{false, false, true}; !slices.Equal(grants, expected) {
+		t.Fatalf("grants for the highest term, a shorter log and the best log are %v, expected %v", grants, expected)
+	}
+	if g.tickAdmission(0); g.IsRecovered() {
+		t.Fatal("the replica counts as recovered although its log ends before index 20")
+	}
+}
+
+func TestReadIgnoresOutdatedReplies(t *testing.T) {
+	g := newTestGroup(Config{})
+	receiveAdmissionReply(g, 2, 2, entryID{})
+	receiveMessage(g, kindRaft, raftpb.Message{Type: raftpb.MsgHeartbeat, From: 2, Term: 2})
+	finishedCount := 0
+	for range 2 {
+		g.ConfirmRead(func(error) { finishedCount++ })
+		g.loop.confirmer.runRound()
+	}
+	confirmer := g.loop.confirmer
+	firstRound, lastRound := confirmer.firstRound, confirmer.lastRound
+	for _, step := range []struct {
+		name                                  string
+		from, term, round, generation, commit uint64
+		expectedCount                         int
+	}{
+		{"other term", 2, 1, lastRound, 1, 5, 0},
+		{"not a voter", 4, 2, lastRound, 1, 5, 0},
+		{"round of another start", 2, 2, lastRound + 1, 1, 5, 0},
+		{"other membership", 2, 2, lastRound, 2, 5, 0},
+		{"round before the second read", 2, 2, firstRound, 1, 5, 1},
+		{"read index not applied", 2, 2, lastRound, 1, 6, 1},
+	} {
+		reply := readReply{group: g.id, voter: directory.ReplicaID(step.from), term: step.term, generation: step.generation, readIndex: step.commit}
+		confirmer.scheduleRun(&receivedReplies{from: reply.voter.GetNode(), round: step.round, encoded: reply.appendTo(nil)})
+		confirmer.runRound()
+		if finishedCount != step.expectedCount {
+			t.Fatalf("%s: %d reads finished, expected %d", step.name, finishedCount, step.expectedCount)
+		}
+	}
+}
+
+func TestEachHeartbeatOfAnEarlierTermIsAnswered(t *testing.T) {
+	g := newTestGroup(Config{})
+	receiveAdmissionReply(g, 2, 2, entryID{})
+	const heartbeatCount = 3
+	for range heartbeatCount {
+		receiveMessage(g, kindRaft, raftpb.Message{Type: raftpb.MsgHeartbeat, From: 2, Term: g.hardState.Term - 1})
+		syncWrites(g)
+	}
+	responseCount := 0
+	for _, pending := range g.loop.outboxes {
+		if err := decodeMessages(pending.buffer, func(m *message) {
+			if m.Type == raftpb.MsgAppResp && m.Term == g.hardState.Term {
+				responseCount++
+			}
+		}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if responseCount != heartbeatCount {
+		t.Fatalf("%d responses carry the current term, expected %d", responseCount, heartbeatCount)
+	}
+}

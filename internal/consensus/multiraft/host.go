@@ -1,0 +1,252 @@
+package multiraft
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+	"golang.org/x/sys/cpu"
+
+	"github.com/muralto/cutline/internal/flow"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/network/peer"
+	"github.com/muralto/cutline/internal/platform/clock"
+	"github.com/muralto/cutline/internal/platform/executor"
+	"github.com/muralto/cutline/internal/storage/checkpoint"
+	"github.com/muralto/cutline/internal/storage/wal"
+)
+
+// Config holds the dependencies of a Host.
+type Config struct {
+	FS vfs.FS
+	// Directory holds one subdirectory for the checkpoint of each replica.
+	Directory string
+	Log       *wal.Log
+	Endpoint  *peer.Endpoint
+	Clock     clock.Clock
+	// Loops holds at most 64 event loops.
+	Loops []executor.Executor
+	// Workers load, copy and delete checkpoints.
+	Workers executor.Executor
+	Random  *rand.Rand
+	Logger  *slog.Logger
+	Load    Loader
+	// Background paces the copies of checkpoints for moves, at both ends.
+	Background *flow.Throttle
+	// IsStalled reports whether the disk is stalled. The node then leads no group.
+	IsStalled func() bool
+	// IsRestored is set if the data directory is a copy, which may be outdated.
+	IsRestored bool
+	// IsEligible reports whether node, which may be this one, may get a replica.
+	IsEligible func(node directory.NodeID) bool
+	// MoveBytesPerSecond limits the checkpoint copies into this node for groups that have all
+	// their voters; 0 selects the default.
+	MoveBytesPerSecond int64
+	// LogTargetBytes is the size that the WAL should not exceed.
+	LogTargetBytes int64
+	// RetainedLogBytes bounds the applied entries that the node keeps in memory for
+	// lagging followers, and separately those for followers that copy a checkpoint; 0 selects the default.
+	RetainedLogBytes int
+	// PlanChange returns the arguments of Group.ChangeMembership for a group that this node
+	// leads, or nil. It runs on the loop, a few times a second.
+	PlanChange func(group directory.GroupID, current directory.Membership) (voters, learners []directory.NodeID)
+	// OnFailure reports an entry or a checkpoint that this node cannot process.
+	OnFailure func(error)
+	// OnRollback reports that a replica has lost state that it had acknowledged.
+	OnRollback func(error)
+	// ObserveMembership, if set, sees each membership that a replica applies.
+	ObserveMembership func(directory.GroupID, directory.Membership)
+	// ObserveApply, if set, sees each entry before it is applied; data is empty unless
+	// the entry is a proposal of the Machine.
+	ObserveApply func(group directory.GroupID, index, term uint64, data []byte)
+}
+
+const defaultRetainedLogBytes = 1 << 30
+
+// Host runs the replicas of one node. It is safe for concurrent use.
+type Host struct {
+	config Config
+	loops  []*loop
+	// groups is replaced, never modified, under groupsMutex.
+	groups      atomic.Pointer[map[directory.GroupID]*Group]
+	groupsMutex sync.Mutex
+	// tombstones requires groupsMutex.
+	tombstones map[directory.GroupID]directory.Membership
+	// confirmers is replaced in the same way. Their rounds start at firstReadRound, which differs
+	// between starts, or a delayed reply could confirm a read.
+	confirmers     atomic.Pointer[[]*Confirmer]
+	firstReadRound uint64
+	isDraining     atomic.Bool
+	movePacer      pacer
+	movedBytes     atomic.Uint64
+	fetchCount     atomic.Int32
+	branchCount    atomic.Uint64
+	_              cpu.CacheLinePad
+	// writtenLogBytes counts the records of all groups since the start, except base records.
+	writtenLogBytes atomic.Int64
+	source          checkpointSource
+}
+
+// CreateReplica writes the initial checkpoint of the replica of group on node
+// into the directory at path. The replica exists once the caller has appended the
+// returned record to the WAL.
+func CreateReplica(fileSystem vfs.FS, path string, node directory.NodeID, group directory.GroupID, membership directory.Membership, state []byte) (wal.Record, error) {
+	initial := newInitialImage(directory.NewReplicaID(node, membership.Generation), membership)
+	initial.storeNumber = 1
+	store, err := checkpoint.Create(fileSystem, fileSystem.PathJoin(path, getStoreName(group, initial.storeNumber)),
+		checkpoint.Manifest{Metadata: initial.base, State: state})
+	if err != nil {
+		return wal.Record{}, fmt.Errorf("create the checkpoint of group %d: %w", group, err)
+	}
+	store.Close()
+	return initial.encodeRecord(group), nil
+}
+
+// newInitialImage returns the state of one of the first replicas of a group, without a checkpoint.
+func newInitialImage(id directory.ReplicaID, membership directory.Membership) *replicaImage {
+	// Starting above index 0 makes a later replica fetch a checkpoint before the log.
+	return &replicaImage{id: id, base: checkpoint.Metadata{Index: 1, Term: 1, Membership: membership}, hardState: raftpb.HardState{Term: 1, Commit: 1}}
+}
+
+func getStoreName(group directory.GroupID, storeNumber uint64) string {
+	return fmt.Sprintf("%d-%d", group, storeNumber)
+}
+
+// NewHost recovers the replicas in records, which the WAL returned, and registers
+// with the endpoint. An error wraps codec.ErrCorrupt if a record is malformed.
+func NewHost(config Config, records map[directory.GroupID][]wal.Record) (*Host, error) {
+	config.MoveBytesPerSecond = cmp.Or(config.MoveBytesPerSecond, DefaultMoveBytesPerSecond)
+	config.RetainedLogBytes = cmp.Or(config.RetainedLogBytes, defaultRetainedLogBytes)
+	h := &Host{config: config, firstReadRound: 1 + config.Random.Uint64()>>2}
+	h.source.host, h.tombstones = h, make(map[directory.GroupID]directory.Membership)
+	h.groups.Store(&map[directory.GroupID]*Group{})
+	for _, loopExecutor := range config.Loops {
+		h.loops = append(h.loops, &loop{
+			host: h, executor: loopExecutor, confirmer: h.getConfirmer(loopExecutor),
+			batch: new(logBatch), groupsByID: make(map[directory.GroupID]*Group),
+			// Nothing runs on the loop before Start posts the first flush.
+			isFlushScheduled: true,
+			random:           rand.New(rand.NewPCG(config.Random.Uint64(), config.Random.Uint64())),
+		})
+	}
+	usedStores := make(map[string]bool)
+	for _, id := range slices.Sorted(maps.Keys(records)) {
+		image, err := replayRecords(records[id])
+		if err != nil {
+			return nil, fmt.Errorf("recover group %d from the WAL: %w", id, err)
+		}
+		if image.id == 0 {
+			h.tombstones[id] = image.base.Membership
+			continue
+		}
+		h.getLoop(id).addGroup(id, image)
+		usedStores[getStoreName(id, image.storeNumber)] = true
+	}
+	if err := h.removeUnusedStores(usedStores); err != nil {
+		return nil, err
+	}
+	config.Endpoint.Subscribe(peer.KindGroup, h.handleMessages)
+	config.Endpoint.Subscribe(peer.KindVotes, h.handleMessages)
+	config.Endpoint.Subscribe(peer.KindReadProbes, h.handleProbes)
+	config.Endpoint.Subscribe(peer.KindReadReplies, h.handleReadReplies)
+	config.Endpoint.SubscribeLoss(func(node directory.NodeID) {
+		for _, each := range h.loops {
+			each.executor.Post(func() { each.handlePeerLoss(node) })
+		}
+	})
+	config.Endpoint.Serve(peer.MethodCheckpoint, h.source.handleCall)
+	return h, nil
+}
+
+func (h *Host) removeUnusedStores(usedStores map[string]bool) error {
+	fileSystem := h.config.FS
+	if err := fileSystem.MkdirAll(h.config.Directory, 0o700); err != nil {
+		return err
+	}
+	names, err := fileSystem.List(h.config.Directory)
+	for _, name := range names {
+		if !usedStores[name] {
+			err = errors.Join(err, fileSystem.RemoveAll(fileSystem.PathJoin(h.config.Directory, name)))
+		}
+	}
+	return err
+}
+
+// Start loads the checkpoints and begins to tick.
+func (h *Host) Start() {
+	for _, each := range h.loops {
+		each.executor.Post(each.flushGroups)
+		each.executor.Post(each.handleTick)
+		executor.RepeatAligned(each.executor, h.config.Clock, tickInterval, tickPhase, each.handleTick)
+	}
+	executor.Repeat(h.config.Workers, leaseTimeout/2, h.source.expireLeases)
+}
+
+func (h *Host) getLoop(id directory.GroupID) *loop { return h.loops[h.getLoopIndex(id)] }
+
+// getLoopIndex hashes id, because placement assigns nodes by a cell's ordinal too.
+func (h *Host) getLoopIndex(id directory.GroupID) int {
+	return int(uint64(uint32(id)*0x9e3779b9) * uint64(len(h.loops)) >> 32)
+}
+
+// GetGroup returns the local replica of a group, or nil.
+func (h *Host) GetGroup(id directory.GroupID) *Group { return (*h.groups.Load())[id] }
+
+// ListGroups returns the local replicas by group ID.
+func (h *Host) ListGroups() []*Group {
+	return slices.SortedFunc(maps.Values(*h.groups.Load()), func(left, right *Group) int { return cmp.Compare(left.id, right.id) })
+}
+
+func (h *Host) registerGroup(group *Group) {
+	h.groupsMutex.Lock()
+	defer h.groupsMutex.Unlock()
+	groups := maps.Clone(*h.groups.Load())
+	groups[group.id] = group
+	h.groups.Store(&groups)
+	delete(h.tombstones, group.id)
+}
+
+func (h *Host) replaceWithTombstone(id directory.GroupID, membership directory.Membership) {
+	h.groupsMutex.Lock()
+	defer h.groupsMutex.Unlock()
+	groups := maps.Clone(*h.groups.Load())
+	delete(groups, id)
+	h.groups.Store(&groups)
+	h.tombstones[id] = membership
+}
+
+// Drain makes the node transfer its leaderships and accept no new one.
+func (h *Host) Drain() { h.isDraining.Store(true) }
+
+// ReleaseLog makes the groups with ids stop depending on their older WAL records.
+func (h *Host) ReleaseLog(ids []directory.GroupID) {
+	for _, id := range ids {
+		if group := h.GetGroup(id); group != nil {
+			group.loop.executor.Post(group.requestCheckpoint)
+		} else if owner := h.getLoop(id); id != 0 {
+			owner.executor.Post(func() { owner.renewTombstone(id) })
+		}
+	}
+}
+
+// handleMessages passes the messages of one frame to their loops.
+func (h *Host) handleMessages(from directory.NodeID, payload []byte) {
+	var loopMask uint64
+	if err := splitMessages(payload, func(group directory.GroupID, _ []byte) { loopMask |= 1 << h.getLoopIndex(group) }); err != nil {
+		h.config.Logger.Warn("dropped malformed group messages", "peer", from, "error", err)
+		return
+	}
+	for index, target := range h.loops {
+		if loopMask&(1<<index) != 0 {
+			target.enqueuePayload(from, payload)
+		}
+	}
+}

@@ -1,0 +1,168 @@
+package multiraft
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/muralto/cutline/internal/model/directory"
+)
+
+// The replica that received a read runs the quorum round itself. The read is
+// confirmed once, after its arrival, a majority of the voters was seen in this
+// replica's term, and the leader of that term has supplied its commit index. No
+// later leader can then have committed anything before the read arrived. A voter
+// counts itself, so a follower in a group of three asks only the leader.
+
+// A queue of up to maxShiftedReads is shifted, which keeps its capacity.
+const maxShiftedReads = 16
+
+// readTracker holds the reads of one group in one Confirmer.
+type readTracker struct {
+	group *Group
+	// reads are in the order of arrival; the first confirmedCount have a read index.
+	reads          []pendingRead
+	confirmedCount int
+	needsRound     bool
+	// isActive is set while the tracker is in Confirmer.active.
+	isActive bool
+	// replies, leaderRound and leaderCommit are from the term and the membership of status.
+	status       *readStatus
+	replies      []answeredRound
+	leaderRound  uint64
+	leaderCommit uint64
+	// awaitedIndex is the read index that the oldest read had at the last tick, or 0.
+	awaitedIndex uint64
+}
+
+type pendingRead struct {
+	// round is the first round that started after the read arrived.
+	round     uint64
+	index     uint64
+	arrivedAt time.Duration
+	// readCount is that of ConfirmReadWith, and 0 once done has received ErrLate.
+	readCount int
+	done      func(error)
+}
+
+// answeredRound is the highest round that a voter has answered.
+type answeredRound struct {
+	voter directory.ReplicaID
+	round uint64
+}
+
+// ConfirmRead calls done on the loop: with nil once the Machine holds every entry
+// that was committed before this call, otherwise with ErrUnavailable.
+func (g *Group) ConfirmRead(done func(error)) { g.ConfirmReadWith(g.loop.confirmer, 0, done) }
+
+// refreshStatus discards the replies if the term, the leader or the membership has changed.
+func (t *readTracker) refreshStatus() {
+	if status := t.group.readStatus.Load(); status != t.status {
+		t.status, t.replies, t.leaderRound, t.needsRound = status, t.replies[:0], 0, true
+	}
+}
+
+// sendProbes adds the probes of the next round to confirmer, if a read needs one.
+func (t *readTracker) sendProbes(confirmer *Confirmer) {
+	g, leader, membership := t.group, t.status.leader, t.status.membership
+	if !t.needsRound || t.confirmedCount == len(t.reads) || leader == 0 {
+		return
+	}
+	t.needsRound = false
+	probe := readProbe{group: g.id, sender: g.replicaID, appliedIndex: g.appliedIndex.Load()}
+	isLeaderSufficient := leader != g.replicaID && len(membership.Voters) <= 3 && !membership.IsJoint() && slices.Contains(membership.Voters, g.replicaID)
+	for _, probe.recipient = range membership.ListVoters() {
+		if probe.recipient != g.replicaID && (probe.recipient == leader || !isLeaderSufficient) {
+			confirmer.addProbe(probe)
+		}
+	}
+}
+
+func (t *readTracker) handleReply(reply readReply, round uint64) {
+	membership := t.status.membership
+	if reply.term != t.status.term || !membership.IsVoter(reply.voter) {
+		return
+	}
+	if index := slices.IndexFunc(t.replies, func(known answeredRound) bool { return known.voter == reply.voter }); index >= 0 {
+		t.replies[index].round = max(t.replies[index].round, round)
+	} else {
+		t.replies = append(t.replies, answeredRound{voter: reply.voter, round: round})
+	}
+	if reply.readIndex != 0 && reply.generation == uint64(membership.Generation) && round > t.leaderRound {
+		t.leaderRound, t.leaderCommit = round, reply.readIndex
+	}
+}
+
+func (t *readTracker) hasQuorumForRound(round uint64) bool {
+	return t.status.membership.HasQuorum(func(voter directory.ReplicaID) bool {
+		for _, reply := range t.replies {
+			if reply.voter == voter {
+				return reply.round >= round
+			}
+		}
+		return voter == t.group.replicaID
+	})
+}
+
+// advanceReads confirms and finishes reads. If one then waits for apply, the loop will wake
+// the Confirmer with confirmerBit.
+func (t *readTracker) advanceReads(confirmerBit uint64) {
+	g := t.group
+	// Admission may raise the term, so it is checked before the status is loaded.
+	isAdmitted := g.IsAdmitted()
+	if !isAdmitted && g.isDeleted.Load() {
+		t.expireReads(math.MaxInt64)
+	}
+	t.refreshStatus()
+	isLeader := t.status.leader == g.replicaID
+	for t.confirmedCount < len(t.reads) && isAdmitted {
+		read := &t.reads[t.confirmedCount]
+		if !t.hasQuorumForRound(read.round) {
+			break
+		}
+		if isLeader {
+			read.index = t.status.readIndex.Load()
+		} else if t.leaderRound >= read.round {
+			read.index = t.leaderCommit
+		}
+		if read.index == 0 {
+			break
+		}
+		t.confirmedCount++
+	}
+	if t.finishAppliedReads(); t.confirmedCount > 0 {
+		g.waitingConfirmers.Or(confirmerBit)
+		t.finishAppliedReads()
+	}
+}
+
+func (t *readTracker) finishAppliedReads() {
+	for t.confirmedCount > 0 && t.reads[0].index <= t.group.appliedIndex.Load() {
+		t.finishOldestRead(nil)
+	}
+}
+
+func (t *readTracker) finishOldestRead(err error) {
+	done := t.reads[0].done
+	if t.confirmedCount = max(0, t.confirmedCount-1); len(t.reads) <= maxShiftedReads {
+		t.reads = slices.Delete(t.reads, 0, 1)
+	} else {
+		t.reads[0], t.reads = pendingRead{}, t.reads[1:]
+	}
+	done(err)
+}
+
+// expireReads fails the reads that arrived at or before latestArrival.
+func (t *readTracker) expireReads(latestArrival time.Duration) {
+	for len(t.reads) > 0 && t.reads[0].arrivedAt <= latestArrival {
+		t.finishOldestRead(ErrUnavailable)
+	}
+}
+
+func (t *readTracker) handleTick(now time.Duration) {
+	t.expireReads(now - t.group.getTiming().readTimeout)
+	// A probe or its reply may have been lost.
+	if t.confirmedCount < len(t.reads) && now-t.reads[t.confirmedCount].arrivedAt >= tickInterval/2 {
+		t.needsRound = true
+	}
+}

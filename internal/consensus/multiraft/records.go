@@ -1,0 +1,96 @@
+package multiraft
+
+import (
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/storage/checkpoint"
+	"github.com/muralto/cutline/internal/storage/wal"
+)
+
+// replicaImage is the complete Raft state of a replica, and the content of a base
+// record in the WAL. Each later record holds a hard state and entries, which
+// replace the entries from their first index on.
+type replicaImage struct {
+	// id is 0 in a tombstone, which holds only base.Membership.
+	id directory.ReplicaID
+	// storeNumber names the directory of the checkpoint; 0 if there is none yet.
+	storeNumber uint64
+	// base describes the checkpoint, or an older one in the same directory.
+	base      checkpoint.Metadata
+	hardState raftpb.HardState
+	// entries follow base.Index.
+	entries []raftpb.Entry
+}
+
+func (image *replicaImage) encodeRecord(group directory.GroupID) wal.Record {
+	size := 256
+	for index := range image.entries {
+		size += image.entries[index].Size()
+	}
+	payload := make([]byte, 0, size)
+	for _, field := range []uint64{uint64(image.id), image.storeNumber, image.base.Index, image.base.Term} {
+		payload = codec.AppendUint(payload, field)
+	}
+	payload = appendUpdate(image.base.Membership.AppendTo(payload), image.hardState, image.entries)
+	return wal.Record{Group: group, IsBase: true, Payload: payload}
+}
+
+func appendHardState(buffer []byte, hardState raftpb.HardState) []byte {
+	return codec.AppendUint(codec.AppendUint(codec.AppendUint(buffer, hardState.Term), hardState.Vote), hardState.Commit)
+}
+
+func appendUpdate(buffer []byte, hardState raftpb.HardState, entries []raftpb.Entry) []byte {
+	return appendEntries(appendHardState(buffer, hardState), entries)
+}
+
+// addUpdate adds a record for each of entries, which refers to its data, or one for hardState
+// alone. It returns their size. The WAL stores the records of a batch atomically.
+func (b *logBatch) addUpdate(group directory.GroupID, hardState raftpb.HardState, entries []raftpb.Entry) int {
+	previousBytes := b.updateBytes
+	for index := range max(len(entries), 1) {
+		start, record := len(b.payloads), wal.Record{Group: group}
+		if b.payloads = appendHardState(b.payloads, hardState); len(entries) == 0 {
+			b.payloads = appendEntries(b.payloads, nil)
+		} else {
+			b.payloads, record.Suffix = appendEntryHeader(appendEntriesHeader(b.payloads, entries[index:index+1]), &entries[index]), entries[index].Data
+		}
+		record.Payload = b.payloads[start:]
+		b.records, b.updateBytes = append(b.records, record), b.updateBytes+len(record.Payload)+len(record.Suffix)
+	}
+	return b.updateBytes - previousBytes
+}
+
+// replayRecords returns the state after a base record and the records that follow it.
+func replayRecords(records []wal.Record) (*replicaImage, error) {
+	image := new(replicaImage)
+	for index, record := range records {
+		if record.IsBase != (index == 0) {
+			return nil, fmt.Errorf("%w: record %d has IsBase %t", codec.ErrCorrupt, index, record.IsBase)
+		}
+		reader := codec.NewReader(record.Payload)
+		if record.IsBase {
+			image.id, image.storeNumber = directory.ReplicaID(reader.ReadUint()), reader.ReadUint()
+			image.base = checkpoint.Metadata{Index: reader.ReadUint(), Term: reader.ReadUint(), Membership: directory.ReadMembership(reader)}
+		}
+		image.hardState = raftpb.HardState{Term: reader.ReadUint(), Vote: reader.ReadUint(), Commit: reader.ReadUint()}
+		entries := readEntries(reader)
+		if err := reader.Finish(); err != nil {
+			return nil, err
+		}
+		if len(entries) > 0 {
+			keptCount := entries[0].Index - image.base.Index - 1
+			if keptCount > uint64(len(image.entries)) {
+				return nil, fmt.Errorf("%w: entry %d does not continue the log after index %d", codec.ErrCorrupt, entries[0].Index, image.base.Index)
+			}
+			image.entries = append(image.entries[:keptCount], entries...)
+		}
+	}
+	if commit := image.hardState.Commit; commit-image.base.Index > uint64(len(image.entries)) {
+		return nil, fmt.Errorf("%w: commit index %d is outside the log after index %d", codec.ErrCorrupt, commit, image.base.Index)
+	}
+	return image, nil
+}

@@ -1,0 +1,115 @@
+package balancer
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/control/placement"
+	"github.com/muralto/cutline/internal/model/directory"
+)
+
+// maxSplitCount bounds the splits at rule boundaries that run at once.
+const maxSplitCount = 4
+
+type regionState struct {
+	planner      placement.Balancer
+	isCollecting bool
+	splitCount   int
+}
+
+// balanceRegion starts a round, if this node is the balancer of its region.
+func (s *Service) balanceRegion() {
+	cluster := s.config.GetDirectory()
+	region := cluster.GetNode(s.self).Region
+	// Only the nodes up to the first live one are watched.
+	regionNodes := cluster.ListRegionNodes(region)
+	if index := slices.IndexFunc(regionNodes, s.config.Endpoint.IsLive); index < 0 || regionNodes[index] != s.self {
+		s.planner = placement.Balancer{}
+		return
+	}
+	if s.isCollecting {
+		return
+	}
+	s.isCollecting = true
+	regions := placement.ListTargetRegions(cluster, region)
+	var asked []directory.NodeID
+	for _, name := range regions {
+		asked = append(asked, cluster.ListRegionNodes(name)...)
+	}
+	s.collectReports(asked, callTimeout, func(reports reportTable) {
+		s.isCollecting = false
+		view := &placement.View{Directory: cluster, Region: region, Nodes: buildNodeStates(cluster, regions, reports)}
+		view.Cells = buildCellStates(s.config.GetRoutedDirectory(), regions, reports)
+		s.executePlan(s.planner.PlanRound(view))
+	})
+}
+
+func buildNodeStates(cluster *directory.Directory, regions []string, reports reportTable) map[directory.NodeID]placement.NodeState {
+	isDead := make(map[directory.NodeID]bool)
+	for _, received := range reports {
+		for _, node := range received.DeadNodes {
+			isDead[node] = true
+		}
+	}
+	states := make(map[directory.NodeID]placement.NodeState)
+	for index := range cluster.Nodes {
+		node := &cluster.Nodes[index]
+		if received := reports[node.ID]; received != nil {
+			state := received.State
+			state.IsLive = true
+			states[node.ID] = state
+		} else if slices.Contains(regions, node.Region) {
+			states[node.ID] = placement.NodeState{IsDead: isDead[node.ID]}
+		}
+	}
+	return states
+}
+
+// buildCellStates returns the cells that have reported, and the other cells of regions.
+func buildCellStates(cluster *directory.Directory, regions []string, reports reportTable) (cells []placement.CellState) {
+	readRates := make(map[directory.GroupID]int64)
+	for _, received := range reports {
+		for cell, rate := range received.ReadRates {
+			readRates[cell] += rate
+		}
+	}
+	leaders := reports.indexLeaders()
+	for id, led := range leaders {
+		if id != directory.RootGroupID {
+			cells = append(cells, placement.CellState{
+				ID: id, Range: led.Range, Membership: led.Membership, Leader: led.leader, IsCaughtUp: len(led.CaughtUp) >= len(led.Membership.Voters),
+				ReadRate: float64(readRates[id]), WriteRate: float64(led.WriteRate), MemoryBytes: led.MemoryBytes, DiskBytes: led.CheckpointBytes,
+			})
+		}
+	}
+	for index := range cluster.Cells {
+		cell := &cluster.Cells[index]
+		if _, hasLeader := leaders[cell.ID]; !hasLeader && slices.Contains(regions, cell.Region) {
+			cells = append(cells, placement.CellState{ID: cell.ID, Range: cell.Range, Membership: cell.Membership})
+		}
+	}
+	slices.SortFunc(cells, func(left, right placement.CellState) int {
+		return cmp.Or(bytes.Compare(left.Range.Start, right.Range.Start), cmp.Compare(left.ID, right.ID))
+	})
+	return cells
+}
+
+func (s *Service) executePlan(plan placement.Plan) {
+	for _, move := range plan.Moves {
+		s.requestMove(move)
+	}
+	for _, redirect := range plan.Redirects {
+		s.requestRedirect(redirect)
+	}
+	for _, key := range plan.SplitKeys[:min(len(plan.SplitKeys), maxSplitCount-s.splitCount)] {
+		s.splitCount++
+		s.config.SplitCell(key, func(err *cutlinev1.Error) {
+			if err != nil {
+				s.config.Logger.Warn("could not split a cell at the boundary of a rule", "error", err)
+			}
+			s.config.Loop.Post(func() { s.splitCount-- })
+		})
+	}
+}

@@ -1,0 +1,84 @@
+package balancer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/muralto/cutline/internal/consensus/multiraft"
+	"github.com/muralto/cutline/internal/control/placement"
+	"github.com/muralto/cutline/internal/model/directory"
+)
+
+// retirementDelay is how long a drained node must be down to be retired without its confirmation.
+const retirementDelay = 3 * time.Second
+
+type rootState struct {
+	isRetiring bool
+	rootSpaceState
+}
+
+// maintainRoot does the work of the node that leads the root.
+func (s *Service) maintainRoot() {
+	group := s.config.Host.GetGroup(directory.RootGroupID)
+	if group == nil || !group.IsLeader() {
+		return
+	}
+	cluster, current := s.config.GetDirectory(), group.GetMembership()
+	s.retireDrainedNodes(cluster)
+	if current.IsChanging() || slices.ContainsFunc(current.ListReplicas(), func(member directory.ReplicaID) bool { return cluster.GetNode(member.GetNode()) == nil }) {
+		return
+	}
+	voters, learners := placement.PlanRoot(cluster, current, func(node directory.NodeID) bool {
+		_, isDown := s.outages[node]
+		return isDown && !current.HasNode(node) || s.isDead(node)
+	})
+	isReady := len(voters) > 0
+	for _, node := range slices.Concat(voters, learners) {
+		// A candidate that does not answer is passed over from the next round on.
+		if !current.HasNode(node) && !s.config.Endpoint.IsResponsive(node) {
+			s.watchNode(node)
+			isReady = false
+		}
+	}
+	// Nor does a voter give way to a learner, or the leader to a voter, that is down for the moment.
+	for index, node := range voters {
+		isPromoted := !slices.Contains(directory.ListNodes(current.Voters), node) || index == 0 && node != current.Voters[0].GetNode()
+		isReady = isReady && (!isPromoted || s.config.Endpoint.IsLive(node))
+	}
+	if isReady {
+		s.moveRoot(group, current.Generation, voters, learners)
+	} else {
+		s.checkRootSpace(group, cluster, current)
+	}
+}
+
+func (s *Service) moveRoot(group *multiraft.Group, generation uint32, voters, learners []directory.NodeID) {
+	s.config.Logger.Info("moving the root", "voters", s.listNames(voters), "learners", s.listNames(learners))
+	group.ChangeMembership(generation, voters, learners)
+}
+
+// retireDrainedNodes ends the decommissioning of the nodes without replicas. The directory may
+// lack a recent move, so a node that is up must confirm that it has none.
+func (s *Service) retireDrainedNodes(cluster *directory.Directory) {
+	var drained []directory.NodeID
+	for index := range cluster.Nodes {
+		if node := &cluster.Nodes[index]; placement.IsDrained(cluster, node) {
+			drained = append(drained, node.ID)
+		}
+	}
+	if s.isRetiring || len(drained) == 0 {
+		return
+	}
+	s.isRetiring = true
+	s.collectReports(drained, callTimeout, func(reports reportTable) {
+		index := slices.IndexFunc(drained, func(node directory.NodeID) bool {
+			if received := reports[node]; received != nil {
+				return received.IsDecommissioning && received.ReplicaCount == 0
+			}
+			return s.watchNode(node) >= retirementDelay
+		})
+		if s.isRetiring = index >= 0; s.isRetiring {
+			s.config.RetireNode(drained[index], func(error) { s.config.Loop.Post(func() { s.isRetiring = false }) })
+		}
+	})
+}

@@ -1,0 +1,311 @@
+package placement
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
+)
+
+// Balancing starts once a move has been worth startTolerance for imbalanceRoundCount rounds
+// in a row. It then makes the moves that are worth stopTolerance, and ends refinementRoundCount
+// rounds after the large imbalance has; see getGain. journal/balancer.md has the measurements.
+const (
+	startTolerance       = 0.2
+	stopTolerance        = 0.04
+	imbalanceRoundCount  = 15
+	refinementRoundCount = 40
+	// A cell that has moved for the balance stays for cooldownRoundCount rounds.
+	cooldownRoundCount = 30
+	// A node is the target of at most maxRepairCount moves, and the source or the target of
+	// at most maxBalanceCount moves that only improve the balance.
+	maxRepairCount  = 6
+	maxBalanceCount = 2
+	// newPeerPenalty divides the gain of a move once for each peer that its target does not have yet.
+	newPeerPenalty = 4
+)
+
+// DefaultReplacementDelay is how long a node must be down until its replicas are replaced. It
+// exceeds the reboot of a machine.
+const DefaultReplacementDelay = 5 * time.Minute
+
+// NodeState is what a balancer knows of a node.
+type NodeState struct {
+	// IsLive is set if the node has answered in this round, and IsDead if it has been down for the replacement delay.
+	IsLive, IsDead bool
+	// FreeMemoryBytes and FreeDiskBytes are negative if the node should give up replicas.
+	FreeMemoryBytes, FreeDiskBytes int64
+	// IsFull is set while the node refuses writes for lack of space.
+	IsFull bool
+	// IsSlow is set while the peers of the node have demoted it. Such a node hands over its
+	// leaderships and clients by itself, and takes them back once it is healthy.
+	IsSlow bool
+	// ClientRate is the number of operations per second that the node gets from clients.
+	ClientRate float64
+}
+
+// CellState is what a balancer knows of a cell.
+type CellState struct {
+	ID         directory.GroupID
+	Range      keyspace.Range
+	Membership directory.Membership
+	// Leader is the node that has reported the other fields, or 0 if they are from the directory.
+	Leader directory.NodeID
+	// IsCaughtUp is set if all voters follow the leader closely.
+	IsCaughtUp bool
+	// ReadRate is the sum over all replicas.
+	ReadRate, WriteRate    float64
+	MemoryBytes, DiskBytes int64
+}
+
+// View is the input of one round. It covers Region, and the regions that its cells must move to.
+type View struct {
+	Directory *directory.Directory
+	Region    string
+	// Nodes has an entry for each node of those regions, retired or not.
+	Nodes map[directory.NodeID]NodeState
+	// Cells are in key order.
+	Cells []CellState
+}
+
+// Reasons of a Move.
+const (
+	ReasonDeadNode     = "dead node"
+	ReasonDecommission = "decommission"
+	ReasonRule         = "rule"
+	ReasonSpace        = "space"
+	ReasonReplicas     = "replica balance"
+	ReasonLeaders      = "leader balance"
+	// ReasonCancel cancels the move that is running.
+	ReasonCancel = "target is full"
+)
+
+// Move asks Leader to put Cell on Voters, if its membership still has Generation.
+type Move struct {
+	Cell       directory.GroupID  `json:"cell"`
+	Generation uint32             `json:"generation"`
+	Voters     []directory.NodeID `json:"voters"`
+	Leader     directory.NodeID   `json:"-"`
+	Reason     string             `json:"-"`
+}
+
+// Plan is the output of one round.
+type Plan struct {
+	Moves []Move
+	// SplitKeys are where cells must split, because the rules of their keys name different regions.
+	SplitKeys [][]byte
+	Redirects []Redirect
+}
+
+// Balancer decides the moves of one region. Its state only smooths and delays decisions, so
+// a new Balancer may replace it at any time. The zero value is ready for use.
+type Balancer struct {
+	roundCount      int
+	imbalancedCount int
+	// remainingRoundCount is positive while the region is being balanced.
+	remainingRoundCount int
+	clients             clientWindow
+	history             usageHistory
+	// cooldownEnds holds values of roundCount.
+	cooldownEnds map[directory.GroupID]int
+	// boundaries caches ListRuleBoundaries for the directory with boundaryVersion.
+	boundaries      [][]byte
+	boundaryVersion uint64
+}
+
+// round is one call of PlanRound.
+type round struct {
+	*Balancer
+	*regionModel
+	view *View
+	plan Plan
+}
+
+// PlanRound returns the next moves.
+func (b *Balancer) PlanRound(view *View) Plan {
+	b.roundCount++
+	b.history.addRound(view.Cells)
+	if b.boundaryVersion != view.Directory.Version {
+		b.boundaries, b.boundaryVersion = ListRuleBoundaries(view.Directory.Rules), view.Directory.Version
+	}
+	r := &round{Balancer: b, regionModel: buildModel(view, b.history.estimateCell), view: view}
+	recordedGenerations := make(map[directory.GroupID]uint32)
+	for index := range view.Directory.Cells {
+		recordedGenerations[view.Directory.Cells[index].ID] = view.Directory.Cells[index].Membership.Generation
+	}
+	var own []*modelCell
+	for _, cell := range r.cells {
+		if leader := r.nodesByID[cell.Leader]; leader == nil || leader.Region != view.Region {
+			continue
+		}
+		own, cell.isMovable = append(own, cell), !cell.Membership.IsChanging()
+		// A directory that shows the last move also has the rules that caused it. This also
+		// limits how far the routes of other regions fall behind while the root is unreachable.
+		cell.isSettled = cell.isMovable && recordedGenerations[cell.ID] == cell.Membership.Generation
+	}
+	// Lost replicas are the first to get the limited number of moves.
+	for _, cell := range own {
+		r.replaceVoters(cell, ReasonDeadNode, r.isLost)
+	}
+	for _, cell := range own {
+		r.cancelIfTargetIsFull(cell)
+		r.followRules(cell)
+		r.replaceVoters(cell, ReasonDecommission, func(node *modelNode) bool { return node.Decommissioning })
+		cell.isSettled = cell.isSettled && cell.IsCaughtUp &&
+			!slices.ContainsFunc(cell.voters, func(voter *modelNode) bool { return !voter.isAvailable() })
+	}
+	r.relieveFullNodes(own)
+	r.improveBalance(own)
+	r.planRedirects()
+	return r.plan
+}
+
+// ListTargetRegions returns region, and the other regions that rules name for keys in its cells.
+func ListTargetRegions(cluster *directory.Directory, region string) []string {
+	regions := []string{region}
+	for index := range cluster.Cells {
+		if cell := &cluster.Cells[index]; cell.Region == region {
+			if target := findTarget(cluster.Rules, cell.Range.Start).region; !slices.Contains(regions, target) {
+				regions = append(regions, target)
+			}
+		}
+	}
+	return regions
+}
+
+func (r *round) addMove(cell *modelCell, voters []*modelNode, reason string) {
+	cell.addToVoters(-1)
+	cell.voters, cell.isMovable, cell.isSettled = voters, false, false
+	cell.addToVoters(1)
+	r.countMove(cell, directory.ListNodes(cell.Membership.Voters))
+	move := Move{Cell: cell.ID, Generation: cell.Membership.Generation, Leader: cell.Leader, Reason: reason}
+	for _, voter := range voters {
+		move.Voters = append(move.Voters, voter.ID)
+	}
+	r.plan.Moves = append(r.plan.Moves, move)
+}
+
+// isLost reports whether the replicas of node will not return. Those of a retired node go to
+// its successor without a balancer (PlanReplacement).
+func (r *round) isLost(node *modelNode) bool {
+	if node.Retired {
+		successor := r.view.Directory.FindNodeByName(node.Name)
+		return !successor.IsActive() || node.IsDead && !r.view.Nodes[successor.ID].IsLive
+	}
+	return node.IsDead || node.Decommissioning && !node.IsLive
+}
+
+// selectNode returns the best node of region for the voter of cell at index, or nil.
+func (r *round) selectNode(cell *modelCell, voters []*modelNode, index int, region string) *modelNode {
+	var healthy, slow []*modelNode
+	for _, node := range r.nodes {
+		if node.Region != region || !node.isAvailable() || !node.hasRoom(cell, 1) || !node.fitsAmong(voters, index) {
+			continue
+		}
+		if node.IsSlow {
+			slow = append(slow, node)
+		} else {
+			healthy = append(healthy, node)
+		}
+	}
+	candidates := healthy
+	// Without this exception, the cell would lack a replica for as long as the node is slow.
+	if len(healthy) == 0 && r.isLost(cell.voters[index]) {
+		candidates = slow
+	}
+	var selected *modelNode
+	added := cell.getUsage(index)
+	lowestCost := math.Inf(1)
+	for _, node := range candidates {
+		// A known peer is worth about as much as a tenth less usage.
+		if cost := node.getCost(added) * (1 + 0.1*float64(node.countNewPeers(voters, index))); cost < lowestCost {
+			selected, lowestCost = node, cost
+		}
+	}
+	if selected == nil || selected.incomingCount >= maxRepairCount {
+		return nil
+	}
+	return selected
+}
+
+// replaceVoters moves the replicas of cell on the nodes that match. A replica stays if no
+// zone of its own has a node for it.
+func (r *round) replaceVoters(cell *modelCell, reason string, matches func(*modelNode) bool) {
+	if !cell.isMovable || !slices.ContainsFunc(cell.voters, matches) {
+		return
+	}
+	voters := slices.Clone(cell.voters)
+	for index, voter := range voters {
+		if !matches(voter) {
+			continue
+		}
+		if selected := r.selectNode(cell, voters, index, voter.Region); selected != nil {
+			voters[index] = selected
+		}
+	}
+	if slices.Equal(voters, cell.voters) {
+		return
+	}
+	// The first voter is the preferred leader.
+	if voters[0].IsSlow && voters[0] != cell.voters[0] {
+		if healthy := slices.IndexFunc(voters, (*modelNode).isHealthy); healthy > 0 {
+			voters[0], voters[healthy] = voters[healthy], voters[0]
+		}
+	}
+	r.addMove(cell, voters, reason)
+}
+
+func (r *round) cancelIfTargetIsFull(cell *modelCell) {
+	if membership := cell.Membership; membership.IsChanging() && !membership.IsJoint() &&
+		slices.ContainsFunc(membership.ListJoining(), func(joining directory.ReplicaID) bool { return r.view.Nodes[joining.GetNode()].IsFull }) &&
+		!slices.ContainsFunc(membership.Voters, func(voter directory.ReplicaID) bool { return !r.view.Nodes[voter.GetNode()].IsLive }) {
+		r.plan.Moves = append(r.plan.Moves, Move{
+			Cell: cell.ID, Generation: membership.Generation, Voters: directory.ListNodes(membership.Voters), Leader: cell.Leader, Reason: ReasonCancel,
+		})
+	}
+}
+
+// followRules splits cell where its rules differ, and then moves it to their region.
+func (r *round) followRules(cell *modelCell) {
+	if !cell.isSettled {
+		return
+	}
+	if key := FindBoundary(r.boundaries, cell.Range); key != nil {
+		r.plan.SplitKeys, cell.isSettled = append(r.plan.SplitKeys, key), false
+		return
+	}
+	target := findTarget(r.view.Directory.Rules, cell.Range.Start)
+	if target.region == r.view.Region {
+		return
+	}
+	cell.isSettled = false
+	voters := make([]*modelNode, len(cell.voters))
+	for index := range voters {
+		if voters[index] = r.selectNode(cell, voters, index, target.region); voters[index] == nil {
+			return
+		}
+	}
+	r.addMove(cell, voters, ReasonRule)
+}
+
+// relieveFullNodes moves one replica from each node that is near a budget, the largest that fits elsewhere.
+func (r *round) relieveFullNodes(own []*modelCell) {
+	for _, node := range r.nodes {
+		if node.outgoingCount > 0 || node.FreeMemoryBytes >= 0 && node.FreeDiskBytes >= 0 || node.incomingCount > 0 {
+			continue
+		}
+		var largest *modelCell
+		for _, cell := range own {
+			index := slices.Index(cell.voters, node)
+			if index >= 0 && cell.isSettled && !r.isCoolingDown(cell) && (largest == nil || cell.MemoryBytes+cell.DiskBytes > largest.MemoryBytes+largest.DiskBytes) &&
+				r.selectNode(cell, cell.voters, index, node.Region) != nil {
+				largest = cell
+			}
+		}
+		if largest != nil {
+			r.replaceVoters(largest, ReasonSpace, func(voter *modelNode) bool { return voter == node })
+		}
+	}
+}

@@ -1,0 +1,128 @@
+package placement
+
+import (
+	"bytes"
+
+	"github.com/muralto/cutline/internal/model/directory"
+)
+
+const (
+	// Rates are averaged over windows of windowRoundCount rounds. The sustained rate of a cell is
+	// the minimum of its last windowCount windows, so a hot spot of 60 s has no effect at any size.
+	windowRoundCount = 10
+	windowCount      = 8
+	// A region whose memory grows by more than bulkGrowthShare in one window is being loaded.
+	bulkGrowthShare = 0.0025
+)
+
+// cellRates holds operations per second.
+type cellRates struct {
+	read, write float64
+}
+
+// cellHistory separates the lasting usage of a cell from its transient usage.
+type cellHistory struct {
+	// end is that of the range that the other fields describe.
+	end []byte
+	// windows holds the means of the complete windows, oldest first.
+	windows []cellRates
+	// current is the mean of the sampleCount samples of the incomplete window.
+	current     cellRates
+	sampleCount int
+	// reportedSize is from the last report, and stableSize from the last window without a bulk load.
+	reportedSize, stableSize cellSize
+}
+
+type cellSize struct {
+	memoryBytes, diskBytes int64
+}
+
+func (h *cellHistory) addSample(cell *CellState) {
+	h.reportedSize = cellSize{cell.MemoryBytes, cell.DiskBytes}
+	h.sampleCount++
+	h.current.read += (cell.ReadRate - h.current.read) / float64(h.sampleCount)
+	h.current.write += (cell.WriteRate - h.current.write) / float64(h.sampleCount)
+	if h.sampleCount < windowRoundCount {
+		return
+	}
+	h.windows = append(h.windows, h.current)
+	h.windows = h.windows[max(0, len(h.windows)-windowCount):]
+	h.current = cellRates{}
+	h.sampleCount = 0
+}
+
+// cellEstimate is the usage of a cell that the balancer spreads.
+type cellEstimate struct {
+	size cellSize
+	// latest is at least sustained.
+	sustained, latest cellRates
+}
+
+// getEstimate has fewer windows to compare after a split, so the parts of a hot cell spread sooner.
+func (h *cellHistory) getEstimate() cellEstimate {
+	latest := h.current
+	if len(h.windows) > 0 {
+		latest = h.windows[len(h.windows)-1]
+	}
+	sustained := latest
+	for _, window := range h.windows {
+		sustained.read = min(sustained.read, window.read)
+		sustained.write = min(sustained.write, window.write)
+	}
+	return cellEstimate{size: h.stableSize, sustained: sustained, latest: latest}
+}
+
+// usageHistory holds the histories of the cells of a View. Its zero value is empty.
+type usageHistory struct {
+	cells      map[directory.GroupID]*cellHistory
+	roundCount int
+	// memoryBytes is the sum over all cells at the end of the last window.
+	memoryBytes int64
+}
+
+func (u *usageHistory) addRound(cells []CellState) {
+	histories := make(map[directory.GroupID]*cellHistory, len(cells))
+	for index := range cells {
+		cell := &cells[index]
+		history := u.cells[cell.ID]
+		if cell.Leader != 0 {
+			// A split changes the end of the range.
+			if history == nil || !bytes.Equal(history.end, cell.Range.End) {
+				history = &cellHistory{end: cell.Range.End, stableSize: cellSize{cell.MemoryBytes, cell.DiskBytes}}
+			}
+			history.addSample(cell)
+		}
+		if history != nil {
+			histories[cell.ID] = history
+		}
+	}
+	u.cells = histories
+	u.roundCount++
+	if u.roundCount%windowRoundCount == 0 {
+		u.updateStableSizes()
+	}
+}
+
+// updateStableSizes does nothing during a bulk load. That fills some cells before others, so moves
+// that evened out the sizes meanwhile would have to be reverted.
+func (u *usageHistory) updateStableSizes() {
+	previousBytes := u.memoryBytes
+	u.memoryBytes = 0
+	for _, history := range u.cells {
+		u.memoryBytes += history.reportedSize.memoryBytes
+	}
+	if float64(u.memoryBytes) > float64(previousBytes)*(1+bulkGrowthShare) {
+		return
+	}
+	for _, history := range u.cells {
+		history.stableSize = history.reportedSize
+	}
+}
+
+// estimateCell returns zero usage for a cell that has never been reported.
+func (u *usageHistory) estimateCell(cell *CellState) cellEstimate {
+	if history := u.cells[cell.ID]; history != nil {
+		return history.getEstimate()
+	}
+	return cellEstimate{}
+}

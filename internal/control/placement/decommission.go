@@ -1,0 +1,47 @@
+package placement
+
+import (
+	"slices"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
+)
+
+// NodeUpdate starts or cancels the decommissioning of the node with Name.
+type NodeUpdate struct {
+	Name     string `json:"name"`
+	IsCancel bool   `json:"is_cancel,omitempty"`
+}
+
+// UpdateNodes returns the nodes of cluster after update. Its errors are *cutlinev1.Error
+// values. It refuses to leave a rule without enough zones.
+func UpdateNodes(cluster *directory.Directory, update NodeUpdate) ([]directory.Node, error) {
+	found := cluster.FindNodeByName(update.Name)
+	if found == nil {
+		if !update.IsCancel && slices.ContainsFunc(cluster.Nodes, func(node directory.Node) bool { return node.Name == update.Name }) {
+			return cluster.Nodes, nil
+		}
+		return nil, NewUnknownNodeError(update.Name)
+	}
+	nodes := slices.Clone(cluster.Nodes)
+	nodes[found.ID-1].Decommissioning = !update.IsCancel
+	for _, rule := range cluster.Rules {
+		if target := findTarget(cluster.Rules, rule.Prefix); target.region == found.Region && !update.IsCancel {
+			if err := validateTarget(rule.Prefix, target, nodes); err != nil {
+				return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,
+					"without node %q, %v; first add a node in zone %q, or move the prefix to another region", update.Name, err, found.Zone)
+			}
+		}
+	}
+	return nodes, nil
+}
+
+// NewUnknownNodeError returns the NOT_FOUND error for the name of a node.
+func NewUnknownNodeError(name string) error {
+	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND, "the cluster has no node %q", name)
+}
+
+// IsDrained reports whether node is being decommissioned, and no group of cluster has it.
+func IsDrained(cluster *directory.Directory, node *directory.Node) bool {
+	return node != nil && node.Decommissioning && !node.Retired && !cluster.HasReplicaOn(node.ID)
+}

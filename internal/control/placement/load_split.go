@@ -1,0 +1,65 @@
+package placement
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/muralto/cutline/internal/model/keyspace"
+)
+
+const (
+	// A key divides the load if each side has at least 1/minSideDivisor of the samples.
+	minSideDivisor = 5
+	// confirmationCount later windows must confirm a key. The key of a sequential load, or
+	// of one that has moved or ended, fails that.
+	confirmationCount = 3
+)
+
+// LoadSplitter finds a key that keeps dividing the load of one cell. Its zero value has
+// seen no window.
+type LoadSplitter struct {
+	candidate      []byte
+	confirmedCount int
+}
+
+// AddWindow takes a uniform sample of the keys that were used in the next window, and sorts
+// it. It returns a valid split key of keys once one is confirmed, and otherwise nil.
+func (s *LoadSplitter) AddWindow(samples [][]byte, keys keyspace.Range, groups keyspace.KeyGroups) []byte {
+	slices.SortFunc(samples, bytes.Compare)
+	if s.candidate == nil || !dividesLoad(samples, s.candidate) {
+		*s = LoadSplitter{candidate: chooseCandidate(samples, keys, groups)}
+	} else if s.confirmedCount++; s.confirmedCount >= confirmationCount {
+		return s.candidate
+	}
+	return nil
+}
+
+// countSmallerSide returns the number of sorted samples on the side of key that has fewer.
+func countSmallerSide(samples [][]byte, key []byte) int {
+	belowCount, _ := slices.BinarySearchFunc(samples, key, bytes.Compare)
+	return min(belowCount, len(samples)-belowCount)
+}
+
+func dividesLoad(samples [][]byte, key []byte) bool {
+	count := countSmallerSide(samples, key)
+	return count > 0 && count*minSideDivisor >= len(samples)
+}
+
+// chooseCandidate returns the start or the end of the key group of the median, whichever
+// divides the sorted samples more evenly, or nil if neither divides them.
+func chooseCandidate(samples [][]byte, keys keyspace.Range, groups keyspace.KeyGroups) []byte {
+	if len(samples) == 0 {
+		return nil
+	}
+	group := groups.FindGroup(samples[len(samples)/2])
+	best := group.Start
+	if next, _ := slices.BinarySearchFunc(samples, group.End, bytes.Compare); len(group.End) > 0 && next < len(samples) {
+		if after := groups.FindGroup(samples[next]).Start; countSmallerSide(samples, after) > countSmallerSide(samples, best) {
+			best = after
+		}
+	}
+	if !dividesLoad(samples, best) {
+		return nil
+	}
+	return groups.AlignSplitKey(best, keys)
+}

@@ -1,0 +1,236 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/muralto/cutline/internal/model/directory"
+)
+
+// A dimension is something that the balancer spreads evenly.
+const (
+	dimensionLoad = iota
+	dimensionMemory
+	dimensionDisk
+	dimensionReplicas
+	dimensionLeaders
+	dimensionCount
+)
+
+// usage holds one value for each dimension. Load is in microseconds of CPU per second.
+type usage [dimensionCount]float64
+
+var (
+	// Disk use varies with each merge, so it counts little. So does the number of leaders, or it
+	// would keep the leaders of hot cells together.
+	dimensionWeights = usage{4, 2, 0.5, 1, 0.2}
+	// Differences are relative to the mean of a region, or to these values if that is lower.
+	minScales = usage{5000, 256 << 20, 2 << 30, 4, 4}
+)
+
+// The CPU time of operations, in microseconds. Only the ratios matter.
+const (
+	replicaWriteCost = 3
+	leaderWriteCost  = 2
+	readCost         = 1
+)
+
+func (u *usage) addScaled(other usage, factor float64) {
+	for dimension := range u {
+		u[dimension] += factor * other[dimension]
+	}
+}
+
+// modelNode is a node with the usage that it has once all moves have ended.
+type modelNode struct {
+	*directory.Node
+	NodeState
+	usage usage
+	// scale is shared by the nodes of a region.
+	scale *usage
+	// sharedCellCounts has an entry for each peer.
+	sharedCellCounts map[directory.NodeID]int
+	// incomingCount and outgoingCount count the running moves to and from the node.
+	incomingCount, outgoingCount int
+}
+
+type modelCell struct {
+	*CellState
+	voters []*modelNode
+	// Each voter has replicaUsage, and the first one also leaderUsage.
+	replicaUsage, leaderUsage usage
+	// transientLoad is the load on all voters beyond the sustained load in their usage.
+	transientLoad float64
+	// isMovable is set if a move may start, and isSettled if also one that only improves the balance.
+	isMovable, isSettled bool
+}
+
+// regionModel predicts the usage of nodes from that of cells. A move does not change the
+// usage of its cell, so the balancer does not react to its own moves.
+type regionModel struct {
+	// nodes holds those of the View, by ID.
+	nodes     []*modelNode
+	nodesByID map[directory.NodeID]*modelNode
+	cells     []*modelCell
+}
+
+func buildModel(view *View, estimateCell func(*CellState) cellEstimate) *regionModel {
+	model := &regionModel{nodesByID: make(map[directory.NodeID]*modelNode)}
+	activeCounts := make(map[string]int)
+	for index := range view.Directory.Nodes {
+		described := &view.Directory.Nodes[index]
+		if state, isKnown := view.Nodes[described.ID]; isKnown {
+			node := &modelNode{Node: described, NodeState: state, sharedCellCounts: make(map[directory.NodeID]int)}
+			model.nodes, model.nodesByID[node.ID] = append(model.nodes, node), node
+			if node.isAvailable() {
+				activeCounts[node.Region]++
+			}
+		}
+	}
+	for index := range view.Cells {
+		cell := &view.Cells[index]
+		model.addCell(cell, estimateCell(cell), activeCounts)
+	}
+	scales := make(map[string]*usage)
+	for _, node := range model.nodes {
+		if scales[node.Region] == nil {
+			scales[node.Region] = new(usage)
+		}
+		node.scale = scales[node.Region]
+		node.scale.addScaled(node.usage, 1/float64(max(1, activeCounts[node.Region])))
+	}
+	// A difference in sustained load matters only in proportion to all load.
+	for _, cell := range model.cells {
+		leader := cell.voters[0]
+		leader.scale[dimensionLoad] += cell.transientLoad / float64(max(1, activeCounts[leader.Region]))
+	}
+	for _, scale := range scales {
+		for dimension := range scale {
+			scale[dimension] = max(scale[dimension], minScales[dimension])
+		}
+	}
+	return model
+}
+
+// addCell ignores a cell that is moving to a region outside the model.
+func (m *regionModel) addCell(state *CellState, estimate cellEstimate, activeCounts map[string]int) {
+	cell, membership := &modelCell{CellState: state}, state.Membership
+	voters := membership.Voters
+	if membership.IsChanging() {
+		voters = membership.NextVoters
+	}
+	for _, voter := range voters {
+		cell.voters = append(cell.voters, m.nodesByID[voter.GetNode()])
+	}
+	if slices.Contains(cell.voters, nil) {
+		return
+	}
+	nodeCount := activeCounts[cell.voters[0].Region]
+	replicaLoad, leaderLoad := predictLoads(estimate.sustained, len(voters), nodeCount)
+	cell.replicaUsage = usage{replicaLoad, float64(estimate.size.memoryBytes), float64(estimate.size.diskBytes), 1, 0}
+	cell.leaderUsage = usage{dimensionLoad: leaderLoad, dimensionLeaders: 1}
+	latestReplicaLoad, latestLeaderLoad := predictLoads(estimate.latest, len(voters), nodeCount)
+	cell.transientLoad = (latestReplicaLoad-replicaLoad)*float64(len(voters)) + latestLeaderLoad - leaderLoad
+	cell.addToVoters(1)
+	m.cells = append(m.cells, cell)
+	if membership.IsChanging() {
+		m.countMove(cell, directory.ListNodes(slices.Concat(membership.Outgoing, membership.Voters)[:len(voters)]))
+	}
+}
+
+// predictLoads returns the load that rates put on each voter of a cell, and on its leader in addition.
+func predictLoads(rates cellRates, voterCount, nodeCount int) (replicaLoad, leaderLoad float64) {
+	// A node answers the reads of its own clients if it has a replica. The others go to the leader.
+	localShare := 1 / float64(max(voterCount, nodeCount))
+	replicaLoad = replicaWriteCost*rates.write + readCost*rates.read*localShare
+	leaderLoad = leaderWriteCost*rates.write + 2*readCost*rates.read*(1-localShare*float64(voterCount))
+	return replicaLoad, leaderLoad
+}
+
+// countMove counts cell, which is moving away from the voters on previous.
+func (m *regionModel) countMove(cell *modelCell, previous []directory.NodeID) {
+	for _, voter := range cell.voters {
+		if !slices.Contains(previous, voter.ID) {
+			voter.incomingCount++
+			voter.FreeMemoryBytes -= cell.MemoryBytes
+			voter.FreeDiskBytes -= cell.DiskBytes
+		}
+	}
+	for _, id := range previous {
+		if node := m.nodesByID[id]; node != nil && !slices.Contains(cell.voters, node) {
+			node.outgoingCount++
+		}
+	}
+}
+
+// addToVoters adds the usage of c to its voters if sign is 1, and removes it if sign is -1.
+func (c *modelCell) addToVoters(sign int) {
+	for index, voter := range c.voters {
+		voter.usage.addScaled(c.getUsage(index), float64(sign))
+		for _, peer := range c.voters {
+			if voter.sharedCellCounts[peer.ID] += sign; voter.sharedCellCounts[peer.ID] == 0 {
+				delete(voter.sharedCellCounts, peer.ID)
+			}
+		}
+	}
+}
+
+// getUsage returns what c adds to the voter at index.
+func (c *modelCell) getUsage(index int) usage {
+	total := c.replicaUsage
+	if index == 0 {
+		total.addScaled(c.leaderUsage, 1)
+	}
+	return total
+}
+
+// isAvailable reports whether n counts for the mean of its region. A slow node does, and keeps the
+// leaderships that it has handed over in its usage, so no move compensates for the handover.
+func (n *modelNode) isAvailable() bool { return n.IsLive && n.IsActive() }
+
+// isHealthy reports whether n may get replicas and leaderships.
+func (n *modelNode) isHealthy() bool { return n.isAvailable() && !n.IsSlow }
+
+// hasRoom reports whether n could hold copyCount replicas of cell.
+func (n *modelNode) hasRoom(cell *modelCell, copyCount int64) bool {
+	return n.FreeMemoryBytes >= copyCount*cell.MemoryBytes && n.FreeDiskBytes >= copyCount*cell.DiskBytes
+}
+
+// fitsAmong reports whether n can be in one cell with voters, apart from the one at index and nil elements.
+func (n *modelNode) fitsAmong(voters []*modelNode, index int) bool {
+	for otherIndex, other := range voters {
+		if other == n || other != nil && otherIndex != index && other.Zone == n.Zone {
+			return false
+		}
+	}
+	return true
+}
+
+// getCost returns how much adding added to n raises the sum of the squared usages of all nodes.
+func (n *modelNode) getCost(added usage) (cost float64) {
+	for dimension, scale := range n.scale {
+		cost += dimensionWeights[dimension] * added[dimension] * (n.usage[dimension] + added[dimension]/2) / (scale * scale)
+	}
+	return cost
+}
+
+// getGain returns how much moving moved from source to target, in one region, lowers that
+// sum. A move must also pay tolerance for its size, so it is positive only if the nodes differ
+// by more than moved and tolerance times the scale. The reverse move then has a negative gain
+// until the usage has changed by twice that tolerance.
+func getGain(source, target *modelNode, moved usage, tolerance float64) (gain float64) {
+	for dimension, scale := range source.scale {
+		excess := (source.usage[dimension] - target.usage[dimension] - moved[dimension]) / scale
+		gain += dimensionWeights[dimension] * moved[dimension] / scale * (excess - tolerance)
+	}
+	return gain
+}
+
+// countNewPeers returns the number of voters, apart from the one at index, that share no cell with n.
+func (n *modelNode) countNewPeers(voters []*modelNode, index int) (count int) {
+	for otherIndex, other := range voters {
+		if other != nil && otherIndex != index && n.sharedCellCounts[other.ID] == 0 {
+			count++
+		}
+	}
+	return count
+}

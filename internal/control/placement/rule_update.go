@@ -1,0 +1,87 @@
+package placement
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
+)
+
+// Limits of rules.
+const (
+	maxRuleCount  = 1024
+	maxGroupDepth = 64
+	maxRetention  = 100 * 365 * 24 * time.Hour
+)
+
+// RuleUpdate creates, changes or deletes the rule of Prefix. A nil field keeps its
+// value, and a zero value inherits.
+type RuleUpdate struct {
+	Prefix      []byte  `json:"prefix"`
+	IsDelete    bool    `json:"is_delete,omitempty"`
+	Region      *string `json:"region,omitempty"`
+	RetentionMs *uint64 `json:"retention_ms,omitempty"`
+	GroupDepth  *uint32 `json:"group_depth,omitempty"`
+}
+
+// UpdateRules returns the rules of cluster after update, sorted by prefix. Its errors
+// are *cutlinev1.Error values with the code INVALID, NOT_FOUND or NO_SPACE.
+func UpdateRules(cluster *directory.Directory, update RuleUpdate) ([]directory.Rule, error) {
+	rules, index := slices.Clone(cluster.Rules), cluster.FindRuleIndex(update.Prefix)
+	switch {
+	case update.IsDelete && index < 0:
+		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND, "no rule has the prefix %q", update.Prefix)
+	case update.IsDelete && len(update.Prefix) == 0:
+		return nil, newInvalid("the rule of the empty prefix cannot be deleted")
+	case update.IsDelete:
+		rules = slices.Delete(rules, index, index+1)
+	case index < 0 && len(rules) >= maxRuleCount:
+		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE, "the cluster has the maximum of %d rules", maxRuleCount)
+	default:
+		if index < 0 {
+			rules, index = append(rules, directory.Rule{Prefix: update.Prefix}), len(rules)
+		}
+		if err := update.applyTo(&rules[index]); err != nil {
+			return nil, err
+		}
+	}
+	slices.SortFunc(rules, func(left, right directory.Rule) int { return bytes.Compare(left.Prefix, right.Prefix) })
+	for _, rule := range rules {
+		// A region that has lost a zone does not prevent changes that leave its keys where they are.
+		if target := findTarget(rules, rule.Prefix); target != findTarget(cluster.Rules, rule.Prefix) {
+			if err := validateTarget(rule.Prefix, target, cluster.Nodes); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return rules, validateKeyGroups(cluster, rules, update.Prefix)
+}
+
+func (u RuleUpdate) applyTo(rule *directory.Rule) error {
+	if err := validatePrefix(u.Prefix); err != nil {
+		return err
+	}
+	if u.Region != nil {
+		if *u.Region == "" && len(u.Prefix) == 0 {
+			return newInvalid("the rule of the empty prefix needs a region")
+		}
+		rule.Region = *u.Region
+	}
+	if u.RetentionMs != nil {
+		if *u.RetentionMs > uint64(maxRetention.Milliseconds()) {
+			return newInvalid("retention_ms is %d; the maximum is %d", *u.RetentionMs, maxRetention.Milliseconds())
+		}
+		rule.Retention = time.Duration(*u.RetentionMs) * time.Millisecond
+	}
+	if u.GroupDepth != nil {
+		if *u.GroupDepth > maxGroupDepth {
+			return newInvalid("group_depth is %d; the maximum is %d", *u.GroupDepth, maxGroupDepth)
+		}
+		if depth := int(*u.GroupDepth); depth != rule.GroupDepth {
+			rule.PreviousGroupDepth, rule.GroupDepth = rule.GroupDepth, depth
+		}
+	}
+	return nil
+}

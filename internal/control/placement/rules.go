@@ -1,0 +1,99 @@
+package placement
+
+import (
+	"bytes"
+	"slices"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
+)
+
+// ruleTarget is what a rule requires of a cell. Keys with equal targets may share one.
+type ruleTarget struct {
+	region       string
+	replicaCount int
+}
+
+// findTarget returns what rules require of the cell that owns key.
+func findTarget(rules []directory.Rule, key []byte) ruleTarget {
+	resolved := directory.ResolveRule(rules, key)
+	return ruleTarget{resolved.Region, resolved.ReplicaCount}
+}
+
+// ListRuleBoundaries returns the start keys, in order, of the fewest cells that
+// satisfy rules. The first is the empty key.
+func ListRuleBoundaries(rules []directory.Rule) [][]byte {
+	candidates := [][]byte{nil}
+	for _, rule := range rules {
+		keys := keyspace.NewPrefixRange(bytes.Clone(rule.Prefix))
+		candidates = append(candidates, keys.Start, keys.End)
+	}
+	return slices.CompactFunc(sortKeys(candidates), func(left, right []byte) bool {
+		return findTarget(rules, left) == findTarget(rules, right)
+	})
+}
+
+// FindBoundary returns the first of boundaries, from ListRuleBoundaries, that lies within keys
+// after their start, or nil.
+func FindBoundary(boundaries [][]byte, keys keyspace.Range) []byte {
+	index, isFound := slices.BinarySearchFunc(boundaries, keys.Start, bytes.Compare)
+	if isFound {
+		index++
+	}
+	if index < len(boundaries) && keys.Contains(boundaries[index]) {
+		return boundaries[index]
+	}
+	return nil
+}
+
+// sortKeys sorts keys in place and removes duplicates.
+func sortKeys(keys [][]byte) [][]byte {
+	slices.SortStableFunc(keys, bytes.Compare)
+	return slices.CompactFunc(keys, bytes.Equal)
+}
+
+// validatePrefix requires that a cell can split at prefix.
+func validatePrefix(prefix []byte) error {
+	if len(prefix) > cutlinev1.MaxKeyBytes {
+		return newInvalid("prefix has %d bytes; the limit is %d", len(prefix), cutlinev1.MaxKeyBytes)
+	}
+	return nil
+}
+
+func validateRules(rules []directory.Rule, nodes []directory.Node) error {
+	prefixes := make(map[string]bool, len(rules))
+	for _, rule := range rules {
+		if err := validatePrefix(rule.Prefix); err != nil {
+			return err
+		}
+		if prefixes[string(rule.Prefix)] {
+			return newInvalid("two placement rules have the prefix %q", rule.Prefix)
+		}
+		prefixes[string(rule.Prefix)] = true
+		if err := validateTarget(rule.Prefix, findTarget(rules, rule.Prefix), nodes); err != nil {
+			return err
+		}
+	}
+	if !prefixes[""] {
+		return newInvalid("no placement rule has the empty prefix")
+	}
+	return nil
+}
+
+func validateTarget(prefix []byte, target ruleTarget, nodes []directory.Node) error {
+	if target.replicaCount != 3 && target.replicaCount != 5 {
+		return newInvalid("the replica count of prefix %q is %d; it must be 3 or 5", prefix, target.replicaCount)
+	}
+	var zones []string
+	for _, node := range nodes {
+		if node.Region == target.region && node.IsActive() && !slices.Contains(zones, node.Zone) {
+			zones = append(zones, node.Zone)
+		}
+	}
+	if len(zones) < target.replicaCount {
+		return newInvalid("prefix %q needs %d replicas in distinct zones of region %q, which has nodes in %d zones: %q",
+			prefix, target.replicaCount, target.region, len(zones), zones)
+	}
+	return nil
+}

@@ -1,0 +1,97 @@
+package access
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/keyspace"
+)
+
+// CheckOperation returns an error unless the caller may execute operation. A type that is
+// not listed here is left to administrators of all keys.
+func (r *Rights) CheckOperation(operation *cutlinev1.Operation) *cutlinev1.Error {
+	switch operation.Type {
+	case cutlinev1.OperationType_OPERATION_TYPE_GET, cutlinev1.OperationType_OPERATION_TYPE_ADVANCE:
+		return r.CheckKey(Read, operation.Key)
+	case cutlinev1.OperationType_OPERATION_TYPE_LIST:
+		return r.CheckRange(Read, keyspace.Range{Start: operation.Key, End: operation.End})
+	case cutlinev1.OperationType_OPERATION_TYPE_PUT, cutlinev1.OperationType_OPERATION_TYPE_DELETE, cutlinev1.OperationType_OPERATION_TYPE_INCREMENT:
+		return r.CheckKey(Write, operation.Key)
+	case cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS:
+		err := r.CheckKey(Write, operation.Key)
+		for rows := cutlinev1.NewRowReader(operation.Value); err == nil && rows.ReadRow(); {
+			err = r.CheckKey(Write, rows.Row.Key)
+		}
+		return err
+	case cutlinev1.OperationType_OPERATION_TYPE_TXN, cutlinev1.OperationType_OPERATION_TYPE_READ_TXN:
+		return r.checkTxn(operation)
+	case cutlinev1.OperationType_OPERATION_TYPE_DESCRIBE_CELL:
+		// The result has the end of a cell, which can be any key.
+		return r.CheckRange(Read, keyspace.Range{})
+	default:
+		if err := operation.Validate(); err != nil {
+			return err
+		}
+		return r.CheckRange(Admin, keyspace.Range{})
+	}
+}
+
+// checkTxn checks every branch, whichever will run.
+func (r *Rights) checkTxn(operation *cutlinev1.Operation) *cutlinev1.Error {
+	if err := r.CheckKey(Read, operation.Key); err != nil {
+		return err
+	}
+	request, err := operation.DecodeTxn()
+	for _, used := range request.ListAccesses() {
+		level, keys := Read, keyspace.Range{Start: used.Key, End: used.End}
+		if used.IsWrite {
+			level = Write
+		}
+		if len(used.End) == 0 {
+			err = r.CheckKey(level, used.Key)
+		} else {
+			err = r.CheckRange(level, keys)
+		}
+		if err != nil {
+			break
+		}
+	}
+	return err
+}
+
+// AdmitOperations removes from operations, in place, those that the caller may not execute
+// or that exceed its rate limit, and passes their results to refuse. It sets the principal of
+// the others, and overwrites the memory of their request IDs.
+func (c *Caller) AdmitOperations(operations []*cutlinev1.Operation, refuse func(*cutlinev1.Result)) []*cutlinev1.Operation {
+	rights, admitted := c.GetRights(), operations[:0]
+	allowedCount, refusal := c.takeOperations(rights, operations)
+	for index, operation := range operations {
+		err := refusal
+		if index < allowedCount {
+			err = rights.CheckOperation(operation)
+		}
+		if err != nil {
+			_ = c.RecordFailure(err)
+			refuse(&cutlinev1.Result{Id: operation.Id, Error: err})
+			continue
+		}
+		if operation.Type.IsWrite() {
+			operation.Principal = rights.id
+			scopeRequestID(operation.RequestId, rights.id)
+		}
+		admitted = append(admitted, operation)
+	}
+	return admitted
+}
+
+// scopeRequestID replaces a valid request ID by a hash of it and the principal. No caller can
+// then read or preempt the stored result of another's write, even if it knows that ID.
+func scopeRequestID(requestID []byte, principal uint32) {
+	if len(requestID) == cutlinev1.RequestIDBytes {
+		var input [cutlinev1.RequestIDBytes + 4]byte
+		binary.LittleEndian.PutUint32(input[copy(input[:], requestID):], principal)
+		sum := sha256.Sum256(input[:])
+		copy(requestID, sum[:])
+	}
+}

@@ -1,0 +1,302 @@
+package etcdapi
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/frontend/feed"
+)
+
+const (
+	// progressInterval is how long a watch with progress_notify stays without a response.
+	progressInterval = 5 * time.Second
+	// invalidWatchID marks the response to a watch that was not created.
+	invalidWatchID = -1
+)
+
+// watchStream translates one Watch call. It belongs to the goroutine of that call.
+type watchStream struct {
+	service *Service
+	stream  pb.Watch_WatchServer
+	session *feed.Session
+	// A client may reuse the ID of a canceled watch, so the session gets other IDs.
+	byID        map[int64]*watch
+	bySessionID map[uint64]*watch
+	// nextID is the first candidate for a watch without an ID.
+	nextID        int64
+	lastSessionID uint64
+	// creating is the watch whose first update is awaited. Clients match the responses to
+	// their create requests by order, so no request is handled meanwhile.
+	creating *watch
+	// bufferedBytes is the total of the bufferedBytes of its watches.
+	bufferedBytes int64
+}
+
+type watch struct {
+	id        int64
+	sessionID uint64
+	request   *pb.WatchCreateRequest
+	// sentRevision is that of the last response.
+	sentRevision int64
+	// These are the revisions that the oldest and the newest unanswered progress request require.
+	// firstProgressRevision is 0 if there is no such request.
+	firstProgressRevision int64
+	lastProgressRevision  int64
+	// bufferedEvents belong to one revision that has further changes. bufferedBytes is their size.
+	bufferedEvents []*mvccpb.Event
+	bufferedBytes  int64
+}
+
+// received is a message or the error that ends its source.
+type received[Message any] struct {
+	message Message
+	err     error
+}
+
+// Watch delivers the writes of each watch in revision order, also across cells.
+func (s *Service) Watch(stream pb.Watch_WatchServer) error {
+	ctx := stream.Context()
+	session, stopping, err := s.backend.OpenWatchSession(ctx)
+	if err != nil {
+		return convertError(err)
+	}
+	defer session.Close()
+	w := &watchStream{service: s, stream: stream, session: session, byID: map[int64]*watch{}, bySessionID: map[uint64]*watch{}}
+	defer func() { s.bufferedEventBytes.Add(-w.bufferedBytes) }()
+	requests, responses := make(chan received[*pb.WatchRequest]), make(chan received[*cutlinev1.WatchResponse], 1)
+	go receiveRequests(stream, requests)
+	deliver := func(response *cutlinev1.WatchResponse, err error) {
+		responses <- received[*cutlinev1.WatchResponse]{response, err}
+	}
+	for session.ReadNext(deliver); err == nil; {
+		acceptedRequests := requests
+		if w.creating != nil {
+			acceptedRequests = nil
+		}
+		select {
+		case request := <-acceptedRequests:
+			if err = request.err; err == nil {
+				err = w.handleRequest(request.message)
+			}
+		case response := <-responses:
+			if err = w.handleResponse(response.message, response.err); err == nil {
+				session.ReadNext(deliver)
+			}
+		case <-stopping:
+			err = rpctypes.ErrGRPCStopped
+		case <-ctx.Done():
+			err = status.FromContextError(ctx.Err()).Err()
+		}
+	}
+	return err
+}
+
+// receiveRequests ends with the call. Watches outlive the end of the requests.
+func receiveRequests(stream pb.Watch_WatchServer, requests chan<- received[*pb.WatchRequest]) {
+	for {
+		request, err := stream.Recv()
+		if errors.Is(err, io.EOF) {
+			return
+		}
+		select {
+		case requests <- received[*pb.WatchRequest]{request, err}:
+		case <-stream.Context().Done():
+			return
+		}
+	}
+}
+
+func (w *watchStream) handleRequest(request *pb.WatchRequest) error {
+	switch kind := request.RequestUnion.(type) {
+	case *pb.WatchRequest_CreateRequest:
+		return w.createWatch(kind.CreateRequest)
+	case *pb.WatchRequest_CancelRequest:
+		if canceled := w.byID[kind.CancelRequest.WatchId]; canceled != nil {
+			w.session.CancelWatch(canceled.sessionID)
+			return w.endWatch(canceled, &pb.WatchResponse{})
+		}
+	case *pb.WatchRequest_ProgressRequest:
+		return w.requestProgress()
+	}
+	return nil
+}
+
+func (w *watchStream) createWatch(request *pb.WatchCreateRequest) error {
+	current, err := w.service.awaitHeaderRevision(w.stream.Context(), 0)
+	if err != nil {
+		return err
+	}
+	if len(request.Key) == 0 {
+		request.Key = []byte{0}
+	}
+	keys := convertRange(request.Key, request.RangeEnd)
+	switch {
+	case request.StartRevision < 0:
+		err = rpctypes.ErrGRPCCompacted
+	case keys.IsEmpty():
+		err = errors.New("mvcc: watcher range is empty")
+	case request.WatchId == invalidWatchID || (request.WatchId != 0 && w.byID[request.WatchId] != nil):
+		err = errors.New("mvcc: duplicate watch ID provided on the WatchStream")
+	case len(w.byID) >= cutlinev1.MaxWatchCount:
+		err = rpctypes.ErrGRPCRequestTooManyRequests
+	default:
+		if err = validateKeys(request.Key, request.RangeEnd); err == nil {
+			err = convertError(w.service.backend.CheckRead(w.stream.Context(), keys))
+		}
+		if err == nil {
+			_, err = w.service.awaitHeaderRevision(w.stream.Context(), request.StartRevision-1)
+		}
+	}
+	if err != nil {
+		return w.refuseWatch(current, err)
+	}
+	w.lastSessionID++
+	added := &watch{id: request.WatchId, sessionID: w.lastSessionID, request: request}
+	if added.id == 0 {
+		for w.byID[w.nextID] != nil {
+			w.nextID++
+		}
+		added.id, w.nextID = w.nextID, w.nextID+1
+	}
+	w.byID[added.id], w.bySessionID[added.sessionID] = added, added
+	start := &cutlinev1.StartWatch{Id: added.sessionID, Range: &cutlinev1.KeyRange{Start: keys.Start, End: keys.End}, Ordered: true, WithPrevious: request.PrevKv}
+	if request.StartRevision == 0 {
+		w.creating = added
+		start.FromRevision = &current
+		w.session.StartWatch(start)
+		return nil
+	}
+	start.FromRevision = new(request.StartRevision - 1)
+	w.session.StartWatch(start)
+	// As in etcd, this header has the current revision. It does not state which events were sent.
+	err = w.sendResponse(added, max(current, request.StartRevision-1), &pb.WatchResponse{Created: true})
+	added.sentRevision = request.StartRevision - 1
+	return err
+}
+
+func (w *watchStream) refuseWatch(revision int64, cause error) error {
+	return w.sendResponse(&watch{id: invalidWatchID}, revision, &pb.WatchResponse{Created: true, Canceled: true, CancelReason: status.Convert(cause).Message()})
+}
+
+func (w *watchStream) sendResponse(source *watch, revision int64, response *pb.WatchResponse) error {
+	if err := w.service.waitUntilPassed(w.stream.Context(), revision); err != nil {
+		return err
+	}
+	response.Header = w.service.newHeader(revision)
+	response.WatchId = source.id
+	source.sentRevision = revision
+	return w.stream.Send(response)
+}
+
+func (w *watchStream) forgetWatch(ended *watch) {
+	delete(w.byID, ended.id)
+	delete(w.bySessionID, ended.sessionID)
+	w.takeBufferedEvents(ended)
+}
+
+func (w *watchStream) endWatch(ended *watch, response *pb.WatchResponse) error {
+	w.forgetWatch(ended)
+	response.Canceled = true
+	return w.sendResponse(ended, ended.sentRevision, response)
+}
+
+// newResumableError ends a call such that clients reconnect, and resume each watch after its
+// last response.
+func newResumableError(cause error) error {
+	return status.Errorf(codes.Unavailable, "cutline: %v", cause)
+}
+
+func (w *watchStream) handleResponse(response *cutlinev1.WatchResponse, err error) error {
+	if err != nil {
+		return newResumableError(err)
+	}
+	for _, update := range response.Updates {
+		if target := w.bySessionID[update.Id]; target != nil && update.Error != nil {
+			err = w.handleFailure(target, update.Error)
+		} else if target != nil {
+			err = w.handleUpdate(target, update)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (w *watchStream) handleFailure(failed *watch, failure *cutlinev1.Error) error {
+	self, err := w.service.describeMember()
+	switch {
+	case failure.Code == cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE && requiresLeader(w.stream.Context()):
+		return rpctypes.ErrGRPCNoLeader
+	case err != nil || failure.Code.IsRefusal():
+		return newResumableError(failure)
+	case failed == w.creating:
+		w.creating = nil
+		w.forgetWatch(failed)
+		return w.refuseWatch(self.ClusterTime, convertError(failure))
+	case failure.Code == cutlinev1.ErrorCode_ERROR_CODE_EXPIRED:
+		// The oldest retained revision rises continuously, so a watch from it would fail again.
+		return w.endWatch(failed, &pb.WatchResponse{CompactRevision: self.ClusterTime})
+	default:
+		return w.endWatch(failed, &pb.WatchResponse{CancelReason: status.Convert(convertError(failure)).Message()})
+	}
+}
+
+func (w *watchStream) handleUpdate(target *watch, update *cutlinev1.WatchUpdate) error {
+	if target == w.creating {
+		w.creating = nil
+		revision := update.Revision
+		if len(update.Changes) > 0 {
+			revision = update.Changes[0].Revision - 1
+		}
+		if err := w.sendResponse(target, revision, &pb.WatchResponse{Created: true}); err != nil {
+			return err
+		}
+	}
+	if err := w.sendChanges(target, update); err != nil {
+		return err
+	}
+	if len(target.bufferedEvents) > 0 {
+		return w.enforceBufferLimits(target)
+	}
+	return w.sendProgress(target, update.Revision)
+}
+
+// requestProgress makes each watch report a revision at or above the current one. The watches are
+// at different revisions, so each gets a response of its own.
+func (w *watchStream) requestProgress() error {
+	current, err := w.service.awaitHeaderRevision(w.stream.Context(), 0)
+	if err != nil {
+		return err
+	}
+	for _, open := range w.byID {
+		open.firstProgressRevision = cmp.Or(open.firstProgressRevision, current)
+		open.lastProgressRevision = current
+		w.session.RequestProgress(open.sessionID)
+	}
+	return nil
+}
+
+// sendProgress reports that all events through revision were sent, if such a report is due.
+func (w *watchStream) sendProgress(target *watch, revision int64) error {
+	isRequested := target.firstProgressRevision != 0 && revision >= target.firstProgressRevision
+	isPeriodic := target.request.ProgressNotify && revision-target.sentRevision >= progressInterval.Microseconds()
+	if !isRequested && !isPeriodic {
+		return nil
+	}
+	if revision >= target.lastProgressRevision {
+		target.firstProgressRevision = 0
+	} else if isRequested {
+		target.firstProgressRevision = target.lastProgressRevision
+	}
+	return w.sendResponse(target, revision, &pb.WatchResponse{})
+}

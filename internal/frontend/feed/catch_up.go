@@ -1,0 +1,141 @@
+package feed
+
+import (
+	"slices"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell/replica"
+	"github.com/muralto/cutline/internal/storage/history"
+)
+
+const (
+	// maxCatchUpBytes is the budget of a node for the pages that cursors read for themselves.
+	// Beyond it, a cursor reads only while its consumer is waiting for it.
+	maxCatchUpBytes     = 128 << 20
+	maxCatchUpReadCount = 128
+	minPageBytes        = 8 << 10
+	// The pages of a cursor start at firstPageBytes, so that a short feed reads little, and grow by pageGrowth.
+	firstPageBytes = 64 << 10
+	pageGrowth     = 4
+)
+
+// catchUpQueue schedules the reads of the cursors that are behind their tails.
+type catchUpQueue struct {
+	waiting   []*cursor
+	readCount int
+	// cursorCount is the number of cursors outside of tails, which share maxCatchUpBytes.
+	cursorCount  int
+	chargedBytes int
+}
+
+func (h *Hub) getPageBytes(c *cursor) int {
+	return min(c.pageBytes, h.config.PageBytes, max(maxCatchUpBytes/2/max(h.catchUp.cursorCount, 1), minPageBytes))
+}
+
+func (h *Hub) scheduleCatchUp(c *cursor) {
+	c.setState(stateCatchingUp)
+	h.catchUp.waiting = append(h.catchUp.waiting, c)
+}
+
+// startCatchUpReads ends each task of the event loop.
+func (h *Hub) startCatchUpReads() {
+	queue := &h.catchUp
+	for len(queue.waiting) > 0 && queue.readCount < maxCatchUpReadCount {
+		c := queue.waiting[0]
+		queue.waiting[0], queue.waiting = nil, queue.waiting[1:]
+		s := c.subscription
+		if c.state == stateClosed {
+			continue
+		}
+		switch owned := h.config.Gateway.FindCellRange(c.keys.Start); {
+		case !owned.Intersect(c.keys).Equal(c.keys):
+			s.splitCursor(slices.Index(s.cursors, c), owned.End)
+			s.resumeCursors()
+		case queue.chargedBytes < maxCatchUpBytes || len(c.queue) == 0 && s.consumer.isWaiting:
+			h.readPage(c)
+		default:
+			// The next response resumes it.
+			if c.setState(statePaused); len(c.queue) == 0 {
+				s.owner.handleProgress()
+			}
+		}
+	}
+}
+
+func (h *Hub) readPage(c *cursor) {
+	s, pageBytes := c.subscription, h.getPageBytes(c)
+	h.catchUp.readCount++
+	h.catchUp.chargedBytes += pageBytes
+	query := history.ChangeQuery{Range: c.keys, After: c.position, MaxBytes: pageBytes, WithPrevious: s.withPrevious}
+	if c.hasPartialRevision() {
+		query.Range.Start = c.nextKey
+		query.MaxBytes = 1
+	}
+	h.config.Gateway.ReadChanges(replica.ChangeRequest{ChangeQuery: query}, c.route, func(page history.ChangePage, err error) {
+		h.postTask(0, func() {
+			h.catchUp.readCount--
+			h.catchUp.chargedBytes -= pageBytes
+			if c.state != stateClosed {
+				h.handlePage(c, page, err)
+			}
+		})
+	})
+}
+
+// convertRevisionPart makes page, which continues the partial revision of c, valid for all keys of c.
+func (c *cursor) convertRevisionPart(page *history.ChangePage) error {
+	if len(page.Entries) == 0 {
+		return replica.ErrNotApplied
+	}
+	// The query omitted the keys below nextKey, so a higher position would skip their later changes.
+	if revision := c.getReadRevision(); page.Position > revision {
+		page.Position = revision
+		page.HasMore = true
+	}
+	return nil
+}
+
+func (h *Hub) handlePage(c *cursor, page history.ChangePage, err error) {
+	if err == nil && c.hasPartialRevision() {
+		err = c.convertRevisionPart(&page)
+	}
+	var changes []*cutlinev1.Change
+	if err == nil {
+		changes, err = h.decodeChanges(nil, &page, c.subscription.withPrevious)
+	}
+	if isFinal(err) {
+		c.subscription.owner.handleFailure(cutlinev1.ConvertError(err))
+		return
+	}
+	if c.route.RecordOutcome(err == nil); err != nil {
+		h.postTask(c.route.GetRetryDelay(), func() {
+			if c.state != stateClosed {
+				h.scheduleCatchUp(c)
+			}
+		})
+		return
+	}
+	previousBytes := c.queueBytes
+	c.queue = slices.Grow(c.queue, len(changes))
+	for _, change := range changes {
+		c.addChange(change)
+	}
+	c.chargedBytes += c.queueBytes - previousBytes
+	h.catchUp.chargedBytes += c.queueBytes - previousBytes
+	c.pageBytes = min(c.pageBytes*pageGrowth, h.config.PageBytes)
+	c.raisePosition(page.Position, h.now)
+	c.nextKey = nil
+	if len(page.NextKey) > 0 {
+		c.nextKey = slices.Clone(page.NextKey)
+		c.progressedAt = h.now
+	}
+	c.subscription.owner.handleProgress()
+	switch {
+	case !page.HasMore && !c.isFull():
+		h.joinTail(c)
+	case c.queueBytes <= h.getPageBytes(c)/2:
+		h.scheduleCatchUp(c)
+	default:
+		c.setState(statePaused)
+	}
+}

@@ -1,0 +1,56 @@
+package feed
+
+import (
+	"cmp"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/record"
+	"github.com/muralto/cutline/internal/storage/history"
+)
+
+const (
+	// changeOverheadBytes approximates the encoding of the other fields of a change.
+	changeOverheadBytes = 48
+	// The changes of a page are allocated in blocks of up to maxBlockChanges.
+	maxBlockChanges = 256
+)
+
+func getChangeBytes(change *cutlinev1.Change) int {
+	return len(change.Key) + len(change.Value) + len(change.Previous.GetValue()) + changeOverheadBytes
+}
+
+// decodeChanges appends the changes of page, which they alias, to changes.
+func (h *Hub) decodeChanges(changes []*cutlinev1.Change, page *history.ChangePage, withPrevious bool) ([]*cutlinev1.Change, error) {
+	var block []cutlinev1.Change
+	var nameErr error
+	remainingCount := page.CountEntries()
+	if withPrevious {
+		remainingCount /= 2
+	}
+	err := page.VisitVersions(withPrevious, func(version, previous *record.Record) {
+		if len(block) == 0 {
+			block = make([]cutlinev1.Change, min(remainingCount, maxBlockChanges))
+			remainingCount -= len(block)
+		}
+		change := &block[0]
+		changes, block = append(changes, change), block[1:]
+		change.Key, change.Revision, change.Deleted = version.Key, version.Revision, version.Deleted
+		change.CreateRevision, change.Version, change.SourceRevision = version.CreateRevision, version.Version, version.SourceRevision
+		if !version.Deleted {
+			change.Value = version.Value
+		}
+		if version.Principal != 0 {
+			var isKnown bool
+			if change.Principal, isKnown = h.config.GetDirectory().Access.GetName(version.Principal); !isKnown {
+				nameErr = newUnavailableError("this node has not yet learned the name of principal %d", version.Principal)
+			}
+		}
+		if previous != nil {
+			change.Previous = &cutlinev1.Row{
+				Value: previous.Value, Revision: previous.Revision, CreateRevision: previous.CreateRevision, Version: previous.Version,
+				SourceRevision: previous.SourceRevision,
+			}
+		}
+	})
+	return changes, cmp.Or(err, nameErr)
+}

@@ -1,0 +1,89 @@
+package feed
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/platform/codec"
+)
+
+// A resume token is a cut number, a position for each part of a range, and a checksum. It names
+// no cell, so it outlasts splits and moves. Each part but the first has its start, as the length
+// of the prefix that it shares with the previous start and the rest. Positions are differences.
+// Instead of a cut number, the token of a watch has the revision that it has delivered in part, or 0.
+
+const tokenChecksumBytes = 4
+
+// tokenKind is part of the checksum, and changes with the format.
+type tokenKind uint64
+
+const (
+	watchToken tokenKind = 1 + iota
+	changesToken
+)
+
+// tokenCodec encodes the tokens of one kind, cluster and range.
+type tokenCodec struct {
+	keys keyspace.Range
+	seed uint64
+}
+
+func newTokenCodec(kind tokenKind, clusterID string, keys keyspace.Range) tokenCodec {
+	return tokenCodec{keys: keys, seed: xxh3.HashSeed(codec.AppendBytes(codec.AppendBytes([]byte(clusterID), keys.Start), keys.End), uint64(kind))}
+}
+
+// appendToken appends the token of completedCut and positions, which may be empty.
+func (t *tokenCodec) appendToken(buffer []byte, completedCut uint64, positions []rangePosition) []byte {
+	start := len(buffer)
+	buffer = codec.AppendUint(buffer, completedCut)
+	previous := rangePosition{start: t.keys.Start}
+	for index, part := range positions {
+		if index > 0 {
+			if part.position == previous.position {
+				continue
+			}
+			sharedLength := keyspace.GetCommonPrefixLength(previous.start, part.start)
+			buffer = codec.AppendBytes(codec.AppendUint(buffer, uint64(sharedLength)), part.start[sharedLength:])
+		}
+		buffer, previous = codec.AppendInt(buffer, part.position-previous.position), part
+	}
+	return t.appendChecksum(buffer, start)
+}
+
+func (t *tokenCodec) appendChecksum(buffer []byte, start int) []byte {
+	return binary.LittleEndian.AppendUint32(buffer, uint32(xxh3.HashSeed(buffer[start:], t.seed)))
+}
+
+func (t *tokenCodec) decodeToken(token []byte) (completedCut uint64, positions []rangePosition, _ *cutlinev1.Error) {
+	end := len(token) - tokenChecksumBytes
+	if end < 0 || binary.LittleEndian.Uint32(token[end:]) != uint32(xxh3.HashSeed(token[:end], t.seed)) {
+		return 0, nil, newInvalidError("resume_token is damaged, or belongs to another cluster, kind of feed or range than %v", t.keys)
+	}
+	reader := codec.NewReader(token[:end])
+	completedCut = reader.ReadUint()
+	part, startBytes := rangePosition{start: t.keys.Start}, 0
+	for reader.HasMore() {
+		if len(positions) > 0 {
+			previousStart := part.start
+			sharedLength := min(reader.ReadUint(), uint64(len(previousStart)))
+			part.start = append(previousStart[:sharedLength:sharedLength], reader.ReadBytes()...)
+			startBytes += len(part.start) + changeOverheadBytes
+			if bytes.Compare(part.start, previousStart) <= 0 || !t.keys.EndsAfter(part.start) ||
+				len(part.start) > cutlinev1.MaxKeyBytes+1 || startBytes > cutlinev1.MaxMessageBytes {
+				reader.Fail()
+			}
+		}
+		if part.position += reader.ReadInt(); part.position < 0 {
+			reader.Fail()
+		}
+		positions = append(positions, part)
+	}
+	if reader.Err() != nil {
+		return 0, nil, newInvalidError("resume_token is malformed")
+	}
+	return completedCut, positions, nil
+}

@@ -1,0 +1,126 @@
+package gateway
+
+import (
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell/replica"
+	"github.com/muralto/cutline/internal/storage/history"
+)
+
+const (
+	// minPageCost is the fixed cost of a page, as a number of bytes.
+	minPageCost = 4 << 10
+	// Most scans and feeds end within their first page, and would wait for each other if each were charged a full
+	// one in advance. They are charged 1/firstPageDivisor, and the rest once it is known.
+	firstPageDivisor = 4
+	// A feed that is more than maxLiveFeedLag behind is catching up, which is background work.
+	maxLiveFeedLag = int64(5 * time.Second / time.Microsecond)
+	// rowBatchCostFactor is the cost of a written byte, which is replicated and stored, beside a scanned one.
+	rowBatchCostFactor = 2
+	// Background work that would wait for longer than maxBackgroundDelay is refused. That bounds the queue, and
+	// the work that is done for callers who have given up.
+	maxBackgroundDelay = 750 * time.Millisecond
+)
+
+// checkBackgroundDelay returns the refusal of new background work, or nil.
+func (g *Gateway) checkBackgroundDelay() *cutlinev1.Error {
+	delay := g.config.Background.GetDelay()
+	if delay <= maxBackgroundDelay {
+		return nil
+	}
+	refusal := cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED,
+		"background work is throttled to protect other requests, and would wait for %v", delay.Round(time.Millisecond))
+	refusal.RetryAfterMs = uint32(maxBackgroundDelay.Milliseconds() / 2)
+	return refusal
+}
+
+// pageSource reads a page from a local replica or from a peer.
+type pageSource func(request replica.PageRequest, done func(*replica.Page, error))
+
+// readThrottledPage reads a page as background work, unless it is a single key.
+func (g *Gateway) readThrottledPage(request replica.PageRequest, readPage pageSource, done func(*replica.Page, error)) {
+	if request.IsSingleKey() {
+		readPage(request, done)
+		return
+	}
+	request.MaxBytes = g.config.Background.GetPageBytes(g.config.Replicas.GetPageBytes(&request))
+	estimatedBytes := request.MaxBytes
+	if !request.IsContinuation {
+		estimatedBytes /= firstPageDivisor
+	}
+	refusal := g.admitRead(estimatedBytes, func(reportSize func(int)) {
+		readPage(request, func(page *replica.Page, err error) {
+			if err != nil {
+				reportSize(0)
+			} else {
+				reportSize(page.CostBytes)
+			}
+			done(page, err)
+		})
+	})
+	if refusal != nil {
+		done(nil, refusal)
+	}
+}
+
+// changeSource reads a page of changes from a local replica or from a peer.
+type changeSource func(request replica.ChangeRequest, done func(history.ChangePage, error))
+
+// readThrottledChanges reads a page of changes, as background work if its feed is catching up.
+func (g *Gateway) readThrottledChanges(
+	request replica.ChangeRequest, readChanges changeSource, done func(history.ChangePage, error),
+) {
+	isLive := request.CanWait || request.After+maxLiveFeedLag > g.GetClusterTime()
+	if isLive || request.IsKeyHistory {
+		readChanges(request, done)
+		return
+	}
+	request.MaxBytes = g.config.Background.GetPageBytes(request.MaxBytes)
+	refusal := g.admitRead(request.MaxBytes/firstPageDivisor, func(reportSize func(int)) {
+		readChanges(request, func(page history.ChangePage, err error) {
+			reportSize(len(page.Entries))
+			done(page, err)
+		})
+	})
+	if refusal != nil {
+		done(history.ChangePage{}, refusal)
+	}
+}
+
+// admitRead calls startRead once a background read is due, unless it returns a refusal. The read passes
+// its actual size to reportSize.
+func (g *Gateway) admitRead(estimatedBytes int, startRead func(reportSize func(byteCount int))) *cutlinev1.Error {
+	if refusal := g.checkBackgroundDelay(); refusal != nil {
+		return refusal
+	}
+	throttle := g.config.Background
+	minCost := min(estimatedBytes, minPageCost)
+	throttle.AdmitWork(estimatedBytes, func() {
+		startRead(func(byteCount int) { throttle.ReturnBytes(estimatedBytes - max(byteCount, minCost)) })
+	})
+	return nil
+}
+
+// startRowBatch makes the first attempt of c, a bulk write, as background work.
+func (g *Gateway) startRowBatch(c *call) {
+	if refusal := g.checkBackgroundDelay(); refusal != nil {
+		c.finishCall(&cutlinev1.Result{Error: refusal})
+		return
+	}
+	g.config.Background.AdmitWork(rowBatchCostFactor*len(c.operation.Value), func() {
+		batch := g.newBatch()
+		c.route = batch.routes.findRoute(c.operation.Key)
+		if batch.now < c.deadline {
+			batch.startAttempt(c)
+		} else {
+			c.finishCall(newFailure(cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED, "background work was throttled until its timeout"))
+		}
+		batch.submitAttempts()
+	})
+}
+
+// isForeground reports whether the latency of c shows how much background work its region can bear.
+func (c *call) isForeground() bool {
+	return c.route.remoteNodes == nil && c.operation.Type != cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS
+}

@@ -1,0 +1,125 @@
+package gateway
+
+import (
+	"bytes"
+	"sync"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
+)
+
+// keyGroupsPollInterval separates the reads of a cell that has older key groups than required.
+const keyGroupsPollInterval = 50 * time.Millisecond
+
+// CellSurvey describes the cells of a range, each at some instant of the call.
+type CellSurvey struct {
+	// Revision is the highest revision of any of them.
+	Revision int64
+	// Boundaries holds the cell boundaries inside the range, in no particular order.
+	Boundaries [][]byte
+}
+
+// cellSurveyor reads the cells of the directory in parallel, and follows the ends that they
+// report to the cells that the directory does not show yet.
+type cellSurveyor struct {
+	gateway       *Gateway
+	groupsVersion uint64
+	deadline      time.Duration
+	done          func(CellSurvey, error)
+
+	mutex        sync.Mutex
+	survey       CellSurvey
+	pendingCount int
+	err          error
+}
+
+// SurveyCells reads every cell of keys linearizably, once its key groups have at least groupsVersion.
+func (g *Gateway) SurveyCells(keys keyspace.Range, groupsVersion uint64, timeout time.Duration, done func(CellSurvey, error)) {
+	boundaries, parts := g.ListBoundaries(keys), []keyspace.Range{keys}
+	for _, boundary := range boundaries {
+		parts[len(parts)-1].End = boundary
+		parts = append(parts, keyspace.Range{Start: boundary, End: keys.End})
+	}
+	s := &cellSurveyor{gateway: g, groupsVersion: groupsVersion, deadline: g.config.Clock.GetElapsed() + timeout, done: done, pendingCount: len(parts)}
+	s.survey.Boundaries = boundaries
+	for _, part := range parts {
+		s.readFirstCell(part)
+	}
+}
+
+func (s *cellSurveyor) readFirstCell(part keyspace.Range) {
+	g := s.gateway
+	operation := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_DESCRIBE_CELL, Key: part.Start}
+	g.executeOperation(operation, 0, s.deadline-g.config.Clock.GetElapsed(), func(result *cutlinev1.Result) {
+		switch {
+		case result.Error != nil:
+			s.finishPart(0, result.Error.CloneVT())
+		case uint64(result.Counter) < s.groupsVersion && g.config.Clock.GetElapsed()+keyGroupsPollInterval >= s.deadline:
+			s.finishPart(0, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the cell of key %q has not adopted the key groups yet", part.Start))
+		case uint64(result.Counter) < s.groupsVersion:
+			g.config.Loop.PostAfter(keyGroupsPollInterval, func() { s.readFirstCell(part) })
+		case len(result.NextKey) > 0 && part.EndsAfter(result.NextKey):
+			rest := keyspace.Range{Start: bytes.Clone(result.NextKey), End: part.End}
+			s.mutex.Lock()
+			s.survey.Revision, s.survey.Boundaries = max(s.survey.Revision, result.Revision), append(s.survey.Boundaries, rest.Start)
+			s.mutex.Unlock()
+			g.config.Loop.Post(func() { s.readFirstCell(rest) })
+		default:
+			s.finishPart(result.Revision, nil)
+		}
+	})
+}
+
+func (s *cellSurveyor) finishPart(revision int64, err error) {
+	s.mutex.Lock()
+	if s.survey.Revision = max(s.survey.Revision, revision); s.err == nil {
+		s.err = err
+	}
+	s.pendingCount--
+	isComplete := s.pendingCount == 0
+	s.mutex.Unlock()
+	if isComplete {
+		s.done(s.survey, s.err)
+	}
+}
+
+// AdvanceCells starts to raise the cells that own keys above revision. A read as of revision
+// does that too, but only for a few cells at a time.
+func (g *Gateway) AdvanceCells(keys [][]byte, revision int64) {
+	operations := make([]*cutlinev1.Operation, len(keys))
+	for index, key := range keys {
+		operations[index] = &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_ADVANCE, Key: key, AfterRevision: revision}
+	}
+	g.Execute(operations, func(*cutlinev1.Result) {})
+}
+
+// DescribeNode returns the ID of this node, and the directory by which it routes.
+func (g *Gateway) DescribeNode() (directory.NodeID, *directory.Directory) {
+	return g.self, g.routes.Load().directory
+}
+
+// GetMemoryBytes returns the memory that the replicas of this node use.
+func (g *Gateway) GetMemoryBytes() int64 { return g.config.Replicas.GetMemoryBytes() }
+
+// IsRefusingGrowth reports whether this node refuses puts for lack of space.
+func (g *Gateway) IsRefusingGrowth() bool { return g.config.Replicas.IsRefusingGrowth() }
+
+// ListBoundaries returns the keys in keys, other than its start, at which a cell starts
+// according to this node's directory. The caller must not modify them.
+func (g *Gateway) ListBoundaries(keys keyspace.Range) (boundaries [][]byte) {
+	current := g.routes.Load().directory
+	for _, cell := range current.Cells[current.FindCellIndex(keys.Start)+1:] {
+		if !keys.EndsAfter(cell.Range.Start) {
+			break
+		}
+		boundaries = append(boundaries, cell.Range.Start)
+	}
+	return boundaries
+}
+
+// GetPacketInterval returns how long a busy client connection should collect operations or results.
+func (g *Gateway) GetPacketInterval() time.Duration {
+	return g.config.Endpoint.GetLinkLoad().GetPacketInterval()
+}

@@ -1,0 +1,161 @@
+package gateway
+
+import (
+	"bytes"
+	"encoding/json"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/network/peer"
+)
+
+// The directory comes from the root, so it lags behind splits and moves, without bound if the
+// root is unreachable. A node therefore adds hints to it: from the splits that its replicas
+// apply, and from the nodes that it asks after a failed attempt. A cell keeps its first key
+// forever, so hints merge in any order.
+
+const (
+	// lookupInterval separates the look-ups for one route.
+	lookupInterval = 50 * time.Millisecond
+	lookupTimeout  = time.Second
+)
+
+// Hint states that the cell with ID starts at Start, and has had Membership.
+type Hint struct {
+	Start      []byte               `json:"start"`
+	ID         directory.GroupID    `json:"id"`
+	Membership directory.Membership `json:"membership"`
+}
+
+// routeSources holds what the routing table is built from.
+type routeSources struct {
+	mutex    sync.Mutex
+	recorded *directory.Directory
+	// hints are those that add something to recorded. The slice is replaced, never modified.
+	hints []Hint
+}
+
+// SetDirectory replaces the directory on which the routes are based.
+func (g *Gateway) SetDirectory(recorded *directory.Directory) {
+	g.sources.mutex.Lock()
+	defer g.sources.mutex.Unlock()
+	g.sources.recorded = recorded
+	g.mergeSources(g.sources.hints)
+}
+
+// AddHints adds hints to the routes.
+func (g *Gateway) AddHints(hints []Hint) {
+	g.sources.mutex.Lock()
+	defer g.sources.mutex.Unlock()
+	if current := g.routes.Load().directory; slices.ContainsFunc(hints, func(hint Hint) bool { return hint.addsTo(current) }) {
+		g.mergeSources(slices.Concat(hints, g.sources.hints))
+	}
+}
+
+// ListHints returns what the routes know beyond the directory. The result is immutable.
+func (g *Gateway) ListHints() []Hint {
+	g.sources.mutex.Lock()
+	defer g.sources.mutex.Unlock()
+	return g.sources.hints
+}
+
+// GetRoutedDirectory returns the directory with the hints applied.
+func (g *Gateway) GetRoutedDirectory() *directory.Directory { return g.routes.Load().directory }
+
+// addsTo reports whether h is news to cluster, which knows all of its nodes.
+func (h *Hint) addsTo(cluster *directory.Directory) bool {
+	cell := &cluster.Cells[cluster.FindCellIndex(h.Start)]
+	isNews := !bytes.Equal(cell.Range.Start, h.Start) || cell.ID == h.ID && h.Membership.Generation > cell.Membership.Generation
+	return isNews && cluster.ValidateMembership(h.ID, h.Membership) == nil
+}
+
+// mergeSources requires the mutex of g.sources.
+func (g *Gateway) mergeSources(hints []Hint) {
+	merged := g.sources.recorded
+	if g.sources.hints = nil; len(hints) > 0 {
+		merged = merged.Clone()
+	}
+	for _, hint := range hints {
+		if !hint.addsTo(merged) {
+			continue
+		}
+		g.sources.hints = append(g.sources.hints, hint)
+		if index := merged.FindCellIndex(hint.Start); merged.Cells[index].ID == hint.ID {
+			merged.SetMembership(index, hint.Membership)
+		} else {
+			merged.InsertCell(hint.Start, hint.ID, hint.Membership)
+		}
+	}
+	g.buildRoutes(merged)
+}
+
+// lookUpRoute asks another node for the route of key, after stale has led to a failure. It asks
+// the voters of the cell in turn, and other nodes of its region in between, in case it has moved.
+func (g *Gateway) lookUpRoute(stale *route, key []byte) {
+	now, dueAt := int64(g.config.Clock.GetElapsed()), stale.nextLookupAt.Load()
+	if now < dueAt || !stale.nextLookupAt.CompareAndSwap(dueAt, now+int64(lookupInterval)) {
+		return
+	}
+	lookupCount := int(stale.lookupCount.Add(1) - 1)
+	target := g.selectVoter(stale.cell, lookupCount/2)
+	if target == 0 || target == g.self || lookupCount%2 == 1 {
+		cluster := g.routes.Load().directory
+		nodes := cluster.ListRegionNodes(stale.cell.Region)
+		// A cell that has moved here must be found without its former region.
+		if stale.remoteNodes != nil && g.selectPairedNode(nodes, 0) == 0 {
+			nodes = cluster.ListRegionNodes(cluster.GetNode(g.self).Region)
+		}
+		if len(nodes) == 0 {
+			return
+		}
+		target = nodes[(int(g.self)+lookupCount/2)%len(nodes)]
+	}
+	g.config.Endpoint.Call(target, peer.MethodRoute, key, lookupTimeout, func(response []byte, err error) {
+		if err == nil {
+			g.addEncodedHint(response)
+		}
+	})
+}
+
+// learnRoutes adds the children of splits among the groups in answers, and the newer memberships.
+func (g *Gateway) learnRoutes(answers leaderAnswers) {
+	var hints []Hint
+	starts := make(map[directory.GroupID][]byte)
+	for _, cell := range g.routes.Load().directory.Cells {
+		starts[cell.ID] = cell.Range.Start
+	}
+	for _, node := range slices.Sorted(maps.Keys(answers)) {
+		for _, id := range slices.Sorted(maps.Keys(answers[node].Led)) {
+			group := answers[node].Led[id]
+			if start, isKnown := starts[id]; isKnown {
+				hints = append(hints, Hint{Start: start, ID: id, Membership: group.Membership})
+			} else if len(group.Start) > 0 {
+				hints = append(hints, Hint{Start: group.Start, ID: id, Membership: group.Membership})
+			}
+		}
+	}
+	g.AddHints(hints)
+}
+
+// addEncodedHint drops a malformed hint like a lost one.
+func (g *Gateway) addEncodedHint(encoded []byte) {
+	var hint Hint
+	if json.Unmarshal(encoded, &hint) == nil {
+		g.AddHints([]Hint{hint})
+	}
+}
+
+// serveRoute returns the Hint for the owner of key.
+func (g *Gateway) serveRoute(_ directory.NodeID, key []byte, respond func([]byte, error)) {
+	cell := g.routes.Load().findRoute(key).cell
+	hint := Hint{Start: cell.Range.Start, ID: cell.ID, Membership: cell.Membership}
+	if group := g.config.Host.GetGroup(cell.ID); group != nil && group.GetMembership().Generation > hint.Membership.Generation {
+		hint.Membership = group.GetMembership()
+	} else if tombstone := g.config.Host.GetTombstone(cell.ID); tombstone.Generation > hint.Membership.Generation {
+		hint.Membership = tombstone
+	}
+	respond(json.Marshal(hint))
+}

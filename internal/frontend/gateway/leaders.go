@@ -1,0 +1,144 @@
+package gateway
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/muralto/cutline/internal/control/health"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/network/peer"
+)
+
+const (
+	// statusCallTimeout is the silence after which a status shows a node as not live.
+	statusCallTimeout = time.Second
+	// In a cluster of more than statusFanOut nodes, one node of each statusFanOut asks the
+	// others. Otherwise each node that serves a status would connect to all nodes.
+	statusFanOut = 32
+)
+
+// ledGroups holds the groups that a node leads.
+type ledGroups map[directory.GroupID]ledGroup
+
+type ledGroup struct {
+	directory.Membership
+	// FormerVoters is the result of multiraft.Group.GetFormerVoters.
+	FormerVoters []directory.ReplicaID `json:"former_voters,omitempty"`
+	// Start is the first key of the child of a split, which the caller may not know yet.
+	Start []byte `json:"start,omitempty"`
+}
+
+// divideReplicas returns the voters on which the group's availability rests, and its other
+// replicas. A new voter counts only once no voter needs the outgoing ones.
+func (g ledGroup) divideReplicas() (voters, others []directory.ReplicaID) {
+	switch {
+	case g.IsJoint():
+		voters = g.Outgoing
+	case len(g.FormerVoters) > 0:
+		voters = g.FormerVoters
+	default:
+		voters = g.Voters
+	}
+	return voters, slices.DeleteFunc(g.ListReplicas(), func(member directory.ReplicaID) bool { return slices.Contains(voters, member) })
+}
+
+// leaderAnswers has an element for each node that has answered.
+type leaderAnswers map[directory.NodeID]nodeAnswer
+
+type nodeAnswer struct {
+	Led    ledGroups     `json:"led"`
+	Usage  nodeUsage     `json:"usage"`
+	Health health.Report `json:"health"`
+}
+
+type statusRequest struct {
+	// Nodes, if set, are asked in place of the receiver.
+	Nodes    []directory.NodeID `json:"nodes,omitempty"`
+	WithPins bool               `json:"with_pins,omitempty"`
+}
+
+// serveStatus answers for this node or, if request lists nodes, for those.
+func (g *Gateway) serveStatus(_ directory.NodeID, payload []byte, respond func([]byte, error)) {
+	var request statusRequest
+	if json.Unmarshal(payload, &request) == nil && len(request.Nodes) > 0 {
+		g.askEachNode(request.Nodes, request.WithPins, statusCallTimeout, func(answers leaderAnswers) { respond(json.Marshal(answers)) })
+		return
+	}
+	led := make(ledGroups)
+	for _, group := range g.config.Host.ListGroups() {
+		if group.IsLeader() {
+			described := ledGroup{Membership: group.GetMembership(), FormerVoters: group.GetFormerVoters()}
+			if group.GetID() >= directory.FirstChildID {
+				described.Start = g.config.Replicas.GetRange(group.GetID()).Start
+			}
+			led[group.GetID()] = described
+		}
+	}
+	g.measureUsage(request.WithPins, func(usage nodeUsage) {
+		answer := nodeAnswer{Led: led, Usage: usage, Health: g.config.BuildHealthReport()}
+		respond(json.Marshal(leaderAnswers{g.self: answer}))
+	})
+}
+
+// collectLeaders asks the nodes of current that are not retired which groups they lead, and for their usage.
+func (g *Gateway) collectLeaders(current *directory.Directory, withPins bool, timeout time.Duration, done func(leaderAnswers)) {
+	var nodes []directory.NodeID
+	for index := range current.Nodes {
+		if node := &current.Nodes[index]; !node.Retired {
+			nodes = append(nodes, node.ID)
+		}
+	}
+	if len(nodes) <= statusFanOut || timeout < 3*statusCallTimeout {
+		g.askEachNode(nodes, withPins, min(timeout, statusCallTimeout), done)
+		return
+	}
+	gatherAnswers(slices.Collect(slices.Chunk(nodes, statusFanOut)), func(members []directory.NodeID, addAnswers func(leaderAnswers)) {
+		g.callForAnswers(members[0], statusRequest{Nodes: members, WithPins: withPins}, 2*statusCallTimeout, func(answers leaderAnswers) {
+			if answers == nil {
+				g.askEachNode(members, withPins, statusCallTimeout, addAnswers)
+			} else {
+				addAnswers(answers)
+			}
+		})
+	}, done)
+}
+
+func (g *Gateway) askEachNode(nodes []directory.NodeID, withPins bool, timeout time.Duration, done func(leaderAnswers)) {
+	gatherAnswers(nodes, func(node directory.NodeID, addAnswers func(leaderAnswers)) {
+		g.callForAnswers(node, statusRequest{WithPins: withPins}, timeout, addAnswers)
+	}, done)
+}
+
+// callForAnswers passes nil to done after a failure.
+func (g *Gateway) callForAnswers(node directory.NodeID, request statusRequest, timeout time.Duration, done func(leaderAnswers)) {
+	payload, _ := json.Marshal(request) // Integers and a boolean always encode.
+	g.config.Endpoint.Call(node, peer.MethodStatus, payload, timeout, func(response []byte, err error) {
+		var answers leaderAnswers
+		if err != nil || json.Unmarshal(response, &answers) != nil {
+			answers = nil
+		}
+		done(answers)
+	})
+}
+
+// gatherAnswers calls ask for each of targets, which is not empty, and then done with the
+// union of the answers.
+func gatherAnswers[Target any](targets []Target, ask func(Target, func(leaderAnswers)), done func(leaderAnswers)) {
+	var mutex sync.Mutex
+	union, pendingCount := make(leaderAnswers), len(targets)
+	for _, target := range targets {
+		ask(target, func(answers leaderAnswers) {
+			mutex.Lock()
+			maps.Copy(union, answers)
+			pendingCount--
+			isComplete := pendingCount == 0
+			mutex.Unlock()
+			if isComplete {
+				done(union)
+			}
+		})
+	}
+}

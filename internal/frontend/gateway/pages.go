@@ -1,0 +1,147 @@
+package gateway
+
+import (
+	"errors"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell/replica"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/record"
+	"github.com/muralto/cutline/internal/network/peer"
+	"github.com/muralto/cutline/internal/platform/codec"
+)
+
+// pageCallTimeout limits one attempt to read a page from a peer.
+const pageCallTimeout = 4 * time.Second
+
+// pageRead reads one page from any replica that has applied its position.
+type pageRead struct {
+	gateway      *Gateway
+	request      replica.PageRequest
+	requiredNode directory.NodeID
+	// needsAdvance is set for a time, which an idle cell may not have reached.
+	needsAdvance bool
+	deadline     time.Duration
+	failureCount int
+	done         func(*replica.Page, error)
+}
+
+func (r *pageRead) startAttempt() {
+	g := r.gateway
+	target, owner := r.requiredNode, g.routes.Load().findRoute(r.request.Range.Start)
+	if r.request.Cell = owner.cell.ID; r.failureCount > 1 {
+		g.lookUpRoute(owner, r.request.Range.Start)
+	}
+	if target == 0 {
+		if group := g.config.Host.GetGroup(r.request.Cell); group != nil && group.IsServing() && r.failureCount%2 == 0 {
+			target = g.self
+		} else {
+			target = g.selectPageSource(owner.cell, r.failureCount/2)
+		}
+	}
+	switch target {
+	case 0:
+		r.finishAttempt(nil, peer.ErrNoResponse)
+	case g.self:
+		g.readThrottledPage(r.request, g.config.Replicas.ReadPage, r.finishAttempt)
+	default:
+		g.readThrottledPage(r.request, func(request replica.PageRequest, done func(*replica.Page, error)) {
+			r.readFromPeer(target, request, done)
+		}, r.finishAttempt)
+	}
+}
+
+func (r *pageRead) readFromPeer(target directory.NodeID, request replica.PageRequest, done func(*replica.Page, error)) {
+	config := &r.gateway.config
+	timeout := min(pageCallTimeout, r.deadline-config.Clock.GetElapsed())
+	config.Endpoint.Call(target, peer.MethodReadPage, encodePageRequest(request), timeout, func(response []byte, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		done(decodePage(response))
+	})
+}
+
+func (r *pageRead) finishAttempt(page *replica.Page, err error) {
+	g := r.gateway
+	if err == nil || cutlinev1.FindError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_EXPIRED {
+		r.done(page, err)
+		return
+	}
+	r.failureCount++
+	delay, remaining := getRetryDelay(r.failureCount), r.deadline-g.config.Clock.GetElapsed()
+	if delay >= remaining {
+		r.done(nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "read cell %d at position %d: %v", r.request.Cell, r.request.Position, err))
+		return
+	}
+	if r.needsAdvance && errors.Is(err, replica.ErrNotApplied) {
+		// The result does not matter: the next attempts show whether the cell has advanced.
+		r.needsAdvance = false
+		advance := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_ADVANCE, Key: r.request.Range.Start, AfterRevision: r.request.Position}
+		g.executeOperation(advance, 0, remaining, func(*cutlinev1.Result) {})
+	}
+	g.config.Loop.PostAfter(delay, r.startAttempt)
+}
+
+func (g *Gateway) servePage(_ directory.NodeID, payload []byte, respond func([]byte, error)) {
+	request, err := decodePageRequest(payload)
+	if err != nil {
+		respond(nil, err)
+		return
+	}
+	request.Cell = g.routes.Load().findRoute(request.Range.Start).cell.ID
+	g.readThrottledPage(request, g.config.Replicas.ReadPage, func(page *replica.Page, err error) {
+		switch {
+		case errors.Is(err, replica.ErrNotApplied):
+			respond(nil, nil)
+		case err != nil:
+			respond(nil, err)
+		default:
+			respond(encodePage(page), nil)
+			page.ReleaseRows()
+		}
+	})
+}
+
+func encodePageRequest(request replica.PageRequest) []byte {
+	payload := codec.AppendInt(codec.AppendUint(nil, uint64(request.Cell)), request.Position)
+	payload = codec.AppendUint(payload, uint64(request.MaxBytes))
+	payload = codec.AppendBool(payload, request.IsContinuation)
+	return codec.AppendBytes(codec.AppendBytes(codec.AppendBool(payload, request.DigestOnly), request.Range.Start), request.Range.End)
+}
+
+func decodePageRequest(payload []byte) (replica.PageRequest, error) {
+	reader := codec.NewReader(payload)
+	request := replica.PageRequest{
+		Cell: directory.GroupID(reader.ReadUint()), Position: reader.ReadInt(),
+		MaxBytes: int(reader.ReadUint()), IsContinuation: reader.ReadBool(), DigestOnly: reader.ReadBool(),
+		Range: keyspace.Range{Start: reader.ReadBytes(), End: reader.ReadBytes()},
+	}
+	return request, reader.Finish()
+}
+
+func encodePage(page *replica.Page) []byte {
+	payload := codec.AppendUint(codec.AppendUint(codec.AppendUint(nil, page.Digest[0]), page.Digest[1]), page.RowCount)
+	payload = codec.AppendUint(payload, uint64(page.CostBytes))
+	return appendSized(payload, &cutlinev1.ScanResponse{Rows: page.Rows, NextKey: page.NextKey})
+}
+
+// decodePage returns replica.ErrNotApplied for an empty payload.
+func decodePage(payload []byte) (*replica.Page, error) {
+	if len(payload) == 0 {
+		return nil, replica.ErrNotApplied
+	}
+	reader := codec.NewReader(payload)
+	page := &replica.Page{Digest: record.Digest{reader.ReadUint(), reader.ReadUint()}, RowCount: reader.ReadUint()}
+	page.CostBytes = int(min(reader.ReadUint(), cutlinev1.MaxBatchBytes))
+	var rows cutlinev1.ScanResponse
+	// The rows reference payload, which belongs to the caller.
+	if err := errors.Join(rows.UnmarshalVTUnsafe(reader.ReadBytes()), reader.Finish()); err != nil {
+		return nil, err
+	}
+	page.Rows, page.NextKey = rows.Rows, rows.NextKey
+	return page, nil
+}

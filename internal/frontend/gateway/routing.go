@@ -1,0 +1,213 @@
+package gateway
+
+import (
+	"bytes"
+	"sort"
+	"sync/atomic"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
+)
+
+const (
+	// pairedCandidateCount nodes of another region are candidates for the paired node.
+	pairedCandidateCount = 8
+	pairedWatchInterval  = time.Second
+)
+
+// routingTable holds a route for each cell of a directory.
+type routingTable struct {
+	directory *directory.Directory
+	routes    []route
+	// starts holds the start of each route, in one allocation that stays in the CPU cache.
+	starts [][]byte
+	// remoteRegions holds the nodes of each other region that has cells, or will have.
+	remoteRegions [][]directory.NodeID
+}
+
+// route holds hints. The replica validates whatever reaches it.
+type route struct {
+	cell   *directory.Cell
+	cellID directory.GroupID
+	// remoteNodes are the nodes of the cell's region; nil if that is this node's region.
+	remoteNodes []directory.NodeID
+	// leaderHint is the leader that a peer named last, or 0.
+	leaderHint atomic.Uint32
+	// nextLookupAt is an elapsed time.
+	nextLookupAt atomic.Int64
+	lookupCount  atomic.Uint32
+	windows      *cellWindows
+}
+
+// buildRoutes replaces the routes, and keeps what they have learned.
+func (g *Gateway) buildRoutes(current *directory.Directory) {
+	previous := g.routes.Load()
+	table := &routingTable{directory: current, routes: make([]route, len(current.Cells))}
+	nodesByRegion := map[string][]directory.NodeID{current.GetNode(g.self).Region: nil}
+	addRegion := func(region string) {
+		if _, found := nodesByRegion[region]; !found {
+			nodesByRegion[region] = current.ListRegionNodes(region)
+			table.remoteRegions = append(table.remoteRegions, nodesByRegion[region])
+		}
+	}
+	for _, rule := range current.Rules {
+		addRegion(rule.Region)
+	}
+	for index := range current.Cells {
+		cell := &current.Cells[index]
+		addRegion(cell.Region)
+		table.routes[index].cell, table.routes[index].cellID, table.routes[index].remoteNodes = cell, cell.ID, nodesByRegion[cell.Region]
+		table.starts = append(table.starts, cell.Range.Start)
+		if previous != nil {
+			known := previous.findRoute(cell.Range.Start)
+			table.routes[index].leaderHint.Store(known.leaderHint.Load())
+			table.routes[index].lookupCount.Store(known.lookupCount.Load())
+			if known.cellID == cell.ID {
+				table.routes[index].windows = known.windows
+			}
+		}
+		if table.routes[index].windows == nil {
+			table.routes[index].windows = new(cellWindows)
+		}
+	}
+	packed := bytes.Join(table.starts, nil)
+	for index, start := range table.starts {
+		table.starts[index], packed = packed[:len(start)], packed[len(start):]
+	}
+	g.routes.Store(table)
+}
+
+func (t *routingTable) findRoute(key []byte) *route {
+	return &t.routes[sort.Search(len(t.starts), func(index int) bool { return bytes.Compare(t.starts[index], key) > 0 })-1]
+}
+
+// findReplicaNode returns the node with name, which must host a replica of cell.
+func (t *routingTable) findReplicaNode(name string, cell *directory.Cell) (directory.NodeID, error) {
+	node := t.directory.FindNodeByName(name)
+	if node == nil {
+		return 0, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "replica %q is not a node of this cluster", name)
+	}
+	if cell.Membership.HasNode(node.ID) {
+		return node.ID, nil
+	}
+	for _, member := range cell.Membership.ListReplicas() {
+		if t.directory.GetNode(member.GetNode()).Name == name {
+			return 0, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the replica of cell %d on node %q is being rebuilt", cell.ID, name)
+		}
+	}
+	return 0, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "node %q has no replica of cell %d", name, cell.ID)
+}
+
+// selectTarget returns the node for the next attempt of c, or 0 if none is
+// reachable, and the scope that the call has there.
+func (g *Gateway) selectTarget(c *call) (directory.NodeID, callScope) {
+	endpoint := g.config.Endpoint
+	switch {
+	case c.scope == scopeReplica:
+		return g.self, scopeReplica
+	case c.requiredNode != 0 && endpoint.IsLive(c.requiredNode):
+		return c.requiredNode, scopeReplica
+	case c.requiredNode != 0:
+		return 0, scopeReplica
+	case c.route.remoteNodes != nil && c.scope == scopeOrigin:
+		return g.selectPairedNode(c.route.remoteNodes, int(c.failureCount)), scopeRegion
+	}
+	leader := directory.NodeID(c.route.leaderHint.Load())
+	isRead := !c.operation.Type.IsWrite()
+	isLocalBehind := false
+	if group := g.config.Host.GetGroup(c.route.cell.ID); group != nil && group.GetLeader() != 0 {
+		isLocalBehind = group.IsBehind()
+		if isRead && !isLocalBehind && c.failureCount == 0 {
+			return g.self, scopeReplica
+		}
+		leader = group.GetLeader()
+	}
+	// Unless the local replica is behind, the first attempt of a read has used the link to the leader.
+	// The second one avoids that link, which may be the only slow one.
+	needsOtherLink := c.failureCount == 1 && !isLocalBehind && leader != g.self
+	if isRead && (needsOtherLink || g.isAvoided(leader, c.route.cellID)) {
+		if follower := g.selectRemoteFollower(c.route.cell, leader); follower != 0 {
+			return follower, scopeReplica
+		}
+	}
+	// Every third retry ignores the known leader, which may be deposed.
+	if leader != 0 && c.failureCount%3 != 2 && endpoint.IsLive(leader) {
+		return leader, scopeReplica
+	}
+	return g.selectVoter(c.route.cell, int(c.failureCount+c.failureCount/3)), scopeReplica
+}
+
+// isAvoided reports whether node, or the link to it, is too slow for the reads of a cell.
+func (g *Gateway) isAvoided(node directory.NodeID, cellID directory.GroupID) bool {
+	return g.config.Endpoint.IsAvoided(node, uint64(cellID)) || g.config.Endpoint.HasSaturatedLink(node)
+}
+
+// IsSlowForClient reports whether this node asks the client with key to prefer another node.
+func (g *Gateway) IsSlowForClient(key uint64) bool { return g.config.Endpoint.IsAvoided(g.self, key) }
+
+// findVoter returns the first voter of cell from index rotation on that matches, or 0.
+func findVoter(cell *directory.Cell, rotation int, matches func(directory.NodeID) bool) directory.NodeID {
+	voters := cell.Membership.Voters
+	for offset := range voters {
+		if node := voters[(rotation+offset)%len(voters)].GetNode(); matches(node) {
+			return node
+		}
+	}
+	return 0
+}
+
+// selectVoter returns the first live voter of cell from index rotation on, or 0.
+func (g *Gateway) selectVoter(cell *directory.Cell, rotation int) directory.NodeID {
+	return findVoter(cell, rotation, g.config.Endpoint.IsLive)
+}
+
+// selectPageSource returns the voter from which this node reads pages of cell, or 0. Only the first
+// selection avoids slow nodes, so that retries reach every replica.
+func (g *Gateway) selectPageSource(cell *directory.Cell, retryCount int) directory.NodeID {
+	if retryCount == 0 {
+		source := findVoter(cell, int(g.self), func(node directory.NodeID) bool { return g.isHealthy(node, cell.ID) })
+		if source != 0 {
+			return source
+		}
+	}
+	return g.selectVoter(cell, int(g.self)+retryCount)
+}
+
+// selectRemoteFollower returns a healthy voter of cell other than this node and leader, or 0.
+func (g *Gateway) selectRemoteFollower(cell *directory.Cell, leader directory.NodeID) directory.NodeID {
+	return findVoter(cell, int(g.self), func(node directory.NodeID) bool {
+		return node != leader && node != g.self && g.isHealthy(node, cell.ID)
+	})
+}
+
+func (g *Gateway) isHealthy(node directory.NodeID, cellID directory.GroupID) bool {
+	return g.config.Endpoint.IsLive(node) && !g.isAvoided(node, cellID)
+}
+
+// selectPairedNode returns the node through which this one reaches the region of
+// nodes, or 0. It requires a recent response, because a write that is sent into a
+// partition has an unknown outcome, while one that is held back ends as refused.
+func (g *Gateway) selectPairedNode(nodes []directory.NodeID, rotation int) directory.NodeID {
+	candidateCount := min(len(nodes), pairedCandidateCount)
+	var slowNode directory.NodeID
+	for offset := range candidateCount {
+		node := nodes[(int(g.self)+(rotation+offset)%candidateCount)%len(nodes)]
+		switch {
+		case !g.config.Endpoint.IsResponsive(node):
+		case rotation == 0 && g.config.Endpoint.IsAvoided(node, uint64(g.self)):
+			slowNode = node
+		default:
+			return node
+		}
+	}
+	return slowNode
+}
+
+// watchPairedNodes keeps one node of each other region monitored, so that the first
+// request to it need not wait for a ping.
+func (g *Gateway) watchPairedNodes() {
+	for _, nodes := range g.routes.Load().remoteRegions {
+		g.selectPairedNode(nodes, 0)
+	}
+}

@@ -1,0 +1,126 @@
+package gateway
+
+import (
+	"sync"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell/replica"
+	"github.com/muralto/cutline/internal/model/directory"
+)
+
+// prefetchSegmentCount is the number of segments of which a scan holds one page each.
+const prefetchSegmentCount = 3
+
+// Scan reads a snapshot page by page. It holds nothing on the replicas: each page
+// is exact, or fails because the snapshot has expired.
+type Scan struct {
+	gateway      *Gateway
+	snapshot     *cutlinev1.Snapshot
+	timeout      time.Duration
+	isDigestOnly bool
+
+	mutex sync.Mutex
+	// segments are the unread parts, in key order.
+	segments []*segment
+	// reader is the callback of the ReadNext that waits for segments[0].
+	reader func(*replica.Page, error)
+	// deliveredBytes is the size of the page that the caller holds until its next ReadNext.
+	deliveredBytes int
+}
+
+// segment is a part of a scan that has one cell and one position.
+type segment struct {
+	request      replica.PageRequest
+	requiredNode directory.NodeID
+	isRequested  bool
+	// page or err is set once the request has ended.
+	page *replica.Page
+	err  error
+}
+
+// GetSnapshot returns the cut or the time that the scan reads.
+func (s *Scan) GetSnapshot() *cutlinev1.Snapshot { return s.snapshot }
+
+// GetHeldBytes returns the size of the prefetched pages, and of the one that the caller is sending.
+func (s *Scan) GetHeldBytes() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	heldBytes := s.deliveredBytes
+	for _, next := range s.segments[:min(prefetchSegmentCount, len(s.segments))] {
+		heldBytes += getRowBytes(next.page)
+	}
+	return heldBytes
+}
+
+// getRowBytes returns 0 for a digest, and if page is nil.
+func getRowBytes(page *replica.Page) int {
+	if page == nil || len(page.Rows) == 0 {
+		return 0
+	}
+	return page.CostBytes
+}
+
+// ReadNext passes the next page to done. Calls must not overlap. The last page has
+// no NextKey.
+func (s *Scan) ReadNext(done func(*replica.Page, error)) {
+	s.mutex.Lock()
+	s.reader = done
+	s.deliveredBytes = 0
+	s.unlockAndAdvance()
+}
+
+// unlockAndAdvance delivers a page if one is awaited and ready, and requests the following ones.
+func (s *Scan) unlockAndAdvance() {
+	var deliver func()
+	if reader := s.reader; reader != nil && (len(s.segments) == 0 || s.segments[0].page != nil || s.segments[0].err != nil) {
+		page, err := s.takePage()
+		s.deliveredBytes = getRowBytes(page)
+		s.reader, deliver = nil, func() { reader(page, err) }
+	}
+	var requested []*segment
+	for _, next := range s.segments[:min(prefetchSegmentCount, len(s.segments))] {
+		if !next.isRequested {
+			next.isRequested, requested = true, append(requested, next)
+		}
+	}
+	s.mutex.Unlock()
+	for _, next := range requested {
+		read := &pageRead{
+			gateway: s.gateway, request: next.request, requiredNode: next.requiredNode, needsAdvance: s.snapshot.GetAsOf() != 0,
+			deadline: s.gateway.config.Clock.GetElapsed() + s.timeout,
+		}
+		read.done = func(page *replica.Page, err error) {
+			s.mutex.Lock()
+			next.page, next.err = page, err
+			s.unlockAndAdvance()
+		}
+		read.startAttempt()
+	}
+	if deliver != nil {
+		deliver()
+	}
+}
+
+func (s *Scan) takePage() (*replica.Page, error) {
+	if len(s.segments) == 0 {
+		return &replica.Page{}, nil
+	}
+	first := s.segments[0]
+	page := first.page
+	switch {
+	case first.err != nil:
+		return nil, first.err
+	case len(page.NextKey) > 0:
+		first.request.Range.Start = page.NextKey
+		first.request.IsContinuation = true
+		first.page = nil
+		first.isRequested = false
+	default:
+		s.segments[0], s.segments = nil, s.segments[1:]
+		if len(s.segments) > 0 {
+			page.NextKey = s.segments[0].request.Range.Start
+		}
+	}
+	return page, nil
+}

@@ -1,0 +1,79 @@
+package gateway
+
+import (
+	"bytes"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/network/peer"
+)
+
+// splitRequest asks the replicas of a cell in turn, until one has applied the split.
+type splitRequest struct {
+	gateway      *Gateway
+	key          []byte
+	deadline     time.Duration
+	attemptCount int
+	isSent       bool
+	done         func(*directory.Cell, *cutlinev1.Error)
+}
+
+// SplitCell makes key the first key of a cell, and returns that cell. It succeeds if key already
+// is one, and does not need the root. After OUTCOME_UNKNOWN the split may still take effect.
+func (g *Gateway) SplitCell(key []byte, timeout time.Duration, done func(*directory.Cell, *cutlinev1.Error)) {
+	if err := cutlinev1.ValidateKey(key); err != nil {
+		done(nil, err)
+		return
+	}
+	request := &splitRequest{gateway: g, key: key, deadline: g.config.Clock.GetElapsed() + timeout, done: done}
+	request.startAttempt()
+}
+
+func (r *splitRequest) startAttempt() {
+	g := r.gateway
+	owner := g.routes.Load().findRoute(r.key)
+	if bytes.Equal(owner.cell.Range.Start, r.key) {
+		r.done(owner.cell, nil)
+		return
+	}
+	if r.attemptCount > 0 {
+		g.lookUpRoute(owner, r.key)
+	}
+	target := g.selectVoter(owner.cell, r.attemptCount)
+	if target == 0 {
+		r.finishAttempt(nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "no node of cell %d is reachable", owner.cell.ID))
+		return
+	}
+	r.isSent = true
+	g.config.Endpoint.Call(target, peer.MethodSplit, r.key, min(replicaTimeout, r.deadline-g.config.Clock.GetElapsed()), r.finishAttempt)
+}
+
+func (r *splitRequest) finishAttempt(hint []byte, err error) {
+	g := r.gateway
+	if err == nil {
+		g.addEncodedHint(hint)
+	} else if refusal := cutlinev1.FindError(err); refusal.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_INVALID {
+		r.done(nil, refusal)
+		return
+	}
+	r.attemptCount++
+	switch delay := getRetryDelay(r.attemptCount); {
+	case g.config.Clock.GetElapsed()+delay < r.deadline:
+		g.config.Loop.PostAfter(delay, r.startAttempt)
+	case r.isSent:
+		r.done(nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "the split at key %q was not confirmed before the timeout; the last attempt: %v", r.key, err))
+	default:
+		r.done(nil, cutlinev1.ConvertError(err))
+	}
+}
+
+func (g *Gateway) serveSplit(from directory.NodeID, key []byte, respond func([]byte, error)) {
+	g.config.Replicas.RequestSplit(g.routes.Load().findRoute(key).cell.ID, key, func(refusal *cutlinev1.Error) {
+		if refusal != nil {
+			respond(nil, refusal)
+		} else {
+			g.serveRoute(from, key, respond)
+		}
+	})
+}

@@ -1,0 +1,98 @@
+package gateway
+
+import (
+	"sync/atomic"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell/replica"
+	"github.com/muralto/cutline/internal/platform/latency"
+)
+
+const (
+	sampleBits = 8
+	// SampleInterval is the mean number of operations for each one that is timed. The others
+	// touch no shared counter.
+	SampleInterval = 1 << sampleBits
+	// extraSampleInterval gives the throttle enough samples for each of its decisions.
+	extraSampleInterval = 2 * time.Millisecond
+)
+
+// Statistics describes the operations on keys that this node has received from clients.
+type Statistics struct {
+	// Reads and Writes hold the samples.
+	Reads, Writes latency.Histogram
+	// FailureCounts counts, by error code, all operations that no cell has evaluated.
+	FailureCounts [cutlinev1.ErrorCode_ERROR_CODE_INTERNAL + 1]atomic.Uint64
+}
+
+// GetStatistics returns the live totals since the start.
+func (g *Gateway) GetStatistics() *Statistics { return &g.statistics }
+
+// hashCall hashes the start time and the ID of a call, which costs less than a random number.
+func hashCall(now time.Duration, id uint64) uint8 {
+	const multiplier = 0x9e3779b97f4a7c15
+	return uint8((uint64(now) + id) * multiplier >> (64 - sampleBits))
+}
+
+func isSampled(now time.Duration, id uint64) bool { return hashCall(now, id) == 0 }
+
+// isExtraSample selects an operation for the throttle of background work, at most one in extraSampleInterval. At a
+// low rate the regular samples are too rare for it. Several goroutines may each select one, which is harmless.
+func (g *Gateway) isExtraSample(now time.Duration) bool {
+	if int64(now) < g.nextExtraSampleAt.Load() {
+		return false
+	}
+	g.nextExtraSampleAt.Store(int64(now + extraSampleInterval))
+	return true
+}
+
+// getSampleWeight returns the number of clients' operations that a sample stands for.
+func getSampleWeight(isRegularSample bool) int {
+	if isRegularSample {
+		return SampleInterval
+	}
+	return 0
+}
+
+// recordLatency measures a sampled call that ends with result.
+func (c *call) recordLatency(result *cutlinev1.Result) {
+	g := c.gateway
+	duration := g.config.Clock.GetElapsed() - c.sampledAt
+	isRegularSample := c.origin == nil && isSampled(c.sampledAt, c.id)
+	// Only a result from a cell has a revision. Refusals are fast, and would hide congestion.
+	if result.Revision != 0 && c.isForeground() {
+		g.config.Background.RecordRequest(duration, getSampleWeight(isRegularSample))
+	}
+	switch {
+	case !isRegularSample:
+	case c.operation.GetType().IsWrite():
+		g.statistics.Writes.AddDuration(duration)
+	default:
+		g.statistics.Reads.AddDuration(duration)
+	}
+}
+
+// timedGet is the handler of a get of a FrontEnd that is a sample.
+type timedGet struct {
+	gateway   *Gateway
+	handler   replica.GetHandler
+	startTime time.Duration
+}
+
+// FinishGet implements replica.GetHandler.
+func (t *timedGet) FinishGet(get *replica.Get, result *cutlinev1.Result) {
+	duration := t.gateway.config.Clock.GetElapsed() - t.startTime
+	isRegularSample := isSampled(t.startTime, get.ID)
+	if isRegularSample {
+		t.gateway.statistics.Reads.AddDuration(duration)
+	}
+	t.gateway.config.Background.RecordRequest(duration, getSampleWeight(isRegularSample))
+	t.handler.FinishGet(get, result)
+}
+
+func (s *Statistics) countFailure(code cutlinev1.ErrorCode) {
+	if uint(code) < uint(len(s.FailureCounts)) {
+		s.FailureCounts[code].Add(1)
+	}
+}

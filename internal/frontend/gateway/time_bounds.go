@@ -1,0 +1,38 @@
+package gateway
+
+import (
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/platform/clock"
+)
+
+// TimeBounds holds the lowest and the highest cluster time of any node, as far as this node has
+// measured them. Both are 0 while the clock of this node is not valid.
+type TimeBounds struct {
+	Earliest int64
+	Latest   int64
+}
+
+// GetTimeBounds returns the current bounds. From its first call on, this node measures the clocks
+// of all nodes, and not only of those that it depends on.
+func (g *Gateway) GetTimeBounds() TimeBounds {
+	g.config.Endpoint.MeasureAllClocks()
+	now := g.GetClusterTime()
+	if now == 0 {
+		return TimeBounds{}
+	}
+	spread := g.config.Endpoint.GetClockSpread()
+	return TimeBounds{Earliest: now - spread.Lag.Microseconds(), Latest: now + spread.Lead.Microseconds()}
+}
+
+// getMaxRevisionLead returns how far the after_revision of an operation may be ahead of cluster
+// time before the operation waits.
+//
+// An advance, which reads and watches of a future revision send, waits until some clock has reached
+// its revision. Otherwise any reader could make a cell assign revisions above TimeBounds.Latest, and
+// the etcd header revisions of other cells would omit those writes.
+func (g *Gateway) getMaxRevisionLead(operationType cutlinev1.OperationType) int64 {
+	if operationType == cutlinev1.OperationType_OPERATION_TYPE_ADVANCE {
+		return g.config.Endpoint.GetClockSpread().Lead.Microseconds()
+	}
+	return clock.MaxRevisionLead
+}

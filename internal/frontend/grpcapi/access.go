@@ -1,0 +1,42 @@
+package grpcapi
+
+import (
+	"context"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
+)
+
+// AccessBackend serves the Access service. Its methods do not block, and call done once.
+type AccessBackend interface {
+	GetDirectory() *directory.Directory
+	UpdateAccess(authorID uint32, request *cutlinev1.UpdateAccessRequest, timeout time.Duration, done func(*cutlinev1.UpdateAccessResponse, error))
+}
+
+// accessService implements the Access service.
+type accessService struct {
+	cutlinev1.UnimplementedAccessServer
+	server *Server
+}
+
+func (a *accessService) UpdateAccess(ctx context.Context, request *cutlinev1.UpdateAccessRequest) (*cutlinev1.UpdateAccessResponse, error) {
+	if err := request.Validate(); err != nil {
+		return nil, err
+	}
+	authorID := uint32(directory.AdminPrincipalID)
+	if rights := a.server.getCaller(ctx).GetRights(); rights != nil {
+		authorID = rights.GetPrincipalID()
+	}
+	return awaitChange(ctx, a.server, func(backend *storeBackend, done func(*cutlinev1.UpdateAccessResponse, error)) {
+		backend.access.UpdateAccess(authorID, request, getTimeout(ctx), done)
+	})
+}
+
+func (a *accessService) ListAccess(ctx context.Context, request *cutlinev1.ListAccessRequest) (*cutlinev1.ListAccessResponse, error) {
+	backend, err := a.server.getBackend()
+	if err != nil {
+		return nil, err
+	}
+	return a.server.getCaller(ctx).GetRights().ListRules(&backend.access.GetDirectory().Access, request.Principal), nil
+}

@@ -1,0 +1,88 @@
+package grpcapi
+
+import (
+	"context"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell/replica"
+	"github.com/muralto/cutline/internal/frontend/feed"
+	"github.com/muralto/cutline/internal/frontend/gateway"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/platform/executor"
+	"github.com/muralto/cutline/internal/root/state"
+)
+
+// ClusterBackend serves the calls that create and extend a cluster. Its methods may block.
+type ClusterBackend interface {
+	DescribeNode() *cutlinev1.DescribeNodeResponse
+	Bootstrap(directory []byte) error
+	Join(ctx context.Context, identity *cutlinev1.NodeIdentity, certificateIssuedAt int64) (directory []byte, err error)
+}
+
+// RootBackend serves cuts and pins. Its methods do not block, and call done once.
+type RootBackend interface {
+	GetCut(request *cutlinev1.GetCutRequest, timeout time.Duration, done func(*cutlinev1.Cut, error))
+	ListCuts(from uint64, ranges *cutlinev1.KeyRange, timeout time.Duration, done func([]*cutlinev1.Cut, error))
+	CreatePinAs(
+		principal uint32, request *cutlinev1.CreatePinRequest, timeout time.Duration, done func(*cutlinev1.Pin, error),
+	)
+	ListPins(timeout time.Duration, done func([]*cutlinev1.Pin, error))
+	GetPin(name string, timeout time.Duration, done func(*cutlinev1.Pin, error))
+	DeletePin(name string, expected *state.PinScope, timeout time.Duration, done func(error))
+	RenewPin(name string, expected *state.PinScope, timeout time.Duration, done func(*cutlinev1.Pin, error))
+	CreatePinSchedule(request *cutlinev1.PinSchedule, timeout time.Duration, done func(*cutlinev1.PinSchedule, error))
+	ListPinSchedules(timeout time.Duration, done func(*cutlinev1.ListPinSchedulesResponse, error))
+	DeletePinSchedule(name string, expected *state.PinScope, timeout time.Duration, done func(error))
+}
+
+// keyBackend is the part of the gateway that serves keys and status.
+type keyBackend interface {
+	GetClusterTime() int64
+	IsSlowForClient(key uint64) bool
+	// Execute calls done once for each operation, which it borrows until that call
+	// starts. A result and all that it references are valid only during the call.
+	Execute(operations []*cutlinev1.Operation, done func(*cutlinev1.Result))
+	Get(request *cutlinev1.GetRequest, timeout time.Duration, done func(*cutlinev1.GetResponse, error))
+	GetStatus(timeout time.Duration, done func(*cutlinev1.Status, error))
+	MeasurePins(pins []*cutlinev1.Pin, timeout time.Duration, done func(*cutlinev1.ListPinsResponse, error))
+}
+
+// frontEnd executes the operations of a dispatcher; see gateway.FrontEnd.
+type frontEnd interface {
+	AcceptGet(operation *cutlinev1.Operation, id uint64, handler replica.GetHandler) bool
+	Execute(operations []*cutlinev1.Operation, done func(*cutlinev1.Result))
+}
+
+// sharedFrontEnd is the frontEnd of a dispatcher that runs on no executor.
+type sharedFrontEnd struct{ keyBackend }
+
+func (sharedFrontEnd) AcceptGet(*cutlinev1.Operation, uint64, replica.GetHandler) bool { return false }
+
+// pageReader is an open scan.
+type pageReader interface {
+	GetSnapshot() *cutlinev1.Snapshot
+	GetHeldBytes() int
+	ReadNext(done func(*replica.Page, error))
+}
+
+// storeBackend is StoreBackend in terms of interfaces.
+type storeBackend struct {
+	keys keyBackend
+	// cells serves the etcd API. It is nil in tests with a fake keyBackend.
+	cells     *gateway.Gateway
+	root      RootBackend
+	feeds     *feed.Hub
+	placement PlacementBackend
+	access    AccessBackend
+	// newFrontEnd returns the frontEnd of one serial executor. It may be nil.
+	newFrontEnd func(owner executor.Executor) frontEnd
+	openScan    func(request *cutlinev1.ScanRequest, digestOnly bool, done func(pageReader, error))
+
+	// forCalls is a copy whose keys suit unary calls.
+	forCalls *storeBackend
+
+	listBoundaries func(keys keyspace.Range) [][]byte
+	// getPollInterval is the GetCongestedInterval of the pollers. It may be nil.
+	getPollInterval func() time.Duration
+}

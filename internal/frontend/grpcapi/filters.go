@@ -1,0 +1,79 @@
+package grpcapi
+
+import (
+	"slices"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/frontend/access"
+	"github.com/muralto/cutline/internal/model/keyspace"
+)
+
+// cutRequest is a GetCutRequest or a WatchCutsRequest.
+type cutRequest interface{ GetRanges() *cutlinev1.KeyRange }
+
+// filterCut narrows the ranges of a cut to the readable keys, because a boundary between cells
+// is a key, or the start of one.
+func filterCut(rights *access.Rights, request, response any) any {
+	full := response.(*cutlinev1.Cut)
+	if rights.HasRange(access.Read, keyspace.Range{}) {
+		return full
+	}
+	requestedKeys := keyspace.ConvertRange(request.(cutRequest).GetRanges())
+	return &cutlinev1.Cut{
+		Number:    full.Number,
+		Watermark: full.Watermark,
+		SealedAt:  full.SealedAt,
+		Lagging:   clipPositions(rights, full.Lagging, keyspace.Range{}),
+		Ranges:    clipPositions(rights, full.Ranges, requestedKeys),
+	}
+}
+
+// clipPositions returns the readable parts of positions that overlap requestedKeys. A readable part
+// outside requestedKeys would show that both lie in one cell, and a binary search over requestedKeys
+// would then reveal an unreadable boundary of that cell.
+func clipPositions(
+	rights *access.Rights, positions []*cutlinev1.RangePosition, requestedKeys keyspace.Range,
+) (clipped []*cutlinev1.RangePosition) {
+	for _, position := range positions {
+		for _, keys := range rights.ListReadableParts(keyspace.Range{Start: position.Start, End: position.End}) {
+			if keys.Overlaps(requestedKeys) {
+				part := &cutlinev1.RangePosition{Start: keys.Start, End: keys.End, Position: position.Position}
+				clipped = append(clipped, part)
+			}
+		}
+	}
+	return clipped
+}
+
+// hidePins leaves the pins whose keys are readable. Any reader of its keys may delete a temporary
+// pin, so its random name is shown only to their administrators.
+func hidePins(rights *access.Rights, full *cutlinev1.ListPinsResponse) *cutlinev1.ListPinsResponse {
+	return &cutlinev1.ListPinsResponse{UnreachableNodes: full.UnreachableNodes, Pins: selectElements(full.Pins, func(pin *cutlinev1.Pin) bool {
+		keys := keyspace.ConvertRange(pin.Range)
+		return rights.HasRange(access.Admin, keys) || !pin.Temporary && rights.HasRange(access.Read, keys)
+	})}
+}
+
+func hidePinSchedules(rights *access.Rights, full *cutlinev1.ListPinSchedulesResponse) *cutlinev1.ListPinSchedulesResponse {
+	return &cutlinev1.ListPinSchedulesResponse{Schedules: selectElements(full.Schedules, func(schedule *cutlinev1.PinSchedule) bool {
+		return rights.HasRange(access.Read, keyspace.ConvertRange(schedule.Range))
+	})}
+}
+
+// hideRules leaves the rules that apply to some readable key.
+func hideRules(rights *access.Rights, full *cutlinev1.ListRulesResponse) *cutlinev1.ListRulesResponse {
+	return &cutlinev1.ListRulesResponse{Rules: selectElements(full.Rules, func(rule *cutlinev1.Rule) bool {
+		return len(rights.ListReadableParts(keyspace.NewPrefixRange(rule.Prefix))) > 0
+	})}
+}
+
+// hideBoundaries leaves the boundaries that are readable keys.
+func hideBoundaries(rights *access.Rights, full *cutlinev1.ListBoundariesResponse) *cutlinev1.ListBoundariesResponse {
+	return &cutlinev1.ListBoundariesResponse{Keys: selectElements(full.Keys, func(key []byte) bool {
+		return rights.HasKey(access.Read, key)
+	})}
+}
+
+func selectElements[Element any](elements []Element, isSelected func(Element) bool) []Element {
+	return slices.DeleteFunc(slices.Clone(elements), func(element Element) bool { return !isSelected(element) })
+}

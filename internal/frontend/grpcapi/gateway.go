@@ -1,0 +1,35 @@
+package grpcapi
+
+import (
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/frontend/feed"
+	"github.com/muralto/cutline/internal/frontend/gateway"
+	"github.com/muralto/cutline/internal/platform/executor"
+)
+
+// StoreBackend serves the Store service.
+type StoreBackend struct {
+	Gateway   *gateway.Gateway
+	Root      RootBackend
+	Feeds     *feed.Hub
+	Placement PlacementBackend
+	Access    AccessBackend
+}
+
+// SetStore starts serving Store calls, and makes the server SERVING unless it is draining.
+func (s *Server) SetStore(backend StoreBackend) {
+	s.setBackend(&storeBackend{
+		keys:            backend.Gateway,
+		cells:           backend.Gateway,
+		root:            backend.Root,
+		feeds:           backend.Feeds,
+		placement:       backend.Placement,
+		access:          backend.Access,
+		listBoundaries:  backend.Gateway.ListBoundaries,
+		getPollInterval: backend.Gateway.GetPollInterval,
+		newFrontEnd:     func(owner executor.Executor) frontEnd { return backend.Gateway.NewFrontEnd(owner) },
+		openScan: func(request *cutlinev1.ScanRequest, digestOnly bool, done func(pageReader, error)) {
+			backend.Gateway.OpenScan(request, digestOnly, func(scan *gateway.Scan, err error) { done(scan, err) })
+		},
+	})
+}

@@ -1,0 +1,278 @@
+package grpcapi
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"net"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/peer"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/frontend/access"
+	"github.com/muralto/cutline/internal/network/frames"
+)
+
+// This file authenticates connections, and enforces the table in permissions.go.
+
+var errNoCaller = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAUTHENTICATED, "the connection has no client certificate")
+
+// splitListener separates frames from gRPC, after the handshake if there is a guard.
+func (s *Server) splitListener(listener net.Listener) net.Listener {
+	if s.guard == nil {
+		return frames.SplitListener(listener, s.serveFrames)
+	}
+	return frames.SplitTLSListener(listener, s.guard.Certificates.NewServerConfig(frames.Protocol, "h2"), s.serveFrames, func(address net.Addr, err error) {
+		s.guard.RecordRejection(address.String(), err)
+	})
+}
+
+// openCaller returns nil without a guard. ctx must end with connection.
+func (s *Server) openCaller(ctx context.Context, connection net.Conn) (*access.Caller, error) {
+	if s.guard == nil {
+		return nil, nil
+	}
+	secured, isTLS := connection.(*frames.TLSConn)
+	if !isTLS {
+		return nil, errNoCaller
+	}
+	return s.guard.OpenCaller(ctx, secured.GetState())
+}
+
+// listGuardOptions returns no option without a guard, so that its calls cost nothing more.
+func (s *Server) listGuardOptions() []grpc.ServerOption {
+	if s.guard == nil {
+		return nil
+	}
+	return []grpc.ServerOption{
+		grpc.Creds(callerCredentials{insecure.NewCredentials(), s}),
+		grpc.ChainUnaryInterceptor(s.interceptUnary), grpc.ChainStreamInterceptor(s.interceptStream),
+	}
+}
+
+// callerCredentials attaches the caller to a connection whose handshake is complete.
+type callerCredentials struct {
+	credentials.TransportCredentials
+	server *Server
+}
+
+// callerInfo has either a caller, or the refusal that ends every call of the connection.
+type callerInfo struct {
+	caller  *access.Caller
+	refusal error
+}
+
+func (callerInfo) AuthType() string { return "tls" }
+
+// cancelingConn ends a context when it is closed.
+type cancelingConn struct {
+	net.Conn
+	cancel context.CancelFunc
+}
+
+func (c cancelingConn) Close() error {
+	c.cancel()
+	return c.Conn.Close()
+}
+
+func (c callerCredentials) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	ctx, cancel := context.WithCancel(context.Background())
+	caller, err := c.server.openCaller(ctx, connection)
+	if errors.Is(err, access.ErrRevoked) {
+		// After a failed handshake, a joining node would retry without learning the cause.
+		time.AfterFunc(lingerTimeout, func() { _ = connection.Close() })
+		return cancelingConn{connection, cancel}, callerInfo{refusal: err}, nil
+	}
+	if err != nil {
+		cancel()
+		return nil, nil, err
+	}
+	// New calls are refused at once. Those in progress get time to send their outcome.
+	context.AfterFunc(caller.Trusted, func() { time.AfterFunc(lingerTimeout, func() { _ = connection.Close() }) })
+	return cancelingConn{connection, cancel}, callerInfo{caller: caller}, nil
+}
+
+// getCaller returns nil if the server has no guard; otherwise no handler runs without a caller.
+func (s *Server) getCaller(ctx context.Context) *access.Caller {
+	if s.guard == nil {
+		return nil
+	}
+	return getCallerInfo(ctx).caller
+}
+
+func getCallerInfo(ctx context.Context) (info callerInfo) {
+	if source, isKnown := peer.FromContext(ctx); isKnown {
+		info, _ = source.AuthInfo.(callerInfo)
+	}
+	return info
+}
+
+// guardedCall is a call of a method under its permission.
+type guardedCall struct {
+	permission
+	ctx    context.Context
+	server *Server
+	caller *access.Caller
+}
+
+func (s *Server) startCall(ctx context.Context, method string) (guardedCall, error) {
+	call := guardedCall{permission: permissions[method], ctx: ctx, server: s, caller: s.getCaller(ctx)}
+	switch {
+	case call.caller == nil:
+		return call, cmp.Or[error](getCallerInfo(ctx).refusal, errNoCaller)
+	case call.check == nil:
+		return call, call.caller.RecordFailure(call.caller.GetRights().NewDenial("cannot call %s, which has no permission", method))
+	case call.isUnmetered || call.countsOperations:
+		return call, nil
+	default:
+		return call, call.caller.RecordFailure(call.caller.AdmitCall())
+	}
+}
+
+// checkRequest returns the rights with which request has passed.
+func (c *guardedCall) checkRequest(request any) (*access.Rights, error) {
+	if c.caller.Trusted.Err() != nil {
+		return nil, access.ErrNotTrusted
+	}
+	checked := &checkedCall{Rights: c.caller.GetRights(), ctx: c.ctx, server: c.server}
+	denial := c.check(checked, request)
+	if checked.pinScope != nil {
+		c.ctx = context.WithValue(c.ctx, checkedScopeKey{}, checked.pinScope)
+	}
+	return checked.Rights, c.caller.RecordFailure(denial)
+}
+
+// prepareResponse filters response, and charges its size but at least minUnits.
+func (c *guardedCall) prepareResponse(rights *access.Rights, request, response any, minUnits int) any {
+	if c.filter != nil {
+		response = c.filter(rights, request, response)
+	}
+	if sized, isSized := response.(interface{ SizeVT() int }); isSized && !c.isUnmetered && rights.HasRateLimit() {
+		c.caller.ChargeUnits(max(max(sized.SizeVT(), c.responseBytes)/access.UnitBytes, minUnits))
+	}
+	return response
+}
+
+func (s *Server) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+	call, err := s.startCall(ctx, info.FullMethod)
+	if err != nil {
+		return nil, err
+	}
+	rights, err := call.checkRequest(request)
+	if err != nil {
+		return nil, err
+	}
+	response, err := handler(call.ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	return call.prepareResponse(rights, request, response, 0), nil
+}
+
+func (s *Server) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+	call, err := s.startCall(stream.Context(), info.FullMethod)
+	if err == nil && info.IsClientStream {
+		_, err = call.checkRequest(nil)
+	}
+	switch {
+	case err != nil:
+		return err
+	case info.IsClientStream && call.isUnmetered:
+		return handler(service, stream)
+	default:
+		return handler(service, &guardedStream{ServerStream: stream, call: call, isClientStream: info.IsClientStream})
+	}
+}
+
+// guardedStream checks its call before each response, and paces responses to the rate limit.
+type guardedStream struct {
+	grpc.ServerStream
+	call           guardedCall
+	isClientStream bool
+	// request is the only request, unless isClientStream.
+	request any
+}
+
+func (g *guardedStream) RecvMsg(message any) error {
+	if err := g.ServerStream.RecvMsg(message); err != nil {
+		return err
+	}
+	if g.isClientStream {
+		g.call.caller.WaitForLimit(g.Context())
+		g.call.caller.ChargeUnits(1)
+		return nil
+	}
+	g.request = message
+	_, err := g.call.checkRequest(message)
+	return err
+}
+
+func (g *guardedStream) SendMsg(response any) error {
+	if !g.call.isUnmetered {
+		g.call.caller.WaitForLimit(g.Context())
+	}
+	rights, err := g.call.checkRequest(g.request)
+	if err != nil {
+		return err
+	}
+	return g.ServerStream.SendMsg(g.call.prepareResponse(rights, g.request, response, 1))
+}
+
+// guardedKeys executes only the operations that its caller may.
+type guardedKeys struct {
+	keyBackend
+	caller *access.Caller
+}
+
+func (g guardedKeys) Execute(operations []*cutlinev1.Operation, done func(*cutlinev1.Result)) {
+	if admitted := g.caller.AdmitOperations(slices.Clone(operations), done); len(admitted) > 0 {
+		g.keyBackend.Execute(admitted, done)
+	}
+}
+
+// getCallBackend returns the backend for the caller of ctx.
+func (s *Server) getCallBackend(ctx context.Context) (*storeBackend, error) {
+	backend, err := s.getBackend()
+	if err == nil {
+		backend = backend.forCalls
+	}
+	if caller := s.getCaller(ctx); caller != nil && err == nil {
+		guarded := *backend
+		guarded.keys = guardedKeys{backend.keys, caller}
+		return &guarded, nil
+	}
+	return backend, err
+}
+
+// setCaller makes the session check the operations of caller, unless that is nil. It must
+// precede the first request.
+func (s *session) setCaller(caller *access.Caller) {
+	if s.caller = caller; caller != nil {
+		s.stopWatches = append(s.stopWatches, context.AfterFunc(caller.Trusted, func() { s.endRequests(access.ErrNotTrusted) }))
+	}
+}
+
+// While a dispatcher is overloaded, it still takes the operations of principals with fewer than
+// minorPrincipalOperations unanswered ones, up to twice its limit. The load that is shed is
+// then that of the principals who cause it.
+const minorPrincipalOperations = maxDispatchedOperations / 32
+
+// isExemptFromShedding requires that d is overloaded. Without principals, a session is exempt while it has
+// less than a quarter of an equal share, including its operationCount new operations.
+func (d *dispatcher) isExemptFromShedding(source *session, operationCount int) bool {
+	usedCount := d.usedCount.Load()
+	switch {
+	case usedCount >= 2*maxDispatchedOperations:
+		return false
+	case source.caller != nil:
+		return source.caller.AddPending(0) < minorPrincipalOperations
+	default:
+		heldCount := int64(source.getRunningCount() + operationCount)
+		return heldCount < minorPrincipalOperations && 4*heldCount*d.busySessionCount.Load() < usedCount
+	}
+}

@@ -1,0 +1,242 @@
+package grpcapi
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
+	reflectionv1 "google.golang.org/grpc/reflection/grpc_reflection_v1"
+	reflectionv1alpha "google.golang.org/grpc/reflection/grpc_reflection_v1alpha"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/frontend/access"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/root/state"
+)
+
+// permissions holds what each method requires under TLS. A method without a row is denied to
+// everyone, and fails TestEveryMethodIsGuarded. docs/security.md has the same table.
+var permissions = map[string]permission{
+	cutlinev1.Store_Get_FullMethodName:       requireKey(access.Read, (*cutlinev1.GetRequest).GetKey),
+	cutlinev1.Store_Put_FullMethodName:       perOperation,
+	cutlinev1.Store_Delete_FullMethodName:    perOperation,
+	cutlinev1.Store_Increment_FullMethodName: perOperation,
+	cutlinev1.Store_Txn_FullMethodName:       perOperation,
+	cutlinev1.Store_List_FullMethodName:      perOperation,
+	cutlinev1.Store_Batch_FullMethodName:     perOperation,
+	cutlinev1.Store_Stream_FullMethodName:    {check: allowCertificate, isUnmetered: true},
+
+	cutlinev1.Store_Scan_FullMethodName:   requireRange(access.Read, (*cutlinev1.ScanRequest).GetRange),
+	cutlinev1.Store_Digest_FullMethodName: {check: requireRange(access.Read, (*cutlinev1.ScanRequest).GetRange).check, responseBytes: cutlinev1.PageBytes},
+
+	cutlinev1.Store_GetCut_FullMethodName:    require(checkGetCut).addFilter(filterCut),
+	cutlinev1.Store_WatchCuts_FullMethodName: anyGrant.addFilter(filterCut),
+
+	cutlinev1.Store_CreatePin_FullMethodName:         require(checkCreatePin),
+	cutlinev1.Store_ListPins_FullMethodName:          anyGrant.addFilter(filterResponse(hidePins)),
+	cutlinev1.Store_DeletePin_FullMethodName:         require(checkPinChange[*cutlinev1.DeletePinRequest]),
+	cutlinev1.Store_RenewPin_FullMethodName:          require(checkPinChange[*cutlinev1.RenewPinRequest]),
+	cutlinev1.Store_CreatePinSchedule_FullMethodName: requireRange(access.Admin, (*cutlinev1.PinSchedule).GetRange),
+	cutlinev1.Store_ListPinSchedules_FullMethodName:  anyGrant.addFilter(filterResponse(hidePinSchedules)),
+	cutlinev1.Store_DeletePinSchedule_FullMethodName: require(checkDeletePinSchedule),
+
+	cutlinev1.Feed_Changes_FullMethodName: requireRange(access.Read, (*cutlinev1.ChangesRequest).GetRange),
+	cutlinev1.Feed_History_FullMethodName: requireKey(access.Read, (*cutlinev1.HistoryRequest).GetKey),
+	// The handler checks the range of each watch, at its start and before each update.
+	cutlinev1.Feed_Watch_FullMethodName: anyGrant,
+
+	cutlinev1.Bulk_WriteRows_FullMethodName:      perOperation,
+	cutlinev1.Bulk_ListBoundaries_FullMethodName: anyGrant.addFilter(filterResponse(hideBoundaries)),
+	cutlinev1.Bulk_LocateCells_FullMethodName:    requireRange(access.Read, (*cutlinev1.LocateCellsRequest).GetRange),
+
+	cutlinev1.Placement_SetRule_FullMethodName:    requirePrefix(access.Admin, (*cutlinev1.SetRuleRequest).GetPrefix),
+	cutlinev1.Placement_DeleteRule_FullMethodName: requirePrefix(access.Admin, (*cutlinev1.DeleteRuleRequest).GetPrefix),
+	// Each cell costs the whole cluster CPU and memory for good.
+	cutlinev1.Placement_SplitCell_FullMethodName:        requireAllKeys(access.Admin),
+	cutlinev1.Placement_DecommissionNode_FullMethodName: requireAllKeys(access.Admin),
+	cutlinev1.Placement_CheckStop_FullMethodName:        requireAllKeys(access.Read),
+	cutlinev1.Placement_ListRules_FullMethodName:        anyGrant.addFilter(filterResponse(hideRules)),
+
+	cutlinev1.Access_UpdateAccess_FullMethodName: require(checkUpdateAccess),
+	cutlinev1.Access_ListAccess_FullMethodName:   anyGrant,
+
+	cutlinev1.Cluster_GetStatus_FullMethodName:    requireAllKeys(access.Read),
+	cutlinev1.Cluster_DescribeNode_FullMethodName: requireAllKeys(access.Admin),
+	cutlinev1.Cluster_Bootstrap_FullMethodName:    requireAllKeys(access.Admin),
+	cutlinev1.Cluster_Join_FullMethodName:         require(checkJoin),
+
+	// etcdBackend checks the keys of each request.
+	etcdpb.KV_Range_FullMethodName:           perOperation,
+	etcdpb.KV_RangeStream_FullMethodName:     perOperation,
+	etcdpb.KV_Put_FullMethodName:             perOperation,
+	etcdpb.KV_DeleteRange_FullMethodName:     perOperation,
+	etcdpb.KV_Txn_FullMethodName:             perOperation,
+	etcdpb.KV_Compact_FullMethodName:         anyGrant,
+	etcdpb.Watch_Watch_FullMethodName:        anyGrant,
+	etcdpb.Cluster_MemberList_FullMethodName: anyGrant,
+	etcdpb.Maintenance_Status_FullMethodName: anyGrant,
+	etcdpb.Maintenance_Alarm_FullMethodName:  anyGrant,
+
+	healthv1.Health_Check_FullMethodName: {check: allowCertificate, isUnmetered: true},
+	healthv1.Health_List_FullMethodName:  {check: allowCertificate, isUnmetered: true},
+	healthv1.Health_Watch_FullMethodName: {check: allowCertificate, isUnmetered: true},
+
+	reflectionv1.ServerReflection_ServerReflectionInfo_FullMethodName:      anyGrant,
+	reflectionv1alpha.ServerReflection_ServerReflectionInfo_FullMethodName: anyGrant,
+}
+
+// permission is what one method requires.
+type permission struct {
+	// check runs before the handler, and again before each response of a stream, so that a
+	// revocation ends it. request is nil if the client streams its requests.
+	check func(call *checkedCall, request any) *cutlinev1.Error
+	// filter, if set, returns response without what the caller may not see. It does not modify
+	// response, which may be shared.
+	filter func(rights *access.Rights, request, response any) any
+	// The rate limit is charged for the call, unless countsOperations, and for each response as
+	// if it had at least responseBytes. isUnmetered disables both.
+	countsOperations, isUnmetered bool
+	responseBytes                 int
+}
+
+// checkedCall is the context of a check.
+type checkedCall struct {
+	*access.Rights
+	ctx    context.Context
+	server *Server
+	// pinScope is set by a check whose result holds only while a pin or schedule has this scope.
+	pinScope *state.PinScope
+}
+
+var (
+	// perOperation suits a method whose handler only passes operations to the keyBackend of
+	// awaitRead or awaitChange, which checks each of them.
+	perOperation = permission{check: allowCertificate, countsOperations: true}
+	anyGrant     = permission{check: func(call *checkedCall, _ any) *cutlinev1.Error { return call.CheckAnyGrant() }}
+)
+
+func allowCertificate(*checkedCall, any) *cutlinev1.Error { return nil }
+
+func require[Request any](check func(*checkedCall, Request) *cutlinev1.Error) permission {
+	return permission{check: func(call *checkedCall, request any) *cutlinev1.Error {
+		if typed, hasType := request.(Request); hasType {
+			return check(call, typed)
+		}
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INTERNAL, "the permission of this method does not accept a %T", request)
+	}}
+}
+
+func requireKey[Request any](level cutlinev1.AccessLevel, getKey func(Request) []byte) permission {
+	return require(func(call *checkedCall, request Request) *cutlinev1.Error {
+		return call.CheckKey(level, getKey(request))
+	})
+}
+
+func requireRange[Request any](level cutlinev1.AccessLevel, getRange func(Request) *cutlinev1.KeyRange) permission {
+	return require(func(call *checkedCall, request Request) *cutlinev1.Error {
+		return call.CheckRange(level, keyspace.ConvertRange(getRange(request)))
+	})
+}
+
+func requirePrefix[Request any](level cutlinev1.AccessLevel, getPrefix func(Request) []byte) permission {
+	return requireRange(level, func(request Request) *cutlinev1.KeyRange { return &cutlinev1.KeyRange{Prefix: getPrefix(request)} })
+}
+
+func requireAllKeys(level cutlinev1.AccessLevel) permission {
+	return permission{check: func(call *checkedCall, _ any) *cutlinev1.Error { return call.CheckRange(level, keyspace.Range{}) }}
+}
+
+func (p permission) addFilter(filter func(rights *access.Rights, request, response any) any) permission {
+	p.filter = filter
+	return p
+}
+
+// filterResponse adapts a filter of one type of response.
+func filterResponse[Response any](filter func(*access.Rights, Response) Response) func(*access.Rights, any, any) any {
+	return func(rights *access.Rights, _, response any) any { return filter(rights, response.(Response)) }
+}
+
+func checkJoin(call *checkedCall, request *cutlinev1.JoinRequest) *cutlinev1.Error {
+	return call.CheckNode(request.Identity.GetName())
+}
+
+func checkUpdateAccess(call *checkedCall, request *cutlinev1.UpdateAccessRequest) *cutlinev1.Error {
+	return call.CheckUpdate(request)
+}
+
+func checkGetCut(call *checkedCall, request *cutlinev1.GetCutRequest) *cutlinev1.Error {
+	if write := request.GetContaining(); write != nil {
+		return call.CheckKey(access.Read, write.Key)
+	}
+	return call.CheckAnyGrant()
+}
+
+// getPinLevel returns what creating, renewing or deleting a pin requires on its keys.
+func getPinLevel(isTemporary bool) cutlinev1.AccessLevel {
+	if isTemporary {
+		return access.Read
+	}
+	return access.Admin
+}
+
+// checkCreatePin also requires a readable key in the source pin, if there is one. That pin may be
+// replaced before the change is applied. This is safe, because the root intersects its range with
+// request.Range, so the new pin never holds or reveals a key outside the checked range.
+func checkCreatePin(call *checkedCall, request *cutlinev1.CreatePinRequest) *cutlinev1.Error {
+	if err := call.CheckRange(getPinLevel(request.Temporary), keyspace.ConvertRange(request.Range)); err != nil {
+		return err
+	}
+	sourceName := request.Snapshot.GetPin()
+	if sourceName == "" || call.HasRange(access.Read, keyspace.Range{}) {
+		return nil
+	}
+	source, err := call.fetchPin(sourceName)
+	if err != nil {
+		return cutlinev1.ConvertError(err)
+	}
+	if len(call.ListReadableParts(keyspace.ConvertRange(source.Range))) == 0 {
+		return call.NewDenial("has no read grant for any key of pin %.256q", sourceName)
+	}
+	return nil
+}
+
+func (c *checkedCall) fetchPin(name string) (*cutlinev1.Pin, error) {
+	return awaitRead(c.ctx, c.server, func(backend *storeBackend, done func(*cutlinev1.Pin, error)) {
+		backend.root.GetPin(name, getTimeout(c.ctx), done)
+	})
+}
+
+func checkPinChange[Request interface{ GetName() string }](call *checkedCall, request Request) *cutlinev1.Error {
+	if err := call.CheckAnyGrant(); err != nil || call.HasRange(access.Admin, keyspace.Range{}) {
+		return err
+	}
+	pin, err := call.fetchPin(request.GetName())
+	return cmp.Or(cutlinev1.ConvertError(err), call.checkOwner(pin.GetTemporary(), pin.GetRange(), request.GetName()))
+}
+
+func checkDeletePinSchedule(call *checkedCall, request *cutlinev1.DeletePinRequest) *cutlinev1.Error {
+	if err := call.CheckAnyGrant(); err != nil || call.HasRange(access.Admin, keyspace.Range{}) {
+		return err
+	}
+	listed, err := (&storeService{server: call.server}).ListPinSchedules(call.ctx, nil)
+	if err != nil {
+		return cutlinev1.ConvertError(err)
+	}
+	var keys *cutlinev1.KeyRange
+	if index := slices.IndexFunc(listed.Schedules, func(schedule *cutlinev1.PinSchedule) bool { return schedule.Name == request.Name }); index >= 0 {
+		keys = listed.Schedules[index].Range
+	}
+	return call.checkOwner(false, keys, request.Name)
+}
+
+// checkOwner is CheckRange for the keys of the pin or schedule with name, which it does not reveal.
+func (c *checkedCall) checkOwner(isTemporary bool, keys *cutlinev1.KeyRange, name string) *cutlinev1.Error {
+	c.pinScope = &state.PinScope{Keys: keyspace.ConvertRange(keys), IsTemporary: isTemporary}
+	level := getPinLevel(isTemporary)
+	if c.HasRange(level, c.pinScope.Keys) {
+		return nil
+	}
+	return c.NewDenial("has no %s grant for all keys of %.256q", level.GetName(), name)
+}

@@ -1,0 +1,174 @@
+// Package grpcapi serves the public API of a node: Store, Cluster, health and reflection
+// over gRPC, and on the same port the Stream call over plain frames. It translates calls
+// for the asynchronous backends, which validate, route and retry them.
+//
+// Callbacks from a backend never block, and no client can make the memory of a call
+// grow without bound. Every error carries a cutlinev1.Error. A change that may be in
+// progress is never reported as refused. All methods are safe for concurrent use.
+package grpcapi
+
+import (
+	"context"
+	"errors"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health"
+	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/keepalive"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/frontend/access"
+	"github.com/muralto/cutline/internal/frontend/etcdapi"
+)
+
+const (
+	// writeBufferBytes is the most that gRPC sends with one system call. A connection
+	// holds the buffer only while it writes.
+	writeBufferBytes      = 256 << 10
+	maxCallsPerConnection = 4096
+	// A connection is closed if its client is silent for twice keepaliveInterval.
+	keepaliveInterval = 30 * time.Second
+)
+
+// Server is the gRPC server of one node.
+type Server struct {
+	// coreCount decides the number of pollers.
+	coreCount int
+	// guard is nil without TLS.
+	guard      *access.Guard
+	grpcServer *grpc.Server
+	health     *health.Server
+	// store is nil until the node belongs to a cluster and has started.
+	store atomic.Pointer[storeBackend]
+
+	startTime time.Time
+	shedCount atomic.Uint64
+	// unsentBytes is the sum of session.accountedBytes.
+	unsentBytes atomic.Int64
+	// openScans has a pageReader as the key for each scan in progress.
+	openScans sync.Map
+	pollers   pollerSet
+	sessions  sessionSet
+	// isPollingDisabled makes a test use the frame transport of other platforms.
+	isPollingDisabled bool
+	// mutex orders additions to frameConnections before the start of Stop.
+	mutex            sync.Mutex
+	frameConnections sync.WaitGroup
+
+	// draining is canceled by Drain, stopping by Stop, and closing after its grace period.
+	draining, stopping, closing                context.Context
+	startDraining, startStopping, startClosing context.CancelFunc
+}
+
+// NewServer returns a server that is NOT_SERVING, and refuses all Store calls until SetStore.
+func NewServer(cluster ClusterBackend, coreCount int) *Server {
+	return NewGuardedServer(cluster, coreCount, nil)
+}
+
+// NewGuardedServer is NewServer with mutual TLS and access control, unless guard is nil.
+func NewGuardedServer(cluster ClusterBackend, coreCount int, guard *access.Guard) *Server {
+	s := &Server{coreCount: coreCount, guard: guard, health: health.NewServer(), startTime: time.Now()}
+	s.grpcServer = grpc.NewServer(append(s.listGuardOptions(),
+		grpc.ForceServerCodecV2(cutlinev1.Codec{}),
+		grpc.StreamInterceptor(compressScans), // It precedes the chained interceptors.
+		grpc.MaxRecvMsgSize(cutlinev1.MaxMessageBytes),
+		grpc.StaticStreamWindowSize(cutlinev1.StreamWindowBytes),
+		grpc.StaticConnWindowSize(cutlinev1.ConnectionWindowBytes),
+		grpc.WriteBufferSize(writeBufferBytes),
+		grpc.NumStreamWorkers(uint32(min(coreCount*callWorkersPerCore, maxCallWorkers))),
+		grpc.MaxConcurrentStreams(maxCallsPerConnection),
+		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveInterval}),
+		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
+	)...)
+	s.draining, s.startDraining = context.WithCancel(context.Background())
+	s.stopping, s.startStopping = context.WithCancel(context.Background())
+	s.closing, s.startClosing = context.WithCancel(context.Background())
+	s.setHealth(healthv1.HealthCheckResponse_NOT_SERVING)
+	cutlinev1.RegisterStoreServer(s.grpcServer, &storeService{server: s})
+	cutlinev1.RegisterClusterServer(s.grpcServer, &clusterService{server: s, backend: cluster})
+	cutlinev1.RegisterPlacementServer(s.grpcServer, &placementService{server: s})
+	cutlinev1.RegisterBulkServer(s.grpcServer, &bulkService{server: s})
+	cutlinev1.RegisterAccessServer(s.grpcServer, &accessService{server: s})
+	cutlinev1.RegisterFeedServer(s.grpcServer, &feedService{server: s})
+	etcdapi.Register(s.grpcServer, &etcdBackend{storeService{server: s}})
+	healthv1.RegisterHealthServer(s.grpcServer, s.health)
+	registerReflection(s.grpcServer)
+	return s
+}
+
+// Serve accepts connections on listener until Stop, and then returns nil.
+func (s *Server) Serve(listener net.Listener) error {
+	if err := s.grpcServer.Serve(s.splitListener(listener)); !errors.Is(err, grpc.ErrServerStopped) {
+		return err
+	}
+	return nil
+}
+
+// Drain makes the server NOT_SERVING and tells all streams to move to another node.
+// Requests are still served.
+func (s *Server) Drain() {
+	s.health.Shutdown()
+	s.startDraining()
+}
+
+// Stop drains and stops the server. Unary reads, scans and waits for cuts are refused
+// at once, so that clients resume them elsewhere. Other operations have gracePeriod
+// to finish.
+func (s *Server) Stop(gracePeriod time.Duration) {
+	s.Drain()
+	s.mutex.Lock()
+	s.startStopping()
+	s.mutex.Unlock()
+	timer := time.AfterFunc(gracePeriod, func() {
+		s.startClosing()
+		s.grpcServer.Stop()
+	})
+	defer timer.Stop()
+	s.grpcServer.GracefulStop()
+	s.frameConnections.Wait()
+	s.startClosing()
+}
+
+// registerFrameConnection adds to frameConnections, unless the server is stopping.
+func (s *Server) registerFrameConnection() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.stopping.Err() != nil {
+		return false
+	}
+	s.frameConnections.Add(1)
+	return true
+}
+
+// IsDraining reports whether Drain or Stop was called.
+func (s *Server) IsDraining() bool { return s.draining.Err() != nil }
+
+// GetShedCount returns the number of operations that were refused as overloaded before routing.
+func (s *Server) GetShedCount() uint64 { return s.shedCount.Load() }
+
+// getElapsed reads the monotonic clock.
+func (s *Server) getElapsed() time.Duration { return time.Since(s.startTime) }
+
+func (s *Server) setBackend(backend *storeBackend) {
+	backend.forCalls = new(*backend)
+	backend.forCalls.keys = &combiningKeys{keyBackend: backend.keys, coreCount: s.coreCount}
+	s.store.Store(backend)
+	s.setHealth(healthv1.HealthCheckResponse_SERVING)
+}
+
+func (s *Server) setHealth(status healthv1.HealthCheckResponse_ServingStatus) {
+	s.health.SetServingStatus("", status)
+	s.health.SetServingStatus(cutlinev1.Store_ServiceDesc.ServiceName, status)
+}
+
+func (s *Server) getBackend() (*storeBackend, error) {
+	if backend := s.store.Load(); backend != nil {
+		return backend, nil
+	}
+	return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+		"the node is starting, or does not belong to a cluster yet (see cutline init)")
+}

@@ -1,0 +1,148 @@
+// Package cut defines reports, positions by key range, cuts, the segments of the
+// cut log and retention, with their binary encodings. It performs no I/O.
+//
+// A position P of a key range means that every write to the range with a revision
+// of at most P is committed, and that no other ever will be. Positions only rise,
+// so reports merge by maximum, and their loss, duplication and reordering are
+// harmless.
+//
+// Positions, Cut and Retention values are immutable once shared. ReportTable and
+// SegmentBuilder are not safe for concurrent use.
+package cut
+
+import (
+	"slices"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/platform/codec"
+)
+
+// LagThreshold is how far a position may be behind the seal time of its cut before
+// the range counts as lagging.
+const LagThreshold = 2 * time.Second
+
+// maxUnmergedLaggingCount keeps every answer about a cut small while a region is cut off
+// (journal/bugs/lagging-list-overloads-root.md).
+const maxUnmergedLaggingCount = 32
+
+// Header holds the fixed-size fields of a cut. None of them decreases from one cut
+// to the next.
+type Header struct {
+	Number   uint64
+	SealedAt int64
+	// Watermark is the lowest position.
+	Watermark       int64
+	HighestPosition int64
+}
+
+// AppendTo appends the binary encoding of h to buffer.
+func (h Header) AppendTo(buffer []byte) []byte {
+	buffer = codec.AppendInt(codec.AppendUint(buffer, h.Number), h.SealedAt)
+	return codec.AppendInt(codec.AppendInt(buffer, h.Watermark-h.SealedAt), h.HighestPosition-h.SealedAt)
+}
+
+// ReadHeader decodes what Header.AppendTo wrote.
+func ReadHeader(reader *codec.Reader) Header {
+	number, sealedAt := reader.ReadUint(), reader.ReadInt()
+	return Header{Number: number, SealedAt: sealedAt, Watermark: sealedAt + reader.ReadInt(), HighestPosition: sealedAt + reader.ReadInt()}
+}
+
+// Cut contains a write if and only if the revision of the write is at most the
+// position of its key. Published cuts are numbered from 1.
+type Cut struct {
+	Header
+	Positions Positions
+}
+
+// New returns the cut with positions, which it retains.
+func New(number uint64, sealedAt int64, positions Positions) *Cut {
+	return &Cut{Header: newHeader(number, sealedAt, positions.Values), Positions: positions}
+}
+
+func newHeader(number uint64, sealedAt int64, values []int64) Header {
+	return Header{Number: number, SealedAt: sealedAt, Watermark: slices.Min(values), HighestPosition: slices.Max(values)}
+}
+
+// Clone returns a copy of c that has its own position values.
+func (c *Cut) Clone() *Cut { return &Cut{Header: c.Header, Positions: c.Positions.Clone()} }
+
+// BuildMessage returns c in its public form. If ranges is not nil, the message
+// lists the ranges that overlap it.
+func (c *Cut) BuildMessage(ranges *cutlinev1.KeyRange) *cutlinev1.Cut {
+	message := &cutlinev1.Cut{Number: c.Number, Watermark: c.Watermark, SealedAt: c.SealedAt}
+	if c.Watermark < c.SealedAt-LagThreshold.Microseconds() {
+		message.Lagging = c.listLagging()
+	}
+	if ranges != nil {
+		for index, end := c.Positions.findOverlap(keyspace.ConvertRange(ranges)); index < end; index++ {
+			message.Ranges = append(message.Ranges, c.buildRangeMessage(index))
+		}
+	}
+	return message
+}
+
+// listLagging returns the lagging ranges. If there are more than maxUnmergedLaggingCount,
+// adjacent ones become one, with the lowest of their positions.
+func (c *Cut) listLagging() (lagging []*cutlinev1.RangePosition) {
+	threshold, values, laggingCount := c.SealedAt-LagThreshold.Microseconds(), c.Positions.Values, 0
+	for _, position := range values {
+		if position < threshold {
+			laggingCount++
+		}
+	}
+	for index, position := range values {
+		switch {
+		case position >= threshold:
+		case laggingCount > maxUnmergedLaggingCount && index > 0 && values[index-1] < threshold:
+			merged := lagging[len(lagging)-1]
+			merged.End, merged.Position = c.Positions.GetRange(index).End, min(merged.Position, position)
+		default:
+			lagging = append(lagging, c.buildRangeMessage(index))
+		}
+	}
+	return lagging
+}
+
+func (c *Cut) buildRangeMessage(index int) *cutlinev1.RangePosition {
+	keys := c.Positions.GetRange(index)
+	return &cutlinev1.RangePosition{Start: keys.Start, End: keys.End, Position: c.Positions.Values[index]}
+}
+
+// AppendTo appends the binary encoding of c to buffer. It omits the range
+// boundaries if they equal those of reference, which may be zero.
+func (c *Cut) AppendTo(buffer []byte, reference Positions) []byte {
+	return c.Positions.appendTo(codec.AppendInt(codec.AppendUint(buffer, c.Number), c.SealedAt), reference)
+}
+
+// Read decodes what Cut.AppendTo wrote with the same reference. The result is
+// never nil, and does not alias the input.
+func Read(reader *codec.Reader, reference Positions) *Cut {
+	return New(reader.ReadUint(), reader.ReadInt(), readPositions(reader, reference))
+}
+
+// Query is a set of lower bounds on a cut; a zero field does not restrict it. If a
+// cut satisfies a query, so does every later cut.
+type Query struct {
+	MinNumber    uint64
+	MinSealedAt  int64
+	MinWatermark int64
+	// MinPosition bounds the position of Key.
+	MinPosition int64
+	Key         []byte
+}
+
+// Evaluate reports what header alone implies about its cut: whether the cut may
+// satisfy q, and whether it certainly does.
+func (q *Query) Evaluate(header Header) (isPossible, isCertain bool) {
+	isPossible = header.Number >= q.MinNumber && header.SealedAt >= q.MinSealedAt &&
+		header.Watermark >= q.MinWatermark && header.HighestPosition >= q.MinPosition
+	return isPossible, isPossible && header.Watermark >= q.MinPosition
+}
+
+// IsSatisfiedBy reports whether candidate meets all bounds of q.
+func (q *Query) IsSatisfiedBy(candidate *Cut) bool {
+	isPossible, isCertain := q.Evaluate(candidate.Header)
+	return isCertain || isPossible && candidate.Positions.GetPosition(q.Key) >= q.MinPosition
+}

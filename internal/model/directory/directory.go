@@ -1,0 +1,234 @@
+// Package directory defines the description of a cluster: its nodes, cells,
+// placement rules and root. The root group holds the authoritative copy, and each
+// node keeps a durable one. A published Directory is immutable; change a Clone.
+package directory
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/platform/codec"
+)
+
+const formatVersion = 1
+
+// InitialVersion is the Version of the directory that creates a cluster.
+const InitialVersion = 1
+
+// Node describes one member of the cluster.
+type Node struct {
+	ID            NodeID `json:"id"`
+	DiskID        string `json:"disk_id"`
+	Name          string `json:"name"`
+	Region        string `json:"region"`
+	Zone          string `json:"zone"`
+	PeerAddress   string `json:"peer_address"`
+	ClientAddress string `json:"client_address"`
+	// Decommissioning is set while the replicas of the node move to others, and stays set afterwards.
+	Decommissioning bool `json:"decommissioning,omitempty"`
+	// Retired is set once a node with the same name and another disk has joined, or its
+	// decommissioning has ended. The replicas of a retired node are replaced. It is cleared if the
+	// disk returns at the address of its successor.
+	Retired bool `json:"retired,omitempty"`
+	// RevokedAt is when the decommissioning of the node ended, in Unix microseconds, or 0. Certificates
+	// that were issued to Name until then are refused.
+	RevokedAt int64 `json:"revoked_at,omitempty"`
+	// FeatureLevel is the level that the node last advertised.
+	FeatureLevel FeatureLevel `json:"feature_level,omitempty"`
+}
+
+// IsActive reports whether n, which may be nil, may get replicas.
+func (n *Node) IsActive() bool { return n != nil && !n.Retired && !n.Decommissioning }
+
+// Cell describes one cell. Its membership is a routing hint: the log of the cell
+// is the authority.
+type Cell struct {
+	ID         GroupID        `json:"id"`
+	Range      keyspace.Range `json:"range"`
+	Region     string         `json:"region"`
+	Membership Membership     `json:"membership"`
+	// Generation counts the splits of this cell. A report names it.
+	Generation uint32 `json:"generation,omitempty"`
+}
+
+// Directory describes a cluster.
+type Directory struct {
+	ClusterID string `json:"cluster_id"`
+	// CreatedAt is a time below every revision of the cluster, in Unix microseconds. It is 0 if the
+	// version that created the cluster did not record it.
+	CreatedAt int64 `json:"created_at,omitempty"`
+	// Version increases with each change.
+	Version uint64 `json:"version"`
+	// FeatureLevel is the level that nodes may use. It never decreases.
+	FeatureLevel FeatureLevel `json:"feature_level,omitempty"`
+	// Nodes[i] has ID i+1.
+	Nodes []Node `json:"nodes"`
+	// Cells are in key order and cover every key.
+	Cells []Cell     `json:"cells"`
+	Root  Membership `json:"root"`
+	Rules []Rule     `json:"rules"`
+	// RegionOrder lists regions from the best for the root leader on. It is empty until the
+	// root has measured an order that is better than the order of names.
+	RegionOrder []string `json:"region_order,omitempty"`
+	// KeyGroupsVersion increases with each change of the key groups that Rules declare.
+	KeyGroupsVersion uint64 `json:"key_groups_version,omitempty"`
+	// Retention is how long each cut stays readable.
+	Retention time.Duration `json:"retention"`
+	Access    Access        `json:"access,omitzero"`
+}
+
+// Clone returns a copy whose fields and slice elements may be replaced.
+func (d *Directory) Clone() *Directory {
+	clone := *d
+	clone.Nodes, clone.Cells, clone.Rules = slices.Clone(d.Nodes), slices.Clone(d.Cells), slices.Clone(d.Rules)
+	return &clone
+}
+
+// GetNode returns the node with id, or nil.
+func (d *Directory) GetNode(id NodeID) *Node {
+	if id == 0 || int(id) > len(d.Nodes) {
+		return nil
+	}
+	return &d.Nodes[id-1]
+}
+
+// FindNodeByName returns the node with name that is not retired, or nil.
+func (d *Directory) FindNodeByName(name string) *Node {
+	return d.GetNode(NodeID(1 + slices.IndexFunc(d.Nodes, func(node Node) bool { return node.Name == name && !node.Retired })))
+}
+
+// FindNodeByDisk returns the node with diskID, or nil.
+func (d *Directory) FindNodeByDisk(diskID string) *Node {
+	return d.GetNode(NodeID(1 + slices.IndexFunc(d.Nodes, func(node Node) bool { return node.DiskID == diskID })))
+}
+
+// ListRegionNodes returns the nodes of region that are not retired, by ID.
+func (d *Directory) ListRegionNodes(region string) []NodeID {
+	var nodes []NodeID
+	for index := range d.Nodes {
+		if node := &d.Nodes[index]; node.Region == region && !node.Retired {
+			nodes = append(nodes, node.ID)
+		}
+	}
+	return nodes
+}
+
+// FindCellIndex returns the index in Cells of the cell that owns key.
+func (d *Directory) FindCellIndex(key []byte) int {
+	return sort.Search(len(d.Cells), func(index int) bool { return bytes.Compare(d.Cells[index].Range.Start, key) > 0 }) - 1
+}
+
+// FindCellByID returns the cell with id, or nil.
+func (d *Directory) FindCellByID(id GroupID) *Cell {
+	index := slices.IndexFunc(d.Cells, func(cell Cell) bool { return cell.ID == id })
+	if index < 0 {
+		return nil
+	}
+	return &d.Cells[index]
+}
+
+// GetMembership returns the recorded membership of group; it is zero if group is
+// unknown.
+func (d *Directory) GetMembership(group GroupID) Membership {
+	if group == RootGroupID {
+		return d.Root
+	}
+	if cell := d.FindCellByID(group); cell != nil {
+		return cell.Membership
+	}
+	return Membership{}
+}
+
+// Encode returns the format version followed by the directory as JSON.
+func (d *Directory) Encode() []byte {
+	encoded, err := json.Marshal(d)
+	if err != nil {
+		panic(fmt.Sprintf("encode directory version %d: %v", d.Version, err))
+	}
+	return append([]byte{formatVersion}, encoded...)
+}
+
+// Decode parses and validates what Encode returned.
+func Decode(encoded []byte) (*Directory, error) {
+	if len(encoded) == 0 {
+		return nil, fmt.Errorf("%w: the directory has no format version", codec.ErrCorrupt)
+	}
+	if version := encoded[0]; version != formatVersion {
+		return nil, fmt.Errorf("%w: directory has version %d, supported %d", codec.ErrNewerFormat, version, formatVersion)
+	}
+	decoded := new(Directory)
+	if err := codec.DecodeJSON(encoded[1:], decoded); err != nil {
+		return nil, fmt.Errorf("decode directory: %w", err)
+	}
+	if err := decoded.validateContent(); err != nil {
+		return nil, fmt.Errorf("invalid directory: %w", err)
+	}
+	return decoded, nil
+}
+
+func (d *Directory) validateContent() error {
+	if d.ClusterID == "" || len(d.Cells) == 0 || d.Retention <= 0 {
+		return errors.New("cluster_id, cells and a positive retention are required")
+	}
+	for index, node := range d.Nodes {
+		if int(node.ID) != index+1 {
+			return fmt.Errorf("node at index %d has ID %d", index, node.ID)
+		}
+	}
+	if err := d.Access.checkLevels(); err != nil {
+		return err
+	}
+	var expectedStart []byte
+	seenIDs := make(map[GroupID]bool, len(d.Cells))
+	for index, cell := range d.Cells {
+		isLast := index == len(d.Cells)-1
+		if !bytes.Equal(cell.Range.Start, expectedStart) || cell.Range.IsEmpty() || isLast != (len(cell.Range.End) == 0) {
+			return fmt.Errorf("range %v of cell %d leaves a gap or an overlap", cell.Range, cell.ID)
+		}
+		if cell.ID < FirstCellID || seenIDs[cell.ID] {
+			return fmt.Errorf("cell ID %d is reserved or repeated", cell.ID)
+		}
+		if err := d.ValidateMembership(cell.ID, cell.Membership); err != nil {
+			return err
+		}
+		expectedStart, seenIDs[cell.ID] = cell.Range.End, true
+	}
+	return d.ValidateMembership(RootGroupID, d.Root)
+}
+
+// ValidateMembership requires a voter, and at most one replica of group on each node, which d must know.
+func (d *Directory) ValidateMembership(group GroupID, membership Membership) error {
+	if len(membership.Voters) == 0 {
+		return fmt.Errorf("group %d has no voter", group)
+	}
+	replicas := membership.ListReplicas()
+	for index, replica := range replicas {
+		if d.GetNode(replica.GetNode()) == nil {
+			return fmt.Errorf("group %d has replica %v on an unknown node", group, replica)
+		}
+		if (Membership{Voters: replicas[:index]}).HasNode(replica.GetNode()) {
+			return fmt.Errorf("group %d has more than one replica on node %d", group, replica.GetNode())
+		}
+	}
+	return nil
+}
+
+// SetMembership gives the cell at index membership, and the region of its preferred leader.
+func (d *Directory) SetMembership(index int, membership Membership) {
+	cell := &d.Cells[index]
+	cell.Membership = membership
+	if node := d.GetNode(membership.Voters[0].GetNode()); node != nil {
+		cell.Region = node.Region
+	}
+}
+
+// HasReplicaOn reports whether the root or any cell has a replica on node.
+func (d *Directory) HasReplicaOn(node NodeID) bool {
+	return d.Root.HasNode(node) || slices.ContainsFunc(d.Cells, func(cell Cell) bool { return cell.Membership.HasNode(node) })
+}

@@ -1,0 +1,86 @@
+package directory
+
+import (
+	"fmt"
+	"math"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/platform/codec"
+)
+
+// FeatureLevel identifies the log entries, and the fields of replicated state, that a release
+// understands. Each level includes the lower ones. A node may propose what a level has added
+// only once Directory.FeatureLevel has reached it, because a replica stops at an entry that it
+// does not understand.
+//
+// A new command, root change, field or enum value, or another result of applying an existing
+// one, needs a new level. journal/feature-levels.md lists the steps.
+type FeatureLevel uint32
+
+const (
+	// FeatureLevelInitial is the level of the releases that advertise none.
+	FeatureLevelInitial FeatureLevel = iota
+	// FeatureLevelBoundedTxn adds the transaction command with a cost limit.
+	FeatureLevelBoundedTxn
+	// FeatureLevelTimeGaps adds the root entry and state for time that no leader has measured.
+	FeatureLevelTimeGaps
+	// FeatureLevelCompressedEntries adds the compressed cell entry.
+	FeatureLevelCompressedEntries
+
+	// SupportedFeatureLevel is the level of this release.
+	SupportedFeatureLevel = FeatureLevelCompressedEntries
+)
+
+// FindCommonFeatureLevel returns the highest level that every node has advertised, and at least
+// d.FeatureLevel. A retired node counts until its last replica is replaced, because a group may
+// still need that replica for a majority.
+func (d *Directory) FindCommonFeatureLevel() FeatureLevel {
+	const unlimited = FeatureLevel(math.MaxUint32)
+	common := unlimited
+	// The search for replicas takes long, so it runs only if the other nodes permit a higher level.
+	for _, isRetired := range []bool{false, true} {
+		for index := range d.Nodes {
+			node := &d.Nodes[index]
+			if node.Retired != isRetired || node.FeatureLevel >= common || common <= d.FeatureLevel {
+				continue
+			}
+			if !isRetired || d.HasReplicaOn(node.ID) {
+				common = node.FeatureLevel
+			}
+		}
+	}
+	if common == unlimited {
+		return d.FeatureLevel
+	}
+	return max(common, d.FeatureLevel)
+}
+
+// CheckFeatureLevel returns an error that wraps codec.ErrNewerFormat if the cluster has enabled a
+// level above supported, which is that of the node with nodeName.
+func (d *Directory) CheckFeatureLevel(nodeName string, supported FeatureLevel) error {
+	if supported >= d.FeatureLevel {
+		return nil
+	}
+	return fmt.Errorf("%w: the cluster has enabled feature level %d, and node %q supports only level %d; "+
+		"upgrade the node", codec.ErrNewerFormat, d.FeatureLevel, nodeName, supported)
+}
+
+// CheckAccessLevel returns an error that wraps codec.ErrNewerFormat unless this release knows
+// level. Levels are compared by number, so an unknown one would permit more than ADMIN.
+func CheckAccessLevel(level cutlinev1.AccessLevel) error {
+	if _, isKnown := cutlinev1.AccessLevel_name[int32(level)]; !isKnown {
+		return fmt.Errorf("%w: access level %d", codec.ErrNewerFormat, level)
+	}
+	return nil
+}
+
+func (a *Access) checkLevels() error {
+	for index := range a.Principals {
+		for _, grant := range a.Principals[index].Grants {
+			if err := CheckAccessLevel(grant.Level); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,99 @@
+// Package record defines one version of a key, its binary encoding, and the
+// digest of a set of rows.
+//
+// A record is stored as its key and a body; the container delimits both. A
+// body is a byte of flags, the revision (8 bytes, little-endian), three varints (the
+// distance from the create revision, the version and the principal), and the value,
+// which extends to the end. An optional field is added with a new flag; a decoder
+// rejects flags that it does not know.
+package record
+
+import (
+	"encoding/binary"
+	"fmt"
+	"math"
+
+	"github.com/muralto/cutline/internal/platform/codec"
+)
+
+// Record is one version of a key.
+type Record struct {
+	Key, Value []byte
+	// Revision is that of the write; CreateRevision is that of the write that
+	// created the key.
+	Revision, CreateRevision int64
+	// SourceRevision is the revision at which a restored value was first written, or 0.
+	SourceRevision int64
+	// Version counts the writes to the key since it was created.
+	Version uint64
+	// Principal identifies the writer.
+	Principal uint32
+	// Deleted marks a tombstone.
+	Deleted bool
+}
+
+const (
+	flagDeleted = 1 << iota
+	// flagSourceRevision announces a varint before the value: the distance from the
+	// source revision.
+	flagSourceRevision
+
+	knownFlags = flagDeleted | flagSourceRevision
+)
+
+const (
+	// FixedHeaderBytes is the size of the flags and the revision.
+	FixedHeaderBytes = 9
+	// MaxHeaderBytes bounds the bytes that AppendBody adds to the value.
+	MaxHeaderBytes = FixedHeaderBytes + 3*binary.MaxVarintLen64 + binary.MaxVarintLen32
+)
+
+// AppendBody appends the encoding of every field but Key to buffer.
+func (r *Record) AppendBody(buffer []byte) []byte {
+	var flags byte
+	if r.Deleted {
+		flags |= flagDeleted
+	}
+	if r.SourceRevision != 0 {
+		flags |= flagSourceRevision
+	}
+	buffer = binary.LittleEndian.AppendUint64(append(buffer, flags), uint64(r.Revision))
+	buffer = codec.AppendUint(buffer, uint64(r.Revision-r.CreateRevision))
+	buffer = codec.AppendUint(buffer, r.Version)
+	buffer = codec.AppendUint(buffer, uint64(r.Principal))
+	if r.SourceRevision != 0 {
+		buffer = codec.AppendUint(buffer, uint64(r.Revision-r.SourceRevision))
+	}
+	return append(buffer, r.Value...)
+}
+
+// GetRevision returns the revision of a body that has at least FixedHeaderBytes.
+func GetRevision(body []byte) int64 { return int64(binary.LittleEndian.Uint64(body[1:])) }
+
+// IsTombstone reports whether a body, which must not be empty, has the deleted flag.
+func IsTombstone(body []byte) bool { return body[0]&flagDeleted != 0 }
+
+// DecodeBody sets r from key and from what AppendBody wrote. Key and Value alias
+// the arguments. Its error wraps codec.ErrCorrupt or codec.ErrNewerFormat.
+func (r *Record) DecodeBody(key, body []byte) error {
+	if len(body) < FixedHeaderBytes {
+		return fmt.Errorf("%w: record of key %q has %d bytes", codec.ErrCorrupt, key, len(body))
+	}
+	if body[0]&^knownFlags != 0 {
+		return fmt.Errorf("%w: record flags %#x of key %q", codec.ErrNewerFormat, body[0], key)
+	}
+	r.Key, r.Deleted, r.Revision = key, IsTombstone(body), GetRevision(body)
+	reader := codec.NewReader(body[FixedHeaderBytes:])
+	r.CreateRevision = r.Revision - int64(reader.ReadUint())
+	r.Version = reader.ReadUint()
+	principal := reader.ReadUint()
+	if principal > math.MaxUint32 {
+		reader.Fail()
+	}
+	r.Principal, r.SourceRevision = uint32(principal), 0
+	if body[0]&flagSourceRevision != 0 {
+		r.SourceRevision = r.Revision - int64(reader.ReadUint())
+	}
+	r.Value = reader.ReadRest()
+	return reader.Err()
+}

@@ -1,0 +1,43 @@
+package peer
+
+import (
+	"testing"
+	"time"
+
+	"github.com/muralto/cutline/internal/platform/clock"
+)
+
+func TestClockSpreadCountsOnlyProvenOffsets(t *testing.T) {
+	const millisecond = time.Millisecond
+	scheduler, _, observer, _ := startPair()
+	measured := new(peerState)
+	for _, step := range []struct {
+		name                         string
+		offset, pingDelay, pongDelay time.Duration
+		expected                     ClockSpread
+	}{
+		{"equal clocks on an asymmetric path", 0, 80 * millisecond, 2 * millisecond, ClockSpread{}},
+		{"a step forward", 90 * millisecond, millisecond, millisecond, ClockSpread{Lead: 89 * millisecond}},
+		{"a delayed pong", 90 * millisecond, millisecond, 300 * millisecond, ClockSpread{Lead: 89 * millisecond}},
+		{"a step backward", -40 * millisecond, millisecond, millisecond, ClockSpread{Lag: 39 * millisecond}},
+		{"a faulty clock", time.Hour, millisecond, millisecond, ClockSpread{}},
+		{"a corrected clock", 400 * millisecond, millisecond, millisecond, ClockSpread{Lead: 399 * millisecond}},
+	} {
+		clusterTime, _ := observer.config.Clock.GetClusterTime()
+		peerTime := clusterTime + (step.offset - step.pongDelay).Microseconds()
+		measured.clockBounds.addPong(&receivedPong{
+			receivedAt: observer.config.Clock.GetElapsed(),
+			roundTrip:  step.pingDelay + step.pongDelay,
+			reading:    clock.Reading{Trust: clock.TrustValid, ClusterTime: peerTime},
+		})
+		observer.updateClockSpread([]*peerState{measured})
+		if spread := observer.GetClockSpread(); spread != step.expected {
+			t.Errorf("after %s, the spread is %+v; expected %+v", step.name, spread, step.expected)
+		}
+	}
+	scheduler.RunFor(maxClockBoundsAge + time.Second)
+	observer.updateClockSpread([]*peerState{measured})
+	if spread := observer.GetClockSpread(); spread != (ClockSpread{}) {
+		t.Errorf("the spread is %+v after the bounds of a silent peer have expired", spread)
+	}
+}

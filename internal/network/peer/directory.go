@@ -1,0 +1,53 @@
+package peer
+
+import (
+	"time"
+
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/network/transport"
+)
+
+// A node normally fetches the directory from a root replica. If every root replica
+// that it knows has been replaced, it cannot, and it cannot even answer the nodes
+// that replaced its peers. A node therefore pushes its directory to a watched peer
+// that is silent or outdated for directoryPushInterval.
+
+const directoryPushInterval = 3 * time.Second
+
+// directoryState belongs to Config.Loop.
+type directoryState struct {
+	// directoryVersion is from the last pong, and 0 while the peer is down.
+	directoryVersion uint64
+	// requiredVersion is what this node had when it set nextPushAt. Under continuous changes,
+	// a peer that follows the root is always a little behind the current version.
+	requiredVersion uint64
+	nextPushAt      time.Duration
+}
+
+// isPushNear reports whether directoryVersion must be refreshed, to avoid a needless push.
+func (s *directoryState) isPushNear(now time.Duration) bool {
+	return s.nextPushAt != 0 && now >= s.nextPushAt-directoryPushInterval/6
+}
+
+func (e *Endpoint) pushDirectory(peers []*peerState, now time.Duration) {
+	current := e.directory.Load()
+	var encoded []byte
+	for _, watched := range peers {
+		isOutdated := max(watched.directoryVersion, directory.InitialVersion) < watched.requiredVersion
+		if !isOutdated || now >= watched.watchUntil || watched.nextPushAt == 0 {
+			watched.nextPushAt, watched.requiredVersion = now+directoryPushInterval, current.Version
+		} else if now >= watched.nextPushAt {
+			if encoded == nil {
+				encoded = current.Encode()
+			}
+			watched.nextPushAt = now + directoryPushInterval
+			e.sendOnLane(watched.id, transport.LaneBulk, kindDirectory, encoded)
+		}
+	}
+}
+
+func (e *Endpoint) handleDirectory(payload []byte) {
+	if pushed, err := directory.Decode(payload); err == nil && pushed.ClusterID == e.directory.Load().ClusterID {
+		e.config.OnDirectory(pushed)
+	}
+}

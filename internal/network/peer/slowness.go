@@ -1,0 +1,201 @@
+package peer
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/muralto/cutline/internal/flow"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/platform/codec"
+)
+
+// A node cannot measure its own delays, so each ping tells it the round trip that the sender observes.
+// Each pong carries what most of those senders agree on, the node's fsync latency and its penalty. A
+// node compares its own report with those of its region, and so all peers see one penalty for it.
+// A penalty is only a preference: work that no other node can take stays.
+
+// peerSpeed is what this node knows about the speed of one peer.
+type peerSpeed struct {
+	// penalty is that of report, until the peer is no longer watched.
+	penalty atomic.Uint32
+
+	// mutex guards the remaining fields.
+	mutex      sync.Mutex
+	roundTrips flow.RoundTripWindow
+	report     flow.NodeReport
+	reportedAt time.Duration
+	// observedRoundTrip is the peer's measurement of this node.
+	observedRoundTrip time.Duration
+	observedAt        time.Duration
+}
+
+// SpeedStatus is the result of a node's last comparison with its region.
+type SpeedStatus struct {
+	flow.NodeReport
+	MedianRoundTrip   time.Duration
+	MedianSyncLatency time.Duration
+	// DemotionCount counts the demotions since the start of the process.
+	DemotionCount uint64
+}
+
+type ownSpeed struct {
+	status atomic.Pointer[SpeedStatus]
+	// hasAnyPenalty is set while this node or a peer has a penalty.
+	hasAnyPenalty atomic.Bool
+
+	// The remaining fields belong to Config.Loop.
+	demotion         flow.Demotion
+	nextComparisonAt time.Duration
+	// syncCount and syncSeconds are the totals of Config.SyncLatency at the last comparison.
+	syncCount   uint64
+	syncSeconds float64
+}
+
+// GetSpeedStatus returns the zero value before the first comparison.
+func (e *Endpoint) GetSpeedStatus() SpeedStatus {
+	if status := e.speed.status.Load(); status != nil {
+		return *status
+	}
+	return SpeedStatus{}
+}
+
+// GetLateReadAge returns the age at which a read that waits for leader goes to a second replica.
+func (e *Endpoint) GetLateReadAge(leader directory.NodeID) time.Duration {
+	var leaderRoundTrip time.Duration
+	if known := (*e.peers.Load())[leader]; known != nil {
+		known.speed.mutex.Lock()
+		leaderRoundTrip = known.speed.report.RoundTrip
+		known.speed.mutex.Unlock()
+	}
+	return flow.GetLateReadAge(e.GetSpeedStatus().MedianRoundTrip, leaderRoundTrip)
+}
+
+// IsAvoided reports whether node, which may be this one, is too slow for the work with key.
+func (e *Endpoint) IsAvoided(node directory.NodeID, key uint64) bool {
+	if !e.speed.hasAnyPenalty.Load() {
+		return false
+	}
+	if node == e.config.Self {
+		return e.GetSpeedStatus().Penalty.CoversKey(key)
+	}
+	known := (*e.peers.Load())[node]
+	if known == nil || !flow.Penalty(known.speed.penalty.Load()).CoversKey(key) {
+		return false
+	}
+	// Without pings the penalty would expire, and the work would return to a node that is still slow.
+	e.IsLive(node)
+	return true
+}
+
+func (s *peerSpeed) appendPing(ping []byte, now time.Duration) []byte {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	ping = codec.AppendInt(ping, int64(s.roundTrips.GetUpperQuartile(now)))
+	return codec.AppendInt(ping, int64(now))
+}
+
+func (s *peerSpeed) recordPing(observedRoundTrip, now time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.observedRoundTrip = observedRoundTrip
+	s.observedAt = now
+}
+
+func (s *peerSpeed) recordPong(report flow.NodeReport, roundTrip, now time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.roundTrips.AddSample(roundTrip, now)
+	s.report = report
+	s.reportedAt = now
+	s.penalty.Store(uint32(report.Penalty))
+}
+
+func appendNodeReport(buffer []byte, report flow.NodeReport) []byte {
+	buffer = codec.AppendInt(buffer, int64(report.RoundTrip))
+	buffer = codec.AppendInt(buffer, int64(report.SyncLatency))
+	return codec.AppendUint(buffer, uint64(report.Penalty))
+}
+
+func readNodeReport(reader *codec.Reader, from directory.NodeID) flow.NodeReport {
+	return flow.NodeReport{
+		ID:          uint64(from),
+		RoundTrip:   time.Duration(reader.ReadInt()),
+		SyncLatency: time.Duration(reader.ReadInt()),
+		Penalty:     flow.Penalty(min(reader.ReadUint(), uint64(flow.MaxPenalty))),
+	}
+}
+
+// updatePenalties runs on each tick.
+func (e *Endpoint) updatePenalties(peers []*peerState, now time.Duration) {
+	if now >= e.speed.nextComparisonAt {
+		e.speed.nextComparisonAt = now + flow.ComparisonInterval - tickJitter
+		e.compareWithRegion(e.buildComparison(peers, now), now)
+	}
+	hasAnyPenalty := e.GetSpeedStatus().Penalty > 0
+	for _, known := range peers {
+		if now >= known.watchUntil {
+			known.speed.penalty.Store(0)
+		}
+		hasAnyPenalty = hasAnyPenalty || known.speed.penalty.Load() > 0
+	}
+	e.speed.hasAnyPenalty.Store(hasAnyPenalty)
+}
+
+func (e *Endpoint) buildComparison(peers []*peerState, now time.Duration) (comparison flow.Comparison) {
+	var observed []time.Duration
+	for _, known := range peers {
+		if known.isDown.Load() || !e.IsRegional(known.id) {
+			continue
+		}
+		speed := &known.speed
+		speed.mutex.Lock()
+		if speed.observedRoundTrip > 0 && now-speed.observedAt <= flow.MaxReportAge {
+			observed = append(observed, speed.observedRoundTrip)
+		}
+		if speed.reportedAt > 0 && now-speed.reportedAt <= flow.MaxReportAge {
+			comparison.Peers = append(comparison.Peers, speed.report)
+		}
+		speed.mutex.Unlock()
+	}
+	comparison.Own = flow.NodeReport{
+		ID:          uint64(e.config.Self),
+		RoundTrip:   flow.CombineRoundTrips(observed),
+		SyncLatency: e.measureSyncLatency(),
+	}
+	return comparison
+}
+
+// measureSyncLatency returns the mean since its last call, or the previous mean if there was no fsync.
+func (e *Endpoint) measureSyncLatency() time.Duration {
+	if e.config.SyncLatency == nil {
+		return 0
+	}
+	syncCount, syncSeconds, _ := e.config.SyncLatency.GetTotals(1)
+	if syncCount == e.speed.syncCount {
+		return e.GetSpeedStatus().SyncLatency
+	}
+	meanSeconds := (syncSeconds - e.speed.syncSeconds) / float64(syncCount-e.speed.syncCount)
+	e.speed.syncCount = syncCount
+	e.speed.syncSeconds = syncSeconds
+	// A latency of 0 would mean unknown.
+	return max(time.Duration(meanSeconds*float64(time.Second)), time.Nanosecond)
+}
+
+func (e *Endpoint) compareWithRegion(comparison flow.Comparison, now time.Duration) {
+	previous := e.GetSpeedStatus()
+	status := SpeedStatus{NodeReport: comparison.Own, DemotionCount: previous.DemotionCount}
+	status.Penalty = e.speed.demotion.UpdatePenalty(comparison, now)
+	status.MedianRoundTrip, status.MedianSyncLatency = comparison.GetMedians()
+	switch status.Penalty {
+	case previous.Penalty:
+	case flow.MaxPenalty:
+		status.DemotionCount++
+		e.config.Logger.Warn("this node is slow, and hands over its leaderships and clients",
+			"round_trip", status.RoundTrip, "median_round_trip", status.MedianRoundTrip,
+			"sync_latency", status.SyncLatency, "median_sync_latency", status.MedianSyncLatency)
+	case 0:
+		e.config.Logger.Info("this node has regained its share of leaderships and clients")
+	}
+	e.speed.status.Store(&status)
+}

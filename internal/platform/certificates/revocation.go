@@ -1,0 +1,74 @@
+package certificates
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"maps"
+	"net/url"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/muralto/cutline/internal/model/directory"
+)
+
+// NotBefore is backdated, so a node's certificate has its issue time in a subject alternative name:
+// the URI cutline:issued-at:MICROSECONDS.
+const (
+	issueTimeScheme = "cutline"
+	issueTimePrefix = "issued-at:"
+)
+
+// ErrRevoked is the reason for refusing a certificate for which IsPeerRevoked is true.
+var ErrRevoked = errors.New("the certificate was issued before its node was decommissioned; " +
+	"issue a new one with `cutline certs node`")
+
+// revocationList is one version of the revocations. It is immutable.
+type revocationList struct {
+	revocations directory.Revocations
+	// replaced is closed once a newer version is in use.
+	replaced chan struct{}
+}
+
+func newRevocationList(revocations directory.Revocations) *revocationList {
+	return &revocationList{revocations: revocations, replaced: make(chan struct{})}
+}
+
+func encodeIssueTime(issuedAt time.Time) *url.URL {
+	return &url.URL{Scheme: issueTimeScheme, Opaque: issueTimePrefix + strconv.FormatInt(issuedAt.UnixMicro(), 10)}
+}
+
+// GetIssueTime returns a positive time in Unix microseconds. It is NotBefore unless certificate states its
+// issue time, so the backdating of another tool can revoke a certificate but never exempt one.
+func GetIssueTime(certificate *x509.Certificate) int64 {
+	issuedAt := certificate.NotBefore.UnixMicro()
+	for _, uri := range certificate.URIs {
+		digits, hasPrefix := strings.CutPrefix(uri.Opaque, issueTimePrefix)
+		stated, err := strconv.ParseInt(digits, 10, 64)
+		if uri.Scheme == issueTimeScheme && hasPrefix && err == nil {
+			issuedAt = stated
+		}
+	}
+	return max(issuedAt, 1)
+}
+
+// SetRevocations replaces the revocations, which ends the contexts of WatchPeer that they cover.
+func (s *Store) SetRevocations(revocations directory.Revocations) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	previous := s.revoked.Load()
+	if !maps.Equal(previous.revocations, revocations) {
+		s.revoked.Store(newRevocationList(revocations))
+		close(previous.replaced)
+	}
+}
+
+// IsPeerRevoked reports whether the other side of a connection has a revoked certificate of a node.
+func (s *Store) IsPeerRevoked(state tls.ConnectionState) bool {
+	identity, err := GetPeerIdentity(state)
+	if err != nil || identity.Role != RoleNode {
+		return false
+	}
+	return s.revoked.Load().revocations.IsRevoked(identity.Name, GetIssueTime(state.VerifiedChains[0][0]))
+}

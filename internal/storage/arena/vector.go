@@ -1,0 +1,76 @@
+package arena
+
+import (
+	"unsafe"
+
+	"github.com/muralto/cutline/internal/platform/cpucache"
+)
+
+// Vector is an append-only array of a pointer-free type. It is one heap slice up to a
+// quarter of a page, and consists of pages beyond that. It is not safe for concurrent
+// use, but a copy of the struct is a prefix that stays readable, during appends to the
+// original, until Release.
+type Vector[T any] struct {
+	memory *Arena
+	length int
+	// small holds the elements while pages is empty.
+	small []T
+	pages []Page
+}
+
+// NewVector returns an empty vector. If expectedLength is large, it starts with a page.
+func NewVector[T any](memory *Arena, expectedLength int) Vector[T] {
+	vector := Vector[T]{memory: memory}
+	if uint(expectedLength) >= getElementsPerPage[T]()/4 {
+		vector.pages = []Page{memory.AllocatePage()}
+	}
+	return vector
+}
+
+// GetLength returns the number of elements.
+func (v *Vector[T]) GetLength() int { return v.length }
+
+// GetElement returns the element at index. The pointer is valid until the next Append.
+func (v *Vector[T]) GetElement(index int) *T {
+	if len(v.pages) == 0 {
+		return &v.small[index]
+	}
+	size := uint(unsafe.Sizeof(v.small[0]))
+	page := v.pages[uint(index)/(PageBytes/size)]
+	return (*T)(unsafe.Pointer(&v.memory.GetBytes(page)[uint(index)%(PageBytes/size)*size]))
+}
+
+// Append adds element at the end.
+func (v *Vector[T]) Append(element T) {
+	elementsPerPage := int(PageBytes / unsafe.Sizeof(element))
+	v.length++
+	if len(v.pages) == 0 && v.length <= elementsPerPage/4 {
+		v.small = append(v.small, element)
+		return
+	}
+	if v.length > len(v.pages)*elementsPerPage {
+		page := v.memory.AllocatePage()
+		copy(GetElements[T](v.memory, page), v.small)
+		v.pages, v.small = append(v.pages, page), nil
+	}
+	*v.GetElement(v.length - 1) = element
+}
+
+// PrefetchEnd prefetches the memory that the next few calls of Append write.
+func (v *Vector[T]) PrefetchEnd() {
+	if len(v.pages) > 0 {
+		page := GetElements[T](v.memory, v.pages[len(v.pages)-1])
+		cpucache.PrefetchSlice(page[v.length-(len(v.pages)-1)*len(page):], 2*cpucache.LineBytes)
+	}
+}
+
+// GetMemoryBytes returns the size of the allocated elements.
+func (v *Vector[T]) GetMemoryBytes() int64 {
+	return int64(len(v.pages))*PageBytes + int64(cap(v.small))*int64(unsafe.Sizeof(v.small[0]))
+}
+
+// Release frees the pages, and empties the vector.
+func (v *Vector[T]) Release() {
+	v.memory.FreePages(v.pages...)
+	*v = Vector[T]{memory: v.memory}
+}

@@ -1,0 +1,180 @@
+package history
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/record"
+	"github.com/muralto/cutline/internal/platform/codec"
+)
+
+// maxRevisionPartBytes is the size at which a page ends within a revision. A small transaction can
+// rewrite or delete any amount of data, so a whole revision may exceed the limit of a peer message.
+const maxRevisionPartBytes = 8 << 20
+
+// ChangeQuery selects the versions of Range, tombstones included, whose revisions are
+// above After.
+type ChangeQuery struct {
+	Range keyspace.Range
+	After int64
+	// A page ends with the first revision at which it has MaxBytes, or within it: see ChangePage.NextKey.
+	MaxBytes int
+	// WithPrevious adds the live record that each version replaced.
+	WithPrevious bool
+	// Buffer, if set, is memory that the page may use for its entries.
+	Buffer []byte
+}
+
+// ChangePage holds the selected versions through Position.
+type ChangePage struct {
+	// Entries is ordered by revision and key, in the format of a chunk. With
+	// ChangeQuery.WithPrevious, each entry is followed by one without a key, whose body
+	// is empty if no record was replaced.
+	Entries  []byte
+	Position int64
+	// HasMore is set if the history continues after Position.
+	HasMore bool
+	// NextKey is set if the page ends within revision Position+1. Entries then ends with the versions of
+	// that revision whose keys are below NextKey, of which there is at least one. A query from NextKey,
+	// after Position and with a MaxBytes of 1, returns the next part of that revision and no other version.
+	NextKey []byte
+}
+
+func appendChangeEntry(entries, key, body []byte) []byte {
+	entries = binary.LittleEndian.AppendUint32(binary.LittleEndian.AppendUint32(entries, uint32(len(key))), uint32(len(body)))
+	return append(append(entries, key...), body...)
+}
+
+// splitChangeEntry splits off the first of entries. It returns false if that is truncated.
+func splitChangeEntry(entries []byte) (key, body, rest []byte, isValid bool) {
+	if len(entries) < entryHeaderBytes {
+		return nil, nil, nil, false
+	}
+	bodyStart := entryHeaderBytes + uint64(binary.LittleEndian.Uint32(entries))
+	end := bodyStart + uint64(binary.LittleEndian.Uint32(entries[4:]))
+	if end > uint64(len(entries)) {
+		return nil, nil, nil, false
+	}
+	return entries[entryHeaderBytes:bodyStart:bodyStart], entries[bodyStart:end:end], entries[end:], true
+}
+
+// CountEntries returns the number of entries of p.
+func (p *ChangePage) CountEntries() (count int) {
+	for _, _, rest, isValid := splitChangeEntry(p.Entries); isValid; _, _, rest, isValid = splitChangeEntry(rest) {
+		count++
+	}
+	return count
+}
+
+// SelectEntries removes, in place, the versions whose keys isSelected rejects. It keeps a truncated
+// remainder, for VisitVersions to report.
+func (p *ChangePage) SelectEntries(withPrevious bool, isSelected func(key []byte) bool) {
+	selected, remaining := p.Entries[:0], p.Entries
+	for {
+		key, _, rest, isValid := splitChangeEntry(remaining)
+		if isValid && withPrevious {
+			_, _, rest, isValid = splitChangeEntry(rest)
+		}
+		if !isValid {
+			p.Entries = append(selected, remaining...)
+			return
+		}
+		if isSelected(key) {
+			selected = append(selected, remaining[:len(remaining)-len(rest)]...)
+		}
+		remaining = rest
+	}
+}
+
+// VisitVersions passes each version to visit, with the record that it replaced or nil.
+// The records are valid only during the call, and their bytes alias Entries.
+func (p *ChangePage) VisitVersions(withPrevious bool, visit func(version, previous *record.Record)) error {
+	var records [2]record.Record
+	for rest := p.Entries; len(rest) > 0; {
+		var key, body, previousBody []byte
+		var isValid bool
+		if key, body, rest, isValid = splitChangeEntry(rest); isValid && withPrevious {
+			_, previousBody, rest, isValid = splitChangeEntry(rest)
+		}
+		if !isValid {
+			return fmt.Errorf("%w: page of %d bytes has a truncated entry", codec.ErrCorrupt, len(p.Entries))
+		}
+		var previous *record.Record
+		err := records[0].DecodeBody(key, body)
+		if err == nil && len(previousBody) > 0 {
+			previous = &records[1]
+			err = previous.DecodeBody(key, previousBody)
+		}
+		if err != nil {
+			return err
+		}
+		visit(&records[0], previous)
+	}
+	return nil
+}
+
+// entryReference is one encoded entry, in the memory of a page or a segment.
+type entryReference struct {
+	revision int64
+	// index is the order in which the entries were appended.
+	index   int
+	encoded []byte
+}
+
+func (e *entryReference) getKey() []byte {
+	key, _, _, _ := splitChangeEntry(e.encoded)
+	return key
+}
+
+// sortEntries replaces the entries of p with the result of appendSortedEntries.
+func (p *ChangePage) sortEntries(maxBytes int) {
+	references := make([]entryReference, 0, p.CountEntries())
+	for remaining := p.Entries; len(remaining) > 0; {
+		_, body, rest, _ := splitChangeEntry(remaining)
+		encoded := remaining[:len(remaining)-len(rest)]
+		references = append(references, entryReference{record.GetRevision(body), len(references), encoded})
+		remaining = rest
+	}
+	p.Entries = make([]byte, 0, len(p.Entries))
+	p.appendSortedEntries(references, maxBytes)
+}
+
+// appendSortedEntries appends references to p, ordered by revision and key, and keeps the last of those
+// with equal revision and key. It lowers Position to the first revision at which p has maxBytes, or
+// ends p within a revision that exceeds maxRevisionPartBytes.
+func (p *ChangePage) appendSortedEntries(references []entryReference, maxBytes int) {
+	slices.SortFunc(references, func(a, b entryReference) int {
+		if a.revision != b.revision {
+			return cmp.Compare(a.revision, b.revision)
+		}
+		return cmp.Or(bytes.Compare(a.getKey(), b.getKey()), cmp.Compare(b.index, a.index))
+	})
+	revisionStart := len(p.Entries)
+	for index, current := range references {
+		switch {
+		case index == 0:
+		case current.revision != references[index-1].revision:
+			if len(p.Entries) >= maxBytes {
+				p.endBefore(current.revision, nil)
+				return
+			}
+			revisionStart = len(p.Entries)
+		case bytes.Equal(current.getKey(), references[index-1].getKey()):
+			continue
+		case len(p.Entries)-revisionStart >= maxRevisionPartBytes:
+			p.endBefore(current.revision, current.getKey())
+			return
+		}
+		p.Entries = append(p.Entries, current.encoded...)
+	}
+}
+
+// endBefore records that p ends before the version of key at revision, or before all of revision if key is nil.
+func (p *ChangePage) endBefore(revision int64, key []byte) {
+	p.Position = revision - 1
+	p.NextKey = bytes.Clone(key)
+}

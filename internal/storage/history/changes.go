@@ -1,0 +1,318 @@
+package history
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"sort"
+
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/record"
+)
+
+const (
+	// maxRecentBytes bounds the entries that ReadRecentChanges passes over.
+	maxRecentBytes = 128 << 10
+	// maxDeltasPerPage bounds the work of a page for a range with few versions.
+	maxDeltasPerPage = 64
+)
+
+// ReadRecentChanges returns the page of query through position, the revision through which
+// every version was appended. It belongs to the event loop, and returns false unless the
+// page is near the end of the active segment.
+func (h *History) ReadRecentChanges(query *ChangeQuery, position int64) (ChangePage, bool) {
+	page := ChangePage{Entries: query.Buffer[:0], Position: position}
+	if query.After >= h.lastRevision {
+		return page, true
+	}
+	if query.WithPrevious || h.active.size == 0 || h.hasInactiveVersionAfter(query.After) {
+		return page, false
+	}
+	start := h.active.findRevision(query.After, h.changeHint)
+	if h.active.isFarFromEnd(start) {
+		return page, false
+	}
+	h.changeHint = h.active.readChanges(start, query, &page)
+	page.HasMore = page.Position < position
+	return page, true
+}
+
+// hasInactiveVersionAfter reports whether a sealed segment or a file has a version above revision.
+func (h *History) hasInactiveVersionAfter(revision int64) bool {
+	if h.active.firstRevision <= revision {
+		return false
+	}
+	// A segment is dropped only after the layout has its delta.
+	h.sealedMutex.Lock()
+	defer h.sealedMutex.Unlock()
+	return len(selectSegmentsAfter(h.sealed, revision)) > 0 || h.layout.Load().headRevision > revision
+}
+
+// changeHint is the address of an entry of the segment with index. It saves a search.
+type changeHint struct {
+	index    *segmentIndex
+	location address
+}
+
+// findRevision returns an address in s before which no revision is above after.
+func (s *segment) findRevision(after int64, hint changeHint) address {
+	getRevision := func(location address) int64 { return s.getEntry(location).revision }
+	if hint.index == s.index && getRevision(hint.location) <= after && int(hint.location>>32)+1 >= len(s.fullChunks) {
+		return hint.location
+	}
+	return address(sort.Search(len(s.fullChunks), func(index int) bool { return getRevision(address(index+1)<<32) > after })) << 32
+}
+
+func (s *segment) isFarFromEnd(start address) bool {
+	size := len(s.lastChunk) - int(uint32(start))
+	for _, chunk := range s.fullChunks[start>>32:] {
+		if size += len(chunk); size > maxRecentBytes {
+			break
+		}
+	}
+	return size > maxRecentBytes
+}
+
+// readChanges appends the selected entries from start on to page. It lowers page.Position
+// if the page is full, and returns the last entry that it has passed.
+func (s *segment) readChanges(start address, query *ChangeQuery, page *ChangePage) changeHint {
+	// The first pass finds the end and the size, so that the second allocates once.
+	var lastRevision int64
+	last, size, hasTies := start, len(page.Entries), false
+	s.visitEntries(start, func(location address, key []byte, revision int64, encoded []byte) bool {
+		if revision > query.After && query.Range.Contains(key) {
+			if revision != lastRevision && size >= query.MaxBytes {
+				page.Position = revision - 1
+				return false
+			}
+			size, lastRevision, hasTies = size+len(encoded), revision, hasTies || revision == lastRevision
+		}
+		last = location
+		return true
+	})
+	remainingBytes := size - len(page.Entries)
+	if remainingBytes > 0 {
+		page.Entries = slices.Grow(page.Entries, min(remainingBytes, maxRevisionPartBytes))
+		var references []entryReference
+		s.visitEntries(start, func(_ address, key []byte, revision int64, encoded []byte) bool {
+			if revision <= query.After || !query.Range.Contains(key) {
+				return true
+			}
+			if hasTies {
+				references = append(references, entryReference{revision, len(references), encoded})
+			} else {
+				page.Entries = append(page.Entries, encoded...)
+			}
+			remainingBytes -= len(encoded)
+			return remainingBytes > 0
+		})
+		page.appendSortedEntries(references, math.MaxInt)
+	}
+	return changeHint{index: s.index, location: last}
+}
+
+// visitEntries visits the entries from start on, in append order, until visit returns false.
+func (c *chunkList) visitEntries(start address, visit func(location address, key []byte, revision int64, encoded []byte) bool) {
+	for location := start; int(location>>32) <= len(c.fullChunks); location = (location>>32 + 1) << 32 {
+		for remaining := c.getBytes(location); len(remaining) > 0; {
+			key, body, rest, _ := splitChangeEntry(remaining)
+			size := len(remaining) - len(rest)
+			if !visit(location, key, record.GetRevision(body), remaining[:size]) {
+				return
+			}
+			location, remaining = location+address(size), rest
+		}
+	}
+}
+
+// ReadChanges returns the first page of query. position is the revision through which every
+// version was appended when the view was created. If a version above query.After may have
+// been collected, it fails with ErrExpired.
+func (v *View) ReadChanges(query ChangeQuery, position int64) (ChangePage, error) {
+	files, err := decodeLayout(v.version.Manifest, v.layout)
+	if err != nil {
+		return ChangePage{}, err
+	}
+	// The page grows by whole deltas and segments, until one of them is cut short.
+	page, part := ChangePage{Position: query.After}, query
+	isFull := func() bool { return len(page.Entries) >= query.MaxBytes/2+1 }
+	deltas := files.deltas[countThrough(files.deltas, query.After):]
+	for index := 0; page.Position < files.headRevision; index++ {
+		if index == len(deltas) || deltas[index].afterRevision > page.Position || !deltas[index].coversRange(query.Range) {
+			return ChangePage{}, fmt.Errorf("%w: changes after revision %d of %v", ErrExpired, page.Position, query.Range)
+		}
+		part.After, part.MaxBytes = page.Position, query.MaxBytes-len(page.Entries)
+		added, err := v.readDeltaChanges(deltas[index], &part)
+		if err != nil {
+			return ChangePage{}, err
+		}
+		page.Position = added.Position
+		page.NextKey = added.NextKey
+		if len(page.Entries) == 0 {
+			page.Entries = added.Entries
+		} else {
+			page.Entries = append(page.Entries, added.Entries...)
+		}
+		if page.Position < deltas[index].revision || isFull() || index+1 == maxDeltasPerPage {
+			return v.finishPage(page, &query, position)
+		}
+	}
+	part.After, part.MaxBytes, page.Position = page.Position, query.MaxBytes, position
+	for _, recent := range selectSegmentsAfter(v.segments, part.After) {
+		if recent.readChanges(recent.findRevision(part.After, changeHint{}), &part, &page); page.Position < position {
+			break
+		}
+	}
+	return v.finishPage(page, &query, position)
+}
+
+func (v *View) finishPage(page ChangePage, query *ChangeQuery, position int64) (_ ChangePage, err error) {
+	if query.WithPrevious {
+		page, err = v.addPreviousRecords(page, query.MaxBytes)
+	}
+	page.HasMore = page.Position < position
+	return page, err
+}
+
+// readDeltaChanges returns the first page of query in delta. A delta is sorted by key, so
+// each page takes one pass over query.Range.
+func (v *View) readDeltaChanges(delta *tableFile, query *ChangeQuery) (ChangePage, error) {
+	input := &fileSource{version: v.version, file: delta, staysOpen: true, blockIndex: -1}
+	defer input.closeSource()
+	page := ChangePage{Position: delta.revision}
+	index, err := input.loadIndex()
+	if err != nil {
+		return page, err
+	}
+	if isSingleKey(query.Range) {
+		if isPossible, err := input.mayContainKey(query.Range.Start); !isPossible {
+			return page, err
+		}
+	}
+	// If writes were uniform over time, this position would fill the page.
+	if rangeBytes := index.getRangeBytes(query.Range); rangeBytes > int64(query.MaxBytes+2*v.history.config.BlockBytes) {
+		span := float64(delta.revision-delta.afterRevision) * float64(query.MaxBytes) / float64(rangeBytes)
+		page.Position = min(page.Position, query.After+1+int64(span))
+		page.Entries = make([]byte, 0, query.MaxBytes*3/2)
+	}
+	// No version of the range is in (page.Position, nextRevision). Once page.NextKey is set, all further
+	// keys are above it, so omitting their versions above page.Position leaves no gap in the last revision.
+	nextRevision, sortBytes := delta.revision+1, 2*query.MaxBytes
+	sortEntries := func() {
+		unsortedPosition := page.Position
+		if page.sortEntries(query.MaxBytes); page.Position < unsortedPosition {
+			nextRevision = page.Position + 1
+		}
+		sortBytes = max(sortBytes, 2*len(page.Entries))
+	}
+	var current entry
+	isValid, err := input.seekEntry(query.Range.Start, math.MaxInt64, &current)
+	for ; isValid && query.Range.EndsAfter(current.key); isValid, err = input.readNextEntry(&current) {
+		if current.revision > page.Position {
+			nextRevision = min(nextRevision, current.revision)
+		} else if current.revision > query.After {
+			if page.Entries = appendChangeEntry(page.Entries, current.key, current.body); len(page.Entries) > sortBytes {
+				sortEntries()
+			}
+		}
+	}
+	sortEntries()
+	page.Position = nextRevision - 1
+	return page, err
+}
+
+// getRangeBytes returns the uncompressed size of the blocks that may hold keys.
+func (x *tableIndex) getRangeBytes(keys keyspace.Range) int64 {
+	end := len(x.blocks)
+	if len(keys.End) > 0 {
+		end = min(end, x.findBlock(keys.End, math.MaxInt64)+1)
+	}
+	return x.getUncompressedStart(end) - x.getUncompressedStart(x.findBlock(keys.Start, math.MaxInt64))
+}
+
+// addPreviousRecords returns page in the format of ChangeQuery.WithPrevious.
+func (v *View) addPreviousRecords(page ChangePage, maxBytes int) (ChangePage, error) {
+	extended := ChangePage{Position: page.Position, NextKey: page.NextKey}
+	var lastRevision int64
+	var revisionStart int
+	var previousBody []byte
+	for key, body, rest, isValid := splitChangeEntry(page.Entries); isValid; key, body, rest, isValid = splitChangeEntry(rest) {
+		revision := record.GetRevision(body)
+		if revision != lastRevision {
+			lastRevision, revisionStart = revision, len(extended.Entries)
+		}
+		if revisionStart >= maxBytes {
+			extended.endBefore(revision, nil)
+			break
+		}
+		if len(extended.Entries)-revisionStart >= maxRevisionPartBytes {
+			extended.endBefore(revision, key)
+			break
+		}
+		previousBody = previousBody[:0]
+		err := v.Read(keyspace.NewKeyRange(key), revision-1, func(previous *record.Record) bool {
+			previousBody = previous.AppendBody(previousBody)
+			return false
+		})
+		if err != nil {
+			return ChangePage{}, err
+		}
+		extended.Entries = appendChangeEntry(appendChangeEntry(extended.Entries, key, body), nil, previousBody)
+	}
+	return extended, nil
+}
+
+// ReadKeyVersions is ReadChanges for a query of one key, but omits what is no longer
+// retained. Of the versions through floor it returns those that are live at floor or at
+// one of the sorted pinned positions.
+func (v *View) ReadKeyVersions(query ChangeQuery, floor int64, pinned []int64, position int64) (ChangePage, error) {
+	files, err := decodeLayout(v.version.Manifest, v.layout)
+	if err != nil {
+		return ChangePage{}, err
+	}
+	floor = min(max(floor, files.getOldestGaplessPosition(query.Range)), position)
+	if query.After >= floor {
+		return v.ReadChanges(query, position)
+	}
+	page, lastRevision := ChangePage{Position: query.After}, query.After
+	pinnedCount := sort.Search(len(pinned), func(index int) bool { return pinned[index] >= floor })
+	for _, retained := range append(pinned[:pinnedCount:pinnedCount], floor) {
+		if retained <= query.After || len(page.Entries) >= query.MaxBytes {
+			continue
+		}
+		page.Position = retained
+		err := v.Read(query.Range, retained, func(live *record.Record) bool {
+			if live.Revision > lastRevision {
+				page.Entries, lastRevision = appendChangeEntry(page.Entries, live.Key, live.AppendBody(nil)), live.Revision
+			}
+			return false
+		})
+		if err != nil && !errors.Is(err, ErrExpired) {
+			return ChangePage{}, err
+		}
+	}
+	if page.Position < floor {
+		page.HasMore = true
+		return page, nil
+	}
+	// The floor keeps rising, so the page must continue beyond it.
+	query.After = floor
+	rest, err := v.ReadChanges(query, position)
+	rest.Entries = append(page.Entries, rest.Entries...)
+	return rest, err
+}
+
+// getOldestGaplessPosition returns the lowest position at which key, a range of one key, is
+// readable, and after which none of its versions was collected.
+func (l *layout) getOldestGaplessPosition(key keyspace.Range) int64 {
+	oldest := l.headRevision
+	for index := len(l.deltas) - 1; index >= 0 && l.deltas[index].revision >= oldest && l.deltas[index].coversRange(key); index-- {
+		oldest = min(oldest, l.deltas[index].afterRevision)
+	}
+	if _, isReadable := l.findChain(key, oldest); isReadable {
+		return oldest
+	}
+	later := l.bases[countThrough(l.bases, oldest):]
+	return later[slices.IndexFunc(later, func(base *tableFile) bool { return base.coversRange(key) })].revision
+}

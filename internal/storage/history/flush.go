@@ -1,0 +1,114 @@
+package history
+
+import (
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/storage/checkpoint"
+)
+
+// Flush is a capture of the unflushed versions. It needs no release if it never runs.
+type Flush struct {
+	history  *History
+	revision int64
+	keys     keyspace.Range
+}
+
+// StartFlush captures everything that was appended, and declares the history
+// complete through revision, which must not be below any earlier revision.
+func (h *History) StartFlush(revision int64) *Flush {
+	if revision < max(h.lastRevision, h.sealedRevision) {
+		panic(fmt.Sprintf("history %v: flush through revision %d after revision %d and a flush through %d",
+			h.config.Range, revision, h.lastRevision, h.sealedRevision))
+	}
+	h.sealedRevision = revision
+	h.sealActiveSegment()
+	return &Flush{history: h, revision: revision, keys: h.ownedKeys}
+}
+
+func (h *History) sealActiveSegment() {
+	h.sealedMutex.Lock()
+	defer h.sealedMutex.Unlock()
+	if h.active.size > 0 {
+		h.sealed = append(slices.Clip(h.sealed), h.active)
+		h.sealedBytes.Add(int64(h.active.size))
+		h.active = segment{}
+	}
+}
+
+// retainSealedThrough returns the sealed segments through revision, which the caller
+// must release.
+func (h *History) retainSealedThrough(revision int64) []segment {
+	h.sealedMutex.Lock()
+	defer h.sealedMutex.Unlock()
+	segments := h.sealed[:len(h.sealed)-len(selectSegmentsAfter(h.sealed, revision))]
+	retainSegments(segments...)
+	return segments
+}
+
+// Run writes the delta, then stores it atomically with metadata and the caller's
+// state. After an error the versions stay in memory, and the next flush covers them.
+func (f *Flush) Run(metadata checkpoint.Metadata, state io.WriterTo) error {
+	h := f.history
+	h.flushMutex.Lock()
+	defer h.flushMutex.Unlock()
+	previous := h.layout.Load().progress
+	if f.revision < previous.flushedRevision {
+		return fmt.Errorf("flush through revision %d follows a flush through %d", f.revision, previous.flushedRevision)
+	}
+	// The segments are retained first: if Close has dropped them, prepareWrite fails.
+	captured := h.retainSealedThrough(f.revision)
+	defer releaseSegments(captured...)
+	if err := h.prepareWrite(); err != nil {
+		return err
+	}
+	next := progress{headRevision: previous.headRevision, flushedRevision: f.revision}
+	inlineState, files, err := h.writeState(state)
+	if err != nil {
+		return fmt.Errorf("write the state at revision %d: %w", f.revision, err)
+	}
+	if segments := selectSegmentsAfter(captured, previous.headRevision); len(segments) > 0 {
+		next.headRevision = segments[len(segments)-1].lastRevision
+		delta := description{afterRevision: previous.headRevision, revision: next.headRevision}
+		file, err := h.writeFile(delta, filePart{keys: f.keys, sources: listSegmentSources(segments)})
+		if err != nil {
+			h.config.Store.DiscardFiles(files)
+			return fmt.Errorf("flush through revision %d: %w", f.revision, err)
+		}
+		files = append(files, file)
+	}
+	err = h.updateManifest(func(manifest *checkpoint.Manifest) {
+		manifest.Metadata = metadata
+		manifest.State = next.encodeState(inlineState)
+		manifest.Files = append(slices.DeleteFunc(manifest.Files, isStateFile), files...)
+	})
+	if err != nil {
+		return fmt.Errorf("flush through revision %d: %w", f.revision, err)
+	}
+	h.storedKeys.Store(&f.keys)
+	h.dropSegments(next.headRevision)
+	return nil
+}
+
+// selectSegmentsAfter returns the suffix of segments that is newer than revision.
+func selectSegmentsAfter(segments []segment, revision int64) []segment {
+	for len(segments) > 0 && segments[0].lastRevision <= revision {
+		segments = segments[1:]
+	}
+	return segments
+}
+
+func (h *History) dropSegments(headRevision int64) {
+	h.sealedMutex.Lock()
+	remaining := selectSegmentsAfter(h.sealed, headRevision)
+	dropped := h.sealed[:len(h.sealed)-len(remaining)]
+	for _, flushed := range dropped {
+		h.sealedBytes.Add(-int64(flushed.size))
+	}
+	// A new array lets the collector free the dropped segments.
+	h.sealed = append([]segment(nil), remaining...)
+	h.sealedMutex.Unlock()
+	releaseSegments(dropped...)
+}

@@ -1,0 +1,279 @@
+package history
+
+import (
+	"math"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/muralto/cutline/internal/model/cut"
+	"github.com/muralto/cutline/internal/model/keyspace"
+)
+
+// All sizes in this file are uncompressed, so the schedule does not depend on how well values compress.
+
+const (
+	// A merge has between minMergeInputs and maxOpenFiles deltas, of at most
+	// maxMergeBytes in total. The deltas of a busy cell are too large for it.
+	minMergeInputs = 4
+	maxMergeBytes  = 32 << 20
+
+	// A cell whose live table has loadGrowthFactor times the size of its base counts as newly loaded.
+	loadGrowthFactor = 4
+
+	// A base that only frees space is written once the floor is this far (in
+	// revisions, which are microseconds) beyond the base or the pin: a minute, or as
+	// long as the rewrite takes at 64 kB/s. That bounds the I/O of a quiet cell.
+	minRewriteAge     = 60_000_000
+	rewriteAgePerByte = 16
+	// lowSpaceAgeFactor shortens both while space is low: to 3 s, and 1.25 MB/s.
+	lowSpaceAgeFactor = 20
+)
+
+// job is one step of maintenance: it merges inputs, if any, into output, and drops
+// obsolete in the same manifest update.
+type job struct {
+	// inputs are in key order.
+	inputs   []chain
+	output   description
+	obsolete []*tableFile
+}
+
+// planner chooses the next job for one layout.
+type planner struct {
+	*layout
+	config *Config
+	// keys is the stored range, and spans divide it so that no file covers only a part of a span.
+	keys         keyspace.Range
+	spans        []cut.Span
+	highestFloor int64
+	liveBytes    int64
+	// head is the chain of all keys at the head.
+	head chain
+}
+
+func (h *History) newPlanner(files *layout, retention *cut.Retention) *planner {
+	p := &planner{layout: files, config: &h.config, keys: h.GetStoredRange(), liveBytes: h.liveBytes.Load()}
+	p.head, _ = files.findHeadChain()
+	p.highestFloor = retention.GetFloor(p.keys)
+	for _, span := range retention.ListSpans(p.keys) {
+		for _, span.Keys = range span.Keys.Divide(files.boundaries) {
+			p.spans = append(p.spans, span)
+		}
+	}
+	return p
+}
+
+// planJob returns the most urgent job, or nil. Dropping files comes first, because
+// it is the one job that a nearly full disk allows.
+func (p *planner) planJob() *job {
+	obsolete, narrowing := p.planCollection()
+	if len(obsolete) > 0 {
+		return &job{obsolete: obsolete}
+	}
+	if p.isBaseDue(p.head) && !p.isHeadMostlyLive() {
+		return p.newBaseJob(p.headRevision, p.head)
+	}
+	if narrowing != nil {
+		return narrowing
+	}
+	for _, plan := range []func() *job{p.planFloorBase, p.planNarrowFloorBase, p.planPinBase, p.planHeadMerge, p.planNarrowMerge} {
+		if next := plan(); next != nil {
+			return next
+		}
+	}
+	return nil
+}
+
+// isBaseDue reports whether the deltas of c have outgrown its base.
+func (p *planner) isBaseDue(c chain) bool {
+	deltaBytes := sumUncompressedSizes(c.deltas)
+	return deltaBytes >= p.config.MinBaseIntervalBytes && (c.base == nil || deltaBytes >= c.base.getBaseIntervalBytes())
+}
+
+// isHeadMostlyLive reports whether the deltas of the head have mostly added keys, as in a load,
+// and are still few enough to read (journal/bulk-writes.md).
+func (p *planner) isHeadMostlyLive() bool {
+	return len(p.head.deltas) < maxOpenFiles && sumUncompressedSizes(p.head.listFiles()) < p.getLiveLimitBytes()
+}
+
+// getLiveLimitBytes returns the size below which the head is mostly live. A cell that was filled after its last
+// base has a pseudorandom factor in [1, 2). Without it, all cells of one load would write their first bases at the
+// same time, as soon as a few of their keys are overwritten (journal/pacing.md).
+func (p *planner) getLiveLimitBytes() int64 {
+	hasGrown := p.head.base == nil || p.head.base.getUncompressedSize() < p.liveBytes/loadGrowthFactor
+	if !hasGrown {
+		return p.liveBytes
+	}
+	return p.liveBytes * (100 + int64(xxh3.Hash(p.keys.Start)%100)) / 100
+}
+
+// getBaseIntervalBytes returns the size of the deltas after which the base f is replaced:
+// its own size, times a pseudorandom factor in [0.6, 1.4). The factor keeps cells with
+// equal sizes and write rates from writing their bases at the same time.
+func (f *tableFile) getBaseIntervalBytes() int64 {
+	return f.getUncompressedSize() * (60 + int64(f.indexChecksum%80)) / 100
+}
+
+func sumUncompressedSizes(files []*tableFile) (size int64) {
+	for _, file := range files {
+		size += file.getUncompressedSize()
+	}
+	return size
+}
+
+func (p *planner) newBaseJob(revision int64, inputs ...chain) *job {
+	return p.newJob(description{isBase: true, revision: revision}, inputs)
+}
+
+// newJob returns a job whose output covers the stored keys of inputs.
+func (p *planner) newJob(output description, inputs []chain) *job {
+	next := &job{output: output}
+	var coverage keyspace.Set
+	for _, input := range inputs {
+		if input.keys = input.keys.Intersect(p.keys); !input.keys.IsEmpty() {
+			coverage, next.inputs = coverage.Append(input.keys), append(next.inputs, input)
+		}
+	}
+	if next.output.coverage = coverage; coverage.ContainsRange(p.keys) {
+		next.output.coverage = nil
+	}
+	return next
+}
+
+// isWorthRewriting reports whether a chain has been stale for long enough.
+func (c chain) isWorthRewriting(age int64) bool {
+	return len(c.deltas) > 0 && age >= minRewriteAge && age >= rewriteAgePerByte*sumUncompressedSizes(c.listFiles())
+}
+
+// isFloorBaseDue reports whether a base at floor would free versions of atFloor, its chain.
+func (p *planner) isFloorBaseDue(atFloor chain, floor int64) bool {
+	ageFactor := int64(1)
+	if p.config.IsSpaceLow != nil && p.config.IsSpaceLow() {
+		ageFactor = lowSpaceAgeFactor
+	}
+	return len(atFloor.deltas) > 0 && atFloor.deltas[0].revision <= floor &&
+		atFloor.isWorthRewriting(min(floor-atFloor.getBaseRevision(), math.MaxInt64/ageFactor)*ageFactor)
+}
+
+// planFloorBase frees the superseded versions of a cell whose deltas take too long
+// to outgrow its newest base.
+func (p *planner) planFloorBase() *job {
+	atFloor, _ := p.findChain(keyspace.Range{}, p.highestFloor)
+	if atFloor.base == p.head.base && p.isFloorBaseDue(atFloor, p.highestFloor) {
+		return p.newBaseJob(min(p.highestFloor, p.headRevision), atFloor)
+	}
+	return nil
+}
+
+// planNarrowFloorBase is planFloorBase for the keys with a longer window than others, whose
+// floor may never reach a base, because planCollection drops most of their bases.
+func (p *planner) planNarrowFloorBase() *job {
+	var inputs []chain
+	var floor int64
+	for _, span := range p.spans {
+		if span.Floor == p.highestFloor || len(inputs) > 0 && span.Floor != floor {
+			continue
+		}
+		atFloor, _ := p.findChain(span.Keys, span.Floor)
+		if atFloor.base == p.head.base || !p.isFloorBaseDue(atFloor, span.Floor) {
+			continue
+		}
+		// A base that the floor is about to reach frees the same versions without a rewrite.
+		later, _ := p.findChain(span.Keys, span.Floor+min(span.Floor-atFloor.getBaseRevision(), p.highestFloor-span.Floor)/2)
+		if later.base == atFloor.base {
+			inputs, floor = append(inputs, atFloor), span.Floor
+		}
+	}
+	if len(inputs) == 0 {
+		return nil
+	}
+	return p.newBaseJob(min(floor, p.headRevision), inputs...)
+}
+
+// planPinBase replaces the chain of an old pin with one base. Positions that share a
+// base keep doing so, because a base for each would need more space, not less.
+func (p *planner) planPinBase() *job {
+	var inputs []chain
+	var chosen int64
+	for _, span := range p.spans {
+		for index, position := range span.Pinned {
+			if len(inputs) > 0 && position != chosen {
+				continue
+			}
+			atPin, _ := p.findChain(span.Keys, position)
+			sharesBase := func(other int64) bool {
+				atOther, isComplete := p.findChain(span.Keys, other)
+				return isComplete && atOther.base == atPin.base
+			}
+			if atPin.isWorthRewriting(span.Floor-position) && !sharesBase(span.Floor) &&
+				(index == 0 || !sharesBase(span.Pinned[index-1])) && (index+1 == len(span.Pinned) || !sharesBase(span.Pinned[index+1])) {
+				inputs, chosen = append(inputs, atPin), position
+			}
+		}
+	}
+	if len(inputs) == 0 {
+		return nil
+	}
+	return p.newBaseJob(chosen, inputs...)
+}
+
+// planHeadMerge merges adjacent deltas after the newest base.
+func (p *planner) planHeadMerge() *job {
+	deltas := p.head.deltas
+	if len(deltas) > 0 && deltas[0].afterRevision < p.head.getBaseRevision() {
+		// Extending this delta would keep its versions from before the base for longer.
+		deltas = deltas[1:]
+	}
+	return p.planDeltaMerge(deltas)
+}
+
+// planNarrowMerge merges adjacent deltas that cover the same part of the keys, and have
+// no base between them.
+func (p *planner) planNarrowMerge() *job {
+	for start, end := 0, 1; start < len(p.deltas); start, end = end, end+1 {
+		first := p.deltas[start]
+		if first.coverage == nil {
+			continue
+		}
+		baseCount := countThrough(p.bases, first.afterRevision)
+		for end < len(p.deltas) && p.deltas[end].afterRevision == p.deltas[end-1].revision &&
+			p.deltas[end].coverage.Equal(first.coverage) && countThrough(p.bases, p.deltas[end].revision-1) == baseCount {
+			end++
+		}
+		if next := p.planDeltaMerge(p.deltas[start:end]); next != nil {
+			return next
+		}
+	}
+	return nil
+}
+
+// planDeltaMerge merges some of deltas, which are adjacent and have the same coverage. An
+// older delta joins only if it is at most twice as large as the newer inputs together, so
+// a version is rewritten O(log n) times.
+func (p *planner) planDeltaMerge(deltas []*tableFile) *job {
+	for end := len(deltas); end >= minMergeInputs; end-- {
+		start, size := end-1, deltas[end-1].getUncompressedSize()
+		for start > 0 && end-start < maxOpenFiles &&
+			deltas[start-1].getUncompressedSize() <= min(2*size, maxMergeBytes-size) {
+			start--
+			size += deltas[start].getUncompressedSize()
+		}
+		if merged := deltas[start:end]; len(merged) >= minMergeInputs {
+			output := description{afterRevision: merged[0].afterRevision, revision: deltas[end-1].revision}
+			return p.newRewriteJob(output, merged[0].getCoverage(), merged)
+		}
+	}
+	return nil
+}
+
+// newRewriteJob returns a job that replaces files with one that has their versions of keys.
+func (p *planner) newRewriteJob(output description, keys keyspace.Set, files []*tableFile) *job {
+	var inputs []chain
+	for _, part := range keys {
+		inputs = append(inputs, chain{keys: part, deltas: files})
+	}
+	next := p.newJob(output, inputs)
+	next.obsolete = slices.Clone(files)
+	return next
+}

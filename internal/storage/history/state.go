@@ -1,0 +1,74 @@
+package history
+
+import (
+	"io"
+
+	"github.com/muralto/cutline/internal/storage/checkpoint"
+)
+
+// stateWriter receives the caller's state. A small state is part of the manifest. A
+// large one is a file of its own, which later manifest updates need not rewrite.
+type stateWriter struct {
+	config *Config
+	inline []byte
+	file   *checkpoint.FileWriter
+}
+
+func (w *stateWriter) Write(data []byte) (_ int, err error) {
+	if w.file == nil {
+		if len(w.inline)+len(data) <= w.config.MaxInlineStateBytes {
+			w.inline = append(w.inline, data...)
+			return len(data), nil
+		}
+		if w.file, err = w.config.Store.CreateFile(); err != nil {
+			return 0, err
+		}
+		if _, err := w.file.Write(w.inline); err != nil {
+			return 0, err
+		}
+	}
+	return w.file.Write(data)
+}
+
+// writeState returns state either as bytes for the manifest, or as one durable file.
+func (h *History) writeState(state io.WriterTo) (inline []byte, files []checkpoint.File, err error) {
+	writer := &stateWriter{config: &h.config}
+	_, err = state.WriteTo(writer)
+	if writer.file == nil {
+		return writer.inline, nil, err
+	}
+	defer writer.file.Abort()
+	if err != nil {
+		return nil, nil, err
+	}
+	file, err := writer.file.Finish(nil)
+	return nil, []checkpoint.File{file}, err
+}
+
+// isStateFile reports whether file holds the caller's state. Bases and deltas have
+// descriptions.
+func isStateFile(file checkpoint.File) bool { return len(file.Description) == 0 }
+
+// ReadState returns the caller's state as of the last successful flush. The result
+// must not be modified.
+func (h *History) ReadState() ([]byte, error) {
+	version := h.config.Store.Acquire()
+	defer version.Release()
+	files, err := decodeLayout(version.Manifest, h.layout.Load())
+	if err != nil {
+		return nil, err
+	}
+	if files.stateFile == nil {
+		return files.inlineState, nil
+	}
+	return version.ReadFile(files.stateFile.Number)
+}
+
+// GetStateBytes returns the size of the caller's state as of the last successful flush.
+func (h *History) GetStateBytes() int {
+	files := h.layout.Load()
+	if files.stateFile == nil {
+		return len(files.inlineState)
+	}
+	return int(files.stateFile.Size)
+}

@@ -1,0 +1,109 @@
+package history
+
+import (
+	"bytes"
+	"encoding/binary"
+	"sync"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/record"
+	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/platform/compression"
+	"github.com/muralto/cutline/internal/storage/checkpoint"
+)
+
+// filePart selects the versions of keys in sources, which hold no resources before their first use.
+type filePart struct {
+	keys    keyspace.Range
+	sources []source
+}
+
+// writeFile merges parts, which are in key order, into a durable base or delta.
+func (h *History) writeFile(content description, parts ...filePart) (checkpoint.File, error) {
+	file, err := h.config.Store.CreateFile()
+	if err != nil {
+		return checkpoint.File{}, err
+	}
+	defer file.Abort()
+	writer := tableWriterPool.Get().(*tableWriter)
+	defer tableWriterPool.Put(writer)
+	writer.block, writer.blockEntries, writer.keyHashes = writer.block[:0], writer.blockEntries[:0], writer.keyHashes[:0]
+	writer.savedBytes = 0
+	writeEntry := func(current *entry) (bool, error) {
+		if content.isBase && record.IsTombstone(current.body) {
+			return true, nil
+		}
+		if !content.isBase && (len(writer.keyHashes) == 0 || !bytes.Equal(current.key, writer.lastKey)) {
+			writer.keyHashes = append(writer.keyHashes, xxh3.Hash(current.key))
+		}
+		if writer.appendEntry(current); len(writer.block) < h.config.BlockBytes {
+			return true, nil
+		}
+		if h.isClosed.Load() {
+			return false, checkpoint.ErrClosed
+		}
+		return true, writer.writeBlock(file)
+	}
+	for index := 0; index < len(parts) && err == nil; index++ {
+		err = mergeSources(parts[index].sources, selection{keys: parts[index].keys, position: content.revision, isNewestOnly: content.isBase}, writeEntry)
+	}
+	if err == nil {
+		err = writer.writeBlock(file)
+	}
+	if err == nil {
+		writer.filter = buildFilter(writer.filter, writer.keyHashes)
+		writer.index = append(codec.AppendBytes(writer.index[:0], writer.filter), writer.blockEntries...)
+		_, err = file.Write(writer.index)
+	}
+	if err != nil {
+		return checkpoint.File{}, err
+	}
+	content.indexBytes, content.indexChecksum = int64(len(writer.index)), xxh3.Hash(writer.index)
+	content.savedBytes = writer.savedBytes
+	return file.Finish(content.encodeDescription())
+}
+
+// tableWriter encodes the blocks and the index of a file.
+type tableWriter struct {
+	block      []byte
+	compressed compression.Buffer
+	// savedBytes is what compression has saved in the blocks written so far.
+	savedBytes int64
+	// index is built from the three fields that follow it.
+	index, blockEntries []byte
+	keyHashes           []uint64
+	filter              keyFilter
+	// lastKey and lastRevision are those of the last entry of block.
+	lastKey      []byte
+	lastRevision int64
+}
+
+var tableWriterPool = sync.Pool{New: func() any { return new(tableWriter) }}
+
+func (w *tableWriter) appendEntry(added *entry) {
+	sharedLength := 0
+	if len(w.block) > 0 {
+		sharedLength = keyspace.GetCommonPrefixLength(w.lastKey, added.key)
+	}
+	suffix := added.key[sharedLength:]
+	block := binary.AppendUvarint(binary.AppendUvarint(w.block, uint64(sharedLength)), uint64(len(suffix)))
+	block = append(binary.AppendUvarint(block, uint64(len(added.body))), suffix...)
+	w.block = append(block, added.body...)
+	w.lastKey, w.lastRevision = append(w.lastKey[:sharedLength], suffix...), added.revision
+}
+
+func (w *tableWriter) writeBlock(file *checkpoint.FileWriter) error {
+	if len(w.block) == 0 {
+		return nil
+	}
+	stored, _ := w.compressed.CompressBlock(w.block)
+	savedBytes := len(w.block) - len(stored)
+	w.savedBytes += int64(savedBytes)
+	checksum := xxh3.Hash(stored)
+	w.blockEntries = appendIndexEntry(w.blockEntries, w.lastKey, w.lastRevision, len(stored), savedBytes, checksum)
+	_, err := file.Write(stored)
+	w.block = w.block[:0]
+	return err
+}

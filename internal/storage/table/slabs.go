@@ -1,0 +1,220 @@
+package table
+
+import (
+	"math/bits"
+	"slices"
+	"unsafe"
+
+	"github.com/muralto/cutline/internal/model/record"
+	"github.com/muralto/cutline/internal/storage/arena"
+)
+
+const (
+	// Slot sizes are multiples of 16 bytes up to 256, and have 16 steps per power of
+	// two above that, so rounding wastes 3% on average.
+	classStepBits    = 4
+	minClassStepBits = 4
+	// Larger slots would waste too much of a page, so each is a heap slab of its own.
+	maxPagedSlotBytes = arena.PageBytes / 8
+	// A class starts with heap slabs of doubling sizes, which keeps small tables small.
+	maxSmallSlabBytes = arena.PageBytes / 4
+	// A class has at most maxHoleCount holes, and one for every slotsPerHole slots.
+	maxHoleCount = 32
+	slotsPerHole = 64
+
+	heapSlabFlag     = 1 << 31
+	sliceHeaderBytes = int64(unsafe.Sizeof([]byte(nil)))
+)
+
+// recordID identifies a record while its key exists. 0 is not an ID.
+type recordID = uint32
+
+// location is the address of a slot. For an unused ID, slab is the next unused ID.
+type location struct {
+	// slab is an arena.Page, or heapSlabFlag and an index in recordStore.heapSlabs.
+	slab       uint32
+	offset     uint16
+	classIndex uint16
+}
+
+// sizeClass is a nearly dense sequence of equal slots. A few free slots are kept as
+// holes for the next allocations, and any other is filled with the last slot. Free
+// space is therefore bounded whatever the history of sizes.
+type sizeClass struct {
+	// slotCount includes the holes, which have the ID 0.
+	slotCount uint32
+	// usedBytes is the size of the slots in the last slab, which is never empty.
+	usedBytes uint32
+	holes     []location
+	slabs     []uint32
+}
+
+// recordStore owns the slabs and resolves record IDs.
+type recordStore struct {
+	memory  *arena.Arena
+	classes []sizeClass
+	// The location of an ID is at index ID-1.
+	locations     arena.Vector[location]
+	firstUnusedID recordID
+	// heapSlabs is nil at unusedHeapIndexes.
+	heapSlabs         [][]byte
+	unusedHeapIndexes []uint32
+	slabBytes         int64
+}
+
+func newRecordStore(memory *arena.Arena) recordStore {
+	return recordStore{memory: memory, locations: arena.NewVector[location](memory, 0)}
+}
+
+func getClassIndex(size int) uint16 {
+	shift := max(bits.Len(uint(size-1))-classStepBits-1, minClassStepBits)
+	return uint16((shift-minClassStepBits)<<classStepBits + (size-1)>>shift)
+}
+
+func getSlotBytes(classIndex uint16) uint32 {
+	doublingCount := max(classIndex>>classStepBits, 1) - 1
+	return uint32(classIndex-doublingCount<<classStepBits+1) << (doublingCount + minClassStepBits)
+}
+
+func (s *recordStore) getSlab(slab uint32) []byte {
+	if slab&heapSlabFlag != 0 {
+		return s.heapSlabs[slab&^heapSlabFlag]
+	}
+	return s.memory.GetBytes(arena.Page(slab))
+}
+
+func (s *recordStore) getSlotAt(address location) []byte {
+	return s.getSlab(address.slab)[address.offset:][:getSlotBytes(address.classIndex)]
+}
+
+func (s *recordStore) getLocation(id recordID) *location { return s.locations.GetElement(int(id - 1)) }
+
+func (s *recordStore) getSlot(id recordID) []byte { return s.getSlotAt(*s.getLocation(id)) }
+
+func (s *recordStore) getKey(id recordID) []byte { return decodeKey(s.getSlot(id)) }
+
+func (s *recordStore) addRecord(row *record.Record) recordID {
+	address := s.allocateSlot(getClassIndex(getEncodedSize(row)))
+	id := s.firstUnusedID
+	if id != 0 {
+		unused := s.getLocation(id)
+		s.firstUnusedID, *unused = unused.slab, address
+	} else {
+		s.locations.Append(address)
+		id = recordID(s.locations.GetLength())
+	}
+	encodeSlot(s.getSlotAt(address), id, row)
+	return id
+}
+
+func (s *recordStore) replaceRecord(id recordID, row *record.Record) {
+	address := s.getLocation(id)
+	if classIndex := getClassIndex(getEncodedSize(row)); classIndex != address.classIndex {
+		s.freeSlot(*address)
+		*address = s.allocateSlot(classIndex)
+	}
+	encodeSlot(s.getSlotAt(*address), id, row)
+}
+
+func (s *recordStore) removeRecord(id recordID) {
+	address := s.getLocation(id)
+	s.freeSlot(*address)
+	*address, s.firstUnusedID = location{slab: s.firstUnusedID}, id
+}
+
+func (s *recordStore) allocateSlot(classIndex uint16) location {
+	for len(s.classes) <= int(classIndex) {
+		s.classes = append(s.classes, sizeClass{})
+	}
+	class, slotBytes := &s.classes[classIndex], getSlotBytes(classIndex)
+	if last := len(class.holes) - 1; last >= 0 {
+		address := class.holes[last]
+		class.holes = class.holes[:last]
+		return address
+	}
+	if len(class.slabs) == 0 || int(class.usedBytes+slotBytes) > len(s.getSlab(class.slabs[len(class.slabs)-1])) {
+		class.slabs, class.usedBytes = append(class.slabs, s.allocateSlab(int(slotBytes), int(class.slotCount))), 0
+	}
+	class.slotCount++
+	class.usedBytes += slotBytes
+	return class.getLastLocation(classIndex)
+}
+
+func (c *sizeClass) getLastLocation(classIndex uint16) location {
+	return location{slab: c.slabs[len(c.slabs)-1], offset: uint16(c.usedBytes - getSlotBytes(classIndex)), classIndex: classIndex}
+}
+
+func (s *recordStore) freeSlot(address location) {
+	class := &s.classes[address.classIndex]
+	encodeID(s.getSlotAt(address), 0)
+	class.holes = append(class.holes, address)
+	for len(class.holes) > min(maxHoleCount, int(class.slotCount/slotsPerHole)) {
+		s.removeLastSlot(class, address.classIndex)
+	}
+}
+
+// removeLastSlot shortens class by one hole.
+func (s *recordStore) removeLastSlot(class *sizeClass, classIndex uint16) {
+	lastLocation, holeIndex := class.getLastLocation(classIndex), len(class.holes)-1
+	lastSlot := s.getSlotAt(lastLocation)
+	if id := decodeID(lastSlot); id != 0 {
+		copy(s.getSlotAt(class.holes[holeIndex]), lastSlot)
+		*s.getLocation(id) = class.holes[holeIndex]
+	} else {
+		holeIndex = slices.Index(class.holes, lastLocation)
+	}
+	class.holes = slices.Delete(class.holes, holeIndex, holeIndex+1)
+	class.slotCount--
+	if class.usedBytes -= uint32(len(lastSlot)); class.usedBytes > 0 {
+		return
+	}
+	s.freeSlab(lastLocation.slab)
+	if class.slabs = class.slabs[:len(class.slabs)-1]; len(class.slabs) > 0 {
+		class.usedBytes = uint32(len(s.getSlab(class.slabs[len(class.slabs)-1])) / len(lastSlot) * len(lastSlot))
+	}
+}
+
+// allocateSlab returns the next slab of a class with slotCount slots of slotBytes.
+func (s *recordStore) allocateSlab(slotBytes, slotCount int) uint32 {
+	size := slotBytes
+	if slotBytes <= maxPagedSlotBytes {
+		if size *= max(slotCount, 1); size > maxSmallSlabBytes {
+			s.slabBytes += arena.PageBytes
+			return uint32(s.memory.AllocatePage())
+		}
+	}
+	index := uint32(len(s.heapSlabs))
+	if last := len(s.unusedHeapIndexes) - 1; last >= 0 {
+		index, s.unusedHeapIndexes = s.unusedHeapIndexes[last], s.unusedHeapIndexes[:last]
+	} else {
+		s.heapSlabs = append(s.heapSlabs, nil)
+	}
+	// Grow exposes the allocator's rounding as capacity, for slabBytes.
+	s.heapSlabs[index] = slices.Grow([]byte(nil), size)[:size]
+	s.slabBytes += int64(cap(s.heapSlabs[index]))
+	return index | heapSlabFlag
+}
+
+func (s *recordStore) freeSlab(slab uint32) {
+	s.slabBytes -= int64(cap(s.getSlab(slab)))
+	if index := slab &^ heapSlabFlag; index != slab {
+		s.heapSlabs[index], s.unusedHeapIndexes = nil, append(s.unusedHeapIndexes, index)
+	} else {
+		s.memory.FreePages(arena.Page(slab))
+	}
+}
+
+func (s *recordStore) getMemoryBytes() int64 {
+	return s.slabBytes + s.locations.GetMemoryBytes() +
+		int64(cap(s.classes))*int64(unsafe.Sizeof(sizeClass{})) + int64(cap(s.heapSlabs))*sliceHeaderBytes
+}
+
+func (s *recordStore) releaseMemory() {
+	for _, class := range s.classes {
+		for _, slab := range class.slabs {
+			s.freeSlab(slab)
+		}
+	}
+	s.locations.Release()
+	*s = newRecordStore(s.memory)
+}

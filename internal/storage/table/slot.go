@@ -1,0 +1,82 @@
+package table
+
+import (
+	"encoding/binary"
+	"math/bits"
+
+	"github.com/muralto/cutline/internal/model/record"
+)
+
+// A slot holds a fixed header, the key, the version and the principal as varints,
+// and the value. These are the offsets of the header fields and of the key.
+const (
+	idOffset             = 0
+	valueLengthOffset    = 4
+	revisionOffset       = 8
+	createRevisionOffset = 16
+	keyLengthOffset      = 24
+	keyOffset            = 26
+)
+
+// sourceRevisionFlag is set in the value length if the source revision follows the value.
+const (
+	sourceRevisionFlag  = 1 << 31
+	sourceRevisionBytes = 8
+)
+
+func getEncodedSize(row *record.Record) int {
+	size := keyOffset + len(row.Key) + getVarintSize(row.Version) + getVarintSize(uint64(row.Principal)) + len(row.Value)
+	if row.SourceRevision != 0 {
+		size += sourceRevisionBytes
+	}
+	return size
+}
+
+func getVarintSize(value uint64) int { return (bits.Len64(value|1) + 6) / 7 }
+
+func encodeSlot(slot []byte, id recordID, row *record.Record) {
+	encodeID(slot, id)
+	binary.LittleEndian.PutUint32(slot[valueLengthOffset:], uint32(len(row.Value)))
+	binary.LittleEndian.PutUint64(slot[revisionOffset:], uint64(row.Revision))
+	binary.LittleEndian.PutUint64(slot[createRevisionOffset:], uint64(row.CreateRevision))
+	binary.LittleEndian.PutUint16(slot[keyLengthOffset:], uint16(len(row.Key)))
+	offset := keyOffset + copy(slot[keyOffset:], row.Key)
+	offset += binary.PutUvarint(slot[offset:], row.Version)
+	offset += binary.PutUvarint(slot[offset:], uint64(row.Principal))
+	offset += copy(slot[offset:], row.Value)
+	if row.SourceRevision != 0 {
+		binary.LittleEndian.PutUint32(slot[valueLengthOffset:], uint32(len(row.Value))|sourceRevisionFlag)
+		binary.LittleEndian.PutUint64(slot[offset:], uint64(row.SourceRevision))
+	}
+}
+
+func encodeID(slot []byte, id recordID) { binary.LittleEndian.PutUint32(slot[idOffset:], id) }
+
+func decodeID(slot []byte) recordID { return binary.LittleEndian.Uint32(slot[idOffset:]) }
+
+func decodeKey(slot []byte) []byte {
+	end := keyOffset + int(binary.LittleEndian.Uint16(slot[keyLengthOffset:]))
+	return slot[keyOffset:end:end]
+}
+
+func decodeSlot(slot []byte, row *record.Record) {
+	key := decodeKey(slot)
+	offset := keyOffset + len(key)
+	version, size := binary.Uvarint(slot[offset:])
+	offset += size
+	principal, size := binary.Uvarint(slot[offset:])
+	offset += size
+	valueLength := binary.LittleEndian.Uint32(slot[valueLengthOffset:])
+	end := offset + int(valueLength&^sourceRevisionFlag)
+	*row = record.Record{
+		Key:            key,
+		Value:          slot[offset:end:end],
+		Revision:       int64(binary.LittleEndian.Uint64(slot[revisionOffset:])),
+		CreateRevision: int64(binary.LittleEndian.Uint64(slot[createRevisionOffset:])),
+		Version:        version,
+		Principal:      uint32(principal),
+	}
+	if valueLength&sourceRevisionFlag != 0 {
+		row.SourceRevision = int64(binary.LittleEndian.Uint64(slot[end:]))
+	}
+}

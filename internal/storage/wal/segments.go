@@ -1,0 +1,321 @@
+package wal
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/platform/durable"
+)
+
+const segmentSuffix = ".segment"
+
+// segmentSet owns the files of a log. The segments that the manifest covers are in
+// use, and every other segment file is a spare.
+type segmentSet struct {
+	fileSystem vfs.FS
+	directory  string
+	manifest   manifest
+	// spares holds the numbers in the names of the spare files.
+	spares []uint64
+	// isDiskFull is set from a failed allocation until space may be available.
+	isDiskFull bool
+
+	// file is the segment with fileNumber, open for writing, or nil.
+	file       vfs.File
+	fileNumber uint64
+	isDirty    bool
+}
+
+func createSegmentSet(fileSystem vfs.FS, directory string, sectorsPerSegment uint64) (*segmentSet, error) {
+	s := &segmentSet{fileSystem: fileSystem, directory: directory, spares: []uint64{2},
+		manifest: manifest{sectorsPerSegment: sectorsPerSegment, lastSegment: 1}}
+	if err := fileSystem.RemoveAll(directory); err != nil {
+		return nil, err
+	}
+	if err := durable.CreateDirectory(fileSystem, directory); err != nil {
+		return nil, err
+	}
+	for _, number := range []uint64{1, 2} {
+		if err := s.allocateFile(number); err != nil {
+			return nil, err
+		}
+	}
+	if err := durable.SyncDirectory(fileSystem, directory); err != nil {
+		return nil, err
+	}
+	return s, durable.WriteFile(fileSystem, s.getManifestPath(), formatVersion, s.manifest.encodePayload())
+}
+
+// openSegmentSet reads the manifest and checks that the segments in use have their
+// full size. It changes no file.
+func openSegmentSet(fileSystem vfs.FS, directory string) (*segmentSet, error) {
+	s := &segmentSet{fileSystem: fileSystem, directory: directory}
+	payload, err := durable.ReadFile(fileSystem, s.getManifestPath(), formatVersion)
+	if err != nil {
+		return nil, classifyMissing(err)
+	}
+	if s.manifest, err = decodeManifest(payload); err != nil {
+		return nil, err
+	}
+	for number := s.getFirstNumber(); number <= s.manifest.lastSegment; number++ {
+		info, err := fileSystem.Stat(s.getPath(number))
+		if err != nil {
+			return nil, classifyMissing(err)
+		}
+		if info.Size() != s.getSegmentBytes() {
+			return nil, fmt.Errorf("%w: %s has %d bytes, expected %d",
+				codec.ErrCorrupt, s.getPath(number), info.Size(), s.getSegmentBytes())
+		}
+	}
+	return s, nil
+}
+
+func classifyMissing(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("%w: %w", codec.ErrCorrupt, err)
+	}
+	return err
+}
+
+func isNoSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+func (s *segmentSet) getManifestPath() string {
+	return s.fileSystem.PathJoin(s.directory, manifestName)
+}
+
+func (s *segmentSet) getPath(number uint64) string {
+	return s.fileSystem.PathJoin(s.directory, fmt.Sprintf("%012d%s", number, segmentSuffix))
+}
+
+func (s *segmentSet) getSegmentBytes() int64 {
+	return int64(s.manifest.sectorsPerSegment) * sectorBytes
+}
+
+// getNumber returns the number of the segment that holds position.
+func (s *segmentSet) getNumber(position uint64) uint64 {
+	return position/s.manifest.sectorsPerSegment + 1
+}
+
+// getOffset returns the byte offset of position in its segment.
+func (s *segmentSet) getOffset(position uint64) int64 {
+	return int64(position%s.manifest.sectorsPerSegment) * sectorBytes
+}
+
+func (s *segmentSet) getFirstNumber() uint64 { return s.getNumber(s.manifest.start.position) }
+
+func (s *segmentSet) getUsedBytes() int64 {
+	return int64(s.manifest.lastSegment-s.getFirstNumber()+1) * s.getSegmentBytes()
+}
+
+// getAllocatedEnd returns the position up to which the log can grow without
+// allocating disk space.
+func (s *segmentSet) getAllocatedEnd() uint64 {
+	return s.manifest.getEnd() + uint64(len(s.spares))*s.manifest.sectorsPerSegment
+}
+
+func (s *segmentSet) storeManifest(next manifest) error {
+	if err := next.overwriteFile(s.fileSystem, s.getManifestPath()); err != nil {
+		return err
+	}
+	s.manifest = next
+	return nil
+}
+
+// allocateFile durably gives the unused segment with number its full size and
+// reserves its disk space. It creates the file if necessary, and writes only its
+// last sector.
+func (s *segmentSet) allocateFile(number uint64) error {
+	file, err := s.fileSystem.OpenReadWrite(s.getPath(number), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	if err = file.Preallocate(0, s.getSegmentBytes()); err == nil || errors.Is(err, errors.ErrUnsupported) {
+		if _, err = file.WriteAt(make([]byte, sectorBytes), s.getSegmentBytes()-sectorBytes); err == nil {
+			err = file.Sync()
+		}
+	}
+	return errors.Join(err, file.Close())
+}
+
+// addSpare makes the unused segment with number a spare. On a full disk it removes
+// the file instead.
+func (s *segmentSet) addSpare(number uint64) (isAdded bool, err error) {
+	if err = s.allocateFile(number); err == nil {
+		s.spares = append(s.spares, number)
+		return true, nil
+	}
+	if isNoSpace(err) {
+		if err = s.fileSystem.Remove(s.getPath(number)); errors.Is(err, fs.ErrNotExist) {
+			err = nil
+		}
+	}
+	return false, err
+}
+
+// createSpare adds a new file to the spares, or sets isDiskFull.
+func (s *segmentSet) createSpare() error {
+	number := s.manifest.lastSegment + 1
+	for slices.Contains(s.spares, number) {
+		number++
+	}
+	isAdded, err := s.addSpare(number)
+	s.isDiskFull = !isAdded
+	return err
+}
+
+func (s *segmentSet) ensureSpare() error {
+	if len(s.spares) > 0 {
+		return nil
+	}
+	return s.createSpare()
+}
+
+// adoptSpares finds the spares that an earlier process left. A crash may have
+// interrupted their allocation, so it is repeated.
+func (s *segmentSet) adoptSpares() error {
+	names, err := s.fileSystem.List(s.directory)
+	if err != nil {
+		return err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		digits, isSegment := strings.CutSuffix(name, segmentSuffix)
+		number, err := strconv.ParseUint(digits, 10, 64)
+		if !isSegment || err != nil || number >= s.getFirstNumber() && number <= s.manifest.lastSegment {
+			continue
+		}
+		if _, err := s.addSpare(number); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// extendSegments puts segments into use until they cover the positions below end. It
+// returns false if the disk is full.
+func (s *segmentSet) extendSegments(end uint64) (hasSpace bool, err error) {
+	if end <= s.manifest.getEnd() {
+		return true, nil
+	}
+	for s.getAllocatedEnd() < end {
+		if err := s.createSpare(); err != nil || s.isDiskFull {
+			return false, err
+		}
+	}
+	next := s.manifest
+	next.lastSegment = s.getNumber(end - 1)
+	for number := s.manifest.lastSegment + 1; number <= next.lastSegment; number++ {
+		if slices.Contains(s.spares, number) {
+			continue
+		}
+		index := slices.IndexFunc(s.spares, func(spare uint64) bool {
+			return spare <= s.manifest.lastSegment || spare > next.lastSegment
+		})
+		if err := s.fileSystem.Rename(s.getPath(s.spares[index]), s.getPath(number)); isNoSpace(err) {
+			return false, nil
+		} else if err != nil {
+			return false, err
+		}
+		s.spares[index] = number
+	}
+	s.spares = slices.DeleteFunc(s.spares, func(spare uint64) bool {
+		return spare > s.manifest.lastSegment && spare <= next.lastSegment
+	})
+	if err := durable.SyncDirectory(s.fileSystem, s.directory); err != nil {
+		return false, err
+	}
+	return true, s.storeManifest(next)
+}
+
+// truncateSegments turns the segments before start into spares. It then deletes spares
+// until one remains, or the others and the segments in use fit in retainedBytes.
+func (s *segmentSet) truncateSegments(start location, retainedBytes int64) error {
+	oldFirst, newFirst := s.getFirstNumber(), s.getNumber(start.position)
+	if newFirst == oldFirst {
+		return nil
+	}
+	next := s.manifest
+	next.start = start
+	if err := s.storeManifest(next); err != nil {
+		return err
+	}
+	if s.fileNumber < newFirst {
+		if err := s.closeFile(); err != nil {
+			return err
+		}
+	}
+	for number := oldFirst; number < newFirst; number++ {
+		s.spares = append(s.spares, number)
+	}
+	s.isDiskFull = false
+	for len(s.spares) > 1 && s.getUsedBytes()+int64(len(s.spares)-1)*s.getSegmentBytes() > retainedBytes {
+		if err := s.fileSystem.Remove(s.getPath(s.spares[0])); err != nil {
+			return err
+		}
+		s.spares = s.spares[1:]
+	}
+	return nil
+}
+
+// writeSectors writes sectors at position. They are durable after syncFile.
+func (s *segmentSet) writeSectors(position uint64, sectors []byte) error {
+	for len(sectors) > 0 {
+		if err := s.selectFile(s.getNumber(position)); err != nil {
+			return err
+		}
+		offset := s.getOffset(position)
+		size := min(int64(len(sectors)), s.getSegmentBytes()-offset)
+		s.isDirty = true
+		if _, err := s.file.WriteAt(sectors[:size], offset); err != nil {
+			return err
+		}
+		position, sectors = position+uint64(size/sectorBytes), sectors[size:]
+	}
+	return nil
+}
+
+// selectFile opens the segment with number, after syncing the previous one.
+func (s *segmentSet) selectFile(number uint64) error {
+	if s.file != nil && s.fileNumber == number {
+		return nil
+	}
+	if err := errors.Join(s.syncFile(), s.closeFile()); err != nil {
+		return err
+	}
+	file, err := s.fileSystem.OpenReadWrite(s.getPath(number), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	s.file, s.fileNumber = file, number
+	return nil
+}
+
+func (s *segmentSet) syncFile() error {
+	if !s.isDirty {
+		return nil
+	}
+	s.isDirty = false
+	if err := s.file.SyncData(); err != nil {
+		return fmt.Errorf("sync %s: %w", s.getPath(s.fileNumber), err)
+	}
+	return nil
+}
+
+func (s *segmentSet) closeFile() error {
+	if s.file == nil {
+		return nil
+	}
+	file := s.file
+	s.file, s.isDirty = nil, false
+	return file.Close()
+}

@@ -1,0 +1,218 @@
+package bench
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/muralto/cutline/internal/tools/workload"
+)
+
+const (
+	// minWakeupInterval separates the wake-ups of a worker, each of which costs as much as
+	// several requests. The resulting send delay is part of the measured latency.
+	minWakeupInterval = 200 * time.Microsecond
+	// maxSleep bounds how long a worker overlooks the end of its context.
+	maxSleep = 50 * time.Millisecond
+)
+
+// worker issues requests on one goroutine, and collects their measurements from any.
+type worker struct {
+	generator *generator
+	random    *rand.Rand
+	// ratePerWeight converts a weight to requests/s of this worker.
+	ratePerWeight float64
+	nextWriteID   uint64
+	index         int
+	// In a closed loop, ownedSlotCount and releasedSlotCount add up to the number of requests
+	// that may start, and slotReleases signals that the latter has left 0. It is nil in an open loop.
+	ownedSlotCount    int64
+	releasedSlotCount atomic.Int64
+	slotReleases      chan struct{}
+	// issueMutex guards random, nextWriteID and the weights of the classes, which hold until
+	// weightsEnd, in a closed loop.
+	issueMutex  sync.Mutex
+	weights     []float64
+	weightSum   float64
+	weightsEnd  time.Duration
+	outstanding sync.WaitGroup
+
+	mutex        sync.Mutex
+	measurements Measurements
+}
+
+func newWorker(g *generator, index int, rate float64, inFlight int) *worker {
+	spec := g.run.options.Workload
+	stream := uint64(g.region)<<48 | uint64(g.stripe)<<24 | uint64(index)
+	w := &worker{
+		generator:     g,
+		index:         index,
+		random:        rand.New(rand.NewPCG(uint64(spec.Seed), stream)),
+		ratePerWeight: rate / spec.GetWeight(),
+		// An unseeded origin keeps write IDs unique across workers and runs.
+		nextWriteID: workload.FirstRunWriteID + rand.Uint64N(1<<63),
+	}
+	if inFlight > 0 {
+		w.ownedSlotCount, w.slotReleases = int64(inFlight), make(chan struct{}, 1)
+	}
+	return w
+}
+
+// issueRequests returns at the end of the run, once all requests have finished.
+func (w *worker) issueRequests(ctx context.Context) {
+	if w.slotReleases == nil {
+		w.runOpenLoop(ctx)
+	} else {
+		w.runClosedLoop(ctx)
+	}
+	if ctx.Err() == nil {
+		w.outstanding.Wait()
+	}
+}
+
+// runOpenLoop merges one Poisson process per class. After each sleep it issues all
+// arrivals that are due, so the timer's granularity does not limit the rate.
+func (w *worker) runOpenLoop(ctx context.Context) {
+	run, classes := w.generator.run, w.generator.classes
+	arrivals := make([]time.Duration, len(classes))
+	for index, class := range classes {
+		arrivals[index] = w.drawArrival(class, 0)
+	}
+	timer := newSleeper(run.options.UsesKernelTimer)
+	defer timer.closeTimer()
+	var lastWakeup time.Duration
+	for ctx.Err() == nil {
+		arrival := slices.Min(arrivals)
+		if arrival >= run.end {
+			return
+		}
+		now := run.getElapsed()
+		if now < arrival {
+			timer.sleepFor(min(max(arrival, lastWakeup+minWakeupInterval)-now, maxSleep))
+			lastWakeup = run.getElapsed()
+			continue
+		}
+		index := slices.Index(arrivals, arrival)
+		w.startRequest(classes[index], arrival, now)
+		arrivals[index] = w.drawArrival(classes[index], arrival)
+	}
+}
+
+// drawArrival returns the arrival of class that follows previous, or the end of the
+// run. Poisson arrivals are memoryless, so the draw restarts at each phase boundary.
+func (w *worker) drawArrival(class *classState, previous time.Duration) time.Duration {
+	for runEnd := w.generator.run.end; previous < runEnd; {
+		rateFactor, phaseEnd := class.keys.FindPhase(previous)
+		phaseEnd = min(phaseEnd, runEnd)
+		if rate := w.ratePerWeight * class.arrivalWeight * rateFactor; rate > 0 {
+			if gap := w.random.ExpFloat64() / rate * float64(time.Second); gap < float64(phaseEnd-previous) {
+				return previous + time.Duration(gap+0.5)
+			}
+		}
+		previous = phaseEnd
+	}
+	return previous
+}
+
+// runClosedLoop starts a request whenever one has finished. Phases change only the
+// proportions of the classes.
+func (w *worker) runClosedLoop(ctx context.Context) {
+	run, classes := w.generator.run, w.generator.classes
+	w.weights = make([]float64, len(classes))
+	for ctx.Err() == nil {
+		now, nextChange := run.getElapsed(), run.end
+		if now >= run.end {
+			return
+		}
+		w.issueMutex.Lock()
+		w.weightSum = 0
+		for index, class := range classes {
+			rateFactor, phaseEnd := class.keys.FindPhase(now)
+			w.weights[index], nextChange = class.arrivalWeight*rateFactor, min(nextChange, phaseEnd)
+			w.weightSum += w.weights[index]
+		}
+		w.weightsEnd = nextChange
+		w.issueMutex.Unlock()
+		if w.weightSum == 0 {
+			sleepUntil(ctx, run.start.Add(nextChange))
+			continue
+		}
+		for isCurrent := true; isCurrent && w.acquireSlot(ctx); {
+			w.issueMutex.Lock()
+			isCurrent = w.useSlot()
+			w.issueMutex.Unlock()
+		}
+	}
+}
+
+// useSlot starts a request of a closed loop, or releases the slot and returns false if the
+// weights have ended. It requires issueMutex.
+func (w *worker) useSlot() bool {
+	run := w.generator.run
+	now := run.getElapsed()
+	if now >= w.weightsEnd || w.weightSum == 0 || run.trafficContext.Err() != nil {
+		w.releaseSlot()
+		return false
+	}
+	w.startRequest(w.generator.classes[drawIndex(w.random, w.weights, w.weightSum)], now, now)
+	return true
+}
+
+// reuseSlot starts the next request of a closed loop in the callback of the last one, whose
+// core has the state of the connection in its cache. The lock also prevents recursion.
+func (w *worker) reuseSlot() {
+	if w.slotReleases == nil || !w.issueMutex.TryLock() {
+		w.releaseSlot()
+		return
+	}
+	defer w.issueMutex.Unlock()
+	w.useSlot()
+}
+
+// acquireSlot returns false if ctx has ended.
+func (w *worker) acquireSlot(ctx context.Context) bool {
+	for w.ownedSlotCount == 0 {
+		if w.ownedSlotCount = w.releasedSlotCount.Swap(0); w.ownedSlotCount == 0 {
+			select {
+			case <-w.slotReleases:
+			case <-ctx.Done():
+				return false
+			}
+		}
+	}
+	w.ownedSlotCount--
+	return ctx.Err() == nil
+}
+
+func (w *worker) releaseSlot() {
+	if w.slotReleases != nil && w.releasedSlotCount.Add(1) == 1 {
+		select {
+		case w.slotReleases <- struct{}{}:
+		default:
+		}
+	}
+}
+
+// drawConnection returns the connection of a random client. The workers of a closed loop
+// divide the connections among them, because they would otherwise contend for each.
+func (w *worker) drawConnection() Connection {
+	g := w.generator
+	if w.slotReleases == nil || len(g.connections) < len(g.workers) {
+		return g.connections[w.random.IntN(g.clientCount)/g.run.options.Workload.ClientsPerConnection]
+	}
+	return g.connections[w.index+len(g.workers)*w.random.IntN(getShare(len(g.connections), len(g.workers), w.index))]
+}
+
+// drawIndex returns an index in proportion to its weight; weightSum is above 0.
+func drawIndex(random *rand.Rand, weights []float64, weightSum float64) (drawn int) {
+	remainder := random.Float64() * weightSum
+	for index, weight := range weights {
+		if weight > 0 && remainder >= 0 {
+			drawn, remainder = index, remainder-weight
+		}
+	}
+	return drawn
+}

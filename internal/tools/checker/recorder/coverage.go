@@ -1,0 +1,35 @@
+package recorder
+
+import (
+	"context"
+	"time"
+
+	"github.com/muralto/cutline/internal/tools/checker"
+)
+
+// maxExtension bounds WaitForCoverage.
+const maxExtension = 30 * time.Second
+
+// NewMinimumCounts requires count successful requests of each type that a Recorder sends.
+func NewMinimumCounts(count int) map[string]int {
+	return checker.AddRowsMinimumCounts(checker.AddTxnMinimumCounts(checker.AddFeedMinimumCounts(checker.NewMinimumCounts(count), count), count), count)
+}
+
+// WaitForCoverage lets the clients run until the history has minimumCounts, so that a short
+// run on a slow machine is not inconclusive for lack of a rare request. It returns at once if
+// even the puts fall short, because the run then says nothing about the faults.
+func (r *Recorder) WaitForCoverage(ctx context.Context, minimumCounts map[string]int) {
+	ctx, cancel := context.WithTimeout(ctx, maxExtension)
+	defer cancel()
+	for ; ctx.Err() == nil; sleepWithContext(ctx, burstInterval) {
+		r.mutex.Lock()
+		counts, isCovered := checker.CountRequests(&r.history), true
+		r.mutex.Unlock()
+		for name, minimum := range minimumCounts {
+			isCovered = isCovered && counts[name] >= minimum
+		}
+		if isCovered || counts["put/ok"] < minimumCounts["put/ok"] {
+			return
+		}
+	}
+}

@@ -1,0 +1,191 @@
+package recorder
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/tools/checker"
+)
+
+// FinalClient is the name of the client of the final reads.
+const FinalClient = "final"
+
+const (
+	finalRetryInterval = 250 * time.Millisecond
+	// The final reads cover this many cells at a time, or a tenth of the cells if that is more.
+	finalConcurrency = 16
+)
+
+// Finish stops the workload and waits for the cluster to recover. It then lists all
+// keys of the run, scans them on every replica, and deletes the run's pins and rules. If that
+// does not succeed within Config.RecoveryTimeout, the history has a failure.
+func (r *Recorder) Finish(ctx context.Context) *checker.History {
+	r.stopWorkload()
+	r.workers.Wait()
+	ctx, cancel := context.WithTimeout(ctx, r.config.RecoveryTimeout)
+	defer cancel()
+	endpoints := slices.Clone(r.config.Endpoints)
+	for _, region := range slices.Sorted(maps.Keys(r.endpointsByRegion)) {
+		endpoints = append(endpoints, r.listEndpoints(region)...)
+	}
+	finalClient, err := client.New(client.Config{Endpoints: endpoints, TLS: r.config.TLS})
+	if err != nil {
+		r.addFailure(err)
+		return &r.history
+	}
+	defer finalClient.Close() //nolint:errcheck // no request is in flight
+	w := &worker{Recorder: r, name: FinalClient, client: finalClient}
+	// Through one node, the reads of each replica would connect it to the whole cluster.
+	byRegion := map[string]*worker{}
+	for region, regional := range r.endpointsByRegion {
+		regionalClient, err := client.New(client.Config{Endpoints: slices.Concat(regional, endpoints), TLS: r.config.TLS})
+		if err != nil {
+			r.addFailure(err)
+			return &r.history
+		}
+		defer regionalClient.Close() //nolint:errcheck // no request is in flight
+		byRegion[region] = &worker{Recorder: r, name: FinalClient, client: regionalClient}
+	}
+
+	isDone := make([]bool, len(r.cells))
+	for err = w.readFinalState(ctx, byRegion, isDone); err != nil; {
+		sleepWithContext(ctx, finalRetryInterval)
+		if ctx.Err() != nil {
+			r.addFailure(fmt.Errorf("the cluster did not recover within %v: %w", r.config.RecoveryTimeout, err))
+			break
+		}
+		// An attempt that the timeout interrupts does not show the cause.
+		if latestErr := w.readFinalState(ctx, byRegion, isDone); latestErr == nil || ctx.Err() == nil {
+			err = latestErr
+		}
+	}
+	for _, name := range slices.Clone(r.pins.undeletedNames) {
+		w.deletePin(ctx, name) // pinTTL removes it if this fails
+	}
+	for _, prefix := range slices.Clone(r.windows.undeletedPrefixes) {
+		w.deleteWindowRule(ctx, prefix) // A rule that remains keeps only keys of the run, and the cut log.
+	}
+	w.deleteRules(ctx)
+	w.deleteMoveRules(ctx)
+	return &r.history
+}
+
+// CheckRecovered returns an error unless the root and every cell have a leader, all
+// their replicas are on live nodes, and no cell has a replica that is catching up or must move.
+func CheckRecovered(status *cutlinev1.Status) error {
+	isLive := map[string]bool{}
+	for _, node := range status.Nodes {
+		isLive[node.Name] = isLive[node.Name] || node.Live
+	}
+	isHealthy := func(leader string, replicas []string) bool {
+		return isLive[leader] && !slices.ContainsFunc(replicas, func(name string) bool { return !isLive[name] })
+	}
+	for _, cell := range status.Cells {
+		if !isHealthy(cell.Leader, cell.Replicas) || cell.State != cutlinev1.CellState_CELL_STATE_HEALTHY {
+			return fmt.Errorf("cell %d has leader %q, replicas %v and learners %v; node liveness is %v",
+				cell.Id, cell.Leader, cell.Replicas, cell.Learners, isLive)
+		}
+	}
+	if root := status.Root; !isHealthy(root.GetLeader(), root.GetReplicas()) {
+		return fmt.Errorf("the root has leader %q and replicas %v; node liveness is %v", root.GetLeader(), root.GetReplicas(), isLive)
+	}
+	return nil
+}
+
+// readFinalState makes one attempt for each cell that isDone does not mark yet. The
+// listing comes first, because lost writes can be found without full recovery.
+func (w *worker) readFinalState(ctx context.Context, byRegion map[string]*worker, isDone []bool) error {
+	listErr := w.runForCells(func(_ int, cell *cellKeys) error { return w.listCell(ctx, cell) })
+	attemptCtx, cancel := context.WithTimeout(ctx, cutlinev1.DefaultTimeout)
+	defer cancel()
+	cut := w.getLatestCut(attemptCtx)
+	status, err := w.client.GetStatus(attemptCtx)
+	if err = errors.Join(listErr, err); err != nil {
+		return err
+	}
+	if err := CheckRecovered(status); err != nil {
+		return err
+	}
+	if cut.Outcome != checker.OutcomeOK || cut.Watermark < w.highestRevision {
+		return fmt.Errorf("the latest cut (outcome %s) has watermark %d, below the last write at %d", cut.Outcome, cut.Watermark, w.highestRevision)
+	}
+	return w.runForCells(func(index int, cell *cellKeys) error {
+		if isDone[index] {
+			return nil
+		}
+		err := cmp.Or(byRegion[cell.region], w).scanCells(ctx, cell, cut, status)
+		isDone[index] = err == nil
+		return err
+	})
+}
+
+func (r *Recorder) runForCells(run func(index int, cell *cellKeys) error) error {
+	var group errgroup.Group
+	group.SetLimit(max(finalConcurrency, len(r.cells)/10))
+	for index, cell := range r.cells {
+		group.Go(func() error { return run(index, cell) })
+	}
+	return group.Wait()
+}
+
+// listCell continues the linearizable listing of the keys in cell.
+func (w *worker) listCell(ctx context.Context, cell *cellKeys) error {
+	for keys := &cell.unlisted; keys.Start != keys.End; {
+		if err := ctx.Err(); err != nil {
+			return err
+		}
+		operation := w.executeRequest(&cutlinev1.Operation{
+			Type: cutlinev1.OperationType_OPERATION_TYPE_LIST, Key: []byte(keys.Start), End: []byte(keys.End),
+		}, requestTimeout)
+		if operation.Outcome != checker.OutcomeOK {
+			return fmt.Errorf("list %q: %s", cell.prefix, operation.Error)
+		}
+		keys.Start = string(operation.End)
+	}
+	return nil
+}
+
+// scanCells calls scanReplicas for each cell of status that has some of the keys in original.
+func (w *worker) scanCells(ctx context.Context, original *cellKeys, cut *checker.CutObservation, status *cutlinev1.Status) error {
+	keys := keyspace.NewPrefixRange([]byte(original.prefix))
+	for _, cell := range status.Cells {
+		if part := keys.Intersect(keyspace.Range{Start: cell.Start, End: cell.End}); !part.IsEmpty() {
+			if err := w.scanReplicas(ctx, client.Between(string(part.Start), string(part.End)), cut, cell.Replicas); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// scanReplicas scans keys on each replica: at cut, as of its watermark, and at the oldest pin of all keys.
+func (w *worker) scanReplicas(ctx context.Context, keys client.Range, cut *checker.CutObservation, replicas []string) error {
+	targets := []snapshotTarget{{cut: cut.Number}, {asOf: cut.Watermark}}
+	for _, pin := range w.pins.live {
+		if !pin.target.isLimited && pin.record.LiveUntil > w.getTimestamp() {
+			targets = append(targets, pin.target)
+			break
+		}
+	}
+	if len(replicas) == 0 {
+		return fmt.Errorf("the status names no replica for %q", keys.Start)
+	}
+	for _, target := range targets {
+		for _, replica := range replicas {
+			if read := w.scanSnapshot(ctx, target, keys, replica, 0); read.Outcome != checker.OutcomeOK {
+				return fmt.Errorf("scan %q at %v on replica %s: %s", keys, target.getSnapshot(), replica, read.Error)
+			}
+		}
+	}
+	return nil
+}

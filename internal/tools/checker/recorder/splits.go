@@ -1,0 +1,41 @@
+package recorder
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/muralto/cutline/internal/tools/checker"
+)
+
+// runSplitStep splits a cell among the keys that are in use, if a split is due.
+func (w *worker) runSplitStep(ctx context.Context) checker.Outcome {
+	if w.splitAttemptCount >= w.config.SplitCount || time.Since(w.startTime) < time.Duration(w.splitAttemptCount+1)*w.config.SplitInterval {
+		sleepWithContext(ctx, retryInterval)
+		return checker.OutcomeOK
+	}
+	cell := chooseElement(w.random, w.cells)
+	w.mutex.Lock()
+	key := chooseElement(w.random, cell.group.keys[:]).key
+	// Transactions need their key group in one cell.
+	if slices.ContainsFunc(w.txnCells, func(other *txnCell) bool { return other.cellKeys == cell }) {
+		key = cell.formatGroupPrefix(cell.group.number + w.random.IntN(2))
+	}
+	w.mutex.Unlock()
+	id, err := w.client.SplitCell(ctx, key)
+	// A split with an unknown outcome counts, so that a run never adds more cells than configured.
+	if checker.ClassifyError(err) != checker.OutcomeRefused {
+		w.splitAttemptCount++
+	}
+	if err == nil {
+		w.splitCount.Add(1)
+		if repeatedID, err := w.client.SplitCell(ctx, key); err == nil && repeatedID != id {
+			w.addFailure(fmt.Errorf("two splits at %q returned the cells %d and %d", key, id, repeatedID))
+		}
+	}
+	return checker.ClassifyError(err)
+}
+
+// GetSplitCount returns the number of confirmed splits.
+func (r *Recorder) GetSplitCount() int { return int(r.splitCount.Load()) }

@@ -1,0 +1,91 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
+)
+
+// setGrant returns the nodes that have not confirmed the change.
+func setGrant(c *Cluster, gateway *Node, level cutlinev1.AccessLevel) (pendingNodes []string) {
+	request := &cutlinev1.UpdateAccessRequest{Grants: []*cutlinev1.Grant{{Principal: "dns", Level: level}}}
+	c.requireSuccess(Await(c, func(done func(error)) {
+		gateway.GetRunning().UpdateAccess(directory.AdminPrincipalID, request, 10*time.Second, func(response *cutlinev1.UpdateAccessResponse, err error) {
+			pendingNodes = response.GetPendingNodes()
+			done(err)
+		})
+	}))
+	return pendingNodes
+}
+
+func hasGrant(checked *Node) bool {
+	principal := checked.GetRunning().GetDirectory().Access.GetPrincipal(directory.GetPrincipalID(0))
+	return principal != nil && len(principal.Grants) > 0
+}
+
+func startAndWait(c *Cluster, started *Node) {
+	started.Start()
+	c.WaitUntil(time.Second, started.Identity.Name+" runs", func() bool { return started.GetRunning() != nil })
+}
+
+func TestConfirmedRevocationSurvivesPowerLoss(t *testing.T) {
+	t.Parallel()
+	c := StartCluster(t, Config{Seed: 1})
+	c.StartLoad(100 * time.Millisecond)
+	for _, level := range []cutlinev1.AccessLevel{cutlinev1.AccessLevel_ACCESS_LEVEL_WRITE, cutlinev1.AccessLevel_ACCESS_LEVEL_NONE} {
+		if pendingNodes := setGrant(c, c.Nodes[1], level); len(pendingNodes) > 0 {
+			c.Failf("nodes %v have not confirmed level %v", pendingNodes, level)
+		}
+		for _, victim := range c.Nodes {
+			victim.PowerLoss()
+		}
+		// Each node starts alone, so it has only its own disk.
+		for _, victim := range c.Nodes {
+			if startAndWait(c, victim); hasGrant(victim) != (level != cutlinev1.AccessLevel_ACCESS_LEVEL_NONE) {
+				c.Failf("%s has lost the change to level %v", victim.Identity.Name, level)
+			}
+			victim.Kill()
+		}
+		restartNodes(c.Nodes...)
+		c.WaitUntil(RecoveryTimeout, "the cluster has recovered", c.IsHealthy)
+	}
+	finishUnderLoad(c)
+}
+
+func TestNodeThatMissedRevocationCatchesUp(t *testing.T) {
+	for _, isRootDown := range []bool{false, true} {
+		t.Run(fmt.Sprint("isRootDown=", isRootDown), func(t *testing.T) {
+			t.Parallel()
+			c := StartCluster(t, Config{Seed: 1, NodesPerRegion: 5})
+			c.StartLoad(100 * time.Millisecond)
+			rootNodes := c.ListReplicaNodes(directory.RootGroupID)
+			victim := excludeNodes(c.ListRegionNodes(1), rootNodes...)[0]
+			setGrant(c, c.Nodes[0], cutlinev1.AccessLevel_ACCESS_LEVEL_WRITE)
+			victim.Kill()
+			if pendingNodes := setGrant(c, c.Nodes[0], cutlinev1.AccessLevel_ACCESS_LEVEL_NONE); !slices.Equal(pendingNodes, []string{victim.Identity.Name}) {
+				c.Failf("the pending nodes are %v; expected %s", pendingNodes, victim.Identity.Name)
+			}
+			if isRootDown {
+				for _, killed := range rootNodes {
+					killed.Kill()
+				}
+			}
+			if startAndWait(c, victim); !hasGrant(victim) {
+				c.Failf("%s starts without the revoked grant", victim.Identity.Name)
+			}
+			isCaughtUp := false
+			victim.GetRunning().CatchUpDirectory(func() {
+				if isCaughtUp = true; hasGrant(victim) {
+					c.Failf("%s has caught up, but has the revoked grant", victim.Identity.Name)
+				}
+			})
+			c.WaitUntil(10*time.Second, "the node has caught up", func() bool { return isCaughtUp })
+			c.Heal()
+			finishUnderLoad(c)
+		})
+	}
+}

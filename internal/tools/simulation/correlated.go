@@ -1,0 +1,173 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/tools/checker"
+)
+
+// A correlated fault is a sequence of faults and requests against the replicas of one
+// cell, which independent faults almost never produce. It starts on a healthy cluster,
+// and leaves the verdict to the invariants and the checker.
+var correlatedFaults = []struct {
+	name   string
+	inject func(i *injector, target faultTarget)
+}{
+	{"power_loss_before_fsync", (*injector).cutPowerBeforeSync},
+	{"resumed_leader", (*injector).resumeDeposedLeader},
+	{"move_behind_stale_replica", (*injector).moveBehindStaleReplica},
+	{"retry_across_split", (*injector).retryAcrossSplit},
+	{"majority_old_copy", func(i *injector, target faultTarget) { i.loseMajorityWrites(target, false) }},
+	{"majority_rollback", func(i *injector, target faultTarget) { i.loseMajorityWrites(target, true) }},
+}
+
+const (
+	correlatedFaultCount = 3
+	// witnessDelay exceeds the time in which every peer saves a node's WAL sequence.
+	witnessDelay = 1500 * time.Millisecond
+)
+
+// faultTarget is a cell, with its followers in random order.
+type faultTarget struct {
+	key       string
+	leader    *Node
+	followers []*Node
+	cell      directory.GroupID
+	// voters is sorted.
+	voters []directory.ReplicaID
+}
+
+func (i *injector) runCorrelatedFaults() {
+	i.StartLoad(randomLoadDelay)
+	i.overwriteLargeValue(chooseElement(i.random, i.Initial.Cells))
+	// By then the floor has passed the bases that the overwrites caused.
+	collectedAt := i.Scheduler.GetTime() + i.config.Retention + i.config.Tuning.FlushInterval
+	for _, index := range i.random.Perm(len(correlatedFaults))[:correlatedFaultCount] {
+		i.WaitUntil(RecoveryTimeout, "the cluster has recovered", func() bool { return i.damaged == nil && i.IsHealthy() })
+		key := GetKeyPrefix(chooseElement(i.random, i.Initial.Cells)) + "correlated"
+		fault, cell := correlatedFaults[index], i.FindCell([]byte(key))
+		target := faultTarget{key: key, leader: i.FindLeader(cell.ID), cell: cell.ID, voters: i.listSortedVoters(cell.ID)}
+		target.followers = slices.DeleteFunc(i.ListReplicaNodes(cell.ID), func(member *Node) bool { return member == target.leader })
+		i.random.Shuffle(len(target.followers), func(left, right int) {
+			target.followers[left], target.followers[right] = target.followers[right], target.followers[left]
+		})
+		i.Logf("fault %s on cell %d, led by %s", fault.name, cell.ID, target.leader.Identity.Name)
+		fault.inject(i, target)
+		i.counts[fault.name]++
+		i.Heal()
+	}
+	i.Scheduler.RunFor(max(0, collectedAt-i.Scheduler.GetTime()))
+	if i.duplicateGetResults() {
+		i.counts["duplicate_get_results"]++
+	}
+	i.WaitUntil(RecoveryTimeout, "the cluster has recovered", i.IsHealthy)
+	if i.delayMessagesPastRemoval() {
+		i.counts["messages_after_removal"]++
+	}
+	i.putAfterFutureRevision()
+}
+
+// putAfterFutureRevision writes to each initial cell as a client that has seen the revision of a faster clock.
+// The clocks of a run agree so closely that a cell which ignores after_revision would otherwise pass.
+func (c *Cluster) putAfterFutureRevision() {
+	const lead = 200 * time.Millisecond
+	for _, initial := range c.Initial.Cells {
+		key := GetKeyPrefix(initial) + "causal"
+		client := c.NewClient("client of "+key, c.ListReplicaNodes(c.FindCell([]byte(key)).ID)...)
+		client.highestRevision = c.GetTrueTime() + lead.Microseconds()
+		Await(c, func(done func(*checker.Operation)) { client.Put(key, done) })
+	}
+}
+
+// overwriteLargeValue makes cell write new bases, so that only pins need its older files.
+func (i *injector) overwriteLargeValue(cell directory.Cell) {
+	client := i.NewClient("overwriter", i.ListReplicaNodes(cell.ID)...)
+	for range 24 {
+		value := client.newValue()
+		for range 4 << 10 {
+			value = append(value, byte(i.random.Uint32()))
+		}
+		put := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_PUT, Key: []byte(GetKeyPrefix(cell) + "large"), Value: value}
+		Await(i.Cluster, func(done func(*checker.Operation)) { client.Execute(put, done) })
+		i.Scheduler.RunFor(pollInterval)
+	}
+}
+
+func (c *Cluster) listSortedVoters(group directory.GroupID) []directory.ReplicaID {
+	return slices.Sorted(slices.Values(c.GetMembership(group).ListVoters()))
+}
+
+// putTargetKey repeats a put through gateways until it is acknowledged, or until a balancer has
+// changed the set of voters: the nodes that the fault leaves connected may then be no majority.
+func (i *injector) putTargetKey(target faultTarget, gateways ...*Node) {
+	client := i.NewClient("correlated", gateways...)
+	i.retryUntilSuccess("a put of "+target.key, func() (checker.Outcome, string) {
+		record := Await(i.Cluster, func(done func(*checker.Operation)) { client.Put(target.key, done) })
+		if !slices.Equal(i.listSortedVoters(target.cell), target.voters) {
+			return checker.OutcomeOK, ""
+		}
+		return record.Outcome, record.Error
+	})
+}
+
+// cutPowerBeforeSync cuts the power of a region, or of all nodes, while writes wait for their disks.
+func (i *injector) cutPowerBeforeSync(target faultTarget) {
+	victims := chooseElement(i.random, [][]*Node{i.ListRegionNodes(target.leader.RegionIndex), i.Nodes})
+	for _, victim := range victims {
+		victim.SetDiskStalled(true)
+	}
+	i.Scheduler.RunFor(chooseDuration(i.random, 10*time.Millisecond, 500*time.Millisecond))
+	cutPower(victims)
+	i.Scheduler.RunFor(chooseDuration(i.random, 0, time.Second))
+}
+
+// resumeDeposedLeader resumes a paused leader with reads of a key that its successor has written.
+func (i *injector) resumeDeposedLeader(target faultTarget) {
+	resume := i.pauseNode(target.leader)
+	if i.random.IntN(4) != 0 {
+		i.blockLinks([]*Node{target.leader}, i.Nodes, true)
+	}
+	i.putTargetKey(target, target.followers...)
+	reader := i.NewClient("correlated", target.leader)
+	for range 1 + i.random.IntN(4) {
+		i.Scheduler.RunFor(time.Millisecond)
+		reader.Get(target.key, func(*checker.Operation) {})
+	}
+	resume()
+	i.Scheduler.RunFor(chooseDuration(i.random, 100*time.Millisecond, attemptTimeout))
+}
+
+// loseMajorityWrites commits writes on a bare majority. One of it then returns with an
+// older disk while the rest of it is unreachable. A copy of the files may be of any age.
+// A rollback of blocks is in the fault model only if the witnesses have saved a newer state.
+func (i *injector) loseMajorityWrites(target faultTarget, isBlockRollback bool) {
+	victim, disk := target.followers[0], target.followers[0].Machine.GetDisk()
+	holders := append([]*Node{target.leader}, target.followers[1:len(target.followers)/2]...)
+	witnessed := disk.TakeSnapshot()
+	if isBlockRollback {
+		i.putTargetKey(target, target.leader)
+		i.Scheduler.RunFor(witnessDelay)
+	}
+	unblock := i.blockLinks(append([]*Node{victim}, holders...), i.Nodes, true)
+	i.Scheduler.RunFor(chooseDuration(i.random, 0, 200*time.Millisecond))
+	unwitnessed := disk.TakeSnapshot()
+	i.putTargetKey(target, target.leader)
+	start := i.damageDisk(victim, func() {
+		if isBlockRollback {
+			disk.RestoreBlocks(witnessed)
+		} else {
+			disk.RestoreFiles(unwitnessed)
+		}
+	})
+	unblock()
+	i.blockLinks(holders, i.Nodes, true)
+	if i.random.IntN(4) != 0 {
+		// The other replicas forget all that they have not saved as witnesses.
+		cutPower(target.followers[len(target.followers)/2:])()
+	}
+	start()
+	i.Scheduler.RunFor(chooseDuration(i.random, time.Second, maxFaultDuration))
+}

@@ -1,0 +1,41 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell/replica"
+	"github.com/muralto/cutline/internal/node"
+)
+
+// clientLatency is the one-way delay between a client and a node.
+const clientLatency = 100 * time.Microsecond
+
+// resultHandler receives the result of the operation with id. result is valid only during the call.
+type resultHandler func(id uint64, result *cutlinev1.Result)
+
+func (h resultHandler) FinishGet(get *replica.Get, result *cutlinev1.Result) { h(get.ID, result) }
+
+// executeOnFrontEnd passes on operations as a poller of a server does. It runs within a Request.
+func (n *Node) executeOnFrontEnd(running *node.Node, operations []*cutlinev1.Operation, handler resultHandler) {
+	if n.frontEnd == nil {
+		n.frontEnd = running.Gateway.NewFrontEnd(n.requests)
+	}
+	remaining := slices.DeleteFunc(operations, func(operation *cutlinev1.Operation) bool {
+		return n.frontEnd.AcceptGet(operation, operation.Id, handler)
+	})
+	n.frontEnd.Execute(remaining, func(result *cutlinev1.Result) { handler(result.Id, result) })
+}
+
+// selectExecute alternates between the two ways in which a server passes on operations. It
+// runs within a Request.
+func (n *Node) selectExecute(running *node.Node) func([]*cutlinev1.Operation, func(*cutlinev1.Result)) {
+	n.operationCount++
+	if n.operationCount%2 == 0 {
+		return running.Gateway.Execute
+	}
+	return func(operations []*cutlinev1.Operation, done func(*cutlinev1.Result)) {
+		n.executeOnFrontEnd(running, operations, func(_ uint64, result *cutlinev1.Result) { done(result) })
+	}
+}

@@ -1,0 +1,168 @@
+package simulation
+
+import (
+	"errors"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/muralto/cutline/internal/cell"
+	"github.com/muralto/cutline/internal/model/cut"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/record"
+	"github.com/muralto/cutline/internal/network/peer"
+	"github.com/muralto/cutline/internal/network/transport"
+	"github.com/muralto/cutline/internal/root/state"
+	"github.com/muralto/cutline/internal/storage/arena"
+	"github.com/muralto/cutline/internal/tools/simulation/environment"
+)
+
+// maxRevisionLead is how far a revision may be ahead of true time with one bad clock per region.
+const maxRevisionLead = 2 * time.Second
+
+// invariants checks the internal events of all nodes against one reference log per group:
+//   - Every replica applies the same entry at an index, and skips none (I1, I11).
+//   - No report, from a deposed leader either, exceeds the revision of the committed log (I4).
+//   - A node keeps the keys of a child until it has saved the child.
+//   - A bad clock does not move revisions into the future.
+type invariants struct {
+	// expectedLead is how far a scenario has deliberately moved cluster time ahead of true time.
+	expectedLead time.Duration
+	// leadingRegion, if set, is the only region whose cells may have expectedLead.
+	leadingRegion string
+
+	cluster *Cluster
+	groups  map[directory.GroupID]*referenceLog
+	// root has applied the entries of the root, and children lists the cells from splits.
+	root     *state.State
+	children []directory.GroupID
+	// decoder reads the messages that their origin sends. Relayed ones are copies of those, or of
+	// messages that a node sent to itself.
+	decoder, relayDecoder cut.MessageDecoder
+	// onMembership, if set, sees each membership as the first replica applies it.
+	onMembership func(applier *Node, group directory.GroupID, membership directory.Membership)
+	// onReport, if set, sees each valid report that a node sends.
+	onReport func(sender *environment.Process, report cut.Report)
+	onSplit  func(applier *Node, split directory.Split)
+	// hasUnsupportedEntry is set by a test that commits an entry which no replica can apply.
+	hasUnsupportedEntry bool
+	// highestEntryLevel is the highest feature level that an applied cell entry needs.
+	highestEntryLevel directory.FeatureLevel
+	// injectedRootEntry is the only root entry that may fail to apply. A test has proposed it on purpose.
+	injectedRootEntry []byte
+}
+
+type referenceLog struct {
+	// memberships[i] has generation i+1.
+	memberships []directory.Membership
+	// entries[i] is the entry with index i+2; index 1 is the initial checkpoint.
+	entries []referenceEntry
+	// cell has applied entries; nil for the root.
+	cell *cell.Cell
+	// origin is the initial cell from which a child descends, and otherwise 0.
+	origin directory.GroupID
+	// splitIndexes holds the index of each split of cell.
+	splitIndexes []uint64
+}
+
+type referenceEntry struct{ term, dataHash uint64 }
+
+func newInvariants(cluster *Cluster) invariants {
+	groups := map[directory.GroupID]*referenceLog{directory.RootGroupID: {memberships: []directory.Membership{cluster.Initial.Root}}}
+	for _, described := range cluster.Initial.Cells {
+		reference, err := cell.Restore((&cell.State{Range: described.Range}).Encode(), 0, new(arena.Arena))
+		cluster.requireSuccess(err)
+		groups[described.ID] = &referenceLog{cell: reference, memberships: []directory.Membership{described.Membership}}
+	}
+	return invariants{cluster: cluster, groups: groups, root: state.New(cluster.Initial)}
+}
+
+func (i *invariants) checkEntry(applier *Node, group directory.GroupID, index, term uint64, data []byte) {
+	log, entry := i.groups[group], referenceEntry{term: term, dataHash: xxh3.Hash(data)}
+	if i.hasUnsupportedEntry {
+		return
+	}
+	i.checkSavedChildren(applier, group)
+	switch offset := int(index) - 2; {
+	case offset < len(log.entries):
+		if log.entries[offset] != entry {
+			i.cluster.Failf("%s applies %+v at index %d of group %d, where %+v was applied", applier.Identity.Name, entry, index, group, log.entries[offset])
+		}
+	case offset > len(log.entries):
+		i.cluster.Failf("%s applies index %d of group %d, but no replica has applied the one before", applier.Identity.Name, index, group)
+	default:
+		log.entries = append(log.entries, entry)
+		if log.cell == nil && len(data) > 0 {
+			i.applyRootEntry(data)
+		} else if cell.IsSplitEntry(data) {
+			i.applySplitEntry(applier, log, index, data)
+		} else if len(data) > 0 {
+			i.highestEntryLevel = max(i.highestEntryLevel, cell.GetFeatureLevel(data))
+			i.cluster.requireSuccess(log.cell.Apply(data, discardingObserver{}))
+			i.checkRevisionLead(applier, group, log.cell.GetRevision())
+		}
+	}
+}
+
+func (i *invariants) checkRevisionLead(applier *Node, group directory.GroupID, revision int64) {
+	maxLead := maxRevisionLead
+	if i.leadingRegion == "" || i.leadingRegion == applier.Identity.Region {
+		maxLead += i.expectedLead
+	}
+	if lead := time.Duration(revision-i.cluster.GetTrueTime()) * time.Microsecond; lead > maxLead {
+		i.cluster.Failf("the revision of cell %d is %v ahead of true time", group, lead)
+	}
+}
+
+type discardingObserver struct{}
+
+func (discardingObserver) HandleVersion(*record.Record)                 {}
+func (discardingObserver) HandleOutcome(*cell.RequestKey, cell.Outcome) {}
+
+func (i *invariants) checkReports(sender *environment.Process, message []byte) {
+	header, reports, err := i.relayDecoder.Decode(message)
+	if header.RelayCount == 0 {
+		_, reports, err = i.decoder.Decode(message)
+	} else if errors.Is(err, cut.ErrUnknownCellList) {
+		return
+	}
+	i.cluster.requireSuccess(err)
+	for _, report := range reports {
+		if revision := getPositionLimit(i.groups[report.Cell].cell, report); report.Position > revision {
+			i.cluster.Failf("generation %d of cell %d is reported at position %d, above its committed revision %d", report.Generation, report.Cell, report.Position, revision)
+		}
+		if i.onReport != nil {
+			i.onReport(sender, report)
+		}
+	}
+}
+
+// ObserveReports calls observe with each report, of a node or of a region, as a
+// process passes it to the network. It replaces the previous observer.
+func (c *Cluster) ObserveReports(observe func(sender *environment.Process, report cut.Report)) {
+	c.invariants.onReport = observe
+}
+
+// GetTerm returns the term of the last committed entry of group.
+func (c *Cluster) GetTerm(group directory.GroupID) uint64 {
+	if entries := c.invariants.groups[group].entries; len(entries) > 0 {
+		return entries[len(entries)-1].term
+	}
+	return 0
+}
+
+// observedNetwork passes the reports that a process sends to invariants.
+type observedNetwork struct {
+	transport.Network
+	invariants *invariants
+	process    *environment.Process
+}
+
+// Send implements transport.Network.
+func (n *observedNetwork) Send(to directory.NodeID, lane transport.Lane, header, body []byte) bool {
+	isSent := n.Network.Send(to, lane, header, body)
+	if kind := peer.GetKind(header); kind == peer.KindNodeReport || kind == peer.KindRegionSummary {
+		n.invariants.checkReports(n.process, body)
+	}
+	return isSent
+}

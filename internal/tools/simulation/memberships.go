@@ -1,0 +1,129 @@
+package simulation
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/control/placement"
+	"github.com/muralto/cutline/internal/model/directory"
+)
+
+// checkMembership records a membership that applier has applied. All replicas must agree on
+// each generation, voters must change by joint consensus, and those of a cell must be in distinct zones of one region.
+func (i *invariants) checkMembership(applier *Node, group directory.GroupID, membership directory.Membership) {
+	c, log := i.cluster, i.groups[group]
+	if index := int(membership.Generation) - 1; index < len(log.memberships) {
+		if !reflect.DeepEqual(log.memberships[index], membership) {
+			c.Failf("%s applies membership %v of group %d, where %v was applied", applier.Identity.Name, membership, group, log.memberships[index])
+		}
+		return
+	}
+	previous := log.memberships[len(log.memberships)-1]
+	if !slices.Equal(slices.Sorted(slices.Values(previous.Voters)), slices.Sorted(slices.Values(membership.Voters))) && !slices.Equal(previous.Voters, membership.Outgoing) {
+		c.Failf("group %d changes its voters without joint consensus, from %v to %v", group, previous, membership)
+	}
+	log.memberships = append(log.memberships, membership)
+	if group != directory.RootGroupID {
+		zones := make(map[string]bool)
+		for _, voter := range c.findNodes(membership.Voters) {
+			if voter.RegionIndex == c.findNode(membership.Voters[0].GetNode()).RegionIndex {
+				zones[voter.Identity.Zone] = true
+			}
+		}
+		if len(zones) != c.config.ReplicaCount || len(membership.Voters) != len(zones) {
+			c.Failf("the voters of membership %v of cell %d are in %d zones of one region", membership, group, len(zones))
+		}
+	}
+	if i.onMembership != nil {
+		i.onMembership(applier, group, membership)
+	}
+}
+
+// ObserveMemberships calls observe as the first replica applies a membership. It replaces the previous observer.
+func (c *Cluster) ObserveMemberships(observe func(applier *Node, group directory.GroupID, membership directory.Membership)) {
+	c.invariants.onMembership = observe
+}
+
+// GetMembership returns the last membership of group that any replica has applied.
+func (c *Cluster) GetMembership(group directory.GroupID) directory.Membership {
+	memberships := c.invariants.groups[group].memberships
+	return memberships[len(memberships)-1]
+}
+
+// GetDirectory returns the newest directory that a node has had.
+func (c *Cluster) GetDirectory() *directory.Directory {
+	for _, holder := range c.Nodes {
+		if holder.running != nil && holder.running.GetDirectory().Version > c.newestDirectory.Version {
+			c.newestDirectory = holder.running.GetDirectory()
+		}
+	}
+	return c.newestDirectory
+}
+
+// findNode returns the machine on which the node with id runs, or ran.
+func (c *Cluster) findNode(id directory.NodeID) *Node {
+	described := c.newestDirectory.GetNode(id)
+	if described == nil {
+		described = c.GetDirectory().GetNode(id)
+	}
+	return c.nodesByName[described.Name]
+}
+
+// findNodes returns the distinct machines of replicas.
+func (c *Cluster) findNodes(replicas []directory.ReplicaID) (nodes []*Node) {
+	for _, replica := range replicas {
+		if found := c.findNode(replica.GetNode()); !slices.Contains(nodes, found) {
+			nodes = append(nodes, found)
+		}
+	}
+	return nodes
+}
+
+// checkPlacement returns an error while a move is running or due, or a removed replica remains.
+func (c *Cluster) checkPlacement() error {
+	current := c.GetDirectory()
+	for _, described := range current.Nodes {
+		if described.Decommissioning && (!described.Retired || c.nodesByName[described.Name].GetID() == described.ID && !c.nodesByName[described.Name].isRemoved) {
+			return fmt.Errorf("node %s is being decommissioned", described.Name)
+		}
+	}
+	boundaries := placement.ListRuleBoundaries(current.Rules)
+	for _, cell := range c.ListCells() {
+		region := c.findNode(c.GetMembership(cell.ID).Voters[0].GetNode()).Identity.Region
+		if region != current.ResolveRule(cell.Range.Start).Region || placement.FindBoundary(boundaries, cell.Range) != nil {
+			return fmt.Errorf("cell %d with range %v is in region %s, against its rules", cell.ID, cell.Range, region)
+		}
+	}
+	for _, holder := range c.Nodes {
+		for _, replica := range holder.GetRunning().Host.ListGroups() {
+			if !c.GetMembership(replica.GetID()).HasNode(holder.GetID()) {
+				return fmt.Errorf("node %s has not deleted its replica of group %d", holder.Identity.Name, replica.GetID())
+			}
+		}
+	}
+	return nil
+}
+
+// AddNode starts a new node, which joins the cluster.
+func (c *Cluster) AddNode(regionIndex int, zone string) *Node {
+	name := fmt.Sprintf("%s-a%d", formatRegion(regionIndex), len(c.nodesByName))
+	added := newNode(c, regionIndex, &cutlinev1.NodeIdentity{
+		Name: name, Region: formatRegion(regionIndex), Zone: zone, PeerAddress: name + ":peer", ClientAddress: name + ":client",
+	})
+	c.Nodes = append(slices.Clip(c.Nodes), added)
+	for _, other := range c.Nodes {
+		c.resetLink(added, other)
+		c.resetLink(other, added)
+	}
+	added.Start()
+	return added
+}
+
+// Destroy cuts the power of the machine for good, and removes it from Cluster.Nodes.
+func (n *Node) Destroy() {
+	n.PowerLoss()
+	n.isRemoved = true
+	n.cluster.Nodes = slices.DeleteFunc(slices.Clone(n.cluster.Nodes), func(other *Node) bool { return other == n })
+}
