@@ -6,12 +6,12 @@ import (
 	"runtime/debug"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/cut"
 	"github.com/muralto/cutline/internal/model/record"
+	"github.com/muralto/cutline/internal/platform/filesystem"
 	"github.com/muralto/cutline/internal/storage/arena"
 	"github.com/muralto/cutline/internal/storage/checkpoint"
 	"github.com/muralto/cutline/internal/storage/history"
@@ -25,7 +25,7 @@ type storedCell struct {
 }
 
 func newStoredCell(b *testing.B, memory *arena.Arena) *storedCell {
-	store, err := checkpoint.Create(vfs.Default, b.TempDir(), checkpoint.Manifest{State: history.NewInitialState(nil)})
+	store, err := checkpoint.Create(filesystem.System, b.TempDir(), checkpoint.Manifest{State: history.NewInitialState(nil)})
 	if err != nil {
 		b.Fatal(err)
 	}

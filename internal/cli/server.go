@@ -14,15 +14,6 @@ import (
 	"github.com/muralto/cutline/internal/server"
 )
 
-// shortenError logs only the message of an error. The text handler would format it with %+v,
-// to which the errors of the storage library add their stack traces.
-func shortenError(_ []string, attribute slog.Attr) slog.Attr {
-	if err, isError := attribute.Value.Any().(error); isError {
-		attribute.Value = slog.StringValue(err.Error())
-	}
-	return attribute
-}
-
 func newServerCommand(options *globalOptions) *cobra.Command {
 	var settings server.Options
 	var logLevel slog.Level
@@ -40,7 +31,7 @@ func newServerCommand(options *globalOptions) *cobra.Command {
 			return applySettings(command.Flags(), os.Environ(), options.stderr)
 		},
 		RunE: func(command *cobra.Command, _ []string) error {
-			switch handlerOptions := (&slog.HandlerOptions{Level: logLevel, ReplaceAttr: shortenError}); logFormat {
+			switch handlerOptions := (&slog.HandlerOptions{Level: logLevel}); logFormat {
 			case "text":
 				settings.Logger = slog.New(slog.NewTextHandler(options.stderr, handlerOptions))
 			case "json":

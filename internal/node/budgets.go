@@ -83,7 +83,7 @@ func (n *Node) checkBudgets() {
 		n.config.Logger.Warn("could not measure the free disk space", "error", err)
 		return
 	}
-	usage := &Usage{MemoryBytes: n.Replicas.GetMemoryBytes(), DiskFreeBytes: int64(min(space.AvailBytes, math.MaxInt64)), SecondsUntilFull: math.Inf(1)}
+	usage := &Usage{MemoryBytes: n.Replicas.GetMemoryBytes(), DiskFreeBytes: int64(min(space.AvailableBytes, math.MaxInt64)), SecondsUntilFull: math.Inf(1)}
 	if previous := n.usage.Load(); previous != nil {
 		rate := float64(previous.DiskFreeBytes-usage.DiskFreeBytes) / budgetInterval.Seconds()
 		usage.DiskFillRate = previous.DiskFillRate + (rate-previous.DiskFillRate)/fillRateSampleCount

@@ -7,13 +7,13 @@ import (
 	"io/fs"
 	"log/slog"
 	"math/rand/v2"
+	"path/filepath"
 	"strings"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/codec"
 	"github.com/muralto/cutline/internal/platform/durable"
+	"github.com/muralto/cutline/internal/platform/filesystem"
 )
 
 const (
@@ -25,7 +25,7 @@ const (
 
 // DiskConfig locates a data directory.
 type DiskConfig struct {
-	FS   vfs.FS
+	FS   filesystem.FS
 	Path string
 	// GetFileIdentity returns text that differs between a file and any copy of it.
 	GetFileIdentity func(path string) (string, error)
@@ -169,10 +169,10 @@ func (d *Disk) removeEntries(matches func(name string) bool) error {
 	return err
 }
 
-func (d *Disk) getPath(name string) string { return d.config.FS.PathJoin(d.config.Path, name) }
+func (d *Disk) getPath(name string) string { return filepath.Join(d.config.Path, name) }
 
 func (d *Disk) getDataPath(name string) string {
-	return d.config.FS.PathJoin(d.config.Path, dataPrefix+d.GetID(), name)
+	return filepath.Join(d.config.Path, dataPrefix+d.GetID(), name)
 }
 
 // loadDirectory returns the last saved directory. That is a cache, so the first

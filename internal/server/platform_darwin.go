@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"io/fs"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -16,8 +15,6 @@ func getFileIdentity(path string) (string, error) {
 	}
 	return fmt.Sprintf("%d/%d.%09d", status.Ino, status.Btim.Sec, status.Btim.Nsec), nil
 }
-
-func newFileSystem() vfs.FS { return vfs.Default }
 
 // getMemoryBytes returns the memory of the machine.
 func getMemoryBytes() (int64, error) {

@@ -4,9 +4,8 @@ import (
 	"cmp"
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/muralto/cutline/internal/node"
+	"github.com/muralto/cutline/internal/platform/filesystem"
 )
 
 const (
@@ -26,7 +25,7 @@ func getBudgets(options Options) (node.Budgets, error) {
 	if err != nil {
 		return node.Budgets{}, fmt.Errorf("measure the memory: %w", err)
 	}
-	space, err := vfs.Default.GetDiskUsage(options.DataDirectory)
+	space, err := filesystem.System.GetDiskUsage(options.DataDirectory)
 	if err != nil {
 		return node.Budgets{}, fmt.Errorf("measure the disk: %w", err)
 	}

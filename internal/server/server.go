@@ -15,8 +15,6 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/control/balancer"
@@ -28,6 +26,7 @@ import (
 	"github.com/muralto/cutline/internal/node"
 	"github.com/muralto/cutline/internal/platform/clock"
 	"github.com/muralto/cutline/internal/platform/executor"
+	"github.com/muralto/cutline/internal/platform/filesystem"
 	"github.com/muralto/cutline/internal/platform/timeslice"
 	"github.com/muralto/cutline/internal/server/heap"
 )
@@ -63,7 +62,7 @@ func Run(ctx context.Context, options Options, getDroppedLineCount func() uint64
 	if err := os.MkdirAll(options.DataDirectory, 0o700); err != nil {
 		return newInvalid("create the data directory: %v", err)
 	}
-	lock, err := vfs.Default.Lock(filepath.Join(options.DataDirectory, "LOCK"))
+	lock, err := filesystem.LockFile(filepath.Join(options.DataDirectory, "LOCK"))
 	if errors.Is(err, syscall.EAGAIN) {
 		return newInvalid("data directory %q is in use by another process", options.DataDirectory)
 	} else if err != nil {
@@ -75,7 +74,7 @@ func Run(ctx context.Context, options Options, getDroppedLineCount func() uint64
 		return newInvalid("the node of data directory %q has been decommissioned; empty the directory to join as a new node", options.DataDirectory)
 	}
 	disk, err := node.OpenDisk(node.DiskConfig{
-		FS: newFileSystem(), Path: options.DataDirectory, GetFileIdentity: getFileIdentity, Random: newRandom(), Logger: options.Logger,
+		FS: filesystem.System, Path: options.DataDirectory, GetFileIdentity: getFileIdentity, Random: newRandom(), Logger: options.Logger,
 	})
 	if err != nil {
 		return fmt.Errorf("open the data directory: %w", err)

@@ -9,11 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/node"
+	"github.com/muralto/cutline/internal/platform/filesystem/memoryfs"
 )
 
 func newTestOptions(t *testing.T) Options {
@@ -72,7 +71,7 @@ func TestFileIdentitySurvivesRenameButNotCopy(t *testing.T) {
 
 func TestBootstrapAcceptsOneDirectory(t *testing.T) {
 	disk, err := node.OpenDisk(node.DiskConfig{
-		FS: vfs.NewMem(), Path: "/data", GetFileIdentity: func(path string) (string, error) { return path, nil }, Random: newRandom(), Logger: slog.New(slog.DiscardHandler),
+		FS: memoryfs.New(), Path: "/data", GetFileIdentity: func(path string) (string, error) { return path, nil }, Random: newRandom(), Logger: slog.New(slog.DiscardHandler),
 	})
 	if err != nil {
 		t.Fatal(err)

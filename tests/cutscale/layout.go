@@ -9,12 +9,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/muralto/cutline/internal/control/placement"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/node"
+	"github.com/muralto/cutline/internal/platform/filesystem"
 	"github.com/muralto/cutline/internal/tools/workload"
 )
 
@@ -30,11 +29,11 @@ func newRandom() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Ui
 
 func openDisk(s settings, id directory.NodeID) (*node.Disk, error) {
 	path := filepath.Join(s.workDirectory, fmt.Sprint(id))
-	if err := vfs.Default.MkdirAll(path, 0o700); err != nil {
+	if err := filesystem.System.MkdirAll(path, 0o700); err != nil {
 		return nil, err
 	}
 	return node.OpenDisk(node.DiskConfig{
-		FS: vfs.Default, Path: path, Random: newRandom(), Logger: slog.New(slog.DiscardHandler),
+		FS: filesystem.System, Path: path, Random: newRandom(), Logger: slog.New(slog.DiscardHandler),
 		GetFileIdentity: func(path string) (string, error) { return path, nil },
 	})
 }

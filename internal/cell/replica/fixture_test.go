@@ -6,13 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/platform/executor"
+	"github.com/muralto/cutline/internal/platform/filesystem"
+	"github.com/muralto/cutline/internal/platform/filesystem/memoryfs"
 	"github.com/muralto/cutline/internal/storage/checkpoint"
 )
 
@@ -33,7 +33,7 @@ var testRange = keyspace.Range{Start: []byte("b"), End: []byte("y")}
 // fixture is one replica with a manually driven clock, executor and Raft group.
 type fixture struct {
 	t       *testing.T
-	fs      vfs.FS
+	fs      filesystem.FS
 	store   *checkpoint.Store
 	manager *Manager
 	replica *replica
@@ -50,7 +50,7 @@ type fixture struct {
 }
 
 func newFixture(t *testing.T) *fixture {
-	f := &fixture{t: t, fs: vfs.NewMem(), now: time.Hour, isClockValid: true, isLeader: true, isAdmitted: true}
+	f := &fixture{t: t, fs: memoryfs.New(), now: time.Hour, isClockValid: true, isLeader: true, isAdmitted: true}
 	f.manager = NewManager(Config{
 		Clock: f, FlushWorkers: f, MergeWorkers: f, ReadWorkers: f, FlushBytes: 1000, PageBytes: 100,
 		CheckGrowth: func() *cutlinev1.Error { return f.growthError },

@@ -3,12 +3,11 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
@@ -228,7 +227,7 @@ func TestCorruptHistoryIsReported(t *testing.T) {
 	names, err := f.fs.List(storePath)
 	f.requireSuccess(err)
 	for _, name := range names {
-		file, err := f.fs.OpenReadWrite(f.fs.PathJoin(storePath, name), vfs.WriteCategoryUnspecified)
+		file, err := f.fs.OpenReadWrite(filepath.Join(storePath, name))
 		f.requireSuccess(err)
 		_, err = file.WriteAt([]byte("corrupt"), 0)
 		f.requireSuccess(errors.Join(err, file.Close()))

@@ -8,13 +8,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/network/peer"
 	"github.com/muralto/cutline/internal/network/transport"
 	"github.com/muralto/cutline/internal/platform/clock"
+	"github.com/muralto/cutline/internal/platform/filesystem/memoryfs"
 	"github.com/muralto/cutline/internal/storage/checkpoint"
 	"github.com/muralto/cutline/internal/tools/simulation/environment"
 )
@@ -27,7 +26,7 @@ func startCopyHost(machine *environment.Machine, id directory.NodeID) *Host {
 		Self: id, Network: process.GetNetwork(), Clock: nodeClock, Loop: process.NewExecutor("peer", 1), Logger: slog.New(slog.DiscardHandler),
 		Starts: peer.AppendStart(nil, 0, 0), GetSyncedSequence: func() uint64 { return 0 }, IsStalled: func() bool { return false },
 	}, &directory.Directory{Nodes: []directory.Node{{ID: 1, PeerAddress: "source"}, {ID: 2, PeerAddress: "receiver"}}})
-	host := &Host{config: Config{FS: vfs.NewMem(), Endpoint: endpoint, Clock: nodeClock, Workers: process.NewExecutor("recovery", 2)}}
+	host := &Host{config: Config{FS: memoryfs.New(), Endpoint: endpoint, Clock: nodeClock, Workers: process.NewExecutor("recovery", 2)}}
 	host.config.Background = flow.NewThrottle(flow.ThrottleConfig{
 		GetElapsed: nodeClock.GetElapsed, PostAfter: host.config.Workers.PostAfter,
 	})

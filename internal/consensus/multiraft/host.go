@@ -7,11 +7,11 @@ import (
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sys/cpu"
 
@@ -20,13 +20,14 @@ import (
 	"github.com/muralto/cutline/internal/network/peer"
 	"github.com/muralto/cutline/internal/platform/clock"
 	"github.com/muralto/cutline/internal/platform/executor"
+	"github.com/muralto/cutline/internal/platform/filesystem"
 	"github.com/muralto/cutline/internal/storage/checkpoint"
 	"github.com/muralto/cutline/internal/storage/wal"
 )
 
 // Config holds the dependencies of a Host.
 type Config struct {
-	FS vfs.FS
+	FS filesystem.FS
 	// Directory holds one subdirectory for the checkpoint of each replica.
 	Directory string
 	Log       *wal.Log
@@ -98,10 +99,10 @@ type Host struct {
 // CreateReplica writes the initial checkpoint of the replica of group on node
 // into the directory at path. The replica exists once the caller has appended the
 // returned record to the WAL.
-func CreateReplica(fileSystem vfs.FS, path string, node directory.NodeID, group directory.GroupID, membership directory.Membership, state []byte) (wal.Record, error) {
+func CreateReplica(fileSystem filesystem.FS, path string, node directory.NodeID, group directory.GroupID, membership directory.Membership, state []byte) (wal.Record, error) {
 	initial := newInitialImage(directory.NewReplicaID(node, membership.Generation), membership)
 	initial.storeNumber = 1
-	store, err := checkpoint.Create(fileSystem, fileSystem.PathJoin(path, getStoreName(group, initial.storeNumber)),
+	store, err := checkpoint.Create(fileSystem, filepath.Join(path, getStoreName(group, initial.storeNumber)),
 		checkpoint.Manifest{Metadata: initial.base, State: state})
 	if err != nil {
 		return wal.Record{}, fmt.Errorf("create the checkpoint of group %d: %w", group, err)
@@ -174,7 +175,7 @@ func (h *Host) removeUnusedStores(usedStores map[string]bool) error {
 	names, err := fileSystem.List(h.config.Directory)
 	for _, name := range names {
 		if !usedStores[name] {
-			err = errors.Join(err, fileSystem.RemoveAll(fileSystem.PathJoin(h.config.Directory, name)))
+			err = errors.Join(err, fileSystem.RemoveAll(filepath.Join(h.config.Directory, name)))
 		}
 	}
 	return err

@@ -3,6 +3,7 @@ package multiraft
 import (
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -150,7 +151,7 @@ func (g *Group) selectSource() directory.ReplicaID {
 }
 
 func (g *Group) getStorePath(storeNumber uint64) string {
-	return g.host.config.FS.PathJoin(g.host.config.Directory, getStoreName(g.id, storeNumber))
+	return filepath.Join(g.host.config.Directory, getStoreName(g.id, storeNumber))
 }
 
 // loadMachine runs on a worker with the result of opening or fetching a checkpoint.

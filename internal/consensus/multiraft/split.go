@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"path/filepath"
 	"slices"
 	"time"
 
@@ -120,7 +121,7 @@ func (g *Group) CreateChild(split directory.Split) *Child {
 
 // GetStorePath returns the path for the branch store of the child.
 func (c *Child) GetStorePath() string {
-	return c.host.config.FS.PathJoin(c.host.config.Directory, getStoreName(c.split.Child, c.storeNumber))
+	return filepath.Join(c.host.config.Directory, getStoreName(c.split.Child, c.storeNumber))
 }
 
 // Install gives the child machine, which has the state after the split, or closes that if it

@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -22,6 +21,7 @@ import (
 	"github.com/muralto/cutline/internal/platform/clock"
 	"github.com/muralto/cutline/internal/platform/codec"
 	"github.com/muralto/cutline/internal/platform/executor"
+	"github.com/muralto/cutline/internal/platform/filesystem/memoryfs"
 	"github.com/muralto/cutline/internal/tools/simulation/environment"
 )
 
@@ -63,7 +63,7 @@ func newFixture(t *testing.T, followers ...directory.NodeID) *fixture {
 	endpoint := peer.NewEndpoint(peer.Config{
 		Self: 1, Network: f, Clock: nodeClock, Loop: loop, Starts: []peer.Stamp{{StartID: 1}}, GetSyncedSequence: func() uint64 { return 0 },
 	}, cluster)
-	host, err := multiraft.NewHost(multiraft.Config{FS: vfs.NewMem(), Directory: "/groups", Endpoint: endpoint, Loops: []executor.Executor{loop}, Random: random}, nil)
+	host, err := multiraft.NewHost(multiraft.Config{FS: memoryfs.New(), Directory: "/groups", Endpoint: endpoint, Loops: []executor.Executor{loop}, Random: random}, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

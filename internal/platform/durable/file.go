@@ -7,16 +7,16 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"path/filepath"
 
 	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/platform/filesystem"
 )
 
 // WriteFile atomically replaces path with payload, sealed with version.
-func WriteFile(fileSystem vfs.FS, path string, version byte, payload []byte) error {
+func WriteFile(fileSystem filesystem.FS, path string, version byte, payload []byte) error {
 	temporaryPath := path + ".tmp"
-	file, err := fileSystem.Create(temporaryPath, vfs.WriteCategoryUnspecified)
+	file, err := fileSystem.Create(temporaryPath)
 	if err != nil {
 		return err
 	}
@@ -29,12 +29,12 @@ func WriteFile(fileSystem vfs.FS, path string, version byte, payload []byte) err
 	if err := fileSystem.Rename(temporaryPath, path); err != nil {
 		return err
 	}
-	return SyncDirectory(fileSystem, fileSystem.PathDir(path))
+	return SyncDirectory(fileSystem, filepath.Dir(path))
 }
 
 // ReadFile returns the payload that WriteFile stored. Its error wraps
 // fs.ErrNotExist, codec.ErrCorrupt or codec.ErrNewerFormat where they apply.
-func ReadFile(fileSystem vfs.FS, path string, version byte) ([]byte, error) {
+func ReadFile(fileSystem filesystem.FS, path string, version byte) ([]byte, error) {
 	file, err := fileSystem.Open(path)
 	if err != nil {
 		return nil, err
@@ -50,8 +50,8 @@ func ReadFile(fileSystem vfs.FS, path string, version byte) ([]byte, error) {
 }
 
 // SyncDirectory makes the entries of the directory at path durable.
-func SyncDirectory(fileSystem vfs.FS, path string) error {
-	directory, err := fileSystem.OpenDir(path)
+func SyncDirectory(fileSystem filesystem.FS, path string) error {
+	directory, err := fileSystem.OpenDirectory(path)
 	if err != nil {
 		return err
 	}
@@ -59,8 +59,8 @@ func SyncDirectory(fileSystem vfs.FS, path string) error {
 }
 
 // CreateDirectory durably creates path and its missing parents.
-func CreateDirectory(fileSystem vfs.FS, path string) error {
-	parent := fileSystem.PathDir(path)
+func CreateDirectory(fileSystem filesystem.FS, path string) error {
+	parent := filepath.Dir(path)
 	if _, err := fileSystem.Stat(parent); errors.Is(err, fs.ErrNotExist) && parent != path {
 		if err := CreateDirectory(fileSystem, parent); err != nil {
 			return err

@@ -4,9 +4,8 @@ import (
 	"fmt"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/muralto/cutline/internal/platform/durable"
+	"github.com/muralto/cutline/internal/platform/filesystem"
 )
 
 // A branch is a Store that starts with the files of another one. It is usable at once,
@@ -66,7 +65,7 @@ func (s *Store) linkOrigin() error {
 		return err
 	}
 	for _, file := range s.origin.Manifest.Files {
-		err := s.origin.store.useFile(file.Number, func(path string) error { return vfs.LinkOrCopy(s.fs, path, s.getFilePath(file.Number)) })
+		err := s.origin.store.useFile(file.Number, func(path string) error { return filesystem.LinkOrCopy(s.fs, path, s.getFilePath(file.Number)) })
 		if err != nil {
 			return fmt.Errorf("link file %d into %s: %w", file.Number, s.path, classifyMissing(err))
 		}

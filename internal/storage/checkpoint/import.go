@@ -3,9 +3,8 @@ package checkpoint
 import (
 	"fmt"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/muralto/cutline/internal/platform/durable"
+	"github.com/muralto/cutline/internal/platform/filesystem"
 )
 
 // MaxChunkBytes bounds the chunks that an Import asks for.
@@ -24,7 +23,7 @@ type Import struct {
 }
 
 // NewImport replaces whatever is at path with an empty directory for manifest.
-func NewImport(fileSystem vfs.FS, path string, manifest *Manifest) (*Import, error) {
+func NewImport(fileSystem filesystem.FS, path string, manifest *Manifest) (*Import, error) {
 	if err := manifest.validateFiles(); err != nil {
 		return nil, fmt.Errorf("import checkpoint %s: %w", path, err)
 	}

@@ -8,12 +8,12 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/muralto/cutline/internal/platform/filesystem"
 )
 
 // lateWriteFS adds a manifest between the last listing and the removal of a directory, lateWriteCount times.
 type lateWriteFS struct {
-	vfs.FS
+	filesystem.FS
 	lateWriteCount int
 }
 
@@ -29,7 +29,7 @@ func (f *lateWriteFS) RemoveAll(path string) error {
 
 func TestRemoveOutlastsLateWrites(t *testing.T) {
 	path := t.TempDir()
-	err := Remove(&lateWriteFS{FS: vfs.Default, lateWriteCount: 3}, path)
+	err := Remove(&lateWriteFS{FS: filesystem.System, lateWriteCount: 3}, path)
 	if _, statErr := os.Stat(path); err != nil || !errors.Is(statErr, fs.ErrNotExist) {
 		t.Errorf("Remove returned %v, and Stat %v; expected the directory to be gone", err, statErr)
 	}

@@ -15,14 +15,14 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/muralto/cutline/internal/platform/codec"
 	"github.com/muralto/cutline/internal/platform/durable"
+	"github.com/muralto/cutline/internal/platform/filesystem"
 )
 
 // ErrClosed reports the use of a closed Store.
@@ -35,7 +35,7 @@ const (
 
 // Store is the checkpoint directory of one replica.
 type Store struct {
-	fs       vfs.FS
+	fs       filesystem.FS
 	path     string
 	isClosed atomic.Bool
 	branchState
@@ -57,7 +57,7 @@ type Store struct {
 }
 
 // Create durably replaces whatever is at path with a checkpoint that has no files.
-func Create(fileSystem vfs.FS, path string, manifest Manifest) (*Store, error) {
+func Create(fileSystem filesystem.FS, path string, manifest Manifest) (*Store, error) {
 	if len(manifest.Files) != 0 {
 		return nil, fmt.Errorf("create checkpoint %s: the manifest lists %d files; it must list none", path, len(manifest.Files))
 	}
@@ -71,8 +71,8 @@ func Create(fileSystem vfs.FS, path string, manifest Manifest) (*Store, error) {
 // Open opens the checkpoint at path, and removes the files that its manifest does
 // not list. A missing or damaged manifest, a missing file and a file of the wrong
 // size yield an error that wraps codec.ErrCorrupt. Open does not read the files.
-func Open(fileSystem vfs.FS, path string) (*Store, error) {
-	encoded, err := durable.ReadFile(fileSystem, fileSystem.PathJoin(path, manifestName), manifestVersion)
+func Open(fileSystem filesystem.FS, path string) (*Store, error) {
+	encoded, err := durable.ReadFile(fileSystem, filepath.Join(path, manifestName), manifestVersion)
 	if err != nil {
 		return nil, classifyMissing(err)
 	}
@@ -102,7 +102,7 @@ func Open(fileSystem vfs.FS, path string) (*Store, error) {
 	return store, nil
 }
 
-func newStore(fileSystem vfs.FS, path string, manifest *Manifest) *Store {
+func newStore(fileSystem filesystem.FS, path string, manifest *Manifest) *Store {
 	store := &Store{fs: fileSystem, path: path, nextNumber: 1, referenceCounts: map[uint64]int{}}
 	store.current = newVersion(store, manifest)
 	for _, file := range manifest.Files {
@@ -123,7 +123,7 @@ func classifyMissing(err error) error {
 func formatFileName(number uint64) string { return fmt.Sprintf("%08d.data", number) }
 
 func (s *Store) getFilePath(number uint64) string {
-	return s.fs.PathJoin(s.path, formatFileName(number))
+	return filepath.Join(s.path, formatFileName(number))
 }
 
 func (s *Store) removeUnlistedFiles(manifest *Manifest) error {
@@ -138,7 +138,7 @@ func (s *Store) removeUnlistedFiles(manifest *Manifest) error {
 	slices.Sort(names)
 	for _, name := range names {
 		if !isListed[name] {
-			if err := s.fs.RemoveAll(s.fs.PathJoin(s.path, name)); err != nil {
+			if err := s.fs.RemoveAll(filepath.Join(s.path, name)); err != nil {
 				return err
 			}
 		}
@@ -183,7 +183,7 @@ func (s *Store) Update(change func(*Manifest)) error {
 }
 
 func (s *Store) writeManifest(manifest *Manifest) error {
-	return durable.WriteFile(s.fs, s.fs.PathJoin(s.path, manifestName), manifestVersion, manifest.Encode())
+	return durable.WriteFile(s.fs, filepath.Join(s.path, manifestName), manifestVersion, manifest.Encode())
 }
 
 // keepUncertainFiles takes over one reference to each of files, and keeps at most

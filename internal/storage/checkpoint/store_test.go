@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"math/rand/v2"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"testing"
@@ -13,6 +14,8 @@ import (
 
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/platform/filesystem"
+	"github.com/muralto/cutline/internal/platform/filesystem/memoryfs"
 )
 
 const storePath = "/groups/7"
@@ -31,7 +34,7 @@ func requireError(t *testing.T, err, expected error) {
 	}
 }
 
-func createStore(t *testing.T, fileSystem vfs.FS) *Store {
+func createStore(t *testing.T, fileSystem filesystem.FS) *Store {
 	t.Helper()
 	membership := directory.Membership{Generation: 1, Voters: []directory.ReplicaID{1, 2, 3}}
 	store, err := Create(fileSystem, storePath, Manifest{Metadata: Metadata{Term: 1, Membership: membership}, State: []byte("state")})
@@ -59,7 +62,7 @@ func commitFile(store *Store, content []byte, keptCount int) error {
 	})
 }
 
-func requireFileNumbers(t *testing.T, fileSystem vfs.FS, numbers ...uint64) {
+func requireFileNumbers(t *testing.T, fileSystem filesystem.FS, numbers ...uint64) {
 	t.Helper()
 	var expected []string
 	for _, number := range numbers {
@@ -74,7 +77,7 @@ func requireFileNumbers(t *testing.T, fileSystem vfs.FS, numbers ...uint64) {
 }
 
 func TestVersionKeepsDroppedFile(t *testing.T) {
-	fileSystem := vfs.NewMem()
+	fileSystem := memoryfs.New()
 	store := createStore(t, fileSystem)
 	requireSuccess(t, commitFile(store, []byte("first"), 0))
 	version := store.Acquire()
@@ -96,7 +99,7 @@ func TestVersionKeepsDroppedFile(t *testing.T) {
 }
 
 func TestClosedStoreLeavesSuccessorIntact(t *testing.T) {
-	fileSystem := vfs.NewMem()
+	fileSystem := memoryfs.New()
 	store := createStore(t, fileSystem)
 	requireSuccess(t, commitFile(store, []byte("old"), 0))
 	version := store.Acquire()
@@ -116,7 +119,7 @@ func TestClosedStoreLeavesSuccessorIntact(t *testing.T) {
 func TestUpdateSurvivesEveryFailureAndCrash(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 1))
 	for failingOperation, hasFailed := 1, true; hasFailed; failingOperation++ {
-		memory := vfs.NewCrashableMem()
+		memory := memoryfs.NewCrashable()
 		operationCount, durableIndex := 0, uint64(0)
 		checkCrash := func() {
 			for _, percent := range []int{0, 50, 100} {
@@ -130,7 +133,7 @@ func TestUpdateSurvivesEveryFailureAndCrash(t *testing.T) {
 				requireFileNumbers(t, restarted.fs, version.Manifest.Files[0].Number)
 			}
 		}
-		store := createStore(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		store := createStore(t, memoryfs.InjectErrors(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 			if durableIndex == 0 {
 				return nil
 			}
@@ -162,13 +165,13 @@ func TestDamageIsCorruption(t *testing.T) {
 		name    string
 		content string // Empty removes the file.
 	}{{manifestName, ""}, {manifestName, "not a manifest"}, {dataName, ""}, {dataName, "conten"}, {dataName, "cOntent"}} {
-		fileSystem := vfs.NewMem()
+		fileSystem := memoryfs.New()
 		store := createStore(t, fileSystem)
 		requireSuccess(t, commitFile(store, []byte("content"), 0))
-		path := fileSystem.PathJoin(storePath, damage.name)
+		path := filepath.Join(storePath, damage.name)
 		requireSuccess(t, fileSystem.Remove(path))
 		if damage.content != "" {
-			file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+			file, err := fileSystem.Create(path)
 			requireSuccess(t, err)
 			_, err = file.Write([]byte(damage.content))
 			requireSuccess(t, errors.Join(err, file.Close()))
@@ -201,12 +204,12 @@ func copyChunks(version *Version, destination *Import, modify func([]byte)) erro
 }
 
 func TestImport(t *testing.T) {
-	source := createStore(t, vfs.NewMem())
+	source := createStore(t, memoryfs.New())
 	for index, size := range []int{0, 10, MaxChunkBytes, 2*MaxChunkBytes + 1} {
 		requireSuccess(t, commitFile(source, bytes.Repeat([]byte("abc"), size)[:size], index))
 	}
 	version := source.Acquire()
-	fileSystem := vfs.NewCrashableMem()
+	fileSystem := memoryfs.NewCrashable()
 
 	damaged, err := NewImport(fileSystem, storePath, version.Manifest)
 	requireSuccess(t, err)

@@ -5,10 +5,10 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
 	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/platform/filesystem"
 )
 
 // Version is one manifest of a Store. Its files exist until it is released.
@@ -109,7 +109,7 @@ func (s *Store) compareChecksum(expected File, checksum uint64) error {
 
 // FileReader reads one file, and holds a file descriptor until Close.
 type FileReader struct {
-	handle vfs.File
+	handle filesystem.File
 	file   File
 	path   string
 }

@@ -6,10 +6,10 @@ import (
 	"io/fs"
 	"sync"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/zeebo/xxh3"
 
 	"github.com/muralto/cutline/internal/platform/durable"
+	"github.com/muralto/cutline/internal/platform/filesystem"
 )
 
 // maxWriteBytes bounds one write to the disk, so that the WAL never queues behind a large one.
@@ -22,12 +22,10 @@ type FileWriter struct {
 	store  *Store
 	number uint64
 	// handle is nil after Finish or Abort.
-	handle vfs.File
+	handle filesystem.File
 	buffer []byte
 	size   int64
 	hasher *xxh3.Hasher
-	// lacksWriteback is set if the file system can only sync a whole file.
-	lacksWriteback bool
 	// err is the first failure; all later calls return it.
 	err error
 }
@@ -49,7 +47,7 @@ func (s *Store) CreateFile() (*FileWriter, error) {
 }
 
 func (s *Store) createWriter(number uint64) (*FileWriter, error) {
-	handle, err := s.fs.Create(s.getFilePath(number), vfs.WriteCategoryUnspecified)
+	handle, err := s.fs.Create(s.getFilePath(number))
 	if err != nil {
 		return nil, err
 	}
@@ -82,8 +80,8 @@ func (w *FileWriter) flushBuffer() {
 
 // startWriteback submits the bytes up to endOffset to the disk, which also keeps the final fsync short.
 func (w *FileWriter) startWriteback(endOffset int64) {
-	if w.err == nil && !w.lacksWriteback {
-		w.lacksWriteback, w.err = w.handle.SyncTo(endOffset)
+	if w.err == nil {
+		w.err = w.handle.StartWriteback(endOffset)
 	}
 }
 

@@ -8,10 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/record"
+	"github.com/muralto/cutline/internal/platform/filesystem"
 	"github.com/muralto/cutline/internal/storage/checkpoint"
 )
 
@@ -40,7 +39,7 @@ type benchmarkCell struct {
 }
 
 func newBenchmarkCell(b *testing.B) *benchmarkCell {
-	store, err := checkpoint.Create(vfs.Default, b.TempDir(), checkpoint.Manifest{State: NewInitialState(nil)})
+	store, err := checkpoint.Create(filesystem.System, b.TempDir(), checkpoint.Manifest{State: NewInitialState(nil)})
 	requireSuccess(b, err)
 	cell := &benchmarkCell{random: rand.New(rand.NewPCG(1, 1)), version: record.Record{Value: make([]byte, 200), Revision: 1 << 50}}
 	skew := rand.NewZipf(cell.random, 1.01, 1, benchmarkKeyCount-1)

@@ -10,10 +10,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/record"
+	"github.com/muralto/cutline/internal/platform/filesystem/memoryfs"
 )
 
 func formatChange(version, previous *record.Record) string {
@@ -102,7 +101,7 @@ func (h *harness) checkChanges(query ChangeQuery, floor int64) (recentPageCount 
 func TestChangesMatchModel(t *testing.T) {
 	recentPageCount, expiredCount := 0, 0
 	for seed := range uint64(30) {
-		s := &scenario{random: rand.New(rand.NewPCG(seed, 0)), memory: vfs.NewMem()}
+		s := &scenario{random: rand.New(rand.NewPCG(seed, 0)), memory: memoryfs.New()}
 		s.harness = newHarness(t, s.memory, Config{BlockBytes: 256, MinBaseIntervalBytes: 16 << 10})
 		for range 60 {
 			s.writeBatch()
@@ -130,7 +129,7 @@ func TestChangesMatchModel(t *testing.T) {
 
 func TestPagesEndWithinLargeRevisions(t *testing.T) {
 	const keyCount, valueBytes = 100, 128 << 10
-	h := newHarness(t, vfs.NewMem(), Config{})
+	h := newHarness(t, memoryfs.New(), Config{})
 	random := rand.New(rand.NewPCG(1, 0))
 	// The deletes of the second revision are large only with their previous records.
 	for _, value := range []string{strings.Repeat("v", valueBytes), ""} {
@@ -153,7 +152,7 @@ func TestPagesEndWithinLargeRevisions(t *testing.T) {
 func TestChangesAtEveryFloor(t *testing.T) {
 	const writeCount = 12
 	for floorIndex := range int64(writeCount) {
-		memory := vfs.NewMem()
+		memory := memoryfs.New()
 		h := newHarness(t, memory, Config{MinBaseIntervalBytes: 1})
 		floor := (floorIndex + 1) * 100 * second
 		for index := range writeCount {
@@ -174,7 +173,7 @@ func TestChangesAtEveryFloor(t *testing.T) {
 
 // A split seals the active segment without a flush.
 func TestChangesAcrossSplit(t *testing.T) {
-	parent := newHarness(t, vfs.NewMem(), Config{})
+	parent := newHarness(t, memoryfs.New(), Config{})
 	parent.writeKey("a", "1")
 	parent.writeKey("n", "2")
 	child := *parent
@@ -189,7 +188,7 @@ func TestChangesAcrossSplit(t *testing.T) {
 }
 
 func TestKeyVersionsHavePinsFloorAndLaterWrites(t *testing.T) {
-	h := newHarness(t, vfs.NewMem(), Config{MinBaseIntervalBytes: 1})
+	h := newHarness(t, memoryfs.New(), Config{MinBaseIntervalBytes: 1})
 	const interval = 100 * second
 	for _, value := range []string{"1", "2", "3", "4", "5", "6", "", "8"} {
 		h.revision += interval

@@ -7,12 +7,11 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/muralto/cutline/internal/model/cut"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/record"
 	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/platform/filesystem/memoryfs"
 )
 
 func (h *harness) maintainRetention(retention *cut.Retention) {
@@ -91,7 +90,7 @@ func TestWindowsAgainstModel(t *testing.T) {
 	for seed := range uint64(30) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			s := &windowScenario{scenario: &scenario{random: rand.New(rand.NewPCG(seed, 1)), memory: vfs.NewCrashableMem()}}
+			s := &windowScenario{scenario: &scenario{random: rand.New(rand.NewPCG(seed, 1)), memory: memoryfs.NewCrashable()}}
 			config := Config{MinBaseIntervalBytes: 1 << (3 * s.random.IntN(6)), BlockBytes: 128 << s.random.IntN(4)}
 			if seed%5 == 0 {
 				config.Range = keyspace.Range{Start: []byte("ka"), End: []byte("kb\xff")}
@@ -140,7 +139,7 @@ func newPolicyRetention(policyFloor, otherFloor int64) *cut.Retention {
 
 func TestLongWindowCostsOnlyItsOwnVersions(t *testing.T) {
 	const minute, policyMinutes, policyCount, rowBytes = 60 * second, 600, 50, 250
-	fileSystem := vfs.NewMem()
+	fileSystem := memoryfs.New()
 	h := newHarness(t, fileSystem, Config{MinBaseIntervalBytes: 16 << 10})
 	for index := range policyCount {
 		h.writeKey(fmt.Sprint("policy/", index), h.drawValue(200))
@@ -181,14 +180,14 @@ func TestLongWindowCostsOnlyItsOwnVersions(t *testing.T) {
 }
 
 func TestOldFilesAreVerifiedAfterOpen(t *testing.T) {
-	fileSystem := vfs.NewMem()
+	fileSystem := memoryfs.New()
 	h := newHarness(t, fileSystem, Config{MinBaseIntervalBytes: 1, OpenVerifyBytes: 1})
 	for range 5 {
 		h.writeKey("key", h.drawValue(1<<len(h.versions)<<8))
 		h.flushHistory()
 		h.runMaintenance(0)
 	}
-	file, err := fileSystem.OpenReadWrite(fmt.Sprintf("%s/%08d.data", storePath, h.history.layout.Load().bases[0].number), vfs.WriteCategoryUnspecified)
+	file, err := fileSystem.OpenReadWrite(fmt.Sprintf("%s/%08d.data", storePath, h.history.layout.Load().bases[0].number))
 	requireSuccess(t, err)
 	_, err = file.WriteAt([]byte("damage"), 40)
 	requireSuccess(t, errors.Join(err, file.Close()))

@@ -10,11 +10,12 @@ import (
 
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/record"
+	"github.com/muralto/cutline/internal/platform/filesystem/memoryfs"
 )
 
 func TestFileMixesCompressedAndUncompressedBlocks(t *testing.T) {
 	const rowCount, valueBytes = 500, 1000
-	fileSystem := vfs.NewMem()
+	fileSystem := memoryfs.New()
 	h := newHarness(t, fileSystem, Config{})
 	for index := range rowCount {
 		h.writeKey(fmt.Sprint("a/", index), strings.Repeat("v", valueBytes))
@@ -50,8 +51,8 @@ func listFormat4Versions() (versions model) {
 func TestFormat4FilesOpenAndMerge(t *testing.T) {
 	for name, config := range map[string]Config{"delta": {}, "base": {MinBaseIntervalBytes: 1}} {
 		t.Run(name, func(t *testing.T) {
-			fileSystem := vfs.NewMem()
-			_, err := vfs.Clone(vfs.Default, fileSystem, "testdata/format4", storePath)
+			fileSystem := memoryfs.New()
+			_, err := vfs.Clone(vfs.Default, fileSystem.FS, "testdata/format4", storePath)
 			requireSuccess(t, err)
 			h := &harness{TB: t, config: config, versions: listFormat4Versions(), revision: 200}
 			checkRestart := func(expectedFormat byte, expectedCompressedCount int) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -16,18 +17,20 @@ import (
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/record"
 	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/platform/filesystem"
+	"github.com/muralto/cutline/internal/platform/filesystem/memoryfs"
 	"github.com/muralto/cutline/internal/storage/checkpoint"
 )
 
 func TestCrashAtEveryFileOperation(t *testing.T) {
-	memory := vfs.NewCrashableMem()
+	memory := memoryfs.NewCrashable()
 	random := rand.New(rand.NewPCG(1, 1))
 	var (
 		h     *harness
 		floor int64
 	)
 	const pin = 5
-	h = newHarness(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	h = newHarness(t, memoryfs.InjectErrors(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if h == nil || operation.Kind.ReadOrWrite() == errorfs.OpIsRead {
 			return nil
 		}
@@ -55,21 +58,21 @@ func TestCrashAtEveryFileOperation(t *testing.T) {
 	}
 }
 
-func replaceFile(t *testing.T, fileSystem vfs.FS, path string, content []byte) {
-	file, err := fileSystem.Create(path, vfs.WriteCategoryUnspecified)
+func replaceFile(t *testing.T, fileSystem filesystem.FS, path string, content []byte) {
+	file, err := fileSystem.Create(path)
 	requireSuccess(t, err)
 	_, err = file.Write(slices.Clone(content))
 	requireSuccess(t, errors.Join(err, file.Close()))
 }
 
 func TestDamageIsCorruption(t *testing.T) {
-	fileSystem := vfs.NewMem()
+	fileSystem := memoryfs.New()
 	h := newHarness(t, fileSystem, Config{MinBaseIntervalBytes: 1, BlockBytes: 128})
 	for index := range 24 {
 		h.writeKey(fmt.Sprint("key", index%20), fmt.Sprint("value", index))
 	}
 	h.flushHistory()
-	path := fileSystem.PathJoin(storePath, "00000001.data")
+	path := filepath.Join(storePath, "00000001.data")
 	file, err := fileSystem.Open(path)
 	requireSuccess(t, err)
 	intact, err := io.ReadAll(file)
@@ -101,7 +104,7 @@ func TestDamageIsCorruption(t *testing.T) {
 
 func TestEveryReadFailureIsReported(t *testing.T) {
 	remainingCount := -1
-	h := newHarness(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	h := newHarness(t, memoryfs.InjectErrors(memoryfs.New(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if operation.Kind == errorfs.OpOpen || operation.Kind == errorfs.OpFileReadAt {
 			if remainingCount--; remainingCount == 0 {
 				return errorfs.ErrInjected
@@ -130,7 +133,7 @@ func TestEveryReadFailureIsReported(t *testing.T) {
 
 func TestFailedUpdatesDoNotFillDisk(t *testing.T) {
 	isFailing := false
-	fileSystem := errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	fileSystem := memoryfs.InjectErrors(memoryfs.New(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		if isFailing && operation.Kind == errorfs.OpCreate && strings.Contains(operation.Path, "manifest") {
 			return errorfs.ErrInjected
 		}
@@ -158,7 +161,7 @@ func TestFailedUpdatesDoNotFillDisk(t *testing.T) {
 
 // Paged scans race with appends, flushes, and maintenance that retains only the head.
 func TestConcurrentScansAreExactOrExpired(t *testing.T) {
-	h := newHarness(t, vfs.NewMem(), Config{MinBaseIntervalBytes: 8000, BlockBytes: 512})
+	h := newHarness(t, memoryfs.New(), Config{MinBaseIntervalBytes: 8000, BlockBytes: 512})
 	var workers sync.WaitGroup
 	reportError := func(err error) {
 		if err != nil {

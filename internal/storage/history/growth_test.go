@@ -6,9 +6,8 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/platform/filesystem/memoryfs"
 )
 
 func TestBaseWaitsWhileDeltasAreMostlyLive(t *testing.T) {
@@ -22,7 +21,7 @@ func TestBaseWaitsWhileDeltasAreMostlyLive(t *testing.T) {
 // base. The others must cause no base, and at most maxOverwriteCount batches of overwrites must.
 func checkBaseWaitsForOverwrites(t *testing.T, baseBatchCount, maxOverwriteCount int) {
 	const rowsPerBatch, rowBytes = 20, 200
-	h := newHarness(t, vfs.NewMem(), Config{MinBaseIntervalBytes: 1})
+	h := newHarness(t, memoryfs.New(), Config{MinBaseIntervalBytes: 1})
 	writeBatch := func(keyPrefix int) {
 		for index := range rowsPerBatch {
 			h.writeKey(fmt.Sprint(keyPrefix, "/", index), strings.Repeat("v", rowBytes*3/4))
@@ -59,7 +58,7 @@ func TestLoadedCellsWriteTheirFirstBasesAtDifferentTimes(t *testing.T) {
 	var baseCountByStep [2 * stepCount]int
 	for cellIndex := range cellCount {
 		keys := keyspace.Range{Start: fmt.Append(nil, cellIndex)}
-		h := newHarness(t, vfs.NewMem(), Config{MinBaseIntervalBytes: 1, Range: keys})
+		h := newHarness(t, memoryfs.New(), Config{MinBaseIntervalBytes: 1, Range: keys})
 		writeDelta := func(rowCount int) {
 			for index := range rowCount {
 				h.writeKey(fmt.Sprint(cellIndex, "/", index), strings.Repeat("v", valueBytes))

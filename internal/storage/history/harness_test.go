@@ -4,15 +4,15 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/muralto/cutline/internal/model/cut"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/record"
+	"github.com/muralto/cutline/internal/platform/filesystem"
 	"github.com/muralto/cutline/internal/storage/checkpoint"
 )
 
@@ -69,7 +69,7 @@ type harness struct {
 	revision int64
 }
 
-func newHarness(t testing.TB, fileSystem vfs.FS, config Config) *harness {
+func newHarness(t testing.TB, fileSystem filesystem.FS, config Config) *harness {
 	_, err := checkpoint.Create(fileSystem, storePath, checkpoint.Manifest{State: NewInitialState([]byte(formatState(0)))})
 	requireSuccess(t, err)
 	h := &harness{TB: t, config: config}
@@ -79,7 +79,7 @@ func newHarness(t testing.TB, fileSystem vfs.FS, config Config) *harness {
 
 // reopenHistory restarts on fileSystem, checks that the metadata, the state and the rows
 // belong to one flush, and replays the later versions as a WAL would.
-func (h *harness) reopenHistory(fileSystem vfs.FS) {
+func (h *harness) reopenHistory(fileSystem filesystem.FS) {
 	h.Helper()
 	var err error
 	h.config.Store, err = checkpoint.Open(fileSystem, storePath)
@@ -184,11 +184,11 @@ func (h *harness) checkPosition(position int64) error {
 }
 
 // measureDisk returns the number and the total size of the files in the directory.
-func measureDisk(t testing.TB, fileSystem vfs.FS) (fileCount int, size int64) {
+func measureDisk(t testing.TB, fileSystem filesystem.FS) (fileCount int, size int64) {
 	names, err := fileSystem.List(storePath)
 	requireSuccess(t, err)
 	for _, name := range names {
-		info, err := fileSystem.Stat(fileSystem.PathJoin(storePath, name))
+		info, err := fileSystem.Stat(filepath.Join(storePath, name))
 		requireSuccess(t, err)
 		size += info.Size()
 	}

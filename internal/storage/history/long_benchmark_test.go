@@ -8,6 +8,8 @@ import (
 
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/record"
+	"github.com/muralto/cutline/internal/platform/filesystem"
+	"github.com/muralto/cutline/internal/platform/filesystem/memoryfs"
 	"github.com/muralto/cutline/internal/storage/checkpoint"
 )
 
@@ -35,7 +37,7 @@ func (c *benchmarkCell) writeInterval(b *testing.B, deltaCount int) (positions [
 }
 
 // reopenHistory continues on fileSystem at path.
-func (c *benchmarkCell) reopenHistory(b *testing.B, fileSystem vfs.FS, path string) {
+func (c *benchmarkCell) reopenHistory(b *testing.B, fileSystem filesystem.FS, path string) {
 	store, err := checkpoint.Open(fileSystem, path)
 	requireSuccess(b, err)
 	c.history, err = Open(Config{Store: store, MinBaseIntervalBytes: 1})
@@ -47,7 +49,7 @@ func (c *benchmarkCell) reopenHistory(b *testing.B, fileSystem vfs.FS, path stri
 // and are built in memory, since full ones would take 200 GB. A position needs a base and 1 to
 // deltasPerBase deltas, of which the newest is in memory for the latest position.
 func BenchmarkLongHistory(b *testing.B) {
-	cell, memory, path := newBenchmarkCell(b), vfs.NewMem(), b.TempDir()
+	cell, memory, path := newBenchmarkCell(b), memoryfs.New(), b.TempDir()
 	_, err := checkpoint.Create(memory, storePath, checkpoint.Manifest{State: NewInitialState(nil)})
 	requireSuccess(b, err)
 	cell.reopenHistory(b, memory, storePath)
@@ -61,15 +63,15 @@ func BenchmarkLongHistory(b *testing.B) {
 		requireSuccess(b, cell.history.Maintain(newRetention(0)))
 	}
 	cell.writeInterval(b, 0)
-	_, err = vfs.Clone(memory, vfs.Default, storePath, path)
+	_, err = vfs.Clone(memory.FS, vfs.Default, storePath, path)
 	requireSuccess(b, err)
 
 	b.Run("open", func(b *testing.B) {
 		for b.Loop() {
-			cell.reopenHistory(b, vfs.Default, path)
+			cell.reopenHistory(b, filesystem.System, path)
 		}
 	})
-	cell.reopenHistory(b, vfs.Default, path)
+	cell.reopenHistory(b, filesystem.System, path)
 	b.Run("plan", func(b *testing.B) {
 		retention := newRetention(oldest[0])
 		for b.Loop() {

@@ -13,6 +13,8 @@ import (
 
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/platform/filesystem"
+	"github.com/muralto/cutline/internal/platform/filesystem/memoryfs"
 )
 
 // retention is what a reader may rely on.
@@ -32,14 +34,14 @@ type scenario struct {
 	*harness
 	retention
 	random         *rand.Rand
-	memory         *vfs.MemFS
+	memory         memoryfs.FS
 	failurePercent int
 	views          []heldView
 	pendingFlush   func() error
 }
 
-func (s *scenario) wrapDisk() vfs.FS {
-	return errorfs.Wrap(s.memory, errorfs.InjectorFunc(func(errorfs.Op) error {
+func (s *scenario) wrapDisk() filesystem.FS {
+	return memoryfs.InjectErrors(s.memory, errorfs.InjectorFunc(func(errorfs.Op) error {
 		if s.random.IntN(100) < s.failurePercent {
 			return errorfs.ErrInjected
 		}
@@ -157,7 +159,7 @@ func TestAgainstModel(t *testing.T) {
 	for seed := range uint64(40) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
-			s := &scenario{random: rand.New(rand.NewPCG(seed, 0)), memory: vfs.NewCrashableMem()}
+			s := &scenario{random: rand.New(rand.NewPCG(seed, 0)), memory: memoryfs.NewCrashable()}
 			config := Config{MinBaseIntervalBytes: 1 << (3 * s.random.IntN(8)), BlockBytes: 128 << s.random.IntN(6)}
 			config.MaxInlineStateBytes = int(seed % 2) // 1 puts every state in a file.
 			if seed%3 == 0 {

@@ -8,6 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/platform/filesystem"
+	"github.com/muralto/cutline/internal/platform/filesystem/memoryfs"
 )
 
 func TestCollectionAtEveryRevision(t *testing.T) {
@@ -16,7 +18,7 @@ func TestCollectionAtEveryRevision(t *testing.T) {
 	for flushInterval := 1; flushInterval <= 3; flushInterval++ {
 		for floor := interval; floor <= int64(len(writes))*interval; floor += interval {
 			for _, baseInterval := range []int64{1, 0} {
-				fileSystem := vfs.NewCrashableMem()
+				fileSystem := memoryfs.NewCrashable()
 				h := newHarness(t, fileSystem, Config{MinBaseIntervalBytes: baseInterval})
 				for index, write := range writes {
 					h.revision += interval
@@ -47,7 +49,7 @@ func TestDiskUseLevelsOff(t *testing.T) {
 	for _, load := range []struct{ writesPerMinute, retentionMinutes int }{{0, 2}, {1, 2}, {1, 60}, {30, 2}, {30, 60}, {200, 2}} {
 		t.Run(fmt.Sprintf("%+v", load), func(t *testing.T) {
 			t.Parallel()
-			fileSystem := vfs.NewMem()
+			fileSystem := memoryfs.New()
 			h := newHarness(t, fileSystem, Config{MinBaseIntervalBytes: 1})
 			overwriteKeys := func(count int) {
 				for range count {
@@ -75,7 +77,7 @@ func TestDiskUseLevelsOff(t *testing.T) {
 }
 
 func TestIdleCellFreesDeletedData(t *testing.T) {
-	fileSystem := vfs.NewMem()
+	fileSystem := memoryfs.New()
 	h := newHarness(t, fileSystem, Config{MinBaseIntervalBytes: 1})
 	for _, value := range []string{h.drawValue(1 << 20), ""} {
 		h.writeKey("key", value)
@@ -92,7 +94,7 @@ func TestIdleCellFreesDeletedData(t *testing.T) {
 }
 
 func TestOldPinBecomesBase(t *testing.T) {
-	h := newHarness(t, vfs.NewMem(), Config{})
+	h := newHarness(t, memoryfs.New(), Config{})
 	for index := range 3 {
 		h.writeKey("a", fmt.Sprint(index))
 		h.writeKey("b", fmt.Sprint(index))
@@ -115,7 +117,7 @@ func TestOldPinBecomesBase(t *testing.T) {
 // The delta (1, 2] is dropped, between the delta of a pin and the one that straddles
 // the floor.
 func TestGapOfOneRevisionIsExpired(t *testing.T) {
-	h := newHarness(t, vfs.NewMem(), Config{})
+	h := newHarness(t, memoryfs.New(), Config{})
 	for _, value := range []string{"pinned", ""} {
 		h.writeKey("key", value)
 		h.flushHistory()
@@ -132,7 +134,7 @@ func TestGapOfOneRevisionIsExpired(t *testing.T) {
 }
 
 func TestNarrowerRangeClipsFiles(t *testing.T) {
-	fileSystem := vfs.NewMem()
+	fileSystem := memoryfs.New()
 	h := newHarness(t, fileSystem, Config{})
 	for _, key := range []string{"a", "b", "c", "d"} {
 		h.writeKey(key, "value")
@@ -145,12 +147,12 @@ func TestNarrowerRangeClipsFiles(t *testing.T) {
 
 // countingFS counts the files that are open for reading.
 type countingFS struct {
-	vfs.FS
+	filesystem.FS
 	openCount, maxOpenCount int
 }
 
-func (c *countingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {
-	file, err := c.FS.Open(name, options...)
+func (c *countingFS) Open(name string) (filesystem.File, error) {
+	file, err := c.FS.Open(name)
 	if err != nil {
 		return nil, err
 	}
@@ -160,7 +162,7 @@ func (c *countingFS) Open(name string, options ...vfs.OpenOption) (vfs.File, err
 }
 
 type countedFile struct {
-	vfs.File
+	filesystem.File
 	fileSystem *countingFS
 }
 
@@ -170,7 +172,7 @@ func (f *countedFile) Close() error {
 }
 
 func TestFileDescriptorsAreBounded(t *testing.T) {
-	fileSystem := &countingFS{FS: vfs.NewMem()}
+	fileSystem := &countingFS{FS: memoryfs.New()}
 	h := newHarness(t, fileSystem, Config{})
 	for index := range 3 * maxOpenFiles {
 		h.writeKey(fmt.Sprint("key", index), "value")

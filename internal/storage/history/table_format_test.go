@@ -8,11 +8,10 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/record"
 	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/platform/filesystem/memoryfs"
 	"github.com/muralto/cutline/internal/storage/arena"
 )
 
@@ -58,7 +57,7 @@ func TestSortMatchesComparisonSort(t *testing.T) {
 // Later versions would overwrite the pages of a view if a flush or Close freed them.
 func TestViewKeepsPagesUntilRelease(t *testing.T) {
 	memory := new(arena.Arena)
-	h := newHarness(t, vfs.NewMem(), Config{Memory: memory})
+	h := newHarness(t, memoryfs.New(), Config{Memory: memory})
 	var views []heldView
 	for round := range 4 {
 		for index := range 1000 {

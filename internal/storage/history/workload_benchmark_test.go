@@ -8,10 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/record"
+	"github.com/muralto/cutline/internal/platform/filesystem"
 	"github.com/muralto/cutline/internal/storage/checkpoint"
 	"github.com/muralto/cutline/internal/tools/workload"
 )
@@ -42,7 +41,7 @@ func loadWorkloadCell(b *testing.B, definition workload.Workload, class workload
 	definition.Scans = nil
 	dataset, err := workload.NewDataset(&definition)
 	requireSuccess(b, err)
-	store, err := checkpoint.Create(vfs.Default, b.TempDir(), checkpoint.Manifest{State: NewInitialState(nil)})
+	store, err := checkpoint.Create(filesystem.System, b.TempDir(), checkpoint.Manifest{State: NewInitialState(nil)})
 	requireSuccess(b, err)
 	cell := &workloadCell{keySet: dataset.KeySets[0]}
 	cell.random = rand.New(rand.NewPCG(1, uint64(definition.Seed)))

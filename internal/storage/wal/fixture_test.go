@@ -217,7 +217,7 @@ func (f *fixture) runWorkload(callCount int) {
 // overwriteBytes durably replaces a part of the file at path, from outside the log.
 func (f *fixture) overwriteBytes(path string, offset int64, data []byte) {
 	f.t.Helper()
-	file, err := f.startProcess().FS.OpenReadWrite(path, "")
+	file, err := f.startProcess().FS.OpenReadWrite(path)
 	f.requireNoError(err)
 	_, err = file.WriteAt(data, offset)
 	f.requireNoError(errors.Join(err, file.Sync(), file.Close()))

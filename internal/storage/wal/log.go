@@ -30,10 +30,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/executor"
+	"github.com/muralto/cutline/internal/platform/filesystem"
 	"github.com/muralto/cutline/internal/platform/latency"
 )
 
@@ -47,7 +46,7 @@ const (
 
 // Config holds the dependencies and settings of a Log.
 type Config struct {
-	FS        vfs.FS
+	FS        filesystem.FS
 	Directory string
 	// Executor is serial, may block on I/O and is used only by the log.
 	Executor executor.Executor

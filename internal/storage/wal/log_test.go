@@ -7,12 +7,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/clock"
 	"github.com/muralto/cutline/internal/platform/codec"
 	"github.com/muralto/cutline/internal/platform/executor"
+	"github.com/muralto/cutline/internal/platform/filesystem"
 )
 
 func TestQueuedCallsShareOneWriteAndSync(t *testing.T) {
@@ -147,7 +146,7 @@ func TestOpenRejectsNewerFormat(t *testing.T) {
 
 // createRealLog returns a log on the file system of the operating system.
 func createRealLog(t testing.TB, executors *executor.Goroutines, segmentBytes int64) (*Log, Config) {
-	config := Config{FS: vfs.Default, Directory: t.TempDir() + "/wal", Executor: executors.NewExecutor("wal", 1),
+	config := Config{FS: filesystem.System, Directory: t.TempDir() + "/wal", Executor: executors.NewExecutor("wal", 1),
 		Clock: clock.System{}, SegmentBytes: segmentBytes, OnFailure: func(err error) { panic(err) }}
 	log, err := Create(config)
 	if err != nil {

@@ -6,9 +6,8 @@ import (
 	"fmt"
 	"math"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/platform/filesystem"
 )
 
 const (
@@ -62,8 +61,8 @@ func decodeManifest(payload []byte) (manifest, error) {
 func (m manifest) getEnd() uint64 { return m.lastSegment * m.sectorsPerSegment }
 
 // overwriteFile durably replaces the content of the existing file at path with m.
-func (m manifest) overwriteFile(fileSystem vfs.FS, path string) error {
-	file, err := fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+func (m manifest) overwriteFile(fileSystem filesystem.FS, path string) error {
+	file, err := fileSystem.OpenReadWrite(path)
 	if err != nil {
 		return err
 	}

@@ -4,15 +4,15 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"strings"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/muralto/cutline/internal/platform/codec"
 	"github.com/muralto/cutline/internal/platform/durable"
+	"github.com/muralto/cutline/internal/platform/filesystem"
 )
 
 const segmentSuffix = ".segment"
@@ -20,7 +20,7 @@ const segmentSuffix = ".segment"
 // segmentSet owns the files of a log. The segments that the manifest covers are in
 // use, and every other segment file is a spare.
 type segmentSet struct {
-	fileSystem vfs.FS
+	fileSystem filesystem.FS
 	directory  string
 	manifest   manifest
 	// spares holds the numbers in the names of the spare files.
@@ -29,12 +29,12 @@ type segmentSet struct {
 	isDiskFull bool
 
 	// file is the segment with fileNumber, open for writing, or nil.
-	file       vfs.File
+	file       filesystem.File
 	fileNumber uint64
 	isDirty    bool
 }
 
-func createSegmentSet(fileSystem vfs.FS, directory string, sectorsPerSegment uint64) (*segmentSet, error) {
+func createSegmentSet(fileSystem filesystem.FS, directory string, sectorsPerSegment uint64) (*segmentSet, error) {
 	s := &segmentSet{fileSystem: fileSystem, directory: directory, spares: []uint64{2},
 		manifest: manifest{sectorsPerSegment: sectorsPerSegment, lastSegment: 1}}
 	if err := fileSystem.RemoveAll(directory); err != nil {
@@ -56,7 +56,7 @@ func createSegmentSet(fileSystem vfs.FS, directory string, sectorsPerSegment uin
 
 // openSegmentSet reads the manifest and checks that the segments in use have their
 // full size. It changes no file.
-func openSegmentSet(fileSystem vfs.FS, directory string) (*segmentSet, error) {
+func openSegmentSet(fileSystem filesystem.FS, directory string) (*segmentSet, error) {
 	s := &segmentSet{fileSystem: fileSystem, directory: directory}
 	payload, err := durable.ReadFile(fileSystem, s.getManifestPath(), formatVersion)
 	if err != nil {
@@ -90,11 +90,11 @@ func isNoSpace(err error) bool {
 }
 
 func (s *segmentSet) getManifestPath() string {
-	return s.fileSystem.PathJoin(s.directory, manifestName)
+	return filepath.Join(s.directory, manifestName)
 }
 
 func (s *segmentSet) getPath(number uint64) string {
-	return s.fileSystem.PathJoin(s.directory, fmt.Sprintf("%012d%s", number, segmentSuffix))
+	return filepath.Join(s.directory, fmt.Sprintf("%012d%s", number, segmentSuffix))
 }
 
 func (s *segmentSet) getSegmentBytes() int64 {
@@ -135,7 +135,7 @@ func (s *segmentSet) storeManifest(next manifest) error {
 // reserves its disk space. It creates the file if necessary, and writes only its
 // last sector.
 func (s *segmentSet) allocateFile(number uint64) error {
-	file, err := s.fileSystem.OpenReadWrite(s.getPath(number), vfs.WriteCategoryUnspecified)
+	file, err := s.fileSystem.OpenReadWrite(s.getPath(number))
 	if err != nil {
 		return err
 	}
@@ -292,7 +292,7 @@ func (s *segmentSet) selectFile(number uint64) error {
 	if err := errors.Join(s.syncFile(), s.closeFile()); err != nil {
 		return err
 	}
-	file, err := s.fileSystem.OpenReadWrite(s.getPath(number), vfs.WriteCategoryUnspecified)
+	file, err := s.fileSystem.OpenReadWrite(s.getPath(number))
 	if err != nil {
 		return err
 	}

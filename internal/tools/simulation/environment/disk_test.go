@@ -8,15 +8,15 @@ import (
 	"io/fs"
 	"maps"
 	"math/rand/v2"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"syscall"
 	"testing"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/muralto/cutline/internal/platform/durable"
+	"github.com/muralto/cutline/internal/platform/filesystem"
 )
 
 func requireNoError(t testing.TB, err error) {
@@ -41,16 +41,16 @@ func requireEqual[T comparable](t *testing.T, name string, actual, expected T) {
 }
 
 // createFile returns an open file with durable content and a durable name.
-func createFile(t *testing.T, fileSystem vfs.FS, path, content string) vfs.File {
+func createFile(t *testing.T, fileSystem filesystem.FS, path, content string) filesystem.File {
 	t.Helper()
-	file, err := fileSystem.Create(path, "")
+	file, err := fileSystem.Create(path)
 	requireNoError(t, err)
 	_, err = file.Write([]byte(content))
-	requireNoError(t, errors.Join(err, file.Sync(), durable.SyncDirectory(fileSystem, fileSystem.PathDir(path))))
+	requireNoError(t, errors.Join(err, file.Sync(), durable.SyncDirectory(fileSystem, filepath.Dir(path))))
 	return file
 }
 
-func readFile(t *testing.T, fileSystem vfs.FS, path string) string {
+func readFile(t *testing.T, fileSystem filesystem.FS, path string) string {
 	t.Helper()
 	file, err := fileSystem.Open(path)
 	requireNoError(t, err)
@@ -60,7 +60,7 @@ func readFile(t *testing.T, fileSystem vfs.FS, path string) string {
 }
 
 // describeTree returns the names and contents under path.
-func describeTree(t *testing.T, fileSystem vfs.FS, path string) string {
+func describeTree(t *testing.T, fileSystem filesystem.FS, path string) string {
 	info, err := fileSystem.Stat(path)
 	if requireNoError(t, err); !info.IsDir() {
 		return readFile(t, fileSystem, path)
@@ -69,13 +69,13 @@ func describeTree(t *testing.T, fileSystem vfs.FS, path string) string {
 	requireNoError(t, err)
 	slices.Sort(names)
 	for index, name := range names {
-		names[index] += "=" + describeTree(t, fileSystem, fileSystem.PathJoin(path, name))
+		names[index] += "=" + describeTree(t, fileSystem, filepath.Join(path, name))
 	}
 	return fmt.Sprint(names)
 }
 
 // applyRandomOperation changes a small tree under root.
-func applyRandomOperation(fileSystem vfs.FS, root string, random *rand.Rand) error {
+func applyRandomOperation(fileSystem filesystem.FS, root string, random *rand.Rand) error {
 	drawPath := func() string {
 		paths := []string{"/a", "/b", "/c", "/a/x", "/a/y", "/b/x", "/a/x/z"}
 		return root + paths[random.IntN(len(paths))]
@@ -93,10 +93,10 @@ func applyRandomOperation(fileSystem vfs.FS, root string, random *rand.Rand) err
 	case 6:
 		return fileSystem.Link(path, drawPath())
 	case 7:
-		return durable.SyncDirectory(fileSystem, fileSystem.PathDir(path))
+		return durable.SyncDirectory(fileSystem, filepath.Dir(path))
 	}
 	data, offset := bytes.Repeat([]byte{byte(random.IntN(4))}, random.IntN(1500)), random.Int64N(2000)
-	file, err := fileSystem.OpenReadWrite(path, "")
+	file, err := fileSystem.OpenReadWrite(path)
 	if err != nil {
 		return err
 	}
@@ -108,12 +108,12 @@ func TestFileSystemMatchesOperatingSystem(t *testing.T) {
 	simulated, root := NewDisk(1).Mount(), t.TempDir()
 	requireNoError(t, simulated.MkdirAll(root, 0o700))
 	for index := range uint64(1500) {
-		expected := applyRandomOperation(vfs.Default, root, rand.New(rand.NewPCG(index, 0)))
+		expected := applyRandomOperation(filesystem.System, root, rand.New(rand.NewPCG(index, 0)))
 		actual := applyRandomOperation(simulated, root, rand.New(rand.NewPCG(index, 0)))
 		if (actual == nil) != (expected == nil) {
 			t.Fatalf("operation %d returns %v, expected %v", index, actual, expected)
 		}
-		requireEqual(t, fmt.Sprint("tree after operation ", index), describeTree(t, simulated, root), describeTree(t, vfs.Default, root))
+		requireEqual(t, fmt.Sprint("tree after operation ", index), describeTree(t, simulated, root), describeTree(t, filesystem.System, root))
 	}
 }
 
@@ -142,7 +142,7 @@ func TestPowerLossIsDeterministicAndKeepsAccounting(t *testing.T) {
 
 // collectOutcomes returns the distinct trees that a power loss after prepare leaves.
 // Each sector is abbreviated to its first byte.
-func collectOutcomes(t *testing.T, prepare func(disk *Disk, fileSystem vfs.FS)) string {
+func collectOutcomes(t *testing.T, prepare func(disk *Disk, fileSystem filesystem.FS)) string {
 	abbreviator := strings.NewReplacer(fillSectors("o"), "o", fillSectors("n"), "n", fillSectors("\x00"), "0")
 	outcomes := map[string]bool{}
 	for seed := range uint64(1000) {
@@ -162,14 +162,14 @@ func fillSectors(pattern string) (sectors string) {
 	return sectors
 }
 
-func writeSectors(t *testing.T, file vfs.File, index int64, pattern string) {
+func writeSectors(t *testing.T, file filesystem.File, index int64, pattern string) {
 	t.Helper()
 	_, err := file.WriteAt([]byte(fillSectors(pattern)), index*SectorBytes)
 	requireNoError(t, err)
 }
 
 func TestPowerLossOutcomes(t *testing.T) {
-	failSync := func(disk *Disk, fileSystem vfs.FS) vfs.File {
+	failSync := func(disk *Disk, fileSystem filesystem.FS) filesystem.File {
 		file := createFile(t, fileSystem, "f", fillSectors("oo"))
 		writeSectors(t, file, 0, "nn")
 		disk.InjectFault(Fault{Operations: OperationSync, FailureCount: 1})
@@ -179,37 +179,37 @@ func TestPowerLossOutcomes(t *testing.T) {
 	}
 	for _, test := range []struct {
 		name, expected string
-		prepare        func(disk *Disk, fileSystem vfs.FS)
+		prepare        func(disk *Disk, fileSystem filesystem.FS)
 	}{
-		{"overwrite", "[f=onn] [f=ono] [f=oon] [f=ooo]", func(_ *Disk, fileSystem vfs.FS) {
+		{"overwrite", "[f=onn] [f=ono] [f=oon] [f=ooo]", func(_ *Disk, fileSystem filesystem.FS) {
 			writeSectors(t, createFile(t, fileSystem, "f", fillSectors("ooo")), 1, "nn")
 		}},
-		{"growth", "[f=o00] [f=o0] [f=o0n] [f=o] [f=on0] [f=on] [f=onn]", func(_ *Disk, fileSystem vfs.FS) {
+		{"growth", "[f=o00] [f=o0] [f=o0n] [f=o] [f=on0] [f=on] [f=onn]", func(_ *Disk, fileSystem filesystem.FS) {
 			writeSectors(t, createFile(t, fileSystem, "f", fillSectors("o")), 1, "nn")
 		}},
-		{"drop all", "[f=o]", func(disk *Disk, fileSystem vfs.FS) {
+		{"drop all", "[f=o]", func(disk *Disk, fileSystem filesystem.FS) {
 			disk.SetDropsAllUnsynced(true)
 			writeSectors(t, createFile(t, fileSystem, "f", fillSectors("o")), 0, "nn")
 			requireNoError(t, fileSystem.Remove("f"))
 		}},
-		{"retried sync", "[f=oo]", func(disk *Disk, fileSystem vfs.FS) {
+		{"retried sync", "[f=oo]", func(disk *Disk, fileSystem filesystem.FS) {
 			requireNoError(t, failSync(disk, fileSystem).Sync())
 		}},
-		{"rewrite after failed sync", "[f=on]", func(disk *Disk, fileSystem vfs.FS) {
+		{"rewrite after failed sync", "[f=on]", func(disk *Disk, fileSystem filesystem.FS) {
 			file := failSync(disk, fileSystem)
 			writeSectors(t, file, 1, "n")
 			requireNoError(t, file.Sync())
 		}},
-		{"independent names", "[a=1 b=2] [a=1] [b=2 c=1] [c=1]", func(_ *Disk, fileSystem vfs.FS) {
+		{"independent names", "[a=1 b=2] [a=1] [b=2 c=1] [c=1]", func(_ *Disk, fileSystem filesystem.FS) {
 			createFile(t, fileSystem, "a", "1")
 			createFile(t, fileSystem, "b", "2")
 			requireNoError(t, errors.Join(fileSystem.Rename("a", "c"), fileSystem.Remove("b")))
 		}},
-		{"unsynced parent", "[] [d=[f=1]]", func(_ *Disk, fileSystem vfs.FS) {
+		{"unsynced parent", "[] [d=[f=1]]", func(_ *Disk, fileSystem filesystem.FS) {
 			requireNoError(t, fileSystem.MkdirAll("d", 0o700))
 			createFile(t, fileSystem, "d/f", "1")
 		}},
-		{"rename between directories", "[d=[] f=1]", func(_ *Disk, fileSystem vfs.FS) {
+		{"rename between directories", "[d=[] f=1]", func(_ *Disk, fileSystem filesystem.FS) {
 			requireNoError(t, durable.CreateDirectory(fileSystem, "d"))
 			createFile(t, fileSystem, "d/a", "1")
 			requireNoError(t, errors.Join(fileSystem.Rename("d/a", "d/b"), fileSystem.Rename("d/b", "f"), durable.SyncDirectory(fileSystem, "/")))
@@ -277,7 +277,7 @@ func TestCapacityLimitsOnlyAllocation(t *testing.T) {
 	requireNoError(t, fileSystem.Remove("reserved"))
 	usage, err := fileSystem.GetDiskUsage("/")
 	requireNoError(t, err)
-	requireEqual(t, "usage", usage, vfs.DiskUsage{AvailBytes: 3 * SectorBytes, TotalBytes: 4 * SectorBytes, UsedBytes: SectorBytes})
+	requireEqual(t, "usage", usage, filesystem.DiskUsage{AvailableBytes: 3 * SectorBytes, TotalBytes: 4 * SectorBytes, UsedBytes: SectorBytes})
 }
 
 func TestDamageIsDurableAndSnapshotsAreIsolated(t *testing.T) {

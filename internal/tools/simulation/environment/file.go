@@ -7,11 +7,9 @@ import (
 	"path"
 	"syscall"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// file is an open file or directory. It implements vfs.File. The mutex of the disk
+// file is an open file or directory. It implements filesystem.File. The mutex of the disk
 // protects its fields, except offset: as with Write, calls of Read must not overlap.
 type file struct {
 	fileSystem *FileSystem
@@ -108,7 +106,7 @@ func (f *file) WriteAt(data []byte, offset int64) (size int, err error) {
 	return size, err
 }
 
-// Preallocate reserves space and keeps the size, as vfs.Default does on Linux.
+// Preallocate reserves space and keeps the size, as filesystem.System does on Linux.
 func (f *file) Preallocate(offset, length int64) error {
 	return f.runOperation(OperationWrite, "preallocate", func(injected error) error {
 		switch disk := f.fileSystem.disk; {
@@ -125,7 +123,7 @@ func (f *file) Preallocate(offset, length int64) error {
 	})
 }
 
-func (f *file) Stat() (info vfs.FileInfo, err error) {
+func (f *file) Stat() (info fs.FileInfo, err error) {
 	err = f.runOperation(OperationLookup, "stat", func(injected error) error {
 		if injected == nil {
 			info = newFileInfo(f.name, f.node)
@@ -152,14 +150,10 @@ func (f *file) Sync() error {
 
 func (f *file) SyncData() error { return f.Sync() }
 
-// SyncTo makes nothing durable, which is the weakest behavior that vfs allows.
-func (*file) SyncTo(int64) (fullSync bool, err error) { return false, nil }
+// StartWriteback makes nothing durable.
+func (*file) StartWriteback(int64) error { return nil }
 
-func (*file) Prefetch(int64, int64) error { return nil }
-
-func (*file) Fd() uintptr { return vfs.InvalidFd }
-
-// fileInfo implements vfs.FileInfo.
+// fileInfo implements fs.FileInfo.
 type fileInfo struct {
 	name string
 	size int64
@@ -174,10 +168,9 @@ func newFileInfo(name string, node *inode) fileInfo {
 	return info
 }
 
-func (i fileInfo) Name() string         { return i.name }
-func (i fileInfo) Size() int64          { return i.size }
-func (i fileInfo) Mode() fs.FileMode    { return i.mode }
-func (i fileInfo) IsDir() bool          { return i.mode.IsDir() }
-func (fileInfo) ModTime() time.Time     { return time.Time{} }
-func (fileInfo) Sys() any               { return nil }
-func (fileInfo) DeviceID() vfs.DeviceID { return vfs.DeviceID{} }
+func (i fileInfo) Name() string      { return i.name }
+func (i fileInfo) Size() int64       { return i.size }
+func (i fileInfo) Mode() fs.FileMode { return i.mode }
+func (i fileInfo) IsDir() bool       { return i.mode.IsDir() }
+func (fileInfo) ModTime() time.Time  { return time.Time{} }
+func (fileInfo) Sys() any            { return nil }

@@ -10,13 +10,13 @@ import (
 	"sync/atomic"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/muralto/cutline/internal/platform/filesystem"
 )
 
 // ErrCrashed is wrapped by all errors of a FileSystem whose process has ended.
 var ErrCrashed = errors.New("simulated process has crashed")
 
-// FileSystem is the view that one process has of a Disk. It implements vfs.FS.
+// FileSystem is the view that one process has of a Disk. It implements filesystem.FS.
 // After a crash all of its operations, and those of its files, fail without effect.
 type FileSystem struct {
 	disk *Disk
@@ -25,7 +25,7 @@ type FileSystem struct {
 	locked    map[*inode]bool
 }
 
-var _ vfs.FS = (*FileSystem)(nil)
+var _ filesystem.FS = (*FileSystem)(nil)
 
 // HasCrashed reports whether the process has ended.
 func (f *FileSystem) HasCrashed() bool { return f.crashKind.Load() != 0 }
@@ -72,14 +72,14 @@ func (f *FileSystem) changeEntry(action, name string, change func(target entry) 
 	})
 }
 
-func (f *FileSystem) openWritable(name string, replacesExisting bool) (opened vfs.File, err error) {
+func (f *FileSystem) openWritable(name string, replacesExisting bool) (opened filesystem.File, err error) {
 	err = f.changeEntry("open", name, func(target entry) error {
 		existing := target.getInode()
 		if existing != nil && existing.isDirectory() {
 			return syscall.EISDIR
 		}
 		if existing != nil && replacesExisting {
-			// As in vfs.Default, removal and creation are separate operations.
+			// As in filesystem.System, removal and creation are separate operations.
 			f.disk.setEntry(target, nil)
 		}
 		if target.getInode() == nil {
@@ -91,26 +91,18 @@ func (f *FileSystem) openWritable(name string, replacesExisting bool) (opened vf
 	return opened, err
 }
 
-// Create implements vfs.FS.
-func (f *FileSystem) Create(name string, _ vfs.DiskWriteCategory) (vfs.File, error) {
+// Create implements filesystem.FS.
+func (f *FileSystem) Create(name string) (filesystem.File, error) {
 	return f.openWritable(name, true)
 }
 
-// OpenReadWrite implements vfs.FS.
-func (f *FileSystem) OpenReadWrite(name string, _ vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
+// OpenReadWrite implements filesystem.FS.
+func (f *FileSystem) OpenReadWrite(name string) (filesystem.File, error) {
 	return f.openWritable(name, false)
 }
 
-// ReuseForWrite implements vfs.FS.
-func (f *FileSystem) ReuseForWrite(oldName, newName string, _ vfs.DiskWriteCategory) (vfs.File, error) {
-	if err := f.Rename(oldName, newName); err != nil {
-		return nil, err
-	}
-	return f.openWritable(newName, false)
-}
-
-// Open implements vfs.FS.
-func (f *FileSystem) Open(name string, _ ...vfs.OpenOption) (opened vfs.File, err error) {
+// Open implements filesystem.FS.
+func (f *FileSystem) Open(name string) (opened filesystem.File, err error) {
 	err = f.lookUp("open", name, func(node *inode) error {
 		opened = &file{fileSystem: f, node: node, name: name}
 		return nil
@@ -118,10 +110,10 @@ func (f *FileSystem) Open(name string, _ ...vfs.OpenOption) (opened vfs.File, er
 	return opened, err
 }
 
-// OpenDir implements vfs.FS.
-func (f *FileSystem) OpenDir(name string) (vfs.File, error) { return f.Open(name) }
+// OpenDirectory implements filesystem.FS.
+func (f *FileSystem) OpenDirectory(name string) (filesystem.File, error) { return f.Open(name) }
 
-// Link implements vfs.FS.
+// Link implements filesystem.FS.
 func (f *FileSystem) Link(oldName, newName string) error {
 	return f.changeEntry("link", newName, func(target entry) error {
 		node, err := f.disk.findInode(oldName)
@@ -138,7 +130,7 @@ func (f *FileSystem) Link(oldName, newName string) error {
 	})
 }
 
-// Remove implements vfs.FS.
+// Remove implements filesystem.FS.
 func (f *FileSystem) Remove(name string) error {
 	return f.changeEntry("remove", name, func(target entry) error {
 		switch node := target.getInode(); {
@@ -152,7 +144,7 @@ func (f *FileSystem) Remove(name string) error {
 	})
 }
 
-// RemoveAll implements vfs.FS. It removes one name at a time, so a crash may
+// RemoveAll implements filesystem.FS. It removes one name at a time, so a crash may
 // interrupt it.
 func (f *FileSystem) RemoveAll(name string) error {
 	children, err := f.List(name)
@@ -170,7 +162,7 @@ func (f *FileSystem) RemoveAll(name string) error {
 	return f.Remove(name)
 }
 
-// Rename implements vfs.FS. Like os.Rename, it never replaces a directory.
+// Rename implements filesystem.FS. Like os.Rename, it never replaces a directory.
 func (f *FileSystem) Rename(oldName, newName string) error {
 	return f.changeEntry("rename to", newName, func(target entry) error {
 		source, err := f.disk.findEntry(oldName)
@@ -193,7 +185,7 @@ func (f *FileSystem) Rename(oldName, newName string) error {
 	})
 }
 
-// MkdirAll implements vfs.FS.
+// MkdirAll implements filesystem.FS.
 func (f *FileSystem) MkdirAll(name string, _ os.FileMode) error {
 	return f.runOperation(OperationMetadata, "mkdir", name, func() error {
 		parent := f.disk.root
@@ -210,7 +202,7 @@ func (f *FileSystem) MkdirAll(name string, _ os.FileMode) error {
 	})
 }
 
-// Lock implements vfs.FS. A crash releases the lock.
+// Lock locks the file at name. A crash releases the lock.
 func (f *FileSystem) Lock(name string) (io.Closer, error) {
 	opened, err := f.openWritable(name, false)
 	if err != nil {
@@ -226,7 +218,7 @@ func (f *FileSystem) Lock(name string) (io.Closer, error) {
 	return lock, nil
 }
 
-// List implements vfs.FS. The names are sorted.
+// List implements filesystem.FS. The names are sorted.
 func (f *FileSystem) List(name string) (names []string, err error) {
 	err = f.lookUp("list", name, func(node *inode) error {
 		if !node.isDirectory() {
@@ -238,8 +230,8 @@ func (f *FileSystem) List(name string) (names []string, err error) {
 	return names, err
 }
 
-// Stat implements vfs.FS.
-func (f *FileSystem) Stat(name string) (info vfs.FileInfo, err error) {
+// Stat implements filesystem.FS.
+func (f *FileSystem) Stat(name string) (info fs.FileInfo, err error) {
 	err = f.lookUp("stat", name, func(node *inode) error {
 		info = newFileInfo(name, node)
 		return nil
@@ -247,13 +239,13 @@ func (f *FileSystem) Stat(name string) (info vfs.FileInfo, err error) {
 	return info, err
 }
 
-// GetDiskUsage implements vfs.FS.
-func (f *FileSystem) GetDiskUsage(name string) (usage vfs.DiskUsage, err error) {
+// GetDiskUsage implements filesystem.FS.
+func (f *FileSystem) GetDiskUsage(name string) (usage filesystem.DiskUsage, err error) {
 	err = f.lookUp("statfs", name, func(*inode) error {
-		usage = vfs.DiskUsage{
-			AvailBytes: uint64(f.disk.getAvailableBytes()),
-			TotalBytes: uint64(max(f.disk.capacityBytes, f.disk.usedBytes)),
-			UsedBytes:  uint64(f.disk.usedBytes),
+		usage = filesystem.DiskUsage{
+			AvailableBytes: uint64(f.disk.getAvailableBytes()),
+			TotalBytes:     uint64(max(f.disk.capacityBytes, f.disk.usedBytes)),
+			UsedBytes:      uint64(f.disk.usedBytes),
 		}
 		return nil
 	})
@@ -267,15 +259,3 @@ func (f *FileSystem) GetFileIdentity(name string) (string, error) {
 	}
 	return f.disk.GetFileIdentity(name)
 }
-
-// PathBase implements vfs.FS.
-func (*FileSystem) PathBase(name string) string { return path.Base(name) }
-
-// PathJoin implements vfs.FS.
-func (*FileSystem) PathJoin(elements ...string) string { return path.Join(elements...) }
-
-// PathDir implements vfs.FS.
-func (*FileSystem) PathDir(name string) string { return path.Dir(name) }
-
-// Unwrap implements vfs.FS.
-func (*FileSystem) Unwrap() vfs.FS { return nil }

@@ -5,8 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/network/transport"
 )
@@ -104,7 +102,7 @@ func TestDiskAndCPUBoundWriters(t *testing.T) {
 			process.machine.SetCPU(test.cpu)
 			var runCounts []*int
 			for _, path := range []string{"wal", "flush"} {
-				file, err := process.GetFileSystem().Create(path, vfs.WriteCategoryUnspecified)
+				file, err := process.GetFileSystem().Create(path)
 				requireEqual(t, "the error of Create", err, nil)
 				runCounts = append(runCounts, repeatTask(process, path, func() {
 					_, err := file.Write(make([]byte, writeBytes))

@@ -1,4 +1,4 @@
-package server
+package filesystem
 
 import (
 	"bytes"
@@ -9,8 +9,6 @@ import (
 	"path/filepath"
 	"testing"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 func TestRemoveFreesOnlyWhatNobodyElseCanRead(t *testing.T) {
@@ -20,14 +18,14 @@ func TestRemoveFreesOnlyWhatNobodyElseCanRead(t *testing.T) {
 			t.Fatal(err)
 		}
 	}
-	fileSystem, directory := &pacedFS{FS: vfs.Default}, t.TempDir()
+	fileSystem, directory := new(systemFS), t.TempDir()
 	content := bytes.Repeat([]byte{7}, 3*freeStepBytes)
 	names := []string{"linked", "open", "unused"}
 	for _, name := range names {
-		file, err := fileSystem.Create(filepath.Join(directory, name), vfs.WriteCategoryUnspecified)
+		file, err := fileSystem.Create(filepath.Join(directory, name))
 		checkSuccess(err)
 		_, writeErr := file.Write(bytes.Clone(content))
-		_, syncErr := file.SyncTo(int64(len(content)))
+		syncErr := file.StartWriteback(int64(len(content)))
 		checkSuccess(errors.Join(writeErr, syncErr, file.Close()))
 	}
 	checkSuccess(os.Link(filepath.Join(directory, "linked"), filepath.Join(directory, "link")))
@@ -41,9 +39,9 @@ func TestRemoveFreesOnlyWhatNobodyElseCanRead(t *testing.T) {
 		}
 	}
 	for isFreeing := true; isFreeing; time.Sleep(freeStepPause) {
-		fileSystem.mutex.Lock()
-		isFreeing = fileSystem.unfreedBytes > 0
-		fileSystem.mutex.Unlock()
+		fileSystem.remover.mutex.Lock()
+		isFreeing = fileSystem.remover.unfreedBytes > 0
+		fileSystem.remover.mutex.Unlock()
 	}
 	linkedContent, linkErr := os.ReadFile(filepath.Join(directory, "link"))
 	openContent, readErr := io.ReadAll(reader)

@@ -1,0 +1,21 @@
+package filesystem
+
+import (
+	"errors"
+	"os"
+
+	"golang.org/x/sys/unix"
+)
+
+type remover struct{}
+
+func (remover) removeFile(path string) error { return os.Remove(path) }
+
+func getBlockBytes(status *unix.Statfs_t) uint64 { return uint64(status.Bsize) }
+
+func (*systemFile) Preallocate(int64, int64) error { return errors.ErrUnsupported }
+
+// SyncData uses F_FULLFSYNC, through package os, because no other call flushes the cache of the disk.
+func (f *systemFile) SyncData() error { return f.Sync() }
+
+func (*systemFile) StartWriteback(int64) error { return nil }

@@ -1,0 +1,55 @@
+package filesystem
+
+import (
+	"errors"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// maxWritebackBytes bounds the earlier writeback of a file that may still be running when a step
+	// starts. Beyond largeFileBytes none may: such a file is a base or a copy, which no write waits for.
+	maxWritebackBytes = 1 << 20
+	largeFileBytes    = 16 << 20
+)
+
+func getBlockBytes(status *unix.Statfs_t) uint64 { return uint64(status.Frsize) }
+
+func (f *systemFile) Preallocate(offset, length int64) error {
+	return runSystemCall("fallocate", f.Name(), func() error {
+		return unix.Fallocate(int(f.Fd()), unix.FALLOC_FL_KEEP_SIZE, offset, length)
+	})
+}
+
+func (f *systemFile) SyncData() error {
+	return runSystemCall("fdatasync", f.Name(), func() error { return unix.Fdatasync(int(f.Fd())) })
+}
+
+// StartWriteback keeps little writeback in flight, because a write of the WAL waits behind it.
+func (f *systemFile) StartWriteback(endOffset int64) error {
+	startOffset := f.writebackOffset
+	f.writebackOffset = endOffset
+	awaitedBytes := startOffset
+	if endOffset <= largeFileBytes {
+		awaitedBytes -= maxWritebackBytes
+	}
+	// The kernel reports a failed writeback only once, so an error of this wait must reach the caller.
+	if err := f.syncRange(0, awaitedBytes, unix.SYNC_FILE_RANGE_WAIT_BEFORE); err != nil {
+		return err
+	}
+	return f.syncRange(startOffset, endOffset-startOffset, unix.SYNC_FILE_RANGE_WRITE)
+}
+
+// syncRange calls sync_file_range, unless the range is empty or the kernel lacks that call.
+func (f *systemFile) syncRange(offset, length int64, flags int) error {
+	if length <= 0 {
+		return nil
+	}
+	err := runSystemCall("sync_file_range", f.Name(), func() error {
+		return unix.SyncFileRange(int(f.Fd()), offset, length, flags)
+	})
+	if errors.Is(err, errors.ErrUnsupported) {
+		return nil
+	}
+	return err
+}
