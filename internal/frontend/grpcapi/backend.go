@@ -8,6 +8,7 @@ import (
 	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/frontend/feed"
 	"github.com/muralto/cutline/internal/frontend/gateway"
+	"github.com/muralto/cutline/internal/frontend/stream"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/root/state"
@@ -48,17 +49,6 @@ type keyBackend interface {
 	MeasurePins(pins []*cutlinev1.Pin, timeout time.Duration, done func(*cutlinev1.ListPinsResponse, error))
 }
 
-// frontEnd executes the operations of a dispatcher; see gateway.FrontEnd.
-type frontEnd interface {
-	AcceptGet(operation *cutlinev1.Operation, id uint64, handler replica.GetHandler) bool
-	Execute(operations []*cutlinev1.Operation, done func(*cutlinev1.Result))
-}
-
-// sharedFrontEnd is the frontEnd of a dispatcher that runs on no executor.
-type sharedFrontEnd struct{ keyBackend }
-
-func (sharedFrontEnd) AcceptGet(*cutlinev1.Operation, uint64, replica.GetHandler) bool { return false }
-
 // pageReader is an open scan.
 type pageReader interface {
 	GetSnapshot() *cutlinev1.Snapshot
@@ -70,13 +60,12 @@ type pageReader interface {
 type storeBackend struct {
 	keys keyBackend
 	// cells serves the etcd API. It is nil in tests with a fake keyBackend.
-	cells     *gateway.Gateway
-	root      RootBackend
-	feeds     *feed.Hub
-	placement PlacementBackend
-	access    AccessBackend
-	// newFrontEnd returns the frontEnd of one serial executor. It may be nil.
-	newFrontEnd func(owner executor.Executor) frontEnd
+	cells       *gateway.Gateway
+	root        RootBackend
+	feeds       *feed.Hub
+	placement   PlacementBackend
+	access      AccessBackend
+	newFrontEnd func(owner executor.Executor) stream.FrontEnd
 	openScan    func(request *cutlinev1.ScanRequest, digestOnly bool, done func(pageReader, error))
 
 	// forCalls is a copy whose keys suit unary calls.

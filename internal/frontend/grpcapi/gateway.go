@@ -4,6 +4,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/frontend/feed"
 	"github.com/muralto/cutline/internal/frontend/gateway"
+	"github.com/muralto/cutline/internal/frontend/stream"
 	"github.com/muralto/cutline/internal/platform/executor"
 )
 
@@ -27,7 +28,7 @@ func (s *Server) SetStore(backend StoreBackend) {
 		access:          backend.Access,
 		listBoundaries:  backend.Gateway.ListBoundaries,
 		getPollInterval: backend.Gateway.GetPollInterval,
-		newFrontEnd:     func(owner executor.Executor) frontEnd { return backend.Gateway.NewFrontEnd(owner) },
+		newFrontEnd:     func(owner executor.Executor) stream.FrontEnd { return backend.Gateway.NewFrontEnd(owner) },
 		openScan: func(request *cutlinev1.ScanRequest, digestOnly bool, done func(pageReader, error)) {
 			backend.Gateway.OpenScan(request, digestOnly, func(scan *gateway.Scan, err error) { done(scan, err) })
 		},

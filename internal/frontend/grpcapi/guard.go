@@ -20,6 +20,9 @@ import (
 
 // This file authenticates connections, and enforces the table in permissions.go.
 
+// untrustedCloseDelay is how long a connection stays open after its certificate has lost its trust.
+const untrustedCloseDelay = time.Second
+
 var errNoCaller = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAUTHENTICATED, "the connection has no client certificate")
 
 // splitListener separates frames from gRPC, after the handshake if there is a guard.
@@ -85,7 +88,7 @@ func (c callerCredentials) ServerHandshake(connection net.Conn) (net.Conn, crede
 	caller, err := c.server.openCaller(ctx, connection)
 	if errors.Is(err, access.ErrRevoked) {
 		// After a failed handshake, a joining node would retry without learning the cause.
-		time.AfterFunc(lingerTimeout, func() { _ = connection.Close() })
+		time.AfterFunc(untrustedCloseDelay, func() { _ = connection.Close() })
 		return cancelingConn{connection, cancel}, callerInfo{refusal: err}, nil
 	}
 	if err != nil {
@@ -93,7 +96,7 @@ func (c callerCredentials) ServerHandshake(connection net.Conn) (net.Conn, crede
 		return nil, nil, err
 	}
 	// New calls are refused at once. Those in progress get time to send their outcome.
-	context.AfterFunc(caller.Trusted, func() { time.AfterFunc(lingerTimeout, func() { _ = connection.Close() }) })
+	context.AfterFunc(caller.Trusted, func() { time.AfterFunc(untrustedCloseDelay, func() { _ = connection.Close() }) })
 	return cancelingConn{connection, cancel}, callerInfo{caller: caller}, nil
 }
 
@@ -247,32 +250,4 @@ func (s *Server) getCallBackend(ctx context.Context) (*storeBackend, error) {
 		return &guarded, nil
 	}
 	return backend, err
-}
-
-// setCaller makes the session check the operations of caller, unless that is nil. It must
-// precede the first request.
-func (s *session) setCaller(caller *access.Caller) {
-	if s.caller = caller; caller != nil {
-		s.stopWatches = append(s.stopWatches, context.AfterFunc(caller.Trusted, func() { s.endRequests(access.ErrNotTrusted) }))
-	}
-}
-
-// While a dispatcher is overloaded, it still takes the operations of principals with fewer than
-// minorPrincipalOperations unanswered ones, up to twice its limit. The load that is shed is
-// then that of the principals who cause it.
-const minorPrincipalOperations = maxDispatchedOperations / 32
-
-// isExemptFromShedding requires that d is overloaded. Without principals, a session is exempt while it has
-// less than a quarter of an equal share, including its operationCount new operations.
-func (d *dispatcher) isExemptFromShedding(source *session, operationCount int) bool {
-	usedCount := d.usedCount.Load()
-	switch {
-	case usedCount >= 2*maxDispatchedOperations:
-		return false
-	case source.caller != nil:
-		return source.caller.AddPending(0) < minorPrincipalOperations
-	default:
-		heldCount := int64(source.getRunningCount() + operationCount)
-		return heldCount < minorPrincipalOperations && 4*heldCount*d.busySessionCount.Load() < usedCount
-	}
 }

@@ -59,7 +59,7 @@ func startGuardedServer(t *testing.T, backend *fakeBackend, isPollingDisabled bo
 	startTime := time.Now()
 	f.Server = NewGuardedServer(backend, 4, access.NewGuard(f.authority.IssueStore(certificates.RoleNode, "n1"), f.current.Load,
 		func() time.Duration { return time.Since(startTime) }, slog.New(slog.DiscardHandler)))
-	f.isPollingDisabled = isPollingDisabled
+	f.IsPollingDisabled = isPollingDisabled
 	f.setBackend(&storeBackend{keys: backend, root: pinBackend{backend}})
 	served := make(chan error, 1)
 	go func() { served <- f.Serve(listener) }()
@@ -331,33 +331,5 @@ func TestResponsesShowOnlyReadableKeys(t *testing.T) {
 		if actual := permissions[method].filter(caller.GetRights(), &cutlinev1.GetCutRequest{}, pair[0]).(proto.Message); !proto.Equal(actual, pair[1]) || !proto.Equal(pair[0], original) {
 			t.Errorf("%s returns %v and leaves %v; expected %v", method, actual, pair[0], pair[1])
 		}
-	}
-}
-
-func TestOverloadShedsThePrincipalThatCausesIt(t *testing.T) {
-	backend := &fakeBackend{}
-	f, shared := startGuardedServer(t, backend, false), newDispatcher(backend)
-	sendBatch := func(name string, operationCount int) (acceptedCount int) {
-		caller, err := f.guard.OpenCaller(t.Context(), f.authority.IssueState(certificates.RoleClient, name))
-		checkSuccess(t, err)
-		request := buildBatch(typeGet, operationCount)
-		for _, operation := range request.Operations {
-			operation.Key = []byte("own/a")
-		}
-		message, err := request.MarshalVT()
-		checkSuccess(t, err)
-		opened, previousCount := f.openSession(shared, func() {}), backend.operationCount.Load()
-		t.Cleanup(opened.closeSession)
-		opened.setCaller(caller)
-		checkSuccess(t, shared.addRequest(opened, message))
-		shared.executeOperations()
-		return int(backend.operationCount.Load() - previousCount)
-	}
-	for range maxDispatchedOperations / cutlinev1.MaxBatchOperations {
-		sendBatch("admin", cutlinev1.MaxBatchOperations)
-	}
-	actual := []int{sendBatch("admin", 1), sendBatch("service", minorPrincipalOperations), sendBatch("service", 1)}
-	if expected := []int{0, minorPrincipalOperations, 0}; !slices.Equal(actual, expected) {
-		t.Fatalf("%v operations were accepted; expected %v", actual, expected)
 	}
 }

@@ -32,9 +32,7 @@ func TestActiveConnectionsAreSpreadOverPollers(t *testing.T) {
 			t.Fatalf("the response is %v", response)
 		}
 	}
-	f.pollers.mutex.Lock()
-	defer f.pollers.mutex.Unlock()
-	if counts := []int{f.pollers.pollers[0].activeCount, f.pollers.pollers[1].activeCount}; !slices.Equal(counts, []int{3, 3}) {
+	if counts := f.ListActiveCounts(); !slices.Equal(counts, []int{3, 3}) {
 		t.Fatalf("the pollers have %v active connections; expected 3 each", counts)
 	}
 }

@@ -23,6 +23,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/frontend/access"
 	"github.com/muralto/cutline/internal/frontend/etcdapi"
+	"github.com/muralto/cutline/internal/frontend/stream"
 )
 
 const (
@@ -36,7 +37,7 @@ const (
 
 // Server is the gRPC server of one node.
 type Server struct {
-	// coreCount decides the number of pollers.
+	*stream.Server
 	coreCount int
 	// guard is nil without TLS.
 	guard      *access.Guard
@@ -45,16 +46,8 @@ type Server struct {
 	// store is nil until the node belongs to a cluster and has started.
 	store atomic.Pointer[storeBackend]
 
-	startTime time.Time
-	shedCount atomic.Uint64
-	// unsentBytes is the sum of session.accountedBytes.
-	unsentBytes atomic.Int64
 	// openScans has a pageReader as the key for each scan in progress.
 	openScans sync.Map
-	pollers   pollerSet
-	sessions  sessionSet
-	// isPollingDisabled makes a test use the frame transport of other platforms.
-	isPollingDisabled bool
 	// mutex orders additions to frameConnections before the start of Stop.
 	mutex            sync.Mutex
 	frameConnections sync.WaitGroup
@@ -71,7 +64,7 @@ func NewServer(cluster ClusterBackend, coreCount int) *Server {
 
 // NewGuardedServer is NewServer with mutual TLS and access control, unless guard is nil.
 func NewGuardedServer(cluster ClusterBackend, coreCount int, guard *access.Guard) *Server {
-	s := &Server{coreCount: coreCount, guard: guard, health: health.NewServer(), startTime: time.Now()}
+	s := &Server{coreCount: coreCount, guard: guard, health: health.NewServer()}
 	s.grpcServer = grpc.NewServer(append(s.listGuardOptions(),
 		grpc.ForceServerCodecV2(cutlinev1.Codec{}),
 		grpc.StreamInterceptor(compressScans), // It precedes the chained interceptors.
@@ -87,6 +80,7 @@ func NewGuardedServer(cluster ClusterBackend, coreCount int, guard *access.Guard
 	s.draining, s.startDraining = context.WithCancel(context.Background())
 	s.stopping, s.startStopping = context.WithCancel(context.Background())
 	s.closing, s.startClosing = context.WithCancel(context.Background())
+	s.Server = stream.NewServer(s.draining, s.stopping, s.closing, coreCount)
 	s.setHealth(healthv1.HealthCheckResponse_NOT_SERVING)
 	cutlinev1.RegisterStoreServer(s.grpcServer, &storeService{server: s})
 	cutlinev1.RegisterClusterServer(s.grpcServer, &clusterService{server: s, backend: cluster})
@@ -147,16 +141,13 @@ func (s *Server) registerFrameConnection() bool {
 // IsDraining reports whether Drain or Stop was called.
 func (s *Server) IsDraining() bool { return s.draining.Err() != nil }
 
-// GetShedCount returns the number of operations that were refused as overloaded before routing.
-func (s *Server) GetShedCount() uint64 { return s.shedCount.Load() }
-
-// getElapsed reads the monotonic clock.
-func (s *Server) getElapsed() time.Duration { return time.Since(s.startTime) }
-
 func (s *Server) setBackend(backend *storeBackend) {
 	backend.forCalls = new(*backend)
 	backend.forCalls.keys = &combiningKeys{keyBackend: backend.keys, coreCount: s.coreCount}
 	s.store.Store(backend)
+	s.SetBackend(&stream.Backend{
+		Keys: backend.keys, Cells: backend.cells, NewFrontEnd: backend.newFrontEnd, GetPollInterval: backend.getPollInterval,
+	})
 	s.setHealth(healthv1.HealthCheckResponse_SERVING)
 }
 
@@ -169,6 +160,5 @@ func (s *Server) getBackend() (*storeBackend, error) {
 	if backend := s.store.Load(); backend != nil {
 		return backend, nil
 	}
-	return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
-		"the node is starting, or does not belong to a cluster yet (see cutline init)")
+	return nil, stream.ErrNotReady
 }

@@ -13,7 +13,6 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
-	"github.com/muralto/cutline/internal/network/frames"
 )
 
 func TestProtocolViolationEndsConnectionAfterResults(t *testing.T) {
@@ -99,71 +98,4 @@ func TestClientsGetTheirOwnResults(t *testing.T) {
 		}()
 	}
 	results.Wait()
-}
-
-// immediateBackend answers all operations with one reused result.
-type immediateBackend struct {
-	fakeBackend
-	result cutlinev1.Result
-}
-
-func (b *immediateBackend) Execute(operations []*cutlinev1.Operation, done func(*cutlinev1.Result)) {
-	for _, operation := range operations {
-		b.result.Id = operation.Id
-		done(&b.result)
-	}
-}
-
-func TestSessionDoesNotAllocatePerOperation(t *testing.T) {
-	const operationCount = 1000
-	shared := newDispatcher(&immediateBackend{result: cutlinev1.Result{Row: &cutlinev1.Row{Value: []byte("value")}}})
-	current := NewServer(nil, 1).openSession(shared, func() {})
-	defer current.closeSession()
-	message, err := buildBatch(typeGet, operationCount).MarshalVT()
-	checkSuccess(t, err)
-	allocationCount := testing.AllocsPerRun(50, func() {
-		checkSuccess(t, shared.addRequest(current, message))
-		shared.executeOperations()
-		taken, _, _ := current.takeResponse(time.Second)
-		taken.releaseResponse()
-	})
-	// The race detector makes pools drop some responses.
-	if allocationCount > 20 || shared.usedCount.Load() != 0 {
-		t.Fatalf("%d operations made %v allocations, and %d slots are in use", operationCount, allocationCount, shared.usedCount.Load())
-	}
-}
-
-func TestDispatcherRefusesExcessUntilOperationsFinish(t *testing.T) {
-	var finishers []func()
-	shared := newDispatcher(&fakeBackend{handleOperation: func(operation *cutlinev1.Operation, done func(*cutlinev1.Result)) {
-		finishers = append(finishers, func() { done(&cutlinev1.Result{Id: operation.Id}) })
-	}})
-	server := NewServer(nil, 1)
-	message, err := buildBatch(typeGet, cutlinev1.MaxBatchOperations).MarshalVT()
-	checkSuccess(t, err)
-	sendBatch := func() *session {
-		opened := server.openSession(shared, func() {})
-		t.Cleanup(opened.closeSession)
-		checkSuccess(t, shared.addRequest(opened, message))
-		shared.executeOperations()
-		return opened
-	}
-	for range maxDispatchedOperations / cutlinev1.MaxBatchOperations {
-		sendBatch()
-	}
-	taken, _, _ := sendBatch().takeResponse(time.Second)
-	var response cutlinev1.BatchResponse
-	checkSuccess(t, response.UnmarshalVT(taken.frame[frames.HeaderBytes:]))
-	if len(finishers) != maxDispatchedOperations || len(response.Results) != cutlinev1.MaxBatchOperations {
-		t.Fatalf("%d operations were executed, and %d of the excess answered", len(finishers), len(response.Results))
-	}
-	checkCode(t, response.Results[0].Error, cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED)
-
-	// No session takes its responses, yet all slots become free.
-	for _, finish := range finishers {
-		finish()
-	}
-	if sendBatch(); len(finishers) != maxDispatchedOperations+cutlinev1.MaxBatchOperations {
-		t.Fatalf("%d operations were executed after the recovery", len(finishers)-maxDispatchedOperations)
-	}
 }

@@ -2,131 +2,27 @@ package grpcapi
 
 import (
 	"context"
-	"errors"
-	"io"
 	"net"
-	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/frontend/access"
-	"github.com/muralto/cutline/internal/network/frames"
 )
 
-// lingerTimeout is how long a connection is read after its last frame. Closing it with
-// unread requests would reset it, which can discard responses that are in transit.
-const lingerTimeout = time.Second
-
-// blockingTransport carries a session with one goroutine for each direction.
-type blockingTransport struct {
-	// readRequests calls handleMessage for each request until either fails.
-	readRequests func(handleMessage func(message []byte) error) error
-	// sendFrame does not retain frame.
-	sendFrame func(frame []byte) error
-}
-
 // Stream serves a session over gRPC.
-func (s *storeService) Stream(stream cutlinev1.Store_StreamServer) error {
-	err := s.server.runSession(stream.Context(), s.server.getCaller(stream.Context()), blockingTransport{
-		readRequests: func(handleMessage func([]byte) error) error {
-			return cutlinev1.ReceiveMessages(stream, handleMessage)
-		},
-		sendFrame: func(frame []byte) error { return stream.SendMsg(cutlinev1.EncodedMessage(frame[frames.HeaderBytes:])) },
-	})
-	if errors.Is(err, io.EOF) {
-		return nil
-	}
-	return err
+func (s *storeService) Stream(call cutlinev1.Store_StreamServer) error {
+	return s.server.ServeCall(call, s.server.getCaller(call.Context()))
 }
 
 // serveFrames serves a session over frames, and closes connection.
 func (s *Server) serveFrames(connection net.Conn) {
 	// A client learns of a failure to write or close from the end of the connection.
-	closeConnection := func() { _ = connection.Close() }
-	defer closeConnection()
+	defer func() { _ = connection.Close() }()
 	if !s.registerFrameConnection() {
 		return
 	}
 	defer s.frameConnections.Done()
 	ctx, cancel := context.WithCancel(s.closing)
 	defer cancel()
-	caller, err := s.openCaller(ctx, connection)
-	if err != nil || s.pollers.serveConnection(s, connection, caller) {
-		return
-	}
-	defer context.AfterFunc(s.closing, closeConnection)()
-	err = s.runSession(ctx, caller, blockingTransport{
-		readRequests: func(handleMessage func([]byte) error) error {
-			return frames.NewRequestParser(handleMessage).ReadAll(connection)
-		},
-		sendFrame: func(frame []byte) error {
-			_, err := connection.Write(frame)
-			return err
-		},
-	})
-	if !errors.Is(err, io.EOF) && connection.SetDeadline(time.Now().Add(lingerTimeout)) == nil {
-		_, _ = connection.Write(frames.EncodeError(err))
-		_, _ = io.Copy(io.Discard, connection)
-	}
-}
-
-func signalWakeup(wakeups chan<- struct{}) {
-	select {
-	case wakeups <- struct{}{}:
-	default:
-	}
-}
-
-// runSession serves a session until it or ctx ends, and returns the reason.
-func (s *Server) runSession(ctx context.Context, caller *access.Caller, transport blockingTransport) error {
-	backend, err := s.getBackend()
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	senderWakeups, readerWakeups := make(chan struct{}, 1), make(chan struct{}, 1)
-	current := s.openSession(newDispatcher(backend.keys), func() { signalWakeup(senderWakeups) })
-	current.setCaller(caller)
-	defer current.closeSession()
-	go func() {
-		current.endRequests(transport.readRequests(func(message []byte) error {
-			err := current.dispatcher.addRequest(current, message)
-			current.dispatcher.executeOperations()
-			for err == nil && current.isFull() {
-				select {
-				case <-readerWakeups:
-				case <-ctx.Done():
-					err = ctx.Err()
-				}
-			}
-			return err
-		}))
-	}()
-
-	timer := time.NewTimer(time.Hour)
-	defer timer.Stop()
-	for {
-		now := s.getElapsed()
-		taken, retryAt, err := current.takeResponse(now)
-		if taken != nil {
-			err = transport.sendFrame(taken.frame)
-			taken.releaseResponse()
-			signalWakeup(readerWakeups)
-		}
-		if err != nil {
-			return err
-		} else if taken != nil {
-			continue
-		}
-		if retryAt != 0 {
-			timer.Reset(retryAt - now)
-		}
-		select {
-		case <-senderWakeups:
-			timer.Stop()
-		case <-timer.C:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
+	if caller, err := s.openCaller(ctx, connection); err == nil {
+		s.ServeFrames(connection, caller)
 	}
 }

@@ -7,6 +7,12 @@ import (
 	"testing"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/frontend/stream"
+)
+
+const (
+	maxStreamOperations = stream.MaxStreamOperations
+	maxUnsentBytes      = stream.MaxUnsentBytes
 )
 
 func receiveResponse(t *testing.T, stream testStream) *cutlinev1.BatchResponse {

@@ -66,7 +66,7 @@ type testTransport struct{ usesFrames, isPollingDisabled bool }
 
 func (k testTransport) startServer(t *testing.T, backend *fakeBackend) *fixture {
 	f := startUninitializedServer(t, backend)
-	f.isPollingDisabled = k.isPollingDisabled
+	f.IsPollingDisabled = k.isPollingDisabled
 	return f.initializeServer()
 }
 

@@ -1,4 +1,4 @@
-package grpcapi
+package stream
 
 import (
 	"cmp"
@@ -17,13 +17,13 @@ import (
 )
 
 const (
-	// A session is not read while it has maxStreamOperations operations, or
+	// A session is not read while it has MaxStreamOperations operations, or
 	// maxStreamBytes bytes of requests and results, that are not yet answered.
-	maxStreamOperations = 16 << 10
+	MaxStreamOperations = 16 << 10
 	maxStreamBytes      = 16 << 20
-	// maxUnsentBytes bounds the results of the reads that were accepted before that.
+	// MaxUnsentBytes bounds the results of the reads that were accepted before that.
 	// Beyond it they are replaced by refusals.
-	maxUnsentBytes = 32 << 20
+	MaxUnsentBytes = 32 << 20
 	// While other operations are running, a response follows the previous one after
 	// responseInterval, or more on a congested network, or once it has fullResponseResults or fullResponseBytes.
 	responseInterval    = 500 * time.Microsecond
@@ -147,7 +147,7 @@ func (s *session) getUrgency() urgency {
 
 // exceedsLimits requires the mutex.
 func (s *session) exceedsLimits() bool {
-	return s.runningCount+s.unsentCount >= maxStreamOperations || s.runningBytes+s.unsentBytes >= maxStreamBytes
+	return s.runningCount+s.unsentCount >= MaxStreamOperations || s.runningBytes+s.unsentBytes >= maxStreamBytes
 }
 
 // isFull reports whether the transport must stop reading. It can become false only
@@ -236,11 +236,11 @@ func (s *session) addResult(callerID uint64, requestBytes int, slot *operationSl
 
 // encodeResult requires the mutex.
 func (s *session) encodeResult(result *cutlinev1.Result) {
-	if s.unsentBytes > maxUnsentBytes-cutlinev1.MaxBatchBytes && s.unsentBytes+getResultSize(result) > maxUnsentBytes {
-		result = shrinkResult(result, maxUnsentBytes)
+	if s.unsentBytes > MaxUnsentBytes-cutlinev1.MaxBatchBytes && s.unsentBytes+GetResultSize(result) > MaxUnsentBytes {
+		result = ShrinkResult(result, MaxUnsentBytes)
 	}
 	if s.accountedBytes > 0 && s.server.GetUnsentBytes() >= maxNodeUnsentBytes {
-		result = shrinkResult(result, maxNodeUnsentBytes)
+		result = ShrinkResult(result, maxNodeUnsentBytes)
 	}
 	var last *response
 	if len(s.unsent) > 0 {

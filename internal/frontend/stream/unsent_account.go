@@ -1,9 +1,9 @@
-package grpcapi
+package stream
 
 const (
 	// Beyond maxNodeUnsentBytes in all sessions together, those that have unsent results get refusals instead
 	// of further rows. The limit of each session alone would let many slow clients exhaust the memory.
-	maxNodeUnsentBytes = 8 * maxUnsentBytes
+	maxNodeUnsentBytes = 8 * MaxUnsentBytes
 	// Sessions count in steps of accountStepBytes, so that ordinary ones share no counter.
 	accountStepBytes = 1 << 20
 )

@@ -1,4 +1,4 @@
-package grpcapi
+package stream
 
 import (
 	"cmp"
@@ -41,7 +41,7 @@ type operationSlot struct {
 // addRequest and executeOperations; the other methods are safe for concurrent use.
 type dispatcher struct {
 	backend  keyBackend
-	frontEnd frontEnd
+	frontEnd FrontEnd
 	// done is finishOperation, bound once.
 	done func(*cutlinev1.Result)
 	// refuse is refuseOperation, bound once.
@@ -95,7 +95,7 @@ func (d *dispatcher) addRequest(source *session, message []byte) error {
 	if source.caller != nil {
 		source.caller.AddPending(len(admitted))
 	}
-	if failure := validateBatch(len(admitted), len(message)); failure != nil {
+	if failure := ValidateBatch(len(admitted), len(message)); failure != nil {
 		for _, operation := range admitted {
 			d.refuseOperation(&cutlinev1.Result{Id: operation.Id, Error: cmp.Or(operation.Validate(), failure)})
 		}

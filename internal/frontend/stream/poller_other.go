@@ -1,6 +1,6 @@
 //go:build !linux
 
-package grpcapi
+package stream
 
 import (
 	"net"

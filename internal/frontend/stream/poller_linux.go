@@ -1,4 +1,4 @@
-package grpcapi
+package stream
 
 import (
 	"bytes"
@@ -84,16 +84,16 @@ func (p *pollerSet) addActiveConnection(current *poller) *poller {
 // selectPoller returns nil if the server has no backend yet, or lacks file descriptors.
 func (p *pollerSet) selectPoller(server *Server) *poller {
 	backend := server.store.Load()
-	if backend == nil || server.isPollingDisabled {
+	if backend == nil || server.IsPollingDisabled {
 		return nil
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if len(p.pollers) < max(1, server.coreCount/coresPerPoller) {
-		shared := newDispatcher(backend.keys)
+		shared := newDispatcher(backend.Keys)
 		started, err := frames.StartPoller(server.closing, frames.PollerConfig{
 			GetElapsed: server.getElapsed, FinishReads: shared.executeOperations, Interval: pollInterval, KeepsThread: true,
-			GetCongestedInterval: backend.getPollInterval,
+			GetCongestedInterval: backend.GetPollInterval,
 			IsLoaded: func(activeCount int) bool {
 				return activeCount > 0 && shared.usedCount.Load() >= minPacedOperations
 			},
@@ -101,8 +101,8 @@ func (p *pollerSet) selectPoller(server *Server) *poller {
 		if err != nil {
 			return nil
 		}
-		if backend.newFrontEnd != nil {
-			shared.frontEnd = backend.newFrontEnd(started)
+		if backend.NewFrontEnd != nil {
+			shared.frontEnd = backend.NewFrontEnd(started)
 		}
 		p.pollers = append(p.pollers, &poller{Poller: started, dispatcher: shared})
 	}
@@ -256,4 +256,14 @@ func (c *polledConnection) takeFrame(now time.Duration) (retryAt time.Duration) 
 		}
 	}
 	return retryAt
+}
+
+// ListActiveCounts returns the number of connections of each poller that have sent an operation.
+func (s *Server) ListActiveCounts() (counts []int) {
+	s.pollers.mutex.Lock()
+	defer s.pollers.mutex.Unlock()
+	for _, counted := range s.pollers.pollers {
+		counts = append(counts, counted.activeCount)
+	}
+	return counts
 }
