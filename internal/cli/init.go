@@ -42,13 +42,14 @@ func (f *planFlags) buildPlan(command *cobra.Command) (provision.Plan, error) {
 	case f.workloadPath == "":
 		return plan, nil
 	}
-	var err error
-	if plan.Workload, err = workload.Load(f.workloadPath); err != nil {
+	spec, err := workload.Load(f.workloadPath)
+	if err != nil {
 		return plan, newUsageError("%v", err)
 	}
 	if hasKeyCount {
-		plan.Workload.KeyCount = f.keyCount
+		spec.KeyCount = f.keyCount
 	}
+	plan.Workload = spec
 	return plan, nil
 }
 

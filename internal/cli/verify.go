@@ -13,6 +13,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/internal/apimodel"
 	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
@@ -35,7 +36,7 @@ func newVerifyCommand(options *globalOptions) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		keys := keyspace.ConvertRange(&cutlinev1.KeyRange{Prefix: []byte(*prefix), Start: []byte(pinnedKeys.Start), End: []byte(pinnedKeys.End)})
+		keys := apimodel.ConvertRange(&cutlinev1.KeyRange{Prefix: []byte(*prefix), Start: []byte(pinnedKeys.Start), End: []byte(pinnedKeys.End)})
 		if selected.pinName == "" {
 			// The snapshot could expire before the digest of a later cell begins.
 			defer store.KeepSnapshot(client.Prefix(*prefix), snapshot, time.Second)()

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/apimodel"
 	"github.com/muralto/cutline/internal/frontend/gateway"
 	"github.com/muralto/cutline/internal/model/cut"
 	"github.com/muralto/cutline/internal/node"
@@ -164,7 +165,7 @@ func collectCut(metrics sink, latest *cut.Cut, now int64) {
 	addGauge(metrics, "cut_number", "The latest cut of this root replica.", latest.Number)
 	addGauge(metrics, "cut_age_seconds", "Time since that cut was sealed.", getAge(latest.SealedAt, now).Seconds())
 	addGauge(metrics, "cut_lag_seconds", "Time since the watermark of that cut. An idle cell adds up to a second.", getAge(latest.Watermark, now).Seconds())
-	addGauge(metrics, "lagging_ranges", "Ranges of that cut that are more than 2 s behind its seal time.", len(latest.BuildMessage(nil).Lagging))
+	addGauge(metrics, "lagging_ranges", "Ranges of that cut that are more than 2 s behind its seal time.", len(apimodel.BuildCutMessage(latest, nil).Lagging))
 }
 
 func collectReports(metrics sink, totals node.ReportTotals) {

@@ -4,10 +4,10 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/control/placement"
 	"github.com/muralto/cutline/internal/frontend/gateway"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/policy"
 )
 
 // awaitKeyGroups waits until every cell of prefix has adopted the declarations of current.
@@ -20,7 +20,7 @@ func (n *Node) awaitKeyGroups(current *directory.Directory, prefix []byte, timeo
 			declared = current.Rules[index].GetGroupRule()
 		}
 		for _, boundary := range survey.Boundaries {
-			if conflict := placement.CheckCellBoundary(declared, boundary); conflict != nil {
+			if conflict := policy.CheckCellBoundary(declared, boundary); conflict != nil {
 				done(conflict)
 				return
 			}

@@ -9,6 +9,7 @@ import (
 	"github.com/muralto/cutline/internal/control/balancer"
 	"github.com/muralto/cutline/internal/control/placement"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/policy"
 	"github.com/muralto/cutline/internal/root/state"
 )
 
@@ -43,7 +44,7 @@ func (n *Node) getSpace() placement.NodeState {
 
 // planChange implements multiraft.Config.PlanChange.
 func (n *Node) planChange(_ directory.GroupID, current directory.Membership) (voters, learners []directory.NodeID) {
-	return placement.PlanReplacement(n.GetDirectory(), current, n.endpoint.IsLive)
+	return policy.PlanReplacement(n.GetDirectory(), current, n.endpoint.IsLive)
 }
 
 // isEligible implements multiraft.Config.IsEligible. A node that is not in the directory yet may be.
@@ -54,7 +55,7 @@ func (n *Node) isEligible(id directory.NodeID) bool {
 
 // DecommissionNode starts or cancels a decommissioning. done runs once, on any goroutine.
 func (n *Node) DecommissionNode(request *cutlinev1.DecommissionNodeRequest, timeout time.Duration, done func(*cutlinev1.DecommissionNodeResponse, error)) {
-	change := state.PlacementChange{UpdateNode: &placement.NodeUpdate{Name: request.Name, IsCancel: request.Cancel}}
+	change := state.PlacementChange{UpdateNode: &policy.NodeUpdate{Name: request.Name, IsCancel: request.Cancel}}
 	n.changePlacement(change, timeout, func(_ *directory.Directory, err error) { done(&cutlinev1.DecommissionNodeResponse{}, err) })
 }
 

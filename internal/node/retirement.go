@@ -3,8 +3,8 @@ package node
 import (
 	"fmt"
 
-	"github.com/muralto/cutline/internal/control/placement"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/policy"
 	"github.com/muralto/cutline/internal/root/state"
 )
 
@@ -17,7 +17,7 @@ import (
 func (n *Node) checkRetirement(current *directory.Directory) error {
 	self := current.GetNode(n.endpoint.GetNodeID())
 	switch {
-	case !self.Retired || placement.FindLocalSuccessor(current, self) != nil:
+	case !self.Retired || policy.FindLocalSuccessor(current, self) != nil:
 		return nil
 	case current.HasReplicaOn(self.ID):
 		// A group may have no quorum without this node, so it runs until its replicas have moved.
@@ -34,7 +34,7 @@ func (n *Node) checkRetirement(current *directory.Directory) error {
 func (n *Node) requestReinstatement() {
 	current := n.GetDirectory()
 	self := current.GetNode(n.endpoint.GetNodeID())
-	if !self.Retired || n.isReinstating || placement.FindLocalSuccessor(current, self) == nil {
+	if !self.Retired || n.isReinstating || policy.FindLocalSuccessor(current, self) == nil {
 		return
 	}
 	n.config.Logger.Warn("another data directory has taken the name of this node; requesting reinstatement")

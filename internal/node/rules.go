@@ -4,14 +4,15 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/control/placement"
+	"github.com/muralto/cutline/internal/apimodel"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/policy"
 	"github.com/muralto/cutline/internal/root/state"
 )
 
 // SetRule creates or changes a rule, and returns it. done runs once, on any goroutine.
 func (n *Node) SetRule(request *cutlinev1.SetRuleRequest, timeout time.Duration, done func(*cutlinev1.Rule, error)) {
-	update := placement.RuleUpdate{Prefix: request.Prefix, Region: request.Region, RetentionMs: request.RetentionMs, GroupDepth: request.GroupDepth}
+	update := policy.RuleUpdate{Prefix: request.Prefix, Region: request.Region, RetentionMs: request.RetentionMs, GroupDepth: request.GroupDepth}
 	n.updateRule(update, timeout, func(current *directory.Directory, err error) {
 		if err != nil {
 			done(nil, err)
@@ -22,13 +23,13 @@ func (n *Node) SetRule(request *cutlinev1.SetRuleRequest, timeout time.Duration,
 		if index := current.FindRuleIndex(request.Prefix); index >= 0 {
 			rule = current.Rules[index]
 		}
-		done(current.BuildRuleMessage(rule), nil)
+		done(apimodel.BuildRuleMessage(current, rule), nil)
 	})
 }
 
 // DeleteRule removes the rule of prefix. done runs once, on any goroutine.
 func (n *Node) DeleteRule(prefix []byte, timeout time.Duration, done func(*cutlinev1.DeleteRuleResponse, error)) {
-	n.updateRule(placement.RuleUpdate{Prefix: prefix, IsDelete: true}, timeout, func(_ *directory.Directory, err error) {
+	n.updateRule(policy.RuleUpdate{Prefix: prefix, IsDelete: true}, timeout, func(_ *directory.Directory, err error) {
 		done(&cutlinev1.DeleteRuleResponse{}, err)
 	})
 }
@@ -39,7 +40,7 @@ func (n *Node) ListRules(timeout time.Duration, done func(*cutlinev1.ListRulesRe
 }
 
 // updateRule runs the steps of a change of a rule.
-func (n *Node) updateRule(update placement.RuleUpdate, timeout time.Duration, done func(*directory.Directory, error)) {
+func (n *Node) updateRule(update policy.RuleUpdate, timeout time.Duration, done func(*directory.Directory, error)) {
 	deadline, previous := n.clock.GetElapsed()+timeout, n.GetDirectory()
 	n.changePlacement(state.PlacementChange{UpdateRule: &update}, timeout, func(current *directory.Directory, err error) {
 		if err != nil || update.GroupDepth == nil && (!update.IsDelete || current.KeyGroupsVersion == previous.KeyGroupsVersion) {

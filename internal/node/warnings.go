@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/muralto/cutline/internal/apimodel"
 	"github.com/muralto/cutline/internal/control/health"
 )
 
@@ -48,7 +49,7 @@ func (n *Node) BuildHealthReport() (report health.Report) {
 			Number:            latest.Number,
 			Age:               time.UnixMicro(now).Sub(sealTime),
 			Lag:               sealTime.Sub(time.UnixMicro(latest.Watermark)),
-			LaggingRangeCount: len(latest.BuildMessage(nil).Lagging),
+			LaggingRangeCount: len(apimodel.BuildCutMessage(latest, nil).Lagging),
 		}
 	}
 	return report

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/apimodel"
 	"github.com/muralto/cutline/internal/model/cut"
 )
 
@@ -17,8 +18,8 @@ func (c *Client) checkCutRequest(request *cutlinev1.GetCutRequest) *cutlinev1.Er
 	_, invalid := buildQuery(request)
 	cluster := c.config.GetDirectory()
 	return cmp.Or(invalid,
-		cluster.CheckExistedAt("complete_through", request.GetCompleteThrough()),
-		cluster.CheckExistedAt("revision", request.GetContaining().GetRevision()))
+		apimodel.CheckExistedAt(cluster, "complete_through", request.GetCompleteThrough()),
+		apimodel.CheckExistedAt(cluster, "revision", request.GetContaining().GetRevision()))
 }
 
 // requireCurrentCut returns a callback that passes its result to done, but replaces a stale cut with an error.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/apimodel"
 	"github.com/muralto/cutline/internal/model/cut"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/codec"
@@ -177,7 +178,7 @@ func validateRanges(ranges *cutlinev1.KeyRange) *cutlinev1.Error {
 
 // buildCutMessage also names, for each lagging range, the nodes that hold its start in cluster.
 func buildCutMessage(source *cut.Cut, ranges *cutlinev1.KeyRange, cluster *directory.Directory) *cutlinev1.Cut {
-	message := source.BuildMessage(ranges)
+	message := apimodel.BuildCutMessage(source, ranges)
 	for _, lagging := range message.Lagging {
 		for _, voter := range cluster.Cells[cluster.FindCellIndex(lagging.Start)].Membership.Voters {
 			lagging.Nodes = append(lagging.Nodes, cluster.GetNode(voter.GetNode()).Name)

@@ -7,8 +7,8 @@ import (
 	"unicode/utf8"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/apimodel"
 	"github.com/muralto/cutline/internal/model/directory"
-	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/root/state"
 )
 
@@ -83,12 +83,12 @@ func (c *Client) CreatePinAs(
 	snapshot := request.GetSnapshot()
 	change := state.Change{CreatePin: &state.PinRequest{
 		Name: request.GetName(), TTL: time.Duration(request.GetTtlMs()) * time.Millisecond, IsTemporary: request.GetTemporary(),
-		CutNumber: snapshot.GetCut(), AsOf: snapshot.GetAsOf(), SourcePin: snapshot.GetPin(), Keys: keyspace.ConvertRange(request.GetRange()),
+		CutNumber: snapshot.GetCut(), AsOf: snapshot.GetAsOf(), SourcePin: snapshot.GetPin(), Keys: apimodel.ConvertRange(request.GetRange()),
 	}}
 	if request.GetTemporary() && c.config.GetDirectory().FeatureLevel >= directory.FeatureLevelRevocations {
 		change.CreatePin.Principal = principal
 	}
-	invalid := cmp.Or(validatePinRequest(request), c.config.GetDirectory().CheckExistedAt("as_of", snapshot.GetAsOf()))
+	invalid := cmp.Or(validatePinRequest(request), apimodel.CheckExistedAt(c.config.GetDirectory(), "as_of", snapshot.GetAsOf()))
 	deadline := c.config.Clock.GetElapsed() + timeout
 	submitChange := func(refusal *cutlinev1.Error) {
 		remaining := deadline - c.config.Clock.GetElapsed()
@@ -132,7 +132,7 @@ func (c *Client) RenewPin(name string, expected *state.PinScope, timeout time.Du
 func (c *Client) CreatePinSchedule(request *cutlinev1.PinSchedule, timeout time.Duration, done func(*cutlinev1.PinSchedule, error)) {
 	schedule := state.Schedule{
 		Name: request.GetName(), Period: request.GetPeriod(), TTL: time.Duration(request.GetTtlMs()) * time.Millisecond,
-		Keys: keyspace.ConvertRange(request.GetRange()), TimeZone: request.GetTimeZone(),
+		Keys: apimodel.ConvertRange(request.GetRange()), TimeZone: request.GetTimeZone(),
 	}
 	invalid := cmp.Or(validateName("schedule", schedule.Name, maxScheduleNameBytes), validateRanges(request.GetRange()), validateTTL(request.GetTtlMs(), true, maxPinTTL))
 	if invalid == nil && strings.Contains(schedule.Name, "@") {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/apimodel"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/root/state"
 )
@@ -29,7 +30,7 @@ func (m *machine) serveListRules(incoming *request) {
 	m.service.config.ReadWorkers.Post(func() {
 		var message cutlinev1.ListRulesResponse
 		for _, rule := range cluster.Rules {
-			message.Rules = append(message.Rules, cluster.BuildRuleMessage(rule))
+			message.Rules = append(message.Rules, apimodel.BuildRuleMessage(cluster, rule))
 		}
 		incoming.sendBody(marshalMessage(&message))
 	})

@@ -2,8 +2,8 @@ package root
 
 import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/apimodel"
 	"github.com/muralto/cutline/internal/model/directory"
-	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
 // readClass separates the requests for cuts by cost, so that expensive ones cannot use up the
@@ -44,7 +44,7 @@ func getSizeFlag(cluster *directory.Directory, ranges *cutlinev1.KeyRange) byte 
 	if ranges == nil {
 		return 0
 	}
-	keys := keyspace.ConvertRange(ranges)
+	keys := apimodel.ConvertRange(ranges)
 	if index := cluster.FindCellIndex(keys.Start) + maxSmallRangeCount; index < len(cluster.Cells) && keys.EndsAfter(cluster.Cells[index].Range.Start) {
 		return flagLarge
 	}

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/muralto/cutline/internal/control/placement"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/network/peer"
 	"github.com/muralto/cutline/internal/root/state"
@@ -89,7 +88,7 @@ func (m *machine) recordRoundTrips(from directory.NodeID, roundTrips map[string]
 	for _, replica := range cluster.Root.ListReplicas() {
 		regions = append(regions, cluster.GetNode(replica.GetNode()).Region)
 	}
-	matrix := make(placement.RoundTrips)
+	matrix := make(roundTripMatrix)
 	for _, region := range regions {
 		row := m.regions.received[region]
 		matrix[region] = make(map[string]time.Duration)
@@ -101,7 +100,7 @@ func (m *machine) recordRoundTrips(from directory.NodeID, roundTrips map[string]
 			matrix[region][other] = roundTrip
 		}
 	}
-	order := placement.PlanRegionOrder(matrix, regions[:len(cluster.Root.Voters)])
+	order := planRegionOrder(matrix, regions[:len(cluster.Root.Voters)])
 	if order != nil && !slices.Equal(order, cluster.RegionOrder) && m.group.Propose(state.EncodeChangeEntry(0, &state.Change{RegionOrder: order})) == nil {
 		m.regions.received = nil
 		m.service.config.Logger.Info("proposed an order of regions for the root", "regions", order)

@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/muralto/cutline/internal/control/placement"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 )
@@ -59,7 +58,7 @@ type loadState struct {
 	// unsampledWriteCount, windowStart and splitter belong to the loop.
 	unsampledWriteCount int
 	windowStart         time.Duration
-	splitter            placement.LoadSplitter
+	splitter            loadSplitter
 	last                atomic.Pointer[Load]
 	isSplitting         atomic.Bool
 
@@ -106,7 +105,7 @@ func (s *loadState) startWindow(now time.Duration) (previous loadWindow) {
 // restartMeasurement forgets the load of the keys that a split has given away.
 func (s *loadState) restartMeasurement(now time.Duration) {
 	s.startWindow(now)
-	s.splitter = placement.LoadSplitter{}
+	s.splitter = loadSplitter{}
 }
 
 // ListLoads returns the load of each replica that has completed a window, by cell ID.
@@ -139,7 +138,7 @@ func (r *replica) measureLoad(now time.Duration) {
 		s.window.random = rand.New(rand.NewPCG(r.random.Uint64(), 0))
 		s.mutex.Unlock()
 	} else {
-		s.splitter = placement.LoadSplitter{}
+		s.splitter = loadSplitter{}
 	}
 	isLarge := load.TableBytes > policy.MaxCellBytes
 	if key == nil && !isLarge || !r.canSplitAutomatically() {

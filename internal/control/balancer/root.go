@@ -7,6 +7,7 @@ import (
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/control/placement"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/policy"
 )
 
 // retirementDelay is how long a drained node must be down to be retired without its confirmation.
@@ -62,7 +63,7 @@ func (s *Service) moveRoot(group *multiraft.Group, generation uint32, voters, le
 func (s *Service) retireDrainedNodes(cluster *directory.Directory) {
 	var drained []directory.NodeID
 	for index := range cluster.Nodes {
-		if node := &cluster.Nodes[index]; placement.IsDrained(cluster, node) {
+		if node := &cluster.Nodes[index]; policy.IsDrained(cluster, node) {
 			drained = append(drained, node.ID)
 		}
 	}

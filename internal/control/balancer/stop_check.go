@@ -7,8 +7,8 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/control/placement"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/policy"
 )
 
 // maxProblemCount bounds the problems that CheckStop lists.
@@ -22,7 +22,7 @@ func (s *Service) CheckStop(names []string, timeout time.Duration, done func(*cu
 	for _, name := range names {
 		node := cluster.FindNodeByName(name)
 		if node == nil {
-			done(nil, placement.NewUnknownNodeError(name))
+			done(nil, policy.NewUnknownNodeError(name))
 			return
 		}
 		stopped, asked = append(stopped, node.ID), append(asked, cluster.ListRegionNodes(node.Region)...)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/policy"
 )
 
 // Balancing starts once a move has been worth startTolerance for imbalanceRoundCount rounds
@@ -128,7 +129,7 @@ func (b *Balancer) PlanRound(view *View) Plan {
 	b.roundCount++
 	b.history.addRound(view.Cells)
 	if b.boundaryVersion != view.Directory.Version {
-		b.boundaries, b.boundaryVersion = ListRuleBoundaries(view.Directory.Rules), view.Directory.Version
+		b.boundaries, b.boundaryVersion = policy.ListRuleBoundaries(view.Directory.Rules), view.Directory.Version
 	}
 	r := &round{Balancer: b, regionModel: buildModel(view, b.history.estimateCell), view: view}
 	recordedGenerations := make(map[directory.GroupID]uint32)
@@ -167,7 +168,7 @@ func ListTargetRegions(cluster *directory.Directory, region string) []string {
 	regions := []string{region}
 	for index := range cluster.Cells {
 		if cell := &cluster.Cells[index]; cell.Region == region {
-			if target := findTarget(cluster.Rules, cell.Range.Start).region; !slices.Contains(regions, target) {
+			if target := policy.FindTarget(cluster.Rules, cell.Range.Start).Region; !slices.Contains(regions, target) {
 				regions = append(regions, target)
 			}
 		}
@@ -272,18 +273,18 @@ func (r *round) followRules(cell *modelCell) {
 	if !cell.isSettled {
 		return
 	}
-	if key := FindBoundary(r.boundaries, cell.Range); key != nil {
+	if key := policy.FindBoundary(r.boundaries, cell.Range); key != nil {
 		r.plan.SplitKeys, cell.isSettled = append(r.plan.SplitKeys, key), false
 		return
 	}
-	target := findTarget(r.view.Directory.Rules, cell.Range.Start)
-	if target.region == r.view.Region {
+	target := policy.FindTarget(r.view.Directory.Rules, cell.Range.Start)
+	if target.Region == r.view.Region {
 		return
 	}
 	cell.isSettled = false
 	voters := make([]*modelNode, len(cell.voters))
 	for index := range voters {
-		if voters[index] = r.selectNode(cell, voters, index, target.region); voters[index] == nil {
+		if voters[index] = r.selectNode(cell, voters, index, target.Region); voters[index] == nil {
 			return
 		}
 	}

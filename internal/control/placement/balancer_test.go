@@ -10,6 +10,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/policy"
 )
 
 // testRegion runs a Balancer on a region in which each step of a move takes one round.
@@ -272,7 +273,7 @@ func TestReplacementsConverge(t *testing.T) {
 				lost.Retired = true
 				addNode(lost.Name)
 			}
-			voters, learners := PlanReplacement(cluster, current, func(directory.NodeID) bool { return step >= 40 || random.IntN(2) == 0 })
+			voters, learners := policy.PlanReplacement(cluster, current, func(directory.NodeID) bool { return step >= 40 || random.IntN(2) == 0 })
 			switch {
 			case current.IsChanging() && !current.IsJoint() && slices.ContainsFunc(current.ListJoining(), isRetired):
 				current = current.CancelChange()

@@ -13,6 +13,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/policy"
 )
 
 // Layout describes the initial cells of a cluster.
@@ -37,7 +38,7 @@ func BuildDirectory(clusterID string, nodes []*cutlinev1.NodeIdentity, layout La
 	if err != nil {
 		return nil, err
 	}
-	if err := validateRules(layout.Rules, members); err != nil {
+	if err := policy.ValidateRules(layout.Rules, members); err != nil {
 		return nil, err
 	}
 	cells, err := buildCells(layout, members)
@@ -87,24 +88,24 @@ func buildNodes(identities []*cutlinev1.NodeIdentity) ([]directory.Node, error) 
 }
 
 func buildCells(layout Layout, nodes []directory.Node) ([]directory.Cell, error) {
-	starts := ListRuleBoundaries(layout.Rules)
+	starts := policy.ListRuleBoundaries(layout.Rules)
 	for _, key := range layout.SplitKeys {
 		if err := cutlinev1.ValidateBounds(key); err != nil {
 			return nil, err
 		}
 		starts = append(starts, bytes.Clone(key))
 	}
-	starts = sortKeys(starts)
-	allocators := make(map[ruleTarget]*allocator)
+	starts = policy.SortKeys(starts)
+	allocators := make(map[policy.Target]*allocator)
 	cells := make([]directory.Cell, len(starts))
 	for index, start := range starts {
-		target := findTarget(layout.Rules, start)
+		target := policy.FindTarget(layout.Rules, start)
 		if allocators[target] == nil {
-			allocators[target] = newAllocator(filterByRegion(nodes, target.region), target.replicaCount)
+			allocators[target] = newAllocator(filterByRegion(nodes, target.Region), target.ReplicaCount)
 		}
 		cells[index] = directory.Cell{
 			ID: directory.FirstCellID + directory.GroupID(index), Range: keyspace.Range{Start: start},
-			Region: target.region,
+			Region: target.Region,
 		}
 		allocators[target].addCell(&cells[index].Membership)
 		if index > 0 {

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/policy"
 )
 
 // PlaceRoot returns the nodes that should hold the root: five voters if there are five
@@ -45,7 +46,7 @@ func PlaceRoot(cluster *directory.Directory, isEligible func(*directory.Node) bo
 		remaining = slices.DeleteFunc(remaining, func(node *directory.Node) bool { return node == chosen })
 		replicas = append(replicas, chosen.ID)
 	}
-	voterCount := min(getRootVoterCount(len(regionCounts)), len(remaining))
+	voterCount := min(policy.GetRootVoterCount(len(regionCounts)), len(remaining))
 	for range max(voterCount, len(regionCounts)) {
 		addReplica()
 	}
@@ -55,14 +56,6 @@ func PlaceRoot(cluster *directory.Directory, isEligible func(*directory.Node) bo
 		addReplica()
 	}
 	return replicas[:voterCount:voterCount], replicas[voterCount:]
-}
-
-// getRootVoterCount returns the number of root voters in a cluster of regionCount regions.
-func getRootVoterCount(regionCount int) int {
-	if regionCount >= 5 {
-		return 5
-	}
-	return 3
 }
 
 // findRank returns the index of element in order, or the length of order.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/policy"
 )
 
 const minRootVoterCount = 3
@@ -11,7 +12,7 @@ const minRootVoterCount = 3
 // PlanRoot returns the nodes that the root should move to from current, or nil if it should stay.
 // isLost reports the members that will not return, and the other nodes that are down.
 func PlanRoot(cluster *directory.Directory, current directory.Membership, isLost func(directory.NodeID) bool) (voters, learners []directory.NodeID) {
-	if successors, _ := PlanReplacement(cluster, current, func(node directory.NodeID) bool { return !isLost(node) }); successors != nil {
+	if successors, _ := policy.PlanReplacement(cluster, current, func(node directory.NodeID) bool { return !isLost(node) }); successors != nil {
 		return nil, nil
 	}
 	updated := *cluster

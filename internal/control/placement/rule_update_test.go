@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/policy"
 )
 
 // No cell can split at a longer prefix, so the cell of such a rule would stay misplaced.
@@ -14,7 +15,7 @@ func TestRulePrefixIsLimitedLikeKey(t *testing.T) {
 		cutlinev1.MaxKeyBytes:     cutlinev1.ErrorCode_ERROR_CODE_UNSPECIFIED,
 		cutlinev1.MaxKeyBytes + 1: cutlinev1.ErrorCode_ERROR_CODE_INVALID,
 	} {
-		_, err := UpdateRules(cluster, RuleUpdate{Prefix: bytes.Repeat([]byte{'p'}, length), Region: &cluster.Nodes[5].Region})
+		_, err := policy.UpdateRules(cluster, policy.RuleUpdate{Prefix: bytes.Repeat([]byte{'p'}, length), Region: &cluster.Nodes[5].Region})
 		if cutlinev1.FindError(err).GetCode() != expectedCode {
 			t.Errorf("a prefix of %d bytes returns %v; expected %v", length, err, expectedCode)
 		}

@@ -12,7 +12,7 @@ import (
 	"github.com/muralto/cutline/internal/control/placement"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/certificates"
-	"github.com/muralto/cutline/internal/tools/workload"
+	"github.com/muralto/cutline/internal/policy"
 )
 
 // The defaults of a Plan.
@@ -24,16 +24,20 @@ const (
 
 const maxCellCount = 100_000
 
+// LayoutSource derives placement rules and cell boundaries from the keys that a cluster will hold.
+type LayoutSource interface {
+	BuildClusterLayout(regions []string, cellCount int) (rules []directory.Rule, splitKeys [][]byte, err error)
+}
+
 // Plan describes a new cluster. A zero field selects its default.
 type Plan struct {
 	// CellCount is raised to the number of cells that the placement rules need.
 	CellCount    int
 	Retention    time.Duration
 	ReplicaCount int
-	// Workload, if set, determines the placement rules and the cell boundaries. Its
-	// RegionCount is replaced by that of the cluster. Otherwise the prefix
+	// Workload, if set, determines the placement rules and the cell boundaries. Otherwise the prefix
 	// "REGION/" lives in each region, and all other keys in the first by name.
-	Workload *workload.Workload
+	Workload LayoutSource
 	// SplitKeys are further cell boundaries. They require Workload.
 	SplitKeys [][]byte
 	// NodeTimeout limits how long Initialize waits for any one node. By default, only
@@ -90,9 +94,7 @@ func (p Plan) buildLayout(regions []string, cellCount int) (placement.Layout, er
 	if p.Workload == nil {
 		return buildRegionLayout(regions, cellCount), nil
 	}
-	adjusted := *p.Workload
-	adjusted.RegionCount = len(regions)
-	rules, splitKeys, err := adjusted.BuildLayout(regions, cellCount)
+	rules, splitKeys, err := p.Workload.BuildClusterLayout(regions, cellCount)
 	if err != nil {
 		return placement.Layout{}, newInvalid("derive cells from the workload: %v", err)
 	}
@@ -110,7 +112,7 @@ func buildRegionLayout(regions []string, cellCount int) placement.Layout {
 	// The other regions' prefixes already cut the empty prefix into one cell per region.
 	initialCounts := append(slices.Repeat([]int{1}, len(regions)), len(regions))
 	counts := slices.Clone(initialCounts)
-	for range cellCount - len(placement.ListRuleBoundaries(layout.Rules)) {
+	for range cellCount - len(policy.ListRuleBoundaries(layout.Rules)) {
 		counts[slices.Index(counts, slices.Min(counts))]++
 	}
 	for index, rule := range layout.Rules {

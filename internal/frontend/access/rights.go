@@ -13,6 +13,7 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/platform/certificates"
+	"github.com/muralto/cutline/internal/policy"
 )
 
 // The levels of a grant.
@@ -44,7 +45,7 @@ func newRights(identity certificates.Identity, id uint32, rules *directory.Acces
 		r.rate = rules.DefaultRate
 	}
 	for _, grant := range r.principal.Grants {
-		for level := Read; level <= min(grant.Level, Admin); level++ {
+		for level := Read; level <= min(cutlinev1.AccessLevel(grant.Level), Admin); level++ {
 			r.ranges[level] = appendMerged(r.ranges[level], keyspace.NewPrefixRange(grant.Prefix))
 		}
 	}
@@ -154,7 +155,7 @@ func (r *Rights) CheckUpdate(request *cutlinev1.UpdateAccessRequest) *cutlinev1.
 	if len(r.ranges[Admin]) == 0 {
 		return r.NewDenial("has no admin grant")
 	}
-	return r.principal.CheckUpdate(request)
+	return policy.CheckAccessUpdate(&r.principal, request)
 }
 
 // ListReadableParts returns the parts of keys that the caller may read.
@@ -183,7 +184,7 @@ func (r *Rights) ListRules(rules *directory.Access, name string) *cutlinev1.List
 		}
 		for _, grant := range principal.Grants {
 			if isAdmin || id == r.id || r.principal.CanAdminister(grant.Prefix) {
-				listed.Grants = append(listed.Grants, &cutlinev1.Grant{Principal: principal.Name, Prefix: grant.Prefix, Level: grant.Level})
+				listed.Grants = append(listed.Grants, &cutlinev1.Grant{Principal: principal.Name, Prefix: grant.Prefix, Level: cutlinev1.AccessLevel(grant.Level)})
 			}
 		}
 		if principal.Rate != 0 && (isAdmin || id == r.id) {

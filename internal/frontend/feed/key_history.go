@@ -4,6 +4,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/apimodel"
 	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/frontend/gateway"
 	"github.com/muralto/cutline/internal/model/keyspace"
@@ -25,7 +26,7 @@ func (h *Hub) OpenHistory(request *cutlinev1.HistoryRequest, done func(*KeyHisto
 		done(nil, newInvalidError("after_revision is %d; it must not be negative", request.AfterRevision))
 		return
 	}
-	if err := h.config.GetDirectory().CheckExistedAt("after_revision", request.AfterRevision); err != nil {
+	if err := apimodel.CheckExistedAt(h.config.GetDirectory(), "after_revision", request.AfterRevision); err != nil {
 		done(nil, err)
 		return
 	}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/apimodel"
 	"github.com/muralto/cutline/internal/frontend/gateway"
 	"github.com/muralto/cutline/internal/model/cut"
 	"github.com/muralto/cutline/internal/model/keyspace"
@@ -92,7 +93,7 @@ func (s *subscription) setRange(keys *cutlinev1.KeyRange) *cutlinev1.Error {
 	if err := cutlinev1.ValidateBounds(keys.GetPrefix(), keys.GetStart(), keys.GetEnd()); err != nil {
 		return err
 	}
-	if s.keys = keyspace.ConvertRange(keys); s.keys.IsEmpty() {
+	if s.keys = apimodel.ConvertRange(keys); s.keys.IsEmpty() {
 		return newInvalidError("range %v is empty", s.keys)
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/apimodel"
 	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
@@ -164,7 +165,7 @@ func (w *watch) startWatch(request *cutlinev1.StartWatch) *cutlinev1.Error {
 		if request.FromRevision != nil {
 			positions[0].position = *request.FromRevision
 		}
-		if err := config.GetDirectory().CheckExistedAt("from_revision", request.GetFromRevision()); err != nil {
+		if err := apimodel.CheckExistedAt(config.GetDirectory(), "from_revision", request.GetFromRevision()); err != nil {
 			return err
 		}
 		if err := config.Gateway.CheckRevision("from_revision", positions[0].position); err != nil {

@@ -6,9 +6,9 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/control/health"
-	"github.com/muralto/cutline/internal/control/placement"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/policy"
 )
 
 // addPlacementStatus adds the states of nodes and cells to status, which has passed health.MarkIsolation.
@@ -23,12 +23,12 @@ func addPlacementStatus(status *cutlinev1.Status, current *directory.Directory, 
 		}
 	}
 	isLivenessKnown := func(name string) bool { return !nodes[name].LivenessUnknown }
-	boundaries := placement.ListRuleBoundaries(current.Rules)
+	boundaries := policy.ListRuleBoundaries(current.Rules)
 	for _, cell := range status.Cells {
 		rule, liveCount := current.ResolveRule(cell.Start), 0
 		fullCount := 0
 		isMoving := len(cell.Learners) > 0
-		cell.Misplaced = placement.FindBoundary(boundaries, keyspace.Range{Start: cell.Start, End: cell.End}) != nil
+		cell.Misplaced = policy.FindBoundary(boundaries, keyspace.Range{Start: cell.Start, End: cell.End}) != nil
 		for _, name := range cell.Replicas {
 			node := nodes[name]
 			if cell.Region = node.Region; node.Live {

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/apimodel"
 	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
@@ -76,7 +77,7 @@ func (g *Gateway) OpenScan(request *cutlinev1.ScanRequest, digestOnly bool, done
 		return
 	}
 	scan := &Scan{gateway: g, timeout: cutlinev1.GetTimeout(request.TimeoutMs), isDigestOnly: digestOnly}
-	scan.openSnapshot(keyspace.ConvertRange(request.Range), request.Snapshot, request.Replica, func(err error) {
+	scan.openSnapshot(apimodel.ConvertRange(request.Range), request.Snapshot, request.Replica, func(err error) {
 		if err != nil {
 			done(nil, err)
 			return
@@ -92,7 +93,7 @@ func (s *Scan) openSnapshot(keys keyspace.Range, snapshot *cutlinev1.Snapshot, r
 	switch selector := snapshot.GetSelector().(type) {
 	case *cutlinev1.Snapshot_Pin:
 		root.GetPin(selector.Pin, s.timeout, func(pin *cutlinev1.Pin, err error) {
-			if pinned := keyspace.ConvertRange(pin.GetRange()); err == nil && !keys.IsEmpty() && !pinned.Intersect(keys).Equal(keys) {
+			if pinned := apimodel.ConvertRange(pin.GetRange()); err == nil && !keys.IsEmpty() && !pinned.Intersect(keys).Equal(keys) {
 				// The message omits the range of the pin, whose bounds the caller may have no grant to read.
 				err = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID,
 					"pin %q does not keep all keys in %v; limit the read to its range (see `cutline pin list`)",
@@ -130,7 +131,7 @@ func (s *Scan) openSnapshot(keys keyspace.Range, snapshot *cutlinev1.Snapshot, r
 }
 
 func (g *Gateway) checkAsOf(asOf int64) error {
-	if err := g.routes.Load().directory.CheckExistedAt("as_of", asOf); err != nil {
+	if err := apimodel.CheckExistedAt(g.routes.Load().directory, "as_of", asOf); err != nil {
 		return err
 	}
 	switch now := g.GetClusterTime(); {

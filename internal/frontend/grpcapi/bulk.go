@@ -4,7 +4,7 @@ import (
 	"context"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/apimodel"
 )
 
 // bulkService implements the Bulk service.
@@ -48,7 +48,7 @@ func (b *bulkService) ListBoundaries(ctx context.Context, request *cutlinev1.Lis
 		return nil, err
 	}
 	return awaitRead(ctx, b.server, func(backend *storeBackend, done func(*cutlinev1.ListBoundariesResponse, error)) {
-		done(&cutlinev1.ListBoundariesResponse{Keys: backend.listBoundaries(keyspace.ConvertRange(request.Range))}, nil)
+		done(&cutlinev1.ListBoundariesResponse{Keys: backend.listBoundaries(apimodel.ConvertRange(request.Range))}, nil)
 	})
 }
 
@@ -59,6 +59,6 @@ func (b *bulkService) LocateCells(
 		return nil, err
 	}
 	return awaitRead(ctx, b.server, func(backend *storeBackend, done func(*cutlinev1.LocateCellsResponse, error)) {
-		done(backend.cells.LocateCells(keyspace.ConvertRange(request.Range), request.Replica), nil)
+		done(backend.cells.LocateCells(apimodel.ConvertRange(request.Range), request.Replica), nil)
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/apimodel"
 	"github.com/muralto/cutline/internal/frontend/access"
 	"github.com/muralto/cutline/internal/model/keyspace"
 )
@@ -18,7 +19,7 @@ func filterCut(rights *access.Rights, request, response any) any {
 	if rights.HasRange(access.Read, keyspace.Range{}) {
 		return full
 	}
-	requestedKeys := keyspace.ConvertRange(request.(cutRequest).GetRanges())
+	requestedKeys := apimodel.ConvertRange(request.(cutRequest).GetRanges())
 	return &cutlinev1.Cut{
 		Number:    full.Number,
 		Watermark: full.Watermark,
@@ -49,14 +50,14 @@ func clipPositions(
 // pin, so its random name is shown only to their administrators.
 func hidePins(rights *access.Rights, full *cutlinev1.ListPinsResponse) *cutlinev1.ListPinsResponse {
 	return &cutlinev1.ListPinsResponse{UnreachableNodes: full.UnreachableNodes, Pins: selectElements(full.Pins, func(pin *cutlinev1.Pin) bool {
-		keys := keyspace.ConvertRange(pin.Range)
+		keys := apimodel.ConvertRange(pin.Range)
 		return rights.HasRange(access.Admin, keys) || !pin.Temporary && rights.HasRange(access.Read, keys)
 	})}
 }
 
 func hidePinSchedules(rights *access.Rights, full *cutlinev1.ListPinSchedulesResponse) *cutlinev1.ListPinSchedulesResponse {
 	return &cutlinev1.ListPinSchedulesResponse{Schedules: selectElements(full.Schedules, func(schedule *cutlinev1.PinSchedule) bool {
-		return rights.HasRange(access.Read, keyspace.ConvertRange(schedule.Range))
+		return rights.HasRange(access.Read, apimodel.ConvertRange(schedule.Range))
 	})}
 }
 

@@ -26,6 +26,7 @@ import (
 	"github.com/muralto/cutline/internal/network/frames"
 	"github.com/muralto/cutline/internal/platform/certificates"
 	"github.com/muralto/cutline/internal/platform/certificates/certtest"
+	"github.com/muralto/cutline/internal/policy"
 )
 
 const codeDenied = cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED
@@ -73,7 +74,7 @@ func startGuardedServer(t *testing.T, backend *fakeBackend, isPollingDisabled bo
 func (f *guardedFixture) updateAccess(request *cutlinev1.UpdateAccessRequest) {
 	next := f.current.Load().Clone()
 	var err *cutlinev1.Error
-	if next.Access, err = next.Access.Update(directory.AdminPrincipalID, request); err != nil {
+	if next.Access, err = policy.UpdateAccess(&next.Access, directory.AdminPrincipalID, request); err != nil {
 		f.t.Fatal(err)
 	}
 	f.current.Store(next)

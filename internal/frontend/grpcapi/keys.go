@@ -4,7 +4,7 @@ import (
 	"context"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/apimodel"
 )
 
 // storeService implements the Store service.
@@ -59,7 +59,7 @@ func (s *storeService) List(ctx context.Context, request *cutlinev1.ListRequest)
 	if err := validateRange(request.Range); err != nil {
 		return nil, err
 	}
-	keys := keyspace.ConvertRange(request.Range)
+	keys := apimodel.ConvertRange(request.Range)
 	result, err := s.executeOperation(ctx, nil, &cutlinev1.Operation{
 		Type: cutlinev1.OperationType_OPERATION_TYPE_LIST, Key: keys.Start, End: keys.End, Limit: request.Limit})
 	if err != nil {

@@ -11,6 +11,7 @@ import (
 	reflectionv1alpha "google.golang.org/grpc/reflection/grpc_reflection_v1alpha"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/apimodel"
 	"github.com/muralto/cutline/internal/frontend/access"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/root/state"
@@ -136,7 +137,7 @@ func requireKey[Request any](level cutlinev1.AccessLevel, getKey func(Request) [
 
 func requireRange[Request any](level cutlinev1.AccessLevel, getRange func(Request) *cutlinev1.KeyRange) permission {
 	return require(func(call *checkedCall, request Request) *cutlinev1.Error {
-		return call.CheckRange(level, keyspace.ConvertRange(getRange(request)))
+		return call.CheckRange(level, apimodel.ConvertRange(getRange(request)))
 	})
 }
 
@@ -185,7 +186,7 @@ func getPinLevel(isTemporary bool) cutlinev1.AccessLevel {
 // replaced before the change is applied. This is safe, because the root intersects its range with
 // request.Range, so the new pin never holds or reveals a key outside the checked range.
 func checkCreatePin(call *checkedCall, request *cutlinev1.CreatePinRequest) *cutlinev1.Error {
-	if err := call.CheckRange(getPinLevel(request.Temporary), keyspace.ConvertRange(request.Range)); err != nil {
+	if err := call.CheckRange(getPinLevel(request.Temporary), apimodel.ConvertRange(request.Range)); err != nil {
 		return err
 	}
 	sourceName := request.Snapshot.GetPin()
@@ -196,7 +197,7 @@ func checkCreatePin(call *checkedCall, request *cutlinev1.CreatePinRequest) *cut
 	if err != nil {
 		return cutlinev1.ConvertError(err)
 	}
-	if len(call.ListReadableParts(keyspace.ConvertRange(source.Range))) == 0 {
+	if len(call.ListReadableParts(apimodel.ConvertRange(source.Range))) == 0 {
 		return call.NewDenial("has no read grant for any key of pin %.256q", sourceName)
 	}
 	return nil
@@ -233,7 +234,7 @@ func checkDeletePinSchedule(call *checkedCall, request *cutlinev1.DeletePinReque
 
 // checkOwner is CheckRange for the keys of the pin or schedule with name, which it does not reveal.
 func (c *checkedCall) checkOwner(isTemporary bool, keys *cutlinev1.KeyRange, name string) *cutlinev1.Error {
-	c.pinScope = &state.PinScope{Keys: keyspace.ConvertRange(keys), IsTemporary: isTemporary}
+	c.pinScope = &state.PinScope{Keys: apimodel.ConvertRange(keys), IsTemporary: isTemporary}
 	level := getPinLevel(isTemporary)
 	if c.HasRange(level, c.pinScope.Keys) {
 		return nil

@@ -7,8 +7,8 @@ import (
 	"google.golang.org/grpc/metadata"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/apimodel"
 	"github.com/muralto/cutline/internal/cell/replica"
-	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/record"
 )
 
@@ -66,7 +66,7 @@ func setScanHeader(ctx context.Context, backend *storeBackend, request *cutlinev
 	if backend.cells == nil {
 		return
 	}
-	clusterID, isRelayed := backend.cells.DescribeScan(keyspace.ConvertRange(request.Range), request.Replica)
+	clusterID, isRelayed := backend.cells.DescribeScan(apimodel.ConvertRange(request.Range), request.Replica)
 	header := metadata.Pairs(cutlinev1.ClusterIDHeader, clusterID)
 	if isRelayed {
 		header.Set(cutlinev1.RelayHeader, "true")

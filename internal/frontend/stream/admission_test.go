@@ -12,6 +12,7 @@ import (
 	"github.com/muralto/cutline/internal/network/frames"
 	"github.com/muralto/cutline/internal/platform/certificates"
 	"github.com/muralto/cutline/internal/platform/certificates/certtest"
+	"github.com/muralto/cutline/internal/policy"
 )
 
 // sendGets returns a new session that has sent getCount gets, and takes no response.
@@ -197,7 +198,7 @@ func TestOverloadShedsThePrincipalThatCausesIt(t *testing.T) {
 func startGuard(t *testing.T) (openCaller func(name string) *access.Caller) {
 	grant := &cutlinev1.Grant{Principal: "service", Prefix: []byte("own/"), Level: access.Admin}
 	request := &cutlinev1.UpdateAccessRequest{Grants: []*cutlinev1.Grant{grant}}
-	rules, failure := new(directory.Access).Update(directory.AdminPrincipalID, request)
+	rules, failure := policy.UpdateAccess(new(directory.Access), directory.AdminPrincipalID, request)
 	if failure != nil {
 		t.Fatal(failure)
 	}

@@ -2,7 +2,6 @@ package cut
 
 import (
 	"errors"
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -84,19 +83,6 @@ func TestMessageOmitsUnchangedCellList(t *testing.T) {
 
 	table.Merge([]Report{{Cell: reports[7].Cell, Position: math.MaxInt64}})
 	assertEqual(t, "report after one of an older generation", table.FinishRound(nil, 0)[7], reports[7])
-}
-
-func TestManyLaggingRangesAreMerged(t *testing.T) {
-	positions := Positions{Starts: [][]byte{nil}, Values: []int64{baseTime}}
-	for index := range int64(100) {
-		positions.Starts, positions.Values = append(positions.Starts, fmt.Appendf(nil, "%02d", index)), append(positions.Values, 1000-index)
-	}
-	positions.Values[51] = baseTime
-	var actual []string
-	for _, lagging := range New(1, baseTime, positions).BuildMessage(nil).Lagging {
-		actual = append(actual, fmt.Sprintf("[%s, %s) %d", lagging.Start, lagging.End, lagging.Position))
-	}
-	assertEqual(t, "lagging ranges", actual, []string{"[00, 50) 951", "[51, ) 901"})
 }
 
 // BenchmarkColumn encodes and decodes 2,400 rounded positions that are 0 to 2 intervals behind.

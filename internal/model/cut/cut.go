@@ -14,18 +14,12 @@ import (
 	"slices"
 	"time"
 
-	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/platform/codec"
 )
 
 // LagThreshold is how far a position may be behind the seal time of its cut before
 // the range counts as lagging.
 const LagThreshold = 2 * time.Second
-
-// maxUnmergedLaggingCount keeps every answer about a cut small while a region is cut off
-// (journal/bugs/lagging-list-overloads-root.md).
-const maxUnmergedLaggingCount = 32
 
 // Header holds the fixed-size fields of a cut. None of them decreases from one cut
 // to the next.
@@ -67,48 +61,6 @@ func newHeader(number uint64, sealedAt int64, values []int64) Header {
 
 // Clone returns a copy of c that has its own position values.
 func (c *Cut) Clone() *Cut { return &Cut{Header: c.Header, Positions: c.Positions.Clone()} }
-
-// BuildMessage returns c in its public form. If ranges is not nil, the message
-// lists the ranges that overlap it.
-func (c *Cut) BuildMessage(ranges *cutlinev1.KeyRange) *cutlinev1.Cut {
-	message := &cutlinev1.Cut{Number: c.Number, Watermark: c.Watermark, SealedAt: c.SealedAt}
-	if c.Watermark < c.SealedAt-LagThreshold.Microseconds() {
-		message.Lagging = c.listLagging()
-	}
-	if ranges != nil {
-		for index, end := c.Positions.findOverlap(keyspace.ConvertRange(ranges)); index < end; index++ {
-			message.Ranges = append(message.Ranges, c.buildRangeMessage(index))
-		}
-	}
-	return message
-}
-
-// listLagging returns the lagging ranges. If there are more than maxUnmergedLaggingCount,
-// adjacent ones become one, with the lowest of their positions.
-func (c *Cut) listLagging() (lagging []*cutlinev1.RangePosition) {
-	threshold, values, laggingCount := c.SealedAt-LagThreshold.Microseconds(), c.Positions.Values, 0
-	for _, position := range values {
-		if position < threshold {
-			laggingCount++
-		}
-	}
-	for index, position := range values {
-		switch {
-		case position >= threshold:
-		case laggingCount > maxUnmergedLaggingCount && index > 0 && values[index-1] < threshold:
-			merged := lagging[len(lagging)-1]
-			merged.End, merged.Position = c.Positions.GetRange(index).End, min(merged.Position, position)
-		default:
-			lagging = append(lagging, c.buildRangeMessage(index))
-		}
-	}
-	return lagging
-}
-
-func (c *Cut) buildRangeMessage(index int) *cutlinev1.RangePosition {
-	keys := c.Positions.GetRange(index)
-	return &cutlinev1.RangePosition{Start: keys.Start, End: keys.End, Position: c.Positions.Values[index]}
-}
 
 // AppendTo appends the binary encoding of c to buffer. It omits the range
 // boundaries if they equal those of reference, which may be zero.

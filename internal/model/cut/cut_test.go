@@ -8,7 +8,6 @@ import (
 	"slices"
 	"testing"
 
-	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/platform/codec"
@@ -118,19 +117,6 @@ func TestSegmentReturnsItsCuts(t *testing.T) {
 	}
 }
 
-func TestBuildMessageListsLaggingAndOverlappingRanges(t *testing.T) {
-	threshold := baseTime - LagThreshold.Microseconds()
-	sealed := New(3, baseTime, newPositions(baseTime, threshold-1, threshold))
-	second := &cutlinev1.RangePosition{Start: []byte("b"), End: []byte("c"), Position: threshold - 1}
-	assertEqual(t, "message", sealed.BuildMessage(&cutlinev1.KeyRange{Start: []byte("bb")}), &cutlinev1.Cut{
-		Number: 3, Watermark: threshold - 1, SealedAt: baseTime, Lagging: []*cutlinev1.RangePosition{second},
-		Ranges: []*cutlinev1.RangePosition{second, {Start: []byte("c"), Position: threshold}},
-	})
-	assertEqual(t, "range count of prefix b", len(sealed.BuildMessage(&cutlinev1.KeyRange{Prefix: []byte("b")}).Ranges), 1)
-	assertEqual(t, "range count of an empty range", len(sealed.BuildMessage(&cutlinev1.KeyRange{Start: []byte("z"), End: []byte("a")}).Ranges), 0)
-	assertEqual(t, "range count without ranges", len(sealed.BuildMessage(nil).Ranges), 0)
-}
-
 func FuzzDecode(f *testing.F) {
 	builder := NewSegmentBuilder(New(1, 5, newPositions(1, 2, 3)))
 	builder.Append(New(2, 6, newPositions(1, 2, 4)))
@@ -139,7 +125,11 @@ func FuzzDecode(f *testing.F) {
 	f.Add(EncodeMessage(Stream{Origin: 3, Level: 1, IsStandby: true}, []Report{{Cell: 2, Position: 9}, {Cell: 3, Position: 9}, {Cell: 1 << 50, Generation: 4, Position: baseTime}}))
 	f.Add((&Retention{Floor: newPositions(1, 2), Pins: []Pin{{Positions: newPositions(0, 1)}}}).AppendTo(nil))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
-		_ = Segment(encoded).Visit(func(current *Cut) bool { return current.BuildMessage(&cutlinev1.KeyRange{}) != nil })
+		_ = Segment(encoded).Visit(func(current *Cut) bool {
+			first, end := current.Positions.FindOverlap(keyspace.Range{})
+			assertEqual(t, "range count", end-first, len(current.Positions.Values))
+			return true
+		})
 		_ = Segment(encoded).VisitFrom(100, func(*Cut) bool { return true })
 		ReadRetention(codec.NewReader(encoded)).ListSpans(newRange("a", "x"))
 		var merged ReportTable

@@ -37,7 +37,7 @@ func (p Positions) GetPosition(key []byte) int64 { return p.Values[p.findIndex(k
 
 // listValues returns the positions of the ranges that overlap keys.
 func (p Positions) listValues(keys keyspace.Range) []int64 {
-	first, end := p.findOverlap(keys)
+	first, end := p.FindOverlap(keys)
 	return p.Values[first:end]
 }
 
@@ -45,8 +45,8 @@ func (p Positions) findIndex(key []byte) int {
 	return sort.Search(len(p.Starts), func(index int) bool { return bytes.Compare(p.Starts[index], key) > 0 }) - 1
 }
 
-// findOverlap returns the indexes [first, end) of the ranges that overlap keys.
-func (p Positions) findOverlap(keys keyspace.Range) (first, end int) {
+// FindOverlap returns the indexes [first, end) of the ranges that overlap keys.
+func (p Positions) FindOverlap(keys keyspace.Range) (first, end int) {
 	if keys.IsEmpty() || len(p.Starts) == 0 {
 		return 0, 0
 	}
@@ -58,7 +58,7 @@ func (p Positions) findOverlap(keys keyspace.Range) (first, end int) {
 func (p Positions) restrictRanges(kept []keyspace.Range) Positions {
 	isKept := make([]bool, len(p.Starts))
 	for _, keys := range kept {
-		for index, end := p.findOverlap(keys); index < end; index++ {
+		for index, end := p.FindOverlap(keys); index < end; index++ {
 			isKept[index] = true
 		}
 	}
@@ -148,7 +148,7 @@ func (p Positions) Limit(keys keyspace.Range) Positions {
 // Extend gives keys the positions that they have in source. p must be under construction:
 // keys start after all its ranges.
 func (p *Positions) Extend(source Positions, keys keyspace.Range) {
-	for index, end := source.findOverlap(keys); index < end; index++ {
+	for index, end := source.FindOverlap(keys); index < end; index++ {
 		p.appendRange(source.GetRange(index).Intersect(keys).Start, source.Values[index])
 	}
 }
@@ -162,7 +162,7 @@ func (p *Positions) appendRange(start []byte, position int64) {
 
 // appendStarts appends the boundaries of p that lie inside keys.
 func (p Positions) appendStarts(starts [][]byte, keys keyspace.Range) [][]byte {
-	first, end := p.findOverlap(keys)
+	first, end := p.FindOverlap(keys)
 	if first < end {
 		first++
 	}

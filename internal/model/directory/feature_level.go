@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 
-	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/platform/codec"
 )
 
@@ -67,8 +66,8 @@ func (d *Directory) CheckFeatureLevel(nodeName string, supported FeatureLevel) e
 
 // CheckAccessLevel returns an error that wraps codec.ErrNewerFormat unless this release knows
 // level. Levels are compared by number, so an unknown one would permit more than ADMIN.
-func CheckAccessLevel(level cutlinev1.AccessLevel) error {
-	if _, isKnown := cutlinev1.AccessLevel_name[int32(level)]; !isKnown {
+func CheckAccessLevel(level AccessLevel) error {
+	if level < AccessNone || level > AccessAdmin {
 		return fmt.Errorf("%w: access level %d", codec.ErrNewerFormat, level)
 	}
 	return nil

@@ -5,8 +5,6 @@ import (
 	"cmp"
 	"slices"
 	"time"
-
-	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
 
 // Rule holds the settings of the keys with Prefix. A zero field inherits from the
@@ -53,23 +51,4 @@ func (d *Directory) ResolveRule(key []byte) Rule {
 // FindRuleIndex returns the index in Rules of the rule with exactly prefix, or -1.
 func (d *Directory) FindRuleIndex(prefix []byte) int {
 	return slices.IndexFunc(d.Rules, func(rule Rule) bool { return bytes.Equal(rule.Prefix, prefix) })
-}
-
-// BuildRuleMessage describes rule, an element of Rules, with its effective settings.
-func (d *Directory) BuildRuleMessage(rule Rule) *cutlinev1.Rule {
-	resolved := d.ResolveRule(rule.Prefix)
-	message := &cutlinev1.Rule{
-		Prefix: rule.Prefix, Region: resolved.Region, ReplicaCount: uint32(resolved.ReplicaCount),
-		RetentionMs: uint64(resolved.Retention.Milliseconds()), GroupDepth: uint32(resolved.GroupDepth),
-	}
-	addInherited := func(name string, isInherited bool) {
-		if isInherited {
-			message.Inherited = append(message.Inherited, name)
-		}
-	}
-	addInherited("region", rule.Region == "")
-	addInherited("replica_count", rule.ReplicaCount == 0)
-	addInherited("retention_ms", rule.Retention == 0)
-	addInherited("group_depth", rule.GroupDepth == 0)
-	return message
 }

@@ -4,10 +4,10 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
-	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
@@ -69,9 +69,7 @@ func TestUpdatesReproduceEveryVersion(t *testing.T) {
 			// This and the next change can return to an earlier value.
 			next.Nodes[0].Retired = !next.Nodes[0].Retired
 		case 4, 5:
-			request := buildGrantRequest(fmt.Sprint("p", random.IntN(20)), fmt.Sprint(random.IntN(2)), levelRead+2*cutlinev1.AccessLevel(random.IntN(2)))
-			request.Limits = []*cutlinev1.RateLimit{{Principal: fmt.Sprint("p", random.IntN(20)), Rate: 1 + random.Uint32N(2)}}
-			next.Access, _ = next.Access.Update(AdminPrincipalID, request)
+			next.Access = changeRandomPrincipals(next.Access, random)
 		default:
 			next.Retention = 3*time.Hour - next.Retention
 		}
@@ -141,4 +139,21 @@ func BenchmarkDirectorySync(b *testing.B) {
 			index.Encode(next, next.Version-1)
 		}
 	})
+}
+
+// changeRandomPrincipals changes or adds two principals, of at most 20.
+func changeRandomPrincipals(previous Access, random *rand.Rand) Access {
+	next := Access{Version: previous.Version + 1, Principals: slices.Clone(previous.Principals)}
+	selectPrincipal := func() *Principal {
+		index := min(random.IntN(20), len(next.Principals))
+		if index == len(next.Principals) {
+			next.Principals = append(next.Principals, Principal{Name: fmt.Sprint("p", index)})
+		}
+		return &next.Principals[index]
+	}
+	level := AccessRead + 2*AccessLevel(random.IntN(2))
+	grants := []Grant{{Prefix: []byte("0"), Level: level}, {Prefix: []byte("1"), Level: level}}
+	selectPrincipal().Grants = grants[random.IntN(2):]
+	selectPrincipal().Rate = 1 + random.Uint32N(2)
+	return next
 }

@@ -4,8 +4,6 @@ package keyspace
 import (
 	"bytes"
 	"fmt"
-
-	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
 
 // Range is the interval [Start, End). An empty End is unbounded, so the zero
@@ -29,11 +27,6 @@ func NewPrefixRange(prefix []byte) Range {
 
 // NewKeyRange returns the range that holds only key.
 func NewKeyRange(key []byte) Range { return Range{Start: key, End: GetSuccessor(key)} }
-
-// ConvertRange returns the range that keys describes; nil describes every key.
-func ConvertRange(keys *cutlinev1.KeyRange) Range {
-	return NewPrefixRange(keys.GetPrefix()).Intersect(Range{Start: keys.GetStart(), End: keys.GetEnd()})
-}
 
 // GetSuccessor returns the smallest key that is greater than key.
 func GetSuccessor(key []byte) []byte { return append(key[:len(key):len(key)], 0) }

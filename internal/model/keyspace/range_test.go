@@ -4,8 +4,6 @@ import (
 	"bytes"
 	"slices"
 	"testing"
-
-	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
 
 // listKeys returns every key of up to maxLength bytes over the boundary byte values.
@@ -24,7 +22,7 @@ func TestRangesMatchTheirDefinitions(t *testing.T) {
 	for _, prefix := range bounds {
 		for _, start := range bounds {
 			for _, end := range bounds {
-				converted := ConvertRange(&cutlinev1.KeyRange{Prefix: prefix, Start: start, End: end})
+				converted := NewPrefixRange(prefix).Intersect(Range{Start: start, End: end})
 				for _, key := range keys {
 					expected := bytes.HasPrefix(key, prefix) && bytes.Compare(key, start) >= 0 && (len(end) == 0 || bytes.Compare(key, end) < 0)
 					if converted.Contains(key) != expected {
@@ -37,9 +35,6 @@ func TestRangesMatchTheirDefinitions(t *testing.T) {
 				}
 			}
 		}
-	}
-	if all := ConvertRange(nil); !all.Equal(Range{}) {
-		t.Errorf("a nil KeyRange gives %v, expected every key", all)
 	}
 }
 

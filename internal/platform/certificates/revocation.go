@@ -9,8 +9,6 @@ import (
 	"strconv"
 	"strings"
 	"time"
-
-	"github.com/muralto/cutline/internal/model/directory"
 )
 
 // NotBefore is backdated, so a node's certificate has its issue time in a subject alternative name:
@@ -24,14 +22,24 @@ const (
 var ErrRevoked = errors.New("the certificate was issued before its node was decommissioned; " +
 	"issue a new one with `cutline certs node`")
 
+// Revocations maps the name of a node to the time, in Unix microseconds, through which its
+// certificates are revoked.
+type Revocations map[string]int64
+
+// IsRevoked reports whether a certificate that was issued to nodeName at issuedAt is revoked.
+func (r Revocations) IsRevoked(nodeName string, issuedAt int64) bool {
+	revokedAt, isFound := r[nodeName]
+	return isFound && issuedAt <= revokedAt
+}
+
 // revocationList is one version of the revocations. It is immutable.
 type revocationList struct {
-	revocations directory.Revocations
+	revocations Revocations
 	// replaced is closed once a newer version is in use.
 	replaced chan struct{}
 }
 
-func newRevocationList(revocations directory.Revocations) *revocationList {
+func newRevocationList(revocations Revocations) *revocationList {
 	return &revocationList{revocations: revocations, replaced: make(chan struct{})}
 }
 
@@ -54,7 +62,7 @@ func GetIssueTime(certificate *x509.Certificate) int64 {
 }
 
 // SetRevocations replaces the revocations, which ends the contexts of WatchPeer that they cover.
-func (s *Store) SetRevocations(revocations directory.Revocations) {
+func (s *Store) SetRevocations(revocations Revocations) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	previous := s.revoked.Load()

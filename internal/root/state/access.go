@@ -2,6 +2,7 @@ package state
 
 import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/policy"
 )
 
 // AccessChange changes grants and rate limits.
@@ -11,7 +12,7 @@ type AccessChange struct {
 }
 
 func (s *State) applyAccessChange(change *AccessChange) *cutlinev1.Error {
-	updated, err := s.Directory.Access.Update(change.AuthorID, change.Request)
+	updated, err := policy.UpdateAccess(&s.Directory.Access, change.AuthorID, change.Request)
 	if err == nil {
 		next := s.Directory.Clone()
 		next.Access = updated

@@ -38,7 +38,7 @@ func (c *Change) checkOperation() error {
 		return checkOneOperation(c.Retention, "RenewPin")
 	case c.Access != nil:
 		for _, grant := range c.Access.Request.GetGrants() {
-			if err := directory.CheckAccessLevel(grant.GetLevel()); err != nil {
+			if err := directory.CheckAccessLevel(directory.AccessLevel(grant.GetLevel())); err != nil {
 				return err
 			}
 		}

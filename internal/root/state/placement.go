@@ -2,14 +2,14 @@ package state
 
 import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/control/placement"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/policy"
 )
 
 // PlacementChange changes what the balancers act on. Exactly one field is set.
 type PlacementChange struct {
-	UpdateRule *placement.RuleUpdate `json:"update_rule,omitempty"`
-	UpdateNode *placement.NodeUpdate `json:"update_node,omitempty"`
+	UpdateRule *policy.RuleUpdate `json:"update_rule,omitempty"`
+	UpdateNode *policy.NodeUpdate `json:"update_node,omitempty"`
 	// RetireNode ends the decommissioning of a node, unless that was cancelled or a group has the node.
 	RetireNode directory.NodeID `json:"retire_node,omitempty"`
 	// ReinstateNode gives a retired node its name back, and retires its successor at the same address.
@@ -21,17 +21,17 @@ func (s *State) applyPlacementChange(change *PlacementChange) *cutlinev1.Error {
 	var err error
 	switch {
 	case change.UpdateRule != nil:
-		next.Rules, err = placement.UpdateRules(s.Directory, *change.UpdateRule)
+		next.Rules, err = policy.UpdateRules(s.Directory, *change.UpdateRule)
 	case change.UpdateNode != nil:
-		next.Nodes, err = placement.UpdateNodes(s.Directory, *change.UpdateNode)
+		next.Nodes, err = policy.UpdateNodes(s.Directory, *change.UpdateNode)
 	case change.RetireNode != 0:
-		if !placement.IsDrained(next, next.GetNode(change.RetireNode)) {
+		if !policy.IsDrained(next, next.GetNode(change.RetireNode)) {
 			return newInvalid("node %d is not drained", change.RetireNode)
 		}
 		next.GetNode(change.RetireNode).Retired = true
 		s.recordRevocation(next.GetNode(change.RetireNode))
 	case change.ReinstateNode != 0:
-		next.Nodes, err = placement.ReinstateNode(s.Directory, change.ReinstateNode)
+		next.Nodes, err = policy.ReinstateNode(s.Directory, change.ReinstateNode)
 	default:
 		return newInvalid("the placement change has no operation")
 	}

@@ -3,6 +3,7 @@ package state
 import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/platform/certificates"
 )
 
 // revokeCertificates follows every change, so that it also covers the nodes that were
@@ -33,7 +34,8 @@ func (s *State) recordRevocation(node *directory.Node) {
 // checkJoinCertificate repeats the check of the node that received the join, whose directory may be
 // outdated. A revoked certificate could otherwise retire the node that now has its name.
 func (s *State) checkJoinCertificate(nodeName string, issuedAt int64) *cutlinev1.Error {
-	if issuedAt == 0 || !directory.CollectRevocations(s.Directory.Nodes).IsRevoked(nodeName, issuedAt) {
+	revocations := certificates.Revocations(directory.CollectRevocations(s.Directory.Nodes))
+	if issuedAt == 0 || !revocations.IsRevoked(nodeName, issuedAt) {
 		return nil
 	}
 	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED,

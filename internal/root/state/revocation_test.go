@@ -4,8 +4,8 @@ import (
 	"testing"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/control/placement"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/policy"
 )
 
 func TestJoinNeedsCertificateFromAfterDecommission(t *testing.T) {
@@ -16,7 +16,7 @@ func TestJoinNeedsCertificateFromAfterDecommission(t *testing.T) {
 		for _, change := range []Change{
 			newLevelUpdate(1, initialLevel),
 			newJoin("n2", "second", level),
-			{Placement: &PlacementChange{UpdateNode: &placement.NodeUpdate{Name: "n2"}}},
+			{Placement: &PlacementChange{UpdateNode: &policy.NodeUpdate{Name: "n2"}}},
 			{Placement: &PlacementChange{RetireNode: 2}},
 		} {
 			assertEqual(t, "change", applyNewChange(t, root, 100, change), codeOK)

@@ -6,8 +6,8 @@ import (
 	"slices"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/control/placement"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/policy"
 )
 
 // checkMembership records a membership that applier has applied. All replicas must agree on
@@ -89,10 +89,10 @@ func (c *Cluster) checkPlacement() error {
 			return fmt.Errorf("node %s is being decommissioned", described.Name)
 		}
 	}
-	boundaries := placement.ListRuleBoundaries(current.Rules)
+	boundaries := policy.ListRuleBoundaries(current.Rules)
 	for _, cell := range c.ListCells() {
 		region := c.findNode(c.GetMembership(cell.ID).Voters[0].GetNode()).Identity.Region
-		if region != current.ResolveRule(cell.Range.Start).Region || placement.FindBoundary(boundaries, cell.Range) != nil {
+		if region != current.ResolveRule(cell.Range.Start).Region || policy.FindBoundary(boundaries, cell.Range) != nil {
 			return fmt.Errorf("cell %d with range %v is in region %s, against its rules", cell.ID, cell.Range, region)
 		}
 	}

@@ -148,3 +148,10 @@ func (s *segment) appendSplitKeys(splitKeys [][]byte) [][]byte {
 	}
 	return splitKeys
 }
+
+// BuildClusterLayout is BuildLayout for all of regions, whatever the RegionCount of w.
+func (w *Workload) BuildClusterLayout(regions []string, cellCount int) ([]directory.Rule, [][]byte, error) {
+	adjusted := *w
+	adjusted.RegionCount = len(regions)
+	return adjusted.BuildLayout(regions, cellCount)
+}

@@ -1,4 +1,6 @@
-package placement
+// Package policy states what the rules of a directory require of its cells, and validates the changes
+// that operators make to rules, nodes and grants. It performs no I/O.
+package policy
 
 import (
 	"bytes"
@@ -9,16 +11,16 @@ import (
 	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
-// ruleTarget is what a rule requires of a cell. Keys with equal targets may share one.
-type ruleTarget struct {
-	region       string
-	replicaCount int
+// Target is what a rule requires of a cell. Keys with equal targets may share one.
+type Target struct {
+	Region       string
+	ReplicaCount int
 }
 
-// findTarget returns what rules require of the cell that owns key.
-func findTarget(rules []directory.Rule, key []byte) ruleTarget {
+// FindTarget returns what rules require of the cell that owns key.
+func FindTarget(rules []directory.Rule, key []byte) Target {
 	resolved := directory.ResolveRule(rules, key)
-	return ruleTarget{resolved.Region, resolved.ReplicaCount}
+	return Target{resolved.Region, resolved.ReplicaCount}
 }
 
 // ListRuleBoundaries returns the start keys, in order, of the fewest cells that
@@ -29,8 +31,8 @@ func ListRuleBoundaries(rules []directory.Rule) [][]byte {
 		keys := keyspace.NewPrefixRange(bytes.Clone(rule.Prefix))
 		candidates = append(candidates, keys.Start, keys.End)
 	}
-	return slices.CompactFunc(sortKeys(candidates), func(left, right []byte) bool {
-		return findTarget(rules, left) == findTarget(rules, right)
+	return slices.CompactFunc(SortKeys(candidates), func(left, right []byte) bool {
+		return FindTarget(rules, left) == FindTarget(rules, right)
 	})
 }
 
@@ -47,8 +49,8 @@ func FindBoundary(boundaries [][]byte, keys keyspace.Range) []byte {
 	return nil
 }
 
-// sortKeys sorts keys in place and removes duplicates.
-func sortKeys(keys [][]byte) [][]byte {
+// SortKeys sorts keys in place and removes duplicates.
+func SortKeys(keys [][]byte) [][]byte {
 	slices.SortStableFunc(keys, bytes.Compare)
 	return slices.CompactFunc(keys, bytes.Equal)
 }
@@ -61,7 +63,8 @@ func validatePrefix(prefix []byte) error {
 	return nil
 }
 
-func validateRules(rules []directory.Rule, nodes []directory.Node) error {
+// ValidateRules returns an INVALID error unless rules cover every key, and nodes can satisfy each of them.
+func ValidateRules(rules []directory.Rule, nodes []directory.Node) error {
 	prefixes := make(map[string]bool, len(rules))
 	for _, rule := range rules {
 		if err := validatePrefix(rule.Prefix); err != nil {
@@ -71,7 +74,7 @@ func validateRules(rules []directory.Rule, nodes []directory.Node) error {
 			return newInvalid("two placement rules have the prefix %q", rule.Prefix)
 		}
 		prefixes[string(rule.Prefix)] = true
-		if err := validateTarget(rule.Prefix, findTarget(rules, rule.Prefix), nodes); err != nil {
+		if err := validateTarget(rule.Prefix, FindTarget(rules, rule.Prefix), nodes); err != nil {
 			return err
 		}
 	}
@@ -81,19 +84,23 @@ func validateRules(rules []directory.Rule, nodes []directory.Node) error {
 	return nil
 }
 
-func validateTarget(prefix []byte, target ruleTarget, nodes []directory.Node) error {
-	if target.replicaCount != 3 && target.replicaCount != 5 {
-		return newInvalid("the replica count of prefix %q is %d; it must be 3 or 5", prefix, target.replicaCount)
+func validateTarget(prefix []byte, target Target, nodes []directory.Node) error {
+	if target.ReplicaCount != 3 && target.ReplicaCount != 5 {
+		return newInvalid("the replica count of prefix %q is %d; it must be 3 or 5", prefix, target.ReplicaCount)
 	}
 	var zones []string
 	for _, node := range nodes {
-		if node.Region == target.region && node.IsActive() && !slices.Contains(zones, node.Zone) {
+		if node.Region == target.Region && node.IsActive() && !slices.Contains(zones, node.Zone) {
 			zones = append(zones, node.Zone)
 		}
 	}
-	if len(zones) < target.replicaCount {
+	if len(zones) < target.ReplicaCount {
 		return newInvalid("prefix %q needs %d replicas in distinct zones of region %q, which has nodes in %d zones: %q",
-			prefix, target.replicaCount, target.region, len(zones), zones)
+			prefix, target.ReplicaCount, target.Region, len(zones), zones)
 	}
 	return nil
+}
+
+func newInvalid(format string, arguments ...any) error {
+	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, format, arguments...)
 }

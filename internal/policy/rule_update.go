@@ -1,4 +1,4 @@
-package placement
+package policy
 
 import (
 	"bytes"
@@ -50,7 +50,7 @@ func UpdateRules(cluster *directory.Directory, update RuleUpdate) ([]directory.R
 	slices.SortFunc(rules, func(left, right directory.Rule) int { return bytes.Compare(left.Prefix, right.Prefix) })
 	for _, rule := range rules {
 		// A region that has lost a zone does not prevent changes that leave its keys where they are.
-		if target := findTarget(rules, rule.Prefix); target != findTarget(cluster.Rules, rule.Prefix) {
+		if target := FindTarget(rules, rule.Prefix); target != FindTarget(cluster.Rules, rule.Prefix) {
 			if err := validateTarget(rule.Prefix, target, cluster.Nodes); err != nil {
 				return nil, err
 			}

@@ -1,4 +1,4 @@
-package placement
+package policy
 
 import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"

@@ -1,4 +1,4 @@
-package placement
+package replica
 
 import (
 	"fmt"
@@ -36,7 +36,7 @@ func TestLoadSplitter(t *testing.T) {
 		{"a hot key and as much other load", keyspace.KeyGroups{}, withHotKey(60), formatKey(1, 0), formatKey(10, 0)},
 		{"a moving hot spot", keyspace.KeyGroups{}, func(window int) []byte { return formatKey(window/3, random.IntN(1000)) }, nil, nil},
 	} {
-		var splitter LoadSplitter
+		var splitter loadSplitter
 		var key []byte
 		windowCount := 0
 		for ; windowCount < 30 && key == nil; windowCount++ {

@@ -1,12 +1,14 @@
-package directory
+package policy
 
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"strings"
 	"testing"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
 )
 
 const (
@@ -24,13 +26,13 @@ func TestAccessUpdates(t *testing.T) {
 	limit := &cutlinev1.UpdateAccessRequest{Limits: []*cutlinev1.RateLimit{{Principal: "service", Rate: 5}}}
 	partlyDenied := buildGrantRequest("other", "dns/b/", levelRead)
 	partlyDenied.Grants = append(partlyDenied.Grants, &cutlinev1.Grant{Principal: "other", Prefix: []byte("vm/"), Level: levelRead})
-	var rules Access
+	var rules directory.Access
 	for index, step := range []struct {
 		authorID uint32
 		request  *cutlinev1.UpdateAccessRequest
 		expected string
 	}{
-		{AdminPrincipalID, buildGrantRequest("team", "dns/", levelAdmin), "UNSPECIFIED"},
+		{directory.AdminPrincipalID, buildGrantRequest("team", "dns/", levelAdmin), "UNSPECIFIED"},
 		{teamID, buildGrantRequest("service", "dns/a/", levelRead), "UNSPECIFIED"},
 		{teamID, buildGrantRequest("team", "dns", levelAdmin), "PERMISSION_DENIED"},
 		{teamID, partlyDenied, "PERMISSION_DENIED"},
@@ -38,20 +40,20 @@ func TestAccessUpdates(t *testing.T) {
 		{serviceID, buildGrantRequest("service", "dns/a/", levelAdmin), "PERMISSION_DENIED"},
 		{0, buildGrantRequest("other", "", levelRead), "PERMISSION_DENIED"},
 		{99, buildGrantRequest("other", "", levelRead), "PERMISSION_DENIED"},
-		{AdminPrincipalID, limit, "UNSPECIFIED"},
-		{AdminPrincipalID, buildGrantRequest("admin", "", levelNone), "INVALID"},
-		{AdminPrincipalID, buildGrantRequest("*", "", levelRead), "INVALID"},
-		{AdminPrincipalID, buildGrantRequest("other", "", 4), "INVALID"},
-		{AdminPrincipalID, nil, "INVALID"},
-		{AdminPrincipalID, buildGrantRequest("team", "dns", levelNone), "NOT_FOUND"},
-		{AdminPrincipalID, buildGrantRequest("unknown", "dns/", levelNone), "NOT_FOUND"},
-		{AdminPrincipalID, buildGrantRequest("team", "dns/", levelNone), "UNSPECIFIED"},
+		{directory.AdminPrincipalID, limit, "UNSPECIFIED"},
+		{directory.AdminPrincipalID, buildGrantRequest("admin", "", levelNone), "INVALID"},
+		{directory.AdminPrincipalID, buildGrantRequest("*", "", levelRead), "INVALID"},
+		{directory.AdminPrincipalID, buildGrantRequest("other", "", 4), "INVALID"},
+		{directory.AdminPrincipalID, nil, "INVALID"},
+		{directory.AdminPrincipalID, buildGrantRequest("team", "dns", levelNone), "NOT_FOUND"},
+		{directory.AdminPrincipalID, buildGrantRequest("unknown", "dns/", levelNone), "NOT_FOUND"},
+		{directory.AdminPrincipalID, buildGrantRequest("team", "dns/", levelNone), "UNSPECIFIED"},
 		// A node that has not yet learned of the revocation may forward this.
 		{teamID, buildGrantRequest("team", "dns/", levelAdmin), "PERMISSION_DENIED"},
-		{AdminPrincipalID, buildGrantRequest("last", "", levelRead), "UNSPECIFIED"},
+		{directory.AdminPrincipalID, buildGrantRequest("last", "", levelRead), "UNSPECIFIED"},
 	} {
 		before := fmt.Sprint(rules)
-		next, err := rules.Update(step.authorID, step.request)
+		next, err := UpdateAccess(&rules, step.authorID, step.request)
 		if err.GetCode().String() != "ERROR_CODE_"+step.expected || fmt.Sprint(rules) != before {
 			t.Fatalf("step %d ended with %v and left %v of %s; expected %s", index, err, rules, before, step.expected)
 		}
@@ -70,7 +72,7 @@ func TestAccessUpdates(t *testing.T) {
 }
 
 func TestAccessSizeIsBounded(t *testing.T) {
-	var rules Access
+	var rules directory.Access
 	for index := 0; ; index++ {
 		request := new(cutlinev1.UpdateAccessRequest)
 		for range 200 {
@@ -78,7 +80,7 @@ func TestAccessSizeIsBounded(t *testing.T) {
 				Principal: fmt.Sprint("p", index), Prefix: fmt.Appendf(make([]byte, 4000), "%d", len(request.Grants)), Level: levelRead,
 			})
 		}
-		next, err := rules.Update(AdminPrincipalID, request)
+		next, err := UpdateAccess(&rules, directory.AdminPrincipalID, request)
 		if err.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE {
 			break
 		} else if rules = next; err != nil || index > 100 {
@@ -87,5 +89,20 @@ func TestAccessSizeIsBounded(t *testing.T) {
 	}
 	if encoded, err := json.Marshal(rules); err != nil || len(encoded) > MaxAccessBytes || len(encoded) < MaxAccessBytes*9/10 {
 		t.Fatalf("the largest rules have %d bytes; error %v", len(encoded), err)
+	}
+}
+
+func TestStoredAccessMatchesAPI(t *testing.T) {
+	storedNames := map[int32]string{
+		int32(directory.AccessNone):  "ACCESS_LEVEL_NONE",
+		int32(directory.AccessRead):  "ACCESS_LEVEL_READ",
+		int32(directory.AccessWrite): "ACCESS_LEVEL_WRITE",
+		int32(directory.AccessAdmin): "ACCESS_LEVEL_ADMIN",
+	}
+	if !maps.Equal(storedNames, cutlinev1.AccessLevel_name) {
+		t.Errorf("the directory has the levels %v; expected %v", storedNames, cutlinev1.AccessLevel_name)
+	}
+	if name, _ := new(directory.Access).GetName(directory.AdminPrincipalID); name != cutlinev1.AdminPrincipal {
+		t.Errorf("the administrator has the name %q; expected %q", name, cutlinev1.AdminPrincipal)
 	}
 }

@@ -1,4 +1,4 @@
-package placement
+package replica
 
 import (
 	"bytes"
@@ -15,19 +15,19 @@ const (
 	confirmationCount = 3
 )
 
-// LoadSplitter finds a key that keeps dividing the load of one cell. Its zero value has
+// loadSplitter finds a key that keeps dividing the load of one cell. Its zero value has
 // seen no window.
-type LoadSplitter struct {
+type loadSplitter struct {
 	candidate      []byte
 	confirmedCount int
 }
 
 // AddWindow takes a uniform sample of the keys that were used in the next window, and sorts
 // it. It returns a valid split key of keys once one is confirmed, and otherwise nil.
-func (s *LoadSplitter) AddWindow(samples [][]byte, keys keyspace.Range, groups keyspace.KeyGroups) []byte {
+func (s *loadSplitter) AddWindow(samples [][]byte, keys keyspace.Range, groups keyspace.KeyGroups) []byte {
 	slices.SortFunc(samples, bytes.Compare)
 	if s.candidate == nil || !dividesLoad(samples, s.candidate) {
-		*s = LoadSplitter{candidate: chooseCandidate(samples, keys, groups)}
+		*s = loadSplitter{candidate: chooseCandidate(samples, keys, groups)}
 	} else if s.confirmedCount++; s.confirmedCount >= confirmationCount {
 		return s.candidate
 	}

@@ -1,21 +1,23 @@
-package placement
+package root
 
 import (
 	"cmp"
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/muralto/cutline/internal/policy"
 )
 
 // minLagGain is the gain in cut lag for which the root is rearranged.
 const minLagGain = 15 * time.Millisecond
 
-// RoundTrips holds the round-trip time for each ordered pair of regions.
-type RoundTrips map[string]map[string]time.Duration
+// roundTripMatrix holds the round-trip time for each ordered pair of regions.
+type roundTripMatrix map[string]map[string]time.Duration
 
 // estimateCutLag returns the lag of the worst region with root voters in voterRegions and the
 // leader in the first: to the leader, a commit by the nearest majority, and back.
-func (r RoundTrips) estimateCutLag(voterRegions []string) time.Duration {
+func (r roundTripMatrix) estimateCutLag(voterRegions []string) time.Duration {
 	fromLeader := r[voterRegions[0]]
 	var commitTimes []time.Duration
 	for _, region := range voterRegions {
@@ -25,13 +27,13 @@ func (r RoundTrips) estimateCutLag(voterRegions []string) time.Duration {
 	return slices.Max(slices.Collect(maps.Values(fromLeader))) + commitTimes[len(commitTimes)/2]
 }
 
-// PlanRegionOrder returns the order of regions that gives the lowest cut lag, for
+// planRegionOrder returns the order of regions that gives the lowest cut lag, for
 // Directory.RegionOrder: the leader's region, then the others by their distance from it. It
 // returns nil unless that is clearly better than voters in currentRegions, of which the first
 // leads. roundTrips must be complete.
-func PlanRegionOrder(roundTrips RoundTrips, currentRegions []string) (best []string) {
+func planRegionOrder(roundTrips roundTripMatrix, currentRegions []string) (best []string) {
 	regions := slices.Sorted(maps.Keys(roundTrips))
-	voterCount := getRootVoterCount(len(regions))
+	voterCount := policy.GetRootVoterCount(len(regions))
 	if len(regions) < voterCount {
 		return nil
 	}

@@ -1,4 +1,4 @@
-package placement
+package policy
 
 import (
 	"slices"
@@ -26,7 +26,7 @@ func UpdateNodes(cluster *directory.Directory, update NodeUpdate) ([]directory.N
 	nodes := slices.Clone(cluster.Nodes)
 	nodes[found.ID-1].Decommissioning = !update.IsCancel
 	for _, rule := range cluster.Rules {
-		if target := findTarget(cluster.Rules, rule.Prefix); target.region == found.Region && !update.IsCancel {
+		if target := FindTarget(cluster.Rules, rule.Prefix); target.Region == found.Region && !update.IsCancel {
 			if err := validateTarget(rule.Prefix, target, nodes); err != nil {
 				return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,
 					"without node %q, %v; first add a node in zone %q, or move the prefix to another region", update.Name, err, found.Zone)

@@ -1,0 +1,25 @@
+package apimodel
+
+import (
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
+)
+
+// BuildRuleMessage describes rule, an element of cluster.Rules, with its effective settings.
+func BuildRuleMessage(cluster *directory.Directory, rule directory.Rule) *cutlinev1.Rule {
+	resolved := cluster.ResolveRule(rule.Prefix)
+	message := &cutlinev1.Rule{
+		Prefix: rule.Prefix, Region: resolved.Region, ReplicaCount: uint32(resolved.ReplicaCount),
+		RetentionMs: uint64(resolved.Retention.Milliseconds()), GroupDepth: uint32(resolved.GroupDepth),
+	}
+	addInherited := func(name string, isInherited bool) {
+		if isInherited {
+			message.Inherited = append(message.Inherited, name)
+		}
+	}
+	addInherited("region", rule.Region == "")
+	addInherited("replica_count", rule.ReplicaCount == 0)
+	addInherited("retention_ms", rule.Retention == 0)
+	addInherited("group_depth", rule.GroupDepth == 0)
+	return message
+}
