@@ -81,6 +81,7 @@ type Gateway struct {
 	// getForwarders is replaced, never modified, under linksMutex.
 	getForwarders atomic.Pointer[[]*getForwarder]
 	getServers    []*getServer
+	frontEnds     sync.Map
 
 	admission nodeAdmission
 
