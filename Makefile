@@ -7,6 +7,8 @@ BUF_PACKAGE := github.com/bufbuild/buf/cmd/buf@v1.75.0
 GOLANGCI_LINT ?= $(if $(shell command -v golangci-lint),golangci-lint,go run $(GOLANGCI_LINT_PACKAGE))
 BUF ?= $(if $(shell command -v buf),buf,go run $(BUF_PACKAGE))
 TEST_FLAGS ?=
+# A cluster has at least three servers, and the race detector makes each several times slower.
+RACE_CLUSTER_COUNT ?= $(shell echo $$((($$(getconf _NPROCESSORS_ONLN) + 3) / 4)))
 
 # The variables of `make bench`; see docs/dev-cluster.md. The defaults suit 2 cores.
 WORKLOAD ?= workloads/control-plane.json
@@ -33,14 +35,17 @@ RELEASE_DIRECTORY ?= dist
 build:
 	go build -o bin/cutline ./cmd/cutline
 
+# The clusters of ./tests run in real time, so they start once the CPU-bound packages have finished.
 # On two cores a package takes longer than the default timeout.
 test:
-	go test -timeout=60m $(TEST_FLAGS) ./...
+	go test -timeout=60m $(TEST_FLAGS) $$(go list ./... | grep -v '/tests$$')
+	go test -timeout=60m $(TEST_FLAGS) ./tests
 
 # The tests in ./tests then also build the nodes and commands with the race detector. The simulation is
 # left out: each of its clusters runs on one goroutine, and takes over ten times as long with the detector.
 test-race:
-	go test -race -timeout=60m $(TEST_FLAGS) $$(go list ./... | grep -v '/internal/tools/simulation$$')
+	go test -race -timeout=60m $(TEST_FLAGS) $$(go list ./... | grep -v -e '/tests$$' -e '/simulation$$')
+	go test -race -timeout=60m -parallel=$(RACE_CLUSTER_COUNT) $(TEST_FLAGS) ./tests
 
 # Requires the simulation to catch each deliberate fault; see journal/deliberate-faults.md.
 test-mutations:

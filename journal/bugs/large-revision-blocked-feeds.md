@@ -19,5 +19,10 @@ the caller repeated the call after each timeout.
 starts at the key. The bound is twice the size of a client batch, so that bulk loads stay in the shared poll. It also replaces the limit of 24 MiB on
 the previous values of one revision. A peer call whose request or response is too large now fails at once, with its size.
 
+**The cost of a part.** With the race detector on an oversubscribed machine, the watch of the test below once reached its timeout of 10 s. That
+run was not reproduced, but it showed two kinds of waste: each part read all later parts of its delta, and was sorted and copied whenever it had doubled.
+`BenchmarkLargeRevisionParts` took 483-581 ms on a busy machine, 298-381 ms with an early exit, and 166-193 ms with fewer sorts too, which
+also halved its allocation. The clusters of `tests/` now run after the CPU-bound packages, and under the race detector one for every four cores.
+
 **Tests.** `tests.TestFeedsPassRevisionAboveMessageLimit`, `history.TestPagesEndWithinLargeRevisions`,
 `feed.TestTokenDescribesExactlyTheDeliveredChanges` and `peer.TestOversizedCallFailsWithItsSize`.

@@ -205,6 +205,10 @@ func (v *View) readDeltaChanges(delta *tableFile, query *ChangeQuery) (ChangePag
 			nextRevision = page.Position + 1
 		}
 		sortBytes = max(sortBytes, 2*len(page.Entries))
+		if page.Position == query.After+1 {
+			// The page has one revision, so sorting removes nothing until it exceeds a part.
+			sortBytes = len(page.Entries) + maxRevisionPartBytes
+		}
 	}
 	var current entry
 	isValid, err := input.seekEntry(query.Range.Start, math.MaxInt64, &current)
@@ -215,6 +219,11 @@ func (v *View) readDeltaChanges(delta *tableFile, query *ChangeQuery) (ChangePag
 			if page.Entries = appendChangeEntry(page.Entries, current.key, current.body); len(page.Entries) > sortBytes {
 				sortEntries()
 			}
+		}
+		if page.Position == query.After {
+			// The page is full within the lowest possible revision, so no further key belongs to it. Without
+			// this exit, each part of a large revision would read all later parts.
+			break
 		}
 	}
 	sortEntries()

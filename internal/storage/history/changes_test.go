@@ -229,3 +229,25 @@ func FuzzChangePage(f *testing.F) {
 		}
 	})
 }
+
+// BenchmarkLargeRevisionParts reads a revision of 70 MiB from a delta, one part after another.
+func BenchmarkLargeRevisionParts(b *testing.B) {
+	h := newHarness(b, memoryfs.New(), Config{})
+	h.revision += second
+	for index := range 70 {
+		h.appendVersion(fmt.Sprint("key-", index), strings.Repeat("v", 1<<20))
+	}
+	h.flushHistory()
+	view := h.history.NewView()
+	defer view.Release()
+	b.ReportAllocs()
+	for b.Loop() {
+		query := ChangeQuery{After: h.revision - 1, MaxBytes: 1}
+		for isComplete := false; !isComplete; {
+			page, err := view.ReadChanges(query, h.revision)
+			requireSuccess(b, err)
+			query.Range.Start = page.NextKey
+			isComplete = page.NextKey == nil
+		}
+	}
+}
