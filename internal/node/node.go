@@ -238,6 +238,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 	}
 	n.Host, err = multiraft.NewHost(multiraft.Config{
 		Background: n.Background,
+		GetOptions: getGroupOptions,
 		FS:         disk.config.FS, Directory: disk.getDataPath(groupsName), Log: n.log, Endpoint: n.endpoint, Clock: n.clock,
 		Loops: loops, Workers: executors.NewExecutor("recovery", max(2, config.CoreCount)), Random: n.newRandom(), Logger: config.Logger,
 		Load: n.loadMachine, PlanChange: n.planChange, IsStalled: n.isStalled, IsRestored: disk.isRestored, RetainedLogBytes: tuning.RetainedLogBytes,

@@ -147,7 +147,7 @@ var mutations = []mutation{
 	},
 	{
 		name: "checkpoint_parent_before_child", path: "internal/consensus/multiraft/truncation.go", scenario: "TestKeysOfUnsavedChildSurviveDiskLoss",
-		original:    " || g.hasUnsavedChildren()",
+		original:    " || g.splits.hasUnsavedChildren()",
 		replacement: "",
 	},
 	{
@@ -201,7 +201,7 @@ var mutations = []mutation{
 		replacement: "if m.IsChanging() {",
 	},
 	{
-		name: "move_forgets_removed_replicas", path: "internal/consensus/multiraft/removal.go",
+		name: "move_forgets_removed_replicas", path: "internal/consensus/multiraft/absent_replicas.go",
 		scenario:    "TestHistoryWithLateMessagesToRemovedVoter",
 		original:    "case known.HasRemoved(recipient):",
 		replacement: "case known.HasRemoved(recipient) && received.kind == kindMembershipNotice:",

@@ -1,7 +1,9 @@
 package multiraft
 
 import (
+	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -9,23 +11,36 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
-// After each start a replica queries the voters of its group. A peer delivers the
-// query only if this disk holds all that the peer has seen of it (package peer), so
-// a reply vouches for the disk. A majority, this replica included, admits it.
+// admission enforces I10: a replica that has lost acknowledged entries or votes never votes or acknowledges
+// under its old ID.
 //
-// A restored disk may be outdated although a majority has seen nothing newer, so
-// it needs a reply from every voter. It then takes the highest term among them
-// without a vote to give, and votes only for logs at least as up to date as the
-// best among them. That covers every promise that it may have forgotten. A learner
-// asks the voters of the target of the change instead, since it can have promised nothing to others.
+// Raft assumes that a disk keeps what it has synced. Suppose that voters A and B have committed entry 20, and that
+// B restarts from an older disk. B and C could elect C, whose log ends at 19, and the entry would be lost. B could
+// also vote a second time in one term, which would give that term two leaders. Three rules prevent both.
+//
+//  1. After each start, a replica ignores all Raft messages until a majority of the voters, itself included, has
+//     answered its query. A peer delivers the query only if this disk holds all that the peer has seen of it
+//     (package peer), so each reply vouches for the disk.
+//  2. A disk that is known to be a copy may be outdated although a majority has seen nothing newer: in the
+//     example, only A has seen the acknowledgement of entry 20. Such a replica needs a reply from every voter.
+//  3. It then takes the highest term among the replies with its vote already spent, and neither supports a
+//     candidate nor campaigns with a log behind the best among them. Each promise that it may have forgotten was
+//     made to one of those voters, whose term and log therefore cover it.
+//
+// testdata/admission has a script for each rule.
+type admission struct {
+	group *Group
 
-type admissionState struct {
+	// isAdmitted and isRecovered are written on the loop, and read anywhere.
+	isAdmitted  atomic.Bool
+	isRecovered atomic.Bool
+
 	witnesses []witness
-	// witnessMembership is the newest membership that is known to be committed.
-	witnessMembership directory.Membership
-	highestTerm       uint64
-	bestEntry         entryID
-	// voteFloor is the least last entry of a candidate that this replica supports.
+	// highestTerm and bestEntry are the maxima of the replies.
+	highestTerm uint64
+	bestEntry   entryID
+	// termFloor and voteFloor are those maxima at the admission of a restored disk, and otherwise zero.
+	termFloor uint64
 	voteFloor entryID
 }
 
@@ -34,106 +49,156 @@ type witness struct {
 	hasReplied bool
 }
 
+// IsAdmitted reports whether peers have vouched for the disk of this replica. Until
+// then it must answer nothing. It is safe for concurrent use.
+func (g *Group) IsAdmitted() bool { return g.admission.isAdmitted.Load() }
+
 // IsRecovered reports whether the replica is admitted, and durably holds all that a
 // restored disk may have lost. It is safe for concurrent use.
-func (g *Group) IsRecovered() bool { return g.isRecovered.Load() }
+func (g *Group) IsRecovered() bool { return g.admission.isRecovered.Load() }
 
-func (g *Group) addWitness(replica directory.ReplicaID) *witness {
-	index := slices.IndexFunc(g.witnesses, func(known witness) bool { return known.replica == replica })
+// addWitness returns the record of replica, which it creates if necessary.
+func (a *admission) addWitness(replica directory.ReplicaID) *witness {
+	index := slices.IndexFunc(a.witnesses, func(known witness) bool { return known.replica == replica })
 	if index < 0 {
-		index, g.witnesses = len(g.witnesses), append(g.witnesses, witness{replica: replica, hasReplied: replica == g.replicaID})
+		index = len(a.witnesses)
+		a.witnesses = append(a.witnesses, witness{replica: replica, hasReplied: replica == a.group.replicaID})
 	}
-	return &g.witnesses[index]
+	return &a.witnesses[index]
 }
 
-func (g *Group) tickAdmission(now time.Duration) {
-	if g.IsAdmitted() {
-		// What the disk has lost may include the children of splits.
-		if !g.IsRecovered() && g.pendingWriteCount == 0 && g.applied.isAtLeast(g.voteFloor) && (!g.host.config.IsRestored || !g.hasUnsavedChildren()) {
-			g.isRecovered.Store(true)
+func (a *admission) handleTick(now time.Duration) {
+	g := a.group
+	switch {
+	case g.IsAdmitted():
+		if !g.IsRecovered() && a.hasRecoveredLosses() {
+			a.isRecovered.Store(true)
 		}
-		return
-	}
-	membership := g.GetMembership()
-	if g.witnessMembership.Generation > membership.Generation {
-		membership = g.witnessMembership
-	}
-	hasReplied := func(voter directory.ReplicaID) bool { return g.addWitness(voter).hasReplied }
-	required := membership.ListVoters()
-	if !slices.Contains(membership.Outgoing, g.replicaID) && (membership.IsJoint() || membership.IsChanging() && !membership.IsVoter(g.replicaID)) {
-		required = membership.NextVoters
-	}
-	if membership.HasRemoved(g.replicaID) {
-		// A majority holds the entry of the removal, which supersedes every promise of this replica. Waiting
-		// for a voter that is gone would keep this replica from being deleted, and its node from replacing that voter.
-		required = nil
-	}
-	isReplyRequired := false
-	for _, voter := range required {
-		isReplyRequired = !hasReplied(voter) && g.host.config.IsRestored || isReplyRequired
-	}
-	if membership.HasQuorum(hasReplied) && !isReplyRequired {
-		g.admitReplica(now)
-		return
-	}
-	// The highest generation comes from whichever witness replies, so all are asked.
-	for _, queried := range g.witnesses {
-		if queried.replica != g.replicaID {
-			g.sendMessage(queried.replica, kindAdmissionQuery, raftpb.Message{})
+	case a.hasRequiredReplies():
+		a.admitReplica(now)
+	default:
+		// The highest generation comes from whichever witness replies, so all are asked.
+		for _, queried := range a.witnesses {
+			if queried.replica != g.replicaID {
+				g.sendControl(queried.replica, admissionQuery{})
+			}
 		}
 	}
 }
 
-func (g *Group) admitReplica(now time.Duration) {
-	if g.host.config.IsRestored {
-		// Restarting the library rewinds it to the checkpoint, so the Machine is
-		// loaded only after this point (tickRecovery).
-		g.drainRaft()
-		image := g.getImage()
-		if g.highestTerm > image.hardState.Term || image.hardState.Vote == 0 {
-			image.hardState.Term, image.hardState.Vote = max(g.highestTerm, image.hardState.Term), uint64(g.replicaID)
-		}
-		g.voteFloor = g.bestEntry
-		g.restartRaft(image)
-		g.writeBase(nil)
+func (a *admission) hasRecoveredLosses() bool {
+	g := a.group
+	if g.pendingWriteCount > 0 || !g.applied.isAtLeast(a.voteFloor) {
+		return false
 	}
-	g.markAdmitted()
-	g.scheduleFirstCampaign(now)
+	// What the disk has lost may include the children of splits.
+	return !g.host.config.IsRestored || !g.splits.hasUnsavedChildren()
 }
 
-func (g *Group) markAdmitted() {
-	g.host.config.Endpoint.StartParticipation()
-	g.witnesses = nil
-	g.isAdmitted.Store(true)
+// hasRequiredReplies evaluates rules 1 and 2. It adds each voter that it considers to the witnesses.
+func (a *admission) hasRequiredReplies() bool {
+	membership := a.group.changes.getNewestMembership()
+	hasReplied := func(voter directory.ReplicaID) bool { return a.addWitness(voter).hasReplied }
+	missingCount := 0
+	for _, voter := range listPromiseHolders(membership, a.group.replicaID) {
+		if !hasReplied(voter) {
+			missingCount++
+		}
+	}
+	return membership.HasQuorum(hasReplied) && (missingCount == 0 || !a.group.host.config.IsRestored)
 }
 
-func (g *Group) answerAdmissionQuery(m *message) {
+// listPromiseHolders returns the voters that may rely on a vote or an acknowledgement of replica.
+func listPromiseHolders(membership directory.Membership, replica directory.ReplicaID) []directory.ReplicaID {
+	isJoining := membership.IsChanging() && !membership.IsVoter(replica)
+	switch {
+	case membership.HasRemoved(replica):
+		// A majority holds the entry of the removal, which supersedes every promise of this replica. Waiting for a
+		// voter that is gone would keep this replica from being deleted, and its node from replacing that voter.
+		return nil
+	case !slices.Contains(membership.Outgoing, replica) && (membership.IsJoint() || isJoining):
+		// The replica can have counted only in a majority of the target of the change.
+		return membership.NextVoters
+	default:
+		return membership.ListVoters()
+	}
+}
+
+func (a *admission) admitReplica(now time.Duration) {
+	if a.group.host.config.IsRestored {
+		a.adoptFloors()
+	}
+	a.markAdmitted()
+	a.group.election.scheduleFirstCampaign(now)
+}
+
+// adoptFloors applies rule 3. Restarting the library rewinds it to the checkpoint, so a restored replica loads
+// its Machine only after this point (recovery.handleTick).
+func (a *admission) adoptFloors() {
+	g := a.group
+	a.termFloor = a.highestTerm
+	a.voteFloor = a.bestEntry
+	g.drainRaft()
+	image := g.getImage()
+	if a.termFloor > image.hardState.Term || image.hardState.Vote == 0 {
+		image.hardState.Term = max(a.termFloor, image.hardState.Term)
+		image.hardState.Vote = uint64(g.replicaID)
+	}
+	g.restartRaft(image)
+	g.writeBase(nil)
+}
+
+func (a *admission) markAdmitted() {
+	a.group.host.config.Endpoint.StartParticipation()
+	a.witnesses = nil
+	a.isAdmitted.Store(true)
+}
+
+// isElectable reports whether a log that ends at last holds every entry that this disk may have lost.
+func (a *admission) isElectable(last entryID) bool { return last.isAtLeast(a.voteFloor) }
+
+// coversEntry reports whether this replica is admitted, and its disk cannot have lost the effects of entry,
+// because no voter had that entry at the admission.
+func (a *admission) coversEntry(entry entryID) bool {
+	return a.isAdmitted.Load() && !a.voteFloor.isAtLeast(entry)
+}
+
+func (a *admission) answerQuery(sender directory.ReplicaID) {
+	g := a.group
 	// Without this check, two older disks would admit each other before a witness has answered either.
 	if !g.host.config.Endpoint.IsDiskVerified() {
 		return
 	}
 	g.drainRaft()
-	last := g.getLastEntry()
-	g.sendMessage(m.getSender(), kindAdmissionReply, raftpb.Message{
-		Term: g.hardState.Term, Index: last.index, LogTerm: last.term, Context: g.GetMembership().AppendTo(nil),
-	})
+	reply := admissionReply{term: g.hardState.Term, lastEntry: g.getLastEntry(), membership: g.GetMembership()}
+	g.sendControl(sender, reply)
 }
 
-func (g *Group) handleAdmissionReply(m *message) {
-	membership, isValid := m.decodeMembership()
-	if g.IsAdmitted() || !isValid {
+func (a *admission) handleReply(sender directory.ReplicaID, reply admissionReply) {
+	if a.isAdmitted.Load() {
 		return
 	}
-	g.addWitness(m.getSender()).hasReplied = true
-	g.highestTerm = max(g.highestTerm, m.Term)
-	if last := (entryID{term: m.LogTerm, index: m.Index}); last.isAtLeast(g.bestEntry) {
-		g.bestEntry = last
+	a.addWitness(sender).hasReplied = true
+	a.highestTerm = max(a.highestTerm, reply.term)
+	if reply.lastEntry.isAtLeast(a.bestEntry) {
+		a.bestEntry = reply.lastEntry
 	}
-	g.observeMembership(membership)
+	a.group.changes.observeMembership(reply.membership)
 }
 
-func (g *Group) recordWitnessMembership(membership directory.Membership) {
-	if membership.Generation > g.witnessMembership.Generation {
-		g.witnessMembership = membership
+// assertMayRespond panics if sending response, which is a vote or an acknowledgement, would violate I10.
+func (a *admission) assertMayRespond(response *raftpb.Message) {
+	if !a.isAdmitted.Load() || response.Term < a.termFloor {
+		panic(fmt.Sprintf("group %d: I10: %v in term %d with isAdmitted %t and termFloor %d",
+			a.group.id, response.Type, response.Term, a.isAdmitted.Load(), a.termFloor))
+	}
+}
+
+// assertMayLead panics if the vote of this replica for itself has violated I10.
+func (a *admission) assertMayLead() {
+	last := a.group.getLastEntry()
+	if !a.isAdmitted.Load() || !a.isElectable(last) {
+		panic(fmt.Sprintf("group %d: I10: leader with last entry %+v, isAdmitted %t and voteFloor %+v",
+			a.group.id, last, a.isAdmitted.Load(), a.voteFloor))
 	}
 }

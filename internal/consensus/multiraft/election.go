@@ -9,17 +9,9 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
-// Followers are never ticked. One forgets its leader when the leader's node is
-// lost or the leader is silent, and then campaigns after a delay that grows with
-// its rank among the live voters. Timing affects only liveness.
-
 const (
 	heartbeatTicks     = 5
 	firstCampaignDelay = 5 * time.Millisecond
-	// rootSilenceTimeout is the silence after which a root leader that also answers no pings is
-	// forgotten. It covers the interval of heartbeats and one retransmission, and is below the
-	// timeout of a remote peer, because all cuts wait for the election.
-	rootSilenceTimeout = 700 * time.Millisecond
 	// maxCampaignBackoff bounds the exponent of the delay between elections.
 	maxCampaignBackoff = 4
 )
@@ -34,20 +26,39 @@ type timing struct {
 }
 
 var (
-	regionalTiming = timing{campaignStagger: 50 * time.Millisecond, leaderTimeout: 1500 * time.Millisecond, checkQuorumHeartbeats: 6, readTimeout: time.Second}
-	globalTiming   = timing{campaignStagger: 300 * time.Millisecond, leaderTimeout: 2 * time.Second, checkQuorumHeartbeats: 8, readTimeout: 1500 * time.Millisecond}
+	regionalTiming = timing{
+		campaignStagger:       50 * time.Millisecond,
+		leaderTimeout:         1500 * time.Millisecond,
+		checkQuorumHeartbeats: 6,
+		readTimeout:           time.Second,
+	}
+	globalTiming = timing{
+		campaignStagger:       300 * time.Millisecond,
+		leaderTimeout:         2 * time.Second,
+		checkQuorumHeartbeats: 8,
+		readTimeout:           1500 * time.Millisecond,
+	}
 )
 
-type electionState struct {
+// election decides when a replica forgets its leader, and when it campaigns. The library never ticks a follower.
+// A follower forgets its leader when the leader's node is lost or the leader is silent, and then campaigns after
+// a delay that grows with its rank among the live voters. Timing affects only liveness.
+//
+// testdata/election has a script for each rule.
+type election struct {
+	group *Group
+
+	// wonCount is written on the loop, and read anywhere.
+	wonCount atomic.Uint64
+
 	lastLeaderContact time.Duration
 	// isCampaigning is set from a campaign until a leader is known.
-	isCampaigning    bool
-	wonElectionCount atomic.Uint64
-
-	campaignAt time.Duration
+	isCampaigning bool
+	campaignAt    time.Duration
 	// leaderlessTermCount counts the terms that began since a leader was last known.
 	leaderlessTermCount int
-	// silentLeader was forgotten after rootSilenceTimeout, and delays no campaign; 0 once a leader is known.
+	// silentLeader was forgotten after GroupOptions.SilenceTimeout, and delays no campaign. It is 0 once a
+	// leader is known.
 	silentLeader directory.ReplicaID
 }
 
@@ -60,37 +71,41 @@ func (g *Group) getTiming() *timing {
 
 // GetWonElectionCount returns how often this replica has become the leader other than by a
 // transfer or a split. It is safe for concurrent use.
-func (g *Group) GetWonElectionCount() uint64 { return g.wonElectionCount.Load() }
+func (g *Group) GetWonElectionCount() uint64 { return g.election.wonCount.Load() }
 
-// setLeader follows a change of the leader or of the term.
-func (g *Group) setLeader(leader directory.ReplicaID) {
-	now := g.loop.getNow()
-	if leader == g.replicaID {
-		g.logger.Info("became the leader", "term", g.hardState.Term)
-	}
-	if leader == g.replicaID && g.isCampaigning {
-		g.wonElectionCount.Add(1)
-	}
-	g.isCampaigning = g.isCampaigning && leader == 0
-	g.leader = leader
-	g.leaderNode.Store(uint32(leader.GetNode()))
-	g.leaderState = leaderState{}
-	g.publishReadStatus()
+// recordNewTerm precedes the handleLeaderChange of each new term.
+func (e *election) recordNewTerm() { e.leaderlessTermCount++ }
+
+// handleLeaderChange follows a change of the leader or of the term. leader is 0 if none is known.
+func (e *election) handleLeaderChange(leader directory.ReplicaID, now time.Duration) {
 	switch {
 	case leader != 0:
-		g.lastLeaderContact, g.leaderlessTermCount, g.silentLeader = now, 0, 0
-	case g.leaderlessTermCount > 0:
-		g.postponeCampaign(now)
+		if leader == e.group.replicaID && e.isCampaigning {
+			e.wonCount.Add(1)
+		}
+		e.isCampaigning = false
+		e.lastLeaderContact = now
+		e.leaderlessTermCount = 0
+		e.silentLeader = 0
+	case e.leaderlessTermCount > 0:
+		e.postponeCampaign(now)
 	default:
-		g.scheduleFirstCampaign(now)
-	}
-	if g.machine != nil {
-		g.machine.HandleLeadershipChange()
+		e.scheduleFirstCampaign(now)
 	}
 }
 
-func (g *Group) scheduleFirstCampaign(now time.Duration) {
-	g.campaignAt = now
+func (e *election) scheduleFirstCampaign(now time.Duration) {
+	rank := e.getRank()
+	e.campaignAt = now + time.Duration(rank)*e.group.getTiming().campaignStagger
+	// Voters may notice a loss exactly one tick apart, which must not cancel the stagger.
+	if rank > 0 {
+		e.campaignAt += e.drawDelay(tickInterval / 2)
+	}
+}
+
+// getRank returns the number of live voters that campaign before this replica.
+func (e *election) getRank() (rank int) {
+	g := e.group
 	isSelfAvoided := g.isAvoided(g.replicaID)
 	isBeforeSelf := true
 	for _, voter := range g.membership.Load().ListVoters() {
@@ -100,103 +115,127 @@ func (g *Group) scheduleFirstCampaign(now time.Duration) {
 			// Voters on slow nodes campaign last.
 			hasPriority = isSelfAvoided
 		}
-		if hasPriority && g.isLive(voter) && voter != g.silentLeader {
-			g.campaignAt += g.getTiming().campaignStagger
+		if hasPriority && g.isLive(voter) && voter != e.silentLeader {
+			rank++
 		}
 	}
-	// Voters may notice a loss exactly one tick apart, which must not cancel the stagger.
-	if g.campaignAt > now {
-		g.campaignAt += time.Duration(g.loop.random.Int64N(int64(tickInterval / 2)))
-	}
+	return rank
 }
 
 // postponeCampaign leaves time for the running election. The delay doubles with
 // each failed term, so that elections also finish on slow disks.
-func (g *Group) postponeCampaign(now time.Duration) {
-	delay := g.getTiming().campaignStagger << min(g.leaderlessTermCount+1, maxCampaignBackoff)
-	g.campaignAt = now + delay + time.Duration(g.loop.random.Int64N(int64(delay)))
+func (e *election) postponeCampaign(now time.Duration) {
+	delay := e.group.getTiming().campaignStagger << min(e.leaderlessTermCount+1, maxCampaignBackoff)
+	e.campaignAt = now + delay + e.drawDelay(delay)
 }
 
-func (g *Group) recordLeaderContact(m *raftpb.Message, now time.Duration) {
-	if m.Term >= g.hardState.Term {
-		g.lastLeaderContact = now
+// drawDelay returns a random duration below limit.
+func (e *election) drawDelay(limit time.Duration) time.Duration {
+	return time.Duration(e.group.loop.random.Int64N(int64(limit)))
+}
+
+// recordLeaderContact follows each append and heartbeat of the leader of term.
+func (e *election) recordLeaderContact(term uint64, now time.Duration) {
+	if term >= e.group.hardState.Term {
+		e.lastLeaderContact = now
 	}
 }
 
+// getLeaderDeadline returns the time after which a leader that stays silent is forgotten.
+func (e *election) getLeaderDeadline() time.Duration {
+	return e.lastLeaderContact + e.group.getTiming().leaderTimeout
+}
+
 // canLead reports whether the replica may start an election.
-func (g *Group) canLead() bool {
-	// A root voter can have a majority but no regional peer to validate its clock. It
-	// could then propose nothing, and would keep the leadership from those that can.
-	if g.id == directory.RootGroupID {
+func (e *election) canLead() bool {
+	g := e.group
+	if g.options.RequiresClusterTime {
 		if _, isValid := g.host.config.Clock.GetClusterTime(); !isValid {
 			return false
 		}
 	}
-	return g.IsServing() && !g.loop.isStalled && !g.host.isDraining.Load() && g.getLastEntry().isAtLeast(g.voteFloor)
+	isNodeAvailable := !g.loop.isStalled && !g.host.isDraining.Load()
+	return isNodeAvailable && g.IsServing() && g.admission.isElectable(g.getLastEntry())
 }
 
 // isReadyToLead reports whether the replica could win an election, and take over
 // without delaying requests.
-func (g *Group) isReadyToLead() bool {
-	return g.canLead() && g.hasLiveQuorum() && g.hardState.Commit <= g.applied.index+maxLagEntries
+func (e *election) isReadyToLead() bool {
+	g := e.group
+	return e.canLead() && g.hasLiveQuorum() && g.hardState.Commit <= g.applied.index+maxLagEntries
 }
 
-// IsLogAtLeast reports whether the log of g is as up to date as that of other, which
-// Raft requires for a vote. The loops of both must be idle, as in a simulation.
-func (g *Group) IsLogAtLeast(other *Group) bool {
-	return g.getLastEntry().isAtLeast(other.getLastEntry())
-}
-
-func (g *Group) tickFollower(now time.Duration) {
-	g.forgetLostLeader(now)
-	g.campaignIfDue(now)
+// handleTick runs on replicas that do not lead.
+func (e *election) handleTick(now time.Duration) {
+	g := e.group
+	e.forgetLostLeader(now)
+	e.campaignIfDue(now)
 	// Nodes tick at the same instants, so campaigns that waited for a tick would split the vote.
-	if delay := g.campaignAt - now; g.leader == 0 && delay > 0 && delay < tickInterval && g.isVoter.Load() && g.hasLiveQuorum() {
-		g.loop.executor.PostAfter(delay, func() { g.campaignIfDue(g.loop.getNow()) })
+	delay := e.campaignAt - now
+	isDueBeforeTick := g.leader == 0 && delay > 0 && delay < tickInterval
+	if isDueBeforeTick && g.isVoter.Load() && g.hasLiveQuorum() {
+		g.loop.executor.PostAfter(delay, func() { e.campaignIfDue(g.loop.getNow()) })
 	}
 }
 
-func (g *Group) handlePeerLoss(node directory.NodeID, now time.Duration) {
-	if g.IsLeader() {
-		g.reportUnreachable(node)
-	} else if g.GetLeader() == node {
-		g.forgetLeader()
-		g.scheduleFirstCampaign(now)
-		g.campaignAt = max(g.campaignAt, now+firstCampaignDelay)
+// handleLeaderLoss follows the loss of the node of the leader.
+func (e *election) handleLeaderLoss(now time.Duration) {
+	e.forgetLeader()
+	e.scheduleFirstCampaign(now)
+	e.campaignAt = max(e.campaignAt, now+firstCampaignDelay)
+}
+
+// handleVoteRequest passes a MsgPreVote or MsgVote to the library, unless I10 forbids the vote.
+func (e *election) handleVoteRequest(request *raftpb.Message, now time.Duration) {
+	g := e.group
+	candidateEntry := entryID{term: request.LogTerm, index: request.Index}
+	if !g.admission.isElectable(candidateEntry) {
+		return
+	}
+	e.forgetLostLeader(now)
+	g.stepLibrary(request)
+	// A candidate with an older log cannot win this vote, so this replica need not wait for it.
+	isFirstPreVote := request.Type == raftpb.MsgPreVote && e.leaderlessTermCount == 0
+	if isFirstPreVote && !candidateEntry.isAtLeast(g.getLastEntry()) {
+		e.campaignAt = min(e.campaignAt, now)
+		e.campaignIfDue(now)
 	}
 }
 
-func (g *Group) forgetLostLeader(now time.Duration) {
+func (e *election) forgetLostLeader(now time.Duration) {
+	g := e.group
 	if g.leader == 0 || g.IsLeader() {
 		return
 	}
-	silence := now - g.lastLeaderContact
-	if g.id == directory.RootGroupID && silence > rootSilenceTimeout && !g.host.config.Endpoint.IsResponsive(g.leader.GetNode()) {
-		g.silentLeader = g.leader
+	silenceTimeout := g.options.SilenceTimeout
+	isSilent := silenceTimeout > 0 && now-e.lastLeaderContact > silenceTimeout
+	if isSilent && !g.host.config.Endpoint.IsResponsive(g.leader.GetNode()) {
+		e.silentLeader = g.leader
 	}
-	if g.silentLeader != 0 || g.loop.isStalled || !g.isLive(g.leader) || silence > g.getTiming().leaderTimeout {
-		g.forgetLeader()
+	if e.silentLeader != 0 || g.loop.isStalled || !g.isLive(g.leader) || now > e.getLeaderDeadline() {
+		e.forgetLeader()
 	}
 }
 
-func (g *Group) forgetLeader() {
+func (e *election) forgetLeader() {
 	// ForgetLeader has no failure case.
-	_ = g.node.ForgetLeader()
-	g.drainRaft()
-	g.markDirty()
+	_ = e.group.node.ForgetLeader()
+	e.group.drainRaft()
+	e.group.markDirty()
 }
 
-func (g *Group) campaignIfDue(now time.Duration) {
-	if g.leader != 0 || now < g.campaignAt || !g.canLead() || !g.isVoter.Load() {
+func (e *election) campaignIfDue(now time.Duration) {
+	g := e.group
+	if g.leader != 0 || now < e.campaignAt || !e.canLead() || !g.isVoter.Load() {
 		return
 	}
 	if !g.hasLiveQuorum() {
-		g.scheduleFirstCampaign(now)
+		e.scheduleFirstCampaign(now)
 		return
 	}
 	// A campaign that the library declines is repeated like one that fails.
 	_ = g.node.Campaign()
-	g.isCampaigning = true
-	g.postponeCampaign(now)
+	e.isCampaigning = true
+	e.postponeCampaign(now)
 	g.markDirty()
 }

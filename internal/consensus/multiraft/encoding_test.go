@@ -32,8 +32,48 @@ func TestMessagesRoundTrip(t *testing.T) {
 	original := newAppendMessage()
 	var decoded []message
 	err := decodeMessages(appendMessage(appendMessage(nil, 2, kindRaft, original), 3, kindCommitHint, original), func(m *message) { decoded = append(decoded, *m) })
-	if expected := []message{{2, kindRaft, *original}, {3, kindCommitHint, *original}}; err != nil || !reflect.DeepEqual(decoded, expected) {
+	expected := []message{
+		{group: 2, kind: kindRaft, Message: *original},
+		{group: 3, kind: kindCommitHint, Message: *original},
+	}
+	if err != nil || !reflect.DeepEqual(decoded, expected) {
 		t.Fatalf("decoded %+v with error %v, expected %+v", decoded, err, expected)
+	}
+}
+
+// listControlMessages returns one message of each kind, in the order of the kinds.
+func listControlMessages() []controlMessage {
+	membership := newTestImage().base.Membership
+	return []controlMessage{
+		heartbeat{term: 3, commitIndex: 9, replicatedIndex: 7},
+		heartbeatReply{term: 3, generation: 2, isReadyToLead: true},
+		checkpointOffer{term: 3, entry: entryID{term: 2, index: 9}},
+		admissionQuery{},
+		admissionReply{term: 3, lastEntry: entryID{term: 2, index: 9}, membership: membership},
+		membershipNotice{membership: membership},
+		replicaAnnouncement{isLearner: true, membership: membership},
+	}
+}
+
+func TestControlMessagesRoundTrip(t *testing.T) {
+	for kind := firstControlKind; kind < messageKindCount; kind++ {
+		control := listControlMessages()[kind-firstControlKind]
+		encoded := appendControlMessage(nil, address{group: 2, sender: 1, recipient: 3}, control)
+		var decoded message
+		err := decodeMessages(encoded, func(m *message) { decoded = *m })
+		expected := message{group: 2, kind: kind, Message: raftpb.Message{From: 1, To: 3}, control: control}
+		if err != nil || !reflect.DeepEqual(decoded, expected) {
+			t.Errorf("decoded %+v with error %v, expected %+v", decoded, err, expected)
+		}
+	}
+}
+
+func TestDecodeRejectsControlMessagesWithoutTerm(t *testing.T) {
+	for _, control := range []controlMessage{heartbeat{}, heartbeatReply{}, checkpointOffer{}} {
+		encoded := appendControlMessage(nil, address{group: 2, sender: 1, recipient: 3}, control)
+		if err := decodeMessages(encoded, func(*message) {}); !errors.Is(err, codec.ErrCorrupt) {
+			t.Errorf("%T: error is %v, expected ErrCorrupt", control, err)
+		}
 	}
 }
 
@@ -69,9 +109,16 @@ func TestDecodeRejectsMessagesThatRaftMustNotSee(t *testing.T) {
 
 func FuzzDecodeMessages(f *testing.F) {
 	f.Add(appendMessage(nil, 2, kindRaft, newAppendMessage()))
+	for _, control := range listControlMessages() {
+		f.Add(appendControlMessage(nil, address{group: 2, sender: 1, recipient: 3}, control))
+	}
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		_ = decodeMessages(payload, func(m *message) {
 			encoded := appendMessage(nil, m.group, m.kind, &m.Message)
+			if m.control != nil {
+				to := address{group: m.group, sender: m.getSender(), recipient: m.getRecipient()}
+				encoded = appendControlMessage(nil, to, m.control)
+			}
 			if err := decodeMessages(encoded, func(repeated *message) {
 				if !reflect.DeepEqual(repeated, m) {
 					t.Fatalf("%+v became %+v", m, repeated)
@@ -128,18 +175,6 @@ func FuzzReplayRecords(f *testing.F) {
 		encoded := image.encodeRecord(2)
 		if repeated, err := replayRecords([]wal.Record{encoded}); err != nil || !bytes.Equal(repeated.encodeRecord(2).Payload, encoded.Payload) {
 			t.Fatalf("%+v became %+v, error %v", image, repeated, err)
-		}
-	})
-}
-
-func FuzzDecodeCheckpointCall(f *testing.F) {
-	f.Add(checkpointCall{operation: operationRead, group: 2, minIndex: 3, leaseID: 4, fileNumber: 5, offset: 6, size: maxChunkBytes}.encodePayload())
-	f.Add(checkpointCall{size: maxChunkBytes + 1}.encodePayload())
-	f.Fuzz(func(t *testing.T, payload []byte) {
-		if call, err := decodeCheckpointCall(payload); err == nil {
-			if repeated, err := decodeCheckpointCall(call.encodePayload()); err != nil || repeated != call || call.size > maxChunkBytes {
-				t.Fatalf("accepted %+v, which became %+v, error %v", call, repeated, err)
-			}
 		}
 	})
 }

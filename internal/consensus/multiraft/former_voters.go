@@ -6,38 +6,37 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
+// formerVoters holds the outgoing voters of a joint consensus that has ended, for as long as an election may need them.
+//
 // The library uses a membership once it is applied. A voter that has the entry which ends joint
 // consensus, but does not know that it is committed, still needs a majority of the outgoing
 // voters to lead. Each later entry carries that commit index, and is synced with it. So once such
 // an entry is committed, every voter that can win an election knows, also after a restart.
-
-type formerVoterState struct {
-	// formerVoters is nil once the log is applied beyond formerVotersIndex.
-	formerVoters      atomic.Pointer[[]directory.ReplicaID]
-	formerVotersIndex uint64
+type formerVoters struct {
+	// voters is nil once the log is applied beyond lastIndex. It is written on the loop, and read anywhere.
+	voters    atomic.Pointer[[]directory.ReplicaID]
+	lastIndex uint64
 }
 
 // GetFormerVoters returns the outgoing voters of a joint consensus that has ended on this
 // replica, while other voters may not know that. It is safe for concurrent use.
 func (g *Group) GetFormerVoters() []directory.ReplicaID {
-	if voters := g.formerVoters.Load(); voters != nil {
+	if voters := g.formerVoters.voters.Load(); voters != nil {
 		return *voters
 	}
 	return nil
 }
 
-func (g *Group) retainFormerVoters(outgoing []directory.ReplicaID) {
-	g.formerVotersIndex = g.getLastEntry().index
-	g.formerVoters.Store(&outgoing)
-	// If the library drops this empty entry, the next entry of any leader serves instead.
-	if g.IsLeader() && g.node.Propose(nil) == nil {
-		g.markDirty()
-	}
+// retainVoters keeps outgoing until an entry after lastIndex is applied.
+func (f *formerVoters) retainVoters(outgoing []directory.ReplicaID, lastIndex uint64) {
+	f.lastIndex = lastIndex
+	f.voters.Store(&outgoing)
 }
 
-func (g *Group) releaseFormerVoters() {
-	if g.formerVotersIndex != 0 && g.applied.index > g.formerVotersIndex {
-		g.formerVotersIndex = 0
-		g.formerVoters.Store(nil)
+// releaseVoters follows each rise of appliedIndex.
+func (f *formerVoters) releaseVoters(appliedIndex uint64) {
+	if f.lastIndex != 0 && appliedIndex > f.lastIndex {
+		f.lastIndex = 0
+		f.voters.Store(nil)
 	}
 }

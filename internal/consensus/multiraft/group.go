@@ -28,20 +28,20 @@ const (
 // raftLogger drops the library's log lines, and keeps its panics.
 var raftLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
 
-// Group is the local replica of one Raft group.
+// Group is the local replica of one Raft group. It holds the Raft state and the Machine, and passes each event to
+// the part that is responsible for it (dispatch.go).
 type Group struct {
 	id        directory.GroupID
 	replicaID directory.ReplicaID
 	host      *Host
 	loop      *loop
 	logger    *slog.Logger
+	options   GroupOptions
 
 	// These fields are written on the loop, and read anywhere.
 	leaderNode   atomic.Uint32
 	membership   atomic.Pointer[directory.Membership]
-	isAdmitted   atomic.Bool
 	isLoaded     atomic.Bool
-	isRecovered  atomic.Bool
 	isVoter      atomic.Bool
 	spansRegions atomic.Bool
 	isDeleted    atomic.Bool
@@ -67,25 +67,28 @@ type Group struct {
 	// lastAcknowledged is the last MsgAppResp, which a commit notice does not repeat.
 	lastAcknowledged entryID
 
-	// machine and store are nil while the replica has no usable checkpoint.
-	machine          Machine
-	store            *checkpoint.Store
+	// machine is nil while the replica has no usable checkpoint.
+	machine Machine
+	// base describes the checkpoint that the log continues, and storeNumber names its directory.
+	base             checkpoint.Metadata
 	storeNumber      uint64
 	applied          entryID
 	isFlushRequested bool
 	// committed holds the MsgStorageApply messages of the current flush.
 	committed []raftpb.Message
 
-	admissionState
-	checkpointState
-	electionState
-	formerVoterState
 	heldOutput
 	lagState
-	leaderState
-	recoveryState
-	removalState
-	splitState
+
+	admission    admission
+	changes      membershipChanges
+	election     election
+	formerVoters formerVoters
+	leadership   leadership
+	recovery     recovery
+	removal      removal
+	splits       splits
+	truncation   truncation
 }
 
 // entryID names a log entry.
@@ -101,11 +104,23 @@ func newGroup(owner *loop, id directory.GroupID, image *replicaImage) *Group {
 		id: id, replicaID: image.id, host: owner.host, loop: owner, storeNumber: image.storeNumber,
 		logger: owner.host.config.Logger.With("group", id, "replica", image.id.String()),
 	}
-	g.lastStoreNumber = max(image.storeNumber, uint64(max(1, image.id.GetGeneration())-1)*storeNumbersPerReplica)
-	g.hasLocalStore = image.storeNumber != 0
-	g.isSaved.Store(g.hasLocalStore)
+	if tombstone := g.host.GetTombstone(id); tombstone.HasRemoved(image.id) {
+		panic(fmt.Sprintf("group %d: I10: replica %v is created after its removal by %+v", id, image.id, tombstone))
+	}
+	if getOptions := g.host.config.GetOptions; getOptions != nil {
+		g.options = getOptions(id)
+	}
+	g.admission.group = g
+	g.changes.group = g
+	g.election.group = g
+	g.leadership.group = g
+	g.recovery = newRecovery(g)
+	g.removal.group = g
+	g.splits.group = g
+	g.truncation.group = g
+	g.isSaved.Store(image.storeNumber != 0)
 	g.restartRaft(image)
-	g.scheduleLogRelease()
+	g.truncation.scheduleLogRelease()
 	return g
 }
 
@@ -113,7 +128,7 @@ func newGroup(owner *loop, id directory.GroupID, image *replicaImage) *Group {
 // through image.base. The caller has drained the previous node.
 func (g *Group) restartRaft(image *replicaImage) {
 	membership := image.base.Membership
-	g.storeMembership(membership)
+	g.changes.publishMembership(membership)
 	g.storage = raft.NewMemoryStorage()
 	if image.base.Index != 0 {
 		mustSucceed(g.storage.ApplySnapshot(raftpb.Snapshot{Metadata: raftpb.SnapshotMetadata{
@@ -132,12 +147,31 @@ func (g *Group) restartRaft(image *replicaImage) {
 		MaxUncommittedEntriesSize: 64 << 20, MaxCommittedSizePerReady: 4 << 20,
 	})
 	mustSucceed(err)
-	g.node, g.hardState, g.base = node, image.hardState, image.base
+	g.node = node
+	g.hardState = image.hardState
+	g.base = image.base
 	g.epoch++
 	g.applied = entryID{term: image.base.Term, index: image.base.Index}
 	g.publishApplied()
 	g.setLeader(0)
 	g.markDirty()
+}
+
+// setLeader follows a change of the leader or of the term.
+func (g *Group) setLeader(leader directory.ReplicaID) {
+	if leader == g.replicaID {
+		g.admission.assertMayLead()
+		g.logger.Info("became the leader", "term", g.hardState.Term)
+	}
+	g.leader = leader
+	g.leaderNode.Store(uint32(leader.GetNode()))
+	g.leadership = leadership{group: g}
+	g.changes.resetStep()
+	g.publishReadStatus()
+	g.election.handleLeaderChange(leader, g.loop.getNow())
+	if g.machine != nil {
+		g.machine.HandleLeadershipChange()
+	}
 }
 
 // getImage returns the Raft state that the WAL holds once pending writes are durable.
@@ -164,6 +198,13 @@ func (g *Group) getLastEntry() entryID {
 	term, err := g.storage.Term(index)
 	mustSucceed(err)
 	return entryID{term: term, index: index}
+}
+
+// getCompactedEntry returns the entry that precedes those in memory.
+func (g *Group) getCompactedEntry() entryID {
+	snapshot, err := g.storage.Snapshot()
+	mustSucceed(err)
+	return entryID{term: snapshot.Metadata.Term, index: snapshot.Metadata.Index}
 }
 
 func (g *Group) hasEntry(id entryID) bool {
@@ -194,13 +235,22 @@ func (g *Group) IsLeader() bool { return g.GetLeader() == g.replicaID.GetNode() 
 // GetMembership returns the applied membership. It is safe for concurrent use.
 func (g *Group) GetMembership() directory.Membership { return *g.membership.Load() }
 
-// IsAdmitted reports whether peers have vouched for the disk of this replica. Until
-// then it must answer nothing. It is safe for concurrent use.
-func (g *Group) IsAdmitted() bool { return g.isAdmitted.Load() }
-
 // IsServing reports whether the replica is admitted and has a Machine. It is safe
 // for concurrent use.
 func (g *Group) IsServing() bool { return g.IsAdmitted() && g.isLoaded.Load() }
+
+// IsServingVoter is IsServing for a replica that votes. A learner may be far behind. It is
+// safe for concurrent use.
+func (g *Group) IsServingVoter() bool { return g.isVoter.Load() && g.IsServing() }
+
+// IsLogAtLeast reports whether the log of g is as up to date as that of other, which
+// Raft requires for a vote. The loops of both must be idle, as in a simulation.
+func (g *Group) IsLogAtLeast(other *Group) bool {
+	return g.getLastEntry().isAtLeast(other.getLastEntry())
+}
+
+// GetCheckpointIndex returns the index of the checkpoint that the log continues.
+func (g *Group) GetCheckpointIndex() uint64 { return g.base.Index }
 
 // RequestFlush schedules a call of Machine.Flush.
 func (g *Group) RequestFlush() {
@@ -214,7 +264,7 @@ func (g *Group) Propose(data []byte) error {
 	switch {
 	case !g.IsLeader():
 		return ErrNotLeader
-	case !g.hasLiveQuorum() || g.isTransferring():
+	case !g.hasLiveQuorum() || g.leadership.isTransferring():
 		return ErrUnavailable
 	case g.host.config.Log.GetPendingBytes() > maxProposingLogBytes:
 		return ErrLogBacklog
@@ -235,106 +285,16 @@ func (g *Group) isLive(replica directory.ReplicaID) bool {
 
 func (g *Group) hasLiveQuorum() bool { return g.membership.Load().HasQuorum(g.isLive) }
 
+// isAvoided reports whether the node of voter is too slow to lead this group.
+func (g *Group) isAvoided(voter directory.ReplicaID) bool {
+	return g.host.config.Endpoint.IsAvoided(voter.GetNode(), uint64(g.id))
+}
+
 func (g *Group) markDirty() {
 	if !g.isDirty {
-		g.isDirty, g.wakeAt = true, 0
+		g.isDirty = true
+		g.wakeAt = 0
 		g.loop.dirty = append(g.loop.dirty, g)
 		g.loop.scheduleFlush()
 	}
-}
-
-// sendMessage sends one of the host's own messages.
-func (g *Group) sendMessage(to directory.ReplicaID, kind messageKind, m raftpb.Message) {
-	m.From, m.To = uint64(g.replicaID), uint64(to)
-	g.loop.sendMessage(g.id, kind, &m)
-}
-
-func (g *Group) handleTick(now time.Duration) {
-	if g.canSkipTick(now) {
-		return
-	}
-	g.releaseAcknowledgement()
-	g.tickRecovery(now)
-	g.tickAdmission(now)
-	if g.IsLeader() {
-		g.tickLeader(now)
-	} else {
-		g.tickFollower(now)
-	}
-	g.tickLag(now)
-	g.tickCheckpoint(now)
-	g.tickRemoval(now)
-	if g.machine != nil {
-		g.machine.Tick()
-	}
-	g.scheduleSleep(now)
-}
-
-func (g *Group) handleMessage(m *message, now time.Duration) {
-	g.wakeAt = 0
-	switch {
-	case m.kind == kindAdmissionQuery:
-		g.answerAdmissionQuery(m)
-	case m.kind == kindAdmissionReply:
-		g.handleAdmissionReply(m)
-	case m.kind == kindMembershipNotice:
-		g.handleNotice(m)
-	case !g.IsAdmitted():
-		g.addWitness(m.getSender())
-	case g.loop.isStalled:
-	case m.kind == kindRaft:
-		if m.Type == raftpb.MsgApp {
-			g.lastAcknowledged = entryID{}
-		}
-		g.stepRaft(&m.Message, now)
-	case m.kind == kindCommitNotice:
-		if m.Commit > g.hardState.Commit {
-			g.stepRaft(&m.Message, now)
-		}
-	case m.kind == kindCommitHint:
-		g.handleCommitHint(m)
-	case m.kind == kindCheckpointOffer:
-		g.handleCheckpointOffer(m)
-	}
-}
-
-func (g *Group) stepRaft(m *raftpb.Message, now time.Duration) {
-	// A leader that can send but not receive would otherwise keep postponing the election.
-	if (m.Type == raftpb.MsgApp || m.Type == raftpb.MsgHeartbeat) && g.leader == 0 && !g.isLive(directory.ReplicaID(m.From)) {
-		return
-	}
-	switch m.Type {
-	case raftpb.MsgApp:
-		if len(m.Entries) > 0 && (g.host.config.Log.GetPendingBytes() > maxAcceptingLogBytes || g.appendedBytes > maxAcceptingLogBytes) {
-			return
-		}
-		g.replicatedIndex = m.RejectHint
-		g.recordLeaderContact(m, now)
-	case raftpb.MsgHeartbeat:
-		// A heartbeat commits only entries that this replica has acknowledged.
-		if lastIndex := g.getLastEntry().index; m.Commit > lastIndex && m.Term >= g.hardState.Term {
-			g.host.config.OnRollback(fmt.Errorf("group %d has acknowledged index %d, but its log ends at %d", g.id, m.Commit, lastIndex))
-			return
-		}
-		g.recordLeaderContact(m, now)
-	case raftpb.MsgHeartbeatResp:
-		g.recordHeartbeatResponse(m, now)
-	case raftpb.MsgPreVote, raftpb.MsgVote:
-		if !(entryID{term: m.LogTerm, index: m.Index}).isAtLeast(g.voteFloor) {
-			return
-		}
-		g.forgetLostLeader(now)
-		// A candidate with an older log cannot win this vote, so this replica need not wait for it.
-		if m.Type == raftpb.MsgPreVote && g.leaderlessTermCount == 0 && !(entryID{term: m.LogTerm, index: m.Index}).isAtLeast(g.getLastEntry()) {
-			g.campaignAt = min(g.campaignAt, now)
-			defer g.campaignIfDue(now)
-		}
-	case raftpb.MsgTimeoutNow:
-		if !g.canLead() {
-			return
-		}
-	}
-	// Step fails only for a response from a replica that is no longer a member.
-	_ = g.node.Step(*m)
-	g.markDirty()
 }

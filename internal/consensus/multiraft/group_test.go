@@ -33,8 +33,9 @@ func receiveMessage(g *Group, kind messageKind, m raftpb.Message) {
 }
 
 func receiveAdmissionReply(g *Group, from uint64, term uint64, last entryID) {
-	receiveMessage(g, kindAdmissionReply, raftpb.Message{From: from, Term: term, Index: last.index, LogTerm: last.term, Context: g.GetMembership().AppendTo(nil)})
-	g.tickAdmission(0)
+	reply := admissionReply{term: term, lastEntry: last, membership: g.GetMembership()}
+	g.admission.handleReply(directory.ReplicaID(from), reply)
+	g.admission.handleTick(0)
 }
 
 func syncWrites(g *Group) {
@@ -57,7 +58,7 @@ func takeVoteGrant(t *testing.T, g *Group) (isGranted bool) {
 func TestVoteNeedsAdmissionAndFsync(t *testing.T) {
 	g := newTestGroup(Config{})
 	request := raftpb.Message{Type: raftpb.MsgVote, From: 2, Term: 3, LogTerm: 2, Index: 9}
-	g.tickAdmission(0)
+	g.admission.handleTick(0)
 	receiveMessage(g, kindRaft, request)
 	if syncWrites(g); takeVoteGrant(t, g) {
 		t.Fatal("the replica voted before its admission")
@@ -87,7 +88,7 @@ func TestRestoredReplicaRespectsWhatItMayHaveForgotten(t *testing.T) {
 	if expected := []bool{false, false, true}; !slices.Equal(grants, expected) {
 		t.Fatalf("grants for the highest term, a shorter log and the best log are %v, expected %v", grants, expected)
 	}
-	if g.tickAdmission(0); g.IsRecovered() {
+	if g.admission.handleTick(0); g.IsRecovered() {
 		t.Fatal("the replica counts as recovered although its log ends before index 20")
 	}
 }

@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
-
-	"github.com/muralto/cutline/internal/model/directory"
 )
 
 // The root appends 200 entries a second, and its leader would wake for each message, timer and
@@ -51,7 +49,7 @@ func (g *Group) releaseCommitNotices() {
 
 // holdAcknowledgement reports whether the next tick sends m, which accepts entries.
 func (g *Group) holdAcknowledgement(m *raftpb.Message) bool {
-	if g.id != directory.RootGroupID || g.isVoter.Load() {
+	if !g.options.HoldsOutput || g.isVoter.Load() {
 		return false
 	}
 	held := *m
@@ -69,7 +67,7 @@ func (g *Group) releaseAcknowledgement() {
 // holdAppend lets the last write of the loop's batch wait for further ones, if this replica is
 // the root leader and its voters are far away. The write is durable before any of them replies.
 func (g *Group) holdAppend() {
-	if g.id != directory.RootGroupID || !g.IsLeader() {
+	if !g.options.HoldsOutput || !g.IsLeader() {
 		return
 	}
 	delay, voters := maxAppendDelay, g.membership.Load().ListVoters()

@@ -15,6 +15,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sys/cpu"
 
+	"github.com/muralto/cutline/internal/consensus/transfer"
 	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/network/peer"
@@ -40,6 +41,8 @@ type Config struct {
 	Random  *rand.Rand
 	Logger  *slog.Logger
 	Load    Loader
+	// GetOptions, if set, returns the options of a group.
+	GetOptions func(directory.GroupID) GroupOptions
 	// Background paces the copies of checkpoints for moves, at both ends.
 	Background *flow.Throttle
 	// IsStalled reports whether the disk is stalled. The node then leads no group.
@@ -86,14 +89,12 @@ type Host struct {
 	confirmers     atomic.Pointer[[]*Confirmer]
 	firstReadRound uint64
 	isDraining     atomic.Bool
-	movePacer      pacer
-	movedBytes     atomic.Uint64
+	transfers      *transfer.Service
 	fetchCount     atomic.Int32
 	branchCount    atomic.Uint64
 	_              cpu.CacheLinePad
 	// writtenLogBytes counts the records of all groups since the start, except base records.
 	writtenLogBytes atomic.Int64
-	source          checkpointSource
 }
 
 // CreateReplica writes the initial checkpoint of the replica of group on node
@@ -124,10 +125,9 @@ func getStoreName(group directory.GroupID, storeNumber uint64) string {
 // NewHost recovers the replicas in records, which the WAL returned, and registers
 // with the endpoint. An error wraps codec.ErrCorrupt if a record is malformed.
 func NewHost(config Config, records map[directory.GroupID][]wal.Record) (*Host, error) {
-	config.MoveBytesPerSecond = cmp.Or(config.MoveBytesPerSecond, DefaultMoveBytesPerSecond)
 	config.RetainedLogBytes = cmp.Or(config.RetainedLogBytes, defaultRetainedLogBytes)
 	h := &Host{config: config, firstReadRound: 1 + config.Random.Uint64()>>2}
-	h.source.host, h.tombstones = h, make(map[directory.GroupID]directory.Membership)
+	h.tombstones = make(map[directory.GroupID]directory.Membership)
 	h.groups.Store(&map[directory.GroupID]*Group{})
 	for _, loopExecutor := range config.Loops {
 		h.loops = append(h.loops, &loop{
@@ -163,7 +163,7 @@ func NewHost(config Config, records map[directory.GroupID][]wal.Record) (*Host, 
 			each.executor.Post(func() { each.handlePeerLoss(node) })
 		}
 	})
-	config.Endpoint.Serve(peer.MethodCheckpoint, h.source.handleCall)
+	h.transfers = newTransferService(h)
 	return h, nil
 }
 
@@ -188,7 +188,7 @@ func (h *Host) Start() {
 		each.executor.Post(each.handleTick)
 		executor.RepeatAligned(each.executor, h.config.Clock, tickInterval, tickPhase, each.handleTick)
 	}
-	executor.Repeat(h.config.Workers, leaseTimeout/2, h.source.expireLeases)
+	h.transfers.Start()
 }
 
 func (h *Host) getLoop(id directory.GroupID) *loop { return h.loops[h.getLoopIndex(id)] }
@@ -231,7 +231,7 @@ func (h *Host) Drain() { h.isDraining.Store(true) }
 func (h *Host) ReleaseLog(ids []directory.GroupID) {
 	for _, id := range ids {
 		if group := h.GetGroup(id); group != nil {
-			group.loop.executor.Post(group.requestCheckpoint)
+			group.loop.executor.Post(group.truncation.requestCheckpoint)
 		} else if owner := h.getLoop(id); id != 0 {
 			owner.executor.Post(func() { owner.renewTombstone(id) })
 		}

@@ -44,9 +44,14 @@ func (l *loop) inspectLeaders() (statuses []LeaderStatus) {
 		if !g.IsLeader() || g.machine == nil {
 			continue
 		}
-		status := LeaderStatus{Group: g.id, Membership: g.GetMembership(), FormerVoters: g.GetFormerVoters(), CheckpointBytes: g.store.GetSizeBytes()}
+		status := LeaderStatus{
+			Group:           g.id,
+			Membership:      g.GetMembership(),
+			FormerVoters:    g.GetFormerVoters(),
+			CheckpointBytes: g.recovery.store.GetSizeBytes(),
+		}
 		for _, member := range status.Membership.ListReplicas() {
-			if member == g.replicaID || g.isCaughtUp(member, now) {
+			if member == g.replicaID || g.leadership.isCaughtUp(member, now) {
 				status.CaughtUp = append(status.CaughtUp, member)
 			}
 		}

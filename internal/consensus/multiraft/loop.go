@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -116,7 +115,7 @@ func (l *loop) handlePeerLoss(node directory.NodeID) {
 	// Campaign before the next tick, but after the other followers have seen the loss.
 	l.executor.PostAfter(firstCampaignDelay, func() {
 		for _, group := range l.groups {
-			group.campaignIfDue(l.getNow())
+			group.election.campaignIfDue(l.getNow())
 		}
 	})
 }
@@ -154,25 +153,6 @@ func (l *loop) handleMessage(from directory.NodeID, id directory.GroupID, body [
 		group.handleMessage(received, now)
 	} else {
 		l.handleAbsentReplica(received, group)
-	}
-}
-
-func (l *loop) handleUnknownReplica(received *message) {
-	if l.createExpectedChild(received) {
-		return
-	}
-	switch received.kind {
-	case kindExpectLearner:
-		membership, isValid := received.decodeMembership()
-		if !isValid || !l.host.config.IsEligible(received.getRecipient().GetNode()) {
-			return
-		}
-		group := l.addGroup(received.group, &replicaImage{id: received.getRecipient()})
-		group.recordWitnessMembership(membership)
-		group.writeBase(nil)
-		group.logger.Info("created a learner")
-	case kindExpectVoter:
-		l.host.config.OnRollback(fmt.Errorf("voter %v of group %d is not on this disk", received.getRecipient(), received.group))
 	}
 }
 
@@ -250,6 +230,13 @@ func (l *loop) sendMessage(group directory.GroupID, kind messageKind, m *raftpb.
 	l.scheduleFlush()
 }
 
+func (l *loop) sendControl(to address, control controlMessage) {
+	pending := l.getOutbox(to.recipient.GetNode(), peer.KindGroup)
+	pending.buffer = appendControlMessage(pending.buffer, to, control)
+	pending.isUrgent = true
+	l.scheduleFlush()
+}
+
 // sendLazily sends m with the next message to its node, or after lazySendDelay.
 func (l *loop) sendLazily(group directory.GroupID, kind messageKind, m *raftpb.Message) {
 	pending := l.addToOutbox(group, kind, m)
@@ -266,6 +253,12 @@ func (l *loop) addToOutbox(group directory.GroupID, kind messageKind, m *raftpb.
 	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp:
 		peerKind = peer.KindVotes
 	}
+	pending := l.getOutbox(node, peerKind)
+	pending.buffer = appendMessage(pending.buffer, group, kind, m)
+	return pending
+}
+
+func (l *loop) getOutbox(node directory.NodeID, peerKind peer.Kind) *outbox {
 	index := slices.IndexFunc(l.outboxes, func(candidate *outbox) bool {
 		return candidate.node == node && candidate.kind == peerKind
 	})
@@ -274,9 +267,7 @@ func (l *loop) addToOutbox(group directory.GroupID, kind messageKind, m *raftpb.
 		created.handleTimer = func() { l.handleOutboxTimer(created) }
 		index, l.outboxes = len(l.outboxes), append(l.outboxes, created)
 	}
-	pending := l.outboxes[index]
-	pending.buffer = appendMessage(pending.buffer, group, kind, m)
-	return pending
+	return l.outboxes[index]
 }
 
 func (l *loop) handleOutboxTimer(pending *outbox) {

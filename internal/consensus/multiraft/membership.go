@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -9,12 +8,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/muralto/cutline/internal/model/directory"
-	"github.com/muralto/cutline/internal/platform/codec"
 )
-
-// The target of a change is part of the membership, so any leader continues the change, and
-// whoever requested it may fail. Each step (see directory.Membership.BeginChange) is an entry
-// with the whole next membership, which has no effect unless it directly follows the applied one.
 
 const (
 	// A change is cancelled if a joining replica is silent for joinSilenceTimeout, or has
@@ -23,29 +17,22 @@ const (
 	joinTimeout        = 30 * time.Minute
 )
 
-// changeState is what a leader knows of the step that follows the applied membership.
-type changeState struct {
+// membershipChanges proposes and applies the steps that change the membership of a group.
+//
+// The target of a change is part of the membership, so any leader continues the change, and
+// whoever requested it may fail. Each step (see directory.Membership.BeginChange) is an entry
+// with the whole next membership, which has no effect unless it directly follows the applied one.
+// Without that condition, a step that was derived from an older membership could replace the voters without
+// joint consensus, and two disjoint majorities could each elect a leader.
+type membershipChanges struct {
+	group *Group
+
+	// committed is the newest membership that peers or the directory have shown to be committed.
+	committed directory.Membership
+	// isProposed is set once this leader has proposed the step that follows the applied membership.
 	isProposed bool
 	// waitingSince is when this leader began to wait for the joining replicas, or 0.
 	waitingSince time.Duration
-}
-
-func convertMembership(membership directory.Membership) raftpb.ConfState {
-	convertReplicas := func(replicas []directory.ReplicaID) (ids []uint64) {
-		for _, replica := range replicas {
-			ids = append(ids, uint64(replica))
-		}
-		return ids
-	}
-	state := raftpb.ConfState{
-		Voters: convertReplicas(membership.Voters), Learners: convertReplicas(membership.Learners), VotersOutgoing: convertReplicas(membership.Outgoing),
-	}
-	for _, demoted := range membership.NextLearners {
-		if slices.Contains(membership.Outgoing, demoted) {
-			state.LearnersNext = append(state.LearnersNext, uint64(demoted))
-		}
-	}
-	return state
 }
 
 // ChangeMembership asks for replicas on exactly the given nodes; voters[0] becomes the
@@ -55,126 +42,119 @@ func convertMembership(membership directory.Membership) raftpb.ConfState {
 func (g *Group) ChangeMembership(generation uint32, voters, learners []directory.NodeID) {
 	g.loop.executor.Post(func() {
 		switch current := g.GetMembership(); {
-		case current.Generation != generation || current.IsJoint() || !g.canChangeMembership():
+		case current.Generation != generation || current.IsJoint() || !g.changes.canPropose():
 		case current.IsChanging():
-			g.proposeMembership(current.CancelChange())
+			g.changes.proposeMembership(current.CancelChange())
 		default:
-			g.beginChange(current, voters, learners)
+			g.changes.beginChange(current, voters, learners)
 		}
 	})
 }
 
-func (g *Group) canChangeMembership() bool {
-	return g.IsLeader() && g.applied.term == g.hardState.Term && !g.change.isProposed && !g.isTransferring() && g.hasLiveQuorum()
+// ObserveMembership tells the local replica of a committed membership of its group, such as
+// the one in the directory. It is safe for concurrent use.
+func (g *Group) ObserveMembership(membership directory.Membership) {
+	if membership.Generation > g.membership.Load().Generation {
+		g.loop.executor.Post(func() { g.changes.observeMembership(membership) })
+	}
 }
 
-func (g *Group) beginChange(current directory.Membership, voters, learners []directory.NodeID) {
+// resetStep follows each change of the leader, the term or the applied membership.
+func (c *membershipChanges) resetStep() {
+	c.isProposed = false
+	c.waitingSince = 0
+}
+
+// canPropose reports whether the applied membership is the newest in the log of this leader, and could be changed.
+func (c *membershipChanges) canPropose() bool {
+	g := c.group
+	hasAppliedAllSteps := g.applied.term == g.hardState.Term && !c.isProposed
+	return g.IsLeader() && hasAppliedAllSteps && !g.leadership.isTransferring() && g.hasLiveQuorum()
+}
+
+func (c *membershipChanges) beginChange(current directory.Membership, voters, learners []directory.NodeID) {
 	nodes := slices.Concat(voters, learners)
 	slices.Sort(nodes)
-	if len(voters) == 0 || len(slices.Compact(nodes)) != len(voters)+len(learners) || current.IsPlacedOn(voters, learners) {
+	hasDuplicates := len(slices.Compact(nodes)) != len(voters)+len(learners)
+	if len(voters) == 0 || hasDuplicates || current.IsPlacedOn(voters, learners) {
 		return
 	}
 	next := current.BeginChange(voters, learners)
-	if !next.IsChanging() || !slices.ContainsFunc(next.ListJoining(), g.isIneligible) {
-		g.proposeMembership(next)
+	if !next.IsChanging() || !slices.ContainsFunc(next.ListJoining(), c.isIneligible) {
+		c.proposeMembership(next)
 	}
 }
 
-func (g *Group) isIneligible(replica directory.ReplicaID) bool {
-	return !g.host.config.IsEligible(replica.GetNode())
+func (c *membershipChanges) isIneligible(replica directory.ReplicaID) bool {
+	return !c.group.host.config.IsEligible(replica.GetNode())
 }
 
-// changeMembership proposes the next step of a change, if one is due.
-func (g *Group) changeMembership(now time.Duration) {
-	if !g.canChangeMembership() {
+// proposeNextStep proposes the next step of a change, if one is due.
+func (c *membershipChanges) proposeNextStep(now time.Duration) {
+	g := c.group
+	if !c.canPropose() {
 		return
 	}
 	switch current := g.GetMembership(); {
 	case current.IsJoint():
-		// An outgoing leader first transfers the leadership (tickLeader).
+		// An outgoing leader first transfers the leadership (leadership.handleTick).
 		if slices.Contains(current.Voters, g.replicaID) {
-			g.proposeMembership(current.AdvanceChange())
+			c.proposeMembership(current.AdvanceChange())
 		}
 	case current.IsChanging():
-		g.awaitJoining(current, now)
+		c.awaitJoining(current, now)
 	default:
 		if voters, learners := g.host.config.PlanChange(g.id, current); len(voters) > 0 {
-			g.beginChange(current, voters, learners)
+			c.beginChange(current, voters, learners)
 		}
 	}
 }
 
-func (g *Group) awaitJoining(current directory.Membership, now time.Duration) {
-	if g.change.waitingSince == 0 {
-		g.change.waitingSince = now
+func (c *membershipChanges) awaitJoining(current directory.Membership, now time.Duration) {
+	g := c.group
+	if c.waitingSince == 0 {
+		c.waitingSince = now
 	}
 	next := current.AdvanceChange()
-	isReady, isFailed := next.HasQuorum(g.isLive), now-g.change.waitingSince > joinTimeout
+	isReady := next.HasQuorum(g.isLive)
+	isFailed := now-c.waitingSince > joinTimeout
 	for _, joining := range current.ListJoining() {
-		isReady = isReady && g.isCaughtUp(joining, now)
-		isFailed = isFailed || g.isIneligible(joining) || now-max(g.change.waitingSince, g.readiness[joining].respondedAt) > joinSilenceTimeout
+		silence := now - max(c.waitingSince, g.leadership.getLastReplyTime(joining))
+		isReady = isReady && g.leadership.isCaughtUp(joining, now)
+		isFailed = isFailed || c.isIneligible(joining) || silence > joinSilenceTimeout
 	}
 	if isFailed {
-		g.logger.Warn("cancelling a membership change, because a new replica did not catch up", "joining", fmt.Sprint(current.ListJoining()))
-		g.proposeMembership(current.CancelChange())
+		g.logger.Warn("cancelling a membership change, because a new replica did not catch up",
+			"joining", fmt.Sprint(current.ListJoining()))
+		c.proposeMembership(current.CancelChange())
 	} else if isReady {
-		g.proposeMembership(next)
+		c.proposeMembership(next)
 	}
 }
 
-// proposeMembership requires canChangeMembership, under which the library appends the entry
+// proposeMembership requires canPropose, under which the library appends the entry
 // as it is, or returns an error.
-func (g *Group) proposeMembership(next directory.Membership) {
+func (c *membershipChanges) proposeMembership(next directory.Membership) {
+	g := c.group
+	current := g.membership.Load()
+	// commitMembership relies on this: the term and the generation of a membership identify its entry.
+	if c.isProposed || next.Generation != current.Generation+1 {
+		panic(fmt.Sprintf("group %d: proposal of generation %d at generation %d with isProposed %t",
+			g.id, next.Generation, current.Generation, c.isProposed))
+	}
 	next.Term = g.hardState.Term
 	change := raftpb.ConfChangeV2{Context: next.AppendTo(nil)}
-	if !g.membership.Load().IsJoint() {
+	if !current.IsJoint() {
 		// The library takes an entry without changes for the end of a joint configuration.
 		change.Changes = []raftpb.ConfChangeSingle{{Type: raftpb.ConfChangeUpdateNode}}
 	}
-	g.change.isProposed = g.node.ProposeConfChange(change) == nil
+	c.isProposed = g.node.ProposeConfChange(change) == nil
 	g.markDirty()
 }
 
-func decodeMembershipChange(data []byte) (directory.Membership, error) {
-	var change raftpb.ConfChangeV2
-	if err := change.Unmarshal(data); err != nil {
-		return directory.Membership{}, err
-	}
-	reader := codec.NewReader(change.Context)
-	next := directory.ReadMembership(reader)
-	return next, reader.Finish()
-}
-
-// listRaftChanges returns what takes the library from current to next.
-func listRaftChanges(current, next directory.Membership) (changes []raftpb.ConfChangeV2) {
-	if current.IsJoint() {
-		return []raftpb.ConfChangeV2{{}}
-	}
-	var steps []raftpb.ConfChangeSingle
-	addSteps := func(stepType raftpb.ConfChangeType, replicas []directory.ReplicaID, excluded ...directory.ReplicaID) {
-		for _, replica := range replicas {
-			if !slices.Contains(excluded, replica) {
-				steps = append(steps, raftpb.ConfChangeSingle{Type: stepType, NodeID: uint64(replica)})
-			}
-		}
-	}
-	learners := next.Learners
-	if next.IsJoint() {
-		learners = next.NextLearners
-	}
-	addSteps(raftpb.ConfChangeAddNode, next.Voters, current.Voters...)
-	addSteps(raftpb.ConfChangeAddLearnerNode, learners, current.Learners...)
-	addSteps(raftpb.ConfChangeRemoveNode, current.ListReplicas(), slices.Concat(next.Voters, learners)...)
-	if next.IsJoint() {
-		return []raftpb.ConfChangeV2{{Transition: raftpb.ConfChangeTransitionJointExplicit, Changes: steps}}
-	}
-	for _, step := range steps {
-		changes = append(changes, raftpb.ConfChangeV2{Changes: []raftpb.ConfChangeSingle{step}})
-	}
-	return changes
-}
-
-func (g *Group) applyMembershipChange(data []byte) error {
+// applyEntry applies the data of a committed EntryConfChangeV2.
+func (c *membershipChanges) applyEntry(data []byte) error {
+	g := c.group
 	current := g.GetMembership()
 	next, err := decodeMembershipChange(data)
 	if err != nil || next.Generation != current.Generation+1 {
@@ -184,44 +164,99 @@ func (g *Group) applyMembershipChange(data []byte) error {
 		g.node.ApplyConfChange(change)
 	}
 	if current.IsJoint() {
-		g.retainFormerVoters(current.Outgoing)
+		g.formerVoters.retainVoters(current.Outgoing, g.getLastEntry().index)
 	}
-	g.storeMembership(next)
+	if current.IsJoint() && g.IsLeader() {
+		// This entry releases the former voters. If the library drops it, the next entry of any leader serves instead.
+		_ = g.node.Propose(nil)
+		g.markDirty()
+	}
+	c.publishMembership(next)
 	g.publishReadStatus()
-	g.change = changeState{}
+	c.resetStep()
 	if observe := g.host.config.ObserveMembership; observe != nil {
 		observe(g.id, next)
 	}
 	// The commit index is not synced by itself, and a restart should find this membership.
 	// A new replica also needs a checkpoint that lists it.
-	g.isCheckpointRequested = true
-	g.logger.Info("changed the membership", "voters", fmt.Sprint(next.Voters), "learners", fmt.Sprint(next.Learners), "outgoing", fmt.Sprint(next.Outgoing))
+	g.truncation.requestCheckpoint()
+	g.logger.Info("changed the membership",
+		"voters", fmt.Sprint(next.Voters), "learners", fmt.Sprint(next.Learners), "outgoing", fmt.Sprint(next.Outgoing))
 	for _, former := range current.ListReplicas() {
 		switch {
 		case next.Contains(former):
 		case former == g.replicaID:
-			g.loop.executor.Post(g.deleteIfRemoved)
+			g.loop.executor.Post(g.removal.deleteReplica)
 		case g.IsLeader():
-			delete(g.readiness, former)
-			g.sendNotice(former)
+			g.leadership.forgetFollower(former)
+			g.removal.sendNotice(former)
 		}
 	}
 	return nil
 }
 
-func (g *Group) storeMembership(membership directory.Membership) {
+// publishMembership makes membership the applied one.
+func (c *membershipChanges) publishMembership(membership directory.Membership) {
+	g := c.group
 	g.membership.Store(&membership)
 	g.isVoter.Store(membership.IsVoter(g.replicaID))
 	// The membership may be from a copied checkpoint, after which no notice has a higher generation.
 	if membership.HasRemoved(g.replicaID) {
-		g.removedBy = cmp.Or(g.removedBy, &membership)
+		g.removal.recordRemoval(&membership)
 	}
-	// The voters of a cell span regions only while it moves to another one.
-	g.spansRegions.Store(g.id == directory.RootGroupID || membership.IsJoint() && slices.ContainsFunc(membership.ListVoters(), func(voter directory.ReplicaID) bool {
-		return !g.host.config.Endpoint.IsRegional(voter.GetNode())
-	}))
+	// The voters of a regional group span regions only while it moves to another one.
+	isRemote := func(voter directory.ReplicaID) bool { return !g.host.config.Endpoint.IsRegional(voter.GetNode()) }
+	isLeavingRegion := membership.IsJoint() && slices.ContainsFunc(membership.ListVoters(), isRemote)
+	g.spansRegions.Store(g.options.SpansRegions || isLeavingRegion)
 }
 
-// IsServingVoter is IsServing for a replica that votes. A learner may be far behind. It is
-// safe for concurrent use.
-func (g *Group) IsServingVoter() bool { return g.isVoter.Load() && g.IsServing() }
+// getNewestMembership returns the newest membership that is known to be committed.
+func (c *membershipChanges) getNewestMembership() directory.Membership {
+	if applied := c.group.GetMembership(); applied.Generation >= c.committed.Generation {
+		return applied
+	}
+	return c.committed
+}
+
+func (c *membershipChanges) recordCommitted(membership directory.Membership) {
+	if membership.Generation > c.committed.Generation {
+		c.committed = membership
+	}
+}
+
+// observeMembership handles a committed membership that did not come from the log of this replica.
+func (c *membershipChanges) observeMembership(membership directory.Membership) {
+	g := c.group
+	if g.isDeleted.Load() || membership.Generation <= g.membership.Load().Generation {
+		return
+	}
+	c.recordCommitted(membership)
+	isRemoved := membership.HasRemoved(g.replicaID)
+	g.drainRaft()
+	if g.IsAdmitted() && !g.IsLeader() && (g.leader == 0 || isRemoved) {
+		c.commitMembership(membership)
+	}
+	if isRemoved {
+		g.removal.recordRemoval(&membership)
+		g.removal.deleteReplica()
+	}
+}
+
+// commitMembership commits and applies the log through the entry of membership, if the log
+// has it. A leader proposes a generation at most once in its term, so an entry with the term and the generation
+// of membership is the committed one. An entry of another term may have been overwritten on the other replicas.
+func (c *membershipChanges) commitMembership(membership directory.Membership) {
+	g := c.group
+	for _, entry := range g.listEntries(g.hardState.Commit+1, g.getLastEntry().index+1) {
+		if entry.Type != raftpb.EntryConfChangeV2 || entry.Term != membership.Term {
+			continue
+		}
+		proposed, err := decodeMembershipChange(entry.Data)
+		if err == nil && proposed.Generation == membership.Generation {
+			// A heartbeat without a sender names no leader.
+			g.stepLibrary(&raftpb.Message{Type: raftpb.MsgHeartbeat, Term: g.hardState.Term, Commit: entry.Index})
+			g.drainRaft()
+			return
+		}
+	}
+}

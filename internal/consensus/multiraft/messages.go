@@ -9,52 +9,83 @@ import (
 	"github.com/muralto/cutline/internal/platform/codec"
 )
 
-// messageKind tells a Raft message from the host's own, which use the same fields.
-type messageKind uint8
+// messageKind selects the encoding of a message.
+type messageKind uint64
 
 // The values are part of the peer protocol.
 const (
 	kindRaft messageKind = iota
-	// kindCommitHint accompanies a read reply: Commit is the read index of the leader of Term.
-	kindCommitHint
-	kindAdmissionQuery
-	// kindAdmissionReply: Term is the sender's term, Index and LogTerm name its last
-	// entry, and Context is its membership.
-	kindAdmissionReply
-	// kindCheckpointOffer replaces MsgSnap: Term is the leader's, and Index and LogTerm name the checkpoint.
-	kindCheckpointOffer
-	// kindMembershipNotice: Context is a committed membership.
-	kindMembershipNotice
-	// A leader sends these to a learner or a voter that it has not heard from. Context is its membership.
-	kindExpectLearner
-	kindExpectVoter
 	// kindCommitNotice is a MsgApp that carries only a new commit index. It needs no
 	// acknowledgement, and waits for other messages to its node.
 	kindCommitNotice
+	// kindCommitHint accompanies a read reply: Commit is the read index of the leader of Term.
+	kindCommitHint
+
+	// Each of the remaining kinds is a controlMessage.
+	kindHeartbeat
+	kindHeartbeatReply
+	kindCheckpointOffer
+	kindAdmissionQuery
+	kindAdmissionReply
+	kindMembershipNotice
+	kindReplicaAnnouncement
 	messageKindCount
+
+	firstControlKind = kindHeartbeat
 )
 
+// address names the two ends of a message.
+type address struct {
+	group             directory.GroupID
+	sender, recipient directory.ReplicaID
+}
+
+// message is a received message.
 type message struct {
 	group directory.GroupID
 	kind  messageKind
+	// Message holds only From and To if control is set.
 	raftpb.Message
+	control controlMessage
 }
 
 func (m *message) getSender() directory.ReplicaID    { return directory.ReplicaID(m.From) }
 func (m *message) getRecipient() directory.ReplicaID { return directory.ReplicaID(m.To) }
 
+func (m *message) getReplyAddress() address {
+	return address{group: m.group, sender: m.getRecipient(), recipient: m.getSender()}
+}
+
 // A message starts with its group and its size, so that each loop can skip the
 // messages of the others.
 const messageSizeBytes = 4
 
+// appendMessage appends m, whose kind is below firstControlKind.
 func appendMessage(buffer []byte, group directory.GroupID, kind messageKind, m *raftpb.Message) []byte {
-	buffer = append(codec.AppendUint(buffer, uint64(group)), make([]byte, messageSizeBytes)...)
-	start := len(buffer)
-	for _, field := range [...]uint64{uint64(kind), uint64(m.Type), m.From, m.To, m.Term, m.LogTerm, m.Index, m.Commit, m.RejectHint} {
-		buffer = codec.AppendUint(buffer, field)
-	}
-	buffer = appendEntries(codec.AppendBytes(codec.AppendBool(buffer, m.Reject), m.Context), m.Entries)
-	binary.LittleEndian.PutUint32(buffer[start-messageSizeBytes:], uint32(len(buffer)-start))
+	buffer = beginMessage(buffer, group)
+	bodyOffset := len(buffer)
+	buffer = appendUints(buffer, uint64(kind), m.From, m.To)
+	buffer = appendUints(buffer, uint64(m.Type), m.Term, m.LogTerm, m.Index, m.Commit, m.RejectHint)
+	buffer = codec.AppendBool(buffer, m.Reject)
+	buffer = codec.AppendBytes(buffer, m.Context)
+	return finishMessage(appendEntries(buffer, m.Entries), bodyOffset)
+}
+
+func appendControlMessage(buffer []byte, to address, control controlMessage) []byte {
+	buffer = beginMessage(buffer, to.group)
+	bodyOffset := len(buffer)
+	buffer = appendUints(buffer, uint64(control.getKind()), uint64(to.sender), uint64(to.recipient))
+	return finishMessage(control.appendTo(buffer), bodyOffset)
+}
+
+// beginMessage appends group, and room for the size of the body.
+func beginMessage(buffer []byte, group directory.GroupID) []byte {
+	return append(codec.AppendUint(buffer, uint64(group)), make([]byte, messageSizeBytes)...)
+}
+
+// finishMessage stores the size of the body that starts at bodyOffset and ends buffer.
+func finishMessage(buffer []byte, bodyOffset int) []byte {
+	binary.LittleEndian.PutUint32(buffer[bodyOffset-messageSizeBytes:], uint32(len(buffer)-bodyOffset))
 	return buffer
 }
 
@@ -63,7 +94,7 @@ func splitMessages(payload []byte, visit func(group directory.GroupID, body []by
 	reader := codec.NewReader(payload)
 	for reader.HasMore() {
 		group, size := directory.GroupID(reader.ReadUint()), reader.ReadFixed(messageSizeBytes)
-		if size == nil || group < directory.RootGroupID {
+		if size == nil || group == 0 {
 			reader.Fail()
 		} else if body := reader.ReadFixed(int(binary.LittleEndian.Uint32(size))); body != nil {
 			visit(group, body)
@@ -75,24 +106,36 @@ func splitMessages(payload []byte, visit func(group directory.GroupID, body []by
 // decodeBody replaces m with the message of group in body, which its slices alias.
 func (m *message) decodeBody(group directory.GroupID, body []byte) error {
 	reader := codec.NewReader(body)
-	kind := reader.ReadUint()
-	m.group, m.kind, m.Type = group, messageKind(kind), raftpb.MessageType(reader.ReadUint())
-	m.From, m.To, m.Term, m.LogTerm = reader.ReadUint(), reader.ReadUint(), reader.ReadUint(), reader.ReadUint()
-	m.Index, m.Commit, m.RejectHint = reader.ReadUint(), reader.ReadUint(), reader.ReadUint()
-	m.Reject, m.Context, m.Entries = reader.ReadBool(), reader.ReadBytes(), readEntries(reader)
-	if kind >= uint64(messageKindCount) || (m.kind == kindRaft || m.kind == kindCommitNotice) && !isValidRaftMessage(&m.Message) {
+	*m = message{group: group, kind: messageKind(reader.ReadUint())}
+	m.From = reader.ReadUint()
+	m.To = reader.ReadUint()
+	if m.kind >= firstControlKind {
+		m.control = readControlMessage(m.kind, reader)
+		return reader.Finish()
+	}
+	m.Type = raftpb.MessageType(reader.ReadUint())
+	m.Term = readTerm(reader)
+	m.LogTerm = reader.ReadUint()
+	m.Index = reader.ReadUint()
+	m.Commit = reader.ReadUint()
+	m.RejectHint = reader.ReadUint()
+	m.Reject = reader.ReadBool()
+	m.Context = reader.ReadBytes()
+	m.Entries = readEntries(reader)
+	if m.kind != kindCommitHint && !isValidRaftMessage(&m.Message) {
 		reader.Fail()
 	}
 	return reader.Finish()
 }
 
+// isValidRaftMessage reports whether a peer may send m. The library trusts its input.
 func isValidRaftMessage(m *raftpb.Message) bool {
 	switch m.Type {
 	case raftpb.MsgApp:
-		return m.Term != 0 && (len(m.Entries) == 0 || m.Entries[0].Index == m.Index+1)
-	case raftpb.MsgAppResp, raftpb.MsgHeartbeat, raftpb.MsgHeartbeatResp, raftpb.MsgTimeoutNow,
+		return len(m.Entries) == 0 || m.Entries[0].Index == m.Index+1
+	case raftpb.MsgAppResp, raftpb.MsgTimeoutNow,
 		raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp:
-		return m.Term != 0
+		return true
 	default:
 		return false
 	}

@@ -62,7 +62,7 @@ func (g *Group) handleReady(ready raft.Ready) {
 		leader = directory.ReplicaID(ready.Lead)
 	}
 	if g.hardState.Term != previousTerm {
-		g.leaderlessTermCount++
+		g.election.recordNewTerm()
 	}
 	if leader != g.leader || g.hardState.Term != previousTerm {
 		g.setLeader(leader)
@@ -75,23 +75,14 @@ func (g *Group) handleReady(ready raft.Ready) {
 			g.appendToLog(m, ready.MustSync)
 		case raftpb.MsgStorageApply:
 			g.committed = append(g.committed, *m)
-		case raftpb.MsgSnap:
-			g.offerCheckpoint(m)
 		case raftpb.MsgApp:
-			m.RejectHint = g.replicatedIndex // The library does not use this field of a MsgApp.
 			if len(m.Entries) == 0 && m.Commit > previousCommit {
 				g.sendCommitNotice(m)
 			} else {
 				g.loop.sendMessage(g.id, kindRaft, m)
 			}
-		case raftpb.MsgHeartbeatResp:
-			// The heartbeat of commitMembership has no sender.
-			if m.To != raft.None {
-				m.Reject, m.Index = !g.isReadyToLead(), uint64(g.membership.Load().Generation)
-				g.loop.sendMessage(g.id, kindRaft, m)
-			}
 		default:
-			g.loop.sendMessage(g.id, kindRaft, m)
+			g.sendRaftMessage(m)
 		}
 	}
 }
@@ -102,7 +93,7 @@ func (g *Group) appendToLog(m *raftpb.Message, mustSync bool) {
 	if mustSync {
 		mustSucceed(g.storage.Append(m.Entries))
 		byteCount := g.loop.batch.addUpdate(g.id, g.hardState, m.Entries)
-		g.appendedBytes, g.intervalBytes = g.appendedBytes+byteCount, g.intervalBytes+byteCount
+		g.truncation.recordAppend(byteCount)
 	}
 	// The library applies only entries that its storage holds. A committed entry is durable on
 	// a majority, so it need not wait for this disk; acknowledgements and votes do.
@@ -126,7 +117,7 @@ func (g *Group) writeBase(done func()) {
 	if g.storeNumber != 0 && !g.isSaved.Load() {
 		g.addPendingWrite(nil, func() { g.isSaved.Store(true) })
 	}
-	g.scheduleLogRelease()
+	g.truncation.scheduleLogRelease()
 }
 
 func (g *Group) addPendingWrite(responses []raftpb.Message, done func()) {
@@ -144,6 +135,7 @@ func (g *Group) deliverResponses(responses []raftpb.Message) {
 			g.markDirty()
 			continue
 		}
+		g.admission.assertMayRespond(response)
 		// A response without an index tells a leader that its term is over. It may be lost,
 		// so each one is sent.
 		if response.Type == raftpb.MsgAppResp && !response.Reject && response.Index != 0 {
@@ -181,10 +173,10 @@ func (g *Group) applyEntries(m *raftpb.Message) {
 		if len(proposal) > 0 {
 			err = g.machine.Apply(proposal)
 		} else if entry.Type == raftpb.EntryConfChangeV2 {
-			err = g.applyMembershipChange(entry.Data)
+			err = g.changes.applyEntry(entry.Data)
 		}
 		if err != nil {
-			g.closeMachine()
+			g.recovery.closeMachine()
 			g.host.config.OnFailure(fmt.Errorf("apply entry %d of group %d: %w", entry.Index, g.id, err))
 			return
 		}
@@ -193,7 +185,7 @@ func (g *Group) applyEntries(m *raftpb.Message) {
 			g.publishReadStatus()
 		}
 	}
-	g.releaseFormerVoters()
+	g.formerVoters.releaseVoters(g.applied.index)
 	g.publishApplied()
 	g.deliverResponses(m.Responses)
 }

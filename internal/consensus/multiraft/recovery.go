@@ -9,19 +9,15 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/muralto/cutline/internal/consensus/transfer"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/codec"
 	"github.com/muralto/cutline/internal/storage/checkpoint"
 )
 
-// A replica gets its Machine in one way, whether it restarts, is new, has a corrupt
-// file or is behind the leader's log: it loads a checkpoint, its own or a copy, and
-// restarts the Raft library from it. A copy goes into a new directory, and takes
-// effect with the base record that names it.
-
 const (
 	recoveryRetryInterval = 200 * time.Millisecond
-	// maxFetchCount bounds the concurrent copies into one node.
+	// maxFetchCount bounds the checkpoints that one node copies or loads from a copy at once.
 	maxFetchCount = 2
 	// storeNumbersPerReplica separates the directories of successive replicas of a group on one node.
 	storeNumbersPerReplica = 1_000_000
@@ -29,15 +25,28 @@ const (
 
 var errRemoved = errors.New("the replica was removed")
 
-type recoveryState struct {
-	isRecovering   bool
-	nextRecoveryAt time.Duration
+// recovery gives a replica its Machine. It does so in one way, whether the replica restarts, is new, has a corrupt
+// file or is behind the leader's log: it loads a checkpoint, the replica's own or a copy, and restarts the Raft
+// library from it. A copy goes into a new directory, and takes effect with the base record that names it.
+type recovery struct {
+	group *Group
+
+	// store is the checkpoint store of Group.machine, or nil.
+	store *checkpoint.Store
 	// hasLocalStore is false if the own checkpoint is missing or corrupt.
-	hasLocalStore bool
-	// offered is the checkpoint that the leader needs this replica to reach.
-	offered         entryID
-	failureCount    int
+	hasLocalStore   bool
 	lastStoreNumber uint64
+	// offered is the checkpoint that the leader needs this replica to reach.
+	offered entryID
+
+	isRunning     bool
+	nextAttemptAt time.Duration
+	failureCount  int
+}
+
+func newRecovery(g *Group) recovery {
+	firstStoreNumber := uint64(max(1, g.replicaID.GetGeneration())-1) * storeNumbersPerReplica
+	return recovery{group: g, hasLocalStore: g.storeNumber != 0, lastStoreNumber: max(g.storeNumber, firstStoreNumber)}
 }
 
 // ReportCorruption makes the replica discard its Machine and fetch a checkpoint
@@ -46,207 +55,270 @@ func (g *Group) ReportCorruption(err error) {
 	g.loop.executor.Post(func() {
 		if g.machine != nil {
 			g.logger.Error("checkpoint is corrupt; fetching a copy", "error", err)
-			g.hasLocalStore = false
-			g.closeMachine()
+			g.recovery.hasLocalStore = false
+			g.recovery.closeMachine()
 		}
 	})
 }
 
-func (g *Group) closeMachine() {
-	if g.machine == nil {
+func (r *recovery) closeMachine() {
+	g := r.group
+	machine := g.machine
+	if machine == nil {
 		return
 	}
-	machine := g.machine
 	g.wakeAt = 0
 	g.isLoaded.Store(false)
-	g.store.Close()
-	if g.branchNumber != 0 {
-		g.host.closeBranch(g.store)
-		g.removeStore(g.branchNumber)
-	}
-	g.branchNumber, g.unsavedChildren = 0, nil
-	g.machine, g.store, g.isCheckpointRunning = nil, nil, false
+	r.store.Close()
+	g.splits.handleMachineClose(r.store)
+	g.truncation.handleMachineClose()
+	g.machine = nil
+	r.store = nil
 	// The next checkpoint must reach the entries that are still in memory.
 	if compacted := g.getCompactedEntry(); compacted.index > g.base.Index {
 		g.base = checkpoint.Metadata{Index: compacted.index, Term: compacted.term, Membership: g.GetMembership()}
 	}
-	g.compactableIndex = 0
 	g.loop.confirmer.failReads(g)
 	machine.Close()
 }
 
-func (g *Group) handleCheckpointOffer(m *message) {
-	g.offered = entryID{term: m.LogTerm, index: m.Index}
-	if g.machine == nil || m.Index > g.hardState.Commit {
+func (r *recovery) handleOffer(leader directory.ReplicaID, offer checkpointOffer, now time.Duration) {
+	g := r.group
+	r.offered = offer.entry
+	if g.machine == nil || offer.entry.index > g.hardState.Commit {
 		return
 	}
 	// This replica needs no copy, so it answers as to an empty append after the offered entry. The leader's own probe
 	// may never come: if it drops further entries before each heartbeat, it only repeats its offer.
 	g.lastAcknowledged = entryID{}
 	g.stepRaft(&raftpb.Message{
-		Type: raftpb.MsgApp, From: m.From, To: m.To, Term: m.Term,
-		Index: m.Index, LogTerm: m.LogTerm, RejectHint: g.replicatedIndex,
-	}, g.loop.getNow())
+		Type: raftpb.MsgApp, From: uint64(leader), To: uint64(g.replicaID),
+		Term: offer.term, Index: offer.entry.index, LogTerm: offer.entry.term,
+	}, now)
 }
 
-func (g *Group) tickRecovery(now time.Duration) {
-	isBehind := g.offered.index > g.hardState.Commit && !g.hasEntry(g.offered)
-	if g.machine != nil && !isBehind || g.isRecovering || g.isAwaitingParent || now < g.nextRecoveryAt || g.host.config.IsRestored && !g.IsAdmitted() {
-		return
+// isPending reports whether a checkpoint is being loaded, or the leader has offered one that may be needed.
+func (r *recovery) isPending() bool { return r.isRunning || r.offered.index > r.group.hardState.Commit }
+
+// isBehindOffer reports whether the log cannot reach the offered entry without a copy.
+func (r *recovery) isBehindOffer() bool {
+	return r.offered.index > r.group.hardState.Commit && !r.group.hasEntry(r.offered)
+}
+
+func (r *recovery) handleTick(now time.Duration) {
+	g := r.group
+	switch {
+	case g.machine != nil && !r.isBehindOffer():
+	case r.isRunning || g.splits.isAwaitingParent || now < r.nextAttemptAt:
+	case g.host.config.IsRestored && !g.IsAdmitted():
+	case g.machine == nil && r.hasLocalStore && r.failureCount%2 == 0:
+		// After an I/O error the own checkpoint and the peers are tried in turn.
+		r.openLocalStore()
+	default:
+		r.fetchCopy()
 	}
-	// After an I/O error the own checkpoint and the peers are tried in turn.
-	if g.machine == nil && g.hasLocalStore && g.failureCount%2 == 0 {
-		g.isRecovering = true
-		storeNumber := g.storeNumber
-		g.host.config.Workers.Post(func() {
-			store, err := checkpoint.Open(g.host.config.FS, g.getStorePath(storeNumber))
-			g.loadMachine(storeNumber, store, err)
-		})
-		return
-	}
-	source := g.selectSource()
+}
+
+func (r *recovery) openLocalStore() {
+	host := r.group.host
+	r.isRunning = true
+	storeNumber := r.group.storeNumber
+	host.config.Workers.Post(func() {
+		store, err := checkpoint.Open(host.config.FS, host.getStorePath(r.group.id, storeNumber))
+		r.loadMachine(storeNumber, store, err)
+	})
+}
+
+func (r *recovery) fetchCopy() {
+	g := r.group
+	source := r.selectSource()
 	if source == 0 || !g.IsAdmitted() {
-		g.failureCount++
+		r.failureCount++
 		return
 	}
-	if g.host.fetchCount.Add(1) > maxFetchCount {
+	fetchCount := g.host.fetchCount.Add(1)
+	if fetchCount > maxFetchCount {
 		g.host.fetchCount.Add(-1)
 		return
 	}
-	g.isRecovering = true
-	g.lastStoreNumber++
-	storeNumber, minIndex := g.lastStoreNumber, max(1, g.base.Index)
-	if isBehind {
-		minIndex = g.offered.index
+	r.isRunning = true
+	r.lastStoreNumber++
+	storeNumber := r.lastStoreNumber
+	request := transfer.Request{
+		Source:      source.GetNode(),
+		Group:       g.id,
+		Minimum:     transfer.Minimum{Index: max(1, g.base.Index), Generation: g.replicaID.GetGeneration()},
+		Path:        g.host.getStorePath(g.id, storeNumber),
+		IsMove:      r.isMoveTarget(),
+		IsCancelled: g.isDeleted.Load,
 	}
-	request := fetchRequest{
-		source: source.GetNode(), group: g.id, minIndex: minIndex, minGeneration: g.replicaID.GetGeneration(),
-		path: g.getStorePath(storeNumber), isMove: g.isMoveTarget(), isCancelled: &g.isDeleted,
+	if r.isBehindOffer() {
+		request.Minimum.Index = r.offered.index
 	}
-	g.host.fetchCheckpoint(request, func(store *checkpoint.Store, err error) {
-		g.loadMachine(storeNumber, store, err)
+	g.host.transfers.FetchCheckpoint(request, func(store *checkpoint.Store, err error) {
+		r.loadMachine(storeNumber, store, err)
 		g.host.fetchCount.Add(-1)
 	})
 }
 
 // isMoveTarget reports whether this replica joins a group that has all its voters, so that
 // its copy is not urgent.
-func (g *Group) isMoveTarget() bool {
-	known := g.witnessMembership
-	return known.IsChanging() && known.Generation > g.membership.Load().Generation && !known.IsVoter(g.replicaID) &&
-		!slices.ContainsFunc(known.Voters, func(voter directory.ReplicaID) bool {
-			return !g.isLive(voter) || g.host.config.Endpoint.IsRetired(voter.GetNode())
-		})
+func (r *recovery) isMoveTarget() bool {
+	g := r.group
+	known := g.changes.getNewestMembership()
+	isJoining := known.IsChanging() && known.Generation > g.membership.Load().Generation && !known.IsVoter(g.replicaID)
+	return isJoining && !slices.ContainsFunc(known.Voters, func(voter directory.ReplicaID) bool {
+		return !g.isLive(voter) || g.host.config.Endpoint.IsRetired(voter.GetNode())
+	})
 }
 
 // selectSource returns the leader at first, and each live voter after failures.
-func (g *Group) selectSource() directory.ReplicaID {
-	candidates := slices.DeleteFunc(append([]directory.ReplicaID{g.leader}, g.membership.Load().ListVoters()...), func(replica directory.ReplicaID) bool {
+func (r *recovery) selectSource() directory.ReplicaID {
+	g := r.group
+	candidates := append([]directory.ReplicaID{g.leader}, g.membership.Load().ListVoters()...)
+	candidates = slices.DeleteFunc(candidates, func(replica directory.ReplicaID) bool {
 		return replica == 0 || replica == g.replicaID || !g.isLive(replica)
 	})
 	if len(candidates) == 0 {
 		return 0
 	}
-	return candidates[g.failureCount/2%len(candidates)]
+	return candidates[r.failureCount/2%len(candidates)]
 }
 
-func (g *Group) getStorePath(storeNumber uint64) string {
-	return filepath.Join(g.host.config.Directory, getStoreName(g.id, storeNumber))
+func (h *Host) getStorePath(group directory.GroupID, storeNumber uint64) string {
+	return filepath.Join(h.config.Directory, getStoreName(group, storeNumber))
+}
+
+// loadedMachine is a Machine that has not started, with the checkpoint that it was built from.
+type loadedMachine struct {
+	machine Machine
+	store   *checkpoint.Store
+	// storeNumber is 0 for the branch store of a split.
+	storeNumber uint64
+	metadata    checkpoint.Metadata
 }
 
 // loadMachine runs on a worker with the result of opening or fetching a checkpoint.
-func (g *Group) loadMachine(storeNumber uint64, store *checkpoint.Store, err error) {
-	var machine Machine
-	var metadata checkpoint.Metadata
+func (r *recovery) loadMachine(storeNumber uint64, store *checkpoint.Store, err error) {
+	g := r.group
+	loaded := loadedMachine{store: store, storeNumber: storeNumber}
 	if err == nil {
 		version := store.Acquire()
-		metadata = version.Manifest.Metadata
+		loaded.metadata = version.Manifest.Metadata
 		version.Release()
-		if machine, err = g.host.config.Load(g, store); err != nil {
+		loaded.machine, err = g.host.config.Load(g, store)
+		if err != nil {
 			store.Close()
 		}
 	}
-	install := func() {
-		g.isRecovering = false
-		if err == nil {
-			g.drainRaft()
-			if err = g.checkReplacement(metadata); err == nil {
-				g.installMachine(machine, store, storeNumber, metadata)
-				return
-			}
-			machine.Close()
-			store.Close()
+	g.loop.executor.Post(func() {
+		if err != nil {
+			r.handleFailure(storeNumber, err)
+		} else {
+			g.splits.awaitChildren(loaded.machine, func() { r.finishAttempt(loaded) })
 		}
-		g.handleRecoveryFailure(storeNumber, err)
-	}
-	g.loop.executor.Post(func() { g.awaitChildren(machine, install) })
+	})
 }
 
-func (g *Group) checkReplacement(metadata checkpoint.Metadata) error {
-	if g.isDeleted.Load() {
+func (r *recovery) finishAttempt(loaded loadedMachine) {
+	r.group.drainRaft()
+	if err := r.checkReplacement(loaded.metadata.Index); err != nil {
+		loaded.machine.Close()
+		loaded.store.Close()
+		r.handleFailure(loaded.storeNumber, err)
+		return
+	}
+	r.isRunning = false
+	r.installMachine(loaded)
+}
+
+// checkReplacement returns an error unless a checkpoint at index may replace the state of the replica.
+func (r *recovery) checkReplacement(index uint64) error {
+	g := r.group
+	switch {
+	case g.isDeleted.Load():
 		return errRemoved
+	case index < g.base.Index:
+		return fmt.Errorf("%w: checkpoint at index %d precedes the log, which follows index %d",
+			codec.ErrCorrupt, index, g.base.Index)
+	case g.machine != nil && index <= g.applied.index:
+		return fmt.Errorf("checkpoint at index %d is obsolete at applied index %d", index, g.applied.index)
+	default:
+		return nil
 	}
-	if metadata.Index < g.base.Index {
-		return fmt.Errorf("%w: checkpoint at index %d precedes the log, which follows index %d", codec.ErrCorrupt, metadata.Index, g.base.Index)
-	}
-	if g.machine != nil && metadata.Index <= g.applied.index {
-		return fmt.Errorf("checkpoint at index %d is obsolete at applied index %d", metadata.Index, g.applied.index)
-	}
-	return nil
 }
 
-func (g *Group) handleRecoveryFailure(storeNumber uint64, err error) {
+func (r *recovery) handleFailure(storeNumber uint64, err error) {
+	g := r.group
 	if errors.Is(err, codec.ErrNewerFormat) {
 		g.host.config.OnFailure(fmt.Errorf("load the checkpoint of group %d: %w", g.id, err))
 	}
-	g.failureCount++
-	g.nextRecoveryAt = g.loop.getNow() + recoveryRetryInterval
-	if g.failureCount&(g.failureCount-1) == 0 && !g.isDeleted.Load() {
-		g.logger.Warn("could not load a checkpoint", "failure_count", g.failureCount, "error", err)
+	r.isRunning = false
+	r.failureCount++
+	r.nextAttemptAt = g.loop.getNow() + recoveryRetryInterval
+	isPowerOfTwo := r.failureCount&(r.failureCount-1) == 0
+	if isPowerOfTwo && !g.isDeleted.Load() {
+		g.logger.Warn("could not load a checkpoint", "failure_count", r.failureCount, "error", err)
 	}
 	if storeNumber != g.storeNumber {
-		g.removeStore(storeNumber)
+		r.removeStore(storeNumber)
 	} else if errors.Is(err, codec.ErrCorrupt) {
-		g.hasLocalStore = false
+		r.hasLocalStore = false
 	}
 }
 
-func (g *Group) installMachine(machine Machine, store *checkpoint.Store, storeNumber uint64, metadata checkpoint.Metadata) {
-	g.closeMachine()
-	image, leader, leaderTerm := g.getImage(), g.leader, g.hardState.Term
-	isLogKept := g.hasEntry(entryID{term: metadata.Term, index: metadata.Index})
-	if isLogKept {
-		image.entries = image.entries[metadata.Index-image.base.Index:]
-		image.hardState.Commit = max(image.hardState.Commit, metadata.Index)
-	} else {
-		image.entries, image.hardState.Commit = nil, metadata.Index
-	}
-	if metadata.Term > image.hardState.Term {
-		image.hardState.Term, image.hardState.Vote = metadata.Term, 0
-	}
-	image.base = metadata
+func (r *recovery) installMachine(loaded loadedMachine) {
+	g := r.group
+	r.closeMachine()
+	leader := g.leader
+	leaderTerm := g.hardState.Term
+	isLogKept := g.hasEntry(entryID{term: loaded.metadata.Term, index: loaded.metadata.Index})
+	image := g.getImage()
+	image.advanceBase(loaded.metadata, isLogKept)
 	g.restartRaft(image)
 
-	if previousNumber := g.storeNumber; storeNumber != previousNumber {
-		g.logger.Info("installed a copied checkpoint", "index", metadata.Index)
-		g.storeNumber = storeNumber
-		g.writeBase(func() { g.removeStore(previousNumber) })
+	if previousNumber := g.storeNumber; loaded.storeNumber != previousNumber {
+		g.logger.Info("installed a copied checkpoint", "index", loaded.metadata.Index)
+		g.storeNumber = loaded.storeNumber
+		g.writeBase(func() { r.removeStore(previousNumber) })
 		// This makes the leader probe now. By its next heartbeat it may have dropped the entries after the copy.
 		if leader != 0 && leader != g.replicaID && g.IsAdmitted() {
-			g.sendMessage(leader, kindRaft, raftpb.Message{Type: raftpb.MsgHeartbeatResp, Term: leaderTerm, Reject: true, Index: uint64(g.GetMembership().Generation)})
+			g.sendHeartbeatReply(leader, leaderTerm, false)
 		}
 	} else if !isLogKept {
 		g.writeBase(nil)
 	}
-	g.recoveryState = recoveryState{hasLocalStore: true, lastStoreNumber: g.lastStoreNumber}
-	g.machine, g.store, g.appendedBytes = machine, store, 0
+	*r = recovery{
+		group: g, store: loaded.store, hasLocalStore: true, lastStoreNumber: r.lastStoreNumber, isRunning: r.isRunning,
+	}
+	g.truncation.appendedBytes = 0
+	g.machine = loaded.machine
 	g.isLoaded.Store(true)
-	machine.Start()
+	g.machine.Start()
 }
 
-func (g *Group) removeStore(storeNumber uint64) {
+// advanceBase makes image continue the checkpoint that base describes. isLogKept states that image has the last
+// entry of that checkpoint. The entries after it must then stay, because the replica may have acknowledged them.
+// Otherwise each entry of image precedes that committed entry or conflicts with it, and none is needed.
+func (image *replicaImage) advanceBase(base checkpoint.Metadata, isLogKept bool) {
+	if isLogKept {
+		image.entries = image.entries[base.Index-image.base.Index:]
+		image.hardState.Commit = max(image.hardState.Commit, base.Index)
+	} else {
+		image.entries = nil
+		image.hardState.Commit = base.Index
+	}
+	if base.Term > image.hardState.Term {
+		image.hardState.Term = base.Term
+		image.hardState.Vote = 0
+	}
+	image.base = base
+}
+
+func (r *recovery) removeStore(storeNumber uint64) {
+	g := r.group
 	g.host.config.Workers.Post(func() {
-		if err := checkpoint.Remove(g.host.config.FS, g.getStorePath(storeNumber)); err != nil {
+		if err := checkpoint.Remove(g.host.config.FS, g.host.getStorePath(g.id, storeNumber)); err != nil {
 			g.logger.Warn("could not remove an obsolete checkpoint until the next start", "error", err)
 		}
 	})

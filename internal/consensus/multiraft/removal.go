@@ -1,121 +1,95 @@
 package multiraft
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
-
 	"github.com/muralto/cutline/internal/model/directory"
-	"github.com/muralto/cutline/internal/platform/codec"
 	"github.com/muralto/cutline/internal/storage/wal"
 )
 
-// A replica is deleted once it has seen a committed membership that has removed it. That
-// membership replaces its state in the WAL, as a tombstone, so no delayed message can create
-// the replica again with an empty log.
+// noticeInterval is the time between the notices of a replica without a leader.
+const noticeInterval = time.Second
+
+// removal deletes a replica once it has seen a committed membership that has removed it.
+//
+// That membership replaces the state of the replica in the WAL, as a tombstone. Without it, a delayed announcement
+// could create the replica again with an empty log and no vote. A voter that has not applied the removal would
+// count the vote of that replica, and could be elected without the entries that it had acknowledged (I10).
 //
 // Memberships spread as notices: from a leader that has removed a replica, between replicas
 // without a leader, and from tombstones. A notice also tells its recipient that the entry of
 // the membership is committed. A voter could otherwise wait forever for the vote of a replica
 // that has already deleted itself.
+//
+// testdata/removal has a script for each rule.
+type removal struct {
+	group *Group
 
-// noticeInterval is the time between the notices of a replica without a leader.
-const noticeInterval = time.Second
-
-type removalState struct {
-	// removedBy is a membership that has removed the replica, or nil. isDeleted follows.
+	// removedBy is a membership that has removed the replica, or nil. Group.isDeleted follows.
 	removedBy    *directory.Membership
 	nextNoticeAt time.Duration
 }
 
-// ObserveMembership tells the local replica of a committed membership of its group, such as
-// the one in the directory. It is safe for concurrent use.
-func (g *Group) ObserveMembership(membership directory.Membership) {
-	if membership.Generation > g.membership.Load().Generation {
-		g.loop.executor.Post(func() { g.observeMembership(membership) })
-	}
+func (r *removal) sendNotice(recipient directory.ReplicaID) {
+	r.group.sendControl(recipient, membershipNotice{membership: r.group.GetMembership()})
 }
 
-func (g *Group) observeMembership(membership directory.Membership) {
-	if g.isDeleted.Load() || membership.Generation <= g.membership.Load().Generation {
-		return
-	}
-	g.recordWitnessMembership(membership)
-	isRemoved := membership.HasRemoved(g.replicaID)
-	if g.drainRaft(); g.IsAdmitted() && !g.IsLeader() && (g.leader == 0 || isRemoved) {
-		g.commitMembership(membership)
-	}
-	if isRemoved {
-		g.removedBy, g.wakeAt = &membership, 0
-		g.deleteIfRemoved()
-	}
-}
-
-// commitMembership commits and applies the log through the entry of membership, if the log
-// has it. A leader proposes a generation at most once in its term.
-func (g *Group) commitMembership(membership directory.Membership) {
-	for _, entry := range g.listEntries(g.hardState.Commit+1, g.getLastEntry().index+1) {
-		if entry.Type != raftpb.EntryConfChangeV2 || entry.Term != membership.Term {
-			continue
-		}
-		if proposed, err := decodeMembershipChange(entry.Data); err == nil && proposed.Generation == membership.Generation {
-			// A heartbeat without a sender names no leader. Step fails only for responses.
-			_ = g.node.Step(raftpb.Message{Type: raftpb.MsgHeartbeat, Term: g.hardState.Term, Commit: entry.Index})
-			g.drainRaft()
-			return
-		}
-	}
-}
-
-func (g *Group) sendNotice(to directory.ReplicaID) {
-	g.sendMessage(to, kindMembershipNotice, raftpb.Message{Context: g.GetMembership().AppendTo(nil)})
-}
-
-func (g *Group) tickRemoval(now time.Duration) {
-	if g.removedBy != nil {
-		g.deleteIfRemoved()
-	} else if g.leader != 0 || g.nextNoticeAt == 0 {
-		g.nextNoticeAt = now + noticeInterval
-	} else if now >= g.nextNoticeAt {
-		g.nextNoticeAt = now + noticeInterval
+func (r *removal) handleTick(now time.Duration) {
+	g := r.group
+	switch {
+	case r.removedBy != nil:
+		r.deleteReplica()
+	case g.leader != 0 || r.nextNoticeAt == 0:
+		r.nextNoticeAt = now + noticeInterval
+	case now >= r.nextNoticeAt:
+		r.nextNoticeAt = now + noticeInterval
 		for _, member := range g.membership.Load().ListReplicas() {
 			if member != g.replicaID {
-				g.sendNotice(member)
+				r.sendNotice(member)
 			}
 		}
 	}
 }
 
-func (g *Group) handleNotice(m *message) {
-	if membership, isValid := m.decodeMembership(); isValid && membership.Generation < g.membership.Load().Generation {
-		g.sendNotice(m.getSender())
-	} else if isValid {
-		g.observeMembership(membership)
+func (r *removal) handleNotice(sender directory.ReplicaID, notice membershipNotice) {
+	if notice.membership.Generation < r.group.membership.Load().Generation {
+		r.sendNotice(sender)
+	} else {
+		r.group.changes.observeMembership(notice.membership)
 	}
 }
 
-// decodeMembership returns the membership in the Context of m.
-func (m *message) decodeMembership() (_ directory.Membership, isValid bool) {
-	reader := codec.NewReader(m.Context)
-	membership := directory.ReadMembership(reader)
-	return membership, reader.Finish() == nil
+// recordRemoval makes the following ticks delete the replica, which the committed membership has removed.
+func (r *removal) recordRemoval(membership *directory.Membership) {
+	g := r.group
+	if !membership.HasRemoved(g.replicaID) {
+		panic(fmt.Sprintf("group %d: membership %+v has not removed replica %v", g.id, *membership, g.replicaID))
+	}
+	if r.removedBy == nil || membership.Generation > r.removedBy.Generation {
+		r.removedBy = membership
+	}
+	g.wakeAt = 0
 }
 
-// deleteIfRemoved requires removedBy. It first lets the replica apply its log, and the children of
-// its splits save their keys. The files go only after the tombstone is durable.
-func (g *Group) deleteIfRemoved() {
+// deleteReplica requires removedBy. It does nothing until the replica has applied its log, and the children of
+// its splits have saved their keys. The files go only after the tombstone is durable.
+func (r *removal) deleteReplica() {
+	g := r.group
 	if g.isDeleted.Load() {
 		return
 	}
-	if g.drainRaft(); g.machine == nil && g.hasLocalStore || g.hasUnsavedChildren() {
+	g.drainRaft()
+	isLoading := g.machine == nil && g.recovery.hasLocalStore
+	if isLoading || g.splits.hasUnsavedChildren() {
 		return
 	}
-	membership := *g.removedBy
+	membership := *r.removedBy
 	g.isDeleted.Store(true)
 	g.logger.Info("deleting the removed replica", "generation", membership.Generation)
-	g.closeMachine()
-	g.isAdmitted.Store(false)
+	g.recovery.closeMachine()
+	g.admission.isAdmitted.Store(false)
 	g.setLeader(0)
 	g.host.wakeConfirmers(^uint64(0))
 	// Nothing steps the library from here on, so it writes no record after the tombstone.
@@ -126,7 +100,7 @@ func (g *Group) deleteIfRemoved() {
 	delete(l.groupsByID, g.id)
 	g.host.replaceWithTombstone(g.id, membership)
 	l.batch.records = append(l.batch.records, encodeTombstone(g.id, membership))
-	g.addPendingWrite(nil, func() { g.removeStore(g.storeNumber) })
+	g.addPendingWrite(nil, func() { g.recovery.removeStore(g.storeNumber) })
 }
 
 // encodeTombstone returns a base record whose replica ID is 0.
@@ -140,30 +114,6 @@ func encodeTombstone(group directory.GroupID, membership directory.Membership) w
 func (l *loop) renewTombstone(group directory.GroupID) {
 	if membership := l.host.GetTombstone(group); membership.Generation != 0 {
 		l.host.config.Log.Append([]wal.Record{encodeTombstone(group, membership)}, nil)
-	}
-}
-
-// handleAbsentReplica handles a message to a replica that this node does not run. other is
-// the node's replica of that group, or nil.
-func (l *loop) handleAbsentReplica(received *message, other *Group) {
-	recipient := received.getRecipient()
-	carried, hasMembership := received.decodeMembership()
-	if other != nil && received.kind == kindExpectLearner && hasMembership {
-		// The node gets a replica again, and has missed the removal of the last one.
-		other.observeMembership(carried)
-	}
-	known := l.host.GetTombstone(received.group)
-	if other != nil && !other.isDeleted.Load() {
-		known = other.GetMembership()
-	}
-	switch {
-	case known.HasRemoved(recipient):
-		// Two tombstones must not answer each other forever.
-		if received.kind != kindMembershipNotice || carried.Generation < known.Generation {
-			l.sendMessage(received.group, kindMembershipNotice, &raftpb.Message{From: received.To, To: received.From, Context: known.AppendTo(nil)})
-		}
-	case other == nil || other.isDeleted.Load():
-		l.handleUnknownReplica(received)
 	}
 }
 

@@ -20,14 +20,21 @@ type IdleMachine interface {
 func (g *Group) scheduleSleep(now time.Duration) {
 	g.wakeAt = 0
 	idle, canBeIdle := g.machine.(IdleMachine)
-	if !canBeIdle || g.isDirty || g.leader == 0 || !g.IsRecovered() || g.removedBy != nil || g.isRecovering || g.offered.index > g.hardState.Commit ||
-		g.isCheckpointRequested || g.branchNumber != 0 || len(g.unsavedChildren) > 0 || g.membership.Load().IsChanging() || g.membership.Load().IsJoint() {
+	if !canBeIdle || !g.isSettled() {
 		return
 	}
 	g.wakeAt = min(idle.GetIdleDeadline(now), now+maxSleep)
 	if !g.IsLeader() {
-		g.wakeAt = min(g.wakeAt, g.lastLeaderContact+g.getTiming().leaderTimeout)
+		g.wakeAt = min(g.wakeAt, g.election.getLeaderDeadline())
 	}
+}
+
+// isSettled reports whether no part of the group has work for the next tick.
+func (g *Group) isSettled() bool {
+	membership := g.membership.Load()
+	isChanging := membership.IsChanging() || membership.IsJoint() || g.removal.removedBy != nil
+	hasStorageWork := g.recovery.isPending() || g.truncation.isCheckpointRequested || g.splits.isPending()
+	return !g.isDirty && g.leader != 0 && g.IsRecovered() && !isChanging && !hasStorageWork
 }
 
 // canSkipTick also keeps the node of the leader monitored, as the tick of a follower does.
@@ -36,13 +43,10 @@ func (g *Group) canSkipTick(now time.Duration) bool {
 		return false
 	}
 	if g.IsLeader() {
-		return !g.isHeartbeatDue()
+		return !g.leadership.isHeartbeatDue()
 	}
 	return g.isLive(g.leader)
 }
 
 // IsSleeping reports whether the replica skips ticks. Its loop must be idle, as in a simulation.
 func (g *Group) IsSleeping() bool { return g.loop.getNow() < g.wakeAt }
-
-// requestCheckpoint makes a following tick start a checkpoint.
-func (g *Group) requestCheckpoint() { g.isCheckpointRequested, g.wakeAt = true, 0 }

@@ -1,7 +1,7 @@
 package multiraft
 
 import (
-	"path/filepath"
+	"fmt"
 	"slices"
 	"time"
 
@@ -10,18 +10,6 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/storage/checkpoint"
 )
-
-// A split entry of one group creates another, its child, on the nodes of its voters. The
-// child works at once, with a Machine and a branch store that the parent's Machine derives in
-// memory. It is saved once a durable base record names a checkpoint of its own.
-//
-//   - The Raft state of a child is created only if the node has never had that replica. A
-//     replayed split only supplies the Machine, if the child has no checkpoint.
-//   - Until its children are saved, a replica neither writes a checkpoint nor installs a copy
-//     from after the split. A restart can therefore derive them again, and no node gives up
-//     the keys of a child before it holds the child.
-//   - Only the replica that applies the split as the leader of the entry's term leads the first
-//     term of the child. That happens once, so it needs no election.
 
 const (
 	// firstBranchNumber separates the store numbers of branches from those of copies.
@@ -38,7 +26,24 @@ type Splitter interface {
 	ListSplits() []directory.Split
 }
 
-type splitState struct {
+// splits holds the part of a replica in splits, as a parent and as a child.
+//
+// A split entry of one group creates another, its child, on the nodes of its voters. The
+// child works at once, with a Machine and a branch store that the parent's Machine derives in
+// memory. It is saved once a durable base record names a checkpoint of its own.
+//
+//   - The Raft state of a child is created only if the node has never had that replica. A
+//     replayed split only supplies the Machine, if the child has no checkpoint. Otherwise a restart of the
+//     parent would erase the votes of the child, and the entries that it has acknowledged.
+//   - Until its children are saved, a replica neither writes a checkpoint nor installs a copy
+//     from after the split. Such a checkpoint lacks the keys of the child, so a power loss on all voters would
+//     leave those keys on no disk. With the older checkpoint, a restart derives the children again.
+//   - Only the replica that applies the split as the leader of the entry's term leads the first
+//     term of the child. A term has one leader, and a restarted replica never leads in an earlier term
+//     again, so that happens at most once and needs no election.
+type splits struct {
+	group *Group
+
 	// unsavedChildren are the applied splits whose children on this node are not saved.
 	unsavedChildren []directory.Split
 	// branchNumber is the number of the store of a derived Machine, until its first checkpoint.
@@ -55,7 +60,8 @@ func (g *Group) CanSplit() bool {
 		return false
 	}
 	g.collectReady()
-	return !slices.ContainsFunc(g.listEntries(g.applied.index+1, g.getLastEntry().index+1), func(entry raftpb.Entry) bool {
+	unapplied := g.listEntries(g.applied.index+1, g.getLastEntry().index+1)
+	return !slices.ContainsFunc(unapplied, func(entry raftpb.Entry) bool {
 		return entry.Type == raftpb.EntryConfChangeV2
 	})
 }
@@ -67,7 +73,8 @@ func (g *Group) NewChildID() directory.GroupID {
 		groupCounts[g.host.getLoopIndex(id)]++
 	}
 	for {
-		id := directory.FirstChildID + directory.GroupID(g.loop.random.Uint64N(uint64(directory.ChildIDLimit-directory.FirstChildID)))
+		offset := g.loop.random.Uint64N(uint64(directory.ChildIDLimit - directory.FirstChildID))
+		id := directory.FirstChildID + directory.GroupID(offset)
 		if groupCounts[g.host.getLoopIndex(id)] == slices.Min(groupCounts) && g.host.GetGroup(id) == nil {
 			return id
 		}
@@ -90,21 +97,21 @@ func (g *Group) CreateChild(split directory.Split) *Child {
 	if host.IsChildSaved(split) {
 		return nil
 	}
-	g.unsavedChildren = append(g.unsavedChildren, split)
+	g.splits.unsavedChildren = append(g.splits.unsavedChildren, split)
 	index := g.applied.index + 1
 	term, err := g.storage.Term(index)
 	mustSucceed(err)
-	// No voter had this entry when a restored disk was admitted, so the disk cannot have lost the child.
-	isVouchedFor := g.IsAdmitted() && !g.voteFloor.isAtLeast(entryID{term: term, index: index})
+	// A disk that cannot have lost the split cannot have lost the child either.
+	isVouchedFor := g.admission.coversEntry(entryID{term: term, index: index})
 	leader := g.GetLeader()
 	host.postToChild(split, func(child *Group) {
-		child.isAwaitingParent = true
+		child.splits.isAwaitingParent = true
 		if isVouchedFor && !child.IsAdmitted() {
-			child.markAdmitted()
+			child.admission.markAdmitted()
 		}
 		// The first leader may have sent entries before this replica existed.
 		if leader != 0 && leader != child.replicaID.GetNode() && child.IsAdmitted() {
-			child.sendMessage(directory.NewReplicaID(leader, 1), kindRaft, raftpb.Message{Type: raftpb.MsgHeartbeatResp, Term: 1, Reject: true})
+			child.sendHeartbeatReply(directory.NewReplicaID(leader, 1), 1, false)
 		}
 	})
 	// The followers create their replicas only when they learn that the split is committed.
@@ -121,7 +128,7 @@ func (g *Group) CreateChild(split directory.Split) *Child {
 
 // GetStorePath returns the path for the branch store of the child.
 func (c *Child) GetStorePath() string {
-	return filepath.Join(c.host.config.Directory, getStoreName(c.split.Child, c.storeNumber))
+	return c.host.getStorePath(c.split.Child, c.storeNumber)
 }
 
 // Install gives the child machine, which has the state after the split, or closes that if it
@@ -131,7 +138,7 @@ func (c *Child) Install(machine Machine, store *checkpoint.Store, bind func(*Gro
 	childLoop := c.host.getLoop(c.split.Child)
 	install = func() {
 		switch child := childLoop.groupsByID[c.split.Child]; {
-		case child == nil || child.replicaID != c.host.getChildReplicaID() || child.machine != nil || child.storeNumber != 0 || child.base.Index != 1:
+		case child == nil || !child.splits.needsBranch():
 			machine.Close()
 			c.host.closeBranch(store)
 			c.Abandon()
@@ -139,7 +146,7 @@ func (c *Child) Install(machine Machine, store *checkpoint.Store, bind func(*Gro
 			childLoop.executor.PostAfter(tickInterval, install)
 		default:
 			bind(child)
-			child.installBranch(machine, store, c)
+			child.splits.installBranch(machine, store, c)
 		}
 	}
 	childLoop.executor.Post(install)
@@ -147,7 +154,7 @@ func (c *Child) Install(machine Machine, store *checkpoint.Store, bind func(*Gro
 
 // Abandon makes the child fetch a checkpoint from a peer.
 func (c *Child) Abandon() {
-	c.host.postToChild(c.split, func(child *Group) { child.isAwaitingParent = false })
+	c.host.postToChild(c.split, func(child *Group) { child.splits.isAwaitingParent = false })
 }
 
 func (h *Host) closeBranch(store *checkpoint.Store) {
@@ -162,8 +169,12 @@ func (h *Host) getChildReplicaID() directory.ReplicaID {
 // IsChildSaved reports whether this node has no further use for the parent's copy of the keys
 // of the child of split. It is safe for concurrent use.
 func (h *Host) IsChildSaved(split directory.Split) bool {
-	id, child := h.getChildReplicaID(), h.GetGroup(split.Child)
-	return !split.Membership.Contains(id) || h.HasRemoved(split.Child, id) || child != nil && (child.replicaID != id || child.isSaved.Load())
+	id := h.getChildReplicaID()
+	if !split.Membership.Contains(id) || h.HasRemoved(split.Child, id) {
+		return true
+	}
+	child := h.GetGroup(split.Child)
+	return child != nil && (child.replicaID != id || child.isSaved.Load())
 }
 
 // postToChild runs task on the loop of the child of split, with the first replica of that on
@@ -194,72 +205,91 @@ func (h *Host) postToChild(split directory.Split, task func(*Group)) {
 
 func (l *loop) addChild(id directory.GroupID, image *replicaImage) *Group {
 	child := l.addGroup(id, image)
-	child.nextRecoveryAt = l.getNow() + childFetchDelay
+	child.recovery.nextAttemptAt = l.getNow() + childFetchDelay
 	child.writeBase(nil)
 	return child
 }
 
-// createExpectedChild creates an empty replica if received shows that it is among the first
-// voters of a child. This node may never apply the split, if its replica of the parent was
-// removed. It reports whether received is for such a replica.
-func (l *loop) createExpectedChild(received *message) bool {
-	id := l.host.getChildReplicaID()
-	if received.group < directory.FirstChildID || received.getRecipient() != id {
-		return false
-	}
-	// Other messages normally precede the split by a moment only.
-	isPeriodic := received.kind == kindExpectVoter || received.kind == kindAdmissionQuery || received.Type == raftpb.MsgPreVote
-	if isPeriodic && !l.host.HasRemoved(received.group, id) {
-		child := l.addChild(received.group, &replicaImage{id: id})
-		child.addWitness(received.getSender())
-		child.logger.Info("created the child of a split that this node has not applied")
-	}
-	return true
+// needsBranch reports whether this is a first replica of a child, and has neither a Machine nor a checkpoint.
+func (s *splits) needsBranch() bool {
+	g := s.group
+	return g.replicaID == g.host.getChildReplicaID() && g.machine == nil && g.storeNumber == 0 && g.base.Index == 1
 }
 
+// isBranch reports whether the Machine was derived from that of the parent, and has no checkpoint yet.
+func (s *splits) isBranch() bool { return s.branchNumber != 0 }
+
+// isPending reports whether this replica or one of its children may be unsaved.
+func (s *splits) isPending() bool { return s.isBranch() || len(s.unsavedChildren) > 0 }
+
 // installBranch starts a derived Machine.
-func (g *Group) installBranch(machine Machine, store *checkpoint.Store, child *Child) {
+func (s *splits) installBranch(machine Machine, store *checkpoint.Store, child *Child) {
+	g := s.group
 	g.drainRaft()
-	leader, isRecovering := g.leader, g.isRecovering
-	g.installMachine(machine, store, 0, g.base)
-	g.isAwaitingParent, g.isRecovering, g.branchNumber = false, isRecovering, child.storeNumber
-	g.postponeCampaign(g.loop.getNow())
+	leader := g.leader
+	g.recovery.installMachine(loadedMachine{machine: machine, store: store, metadata: g.base})
+	s.isAwaitingParent = false
+	s.branchNumber = child.storeNumber
+	now := g.loop.getNow()
+	g.election.postponeCampaign(now)
 	switch {
 	case child.isFirstLeader && g.hardState.Term == 1 && g.IsAdmitted():
-		g.leadFirstTerm()
+		s.leadFirstTerm()
 	case leader != 0:
 		// The restart has forgotten the leader, and dropped the responses that waited for the WAL.
-		g.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeat, From: uint64(leader), To: uint64(g.replicaID), Term: g.hardState.Term}, g.loop.getNow())
+		g.handleHeartbeat(leader, heartbeat{term: g.hardState.Term}, now)
 	}
 }
 
 // leadFirstTerm makes this replica the leader of term 1. The library has no call for that, so
 // it campaigns from term 0 and is given the votes. Every other replica starts in term 1.
-func (g *Group) leadFirstTerm() {
+func (s *splits) leadFirstTerm() {
+	g := s.group
 	image := g.getImage()
+	if len(image.entries) > 0 {
+		panic(fmt.Sprintf("group %d: term 1 already had a leader, which appended %d entries", g.id, len(image.entries)))
+	}
 	image.hardState.Term = 0
 	g.restartRaft(image)
 	mustSucceed(g.node.Campaign())
 	for _, response := range []raftpb.MessageType{raftpb.MsgPreVoteResp, raftpb.MsgVoteResp} {
 		for _, voter := range g.membership.Load().Voters {
-			mustSucceed(g.node.Step(raftpb.Message{Type: response, From: uint64(voter), To: uint64(g.replicaID), Term: 1}))
+			g.stepLibrary(&raftpb.Message{Type: response, From: uint64(voter), To: uint64(g.replicaID), Term: 1})
 		}
 	}
 	g.drainRaft()
 }
 
-// GetCheckpointIndex returns the index of the checkpoint that the log continues.
-func (g *Group) GetCheckpointIndex() uint64 { return g.base.Index }
+// adoptBranchStore follows each checkpoint. The first one of a branch makes its store that of the replica.
+func (s *splits) adoptBranchStore() {
+	if s.isBranch() {
+		g := s.group
+		g.storeNumber = s.branchNumber
+		g.recovery.lastStoreNumber = max(g.recovery.lastStoreNumber, s.branchNumber)
+		s.branchNumber = 0
+	}
+}
+
+// handleMachineClose forgets the splits of the closed Machine, and removes store if that is a branch.
+func (s *splits) handleMachineClose(store *checkpoint.Store) {
+	if s.isBranch() {
+		s.group.host.closeBranch(store)
+		s.group.recovery.removeStore(s.branchNumber)
+	}
+	s.branchNumber = 0
+	s.unsavedChildren = nil
+}
 
 // hasUnsavedChildren reports whether the replica must keep its last checkpoint and its log.
-func (g *Group) hasUnsavedChildren() bool {
-	g.unsavedChildren = slices.DeleteFunc(g.unsavedChildren, g.host.IsChildSaved)
-	return len(g.unsavedChildren) > 0
+func (s *splits) hasUnsavedChildren() bool {
+	s.unsavedChildren = slices.DeleteFunc(s.unsavedChildren, s.group.host.IsChildSaved)
+	return len(s.unsavedChildren) > 0
 }
 
 // awaitChildren calls done on the loop once the children of machine, which is not yet
 // installed, are saved. If machine has skipped their splits, they fetch checkpoints.
-func (g *Group) awaitChildren(machine Machine, done func()) {
+func (s *splits) awaitChildren(machine Machine, done func()) {
+	g := s.group
 	var unsaved []directory.Split
 	if splitter, ok := machine.(Splitter); ok {
 		unsaved = slices.DeleteFunc(slices.Clone(splitter.ListSplits()), g.host.IsChildSaved)
@@ -271,5 +301,5 @@ func (g *Group) awaitChildren(machine Machine, done func()) {
 	for _, split := range unsaved {
 		g.host.postToChild(split, func(*Group) {})
 	}
-	g.loop.executor.PostAfter(childPollInterval, func() { g.awaitChildren(machine, done) })
+	g.loop.executor.PostAfter(childPollInterval, func() { s.awaitChildren(machine, done) })
 }

@@ -1,4 +1,4 @@
-package multiraft
+package transfer
 
 import (
 	"errors"
@@ -14,8 +14,6 @@ import (
 )
 
 const (
-	// DefaultMoveBytesPerSecond is the default of Config.MoveBytesPerSecond.
-	DefaultMoveBytesPerSecond = 32 << 20
 	// fetchBytesPerSecond limits the bandwidth of one copy that is not for a move.
 	fetchBytesPerSecond = 100 << 20
 	fetchCallTimeout    = 2 * time.Second
@@ -46,26 +44,28 @@ func (p *pacer) reserveDelay(startedAt, now, duration time.Duration) time.Durati
 	return max(0, p.dueAt-now)
 }
 
-// fetchRequest selects a checkpoint of group on source, and where to copy it.
-type fetchRequest struct {
-	source directory.NodeID
-	group  directory.GroupID
-	// The checkpoint must have at least minIndex, and a membership of minGeneration. A replica
-	// thereby never applies an entry from before it was added.
-	minIndex      uint64
-	minGeneration uint32
-	path          string
-	// isMove selects the node's limit of Config.MoveBytesPerSecond.
-	isMove      bool
-	isCancelled *atomic.Bool
+// ErrCancelled is the result of a copy whose Request.IsCancelled has returned true.
+var ErrCancelled = errors.New("the copy was cancelled")
+
+// Request selects a checkpoint of Group on Source, and where to copy it.
+type Request struct {
+	Source  directory.NodeID
+	Group   directory.GroupID
+	Minimum Minimum
+	// Path is the directory that the copy creates.
+	Path string
+	// IsMove makes the copy background work, and selects the limit of Config.MoveBytesPerSecond.
+	IsMove bool
+	// IsCancelled is called on a worker before each response is handled.
+	IsCancelled func() bool
 }
 
 // fetch copies the checkpoint of a peer, one batch of chunks at a time, on the workers.
 type fetch struct {
-	fetchRequest
-	host  *Host
-	done  func(*checkpoint.Store, error)
-	pacer pacer
+	Request
+	service *Service
+	done    func(*checkpoint.Store, error)
+	pacer   pacer
 	// requestedAt is when the last batch was requested.
 	requestedAt time.Duration
 
@@ -78,60 +78,54 @@ type fetch struct {
 	roundStartedAt, previousRound time.Duration
 }
 
-// fetchCheckpoint starts a copy. done runs on a worker.
-func (h *Host) fetchCheckpoint(request fetchRequest, done func(*checkpoint.Store, error)) {
-	started := &fetch{fetchRequest: request, host: h, done: done}
+// FetchCheckpoint starts a copy. done runs on a worker.
+func (s *Service) FetchCheckpoint(request Request, done func(*checkpoint.Store, error)) {
+	started := &fetch{Request: request, service: s, done: done}
 	started.startRound()
 }
 
 func (f *fetch) startRound() {
-	f.manifest, f.roundStartedAt = nil, f.host.config.Clock.GetElapsed()
-	f.callSource(f.handleLease, checkpointCall{operation: operationOpen, minIndex: f.minIndex, minGeneration: uint64(f.minGeneration)})
+	f.manifest = nil
+	f.roundStartedAt = f.service.config.Clock.GetElapsed()
+	f.callSource(f.handleLease, checkpointCall{operation: operationOpen, minimum: f.Minimum})
 }
-
-// GetMovedBytes returns the checkpoint bytes that this node has received for moves, which excludes repairs.
-func (h *Host) GetMovedBytes() uint64 { return h.movedBytes.Load() }
 
 // reserveDelay returns how long a response of byteCount bytes must wait for the bandwidth limit.
 func (f *fetch) reserveDelay(byteCount int) time.Duration {
-	limiter, rate := &f.pacer, int64(fetchBytesPerSecond)
-	if f.isMove {
-		limiter, rate = &f.host.movePacer, f.host.config.MoveBytesPerSecond
+	limiter := &f.pacer
+	bytesPerSecond := int64(fetchBytesPerSecond)
+	if f.IsMove {
+		limiter = &f.service.movePacer
+		bytesPerSecond = f.service.config.MoveBytesPerSecond
 	}
-	return limiter.reserveDelay(f.requestedAt, f.host.config.Clock.GetElapsed(), time.Duration(byteCount)*time.Second/time.Duration(rate))
-}
-
-// admitCopy calls start once byteCount bytes of a copy are due. Only a move is background work. Any other copy
-// restores a missing voter, and at the floor of the throttle its group would lack that voter throughout an overload.
-func (h *Host) admitCopy(isMove bool, byteCount int, start func()) {
-	if isMove {
-		h.config.Background.AdmitWork(byteCount, start)
-	} else {
-		start()
-	}
+	duration := time.Duration(byteCount) * time.Second / time.Duration(bytesPerSecond)
+	return limiter.reserveDelay(f.requestedAt, f.service.config.Clock.GetElapsed(), duration)
 }
 
 // sendRequest repeats request until it gets a response. done runs on any goroutine.
 func (f *fetch) sendRequest(request checkpointCall, attempt int, done func([]byte, error)) {
-	f.host.config.Endpoint.Call(f.source, peer.MethodCheckpoint, request.encodePayload(), time.Duration(attempt)*fetchCallTimeout, func(response []byte, err error) {
+	handleResponse := func(response []byte, err error) {
 		if errors.Is(err, peer.ErrNoResponse) && attempt < fetchAttemptCount {
 			f.sendRequest(request, attempt+1, done)
 		} else {
 			done(response, err)
 		}
-	})
+	}
+	timeout := time.Duration(attempt) * fetchCallTimeout
+	f.service.config.Endpoint.Call(f.Source, peer.MethodCheckpoint, request.encodePayload(), timeout, handleResponse)
 }
 
 // callSource sends requests at once. On a worker, it then passes each response in order to handle,
 // with whether it is the last.
 func (f *fetch) callSource(handle func(response []byte, isLast bool) error, requests ...checkpointCall) {
-	responses, errs := make([][]byte, len(requests)), make([]error, len(requests))
+	responses := make([][]byte, len(requests))
+	errs := make([]error, len(requests))
 	handleResponses := func() {
 		for index, request := range requests {
 			err := errs[index]
 			switch {
-			case f.isCancelled.Load():
-				err = errRemoved
+			case f.IsCancelled():
+				err = ErrCancelled
 			case err == nil:
 				err = handle(responses[index], index == len(requests)-1)
 			case request.operation == operationOpen && f.imported != nil:
@@ -145,28 +139,36 @@ func (f *fetch) callSource(handle func(response []byte, isLast bool) error, requ
 		}
 	}
 	var responseCount, byteCount atomic.Int64
-	f.requestedAt = f.host.config.Clock.GetElapsed()
+	f.requestedAt = f.service.config.Clock.GetElapsed()
 	for index, request := range requests {
-		request.group, request.leaseID = f.group, f.leaseID
-		request.isMove = f.isMove
+		request.group = f.Group
+		request.leaseID = f.leaseID
+		request.isMove = f.IsMove
 		f.sendRequest(request, 1, func(response []byte, err error) {
-			responses[index], errs[index] = response, err
-			if byteCount.Add(int64(len(response))); responseCount.Add(1) == int64(len(requests)) {
-				receivedBytes := int(byteCount.Load())
-				if f.isMove {
-					f.host.movedBytes.Add(uint64(receivedBytes))
-				}
-				f.host.admitCopy(f.isMove, receivedBytes, func() {
-					f.host.config.Workers.PostAfter(f.reserveDelay(receivedBytes), handleResponses)
-				})
+			responses[index] = response
+			errs[index] = err
+			byteCount.Add(int64(len(response)))
+			receivedCount := responseCount.Add(1)
+			if receivedCount == int64(len(requests)) {
+				f.paceResponses(int(byteCount.Load()), handleResponses)
 			}
 		})
 	}
 }
 
+// paceResponses runs handle on a worker, once the limits allow for the byteCount bytes that were received.
+func (f *fetch) paceResponses(byteCount int, handle func()) {
+	if f.IsMove {
+		f.service.movedBytes.Add(uint64(byteCount))
+	}
+	config := &f.service.config
+	config.admitCopy(f.IsMove, byteCount, func() { config.Workers.PostAfter(f.reserveDelay(byteCount), handle) })
+}
+
 func (f *fetch) handleLease(response []byte, _ bool) error {
 	reader := codec.NewReader(response)
-	f.leaseID, f.manifestSize = reader.ReadUint(), reader.ReadUint()
+	f.leaseID = reader.ReadUint()
+	f.manifestSize = reader.ReadUint()
 	return f.handleManifestChunk(reader.ReadRest(), true)
 }
 
@@ -174,8 +176,10 @@ func (f *fetch) handleManifestChunk(chunk []byte, _ bool) error {
 	if len(chunk) == 0 {
 		return fmt.Errorf("the manifest ends after %d of %d bytes", len(f.manifest), f.manifestSize)
 	}
-	if f.manifest = append(f.manifest, chunk...); uint64(len(f.manifest)) < f.manifestSize {
-		f.callSource(f.handleManifestChunk, checkpointCall{operation: operationReadManifest, offset: uint64(len(f.manifest))})
+	f.manifest = append(f.manifest, chunk...)
+	if uint64(len(f.manifest)) < f.manifestSize {
+		request := checkpointCall{operation: operationReadManifest, offset: uint64(len(f.manifest))}
+		f.callSource(f.handleManifestChunk, request)
 		return nil
 	}
 	manifest, err := checkpoint.DecodeManifest(f.manifest)
@@ -183,7 +187,7 @@ func (f *fetch) handleManifestChunk(chunk []byte, _ bool) error {
 		return err
 	}
 	if f.imported == nil {
-		f.imported, err = checkpoint.NewImport(f.host.config.FS, f.path, manifest)
+		f.imported, err = checkpoint.NewImport(f.service.config.FS, f.Path, manifest)
 	} else {
 		err = f.imported.Continue(manifest)
 	}
@@ -202,18 +206,21 @@ func (f *fetch) handleChunk(chunk []byte, isLast bool) error {
 
 func (f *fetch) requestChunks() error {
 	batchBytes := remoteBatchBytes
-	if f.host.config.Endpoint.IsRegional(f.source) {
+	if f.service.config.Endpoint.IsRegional(f.Source) {
 		batchBytes = regionalBatchBytes
 	}
 	var requests []checkpointCall
 	for _, chunk := range f.imported.ListNextChunks(maxBatchChunkCount, batchBytes) {
-		requests = append(requests, checkpointCall{operation: operationRead, fileNumber: chunk.Number, offset: uint64(chunk.Offset), size: uint64(chunk.Size)})
+		requests = append(requests, checkpointCall{
+			operation: operationRead, fileNumber: chunk.Number, offset: uint64(chunk.Offset), size: uint64(chunk.Size),
+		})
 	}
 	if len(requests) > 0 {
 		f.callSource(f.handleChunk, requests...)
 		return nil
 	}
-	if round := f.host.config.Clock.GetElapsed() - f.roundStartedAt; round >= minRepeatedRound && (f.previousRound == 0 || round < f.previousRound) {
+	round := f.service.config.Clock.GetElapsed() - f.roundStartedAt
+	if round >= minRepeatedRound && (f.previousRound == 0 || round < f.previousRound) {
 		f.previousRound = round
 		f.startRound()
 		return nil
@@ -240,11 +247,13 @@ func (f *fetch) handleFailure(request checkpointCall, err error) {
 	} else if f.leaseID != 0 {
 		f.closeLease(checkpointCall{operation: operationClose})
 	}
-	f.done(nil, fmt.Errorf("copy the checkpoint of node %d: %w", f.source, err))
+	f.done(nil, fmt.Errorf("copy the checkpoint of node %d: %w", f.Source, err))
 }
 
 // closeLease ignores the response, because the source also expires leases.
 func (f *fetch) closeLease(request checkpointCall) {
-	request.group, request.leaseID = f.group, f.leaseID
-	f.host.config.Endpoint.Call(f.source, peer.MethodCheckpoint, request.encodePayload(), fetchCallTimeout, func([]byte, error) {})
+	request.group = f.Group
+	request.leaseID = f.leaseID
+	payload := request.encodePayload()
+	f.service.config.Endpoint.Call(f.Source, peer.MethodCheckpoint, payload, fetchCallTimeout, func([]byte, error) {})
 }

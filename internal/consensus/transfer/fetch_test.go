@@ -1,14 +1,12 @@
-package multiraft
+package transfer
 
 import (
 	"bytes"
 	"log/slog"
 	"math/rand/v2"
-	"sync/atomic"
 	"testing"
 	"time"
 
-	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/network/peer"
 	"github.com/muralto/cutline/internal/network/transport"
@@ -18,22 +16,28 @@ import (
 	"github.com/muralto/cutline/internal/tools/simulation/environment"
 )
 
-// startCopyHost returns a host that can only serve and fetch checkpoints.
-func startCopyHost(machine *environment.Machine, id directory.NodeID) *Host {
+// storedReplica is a Replica whose checkpoint never changes.
+type storedReplica struct{ store *checkpoint.Store }
+
+func (r storedReplica) AcquireCheckpoint(_ Minimum, done func(*checkpoint.Version)) {
+	done(r.store.Acquire())
+}
+
+func (storedReplica) RetainLog(time.Duration) {}
+
+func (storedReplica) ReportCorruption(err error) { panic(err) }
+
+func startService(machine *environment.Machine, id directory.NodeID) *Service {
 	process := machine.StartProcess()
 	nodeClock := clock.NewCluster(process, 0)
 	endpoint := peer.NewEndpoint(peer.Config{
 		Self: id, Network: process.GetNetwork(), Clock: nodeClock, Loop: process.NewExecutor("peer", 1), Logger: slog.New(slog.DiscardHandler),
 		Starts: peer.AppendStart(nil, 0, 0), GetSyncedSequence: func() uint64 { return 0 }, IsStalled: func() bool { return false },
 	}, &directory.Directory{Nodes: []directory.Node{{ID: 1, PeerAddress: "source"}, {ID: 2, PeerAddress: "receiver"}}})
-	host := &Host{config: Config{FS: memoryfs.New(), Endpoint: endpoint, Clock: nodeClock, Workers: process.NewExecutor("recovery", 2)}}
-	host.config.Background = flow.NewThrottle(flow.ThrottleConfig{
-		GetElapsed: nodeClock.GetElapsed, PostAfter: host.config.Workers.PostAfter,
-	})
-	host.source.host = host
-	endpoint.Serve(peer.MethodCheckpoint, host.source.handleCall)
+	workers := process.NewExecutor("recovery", 2)
+	service := NewService(Config{FS: memoryfs.New(), Endpoint: endpoint, Clock: nodeClock, Workers: workers})
 	endpoint.Start()
-	return host
+	return service
 }
 
 func TestFetchCopiesManifestOfAnySize(t *testing.T) {
@@ -51,20 +55,17 @@ func TestFetchCopiesManifestOfAnySize(t *testing.T) {
 		network := environment.NewNetwork(scheduler)
 		sourceMachine, receiverMachine := network.AddMachine("source"), network.AddMachine("receiver")
 		network.SetLink(receiverMachine, sourceMachine, environment.Link{Latency: time.Millisecond, DuplicateProbability: 0.2})
-		source, receiver := startCopyHost(sourceMachine, 1), startCopyHost(receiverMachine, 2)
+		source, receiver := startService(sourceMachine, 1), startService(receiverMachine, 2)
 		manifest := checkpoint.Manifest{Metadata: checkpoint.Metadata{Index: 5, Term: 2}, State: content[:stateSize]}
 		store, err := checkpoint.Create(source.config.FS, "/original", manifest)
 		if err != nil {
 			t.Fatal(err)
 		}
-		group := &Group{loop: &loop{executor: source.config.Workers}, store: store, checkpointState: checkpointState{base: manifest.Metadata}}
-		group.isAdmitted.Store(true)
-		group.isLoaded.Store(true)
-		source.groups.Store(&map[directory.GroupID]*Group{2: group})
+		source.config.GetReplica = func(directory.GroupID) Replica { return storedReplica{store: store} }
 
 		var copied *checkpoint.Store
-		request := fetchRequest{source: 1, group: 2, minIndex: manifest.Index, path: "/copy", isCancelled: new(atomic.Bool)}
-		receiver.fetchCheckpoint(request, func(result *checkpoint.Store, resultErr error) { copied, err = result, resultErr })
+		request := Request{Source: 1, Group: 2, Path: "/copy", IsCancelled: func() bool { return false }}
+		receiver.FetchCheckpoint(request, func(result *checkpoint.Store, resultErr error) { copied, err = result, resultErr })
 		if scheduler.RunUntil(time.Minute, func() bool { return copied != nil || err != nil }); copied == nil {
 			t.Fatalf("the copy of a state of %d bytes failed: %v", stateSize, err)
 		}
@@ -72,4 +73,22 @@ func TestFetchCopiesManifestOfAnySize(t *testing.T) {
 			t.Fatalf("the copy of a state of %d bytes differs, and has %d bytes", stateSize, len(state))
 		}
 	}
+}
+
+func FuzzDecodeCheckpointCall(f *testing.F) {
+	f.Add(checkpointCall{
+		operation: operationRead, group: 2, minimum: Minimum{Index: 3},
+		leaseID: 4, fileNumber: 5, offset: 6, size: maxChunkBytes,
+	}.encodePayload())
+	f.Add(checkpointCall{size: maxChunkBytes + 1}.encodePayload())
+	f.Fuzz(func(t *testing.T, payload []byte) {
+		call, err := decodeCheckpointCall(payload)
+		if err != nil {
+			return
+		}
+		repeated, err := decodeCheckpointCall(call.encodePayload())
+		if err != nil || repeated != call || call.size > maxChunkBytes {
+			t.Fatalf("accepted %+v, which became %+v, error %v", call, repeated, err)
+		}
+	})
 }

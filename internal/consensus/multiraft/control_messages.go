@@ -1,0 +1,137 @@
+package multiraft
+
+import (
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/platform/codec"
+)
+
+// controlMessage is one of the host's own messages between two replicas of a group.
+type controlMessage interface {
+	getKind() messageKind
+	// appendTo appends the fields that readControlMessage reads.
+	appendTo(buffer []byte) []byte
+}
+
+// heartbeat replaces the MsgHeartbeat of the library.
+type heartbeat struct {
+	term uint64
+	// commitIndex does not exceed what the recipient has acknowledged.
+	commitIndex uint64
+	// replicatedIndex is that of the leader's truncation.
+	replicatedIndex uint64
+}
+
+// heartbeatReply replaces the MsgHeartbeatResp of the library.
+type heartbeatReply struct {
+	term uint64
+	// generation is that of the sender's applied membership.
+	generation    uint32
+	isReadyToLead bool
+}
+
+// checkpointOffer replaces the MsgSnap of the library. The leader of term has dropped its log through entry.
+type checkpointOffer struct {
+	term  uint64
+	entry entryID
+}
+
+// admissionQuery asks for an admissionReply.
+type admissionQuery struct{}
+
+// admissionReply holds the state of its sender, and vouches for the disk of its recipient.
+type admissionReply struct {
+	term       uint64
+	lastEntry  entryID
+	membership directory.Membership
+}
+
+// membershipNotice holds a committed membership.
+type membershipNotice struct {
+	membership directory.Membership
+}
+
+// replicaAnnouncement goes from a leader to a member that it has not heard from.
+type replicaAnnouncement struct {
+	// isLearner is the role of the recipient in membership, which the leader has applied.
+	isLearner  bool
+	membership directory.Membership
+}
+
+func (heartbeat) getKind() messageKind           { return kindHeartbeat }
+func (heartbeatReply) getKind() messageKind      { return kindHeartbeatReply }
+func (checkpointOffer) getKind() messageKind     { return kindCheckpointOffer }
+func (admissionQuery) getKind() messageKind      { return kindAdmissionQuery }
+func (admissionReply) getKind() messageKind      { return kindAdmissionReply }
+func (membershipNotice) getKind() messageKind    { return kindMembershipNotice }
+func (replicaAnnouncement) getKind() messageKind { return kindReplicaAnnouncement }
+
+func (m heartbeat) appendTo(buffer []byte) []byte {
+	return appendUints(buffer, m.term, m.commitIndex, m.replicatedIndex)
+}
+
+func (m heartbeatReply) appendTo(buffer []byte) []byte {
+	return codec.AppendBool(appendUints(buffer, m.term, uint64(m.generation)), m.isReadyToLead)
+}
+
+func (m checkpointOffer) appendTo(buffer []byte) []byte {
+	return appendUints(buffer, m.term, m.entry.term, m.entry.index)
+}
+
+func (admissionQuery) appendTo(buffer []byte) []byte { return buffer }
+
+func (m admissionReply) appendTo(buffer []byte) []byte {
+	return m.membership.AppendTo(appendUints(buffer, m.term, m.lastEntry.term, m.lastEntry.index))
+}
+
+func (m membershipNotice) appendTo(buffer []byte) []byte { return m.membership.AppendTo(buffer) }
+
+func (m replicaAnnouncement) appendTo(buffer []byte) []byte {
+	return m.membership.AppendTo(codec.AppendBool(buffer, m.isLearner))
+}
+
+func appendUints(buffer []byte, values ...uint64) []byte {
+	for _, value := range values {
+		buffer = codec.AppendUint(buffer, value)
+	}
+	return buffer
+}
+
+// readControlMessage reads a message of kind. It makes reader fail if kind is unknown.
+func readControlMessage(kind messageKind, reader *codec.Reader) controlMessage {
+	switch kind {
+	case kindHeartbeat:
+		return heartbeat{term: readTerm(reader), commitIndex: reader.ReadUint(), replicatedIndex: reader.ReadUint()}
+	case kindHeartbeatReply:
+		return heartbeatReply{
+			term: readTerm(reader), generation: uint32(reader.ReadUint()), isReadyToLead: reader.ReadBool(),
+		}
+	case kindCheckpointOffer:
+		return checkpointOffer{term: readTerm(reader), entry: readEntryID(reader)}
+	case kindAdmissionQuery:
+		return admissionQuery{}
+	case kindAdmissionReply:
+		return admissionReply{
+			term: reader.ReadUint(), lastEntry: readEntryID(reader), membership: directory.ReadMembership(reader),
+		}
+	case kindMembershipNotice:
+		return membershipNotice{membership: directory.ReadMembership(reader)}
+	case kindReplicaAnnouncement:
+		return replicaAnnouncement{isLearner: reader.ReadBool(), membership: directory.ReadMembership(reader)}
+	default:
+		reader.Fail()
+		return nil
+	}
+}
+
+// readTerm rejects term 0, with which the library would take a message for a local one, and skip its term checks.
+func readTerm(reader *codec.Reader) uint64 {
+	term := reader.ReadUint()
+	if term == 0 {
+		reader.Fail()
+	}
+	return term
+}
+
+func readEntryID(reader *codec.Reader) entryID {
+	return entryID{term: reader.ReadUint(), index: reader.ReadUint()}
+}

@@ -1,0 +1,54 @@
+package multiraft
+
+import (
+	"time"
+
+	"github.com/muralto/cutline/internal/consensus/transfer"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/storage/checkpoint"
+)
+
+// newTransferService returns the service that copies checkpoints from and to the replicas of host.
+func newTransferService(host *Host) *transfer.Service {
+	return transfer.NewService(transfer.Config{
+		FS:                 host.config.FS,
+		Endpoint:           host.config.Endpoint,
+		Clock:              host.config.Clock,
+		Workers:            host.config.Workers,
+		Background:         host.config.Background,
+		MoveBytesPerSecond: host.config.MoveBytesPerSecond,
+		GetReplica: func(id directory.GroupID) transfer.Replica {
+			if group := host.GetGroup(id); group != nil {
+				return copiedReplica{group: group}
+			}
+			return nil
+		},
+	})
+}
+
+// GetMovedBytes returns the checkpoint bytes that this node has received for moves, which excludes repairs.
+func (h *Host) GetMovedBytes() uint64 { return h.transfers.GetMovedBytes() }
+
+// copiedReplica implements transfer.Replica.
+type copiedReplica struct{ group *Group }
+
+func (r copiedReplica) AcquireCheckpoint(minimum transfer.Minimum, done func(*checkpoint.Version)) {
+	g := r.group
+	g.loop.executor.Post(func() {
+		switch {
+		case !g.IsServing():
+			done(nil)
+		case g.splits.isBranch() || g.base.Index < minimum.Index || g.base.Membership.Generation < minimum.Generation:
+			g.truncation.requestCheckpoint()
+			done(nil)
+		default:
+			done(g.recovery.store.Acquire())
+		}
+	})
+}
+
+func (r copiedReplica) RetainLog(until time.Duration) {
+	r.group.truncation.copiedUntil.Store(int64(until))
+}
+
+func (r copiedReplica) ReportCorruption(err error) { r.group.ReportCorruption(err) }

@@ -1,0 +1,171 @@
+package multiraft
+
+import (
+	"fmt"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/muralto/cutline/internal/model/directory"
+)
+
+// This file passes the events of a group to its parts and to the library, and translates between the messages
+// of the library and those of the host.
+
+func (g *Group) handleTick(now time.Duration) {
+	if g.canSkipTick(now) {
+		return
+	}
+	g.releaseAcknowledgement()
+	g.recovery.handleTick(now)
+	g.admission.handleTick(now)
+	if g.IsLeader() {
+		g.leadership.handleTick(now)
+	} else {
+		g.election.handleTick(now)
+	}
+	g.tickLag(now)
+	g.truncation.handleTick(now)
+	g.removal.handleTick(now)
+	if g.machine != nil {
+		g.machine.Tick()
+	}
+	g.scheduleSleep(now)
+}
+
+func (g *Group) handlePeerLoss(node directory.NodeID, now time.Duration) {
+	if g.IsLeader() {
+		g.leadership.reportUnreachable(node)
+	} else if g.GetLeader() == node {
+		g.election.handleLeaderLoss(now)
+	}
+}
+
+func (g *Group) handleMessage(m *message, now time.Duration) {
+	g.wakeAt = 0
+	switch control := m.control.(type) {
+	case admissionQuery:
+		g.admission.answerQuery(m.getSender())
+	case admissionReply:
+		g.admission.handleReply(m.getSender(), control)
+	case membershipNotice:
+		g.removal.handleNotice(m.getSender(), control)
+	default:
+		if !g.IsAdmitted() {
+			g.admission.addWitness(m.getSender())
+		} else if !g.loop.isStalled {
+			g.handleConsensusMessage(m, now)
+		}
+	}
+}
+
+// handleConsensusMessage handles a message that only an admitted replica may act on.
+func (g *Group) handleConsensusMessage(m *message, now time.Duration) {
+	switch m.kind {
+	case kindRaft:
+		if m.Type == raftpb.MsgApp {
+			g.lastAcknowledged = entryID{}
+		}
+		g.stepRaft(&m.Message, now)
+	case kindCommitNotice:
+		if m.Commit > g.hardState.Commit {
+			g.stepRaft(&m.Message, now)
+		}
+	case kindCommitHint:
+		g.handleCommitHint(m)
+	}
+	switch control := m.control.(type) {
+	case heartbeat:
+		g.handleHeartbeat(m.getSender(), control, now)
+	case heartbeatReply:
+		g.leadership.recordReadiness(m.getSender(), control, now)
+		g.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeatResp, From: m.From, To: m.To, Term: control.term}, now)
+	case checkpointOffer:
+		g.recovery.handleOffer(m.getSender(), control, now)
+	}
+}
+
+func (g *Group) handleHeartbeat(leader directory.ReplicaID, received heartbeat, now time.Duration) {
+	if received.term >= g.hardState.Term {
+		g.truncation.replicatedIndex = received.replicatedIndex
+	}
+	g.stepRaft(&raftpb.Message{
+		Type: raftpb.MsgHeartbeat, From: uint64(leader), To: uint64(g.replicaID),
+		Term: received.term, Commit: received.commitIndex,
+	}, now)
+}
+
+// stepRaft passes the message of a peer to the library, unless a rule of the host forbids that.
+func (g *Group) stepRaft(m *raftpb.Message, now time.Duration) {
+	switch m.Type {
+	case raftpb.MsgApp, raftpb.MsgHeartbeat:
+		if g.checkLeaderMessage(m) {
+			g.election.recordLeaderContact(m.Term, now)
+			g.stepLibrary(m)
+		}
+	case raftpb.MsgPreVote, raftpb.MsgVote:
+		g.election.handleVoteRequest(m, now)
+	case raftpb.MsgTimeoutNow:
+		if g.election.canLead() {
+			g.stepLibrary(m)
+		}
+	default:
+		g.stepLibrary(m)
+	}
+}
+
+// checkLeaderMessage reports whether the library may see m, which is a MsgApp or a MsgHeartbeat.
+func (g *Group) checkLeaderMessage(m *raftpb.Message) bool {
+	// A leader that can send but not receive would otherwise keep postponing the election.
+	if g.leader == 0 && !g.isLive(directory.ReplicaID(m.From)) {
+		return false
+	}
+	if len(m.Entries) > 0 {
+		hasBacklog := g.host.config.Log.GetPendingBytes() > maxAcceptingLogBytes
+		return !hasBacklog && g.truncation.appendedBytes <= maxAcceptingLogBytes
+	}
+	// A heartbeat commits only entries that this replica has acknowledged, so a shorter log has lost some (I10).
+	if m.Type == raftpb.MsgHeartbeat && m.Term >= g.hardState.Term && m.Commit > g.getLastEntry().index {
+		g.host.config.OnRollback(fmt.Errorf("group %d has acknowledged index %d, but its log ends at %d",
+			g.id, m.Commit, g.getLastEntry().index))
+		return false
+	}
+	return true
+}
+
+// stepLibrary passes m to the library, and schedules the handling of its output.
+func (g *Group) stepLibrary(m *raftpb.Message) {
+	// Step fails only for a response from a replica that is no longer a member.
+	_ = g.node.Step(*m)
+	g.markDirty()
+}
+
+// sendRaftMessage sends a message of the library other than an append or a response that waits for the WAL.
+func (g *Group) sendRaftMessage(m *raftpb.Message) {
+	recipient := directory.ReplicaID(m.To)
+	switch m.Type {
+	case raftpb.MsgSnap:
+		g.leadership.offerCheckpoint(m)
+	case raftpb.MsgHeartbeat:
+		replicatedIndex := g.truncation.replicatedIndex
+		g.sendControl(recipient, heartbeat{term: m.Term, commitIndex: m.Commit, replicatedIndex: replicatedIndex})
+	case raftpb.MsgHeartbeatResp:
+		// The heartbeat of commitMembership has no sender.
+		if m.To != raft.None {
+			g.sendHeartbeatReply(recipient, m.Term, g.election.isReadyToLead())
+		}
+	default:
+		g.loop.sendMessage(g.id, kindRaft, m)
+	}
+}
+
+// sendHeartbeatReply answers a heartbeat of term. Any reply also makes leader probe a replica that lacks entries.
+func (g *Group) sendHeartbeatReply(leader directory.ReplicaID, term uint64, isReadyToLead bool) {
+	generation := g.membership.Load().Generation
+	g.sendControl(leader, heartbeatReply{term: term, generation: generation, isReadyToLead: isReadyToLead})
+}
+
+func (g *Group) sendControl(recipient directory.ReplicaID, control controlMessage) {
+	g.loop.sendControl(address{group: g.id, sender: g.replicaID, recipient: recipient}, control)
+}

@@ -1,0 +1,16 @@
+package multiraft
+
+import "time"
+
+// GroupOptions adapts the host to one group. The zero value suits a group whose voters share a region.
+type GroupOptions struct {
+	// SpansRegions selects the timeouts for voters in different regions.
+	SpansRegions bool
+	// SilenceTimeout, unless it is 0, is the silence after which a leader whose node also answers no pings is
+	// forgotten, although that node does not count as lost yet.
+	SilenceTimeout time.Duration
+	// RequiresClusterTime keeps a replica from campaigning while its node has no valid cluster time.
+	RequiresClusterTime bool
+	// HoldsOutput delays the messages and WAL writes that no commit waits for (held_output.go).
+	HoldsOutput bool
+}

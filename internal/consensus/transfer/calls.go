@@ -1,0 +1,63 @@
+package transfer
+
+import (
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/platform/codec"
+)
+
+const maxChunkBytes = 1 << 20
+
+// Operations of a checkpointCall. The values are part of the peer protocol.
+const (
+	// operationOpen leases a checkpoint, and returns the lease ID, the size of the
+	// manifest and its first chunk.
+	operationOpen = iota
+	operationRead
+	operationClose
+	// operationVerify closes the lease, and reports that the copy of a file had a
+	// wrong checksum.
+	operationVerify
+	// operationReadManifest returns the chunk of the manifest at offset.
+	operationReadManifest
+)
+
+// checkpointCall is a request from the receiver of a copy to its source.
+type checkpointCall struct {
+	operation uint64
+	// group, minimum and isMove are those of the Request.
+	group   directory.GroupID
+	minimum Minimum
+	isMove  bool
+	leaseID uint64
+	// fileNumber, offset and size select a chunk.
+	fileNumber, offset, size uint64
+}
+
+func (call checkpointCall) encodePayload() (payload []byte) {
+	fields := []uint64{
+		call.operation, uint64(call.group), call.minimum.Index, uint64(call.minimum.Generation),
+		call.leaseID, call.fileNumber, call.offset, call.size,
+	}
+	for _, field := range fields {
+		payload = codec.AppendUint(payload, field)
+	}
+	return codec.AppendBool(payload, call.isMove)
+}
+
+func decodeCheckpointCall(payload []byte) (checkpointCall, error) {
+	reader := codec.NewReader(payload)
+	call := checkpointCall{
+		operation:  reader.ReadUint(),
+		group:      directory.GroupID(reader.ReadUint()),
+		minimum:    Minimum{Index: reader.ReadUint(), Generation: uint32(reader.ReadUint())},
+		leaseID:    reader.ReadUint(),
+		fileNumber: reader.ReadUint(),
+		offset:     reader.ReadUint(),
+		size:       reader.ReadUint(),
+		isMove:     reader.ReadBool(),
+	}
+	if call.operation > operationReadManifest || call.size > maxChunkBytes {
+		reader.Fail()
+	}
+	return call, reader.Finish()
+}

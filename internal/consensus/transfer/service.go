@@ -1,0 +1,88 @@
+// Package transfer copies the checkpoint of a replica from one node to another.
+//
+// The receiver drives a copy. It leases a checkpoint of the source, which then keeps those files, and reads them in
+// chunks. Every call may be repeated, and a lease ends by itself once its holder makes no progress. The package
+// knows nothing of Raft: its caller decides when a copy is needed, and whether the result may be installed.
+package transfer
+
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+
+	"github.com/muralto/cutline/internal/flow"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/network/peer"
+	"github.com/muralto/cutline/internal/platform/clock"
+	"github.com/muralto/cutline/internal/platform/executor"
+	"github.com/muralto/cutline/internal/platform/filesystem"
+	"github.com/muralto/cutline/internal/storage/checkpoint"
+)
+
+const defaultMoveBytesPerSecond = 32 << 20
+
+// Config holds the dependencies of a Service.
+type Config struct {
+	FS       filesystem.FS
+	Endpoint *peer.Endpoint
+	Clock    clock.Clock
+	// Workers read and write the files.
+	Workers executor.Executor
+	// Background paces the copies for moves, at both ends.
+	Background *flow.Throttle
+	// MoveBytesPerSecond limits all copies for moves into this node together; 0 selects the default.
+	MoveBytesPerSecond int64
+	// GetReplica returns the local replica of a group, or nil. Its results for one replica must be equal.
+	GetReplica func(directory.GroupID) Replica
+}
+
+// Minimum is the oldest checkpoint that a receiver can use.
+type Minimum struct {
+	Index uint64
+	// Generation is that of the membership. A replica thereby never applies an entry from before it was added.
+	Generation uint32
+}
+
+// Replica is the owner of a checkpoint that peers may copy. Its methods are safe for concurrent use.
+type Replica interface {
+	// AcquireCheckpoint calls done with the current checkpoint, which the caller must release, or with nil if
+	// that does not satisfy minimum. done must not block.
+	AcquireCheckpoint(minimum Minimum, done func(*checkpoint.Version))
+	// RetainLog asks for the entries that follow the checkpoint to be kept until the given elapsed time.
+	RetainLog(until time.Duration)
+	// ReportCorruption reports that a file of the checkpoint is damaged.
+	ReportCorruption(err error)
+}
+
+// Service serves the checkpoints of one node, and fetches those of its peers. It is safe for concurrent use.
+type Service struct {
+	config     Config
+	source     source
+	movePacer  pacer
+	movedBytes atomic.Uint64
+}
+
+// NewService registers with config.Endpoint.
+func NewService(config Config) *Service {
+	config.MoveBytesPerSecond = cmp.Or(config.MoveBytesPerSecond, defaultMoveBytesPerSecond)
+	service := &Service{config: config}
+	service.source.config = &service.config
+	config.Endpoint.Serve(peer.MethodCheckpoint, service.source.handleCall)
+	return service
+}
+
+// Start begins to expire leases.
+func (s *Service) Start() { executor.Repeat(s.config.Workers, leaseTimeout/2, s.source.expireLeases) }
+
+// GetMovedBytes returns the bytes that this node has received for requests with IsMove.
+func (s *Service) GetMovedBytes() uint64 { return s.movedBytes.Load() }
+
+// admitCopy calls start once byteCount bytes of a copy are due. Only a move is background work. Any other copy
+// restores a missing voter, and at the floor of the throttle its group would lack that voter throughout an overload.
+func (c *Config) admitCopy(isMove bool, byteCount int, start func()) {
+	if isMove {
+		c.Background.AdmitWork(byteCount, start)
+	} else {
+		start()
+	}
+}

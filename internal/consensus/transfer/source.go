@@ -1,0 +1,158 @@
+package transfer
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/storage/checkpoint"
+)
+
+const (
+	// maxLeaseCount bounds the concurrent copies from one node.
+	maxLeaseCount = 4
+	// leaseTimeout ends a copy that makes no progress.
+	leaseTimeout = 10 * time.Second
+	// maxLoadTime is how long the log is kept for a peer that loads its copy and catches up.
+	maxLoadTime = 30 * time.Second
+)
+
+// source serves the checkpoints of this node to peers that copy them.
+type source struct {
+	config *Config
+	// mutex is held during file reads, so it is taken only on workers.
+	mutex      sync.Mutex
+	leases     []*lease
+	leaseCount uint64
+}
+
+// lease keeps the files of a checkpoint while one peer copies them.
+type lease struct {
+	id        uint64
+	holder    directory.NodeID
+	replica   Replica
+	version   *checkpoint.Version
+	expiresAt time.Duration
+	// manifest is the encoded version.Manifest. It can exceed the size limit of a message.
+	manifest []byte
+}
+
+func (l *lease) getManifestChunk(offset uint64) []byte {
+	rest := l.manifest[min(offset, uint64(len(l.manifest))):]
+	return rest[:min(len(rest), maxChunkBytes)]
+}
+
+func (s *source) handleCall(from directory.NodeID, payload []byte, respond func([]byte, error)) {
+	call, err := decodeCheckpointCall(payload)
+	switch {
+	case err != nil:
+		respond(nil, err)
+	case call.operation == operationOpen:
+		s.handleOpen(from, call, respond)
+	default:
+		s.config.admitCopy(call.isMove, int(call.size), func() {
+			s.config.Workers.Post(func() { respond(s.useLease(call)) })
+		})
+	}
+}
+
+func (s *source) handleOpen(holder directory.NodeID, call checkpointCall, respond func([]byte, error)) {
+	replica := s.config.GetReplica(call.group)
+	if replica == nil {
+		respond(nil, fmt.Errorf("group %d has no replica here", call.group))
+		return
+	}
+	replica.AcquireCheckpoint(call.minimum, func(version *checkpoint.Version) {
+		if version == nil {
+			err := fmt.Errorf("group %d has no checkpoint at or above index %d yet", call.group, call.minimum.Index)
+			respond(nil, err)
+			return
+		}
+		opened := &lease{holder: holder, replica: replica, version: version}
+		s.config.Workers.Post(func() { respond(s.openLease(opened)) })
+	})
+}
+
+func (s *source) openLease(opened *lease) ([]byte, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	// A repeated request gets the lease of the first.
+	index := slices.IndexFunc(s.leases, func(held *lease) bool {
+		return held.holder == opened.holder && held.replica == opened.replica
+	})
+	if index >= 0 {
+		if held := s.leases[index]; held.version.Manifest.Index == opened.version.Manifest.Index {
+			opened.version.Release()
+			return s.describeLease(held), nil
+		}
+		s.releaseLease(index)
+	}
+	if len(s.leases) >= maxLeaseCount {
+		opened.version.Release()
+		return nil, fmt.Errorf("%d copies are already running", len(s.leases))
+	}
+	s.leaseCount++
+	opened.id = s.config.Endpoint.GetStartID() + s.leaseCount
+	opened.manifest = opened.version.Manifest.Encode()
+	s.leases = append(s.leases, opened)
+	return s.describeLease(opened), nil
+}
+
+func (s *source) renewLease(held *lease) {
+	now := s.config.Clock.GetElapsed()
+	held.expiresAt = now + leaseTimeout
+	held.replica.RetainLog(now + maxLoadTime)
+}
+
+func (s *source) describeLease(held *lease) []byte {
+	s.renewLease(held)
+	response := codec.AppendUint(nil, held.id)
+	response = codec.AppendUint(response, uint64(len(held.manifest)))
+	return append(response, held.getManifestChunk(0)...)
+}
+
+func (s *source) useLease(call checkpointCall) (chunk []byte, err error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index := slices.IndexFunc(s.leases, func(held *lease) bool { return held.id == call.leaseID })
+	if index < 0 {
+		return nil, fmt.Errorf("lease %d has ended", call.leaseID)
+	}
+	held := s.leases[index]
+	s.renewLease(held)
+	switch call.operation {
+	case operationReadManifest:
+		return held.getManifestChunk(call.offset), nil
+	case operationRead:
+		chunk = make([]byte, call.size)
+		err = held.version.ReadFileAt(call.fileNumber, chunk, int64(call.offset))
+	case operationVerify:
+		err = held.version.VerifyFile(call.fileNumber)
+	}
+	if errors.Is(err, codec.ErrCorrupt) {
+		held.replica.ReportCorruption(err)
+	}
+	if call.operation != operationRead {
+		s.releaseLease(index)
+	}
+	return chunk, err
+}
+
+func (s *source) releaseLease(index int) {
+	s.leases[index].version.Release()
+	s.leases = slices.Delete(s.leases, index, index+1)
+}
+
+func (s *source) expireLeases() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for index := len(s.leases) - 1; index >= 0; index-- {
+		if s.config.Clock.GetElapsed() >= s.leases[index].expiresAt {
+			s.releaseLease(index)
+		}
+	}
+}

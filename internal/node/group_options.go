@@ -1,0 +1,27 @@
+package node
+
+import (
+	"time"
+
+	"github.com/muralto/cutline/internal/consensus/multiraft"
+	"github.com/muralto/cutline/internal/model/directory"
+)
+
+// rootSilenceTimeout covers the interval of heartbeats and one retransmission. It is below the
+// timeout of a remote peer, because all cuts wait for the election.
+const rootSilenceTimeout = 700 * time.Millisecond
+
+// getGroupOptions implements multiraft.Config.GetOptions.
+func getGroupOptions(group directory.GroupID) multiraft.GroupOptions {
+	if group != directory.RootGroupID {
+		return multiraft.GroupOptions{}
+	}
+	return multiraft.GroupOptions{
+		SpansRegions:   true,
+		SilenceTimeout: rootSilenceTimeout,
+		// A root voter can have a majority but no regional peer to validate its clock. It
+		// could then propose nothing, and would keep the leadership from those that can.
+		RequiresClusterTime: true,
+		HoldsOutput:         true,
+	}
+}
