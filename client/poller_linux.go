@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/muralto/cutline/internal/network/frames"
+	"github.com/muralto/cutline/internal/network/socket"
 )
 
 // A process with many Clients, such as a load generator, would spend most of its time on
@@ -29,7 +30,7 @@ type pollerPool struct {
 
 	mutex                  sync.Mutex
 	openCount, polledCount int
-	pollers                []*frames.Poller
+	pollers                []*socket.Poller
 	stopPollers            []context.CancelFunc
 }
 
@@ -38,7 +39,7 @@ var sharedPollers = pollerPool{startTime: time.Now()}
 func (p *pollerPool) getElapsed() time.Duration { return time.Since(p.startTime) }
 
 // addConnection counts a connection until ctx ends, and returns its poller or nil.
-func (p *pollerPool) addConnection(ctx context.Context) *frames.Poller {
+func (p *pollerPool) addConnection(ctx context.Context) *socket.Poller {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	context.AfterFunc(ctx, p.removeConnection)
@@ -47,7 +48,7 @@ func (p *pollerPool) addConnection(ctx context.Context) *frames.Poller {
 	}
 	if len(p.pollers) < runtime.GOMAXPROCS(0) {
 		running, stop := context.WithCancel(context.Background())
-		started, err := frames.StartPoller(running, frames.PollerConfig{
+		started, err := socket.StartPoller(running, socket.PollerConfig{
 			GetElapsed: p.getElapsed, Interval: pollInterval,
 			IsLoaded: func(activeCount int) bool { return activeCount >= minPacedConnections },
 		})
@@ -77,7 +78,7 @@ func (p *pollerPool) removeConnection() {
 // polledTransport sends frames on a socket that a shared poller reads.
 type polledTransport struct {
 	ctx         context.Context
-	socket      *frames.Socket
+	socket      *socket.Socket
 	parser      *frames.Parser
 	handleTimer func()
 	// timerAt is a time of sharedPollers, or 0.

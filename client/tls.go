@@ -9,6 +9,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/network/frames"
+	"github.com/muralto/cutline/internal/network/socket"
 	"github.com/muralto/cutline/internal/platform/certificates"
 )
 
@@ -17,14 +18,14 @@ type TLSFiles = certificates.Files
 
 // dialFrames connects to address, with TLS unless store is nil.
 func dialFrames(ctx context.Context, address string, store *certificates.Store) (net.Conn, error) {
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", address)
+	plain, err := new(net.Dialer).DialContext(ctx, "tcp", address)
 	if err != nil || store == nil {
-		return socket, err
+		return plain, err
 	}
 	_ = store.Reload() // The previous files stay in use.
-	secured, err := frames.StartTLS(ctx, socket, tls.Client, store.NewClientConfig(address, "", frames.Protocol))
+	secured, err := socket.StartTLS(ctx, plain, tls.Client, store.NewClientConfig(address, "", frames.Protocol))
 	if err != nil {
-		return nil, errors.Join(err, socket.Close())
+		return nil, errors.Join(err, plain.Close())
 	}
 	return secured, nil
 }

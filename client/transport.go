@@ -9,6 +9,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/network/frames"
+	"github.com/muralto/cutline/internal/network/socket"
 	"github.com/muralto/cutline/internal/platform/certificates"
 )
 
@@ -55,18 +56,18 @@ func (t runtimeTimer) stopTimer()                   { t.timer.Stop() }
 type frameTransport struct {
 	runtimeTimer
 	socket net.Conn
-	writer *frames.NonBlockingWriter
+	writer *socket.NonBlockingWriter
 }
 
 func openFrameTransport(ctx context.Context, address string, store *certificates.Store, handleTimer func()) (transport, error) {
-	socket, err := dialFrames(ctx, address, store)
+	plain, err := dialFrames(ctx, address, store)
 	if err != nil {
 		return nil, err
 	}
-	opened := openPolledTransport(ctx, socket, handleTimer)
+	opened := openPolledTransport(ctx, plain, handleTimer)
 	if opened == nil {
-		context.AfterFunc(ctx, func() { _ = socket.Close() }) // Unanswered operations are retried.
-		opened = &frameTransport{newRuntimeTimer(handleTimer), socket, frames.NewNonBlockingWriter(socket)}
+		context.AfterFunc(ctx, func() { _ = plain.Close() }) // Unanswered operations are retried.
+		opened = &frameTransport{newRuntimeTimer(handleTimer), plain, socket.NewNonBlockingWriter(plain)}
 	}
 	opened.sendFrame([]byte(frames.Preface))
 	return opened, nil
@@ -81,7 +82,7 @@ func (t *frameTransport) trySend(frame []byte) []byte { return t.writer.WriteAva
 func (t *frameTransport) sendFrame(frame []byte) {
 	if _, err := t.socket.Write(frame); err != nil {
 		// Nothing may follow a partial frame. Responses that have arrived are still read.
-		_ = frames.GetSocket(t.socket).(*net.TCPConn).CloseWrite()
+		_ = socket.GetSocket(t.socket).(*net.TCPConn).CloseWrite()
 	}
 }
 

@@ -82,6 +82,8 @@ type Config struct {
 	// Identity must match the directory's description of the node, except in its feature level.
 	Identity  *cutlinev1.NodeIdentity
 	Executors executor.Factory
+	// Loops carry the requests. If it is empty, the node creates them for CoreCount.
+	Loops     executor.LoopSet
 	Clock     clock.Source
 	Network   transport.Network
 	Random    *rand.Rand
@@ -104,6 +106,7 @@ type Config struct {
 // Node is a running node. Its exported fields and methods are safe for concurrent
 // use once Config.OnReady has run.
 type Node struct {
+	Loops    executor.LoopSet
 	Gateway  *gateway.Gateway
 	Root     *root.Client
 	Host     *multiraft.Host
@@ -142,7 +145,10 @@ type Node struct {
 // stop the executors and the network; then call Close if there is a Node.
 func Start(config Config) (*Node, error) {
 	config.Tuning.LogTargetBytes = cmp.Or(config.Tuning.LogTargetBytes, defaultLogTargetBytes)
-	n := &Node{config: config, reporting: make(map[directory.GroupID]bool)}
+	if len(config.Loops.Consensus) == 0 {
+		config.Loops = executor.NewLoopSet(config.Executors, config.CoreCount)
+	}
+	n := &Node{Loops: config.Loops, config: config, reporting: make(map[directory.GroupID]bool)}
 	n.splitReports = make(map[directory.GroupID]*splitReport)
 	err := n.recoverState()
 	if errors.Is(err, codec.ErrCorrupt) {
@@ -203,7 +209,7 @@ func (n *Node) recoverState() error {
 		Self:       self.ID, Network: config.Network, Clock: n.clock, Loop: config.Executors.NewExecutor("peer", 1), Logger: config.Logger,
 		Starts: n.record.Starts, Witnessed: n.record.Witnessed, GetSyncedSequence: n.log.GetSyncedSequence,
 		IsStalled: n.isStalled, OnRollback: n.reportDataLoss, OnDirectory: n.acceptDirectory, DefersStamps: true,
-		SyncLatency: n.log.GetLatency(),
+		SyncLatency: n.log.GetLatency(), Loops: n.Loops,
 	}, current)
 	return n.assembleComponents(records)
 }
@@ -214,7 +220,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 	n.controlLoop, n.diskLoop = executors.NewExecutor("control", 1), executors.NewExecutor("disk", 1)
 	workerCount := max(1, config.CoreCount/4)
 	flushWorkers, readWorkers := executors.NewExecutor(FlushExecutor, workerCount+1), executors.NewExecutor(ReadExecutor, workerCount+1)
-	loops := make([]executor.Executor, min(max(1, config.CoreCount/2), 16))
+	loops := make([]executor.Executor, len(n.Loops.Consensus))
 	n.Replicas = replica.NewManager(replica.Config{
 		Clock: n.clock, FlushWorkers: flushWorkers, MergeWorkers: executors.NewExecutor(MergeExecutor, workerCount), ReadWorkers: readWorkers,
 		Logger: config.Logger, CheckGrowth: n.checkGrowth, FlushBytes: tuning.FlushBytes, FlushInterval: tuning.FlushInterval, PageBytes: tuning.PageBytes,
@@ -234,7 +240,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 	})
 	n.Root = root.NewClient(root.ClientConfig{Endpoint: n.endpoint, Clock: n.clock, Loop: n.controlLoop, Random: n.newRandom(), GetDirectory: n.GetDirectory})
 	for index := range loops {
-		loops[index] = executors.NewExecutor("raft", 1)
+		loops[index] = n.Loops.Consensus[index]
 	}
 	n.Host, err = multiraft.NewHost(multiraft.Config{
 		Background: n.Background,

@@ -132,6 +132,9 @@ type instance struct {
 	identity *cutlinev1.NodeIdentity
 	disk     *node.Disk
 	limiters *portLimiters
+	// loops belong to executors. They exist before the node, because the API uses them from the start.
+	executors executor.Goroutines
+	loops     executor.LoopSet
 	// guard is nil without TLS.
 	guard *access.Guard
 	// running is set while the node accepts requests.
@@ -145,6 +148,9 @@ func (i *instance) runInstance(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	i.executors.StartWorker = startWorker
+	i.loops = executor.NewLoopSet(&i.executors, reserveProcessors())
+	defer i.executors.RequestStop()
 	enrollment := newEnrollment(i)
 	api := grpcapi.NewGuardedServer(enrollment, reserveProcessors(), i.guard)
 	failures := make(chan error, 2)
@@ -185,9 +191,9 @@ func (i *instance) runNode(
 	if err != nil {
 		return err
 	}
-	executors := executor.Goroutines{StartWorker: startWorker}
 	started, err := node.Start(node.Config{
-		Disk: i.disk, Identity: i.identity, Executors: &executors, Clock: clock.System{}, Network: network, Random: newRandom(),
+		Disk: i.disk, Identity: i.identity, Executors: &i.executors, Loops: i.loops,
+		Clock: clock.System{}, Network: network, Random: newRandom(),
 		Logger: i.options.Logger, CoreCount: reserveProcessors(), Budgets: budgets,
 		AcceptedTime: i.options.AcceptedTime,
 		Tuning: node.Tuning{
@@ -205,7 +211,7 @@ func (i *instance) runNode(
 		OnFailure: func(err error) { failures <- err },
 	})
 	if err != nil {
-		executors.Stop()
+		i.executors.Stop()
 		return err
 	}
 	select {
@@ -226,7 +232,7 @@ func (i *instance) runNode(
 	}
 	stopped := make(chan struct{})
 	go func() {
-		executors.Stop()
+		i.executors.Stop()
 		close(stopped)
 	}()
 	select {

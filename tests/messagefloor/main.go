@@ -16,7 +16,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/muralto/cutline/internal/network/frames"
+	"github.com/muralto/cutline/internal/network/socket"
 	"github.com/muralto/cutline/internal/platform/clock"
 )
 
@@ -132,14 +132,14 @@ func runLeader() (err error) {
 }
 
 // acceptPeers makes all senders but the first quiet.
-func acceptPeers(listener net.Listener) (senders []*frames.ReadSocket, followers []*frames.NonBlockingWriter, _ error) {
+func acceptPeers(listener net.Listener) (senders []*socket.ReadSocket, followers []*socket.NonBlockingWriter, _ error) {
 	for index := range senderCount + followerCount {
 		connection, err := listener.Accept()
 		if err == nil && index < senderCount {
-			senders = append(senders, frames.NewReadSocket(connection))
+			senders = append(senders, socket.NewReadSocket(connection))
 			err = senders[index].SetQuiet(index > 0)
 		} else if err == nil {
-			followers = append(followers, frames.NewNonBlockingWriter(connection))
+			followers = append(followers, socket.NewNonBlockingWriter(connection))
 		}
 		if err != nil {
 			return nil, nil, err

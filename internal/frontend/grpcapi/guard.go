@@ -16,6 +16,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/frontend/access"
 	"github.com/muralto/cutline/internal/network/frames"
+	"github.com/muralto/cutline/internal/network/socket"
 )
 
 // This file authenticates connections, and enforces the table in permissions.go.
@@ -40,7 +41,7 @@ func (s *Server) openCaller(ctx context.Context, connection net.Conn) (*access.C
 	if s.guard == nil {
 		return nil, nil
 	}
-	secured, isTLS := connection.(*frames.TLSConn)
+	secured, isTLS := connection.(*socket.TLSConn)
 	if !isTLS {
 		return nil, errNoCaller
 	}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/muralto/cutline/internal/frontend/access"
 	"github.com/muralto/cutline/internal/network/frames"
+	"github.com/muralto/cutline/internal/network/socket"
 )
 
 const (
@@ -24,7 +25,7 @@ const (
 
 // poller executes the operations that one round has read from all its connections together.
 type poller struct {
-	*frames.Poller
+	*socket.Poller
 	dispatcher *dispatcher
 	// activeCount is the number of its connections that have sent an operation. It requires pollerSet.mutex.
 	activeCount int
@@ -91,7 +92,7 @@ func (p *pollerSet) selectPoller(server *Server) *poller {
 	defer p.mutex.Unlock()
 	if len(p.pollers) < max(1, server.coreCount/coresPerPoller) {
 		shared := newDispatcher(backend.Keys)
-		started, err := frames.StartPoller(server.closing, frames.PollerConfig{
+		started, err := socket.StartPoller(server.closing, socket.PollerConfig{
 			GetElapsed: server.getElapsed, FinishReads: shared.executeOperations, Interval: pollInterval, KeepsThread: true,
 			GetCongestedInterval: backend.GetPollInterval,
 			IsLoaded: func(activeCount int) bool {
@@ -115,9 +116,9 @@ type polledConnection struct {
 	server  *Server
 	pollers *pollerSet
 	poller  *poller
-	socket  *frames.Socket
+	socket  *socket.Socket
 	// notified is socket, from its first update on.
-	notified atomic.Pointer[frames.Socket]
+	notified atomic.Pointer[socket.Socket]
 	caller   *access.Caller
 	// countedBy is set by the first operation, and move from then until that poller serves the socket.
 	countedBy *poller
@@ -225,7 +226,7 @@ func (c *polledConnection) Update(now time.Duration) time.Duration {
 
 // writeFrames leaves unwritten not empty if the socket is full.
 func (c *polledConnection) writeFrames(now time.Duration) (retryAt time.Duration, err error) {
-	for range frames.MaxTransfersPerRound {
+	for range socket.MaxTransfersPerRound {
 		if len(c.unwritten) == 0 {
 			if retryAt = c.takeFrame(now); len(c.unwritten) == 0 {
 				return retryAt, nil

@@ -13,6 +13,9 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
 
+// Protocol is the application protocol (ALPN) that selects frames within TLS.
+const Protocol = "cutline/1"
+
 const (
 	// Preface starts a connection. Its first byte differs from that of HTTP/2 and TLS.
 	Preface = "CUTLINE1"

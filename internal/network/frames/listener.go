@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/muralto/cutline/internal/network/connlimit"
+	"github.com/muralto/cutline/internal/network/socket"
 )
 
 const (
@@ -97,7 +98,7 @@ func (l *splitListener) routeConnection(socket net.Conn) {
 }
 
 func peekByte(connection net.Conn) (byte, error) {
-	raw, err := getRawConnection(connection)
+	raw, err := socket.GetRawConnection(connection)
 	if err != nil {
 		return 0, err
 	}
@@ -114,15 +115,6 @@ func peekByte(connection net.Conn) (byte, error) {
 		err = io.EOF
 	}
 	return buffer[0], err
-}
-
-// getRawConnection returns the socket of connection, or an error if it has none.
-func getRawConnection(connection net.Conn) (syscall.RawConn, error) {
-	socket, isSocket := GetSocket(connection).(syscall.Conn)
-	if !isSocket {
-		return nil, errors.ErrUnsupported
-	}
-	return socket.SyscallConn()
 }
 
 func (l *splitListener) Accept() (net.Conn, error) {

@@ -11,54 +11,39 @@ import (
 	"testing"
 	"time"
 
+	"github.com/muralto/cutline/internal/network/socket"
 	"github.com/muralto/cutline/internal/platform/certificates"
 	"github.com/muralto/cutline/internal/platform/certificates/certtest"
+	"github.com/muralto/cutline/internal/platform/executor"
 )
 
 // echoHandler returns its input, and reads only while it has nothing to write.
-type echoHandler struct {
-	socket             *Socket
-	unwritten, pending []byte
-	hasReadEOF         bool
+type echoHandler struct{ stream socket.Stream }
+
+func (h echoHandler) HandleInput(data []byte) int {
+	if h.stream.Write(data) != nil {
+		h.stream.Close()
+	}
+	h.stream.SetReading(h.stream.GetUnsentBytes() == 0)
+	return len(data)
 }
 
-func (h *echoHandler) HandleInput(data []byte) bool {
-	h.pending, h.hasReadEOF = append(h.pending, data...), len(data) == 0
-	return false
-}
+func (h echoHandler) HandleDrained() { h.stream.SetReading(true) }
 
-func (h *echoHandler) Update(now time.Duration) time.Duration {
-	if len(h.unwritten) == 0 {
-		h.unwritten, h.pending = h.pending, nil
-	}
-	var err error
-	if len(h.unwritten) > 0 {
-		h.unwritten, err = h.socket.WriteAvailable(h.unwritten)
-	}
-	isWriting := len(h.unwritten)+len(h.pending) > 0
-	if err != nil || h.hasReadEOF && !isWriting {
-		h.socket.Detach(err)
-	} else {
-		h.socket.Watch(!isWriting, isWriting)
-	}
-	return 0
-}
+func (h echoHandler) HandleEnd(error) { h.stream.Close() }
 
 // startEchoServer returns the address of a polled TLS server, and the configuration of a client.
 func startEchoServer(t *testing.T) (string, *tls.Config) {
 	authority := certtest.NewAuthority(t)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	authority.Require(nil, err)
-	startTime := time.Now()
-	poller, err := StartPoller(t.Context(), PollerConfig{
-		GetElapsed: func() time.Duration { return time.Since(startTime) }, IsLoaded: func(int) bool { return false },
-	})
-	authority.Require(nil, err)
+	executors := new(executor.Goroutines)
+	t.Cleanup(executors.Stop)
+	loop := executors.NewLoop("echo")
 	split := SplitTLSListener(listener, authority.IssueStore(certificates.RoleNode, "n1").NewServerConfig(Protocol), func(connection net.Conn) {
-		_ = GetSocket(connection).(*net.TCPConn).SetWriteBuffer(64 << 10) // A larger buffer only tests less.
-		if socket, err := poller.TakeSocket(connection); err == nil {
-			_ = socket.Serve(&echoHandler{socket: socket})
-			socket.Close()
+		_ = socket.GetSocket(connection).(*net.TCPConn).SetWriteBuffer(64 << 10) // A larger buffer only tests less.
+		if stream, err := socket.Take(connection); err == nil {
+			loop.Post(func() { _ = stream.Attach(loop, echoHandler{stream}) }) // The client sees a failure.
 		}
 	}, func(net.Addr, error) {})
 	t.Cleanup(func() { _ = split.Close() })
@@ -80,16 +65,16 @@ func dialSocket(t *testing.T, address string) *net.TCPConn {
 
 func TestTLSWritesContinueOnFullSockets(t *testing.T) {
 	address, config := startEchoServer(t)
-	socket := dialSocket(t, address)
-	secured, err := StartTLS(context.Background(), socket, tls.Client, config)
-	if err = errors.Join(err, socket.SetWriteBuffer(64<<10)); err != nil {
+	plain := dialSocket(t, address)
+	secured, err := socket.StartTLS(context.Background(), plain, tls.Client, config)
+	if err = errors.Join(err, plain.SetWriteBuffer(64<<10)); err != nil {
 		t.Fatal(err)
 	}
 	sent := make([]byte, 16<<20)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(sent)
 	isFull := make(chan struct{})
 	go func() {
-		random, writer, remainderCount := rand.New(rand.NewPCG(1, 1)), NewNonBlockingWriter(secured), 0
+		random, writer, remainderCount := rand.New(rand.NewPCG(1, 1)), socket.NewNonBlockingWriter(secured), 0
 		for rest := sent; len(rest) > 0; {
 			length := min(len(rest), 1+random.IntN(1<<random.IntN(20)))
 			if remainder := writer.WriteAvailable(rest[:length]); len(remainder) > 0 {
@@ -100,7 +85,7 @@ func TestTLSWritesContinueOnFullSockets(t *testing.T) {
 			}
 			rest = rest[length:]
 		}
-		_ = socket.CloseWrite()
+		_ = plain.CloseWrite()
 	}()
 	<-isFull
 	if received, err := io.ReadAll(secured); err != nil || !bytes.Equal(received, sent) {
@@ -124,7 +109,7 @@ func (c *scriptedConn) Write(data []byte) (int, error) {
 	return len(data), nil
 }
 
-func TestPollerReadsRecordsHoweverTheyArrive(t *testing.T) {
+func TestLoopReadsRecordsHoweverTheyArrive(t *testing.T) {
 	address, config := startEchoServer(t)
 	for _, variant := range []struct {
 		name       string

@@ -11,14 +11,10 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/network/socket"
 )
 
-const (
-	handshakeTimeout = 10 * time.Second
-	// rejectionLinger is how long a rejected connection is read. Closing it with unread data
-	// would reset it, which can discard the reason.
-	rejectionLinger = time.Second
-)
+const handshakeTimeout = 10 * time.Second
 
 var errTLSRequired = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAUTHENTICATED,
 	"the node requires mutual TLS (--tls-ca, --tls-cert and --tls-key), but the client does not use it")
@@ -27,32 +23,25 @@ var errTLSRequired = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAUTHENTIC
 // Each is a *TLSConn, and Protocol selects frames. onRejection sees all other connections,
 // except those that the client closes during the handshake, as a short-lived command does.
 func SplitTLSListener(listener net.Listener, config *tls.Config, serveFrames func(net.Conn), onRejection func(net.Addr, error)) net.Listener {
-	return startSplitListener(listener, serveFrames, func(ctx context.Context, socket net.Conn, firstByte byte) (net.Conn, bool) {
-		secured, err := acceptTLS(ctx, socket, firstByte, config)
+	return startSplitListener(listener, serveFrames, func(ctx context.Context, plain net.Conn, firstByte byte) (net.Conn, bool) {
+		secured, err := acceptTLS(ctx, plain, firstByte, config)
 		if err != nil {
 			if !errors.Is(err, io.EOF) {
-				onRejection(socket.RemoteAddr(), err)
+				onRejection(plain.RemoteAddr(), err)
 			}
-			DiscardInput(socket)
+			socket.DiscardInput(plain)
 			return nil, false
 		}
 		return secured, secured.GetState().NegotiatedProtocol == Protocol
 	})
 }
 
-func acceptTLS(ctx context.Context, socket net.Conn, firstByte byte, config *tls.Config) (*TLSConn, error) {
+func acceptTLS(ctx context.Context, plain net.Conn, firstByte byte, config *tls.Config) (*socket.TLSConn, error) {
 	if firstByte == Preface[0] {
-		_, _ = socket.Write(EncodeError(errTLSRequired)) // The connection is closed in any case.
+		_, _ = plain.Write(EncodeError(errTLSRequired)) // The connection is closed in any case.
 		return nil, errTLSRequired
 	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	return StartTLS(ctx, socket, tls.Server, config)
-}
-
-// DiscardInput lets the other side of a rejected socket read the reason before it is closed.
-func DiscardInput(socket net.Conn) {
-	if halfCloser, isTCP := socket.(interface{ CloseWrite() error }); isTCP && halfCloser.CloseWrite() == nil && socket.SetReadDeadline(time.Now().Add(rejectionLinger)) == nil {
-		_, _ = io.CopyN(io.Discard, socket, maxReadBytes)
-	}
+	return socket.StartTLS(ctx, plain, tls.Server, config)
 }

@@ -26,49 +26,6 @@ import (
 	"github.com/muralto/cutline/internal/platform/latency"
 )
 
-// Kind is the type of a one-way message.
-type Kind uint8
-
-// The values are part of the peer protocol.
-const (
-	kindChallenge Kind = iota
-	kindProof
-	kindPing
-	kindPong
-	kindRequest
-	kindResponse
-	kindDirectory
-	KindGroup
-	KindReadProbes
-	KindReadReplies
-	KindForward
-	KindForwardReply
-	KindNodeReport
-	KindRegionSummary
-	KindRootLeader
-	KindRootRoundTrips
-	KindGets
-	KindGetResults
-	kindStamp
-	kindStampQuery
-	kindStampReply
-	KindVotes
-	kindCount
-)
-
-func (k Kind) getLane() transport.Lane {
-	switch k {
-	case KindGroup, KindReadProbes, KindReadReplies:
-		return transport.LaneControl
-	case KindForwardReply, KindGetResults:
-		return transport.LaneReply
-	case KindForward, KindGets:
-		return transport.LaneClient
-	default:
-		return transport.LaneLiveness
-	}
-}
-
 const (
 	tickInterval = 50 * time.Millisecond
 	// headerBytes covers the kind and the Stamp of the sender.
@@ -81,7 +38,9 @@ type Config struct {
 	Network transport.Network
 	Clock   *clock.Cluster
 	Loop    executor.Executor
-	Logger  *slog.Logger
+	// Loops each get a Port.
+	Loops  executor.LoopSet
+	Logger *slog.Logger
 	// Starts lists the starts of this disk, oldest first, each with its final
 	// sequence. The last one is the current start, and must be durable.
 	Starts []Stamp
@@ -108,6 +67,7 @@ type Config struct {
 type Endpoint struct {
 	config        Config
 	subscribers   [kindCount]func(directory.NodeID, []byte)
+	ports         [roleCount][]*Port
 	lossListeners []func(directory.NodeID)
 	directory     atomic.Pointer[directory.Directory]
 	// peers is replaced, never modified, under peersMutex.
@@ -166,6 +126,8 @@ func NewEndpoint(config Config, initial *directory.Directory) *Endpoint {
 	e.Subscribe(kindPong, e.handlePong)
 	e.Subscribe(kindRequest, e.handleRequest)
 	e.Subscribe(kindResponse, e.handleResponse)
+	e.addPorts(RoleConsensus, config.Loops.Consensus)
+	e.addPorts(RoleClient, config.Loops.Client)
 	e.SetDirectory(initial)
 	return e
 }

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/muralto/cutline/internal/network/frames"
+	"github.com/muralto/cutline/internal/network/socket"
 	"github.com/muralto/cutline/internal/platform/clock"
 )
 
@@ -85,8 +85,8 @@ func (d *deferral) runRounds() {
 }
 
 func releaseSockets(sockets []*inboundSocket, isInRound bool) {
-	for _, socket := range sockets {
-		socket.released <- isInRound
+	for _, plain := range sockets {
+		plain.released <- isInRound
 	}
 	clear(sockets)
 }
@@ -94,7 +94,7 @@ func releaseSockets(sockets []*inboundSocket, isInRound bool) {
 // inboundSocket is an accepted socket. Its fields belong to the goroutine that reads it, which
 // has delivered all complete frames whenever it calls Read, and which calls finishRound last.
 type inboundSocket struct {
-	*frames.ReadSocket
+	*socket.ReadSocket
 	// deferral is nil unless the socket brings control messages from another region.
 	deferral *deferral
 	// released ends the wait for a round, with false if the rounds have ended.

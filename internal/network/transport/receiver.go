@@ -10,7 +10,7 @@ import (
 
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/network/connlimit"
-	"github.com/muralto/cutline/internal/network/frames"
+	"github.com/muralto/cutline/internal/network/socket"
 	"github.com/muralto/cutline/internal/platform/codec"
 )
 
@@ -43,13 +43,13 @@ func (t *TCP) acceptConnections() {
 
 func (t *TCP) serveConnection(accepted net.Conn) {
 	defer func() { _ = accepted.Close() }()
-	socket := connlimit.UnwrapSocket(accepted)
+	plain := connlimit.UnwrapSocket(accepted)
 	ctx, cancel := context.WithCancel(t.ctx)
 	defer cancel()
-	closeOnCancel(ctx, socket)
-	t.configureSocket(socket)
+	closeOnCancel(ctx, plain)
+	t.configureSocket(plain)
 	var offer hello
-	inbound := &inboundSocket{ReadSocket: frames.NewReadSocket(socket)}
+	inbound := &inboundSocket{ReadSocket: socket.NewReadSocket(plain)}
 	defer inbound.finishRound()
 	connection, err := t.startTLS(ctx, inbound, nil)
 	if err == nil {
@@ -61,7 +61,7 @@ func (t *TCP) serveConnection(accepted net.Conn) {
 	if err != nil {
 		// A port probe closes its connection without sending anything.
 		if !errors.Is(err, io.EOF) && t.ctx.Err() == nil {
-			t.logger.logWarning("rejected peer handshake", "address", socket.RemoteAddr().String(), "error", err)
+			t.logger.logWarning("rejected peer handshake", "address", plain.RemoteAddr().String(), "error", err)
 		}
 		return
 	}

@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/muralto/cutline/internal/network/frames"
+	"github.com/muralto/cutline/internal/network/socket"
 )
 
 const (
@@ -48,7 +48,7 @@ type sender struct {
 // directWriter lets enqueue write to a connection. Waking the sender's goroutine instead
 // delays each message until a processor is free.
 type directWriter struct {
-	*frames.NonBlockingWriter
+	*socket.NonBlockingWriter
 	// remainders receives, after a write that did not end the queue, the unwritten bytes.
 	remainders chan []byte
 }
@@ -253,7 +253,7 @@ func (s *sender) writeFrames(ctx context.Context, connection net.Conn) error {
 		cancel(err)
 		_ = connection.Close() // This ends a blocked write.
 	}()
-	writer := &directWriter{NonBlockingWriter: frames.NewNonBlockingWriter(connection), remainders: make(chan []byte, 1)}
+	writer := &directWriter{NonBlockingWriter: socket.NewNonBlockingWriter(connection), remainders: make(chan []byte, 1)}
 	s.setWriter(writer)
 	defer s.setWriter(nil)
 	for ctx.Err() == nil {

@@ -5,20 +5,20 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/muralto/cutline/internal/network/frames"
+	"github.com/muralto/cutline/internal/network/socket"
 )
 
 // setTCPOption sets option to each of values in turn.
 func setTCPOption(connection net.Conn, option int, values ...int) error {
-	socket, isTCP := connection.(*net.TCPConn)
+	plain, isTCP := connection.(*net.TCPConn)
 	if !isTCP {
 		return nil
 	}
-	raw, err := socket.SyscallConn()
+	raw, err := plain.SyscallConn()
 	if err != nil {
 		return err
 	}
-	return frames.SetSocketOption(raw, unix.IPPROTO_TCP, option, values...)
+	return socket.SetSocketOption(raw, unix.IPPROTO_TCP, option, values...)
 }
 
 // setUserTimeout limits how long sent data may remain unacknowledged.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/muralto/cutline/internal/model/directory"
-	"github.com/muralto/cutline/internal/network/frames"
+	"github.com/muralto/cutline/internal/network/socket"
 	"github.com/muralto/cutline/internal/platform/certificates"
 )
 
@@ -27,9 +27,9 @@ const (
 func (t *TCP) EnableTLS(store *certificates.Store) { t.certificates = store }
 
 // startTLS returns socket itself without TLS, and closes it after an error.
-func (t *TCP) startTLS(ctx context.Context, socket net.Conn, destination *peer) (net.Conn, error) {
+func (t *TCP) startTLS(ctx context.Context, plain net.Conn, destination *peer) (net.Conn, error) {
 	if t.certificates == nil {
-		return socket, nil
+		return plain, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
@@ -37,12 +37,12 @@ func (t *TCP) startTLS(ctx context.Context, socket net.Conn, destination *peer) 
 	if destination != nil {
 		role, config = tls.Client, t.certificates.NewClientConfig(destination.address, destination.name)
 	}
-	secured, err := frames.StartTLS(ctx, socket, role, config)
+	secured, err := socket.StartTLS(ctx, plain, role, config)
 	if err != nil {
 		if destination == nil {
-			frames.DiscardInput(socket)
+			socket.DiscardInput(plain)
 		}
-		return nil, errors.Join(fmt.Errorf("TLS handshake (either all nodes use TLS, or none): %w", err), socket.Close())
+		return nil, errors.Join(fmt.Errorf("TLS handshake (either all nodes use TLS, or none): %w", err), plain.Close())
 	}
 	return secured, nil
 }
@@ -51,7 +51,7 @@ func (t *TCP) startTLS(ctx context.Context, socket net.Conn, destination *peer) 
 // Any node's certificate may act as an unknown node, which can only push a directory, so
 // the check is repeated until it isFinal.
 func (t *TCP) checkSource(connection net.Conn, source directory.NodeID) (isFinal bool, err error) {
-	secured, isTLS := connection.(*frames.TLSConn)
+	secured, isTLS := connection.(*socket.TLSConn)
 	if !isTLS {
 		return true, nil
 	}
@@ -67,7 +67,7 @@ func (t *TCP) checkSource(connection net.Conn, source directory.NodeID) (isFinal
 // closeOnceUntrusted closes an accepted connection when its certificate expires, is revoked or
 // loses its authority, unless ctx ends before.
 func (t *TCP) closeOnceUntrusted(ctx context.Context, connection net.Conn) {
-	if secured, isTLS := connection.(*frames.TLSConn); isTLS {
+	if secured, isTLS := connection.(*socket.TLSConn); isTLS {
 		closeOnCancel(t.certificates.WatchPeer(ctx, secured.GetState()), connection)
 	}
 }
@@ -92,7 +92,7 @@ func (t *TCP) getReloadSignal() <-chan struct{} {
 // renewConnection establishes a successor of connection once reloaded is closed or the peer's
 // certificate expires. Waiting for the acceptor to close it would cause elections. It returns
 // nil if ctx ends first, and an error if the peer is no longer trusted.
-func (s *sender) renewConnection(ctx context.Context, connection *frames.TLSConn, reloaded <-chan struct{}) error {
+func (s *sender) renewConnection(ctx context.Context, connection *socket.TLSConn, reloaded <-chan struct{}) error {
 	store, state := s.network.certificates, connection.GetState()
 	select {
 	case <-reloaded:
@@ -123,7 +123,7 @@ func (s *sender) useConnection(ctx context.Context, connection net.Conn, reloade
 	for {
 		writing, cancel := context.WithCancelCause(ctx)
 		renewals := make(chan error, 1)
-		if secured, isTLS := connection.(*frames.TLSConn); isTLS {
+		if secured, isTLS := connection.(*socket.TLSConn); isTLS {
 			go func() {
 				err := s.renewConnection(writing, secured, reloaded)
 				cancel(err)

@@ -11,7 +11,7 @@ import (
 // Executor runs tasks asynchronously. Its methods never block, never run the task
 // inline and are safe for concurrent use. Callers bound what they post.
 type Executor interface {
-	// Post queues task. An event loop runs its tasks one at a time, in order.
+	// Post queues task. A serial executor runs its tasks one at a time, in order.
 	Post(task func())
 	// PostAfter queues task once delay has elapsed.
 	PostAfter(delay time.Duration, task func())
@@ -20,8 +20,10 @@ type Executor interface {
 // Factory creates the executors of one node.
 type Factory interface {
 	// NewExecutor returns an executor that runs up to workerCount tasks at a time.
-	// With one worker it is an event loop. name identifies its role.
+	// With one worker it is serial. name identifies its role.
 	NewExecutor(name string, workerCount int) Executor
+	// NewLoop returns a running Loop. name identifies its role.
+	NewLoop(name string) Loop
 }
 
 // Repeat runs task on executor, each time interval after its previous run.
@@ -39,40 +41,47 @@ type Goroutines struct {
 	// StartWorker, if set, runs on each worker goroutine before its first task.
 	StartWorker func(executorName string)
 
-	mutex   sync.Mutex
-	pools   []*pool
-	workers sync.WaitGroup
+	mutex sync.Mutex
+	// stopRequests holds one function for each executor.
+	stopRequests []func()
+	workers      sync.WaitGroup
 }
 
 // NewExecutor implements Factory.
 func (g *Goroutines) NewExecutor(name string, workerCount int) Executor {
 	created := &pool{isSerial: workerCount == 1}
 	created.nonEmpty.L = &created.mutex
+	g.startWorkers(name, workerCount, created.runWorker, created.requestStop)
+	return created
+}
+
+func (g *Goroutines) startWorkers(name string, workerCount int, runWorker, requestStop func()) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	g.pools = append(g.pools, created)
+	g.stopRequests = append(g.stopRequests, requestStop)
 	for range workerCount {
 		g.workers.Go(func() {
 			if g.StartWorker != nil {
 				g.StartWorker(name)
 			}
-			created.runWorker()
+			runWorker()
 		})
 	}
-	return created
 }
 
 // Stop discards the queued tasks of all executors and waits for the running ones.
 func (g *Goroutines) Stop() {
-	g.mutex.Lock()
-	for _, stopping := range g.pools {
-		stopping.mutex.Lock()
-		stopping.isStopped, stopping.queue = true, nil
-		stopping.mutex.Unlock()
-		stopping.nonEmpty.Broadcast()
-	}
-	g.mutex.Unlock()
+	g.RequestStop()
 	g.workers.Wait()
+}
+
+// RequestStop is Stop without the wait.
+func (g *Goroutines) RequestStop() {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for _, requestStop := range g.stopRequests {
+		requestStop()
+	}
 }
 
 type pool struct {
@@ -81,6 +90,14 @@ type pool struct {
 	nonEmpty  sync.Cond
 	queue     []func()
 	isStopped bool
+}
+
+func (p *pool) requestStop() {
+	p.mutex.Lock()
+	p.isStopped = true
+	p.queue = nil
+	p.mutex.Unlock()
+	p.nonEmpty.Broadcast()
 }
 
 func (p *pool) Post(task func()) {

@@ -31,8 +31,13 @@ func (p *Process) getConditions(name string) *executorConditions {
 // NewExecutor implements executor.Factory. With one worker, tasks run in the order
 // of Post. With more, any of the first workerCount queued tasks may run next.
 func (p *Process) NewExecutor(name string, workerCount int) executor.Executor {
+	return p.newTaskQueue(name, workerCount)
+}
+
+func (p *Process) newTaskQueue(name string, workerCount int) *taskQueue {
 	queue := &taskQueue{process: p, conditions: p.getConditions(name), workerCount: max(workerCount, 1)}
 	queue.runWorkerEvent = queue.runWorker
+	queue.invoke = func(task func()) { task() }
 	queue.thread.name = name
 	p.executors = append(p.executors, queue)
 	return queue
@@ -69,6 +74,8 @@ type taskQueue struct {
 	busyCount, occupiedCount int
 	runWorkerEvent           func()
 	thread                   thread
+	// invoke runs one task.
+	invoke func(task func())
 }
 
 func (q *taskQueue) Post(task func()) {
@@ -158,5 +165,5 @@ func (q *taskQueue) runTask() {
 		clear(q.tasks[count:])
 		q.tasks, q.head = q.tasks[:count], 0
 	}
-	task()
+	q.invoke(task)
 }

@@ -1,4 +1,4 @@
-package frames
+package socket
 
 import (
 	"errors"
@@ -31,7 +31,7 @@ type ReadSocket struct {
 // NewReadSocket wraps socket.
 func NewReadSocket(socket net.Conn) *ReadSocket {
 	s := &ReadSocket{Conn: socket}
-	s.raw, _ = getRawConnection(socket)
+	s.raw, _ = GetRawConnection(socket)
 	s.readSocket = func(descriptor uintptr) bool {
 		s.length, s.errno = transferBytes(unix.SYS_RECVFROM, descriptor, s.buffer)
 		return s.errno != unix.EAGAIN || !s.mayWait

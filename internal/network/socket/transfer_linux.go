@@ -1,4 +1,4 @@
-package frames
+package socket
 
 import (
 	"errors"
@@ -23,10 +23,12 @@ func transferBytes(call, descriptor uintptr, data []byte) (int, unix.Errno) {
 	}
 }
 
-// writeAvailable returns 0 after a failure.
-func writeAvailable(descriptor uintptr, data []byte) int {
-	length, _ := transferBytes(unix.SYS_SENDTO, descriptor, data)
-	return length
+func sendBytes(descriptor uintptr, data []byte) (int, unix.Errno) {
+	return transferBytes(unix.SYS_SENDTO, descriptor, data)
+}
+
+func receiveBytes(descriptor uintptr, buffer []byte) (int, unix.Errno) {
+	return transferBytes(unix.SYS_RECVFROM, descriptor, buffer)
 }
 
 // SetSocketOption sets an integer option to each of values in turn. Like transferBytes, it

@@ -1,6 +1,6 @@
 //go:build unix
 
-package frames
+package socket
 
 import (
 	"net"
@@ -21,10 +21,11 @@ type NonBlockingWriter struct {
 // NewNonBlockingWriter returns a writer for connection.
 func NewNonBlockingWriter(connection net.Conn) *NonBlockingWriter {
 	w := new(NonBlockingWriter)
-	w.raw, _ = getRawConnection(connection)
+	w.raw, _ = GetRawConnection(connection)
 	w.secured, _ = connection.(*TLSConn)
 	w.writeSocket = func(descriptor uintptr) bool {
-		w.unwritten = w.unwritten[writeAvailable(descriptor, w.unwritten):]
+		sentBytes, _ := sendBytes(descriptor, w.unwritten)
+		w.unwritten = w.unwritten[sentBytes:]
 		return true
 	}
 	return w

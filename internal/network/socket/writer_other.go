@@ -1,6 +1,6 @@
 //go:build !unix
 
-package frames
+package socket
 
 import "net"
 

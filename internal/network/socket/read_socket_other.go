@@ -1,6 +1,6 @@
 //go:build !linux
 
-package frames
+package socket
 
 import (
 	"errors"

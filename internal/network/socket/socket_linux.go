@@ -1,4 +1,4 @@
-package frames
+package socket
 
 import (
 	"errors"
@@ -42,7 +42,7 @@ type Socket struct {
 // TakeSocket moves connection, which it closes, to a Socket of p. After an error,
 // connection is untouched. A TLSConn must not have been read.
 func (p *Poller) TakeSocket(connection net.Conn) (*Socket, error) {
-	raw, err := getRawConnection(connection)
+	raw, err := GetRawConnection(connection)
 	if err != nil {
 		return nil, err
 	}

@@ -1,4 +1,4 @@
-package frames
+package socket
 
 import (
 	"context"
@@ -7,13 +7,11 @@ import (
 	"errors"
 	"net"
 	"os"
+	"slices"
 	"sync"
 
 	"github.com/muralto/cutline/internal/platform/cpucache"
 )
-
-// Protocol is the application protocol (ALPN) that selects frames within TLS.
-const Protocol = "cutline/1"
 
 const (
 	recordHeaderBytes = 5
@@ -184,6 +182,29 @@ func (c *TLSConn) decryptInput(ciphertext, buffer []byte, handleInput func(data 
 		return isReading, nil
 	}
 	return false, err
+}
+
+// appendDecrypted consumes all of ciphertext, and appends the records that it completes to plaintext.
+// io.EOF is the end of the input.
+func (c *TLSConn) appendDecrypted(plaintext, ciphertext []byte) (_ []byte, err error) {
+	c.pipe.isPolled = true
+	c.pipe.input = ciphertext
+	// The bound saves the read that would only find no input. Each read returns one record.
+	c.maxUnreadBytes += len(ciphertext)
+	for err == nil && c.maxUnreadBytes > 0 {
+		plaintext = slices.Grow(plaintext, maxRecordBytes)
+		var length int
+		length, err = c.session.Read(plaintext[len(plaintext):cap(plaintext)])
+		if length > 0 {
+			c.maxUnreadBytes -= length + minRecordOverheadBytes
+			plaintext = plaintext[:len(plaintext)+length]
+		}
+	}
+	c.pipe.input = nil
+	if errors.Is(err, errNoInput) {
+		return plaintext, nil
+	}
+	return plaintext, err
 }
 
 // GetSocket returns the socket below connection, which may be a TLSConn.

@@ -1,0 +1,46 @@
+package peer
+
+import "github.com/muralto/cutline/internal/network/transport"
+
+// Kind is the type of a one-way message.
+type Kind uint8
+
+// The values are part of the peer protocol.
+const (
+	kindChallenge Kind = iota
+	kindProof
+	kindPing
+	kindPong
+	kindRequest
+	kindResponse
+	kindDirectory
+	KindGroup
+	KindReadProbes
+	KindReadReplies
+	KindForward
+	KindForwardReply
+	KindNodeReport
+	KindRegionSummary
+	KindRootLeader
+	KindRootRoundTrips
+	KindGets
+	KindGetResults
+	kindStamp
+	kindStampQuery
+	kindStampReply
+	KindVotes
+	kindCount
+)
+
+func (k Kind) getLane() transport.Lane {
+	switch k {
+	case KindGroup, KindReadProbes, KindReadReplies:
+		return transport.LaneControl
+	case KindForwardReply, KindGetResults:
+		return transport.LaneReply
+	case KindForward, KindGets:
+		return transport.LaneClient
+	default:
+		return transport.LaneLiveness
+	}
+}

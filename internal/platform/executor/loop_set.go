@@ -1,0 +1,36 @@
+package executor
+
+// Names of the loops of a LoopSet. A loop with both roles has the first.
+const (
+	ConsensusLoopName = "raft"
+	ClientLoopName    = "client"
+)
+
+const (
+	maxConsensusLoopCount = 16
+	maxClientLoopCount    = 32
+)
+
+// LoopSet holds the loops that carry the requests of one node. A loop may have both roles.
+type LoopSet struct {
+	// Consensus loops run the Raft groups.
+	Consensus []Loop
+	// Client loops serve client connections, reads and forwarded requests.
+	Client []Loop
+}
+
+// NewLoopSet creates the loops for coreCount cores: a consensus loop for every four and a client
+// loop for every two, which leaves a quarter for background work. One core gets a single loop.
+func NewLoopSet(factory Factory, coreCount int) LoopSet {
+	var loops LoopSet
+	for range min(max(1, coreCount/4), maxConsensusLoopCount) {
+		loops.Consensus = append(loops.Consensus, factory.NewLoop(ConsensusLoopName))
+	}
+	for range min(coreCount/2, maxClientLoopCount) {
+		loops.Client = append(loops.Client, factory.NewLoop(ClientLoopName))
+	}
+	if len(loops.Client) == 0 {
+		loops.Client = loops.Consensus
+	}
+	return loops
+}
