@@ -22,6 +22,20 @@ func (m *Machine) SetBandwidth(bytesPerSecond int64) {
 	m.ingress.bytesPerSecond = bytesPerSecond
 }
 
+// GetSentBytes returns what from has sent to to, since a limit first applied to one of them or to their link.
+func (n *Network) GetSentBytes(from, to *Machine) int64 { return from.routes[to.index].sentBytes }
+
+// addTransfer returns the time at which sizeBytes have crossed both network interfaces and the link.
+func (n *Network) addTransfer(from, to *Machine, sizeBytes int64) time.Duration {
+	now := n.scheduler.now
+	used := &from.routes[to.index]
+	used.sentBytes += sizeBytes
+	used.bottleneck.bytesPerSecond = n.GetLink(from, to).BytesPerSecond
+	sentAt := from.egress.addTransfer(now, sizeBytes)
+	receivedAt := to.ingress.addTransfer(now, sizeBytes)
+	return max(sentAt, used.bottleneck.addTransfer(now, sizeBytes), receivedAt)
+}
+
 // device transfers bytes at a fixed rate, in the order of their arrival.
 type device struct {
 	// bytesPerSecond is 0 if transfers take no time.
@@ -63,7 +77,8 @@ func (e *endpoint) findConnection(target *peer, receiver *Process, lane transpor
 	key := connectionKey{receiver, transport.SelectConnection(lane, target.hasSharedConnection)}
 	found := e.connections[key]
 	hasBandwidthLimit := e.process.machine.egress.bytesPerSecond > 0 || receiver.machine.ingress.bytesPerSecond > 0
-	if found == nil && (hasBandwidthLimit || receiver.cpu.isLimited()) {
+	hasLinkLimit := e.process.machine.network.GetLink(e.process.machine, receiver.machine).BytesPerSecond > 0
+	if found == nil && (hasBandwidthLimit || hasLinkLimit || receiver.cpu.isLimited()) {
 		found = &connection{connectionKey: key, source: e, target: target}
 		e.connections[key] = found
 	}
@@ -106,9 +121,8 @@ func (c *connection) sendSegments(messages [][]byte, remainingBytes int64) {
 	sender := c.source.process
 	now := sender.scheduler.now
 	sizeBytes := min(remainingBytes, segmentBytes)
-	sentAt := sender.machine.egress.addTransfer(now, sizeBytes)
-	receivedAt := c.remote.machine.ingress.addTransfer(now, sizeBytes)
-	c.scheduleStep(max(sentAt, receivedAt)-now, func() { c.sendSegments(messages, remainingBytes-sizeBytes) })
+	receivedAt := sender.machine.network.addTransfer(sender.machine, c.remote.machine, sizeBytes)
+	c.scheduleStep(receivedAt-now, func() { c.sendSegments(messages, remainingBytes-sizeBytes) })
 }
 
 // scheduleStep drops step, and with it all queued messages, if the sender has ended by then.

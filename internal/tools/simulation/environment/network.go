@@ -13,6 +13,8 @@ import (
 type Link struct {
 	// Each message takes Latency plus a random duration of up to Jitter.
 	Latency, Jitter time.Duration
+	// BytesPerSecond limits all connections of the link together. 0 is unlimited.
+	BytesPerSecond int64
 
 	LossProbability, DuplicateProbability, ReorderProbability float64
 	// ReorderDelay bounds the random extra delay of a reordered message or duplicate.
@@ -24,6 +26,9 @@ type route struct {
 	// link overrides the default of the network unless it is nil.
 	link      *Link
 	isBlocked bool
+	// bottleneck applies Link.BytesPerSecond, and sentBytes counts what has passed it.
+	bottleneck device
+	sentBytes  int64
 	// lastArrival is the arrival time of the last ordered message on each lane.
 	lastArrival [transport.LaneCount]time.Duration
 }
