@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/flow"
 )
 
@@ -30,7 +29,7 @@ var getScanThrottle = sync.OnceValue(func() *flow.Throttle {
 // sampleLatency measures some of the attempts that a cell has answered.
 func (p *call) sampleLatency(now time.Duration) {
 	isSample := p.operation.Id%latencySampleInterval == 0
-	if isSample && p.operation.Type != cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS {
+	if isSample && !p.operation.Type.IsRowWrite() {
 		getScanThrottle().RecordRequest(now-p.attemptSentAt, latencySampleInterval)
 	}
 }

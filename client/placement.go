@@ -15,8 +15,10 @@ type Rule struct {
 	Retention    time.Duration
 	// GroupDepth is the number of `/`-separated segments that the keys of a key group share, or 0.
 	GroupDepth int
+	// Mirrors are the regions that hold a non-voting replica of each cell.
+	Mirrors []string
 	// Inherited names the settings that come from a shorter prefix or from the cluster:
-	// "region", "replica_count", "retention_ms" or "group_depth".
+	// "region", "replica_count", "retention_ms", "group_depth" or, if there are any, "mirrors".
 	Inherited []string
 }
 
@@ -26,12 +28,14 @@ type RuleSettings struct {
 	Region     *string
 	Retention  *time.Duration
 	GroupDepth *uint32
+	Mirrors    *[]string
 }
 
 func convertRule(message *cutlinev1.Rule) Rule {
 	return Rule{
 		Prefix: string(message.Prefix), Region: message.Region, ReplicaCount: int(message.ReplicaCount),
 		Retention: time.Duration(message.RetentionMs) * time.Millisecond, GroupDepth: int(message.GroupDepth), Inherited: message.Inherited,
+		Mirrors: message.Mirrors,
 	}
 }
 
@@ -45,6 +49,9 @@ func (c *Client) SetRule(ctx context.Context, prefix string, settings RuleSettin
 		}
 		milliseconds := uint64(retention.Milliseconds())
 		request.RetentionMs = &milliseconds
+	}
+	if settings.Mirrors != nil {
+		request.Mirrors = &cutlinev1.RegionList{Regions: *settings.Mirrors}
 	}
 	message, err := callChange[cutlinev1.Rule](ctx, c, cutlinev1.Placement_SetRule_FullMethodName, request)
 	if err != nil {
@@ -82,4 +89,31 @@ func (c *Client) SplitCell(ctx context.Context, key string) (cellID uint64, _ er
 		return 0, err
 	}
 	return response.CellId, nil
+}
+
+// Settings holds the rules and the pin schedules of a cluster.
+type Settings struct {
+	Rules        []Rule
+	PinSchedules []PinSchedule
+	// IsConfirmed is set if a majority of the root has answered. Otherwise recent changes may be missing.
+	IsConfirmed bool
+	// LacksPinSchedules is set if no root replica has answered.
+	LacksPinSchedules bool
+}
+
+// GetSettings is ListRules and ListPinSchedules for a cluster whose root may be unavailable.
+func (c *Client) GetSettings(ctx context.Context) (Settings, error) {
+	response, err := callUnary[cutlinev1.GetSettingsResponse](
+		ctx, c, cutlinev1.Bulk_GetSettings_FullMethodName, &cutlinev1.GetSettingsRequest{})
+	if err != nil {
+		return Settings{}, err
+	}
+	settings := Settings{IsConfirmed: response.Confirmed, LacksPinSchedules: response.Schedules == nil}
+	for _, message := range response.Rules.GetRules() {
+		settings.Rules = append(settings.Rules, convertRule(message))
+	}
+	for _, message := range response.Schedules.GetSchedules() {
+		settings.PinSchedules = append(settings.PinSchedules, convertSchedule(message))
+	}
+	return settings, nil
 }

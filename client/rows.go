@@ -26,6 +26,14 @@ func (c *Client) WriteRowBatch(ctx context.Context, batch []byte, options ...Wri
 	return RowBatchResult{Revision: result.GetRevision(), StoredCount: int(result.GetCounter()), NextKey: result.GetNextKey()}, err
 }
 
+// RestoreRows makes WriteRowBatch keep the version and the principal of each row that creates its key.
+// cutlinev1.AppendRestoredRow builds such a batch.
+func RestoreRows() WriteOption {
+	return func(operation *cutlinev1.Operation) {
+		operation.Type = cutlinev1.OperationType_OPERATION_TYPE_RESTORE_ROWS
+	}
+}
+
 // getFirstKey returns nil for a batch without a first row, which validation rejects.
 func getFirstKey(batch []byte) []byte {
 	rows := cutlinev1.NewRowReader(batch)

@@ -8,8 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
-	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -21,17 +19,23 @@ import (
 type BackupOptions struct {
 	Keys     client.Range
 	Snapshot client.Snapshot
+	// ParentDirectory, if set, holds an earlier backup of Keys. Only the differences from it are written.
+	ParentDirectory string
 	// Parallelism is the number of cells that are read at once. The default is 8.
 	Parallelism    int
 	ReportProgress ProgressFunc
 }
 
-// Backup writes the rows of a snapshot and the placement rules to directory, which must be
+// Backup writes the rows of a snapshot and the settings of its keys to directory, which must be
 // absent or empty. It pins the snapshot while it runs. After a failure it removes its files;
 // those of a killed process have no manifest, so Restore rejects them.
 func Backup(ctx context.Context, store *client.Client, directory string, options BackupOptions) (manifest *Manifest, err error) {
 	if options.Parallelism < 0 {
 		return nil, newInvalidError("parallelism is %d; it must not be negative", options.Parallelism)
+	}
+	parents, err := readParents(options)
+	if err != nil {
+		return nil, err
 	}
 	if err := prepareDirectory(directory); err != nil {
 		return nil, newInvalidError("%v", err)
@@ -41,14 +45,12 @@ func Backup(ctx context.Context, store *client.Client, directory string, options
 		return nil, err
 	}
 	defer store.KeepSnapshot(options.Keys, snapshot, 0)()
-	manifest = &Manifest{
-		FormatVersion: backupFormatVersion, Cut: snapshot.GetCut(), AsOf: snapshot.GetTime(), Start: []byte(options.Keys.Start), End: []byte(options.Keys.End),
+	manifest, err = describeSnapshot(ctx, store, options.Keys, snapshot)
+	if err == nil && parents != nil {
+		manifest.Parent, err = parents.describeParent(directory)
 	}
-	if manifest.CompleteThrough, err = fetchLowestPosition(ctx, store, options.Keys, snapshot); err != nil {
+	if err != nil {
 		return nil, err
-	}
-	if manifest.Rules, err = fetchRules(ctx, store, options.Keys); err != nil {
-		return nil, fmt.Errorf("read the placement rules: %w", err)
 	}
 	ranges, err := store.ListCellRanges(ctx, options.Keys)
 	if err != nil {
@@ -62,18 +64,64 @@ func Backup(ctx context.Context, store *client.Client, directory string, options
 	group.SetLimit(cmp.Or(options.Parallelism, workerCount))
 	for index, keys := range ranges {
 		parts[index] = backupPart{directory: directory, index: index, finishedCount: rowCount}
-		group.Go(func() error { return parts[index].copyRows(ctx, store, keys, snapshot) })
+		group.Go(func() error {
+			return parts[index].copyRows(parents.newReader(keys), func(visit func(*cutlinev1.Row) bool) error {
+				return store.ScanBorrowing(ctx, keys, snapshot, visit, client.WithoutPin(), client.ExpectManyRows())
+			})
+		})
 	}
 	err = group.Wait()
-	for _, part := range parts {
-		manifest.Files, manifest.HighestRevision = append(manifest.Files, part.files...), max(manifest.HighestRevision, part.highestRevision)
+	for index := range parts {
+		parts[index].addToManifest(manifest)
 	}
-	if manifest.RowCount = rowCount.Load(); err == nil {
+	if err == nil {
 		err = writeManifest(directory, manifest)
 	}
 	if err != nil {
 		removeFiles(directory, manifest, err)
 		return nil, err
+	}
+	return manifest, nil
+}
+
+// readParents returns the chain that a backup with options continues, or nil if it is a full one.
+func readParents(options BackupOptions) (chain, error) {
+	if options.ParentDirectory == "" {
+		return nil, nil
+	}
+	parents, err := readChain(options.ParentDirectory)
+	if err != nil {
+		return nil, err
+	}
+	switch parent := parents[0]; {
+	case parent.FormatVersion < backupFormatVersion:
+		return nil, newInvalidError("backup %s has format version %d, which lacks versions; take a full backup",
+			parent.directory, parent.FormatVersion)
+	case parent.getRange() != options.Keys:
+		return nil, newInvalidError("backup %s holds the keys from %q to %q; give the same prefix",
+			parent.directory, parent.Start, parent.End)
+	case len(parents) >= maxChainLength:
+		return nil, newInvalidError("backup %s ends a chain of %d backups, which is the limit; take a full backup",
+			parent.directory, len(parents))
+	}
+	return parents, nil
+}
+
+// describeSnapshot returns a manifest without rows.
+func describeSnapshot(
+	ctx context.Context, store *client.Client, keys client.Range, snapshot client.Snapshot,
+) (manifest *Manifest, err error) {
+	manifest = &Manifest{
+		FormatVersion: backupFormatVersion, Cut: snapshot.GetCut(), AsOf: snapshot.GetTime(),
+		Start: []byte(keys.Start), End: []byte(keys.End),
+	}
+	manifest.CompleteThrough, err = fetchLowestPosition(ctx, store, keys, snapshot)
+	if err != nil {
+		return nil, err
+	}
+	manifest.Settings, err = fetchSettings(ctx, store, keys)
+	if err != nil {
+		return nil, fmt.Errorf("read the settings: %w", err)
 	}
 	return manifest, nil
 }
@@ -119,44 +167,4 @@ func removeFiles(directory string, manifest *Manifest, cause error) {
 	for _, file := range slices.Concat([]File{{Name: checksumName}, {Name: manifestName}}, manifest.Files) {
 		_ = os.Remove(filepath.Join(directory, file.Name))
 	}
-}
-
-// backupPart writes the files of one range.
-type backupPart struct {
-	directory     string
-	index         int
-	finishedCount *atomic.Int64
-
-	files           []File
-	highestRevision int64
-}
-
-var fileBufferPool = sync.Pool{New: func() any { return new(make([]byte, 0, targetFileBytes+targetBatchBytes)) }}
-
-func (p *backupPart) copyRows(ctx context.Context, store *client.Client, keys client.Range, snapshot client.Snapshot) error {
-	buffer := fileBufferPool.Get().(*[]byte)
-	defer fileBufferPool.Put(buffer)
-	content := (*buffer)[:0]
-	var rowCount, highestRevision int64
-	var writeErr error
-	err := store.ScanBorrowing(ctx, keys, snapshot, func(row *cutlinev1.Row) bool {
-		content = cutlinev1.AppendBatchRow(content, row.Key, row.Value, cmp.Or(row.SourceRevision, row.Revision))
-		rowCount, highestRevision = rowCount+1, max(highestRevision, row.Revision)
-		if len(content) >= targetFileBytes {
-			writeErr, content, rowCount = p.writeFile(content, rowCount), content[:0], 0
-		}
-		return writeErr == nil
-	}, client.WithoutPin(), client.ExpectManyRows())
-	p.highestRevision = highestRevision
-	if err = cmp.Or(writeErr, err); err != nil || rowCount == 0 {
-		return err
-	}
-	return p.writeFile(content, rowCount)
-}
-
-func (p *backupPart) writeFile(content []byte, rowCount int64) error {
-	name := fmt.Sprintf("%06d-%06d.rows", p.index, len(p.files))
-	p.files = append(p.files, File{Name: name, SizeBytes: int64(len(content)), SHA256: computeChecksum(content), RowCount: rowCount})
-	p.finishedCount.Add(rowCount)
-	return writeNewFile(filepath.Join(p.directory, name), content)
 }

@@ -15,35 +15,54 @@ import (
 	"github.com/muralto/cutline/client"
 )
 
-// A backup is a directory with data files, a manifest and the checksum of the manifest.
-// A data file is an encoded cutlinev1.RowBatch of any length, whose rows have a source
-// revision. The checksum file is written last, so a backup without it is incomplete.
+// A backup is a directory with data files, a manifest and the checksum of the manifest. A data file
+// is an encoded cutlinev1.RowBatch of any length, whose rows have a source revision and, from format 2
+// on, a version and a principal. The checksum file is written last, so a backup without it is incomplete.
+//
+// The files of an incremental backup hold only the rows that differ from its parent. A row without
+// a source revision marks a deleted key.
 const (
-	backupFormatVersion = 1
+	backupFormatVersion = 2
 	manifestName        = "manifest.json"
 	checksumName        = "manifest.sha256"
 	// targetFileBytes is the size at which a data file ends. Restore holds whole files in memory.
 	targetFileBytes = 8 << 20
-	maxFileBytes    = 2 * targetFileBytes
+	// Restore holds a file of each backup of a chain at once, so those of incremental ones are smaller.
+	targetIncrementalFileBytes = 1 << 20
+	maxFileBytes               = 2 * targetFileBytes
 )
 
 // Manifest describes a backup.
 type Manifest struct {
 	FormatVersion int `json:"format_version"`
 	// The backup holds the rows of [Start, End) at Cut, or as of AsOf.
-	Cut      uint64 `json:"cut,omitempty"`
-	AsOf     int64  `json:"as_of,omitempty"`
-	Start    []byte `json:"start"`
-	End      []byte `json:"end"`
+	Cut   uint64 `json:"cut,omitempty"`
+	AsOf  int64  `json:"as_of,omitempty"`
+	Start []byte `json:"start"`
+	End   []byte `json:"end"`
+	// RowCount and Digest cover all rows of the snapshot, those of Parent too. Digest is the sum of the
+	// xxh3 hashes of the encoded rows.
 	RowCount int64  `json:"row_count"`
+	Digest   uint64 `json:"digest,string,omitempty"`
+	// Parent is nil unless the backup is incremental.
+	Parent *Parent `json:"parent,omitempty"`
 	// CompleteThrough is the time up to which the backup has every write. A lagging cell lowers it.
 	CompleteThrough int64 `json:"complete_through"`
 	// HighestRevision is that of the newest row.
 	HighestRevision int64 `json:"highest_revision"`
-	// Rules are the placement rules at the time of the backup.
-	Rules []Rule `json:"rules"`
+	Settings
 	// Files are in key order.
 	Files []File `json:"files"`
+
+	// These are set when the manifest is read. checksum is that of its file.
+	directory, checksum string
+}
+
+// Parent identifies the backup on which an incremental one is based.
+type Parent struct {
+	// Directory is relative to that of the incremental backup, so both can move together.
+	Directory      string `json:"directory"`
+	ManifestSHA256 string `json:"manifest_sha256"`
 }
 
 // File describes a data file.
@@ -52,6 +71,18 @@ type File struct {
 	SizeBytes int64  `json:"size_bytes"`
 	SHA256    string `json:"sha256"`
 	RowCount  int64  `json:"row_count"`
+	// Format 1 omits the keys of the first and the last row.
+	FirstKey []byte `json:"first_key,omitempty"`
+	LastKey  []byte `json:"last_key,omitempty"`
+}
+
+// MeasureFiles returns the number of rows and deletions in the data files, and the size of those files.
+func (m *Manifest) MeasureFiles() (rowCount, sizeBytes int64) {
+	for _, file := range m.Files {
+		rowCount += file.RowCount
+		sizeBytes += file.SizeBytes
+	}
+	return rowCount, sizeBytes
 }
 
 // GetSnapshot returns the cut or the time that the backup holds.
@@ -120,7 +151,7 @@ func readManifest(directory string) (*Manifest, error) {
 	case !bytes.Equal(checksum, formatChecksumFile(content)):
 		return nil, newInvalidError("backup %s is damaged: %s does not match the checksum in %s", directory, manifestName, checksumName)
 	}
-	manifest := new(Manifest)
+	manifest := &Manifest{directory: directory, checksum: computeChecksum(content)}
 	// A manifest of another version may have other types, so the version is reported first.
 	err = json.Unmarshal(content, manifest)
 	if manifest.FormatVersion > backupFormatVersion {

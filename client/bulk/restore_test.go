@@ -30,9 +30,14 @@ func encodeRun(keys string) (run []byte) {
 func writeBackup(t *testing.T, editManifest func(*Manifest), fileKeys ...string) (directory string) {
 	part := backupPart{directory: t.TempDir(), finishedCount: new(atomic.Int64)}
 	for _, keys := range fileKeys {
-		requireNoError(t, part.writeFile(encodeRun(keys), int64(len(keys))))
+		for _, key := range []byte(keys) {
+			part.content = append(part.content, encodeRun(string(key))...)
+			requireNoError(t, part.finishRow([]byte{key}))
+		}
+		requireNoError(t, part.writeFile())
 	}
-	manifest := &Manifest{FormatVersion: backupFormatVersion, Cut: 1, RowCount: part.finishedCount.Load(), HighestRevision: 5, Files: part.files}
+	manifest := &Manifest{FormatVersion: backupFormatVersion, Cut: 1, HighestRevision: 5, Files: part.files}
+	manifest.RowCount, _ = manifest.MeasureFiles()
 	editManifest(manifest)
 	requireNoError(t, writeManifest(part.directory, manifest))
 	return part.directory
@@ -71,11 +76,13 @@ func TestEveryDamageIsDetected(t *testing.T) {
 
 func TestInconsistentBackupIsRejected(t *testing.T) {
 	for expected, directory := range map[string]string{
-		"has format version 2":    writeBackup(t, func(m *Manifest) { m.FormatVersion++ }, "a"),
+		"has format version 3":    writeBackup(t, func(m *Manifest) { m.FormatVersion++ }, "a"),
 		`lists file "../outside"`: writeBackup(t, func(m *Manifest) { m.Files[0].Name = "../outside" }, "a"),
 		"its files have 1 rows":   writeBackup(t, func(m *Manifest) { m.Files = m.Files[:1] }, "a", "b"),
 		"it has 1 rows":           writeBackup(t, func(m *Manifest) { m.Files[0].RowCount++ }, "a"),
 		"is out of order":         writeBackup(t, func(*Manifest) {}, "ba"),
+		"1.rows is out of order":  writeBackup(t, func(*Manifest) {}, "b", "a"),
+		`its keys are "a" to "b"`: writeBackup(t, func(m *Manifest) { m.Files[0].LastKey = []byte("a") }, "ab"),
 	} {
 		if _, err := VerifyBackup(t.Context(), directory, nil); !errors.Is(err, client.ErrInvalid) || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v; expected %q", err, expected)
@@ -84,14 +91,17 @@ func TestInconsistentBackupIsRejected(t *testing.T) {
 }
 
 func TestRowsOfRangeAreSelected(t *testing.T) {
-	content := encodeRun("bcde")
+	backups, err := readChain(writeBackup(t, func(*Manifest) {}, "bc", "de"))
+	requireNoError(t, err)
 	for keys, expected := range map[client.Range]string{
 		{}: "bcde", client.Between("c", "e"): "cd", client.Between("a", "c"): "b", client.Between("dd", ""): "e", client.Prefix("a"): "", client.Prefix("f"): "",
 	} {
-		selected, err := selectRows(File{RowCount: 4}, content, keys, 5, new(keySample))
-		if err != nil || selected.rowCount != int64(len(expected)) ||
-			(expected != "" && string(content[selected.startOffset:selected.endOffset]) != string(encodeRun(expected))) {
-			t.Errorf("selection of %v is %+v, error %v; expected the keys %q", keys, selected, err, expected)
+		check := chainCheck{backups: backups, keys: keys}
+		requireNoError(t, check.checkChain(t.Context(), nil))
+		selected := readRows(t, backups, keys)
+		if check.selectedCount.Load() != int64(len(expected)) || string(selected) != string(encodeRun(expected)) {
+			t.Errorf("the %d rows of %v are %q; expected the keys %q",
+				check.selectedCount.Load(), keys, selected, expected)
 		}
 	}
 }

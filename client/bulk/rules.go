@@ -13,16 +13,15 @@ import (
 
 // Rule holds the settings that a placement rule sets by itself. The others are zero.
 type Rule struct {
-	Prefix      []byte `json:"prefix"`
-	Region      string `json:"region,omitempty"`
-	RetentionMs int64  `json:"retention_ms,omitempty"`
-	GroupDepth  uint32 `json:"group_depth,omitempty"`
+	Prefix      []byte   `json:"prefix"`
+	Region      string   `json:"region,omitempty"`
+	RetentionMs int64    `json:"retention_ms,omitempty"`
+	GroupDepth  uint32   `json:"group_depth,omitempty"`
+	Mirrors     []string `json:"mirrors,omitempty"`
 }
 
-// fetchRules returns the rules that apply to a part of keys, shorter prefixes first.
-func fetchRules(ctx context.Context, store *client.Client, keys client.Range) ([]Rule, error) {
-	listed, err := store.ListRules(ctx)
-	var rules []Rule
+// selectRules returns the rules of listed that apply to a part of keys, shorter prefixes first.
+func selectRules(listed []client.Rule, keys client.Range) (rules []Rule) {
 	for _, rule := range listed {
 		if client.Prefix(rule.Prefix).Intersect(keys).IsEmpty() {
 			continue
@@ -37,36 +36,51 @@ func fetchRules(ctx context.Context, store *client.Client, keys client.Range) ([
 		if !slices.Contains(rule.Inherited, "group_depth") {
 			own.GroupDepth = uint32(rule.GroupDepth)
 		}
+		if !slices.Contains(rule.Inherited, "mirrors") {
+			own.Mirrors = rule.Mirrors
+		}
 		rules = append(rules, own)
 	}
-	return rules, err
+	return rules
 }
 
 // restoreRules sets each setting of rules that the cluster's rule of the same prefix does
 // not set. It omits, and returns, the regions in which the cluster has no node.
 func restoreRules(ctx context.Context, store *client.Client, rules []Rule) (missingRegions []string, err error) {
-	existingRules, err := fetchRules(ctx, store, client.Range{})
+	listed, err := store.ListRules(ctx)
 	if err != nil {
 		return nil, err
 	}
+	existingRules := selectRules(listed, client.Range{})
 	// The status needs a grant for all keys, so it is fetched only for a rule that changes.
 	getStatus := sync.OnceValues(func() (*cutlinev1.Status, error) { return store.GetStatus(ctx) })
+	var statusErr error
+	isMissing := func(region string) bool {
+		var status *cutlinev1.Status
+		status, statusErr = getStatus()
+		isInRegion := func(node *cutlinev1.NodeStatus) bool { return node.Region == region }
+		hasNode := slices.ContainsFunc(status.GetNodes(), isInRegion)
+		if !hasNode && statusErr == nil && !slices.Contains(missingRegions, region) {
+			missingRegions = append(missingRegions, region)
+		}
+		return !hasNode
+	}
 	for _, rule := range rules {
 		var existing Rule
 		if index := slices.IndexFunc(existingRules, func(other Rule) bool { return string(other.Prefix) == string(rule.Prefix) }); index >= 0 {
 			existing = existingRules[index]
 		}
 		var settings client.RuleSettings
-		if rule.Region != "" && existing.Region == "" {
-			status, err := getStatus()
-			if err != nil {
-				return missingRegions, err
+		if rule.Region != "" && existing.Region == "" && !isMissing(rule.Region) {
+			settings.Region = &rule.Region
+		}
+		if len(existing.Mirrors) == 0 {
+			if mirrors := slices.DeleteFunc(slices.Clone(rule.Mirrors), isMissing); len(mirrors) > 0 {
+				settings.Mirrors = &mirrors
 			}
-			if slices.ContainsFunc(status.Nodes, func(node *cutlinev1.NodeStatus) bool { return node.Region == rule.Region }) {
-				settings.Region = &rule.Region
-			} else if !slices.Contains(missingRegions, rule.Region) {
-				missingRegions = append(missingRegions, rule.Region)
-			}
+		}
+		if statusErr != nil {
+			return missingRegions, statusErr
 		}
 		if rule.RetentionMs != 0 && existing.RetentionMs == 0 {
 			settings.Retention = new(time.Duration(rule.RetentionMs) * time.Millisecond)

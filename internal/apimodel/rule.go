@@ -11,6 +11,7 @@ func BuildRuleMessage(cluster *directory.Directory, rule directory.Rule) *cutlin
 	message := &cutlinev1.Rule{
 		Prefix: rule.Prefix, Region: resolved.Region, ReplicaCount: uint32(resolved.ReplicaCount),
 		RetentionMs: uint64(resolved.Retention.Milliseconds()), GroupDepth: uint32(resolved.GroupDepth),
+		Mirrors: resolved.Mirrors,
 	}
 	addInherited := func(name string, isInherited bool) {
 		if isInherited {
@@ -21,5 +22,15 @@ func BuildRuleMessage(cluster *directory.Directory, rule directory.Rule) *cutlin
 	addInherited("replica_count", rule.ReplicaCount == 0)
 	addInherited("retention_ms", rule.Retention == 0)
 	addInherited("group_depth", rule.GroupDepth == 0)
+	addInherited("mirrors", len(rule.Mirrors) == 0 && len(resolved.Mirrors) > 0)
+	return message
+}
+
+// ListRules describes all rules of cluster.
+func ListRules(cluster *directory.Directory) *cutlinev1.ListRulesResponse {
+	message := new(cutlinev1.ListRulesResponse)
+	for _, rule := range cluster.Rules {
+		message.Rules = append(message.Rules, BuildRuleMessage(cluster, rule))
+	}
 	return message
 }

@@ -185,7 +185,7 @@ func (c *Cell) applyCommand(write *command, entryTime int64, observer Observer) 
 }
 
 func (c *Cell) executeWrite(write *command, observer Observer) (code outcomeCode, detail int64) {
-	if write.operationType == cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS {
+	if write.operationType.IsRowWrite() {
 		return c.writeRows(write, observer)
 	}
 	var current record.Record

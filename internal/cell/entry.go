@@ -93,7 +93,8 @@ func AppendCommand(buffer []byte, operation *cutlinev1.Operation) []byte {
 	}
 	switch operation.Type {
 	case cutlinev1.OperationType_OPERATION_TYPE_PUT, cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS,
-		cutlinev1.OperationType_OPERATION_TYPE_TXN, CommandSetKeyGroups:
+		cutlinev1.OperationType_OPERATION_TYPE_TXN, CommandSetKeyGroups,
+		cutlinev1.OperationType_OPERATION_TYPE_RESTORE_ROWS:
 		buffer = codec.AppendBytes(buffer, operation.Value)
 	case cutlinev1.OperationType_OPERATION_TYPE_INCREMENT:
 		buffer = codec.AppendInt(buffer, operation.Delta)
@@ -116,6 +117,9 @@ func GetFeatureLevel(data []byte) directory.FeatureLevel {
 	}
 	// A split entry has no commands.
 	_, commands, _ := decodeEntry(data, nil)
+	if slices.ContainsFunc(commands, func(decoded command) bool { return decoded.restoresRows() }) {
+		return directory.FeatureLevelRecovery
+	}
 	if slices.ContainsFunc(commands, func(decoded command) bool { return decoded.isBounded }) {
 		return directory.FeatureLevelBoundedTxn
 	}
@@ -173,10 +177,13 @@ func readCommand(reader *codec.Reader, decoded *command) error {
 	switch decoded.operationType {
 	case cutlinev1.OperationType_OPERATION_TYPE_PUT:
 		decoded.value = reader.ReadBytes()
-	case cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS:
+	case cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS, cutlinev1.OperationType_OPERATION_TYPE_RESTORE_ROWS:
 		decoded.value = reader.ReadBytes()
 		if cutlinev1.ValidateRowBatch(decoded.key, decoded.value, decoded.afterRevision) != nil {
 			reader.Fail()
+		}
+		if decoded.restoresRows() {
+			return cutlinev1.CheckRowBatchFields(decoded.operationType, decoded.value)
 		}
 		return nil
 	case cutlinev1.OperationType_OPERATION_TYPE_TXN, commandBoundedTxn:

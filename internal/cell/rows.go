@@ -31,8 +31,8 @@ func (b *RowBuffer) ListRows() []*cutlinev1.Row { return b.rows[:b.rowCount:b.ro
 // Reset removes the rows, and keeps their memory for later ones.
 func (b *RowBuffer) Reset() { b.rowCount, b.data = 0, b.data[:0] }
 
-// AddRow appends a copy of source.
-func (b *RowBuffer) AddRow(source *record.Record) {
+// AddRow appends a copy of source without its principal, and returns the copy.
+func (b *RowBuffer) AddRow(source *record.Record) *cutlinev1.Row {
 	if b.rowCount == len(b.rows) {
 		block := make([]cutlinev1.Row, min(max(len(b.rows), 1), maxBlockRows))
 		for index := range block {
@@ -46,10 +46,12 @@ func (b *RowBuffer) AddRow(source *record.Record) {
 	b.data = append(append(b.data, source.Key...), source.Value...)
 	setRowFields(b.rows[b.rowCount], source, b.data[keyStart:keyEnd:keyEnd], b.data[keyEnd:len(b.data):len(b.data)])
 	b.rowCount++
+	return b.rows[b.rowCount-1]
 }
 
 func setRowFields(row *cutlinev1.Row, source *record.Record, key, value []byte) {
 	row.Key, row.Value = key, value
 	row.Revision, row.CreateRevision, row.Version = source.Revision, source.CreateRevision, source.Version
 	row.SourceRevision = source.SourceRevision
+	row.Principal = 0
 }

@@ -1,6 +1,8 @@
 package cell
 
 import (
+	"cmp"
+
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/record"
 	"github.com/muralto/cutline/internal/storage/table"
@@ -10,6 +12,17 @@ import (
 // ownedCountShift, and below it the number of those that it stored.
 const ownedCountShift = 16
 
+// rowOrigin describes a row in the cluster from which it was backed up.
+type rowOrigin struct {
+	sourceRevision int64
+	version        uint64
+	principal      uint32
+}
+
+func (c *command) restoresRows() bool {
+	return c.operationType == cutlinev1.OperationType_OPERATION_TYPE_RESTORE_ROWS
+}
+
 // writeRows stores the leading rows of write that the cell owns, all at the current
 // revision. The cell owns the first row. The outcome records where the rows ended, so a
 // retry gets the same answer after a split.
@@ -17,13 +30,14 @@ func (c *Cell) writeRows(write *command, observer Observer) (code outcomeCode, d
 	var (
 		ownedCount, storedCount int64
 		keys, values            [table.PrefetchBatchSize][]byte
-		sourceRevisions         [table.PrefetchBatchSize]int64
+		origins                 [table.PrefetchBatchSize]rowOrigin
 		batch                   table.AscendingBatch
 	)
 	for rows := cutlinev1.NewRowReader(write.value); ; {
 		rowCount := 0
 		for ; rowCount < len(keys) && rows.ReadRow() && c.keys.EndsAfter(rows.Row.Key); rowCount++ {
-			keys[rowCount], values[rowCount], sourceRevisions[rowCount] = rows.Row.Key, rows.Row.Value, rows.Row.SourceRevision
+			keys[rowCount], values[rowCount] = rows.Row.Key, rows.Row.Value
+			origins[rowCount] = rowOrigin{rows.Row.SourceRevision, rows.Row.Version, rows.Row.Principal}
 		}
 		if rowCount == 0 {
 			return codeRowsWritten, ownedCount<<ownedCountShift | storedCount
@@ -37,11 +51,15 @@ func (c *Cell) writeRows(write *command, observer Observer) (code outcomeCode, d
 				continue
 			}
 			c.version = record.Record{
-				Key: key, Value: values[index], SourceRevision: sourceRevisions[index],
+				Key: key, Value: values[index], SourceRevision: origins[index].sourceRevision,
 				Revision: c.revision, CreateRevision: current.CreateRevision, Version: current.Version + 1, Principal: write.principal,
 			}
 			if !entry.Exists() {
 				c.version.CreateRevision = c.revision
+			}
+			if !entry.Exists() && write.restoresRows() {
+				c.version.Version = max(1, origins[index].version)
+				c.version.Principal = cmp.Or(origins[index].principal, write.principal)
 			}
 			batch.Put(index, entry, &c.version)
 			observer.HandleVersion(&c.version)

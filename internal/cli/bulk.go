@@ -18,17 +18,20 @@ import (
 
 func newBackupCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
-		Use:     "backup DIRECTORY",
-		Short:   "Write a snapshot, by default the latest cut, to a new directory",
-		Example: "  cutline backup /backups/2030-01-31 --as-of 2030-01-31T00:00:00Z",
-		Args:    cobra.ExactArgs(1),
+		Use:   "backup DIRECTORY",
+		Short: "Write a snapshot, by default the latest cut, to a new directory",
+		Example: "  cutline backup /backups/2030-01-31 --as-of 2030-01-31T00:00:00Z\n" +
+			"  cutline backup /backups/2030-02-01 --incremental-from /backups/2030-01-31",
+		Args: cobra.ExactArgs(1),
 	}
 	selected := addSnapshotFlags(command)
 	prefix := command.Flags().String("prefix", "", "back up only the keys with `PREFIX`")
+	parent := command.Flags().String("incremental-from", "", "write only what differs from the backup in `DIRECTORY`")
 	parallelism := command.Flags().Uint8("parallel", 8, "read `N` cells at once")
 	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
 		manifest, err := bulk.Backup(ctx, store, arguments[0], bulk.BackupOptions{
 			Keys: client.Prefix(*prefix), Snapshot: selected.snapshot, Parallelism: int(*parallelism), ReportProgress: options.printProgress,
+			ParentDirectory: *parent,
 		})
 		if err != nil {
 			return err
@@ -39,8 +42,23 @@ func newBackupCommand(options *globalOptions) *cobra.Command {
 }
 
 func (o *globalOptions) printManifest(action string, manifest *bulk.Manifest) error {
-	return o.printResult(object{{"row_count", manifest.RowCount}, describeSnapshot(manifest.GetSnapshot()), {"complete_through", manifest.CompleteThrough}},
-		fmt.Sprintf("%s %d rows of %v, complete through %s", action, manifest.RowCount, manifest.GetSnapshot(), formatTime(manifest.CompleteThrough)))
+	o.printOmissions(manifest.Omissions)
+	storedCount, sizeBytes := manifest.MeasureFiles()
+	text := fmt.Sprintf("%s %d rows of %v, complete through %s",
+		action, manifest.RowCount, manifest.GetSnapshot(), formatTime(manifest.CompleteThrough))
+	if manifest.Parent != nil {
+		text += fmt.Sprintf("; %d keys differ from the parent %s", storedCount, manifest.Parent.Directory)
+	}
+	return o.printResult(object{
+		{"row_count", manifest.RowCount}, describeSnapshot(manifest.GetSnapshot()),
+		{"complete_through", manifest.CompleteThrough}, {"stored_row_count", storedCount}, {"size_bytes", sizeBytes},
+	}, text)
+}
+
+func (o *globalOptions) printOmissions(omissions []string) {
+	for _, omission := range omissions {
+		fmt.Fprintln(o.stderr, omission)
+	}
 }
 
 func newRestoreCommand(options *globalOptions) *cobra.Command {
@@ -59,6 +77,8 @@ func newRestoreCommand(options *globalOptions) *cobra.Command {
 	})
 	flags.BoolVar(&settings.Overwrite, "overwrite", false, "replace the values of existing keys, instead of keeping them")
 	flags.BoolVar(&settings.SkipRules, "skip-rules", false, "do not restore placement rules")
+	flags.BoolVar(&settings.SkipSettings, "skip-settings", false,
+		"do not restore placement rules, grants, rate limits or pin schedules")
 	rate, checksOnly := addRateFlag(command), flags.Bool("check", false, "only verify the backup; needs no cluster")
 	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
 		if *checksOnly {
@@ -70,6 +90,7 @@ func newRestoreCommand(options *globalOptions) *cobra.Command {
 		}
 		settings.RowsPerSecond = int64(*rate)
 		result, err := bulk.Restore(ctx, store, arguments[0], settings)
+		options.printOmissions(result.Omissions)
 		if len(result.MissingRegions) > 0 {
 			fmt.Fprintf(options.stderr, "the cluster has no node in the regions %q; their keys are placed by the rules of shorter prefixes\n", result.MissingRegions)
 		}

@@ -13,14 +13,14 @@ import (
 )
 
 func newRuleCommand(options *globalOptions) *cobra.Command {
-	command := &cobra.Command{Use: "rule", Short: "Set the region, retention and key groups of a prefix"}
+	command := &cobra.Command{Use: "rule", Short: "Set the region, mirrors, retention and key groups of a prefix"}
 	command.AddCommand(newRuleSetCommand(options), newRuleListCommand(options), newRuleDeleteCommand(options))
 	return command
 }
 
 func newRuleSetCommand(options *globalOptions) *cobra.Command {
 	command := &cobra.Command{
-		Use:   "set PREFIX [--region R] [--retention D] [--group-depth N]",
+		Use:   "set PREFIX [--region R] [--mirror R,...] [--retention D] [--group-depth N]",
 		Short: "Create or change the rule of a prefix",
 		Long: `Create or change the rule of a prefix.
 
@@ -33,8 +33,9 @@ inherits from the rule with the next shorter prefix.`,
 	region := flags.String("region", "", "home region; existing keys move there online")
 	retention := flags.Duration("retention", 0, "how long the history of the keys stays readable")
 	groupDepth := flags.Uint32("group-depth", 0, "keys that share their first `N` segments form a key group")
-	isWaiting := flags.Bool("wait", false, "return only once the keys are in their region")
-	command.MarkFlagsOneRequired("region", "retention", "group-depth")
+	mirrors := flags.StringSlice("mirror", nil, "`REGIONS` that hold a copy for snapshot reads and for recovery")
+	isWaiting := flags.Bool("wait", false, "return only once the keys and their mirrors are in their regions")
+	command.MarkFlagsOneRequired("region", "mirror", "retention", "group-depth")
 	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
 		var settings client.RuleSettings
 		if flags.Changed("region") {
@@ -45,6 +46,9 @@ inherits from the rule with the next shorter prefix.`,
 		}
 		if flags.Changed("group-depth") {
 			settings.GroupDepth = groupDepth
+		}
+		if flags.Changed("mirror") {
+			settings.Mirrors = mirrors
 		}
 		rule, err := store.SetRule(ctx, arguments[0], settings)
 		if err == nil && *isWaiting {
@@ -97,10 +101,11 @@ func newRuleDeleteCommand(options *globalOptions) *cobra.Command {
 }
 
 func (o *globalOptions) printRules(rules ...client.Rule) error {
-	table := [][]string{{"PREFIX", "REGION", "REPLICAS", "RETENTION", "GROUP DEPTH"}}
+	table := [][]string{{"PREFIX", "REGION", "REPLICAS", "RETENTION", "GROUP DEPTH", "MIRRORS"}}
 	for _, rule := range rules {
 		table = append(table, []string{
 			cmp.Or(rule.Prefix, "(all keys)"), rule.Region, strconv.Itoa(rule.ReplicaCount), rule.Retention.String(), strconv.Itoa(rule.GroupDepth),
+			formatNames(rule.Mirrors...),
 		})
 		if !o.isJSON() {
 			continue
@@ -108,6 +113,7 @@ func (o *globalOptions) printRules(rules ...client.Rule) error {
 		err := o.printJSON(object{
 			{"prefix", rule.Prefix}, {"region", rule.Region}, {"replica_count", rule.ReplicaCount}, {"retention_ms", rule.Retention.Milliseconds()},
 			{"group_depth", rule.GroupDepth}, {"inherited", append([]string{}, rule.Inherited...)},
+			{"mirrors", append([]string{}, rule.Mirrors...)},
 		})
 		if err != nil {
 			return err

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"strconv"
 	"strings"
 
@@ -55,6 +56,7 @@ func convertStatus(status *cutlinev1.Status) object {
 			{"id", cell.Id}, {"start", string(cell.Start)}, {"end", string(cell.End)}, {"region", cell.Region},
 			{"leader", cell.Leader}, {"replicas", convertNames(cell.Replicas)}, {"learners", convertNames(cell.Learners)}, {"state", formatCellState(cell.State)},
 			{"reads_per_s", cell.ReadsPerS}, {"writes_per_s", cell.WritesPerS}, {"table_bytes", cell.TableBytes},
+			{"mirrors", convertAll(cell.Mirrors, convertMirror)},
 		}
 	}
 	return object{
@@ -77,8 +79,24 @@ func convertStatus(status *cutlinev1.Status) object {
 	}
 }
 
+func convertMirror(mirror *cutlinev1.MirrorStatus) object {
+	converted := object{{"node", mirror.Node}, {"region", mirror.Region}}
+	if mirror.LagMs != nil {
+		converted = append(converted, object{{"lag_ms", *mirror.LagMs}}...)
+	}
+	return converted
+}
+
+func formatMirror(mirror *cutlinev1.MirrorStatus) string {
+	if mirror.LagMs == nil {
+		return mirror.Node + "(unreachable)"
+	}
+	return fmt.Sprintf("%s(%dms)", mirror.Node, *mirror.LagMs)
+}
+
+func formatNames(names ...string) string { return cmp.Or(strings.Join(names, ","), "-") }
+
 func formatStatus(status *cutlinev1.Status) string {
-	formatNames := func(names ...string) string { return cmp.Or(strings.Join(names, ","), "-") }
 	summary := [][]string{
 		{"cluster", status.ClusterId},
 		{"seen from", formatNames(status.Observer)},
@@ -99,11 +117,12 @@ func formatStatus(status *cutlinev1.Status) string {
 		}
 		nodes = append(nodes, []string{node.Name, node.Region, node.Zone, formatLiveness(node), replicas, node.Endpoint})
 	}
-	cells := [][]string{{"CELL", "STATE", "REGION", "LEADER", "REPLICAS", "LEARNERS", "RANGE"}}
+	cells := [][]string{{"CELL", "STATE", "REGION", "LEADER", "REPLICAS", "LEARNERS", "MIRRORS", "RANGE"}}
 	for _, cell := range status.Cells {
 		cells = append(cells, []string{
 			strconv.FormatUint(cell.Id, 10), formatCellState(cell.State), cell.Region, formatNames(cell.Leader),
-			formatNames(cell.Replicas...), formatNames(cell.Learners...), formatRange(getCellRange(cell)),
+			formatNames(cell.Replicas...), formatNames(cell.Learners...),
+			formatNames(convertAll(cell.Mirrors, formatMirror)...), formatRange(getCellRange(cell)),
 		})
 	}
 	return formatTable(summary) + "\n\n" + formatTable(nodes) + "\n\n" + formatTable(cells)

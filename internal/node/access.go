@@ -28,6 +28,12 @@ const (
 // UpdateAccess commits request, and then waits until every reachable node enforces it and has
 // saved it, so that no restart brings back a revoked grant. done runs once, on any goroutine.
 func (n *Node) UpdateAccess(authorID uint32, request *cutlinev1.UpdateAccessRequest, timeout time.Duration, done func(*cutlinev1.UpdateAccessResponse, error)) {
+	if len(request.Principals) > 0 {
+		if err := n.requireFeatureLevel(directory.FeatureLevelRecovery, "principals without grants"); err != nil {
+			done(nil, err)
+			return
+		}
+	}
 	deadline := n.clock.GetElapsed() + timeout
 	n.Root.ChangeAccess(state.AccessChange{AuthorID: authorID, Request: request}, timeout, func(version uint64, err error) {
 		if err != nil {

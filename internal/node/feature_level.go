@@ -1,6 +1,7 @@
 package node
 
 import (
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/root/state"
 )
@@ -23,4 +24,13 @@ func (n *Node) advertiseFeatureLevel(current *directory.Directory) {
 		// The next sync repeats an update that has failed.
 		n.Root.UpdateFeatureLevel(update, rootCallTimeout, func(error) {})
 	}
+}
+
+// requireFeatureLevel refuses a request for feature until the cluster has enabled level.
+func (n *Node) requireFeatureLevel(level directory.FeatureLevel, feature string) error {
+	if enabled := n.GetDirectory().FeatureLevel; enabled < level {
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"the cluster has feature level %d, and needs level %d for %s; upgrade all nodes", enabled, level, feature)
+	}
+	return nil
 }

@@ -13,6 +13,14 @@ import (
 // SetRule creates or changes a rule, and returns it. done runs once, on any goroutine.
 func (n *Node) SetRule(request *cutlinev1.SetRuleRequest, timeout time.Duration, done func(*cutlinev1.Rule, error)) {
 	update := policy.RuleUpdate{Prefix: request.Prefix, Region: request.Region, RetentionMs: request.RetentionMs, GroupDepth: request.GroupDepth}
+	if request.Mirrors != nil {
+		if err := n.requireFeatureLevel(directory.FeatureLevelRecovery, "mirrors"); err != nil {
+			done(nil, err)
+			return
+		}
+		// An empty list must not be encoded as null, which would keep the mirrors.
+		update.Mirrors = new(append([]string{}, request.Mirrors.Regions...))
+	}
 	n.updateRule(update, timeout, func(current *directory.Directory, err error) {
 		if err != nil {
 			done(nil, err)
@@ -37,6 +45,18 @@ func (n *Node) DeleteRule(prefix []byte, timeout time.Duration, done func(*cutli
 // ListRules returns all rules. done runs once, on any goroutine.
 func (n *Node) ListRules(timeout time.Duration, done func(*cutlinev1.ListRulesResponse, error)) {
 	n.Root.ListRules(timeout, done)
+}
+
+// GetSettings returns the settings of the root or, if no root replica answers, the rules of this node's
+// directory. done runs once, on any goroutine.
+func (n *Node) GetSettings(timeout time.Duration, done func(*cutlinev1.GetSettingsResponse, error)) {
+	const maxRootTimeout = 3 * time.Second
+	n.Root.GetSettings(min(timeout/2, maxRootTimeout), func(settings *cutlinev1.GetSettingsResponse, err error) {
+		if err != nil {
+			settings = &cutlinev1.GetSettingsResponse{Rules: apimodel.ListRules(n.GetDirectory())}
+		}
+		done(settings, nil)
+	})
 }
 
 // updateRule runs the steps of a change of a rule.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/muralto/cutline/internal/apimodel"
 	"github.com/muralto/cutline/internal/control/health"
+	"github.com/muralto/cutline/internal/model/cut"
 )
 
 // warningChecks holds the conditions that a node detects by itself. Each row appears in the status, on the
@@ -21,6 +22,7 @@ var warningChecks = []struct {
 	{health.KindClockOffset, (*Node).describeClockOffset},
 	{health.KindSlow, (*Node).describeSlowness},
 	{health.KindThrottling, (*Node).describeThrottling},
+	{health.KindMirrorLag, (*Node).describeMirrorLag},
 }
 
 // ListWarningKinds returns the kinds that the result of BuildHealthReport can have.
@@ -70,6 +72,21 @@ func (n *Node) describeLowDisk() string {
 	}
 	return fmt.Sprintf("has low disk space: %d bytes are free, and the reserve is %d",
 		usage.DiskFreeBytes, n.config.Budgets.DiskReserveBytes)
+}
+
+func (n *Node) describeMirrorLag() string {
+	laggingCount := 0
+	var highestLag time.Duration
+	for _, lag := range n.Replicas.GetMirrorLags() {
+		if lag > cut.LagThreshold {
+			laggingCount++
+			highestLag = max(highestLag, lag)
+		}
+	}
+	if laggingCount == 0 {
+		return ""
+	}
+	return fmt.Sprintf("has %d mirrors that lag by up to %v", laggingCount, highestLag.Round(time.Second))
 }
 
 func (n *Node) describeClockOffset() string {

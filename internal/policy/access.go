@@ -22,6 +22,9 @@ func CheckAccessUpdate(p *directory.Principal, request *cutlinev1.UpdateAccessRe
 	if len(request.GetLimits()) > 0 && !p.CanAdminister(nil) {
 		return cutlinev1.Errorf(denied, "principal %q has no admin grant for all keys, which rate limits require", p.Name)
 	}
+	if len(request.GetPrincipals()) > 0 && !p.CanAdminister(nil) {
+		return cutlinev1.Errorf(denied, "principal %q has no admin grant for all keys, which new IDs require", p.Name)
+	}
 	return nil
 }
 
@@ -44,6 +47,9 @@ func UpdateAccess(a *directory.Access, authorID uint32, request *cutlinev1.Updat
 			indexes[name], next.Principals = len(next.Principals), append(next.Principals, directory.Principal{Name: name})
 		}
 		return &next.Principals[indexes[name]]
+	}
+	for _, name := range request.Principals {
+		getChanged(name)
 	}
 	for _, grant := range request.Grants {
 		changed := directory.Grant{Prefix: grant.Prefix, Level: directory.AccessLevel(grant.Level)}
@@ -71,6 +77,9 @@ func UpdateAccess(a *directory.Access, authorID uint32, request *cutlinev1.Updat
 // findIndexes maps the names in request to their index in Principals, or to -1.
 func findIndexes(a *directory.Access, request *cutlinev1.UpdateAccessRequest) map[string]int {
 	indexes := map[string]int{}
+	for _, name := range request.Principals {
+		indexes[name] = -1
+	}
 	for _, grant := range request.Grants {
 		indexes[grant.Principal] = -1
 	}

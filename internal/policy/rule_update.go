@@ -24,6 +24,8 @@ type RuleUpdate struct {
 	Region      *string `json:"region,omitempty"`
 	RetentionMs *uint64 `json:"retention_ms,omitempty"`
 	GroupDepth  *uint32 `json:"group_depth,omitempty"`
+	// Mirrors needs directory.FeatureLevelRecovery.
+	Mirrors *[]string `json:"mirrors,omitempty"`
 }
 
 // UpdateRules returns the rules of cluster after update, sorted by prefix. Its errors
@@ -44,6 +46,9 @@ func UpdateRules(cluster *directory.Directory, update RuleUpdate) ([]directory.R
 			rules, index = append(rules, directory.Rule{Prefix: update.Prefix}), len(rules)
 		}
 		if err := update.applyTo(&rules[index]); err != nil {
+			return nil, err
+		}
+		if err := update.applyMirrorsTo(&rules[index], cluster); err != nil {
 			return nil, err
 		}
 	}
@@ -83,5 +88,19 @@ func (u RuleUpdate) applyTo(rule *directory.Rule) error {
 			rule.PreviousGroupDepth, rule.GroupDepth = rule.GroupDepth, depth
 		}
 	}
+	return nil
+}
+
+func (u RuleUpdate) applyMirrorsTo(rule *directory.Rule, cluster *directory.Directory) error {
+	if u.Mirrors == nil {
+		return nil
+	}
+	for _, region := range *u.Mirrors {
+		isActiveInRegion := func(node directory.Node) bool { return node.Region == region && node.IsActive() }
+		if !slices.ContainsFunc(cluster.Nodes, isActiveInRegion) {
+			return newInvalid("the mirror region %q of prefix %q has no node", region, u.Prefix)
+		}
+	}
+	rule.Mirrors = slices.Compact(slices.Sorted(slices.Values(*u.Mirrors)))
 	return nil
 }

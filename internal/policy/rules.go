@@ -11,10 +11,16 @@ import (
 	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
-// Target is what a rule requires of a cell. Keys with equal targets may share one.
+// Target is what a rule requires of the voters of a cell.
 type Target struct {
 	Region       string
 	ReplicaCount int
+}
+
+// ListMirrorRegions returns the regions that need a mirror of the cell of key, whose voters are in voterRegion.
+func ListMirrorRegions(rules []directory.Rule, key []byte, voterRegion string) []string {
+	regions := slices.Clone(directory.ResolveRule(rules, key).Mirrors)
+	return slices.DeleteFunc(regions, func(region string) bool { return region == voterRegion })
 }
 
 // FindTarget returns what rules require of the cell that owns key.
@@ -32,7 +38,9 @@ func ListRuleBoundaries(rules []directory.Rule) [][]byte {
 		candidates = append(candidates, keys.Start, keys.End)
 	}
 	return slices.CompactFunc(SortKeys(candidates), func(left, right []byte) bool {
-		return FindTarget(rules, left) == FindTarget(rules, right)
+		leftMirrors := directory.ResolveRule(rules, left).Mirrors
+		rightMirrors := directory.ResolveRule(rules, right).Mirrors
+		return FindTarget(rules, left) == FindTarget(rules, right) && slices.Equal(leftMirrors, rightMirrors)
 	})
 }
 

@@ -215,7 +215,9 @@ func (m *machine) handleRequest(incoming *request) {
 	case callListPins:
 		m.confirmRead(incoming, func() { m.serveListPins(incoming) })
 	case callListPinSchedules:
-		m.confirmRead(incoming, func() { m.serveListPinSchedules(incoming) })
+		m.confirmRead(incoming, func() { incoming.sendBody(marshalMessage(m.listPinSchedules())) })
+	case callGetSettings:
+		m.group.ConfirmRead(func(err error) { m.serveGetSettings(incoming, err == nil) })
 	case callListRules:
 		m.confirmRead(incoming, func() { m.serveListRules(incoming) })
 	case callSync:

@@ -184,12 +184,12 @@ func (m *machine) serveListPins(incoming *request) {
 	})
 }
 
-func (m *machine) serveListPinSchedules(incoming *request) {
-	var message cutlinev1.ListPinSchedulesResponse
+func (m *machine) listPinSchedules() *cutlinev1.ListPinSchedulesResponse {
+	message := new(cutlinev1.ListPinSchedulesResponse)
 	for _, schedule := range m.state.Schedules {
 		message.Schedules = append(message.Schedules, schedule.BuildMessage())
 	}
-	incoming.sendBody(marshalMessage(&message))
+	return message
 }
 
 // prepareSchedule plans the first pin of created, and calls finish, or fails incoming.

@@ -27,11 +27,21 @@ func (c *Client) ListRules(timeout time.Duration, done func(*cutlinev1.ListRules
 
 func (m *machine) serveListRules(incoming *request) {
 	cluster := m.state.Directory
+	m.service.config.ReadWorkers.Post(func() { incoming.sendBody(marshalMessage(apimodel.ListRules(cluster))) })
+}
+
+// GetSettings returns the rules and the pin schedules. Without a majority of the root, they are the
+// newest among the replicas that answer within timeout.
+func (c *Client) GetSettings(timeout time.Duration, done func(*cutlinev1.GetSettingsResponse, error)) {
+	startCall(c, nil, timeout, newRead(callGetSettings, nil), unmarshalMessage[cutlinev1.GetSettingsResponse], done)
+}
+
+func (m *machine) serveGetSettings(incoming *request, isConfirmed bool) {
+	cluster := m.state.Directory
+	message := &cutlinev1.GetSettingsResponse{Schedules: m.listPinSchedules(), Confirmed: isConfirmed}
+	incoming.response.isProvisional = !isConfirmed
 	m.service.config.ReadWorkers.Post(func() {
-		var message cutlinev1.ListRulesResponse
-		for _, rule := range cluster.Rules {
-			message.Rules = append(message.Rules, apimodel.BuildRuleMessage(cluster, rule))
-		}
-		incoming.sendBody(marshalMessage(&message))
+		message.Rules = apimodel.ListRules(cluster)
+		incoming.sendBody(marshalMessage(message))
 	})
 }

@@ -33,6 +33,8 @@ const (
 	callListRules
 	// callListPinSchedules returns a ListPinSchedulesResponse.
 	callListPinSchedules
+	// callGetSettings returns a GetSettingsResponse, which is provisional unless it is confirmed.
+	callGetSettings
 )
 
 // flagNoWait, in the first byte of a request, makes a replica fail a request for a

@@ -100,7 +100,8 @@ func (m *machine) getRetentionEncoder(id directory.NodeID, knownIndex uint64) fu
 func buildRegionRetention(snapshot *state.State, region string) *cut.Retention {
 	var ranges []keyspace.Range
 	for index := range snapshot.Directory.Cells {
-		if cell := &snapshot.Directory.Cells[index]; region == "" || cell.Region == region {
+		cell := &snapshot.Directory.Cells[index]
+		if region == "" || cell.Region == region || snapshot.Directory.HasReplicaInRegion(cell.Membership, region) {
 			ranges = append(ranges, cell.Range)
 		}
 	}

@@ -32,7 +32,8 @@ func (level AccessLevel) GetName() string {
 
 // Validate checks everything about the request that does not depend on the current rules.
 func (r *UpdateAccessRequest) Validate() *Error {
-	if changeCount := len(r.GetGrants()) + len(r.GetLimits()); changeCount == 0 || changeCount > MaxAccessChanges {
+	changeCount := len(r.GetGrants()) + len(r.GetLimits()) + len(r.GetPrincipals())
+	if changeCount == 0 || changeCount > MaxAccessChanges {
 		return newInvalid("the request has %d grants and limits; it must have 1 to %d", changeCount, MaxAccessChanges)
 	}
 	if byteCount := r.SizeVT(); byteCount > MaxValueBytes {
@@ -47,6 +48,11 @@ func (r *UpdateAccessRequest) Validate() *Error {
 		}
 		if grant.Level < AccessLevel_ACCESS_LEVEL_NONE || grant.Level > AccessLevel_ACCESS_LEVEL_ADMIN {
 			return newInvalid("access level %d is not supported", grant.Level)
+		}
+	}
+	for _, name := range r.Principals {
+		if err := validateChangedPrincipal(name); err != nil {
+			return err
 		}
 	}
 	for _, limit := range r.Limits {

@@ -198,7 +198,9 @@ type UpdateAccessRequest struct {
 	// deletes that grant, which must exist.
 	Grants []*Grant `protobuf:"bytes,1,rep,name=grants,proto3" json:"grants,omitempty"`
 	// Each replaces the limit of its principal. A rate of 0 deletes the limit.
-	Limits        []*RateLimit `protobuf:"bytes,2,rep,name=limits,proto3" json:"limits,omitempty"`
+	Limits []*RateLimit `protobuf:"bytes,2,rep,name=limits,proto3" json:"limits,omitempty"`
+	// Each gets an ID, unless it has one, so that restored rows can name it as their writer.
+	Principals    []string `protobuf:"bytes,3,rep,name=principals,proto3" json:"principals,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -243,6 +245,13 @@ func (x *UpdateAccessRequest) GetGrants() []*Grant {
 func (x *UpdateAccessRequest) GetLimits() []*RateLimit {
 	if x != nil {
 		return x.Limits
+	}
+	return nil
+}
+
+func (x *UpdateAccessRequest) GetPrincipals() []string {
+	if x != nil {
+		return x.Principals
 	}
 	return nil
 }
@@ -343,7 +352,11 @@ type ListAccessResponse struct {
 	Grants []*Grant               `protobuf:"bytes,1,rep,name=grants,proto3" json:"grants,omitempty"`
 	Limits []*RateLimit           `protobuf:"bytes,2,rep,name=limits,proto3" json:"limits,omitempty"`
 	// False if the node runs without TLS, and therefore permits everything.
-	Enforced      bool `protobuf:"varint,3,opt,name=enforced,proto3" json:"enforced,omitempty"`
+	Enforced bool `protobuf:"varint,3,opt,name=enforced,proto3" json:"enforced,omitempty"`
+	// The principals by ID, from 1 on. A name is empty unless the caller may read all keys, or sees a grant of it.
+	Principals []string `protobuf:"bytes,4,rep,name=principals,proto3" json:"principals,omitempty"`
+	// The caller has the admin grant for all keys.
+	IsAdmin       bool `protobuf:"varint,5,opt,name=is_admin,json=isAdmin,proto3" json:"is_admin,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -399,6 +412,20 @@ func (x *ListAccessResponse) GetEnforced() bool {
 	return false
 }
 
+func (x *ListAccessResponse) GetPrincipals() []string {
+	if x != nil {
+		return x.Principals
+	}
+	return nil
+}
+
+func (x *ListAccessResponse) GetIsAdmin() bool {
+	if x != nil {
+		return x.IsAdmin
+	}
+	return false
+}
+
 var File_cutline_v1_access_proto protoreflect.FileDescriptor
 
 const file_cutline_v1_access_proto_rawDesc = "" +
@@ -411,18 +438,25 @@ const file_cutline_v1_access_proto_rawDesc = "" +
 	"\x05level\x18\x03 \x01(\x0e2\x17.cutline.v1.AccessLevelR\x05level\"=\n" +
 	"\tRateLimit\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x12\n" +
-	"\x04rate\x18\x02 \x01(\rR\x04rate\"o\n" +
+	"\x04rate\x18\x02 \x01(\rR\x04rate\"\x8f\x01\n" +
 	"\x13UpdateAccessRequest\x12)\n" +
 	"\x06grants\x18\x01 \x03(\v2\x11.cutline.v1.GrantR\x06grants\x12-\n" +
-	"\x06limits\x18\x02 \x03(\v2\x15.cutline.v1.RateLimitR\x06limits\";\n" +
+	"\x06limits\x18\x02 \x03(\v2\x15.cutline.v1.RateLimitR\x06limits\x12\x1e\n" +
+	"\n" +
+	"principals\x18\x03 \x03(\tR\n" +
+	"principals\";\n" +
 	"\x14UpdateAccessResponse\x12#\n" +
 	"\rpending_nodes\x18\x01 \x03(\tR\fpendingNodes\"1\n" +
 	"\x11ListAccessRequest\x12\x1c\n" +
-	"\tprincipal\x18\x01 \x01(\tR\tprincipal\"\x8a\x01\n" +
+	"\tprincipal\x18\x01 \x01(\tR\tprincipal\"\xc5\x01\n" +
 	"\x12ListAccessResponse\x12)\n" +
 	"\x06grants\x18\x01 \x03(\v2\x11.cutline.v1.GrantR\x06grants\x12-\n" +
 	"\x06limits\x18\x02 \x03(\v2\x15.cutline.v1.RateLimitR\x06limits\x12\x1a\n" +
-	"\benforced\x18\x03 \x01(\bR\benforced*k\n" +
+	"\benforced\x18\x03 \x01(\bR\benforced\x12\x1e\n" +
+	"\n" +
+	"principals\x18\x04 \x03(\tR\n" +
+	"principals\x12\x19\n" +
+	"\bis_admin\x18\x05 \x01(\bR\aisAdmin*k\n" +
 	"\vAccessLevel\x12\x15\n" +
 	"\x11ACCESS_LEVEL_NONE\x10\x00\x12\x15\n" +
 	"\x11ACCESS_LEVEL_READ\x10\x01\x12\x16\n" +

@@ -452,12 +452,110 @@ func (x *CellLocation) GetLeaderEndpoint() string {
 	return ""
 }
 
+type GetSettingsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSettingsRequest) Reset() {
+	*x = GetSettingsRequest{}
+	mi := &file_cutline_v1_bulk_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSettingsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSettingsRequest) ProtoMessage() {}
+
+func (x *GetSettingsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_bulk_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSettingsRequest.ProtoReflect.Descriptor instead.
+func (*GetSettingsRequest) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_bulk_proto_rawDescGZIP(), []int{8}
+}
+
+type GetSettingsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Rules *ListRulesResponse     `protobuf:"bytes,1,opt,name=rules,proto3" json:"rules,omitempty"`
+	// Absent if no root replica has answered.
+	Schedules *ListPinSchedulesResponse `protobuf:"bytes,2,opt,name=schedules,proto3" json:"schedules,omitempty"`
+	// A majority of the root has confirmed the settings. Otherwise they may lack recent changes.
+	Confirmed     bool `protobuf:"varint,3,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetSettingsResponse) Reset() {
+	*x = GetSettingsResponse{}
+	mi := &file_cutline_v1_bulk_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetSettingsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetSettingsResponse) ProtoMessage() {}
+
+func (x *GetSettingsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_bulk_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetSettingsResponse.ProtoReflect.Descriptor instead.
+func (*GetSettingsResponse) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_bulk_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *GetSettingsResponse) GetRules() *ListRulesResponse {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+func (x *GetSettingsResponse) GetSchedules() *ListPinSchedulesResponse {
+	if x != nil {
+		return x.Schedules
+	}
+	return nil
+}
+
+func (x *GetSettingsResponse) GetConfirmed() bool {
+	if x != nil {
+		return x.Confirmed
+	}
+	return false
+}
+
 var File_cutline_v1_bulk_proto protoreflect.FileDescriptor
 
 const file_cutline_v1_bulk_proto_rawDesc = "" +
 	"\n" +
 	"\x15cutline/v1/bulk.proto\x12\n" +
-	"cutline.v1\x1a\x18cutline/v1/cutline.proto\"/\n" +
+	"cutline.v1\x1a\x18cutline/v1/cutline.proto\x1a\x1acutline/v1/placement.proto\"/\n" +
 	"\bRowBatch\x12#\n" +
 	"\x04rows\x18\x01 \x03(\v2\x0f.cutline.v1.RowR\x04rows\"\x97\x01\n" +
 	"\x10WriteRowsRequest\x12*\n" +
@@ -482,11 +580,17 @@ const file_cutline_v1_bulk_proto_rawDesc = "" +
 	"\fCellLocation\x12\x10\n" +
 	"\x03end\x18\x01 \x01(\fR\x03end\x12\x1c\n" +
 	"\tendpoints\x18\x02 \x03(\tR\tendpoints\x12'\n" +
-	"\x0fleader_endpoint\x18\x03 \x01(\tR\x0eleaderEndpoint2\xf9\x01\n" +
+	"\x0fleader_endpoint\x18\x03 \x01(\tR\x0eleaderEndpoint\"\x14\n" +
+	"\x12GetSettingsRequest\"\xac\x01\n" +
+	"\x13GetSettingsResponse\x123\n" +
+	"\x05rules\x18\x01 \x01(\v2\x1d.cutline.v1.ListRulesResponseR\x05rules\x12B\n" +
+	"\tschedules\x18\x02 \x01(\v2$.cutline.v1.ListPinSchedulesResponseR\tschedules\x12\x1c\n" +
+	"\tconfirmed\x18\x03 \x01(\bR\tconfirmed2\xc9\x02\n" +
 	"\x04Bulk\x12H\n" +
 	"\tWriteRows\x12\x1c.cutline.v1.WriteRowsRequest\x1a\x1d.cutline.v1.WriteRowsResponse\x12W\n" +
 	"\x0eListBoundaries\x12!.cutline.v1.ListBoundariesRequest\x1a\".cutline.v1.ListBoundariesResponse\x12N\n" +
-	"\vLocateCells\x12\x1e.cutline.v1.LocateCellsRequest\x1a\x1f.cutline.v1.LocateCellsResponseB5Z3github.com/muralto/cutline/api/cutline/v1;cutlinev1b\x06proto3"
+	"\vLocateCells\x12\x1e.cutline.v1.LocateCellsRequest\x1a\x1f.cutline.v1.LocateCellsResponse\x12N\n" +
+	"\vGetSettings\x12\x1e.cutline.v1.GetSettingsRequest\x1a\x1f.cutline.v1.GetSettingsResponseB5Z3github.com/muralto/cutline/api/cutline/v1;cutlinev1b\x06proto3"
 
 var (
 	file_cutline_v1_bulk_proto_rawDescOnce sync.Once
@@ -500,38 +604,46 @@ func file_cutline_v1_bulk_proto_rawDescGZIP() []byte {
 	return file_cutline_v1_bulk_proto_rawDescData
 }
 
-var file_cutline_v1_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 8)
+var file_cutline_v1_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_cutline_v1_bulk_proto_goTypes = []any{
-	(*RowBatch)(nil),               // 0: cutline.v1.RowBatch
-	(*WriteRowsRequest)(nil),       // 1: cutline.v1.WriteRowsRequest
-	(*WriteRowsResponse)(nil),      // 2: cutline.v1.WriteRowsResponse
-	(*ListBoundariesRequest)(nil),  // 3: cutline.v1.ListBoundariesRequest
-	(*ListBoundariesResponse)(nil), // 4: cutline.v1.ListBoundariesResponse
-	(*LocateCellsRequest)(nil),     // 5: cutline.v1.LocateCellsRequest
-	(*LocateCellsResponse)(nil),    // 6: cutline.v1.LocateCellsResponse
-	(*CellLocation)(nil),           // 7: cutline.v1.CellLocation
-	(*Row)(nil),                    // 8: cutline.v1.Row
-	(*WriteOptions)(nil),           // 9: cutline.v1.WriteOptions
-	(*KeyRange)(nil),               // 10: cutline.v1.KeyRange
+	(*RowBatch)(nil),                 // 0: cutline.v1.RowBatch
+	(*WriteRowsRequest)(nil),         // 1: cutline.v1.WriteRowsRequest
+	(*WriteRowsResponse)(nil),        // 2: cutline.v1.WriteRowsResponse
+	(*ListBoundariesRequest)(nil),    // 3: cutline.v1.ListBoundariesRequest
+	(*ListBoundariesResponse)(nil),   // 4: cutline.v1.ListBoundariesResponse
+	(*LocateCellsRequest)(nil),       // 5: cutline.v1.LocateCellsRequest
+	(*LocateCellsResponse)(nil),      // 6: cutline.v1.LocateCellsResponse
+	(*CellLocation)(nil),             // 7: cutline.v1.CellLocation
+	(*GetSettingsRequest)(nil),       // 8: cutline.v1.GetSettingsRequest
+	(*GetSettingsResponse)(nil),      // 9: cutline.v1.GetSettingsResponse
+	(*Row)(nil),                      // 10: cutline.v1.Row
+	(*WriteOptions)(nil),             // 11: cutline.v1.WriteOptions
+	(*KeyRange)(nil),                 // 12: cutline.v1.KeyRange
+	(*ListRulesResponse)(nil),        // 13: cutline.v1.ListRulesResponse
+	(*ListPinSchedulesResponse)(nil), // 14: cutline.v1.ListPinSchedulesResponse
 }
 var file_cutline_v1_bulk_proto_depIdxs = []int32{
-	8,  // 0: cutline.v1.RowBatch.rows:type_name -> cutline.v1.Row
+	10, // 0: cutline.v1.RowBatch.rows:type_name -> cutline.v1.Row
 	0,  // 1: cutline.v1.WriteRowsRequest.batch:type_name -> cutline.v1.RowBatch
-	9,  // 2: cutline.v1.WriteRowsRequest.options:type_name -> cutline.v1.WriteOptions
-	10, // 3: cutline.v1.ListBoundariesRequest.range:type_name -> cutline.v1.KeyRange
-	10, // 4: cutline.v1.LocateCellsRequest.range:type_name -> cutline.v1.KeyRange
+	11, // 2: cutline.v1.WriteRowsRequest.options:type_name -> cutline.v1.WriteOptions
+	12, // 3: cutline.v1.ListBoundariesRequest.range:type_name -> cutline.v1.KeyRange
+	12, // 4: cutline.v1.LocateCellsRequest.range:type_name -> cutline.v1.KeyRange
 	7,  // 5: cutline.v1.LocateCellsResponse.cells:type_name -> cutline.v1.CellLocation
-	1,  // 6: cutline.v1.Bulk.WriteRows:input_type -> cutline.v1.WriteRowsRequest
-	3,  // 7: cutline.v1.Bulk.ListBoundaries:input_type -> cutline.v1.ListBoundariesRequest
-	5,  // 8: cutline.v1.Bulk.LocateCells:input_type -> cutline.v1.LocateCellsRequest
-	2,  // 9: cutline.v1.Bulk.WriteRows:output_type -> cutline.v1.WriteRowsResponse
-	4,  // 10: cutline.v1.Bulk.ListBoundaries:output_type -> cutline.v1.ListBoundariesResponse
-	6,  // 11: cutline.v1.Bulk.LocateCells:output_type -> cutline.v1.LocateCellsResponse
-	9,  // [9:12] is the sub-list for method output_type
-	6,  // [6:9] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	13, // 6: cutline.v1.GetSettingsResponse.rules:type_name -> cutline.v1.ListRulesResponse
+	14, // 7: cutline.v1.GetSettingsResponse.schedules:type_name -> cutline.v1.ListPinSchedulesResponse
+	1,  // 8: cutline.v1.Bulk.WriteRows:input_type -> cutline.v1.WriteRowsRequest
+	3,  // 9: cutline.v1.Bulk.ListBoundaries:input_type -> cutline.v1.ListBoundariesRequest
+	5,  // 10: cutline.v1.Bulk.LocateCells:input_type -> cutline.v1.LocateCellsRequest
+	8,  // 11: cutline.v1.Bulk.GetSettings:input_type -> cutline.v1.GetSettingsRequest
+	2,  // 12: cutline.v1.Bulk.WriteRows:output_type -> cutline.v1.WriteRowsResponse
+	4,  // 13: cutline.v1.Bulk.ListBoundaries:output_type -> cutline.v1.ListBoundariesResponse
+	6,  // 14: cutline.v1.Bulk.LocateCells:output_type -> cutline.v1.LocateCellsResponse
+	9,  // 15: cutline.v1.Bulk.GetSettings:output_type -> cutline.v1.GetSettingsResponse
+	12, // [12:16] is the sub-list for method output_type
+	8,  // [8:12] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_cutline_v1_bulk_proto_init() }
@@ -540,13 +652,14 @@ func file_cutline_v1_bulk_proto_init() {
 		return
 	}
 	file_cutline_v1_cutline_proto_init()
+	file_cutline_v1_placement_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutline_v1_bulk_proto_rawDesc), len(file_cutline_v1_bulk_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   8,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

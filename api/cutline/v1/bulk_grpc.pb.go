@@ -22,6 +22,7 @@ const (
 	Bulk_WriteRows_FullMethodName      = "/cutline.v1.Bulk/WriteRows"
 	Bulk_ListBoundaries_FullMethodName = "/cutline.v1.Bulk/ListBoundaries"
 	Bulk_LocateCells_FullMethodName    = "/cutline.v1.Bulk/LocateCells"
+	Bulk_GetSettings_FullMethodName    = "/cutline.v1.Bulk/GetSettings"
 )
 
 // BulkClient is the client API for Bulk service.
@@ -39,6 +40,8 @@ type BulkClient interface {
 	// LocateCells names the nodes that can scan each part of a range without relaying
 	// its pages. They are hints: every node can scan every key.
 	LocateCells(ctx context.Context, in *LocateCellsRequest, opts ...grpc.CallOption) (*LocateCellsResponse, error)
+	// GetSettings returns the rules and the pin schedules. It works without the root.
+	GetSettings(ctx context.Context, in *GetSettingsRequest, opts ...grpc.CallOption) (*GetSettingsResponse, error)
 }
 
 type bulkClient struct {
@@ -79,6 +82,16 @@ func (c *bulkClient) LocateCells(ctx context.Context, in *LocateCellsRequest, op
 	return out, nil
 }
 
+func (c *bulkClient) GetSettings(ctx context.Context, in *GetSettingsRequest, opts ...grpc.CallOption) (*GetSettingsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetSettingsResponse)
+	err := c.cc.Invoke(ctx, Bulk_GetSettings_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BulkServer is the server API for Bulk service.
 // All implementations must embed UnimplementedBulkServer
 // for forward compatibility.
@@ -94,6 +107,8 @@ type BulkServer interface {
 	// LocateCells names the nodes that can scan each part of a range without relaying
 	// its pages. They are hints: every node can scan every key.
 	LocateCells(context.Context, *LocateCellsRequest) (*LocateCellsResponse, error)
+	// GetSettings returns the rules and the pin schedules. It works without the root.
+	GetSettings(context.Context, *GetSettingsRequest) (*GetSettingsResponse, error)
 	mustEmbedUnimplementedBulkServer()
 }
 
@@ -112,6 +127,9 @@ func (UnimplementedBulkServer) ListBoundaries(context.Context, *ListBoundariesRe
 }
 func (UnimplementedBulkServer) LocateCells(context.Context, *LocateCellsRequest) (*LocateCellsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method LocateCells not implemented")
+}
+func (UnimplementedBulkServer) GetSettings(context.Context, *GetSettingsRequest) (*GetSettingsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetSettings not implemented")
 }
 func (UnimplementedBulkServer) mustEmbedUnimplementedBulkServer() {}
 func (UnimplementedBulkServer) testEmbeddedByValue()              {}
@@ -188,6 +206,24 @@ func _Bulk_LocateCells_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Bulk_GetSettings_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetSettingsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BulkServer).GetSettings(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Bulk_GetSettings_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BulkServer).GetSettings(ctx, req.(*GetSettingsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Bulk_ServiceDesc is the grpc.ServiceDesc for Bulk service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -206,6 +242,10 @@ var Bulk_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "LocateCells",
 			Handler:    _Bulk_LocateCells_Handler,
+		},
+		{
+			MethodName: "GetSettings",
+			Handler:    _Bulk_GetSettings_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -362,8 +362,9 @@ type CellStatus struct {
 	// The size of the live rows in the memory of one replica.
 	TableBytes uint64    `protobuf:"varint,10,opt,name=table_bytes,json=tableBytes,proto3" json:"table_bytes,omitempty"`
 	State      CellState `protobuf:"varint,15,opt,name=state,proto3,enum=cutline.v1.CellState" json:"state,omitempty"`
-	// Set while a rule puts keys of the cell in another region.
-	Misplaced     bool `protobuf:"varint,14,opt,name=misplaced,proto3" json:"misplaced,omitempty"`
+	// Set while a rule puts keys of the cell, or its mirrors, in another region.
+	Misplaced     bool            `protobuf:"varint,14,opt,name=misplaced,proto3" json:"misplaced,omitempty"`
+	Mirrors       []*MirrorStatus `protobuf:"bytes,16,rep,name=mirrors,proto3" json:"mirrors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -482,6 +483,75 @@ func (x *CellStatus) GetMisplaced() bool {
 	return false
 }
 
+func (x *CellStatus) GetMirrors() []*MirrorStatus {
+	if x != nil {
+		return x.Mirrors
+	}
+	return nil
+}
+
+// MirrorStatus describes a non-voting replica in another region.
+type MirrorStatus struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Node   string                 `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
+	Region string                 `protobuf:"bytes,2,opt,name=region,proto3" json:"region,omitempty"`
+	// How far the mirror is behind cluster time. It is absent unless the mirror has answered.
+	LagMs         *uint64 `protobuf:"varint,3,opt,name=lag_ms,json=lagMs,proto3,oneof" json:"lag_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MirrorStatus) Reset() {
+	*x = MirrorStatus{}
+	mi := &file_cutline_v1_cluster_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MirrorStatus) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MirrorStatus) ProtoMessage() {}
+
+func (x *MirrorStatus) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_cluster_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MirrorStatus.ProtoReflect.Descriptor instead.
+func (*MirrorStatus) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *MirrorStatus) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *MirrorStatus) GetRegion() string {
+	if x != nil {
+		return x.Region
+	}
+	return ""
+}
+
+func (x *MirrorStatus) GetLagMs() uint64 {
+	if x != nil && x.LagMs != nil {
+		return *x.LagMs
+	}
+	return 0
+}
+
 type RootStatus struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Leader string                 `protobuf:"bytes,1,opt,name=leader,proto3" json:"leader,omitempty"`
@@ -496,7 +566,7 @@ type RootStatus struct {
 
 func (x *RootStatus) Reset() {
 	*x = RootStatus{}
-	mi := &file_cutline_v1_cluster_proto_msgTypes[4]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -508,7 +578,7 @@ func (x *RootStatus) String() string {
 func (*RootStatus) ProtoMessage() {}
 
 func (x *RootStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cluster_proto_msgTypes[4]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -521,7 +591,7 @@ func (x *RootStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RootStatus.ProtoReflect.Descriptor instead.
 func (*RootStatus) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{4}
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RootStatus) GetLeader() string {
@@ -570,7 +640,7 @@ type RetentionStatus struct {
 
 func (x *RetentionStatus) Reset() {
 	*x = RetentionStatus{}
-	mi := &file_cutline_v1_cluster_proto_msgTypes[5]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -582,7 +652,7 @@ func (x *RetentionStatus) String() string {
 func (*RetentionStatus) ProtoMessage() {}
 
 func (x *RetentionStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cluster_proto_msgTypes[5]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -595,7 +665,7 @@ func (x *RetentionStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionStatus.ProtoReflect.Descriptor instead.
 func (*RetentionStatus) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{5}
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RetentionStatus) GetConfiguredWindowMs() uint64 {
@@ -652,7 +722,7 @@ type Status struct {
 
 func (x *Status) Reset() {
 	*x = Status{}
-	mi := &file_cutline_v1_cluster_proto_msgTypes[6]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -664,7 +734,7 @@ func (x *Status) String() string {
 func (*Status) ProtoMessage() {}
 
 func (x *Status) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cluster_proto_msgTypes[6]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -677,7 +747,7 @@ func (x *Status) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Status.ProtoReflect.Descriptor instead.
 func (*Status) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{6}
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Status) GetClusterId() string {
@@ -744,7 +814,7 @@ type DescribeNodeRequest struct {
 
 func (x *DescribeNodeRequest) Reset() {
 	*x = DescribeNodeRequest{}
-	mi := &file_cutline_v1_cluster_proto_msgTypes[7]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +826,7 @@ func (x *DescribeNodeRequest) String() string {
 func (*DescribeNodeRequest) ProtoMessage() {}
 
 func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cluster_proto_msgTypes[7]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +839,7 @@ func (x *DescribeNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeNodeRequest.ProtoReflect.Descriptor instead.
 func (*DescribeNodeRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{7}
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{8}
 }
 
 type DescribeNodeResponse struct {
@@ -787,7 +857,7 @@ type DescribeNodeResponse struct {
 
 func (x *DescribeNodeResponse) Reset() {
 	*x = DescribeNodeResponse{}
-	mi := &file_cutline_v1_cluster_proto_msgTypes[8]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -799,7 +869,7 @@ func (x *DescribeNodeResponse) String() string {
 func (*DescribeNodeResponse) ProtoMessage() {}
 
 func (x *DescribeNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cluster_proto_msgTypes[8]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -812,7 +882,7 @@ func (x *DescribeNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DescribeNodeResponse.ProtoReflect.Descriptor instead.
 func (*DescribeNodeResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{8}
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DescribeNodeResponse) GetIdentity() *NodeIdentity {
@@ -853,7 +923,7 @@ type BootstrapRequest struct {
 
 func (x *BootstrapRequest) Reset() {
 	*x = BootstrapRequest{}
-	mi := &file_cutline_v1_cluster_proto_msgTypes[9]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +935,7 @@ func (x *BootstrapRequest) String() string {
 func (*BootstrapRequest) ProtoMessage() {}
 
 func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cluster_proto_msgTypes[9]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +948,7 @@ func (x *BootstrapRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapRequest.ProtoReflect.Descriptor instead.
 func (*BootstrapRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{9}
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BootstrapRequest) GetDirectory() []byte {
@@ -896,7 +966,7 @@ type BootstrapResponse struct {
 
 func (x *BootstrapResponse) Reset() {
 	*x = BootstrapResponse{}
-	mi := &file_cutline_v1_cluster_proto_msgTypes[10]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -908,7 +978,7 @@ func (x *BootstrapResponse) String() string {
 func (*BootstrapResponse) ProtoMessage() {}
 
 func (x *BootstrapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cluster_proto_msgTypes[10]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -921,7 +991,7 @@ func (x *BootstrapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapResponse.ProtoReflect.Descriptor instead.
 func (*BootstrapResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{10}
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{11}
 }
 
 type JoinRequest struct {
@@ -933,7 +1003,7 @@ type JoinRequest struct {
 
 func (x *JoinRequest) Reset() {
 	*x = JoinRequest{}
-	mi := &file_cutline_v1_cluster_proto_msgTypes[11]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -945,7 +1015,7 @@ func (x *JoinRequest) String() string {
 func (*JoinRequest) ProtoMessage() {}
 
 func (x *JoinRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cluster_proto_msgTypes[11]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -958,7 +1028,7 @@ func (x *JoinRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinRequest.ProtoReflect.Descriptor instead.
 func (*JoinRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{11}
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *JoinRequest) GetIdentity() *NodeIdentity {
@@ -978,7 +1048,7 @@ type JoinResponse struct {
 
 func (x *JoinResponse) Reset() {
 	*x = JoinResponse{}
-	mi := &file_cutline_v1_cluster_proto_msgTypes[12]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1060,7 @@ func (x *JoinResponse) String() string {
 func (*JoinResponse) ProtoMessage() {}
 
 func (x *JoinResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_cluster_proto_msgTypes[12]
+	mi := &file_cutline_v1_cluster_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1073,7 @@ func (x *JoinResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinResponse.ProtoReflect.Descriptor instead.
 func (*JoinResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{12}
+	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *JoinResponse) GetDirectory() []byte {
@@ -1040,7 +1110,7 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	"\rhistory_bytes\x18\b \x01(\x04R\fhistoryBytes\x12(\n" +
 	"\x0fdecommissioning\x18\x0e \x01(\bR\x0fdecommissioning\x12#\n" +
 	"\rreplica_count\x18\x0f \x01(\rR\freplicaCount\x12)\n" +
-	"\x10liveness_unknown\x18\x10 \x01(\bR\x0flivenessUnknown\"\xda\x02\n" +
+	"\x10liveness_unknown\x18\x10 \x01(\bR\x0flivenessUnknown\"\x8e\x03\n" +
 	"\n" +
 	"CellStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -1057,7 +1127,13 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	" \x01(\x04R\n" +
 	"tableBytes\x12+\n" +
 	"\x05state\x18\x0f \x01(\x0e2\x15.cutline.v1.CellStateR\x05state\x12\x1c\n" +
-	"\tmisplaced\x18\x0e \x01(\bR\tmisplaced\"\x7f\n" +
+	"\tmisplaced\x18\x0e \x01(\bR\tmisplaced\x122\n" +
+	"\amirrors\x18\x10 \x03(\v2\x18.cutline.v1.MirrorStatusR\amirrors\"a\n" +
+	"\fMirrorStatus\x12\x12\n" +
+	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
+	"\x06region\x18\x02 \x01(\tR\x06region\x12\x1a\n" +
+	"\x06lag_ms\x18\x03 \x01(\x04H\x00R\x05lagMs\x88\x01\x01B\t\n" +
+	"\a_lag_ms\"\x7f\n" +
 	"\n" +
 	"RootStatus\x12\x16\n" +
 	"\x06leader\x18\x01 \x01(\tR\x06leader\x12\x1a\n" +
@@ -1122,44 +1198,46 @@ func file_cutline_v1_cluster_proto_rawDescGZIP() []byte {
 }
 
 var file_cutline_v1_cluster_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cutline_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_cutline_v1_cluster_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_cutline_v1_cluster_proto_goTypes = []any{
 	(CellState)(0),               // 0: cutline.v1.CellState
 	(*NodeIdentity)(nil),         // 1: cutline.v1.NodeIdentity
 	(*GetStatusRequest)(nil),     // 2: cutline.v1.GetStatusRequest
 	(*NodeStatus)(nil),           // 3: cutline.v1.NodeStatus
 	(*CellStatus)(nil),           // 4: cutline.v1.CellStatus
-	(*RootStatus)(nil),           // 5: cutline.v1.RootStatus
-	(*RetentionStatus)(nil),      // 6: cutline.v1.RetentionStatus
-	(*Status)(nil),               // 7: cutline.v1.Status
-	(*DescribeNodeRequest)(nil),  // 8: cutline.v1.DescribeNodeRequest
-	(*DescribeNodeResponse)(nil), // 9: cutline.v1.DescribeNodeResponse
-	(*BootstrapRequest)(nil),     // 10: cutline.v1.BootstrapRequest
-	(*BootstrapResponse)(nil),    // 11: cutline.v1.BootstrapResponse
-	(*JoinRequest)(nil),          // 12: cutline.v1.JoinRequest
-	(*JoinResponse)(nil),         // 13: cutline.v1.JoinResponse
+	(*MirrorStatus)(nil),         // 5: cutline.v1.MirrorStatus
+	(*RootStatus)(nil),           // 6: cutline.v1.RootStatus
+	(*RetentionStatus)(nil),      // 7: cutline.v1.RetentionStatus
+	(*Status)(nil),               // 8: cutline.v1.Status
+	(*DescribeNodeRequest)(nil),  // 9: cutline.v1.DescribeNodeRequest
+	(*DescribeNodeResponse)(nil), // 10: cutline.v1.DescribeNodeResponse
+	(*BootstrapRequest)(nil),     // 11: cutline.v1.BootstrapRequest
+	(*BootstrapResponse)(nil),    // 12: cutline.v1.BootstrapResponse
+	(*JoinRequest)(nil),          // 13: cutline.v1.JoinRequest
+	(*JoinResponse)(nil),         // 14: cutline.v1.JoinResponse
 }
 var file_cutline_v1_cluster_proto_depIdxs = []int32{
 	0,  // 0: cutline.v1.CellStatus.state:type_name -> cutline.v1.CellState
-	3,  // 1: cutline.v1.Status.nodes:type_name -> cutline.v1.NodeStatus
-	4,  // 2: cutline.v1.Status.cells:type_name -> cutline.v1.CellStatus
-	5,  // 3: cutline.v1.Status.root:type_name -> cutline.v1.RootStatus
-	6,  // 4: cutline.v1.Status.retention:type_name -> cutline.v1.RetentionStatus
-	1,  // 5: cutline.v1.DescribeNodeResponse.identity:type_name -> cutline.v1.NodeIdentity
-	1,  // 6: cutline.v1.JoinRequest.identity:type_name -> cutline.v1.NodeIdentity
-	2,  // 7: cutline.v1.Cluster.GetStatus:input_type -> cutline.v1.GetStatusRequest
-	8,  // 8: cutline.v1.Cluster.DescribeNode:input_type -> cutline.v1.DescribeNodeRequest
-	10, // 9: cutline.v1.Cluster.Bootstrap:input_type -> cutline.v1.BootstrapRequest
-	12, // 10: cutline.v1.Cluster.Join:input_type -> cutline.v1.JoinRequest
-	7,  // 11: cutline.v1.Cluster.GetStatus:output_type -> cutline.v1.Status
-	9,  // 12: cutline.v1.Cluster.DescribeNode:output_type -> cutline.v1.DescribeNodeResponse
-	11, // 13: cutline.v1.Cluster.Bootstrap:output_type -> cutline.v1.BootstrapResponse
-	13, // 14: cutline.v1.Cluster.Join:output_type -> cutline.v1.JoinResponse
-	11, // [11:15] is the sub-list for method output_type
-	7,  // [7:11] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	5,  // 1: cutline.v1.CellStatus.mirrors:type_name -> cutline.v1.MirrorStatus
+	3,  // 2: cutline.v1.Status.nodes:type_name -> cutline.v1.NodeStatus
+	4,  // 3: cutline.v1.Status.cells:type_name -> cutline.v1.CellStatus
+	6,  // 4: cutline.v1.Status.root:type_name -> cutline.v1.RootStatus
+	7,  // 5: cutline.v1.Status.retention:type_name -> cutline.v1.RetentionStatus
+	1,  // 6: cutline.v1.DescribeNodeResponse.identity:type_name -> cutline.v1.NodeIdentity
+	1,  // 7: cutline.v1.JoinRequest.identity:type_name -> cutline.v1.NodeIdentity
+	2,  // 8: cutline.v1.Cluster.GetStatus:input_type -> cutline.v1.GetStatusRequest
+	9,  // 9: cutline.v1.Cluster.DescribeNode:input_type -> cutline.v1.DescribeNodeRequest
+	11, // 10: cutline.v1.Cluster.Bootstrap:input_type -> cutline.v1.BootstrapRequest
+	13, // 11: cutline.v1.Cluster.Join:input_type -> cutline.v1.JoinRequest
+	8,  // 12: cutline.v1.Cluster.GetStatus:output_type -> cutline.v1.Status
+	10, // 13: cutline.v1.Cluster.DescribeNode:output_type -> cutline.v1.DescribeNodeResponse
+	12, // 14: cutline.v1.Cluster.Bootstrap:output_type -> cutline.v1.BootstrapResponse
+	14, // 15: cutline.v1.Cluster.Join:output_type -> cutline.v1.JoinResponse
+	12, // [12:16] is the sub-list for method output_type
+	8,  // [8:12] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_cutline_v1_cluster_proto_init() }
@@ -1167,13 +1245,14 @@ func file_cutline_v1_cluster_proto_init() {
 	if File_cutline_v1_cluster_proto != nil {
 		return
 	}
+	file_cutline_v1_cluster_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutline_v1_cluster_proto_rawDesc), len(file_cutline_v1_cluster_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

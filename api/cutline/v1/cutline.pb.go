@@ -131,6 +131,9 @@ const (
 	// if_revision of 0 skips existing keys. after_revision must be at least every
 	// source_revision. The result has the number of stored rows in counter, and next_key.
 	OperationType_OPERATION_TYPE_WRITE_ROWS OperationType = 20
+	// WRITE_ROWS, in which a row that creates its key also keeps its version and its principal,
+	// unless they are 0. A principal needs the admin grant for all keys.
+	OperationType_OPERATION_TYPE_RESTORE_ROWS OperationType = 22
 )
 
 // Enum value maps for OperationType.
@@ -147,6 +150,7 @@ var (
 		11: "OPERATION_TYPE_READ_TXN",
 		12: "OPERATION_TYPE_DESCRIBE_CELL",
 		20: "OPERATION_TYPE_WRITE_ROWS",
+		22: "OPERATION_TYPE_RESTORE_ROWS",
 	}
 	OperationType_value = map[string]int32{
 		"OPERATION_TYPE_UNSPECIFIED":   0,
@@ -160,6 +164,7 @@ var (
 		"OPERATION_TYPE_READ_TXN":      11,
 		"OPERATION_TYPE_DESCRIBE_CELL": 12,
 		"OPERATION_TYPE_WRITE_ROWS":    20,
+		"OPERATION_TYPE_RESTORE_ROWS":  22,
 	}
 )
 
@@ -332,8 +337,10 @@ type Row struct {
 	Version uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
 	// The revision at which a restored value was first written; otherwise 0.
 	SourceRevision int64 `protobuf:"varint,8,opt,name=source_revision,json=sourceRevision,proto3" json:"source_revision,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Only in a scan: the ID of the writer, or 0; see ListAccessResponse.principals.
+	Principal     uint32 `protobuf:"varint,12,opt,name=principal,proto3" json:"principal,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Row) Reset() {
@@ -404,6 +411,13 @@ func (x *Row) GetVersion() uint64 {
 func (x *Row) GetSourceRevision() int64 {
 	if x != nil {
 		return x.SourceRevision
+	}
+	return 0
+}
+
+func (x *Row) GetPrincipal() uint32 {
+	if x != nil {
+		return x.Principal
 	}
 	return 0
 }
@@ -3088,14 +3102,15 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x03R\brevision\x12\x1b\n" +
-	"\tnode_wide\x18\x05 \x01(\bR\bnodeWide\"\xb5\x01\n" +
+	"\tnode_wide\x18\x05 \x01(\bR\bnodeWide\"\xd3\x01\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x03R\brevision\x12'\n" +
 	"\x0fcreate_revision\x18\x04 \x01(\x03R\x0ecreateRevision\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12'\n" +
-	"\x0fsource_revision\x18\b \x01(\x03R\x0esourceRevision\"J\n" +
+	"\x0fsource_revision\x18\b \x01(\x03R\x0esourceRevision\x12\x1c\n" +
+	"\tprincipal\x18\f \x01(\rR\tprincipal\"J\n" +
 	"\bKeyRange\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -3312,7 +3327,7 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\x12ERROR_CODE_EXPIRED\x10\b\x12\x17\n" +
 	"\x13ERROR_CODE_INTERNAL\x10\t\x12\x1e\n" +
 	"\x1aERROR_CODE_UNAUTHENTICATED\x10\x14\x12 \n" +
-	"\x1cERROR_CODE_PERMISSION_DENIED\x10\x15*\xc3\x02\n" +
+	"\x1cERROR_CODE_PERMISSION_DENIED\x10\x15*\xe4\x02\n" +
 	"\rOperationType\x12\x1e\n" +
 	"\x1aOPERATION_TYPE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_TYPE_GET\x10\x01\x12\x17\n" +
@@ -3325,7 +3340,8 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\x12\x1b\n" +
 	"\x17OPERATION_TYPE_READ_TXN\x10\v\x12 \n" +
 	"\x1cOPERATION_TYPE_DESCRIBE_CELL\x10\f\x12\x1d\n" +
-	"\x19OPERATION_TYPE_WRITE_ROWS\x10\x14*l\n" +
+	"\x19OPERATION_TYPE_WRITE_ROWS\x10\x14\x12\x1f\n" +
+	"\x1bOPERATION_TYPE_RESTORE_ROWS\x10\x16*l\n" +
 	"\tPinPeriod\x12\x1a\n" +
 	"\x16PIN_PERIOD_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11PIN_PERIOD_HOURLY\x10\x01\x12\x14\n" +

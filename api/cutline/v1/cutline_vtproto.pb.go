@@ -50,6 +50,7 @@ func (m *Row) CloneVT() *Row {
 	r.CreateRevision = m.CreateRevision
 	r.Version = m.Version
 	r.SourceRevision = m.SourceRevision
+	r.Principal = m.Principal
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1211,6 +1212,11 @@ func (m *Row) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Principal != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Principal))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.SourceRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceRevision))
@@ -3690,6 +3696,9 @@ func (m *Row) SizeVT() (n int) {
 	if m.SourceRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SourceRevision))
 	}
+	if m.Principal != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Principal))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5005,6 +5014,25 @@ func (m *Row) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SourceRevision |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Principal", wireType)
+			}
+			m.Principal = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Principal |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -11062,6 +11090,25 @@ func (m *Row) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SourceRevision |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Principal", wireType)
+			}
+			m.Principal = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Principal |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -77,7 +77,7 @@ func (o *Operation) Validate() *Error {
 			return err
 		}
 		return o.validateWrite()
-	case OperationType_OPERATION_TYPE_WRITE_ROWS:
+	case OperationType_OPERATION_TYPE_WRITE_ROWS, OperationType_OPERATION_TYPE_RESTORE_ROWS:
 		return o.validateRowWrite()
 	case OperationType_OPERATION_TYPE_TXN, OperationType_OPERATION_TYPE_READ_TXN:
 		return o.validateTxn()
@@ -92,7 +92,7 @@ func (o *Operation) validateWrite() *Error {
 	switch {
 	case len(o.unknownFields) > 0:
 		return newUnknownFieldError(o.unknownFields, "Operation")
-	case len(o.Value) > MaxValueBytes && !o.Type.IsTxn() && o.Type != OperationType_OPERATION_TYPE_WRITE_ROWS:
+	case len(o.Value) > MaxValueBytes && !o.Type.IsTxn() && !o.Type.IsRowWrite():
 		return newInvalid("value has %d bytes; the limit is %d", len(o.Value), MaxValueBytes)
 	case o.GetIfRevision() < 0:
 		return newInvalid("if_revision is %d; it must not be negative", o.GetIfRevision())

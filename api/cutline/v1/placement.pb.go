@@ -31,7 +31,10 @@ type Rule struct {
 	// Keys that share this many `/`-separated segments form a key group; 0 if none do.
 	GroupDepth uint32 `protobuf:"varint,5,opt,name=group_depth,json=groupDepth,proto3" json:"group_depth,omitempty"`
 	// The names of the fields above that come from a shorter prefix or from the cluster.
-	Inherited     []string `protobuf:"bytes,6,rep,name=inherited,proto3" json:"inherited,omitempty"`
+	Inherited []string `protobuf:"bytes,6,rep,name=inherited,proto3" json:"inherited,omitempty"`
+	// The regions that hold a non-voting replica of each cell, unless its voters are there.
+	// inherited names this field only if it is not empty.
+	Mirrors       []string `protobuf:"bytes,7,rep,name=mirrors,proto3" json:"mirrors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -108,6 +111,57 @@ func (x *Rule) GetInherited() []string {
 	return nil
 }
 
+func (x *Rule) GetMirrors() []string {
+	if x != nil {
+		return x.Mirrors
+	}
+	return nil
+}
+
+type RegionList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Regions       []string               `protobuf:"bytes,1,rep,name=regions,proto3" json:"regions,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RegionList) Reset() {
+	*x = RegionList{}
+	mi := &file_cutline_v1_placement_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RegionList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RegionList) ProtoMessage() {}
+
+func (x *RegionList) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_placement_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RegionList.ProtoReflect.Descriptor instead.
+func (*RegionList) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *RegionList) GetRegions() []string {
+	if x != nil {
+		return x.Regions
+	}
+	return nil
+}
+
 // An absent field keeps its value. A zero value, which every field of a new rule
 // starts with, inherits from the rule with the next shorter prefix.
 type SetRuleRequest struct {
@@ -116,13 +170,14 @@ type SetRuleRequest struct {
 	Region        *string                `protobuf:"bytes,2,opt,name=region,proto3,oneof" json:"region,omitempty"`
 	RetentionMs   *uint64                `protobuf:"varint,3,opt,name=retention_ms,json=retentionMs,proto3,oneof" json:"retention_ms,omitempty"`
 	GroupDepth    *uint32                `protobuf:"varint,4,opt,name=group_depth,json=groupDepth,proto3,oneof" json:"group_depth,omitempty"`
+	Mirrors       *RegionList            `protobuf:"bytes,5,opt,name=mirrors,proto3" json:"mirrors,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SetRuleRequest) Reset() {
 	*x = SetRuleRequest{}
-	mi := &file_cutline_v1_placement_proto_msgTypes[1]
+	mi := &file_cutline_v1_placement_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -134,7 +189,7 @@ func (x *SetRuleRequest) String() string {
 func (*SetRuleRequest) ProtoMessage() {}
 
 func (x *SetRuleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_placement_proto_msgTypes[1]
+	mi := &file_cutline_v1_placement_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -147,7 +202,7 @@ func (x *SetRuleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRuleRequest.ProtoReflect.Descriptor instead.
 func (*SetRuleRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{1}
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SetRuleRequest) GetPrefix() []byte {
@@ -178,6 +233,13 @@ func (x *SetRuleRequest) GetGroupDepth() uint32 {
 	return 0
 }
 
+func (x *SetRuleRequest) GetMirrors() *RegionList {
+	if x != nil {
+		return x.Mirrors
+	}
+	return nil
+}
+
 type ListRulesRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -186,7 +248,7 @@ type ListRulesRequest struct {
 
 func (x *ListRulesRequest) Reset() {
 	*x = ListRulesRequest{}
-	mi := &file_cutline_v1_placement_proto_msgTypes[2]
+	mi := &file_cutline_v1_placement_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -198,7 +260,7 @@ func (x *ListRulesRequest) String() string {
 func (*ListRulesRequest) ProtoMessage() {}
 
 func (x *ListRulesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_placement_proto_msgTypes[2]
+	mi := &file_cutline_v1_placement_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -211,7 +273,7 @@ func (x *ListRulesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRulesRequest.ProtoReflect.Descriptor instead.
 func (*ListRulesRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{2}
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{3}
 }
 
 type ListRulesResponse struct {
@@ -223,7 +285,7 @@ type ListRulesResponse struct {
 
 func (x *ListRulesResponse) Reset() {
 	*x = ListRulesResponse{}
-	mi := &file_cutline_v1_placement_proto_msgTypes[3]
+	mi := &file_cutline_v1_placement_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -235,7 +297,7 @@ func (x *ListRulesResponse) String() string {
 func (*ListRulesResponse) ProtoMessage() {}
 
 func (x *ListRulesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_placement_proto_msgTypes[3]
+	mi := &file_cutline_v1_placement_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -248,7 +310,7 @@ func (x *ListRulesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListRulesResponse.ProtoReflect.Descriptor instead.
 func (*ListRulesResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{3}
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ListRulesResponse) GetRules() []*Rule {
@@ -267,7 +329,7 @@ type DeleteRuleRequest struct {
 
 func (x *DeleteRuleRequest) Reset() {
 	*x = DeleteRuleRequest{}
-	mi := &file_cutline_v1_placement_proto_msgTypes[4]
+	mi := &file_cutline_v1_placement_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -279,7 +341,7 @@ func (x *DeleteRuleRequest) String() string {
 func (*DeleteRuleRequest) ProtoMessage() {}
 
 func (x *DeleteRuleRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_placement_proto_msgTypes[4]
+	mi := &file_cutline_v1_placement_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -292,7 +354,7 @@ func (x *DeleteRuleRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRuleRequest.ProtoReflect.Descriptor instead.
 func (*DeleteRuleRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{4}
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DeleteRuleRequest) GetPrefix() []byte {
@@ -310,7 +372,7 @@ type DeleteRuleResponse struct {
 
 func (x *DeleteRuleResponse) Reset() {
 	*x = DeleteRuleResponse{}
-	mi := &file_cutline_v1_placement_proto_msgTypes[5]
+	mi := &file_cutline_v1_placement_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -322,7 +384,7 @@ func (x *DeleteRuleResponse) String() string {
 func (*DeleteRuleResponse) ProtoMessage() {}
 
 func (x *DeleteRuleResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_placement_proto_msgTypes[5]
+	mi := &file_cutline_v1_placement_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -335,7 +397,7 @@ func (x *DeleteRuleResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteRuleResponse.ProtoReflect.Descriptor instead.
 func (*DeleteRuleResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{5}
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{6}
 }
 
 type SplitCellRequest struct {
@@ -347,7 +409,7 @@ type SplitCellRequest struct {
 
 func (x *SplitCellRequest) Reset() {
 	*x = SplitCellRequest{}
-	mi := &file_cutline_v1_placement_proto_msgTypes[6]
+	mi := &file_cutline_v1_placement_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -359,7 +421,7 @@ func (x *SplitCellRequest) String() string {
 func (*SplitCellRequest) ProtoMessage() {}
 
 func (x *SplitCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_placement_proto_msgTypes[6]
+	mi := &file_cutline_v1_placement_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -372,7 +434,7 @@ func (x *SplitCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCellRequest.ProtoReflect.Descriptor instead.
 func (*SplitCellRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{6}
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SplitCellRequest) GetKey() []byte {
@@ -392,7 +454,7 @@ type SplitCellResponse struct {
 
 func (x *SplitCellResponse) Reset() {
 	*x = SplitCellResponse{}
-	mi := &file_cutline_v1_placement_proto_msgTypes[7]
+	mi := &file_cutline_v1_placement_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -404,7 +466,7 @@ func (x *SplitCellResponse) String() string {
 func (*SplitCellResponse) ProtoMessage() {}
 
 func (x *SplitCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_placement_proto_msgTypes[7]
+	mi := &file_cutline_v1_placement_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -417,7 +479,7 @@ func (x *SplitCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SplitCellResponse.ProtoReflect.Descriptor instead.
 func (*SplitCellResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{7}
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SplitCellResponse) GetCellId() uint64 {
@@ -438,7 +500,7 @@ type DecommissionNodeRequest struct {
 
 func (x *DecommissionNodeRequest) Reset() {
 	*x = DecommissionNodeRequest{}
-	mi := &file_cutline_v1_placement_proto_msgTypes[8]
+	mi := &file_cutline_v1_placement_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -450,7 +512,7 @@ func (x *DecommissionNodeRequest) String() string {
 func (*DecommissionNodeRequest) ProtoMessage() {}
 
 func (x *DecommissionNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_placement_proto_msgTypes[8]
+	mi := &file_cutline_v1_placement_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -463,7 +525,7 @@ func (x *DecommissionNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionNodeRequest.ProtoReflect.Descriptor instead.
 func (*DecommissionNodeRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{8}
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DecommissionNodeRequest) GetName() string {
@@ -488,7 +550,7 @@ type DecommissionNodeResponse struct {
 
 func (x *DecommissionNodeResponse) Reset() {
 	*x = DecommissionNodeResponse{}
-	mi := &file_cutline_v1_placement_proto_msgTypes[9]
+	mi := &file_cutline_v1_placement_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -500,7 +562,7 @@ func (x *DecommissionNodeResponse) String() string {
 func (*DecommissionNodeResponse) ProtoMessage() {}
 
 func (x *DecommissionNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_placement_proto_msgTypes[9]
+	mi := &file_cutline_v1_placement_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -513,7 +575,7 @@ func (x *DecommissionNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DecommissionNodeResponse.ProtoReflect.Descriptor instead.
 func (*DecommissionNodeResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{9}
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{10}
 }
 
 type CheckStopRequest struct {
@@ -525,7 +587,7 @@ type CheckStopRequest struct {
 
 func (x *CheckStopRequest) Reset() {
 	*x = CheckStopRequest{}
-	mi := &file_cutline_v1_placement_proto_msgTypes[10]
+	mi := &file_cutline_v1_placement_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +599,7 @@ func (x *CheckStopRequest) String() string {
 func (*CheckStopRequest) ProtoMessage() {}
 
 func (x *CheckStopRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_placement_proto_msgTypes[10]
+	mi := &file_cutline_v1_placement_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,7 +612,7 @@ func (x *CheckStopRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStopRequest.ProtoReflect.Descriptor instead.
 func (*CheckStopRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{10}
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CheckStopRequest) GetNames() []string {
@@ -573,7 +635,7 @@ type CheckStopResponse struct {
 
 func (x *CheckStopResponse) Reset() {
 	*x = CheckStopResponse{}
-	mi := &file_cutline_v1_placement_proto_msgTypes[11]
+	mi := &file_cutline_v1_placement_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +647,7 @@ func (x *CheckStopResponse) String() string {
 func (*CheckStopResponse) ProtoMessage() {}
 
 func (x *CheckStopResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_placement_proto_msgTypes[11]
+	mi := &file_cutline_v1_placement_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +660,7 @@ func (x *CheckStopResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStopResponse.ProtoReflect.Descriptor instead.
 func (*CheckStopResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{11}
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CheckStopResponse) GetSafe() bool {
@@ -627,7 +689,7 @@ var File_cutline_v1_placement_proto protoreflect.FileDescriptor
 const file_cutline_v1_placement_proto_rawDesc = "" +
 	"\n" +
 	"\x1acutline/v1/placement.proto\x12\n" +
-	"cutline.v1\"\xbd\x01\n" +
+	"cutline.v1\"\xd7\x01\n" +
 	"\x04Rule\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12#\n" +
@@ -635,13 +697,18 @@ const file_cutline_v1_placement_proto_rawDesc = "" +
 	"\fretention_ms\x18\x04 \x01(\x04R\vretentionMs\x12\x1f\n" +
 	"\vgroup_depth\x18\x05 \x01(\rR\n" +
 	"groupDepth\x12\x1c\n" +
-	"\tinherited\x18\x06 \x03(\tR\tinherited\"\xbf\x01\n" +
+	"\tinherited\x18\x06 \x03(\tR\tinherited\x12\x18\n" +
+	"\amirrors\x18\a \x03(\tR\amirrors\"&\n" +
+	"\n" +
+	"RegionList\x12\x18\n" +
+	"\aregions\x18\x01 \x03(\tR\aregions\"\xf1\x01\n" +
 	"\x0eSetRuleRequest\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x1b\n" +
 	"\x06region\x18\x02 \x01(\tH\x00R\x06region\x88\x01\x01\x12&\n" +
 	"\fretention_ms\x18\x03 \x01(\x04H\x01R\vretentionMs\x88\x01\x01\x12$\n" +
 	"\vgroup_depth\x18\x04 \x01(\rH\x02R\n" +
-	"groupDepth\x88\x01\x01B\t\n" +
+	"groupDepth\x88\x01\x01\x120\n" +
+	"\amirrors\x18\x05 \x01(\v2\x16.cutline.v1.RegionListR\amirrorsB\t\n" +
 	"\a_regionB\x0f\n" +
 	"\r_retention_msB\x0e\n" +
 	"\f_group_depth\"\x12\n" +
@@ -686,40 +753,42 @@ func file_cutline_v1_placement_proto_rawDescGZIP() []byte {
 	return file_cutline_v1_placement_proto_rawDescData
 }
 
-var file_cutline_v1_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_cutline_v1_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_cutline_v1_placement_proto_goTypes = []any{
 	(*Rule)(nil),                     // 0: cutline.v1.Rule
-	(*SetRuleRequest)(nil),           // 1: cutline.v1.SetRuleRequest
-	(*ListRulesRequest)(nil),         // 2: cutline.v1.ListRulesRequest
-	(*ListRulesResponse)(nil),        // 3: cutline.v1.ListRulesResponse
-	(*DeleteRuleRequest)(nil),        // 4: cutline.v1.DeleteRuleRequest
-	(*DeleteRuleResponse)(nil),       // 5: cutline.v1.DeleteRuleResponse
-	(*SplitCellRequest)(nil),         // 6: cutline.v1.SplitCellRequest
-	(*SplitCellResponse)(nil),        // 7: cutline.v1.SplitCellResponse
-	(*DecommissionNodeRequest)(nil),  // 8: cutline.v1.DecommissionNodeRequest
-	(*DecommissionNodeResponse)(nil), // 9: cutline.v1.DecommissionNodeResponse
-	(*CheckStopRequest)(nil),         // 10: cutline.v1.CheckStopRequest
-	(*CheckStopResponse)(nil),        // 11: cutline.v1.CheckStopResponse
+	(*RegionList)(nil),               // 1: cutline.v1.RegionList
+	(*SetRuleRequest)(nil),           // 2: cutline.v1.SetRuleRequest
+	(*ListRulesRequest)(nil),         // 3: cutline.v1.ListRulesRequest
+	(*ListRulesResponse)(nil),        // 4: cutline.v1.ListRulesResponse
+	(*DeleteRuleRequest)(nil),        // 5: cutline.v1.DeleteRuleRequest
+	(*DeleteRuleResponse)(nil),       // 6: cutline.v1.DeleteRuleResponse
+	(*SplitCellRequest)(nil),         // 7: cutline.v1.SplitCellRequest
+	(*SplitCellResponse)(nil),        // 8: cutline.v1.SplitCellResponse
+	(*DecommissionNodeRequest)(nil),  // 9: cutline.v1.DecommissionNodeRequest
+	(*DecommissionNodeResponse)(nil), // 10: cutline.v1.DecommissionNodeResponse
+	(*CheckStopRequest)(nil),         // 11: cutline.v1.CheckStopRequest
+	(*CheckStopResponse)(nil),        // 12: cutline.v1.CheckStopResponse
 }
 var file_cutline_v1_placement_proto_depIdxs = []int32{
-	0,  // 0: cutline.v1.ListRulesResponse.rules:type_name -> cutline.v1.Rule
-	1,  // 1: cutline.v1.Placement.SetRule:input_type -> cutline.v1.SetRuleRequest
-	2,  // 2: cutline.v1.Placement.ListRules:input_type -> cutline.v1.ListRulesRequest
-	4,  // 3: cutline.v1.Placement.DeleteRule:input_type -> cutline.v1.DeleteRuleRequest
-	6,  // 4: cutline.v1.Placement.SplitCell:input_type -> cutline.v1.SplitCellRequest
-	8,  // 5: cutline.v1.Placement.DecommissionNode:input_type -> cutline.v1.DecommissionNodeRequest
-	10, // 6: cutline.v1.Placement.CheckStop:input_type -> cutline.v1.CheckStopRequest
-	0,  // 7: cutline.v1.Placement.SetRule:output_type -> cutline.v1.Rule
-	3,  // 8: cutline.v1.Placement.ListRules:output_type -> cutline.v1.ListRulesResponse
-	5,  // 9: cutline.v1.Placement.DeleteRule:output_type -> cutline.v1.DeleteRuleResponse
-	7,  // 10: cutline.v1.Placement.SplitCell:output_type -> cutline.v1.SplitCellResponse
-	9,  // 11: cutline.v1.Placement.DecommissionNode:output_type -> cutline.v1.DecommissionNodeResponse
-	11, // 12: cutline.v1.Placement.CheckStop:output_type -> cutline.v1.CheckStopResponse
-	7,  // [7:13] is the sub-list for method output_type
-	1,  // [1:7] is the sub-list for method input_type
-	1,  // [1:1] is the sub-list for extension type_name
-	1,  // [1:1] is the sub-list for extension extendee
-	0,  // [0:1] is the sub-list for field type_name
+	1,  // 0: cutline.v1.SetRuleRequest.mirrors:type_name -> cutline.v1.RegionList
+	0,  // 1: cutline.v1.ListRulesResponse.rules:type_name -> cutline.v1.Rule
+	2,  // 2: cutline.v1.Placement.SetRule:input_type -> cutline.v1.SetRuleRequest
+	3,  // 3: cutline.v1.Placement.ListRules:input_type -> cutline.v1.ListRulesRequest
+	5,  // 4: cutline.v1.Placement.DeleteRule:input_type -> cutline.v1.DeleteRuleRequest
+	7,  // 5: cutline.v1.Placement.SplitCell:input_type -> cutline.v1.SplitCellRequest
+	9,  // 6: cutline.v1.Placement.DecommissionNode:input_type -> cutline.v1.DecommissionNodeRequest
+	11, // 7: cutline.v1.Placement.CheckStop:input_type -> cutline.v1.CheckStopRequest
+	0,  // 8: cutline.v1.Placement.SetRule:output_type -> cutline.v1.Rule
+	4,  // 9: cutline.v1.Placement.ListRules:output_type -> cutline.v1.ListRulesResponse
+	6,  // 10: cutline.v1.Placement.DeleteRule:output_type -> cutline.v1.DeleteRuleResponse
+	8,  // 11: cutline.v1.Placement.SplitCell:output_type -> cutline.v1.SplitCellResponse
+	10, // 12: cutline.v1.Placement.DecommissionNode:output_type -> cutline.v1.DecommissionNodeResponse
+	12, // 13: cutline.v1.Placement.CheckStop:output_type -> cutline.v1.CheckStopResponse
+	8,  // [8:14] is the sub-list for method output_type
+	2,  // [2:8] is the sub-list for method input_type
+	2,  // [2:2] is the sub-list for extension type_name
+	2,  // [2:2] is the sub-list for extension extendee
+	0,  // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_cutline_v1_placement_proto_init() }
@@ -727,14 +796,14 @@ func file_cutline_v1_placement_proto_init() {
 	if File_cutline_v1_placement_proto != nil {
 		return
 	}
-	file_cutline_v1_placement_proto_msgTypes[1].OneofWrappers = []any{}
+	file_cutline_v1_placement_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutline_v1_placement_proto_rawDesc), len(file_cutline_v1_placement_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -13,26 +13,52 @@ const (
 	MaxRowBatchBytes = MaxValueBytes + 2*MaxKeyBytes
 )
 
-const sourceRevisionTag = 8<<3 | varintField
+const (
+	versionTag        = 5<<3 | varintField
+	sourceRevisionTag = 8<<3 | varintField
+	principalTag      = 12<<3 | varintField
+)
+
+// IsRowWrite reports whether the value of an operation of this type is an encoded RowBatch.
+func (t OperationType) IsRowWrite() bool {
+	return t == OperationType_OPERATION_TYPE_WRITE_ROWS || t == OperationType_OPERATION_TYPE_RESTORE_ROWS
+}
 
 // AppendBatchRow appends a row to buffer, an encoded RowBatch.
 func AppendBatchRow(buffer, key, value []byte, sourceRevision int64) []byte {
-	size := 1 + protowire.SizeBytes(len(key)) + 1 + protowire.SizeBytes(len(value))
-	if sourceRevision != 0 {
-		size += 1 + protowire.SizeVarint(uint64(sourceRevision))
+	var storage [1 + binary.MaxVarintLen64]byte
+	return appendRow(buffer, key, value, appendIntegerField(storage[:0], sourceRevisionTag, uint64(sourceRevision)))
+}
+
+// AppendRestoredRow appends the fields of row that OPERATION_TYPE_RESTORE_ROWS reads to buffer, an
+// encoded RowBatch. Rows that are equal in those fields have equal encodings.
+func AppendRestoredRow(buffer []byte, row *Row) []byte {
+	var storage [64]byte
+	integers := appendIntegerField(storage[:0], versionTag, row.Version)
+	integers = appendIntegerField(integers, sourceRevisionTag, uint64(row.SourceRevision))
+	integers = appendIntegerField(integers, principalTag, uint64(row.Principal))
+	return appendRow(buffer, row.Key, row.Value, integers)
+}
+
+// appendIntegerField appends nothing if value is 0.
+func appendIntegerField(buffer []byte, tag, value uint64) []byte {
+	if value == 0 {
+		return buffer
 	}
+	return binary.AppendUvarint(append(buffer, byte(tag)), value)
+}
+
+func appendRow(buffer, key, value, integers []byte) []byte {
+	size := 1 + protowire.SizeBytes(len(key)) + 1 + protowire.SizeBytes(len(value)) + len(integers)
 	buffer = binary.AppendUvarint(append(buffer, byte(elementTag)), uint64(size))
 	buffer = protowire.AppendBytes(append(buffer, byte(1<<3|bytesField)), key)
 	buffer = protowire.AppendBytes(append(buffer, byte(2<<3|bytesField)), value)
-	if sourceRevision != 0 {
-		buffer = binary.AppendUvarint(append(buffer, byte(sourceRevisionTag)), uint64(sourceRevision))
-	}
-	return buffer
+	return append(buffer, integers...)
 }
 
 // RowReader iterates over the rows of an encoded RowBatch without allocating.
 type RowReader struct {
-	// Row has the key, the value and the source revision of the current row. It references the batch.
+	// Row is the current row. It references the batch.
 	Row    Row
 	fields fieldReader
 }
@@ -55,7 +81,7 @@ func (r *RowReader) ReadRow() bool {
 	return false
 }
 
-// readCanonicalRow reads the next row if it has the fields of AppendBatchRow, in their order.
+// readCanonicalRow reads the next row if it has a key, a value and then only integers of AppendRestoredRow.
 // A replica decodes each row at least twice, and this is faster than the general path.
 func (r *RowReader) readCanonicalRow() bool {
 	content, remainder := cutBytesField(r.fields.data, elementTag)
@@ -64,14 +90,25 @@ func (r *RowReader) readCanonicalRow() bool {
 	if value == nil || r.fields.err != nil {
 		return false
 	}
-	var sourceRevision uint64
-	if len(content) > 0 {
-		var size int
-		if sourceRevision, size = protowire.ConsumeVarint(content[1:]); uint64(content[0]) != sourceRevisionTag || size != len(content)-1 {
+	r.Row = Row{Key: key, Value: value}
+	for len(content) > 0 {
+		integer, size := protowire.ConsumeVarint(content[1:])
+		if size < 0 {
 			return false
 		}
+		switch uint64(content[0]) {
+		case versionTag:
+			r.Row.Version = integer
+		case sourceRevisionTag:
+			r.Row.SourceRevision = int64(integer)
+		case principalTag:
+			r.Row.Principal = uint32(integer)
+		default:
+			return false
+		}
+		content = content[1+size:]
 	}
-	r.Row.Key, r.Row.Value, r.Row.SourceRevision, r.fields.data = key, value, int64(sourceRevision), remainder
+	r.fields.data = remainder
 	return true
 }
 
@@ -144,8 +181,17 @@ func (o *Operation) validateRowWrite() *Error {
 		return err
 	}
 	// Released logs may hold unknown fields, so this is no part of ValidateRowBatch, which Apply calls.
-	if err := rowBatchMessage.checkFields(o.Value, 0); err != nil {
+	if err := CheckRowBatchFields(o.Type, o.Value); err != nil {
 		return newInvalid("row batch of %d bytes: %v", len(o.Value), err)
 	}
 	return nil
+}
+
+// CheckRowBatchFields returns an error unless this release knows every field of batch, the value of an
+// operation of operationType.
+func CheckRowBatchFields(operationType OperationType, batch []byte) error {
+	if operationType == OperationType_OPERATION_TYPE_RESTORE_ROWS {
+		return restoredBatchMessage.checkFields(batch, 0)
+	}
+	return rowBatchMessage.checkFields(batch, 0)
 }

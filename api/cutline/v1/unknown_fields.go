@@ -28,6 +28,8 @@ const (
 	incrementMessage
 	rowBatchMessage
 	rowMessage
+	restoredBatchMessage
+	restoredRowMessage
 )
 
 const (
@@ -35,7 +37,7 @@ const (
 	// endTag also starts the value of a put or a row.
 	endTag = 2<<3 | bytesField
 	// tagLimit exceeds every tag of logSchema.
-	tagLimit = 9 << 3
+	tagLimit = 16 << 3
 )
 
 // logSchema holds, by tag, the fields of the messages in the log of a cell. It is not derived
@@ -76,6 +78,11 @@ var logSchema = [...]struct {
 	rowMessage: {"Row", [tagLimit]fieldKind{
 		keyTag: scalarField, endTag: scalarField, sourceRevisionTag: scalarField,
 		3<<3 | varintField: scalarField, 4<<3 | varintField: scalarField, 5<<3 | varintField: scalarField,
+	}},
+	restoredBatchMessage: {"RowBatch", [tagLimit]fieldKind{elementTag: restoredRowMessage}},
+	restoredRowMessage: {"Row", [tagLimit]fieldKind{
+		keyTag: scalarField, endTag: scalarField,
+		versionTag: scalarField, sourceRevisionTag: scalarField, principalTag: scalarField,
 	}},
 }
 

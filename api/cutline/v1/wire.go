@@ -167,6 +167,8 @@ func decodeRow(row *Row, message []byte) error {
 			row.Version = reader.integer
 		case sourceRevisionTag:
 			row.SourceRevision = int64(reader.integer)
+		case principalTag:
+			row.Principal = uint32(reader.integer)
 		}
 	}
 	return reader.err
@@ -352,5 +354,8 @@ func (r *Row) Clone() *Row {
 	if r == nil {
 		return nil
 	}
-	return &Row{Key: bytes.Clone(r.Key), Value: bytes.Clone(r.Value), Revision: r.Revision, CreateRevision: r.CreateRevision, Version: r.Version, SourceRevision: r.SourceRevision}
+	return &Row{
+		Key: bytes.Clone(r.Key), Value: bytes.Clone(r.Value), Revision: r.Revision, CreateRevision: r.CreateRevision,
+		Version: r.Version, SourceRevision: r.SourceRevision, Principal: r.Principal,
+	}
 }

@@ -42,7 +42,7 @@ type changeRead struct {
 // is at most request.After if the replica has applied nothing later. Errors are of type
 // *cutlinev1.Error.
 func (m *Manager) ReadChanges(request ChangeRequest, done func(history.ChangePage, error)) {
-	target, refusal := m.registry.Load().findReplica(request.Cell)
+	target, refusal := m.registry.Load().findHistoryReplica(request.Cell)
 	if refusal != nil {
 		done(history.ChangePage{}, refusal)
 		return

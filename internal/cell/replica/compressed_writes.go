@@ -3,7 +3,6 @@ package replica
 import (
 	"slices"
 
-	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/model/directory"
 )
@@ -12,7 +11,7 @@ import (
 // may overwrite entry. Entries without a row batch stay as they are, because their latency matters more.
 func (r *replica) compressRowBatches(entry []byte, attempts []Attempt) []byte {
 	hasRowBatch := slices.ContainsFunc(attempts, func(attempt Attempt) bool {
-		return attempt.Operation.Type == cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS
+		return attempt.Operation.Type.IsRowWrite()
 	})
 	if hasRowBatch && r.manager.hasFeatureLevel(directory.FeatureLevelCompressedEntries) {
 		return cell.CompressEntry(entry)

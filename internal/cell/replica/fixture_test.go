@@ -67,6 +67,7 @@ func (f *fixture) GetID() directory.GroupID        { return testCellID }
 func (f *fixture) GetLoop() executor.Executor      { return f }
 func (f *fixture) GetLeader() directory.NodeID     { return 1 }
 func (f *fixture) IsLeader() bool                  { return f.isLeader }
+func (f *fixture) IsMirror() bool                  { return false }
 func (f *fixture) IsAdmitted() bool                { return f.isAdmitted }
 func (f *fixture) ReportCorruption(err error)      { f.corruption = err }
 func (f *fixture) RequestFlush()                   { f.isFlushRequested = true }

@@ -28,6 +28,7 @@ import (
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/platform/clock"
 	"github.com/muralto/cutline/internal/platform/executor"
+	"github.com/muralto/cutline/internal/platform/latency"
 	"github.com/muralto/cutline/internal/storage/arena"
 )
 
@@ -79,6 +80,7 @@ type Manager struct {
 	changeReadCount atomic.Int64
 
 	featureLevel atomic.Uint32
+	mirrorLags   latency.Histogram
 
 	// mutex serializes the writers of registry and retention.
 	mutex    sync.Mutex

@@ -75,7 +75,7 @@ func (p *Page) ReleaseRows() {
 // for request.Position, and fails with ErrNotApplied instead. Other errors are of
 // type *cutlinev1.Error, with the code EXPIRED, UNAVAILABLE or OVERLOADED.
 func (m *Manager) ReadPage(request PageRequest, done func(*Page, error)) {
-	target, refusal := m.registry.Load().findReplica(request.Cell)
+	target, refusal := m.registry.Load().findHistoryReplica(request.Cell)
 	if refusal != nil {
 		done(nil, refusal)
 		return
@@ -173,7 +173,7 @@ func readPage(view *history.View, request *PageRequest, pageBytes int) (*Page, e
 		if request.DigestOnly {
 			page.Digest.AddRow(row.Key, row.Value, row.Revision)
 		} else {
-			rows.AddRow(row)
+			rows.AddRow(row).Principal = row.Principal
 		}
 		return true
 	})

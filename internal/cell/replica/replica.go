@@ -27,6 +27,7 @@ type raftGroup interface {
 	IsLeader() bool
 	GetLeader() directory.NodeID
 	IsAdmitted() bool
+	IsMirror() bool
 	ReportCorruption(err error)
 	GetMembership() directory.Membership
 	CanSplit() bool
@@ -58,6 +59,8 @@ type replica struct {
 	descriptor  atomic.Pointer[descriptor]
 	memoryBytes atomic.Int64
 	isClosed    atomic.Bool
+	// mirrorLag is the age of the last entry when a mirror applied it.
+	mirrorLag atomic.Int64
 
 	writes writeQueue
 	txns   txnState
@@ -170,6 +173,7 @@ func (r *replica) Apply(data []byte) error {
 	r.flush.appliedBytes += len(data)
 	r.idle.hasNewCommands = r.idle.hasNewCommands || !cell.IsAdvanceEntry(data)
 	r.position.Store(r.cell.GetRevision())
+	r.recordMirrorLag()
 	if listener := &r.manager.positionListener; listener.Load() != nil && r.group.IsLeader() {
 		if notify := listener.Swap(nil); notify != nil {
 			(*notify)()

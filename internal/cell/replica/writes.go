@@ -8,6 +8,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
+	"github.com/muralto/cutline/internal/model/directory"
 )
 
 const (
@@ -72,6 +73,10 @@ func (r *replica) checkWrite(operation *cutlinev1.Operation) *cutlinev1.Error {
 	}
 	if operation.Type == cutlinev1.OperationType_OPERATION_TYPE_ADVANCE || operation.Type == cell.CommandSetKeyGroups {
 		return nil
+	}
+	isRestore := operation.Type == cutlinev1.OperationType_OPERATION_TYPE_RESTORE_ROWS
+	if isRestore && !r.manager.hasFeatureLevel(directory.FeatureLevelRecovery) {
+		return newUnavailableError("cell %d restores rows only once all nodes have been upgraded", r.id)
 	}
 	if err := r.checkGrowth(); err != nil && operation.CanGrow() {
 		return cloneError(err)

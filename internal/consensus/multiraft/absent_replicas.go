@@ -51,12 +51,11 @@ func (l *loop) createLearner(id directory.GroupID, replica directory.ReplicaID, 
 }
 
 // createExpectedChild creates an empty replica for the recipient of received, which is among the first
-// voters of a child. This node may never apply the split, if its replica of the parent was removed.
+// replicas of a child. This node may never apply the split, if its replica of the parent was removed.
 func (l *loop) createExpectedChild(received *message) {
-	announcement, isAnnouncement := received.control.(replicaAnnouncement)
-	isExpectedVoter := isAnnouncement && !announcement.isLearner
 	// Other messages normally precede the split by a moment only.
-	isPeriodic := isExpectedVoter || received.kind == kindAdmissionQuery || received.Type == raftpb.MsgPreVote
+	isPeriodic := received.kind == kindReplicaAnnouncement || received.kind == kindAdmissionQuery ||
+		received.Type == raftpb.MsgPreVote
 	if isPeriodic && !l.host.HasRemoved(received.group, received.getRecipient()) {
 		child := l.addChild(received.group, &replicaImage{id: received.getRecipient()})
 		child.admission.addWitness(received.getSender())

@@ -43,6 +43,7 @@ type Group struct {
 	membership   atomic.Pointer[directory.Membership]
 	isLoaded     atomic.Bool
 	isVoter      atomic.Bool
+	isMirror     atomic.Bool
 	spansRegions atomic.Bool
 	isDeleted    atomic.Bool
 	// laggingIndex is set by confirmers, and is 0 unless the replica lags (late_reads.go).
@@ -242,6 +243,9 @@ func (g *Group) IsServing() bool { return g.IsAdmitted() && g.isLoaded.Load() }
 // IsServingVoter is IsServing for a replica that votes. A learner may be far behind. It is
 // safe for concurrent use.
 func (g *Group) IsServingVoter() bool { return g.isVoter.Load() && g.IsServing() }
+
+// IsMirror reports whether the replica is a permanent learner. It is safe for concurrent use.
+func (g *Group) IsMirror() bool { return g.isMirror.Load() }
 
 // IsLogAtLeast reports whether the log of g is as up to date as that of other, which
 // Raft requires for a vote. The loops of both must be idle, as in a simulation.

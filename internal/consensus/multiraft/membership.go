@@ -200,6 +200,7 @@ func (c *membershipChanges) publishMembership(membership directory.Membership) {
 	g := c.group
 	g.membership.Store(&membership)
 	g.isVoter.Store(membership.IsVoter(g.replicaID))
+	g.isMirror.Store(slices.Contains(membership.ListMirrors(), g.replicaID))
 	// The membership may be from a copied checkpoint, after which no notice has a higher generation.
 	if membership.HasRemoved(g.replicaID) {
 		g.removal.recordRemoval(&membership)

@@ -161,10 +161,13 @@ func (r *recovery) fetchCopy() {
 	})
 }
 
-// isMoveTarget reports whether this replica joins a group that has all its voters, so that
+// isMoveTarget reports whether this replica is a mirror, or joins a group that has all its voters, so that
 // its copy is not urgent.
 func (r *recovery) isMoveTarget() bool {
 	g := r.group
+	if g.IsMirror() {
+		return true
+	}
 	known := g.changes.getNewestMembership()
 	isJoining := known.IsChanging() && known.Generation > g.membership.Load().Generation && !known.IsVoter(g.replicaID)
 	return isJoining && !slices.ContainsFunc(known.Voters, func(voter directory.ReplicaID) bool {

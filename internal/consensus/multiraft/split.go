@@ -28,7 +28,7 @@ type Splitter interface {
 
 // splits holds the part of a replica in splits, as a parent and as a child.
 //
-// A split entry of one group creates another, its child, on the nodes of its voters. The
+// A split entry of one group creates another, its child, on the nodes of its replicas. The
 // child works at once, with a Machine and a branch store that the parent's Machine derives in
 // memory. It is saved once a durable base record names a checkpoint of its own.
 //
@@ -56,7 +56,7 @@ type splits struct {
 // under the present membership, which is not in the middle of a change.
 func (g *Group) CanSplit() bool {
 	membership := g.membership.Load()
-	if !g.IsLeader() || g.applied.term != g.hardState.Term || len(membership.Learners) > 0 || membership.IsChanging() {
+	if !g.IsLeader() || g.applied.term != g.hardState.Term || membership.IsChanging() {
 		return false
 	}
 	g.collectReady()
@@ -111,7 +111,7 @@ func (g *Group) CreateChild(split directory.Split) *Child {
 		}
 		// The first leader may have sent entries before this replica existed.
 		if leader != 0 && leader != child.replicaID.GetNode() && child.IsAdmitted() {
-			child.sendHeartbeatReply(directory.NewReplicaID(leader, 1), 1, false)
+			child.sendHeartbeatReply(directory.NewChildReplicaID(leader), 1, false)
 		}
 	})
 	// The followers create their replicas only when they learn that the split is committed.
@@ -163,7 +163,7 @@ func (h *Host) closeBranch(store *checkpoint.Store) {
 }
 
 func (h *Host) getChildReplicaID() directory.ReplicaID {
-	return directory.NewReplicaID(h.config.Endpoint.GetNodeID(), 1)
+	return directory.NewChildReplicaID(h.config.Endpoint.GetNodeID())
 }
 
 // IsChildSaved reports whether this node has no further use for the parent's copy of the keys

@@ -97,7 +97,8 @@ func (s *Service) GetMoveCount() int64 { return s.moveCount.Load() }
 // requestMove ignores the response. The next round shows whether the move has begun.
 func (s *Service) requestMove(move placement.Move) {
 	s.moveCount.Add(1)
-	s.config.Logger.Info("moving a cell", "cell", move.Cell, "reason", move.Reason, "nodes", s.listNames(move.Voters))
+	s.config.Logger.Info("moving a cell", "cell", move.Cell, "reason", move.Reason,
+		"nodes", s.listNames(move.Voters), "mirrors", s.listNames(move.Mirrors))
 	// A Move holds only integers.
 	request, _ := json.Marshal(move)
 	s.config.Endpoint.Call(move.Leader, peer.MethodMove, request, callTimeout, func([]byte, error) {})
@@ -107,7 +108,7 @@ func (s *Service) serveMove(_ directory.NodeID, request []byte, respond func([]b
 	var move placement.Move
 	err := json.Unmarshal(request, &move)
 	if group := s.config.Host.GetGroup(move.Cell); err == nil && group != nil {
-		group.ChangeMembership(move.Generation, move.Voters, nil)
+		group.ChangeMembership(move.Generation, move.Voters, move.Mirrors)
 	}
 	respond(nil, err)
 }

@@ -27,6 +27,7 @@ const (
 	KindLowDisk      Kind = "low_disk"
 	KindClockOffset  Kind = "clock_offset"
 	KindSlow         Kind = "slow"
+	KindMirrorLag    Kind = "mirror_lag"
 	KindThrottling   Kind = "throttling"
 )
 

@@ -76,6 +76,7 @@ const (
 	ReasonDeadNode     = "dead node"
 	ReasonDecommission = "decommission"
 	ReasonRule         = "rule"
+	ReasonMirrors      = "mirrors"
 	ReasonSpace        = "space"
 	ReasonReplicas     = "replica balance"
 	ReasonLeaders      = "leader balance"
@@ -83,11 +84,12 @@ const (
 	ReasonCancel = "target is full"
 )
 
-// Move asks Leader to put Cell on Voters, if its membership still has Generation.
+// Move asks Leader to put Cell on Voters and Mirrors, if its membership still has Generation.
 type Move struct {
 	Cell       directory.GroupID  `json:"cell"`
 	Generation uint32             `json:"generation"`
 	Voters     []directory.NodeID `json:"voters"`
+	Mirrors    []directory.NodeID `json:"mirrors,omitempty"`
 	Leader     directory.NodeID   `json:"-"`
 	Reason     string             `json:"-"`
 }
@@ -154,6 +156,7 @@ func (b *Balancer) PlanRound(view *View) Plan {
 		r.cancelIfTargetIsFull(cell)
 		r.followRules(cell)
 		r.replaceVoters(cell, ReasonDecommission, func(node *modelNode) bool { return node.Decommissioning })
+		r.updateMirrors(cell)
 		cell.isSettled = cell.isSettled && cell.IsCaughtUp &&
 			!slices.ContainsFunc(cell.voters, func(voter *modelNode) bool { return !voter.isAvailable() })
 	}
@@ -167,9 +170,14 @@ func (b *Balancer) PlanRound(view *View) Plan {
 func ListTargetRegions(cluster *directory.Directory, region string) []string {
 	regions := []string{region}
 	for index := range cluster.Cells {
-		if cell := &cluster.Cells[index]; cell.Region == region {
-			if target := policy.FindTarget(cluster.Rules, cell.Range.Start).Region; !slices.Contains(regions, target) {
-				regions = append(regions, target)
+		cell := &cluster.Cells[index]
+		if cell.Region != region {
+			continue
+		}
+		rule := cluster.ResolveRule(cell.Range.Start)
+		for _, named := range append([]string{rule.Region}, rule.Mirrors...) {
+			if !slices.Contains(regions, named) {
+				regions = append(regions, named)
 			}
 		}
 	}
@@ -185,6 +193,7 @@ func (r *round) addMove(cell *modelCell, voters []*modelNode, reason string) {
 	for _, voter := range voters {
 		move.Voters = append(move.Voters, voter.ID)
 	}
+	move.Mirrors = r.listKeptMirrors(cell)
 	r.plan.Moves = append(r.plan.Moves, move)
 }
 

@@ -51,6 +51,8 @@ type modelNode struct {
 	sharedCellCounts map[directory.NodeID]int
 	// incomingCount and outgoingCount count the running moves to and from the node.
 	incomingCount, outgoingCount int
+	// mirrorCount includes the mirrors that are being copied to the node.
+	mirrorCount int
 }
 
 type modelCell struct {
@@ -133,8 +135,13 @@ func (m *regionModel) addCell(state *CellState, estimate cellEstimate, activeCou
 	cell.addToVoters(1)
 	m.cells = append(m.cells, cell)
 	if membership.IsChanging() {
-		m.countMove(cell, directory.ListNodes(slices.Concat(membership.Outgoing, membership.Voters)[:len(voters)]))
+		previous := membership.Voters
+		if membership.IsJoint() {
+			previous = membership.Outgoing
+		}
+		m.countMove(cell, directory.ListNodes(previous))
 	}
+	m.countMirrors(cell)
 }
 
 // predictLoads returns the load that rates put on each voter of a cell, and on its leader in addition.
@@ -150,9 +157,7 @@ func predictLoads(rates cellRates, voterCount, nodeCount int) (replicaLoad, lead
 func (m *regionModel) countMove(cell *modelCell, previous []directory.NodeID) {
 	for _, voter := range cell.voters {
 		if !slices.Contains(previous, voter.ID) {
-			voter.incomingCount++
-			voter.FreeMemoryBytes -= cell.MemoryBytes
-			voter.FreeDiskBytes -= cell.DiskBytes
+			voter.countIncomingCopy(cell)
 		}
 	}
 	for _, id := range previous {
@@ -160,6 +165,13 @@ func (m *regionModel) countMove(cell *modelCell, previous []directory.NodeID) {
 			node.outgoingCount++
 		}
 	}
+}
+
+// countIncomingCopy reserves the space of a new replica of cell.
+func (n *modelNode) countIncomingCopy(cell *modelCell) {
+	n.incomingCount++
+	n.FreeMemoryBytes -= cell.MemoryBytes
+	n.FreeDiskBytes -= cell.DiskBytes
 }
 
 // addToVoters adds the usage of c to its voters if sign is 1, and removes it if sign is -1.

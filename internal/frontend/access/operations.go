@@ -18,12 +18,8 @@ func (r *Rights) CheckOperation(operation *cutlinev1.Operation) *cutlinev1.Error
 		return r.CheckRange(Read, keyspace.Range{Start: operation.Key, End: operation.End})
 	case cutlinev1.OperationType_OPERATION_TYPE_PUT, cutlinev1.OperationType_OPERATION_TYPE_DELETE, cutlinev1.OperationType_OPERATION_TYPE_INCREMENT:
 		return r.CheckKey(Write, operation.Key)
-	case cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS:
-		err := r.CheckKey(Write, operation.Key)
-		for rows := cutlinev1.NewRowReader(operation.Value); err == nil && rows.ReadRow(); {
-			err = r.CheckKey(Write, rows.Row.Key)
-		}
-		return err
+	case cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS, cutlinev1.OperationType_OPERATION_TYPE_RESTORE_ROWS:
+		return r.checkRows(operation)
 	case cutlinev1.OperationType_OPERATION_TYPE_TXN, cutlinev1.OperationType_OPERATION_TYPE_READ_TXN:
 		return r.checkTxn(operation)
 	case cutlinev1.OperationType_OPERATION_TYPE_DESCRIBE_CELL:
@@ -35,6 +31,19 @@ func (r *Rights) CheckOperation(operation *cutlinev1.Operation) *cutlinev1.Error
 		}
 		return r.CheckRange(Admin, keyspace.Range{})
 	}
+}
+
+// checkRows leaves rows that name their writer to administrators of all keys, who could also grant
+// that writer anything.
+func (r *Rights) checkRows(operation *cutlinev1.Operation) *cutlinev1.Error {
+	err := r.CheckKey(Write, operation.Key)
+	for rows := cutlinev1.NewRowReader(operation.Value); err == nil && rows.ReadRow(); {
+		if rows.Row.Principal != 0 {
+			return r.CheckRange(Admin, keyspace.Range{})
+		}
+		err = r.CheckKey(Write, rows.Row.Key)
+	}
+	return err
 }
 
 // checkTxn checks every branch, whichever will run.

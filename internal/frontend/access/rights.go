@@ -7,6 +7,7 @@ package access
 
 import (
 	"bytes"
+	"slices"
 	"sort"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -177,8 +178,12 @@ func (r *Rights) ListReadableParts(keys keyspace.Range) (parts []keyspace.Range)
 func (r *Rights) ListRules(rules *directory.Access, name string) *cutlinev1.ListAccessResponse {
 	listed := &cutlinev1.ListAccessResponse{Enforced: r != nil}
 	isAdmin := r == nil || r.principal.CanAdminister(nil)
+	listed.IsAdmin = isAdmin
 	for id := uint32(directory.AdminPrincipalID); rules.GetPrincipal(id) != nil; id++ {
 		principal := rules.GetPrincipal(id)
+		if name == "" {
+			listed.Principals = append(listed.Principals, r.getVisibleName(id, principal))
+		}
 		if name != "" && name != principal.Name {
 			continue
 		}
@@ -195,4 +200,14 @@ func (r *Rights) ListRules(rules *directory.Access, name string) *cutlinev1.List
 		listed.Limits = append(listed.Limits, &cutlinev1.RateLimit{Principal: cutlinev1.DefaultLimitPrincipal, Rate: rules.DefaultRate})
 	}
 	return listed
+}
+
+// getVisibleName returns the name of principal, which has id, or "" if the caller may not see it. The
+// history of a key already names its writers to those who may read it.
+func (r *Rights) getVisibleName(id uint32, principal *directory.Principal) string {
+	isAdministered := func(grant directory.Grant) bool { return r.principal.CanAdminister(grant.Prefix) }
+	if r.HasRange(Read, keyspace.Range{}) || id == r.id || slices.ContainsFunc(principal.Grants, isAdministered) {
+		return principal.Name
+	}
+	return ""
 }

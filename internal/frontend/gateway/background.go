@@ -122,5 +122,5 @@ func (g *Gateway) startRowBatch(c *call) {
 
 // isForeground reports whether the latency of c shows how much background work its region can bear.
 func (c *call) isForeground() bool {
-	return c.route.remoteNodes == nil && c.operation.Type != cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS
+	return c.route.remoteNodes == nil && !c.operation.Type.IsRowWrite()
 }

@@ -79,9 +79,12 @@ func (g *Gateway) ReadChanges(request replica.ChangeRequest, route ChangeRoute, 
 	case g.prefersLocalReplica(&request, &route):
 		target = g.self
 	default:
-		if target = g.selectVoter(cell, int(g.self)+route.rotation); target == g.self {
-			target = g.selectVoter(cell, int(g.self)+route.rotation+1)
-		}
+		target = g.selectHistorySource(cell, route.failureCount, func() directory.NodeID {
+			if voter := g.selectVoter(cell, int(g.self)+route.rotation); voter != g.self {
+				return voter
+			}
+			return g.selectVoter(cell, int(g.self)+route.rotation+1)
+		})
 	}
 	switch target {
 	case 0:
@@ -120,7 +123,7 @@ func getLastKey(keys keyspace.Range) []byte {
 
 func (g *Gateway) prefersLocalReplica(request *replica.ChangeRequest, route *ChangeRoute) bool {
 	group := g.config.Host.GetGroup(request.Cell)
-	if group == nil || !group.IsServing() || route.failureCount%2 != 0 {
+	if group == nil || !g.config.Replicas.CanReadHistory(request.Cell) || route.failureCount%2 != 0 {
 		return false
 	}
 	position := g.config.Replicas.GetPosition(request.Cell)

@@ -193,7 +193,7 @@ func (b *batch) startCall(c *call, timeout time.Duration) {
 	if c.operation.Type == cutlinev1.OperationType_OPERATION_TYPE_LIST && c.operation.Limit == 0 {
 		c.operation.Limit = cutlinev1.DefaultListRows
 	}
-	if c.operation.Type == cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS && c.scope != scopeReplica {
+	if c.operation.Type.IsRowWrite() && c.scope != scopeReplica {
 		b.gateway.startRowBatch(c)
 		return
 	}

@@ -52,6 +52,8 @@ type nodeAnswer struct {
 	Led    ledGroups     `json:"led"`
 	Usage  nodeUsage     `json:"usage"`
 	Health health.Report `json:"health"`
+	// MirrorLags has an entry for each mirror on the node.
+	MirrorLags map[directory.GroupID]time.Duration `json:"mirror_lags,omitempty"`
 }
 
 type statusRequest struct {
@@ -79,6 +81,7 @@ func (g *Gateway) serveStatus(_ directory.NodeID, payload []byte, respond func([
 	}
 	g.measureUsage(request.WithPins, func(usage nodeUsage) {
 		answer := nodeAnswer{Led: led, Usage: usage, Health: g.config.BuildHealthReport()}
+		answer.MirrorLags = g.config.Replicas.GetMirrorLags()
 		respond(json.Marshal(leaderAnswers{g.self: answer}))
 	})
 }

@@ -22,8 +22,14 @@ func (g *Gateway) LocateCells(keys keyspace.Range, replicaName string) *cutlinev
 		if g.isReadLocally(current, cell, replicaName) {
 			continue
 		}
-		for _, voter := range cell.Membership.Voters {
-			node := current.GetNode(voter.GetNode())
+		sources := directory.ListNodes(cell.Membership.Voters)
+		if replicaName != "" {
+			sources = append(sources, directory.ListNodes(cell.Membership.ListMirrors())...)
+		} else if mirror := g.selectRegionalMirror(cell); mirror != 0 {
+			sources = []directory.NodeID{mirror}
+		}
+		for _, source := range sources {
+			node := current.GetNode(source)
 			if (replicaName == "" || node.Name == replicaName) && !node.Retired && g.isHealthy(node.ID, cell.ID) {
 				location.Endpoints = append(location.Endpoints, node.ClientAddress)
 			}
@@ -56,7 +62,8 @@ func (g *Gateway) isReadLocally(current *directory.Directory, cell *directory.Ce
 	if replicaName != "" {
 		return current.GetNode(g.self).Name == replicaName
 	}
-	return findVoter(cell, 0, func(node directory.NodeID) bool { return node == g.self }) != 0
+	isSelf := func(node directory.NodeID) bool { return node == g.self }
+	return findVoter(cell, 0, isSelf) != 0 || findMirror(cell, 0, isSelf) != 0
 }
 
 // iterateCells yields the cells that own a part of keys, in key order.

@@ -35,10 +35,12 @@ func (r *pageRead) startAttempt() {
 		g.lookUpRoute(owner, r.request.Range.Start)
 	}
 	if target == 0 {
-		if group := g.config.Host.GetGroup(r.request.Cell); group != nil && group.IsServing() && r.failureCount%2 == 0 {
+		if r.failureCount%2 == 0 && g.config.Replicas.CanReadHistory(r.request.Cell) {
 			target = g.self
 		} else {
-			target = g.selectPageSource(owner.cell, r.failureCount/2)
+			target = g.selectHistorySource(owner.cell, r.failureCount, func() directory.NodeID {
+				return g.selectPageSource(owner.cell, r.failureCount/2)
+			})
 		}
 	}
 	switch target {

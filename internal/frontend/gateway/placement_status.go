@@ -43,6 +43,10 @@ func addPlacementStatus(status *cutlinev1.Status, current *directory.Directory, 
 			cell.Misplaced = cell.Misplaced || nodes[name].Region != rule.Region
 			nodes[name].ReplicaCount++
 		}
+		for _, mirror := range cell.Mirrors {
+			nodes[mirror.Node].ReplicaCount++
+		}
+		cell.Misplaced = cell.Misplaced || !hasExpectedMirrors(current, cell)
 		needsFullReplica := fullCount > 0 && liveCount-fullCount <= len(cell.Replicas)/2
 		switch {
 		case cell.Leader == "" && status.CutOff && !slices.ContainsFunc(cell.Replicas, isLivenessKnown):

@@ -60,11 +60,11 @@ func buildStatus(current *directory.Directory, answers leaderAnswers) *cutlinev1
 			}
 		}
 	}
-	divideReplicas := func(group directory.GroupID, recorded directory.Membership) (voters, others []directory.ReplicaID) {
+	getNewest := func(group directory.GroupID, recorded directory.Membership) ledGroup {
 		if led, hasLeader := memberships[group]; hasLeader {
-			return led.divideReplicas()
+			return led
 		}
-		return ledGroup{Membership: recorded}.divideReplicas()
+		return ledGroup{Membership: recorded}
 	}
 	// A replica on a retired node is lost, so it is not listed.
 	listNames := func(replicas []directory.ReplicaID) (names []string) {
@@ -76,13 +76,18 @@ func buildStatus(current *directory.Directory, answers leaderAnswers) *cutlinev1
 		return names
 	}
 	for _, cell := range current.Cells {
-		voters, others := divideReplicas(cell.ID, cell.Membership)
+		newest := getNewest(cell.ID, cell.Membership)
+		voters, others := newest.divideReplicas()
+		mirrors := newest.ListMirrors()
+		isMirror := func(other directory.ReplicaID) bool { return slices.Contains(mirrors, other) }
+		others = slices.DeleteFunc(others, isMirror)
 		status.Cells = append(status.Cells, &cutlinev1.CellStatus{
 			Id: uint64(cell.ID), Start: cell.Range.Start, End: cell.Range.End, Region: cell.Region, Leader: leaders[cell.ID],
 			Replicas: listNames(voters), Learners: listNames(others),
+			Mirrors: describeMirrors(current, cell.ID, mirrors, answers),
 		})
 	}
-	voters, others := divideReplicas(directory.RootGroupID, current.Root)
+	voters, others := getNewest(directory.RootGroupID, current.Root).divideReplicas()
 	status.Root = &cutlinev1.RootStatus{Leader: leaders[directory.RootGroupID], Replicas: listNames(slices.Concat(voters, others)), Voters: listNames(voters)}
 	return status
 }

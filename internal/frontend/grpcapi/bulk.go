@@ -62,3 +62,11 @@ func (b *bulkService) LocateCells(
 		done(backend.cells.LocateCells(apimodel.ConvertRange(request.Range), request.Replica), nil)
 	})
 }
+
+func (b *bulkService) GetSettings(
+	ctx context.Context, _ *cutlinev1.GetSettingsRequest,
+) (*cutlinev1.GetSettingsResponse, error) {
+	return awaitRead(ctx, b.server, func(backend *storeBackend, done func(*cutlinev1.GetSettingsResponse, error)) {
+		backend.placement.GetSettings(getTimeout(ctx), done)
+	})
+}

@@ -78,3 +78,11 @@ func hideBoundaries(rights *access.Rights, full *cutlinev1.ListBoundariesRespons
 func selectElements[Element any](elements []Element, isSelected func(Element) bool) []Element {
 	return slices.DeleteFunc(slices.Clone(elements), func(element Element) bool { return !isSelected(element) })
 }
+
+func hideSettings(rights *access.Rights, response *cutlinev1.GetSettingsResponse) *cutlinev1.GetSettingsResponse {
+	visible := &cutlinev1.GetSettingsResponse{Rules: hideRules(rights, response.Rules), Confirmed: response.Confirmed}
+	if response.Schedules != nil {
+		visible.Schedules = hidePinSchedules(rights, response.Schedules)
+	}
+	return visible
+}

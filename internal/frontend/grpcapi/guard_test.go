@@ -123,7 +123,7 @@ var foreignRequests = map[string]proto.Message{
 // anyGrantMethods succeed with any grant, and return only what that grant covers.
 var anyGrantMethods = []string{
 	"WatchCuts", "ListPins", "ListPinSchedules", "ListBoundaries", "ListRules", "ListAccess", "ServerReflectionInfo", "Feed/Watch",
-	"KV/Compact", "Watch/Watch", "MemberList", "Maintenance/Status", "Maintenance/Alarm",
+	"KV/Compact", "Watch/Watch", "MemberList", "Maintenance/Status", "Maintenance/Alarm", "GetSettings",
 }
 
 // callMethod returns the first error of a call, which may be that of an operation.

@@ -50,6 +50,7 @@ var permissions = map[string]permission{
 
 	cutlinev1.Bulk_WriteRows_FullMethodName:      perOperation,
 	cutlinev1.Bulk_ListBoundaries_FullMethodName: anyGrant.addFilter(filterResponse(hideBoundaries)),
+	cutlinev1.Bulk_GetSettings_FullMethodName:    anyGrant.addFilter(filterResponse(hideSettings)),
 	cutlinev1.Bulk_LocateCells_FullMethodName:    requireRange(access.Read, (*cutlinev1.LocateCellsRequest).GetRange),
 
 	cutlinev1.Placement_SetRule_FullMethodName:    requirePrefix(access.Admin, (*cutlinev1.SetRuleRequest).GetPrefix),

@@ -14,6 +14,7 @@ type PlacementBackend interface {
 	SetRule(request *cutlinev1.SetRuleRequest, timeout time.Duration, done func(*cutlinev1.Rule, error))
 	RequestSplit(key []byte, timeout time.Duration, done func(*cutlinev1.SplitCellResponse, error))
 	ListRules(timeout time.Duration, done func(*cutlinev1.ListRulesResponse, error))
+	GetSettings(timeout time.Duration, done func(*cutlinev1.GetSettingsResponse, error))
 	DeleteRule(prefix []byte, timeout time.Duration, done func(*cutlinev1.DeleteRuleResponse, error))
 }
 

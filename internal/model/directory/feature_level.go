@@ -25,9 +25,11 @@ const (
 	FeatureLevelTimeGaps
 	// FeatureLevelCompressedEntries adds the compressed cell entry.
 	FeatureLevelCompressedEntries
+	// FeatureLevelRecovery adds mirrors, epochs and lost intervals, and the command that restores rows.
+	FeatureLevelRecovery
 
 	// SupportedFeatureLevel is the level of this release.
-	SupportedFeatureLevel = FeatureLevelCompressedEntries
+	SupportedFeatureLevel = FeatureLevelRecovery
 )
 
 // FindCommonFeatureLevel returns the highest level that every node has advertised, and at least

@@ -13,6 +13,8 @@ type Rule struct {
 	Prefix       []byte `json:"prefix"`
 	Region       string `json:"region,omitempty"`
 	ReplicaCount int    `json:"replica_count,omitempty"`
+	// Mirrors holds sorted regions. Each one, other than the region of a cell's voters, gets a learner of the cell.
+	Mirrors []string `json:"mirrors,omitempty"`
 	// Retention is how long the history of the keys stays readable.
 	Retention time.Duration `json:"retention,omitempty"`
 	// GroupDepth is the number of `/`-terminated segments that the keys of a key group share.
@@ -32,9 +34,13 @@ func ResolveRule(rules []Rule, key []byte) (resolved Rule) {
 	}
 	slices.SortFunc(matches, func(left, right Rule) int { return cmp.Compare(len(left.Prefix), len(right.Prefix)) })
 	for _, rule := range matches {
-		resolved = Rule{
-			Prefix: rule.Prefix, Region: cmp.Or(rule.Region, resolved.Region), ReplicaCount: cmp.Or(rule.ReplicaCount, resolved.ReplicaCount),
-			Retention: cmp.Or(rule.Retention, resolved.Retention), GroupDepth: cmp.Or(rule.GroupDepth, resolved.GroupDepth),
+		resolved.Prefix = rule.Prefix
+		resolved.Region = cmp.Or(rule.Region, resolved.Region)
+		resolved.ReplicaCount = cmp.Or(rule.ReplicaCount, resolved.ReplicaCount)
+		resolved.Retention = cmp.Or(rule.Retention, resolved.Retention)
+		resolved.GroupDepth = cmp.Or(rule.GroupDepth, resolved.GroupDepth)
+		if len(rule.Mirrors) > 0 {
+			resolved.Mirrors = rule.Mirrors
 		}
 	}
 	return resolved

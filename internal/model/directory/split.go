@@ -30,14 +30,20 @@ type Split struct {
 }
 
 // NewChildMembership returns the first membership of a child of a cell with m: a new
-// replica on the node of each voter.
+// replica on the node of each voter and of each mirror. The child is in the epoch of m.
 func (m Membership) NewChildMembership() Membership {
-	child := Membership{Generation: 1}
+	child := Membership{Generation: m.GetEpoch().GetFirstGeneration()}
 	for _, voter := range m.Voters {
-		child.Voters = append(child.Voters, NewReplicaID(voter.GetNode(), child.Generation))
+		child.Voters = append(child.Voters, NewChildReplicaID(voter.GetNode()))
+	}
+	for _, mirror := range m.Learners {
+		child.Learners = append(child.Learners, NewChildReplicaID(mirror.GetNode()))
 	}
 	return child
 }
+
+// NewChildReplicaID returns the ID of the replica that a split creates on node.
+func NewChildReplicaID(node NodeID) ReplicaID { return NewReplicaID(node, 1) }
 
 // AppendTo appends the binary encoding of s to buffer.
 func (s Split) AppendTo(buffer []byte) []byte {

@@ -248,6 +248,9 @@ func (c *Cluster) checkGroupHealth(group directory.GroupID) error {
 		voters, learners := placement.PlaceRoot(current, (*directory.Node).IsActive)
 		voterCount, learnerCount = len(voters), len(learners)
 	}
+	if group != directory.RootGroupID {
+		learnerCount = len(c.listMirrorRegions(group))
+	}
 	if len(membership.Voters) != voterCount || len(membership.Learners) != learnerCount || membership.IsChanging() {
 		return fmt.Errorf("membership is %v", membership)
 	}

@@ -185,9 +185,15 @@ func (c *Client) DecommissionNode(target *Node, done func(error)) {
 
 // SetRegion asks one node to set the region of prefix.
 func (c *Client) SetRegion(prefix, region string, done func(error)) {
-	Request(chooseElement(c.random, c.nodes), 2*attemptTimeout, func(running *node.Node, respond func(*cutlinev1.Rule, error)) {
-		running.SetRule(&cutlinev1.SetRuleRequest{Prefix: []byte(prefix), Region: &region}, attemptTimeout, respond)
-	}, func(_ *cutlinev1.Rule, err error) { done(err) })
+	c.changeRule(&cutlinev1.SetRuleRequest{Prefix: []byte(prefix), Region: &region}, done)
+}
+
+func (c *Client) changeRule(request *cutlinev1.SetRuleRequest, done func(error)) {
+	setRule := func(running *node.Node, respond func(*cutlinev1.Rule, error)) {
+		running.SetRule(request, attemptTimeout, respond)
+	}
+	target := chooseElement(c.random, c.nodes)
+	Request(target, 2*attemptTimeout, setRule, func(_ *cutlinev1.Rule, err error) { done(err) })
 }
 
 // moveBehindStaleReplica moves a cell to another region while one replica is cut off. During

@@ -1,0 +1,126 @@
+package bulk
+
+import (
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/client"
+)
+
+// accessBatchSize keeps an UpdateAccessRequest below its size limit, even with prefixes of the largest size.
+const accessBatchSize = 240
+
+// selectAccess returns the grants of access, narrowed to keys, and the rate limits of their principals.
+func selectAccess(
+	access *cutlinev1.ListAccessResponse, keys client.Range,
+) (grants []*cutlinev1.Grant, limits []*cutlinev1.RateLimit) {
+	isPrefix := client.Prefix(keys.Start) == keys
+	hasGrant := make(map[string]bool)
+	for _, grant := range access.Grants {
+		granted := client.Prefix(string(grant.Prefix))
+		switch {
+		case grant.Principal == cutlinev1.AdminPrincipal:
+			continue
+		case isPrefix && granted.Intersect(keys) == keys:
+			grant = &cutlinev1.Grant{Principal: grant.Principal, Prefix: []byte(keys.Start), Level: grant.Level}
+		case granted.Intersect(keys) != granted:
+			continue
+		}
+		hasGrant[grant.Principal] = true
+		// The grants of a principal are sorted by prefix, so those that were narrowed are adjacent.
+		if last := len(grants) - 1; last >= 0 && getGrantKey(grants[last]) == getGrantKey(grant) {
+			grants[last].Level = max(grants[last].Level, grant.Level)
+		} else {
+			grants = append(grants, grant)
+		}
+	}
+	for _, limit := range access.Limits {
+		if hasGrant[limit.Principal] || keys == (client.Range{}) {
+			limits = append(limits, limit)
+		}
+	}
+	return grants, limits
+}
+
+// getGrantKey returns what identifies grant. No name of a principal holds a space.
+func getGrantKey(grant *cutlinev1.Grant) string {
+	return grant.GetPrincipal() + " " + string(grant.GetPrefix())
+}
+
+// restoreAccess adds the principals, grants and rate limits of settings that the cluster lacks. It returns the
+// principal IDs of the cluster by those of the backup.
+func restoreAccess(
+	ctx context.Context, store *client.Client, settings *Settings, result *RestoreResult,
+) (principalIDs map[uint32]uint32, _ error) {
+	if len(settings.Principals) == 0 {
+		// The backup has format 1.
+		return nil, nil
+	}
+	existing, err := store.ListAccess(ctx, "")
+	if err != nil {
+		return nil, err
+	}
+	if !existing.IsAdmin {
+		result.Omissions = append(result.Omissions,
+			"grants, rate limits and the writers of rows were not restored: that needs the admin grant for all keys")
+		return nil, nil
+	}
+	for _, request := range listAccessRequests(settings, existing) {
+		if _, err := store.UpdateAccess(ctx, request); err != nil {
+			return nil, fmt.Errorf("restore the grants, rate limits and principals: %w", err)
+		}
+	}
+	updated, err := store.ListAccess(ctx, "")
+	if err != nil {
+		return nil, err
+	}
+	return mapPrincipalIDs(settings.Principals, updated.Principals)
+}
+
+// listAccessRequests returns the changes that add what settings has, and existing lacks.
+func listAccessRequests(
+	settings *Settings, existing *cutlinev1.ListAccessResponse,
+) (requests []*cutlinev1.UpdateAccessRequest) {
+	getName := func(name string) string { return name }
+	for names := range listMissing(settings.Principals, append(existing.Principals, ""), getName) {
+		requests = append(requests, &cutlinev1.UpdateAccessRequest{Principals: names})
+	}
+	// A principal gets its limit before it gets access.
+	for limits := range listMissing(settings.RateLimits, existing.Limits, (*cutlinev1.RateLimit).GetPrincipal) {
+		requests = append(requests, &cutlinev1.UpdateAccessRequest{Limits: limits})
+	}
+	for grants := range listMissing(settings.Grants, existing.Grants, getGrantKey) {
+		requests = append(requests, &cutlinev1.UpdateAccessRequest{Grants: grants})
+	}
+	return requests
+}
+
+// listMissing yields, in batches, the elements of expected whose keys no element of existing has.
+func listMissing[Element any](expected, existing []Element, getKey func(Element) string) iter.Seq[[]Element] {
+	exists := make(map[string]bool, len(existing))
+	for _, element := range existing {
+		exists[getKey(element)] = true
+	}
+	missing := slices.DeleteFunc(slices.Clone(expected), func(element Element) bool { return exists[getKey(element)] })
+	return slices.Chunk(missing, accessBatchSize)
+}
+
+// mapPrincipalIDs returns the ID in targetNames of each known name of sourceNames. Both are ordered by ID, from 1 on.
+func mapPrincipalIDs(sourceNames, targetNames []string) (map[uint32]uint32, error) {
+	targetIDs := make(map[string]uint32, len(targetNames))
+	for index, name := range targetNames {
+		targetIDs[name] = uint32(index + 1)
+	}
+	principalIDs := make(map[uint32]uint32, len(sourceNames))
+	for index, name := range sourceNames {
+		if name != "" && targetIDs[name] == 0 {
+			return nil, newError(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+				"the node has not received the new principal %q from the root yet", name)
+		}
+		principalIDs[uint32(index+1)] = targetIDs[name]
+	}
+	return principalIDs, nil
+}

@@ -1,0 +1,120 @@
+package placement
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/policy"
+)
+
+// maxMirrorCopyCount bounds the new mirrors of one region that are pending on a node. They share the
+// bandwidth of moves, and their cells neither split nor move meanwhile.
+const maxMirrorCopyCount = 16
+
+// countMirrors adds the mirrors that cell has once its change has ended to their nodes.
+func (m *regionModel) countMirrors(cell *modelCell) {
+	mirrors := cell.Membership.Learners
+	if cell.Membership.IsChanging() {
+		mirrors = cell.Membership.NextLearners
+	}
+	for _, mirror := range mirrors {
+		node := m.nodesByID[mirror.GetNode()]
+		if node == nil {
+			continue
+		}
+		node.mirrorCount++
+		if !slices.Contains(cell.Membership.ListMirrors(), mirror) {
+			node.countIncomingCopy(cell)
+		}
+	}
+}
+
+// listKeptMirrors returns the nodes of the mirrors of cell that are outside the region of cell.voters.
+func (r *round) listKeptMirrors(cell *modelCell) (kept []directory.NodeID) {
+	for _, id := range directory.ListNodes(cell.Membership.Learners) {
+		if node := r.nodesByID[id]; node == nil || node.Region != cell.voters[0].Region {
+			kept = append(kept, id)
+		}
+	}
+	return kept
+}
+
+// updateMirrors gives cell one mirror in each region that its rule names, and removes its other mirrors.
+func (r *round) updateMirrors(cell *modelCell) {
+	// A cell that spans two rules splits first.
+	if !cell.isMovable || policy.FindBoundary(r.boundaries, cell.Range) != nil {
+		return
+	}
+	var mirrors []directory.NodeID
+	for _, region := range policy.ListMirrorRegions(r.view.Directory.Rules, cell.Range.Start, r.view.Region) {
+		if node := r.placeMirror(cell, region); node != nil {
+			mirrors = append(mirrors, node.ID)
+		}
+	}
+	voters := directory.ListNodes(cell.Membership.Voters)
+	if cell.Membership.IsPlacedOn(voters, mirrors) {
+		return
+	}
+	cell.isMovable = false
+	cell.isSettled = false
+	r.plan.Moves = append(r.plan.Moves, Move{
+		Cell: cell.ID, Generation: cell.Membership.Generation, Leader: cell.Leader, Reason: ReasonMirrors,
+		Voters: voters, Mirrors: mirrors,
+	})
+}
+
+// placeMirror returns the node that should hold the mirror of cell in region, or nil.
+func (r *round) placeMirror(cell *modelCell, region string) *modelNode {
+	var current *modelNode
+	for _, id := range directory.ListNodes(cell.Membership.Learners) {
+		if node := r.nodesByID[id]; node != nil && node.Region == region {
+			current = node
+		}
+	}
+	if current != nil && !r.mustMoveMirror(current) {
+		return current
+	}
+	switch selected := r.selectMirrorNode(cell, region); {
+	case selected == nil && current != nil && !current.IsActive():
+		// The mirror would otherwise prevent the decommissioning of the last node of its region.
+		return nil
+	case selected == nil || selected.incomingCount >= maxMirrorCopyCount:
+		return current
+	default:
+		selected.mirrorCount++
+		selected.countIncomingCopy(cell)
+		if current != nil {
+			current.outgoingCount++
+		}
+		return selected
+	}
+}
+
+// mustMoveMirror reports whether a mirror must leave node. A node that lacks space loses one in each round.
+func (r *round) mustMoveMirror(node *modelNode) bool {
+	lacksSpace := node.FreeMemoryBytes < 0 || node.FreeDiskBytes < 0
+	return r.isLost(node) || node.Decommissioning || lacksSpace && node.outgoingCount == 0
+}
+
+// selectMirrorNode returns the best node of region for a new mirror of cell, or nil. The cells of one leader
+// prefer one node, so that their entries share frames, until that has more than its share of the mirrors.
+func (r *round) selectMirrorNode(cell *modelCell, region string) *modelNode {
+	var candidates []*modelNode
+	for _, node := range r.nodes {
+		if node.Region == region && node.isHealthy() && node.hasRoom(cell, 1) {
+			candidates = append(candidates, node)
+		}
+	}
+	if len(candidates) == 0 {
+		return nil
+	}
+	leastUsed := slices.MinFunc(candidates, func(left, right *modelNode) int {
+		return cmp.Compare(left.mirrorCount, right.mirrorCount)
+	})
+	preferred := candidates[int(cell.voters[0].ID)%len(candidates)]
+	if preferred.mirrorCount > leastUsed.mirrorCount+1 {
+		return leastUsed
+	}
+	return preferred
+}

@@ -1,0 +1,81 @@
+package directory
+
+import (
+	"fmt"
+	"time"
+)
+
+// Epoch counts the recoveries of a group. A recovery continues a group that has lost its majority
+// from one surviving replica, its source. The source keeps its replica ID, and is at first the only voter.
+//
+// The epoch is the high part of each generation and of each Raft term. Whatever the replicas of an
+// earlier epoch have done, their memberships and terms are therefore older than those of a later one.
+type Epoch uint32
+
+const (
+	epochGenerationShift = 20
+	epochTermShift       = 32
+	// MaxEpoch is the last epoch whose generations fit in 32 bits.
+	MaxEpoch Epoch = 1<<(32-epochGenerationShift) - 1
+)
+
+// GetFirstGeneration returns the generation of the first membership of e.
+func (e Epoch) GetFirstGeneration() uint32 { return uint32(e)<<epochGenerationShift + 1 }
+
+// GetFirstTerm returns the lowest Raft term of e.
+func (e Epoch) GetFirstTerm() uint64 { return uint64(e)<<epochTermShift + 1 }
+
+// NewMembership returns the first membership of e.
+func (e Epoch) NewMembership(source ReplicaID) Membership {
+	return Membership{Generation: e.GetFirstGeneration(), Voters: []ReplicaID{source}}
+}
+
+// GetTermEpoch returns the epoch of a Raft term.
+func GetTermEpoch(term uint64) Epoch { return Epoch(term >> epochTermShift) }
+
+// GetEpoch returns the epoch of m.
+func (m Membership) GetEpoch() Epoch { return Epoch(m.Generation >> epochGenerationShift) }
+
+// GetEpoch returns the epoch of the membership that added the replica, or 0 if a split created it.
+func (id ReplicaID) GetEpoch() Epoch { return Epoch(id.GetGeneration() >> epochGenerationShift) }
+
+// GetReportGeneration returns the generation in the reports of a cell in e that has split splitCount times.
+// The root ignores other generations, so no replica of an earlier epoch can raise a position.
+func (e Epoch) GetReportGeneration(splitCount uint32) uint32 {
+	return uint32(e)<<epochGenerationShift | splitCount
+}
+
+// Recovery describes the last recovery of a cell.
+type Recovery struct {
+	// SourceCell is the cell of the source. It is an ancestor if the source had not applied the split.
+	SourceCell GroupID `json:"source_cell"`
+	// LostThrough is at least every revision of the earlier epochs.
+	LostThrough int64 `json:"lost_through"`
+}
+
+// LostInterval holds the revisions of a cell, or the numbers of cuts, that are above After and at
+// most Through. An earlier epoch may have used them, and the source of a recovery did not know how.
+type LostInterval struct {
+	After   int64 `json:"after"`
+	Through int64 `json:"through"`
+}
+
+// Contains reports whether value is in i.
+func (i LostInterval) Contains(value int64) bool { return i.After < value && value <= i.Through }
+
+// DescribeRevisions names i, an interval of revisions, in an error message.
+func (i LostInterval) DescribeRevisions() string {
+	formatTime := func(revision int64) string { return time.UnixMicro(revision).UTC().Format(time.RFC3339Nano) }
+	return fmt.Sprintf("the lost interval of a recovery, after revision %d (%s) and through %d (%s)",
+		i.After, formatTime(i.After), i.Through, formatTime(i.Through))
+}
+
+// FindNextLostInterval returns the first of intervals, which are in order, that ends at or above value.
+func FindNextLostInterval(intervals []LostInterval, value int64) (_ LostInterval, isFound bool) {
+	for _, interval := range intervals {
+		if interval.Through >= value {
+			return interval, true
+		}
+	}
+	return LostInterval{}, false
+}
