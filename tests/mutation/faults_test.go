@@ -15,8 +15,8 @@ var mutations = []mutation{
 		replacement: "g.addPendingWrite(nil, nil); g.deliverResponses(m.Responses)",
 	},
 	{
-		name: "skip_wal_fsync", path: "internal/storage/wal/segments.go",
-		original:    "err := s.file.SyncData(); err != nil",
+		name: "skip_wal_fsync", path: "internal/storage/wal/writer.go",
+		original:    "err := w.directFile.SyncData(); err != nil",
 		replacement: "err := error(nil); err != nil",
 	},
 	{

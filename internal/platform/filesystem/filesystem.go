@@ -6,7 +6,11 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"unsafe"
 )
+
+// BlockBytes is the alignment of direct writes.
+const BlockBytes = 4096
 
 // FS is a file system. It is safe for concurrent use. A change of a name is durable only after a
 // Sync of the directory that holds the name. Methods without a comment behave as in package os.
@@ -18,6 +22,10 @@ type FS interface {
 	Open(path string) (File, error)
 	// OpenReadWrite creates the file if necessary, and keeps its content otherwise.
 	OpenReadWrite(path string) (File, error)
+	// OpenDirect opens an existing file for writes that are each followed by SyncData, and that bypass the
+	// page cache where possible. Their offsets, sizes and addresses must be multiples of BlockBytes. It may
+	// wait until an earlier result for that file is closed and all its writes have ended.
+	OpenDirect(path string) (File, error)
 	// OpenDirectory returns a File that supports only Sync and Close.
 	OpenDirectory(path string) (File, error)
 	Link(oldPath, newPath string) error
@@ -78,4 +86,11 @@ func LinkOrCopy(fileSystem FS, oldPath, newPath string) error {
 		err = destination.Sync()
 	}
 	return errors.Join(err, destination.Close(), source.Close())
+}
+
+// NewAlignedBuffer returns an empty buffer with the given capacity, at a multiple of BlockBytes.
+func NewAlignedBuffer(capacity int) []byte {
+	memory := make([]byte, capacity+BlockBytes)
+	start := int(-uintptr(unsafe.Pointer(&memory[0])) % BlockBytes)
+	return memory[start : start : start+capacity]
 }

@@ -12,28 +12,22 @@ import (
 )
 
 func TestRemoveFreesOnlyWhatNobodyElseCanRead(t *testing.T) {
-	checkSuccess := func(err error) {
-		t.Helper()
-		if err != nil {
-			t.Fatal(err)
-		}
-	}
 	fileSystem, directory := new(systemFS), t.TempDir()
 	content := bytes.Repeat([]byte{7}, 3*freeStepBytes)
 	names := []string{"linked", "open", "unused"}
 	for _, name := range names {
 		file, err := fileSystem.Create(filepath.Join(directory, name))
-		checkSuccess(err)
+		requireNoError(t, err)
 		_, writeErr := file.Write(bytes.Clone(content))
 		syncErr := file.StartWriteback(int64(len(content)))
-		checkSuccess(errors.Join(writeErr, syncErr, file.Close()))
+		requireNoError(t, errors.Join(writeErr, syncErr, file.Close()))
 	}
-	checkSuccess(os.Link(filepath.Join(directory, "linked"), filepath.Join(directory, "link")))
+	requireNoError(t, os.Link(filepath.Join(directory, "linked"), filepath.Join(directory, "link")))
 	reader, err := os.Open(filepath.Join(directory, "open"))
-	checkSuccess(err)
-	defer func() { checkSuccess(reader.Close()) }()
+	requireNoError(t, err)
+	defer func() { requireNoError(t, reader.Close()) }()
 	for _, name := range names {
-		checkSuccess(fileSystem.Remove(filepath.Join(directory, name)))
+		requireNoError(t, fileSystem.Remove(filepath.Join(directory, name)))
 		if err := fileSystem.Remove(filepath.Join(directory, name)); !errors.Is(err, fs.ErrNotExist) {
 			t.Fatalf("the second removal of %s returned %v", name, err)
 		}
@@ -45,7 +39,7 @@ func TestRemoveFreesOnlyWhatNobodyElseCanRead(t *testing.T) {
 	}
 	linkedContent, linkErr := os.ReadFile(filepath.Join(directory, "link"))
 	openContent, readErr := io.ReadAll(reader)
-	if checkSuccess(errors.Join(linkErr, readErr)); !bytes.Equal(linkedContent, content) || !bytes.Equal(openContent, content) {
+	if requireNoError(t, errors.Join(linkErr, readErr)); !bytes.Equal(linkedContent, content) || !bytes.Equal(openContent, content) {
 		t.Fatalf("the link has %d bytes and the open file %d; expected %d", len(linkedContent), len(openContent), len(content))
 	}
 }

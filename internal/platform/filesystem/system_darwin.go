@@ -19,3 +19,5 @@ func (*systemFile) Preallocate(int64, int64) error { return errors.ErrUnsupporte
 func (f *systemFile) SyncData() error { return f.Sync() }
 
 func (*systemFile) StartWriteback(int64) error { return nil }
+
+func (*systemFS) OpenDirect(path string) (File, error) { return openFile(path, os.O_WRONLY) }

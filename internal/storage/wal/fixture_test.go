@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -30,6 +31,8 @@ type fixture struct {
 	process   *environment.Process
 	random    *rand.Rand
 	log       *Log
+	// ring is used only within the test loopWriterTestName.
+	ring *simulatedRing
 
 	targetBytes     int64
 	ignoresPressure bool
@@ -164,10 +167,20 @@ func (f *fixture) newPayload(size int) []byte {
 	return payload
 }
 
+func (f *fixture) getAppender() *Appender {
+	if !strings.HasPrefix(f.t.Name(), loopWriterTestName) {
+		return f.log.ownAppender
+	}
+	if f.ring == nil || f.ring.appender.log != f.log {
+		f.attachRing()
+	}
+	return f.ring.appender
+}
+
 func (f *fixture) appendRecords(records ...Record) {
 	index := len(f.calls)
 	f.calls = append(f.calls, records)
-	f.log.Append(records, func() {
+	f.getAppender().Append(records, func() {
 		if index != f.acknowledgedCount || f.failure != nil {
 			f.t.Fatalf("call %d is acknowledged after %d calls and failure %v", index, f.acknowledgedCount, f.failure)
 		}

@@ -18,14 +18,18 @@
 // corruption.
 //
 // The methods of Log, except Close, are safe for concurrent use and never wait for
-// I/O. All I/O after Create or Open, and all callbacks, run on Config.Executor.
+// I/O. One party at a time is the writer, which makes the queued calls durable. An event
+// loop whose Appender finds the log idle takes that role, and submits batches through
+// io_uring. It passes the role to Config.Executor for a batch that is large or leaves its
+// segment, and for all batches where io_uring or direct writes are unavailable. Only
+// Config.Executor creates, renames and deletes segments and writes the manifest.
 package wal
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -63,7 +67,7 @@ type Config struct {
 	// base record. The call is repeated about once a second while that lasts, and is
 	// never made before the first Append.
 	OnPressure func(groups []directory.GroupID)
-	// OnFailure is called once if I/O fails. No callback runs afterwards.
+	// OnFailure is called once if I/O fails. No call is acknowledged afterwards.
 	OnFailure func(error)
 }
 
@@ -71,36 +75,36 @@ type Config struct {
 type Log struct {
 	config    Config
 	flushTask func()
+	// ownAppender is the Appender of Config.Executor.
+	ownAppender       *Appender
+	maintenanceSignal *executor.Signal
 
 	syncedSequence atomic.Uint64
 	latency        latency.Histogram
 	pendingBytes   atomic.Int64
 	sizeBytes      atomic.Int64
 	isDiskFull     atomic.Bool
+	hasFailed      atomic.Bool
 
 	mutex sync.Mutex
-	// calls and records hold the appends that are not durable. The executor reads a
-	// prefix of each without mutex, and only the executor removes elements.
+	// calls and records hold the appends that are not durable. While they are not empty there is a writer.
+	// It reads a prefix of records without mutex, and only it removes elements.
 	calls   []appendCall
 	records []Record
-	// isFlushDue is set while a flush is posted, running or waiting for disk space.
-	isFlushDue bool
-	hasFailed  bool
+	// tail is changed only by the writer, which therefore reads it without mutex.
+	tail location
+	// required maps each group to the oldest batch that its recovery needs.
+	required     map[directory.GroupID]location
+	asyncWriters []asyncWriter
 
-	// The remaining fields belong to the executor.
-	segments  *segmentSet
-	writer    batchWriter
-	tail      location
-	callbacks []func()
+	// These fields belong to the writer.
+	writer     batchWriter
+	batch      queuedBatch
+	hasWritten bool
+
+	// These fields belong to Config.Executor.
+	segments *segmentSet
 	reclamation
-}
-
-// appendCall describes one call of Append.
-type appendCall struct {
-	recordCount  int
-	encodedBytes int64
-	startTime    time.Duration
-	done         func()
 }
 
 // location identifies the start of a batch.
@@ -123,6 +127,9 @@ func Create(config Config) (*Log, error) {
 		return nil, fmt.Errorf("create WAL in %s: %w", config.Directory, err)
 	}
 	log := newLog(config, segments)
+	if err := log.writer.seekTail(0, 0); err != nil {
+		return nil, fmt.Errorf("create WAL in %s: %w", config.Directory, errors.Join(err, log.Close()))
+	}
 	log.publishSpace()
 	return log, nil
 }
@@ -132,8 +139,11 @@ func newLog(config Config, segments *segmentSet) *Log {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	log := &Log{config: config, segments: segments, writer: batchWriter{segments: segments}, tail: segments.manifest.start}
+	log := &Log{config: config, segments: segments, tail: segments.manifest.start}
+	log.writer.segmentFiles = segments.segmentFiles
 	log.flushTask = log.flushBatch
+	log.maintenanceSignal = executor.NewSignal(config.Executor, log.handleAppends)
+	log.ownAppender = log.newAppender(config.Executor)
 	log.required = make(map[directory.GroupID]location)
 	return log
 }
@@ -143,25 +153,7 @@ func newLog(config Config, segments *segmentSet) *Log {
 // earlier records are durable, in call order. A call without records is a barrier
 // and causes no fsync. Append retains the payloads, but not the records slice.
 // Callers bound the queue with GetPendingBytes.
-func (l *Log) Append(records []Record, done func()) {
-	call := appendCall{recordCount: len(records), startTime: l.config.Clock.GetElapsed(), done: done}
-	for index := range records {
-		call.encodedBytes += records[index].getEncodedBytes()
-	}
-	l.mutex.Lock()
-	if l.hasFailed {
-		l.mutex.Unlock()
-		return
-	}
-	l.calls, l.records = append(l.calls, call), append(l.records, records...)
-	l.pendingBytes.Add(call.encodedBytes)
-	wasFlushDue := l.isFlushDue
-	l.isFlushDue = true
-	l.mutex.Unlock()
-	if !wasFlushDue {
-		l.config.Executor.Post(l.flushTask)
-	}
-}
+func (l *Log) Append(records []Record, done func()) { l.ownAppender.Append(records, done) }
 
 // GetSyncedSequence returns the number of durable batches since Create. It
 // includes a batch before the done callbacks of that batch run.
@@ -191,130 +183,20 @@ func (l *Log) GetSizeBytes() int64 { return l.sizeBytes.Load() }
 // it, all appends stall until something else frees disk space.
 func (l *Log) IsDiskFull() bool { return l.isDiskFull.Load() }
 
-// Close releases the files. The executor must have stopped.
-func (l *Log) Close() error { return l.segments.closeFile() }
-
-// flushBatch makes one batch durable and runs its callbacks.
-func (l *Log) flushBatch() {
-	l.hasAppended = true
-	calls, records, encodedBytes := l.selectBatch()
-	if len(calls) == 0 {
-		return
+// Close releases the files. The executor and the loops of all Appenders must have stopped.
+func (l *Log) Close() (err error) {
+	for _, writer := range l.asyncWriters {
+		err = errors.Join(err, writer.Close())
 	}
-	if len(records) > 0 {
-		// The additional sector is for the marker.
-		hasSpace, err := l.segments.extendSegments(l.tail.position + countSectors(encodedBytes) + 1)
-		if err == nil && hasSpace {
-			err = l.writeBatch(records, encodedBytes)
-		}
-		if err != nil {
-			l.recordFailure(err)
-			return
-		}
-		if !hasSpace {
-			l.isStalled = true
-			l.maintainSpace()
-			return
-		}
-	}
-	isIdle := l.dequeueCalls(len(calls), len(records), encodedBytes)
-	// The marker costs about 3% of an fsync (journal/wal-format.md).
-	if isIdle && l.writer.needsMarker {
-		if err := l.writer.writeMarker(l.tail.position); err != nil {
-			l.recordFailure(err)
-			return
-		}
-	}
-	for _, done := range l.callbacks {
-		done()
-	}
-	clear(l.callbacks)
-	l.maintainSpace()
-}
-
-// selectBatch returns the prefix of the queue that forms the next batch. It stays
-// within the allocated space if it can, so that a full disk stalls as few calls as
-// possible, and leading barriers wait for no fsync.
-func (l *Log) selectBatch() (calls []appendCall, records []Record, encodedBytes int64) {
-	limit := min(maxBatchBytes, int64(l.segments.getAllocatedEnd()-l.tail.position-1)*sectorPayloadBytes)
-	l.mutex.Lock()
-	calls, records = l.calls, l.records
-	if l.hasFailed {
-		calls = nil
-	}
-	l.mutex.Unlock()
-	callCount, recordCount := 0, 0
-	for _, call := range calls {
-		if callCount > 0 && call.recordCount > 0 && (recordCount == 0 || encodedBytes+call.encodedBytes > limit) {
-			break
-		}
-		callCount++
-		recordCount += call.recordCount
-		encodedBytes += call.encodedBytes
-	}
-	return calls[:callCount], records[:recordCount], encodedBytes
-}
-
-func (l *Log) writeBatch(records []Record, encodedBytes int64) error {
-	l.writer.beginBatch(l.tail.position, l.segments.manifest.epoch, encodedBytes)
-	var header [maxRecordHeaderBytes]byte
-	for index := range records {
-		l.writer.writeBytes(records[index].appendHeader(header[:0]))
-		l.writer.writeBytes(records[index].Payload)
-		l.writer.writeBytes(records[index].Suffix)
-	}
-	if err := l.writer.commitBatch(); err != nil {
-		return err
-	}
-	l.advanceTail(records, countSectors(encodedBytes))
-	return nil
-}
-
-// advanceTail accounts for a durable batch of sectorCount sectors at the tail.
-func (l *Log) advanceTail(records []Record, sectorCount uint64) {
-	for index := range records {
-		l.trackRecord(&records[index])
-	}
-	end := location{position: l.tail.position + sectorCount, sequence: l.tail.sequence + 1}
-	if l.segments.getNumber(end.position) != l.segments.getNumber(l.tail.position) {
-		l.isTruncationDue = true
-	}
-	l.tail = end
-	l.syncedSequence.Store(end.sequence)
-}
-
-// dequeueCalls removes a durable prefix from the queue, moves its callbacks to
-// l.callbacks, and posts the next flush unless the queue is now empty.
-func (l *Log) dequeueCalls(callCount, recordCount int, encodedBytes int64) (isIdle bool) {
-	now := l.config.Clock.GetElapsed()
-	l.mutex.Lock()
-	if callCount > 0 {
-		l.latency.AddDuration(now - l.calls[0].startTime)
-	}
-	l.callbacks = l.callbacks[:0]
-	for _, call := range l.calls[:callCount] {
-		if call.done != nil {
-			l.callbacks = append(l.callbacks, call.done)
-		}
-	}
-	l.calls, l.records = slices.Delete(l.calls, 0, callCount), slices.Delete(l.records, 0, recordCount)
-	l.pendingBytes.Add(-encodedBytes)
-	isIdle = len(l.calls) == 0
-	l.isFlushDue = !isIdle
-	l.mutex.Unlock()
-	if !isIdle {
-		l.config.Executor.Post(l.flushTask)
-	}
-	return isIdle
+	l.asyncWriters = nil
+	return errors.Join(err, l.writer.closeFiles())
 }
 
 // recordFailure stops the log. Nothing is retried, because the kernel may have marked the
 // unwritten pages as clean.
 func (l *Log) recordFailure(err error) {
-	l.mutex.Lock()
-	l.hasFailed = true
-	l.mutex.Unlock()
-	if l.config.OnFailure != nil {
+	hadFailed := l.hasFailed.Swap(true)
+	if !hadFailed && l.config.OnFailure != nil {
 		l.config.OnFailure(fmt.Errorf("WAL in %s: %w", l.config.Directory, err))
 	}
 }

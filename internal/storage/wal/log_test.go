@@ -176,6 +176,12 @@ func TestConcurrentAppendsOnRealFileSystem(t *testing.T) {
 	}
 	calls.Wait()
 	executors.Stop()
+	verifyRealLog(t, log, config, expected)
+}
+
+// verifyRealLog closes log, and requires Open to recover expected.
+func verifyRealLog(t *testing.T, log *Log, config Config, expected groupRecords) {
+	t.Helper()
 	if err := log.Close(); err != nil {
 		t.Fatal(err)
 	}

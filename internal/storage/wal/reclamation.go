@@ -12,14 +12,12 @@ const (
 	retryInterval = 100 * time.Millisecond
 	// pressureInterval separates the calls of OnPressure for one segment.
 	pressureInterval = time.Second
+	// The next segment is put into use when the tail enters the last 1/leadDivisor of its own.
+	leadDivisor = 4
 )
 
 // reclamation is the part of the state of a Log that bounds its disk space.
 type reclamation struct {
-	// required maps each group to the oldest batch that its recovery needs.
-	required map[directory.GroupID]location
-	// isTruncationDue is set when the first segment may have become obsolete.
-	isTruncationDue bool
 	// isStalled is set while the next batch waits for disk space.
 	isStalled   bool
 	isTimerSet  bool
@@ -29,25 +27,42 @@ type reclamation struct {
 	pressureTime    time.Duration
 }
 
-// trackRecord updates l.required for a durable record in the batch at the tail.
-func (l *Log) trackRecord(record *Record) {
-	previous, isKnown := l.required[record.Group]
-	if isKnown && !record.IsBase && !record.IsRemoval {
-		return
+// advanceTail accounts for a durable batch of sectorCount sectors at the tail, and reports whether
+// maintainSpace may have work. The caller holds l.mutex.
+func (l *Log) advanceTail(records []Record, sectorCount uint64) (needsMaintenance bool) {
+	for index := range records {
+		record := &records[index]
+		_, isKnown := l.required[record.Group]
+		if record.IsRemoval {
+			delete(l.required, record.Group)
+		} else if record.IsBase || !isKnown {
+			l.required[record.Group] = l.tail
+		}
+		needsMaintenance = needsMaintenance || record.IsBase || record.IsRemoval
 	}
-	if isKnown && l.segments.getNumber(previous.position) == l.segments.getFirstNumber() {
-		l.isTruncationDue = true
+	start := l.tail.position
+	l.tail = location{position: start + sectorCount, sequence: l.tail.sequence + 1}
+	l.syncedSequence.Store(l.tail.sequence)
+	crossesSegment := func(position uint64) bool {
+		return l.writer.getNumber(position) != l.writer.getNumber(position+sectorCount)
 	}
-	if record.IsRemoval {
-		delete(l.required, record.Group)
-	} else {
-		l.required[record.Group] = l.tail
-	}
+	return needsMaintenance || crossesSegment(start) || crossesSegment(start+l.getLeadSectorCount())
 }
 
-// maintainSpace reclaims segments and asks for base records. It runs after each
-// batch, and from a timer while space is short.
+// getLeadSectorCount returns how far ahead of the tail the next segment is put into use.
+func (l *Log) getLeadSectorCount() uint64 { return l.writer.sectorsPerSegment / leadDivisor }
+
+// handleAppends follows the first batch, and each one that needs or may free space.
+func (l *Log) handleAppends() {
+	l.hasAppended = true
+	l.maintainSpace()
+}
+
+// maintainSpace reclaims segments and asks for base records. A timer repeats it while space is short.
 func (l *Log) maintainSpace() {
+	if l.hasFailed.Load() {
+		return
+	}
 	if err := l.reclaimSegments(); err != nil {
 		l.recordFailure(err)
 		return
@@ -60,20 +75,27 @@ func (l *Log) maintainSpace() {
 
 // reclaimSegments releases the obsolete segments and replaces a used spare.
 func (l *Log) reclaimSegments() error {
-	if l.isTruncationDue {
-		l.isTruncationDue = false
-		start := l.tail
-		for _, required := range l.required {
-			if required.position < start.position {
-				start = required
-			}
+	l.mutex.Lock()
+	tail := l.tail
+	start := tail
+	for _, required := range l.required {
+		if required.position < start.position {
+			start = required
 		}
-		// Pressure starts only with the segment that exceeds the target.
-		retainedBytes := l.config.TargetBytes + l.segments.getSegmentBytes()
-		if l.segments.isDiskFull {
-			retainedBytes = 0
-		}
-		if err := l.segments.truncateSegments(start, retainedBytes); err != nil {
+	}
+	hasAsyncWriter := len(l.asyncWriters) > 0
+	l.mutex.Unlock()
+	// Pressure starts only with the segment that exceeds the target.
+	retainedBytes := l.config.TargetBytes + l.segments.getSegmentBytes()
+	if l.segments.isDiskFull {
+		retainedBytes = 0
+	}
+	if err := l.segments.truncateSegments(start, retainedBytes); err != nil {
+		return err
+	}
+	// The loops keep writing meanwhile, so no batch waits for the two fsyncs that put a spare into use.
+	if hasAsyncWriter && len(l.segments.spares) > 0 {
+		if _, err := l.segments.extendSegments(tail.position + l.getLeadSectorCount() + 1); err != nil {
 			return err
 		}
 	}
@@ -108,32 +130,40 @@ func (l *Log) setTimer() {
 }
 
 func (l *Log) handleTimer() {
-	// Only the executor writes hasFailed, so it may read it without the mutex.
-	if l.hasFailed {
-		return
-	}
-	l.isTimerSet, l.segments.isDiskFull = false, false
+	l.isTimerSet = false
+	l.segments.isDiskFull = false
 	if l.isStalled {
 		l.isStalled = false
 		l.flushBatch()
-	} else {
-		l.maintainSpace()
 	}
+	l.maintainSpace()
 }
 
 func (l *Log) reportPressure() {
 	first, now := l.segments.getFirstNumber(), l.config.Clock.GetElapsed()
 	isRepetition := first == l.pressureSegment && now-l.pressureTime < pressureInterval
-	if !l.hasAppended || l.config.OnPressure == nil || isRepetition || first == l.segments.getNumber(l.tail.position) {
+	if !l.hasAppended || l.config.OnPressure == nil || isRepetition {
 		return
 	}
-	l.pressureSegment, l.pressureTime = first, now
-	var groups []directory.GroupID
+	if groups := l.listHolders(first); len(groups) > 0 {
+		l.pressureSegment = first
+		l.pressureTime = now
+		l.config.OnPressure(groups)
+	}
+}
+
+// listHolders returns the groups whose base records would release the segment with number.
+func (l *Log) listHolders(number uint64) (groups []directory.GroupID) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if number == l.segments.getNumber(l.tail.position) {
+		return nil
+	}
 	for group, required := range l.required {
-		if l.segments.getNumber(required.position) == first {
+		if l.segments.getNumber(required.position) == number {
 			groups = append(groups, group)
 		}
 	}
 	slices.Sort(groups)
-	l.config.OnPressure(groups)
+	return groups
 }

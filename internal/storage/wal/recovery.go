@@ -77,7 +77,10 @@ func (l *Log) replayBatches() (groups map[directory.GroupID][]Record, last store
 // fsync their pages count as clean, so both are written again.
 func (l *Log) prepareWrites(last storedBatch) error {
 	if len(last.payload) > 0 {
-		l.writer.beginBatch(last.first.position, last.first.epoch, int64(len(last.payload)))
+		if err := l.writer.seekTail(last.first.position, last.first.epoch); err != nil {
+			return err
+		}
+		l.writer.beginBatch(int64(len(last.payload)))
 		l.writer.writeBytes(last.payload)
 		if err := l.writer.commitBatch(); err != nil {
 			return err
@@ -92,10 +95,13 @@ func (l *Log) prepareWrites(last storedBatch) error {
 	if err := l.segments.storeManifest(next); err != nil {
 		return err
 	}
-	if err := l.writer.writeMarker(l.tail.position); err != nil {
+	if err := l.writer.seekTail(l.tail.position, next.epoch); err != nil {
 		return err
 	}
-	if err := l.segments.syncFile(); err != nil {
+	if err := l.writer.writeMarker(); err != nil {
+		return err
+	}
+	if err := l.writer.cachedFile.SyncData(); err != nil {
 		return err
 	}
 	if err := l.segments.adoptSpares(); err != nil {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"encoding/binary"
 	"hash/crc32"
-	"slices"
 )
 
 // A sector holds a CRC-32C of its other bytes, a sectorHeader and a part of a batch.
@@ -12,8 +11,6 @@ const (
 	sectorBytes        = 512
 	sectorHeaderBytes  = 24
 	sectorPayloadBytes = sectorBytes - sectorHeaderBytes
-	// maxWriteBytes is the size of the largest write. It holds maxBatchBytes.
-	maxWriteBytes = (maxBatchBytes/sectorPayloadBytes + 1) * sectorBytes
 )
 
 var (
@@ -28,7 +25,7 @@ type sectorHeader struct {
 	// index is the number of sectors before this one in its batch.
 	index uint32
 	// sectorCount is the size of the batch. It is 0 in a marker, which only states
-	// that the log is synced up to its position, and which the next batch overwrites.
+	// that the log is synced up to position-index, and which a later batch overwrites.
 	sectorCount uint32
 }
 
@@ -73,69 +70,4 @@ func decodeSector(sector []byte, position uint64) (sectorHeader, sectorState) {
 		index:       binary.LittleEndian.Uint32(sector[16:]),
 		sectorCount: binary.LittleEndian.Uint32(sector[20:]),
 	}, sectorCurrent
-}
-
-// batchWriter splits a batch into sectors and writes them.
-type batchWriter struct {
-	segments *segmentSet
-	// buffer holds unwritten sectors, the first of which has the header next.
-	buffer []byte
-	next   sectorHeader
-	err    error
-	// needsMarker is set while nothing on disk follows the last batch.
-	needsMarker bool
-}
-
-// beginBatch starts a batch of encodedBytes at position.
-func (w *batchWriter) beginBatch(position uint64, epoch uint32, encodedBytes int64) {
-	sectorCount := countSectors(encodedBytes)
-	w.next = sectorHeader{position: position, epoch: epoch, sectorCount: uint32(sectorCount)}
-	w.buffer = slices.Grow(w.buffer[:0], int(min(sectorCount*sectorBytes, maxWriteBytes)))
-}
-
-// writeBytes appends data to the batch. commit returns its errors.
-func (w *batchWriter) writeBytes(data []byte) {
-	for len(data) > 0 {
-		if len(w.buffer) == maxWriteBytes {
-			w.writeBuffer()
-		}
-		if len(w.buffer)%sectorBytes == 0 {
-			w.buffer = w.buffer[:len(w.buffer)+sectorHeaderBytes]
-		}
-		size := min(len(data), sectorBytes-len(w.buffer)%sectorBytes)
-		w.buffer, data = append(w.buffer, data[:size]...), data[size:]
-	}
-}
-
-// commitBatch makes the batch durable.
-func (w *batchWriter) commitBatch() error {
-	if usedBytes := len(w.buffer) % sectorBytes; usedBytes > 0 {
-		w.buffer = append(w.buffer, zeroSector[usedBytes:]...)
-	}
-	w.needsMarker = true
-	if w.writeBuffer(); w.err != nil {
-		return w.err
-	}
-	return w.segments.syncFile()
-}
-
-// writeMarker records, without an fsync, that the log is synced up to position.
-func (w *batchWriter) writeMarker(position uint64) error {
-	w.next = sectorHeader{position: position, epoch: w.segments.manifest.epoch}
-	w.buffer, w.needsMarker = append(w.buffer[:0], zeroSector[:]...), false
-	w.writeBuffer()
-	return w.err
-}
-
-func (w *batchWriter) writeBuffer() {
-	position := w.next.position
-	for sector := range slices.Chunk(w.buffer, sectorBytes) {
-		sealSector(sector, w.next)
-		w.next.position++
-		w.next.index++
-	}
-	if w.err == nil {
-		w.err = w.segments.writeSectors(position, w.buffer)
-	}
-	w.buffer = w.buffer[:0]
 }

@@ -17,26 +17,44 @@ import (
 
 const segmentSuffix = ".segment"
 
+// segmentFiles maps the positions of a log to files. It is immutable.
+type segmentFiles struct {
+	fileSystem        filesystem.FS
+	directory         string
+	sectorsPerSegment uint64
+}
+
+func (s *segmentFiles) getPath(number uint64) string {
+	return filepath.Join(s.directory, fmt.Sprintf("%012d%s", number, segmentSuffix))
+}
+
+func (s *segmentFiles) getSegmentBytes() int64 { return int64(s.sectorsPerSegment) * sectorBytes }
+
+// getNumber returns the number of the segment that holds position.
+func (s *segmentFiles) getNumber(position uint64) uint64 { return position/s.sectorsPerSegment + 1 }
+
+// getOffset returns the byte offset of position in its segment.
+func (s *segmentFiles) getOffset(position uint64) int64 {
+	return int64(position%s.sectorsPerSegment) * sectorBytes
+}
+
 // segmentSet owns the files of a log. The segments that the manifest covers are in
 // use, and every other segment file is a spare.
 type segmentSet struct {
-	fileSystem filesystem.FS
-	directory  string
-	manifest   manifest
+	segmentFiles
+	manifest manifest
 	// spares holds the numbers in the names of the spare files.
 	spares []uint64
 	// isDiskFull is set from a failed allocation until space may be available.
 	isDiskFull bool
-
-	// file is the segment with fileNumber, open for writing, or nil.
-	file       filesystem.File
-	fileNumber uint64
-	isDirty    bool
 }
 
 func createSegmentSet(fileSystem filesystem.FS, directory string, sectorsPerSegment uint64) (*segmentSet, error) {
-	s := &segmentSet{fileSystem: fileSystem, directory: directory, spares: []uint64{2},
-		manifest: manifest{sectorsPerSegment: sectorsPerSegment, lastSegment: 1}}
+	s := &segmentSet{
+		segmentFiles: segmentFiles{fileSystem, directory, sectorsPerSegment},
+		manifest:     manifest{sectorsPerSegment: sectorsPerSegment, lastSegment: 1},
+		spares:       []uint64{2},
+	}
 	if err := fileSystem.RemoveAll(directory); err != nil {
 		return nil, err
 	}
@@ -57,7 +75,7 @@ func createSegmentSet(fileSystem filesystem.FS, directory string, sectorsPerSegm
 // openSegmentSet reads the manifest and checks that the segments in use have their
 // full size. It changes no file.
 func openSegmentSet(fileSystem filesystem.FS, directory string) (*segmentSet, error) {
-	s := &segmentSet{fileSystem: fileSystem, directory: directory}
+	s := &segmentSet{segmentFiles: segmentFiles{fileSystem: fileSystem, directory: directory}}
 	payload, err := durable.ReadFile(fileSystem, s.getManifestPath(), formatVersion)
 	if err != nil {
 		return nil, classifyMissing(err)
@@ -65,6 +83,7 @@ func openSegmentSet(fileSystem filesystem.FS, directory string) (*segmentSet, er
 	if s.manifest, err = decodeManifest(payload); err != nil {
 		return nil, err
 	}
+	s.sectorsPerSegment = s.manifest.sectorsPerSegment
 	for number := s.getFirstNumber(); number <= s.manifest.lastSegment; number++ {
 		info, err := fileSystem.Stat(s.getPath(number))
 		if err != nil {
@@ -73,6 +92,14 @@ func openSegmentSet(fileSystem filesystem.FS, directory string) (*segmentSet, er
 		if info.Size() != s.getSegmentBytes() {
 			return nil, fmt.Errorf("%w: %s has %d bytes, expected %d",
 				codec.ErrCorrupt, s.getPath(number), info.Size(), s.getSegmentBytes())
+		}
+		// OpenDirect waits for a write that a killed process has left in flight.
+		file, err := fileSystem.OpenDirect(s.getPath(number))
+		if err != nil {
+			return nil, err
+		}
+		if err := file.Close(); err != nil {
+			return nil, err
 		}
 	}
 	return s, nil
@@ -91,24 +118,6 @@ func isNoSpace(err error) bool {
 
 func (s *segmentSet) getManifestPath() string {
 	return filepath.Join(s.directory, manifestName)
-}
-
-func (s *segmentSet) getPath(number uint64) string {
-	return filepath.Join(s.directory, fmt.Sprintf("%012d%s", number, segmentSuffix))
-}
-
-func (s *segmentSet) getSegmentBytes() int64 {
-	return int64(s.manifest.sectorsPerSegment) * sectorBytes
-}
-
-// getNumber returns the number of the segment that holds position.
-func (s *segmentSet) getNumber(position uint64) uint64 {
-	return position/s.manifest.sectorsPerSegment + 1
-}
-
-// getOffset returns the byte offset of position in its segment.
-func (s *segmentSet) getOffset(position uint64) int64 {
-	return int64(position%s.manifest.sectorsPerSegment) * sectorBytes
 }
 
 func (s *segmentSet) getFirstNumber() uint64 { return s.getNumber(s.manifest.start.position) }
@@ -249,11 +258,6 @@ func (s *segmentSet) truncateSegments(start location, retainedBytes int64) error
 	if err := s.storeManifest(next); err != nil {
 		return err
 	}
-	if s.fileNumber < newFirst {
-		if err := s.closeFile(); err != nil {
-			return err
-		}
-	}
 	for number := oldFirst; number < newFirst; number++ {
 		s.spares = append(s.spares, number)
 	}
@@ -265,57 +269,4 @@ func (s *segmentSet) truncateSegments(start location, retainedBytes int64) error
 		s.spares = s.spares[1:]
 	}
 	return nil
-}
-
-// writeSectors writes sectors at position. They are durable after syncFile.
-func (s *segmentSet) writeSectors(position uint64, sectors []byte) error {
-	for len(sectors) > 0 {
-		if err := s.selectFile(s.getNumber(position)); err != nil {
-			return err
-		}
-		offset := s.getOffset(position)
-		size := min(int64(len(sectors)), s.getSegmentBytes()-offset)
-		s.isDirty = true
-		if _, err := s.file.WriteAt(sectors[:size], offset); err != nil {
-			return err
-		}
-		position, sectors = position+uint64(size/sectorBytes), sectors[size:]
-	}
-	return nil
-}
-
-// selectFile opens the segment with number, after syncing the previous one.
-func (s *segmentSet) selectFile(number uint64) error {
-	if s.file != nil && s.fileNumber == number {
-		return nil
-	}
-	if err := errors.Join(s.syncFile(), s.closeFile()); err != nil {
-		return err
-	}
-	file, err := s.fileSystem.OpenReadWrite(s.getPath(number))
-	if err != nil {
-		return err
-	}
-	s.file, s.fileNumber = file, number
-	return nil
-}
-
-func (s *segmentSet) syncFile() error {
-	if !s.isDirty {
-		return nil
-	}
-	s.isDirty = false
-	if err := s.file.SyncData(); err != nil {
-		return fmt.Errorf("sync %s: %w", s.getPath(s.fileNumber), err)
-	}
-	return nil
-}
-
-func (s *segmentSet) closeFile() error {
-	if s.file == nil {
-		return nil
-	}
-	file := s.file
-	s.file, s.isDirty = nil, false
-	return file.Close()
 }

@@ -41,6 +41,9 @@ func (a FS) OpenReadWrite(path string) (filesystem.File, error) {
 	return adaptFile(a.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified))
 }
 
+// OpenDirect implements filesystem.FS.
+func (a FS) OpenDirect(path string) (filesystem.File, error) { return a.OpenReadWrite(path) }
+
 // OpenDirectory implements filesystem.FS.
 func (a FS) OpenDirectory(path string) (filesystem.File, error) {
 	return adaptFile(a.OpenDir(path))

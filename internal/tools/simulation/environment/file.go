@@ -7,6 +7,8 @@ import (
 	"path"
 	"syscall"
 	"time"
+
+	"github.com/muralto/cutline/internal/platform/filesystem"
 )
 
 // file is an open file or directory. It implements filesystem.File. The mutex of the disk
@@ -17,6 +19,7 @@ type file struct {
 	name       string
 	offset     int64
 	isWritable bool
+	isDirect   bool
 	holdsLock  bool
 	isClosed   bool
 }
@@ -83,7 +86,7 @@ func (f *file) WriteAt(data []byte, offset int64) (size int, err error) {
 		switch {
 		case !f.isWritable:
 			return syscall.EBADF
-		case offset < 0:
+		case offset < 0, f.isDirect && (offset%filesystem.BlockBytes != 0 || len(data)%filesystem.BlockBytes != 0):
 			return syscall.EINVAL
 		case len(data) == 0:
 			return failure

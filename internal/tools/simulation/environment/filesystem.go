@@ -110,6 +110,15 @@ func (f *FileSystem) Open(name string) (opened filesystem.File, err error) {
 	return opened, err
 }
 
+// OpenDirect implements filesystem.FS. Writes are durable only after SyncData, and fail unless they are aligned.
+func (f *FileSystem) OpenDirect(name string) (opened filesystem.File, err error) {
+	err = f.lookUp("open", name, func(node *inode) error {
+		opened = &file{fileSystem: f, node: node, name: name, isWritable: true, isDirect: true}
+		return nil
+	})
+	return opened, err
+}
+
 // OpenDirectory implements filesystem.FS.
 func (f *FileSystem) OpenDirectory(name string) (filesystem.File, error) { return f.Open(name) }
 
