@@ -153,7 +153,17 @@ func (p *planner) isFloorBaseDue(atFloor chain, floor int64) bool {
 		ageFactor = lowSpaceAgeFactor
 	}
 	return len(atFloor.deltas) > 0 && atFloor.deltas[0].revision <= floor &&
-		atFloor.isWorthRewriting(min(floor-atFloor.getBaseRevision(), math.MaxInt64/ageFactor)*ageFactor)
+		atFloor.isWorthRewriting(min(floor-p.getStartRevision(atFloor), math.MaxInt64/ageFactor)*ageFactor)
+}
+
+// getStartRevision returns the revision from which the age of c counts. c must have a delta. A newly loaded
+// cell has no base. If its age counted from revision 0, all cells of a load would write a base as soon as the
+// floor reaches their first deltas, although that frees almost nothing (journal/long-runs.md).
+func (p *planner) getStartRevision(c chain) int64 {
+	if c.base == nil && p.isHeadMostlyLive() {
+		return c.deltas[0].revision
+	}
+	return c.getBaseRevision()
 }
 
 // planFloorBase frees the superseded versions of a cell whose deltas take too long
