@@ -126,7 +126,9 @@ func (l *Log) finishBatch(current *Appender) {
 		current.startBatch()
 	}
 	current.runCallbacks()
-	if needsMaintenance {
+	if needsMaintenance && current == l.ownAppender {
+		l.handleAppends()
+	} else if needsMaintenance {
 		l.maintenanceSignal.Raise()
 	}
 }
