@@ -220,6 +220,25 @@ func TestLossOfEverySyncedSectorIsDetected(t *testing.T) {
 	}
 }
 
+// The marker may be in the block of the tail or in a later one, and a segment need not consist of whole blocks.
+func TestMarkerProvesTheLastBatchAtEveryPosition(t *testing.T) {
+	for _, sectorsPerSegment := range []int64{3, 24} {
+		f := newFixture(t, 1)
+		f.segmentBytes = sectorsPerSegment * sectorBytes
+		f.ignoresPressure = true
+		files := f.createLog().log.segments.segmentFiles
+		for position := range uint64(2 * sectorsPerSegment) {
+			f.writeBatch(1, 100)
+			f.process.Kill()
+			snapshot := f.disk.TakeSnapshot()
+			f.overwriteBytes(files.getPath(files.getNumber(position)), files.getOffset(position), zeroSector[:])
+			f.requireCorrupt("zeroing the last batch at position %d", position)
+			f.disk.RestoreBlocks(snapshot)
+			f.openLog()
+		}
+	}
+}
+
 func TestMissingAndTruncatedFiles(t *testing.T) {
 	f, snapshot := newDamageFixture(t, false)
 	var sparePaths []string

@@ -34,6 +34,7 @@ type fixture struct {
 	// ring is used only within the test loopWriterTestName.
 	ring *simulatedRing
 
+	segmentBytes    int64
 	targetBytes     int64
 	ignoresPressure bool
 	pressures       [][]directory.GroupID
@@ -50,7 +51,7 @@ func newFixture(t *testing.T, seed uint64) *fixture {
 	scheduler := environment.NewScheduler(seed)
 	machine := environment.NewNetwork(scheduler).AddMachine("node")
 	return &fixture{t: t, scheduler: scheduler, machine: machine, disk: machine.GetDisk(), random: scheduler.NewRandom(),
-		targetBytes: testTargetBytes, recovered: groupRecords{}}
+		segmentBytes: testSegmentBytes, targetBytes: testTargetBytes, recovered: groupRecords{}}
 }
 
 // startProcess kills the running process, if any, and returns the Config of a new one.
@@ -61,7 +62,7 @@ func (f *fixture) startProcess() Config {
 	f.process, f.failure = f.machine.StartProcess(), nil
 	return Config{
 		FS: f.process.GetFileSystem(), Directory: testDirectory, Executor: f.process.NewExecutor("wal", 1), Clock: f.process,
-		SegmentBytes: testSegmentBytes, TargetBytes: f.targetBytes,
+		SegmentBytes: f.segmentBytes, TargetBytes: f.targetBytes,
 		OnPressure: f.handlePressure,
 		OnFailure: func(err error) {
 			if f.failure != nil {
