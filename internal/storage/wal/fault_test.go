@@ -153,8 +153,16 @@ func TestErrorAtEveryOperationOfOpen(t *testing.T) {
 
 // Two torn batches of equal size at one position may together cover every sector.
 func TestTornBatchesAreNeverCombined(t *testing.T) {
-	for seed := range uint64(100) {
-		f := newFixture(t, seed).createLog()
+	tearConsecutiveBatches(t, testSegmentBytes, 100)
+	// Open clears the rest of the tail's block, so only a batch that continues in another block leaves remains.
+	tearConsecutiveBatches(t, 8*testSegmentBytes, 1000)
+}
+
+func tearConsecutiveBatches(t *testing.T, segmentBytes int64, seedCount uint64) {
+	for seed := range seedCount {
+		f := newFixture(t, seed)
+		f.segmentBytes = segmentBytes
+		f.createLog()
 		for range 10 {
 			f.writeBatch(1, 10)
 			// Within a segment, operation 2 is the fsync and operation 3 is the marker.
