@@ -7,9 +7,6 @@ import "time"
 // latency. These intervals therefore follow the typical round trip. Each stage has a fixed interval of its own,
 // which applies while it is the longer one, so a fast network is not affected (journal/pacing.md).
 
-// GetWriteInterval returns the time between the batches of writes of a busy event loop.
-func (l *LinkLoad) GetWriteInterval() time.Duration { return l.divideRoundTrip(2) }
-
 // GetReadInterval returns the time between the read rounds for the gets of peers, while many are waiting.
 func (l *LinkLoad) GetReadInterval() time.Duration { return l.divideRoundTrip(4) }
 

@@ -42,13 +42,6 @@ const (
 	stallTimeout = 2 * time.Second
 )
 
-// The read interval is below that of the pollers in package grpcapi, so that it does not
-// delay their batches again. journal/pacing.md has the measurements.
-var (
-	defaultReadPacing  = replica.Pacing{Interval: 600 * time.Microsecond, MinRate: 15_000}
-	defaultWritePacing = replica.Pacing{Interval: 2 * time.Millisecond, MinRate: 4_000}
-)
-
 // Names of the executors that run background work.
 const (
 	FlushExecutor = "flush"
@@ -66,7 +59,6 @@ type Tuning struct {
 	RetainedLogBytes, FlushBytes, PageBytes int
 	FlushInterval, ReportInterval           time.Duration
 	SegmentCutCount                         int
-	ReadPacing, WritePacing                 replica.Pacing
 	Splits                                  replica.SplitPolicy
 	Balancer                                balancer.Settings
 	// MoveBytesPerSecond limits the copies into the node that only rebalance.
@@ -224,10 +216,9 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 	n.Replicas = replica.NewManager(replica.Config{
 		Clock: n.clock, FlushWorkers: flushWorkers, MergeWorkers: executors.NewExecutor(MergeExecutor, workerCount), ReadWorkers: readWorkers,
 		Logger: config.Logger, CheckGrowth: n.checkGrowth, FlushBytes: tuning.FlushBytes, FlushInterval: tuning.FlushInterval, PageBytes: tuning.PageBytes,
-		ReadPacing: cmp.Or(tuning.ReadPacing, defaultReadPacing), WritePacing: cmp.Or(tuning.WritePacing, defaultWritePacing),
 		Splits: tuning.Splits, LoopCount: len(loops), OnSplits: n.handleSplits,
 		HasFullPeer: n.endpoint.HasFullPeer, CheckQuorumGrowth: n.checkQuorumGrowth,
-		MemoryBudget: config.Budgets.MemoryBytes, GetWriteInterval: n.endpoint.GetLinkLoad().GetWriteInterval,
+		MemoryBudget: config.Budgets.MemoryBytes,
 	})
 	n.Replicas.SetFeatureLevel(n.GetDirectory().FeatureLevel)
 	n.Replicas.SetKeyGroups(n.GetDirectory().GetKeyGroups())

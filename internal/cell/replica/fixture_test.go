@@ -37,6 +37,8 @@ type fixture struct {
 	store   *checkpoint.Store
 	manager *Manager
 	replica *replica
+	writer  *Writer
+	reader  *Reader
 
 	now                                time.Duration
 	isClockValid, isLeader, isAdmitted bool
@@ -55,6 +57,8 @@ func newFixture(t *testing.T) *fixture {
 		Clock: f, FlushWorkers: f, MergeWorkers: f, ReadWorkers: f, FlushBytes: 1000, PageBytes: 100,
 		CheckGrowth: func() *cutlinev1.Error { return f.growthError },
 	})
+	f.writer = f.manager.NewWriter(f)
+	f.reader = f.manager.NewReader(f, nil)
 	f.startReplica(checkpoint.Create(f.fs, storePath, checkpoint.Manifest{State: NewInitialState(directory.Cell{Range: testRange})}))
 	return f
 }
@@ -113,15 +117,20 @@ func (f *fixture) restartReplica() {
 	f.startReplica(checkpoint.Open(f.fs, storePath))
 }
 
-func (f *fixture) runTasks() {
+func (f *fixture) runPostedTasks() {
 	for len(f.tasks) > 0 {
 		task := f.tasks[0]
 		f.tasks = f.tasks[1:]
 		task()
 	}
+}
+
+func (f *fixture) runTasks() {
+	f.runPostedTasks()
 	if f.isFlushRequested && !f.replica.isClosed.Load() {
 		f.isFlushRequested = false
 		f.replica.Flush()
+		f.runPostedTasks()
 	}
 }
 
@@ -136,6 +145,7 @@ func (f *fixture) applyEntries() {
 		f.requireSuccess(f.replica.Apply(entry))
 	}
 	f.entries = nil
+	f.runPostedTasks()
 }
 
 func (f *fixture) finishConfirmations(err error) {
@@ -156,8 +166,6 @@ type call struct {
 	result *cutlinev1.Result
 }
 
-func (*call) Prefetch() {}
-
 func (c *call) FinishAttempt(result *cutlinev1.Result) {
 	if c.result != nil {
 		c.t.Fatalf("result %v follows result %v", result, c.result)
@@ -166,12 +174,18 @@ func (c *call) FinishAttempt(result *cutlinev1.Result) {
 }
 
 func (f *fixture) submitOperations(operations ...*cutlinev1.Operation) []*call {
-	calls, attempts := make([]*call, len(operations)), make([]Attempt, len(operations))
+	calls := make([]*call, len(operations))
 	for index, operation := range operations {
 		calls[index] = &call{t: f.t}
-		attempts[index] = Attempt{Cell: testCellID, Operation: operation, Done: calls[index]}
+		attempt := Attempt{Cell: testCellID, Operation: operation, Done: calls[index]}
+		if operation.Type.IsWrite() {
+			f.writer.AddWrite(attempt)
+		} else {
+			f.reader.AcceptRead(&attempt)
+		}
 	}
-	f.manager.Submit(attempts)
+	f.writer.SubmitWrites()
+	f.reader.ConfirmReads()
 	f.runTasks()
 	return calls
 }

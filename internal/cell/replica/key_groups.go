@@ -15,8 +15,6 @@ type keyGroupsProposal struct{ isPending bool }
 
 func (p *keyGroupsProposal) FinishAttempt(*cutlinev1.Result) { p.isPending = false }
 
-func (*keyGroupsProposal) Prefetch() {}
-
 // proposeKeyGroups runs on each tick, which also repeats a failed attempt.
 func (r *replica) proposeKeyGroups() {
 	groups := r.manager.keyGroups.Load()

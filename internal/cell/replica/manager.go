@@ -56,11 +56,7 @@ type Config struct {
 	FlushBytes    int
 	FlushInterval time.Duration
 	PageBytes     int
-	// These batch the attempts of Submit under load; a zero value never delays them.
-	ReadPacing, WritePacing Pacing
-	// GetWriteInterval, if set, raises the interval of WritePacing to its result. It runs on the event loops.
-	GetWriteInterval func() time.Duration
-	Splits           SplitPolicy
+	Splits        SplitPolicy
 	// LoopCount is the number of event loops of the node.
 	LoopCount int
 	// OnSplits receives, on the loop of a replica, the splits of its cell that it has applied or loaded.

@@ -66,7 +66,7 @@ func (r *replica) finishOverdueWrite(request *cell.RequestKey, outcome cell.Outc
 	r.writes.releaseOverdueWrite(write)
 	if retry := write.retry; retry.Done != nil {
 		write.retry = waiter{}
-		retry.Done.FinishAttempt(r.cell.BuildResult(outcome, retry.Operation, &r.loop.results))
+		retry.finishWithResult(r.cell.BuildResult(outcome, retry.Operation, &r.loop.results))
 	}
 }
 

@@ -57,6 +57,7 @@ func TestLeadershipChangeReleasesOverdueWrites(t *testing.T) {
 	retry := f.submitOperations(increment)
 	f.entries = nil
 	f.replica.HandleLeadershipChange()
+	f.runPostedTasks()
 	f.checkCodes(outcomeUnknown, retry...)
 	f.checkWriteUsage(0, 0)
 	if counter := f.commitWrite(increment).Counter; counter != 1 {

@@ -272,7 +272,6 @@ func (r *Reader) evaluateBatch(batch []confirmedRead, mayWait bool) {
 	for index := range batch {
 		read := &batch[index]
 		if read.attempt != nil {
-			read.attempt.Done.Prefetch()
 			cpucache.PrefetchSlice(read.key, cpucache.LineBytes)
 		}
 		if index == 0 || read.queue != batch[index-1].queue {

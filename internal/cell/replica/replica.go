@@ -151,7 +151,6 @@ func (r *replica) Start() {
 
 // Prefetch implements multiraft.Machine.
 func (r *replica) Prefetch(data []byte) {
-	r.writes.prefetchWaiters()
 	r.cell.PrefetchEntry(&r.loop.prefetcher, data)
 }
 
@@ -172,7 +171,7 @@ func (r *replica) Apply(data []byte) error {
 	r.publishTxnResultBytes()
 	r.flush.appliedBytes += len(data)
 	r.idle.hasNewCommands = r.idle.hasNewCommands || !cell.IsAdvanceEntry(data)
-	r.position.Store(r.cell.GetRevision())
+	r.publishPosition(data)
 	r.recordMirrorLag()
 	if listener := &r.manager.positionListener; listener.Load() != nil && r.group.IsLeader() {
 		if notify := listener.Swap(nil); notify != nil {
@@ -183,6 +182,19 @@ func (r *replica) Apply(data []byte) error {
 		r.resumeChangeReads(0)
 	}
 	return nil
+}
+
+// publishPosition follows the apply of the committed entry in data, and is the only writer of
+// position, so no report exceeds a committed revision (I4). Every entry raises the revision (I3),
+// except for a split entry, which may leave it unchanged. A violation of either invariant would put
+// a write at or below a position that a cut may already contain.
+func (r *replica) publishPosition(data []byte) {
+	revision := r.cell.GetRevision()
+	position := r.position.Load()
+	if revision < position || revision == position && !cell.IsSplitEntry(data) {
+		panic(fmt.Sprintf("cell %d: revision %d of an applied entry does not exceed position %d", r.id, revision, position))
+	}
+	r.position.Store(revision)
 }
 
 // HandleVersion implements cell.Observer.

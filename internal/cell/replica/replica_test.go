@@ -76,6 +76,7 @@ func TestProposedWritesEndWithUnknownOutcome(t *testing.T) {
 	for _, interrupt := range []func(){f.replica.HandleLeadershipChange, f.replica.Close} {
 		calls := f.submitOperations(write, f.newPut("key", "other"), write)
 		interrupt()
+		f.runPostedTasks()
 		f.checkCodes(outcomeUnknown, calls...)
 	}
 	if writes := &f.replica.writes; writes.usage != (queueUsage{}) || writes.getOldestWaiter() != nil {

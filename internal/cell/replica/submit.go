@@ -1,121 +1,37 @@
 package replica
 
-import (
-	"slices"
-
-	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/model/directory"
-)
-
-// Attempt is one try of an operation on the local replica of a cell.
-type Attempt struct {
-	Cell directory.GroupID
-	// Operation is validated and immutable. A write has a RequestId and a Deadline.
-	Operation *cutlinev1.Operation
-	// Done runs exactly once, on any goroutine and possibly inline, within about 2 s.
-	// The result is valid only during the call, which may set its fields.
-	//
-	// UNAVAILABLE, OVERLOADED and NO_SPACE guarantee that this attempt never takes
-	// effect. OUTCOME_UNKNOWN means that the write was proposed, and then leadership
-	// changed, the attempt timed out or its deadline had passed. All other results
-	// are final.
-	//
-	// A list covers the part of [key, end) that the cell owns. NextKey is where to
-	// continue, and is empty if [key, end) is exhausted.
-	Done interface {
-		FinishAttempt(result *cutlinev1.Result)
-		// Prefetch may precede FinishAttempt, and loads what that needs into the CPU cache.
-		Prefetch()
-	}
-
-	// requestBytes is set while a queueUsage counts the attempt.
-	requestBytes int
-}
-
-func (a *Attempt) finishWithError(err *cutlinev1.Error) {
-	a.Done.FinishAttempt(&cutlinev1.Result{Error: err})
-}
-
-// isExpired reports whether the cell would reject the write for its deadline, after replicating it.
-func (a *Attempt) isExpired(clusterTime int64) bool {
-	return a.Operation.Deadline != 0 && a.Operation.Deadline < clusterTime
-}
-
-// newDeadlineError is no refusal, because only the log knows the outcome of an earlier attempt.
-func newDeadlineError(deadline, clusterTime int64) *cutlinev1.Error {
-	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
-		"deadline %d had passed at cluster time %d; an earlier attempt may have taken effect", deadline, clusterTime)
-}
-
-// failAttempts finishes each attempt with its own copy of err.
-func failAttempts(attempts []Attempt, err *cutlinev1.Error) {
-	for index := range attempts {
-		attempts[index].finishWithError(cloneError(err))
-	}
-}
-
-// Submit starts attempts, with few tasks per event loop. It does not retain
-// the slice.
+// Submit starts attempts from any goroutine, and does not retain the slice. Their handlers run
+// inline or on a consensus loop.
 func (m *Manager) Submit(attempts []Attempt) {
 	current := m.registry.Load()
-	var buffer [128]target
-	for chunk := range slices.Chunk(attempts, len(buffer)) {
-		targets := buffer[:len(chunk)]
-		for index := range chunk {
-			switch found, err := current.findReplica(chunk[index].Cell); {
-			case err != nil:
-				targets[index] = target{}
-				chunk[index].finishWithError(err)
-			case chunk[index].Operation.Type.IsWrite():
-				targets[index] = target{replica: found, inbox: &found.loop.writes}
+	var accepted []routedWrite
+	for _, attempt := range attempts {
+		if target, refusal := current.findReplica(attempt.Cell); refusal != nil {
+			attempt.finishWithError(refusal)
+		} else {
+			accepted = append(accepted, routedWrite{Attempt: attempt, target: target})
+		}
+	}
+	for _, loop := range current.loops {
+		var reads, writes []routedWrite
+		for _, routed := range accepted {
+			switch {
+			case routed.target.loop != loop:
+			case routed.Operation.Type.IsWrite():
+				writes = append(writes, routed)
 			default:
-				targets[index] = target{replica: found, inbox: &found.loop.reads}
+				reads = append(reads, routed)
 			}
 		}
-		for _, loop := range current.loops {
-			loop.reads.enqueueAttempts(chunk, targets)
-			loop.writes.enqueueAttempts(chunk, targets)
+		if len(reads)+len(writes) == 0 {
+			continue
 		}
+		loop.executor.Post(func() {
+			loop.acceptWrites(writes)
+			for index := range reads {
+				loop.reader.AcceptRead(&reads[index].Attempt)
+			}
+			loop.reader.ConfirmReads()
+		})
 	}
-}
-
-// queueUsage measures the attempts of one kind that a cell has accepted and not yet
-// finished.
-type queueUsage struct {
-	attemptCount, byteCount int
-}
-
-// The limits of each queueUsage. Each holds at least one full batch of a client.
-const (
-	maxWaitingAttempts = 4 * cutlinev1.MaxBatchOperations
-	maxWaitingBytes    = 8 * cutlinev1.MaxBatchBytes
-)
-
-func (u *queueUsage) isFull() bool {
-	return u.attemptCount >= maxWaitingAttempts || u.byteCount >= maxWaitingBytes
-}
-
-// reserveAttempt counts attempt, or finishes it as OVERLOADED and returns false.
-func (u *queueUsage) reserveAttempt(attempt *Attempt, kind string) bool {
-	if u.isFull() {
-		attempt.finishWithError(newOverloadedError("cell %d has %d waiting %s of %d bytes", attempt.Cell, u.attemptCount, kind, u.byteCount))
-		return false
-	}
-	u.attemptCount++
-	attempt.requestBytes = len(attempt.Operation.Key) + len(attempt.Operation.Value) + len(attempt.Operation.End)
-	u.byteCount += attempt.requestBytes
-	return true
-}
-
-func (u *queueUsage) releaseAttempt(attempt *Attempt) {
-	u.attemptCount--
-	u.byteCount -= attempt.requestBytes
-}
-
-// failAttempts releases attempts, and finishes them with err.
-func (u *queueUsage) failAttempts(attempts []Attempt, err *cutlinev1.Error) {
-	for index := range attempts {
-		u.releaseAttempt(&attempts[index])
-	}
-	failAttempts(attempts, err)
 }

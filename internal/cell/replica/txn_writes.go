@@ -118,7 +118,7 @@ func (r *replica) admitTxn(attempt *Attempt) bool {
 		proposal.costLimit = baseCostLimit + int64(min(len(attempt.Operation.Value), maxRequestCost)) + spareBytes
 		proposal.reservation.resultBytes = proposal.costLimit
 	}
-	attempt.Done = proposal
+	*attempt = proposal.getAttempt()
 	return proposal.reserveCost()
 }
 
@@ -141,16 +141,18 @@ func (p *txnProposal) releaseCost() {
 	}
 }
 
-// Prefetch implements Attempt.Done.
-func (p *txnProposal) Prefetch() { p.attempt.Done.Prefetch() }
+// getAttempt returns the attempt of the client with p as its handler, which runs on the consensus loop.
+func (p *txnProposal) getAttempt() Attempt {
+	return Attempt{Cell: p.attempt.Cell, Operation: p.attempt.Operation, Done: p}
+}
 
-// FinishAttempt implements Attempt.Done.
+// FinishAttempt implements AttemptHandler.
 func (p *txnProposal) FinishAttempt(result *cutlinev1.Result) {
 	if p.entryTime == 0 || result.Error.GetCode() != cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN {
 		p.releaseCost()
 	}
 	if p.excess.Cost == 0 || p.proposalCount == maxProposalCount {
-		p.attempt.Done.FinishAttempt(result)
+		p.attempt.finishWithResult(result)
 		return
 	}
 	next := &txnProposal{owner: p.owner, attempt: p.attempt, proposalCount: p.proposalCount + 1}
@@ -162,8 +164,7 @@ func (p *txnProposal) FinishAttempt(result *cutlinev1.Result) {
 		next.reservation.resultBytes = min(next.costLimit, cutlinev1.MaxTxnBytes)
 	}
 	if next.reserveCost() {
-		repeated := p.attempt
-		repeated.Done = next
+		repeated := next.getAttempt()
 		p.owner.acceptWrite(&repeated)
 	}
 }

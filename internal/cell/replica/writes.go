@@ -19,8 +19,7 @@ const (
 	// advanceInterval is the longest time for which a leader proposes nothing.
 	advanceInterval = time.Second
 
-	waiterPrefetchDistance = 4
-	maxRetainedWaiters     = 256
+	maxRetainedWaiters = 256
 )
 
 // writeQueue holds the writes of a cell from their arrival to their result.
@@ -172,23 +171,13 @@ func (r *replica) HandleOutcome(request *cell.RequestKey, outcome cell.Outcome) 
 		attempt := oldest.Attempt
 		r.writes.removeOldestWaiter()
 		r.writes.usage.releaseAttempt(&attempt)
-		attempt.Done.FinishAttempt(r.cell.BuildResult(outcome, attempt.Operation, &r.loop.results))
-	}
-}
-
-// prefetchWaiters prefetches what the results of the next attempts need.
-func (q *writeQueue) prefetchWaiters() {
-	for index := q.finishedCount; index < min(q.finishedCount+waiterPrefetchDistance, len(q.waiters)); index++ {
-		q.waiters[index].Done.Prefetch()
+		attempt.finishWithResult(r.cell.BuildResult(outcome, attempt.Operation, &r.loop.results))
 	}
 }
 
 func (q *writeQueue) removeOldestWaiter() {
 	q.waiters[q.finishedCount] = waiter{}
 	q.finishedCount++
-	if q.finishedCount+waiterPrefetchDistance <= len(q.waiters) {
-		q.waiters[q.finishedCount+waiterPrefetchDistance-1].Done.Prefetch()
-	}
 }
 
 // finishAsUnknown fails a proposed attempt. cause completes the error message.

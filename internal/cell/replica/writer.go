@@ -1,0 +1,141 @@
+package replica
+
+import (
+	"math"
+
+	"golang.org/x/sys/cpu"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/platform/executor"
+)
+
+// maxQueuedWrites bounds the writes of one Writer that wait for one consensus loop.
+const maxQueuedWrites = 1 << 16
+
+// Writer passes the writes of one client loop to the consensus loops of their cells, and returns the
+// results to that client loop. A write thus changes threads twice, each time in a batch. The methods
+// of a Writer must run on its loop.
+type Writer struct {
+	manager  *Manager
+	owner    executor.Executor
+	channels []*writeChannel
+	result   cutlinev1.Result
+}
+
+// routedWrite is an Attempt and the replica that serves it.
+type routedWrite struct {
+	Attempt
+	target *replica
+}
+
+// writeResult is the result of an Attempt on its way to the Writer.
+type writeResult struct {
+	done AttemptHandler
+	// copied is nil if the result has only a revision and a counter, as that of a successful put does.
+	copied            *cutlinev1.Result
+	revision, counter int64
+}
+
+// writeChannel connects a Writer to one consensus loop.
+type writeChannel struct {
+	loop       *eventLoop
+	writes     *executor.Queue[routedWrite]
+	results    *executor.Queue[writeResult]
+	returnTask func()
+	_          cpu.CacheLinePad
+
+	// unsubmitted belongs to the Writer.
+	unsubmitted []routedWrite
+	_           cpu.CacheLinePad
+
+	// unreturned belongs to the consensus loop.
+	unreturned []writeResult
+}
+
+// NewWriter returns a Writer that belongs to the serial executor owner.
+func (m *Manager) NewWriter(owner executor.Executor) *Writer {
+	return &Writer{manager: m, owner: owner}
+}
+
+// AddWrite adds a write to the next SubmitWrites. attempt.Done runs on the loop of w, possibly
+// inline. No replica accesses attempt.Operation afterwards.
+func (w *Writer) AddWrite(attempt Attempt) {
+	target, refusal := w.manager.registry.Load().findReplica(attempt.Cell)
+	if refusal != nil {
+		attempt.finishWithError(refusal)
+		return
+	}
+	channel := w.getChannel(target.loop)
+	attempt.channel = channel
+	channel.unsubmitted = append(channel.unsubmitted, routedWrite{Attempt: attempt, target: target})
+}
+
+// SubmitWrites starts the added writes.
+func (w *Writer) SubmitWrites() {
+	for _, channel := range w.channels {
+		if len(channel.unsubmitted) > 0 {
+			channel.submitWrites()
+		}
+	}
+}
+
+func (w *Writer) getChannel(loop *eventLoop) *writeChannel {
+	for _, channel := range w.channels {
+		if channel.loop == loop {
+			return channel
+		}
+	}
+	channel := &writeChannel{
+		loop:    loop,
+		writes:  executor.NewQueue(loop.executor, loop.acceptWrites),
+		results: executor.NewQueue(w.owner, w.deliverResults),
+	}
+	channel.returnTask = channel.returnResults
+	w.channels = append(w.channels, channel)
+	return channel
+}
+
+func (w *Writer) deliverResults(results []writeResult) {
+	for _, returned := range results {
+		if returned.copied != nil {
+			returned.done.FinishAttempt(returned.copied)
+			continue
+		}
+		w.result = cutlinev1.Result{Revision: returned.revision, Counter: returned.counter}
+		returned.done.FinishAttempt(&w.result)
+	}
+}
+
+func (c *writeChannel) submitWrites() {
+	writes := c.unsubmitted
+	if c.writes.AddItems(writes, maxQueuedWrites) {
+		clear(writes)
+		c.unsubmitted = writes[:0]
+		return
+	}
+	// A handler may add another write.
+	c.unsubmitted = nil
+	refusal := newOverloadedError("%d writes are waiting for the event loop", maxQueuedWrites)
+	for index := range writes {
+		writes[index].Done.FinishAttempt(&cutlinev1.Result{Error: cloneError(refusal)})
+	}
+}
+
+// addResult runs on the consensus loop, and copies result for done.
+func (c *writeChannel) addResult(done AttemptHandler, result *cutlinev1.Result) {
+	if len(c.unreturned) == 0 {
+		c.loop.executor.Post(c.returnTask)
+	}
+	added := writeResult{done: done, revision: result.Revision, counter: result.Counter}
+	if result.Error != nil || result.Row != nil || len(result.Rows) > 0 || len(result.NextKey) > 0 {
+		added.copied = result.CloneVT()
+	}
+	c.unreturned = append(c.unreturned, added)
+}
+
+// returnResults needs no bound of its own, because each result belongs to an admitted write.
+func (c *writeChannel) returnResults() {
+	c.results.AddItems(c.unreturned, math.MaxInt)
+	clear(c.unreturned)
+	c.unreturned = c.unreturned[:0]
+}
