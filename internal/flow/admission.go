@@ -227,6 +227,10 @@ func (a *Admission) RecordFailure(credit *Credit, now time.Duration) {
 func (a *Admission) changeNodeQueue(credit Credit, sign int64, now time.Duration) {
 	byteCount := sign * int64(credit.byteCount)
 	a.node.changeQueue(sign*int64(credit.requestCount), byteCount, a.getQueueLimit(), now)
+	if a.node.requestCount == 0 {
+		// The overload has drained. Further pacing would refuse a part of the next burst of a light load.
+		a.node.sheddingUntil = 0
+	}
 	credit.cell.nodeBytes.Add(byteCount)
 	if a.isDominant(credit.cell) {
 		a.dominantCell.Store(credit.cell)
