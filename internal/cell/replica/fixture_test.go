@@ -48,7 +48,7 @@ type fixture struct {
 	tasks                              []func()
 	entries                            [][]byte
 	pendingConfirmations               []func(error)
-	requestCount                       int
+	requestCount, uncommittedCount     int
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -74,6 +74,7 @@ func (f *fixture) IsLeader() bool                  { return f.isLeader }
 func (f *fixture) IsMirror() bool                  { return false }
 func (f *fixture) IsAdmitted() bool                { return f.isAdmitted }
 func (f *fixture) ReportCorruption(err error)      { f.corruption = err }
+func (f *fixture) RequestFlushAfterCommit()        { f.RequestFlush() }
 func (f *fixture) RequestFlush()                   { f.isFlushRequested = true }
 
 func (f *fixture) GetMembership() directory.Membership          { return directory.Membership{} }
@@ -88,6 +89,8 @@ func (*fixture) AdmitBypass(*multiraft.Confirmer) bool { return false }
 func (f *fixture) ConfirmReadWith(_ *multiraft.Confirmer, _ int, done func(error)) {
 	f.pendingConfirmations = append(f.pendingConfirmations, done)
 }
+
+func (f *fixture) CountUncommittedEntries() int { return f.uncommittedCount }
 
 func (f *fixture) Propose(data []byte) error {
 	if f.proposeError == nil {

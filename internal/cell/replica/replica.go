@@ -34,7 +34,9 @@ type raftGroup interface {
 	NewChildID() directory.GroupID
 	CreateChild(split directory.Split) *multiraft.Child
 	RequestFlush()
+	RequestFlushAfterCommit()
 	Propose(data []byte) error
+	CountUncommittedEntries() int
 	GetConfirmer(owner executor.Executor) *multiraft.Confirmer
 	ConfirmReadWith(confirmer *multiraft.Confirmer, readCount int, done func(error))
 	AdmitBypass(confirmer *multiraft.Confirmer) bool
@@ -210,16 +212,21 @@ func (r *replica) HandleVersion(version *record.Record) {
 }
 
 // Flush implements multiraft.Machine.
-func (r *replica) Flush() { r.proposeWrites() }
+func (r *replica) Flush() {
+	if r.group.CountUncommittedEntries() < maxUncommittedEntries {
+		r.proposeWrites()
+	} else {
+		r.group.RequestFlushAfterCommit()
+	}
+}
 
 // Tick implements multiraft.Machine.
 func (r *replica) Tick() {
 	now := r.config.Clock.GetElapsed()
 	r.tickIdle(now)
 	r.writes.expireProposals(now)
-	if r.isAdvanceDue() {
-		r.group.RequestFlush()
-	}
+	// The window does not apply here, so the writes of a cell that commits nothing are refused or time out.
+	r.proposeWrites()
 	r.proposeKeyGroups()
 	r.expireChangeReads(now)
 	r.startMaintenance(now)

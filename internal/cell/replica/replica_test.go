@@ -262,3 +262,22 @@ func TestIdleReplicaFlushesAfterSeveralIntervals(t *testing.T) {
 		}
 	}
 }
+
+func TestWritesShareAnEntryWhileTheWindowIsFull(t *testing.T) {
+	for name, release := range map[string]func(*fixture){
+		"commit": func(f *fixture) { f.uncommittedCount-- },
+		"tick":   func(f *fixture) { f.replica.Tick() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newFixture(t)
+			f.uncommittedCount = maxUncommittedEntries
+			calls := append(f.submitOperations(f.newPut("first", "value")), f.submitOperations(f.newPut("second", "value"))...)
+			f.checkWriteUsage(0, 2)
+			release(f)
+			f.runTasks()
+			f.checkWriteUsage(1, 2)
+			f.applyEntries()
+			f.checkCodes(succeeded, calls...)
+		})
+	}
+}

@@ -14,8 +14,11 @@ import (
 const (
 	// targetEntryBytes is the size at which further writes go into another entry.
 	targetEntryBytes = 2 << 20
-	proposalTimeout  = 1500 * time.Millisecond
-	timeoutCause     = "it was not applied in time"
+	// A cell with maxUncommittedEntries collects further writes until one of them commits. Entries thus grow
+	// with the load and with the commit latency, and a light load waits for nothing (journal/write-batching.md).
+	maxUncommittedEntries = 2
+	proposalTimeout       = 1500 * time.Millisecond
+	timeoutCause          = "it was not applied in time"
 	// advanceInterval is the longest time for which a leader proposes nothing.
 	advanceInterval = time.Second
 

@@ -75,6 +75,8 @@ type Group struct {
 	storeNumber      uint64
 	applied          entryID
 	isFlushRequested bool
+	// isFlushDueAtCommit is set from RequestFlushAfterCommit until the commit index rises.
+	isFlushDueAtCommit bool
 	// committed holds the MsgStorageApply messages of the current flush.
 	committed []raftpb.Message
 
@@ -260,6 +262,14 @@ func (g *Group) GetCheckpointIndex() uint64 { return g.base.Index }
 func (g *Group) RequestFlush() {
 	g.isFlushRequested = true
 	g.markDirty()
+}
+
+// RequestFlushAfterCommit makes the next rise of the commit index call RequestFlush.
+func (g *Group) RequestFlushAfterCommit() { g.isFlushDueAtCommit = true }
+
+// CountUncommittedEntries returns the number of entries after the commit index.
+func (g *Group) CountUncommittedEntries() int {
+	return int(g.getLastEntry().index - g.hardState.Commit)
 }
 
 // Propose appends a copy of data to the log. An error guarantees that data is

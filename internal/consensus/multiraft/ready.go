@@ -69,6 +69,10 @@ func (g *Group) handleReady(ready raft.Ready) {
 	} else if g.hardState.Commit != previousCommit && leader == g.replicaID {
 		g.publishReadStatus()
 	}
+	if g.isFlushDueAtCommit && g.hardState.Commit != previousCommit {
+		g.isFlushDueAtCommit = false
+		g.RequestFlush()
+	}
 	for index := range ready.Messages {
 		switch m := &ready.Messages[index]; m.Type {
 		case raftpb.MsgStorageAppend:
