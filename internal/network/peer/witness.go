@@ -122,6 +122,8 @@ func (e *Endpoint) handleChallenge(sender *peerState, payload []byte) {
 	seen := readStamp(reader)
 	if reader.Finish() == nil && e.checkStamp(sender.id, seen) {
 		e.Send(sender.id, kindProof, payload)
+		// sender has dropped the messages of this start. A forwarded request would wait for its whole timeout.
+		e.config.Loop.Post(func() { e.notifyLoss(sender.id) })
 	}
 }
 
