@@ -212,11 +212,10 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 	n.controlLoop, n.diskLoop = executors.NewExecutor("control", 1), executors.NewExecutor("disk", 1)
 	workerCount := max(1, config.CoreCount/4)
 	flushWorkers, readWorkers := executors.NewExecutor(FlushExecutor, workerCount+1), executors.NewExecutor(ReadExecutor, workerCount+1)
-	loops := make([]executor.Executor, len(n.Loops.Consensus))
 	n.Replicas = replica.NewManager(replica.Config{
 		Clock: n.clock, FlushWorkers: flushWorkers, MergeWorkers: executors.NewExecutor(MergeExecutor, workerCount), ReadWorkers: readWorkers,
 		Logger: config.Logger, CheckGrowth: n.checkGrowth, FlushBytes: tuning.FlushBytes, FlushInterval: tuning.FlushInterval, PageBytes: tuning.PageBytes,
-		Splits: tuning.Splits, LoopCount: len(loops), OnSplits: n.handleSplits,
+		Splits: tuning.Splits, LoopCount: len(n.Loops.Consensus), OnSplits: n.handleSplits,
 		HasFullPeer: n.endpoint.HasFullPeer, CheckQuorumGrowth: n.checkQuorumGrowth,
 		MemoryBudget: config.Budgets.MemoryBytes,
 	})
@@ -230,14 +229,12 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		OnLeaderChange:  func() { n.aggregator.HandleRootLeaderChange() },
 	})
 	n.Root = root.NewClient(root.ClientConfig{Endpoint: n.endpoint, Clock: n.clock, Loop: n.controlLoop, Random: n.newRandom(), GetDirectory: n.GetDirectory})
-	for index := range loops {
-		loops[index] = n.Loops.Consensus[index]
-	}
 	n.Host, err = multiraft.NewHost(multiraft.Config{
 		Background: n.Background,
 		GetOptions: getGroupOptions,
 		FS:         disk.config.FS, Directory: disk.getDataPath(groupsName), Log: n.log, Endpoint: n.endpoint, Clock: n.clock,
-		Loops: loops, Workers: executors.NewExecutor("recovery", max(2, config.CoreCount)), Random: n.newRandom(), Logger: config.Logger,
+		LoopCount: len(n.Loops.Consensus),
+		Workers:   executors.NewExecutor("recovery", max(2, config.CoreCount)), Random: n.newRandom(), Logger: config.Logger,
 		Load: n.loadMachine, PlanChange: n.planChange, IsStalled: n.isStalled, IsRestored: disk.isRestored, RetainedLogBytes: tuning.RetainedLogBytes,
 		LogTargetBytes:     tuning.LogTargetBytes,
 		MoveBytesPerSecond: tuning.MoveBytesPerSecond, ObserveMembership: config.ObserveMembership,

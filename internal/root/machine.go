@@ -1,6 +1,7 @@
 package root
 
 import (
+	"bytes"
 	"errors"
 	"sync"
 	"sync/atomic"
@@ -117,7 +118,8 @@ func (*machine) Prefetch([]byte) {}
 // Apply implements multiraft.Machine.
 func (m *machine) Apply(data []byte) error {
 	previousDirectory := m.state.Directory
-	outcome, err := m.state.Apply(data)
+	// The state may retain parts of its entry.
+	outcome, err := m.state.Apply(bytes.Clone(data))
 	if err != nil {
 		return err
 	}

@@ -11,8 +11,8 @@ type mutation struct {
 var mutations = []mutation{
 	{
 		name: "acknowledge_before_fsync", path: "internal/consensus/multiraft/ready.go", scenario: "TestHistoryAfterPowerLossWithQueuedWrites",
-		original:    "g.addPendingWrite(m.Responses, nil)",
-		replacement: "g.addPendingWrite(nil, nil); g.deliverResponses(m.Responses)",
+		original:    "g.addPendingWrite(output.Responses, nil)",
+		replacement: "g.addPendingWrite(nil, nil); g.deliverResponses(output.Responses)",
 	},
 	{
 		name: "skip_wal_fsync", path: "internal/storage/wal/writer.go",

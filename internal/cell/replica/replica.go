@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"math"
@@ -161,7 +162,8 @@ func (r *replica) Apply(data []byte) error {
 	r.loop.prefetcher.LoadBatch()
 	var err error
 	if cell.IsSplitEntry(data) {
-		err = r.applySplitEntry(data)
+		// The split retains its key.
+		err = r.applySplitEntry(bytes.Clone(data))
 	} else {
 		r.cellMutex.Lock()
 		err = r.cell.Apply(data, r)

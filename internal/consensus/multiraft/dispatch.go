@@ -137,7 +137,7 @@ func (g *Group) checkLeaderMessage(m *raftpb.Message) bool {
 // stepLibrary passes m to the library, and schedules the handling of its output.
 func (g *Group) stepLibrary(m *raftpb.Message) {
 	// Step fails only for a response from a replica that is no longer a member.
-	_ = g.node.Step(*m)
+	_ = g.node.Step(m)
 	g.markDirty()
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/storage/checkpoint"
 	"github.com/muralto/cutline/internal/storage/wal"
 )
@@ -186,7 +187,7 @@ func FuzzReadProbesAndReplies(f *testing.F) {
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		g := newTestGroup(Config{})
 		g.host.groups.Store(&map[directory.GroupID]*Group{g.id: g})
-		g.host.loops, g.loop.executor = []*loop{g.loop}, g.loop.confirmer.executor
+		g.host.loops, g.loop.executor = []*loop{g.loop}, g.loop.confirmer.executor.(executor.Loop)
 		receiveAdmissionReply(g, 2, 2, entryID{})
 		if reply := new(probeResponder).buildReply(g.host, 2, payload); len(reply) > 32*len(payload) {
 			t.Fatalf("a probe message of %d bytes has a reply of %d", len(payload), len(reply))

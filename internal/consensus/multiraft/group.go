@@ -1,18 +1,15 @@
 package multiraft
 
 import (
-	"bytes"
 	"fmt"
-	"io"
-	"log"
 	"log/slog"
-	"math"
 	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/muralto/cutline/internal/consensus/raftnode"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/storage/checkpoint"
@@ -24,9 +21,6 @@ const (
 	maxProposingLogBytes = 64 << 20
 	maxAcceptingLogBytes = 256 << 20
 )
-
-// raftLogger drops the library's log lines, and keeps its panics.
-var raftLogger = &raft.DefaultLogger{Logger: log.New(io.Discard, "", 0)}
 
 // Group is the local replica of one Raft group. It holds the Raft state and the Machine, and passes each event to
 // the part that is responsible for it (dispatch.go).
@@ -53,9 +47,7 @@ type Group struct {
 	readStatus atomic.Pointer[readStatus]
 	applyProgress
 
-	node *raft.RawNode
-	// storage holds the entries that were passed to the WAL, synced or not.
-	storage *raft.MemoryStorage
+	node *raftnode.Node
 	// epoch counts the replacements of node.
 	epoch     uint64
 	hardState raftpb.HardState
@@ -77,8 +69,6 @@ type Group struct {
 	isFlushRequested bool
 	// isFlushDueAtCommit is set from RequestFlushAfterCommit until the commit index rises.
 	isFlushDueAtCommit bool
-	// committed holds the MsgStorageApply messages of the current flush.
-	committed []raftpb.Message
 
 	heldOutput
 	lagState
@@ -132,25 +122,15 @@ func newGroup(owner *loop, id directory.GroupID, image *replicaImage) *Group {
 func (g *Group) restartRaft(image *replicaImage) {
 	membership := image.base.Membership
 	g.changes.publishMembership(membership)
-	g.storage = raft.NewMemoryStorage()
-	if image.base.Index != 0 {
-		mustSucceed(g.storage.ApplySnapshot(raftpb.Snapshot{Metadata: raftpb.SnapshotMetadata{
-			Index: image.base.Index, Term: image.base.Term, ConfState: convertMembership(membership),
-		}}))
-	}
-	mustSucceed(g.storage.Append(image.entries))
-	mustSucceed(g.storage.SetHardState(image.hardState))
-	node, err := raft.NewRawNode(&raft.Config{
-		ID: uint64(g.replicaID), Storage: g.storage, Applied: image.base.Index, Logger: raftLogger,
-		// Only leaders are ticked, so ElectionTick times CheckQuorum and transfers.
-		HeartbeatTick: 1, ElectionTick: g.getTiming().checkQuorumHeartbeats,
-		AsyncStorageWrites: true, PreVote: true, CheckQuorum: true,
-		DisableProposalForwarding: true, StepDownOnRemoval: true,
-		MaxSizePerMsg: 1 << 20, MaxInflightMsgs: 512, MaxInflightBytes: 16 << 20,
-		MaxUncommittedEntriesSize: 64 << 20, MaxCommittedSizePerReady: 4 << 20,
+	g.node = raftnode.New(raftnode.Config{
+		ID:               uint64(g.replicaID),
+		Applied:          raftnode.EntryID{Term: image.base.Term, Index: image.base.Index},
+		Members:          convertMembership(membership),
+		Entries:          image.entries,
+		HardState:        image.hardState,
+		CheckQuorumTicks: g.getTiming().checkQuorumHeartbeats,
+		ReleaseChunk:     g.loop.releaseChunk,
 	})
-	mustSucceed(err)
-	g.node = node
 	g.hardState = image.hardState
 	g.base = image.base
 	g.epoch++
@@ -185,34 +165,19 @@ func (g *Group) getImage() *replicaImage {
 	}
 }
 
-// listEntries returns the stored entries in [low, high).
-func (g *Group) listEntries(low, high uint64) []raftpb.Entry {
-	if low >= high {
-		return nil
-	}
-	entries, err := g.storage.Entries(low, high, math.MaxUint64)
-	mustSucceed(err)
-	return entries
-}
+// listEntries returns the entries in [low, high), which are valid until the next collectReady.
+func (g *Group) listEntries(low, high uint64) []raftpb.Entry { return g.node.ListEntries(low, high) }
 
-func (g *Group) getLastEntry() entryID {
-	index, err := g.storage.LastIndex()
-	mustSucceed(err)
-	term, err := g.storage.Term(index)
-	mustSucceed(err)
-	return entryID{term: term, index: index}
-}
+func (g *Group) getLastEntry() entryID { return convertEntryID(g.node.GetLastEntry()) }
 
 // getCompactedEntry returns the entry that precedes those in memory.
-func (g *Group) getCompactedEntry() entryID {
-	snapshot, err := g.storage.Snapshot()
-	mustSucceed(err)
-	return entryID{term: snapshot.Metadata.Term, index: snapshot.Metadata.Index}
-}
+func (g *Group) getCompactedEntry() entryID { return convertEntryID(g.node.GetCompactedEntry()) }
+
+func convertEntryID(id raftnode.EntryID) entryID { return entryID{term: id.Term, index: id.Index} }
 
 func (g *Group) hasEntry(id entryID) bool {
-	term, err := g.storage.Term(id.index)
-	return err == nil && term == id.term
+	term, isKnown := g.node.GetTerm(id.index)
+	return isKnown && term == id.term
 }
 
 // mustSucceed panics on an error of the in-memory Raft state, which is a violated invariant.
@@ -283,7 +248,7 @@ func (g *Group) Propose(data []byte) error {
 	case g.host.config.Log.GetPendingBytes() > maxProposingLogBytes:
 		return ErrLogBacklog
 	}
-	if g.node.Propose(bytes.Clone(data)) != nil {
+	if g.node.Propose(data) != nil {
 		if g.node.BasicStatus().RaftState != raft.StateLeader {
 			return ErrNotLeader
 		}

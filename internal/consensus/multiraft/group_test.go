@@ -22,7 +22,7 @@ func newTestGroup(config Config) *Group {
 	config.Clock, config.Logger = nodeClock, slog.New(slog.DiscardHandler)
 	config.Endpoint = peer.NewEndpoint(peer.Config{Self: 1, Network: process.GetNetwork(), Clock: nodeClock, Starts: []peer.Stamp{{StartID: 1}}, GetSyncedSequence: func() uint64 { return 0 }}, &directory.Directory{})
 	host := &Host{config: config, firstReadRound: 100}
-	confirmer := host.getConfirmer(process.NewExecutor("loop", 1))
+	confirmer := host.getConfirmer(process.NewLoop("loop"))
 	return newGroup(&loop{host: host, confirmer: confirmer, batch: new(logBatch), isFlushScheduled: true, random: rand.New(rand.NewPCG(1, 1))}, 2, newTestImage())
 }
 

@@ -30,11 +30,23 @@ type heldOutput struct {
 	heldAcknowledgement *raftpb.Message
 }
 
-// sendCommitNotice sends m, a MsgApp that carries only a new commit index, with a later message.
+// isFlushScheduled reports whether output can be held, because a flush follows without a timer of the host.
+func (g *Group) isFlushScheduled() bool {
+	if !g.options.HoldsOutput {
+		return false
+	}
+	periodic, isPeriodic := g.machine.(PeriodicMachine)
+	return isPeriodic && periodic.IsFlushScheduled()
+}
+
+// sendCommitNotice sends m, a MsgApp that carries only a new commit index.
 func (g *Group) sendCommitNotice(m *raftpb.Message) {
-	if periodic, isPeriodic := g.machine.(PeriodicMachine); !isPeriodic || !periodic.IsFlushScheduled() {
-		g.loop.sendLazily(g.id, kindCommitNotice, m)
-	} else if pending := g.loop.addToOutbox(g.id, kindCommitNotice, m); !slices.Contains(g.heldOutboxes, pending) {
+	if !g.isFlushScheduled() {
+		g.loop.sendMessage(g.id, kindCommitNotice, m)
+		return
+	}
+	pending := g.loop.addToOutbox(g.id, kindCommitNotice, m)
+	if !slices.Contains(g.heldOutboxes, pending) {
 		g.heldOutboxes = append(g.heldOutboxes, pending)
 	}
 }
@@ -67,7 +79,7 @@ func (g *Group) releaseAcknowledgement() {
 // holdAppend lets the last write of the loop's batch wait for further ones, if this replica is
 // the root leader and its voters are far away. The write is durable before any of them replies.
 func (g *Group) holdAppend() {
-	if !g.options.HoldsOutput || !g.IsLeader() {
+	if !g.isFlushScheduled() || !g.IsLeader() {
 		return
 	}
 	delay, voters := maxAppendDelay, g.membership.Load().ListVoters()
@@ -79,12 +91,9 @@ func (g *Group) holdAppend() {
 	if delay < minAppendDelay || len(voters) == 1 {
 		return
 	}
-	l := g.loop
-	if l.batch.heldWriteCount++; !l.hasAppendTimer {
-		l.hasAppendTimer = true
-		l.executor.PostAfter(delay, func() {
-			l.hasAppendTimer, l.batch.heldWriteCount = false, 0
-			l.scheduleFlush()
-		})
+	batch := g.loop.batch
+	if batch.heldWriteCount == 0 {
+		batch.heldUntil = g.loop.getNow() + delay
 	}
+	batch.heldWriteCount++
 }

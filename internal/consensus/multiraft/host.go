@@ -34,8 +34,8 @@ type Config struct {
 	Log       *wal.Log
 	Endpoint  *peer.Endpoint
 	Clock     clock.Clock
-	// Loops holds at most 64 event loops.
-	Loops []executor.Executor
+	// LoopCount is the number of consensus loops of Endpoint, at most 64.
+	LoopCount int
 	// Workers load, copy and delete checkpoints.
 	Workers executor.Executor
 	Random  *rand.Rand
@@ -129,14 +129,8 @@ func NewHost(config Config, records map[directory.GroupID][]wal.Record) (*Host, 
 	h := &Host{config: config, firstReadRound: 1 + config.Random.Uint64()>>2}
 	h.tombstones = make(map[directory.GroupID]directory.Membership)
 	h.groups.Store(&map[directory.GroupID]*Group{})
-	for _, loopExecutor := range config.Loops {
-		h.loops = append(h.loops, &loop{
-			host: h, executor: loopExecutor, confirmer: h.getConfirmer(loopExecutor),
-			batch: new(logBatch), groupsByID: make(map[directory.GroupID]*Group),
-			// Nothing runs on the loop before Start posts the first flush.
-			isFlushScheduled: true,
-			random:           rand.New(rand.NewPCG(config.Random.Uint64(), config.Random.Uint64())),
-		})
+	for loopIndex := range config.LoopCount {
+		h.loops = append(h.loops, newLoop(h, config.Endpoint.GetPort(peer.RoleConsensus, loopIndex)))
 	}
 	usedStores := make(map[string]bool)
 	for _, id := range slices.Sorted(maps.Keys(records)) {
@@ -154,8 +148,9 @@ func NewHost(config Config, records map[directory.GroupID][]wal.Record) (*Host, 
 	if err := h.removeUnusedStores(usedStores); err != nil {
 		return nil, err
 	}
-	config.Endpoint.Subscribe(peer.KindGroup, h.handleMessages)
-	config.Endpoint.Subscribe(peer.KindVotes, h.handleMessages)
+	config.Endpoint.Subscribe(peer.KindVotes, func(from directory.NodeID, payload []byte) {
+		h.distributeMessages(from, payload, nil)
+	})
 	config.Endpoint.Subscribe(peer.KindReadProbes, h.handleProbes)
 	config.Endpoint.Subscribe(peer.KindReadReplies, h.handleReadReplies)
 	config.Endpoint.SubscribeLoss(func(node directory.NodeID) {
@@ -238,15 +233,16 @@ func (h *Host) ReleaseLog(ids []directory.GroupID) {
 	}
 }
 
-// handleMessages passes the messages of one frame to their loops.
-func (h *Host) handleMessages(from directory.NodeID, payload []byte) {
+// distributeMessages passes payload, which it retains, to each loop but excluded that has a message in it.
+func (h *Host) distributeMessages(from directory.NodeID, payload []byte, excluded *loop) {
 	var loopMask uint64
-	if err := splitMessages(payload, func(group directory.GroupID, _ []byte) { loopMask |= 1 << h.getLoopIndex(group) }); err != nil {
+	err := splitMessages(payload, func(group directory.GroupID, _ []byte) { loopMask |= 1 << h.getLoopIndex(group) })
+	if err != nil {
 		h.config.Logger.Warn("dropped malformed group messages", "peer", from, "error", err)
 		return
 	}
 	for index, target := range h.loops {
-		if loopMask&(1<<index) != 0 {
+		if loopMask&(1<<index) != 0 && target != excluded {
 			target.enqueuePayload(from, payload)
 		}
 	}

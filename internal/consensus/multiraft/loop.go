@@ -1,16 +1,16 @@
 package multiraft
 
 import (
+	"bytes"
 	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/muralto/cutline/internal/consensus/raftnode"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/network/peer"
-	"github.com/muralto/cutline/internal/platform/cpucache"
 	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/storage/wal"
 )
@@ -21,74 +21,61 @@ const (
 	tickPhase = time.Millisecond
 	// maxInboxBytes bounds the received messages that wait for one loop.
 	maxInboxBytes = 256 << 20
-	// maxOutboxBytes is the size at which messages to a peer are sent early.
-	maxOutboxBytes     = 1 << 20
-	maxPrefetchBytes   = 32 << 10
-	maxSpareBatchCount = 32
-	maxSpareBatchBytes = 1 << 20
-	// lazySendDelay is below the time in which a write reaches a cut.
-	lazySendDelay = 3 * time.Millisecond
+	// maxBufferedEntries is the number of entries of a received message that need no allocation.
+	maxBufferedEntries = 8
 )
 
-// loop batches the work of its groups. Tasks mark groups as dirty; one flush then
-// handles all of them, with one WAL append and one message per peer.
+// loop batches the work of its groups. Events mark groups as dirty, and one flush at the end of
+// the turn handles all of them, with one WAL append and one message per peer.
 type loop struct {
 	host       *Host
-	executor   executor.Executor
+	executor   executor.Loop
+	port       *peer.Port
+	appender   *wal.Appender
 	confirmer  *Confirmer
 	inboxBytes atomic.Int64
 
 	// The remaining fields belong to executor.
-	random            *rand.Rand
-	groups            []*Group
-	groupsByID        map[directory.GroupID]*Group
-	tickCount         uint64
-	isStalled         bool
-	isFlushScheduled  bool
-	hasAppendTimer    bool
-	dirty, spareDirty []*Group
-	outboxes          []*outbox
-	received          message
+	random                *rand.Rand
+	groups                []*Group
+	groupsByID            map[directory.GroupID]*Group
+	tickCount             uint64
+	isStalled             bool
+	isFlushScheduled      bool
+	flushTask, finishTask func()
+	spareOutput           *raftnode.Output
+	dirty, spareDirty     []*Group
+	outboxes              []*outbox
+	received              message
 	// batch collects the writes of the current flush.
-	batch        *logBatch
-	spareBatches []*logBatch
+	batch                          *logBatch
+	submittedBatches, spareBatches []*logBatch
 }
 
-type outbox struct {
-	node directory.NodeID
-	// kind is KindGroup or KindVotes.
-	kind   peer.Kind
-	buffer []byte
-	// isUrgent is set if buffer must be sent with the next flush.
-	isUrgent bool
-	// The timer is obsolete once the lazy messages that started it are sent.
-	hasTimer, isTimerObsolete bool
-	handleTimer               func()
-}
-
-// logBatch is one append to the WAL. It is reused once it is durable.
-type logBatch struct {
-	records []wal.Record
-	// payloads holds the payloads of update records, and updateBytes is their size with suffixes.
-	payloads    []byte
-	updateBytes int
-	writes      []pendingWrite
-	// heldWriteCount writes need not start yet (holdAppend).
-	heldWriteCount int
-}
-
-// pendingWrite is what follows once the records of a flush are durable.
-type pendingWrite struct {
-	group *Group
-	// responses are dropped if the group has restarted since epoch.
-	epoch     uint64
-	responses []raftpb.Message
-	done      func()
+func newLoop(host *Host, port *peer.Port) *loop {
+	l := &loop{
+		host:       host,
+		executor:   port.GetLoop(),
+		port:       port,
+		appender:   host.config.Log.NewAppender(port.GetLoop()),
+		random:     rand.New(rand.NewPCG(host.config.Random.Uint64(), host.config.Random.Uint64())),
+		groupsByID: make(map[directory.GroupID]*Group),
+		received:   message{entryBuffer: make([]raftpb.Entry, maxBufferedEntries)},
+		batch:      new(logBatch),
+		// Nothing runs on the loop before Start posts the first flush.
+		isFlushScheduled: true,
+	}
+	l.confirmer = host.getConfirmer(l.executor)
+	l.flushTask = l.flushGroups
+	l.finishTask = l.finishOldestBatch
+	port.Subscribe(peer.KindGroup, l.handleFrame)
+	return l
 }
 
 func (l *loop) addGroup(id directory.GroupID, image *replicaImage) *Group {
 	group := newGroup(l, id, image)
-	l.groups, l.groupsByID[id] = append(l.groups, group), group
+	l.groups = append(l.groups, group)
+	l.groupsByID[id] = group
 	l.host.registerGroup(group)
 	return group
 }
@@ -105,6 +92,9 @@ func (l *loop) handleTick() {
 	for _, group := range l.groups {
 		group.handleTick(now)
 	}
+	if l.batch.heldWriteCount > 0 {
+		l.scheduleFlush()
+	}
 }
 
 func (l *loop) handlePeerLoss(node directory.NodeID) {
@@ -120,6 +110,14 @@ func (l *loop) handlePeerLoss(node directory.NodeID) {
 	})
 }
 
+// handleFrame handles the messages that one loop of a peer has sent. They are all for this loop,
+// unless the two nodes have different numbers of loops.
+func (l *loop) handleFrame(from peer.Address, payload []byte) {
+	if !l.handleOwnMessages(from.Node, payload) {
+		l.host.distributeMessages(from.Node, bytes.Clone(payload), l)
+	}
+}
+
 // enqueuePayload makes the loop handle its messages in payload. It is safe for concurrent use.
 func (l *loop) enqueuePayload(from directory.NodeID, payload []byte) {
 	if l.inboxBytes.Load() > maxInboxBytes {
@@ -128,16 +126,22 @@ func (l *loop) enqueuePayload(from directory.NodeID, payload []byte) {
 	l.inboxBytes.Add(int64(len(payload)))
 	l.executor.Post(func() {
 		l.inboxBytes.Add(-int64(len(payload)))
-		now := l.getNow()
-		// Another core has received the payload.
-		cpucache.PrefetchSlice(payload, maxPrefetchBytes)
-		// The host has checked that payload splits.
-		_ = splitMessages(payload, func(id directory.GroupID, body []byte) {
-			if l.host.getLoop(id) == l {
-				l.handleMessage(from, id, body, now)
-			}
-		})
+		l.handleOwnMessages(from, payload)
 	})
+}
+
+// handleOwnMessages handles the messages for the groups of l, and reports whether payload has nothing else.
+func (l *loop) handleOwnMessages(from directory.NodeID, payload []byte) bool {
+	now := l.getNow()
+	isComplete := true
+	err := splitMessages(payload, func(id directory.GroupID, body []byte) {
+		if l.host.getLoop(id) == l {
+			l.handleMessage(from, id, body, now)
+		} else {
+			isComplete = false
+		}
+	})
+	return isComplete && err == nil
 }
 
 func (l *loop) handleMessage(from directory.NodeID, id directory.GroupID, body []byte, now time.Duration) {
@@ -146,7 +150,8 @@ func (l *loop) handleMessage(from directory.NodeID, id directory.GroupID, body [
 		l.host.config.Logger.Warn("dropped a malformed group message", "peer", from, "error", err)
 		return
 	}
-	if received.getSender().GetNode() != from || received.getRecipient().GetNode() != l.host.config.Endpoint.GetNodeID() {
+	self := l.host.config.Endpoint.GetNodeID()
+	if received.getSender().GetNode() != from || received.getRecipient().GetNode() != self {
 		return
 	}
 	if group := l.groupsByID[id]; group != nil && group.replicaID == received.getRecipient() {
@@ -159,7 +164,7 @@ func (l *loop) handleMessage(from directory.NodeID, id directory.GroupID, body [
 func (l *loop) scheduleFlush() {
 	if !l.isFlushScheduled {
 		l.isFlushScheduled = true
-		l.executor.Post(l.flushGroups)
+		l.executor.Defer(l.flushTask)
 	}
 }
 
@@ -175,7 +180,9 @@ func (l *loop) flushGroups() {
 				group.markDirty()
 			}
 		}
-		l.submitOutput()
+		// The sockets and the disk get their work before apply, so that all three overlap.
+		l.sendOutboxes()
+		l.submitBatch()
 		for _, group := range groups {
 			group.prefetchCommitted()
 		}
@@ -185,101 +192,4 @@ func (l *loop) flushGroups() {
 		l.spareDirty = groups
 	}
 	l.isFlushScheduled = false
-}
-
-func (l *loop) submitOutput() {
-	if batch := l.batch; len(batch.writes) > batch.heldWriteCount {
-		l.host.writtenLogBytes.Add(int64(batch.updateBytes))
-		l.host.config.Log.Append(batch.records, func() { l.executor.Post(func() { l.finishBatch(batch) }) })
-		if last := len(l.spareBatches) - 1; last >= 0 {
-			l.batch, l.spareBatches = l.spareBatches[last], l.spareBatches[:last]
-		} else {
-			l.batch = new(logBatch)
-		}
-	}
-	for _, pending := range l.outboxes {
-		if pending.isUrgent {
-			l.sendOutbox(pending)
-		}
-	}
-}
-
-func (l *loop) finishBatch(batch *logBatch) {
-	for _, write := range batch.writes {
-		write.group.pendingWriteCount--
-		if write.epoch == write.group.epoch {
-			write.group.deliverResponses(write.responses)
-		}
-		if write.done != nil {
-			write.done()
-		}
-	}
-	if len(l.spareBatches) < maxSpareBatchCount && cap(batch.payloads) <= maxSpareBatchBytes {
-		clear(batch.records)
-		clear(batch.writes)
-		*batch = logBatch{records: batch.records[:0], payloads: batch.payloads[:0], writes: batch.writes[:0]}
-		l.spareBatches = append(l.spareBatches, batch)
-	}
-}
-
-func (l *loop) sendMessage(group directory.GroupID, kind messageKind, m *raftpb.Message) {
-	pending := l.addToOutbox(group, kind, m)
-	if pending.isUrgent = true; len(pending.buffer) >= maxOutboxBytes {
-		l.sendOutbox(pending)
-	}
-	l.scheduleFlush()
-}
-
-func (l *loop) sendControl(to address, control controlMessage) {
-	pending := l.getOutbox(to.recipient.GetNode(), peer.KindGroup)
-	pending.buffer = appendControlMessage(pending.buffer, to, control)
-	pending.isUrgent = true
-	l.scheduleFlush()
-}
-
-// sendLazily sends m with the next message to its node, or after lazySendDelay.
-func (l *loop) sendLazily(group directory.GroupID, kind messageKind, m *raftpb.Message) {
-	pending := l.addToOutbox(group, kind, m)
-	if !pending.hasTimer {
-		pending.hasTimer, pending.isTimerObsolete = true, false
-		l.executor.PostAfter(lazySendDelay, pending.handleTimer)
-	}
-}
-
-func (l *loop) addToOutbox(group directory.GroupID, kind messageKind, m *raftpb.Message) *outbox {
-	node := directory.ReplicaID(m.To).GetNode()
-	peerKind := peer.KindGroup
-	switch m.Type {
-	case raftpb.MsgPreVote, raftpb.MsgPreVoteResp, raftpb.MsgVote, raftpb.MsgVoteResp:
-		peerKind = peer.KindVotes
-	}
-	pending := l.getOutbox(node, peerKind)
-	pending.buffer = appendMessage(pending.buffer, group, kind, m)
-	return pending
-}
-
-func (l *loop) getOutbox(node directory.NodeID, peerKind peer.Kind) *outbox {
-	index := slices.IndexFunc(l.outboxes, func(candidate *outbox) bool {
-		return candidate.node == node && candidate.kind == peerKind
-	})
-	if index < 0 {
-		created := &outbox{node: node, kind: peerKind}
-		created.handleTimer = func() { l.handleOutboxTimer(created) }
-		index, l.outboxes = len(l.outboxes), append(l.outboxes, created)
-	}
-	return l.outboxes[index]
-}
-
-func (l *loop) handleOutboxTimer(pending *outbox) {
-	if pending.hasTimer = pending.isTimerObsolete && len(pending.buffer) > 0; pending.hasTimer {
-		pending.isTimerObsolete = false
-		l.executor.PostAfter(lazySendDelay, pending.handleTimer)
-	} else if len(pending.buffer) > 0 {
-		l.sendOutbox(pending)
-	}
-}
-
-func (l *loop) sendOutbox(pending *outbox) {
-	l.host.config.Endpoint.Send(pending.node, pending.kind, pending.buffer)
-	pending.buffer, pending.isUrgent, pending.isTimerObsolete = pending.buffer[:0], false, true
 }

@@ -42,8 +42,8 @@ type Loader func(group *Group, store *checkpoint.Store) (Machine, error)
 type Machine interface {
 	// Start precedes all other calls, except Close of a machine that is discarded.
 	Start()
-	// Apply applies a committed proposal. data is immutable and may be retained. An
-	// error stops the node.
+	// Apply applies a committed proposal. data is immutable, and valid only during the call.
+	// An error stops the node.
 	Apply(data []byte) error
 	// Prefetch announces the data of a following Apply, so that the cache misses of
 	// different groups can overlap. It must not affect any result.

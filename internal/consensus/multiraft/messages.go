@@ -15,8 +15,7 @@ type messageKind uint64
 // The values are part of the peer protocol.
 const (
 	kindRaft messageKind = iota
-	// kindCommitNotice is a MsgApp that carries only a new commit index. It needs no
-	// acknowledgement, and waits for other messages to its node.
+	// kindCommitNotice is a MsgApp that carries only a new commit index. It needs no acknowledgement.
 	kindCommitNotice
 	// kindCommitHint accompanies a read reply: Commit is the read index of the leader of Term.
 	kindCommitHint
@@ -47,6 +46,8 @@ type message struct {
 	// Message holds only From and To if control is set.
 	raftpb.Message
 	control controlMessage
+	// entryBuffer may provide the memory of Entries.
+	entryBuffer []raftpb.Entry
 }
 
 func (m *message) getSender() directory.ReplicaID    { return directory.ReplicaID(m.From) }
@@ -106,7 +107,7 @@ func splitMessages(payload []byte, visit func(group directory.GroupID, body []by
 // decodeBody replaces m with the message of group in body, which its slices alias.
 func (m *message) decodeBody(group directory.GroupID, body []byte) error {
 	reader := codec.NewReader(body)
-	*m = message{group: group, kind: messageKind(reader.ReadUint())}
+	*m = message{group: group, kind: messageKind(reader.ReadUint()), entryBuffer: m.entryBuffer}
 	m.From = reader.ReadUint()
 	m.To = reader.ReadUint()
 	if m.kind >= firstControlKind {
@@ -121,7 +122,7 @@ func (m *message) decodeBody(group directory.GroupID, body []byte) error {
 	m.RejectHint = reader.ReadUint()
 	m.Reject = reader.ReadBool()
 	m.Context = reader.ReadBytes()
-	m.Entries = readEntries(reader)
+	m.Entries = readEntries(reader, m.entryBuffer)
 	if m.kind != kindCommitHint && !isValidRaftMessage(&m.Message) {
 		reader.Fail()
 	}
@@ -163,13 +164,14 @@ func appendEntryHeader(buffer []byte, entry *raftpb.Entry) []byte {
 	return codec.AppendUint(buffer, uint64(len(entry.Data)))
 }
 
-func readEntries(reader *codec.Reader) []raftpb.Entry {
+// readEntries returns entries whose data alias the input. It overwrites buffer, which may be nil.
+func readEntries(reader *codec.Reader, buffer []raftpb.Entry) []raftpb.Entry {
 	entryCount := reader.ReadCount()
 	if entryCount == 0 {
 		return nil
 	}
 	firstIndex := reader.ReadUint()
-	entries := make([]raftpb.Entry, 0, min(entryCount, 1024))
+	entries := buffer[:0]
 	for offset := 0; offset < entryCount && reader.Err() == nil; offset++ {
 		entry := raftpb.Entry{Index: firstIndex + uint64(offset), Term: reader.ReadUint()}
 		if reader.ReadBool() {

@@ -125,7 +125,7 @@ func (h *Host) handleReadReplies(from directory.NodeID, payload []byte) {
 	reader := codec.NewReader(payload)
 	id, hints, replies := readRoundID(reader), reader.ReadBytes(), reader.ReadRest()
 	if confirmers := h.listConfirmers(); reader.Err() == nil && id.confirmerIndex < uint64(len(confirmers)) {
-		h.handleMessages(from, hints)
+		h.distributeMessages(from, hints, nil)
 		confirmers[id.confirmerIndex].scheduleRun(&receivedReplies{from: from, round: id.round, encoded: replies})
 	}
 }
@@ -139,7 +139,7 @@ func (g *Group) handleCommitHint(m *message) {
 	}
 	if last := g.getLastEntry(); last.term == m.Term && last.index >= m.Commit {
 		// Step fails only for responses.
-		_ = g.node.Step(raftpb.Message{Type: raftpb.MsgApp, From: m.From, To: m.To, Term: m.Term, LogTerm: last.term, Index: last.index, Commit: m.Commit})
+		_ = g.node.Step(&raftpb.Message{Type: raftpb.MsgApp, From: m.From, To: m.To, Term: m.Term, LogTerm: last.term, Index: last.index, Commit: m.Commit})
 		g.markDirty()
 	}
 }

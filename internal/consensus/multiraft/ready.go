@@ -3,11 +3,14 @@ package multiraft
 import (
 	"fmt"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/muralto/cutline/internal/consensus/raftnode"
 	"github.com/muralto/cutline/internal/model/directory"
 )
+
+// maxPrefetchedEntries keeps a long backlog from evicting what was prefetched for its first entries.
+const maxPrefetchedEntries = 16
 
 // prepareOutput produces the messages and WAL records of the group. It leaves
 // committed entries to applyCommitted, so that they do not delay the output.
@@ -22,45 +25,47 @@ func (g *Group) prepareOutput() {
 }
 
 func (g *Group) collectReady() {
-	for g.node.HasReady() {
-		g.handleReady(g.node.Ready())
+	// A nested call must not overwrite the output that is being handled.
+	output := g.loop.spareOutput
+	g.loop.spareOutput = nil
+	if output == nil {
+		output = new(raftnode.Output)
 	}
+	for g.node.CollectOutput(output) {
+		g.handleOutput(output)
+	}
+	g.loop.spareOutput = output
 }
 
+// canApply reports whether a committed entry waits for the Machine. Without a Machine, entries
+// stay in the log until the restart that installs one.
+func (g *Group) canApply() bool { return g.applied.index < g.hardState.Commit && g.machine != nil }
+
 func (g *Group) prefetchCommitted() {
-	for index := range g.committed {
-		for _, entry := range g.committed[index].Entries {
-			if g.machine != nil && entry.Type == raftpb.EntryNormal && len(entry.Data) > 0 {
-				g.machine.Prefetch(entry.Data)
-			}
+	if !g.canApply() {
+		return
+	}
+	entries := g.listEntries(g.applied.index+1, min(g.hardState.Commit, g.applied.index+maxPrefetchedEntries)+1)
+	for index := range entries {
+		if entry := &entries[index]; entry.Type == raftpb.EntryNormal && len(entry.Data) > 0 {
+			g.machine.Prefetch(entry.Data)
 		}
 	}
 }
 
-func (g *Group) applyCommitted() {
-	for index := range g.committed {
-		g.applyEntries(&g.committed[index])
-	}
-	clear(g.committed)
-	g.committed = g.committed[:0]
-}
-
-// drainRaft handles all pending output of the library, outside a flush.
+// drainRaft handles all pending output, outside a flush.
 func (g *Group) drainRaft() {
-	for g.collectReady(); len(g.committed) > 0; g.collectReady() {
+	g.collectReady()
+	for g.canApply() {
 		g.applyCommitted()
+		g.collectReady()
 	}
 }
 
-func (g *Group) handleReady(ready raft.Ready) {
+func (g *Group) handleOutput(output *raftnode.Output) {
 	previousTerm, previousCommit := g.hardState.Term, g.hardState.Commit
-	if !raft.IsEmptyHardState(ready.HardState) {
-		g.hardState = ready.HardState
-	}
-	leader := g.leader
-	if ready.SoftState != nil {
-		leader = directory.ReplicaID(ready.Lead)
-	}
+	g.hardState = output.HardState
+	leader := directory.ReplicaID(output.Leader)
 	if g.hardState.Term != previousTerm {
 		g.election.recordNewTerm()
 	}
@@ -73,43 +78,32 @@ func (g *Group) handleReady(ready raft.Ready) {
 		g.isFlushDueAtCommit = false
 		g.RequestFlush()
 	}
-	for index := range ready.Messages {
-		switch m := &ready.Messages[index]; m.Type {
-		case raftpb.MsgStorageAppend:
-			g.appendToLog(m, ready.MustSync)
-		case raftpb.MsgStorageApply:
-			g.committed = append(g.committed, *m)
-		case raftpb.MsgApp:
-			if len(m.Entries) == 0 && m.Commit > previousCommit {
-				g.sendCommitNotice(m)
-			} else {
-				g.loop.sendMessage(g.id, kindRaft, m)
-			}
-		default:
+	for index := range output.Messages {
+		switch m := &output.Messages[index]; {
+		case m.Type != raftpb.MsgApp:
 			g.sendRaftMessage(m)
+		case len(m.Entries) == 0 && m.Commit > previousCommit:
+			g.sendCommitNotice(m)
+		default:
+			g.loop.sendMessage(g.id, kindRaft, m)
 		}
 	}
+	g.appendToLog(output)
 }
 
-// appendToLog passes entries, term and vote to the WAL. A commit index is written
-// only along with them. The responses wait for every earlier write of the group.
-func (g *Group) appendToLog(m *raftpb.Message, mustSync bool) {
-	if mustSync {
-		mustSucceed(g.storage.Append(m.Entries))
-		byteCount := g.loop.batch.addUpdate(g.id, g.hardState, m.Entries)
+// appendToLog passes entries, term and vote to the WAL. A commit index is written only along with them.
+// The responses wait for every earlier write of the group (I1): a vote or an acknowledgement that left
+// earlier could be forgotten in a power loss, after a leader has counted it.
+func (g *Group) appendToLog(output *raftnode.Output) {
+	if output.MustSync {
+		byteCount := g.loop.batch.addUpdate(g.id, g.hardState, output.Entries)
 		g.truncation.recordAppend(byteCount)
 	}
-	// The library applies only entries that its storage holds. A committed entry is durable on
-	// a majority, so it need not wait for this disk; acknowledgements and votes do.
-	if last := len(m.Responses) - 1; last >= 0 && m.Responses[last].Type == raftpb.MsgStorageAppendResp {
-		g.deliverResponses(m.Responses[last:])
-		m.Responses = m.Responses[:last]
-	}
-	if mustSync || g.pendingWriteCount > 0 && len(m.Responses) > 0 {
-		g.addPendingWrite(m.Responses, nil)
+	if output.MustSync || g.pendingWriteCount > 0 && len(output.Responses) > 0 {
+		g.addPendingWrite(output.Responses, nil)
 		g.holdAppend()
 	} else {
-		g.deliverResponses(m.Responses)
+		g.deliverResponses(output.Responses)
 	}
 }
 
@@ -126,7 +120,9 @@ func (g *Group) writeBase(done func()) {
 
 func (g *Group) addPendingWrite(responses []raftpb.Message, done func()) {
 	g.pendingWriteCount++
-	g.loop.batch.writes = append(g.loop.batch.writes, pendingWrite{group: g, epoch: g.epoch, responses: responses, done: done})
+	batch := g.loop.batch
+	batch.responses = append(batch.responses, responses...)
+	batch.writes = append(batch.writes, pendingWrite{group: g, epoch: g.epoch, responseCount: len(responses), done: done})
 	g.loop.scheduleFlush()
 }
 
@@ -135,7 +131,7 @@ func (g *Group) deliverResponses(responses []raftpb.Message) {
 		response := &responses[index]
 		if response.To == uint64(g.replicaID) {
 			// Step fails only for the own response of a replica that was removed.
-			_ = g.node.Step(*response)
+			_ = g.node.Step(response)
 			g.markDirty()
 			continue
 		}
@@ -147,7 +143,8 @@ func (g *Group) deliverResponses(responses []raftpb.Message) {
 			if acknowledged == g.lastAcknowledged {
 				continue
 			}
-			if g.lastAcknowledged = acknowledged; g.holdAcknowledgement(response) {
+			g.lastAcknowledged = acknowledged
+			if g.holdAcknowledgement(response) {
 				continue
 			}
 		}
@@ -155,41 +152,48 @@ func (g *Group) deliverResponses(responses []raftpb.Message) {
 	}
 }
 
-// applyEntries applies committed entries. Without a Machine they stay in the log,
-// and the library delivers them again after the restart that installs one.
-func (g *Group) applyEntries(m *raftpb.Message) {
-	if g.machine == nil {
+// applyCommitted applies the entries through the commit index, and never one beyond it (I4).
+func (g *Group) applyCommitted() {
+	if !g.canApply() {
 		return
 	}
-	for index := range m.Entries {
-		entry := &m.Entries[index]
-		if entry.Index != g.applied.index+1 {
-			panic(fmt.Sprintf("group %d: entry %d does not follow applied index %d", g.id, entry.Index, g.applied.index))
-		}
-		proposal := entry.Data
-		if entry.Type == raftpb.EntryConfChangeV2 {
-			proposal = nil
-		}
-		if observe := g.host.config.ObserveApply; observe != nil {
-			observe(g.id, entry.Index, entry.Term, proposal)
-		}
-		var err error
-		if len(proposal) > 0 {
-			err = g.machine.Apply(proposal)
-		} else if entry.Type == raftpb.EntryConfChangeV2 {
-			err = g.changes.applyEntry(entry.Data)
-		}
-		if err != nil {
+	byteCount := 0
+	for g.canApply() {
+		entry := g.listEntries(g.applied.index+1, g.applied.index+2)[0]
+		if err := g.applyEntry(&entry); err != nil {
 			g.recovery.closeMachine()
 			g.host.config.OnFailure(fmt.Errorf("apply entry %d of group %d: %w", entry.Index, g.id, err))
 			return
 		}
+		byteCount += len(entry.Data)
 		previousTerm := g.applied.term
-		if g.applied = (entryID{term: entry.Term, index: entry.Index}); entry.Term != previousTerm {
+		g.applied = entryID{term: entry.Term, index: entry.Index}
+		if entry.Term != previousTerm {
 			g.publishReadStatus()
 		}
 	}
 	g.formerVoters.releaseVoters(g.applied.index)
 	g.publishApplied()
-	g.deliverResponses(m.Responses)
+	g.node.RecordApplied(g.applied.index, byteCount)
+	if g.node.HasOutput() {
+		g.markDirty()
+	}
+}
+
+func (g *Group) applyEntry(entry *raftpb.Entry) error {
+	proposal := entry.Data
+	if entry.Type == raftpb.EntryConfChangeV2 {
+		proposal = nil
+	}
+	if observe := g.host.config.ObserveApply; observe != nil {
+		observe(g.id, entry.Index, entry.Term, proposal)
+	}
+	switch {
+	case len(proposal) > 0:
+		return g.machine.Apply(proposal)
+	case entry.Type == raftpb.EntryConfChangeV2:
+		return g.changes.applyEntry(entry.Data)
+	default:
+		return nil
+	}
 }

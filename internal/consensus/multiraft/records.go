@@ -77,7 +77,7 @@ func replayRecords(records []wal.Record) (*replicaImage, error) {
 			image.base = checkpoint.Metadata{Index: reader.ReadUint(), Term: reader.ReadUint(), Membership: directory.ReadMembership(reader)}
 		}
 		image.hardState = raftpb.HardState{Term: reader.ReadUint(), Vote: reader.ReadUint(), Commit: reader.ReadUint()}
-		entries := readEntries(reader)
+		entries := readEntries(reader, nil)
 		if err := reader.Finish(); err != nil {
 			return nil, err
 		}

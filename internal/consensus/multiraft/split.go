@@ -99,8 +99,7 @@ func (g *Group) CreateChild(split directory.Split) *Child {
 	}
 	g.splits.unsavedChildren = append(g.splits.unsavedChildren, split)
 	index := g.applied.index + 1
-	term, err := g.storage.Term(index)
-	mustSucceed(err)
+	term := g.listEntries(index, index+1)[0].Term
 	// A disk that cannot have lost the split cannot have lost the child either.
 	isVouchedFor := g.admission.coversEntry(entryID{term: term, index: index})
 	leader := g.GetLeader()

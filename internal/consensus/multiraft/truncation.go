@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -226,14 +225,7 @@ func (h *Host) GetRetainedLogBytes() (total int64) {
 // that lacks one of them is then offered a checkpoint at or above index.
 func (t *truncation) compactLog(index uint64) {
 	g := t.group
-	if index > g.applied.index {
-		panic(fmt.Sprintf("group %d: compaction index %d exceeds applied index %d", g.id, index, g.applied.index))
-	}
-	if index > g.getCompactedEntry().index {
-		_, err := g.storage.CreateSnapshot(index, nil, nil)
-		mustSucceed(err)
-		mustSucceed(g.storage.Compact(index))
-	}
+	g.node.CompactLog(index)
 	if index >= g.base.Index {
 		t.retainedBytes.Store(0)
 	}

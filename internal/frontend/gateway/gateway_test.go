@@ -63,7 +63,7 @@ func newFixture(t *testing.T, followers ...directory.NodeID) *fixture {
 	endpoint := peer.NewEndpoint(peer.Config{
 		Self: 1, Network: f, Clock: nodeClock, Loop: loop, Starts: []peer.Stamp{{StartID: 1}}, GetSyncedSequence: func() uint64 { return 0 },
 	}, cluster)
-	host, err := multiraft.NewHost(multiraft.Config{FS: memoryfs.New(), Directory: "/groups", Endpoint: endpoint, Loops: []executor.Executor{loop}, Random: random}, nil)
+	host, err := multiraft.NewHost(multiraft.Config{FS: memoryfs.New(), Directory: "/groups", Endpoint: endpoint, Random: random}, nil)
 	if err != nil {
 		t.Fatal(err)
 	}
