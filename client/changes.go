@@ -14,6 +14,8 @@ import (
 type Change struct {
 	Row
 	Deleted bool
+	// Expired marks a delete by the TTL of the key, or by the expiry of its lease.
+	Expired bool
 	// Principal is the name of the writer, or empty if the write was not authenticated.
 	Principal string
 	// Cut is the first cut that contains the write. Only Client.Changes sets it.
@@ -26,10 +28,12 @@ type Change struct {
 func (c *Client) appendChanges(changes []Change, messages []*cutlinev1.Change, cut uint64) []Change {
 	var highestRevision int64
 	for _, message := range messages {
-		change := Change{Deleted: message.Deleted, Principal: message.Principal, Cut: cut, Row: Row{
+		change := Change{Deleted: message.Deleted, Expired: message.Expired, Principal: message.Principal, Cut: cut}
+		change.Row = Row{
 			Key: string(message.Key), Value: message.Value, Revision: message.Revision,
 			CreateRevision: message.CreateRevision, Version: message.Version, SourceRevision: message.SourceRevision,
-		}}
+			ExpiresAt: message.ExpiresAt, Lease: LeaseID(message.Lease),
+		}
 		if message.Previous != nil {
 			change.Previous = new(convertRow(change.Key, message.Previous))
 		}

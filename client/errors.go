@@ -10,7 +10,7 @@ import (
 var (
 	// ErrInvalid means that the request is malformed or exceeds a limit.
 	ErrInvalid = errors.New("invalid request")
-	// ErrNotFound means that the key or the pin does not exist.
+	// ErrNotFound means that the key, the lease or the pin does not exist.
 	ErrNotFound = errors.New("not found")
 	// ErrConditionFailed means that a condition or an increment bound was not met,
 	// or that a pin name is in use.

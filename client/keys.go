@@ -18,10 +18,23 @@ type Row struct {
 	Version uint64
 	// SourceRevision is the revision at which a restored Value was first written, or 0.
 	SourceRevision int64
+	// ExpiresAt is the deadline of a key with a TTL, in Unix microseconds, or 0.
+	ExpiresAt int64
+	// Lease is the lease that the key is attached to, or 0.
+	Lease LeaseID
 }
 
 func convertRow(key string, row *cutlinev1.Row) Row {
-	return Row{Key: key, Value: row.Value, Revision: row.Revision, CreateRevision: row.CreateRevision, Version: row.Version, SourceRevision: row.SourceRevision}
+	return Row{
+		Key: key, Value: row.Value, Revision: row.Revision, CreateRevision: row.CreateRevision, Version: row.Version,
+		SourceRevision: row.SourceRevision, ExpiresAt: row.ExpiresAt, Lease: LeaseID(row.Lease),
+	}
+}
+
+func newAbsentKeyError(key string, revision int64) error {
+	failure := cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND, "key %q does not exist", key)
+	failure.Revision = revision
+	return ConvertError(failure)
 }
 
 // Get returns the row of key, or ErrNotFound. Without AtSnapshot it is linearizable.
@@ -47,9 +60,7 @@ func (c *Client) Get(ctx context.Context, key string, options ...ReadOption) (Ro
 		c.observeRevision(max(revision, row.GetRevision()))
 	}
 	if row == nil {
-		failure := cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND, "key %q does not exist", key)
-		failure.Revision = revision
-		return Row{}, ConvertError(failure)
+		return Row{}, newAbsentKeyError(key, revision)
 	}
 	return convertRow(key, row), nil
 }
@@ -78,11 +89,15 @@ func (c *Client) Increment(ctx context.Context, key string, delta int64, options
 }
 
 func (c *Client) executeWrite(ctx context.Context, operation *cutlinev1.Operation, options []WriteOption) (*cutlinev1.Result, error) {
-	for _, option := range options {
-		option(operation)
+	if len(options) == 0 {
+		return c.executeOperation(ctx, operation)
 	}
+	settings := applyWriteOptions(operation, options)
 	if operation.Type != cutlinev1.OperationType_OPERATION_TYPE_INCREMENT && (operation.Min != nil || operation.Max != nil) {
 		return nil, newInvalidError("WithMin and WithMax apply only to Increment")
+	}
+	if settings.expirySettings != (expirySettings{}) {
+		return c.executeAsTxn(ctx, settings)
 	}
 	return c.executeOperation(ctx, operation)
 }

@@ -5,12 +5,26 @@ import (
 )
 
 // WriteOption modifies a Put, Delete or Increment.
-type WriteOption func(*cutlinev1.Operation)
+type WriteOption func(*writeSettings)
+
+type writeSettings struct {
+	*cutlinev1.Operation
+	expirySettings
+}
+
+// applyWriteOptions sets the fields of operation, and returns it with the remaining settings.
+func applyWriteOptions(operation *cutlinev1.Operation, options []WriteOption) *writeSettings {
+	settings := &writeSettings{Operation: operation}
+	for _, option := range options {
+		option(settings)
+	}
+	return settings
+}
 
 // IfRevision makes the write fail with ErrConditionFailed unless the key has
 // revision. A revision of 0 is the same as IfAbsent.
 func IfRevision(revision int64) WriteOption {
-	return func(operation *cutlinev1.Operation) { operation.IfRevision = &revision }
+	return func(settings *writeSettings) { settings.IfRevision = &revision }
 }
 
 // IfAbsent makes the write fail with ErrConditionFailed if the key exists.
@@ -18,17 +32,17 @@ func IfAbsent() WriteOption { return IfRevision(0) }
 
 // AfterRevision gives the write a revision above revision.
 func AfterRevision(revision int64) WriteOption {
-	return func(operation *cutlinev1.Operation) { operation.AfterRevision = revision }
+	return func(settings *writeSettings) { settings.AfterRevision = revision }
 }
 
 // WithMin makes an Increment fail with ErrConditionFailed if its result is below bound.
 func WithMin(bound int64) WriteOption {
-	return func(operation *cutlinev1.Operation) { operation.Min = &bound }
+	return func(settings *writeSettings) { settings.Min = &bound }
 }
 
 // WithMax makes an Increment fail with ErrConditionFailed if its result is above bound.
 func WithMax(bound int64) WriteOption {
-	return func(operation *cutlinev1.Operation) { operation.Max = &bound }
+	return func(settings *writeSettings) { settings.Max = &bound }
 }
 
 // ReadOption modifies a Get, Scan or Digest.

@@ -113,8 +113,8 @@ func (w *RowWriter) CountLeaders() int {
 // it is retried for the longest time that a request can last, about 55 s, whatever Config.Timeout is.
 func (w *RowWriter) WriteRowBatch(ctx context.Context, batch []byte, options ...WriteOption) (RowBatchResult, error) {
 	// The Client of a route has not seen the revisions of w.client, after which the rows must be ordered.
-	options = append(slices.Clip(options), func(operation *cutlinev1.Operation) {
-		operation.AfterRevision = max(operation.AfterRevision, w.client.GetHighestRevision())
+	options = append(slices.Clip(options), func(settings *writeSettings) {
+		settings.AfterRevision = max(settings.AfterRevision, w.client.GetHighestRevision())
 	})
 	result, err := w.selectRoute(getFirstKey(batch)).writeBatch(ctx, batch, options)
 	w.client.observeRevision(result.Revision)

@@ -29,8 +29,8 @@ func (c *Client) WriteRowBatch(ctx context.Context, batch []byte, options ...Wri
 // RestoreRows makes WriteRowBatch keep the version and the principal of each row that creates its key.
 // cutlinev1.AppendRestoredRow builds such a batch.
 func RestoreRows() WriteOption {
-	return func(operation *cutlinev1.Operation) {
-		operation.Type = cutlinev1.OperationType_OPERATION_TYPE_RESTORE_ROWS
+	return func(settings *writeSettings) {
+		settings.Type = cutlinev1.OperationType_OPERATION_TYPE_RESTORE_ROWS
 	}
 }
 

@@ -73,9 +73,14 @@ func OpList(keys Range, limit uint32) Op {
 	return Op{message: &cutlinev1.TxnOperation{Kind: &cutlinev1.TxnOperation_Read{Read: read}}, err: checkBounded(keys)}
 }
 
-// OpPut stores value under key.
-func OpPut(key string, value []byte) Op {
-	return Op{message: &cutlinev1.TxnOperation{Kind: &cutlinev1.TxnOperation_Put{Put: &cutlinev1.TxnPut{Key: []byte(key), Value: value}}}}
+// OpPut stores value under key. Its options are WithTTL and WithLease.
+func OpPut(key string, value []byte, options ...WriteOption) Op {
+	settings := applyWriteOptions(new(cutlinev1.Operation), options)
+	if settings.SizeVT() != 0 || settings.fence != 0 {
+		return Op{err: newInvalidError("only WithTTL and WithLease apply to OpPut")}
+	}
+	put := &cutlinev1.TxnPut{Key: []byte(key), Value: value, TtlMs: settings.ttlMs, Lease: int64(settings.lease)}
+	return Op{message: &cutlinev1.TxnOperation{Kind: &cutlinev1.TxnOperation_Put{Put: put}}, err: settings.err}
 }
 
 // OpDelete deletes key if it exists.
@@ -92,11 +97,8 @@ func OpDeleteRange(keys Range) Op {
 // OpIncrement adds delta to the counter at key. Its options are WithMin and WithMax; if one
 // is not met, the whole transaction fails with ErrConditionFailed.
 func OpIncrement(key string, delta int64, options ...WriteOption) Op {
-	var settings cutlinev1.Operation
-	for _, option := range options {
-		option(&settings)
-	}
-	if settings.IfRevision != nil || settings.AfterRevision != 0 {
+	settings := applyWriteOptions(new(cutlinev1.Operation), options)
+	if settings.IfRevision != nil || settings.AfterRevision != 0 || settings.expirySettings != (expirySettings{}) {
 		return Op{err: newInvalidError("only WithMin and WithMax apply to OpIncrement")}
 	}
 	increment := &cutlinev1.TxnIncrement{Key: []byte(key), Delta: delta, Min: settings.Min, Max: settings.Max}
@@ -130,8 +132,18 @@ type OpResult struct {
 	Counter int64
 }
 
-// BuildOperation returns t as an operation for Submit. DecodeTxn decodes its result.
+// BuildOperation returns t as an operation for Submit. DecodeTxn decodes its result. Submit does not
+// accept WithLease.
 func (t Txn) BuildOperation() (*cutlinev1.Operation, error) {
+	request, err := t.buildRequest()
+	if err != nil {
+		return nil, err
+	}
+	operation, failure := request.BuildOperation()
+	return operation, ConvertError(failure)
+}
+
+func (t Txn) buildRequest() (*cutlinev1.TxnRequest, error) {
 	request := new(cutlinev1.TxnRequest)
 	for _, condition := range t.If {
 		request.Conditions = append(request.Conditions, condition.message)
@@ -143,27 +155,30 @@ func (t Txn) BuildOperation() (*cutlinev1.Operation, error) {
 		}
 		return messages
 	}
-	if request.Success, request.Failure = convertBranch(t.Then), convertBranch(t.Else); err != nil {
-		return nil, err
-	}
-	operation, failure := request.BuildOperation()
-	return operation, ConvertError(failure)
+	request.Success = convertBranch(t.Then)
+	request.Failure = convertBranch(t.Else)
+	return request, err
 }
 
 // Txn executes txn atomically and at most once. If a condition does not hold and Else is
-// empty, it fails with ErrConditionFailed. Its only option is AfterRevision.
+// empty, it fails with ErrConditionFailed. Its options are AfterRevision and WithFence.
 func (c *Client) Txn(ctx context.Context, txn Txn, options ...WriteOption) (TxnResult, error) {
-	operation, err := txn.BuildOperation()
+	request, err := txn.buildRequest()
 	if err != nil {
 		return TxnResult{}, err
 	}
-	result, err := c.executeWrite(ctx, operation, options)
+	settings := applyWriteOptions(new(cutlinev1.Operation), options)
+	if settings.IfRevision != nil || settings.Min != nil || settings.Max != nil || settings.hasExpiry() {
+		return TxnResult{}, newInvalidError("only AfterRevision and WithFence apply to Txn; use its conditions")
+	}
+	if settings.err != nil {
+		return TxnResult{}, settings.err
+	}
+	request.FenceLease = int64(settings.fence)
+	request.Options = &cutlinev1.WriteOptions{AfterRevision: settings.AfterRevision}
+	response, err := c.ExecuteTxn(ctx, request)
 	if err != nil {
 		return TxnResult{}, err
-	}
-	response, err := result.DecodeTxn()
-	if err != nil {
-		return TxnResult{}, ConvertError(cutlinev1.ConvertError(err))
 	}
 	if !response.Succeeded && len(txn.Else) == 0 {
 		failure := cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED, "a condition of the transaction does not hold at revision %d", response.Revision)

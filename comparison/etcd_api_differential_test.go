@@ -2,6 +2,7 @@ package main
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -88,7 +89,38 @@ func (g *requestGenerator) drawPut() *pb.PutRequest {
 	if !request.IgnoreValue {
 		request.Value = g.drawValue()
 	}
+	if !request.IgnoreValue && !request.IgnoreLease && g.IntN(2) == 0 {
+		request.Lease = permanentLease
+	}
 	return request
+}
+
+const (
+	// permanentLease is never revoked. Transactions use only that, because releases of etcd differ in
+	// which of two errors they report.
+	permanentLease = 1
+	leaseSeconds   = 3600
+)
+
+func (g *requestGenerator) drawLeaseRequest() proto.Message {
+	id := []int64{2, 3, -4}[g.IntN(3)]
+	switch kind := g.IntN(12); {
+	case kind < 2:
+		return &pb.LeaseGrantRequest{ID: id, TTL: leaseSeconds}
+	case kind < 3:
+		return &pb.LeaseRevokeRequest{ID: id}
+	case kind < 4:
+		return &pb.LeaseKeepAliveRequest{ID: id}
+	case kind < 5:
+		return &pb.LeaseLeasesRequest{}
+	case kind < 6:
+		return &pb.LeaseTimeToLiveRequest{ID: permanentLease, Keys: true}
+	case kind < 7:
+		return &pb.LeaseTimeToLiveRequest{ID: id, Keys: g.IntN(2) == 0}
+	}
+	// The keys of a revoked lease have one revision in each cell, so such a lease stays in one.
+	g.prefix = fmt.Sprintf("g/%d/", 1+id&1)
+	return &pb.PutRequest{Key: g.drawKey(), Value: g.drawValue(), Lease: id, PrevKv: g.IntN(2) == 0}
 }
 
 func (g *requestGenerator) drawDelete() *pb.DeleteRangeRequest {
@@ -109,7 +141,7 @@ func (g *requestGenerator) drawTxn(depth int) *pb.TxnRequest {
 		case pb.Compare_VALUE:
 			compare.TargetUnion = &pb.Compare_Value{Value: g.drawValue()}
 		default:
-			compare.TargetUnion = &pb.Compare_Lease{Lease: g.Int64N(2)}
+			compare.TargetUnion = &pb.Compare_Lease{Lease: g.Int64N(4)}
 		}
 		request.Compare = append(request.Compare, compare)
 	}
@@ -134,7 +166,9 @@ func (g *requestGenerator) drawTxn(depth int) *pb.TxnRequest {
 
 func (g *requestGenerator) drawRequest() proto.Message {
 	g.prefix = fmt.Sprintf("g/%d/", 1+g.IntN(2))
-	switch kind := g.IntN(10); {
+	switch kind := g.IntN(14); {
+	case kind >= 10:
+		return g.drawLeaseRequest()
 	case kind < 2:
 		return g.drawPut()
 	case kind < 3:
@@ -163,14 +197,43 @@ func sendRequest(t *testing.T, store *clientv3.Client, request proto.Message) (e
 		return keys.Put(t.Context(), typed)
 	case *pb.DeleteRangeRequest:
 		return keys.DeleteRange(t.Context(), typed)
+	case *pb.TxnRequest:
+		return keys.Txn(t.Context(), typed)
 	default:
-		return keys.Txn(t.Context(), request.(*pb.TxnRequest))
+		return sendLeaseRequest(t, pb.NewLeaseClient(store.ActiveConnection()), request)
+	}
+}
+
+// sendLeaseRequest removes the remaining time from the response, and sorts its lists.
+func sendLeaseRequest(t *testing.T, leases pb.LeaseClient, request proto.Message) (etcdResponse, error) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	switch typed := request.(type) {
+	case *pb.LeaseGrantRequest:
+		return leases.LeaseGrant(ctx, typed)
+	case *pb.LeaseRevokeRequest:
+		return leases.LeaseRevoke(ctx, typed)
+	case *pb.LeaseKeepAliveRequest:
+		stream := requireValue(leases.LeaseKeepAlive(ctx))
+		requireNoError(t, stream.Send(typed))
+		return stream.Recv()
+	case *pb.LeaseTimeToLiveRequest:
+		response := requireValue(leases.LeaseTimeToLive(ctx, typed))
+		response.TTL = min(response.TTL, leaseSeconds/2)
+		slices.SortFunc(response.Keys, slices.Compare)
+		return response, nil
+	default:
+		response := requireValue(leases.LeaseLeases(ctx, request.(*pb.LeaseLeasesRequest)))
+		slices.SortFunc(response.Leases, func(left, right *pb.LeaseStatus) int { return cmp.Compare(left.ID, right.ID) })
+		return response, nil
 	}
 }
 
 // readEvents returns the events of a watch in [first, last], ordered by revision and key.
 func readEvents(t *testing.T, store *clientv3.Client, first, last int64) (events []*clientv3.Event) {
-	for response := range store.Watch(t.Context(), "g/", clientv3.WithPrefix(), clientv3.WithRev(first), clientv3.WithPrevKV()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for response := range store.Watch(ctx, "g/", clientv3.WithPrefix(), clientv3.WithRev(first), clientv3.WithPrevKV()) {
 		requireNoError(t, response.Err())
 		if events = append(events, response.Events...); events[len(events)-1].Kv.ModRevision >= last {
 			break
@@ -200,7 +263,10 @@ func TestEtcdAPIMatchesEtcd(t *testing.T) {
 	generator := requestGenerator{Rand: rand.New(rand.NewPCG(1, 1)), lastRevision: 1}
 	generator.allowsTies = requireValue(reference.Status(c.ctx, addresses[0])).Version >= "3.6"
 	revisions := map[int64]int64{}
-	for index := range 3000 {
+	for _, store := range []*clientv3.Client{reference, subject} {
+		requireValue(sendRequest(t, store, &pb.LeaseGrantRequest{ID: permanentLease, TTL: leaseSeconds}))
+	}
+	for index := range 4200 {
 		request := generator.drawRequest()
 		expected, expectedErr := sendRequest(t, reference, request)
 		actual, err := sendRequest(t, subject, translateMessage(request, revisions))
@@ -209,6 +275,11 @@ func TestEtcdAPIMatchesEtcd(t *testing.T) {
 		}
 		if revision := expected.GetHeader().GetRevision(); revision > generator.lastRevision {
 			generator.lastRevision, revisions[revision] = revision, actual.GetHeader().Revision
+			if _, isRevocation := request.(*pb.LeaseRevokeRequest); isRevocation {
+				// The leader of the lease may have deleted the keys just before the call did.
+				deletion := readEvents(t, subject, revisions[revision-1]+1, 0)[0]
+				revisions[revision] = min(revisions[revision], deletion.Kv.ModRevision)
+			}
 		}
 		if err == nil && !proto.Equal(translateMessage(actual, nil), translateMessage(expected, revisions)) {
 			t.Fatalf("request %d, %T %v, returned\n%v\nexpected\n%v", index, request, request, actual, translateMessage(expected, revisions))

@@ -125,6 +125,7 @@ func TestEtcdAPIFailsExplicitly(t *testing.T) {
 		{runTxn(clientv3.OpPut("g/1/a", ""), clientv3.OpDelete("g/1/", clientv3.WithPrefix())), rpctypes.ErrDuplicateKey},
 		{runTxn(clientv3.OpPut("g/1/a", ""), clientv3.OpPut("g/1/b", "", clientv3.WithIgnoreLease())), rpctypes.ErrKeyNotFound},
 		{getError(store.Put(ctx, "g/1/a", "", clientv3.WithLease(7))), rpctypes.ErrLeaseNotFound},
+		{getError(store.Grant(ctx, 1<<40)), rpctypes.ErrLeaseTTLTooLarge},
 		{getError(store.Put(ctx, "", "")), rpctypes.ErrEmptyKey},
 		{getError(store.Put(ctx, "g/1/a", strings.Repeat("v", cutlinev1.MaxValueBytes+1))), rpctypes.ErrRequestTooLarge},
 		{getError(store.Get(ctx, "g/1/a", clientv3.WithRev(revision+time.Hour.Microseconds()))), rpctypes.ErrFutureRev},
@@ -145,7 +146,6 @@ func TestEtcdAPIFailsExplicitly(t *testing.T) {
 		{getError(store.Delete(ctx, "g/", clientv3.WithPrefix())), codes.InvalidArgument, "spans key groups"},
 		{getError(store.Delete(ctx, "g/1/", clientv3.WithFromKey())), codes.InvalidArgument, "spans key groups"},
 		{runTxn(clientv3.OpGet("g/1/a", clientv3.WithRev(revision))), codes.Unimplemented, "past revision"},
-		{getError(store.Grant(ctx, 10)), codes.Unimplemented, "Lease"},
 		{getError(store.MemberRemove(ctx, 1)), codes.Unimplemented, "MemberRemove"},
 	} {
 		if status.Code(test.err) != test.expectedCode || !strings.Contains(test.err.Error(), test.expectedMessage) {
@@ -404,12 +404,13 @@ func TestEtcdAPIListsAlarmOfFullNode(t *testing.T) {
 	}))
 }
 
+func (c *testCluster) newEtcdctlCommand(arguments string) *exec.Cmd {
+	binary := strings.TrimSpace(string(requireValue(exec.Command("go", "tool", "-n", "etcdctl").Output())))
+	return exec.CommandContext(c.ctx, binary, append([]string{"--endpoints", strings.Join(c.ListEndpoints(), ",")}, strings.Fields(arguments)...)...)
+}
+
 func TestEtcdctl(t *testing.T) {
 	c := startCluster(t, devcluster.Config{})
-	binary := strings.TrimSpace(string(requireValue(exec.Command("go", "tool", "-n", "etcdctl").Output())))
-	newCommand := func(arguments string) *exec.Cmd {
-		return exec.CommandContext(c.ctx, binary, append([]string{"--endpoints", strings.Join(c.ListEndpoints(), ",")}, strings.Fields(arguments)...)...)
-	}
 	start := requireValue(c.etcd.Put(c.ctx, "k/0", "")).Header.Revision
 	for _, test := range []struct{ arguments, input, expected string }{
 		{"put g/1/a 1", "", "OK\n"},
@@ -423,9 +424,9 @@ func TestEtcdctl(t *testing.T) {
 		{"member list", "", "started, " + c.ListNodes()[2].Name},
 		{"endpoint status --cluster --write-out table", "", "3.7.0"},
 		{"endpoint health", "", "is healthy"},
-		{"lease grant 10", "", "Unimplemented"},
+		{"lease grant 10", "", "granted with TTL(10s)"},
 	} {
-		command := newCommand(test.arguments)
+		command := c.newEtcdctlCommand(test.arguments)
 		command.Stdin = strings.NewReader(test.input)
 		output, err := command.CombinedOutput()
 		expectsFailure := test.expected == "spans key groups" || test.expected == "Unimplemented"
@@ -433,7 +434,7 @@ func TestEtcdctl(t *testing.T) {
 			t.Errorf("etcdctl %s ended with %v and printed %q; expected %q", test.arguments, err, output, test.expected)
 		}
 	}
-	watch := newCommand(fmt.Sprint("watch --prefix k/ --rev ", start+1))
+	watch := c.newEtcdctlCommand(fmt.Sprint("watch --prefix k/ --rev ", start+1))
 	output := requireValue(watch.StdoutPipe())
 	requireNoError(t, watch.Start())
 	defer func() { _, _ = watch.Process.Kill(), watch.Wait() }()

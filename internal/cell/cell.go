@@ -13,6 +13,7 @@
 package cell
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strconv"
@@ -50,6 +51,9 @@ type Cell struct {
 	// keyGroups holds all declarations of the cluster, as of the last one in the log.
 	keyGroups keyspace.KeyGroups
 	splits    []directory.Split
+	expiry    expiryState
+	// index is the expiry index. It is nil until a record has an expiry.
+	index *table.Table
 
 	// prefetchedEntryCount is the number of entries between PrefetchEntry and Apply.
 	prefetchedEntryCount int
@@ -57,6 +61,8 @@ type Cell struct {
 	// Scratch space, which keeps Apply free of allocations.
 	version       record.Record
 	counterBuffer [maxCounterBytes]byte
+	indexKey      []byte
+	leaseValue    []byte
 }
 
 // GetRange returns the keys that the cell owns.
@@ -66,12 +72,15 @@ func (c *Cell) GetRange() keyspace.Range { return c.keys }
 func (c *Cell) GetRevision() int64 { return c.revision }
 
 // GetMemoryBytes returns the size of the records and the retry results.
-func (c *Cell) GetMemoryBytes() int64 { return c.table.GetMemoryBytes() + c.results.getMemoryBytes() }
+func (c *Cell) GetMemoryBytes() int64 { return c.GetTableBytes() + c.results.getMemoryBytes() }
 
 // Release returns the memory of the cell to its arena. Afterwards the cell has no
 // records and no results, and must not apply entries.
 func (c *Cell) Release() {
 	c.table.Release()
+	if c.index != nil {
+		c.index.Release()
+	}
 	c.results.dropBuckets(len(c.results.buckets))
 }
 
@@ -79,7 +88,34 @@ func (c *Cell) Release() {
 // fastest.
 func (c *Cell) LoadRecord(row *record.Record) {
 	var previous record.Record
-	c.table.Put(c.table.Find(row.Key, &previous), row)
+	c.storeVersion(c.table.Find(row.Key, &previous), &previous, row)
+}
+
+// storeVersion replaces previous, the record of entry or else zero, by version.
+func (c *Cell) storeVersion(entry table.Entry, previous, version *record.Record) {
+	c.updateIndex(version.Key, &previous.Expiry, &version.Expiry)
+	if !version.Deleted {
+		c.table.Put(entry, version)
+	} else if entry.Exists() {
+		c.table.Delete(entry)
+	}
+}
+
+// startVersion makes c.version the successor of current, which is zero if key is absent. It has no value yet.
+func (c *Cell) startVersion(key []byte, current *record.Record, principal uint32) {
+	c.version = record.Record{
+		Key:            key,
+		Revision:       c.revision,
+		CreateRevision: cmp.Or(current.CreateRevision, c.revision),
+		Version:        current.Version + 1,
+		Principal:      principal,
+	}
+}
+
+// commitVersion stores c.version, and reports it.
+func (c *Cell) commitVersion(entry table.Entry, previous *record.Record, observer Observer) {
+	c.storeVersion(entry, previous, &c.version)
+	observer.HandleVersion(&c.version)
 }
 
 // Apply executes a log entry, and retains no reference to data. If the entry is
@@ -96,6 +132,7 @@ func (c *Cell) applyCommands(data []byte, observer Observer) error {
 	buffer := commandBufferPool.Get().(*commandBuffer)
 	entryTime, commands, err := decodeEntry(data, *buffer)
 	if err == nil {
+		c.expiry.observeEntryTime(c.revision, entryTime)
 		if len(commands) == 0 {
 			c.revision = max(c.revision+1, entryTime)
 		}
@@ -176,6 +213,12 @@ func (c *Cell) applyCommand(write *command, entryTime int64, observer Observer) 
 	if write.operationType == cutlinev1.OperationType_OPERATION_TYPE_TXN {
 		return c.applyTxn(write, entryTime, observer)
 	}
+	if write.operationType == cutlinev1.OperationType_OPERATION_TYPE_DELETE_RANGE {
+		return c.storeResult(write, c.deleteRange(write, observer))
+	}
+	if write.operationType.HasLeaseArguments() {
+		return c.applyLeaseCommand(write, observer)
+	}
 	outcome := Outcome{revision: c.revision}
 	if write.operationType != cutlinev1.OperationType_OPERATION_TYPE_ADVANCE {
 		outcome.code, outcome.detail = c.executeWrite(write, observer)
@@ -193,16 +236,11 @@ func (c *Cell) executeWrite(write *command, observer Observer) (code outcomeCode
 	if write.flags&hasIfRevision != 0 && current.Revision != write.ifRevision {
 		return codeRevisionMismatch, current.Revision
 	}
-	c.version = record.Record{
-		Key: write.key, Value: write.value,
-		Revision: c.revision, CreateRevision: current.CreateRevision, Version: current.Version + 1, Principal: write.principal,
-	}
-	if !entry.Exists() {
-		c.version.CreateRevision = c.revision
-	}
+	c.startVersion(write.key, &current, write.principal)
+	c.version.Value = write.value
 	switch write.operationType {
 	case cutlinev1.OperationType_OPERATION_TYPE_DELETE:
-		if !entry.Exists() {
+		if !entry.Exists() || current.Expiry.IsLeaseRecord() {
 			return codeNotFound, 0
 		}
 		c.version.Deleted = true
@@ -211,13 +249,9 @@ func (c *Cell) executeWrite(write *command, observer Observer) (code outcomeCode
 			return code, detail
 		}
 		c.version.Value = strconv.AppendInt(c.counterBuffer[:0], detail, 10)
+		c.version.Expiry = current.Expiry
 	}
-	if c.version.Deleted {
-		c.table.Delete(entry)
-	} else {
-		c.table.Put(entry, &c.version)
-	}
-	observer.HandleVersion(&c.version)
+	c.commitVersion(entry, &current, observer)
 	return codeSucceeded, detail
 }
 

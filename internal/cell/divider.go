@@ -47,11 +47,7 @@ func (d *Divider) HandleVersion(version *record.Record) {
 		return
 	}
 	var previous record.Record
-	if entry := d.child.table.Find(version.Key, &previous); !version.Deleted {
-		d.child.table.Put(entry, version)
-	} else if entry.Exists() {
-		d.child.table.Delete(entry)
-	}
+	d.child.storeVersion(d.child.table.Find(version.Key, &previous), &previous, version)
 }
 
 // SetState takes over the state that Cell.ApplySplit has returned for the child.
@@ -111,6 +107,7 @@ func (s *resultSet) copyResult(log *resultLog, index int) int {
 // Finish returns the child. CopyBatch must have caught up after SetState.
 func (d *Divider) Finish() *Cell {
 	d.child.revision, d.child.keyGroups = d.state.Revision, d.state.KeyGroups
+	d.child.expiry = d.state.expiry
 	d.state.Release()
 	return d.child
 }

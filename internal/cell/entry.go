@@ -13,7 +13,7 @@ import (
 // An entry is its format version, its time as a varint, and commands up to its
 // end. A command is its type, its flags, the request ID, the deadline,
 // after_revision, the key, the fields that the flags announce, and the value of a
-// put or the delta of an increment.
+// put, the delta of an increment, the end of a deleted range or lease.Arguments.
 const entryFormatVersion = 1
 
 // commandBoundedTxn is a transaction whose value is followed by its cost limit. It needs
@@ -98,6 +98,12 @@ func AppendCommand(buffer []byte, operation *cutlinev1.Operation) []byte {
 		buffer = codec.AppendBytes(buffer, operation.Value)
 	case cutlinev1.OperationType_OPERATION_TYPE_INCREMENT:
 		buffer = codec.AppendInt(buffer, operation.Delta)
+	case cutlinev1.OperationType_OPERATION_TYPE_DELETE_RANGE:
+		buffer = codec.AppendBytes(buffer, operation.End)
+	default:
+		if operation.Type.HasLeaseArguments() {
+			buffer = codec.AppendBytes(buffer, operation.Value)
+		}
 	}
 	return buffer
 }
@@ -117,6 +123,12 @@ func GetFeatureLevel(data []byte) directory.FeatureLevel {
 	}
 	// A split entry has no commands.
 	_, commands, _ := decodeEntry(data, nil)
+	for _, decoded := range commands {
+		operation := cutlinev1.Operation{Type: decoded.operationType, Value: decoded.value}
+		if operation.NeedsLeaseSupport() {
+			return directory.FeatureLevelLeases
+		}
+	}
 	if slices.ContainsFunc(commands, func(decoded command) bool { return decoded.restoresRows() }) {
 		return directory.FeatureLevelRecovery
 	}
@@ -195,6 +207,11 @@ func readCommand(reader *codec.Reader, decoded *command) error {
 	case cutlinev1.OperationType_OPERATION_TYPE_INCREMENT:
 		decoded.delta = reader.ReadInt()
 	case cutlinev1.OperationType_OPERATION_TYPE_DELETE, cutlinev1.OperationType_OPERATION_TYPE_ADVANCE:
+	case cutlinev1.OperationType_OPERATION_TYPE_DELETE_RANGE, cutlinev1.OperationGrantLease,
+		cutlinev1.OperationRenewLease, cutlinev1.OperationAttachToLease, cutlinev1.OperationEndLease,
+		cutlinev1.OperationRemoveLease, cutlinev1.OperationReleaseKeys, cutlinev1.OperationExpire:
+		decoded.value = reader.ReadBytes()
+		return nil
 	default:
 		return fmt.Errorf("its type %d is unknown", decoded.operationType)
 	}

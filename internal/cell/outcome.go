@@ -20,6 +20,8 @@ const (
 	// The detail of these is the address of an encoded TxnResponse or Error.
 	codeTxnExecuted
 	codeTxnFailed
+	// The detail of codeResultStored is the address of an encoded Result.
+	codeResultStored
 	// Commands with the remaining codes were not executed, and leave no result.
 	codeExpired
 	codeNotOwned
@@ -27,6 +29,10 @@ const (
 	// The revision and the detail of these are the entry time and the cost of a CostExcess.
 	codeOverCostLimit
 	codeStoredResultOverCostLimit
+	codeStaleLeaseCheck
+	// The detail of these is the ID of the lease.
+	codeLeaseNotFound
+	codeForeignLease
 )
 
 // Outcome is the pointer-free result of a write.
@@ -88,12 +94,24 @@ func (o Outcome) buildError(operation *cutlinev1.Operation) *cutlinev1.Error {
 		return cutlinev1.Errorf(conditionFailed, "counter %q would be %d, which is below min %d", key, o.detail, operation.GetMin())
 	case codeAboveMax:
 		return cutlinev1.Errorf(conditionFailed, "counter %q would be %d, which is above max %d", key, o.detail, operation.GetMax())
+	case codeStaleLeaseCheck:
+		return newStaleLeaseCheckError()
+	case codeLeaseNotFound:
+		return cutlinev1.NewLeaseNotFoundError(o.detail)
+	case codeForeignLease:
+		return NewForeignLeaseError(o.detail)
 	case codeExpired:
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
 			"deadline %d had passed at revision %d; an earlier attempt may have taken effect", operation.Deadline, o.revision)
 	default:
 		return cutlinev1.Errorf(invalid, "after_revision is %d; the limit is %d", operation.AfterRevision, int64(maxTime))
 	}
+}
+
+// NewForeignLeaseError refuses a caller that does not own the lease with id.
+func NewForeignLeaseError(id int64) *cutlinev1.Error {
+	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
+		"lease %s belongs to another principal", cutlinev1.FormatLeaseID(id))
 }
 
 func newNotOwnedError(key []byte) *cutlinev1.Error {

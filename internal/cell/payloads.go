@@ -1,6 +1,9 @@
 package cell
 
-import "github.com/muralto/cutline/internal/platform/codec"
+import (
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/platform/codec"
+)
 
 const (
 	// The chunks of a payloadLog double in size between these bounds, unless a payload is larger.
@@ -36,7 +39,21 @@ func (l *payloadLog) getPayload(address int64) []byte {
 	return codec.NewReader(l.chunks[address>>32][uint32(address):]).ReadBytes()
 }
 
-func (code outcomeCode) hasPayload() bool { return code == codeTxnExecuted || code == codeTxnFailed }
+func (code outcomeCode) hasPayload() bool {
+	return code == codeTxnExecuted || code == codeTxnFailed || code == codeResultStored
+}
+
+// storeResult keeps result, which has no error, for the retries of write.
+func (c *Cell) storeResult(write *command, result *cutlinev1.Result) Outcome {
+	payload, _ := result.MarshalVT() // It has no failing path.
+	return c.results.addOutcomeWithPayload(&write.request, Outcome{revision: c.revision, code: codeResultStored}, payload)
+}
+
+// storeFailure keeps failure for the retries of write.
+func (c *Cell) storeFailure(write *command, failure *cutlinev1.Error) Outcome {
+	payload, _ := failure.MarshalVT() // It has no failing path.
+	return c.results.addOutcomeWithPayload(&write.request, Outcome{revision: c.revision, code: codeTxnFailed}, payload)
+}
 
 // addOutcomeWithPayload is addOutcome for an outcome whose code has a payload. It returns
 // outcome with the address of the payload as its detail.

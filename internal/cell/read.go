@@ -2,9 +2,11 @@ package cell
 
 import (
 	"cmp"
+	"iter"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/model/record"
 	"github.com/muralto/cutline/internal/platform/cpucache"
 	"github.com/muralto/cutline/internal/storage/table"
@@ -49,22 +51,51 @@ func (c *Cell) Read(operation *cutlinev1.Operation, pageBytes int, buffer *Resul
 		return c.readTxn(operation, buffer)
 	case cutlinev1.OperationType_OPERATION_TYPE_DESCRIBE_CELL:
 		return c.describeCell(buffer)
+	case cutlinev1.OperationReadLeases, cutlinev1.OperationReadLeaseKeys:
+		return c.readLeases(operation, pageBytes, buffer)
+	case cutlinev1.OperationType_OPERATION_TYPE_LIST:
+		requested := keyspace.Range{Start: operation.Key, End: operation.End}
+		limit := int(cmp.Or(operation.Limit, cutlinev1.DefaultListRows))
+		return c.readPage(c.scanRows(requested.Intersect(c.keys)), requested, limit, pageBytes, buffer)
 	}
 	result := buffer.startResult(c.revision)
 	var found record.Record
-	if operation.Type == cutlinev1.OperationType_OPERATION_TYPE_LIST {
-		c.listRows(operation, pageBytes, buffer)
-	} else if c.table.Find(operation.Key, &found).Exists() {
+	if c.findRow(operation.Key, &found) {
 		result.Row = buffer.setRow(0, &found, nil)
 	}
 	return result
 }
 
-func (c *Cell) listRows(operation *cutlinev1.Operation, pageBytes int, buffer *ResultBuffer) {
-	requested := keyspace.Range{Start: operation.Key, End: operation.End}
-	limit := int(cmp.Or(operation.Limit, cutlinev1.DefaultListRows))
-	result, rowCount, byteCount := &buffer.result, 0, 0
-	for row := range c.table.Scan(requested.Intersect(c.keys)) {
+// findRow reports whether key has a record that is not that of a lease.
+func (c *Cell) findRow(key []byte, found *record.Record) bool {
+	return c.table.Find(key, found).Exists() && !found.Expiry.IsLeaseRecord()
+}
+
+// scanRows yields the records of keys, except those of leases. It seeks past them, because a cell
+// may have millions.
+func (c *Cell) scanRows(keys keyspace.Range) iter.Seq[*record.Record] {
+	return func(yield func(*record.Record) bool) {
+		hasLeases := false
+		for row := range c.table.Scan(keys) {
+			hasLeases = row.Expiry.IsLeaseRecord()
+			if hasLeases || !yield(row) {
+				break
+			}
+		}
+		if hasLeases {
+			c.table.Scan(keyspace.Range{Start: lease.Keys.End, End: keys.End})(yield)
+		}
+	}
+}
+
+// readPage returns the first of rows, which are those of requested that the cell owns.
+func (c *Cell) readPage(
+	rows iter.Seq[*record.Record], requested keyspace.Range, limit, pageBytes int, buffer *ResultBuffer,
+) *cutlinev1.Result {
+	result := buffer.startResult(c.revision)
+	result.NextKey = c.findNextCellKey(requested)
+	rowCount, byteCount := 0, 0
+	for row := range rows {
 		if rowCount == limit || byteCount >= pageBytes {
 			result.NextKey = row.Key
 			break
@@ -73,8 +104,14 @@ func (c *Cell) listRows(operation *cutlinev1.Operation, pageBytes int, buffer *R
 		rowCount++
 		byteCount += GetRowBytes(row)
 	}
-	if result.NextKey == nil && len(c.keys.End) > 0 && requested.EndsAfter(c.keys.End) {
-		result.NextKey = c.keys.End
-	}
 	result.Rows = buffer.rows[:rowCount:rowCount]
+	return result
+}
+
+// findNextCellKey returns the key at which requested continues in another cell, or nil.
+func (c *Cell) findNextCellKey(requested keyspace.Range) []byte {
+	if len(c.keys.End) > 0 && requested.EndsAfter(c.keys.End) {
+		return c.keys.End
+	}
+	return nil
 }

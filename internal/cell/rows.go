@@ -54,4 +54,6 @@ func setRowFields(row *cutlinev1.Row, source *record.Record, key, value []byte) 
 	row.Revision, row.CreateRevision, row.Version = source.Revision, source.CreateRevision, source.Version
 	row.SourceRevision = source.SourceRevision
 	row.Principal = 0
+	row.ExpiresAt = source.Expiry.ExpiresAt
+	row.Lease = source.Expiry.Lease
 }

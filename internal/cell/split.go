@@ -49,6 +49,7 @@ func (c *Cell) ApplySplit(data []byte) (split directory.Split, childState *State
 	if err := reader.Finish(); err != nil {
 		return directory.Split{}, nil, fmt.Errorf("split entry of %d bytes: %w", len(data), err)
 	}
+	c.expiry.observeEntryTime(c.revision, entryTime)
 	c.revision = max(c.revision+1, entryTime)
 	if c.CheckSplitKey(split.Key) != nil {
 		return directory.Split{}, nil, nil
@@ -69,11 +70,15 @@ func (c *Cell) ListSplits() []directory.Split { return c.splits }
 // PurgeBatch deletes some records that splits have given away, and reports whether any may
 // remain. No Divider may still need them.
 func (c *Cell) PurgeBatch() (mayHaveMore bool) {
-	return len(c.splits) > 0 && c.table.DeleteFrom(c.keys.End, purgeBatchSize)
+	if len(c.splits) == 0 {
+		return false
+	}
+	c.purgeIndex()
+	return c.table.DeleteFrom(c.keys.End, purgeBatchSize)
 }
 
 // GetTableBytes returns the size of the records and their indexes.
-func (c *Cell) GetTableBytes() int64 { return c.table.GetMemoryBytes() }
+func (c *Cell) GetTableBytes() int64 { return c.table.GetMemoryBytes() + c.getIndexBytes() }
 
 // FindMiddleKey returns a valid split key that divides the records about evenly, or nil.
 func (c *Cell) FindMiddleKey() []byte {

@@ -13,7 +13,9 @@ import (
 )
 
 const (
-	stateFormatVersion = 1
+	// A state has format 2, which adds the expiryState, only once its cell has used that.
+	initialStateFormatVersion = 1
+	stateFormatVersion        = 2
 	// writeBatchBytes is the size from which WriteTo writes its buffer.
 	writeBatchBytes = 16 << 10
 )
@@ -25,13 +27,17 @@ type State struct {
 	Revision  int64
 	KeyGroups keyspace.KeyGroups
 	Splits    []directory.Split
+	expiry    expiryState
 	results   []resultLog
 }
 
 // CaptureState returns the current state, in time proportional to the number of
 // result buckets. The caller must release it.
 func (c *Cell) CaptureState() *State {
-	return &State{Range: c.keys, Revision: c.revision, KeyGroups: c.keyGroups, Splits: c.splits, results: c.results.captureLogs()}
+	return &State{
+		Range: c.keys, Revision: c.revision, KeyGroups: c.keyGroups, Splits: c.splits,
+		expiry: c.expiry.cloneState(), results: c.results.captureLogs(),
+	}
 }
 
 // Release ends the use of s, so that the memory of expired results can be reused.
@@ -51,7 +57,7 @@ func (s *State) Encode() []byte {
 
 // WriteTo writes the result of Encode to writer, in small parts.
 func (s *State) WriteTo(writer io.Writer) (writtenBytes int64, err error) {
-	buffer := []byte{stateFormatVersion}
+	buffer := []byte{initialStateFormatVersion}
 	writeBuffer := func() error {
 		size, err := writer.Write(buffer)
 		writtenBytes, buffer = writtenBytes+int64(size), buffer[:0]
@@ -62,6 +68,10 @@ func (s *State) WriteTo(writer io.Writer) (writtenBytes int64, err error) {
 	buffer = codec.AppendUint(buffer, uint64(len(s.Splits)))
 	for _, split := range s.Splits {
 		buffer = split.AppendTo(buffer)
+	}
+	if s.expiry.isUsed() {
+		buffer[0] = stateFormatVersion
+		buffer = s.expiry.appendEncoding(buffer)
 	}
 	var previousDeadline, previousRevision int64
 	for _, log := range s.results {
@@ -95,7 +105,7 @@ func Restore(encoded []byte, hashSeed uint64, memory *arena.Arena) (*Cell, error
 	if len(encoded) == 0 {
 		return nil, fmt.Errorf("%w: cell state is empty", codec.ErrCorrupt)
 	}
-	if encoded[0] != stateFormatVersion {
+	if encoded[0] != initialStateFormatVersion && encoded[0] != stateFormatVersion {
 		return nil, fmt.Errorf("%w: cell state has version %d, supported %d", codec.ErrNewerFormat, encoded[0], stateFormatVersion)
 	}
 	reader := codec.NewReader(encoded[1:])
@@ -108,6 +118,9 @@ func Restore(encoded []byte, hashSeed uint64, memory *arena.Arena) (*Cell, error
 	}
 	for range reader.ReadCount() {
 		restored.splits = append(restored.splits, directory.ReadSplit(reader))
+	}
+	if encoded[0] == stateFormatVersion {
+		restored.expiry = readExpiryState(reader)
 	}
 	var request RequestKey
 	var outcome Outcome

@@ -22,15 +22,22 @@ type transaction struct {
 	writes          map[string]record.Record
 	visitedRowCount int
 	cost, costLimit int64
+	// hasLeaseFields is unset for the released command, which must go on ignoring them.
+	hasLeaseFields bool
+	leaseChecks    []*cutlinev1.LeaseCheck
 }
 
 // applyTxn executes a TXN command and stores its result for retries, unless it exceeds its cost limit.
 func (c *Cell) applyTxn(write *command, entryTime int64, observer Observer) Outcome {
 	pending := transaction{
 		cell: c, principal: write.principal, writes: map[string]record.Record{}, costLimit: write.costLimit,
+		hasLeaseFields: write.isBounded,
 	}
 	operation := &cutlinev1.Operation{Type: write.operationType, Key: write.key, Value: write.value}
 	response, failure := pending.evaluateOperation(operation)
+	if failure == errStaleLeaseCheck {
+		return Outcome{revision: c.revision, code: codeStaleLeaseCheck}
+	}
 	if failure == errCostLimit {
 		estimate := min(max(2*pending.cost, costLimitFactor*write.costLimit), NoCostLimit)
 		return Outcome{revision: entryTime, detail: estimate, code: codeOverCostLimit}
@@ -58,9 +65,12 @@ func (c *Cell) applyTxn(write *command, entryTime int64, observer Observer) Outc
 
 // readTxn evaluates a READ_TXN.
 func (c *Cell) readTxn(operation *cutlinev1.Operation, buffer *ResultBuffer) *cutlinev1.Result {
-	pending := transaction{cell: c, costLimit: NoCostLimit}
+	pending := transaction{cell: c, costLimit: NoCostLimit, hasLeaseFields: true}
 	response, failure := pending.evaluateOperation(operation)
 	buffer.txnCost = pending.cost
+	if failure == errStaleLeaseCheck {
+		failure = newStaleLeaseCheckError()
+	}
 	if failure != nil {
 		return newErrorResult(failure, c.revision)
 	}
@@ -78,6 +88,13 @@ func (c *Cell) BuildResult(outcome Outcome, operation *cutlinev1.Operation, buff
 	if outcome.code == codeTxnExecuted {
 		return buffer.buildTxnResult(outcome.revision, payload)
 	}
+	if outcome.code == codeResultStored {
+		result := buffer.startResult(outcome.revision)
+		if err := result.UnmarshalVT(payload); err != nil {
+			result.Error = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INTERNAL, "decode a stored result: %v", err)
+		}
+		return result
+	}
 	failure := new(cutlinev1.Error)
 	if err := failure.UnmarshalVT(payload); err != nil {
 		failure = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INTERNAL, "decode the stored error of a transaction: %v", err)
@@ -93,9 +110,13 @@ func (b *ResultBuffer) buildTxnResult(revision int64, response []byte) *cutlinev
 
 // evaluateOperation returns the response of the transaction in operation.
 func (t *transaction) evaluateOperation(operation *cutlinev1.Operation) (*cutlinev1.TxnResponse, *cutlinev1.Error) {
-	request, failure := operation.DecodeCommittedTxn()
+	request, failure := operation.DecodeCommittedTxn(t.hasLeaseFields)
 	if failure == nil {
 		failure = t.cell.checkKeyGroup(operation.Key, request.ListAccesses())
+	}
+	if failure == nil {
+		t.leaseChecks = request.LeaseChecks
+		failure = t.checkFence(request.FenceLease)
 	}
 	if failure != nil {
 		return nil, failure
@@ -113,15 +134,13 @@ func (t *transaction) evaluateOperation(operation *cutlinev1.Operation) (*cutlin
 // commitWrites applies the writes in key order.
 func (t *transaction) commitWrites(observer Observer) {
 	c := t.cell
-	var current record.Record
 	for _, key := range slices.Sorted(maps.Keys(t.writes)) {
 		c.version = t.writes[key]
-		if entry := c.table.Find(c.version.Key, &current); c.version.Deleted {
-			c.table.Delete(entry)
-		} else {
-			c.table.Put(entry, &c.version)
+		if c.version.Expiry.IsSet() {
+			c.expiry.markUsed(c.revision)
 		}
-		observer.HandleVersion(&c.version)
+		var current record.Record
+		c.commitVersion(c.table.Find(c.version.Key, &current), &current, observer)
 	}
 }
 
@@ -188,6 +207,8 @@ func isConditionMet(condition *cutlinev1.TxnCondition, row *record.Record) bool 
 		order = cmp.Compare(row.CreateRevision, target.CreateRevision)
 	case *cutlinev1.TxnCondition_Version:
 		order = cmp.Compare(int64(row.Version), target.Version)
+	case *cutlinev1.TxnCondition_Lease:
+		order = cmp.Compare(row.Expiry.Lease, target.Lease)
 	}
 	return condition.Comparison.Accepts(order)
 }
@@ -196,12 +217,12 @@ func isConditionMet(condition *cutlinev1.TxnCondition, row *record.Record) bool 
 func (t *transaction) visitStoredRows(key, end []byte, visit func(*record.Record)) *cutlinev1.Error {
 	if len(end) == 0 {
 		var found record.Record
-		if t.cell.table.Find(key, &found).Exists() {
+		if t.cell.findRow(key, &found) {
 			visit(&found)
 		}
 		return nil
 	}
-	for row := range t.cell.table.Scan(keyspace.Range{Start: key, End: end}) {
+	for row := range t.cell.scanRows(keyspace.Range{Start: key, End: end}) {
 		t.visitedRowCount++
 		if t.visitedRowCount > cutlinev1.MaxTxnRows {
 			return newInvalidError("the ranges of the transaction hold more than the limit of %d rows", cutlinev1.MaxTxnRows)
@@ -276,14 +297,14 @@ func (t *transaction) executeRead(read *cutlinev1.TxnRead, result *cutlinev1.Txn
 	return failure
 }
 
-// addVersion records the successor of current, which is zero if key is absent. key and
-// value must not alias the table.
-func (t *transaction) addVersion(current *record.Record, key, value []byte, isDeleted bool) {
-	revision := t.cell.revision
-	t.writes[string(key)] = record.Record{
-		Key: key, Value: value, Revision: revision, CreateRevision: cmp.Or(current.CreateRevision, revision),
-		Version: current.Version + 1, Principal: t.principal, Deleted: isDeleted,
-	}
+// addVersion records version as the successor of current, which is zero if the key is absent. The
+// key and the value of version must not alias the table.
+func (t *transaction) addVersion(current *record.Record, version record.Record) {
+	version.Revision = t.cell.revision
+	version.CreateRevision = cmp.Or(current.CreateRevision, version.Revision)
+	version.Version = current.Version + 1
+	version.Principal = t.principal
+	t.writes[string(version.Key)] = version
 }
 
 // executePut reads the table directly, because no other operation writes its key.
@@ -302,7 +323,14 @@ func (t *transaction) executePut(put *cutlinev1.TxnPut, result *cutlinev1.TxnRes
 	if exists && put.ReturnPrevious {
 		result.Rows = convertRows([]record.Record{current}, true)
 	}
-	t.addVersion(&current, put.Key, value, false)
+	expiry, failure := t.computeExpiry(put, &current)
+	if failure != nil {
+		return failure
+	}
+	if put.SourceRevision >= t.cell.revision {
+		return newInvalidError("source_revision %d of key %q is above after_revision", put.SourceRevision, put.Key)
+	}
+	t.addVersion(&current, record.Record{Key: put.Key, Value: value, SourceRevision: put.SourceRevision, Expiry: expiry})
 	return nil
 }
 
@@ -316,7 +344,7 @@ func (t *transaction) executeDelete(deletion *cutlinev1.TxnDelete, result *cutli
 		if failure := t.addCost(len(rows[index].Key)); failure != nil {
 			return failure
 		}
-		t.addVersion(&rows[index], bytes.Clone(rows[index].Key), nil, true)
+		t.addVersion(&rows[index], record.Record{Key: bytes.Clone(rows[index].Key), Deleted: true})
 	}
 	return failure
 }
@@ -337,7 +365,8 @@ func (t *transaction) executeIncrement(increment *cutlinev1.TxnIncrement, result
 		return Outcome{code: code, detail: counter}.buildError(operation)
 	}
 	result.Counter = counter
-	t.addVersion(&current, increment.Key, strconv.AppendInt(nil, counter, 10), false)
+	value := strconv.AppendInt(nil, counter, 10)
+	t.addVersion(&current, record.Record{Key: increment.Key, Value: value, Expiry: current.Expiry})
 	return nil
 }
 

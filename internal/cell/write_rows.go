@@ -50,13 +50,10 @@ func (c *Cell) writeRows(write *command, observer Observer) (code outcomeCode, d
 			if entry.Exists() && write.flags&hasIfRevision != 0 {
 				continue
 			}
-			c.version = record.Record{
-				Key: key, Value: values[index], SourceRevision: origins[index].sourceRevision,
-				Revision: c.revision, CreateRevision: current.CreateRevision, Version: current.Version + 1, Principal: write.principal,
-			}
-			if !entry.Exists() {
-				c.version.CreateRevision = c.revision
-			}
+			c.startVersion(key, &current, write.principal)
+			c.version.Value = values[index]
+			c.version.SourceRevision = origins[index].sourceRevision
+			c.updateIndex(key, &current.Expiry, &c.version.Expiry)
 			if !entry.Exists() && write.restoresRows() {
 				c.version.Version = max(1, origins[index].version)
 				c.version.Principal = cmp.Or(origins[index].principal, write.principal)

@@ -195,8 +195,14 @@ func (p *changePrinter) printChange(change *client.Change) {
 		if line = appendJSONBytes(line, "principal", change.Principal); change.Cut != 0 {
 			line = strconv.AppendUint(append(line, `,"cut":`...), change.Cut, 10)
 		}
+		if change.Expired {
+			line = append(line, `,"expired":true`...)
+		}
 		line = append(line, '}', '\n')
 	} else {
+		if change.Expired {
+			changeType = "expire"
+		}
 		if change.Cut != 0 {
 			line = append(strconv.AppendUint(line, change.Cut, 10), '\t')
 		}

@@ -84,6 +84,12 @@ func appendJSONRow(line []byte, row client.Row) []byte {
 	if row.SourceRevision != 0 {
 		line = strconv.AppendInt(append(line, `,"source_revision":`...), row.SourceRevision, 10)
 	}
+	if row.ExpiresAt != 0 {
+		line = strconv.AppendInt(append(line, `,"expires_at":`...), row.ExpiresAt, 10)
+	}
+	if row.Lease != 0 {
+		line = appendJSONBytes(append(line, ','), "lease", row.Lease.String())
+	}
 	return append(line, '}', '\n')
 }
 

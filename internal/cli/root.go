@@ -57,6 +57,7 @@ var commandConstructors = []func(*globalOptions) *cobra.Command{
 	newImportCommand,
 	newVerifyCommand,
 	newStatusCommand,
+	newLeaseCommand,
 	newRuleCommand,
 	newNodeCommand,
 	newCellCommand,

@@ -60,6 +60,7 @@ func scanBorrowedRows(ctx context.Context, store *client.Client, keys client.Ran
 			return yield(client.Row{
 				Key: viewString(row.Key), Value: row.Value,
 				Revision: row.Revision, CreateRevision: row.CreateRevision, Version: row.Version, SourceRevision: row.SourceRevision,
+				ExpiresAt: row.ExpiresAt, Lease: client.LeaseID(row.Lease),
 			}, nil)
 		}, option)
 		if err != nil {

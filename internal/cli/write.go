@@ -2,9 +2,11 @@ package cli
 
 import (
 	"context"
+	"fmt"
 	"io"
 	"os"
 	"strconv"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -39,6 +41,7 @@ func newPutCommand(options *globalOptions) *cobra.Command {
 		Example: "  cutline put vm/42 host-7 --if-absent\n  cutline put policy/9 --value-file policy.json\n  cutline put -- offset -5",
 	}
 	flags := addWriteFlags(command)
+	expiryOptions := addExpiryFlags(command)
 	ifAbsent := command.Flags().Bool("if-absent", false, "write only if the key does not exist")
 	valueFile := command.Flags().String("value-file", "", "read the value from `FILE`, or from standard input if it is -")
 	command.MarkFlagsMutuallyExclusive("if-revision", "if-absent")
@@ -55,7 +58,7 @@ func newPutCommand(options *globalOptions) *cobra.Command {
 		} else if value, err = readValueFile(*valueFile, command.InOrStdin()); err != nil {
 			return err
 		}
-		writeOptions := flags.getOptions()
+		writeOptions := append(flags.getOptions(), *expiryOptions...)
 		if *ifAbsent {
 			writeOptions = append(writeOptions, client.IfAbsent())
 		}
@@ -93,9 +96,28 @@ func readValueFile(path string, stdin io.Reader) ([]byte, error) {
 }
 
 func newDeleteCommand(options *globalOptions) *cobra.Command {
-	command := &cobra.Command{Use: "delete KEY", Short: "Delete a key", Args: cobra.ExactArgs(1)}
+	command := &cobra.Command{Use: "delete (KEY | --prefix PREFIX)", Short: "Delete a key, or all keys with a prefix"}
 	flags := addWriteFlags(command)
+	prefix := command.Flags().String("prefix", "", "delete the keys with `PREFIX`, in steps; repeat it after an interruption")
+	deletesAllKeys := command.Flags().Bool("all-keys", false, "confirm an empty --prefix, which deletes every key")
+	command.MarkFlagsMutuallyExclusive("prefix", "if-revision")
+	command.MarkFlagsMutuallyExclusive("prefix", "after-revision")
+	command.Args = func(command *cobra.Command, arguments []string) error {
+		hasPrefix := command.Flags().Changed("prefix")
+		switch isEmptyPrefix := hasPrefix && *prefix == ""; {
+		case isEmptyPrefix && !*deletesAllKeys:
+			return newUsageError("an empty --prefix deletes every key; add --all-keys to confirm that")
+		case !isEmptyPrefix && *deletesAllKeys:
+			return newUsageError(`--all-keys applies only to --prefix ""`)
+		case hasPrefix:
+			return cobra.ExactArgs(0)(command, arguments)
+		}
+		return cobra.ExactArgs(1)(command, arguments)
+	}
 	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
+		if len(arguments) == 0 {
+			return options.deletePrefix(ctx, store, *prefix)
+		}
 		revision, err := store.Delete(ctx, arguments[0], flags.getOptions()...)
 		if err != nil {
 			return err
@@ -103,6 +125,24 @@ func newDeleteCommand(options *globalOptions) *cobra.Command {
 		return options.printRevision(revision)
 	})
 	return command
+}
+
+func (o *globalOptions) deletePrefix(ctx context.Context, store *client.Client, prefix string) error {
+	reportedAt := time.Now()
+	deletedCount, err := store.DeleteRange(ctx, client.Prefix(prefix), func(deletedCount int64) {
+		if time.Since(reportedAt) >= time.Second {
+			reportedAt = time.Now()
+			fmt.Fprintf(o.stderr, "deleted %d keys so far\n", deletedCount)
+		}
+	})
+	if err != nil && deletedCount > 0 {
+		// The exit code of a refusal would promise that nothing was deleted.
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
+			"stopped after at least %d keys; repeat the command to delete the rest: %v", deletedCount, err)
+	} else if err != nil {
+		return err
+	}
+	return o.printResult(object{{"deleted_count", deletedCount}}, fmt.Sprintf("deleted %d keys", deletedCount))
 }
 
 func newIncrementCommand(options *globalOptions) *cobra.Command {

@@ -19,6 +19,7 @@ import (
 	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/frontend/feed"
 	"github.com/muralto/cutline/internal/frontend/gateway"
+	"github.com/muralto/cutline/internal/frontend/leases"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/network/peer"
 	"github.com/muralto/cutline/internal/network/transport"
@@ -104,6 +105,7 @@ type Node struct {
 	Host     *multiraft.Host
 	Replicas *replica.Manager
 	Feeds    *feed.Hub
+	Leases   *leases.Service
 	Balancer *balancer.Service
 	// Background paces the scans, bulk writes and replica moves of the node.
 	Background *flow.Throttle
@@ -215,7 +217,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 	n.Replicas = replica.NewManager(replica.Config{
 		Clock: n.clock, FlushWorkers: flushWorkers, MergeWorkers: executors.NewExecutor(MergeExecutor, workerCount), ReadWorkers: readWorkers,
 		Logger: config.Logger, CheckGrowth: n.checkGrowth, FlushBytes: tuning.FlushBytes, FlushInterval: tuning.FlushInterval, PageBytes: tuning.PageBytes,
-		Splits: tuning.Splits, LoopCount: len(n.Loops.Consensus), OnSplits: n.handleSplits,
+		Splits: tuning.Splits, LoopCount: len(n.Loops.Consensus), OnSplits: n.handleSplits, Expiry: n.newExpiryConfig(),
 		HasFullPeer: n.endpoint.HasFullPeer, CheckQuorumGrowth: n.checkQuorumGrowth,
 		MemoryBudget: config.Budgets.MemoryBytes,
 	})
@@ -254,6 +256,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		Loop: executors.NewExecutor("gateway", 1), Random: config.Random, GetDiskFreeBytes: func() int64 { return n.GetUsage().DiskFreeBytes },
 		BuildHealthReport: n.BuildHealthReport,
 	}, n.GetDirectory())
+	n.Leases = n.newLeaseService()
 	n.Feeds = feed.NewHub(feed.Config{
 		Gateway: n.Gateway, Root: n.Root, Clock: n.clock, Loop: executors.NewExecutor("feed", 1), GetDirectory: n.GetDirectory, PageBytes: tuning.PageBytes,
 	})

@@ -204,7 +204,7 @@ func (i *instance) runNode(
 				ready.CatchUpDirectory(func() { i.caughtUp.Store(ready) })
 			}
 			ready.Balancer.SetFrontEnd(api)
-			api.SetStore(grpcapi.StoreBackend{Gateway: ready.Gateway, Root: ready.Root, Feeds: ready.Feeds, Placement: ready, Access: ready})
+			api.SetStore(grpcapi.StoreBackend{Gateway: ready.Gateway, Root: ready.Root, Feeds: ready.Feeds, Leases: ready.Leases, Placement: ready, Access: ready})
 			i.running.Store(&monitor.Running{Node: ready, FrontEnd: api, GetPeerQueueBytes: tcp.GetQueuedBytes})
 			i.options.Logger.Info("serving", "endpoint", i.identity.ClientAddress, "cluster_id", ready.GetDirectory().ClusterID)
 		},

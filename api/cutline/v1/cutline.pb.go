@@ -131,6 +131,10 @@ const (
 	// if_revision of 0 skips existing keys. after_revision must be at least every
 	// source_revision. The result has the number of stored rows in counter, and next_key.
 	OperationType_OPERATION_TYPE_WRITE_ROWS OperationType = 20
+	// Deletes the first keys of [key, end) at one revision: about 256, and only those
+	// of one cell. The result has their number in counter. Continue at its next_key,
+	// unless that is empty.
+	OperationType_OPERATION_TYPE_DELETE_RANGE OperationType = 21
 	// WRITE_ROWS, in which a row that creates its key also keeps its version and its principal,
 	// unless they are 0. A principal needs the admin grant for all keys.
 	OperationType_OPERATION_TYPE_RESTORE_ROWS OperationType = 22
@@ -150,6 +154,7 @@ var (
 		11: "OPERATION_TYPE_READ_TXN",
 		12: "OPERATION_TYPE_DESCRIBE_CELL",
 		20: "OPERATION_TYPE_WRITE_ROWS",
+		21: "OPERATION_TYPE_DELETE_RANGE",
 		22: "OPERATION_TYPE_RESTORE_ROWS",
 	}
 	OperationType_value = map[string]int32{
@@ -164,6 +169,7 @@ var (
 		"OPERATION_TYPE_READ_TXN":      11,
 		"OPERATION_TYPE_DESCRIBE_CELL": 12,
 		"OPERATION_TYPE_WRITE_ROWS":    20,
+		"OPERATION_TYPE_DELETE_RANGE":  21,
 		"OPERATION_TYPE_RESTORE_ROWS":  22,
 	}
 )
@@ -337,6 +343,10 @@ type Row struct {
 	Version uint64 `protobuf:"varint,5,opt,name=version,proto3" json:"version,omitempty"`
 	// The revision at which a restored value was first written; otherwise 0.
 	SourceRevision int64 `protobuf:"varint,8,opt,name=source_revision,json=sourceRevision,proto3" json:"source_revision,omitempty"`
+	// The deadline of a key with a TTL; otherwise 0.
+	ExpiresAt int64 `protobuf:"varint,9,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	// The lease that the key is attached to; otherwise 0.
+	Lease int64 `protobuf:"varint,10,opt,name=lease,proto3" json:"lease,omitempty"`
 	// Only in a scan: the ID of the writer, or 0; see ListAccessResponse.principals.
 	Principal     uint32 `protobuf:"varint,12,opt,name=principal,proto3" json:"principal,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -411,6 +421,20 @@ func (x *Row) GetVersion() uint64 {
 func (x *Row) GetSourceRevision() int64 {
 	if x != nil {
 		return x.SourceRevision
+	}
+	return 0
+}
+
+func (x *Row) GetExpiresAt() int64 {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return 0
+}
+
+func (x *Row) GetLease() int64 {
+	if x != nil {
+		return x.Lease
 	}
 	return 0
 }
@@ -769,8 +793,13 @@ type PutRequest struct {
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Value []byte                 `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
 	// The required revision of the key; 0 requires that the key is absent.
-	IfRevision    *int64        `protobuf:"varint,3,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
-	Options       *WriteOptions `protobuf:"bytes,4,opt,name=options,proto3" json:"options,omitempty"`
+	IfRevision *int64        `protobuf:"varint,3,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
+	Options    *WriteOptions `protobuf:"bytes,4,opt,name=options,proto3" json:"options,omitempty"`
+	// As in TxnPut.
+	TtlMs uint64 `protobuf:"varint,5,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	Lease int64  `protobuf:"varint,6,opt,name=lease,proto3" json:"lease,omitempty"`
+	// As in TxnRequest.
+	FenceLease    int64 `protobuf:"varint,7,opt,name=fence_lease,json=fenceLease,proto3" json:"fence_lease,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -831,6 +860,27 @@ func (x *PutRequest) GetOptions() *WriteOptions {
 		return x.Options
 	}
 	return nil
+}
+
+func (x *PutRequest) GetTtlMs() uint64 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
+func (x *PutRequest) GetLease() int64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+func (x *PutRequest) GetFenceLease() int64 {
+	if x != nil {
+		return x.FenceLease
+	}
+	return 0
 }
 
 type DeleteRequest struct {
@@ -1071,11 +1121,16 @@ func (x *IncrementResponse) GetRevision() int64 {
 // most 128 conditions, 128 operations in each branch and 2 MiB. If the call
 // fails with a definite error, no operation has any effect.
 type TxnRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Conditions    []*TxnCondition        `protobuf:"bytes,1,rep,name=conditions,proto3" json:"conditions,omitempty"`
-	Success       []*TxnOperation        `protobuf:"bytes,2,rep,name=success,proto3" json:"success,omitempty"`
-	Failure       []*TxnOperation        `protobuf:"bytes,3,rep,name=failure,proto3" json:"failure,omitempty"`
-	Options       *WriteOptions          `protobuf:"bytes,4,opt,name=options,proto3" json:"options,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Conditions []*TxnCondition        `protobuf:"bytes,1,rep,name=conditions,proto3" json:"conditions,omitempty"`
+	Success    []*TxnOperation        `protobuf:"bytes,2,rep,name=success,proto3" json:"success,omitempty"`
+	Failure    []*TxnOperation        `protobuf:"bytes,3,rep,name=failure,proto3" json:"failure,omitempty"`
+	Options    *WriteOptions          `protobuf:"bytes,4,opt,name=options,proto3" json:"options,omitempty"`
+	// Unless it is 0, the transaction takes effect before the end of this lease
+	// deletes any key, or fails with ERROR_CODE_CONDITION_FAILED. It needs Store.Txn.
+	FenceLease int64 `protobuf:"varint,5,opt,name=fence_lease,json=fenceLease,proto3" json:"fence_lease,omitempty"`
+	// Set by the node that receives the call.
+	LeaseChecks   []*LeaseCheck `protobuf:"bytes,6,rep,name=lease_checks,json=leaseChecks,proto3" json:"lease_checks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1134,6 +1189,20 @@ func (x *TxnRequest) GetFailure() []*TxnOperation {
 func (x *TxnRequest) GetOptions() *WriteOptions {
 	if x != nil {
 		return x.Options
+	}
+	return nil
+}
+
+func (x *TxnRequest) GetFenceLease() int64 {
+	if x != nil {
+		return x.FenceLease
+	}
+	return 0
+}
+
+func (x *TxnRequest) GetLeaseChecks() []*LeaseCheck {
+	if x != nil {
+		return x.LeaseChecks
 	}
 	return nil
 }
@@ -3102,14 +3171,18 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x03R\brevision\x12\x1b\n" +
-	"\tnode_wide\x18\x05 \x01(\bR\bnodeWide\"\xd3\x01\n" +
+	"\tnode_wide\x18\x05 \x01(\bR\bnodeWide\"\x88\x02\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1a\n" +
 	"\brevision\x18\x03 \x01(\x03R\brevision\x12'\n" +
 	"\x0fcreate_revision\x18\x04 \x01(\x03R\x0ecreateRevision\x12\x18\n" +
 	"\aversion\x18\x05 \x01(\x04R\aversion\x12'\n" +
-	"\x0fsource_revision\x18\b \x01(\x03R\x0esourceRevision\x12\x1c\n" +
+	"\x0fsource_revision\x18\b \x01(\x03R\x0esourceRevision\x12\x1d\n" +
+	"\n" +
+	"expires_at\x18\t \x01(\x03R\texpiresAt\x12\x14\n" +
+	"\x05lease\x18\n" +
+	" \x01(\x03R\x05lease\x12\x1c\n" +
 	"\tprincipal\x18\f \x01(\rR\tprincipal\"J\n" +
 	"\bKeyRange\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x14\n" +
@@ -3133,14 +3206,18 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\areplica\x18\x03 \x01(\tR\areplica\"L\n" +
 	"\vGetResponse\x12!\n" +
 	"\x03row\x18\x01 \x01(\v2\x0f.cutline.v1.RowR\x03row\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x03R\brevision\"\x9e\x01\n" +
+	"\brevision\x18\x02 \x01(\x03R\brevision\"\xec\x01\n" +
 	"\n" +
 	"PutRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12$\n" +
 	"\vif_revision\x18\x03 \x01(\x03H\x00R\n" +
 	"ifRevision\x88\x01\x01\x122\n" +
-	"\aoptions\x18\x04 \x01(\v2\x18.cutline.v1.WriteOptionsR\aoptionsB\x0e\n" +
+	"\aoptions\x18\x04 \x01(\v2\x18.cutline.v1.WriteOptionsR\aoptions\x12\x15\n" +
+	"\x06ttl_ms\x18\x05 \x01(\x04R\x05ttlMs\x12\x14\n" +
+	"\x05lease\x18\x06 \x01(\x03R\x05lease\x12\x1f\n" +
+	"\vfence_lease\x18\a \x01(\x03R\n" +
+	"fenceLeaseB\x0e\n" +
 	"\f_if_revision\"\x8b\x01\n" +
 	"\rDeleteRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12$\n" +
@@ -3160,7 +3237,7 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\x04_max\"E\n" +
 	"\x11IncrementResponse\x12\x14\n" +
 	"\x05value\x18\x01 \x01(\x12R\x05value\x12\x1a\n" +
-	"\brevision\x18\x02 \x01(\x03R\brevision\"\xe2\x01\n" +
+	"\brevision\x18\x02 \x01(\x03R\brevision\"\xbe\x02\n" +
 	"\n" +
 	"TxnRequest\x128\n" +
 	"\n" +
@@ -3168,7 +3245,10 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"conditions\x122\n" +
 	"\asuccess\x18\x02 \x03(\v2\x18.cutline.v1.TxnOperationR\asuccess\x122\n" +
 	"\afailure\x18\x03 \x03(\v2\x18.cutline.v1.TxnOperationR\afailure\x122\n" +
-	"\aoptions\x18\x04 \x01(\v2\x18.cutline.v1.WriteOptionsR\aoptions\"\x80\x02\n" +
+	"\aoptions\x18\x04 \x01(\v2\x18.cutline.v1.WriteOptionsR\aoptions\x12\x1f\n" +
+	"\vfence_lease\x18\x05 \x01(\x03R\n" +
+	"fenceLease\x129\n" +
+	"\flease_checks\x18\x06 \x03(\v2\x16.cutline.v1.LeaseCheckR\vleaseChecks\"\x80\x02\n" +
 	"\fTxnOperation\x12)\n" +
 	"\x04read\x18\x01 \x01(\v2\x13.cutline.v1.TxnReadH\x00R\x04read\x12&\n" +
 	"\x03put\x18\x02 \x01(\v2\x12.cutline.v1.TxnPutH\x00R\x03put\x12/\n" +
@@ -3327,7 +3407,7 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\x12ERROR_CODE_EXPIRED\x10\b\x12\x17\n" +
 	"\x13ERROR_CODE_INTERNAL\x10\t\x12\x1e\n" +
 	"\x1aERROR_CODE_UNAUTHENTICATED\x10\x14\x12 \n" +
-	"\x1cERROR_CODE_PERMISSION_DENIED\x10\x15*\xe4\x02\n" +
+	"\x1cERROR_CODE_PERMISSION_DENIED\x10\x15*\x8b\x03\n" +
 	"\rOperationType\x12\x1e\n" +
 	"\x1aOPERATION_TYPE_UNSPECIFIED\x10\x00\x12\x16\n" +
 	"\x12OPERATION_TYPE_GET\x10\x01\x12\x17\n" +
@@ -3341,7 +3421,8 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\x17OPERATION_TYPE_READ_TXN\x10\v\x12 \n" +
 	"\x1cOPERATION_TYPE_DESCRIBE_CELL\x10\f\x12\x1d\n" +
 	"\x19OPERATION_TYPE_WRITE_ROWS\x10\x14\x12\x1f\n" +
-	"\x1bOPERATION_TYPE_RESTORE_ROWS\x10\x16*l\n" +
+	"\x1bOPERATION_TYPE_DELETE_RANGE\x10\x15\x12\x1f\n" +
+	"\x1bOPERATION_TYPE_RESTORE_ROWS\x10\x16\"\x04\b \x10@*l\n" +
 	"\tPinPeriod\x12\x1a\n" +
 	"\x16PIN_PERIOD_UNSPECIFIED\x10\x00\x12\x15\n" +
 	"\x11PIN_PERIOD_HOURLY\x10\x01\x12\x14\n" +
@@ -3427,10 +3508,11 @@ var file_cutline_v1_cutline_proto_goTypes = []any{
 	(*DeletePinRequest)(nil),         // 41: cutline.v1.DeletePinRequest
 	(*DeletePinResponse)(nil),        // 42: cutline.v1.DeletePinResponse
 	(*TxnCondition)(nil),             // 43: cutline.v1.TxnCondition
-	(*TxnRead)(nil),                  // 44: cutline.v1.TxnRead
-	(*TxnPut)(nil),                   // 45: cutline.v1.TxnPut
-	(*TxnDelete)(nil),                // 46: cutline.v1.TxnDelete
-	(*TxnIncrement)(nil),             // 47: cutline.v1.TxnIncrement
+	(*LeaseCheck)(nil),               // 44: cutline.v1.LeaseCheck
+	(*TxnRead)(nil),                  // 45: cutline.v1.TxnRead
+	(*TxnPut)(nil),                   // 46: cutline.v1.TxnPut
+	(*TxnDelete)(nil),                // 47: cutline.v1.TxnDelete
+	(*TxnIncrement)(nil),             // 48: cutline.v1.TxnIncrement
 }
 var file_cutline_v1_cutline_proto_depIdxs = []int32{
 	0,  // 0: cutline.v1.Error.code:type_name -> cutline.v1.ErrorCode
@@ -3443,83 +3525,84 @@ var file_cutline_v1_cutline_proto_depIdxs = []int32{
 	16, // 7: cutline.v1.TxnRequest.success:type_name -> cutline.v1.TxnOperation
 	16, // 8: cutline.v1.TxnRequest.failure:type_name -> cutline.v1.TxnOperation
 	7,  // 9: cutline.v1.TxnRequest.options:type_name -> cutline.v1.WriteOptions
-	44, // 10: cutline.v1.TxnOperation.read:type_name -> cutline.v1.TxnRead
-	45, // 11: cutline.v1.TxnOperation.put:type_name -> cutline.v1.TxnPut
-	46, // 12: cutline.v1.TxnOperation.delete:type_name -> cutline.v1.TxnDelete
-	47, // 13: cutline.v1.TxnOperation.increment:type_name -> cutline.v1.TxnIncrement
-	15, // 14: cutline.v1.TxnOperation.txn:type_name -> cutline.v1.TxnRequest
-	18, // 15: cutline.v1.TxnResponse.results:type_name -> cutline.v1.TxnResult
-	4,  // 16: cutline.v1.TxnResult.rows:type_name -> cutline.v1.Row
-	17, // 17: cutline.v1.TxnResult.txn:type_name -> cutline.v1.TxnResponse
-	5,  // 18: cutline.v1.ListRequest.range:type_name -> cutline.v1.KeyRange
-	4,  // 19: cutline.v1.ListResponse.rows:type_name -> cutline.v1.Row
-	1,  // 20: cutline.v1.Operation.type:type_name -> cutline.v1.OperationType
-	3,  // 21: cutline.v1.Result.error:type_name -> cutline.v1.Error
-	4,  // 22: cutline.v1.Result.row:type_name -> cutline.v1.Row
-	4,  // 23: cutline.v1.Result.rows:type_name -> cutline.v1.Row
-	21, // 24: cutline.v1.BatchRequest.operations:type_name -> cutline.v1.Operation
-	22, // 25: cutline.v1.BatchResponse.results:type_name -> cutline.v1.Result
-	5,  // 26: cutline.v1.ScanRequest.range:type_name -> cutline.v1.KeyRange
-	6,  // 27: cutline.v1.ScanRequest.snapshot:type_name -> cutline.v1.Snapshot
-	4,  // 28: cutline.v1.ScanResponse.rows:type_name -> cutline.v1.Row
-	6,  // 29: cutline.v1.ScanResponse.snapshot:type_name -> cutline.v1.Snapshot
-	6,  // 30: cutline.v1.DigestResponse.snapshot:type_name -> cutline.v1.Snapshot
-	28, // 31: cutline.v1.GetCutRequest.containing:type_name -> cutline.v1.WriteReference
-	5,  // 32: cutline.v1.GetCutRequest.ranges:type_name -> cutline.v1.KeyRange
-	30, // 33: cutline.v1.Cut.lagging:type_name -> cutline.v1.RangePosition
-	30, // 34: cutline.v1.Cut.ranges:type_name -> cutline.v1.RangePosition
-	5,  // 35: cutline.v1.WatchCutsRequest.ranges:type_name -> cutline.v1.KeyRange
-	6,  // 36: cutline.v1.CreatePinRequest.snapshot:type_name -> cutline.v1.Snapshot
-	5,  // 37: cutline.v1.CreatePinRequest.range:type_name -> cutline.v1.KeyRange
-	6,  // 38: cutline.v1.Pin.snapshot:type_name -> cutline.v1.Snapshot
-	5,  // 39: cutline.v1.Pin.range:type_name -> cutline.v1.KeyRange
-	34, // 40: cutline.v1.ListPinsResponse.pins:type_name -> cutline.v1.Pin
-	2,  // 41: cutline.v1.PinSchedule.period:type_name -> cutline.v1.PinPeriod
-	5,  // 42: cutline.v1.PinSchedule.range:type_name -> cutline.v1.KeyRange
-	38, // 43: cutline.v1.ListPinSchedulesResponse.schedules:type_name -> cutline.v1.PinSchedule
-	8,  // 44: cutline.v1.Store.Get:input_type -> cutline.v1.GetRequest
-	10, // 45: cutline.v1.Store.Put:input_type -> cutline.v1.PutRequest
-	11, // 46: cutline.v1.Store.Delete:input_type -> cutline.v1.DeleteRequest
-	13, // 47: cutline.v1.Store.Increment:input_type -> cutline.v1.IncrementRequest
-	15, // 48: cutline.v1.Store.Txn:input_type -> cutline.v1.TxnRequest
-	19, // 49: cutline.v1.Store.List:input_type -> cutline.v1.ListRequest
-	23, // 50: cutline.v1.Store.Batch:input_type -> cutline.v1.BatchRequest
-	23, // 51: cutline.v1.Store.Stream:input_type -> cutline.v1.BatchRequest
-	25, // 52: cutline.v1.Store.Scan:input_type -> cutline.v1.ScanRequest
-	25, // 53: cutline.v1.Store.Digest:input_type -> cutline.v1.ScanRequest
-	29, // 54: cutline.v1.Store.GetCut:input_type -> cutline.v1.GetCutRequest
-	32, // 55: cutline.v1.Store.WatchCuts:input_type -> cutline.v1.WatchCutsRequest
-	33, // 56: cutline.v1.Store.CreatePin:input_type -> cutline.v1.CreatePinRequest
-	35, // 57: cutline.v1.Store.ListPins:input_type -> cutline.v1.ListPinsRequest
-	41, // 58: cutline.v1.Store.DeletePin:input_type -> cutline.v1.DeletePinRequest
-	37, // 59: cutline.v1.Store.RenewPin:input_type -> cutline.v1.RenewPinRequest
-	38, // 60: cutline.v1.Store.CreatePinSchedule:input_type -> cutline.v1.PinSchedule
-	39, // 61: cutline.v1.Store.ListPinSchedules:input_type -> cutline.v1.ListPinSchedulesRequest
-	41, // 62: cutline.v1.Store.DeletePinSchedule:input_type -> cutline.v1.DeletePinRequest
-	9,  // 63: cutline.v1.Store.Get:output_type -> cutline.v1.GetResponse
-	12, // 64: cutline.v1.Store.Put:output_type -> cutline.v1.WriteResponse
-	12, // 65: cutline.v1.Store.Delete:output_type -> cutline.v1.WriteResponse
-	14, // 66: cutline.v1.Store.Increment:output_type -> cutline.v1.IncrementResponse
-	17, // 67: cutline.v1.Store.Txn:output_type -> cutline.v1.TxnResponse
-	20, // 68: cutline.v1.Store.List:output_type -> cutline.v1.ListResponse
-	24, // 69: cutline.v1.Store.Batch:output_type -> cutline.v1.BatchResponse
-	24, // 70: cutline.v1.Store.Stream:output_type -> cutline.v1.BatchResponse
-	26, // 71: cutline.v1.Store.Scan:output_type -> cutline.v1.ScanResponse
-	27, // 72: cutline.v1.Store.Digest:output_type -> cutline.v1.DigestResponse
-	31, // 73: cutline.v1.Store.GetCut:output_type -> cutline.v1.Cut
-	31, // 74: cutline.v1.Store.WatchCuts:output_type -> cutline.v1.Cut
-	34, // 75: cutline.v1.Store.CreatePin:output_type -> cutline.v1.Pin
-	36, // 76: cutline.v1.Store.ListPins:output_type -> cutline.v1.ListPinsResponse
-	42, // 77: cutline.v1.Store.DeletePin:output_type -> cutline.v1.DeletePinResponse
-	34, // 78: cutline.v1.Store.RenewPin:output_type -> cutline.v1.Pin
-	38, // 79: cutline.v1.Store.CreatePinSchedule:output_type -> cutline.v1.PinSchedule
-	40, // 80: cutline.v1.Store.ListPinSchedules:output_type -> cutline.v1.ListPinSchedulesResponse
-	42, // 81: cutline.v1.Store.DeletePinSchedule:output_type -> cutline.v1.DeletePinResponse
-	63, // [63:82] is the sub-list for method output_type
-	44, // [44:63] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	44, // 10: cutline.v1.TxnRequest.lease_checks:type_name -> cutline.v1.LeaseCheck
+	45, // 11: cutline.v1.TxnOperation.read:type_name -> cutline.v1.TxnRead
+	46, // 12: cutline.v1.TxnOperation.put:type_name -> cutline.v1.TxnPut
+	47, // 13: cutline.v1.TxnOperation.delete:type_name -> cutline.v1.TxnDelete
+	48, // 14: cutline.v1.TxnOperation.increment:type_name -> cutline.v1.TxnIncrement
+	15, // 15: cutline.v1.TxnOperation.txn:type_name -> cutline.v1.TxnRequest
+	18, // 16: cutline.v1.TxnResponse.results:type_name -> cutline.v1.TxnResult
+	4,  // 17: cutline.v1.TxnResult.rows:type_name -> cutline.v1.Row
+	17, // 18: cutline.v1.TxnResult.txn:type_name -> cutline.v1.TxnResponse
+	5,  // 19: cutline.v1.ListRequest.range:type_name -> cutline.v1.KeyRange
+	4,  // 20: cutline.v1.ListResponse.rows:type_name -> cutline.v1.Row
+	1,  // 21: cutline.v1.Operation.type:type_name -> cutline.v1.OperationType
+	3,  // 22: cutline.v1.Result.error:type_name -> cutline.v1.Error
+	4,  // 23: cutline.v1.Result.row:type_name -> cutline.v1.Row
+	4,  // 24: cutline.v1.Result.rows:type_name -> cutline.v1.Row
+	21, // 25: cutline.v1.BatchRequest.operations:type_name -> cutline.v1.Operation
+	22, // 26: cutline.v1.BatchResponse.results:type_name -> cutline.v1.Result
+	5,  // 27: cutline.v1.ScanRequest.range:type_name -> cutline.v1.KeyRange
+	6,  // 28: cutline.v1.ScanRequest.snapshot:type_name -> cutline.v1.Snapshot
+	4,  // 29: cutline.v1.ScanResponse.rows:type_name -> cutline.v1.Row
+	6,  // 30: cutline.v1.ScanResponse.snapshot:type_name -> cutline.v1.Snapshot
+	6,  // 31: cutline.v1.DigestResponse.snapshot:type_name -> cutline.v1.Snapshot
+	28, // 32: cutline.v1.GetCutRequest.containing:type_name -> cutline.v1.WriteReference
+	5,  // 33: cutline.v1.GetCutRequest.ranges:type_name -> cutline.v1.KeyRange
+	30, // 34: cutline.v1.Cut.lagging:type_name -> cutline.v1.RangePosition
+	30, // 35: cutline.v1.Cut.ranges:type_name -> cutline.v1.RangePosition
+	5,  // 36: cutline.v1.WatchCutsRequest.ranges:type_name -> cutline.v1.KeyRange
+	6,  // 37: cutline.v1.CreatePinRequest.snapshot:type_name -> cutline.v1.Snapshot
+	5,  // 38: cutline.v1.CreatePinRequest.range:type_name -> cutline.v1.KeyRange
+	6,  // 39: cutline.v1.Pin.snapshot:type_name -> cutline.v1.Snapshot
+	5,  // 40: cutline.v1.Pin.range:type_name -> cutline.v1.KeyRange
+	34, // 41: cutline.v1.ListPinsResponse.pins:type_name -> cutline.v1.Pin
+	2,  // 42: cutline.v1.PinSchedule.period:type_name -> cutline.v1.PinPeriod
+	5,  // 43: cutline.v1.PinSchedule.range:type_name -> cutline.v1.KeyRange
+	38, // 44: cutline.v1.ListPinSchedulesResponse.schedules:type_name -> cutline.v1.PinSchedule
+	8,  // 45: cutline.v1.Store.Get:input_type -> cutline.v1.GetRequest
+	10, // 46: cutline.v1.Store.Put:input_type -> cutline.v1.PutRequest
+	11, // 47: cutline.v1.Store.Delete:input_type -> cutline.v1.DeleteRequest
+	13, // 48: cutline.v1.Store.Increment:input_type -> cutline.v1.IncrementRequest
+	15, // 49: cutline.v1.Store.Txn:input_type -> cutline.v1.TxnRequest
+	19, // 50: cutline.v1.Store.List:input_type -> cutline.v1.ListRequest
+	23, // 51: cutline.v1.Store.Batch:input_type -> cutline.v1.BatchRequest
+	23, // 52: cutline.v1.Store.Stream:input_type -> cutline.v1.BatchRequest
+	25, // 53: cutline.v1.Store.Scan:input_type -> cutline.v1.ScanRequest
+	25, // 54: cutline.v1.Store.Digest:input_type -> cutline.v1.ScanRequest
+	29, // 55: cutline.v1.Store.GetCut:input_type -> cutline.v1.GetCutRequest
+	32, // 56: cutline.v1.Store.WatchCuts:input_type -> cutline.v1.WatchCutsRequest
+	33, // 57: cutline.v1.Store.CreatePin:input_type -> cutline.v1.CreatePinRequest
+	35, // 58: cutline.v1.Store.ListPins:input_type -> cutline.v1.ListPinsRequest
+	41, // 59: cutline.v1.Store.DeletePin:input_type -> cutline.v1.DeletePinRequest
+	37, // 60: cutline.v1.Store.RenewPin:input_type -> cutline.v1.RenewPinRequest
+	38, // 61: cutline.v1.Store.CreatePinSchedule:input_type -> cutline.v1.PinSchedule
+	39, // 62: cutline.v1.Store.ListPinSchedules:input_type -> cutline.v1.ListPinSchedulesRequest
+	41, // 63: cutline.v1.Store.DeletePinSchedule:input_type -> cutline.v1.DeletePinRequest
+	9,  // 64: cutline.v1.Store.Get:output_type -> cutline.v1.GetResponse
+	12, // 65: cutline.v1.Store.Put:output_type -> cutline.v1.WriteResponse
+	12, // 66: cutline.v1.Store.Delete:output_type -> cutline.v1.WriteResponse
+	14, // 67: cutline.v1.Store.Increment:output_type -> cutline.v1.IncrementResponse
+	17, // 68: cutline.v1.Store.Txn:output_type -> cutline.v1.TxnResponse
+	20, // 69: cutline.v1.Store.List:output_type -> cutline.v1.ListResponse
+	24, // 70: cutline.v1.Store.Batch:output_type -> cutline.v1.BatchResponse
+	24, // 71: cutline.v1.Store.Stream:output_type -> cutline.v1.BatchResponse
+	26, // 72: cutline.v1.Store.Scan:output_type -> cutline.v1.ScanResponse
+	27, // 73: cutline.v1.Store.Digest:output_type -> cutline.v1.DigestResponse
+	31, // 74: cutline.v1.Store.GetCut:output_type -> cutline.v1.Cut
+	31, // 75: cutline.v1.Store.WatchCuts:output_type -> cutline.v1.Cut
+	34, // 76: cutline.v1.Store.CreatePin:output_type -> cutline.v1.Pin
+	36, // 77: cutline.v1.Store.ListPins:output_type -> cutline.v1.ListPinsResponse
+	42, // 78: cutline.v1.Store.DeletePin:output_type -> cutline.v1.DeletePinResponse
+	34, // 79: cutline.v1.Store.RenewPin:output_type -> cutline.v1.Pin
+	38, // 80: cutline.v1.Store.CreatePinSchedule:output_type -> cutline.v1.PinSchedule
+	40, // 81: cutline.v1.Store.ListPinSchedules:output_type -> cutline.v1.ListPinSchedulesResponse
+	42, // 82: cutline.v1.Store.DeletePinSchedule:output_type -> cutline.v1.DeletePinResponse
+	64, // [64:83] is the sub-list for method output_type
+	45, // [45:64] is the sub-list for method input_type
+	45, // [45:45] is the sub-list for extension type_name
+	45, // [45:45] is the sub-list for extension extendee
+	0,  // [0:45] is the sub-list for field type_name
 }
 
 func init() { file_cutline_v1_cutline_proto_init() }

@@ -39,8 +39,12 @@ type Change struct {
 	Previous *Row `protobuf:"bytes,8,opt,name=previous,proto3" json:"previous,omitempty"`
 	// As in Row.
 	SourceRevision int64 `protobuf:"varint,9,opt,name=source_revision,json=sourceRevision,proto3" json:"source_revision,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	ExpiresAt      int64 `protobuf:"varint,10,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	Lease          int64 `protobuf:"varint,11,opt,name=lease,proto3" json:"lease,omitempty"`
+	// Set for a delete by the TTL of the key or by the expiry of its lease.
+	Expired       bool `protobuf:"varint,12,opt,name=expired,proto3" json:"expired,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Change) Reset() {
@@ -134,6 +138,27 @@ func (x *Change) GetSourceRevision() int64 {
 		return x.SourceRevision
 	}
 	return 0
+}
+
+func (x *Change) GetExpiresAt() int64 {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return 0
+}
+
+func (x *Change) GetLease() int64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+func (x *Change) GetExpired() bool {
+	if x != nil {
+		return x.Expired
+	}
+	return false
 }
 
 type ChangesRequest struct {
@@ -751,7 +776,7 @@ var File_cutline_v1_feed_proto protoreflect.FileDescriptor
 const file_cutline_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"\x15cutline/v1/feed.proto\x12\n" +
-	"cutline.v1\x1a\x18cutline/v1/cutline.proto\"\x9d\x02\n" +
+	"cutline.v1\x1a\x18cutline/v1/cutline.proto\"\xec\x02\n" +
 	"\x06Change\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1a\n" +
@@ -761,7 +786,12 @@ const file_cutline_v1_feed_proto_rawDesc = "" +
 	"\adeleted\x18\x06 \x01(\bR\adeleted\x12\x1c\n" +
 	"\tprincipal\x18\a \x01(\tR\tprincipal\x12+\n" +
 	"\bprevious\x18\b \x01(\v2\x0f.cutline.v1.RowR\bprevious\x12'\n" +
-	"\x0fsource_revision\x18\t \x01(\x03R\x0esourceRevision\"\xcd\x01\n" +
+	"\x0fsource_revision\x18\t \x01(\x03R\x0esourceRevision\x12\x1d\n" +
+	"\n" +
+	"expires_at\x18\n" +
+	" \x01(\x03R\texpiresAt\x12\x14\n" +
+	"\x05lease\x18\v \x01(\x03R\x05lease\x12\x18\n" +
+	"\aexpired\x18\f \x01(\bR\aexpired\"\xcd\x01\n" +
 	"\x0eChangesRequest\x12*\n" +
 	"\x05range\x18\x01 \x01(\v2\x14.cutline.v1.KeyRangeR\x05range\x12\x1e\n" +
 	"\bfrom_cut\x18\x02 \x01(\x04H\x00R\afromCut\x88\x01\x01\x12\x1a\n" +

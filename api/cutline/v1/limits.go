@@ -34,7 +34,9 @@ func GetTimeout(milliseconds uint32) time.Duration {
 
 // IsWrite reports whether operations of this type go through the log of a cell.
 func (t OperationType) IsWrite() bool {
-	return t >= OperationType_OPERATION_TYPE_PUT && t != OperationType_OPERATION_TYPE_READ_TXN && t != OperationType_OPERATION_TYPE_DESCRIBE_CELL
+	const reads uint64 = 1<<OperationType_OPERATION_TYPE_READ_TXN | 1<<OperationType_OPERATION_TYPE_DESCRIBE_CELL |
+		1<<OperationReadLeases | 1<<OperationReadLeaseKeys
+	return t >= OperationType_OPERATION_TYPE_PUT && reads>>t&1 == 0
 }
 
 // ValidateKey returns an error if key is empty or exceeds MaxKeyBytes.
@@ -72,7 +74,12 @@ func (o *Operation) Validate() *Error {
 			return err
 		}
 		return o.validateWrite()
-	case OperationType_OPERATION_TYPE_PUT, OperationType_OPERATION_TYPE_DELETE, OperationType_OPERATION_TYPE_INCREMENT:
+	case OperationType_OPERATION_TYPE_PUT, OperationType_OPERATION_TYPE_INCREMENT:
+		if err := checkUnreservedKey(o.Key); err != nil {
+			return err
+		}
+		fallthrough
+	case OperationType_OPERATION_TYPE_DELETE:
 		if err := ValidateKey(o.Key); err != nil {
 			return err
 		}
@@ -83,9 +90,24 @@ func (o *Operation) Validate() *Error {
 		return o.validateTxn()
 	case OperationType_OPERATION_TYPE_DESCRIBE_CELL:
 		return ValidateBounds(o.Key)
+	case OperationType_OPERATION_TYPE_DELETE_RANGE, OperationGrantLease, OperationRenewLease, OperationAttachToLease,
+		OperationEndLease, OperationRemoveLease, OperationReleaseKeys, OperationReadLeases, OperationReadLeaseKeys:
+		return o.validateRangeOperation()
 	default:
 		return newInvalid("operation type %d is not supported", o.GetType())
 	}
+}
+
+func (o *Operation) validateRangeOperation() *Error {
+	// The arguments of a lease operation hold up to three keys.
+	const maxArgumentBytes = 4 * MaxKeyBytes
+	if o.IfRevision != nil || o.Min != nil || o.Max != nil || len(o.Value) > maxArgumentBytes {
+		return newInvalid("if_revision, min, max and large values do not apply to operation type %v", o.Type)
+	}
+	if err := ValidateBounds(o.Key, o.End); err != nil {
+		return err
+	}
+	return o.validateWrite()
 }
 
 func (o *Operation) validateWrite() *Error {

@@ -184,6 +184,14 @@ func (o *Operation) validateRowWrite() *Error {
 	if err := CheckRowBatchFields(o.Type, o.Value); err != nil {
 		return newInvalid("row batch of %d bytes: %v", len(o.Value), err)
 	}
+	if !bytes.Contains(o.Value, []byte(LeaseKeyPrefix)) {
+		return nil
+	}
+	for rows := NewRowReader(o.Value); rows.ReadRow(); {
+		if err := checkUnreservedKey(rows.Row.Key); err != nil {
+			return err
+		}
+	}
 	return nil
 }
 

@@ -86,11 +86,16 @@ func (o *TxnOperation) getAccess() TxnAccess {
 
 // CanGrow reports whether o, a valid write, may do more than delete keys.
 func (o *Operation) CanGrow() bool {
-	if o.Type == OperationType_OPERATION_TYPE_TXN {
+	switch o.Type {
+	case OperationType_OPERATION_TYPE_TXN:
 		request, _ := o.DecodeTxn()
 		return request.canGrow()
+	case OperationType_OPERATION_TYPE_DELETE, OperationType_OPERATION_TYPE_DELETE_RANGE:
+		return false
+	default:
+		// A full node that refused renewals would end the leases of healthy holders.
+		return o.Type == OperationGrantLease || !o.Type.HasLeaseArguments()
 	}
-	return o.Type != OperationType_OPERATION_TYPE_DELETE
 }
 
 func (t *TxnRequest) canGrow() bool {
@@ -103,6 +108,7 @@ func (t *TxnRequest) canGrow() bool {
 // is invalid.
 func (t *TxnRequest) BuildOperation() (*Operation, *Error) {
 	request := &TxnRequest{Conditions: t.Conditions, Success: t.Success, Failure: t.Failure, unknownFields: t.unknownFields}
+	request.FenceLease = t.FenceLease
 	encoded, _ := request.MarshalVT() // It has no failing path.
 	if err := validateTxnEncoding(encoded); err != nil {
 		return nil, err
@@ -132,22 +138,25 @@ func (o *Operation) DecodeTxn() (*TxnRequest, *Error) {
 	if err := validateTxnEncoding(o.Value); err != nil {
 		return nil, err
 	}
-	return o.unmarshalTxnValue()
+	return o.unmarshalTxnValue(true)
 }
 
 // DecodeCommittedTxn is DecodeTxn for the log of a cell. It ignores unknown fields, as the release
-// did that could commit them.
-func (o *Operation) DecodeCommittedTxn() (*TxnRequest, *Error) {
+// did that could commit them. Those of leases are among them unless hasLeaseFields is set.
+func (o *Operation) DecodeCommittedTxn(hasLeaseFields bool) (*TxnRequest, *Error) {
 	if err := checkTxnEncoding(o.Value); err != nil {
 		return nil, err
 	}
-	return o.unmarshalTxnValue()
+	return o.unmarshalTxnValue(hasLeaseFields)
 }
 
-func (o *Operation) unmarshalTxnValue() (*TxnRequest, *Error) {
+func (o *Operation) unmarshalTxnValue(hasLeaseFields bool) (*TxnRequest, *Error) {
 	request := new(TxnRequest)
 	if err := request.UnmarshalVTUnsafe(o.Value); err != nil {
 		return nil, newInvalid("value is not an encoded TxnRequest: %v", err)
+	}
+	if !hasLeaseFields {
+		request.RemoveLeaseFields()
 	}
 	accesses, err := request.validateAccesses()
 	switch {
@@ -162,7 +171,11 @@ func (o *Operation) unmarshalTxnValue() (*TxnRequest, *Error) {
 }
 
 func (o *Operation) validateTxn() *Error {
-	if _, err := o.DecodeTxn(); err != nil {
+	request, err := o.DecodeTxn()
+	if err != nil {
+		return err
+	}
+	if err := request.validateNewTxn(); err != nil {
 		return err
 	}
 	if o.IfRevision != nil || o.Min != nil || o.Max != nil {

@@ -86,6 +86,7 @@ type TxnCondition struct {
 	//	*TxnCondition_Revision
 	//	*TxnCondition_CreateRevision
 	//	*TxnCondition_Version
+	//	*TxnCondition_Lease
 	Target        isTxnCondition_Target `protobuf_oneof:"target"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -185,6 +186,15 @@ func (x *TxnCondition) GetVersion() int64 {
 	return 0
 }
 
+func (x *TxnCondition) GetLease() int64 {
+	if x != nil {
+		if x, ok := x.Target.(*TxnCondition_Lease); ok {
+			return x.Lease
+		}
+	}
+	return 0
+}
+
 type isTxnCondition_Target interface {
 	isTxnCondition_Target()
 }
@@ -205,6 +215,10 @@ type TxnCondition_Version struct {
 	Version int64 `protobuf:"varint,7,opt,name=version,proto3,oneof"`
 }
 
+type TxnCondition_Lease struct {
+	Lease int64 `protobuf:"varint,8,opt,name=lease,proto3,oneof"`
+}
+
 func (*TxnCondition_Value) isTxnCondition_Target() {}
 
 func (*TxnCondition_Revision) isTxnCondition_Target() {}
@@ -212,6 +226,8 @@ func (*TxnCondition_Revision) isTxnCondition_Target() {}
 func (*TxnCondition_CreateRevision) isTxnCondition_Target() {}
 
 func (*TxnCondition_Version) isTxnCondition_Target() {}
+
+func (*TxnCondition_Lease) isTxnCondition_Target() {}
 
 // TxnRead returns the rows in key order, including earlier writes of the
 // transaction.
@@ -300,9 +316,20 @@ type TxnPut struct {
 	// Writes the current value again, and implies must_exist.
 	KeepValue bool `protobuf:"varint,4,opt,name=keep_value,json=keepValue,proto3" json:"keep_value,omitempty"`
 	// Makes the transaction fail with ERROR_CODE_NOT_FOUND if the key is absent.
-	MustExist     bool `protobuf:"varint,5,opt,name=must_exist,json=mustExist,proto3" json:"must_exist,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	MustExist bool `protobuf:"varint,5,opt,name=must_exist,json=mustExist,proto3" json:"must_exist,omitempty"`
+	// Deletes the key this long after the write; at most 10 years.
+	TtlMs uint64 `protobuf:"varint,6,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	// Deletes the key when this lease ends. It needs Store.Txn, and makes the
+	// transaction fail with ERROR_CODE_NOT_FOUND if the lease has ended.
+	Lease int64 `protobuf:"varint,7,opt,name=lease,proto3" json:"lease,omitempty"`
+	// Keeps the current deadline or lease of the key.
+	KeepExpiry bool `protobuf:"varint,8,opt,name=keep_expiry,json=keepExpiry,proto3" json:"keep_expiry,omitempty"`
+	// Deletes the key at this cluster time.
+	ExpiresAt int64 `protobuf:"varint,9,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
+	// As in Row. after_revision must be at least this.
+	SourceRevision int64 `protobuf:"varint,10,opt,name=source_revision,json=sourceRevision,proto3" json:"source_revision,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *TxnPut) Reset() {
@@ -370,6 +397,96 @@ func (x *TxnPut) GetMustExist() bool {
 	return false
 }
 
+func (x *TxnPut) GetTtlMs() uint64 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
+func (x *TxnPut) GetLease() int64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+func (x *TxnPut) GetKeepExpiry() bool {
+	if x != nil {
+		return x.KeepExpiry
+	}
+	return false
+}
+
+func (x *TxnPut) GetExpiresAt() int64 {
+	if x != nil {
+		return x.ExpiresAt
+	}
+	return 0
+}
+
+func (x *TxnPut) GetSourceRevision() int64 {
+	if x != nil {
+		return x.SourceRevision
+	}
+	return 0
+}
+
+// LeaseCheck is the answer of the cell of a lease, once that has recorded the keys
+// of a transaction.
+type LeaseCheck struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Lease int64                  `protobuf:"varint,1,opt,name=lease,proto3" json:"lease,omitempty"`
+	// A revision of that cell at which the lease was live, or 0 if it had ended.
+	LiveRevision  int64 `protobuf:"varint,2,opt,name=live_revision,json=liveRevision,proto3" json:"live_revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaseCheck) Reset() {
+	*x = LeaseCheck{}
+	mi := &file_cutline_v1_txn_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaseCheck) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaseCheck) ProtoMessage() {}
+
+func (x *LeaseCheck) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_txn_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaseCheck.ProtoReflect.Descriptor instead.
+func (*LeaseCheck) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_txn_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *LeaseCheck) GetLease() int64 {
+	if x != nil {
+		return x.Lease
+	}
+	return 0
+}
+
+func (x *LeaseCheck) GetLiveRevision() int64 {
+	if x != nil {
+		return x.LiveRevision
+	}
+	return 0
+}
+
 // TxnDelete deletes the keys that exist, which may be none.
 type TxnDelete struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -382,7 +499,7 @@ type TxnDelete struct {
 
 func (x *TxnDelete) Reset() {
 	*x = TxnDelete{}
-	mi := &file_cutline_v1_txn_proto_msgTypes[3]
+	mi := &file_cutline_v1_txn_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -394,7 +511,7 @@ func (x *TxnDelete) String() string {
 func (*TxnDelete) ProtoMessage() {}
 
 func (x *TxnDelete) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_txn_proto_msgTypes[3]
+	mi := &file_cutline_v1_txn_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -407,7 +524,7 @@ func (x *TxnDelete) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnDelete.ProtoReflect.Descriptor instead.
 func (*TxnDelete) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_txn_proto_rawDescGZIP(), []int{3}
+	return file_cutline_v1_txn_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *TxnDelete) GetKey() []byte {
@@ -444,7 +561,7 @@ type TxnIncrement struct {
 
 func (x *TxnIncrement) Reset() {
 	*x = TxnIncrement{}
-	mi := &file_cutline_v1_txn_proto_msgTypes[4]
+	mi := &file_cutline_v1_txn_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +573,7 @@ func (x *TxnIncrement) String() string {
 func (*TxnIncrement) ProtoMessage() {}
 
 func (x *TxnIncrement) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_txn_proto_msgTypes[4]
+	mi := &file_cutline_v1_txn_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +586,7 @@ func (x *TxnIncrement) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TxnIncrement.ProtoReflect.Descriptor instead.
 func (*TxnIncrement) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_txn_proto_rawDescGZIP(), []int{4}
+	return file_cutline_v1_txn_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *TxnIncrement) GetKey() []byte {
@@ -505,7 +622,7 @@ var File_cutline_v1_txn_proto protoreflect.FileDescriptor
 const file_cutline_v1_txn_proto_rawDesc = "" +
 	"\n" +
 	"\x14cutline/v1/txn.proto\x12\n" +
-	"cutline.v1\"\xf1\x01\n" +
+	"cutline.v1\"\x89\x02\n" +
 	"\fTxnCondition\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x126\n" +
@@ -515,7 +632,8 @@ const file_cutline_v1_txn_proto_rawDesc = "" +
 	"\x05value\x18\x04 \x01(\fH\x00R\x05value\x12\x1c\n" +
 	"\brevision\x18\x05 \x01(\x03H\x00R\brevision\x12)\n" +
 	"\x0fcreate_revision\x18\x06 \x01(\x03H\x00R\x0ecreateRevision\x12\x1a\n" +
-	"\aversion\x18\a \x01(\x03H\x00R\aversionB\b\n" +
+	"\aversion\x18\a \x01(\x03H\x00R\aversion\x12\x16\n" +
+	"\x05lease\x18\b \x01(\x03H\x00R\x05leaseB\b\n" +
 	"\x06target\"\x7f\n" +
 	"\aTxnRead\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
@@ -523,7 +641,7 @@ const file_cutline_v1_txn_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1b\n" +
 	"\tkeys_only\x18\x04 \x01(\bR\bkeysOnly\x12\x1d\n" +
 	"\n" +
-	"count_only\x18\x05 \x01(\bR\tcountOnly\"\x97\x01\n" +
+	"count_only\x18\x05 \x01(\bR\tcountOnly\"\xad\x02\n" +
 	"\x06TxnPut\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12'\n" +
@@ -531,7 +649,19 @@ const file_cutline_v1_txn_proto_rawDesc = "" +
 	"\n" +
 	"keep_value\x18\x04 \x01(\bR\tkeepValue\x12\x1d\n" +
 	"\n" +
-	"must_exist\x18\x05 \x01(\bR\tmustExist\"X\n" +
+	"must_exist\x18\x05 \x01(\bR\tmustExist\x12\x15\n" +
+	"\x06ttl_ms\x18\x06 \x01(\x04R\x05ttlMs\x12\x14\n" +
+	"\x05lease\x18\a \x01(\x03R\x05lease\x12\x1f\n" +
+	"\vkeep_expiry\x18\b \x01(\bR\n" +
+	"keepExpiry\x12\x1d\n" +
+	"\n" +
+	"expires_at\x18\t \x01(\x03R\texpiresAt\x12'\n" +
+	"\x0fsource_revision\x18\n" +
+	" \x01(\x03R\x0esourceRevision\"G\n" +
+	"\n" +
+	"LeaseCheck\x12\x14\n" +
+	"\x05lease\x18\x01 \x01(\x03R\x05lease\x12#\n" +
+	"\rlive_revision\x18\x02 \x01(\x03R\fliveRevision\"X\n" +
 	"\tTxnDelete\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12'\n" +
@@ -563,14 +693,15 @@ func file_cutline_v1_txn_proto_rawDescGZIP() []byte {
 }
 
 var file_cutline_v1_txn_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cutline_v1_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_cutline_v1_txn_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_cutline_v1_txn_proto_goTypes = []any{
 	(Comparison)(0),      // 0: cutline.v1.Comparison
 	(*TxnCondition)(nil), // 1: cutline.v1.TxnCondition
 	(*TxnRead)(nil),      // 2: cutline.v1.TxnRead
 	(*TxnPut)(nil),       // 3: cutline.v1.TxnPut
-	(*TxnDelete)(nil),    // 4: cutline.v1.TxnDelete
-	(*TxnIncrement)(nil), // 5: cutline.v1.TxnIncrement
+	(*LeaseCheck)(nil),   // 4: cutline.v1.LeaseCheck
+	(*TxnDelete)(nil),    // 5: cutline.v1.TxnDelete
+	(*TxnIncrement)(nil), // 6: cutline.v1.TxnIncrement
 }
 var file_cutline_v1_txn_proto_depIdxs = []int32{
 	0, // 0: cutline.v1.TxnCondition.comparison:type_name -> cutline.v1.Comparison
@@ -591,15 +722,16 @@ func file_cutline_v1_txn_proto_init() {
 		(*TxnCondition_Revision)(nil),
 		(*TxnCondition_CreateRevision)(nil),
 		(*TxnCondition_Version)(nil),
+		(*TxnCondition_Lease)(nil),
 	}
-	file_cutline_v1_txn_proto_msgTypes[4].OneofWrappers = []any{}
+	file_cutline_v1_txn_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutline_v1_txn_proto_rawDesc), len(file_cutline_v1_txn_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -26,6 +26,7 @@ const (
 	putMessage
 	deleteMessage
 	incrementMessage
+	leaseCheckMessage
 	rowBatchMessage
 	rowMessage
 	restoredBatchMessage
@@ -49,11 +50,13 @@ var logSchema = [...]struct {
 	requestMessage: {"TxnRequest", [tagLimit]fieldKind{
 		conditionsTag: conditionMessage, successTag: operationMessage, failureTag: operationMessage,
 		// Options make a transaction invalid, whatever they hold.
-		4<<3 | bytesField: scalarField,
+		4<<3 | bytesField:  scalarField,
+		5<<3 | varintField: scalarField, 6<<3 | bytesField: leaseCheckMessage,
 	}},
 	conditionMessage: {"TxnCondition", [tagLimit]fieldKind{
 		keyTag: scalarField, endTag: scalarField, 3<<3 | varintField: comparisonField, 4<<3 | bytesField: scalarField,
 		5<<3 | varintField: scalarField, 6<<3 | varintField: scalarField, 7<<3 | varintField: scalarField,
+		8<<3 | varintField: scalarField,
 	}},
 	operationMessage: {"TxnOperation", [tagLimit]fieldKind{
 		1<<3 | bytesField: readMessage, 2<<3 | bytesField: putMessage, 3<<3 | bytesField: deleteMessage,
@@ -66,6 +69,11 @@ var logSchema = [...]struct {
 	putMessage: {"TxnPut", [tagLimit]fieldKind{
 		keyTag: scalarField, endTag: scalarField,
 		3<<3 | varintField: scalarField, 4<<3 | varintField: scalarField, 5<<3 | varintField: scalarField,
+		6<<3 | varintField: scalarField, 7<<3 | varintField: scalarField, 8<<3 | varintField: scalarField,
+		9<<3 | varintField: scalarField, 10<<3 | varintField: scalarField,
+	}},
+	leaseCheckMessage: {"LeaseCheck", [tagLimit]fieldKind{
+		1<<3 | varintField: scalarField, 2<<3 | varintField: scalarField,
 	}},
 	deleteMessage: {"TxnDelete", [tagLimit]fieldKind{
 		keyTag: scalarField, endTag: scalarField, 3<<3 | varintField: scalarField,

@@ -169,6 +169,10 @@ func decodeRow(row *Row, message []byte) error {
 			row.SourceRevision = int64(reader.integer)
 		case principalTag:
 			row.Principal = uint32(reader.integer)
+		case 9<<3 | varintField:
+			row.ExpiresAt = int64(reader.integer)
+		case 10<<3 | varintField:
+			row.Lease = int64(reader.integer)
 		}
 	}
 	return reader.err
@@ -357,5 +361,6 @@ func (r *Row) Clone() *Row {
 	return &Row{
 		Key: bytes.Clone(r.Key), Value: bytes.Clone(r.Value), Revision: r.Revision, CreateRevision: r.CreateRevision,
 		Version: r.Version, SourceRevision: r.SourceRevision, Principal: r.Principal,
+		ExpiresAt: r.ExpiresAt, Lease: r.Lease,
 	}
 }

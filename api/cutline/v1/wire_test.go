@@ -10,6 +10,7 @@ var (
 	fullRow = &Row{
 		Key: []byte("k"), Value: make([]byte, 200), Revision: 1 << 50, CreateRevision: 2, Version: 3,
 		SourceRevision: 4, Principal: 5,
+		ExpiresAt: 6, Lease: -7,
 	}
 	fullOperation = &Operation{
 		Id: 1, Type: OperationType_OPERATION_TYPE_PUT, Key: []byte("k"), Value: make([]byte, 200), IfRevision: new(int64(0)), AfterRevision: 2,

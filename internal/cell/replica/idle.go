@@ -49,7 +49,7 @@ func (r *replica) GetIdleDeadline(now time.Duration) (deadline time.Duration) {
 	if now >= r.idle.idleAt && r.writes.getOldestWaiter() == nil && len(r.changeReads) == 0 && split.requestedKey == nil && split.prepared == nil && !split.isPurging {
 		deadline = min(r.maintenance.dueAt, r.flush.dueAt)
 		if r.group.IsLeader() {
-			deadline = min(deadline, r.writes.advanceAt)
+			deadline = min(deadline, r.writes.advanceAt, r.getExpiryDeadline(now))
 		}
 	}
 	r.idle.maySleep = deadline > now

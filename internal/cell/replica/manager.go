@@ -61,6 +61,7 @@ type Config struct {
 	LoopCount int
 	// OnSplits receives, on the loop of a replica, the splits of its cell that it has applied or loaded.
 	OnSplits func([]directory.Split)
+	Expiry   ExpiryConfig
 }
 
 // Manager holds all cell replicas of a node.
@@ -77,6 +78,8 @@ type Manager struct {
 
 	featureLevel atomic.Uint32
 	mirrorLags   latency.Histogram
+	// expiriesReservedUntil is an elapsed time.
+	expiriesReservedUntil atomic.Int64
 
 	// mutex serializes the writers of registry and retention.
 	mutex    sync.Mutex

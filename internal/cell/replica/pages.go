@@ -169,6 +169,9 @@ func readPage(view *history.View, request *PageRequest, pageBytes int) (*Page, e
 			return false
 		}
 		byteCount += cell.GetRowBytes(row)
+		if row.Expiry.IsLeaseRecord() {
+			return true
+		}
 		page.RowCount++
 		if request.DigestOnly {
 			page.Digest.AddRow(row.Key, row.Value, row.Revision)

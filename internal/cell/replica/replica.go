@@ -75,6 +75,7 @@ type replica struct {
 	split       splitState
 	load        loadState
 	idle        idleState
+	expiry      expiryState
 
 	keyGroupsProposal keyGroupsProposal
 }
@@ -230,6 +231,7 @@ func (r *replica) Tick() {
 	// The window does not apply here, so the writes of a cell that commits nothing are refused or time out.
 	r.proposeWrites()
 	r.proposeKeyGroups()
+	r.tickExpiry()
 	r.expireChangeReads(now)
 	r.startMaintenance(now)
 	r.tickSplit(now)

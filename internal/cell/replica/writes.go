@@ -70,6 +70,9 @@ func (r *replica) checkWrite(operation *cutlinev1.Operation) *cutlinev1.Error {
 	if !r.group.IsLeader() {
 		return r.convertGroupError(multiraft.ErrNotLeader)
 	}
+	if err := r.manager.CheckLeaseSupport(operation); err != nil {
+		return err
+	}
 	if err := r.checkWriteTimes(operation); err != nil {
 		return err
 	}

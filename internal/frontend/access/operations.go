@@ -20,6 +20,8 @@ func (r *Rights) CheckOperation(operation *cutlinev1.Operation) *cutlinev1.Error
 		return r.CheckKey(Write, operation.Key)
 	case cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS, cutlinev1.OperationType_OPERATION_TYPE_RESTORE_ROWS:
 		return r.checkRows(operation)
+	case cutlinev1.OperationType_OPERATION_TYPE_DELETE_RANGE:
+		return r.CheckRange(Write, keyspace.Range{Start: operation.Key, End: operation.End})
 	case cutlinev1.OperationType_OPERATION_TYPE_TXN, cutlinev1.OperationType_OPERATION_TYPE_READ_TXN:
 		return r.checkTxn(operation)
 	case cutlinev1.OperationType_OPERATION_TYPE_DESCRIBE_CELL:
@@ -52,6 +54,10 @@ func (r *Rights) checkTxn(operation *cutlinev1.Operation) *cutlinev1.Error {
 		return err
 	}
 	request, err := operation.DecodeTxn()
+	if len(request.GetLeaseChecks()) > 0 {
+		// They would let the caller attach keys to the lease of another principal.
+		return r.NewDenial("may not set lease_checks")
+	}
 	for _, used := range request.ListAccesses() {
 		level, keys := Read, keyspace.Range{Start: used.Key, End: used.End}
 		if used.IsWrite {
@@ -87,16 +93,16 @@ func (c *Caller) AdmitOperations(operations []*cutlinev1.Operation, refuse func(
 		}
 		if operation.Type.IsWrite() {
 			operation.Principal = rights.id
-			scopeRequestID(operation.RequestId, rights.id)
+			ScopeRequestID(operation.RequestId, rights.id)
 		}
 		admitted = append(admitted, operation)
 	}
 	return admitted
 }
 
-// scopeRequestID replaces a valid request ID by a hash of it and the principal. No caller can
+// ScopeRequestID replaces a valid request ID by a hash of it and the principal. No caller can
 // then read or preempt the stored result of another's write, even if it knows that ID.
-func scopeRequestID(requestID []byte, principal uint32) {
+func ScopeRequestID(requestID []byte, principal uint32) {
 	if len(requestID) == cutlinev1.RequestIDBytes {
 		var input [cutlinev1.RequestIDBytes + 4]byte
 		binary.LittleEndian.PutUint32(input[copy(input[:], requestID):], principal)

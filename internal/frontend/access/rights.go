@@ -140,6 +140,14 @@ func (r *Rights) CheckAnyGrant() *cutlinev1.Error {
 	return r.NewDenial("has no grant")
 }
 
+// CheckAnyWriteGrant returns an error unless the caller may write some key.
+func (r *Rights) CheckAnyWriteGrant() *cutlinev1.Error {
+	if r == nil || len(r.ranges[Write]) > 0 {
+		return nil
+	}
+	return r.NewDenial("has no write grant")
+}
+
 // CheckNode returns an error unless the caller is the node with name.
 func (r *Rights) CheckNode(name string) *cutlinev1.Error {
 	if r == nil || r.identity == (certificates.Identity{Role: certificates.RoleNode, Name: name}) {

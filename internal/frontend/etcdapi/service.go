@@ -66,14 +66,18 @@ type Backend interface {
 	OpenWatchSession(ctx context.Context) (*feed.Session, <-chan struct{}, error)
 }
 
-// Service implements the supported methods of KV, Watch, Cluster and Maintenance.
+// Service implements the supported methods of KV, Watch, Lease, Cluster and Maintenance.
 type Service struct {
 	pb.UnimplementedKVServer
 	pb.UnimplementedWatchServer
+	pb.UnimplementedLeaseServer
 	pb.UnimplementedClusterServer
 	pb.UnimplementedMaintenanceServer
 
 	backend Backend
+	leases  cutlinev1.LeasesServer
+	// stopping is closed when the node stops.
+	stopping <-chan struct{}
 	// identity holds the constant fields of a header, once the node has started.
 	identity atomic.Pointer[pb.ResponseHeader]
 	// highestRevision is the highest revision that all clocks are known to have passed. It keeps the
@@ -91,8 +95,13 @@ func newService(backend Backend) *Service {
 }
 
 // Register adds the services to server. gRPC answers all other methods with UNIMPLEMENTED.
-func Register(server grpc.ServiceRegistrar, backend Backend) *Service {
+func Register(
+	server grpc.ServiceRegistrar, backend Backend, leases cutlinev1.LeasesServer, stopping <-chan struct{},
+) *Service {
 	service := newService(backend)
+	service.leases = leases
+	service.stopping = stopping
+	pb.RegisterLeaseServer(server, service)
 	pb.RegisterKVServer(server, service)
 	pb.RegisterWatchServer(server, service)
 	server.RegisterService(selectMethods(pb.Cluster_ServiceDesc, "MemberList"), service)
@@ -141,6 +150,9 @@ var etcdErrors = map[cutlinev1.ErrorCode]error{
 
 // convertError returns the error of etcd that corresponds to err, or else err.
 func convertError(err error) error {
+	if cutlinev1.FindError(err).IsLeaseNotFound() {
+		return rpctypes.ErrGRPCLeaseNotFound
+	}
 	if converted := etcdErrors[cutlinev1.FindError(err).GetCode()]; converted != nil {
 		return converted
 	}
@@ -178,7 +190,10 @@ func validateKeys(key, rangeEnd []byte) error {
 
 // convertRow returns a KeyValue that references key and the value of row.
 func convertRow(key []byte, row *cutlinev1.Row) *mvccpb.KeyValue {
-	return &mvccpb.KeyValue{Key: key, Value: row.Value, CreateRevision: row.CreateRevision, ModRevision: row.Revision, Version: int64(row.Version)}
+	return &mvccpb.KeyValue{
+		Key: key, Value: row.Value, CreateRevision: row.CreateRevision, ModRevision: row.Revision,
+		Version: int64(row.Version), Lease: row.Lease,
+	}
 }
 
 func convertRows(rows []*cutlinev1.Row) []*mvccpb.KeyValue {

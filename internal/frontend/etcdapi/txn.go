@@ -16,7 +16,7 @@ import (
 
 // Put needs a transaction only for its options.
 func (s *Service) Put(ctx context.Context, request *pb.PutRequest) (*pb.PutResponse, error) {
-	if request.PrevKv || request.IgnoreValue || request.IgnoreLease {
+	if request.PrevKv || request.IgnoreValue || request.IgnoreLease || request.Lease != 0 {
 		response, err := s.executeAlone(ctx, &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: request}})
 		return response.GetResponsePut(), err
 	}
@@ -47,8 +47,15 @@ func (s *Service) executeAlone(ctx context.Context, operation *pb.RequestOp) (*p
 	return response.Responses[0], nil
 }
 
-// Txn executes request as a transaction of one key group.
+// Txn executes request as a transaction of one key group, unless it joins the queue of a lock.
 func (s *Service) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
+	if join := parseQueueJoin(request); join != nil {
+		return s.joinQueue(ctx, join)
+	}
+	return s.executeTxn(ctx, request)
+}
+
+func (s *Service) executeTxn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
 	var converter txnConverter
 	converted := converter.convertRequest(request, nil)
 	switch {
@@ -106,8 +113,6 @@ func validatePut(request *pb.PutRequest) error {
 		return rpctypes.ErrGRPCValueProvided
 	case request.IgnoreLease && request.Lease != 0:
 		return rpctypes.ErrGRPCLeaseProvided
-	case request.Lease != 0:
-		return rpctypes.ErrGRPCLeaseNotFound
 	case len(request.Value) > cutlinev1.MaxValueBytes:
 		return rpctypes.ErrGRPCRequestTooLarge
 	}
@@ -162,11 +167,7 @@ func (c *txnConverter) convertCompare(compare *pb.Compare) *cutlinev1.TxnConditi
 	case pb.Compare_VERSION:
 		condition.Target = &cutlinev1.TxnCondition_Version{Version: compare.GetVersion()}
 	case pb.Compare_LEASE:
-		// Every key has lease 0, so the condition is constant, like one on a version of -1.
-		condition.Target, condition.Comparison = &cutlinev1.TxnCondition_Version{Version: -1}, cutlinev1.Comparison_COMPARISON_EQUAL
-		if comparison.Accepts(cmp.Compare(0, compare.GetLease())) {
-			condition.Comparison = cutlinev1.Comparison_COMPARISON_NOT_EQUAL
-		}
+		condition.Target = &cutlinev1.TxnCondition_Lease{Lease: compare.GetLease()}
 	}
 	if !isKnown || condition.Target == nil {
 		c.err = cmp.Or(c.err, status.Errorf(codes.InvalidArgument, "compare has the unknown result %d or target %d", compare.Result, compare.Target))
@@ -187,7 +188,8 @@ func (c *txnConverter) convertBranch(branch []*pb.RequestOp, count *int) (conver
 			put := kind.RequestPut
 			c.addKeys(put.Key, nil, validatePut(put))
 			operation.Kind = &cutlinev1.TxnOperation_Put{Put: &cutlinev1.TxnPut{
-				Key: put.Key, Value: put.Value, ReturnPrevious: put.PrevKv, KeepValue: put.IgnoreValue, MustExist: put.IgnoreLease,
+				Key: put.Key, Value: put.Value, ReturnPrevious: put.PrevKv, KeepValue: put.IgnoreValue,
+				Lease: put.Lease, KeepExpiry: put.IgnoreLease, MustExist: put.IgnoreLease,
 			}}
 		case *pb.RequestOp_RequestDeleteRange:
 			deletion := kind.RequestDeleteRange

@@ -111,6 +111,7 @@ func convertChange(change *cutlinev1.Change, filters []pb.WatchCreateRequest_Fil
 		event.Kv.Value = change.Value
 		event.Kv.CreateRevision = change.CreateRevision
 		event.Kv.Version = int64(change.Version)
+		event.Kv.Lease = change.Lease
 	}
 	if slices.Contains(filters, filter) {
 		return nil

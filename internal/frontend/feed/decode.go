@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/model/record"
 	"github.com/muralto/cutline/internal/storage/history"
 )
@@ -28,6 +29,9 @@ func (h *Hub) decodeChanges(changes []*cutlinev1.Change, page *history.ChangePag
 		remainingCount /= 2
 	}
 	err := page.VisitVersions(withPrevious, func(version, previous *record.Record) {
+		if lease.IsKey(version.Key) {
+			return
+		}
 		if len(block) == 0 {
 			block = make([]cutlinev1.Change, min(remainingCount, maxBlockChanges))
 			remainingCount -= len(block)
@@ -36,6 +40,9 @@ func (h *Hub) decodeChanges(changes []*cutlinev1.Change, page *history.ChangePag
 		changes, block = append(changes, change), block[1:]
 		change.Key, change.Revision, change.Deleted = version.Key, version.Revision, version.Deleted
 		change.CreateRevision, change.Version, change.SourceRevision = version.CreateRevision, version.Version, version.SourceRevision
+		change.ExpiresAt = version.Expiry.ExpiresAt
+		change.Lease = version.Expiry.Lease
+		change.Expired = version.Expired
 		if !version.Deleted {
 			change.Value = version.Value
 		}
@@ -48,7 +55,7 @@ func (h *Hub) decodeChanges(changes []*cutlinev1.Change, page *history.ChangePag
 		if previous != nil {
 			change.Previous = &cutlinev1.Row{
 				Value: previous.Value, Revision: previous.Revision, CreateRevision: previous.CreateRevision, Version: previous.Version,
-				SourceRevision: previous.SourceRevision,
+				SourceRevision: previous.SourceRevision, ExpiresAt: previous.Expiry.ExpiresAt, Lease: previous.Expiry.Lease,
 			}
 		}
 	})

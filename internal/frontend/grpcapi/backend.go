@@ -8,6 +8,7 @@ import (
 	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/frontend/feed"
 	"github.com/muralto/cutline/internal/frontend/gateway"
+	"github.com/muralto/cutline/internal/frontend/leases"
 	"github.com/muralto/cutline/internal/frontend/stream"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/platform/executor"
@@ -63,6 +64,7 @@ type storeBackend struct {
 	cells       *gateway.Gateway
 	root        RootBackend
 	feeds       *feed.Hub
+	leases      *leases.Service
 	placement   PlacementBackend
 	access      AccessBackend
 	newFrontEnd func(owner executor.Executor) stream.FrontEnd

@@ -4,6 +4,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/frontend/feed"
 	"github.com/muralto/cutline/internal/frontend/gateway"
+	"github.com/muralto/cutline/internal/frontend/leases"
 	"github.com/muralto/cutline/internal/frontend/stream"
 	"github.com/muralto/cutline/internal/platform/executor"
 )
@@ -13,6 +14,7 @@ type StoreBackend struct {
 	Gateway   *gateway.Gateway
 	Root      RootBackend
 	Feeds     *feed.Hub
+	Leases    *leases.Service
 	Placement PlacementBackend
 	Access    AccessBackend
 }
@@ -24,6 +26,7 @@ func (s *Server) SetStore(backend StoreBackend) {
 		cells:           backend.Gateway,
 		root:            backend.Root,
 		feeds:           backend.Feeds,
+		leases:          backend.Leases,
 		placement:       backend.Placement,
 		access:          backend.Access,
 		listBoundaries:  backend.Gateway.ListBoundaries,

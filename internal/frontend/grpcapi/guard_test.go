@@ -124,6 +124,9 @@ var foreignRequests = map[string]proto.Message{
 var anyGrantMethods = []string{
 	"WatchCuts", "ListPins", "ListPinSchedules", "ListBoundaries", "ListRules", "ListAccess", "ServerReflectionInfo", "Feed/Watch",
 	"KV/Compact", "Watch/Watch", "MemberList", "Maintenance/Status", "Maintenance/Alarm", "GetSettings",
+	// The cell of a lease checks its owner; see TestLeasesApplyGrants.
+	"GrantLease", "RenewLeases", "RevokeLease", "GetLease", "ListLeases",
+	"LeaseGrant", "LeaseKeepAlive", "LeaseRevoke", "LeaseTimeToLive", "LeaseLeases",
 }
 
 // callMethod returns the first error of a call, which may be that of an operation.

@@ -23,6 +23,9 @@ func (s *storeService) Put(ctx context.Context, request *cutlinev1.PutRequest) (
 	if failure := cutlinev1.CheckKnownFields(request, request.Options); failure != nil {
 		return nil, failure
 	}
+	if request.TtlMs != 0 || request.Lease != 0 || request.FenceLease != 0 {
+		return s.putWithTxn(ctx, request)
+	}
 	result, err := s.executeOperation(ctx, request.Options, &cutlinev1.Operation{
 		Type: cutlinev1.OperationType_OPERATION_TYPE_PUT, Key: request.Key, Value: request.Value, IfRevision: request.IfRevision})
 	if err != nil {
@@ -84,7 +87,7 @@ func (s *storeService) executeOperation(ctx context.Context, options *cutlinev1.
 		await = awaitChange
 	}
 	result, err := await(ctx, s.server, func(backend *storeBackend, done func(*cutlinev1.Result, error)) {
-		backend.keys.Execute([]*cutlinev1.Operation{operation}, func(result *cutlinev1.Result) { done(result.Clone(), nil) })
+		s.startOperation(ctx, backend, operation, func(result *cutlinev1.Result) { done(result, nil) })
 	})
 	if err == nil && result.Error != nil {
 		return nil, result.Error

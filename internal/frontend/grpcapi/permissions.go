@@ -43,6 +43,18 @@ var permissions = map[string]permission{
 	cutlinev1.Store_ListPinSchedules_FullMethodName:  anyGrant.addFilter(filterResponse(hidePinSchedules)),
 	cutlinev1.Store_DeletePinSchedule_FullMethodName: require(checkDeletePinSchedule),
 
+	// The cell of a lease checks its owner.
+	cutlinev1.Leases_GrantLease_FullMethodName:  anyWriteGrant,
+	cutlinev1.Leases_RenewLeases_FullMethodName: anyWriteGrant,
+	cutlinev1.Leases_RevokeLease_FullMethodName: anyWriteGrant,
+	cutlinev1.Leases_GetLease_FullMethodName:    anyGrant,
+	cutlinev1.Leases_ListLeases_FullMethodName:  anyGrant,
+	etcdpb.Lease_LeaseGrant_FullMethodName:      anyWriteGrant,
+	etcdpb.Lease_LeaseKeepAlive_FullMethodName:  anyWriteGrant,
+	etcdpb.Lease_LeaseRevoke_FullMethodName:     anyWriteGrant,
+	etcdpb.Lease_LeaseTimeToLive_FullMethodName: anyGrant,
+	etcdpb.Lease_LeaseLeases_FullMethodName:     anyGrant,
+
 	cutlinev1.Feed_Changes_FullMethodName: requireRange(access.Read, (*cutlinev1.ChangesRequest).GetRange),
 	cutlinev1.Feed_History_FullMethodName: requireKey(access.Read, (*cutlinev1.HistoryRequest).GetKey),
 	// The handler checks the range of each watch, at its start and before each update.
@@ -117,6 +129,8 @@ var (
 	// awaitRead or awaitChange, which checks each of them.
 	perOperation = permission{check: allowCertificate, countsOperations: true}
 	anyGrant     = permission{check: func(call *checkedCall, _ any) *cutlinev1.Error { return call.CheckAnyGrant() }}
+
+	anyWriteGrant = permission{check: func(call *checkedCall, _ any) *cutlinev1.Error { return call.CheckAnyWriteGrant() }}
 )
 
 func allowCertificate(*checkedCall, any) *cutlinev1.Error { return nil }

@@ -88,7 +88,8 @@ func NewGuardedServer(cluster ClusterBackend, coreCount int, guard *access.Guard
 	cutlinev1.RegisterBulkServer(s.grpcServer, &bulkService{server: s})
 	cutlinev1.RegisterAccessServer(s.grpcServer, &accessService{server: s})
 	cutlinev1.RegisterFeedServer(s.grpcServer, &feedService{server: s})
-	etcdapi.Register(s.grpcServer, &etcdBackend{storeService{server: s}})
+	cutlinev1.RegisterLeasesServer(s.grpcServer, &leaseService{server: s})
+	etcdapi.Register(s.grpcServer, &etcdBackend{storeService{server: s}}, &leaseService{server: s}, s.stopping.Done())
 	healthv1.RegisterHealthServer(s.grpcServer, s.health)
 	registerReflection(s.grpcServer)
 	return s

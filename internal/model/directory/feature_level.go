@@ -27,9 +27,11 @@ const (
 	FeatureLevelCompressedEntries
 	// FeatureLevelRecovery adds mirrors, epochs and lost intervals, and the command that restores rows.
 	FeatureLevelRecovery
+	// FeatureLevelLeases adds TTLs, leases and range deletes: their commands, fields and cell state.
+	FeatureLevelLeases
 
 	// SupportedFeatureLevel is the level of this release.
-	SupportedFeatureLevel = FeatureLevelRecovery
+	SupportedFeatureLevel = FeatureLevelLeases
 )
 
 // FindCommonFeatureLevel returns the highest level that every node has advertised, and at least

@@ -30,6 +30,10 @@ type Record struct {
 	Principal uint32
 	// Deleted marks a tombstone.
 	Deleted bool
+	// Expired marks the tombstone of a key whose TTL or lease has expired.
+	Expired bool
+	// Expiry is zero in a tombstone.
+	Expiry Expiry
 }
 
 const (
@@ -37,15 +41,18 @@ const (
 	// flagSourceRevision announces a varint before the value: the distance from the
 	// source revision.
 	flagSourceRevision
+	// flagExpiry announces an Expiry directly before the value.
+	flagExpiry
+	flagExpired
 
-	knownFlags = flagDeleted | flagSourceRevision
+	knownFlags = flagDeleted | flagSourceRevision | flagExpiry | flagExpired
 )
 
 const (
 	// FixedHeaderBytes is the size of the flags and the revision.
 	FixedHeaderBytes = 9
 	// MaxHeaderBytes bounds the bytes that AppendBody adds to the value.
-	MaxHeaderBytes = FixedHeaderBytes + 3*binary.MaxVarintLen64 + binary.MaxVarintLen32
+	MaxHeaderBytes = FixedHeaderBytes + 3*binary.MaxVarintLen64 + binary.MaxVarintLen32 + ExpiryBytes
 )
 
 // AppendBody appends the encoding of every field but Key to buffer.
@@ -57,12 +64,21 @@ func (r *Record) AppendBody(buffer []byte) []byte {
 	if r.SourceRevision != 0 {
 		flags |= flagSourceRevision
 	}
+	if r.Expiry.IsSet() {
+		flags |= flagExpiry
+	}
+	if r.Expired {
+		flags |= flagExpired
+	}
 	buffer = binary.LittleEndian.AppendUint64(append(buffer, flags), uint64(r.Revision))
 	buffer = codec.AppendUint(buffer, uint64(r.Revision-r.CreateRevision))
 	buffer = codec.AppendUint(buffer, r.Version)
 	buffer = codec.AppendUint(buffer, uint64(r.Principal))
 	if r.SourceRevision != 0 {
 		buffer = codec.AppendUint(buffer, uint64(r.Revision-r.SourceRevision))
+	}
+	if flags&flagExpiry != 0 {
+		buffer = r.Expiry.AppendEncoding(buffer)
 	}
 	return append(buffer, r.Value...)
 }
@@ -93,6 +109,13 @@ func (r *Record) DecodeBody(key, body []byte) error {
 	r.Principal, r.SourceRevision = uint32(principal), 0
 	if body[0]&flagSourceRevision != 0 {
 		r.SourceRevision = r.Revision - int64(reader.ReadUint())
+	}
+	r.Expired = body[0]&flagExpired != 0
+	r.Expiry = Expiry{}
+	if body[0]&flagExpiry != 0 {
+		if encoded := reader.ReadFixed(ExpiryBytes); encoded != nil {
+			r.Expiry = DecodeExpiry(encoded)
+		}
 	}
 	r.Value = reader.ReadRest()
 	return reader.Err()

@@ -58,6 +58,7 @@ type Cluster struct {
 	trust        atomic.Uint32
 	acceptedTime atomic.Int64
 	majority     atomic.Pointer[majorityTime]
+	recentSteps  atomic.Pointer[[]Step]
 	// isMajorityRequested is set by GetMajorityTime, and cleared by Adjust.
 	isMajorityRequested atomic.Bool
 
@@ -120,6 +121,9 @@ func (c *Cluster) Adjust(peers []Reading, regions RemoteRegions) {
 	adjusted = c.followWallClocks(adjusted, own, readings, regions)
 	adjusted = regions.catchUpTime(adjusted)
 	c.updateMajorityTime(adjusted, regions)
+	if own.Trust == TrustValid {
+		c.recordStep(Step{Start: own.ClusterTime, End: adjusted})
+	}
 	c.offset.Add(adjusted - own.ClusterTime)
 	c.trust.Store(uint32(TrustValid))
 }

@@ -18,8 +18,10 @@ const (
 	keyOffset            = 26
 )
 
-// sourceRevisionFlag is set in the value length if the source revision follows the value.
+// sourceRevisionFlag is set in the value length if the source revision follows the value, and
+// expiryFlag if a record.Expiry ends the slot.
 const (
+	expiryFlag          = 1 << 30
 	sourceRevisionFlag  = 1 << 31
 	sourceRevisionBytes = 8
 )
@@ -29,6 +31,9 @@ func getEncodedSize(row *record.Record) int {
 	if row.SourceRevision != 0 {
 		size += sourceRevisionBytes
 	}
+	if row.Expiry.IsSet() {
+		size += record.ExpiryBytes
+	}
 	return size
 }
 
@@ -36,7 +41,6 @@ func getVarintSize(value uint64) int { return (bits.Len64(value|1) + 6) / 7 }
 
 func encodeSlot(slot []byte, id recordID, row *record.Record) {
 	encodeID(slot, id)
-	binary.LittleEndian.PutUint32(slot[valueLengthOffset:], uint32(len(row.Value)))
 	binary.LittleEndian.PutUint64(slot[revisionOffset:], uint64(row.Revision))
 	binary.LittleEndian.PutUint64(slot[createRevisionOffset:], uint64(row.CreateRevision))
 	binary.LittleEndian.PutUint16(slot[keyLengthOffset:], uint16(len(row.Key)))
@@ -44,10 +48,17 @@ func encodeSlot(slot []byte, id recordID, row *record.Record) {
 	offset += binary.PutUvarint(slot[offset:], row.Version)
 	offset += binary.PutUvarint(slot[offset:], uint64(row.Principal))
 	offset += copy(slot[offset:], row.Value)
+	valueLength := uint32(len(row.Value))
 	if row.SourceRevision != 0 {
-		binary.LittleEndian.PutUint32(slot[valueLengthOffset:], uint32(len(row.Value))|sourceRevisionFlag)
+		valueLength |= sourceRevisionFlag
 		binary.LittleEndian.PutUint64(slot[offset:], uint64(row.SourceRevision))
+		offset += sourceRevisionBytes
 	}
+	if row.Expiry.IsSet() {
+		valueLength |= expiryFlag
+		row.Expiry.AppendEncoding(slot[offset : offset : offset+record.ExpiryBytes])
+	}
+	binary.LittleEndian.PutUint32(slot[valueLengthOffset:], valueLength)
 }
 
 func encodeID(slot []byte, id recordID) { binary.LittleEndian.PutUint32(slot[idOffset:], id) }
@@ -67,7 +78,7 @@ func decodeSlot(slot []byte, row *record.Record) {
 	principal, size := binary.Uvarint(slot[offset:])
 	offset += size
 	valueLength := binary.LittleEndian.Uint32(slot[valueLengthOffset:])
-	end := offset + int(valueLength&^sourceRevisionFlag)
+	end := offset + int(valueLength&^(sourceRevisionFlag|expiryFlag))
 	*row = record.Record{
 		Key:            key,
 		Value:          slot[offset:end:end],
@@ -78,5 +89,9 @@ func decodeSlot(slot []byte, row *record.Record) {
 	}
 	if valueLength&sourceRevisionFlag != 0 {
 		row.SourceRevision = int64(binary.LittleEndian.Uint64(slot[end:]))
+		end += sourceRevisionBytes
+	}
+	if valueLength&expiryFlag != 0 {
+		row.Expiry = record.DecodeExpiry(slot[end:])
 	}
 }

@@ -1,0 +1,204 @@
+package cutlinev1
+
+import (
+	"bytes"
+	"fmt"
+	"iter"
+	"strings"
+	"time"
+)
+
+// Limits of TTLs and leases.
+const (
+	MinLeaseTTL = time.Second
+	MaxTTL      = 10 * 365 * 24 * time.Hour
+	// MaxLeaseKeyBytes bounds the keys that GetLease returns.
+	MaxLeaseKeyBytes = 3 << 20
+)
+
+// LeaseKeyPrefix starts the keys under which cells store leases. Reads omit them, and puts are refused.
+const LeaseKeyPrefix = "~cutline/leases/"
+
+// Nodes build the Leases service from operations of these types, which are no part of the API. The
+// value of each holds lease.Arguments. Logs store these numbers.
+const (
+	// The key of these is that of a lease.
+	OperationGrantLease OperationType = 32 + iota
+	OperationRenewLease
+	OperationAttachToLease
+	OperationEndLease
+	OperationRemoveLease
+	// OperationReleaseKeys tells the cell that owns the key that a lease has ended.
+	OperationReleaseKeys
+	// OperationReadLeases and OperationReadLeaseKeys are reads.
+	OperationReadLeases
+	OperationReadLeaseKeys
+	// OperationExpire is invalid in a request, so only a leader can propose it.
+	OperationExpire
+)
+
+// HasLeaseArguments reports whether t is one of the types above.
+func (t OperationType) HasLeaseArguments() bool {
+	return t >= OperationGrantLease && t <= OperationExpire
+}
+
+// FormatLeaseID returns the 16 hexadecimal digits of id.
+func FormatLeaseID(id int64) string { return fmt.Sprintf("%016x", uint64(id)) }
+
+const leaseNotFoundMessage = "the lease does not exist, or has ended"
+
+// NewLeaseNotFoundError returns an error for which IsLeaseNotFound holds.
+func NewLeaseNotFoundError(id int64) *Error {
+	return Errorf(ErrorCode_ERROR_CODE_NOT_FOUND, "%s: %s", leaseNotFoundMessage, FormatLeaseID(id))
+}
+
+// IsLeaseNotFound distinguishes an absent lease from an absent key.
+func (e *Error) IsLeaseNotFound() bool {
+	return strings.HasPrefix(e.GetMessage(), leaseNotFoundMessage)
+}
+
+// ValidateTTL returns an error unless milliseconds is between minimum and MaxTTL.
+func ValidateTTL(milliseconds uint64, minimum time.Duration) *Error {
+	if milliseconds < uint64(minimum.Milliseconds()) || milliseconds > uint64(MaxTTL.Milliseconds()) {
+		return newInvalid("the TTL is %d ms; it must be %d to %d", milliseconds, minimum.Milliseconds(), MaxTTL.Milliseconds())
+	}
+	return nil
+}
+
+// checkUnreservedKey is no part of ValidateKey, because released logs may hold any key.
+func checkUnreservedKey(key []byte) *Error {
+	if bytes.HasPrefix(key, []byte(LeaseKeyPrefix)) {
+		return newInvalid("key %.100q has the prefix %q, which is reserved for leases", key, LeaseKeyPrefix)
+	}
+	return nil
+}
+
+// listOperations yields the operations of all branches, those of nested transactions included.
+func (t *TxnRequest) listOperations(yield func(*TxnOperation) bool) { t.visitOperations(yield) }
+
+func (t *TxnRequest) visitOperations(visit func(*TxnOperation) bool) (shouldContinue bool) {
+	for _, branch := range [...][]*TxnOperation{t.GetSuccess(), t.GetFailure()} {
+		for _, operation := range branch {
+			if !visit(operation) || !operation.GetTxn().visitOperations(visit) {
+				return false
+			}
+		}
+	}
+	return true
+}
+
+// ListPuts yields the puts of all branches, those of nested transactions included.
+func (t *TxnRequest) ListPuts() iter.Seq[*TxnPut] {
+	return func(yield func(*TxnPut) bool) {
+		t.visitOperations(func(operation *TxnOperation) bool {
+			return operation.GetPut() == nil || yield(operation.GetPut())
+		})
+	}
+}
+
+// validateNewTxn holds the checks that precede the log.
+func (t *TxnRequest) validateNewTxn() *Error {
+	for operation := range t.listOperations {
+		if nested := operation.GetTxn(); nested.GetFenceLease() != 0 || len(nested.GetLeaseChecks()) > 0 {
+			return newInvalid("a nested transaction must have neither fence_lease nor lease_checks")
+		}
+		if operation.GetPut() == nil && operation.GetIncrement() == nil {
+			continue
+		}
+		if err := checkUnreservedKey(operation.getAccess().Key); err != nil {
+			return err
+		}
+		if err := operation.GetPut().validateExpiry(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *TxnPut) validateExpiry() *Error {
+	optionCount := 0
+	for _, isSet := range [...]bool{p.GetTtlMs() != 0, p.GetExpiresAt() != 0, p.GetLease() != 0, p.GetKeepExpiry()} {
+		if isSet {
+			optionCount++
+		}
+	}
+	switch {
+	case optionCount > 1:
+		return newInvalid("the put of key %q has more than one of ttl_ms, expires_at, lease and keep_expiry", p.Key)
+	case p.GetExpiresAt() < 0 || p.GetSourceRevision() < 0:
+		return newInvalid("expires_at %d and source_revision %d must not be negative", p.ExpiresAt, p.SourceRevision)
+	}
+	return ValidateTTL(p.GetTtlMs(), 0)
+}
+
+// RemoveLeaseFields makes t what a release without leases decodes, and reports whether that differs.
+func (t *TxnRequest) RemoveLeaseFields() (hasChanged bool) {
+	previousBytes := t.SizeVT()
+	t.removeOwnLeaseFields()
+	for operation := range t.listOperations {
+		if nested := operation.GetTxn(); nested != nil {
+			nested.removeOwnLeaseFields()
+		}
+		if put := operation.GetPut(); put != nil {
+			put.TtlMs = 0
+			put.ExpiresAt = 0
+			put.Lease = 0
+			put.KeepExpiry = false
+			put.SourceRevision = 0
+		}
+	}
+	return t.SizeVT() != previousBytes
+}
+
+func (t *TxnRequest) removeOwnLeaseFields() {
+	t.FenceLease = 0
+	t.LeaseChecks = nil
+	for _, condition := range t.Conditions {
+		if _, isLease := condition.Target.(*TxnCondition_Lease); isLease {
+			condition.Target = nil
+		}
+	}
+}
+
+// NeedsLeaseSupport reports whether a release without leases cannot apply o, a valid write.
+func (o *Operation) NeedsLeaseSupport() bool {
+	if o.Type == OperationType_OPERATION_TYPE_TXN {
+		request, _ := o.DecodeTxn()
+		return request != nil && request.RemoveLeaseFields()
+	}
+	return o.Type == OperationType_OPERATION_TYPE_DELETE_RANGE || o.Type.HasLeaseArguments()
+}
+
+// BuildTxn returns the transaction that executes a put with a TTL, a lease or a fence.
+func (r *PutRequest) BuildTxn() *TxnRequest {
+	put := &TxnPut{Key: r.Key, Value: r.Value, TtlMs: r.TtlMs, Lease: r.Lease}
+	request := &TxnRequest{
+		Success:    []*TxnOperation{{Kind: &TxnOperation_Put{Put: put}}},
+		FenceLease: r.FenceLease,
+		Options:    r.Options,
+	}
+	if r.IfRevision != nil {
+		request.Conditions = []*TxnCondition{{Key: r.Key, Target: &TxnCondition_Revision{Revision: *r.IfRevision}}}
+	}
+	return request
+}
+
+// UsesLeases reports whether t has a fence or attaches a key to a lease.
+func (t *TxnRequest) UsesLeases() bool {
+	for put := range t.ListPuts() {
+		if put.Lease != 0 {
+			return true
+		}
+	}
+	return t.GetFenceLease() != 0
+}
+
+// NewRevisionMismatchError is the error of a write whose transaction from BuildTxn did not succeed at revision.
+func NewRevisionMismatchError(key []byte, ifRevision, revision int64) *Error {
+	failure := Errorf(ErrorCode_ERROR_CODE_CONDITION_FAILED, "key %q does not have the expected revision %d", key, ifRevision)
+	if ifRevision == 0 {
+		failure.Message = fmt.Sprintf("key %q exists; expected it to be absent", key)
+	}
+	failure.Revision = revision
+	return failure
+}

@@ -1,0 +1,106 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"iter"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+// abandonTimeout is short, because the lease of a failed acquisition also expires by itself.
+const abandonTimeout = 2 * time.Second
+
+// FencingToken identifies one acquisition of a lock.
+type FencingToken struct {
+	// Lease is what WithFence checks.
+	Lease LeaseID
+	// Revision is above that of every earlier holder. Another system can refuse the requests of former
+	// holders by keeping the highest that it has seen.
+	Revision int64
+}
+
+// Lock is a key that exists while its holder renews a lease. Close releases it. To break the lock of
+// another holder, revoke the lease in its row; deleting or overwriting the key would not fence that holder.
+//
+// An election is a lock whose value names the leader: see WatchHolder.
+type Lock struct {
+	*Session
+	Token FencingToken
+}
+
+// AcquireLock waits until key is absent, and creates it with value and a new lease with ttl. Waiters are
+// served in no particular order. ctx limits only this call, which also fails with ErrRefused or
+// ErrOutcomeUnknown if the cluster is unavailable for long. It is then safe to repeat.
+func (c *Client) AcquireLock(ctx context.Context, key string, value []byte, ttl time.Duration) (*Lock, error) {
+	for {
+		lock, err := c.TryAcquireLock(ctx, key, value, ttl)
+		if !errors.Is(err, ErrConditionFailed) {
+			return lock, err
+		}
+		for holder, err := range c.WatchHolder(ctx, key) {
+			if err != nil {
+				return nil, err
+			}
+			if holder == nil {
+				break
+			}
+		}
+	}
+}
+
+// TryAcquireLock is AcquireLock, but fails with ErrConditionFailed if key exists.
+func (c *Client) TryAcquireLock(ctx context.Context, key string, value []byte, ttl time.Duration) (*Lock, error) {
+	session, err := c.OpenSession(ctx, ttl)
+	if err == nil {
+		var revision int64
+		revision, err = c.Put(ctx, key, value, IfAbsent(), WithLease(session.Lease))
+		if err == nil {
+			return &Lock{Session: session, Token: FencingToken{Lease: session.Lease, Revision: revision}}, nil
+		}
+		// This also deletes the key if the put has taken effect after all.
+		closeContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), abandonTimeout)
+		defer cancel()
+		_ = session.Close(closeContext)
+	}
+	if cutlinev1.FindError(err).IsLeaseNotFound() {
+		return nil, ConvertError(newUnavailable("acquiring the lock %q took longer than its TTL of %v", key, ttl))
+	}
+	return nil, err
+}
+
+// WatchHolder yields the current row of the lock at key, and then each later one. It yields nil while
+// the lock has no holder. It ends as Watch does.
+func (c *Client) WatchHolder(ctx context.Context, key string) iter.Seq2[*Row, error] {
+	return func(yield func(*Row, error) bool) {
+		current, err := c.Txn(ctx, Txn{Then: []Op{OpGet(key)}})
+		if err != nil {
+			yield(nil, err)
+			return
+		}
+		var holder *Row
+		if rows := current.Results[0].Rows; len(rows) > 0 {
+			holder = &rows[0]
+		}
+		if !yield(holder, nil) {
+			return
+		}
+		keys := Range{Start: key, End: key + "\x00"}
+		for update, err := range c.Watch(ctx, keys, WatchOptions{FromRevision: &current.Revision}) {
+			if err != nil {
+				yield(nil, err)
+				return
+			}
+			for _, change := range update.Changes {
+				holder = &change.Row
+				if change.Deleted {
+					holder = nil
+				}
+				if !yield(holder, nil) {
+					return
+				}
+			}
+		}
+	}
+}

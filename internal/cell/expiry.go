@@ -1,0 +1,135 @@
+package cell
+
+import (
+	"bytes"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/lease"
+	"github.com/muralto/cutline/internal/model/record"
+)
+
+// deletionBatchSize keys are deleted in about 0.3 ms, for which the other cells of the event loop wait.
+const deletionBatchSize = 256
+
+// deletionBatch collects the keys that one command deletes.
+type deletionBatch struct {
+	// The batch grows beyond deletionBatchSize, up to the size of a transaction, to complete one of groups.
+	groups keyspace.KeyGroups
+	keys   [][]byte
+}
+
+// addKey copies key, or returns false if the batch is full.
+func (b *deletionBatch) addKey(key []byte) bool {
+	if len(b.keys) >= deletionBatchSize {
+		prefix := b.groups.FindGroupPrefix(key)
+		isInLastGroup := prefix != nil && bytes.HasPrefix(b.keys[len(b.keys)-1], prefix)
+		if !isInLastGroup || len(b.keys) == deletionBatchSize+cutlinev1.MaxTxnRows {
+			return false
+		}
+	}
+	b.keys = append(b.keys, bytes.Clone(key))
+	return true
+}
+
+// deleteKey deletes key, which must exist, at the current revision.
+func (c *Cell) deleteKey(key []byte, principal uint32, isExpired bool, observer Observer) {
+	var current record.Record
+	entry := c.table.Find(key, &current)
+	c.startVersion(key, &current, principal)
+	c.version.Deleted = true
+	c.version.Expired = isExpired
+	c.commitVersion(entry, &current, observer)
+}
+
+// deleteRange deletes the first keys from write.key to write.value.
+func (c *Cell) deleteRange(write *command, observer Observer) *cutlinev1.Result {
+	requested := keyspace.Range{Start: write.key, End: write.value}
+	result := &cutlinev1.Result{NextKey: c.findNextCellKey(requested)}
+	batch := deletionBatch{groups: c.keyGroups}
+	for row := range c.scanRows(requested.Intersect(c.keys)) {
+		if !batch.addKey(row.Key) {
+			result.NextKey = bytes.Clone(row.Key)
+			break
+		}
+	}
+	for _, key := range batch.keys {
+		c.deleteKey(key, write.principal, false, observer)
+	}
+	result.Counter = int64(len(batch.keys))
+	return result
+}
+
+// newDeadline returns the expiry of a record that is written now, and is due at the cluster time expiresAt.
+func (c *Cell) newDeadline(expiresAt int64) record.Expiry {
+	return record.Expiry{ExpiresAt: expiresAt, Basis: max(expiresAt-c.expiry.skippedTime, endedLeaseBasis+1)}
+}
+
+// HasExpiries reports whether the cell has ever used a TTL or a lease.
+func (c *Cell) HasExpiries() bool { return c.expiry.isUsed() }
+
+// GetSkippedUntil returns the cluster time through which the cell has excluded steps from its TTLs.
+func (c *Cell) GetSkippedUntil() int64 { return c.expiry.skippedUntil }
+
+// GetNextDeadline returns the cluster time at which the first record is due, if there is one.
+func (c *Cell) GetNextDeadline() (deadline int64, exists bool) {
+	for measuredDeadline := range c.scanIndex(deadlineSection, 0, nil) {
+		return measuredDeadline + c.expiry.skippedTime, true
+	}
+	return 0, false
+}
+
+// CountDueRecords estimates how many records an OperationExpire at clusterTime would end.
+func (c *Cell) CountDueRecords(clusterTime int64) (count int) {
+	for deadline := range c.scanIndex(deadlineSection, 0, nil) {
+		if !c.isDue(deadline, clusterTime) || count == deletionBatchSize {
+			break
+		}
+		count++
+	}
+	return count
+}
+
+// ExpiryDelay is how long a record stays after its deadline, in microseconds. The leader that set the
+// deadline and the one that reaches it are each within 100 ms of the median clock of their region.
+// Without the delay, their offset could shorten a TTL.
+const ExpiryDelay = 250_000
+
+// isDue compares with the time of the leader and not with the revision, which a client can raise.
+func (c *Cell) isDue(measuredDeadline, clusterTime int64) bool {
+	return measuredDeadline <= clusterTime-c.expiry.skippedTime-ExpiryDelay
+}
+
+// expireRecords deletes the first keys that are due, and ends the leases among them.
+func (c *Cell) expireRecords(arguments *lease.Arguments, observer Observer) {
+	if arguments.StepEnd != 0 {
+		// The leader may know further steps, so nothing expires yet.
+		c.expiry.skipTime(arguments.StepStart, arguments.StepEnd)
+		return
+	}
+	batch := deletionBatch{groups: c.keyGroups}
+	var foreignKeys [][]byte
+	for deadline, key := range c.scanIndex(deadlineSection, 0, nil) {
+		if !c.isDue(deadline, arguments.Time) {
+			break
+		}
+		if !c.keys.Contains(key) {
+			foreignKeys = append(foreignKeys, bytes.Clone(key))
+		} else if !batch.addKey(key) {
+			break
+		}
+	}
+	var current record.Record
+	for _, key := range foreignKeys {
+		c.table.Find(key, &current)
+		c.updateIndex(key, &current.Expiry, &record.Expiry{})
+	}
+	for _, key := range batch.keys {
+		if stored, isLease := c.findLease(key); isLease {
+			stored.IsExpired = true
+			c.endLease(&stored, observer)
+		} else {
+			c.deleteKey(key, 0, true, observer)
+		}
+	}
+}

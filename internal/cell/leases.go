@@ -1,0 +1,227 @@
+package cell
+
+import (
+	"bytes"
+	"iter"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/lease"
+	"github.com/muralto/cutline/internal/model/record"
+	"github.com/muralto/cutline/internal/storage/table"
+)
+
+// storedLease is a lease and its entry in the table. It is valid until the table changes.
+type storedLease struct {
+	lease.Lease
+	// key does not alias the table.
+	key   []byte
+	entry table.Entry
+	row   record.Record
+}
+
+// findLease reports whether key has the record of a live or an ended lease.
+func (c *Cell) findLease(key []byte) (stored storedLease, isFound bool) {
+	stored.key = key
+	stored.entry = c.table.Find(key, &stored.row)
+	if !stored.row.Expiry.IsLeaseRecord() {
+		return stored, false
+	}
+	stored.Lease = lease.Decode(stored.row.Value)
+	return stored, true
+}
+
+// storeLease writes the next version of stored.
+func (c *Cell) storeLease(stored *storedLease, expiry record.Expiry, observer Observer) {
+	c.leaseValue = stored.AppendEncoding(c.leaseValue[:0])
+	c.startVersion(stored.key, &stored.row, 0)
+	c.version.Value = c.leaseValue
+	c.version.Expiry = expiry
+	c.commitVersion(stored.entry, &stored.row, observer)
+}
+
+// restartTTL stores a live lease that is due after its whole TTL.
+func (c *Cell) restartTTL(id int64, stored *storedLease, observer Observer) {
+	expiry := c.newDeadline(c.revision + stored.TTL)
+	expiry.Lease = id
+	c.storeLease(stored, expiry, observer)
+}
+
+// endLease keeps a live lease as an ended one, or deletes it if no cell has to learn of its end.
+func (c *Cell) endLease(stored *storedLease, observer Observer) {
+	stored.EndRevision = c.revision
+	if len(stored.ListRanges()) == 0 {
+		c.deleteKey(stored.key, 0, stored.IsExpired, observer)
+		return
+	}
+	expiry := stored.row.Expiry
+	expiry.Basis = endedLeaseBasis
+	c.storeLease(stored, expiry, observer)
+}
+
+// applyLeaseCommand executes a command with lease.Arguments. Only a grant and a revocation store their
+// results, because repeating any other command is harmless. A renewal that is repeated until its
+// request's deadline is one that the holder is still waiting for.
+func (c *Cell) applyLeaseCommand(write *command, observer Observer) Outcome {
+	arguments, err := lease.DecodeArguments(write.value)
+	if err != nil {
+		return c.storeFailure(write, newInvalidError("the arguments of the lease operation are malformed"))
+	}
+	switch write.operationType {
+	case cutlinev1.OperationExpire:
+		c.expireRecords(&arguments, observer)
+	case cutlinev1.OperationGrantLease:
+		return c.grantLease(write, &arguments, observer)
+	case cutlinev1.OperationReleaseKeys:
+		if nextKey := c.releaseKeys(write, &arguments, observer); nextKey != nil {
+			return c.storeResult(write, &cutlinev1.Result{NextKey: nextKey})
+		}
+	case cutlinev1.OperationRemoveLease:
+		// A late duplicate must not remove a later lease with the same ID.
+		stored, _ := c.findLease(write.key)
+		if stored.EndRevision != 0 && stored.EndRevision == arguments.EndRevision {
+			c.deleteKey(write.key, 0, stored.IsExpired, observer)
+		}
+	default:
+		return c.changeLease(write, &arguments, observer)
+	}
+	return Outcome{revision: c.revision}
+}
+
+func (c *Cell) grantLease(write *command, arguments *lease.Arguments, observer Observer) Outcome {
+	isTTLValid := arguments.TTL > 0 && arguments.TTL <= cutlinev1.MaxTTL.Microseconds()
+	if !isTTLValid || arguments.ID == 0 || !bytes.Equal(write.key, lease.BuildKey(arguments.ID)) {
+		return c.storeFailure(write, newInvalidError("lease ID %d or TTL %d is invalid", arguments.ID, arguments.TTL))
+	}
+	stored, _ := c.findLease(write.key)
+	if stored.entry.Exists() {
+		return c.storeFailure(write, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,
+			"lease ID %s is in use", cutlinev1.FormatLeaseID(arguments.ID)))
+	}
+	stored.Lease = lease.Lease{Owner: write.principal, TTL: arguments.TTL}
+	c.expiry.markUsed(c.revision)
+	c.restartTTL(arguments.ID, &stored, observer)
+	outcome := Outcome{revision: c.revision}
+	c.results.addOutcome(&write.request, outcome)
+	return outcome
+}
+
+// changeLease executes the commands that need the owner of an existing lease.
+func (c *Cell) changeLease(write *command, arguments *lease.Arguments, observer Observer) Outcome {
+	stored, isFound := c.findLease(write.key)
+	if !isFound || stored.EndRevision != 0 && write.operationType != cutlinev1.OperationEndLease {
+		return Outcome{revision: c.revision, code: codeLeaseNotFound, detail: arguments.ID}
+	}
+	if stored.Owner != write.principal && !arguments.IsAdministrator {
+		return Outcome{revision: c.revision, code: codeForeignLease, detail: arguments.ID}
+	}
+	switch write.operationType {
+	case cutlinev1.OperationRenewLease:
+		c.restartTTL(stored.row.Expiry.Lease, &stored, observer)
+	case cutlinev1.OperationAttachToLease:
+		isFirstFence := arguments.IsFence && !stored.IsFence
+		stored.IsFence = stored.IsFence || arguments.IsFence
+		hasNewRange := stored.AddKey(arguments.Key, arguments.CellKeys)
+		if hasNewRange || isFirstFence {
+			c.storeLease(&stored, stored.row.Expiry, observer)
+		}
+	default:
+		return c.revokeLease(write, &stored, observer)
+	}
+	return Outcome{revision: c.revision, detail: stored.TTL}
+}
+
+// revokeLease returns the ended lease in the row of its result.
+func (c *Cell) revokeLease(write *command, stored *storedLease, observer Observer) Outcome {
+	isLive := stored.EndRevision == 0
+	if isLive {
+		stored.EndRevision = c.revision
+		stored.Revoker = write.principal
+	}
+	result := &cutlinev1.Result{Row: &cutlinev1.Row{Value: stored.AppendEncoding(nil)}}
+	if isLive {
+		c.endLease(stored, observer)
+	}
+	return c.storeResult(write, result)
+}
+
+// releaseKeys makes the cell refuse further writes under an ended lease, and deletes the first keys of
+// that lease in a range. It returns the key at which to continue, or nil.
+func (c *Cell) releaseKeys(write *command, arguments *lease.Arguments, observer Observer) (nextKey []byte) {
+	c.expiry.markUsed(c.revision)
+	c.expiry.recordLeaseEnd(arguments.ID, min(arguments.EndRevision, c.revision))
+	requested := keyspace.Range{Start: write.key, End: arguments.End}
+	nextKey = c.findNextCellKey(requested)
+	if arguments.IsFence {
+		return nextKey
+	}
+	batch := deletionBatch{groups: c.keyGroups}
+	var current record.Record
+	for key := range c.scanLeaseKeys(arguments.ID, requested) {
+		c.table.Find(key, &current)
+		// A late duplicate must not delete the keys of a later lease with the same ID.
+		if current.Expiry.Basis < arguments.EndRevision && !batch.addKey(key) {
+			nextKey = bytes.Clone(key)
+			break
+		}
+	}
+	for _, key := range batch.keys {
+		c.deleteKey(key, write.principal, arguments.IsExpired, observer)
+	}
+	return nextKey
+}
+
+// scanLeaseKeys yields the keys of requested that the cell owns and that are attached to a lease.
+func (c *Cell) scanLeaseKeys(id int64, requested keyspace.Range) iter.Seq[[]byte] {
+	keys := requested.Intersect(c.keys)
+	return func(yield func([]byte) bool) {
+		for foundID, key := range c.scanIndex(attachmentSection, id, keys.Start) {
+			if foundID != id || !keys.EndsAfter(key) || !yield(key) {
+				return
+			}
+		}
+	}
+}
+
+// ScanEndedLeases yields the ended leases whose IDs, as unsigned numbers, are at least firstID. The
+// leases do not alias the cell.
+func (c *Cell) ScanEndedLeases(firstID int64) iter.Seq2[int64, lease.Lease] {
+	return func(yield func(int64, lease.Lease) bool) {
+		var current record.Record
+		for id, key := range c.scanIndex(endedLeaseSection, firstID, nil) {
+			c.table.Find(key, &current)
+			if !c.keys.Contains(key) || !yield(id, lease.Decode(bytes.Clone(current.Value))) {
+				return
+			}
+		}
+	}
+}
+
+// readLeases evaluates an OperationReadLeases, whose rows are the live leases of a range with their
+// current deadlines, or an OperationReadLeaseKeys, whose rows have only keys.
+func (c *Cell) readLeases(operation *cutlinev1.Operation, pageBytes int, buffer *ResultBuffer) *cutlinev1.Result {
+	arguments, err := lease.DecodeArguments(operation.Value)
+	if err != nil {
+		return newErrorResult(newInvalidError("the arguments of the lease operation are malformed"), c.revision)
+	}
+	requested := keyspace.Range{Start: operation.Key, End: arguments.End}
+	rows := func(yield func(*record.Record) bool) {
+		for row := range c.table.Scan(requested.Intersect(c.keys).Intersect(lease.Keys)) {
+			isLive := row.Expiry.IsLeaseRecord() && row.Expiry.Basis != endedLeaseBasis
+			row.Expiry.ExpiresAt = row.Expiry.Basis + c.expiry.skippedTime
+			if isLive && !yield(row) {
+				return
+			}
+		}
+	}
+	if operation.Type == cutlinev1.OperationReadLeaseKeys {
+		rows = func(yield func(*record.Record) bool) {
+			for key := range c.scanLeaseKeys(arguments.ID, requested) {
+				if !yield(&record.Record{Key: key}) {
+					return
+				}
+			}
+		}
+	}
+	return c.readPage(rows, requested, cutlinev1.DefaultListRows, pageBytes, buffer)
+}

@@ -1,0 +1,151 @@
+package replica
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/lease"
+	"github.com/muralto/cutline/internal/platform/clock"
+)
+
+const (
+	// expiryTimePerRecord limits the leaders of a node to 50,000 expiries per second together.
+	expiryTimePerRecord = 20 * time.Microsecond
+	// maxReleasesPerTick bounds the ended leases that a leader offers to ReleaseLease at once.
+	maxReleasesPerTick = 1024
+)
+
+// ExpiryConfig connects the leaders of a node to its clock and to its lease service. Without it,
+// nothing expires.
+type ExpiryConfig struct {
+	// FindStepAfter is clock.Cluster.FindStepAfter.
+	FindStepAfter func(clusterTime int64) (clock.Step, bool)
+	// ReleaseLease starts to delete the keys of an ended lease, and then the lease. It must not block,
+	// and returns false if it accepts no further lease for now. A leader calls it on every tick until
+	// the lease is gone.
+	ReleaseLease func(id int64, ended lease.Lease) bool
+}
+
+// expiryState belongs to the event loop.
+type expiryState struct {
+	owner *replica
+	// isBusy is set while a command is scheduled or proposed.
+	isBusy bool
+	// nextLeaseID rotates through the ended leases, so that those of an unavailable cell starve no other.
+	nextLeaseID int64
+}
+
+// CheckLeaseSupport refuses a write that some node of the cluster could not apply.
+func (m *Manager) CheckLeaseSupport(operation *cutlinev1.Operation) *cutlinev1.Error {
+	if m.hasFeatureLevel(directory.FeatureLevelLeases) || !operation.NeedsLeaseSupport() {
+		return nil
+	}
+	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID,
+		"TTLs, leases and range deletes need feature level %d; upgrade all nodes", directory.FeatureLevelLeases)
+}
+
+func (r *replica) leadsExpiries() bool {
+	return r.cell.HasExpiries() && r.config.Expiry.ReleaseLease != nil && r.group.IsLeader() && !r.isClosed.Load()
+}
+
+// tickExpiry starts the work that is due. It also repeats whatever has failed.
+func (r *replica) tickExpiry() {
+	if r.leadsExpiries() {
+		r.releaseEndedLeases()
+		r.scheduleExpiry()
+	}
+}
+
+func (r *replica) releaseEndedLeases() {
+	firstID := r.expiry.nextLeaseID
+	r.expiry.nextLeaseID = 0
+	leaseCount := 0
+	for id, ended := range r.cell.ScanEndedLeases(firstID) {
+		if leaseCount == maxReleasesPerTick || !r.config.Expiry.ReleaseLease(id, ended) {
+			r.expiry.nextLeaseID = id
+			return
+		}
+		leaseCount++
+	}
+}
+
+// scheduleExpiry reserves a part of the node's rate for the records that are due.
+func (r *replica) scheduleExpiry() {
+	clusterTime, isValid := r.config.Clock.GetClusterTime()
+	if r.expiry.isBusy || !isValid {
+		return
+	}
+	_, hasStep := r.config.Expiry.FindStepAfter(r.cell.GetSkippedUntil())
+	dueCount := r.cell.CountDueRecords(clusterTime)
+	if dueCount == 0 && !hasStep {
+		return
+	}
+	r.expiry.owner = r
+	r.expiry.isBusy = true
+	r.loop.executor.PostAfter(r.manager.reserveExpiries(dueCount), r.proposeExpiry)
+}
+
+// reserveExpiries returns how long the expiry of recordCount records must wait for earlier ones.
+func (m *Manager) reserveExpiries(recordCount int) time.Duration {
+	now := int64(m.config.Clock.GetElapsed())
+	for {
+		reservedUntil := m.expiriesReservedUntil.Load()
+		start := max(reservedUntil, now)
+		if m.expiriesReservedUntil.CompareAndSwap(reservedUntil, start+int64(recordCount)*int64(expiryTimePerRecord)) {
+			return time.Duration(start - now)
+		}
+	}
+}
+
+// proposeExpiry proposes a step of the clock that the cell does not know, or else an expiry.
+//
+// The log shows only steps of more than 2 s. A smaller one would shorten every TTL unless it preceded
+// the expiry in the log. The time of the command is therefore read before the steps, and the clock
+// publishes a step before the time that follows it.
+func (r *replica) proposeExpiry() {
+	if !r.leadsExpiries() {
+		r.expiry.isBusy = false
+		return
+	}
+	clusterTime, _ := r.config.Clock.GetClusterTime()
+	step, _ := r.config.Expiry.FindStepAfter(r.cell.GetSkippedUntil())
+	arguments := lease.Arguments{Time: clusterTime, StepStart: step.Start, StepEnd: step.End}
+	requestID := binary.LittleEndian.AppendUint64(make([]byte, cutlinev1.RequestIDBytes/2), r.random.Uint64())
+	operation := &cutlinev1.Operation{
+		Type:      cutlinev1.OperationExpire,
+		Key:       r.cell.GetRange().Start,
+		Value:     arguments.Encode(),
+		RequestId: requestID,
+		Deadline:  clusterTime + cutlinev1.MaxTimeout.Microseconds(),
+	}
+	r.acceptWrite(&Attempt{Cell: r.id, Operation: operation, Done: &r.expiry})
+}
+
+// FinishAttempt implements Attempt.Done. A backlog continues without waiting for the next tick.
+func (s *expiryState) FinishAttempt(result *cutlinev1.Result) {
+	s.isBusy = false
+	if result.Error == nil {
+		s.owner.loop.executor.Post(s.owner.tickExpiry)
+	}
+}
+
+// getExpiryDeadline returns the elapsed time at which an idle cell needs its next tickExpiry.
+func (r *replica) getExpiryDeadline(now time.Duration) time.Duration {
+	if !r.leadsExpiries() {
+		return math.MaxInt64
+	}
+	for range r.cell.ScanEndedLeases(0) {
+		return now
+	}
+	deadline, exists := r.cell.GetNextDeadline()
+	if !exists {
+		return math.MaxInt64
+	}
+	clusterTime, _ := r.config.Clock.GetClusterTime()
+	remaining := min(deadline+cell.ExpiryDelay-clusterTime, advanceInterval.Microseconds())
+	return now + time.Duration(max(remaining, 0))*time.Microsecond
+}

@@ -1,0 +1,134 @@
+package grpcapi
+
+import (
+	"context"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/frontend/access"
+	"github.com/muralto/cutline/internal/frontend/leases"
+	"github.com/muralto/cutline/internal/model/keyspace"
+)
+
+// leaseService implements the Leases service.
+type leaseService struct {
+	cutlinev1.UnimplementedLeasesServer
+	server *Server
+}
+
+// leaseMethod is a method of leases.Service.
+type leaseMethod[Request, Response any] func(*leases.Service, leases.Caller, Request, time.Duration, func(Response, error))
+
+func (s *leaseService) describeCaller(ctx context.Context) leases.Caller {
+	rights := s.server.getCaller(ctx).GetRights()
+	return leases.Caller{Principal: rights.GetPrincipalID(), IsAdministrator: rights.HasRange(access.Admin, keyspace.Range{})}
+}
+
+func bindLeaseCall[Request, Response any](
+	ctx context.Context, s *leaseService, method leaseMethod[Request, Response], request Request,
+) backendCall[Response] {
+	return func(backend *storeBackend, done func(Response, error)) {
+		method(backend.leases, s.describeCaller(ctx), request, getTimeout(ctx), done)
+	}
+}
+
+func (s *leaseService) scopeRequestID(ctx context.Context, options *cutlinev1.WriteOptions) {
+	if caller := s.server.getCaller(ctx); caller != nil {
+		access.ScopeRequestID(options.GetRequestId(), caller.GetRights().GetPrincipalID())
+	}
+}
+
+func (s *leaseService) GrantLease(ctx context.Context, request *cutlinev1.GrantLeaseRequest) (*cutlinev1.Lease, error) {
+	if failure := cutlinev1.CheckKnownFields(request, request.Options); failure != nil {
+		return nil, failure
+	}
+	s.scopeRequestID(ctx, request.Options)
+	return awaitChange(ctx, s.server, bindLeaseCall(ctx, s, (*leases.Service).GrantLease, request))
+}
+
+func (s *leaseService) RenewLeases(
+	ctx context.Context, request *cutlinev1.RenewLeasesRequest,
+) (*cutlinev1.RenewLeasesResponse, error) {
+	if caller := s.server.getCaller(ctx); caller.GetRights().HasRateLimit() && len(request.Ids) > 1 {
+		caller.ChargeUnits(min(len(request.Ids), cutlinev1.MaxBatchOperations) - 1)
+	}
+	return awaitChange(ctx, s.server, bindLeaseCall(ctx, s, (*leases.Service).RenewLeases, request))
+}
+
+func (s *leaseService) RevokeLease(
+	ctx context.Context, request *cutlinev1.RevokeLeaseRequest,
+) (*cutlinev1.WriteResponse, error) {
+	if failure := cutlinev1.CheckKnownFields(request, request.Options); failure != nil {
+		return nil, failure
+	}
+	if err := s.checkDeletions(ctx, request.Id); err != nil {
+		return nil, err
+	}
+	s.scopeRequestID(ctx, request.Options)
+	return awaitChange(ctx, s.server, bindLeaseCall(ctx, s, (*leases.Service).RevokeLease, request))
+}
+
+// checkDeletions requires a write grant for each key of a lease. Only the owner attaches keys, and needs
+// that grant to do so, but it may have lost the grant since.
+func (s *leaseService) checkDeletions(ctx context.Context, id int64) error {
+	rights := s.server.getCaller(ctx).GetRights()
+	if rights.HasRange(access.Write, keyspace.Range{}) {
+		return nil
+	}
+	checkKey := func(key []byte) *cutlinev1.Error {
+		if rights.HasKey(access.Write, key) {
+			return nil
+		}
+		return rights.NewDenial("has no write grant for all keys of lease %s", cutlinev1.FormatLeaseID(id))
+	}
+	_, err := awaitRead(ctx, s.server, func(backend *storeBackend, done func(*cutlinev1.Lease, error)) {
+		backend.leases.VisitLeaseKeys(s.describeCaller(ctx), id, getTimeout(ctx), checkKey, done)
+	})
+	if cutlinev1.FindError(err).IsLeaseNotFound() {
+		return nil // The retry of a revocation must reach its stored result.
+	}
+	return err
+}
+
+func (s *leaseService) GetLease(ctx context.Context, request *cutlinev1.GetLeaseRequest) (*cutlinev1.Lease, error) {
+	found, err := awaitRead(ctx, s.server, bindLeaseCall(ctx, s, (*leases.Service).GetLease, request))
+	rights := s.server.getCaller(ctx).GetRights()
+	for _, key := range found.GetKeys() {
+		if !rights.HasKey(access.Read, key) {
+			return nil, rights.NewDenial("has no read grant for all keys of lease %s", cutlinev1.FormatLeaseID(request.Id))
+		}
+	}
+	return found, err
+}
+
+func (s *leaseService) ListLeases(
+	ctx context.Context, request *cutlinev1.ListLeasesRequest,
+) (*cutlinev1.ListLeasesResponse, error) {
+	return awaitRead(ctx, s.server, bindLeaseCall(ctx, s, (*leases.Service).ListLeases, request))
+}
+
+// startOperation runs one operation of the caller of ctx. done owns the result.
+func (s *storeService) startOperation(
+	ctx context.Context, backend *storeBackend, operation *cutlinev1.Operation, done func(*cutlinev1.Result),
+) {
+	operations := []*cutlinev1.Operation{operation}
+	if !leases.NeedsLeaseChecks(operation) {
+		backend.keys.Execute(operations, func(result *cutlinev1.Result) { done(result.Clone()) })
+		return
+	}
+	if caller := s.server.getCaller(ctx); caller == nil || len(caller.AdmitOperations(operations, done)) > 0 {
+		backend.leases.ExecuteTxn(operation, done)
+	}
+}
+
+// putWithTxn executes a put with a TTL, a lease or a fence.
+func (s *storeService) putWithTxn(ctx context.Context, request *cutlinev1.PutRequest) (*cutlinev1.WriteResponse, error) {
+	response, err := s.Txn(ctx, request.BuildTxn())
+	if err != nil {
+		return nil, err
+	}
+	if !response.Succeeded {
+		return nil, cutlinev1.NewRevisionMismatchError(request.Key, request.GetIfRevision(), response.Revision)
+	}
+	return &cutlinev1.WriteResponse{Revision: response.Revision}, nil
+}

@@ -1,0 +1,135 @@
+package leases
+
+import (
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/lease"
+)
+
+// convertLease returns nil unless caller may see the lease in row.
+func (s *Service) convertLease(caller Caller, row *cutlinev1.Row) *cutlinev1.Lease {
+	stored := lease.Decode(row.Value)
+	if stored.Owner != caller.Principal && !caller.IsAdministrator {
+		return nil
+	}
+	remaining := min(max(row.ExpiresAt-s.config.Gateway.GetClusterTime(), 0), stored.TTL)
+	return &cutlinev1.Lease{
+		Id:          row.Lease,
+		TtlMs:       uint64(stored.TTL / microsecondsPerMillisecond),
+		ExpiresAt:   row.ExpiresAt,
+		RemainingMs: uint64(remaining / microsecondsPerMillisecond),
+	}
+}
+
+func (s *Service) readLeases(keys keyspace.Range, deadline time.Duration, done func(*cutlinev1.Result)) {
+	arguments := lease.Arguments{End: keys.End}
+	s.executeOperation(s.newOperation(cutlinev1.OperationReadLeases, keys.Start, &arguments, deadline), done)
+}
+
+// VisitLeaseKeys reads a lease. Unless visitKey is nil, it also passes each key of the lease to it in
+// ascending order, until that fails.
+func (s *Service) VisitLeaseKeys(
+	caller Caller, id int64, timeout time.Duration, visitKey func([]byte) *cutlinev1.Error,
+	done func(*cutlinev1.Lease, error),
+) {
+	deadline := s.config.GetElapsed() + timeout
+	s.readLeases(keyspace.NewKeyRange(lease.BuildKey(id)), deadline, func(result *cutlinev1.Result) {
+		if result.Error == nil && len(result.Rows) == 0 {
+			result.Error = cutlinev1.NewLeaseNotFoundError(id)
+		}
+		if result.Error != nil {
+			done(nil, result.Error)
+			return
+		}
+		found := s.convertLease(caller, result.Rows[0])
+		switch {
+		case found == nil:
+			done(nil, cell.NewForeignLeaseError(id))
+		case visitKey == nil:
+			done(found, nil)
+		default:
+			stored := lease.Decode(result.Rows[0].Value)
+			s.visitRanges(id, stored.ListRanges(), deadline, visitKey, func(err error) { done(found, err) })
+		}
+	})
+}
+
+func (s *Service) visitRanges(
+	id int64, ranges []keyspace.Range, deadline time.Duration, visitKey func([]byte) *cutlinev1.Error, done func(error),
+) {
+	if len(ranges) == 0 {
+		done(nil)
+		return
+	}
+	arguments := lease.Arguments{ID: id, End: ranges[0].End}
+	operation := s.newOperation(cutlinev1.OperationReadLeaseKeys, ranges[0].Start, &arguments, deadline)
+	s.executeOperation(operation, func(result *cutlinev1.Result) {
+		failure := result.Error
+		for index := 0; index < len(result.Rows) && failure == nil; index++ {
+			failure = visitKey(result.Rows[index].Key)
+		}
+		if failure != nil {
+			done(failure)
+			return
+		}
+		ranges[0].Start = result.NextKey
+		if len(result.NextKey) == 0 {
+			ranges = ranges[1:]
+		}
+		s.visitRanges(id, ranges, deadline, visitKey, done)
+	})
+}
+
+// GetLease implements the call of that name.
+func (s *Service) GetLease(
+	caller Caller, request *cutlinev1.GetLeaseRequest, timeout time.Duration, done func(*cutlinev1.Lease, error),
+) {
+	const keyOverheadBytes = 3
+	var keys [][]byte
+	var byteCount int
+	addKey := func(key []byte) *cutlinev1.Error {
+		keys = append(keys, key)
+		byteCount += keyOverheadBytes + len(key)
+		if byteCount > cutlinev1.MaxLeaseKeyBytes {
+			return newInvalidError("the keys of the lease exceed the limit of %d bytes", cutlinev1.MaxLeaseKeyBytes)
+		}
+		return nil
+	}
+	if !request.WithKeys {
+		addKey = nil
+	}
+	s.VisitLeaseKeys(caller, request.Id, timeout, addKey, func(found *cutlinev1.Lease, err error) {
+		if err == nil {
+			found.Keys = keys
+		}
+		done(found, err)
+	})
+}
+
+// ListLeases implements the call of that name. A page token is the key at which to continue.
+func (s *Service) ListLeases(
+	caller Caller, request *cutlinev1.ListLeasesRequest, timeout time.Duration,
+	done func(*cutlinev1.ListLeasesResponse, error),
+) {
+	if len(request.PageToken) > 0 && !lease.Keys.Contains(request.PageToken) {
+		done(nil, newInvalidError("page_token %.100q is not one of ListLeases", request.PageToken))
+		return
+	}
+	keys := lease.Keys.Intersect(keyspace.Range{Start: request.PageToken})
+	s.readLeases(keys, s.config.GetElapsed()+timeout, func(result *cutlinev1.Result) {
+		if result.Error != nil {
+			done(nil, result.Error)
+			return
+		}
+		response := &cutlinev1.ListLeasesResponse{NextPageToken: result.NextKey}
+		for _, row := range result.Rows {
+			if visible := s.convertLease(caller, row); visible != nil {
+				response.Leases = append(response.Leases, visible)
+			}
+		}
+		done(response, nil)
+	})
+}

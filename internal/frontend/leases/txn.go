@@ -1,0 +1,135 @@
+package leases
+
+import (
+	"slices"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell"
+	"github.com/muralto/cutline/internal/model/lease"
+)
+
+// maxCheckCount bounds how often one call checks its leases before it is refused.
+const maxCheckCount = 8
+
+// leasedTxn is a transaction that attaches keys to leases, or has a fence.
+type leasedTxn struct {
+	service   *Service
+	operation *cutlinev1.Operation
+	request   *cutlinev1.TxnRequest
+	// uses holds the arguments of an attachment for each key with a lease, and for the fence.
+	uses       []lease.Arguments
+	deadline   time.Duration
+	checkCount int
+	done       func(*cutlinev1.Result)
+}
+
+// NeedsLeaseChecks reports whether operation must be run by ExecuteTxn.
+func NeedsLeaseChecks(operation *cutlinev1.Operation) bool {
+	if !operation.Type.IsTxn() {
+		return false
+	}
+	request, _ := operation.DecodeTxn()
+	return request.UsesLeases()
+}
+
+// listUses records the fence for routingKey, because the cell that owns that key applies the transaction.
+func listUses(request *cutlinev1.TxnRequest, routingKey []byte) (uses []lease.Arguments) {
+	if request.FenceLease != 0 {
+		uses = append(uses, lease.Arguments{ID: request.FenceLease, Key: routingKey, IsFence: true})
+	}
+	for put := range request.ListPuts() {
+		if put.Lease != 0 {
+			uses = append(uses, lease.Arguments{ID: put.Lease, Key: put.Key})
+		}
+	}
+	return uses
+}
+
+// ExecuteTxn runs a transaction for which NeedsLeaseChecks holds, and whose principal is set. Each lease
+// first records the keys, so that its release reaches their cells whenever the write arrives there.
+func (s *Service) ExecuteTxn(operation *cutlinev1.Operation, done func(*cutlinev1.Result)) {
+	if failure := operation.Validate(); failure != nil {
+		done(&cutlinev1.Result{Error: failure})
+		return
+	}
+	request, _ := operation.DecodeTxn()
+	pending := &leasedTxn{
+		service:   s,
+		operation: operation,
+		request:   request,
+		uses:      listUses(request, operation.Key),
+		deadline:  s.config.GetElapsed() + cutlinev1.GetTimeout(operation.TimeoutMs),
+		done:      done,
+	}
+	pending.checkLeases(0)
+}
+
+func (t *leasedTxn) checkLeases(afterRevision int64) {
+	t.checkCount++
+	operations := make([]*cutlinev1.Operation, len(t.uses))
+	for index, use := range t.uses {
+		use.CellKeys = t.service.config.Gateway.FindCellRange(use.Key)
+		attachment := t.service.newOperation(cutlinev1.OperationAttachToLease, lease.BuildKey(use.ID), &use, t.deadline)
+		attachment.Principal = t.operation.Principal
+		attachment.AfterRevision = afterRevision
+		operations[index] = attachment
+	}
+	results := make([]*cutlinev1.Result, len(operations))
+	storeResult := func(index int, result *cutlinev1.Result) { results[index] = result.Clone() }
+	t.service.executeOperations(operations, storeResult, func() {
+		if failure := t.setLeaseChecks(results); failure != nil {
+			t.done(&cutlinev1.Result{Error: failure})
+		} else {
+			t.sendTxn()
+		}
+	})
+}
+
+// setLeaseChecks takes the result of each use. An ended lease is no failure here: the put may be in the
+// branch that does not run, and an earlier attempt of the request may have succeeded while the lease was
+// live. Only the cell of the keys knows either.
+func (t *leasedTxn) setLeaseChecks(results []*cutlinev1.Result) *cutlinev1.Error {
+	var checks []*cutlinev1.LeaseCheck
+	for index, result := range results {
+		check := &cutlinev1.LeaseCheck{Lease: t.uses[index].ID}
+		if result.Error == nil {
+			check.LiveRevision = result.Revision
+		} else if !result.Error.IsLeaseNotFound() {
+			return convertCheckError(result.Error)
+		}
+		knownIndex := slices.IndexFunc(checks, func(known *cutlinev1.LeaseCheck) bool { return known.Lease == check.Lease })
+		if knownIndex < 0 {
+			checks = append(checks, check)
+		} else {
+			checks[knownIndex].LiveRevision = min(checks[knownIndex].LiveRevision, check.LiveRevision)
+		}
+	}
+	t.request.LeaseChecks = checks
+	return nil
+}
+
+// convertCheckError returns the error of a transaction that was not sent. A revision in it would tell
+// the client that its earlier attempts have had no effect either.
+func convertCheckError(failure *cutlinev1.Error) *cutlinev1.Error {
+	if failure.Code == cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN {
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the cell of a lease did not answer in time")
+	}
+	failure.Revision = 0
+	return failure
+}
+
+func (t *leasedTxn) sendTxn() {
+	attempt := t.operation.CloneVT()
+	attempt.Value, _ = t.request.MarshalVT() // It has no failing path.
+	attempt.TimeoutMs = t.service.getTimeoutMs(t.deadline)
+	t.service.executeOperation(attempt, func(result *cutlinev1.Result) {
+		if !cell.IsStaleLeaseCheck(result.Error) {
+			t.done(result)
+		} else if t.checkCount < maxCheckCount {
+			t.checkLeases(result.Revision)
+		} else {
+			t.done(&cutlinev1.Result{Error: convertCheckError(result.Error)})
+		}
+	})
+}

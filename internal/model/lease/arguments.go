@@ -1,0 +1,67 @@
+package lease
+
+import (
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/platform/codec"
+)
+
+// Arguments is the value of an operation on a lease. Each comment names the operations that use a field.
+type Arguments struct {
+	ID int64
+	// TTL is in microseconds (grant).
+	TTL int64
+	// IsAdministrator permits the operation on the lease of any principal (renew, end).
+	IsAdministrator bool
+	// Key and CellKeys are the arguments of Lease.AddKey (attach).
+	Key      []byte
+	CellKeys keyspace.Range
+	// IsFence sets Lease.IsFence (attach), or makes a release delete no key.
+	IsFence bool
+	// End bounds the range that starts at the key of the operation (release, both reads).
+	End []byte
+	// EndRevision (release, remove) and IsExpired (release) are those of the Lease.
+	EndRevision int64
+	IsExpired   bool
+	// Time is the cluster time of the leader (expire).
+	Time int64
+	// The clock of the leader has skipped the time from StepStart to StepEnd (expire).
+	StepStart int64
+	StepEnd   int64
+}
+
+// Encode returns the input of DecodeArguments.
+func (a *Arguments) Encode() []byte {
+	const typicalBytes = 24
+	buffer := codec.AppendInt(make([]byte, 0, typicalBytes), a.ID)
+	buffer = codec.AppendInt(buffer, a.TTL)
+	buffer = codec.AppendBool(buffer, a.IsAdministrator)
+	buffer = codec.AppendBytes(buffer, a.Key)
+	buffer = appendRange(buffer, a.CellKeys)
+	buffer = codec.AppendBool(buffer, a.IsFence)
+	buffer = codec.AppendBytes(buffer, a.End)
+	buffer = codec.AppendInt(buffer, a.EndRevision)
+	buffer = codec.AppendBool(buffer, a.IsExpired)
+	buffer = codec.AppendInt(buffer, a.Time)
+	buffer = codec.AppendInt(buffer, a.StepStart)
+	return codec.AppendInt(buffer, a.StepEnd)
+}
+
+// DecodeArguments returns arguments that alias encoded.
+func DecodeArguments(encoded []byte) (Arguments, error) {
+	reader := codec.NewReader(encoded)
+	decoded := Arguments{
+		ID:              reader.ReadInt(),
+		TTL:             reader.ReadInt(),
+		IsAdministrator: reader.ReadBool(),
+		Key:             reader.ReadBytes(),
+		CellKeys:        readRange(reader),
+		IsFence:         reader.ReadBool(),
+		End:             reader.ReadBytes(),
+		EndRevision:     reader.ReadInt(),
+		IsExpired:       reader.ReadBool(),
+		Time:            reader.ReadInt(),
+		StepStart:       reader.ReadInt(),
+		StepEnd:         reader.ReadInt(),
+	}
+	return decoded, reader.Finish()
+}

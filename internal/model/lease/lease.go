@@ -1,0 +1,149 @@
+// Package lease defines the record of a lease, and the arguments of the operations on it.
+//
+// A lease is a record under a reserved key, so it is replicated, split, moved and recovered like any
+// other. It is live until it expires or is revoked. It then stays as an ended lease until every cell
+// of its ranges has deleted its keys. journal/leases.md has the protocol and its alternatives.
+package lease
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/hex"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/platform/codec"
+)
+
+const (
+	// KeyPrefix is followed by the ID in hexadecimal. It equals cutlinev1.LeaseKeyPrefix.
+	KeyPrefix = "~cutline/leases/"
+	keyBytes  = len(KeyPrefix) + 16
+	// An ID that a node chooses is positive, and has a hash of its region above uniqueBits.
+	uniqueBits = 48
+	// maxRangeBytes bounds the ranges of a lease, which each renewal writes again.
+	maxRangeBytes = 16 << 10
+)
+
+// Keys is the range of all lease records.
+var Keys = keyspace.NewPrefixRange([]byte(KeyPrefix))
+
+// BuildKey returns the key of the lease with id.
+func BuildKey(id int64) []byte {
+	var encoded [8]byte
+	binary.BigEndian.PutUint64(encoded[:], uint64(id))
+	key := append(make([]byte, 0, keyBytes), KeyPrefix...)
+	return hex.AppendEncode(key, encoded[:])
+}
+
+// IsKey reports whether key has the form of a result of BuildKey.
+func IsKey(key []byte) bool { return len(key) == keyBytes && string(key[:len(KeyPrefix)]) == KeyPrefix }
+
+// NewID returns an ID that is not 0, and whose key starts with BuildRegionPrefix(region).
+func NewID(region string, random uint64) int64 {
+	regionHash := 1 + xxh3.HashString(region)%(1<<(63-uniqueBits)-1)
+	return int64(regionHash<<uniqueBits | random&(1<<uniqueBits-1))
+}
+
+// BuildRegionPrefix returns the prefix of the keys of the leases that the nodes of region grant.
+func BuildRegionPrefix(region string) []byte {
+	key := BuildKey(NewID(region, 0))
+	return slices.Clip(key[:len(key)-uniqueBits/4])
+}
+
+// Lease is the value of a lease record.
+type Lease struct {
+	// Owner is the principal that granted the lease.
+	Owner uint32
+	// TTL is in microseconds.
+	TTL int64
+	// EndRevision is the revision at which the lease expired or was revoked, or 0 while it is live.
+	EndRevision int64
+	IsExpired   bool
+	// Revoker is the principal that revoked the lease, and so deletes its keys.
+	Revoker uint32
+	// IsFence is set once a write was made conditional on the lease.
+	IsFence bool
+	// encodedRanges holds the result of ListRanges, which a renewal need not decode.
+	encodedRanges []byte
+}
+
+// AppendEncoding appends the input of Decode to buffer.
+func (l *Lease) AppendEncoding(buffer []byte) []byte {
+	buffer = codec.AppendUint(buffer, uint64(l.Owner))
+	buffer = codec.AppendInt(buffer, l.TTL)
+	buffer = codec.AppendInt(buffer, l.EndRevision)
+	buffer = codec.AppendBool(buffer, l.IsExpired)
+	buffer = codec.AppendUint(buffer, uint64(l.Revoker))
+	buffer = codec.AppendBool(buffer, l.IsFence)
+	return append(buffer, l.encodedRanges...)
+}
+
+// Decode returns the lease in the value of a lease record, which it aliases. Only Apply writes such
+// values, and checksums cover them, so it reports no error.
+func Decode(value []byte) Lease {
+	reader := codec.NewReader(value)
+	return Lease{
+		Owner:         uint32(reader.ReadUint()),
+		TTL:           reader.ReadInt(),
+		EndRevision:   reader.ReadInt(),
+		IsExpired:     reader.ReadBool(),
+		Revoker:       uint32(reader.ReadUint()),
+		IsFence:       reader.ReadBool(),
+		encodedRanges: reader.ReadRest(),
+	}
+}
+
+// ListRanges returns disjoint, ascending ranges that hold every key that was attached to the lease,
+// or written under its fence.
+func (l *Lease) ListRanges() (ranges []keyspace.Range) {
+	for reader := codec.NewReader(l.encodedRanges); reader.HasMore(); {
+		ranges = append(ranges, readRange(reader))
+	}
+	return ranges
+}
+
+// AddKey makes the ranges hold key, and reports whether that has changed them. cellKeys is the probable
+// range of the cell of key. The first key in it is recorded alone, so that a lease with one key
+// concerns one cell after any number of splits. A second one adds all of cellKeys.
+func (l *Lease) AddKey(key []byte, cellKeys keyspace.Range) (hasChanged bool) {
+	ranges := l.ListRanges()
+	added := keyspace.NewKeyRange(key)
+	if slices.ContainsFunc(ranges, added.Overlaps) {
+		return false
+	}
+	if cellKeys.Contains(key) && slices.ContainsFunc(ranges, cellKeys.Overlaps) {
+		added = cellKeys
+	}
+	ranges = append(ranges, added)
+	slices.SortFunc(ranges, func(left, right keyspace.Range) int { return bytes.Compare(left.Start, right.Start) })
+	l.encodedRanges = encodeMergedRanges(ranges, false)
+	if len(l.encodedRanges) > maxRangeBytes {
+		l.encodedRanges = encodeMergedRanges(ranges, true)
+	}
+	return true
+}
+
+// encodeMergedRanges merges those of the sorted ranges that overlap, or all of them if mergesAll is set.
+func encodeMergedRanges(ranges []keyspace.Range, mergesAll bool) (encoded []byte) {
+	merged := ranges[0]
+	for _, next := range ranges[1:] {
+		if !mergesAll && !merged.Overlaps(next) {
+			encoded = appendRange(encoded, merged)
+			merged = next
+		} else if len(merged.End) > 0 && next.EndsAfter(merged.End) {
+			merged.End = next.End
+		}
+	}
+	return appendRange(encoded, merged)
+}
+
+func appendRange(buffer []byte, keys keyspace.Range) []byte {
+	return codec.AppendBytes(codec.AppendBytes(buffer, keys.Start), keys.End)
+}
+
+func readRange(reader *codec.Reader) keyspace.Range {
+	return keyspace.Range{Start: reader.ReadBytes(), End: reader.ReadBytes()}
+}

@@ -1,0 +1,54 @@
+package node
+
+import (
+	"sync/atomic"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell/replica"
+	"github.com/muralto/cutline/internal/frontend/leases"
+	"github.com/muralto/cutline/internal/model/lease"
+)
+
+const leaseRuleCheckInterval = 10 * time.Second
+
+func (n *Node) newExpiryConfig() replica.ExpiryConfig {
+	return replica.ExpiryConfig{
+		FindStepAfter: n.clock.FindStepAfter,
+		ReleaseLease:  func(id int64, ended lease.Lease) bool { return n.Leases.ReleaseLease(id, ended) },
+	}
+}
+
+func (n *Node) newLeaseService() *leases.Service {
+	var nextRuleCheckAt atomic.Int64
+	return leases.NewService(leases.Config{
+		Gateway:    n.Gateway,
+		GetElapsed: n.clock.GetElapsed,
+		Region:     n.config.Identity.Region,
+		NodeName:   n.config.Identity.Name,
+		OnGrant: func() {
+			now := n.clock.GetElapsed()
+			checkAt := nextRuleCheckAt.Load()
+			if int64(now) >= checkAt && nextRuleCheckAt.CompareAndSwap(checkAt, int64(now+leaseRuleCheckInterval)) {
+				n.controlLoop.Post(n.addLeaseRule)
+			}
+		},
+	})
+}
+
+// addLeaseRule places the leases that this region grants in this region, unless a rule already names
+// their prefix. Until the balancer has moved them, the cell that has them serves them.
+func (n *Node) addLeaseRule() {
+	region := n.config.Identity.Region
+	prefix := lease.BuildRegionPrefix(region)
+	current := n.GetDirectory()
+	if current.ResolveRule(prefix).Region == region || current.FindRuleIndex(prefix) >= 0 {
+		return
+	}
+	request := &cutlinev1.SetRuleRequest{Prefix: prefix, Region: &region}
+	n.SetRule(request, leaseRuleCheckInterval, func(_ *cutlinev1.Rule, err error) {
+		if err != nil {
+			n.config.Logger.Info("the leases of this region stay in another region for now", "error", err)
+		}
+	})
+}
