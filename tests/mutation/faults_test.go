@@ -20,9 +20,9 @@ var mutations = []mutation{
 		replacement: "err := error(nil); err != nil",
 	},
 	{
-		name: "report_uncommitted_position", path: "internal/cell/replica/writes.go",
-		original:    "r.writes.advanceAt = now + advanceInterval",
-		replacement: "r.position.Store(entryTime); r.writes.advanceAt = now + advanceInterval",
+		name: "report_uncommitted_position", path: "internal/cell/replica/manager.go",
+		original:    "position := hosted.position.Load()",
+		replacement: "position := max(hosted.position.Load(), hosted.writes.lastEntryTime)",
 	},
 	{
 		name: "skip_read_confirmation", path: "internal/consensus/multiraft/reads.go", scenario: "TestHistoryOfReadsOnResumedLeader",
