@@ -1,6 +1,7 @@
 package raftnode
 
 import (
+	"slices"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -100,6 +101,29 @@ func TestFollowerAppendsOnlyWhatContinuesItsLog(t *testing.T) {
 				t.Errorf("the last index is %d and the commit index %d, expected %d", lastIndex, commit, testCase.expectedIndex)
 			}
 		})
+	}
+}
+
+func TestTruncationLeavesAnUnsentAppendUnchanged(t *testing.T) {
+	node := newSteadyCluster(t).replicas[0].node
+	mustSucceed(node.Propose([]byte("term 2")))
+	// The library sends entry 3 again, and learns in the same turn that a later leader replaces it.
+	node.ReportUnreachable(3)
+	mustSucceed(node.Step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp, From: 3, To: 1, Term: 2}))
+	mustSucceed(node.Step(&raftpb.Message{
+		Type: raftpb.MsgApp, From: 2, To: 1, Term: 3, LogTerm: 2, Index: 2, Entries: []raftpb.Entry{{Term: 3, Index: 3}},
+	}))
+	var output Output
+	var sentTerms []uint64
+	for node.CollectOutput(&output) {
+		for _, m := range output.Messages {
+			if m.To == 3 {
+				sentTerms = append(sentTerms, m.Entries[0].Term)
+			}
+		}
+	}
+	if expected := []uint64{2, 2}; !slices.Equal(sentTerms, expected) {
+		t.Errorf("the leader of term 2 sent entries of terms %v, expected %v", sentTerms, expected)
 	}
 }
 
