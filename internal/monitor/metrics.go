@@ -85,6 +85,10 @@ func collectReplicas(metrics sink, running *Running, health *node.Health) {
 	addCounter(metrics, "balancer_moves_total", "Moves of replicas and leaders that this node has requested.", uint64(running.Balancer.GetMoveCount()))
 	addCounter(metrics, "move_copied_bytes_total", "Bytes that moves of replicas have copied to this node.",
 		running.Host.GetMovedBytes())
+	addGauge(metrics, "withheld_followers", "Followers whose entries wait for the credit of a link from this node.",
+		running.Host.GetBacklogCount())
+	addCounter(metrics, "slow_link_transfers_total", "Leaderships that this node gave up because of a slow link.",
+		running.Host.GetShedCount())
 	var highestRate float64
 	for _, load := range running.Replicas.ListLoads() {
 		highestRate = max(highestRate, load.WriteRate)

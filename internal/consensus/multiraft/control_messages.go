@@ -27,6 +27,8 @@ type heartbeatReply struct {
 	// generation is that of the sender's applied membership.
 	generation    uint32
 	isReadyToLead bool
+	// isCongested means that the links of the sender should not get the load of another leader.
+	isCongested bool
 }
 
 // checkpointOffer replaces the MsgSnap of the library. The leader of term has dropped its log through entry.
@@ -57,6 +59,12 @@ type replicaAnnouncement struct {
 	membership directory.Membership
 }
 
+// creditMark follows the first offset bytes of the appends of one loop to one peer, which returns it.
+type creditMark struct {
+	offset     int64
+	isReturned bool
+}
+
 func (heartbeat) getKind() messageKind           { return kindHeartbeat }
 func (heartbeatReply) getKind() messageKind      { return kindHeartbeatReply }
 func (checkpointOffer) getKind() messageKind     { return kindCheckpointOffer }
@@ -64,13 +72,15 @@ func (admissionQuery) getKind() messageKind      { return kindAdmissionQuery }
 func (admissionReply) getKind() messageKind      { return kindAdmissionReply }
 func (membershipNotice) getKind() messageKind    { return kindMembershipNotice }
 func (replicaAnnouncement) getKind() messageKind { return kindReplicaAnnouncement }
+func (creditMark) getKind() messageKind          { return kindCreditMark }
 
 func (m heartbeat) appendTo(buffer []byte) []byte {
 	return appendUints(buffer, m.term, m.commitIndex, m.replicatedIndex)
 }
 
 func (m heartbeatReply) appendTo(buffer []byte) []byte {
-	return codec.AppendBool(appendUints(buffer, m.term, uint64(m.generation)), m.isReadyToLead)
+	buffer = appendUints(buffer, m.term, uint64(m.generation))
+	return codec.AppendBool(codec.AppendBool(buffer, m.isReadyToLead), m.isCongested)
 }
 
 func (m checkpointOffer) appendTo(buffer []byte) []byte {
@@ -89,6 +99,10 @@ func (m replicaAnnouncement) appendTo(buffer []byte) []byte {
 	return m.membership.AppendTo(codec.AppendBool(buffer, m.isLearner))
 }
 
+func (m creditMark) appendTo(buffer []byte) []byte {
+	return codec.AppendBool(codec.AppendInt(buffer, m.offset), m.isReturned)
+}
+
 func appendUints(buffer []byte, values ...uint64) []byte {
 	for _, value := range values {
 		buffer = codec.AppendUint(buffer, value)
@@ -103,7 +117,8 @@ func readControlMessage(kind messageKind, reader *codec.Reader) controlMessage {
 		return heartbeat{term: readTerm(reader), commitIndex: reader.ReadUint(), replicatedIndex: reader.ReadUint()}
 	case kindHeartbeatReply:
 		return heartbeatReply{
-			term: readTerm(reader), generation: uint32(reader.ReadUint()), isReadyToLead: reader.ReadBool(),
+			term: readTerm(reader), generation: uint32(reader.ReadUint()),
+			isReadyToLead: reader.ReadBool(), isCongested: reader.ReadBool(),
 		}
 	case kindCheckpointOffer:
 		return checkpointOffer{term: readTerm(reader), entry: readEntryID(reader)}
@@ -117,6 +132,8 @@ func readControlMessage(kind messageKind, reader *codec.Reader) controlMessage {
 		return membershipNotice{membership: directory.ReadMembership(reader)}
 	case kindReplicaAnnouncement:
 		return replicaAnnouncement{isLearner: reader.ReadBool(), membership: directory.ReadMembership(reader)}
+	case kindCreditMark:
+		return creditMark{offset: reader.ReadInt(), isReturned: reader.ReadBool()}
 	default:
 		reader.Fail()
 		return nil

@@ -162,8 +162,12 @@ func (g *Group) sendRaftMessage(m *raftpb.Message) {
 
 // sendHeartbeatReply answers a heartbeat of term. Any reply also makes leader probe a replica that lacks entries.
 func (g *Group) sendHeartbeatReply(leader directory.ReplicaID, term uint64, isReadyToLead bool) {
-	generation := g.membership.Load().Generation
-	g.sendControl(leader, heartbeatReply{term: term, generation: generation, isReadyToLead: isReadyToLead})
+	g.sendControl(leader, heartbeatReply{
+		term:          term,
+		generation:    g.membership.Load().Generation,
+		isReadyToLead: isReadyToLead,
+		isCongested:   g.leadership.isCongested(g.loop.getNow()),
+	})
 }
 
 func (g *Group) sendControl(recipient directory.ReplicaID, control controlMessage) {

@@ -53,6 +53,7 @@ func listControlMessages() []controlMessage {
 		admissionReply{term: 3, lastEntry: entryID{term: 2, index: 9}, membership: membership},
 		membershipNotice{membership: membership},
 		replicaAnnouncement{isLearner: true, membership: membership},
+		creditMark{offset: 1 << 40, isReturned: true},
 	}
 }
 

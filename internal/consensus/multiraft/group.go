@@ -80,6 +80,7 @@ type Group struct {
 	leadership   leadership
 	recovery     recovery
 	removal      removal
+	replication  replication
 	splits       splits
 	truncation   truncation
 }
@@ -109,6 +110,7 @@ func newGroup(owner *loop, id directory.GroupID, image *replicaImage) *Group {
 	g.leadership.group = g
 	g.recovery = newRecovery(g)
 	g.removal.group = g
+	g.replication.group = g
 	g.splits.group = g
 	g.truncation.group = g
 	g.isSaved.Store(image.storeNumber != 0)
@@ -148,7 +150,8 @@ func (g *Group) setLeader(leader directory.ReplicaID) {
 	}
 	g.leader = leader
 	g.leaderNode.Store(uint32(leader.GetNode()))
-	g.leadership = leadership{group: g}
+	g.leadership = leadership{group: g, shedUntil: g.leadership.shedUntil}
+	g.replication.discardBacklogs()
 	g.changes.resetStep()
 	g.publishReadStatus()
 	g.election.handleLeaderChange(leader, g.loop.getNow())

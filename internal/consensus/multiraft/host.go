@@ -90,6 +90,8 @@ type Host struct {
 	firstReadRound uint64
 	isDraining     atomic.Bool
 	transfers      *transfer.Service
+	backlogCount   atomic.Int64
+	shedCount      atomic.Uint64
 	fetchCount     atomic.Int32
 	branchCount    atomic.Uint64
 	_              cpu.CacheLinePad

@@ -20,10 +20,12 @@ const (
 	// preferredLeaderDelay is how long the preferred leader must be ready before it
 	// gets the leadership back.
 	preferredLeaderDelay = 3 * time.Second
+	// shedDuration is how long a replica that has shed its leadership declines to get it back.
+	shedDuration = time.Minute
 )
 
 // leadership sends the heartbeats of a leader, tracks the readiness of its followers, and transfers the
-// leadership. It is reset with each change of the leader or of the term.
+// leadership. All but shedUntil is reset with each change of the leader or of the term.
 type leadership struct {
 	group *Group
 
@@ -31,6 +33,8 @@ type leadership struct {
 	isTransferStarted bool
 	// earlierCommits holds the commit index at the last two heartbeats, the older one first.
 	earlierCommits [2]uint64
+	// shedUntil is shedDuration after the last transfer by shedLeadership, or 0.
+	shedUntil time.Duration
 }
 
 // readiness is an interval during which a follower was ready to lead, and what its last
@@ -39,6 +43,7 @@ type readiness struct {
 	since, until time.Duration
 	respondedAt  time.Duration
 	generation   uint32
+	isCongested  bool
 }
 
 // handleTick runs on the leader.
@@ -65,11 +70,49 @@ func (l *leadership) handleTick(now time.Duration) {
 		return
 	}
 	if successor := l.selectSuccessor(membership, isDraining, now); successor != 0 {
-		g.node.TransferLeader(uint64(successor))
-		l.isTransferStarted = true
-		l.forgetFollower(successor)
-		g.markDirty()
+		l.startTransfer(successor)
 	}
+}
+
+func (l *leadership) startTransfer(successor directory.ReplicaID) {
+	l.group.node.TransferLeader(uint64(successor))
+	l.isTransferStarted = true
+	l.forgetFollower(successor)
+	l.group.markDirty()
+}
+
+// shedLeadership starts a transfer because the link to lagging is too slow, and reports whether one is running. The
+// successor must have no backlog itself, so nothing moves if lagging is slow for every leader.
+func (l *leadership) shedLeadership(lagging directory.ReplicaID, now time.Duration) bool {
+	g := l.group
+	if l.isTransferring() {
+		return true
+	}
+	if g.spansRegions.Load() || g.changes.isProposed || g.isAvoided(lagging) {
+		return false
+	}
+	for _, voter := range g.membership.Load().Voters {
+		if l.canSucceed(voter, now) && !l.readiness[voter].isCongested && !g.isAvoided(voter) {
+			g.logger.Info("transferring the leadership, because a link is too slow", "peer", lagging.GetNode())
+			g.host.shedCount.Add(1)
+			l.shedUntil = now + shedDuration
+			l.startTransfer(voter)
+			return true
+		}
+	}
+	return false
+}
+
+// isCongested reports whether this replica should lead only if another one cannot.
+func (l *leadership) isCongested(now time.Duration) bool {
+	return now < max(l.shedUntil, l.group.loop.links.congestedUntil)
+}
+
+// canSucceed reports whether a transfer to voter would finish at once.
+func (l *leadership) canSucceed(voter directory.ReplicaID, now time.Duration) bool {
+	g := l.group
+	hasMembership := l.readiness[voter].generation == g.membership.Load().Generation
+	return hasMembership && l.isCaughtUp(voter, now) && !g.replication.isLagging(voter)
 }
 
 // selectSuccessor returns the voter that should take over the leadership now, or 0. A voter on a slow
@@ -81,10 +124,10 @@ func (l *leadership) selectSuccessor(
 	isLeaving := isDraining || g.isAvoided(g.replicaID)
 	var fallback directory.ReplicaID
 	for index, voter := range membership.Voters {
-		isPreferred := index == 0 && now-l.readiness[voter].since >= preferredLeaderDelay
-		isCandidate := (isLeaving || isPreferred) && l.readiness[voter].generation == membership.Generation
+		known := l.readiness[voter]
+		isPreferred := index == 0 && now-known.since >= preferredLeaderDelay && !known.isCongested
 		switch {
-		case !isCandidate || !l.isCaughtUp(voter, now):
+		case !isLeaving && !isPreferred || !l.canSucceed(voter, now):
 		case !g.isAvoided(voter):
 			return voter
 		case isDraining:
@@ -134,6 +177,7 @@ func (l *leadership) recordReadiness(follower directory.ReplicaID, reply heartbe
 	}
 	interval.respondedAt = now
 	interval.generation = reply.generation
+	interval.isCongested = reply.isCongested
 	l.readiness[follower] = interval
 }
 
@@ -185,7 +229,7 @@ func (l *leadership) announceReplicas() {
 func (l *leadership) reportUnreachable(node directory.NodeID) {
 	for _, replica := range l.group.membership.Load().ListReplicas() {
 		if replica.GetNode() == node {
-			l.group.node.ReportUnreachable(uint64(replica))
+			l.group.replication.reportUnreachable(replica)
 		}
 	}
 }

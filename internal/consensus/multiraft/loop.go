@@ -46,6 +46,7 @@ type loop struct {
 	spareOutput           *raftnode.Output
 	dirty, spareDirty     []*Group
 	outboxes              []*outbox
+	links                 appendLinks
 	received              message
 	// batch collects the writes of the current flush.
 	batch                          *logBatch
@@ -92,6 +93,7 @@ func (l *loop) handleTick() {
 	for _, group := range l.groups {
 		group.handleTick(now)
 	}
+	l.links.handleTick(l.host.config.Endpoint.GetSpeedStatus(), now)
 	if l.batch.heldWriteCount > 0 {
 		l.scheduleFlush()
 	}
@@ -154,7 +156,9 @@ func (l *loop) handleMessage(from directory.NodeID, id directory.GroupID, body [
 	if received.getSender().GetNode() != from || received.getRecipient().GetNode() != self {
 		return
 	}
-	if group := l.groupsByID[id]; group != nil && group.replicaID == received.getRecipient() {
+	if mark, isMark := received.control.(creditMark); isMark {
+		l.handleCreditMark(received, mark, now)
+	} else if group := l.groupsByID[id]; group != nil && group.replicaID == received.getRecipient() {
 		group.handleMessage(received, now)
 	} else {
 		l.handleAbsentReplica(received, group)

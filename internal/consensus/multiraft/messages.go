@@ -28,6 +28,7 @@ const (
 	kindAdmissionReply
 	kindMembershipNotice
 	kindReplicaAnnouncement
+	kindCreditMark
 	messageKindCount
 
 	firstControlKind = kindHeartbeat

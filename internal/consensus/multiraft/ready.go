@@ -79,13 +79,10 @@ func (g *Group) handleOutput(output *raftnode.Output) {
 		g.RequestFlush()
 	}
 	for index := range output.Messages {
-		switch m := &output.Messages[index]; {
-		case m.Type != raftpb.MsgApp:
+		if m := &output.Messages[index]; m.Type == raftpb.MsgApp {
+			g.replication.sendAppend(m, m.Commit > previousCommit)
+		} else {
 			g.sendRaftMessage(m)
-		case len(m.Entries) == 0 && m.Commit > previousCommit:
-			g.sendCommitNotice(m)
-		default:
-			g.loop.sendMessage(g.id, kindRaft, m)
 		}
 	}
 	g.appendToLog(output)

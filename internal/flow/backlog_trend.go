@@ -1,0 +1,71 @@
+package flow
+
+import "time"
+
+const (
+	// A backlog is persistent if it shrinks by less than 1/backlogShrinkDivisor within backlogPeriod. It would
+	// then last for more than five seconds.
+	backlogPeriod        = 250 * time.Millisecond
+	backlogShrinkDivisor = 20
+	// The groups with 1/shedDivisor of a persistent backlog change their leader in one period.
+	shedDivisor = 4
+	// A group dominates a link if it has 1/dominanceDivisor more of its bytes than all others together.
+	dominanceDivisor = 2
+	// Each sample discounts the earlier appends by 1/trafficDecayDivisor.
+	trafficDecayDivisor = 16
+)
+
+// IsTransferSlow reports whether a region with these latencies should move no leader for a backlog. A transfer
+// pauses the writes of its group for several of each, and a region that slow has no better node to offer.
+func IsTransferSlow(roundTrip, syncLatency time.Duration) bool {
+	return roundTrip > minSaturatedRoundTrip || syncLatency > minSlowLatency
+}
+
+// BacklogTrend tells a link that is catching up from one that carries less than its groups write. The leaders
+// of some of those groups must then move to other nodes. The zero value has no backlog. It is not safe for
+// concurrent use.
+type BacklogTrend struct {
+	// startBytes is the backlog at the start of the period that ends at periodEndAt, or 0.
+	startBytes  int64
+	periodEndAt time.Duration
+
+	// If one group has most of the recent totalBytes, it is majorGroup, and it has about surplusBytes more than
+	// the others (the majority vote of Boyer and Moore).
+	majorGroup               uint64
+	surplusBytes, totalBytes int64
+}
+
+// RecordAppend counts new entries of group for the link, whether they are sent or withheld.
+func (t *BacklogTrend) RecordAppend(group uint64, byteCount int64) {
+	t.totalBytes += byteCount
+	switch {
+	case group == t.majorGroup:
+		t.surplusBytes += byteCount
+	case byteCount <= t.surplusBytes:
+		t.surplusBytes -= byteCount
+	default:
+		t.majorGroup = group
+		t.surplusBytes = byteCount - t.surplusBytes
+	}
+}
+
+// RecordBacklog adds a sample, of which a period needs several. It returns how many bytes of the backlog should
+// move to other leaders now. isDelayingCommits states that a part of it is AppendRequired. Writers then slow
+// down to the rate of the link, so the size of the backlog shows nothing.
+func (t *BacklogTrend) RecordBacklog(sizeBytes int64, isDelayingCommits bool, now time.Duration) (excessBytes int64) {
+	t.totalBytes -= t.totalBytes / trafficDecayDivisor
+	t.surplusBytes -= t.surplusBytes / trafficDecayDivisor
+	hasLasted := sizeBytes > 0 && t.startBytes > 0
+	if hasLasted && now < t.periodEndAt {
+		return 0
+	}
+	isShrinking := sizeBytes < t.startBytes-t.startBytes/backlogShrinkDivisor
+	t.startBytes = sizeBytes
+	t.periodEndAt = now + backlogPeriod
+	// A hot cell would overload the links of its next leader too. Admission limits it instead.
+	hasHotGroup := t.surplusBytes > t.totalBytes/dominanceDivisor
+	if !hasLasted || hasHotGroup || isShrinking && !isDelayingCommits {
+		return 0
+	}
+	return max(1, sizeBytes/shedDivisor)
+}
