@@ -5,7 +5,6 @@ import (
 	"container/heap"
 	"context"
 	"encoding/binary"
-	"math/rand/v2"
 	"sync"
 	"time"
 
@@ -156,6 +155,7 @@ func (c *Client) routeCall(pending *call, now time.Duration) {
 	case c.acquireWindow(pending, now):
 		pending.queuedAt = now
 		selected.queue = append(selected.queue, pending)
+		selected.queuedBytes += pending.windowBytes
 		c.requestSend(selected, now)
 	}
 }
@@ -164,23 +164,22 @@ func (c *Client) routeCall(pending *call, now time.Duration) {
 func (c *Client) startAttempt(pending *call, carrier *connection, now time.Duration) {
 	operation := &pending.operation
 	if operation.Type.IsWrite() && operation.Deadline == 0 {
-		binary.LittleEndian.PutUint64(pending.requestID[:8], rand.Uint64())
-		binary.LittleEndian.PutUint64(pending.requestID[8:], rand.Uint64())
+		binary.LittleEndian.PutUint64(pending.requestID[:8], c.random.Uint64())
+		binary.LittleEndian.PutUint64(pending.requestID[8:], c.random.Uint64())
 		operation.RequestId = pending.requestID[:]
 		operation.Deadline = carrier.clock.convertElapsed(pending.expiresAt + deadlineSlack)
 	}
 	timeout := min(pending.sendBy-now, getAttemptTimeout(pending.failureCount))
-	c.lastAttemptID++
-	operation.Id, operation.TimeoutMs = c.lastAttemptID, convertTimeout(timeout)
+	operation.TimeoutMs = convertTimeout(timeout)
 	pending.attemptSentAt, pending.attemptExpiresAt = now, now+timeout+attemptGracePeriod
 	pending.connection = carrier
-	carrier.inFlight[operation.Id] = pending
+	carrier.inFlight.addCall(pending)
 }
 
 // endAttempt unregisters the attempt in flight. Unless isDefinite, the attempt may
 // take effect.
 func (p *call) endAttempt(isDefinite bool) {
-	delete(p.connection.inFlight, p.operation.Id)
+	p.connection.inFlight.removeCall(p)
 	p.connection = nil
 	p.isUncertain = p.isUncertain || (!isDefinite && p.operation.Type.IsWrite())
 }
@@ -189,7 +188,6 @@ func (p *call) endAttempt(isDefinite bool) {
 func (c *Client) handleResult(pending *call, result *cutlinev1.Result, now time.Duration) {
 	source, failure := pending.connection.endpoint, result.Error
 	pending.connection.roundTrip = min(pending.connection.roundTrip, now-pending.attemptSentAt)
-	pending.connection.latency.addSample(now-pending.attemptSentAt, now)
 	code := failure.GetCode()
 	// Only these results come from the log of the cell, which deduplicates attempts.
 	isApplied := failure == nil || code == cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND ||
@@ -229,7 +227,7 @@ func (c *Client) retryCall(pending *call, failure *cutlinev1.Error, now time.Dur
 	c.releaseWindow(pending)
 	pending.failureCount++
 	pending.lastFailure = failure
-	pending.retryAt = now + getBackoff(pending.failureCount, failure)
+	pending.retryAt = now + getBackoff(c.random, pending.failureCount, failure)
 	if pending.retryAt > pending.sendBy {
 		c.abandonCall(pending, timeoutReason)
 		return

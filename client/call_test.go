@@ -165,10 +165,10 @@ func TestClockIgnoresBriefRunOfLateSamples(t *testing.T) {
 
 func TestBackoffHonorsRetryDelay(t *testing.T) {
 	for failureCount := 1; failureCount < 100; failureCount++ {
-		if backoff := getBackoff(failureCount, nil); backoff <= 0 || backoff > maxBackoff {
+		if backoff := getBackoff(processRandom, failureCount, nil); backoff <= 0 || backoff > maxBackoff {
 			t.Fatalf("backoff is %v after %d failures", backoff, failureCount)
 		}
-		if backoff := getBackoff(failureCount, &cutlinev1.Error{RetryAfterMs: 900}); backoff < 900*time.Millisecond {
+		if backoff := getBackoff(processRandom, failureCount, &cutlinev1.Error{RetryAfterMs: 900}); backoff < 900*time.Millisecond {
 			t.Fatalf("backoff is %v with retry_after_ms 900", backoff)
 		}
 	}

@@ -16,6 +16,7 @@ package client
 import (
 	"cmp"
 	"context"
+	"math/rand/v2"
 	"net"
 	"slices"
 	"sync"
@@ -24,6 +25,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/flow"
+	"github.com/muralto/cutline/internal/network/clientenv"
 	"github.com/muralto/cutline/internal/platform/certificates"
 )
 
@@ -39,9 +41,10 @@ type Config struct {
 	// MaxOutstanding bounds the unfinished operations on keys. Further operations
 	// fail at once with ErrRefused. The default is 65,536.
 	MaxOutstanding int
-	// SendInterval is how long an operation may wait for a larger batch while
-	// earlier ones are in flight. By default it is 1 ms, and up to 12 ms while the node
-	// or the network is congested. A negative value disables it.
+	// SendInterval is how long an operation may wait for a larger batch while earlier ones are in flight.
+	// A negative value sends each operation at once. By default there is no interval: a batch waits until the
+	// node has received the previous ones, which adapts to the load and the network. An interval of 1 ms
+	// saves CPU time on a fast network, for a higher median latency (journal/client-window.md).
 	SendInterval time.Duration
 	// UseGRPCStream sends operations on keys over gRPC instead of plain frames. It is off
 	// by default because it costs both sides more CPU (journal/client-stream.md). Set it if
@@ -61,8 +64,12 @@ type Config struct {
 type Client struct {
 	config Config
 	// certificates is nil without TLS.
-	certificates    *certificates.Store
-	startTime       time.Time
+	certificates *certificates.Store
+	// getElapsed reads the monotonic clock. All times in this package are its values.
+	getElapsed func() time.Duration
+	random     *rand.Rand
+	// simulation is nil outside the simulation.
+	simulation      *clientenv.Environment
 	highestRevision atomic.Int64
 	// pinReleases is read-locked for each pin of KeepSnapshot that is being released.
 	pinReleases  sync.RWMutex
@@ -86,7 +93,6 @@ type Client struct {
 
 	outstandingCount int
 	retryBudget      retryBudget
-	lastAttemptID    uint64
 	// unrouted holds the calls that wait for a ready connection.
 	unrouted []*call
 	// delayed holds the calls that wait for their backoff to end.
@@ -97,10 +103,10 @@ type Client struct {
 	// finished holds the calls whose callbacks unlockAndFlush must run.
 	finished *call
 	// due holds the connections on which unlockAndFlush must send.
-	due *connection
+	due []*connection
 
 	// timer runs handleTimer at timerAt. It is nil before the first call.
-	timer      *time.Timer
+	timer      timer
 	timerAt    time.Duration
 	lastTickAt time.Duration
 }
@@ -121,7 +127,9 @@ func New(config Config) (*Client, error) {
 	if err != nil {
 		return nil, newInvalidError("load the TLS files: %v", err)
 	}
-	c := &Client{config: config, certificates: store, startTime: time.Now(), connectionsChanged: make(chan struct{})}
+	c := &Client{config: config, certificates: store, random: processRandom, connectionsChanged: make(chan struct{})}
+	startTime := time.Now()
+	c.getElapsed = func() time.Duration { return time.Since(startTime) }
 	for _, address := range config.Endpoints {
 		if _, port, err := net.SplitHostPort(address); err != nil || port == "" {
 			return nil, newInvalidError("endpoint %q does not have the form HOST:PORT", address)
@@ -175,9 +183,6 @@ func (c *Client) observeRevision(revision int64) {
 	}
 }
 
-// getElapsed reads the monotonic clock. All times in this package are its values.
-func (c *Client) getElapsed() time.Duration { return time.Since(c.startTime) }
-
 // getTimeout returns the time that a call with ctx may take.
 func (c *Client) getTimeout(ctx context.Context) time.Duration {
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
@@ -186,26 +191,23 @@ func (c *Client) getTimeout(ctx context.Context) time.Duration {
 	return c.config.Timeout
 }
 
-// unlockAndFlush releases the mutex, sends the batches that are due, then runs the callbacks of
-// the finished calls.
+// unlockAndFlush releases the mutex, runs the callbacks of the finished calls, and then sends the requests
+// that are due, together with the operations that those callbacks have submitted.
 func (c *Client) unlockAndFlush() {
 	var dueBuffer [targetConnectionCount]*connection
-	due := dueBuffer[:0]
-	for ; c.due != nil; c.due = c.due.nextDue {
-		c.encodeBatch(c.due, c.getElapsed())
-		due = append(due, c.due)
-	}
+	due := append(dueBuffer[:0], c.due...)
+	c.due = c.due[:0]
 	finished := c.finished
 	c.finished = nil
 	c.mutex.Unlock()
-	for _, carrier := range due {
-		c.sendBatch(carrier)
-	}
 	for finished != nil {
 		next := finished.nextFinished
 		finished.nextFinished = nil
 		finished.runCallback()
 		finished = next
+	}
+	for _, carrier := range due {
+		carrier.transport.startSending()
 	}
 }
 

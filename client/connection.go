@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/flow"
 )
 
 // connection is the operation stream to one node, and a gRPC channel for all other RPCs.
@@ -21,22 +20,25 @@ type connection struct {
 	cancel     context.CancelFunc
 	// transport is set before the first response.
 	transport transport
-	openedAt  time.Duration
+	// responseBuffer belongs to the transport.
+	responseBuffer cutlinev1.ResponseBuffer
+	openedAt       time.Duration
 
-	queue    []*call
-	inFlight map[uint64]*call
+	queue []*call
+	// queuedBytes is the size of the calls that were added since queue was last sent completely.
+	queuedBytes int
+	inFlight    attemptTable
 	// rpcCount is the number of other RPCs that use the channel.
 	rpcCount int
 
-	// isSending is set while one goroutine owns frame and the sending side of transport.
+	// isSending is set from startSending until takeFrame returns nil.
 	isSending bool
 	frame     []byte
-	// nextDue links Client.due.
-	nextDue          *connection
-	lastSendAt       time.Duration
-	isPacingTimerSet bool
-	// suggestedInterval is the send interval of the last response.
-	suggestedInterval time.Duration
+	window    window
+	// The remaining fields of this group form the batches while the window is not used.
+	lastSendAt         time.Duration
+	intervalTimer      timer
+	isIntervalTimerSet bool
 
 	// silence is the time since the last response, and pingAge the time since the
 	// first unanswered ping. They exclude the time in which this process did not run.
@@ -44,7 +46,6 @@ type connection struct {
 	isPinged, isPingDue bool
 	// roundTrip is the shortest time that any response has taken.
 	roundTrip      time.Duration
-	latency        recentLatency
 	lastResponseAt time.Duration
 
 	clock                              clusterClock
@@ -54,7 +55,7 @@ type connection struct {
 }
 
 func (n *connection) isReady() bool { return n.clock.isValid && !n.isDraining }
-func (n *connection) isBusy() bool  { return len(n.queue)+len(n.inFlight)+n.rpcCount > 0 }
+func (n *connection) isBusy() bool  { return len(n.queue)+n.inFlight.count+n.rpcCount > 0 }
 
 // openChannel returns a channel to address, which connects on first use.
 func (c *Client) openChannel(address string, options ...grpc.DialOption) (*grpc.ClientConn, error) {
@@ -64,7 +65,7 @@ func (c *Client) openChannel(address string, options ...grpc.DialOption) (*grpc.
 
 func (c *Client) openConnection(target *endpoint, now time.Duration) {
 	ctx, cancel := context.WithCancel(context.Background())
-	opened := &connection{endpoint: target, cancel: cancel, openedAt: now, inFlight: map[uint64]*call{}}
+	opened := &connection{endpoint: target, cancel: cancel, openedAt: now}
 	opened.getChannel = sync.OnceValues(func() (*grpc.ClientConn, error) {
 		channel, err := c.openChannel(target.address)
 		if err == nil {
@@ -73,23 +74,34 @@ func (c *Client) openConnection(target *endpoint, now time.Duration) {
 		return channel, err
 	})
 	target.connection = opened
-	go func() {
-		err := c.runStream(ctx, opened)
-		c.mutex.Lock()
-		defer c.unlockAndFlush()
-		if !opened.isClosed {
-			now := c.getElapsed()
-			c.failConnection(opened, status.Convert(err).Message(), now)
-			c.recordRejection(target, err)
-			c.updateConnections(now)
-		}
-	}()
+	owner := streamOwner{client: c, connection: opened}
+	handleEnd := func(err error) { c.handleStreamEnd(opened, err) }
+	if c.simulation != nil {
+		startLoopTransport(owner, c.simulation.Loop, c.simulation.Dial(target.address), handleEnd)
+		return
+	}
+	go func() { handleEnd(c.runStream(ctx, owner)) }()
+}
+
+// handleStreamEnd locks the mutex.
+func (c *Client) handleStreamEnd(ended *connection, err error) {
+	c.mutex.Lock()
+	defer c.unlockAndFlush()
+	if !ended.isClosed {
+		now := c.getElapsed()
+		c.failConnection(ended, status.Convert(err).Message(), now)
+		c.recordRejection(ended.endpoint, err)
+		c.updateConnections(now)
+	}
 }
 
 // closeConnection ends closed, and passes its calls on to other connections.
 func (c *Client) closeConnection(closed *connection, reason string) {
 	closed.isClosed = true
 	closed.cancel()
+	if closed.transport != nil {
+		closed.transport.closeTransport()
+	}
 	closed.endpoint.connection = nil
 	c.retryLostAttempts(closed, newUnavailable("%s", reason))
 	c.unqueueCalls(closed)
@@ -98,33 +110,19 @@ func (c *Client) closeConnection(closed *connection, reason string) {
 func (c *Client) unqueueCalls(source *connection) {
 	c.unrouted = append(c.unrouted, source.queue...)
 	source.queue = nil
+	source.queuedBytes = 0
 }
 
-func (c *Client) openTransport(ctx context.Context, source *connection) (transport, error) {
-	handleTimer := func() { c.handlePacingTimer(source) }
-	if !c.config.UseGRPCStream {
-		return openFrameTransport(ctx, source.endpoint.address, c.certificates, handleTimer)
+// runStream opens the stream of owner, and handles its responses until it fails.
+func (c *Client) runStream(ctx context.Context, owner streamOwner) error {
+	if c.config.UseGRPCStream {
+		return runGRPCTransport(ctx, owner)
 	}
-	channel, err := source.getChannel()
+	dialed, err := dialFrames(ctx, owner.connection.endpoint.address, c.certificates)
 	if err != nil {
-		return nil, err
-	}
-	return openGRPCTransport(ctx, channel, handleTimer)
-}
-
-// runStream opens the stream of source and handles its responses until it fails.
-func (c *Client) runStream(ctx context.Context, source *connection) (err error) {
-	if source.transport, err = c.openTransport(ctx, source); err != nil {
 		return err
 	}
-	var buffer cutlinev1.ResponseBuffer
-	return source.transport.readResponses(func(message []byte) error {
-		err := buffer.Decode(message)
-		if err == nil {
-			c.handleResponse(source, &buffer.Response)
-		}
-		return err
-	})
+	return runFrames(owner, dialed)
 }
 
 // handleResponse runs the callbacks of the finished calls, and does not retain response.
@@ -158,11 +156,15 @@ func (c *Client) handleResponse(source *connection, response *cutlinev1.BatchRes
 		c.followRedirect(response.Redirect, now)
 	}
 	for _, result := range response.Results {
-		if pending := source.inFlight[result.Id]; pending != nil {
+		if pending := source.inFlight.findCall(result.Id); pending != nil {
 			c.handleResult(pending, result, now)
 		}
 	}
 	c.routeDeferredCalls(now)
+	if len(response.Results) > 1 {
+		// The operations that the callbacks submit then share a request. Otherwise the first would fill the window.
+		c.claimSending(source)
+	}
 	c.requestSend(source, now)
 }
 
@@ -173,7 +175,10 @@ func (n *connection) recordResponse(response *cutlinev1.BatchResponse, now time.
 	}
 	n.hasResponded, n.isPinged, n.silence, n.pingAge = true, false, 0, 0
 	n.lastResponseAt = now
-	n.suggestedInterval = min(time.Duration(response.SendIntervalUs)*time.Microsecond, flow.MaxPacketInterval)
+	n.window.requestLimit = response.RequestLimit
+	if len(response.Results) > 0 {
+		n.window.receivedCount++
+	}
 	n.isDraining = n.isDraining || response.Draining
 	n.isSlow = response.Slow
 	n.clock.addSample(response.ClusterTime, now)

@@ -2,7 +2,6 @@ package client
 
 import (
 	"cmp"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -12,10 +11,10 @@ import (
 const (
 	// targetConnectionCount counts the primary and the standby connection.
 	targetConnectionCount = 2
-	// connectHeadStart is how long a new connection delays those to later endpoints.
-	connectHeadStart  = 200 * time.Millisecond
-	minReconnectDelay = 50 * time.Millisecond
-	maxReconnectDelay = time.Second
+	// connectFallbackDelay is how long a new connection delays those to later endpoints.
+	connectFallbackDelay = 200 * time.Millisecond
+	minReconnectDelay    = 50 * time.Millisecond
+	maxReconnectDelay    = time.Second
 	// A node that fails a request, and has served none for demotionThreshold, ranks
 	// below all others for demotionPeriod.
 	demotionThreshold = 500 * time.Millisecond
@@ -110,7 +109,7 @@ func (c *Client) updateConnections(now time.Duration) {
 			if !isDemoted && !current.isSlow {
 				healthyCount++
 			}
-		case !current.hasResponded && target.disconnectCount == 0 && now-current.openedAt < connectHeadStart:
+		case !current.hasResponded && target.disconnectCount == 0 && now-current.openedAt < connectFallbackDelay:
 			connectingCount++
 		}
 	}
@@ -157,7 +156,7 @@ func (c *Client) failConnection(failed *connection, reason string, now time.Dura
 
 func (c *Client) recordDisconnect(target *endpoint, reason string, now time.Duration) {
 	delay := min(minReconnectDelay<<min(target.disconnectCount, 10), maxReconnectDelay)
-	target.reconnectAt = now + delay/2 + rand.N(delay/2)
+	target.reconnectAt = now + delay/2 + time.Duration(c.random.Int64N(int64(delay/2)))
 	target.disconnectCount++
 	c.connectionError = target.address + ": " + reason
 }

@@ -161,6 +161,10 @@ func (f *fakeNode) RenewPin(_ context.Context, request *cutlinev1.RenewPinReques
 }
 
 func (f *fakeNode) CreatePin(_ context.Context, request *cutlinev1.CreatePinRequest) (*cutlinev1.Pin, error) {
+	if f.handleCreatePin == nil {
+		// A scan asks for a pin if it takes long, as it does on a busy machine.
+		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the test scripts no pins")
+	}
 	return f.handleCreatePin(request)
 }
 

@@ -138,7 +138,7 @@ func (c *Client) shedQueuedCalls(calls []*call) {
 func (c *Client) retryLostAttempts(closed *connection, failure *cutlinev1.Error) {
 	now := c.getElapsed()
 	retryAt := now
-	for _, pending := range closed.inFlight {
+	for pending := range closed.inFlight.iterateCalls() {
 		pending.endAttempt(false)
 		pending.lastFailure = failure
 		c.releaseWindow(pending)

@@ -17,10 +17,10 @@ const (
 
 // getBackoff returns the randomized delay after failureCount failed attempts, of
 // which the last one ended with failure.
-func getBackoff(failureCount int, failure *cutlinev1.Error) time.Duration {
+func getBackoff(random *rand.Rand, failureCount int, failure *cutlinev1.Error) time.Duration {
 	backoff := min(minBackoff<<min(failureCount-1, 10), maxBackoff)
 	backoff = max(backoff/2, time.Duration(failure.GetRetryAfterMs())*time.Millisecond)
-	return backoff + rand.N(backoff)
+	return backoff + time.Duration(random.Int64N(int64(backoff)))
 }
 
 // getAttemptTimeout returns how long a node may try after failureCount failed

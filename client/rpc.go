@@ -80,7 +80,7 @@ func (r *rpc) runAttempts(ctx context.Context, attempt func(*grpc.ClientConn) er
 		if r.lastFailure == nil || cutlinev1.FindError(err) != nil {
 			r.lastFailure = failure
 		}
-		backoff := getBackoff(r.failureCount, failure)
+		backoff := getBackoff(processRandom, r.failureCount, failure)
 		if backoff > r.getRemainingTime()-getResponseMargin(r.timeout) {
 			return r.newFinalError(ctx)
 		}
@@ -193,7 +193,7 @@ func callIdempotentChange[Response any](ctx context.Context, c *Client, method s
 		}
 		unknown = err
 		select {
-		case <-time.After(getBackoff(failureCount, nil)):
+		case <-time.After(getBackoff(processRandom, failureCount, nil)):
 		case <-ctx.Done():
 			return nil, unknown
 		}

@@ -7,104 +7,119 @@ import (
 	"github.com/muralto/cutline/internal/network/frames"
 )
 
-// A connection has no sending goroutine. Whoever makes a batch due encodes and writes it
-// when it unlocks the Client, and only a write that would block moves to a new goroutine.
-const (
-	// fullBatchOperations is the queue length at which a batch is sent without pacing.
-	fullBatchOperations = 256
-	// fullBatchBytes ends a batch. With one more operation it is below MaxBatchBytes.
-	fullBatchBytes = 256 << 10
-	// maxRetainedFrameBytes bounds the buffer that a connection keeps between batches.
-	maxRetainedFrameBytes = 2 * fullBatchBytes
-)
+// maxRetainedFrameBytes bounds the buffer that a connection keeps while it has nothing in flight.
+const maxRetainedFrameBytes = 2 * frames.SplitBytes
 
-// requestSend makes unlockAndFlush send the next batch of carrier if it is due, and otherwise
-// arranges for a later call.
+// requestSend makes unlockAndFlush start the transport of carrier if a request is due. Otherwise a
+// response or the interval timer calls it again.
 func (c *Client) requestSend(carrier *connection, now time.Duration) {
 	if !carrier.isSending && c.checkSendDue(carrier, now) {
-		carrier.isSending = true
-		carrier.nextDue, c.due = c.due, carrier
+		c.claimSending(carrier)
 	}
 }
 
-// checkSendDue reports whether carrier has something to send at now. It sets the pacing
-// timer if operations must wait.
-func (c *Client) checkSendDue(carrier *connection, now time.Duration) bool {
-	if carrier.isClosed || (len(carrier.queue) == 0 && !carrier.isPingDue) {
-		return false
+func (c *Client) claimSending(carrier *connection) {
+	if !carrier.isSending {
+		carrier.isSending = true
+		c.due = append(c.due, carrier)
 	}
-	delay := carrier.lastSendAt + carrier.getSendInterval(c.config.SendInterval) - now
-	if delay <= 0 || carrier.isPingDue || len(carrier.inFlight) == 0 || len(carrier.queue) >= fullBatchOperations {
+}
+
+// checkSendDue reports whether carrier has something to send at now. It sets the interval
+// timer if operations must wait for it.
+func (c *Client) checkSendDue(carrier *connection, now time.Duration) bool {
+	switch {
+	case carrier.isClosed:
+		return false
+	case carrier.isPingDue, carrier.inFlight.count > 0 && carrier.window.isNodeBlocked():
+		return true
+	case len(carrier.queue) == 0:
+		return false
+	case carrier.inFlight.count == 0, carrier.queuedBytes >= frames.FullBatchBytes:
 		return true
 	}
-	if !carrier.isPacingTimerSet {
-		carrier.isPacingTimerSet = true
-		carrier.transport.setTimer(delay)
+	interval := c.getSendInterval(carrier)
+	if interval == 0 {
+		return carrier.window.allowsRequest()
 	}
-	return false
+	delay := carrier.lastSendAt + interval - now
+	if delay > 0 && !carrier.isIntervalTimerSet {
+		c.setIntervalTimer(carrier, delay)
+	}
+	return delay <= 0
 }
 
-func (c *Client) handlePacingTimer(carrier *connection) {
+func (c *Client) setIntervalTimer(carrier *connection, delay time.Duration) {
+	carrier.isIntervalTimerSet = true
+	if carrier.intervalTimer != nil {
+		carrier.intervalTimer.Reset(delay)
+		return
+	}
+	carrier.intervalTimer = c.startTimer(delay, func() {
+		c.mutex.Lock()
+		defer c.unlockAndFlush()
+		carrier.isIntervalTimerSet = false
+		c.requestSend(carrier, c.getElapsed())
+	})
+}
+
+// takeFrame returns the next request of carrier, which is valid until the next call. If none is due, it returns
+// nil and ends the sending. It locks the mutex.
+func (c *Client) takeFrame(carrier *connection) []byte {
 	c.mutex.Lock()
 	defer c.unlockAndFlush()
-	carrier.isPacingTimerSet = false
-	c.requestSend(carrier, c.getElapsed())
-}
-
-// encodeBatch starts the attempts of the next batch, or a ping, and stores it in
-// carrier.frame. It runs under the mutex, so the memory of a finished call is never read.
-func (c *Client) encodeBatch(carrier *connection, now time.Duration) {
+	now := c.getElapsed()
+	carrier.isSending = c.checkSendDue(carrier, now)
+	if !carrier.isSending {
+		return nil
+	}
 	frame := frames.StartMessage(carrier.frame)
-	takenCount := 0
-	for ; !carrier.isPingDue && takenCount < min(len(carrier.queue), cutlinev1.MaxBatchOperations) && len(frame) < fullBatchBytes; takenCount++ {
-		if pending := carrier.queue[takenCount]; pending.result != nil || now > pending.sendBy {
-			c.abandonCall(pending, timeoutReason)
-		} else {
-			c.startAttempt(pending, carrier, now)
-			frame = cutlinev1.AppendOperation(frame, &pending.operation)
+	window := &carrier.window
+	window.responseLimit = 0
+	if !carrier.isPingDue {
+		frame = c.appendQueuedCalls(frame, carrier, now)
+		if c.getSendInterval(carrier) == 0 {
+			window.responseLimit = window.receivedCount + responseWindow
+			frame = cutlinev1.AppendResponseLimit(frame, window.responseLimit)
 		}
 	}
 	frames.FinishMessage(frame)
-	carrier.frame, carrier.isPingDue = frame, false
+	carrier.frame = frame
+	carrier.isPingDue = false
+	return frame
+}
+
+// appendQueuedCalls starts the attempts of the next batch. It runs under the mutex, so the memory of a
+// finished call is never read.
+func (c *Client) appendQueuedCalls(frame []byte, carrier *connection, now time.Duration) []byte {
+	takenCount := 0
+	for takenCount < min(len(carrier.queue), cutlinev1.MaxBatchOperations) && len(frame) < frames.SplitBytes {
+		pending := carrier.queue[takenCount]
+		takenCount++
+		if pending.result != nil || now > pending.sendBy {
+			c.abandonCall(pending, timeoutReason)
+			continue
+		}
+		c.startAttempt(pending, carrier, now)
+		frame = cutlinev1.AppendOperation(frame, &pending.operation)
+	}
+	if len(frame) > frames.HeaderBytes {
+		carrier.window.sentCount++
+	}
 	clear(carrier.queue[:takenCount])
 	if takenCount < len(carrier.queue) {
 		carrier.queue = carrier.queue[takenCount:]
 	} else if takenCount > 0 {
-		carrier.queue, carrier.lastSendAt = carrier.queue[:0], now
-		if carrier.isPacingTimerSet {
-			carrier.isPacingTimerSet = false
-			carrier.transport.stopTimer()
-		}
+		carrier.queue = carrier.queue[:0]
+		carrier.queuedBytes = 0
+		carrier.lastSendAt = now
 	}
+	return frame
 }
 
-// sendBatch sends carrier.frame without blocking. The caller does not hold the mutex.
-func (c *Client) sendBatch(carrier *connection) {
-	if rest := carrier.transport.trySend(carrier.frame); len(rest) > 0 {
-		go c.continueSending(carrier, rest)
-	} else if c.finishSend(carrier) {
-		go c.continueSending(carrier, carrier.frame)
+// releaseLargeFrame runs on each tick.
+func (n *connection) releaseLargeFrame() {
+	if n.inFlight.count == 0 && cap(n.frame) > maxRetainedFrameBytes {
+		n.frame = nil
 	}
-}
-
-// continueSending sends frame, and then all batches that are due.
-func (c *Client) continueSending(carrier *connection, frame []byte) {
-	for carrier.transport.sendFrame(frame); c.finishSend(carrier); {
-		carrier.transport.sendFrame(carrier.frame)
-	}
-}
-
-// finishSend either encodes the next batch and returns true, or ends the sending.
-func (c *Client) finishSend(carrier *connection) bool {
-	c.mutex.Lock()
-	if cap(carrier.frame) > maxRetainedFrameBytes {
-		carrier.frame = nil
-	}
-	now := c.getElapsed()
-	isDue := c.checkSendDue(carrier, now)
-	if carrier.isSending = isDue; isDue {
-		c.encodeBatch(carrier, now)
-	}
-	c.unlockAndFlush()
-	return isDue
 }

@@ -30,7 +30,7 @@ func (c *Client) requestTicks(now time.Duration) {
 		return
 	}
 	if c.timer == nil {
-		c.timer = time.AfterFunc(busyTickInterval, c.handleTimer)
+		c.timer = c.startTimer(busyTickInterval, c.handleTimer)
 		c.timerAt, c.lastTickAt = now+busyTickInterval, now
 		c.updateConnections(now)
 	}
@@ -81,6 +81,7 @@ func (c *Client) handleTick(now time.Duration) {
 		if current := target.connection; current != nil {
 			c.expireAttempts(current, now)
 			current.queue = c.expireCalls(current.queue, now)
+			current.releaseLargeFrame()
 			c.checkLiveness(current, elapsed, now)
 		}
 	}
@@ -101,7 +102,7 @@ func (c *Client) expireCalls(calls []*call, now time.Duration) []*call {
 
 // expireAttempts ends the attempts on carrier whose result is overdue.
 func (c *Client) expireAttempts(carrier *connection, now time.Duration) {
-	for _, pending := range carrier.inFlight {
+	for pending := range carrier.inFlight.iterateCalls() {
 		if now >= pending.expiresAt {
 			c.abandonCall(pending, timeoutReason)
 		} else if now >= pending.attemptExpiresAt {

@@ -13,11 +13,12 @@ type stall struct{ start, end time.Duration }
 // simulateLiveness drives the ticks of a Client whose primary has an unanswered write. It
 // returns when the primary is left, or 0 if it is not. nodeStalls has one element per node.
 func simulateLiveness(roundTrip time.Duration, clientStall stall, nodeStalls ...stall) time.Duration {
-	c := &Client{connectionsChanged: make(chan struct{})}
+	c := &Client{connectionsChanged: make(chan struct{}), random: processRandom}
+	c.getElapsed = func() time.Duration { return 0 }
 	var connections []*connection
 	for range nodeStalls {
 		// isSending keeps the pings from being sent.
-		opened := &connection{endpoint: new(endpoint), cancel: func() {}, inFlight: map[uint64]*call{}, roundTrip: roundTrip, hasResponded: true, isSending: true}
+		opened := &connection{endpoint: new(endpoint), cancel: func() {}, roundTrip: roundTrip, hasResponded: true, isSending: true}
 		opened.endpoint.connection, opened.clock.isValid = opened, true
 		c.endpoints, connections = append(c.endpoints, opened.endpoint), append(connections, opened)
 		c.rankConnection(opened)

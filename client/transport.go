@@ -3,14 +3,12 @@ package client
 import (
 	"context"
 	"net"
-	"time"
 
 	"google.golang.org/grpc"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/network/frames"
 	"github.com/muralto/cutline/internal/network/socket"
-	"github.com/muralto/cutline/internal/platform/certificates"
 )
 
 var dialOptions = []grpc.DialOption{
@@ -24,85 +22,123 @@ var dialOptions = []grpc.DialOption{
 		grpc.ForceCodecV2(cutlinev1.Codec{}), grpc.MaxCallRecvMsgSize(cutlinev1.MaxMessageBytes)),
 }
 
-// transport carries the operation stream of a connection until the context with which
-// it was opened ends. One goroutine at a time sends, and does not learn of a failure:
-// readResponses reports it.
+// transport carries the operation stream of a connection. Its methods do not block.
 type transport interface {
-	// readResponses calls handleMessage for each response until either fails.
-	readResponses(handleMessage func(message []byte) error) error
-	// trySend sends what it can of frame without blocking, and returns the rest.
-	trySend(frame []byte) []byte
-	// sendFrame sends what trySend has returned, or a whole frame. Neither retains it.
-	sendFrame(frame []byte)
-	// setTimer makes the handleTimer function of the transport run once after delay, instead
-	// of at any earlier setting. It may still run after stopTimer.
-	setTimer(delay time.Duration)
-	stopTimer()
+	// startSending makes the transport write what takeFrame returns, until that is nil. The caller does not hold the
+	// mutex, and does not learn of a failure, which ends the stream.
+	startSending()
+	// closeTransport ends the stream. The caller holds the mutex.
+	closeTransport()
 }
 
-// runtimeTimer is the timer of a transport that has no poller.
-type runtimeTimer struct{ timer *time.Timer }
-
-func newRuntimeTimer(handleTimer func()) runtimeTimer {
-	created := runtimeTimer{time.AfterFunc(time.Hour, handleTimer)}
-	created.stopTimer()
-	return created
+// streamOwner is what a transport uses of its Client. Its methods lock the mutex.
+type streamOwner struct {
+	client     *Client
+	connection *connection
 }
 
-func (t runtimeTimer) setTimer(delay time.Duration) { t.timer.Reset(delay) }
-func (t runtimeTimer) stopTimer()                   { t.timer.Stop() }
-
-// frameTransport sends frames over TCP.
-type frameTransport struct {
-	runtimeTimer
-	socket net.Conn
-	writer *socket.NonBlockingWriter
-}
-
-func openFrameTransport(ctx context.Context, address string, store *certificates.Store, handleTimer func()) (transport, error) {
-	plain, err := dialFrames(ctx, address, store)
-	if err != nil {
-		return nil, err
+// setTransport must precede the first response. It fails if the Client has closed the connection meanwhile.
+func (o streamOwner) setTransport(opened transport) error {
+	o.client.mutex.Lock()
+	defer o.client.mutex.Unlock()
+	if o.connection.isClosed {
+		return net.ErrClosed
 	}
-	opened := openPolledTransport(ctx, plain, handleTimer)
-	if opened == nil {
-		context.AfterFunc(ctx, func() { _ = plain.Close() }) // Unanswered operations are retried.
-		opened = &frameTransport{newRuntimeTimer(handleTimer), plain, socket.NewNonBlockingWriter(plain)}
+	o.connection.transport = opened
+	return nil
+}
+
+func (o streamOwner) takeFrame() []byte { return o.client.takeFrame(o.connection) }
+
+// handleMessage does not retain message, an encoded BatchResponse.
+func (o streamOwner) handleMessage(message []byte) error {
+	buffer := &o.connection.responseBuffer
+	if err := buffer.Decode(message); err != nil {
+		return err
 	}
-	opened.sendFrame([]byte(frames.Preface))
-	return opened, nil
+	o.client.handleResponse(o.connection, &buffer.Response)
+	return nil
 }
 
-func (t *frameTransport) readResponses(handleMessage func([]byte) error) error {
-	return frames.NewResponseParser(handleMessage).ReadAll(t.socket)
+// goroutineTransport carries frames on a connection that one goroutine reads. Whoever makes a request due
+// writes it, and only a write that would block moves to a new goroutine.
+type goroutineTransport struct {
+	owner      streamOwner
+	connection net.Conn
+	writer     *socket.NonBlockingWriter
 }
 
-func (t *frameTransport) trySend(frame []byte) []byte { return t.writer.WriteAvailable(frame) }
+// runGoroutineTransport carries the stream of owner on connection until it fails.
+func runGoroutineTransport(owner streamOwner, connection net.Conn) error {
+	t := &goroutineTransport{owner: owner, connection: connection, writer: socket.NewNonBlockingWriter(connection)}
+	defer t.closeTransport()
+	if err := owner.setTransport(t); err != nil {
+		return err
+	}
+	t.writeBlocking([]byte(frames.Preface))
+	return frames.NewResponseParser(owner.handleMessage).ReadAll(connection)
+}
 
-func (t *frameTransport) sendFrame(frame []byte) {
-	if _, err := t.socket.Write(frame); err != nil {
+// startSending writes only one frame itself, so that other callers cannot keep this one busy.
+func (t *goroutineTransport) startSending() {
+	frame := t.owner.takeFrame()
+	if frame == nil {
+		return
+	}
+	unwritten := t.writer.WriteAvailable(frame)
+	if len(unwritten) == 0 {
+		unwritten = t.owner.takeFrame()
+	}
+	if len(unwritten) > 0 {
+		go t.continueSending(unwritten)
+	}
+}
+
+func (t *goroutineTransport) continueSending(unwritten []byte) {
+	for ; unwritten != nil; unwritten = t.owner.takeFrame() {
+		t.writeBlocking(unwritten)
+	}
+}
+
+func (t *goroutineTransport) writeBlocking(data []byte) {
+	if _, err := t.connection.Write(data); err != nil {
 		// Nothing may follow a partial frame. Responses that have arrived are still read.
-		_ = socket.GetSocket(t.socket).(*net.TCPConn).CloseWrite()
+		_ = socket.GetSocket(t.connection).(*net.TCPConn).CloseWrite()
 	}
 }
+
+// closeTransport ignores a failure, because unanswered operations are retried.
+func (t *goroutineTransport) closeTransport() { _ = t.connection.Close() }
 
 // grpcTransport sends the message of each frame on a Stream call.
 type grpcTransport struct {
-	runtimeTimer
+	owner  streamOwner
 	stream grpc.ClientStream
 }
 
-func openGRPCTransport(ctx context.Context, channel *grpc.ClientConn, handleTimer func()) (transport, error) {
+// runGRPCTransport carries the stream of owner until it fails or ctx ends.
+func runGRPCTransport(ctx context.Context, owner streamOwner) error {
+	channel, err := owner.connection.getChannel()
+	if err != nil {
+		return err
+	}
 	stream, err := cutlinev1.NewStoreClient(channel).Stream(ctx)
-	return grpcTransport{newRuntimeTimer(handleTimer), stream}, err
+	if err != nil {
+		return err
+	}
+	if err := owner.setTransport(grpcTransport{owner, stream}); err != nil {
+		return err
+	}
+	return cutlinev1.ReceiveMessages(stream, owner.handleMessage)
 }
 
-func (t grpcTransport) readResponses(handleMessage func([]byte) error) error {
-	return cutlinev1.ReceiveMessages(t.stream, handleMessage)
+func (t grpcTransport) startSending() {
+	go func() {
+		for frame := t.owner.takeFrame(); frame != nil; frame = t.owner.takeFrame() {
+			_ = t.stream.SendMsg(cutlinev1.EncodedMessage(frame[frames.HeaderBytes:])) // A failure ends the stream.
+		}
+	}()
 }
 
-func (t grpcTransport) trySend(frame []byte) []byte { return frame }
-
-func (t grpcTransport) sendFrame(frame []byte) {
-	_ = t.stream.SendMsg(cutlinev1.EncodedMessage(frame[frames.HeaderBytes:])) // A failure ends the stream.
-}
+// closeTransport does nothing, because the call ends with the context of its connection.
+func (grpcTransport) closeTransport() {}

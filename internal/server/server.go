@@ -20,6 +20,7 @@ import (
 	"github.com/muralto/cutline/internal/control/balancer"
 	"github.com/muralto/cutline/internal/frontend/access"
 	"github.com/muralto/cutline/internal/frontend/grpcapi"
+	"github.com/muralto/cutline/internal/frontend/stream"
 	"github.com/muralto/cutline/internal/monitor"
 	"github.com/muralto/cutline/internal/network/linkemulation"
 	"github.com/muralto/cutline/internal/network/transport"
@@ -203,8 +204,12 @@ func (i *instance) runNode(
 			if i.guard != nil {
 				ready.CatchUpDirectory(func() { i.caughtUp.Store(ready) })
 			}
-			ready.Balancer.SetFrontEnd(api)
-			api.SetStore(grpcapi.StoreBackend{Gateway: ready.Gateway, Root: ready.Root, Feeds: ready.Feeds, Leases: ready.Leases, Placement: ready, Access: ready})
+			streams := stream.NewGatewayServer(ready.Gateway, ready.Loops.Client, clock.System{}.GetElapsed)
+			ready.Balancer.SetFrontEnd(streams)
+			api.SetStore(grpcapi.StoreBackend{
+				Gateway: ready.Gateway, Streams: streams, Root: ready.Root, Feeds: ready.Feeds, Leases: ready.Leases,
+				Placement: ready, Access: ready,
+			})
 			i.running.Store(&monitor.Running{Node: ready, FrontEnd: api, GetPeerQueueBytes: tcp.GetQueuedBytes})
 			i.options.Logger.Info("serving", "endpoint", i.identity.ClientAddress, "cluster_id", ready.GetDirectory().ClusterID)
 		},

@@ -123,7 +123,7 @@ func checkElementCount(request any, message []byte) (err error) {
 	elementCount := 0
 	switch request.(type) {
 	case *BatchRequest:
-		_, err = SplitBatchRequest(nil, message)
+		_, _, err = SplitBatchRequest(nil, message)
 	case *UpdateAccessRequest, *WatchRequest, *CheckStopRequest:
 		elementCount = countFields(message)
 	case *WriteRowsRequest:

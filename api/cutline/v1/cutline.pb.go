@@ -1847,8 +1847,12 @@ func (x *Result) GetNextKey() []byte {
 
 // BatchRequest holds at most 4,096 operations and 4 MiB.
 type BatchRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Operations    []*Operation           `protobuf:"bytes,1,rep,name=operations,proto3" json:"operations,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Operations []*Operation           `protobuf:"bytes,1,rep,name=operations,proto3" json:"operations,omitempty"`
+	// On a stream, once the node has sent this many responses with results, it may
+	// collect further results until a request raises the limit. 0 means no limit.
+	// A request without operations is a ping only if this is 0.
+	ResponseLimit uint64 `protobuf:"varint,2,opt,name=response_limit,json=responseLimit,proto3" json:"response_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1890,6 +1894,13 @@ func (x *BatchRequest) GetOperations() []*Operation {
 	return nil
 }
 
+func (x *BatchRequest) GetResponseLimit() uint64 {
+	if x != nil {
+		return x.ResponseLimit
+	}
+	return 0
+}
+
 type BatchResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Results []*Result              `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
@@ -1901,11 +1912,12 @@ type BatchResponse struct {
 	Redirect string `protobuf:"bytes,4,opt,name=redirect,proto3" json:"redirect,omitempty"`
 	// The node is much slower than the others of its region: prefer another one until a response lacks this field.
 	Slow bool `protobuf:"varint,5,opt,name=slow,proto3" json:"slow,omitempty"`
-	// Unless it is 0, the node's network is congested. While operations are in flight,
-	// a client should send its requests at least this many microseconds apart.
-	SendIntervalUs uint32 `protobuf:"varint,6,opt,name=send_interval_us,json=sendIntervalUs,proto3" json:"send_interval_us,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// On a stream, once the client has sent this many requests with operations, it
+	// should collect further operations until a response raises the limit. The node
+	// raises it when it has received those requests, even if they are unanswered.
+	RequestLimit  uint64 `protobuf:"varint,6,opt,name=request_limit,json=requestLimit,proto3" json:"request_limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *BatchResponse) Reset() {
@@ -1973,9 +1985,9 @@ func (x *BatchResponse) GetSlow() bool {
 	return false
 }
 
-func (x *BatchResponse) GetSendIntervalUs() uint32 {
+func (x *BatchResponse) GetRequestLimit() uint64 {
 	if x != nil {
-		return x.SendIntervalUs
+		return x.RequestLimit
 	}
 	return 0
 }
@@ -3302,18 +3314,19 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\x03row\x18\x04 \x01(\v2\x0f.cutline.v1.RowR\x03row\x12\x18\n" +
 	"\acounter\x18\x05 \x01(\x12R\acounter\x12#\n" +
 	"\x04rows\x18\x06 \x03(\v2\x0f.cutline.v1.RowR\x04rows\x12\x19\n" +
-	"\bnext_key\x18\a \x01(\fR\anextKey\"E\n" +
+	"\bnext_key\x18\a \x01(\fR\anextKey\"l\n" +
 	"\fBatchRequest\x125\n" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x15.cutline.v1.OperationR\n" +
-	"operations\"\xd6\x01\n" +
+	"operations\x12%\n" +
+	"\x0eresponse_limit\x18\x02 \x01(\x04R\rresponseLimit\"\xd1\x01\n" +
 	"\rBatchResponse\x12,\n" +
 	"\aresults\x18\x01 \x03(\v2\x12.cutline.v1.ResultR\aresults\x12!\n" +
 	"\fcluster_time\x18\x02 \x01(\x03R\vclusterTime\x12\x1a\n" +
 	"\bdraining\x18\x03 \x01(\bR\bdraining\x12\x1a\n" +
 	"\bredirect\x18\x04 \x01(\tR\bredirect\x12\x12\n" +
-	"\x04slow\x18\x05 \x01(\bR\x04slow\x12(\n" +
-	"\x10send_interval_us\x18\x06 \x01(\rR\x0esendIntervalUs\"\xa4\x01\n" +
+	"\x04slow\x18\x05 \x01(\bR\x04slow\x12#\n" +
+	"\rrequest_limit\x18\x06 \x01(\x04R\frequestLimit\"\xa4\x01\n" +
 	"\vScanRequest\x12*\n" +
 	"\x05range\x18\x01 \x01(\v2\x14.cutline.v1.KeyRangeR\x05range\x120\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x14.cutline.v1.SnapshotR\bsnapshot\x12\x18\n" +

@@ -643,6 +643,7 @@ func (m *BatchRequest) CloneVT() *BatchRequest {
 		return (*BatchRequest)(nil)
 	}
 	r := new(BatchRequest)
+	r.ResponseLimit = m.ResponseLimit
 	if rhs := m.Operations; rhs != nil {
 		tmpContainer := make([]*Operation, len(rhs))
 		for k, v := range rhs {
@@ -670,7 +671,7 @@ func (m *BatchResponse) CloneVT() *BatchResponse {
 	r.Draining = m.Draining
 	r.Redirect = m.Redirect
 	r.Slow = m.Slow
-	r.SendIntervalUs = m.SendIntervalUs
+	r.RequestLimit = m.RequestLimit
 	if rhs := m.Results; rhs != nil {
 		tmpContainer := make([]*Result, len(rhs))
 		for k, v := range rhs {
@@ -2543,6 +2544,11 @@ func (m *BatchRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ResponseLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResponseLimit))
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.Operations) > 0 {
 		for iNdEx := len(m.Operations) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Operations[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2588,8 +2594,8 @@ func (m *BatchResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.SendIntervalUs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SendIntervalUs))
+	if m.RequestLimit != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RequestLimit))
 		i--
 		dAtA[i] = 0x30
 	}
@@ -4307,6 +4313,9 @@ func (m *BatchRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ResponseLimit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResponseLimit))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4336,8 +4345,8 @@ func (m *BatchResponse) SizeVT() (n int) {
 	if m.Slow {
 		n += 2
 	}
-	if m.SendIntervalUs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.SendIntervalUs))
+	if m.RequestLimit != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RequestLimit))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8299,6 +8308,25 @@ func (m *BatchRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResponseLimit", wireType)
+			}
+			m.ResponseLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResponseLimit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8477,9 +8505,9 @@ func (m *BatchResponse) UnmarshalVT(dAtA []byte) error {
 			m.Slow = bool(v != 0)
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SendIntervalUs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestLimit", wireType)
 			}
-			m.SendIntervalUs = 0
+			m.RequestLimit = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -8489,7 +8517,7 @@ func (m *BatchResponse) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.SendIntervalUs |= uint32(b&0x7F) << shift
+				m.RequestLimit |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -14486,6 +14514,25 @@ func (m *BatchRequest) UnmarshalVTUnsafe(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResponseLimit", wireType)
+			}
+			m.ResponseLimit = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResponseLimit |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14668,9 +14715,9 @@ func (m *BatchResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 			m.Slow = bool(v != 0)
 		case 6:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SendIntervalUs", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field RequestLimit", wireType)
 			}
-			m.SendIntervalUs = 0
+			m.RequestLimit = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -14680,7 +14727,7 @@ func (m *BatchResponse) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.SendIntervalUs |= uint32(b&0x7F) << shift
+				m.RequestLimit |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
-	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 )
@@ -24,7 +23,9 @@ const (
 	drainingTag     = 3<<3 | varintField
 	redirectTag     = 4<<3 | bytesField
 	slowTag         = 5<<3 | varintField
-	sendIntervalTag = 6<<3 | varintField
+	requestLimitTag = 6<<3 | varintField
+	// responseLimitTag belongs to a BatchRequest, and the other tags to a BatchResponse.
+	responseLimitTag = 2<<3 | varintField
 )
 
 var errMalformed = errors.New("the message is not valid protobuf")
@@ -84,9 +85,12 @@ func (r *fieldReader) readField() bool {
 // SplitBatchRequest appends the encoded operations of message, a BatchRequest, to
 // operations. They reference message. It accepts more than MaxBatchOperations, so that
 // each can get an error, but not an unbounded number.
-func SplitBatchRequest(operations [][]byte, message []byte) ([][]byte, error) {
+func SplitBatchRequest(operations [][]byte, message []byte) (_ [][]byte, responseLimit uint64, err error) {
 	reader, count := fieldReader{data: message}, 0
 	for reader.readField() {
+		if reader.tag == responseLimitTag {
+			responseLimit = reader.integer
+		}
 		if reader.tag != elementTag {
 			continue
 		}
@@ -95,9 +99,9 @@ func SplitBatchRequest(operations [][]byte, message []byte) ([][]byte, error) {
 		}
 	}
 	if count > maxDecodedOperations {
-		return operations, newInvalid("batch has %d operations; the limit is %d", count, MaxBatchOperations)
+		return operations, 0, newInvalid("batch has %d operations; the limit is %d", count, MaxBatchOperations)
 	}
-	return operations, reader.err
+	return operations, responseLimit, reader.err
 }
 
 // OperationBuffer is a reusable Operation, with the memory of its optional fields.
@@ -220,8 +224,8 @@ func (b *ResponseBuffer) Decode(message []byte) error {
 			b.Response.ClusterTime = int64(reader.integer)
 		case drainingTag:
 			b.Response.Draining = reader.integer != 0
-		case sendIntervalTag:
-			b.Response.SendIntervalUs = uint32(reader.integer)
+		case requestLimitTag:
+			b.Response.RequestLimit = reader.integer
 		case redirectTag:
 			b.Response.Redirect = string(reader.content)
 		case slowTag:
@@ -329,9 +333,14 @@ func AppendResponseStatus(buffer []byte, clusterTime int64, isDraining bool) []b
 // AppendSlowFlag sets the field slow in an encoded BatchResponse.
 func AppendSlowFlag(buffer []byte) []byte { return append(buffer, byte(slowTag), 1) }
 
-// AppendSendInterval appends the field send_interval_us to an encoded BatchResponse.
-func AppendSendInterval(buffer []byte, interval time.Duration) []byte {
-	return binary.AppendUvarint(append(buffer, byte(sendIntervalTag)), uint64(interval.Microseconds()))
+// AppendRequestLimit appends the field request_limit to an encoded BatchResponse.
+func AppendRequestLimit(buffer []byte, limit uint64) []byte {
+	return binary.AppendUvarint(append(buffer, byte(requestLimitTag)), limit)
+}
+
+// AppendResponseLimit appends the field response_limit to an encoded BatchRequest.
+func AppendResponseLimit(buffer []byte, limit uint64) []byte {
+	return binary.AppendUvarint(append(buffer, byte(responseLimitTag)), limit)
 }
 
 // AppendRedirect appends the field redirect to an encoded BatchResponse.

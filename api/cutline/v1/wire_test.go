@@ -69,9 +69,10 @@ func fuzzDecoder(f *testing.F, seed []byte, expected proto.Message, decode func(
 
 func FuzzDecodeRequest(f *testing.F) {
 	var buffer OperationBuffer
-	fuzzDecoder(f, AppendOperation(nil, fullOperation), new(BatchRequest), func(data []byte) (proto.Message, error) {
+	fuzzDecoder(f, AppendResponseLimit(AppendOperation(nil, fullOperation), 3), new(BatchRequest), func(data []byte) (proto.Message, error) {
 		request := new(BatchRequest)
-		elements, err := SplitBatchRequest(nil, data)
+		elements, responseLimit, err := SplitBatchRequest(nil, data)
+		request.ResponseLimit = responseLimit
 		for index := 0; index < len(elements) && err == nil; index++ {
 			err = buffer.Decode(elements[index])
 			request.Operations = append(request.Operations, proto.CloneOf(&buffer.Operation))
@@ -82,7 +83,8 @@ func FuzzDecodeRequest(f *testing.F) {
 
 func FuzzDecodeResponse(f *testing.F) {
 	var buffer ResponseBuffer
-	fuzzDecoder(f, AppendResponseStatus(AppendResult(nil, fullResult), 9, true), new(BatchResponse), func(data []byte) (proto.Message, error) {
+	seed := AppendRequestLimit(AppendResponseStatus(AppendResult(nil, fullResult), 9, true), 3)
+	fuzzDecoder(f, seed, new(BatchResponse), func(data []byte) (proto.Message, error) {
 		return &buffer.Response, buffer.Decode(data)
 	})
 }

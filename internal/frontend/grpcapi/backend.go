@@ -11,7 +11,6 @@ import (
 	"github.com/muralto/cutline/internal/frontend/leases"
 	"github.com/muralto/cutline/internal/frontend/stream"
 	"github.com/muralto/cutline/internal/model/keyspace"
-	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/root/state"
 )
 
@@ -61,19 +60,17 @@ type pageReader interface {
 type storeBackend struct {
 	keys keyBackend
 	// cells serves the etcd API. It is nil in tests with a fake keyBackend.
-	cells       *gateway.Gateway
-	root        RootBackend
-	feeds       *feed.Hub
-	leases      *leases.Service
-	placement   PlacementBackend
-	access      AccessBackend
-	newFrontEnd func(owner executor.Executor) stream.FrontEnd
-	openScan    func(request *cutlinev1.ScanRequest, digestOnly bool, done func(pageReader, error))
+	cells     *gateway.Gateway
+	root      RootBackend
+	feeds     *feed.Hub
+	leases    *leases.Service
+	placement PlacementBackend
+	access    AccessBackend
+	streams   *stream.Server
+	openScan  func(request *cutlinev1.ScanRequest, digestOnly bool, done func(pageReader, error))
 
 	// forCalls is a copy whose keys suit unary calls.
 	forCalls *storeBackend
 
 	listBoundaries func(keys keyspace.Range) [][]byte
-	// getPollInterval is the GetCongestedInterval of the pollers. It may be nil.
-	getPollInterval func() time.Duration
 }

@@ -14,6 +14,9 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell/replica"
+	"github.com/muralto/cutline/internal/frontend/gateway"
+	"github.com/muralto/cutline/internal/frontend/stream"
+	"github.com/muralto/cutline/internal/platform/executor"
 )
 
 const (
@@ -32,6 +35,7 @@ type fakeBackend struct {
 	pages          []*replica.Page
 	operationCount atomic.Int64
 	cutRequests    chan time.Duration
+	frontEnds      []*fakeFrontEnd
 }
 
 func (*fakeBackend) IsSlowForClient(uint64) bool { return false }
@@ -40,19 +44,57 @@ func (f *fakeBackend) GetClusterTime() int64 { return fakeClusterTime }
 
 func (f *fakeBackend) Execute(operations []*cutlinev1.Operation, done func(*cutlinev1.Result)) {
 	for _, operation := range operations {
-		finish := func(result *cutlinev1.Result) {
-			borrowed := proto.CloneOf(result)
-			borrowed.Id = operation.Id
-			done(borrowed)
-			poisonResult(borrowed)
-		}
-		if failure := operation.Validate(); failure != nil {
-			finish(&cutlinev1.Result{Error: failure})
-		} else if f.handleOperation != nil {
-			f.handleOperation(operation, finish)
-		}
-		f.operationCount.Add(1)
+		f.startOperation(operation, func(result *cutlinev1.Result) { lendResult(operation.Id, result, done) })
 	}
+}
+
+func (f *fakeBackend) startOperation(operation *cutlinev1.Operation, finish func(*cutlinev1.Result)) {
+	if failure := operation.Validate(); failure != nil {
+		finish(&cutlinev1.Result{Error: failure})
+	} else if f.handleOperation != nil {
+		f.handleOperation(operation, finish)
+	}
+	f.operationCount.Add(1)
+}
+
+// lendResult calls done with a copy of result that has id, and is valid only during the call.
+func lendResult(id uint64, result *cutlinev1.Result, done func(*cutlinev1.Result)) {
+	borrowed := proto.CloneOf(result)
+	borrowed.Id = id
+	done(borrowed)
+	poisonResult(borrowed)
+}
+
+// fakeFrontEnd passes the operations of one loop to a fakeBackend, and returns their results to that loop.
+type fakeFrontEnd struct {
+	backend        *fakeBackend
+	loop           executor.Loop
+	operationCount atomic.Int64
+}
+
+func (f *fakeFrontEnd) StartOperation(operation *cutlinev1.Operation, caller gateway.Caller) {
+	f.operationCount.Add(1)
+	cloned := proto.CloneOf(operation)
+	done := func(result *cutlinev1.Result) { caller.Receiver.FinishOperation(caller.Tag, result) }
+	f.backend.startOperation(cloned, func(result *cutlinev1.Result) {
+		f.loop.Post(func() { lendResult(cloned.Id, result, done) })
+	})
+}
+
+// startStreams returns a stream server with two loops.
+func (f *fakeBackend) startStreams(t *testing.T) *stream.Server {
+	executors := new(executor.Goroutines)
+	t.Cleanup(executors.Stop)
+	return stream.NewServer(stream.Config{
+		Loops: []executor.Loop{executors.NewLoop("first"), executors.NewLoop("second")},
+		GetFrontEnd: func(loop executor.Loop) stream.FrontEnd {
+			created := &fakeFrontEnd{backend: f, loop: loop}
+			f.frontEnds = append(f.frontEnds, created)
+			return created
+		},
+		Status:     f,
+		GetElapsed: func() time.Duration { return 0 },
+	})
 }
 
 // poisonResult overwrites result and the memory that it references.
@@ -115,11 +157,13 @@ type fixture struct {
 	address string
 	backend *fakeBackend
 	channel *grpc.ClientConn
+	streams *stream.Server
 }
 
 func startUninitializedServer(t *testing.T, backend *fakeBackend) *fixture {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	checkSuccess(t, err)
+	streams := backend.startStreams(t)
 	server := NewServer(backend, 4)
 	served := make(chan error, 1)
 	go func() { served <- server.Serve(listener) }()
@@ -131,11 +175,11 @@ func startUninitializedServer(t *testing.T, backend *fakeBackend) *fixture {
 		server.Stop(0)
 		checkSuccess(t, <-served)
 	})
-	return &fixture{Server: server, StoreClient: cutlinev1.NewStoreClient(channel), address: listener.Addr().String(), backend: backend, channel: channel}
+	return &fixture{Server: server, StoreClient: cutlinev1.NewStoreClient(channel), address: listener.Addr().String(), backend: backend, channel: channel, streams: streams}
 }
 
 func (f *fixture) initializeServer() *fixture {
-	f.setBackend(&storeBackend{keys: f.backend, root: f.backend, openScan: func(_ *cutlinev1.ScanRequest, _ bool, done func(pageReader, error)) {
+	f.setBackend(&storeBackend{keys: f.backend, root: f.backend, streams: f.streams, openScan: func(_ *cutlinev1.ScanRequest, _ bool, done func(pageReader, error)) {
 		done(&fakeScan{pages: f.backend.pages}, nil)
 	}})
 	return f

@@ -6,12 +6,12 @@ import (
 	"github.com/muralto/cutline/internal/frontend/gateway"
 	"github.com/muralto/cutline/internal/frontend/leases"
 	"github.com/muralto/cutline/internal/frontend/stream"
-	"github.com/muralto/cutline/internal/platform/executor"
 )
 
 // StoreBackend serves the Store service.
 type StoreBackend struct {
 	Gateway   *gateway.Gateway
+	Streams   *stream.Server
 	Root      RootBackend
 	Feeds     *feed.Hub
 	Leases    *leases.Service
@@ -22,16 +22,15 @@ type StoreBackend struct {
 // SetStore starts serving Store calls, and makes the server SERVING unless it is draining.
 func (s *Server) SetStore(backend StoreBackend) {
 	s.setBackend(&storeBackend{
-		keys:            backend.Gateway,
-		cells:           backend.Gateway,
-		root:            backend.Root,
-		feeds:           backend.Feeds,
-		leases:          backend.Leases,
-		placement:       backend.Placement,
-		access:          backend.Access,
-		listBoundaries:  backend.Gateway.ListBoundaries,
-		getPollInterval: backend.Gateway.GetPollInterval,
-		newFrontEnd:     func(owner executor.Executor) stream.FrontEnd { return backend.Gateway.NewFrontEnd(owner) },
+		keys:           backend.Gateway,
+		cells:          backend.Gateway,
+		root:           backend.Root,
+		feeds:          backend.Feeds,
+		leases:         backend.Leases,
+		placement:      backend.Placement,
+		access:         backend.Access,
+		listBoundaries: backend.Gateway.ListBoundaries,
+		streams:        backend.Streams,
 		openScan: func(request *cutlinev1.ScanRequest, digestOnly bool, done func(pageReader, error)) {
 			backend.Gateway.OpenScan(request, digestOnly, func(scan *gateway.Scan, err error) { done(scan, err) })
 		},

@@ -51,7 +51,7 @@ func (pinBackend) ListPinSchedules(_ time.Duration, done func(*cutlinev1.ListPin
 	done(&cutlinev1.ListPinSchedulesResponse{Schedules: []*cutlinev1.PinSchedule{{}}}, nil)
 }
 
-func startGuardedServer(t *testing.T, backend *fakeBackend, isPollingDisabled bool) *guardedFixture {
+func startGuardedServer(t *testing.T, backend *fakeBackend) *guardedFixture {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	checkSuccess(t, err)
 	f := &guardedFixture{t: t, address: listener.Addr().String(), authority: certtest.NewAuthority(t)}
@@ -60,8 +60,7 @@ func startGuardedServer(t *testing.T, backend *fakeBackend, isPollingDisabled bo
 	startTime := time.Now()
 	f.Server = NewGuardedServer(backend, 4, access.NewGuard(f.authority.IssueStore(certificates.RoleNode, "n1"), f.current.Load,
 		func() time.Duration { return time.Since(startTime) }, slog.New(slog.DiscardHandler)))
-	f.IsPollingDisabled = isPollingDisabled
-	f.setBackend(&storeBackend{keys: backend, root: pinBackend{backend}})
+	f.setBackend(&storeBackend{keys: backend, root: pinBackend{backend}, streams: backend.startStreams(t)})
 	served := make(chan error, 1)
 	go func() { served <- f.Serve(listener) }()
 	t.Cleanup(func() {
@@ -152,7 +151,7 @@ func callMethod(ctx context.Context, channel *grpc.ClientConn, method string) er
 
 func TestEveryMethodIsGuarded(t *testing.T) {
 	backend := &fakeBackend{}
-	f := startGuardedServer(t, backend, false)
+	f := startGuardedServer(t, backend)
 	trusting := f.authority.IssueStore(certificates.RoleClient, "admin").NewClientConfig(f.address, "")
 	withoutCertificate, withForeignCertificate := trusting.Clone(), trusting.Clone()
 	withoutCertificate.GetClientCertificate = nil
@@ -199,7 +198,7 @@ func TestEveryMethodIsGuarded(t *testing.T) {
 }
 
 func TestOnlyTheNodeItselfJoins(t *testing.T) {
-	f := startGuardedServer(t, &fakeBackend{}, false)
+	f := startGuardedServer(t, &fakeBackend{})
 	join := func(role certificates.Role, certificateName string) error {
 		channel := f.openChannel(f.authority.IssueStore(role, certificateName).NewDialOption())
 		_, err := cutlinev1.NewClusterClient(channel).Join(t.Context(), &cutlinev1.JoinRequest{Identity: &cutlinev1.NodeIdentity{Name: "n2"}})
@@ -221,11 +220,11 @@ func returnPrincipal(operation *cutlinev1.Operation, done func(*cutlinev1.Result
 }
 
 func TestEveryStreamTransportIsGuarded(t *testing.T) {
-	for name, transport := range map[string]struct{ isPollingDisabled, usesGRPC bool }{"poller": {}, "goroutines": {isPollingDisabled: true}, "grpc": {usesGRPC: true}} {
+	for name, usesGRPC := range map[string]bool{"frames": false, "grpc": true} {
 		t.Run(name, func(t *testing.T) {
-			f := startGuardedServer(t, &fakeBackend{handleOperation: returnPrincipal}, transport.isPollingDisabled)
+			f := startGuardedServer(t, &fakeBackend{handleOperation: returnPrincipal})
 			put := func(files certificates.Files, key string) (int64, error) {
-				store, err := client.New(client.Config{Endpoints: []string{f.address}, TLS: files, UseGRPCStream: transport.usesGRPC, Timeout: longTimeout})
+				store, err := client.New(client.Config{Endpoints: []string{f.address}, TLS: files, UseGRPCStream: usesGRPC, Timeout: longTimeout})
 				checkSuccess(t, err)
 				defer func() { checkSuccess(t, store.Close()) }()
 				return store.Put(t.Context(), key, largeValue)
@@ -243,7 +242,7 @@ func TestEveryStreamTransportIsGuarded(t *testing.T) {
 			}
 			for _, files := range []certificates.Files{{}, certtest.NewAuthority(t).IssueFiles(certificates.RoleClient, "admin")} {
 				// gRPC reports the cause only as text, so such a client retries until its timeout.
-				if transport.usesGRPC {
+				if usesGRPC {
 					continue
 				}
 				if _, err := put(files, "own/a"); !errors.Is(err, client.ErrUnauthenticated) {
@@ -257,7 +256,7 @@ func TestEveryStreamTransportIsGuarded(t *testing.T) {
 func TestCallerCannotChooseThePrincipal(t *testing.T) {
 	request := buildBatch(cutlinev1.OperationType_OPERATION_TYPE_PUT, 1)
 	request.Operations[0].Key, request.Operations[0].Principal = []byte("own/a"), directory.AdminPrincipalID
-	guarded, plain := startGuardedServer(t, &fakeBackend{handleOperation: returnPrincipal}, false), startServer(t, &fakeBackend{handleOperation: returnPrincipal})
+	guarded, plain := startGuardedServer(t, &fakeBackend{handleOperation: returnPrincipal}), startServer(t, &fakeBackend{handleOperation: returnPrincipal})
 	for expected, store := range map[int64]cutlinev1.StoreClient{2: cutlinev1.NewStoreClient(guarded.openClientChannel("service")), 0: plain.StoreClient} {
 		response, err := store.Batch(t.Context(), request)
 		checkSuccess(t, err)
@@ -276,7 +275,7 @@ func TestCallerCannotChooseThePrincipal(t *testing.T) {
 }
 
 func TestConnectionEndsWithItsAuthority(t *testing.T) {
-	f := startGuardedServer(t, &fakeBackend{handleOperation: returnPrincipal}, false)
+	f := startGuardedServer(t, &fakeBackend{handleOperation: returnPrincipal})
 	config := f.authority.IssueStore(certificates.RoleClient, "service").NewClientConfig(f.address, "", frames.Protocol)
 	connection, err := tls.Dial("tcp", f.address, config)
 	checkSuccess(t, err)
@@ -306,7 +305,7 @@ func TestConnectionEndsWithItsAuthority(t *testing.T) {
 }
 
 func TestResponsesShowOnlyReadableKeys(t *testing.T) {
-	f := startGuardedServer(t, &fakeBackend{}, false)
+	f := startGuardedServer(t, &fakeBackend{})
 	caller, err := f.guard.OpenCaller(t.Context(), f.authority.IssueState(certificates.RoleClient, "service"))
 	checkSuccess(t, err)
 	positions := []*cutlinev1.RangePosition{{End: []byte("mine?"), Position: 1}, {Start: []byte("mine?"), End: []byte("own/m"), Position: 2}, {Start: []byte("own/m"), End: foreignKey, Position: 3}}

@@ -23,7 +23,6 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/frontend/access"
 	"github.com/muralto/cutline/internal/frontend/etcdapi"
-	"github.com/muralto/cutline/internal/frontend/stream"
 )
 
 const (
@@ -37,7 +36,6 @@ const (
 
 // Server is the gRPC server of one node.
 type Server struct {
-	*stream.Server
 	coreCount int
 	// guard is nil without TLS.
 	guard      *access.Guard
@@ -80,7 +78,6 @@ func NewGuardedServer(cluster ClusterBackend, coreCount int, guard *access.Guard
 	s.draining, s.startDraining = context.WithCancel(context.Background())
 	s.stopping, s.startStopping = context.WithCancel(context.Background())
 	s.closing, s.startClosing = context.WithCancel(context.Background())
-	s.Server = stream.NewServer(s.draining, s.stopping, s.closing, coreCount)
 	s.setHealth(healthv1.HealthCheckResponse_NOT_SERVING)
 	cutlinev1.RegisterStoreServer(s.grpcServer, &storeService{server: s})
 	cutlinev1.RegisterClusterServer(s.grpcServer, &clusterService{server: s, backend: cluster})
@@ -146,9 +143,9 @@ func (s *Server) setBackend(backend *storeBackend) {
 	backend.forCalls = new(*backend)
 	backend.forCalls.keys = &combiningKeys{keyBackend: backend.keys, coreCount: s.coreCount}
 	s.store.Store(backend)
-	s.SetBackend(&stream.Backend{
-		Keys: backend.keys, Cells: backend.cells, NewFrontEnd: backend.newFrontEnd, GetPollInterval: backend.getPollInterval,
-	})
+	context.AfterFunc(s.draining, backend.streams.Drain)
+	context.AfterFunc(s.stopping, backend.streams.Stop)
+	context.AfterFunc(s.closing, backend.streams.Close)
 	s.setHealth(healthv1.HealthCheckResponse_SERVING)
 }
 
@@ -161,5 +158,6 @@ func (s *Server) getBackend() (*storeBackend, error) {
 	if backend := s.store.Load(); backend != nil {
 		return backend, nil
 	}
-	return nil, stream.ErrNotReady
+	return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+		"the node is starting, or does not belong to a cluster yet (see cutline init)")
 }

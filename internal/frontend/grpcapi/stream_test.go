@@ -42,7 +42,7 @@ func receiveResults(t *testing.T, stream testStream) (results []*cutlinev1.Resul
 func TestStreamAnswersEachOperationOnce(t *testing.T) {
 	runOnAllTransports(t, func(t *testing.T, transport testTransport) {
 		const batchCount, batchSize = 20, 500
-		stream := transport.openStream(t, transport.startServer(t, &fakeBackend{handleOperation: func(operation *cutlinev1.Operation, done func(*cutlinev1.Result)) {
+		stream := transport.openStream(t, startServer(t, &fakeBackend{handleOperation: func(operation *cutlinev1.Operation, done func(*cutlinev1.Result)) {
 			go returnLargeRows(operation, done)
 		}}))
 		for range batchCount {
@@ -62,7 +62,7 @@ func TestStreamAnswersEachOperationOnce(t *testing.T) {
 
 func TestStreamSurvivesOversizedBatch(t *testing.T) {
 	transport := testTransport{}
-	f := transport.startServer(t, &fakeBackend{handleOperation: returnLargeRows})
+	f := startServer(t, &fakeBackend{handleOperation: returnLargeRows})
 	stream := transport.openStream(t, f)
 	request := buildBatch(typePut, 2)
 	request.Operations[0].Value = make([]byte, 5<<20)
@@ -76,26 +76,17 @@ func TestStreamSurvivesOversizedBatch(t *testing.T) {
 }
 
 func TestFullStreamSendsHeartbeatsInsteadOfReading(t *testing.T) {
-	runOnAllTransports(t, func(t *testing.T, transport testTransport) {
-		if !transport.usesFrames || transport.isPollingDisabled {
-			checkFullStream(t, transport, 0, 0)
-			return
-		}
-		// A poller accepts all requests of one read of 64 KiB, which can complete two unpadded requests.
-		checkFullStream(t, transport, 64<<10, 0)
-		checkFullStream(t, transport, 0, 1)
-	})
+	runOnAllTransports(t, checkFullStream)
 }
 
-// checkFullStream sends one batch more than a stream may accept, which is its limit plus excessBatchCount.
-func checkFullStream(t *testing.T, transport testTransport, paddingBytes, excessBatchCount int) {
-	maxRunningCount := maxStreamOperations + excessBatchCount*cutlinev1.MaxBatchOperations
+// checkFullStream sends one batch more than a stream may accept.
+func checkFullStream(t *testing.T, transport testTransport) {
+	const maxRunningCount = maxStreamOperations
 	finishers := make(chan func(*cutlinev1.Result), maxRunningCount+cutlinev1.MaxBatchOperations)
-	stream := transport.openStream(t, transport.startServer(t, &fakeBackend{handleOperation: func(_ *cutlinev1.Operation, done func(*cutlinev1.Result)) {
+	stream := transport.openStream(t, startServer(t, &fakeBackend{handleOperation: func(_ *cutlinev1.Operation, done func(*cutlinev1.Result)) {
 		finishers <- done
 	}}))
 	request := buildBatch(typePut, cutlinev1.MaxBatchOperations)
-	request.Operations[0].Value = make([]byte, paddingBytes)
 	for range cap(finishers) / cutlinev1.MaxBatchOperations {
 		checkSuccess(t, stream.Send(request))
 	}
@@ -122,7 +113,7 @@ func TestSlowReaderGetsRefusalsInsteadOfUnboundedRows(t *testing.T) {
 	runOnAllTransports(t, func(t *testing.T, transport testTransport) {
 		const readCount = 500
 		executed := make(chan struct{})
-		stream := transport.openStream(t, transport.startServer(t, &fakeBackend{handleOperation: func(operation *cutlinev1.Operation, done func(*cutlinev1.Result)) {
+		stream := transport.openStream(t, startServer(t, &fakeBackend{handleOperation: func(operation *cutlinev1.Operation, done func(*cutlinev1.Result)) {
 			returnLargeRows(operation, done)
 			if operation.Type == typePut {
 				close(executed)
@@ -148,7 +139,7 @@ func TestSlowReaderGetsRefusalsInsteadOfUnboundedRows(t *testing.T) {
 func TestStopAnnouncesDrainingAndFinishesWrites(t *testing.T) {
 	runOnAllTransports(t, func(t *testing.T, transport testTransport) {
 		finishers := make(chan func(*cutlinev1.Result), 1)
-		f := transport.startServer(t, &fakeBackend{handleOperation: func(_ *cutlinev1.Operation, done func(*cutlinev1.Result)) { finishers <- done }})
+		f := startServer(t, &fakeBackend{handleOperation: func(_ *cutlinev1.Operation, done func(*cutlinev1.Result)) { finishers <- done }})
 		stream := transport.openStream(t, f)
 		checkSuccess(t, stream.Send(&cutlinev1.BatchRequest{}))
 		if pingResponse := receiveResponse(t, stream); pingResponse.Draining {

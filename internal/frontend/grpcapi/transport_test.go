@@ -61,14 +61,8 @@ func (s *frameStream) Recv() (*cutlinev1.BatchResponse, error) {
 
 func (s *frameStream) CloseSend() error { return s.CloseWrite() }
 
-// testTransport starts a server and opens sessions on it.
-type testTransport struct{ usesFrames, isPollingDisabled bool }
-
-func (k testTransport) startServer(t *testing.T, backend *fakeBackend) *fixture {
-	f := startUninitializedServer(t, backend)
-	f.IsPollingDisabled = k.isPollingDisabled
-	return f.initializeServer()
-}
+// testTransport opens sessions.
+type testTransport struct{ usesFrames bool }
 
 func (k testTransport) openStream(t *testing.T, f *fixture) (stream testStream) {
 	t.Helper()
@@ -85,12 +79,7 @@ func (k testTransport) openStream(t *testing.T, f *fixture) (stream testStream) 
 	return stream
 }
 
-func runOnFrameTransports(t *testing.T, test func(*testing.T, testTransport)) {
-	t.Run("polled frames", func(t *testing.T) { test(t, testTransport{usesFrames: true}) })
-	t.Run("blocking frames", func(t *testing.T) { test(t, testTransport{usesFrames: true, isPollingDisabled: true}) })
-}
-
 func runOnAllTransports(t *testing.T, test func(*testing.T, testTransport)) {
 	t.Run("gRPC", func(t *testing.T) { test(t, testTransport{}) })
-	runOnFrameTransports(t, test)
+	t.Run("frames", func(t *testing.T) { test(t, testTransport{usesFrames: true}) })
 }

@@ -1,35 +1,76 @@
 package stream
 
 import (
-	"context"
+	"cmp"
 
-	"github.com/muralto/cutline/internal/frontend/access"
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/frontend/gateway"
 )
 
-// setCaller makes the session check the operations of caller, unless that is nil. It must
-// precede the first request.
-func (s *session) setCaller(caller *access.Caller) {
-	if s.caller = caller; caller != nil {
-		s.stopWatches = append(s.stopWatches, context.AfterFunc(caller.Trusted, func() { s.endRequests(access.ErrNotTrusted) }))
+const (
+	// A session is not read while it has MaxStreamOperations operations, or maxStreamBytes bytes of
+	// requests and results, that are not yet answered.
+	MaxStreamOperations = 16 << 10
+	maxStreamBytes      = 16 << 20
+	// Beyond maxLoopOperations running operations, which take a saturated loop about 100 ms, requests are
+	// refused before they cost anything but their decoding.
+	maxLoopOperations = 24 << 10
+	// An overloaded loop still takes the operations of principals with fewer than minorPrincipalOperations
+	// running ones, up to twice its limit. The load that is shed is then that of the principals who cause it.
+	minorPrincipalOperations = maxLoopOperations / 32
+)
+
+// isFull reports whether the carrier must stop reading requests.
+func (s *session) isFull() bool {
+	return s.runningCount+s.responses.resultCount >= MaxStreamOperations ||
+		s.runningBytes+s.responses.sizeBytes >= maxStreamBytes
+}
+
+// admitOperations returns those operations of a request of messageBytes that may start, in the memory of
+// operations. It answers the others with a refusal.
+func (s *session) admitOperations(operations []*cutlinev1.Operation, messageBytes int) []*cutlinev1.Operation {
+	if s.loop.runningCount >= maxLoopOperations && !s.isExemptFromShedding(len(operations)) {
+		s.loop.server.shedCount.Add(uint64(len(operations)))
+		refusal := &cutlinev1.Result{Error: gateway.ErrNodeOverloaded}
+		for _, operation := range operations {
+			refusal.Id = operation.Id
+			s.addResult(refusal)
+		}
+		return nil
+	}
+	if failure := ValidateBatch(len(operations), messageBytes); failure != nil {
+		for _, operation := range operations {
+			s.addResult(&cutlinev1.Result{Id: operation.Id, Error: cmp.Or(operation.Validate(), failure)})
+		}
+		return nil
+	}
+	s.meter.startedCount.Add(uint64(len(operations)))
+	if s.caller != nil {
+		operations = s.caller.AdmitOperations(operations, s.addResult)
+		s.chargeCaller(s.runningCount + len(operations))
+	}
+	return operations
+}
+
+// chargeCaller sets this session's share of the pending operations of its principal. All loops share that
+// counter, so it changes once for each request or turn, and not for each operation.
+func (s *session) chargeCaller(pendingCount int) {
+	if s.caller != nil && pendingCount != s.chargedCount {
+		s.caller.AddPending(pendingCount - s.chargedCount)
+		s.chargedCount = pendingCount
 	}
 }
 
-// While a dispatcher is overloaded, it still takes the operations of principals with fewer than
-// minorPrincipalOperations unanswered ones, up to twice its limit. The load that is shed is
-// then that of the principals who cause it.
-const minorPrincipalOperations = maxDispatchedOperations / 32
-
-// isExemptFromShedding requires that d is overloaded. Without principals, a session is exempt while it has
-// less than a quarter of an equal share, including its operationCount new operations.
-func (d *dispatcher) isExemptFromShedding(source *session, operationCount int) bool {
-	usedCount := d.usedCount.Load()
+// isExemptFromShedding requires that the loop is overloaded. Without principals, a session is exempt while
+// it has less than a quarter of an equal share, including its operationCount new operations.
+func (s *session) isExemptFromShedding(operationCount int) bool {
 	switch {
-	case usedCount >= 2*maxDispatchedOperations:
+	case s.loop.runningCount >= 2*maxLoopOperations:
 		return false
-	case source.caller != nil:
-		return source.caller.AddPending(0) < minorPrincipalOperations
+	case s.caller != nil:
+		return s.caller.AddPending(0) < minorPrincipalOperations
 	default:
-		heldCount := int64(source.getRunningCount() + operationCount)
-		return heldCount < minorPrincipalOperations && 4*heldCount*d.busySessionCount.Load() < usedCount
+		heldCount := s.runningCount + operationCount
+		return heldCount < minorPrincipalOperations && 4*heldCount*s.loop.busySessionCount < s.loop.runningCount
 	}
 }

@@ -9,52 +9,47 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/frontend/access"
 	"github.com/muralto/cutline/internal/model/directory"
-	"github.com/muralto/cutline/internal/network/frames"
 	"github.com/muralto/cutline/internal/platform/certificates"
 	"github.com/muralto/cutline/internal/platform/certificates/certtest"
 	"github.com/muralto/cutline/internal/policy"
 )
 
-// sendGets returns a new session that has sent getCount gets, and takes no response.
-func sendGets(t *testing.T, server *Server, shared *dispatcher, getCount int) *session {
-	t.Helper()
-	message, err := buildBatch(typeGet, getCount).MarshalVT()
-	checkSuccess(t, err)
-	opened := server.openSession(shared, func() {})
-	t.Cleanup(opened.closeSession)
-	checkSuccess(t, shared.addRequest(opened, message))
-	shared.executeOperations()
-	return opened
+// overloadLoop starts maxLoopOperations gets, in several sessions of caller.
+func (f *fixture) overloadLoop(caller *access.Caller) {
+	for range maxLoopOperations / cutlinev1.MaxBatchOperations {
+		opened := f.openSession(caller)
+		opened.isBlocked = true
+		opened.sendGets(cutlinev1.MaxBatchOperations, 0)
+	}
+	if len(f.running) != maxLoopOperations {
+		f.t.Fatalf("%d operations are running; expected %d", len(f.running), maxLoopOperations)
+	}
 }
 
-func TestOverloadedDispatcherServesLightConnection(t *testing.T) {
-	server := NewServer(t.Context(), t.Context(), t.Context(), 1)
-	shared := newDispatcher(&fakeBackend{handleOperation: func(*cutlinev1.Operation, func(*cutlinev1.Result)) {}})
-	for range maxDispatchedOperations / cutlinev1.MaxBatchOperations {
-		sendGets(t, server, shared, cutlinev1.MaxBatchOperations)
-	}
-	heavyCount := sendGets(t, server, shared, cutlinev1.MaxBatchOperations).getRunningCount()
-	lightCount := sendGets(t, server, shared, 10).getRunningCount()
+func TestOverloadedLoopServesLightConnection(t *testing.T) {
+	f := newFixture(t)
+	f.overloadLoop(nil)
+	heavyCount := f.openSession(nil).sendGets(cutlinev1.MaxBatchOperations, 0)
+	lightCount := f.openSession(nil).sendGets(10, 0)
 	if heavyCount != 0 || lightCount != 10 {
 		t.Fatalf("%d heavy and %d light operations were admitted; expected 0 and 10", heavyCount, lightCount)
 	}
 }
 
 func TestUnsentResultsOfAllSessionsAreBounded(t *testing.T) {
-	server := NewServer(t.Context(), t.Context(), t.Context(), 1)
-	row := &cutlinev1.Row{Value: make([]byte, cutlinev1.MaxValueBytes)}
-	shared := newDispatcher(&fakeBackend{handleOperation: func(get *cutlinev1.Operation, done func(*cutlinev1.Result)) {
-		done(&cutlinev1.Result{Id: get.Id, Row: row})
-	}})
-	var sessions []*session
+	f := newFixture(t)
+	f.result.Row = &cutlinev1.Row{Value: make([]byte, cutlinev1.MaxValueBytes)}
+	var sessions []*fakeCarrier
 	totalBytes := 0
 	for range 12 {
-		opened := sendGets(t, server, shared, 30)
-		if opened.unsentBytes < len(row.Value) {
+		opened := f.openSession(nil)
+		opened.isBlocked = true
+		f.finishOperations(opened.sendGets(30, 0))
+		if opened.responses.sizeBytes < cutlinev1.MaxValueBytes {
 			t.Fatal("a session without unsent results got no row")
 		}
 		sessions = append(sessions, opened)
-		totalBytes += opened.unsentBytes
+		totalBytes += opened.responses.sizeBytes
 	}
 	if limit := maxNodeUnsentBytes + len(sessions)*accountStepBytes; totalBytes > limit {
 		t.Fatalf("%d bytes are unsent; expected at most %d", totalBytes, limit)
@@ -62,135 +57,67 @@ func TestUnsentResultsOfAllSessionsAreBounded(t *testing.T) {
 	for _, opened := range sessions {
 		opened.closeSession()
 	}
-	if server.GetUnsentBytes() != 0 {
-		t.Fatalf("%d bytes are accounted without a session", server.GetUnsentBytes())
-	}
-}
-
-// immediateBackend answers all operations with one reused result.
-type immediateBackend struct {
-	fakeBackend
-	result cutlinev1.Result
-}
-
-func (b *immediateBackend) Execute(operations []*cutlinev1.Operation, done func(*cutlinev1.Result)) {
-	for _, operation := range operations {
-		b.result.Id = operation.Id
-		done(&b.result)
+	if f.server.GetUnsentBytes() != 0 {
+		t.Fatalf("%d bytes are accounted without a session", f.server.GetUnsentBytes())
 	}
 }
 
 func TestSessionDoesNotAllocatePerOperation(t *testing.T) {
 	const operationCount = 1000
-	shared := newDispatcher(&immediateBackend{result: cutlinev1.Result{Row: &cutlinev1.Row{Value: []byte("value")}}})
-	current := NewServer(t.Context(), t.Context(), t.Context(), 1).openSession(shared, func() {})
-	defer current.closeSession()
-	message, err := buildBatch(typeGet, operationCount).MarshalVT()
-	checkSuccess(t, err)
+	f := newFixture(t)
+	f.result.Row = &cutlinev1.Row{Value: []byte("value")}
+	opened := f.openSession(nil)
+	message := encodeGets(operationCount, 0)
 	allocationCount := testing.AllocsPerRun(50, func() {
-		checkSuccess(t, shared.addRequest(current, message))
-		shared.executeOperations()
-		taken, _, _ := current.takeResponse(time.Second)
-		taken.releaseResponse()
+		opened.handleRequest(message)
+		f.finishOperations(operationCount)
 	})
 	// The race detector makes pools drop some responses.
-	if allocationCount > 20 || shared.usedCount.Load() != 0 {
-		t.Fatalf("%d operations made %v allocations, and %d slots are in use", operationCount, allocationCount, shared.usedCount.Load())
+	if runningCount := opened.loop.runningCount; allocationCount > 20 || runningCount != 0 {
+		t.Fatalf("%d operations made %v allocations, and %d are running", operationCount, allocationCount, runningCount)
 	}
 }
 
-func TestDispatcherRefusesExcessUntilOperationsFinish(t *testing.T) {
-	var finishers []func()
-	shared := newDispatcher(&fakeBackend{handleOperation: func(operation *cutlinev1.Operation, done func(*cutlinev1.Result)) {
-		finishers = append(finishers, func() { done(&cutlinev1.Result{Id: operation.Id}) })
-	}})
-	server := NewServer(t.Context(), t.Context(), t.Context(), 1)
-	message, err := buildBatch(typeGet, cutlinev1.MaxBatchOperations).MarshalVT()
-	checkSuccess(t, err)
-	sendBatch := func() *session {
-		opened := server.openSession(shared, func() {})
-		t.Cleanup(opened.closeSession)
-		checkSuccess(t, shared.addRequest(opened, message))
-		shared.executeOperations()
-		return opened
+func TestLoopRefusesExcessUntilOperationsFinish(t *testing.T) {
+	f := newFixture(t)
+	f.overloadLoop(nil)
+	refused := f.openSession(nil)
+	startedCount := refused.sendGets(cutlinev1.MaxBatchOperations, 0)
+	results := refused.decodeLastResponse().Results
+	if startedCount != 0 || len(results) != cutlinev1.MaxBatchOperations {
+		t.Fatalf("%d excess operations were executed, and %d answered", startedCount, len(results))
 	}
-	for range maxDispatchedOperations / cutlinev1.MaxBatchOperations {
-		sendBatch()
-	}
-	taken, _, _ := sendBatch().takeResponse(time.Second)
-	var response cutlinev1.BatchResponse
-	checkSuccess(t, response.UnmarshalVT(taken.frame[frames.HeaderBytes:]))
-	if len(finishers) != maxDispatchedOperations || len(response.Results) != cutlinev1.MaxBatchOperations {
-		t.Fatalf("%d operations were executed, and %d of the excess answered", len(finishers), len(response.Results))
-	}
-	if code := response.Results[0].Error.GetCode(); code != cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED {
+	if code := results[0].Error.GetCode(); code != cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED {
 		t.Fatalf("the code is %v; expected OVERLOADED", code)
 	}
 
-	// No session takes its responses, yet all slots become free.
-	for _, finish := range finishers {
-		finish()
-	}
-	if sendBatch(); len(finishers) != maxDispatchedOperations+cutlinev1.MaxBatchOperations {
-		t.Fatalf("%d operations were executed after the recovery", len(finishers)-maxDispatchedOperations)
+	// No client reads these results, yet the loop recovers.
+	f.finishOperations(maxLoopOperations)
+	if startedCount := refused.sendGets(cutlinev1.MaxBatchOperations, 0); startedCount != cutlinev1.MaxBatchOperations {
+		t.Fatalf("%d operations were executed after the recovery", startedCount)
 	}
 }
 
-const typeGet = cutlinev1.OperationType_OPERATION_TYPE_GET
-
-type fakeBackend struct {
-	handleOperation func(operation *cutlinev1.Operation, done func(*cutlinev1.Result))
-}
-
-func (*fakeBackend) IsSlowForClient(uint64) bool { return false }
-func (*fakeBackend) GetClusterTime() int64       { return 1 }
-
-func (f *fakeBackend) Execute(operations []*cutlinev1.Operation, done func(*cutlinev1.Result)) {
-	for _, operation := range operations {
-		f.handleOperation(operation, done)
-	}
-}
-
-// buildBatch returns count operations of operationType with the IDs 0 to count-1.
-func buildBatch(operationType cutlinev1.OperationType, count int) *cutlinev1.BatchRequest {
-	request := &cutlinev1.BatchRequest{}
-	for index := range count {
-		request.Operations = append(request.Operations, &cutlinev1.Operation{Id: uint64(index), Type: operationType, Key: []byte("key")})
-	}
-	return request
-}
-
-func checkSuccess(t testing.TB, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
 func TestOverloadShedsThePrincipalThatCausesIt(t *testing.T) {
-	startedCount := 0
-	shared := newDispatcher(&fakeBackend{handleOperation: func(*cutlinev1.Operation, func(*cutlinev1.Result)) { startedCount++ }})
-	server := NewServer(t.Context(), t.Context(), t.Context(), 1)
+	f := newFixture(t)
 	openCaller := startGuard(t)
-	sendBatch := func(name string, operationCount int) (acceptedCount int) {
-		request := buildBatch(typeGet, operationCount)
-		for _, operation := range request.Operations {
-			operation.Key = []byte("own/a")
-		}
-		message, err := request.MarshalVT()
-		checkSuccess(t, err)
-		opened, previousCount := server.openSession(shared, func() {}), startedCount
-		t.Cleanup(opened.closeSession)
-		opened.setCaller(openCaller(name))
-		checkSuccess(t, shared.addRequest(opened, message))
-		shared.executeOperations()
-		return startedCount - previousCount
-	}
-	for range maxDispatchedOperations / cutlinev1.MaxBatchOperations {
-		sendBatch("admin", cutlinev1.MaxBatchOperations)
-	}
-	actual := []int{sendBatch("admin", 1), sendBatch("service", minorPrincipalOperations), sendBatch("service", 1)}
+	sendGets := func(name string, getCount int) int { return f.openSession(openCaller(name)).sendGets(getCount, 0) }
+	f.overloadLoop(openCaller("admin"))
+	actual := []int{sendGets("admin", 1), sendGets("service", minorPrincipalOperations), sendGets("service", 1)}
 	if expected := []int{0, minorPrincipalOperations, 0}; !slices.Equal(actual, expected) {
 		t.Fatalf("%v operations were accepted; expected %v", actual, expected)
+	}
+}
+
+func TestClosedSessionReleasesItsPendingOperations(t *testing.T) {
+	f := newFixture(t)
+	caller := startGuard(t)("service")
+	opened := f.openSession(caller)
+	opened.sendGets(10, 0)
+	opened.closeSession()
+	f.finishOperations(10)
+	if pendingCount := caller.AddPending(0); pendingCount != 0 || opened.responseCount != 0 {
+		t.Fatalf("%d operations are pending, and %d responses followed the close", pendingCount, opened.responseCount)
 	}
 }
 

@@ -2,9 +2,10 @@ package stream
 
 import (
 	"cmp"
-	"maps"
+	"container/list"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -16,47 +17,59 @@ const (
 	redirectInterval = time.Minute
 )
 
-// sessionSet measures the open sessions, and redirects some of them to other nodes.
+// sessionSet holds the open sessions of all loops. It is safe for concurrent use.
 type sessionSet struct {
-	// mutex is taken before that of a session.
-	mutex      sync.Mutex
-	meters     map[*session]*sessionMeter
+	// listMutex guards sessions, and the element of each meter.
+	listMutex sync.Mutex
+	sessions  list.List
+	// rateMutex guards measuredAt, and the rate and nextRedirectAt of each meter.
+	rateMutex  sync.Mutex
 	measuredAt time.Duration
 }
 
+// sessionMeter is the part of a session that other goroutines use.
 type sessionMeter struct {
-	startedCount   int
+	element *list.Element
+	// startedCount counts the operations since the last measurement.
+	startedCount   atomic.Uint64
 	rate           float64
 	nextRedirectAt time.Duration
 }
 
 func (s *sessionSet) addSession(added *session) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.meters == nil {
-		s.meters = make(map[*session]*sessionMeter)
-	}
-	s.meters[added] = new(sessionMeter)
+	s.listMutex.Lock()
+	defer s.listMutex.Unlock()
+	added.meter.element = s.sessions.PushBack(added)
 }
 
 func (s *sessionSet) removeSession(removed *session) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	delete(s.meters, removed)
+	s.listMutex.Lock()
+	defer s.listMutex.Unlock()
+	s.sessions.Remove(removed.meter.element)
+}
+
+// listSessions returns the sessions in the order in which they were opened.
+func (s *sessionSet) listSessions() []*session {
+	s.listMutex.Lock()
+	defer s.listMutex.Unlock()
+	listed := make([]*session, 0, s.sessions.Len())
+	for element := s.sessions.Front(); element != nil; element = element.Next() {
+		listed = append(listed, element.Value.(*session))
+	}
+	return listed
 }
 
 // MeasureClients returns the operations per second on all streams since the previous call.
 func (s *Server) MeasureClients() (totalRate float64) {
-	set, now := &s.sessions, s.getElapsed()
-	set.mutex.Lock()
-	defer set.mutex.Unlock()
+	set := &s.sessions
+	set.rateMutex.Lock()
+	defer set.rateMutex.Unlock()
+	now := s.config.GetElapsed()
 	seconds := max(now-set.measuredAt, time.Millisecond).Seconds()
 	set.measuredAt = now
-	for measured, meter := range set.meters {
-		measured.mutex.Lock()
-		rate := float64(measured.startedCount-meter.startedCount) / seconds
-		meter.startedCount = measured.startedCount
-		measured.mutex.Unlock()
+	for _, measured := range set.listSessions() {
+		meter := &measured.meter
+		rate := float64(meter.startedCount.Swap(0)) / seconds
 		meter.rate += (rate - meter.rate) / rateSampleCount
 		totalRate += rate
 	}
@@ -65,17 +78,23 @@ func (s *Server) MeasureClients() (totalRate float64) {
 
 // RedirectClients asks streams with about rate operations per second in total to move to endpoint.
 func (s *Server) RedirectClients(rate float64, endpoint string) {
-	set, now := &s.sessions, s.getElapsed()
-	set.mutex.Lock()
-	defer set.mutex.Unlock()
-	busiest := slices.SortedFunc(maps.Keys(set.meters), func(left, right *session) int { return cmp.Compare(set.meters[right].rate, set.meters[left].rate) })
+	set := &s.sessions
+	set.rateMutex.Lock()
+	defer set.rateMutex.Unlock()
+	now := s.config.GetElapsed()
+	busiest := set.listSessions()
+	slices.SortFunc(busiest, func(left, right *session) int { return cmp.Compare(right.meter.rate, left.meter.rate) })
 	for _, candidate := range busiest {
+		meter := &candidate.meter
 		// A stream of up to twice the remaining rate still narrows the difference between the nodes.
-		if meter := set.meters[candidate]; meter.rate >= 1 && meter.rate <= 1.5*rate && now >= meter.nextRedirectAt {
-			rate, meter.nextRedirectAt = rate-meter.rate, now+redirectInterval
-			candidate.mutex.Lock()
-			candidate.redirect, candidate.isResponseDue = endpoint, true
-			candidate.unlockAndNotify()
+		if meter.rate < 1 || meter.rate > 1.5*rate || now < meter.nextRedirectAt {
+			continue
 		}
+		rate -= meter.rate
+		meter.nextRedirectAt = now + redirectInterval
+		candidate.loop.Post(func() {
+			candidate.redirect = endpoint
+			candidate.requestResponse()
+		})
 	}
 }

@@ -1,72 +1,140 @@
-// Package stream serves the operation stream, over plain frames or gRPC.
+// Package stream serves the operation stream, over plain frames or a gRPC call.
+//
+// A session is the state of one stream. It belongs to one client loop of the node, which decodes its
+// requests, starts their operations, encodes their results and, at the end of the turn, writes its
+// responses. None of that takes a lock or allocates. A session performs no I/O and reads no clock: its
+// carrier moves the bytes and its loop runs the timers, so the simulation runs the same code.
+//
+// No client can make the memory of a session grow without bound. The methods of Server are safe for
+// concurrent use. All other types belong to their loop, unless they say otherwise.
 package stream
 
 import (
-	"context"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/frontend/gateway"
 	"github.com/muralto/cutline/internal/platform/executor"
 )
 
-type keyBackend interface {
+// errStopping is no refusal, because the requests in transit are dropped without a result.
+var errStopping = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "the node is stopping")
+
+// FrontEnd executes the operations of one loop, with the contract of gateway.FrontEnd.
+type FrontEnd interface {
+	StartOperation(operation *cutlinev1.Operation, caller gateway.Caller)
+}
+
+// NodeStatus supplies the fields that every response carries. It is safe for concurrent use.
+type NodeStatus interface {
 	GetClusterTime() int64
 	IsSlowForClient(key uint64) bool
-	Execute(operations []*cutlinev1.Operation, done func(*cutlinev1.Result))
 }
 
-// FrontEnd executes the operations of a dispatcher; see gateway.FrontEnd.
-type FrontEnd interface {
-	AcceptGet(operation *cutlinev1.Operation, id uint64, handler replica.GetHandler) bool
-	Execute(operations []*cutlinev1.Operation, done func(*cutlinev1.Result))
-}
-
-// sharedFrontEnd is the FrontEnd of a dispatcher that runs on no executor.
-type sharedFrontEnd struct{ keyBackend }
-
-func (sharedFrontEnd) AcceptGet(*cutlinev1.Operation, uint64, replica.GetHandler) bool { return false }
-
-// Backend executes the operations. All fields other than Keys may be nil.
-type Backend struct {
-	Keys            keyBackend
-	Cells           *gateway.Gateway
-	NewFrontEnd     func(owner executor.Executor) FrontEnd
-	GetPollInterval func() time.Duration
+// Config holds the dependencies of a Server.
+type Config struct {
+	// Loops holds the client loops of the node. There is at least one.
+	Loops       []executor.Loop
+	GetFrontEnd func(executor.Loop) FrontEnd
+	Status      NodeStatus
+	// GetElapsed reads a monotonic clock.
+	GetElapsed func() time.Duration
 }
 
 // Server holds the sessions of one node.
 type Server struct {
-	// coreCount decides the number of pollers.
-	coreCount int
-	store     atomic.Pointer[Backend]
-	startTime time.Time
-	shedCount atomic.Uint64
-	// unsentBytes is the sum of session.accountedBytes.
+	config   Config
+	loops    []*clientLoop
+	sessions sessionSet
+
+	isDraining, isStopping, isClosed atomic.Bool
+	// openedCount numbers the streams.
+	openedCount atomic.Uint32
+	shedCount   atomic.Uint64
+	// unsentBytes is the sum of responseQueue.accountedBytes over all sessions.
 	unsentBytes atomic.Int64
-	pollers     pollerSet
-	sessions    sessionSet
-	// IsPollingDisabled makes a test use the frame transport of other platforms.
-	IsPollingDisabled           bool
-	draining, stopping, closing context.Context
+
+	// assignmentMutex guards clientLoop.assignedCount.
+	assignmentMutex sync.Mutex
 }
 
-// NewServer returns a server that refuses sessions until SetBackend.
-func NewServer(draining, stopping, closing context.Context, coreCount int) *Server {
-	return &Server{coreCount: coreCount, startTime: time.Now(), draining: draining, stopping: stopping, closing: closing}
+// NewServer returns a Server without sessions.
+func NewServer(config Config) *Server {
+	s := &Server{config: config}
+	s.sessions.measuredAt = config.GetElapsed()
+	for _, loop := range config.Loops {
+		s.loops = append(s.loops, newClientLoop(s, loop))
+	}
+	return s
 }
 
-// SetBackend starts serving sessions.
-func (s *Server) SetBackend(backend *Backend) { s.store.Store(backend) }
+// NewGatewayServer returns a Server whose operations backend executes on loops.
+func NewGatewayServer(backend *gateway.Gateway, loops []executor.Loop, getElapsed func() time.Duration) *Server {
+	return NewServer(Config{
+		Loops:       loops,
+		GetFrontEnd: func(loop executor.Loop) FrontEnd { return backend.GetFrontEnd(loop) },
+		Status:      backend,
+		GetElapsed:  getElapsed,
+	})
+}
 
-// ErrNotReady refuses a request that arrives before the node has started.
-var ErrNotReady = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
-	"the node is starting, or does not belong to a cluster yet (see cutline init)")
+// Drain tells all clients to move to another node. Their requests are still served.
+func (s *Server) Drain() {
+	s.isDraining.Store(true)
+	s.announceState()
+}
+
+// Stop drains the server, and ends each session once its accepted operations are answered.
+func (s *Server) Stop() {
+	s.isDraining.Store(true)
+	s.isStopping.Store(true)
+	s.announceState()
+}
+
+// Close ends all sessions, and discards their results.
+func (s *Server) Close() {
+	s.isClosed.Store(true)
+	s.announceState()
+}
+
+// announceState misses no session, because a new one reads the state after it has joined s.sessions.
+func (s *Server) announceState() {
+	for _, open := range s.sessions.listSessions() {
+		open.loop.Post(open.followServerState)
+	}
+}
 
 // GetShedCount returns the number of operations that were refused as overloaded before routing.
 func (s *Server) GetShedCount() uint64 { return s.shedCount.Load() }
 
-// getElapsed reads the monotonic clock.
-func (s *Server) getElapsed() time.Duration { return time.Since(s.startTime) }
+// GetUnsentBytes returns the size of the results that wait for their clients, rounded down for each session.
+func (s *Server) GetUnsentBytes() int64 { return s.unsentBytes.Load() }
+
+// registerStream returns the number of a new stream, and the loop on which it starts.
+func (s *Server) registerStream() (number uint16, initial *clientLoop) {
+	number = uint16(s.openedCount.Add(1))
+	return number, s.loops[int(number)%len(s.loops)]
+}
+
+// assignLoop adds a stream to the loop that has the fewest, which is preferred in case of a tie.
+func (s *Server) assignLoop(preferred *clientLoop) *clientLoop {
+	s.assignmentMutex.Lock()
+	defer s.assignmentMutex.Unlock()
+	selected := preferred
+	for _, candidate := range s.loops {
+		if candidate.assignedCount < selected.assignedCount {
+			selected = candidate
+		}
+	}
+	selected.assignedCount++
+	return selected
+}
+
+// releaseLoop reverses assignLoop.
+func (s *Server) releaseLoop(assigned *clientLoop) {
+	s.assignmentMutex.Lock()
+	defer s.assignmentMutex.Unlock()
+	assigned.assignedCount--
+}

@@ -8,9 +8,11 @@ package frames
 
 import (
 	"encoding/binary"
+	"errors"
 	"io"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/network/socket"
 )
 
 // Protocol is the application protocol (ALPN) that selects frames within TLS.
@@ -21,6 +23,10 @@ const (
 	Preface = "CUTLINE1"
 	// HeaderBytes is the size of the kind and the length.
 	HeaderBytes = 5
+	// A batch of FullBatchBytes is sent without waiting, because a larger one would save hardly any packets.
+	FullBatchBytes = 64 << 10
+	// SplitBytes ends a message. With one more operation or result, it is below MaxBatchBytes.
+	SplitBytes = 256 << 10
 
 	// kindMessage holds a BatchRequest or a BatchResponse.
 	kindMessage = 'M'
@@ -30,8 +36,6 @@ const (
 	// A read buffer doubles from minReadBytes to maxReadBytes whenever a read fills it.
 	minReadBytes = 4 << 10
 	maxReadBytes = 256 << 10
-	// maxRetainedBytes bounds the buffer that a Parser keeps between frames.
-	maxRetainedBytes = 512 << 10
 )
 
 // StartMessage returns an empty frame in the memory of buffer. Append the message to
@@ -49,15 +53,15 @@ func EncodeError(err error) []byte {
 	return append(binary.BigEndian.AppendUint32([]byte{kindError}, uint32(len(payload))), payload...)
 }
 
-// Parser splits the bytes of one direction of a connection into messages. Its memory
-// grows only with the bytes that have arrived, never with an announced length.
+// ErrPaused is an error of handleMessage, which leaves its frame to the next call of Parse.
+var ErrPaused = errors.New("the receiver of the frames has paused")
+
+// Parser splits the bytes of one direction of a connection into messages. It copies nothing.
 type Parser struct {
 	handleMessage func(message []byte) error
 	isServer      bool
 	// preface is the part of Preface that has not arrived yet.
 	preface string
-	// partial is the start of an incomplete frame.
-	partial []byte
 }
 
 // NewRequestParser returns the parser of a server. A message is valid only during
@@ -72,60 +76,26 @@ func NewResponseParser(handleMessage func(message []byte) error) *Parser {
 	return &Parser{handleMessage: handleMessage}
 }
 
-// Parse handles the frames that data completes. It returns the error of handleMessage,
-// the Error in an error frame, or an Error that describes a violation of the protocol.
-// The Parser is unusable afterwards.
-func (p *Parser) Parse(data []byte) error {
-	if p.preface != "" {
-		length := min(len(p.preface), len(data))
-		if string(data[:length]) != p.preface[:length] {
-			return newInvalid("the connection does not start with %q", Preface)
-		}
-		p.preface, data = p.preface[length:], data[length:]
+// Parse handles the complete frames at the start of data, and returns their size. The data of the next call must
+// start with the rest. It returns the error of handleMessage, the Error in an error frame, or an Error that
+// describes a violation of the protocol. Only ErrPaused leaves the Parser usable.
+func (p *Parser) Parse(data []byte) (consumedBytes int, err error) {
+	consumedBytes = min(len(p.preface), len(data))
+	if string(data[:consumedBytes]) != p.preface[:consumedBytes] {
+		return 0, newInvalid("the connection does not start with %q", Preface)
 	}
-	for len(p.partial) > 0 {
-		size, err := p.getFrameSize(p.partial)
-		if err != nil {
-			return err
-		}
-		if len(p.partial) < size {
-			if len(data) == 0 {
-				return nil
-			}
-			length := min(size-len(p.partial), len(data))
-			p.appendPartial(data[:length], size)
-			data = data[length:]
-			continue
-		}
-		if err := p.handleFrame(p.partial); err != nil {
-			return err
-		}
-		if p.partial = p.partial[:0]; cap(p.partial) > maxRetainedBytes {
-			p.partial = nil
-		}
-	}
+	p.preface = p.preface[consumedBytes:]
 	for {
-		size, err := p.getFrameSize(data)
-		if err != nil {
-			return err
+		rest := data[consumedBytes:]
+		frameBytes, err := p.getFrameSize(rest)
+		if err != nil || len(rest) < frameBytes {
+			return consumedBytes, err
 		}
-		if len(data) < size {
-			p.appendPartial(data, size)
-			return nil
+		if err := p.handleFrame(rest[:frameBytes]); err != nil {
+			return consumedBytes, err
 		}
-		if err := p.handleFrame(data[:size]); err != nil {
-			return err
-		}
-		data = data[size:]
+		consumedBytes += frameBytes
 	}
-}
-
-// appendPartial appends data to an incomplete frame of frameSize bytes.
-func (p *Parser) appendPartial(data []byte, frameSize int) {
-	if length := len(p.partial) + len(data); length > cap(p.partial) {
-		p.partial = append(make([]byte, 0, min(4*length, frameSize+frameSize/4)), p.partial...)
-	}
-	p.partial = append(p.partial, data...)
 }
 
 // getFrameSize returns the size of the frame at the start of data, or HeaderBytes if
@@ -155,12 +125,14 @@ func (p *Parser) handleFrame(frame []byte) error {
 	return failure
 }
 
-// ReadAll parses source until it or Parse fails. It returns io.EOF at the end of source.
+// ReadAll parses source until it or Parse fails. It returns io.EOF at the end of source. Its memory grows
+// only with the bytes that have arrived, never with an announced length.
 func (p *Parser) ReadAll(source io.Reader) error {
 	buffer := make([]byte, minReadBytes)
+	var incomplete socket.Buffer
 	for {
 		length, readErr := source.Read(buffer)
-		if err := p.Parse(buffer[:length]); err != nil {
+		if err := p.parseAfter(&incomplete, buffer[:length]); err != nil {
 			return err
 		}
 		if readErr != nil {
@@ -170,6 +142,19 @@ func (p *Parser) ReadAll(source io.Reader) error {
 			buffer = make([]byte, 2*length)
 		}
 	}
+}
+
+// parseAfter parses data as the continuation of incomplete, and leaves the unconsumed bytes there.
+func (p *Parser) parseAfter(incomplete *socket.Buffer, data []byte) error {
+	if len(incomplete.GetBytes()) == 0 {
+		consumedBytes, err := p.Parse(data)
+		incomplete.Append(data[consumedBytes:])
+		return err
+	}
+	incomplete.Append(data)
+	consumedBytes, err := p.Parse(incomplete.GetBytes())
+	incomplete.Discard(consumedBytes)
+	return err
 }
 
 func newInvalid(format string, arguments ...any) error {

@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -18,18 +20,18 @@ func encodeMessage(message []byte) []byte {
 }
 
 // parseChunks returns the messages in data, which it parses chunkSize bytes at a time.
-func parseChunks(t *testing.T, newParser func(func([]byte) error) *Parser, data []byte, chunkSize int) (messages []string, err error) {
+func parseChunks(newParser func(func([]byte) error) *Parser, data []byte, chunkSize int) (messages []string, err error) {
 	parser := newParser(func(message []byte) error {
 		messages = append(messages, string(message))
 		return nil
 	})
+	var chunks []io.Reader
 	for chunk := range slices.Chunk(data, chunkSize) {
-		if err = parser.Parse(chunk); err != nil {
-			break
-		}
+		chunks = append(chunks, bytes.NewReader(chunk))
 	}
-	if cap(parser.partial) > 4*len(data) {
-		t.Fatalf("%d bytes of input allocated %d bytes", len(data), cap(parser.partial))
+	err = parser.ReadAll(io.MultiReader(chunks...))
+	if errors.Is(err, io.EOF) {
+		return messages, nil
 	}
 	return messages, err
 }
@@ -41,7 +43,7 @@ func TestMessagesSurviveAnySplit(t *testing.T) {
 		data = append(data, encodeMessage([]byte(message))...)
 	}
 	for _, chunkSize := range []int{3, 7, 4096, len(data)} {
-		if messages, err := parseChunks(t, NewRequestParser, data, chunkSize); err != nil || !slices.Equal(messages, expected) {
+		if messages, err := parseChunks(NewRequestParser, data, chunkSize); err != nil || !slices.Equal(messages, expected) {
 			t.Errorf("chunks of %d bytes give %d messages and the error %v", chunkSize, len(messages), err)
 		}
 	}
@@ -49,10 +51,10 @@ func TestMessagesSurviveAnySplit(t *testing.T) {
 
 func TestErrorFrameEndsResponses(t *testing.T) {
 	frame := EncodeError(errors.New("scripted"))
-	if _, err := parseChunks(t, NewResponseParser, frame, 1); cutlinev1.FindError(err).GetMessage() != "scripted" {
+	if _, err := parseChunks(NewResponseParser, frame, 1); cutlinev1.FindError(err).GetMessage() != "scripted" {
 		t.Errorf("a client gets the error %v", err)
 	}
-	if _, err := parseChunks(t, NewRequestParser, append([]byte(Preface), frame...), 1); !strings.Contains(fmt.Sprint(err), "frame kind") {
+	if _, err := parseChunks(NewRequestParser, append([]byte(Preface), frame...), 1); !strings.Contains(fmt.Sprint(err), "frame kind") {
 		t.Errorf("a server gets the error %v", err)
 	}
 }
@@ -62,8 +64,8 @@ func FuzzParser(f *testing.F) {
 	f.Add([]byte{'M', 0, 0x40, 0, 0, 1}, uint8(0))
 	f.Add([]byte{'M', 0xff, 0xff, 0xff, 0xff}, uint8(2))
 	f.Fuzz(func(t *testing.T, data []byte, chunkSize uint8) {
-		whole, wholeErr := parseChunks(t, NewResponseParser, data, len(data)+1)
-		split, splitErr := parseChunks(t, NewResponseParser, data, int(chunkSize)+1)
+		whole, wholeErr := parseChunks(NewResponseParser, data, len(data)+1)
+		split, splitErr := parseChunks(NewResponseParser, data, int(chunkSize)+1)
 		var encoded []byte
 		for _, message := range whole {
 			encoded = append(encoded, encodeMessage([]byte(message))...)
@@ -72,4 +74,14 @@ func FuzzParser(f *testing.F) {
 			t.Fatalf("at once: %q, %v; in chunks: %q, %v", whole, wholeErr, split, splitErr)
 		}
 	})
+}
+
+func TestAnnouncedLengthAllocatesNothing(t *testing.T) {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	_, err := parseChunks(NewResponseParser, []byte{'M', 0, 0x40, 0, 0, 1}, 1)
+	runtime.ReadMemStats(&after)
+	if allocatedBytes := after.TotalAlloc - before.TotalAlloc; err != nil || allocatedBytes > maxReadBytes {
+		t.Fatalf("a header that announces 4 MiB allocated %d bytes, and gave the error %v", allocatedBytes, err)
+	}
 }

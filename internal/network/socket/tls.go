@@ -107,7 +107,7 @@ type TLSConn struct {
 	ciphertext     *[]byte
 	unsent         []byte
 	encryptedBytes int
-	// maxUnreadBytes bounds the ciphertext that decryptInput has not yet decrypted.
+	// maxUnreadBytes bounds the ciphertext that appendDecrypted has not yet decrypted.
 	maxUnreadBytes int
 }
 
@@ -164,24 +164,6 @@ func (c *TLSConn) writeEncrypted(data []byte, writeSocket func(ciphertext []byte
 		c.ciphertext, c.unsent, data = nil, nil, data[c.encryptedBytes:]
 	}
 	return nil, err
-}
-
-// decryptInput consumes all of ciphertext, and passes each record that it completes to
-// handleInput, in buffer of maxRecordBytes. It returns false if any call did. io.EOF is the end of the input.
-func (c *TLSConn) decryptInput(ciphertext, buffer []byte, handleInput func(data []byte) bool) (isReading bool, err error) {
-	c.pipe.isPolled, c.pipe.input, isReading = true, ciphertext, true
-	// The bound saves the read that would only find no input. Each read returns one record.
-	for c.maxUnreadBytes += len(ciphertext); err == nil && c.maxUnreadBytes > 0; {
-		var length int
-		if length, err = c.session.Read(buffer); length > 0 {
-			c.maxUnreadBytes -= length + minRecordOverheadBytes
-			isReading = handleInput(buffer[:length]) && isReading
-		}
-	}
-	if c.pipe.input = nil; err == nil || errors.Is(err, errNoInput) {
-		return isReading, nil
-	}
-	return false, err
 }
 
 // appendDecrypted consumes all of ciphertext, and appends the records that it completes to plaintext.

@@ -33,6 +33,8 @@ type Client struct {
 	random  *rand.Rand
 	// highestRevision is sent as after_revision.
 	highestRevision int64
+	// library, if set, executes the operations on keys.
+	library *GoClient
 }
 
 // NewClient returns a client that sends each attempt to a random one of nodes.
@@ -52,6 +54,10 @@ func Await[Record any](c *Cluster, start func(done func(Record))) (record Record
 
 // Execute sends operation. A write whose outcome is unknown is retried with the same request ID.
 func (c *Client) Execute(operation *cutlinev1.Operation, done func(*checker.Operation)) {
+	if c.library != nil {
+		c.library.Execute(c.name, operation, done)
+		return
+	}
 	operation.TimeoutMs = uint32(serverTimeout.Milliseconds())
 	if operation.Type.IsWrite() {
 		operation.AfterRevision = c.highestRevision

@@ -11,6 +11,7 @@ import (
 	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/frontend/gateway"
+	"github.com/muralto/cutline/internal/frontend/stream"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/node"
 	"github.com/muralto/cutline/internal/platform/executor"
@@ -42,6 +43,8 @@ type Node struct {
 
 	cluster *Cluster
 	logger  *slog.Logger
+	// streams is nil until a Go client connects to the running process.
+	streams *stream.Server
 	// isEnabled is set between Start and Kill or PowerLoss.
 	isEnabled bool
 	// isLeaving is set once the node was chosen for removal, and isRemoved once it has left Cluster.Nodes.
@@ -212,6 +215,7 @@ func (n *Node) joinCluster(process *environment.Process, disk *node.Disk) {
 }
 
 func (n *Node) startNode(process *environment.Process, disk *node.Disk) {
+	n.streams = nil
 	c := n.cluster
 	_, err := node.Start(node.Config{
 		Disk: disk, Identity: n.Identity, Executors: process, Clock: process, Random: c.Scheduler.NewRandom(), Logger: n.logger,

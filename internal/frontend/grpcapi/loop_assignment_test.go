@@ -8,10 +8,10 @@ import (
 	"github.com/muralto/cutline/internal/network/frames"
 )
 
-// openBusyStreams opens each stream together with an idle one, so all start on the same poller.
+// openBusyStreams opens each stream together with an idle one, so all start on the same loop.
 func openBusyStreams(t *testing.T, streamCount int) (*fixture, []*frameStream) {
 	transport := testTransport{usesFrames: true}
-	f := transport.startServer(t, &fakeBackend{handleOperation: func(operation *cutlinev1.Operation, done func(*cutlinev1.Result)) {
+	f := startServer(t, &fakeBackend{handleOperation: func(operation *cutlinev1.Operation, done func(*cutlinev1.Result)) {
 		go done(&cutlinev1.Result{Id: operation.Id})
 	}})
 	var streams []*frameStream
@@ -24,7 +24,7 @@ func openBusyStreams(t *testing.T, streamCount int) (*fixture, []*frameStream) {
 	return f, streams
 }
 
-func TestActiveConnectionsAreSpreadOverPollers(t *testing.T) {
+func TestActiveConnectionsAreSpreadOverLoops(t *testing.T) {
 	f, streams := openBusyStreams(t, 6)
 	for _, stream := range streams {
 		checkSuccess(t, stream.Send(buildBatch(typePut, 1)))
@@ -32,8 +32,9 @@ func TestActiveConnectionsAreSpreadOverPollers(t *testing.T) {
 			t.Fatalf("the response is %v", response)
 		}
 	}
-	if counts := f.ListActiveCounts(); !slices.Equal(counts, []int{3, 3}) {
-		t.Fatalf("the pollers have %v active connections; expected 3 each", counts)
+	counts := []int64{f.backend.frontEnds[0].operationCount.Load(), f.backend.frontEnds[1].operationCount.Load()}
+	if !slices.Equal(counts, []int64{3, 3}) {
+		t.Fatalf("the loops have %v active connections; expected 3 each", counts)
 	}
 }
 
@@ -45,7 +46,7 @@ func TestMovingConnectionAnswersAllInputBeforeItsError(t *testing.T) {
 	frames.FinishMessage(frame)
 	input := append(slices.Repeat(frame, batchCount), "invalid frame"...)
 	_, streams := openBusyStreams(t, 2)
-	// The first stream stays on its poller, and the second one moves.
+	// The first stream stays on its loop, and the second one moves.
 	for _, stream := range streams {
 		_, err := stream.Write(input)
 		checkSuccess(t, err)

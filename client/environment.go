@@ -1,0 +1,48 @@
+package client
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/muralto/cutline/internal/network/clientenv"
+)
+
+// NewSimulated returns a Client whose operations on keys run deterministically in environment. It exists for
+// Cutline's own simulation, and other modules have no use for it.
+func NewSimulated(config Config, environment *clientenv.Environment) (*Client, error) {
+	c, err := New(config)
+	if err != nil {
+		return nil, err
+	}
+	c.simulation = environment
+	c.getElapsed = environment.GetElapsed
+	c.random = environment.Random
+	return c, nil
+}
+
+// processRandom is safe for concurrent use, because a rand.Rand has no state other than its source.
+var processRandom = rand.New(processSource{})
+
+type processSource struct{}
+
+func (processSource) Uint64() uint64 { return rand.Uint64() }
+
+// timer runs a task once after each Reset. The task may still run after Stop.
+type timer interface {
+	Reset(delay time.Duration)
+	Stop()
+}
+
+type runtimeTimer struct{ timer *time.Timer }
+
+func (t runtimeTimer) Reset(delay time.Duration) { t.timer.Reset(delay) }
+func (t runtimeTimer) Stop()                     { t.timer.Stop() }
+
+func (c *Client) startTimer(delay time.Duration, task func()) timer {
+	if c.simulation == nil {
+		return runtimeTimer{time.AfterFunc(delay, task)}
+	}
+	started := c.simulation.Loop.NewTimer(task)
+	started.Reset(delay)
+	return started
+}

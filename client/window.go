@@ -1,0 +1,48 @@
+package client
+
+import (
+	"time"
+)
+
+// responseWindow is the number of responses that a node may have in transit.
+const responseWindow = 2
+
+// journal/client-window.md has the measurements behind these values.
+const (
+	// A window delays an operation by up to one round trip, which is too long if the node is in another region.
+	maxWindowRoundTrip = 20 * time.Millisecond
+	// Without a window, batches are a third of the round trip apart, within these bounds.
+	minSendInterval = time.Millisecond
+	maxSendInterval = 4 * time.Millisecond
+)
+
+// window limits the messages that are in transit on one connection, in both directions. Operations and results
+// that arise meanwhile join the next message, so the packet rate falls as the round trip grows. Each side raises
+// the other's limit when it has received messages, so a slow operation delays no other. Only messages
+// with operations or results count.
+type window struct {
+	// sentCount requests have left, and the last response has allowed requestLimit. That is 0 for an older node.
+	sentCount, requestLimit uint64
+	// receivedCount responses have arrived, and the last request has allowed responseLimit, or any number if that is 0.
+	receivedCount, responseLimit uint64
+}
+
+func (w *window) allowsRequest() bool { return w.sentCount < w.requestLimit }
+
+// isNodeBlocked reports whether the node holds its further results until it gets a higher responseLimit.
+func (w *window) isNodeBlocked() bool {
+	return w.responseLimit != 0 && w.receivedCount >= w.responseLimit
+}
+
+// getSendInterval returns the time between the batches of carrier while it has operations in flight,
+// or 0 if its window forms the batches.
+func (c *Client) getSendInterval(carrier *connection) time.Duration {
+	switch {
+	case c.config.SendInterval != 0:
+		return c.config.SendInterval
+	case carrier.window.requestLimit != 0 && carrier.roundTrip <= maxWindowRoundTrip:
+		return 0
+	default:
+		return min(max(carrier.roundTrip/3, minSendInterval), maxSendInterval)
+	}
+}

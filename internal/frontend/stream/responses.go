@@ -1,0 +1,103 @@
+package stream
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/network/frames"
+)
+
+const (
+	// MaxUnsentBytes bounds the results that a session holds, because one request can read 4 GiB.
+	// Beyond it, rows are replaced by refusals.
+	MaxUnsentBytes = 32 << 20
+	// Beyond maxNodeUnsentBytes in all sessions together, those that have unsent results get refusals instead
+	// of further rows. The limit of each session alone would let many slow clients exhaust the memory.
+	maxNodeUnsentBytes = 8 * MaxUnsentBytes
+	// Sessions count in steps of accountStepBytes, so that ordinary ones share no counter.
+	accountStepBytes = 1 << 20
+)
+
+// response is a BatchResponse in a frame. One result is below 3 MiB, and none is added beyond
+// frames.SplitBytes, so it stays below MaxBatchBytes.
+type response struct {
+	frame       []byte
+	resultCount int
+}
+
+// responsePool lets a session hold no buffer between its responses.
+var responsePool = sync.Pool{New: func() any { return new(response) }}
+
+func newResponse() *response {
+	created := responsePool.Get().(*response)
+	created.frame = frames.StartMessage(created.frame)
+	created.resultCount = 0
+	return created
+}
+
+func (r *response) releaseResponse() { responsePool.Put(r) }
+
+func (r *response) isFull() bool {
+	return r.resultCount == cutlinev1.MaxBatchOperations || len(r.frame) >= frames.SplitBytes
+}
+
+// responseQueue holds the encoded results of one session until they are written.
+type responseQueue struct {
+	queued []*response
+	// resultCount and sizeBytes describe the results in queued.
+	resultCount, sizeBytes int
+	// accountedBytes is this queue's share of nodeBytes.
+	accountedBytes int
+	nodeBytes      *atomic.Int64
+}
+
+func (q *responseQueue) hasFullBatch() bool { return q.sizeBytes >= frames.FullBatchBytes }
+
+// appendResult does not retain result.
+func (q *responseQueue) appendResult(result *cutlinev1.Result) {
+	isNearLimit := q.sizeBytes > MaxUnsentBytes-cutlinev1.MaxBatchBytes
+	if isNearLimit && q.sizeBytes+GetResultSize(result) > MaxUnsentBytes {
+		result = ShrinkResult(result, MaxUnsentBytes)
+	}
+	if q.accountedBytes > 0 && q.nodeBytes.Load() >= maxNodeUnsentBytes {
+		result = ShrinkResult(result, maxNodeUnsentBytes)
+	}
+	if len(q.queued) == 0 || q.queued[len(q.queued)-1].isFull() {
+		q.queued = append(q.queued, newResponse())
+	}
+	last := q.queued[len(q.queued)-1]
+	previousLength := len(last.frame)
+	last.frame = cutlinev1.AppendResult(last.frame, result)
+	last.resultCount++
+	q.resultCount++
+	q.setSize(q.sizeBytes + len(last.frame) - previousLength)
+}
+
+// takeResponse removes the oldest response, or returns an empty one.
+func (q *responseQueue) takeResponse() *response {
+	if len(q.queued) == 0 {
+		return newResponse()
+	}
+	taken := q.queued[0]
+	q.queued = slices.Delete(q.queued, 0, 1)
+	q.resultCount -= taken.resultCount
+	q.setSize(q.sizeBytes - (len(taken.frame) - frames.HeaderBytes))
+	return taken
+}
+
+func (q *responseQueue) discardResponses() {
+	q.queued = nil
+	q.resultCount = 0
+	q.setSize(0)
+}
+
+func (q *responseQueue) setSize(sizeBytes int) {
+	q.sizeBytes = sizeBytes
+	roundedBytes := sizeBytes &^ (accountStepBytes - 1)
+	if roundedBytes != q.accountedBytes {
+		q.nodeBytes.Add(int64(roundedBytes - q.accountedBytes))
+		q.accountedBytes = roundedBytes
+	}
+}

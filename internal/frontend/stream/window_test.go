@@ -1,0 +1,145 @@
+package stream
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+// Each line of a script is one turn: an event, its two numbers, and the expected response.
+//
+//	request OPERATIONS RESPONSE_LIMIT
+//	finish  OPERATIONS VALUE_BYTES
+//	tick    RECEIPT_TICKS 0
+//	busy    OTHER_SESSIONS 0
+//	close   0 0, which closes the sending side
+var windowScripts = map[string]string{
+	"a result carries the receipt": `
+		request 1 2 -> none
+		finish 1 0  -> 1 results, limit 5
+		tick 3 0    -> none`,
+	"a client that may still send gets no receipt": `
+		request 1 2 -> none
+		tick 3 0    -> none`,
+	"slow operations do not block their client": `
+		busy 16 0   -> none
+		request 0 0 -> 0 results, limit 1
+		request 5 2 -> none
+		tick 1 0    -> none
+		tick 1 0    -> 0 results, limit 2
+		tick 3 0    -> none`,
+	"a result cancels a pending receipt": `
+		busy 16 0   -> none
+		request 0 0 -> 0 results, limit 1
+		request 5 2 -> none
+		finish 1 0  -> 1 results, limit 2
+		tick 3 0    -> none`,
+	"results beyond the limit share the next response": `
+		request 9 1 -> none
+		finish 1 0  -> 1 results, limit 5
+		finish 1 0  -> none
+		finish 2 0  -> none
+		request 0 2 -> 3 results, limit 5
+		request 0 3 -> none`,
+	"the last result and a full batch do not wait": `
+		request 3 1    -> none
+		finish 1 0     -> 1 results, limit 5
+		finish 1 70000 -> 1 results, limit 5
+		finish 1 0     -> 1 results, limit 5`,
+	"a ping removes the limit": `
+		request 9 1 -> none
+		finish 1 0  -> 1 results, limit 5
+		finish 1 0  -> none
+		request 0 0 -> 1 results, limit 5
+		finish 1 0  -> 1 results, limit 5`,
+	"a client that can send no higher limit has none": `
+		request 9 1 -> none
+		finish 1 0  -> 1 results, limit 5
+		finish 1 0  -> none
+		close 0 0   -> 1 results, limit 5`,
+	"a client without a window gets each result and no receipt": `
+		busy 16 0   -> none
+		request 0 0 -> 0 results, limit 1
+		request 9 0 -> none
+		tick 3 0    -> none
+		finish 1 0  -> 1 results, limit 2
+		finish 1 0  -> 1 results, limit 2`,
+}
+
+func TestWindowScripts(t *testing.T) {
+	for name, script := range windowScripts {
+		t.Run(name, func(t *testing.T) {
+			opened := newFixture(t).openSession(nil)
+			for line := range strings.SplitSeq(strings.TrimSpace(script), "\n") {
+				event, expected, _ := strings.Cut(line, "-> ")
+				if actual := runEvent(t, opened, event); actual != expected {
+					t.Fatalf("%q gives %q; expected %q", strings.TrimSpace(event), actual, expected)
+				}
+			}
+		})
+	}
+}
+
+// runEvent returns a description of the response to event.
+func runEvent(t *testing.T, opened *fakeCarrier, event string) string {
+	var kind string
+	var count, argument int
+	_, err := fmt.Sscan(event, &kind, &count, &argument)
+	checkSuccess(t, err)
+	f := opened.fixture
+	opened.responseCount = 0
+	switch kind {
+	case "request":
+		opened.sendGets(count, uint64(argument))
+	case "finish":
+		f.result.Row = &cutlinev1.Row{Value: make([]byte, argument)}
+		f.finishOperations(count)
+	case "tick":
+		for range count {
+			f.runTurn(receiptTickInterval)
+		}
+	case "busy":
+		for range count {
+			f.openSession(nil).sendGets(1, 0)
+		}
+	case "close":
+		opened.endRequests(io.EOF)
+		f.runTurn(0)
+	default:
+		t.Fatalf("the event %q is unknown", kind)
+	}
+	if opened.responseCount == 0 {
+		return "none"
+	}
+	if opened.responseCount > 1 {
+		return fmt.Sprintf("%d responses", opened.responseCount)
+	}
+	last := opened.decodeLastResponse()
+	return fmt.Sprintf("%d results, limit %d", len(last.Results), last.RequestLimit)
+}
+
+func TestBusiestFittingSessionIsRedirectedOnce(t *testing.T) {
+	f := newFixture(t)
+	var sessions []*fakeCarrier
+	for _, getCount := range []int{3000, 300, 30} {
+		sessions = append(sessions, f.openSession(nil))
+		sessions[len(sessions)-1].sendGets(getCount, 0)
+	}
+	f.runTurn(time.Second)
+	if rate := f.server.MeasureClients(); rate != 3330 {
+		t.Fatalf("the rate is %v; expected 3330", rate)
+	}
+	f.server.RedirectClients(100, "other:7400")
+	f.runTurn(0)
+	if sessions[0].responseCount+sessions[2].responseCount > 0 || sessions[1].decodeLastResponse().Redirect == "" {
+		t.Fatal("the redirect did not reach exactly the session with the requested rate")
+	}
+	sessions[1].sendGets(0, 0)
+	if redirect := sessions[1].decodeLastResponse().Redirect; redirect != "" {
+		t.Fatalf("the next response repeats the redirect to %s", redirect)
+	}
+}
