@@ -246,13 +246,9 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		return err
 	}
 	n.serveConfirmations()
-	getLoops := make([]executor.Executor, workerCount)
-	for index := range getLoops {
-		getLoops[index] = executors.NewExecutor("gets", 1)
-	}
 	n.Gateway = gateway.New(gateway.Config{
 		Background: n.Background,
-		Endpoint:   n.endpoint, Host: n.Host, Replicas: n.Replicas, Root: n.Root, Clock: n.clock, GetLoops: getLoops,
+		Endpoint:   n.endpoint, Host: n.Host, Replicas: n.Replicas, Root: n.Root, Clock: n.clock, ClientLoops: n.Loops.Client,
 		Loop: executors.NewExecutor("gateway", 1), Random: config.Random, GetDiskFreeBytes: func() int64 { return n.GetUsage().DiskFreeBytes },
 		BuildHealthReport: n.BuildHealthReport,
 	}, n.GetDirectory())

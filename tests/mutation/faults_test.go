@@ -31,7 +31,19 @@ var mutations = []mutation{
 	},
 	{
 		name: "read_before_read_index_is_applied", path: "internal/consensus/multiraft/reads.go",
-		original:    " && t.reads[0].index <= t.group.appliedIndex.Load()",
+		original:    " && g.watchAppliedIndex(t.reads[0].index, c.bit)",
+		replacement: "",
+	},
+	{
+		name: "accept_claim_of_deposed_leader", path: "internal/consensus/multiraft/term_polls.go",
+		scenario:    "TestHistoryOfForwardedReadsOnDeposedLeader",
+		original:    " || sample.term != claim.Term",
+		replacement: "",
+	},
+	{
+		name: "count_removed_voter_for_claim", path: "internal/consensus/multiraft/term_polls.go",
+		scenario:    "TestHistoryOfForwardedReadsWithRemovedVoter",
+		original:    "sample.generation == claim.Generation && ",
 		replacement: "",
 	},
 	{
@@ -90,9 +102,9 @@ var mutations = []mutation{
 		replacement: "_ = markerIdentity",
 	},
 	{
-		name: "accept_result_of_earlier_get", path: "internal/frontend/gateway/get_forwarder.go",
+		name: "accept_result_of_earlier_get", path: "internal/frontend/gateway/link.go",
 		scenario:    "TestHistoryOfForwardedGetsWithDuplicateResults",
-		original:    "slot.id += maxSlotCount",
+		original:    "l.firstID += uint64(l.endedCount)",
 		replacement: "",
 	},
 	{

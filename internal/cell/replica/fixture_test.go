@@ -82,9 +82,13 @@ func (f *fixture) CanSplit() bool                               { return false }
 func (f *fixture) NewChildID() directory.GroupID                { return directory.FirstChildID }
 func (f *fixture) CreateChild(directory.Split) *multiraft.Child { return nil }
 
-func (f *fixture) GetConfirmer(executor.Executor) *multiraft.Confirmer { return nil }
+func (f *fixture) Defer(task func())              { f.Post(task) }
+func (f *fixture) DeferOutput(task func())        { f.Post(task) }
+func (f *fixture) NewTimer(func()) executor.Timer { return nil }
 
-func (*fixture) AdmitBypass(*multiraft.Confirmer) bool { return false }
+func (*fixture) ClaimLeadership(*multiraft.Confirmer, func(error)) multiraft.LeaderClaim {
+	return multiraft.LeaderClaim{}
+}
 
 func (f *fixture) ConfirmReadWith(_ *multiraft.Confirmer, _ int, done func(error)) {
 	f.pendingConfirmations = append(f.pendingConfirmations, done)
@@ -169,6 +173,10 @@ type call struct {
 	result *cutlinev1.Result
 }
 
+func (*call) Prefetch() {}
+
+func (c *call) FinishRead(result *cutlinev1.Result, _ multiraft.LeaderClaim) { c.FinishAttempt(result) }
+
 func (c *call) FinishAttempt(result *cutlinev1.Result) {
 	if c.result != nil {
 		c.t.Fatalf("result %v follows result %v", result, c.result)
@@ -180,11 +188,10 @@ func (f *fixture) submitOperations(operations ...*cutlinev1.Operation) []*call {
 	calls := make([]*call, len(operations))
 	for index, operation := range operations {
 		calls[index] = &call{t: f.t}
-		attempt := Attempt{Cell: testCellID, Operation: operation, Done: calls[index]}
 		if operation.Type.IsWrite() {
-			f.writer.AddWrite(attempt)
+			f.writer.AddWrite(Attempt{Cell: testCellID, Operation: operation, Done: calls[index]})
 		} else {
-			f.reader.AcceptRead(&attempt)
+			f.reader.AddRead(testCellID, Read{Operation: operation, Key: operation.Key, Done: calls[index]})
 		}
 	}
 	f.writer.SubmitWrites()

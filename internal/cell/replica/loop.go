@@ -16,14 +16,13 @@ type eventLoop struct {
 	executor executor.Executor
 	clock    clock.Clock
 
-	reader      *Reader
 	entryBuffer []byte
 	results     cell.ResultBuffer
 	prefetcher  table.Prefetcher
 }
 
 func newEventLoop(loopExecutor executor.Executor, manager *Manager) *eventLoop {
-	return &eventLoop{executor: loopExecutor, clock: manager.config.Clock, reader: manager.NewReader(loopExecutor, nil)}
+	return &eventLoop{executor: loopExecutor, clock: manager.config.Clock}
 }
 
 // acceptWrites passes the writes of a Writer to their replicas.

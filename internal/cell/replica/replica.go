@@ -38,9 +38,8 @@ type raftGroup interface {
 	RequestFlushAfterCommit()
 	Propose(data []byte) error
 	CountUncommittedEntries() int
-	GetConfirmer(owner executor.Executor) *multiraft.Confirmer
 	ConfirmReadWith(confirmer *multiraft.Confirmer, readCount int, done func(error))
-	AdmitBypass(confirmer *multiraft.Confirmer) bool
+	ClaimLeadership(confirmer *multiraft.Confirmer, done func(error)) multiraft.LeaderClaim
 }
 
 // replica is the multiraft.Machine of one cell.

@@ -13,7 +13,7 @@ const (
 	requestByteCost = 8
 	// txnPause lets the executor poll its sockets, and lets Apply take the lock.
 	txnPause = 500 * time.Microsecond
-	// maxTxnDelay keeps a deferred attempt within the time that Attempt.Done promises.
+	// maxTxnDelay keeps a deferred attempt within the time that ReadHandler promises.
 	maxTxnDelay = time.Second
 )
 
@@ -31,13 +31,13 @@ type deferredTxn struct {
 	expiresAt time.Duration
 }
 
-// deferTxn reports whether read, an attempt, is a transaction that it has left to a later task.
+// deferTxn reports whether read is a transaction that it has left to a later task.
 func (r *Reader) deferTxn(read *confirmedRead) bool {
-	if r.txns.taskCost < maxTxnCostPerTask || !read.attempt.Operation.Type.IsTxn() {
+	if r.txns.taskCost < maxTxnCostPerTask || !read.Operation.Type.IsTxn() {
 		return false
 	}
 	// The round that holds the attempt is reused.
-	copied := confirmedRead{queue: read.queue, key: read.key, attempt: new(*read.attempt)}
+	copied := confirmedRead{Read: new(*read.Read), queue: read.queue, claim: read.claim}
 	expiresAt := r.manager.config.Clock.GetElapsed() + maxTxnDelay
 	r.txns.deferred = append(r.txns.deferred, deferredTxn{read: copied, expiresAt: expiresAt})
 	r.scheduleDeferredTxns()
@@ -47,7 +47,7 @@ func (r *Reader) deferTxn(read *confirmedRead) bool {
 func (r *Reader) scheduleDeferredTxns() {
 	if !r.txns.isScheduled && len(r.txns.deferred) > 0 {
 		r.txns.isScheduled = true
-		r.executor.PostAfter(txnPause, r.evaluateDeferredTxns)
+		r.loop.PostAfter(txnPause, r.evaluateDeferredTxns)
 	}
 }
 
@@ -63,10 +63,10 @@ func (r *Reader) evaluateDeferredTxns() {
 			r.evaluateBatch([]confirmedRead{oldest.read}, true)
 			continue
 		}
-		attempt := oldest.read.attempt
-		oldest.read.queue.usage.releaseAttempt(attempt)
-		attempt.finishWithError(newOverloadedError(
-			"a read-only transaction of cell %d has waited %v for earlier ones", attempt.Cell, maxTxnDelay))
+		queue := oldest.read.queue
+		queue.releaseRead(oldest.read.Read)
+		oldest.read.failRead(newOverloadedError(
+			"a read-only transaction of cell %d has waited %v for earlier ones", queue.target.id, maxTxnDelay))
 	}
 	r.scheduleDeferredTxns()
 }

@@ -72,8 +72,6 @@ func (g *Group) handleConsensusMessage(m *message, now time.Duration) {
 		if m.Commit > g.hardState.Commit {
 			g.stepRaft(&m.Message, now)
 		}
-	case kindCommitHint:
-		g.handleCommitHint(m)
 	}
 	switch control := m.control.(type) {
 	case heartbeat:

@@ -10,7 +10,6 @@ import (
 
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/codec"
-	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/storage/checkpoint"
 	"github.com/muralto/cutline/internal/storage/wal"
 )
@@ -32,10 +31,10 @@ func newAppendMessage() *raftpb.Message {
 func TestMessagesRoundTrip(t *testing.T) {
 	original := newAppendMessage()
 	var decoded []message
-	err := decodeMessages(appendMessage(appendMessage(nil, 2, kindRaft, original), 3, kindCommitHint, original), func(m *message) { decoded = append(decoded, *m) })
+	err := decodeMessages(appendMessage(appendMessage(nil, 2, kindRaft, original), 3, kindCommitNotice, original), func(m *message) { decoded = append(decoded, *m) })
 	expected := []message{
 		{group: 2, kind: kindRaft, Message: *original},
-		{group: 3, kind: kindCommitHint, Message: *original},
+		{group: 3, kind: kindCommitNotice, Message: *original},
 	}
 	if err != nil || !reflect.DeepEqual(decoded, expected) {
 		t.Fatalf("decoded %+v with error %v, expected %+v", decoded, err, expected)
@@ -178,24 +177,5 @@ func FuzzReplayRecords(f *testing.F) {
 		if repeated, err := replayRecords([]wal.Record{encoded}); err != nil || !bytes.Equal(repeated.encodeRecord(2).Payload, encoded.Payload) {
 			t.Fatalf("%+v became %+v, error %v", image, repeated, err)
 		}
-	})
-}
-
-func FuzzReadProbesAndReplies(f *testing.F) {
-	id := roundID{round: 100}
-	f.Add(readProbe{group: 2, sender: 2, recipient: 1}.appendTo(id.appendTo(nil)))
-	f.Add(readReply{group: 2, voter: 2, term: 2, generation: 1, readIndex: 5}.appendTo(append(id.appendTo(nil), 0)))
-	f.Fuzz(func(t *testing.T, payload []byte) {
-		g := newTestGroup(Config{})
-		g.host.groups.Store(&map[directory.GroupID]*Group{g.id: g})
-		g.host.loops, g.loop.executor = []*loop{g.loop}, g.loop.confirmer.executor.(executor.Loop)
-		receiveAdmissionReply(g, 2, 2, entryID{})
-		if reply := new(probeResponder).buildReply(g.host, 2, payload); len(reply) > 32*len(payload) {
-			t.Fatalf("a probe message of %d bytes has a reply of %d", len(payload), len(reply))
-		}
-		// Without a leader no probe is sent, so no reply may confirm the read.
-		g.ConfirmRead(func(error) { t.Fatal("a reply without a probe confirmed the read") })
-		g.host.handleReadReplies(2, payload)
-		g.loop.confirmer.runRound()
 	})
 }

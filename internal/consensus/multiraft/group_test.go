@@ -21,9 +21,8 @@ func newTestGroup(config Config) *Group {
 	nodeClock := clock.NewCluster(process, 0)
 	config.Clock, config.Logger = nodeClock, slog.New(slog.DiscardHandler)
 	config.Endpoint = peer.NewEndpoint(peer.Config{Self: 1, Network: process.GetNetwork(), Clock: nodeClock, Starts: []peer.Stamp{{StartID: 1}}, GetSyncedSequence: func() uint64 { return 0 }}, &directory.Directory{})
-	host := &Host{config: config, firstReadRound: 100}
-	confirmer := host.getConfirmer(process.NewLoop("loop"))
-	return newGroup(&loop{host: host, confirmer: confirmer, batch: new(logBatch), isFlushScheduled: true, random: rand.New(rand.NewPCG(1, 1))}, 2, newTestImage())
+	host := &Host{config: config}
+	return newGroup(&loop{host: host, batch: new(logBatch), isFlushScheduled: true, random: rand.New(rand.NewPCG(1, 1))}, 2, newTestImage())
 }
 
 func receiveMessage(g *Group, kind messageKind, m raftpb.Message) {
@@ -90,38 +89,6 @@ func TestRestoredReplicaRespectsWhatItMayHaveForgotten(t *testing.T) {
 	}
 	if g.admission.handleTick(0); g.IsRecovered() {
 		t.Fatal("the replica counts as recovered although its log ends before index 20")
-	}
-}
-
-func TestReadIgnoresOutdatedReplies(t *testing.T) {
-	g := newTestGroup(Config{})
-	receiveAdmissionReply(g, 2, 2, entryID{})
-	receiveMessage(g, kindRaft, raftpb.Message{Type: raftpb.MsgHeartbeat, From: 2, Term: 2})
-	finishedCount := 0
-	for range 2 {
-		g.ConfirmRead(func(error) { finishedCount++ })
-		g.loop.confirmer.runRound()
-	}
-	confirmer := g.loop.confirmer
-	firstRound, lastRound := confirmer.firstRound, confirmer.lastRound
-	for _, step := range []struct {
-		name                                  string
-		from, term, round, generation, commit uint64
-		expectedCount                         int
-	}{
-		{"other term", 2, 1, lastRound, 1, 5, 0},
-		{"not a voter", 4, 2, lastRound, 1, 5, 0},
-		{"round of another start", 2, 2, lastRound + 1, 1, 5, 0},
-		{"other membership", 2, 2, lastRound, 2, 5, 0},
-		{"round before the second read", 2, 2, firstRound, 1, 5, 1},
-		{"read index not applied", 2, 2, lastRound, 1, 6, 1},
-	} {
-		reply := readReply{group: g.id, voter: directory.ReplicaID(step.from), term: step.term, generation: step.generation, readIndex: step.commit}
-		confirmer.scheduleRun(&receivedReplies{from: reply.voter.GetNode(), round: step.round, encoded: reply.appendTo(nil)})
-		confirmer.runRound()
-		if finishedCount != step.expectedCount {
-			t.Fatalf("%s: %d reads finished, expected %d", step.name, finishedCount, step.expectedCount)
-		}
 	}
 }
 

@@ -84,9 +84,9 @@ type Host struct {
 	groupsMutex sync.Mutex
 	// tombstones requires groupsMutex.
 	tombstones map[directory.GroupID]directory.Membership
-	// confirmers is replaced in the same way. Their rounds start at firstReadRound, which differs
+	// confirmers does not change after Start. Their rounds start at firstReadRound, which differs
 	// between starts, or a delayed reply could confirm a read.
-	confirmers     atomic.Pointer[[]*Confirmer]
+	confirmers     []*Confirmer
 	firstReadRound uint64
 	isDraining     atomic.Bool
 	transfers      *transfer.Service
@@ -153,8 +153,6 @@ func NewHost(config Config, records map[directory.GroupID][]wal.Record) (*Host, 
 	config.Endpoint.Subscribe(peer.KindVotes, func(from directory.NodeID, payload []byte) {
 		h.distributeMessages(from, payload, nil)
 	})
-	config.Endpoint.Subscribe(peer.KindReadProbes, h.handleProbes)
-	config.Endpoint.Subscribe(peer.KindReadReplies, h.handleReadReplies)
 	config.Endpoint.SubscribeLoss(func(node directory.NodeID) {
 		for _, each := range h.loops {
 			each.executor.Post(func() { each.handlePeerLoss(node) })

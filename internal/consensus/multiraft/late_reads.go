@@ -28,10 +28,10 @@ type lagState struct {
 // safe for concurrent use.
 func (g *Group) IsBehind() bool { return g.laggingIndex.Load() != 0 || !g.IsServingVoter() }
 
-// AdmitBypass reports whether a read should go to the leader instead, and charges the budget of c if so.
-// The caller is the executor of c.
+// AdmitBypass reports whether a read may go to the leader instead of a replica that is behind. Bypassing
+// a voter charges the budget of c. The caller is the loop of c.
 func (g *Group) AdmitBypass(c *Confirmer) bool {
-	return g.IsBehind() && c.rerouteBudget.AdmitReads(1, c.host.config.Clock.GetElapsed())
+	return !g.IsServingVoter() || c.rerouteBudget.AdmitReads(1, c.host.config.Clock.GetElapsed())
 }
 
 func (g *Group) tickLag(now time.Duration) {

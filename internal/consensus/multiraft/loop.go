@@ -66,7 +66,7 @@ func newLoop(host *Host, port *peer.Port) *loop {
 		// Nothing runs on the loop before Start posts the first flush.
 		isFlushScheduled: true,
 	}
-	l.confirmer = host.getConfirmer(l.executor)
+	l.confirmer = host.NewConfirmer(port)
 	l.flushTask = l.flushGroups
 	l.finishTask = l.finishOldestBatch
 	port.Subscribe(peer.KindGroup, l.handleFrame)

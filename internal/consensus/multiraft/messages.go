@@ -17,8 +17,6 @@ const (
 	kindRaft messageKind = iota
 	// kindCommitNotice is a MsgApp that carries only a new commit index. It needs no acknowledgement.
 	kindCommitNotice
-	// kindCommitHint accompanies a read reply: Commit is the read index of the leader of Term.
-	kindCommitHint
 
 	// Each of the remaining kinds is a controlMessage.
 	kindHeartbeat
@@ -124,7 +122,7 @@ func (m *message) decodeBody(group directory.GroupID, body []byte) error {
 	m.Reject = reader.ReadBool()
 	m.Context = reader.ReadBytes()
 	m.Entries = readEntries(reader, m.entryBuffer)
-	if m.kind != kindCommitHint && !isValidRaftMessage(&m.Message) {
+	if !isValidRaftMessage(&m.Message) {
 		reader.Fail()
 	}
 	return reader.Finish()

@@ -1,7 +1,6 @@
 package multiraft
 
 import (
-	"math/bits"
 	"sync/atomic"
 
 	"golang.org/x/sys/cpu"
@@ -62,13 +61,24 @@ func (g *Group) publishApplied() {
 	}
 }
 
+// watchAppliedIndex reports whether index is applied. If not, the next applied entry wakes the Confirmer
+// with confirmerBit. It is safe for concurrent use.
+func (p *applyProgress) watchAppliedIndex(index, confirmerBit uint64) bool {
+	if index <= p.appliedIndex.Load() {
+		return true
+	}
+	if p.waitingConfirmers.Load()&confirmerBit == 0 {
+		p.waitingConfirmers.Or(confirmerBit)
+	}
+	// The loop may have applied the entry, and found no bit, between the two steps above.
+	return index <= p.appliedIndex.Load()
+}
+
 // wakeConfirmers runs the confirmers that have a bit in mask. It is safe for concurrent use.
 func (h *Host) wakeConfirmers(mask uint64) {
-	for index, confirmer := range h.listConfirmers() {
-		if mask&getConfirmerBit(index) != 0 {
-			confirmer.scheduleRun(nil)
+	for _, confirmer := range h.confirmers {
+		if mask&confirmer.bit != 0 {
+			confirmer.wakeSignal.Raise()
 		}
 	}
 }
-
-func getConfirmerBit(index int) uint64 { return bits.RotateLeft64(1, index) }

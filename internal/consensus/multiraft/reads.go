@@ -8,11 +8,15 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
-// The replica that received a read runs the quorum round itself. The read is
-// confirmed once, after its arrival, a majority of the voters was seen in this
-// replica's term, and the leader of that term has supplied its commit index. No
-// later leader can then have committed anything before the read arrived. A voter
-// counts itself, so a follower in a group of three asks only the leader.
+// The replica that received a read runs the quorum round itself. The read is confirmed once, after its
+// arrival, a majority of the voters was seen in this replica's term, and the leader of that term has supplied
+// its commit index. It finishes when this replica has applied that index. A voter counts itself, so a
+// follower in a group of three asks only the leader.
+//
+// A later leader needs the vote of a member of that majority, so it cannot have committed anything before the
+// read arrived. A reply to an earlier probe proves nothing: its sender may have voted since. A leader has no
+// read index until it has committed in its term, because its commit index may be below its predecessor's.
+// It must also have the membership of this replica, or a majority of removed voters could confirm the read.
 
 // A queue of up to maxShiftedReads is shifted, which keeps its capacity.
 const maxShiftedReads = 16
@@ -23,7 +27,7 @@ type readTracker struct {
 	// reads are in the order of arrival; the first confirmedCount have a read index.
 	reads          []pendingRead
 	confirmedCount int
-	needsRound     bool
+	marks          []probeMark
 	// isActive is set while the tracker is in Confirmer.active.
 	isActive bool
 	// replies, leaderRound and leaderCommit are from the term and the membership of status.
@@ -55,41 +59,47 @@ type answeredRound struct {
 // that was committed before this call, otherwise with ErrUnavailable.
 func (g *Group) ConfirmRead(done func(error)) { g.ConfirmReadWith(g.loop.confirmer, 0, done) }
 
-// refreshStatus discards the replies if the term, the leader or the membership has changed.
-func (t *readTracker) refreshStatus() {
-	if status := t.group.readStatus.Load(); status != t.status {
-		t.status, t.replies, t.leaderRound, t.needsRound = status, t.replies[:0], 0, true
+// refreshStatus reports whether the term, the leader or the membership has changed, and then discards the replies.
+func (t *readTracker) refreshStatus() bool {
+	status := t.group.readStatus.Load()
+	if status == t.status {
+		return false
 	}
+	t.status = status
+	t.replies = t.replies[:0]
+	t.marks = t.marks[:0]
+	t.leaderRound = 0
+	return true
 }
 
-// sendProbes adds the probes of the next round to confirmer, if a read needs one.
-func (t *readTracker) sendProbes(confirmer *Confirmer) {
+// addProbes requests a round for all reads that have arrived.
+func (t *readTracker) addProbes(sender *prober) {
 	g, leader, membership := t.group, t.status.leader, t.status.membership
-	if !t.needsRound || t.confirmedCount == len(t.reads) || leader == 0 {
+	if leader == 0 {
 		return
 	}
-	t.needsRound = false
-	probe := readProbe{group: g.id, sender: g.replicaID, appliedIndex: g.appliedIndex.Load()}
-	isLeaderSufficient := leader != g.replicaID && len(membership.Voters) <= 3 && !membership.IsJoint() && slices.Contains(membership.Voters, g.replicaID)
-	for _, probe.recipient = range membership.ListVoters() {
-		if probe.recipient != g.replicaID && (probe.recipient == leader || !isLeaderSufficient) {
-			confirmer.addProbe(probe)
+	isLeaderSufficient := leader != g.replicaID && len(membership.Voters) <= 3 && isSimpleVoter(membership, g.replicaID)
+	for _, voter := range membership.ListVoters() {
+		if voter != g.replicaID && (voter == leader || !isLeaderSufficient) {
+			sender.addProbe(readProbe{group: g.id, recipient: voter}, &t.marks)
 		}
 	}
 }
 
 func (t *readTracker) handleReply(reply readReply, round uint64) {
 	membership := t.status.membership
-	if reply.term != t.status.term || !membership.IsVoter(reply.voter) {
+	if reply.term != t.status.term || !membership.IsVoter(reply.recipient) {
 		return
 	}
-	if index := slices.IndexFunc(t.replies, func(known answeredRound) bool { return known.voter == reply.voter }); index >= 0 {
+	index := slices.IndexFunc(t.replies, func(known answeredRound) bool { return known.voter == reply.recipient })
+	if index >= 0 {
 		t.replies[index].round = max(t.replies[index].round, round)
 	} else {
-		t.replies = append(t.replies, answeredRound{voter: reply.voter, round: round})
+		t.replies = append(t.replies, answeredRound{voter: reply.recipient, round: round})
 	}
-	if reply.readIndex != 0 && reply.generation == uint64(membership.Generation) && round > t.leaderRound {
-		t.leaderRound, t.leaderCommit = round, reply.readIndex
+	if reply.readIndex != 0 && reply.generation == membership.Generation && round > t.leaderRound {
+		t.leaderRound = round
+		t.leaderCommit = reply.readIndex
 	}
 }
 
@@ -104,16 +114,17 @@ func (t *readTracker) hasQuorumForRound(round uint64) bool {
 	})
 }
 
-// advanceReads confirms and finishes reads. If one then waits for apply, the loop will wake
-// the Confirmer with confirmerBit.
-func (t *readTracker) advanceReads(confirmerBit uint64) {
+// advanceReads confirms and finishes reads. If one then waits for apply, the loop of the group will wake c.
+func (t *readTracker) advanceReads(c *Confirmer) {
 	g := t.group
 	// Admission may raise the term, so it is checked before the status is loaded.
 	isAdmitted := g.IsAdmitted()
 	if !isAdmitted && g.isDeleted.Load() {
 		t.expireReads(math.MaxInt64)
 	}
-	t.refreshStatus()
+	if t.refreshStatus() && t.confirmedCount < len(t.reads) {
+		t.addProbes(&c.prober)
+	}
 	isLeader := t.status.leader == g.replicaID
 	for t.confirmedCount < len(t.reads) && isAdmitted {
 		read := &t.reads[t.confirmedCount]
@@ -130,24 +141,19 @@ func (t *readTracker) advanceReads(confirmerBit uint64) {
 		}
 		t.confirmedCount++
 	}
-	if t.finishAppliedReads(); t.confirmedCount > 0 {
-		g.waitingConfirmers.Or(confirmerBit)
-		t.finishAppliedReads()
-	}
-}
-
-func (t *readTracker) finishAppliedReads() {
-	for t.confirmedCount > 0 && t.reads[0].index <= t.group.appliedIndex.Load() {
+	for t.confirmedCount > 0 && g.watchAppliedIndex(t.reads[0].index, c.bit) {
 		t.finishOldestRead(nil)
 	}
 }
 
 func (t *readTracker) finishOldestRead(err error) {
 	done := t.reads[0].done
-	if t.confirmedCount = max(0, t.confirmedCount-1); len(t.reads) <= maxShiftedReads {
+	t.confirmedCount = max(0, t.confirmedCount-1)
+	if len(t.reads) <= maxShiftedReads {
 		t.reads = slices.Delete(t.reads, 0, 1)
 	} else {
-		t.reads[0], t.reads = pendingRead{}, t.reads[1:]
+		t.reads[0] = pendingRead{}
+		t.reads = t.reads[1:]
 	}
 	done(err)
 }
@@ -159,10 +165,10 @@ func (t *readTracker) expireReads(latestArrival time.Duration) {
 	}
 }
 
-func (t *readTracker) handleTick(now time.Duration) {
+func (t *readTracker) handleTick(sender *prober, now time.Duration) {
 	t.expireReads(now - t.group.getTiming().readTimeout)
 	// A probe or its reply may have been lost.
-	if t.confirmedCount < len(t.reads) && now-t.reads[t.confirmedCount].arrivedAt >= tickInterval/2 {
-		t.needsRound = true
+	if t.confirmedCount < len(t.reads) && now-t.reads[t.confirmedCount].arrivedAt >= probeTimeout {
+		t.addProbes(sender)
 	}
 }

@@ -1,17 +1,13 @@
 package gateway
 
 import (
-	"time"
+	"sync/atomic"
 
 	"golang.org/x/sys/cpu"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/flow"
 )
-
-// ConnectionShift is the position of the bits in the ID of an operation with which a front end may name
-// the connection. Admission is fair among principals, and without them among these connections.
-const ConnectionShift = 48
 
 var (
 	errCellOverloaded = &cutlinev1.Error{
@@ -37,8 +33,8 @@ type nodeAdmission struct {
 // cellWindows outlives the routes of its cell.
 type cellWindows struct {
 	reads, writes flow.Window
-	// nextLargeRetryAt requires the mutex of the retry queue.
-	nextLargeRetryAt time.Duration
+	// nextLargeRetryAt is an elapsed time.
+	nextLargeRetryAt atomic.Int64
 }
 
 // GetRequestBytes returns an estimate of the memory of the admitted operations.
@@ -49,21 +45,21 @@ func (g *Gateway) GetRequestBytes() int64 {
 // selectAdmission returns the admission of c, and the window of its cell in it.
 func (c *call) selectAdmission() (*flow.Admission, *flow.Window) {
 	if c.operation.Type.IsWrite() {
-		return &c.gateway.admission.writes, &c.route.windows.writes
+		return &c.front.gateway.admission.writes, &c.route.windows.writes
 	}
-	return &c.gateway.admission.reads, &c.route.windows.reads
+	return &c.front.gateway.admission.reads, &c.route.windows.reads
 }
 
 // acquireCredits returns the refusal of c, or nil. finishCall releases what it has acquired.
-func (b *batch) acquireCredits(c *call) *cutlinev1.Error {
+func (f *FrontEnd) acquireCredits(c *call) *cutlinev1.Error {
 	if c.peerQuotaBytes != 0 {
-		c.route.windows.writes.RecordPeerQuota(int64(c.peerQuotaBytes), b.now)
+		c.route.windows.writes.RecordPeerQuota(int64(c.peerQuotaBytes), f.now)
 	}
-	if refusal := b.checkQueueDelay(c); refusal != nil {
+	if refusal := f.checkQueueDelay(c); refusal != nil {
 		return refusal
 	}
 	if valueBytes := len(c.operation.Value); valueBytes >= minLargeValueBytes && c.scope == scopeOrigin {
-		if refusal := c.gateway.largeWrites.reserveBytes(valueBytes, b.now); refusal != nil {
+		if refusal := c.front.gateway.largeWrites.reserveBytes(valueBytes, f.now); refusal != nil {
 			return refusal
 		}
 		c.reservedBytes = int32(valueBytes)
@@ -73,24 +69,27 @@ func (b *batch) acquireCredits(c *call) *cutlinev1.Error {
 
 // checkQueueDelay applies to the first node that c reaches in the region of its cell. The distance between
 // regions would look like a queue.
-func (b *batch) checkQueueDelay(c *call) *cutlinev1.Error {
+func (f *FrontEnd) checkQueueDelay(c *call) *cutlinev1.Error {
 	isAdvance := c.operation.Type == cutlinev1.OperationType_OPERATION_TYPE_ADVANCE
 	if c.scope == scopeReplica || !c.isForeground() || isAdvance {
+		return nil
+	}
+	// The streams of a loop bound their own operations, and a get waits for nothing but that loop and its peers.
+	if c.isStreamed && c.operation.Type == cutlinev1.OperationType_OPERATION_TYPE_GET {
 		return nil
 	}
 	admission, window := c.selectAdmission()
 	request := flow.AdmissionRequest{
 		Cell:      window,
-		SizeBytes: c.getSizeBytes() - callOverheadBytes,
+		SizeBytes: len(c.operation.Key) + len(c.operation.End) + len(c.operation.Value),
 		Source:    c.operation.Principal,
-		Random:    hashCall(b.now, c.id),
-		// Only a FrontEnd has a reader. It serves frames, which the Go client uses.
-		IsRetried: b.reader != nil,
+		Random:    c.random,
+		IsRetried: c.isStreamed,
 	}
 	if request.Source == 0 {
-		request.Source = uint32(c.id >> ConnectionShift)
+		request.Source = uint32(c.caller.Connection)
 	}
-	credit, decision := admission.AdmitRequest(request, b.now)
+	credit, decision := admission.AdmitRequest(request, f.now)
 	switch {
 	case decision == flow.Admitted:
 		c.credit = credit
@@ -105,13 +104,13 @@ func (b *batch) checkQueueDelay(c *call) *cutlinev1.Error {
 // releaseCredits returns what acquireCredits has acquired for c, which ends with result.
 func (c *call) releaseCredits(result *cutlinev1.Result) {
 	if c.reservedBytes > 0 {
-		c.gateway.largeWrites.releaseBytes(int(c.reservedBytes))
+		c.front.gateway.largeWrites.releaseBytes(int(c.reservedBytes))
 	}
 	if c.credit.IsHeld() {
 		admission, _ := c.selectAdmission()
 		if c.operation.Type.IsWrite() {
-			admission.SetSyncLatency(c.gateway.config.Endpoint.GetSpeedStatus().MedianSyncLatency)
+			admission.SetSyncLatency(c.front.config.Endpoint.GetSpeedStatus().MedianSyncLatency)
 		}
-		admission.ReleaseCredit(c.credit, result.Revision != 0, c.gateway.config.Clock.GetElapsed())
+		admission.ReleaseCredit(c.credit, result.Revision != 0, c.front.config.Clock.GetElapsed())
 	}
 }

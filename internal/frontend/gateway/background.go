@@ -103,21 +103,20 @@ func (g *Gateway) admitRead(estimatedBytes int, startRead func(reportSize func(b
 }
 
 // startRowBatch makes the first attempt of c, a bulk write, as background work.
-func (g *Gateway) startRowBatch(c *call) {
-	if refusal := g.checkBackgroundDelay(); refusal != nil {
-		c.finishCall(&cutlinev1.Result{Error: refusal})
+func (f *FrontEnd) startRowBatch(c *call) {
+	if refusal := f.gateway.checkBackgroundDelay(); refusal != nil {
+		c.failCall(refusal)
 		return
 	}
-	g.config.Background.AdmitWork(rowBatchCostFactor*len(c.operation.Value), func() {
-		batch := g.newBatch()
-		c.route = batch.routes.findRoute(c.operation.Key)
-		if batch.now < c.deadline {
-			batch.startAttempt(c)
-		} else {
-			c.finishCall(newFailure(cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED, "background work was throttled until its timeout"))
+	startWrite := func() {
+		if f.config.Clock.GetElapsed() < c.deadline {
+			f.restartCall(c)
+			return
 		}
-		batch.submitAttempts()
-	})
+		const overloaded = cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED
+		c.failCall(cutlinev1.Errorf(overloaded, "background work was throttled until its timeout"))
+	}
+	f.config.Background.AdmitWork(rowBatchCostFactor*len(c.operation.Value), func() { f.port.GetLoop().Post(startWrite) })
 }
 
 // isForeground reports whether the latency of c shows how much background work its region can bear.

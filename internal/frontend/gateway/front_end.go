@@ -1,97 +1,195 @@
 package gateway
 
 import (
-	"bytes"
+	"encoding/binary"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell/replica"
-	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/consensus/multiraft"
+	"github.com/muralto/cutline/internal/network/peer"
+	"github.com/muralto/cutline/internal/platform/clock"
 	"github.com/muralto/cutline/internal/platform/executor"
 )
 
-// FrontEnd executes the operations of one serial executor, and serves the reads of local
-// replicas on that executor. Its methods must run there.
+// Receiver receives the results of a FrontEnd.
+type Receiver interface {
+	// FinishOperation runs once for each operation, on the loop of the FrontEnd and possibly within
+	// StartOperation. It borrows result, whose Id is that of the operation, and must not call StartOperation.
+	FinishOperation(tag uint64, result *cutlinev1.Result)
+}
+
+// Caller describes the source of an operation.
+type Caller struct {
+	Receiver Receiver
+	// Tag is passed to Receiver.
+	Tag uint64
+	// Connection need not be unique. Admission is fair among principals, and without them among connections.
+	Connection uint16
+}
+
+// FrontEnd executes operations on one client loop, for its own clients and for those of peers. A call stays on
+// that loop from its start to its result, so it needs no lock and its memory is reused. All methods must run there.
 type FrontEnd struct {
 	gateway   *Gateway
+	config    *Config
+	port      *peer.Port
+	confirmer *multiraft.Confirmer
 	reader    *replica.Reader
-	forwarder *getForwarder
-	lateGets  lateGetMonitor
-	// batch is set from the first AcceptGet until Execute.
-	batch *batch
+	writer    *replica.Writer
+	// submissions holds the operations of other goroutines.
+	submissions *executor.Queue[submission]
+
+	// While isTurnOpen is set, finishTask is deferred, and the next three fields hold the values of this turn.
+	isTurnOpen  bool
+	finishTask  func()
+	routes      *routingTable
+	now         time.Duration
+	clusterTime int64
+
+	// callCount and requestIDPrefix make the IDs of writes that have none.
+	callCount       uint64
+	requestIDPrefix uint64
+
+	memory    callMemory
+	forwarder forwarder
+	origins   originTable
+	retries   retryQueue
 }
 
-// NewFrontEnd returns a FrontEnd that belongs to owner, and lives as long as g.
-func (g *Gateway) NewFrontEnd(owner executor.Executor) *FrontEnd {
-	forwarder := g.newGetForwarder(owner)
-	return &FrontEnd{
-		gateway:   g,
-		reader:    g.config.Replicas.NewReader(owner, failedGets{g}),
-		forwarder: forwarder,
-		lateGets:  lateGetMonitor{forwarder: forwarder},
+func (g *Gateway) newFrontEnd(port *peer.Port) *FrontEnd {
+	loop := port.GetLoop()
+	f := &FrontEnd{
+		gateway:         g,
+		config:          &g.config,
+		port:            port,
+		confirmer:       g.config.Host.NewConfirmer(port),
+		writer:          g.config.Replicas.NewWriter(loop),
+		requestIDPrefix: g.config.Random.Uint64(),
+		origins:         originTable{byAddress: make(map[peer.Address]*origin)},
 	}
+	f.reader = g.config.Replicas.NewReader(loop, f.confirmer)
+	f.submissions = executor.NewQueue(loop, f.startSubmissions)
+	f.finishTask = f.finishTurn
+	f.forwarder.timer = loop.NewTimer(f.expireForwards)
+	f.retries.timer = loop.NewTimer(f.runRetries)
+	port.Subscribe(peer.KindForward, f.handleRequests)
+	port.Subscribe(peer.KindForwardReply, f.handleReplies)
+	return f
 }
 
-// GetPollInterval returns how long the busy executor of a FrontEnd may sleep between its rounds.
-func (g *Gateway) GetPollInterval() time.Duration {
-	return g.config.Endpoint.GetLinkLoad().GetPollInterval()
+// StartOperation validates and executes an operation of a stream, whose client repeats it after a refusal.
+// It does not retain operation.
+func (f *FrontEnd) StartOperation(operation *cutlinev1.Operation, caller Caller) {
+	c := f.newCall(operation.GetId(), cutlinev1.GetTimeout(operation.GetTimeoutMs()))
+	c.caller = caller
+	c.isStreamed = true
+	f.startCall(c, operation)
 }
 
-func (f *FrontEnd) getBatch() *batch {
-	if f.batch == nil {
-		f.batch = f.gateway.newBatch()
-		f.batch.reader = f.reader
+// openTurn precedes any use of the values of the turn, and any work that finishTurn must send.
+func (f *FrontEnd) openTurn() {
+	if f.isTurnOpen {
+		return
 	}
-	return f.batch
+	f.isTurnOpen = true
+	f.routes = f.gateway.routes.Load()
+	f.now = f.config.Clock.GetElapsed()
+	f.clusterTime = f.gateway.GetClusterTime()
+	f.port.GetLoop().Defer(f.finishTask)
 }
 
-// AcceptGet adds operation to the next Execute without retaining it, if it is a valid get
-// that a local replica or a known leader in this region can answer. Otherwise it returns false,
-// and does nothing. The result goes to handler on any goroutine, with id as the ID of the Get.
-func (f *FrontEnd) AcceptGet(operation *cutlinev1.Operation, id uint64, handler replica.GetHandler) bool {
-	if operation.Type != cutlinev1.OperationType_OPERATION_TYPE_GET || cutlinev1.ValidateKey(operation.Key) != nil {
-		return false
-	}
-	current := f.getBatch()
-	found := current.routes.findRoute(operation.Key)
-	if found.remoteNodes != nil {
-		return false
-	}
-	get := replica.Get{Key: operation.Key, Handler: handler, ID: id, Deadline: current.now + cutlinev1.GetTimeout(operation.TimeoutMs)}
-	if isSampled(current.now, id) || f.gateway.isExtraSample(current.now) {
-		get.Handler = &timedGet{gateway: f.gateway, handler: handler, startTime: current.now}
-	}
-	if f.reader.AcceptGet(found.cellID, get) {
-		return true
-	}
-	// The few gets that become calls keep the leader hint of a cell without writes current. A call
-	// also replaces a hint that names a slow node.
-	leader := directory.NodeID(found.leaderHint.Load())
-	if isSampled(current.now, ^id) || f.gateway.isAvoided(leader, found.cellID) {
-		return false
-	}
-	f.lateGets.recordGet()
-	return f.forwarder.acceptGet(found, get, current.now)
-}
-
-// Execute is Gateway.Execute, and also starts the accepted gets.
-func (f *FrontEnd) Execute(operations []*cutlinev1.Operation, done func(*cutlinev1.Result)) {
-	current := f.getBatch()
-	f.batch = nil
-	current.executeOperations(operations, done)
+// finishTurn sends the work of the turn. Writes go first, so that their loops run beside the rest of it.
+func (f *FrontEnd) finishTurn() {
+	f.isTurnOpen = false
+	f.writer.SubmitWrites()
 	f.reader.ConfirmReads()
-	f.forwarder.sendRequests()
+	f.sendRequests()
+	f.sendReplies()
 }
 
-// failedGets continues a get whose first attempt has failed as an ordinary call.
-type failedGets struct{ gateway *Gateway }
-
-func (f failedGets) FinishGet(borrowed *replica.Get, failure *cutlinev1.Result) {
-	get := *borrowed
-	get.Key = bytes.Clone(get.Key)
-	continued := &call{
-		gateway: f.gateway, operation: &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_GET, Key: get.Key}, deadline: get.Deadline,
-		route: f.gateway.routes.Load().findRoute(get.Key), done: func(result *cutlinev1.Result) { get.Handler.FinishGet(&get, result) },
+// startCall validates and copies the operation of a new call, and makes its first attempt.
+func (f *FrontEnd) startCall(c *call, operation *cutlinev1.Operation) {
+	if err := operation.Validate(); err != nil {
+		c.failCall(err)
+		return
 	}
-	continued.FinishAttempt(failure)
+	c.route = f.routes.findRoute(operation.Key)
+	// A refused operation is not copied.
+	c.operation = operation
+	if refusal := f.acquireCredits(c); refusal != nil {
+		c.failCall(refusal)
+		return
+	}
+	f.memory.copyOperation(c)
+	switch {
+	case operation.Type == cutlinev1.OperationType_OPERATION_TYPE_LIST && operation.Limit == 0:
+		c.operation.Limit = cutlinev1.DefaultListRows
+	case operation.Type.IsRowWrite() && c.scope != scopeReplica:
+		f.startRowBatch(c)
+		return
+	}
+	f.startAttempt(c)
 }
+
+// restartCall makes a further attempt of c, by the current routes.
+func (f *FrontEnd) restartCall(c *call) {
+	f.openTurn()
+	c.route = f.routes.findRoute(c.key)
+	f.startAttempt(c)
+}
+
+// startAttempt passes c to a local replica or to a peer.
+func (f *FrontEnd) startAttempt(c *call) {
+	isWrite := c.operation.Type.IsWrite()
+	if isWrite && c.scope == scopeOrigin {
+		if err := f.prepareWrite(c); err != nil {
+			c.FinishAttempt(&cutlinev1.Result{Error: err})
+			return
+		}
+	}
+	switch target, scope := f.selectTarget(c); {
+	case target == 0:
+		c.failAttempt(codeUnavailable, "no node of cell %d in region %s is reachable", c.route.cellID, c.route.cell.Region)
+	case target != f.gateway.self:
+		f.forwardAttempt(c, target, scope)
+	case isWrite:
+		f.writer.AddWrite(replica.Attempt{Cell: c.route.cellID, Operation: c.operation, Done: c})
+	default:
+		f.reader.AddRead(c.route.cellID, replica.Read{
+			Operation:    c.operation,
+			Key:          c.key,
+			Done:         c,
+			IsReroutable: c.isReroutable(),
+			// After a split, this node may route the key to another cell than the one whose terms the origin has.
+			AcceptsClaim: c.queriedCell == c.route.cellID,
+		})
+	}
+}
+
+// prepareWrite checks the times in a write, and adds a request ID if it has none.
+func (f *FrontEnd) prepareWrite(c *call) *cutlinev1.Error {
+	const invalid = cutlinev1.ErrorCode_ERROR_CODE_INVALID
+	operation, now := c.operation, f.clusterTime
+	afterRevision := operation.AfterRevision
+	switch {
+	case now == 0:
+		return errClockNotValid
+	case afterRevision > now+clock.MaxSkew:
+		return cutlinev1.Errorf(invalid, "after_revision %d is far ahead of cluster time %d", afterRevision, now)
+	case operation.Deadline > now+cutlinev1.MaxTimeout.Microseconds()+clock.MaxSkew:
+		const format = "deadline %d is more than %v ahead of cluster time %d"
+		return cutlinev1.Errorf(invalid, format, operation.Deadline, cutlinev1.MaxTimeout, now)
+	case afterRevision > now && afterRevision > now+f.gateway.getMaxRevisionLead(operation.Type):
+		return cutlinev1.Errorf(codeUnavailable, "after_revision %d is ahead of cluster time %d", afterRevision, now)
+	}
+	if len(operation.RequestId) == 0 {
+		f.callCount++
+		id := binary.LittleEndian.AppendUint64(c.copied.requestID[:0], f.requestIDPrefix)
+		operation.RequestId = binary.LittleEndian.AppendUint64(id, f.callCount)
+		operation.Deadline = now + (c.deadline - f.now).Microseconds() + 2*clock.MaxRevisionLead
+	}
+	return nil
+}
+
+var errClockNotValid = cutlinev1.Errorf(codeUnavailable, "no regional peer has confirmed this node's clock yet")

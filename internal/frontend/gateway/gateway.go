@@ -5,15 +5,14 @@
 // A write keeps its request ID and deadline on every attempt, so it takes effect at
 // most once. It ends as refused only if no attempt can have been proposed.
 //
-// All methods are safe for concurrent use and never block. Each done callback runs
-// exactly once, on any goroutine and possibly inline, and must not block.
+// Operations on keys run on the FrontEnd of a client loop. All methods of Gateway are safe
+// for concurrent use and never block. Each done callback runs exactly once, on any goroutine
+// and possibly inline, and must not block.
 package gateway
 
 import (
-	"encoding/binary"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -30,8 +29,8 @@ import (
 	"github.com/muralto/cutline/internal/platform/executor"
 )
 
-// callsPerAllocation bounds the memory that one slow call retains.
-const callsPerAllocation = 32
+// largeNodeLoopCount is the number of client loops of a node with 8 cores.
+const largeNodeLoopCount = 4
 
 // Root resolves snapshots.
 type Root interface {
@@ -49,8 +48,8 @@ type Config struct {
 	Loop     executor.Executor
 	// Background paces scans and bulk writes, and receives the latencies of other requests.
 	Background *flow.Throttle
-	// GetLoops answer the gets that peers forward. There is at least one.
-	GetLoops []executor.Executor
+	// ClientLoops are those of Endpoint. There is at least one.
+	ClientLoops []executor.Loop
 	// GetDiskFreeBytes is safe for concurrent use.
 	GetDiskFreeBytes func() int64
 	// BuildHealthReport is safe for concurrent use.
@@ -67,21 +66,15 @@ type Gateway struct {
 	// nextExtraSampleAt is an elapsed time.
 	nextExtraSampleAt atomic.Int64
 
+	// frontEnds has an element for each of Config.ClientLoops.
+	frontEnds []*FrontEnd
+
 	_ cpu.CacheLinePad
 
-	requestIDPrefix uint64
-	requestCount    atomic.Uint64
+	submissionCount atomic.Uint64
 
 	sources     routeSources
-	retries     retryQueue
 	largeWrites largeWriteBudget
-	linksMutex  sync.RWMutex
-	// links is indexed by node ID.
-	links []*link
-	// getForwarders is replaced, never modified, under linksMutex.
-	getForwarders atomic.Pointer[[]*getForwarder]
-	getServers    []*getServer
-	frontEnds     sync.Map
 
 	admission nodeAdmission
 
@@ -91,27 +84,22 @@ type Gateway struct {
 
 // New returns a Gateway that is registered with config.Endpoint.
 func New(config Config, initial *directory.Directory) *Gateway {
-	g := &Gateway{config: config, self: config.Endpoint.GetNodeID(), requestIDPrefix: config.Random.Uint64()}
-	if len(config.GetLoops) > 1 {
+	g := &Gateway{config: config, self: config.Endpoint.GetNodeID()}
+	if len(config.ClientLoops) >= largeNodeLoopCount {
 		// A node with 8 cores or more serves such a queue quickly, and its network alone may hold it.
 		g.admission.reads.MinQueueBytes = flow.LargeQueueBytes
 		g.admission.writes.MinQueueBytes = flow.LargeQueueBytes
 	}
 	g.SetDirectory(initial)
-	config.Endpoint.Subscribe(peer.KindForward, g.handleForwarded)
-	config.Endpoint.Subscribe(peer.KindForwardReply, g.handleReplies)
-	for _, loop := range config.GetLoops {
-		g.getServers = append(g.getServers, g.newGetServer(loop))
+	for index := range config.ClientLoops {
+		g.frontEnds = append(g.frontEnds, g.newFrontEnd(config.Endpoint.GetPort(peer.RoleClient, index)))
 	}
-	config.Endpoint.Subscribe(peer.KindGets, g.handleGets)
-	config.Endpoint.Subscribe(peer.KindGetResults, g.handleGetResults)
 	config.Endpoint.SubscribeLoss(g.handlePeerLoss)
 	config.Endpoint.Serve(peer.MethodReadPage, g.servePage)
 	config.Endpoint.Serve(peer.MethodReadChanges, g.serveChanges)
 	config.Endpoint.Serve(peer.MethodStatus, g.serveStatus)
 	config.Endpoint.Serve(peer.MethodRoute, g.serveRoute)
 	config.Endpoint.Serve(peer.MethodSplit, g.serveSplit)
-	executor.RepeatAligned(config.Loop, config.Clock, forwardCheckInterval, 0, g.expireForwards)
 	g.watchPairedNodes()
 	executor.RepeatAligned(config.Loop, config.Clock, pairedWatchInterval, 0, g.watchPairedNodes)
 	return g
@@ -125,140 +113,13 @@ func (g *Gateway) GetClusterTime() int64 {
 	return 0
 }
 
-// Execute runs independent operations, and calls done with the result of each. It
-// may modify an operation until done is called for it. A result is valid only
-// during that call.
-func (g *Gateway) Execute(operations []*cutlinev1.Operation, done func(*cutlinev1.Result)) {
-	g.newBatch().executeOperations(operations, done)
+// GetFrontEnd returns the FrontEnd of loop, which is one of Config.ClientLoops.
+func (g *Gateway) GetFrontEnd(loop executor.Loop) *FrontEnd {
+	return g.frontEnds[slices.Index(g.config.ClientLoops, loop)]
 }
 
-// executeOperations starts operations, and ends b.
-func (b *batch) executeOperations(operations []*cutlinev1.Operation, done func(*cutlinev1.Result)) {
-	// A pool of calls costs more: their cache lines would move between cores twice.
-	for chunk := range slices.Chunk(operations, callsPerAllocation) {
-		calls := make([]call, len(chunk))
-		for index, operation := range chunk {
-			c := &calls[index]
-			c.operation, c.id, c.done = operation, operation.GetId(), done
-			b.startCall(c, cutlinev1.GetTimeout(operation.GetTimeoutMs()))
-		}
+func (g *Gateway) handlePeerLoss(node directory.NodeID) {
+	for _, front := range g.frontEnds {
+		front.port.GetLoop().Post(func() { front.handlePeerLoss(node) })
 	}
-	b.submitAttempts()
-}
-
-// executeOperation runs one operation, on the replica of target unless that is 0.
-func (g *Gateway) executeOperation(operation *cutlinev1.Operation, target directory.NodeID, timeout time.Duration, done func(*cutlinev1.Result)) {
-	batch := g.newBatch()
-	batch.startCall(&call{operation: operation, requiredNode: target, done: done}, timeout)
-	batch.submitAttempts()
-}
-
-// batch dispatches calls that arrived together.
-type batch struct {
-	gateway     *Gateway
-	routes      *routingTable
-	now         time.Duration
-	clusterTime int64
-	attempts    []replica.Attempt
-	// reader, if set, takes the reads of local replicas.
-	reader *replica.Reader
-	// links have requests of this batch.
-	links []*link
-}
-
-var batchPool = sync.Pool{New: func() any { return new(batch) }}
-
-// newBatch returns a batch, which ends with submit.
-func (g *Gateway) newBatch() *batch {
-	b := batchPool.Get().(*batch)
-	b.gateway, b.routes, b.now, b.clusterTime = g, g.routes.Load(), g.config.Clock.GetElapsed(), g.GetClusterTime()
-	return b
-}
-
-// startCall validates a new call, and makes its first attempt.
-func (b *batch) startCall(c *call, timeout time.Duration) {
-	c.gateway, c.deadline = b.gateway, b.now+timeout
-	if isSampled(b.now, c.id) || b.gateway.isExtraSample(b.now) {
-		c.sampledAt = b.now
-	}
-	if err := c.operation.Validate(); err != nil {
-		c.finishCall(&cutlinev1.Result{Error: err})
-		return
-	}
-	c.route = b.routes.findRoute(c.operation.Key)
-	if refusal := b.acquireCredits(c); refusal != nil {
-		c.finishCall(&cutlinev1.Result{Error: refusal})
-		return
-	}
-	if c.operation.Type == cutlinev1.OperationType_OPERATION_TYPE_LIST && c.operation.Limit == 0 {
-		c.operation.Limit = cutlinev1.DefaultListRows
-	}
-	if c.operation.Type.IsRowWrite() && c.scope != scopeReplica {
-		b.gateway.startRowBatch(c)
-		return
-	}
-	b.startAttempt(c)
-}
-
-// startAttempt passes c to a local replica or to a peer.
-func (b *batch) startAttempt(c *call) {
-	if c.operation.Type.IsWrite() && c.scope == scopeOrigin {
-		if err := b.prepareWrite(c); err != nil {
-			c.FinishAttempt(&cutlinev1.Result{Error: err})
-			return
-		}
-	}
-	switch target, scope := b.gateway.selectTarget(c); target {
-	case 0:
-		c.FinishAttempt(newFailure(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "no node of cell %d in region %s is reachable", c.route.cell.ID, c.route.cell.Region))
-	case b.gateway.self:
-		attempt := replica.Attempt{Cell: c.route.cell.ID, Operation: c.operation, Done: c}
-		if b.reader == nil || c.operation.Type.IsWrite() {
-			b.attempts = append(b.attempts, attempt)
-		} else {
-			b.reader.AcceptRead(&attempt)
-		}
-	default:
-		b.forwardAttempt(c, target, scope)
-	}
-}
-
-func (b *batch) submitAttempts() {
-	if len(b.attempts) > 0 {
-		b.gateway.config.Replicas.Submit(b.attempts)
-	}
-	for _, used := range b.links {
-		used.sendRequests()
-	}
-	clear(b.attempts)
-	clear(b.links)
-	*b = batch{attempts: b.attempts[:0], links: b.links[:0]}
-	batchPool.Put(b)
-}
-
-// prepareWrite checks the times in a write, and adds a request ID if it has none.
-func (b *batch) prepareWrite(c *call) *cutlinev1.Error {
-	operation, now := c.operation, b.clusterTime
-	switch {
-	case now == 0:
-		return errClockNotValid
-	case operation.AfterRevision > now+clock.MaxSkew:
-		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "after_revision %d is far ahead of cluster time %d", operation.AfterRevision, now)
-	case operation.Deadline > now+cutlinev1.MaxTimeout.Microseconds()+clock.MaxSkew:
-		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "deadline %d is more than %v ahead of cluster time %d", operation.Deadline, cutlinev1.MaxTimeout, now)
-	case operation.AfterRevision > now && operation.AfterRevision > now+b.gateway.getMaxRevisionLead(operation.Type):
-		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "after_revision %d is ahead of cluster time %d", operation.AfterRevision, now)
-	}
-	if len(operation.RequestId) == 0 {
-		id := binary.LittleEndian.AppendUint64(make([]byte, 0, cutlinev1.RequestIDBytes), b.gateway.requestIDPrefix)
-		operation.RequestId = binary.LittleEndian.AppendUint64(id, b.gateway.requestCount.Add(1))
-		operation.Deadline = now + (c.deadline - b.now).Microseconds() + 2*clock.MaxRevisionLead
-	}
-	return nil
-}
-
-var errClockNotValid = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "no regional peer has confirmed this node's clock yet")
-
-func newFailure(code cutlinev1.ErrorCode, format string, arguments ...any) *cutlinev1.Result {
-	return &cutlinev1.Result{Error: cutlinev1.Errorf(code, format, arguments...)}
 }

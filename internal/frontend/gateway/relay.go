@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"slices"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -14,9 +13,6 @@ const (
 	maxRemoteLinkDelay   = time.Second
 )
 
-// bypassDuration covers the time in which a get without credit becomes a call.
-const bypassDuration = 10 * time.Millisecond
-
 var errLinkBacklogged = &cutlinev1.Error{
 	Code:         cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED,
 	Message:      "too many operations are waiting for the node that serves the key",
@@ -25,32 +21,22 @@ var errLinkBacklogged = &cutlinev1.Error{
 
 // forwardAttempt sends c to target. If that link has no credit, another node relays c, because the fault
 // may be in the link alone. A relayed call is not relayed again.
-func (b *batch) forwardAttempt(c *call, target directory.NodeID, scope callScope) {
-	if b.useLink(target).forwardCall(c, scope, b.now) {
+func (f *FrontEnd) forwardAttempt(c *call, target directory.NodeID, scope callScope) {
+	if f.forwardCall(c, target, scope) {
 		return
 	}
-	if c.scope == scopeRegion && !b.gateway.config.Endpoint.IsRegional(c.origin.node) {
+	if c.scope == scopeRegion && !f.config.Endpoint.IsRegional(c.origin.address.Node) {
 		// The origin repeats an unavailable call through another node. It would pass on a refusal for overload,
 		// and the client's retries would reach this link again.
-		c.finishCall(newFailure(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "%s", errLinkBacklogged.Message))
+		c.failCall(cutlinev1.Errorf(codeUnavailable, "%s", errLinkBacklogged.Message))
 		return
 	}
-	relay := b.gateway.selectRelay(c, target)
+	relay := f.gateway.selectRelay(c, target)
 	// If the whole node is overloaded, a second hop only adds to the load.
-	isCongested := b.gateway.admission.writes.IsCongested(b.now) && c.operation.Type.IsWrite()
-	if relay == 0 || isCongested || !b.useLink(relay).forwardCall(c, scopeRegion, b.now) {
+	isCongested := f.gateway.admission.writes.IsCongested(f.now) && c.operation.Type.IsWrite()
+	if relay == 0 || isCongested || !f.forwardCall(c, relay, scopeRegion) {
 		c.FinishAttempt(&cutlinev1.Result{Error: errLinkBacklogged})
 	}
-}
-
-// useLink returns the link to node, which submitAttempts will flush.
-func (b *batch) useLink(node directory.NodeID) *link {
-	index := slices.IndexFunc(b.links, func(used *link) bool { return used.node == node })
-	if index < 0 {
-		index = len(b.links)
-		b.links = append(b.links, b.gateway.getLink(node))
-	}
-	return b.links[index]
 }
 
 // selectRelay returns a node other than avoided that can route c, or 0.

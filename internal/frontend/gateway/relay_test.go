@@ -5,14 +5,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/cell/replica"
-	"github.com/muralto/cutline/internal/network/peer"
-	"github.com/muralto/cutline/internal/platform/codec"
 )
-
-type getCallback func(*cutlinev1.Result)
-
-func (c getCallback) FinishGet(_ *replica.Get, result *cutlinev1.Result) { c(result) }
 
 // The link to the leader, node 2, delivers nothing for 5 s. Node 3 still reaches that leader.
 func TestBackloggedLinkIsBypassedUntilItAnswers(t *testing.T) {
@@ -24,19 +17,6 @@ func TestBackloggedLinkIsBypassedUntilItAnswers(t *testing.T) {
 		f.routes.Load().findRoute(nil).leaderHint.Store(2)
 		isLinkStalled := true
 		var directCount, pendingCount int
-		f.sendOther = func(kind peer.Kind, body []byte) bool {
-			if kind != peer.KindGets {
-				return true
-			}
-			directCount++
-			if !isLinkStalled {
-				reader := codec.NewReader(body)
-				header := readGetOrigin(reader).appendTo(nil)
-				id, _, _ := readForwardedGet(reader)
-				f.handleGetResults(2, cutlinev1.AppendResult(header, &cutlinev1.Result{Id: id, Revision: 1}))
-			}
-			return true
-		}
 		f.answer = func(int) *cutlinev1.Result {
 			if f.lastTarget == 2 {
 				directCount++
@@ -52,15 +32,10 @@ func TestBackloggedLinkIsBypassedUntilItAnswers(t *testing.T) {
 				t.Fatalf("%v failed: %v", operationType, result.Error)
 			}
 		}
-		frontEnd := f.NewFrontEnd(f.config.Loop)
 		sendEachMillisecond := func(requestCount int) {
 			for range requestCount {
 				pendingCount++
-				operations := []*cutlinev1.Operation{{Type: operationType, Key: []byte("key")}}
-				if frontEnd.AcceptGet(operations[0], 0, getCallback(handleResult)) {
-					operations = nil
-				}
-				frontEnd.Execute(operations, handleResult)
+				f.startOperation(&cutlinev1.Operation{Type: operationType, Key: []byte("key")}, handleResult)
 				f.scheduler.RunFor(time.Millisecond)
 			}
 		}

@@ -32,6 +32,8 @@ type route struct {
 	cellID directory.GroupID
 	// remoteNodes are the nodes of the cell's region; nil if that is this node's region.
 	remoteNodes []directory.NodeID
+	// hasLocalMember is set if the membership of cell has a replica on this node.
+	hasLocalMember bool
 	// leaderHint is the leader that a peer named last, or 0.
 	leaderHint atomic.Uint32
 	// nextLookupAt is an elapsed time.
@@ -58,6 +60,7 @@ func (g *Gateway) buildRoutes(current *directory.Directory) {
 		cell := &current.Cells[index]
 		addRegion(cell.Region)
 		table.routes[index].cell, table.routes[index].cellID, table.routes[index].remoteNodes = cell, cell.ID, nodesByRegion[cell.Region]
+		table.routes[index].hasLocalMember = cell.Membership.HasNode(g.self)
 		table.starts = append(table.starts, cell.Range.Start)
 		if previous != nil {
 			known := previous.findRoute(cell.Range.Start)
@@ -82,6 +85,17 @@ func (t *routingTable) findRoute(key []byte) *route {
 	return &t.routes[sort.Search(len(t.starts), func(index int) bool { return bytes.Compare(t.starts[index], key) > 0 })-1]
 }
 
+// recordLeader stores the leader that a peer has named for answered.
+func (t *routingTable) recordLeader(answered *route, leader directory.NodeID) {
+	if answered.leaderHint.Load() == uint32(leader) {
+		return
+	}
+	if t.directory.GetNode(leader) == nil {
+		leader = 0
+	}
+	answered.leaderHint.Store(uint32(leader))
+}
+
 // findReplicaNode returns the node with name, which must host a replica of cell.
 func (t *routingTable) findReplicaNode(name string, cell *directory.Cell) (directory.NodeID, error) {
 	node := t.directory.FindNodeByName(name)
@@ -101,7 +115,8 @@ func (t *routingTable) findReplicaNode(name string, cell *directory.Cell) (direc
 
 // selectTarget returns the node for the next attempt of c, or 0 if none is
 // reachable, and the scope that the call has there.
-func (g *Gateway) selectTarget(c *call) (directory.NodeID, callScope) {
+func (f *FrontEnd) selectTarget(c *call) (directory.NodeID, callScope) {
+	g := f.gateway
 	endpoint := g.config.Endpoint
 	switch {
 	case c.scope == scopeReplica:
@@ -116,9 +131,9 @@ func (g *Gateway) selectTarget(c *call) (directory.NodeID, callScope) {
 	leader := directory.NodeID(c.route.leaderHint.Load())
 	isRead := !c.operation.Type.IsWrite()
 	isLocalBehind := false
-	if group := g.config.Host.GetGroup(c.route.cell.ID); group != nil && group.GetLeader() != 0 {
+	if group := g.config.Host.GetGroup(c.route.cellID); group != nil && group.GetLeader() != 0 {
 		isLocalBehind = group.IsBehind()
-		if isRead && !isLocalBehind && c.failureCount == 0 {
+		if isRead && c.failureCount == 0 && (!isLocalBehind || !group.AdmitBypass(f.confirmer)) {
 			return g.self, scopeReplica
 		}
 		leader = group.GetLeader()

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/platform/latency"
 )
 
@@ -29,13 +28,11 @@ type Statistics struct {
 // GetStatistics returns the live totals since the start.
 func (g *Gateway) GetStatistics() *Statistics { return &g.statistics }
 
-// hashCall hashes the start time and the ID of a call, which costs less than a random number.
-func hashCall(now time.Duration, id uint64) uint8 {
+// hashCall hashes the start time and the number of a call, which costs less than a random number.
+func hashCall(now time.Duration, callNumber uint64) uint8 {
 	const multiplier = 0x9e3779b97f4a7c15
-	return uint8((uint64(now) + id) * multiplier >> (64 - sampleBits))
+	return uint8((uint64(now) + callNumber) * multiplier >> (64 - sampleBits))
 }
-
-func isSampled(now time.Duration, id uint64) bool { return hashCall(now, id) == 0 }
 
 // isExtraSample selects an operation for the throttle of background work, at most one in extraSampleInterval. At a
 // low rate the regular samples are too rare for it. Several goroutines may each select one, which is harmless.
@@ -57,9 +54,9 @@ func getSampleWeight(isRegularSample bool) int {
 
 // recordLatency measures a sampled call that ends with result.
 func (c *call) recordLatency(result *cutlinev1.Result) {
-	g := c.gateway
+	g := c.front.gateway
 	duration := g.config.Clock.GetElapsed() - c.sampledAt
-	isRegularSample := c.origin == nil && isSampled(c.sampledAt, c.id)
+	isRegularSample := c.origin == nil && c.random == 0
 	// Only a result from a cell has a revision. Refusals are fast, and would hide congestion.
 	if result.Revision != 0 && c.isForeground() {
 		g.config.Background.RecordRequest(duration, getSampleWeight(isRegularSample))
@@ -71,24 +68,6 @@ func (c *call) recordLatency(result *cutlinev1.Result) {
 	default:
 		g.statistics.Reads.AddDuration(duration)
 	}
-}
-
-// timedGet is the handler of a get of a FrontEnd that is a sample.
-type timedGet struct {
-	gateway   *Gateway
-	handler   replica.GetHandler
-	startTime time.Duration
-}
-
-// FinishGet implements replica.GetHandler.
-func (t *timedGet) FinishGet(get *replica.Get, result *cutlinev1.Result) {
-	duration := t.gateway.config.Clock.GetElapsed() - t.startTime
-	isRegularSample := isSampled(t.startTime, get.ID)
-	if isRegularSample {
-		t.gateway.statistics.Reads.AddDuration(duration)
-	}
-	t.gateway.config.Background.RecordRequest(duration, getSampleWeight(isRegularSample))
-	t.handler.FinishGet(get, result)
 }
 
 func (s *Statistics) countFailure(code cutlinev1.ErrorCode) {

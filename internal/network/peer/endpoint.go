@@ -207,7 +207,7 @@ func (e *Endpoint) HandleMessage(from directory.NodeID, message []byte) {
 		// This node may need it to challenge the sender. A rolled-back sender's is only older.
 		e.handleDirectory(payload)
 	case e.witnessStamp(sender, stamp):
-		if (kind == kindResponse || kind == KindForwardReply || kind == KindGetResults) && !sender.hasReplied.Load() {
+		if (kind == kindResponse || kind == KindForwardReply) && !sender.hasReplied.Load() {
 			sender.hasReplied.Store(true)
 		}
 		sender.recordMessage(message[0]&impairedFlag != 0)

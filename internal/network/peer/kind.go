@@ -23,8 +23,6 @@ const (
 	KindRegionSummary
 	KindRootLeader
 	KindRootRoundTrips
-	KindGets
-	KindGetResults
 	kindStamp
 	kindStampQuery
 	kindStampReply
@@ -36,9 +34,9 @@ func (k Kind) getLane() transport.Lane {
 	switch k {
 	case KindGroup, KindReadProbes, KindReadReplies:
 		return transport.LaneControl
-	case KindForwardReply, KindGetResults:
+	case KindForwardReply:
 		return transport.LaneReply
-	case KindForward, KindGets:
+	case KindForward:
 		return transport.LaneClient
 	default:
 		return transport.LaneLiveness

@@ -1,11 +1,10 @@
 package simulation
 
 import (
-	"slices"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/cell/replica"
+	"github.com/muralto/cutline/internal/frontend/gateway"
 	"github.com/muralto/cutline/internal/node"
 )
 
@@ -15,17 +14,17 @@ const clientLatency = 100 * time.Microsecond
 // resultHandler receives the result of the operation with id. result is valid only during the call.
 type resultHandler func(id uint64, result *cutlinev1.Result)
 
-func (h resultHandler) FinishGet(get *replica.Get, result *cutlinev1.Result) { h(get.ID, result) }
+// FinishOperation implements gateway.Receiver.
+func (h resultHandler) FinishOperation(_ uint64, result *cutlinev1.Result) { h(result.Id, result) }
 
-// executeOnFrontEnd passes on operations as a poller of a server does. It runs within a Request.
+// executeOnFrontEnd passes on operations as a stream of a server does. It runs within a Request.
 func (n *Node) executeOnFrontEnd(running *node.Node, operations []*cutlinev1.Operation, handler resultHandler) {
-	if n.frontEnd == nil {
-		n.frontEnd = running.Gateway.NewFrontEnd(n.requests)
-	}
-	remaining := slices.DeleteFunc(operations, func(operation *cutlinev1.Operation) bool {
-		return n.frontEnd.AcceptGet(operation, operation.Id, handler)
+	loop := running.Loops.Client[0]
+	loop.Post(func() {
+		for _, operation := range operations {
+			running.Gateway.GetFrontEnd(loop).StartOperation(operation, gateway.Caller{Receiver: handler})
+		}
 	})
-	n.frontEnd.Execute(remaining, func(result *cutlinev1.Result) { handler(result.Id, result) })
 }
 
 // selectExecute alternates between the two ways in which a server passes on operations. It

@@ -10,7 +10,6 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
-	"github.com/muralto/cutline/internal/frontend/gateway"
 	"github.com/muralto/cutline/internal/frontend/stream"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/node"
@@ -50,8 +49,7 @@ type Node struct {
 	// isLeaving is set once the node was chosen for removal, and isRemoved once it has left Cluster.Nodes.
 	isLeaving, isRemoved bool
 	running              *node.Node
-	// frontEnd belongs to requests, and serves every other operation.
-	frontEnd       *gateway.FrontEnd
+	// operationCount makes selectExecute alternate.
 	operationCount int
 	id             directory.NodeID
 	// requests runs client requests, so that a pause or a crash affects them.
@@ -170,7 +168,8 @@ func (n *Node) Start() {
 		return
 	}
 	process := n.Machine.StartProcess()
-	n.running, n.frontEnd, n.requests = nil, nil, process.NewExecutor("requests", 1)
+	n.running = nil
+	n.requests = process.NewExecutor("requests", 1)
 	disk, err := n.openDisk(process.GetFileSystem())
 	switch {
 	case err != nil:

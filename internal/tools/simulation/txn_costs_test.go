@@ -19,6 +19,10 @@ func (s *scenario) executeBatch(gateway *Node, operations ...*cutlinev1.Operatio
 		for index, operation := range operations {
 			operations[index] = operation.CloneVT()
 			operations[index].Id = uint64(index)
+			if operation.Type.IsWrite() && len(operation.RequestId) == 0 {
+				operations[index].RequestId = fmt.Appendf(nil, "%016x", s.random.Uint64())
+				operations[index].Deadline = s.GetTrueTime() + cutlinev1.DefaultTimeout.Microseconds()
+			}
 		}
 		running.Gateway.Execute(operations, func(result *cutlinev1.Result) {
 			if result.Error == nil {

@@ -1,0 +1,113 @@
+package multiraft
+
+import (
+	"time"
+
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/network/peer"
+	"github.com/muralto/cutline/internal/platform/codec"
+)
+
+// probeTimeout is the age at which a tick counts a probe, or its reply, as lost.
+const probeTimeout = tickInterval / 2
+
+// prober sends the probes of one Confirmer. Each peer of the region has at most one probe message
+// outstanding, and the probes that are added meanwhile form the next one. An idle loop therefore probes
+// at once, and a busy one sends one message per round trip.
+//
+// Each message carries the value that nextRound had when it was sent, and nextRound rises after that. A read
+// notes nextRound when it arrives. A reply with at least that round therefore answers a message that was sent
+// after the read arrived, however long that message waited for the previous one.
+type prober struct {
+	endpoint *peer.Endpoint
+	// Rounds from firstRound and below nextRound have been sent.
+	firstRound, nextRound uint64
+	peers                 []*probedPeer
+	message               []byte
+}
+
+type probedPeer struct {
+	node       directory.NodeID
+	isRegional bool
+	// probes holds the encoded probes of the next message, which messageCount others have preceded.
+	probes       []byte
+	messageCount uint64
+	// outstandingRound is that of the unanswered message from sentAt, or 0.
+	outstandingRound uint64
+	sentAt           time.Duration
+}
+
+// probeMark records that a message has a probe of one group, so that further reads add none.
+type probeMark struct {
+	recipient    directory.ReplicaID
+	peer         *probedPeer
+	messageCount uint64
+}
+
+// addProbe adds probe to the next message for its recipient, unless marks show that it is there.
+func (p *prober) addProbe(probe readProbe, marks *[]probeMark) {
+	var mark *probeMark
+	for index := range *marks {
+		if (*marks)[index].recipient == probe.recipient {
+			mark = &(*marks)[index]
+		}
+	}
+	if mark == nil {
+		*marks = append(*marks, probeMark{recipient: probe.recipient, peer: p.getPeer(probe.recipient.GetNode())})
+		mark = &(*marks)[len(*marks)-1]
+	} else if mark.messageCount == mark.peer.messageCount {
+		return
+	}
+	mark.messageCount = mark.peer.messageCount
+	mark.peer.probes = probe.appendTo(mark.peer.probes)
+}
+
+func (p *prober) getPeer(node directory.NodeID) *probedPeer {
+	for _, known := range p.peers {
+		if known.node == node {
+			return known
+		}
+	}
+	created := &probedPeer{node: node, isRegional: p.endpoint.IsRegional(node)}
+	p.peers = append(p.peers, created)
+	return created
+}
+
+func (p *prober) sendProbes(port *peer.Port, now time.Duration) {
+	round := p.nextRound
+	for _, target := range p.peers {
+		if len(target.probes) == 0 || target.outstandingRound != 0 {
+			continue
+		}
+		p.message = append(codec.AppendUint(p.message[:0], round), target.probes...)
+		p.nextRound = round + 1
+		target.probes = target.probes[:0]
+		target.messageCount++
+		isSent := port.Send(target.node, peer.KindReadProbes, p.message)
+		// Waiting for a reply from another region would add up to its round trip to each read.
+		if isSent && target.isRegional {
+			target.outstandingRound = round
+			target.sentAt = now
+		}
+	}
+}
+
+// acceptReply reports whether p has sent round, and then allows the next message to node.
+func (p *prober) acceptReply(node directory.NodeID, round uint64) bool {
+	if round < p.firstRound || round >= p.nextRound {
+		return false
+	}
+	if sender := p.getPeer(node); round >= sender.outstandingRound {
+		sender.outstandingRound = 0
+	}
+	return true
+}
+
+// expireProbes stops waiting for the messages that were sent at or before latestSend.
+func (p *prober) expireProbes(latestSend time.Duration) {
+	for _, target := range p.peers {
+		if target.sentAt <= latestSend {
+			target.outstandingRound = 0
+		}
+	}
+}

@@ -1,0 +1,106 @@
+package gateway
+
+import (
+	"slices"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/platform/cpucache"
+)
+
+const (
+	// maxSpareCount exceeds the number of operations that the streams of one loop may have in progress.
+	maxSpareCount = 32 << 10
+	// maxRetainedBytes bounds the buffer that a spare value keeps.
+	maxRetainedBytes      = 2 << 10
+	sparePrefetchDistance = 4
+)
+
+// freeList holds values for reuse. The one that was released last is taken first, because it is most likely
+// to be in the CPU cache.
+type freeList[T any] struct {
+	spare []*T
+}
+
+// takeValue returns a new value, or one in the state in which it was released.
+func (l *freeList[T]) takeValue() *T {
+	last := len(l.spare) - 1
+	if last < 0 {
+		return new(T)
+	}
+	if last >= sparePrefetchDistance {
+		cpucache.PrefetchValueForWrite(l.spare[last-sparePrefetchDistance])
+	}
+	value := l.spare[last]
+	l.spare = l.spare[:last]
+	return value
+}
+
+func (l *freeList[T]) releaseValue(value *T) {
+	if len(l.spare) < maxSpareCount {
+		l.spare = append(l.spare, value)
+	}
+}
+
+// emptyBuffer returns buffer without its content, or nil if its capacity exceeds maxBytes.
+func emptyBuffer(buffer []byte, maxBytes int) []byte {
+	if cap(buffer) > maxBytes {
+		return nil
+	}
+	return buffer[:0]
+}
+
+// sharedGet is the immutable operation of every get, which needs only call.key. Most waiting calls are gets,
+// and their size limits the throughput of a saturated node (journal/read-path.md).
+var sharedGet = &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_GET}
+
+// copiedOperation is the operation of a call other than a get.
+type copiedOperation struct {
+	cutlinev1.OperationBuffer
+	requestID [cutlinev1.RequestIDBytes]byte
+	// content holds the value and the end.
+	content []byte
+	// listed holds the rows of the cells that a list has passed.
+	listed *cutlinev1.Result
+}
+
+// callMemory holds the spare values of one FrontEnd.
+type callMemory struct {
+	calls       freeList[call]
+	operations  freeList[copiedOperation]
+	heldResults freeList[heldResult]
+	// refusal is the result of call.failCall.
+	refusal cutlinev1.Result
+}
+
+// copyOperation replaces the borrowed operation of c by a copy.
+func (m *callMemory) copyOperation(c *call) {
+	borrowed := c.operation
+	c.key = append(c.shortKey[:0], borrowed.Key...)
+	if borrowed.Type == cutlinev1.OperationType_OPERATION_TYPE_GET {
+		c.operation = sharedGet
+		return
+	}
+	copied := m.operations.takeValue()
+	copied.CopyFrom(borrowed)
+	copied.content = append(copied.content[:0], borrowed.Value...)
+	copied.content = append(copied.content, borrowed.End...)
+	c.copied = copied
+	c.operation = &copied.Operation
+	c.operation.Key = slices.Clip(c.key)
+	c.operation.Value = slices.Clip(copied.content[:len(borrowed.Value)])
+	c.operation.End = slices.Clip(copied.content[len(borrowed.Value):])
+	c.operation.RequestId = append(copied.requestID[:0], borrowed.RequestId...)
+}
+
+// releaseCall makes the memory of a finished call available for the next one.
+func (m *callMemory) releaseCall(c *call) {
+	if copied := c.copied; copied != nil {
+		copied.listed = nil
+		if cap(copied.content) > maxRetainedBytes {
+			*copied = copiedOperation{}
+		}
+		m.operations.releaseValue(copied)
+	}
+	c.callState = callState{}
+	m.calls.releaseValue(c)
+}

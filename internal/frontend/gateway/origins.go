@@ -1,0 +1,126 @@
+package gateway
+
+import (
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/consensus/multiraft"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/network/peer"
+	"github.com/muralto/cutline/internal/platform/codec"
+)
+
+// originTable is the part of a FrontEnd that serves the requests that peers forward.
+type originTable struct {
+	// byAddress holds the latest start of each peer's loop.
+	byAddress map[peer.Address]*origin
+	// unsent holds the origins that may have a message.
+	unsent    []*origin
+	operation cutlinev1.OperationBuffer
+}
+
+// origin is one FrontEnd of one start of a peer.
+type origin struct {
+	address peer.Address
+	startID uint64
+	// nextID is above the ID of every request that has arrived.
+	nextID  uint64
+	message []byte
+}
+
+// findOrigin returns nil if a later start of the peer has sent a request.
+func (t *originTable) findOrigin(address peer.Address, startID uint64) *origin {
+	known := t.byAddress[address]
+	if known == nil || known.startID < startID {
+		known = &origin{address: address, startID: startID}
+		t.byAddress[address] = known
+	}
+	if known.startID != startID {
+		return nil
+	}
+	return known
+}
+
+// acceptRequest reports whether the request with id may start.
+//
+// A write is accepted only in the order of the IDs, and therefore once. Otherwise the first copy of a duplicated
+// request could be refused and the second one applied, after the client has been told of the refusal (I9).
+// Every copy of a read starts after the read has arrived at the origin, so any of their results is valid.
+func (o *origin) acceptRequest(id uint64, isWrite bool) bool {
+	if id < o.nextID {
+		return !isWrite
+	}
+	o.nextID = id + 1
+	return true
+}
+
+// handleRequests drops the rest of a malformed message.
+func (f *FrontEnd) handleRequests(from peer.Address, payload []byte) {
+	f.openTurn()
+	reader := codec.NewReader(payload)
+	startID := reader.ReadUint()
+	firstID := reader.ReadUint()
+	if reader.Err() != nil || f.routes.directory.GetNode(from.Node) == nil {
+		return
+	}
+	sender := f.origins.findOrigin(from, startID)
+	if sender == nil {
+		return
+	}
+	operation := &f.origins.operation.Operation
+	for id := firstID; reader.HasMore(); id++ {
+		request := readForwardedRequest(reader, &f.origins.operation)
+		if reader.Err() != nil || !sender.acceptRequest(id, operation.Type.IsWrite()) {
+			continue
+		}
+		c := f.newCall(id, request.timeout)
+		c.origin = sender
+		c.scope = request.scope
+		c.queriedCell = request.queriedCell
+		c.peerQuotaBytes = request.quotaBytes
+		f.startCall(c, operation)
+	}
+}
+
+// addReply adds result to the next message for recipient. answered is nil if the operation was invalid.
+func (f *FrontEnd) addReply(recipient *origin, answered *route, result *cutlinev1.Result, claim multiraft.LeaderClaim) {
+	reply := forwardedReply{claim: claim}
+	if claim.Term != 0 {
+		reply.leader = f.gateway.self
+	} else if answered != nil {
+		reply.leader = f.findLeaderHint(answered.cellID)
+	}
+	if len(recipient.message) == 0 {
+		f.openTurn()
+		recipient.message = codec.AppendUint(recipient.message, recipient.startID)
+		f.origins.unsent = append(f.origins.unsent, recipient)
+	}
+	recipient.message = reply.appendTo(recipient.message, result)
+	if len(recipient.message) >= maxMessageBytes {
+		f.sendReplyMessage(recipient)
+	}
+}
+
+// findLeaderHint returns the leader of a cell, or a voter if the local replica has been removed, or 0.
+func (f *FrontEnd) findLeaderHint(cellID directory.GroupID) directory.NodeID {
+	if group := f.config.Host.GetGroup(cellID); group != nil {
+		return group.GetLeader()
+	}
+	if voters := f.config.Host.GetTombstone(cellID).Voters; len(voters) > 0 {
+		return voters[0].GetNode()
+	}
+	return 0
+}
+
+func (f *FrontEnd) sendReplies() {
+	for _, recipient := range f.origins.unsent {
+		f.sendReplyMessage(recipient)
+	}
+	clear(f.origins.unsent)
+	f.origins.unsent = f.origins.unsent[:0]
+}
+
+func (f *FrontEnd) sendReplyMessage(recipient *origin) {
+	if len(recipient.message) > 0 {
+		f.port.Reply(recipient.address, peer.KindForwardReply, recipient.message)
+		recipient.message = emptyBuffer(recipient.message, maxRetainedMessageBytes)
+	}
+}
