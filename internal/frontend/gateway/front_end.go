@@ -78,6 +78,16 @@ func (g *Gateway) newFrontEnd(port *peer.Port) *FrontEnd {
 	return f
 }
 
+// BeginBatch precedes the operations of one request of a client. They share an arrival time, so admission
+// takes them whole even if they pass its limit. Otherwise that would hold for all requests of a turn, and
+// each long turn would admit the work for a longer one.
+func (f *FrontEnd) BeginBatch() {
+	if f.isTurnOpen {
+		f.now = f.config.Clock.GetElapsed()
+	}
+	f.openTurn()
+}
+
 // StartOperation validates and executes an operation of a stream, whose client repeats it after a refusal.
 // It does not retain operation.
 func (f *FrontEnd) StartOperation(operation *cutlinev1.Operation, caller Caller) {

@@ -54,7 +54,7 @@ func (o *origin) acceptRequest(id uint64, isWrite bool) bool {
 
 // handleRequests drops the rest of a malformed message.
 func (f *FrontEnd) handleRequests(from peer.Address, payload []byte) {
-	f.openTurn()
+	f.BeginBatch()
 	reader := codec.NewReader(payload)
 	startID := reader.ReadUint()
 	firstID := reader.ReadUint()

@@ -46,6 +46,7 @@ func (g *Gateway) submitOperations(batch ...submission) {
 }
 
 func (f *FrontEnd) startSubmissions(batch []submission) {
+	f.BeginBatch()
 	for _, submitted := range batch {
 		c := f.newCall(submitted.operation.GetId(), submitted.timeout)
 		c.caller.Receiver = submitted.done

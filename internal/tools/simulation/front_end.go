@@ -21,8 +21,10 @@ func (h resultHandler) FinishOperation(_ uint64, result *cutlinev1.Result) { h(r
 func (n *Node) executeOnFrontEnd(running *node.Node, operations []*cutlinev1.Operation, handler resultHandler) {
 	loop := running.Loops.Client[0]
 	loop.Post(func() {
+		front := running.Gateway.GetFrontEnd(loop)
+		front.BeginBatch()
 		for _, operation := range operations {
-			running.Gateway.GetFrontEnd(loop).StartOperation(operation, gateway.Caller{Receiver: handler})
+			front.StartOperation(operation, gateway.Caller{Receiver: handler})
 		}
 	})
 }
