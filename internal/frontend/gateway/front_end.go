@@ -55,6 +55,8 @@ type FrontEnd struct {
 	forwarder forwarder
 	origins   originTable
 	retries   retryQueue
+	// queuedWrites have large values, and have had no attempt.
+	queuedWrites []*call
 }
 
 func (g *Gateway) newFrontEnd(port *peer.Port) *FrontEnd {
@@ -137,6 +139,9 @@ func (f *FrontEnd) startCall(c *call, operation *cutlinev1.Operation) {
 		c.operation.Limit = cutlinev1.DefaultListRows
 	case operation.Type.IsRowWrite() && c.scope != scopeReplica:
 		f.startRowBatch(c)
+		return
+	case len(operation.Value) >= minSerialValueBytes && c.scope == scopeOrigin:
+		f.queueLargeWrite(c)
 		return
 	}
 	f.startAttempt(c)

@@ -10,6 +10,8 @@ import (
 const (
 	// minLargeValueBytes exempts ordinary writes, so that they share no counter.
 	minLargeValueBytes = 16 << 10
+	// A loop starts one write of at least minSerialValueBytes per turn.
+	minSerialValueBytes = 128 << 10
 	// maxLargeWriteBytes bounds the large values that a node has in progress for its clients.
 	// The limits of the cells add up to more than a disk writes within a timeout.
 	maxLargeWriteBytes = 4 * cutlinev1.MaxBatchBytes
@@ -47,4 +49,22 @@ func (b *largeWriteBudget) releaseBytes(byteCount int) {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
 	b.usedBytes -= byteCount
+}
+
+// queueLargeWrite starts c in a turn that starts no other large write. Sending several would
+// delay all other requests of the loop, and their refusals. largeWriteBudget bounds the queue.
+func (f *FrontEnd) queueLargeWrite(c *call) {
+	f.queuedWrites = append(f.queuedWrites, c)
+	if len(f.queuedWrites) == 1 {
+		f.port.GetLoop().Post(f.startLargeWrite)
+	}
+}
+
+func (f *FrontEnd) startLargeWrite() {
+	oldest := f.queuedWrites[0]
+	f.queuedWrites = f.queuedWrites[1:]
+	if len(f.queuedWrites) > 0 {
+		f.port.GetLoop().Post(f.startLargeWrite)
+	}
+	f.restartCall(oldest)
 }
