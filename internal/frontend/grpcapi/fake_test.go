@@ -72,6 +72,8 @@ type fakeFrontEnd struct {
 	operationCount atomic.Int64
 }
 
+func (*fakeFrontEnd) BeginBatch() {}
+
 func (f *fakeFrontEnd) StartOperation(operation *cutlinev1.Operation, caller gateway.Caller) {
 	f.operationCount.Add(1)
 	cloned := proto.CloneOf(operation)

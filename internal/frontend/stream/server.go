@@ -24,6 +24,7 @@ var errStopping = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOW
 
 // FrontEnd executes the operations of one loop, with the contract of gateway.FrontEnd.
 type FrontEnd interface {
+	BeginBatch()
 	StartOperation(operation *cutlinev1.Operation, caller gateway.Caller)
 }
 

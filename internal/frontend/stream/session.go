@@ -114,6 +114,7 @@ func (s *session) handleRequest(message []byte) {
 	if s.window.isClientBlocked() {
 		s.loop.receipts.scheduleReceipt(s)
 	}
+	s.loop.frontEnd.BeginBatch()
 	for _, operation := range s.admitOperations(request.operations, len(message)) {
 		s.startOperation(operation)
 	}
