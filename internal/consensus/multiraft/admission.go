@@ -27,7 +27,7 @@ import (
 //     candidate nor campaigns with a log behind the best among them. Each promise that it may have forgotten was
 //     made to one of those voters, whose term and log therefore cover it.
 //
-// testdata/admission has a script for each rule.
+// testdata/scripts/admission has a script for each rule.
 type admission struct {
 	group *Group
 

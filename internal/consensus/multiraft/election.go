@@ -44,7 +44,7 @@ var (
 // A follower forgets its leader when the leader's node is lost or the leader is silent, and then campaigns after
 // a delay that grows with its rank among the live voters. Timing affects only liveness.
 //
-// testdata/election has a script for each rule.
+// testdata/scripts/election has a script for each rule.
 type election struct {
 	group *Group
 

@@ -1,16 +1,12 @@
 package multiraft
 
 import (
-	"log/slog"
-	"math/rand/v2"
 	"slices"
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/muralto/cutline/internal/model/directory"
-	"github.com/muralto/cutline/internal/network/peer"
-	"github.com/muralto/cutline/internal/platform/clock"
 	"github.com/muralto/cutline/internal/tools/simulation/environment"
 )
 
@@ -18,11 +14,7 @@ import (
 // messages stay in the outboxes and its writes stay pending.
 func newTestGroup(config Config) *Group {
 	process := environment.NewNetwork(environment.NewScheduler(1)).AddMachine("node").StartProcess()
-	nodeClock := clock.NewCluster(process, 0)
-	config.Clock, config.Logger = nodeClock, slog.New(slog.DiscardHandler)
-	config.Endpoint = peer.NewEndpoint(peer.Config{Self: 1, Network: process.GetNetwork(), Clock: nodeClock, Starts: []peer.Stamp{{StartID: 1}}, GetSyncedSequence: func() uint64 { return 0 }}, &directory.Directory{})
-	host := &Host{config: config}
-	return newGroup(&loop{host: host, batch: new(logBatch), isFlushScheduled: true, random: rand.New(rand.NewPCG(1, 1))}, 2, newTestImage())
+	return newTestLoop(process, 1, config).addGroup(2, newTestImage())
 }
 
 func receiveMessage(g *Group, kind messageKind, m raftpb.Message) {

@@ -23,7 +23,7 @@ const noticeInterval = time.Second
 // the membership is committed. A voter could otherwise wait forever for the vote of a replica
 // that has already deleted itself.
 //
-// testdata/removal has a script for each rule.
+// testdata/scripts/removal has a script for each rule.
 type removal struct {
 	group *Group
 

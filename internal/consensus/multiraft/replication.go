@@ -23,7 +23,7 @@ const (
 // a slower network. That holds because a leader never changes its log within its term, and a backlog ends with that
 // term. A backlog that outlived it would send the entries of a later leader under the old term.
 //
-// testdata/replication has a script for each rule.
+// testdata/scripts/replication has a script for each rule.
 type replication struct {
 	group *Group
 	// backlogs has at most one element for each follower.

@@ -41,6 +41,8 @@ type Splitter interface {
 //   - Only the replica that applies the split as the leader of the entry's term leads the first
 //     term of the child. A term has one leader, and a restarted replica never leads in an earlier term
 //     again, so that happens at most once and needs no election.
+//
+// testdata/scripts/split has scripts for the last two rules, and the simulation a scenario for the first.
 type splits struct {
 	group *Group
 
