@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -57,8 +58,13 @@ func newFaultScenario(injectFault func(e *environment, name string) error) scena
 			return "", err
 		}
 		baseline, recovery := findRecovery(report.Timeline, faultSecond)
-		return fmt.Sprintf("outage_ms=%.0f failed_requests=%d recovery_s=%s p99_before_ms=%.1f p99_last_ms=%.1f",
-			report.MaxWriteOutage, report.ErrorCount, recovery, baseline, report.Timeline[len(report.Timeline)-1].P99), nil
+		worst := slices.MaxFunc(report.Timeline[faultSecond:], func(left, right bench.SecondReport) int {
+			return cmp.Compare(left.P99, right.P99)
+		})
+		last := report.Timeline[len(report.Timeline)-1]
+		return fmt.Sprintf(
+			"outage_ms=%.0f failed_requests=%d recovery_s=%s p99_before_ms=%.1f p99_worst_ms=%.1f p99_last_ms=%.1f",
+			report.MaxWriteOutage, report.ErrorCount, recovery, baseline, worst.P99, last.P99), nil
 	}
 }
 
