@@ -1,6 +1,10 @@
 package client
 
-import "iter"
+import (
+	"iter"
+
+	"github.com/muralto/cutline/internal/platform/cpucache"
+)
 
 const minAttemptSlots = 16
 
@@ -48,6 +52,13 @@ func (t *attemptTable) findCall(id uint64) *call {
 		return pending
 	}
 	return nil
+}
+
+// prefetchCall prepares findCall. A busy client has more calls in flight than fit in the cache.
+func (t *attemptTable) prefetchCall(id uint64) {
+	if t.count > 0 {
+		cpucache.PrefetchValueForWrite(*t.getSlot(id))
+	}
 }
 
 func (t *attemptTable) removeCall(pending *call) {

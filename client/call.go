@@ -9,6 +9,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/platform/cpucache"
 )
 
 const (
@@ -173,6 +174,7 @@ func (c *Client) startAttempt(pending *call, carrier *connection, now time.Durat
 	operation.TimeoutMs = convertTimeout(timeout)
 	pending.attemptSentAt, pending.attemptExpiresAt = now, now+timeout+attemptGracePeriod
 	pending.connection = carrier
+	carrier.nextExpiryAt = min(carrier.nextExpiryAt, pending.expiresAt, pending.attemptExpiresAt)
 	carrier.inFlight.addCall(pending)
 }
 
@@ -252,6 +254,14 @@ func (c *Client) abandonCall(pending *call, reason string) {
 	c.finishCall(pending, &cutlinev1.Result{Error: newFinalFailure(reason, lastFailure, pending.isUncertain)})
 }
 
+// prefetchCallback prepares runCallback, since a callback usually reads its key. p may be nil.
+func (p *call) prefetchCallback() {
+	if p != nil {
+		cpucache.PrefetchClosure(p.done)
+		cpucache.PrefetchSlice(p.operation.Key, cpucache.LineBytes)
+	}
+}
+
 // runCallback passes on the result, which may be in the buffer of a connection. It does
 // not need the mutex.
 func (p *call) runCallback() {
@@ -270,6 +280,11 @@ func (c *Client) finishCall(pending *call, result *cutlinev1.Result) {
 	c.releaseWindow(pending)
 	result.Id = pending.callerID
 	pending.result = result
-	pending.nextFinished, c.finished = c.finished, pending
+	if c.firstFinished == nil {
+		c.firstFinished = pending
+	} else {
+		c.lastFinished.nextFinished = pending
+	}
+	c.lastFinished = pending
 	c.outstandingCount--
 }

@@ -100,8 +100,8 @@ type Client struct {
 	// deferred holds the calls that wait for space in sendWindow.
 	deferred   []*call
 	sendWindow flow.SendWindow
-	// finished holds the calls whose callbacks unlockAndFlush must run.
-	finished *call
+	// These delimit the list of the calls whose callbacks unlockAndFlush must run.
+	firstFinished, lastFinished *call
 	// due holds the connections on which unlockAndFlush must send.
 	due []*connection
 
@@ -197,12 +197,14 @@ func (c *Client) unlockAndFlush() {
 	var dueBuffer [targetConnectionCount]*connection
 	due := append(dueBuffer[:0], c.due...)
 	c.due = c.due[:0]
-	finished := c.finished
-	c.finished = nil
+	finished := c.firstFinished
+	c.firstFinished = nil
+	c.lastFinished = nil
 	c.mutex.Unlock()
 	for finished != nil {
 		next := finished.nextFinished
 		finished.nextFinished = nil
+		next.prefetchCallback()
 		finished.runCallback()
 		finished = next
 	}

@@ -28,6 +28,8 @@ type connection struct {
 	// queuedBytes is the size of the calls that were added since queue was last sent completely.
 	queuedBytes int
 	inFlight    attemptTable
+	// No attempt in inFlight expires before nextExpiryAt.
+	nextExpiryAt time.Duration
 	// rpcCount is the number of other RPCs that use the channel.
 	rpcCount int
 
@@ -154,6 +156,9 @@ func (c *Client) handleResponse(source *connection, response *cutlinev1.BatchRes
 	}
 	if response.Redirect != "" {
 		c.followRedirect(response.Redirect, now)
+	}
+	for _, result := range response.Results {
+		source.inFlight.prefetchCall(result.Id)
 	}
 	for _, result := range response.Results {
 		if pending := source.inFlight.findCall(result.Id); pending != nil {

@@ -3,6 +3,7 @@ package client
 import (
 	"container/heap"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 )
@@ -102,6 +103,10 @@ func (c *Client) expireCalls(calls []*call, now time.Duration) []*call {
 
 // expireAttempts ends the attempts on carrier whose result is overdue.
 func (c *Client) expireAttempts(carrier *connection, now time.Duration) {
+	if now < carrier.nextExpiryAt {
+		return
+	}
+	carrier.nextExpiryAt = math.MaxInt64
 	for pending := range carrier.inFlight.iterateCalls() {
 		if now >= pending.expiresAt {
 			c.abandonCall(pending, timeoutReason)
@@ -110,6 +115,8 @@ func (c *Client) expireAttempts(carrier *connection, now time.Duration) {
 			pending.endAttempt(false)
 			pending.avoidedEndpoint = c.recordFailure(carrier.endpoint, failure, now)
 			c.retryCall(pending, failure, now)
+		} else {
+			carrier.nextExpiryAt = min(carrier.nextExpiryAt, pending.expiresAt, pending.attemptExpiresAt)
 		}
 	}
 }

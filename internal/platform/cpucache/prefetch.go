@@ -29,3 +29,8 @@ func PrefetchSpareCapacity(buffer []byte, maxBytes int) {
 		prefetchRangeForWrite(unsafe.Pointer(&spare[0]), uintptr(min(len(spare), maxBytes)))
 	}
 }
+
+// PrefetchClosure prefetches the first variables that function has captured. A func value is a pointer to them.
+func PrefetchClosure[Argument any](function func(Argument)) {
+	prefetchRange(*(*unsafe.Pointer)(unsafe.Pointer(&function)), 1)
+}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/platform/cpucache"
 	"github.com/muralto/cutline/internal/tools/workload"
 )
 
@@ -27,6 +28,7 @@ type answer struct {
 }
 
 func (r *request) handleResult(result *cutlinev1.Result) {
+	cpucache.PrefetchValueForWrite(r)
 	switch {
 	case r.isWriting:
 		r.handleWrite(result)
@@ -65,10 +67,16 @@ func (r *request) checkGet(row *cutlinev1.Row) error {
 	if err := checkFreshness(r.key, row.Revision, r.knownRevision); err != nil {
 		return err
 	}
-	if r.isStable && row.Revision > r.knownRevision {
-		r.worker.generator.run.revisions.recordRevision(r.keyID, row.Revision)
+	revisions := r.worker.generator.run.revisions
+	isNewer := r.isStable && row.Revision > r.knownRevision
+	if isNewer {
+		cpucache.PrefetchValueForWrite(revisions.getSlot(r.keyID))
 	}
-	return r.class.keys.VerifyValue(r.key, row.Value)
+	err := r.class.keys.VerifyValue(r.key, row.Value)
+	if isNewer {
+		revisions.recordRevision(r.keyID, row.Revision)
+	}
+	return err
 }
 
 func (r *request) handleList(result *cutlinev1.Result) {

@@ -6,6 +6,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/platform/cpucache"
 	"github.com/muralto/cutline/internal/tools/workload"
 )
 
@@ -159,8 +160,11 @@ func (r *request) setTransientKey(position uint64, expected presence) {
 func (r *request) drawStableKey() {
 	g, keys := r.worker.generator, r.class.keys
 	region, index := keys.DrawStableKey(r.worker.random, r.kind, g.region, r.arrival)
+	r.keyID = getKeyID(r.class.index, region, index)
+	cpucache.PrefetchValue(g.run.revisions.getSlot(r.keyID))
 	r.setKey(region, index)
-	r.keyID, r.presence, r.isStable = getKeyID(r.class.index, region, index), presenceRequired, true
+	r.presence = presenceRequired
+	r.isStable = true
 	r.knownRevision = g.run.revisions.getRevision(r.keyID)
 	if r.kind == workload.List {
 		r.list = &listState{keys: keys.GetListRange(r.key, region, index)}
