@@ -110,7 +110,9 @@ type Node struct {
 	// Background paces the scans, bulk writes and replica moves of the node.
 	Background *flow.Throttle
 
-	config      Config
+	config Config
+	// isRestarted is set if the node has run on its disk before.
+	isRestarted bool
 	log         *wal.Log
 	clock       *clock.Cluster
 	endpoint    *peer.Endpoint
@@ -190,6 +192,7 @@ func (n *Node) recoverState() error {
 		return err
 	}
 	delete(records, nodeRecordGroup)
+	n.isRestarted = len(n.record.Starts) > 0
 	n.record.Starts = peer.AppendStart(n.record.Starts, n.log.GetSyncedSequence(), config.Random.Uint64())
 	n.clock = clock.NewCluster(config.Clock, max(n.record.LastTime, current.CreatedAt))
 	n.clock.AcceptTime(config.AcceptedTime)

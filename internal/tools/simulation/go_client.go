@@ -116,7 +116,10 @@ func (n *Node) GetStreamServer() *stream.Server {
 		return nil
 	}
 	if n.streams == nil {
-		n.streams = stream.NewGatewayServer(running.Gateway, running.Loops.Client, n.cluster.Scheduler.GetTime)
+		server := stream.NewGatewayServer(running.Gateway, running.Loops.Client, n.cluster.Scheduler.GetTime)
+		server.SetCatchingUp(true)
+		running.CatchUpReplicas(func() { server.SetCatchingUp(false) })
+		n.streams = server
 	}
 	return n.streams
 }

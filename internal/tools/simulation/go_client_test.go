@@ -7,6 +7,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/tools/checker"
 	"github.com/muralto/cutline/internal/tools/simulation/environment"
 )
@@ -99,4 +100,37 @@ func TestSlowOperationsDelayNoOtherOperation(t *testing.T) {
 		}
 		c.WaitUntil(time.Second, "the remote gets have finished", func() bool { return finishedCount == remoteCount })
 	}
+}
+
+func TestClientReturnsToRestartedNodeAfterItsCatchUp(t *testing.T) {
+	t.Parallel()
+	c := StartCluster(t, Config{Seed: 1, RegionCount: 1})
+	preferred := c.Nodes[0]
+	library := c.NewGoClient("library", clientLatency, c.Nodes...)
+	isServedByPreferred := func() bool {
+		preferred.GetStreamServer().MeasureClients()
+		Await(c, func(done func(*checker.Operation)) { library.Execute("caller", newGet("key"), done) })
+		return preferred.GetStreamServer().MeasureClients() > 0
+	}
+	waitUntilServedByPreferred := func() {
+		for deadline := c.Scheduler.GetTime() + RecoveryTimeout; !isServedByPreferred(); c.Scheduler.RunFor(pollInterval) {
+			if c.Scheduler.GetTime() > deadline {
+				t.Fatal("the client does not use its first endpoint")
+			}
+		}
+	}
+	waitUntilServedByPreferred()
+	preferred.Kill()
+	c.Scheduler.RunFor(3 * time.Second)
+	preferred.Start()
+	c.WaitUntil(RecoveryTimeout, "the node accepts requests", func() bool { return preferred.GetRunning() != nil })
+	preferred.GetProcess().SetExecutorStalled(executor.ConsensusLoopName, true)
+	for range 100 {
+		if isServedByPreferred() {
+			t.Fatal("the client has returned to a node whose replicas are behind")
+		}
+		c.Scheduler.RunFor(100 * time.Millisecond)
+	}
+	preferred.GetProcess().SetExecutorStalled(executor.ConsensusLoopName, false)
+	waitUntilServedByPreferred()
 }
