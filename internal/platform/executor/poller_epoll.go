@@ -119,7 +119,7 @@ func (p *poller) waitForEvents(now, deadline time.Duration) []readyDescriptor {
 	var eventCount int
 	switch {
 	case deadline <= now:
-		eventCount = p.pollEvents()
+		eventCount = p.pollEvents(p.epoll)
 	case p.isBusy:
 		p.setTimer(now, deadline)
 		eventCount = p.blockThread()
@@ -158,9 +158,9 @@ func (p *poller) setTimer(now, deadline time.Duration) {
 }
 
 // pollEvents fills p.events without waiting, and returns their number.
-func (p *poller) pollEvents() int {
+func (p *poller) pollEvents(epoll int) int {
 	eventCount, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT,
-		uintptr(p.epoll), uintptr(unsafe.Pointer(&p.events)), maxEventsPerTurn, 0, 0, 0)
+		uintptr(epoll), uintptr(unsafe.Pointer(&p.events)), maxEventsPerTurn, 0, 0, 0)
 	if errno != 0 {
 		return 0
 	}
@@ -176,19 +176,21 @@ func (p *poller) blockThread() int {
 }
 
 func (p *poller) parkGoroutine() int {
-	if eventCount := p.pollEvents(); eventCount > 0 {
+	if eventCount := p.pollEvents(p.epoll); eventCount > 0 {
 		return eventCount
 	}
 	p.isParked = false
 	_ = p.parkingRaw.Read(p.checkParked) // It fails only after closeDescriptors.
-	return p.pollEvents()
+	return p.pollEvents(p.epoll)
 }
 
 // armOrFinishParking returns false to park. The runtime discards earlier notifications before its
 // first call, so parking is armed here. An event that is already pending then triggers it at once.
 func (p *poller) armOrFinishParking(uintptr) bool {
 	if p.isParked {
-		return true
+		// Only reading the event disarms parking. An unread one would also stay in its ready list, and
+		// arming would then not notify the runtime of a pending event: the loop would sleep through it.
+		return p.pollEvents(p.parking) > 0
 	}
 	p.isParked = true
 	return controlEpoll(p.parking, unix.EPOLL_CTL_MOD, p.epoll, unix.EPOLLIN|unix.EPOLLONESHOT) != nil
