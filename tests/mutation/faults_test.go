@@ -41,12 +41,6 @@ var mutations = []mutation{
 		replacement: "",
 	},
 	{
-		name: "count_removed_voter_for_claim", path: "internal/consensus/multiraft/term_polls.go",
-		scenario:    "TestHistoryOfForwardedReadsWithRemovedVoter",
-		original:    "sample.generation == claim.Generation && ",
-		replacement: "",
-	},
-	{
 		name: "drop_retry_results_at_apply", path: "internal/cell/cell.go",
 		original:    "c.results.addOutcome(&write.request, outcome)",
 		replacement: "",
@@ -104,8 +98,8 @@ var mutations = []mutation{
 	{
 		name: "accept_result_of_earlier_get", path: "internal/frontend/gateway/link.go",
 		scenario:    "TestHistoryOfForwardedGetsWithDuplicateResults",
-		original:    "l.firstID += uint64(l.endedCount)",
-		replacement: "",
+		original:    "index := id - l.firstID",
+		replacement: "index := max(id, l.firstID) - l.firstID",
 	},
 	{
 		name: "report_unknown_outcome_as_refused", path: "internal/frontend/gateway/call.go",

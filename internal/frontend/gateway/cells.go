@@ -118,8 +118,3 @@ func (g *Gateway) ListBoundaries(keys keyspace.Range) (boundaries [][]byte) {
 	}
 	return boundaries
 }
-
-// GetPacketInterval returns how long a busy client connection should collect operations or results.
-func (g *Gateway) GetPacketInterval() time.Duration {
-	return g.config.Endpoint.GetLinkLoad().GetPacketInterval()
-}

@@ -6,6 +6,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/tools/checker"
 )
 
@@ -46,15 +47,9 @@ func (i *injector) runCorrelatedFaults() {
 	// By then the floor has passed the bases that the overwrites caused.
 	collectedAt := i.Scheduler.GetTime() + i.config.Retention + i.config.Tuning.FlushInterval
 	for _, index := range i.random.Perm(len(correlatedFaults))[:correlatedFaultCount] {
-		i.WaitUntil(RecoveryTimeout, "the cluster has recovered", func() bool { return i.damaged == nil && i.IsHealthy() })
-		key := GetKeyPrefix(chooseElement(i.random, i.Initial.Cells)) + "correlated"
-		fault, cell := correlatedFaults[index], i.FindCell([]byte(key))
-		target := faultTarget{key: key, leader: i.FindLeader(cell.ID), cell: cell.ID, voters: i.listSortedVoters(cell.ID)}
-		target.followers = slices.DeleteFunc(i.ListReplicaNodes(cell.ID), func(member *Node) bool { return member == target.leader })
-		i.random.Shuffle(len(target.followers), func(left, right int) {
-			target.followers[left], target.followers[right] = target.followers[right], target.followers[left]
-		})
-		i.Logf("fault %s on cell %d, led by %s", fault.name, cell.ID, target.leader.Identity.Name)
+		target := i.chooseFaultTarget()
+		fault := correlatedFaults[index]
+		i.Logf("fault %s on cell %d, led by %s", fault.name, target.cell, target.leader.Identity.Name)
 		fault.inject(i, target)
 		i.counts[fault.name]++
 		i.Heal()
@@ -68,6 +63,52 @@ func (i *injector) runCorrelatedFaults() {
 		i.counts["messages_after_removal"]++
 	}
 	i.putAfterFutureRevision()
+	if i.forwardReadsToDeposedLeader(i.chooseFaultTarget()) {
+		i.counts["forwarded_reads_on_deposed_leader"]++
+	}
+}
+
+// chooseFaultTarget waits until the cluster is healthy.
+func (i *injector) chooseFaultTarget() faultTarget {
+	i.WaitUntil(RecoveryTimeout, "the cluster has recovered", func() bool { return i.damaged == nil && i.IsHealthy() })
+	key := GetKeyPrefix(chooseElement(i.random, i.Initial.Cells)) + "correlated"
+	cell := i.FindCell([]byte(key))
+	target := faultTarget{key: key, leader: i.FindLeader(cell.ID), cell: cell.ID, voters: i.listSortedVoters(cell.ID)}
+	target.followers = slices.DeleteFunc(i.ListReplicaNodes(cell.ID), func(member *Node) bool {
+		return member == target.leader
+	})
+	i.random.Shuffle(len(target.followers), func(left, right int) {
+		target.followers[left], target.followers[right] = target.followers[right], target.followers[left]
+	})
+	return target
+}
+
+// forwardReadsToDeposedLeader reads through a node without a replica, which still takes a deposed leader for
+// the current one. The consensus loops of that leader are stalled, so its client loops keep making claims.
+// It returns false if the region has no such node.
+func (i *injector) forwardReadsToDeposedLeader(target faultTarget) bool {
+	outsiders := i.listNodesWithoutReplica(target.cell)
+	if len(outsiders) == 0 {
+		return false
+	}
+	reader := i.NewClient("correlated", outsiders[0])
+	readKey := func(done func(*checker.Operation)) { reader.Get(target.key, done) }
+	Await(i.Cluster, readKey)
+	resume := stallExecutor(target.leader, executor.ConsensusLoopName)
+	unblock := i.blockLinks([]*Node{target.leader}, target.followers, true)
+	i.putTargetKey(target, target.followers...)
+	i.Scheduler.RunFor(time.Millisecond)
+	Await(i.Cluster, readKey)
+	unblock()
+	resume()
+	return true
+}
+
+// stallExecutor stalls the executors of target that have name, until resume is called.
+func stallExecutor(target *Node, name string) (resume func()) {
+	process := target.GetProcess()
+	process.SetExecutorStalled(name, true)
+	return func() { process.SetExecutorStalled(name, false) }
 }
 
 // putAfterFutureRevision writes to each initial cell as a client that has seen the revision of a faster clock.

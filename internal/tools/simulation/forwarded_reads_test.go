@@ -22,13 +22,6 @@ func runForwardingScenario(t *testing.T, run func(s *scenario, outsider *Node, k
 	})
 }
 
-// stallExecutor stalls an executor of target until resume is called.
-func stallExecutor(target *Node, name string) (resume func()) {
-	process := target.GetProcess()
-	process.SetExecutorStalled(name, true)
-	return func() { process.SetExecutorStalled(name, false) }
-}
-
 // readFromDeposedLeader writes key through a new leader, and reads it through outsider. The client loops of
 // the previous leader keep answering, from the status that its stalled consensus loop has published.
 func (s *scenario) readFromDeposedLeader(outsider *Node, key string) {

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/tools/checker"
 )
 
@@ -17,15 +18,22 @@ func (c *Cluster) duplicateMessagesTo(receiver *Node, senders []*Node, maxDelay 
 	}
 }
 
+// listNodesWithoutReplica returns the nodes of the region of cell that have no replica of it.
+func (c *Cluster) listNodesWithoutReplica(cell directory.GroupID) []*Node {
+	members := c.ListReplicaNodes(cell)
+	return slices.DeleteFunc(c.ListRegionNodes(members[0].RegionIndex), func(candidate *Node) bool {
+		return slices.Contains(members, candidate)
+	})
+}
+
 // duplicateGetResults alternates puts and gets of a key through a node of its region without a replica.
 // That node receives each result again while later gets wait. It returns false if there is no such node.
 func (c *Cluster) duplicateGetResults() bool {
 	for _, initial := range c.Initial.Cells {
 		key := GetKeyPrefix(initial) + "forwarded"
-		members := c.ListReplicaNodes(c.FindCell([]byte(key)).ID)
-		outsiders := slices.DeleteFunc(c.ListRegionNodes(members[0].RegionIndex), func(candidate *Node) bool {
-			return slices.Contains(members, candidate)
-		})
+		cell := c.FindCell([]byte(key)).ID
+		members := c.ListReplicaNodes(cell)
+		outsiders := c.listNodesWithoutReplica(cell)
 		if len(outsiders) == 0 {
 			continue
 		}
@@ -33,7 +41,6 @@ func (c *Cluster) duplicateGetResults() bool {
 		client := c.NewClient("forwarded", outsiders[0])
 		for range 20 {
 			Await(c, func(done func(*checker.Operation)) { client.Put(key, done) })
-			// Only every other operation passes the front end, which forwards gets without a call.
 			for range 2 {
 				c.Scheduler.RunFor(time.Microsecond)
 				Await(c, func(done func(*checker.Operation)) { client.Get(key, done) })
