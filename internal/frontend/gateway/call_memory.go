@@ -57,10 +57,21 @@ var sharedGet = &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYP
 type copiedOperation struct {
 	cutlinev1.OperationBuffer
 	requestID [cutlinev1.RequestIDBytes]byte
-	// content holds the value and the end.
-	content []byte
+	// buffer holds the value and the end, unless they exceed maxRetainedBytes.
+	buffer []byte
 	// listed holds the rows of the cells that a list has passed.
 	listed *cutlinev1.Result
+}
+
+// getBuffer returns an empty slice with room for sizeBytes.
+func (o *copiedOperation) getBuffer(sizeBytes int) []byte {
+	if sizeBytes > maxRetainedBytes {
+		return make([]byte, 0, sizeBytes)
+	}
+	if sizeBytes > cap(o.buffer) {
+		o.buffer = make([]byte, 0, min(2*sizeBytes, maxRetainedBytes))
+	}
+	return o.buffer
 }
 
 // callMemory holds the spare values of one FrontEnd.
@@ -82,13 +93,14 @@ func (m *callMemory) copyOperation(c *call) {
 	}
 	copied := m.operations.takeValue()
 	copied.CopyFrom(borrowed)
-	copied.content = append(copied.content[:0], borrowed.Value...)
-	copied.content = append(copied.content, borrowed.End...)
+	content := copied.getBuffer(len(borrowed.Value) + len(borrowed.End))
+	content = append(content, borrowed.Value...)
+	content = append(content, borrowed.End...)
 	c.copied = copied
 	c.operation = &copied.Operation
 	c.operation.Key = slices.Clip(c.key)
-	c.operation.Value = slices.Clip(copied.content[:len(borrowed.Value)])
-	c.operation.End = slices.Clip(copied.content[len(borrowed.Value):])
+	c.operation.Value = slices.Clip(content[:len(borrowed.Value)])
+	c.operation.End = slices.Clip(content[len(borrowed.Value):])
 	c.operation.RequestId = append(copied.requestID[:0], borrowed.RequestId...)
 }
 
@@ -96,8 +108,8 @@ func (m *callMemory) copyOperation(c *call) {
 func (m *callMemory) releaseCall(c *call) {
 	if copied := c.copied; copied != nil {
 		copied.listed = nil
-		if cap(copied.content) > maxRetainedBytes {
-			*copied = copiedOperation{}
+		if len(copied.Operation.Value)+len(copied.Operation.End) > maxRetainedBytes {
+			copied.Operation.Reset()
 		}
 		m.operations.releaseValue(copied)
 	}
