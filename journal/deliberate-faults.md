@@ -17,6 +17,7 @@ Random seeds catch all of them; some must also be caught by a scenario. The seed
 | `skip_wal_fsync` | The WAL never calls fsync | `TestRandomFaults/seed=1` | invariant: an undamaged disk keeps synced data |
 | `report_uncommitted_position` | A leader reports the time of an entry that it has only proposed | `TestRandomFaults/seed=1` | invariant: reports are committed |
 | `skip_read_confirmation` | A leader answers reads without a quorum round | `TestRandomFaults/seed=1` | checker: durable |
+| `accept_claim_of_deposed_leader` | A forwarded read ignores the terms of the other voters | `TestRandomFaults/seed=5` | checker: durable |
 | `read_before_read_index_is_applied` | A confirmed read does not wait for apply | `TestRandomFaults/seed=1` | checker: durable |
 | `drop_retry_results_at_apply` | Apply stores no retry result | `TestRandomFaults/seed=1` | checker: linearizable |
 | `drop_retry_results_from_checkpoints` | Checkpoints omit the retry results | `TestRandomFaults/seed=3` | checker: durable |
