@@ -187,7 +187,7 @@ func (b *commandBuffer) releaseCommands(used []command) {
 
 func (c *Cell) prefetchCommands(prefetcher *table.Prefetcher, commands []command) {
 	for index := range commands {
-		prefetcher.AddKey(c.table, commands[index].key)
+		prefetcher.AddWrite(c.table, commands[index].key, len(commands[index].value))
 		c.results.prefetchOutcome(&commands[index].request)
 	}
 }
