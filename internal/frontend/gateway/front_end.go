@@ -165,7 +165,7 @@ func (f *FrontEnd) startAttempt(c *call) {
 	}
 	switch target, scope := f.selectTarget(c); {
 	case target == 0:
-		c.failAttempt(codeUnavailable, "no node of cell %d in region %s is reachable", c.route.cellID, c.route.cell.Region)
+		f.failUnreachable(c)
 	case target != f.gateway.self:
 		f.forwardAttempt(c, target, scope)
 	case isWrite:

@@ -1,0 +1,36 @@
+package gateway
+
+import (
+	"slices"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+const (
+	// A streamed call for an unreachable region waits here only while the retry queue holds less than this.
+	maxUnreachableRetryBytes = maxRetryBytes / 32
+	// A region without a recent response may still answer the next ping. One whose nodes are all down is
+	// probably partitioned.
+	silentRegionRetryAfterMs = 250
+	lostRegionRetryAfterMs   = 1000
+)
+
+// failUnreachable ends an attempt of c for which no node is reachable.
+//
+// During a partition, every call for another region fails until its timeout. In the retry queue, those calls would
+// displace the local ones. Returned without a delay, they would be repeated a dozen times each, and saturate this
+// node and its clients. All but a few therefore wait in their client (journal/partitioned-regions.md).
+func (f *FrontEnd) failUnreachable(c *call) {
+	const format = "no node of cell %d in region %s is reachable"
+	err := cutlinev1.Errorf(codeUnavailable, format, c.route.cellID, c.route.cell.Region)
+	remoteNodes := c.route.remoteNodes
+	if remoteNodes == nil || !c.isStreamed || f.retries.sizeBytes < maxUnreachableRetryBytes {
+		c.FinishAttempt(&cutlinev1.Result{Error: err})
+		return
+	}
+	err.RetryAfterMs = lostRegionRetryAfterMs
+	if slices.ContainsFunc(remoteNodes[:min(len(remoteNodes), pairedCandidateCount)], f.config.Endpoint.IsLive) {
+		err.RetryAfterMs = silentRegionRetryAfterMs
+	}
+	c.failCall(err)
+}
