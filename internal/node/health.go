@@ -143,7 +143,7 @@ func (n *Node) CheckReplicas() error {
 func (n *Node) ProbeLoops(done func()) {
 	loops := []executor.Executor{n.controlLoop}
 	for _, group := range n.Host.ListGroups() {
-		if !slices.Contains(loops, group.GetLoop()) {
+		if !slices.Contains(loops, executor.Executor(group.GetLoop())) {
 			loops = append(loops, group.GetLoop())
 		}
 	}

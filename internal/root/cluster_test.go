@@ -28,7 +28,7 @@ const (
 type testCluster struct {
 	t         *testing.T
 	scheduler *environment.Scheduler
-	loop      executor.Executor
+	loop      executor.Loop
 	nodes     [4]*testNode // by ID
 	leader    directory.NodeID
 	entries   [][]byte
@@ -52,7 +52,7 @@ type testNode struct {
 func startCluster(t *testing.T) *testCluster {
 	c := &testCluster{t: t, scheduler: environment.NewScheduler(1), leader: 3}
 	process := environment.NewNetwork(c.scheduler).AddMachine("machine").StartProcess()
-	c.loop = process.NewExecutor("loop", 1)
+	c.loop = process.NewLoop("loop")
 	membership := directory.Membership{Generation: 1, Voters: []directory.ReplicaID{1, 2, 3}}
 	cluster := &directory.Directory{
 		ClusterID: "test", Version: directory.InitialVersion, Root: membership, Retention: testRetention,
@@ -109,7 +109,7 @@ func (n *testNode) GetElapsed() time.Duration                      { return n.sc
 func (n *testNode) GetClusterTime() (int64, bool)                  { return n.getTime(), true }
 func (n *testNode) GetNodeID() directory.NodeID                    { return n.id }
 func (n *testNode) GetRoundTrip(id directory.NodeID) time.Duration { return time.Duration(id) }
-func (n *testNode) GetLoop() executor.Executor                     { return n.loop }
+func (n *testNode) GetLoop() executor.Loop                         { return n.loop }
 func (n *testNode) GetLeader() directory.NodeID                    { return n.leader }
 func (n *testNode) IsLeader() bool                                 { return n.leader == n.id }
 func (n *testNode) IsAdmitted() bool                               { return n.isAdmitted }

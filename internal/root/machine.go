@@ -30,7 +30,7 @@ const (
 
 // raftGroup is the part of multiraft.Group that a machine uses.
 type raftGroup interface {
-	GetLoop() executor.Executor
+	GetLoop() executor.Loop
 	GetLeader() directory.NodeID
 	IsLeader() bool
 	GetMembership() directory.Membership

@@ -68,7 +68,7 @@ func (f *fixture) GetClusterTime() (int64, bool)   { return f.now.Microseconds()
 func (f *fixture) Post(task func())                { f.tasks = append(f.tasks, task) }
 func (f *fixture) PostAfter(time.Duration, func()) { f.t.Fatal("a replica started a timer") }
 func (f *fixture) GetID() directory.GroupID        { return testCellID }
-func (f *fixture) GetLoop() executor.Executor      { return f }
+func (f *fixture) GetLoop() executor.Loop          { return f }
 func (f *fixture) GetLeader() directory.NodeID     { return 1 }
 func (f *fixture) IsLeader() bool                  { return f.isLeader }
 func (f *fixture) IsMirror() bool                  { return false }

@@ -16,6 +16,7 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/record"
 	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/platform/cpucache"
 	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/storage/checkpoint"
 	"github.com/muralto/cutline/internal/storage/history"
@@ -24,7 +25,7 @@ import (
 // raftGroup is the part of multiraft.Group that a replica uses.
 type raftGroup interface {
 	GetID() directory.GroupID
-	GetLoop() executor.Executor
+	GetLoop() executor.Loop
 	IsLeader() bool
 	GetLeader() directory.NodeID
 	IsAdmitted() bool
@@ -54,15 +55,17 @@ type replica struct {
 	// The loop holds cellMutex to change the content of cell, and other goroutines to read it.
 	cell *cell.Cell
 
+	descriptor atomic.Pointer[descriptor]
+	isClosed   atomic.Bool
+
 	_         cpu.CacheLinePad
 	cellMutex sync.RWMutex
 	// position is the revision of the last applied entry.
 	position    atomic.Int64
-	descriptor  atomic.Pointer[descriptor]
 	memoryBytes atomic.Int64
-	isClosed    atomic.Bool
 	// mirrorLag is the age of the last entry when a mirror applied it.
 	mirrorLag atomic.Int64
+	_         cpu.CacheLinePad
 
 	writes writeQueue
 	txns   txnState
@@ -154,6 +157,7 @@ func (r *replica) Start() {
 
 // Prefetch implements multiraft.Machine.
 func (r *replica) Prefetch(data []byte) {
+	cpucache.PrefetchValueForWrite(&r.cellMutex)
 	r.cell.PrefetchEntry(&r.loop.prefetcher, data)
 }
 
@@ -165,7 +169,7 @@ func (r *replica) Apply(data []byte) error {
 		// The split retains its key.
 		err = r.applySplitEntry(bytes.Clone(data))
 	} else {
-		r.cellMutex.Lock()
+		r.lockCell()
 		err = r.cell.Apply(data, r)
 		r.cellMutex.Unlock()
 	}
@@ -186,6 +190,18 @@ func (r *replica) Apply(data []byte) error {
 		r.resumeChangeReads(0)
 	}
 	return nil
+}
+
+// lockCell acquires cellMutex for writing. A Reader holds it for some microseconds, and waking a
+// blocked loop would take longer than that, while all its cells wait.
+func (r *replica) lockCell() {
+	const maxSpinCount = 2000
+	for range maxSpinCount {
+		if r.cellMutex.TryLock() {
+			return
+		}
+	}
+	r.cellMutex.Lock()
 }
 
 // publishPosition follows the apply of the committed entry in data, and is the only writer of

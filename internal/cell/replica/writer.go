@@ -124,7 +124,7 @@ func (c *writeChannel) submitWrites() {
 // addResult runs on the consensus loop, and copies result for done.
 func (c *writeChannel) addResult(done AttemptHandler, result *cutlinev1.Result) {
 	if len(c.unreturned) == 0 {
-		c.loop.executor.Post(c.returnTask)
+		c.loop.executor.Defer(c.returnTask)
 	}
 	added := writeResult{done: done, revision: result.Revision, counter: result.Counter}
 	if result.Error != nil || result.Row != nil || len(result.Rows) > 0 || len(result.NextKey) > 0 {

@@ -45,6 +45,8 @@ type Group struct {
 	// isSaved is set once a durable base record names a checkpoint.
 	isSaved    atomic.Bool
 	readStatus atomic.Pointer[readStatus]
+	// Each request reads admission, so it shares no cache line with the parts that each entry changes.
+	admission admission
 	applyProgress
 
 	node *raftnode.Node
@@ -73,7 +75,6 @@ type Group struct {
 	heldOutput
 	lagState
 
-	admission    admission
 	changes      membershipChanges
 	election     election
 	formerVoters formerVoters
@@ -194,7 +195,7 @@ func mustSucceed(err error) {
 func (g *Group) GetID() directory.GroupID { return g.id }
 
 // GetLoop returns the event loop of the group. It is safe for concurrent use.
-func (g *Group) GetLoop() executor.Executor { return g.loop.executor }
+func (g *Group) GetLoop() executor.Loop { return g.loop.executor }
 
 // GetLeader returns the node of the leader, or 0. It is safe for concurrent use.
 func (g *Group) GetLeader() directory.NodeID { return directory.NodeID(g.leaderNode.Load()) }

@@ -187,12 +187,7 @@ func (l *loop) flushGroups() {
 		// The sockets and the disk get their work before apply, so that all three overlap.
 		l.sendOutboxes()
 		l.submitBatch()
-		for _, group := range groups {
-			group.prefetchCommitted()
-		}
-		for _, group := range groups {
-			group.applyCommitted()
-		}
+		applyGroups(groups)
 		l.spareDirty = groups
 	}
 	l.isFlushScheduled = false

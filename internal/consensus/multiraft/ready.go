@@ -1,16 +1,11 @@
 package multiraft
 
 import (
-	"fmt"
-
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/muralto/cutline/internal/consensus/raftnode"
 	"github.com/muralto/cutline/internal/model/directory"
 )
-
-// maxPrefetchedEntries keeps a long backlog from evicting what was prefetched for its first entries.
-const maxPrefetchedEntries = 16
 
 // prepareOutput produces the messages and WAL records of the group. It leaves
 // committed entries to applyCommitted, so that they do not delay the output.
@@ -35,22 +30,6 @@ func (g *Group) collectReady() {
 		g.handleOutput(output)
 	}
 	g.loop.spareOutput = output
-}
-
-// canApply reports whether a committed entry waits for the Machine. Without a Machine, entries
-// stay in the log until the restart that installs one.
-func (g *Group) canApply() bool { return g.applied.index < g.hardState.Commit && g.machine != nil }
-
-func (g *Group) prefetchCommitted() {
-	if !g.canApply() {
-		return
-	}
-	entries := g.listEntries(g.applied.index+1, min(g.hardState.Commit, g.applied.index+maxPrefetchedEntries)+1)
-	for index := range entries {
-		if entry := &entries[index]; entry.Type == raftpb.EntryNormal && len(entry.Data) > 0 {
-			g.machine.Prefetch(entry.Data)
-		}
-	}
 }
 
 // drainRaft handles all pending output, outside a flush.
@@ -146,51 +125,5 @@ func (g *Group) deliverResponses(responses []raftpb.Message) {
 			}
 		}
 		g.loop.sendMessage(g.id, kindRaft, response)
-	}
-}
-
-// applyCommitted applies the entries through the commit index, and never one beyond it (I4).
-func (g *Group) applyCommitted() {
-	if !g.canApply() {
-		return
-	}
-	byteCount := 0
-	for g.canApply() {
-		entry := g.listEntries(g.applied.index+1, g.applied.index+2)[0]
-		if err := g.applyEntry(&entry); err != nil {
-			g.recovery.closeMachine()
-			g.host.config.OnFailure(fmt.Errorf("apply entry %d of group %d: %w", entry.Index, g.id, err))
-			return
-		}
-		byteCount += len(entry.Data)
-		previousTerm := g.applied.term
-		g.applied = entryID{term: entry.Term, index: entry.Index}
-		if entry.Term != previousTerm {
-			g.publishReadStatus()
-		}
-	}
-	g.formerVoters.releaseVoters(g.applied.index)
-	g.publishApplied()
-	g.node.RecordApplied(g.applied.index, byteCount)
-	if g.node.HasOutput() {
-		g.markDirty()
-	}
-}
-
-func (g *Group) applyEntry(entry *raftpb.Entry) error {
-	proposal := entry.Data
-	if entry.Type == raftpb.EntryConfChangeV2 {
-		proposal = nil
-	}
-	if observe := g.host.config.ObserveApply; observe != nil {
-		observe(g.id, entry.Index, entry.Term, proposal)
-	}
-	switch {
-	case len(proposal) > 0:
-		return g.machine.Apply(proposal)
-	case entry.Type == raftpb.EntryConfChangeV2:
-		return g.changes.applyEntry(entry.Data)
-	default:
-		return nil
 	}
 }
