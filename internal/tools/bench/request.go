@@ -87,7 +87,10 @@ type listState struct {
 // startRequest draws a request of class and sends it.
 func (w *worker) startRequest(class *classState, arrival, now time.Duration) {
 	g := w.generator
-	r := takeRequest()
+	r := w.nextRequest
+	w.nextRequest = takeRequest()
+	cpucache.PrefetchValueForWrite(w.nextRequest)
+	cpucache.PrefetchSpareCapacity(r.key[:0], cpucache.LineBytes)
 	*r = request{
 		key: r.key, value: r.value, done: r.done,
 		worker: w, class: class, arrival: arrival, start: arrival, sendDelay: now - arrival, writeID: w.nextWriteID,

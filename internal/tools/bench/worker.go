@@ -27,12 +27,14 @@ type worker struct {
 	ratePerWeight float64
 	nextWriteID   uint64
 	index         int
+	// nextRequest is prefetched, because another core has finished its previous use.
+	nextRequest *request
 	// In a closed loop, ownedSlotCount and releasedSlotCount add up to the number of requests
 	// that may start, and slotReleases signals that the latter has left 0. It is nil in an open loop.
 	ownedSlotCount    int64
 	releasedSlotCount atomic.Int64
 	slotReleases      chan struct{}
-	// issueMutex guards random, nextWriteID and the weights of the classes, which hold until
+	// issueMutex guards random, nextWriteID, nextRequest and the weights of the classes, which hold until
 	// weightsEnd, in a closed loop.
 	issueMutex  sync.Mutex
 	weights     []float64
@@ -50,6 +52,7 @@ func newWorker(g *generator, index int, rate float64, inFlight int) *worker {
 	w := &worker{
 		generator:     g,
 		index:         index,
+		nextRequest:   takeRequest(),
 		random:        rand.New(rand.NewPCG(uint64(spec.Seed), stream)),
 		ratePerWeight: rate / spec.GetWeight(),
 		// An unseeded origin keeps write IDs unique across workers and runs.
@@ -196,14 +199,12 @@ func (w *worker) releaseSlot() {
 	}
 }
 
-// drawConnection returns the connection of a random client. The workers of a closed loop
-// divide the connections among them, because they would otherwise contend for each.
+// drawConnection returns the connection of a random client in this worker's equal share of the clients.
+// Workers that drew from all clients would contend for the state of each connection.
 func (w *worker) drawConnection() Connection {
 	g := w.generator
-	if w.slotReleases == nil || len(g.connections) < len(g.workers) {
-		return g.connections[w.random.IntN(g.clientCount)/g.run.options.Workload.ClientsPerConnection]
-	}
-	return g.connections[w.index+len(g.workers)*w.random.IntN(getShare(len(g.connections), len(g.workers), w.index))]
+	clientIndex := (w.index*g.clientCount + w.random.IntN(g.clientCount)) / len(g.workers)
+	return g.connections[clientIndex/g.run.options.Workload.ClientsPerConnection]
 }
 
 // drawIndex returns an index in proportion to its weight; weightSum is above 0.
