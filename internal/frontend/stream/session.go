@@ -14,8 +14,13 @@ import (
 	"github.com/muralto/cutline/internal/platform/executor"
 )
 
-// heartbeatInterval separates the empty responses of a session whose pings cannot be read.
-const heartbeatInterval = 50 * time.Millisecond
+const (
+	// heartbeatInterval separates the empty responses of a session whose pings cannot be read.
+	heartbeatInterval = 50 * time.Millisecond
+	// The low tagSizeBits of an operation's tag hold its size, which is at most MaxBatchBytes. The others hold the
+	// number of its request.
+	tagSizeBits = 23
+)
 
 // carrier moves the messages of one session. Its methods run on the loop of the session, do not block, and
 // do not call the session.
@@ -111,12 +116,21 @@ func (s *session) handleRequest(message []byte) {
 		return
 	}
 	s.window.receivedCount++
+	admitted := s.admitOperations(request.operations, len(message))
+	if len(admitted) < len(request.operations) {
+		s.window.acknowledgeRequests(s.window.receivedCount)
+	}
+	s.checkClientBlocked()
+	s.loop.frontEnd.BeginBatch()
+	for _, operation := range admitted {
+		s.startOperation(operation)
+	}
+}
+
+// checkClientBlocked follows each change of the window that can block the client.
+func (s *session) checkClientBlocked() {
 	if s.window.isClientBlocked() {
 		s.loop.receipts.scheduleReceipt(s)
-	}
-	s.loop.frontEnd.BeginBatch()
-	for _, operation := range s.admitOperations(request.operations, len(message)) {
-		s.startOperation(operation)
 	}
 }
 
@@ -128,21 +142,23 @@ func (s *session) startOperation(operation *cutlinev1.Operation) {
 	s.runningCount++
 	s.runningBytes += requestBytes
 	s.loop.runningCount++
-	caller := gateway.Caller{Receiver: s, Tag: uint64(requestBytes), Connection: s.number}
+	tag := s.window.receivedCount<<tagSizeBits | uint64(requestBytes)
+	caller := gateway.Caller{Receiver: s, Tag: tag, Connection: s.number}
 	s.loop.frontEnd.StartOperation(operation, caller)
 }
 
 // FinishOperation implements gateway.Receiver.
-func (s *session) FinishOperation(requestBytes uint64, result *cutlinev1.Result) {
+func (s *session) FinishOperation(tag uint64, result *cutlinev1.Result) {
 	if s.runningCount == 0 {
 		panic(fmt.Sprintf("session %d has no running operation for the result with ID %d", s.number, result.Id))
 	}
 	s.runningCount--
-	s.runningBytes -= int(requestBytes)
+	s.runningBytes -= int(tag % (1 << tagSizeBits))
 	s.loop.runningCount--
 	if s.runningCount == 0 {
 		s.loop.busySessionCount--
 	}
+	s.window.acknowledgeRequests(tag >> tagSizeBits)
 	s.addResult(result)
 }
 
@@ -218,7 +234,7 @@ func (s *session) takeResponse() *response {
 	}
 	status := s.loop.server.config.Status
 	taken.frame = cutlinev1.AppendResponseStatus(taken.frame, status.GetClusterTime(), s.isDraining)
-	taken.frame = cutlinev1.AppendRequestLimit(taken.frame, s.window.raiseRequestLimit(s.loop.busySessionCount))
+	taken.frame = cutlinev1.AppendRequestLimit(taken.frame, s.window.updateRequestLimit(s.loop.busySessionCount))
 	if s.loop.server.isCatchingUp.Load() || status.IsSlowForClient(uint64(s.number)) {
 		taken.frame = cutlinev1.AppendSlowFlag(taken.frame)
 	}
@@ -228,6 +244,7 @@ func (s *session) takeResponse() *response {
 	}
 	frames.FinishMessage(taken.frame)
 	s.isResponseDue = false
+	s.checkClientBlocked()
 	return taken
 }
 

@@ -13,7 +13,7 @@ const (
 	loopWindowRequests = 16
 	minWindowRequests  = 1
 	maxWindowRequests  = 4
-	// A receipt waits for one to two receiptTickInterval, in which a result usually arrives to carry it.
+	// A receipt waits for one to two receiptTickInterval, in which a result of its request usually arrives to carry it.
 	receiptTickInterval = time.Millisecond
 )
 
@@ -23,8 +23,14 @@ const (
 //
 // A window only forms batches. No result depends on it, and a client may ignore it.
 type window struct {
-	// receivedCount requests have arrived, and the last response has allowed requestLimit.
-	receivedCount, requestLimit uint64
+	// receivedCount requests have arrived, and the next response acknowledges the first acknowledgedCount.
+	//
+	// A request is acknowledged with its own first result, or else by the receiptTimer. If the results of earlier
+	// requests carried its receipt, a client on a fast network would send in every turn of the loop. Each turn would
+	// then read and write all connections, and an operation waits for several turns.
+	receivedCount, acknowledgedCount uint64
+	// requestLimit is that of the last response.
+	requestLimit uint64
 	// sentCount responses have left, and the last request has allowed responseLimit, or any number if that is 0.
 	sentCount, responseLimit uint64
 }
@@ -37,10 +43,19 @@ func (w *window) isClientBlocked() bool {
 
 func (w *window) allowsResponse() bool { return w.responseLimit == 0 || w.sentCount < w.responseLimit }
 
-// raiseRequestLimit acknowledges the received requests, and returns the limit for the next response.
-func (w *window) raiseRequestLimit(busySessionCount int) uint64 {
+// acknowledgeRequests acknowledges the requests through requestNumber, and reports whether any of them was not.
+func (w *window) acknowledgeRequests(requestNumber uint64) bool {
+	if requestNumber <= w.acknowledgedCount {
+		return false
+	}
+	w.acknowledgedCount = requestNumber
+	return true
+}
+
+// updateRequestLimit returns the limit for the next response.
+func (w *window) updateRequestLimit(busySessionCount int) uint64 {
 	share := loopWindowRequests / max(busySessionCount, 1)
-	w.requestLimit = w.receivedCount + uint64(min(max(share, minWindowRequests), maxWindowRequests))
+	w.requestLimit = w.acknowledgedCount + uint64(min(max(share, minWindowRequests), maxWindowRequests))
 	return w.requestLimit
 }
 
@@ -52,14 +67,15 @@ type receiptTimer struct {
 	recent, overdue []pendingReceipt
 }
 
-// pendingReceipt is obsolete once its session has sent a higher limit than requestLimit.
+// pendingReceipt is obsolete once its session has acknowledged the request with requestNumber.
 type pendingReceipt struct {
-	session      *session
-	requestLimit uint64
+	session       *session
+	requestNumber uint64
 }
 
-func (r *receiptTimer) scheduleReceipt(blocked *session) {
-	r.recent = append(r.recent, pendingReceipt{blocked, blocked.window.requestLimit})
+// scheduleReceipt acknowledges the last request of source after a delay.
+func (r *receiptTimer) scheduleReceipt(source *session) {
+	r.recent = append(r.recent, pendingReceipt{source, source.window.receivedCount})
 	if !r.timer.IsSet() {
 		r.timer.Reset(receiptTickInterval)
 	}
@@ -67,7 +83,9 @@ func (r *receiptTimer) scheduleReceipt(blocked *session) {
 
 func (r *receiptTimer) handleTick() {
 	for _, receipt := range r.overdue {
-		if receipt.session.window.requestLimit == receipt.requestLimit {
+		window := &receipt.session.window
+		isNew := window.acknowledgeRequests(receipt.requestNumber)
+		if isNew && window.isClientBlocked() {
 			receipt.session.requestResponse()
 		}
 	}

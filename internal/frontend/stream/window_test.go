@@ -3,6 +3,7 @@ package stream
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -13,7 +14,8 @@ import (
 // Each line of a script is one turn: an event, its two numbers, and the expected response.
 //
 //	request OPERATIONS RESPONSE_LIMIT
-//	finish  OPERATIONS VALUE_BYTES
+//	finish  OPERATIONS VALUE_BYTES, which finishes the newest operations
+//	oldest  OPERATIONS 0, which finishes the oldest ones
 //	tick    RECEIPT_TICKS 0
 //	busy    OTHER_SESSIONS 0
 //	close   0 0, which closes the sending side
@@ -38,6 +40,17 @@ var windowScripts = map[string]string{
 		request 5 2 -> none
 		finish 1 0  -> 1 results, limit 2
 		tick 3 0    -> none`,
+	"the result of an earlier request carries no receipt": `
+		request 1 2 -> none
+		request 1 2 -> none
+		oldest 1 0  -> 1 results, limit 5
+		finish 1 0  -> 1 results, limit 6`,
+	"a window that shrinks does not block its client": `
+		request 1 2 -> none
+		request 1 2 -> none
+		busy 16 0   -> none
+		oldest 1 0  -> 1 results, limit 2
+		tick 2 0    -> 0 results, limit 3`,
 	"results beyond the limit share the next response": `
 		request 9 1 -> none
 		finish 1 0  -> 1 results, limit 5
@@ -98,6 +111,10 @@ func runEvent(t *testing.T, opened *fakeCarrier, event string) string {
 	case "finish":
 		f.result.Row = &cutlinev1.Row{Value: make([]byte, argument)}
 		f.finishOperations(count)
+	case "oldest":
+		slices.Reverse(f.running)
+		f.finishOperations(count)
+		slices.Reverse(f.running)
 	case "tick":
 		for range count {
 			f.runTurn(receiptTickInterval)
