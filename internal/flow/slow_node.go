@@ -71,7 +71,9 @@ type NodeReport struct {
 	RoundTrip time.Duration
 	// SyncLatency is the mean time until a batch of its WAL was durable.
 	SyncLatency time.Duration
-	Penalty     Penalty
+	// LoopDelay is the time that a task waits for the slowest of its event loops.
+	LoopDelay time.Duration
+	Penalty   Penalty
 }
 
 // Comparison holds the report of one node, and the recent ones of the live peers in its region.
@@ -111,14 +113,24 @@ func (c Comparison) exceedsMedians(factor time.Duration) bool {
 	return syncLatency > 0 && c.Own.SyncLatency > max(factor*(roundTrip+syncLatency), minSlowLatency)
 }
 
-// isDemotionLimitReached reports whether a third of the nodes are demoted peers with an ID below
-// idLimit. A region has the capacity to lose one zone of three, and may have no more.
+// isDemotionLimitReached reports whether a third of the nodes are demoted peers with an ID below idLimit.
 func (c Comparison) isDemotionLimitReached(idLimit uint64) bool {
-	demotedCount := 0
+	return c.isThirdOfRegion(func(report NodeReport) bool { return report.Penalty == MaxPenalty && report.ID < idLimit })
+}
+
+// isPenaltyLimitReached reports whether a third of the nodes are peers with any penalty.
+func (c Comparison) isPenaltyLimitReached() bool {
+	return c.isThirdOfRegion(func(report NodeReport) bool { return report.Penalty > 0 })
+}
+
+// isThirdOfRegion reports whether a third of the nodes are peers that match. A region has the capacity to lose one
+// zone of three, and may have no more.
+func (c Comparison) isThirdOfRegion(matches func(NodeReport) bool) bool {
+	matchCount := 0
 	for _, report := range c.Peers {
-		if report.Penalty == MaxPenalty && report.ID < idLimit {
-			demotedCount++
+		if matches(report) {
+			matchCount++
 		}
 	}
-	return demotedCount >= max(1, (len(c.Peers)+1)/3)
+	return matchCount >= max(1, (len(c.Peers)+1)/3)
 }

@@ -17,6 +17,10 @@ func (n *Node) describeSlowness() string {
 	if status.Penalty == 0 {
 		return ""
 	}
+	if status.IsSaturated {
+		const format = "was saturated at an equal share of the load, and keeps %d/%d of its leaderships and clients"
+		return fmt.Sprintf(format, flow.MaxPenalty-status.Penalty, flow.MaxPenalty)
+	}
 	state := "is demoted as slow, and hands over its leaderships and clients"
 	if status.Penalty < flow.MaxPenalty {
 		state = fmt.Sprintf("was slow, and has regained %d/%d of its leaderships and clients",

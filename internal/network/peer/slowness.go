@@ -37,6 +37,8 @@ type SpeedStatus struct {
 	MedianSyncLatency time.Duration
 	// DemotionCount counts the demotions since the start of the process.
 	DemotionCount uint64
+	// IsSaturated is set if Penalty is that of flow.Saturation.
+	IsSaturated bool
 }
 
 type ownSpeed struct {
@@ -46,6 +48,8 @@ type ownSpeed struct {
 
 	// The remaining fields belong to Config.Loop.
 	demotion         flow.Demotion
+	saturation       flow.Saturation
+	loopDelay        loopDelayMeter
 	nextComparisonAt time.Duration
 	// syncCount and syncSeconds are the totals of Config.SyncLatency at the last comparison.
 	syncCount   uint64
@@ -114,6 +118,7 @@ func (s *peerSpeed) recordPong(report flow.NodeReport, roundTrip, now time.Durat
 func appendNodeReport(buffer []byte, report flow.NodeReport) []byte {
 	buffer = codec.AppendInt(buffer, int64(report.RoundTrip))
 	buffer = codec.AppendInt(buffer, int64(report.SyncLatency))
+	buffer = codec.AppendInt(buffer, int64(report.LoopDelay))
 	return codec.AppendUint(buffer, uint64(report.Penalty))
 }
 
@@ -122,6 +127,7 @@ func readNodeReport(reader *codec.Reader, from directory.NodeID) flow.NodeReport
 		ID:          uint64(from),
 		RoundTrip:   time.Duration(reader.ReadInt()),
 		SyncLatency: time.Duration(reader.ReadInt()),
+		LoopDelay:   time.Duration(reader.ReadInt()),
 		Penalty:     flow.Penalty(min(reader.ReadUint(), uint64(flow.MaxPenalty))),
 	}
 }
@@ -162,6 +168,7 @@ func (e *Endpoint) buildComparison(peers []*peerState, now time.Duration) (compa
 		ID:          uint64(e.config.Self),
 		RoundTrip:   flow.CombineRoundTrips(observed),
 		SyncLatency: e.measureSyncLatency(),
+		LoopDelay:   e.measureLoopDelay(now),
 	}
 	return comparison
 }
@@ -185,7 +192,10 @@ func (e *Endpoint) measureSyncLatency() time.Duration {
 func (e *Endpoint) compareWithRegion(comparison flow.Comparison, now time.Duration) {
 	previous := e.GetSpeedStatus()
 	status := SpeedStatus{NodeReport: comparison.Own, DemotionCount: previous.DemotionCount}
-	status.Penalty = e.speed.demotion.UpdatePenalty(comparison, now)
+	demotionPenalty := e.speed.demotion.UpdatePenalty(comparison, now)
+	saturationPenalty := e.speed.saturation.UpdatePenalty(comparison, now)
+	status.Penalty = max(demotionPenalty, saturationPenalty)
+	status.IsSaturated = saturationPenalty > demotionPenalty
 	status.MedianRoundTrip, status.MedianSyncLatency = comparison.GetMedians()
 	switch status.Penalty {
 	case previous.Penalty:
