@@ -130,8 +130,6 @@ func (n *testNode) Subscribe(kind peer.Kind, handler func(directory.NodeID, []by
 	}
 }
 
-func (*testNode) DeferReceipt(time.Duration, func()) bool { return false }
-
 func (n *testNode) Serve(_ peer.Method, handler func(directory.NodeID, []byte, func([]byte, error))) {
 	n.receiveCall = handler
 }

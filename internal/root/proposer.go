@@ -53,32 +53,27 @@ func (m *machine) HandleLeadershipChange() {
 	m.scheduleCut()
 }
 
-// scheduleCut requests a Flush at the next multiple of cutInterval if this replica leads. The
-// messages of other regions wait until then: summaries are not needed earlier, and a new commit
-// index travels with the next entry. It is safe for concurrent use.
+// scheduleCut requests a Flush at the next multiple of cutInterval if this replica leads.
+// It is safe for concurrent use.
 func (m *machine) scheduleCut() {
 	if !m.group.IsLeader() || m.proposer.isCutScheduled.Swap(true) {
 		return
 	}
-	if delay := cutInterval - m.getElapsed()%cutInterval; !m.service.config.Endpoint.DeferReceipt(delay, m.finishInterval) {
-		m.group.GetLoop().PostAfter(delay, m.finishInterval)
-	}
+	m.group.GetLoop().PostAfter(cutInterval-m.getElapsed()%cutInterval, m.finishInterval)
 }
 
 // IsFlushScheduled implements multiraft.PeriodicMachine.
 func (m *machine) IsFlushScheduled() bool { return m.proposer.isCutScheduled.Load() }
 
-// finishInterval runs on any goroutine. Under load it starts the next interval at once, so that
-// no summary wakes the process.
+// finishInterval starts the next interval at once under load, so that no summary wakes the loop.
 func (m *machine) finishInterval() {
-	if m.proposer.isCutScheduled.Store(false); m.proposer.hasNewPositions.Swap(false) {
+	m.proposer.isCutScheduled.Store(false)
+	if m.proposer.hasNewPositions.Swap(false) {
 		m.scheduleCut()
 	}
-	m.group.GetLoop().Post(func() {
-		if !m.isClosed {
-			m.group.RequestFlush()
-		}
-	})
+	if !m.isClosed {
+		m.group.RequestFlush()
+	}
 }
 
 // Flush implements multiraft.Machine. It proposes the positions that rose since the

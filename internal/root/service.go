@@ -43,7 +43,6 @@ type Endpoint interface {
 	route.Peers
 	Subscribe(kind peer.Kind, handler func(from directory.NodeID, payload []byte))
 	Send(to directory.NodeID, kind peer.Kind, payload []byte) bool
-	DeferReceipt(delay time.Duration, done func()) bool
 	Serve(method peer.Method, handler func(from directory.NodeID, request []byte, respond func(response []byte, err error)))
 	Call(to directory.NodeID, method peer.Method, request []byte, timeout time.Duration, done func(response []byte, err error))
 }

@@ -136,6 +136,7 @@ type instance struct {
 	// loops belong to executors. They exist before the node, because the API uses them from the start.
 	executors executor.Goroutines
 	loops     executor.LoopSet
+	mesh      *transport.Mesh
 	// guard is nil without TLS.
 	guard *access.Guard
 	// running is set while the node accepts requests.
@@ -167,12 +168,12 @@ func (i *instance) runInstance(ctx context.Context) error {
 		return err
 	}
 	// The errors of closing connections are of no use to a stopping node.
-	tcp := transport.NewTCP(peerListener, i.options.Logger)
+	tcp := transport.NewTCP(peerListener, i.guard.GetCertificates(), i.options.Logger)
 	defer func() { _ = tcp.Close() }()
-	tcp.EnableTLS(i.guard.GetCertificates())
-	var network transport.Network = tcp
+	i.mesh = transport.NewMesh(tcp, &i.executors, i.options.Logger)
+	var network transport.Network = i.mesh
 	if i.options.LinkFile != "" {
-		emulated, err := linkemulation.Wrap(tcp, i.options.LinkFile, i.options.Name, i.options.Logger)
+		emulated, err := linkemulation.Wrap(i.mesh, i.options.LinkFile, i.options.Name, i.options.Logger)
 		if err != nil {
 			return newInvalid("--link-file: %v", err)
 		}
@@ -212,7 +213,7 @@ func (i *instance) runNode(
 				Gateway: ready.Gateway, Streams: streams, Root: ready.Root, Feeds: ready.Feeds, Leases: ready.Leases,
 				Placement: ready, Access: ready,
 			})
-			i.running.Store(&monitor.Running{Node: ready, FrontEnd: api, GetPeerQueueBytes: tcp.GetQueuedBytes})
+			i.running.Store(&monitor.Running{Node: ready, FrontEnd: api, GetPeerQueueBytes: i.mesh.GetQueuedBytes})
 			i.options.Logger.Info("serving", "endpoint", i.identity.ClientAddress, "cluster_id", ready.GetDirectory().ClusterID)
 		},
 		OnFailure: func(err error) { failures <- err },
@@ -237,6 +238,7 @@ func (i *instance) runNode(
 		transferLeaderships(started.Host)
 		api.Stop(requestGracePeriod)
 	}
+	i.mesh.Stop()
 	stopped := make(chan struct{})
 	go func() {
 		i.executors.Stop()

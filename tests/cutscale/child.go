@@ -39,7 +39,9 @@ func runChild(s settings) error {
 		if err := errors.Join(idErr, listenerErr); err != nil {
 			return err
 		}
-		network, err := delayMessagesToLeader(transport.NewTCP(listener, slog.New(slog.DiscardHandler)), cluster, directory.NodeID(id))
+		logger := slog.New(slog.DiscardHandler)
+		mesh := transport.NewMesh(transport.NewTCP(listener, nil, logger), new(executor.Goroutines), logger)
+		network, err := delayMessagesToLeader(mesh, cluster, directory.NodeID(id))
 		if err != nil {
 			return err
 		}

@@ -24,7 +24,7 @@ type delayingSender struct {
 }
 
 type delayedMessage struct {
-	lane    transport.Lane
+	route   transport.Route
 	content []byte
 	dueAt   time.Time
 }
@@ -43,12 +43,13 @@ func delayMessagesToLeader(network transport.Network, cluster *directory.Directo
 }
 
 // Send implements transport.Network.
-func (s *delayingSender) Send(to directory.NodeID, lane transport.Lane, header, body []byte) bool {
+func (s *delayingSender) Send(to directory.NodeID, route transport.Route, header, body []byte) bool {
 	if to != s.leader {
-		return s.Network.Send(to, lane, header, body)
+		return s.Network.Send(to, route, header, body)
 	}
+	route.Caller = nil // Another goroutine sends the message.
 	select {
-	case s.messages <- delayedMessage{lane: lane, content: slices.Concat(header, body), dueAt: time.Now().Add(s.delay)}:
+	case s.messages <- delayedMessage{route: route, content: slices.Concat(header, body), dueAt: time.Now().Add(s.delay)}:
 		return true
 	default:
 		return false
@@ -60,6 +61,6 @@ func (s *delayingSender) sendDueMessages() {
 	for message := range s.messages {
 		alarm.Set(time.Until(message.dueAt))
 		alarm.Wait()
-		s.Network.Send(s.leader, message.lane, nil, message.content)
+		s.Network.Send(s.leader, message.route, nil, message.content)
 	}
 }

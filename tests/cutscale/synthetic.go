@@ -88,7 +88,7 @@ func startSyntheticNode(s settings, cluster *directory.Directory, id directory.N
 			return reports
 		},
 	})
-	network.Start(cluster.ClusterID, id, n)
+	network.Start(transport.Local{ClusterID: cluster.ClusterID, ID: id}, n)
 	return started
 }
 
@@ -104,11 +104,11 @@ func (n *syntheticNode) Subscribe(_ peer.Kind, handler func(directory.NodeID, []
 
 func (n *syntheticNode) Send(to directory.NodeID, kind peer.Kind, payload []byte) bool {
 	header := [1 + stampBytes]byte{byte(kind)}
-	return n.network.Send(to, transport.LaneControl, header[:], payload)
+	return n.network.Send(to, transport.Route{Lane: transport.LaneLiveness}, header[:], payload)
 }
 
-func (n *syntheticNode) HandleMessage(from directory.NodeID, message []byte) {
+func (n *syntheticNode) HandleMessage(from directory.NodeID, message []byte, _ executor.Loop) {
 	if peer.GetKind(message) == peer.KindNodeReport {
-		n.receiveReport(from, message[1+stampBytes:])
+		n.receiveReport(from, slices.Clone(message[1+stampBytes:]))
 	}
 }

@@ -1,7 +1,7 @@
 // Package linkemulation adds wide-area delays and partitions to the peer traffic
 // of nodes on one machine. Each node follows a shared link file.
 //
-// The receiver applies the delay, so a message is not copied again and still
+// The receiver applies the delay, so a message still
 // arrives if its sender dies in the meantime. Both ends apply a partition. It is
 // silent, like a real one: Send succeeds and no disconnect is reported.
 package linkemulation
@@ -18,6 +18,7 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/network/transport"
 	"github.com/muralto/cutline/internal/platform/clock"
+	"github.com/muralto/cutline/internal/platform/executor"
 )
 
 const (
@@ -31,7 +32,7 @@ const PropagationDelay = 250 * time.Millisecond
 
 // Network is a transport.Network under the conditions of a link file.
 type Network struct {
-	inner    transport.Network
+	transport.Network
 	nodeName string
 	newAlarm func() clock.Alarm
 	// handler is set by Start, before inner delivers anything.
@@ -64,7 +65,7 @@ func Wrap(inner transport.Network, path, nodeName string, logger *slog.Logger) (
 	if err != nil {
 		return nil, err
 	}
-	network := &Network{inner: inner, nodeName: nodeName, newAlarm: clock.NewKernelAlarm, conditions: conditions, queues: make(map[string]*delayQueue)}
+	network := &Network{Network: inner, nodeName: nodeName, newAlarm: clock.NewKernelAlarm, conditions: conditions, queues: make(map[string]*delayQueue)}
 	network.ctx, network.cancel = context.WithCancel(context.Background())
 	network.rebuildLinks()
 	network.goroutines.Go(func() { network.pollFile(path, logger) })
@@ -72,9 +73,9 @@ func Wrap(inner transport.Network, path, nodeName string, logger *slog.Logger) (
 }
 
 // Start implements transport.Network.
-func (n *Network) Start(clusterID string, self directory.NodeID, handler transport.Handler) {
+func (n *Network) Start(local transport.Local, handler transport.Handler) {
 	n.handler = handler
-	n.inner.Start(clusterID, self, innerHandler{n})
+	n.Network.Start(local, innerHandler{n})
 }
 
 // SetNodes implements transport.Network.
@@ -83,29 +84,12 @@ func (n *Network) SetNodes(nodes []directory.Node) {
 	defer n.mutex.Unlock()
 	n.nodes = slices.Clone(nodes)
 	n.rebuildLinks()
-	n.inner.SetNodes(nodes)
+	n.Network.SetNodes(nodes)
 }
 
 // Send implements transport.Network.
-func (n *Network) Send(to directory.NodeID, lane transport.Lane, header, body []byte) bool {
-	return n.getLink(to).isPartitioned || n.inner.Send(to, lane, header, body)
-}
-
-// DeferReceipt implements transport.Deferrer. It fails once a link is delayed, since the delay
-// of a message would then start only at its round.
-func (n *Network) DeferReceipt(delay time.Duration, done func()) bool {
-	n.mutex.Lock()
-	hasDelay := len(n.queues) > 0
-	n.mutex.Unlock()
-	deferrer, isDeferrer := n.inner.(transport.Deferrer)
-	return isDeferrer && !hasDelay && deferrer.DeferReceipt(delay, done)
-}
-
-// SetMinRoundInterval implements transport.FramePacer.
-func (n *Network) SetMinRoundInterval(interval time.Duration) {
-	if pacer, isPacer := n.inner.(transport.FramePacer); isPacer {
-		pacer.SetMinRoundInterval(interval)
-	}
+func (n *Network) Send(to directory.NodeID, route transport.Route, header, body []byte) bool {
+	return n.getLink(to).isPartitioned || n.Network.Send(to, route, header, body)
 }
 
 // Close stops following the file and drops delayed messages. It does not close
@@ -185,6 +169,8 @@ func (n *Network) receiveEvent(received event) {
 	default:
 		dueAt := time.Now().Add(source.delay)
 		received.dueAt = dueAt.Add((time.Second - time.Duration(dueAt.Nanosecond())) % deliveryInterval)
+		received.message = slices.Clone(received.message)
+		received.caller = nil
 		source.queue.pushEvent(received)
 	}
 }
@@ -195,15 +181,15 @@ func (n *Network) deliverEvent(delivered event) {
 	case delivered.isDisconnect:
 		n.handler.HandleDisconnect(delivered.from)
 	default:
-		n.handler.HandleMessage(delivered.from, delivered.message)
+		n.handler.HandleMessage(delivered.from, delivered.message, delivered.caller)
 	}
 }
 
 // innerHandler receives the events of the inner network.
 type innerHandler struct{ network *Network }
 
-func (h innerHandler) HandleMessage(from directory.NodeID, message []byte) {
-	h.network.receiveEvent(event{from: from, message: message})
+func (h innerHandler) HandleMessage(from directory.NodeID, message []byte, caller executor.Loop) {
+	h.network.receiveEvent(event{from: from, message: message, caller: caller})
 }
 
 func (h innerHandler) HandleDisconnect(peer directory.NodeID) {

@@ -14,10 +14,12 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/network/transport"
 	"github.com/muralto/cutline/internal/platform/clock"
+	"github.com/muralto/cutline/internal/platform/executor"
 )
 
 // fixture is the inner network and the handler of node 1.
 type fixture struct {
+	transport.Network
 	t          *testing.T
 	path       string
 	conditions Conditions
@@ -30,22 +32,22 @@ type fixture struct {
 	events []string
 }
 
-func (f *fixture) Start(_ string, _ directory.NodeID, handler transport.Handler) { f.inner = handler }
-func (f *fixture) SetNodes([]directory.Node)                                     {}
+func (f *fixture) Start(_ transport.Local, handler transport.Handler) { f.inner = handler }
+func (f *fixture) SetNodes([]directory.Node)                          {}
 
-func (f *fixture) Send(to directory.NodeID, _ transport.Lane, _, _ []byte) bool {
+func (f *fixture) Send(to directory.NodeID, _ transport.Route, _, _ []byte) bool {
 	f.sentTo = append(f.sentTo, to)
 	return false
 }
 
-func (f *fixture) HandleMessage(from directory.NodeID, message []byte) {
+func (f *fixture) HandleMessage(from directory.NodeID, message []byte, _ executor.Loop) {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	f.events = append(f.events, fmt.Sprintf("%d:%.10s@%v", from, message, time.Since(f.startedAt)))
 }
 
 func (f *fixture) HandleDisconnect(peer directory.NodeID) {
-	f.HandleMessage(peer, []byte("disconnect"))
+	f.HandleMessage(peer, []byte("disconnect"), nil)
 }
 
 func newFixture(t *testing.T) *fixture {
@@ -62,7 +64,7 @@ func newFixture(t *testing.T) *fixture {
 	f.network.SetNodes([]directory.Node{
 		{ID: 1, Name: "a1", Region: "a"}, {ID: 2, Name: "a2", Region: "a"}, {ID: 3, Name: "b1", Region: "b"}, {ID: 4, Name: "c1", Region: "c"},
 	})
-	f.network.Start("cluster", 1, f)
+	f.network.Start(transport.Local{ClusterID: "cluster", ID: 1}, f)
 	return f
 }
 
@@ -87,13 +89,13 @@ func (f *fixture) checkEvents(expected ...string) {
 func TestEventsAreDelayedInOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
-		f.inner.HandleMessage(4, []byte("far"))
-		f.inner.HandleMessage(3, []byte("first"))
-		f.inner.HandleMessage(3, []byte("second"))
+		f.inner.HandleMessage(4, []byte("far"), nil)
+		f.inner.HandleMessage(3, []byte("first"), nil)
+		f.inner.HandleMessage(3, []byte("second"), nil)
 		time.Sleep(time.Millisecond)
 		f.inner.HandleDisconnect(3)
-		f.inner.HandleMessage(2, []byte("local"))
-		f.inner.HandleMessage(9, []byte("unlisted"))
+		f.inner.HandleMessage(2, []byte("local"), nil)
+		f.inner.HandleMessage(9, []byte("unlisted"), nil)
 		f.checkEvents("2:local@1ms", "9:unlisted@1ms", "3:first@35ms", "3:second@35ms", "3:disconnect@36ms", "4:far@1s")
 	})
 }
@@ -101,13 +103,13 @@ func TestEventsAreDelayedInOrder(t *testing.T) {
 func TestPartitionIsSilentAndHeals(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := newFixture(t)
-		f.inner.HandleMessage(4, []byte("in flight"))
+		f.inner.HandleMessage(4, []byte("in flight"), nil)
 		f.writeIsolated("a1", "b")
 		time.Sleep(PropagationDelay)
 		for _, peer := range []directory.NodeID{2, 3, 4} {
-			f.inner.HandleMessage(peer, []byte("message"))
+			f.inner.HandleMessage(peer, []byte("message"), nil)
 			f.inner.HandleDisconnect(peer)
-			if isAccepted := f.network.Send(peer, transport.LaneControl, nil, nil); isAccepted != (peer != 3) {
+			if isAccepted := f.network.Send(peer, transport.Route{}, nil, nil); isAccepted != (peer != 3) {
 				t.Errorf("Send to node %d returned %v", peer, isAccepted)
 			}
 		}
@@ -120,10 +122,10 @@ func TestPartitionIsSilentAndHeals(t *testing.T) {
 			t.Fatal(err)
 		}
 		time.Sleep(PropagationDelay)
-		f.inner.HandleMessage(2, []byte("dropped"))
+		f.inner.HandleMessage(2, []byte("dropped"), nil)
 		f.writeIsolated()
 		time.Sleep(PropagationDelay)
-		f.inner.HandleMessage(2, []byte("healed"))
+		f.inner.HandleMessage(2, []byte("healed"), nil)
 		f.checkEvents("2:healed@500ms")
 	})
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/network/transport"
 	"github.com/muralto/cutline/internal/platform/clock"
+	"github.com/muralto/cutline/internal/platform/executor"
 )
 
 const (
@@ -18,8 +19,10 @@ const (
 
 // event is a message or a disconnect on its way to the handler.
 type event struct {
-	from         directory.NodeID
-	message      []byte
+	from    directory.NodeID
+	message []byte
+	// caller is the loop that delivers the event, or nil after a delay.
+	caller       executor.Loop
 	isDisconnect bool
 	dueAt        time.Time
 }

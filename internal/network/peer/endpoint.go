@@ -136,7 +136,8 @@ func NewEndpoint(config Config, initial *directory.Directory) *Endpoint {
 func (e *Endpoint) Start() {
 	e.lastTickAt = e.config.Clock.GetElapsed()
 	e.startVerification(e.lastTickAt)
-	e.config.Network.Start(e.directory.Load().ClusterID, e.config.Self, e)
+	local := transport.Local{ClusterID: e.directory.Load().ClusterID, ID: e.config.Self, Loops: e.config.Loops}
+	e.config.Network.Start(local, e)
 	e.config.Loop.Post(e.handleTick)
 	executor.RepeatAligned(e.config.Loop, e.config.Clock, tickInterval, 0, e.handleTick)
 }
@@ -177,19 +178,23 @@ func (e *Endpoint) sendOnLane(to directory.NodeID, lane transport.Lane, kind Kin
 		e.config.Loop.Post(func() { e.deliverMessage(to, kind, copied) })
 		return true
 	}
-	header := make([]byte, 1, headerBytes)
-	header[0] = byte(kind)
+	header := e.appendHeader(make([]byte, 0, headerBytes), to, byte(kind))
+	return e.config.Network.Send(to, transport.Route{Lane: lane}, header, payload)
+}
+
+// appendHeader appends the kind of a message to node to, with its flags, and the current Stamp.
+func (e *Endpoint) appendHeader(buffer []byte, to directory.NodeID, kindAndFlags byte) []byte {
 	if e.isStalled.Load() || e.getPeer(to).isDown.Load() {
-		header[0] |= impairedFlag
+		kindAndFlags |= impairedFlag
 	}
-	return e.config.Network.Send(to, lane, e.getStamp().appendTo(header), payload)
+	return e.getStamp().appendTo(append(buffer, kindAndFlags))
 }
 
 // GetKind returns the kind in the header of a message, without the flags that share its byte.
-func GetKind(header []byte) Kind { return Kind(header[0] &^ impairedFlag) }
+func GetKind(header []byte) Kind { return Kind(header[0] &^ (impairedFlag | portFlag)) }
 
 // HandleMessage implements transport.Handler.
-func (e *Endpoint) HandleMessage(from directory.NodeID, message []byte) {
+func (e *Endpoint) HandleMessage(from directory.NodeID, message []byte, caller executor.Loop) {
 	if len(message) < headerBytes || GetKind(message) >= kindCount {
 		return
 	}
@@ -205,13 +210,17 @@ func (e *Endpoint) HandleMessage(from directory.NodeID, message []byte) {
 		e.handleStampReply(sender, payload)
 	case kind == kindDirectory:
 		// This node may need it to challenge the sender. A rolled-back sender's is only older.
-		e.handleDirectory(payload)
+		e.handleDirectory(slices.Clone(payload))
 	case e.witnessStamp(sender, stamp):
 		if (kind == kindResponse || kind == KindForwardReply) && !sender.hasReplied.Load() {
 			sender.hasReplied.Store(true)
 		}
 		sender.recordMessage(message[0]&impairedFlag != 0)
-		e.deliverMessage(from, kind, payload)
+		if message[0]&portFlag != 0 {
+			e.deliverToPort(from, kind, payload, caller)
+		} else {
+			e.deliverMessage(from, kind, slices.Clone(payload))
+		}
 	}
 }
 
@@ -255,8 +264,7 @@ func (e *Endpoint) handleTick() {
 	e.updateClockSpread(peers)
 	e.updateFullPeers(peers)
 	e.pushDirectory(peers, now)
-	e.updateCompression(now)
-	e.updateFrameInterval()
+	e.config.Network.SetCompression(e.linkLoad.IsCongested(now))
 	e.tickVerification(now)
 	e.failCalls(func(call *pendingCall) bool { return now >= call.deadline })
 	e.lastTickAt = now

@@ -134,8 +134,8 @@ func FuzzHandleMessage(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, kind byte, payload []byte) {
 		scheduler, _, first, second := startPair()
-		first.HandleMessage(2, payload)
-		first.HandleMessage(2, append(second.getStamp().appendTo([]byte{kind}), payload...))
+		first.HandleMessage(2, payload, nil)
+		first.HandleMessage(2, append(second.getStamp().appendTo([]byte{kind}), payload...), nil)
 		if scheduler.RunFor(time.Second); !first.IsLive(2) {
 			t.Fatalf("message %x of kind %d made its sender count as down", payload, kind)
 		}

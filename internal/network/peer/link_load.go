@@ -5,7 +5,6 @@ import (
 
 	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/model/directory"
-	"github.com/muralto/cutline/internal/network/transport"
 )
 
 // GetLinkLoad returns the judgement of this node's network.
@@ -16,18 +15,6 @@ func (e *Endpoint) recordRegionalRoundTrip(roundTrip, now time.Duration) {
 	e.linkLoad.RecordRoundTrip(roundTrip, now)
 	if e.config.Background != nil {
 		e.config.Background.RecordRoundTrip(roundTrip)
-	}
-}
-
-func (e *Endpoint) updateCompression(now time.Duration) {
-	if compressor, canCompress := e.config.Network.(transport.Compressor); canCompress {
-		compressor.SetCompression(e.linkLoad.IsCongested(now))
-	}
-}
-
-func (e *Endpoint) updateFrameInterval() {
-	if pacer, isPacer := e.config.Network.(transport.FramePacer); isPacer {
-		pacer.SetMinRoundInterval(e.linkLoad.GetFrameInterval())
 	}
 }
 

@@ -14,24 +14,6 @@ const (
 	minSavingDivisor = 16
 )
 
-// Compressor is a Network that can trade processor time for bandwidth.
-type Compressor interface {
-	// SetCompression selects whether frames within the region are compressed. Those to other regions always are.
-	SetCompression(isEnabled bool)
-}
-
-// SetCompression implements Compressor.
-func (t *TCP) SetCompression(isEnabled bool) { t.isCompressing.Store(isEnabled) }
-
-// encodeFrame finishes frame, which it may replace by its compressed form, and returns the bytes to write.
-func (s *sender) encodeFrame(frame *[]byte) []byte {
-	shouldCompress := s.network.isCompressing.Load() || !s.peer.isRegional.Load()
-	if shouldCompress && compressFrame(frame) {
-		return finishFrameWithFlags(*frame, compressedFlag)
-	}
-	return finishFrame(*frame)
-}
-
 // compressFrame reports whether it has replaced the payload of frame.
 func compressFrame(frame *[]byte) bool {
 	payload := (*frame)[frameHeaderBytes:]
@@ -49,11 +31,11 @@ func compressFrame(frame *[]byte) bool {
 	return true
 }
 
-// decompressPayload returns the content of compressed in new memory, unless it has more than limitBytes.
-func decompressPayload(compressed []byte, limitBytes uint32) ([]byte, error) {
-	payload, err := compression.AppendDecompressed(nil, compressed, int(limitBytes))
+// decompressPayload replaces buffer by the content of compressed, unless that has more than limitBytes.
+func decompressPayload(buffer *[]byte, compressed []byte, limitBytes int) (err error) {
+	*buffer, err = compression.AppendDecompressed((*buffer)[:0], compressed, limitBytes)
 	if err != nil {
-		return nil, fmt.Errorf("%w: frame: %w", codec.ErrCorrupt, err)
+		return fmt.Errorf("%w: frame: %w", codec.ErrCorrupt, err)
 	}
-	return payload, nil
+	return nil
 }

@@ -11,6 +11,7 @@ import (
 )
 
 func TestFrameIsCompressedOnlyWhereThatSavesBytes(t *testing.T) {
+	const sizePrefixBytes = 2
 	text := bytes.Repeat([]byte("policy/r00/"), 1000)
 	noise := make([]byte, len(text))
 	_, _ = rand.NewChaCha8([32]byte{}).Read(noise)
@@ -22,19 +23,22 @@ func TestFrameIsCompressedOnlyWhereThatSavesBytes(t *testing.T) {
 		"idle region":      {text, true, false, false},
 		"other region":     {text, false, false, true},
 		"random bytes":     {noise, true, true, false},
-		"small frame":      {text[:minCompressedBytes-1], true, true, false},
+		"small frame":      {text[:minCompressedBytes-1-sizePrefixBytes], true, true, false},
 	} {
-		encoder := sender{network: new(TCP), peer: new(peer)}
-		encoder.network.SetCompression(test.isEnabled)
-		encoder.peer.isRegional.Store(test.isRegional)
-		encoded := encoder.encodeFrame(new(append(startFrame(nil), test.payload...)))
-		reader := frameReader{source: bytes.NewReader(encoded), limitBytes: uint32(len(test.payload))}
-		decoded, err := reader.readPayload()
-		if err != nil || !bytes.Equal(decoded, test.payload) || (len(encoded) < len(decoded)) != test.expectedSaving {
-			t.Errorf("%s: %d bytes became %d, and then %d with error %v", name, len(test.payload), len(encoded), len(decoded), err)
+		f := newLinkFixture(test.isRegional)
+		f.mesh.SetCompression(test.isEnabled)
+		f.sendMessage(test.payload)
+		encoded := f.frames[0]
+		f.connection.HandleInput(encoded)
+		isEqual := len(f.messages) == 1 && bytes.Equal(f.messages[0], test.payload)
+		if !isEqual || (len(encoded) < len(test.payload)) != test.expectedSaving {
+			t.Errorf("%s: %d bytes became %d; equal after decoding: %t", name, len(test.payload), len(encoded), isEqual)
 		}
-		reader = frameReader{source: bytes.NewReader(encoded), limitBytes: uint32(len(test.payload) - 1)}
-		if _, err := reader.readPayload(); !errors.Is(err, codec.ErrCorrupt) {
+		header, payload, err := parseFrame(encoded, len(test.payload))
+		if header.isCompressed {
+			err = decompressPayload(new([]byte), payload, len(test.payload))
+		}
+		if !errors.Is(err, codec.ErrCorrupt) {
 			t.Errorf("%s: a payload above the limit gave error %v", name, err)
 		}
 	}
@@ -44,7 +48,7 @@ func TestCompressedMessagesAreDelivered(t *testing.T) {
 	first, second := startPair(t)
 	for _, isEnabled := range []bool{true, false, true} {
 		first.SetCompression(isEnabled)
-		checkDelivery(t, first, second, LaneControl, strings.Repeat("compressible", 1<<17))
+		checkDelivery(t, first, second, LaneLiveness, strings.Repeat("compressible", 1<<17))
 	}
 }
 
@@ -55,7 +59,8 @@ func FuzzDecompressPayload(f *testing.F) {
 	f.Add(frame[frameHeaderBytes:])
 	f.Add([]byte{0xff, 0xff, 0xff, 0xff, 0x07})
 	f.Fuzz(func(t *testing.T, compressed []byte) {
-		payload, err := decompressPayload(compressed, limitBytes)
+		var payload []byte
+		err := decompressPayload(&payload, compressed, limitBytes)
 		if len(payload) > limitBytes || err != nil && !errors.Is(err, codec.ErrCorrupt) {
 			t.Fatalf("the payload has %d bytes, and the error is %v", len(payload), err)
 		}

@@ -2,9 +2,8 @@ package transport
 
 import (
 	"encoding/binary"
+	"errors"
 	"fmt"
-	"io"
-	"slices"
 
 	"github.com/zeebo/xxh3"
 
@@ -13,7 +12,8 @@ import (
 
 // A frame is a header and a payload. The header holds, in little-endian order:
 //
-//	bytes 0-3   the size of the payload, plus compressedFlag if it is an S2 block
+//	bytes 0-3   the size of the payload in bits 0-26, the frame count of the receipt in
+//	            bits 27-29, answerRequestedFlag, and compressedFlag for an S2 block
 //	bytes 4-7   the bitwise complement of bytes 0-3
 //	bytes 8-15  the xxh3 hash of the payload
 //
@@ -21,10 +21,21 @@ import (
 // the payload. After the handshake, a payload is a sequence of messages, each
 // preceded by its size as a varint.
 const (
-	frameHeaderBytes = 16
-	compressedFlag   = 1 << 31
-	maxPayloadBytes  = MaxMessageBytes + binary.MaxVarintLen32
+	frameHeaderBytes     = 16
+	receiptShift         = 27
+	maxReceiptFrameCount = 7
+	answerRequestedFlag  = 1 << 30
+	compressedFlag       = 1 << 31
+	maxPayloadBytes      = MaxMessageBytes + binary.MaxVarintLen32
 )
+
+var errIncompleteFrame = errors.New("the frame is incomplete")
+
+// frameHeader holds the fields of a header that do not follow from the payload.
+type frameHeader struct {
+	receipt
+	isCompressed bool
+}
 
 // startFrame empties buffer and reserves the header; the payload is appended.
 func startFrame(buffer []byte) []byte {
@@ -38,60 +49,57 @@ func appendMessage(frame, header, body []byte) []byte {
 }
 
 // finishFrame fills in the header that startFrame reserved, and returns frame.
-func finishFrame(frame []byte) []byte { return finishFrameWithFlags(frame, 0) }
-
-func finishFrameWithFlags(frame []byte, flags uint32) []byte {
+func (h frameHeader) finishFrame(frame []byte) []byte {
 	payload := frame[frameHeaderBytes:]
-	sizeField := uint32(len(payload)) | flags
+	sizeField := uint32(len(payload))
+	if h.isCompressed {
+		sizeField |= compressedFlag
+	}
+	sizeField |= uint32(h.frameCount) << receiptShift
+	if h.isAnswerRequested {
+		sizeField |= answerRequestedFlag
+	}
 	binary.LittleEndian.PutUint32(frame, sizeField)
 	binary.LittleEndian.PutUint32(frame[4:], ^sizeField)
 	binary.LittleEndian.PutUint64(frame[8:], xxh3.Hash(payload))
 	return frame
 }
 
-// frameReader reads frames whose payload has at most limitBytes.
-type frameReader struct {
-	source     io.Reader
-	limitBytes uint32
-	header     [frameHeaderBytes]byte
+// parseFrameSize returns the size of the frame that starts data, with its header.
+func parseFrameSize(data []byte, limitBytes int) (int, error) {
+	if len(data) < frameHeaderBytes {
+		return 0, errIncompleteFrame
+	}
+	sizeField := binary.LittleEndian.Uint32(data)
+	if sizeField != ^binary.LittleEndian.Uint32(data[4:]) {
+		return 0, fmt.Errorf("%w: invalid frame header %x", codec.ErrCorrupt, data[:frameHeaderBytes])
+	}
+	payloadBytes := int(sizeField & (1<<receiptShift - 1))
+	if payloadBytes > limitBytes {
+		return 0, fmt.Errorf("%w: frame has %d bytes; the limit is %d", codec.ErrCorrupt, payloadBytes, limitBytes)
+	}
+	return frameHeaderBytes + payloadBytes, nil
 }
 
-// readPayload returns the verified payload of the next frame in new memory. The
-// error for a malformed frame wraps codec.ErrCorrupt.
-func (r *frameReader) readPayload() ([]byte, error) {
-	if _, err := io.ReadFull(r.source, r.header[:]); err != nil {
-		return nil, err
-	}
-	sizeField := binary.LittleEndian.Uint32(r.header[:])
-	size := sizeField &^ compressedFlag
-	if sizeField != ^binary.LittleEndian.Uint32(r.header[4:]) {
-		return nil, fmt.Errorf("%w: invalid frame header %x", codec.ErrCorrupt, r.header)
-	}
-	if size > r.limitBytes {
-		return nil, fmt.Errorf("%w: frame has %d bytes; the limit is %d", codec.ErrCorrupt, size, r.limitBytes)
-	}
-	if sizeField&compressedFlag == 0 {
-		return r.readVerified(make([]byte, size))
-	}
-	buffer := newFrame()
-	defer framePool.Put(buffer)
-	*buffer = slices.Grow(*buffer, int(size))
-	compressed, err := r.readVerified((*buffer)[:size])
+// parseFrame verifies the frame that starts data, whose payload may have limitBytes. The payload aliases
+// data. The error is errIncompleteFrame, or wraps codec.ErrCorrupt.
+func parseFrame(data []byte, limitBytes int) (header frameHeader, payload []byte, err error) {
+	frameBytes, err := parseFrameSize(data, limitBytes)
 	if err != nil {
-		return nil, err
+		return header, nil, err
 	}
-	return decompressPayload(compressed, r.limitBytes)
-}
-
-// readVerified fills payload, and returns it if it has the checksum in the header.
-func (r *frameReader) readVerified(payload []byte) ([]byte, error) {
-	if _, err := io.ReadFull(r.source, payload); err != nil {
-		return nil, err
+	if len(data) < frameBytes {
+		return header, nil, errIncompleteFrame
 	}
-	if xxh3.Hash(payload) != binary.LittleEndian.Uint64(r.header[8:]) {
-		return nil, fmt.Errorf("%w: checksum mismatch in a frame of %d bytes", codec.ErrCorrupt, len(payload))
+	payload = data[frameHeaderBytes:frameBytes]
+	if xxh3.Hash(payload) != binary.LittleEndian.Uint64(data[8:]) {
+		return header, nil, fmt.Errorf("%w: checksum mismatch in a frame of %d bytes", codec.ErrCorrupt, len(payload))
 	}
-	return payload, nil
+	sizeField := binary.LittleEndian.Uint32(data)
+	header.isCompressed = sizeField&compressedFlag != 0
+	header.frameCount = int(sizeField >> receiptShift & maxReceiptFrameCount)
+	header.isAnswerRequested = sizeField&answerRequestedFlag != 0
+	return header, payload, nil
 }
 
 // splitMessages calls deliver with each message of payload. The messages alias

@@ -3,7 +3,6 @@ package transport
 import (
 	"bytes"
 	"errors"
-	"io"
 	"slices"
 	"strings"
 	"testing"
@@ -16,11 +15,11 @@ func buildFrame(messages ...string) []byte {
 	for _, message := range messages {
 		frame = appendMessage(frame, []byte(message[:len(message)/2]), []byte(message[len(message)/2:]))
 	}
-	return finishFrame(frame)
+	return frameHeader{}.finishFrame(frame)
 }
 
 func decodeFrame(frame []byte) (messages []string, err error) {
-	payload, err := (&frameReader{source: bytes.NewReader(frame), limitBytes: 1 << 16}).readPayload()
+	_, payload, err := parseFrame(frame, 1<<16)
 	if err != nil {
 		return nil, err
 	}
@@ -48,7 +47,7 @@ func TestFrameRejectsEveryBitFlipAndTruncation(t *testing.T) {
 		}
 	}
 	for size := range frame {
-		if _, err := decodeFrame(frame[:size]); !errors.Is(err, io.EOF) && !errors.Is(err, io.ErrUnexpectedEOF) {
+		if _, err := decodeFrame(frame[:size]); !errors.Is(err, errIncompleteFrame) {
 			t.Fatalf("size %d: error is %v", size, err)
 		}
 	}
@@ -65,7 +64,7 @@ func FuzzDecodeFrame(f *testing.F) {
 	f.Add(buildFrame("first", "second"))
 	f.Add(buildFrame("first", "second")[frameHeaderBytes:])
 	f.Fuzz(func(t *testing.T, data []byte) {
-		for _, frame := range [][]byte{data, finishFrame(append(startFrame(nil), data...))} {
+		for _, frame := range [][]byte{data, frameHeader{}.finishFrame(append(startFrame(nil), data...))} {
 			messages, err := decodeFrame(frame)
 			if err != nil {
 				continue
@@ -78,13 +77,13 @@ func FuzzDecodeFrame(f *testing.F) {
 }
 
 func FuzzDecodeHello(f *testing.F) {
-	f.Add(hello{"cluster", 1, 2, LaneBulk}.encodeHello()[len(protocolMagic)+frameHeaderBytes:])
+	f.Add(Hello{"cluster", 1, 2, channelBulk}.encodeHello()[len(protocolMagic)+frameHeaderBytes:])
 	f.Fuzz(func(t *testing.T, payload []byte) {
 		decoded, err := decodeHello(payload)
 		if err != nil || len(payload) > maxHandshakeBytes {
 			return
 		}
-		if again, err := readHello(bytes.NewReader(decoded.encodeHello())); err != nil || again != decoded || decoded.lane >= LaneCount {
+		if again, err := readHello(bytes.NewReader(decoded.encodeHello())); err != nil || again != decoded || decoded.Channel >= channelCount {
 			t.Fatalf("decoded %+v, then %+v, %v", decoded, again, err)
 		}
 	})

@@ -23,67 +23,83 @@ const (
 	handshakeTimeout  = 2 * time.Second
 )
 
-// hello identifies both ends of a connection, as its dialer expects them.
-type hello struct {
-	clusterID           string
-	source, destination directory.NodeID
-	lane                Lane
+// Hello identifies both ends of a connection, as its dialer expects them.
+type Hello struct {
+	ClusterID           string
+	Source, Destination directory.NodeID
+	Channel             Channel
 }
 
-func (h hello) encodeHello() []byte {
-	frame := codec.AppendBytes(codec.AppendUint(startFrame(nil), protocolVersion), []byte(h.clusterID))
-	for _, field := range []uint64{uint64(h.source), uint64(h.destination), uint64(h.lane)} {
+func (h Hello) encodeHello() []byte {
+	frame := codec.AppendBytes(codec.AppendUint(startFrame(nil), protocolVersion), []byte(h.ClusterID))
+	for _, field := range []uint64{uint64(h.Source), uint64(h.Destination), uint64(h.Channel)} {
 		frame = codec.AppendUint(frame, field)
 	}
-	return append([]byte(protocolMagic), finishFrame(frame)...)
+	return append([]byte(protocolMagic), frameHeader{}.finishFrame(frame)...)
 }
 
-func readHello(source io.Reader) (hello, error) {
+func readHello(source io.Reader) (Hello, error) {
 	var magic [len(protocolMagic)]byte
 	if _, err := io.ReadFull(source, magic[:]); err != nil {
-		return hello{}, err
+		return Hello{}, err
 	}
 	if string(magic[:]) != protocolMagic {
-		return hello{}, fmt.Errorf("connection starts with %q, expected %q; this is the peer port, not the client port, and either all nodes use TLS or none", magic[:], protocolMagic)
+		return Hello{}, fmt.Errorf("connection starts with %q, expected %q; this is the peer port, not the client port, and either all nodes use TLS or none", magic[:], protocolMagic)
 	}
 	payload, err := readHandshakeFrame(source)
 	if err != nil {
-		return hello{}, err
+		return Hello{}, err
 	}
 	return decodeHello(payload)
 }
 
+// readHandshakeFrame reads no byte beyond the frame, because a loop reads the rest of the connection.
 func readHandshakeFrame(source io.Reader) ([]byte, error) {
-	return (&frameReader{source: source, limitBytes: maxHandshakeBytes}).readPayload()
+	frame := make([]byte, frameHeaderBytes+maxHandshakeBytes)
+	if _, err := io.ReadFull(source, frame[:frameHeaderBytes]); err != nil {
+		return nil, err
+	}
+	frameBytes, err := parseFrameSize(frame, maxHandshakeBytes)
+	if err != nil {
+		return nil, err
+	}
+	if _, err := io.ReadFull(source, frame[frameHeaderBytes:frameBytes]); err != nil {
+		return nil, err
+	}
+	_, payload, err := parseFrame(frame, maxHandshakeBytes)
+	return payload, err
 }
 
-func decodeHello(payload []byte) (hello, error) {
+func decodeHello(payload []byte) (Hello, error) {
 	reader := codec.NewReader(payload)
 	if version := reader.ReadUint(); version != protocolVersion {
-		return hello{}, fmt.Errorf("dialer has protocol version %d, but the acceptor supports %d", version, protocolVersion)
+		return Hello{}, fmt.Errorf("dialer has protocol version %d, but the acceptor supports %d", version, protocolVersion)
 	}
-	clusterID, source, destination, lane := reader.ReadBytes(), reader.ReadUint(), reader.ReadUint(), reader.ReadUint()
+	clusterID, source, destination, channel := reader.ReadBytes(), reader.ReadUint(), reader.ReadUint(), reader.ReadUint()
 	if err := reader.Finish(); err != nil {
-		return hello{}, fmt.Errorf("decode handshake: %w", err)
+		return Hello{}, fmt.Errorf("decode handshake: %w", err)
 	}
-	if source == 0 || max(source, destination) > math.MaxUint32 || lane >= uint64(connectionCount) {
-		return hello{}, fmt.Errorf("%w: handshake has source %d, destination %d and lane %d", codec.ErrCorrupt, source, destination, lane)
+	hasValidNodes := source != 0 && source != destination && max(source, destination) <= math.MaxUint32
+	if !hasValidNodes || channel == 0 || channel >= uint64(channelCount) {
+		return Hello{}, fmt.Errorf("%w: handshake has source %d, destination %d and channel %d", codec.ErrCorrupt, source, destination, channel)
 	}
-	return hello{string(clusterID), directory.NodeID(source), directory.NodeID(destination), Lane(lane)}, nil
+	return Hello{string(clusterID), directory.NodeID(source), directory.NodeID(destination), Channel(channel)}, nil
 }
 
-func (h hello) checkDestination(clusterID string, self directory.NodeID) error {
-	if h.clusterID != clusterID {
-		return fmt.Errorf("dialer belongs to cluster %.64q, but the acceptor belongs to cluster %q", h.clusterID, clusterID)
+// CheckDestination returns an error unless the dialer expects the node local.
+func (h Hello) CheckDestination(local Local) error {
+	clusterID, self := local.ClusterID, local.ID
+	if h.ClusterID != clusterID {
+		return fmt.Errorf("dialer belongs to cluster %.64q, but the acceptor belongs to cluster %q", h.ClusterID, clusterID)
 	}
-	if h.destination != self {
-		return fmt.Errorf("node %d expected node %d at this address, but the acceptor is node %d", h.source, h.destination, self)
+	if h.Destination != self {
+		return fmt.Errorf("node %d expected node %d at this address, but the acceptor is node %d", h.Source, h.Destination, self)
 	}
 	return nil
 }
 
 // offerHandshake performs the dialer's part of the handshake.
-func offerHandshake(connection net.Conn, offer hello) error {
+func offerHandshake(connection net.Conn, offer Hello) error {
 	if err := connection.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return err
 	}
@@ -104,22 +120,22 @@ func offerHandshake(connection net.Conn, offer hello) error {
 }
 
 // acceptHandshake performs the acceptor's part of the handshake. It accepts any
-// source node of clusterID that checkSource does, because a node that has just joined is
+// source node of the cluster that checkSource does, because a node that has just joined is
 // not yet in every copy of the directory.
-func acceptHandshake(connection net.Conn, clusterID string, self directory.NodeID, checkSource func(directory.NodeID) error) (hello, error) {
+func acceptHandshake(connection net.Conn, local Local, checkSource func(directory.NodeID) error) (Hello, error) {
 	if err := connection.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
-		return hello{}, err
+		return Hello{}, err
 	}
 	offer, err := readHello(connection)
 	if err == nil {
 		// The cluster is checked first, because errDecommissioned would stop a node of another cluster.
-		err = cmp.Or(offer.checkDestination(clusterID, self), checkSource(offer.source))
+		err = cmp.Or(offer.CheckDestination(local), checkSource(offer.Source))
 	}
 	if err != nil {
 		// The reason only improves the dialer's log, so a failure to send it is ignored.
-		_, _ = connection.Write(finishFrame(append(startFrame(nil), err.Error()...)))
-		return hello{}, err
+		_, _ = connection.Write(frameHeader{}.finishFrame(append(startFrame(nil), err.Error()...)))
+		return Hello{}, err
 	}
-	_, err = connection.Write(finishFrame(startFrame(nil)))
+	_, err = connection.Write(frameHeader{}.finishFrame(startFrame(nil)))
 	return offer, errors.Join(err, connection.SetDeadline(time.Time{}))
 }

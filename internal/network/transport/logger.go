@@ -22,6 +22,10 @@ type warningLimit struct {
 	suppressedCount int
 }
 
+func newLimitedLogger(logger *slog.Logger) *limitedLogger {
+	return &limitedLogger{logger: logger, limits: make(map[string]warningLimit)}
+}
+
 func (l *limitedLogger) logWarning(message string, attributes ...any) {
 	l.mutex.Lock()
 	limit := l.limits[message]

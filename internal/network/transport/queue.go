@@ -55,11 +55,6 @@ func (q *frameQueue) addMessage(lane Lane, header, body []byte) bool {
 	return true
 }
 
-func (q *frameQueue) isEmpty() bool { return q.sizeBytes == 0 }
-
-// isNextFrameFull reports whether the next frame gains little from further messages.
-func (q *frameQueue) isNextFrameFull() bool { return q.sizeBytes >= fullFrameBytes }
-
 // takeFrame removes the next frame, which the caller finishes, and returns nil if there is none.
 func (q *frameQueue) takeFrame() *[]byte {
 	var frame *[]byte

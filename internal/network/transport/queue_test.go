@@ -5,8 +5,6 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
-
-	"github.com/muralto/cutline/internal/model/directory"
 )
 
 // queueModel counts the messages that have passed a frameQueue, by lane.
@@ -74,7 +72,7 @@ func TestQueueKeepsOrderPriorityAndBounds(t *testing.T) {
 			t.Fatalf("lane %d has %d bytes", lane, size)
 		}
 	}
-	for !model.queue.isEmpty() {
+	for model.queue.sizeBytes > 0 {
 		model.checkNextFrame(t)
 	}
 	for lane, queue := range model.queue.lanes {
@@ -98,23 +96,4 @@ func TestLargestMessageGetsItsOwnFrame(t *testing.T) {
 			t.Fatalf("a payload has %d bytes, and its receiver accepts %d", size, maxPayloadBytes)
 		}
 	}
-}
-
-func TestLanesShareAConnectionOnlyWithinALargeRegion(t *testing.T) {
-	f := newPacingFixture([]string{"home", "home", "remote"})
-	checkPeers := func(expected ...bool) {
-		t.Helper()
-		for index, isShared := range expected {
-			if actual := f.findPeer(directory.NodeID(index + 2)).hasSharedConnection.Load(); actual != isShared {
-				t.Errorf("hasSharedConnection of node %d is %t, expected %t", index+2, actual, isShared)
-			}
-		}
-	}
-	checkPeers(false, false, false)
-	var nodes []directory.Node
-	for index, region := range []string{"home", "home", "home", "remote", "home", "remote"} {
-		nodes = append(nodes, directory.Node{ID: directory.NodeID(index + 1), Region: region})
-	}
-	f.SetNodes(nodes)
-	checkPeers(false, false, false, true, false)
 }

@@ -1,6 +1,8 @@
 package transport
 
-import "testing"
+import (
+	"testing"
+)
 
 func TestQueuedBytesCoverAllLanes(t *testing.T) {
 	source := startNode(t, 1, "127.0.0.1:0")
@@ -9,7 +11,7 @@ func TestQueuedBytesCoverAllLanes(t *testing.T) {
 	source.setPeer(2, listener.Addr().String())
 	body := make([]byte, 1<<20)
 	for _, lane := range LanesByPriority {
-		source.Send(2, lane, nil, body)
+		source.Send(2, Route{Lane: lane}, nil, body)
 	}
 	if actual := source.GetQueuedBytes(); actual>>20 != int64(LaneCount) {
 		t.Fatalf("%d bytes are queued; expected %d MiB", actual, LaneCount)

@@ -14,22 +14,21 @@ var errDecommissioned = errors.New("the dialer has been decommissioned")
 // decommissioned. With a revoked certificate, the node cannot fetch the directory that states this.
 func (t *TCP) GetDecommissionSignal() <-chan struct{} { return t.decommissioned }
 
-// applyRevocations requires that each of nodes has a peer.
-func (t *TCP) applyRevocations(nodes []directory.Node) {
-	if t.certificates == nil {
-		return
+// recordRejection raises the signal if err, the result of a dial, is errDecommissioned.
+func (t *TCP) recordRejection(err error) {
+	if errors.Is(err, errDecommissioned) {
+		select {
+		case t.decommissioned <- struct{}{}:
+		default:
+		}
 	}
-	for index := range nodes {
-		t.findPeer(nodes[index].ID).isDecommissioned.Store(nodes[index].IsDecommissioned())
-	}
-	t.certificates.SetRevocations(directory.CollectRevocations(nodes))
 }
 
 // getRevocationError returns the reason for rejecting source, whose certificate is revoked. A later
 // node with the same name may have started with that certificate by mistake. It must not get
 // errDecommissioned, after which it would mark a data directory that the cluster needs as unusable.
 func (t *TCP) getRevocationError(source directory.NodeID) error {
-	if known := t.findPeer(source); known != nil && known.isDecommissioned.Load() {
+	if known := t.findNode(source); known != nil && known.IsDecommissioned() {
 		return errDecommissioned
 	}
 	return certificates.ErrRevoked

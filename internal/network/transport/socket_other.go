@@ -2,13 +2,10 @@
 
 package transport
 
-import "net"
+import (
+	"net"
+)
 
-// setUserTimeout has no effect without TCP_USER_TIMEOUT: a stalled connection is
-// detected by keepalives while idle, and by the write deadline once its socket
-// buffer is full.
-func setUserTimeout(*net.TCPConn) error { return nil }
-
-func limitUnsentBytes(net.Conn) {}
-
-func acknowledgeAndDelay(net.Conn) {}
+// setPlatformOptions has no effect without TCP_USER_TIMEOUT: a stalled connection is detected by
+// keepalives while it is idle, and by its stall timer once its socket buffer is full.
+func setPlatformOptions(*net.TCPConn, Channel) error { return nil }

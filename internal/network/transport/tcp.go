@@ -2,23 +2,24 @@ package transport
 
 import (
 	"context"
+	"errors"
+	"io"
 	"log/slog"
 	"net"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/network/connlimit"
+	"github.com/muralto/cutline/internal/network/socket"
 	"github.com/muralto/cutline/internal/platform/certificates"
 )
 
-// TCP is the Network of a real node. It has up to three connections for each peer
-// and direction, which the sending side dials on first use. Within a region of more than three
-// nodes, LaneClient uses the connection of LaneControl with a low priority, which halves the
-// number of frames.
-//
-// A message is written at most once: when a connection or a dial fails, its queue
-// is dropped. The messages of one frame share an allocation, so a Handler that
-// retains one of them retains the frame.
+const acceptRetryDelay = 50 * time.Millisecond
+
+// TCP is the Connector of a real node. Each handshake runs on a goroutine, which then passes the
+// socket to its loop.
 type TCP struct {
 	listener net.Listener
 	logger   *limitedLogger
@@ -27,149 +28,55 @@ type TCP struct {
 	decommissioned chan struct{}
 	ctx            context.Context
 	cancel         context.CancelFunc
-	// peers points to an immutable map.
-	peers                      atomic.Pointer[map[directory.NodeID]*peer]
-	regionalPacer, remotePacer pacer
-	deferral                   deferral
-	isCompressing              atomic.Bool
+	// nodes points to an immutable map.
+	nodes atomic.Pointer[map[directory.NodeID]*directory.Node]
 
-	// Start sets these before isStarted.
-	clusterID string
-	self      directory.NodeID
-	handler   Handler
-	isStarted atomic.Bool
+	// Start sets these.
+	local     Local
+	addStream func(Hello, socket.Stream)
 
-	// mutex also serializes SetNodes, and orders startGoroutine with Close.
+	// mutex orders startGoroutine with Close.
 	mutex      sync.Mutex
-	inbound    map[inboundKey]net.Conn
 	goroutines sync.WaitGroup
 }
 
-// peer holds the senders to one node at one address. Its context ends when
-// SetNodes removes the node or changes the address.
-type peer struct {
-	id      directory.NodeID
-	name    string
-	address string
-	region  string
-	ctx     context.Context
-	cancel  context.CancelFunc
-	senders [connectionCount]sender
-	// isRegional is set if the node is in this node's region.
-	isRegional atomic.Bool
-	// isDecommissioned is maintained only under TLS.
-	isDecommissioned atomic.Bool
-	// hasSharedConnection is set if LaneClient uses the sender of LaneControl. It is decided
-	// once, because a change would reorder messages. isMarked is guarded by TCP.mutex.
-	hasSharedConnection atomic.Bool
-	isMarked            bool
-}
-
-// NewTCP returns a Network that owns listener. Connections that arrive before
-// Start wait in its backlog.
-func NewTCP(listener net.Listener, logger *slog.Logger) *TCP {
-	network := &TCP{
-		listener: listener,
-		logger:   &limitedLogger{logger: logger, limits: make(map[string]warningLimit)},
-		inbound:  make(map[inboundKey]net.Conn),
+// NewTCP returns a Connector that owns listener. Connections that arrive before Start wait in its
+// backlog. All connections use mutual TLS, unless store is nil.
+func NewTCP(listener net.Listener, store *certificates.Store, logger *slog.Logger) *TCP {
+	t := &TCP{
+		listener:       listener,
+		logger:         newLimitedLogger(logger),
+		certificates:   store,
+		decommissioned: make(chan struct{}, 1),
 	}
-	network.regionalPacer.intervalPerPeer, network.remotePacer.intervalPerPeer = intervalPerPeer, intervalPerRemotePeer
-	network.decommissioned = make(chan struct{}, 1)
-	network.ctx, network.cancel = context.WithCancel(context.Background())
-	network.peers.Store(new(map[directory.NodeID]*peer))
-	return network
+	t.ctx, t.cancel = context.WithCancel(context.Background())
+	t.nodes.Store(new(map[directory.NodeID]*directory.Node))
+	return t
 }
 
-// Start implements Network. It is called at most once.
-func (t *TCP) Start(clusterID string, self directory.NodeID, handler Handler) {
-	t.mutex.Lock()
-	t.clusterID, t.self, t.handler = clusterID, self, handler
-	t.markRegionalPeers(*t.peers.Load())
-	t.mutex.Unlock()
-	t.isStarted.Store(true)
+// Start implements Connector.
+func (t *TCP) Start(local Local, addStream func(Hello, socket.Stream)) {
+	t.local = local
+	t.addStream = addStream
 	t.startGoroutine(t.acceptConnections)
 }
 
-// SetNodes implements Network. It keeps the connections to unchanged addresses.
+// SetNodes implements Connector. Only TLS needs the nodes.
 func (t *TCP) SetNodes(nodes []directory.Node) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	previous := *t.peers.Load()
-	peers := make(map[directory.NodeID]*peer, len(nodes))
+	if t.certificates == nil {
+		return
+	}
+	nodesByID := make(map[directory.NodeID]*directory.Node, len(nodes))
 	for _, node := range nodes {
-		if known := previous[node.ID]; known != nil && known.address == node.PeerAddress && known.region == node.Region {
-			peers[node.ID] = known
-		} else {
-			peers[node.ID] = t.newPeer(node)
-		}
+		nodesByID[node.ID] = &node
 	}
-	t.markRegionalPeers(peers)
-	t.peers.Store(&peers)
-	t.applyRevocations(nodes)
-	for id, known := range previous {
-		if peers[id] != known {
-			known.cancel()
-		}
-	}
+	t.nodes.Store(&nodesByID)
+	t.certificates.SetRevocations(directory.CollectRevocations(nodes))
 }
 
-// GetQueuedBytes returns the size of the messages in the send queues of all peers.
-func (t *TCP) GetQueuedBytes() (totalBytes int64) {
-	for _, destination := range *t.peers.Load() {
-		for index := range destination.senders {
-			totalBytes += int64(destination.senders[index].getQueuedBytes())
-		}
-	}
-	return totalBytes
-}
+func (t *TCP) findNode(id directory.NodeID) *directory.Node { return (*t.nodes.Load())[id] }
 
-// markRegionalPeers requires the mutex.
-func (t *TCP) markRegionalPeers(peers map[directory.NodeID]*peer) {
-	self, regionalPeerCount := peers[t.self], 0
-	for _, marked := range peers {
-		if marked.isRegional.Store(self != nil && marked.region == self.region); marked != self && marked.isRegional.Load() {
-			regionalPeerCount++
-		}
-	}
-	for _, marked := range peers {
-		if self != nil && !marked.isMarked {
-			marked.isMarked = true
-			marked.hasSharedConnection.Store(marked.isRegional.Load() && SharesConnections(regionalPeerCount))
-		}
-	}
-}
-
-func (t *TCP) newPeer(node directory.Node) *peer {
-	created := &peer{id: node.ID, name: node.Name, address: node.PeerAddress, region: node.Region}
-	created.ctx, created.cancel = context.WithCancel(t.ctx)
-	for lane := range connectionCount {
-		created.senders[lane] = sender{
-			network: t, peer: created, lane: lane, backoffReset: make(chan struct{}, 1),
-		}
-	}
-	return created
-}
-
-func (t *TCP) findPeer(id directory.NodeID) *peer { return (*t.peers.Load())[id] }
-
-// Send implements Network. It returns false before Start and after Close, if to is
-// unknown, if the message exceeds MaxMessageBytes, if the queue is full, and while
-// the last dial has failed.
-func (t *TCP) Send(to directory.NodeID, lane Lane, header, body []byte) bool {
-	destination := t.findPeer(to)
-	if destination == nil || !t.isStarted.Load() {
-		return false
-	}
-	return destination.selectSender(lane).enqueueMessage(lane, header, body)
-}
-
-// selectSender returns the sender whose connection carries lane.
-func (p *peer) selectSender(lane Lane) *sender {
-	return &p.senders[SelectConnection(lane, p.hasSharedConnection.Load())]
-}
-
-// Close closes the listener and all connections, and drops queued messages. The
-// Handler is not called after it returns.
+// Close closes the listener, and ends all handshakes.
 func (t *TCP) Close() error {
 	t.mutex.Lock()
 	t.cancel()
@@ -179,21 +86,108 @@ func (t *TCP) Close() error {
 	return err
 }
 
-// startGoroutine runs task in a goroutine that Close waits for. It returns false
-// after Close.
-func (t *TCP) startGoroutine(task func()) bool {
+// startGoroutine runs task in a goroutine that Close waits for. It does nothing after Close.
+func (t *TCP) startGoroutine(task func()) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	if t.ctx.Err() != nil {
-		return false
+	if t.ctx.Err() == nil {
+		t.goroutines.Go(task)
 	}
-	t.goroutines.Go(task)
-	return true
 }
 
-// configureSocket tolerates a failure, which only slows the detection of a stall.
-func (t *TCP) configureSocket(connection net.Conn) {
-	if err := setStallOptions(connection); err != nil {
+// Dial implements Connector.
+func (t *TCP) Dial(destination *directory.Node, offer Hello, reportFailure func(error)) {
+	t.startGoroutine(func() {
+		if err := t.dialPeer(t.ctx, destination, offer); err != nil {
+			reportFailure(err)
+		}
+	})
+}
+
+// dialPeer calls addStream unless it fails.
+func (t *TCP) dialPeer(ctx context.Context, destination *directory.Node, offer Hello) error {
+	reloaded := t.getReloadSignal()
+	dialer := net.Dialer{Timeout: DialTimeout}
+	plain, err := dialer.DialContext(ctx, "tcp", destination.PeerAddress)
+	if err != nil {
+		return err
+	}
+	defer closeOnCancel(ctx, plain)()
+	connection, err := t.startTLS(ctx, plain, destination)
+	if err != nil {
+		return err
+	}
+	if err := offerHandshake(connection, offer); err != nil {
+		t.recordRejection(err)
+		return err
+	}
+	return t.takeConnection(connection, offer, func(ctx context.Context, secured *socket.TLSConn) error {
+		return t.renewConnection(ctx, secured, reloaded, func() error { return t.dialPeer(ctx, destination, offer) })
+	})
+}
+
+func (t *TCP) acceptConnections() {
+	for {
+		accepted, err := t.listener.Accept()
+		if errors.Is(err, net.ErrClosed) || err != nil && t.ctx.Err() != nil {
+			return
+		}
+		if err != nil {
+			t.logger.logWarning("cannot accept peer connection", "error", err)
+			time.Sleep(acceptRetryDelay)
+			continue
+		}
+		t.goroutines.Go(func() {
+			// A port probe closes its connection without sending anything.
+			if err := t.acceptPeer(accepted); err != nil && !errors.Is(err, io.EOF) && t.ctx.Err() == nil {
+				t.logger.logWarning("rejected peer handshake", "address", accepted.RemoteAddr().String(), "error", err)
+			}
+		})
+	}
+}
+
+// acceptPeer calls addStream unless it fails. Closing accepted releases its slot in the limit of the
+// listener, which therefore covers only handshakes. The descriptors of peers are reserved.
+func (t *TCP) acceptPeer(accepted net.Conn) error {
+	defer closeOnCancel(t.ctx, accepted)()
+	connection, err := t.startTLS(t.ctx, connlimit.UnwrapSocket(accepted), nil)
+	if err != nil {
+		return err
+	}
+	offer, err := acceptHandshake(connection, t.local, func(source directory.NodeID) error {
+		_, err := t.checkSource(connection, source)
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return t.takeConnection(connection, offer, t.waitUntilUntrusted)
+}
+
+// takeConnection passes a duplicate of the socket of connection to addStream. Under TLS it runs watch.
+func (t *TCP) takeConnection(connection net.Conn, offer Hello, watch certificateWatcher) error {
+	// A failure only costs latency, and slows the detection of a stall.
+	if err := configureSocket(socket.GetSocket(connection), offer.Channel); err != nil {
 		t.logger.logWarning("cannot set socket options", "error", err)
+	}
+	taken, err := socket.Take(connection)
+	if err != nil {
+		return err
+	}
+	var stream socket.Stream = taken
+	if secured, isTLS := connection.(*socket.TLSConn); isTLS {
+		stream = &securedStream{Conn: taken, connector: t, secured: secured, source: offer.Source, watch: watch}
+	}
+	t.addStream(offer, stream)
+	return nil
+}
+
+// closeOnCancel closes connection when ctx ends or closeNow is called, whichever is first.
+func closeOnCancel(ctx context.Context, connection net.Conn) (closeNow func()) {
+	// The result of the handshake is known by then, so an error of Close adds nothing.
+	stop := context.AfterFunc(ctx, func() { _ = connection.Close() })
+	return func() {
+		stop()
+		_ = connection.Close()
 	}
 }

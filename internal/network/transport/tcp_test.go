@@ -16,7 +16,9 @@ import (
 	"time"
 
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/platform/certificates"
 	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/platform/executor"
 )
 
 const (
@@ -31,13 +33,15 @@ type receivedMessage struct {
 
 // testNode is a TCP network with a recording Handler.
 type testNode struct {
-	*TCP
+	*Mesh
+	tcp         *TCP
+	goroutines  executor.Goroutines
 	messages    chan receivedMessage
 	disconnects chan directory.NodeID
 }
 
-func (n *testNode) HandleMessage(from directory.NodeID, message []byte) {
-	n.messages <- receivedMessage{from, message}
+func (n *testNode) HandleMessage(from directory.NodeID, message []byte, _ executor.Loop) {
+	n.messages <- receivedMessage{from, bytes.Clone(message)}
 }
 
 func (n *testNode) HandleDisconnect(peer directory.NodeID) {
@@ -47,7 +51,7 @@ func (n *testNode) HandleDisconnect(peer directory.NodeID) {
 	}
 }
 
-func (n *testNode) getAddress() string { return n.listener.Addr().String() }
+func (n *testNode) getAddress() string { return n.tcp.listener.Addr().String() }
 
 func (n *testNode) setPeer(id directory.NodeID, address string) {
 	n.SetNodes([]directory.Node{{ID: id, PeerAddress: address}})
@@ -63,13 +67,42 @@ func openListener(t testing.TB, address string) net.Listener {
 }
 
 func startNode(t testing.TB, id directory.NodeID, address string) *testNode {
+	return startNodeWithStore(t, id, address, nil)
+}
+
+func startNodeWithStore(t testing.TB, id directory.NodeID, address string, store *certificates.Store) *testNode {
+	logger := slog.New(slog.DiscardHandler)
 	node := &testNode{
-		TCP:      NewTCP(openListener(t, address), slog.New(slog.DiscardHandler)),
+		tcp:      NewTCP(openListener(t, address), store, logger),
 		messages: make(chan receivedMessage, 1<<15), disconnects: make(chan directory.NodeID, 1),
 	}
-	node.Start(testClusterID, id, node)
+	node.Mesh = NewMesh(node.tcp, &node.goroutines, logger)
+	node.Start(Local{ClusterID: testClusterID, ID: id, Loops: executor.NewLoopSet(&node.goroutines, 4)}, node)
 	t.Cleanup(func() { _ = node.Close() })
 	return node
+}
+
+func (n *testNode) Close() error {
+	n.Stop()
+	defer n.goroutines.Stop()
+	return n.tcp.Close()
+}
+
+func (n *testNode) dialPeer(t *testing.T, id directory.NodeID) error {
+	destination := &n.getPeer(id).description.Load().Node
+	return n.tcp.dialPeer(t.Context(), destination, Hello{testClusterID, n.local.ID, id, channelLiveness})
+}
+
+// inspectLink runs inspect on the loop of the link to id on channel.
+func inspectLink[Result any](n *testNode, id directory.NodeID, channel Channel, inspect func(*link) Result) Result {
+	inspected := n.getLink(n.getPeer(id), channel)
+	results := make(chan Result)
+	inspected.owner.loop.Post(func() { results <- inspect(inspected) })
+	return <-results
+}
+
+func (n *testNode) getLivenessConnection(id directory.NodeID) *connection {
+	return inspectLink(n, id, channelLiveness, func(l *link) *connection { return l.current })
 }
 
 func startPair(t testing.TB) (first, second *testNode) {
@@ -100,11 +133,11 @@ func waitUntil(t testing.TB, description string, condition func() bool) {
 
 func checkDelivery(t testing.TB, source, destination *testNode, lane Lane, content string) {
 	t.Helper()
-	if !source.Send(destination.self, lane, nil, []byte(content)) {
+	if !source.Send(destination.local.ID, Route{Lane: lane}, nil, []byte(content)) {
 		t.Fatalf("Send refused %q", content)
 	}
-	if actual := receiveValue(t, destination.messages); actual.from != source.self || string(actual.content) != content {
-		t.Fatalf("received %q from node %d, expected %q from node %d", actual.content, actual.from, content, source.self)
+	if actual := receiveValue(t, destination.messages); actual.from != source.local.ID || string(actual.content) != content {
+		t.Fatalf("received %q from node %d, expected %q from node %d", actual.content, actual.from, content, source.local.ID)
 	}
 }
 
@@ -118,16 +151,20 @@ func dialNode(t *testing.T, node *testNode) net.Conn {
 }
 
 func TestConcurrentSendersKeepTheirOrder(t *testing.T) {
-	const senderCount, messageCount = 6, 3000
+	const senderCount, messageCount = 10, 3000
 	first, second := startPair(t)
 	var senders sync.WaitGroup
 	defer senders.Wait()
 	for sender := range senderCount {
 		senders.Go(func() {
+			route := Route{Lane: Lane(sender) % LaneCount}
+			if sender >= int(LaneCount) {
+				route.Channel = GetClientChannel(uint8(sender % 2))
+			}
 			var body []byte
 			for index := range messageCount {
 				body = strconv.AppendInt(body[:0], int64(index), 10)
-				if !first.Send(2, Lane(sender)%LaneCount, []byte{byte(sender)}, body) {
+				if !first.Send(2, route, []byte{byte(sender)}, body) {
 					t.Errorf("Send refused message %d of sender %d", index, sender)
 				}
 			}
@@ -146,26 +183,26 @@ func TestConcurrentSendersKeepTheirOrder(t *testing.T) {
 func TestMessageSizeLimit(t *testing.T) {
 	first, second := startPair(t)
 	body := bytes.Repeat([]byte("01234567"), MaxMessageBytes/8)
-	if first.Send(2, LaneBulk, []byte{0}, body) {
+	if first.Send(2, Route{Lane: LaneBulk}, []byte{0}, body) {
 		t.Fatal("Send accepted MaxMessageBytes + 1")
 	}
-	if !first.Send(2, LaneBulk, body[:3], body[3:]) || !bytes.Equal(receiveValue(t, second.messages).content, body) {
+	if !first.Send(2, Route{Lane: LaneBulk}, body[:3], body[3:]) || !bytes.Equal(receiveValue(t, second.messages).content, body) {
 		t.Fatal("a message of MaxMessageBytes was refused or altered")
 	}
 }
 
 func TestSendRefusesWithoutDestination(t *testing.T) {
 	first, second := startPair(t)
-	if first.Send(3, LaneControl, nil, nil) {
+	if first.Send(3, Route{Lane: LaneLiveness}, nil, nil) {
 		t.Error("Send accepted an unknown peer")
 	}
-	checkDelivery(t, first, second, LaneControl, "before Close")
-	if err := first.Close(); err != nil || first.Send(2, LaneControl, nil, nil) || first.Send(2, LaneBulk, nil, nil) {
+	checkDelivery(t, first, second, LaneLiveness, "before Close")
+	if err := first.Close(); err != nil || first.Send(2, Route{Lane: LaneLiveness}, nil, nil) || first.Send(2, Route{Lane: LaneBulk}, nil, nil) {
 		t.Errorf("Close returned %v, or Send accepted a message after it", err)
 	}
-	unstarted := NewTCP(openListener(t, "127.0.0.1:0"), slog.New(slog.DiscardHandler))
+	unstarted := NewMesh(first.tcp, nil, slog.New(slog.DiscardHandler))
 	unstarted.SetNodes([]directory.Node{{ID: 2, PeerAddress: second.getAddress()}})
-	if unstarted.Send(2, LaneControl, nil, nil) {
+	if unstarted.Send(2, Route{Lane: LaneLiveness}, nil, nil) {
 		t.Error("Send accepted a message before Start")
 	}
 }
@@ -174,7 +211,7 @@ func TestQueueIsBoundedAndDroppedAfterFailure(t *testing.T) {
 	first, listener := startNode(t, 1, "127.0.0.1:0"), openListener(t, "127.0.0.1:0")
 	first.setPeer(2, listener.Addr().String())
 	body, queuedBytes := make([]byte, 1<<20), 0
-	for first.Send(2, LaneControl, nil, body) {
+	for first.Send(2, Route{Lane: LaneLiveness}, nil, body) {
 		if queuedBytes += len(body); queuedBytes > maxQueueBytes {
 			t.Fatalf("%d bytes are queued; the limit is %d", queuedBytes, maxQueueBytes)
 		}
@@ -185,7 +222,7 @@ func TestQueueIsBoundedAndDroppedAfterFailure(t *testing.T) {
 	receiveValue(t, first.disconnects)
 	second := startNode(t, 2, listener.Addr().String())
 	waitUntil(t, "a message arrives", func() bool {
-		first.Send(2, LaneControl, nil, []byte("new"))
+		first.Send(2, Route{Lane: LaneLiveness}, nil, []byte("new"))
 		return len(second.messages) > 0
 	})
 	if content := receiveValue(t, second.messages).content; string(content) != "new" {
@@ -196,13 +233,13 @@ func TestQueueIsBoundedAndDroppedAfterFailure(t *testing.T) {
 func TestClosedControlConnectionIsReportedInBothDirections(t *testing.T) {
 	for _, closedIndex := range []int{0, 1} {
 		first, second := startPair(t)
-		checkDelivery(t, first, second, LaneControl, "connect")
+		checkDelivery(t, first, second, LaneLiveness, "connect")
 		nodes := []*testNode{first, second}
 		if err := nodes[closedIndex].Close(); err != nil {
 			t.Fatal(err)
 		}
-		if peer := receiveValue(t, nodes[1-closedIndex].disconnects); peer != nodes[closedIndex].self {
-			t.Fatalf("disconnect of node %d, expected %d", peer, nodes[closedIndex].self)
+		if peer := receiveValue(t, nodes[1-closedIndex].disconnects); peer != nodes[closedIndex].local.ID {
+			t.Fatalf("disconnect of node %d, expected %d", peer, nodes[closedIndex].local.ID)
 		}
 	}
 }
@@ -213,10 +250,10 @@ func TestRestartedPeerIsReachedAgain(t *testing.T) {
 	if err := second.Close(); err != nil {
 		t.Fatal(err)
 	}
-	waitUntil(t, "Send refuses", func() bool { return !first.Send(2, LaneClient, nil, []byte("lost")) })
+	waitUntil(t, "Send refuses", func() bool { return !first.Send(2, Route{Lane: LaneClient}, nil, []byte("lost")) })
 	second = startNode(t, 2, second.getAddress())
 	waitUntil(t, "a message arrives", func() bool {
-		first.Send(2, LaneClient, nil, []byte("after"))
+		first.Send(2, Route{Lane: LaneClient}, nil, []byte("after"))
 		return len(second.messages) > 0
 	})
 	if content := receiveValue(t, second.messages).content; string(content) != "after" || len(first.disconnects) > 0 {
@@ -229,33 +266,31 @@ func TestIdleSenderForgetsFailedDials(t *testing.T) {
 	if err := second.Close(); err != nil {
 		t.Fatal(err)
 	}
-	waitUntil(t, "Send refuses", func() bool { return !first.Send(2, LaneBulk, nil, nil) })
-	idle := &first.findPeer(2).senders[LaneBulk]
+	waitUntil(t, "Send refuses", func() bool { return !first.Send(2, Route{Lane: LaneBulk}, nil, nil) })
 	waitUntil(t, "the sender stops dialing", func() bool {
-		sendSignal(idle.backoffReset)
-		idle.mutex.Lock()
-		defer idle.mutex.Unlock()
-		return !idle.isRunning
+		return inspectLink(first, 2, channelBulk, func(l *link) bool {
+			return !l.isDialing && !l.backoffTimer.IsSet() && !l.isFlushScheduled
+		})
 	})
 	checkDelivery(t, first, startNode(t, 2, second.getAddress()), LaneBulk, "first attempt")
 }
 
 func TestUnlistedSourceAndChangedAddress(t *testing.T) {
 	first, second := startPair(t)
-	checkDelivery(t, first, second, LaneControl, "old address")
+	checkDelivery(t, first, second, LaneLiveness, "old address")
 	moved := startNode(t, 2, "127.0.0.1:0")
 	first.setPeer(2, moved.getAddress())
-	checkDelivery(t, first, moved, LaneControl, "new address")
+	checkDelivery(t, first, moved, LaneLiveness, "new address")
 }
 
 func TestHandshakeRejections(t *testing.T) {
 	node := startNode(t, 2, "127.0.0.1:0")
-	newerVersion := finishFrame(codec.AppendUint(startFrame(nil), protocolVersion+1))
+	newerVersion := frameHeader{}.finishFrame(codec.AppendUint(startFrame(nil), protocolVersion+1))
 	for expected, offer := range map[string][]byte{
-		`cluster "other"`:    hello{"other", 1, 2, LaneControl}.encodeHello(),
-		"expected node 3":    hello{testClusterID, 1, 3, LaneControl}.encodeHello(),
-		"source 0":           hello{testClusterID, 0, 2, LaneControl}.encodeHello(),
-		"lane 3":             hello{testClusterID, 1, 2, connectionCount}.encodeHello(),
+		`cluster "other"`:    Hello{"other", 1, 2, channelLiveness}.encodeHello(),
+		"expected node 3":    Hello{testClusterID, 1, 3, channelLiveness}.encodeHello(),
+		"source 0":           Hello{testClusterID, 0, 2, channelLiveness}.encodeHello(),
+		"channel 53":         Hello{testClusterID, 1, 2, channelCount}.encodeHello(),
 		"protocol version 3": append([]byte(protocolMagic), newerVersion...),
 		`starts with "GET "`: []byte("GET "),
 	} {
@@ -271,9 +306,9 @@ func TestHandshakeRejections(t *testing.T) {
 
 func TestMalformedFrameClosesOnlyItsConnection(t *testing.T) {
 	first, second := startPair(t)
-	checkDelivery(t, first, second, LaneControl, "before")
+	checkDelivery(t, first, second, LaneLiveness, "before")
 	connection := dialNode(t, second)
-	if err := offerHandshake(connection, hello{testClusterID, 1, 2, LaneControl}); err != nil {
+	if err := offerHandshake(connection, Hello{testClusterID, 1, 2, channelLiveness}); err != nil {
 		t.Fatal(err)
 	}
 	frame := buildFrame("damaged")
@@ -284,7 +319,7 @@ func TestMalformedFrameClosesOnlyItsConnection(t *testing.T) {
 	if _, err := connection.Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
 		t.Fatalf("read returned %v, expected EOF", err)
 	}
-	checkDelivery(t, first, second, LaneControl, "after")
+	checkDelivery(t, first, second, LaneLiveness, "after")
 	if count := len(first.disconnects) + len(second.disconnects); count > 0 {
 		t.Fatalf("%d disconnects were reported", count)
 	}
@@ -292,12 +327,11 @@ func TestMalformedFrameClosesOnlyItsConnection(t *testing.T) {
 
 func TestSilentPeerTimesOut(t *testing.T) {
 	for name, operation := range map[string]func(net.Conn) error{
-		"offer": func(connection net.Conn) error { return offerHandshake(connection, hello{}) },
+		"offer": func(connection net.Conn) error { return offerHandshake(connection, Hello{}) },
 		"accept": func(connection net.Conn) error {
-			_, err := acceptHandshake(connection, testClusterID, 1, func(directory.NodeID) error { return nil })
+			_, err := acceptHandshake(connection, Local{}, func(directory.NodeID) error { return nil })
 			return err
 		},
-		"write": func(connection net.Conn) error { return writeFrame(connection, buildFrame("message")) },
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			local, _ := net.Pipe()
@@ -306,22 +340,6 @@ func TestSilentPeerTimesOut(t *testing.T) {
 			}
 		})
 	}
-}
-
-func TestSlowPeerDoesNotTimeOut(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		local, remote := net.Pipe()
-		frame := buildFrame("message")
-		go func() {
-			for range frame {
-				time.Sleep(stallTimeout - time.Second)
-				_, _ = remote.Read(make([]byte, 1))
-			}
-		}()
-		if err := writeFrame(local, frame); err != nil {
-			t.Fatal(err)
-		}
-	})
 }
 
 func TestWarningsAreRateLimited(t *testing.T) {
@@ -346,7 +364,7 @@ func BenchmarkSend(b *testing.B) {
 			body, inFlightCount := make([]byte, 256), 0
 			b.ReportAllocs()
 			for b.Loop() {
-				if !first.Send(2, LaneControl, nil, body) {
+				if !first.Send(2, Route{Lane: LaneLiveness}, nil, body) {
 					b.Fatal("Send refused a message")
 				}
 				if inFlightCount++; inFlightCount == windowSize {

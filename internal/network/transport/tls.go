@@ -14,20 +14,14 @@ import (
 	"github.com/muralto/cutline/internal/platform/certificates"
 )
 
-const (
-	// A connection is replaced within maxRenewalDelay after the certificates change, so
-	// that the handshakes of a node are spread.
-	maxRenewalDelay = 500 * time.Millisecond
-	// A replaced connection stays open for handoverTimeout, so that the acceptor sees its
-	// successor before its end, and reports no disconnect.
-	handoverTimeout = stallTimeout
-)
+// A connection is replaced within maxRenewalDelay after the certificates change, so
+// that the handshakes of a node are spread.
+const maxRenewalDelay = 500 * time.Millisecond
 
-// EnableTLS makes all connections use mutual TLS, unless store is nil. It must precede Start.
-func (t *TCP) EnableTLS(store *certificates.Store) { t.certificates = store }
+var errUntrusted = errors.New("the peer's certificate has expired, is revoked or has lost its authority")
 
-// startTLS returns socket itself without TLS, and closes it after an error.
-func (t *TCP) startTLS(ctx context.Context, plain net.Conn, destination *peer) (net.Conn, error) {
+// startTLS returns plain itself without TLS. destination is nil for an accepted connection.
+func (t *TCP) startTLS(ctx context.Context, plain net.Conn, destination *directory.Node) (net.Conn, error) {
 	if t.certificates == nil {
 		return plain, nil
 	}
@@ -35,14 +29,14 @@ func (t *TCP) startTLS(ctx context.Context, plain net.Conn, destination *peer) (
 	defer cancel()
 	role, config := tls.Server, t.certificates.NewServerConfig()
 	if destination != nil {
-		role, config = tls.Client, t.certificates.NewClientConfig(destination.address, destination.name)
+		role, config = tls.Client, t.certificates.NewClientConfig(destination.PeerAddress, destination.Name)
 	}
 	secured, err := socket.StartTLS(ctx, plain, role, config)
 	if err != nil {
 		if destination == nil {
 			socket.DiscardInput(plain)
 		}
-		return nil, errors.Join(fmt.Errorf("TLS handshake (either all nodes use TLS, or none): %w", err), plain.Close())
+		return nil, fmt.Errorf("TLS handshake (either all nodes use TLS, or none): %w", err)
 	}
 	return secured, nil
 }
@@ -58,28 +52,17 @@ func (t *TCP) checkSource(connection net.Conn, source directory.NodeID) (isFinal
 	if t.certificates.IsPeerRevoked(secured.GetState()) {
 		return true, t.getRevocationError(source)
 	}
-	if known := t.findPeer(source); known != nil {
-		return true, certificates.CheckNode(secured.GetState(), known.name)
+	if known := t.findNode(source); known != nil {
+		return true, certificates.CheckNode(secured.GetState(), known.Name)
 	}
 	return false, certificates.CheckNode(secured.GetState(), "")
 }
 
-// closeOnceUntrusted closes an accepted connection when its certificate expires, is revoked or
-// loses its authority, unless ctx ends before.
-func (t *TCP) closeOnceUntrusted(ctx context.Context, connection net.Conn) {
-	if secured, isTLS := connection.(*socket.TLSConn); isTLS {
-		closeOnCancel(t.certificates.WatchPeer(ctx, secured.GetState()), connection)
-	}
+// waitUntilUntrusted is the certificateWatcher of an accepted connection.
+func (t *TCP) waitUntilUntrusted(ctx context.Context, secured *socket.TLSConn) error {
+	<-t.certificates.WatchPeer(ctx, secured.GetState()).Done()
+	return errUntrusted
 }
-
-// renewal is the cause that ends a connection whose successor is established.
-type renewal struct {
-	successor net.Conn
-	// reloaded is the signal of the certificates that successor uses.
-	reloaded <-chan struct{}
-}
-
-func (*renewal) Error() string { return "the connection was renewed" }
 
 // getReloadSignal returns nil without TLS.
 func (t *TCP) getReloadSignal() <-chan struct{} {
@@ -89,64 +72,28 @@ func (t *TCP) getReloadSignal() <-chan struct{} {
 	return t.certificates.GetReloadSignal()
 }
 
-// renewConnection establishes a successor of connection once reloaded is closed or the peer's
-// certificate expires. Waiting for the acceptor to close it would cause elections. It returns
-// nil if ctx ends first, and an error if the peer is no longer trusted.
-func (s *sender) renewConnection(ctx context.Context, connection *socket.TLSConn, reloaded <-chan struct{}) error {
-	store, state := s.network.certificates, connection.GetState()
+// renewConnection calls dialSuccessor once reloaded is closed or the peer's certificate is no longer
+// trusted. Waiting for the acceptor to close the connection would cause elections. It returns nil if
+// there is a successor or ctx has ended, and an error if the connection must end without one.
+func (t *TCP) renewConnection(
+	ctx context.Context, secured *socket.TLSConn, reloaded <-chan struct{}, dialSuccessor func() error,
+) error {
+	state := secured.GetState()
 	select {
 	case <-reloaded:
-	case <-store.WatchPeer(ctx, state).Done():
+	case <-t.certificates.WatchPeer(ctx, state).Done():
 	}
-	for {
-		if store.IsPeerRevoked(state) {
-			return certificates.ErrRevoked
-		}
+	for !t.certificates.IsPeerRevoked(state) {
 		select {
 		case <-time.After(rand.N(maxRenewalDelay)):
 		case <-ctx.Done():
 			return nil
 		}
-		reloaded = store.GetReloadSignal()
-		successor, err := s.dialPeer(ctx)
-		if err == nil {
-			return &renewal{successor, reloaded}
-		} else if !store.IsPeerTrusted(state) {
+		err := dialSuccessor()
+		if err == nil || !t.certificates.IsPeerTrusted(state) {
 			return err
 		}
-		s.network.logger.logWarning("cannot renew the connection to peer", "peer", s.peer.id, "address", s.peer.address, "error", err)
+		t.logger.logWarning("cannot renew the connection to peer", "address", secured.RemoteAddr().String(), "error", err)
 	}
-}
-
-// useConnection is writeFrames for connection and all its successors.
-func (s *sender) useConnection(ctx context.Context, connection net.Conn, reloaded <-chan struct{}) error {
-	for {
-		writing, cancel := context.WithCancelCause(ctx)
-		renewals := make(chan error, 1)
-		if secured, isTLS := connection.(*socket.TLSConn); isTLS {
-			go func() {
-				err := s.renewConnection(writing, secured, reloaded)
-				cancel(err)
-				renewals <- err
-			}()
-		} else {
-			renewals <- nil
-		}
-		stopClosing := closeOnCancel(ctx, connection)
-		err := s.writeFrames(writing, connection)
-		cancel(nil)
-		stopClosing()
-		renewed, isRenewed := errors.AsType[*renewal](<-renewals)
-		if !isRenewed {
-			_ = connection.Close() // err is the cause.
-			return err
-		}
-		previous := connection
-		time.AfterFunc(handoverTimeout, func() { _ = previous.Close() })
-		connection, reloaded = renewed.successor, renewed.reloaded
-		// The first frame makes the acceptor replace the previous connection.
-		if err := writeFrame(connection, finishFrame(startFrame(nil))); err != nil {
-			return errors.Join(err, connection.Close())
-		}
-	}
+	return certificates.ErrRevoked
 }

@@ -2,7 +2,6 @@ package transport
 
 import (
 	"crypto/tls"
-	"log/slog"
 	"strings"
 	"testing"
 	"time"
@@ -13,17 +12,10 @@ import (
 )
 
 func startTLSNode(t *testing.T, id directory.NodeID, store *certificates.Store) *testNode {
-	node := &testNode{
-		TCP:      NewTCP(openListener(t, "127.0.0.1:0"), slog.New(slog.DiscardHandler)),
-		messages: make(chan receivedMessage, 1<<15), disconnects: make(chan directory.NodeID, 1),
-	}
-	node.EnableTLS(store)
-	node.Start(testClusterID, id, node)
-	t.Cleanup(func() { _ = node.Close() })
-	return node
+	return startNodeWithStore(t, id, "127.0.0.1:0", store)
 }
 
-func describeNodes(first, second *testNode) []directory.Node {
+func describePair(first, second *testNode) []directory.Node {
 	return []directory.Node{{ID: 1, Name: "n1", PeerAddress: first.getAddress()}, {ID: 2, Name: "n2", PeerAddress: second.getAddress()}}
 }
 
@@ -38,50 +30,61 @@ func TestCertificateMustMatchTheNode(t *testing.T) {
 		"read handshake response":           nil,
 	} {
 		dialer := startTLSNode(t, 1, store)
-		acceptor.SetNodes(describeNodes(dialer, acceptor))
-		dialer.SetNodes(describeNodes(dialer, acceptor))
-		if _, err := dialer.findPeer(2).senders[LaneControl].dialPeer(t.Context()); err == nil || !strings.Contains(err.Error(), expected) {
+		acceptor.SetNodes(describePair(dialer, acceptor))
+		dialer.SetNodes(describePair(dialer, acceptor))
+		if err := dialer.dialPeer(t, 2); err == nil || !strings.Contains(err.Error(), expected) {
 			t.Errorf("the dial ended with %v; expected %q", err, expected)
 		}
 	}
 
 	dialer, impostor := startTLSNode(t, 1, authority.IssueStore(certificates.RoleNode, "n1")), startTLSNode(t, 2, authority.IssueStore(certificates.RoleNode, "n3"))
-	dialer.SetNodes(describeNodes(dialer, impostor))
-	if _, err := dialer.findPeer(2).senders[LaneControl].dialPeer(t.Context()); err == nil || !strings.Contains(err.Error(), `node "n3" cannot act as node "n2"`) {
+	dialer.SetNodes(describePair(dialer, impostor))
+	if err := dialer.dialPeer(t, 2); err == nil || !strings.Contains(err.Error(), `node "n3" cannot act as node "n2"`) {
 		t.Errorf("the dial of another node ended with %v", err)
 	}
 
 	// The dialer trusts the acceptor, but not the reverse.
-	config := dialer.certificates.NewClientConfig(acceptor.getAddress(), "n2")
+	config := dialer.tcp.certificates.NewClientConfig(acceptor.getAddress(), "n2")
 	config.GetClientCertificate = foreign.NewClientConfig("", "").GetClientCertificate
-	if err := offerHandshake(tls.Client(dialNode(t, acceptor), config), hello{testClusterID, 1, 2, LaneControl}); !certificates.IsRejection(err) {
+	if err := offerHandshake(tls.Client(dialNode(t, acceptor), config), Hello{testClusterID, 1, 2, channelLiveness}); !certificates.IsRejection(err) {
 		t.Errorf("the handshake with a foreign certificate ended with %v", err)
 	}
 }
 
-func TestUnknownSourceIsCheckedOnceItIsKnown(t *testing.T) {
+// startImpostor connects node n3 under the ID of n1, before the acceptor learns of n1.
+func startImpostor(t *testing.T) (impostor, acceptor *testNode) {
 	authority := certtest.NewAuthority(t)
-	impostor, acceptor := startTLSNode(t, 1, authority.IssueStore(certificates.RoleNode, "n3")), startTLSNode(t, 2, authority.IssueStore(certificates.RoleNode, "n2"))
-	impostor.SetNodes(describeNodes(impostor, acceptor))
-	checkDelivery(t, impostor, acceptor, LaneControl, "from a node that has just joined")
-	acceptor.SetNodes(describeNodes(impostor, acceptor))
-	impostor.Send(2, LaneControl, nil, []byte("as another node"))
+	impostor = startTLSNode(t, 1, authority.IssueStore(certificates.RoleNode, "n3"))
+	acceptor = startTLSNode(t, 2, authority.IssueStore(certificates.RoleNode, "n2"))
+	impostor.SetNodes(describePair(impostor, acceptor))
+	checkDelivery(t, impostor, acceptor, LaneLiveness, "from a node that has just joined")
+	acceptor.SetNodes(describePair(impostor, acceptor))
+	return impostor, acceptor
+}
+
+func TestUnknownSourceIsCheckedOnceItIsKnown(t *testing.T) {
+	impostor, acceptor := startImpostor(t)
+	impostor.Send(2, Route{Lane: LaneLiveness}, nil, []byte("as another node"))
 	if receiveValue(t, impostor.disconnects); len(acceptor.messages) > 0 {
 		t.Fatal("the message of a node with another's ID was delivered")
+	}
+}
+
+func TestUnknownSourceReceivesNoMessageOfAnotherNode(t *testing.T) {
+	impostor, acceptor := startImpostor(t)
+	acceptor.Send(1, Route{Lane: LaneLiveness}, nil, []byte("for the real node"))
+	receiveValue(t, impostor.disconnects)
+	if len(impostor.messages) > 0 {
+		t.Fatal("a node with another's ID received its message")
 	}
 }
 
 func TestRotationOfTheAuthorityCausesNoDisconnect(t *testing.T) {
 	authority := certtest.NewAuthority(t)
 	first, second := startTLSNode(t, 1, authority.IssueStore(certificates.RoleNode, "n1")), startTLSNode(t, 2, authority.IssueStore(certificates.RoleNode, "n2"))
-	first.SetNodes(describeNodes(first, second))
-	second.SetNodes(describeNodes(first, second))
-	checkDelivery(t, first, second, LaneControl, "before")
-	getInbound := func() any {
-		second.mutex.Lock()
-		defer second.mutex.Unlock()
-		return second.inbound[inboundKey{1, LaneControl}]
-	}
+	first.SetNodes(describePair(first, second))
+	second.SetNodes(describePair(first, second))
+	checkDelivery(t, first, second, LaneLiveness, "before")
 	for _, step := range []func(){
 		func() { authority.Require(authority.Rotate(time.Hour)) },
 		func() {
@@ -90,12 +93,12 @@ func TestRotationOfTheAuthorityCausesNoDisconnect(t *testing.T) {
 		},
 		func() { authority.Require(authority.RemovePrevious()) },
 	} {
-		previous := getInbound()
+		previous := second.getLivenessConnection(1)
 		step()
-		authority.Require(nil, second.certificates.Reload())
-		authority.Require(nil, first.certificates.Reload())
-		waitUntil(t, "the connection is renewed", func() bool { return getInbound() != previous })
-		checkDelivery(t, first, second, LaneControl, "after a step")
+		authority.Require(nil, second.tcp.certificates.Reload())
+		authority.Require(nil, first.tcp.certificates.Reload())
+		waitUntil(t, "the connection is renewed", func() bool { return second.getLivenessConnection(1) != previous })
+		checkDelivery(t, first, second, LaneLiveness, "after a step")
 	}
 	if len(first.disconnects)+len(second.disconnects) > 0 {
 		t.Fatal("a renewal was reported as a disconnect")
@@ -105,6 +108,6 @@ func TestRotationOfTheAuthorityCausesNoDisconnect(t *testing.T) {
 	authority.Require(authority.Rotate(time.Hour))
 	authority.Require(authority.RemovePrevious())
 	authority.IssueFiles(certificates.RoleNode, "n2")
-	authority.Require(nil, second.certificates.Reload())
+	authority.Require(nil, second.tcp.certificates.Reload())
 	receiveValue(t, second.disconnects)
 }

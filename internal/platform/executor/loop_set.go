@@ -6,9 +6,10 @@ const (
 	ClientLoopName    = "client"
 )
 
+// The limits of a LoopSet. The peer protocol reserves a channel for each loop.
 const (
-	maxConsensusLoopCount = 16
-	maxClientLoopCount    = 32
+	MaxConsensusLoopCount = 16
+	MaxClientLoopCount    = 32
 )
 
 // LoopSet holds the loops that carry the requests of one node. A loop may have both roles.
@@ -23,10 +24,10 @@ type LoopSet struct {
 // loop for every two, which leaves a quarter for background work. One core gets a single loop.
 func NewLoopSet(factory Factory, coreCount int) LoopSet {
 	var loops LoopSet
-	for range min(max(1, coreCount/4), maxConsensusLoopCount) {
+	for range min(max(1, coreCount/4), MaxConsensusLoopCount) {
 		loops.Consensus = append(loops.Consensus, factory.NewLoop(ConsensusLoopName))
 	}
-	for range min(coreCount/2, maxClientLoopCount) {
+	for range min(coreCount/2, MaxClientLoopCount) {
 		loops.Client = append(loops.Client, factory.NewLoop(ClientLoopName))
 	}
 	if len(loops.Client) == 0 {

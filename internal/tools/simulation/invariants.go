@@ -132,7 +132,12 @@ func (i *invariants) checkReports(sender *environment.Process, message []byte) {
 			i.cluster.Failf("generation %d of cell %d is reported at position %d, above its committed revision %d", report.Generation, report.Cell, report.Position, revision)
 		}
 		if i.onReport != nil {
-			i.onReport(sender, report)
+			// The observer may end the process, and the report must have left it by then.
+			sender.RunAfterLivenessOutput(func() {
+				if i.onReport != nil {
+					i.onReport(sender, report)
+				}
+			})
 		}
 	}
 }
@@ -159,8 +164,8 @@ type observedNetwork struct {
 }
 
 // Send implements transport.Network.
-func (n *observedNetwork) Send(to directory.NodeID, lane transport.Lane, header, body []byte) bool {
-	isSent := n.Network.Send(to, lane, header, body)
+func (n *observedNetwork) Send(to directory.NodeID, route transport.Route, header, body []byte) bool {
+	isSent := n.Network.Send(to, route, header, body)
 	if kind := peer.GetKind(header); kind == peer.KindNodeReport || kind == peer.KindRegionSummary {
 		n.invariants.checkReports(n.process, body)
 	}

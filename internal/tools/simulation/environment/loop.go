@@ -3,6 +3,7 @@ package environment
 import (
 	"time"
 
+	"github.com/muralto/cutline/internal/network/transport"
 	"github.com/muralto/cutline/internal/platform/executor"
 )
 
@@ -19,6 +20,9 @@ type loop struct {
 func (p *Process) NewLoop(name string) executor.Loop {
 	created := &loop{taskQueue: p.newTaskQueue(name, 1)}
 	created.invoke = created.runInTurn
+	if name == transport.LivenessLoopName {
+		p.livenessLoop = created
+	}
 	return created
 }
 

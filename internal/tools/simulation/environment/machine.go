@@ -65,11 +65,7 @@ func (m *Machine) StartProcess() *Process {
 		conditions:  make(map[string]*executorConditions),
 	}
 	process.cpu.process = process
-	process.endpoint = endpoint{
-		process:     process,
-		connections: make(map[connectionKey]*connection),
-		inboxes:     make(map[connectionKey]*inbox),
-	}
+	process.endpoint = newEndpoint(process)
 	m.process, m.isPoweredOff = process, false
 	return process
 }
@@ -86,16 +82,17 @@ func (m *Machine) PowerLoss() {
 // clock.Source. Once it has ended, its tasks and sends are dropped and its file
 // operations fail. A crash from Disk.ArmCrash ends it in the middle of a task.
 type Process struct {
-	machine     *Machine
-	scheduler   *Scheduler
-	fileSystem  *FileSystem
-	endpoint    endpoint
-	cpu         cpuScheduler
-	clockOrigin time.Duration
-	executors   []*taskQueue
-	conditions  map[string]*executorConditions
-	isPaused    bool
-	hasEnded    bool
+	machine      *Machine
+	scheduler    *Scheduler
+	fileSystem   *FileSystem
+	endpoint     *endpoint
+	cpu          cpuScheduler
+	clockOrigin  time.Duration
+	executors    []*taskQueue
+	livenessLoop executor.Loop
+	conditions   map[string]*executorConditions
+	isPaused     bool
+	hasEnded     bool
 }
 
 var (
@@ -107,7 +104,7 @@ var (
 func (p *Process) GetFileSystem() *FileSystem { return p.fileSystem }
 
 // GetNetwork returns the network interface of p.
-func (p *Process) GetNetwork() transport.Network { return &p.endpoint }
+func (p *Process) GetNetwork() transport.Network { return p.endpoint }
 
 // GetWallTime implements clock.Source.
 func (p *Process) GetWallTime() int64 {
@@ -127,13 +124,13 @@ func (p *Process) IsAlive() bool {
 		if kind == CrashPowerLoss {
 			p.machine.isPoweredOff = true
 		} else {
-			p.endpoint.closeConnections()
+			p.endpoint.connector.closeStreams()
 		}
 	}
 	return kind == 0
 }
 
-// Kill ends p, if it is alive. The page cache is kept, and its reachable peers get
+// Kill ends p, if it is alive. The page cache is kept, and its connected peers get
 // HandleDisconnect.
 func (p *Process) Kill() {
 	if p.IsAlive() {
@@ -160,5 +157,4 @@ func (p *Process) Resume() {
 	p.isPaused = false
 	p.dispatchAll()
 	p.cpu.scheduleDispatch()
-	p.scheduler.Schedule(p.scheduler.drawDuration(maxPoolLatency), p.endpoint.deliverBacklog)
 }

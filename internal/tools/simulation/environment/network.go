@@ -4,8 +4,6 @@ import (
 	"fmt"
 	"slices"
 	"time"
-
-	"github.com/muralto/cutline/internal/network/transport"
 )
 
 // Link describes one direction between two machines. Messages on one lane keep
@@ -29,8 +27,6 @@ type route struct {
 	// bottleneck applies Link.BytesPerSecond, and sentBytes counts what has passed it.
 	bottleneck device
 	sentBytes  int64
-	// lastArrival is the arrival time of the last ordered message on each lane.
-	lastArrival [transport.LaneCount]time.Duration
 }
 
 // Network connects machines.
@@ -108,11 +104,10 @@ func (n *Network) Heal() {
 	}
 }
 
-// drawOrderedDelay returns the delay of a packet that overtakes no earlier one on lane.
-func (n *Network) drawOrderedDelay(from, to *Machine, lane transport.Lane) time.Duration {
-	link, arrival := n.GetLink(from, to), &from.routes[to.index].lastArrival[lane]
-	*arrival = max(*arrival, n.scheduler.now+link.Latency+n.scheduler.drawDuration(link.Jitter))
-	return *arrival - n.scheduler.now
+// drawDelay returns the delay of one packet.
+func (n *Network) drawDelay(from, to *Machine) time.Duration {
+	link := n.GetLink(from, to)
+	return link.Latency + n.scheduler.drawDuration(link.Jitter)
 }
 
 func (m *Machine) canReach(to *Machine) bool { return !m.routes[to.index].isBlocked }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/network/transport"
+	"github.com/muralto/cutline/internal/platform/executor"
 )
 
 // cluster has three nodes, each of which records the calls of its handler.
@@ -26,13 +27,16 @@ type recorder struct {
 	self    directory.NodeID
 }
 
-func (r recorder) HandleMessage(from directory.NodeID, message []byte) {
+func (r recorder) HandleMessage(from directory.NodeID, message []byte, _ executor.Loop) {
 	r.cluster.events = append(r.cluster.events, fmt.Sprintf("%d>%d:%s", from, r.self, message))
 	clear(message)
 }
 
 func (r recorder) HandleDisconnect(peer directory.NodeID) {
-	r.HandleMessage(peer, []byte("disconnect"))
+	// Each failed redial repeats the event.
+	if !slices.Contains(r.cluster.events, fmt.Sprintf("%d>%d:disconnect", peer, r.self)) {
+		r.HandleMessage(peer, []byte("disconnect"), nil)
+	}
 }
 
 func startCluster(seed uint64) *cluster {
@@ -48,15 +52,26 @@ func startCluster(seed uint64) *cluster {
 	return c
 }
 
+// startConnectedCluster returns a cluster whose nodes have opened their liveness connections.
+func startConnectedCluster() *cluster {
+	c := startCluster(1)
+	c.sendMessage(1, 2, "connect")
+	c.sendMessage(2, 3, "connect")
+	c.sendMessage(3, 1, "connect")
+	c.scheduler.RunFor(time.Second)
+	c.events = nil
+	return c
+}
+
 // startNode starts a process with the given identity on the machine of node id.
 func (c *cluster) startNode(id directory.NodeID, clusterID string, self directory.NodeID) {
 	c.processes[id] = c.machines[id].StartProcess()
 	c.processes[id].GetNetwork().SetNodes(c.nodes)
-	c.processes[id].GetNetwork().Start(clusterID, self, recorder{c, self})
+	c.processes[id].GetNetwork().Start(transport.Local{ClusterID: clusterID, ID: self}, recorder{c, self})
 }
 
 func (c *cluster) sendMessage(from, to directory.NodeID, text string) bool {
-	return c.processes[from].GetNetwork().Send(to, transport.LaneControl, []byte(text[:1]), []byte(text[1:]))
+	return c.processes[from].GetNetwork().Send(to, transport.Route{Lane: transport.LaneLiveness}, []byte(text[:1]), []byte(text[1:]))
 }
 
 // requireEvents runs for a second and compares the new events, in sorted order.
@@ -125,12 +140,14 @@ func TestPartitions(t *testing.T) {
 }
 
 func TestKillDisconnectsAndPowerLossIsSilent(t *testing.T) {
-	c := startCluster(1)
+	c := startConnectedCluster()
 	c.processes[2].Kill()
 	c.requireEvents(t, "2>1:disconnect 2>3:disconnect")
 	c.sendMessage(1, 2, "a")
 	requireEqual(t, "result of a second Send", c.sendMessage(1, 2, "a"), false)
 	c.requireEvents(t, "2>1:disconnect")
+	// Node 1 of that cluster still redials node 2.
+	c = startConnectedCluster()
 	c.processes[3].PowerLoss()
 	c.sendMessage(1, 3, "a")
 	c.requireEvents(t, "")
@@ -138,13 +155,14 @@ func TestKillDisconnectsAndPowerLossIsSilent(t *testing.T) {
 }
 
 func TestMessageReachesOnlyItsIncarnationAndIdentity(t *testing.T) {
-	c := startCluster(1)
+	c := startConnectedCluster()
 	c.network.SetDefaultLink(Link{Latency: time.Millisecond, DuplicateProbability: 1})
 	c.sendMessage(1, 2, "old")
 	c.processes[2].PowerLoss()
 	c.startNode(2, "cluster", 2)
+	c.requireEvents(t, "2>1:disconnect")
 	c.sendMessage(1, 2, "new")
-	c.requireEvents(t, "1>2:new 1>2:new 2>1:disconnect")
+	c.requireEvents(t, "1>2:new 1>2:new")
 
 	c.processes[2].PowerLoss()
 	c.startNode(2, "cluster", 4)
@@ -166,13 +184,17 @@ func TestPausedProcessReceivesMessagesAfterResume(t *testing.T) {
 
 func TestArmedCrashDropsRestOfTask(t *testing.T) {
 	for kind, expected := range map[CrashKind]string{CrashKill: "1>2:before 1>2:disconnect 1>3:disconnect", CrashPowerLoss: "1>2:before"} {
-		c := startCluster(1)
-		loop := c.processes[1].NewExecutor("loop", 1)
+		c := startConnectedCluster()
+		loop, network := c.processes[1].livenessLoop, c.processes[1].GetNetwork()
+		writeMessage := func(text string) {
+			network.Send(2, transport.Route{Lane: transport.LaneLiveness, Caller: loop}, nil, []byte(text))
+			network.Flush(loop)
+		}
 		c.machines[1].GetDisk().ArmCrash(1, kind)
 		loop.Post(func() {
-			c.sendMessage(1, 2, "before")
+			writeMessage("before")
 			requireError(t, c.processes[1].GetFileSystem().MkdirAll("d", 0o700), ErrCrashed)
-			c.sendMessage(1, 2, "after")
+			writeMessage("after")
 			loop.Post(func() { t.Error("a task runs after the crash") })
 		})
 		c.requireEvents(t, expected)

@@ -62,7 +62,8 @@ func TestShareDivisorLowersPriority(t *testing.T) {
 }
 
 func TestPeriodicStopsHoldTasksAndMessages(t *testing.T) {
-	c := startCluster(1)
+	c := startConnectedCluster()
+	startAt := c.scheduler.GetTime()
 	slow := CPU{TaskCost: time.Millisecond, StopDuration: 85 * time.Millisecond, StopPeriod: 100 * time.Millisecond}
 	c.machines[2].SetCPU(slow)
 	runCount := repeatTask(c.processes[2], "loop", func() {
@@ -71,8 +72,8 @@ func TestPeriodicStopsHoldTasksAndMessages(t *testing.T) {
 	})
 	c.sendMessage(1, 2, "held")
 	c.scheduler.RunUntil(time.Second, func() bool { return len(c.events) > 0 })
-	requireBetween(t, "the time of the delivery", c.scheduler.GetTime(), slow.StopDuration, 86*time.Millisecond)
-	c.scheduler.RunFor(time.Second - c.scheduler.GetTime())
+	requireBetween(t, "the time of the delivery", c.scheduler.GetTime()-startAt, slow.StopDuration, 86*time.Millisecond)
+	c.scheduler.RunFor(startAt + time.Second - c.scheduler.GetTime())
 	requireBetween(t, "the run count", *runCount, 148, 150)
 
 	c.processes[2].Pause()
@@ -122,7 +123,7 @@ func TestDiskAndCPUBoundWriters(t *testing.T) {
 func (c *cluster) sendMebibytes(from, to directory.NodeID, lane transport.Lane, messageCount int) (acceptedCount int) {
 	body := make([]byte, 1<<20)
 	for range messageCount {
-		if c.processes[from].GetNetwork().Send(to, lane, nil, body) {
+		if c.processes[from].GetNetwork().Send(to, transport.Route{Lane: lane}, nil, body) {
 			acceptedCount++
 		}
 	}
@@ -156,8 +157,11 @@ func TestFullLaneRefusesAndDelaysNoHigherLane(t *testing.T) {
 		c := startCluster(1)
 		c.machines[1].SetBandwidth(10 << 20)
 		// One frame is in transit, and the queue holds less than 32 MiB.
-		requireEqual(t, "the number of accepted messages", c.sendMebibytes(1, 2, fullLane, 40), 32)
-		isSent := c.processes[1].GetNetwork().Send(2, transport.LaneLiveness, nil, []byte("ping"))
+		acceptedCount := c.sendMebibytes(1, 2, fullLane, 1)
+		c.scheduler.RunFor(10 * time.Millisecond)
+		acceptedCount += c.sendMebibytes(1, 2, fullLane, 39)
+		requireEqual(t, "the number of accepted messages", acceptedCount, 32)
+		isSent := c.processes[1].GetNetwork().Send(2, transport.Route{Lane: transport.LaneLiveness}, nil, []byte("ping"))
 		requireEqual(t, "the result of Send", isSent, true)
 		c.scheduler.RunUntil(time.Minute, func() bool {
 			return len(c.events) > 0 && strings.HasSuffix(c.events[len(c.events)-1], "ping")
@@ -181,7 +185,8 @@ func TestStoppedReceiverFillsQueueOfSender(t *testing.T) {
 		acceptedCount += c.sendMebibytes(1, 2, transport.LaneControl, 1)
 		c.scheduler.RunFor(time.Millisecond)
 	}
-	requireEqual(t, "the number of accepted messages", acceptedCount, socketBufferBytes>>20+31)
+	// One frame waits for the socket, and 31 wait in the queue.
+	requireEqual(t, "the number of accepted messages", acceptedCount, socketBufferBytes>>20+1+31)
 	c.machines[2].SetCPU(CPU{})
 	c.scheduler.RunFor(time.Second)
 	requireEqual(t, "the number of deliveries", len(c.events), acceptedCount)
