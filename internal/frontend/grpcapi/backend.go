@@ -69,8 +69,5 @@ type storeBackend struct {
 	streams   *stream.Server
 	openScan  func(request *cutlinev1.ScanRequest, digestOnly bool, done func(pageReader, error))
 
-	// forCalls is a copy whose keys suit unary calls.
-	forCalls *storeBackend
-
 	listBoundaries func(keys keyspace.Range) [][]byte
 }

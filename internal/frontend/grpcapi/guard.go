@@ -242,9 +242,6 @@ func (g guardedKeys) Execute(operations []*cutlinev1.Operation, done func(*cutli
 // getCallBackend returns the backend for the caller of ctx.
 func (s *Server) getCallBackend(ctx context.Context) (*storeBackend, error) {
 	backend, err := s.getBackend()
-	if err == nil {
-		backend = backend.forCalls
-	}
 	if caller := s.getCaller(ctx); caller != nil && err == nil {
 		guarded := *backend
 		guarded.keys = guardedKeys{backend.keys, caller}

@@ -30,13 +30,15 @@ const (
 	// holds the buffer only while it writes.
 	writeBufferBytes      = 256 << 10
 	maxCallsPerConnection = 4096
+	// Reused goroutines save each call the growth of a stack. Further calls get new ones (journal/etcd-api.md).
+	callWorkersPerCore = 256
+	maxCallWorkers     = 1024
 	// A connection is closed if its client is silent for twice keepaliveInterval.
 	keepaliveInterval = 30 * time.Second
 )
 
 // Server is the gRPC server of one node.
 type Server struct {
-	coreCount int
 	// guard is nil without TLS.
 	guard      *access.Guard
 	grpcServer *grpc.Server
@@ -62,7 +64,7 @@ func NewServer(cluster ClusterBackend, coreCount int) *Server {
 
 // NewGuardedServer is NewServer with mutual TLS and access control, unless guard is nil.
 func NewGuardedServer(cluster ClusterBackend, coreCount int, guard *access.Guard) *Server {
-	s := &Server{coreCount: coreCount, guard: guard, health: health.NewServer()}
+	s := &Server{guard: guard, health: health.NewServer()}
 	s.grpcServer = grpc.NewServer(append(s.listGuardOptions(),
 		grpc.ForceServerCodecV2(cutlinev1.Codec{}),
 		grpc.StreamInterceptor(compressScans), // It precedes the chained interceptors.
@@ -140,8 +142,6 @@ func (s *Server) registerFrameConnection() bool {
 func (s *Server) IsDraining() bool { return s.draining.Err() != nil }
 
 func (s *Server) setBackend(backend *storeBackend) {
-	backend.forCalls = new(*backend)
-	backend.forCalls.keys = &combiningKeys{keyBackend: backend.keys, coreCount: s.coreCount}
 	s.store.Store(backend)
 	context.AfterFunc(s.draining, backend.streams.Drain)
 	context.AfterFunc(s.stopping, backend.streams.Stop)
