@@ -42,6 +42,8 @@ type testCluster struct {
 	// client may use any node.
 	client        *client.Client
 	initialStatus *cutlinev1.Status
+	// recoveries holds only the results of recoverGroups.
+	recoveries checker.History
 }
 
 // startCluster starts, by default, one region of three nodes with three cells. If
@@ -263,6 +265,7 @@ func (c *testCluster) recordAndVerify(seed uint64, injectFaults func()) *checker
 		// Deferred, so that the history is also verified if injectFaults fails the test.
 		defer func() {
 			history = run.Finish(c.t.Context())
+			history.Recoveries = c.recoveries.Recoveries
 			report := checker.Verify(history, checker.Options{MinimumCounts: minimumCounts})
 			c.t.Logf("seed %d, %d splits:\n%v", seed, run.GetSplitCount(), report)
 			if !report.IsPassed() || c.splitCount > 0 && run.GetSplitCount() == 0 || c.moveCount > 0 && run.GetMoveCount() == 0 {

@@ -54,6 +54,8 @@ type Cell struct {
 	expiry    expiryState
 	// index is the expiry index. It is nil until a record has an expiry.
 	index *table.Table
+	// lostIntervals includes those of the cell's ancestors.
+	lostIntervals []directory.LostInterval
 
 	// prefetchedEntryCount is the number of entries between PrefetchEntry and Apply.
 	prefetchedEntryCount int
@@ -122,6 +124,9 @@ func (c *Cell) commitVersion(entry table.Entry, previous *record.Record, observe
 // malformed, or holds anything that this release does not know, it returns an error and
 // changes nothing.
 func (c *Cell) Apply(data []byte, observer Observer) error {
+	if IsLossEntry(data) {
+		return c.applyLossEntry(data)
+	}
 	if isCompressedEntry(data) {
 		return c.applyCompressedEntry(data, observer)
 	}

@@ -69,7 +69,8 @@ func AppendEntryHeader(buffer []byte, entryTime int64) []byte {
 
 // IsAdvanceEntry reports whether the valid entry in data has no command.
 func IsAdvanceEntry(data []byte) bool {
-	return len(data) <= 1+binary.MaxVarintLen64 && !IsSplitEntry(data) && !isCompressedEntry(data)
+	return len(data) <= 1+binary.MaxVarintLen64 && !IsSplitEntry(data) && !isCompressedEntry(data) &&
+		!IsLossEntry(data)
 }
 
 // AppendCommand appends a validated write to the entry in buffer.

@@ -29,6 +29,8 @@ type State struct {
 	Splits    []directory.Split
 	expiry    expiryState
 	results   []resultLog
+
+	lostIntervals []directory.LostInterval
 }
 
 // CaptureState returns the current state, in time proportional to the number of
@@ -37,6 +39,7 @@ func (c *Cell) CaptureState() *State {
 	return &State{
 		Range: c.keys, Revision: c.revision, KeyGroups: c.keyGroups, Splits: c.splits,
 		expiry: c.expiry.cloneState(), results: c.results.captureLogs(),
+		lostIntervals: c.lostIntervals,
 	}
 }
 
@@ -73,6 +76,7 @@ func (s *State) WriteTo(writer io.Writer) (writtenBytes int64, err error) {
 		buffer[0] = stateFormatVersion
 		buffer = s.expiry.appendEncoding(buffer)
 	}
+	buffer = prependLostIntervals(buffer, s.lostIntervals)
 	var previousDeadline, previousRevision int64
 	for _, log := range s.results {
 		for index := range log.results.GetLength() {
@@ -102,6 +106,7 @@ func (s *State) WriteTo(writer io.Writer) (writtenBytes int64, err error) {
 // them with LoadRecord. hashSeed affects no result, and should be unknown to
 // clients. The cell allocates from memory until Release.
 func Restore(encoded []byte, hashSeed uint64, memory *arena.Arena) (*Cell, error) {
+	lostIntervals, encoded := cutLostIntervals(encoded)
 	if len(encoded) == 0 {
 		return nil, fmt.Errorf("%w: cell state is empty", codec.ErrCorrupt)
 	}
@@ -122,6 +127,7 @@ func Restore(encoded []byte, hashSeed uint64, memory *arena.Arena) (*Cell, error
 	if encoded[0] == stateFormatVersion {
 		restored.expiry = readExpiryState(reader)
 	}
+	restored.lostIntervals = lostIntervals
 	var request RequestKey
 	var outcome Outcome
 	for reader.HasMore() {

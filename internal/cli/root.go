@@ -61,6 +61,8 @@ var commandConstructors = []func(*globalOptions) *cobra.Command{
 	newRuleCommand,
 	newNodeCommand,
 	newCellCommand,
+	newRecoverCommand,
+	newInspectCommand,
 	newGrantCommand,
 	newLimitCommand,
 	newCertsCommand,

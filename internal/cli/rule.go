@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strconv"
 
 	"github.com/spf13/cobra"
@@ -54,7 +55,7 @@ inherits from the rule with the next shorter prefix.`,
 		if err == nil && *isWaiting {
 			err = options.waitForPlacement(ctx, store, "cells to move", func(status *cutlinev1.Status) (int, bool) {
 				movingCount := countUnplacedCells(status, rule.Prefix)
-				return movingCount, movingCount == 0
+				return movingCount, movingCount == 0 && isFirstCellPlaced(status, rule)
 			})
 		}
 		if err != nil {
@@ -63,6 +64,23 @@ inherits from the rule with the next shorter prefix.`,
 		return options.printRules(rule)
 	})
 	return command
+}
+
+// isFirstCellPlaced reports whether the cell with the first key of rule is in its regions. It detects a
+// status from a node that does not know rule yet.
+func isFirstCellPlaced(status *cutlinev1.Status, rule client.Rule) bool {
+	for _, cell := range status.Cells {
+		if !(keyspace.Range{Start: cell.Start, End: cell.End}).Contains([]byte(rule.Prefix)) {
+			continue
+		}
+		regions := []string{cell.Region}
+		for _, mirror := range cell.Mirrors {
+			regions = append(regions, mirror.Region)
+		}
+		isMissing := func(region string) bool { return !slices.Contains(regions, region) }
+		return cell.Region == rule.Region && !slices.ContainsFunc(rule.Mirrors, isMissing)
+	}
+	return true
 }
 
 // countUnplacedCells counts the cells with keys of prefix that are not where their rules put them.

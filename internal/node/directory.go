@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -52,6 +53,10 @@ func (n *Node) setDirectory(current *directory.Directory) {
 	if current.Version <= n.GetDirectory().Version || self == nil {
 		return
 	}
+	if self.DiskID != n.GetDirectory().GetNode(self.ID).DiskID {
+		n.reportDataLoss(fmt.Errorf("a recovery of the root has lost the join of node %d", self.ID))
+		return
+	}
 	if err := n.checkRetirement(current); err != nil {
 		n.reportFailure(err)
 		return
@@ -63,6 +68,8 @@ func (n *Node) setDirectory(current *directory.Directory) {
 	if current.FeatureLevel > n.GetDirectory().FeatureLevel {
 		n.config.Logger.Info("the cluster has enabled a feature level", "feature_level", current.FeatureLevel)
 	}
+	// The replicas must see their fences before the endpoint lets them vouch for each other.
+	n.followRecoveries(current)
 	n.endpoint.SetDirectory(current)
 	n.Gateway.SetDirectory(current)
 	n.Replicas.SetFeatureLevel(current.FeatureLevel)

@@ -22,6 +22,7 @@ func getGroupOptions(group directory.GroupID) multiraft.GroupOptions {
 		// A root voter can have a majority but no regional peer to validate its clock. It
 		// could then propose nothing, and would keep the leadership from those that can.
 		RequiresClusterTime: true,
+		PublishesEntries:    true,
 		HoldsOutput:         true,
 	}
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/control/balancer"
+	"github.com/muralto/cutline/internal/control/recovery"
 	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/frontend/feed"
 	"github.com/muralto/cutline/internal/frontend/gateway"
@@ -107,6 +108,7 @@ type Node struct {
 	Feeds    *feed.Hub
 	Leases   *leases.Service
 	Balancer *balancer.Service
+	Recovery *recovery.Service
 	// Background paces the scans, bulk writes and replica moves of the node.
 	Background *flow.Throttle
 
@@ -124,6 +126,7 @@ type Node struct {
 	hasFailed atomic.Bool
 	budgetState
 	splitState
+	epochState
 
 	// controlLoop runs periodic work that does no I/O. It owns record, reporting and isReinstating.
 	controlLoop   executor.Executor
@@ -241,7 +244,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		LoopCount: len(n.Loops.Consensus),
 		Workers:   executors.NewExecutor("recovery", max(2, config.CoreCount)), Random: n.newRandom(), Logger: config.Logger,
 		Load: n.loadMachine, PlanChange: n.planChange, IsStalled: n.isStalled, IsRestored: disk.isRestored, RetainedLogBytes: tuning.RetainedLogBytes,
-		LogTargetBytes:     tuning.LogTargetBytes,
+		LogTargetBytes: tuning.LogTargetBytes, MayBeSuperseded: n.mayBeSuperseded,
 		MoveBytesPerSecond: tuning.MoveBytesPerSecond, ObserveMembership: config.ObserveMembership,
 		IsEligible: n.isEligible, OnFailure: n.reportFailure, OnRollback: n.reportDataLoss, ObserveApply: config.ObserveApply,
 	}, records)
@@ -271,6 +274,7 @@ func (n *Node) startComponents() {
 		NotifyOfPosition: n.Replicas.NotifyOfPosition,
 	})
 	n.Balancer = n.newBalancer()
+	n.startRecoveryService()
 	n.endpoint.Start()
 	n.Host.Start()
 	n.Balancer.Start()

@@ -43,7 +43,10 @@ func (n *Node) getSpace() placement.NodeState {
 }
 
 // planChange implements multiraft.Config.PlanChange.
-func (n *Node) planChange(_ directory.GroupID, current directory.Membership) (voters, learners []directory.NodeID) {
+func (n *Node) planChange(id directory.GroupID, current directory.Membership) (voters, learners []directory.NodeID) {
+	if grown := n.planGrowth(id, current); grown != nil {
+		return grown, directory.ListNodes(current.Learners)
+	}
 	return policy.PlanReplacement(n.GetDirectory(), current, n.endpoint.IsLive)
 }
 

@@ -90,7 +90,9 @@ func (n *Node) reportSplitsOf(parent directory.GroupID) {
 		report.isRunning = true
 		n.Root.RecordSplits(splits[report.recordedCount:end], rootCallTimeout, func(err error) {
 			n.controlLoop.Post(func() {
-				if report.isRunning = false; err == nil {
+				report.isRunning = false
+				// A recovery of the root replaces the report.
+				if err == nil && n.splitReports[parent] == report {
 					report.recordedCount = max(report.recordedCount, end)
 					n.reportSplitsOf(parent)
 				}

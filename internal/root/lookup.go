@@ -99,7 +99,9 @@ func (m *machine) readCut(query cut.Query, done cutCallback) {
 
 // findByNumber requires that the cut with number is published.
 func (m *machine) findByNumber(number uint64, done cutCallback) {
-	if pinned := m.state.FindPinnedCut(number); pinned != nil {
+	if err := m.checkLostCuts(number); err != nil {
+		done(nil, err)
+	} else if pinned := m.state.FindPinnedCut(number); pinned != nil {
 		done(pinned, nil)
 	} else if number < m.state.Floor.Number {
 		done(nil, m.state.NewExpiredError(number))
@@ -232,6 +234,10 @@ func (m *machine) serveListCuts(incoming *request, argument []byte) {
 		if first == 0 {
 			first, incoming.response.isProvisional = m.state.Latest.Number, !m.hasCaughtUp
 		}
+		if err := m.checkLostCuts(first); err != nil {
+			incoming.sendError(err)
+			return
+		}
 		if first < m.state.Floor.Number {
 			incoming.sendError(m.state.NewExpiredError(first))
 			return
@@ -245,6 +251,10 @@ func (m *machine) respondWithCuts(incoming *request, first uint64, ranges *cutli
 	var body []byte
 	cluster := m.state.Directory
 	appendCut := func(current *cut.Cut) bool {
+		if current.Number-first >= maxListCutCount {
+			// A recovery has skipped the numbers in between.
+			return false
+		}
 		body = codec.AppendBytes(body, m.encodedCuts.encodeCut(current, ranges, cluster))
 		return len(body) < maxListBytes && current.Number+1-first < maxListCutCount
 	}

@@ -130,7 +130,7 @@ func (m *machine) servePrepare(incoming *request, change *state.Change) {
 
 func (m *machine) serveCommit(incoming *request, change *state.Change) {
 	now, isValid := m.prepareEntryTime()
-	if !isValid && (change.CreatePin != nil || change.Retention != nil) {
+	if !isValid && (change.CreatePin != nil || change.Retention != nil || len(change.RecoverCells) > 0) {
 		incoming.sendError(newUnavailable("node %d has no valid cluster time", m.service.config.Endpoint.GetNodeID()))
 		return
 	}
@@ -158,7 +158,7 @@ func (m *machine) finishCommits(result *state.Result) {
 			waiting.request.sendBody(marshalMessage(result.Pin.BuildMessage()))
 		case waiting.change.Access != nil:
 			waiting.request.sendBody(codec.AppendUint(nil, m.state.Directory.Version))
-		case waiting.change.Join != nil || waiting.change.Placement != nil:
+		case waiting.change.Join != nil || waiting.change.Placement != nil || len(waiting.change.RecoverCells) > 0:
 			encodeDirectory := m.encodeDirectory
 			m.service.config.ReadWorkers.Post(func() { waiting.request.sendBody(encodeDirectory()) })
 		default:

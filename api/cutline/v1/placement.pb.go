@@ -21,6 +21,65 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type RecoveryState int32
+
+const (
+	RecoveryState_RECOVERY_STATE_UNSPECIFIED RecoveryState = 0
+	// The group has no majority, and accept_data_loss would recover it.
+	RecoveryState_RECOVERY_STATE_PLANNED RecoveryState = 1
+	// The group has no majority, and no replica that can be a source.
+	RecoveryState_RECOVERY_STATE_NO_SOURCE RecoveryState = 2
+	// The recovery is decided, and its source does not lead yet.
+	RecoveryState_RECOVERY_STATE_STARTING RecoveryState = 3
+	// The group serves after its last recovery.
+	RecoveryState_RECOVERY_STATE_RECOVERED RecoveryState = 4
+)
+
+// Enum value maps for RecoveryState.
+var (
+	RecoveryState_name = map[int32]string{
+		0: "RECOVERY_STATE_UNSPECIFIED",
+		1: "RECOVERY_STATE_PLANNED",
+		2: "RECOVERY_STATE_NO_SOURCE",
+		3: "RECOVERY_STATE_STARTING",
+		4: "RECOVERY_STATE_RECOVERED",
+	}
+	RecoveryState_value = map[string]int32{
+		"RECOVERY_STATE_UNSPECIFIED": 0,
+		"RECOVERY_STATE_PLANNED":     1,
+		"RECOVERY_STATE_NO_SOURCE":   2,
+		"RECOVERY_STATE_STARTING":    3,
+		"RECOVERY_STATE_RECOVERED":   4,
+	}
+)
+
+func (x RecoveryState) Enum() *RecoveryState {
+	p := new(RecoveryState)
+	*p = x
+	return p
+}
+
+func (x RecoveryState) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (RecoveryState) Descriptor() protoreflect.EnumDescriptor {
+	return file_cutline_v1_placement_proto_enumTypes[0].Descriptor()
+}
+
+func (RecoveryState) Type() protoreflect.EnumType {
+	return &file_cutline_v1_placement_proto_enumTypes[0]
+}
+
+func (x RecoveryState) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use RecoveryState.Descriptor instead.
+func (RecoveryState) EnumDescriptor() ([]byte, []int) {
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{0}
+}
+
 // Rule holds the effective settings of the keys with a prefix.
 type Rule struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -684,6 +743,265 @@ func (x *CheckStopResponse) GetProblems() []string {
 	return nil
 }
 
+type RecoverRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Types that are valid to be assigned to Target:
+	//
+	//	*RecoverRequest_Prefix
+	//	*RecoverRequest_Root
+	Target isRecoverRequest_Target `protobuf_oneof:"target"`
+	// Without it, the call only returns the plan.
+	AcceptDataLoss bool `protobuf:"varint,3,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"`
+	// Lets a cell without any surviving replica start again without keys.
+	AllowEmpty    bool `protobuf:"varint,4,opt,name=allow_empty,json=allowEmpty,proto3" json:"allow_empty,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoverRequest) Reset() {
+	*x = RecoverRequest{}
+	mi := &file_cutline_v1_placement_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverRequest) ProtoMessage() {}
+
+func (x *RecoverRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_placement_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverRequest.ProtoReflect.Descriptor instead.
+func (*RecoverRequest) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *RecoverRequest) GetTarget() isRecoverRequest_Target {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *RecoverRequest) GetPrefix() []byte {
+	if x != nil {
+		if x, ok := x.Target.(*RecoverRequest_Prefix); ok {
+			return x.Prefix
+		}
+	}
+	return nil
+}
+
+func (x *RecoverRequest) GetRoot() bool {
+	if x != nil {
+		if x, ok := x.Target.(*RecoverRequest_Root); ok {
+			return x.Root
+		}
+	}
+	return false
+}
+
+func (x *RecoverRequest) GetAcceptDataLoss() bool {
+	if x != nil {
+		return x.AcceptDataLoss
+	}
+	return false
+}
+
+func (x *RecoverRequest) GetAllowEmpty() bool {
+	if x != nil {
+		return x.AllowEmpty
+	}
+	return false
+}
+
+type isRecoverRequest_Target interface {
+	isRecoverRequest_Target()
+}
+
+type RecoverRequest_Prefix struct {
+	Prefix []byte `protobuf:"bytes,1,opt,name=prefix,proto3,oneof"`
+}
+
+type RecoverRequest_Root struct {
+	Root bool `protobuf:"varint,2,opt,name=root,proto3,oneof"`
+}
+
+func (*RecoverRequest_Prefix) isRecoverRequest_Target() {}
+
+func (*RecoverRequest_Root) isRecoverRequest_Target() {}
+
+// GroupRecovery describes the recovery of a cell, or of the root, whose id is 1.
+type GroupRecovery struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	Start []byte                 `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
+	End   []byte                 `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	State RecoveryState          `protobuf:"varint,4,opt,name=state,proto3,enum=cutline.v1.RecoveryState" json:"state,omitempty"`
+	// The name of the node from whose replica the group continues.
+	Source string `protobuf:"bytes,5,opt,name=source,proto3" json:"source,omitempty"`
+	// The cell continues without keys.
+	Empty bool `protobuf:"varint,6,opt,name=empty,proto3" json:"empty,omitempty"`
+	// The revisions of a cell, or the cuts of the root, above lost_after and up to lost_through may be
+	// lost. lost_through is 0 until the recovery is decided.
+	LostAfter     int64 `protobuf:"varint,7,opt,name=lost_after,json=lostAfter,proto3" json:"lost_after,omitempty"`
+	LostThrough   int64 `protobuf:"varint,8,opt,name=lost_through,json=lostThrough,proto3" json:"lost_through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GroupRecovery) Reset() {
+	*x = GroupRecovery{}
+	mi := &file_cutline_v1_placement_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GroupRecovery) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GroupRecovery) ProtoMessage() {}
+
+func (x *GroupRecovery) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_placement_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GroupRecovery.ProtoReflect.Descriptor instead.
+func (*GroupRecovery) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *GroupRecovery) GetId() uint64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *GroupRecovery) GetStart() []byte {
+	if x != nil {
+		return x.Start
+	}
+	return nil
+}
+
+func (x *GroupRecovery) GetEnd() []byte {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+func (x *GroupRecovery) GetState() RecoveryState {
+	if x != nil {
+		return x.State
+	}
+	return RecoveryState_RECOVERY_STATE_UNSPECIFIED
+}
+
+func (x *GroupRecovery) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *GroupRecovery) GetEmpty() bool {
+	if x != nil {
+		return x.Empty
+	}
+	return false
+}
+
+func (x *GroupRecovery) GetLostAfter() int64 {
+	if x != nil {
+		return x.LostAfter
+	}
+	return 0
+}
+
+func (x *GroupRecovery) GetLostThrough() int64 {
+	if x != nil {
+		return x.LostThrough
+	}
+	return 0
+}
+
+type RecoverResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In key order.
+	Groups []*GroupRecovery `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
+	// The nodes that have not answered, and hold replicas of the groups without a majority.
+	SilentNodes   []string `protobuf:"bytes,2,rep,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoverResponse) Reset() {
+	*x = RecoverResponse{}
+	mi := &file_cutline_v1_placement_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoverResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoverResponse) ProtoMessage() {}
+
+func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_placement_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
+func (*RecoverResponse) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RecoverResponse) GetGroups() []*GroupRecovery {
+	if x != nil {
+		return x.Groups
+	}
+	return nil
+}
+
+func (x *RecoverResponse) GetSilentNodes() []string {
+	if x != nil {
+		return x.SilentNodes
+	}
+	return nil
+}
+
 var File_cutline_v1_placement_proto protoreflect.FileDescriptor
 
 const file_cutline_v1_placement_proto_rawDesc = "" +
@@ -731,7 +1049,33 @@ const file_cutline_v1_placement_proto_rawDesc = "" +
 	"\x11CheckStopResponse\x12\x12\n" +
 	"\x04safe\x18\x01 \x01(\bR\x04safe\x12#\n" +
 	"\rproblem_count\x18\x02 \x01(\rR\fproblemCount\x12\x1a\n" +
-	"\bproblems\x18\x03 \x03(\tR\bproblems2\xce\x03\n" +
+	"\bproblems\x18\x03 \x03(\tR\bproblems\"\x95\x01\n" +
+	"\x0eRecoverRequest\x12\x18\n" +
+	"\x06prefix\x18\x01 \x01(\fH\x00R\x06prefix\x12\x14\n" +
+	"\x04root\x18\x02 \x01(\bH\x00R\x04root\x12(\n" +
+	"\x10accept_data_loss\x18\x03 \x01(\bR\x0eacceptDataLoss\x12\x1f\n" +
+	"\vallow_empty\x18\x04 \x01(\bR\n" +
+	"allowEmptyB\b\n" +
+	"\x06target\"\xe8\x01\n" +
+	"\rGroupRecovery\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
+	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
+	"\x03end\x18\x03 \x01(\fR\x03end\x12/\n" +
+	"\x05state\x18\x04 \x01(\x0e2\x19.cutline.v1.RecoveryStateR\x05state\x12\x16\n" +
+	"\x06source\x18\x05 \x01(\tR\x06source\x12\x14\n" +
+	"\x05empty\x18\x06 \x01(\bR\x05empty\x12\x1d\n" +
+	"\n" +
+	"lost_after\x18\a \x01(\x03R\tlostAfter\x12!\n" +
+	"\flost_through\x18\b \x01(\x03R\vlostThrough\"g\n" +
+	"\x0fRecoverResponse\x121\n" +
+	"\x06groups\x18\x01 \x03(\v2\x19.cutline.v1.GroupRecoveryR\x06groups\x12!\n" +
+	"\fsilent_nodes\x18\x02 \x03(\tR\vsilentNodes*\xa4\x01\n" +
+	"\rRecoveryState\x12\x1e\n" +
+	"\x1aRECOVERY_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
+	"\x16RECOVERY_STATE_PLANNED\x10\x01\x12\x1c\n" +
+	"\x18RECOVERY_STATE_NO_SOURCE\x10\x02\x12\x1b\n" +
+	"\x17RECOVERY_STATE_STARTING\x10\x03\x12\x1c\n" +
+	"\x18RECOVERY_STATE_RECOVERED\x10\x042\x92\x04\n" +
 	"\tPlacement\x127\n" +
 	"\aSetRule\x12\x1a.cutline.v1.SetRuleRequest\x1a\x10.cutline.v1.Rule\x12H\n" +
 	"\tListRules\x12\x1c.cutline.v1.ListRulesRequest\x1a\x1d.cutline.v1.ListRulesResponse\x12K\n" +
@@ -739,7 +1083,8 @@ const file_cutline_v1_placement_proto_rawDesc = "" +
 	"DeleteRule\x12\x1d.cutline.v1.DeleteRuleRequest\x1a\x1e.cutline.v1.DeleteRuleResponse\x12H\n" +
 	"\tSplitCell\x12\x1c.cutline.v1.SplitCellRequest\x1a\x1d.cutline.v1.SplitCellResponse\x12]\n" +
 	"\x10DecommissionNode\x12#.cutline.v1.DecommissionNodeRequest\x1a$.cutline.v1.DecommissionNodeResponse\x12H\n" +
-	"\tCheckStop\x12\x1c.cutline.v1.CheckStopRequest\x1a\x1d.cutline.v1.CheckStopResponseB5Z3github.com/muralto/cutline/api/cutline/v1;cutlinev1b\x06proto3"
+	"\tCheckStop\x12\x1c.cutline.v1.CheckStopRequest\x1a\x1d.cutline.v1.CheckStopResponse\x12B\n" +
+	"\aRecover\x12\x1a.cutline.v1.RecoverRequest\x1a\x1b.cutline.v1.RecoverResponseB5Z3github.com/muralto/cutline/api/cutline/v1;cutlinev1b\x06proto3"
 
 var (
 	file_cutline_v1_placement_proto_rawDescOnce sync.Once
@@ -753,42 +1098,51 @@ func file_cutline_v1_placement_proto_rawDescGZIP() []byte {
 	return file_cutline_v1_placement_proto_rawDescData
 }
 
-var file_cutline_v1_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_cutline_v1_placement_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_cutline_v1_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_cutline_v1_placement_proto_goTypes = []any{
-	(*Rule)(nil),                     // 0: cutline.v1.Rule
-	(*RegionList)(nil),               // 1: cutline.v1.RegionList
-	(*SetRuleRequest)(nil),           // 2: cutline.v1.SetRuleRequest
-	(*ListRulesRequest)(nil),         // 3: cutline.v1.ListRulesRequest
-	(*ListRulesResponse)(nil),        // 4: cutline.v1.ListRulesResponse
-	(*DeleteRuleRequest)(nil),        // 5: cutline.v1.DeleteRuleRequest
-	(*DeleteRuleResponse)(nil),       // 6: cutline.v1.DeleteRuleResponse
-	(*SplitCellRequest)(nil),         // 7: cutline.v1.SplitCellRequest
-	(*SplitCellResponse)(nil),        // 8: cutline.v1.SplitCellResponse
-	(*DecommissionNodeRequest)(nil),  // 9: cutline.v1.DecommissionNodeRequest
-	(*DecommissionNodeResponse)(nil), // 10: cutline.v1.DecommissionNodeResponse
-	(*CheckStopRequest)(nil),         // 11: cutline.v1.CheckStopRequest
-	(*CheckStopResponse)(nil),        // 12: cutline.v1.CheckStopResponse
+	(RecoveryState)(0),               // 0: cutline.v1.RecoveryState
+	(*Rule)(nil),                     // 1: cutline.v1.Rule
+	(*RegionList)(nil),               // 2: cutline.v1.RegionList
+	(*SetRuleRequest)(nil),           // 3: cutline.v1.SetRuleRequest
+	(*ListRulesRequest)(nil),         // 4: cutline.v1.ListRulesRequest
+	(*ListRulesResponse)(nil),        // 5: cutline.v1.ListRulesResponse
+	(*DeleteRuleRequest)(nil),        // 6: cutline.v1.DeleteRuleRequest
+	(*DeleteRuleResponse)(nil),       // 7: cutline.v1.DeleteRuleResponse
+	(*SplitCellRequest)(nil),         // 8: cutline.v1.SplitCellRequest
+	(*SplitCellResponse)(nil),        // 9: cutline.v1.SplitCellResponse
+	(*DecommissionNodeRequest)(nil),  // 10: cutline.v1.DecommissionNodeRequest
+	(*DecommissionNodeResponse)(nil), // 11: cutline.v1.DecommissionNodeResponse
+	(*CheckStopRequest)(nil),         // 12: cutline.v1.CheckStopRequest
+	(*CheckStopResponse)(nil),        // 13: cutline.v1.CheckStopResponse
+	(*RecoverRequest)(nil),           // 14: cutline.v1.RecoverRequest
+	(*GroupRecovery)(nil),            // 15: cutline.v1.GroupRecovery
+	(*RecoverResponse)(nil),          // 16: cutline.v1.RecoverResponse
 }
 var file_cutline_v1_placement_proto_depIdxs = []int32{
-	1,  // 0: cutline.v1.SetRuleRequest.mirrors:type_name -> cutline.v1.RegionList
-	0,  // 1: cutline.v1.ListRulesResponse.rules:type_name -> cutline.v1.Rule
-	2,  // 2: cutline.v1.Placement.SetRule:input_type -> cutline.v1.SetRuleRequest
-	3,  // 3: cutline.v1.Placement.ListRules:input_type -> cutline.v1.ListRulesRequest
-	5,  // 4: cutline.v1.Placement.DeleteRule:input_type -> cutline.v1.DeleteRuleRequest
-	7,  // 5: cutline.v1.Placement.SplitCell:input_type -> cutline.v1.SplitCellRequest
-	9,  // 6: cutline.v1.Placement.DecommissionNode:input_type -> cutline.v1.DecommissionNodeRequest
-	11, // 7: cutline.v1.Placement.CheckStop:input_type -> cutline.v1.CheckStopRequest
-	0,  // 8: cutline.v1.Placement.SetRule:output_type -> cutline.v1.Rule
-	4,  // 9: cutline.v1.Placement.ListRules:output_type -> cutline.v1.ListRulesResponse
-	6,  // 10: cutline.v1.Placement.DeleteRule:output_type -> cutline.v1.DeleteRuleResponse
-	8,  // 11: cutline.v1.Placement.SplitCell:output_type -> cutline.v1.SplitCellResponse
-	10, // 12: cutline.v1.Placement.DecommissionNode:output_type -> cutline.v1.DecommissionNodeResponse
-	12, // 13: cutline.v1.Placement.CheckStop:output_type -> cutline.v1.CheckStopResponse
-	8,  // [8:14] is the sub-list for method output_type
-	2,  // [2:8] is the sub-list for method input_type
-	2,  // [2:2] is the sub-list for extension type_name
-	2,  // [2:2] is the sub-list for extension extendee
-	0,  // [0:2] is the sub-list for field type_name
+	2,  // 0: cutline.v1.SetRuleRequest.mirrors:type_name -> cutline.v1.RegionList
+	1,  // 1: cutline.v1.ListRulesResponse.rules:type_name -> cutline.v1.Rule
+	0,  // 2: cutline.v1.GroupRecovery.state:type_name -> cutline.v1.RecoveryState
+	15, // 3: cutline.v1.RecoverResponse.groups:type_name -> cutline.v1.GroupRecovery
+	3,  // 4: cutline.v1.Placement.SetRule:input_type -> cutline.v1.SetRuleRequest
+	4,  // 5: cutline.v1.Placement.ListRules:input_type -> cutline.v1.ListRulesRequest
+	6,  // 6: cutline.v1.Placement.DeleteRule:input_type -> cutline.v1.DeleteRuleRequest
+	8,  // 7: cutline.v1.Placement.SplitCell:input_type -> cutline.v1.SplitCellRequest
+	10, // 8: cutline.v1.Placement.DecommissionNode:input_type -> cutline.v1.DecommissionNodeRequest
+	12, // 9: cutline.v1.Placement.CheckStop:input_type -> cutline.v1.CheckStopRequest
+	14, // 10: cutline.v1.Placement.Recover:input_type -> cutline.v1.RecoverRequest
+	1,  // 11: cutline.v1.Placement.SetRule:output_type -> cutline.v1.Rule
+	5,  // 12: cutline.v1.Placement.ListRules:output_type -> cutline.v1.ListRulesResponse
+	7,  // 13: cutline.v1.Placement.DeleteRule:output_type -> cutline.v1.DeleteRuleResponse
+	9,  // 14: cutline.v1.Placement.SplitCell:output_type -> cutline.v1.SplitCellResponse
+	11, // 15: cutline.v1.Placement.DecommissionNode:output_type -> cutline.v1.DecommissionNodeResponse
+	13, // 16: cutline.v1.Placement.CheckStop:output_type -> cutline.v1.CheckStopResponse
+	16, // 17: cutline.v1.Placement.Recover:output_type -> cutline.v1.RecoverResponse
+	11, // [11:18] is the sub-list for method output_type
+	4,  // [4:11] is the sub-list for method input_type
+	4,  // [4:4] is the sub-list for extension type_name
+	4,  // [4:4] is the sub-list for extension extendee
+	0,  // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_cutline_v1_placement_proto_init() }
@@ -797,18 +1151,23 @@ func file_cutline_v1_placement_proto_init() {
 		return
 	}
 	file_cutline_v1_placement_proto_msgTypes[2].OneofWrappers = []any{}
+	file_cutline_v1_placement_proto_msgTypes[13].OneofWrappers = []any{
+		(*RecoverRequest_Prefix)(nil),
+		(*RecoverRequest_Root)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutline_v1_placement_proto_rawDesc), len(file_cutline_v1_placement_proto_rawDesc)),
-			NumEnums:      0,
-			NumMessages:   13,
+			NumEnums:      1,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},
 		GoTypes:           file_cutline_v1_placement_proto_goTypes,
 		DependencyIndexes: file_cutline_v1_placement_proto_depIdxs,
+		EnumInfos:         file_cutline_v1_placement_proto_enumTypes,
 		MessageInfos:      file_cutline_v1_placement_proto_msgTypes,
 	}.Build()
 	File_cutline_v1_placement_proto = out.File

@@ -25,6 +25,7 @@ const (
 	Placement_SplitCell_FullMethodName        = "/cutline.v1.Placement/SplitCell"
 	Placement_DecommissionNode_FullMethodName = "/cutline.v1.Placement/DecommissionNode"
 	Placement_CheckStop_FullMethodName        = "/cutline.v1.Placement/CheckStop"
+	Placement_Recover_FullMethodName          = "/cutline.v1.Placement/Recover"
 )
 
 // PlacementClient is the client API for Placement service.
@@ -50,6 +51,10 @@ type PlacementClient interface {
 	// CheckStop tells whether every cell and the root keep a majority if some
 	// nodes stop now. It does not need the root.
 	CheckStop(ctx context.Context, in *CheckStopRequest, opts ...grpc.CallOption) (*CheckStopResponse, error)
+	// Recover continues the cells of a prefix, or the root, that have lost their majority from
+	// one surviving replica. The caller asserts that the lost voters are stopped. Repeat the call
+	// while a group is STARTING. It is CONDITION_FAILED if no group needs or has had a recovery.
+	Recover(ctx context.Context, in *RecoverRequest, opts ...grpc.CallOption) (*RecoverResponse, error)
 }
 
 type placementClient struct {
@@ -120,6 +125,16 @@ func (c *placementClient) CheckStop(ctx context.Context, in *CheckStopRequest, o
 	return out, nil
 }
 
+func (c *placementClient) Recover(ctx context.Context, in *RecoverRequest, opts ...grpc.CallOption) (*RecoverResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(RecoverResponse)
+	err := c.cc.Invoke(ctx, Placement_Recover_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // PlacementServer is the server API for Placement service.
 // All implementations must embed UnimplementedPlacementServer
 // for forward compatibility.
@@ -143,6 +158,10 @@ type PlacementServer interface {
 	// CheckStop tells whether every cell and the root keep a majority if some
 	// nodes stop now. It does not need the root.
 	CheckStop(context.Context, *CheckStopRequest) (*CheckStopResponse, error)
+	// Recover continues the cells of a prefix, or the root, that have lost their majority from
+	// one surviving replica. The caller asserts that the lost voters are stopped. Repeat the call
+	// while a group is STARTING. It is CONDITION_FAILED if no group needs or has had a recovery.
+	Recover(context.Context, *RecoverRequest) (*RecoverResponse, error)
 	mustEmbedUnimplementedPlacementServer()
 }
 
@@ -170,6 +189,9 @@ func (UnimplementedPlacementServer) DecommissionNode(context.Context, *Decommiss
 }
 func (UnimplementedPlacementServer) CheckStop(context.Context, *CheckStopRequest) (*CheckStopResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CheckStop not implemented")
+}
+func (UnimplementedPlacementServer) Recover(context.Context, *RecoverRequest) (*RecoverResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method Recover not implemented")
 }
 func (UnimplementedPlacementServer) mustEmbedUnimplementedPlacementServer() {}
 func (UnimplementedPlacementServer) testEmbeddedByValue()                   {}
@@ -300,6 +322,24 @@ func _Placement_CheckStop_Handler(srv interface{}, ctx context.Context, dec func
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Placement_Recover_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RecoverRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(PlacementServer).Recover(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Placement_Recover_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(PlacementServer).Recover(ctx, req.(*RecoverRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Placement_ServiceDesc is the grpc.ServiceDesc for Placement service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -330,6 +370,10 @@ var Placement_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CheckStop",
 			Handler:    _Placement_CheckStop_Handler,
+		},
+		{
+			MethodName: "Recover",
+			Handler:    _Placement_Recover_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -36,6 +36,8 @@ type changeRead struct {
 	target    *replica
 	timeoutAt time.Duration
 	done      func(history.ChangePage, error)
+	// nextLost is the first lost interval above After. It is zero if there is none, and for a key's history.
+	nextLost directory.LostInterval
 }
 
 // ReadChanges calls done once, on any goroutine and possibly inline. The position of the page
@@ -66,6 +68,9 @@ func (m *Manager) GetPosition(cell directory.GroupID) int64 {
 
 func (c *changeRead) finishRead(page history.ChangePage, err error) {
 	c.target.manager.changeReadCount.Add(-1)
+	if err == nil && c.nextLost.Through != 0 {
+		page.EndAt(c.nextLost.After)
+	}
 	c.done(page, err)
 }
 
@@ -125,6 +130,11 @@ func (c *changeRead) readPage() {
 		return
 	}
 	if !c.IsKeyHistory {
+		c.nextLost, _ = directory.FindNextLostInterval(r.cell.ListLostIntervals(), c.After+1)
+		if err := r.checkLostPosition(c.After + 1); err != nil {
+			c.failRead(err)
+			return
+		}
 		if page, isRead := r.history.ReadRecentChanges(&c.ChangeQuery, position); isRead {
 			c.finishRead(page, nil)
 			return

@@ -120,7 +120,8 @@ func (m *Manager) AppendReports(reports []cut.Report) []cut.Report {
 		if hosted.group.IsLeader() && hosted.group.IsAdmitted() {
 			// A position from after a split is not one of the range before it, so it is read first.
 			position := hosted.position.Load()
-			reports = append(reports, cut.Report{Cell: hosted.id, Generation: uint32(len(hosted.ListSplits())), Position: position})
+			generation := hosted.group.GetMembership().GetEpoch().GetReportGeneration(uint32(len(hosted.ListSplits())))
+			reports = append(reports, cut.Report{Cell: hosted.id, Generation: generation, Position: position})
 		}
 	}
 	return reports

@@ -147,7 +147,8 @@ func (r *replica) checkPageRequest(request *PageRequest) error {
 	if request.Position > r.position.Load() {
 		return ErrNotApplied
 	}
-	return nil
+	// A lost interval is published before the positions in it, so it is read after the position.
+	return r.checkLostPosition(request.Position)
 }
 
 func readPage(view *history.View, request *PageRequest, pageBytes int) (*Page, error) {

@@ -97,27 +97,38 @@ func (m *Manager) Load(group *multiraft.Group, store *checkpoint.Store) (multira
 	return loaded, nil
 }
 
-func (m *Manager) loadReplica(group raftGroup, store *checkpoint.Store) (*replica, error) {
-	versions, err := history.Open(history.Config{
-		Store: store, Memory: m.memory, MinBaseIntervalBytes: int64(m.config.FlushBytes / 4), MaxInlineStateBytes: m.config.FlushBytes / 64,
-		IsSpaceLow: func() bool { return m.config.CheckGrowth != nil && m.config.CheckGrowth() != nil },
-	})
+// openHistory returns the history in config.Store, and its cell without records.
+func openHistory(config history.Config, hashSeed uint64) (*history.History, *cell.Cell, error) {
+	versions, err := history.Open(config)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	state, err := versions.ReadState()
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	restored, err := cell.Restore(state, m.newRandom(group.GetID()).Uint64(), m.memory)
+	restored, err := cell.Restore(state, hashSeed, config.Memory)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	if flushed := versions.GetFlushedRevision(); flushed != restored.GetRevision() {
 		restored.Release()
-		return nil, fmt.Errorf("%w: history ends at revision %d, and the state at %d", codec.ErrCorrupt, flushed, restored.GetRevision())
+		return nil, nil, fmt.Errorf("%w: history ends at revision %d, and the state at %d",
+			codec.ErrCorrupt, flushed, restored.GetRevision())
 	}
 	versions.SetRange(restored.GetRange())
+	return versions, restored, nil
+}
+
+func (m *Manager) loadReplica(group raftGroup, store *checkpoint.Store) (*replica, error) {
+	versions, restored, err := openHistory(history.Config{
+		Store: store, Memory: m.memory, MinBaseIntervalBytes: int64(m.config.FlushBytes / 4),
+		MaxInlineStateBytes: m.config.FlushBytes / 64,
+		IsSpaceLow:          func() bool { return m.config.CheckGrowth != nil && m.config.CheckGrowth() != nil },
+	}, m.newRandom(group.GetID()).Uint64())
+	if err != nil {
+		return nil, err
+	}
 	if err := versions.LoadLatest(restored.LoadRecord); err != nil {
 		restored.Release()
 		return nil, err
@@ -179,6 +190,7 @@ func (r *replica) Apply(data []byte) error {
 	r.publishTxnResultBytes()
 	r.flush.appliedBytes += len(data)
 	r.idle.hasNewCommands = r.idle.hasNewCommands || !cell.IsAdvanceEntry(data)
+	r.publishLostIntervals()
 	r.publishPosition(data)
 	r.recordMirrorLag()
 	if listener := &r.manager.positionListener; listener.Load() != nil && r.group.IsLeader() {
@@ -206,12 +218,12 @@ func (r *replica) lockCell() {
 
 // publishPosition follows the apply of the committed entry in data, and is the only writer of
 // position, so no report exceeds a committed revision (I4). Every entry raises the revision (I3),
-// except for a split entry, which may leave it unchanged. A violation of either invariant would put
+// except for a split or loss entry, which may leave it unchanged. A violation of either invariant would put
 // a write at or below a position that a cut may already contain.
 func (r *replica) publishPosition(data []byte) {
 	revision := r.cell.GetRevision()
 	position := r.position.Load()
-	if revision < position || revision == position && !cell.IsSplitEntry(data) {
+	if revision < position || revision == position && !cell.IsSplitEntry(data) && !cell.IsLossEntry(data) {
 		panic(fmt.Sprintf("cell %d: revision %d of an applied entry does not exceed position %d", r.id, revision, position))
 	}
 	r.position.Store(revision)

@@ -272,13 +272,16 @@ func (s *splitState) getMemoryBytes() (total int64) {
 
 // descriptor is what a cell owns, and how that came about. It is immutable.
 type descriptor struct {
-	keys   keyspace.Range
-	splits []directory.Split
+	keys          keyspace.Range
+	splits        []directory.Split
+	lostIntervals []directory.LostInterval
 }
 
 // publishDescriptor must precede the position of the entry that has changed the descriptor.
 func (r *replica) publishDescriptor() {
-	r.descriptor.Store(&descriptor{keys: r.cell.GetRange(), splits: r.cell.ListSplits()})
+	r.descriptor.Store(&descriptor{
+		keys: r.cell.GetRange(), splits: r.cell.ListSplits(), lostIntervals: r.cell.ListLostIntervals(),
+	})
 }
 
 // ListSplits implements multiraft.Splitter. It is safe for concurrent use.

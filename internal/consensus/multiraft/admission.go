@@ -70,6 +70,7 @@ func (a *admission) addWitness(replica directory.ReplicaID) *witness {
 func (a *admission) handleTick(now time.Duration) {
 	g := a.group
 	switch {
+	case g.fence.isFenced():
 	case g.IsAdmitted():
 		if !g.IsRecovered() && a.hasRecoveredLosses() {
 			a.isRecovered.Store(true)
@@ -98,6 +99,10 @@ func (a *admission) hasRecoveredLosses() bool {
 // hasRequiredReplies evaluates rules 1 and 2. It adds each voter that it considers to the witnesses.
 func (a *admission) hasRequiredReplies() bool {
 	membership := a.group.changes.getNewestMembership()
+	// No peer vouches for the only voter, so the witnesses of its node must have answered.
+	if len(membership.Voters) == 1 && !a.mayVouch() {
+		return false
+	}
 	hasReplied := func(voter directory.ReplicaID) bool { return a.addWitness(voter).hasReplied }
 	missingCount := 0
 	for _, voter := range listPromiseHolders(membership, a.group.replicaID) {
@@ -163,10 +168,14 @@ func (a *admission) coversEntry(entry entryID) bool {
 	return a.isAdmitted.Load() && !a.voteFloor.isAtLeast(entry)
 }
 
+func (a *admission) mayVouch() bool {
+	return a.group.host.config.Endpoint.IsDiskVerified() && !a.group.fence.mayBeSuperseded()
+}
+
 func (a *admission) answerQuery(sender directory.ReplicaID) {
 	g := a.group
 	// Without this check, two older disks would admit each other before a witness has answered either.
-	if !g.host.config.Endpoint.IsDiskVerified() {
+	if !a.mayVouch() {
 		return
 	}
 	g.drainRaft()

@@ -96,7 +96,7 @@ func (g *Group) applyEntry(entry *raftpb.Entry) error {
 	if entry.Type == raftpb.EntryConfChangeV2 {
 		proposal = nil
 	}
-	if observe := g.host.config.ObserveApply; observe != nil {
+	if observe := g.host.config.ObserveApply; observe != nil && !g.fence.isFenced() {
 		observe(g.id, entry.Index, entry.Term, proposal)
 	}
 	switch {

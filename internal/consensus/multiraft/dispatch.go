@@ -44,6 +44,10 @@ func (g *Group) handlePeerLoss(node directory.NodeID, now time.Duration) {
 
 func (g *Group) handleMessage(m *message, now time.Duration) {
 	g.wakeAt = 0
+	if m.kind != kindMembershipNotice && g.fence.isOutdatedSender(m.getSender()) {
+		g.sendControl(m.getSender(), membershipNotice{membership: g.changes.getNewestMembership()})
+		return
+	}
 	switch control := m.control.(type) {
 	case admissionQuery:
 		g.admission.answerQuery(m.getSender())

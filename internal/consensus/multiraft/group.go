@@ -77,6 +77,7 @@ type Group struct {
 
 	changes      membershipChanges
 	election     election
+	fence        fence
 	formerVoters formerVoters
 	leadership   leadership
 	recovery     recovery
@@ -108,6 +109,7 @@ func newGroup(owner *loop, id directory.GroupID, image *replicaImage) *Group {
 	g.admission.group = g
 	g.changes.group = g
 	g.election.group = g
+	g.fence.group = g
 	g.leadership.group = g
 	g.recovery = newRecovery(g)
 	g.removal.group = g

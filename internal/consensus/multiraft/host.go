@@ -49,6 +49,8 @@ type Config struct {
 	IsStalled func() bool
 	// IsRestored is set if the data directory is a copy, which may be outdated.
 	IsRestored bool
+	// MayBeSuperseded, if set, reports whether a recovery may have replaced a replica that is not fenced yet.
+	MayBeSuperseded func(replica *Group, newest directory.Membership) bool
 	// IsEligible reports whether node, which may be this one, may get a replica.
 	IsEligible func(node directory.NodeID) bool
 	// MoveBytesPerSecond limits the checkpoint copies into this node for groups that have all

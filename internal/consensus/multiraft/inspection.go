@@ -20,12 +20,17 @@ type LeaderStatus struct {
 
 // InspectLeaders calls done, on a loop, with the groups that this node leads.
 func (h *Host) InspectLeaders(done func([]LeaderStatus)) {
+	inspectLoops(h, (*loop).inspectLeaders, done)
+}
+
+// inspectLoops runs inspect on each loop of h, and then done, on one of them, with all results.
+func inspectLoops[Status any](h *Host, inspect func(*loop) []Status, done func([]Status)) {
 	var mutex sync.Mutex
-	var statuses []LeaderStatus
+	var statuses []Status
 	pendingCount := len(h.loops)
 	for _, inspected := range h.loops {
 		inspected.executor.Post(func() {
-			found := inspected.inspectLeaders()
+			found := inspect(inspected)
 			mutex.Lock()
 			statuses = append(statuses, found...)
 			pendingCount--
@@ -58,4 +63,66 @@ func (l *loop) inspectLeaders() (statuses []LeaderStatus) {
 		statuses = append(statuses, status)
 	}
 	return statuses
+}
+
+// DataState tells whether a replica can be the source of an epoch. The values are part of the peer protocol.
+type DataState uint8
+
+const (
+	// DataAbsent marks a replica without a usable checkpoint.
+	DataAbsent DataState = iota
+	// DataLoading marks a replica that will soon have a Machine.
+	DataLoading
+	// DataUnverified marks a replica on a restored disk, which loads its Machine only once it is admitted.
+	DataUnverified
+	// DataLoaded marks a replica with a Machine.
+	DataLoaded
+)
+
+// ReplicaStatus describes a replica, whether or not its group has a leader.
+type ReplicaStatus struct {
+	Group      directory.GroupID    `json:"group"`
+	ID         directory.ReplicaID  `json:"id"`
+	Membership directory.Membership `json:"membership"`
+	Data       DataState            `json:"data"`
+	HasLeader  bool                 `json:"has_leader,omitempty"`
+	Term       uint64               `json:"term"`
+	// LastTerm and LastIndex name the last entry of the log.
+	LastTerm  uint64 `json:"last_term"`
+	LastIndex uint64 `json:"last_index"`
+}
+
+// InspectReplicas calls done, on a loop, with all replicas of this node.
+func (h *Host) InspectReplicas(done func([]ReplicaStatus)) {
+	inspectLoops(h, (*loop).inspectReplicas, done)
+}
+
+func (l *loop) inspectReplicas() (statuses []ReplicaStatus) {
+	for _, g := range l.groups {
+		last := g.getLastEntry()
+		statuses = append(statuses, ReplicaStatus{
+			Group: g.id, ID: g.replicaID, Membership: g.GetMembership(), Data: g.getDataState(),
+			HasLeader: g.leader != 0 && g.isLive(g.leader) && (!g.IsLeader() || g.hasLiveQuorum()),
+			Term:      g.hardState.Term, LastTerm: last.term, LastIndex: last.index,
+		})
+	}
+	return statuses
+}
+
+func (g *Group) getDataState() DataState {
+	switch {
+	case g.fence.state > fenceIntact:
+		return DataAbsent
+	case g.machine != nil:
+		return DataLoaded
+	case g.host.config.IsRestored && !g.IsAdmitted():
+		if g.recovery.hasLocalStore {
+			return DataUnverified
+		}
+		return DataAbsent
+	case g.recovery.hasLocalStore || g.splits.isAwaitingParent:
+		return DataLoading
+	default:
+		return DataAbsent
+	}
 }

@@ -157,8 +157,14 @@ func (c *membershipChanges) applyEntry(data []byte) error {
 	g := c.group
 	current := g.GetMembership()
 	next, err := decodeMembershipChange(data)
-	if err != nil || next.Generation != current.Generation+1 {
+	startsEpoch := next.GetEpoch() > current.GetEpoch()
+	if err != nil || next.Generation != current.Generation+1 && !startsEpoch {
 		return err
+	}
+	if startsEpoch && current.IsJoint() {
+		// The library changes a joint configuration only by leaving it.
+		g.node.ApplyConfChange(raftpb.ConfChangeV2{})
+		current = current.AdvanceChange()
 	}
 	for _, change := range listRaftChanges(current, next) {
 		g.node.ApplyConfChange(change)
@@ -200,7 +206,8 @@ func (c *membershipChanges) publishMembership(membership directory.Membership) {
 	g := c.group
 	g.membership.Store(&membership)
 	g.isVoter.Store(membership.IsVoter(g.replicaID))
-	g.isMirror.Store(slices.Contains(membership.ListMirrors(), g.replicaID))
+	g.isMirror.Store(slices.Contains(membership.ListMirrors(), g.replicaID) && !g.fence.isFenced())
+	g.fence.newestEpoch = max(g.fence.newestEpoch, membership.GetEpoch())
 	// The membership may be from a copied checkpoint, after which no notice has a higher generation.
 	if membership.HasRemoved(g.replicaID) {
 		g.removal.recordRemoval(&membership)
@@ -232,6 +239,7 @@ func (c *membershipChanges) observeMembership(membership directory.Membership) {
 		return
 	}
 	c.recordCommitted(membership)
+	g.fence.observeMembership(membership)
 	isRemoved := membership.HasRemoved(g.replicaID)
 	g.drainRaft()
 	if g.IsAdmitted() && !g.IsLeader() && (g.leader == 0 || isRemoved) {

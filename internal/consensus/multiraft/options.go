@@ -13,4 +13,7 @@ type GroupOptions struct {
 	RequiresClusterTime bool
 	// HoldsOutput delays the messages and WAL writes that no commit waits for (held_output.go).
 	HoldsOutput bool
+	// PublishesEntries is set if an applied entry has effects outside its replica, even a fenced one. Such a
+	// replica therefore does not apply its uncommitted entries (fence.go).
+	PublishesEntries bool
 }

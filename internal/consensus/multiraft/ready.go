@@ -111,6 +111,10 @@ func (g *Group) deliverResponses(responses []raftpb.Message) {
 			g.markDirty()
 			continue
 		}
+		if response.To == 0 {
+			// The append of forceCommit has no sender.
+			continue
+		}
 		g.admission.assertMayRespond(response)
 		// A response without an index tells a leader that its term is over. It may be lost,
 		// so each one is sent.

@@ -45,8 +45,13 @@ type recovery struct {
 }
 
 func newRecovery(g *Group) recovery {
-	firstStoreNumber := uint64(max(1, g.replicaID.GetGeneration())-1) * storeNumbersPerReplica
-	return recovery{group: g, hasLocalStore: g.storeNumber != 0, lastStoreNumber: max(g.storeNumber, firstStoreNumber)}
+	lastStoreNumber := max(g.storeNumber, getFirstStoreNumber(g.replicaID))
+	return recovery{group: g, hasLocalStore: g.storeNumber != 0, lastStoreNumber: lastStoreNumber}
+}
+
+// getFirstStoreNumber returns a number below those of all checkpoints of replica.
+func getFirstStoreNumber(replica directory.ReplicaID) uint64 {
+	return uint64(max(1, replica.GetGeneration())-1) * storeNumbersPerReplica
 }
 
 // ReportCorruption makes the replica discard its Machine and fetch a checkpoint
@@ -225,7 +230,7 @@ func (r *recovery) loadMachine(storeNumber uint64, store *checkpoint.Store, err 
 
 func (r *recovery) finishAttempt(loaded loadedMachine) {
 	r.group.drainRaft()
-	if err := r.checkReplacement(loaded.metadata.Index); err != nil {
+	if err := r.checkReplacement(&loaded); err != nil {
 		loaded.machine.Close()
 		loaded.store.Close()
 		r.handleFailure(loaded.storeNumber, err)
@@ -235,12 +240,14 @@ func (r *recovery) finishAttempt(loaded loadedMachine) {
 	r.installMachine(loaded)
 }
 
-// checkReplacement returns an error unless a checkpoint at index may replace the state of the replica.
-func (r *recovery) checkReplacement(index uint64) error {
-	g := r.group
+// checkReplacement returns an error unless loaded may replace the state of the replica.
+func (r *recovery) checkReplacement(loaded *loadedMachine) error {
+	g, index := r.group, loaded.metadata.Index
 	switch {
 	case g.isDeleted.Load():
 		return errRemoved
+	case loaded.storeNumber != g.storeNumber && loaded.metadata.Membership.GetEpoch() < g.fence.newestEpoch:
+		return fmt.Errorf("the copied checkpoint at index %d precedes epoch %d", index, g.fence.newestEpoch)
 	case index < g.base.Index:
 		return fmt.Errorf("%w: checkpoint at index %d precedes the log, which follows index %d",
 			codec.ErrCorrupt, index, g.base.Index)

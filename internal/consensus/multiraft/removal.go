@@ -82,7 +82,7 @@ func (r *removal) deleteReplica() {
 	}
 	g.drainRaft()
 	isLoading := g.machine == nil && g.recovery.hasLocalStore
-	if isLoading || g.splits.hasUnsavedChildren() {
+	if isLoading || g.splits.hasUnsavedChildren() || !g.fence.preserveReplica(r.removedBy) {
 		return
 	}
 	membership := *r.removedBy

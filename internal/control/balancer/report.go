@@ -71,19 +71,16 @@ type reportTable map[directory.NodeID]*report
 
 // collectReports asks nodes, which is not empty, and calls done on Config.Loop.
 func (s *Service) collectReports(nodes []directory.NodeID, timeout time.Duration, done func(reportTable)) {
-	reports, pendingCount := make(reportTable), len(nodes)
-	for _, node := range nodes {
-		s.config.Endpoint.Call(node, peer.MethodPlacementReport, nil, timeout, func(response []byte, err error) {
-			s.config.Loop.Post(func() {
-				if received := new(report); err == nil && json.Unmarshal(response, received) == nil {
-					reports[node] = received
-				}
-				if pendingCount--; pendingCount == 0 {
-					done(reports)
-				}
-			})
-		})
+	decodeReports := func(responses map[directory.NodeID][]byte) {
+		reports := make(reportTable)
+		for node, response := range responses {
+			if received := new(report); json.Unmarshal(response, received) == nil {
+				reports[node] = received
+			}
+		}
+		done(reports)
 	}
+	s.config.Endpoint.CallAll(nodes, peer.MethodPlacementReport, nil, timeout, s.config.Loop, decodeReports)
 }
 
 // leaderReport is a ledGroup and its source.

@@ -2,11 +2,13 @@ package feed
 
 import (
 	"bytes"
+	"cmp"
 	"math"
 	"slices"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/cut"
 	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
@@ -98,14 +100,14 @@ func (f *ChangeFeed) openFeed(request *cutlinev1.ChangesRequest) (err *cutlinev1
 	case *firstCut == 0:
 		return f.startFeed(0, []rangePosition{{start: f.keys.Start}})
 	default:
-		lookup.Selector = &cutlinev1.GetCutRequest_Number{Number: *firstCut}
+		lookup.Selector = &cutlinev1.GetCutRequest_Number{Number: hub.config.GetDirectory().ResolveFeedStart(*firstCut)}
 	}
 	hub.config.Root.GetCut(lookup, stallTimeout, func(found *cutlinev1.Cut, err error) {
 		f.handleRootResponse(err, func() *cutlinev1.Error {
 			for _, part := range found.Ranges {
 				positions = append(positions, rangePosition{f.keys.Intersect(keyspace.Range{Start: part.Start}).Start, part.Position})
 			}
-			return f.startFeed(found.Number, positions)
+			return f.startFeed(*cmp.Or(firstCut, &found.Number), positions)
 		})
 	})
 	return nil
@@ -191,7 +193,7 @@ func (f *ChangeFeed) skipCuts(lookup *cutlinev1.GetCutRequest) {
 				f.skipCuts(&cutlinev1.GetCutRequest{Selector: &cutlinev1.GetCutRequest_Number{Number: f.lastCut}})
 				return nil
 			}
-			if err == nil && found.Number > f.completedCut {
+			if err == nil && found.Number > f.completedCut && !cut.SpansRecovery(f.completedCut, found.Number) {
 				f.setLimits(found)
 				if !slices.ContainsFunc(f.cursors, func(c *cursor) bool { return c.getNextRevision() <= c.limit }) {
 					f.cuts = append(f.cuts, found)

@@ -68,6 +68,10 @@ func (g *Gateway) GetRoutedDirectory() *directory.Directory { return g.routes.Lo
 // addsTo reports whether h is news to cluster, which knows all of its nodes.
 func (h *Hint) addsTo(cluster *directory.Directory) bool {
 	cell := &cluster.Cells[cluster.FindCellIndex(h.Start)]
+	if h.Membership.GetEpoch() < cell.Membership.GetEpoch() {
+		// A recovery has lost the split, so the child must not get the requests for its former keys.
+		return false
+	}
 	isNews := !bytes.Equal(cell.Range.Start, h.Start) || cell.ID == h.ID && h.Membership.Generation > cell.Membership.Generation
 	return isNews && cluster.ValidateMembership(h.ID, h.Membership) == nil
 }

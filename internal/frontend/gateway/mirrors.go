@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -27,25 +28,25 @@ func (g *Gateway) selectRegionalMirror(cell *directory.Cell) directory.NodeID {
 }
 
 // selectHistorySource returns the peer for a read of the history of cell, or 0. Attempts alternate between the
-// mirror in this region, which is nearest, and the voters, which have each position first. The other mirrors
-// get every fourth attempt, because they may be ahead of the last voter of a cell without a majority.
+// mirror in this region, which is nearest, and the voters, which have each position first. The other mirrors get
+// every fourth attempt, because they may be ahead of the last voter of a cell without a majority. If the voters are
+// remote, that is the second attempt, because each attempt on a lost region takes its whole timeout.
 func (g *Gateway) selectHistorySource(
 	cell *directory.Cell, failureCount int, selectVoter func() directory.NodeID,
-) (source directory.NodeID) {
-	selectAnyMirror := func() directory.NodeID { return findMirror(cell, failureCount/4, g.config.Endpoint.IsLive) }
-	switch {
-	case failureCount%2 == 0:
-		source = g.selectRegionalMirror(cell)
-	case failureCount%4 == 3:
-		source = selectAnyMirror()
+) directory.NodeID {
+	regionalMirror := g.selectRegionalMirror(cell)
+	if regionalMirror != 0 && failureCount%2 == 0 {
+		return regionalMirror
 	}
-	if source == 0 {
-		source = selectVoter()
+	voter, mirror := selectVoter(), findMirror(cell, failureCount/4, g.config.Endpoint.IsLive)
+	mirrorAttempt := 3
+	if regionalMirror == 0 && mirror != g.self && !g.config.Endpoint.IsRegional(voter) {
+		mirrorAttempt = 1
 	}
-	if source == 0 {
-		source = selectAnyMirror()
+	if failureCount%4 == mirrorAttempt {
+		return cmp.Or(mirror, voter)
 	}
-	return source
+	return cmp.Or(voter, mirror)
 }
 
 // describeMirrors returns the status of the mirrors of the cell with id that are not on retired nodes.

@@ -70,6 +70,7 @@ var permissions = map[string]permission{
 	// Each cell costs the whole cluster CPU and memory for good.
 	cutlinev1.Placement_SplitCell_FullMethodName:        requireAllKeys(access.Admin),
 	cutlinev1.Placement_DecommissionNode_FullMethodName: requireAllKeys(access.Admin),
+	cutlinev1.Placement_Recover_FullMethodName:          requireAllKeys(access.Admin),
 	cutlinev1.Placement_CheckStop_FullMethodName:        requireAllKeys(access.Read),
 	cutlinev1.Placement_ListRules_FullMethodName:        anyGrant.addFilter(filterResponse(hideRules)),
 

@@ -11,6 +11,7 @@ import (
 type PlacementBackend interface {
 	DecommissionNode(request *cutlinev1.DecommissionNodeRequest, timeout time.Duration, done func(*cutlinev1.DecommissionNodeResponse, error))
 	CheckStop(names []string, timeout time.Duration, done func(*cutlinev1.CheckStopResponse, error))
+	Recover(request *cutlinev1.RecoverRequest, timeout time.Duration, done func(*cutlinev1.RecoverResponse, error))
 	SetRule(request *cutlinev1.SetRuleRequest, timeout time.Duration, done func(*cutlinev1.Rule, error))
 	RequestSplit(key []byte, timeout time.Duration, done func(*cutlinev1.SplitCellResponse, error))
 	ListRules(timeout time.Duration, done func(*cutlinev1.ListRulesResponse, error))
@@ -57,5 +58,13 @@ func (p *placementService) DecommissionNode(ctx context.Context, request *cutlin
 func (p *placementService) CheckStop(ctx context.Context, request *cutlinev1.CheckStopRequest) (*cutlinev1.CheckStopResponse, error) {
 	return awaitRead(ctx, p.server, func(backend *storeBackend, done func(*cutlinev1.CheckStopResponse, error)) {
 		backend.placement.CheckStop(request.Names, getTimeout(ctx), done)
+	})
+}
+
+func (p *placementService) Recover(
+	ctx context.Context, request *cutlinev1.RecoverRequest,
+) (*cutlinev1.RecoverResponse, error) {
+	return awaitChange(ctx, p.server, func(backend *storeBackend, done func(*cutlinev1.RecoverResponse, error)) {
+		backend.placement.Recover(request, getTimeout(ctx), done)
 	})
 }

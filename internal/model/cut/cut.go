@@ -98,3 +98,14 @@ func (q *Query) IsSatisfiedBy(candidate *Cut) bool {
 	isPossible, isCertain := q.Evaluate(candidate.Header)
 	return isCertain || isPossible && candidate.Positions.GetPosition(q.Key) >= q.MinPosition
 }
+
+// NumbersPerEpoch separates the cut numbers of the epochs of the root. An epoch would use them up in 158 years.
+const NumbersPerEpoch = 1_000_000_000_000
+
+// CanFollow reports whether the cut with number can be the one after that with previousNumber.
+func CanFollow(number, previousNumber uint64) bool {
+	return number == previousNumber+1 || number > previousNumber && number%NumbersPerEpoch == 1
+}
+
+// SpansRecovery reports whether a recovery of the root has skipped numbers that are above after and below later.
+func SpansRecovery(after, later uint64) bool { return after/NumbersPerEpoch != later/NumbersPerEpoch }

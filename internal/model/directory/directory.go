@@ -54,7 +54,8 @@ type Cell struct {
 	Region     string         `json:"region"`
 	Membership Membership     `json:"membership"`
 	// Generation counts the splits of this cell. A report names it.
-	Generation uint32 `json:"generation,omitempty"`
+	Generation uint32    `json:"generation,omitempty"`
+	Recovery   *Recovery `json:"recovery,omitempty"`
 }
 
 // Directory describes a cluster.
@@ -81,6 +82,12 @@ type Directory struct {
 	// Retention is how long each cut stays readable.
 	Retention time.Duration `json:"retention"`
 	Access    Access        `json:"access,omitzero"`
+
+	// RecoveryVersion is the Version that recorded the last recovery of any group, or 0.
+	RecoveryVersion uint64    `json:"recovery_version,omitempty"`
+	RootRecovery    *Recovery `json:"root_recovery,omitempty"`
+	// LostCuts holds the cut numbers that recoveries of the root have skipped, in order.
+	LostCuts []LostInterval `json:"lost_cuts,omitempty"`
 }
 
 // Clone returns a copy whose fields and slice elements may be replaced.

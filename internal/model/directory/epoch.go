@@ -2,13 +2,16 @@ package directory
 
 import (
 	"fmt"
+	"sort"
 	"time"
+
+	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
 // Epoch counts the recoveries of a group. A recovery continues a group that has lost its majority
 // from one surviving replica, its source. The source keeps its replica ID, and is at first the only voter.
 //
-// The epoch is the high part of each generation and of each Raft term. Whatever the replicas of an
+// The epoch is the high part of each generation, and of the source's Raft terms. Whatever the replicas of an
 // earlier epoch have done, their memberships and terms are therefore older than those of a later one.
 type Epoch uint32
 
@@ -45,12 +48,36 @@ func (e Epoch) GetReportGeneration(splitCount uint32) uint32 {
 	return uint32(e)<<epochGenerationShift | splitCount
 }
 
-// Recovery describes the last recovery of a cell.
+// GetReportGeneration returns the generation that the root expects in the reports of c.
+func (c *Cell) GetReportGeneration() uint32 {
+	return c.Membership.GetEpoch().GetReportGeneration(c.Generation)
+}
+
+// Recovery describes the last recovery of a group.
 type Recovery struct {
-	// SourceCell is the cell of the source. It is an ancestor if the source had not applied the split.
-	SourceCell GroupID `json:"source_cell"`
+	SourceNode NodeID `json:"source_node"`
+
+	// The remaining fields apply only to cells.
+
+	// SourceCell is the cell of the source. It is an ancestor if the source has not applied the split that
+	// created this cell, and 0 if the cell starts again without keys.
+	SourceCell GroupID `json:"source_cell,omitempty"`
+	// SourceEnd is the end of the keys of the source.
+	SourceEnd []byte `json:"source_end,omitempty"`
 	// LostThrough is at least every revision of the earlier epochs.
-	LostThrough int64 `json:"lost_through"`
+	LostThrough int64 `json:"lost_through,omitempty"`
+}
+
+// IsEpochStart reports whether m is the first membership after a recovery.
+func (m Membership) IsEpochStart() bool {
+	return m.GetEpoch() > 0 && m.Generation == m.GetEpoch().GetFirstGeneration() && len(m.Voters) == 1
+}
+
+// ListCellsInside returns the cells that start within keys, after their start. The caller must not modify them.
+func (d *Directory) ListCellsInside(keys keyspace.Range) []Cell {
+	following := d.Cells[d.FindCellIndex(keys.Start)+1:]
+	isOutside := func(index int) bool { return !keys.EndsAfter(following[index].Range.Start) }
+	return following[:sort.Search(len(following), isOutside)]
 }
 
 // LostInterval holds the revisions of a cell, or the numbers of cuts, that are above After and at
@@ -78,4 +105,13 @@ func FindNextLostInterval(intervals []LostInterval, value int64) (_ LostInterval
 		}
 	}
 	return LostInterval{}, false
+}
+
+// ResolveFeedStart returns the cut whose positions a change feed after number starts from. The end of a lost
+// interval stands for the last cut before that interval, so that a consumer can cross it without missing a write.
+func (d *Directory) ResolveFeedStart(number uint64) uint64 {
+	if lost, isFound := FindNextLostInterval(d.LostCuts, int64(number)); isFound && lost.Through == int64(number) {
+		return uint64(lost.After)
+	}
+	return number
 }

@@ -25,7 +25,8 @@ const (
 	FeatureLevelTimeGaps
 	// FeatureLevelCompressedEntries adds the compressed cell entry.
 	FeatureLevelCompressedEntries
-	// FeatureLevelRecovery adds mirrors, epochs and lost intervals, and the command that restores rows.
+	// FeatureLevelRecovery adds mirrors, and the command that restores rows. Epochs need no level, because dead
+	// nodes advertise none, and because every release with the present peer protocol understands them.
 	FeatureLevelRecovery
 	// FeatureLevelLeases adds TTLs, leases and range deletes: their commands, fields and cell state.
 	FeatureLevelLeases

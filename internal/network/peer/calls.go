@@ -10,6 +10,7 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/network/transport"
 	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/platform/executor"
 )
 
 // Method is the type of a call.
@@ -28,6 +29,7 @@ const (
 	MethodPlacementReport
 	MethodMove
 	MethodRedirect
+	MethodRecovery
 	methodCount
 )
 
@@ -93,6 +95,27 @@ func (e *Endpoint) Call(to directory.NodeID, method Method, request []byte, time
 	payload = append(append(payload, byte(method)), request...)
 	if !e.sendOnLane(to, method.getLane(), kindRequest, payload) {
 		e.config.Loop.Post(func() { e.finishCall(id, nil, ErrNoResponse) })
+	}
+}
+
+// CallAll is Call for each of nodes, which is not empty. done runs on loop, with the successful responses.
+func (e *Endpoint) CallAll(
+	nodes []directory.NodeID, method Method, request []byte, timeout time.Duration,
+	loop executor.Executor, done func(responses map[directory.NodeID][]byte),
+) {
+	responses, pendingCount := make(map[directory.NodeID][]byte), len(nodes)
+	for _, node := range nodes {
+		e.Call(node, method, request, timeout, func(response []byte, err error) {
+			loop.Post(func() {
+				if err == nil {
+					responses[node] = response
+				}
+				pendingCount--
+				if pendingCount == 0 {
+					done(responses)
+				}
+			})
+		})
 	}
 }
 

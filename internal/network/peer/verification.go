@@ -14,6 +14,9 @@ import (
 // disk: it asks its witnesses for the Stamp that they hold, and vouches for no other disk until each
 // has replied or is unreachable. Every node has a witness in another region, so that this also
 // detects the rollback of a whole region.
+//
+// Nodes that return after a recovery of their groups would admit each other too. Each reply therefore
+// names the directory version of the last recovery, and the verification lasts until this node has it.
 
 const (
 	// verificationTimeout bounds the wait for silent witnesses, so that an isolated region restarts.
@@ -23,18 +26,26 @@ const (
 )
 
 type verificationState struct {
-	isVerified atomic.Bool
+	isVerified         atomic.Bool
+	isRemotelyVerified atomic.Bool
 
 	// The remaining fields belong to Config.Loop.
 	pendingWitnesses []directory.NodeID
 	deadline         time.Duration
 	isRolledBack     bool
+	// silentRemotes holds the witnesses in other regions, until one of them has replied.
+	silentRemotes []directory.NodeID
+	// recoveryVersion is the highest directory.Directory.RecoveryVersion of any witness.
+	recoveryVersion uint64
 	// remoteWitness is 0 in a cluster of one region.
 	remoteWitness directory.NodeID
 }
 
 // IsDiskVerified reports whether no reachable witness has seen more than this disk holds.
 func (e *Endpoint) IsDiskVerified() bool { return e.verification.isVerified.Load() }
+
+// IsRemotelyVerified reports whether the disk is verified, by a witness in another region too if there is one.
+func (e *Endpoint) IsRemotelyVerified() bool { return e.verification.isRemotelyVerified.Load() }
 
 // selectRemoteWitness returns the node with the index of self in the next region by name, or 0.
 func selectRemoteWitness(cluster *directory.Directory, self directory.NodeID) directory.NodeID {
@@ -61,6 +72,7 @@ func (e *Endpoint) startVerification(now time.Duration) {
 	verification := &e.verification
 	if len(e.config.Starts) == 1 {
 		// This is the first start of the disk.
+		verification.isRemotelyVerified.Store(true)
 		verification.isVerified.Store(true)
 		return
 	}
@@ -74,6 +86,7 @@ func (e *Endpoint) startVerification(now time.Duration) {
 	verification.pendingWitnesses = slices.DeleteFunc(slices.Compact(witnesses), func(witness directory.NodeID) bool {
 		return witness == e.config.Self || cluster.GetNode(witness) == nil || e.IsRetired(witness)
 	})
+	verification.silentRemotes = slices.DeleteFunc(slices.Clone(verification.pendingWitnesses), e.IsRegional)
 	verification.deadline = now + verificationTimeout
 }
 
@@ -82,8 +95,11 @@ func (e *Endpoint) tickVerification(now time.Duration) {
 	if verification.remoteWitness != 0 && e.tickCount%remoteStampTickCount == 0 {
 		e.Send(verification.remoteWitness, kindStamp, nil)
 	}
-	if e.IsDiskVerified() {
+	if e.IsRemotelyVerified() {
 		return
+	}
+	if e.IsDiskVerified() && len(verification.silentRemotes) > 0 {
+		e.Send(verification.silentRemotes[int(e.tickCount)%len(verification.silentRemotes)], kindStampQuery, nil)
 	}
 	// While this node did not run, it could not receive replies.
 	verification.deadline += max(0, now-e.lastTickAt-2*tickInterval)
@@ -102,7 +118,9 @@ func (e *Endpoint) removePendingWitness(witness directory.NodeID) {
 func (e *Endpoint) removePendingWitnesses(matches func(directory.NodeID) bool) {
 	verification := &e.verification
 	verification.pendingWitnesses = slices.DeleteFunc(verification.pendingWitnesses, matches)
-	if len(verification.pendingWitnesses) == 0 && !verification.isRolledBack {
+	knowsRecoveries := e.directory.Load().Version >= verification.recoveryVersion
+	if len(verification.pendingWitnesses) == 0 && !verification.isRolledBack && knowsRecoveries {
+		verification.isRemotelyVerified.Store(len(verification.silentRemotes) == 0)
 		verification.isVerified.Store(true)
 	}
 }
@@ -111,13 +129,15 @@ func (e *Endpoint) removePendingWitnesses(matches func(directory.NodeID) bool) {
 func (e *Endpoint) handleStampQuery(sender *peerState, queryStamp Stamp) {
 	sender.witnessMutex.Lock()
 	defer sender.witnessMutex.Unlock()
-	e.Send(sender.id, kindStampReply, sender.stamp.appendTo(appendFixed(nil, queryStamp.StartID)))
+	reply := sender.stamp.appendTo(appendFixed(nil, queryStamp.StartID))
+	e.Send(sender.id, kindStampReply, appendFixed(reply, e.directory.Load().RecoveryVersion))
 }
 
 func (e *Endpoint) handleStampReply(sender *peerState, payload []byte) {
 	reader := codec.NewReader(payload)
 	startID := readFixed(reader)
 	seen := readStamp(reader)
+	recoveryVersion := readFixed(reader)
 	// A delayed reply to an earlier start omits what the witness has seen since.
 	if reader.Finish() != nil || startID != e.GetStartID() {
 		return
@@ -125,6 +145,10 @@ func (e *Endpoint) handleStampReply(sender *peerState, payload []byte) {
 	e.config.Loop.Post(func() {
 		if !e.checkStamp(sender.id, seen) {
 			e.verification.isRolledBack = true
+		}
+		e.verification.recoveryVersion = max(e.verification.recoveryVersion, recoveryVersion)
+		if !e.IsRegional(sender.id) {
+			e.verification.silentRemotes = nil
 		}
 		e.removePendingWitness(sender.id)
 	})

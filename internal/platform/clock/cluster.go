@@ -61,6 +61,7 @@ type Cluster struct {
 	recentSteps  atomic.Pointer[[]Step]
 	// isMajorityRequested is set by GetMajorityTime, and cleared by Adjust.
 	isMajorityRequested atomic.Bool
+	mayStartAlone       atomic.Bool
 
 	// The remaining fields belong to the caller of Adjust.
 	start startState
@@ -107,7 +108,7 @@ func (c *Cluster) Adjust(peers []Reading, regions RemoteRegions) {
 	if c.isMajorityRequested.Swap(false) || hasDistantTime(own, peers, regions) {
 		c.requestSurvey()
 	}
-	if len(peers) == 0 {
+	if len(peers) == 0 && (own.Trust == TrustValid || !c.mayStartAlone.Load()) {
 		c.start.waitingSince = c.GetElapsed()
 		c.steps.isAgreed = false
 		c.updateMajorityTime(own.ClusterTime, regions)

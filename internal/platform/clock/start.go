@@ -19,6 +19,10 @@ type startState struct {
 	rejectedOffset int64
 }
 
+// PermitStartAlone lets the clock become valid without a regional peer. The source of a recovery may be the
+// last node of its region, and no other can join before the root has a valid time.
+func (c *Cluster) PermitStartAlone() { c.mayStartAlone.Store(true) }
+
 func isPlausibleStart(wallTime, lastTime int64) bool {
 	downtime := wallTime - lastTime
 	return lastTime == 0 || downtime >= -MaxWallClockLead && downtime <= maxPlausibleDowntime

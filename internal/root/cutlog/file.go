@@ -56,7 +56,7 @@ func decodeFiles(manifest *checkpoint.Manifest) ([]logFile, error) {
 		if err != nil {
 			return nil, err
 		}
-		if index > 0 && file.firstNumber != previous.last.Number+1 {
+		if index > 0 && !cut.CanFollow(file.firstNumber, previous.last.Number) {
 			return nil, fmt.Errorf("%w: cut log file %d starts at cut %d, expected %d", codec.ErrCorrupt, file.Number, file.firstNumber, previous.last.Number+1)
 		}
 		file.endIndex = previous.endIndex + file.segmentCount

@@ -5,7 +5,8 @@
 // cost no memory: each file has its own index, and is read through small caches.
 //
 // Invariants:
-//   - The segments hold every cut from the floor through the latest, without a gap.
+//   - The segments hold every cut from the floor through the latest. Only a recovery of the
+//     root skips numbers.
 //   - A checkpoint lists a file until all its cuts are below the checkpoint's floor.
 //
 // A Log belongs to one event loop: call its methods there. It reads and writes
@@ -94,7 +95,8 @@ func Open(config Config, floorNumber uint64, latest *cut.Cut) (*Log, error) {
 	if len(files) > 0 {
 		firstNumber, lastNumber = files[0].firstNumber, files[len(files)-1].last.Number
 	}
-	if firstNumber > max(floorNumber, 1) || lastNumber != latest.Number {
+	hasFloor := firstNumber <= floorNumber || floorNumber == 0 && cut.CanFollow(firstNumber, 0)
+	if !hasFloor || lastNumber != latest.Number {
 		return nil, fmt.Errorf("%w: the cut log holds cuts %d to %d, expected %d to %d", codec.ErrCorrupt, firstNumber, lastNumber, floorNumber, latest.Number)
 	}
 	log := &Log{config: config, floorNumber: floorNumber}
@@ -110,6 +112,10 @@ func (l *Log) Append(next *cut.Cut) {
 	if l.builder == nil || isFull || !l.builder.Append(next) {
 		l.sealSegment()
 		l.builder, l.builderFirstNumber = cut.NewSegmentBuilder(next), next.Number
+	}
+	if next.Number%cut.NumbersPerEpoch == 1 {
+		// ListRecent finds a cut by its distance from the first one.
+		l.recent = nil
 	}
 	if len(l.recent) == l.config.SegmentCutCount {
 		l.recent[0], l.recent = nil, l.recent[1:]

@@ -36,6 +36,9 @@ type Change struct {
 	RegionOrder      []string           `json:"region_order,omitempty"`
 
 	FeatureLevel *FeatureLevelUpdate `json:"feature_level,omitempty"`
+
+	RecoverCells []CellRecovery `json:"recover_cells,omitempty"`
+	RecoverRoot  *RootRecovery  `json:"recover_root,omitempty"`
 }
 
 // MembershipUpdate records the membership of the root or of a cell.
@@ -79,6 +82,10 @@ func (s *State) applyChange(change *Change) *Result {
 		return &Result{ID: change.ID}
 	case change.FeatureLevel != nil:
 		return &Result{ID: change.ID, Error: s.updateFeatureLevel(change.FeatureLevel)}
+	case len(change.RecoverCells) > 0:
+		return &Result{ID: change.ID, Error: s.recoverCells(change.RecoverCells)}
+	case change.RecoverRoot != nil:
+		return &Result{ID: change.ID, Error: s.recoverRoot(change.RecoverRoot)}
 	case change.Join != nil:
 		return &Result{ID: change.ID, Error: s.joinNode(*change.Join, change.CertificateIssuedAt)}
 	default:

@@ -106,7 +106,7 @@ func (e *ReportEncoder) findSlot(current *State, cell directory.GroupID, next *i
 		return e.slots[*next]
 	}
 	if index, isFound := current.rangeIndexes[cell]; isFound {
-		return cellSlot{generation: current.Directory.Cells[index].Generation, rangeIndex: int32(index)}
+		return cellSlot{generation: current.Directory.Cells[index].GetReportGeneration(), rangeIndex: int32(index)}
 	}
 	return cellSlot{rangeIndex: -1}
 }
@@ -114,7 +114,9 @@ func (e *ReportEncoder) findSlot(current *State, cell directory.GroupID, next *i
 func (e *ReportEncoder) buildSlots(cluster *directory.Directory) {
 	e.cluster, e.slots = cluster, e.slots[:0]
 	for index := range cluster.Cells {
-		e.slots = append(e.slots, cellSlot{cell: cluster.Cells[index].ID, generation: cluster.Cells[index].Generation, rangeIndex: int32(index)})
+		cell := &cluster.Cells[index]
+		slot := cellSlot{cell: cell.ID, generation: cell.GetReportGeneration(), rangeIndex: int32(index)}
+		e.slots = append(e.slots, slot)
 	}
 	slices.SortFunc(e.slots, func(left, right cellSlot) int { return cmp.Compare(left.cell, right.cell) })
 }

@@ -34,6 +34,8 @@ func recordSplit(cluster *directory.Directory, positions *cut.Positions, split d
 		return nil
 	case parent.ID != split.Parent || parent.Generation+1 != split.Generation || bytes.Equal(parent.Range.Start, split.Key):
 		return newInvalid("split %d of cell %d does not follow generation %d of cell %d, which owns its key", split.Generation, split.Parent, parent.Generation, parent.ID)
+	case split.Membership.GetEpoch() < parent.Membership.GetEpoch():
+		return newInvalid("split %d of cell %d is from before its recovery", split.Generation, split.Parent)
 	case split.Child < directory.FirstChildID || cluster.FindCellByID(split.Child) != nil:
 		return newInvalid("the ID %d of the child of cell %d is reserved or in use", split.Child, split.Parent)
 	}

@@ -62,6 +62,23 @@ func splitChangeEntry(entries []byte) (key, body, rest []byte, isValid bool) {
 	return entries[entryHeaderBytes:bodyStart:bodyStart], entries[bodyStart:end:end], entries[end:], true
 }
 
+// EndAt removes the versions above revision from p, whose history continues after revision.
+func (p *ChangePage) EndAt(revision int64) {
+	if p.Position < revision {
+		return
+	}
+	removed := p.Entries
+	for {
+		key, body, rest, isValid := splitChangeEntry(removed)
+		// An entry without a key holds the previous record of the one before it.
+		if !isValid || len(key) > 0 && record.GetRevision(body) > revision {
+			break
+		}
+		removed = rest
+	}
+	*p = ChangePage{Entries: p.Entries[:len(p.Entries)-len(removed)], Position: revision, HasMore: true}
+}
+
 // CountEntries returns the number of entries of p.
 func (p *ChangePage) CountEntries() (count int) {
 	for _, _, rest, isValid := splitChangeEntry(p.Entries); isValid; _, _, rest, isValid = splitChangeEntry(rest) {

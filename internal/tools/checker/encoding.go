@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"time"
 )
 
@@ -22,8 +23,9 @@ type historyLine struct {
 
 // historyTrailer is the last line, so that a truncated file is detected.
 type historyTrailer struct {
-	Retention time.Duration `json:"retention_ns"`
-	Failures  []string      `json:"failures,omitempty"`
+	Retention  time.Duration `json:"retention_ns"`
+	Failures   []string      `json:"failures,omitempty"`
+	Recoveries []*Recovery   `json:"recoveries,omitempty"`
 }
 
 // Encode writes the history as JSON, one event per line.
@@ -54,7 +56,9 @@ func (h *History) Encode(writer io.Writer) error {
 	for _, feed := range h.Feeds {
 		encodeLine(historyLine{Feed: feed})
 	}
-	encodeLine(historyLine{Trailer: &historyTrailer{Retention: h.Retention, Failures: h.Failures}})
+	encodeLine(historyLine{Trailer: &historyTrailer{
+		Retention: h.Retention, Failures: h.Failures, Recoveries: h.Recoveries,
+	}})
 	if err != nil {
 		return err
 	}
@@ -88,10 +92,13 @@ func DecodeHistory(reader io.Reader) (*History, error) {
 			history.Feeds = append(history.Feeds, line.Feed)
 		case line.Trailer == nil:
 			return nil, fmt.Errorf("history line %d holds no event", lineNumber)
+		case slices.Contains(line.Trailer.Recoveries, nil):
+			return nil, fmt.Errorf("history line %d holds an empty recovery", lineNumber)
 		case decoder.More():
 			return nil, fmt.Errorf("history continues after the trailer in line %d", lineNumber)
 		default:
 			history.Retention, history.Failures = line.Trailer.Retention, line.Trailer.Failures
+			history.Recoveries = line.Trailer.Recoveries
 			return history, nil
 		}
 	}

@@ -80,6 +80,8 @@ type History struct {
 	Pins          []*Pin
 	Windows       []*Window
 	Feeds         []*Feed
+	// Recoveries are in the order of their calls.
+	Recoveries []*Recovery
 	// Failures are the reasons why the run is incomplete. Each fails the check.
 	Failures []string
 }

@@ -27,6 +27,7 @@ const (
 	PromiseCutRead       Promise = "cut_read"
 	PromiseAsOfRead      Promise = "as_of_read"
 	PromiseRetention     Promise = "retention"
+	PromiseLostInterval  Promise = "lost_interval"
 	PromiseFeedOrder     Promise = "feed_order"
 	PromiseFeedContent   Promise = "feed_content"
 	PromiseFeedComplete  Promise = "feed_complete"
@@ -37,7 +38,7 @@ const (
 var Promises = []Promise{
 	PromiseDurable, PromiseLinearizable, PromiseRefusal, PromiseAtMostOnce, PromiseAtomic, PromiseRevisionOrder,
 	PromiseCausalOrder, PromiseCutDense, PromiseCutMonotonic, PromiseCutFinal, PromiseCutSummary,
-	PromiseCutInclusion, PromiseCutRead, PromiseAsOfRead, PromiseRetention,
+	PromiseCutInclusion, PromiseCutRead, PromiseAsOfRead, PromiseRetention, PromiseLostInterval,
 	PromiseFeedOrder, PromiseFeedContent, PromiseFeedComplete, PromiseFeedReplay,
 }
 

@@ -48,6 +48,9 @@ type verifier struct {
 // must end with a linearizable read of every written key, and with a cut, including
 // its ranges, that was awaited after the last write.
 func Verify(history *History, options Options) *Report {
+	if len(history.Recoveries) > 0 {
+		return verifyAcrossRecovery(history, options)
+	}
 	options.StepLimit = cmp.Or(options.StepLimit, defaultStepLimit)
 	v := &verifier{history: history, options: options, report: newReport(), cuts: map[uint64]*CutObservation{}}
 	for _, failure := range history.Failures {

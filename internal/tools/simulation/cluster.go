@@ -49,6 +49,8 @@ type Config struct {
 	Budgets   node.Budgets
 	// HasInitialFeatureLevel makes new nodes advertise level 0, until a test changes their Identity.
 	HasInitialFeatureLevel bool
+	// HasRecoveries permits RecoverGroups. The invariants then keep every entry.
+	HasRecoveries bool
 	// Log, if set, receives the logs of the nodes and the injected faults.
 	Log io.Writer
 }
@@ -243,8 +245,9 @@ func (c *Cluster) checkGroupHealth(group directory.GroupID) error {
 	}
 	membership, initial := leader.GetGroup(group).GetMembership(), c.Initial.GetMembership(c.invariants.getOrigin(group))
 	voterCount, learnerCount := len(initial.Voters), len(initial.Learners)
-	if current := c.GetDirectory(); group == directory.RootGroupID && current.Nodes[len(current.Nodes)-1].Region >= formatRegion(c.config.RegionCount) {
-		// A region was added.
+	current := c.GetDirectory()
+	hasAddedRegion := current.Nodes[len(current.Nodes)-1].Region >= formatRegion(c.config.RegionCount)
+	if group == directory.RootGroupID && (hasAddedRegion || c.config.HasRecoveries) {
 		voters, learners := placement.PlaceRoot(current, (*directory.Node).IsActive)
 		voterCount, learnerCount = len(voters), len(learners)
 	}

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"bytes"
 	"errors"
 	"time"
 
@@ -13,7 +14,6 @@ import (
 	"github.com/muralto/cutline/internal/network/peer"
 	"github.com/muralto/cutline/internal/network/transport"
 	"github.com/muralto/cutline/internal/root/state"
-	"github.com/muralto/cutline/internal/storage/arena"
 	"github.com/muralto/cutline/internal/tools/simulation/environment"
 )
 
@@ -50,10 +50,12 @@ type invariants struct {
 	highestEntryLevel directory.FeatureLevel
 	// injectedRootEntry is the only root entry that may fail to apply. A test has proposed it on purpose.
 	injectedRootEntry []byte
+	lastApplied       appliedEntry
 }
 
 type referenceLog struct {
-	// memberships[i] has generation i+1.
+	epochLog
+	// memberships has consecutive generations.
 	memberships []directory.Membership
 	// entries[i] is the entry with index i+2; index 1 is the initial checkpoint.
 	entries []referenceEntry
@@ -69,17 +71,17 @@ type referenceEntry struct{ term, dataHash uint64 }
 
 func newInvariants(cluster *Cluster) invariants {
 	groups := map[directory.GroupID]*referenceLog{directory.RootGroupID: {memberships: []directory.Membership{cluster.Initial.Root}}}
+	created := invariants{cluster: cluster, groups: groups, root: state.New(cluster.Initial)}
 	for _, described := range cluster.Initial.Cells {
-		reference, err := cell.Restore((&cell.State{Range: described.Range}).Encode(), 0, new(arena.Arena))
-		cluster.requireSuccess(err)
-		groups[described.ID] = &referenceLog{cell: reference, memberships: []directory.Membership{described.Membership}}
+		groups[described.ID] = created.newEmptyLog(described.Range, described.Membership)
 	}
-	return invariants{cluster: cluster, groups: groups, root: state.New(cluster.Initial)}
+	return created
 }
 
 func (i *invariants) checkEntry(applier *Node, group directory.GroupID, index, term uint64, data []byte) {
 	log, entry := i.groups[group], referenceEntry{term: term, dataHash: xxh3.Hash(data)}
-	if i.hasUnsupportedEntry {
+	isOutsideLog := i.isOutsideLog(applier, group, index, term, data)
+	if i.hasUnsupportedEntry || isOutsideLog {
 		return
 	}
 	i.checkSavedChildren(applier, group)
@@ -92,6 +94,9 @@ func (i *invariants) checkEntry(applier *Node, group directory.GroupID, index, t
 		i.cluster.Failf("%s applies index %d of group %d, but no replica has applied the one before", applier.Identity.Name, index, group)
 	default:
 		log.entries = append(log.entries, entry)
+		if i.cluster.config.HasRecoveries {
+			log.proposals = append(log.proposals, bytes.Clone(data))
+		}
 		if log.cell == nil && len(data) > 0 {
 			i.applyRootEntry(data)
 		} else if cell.IsSplitEntry(data) {
@@ -128,7 +133,7 @@ func (i *invariants) checkReports(sender *environment.Process, message []byte) {
 	}
 	i.cluster.requireSuccess(err)
 	for _, report := range reports {
-		if revision := getPositionLimit(i.groups[report.Cell].cell, report); report.Position > revision {
+		if revision := getPositionLimit(i.groups[report.Cell], report); report.Position > revision {
 			i.cluster.Failf("generation %d of cell %d is reported at position %d, above its committed revision %d", report.Generation, report.Cell, report.Position, revision)
 		}
 		if i.onReport != nil {

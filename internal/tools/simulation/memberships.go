@@ -14,7 +14,14 @@ import (
 // each generation, voters must change by joint consensus, and those of a cell must be in distinct zones of one region.
 func (i *invariants) checkMembership(applier *Node, group directory.GroupID, membership directory.Membership) {
 	c, log := i.cluster, i.groups[group]
-	if index := int(membership.Generation) - 1; index < len(log.memberships) {
+	if log == nil || log.isLost || membership.GetEpoch() < log.getEpoch() {
+		return
+	}
+	if membership.IsEpochStart() {
+		i.startEpoch(applier, group, membership)
+		return
+	}
+	if index := int(membership.Generation - log.memberships[0].Generation); index < len(log.memberships) {
 		if !reflect.DeepEqual(log.memberships[index], membership) {
 			c.Failf("%s applies membership %v of group %d, where %v was applied", applier.Identity.Name, membership, group, log.memberships[index])
 		}
@@ -32,7 +39,9 @@ func (i *invariants) checkMembership(applier *Node, group directory.GroupID, mem
 				zones[voter.Identity.Zone] = true
 			}
 		}
-		if len(zones) != c.config.ReplicaCount || len(membership.Voters) != len(zones) {
+		// A recovered cell grows from one voter.
+		isGrowing := len(previous.Voters) < c.config.ReplicaCount && len(zones) >= len(previous.Voters)
+		if len(zones) != c.config.ReplicaCount && !isGrowing || len(membership.Voters) != len(zones) {
 			c.Failf("the voters of membership %v of cell %d are in %d zones of one region", membership, group, len(zones))
 		}
 	}
@@ -98,7 +107,8 @@ func (c *Cluster) checkPlacement() error {
 	}
 	for _, holder := range c.Nodes {
 		for _, replica := range holder.GetRunning().Host.ListGroups() {
-			if !c.GetMembership(replica.GetID()).HasNode(holder.GetID()) {
+			log := c.invariants.groups[replica.GetID()]
+			if log == nil || log.isLost || !c.GetMembership(replica.GetID()).HasNode(holder.GetID()) {
 				return fmt.Errorf("node %s has not deleted its replica of group %d", holder.Identity.Name, replica.GetID())
 			}
 		}

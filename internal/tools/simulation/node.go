@@ -48,7 +48,8 @@ type Node struct {
 	isEnabled bool
 	// isLeaving is set once the node was chosen for removal, and isRemoved once it has left Cluster.Nodes.
 	isLeaving, isRemoved bool
-	running              *node.Node
+	// started becomes running once it accepts requests.
+	started, running *node.Node
 	// operationCount makes selectExecute alternate.
 	operationCount int
 	id             directory.NodeID
@@ -216,7 +217,8 @@ func (n *Node) joinCluster(process *environment.Process, disk *node.Disk) {
 func (n *Node) startNode(process *environment.Process, disk *node.Disk) {
 	n.streams = nil
 	c := n.cluster
-	_, err := node.Start(node.Config{
+	var err error
+	n.started, err = node.Start(node.Config{
 		Disk: disk, Identity: n.Identity, Executors: process, Clock: process, Random: c.Scheduler.NewRandom(), Logger: n.logger,
 		Network: &observedNetwork{Network: process.GetNetwork(), invariants: &c.invariants, process: process},
 		// Nodes differ in their number of event loops.

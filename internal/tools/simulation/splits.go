@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"math"
 	"slices"
 	"time"
 
@@ -25,23 +26,43 @@ const (
 
 // applySplitEntry applies a split entry to the reference of a cell, and adds that of its child.
 func (i *invariants) applySplitEntry(applier *Node, parent *referenceLog, index uint64, data []byte) {
-	split, childState, err := parent.cell.ApplySplit(data)
-	i.cluster.requireSuccess(err)
-	if childState != nil {
-		if i.groups[split.Child] != nil {
+	split, divided := i.divideCell(parent.cell, data)
+	if divided != nil {
+		parent.splitIndexes = append(parent.splitIndexes, index)
+		child := &referenceLog{
+			cell: divided, origin: i.getOrigin(split.Parent), memberships: []directory.Membership{split.Membership},
+		}
+		child.newCell = func() *cell.Cell {
+			_, replayed := i.divideCell(i.replayCell(parent, int(index-2)), parent.proposals[index-2])
+			return replayed
+		}
+		switch {
+		case i.groups[split.Child] == nil:
+			i.groups[split.Child] = child
+			i.children = append(i.children, split.Child)
+		case i.cluster.GetMembership(split.Parent).IsEpochStart():
+			i.repeatSplit(applier, split.Child, child)
+		default:
 			i.cluster.Failf("the child %d of cell %d exists already", split.Child, split.Parent)
 		}
-		parent.splitIndexes = append(parent.splitIndexes, index)
-		divider := parent.cell.NewDivider(childState.Range, 0)
-		divider.SetState(childState)
-		for !divider.CopyBatch() {
-		}
-		i.groups[split.Child] = &referenceLog{cell: divider.Finish(), origin: i.getOrigin(split.Parent), memberships: []directory.Membership{split.Membership}}
-		i.children = append(i.children, split.Child)
 	}
 	if split.Key != nil && i.onSplit != nil {
 		i.onSplit(applier, split)
 	}
+}
+
+// divideCell applies a split entry to parent. child is nil if the entry creates none.
+func (i *invariants) divideCell(parent *cell.Cell, data []byte) (split directory.Split, child *cell.Cell) {
+	split, childState, err := parent.ApplySplit(data)
+	i.cluster.requireSuccess(err)
+	if childState == nil {
+		return split, nil
+	}
+	divider := parent.NewDivider(childState.Range, 0)
+	divider.SetState(childState)
+	for !divider.CopyBatch() {
+	}
+	return split, divider.Finish()
 }
 
 // applyRootEntry requires that no cut gives a child a position that it has not committed, as a
@@ -57,6 +78,9 @@ func (i *invariants) applyRootEntry(data []byte) {
 		return
 	}
 	for _, id := range i.children {
+		if i.groups[id].isLost {
+			continue
+		}
 		child := i.groups[id].cell
 		if position := outcome.Cut.Positions.GetPosition(child.GetRange().Start); position > child.GetRevision() {
 			i.cluster.Failf("cut %d has cell %d at position %d, above its committed revision %d", outcome.Cut.Number, id, position, child.GetRevision())
@@ -86,12 +110,16 @@ func (i *invariants) getOrigin(group directory.GroupID) directory.GroupID {
 }
 
 // getPositionLimit returns the highest position that is true for the range that report names.
-func getPositionLimit(reference *cell.Cell, report cut.Report) int64 {
-	switch splits := reference.ListSplits(); {
-	case int(report.Generation) < len(splits):
-		return splits[report.Generation].Revision
-	case int(report.Generation) == len(splits):
-		return reference.GetRevision()
+func getPositionLimit(log *referenceLog, report cut.Report) int64 {
+	splitCount := int(report.Generation) - int(log.getEpoch().GetReportGeneration(0))
+	switch splits := log.cell.ListSplits(); {
+	case splitCount < 0 || log.isLost:
+		// The root ignores the reports of earlier epochs.
+		return math.MaxInt64
+	case splitCount < len(splits):
+		return splits[splitCount].Revision
+	case splitCount == len(splits):
+		return log.cell.GetRevision()
 	}
 	return 0
 }
@@ -105,7 +133,7 @@ func (c *Cluster) ObserveSplits(observe func(applier *Node, split directory.Spli
 // ListCells returns the ID and the range of each cell after the committed splits, in key order.
 func (c *Cluster) ListCells() (cells []directory.Cell) {
 	for _, id := range slices.Sorted(maps.Keys(c.invariants.groups)) {
-		if reference := c.invariants.groups[id].cell; reference != nil {
+		if reference := c.invariants.groups[id].cell; reference != nil && !c.invariants.groups[id].isLost {
 			cells = append(cells, directory.Cell{ID: id, Range: reference.GetRange()})
 		}
 	}

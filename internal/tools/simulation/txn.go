@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/node"
 	"github.com/muralto/cutline/internal/tools/checker"
 )
@@ -16,9 +17,13 @@ func (c *Cluster) StartTxnLoad() {
 		client := c.NewClient(fmt.Sprintf("txn-%d", regionIndex), c.ListRegionNodes(regionIndex)...)
 		c.workload.runClient(client, func(done func()) {
 			cellPrefix := GetKeyPrefix(client.chooseCell())
-			if !isDeclared[cellPrefix] {
+			// A recovery of the root may lose the last declarations.
+			rootEpoch := c.GetMembership(directory.RootGroupID).GetEpoch()
+			declaration := fmt.Sprint(cellPrefix, rootEpoch)
+			isStillDeclared := func() bool { return c.GetMembership(directory.RootGroupID).GetEpoch() == rootEpoch }
+			if !isDeclared[declaration] {
 				client.SetGroupDepth(cellPrefix, checker.GetTxnGroupDepth(cellPrefix), func(err error) {
-					isDeclared[cellPrefix] = isDeclared[cellPrefix] || err == nil
+					isDeclared[declaration] = isDeclared[declaration] || err == nil
 					done()
 				})
 				return
@@ -26,7 +31,7 @@ func (c *Cluster) StartTxnLoad() {
 			prefix := fmt.Sprintf("%s%05d/", cellPrefix, c.Scheduler.GetTime()/keyGroupLifetime)
 			if client.random.IntN(50) == 0 {
 				client.SplitCell([]byte(prefix+"txn/2"), func(err error) {
-					if err == nil {
+					if err == nil && isStillDeclared() {
 						c.Failf("a split inside the declared key group %q succeeded", prefix)
 					}
 					done()
@@ -35,7 +40,7 @@ func (c *Cluster) StartTxnLoad() {
 			}
 			operation := checker.NewTxnWorkloadRequest(client.random, prefix, lastRevisions[cellPrefix], client.newValue)
 			client.Execute(operation, func(record *checker.Operation) {
-				if record.Outcome == checker.OutcomeInvalid {
+				if record.Outcome == checker.OutcomeInvalid && isStillDeclared() {
 					c.Failf("a request on the declared key group %q is invalid: %s", prefix, record.Error)
 				}
 				if record.Outcome == checker.OutcomeOK && record.Kind == checker.KindTxn {

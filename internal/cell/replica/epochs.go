@@ -1,0 +1,84 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
+)
+
+// MayKeepUncommitted implements multiraft.EpochMachine. The child of a split would have the lost voters.
+func (*replica) MayKeepUncommitted(proposal []byte) bool { return !cell.IsSplitEntry(proposal) }
+
+// BuildEpochEntries implements multiraft.EpochMachine. The entries do four things, in this order.
+//
+//  1. They mark all revisions from the last committed one through Recovery.LostThrough as lost. The lost voters
+//     may have committed other writes there, which a published cut contains (I5, I7).
+//  2. They repeat the uncommitted writes, of which most were acknowledged. Those follow the mark, because another
+//     leader may have replaced them: a read at their revisions could then differ from an earlier one.
+//  3. They raise the revision above the lost interval, so that no new write enters a published cut (I3).
+//  4. They repeat the key groups and the splits that the directory has and this replica lacks.
+func (r *replica) BuildEpochEntries(
+	first directory.Membership, cluster *directory.Directory, uncommitted [][]byte,
+) [][]byte {
+	keys := r.cell.GetRange()
+	described := &cluster.Cells[cluster.FindCellIndex(keys.Start)]
+	if described.ID != r.id || !MatchesRecovery(cluster, described, keys, len(r.cell.ListSplits())) {
+		return nil
+	}
+	firstRevision := described.Recovery.LostThrough + 1
+	advance := cell.AppendEntryHeader(nil, firstRevision)
+	if groups := cluster.GetKeyGroups(); groups.Version > r.cell.GetKeyGroups().Version {
+		advance = cell.AppendCommand(advance, cell.NewKeyGroupsOperation(groups))
+	}
+	entries := slices.Concat([][]byte{cell.EncodeLossEntry(firstRevision - 1)}, uncommitted, [][]byte{advance})
+	for _, child := range slices.Backward(cluster.ListCellsInside(keys)) {
+		split := directory.Split{Parent: r.id, Key: child.Range.Start, Child: child.ID, Membership: child.Membership}
+		isSourceOfChild := child.Recovery != nil && child.Recovery.SourceCell == r.id &&
+			child.Membership.Generation == first.Generation
+		if !isSourceOfChild {
+			// The child has replicas with newer keys, so this membership names none that a split creates.
+			absentVoter := directory.NewReplicaID(described.Recovery.SourceNode, first.Generation)
+			split.Membership = directory.Membership{Voters: []directory.ReplicaID{absentVoter}}
+		}
+		entries = append(entries, cell.EncodeSplitEntry(firstRevision, split))
+	}
+	return entries
+}
+
+// MatchesRecovery reports whether a replica of described, which has keys and has applied splitCount splits, is
+// what the recovery of that cell expects of its source. Another one could drop keys that have no other source.
+func MatchesRecovery(
+	cluster *directory.Directory, described *directory.Cell, keys keyspace.Range, splitCount int,
+) bool {
+	return described.Recovery != nil && bytes.Equal(keys.End, described.Recovery.SourceEnd) &&
+		splitCount+len(cluster.ListCellsInside(keys)) == int(described.Generation)
+}
+
+// publishLostIntervals must precede the position of each entry.
+func (r *replica) publishLostIntervals() {
+	if len(r.cell.ListLostIntervals()) != len(r.descriptor.Load().lostIntervals) {
+		r.publishDescriptor()
+	}
+}
+
+// ListLostIntervals returns those of the local replica of a cell, in order.
+func (m *Manager) ListLostIntervals(id directory.GroupID) []directory.LostInterval {
+	if hosted := m.registry.Load().byID[id]; hosted != nil {
+		return hosted.descriptor.Load().lostIntervals
+	}
+	return nil
+}
+
+// checkLostPosition returns an error if position is in a lost interval. It is safe for concurrent use.
+func (r *replica) checkLostPosition(position int64) error {
+	lost, _ := directory.FindNextLostInterval(r.descriptor.Load().lostIntervals, position)
+	if !lost.Contains(position) {
+		return nil
+	}
+	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_EXPIRED,
+		"revision %d of cell %d is in %s", position, r.id, lost.DescribeRevisions())
+}

@@ -1,0 +1,125 @@
+package multiraft
+
+import (
+	"bytes"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/storage/checkpoint"
+)
+
+// EpochMachine is a Machine whose group can continue from one replica after it has lost its majority.
+type EpochMachine interface {
+	// MayKeepUncommitted reports whether a proposal that is not known to be committed may be applied anyway.
+	MayKeepUncommitted(proposal []byte) bool
+	// BuildEpochEntries returns the proposals that start the epoch of first, which include uncommitted. The
+	// Machine has applied all committed entries. The result is nil if cluster expects another state.
+	BuildEpochEntries(first directory.Membership, cluster *directory.Directory, uncommitted [][]byte) [][]byte
+}
+
+// StartEpoch makes this replica the only voter of the epoch of first, and calls done on the loop. Nothing happens
+// if the replica is not that voter, is in that epoch already or has no Machine yet, so the caller repeats the call
+// until the membership has changed. It is safe for concurrent use.
+//
+// The caller guarantees that the epoch gets no other source, and that the voters of earlier epochs have stopped.
+func (g *Group) StartEpoch(first directory.Membership, cluster *directory.Directory, done func()) {
+	g.loop.executor.Post(func() {
+		defer done()
+		g.changes.observeMembership(first)
+		machine, isLoaded := g.machine.(EpochMachine)
+		isSource := first.IsEpochStart() && first.IsVoter(g.replicaID) && g.fence.newestEpoch == first.GetEpoch()
+		if !isLoaded || !isSource || g.fence.isFenced() || g.membership.Load().GetEpoch() >= first.GetEpoch() {
+			return
+		}
+		isDropped := func(proposal []byte) bool { return !machine.MayKeepUncommitted(proposal) }
+		proposals := machine.BuildEpochEntries(first, cluster, slices.DeleteFunc(g.listUncommitted(), isDropped))
+		if proposals == nil {
+			return
+		}
+		g.logger.Warn("starting a new epoch as the only voter", "epoch", first.GetEpoch())
+		g.recovery.offered = entryID{}
+		change, err := (&raftpb.ConfChangeV2{Context: first.AppendTo(nil)}).Marshal()
+		mustSucceed(err)
+		term := max(first.GetEpoch().GetFirstTerm(), g.hardState.Term+1)
+		g.forceCommit(term, []raftpb.Entry{{Type: raftpb.EntryConfChangeV2, Data: change}}, proposals)
+	})
+}
+
+// ReserveEpoch durably raises the term of this replica into epoch. done runs on the loop, with false if the term
+// was there already. Two recoveries that reach a common replica therefore never start the same epoch. It is safe
+// for concurrent use.
+func (g *Group) ReserveEpoch(epoch directory.Epoch, done func(isReserved bool)) {
+	g.loop.executor.Post(func() {
+		if g.isDeleted.Load() || directory.GetTermEpoch(g.hardState.Term) >= epoch {
+			done(false)
+			return
+		}
+		// A heartbeat without a sender names no leader.
+		g.stepLibrary(&raftpb.Message{Type: raftpb.MsgHeartbeat, Term: epoch.GetFirstTerm()})
+		g.drainRaft()
+		g.addPendingWrite(nil, func() { done(true) })
+	})
+}
+
+// listUncommitted returns the proposals after the commit index.
+func (g *Group) listUncommitted() (proposals [][]byte) {
+	for _, entry := range g.listEntries(g.hardState.Commit+1, g.getLastEntry().index+1) {
+		if entry.Type == raftpb.EntryNormal && len(entry.Data) > 0 {
+			proposals = append(proposals, bytes.Clone(entry.Data))
+		}
+	}
+	return proposals
+}
+
+// forceCommit replaces the log after the commit index by entries and proposals, and applies them as if a leader
+// of term had committed them. The WAL stores all of that or nothing. The caller has drained the library.
+func (g *Group) forceCommit(term uint64, entries []raftpb.Entry, proposals [][]byte) {
+	for _, proposal := range proposals {
+		entries = append(entries, raftpb.Entry{Data: proposal})
+	}
+	for offset := range entries {
+		entries[offset].Term = term
+		entries[offset].Index = g.applied.index + 1 + uint64(offset)
+	}
+	g.stepLibrary(&raftpb.Message{
+		Type: raftpb.MsgApp, Term: term, Index: g.applied.index, LogTerm: g.applied.term,
+		Entries: entries, Commit: g.applied.index + uint64(len(entries)),
+	})
+	g.drainRaft()
+}
+
+// CreateEmptySource creates the voter of first, with state as its checkpoint, unless this node has a replica of
+// the group with id or has removed that voter. The replica is still in the epoch before first, and is not admitted.
+// done runs on any goroutine. Calls for one group must not overlap.
+func (h *Host) CreateEmptySource(id directory.GroupID, first directory.Membership, state []byte, done func(error)) {
+	source := first.Voters[0]
+	if h.GetGroup(id) != nil || h.HasRemoved(id, source) {
+		done(nil)
+		return
+	}
+	// The source is a learner of a voter that does not exist, so it cannot lead before StartEpoch.
+	image := newInitialImage(source, directory.Membership{
+		Generation: first.Generation - 2,
+		Voters:     []directory.ReplicaID{directory.NewReplicaID(source.GetNode(), first.Generation-2)},
+		Learners:   first.Voters,
+	})
+	image.storeNumber = getFirstStoreNumber(source) + 1
+	h.config.Workers.Post(func() {
+		manifest := checkpoint.Manifest{Metadata: image.base, State: state}
+		store, err := checkpoint.Create(h.config.FS, h.getStorePath(id, image.storeNumber), manifest)
+		if err != nil {
+			done(err)
+			return
+		}
+		store.Close()
+		owner := h.getLoop(id)
+		owner.executor.Post(func() {
+			if h.GetGroup(id) == nil && !h.HasRemoved(id, source) {
+				owner.addGroup(id, image).writeBase(nil)
+			}
+			done(nil)
+		})
+	})
+}

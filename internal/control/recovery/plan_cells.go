@@ -1,0 +1,212 @@
+package recovery
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell/replica"
+	"github.com/muralto/cutline/internal/consensus/multiraft"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/root/state"
+)
+
+// lostCell is a cell without a majority.
+type lostCell struct {
+	*directory.Cell
+	// source is a replica of the cell, or of an ancestor that has not applied the split. It is nil if there is neither.
+	source *replicaReport
+}
+
+// planCells adds the cells that overlap keys to planned, if they need a recovery or have had one.
+func (s *survey) planCells(planned *plan, keys keyspace.Range, allowsEmpty bool) error {
+	if !s.hasMajority(directory.RootGroupID, s.getNewestMembership(directory.RootGroupID, s.cluster.Root)) {
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,
+			"no majority of the root answers; recover the root before any cell")
+	}
+	lostCells, err := s.selectLostCells(keys)
+	if err != nil {
+		return err
+	}
+	// The cells that split off from one source start in its epoch, so the whole plan has one.
+	var epoch directory.Epoch
+	for _, lost := range lostCells {
+		unused, err := s.findUnusedEpoch(lost.ID, lost.Membership)
+		if err != nil {
+			return err
+		}
+		epoch = max(epoch, unused)
+	}
+	for index := range s.cluster.Cells {
+		cell := &s.cluster.Cells[index]
+		described := &cutlinev1.GroupRecovery{Id: uint64(cell.ID), Start: cell.Range.Start, End: cell.Range.End}
+		switch {
+		case len(lostCells) > 0 && lostCells[0].Cell == cell:
+			s.planCell(planned, described, lostCells[0], epoch, allowsEmpty)
+			lostCells = lostCells[1:]
+		case cell.Recovery != nil && cell.Range.Overlaps(keys):
+			s.describeLastRecovery(described, cell)
+		default:
+			continue
+		}
+		planned.response.Groups = append(planned.response.Groups, described)
+	}
+	return nil
+}
+
+// selectLostCells returns the lost cells that overlap keys, in key order. A source drops the keys that it does not
+// keep for a cell of the plan, so the result also has the other cells of those sources.
+func (s *survey) selectLostCells(keys keyspace.Range) ([]lostCell, error) {
+	var lostCells []lostCell
+	isSelected := make(map[*replicaReport]bool)
+	failures := make(map[directory.GroupID]error)
+	for index := range s.cluster.Cells {
+		cell := &s.cluster.Cells[index]
+		if !s.isLost(cell) {
+			continue
+		}
+		source, err := s.selectCellSource(cell, lostCells)
+		failures[cell.ID] = err
+		lostCells = append(lostCells, lostCell{Cell: cell, source: source})
+		isSelected[source] = isSelected[source] || source != nil && cell.Range.Overlaps(keys)
+	}
+	lostCells = slices.DeleteFunc(lostCells, func(lost lostCell) bool {
+		return !lost.Range.Overlaps(keys) && !isSelected[lost.source]
+	})
+	for _, lost := range lostCells {
+		if err := cmp.Or(failures[lost.ID], s.checkSplitsAreRecorded(lost.Cell)); err != nil {
+			return nil, err
+		}
+	}
+	return lostCells, nil
+}
+
+// isLost reports whether cell needs a new epoch.
+func (s *survey) isLost(cell *directory.Cell) bool {
+	membership := s.getNewestMembership(cell.ID, cell.Membership)
+	if cell.Recovery == nil || !membership.IsEpochStart() {
+		return !s.hasMajority(cell.ID, membership)
+	}
+	// The last recovery is decided, and the question is whether its source can carry it out.
+	node := cell.Recovery.SourceNode
+	if own := s.findReplica(cell.ID, node); own != nil && own.Membership.GetEpoch() == membership.GetEpoch() {
+		return own.Data == multiraft.DataAbsent
+	}
+	if cell.Recovery.SourceCell == 0 {
+		return s.reports[node] == nil
+	}
+	source := s.findReplica(cell.Recovery.SourceCell, node)
+	if source == nil || source.Data == multiraft.DataAbsent {
+		return true
+	}
+	hasStarted := source.Membership.GetEpoch() >= membership.GetEpoch()
+	return source.Data == multiraft.DataLoaded && !hasStarted &&
+		!replica.MatchesRecovery(s.cluster, s.cluster.FindCellByID(source.Group), source.Keys, source.SplitCount)
+}
+
+// selectCellSource returns the source of cell, or nil. preceding holds the lost cells with lower keys.
+func (s *survey) selectCellSource(cell *directory.Cell, preceding []lostCell) (*replicaReport, error) {
+	source, err := s.selectSource(cell.ID)
+	if source != nil && source.Data == multiraft.DataUnverified {
+		// If this assumption is wrong, the source does not start. It is loaded by then, so the next plan is right.
+		source.Keys = cell.Range
+		source.SplitCount = int(cell.Generation)
+	}
+	if source != nil || err != nil {
+		return source, err
+	}
+	for _, ancestor := range slices.Backward(preceding) {
+		if ancestor.source == nil || !ancestor.source.Keys.Contains(cell.Range.Start) {
+			continue
+		}
+		node := ancestor.source.ID.GetNode()
+		if other := s.findReplica(cell.ID, node); other != nil && other.ID != directory.NewChildReplicaID(node) {
+			err = newUnavailableError("an empty replica of cell %d on node %s prevents the split of its source",
+				cell.ID, s.cluster.GetNode(node).Name)
+		}
+		return ancestor.source, err
+	}
+	return nil, nil
+}
+
+// checkSplitsAreRecorded fails while a replica has applied a split of cell that the directory lacks. Its node
+// reports that split within a second. The new epoch would otherwise fence the child, whose keys may be newer.
+func (s *survey) checkSplitsAreRecorded(cell *directory.Cell) error {
+	for group, survivors := range s.replicas {
+		for _, survivor := range survivors {
+			isCurrent := survivor.Data == multiraft.DataLoaded && group != directory.RootGroupID &&
+				survivor.Membership.GetEpoch() >= cell.Membership.GetEpoch()
+			if !isCurrent || !cell.Range.Contains(survivor.Keys.Start) {
+				continue
+			}
+			isAhead := group == cell.ID && survivor.SplitCount > int(cell.Generation)
+			if isAhead || group != cell.ID && s.hasMajority(group, survivor.Membership) {
+				return newUnavailableError("the root has not recorded a split of cell %d yet", cell.ID)
+			}
+		}
+	}
+	return nil
+}
+
+// planCell adds the recovery of lost to planned, and completes described.
+func (s *survey) planCell(
+	planned *plan, described *cutlinev1.GroupRecovery, lost lostCell, epoch directory.Epoch, allowsEmpty bool,
+) {
+	silentNodes := s.listSilentNodes(s.getNewestMembership(lost.ID, lost.Membership))
+	planned.response.SilentNodes = append(planned.response.SilentNodes, silentNodes...)
+	recovery := state.CellRecovery{Cell: lost.ID, Recovery: directory.Recovery{SourceEnd: lost.Range.End}}
+	var voter directory.ReplicaID
+	switch source := lost.source; {
+	case source == nil && !allowsEmpty:
+		described.State = stateNoSource
+		return
+	case source == nil:
+		voter = directory.NewReplicaID(s.selectEmptyNode(lost.Cell, len(planned.cells)), epoch.GetFirstGeneration())
+		described.Empty = true
+	case source.Group == lost.ID:
+		voter = source.ID
+		recovery.SplitCount = uint32(source.SplitCount + len(s.cluster.ListCellsInside(source.Keys)))
+		recovery.Recovery.SourceEnd = source.Keys.End
+	default:
+		voter = directory.NewChildReplicaID(source.ID.GetNode())
+	}
+	if lost.source != nil {
+		recovery.Recovery.SourceCell = lost.source.Group
+		described.LostAfter = lost.source.Position
+	}
+	recovery.Membership = epoch.NewMembership(voter)
+	recovery.Recovery.SourceNode = voter.GetNode()
+	planned.cells = append(planned.cells, recovery)
+	described.State = statePlanned
+	described.Source = s.cluster.GetNode(voter.GetNode()).Name
+}
+
+// selectEmptyNode returns the node on which cell starts again without keys. It prefers active nodes, and among
+// them the region of the cell's rule. Consecutive values of rotation select different nodes.
+func (s *survey) selectEmptyNode(cell *directory.Cell, rotation int) directory.NodeID {
+	region := s.cluster.ResolveRule(cell.Range.Start).Region
+	candidates := slices.Sorted(maps.Keys(s.reports))
+	for _, isUnsuitable := range []func(directory.NodeID) bool{
+		func(node directory.NodeID) bool { return !s.cluster.GetNode(node).IsActive() },
+		func(node directory.NodeID) bool { return s.cluster.GetNode(node).Region != region },
+	} {
+		if suitable := slices.DeleteFunc(slices.Clone(candidates), isUnsuitable); len(suitable) > 0 {
+			candidates = suitable
+		}
+	}
+	return candidates[rotation%len(candidates)]
+}
+
+// describeLastRecovery completes described for cell, which has had a recovery and needs no other.
+func (s *survey) describeLastRecovery(described *cutlinev1.GroupRecovery, cell *directory.Cell) {
+	led := s.findLedReplica(cell.ID, cell.Membership.GetEpoch())
+	if led != nil {
+		s.describeRecovered(described, cell.Recovery, led.LastLoss)
+	} else {
+		s.describeRecovered(described, cell.Recovery, directory.LostInterval{Through: cell.Recovery.LostThrough})
+		described.State = stateStarting
+	}
+	described.Empty = cell.Recovery.SourceCell == 0
+}

@@ -1,0 +1,143 @@
+// Package recovery continues groups that have lost their majority, at the command of an operator. It runs on every
+// node. The node that receives the command surveys all replicas (survey.go), selects a source for each group
+// (plan.go, plan_cells.go), and makes that decision durable:
+//
+//   - For cells, in one change of the root. Each node then acts on the directory by itself.
+//   - For the root, on its surviving replicas.
+//
+// The service itself keeps no state, so a command may fail at any point, and be repeated on any node.
+package recovery
+
+import (
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell/replica"
+	"github.com/muralto/cutline/internal/consensus/multiraft"
+	"github.com/muralto/cutline/internal/model/cut"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/network/peer"
+	"github.com/muralto/cutline/internal/platform/clock"
+	"github.com/muralto/cutline/internal/platform/executor"
+	"github.com/muralto/cutline/internal/root"
+)
+
+// confirmationDelay separates the two surveys of an accepted recovery. It exceeds an election, state.MinSilence
+// and the lead of a revision over cluster time. The time of the root is then above every revision of the lost voters.
+const confirmationDelay = 2500 * time.Millisecond
+
+// Config holds the dependencies of a Service. Its functions are safe for concurrent use.
+type Config struct {
+	Endpoint *peer.Endpoint
+	Host     *multiraft.Host
+	Replicas *replica.Manager
+	Root     *root.Client
+	Clock    *clock.Cluster
+	// Loop may be busy for milliseconds at a time.
+	Loop         executor.Executor
+	GetDirectory func() *directory.Directory
+	// GetLatestCut returns that of the local root replica, or nil.
+	GetLatestCut func() *cut.Cut
+	// AcceptDirectory makes the node adopt a directory, unless it has a newer one.
+	AcceptDirectory func(*directory.Directory)
+}
+
+// Service is the part of one node. Its methods are safe for concurrent use.
+type Service struct {
+	config Config
+}
+
+// New returns a Service that is registered with config.Endpoint.
+func New(config Config) *Service {
+	s := &Service{config: config}
+	config.Endpoint.Serve(peer.MethodRecovery, s.serveCall)
+	return s
+}
+
+// command is one call of Recover. It runs on Config.Loop.
+type command struct {
+	*Service
+	request  *cutlinev1.RecoverRequest
+	deadline time.Duration
+	done     func(*cutlinev1.RecoverResponse, error)
+	survey   survey
+}
+
+// Recover plans the recovery of request, and starts it if the request accepts the loss of data. done runs once, on
+// any goroutine.
+func (s *Service) Recover(
+	request *cutlinev1.RecoverRequest, timeout time.Duration, done func(*cutlinev1.RecoverResponse, error),
+) {
+	if _, hasPrefix := request.Target.(*cutlinev1.RecoverRequest_Prefix); !hasPrefix && !request.GetRoot() {
+		done(nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "the request must set prefix or root"))
+		return
+	}
+	c := &command{Service: s, request: request, deadline: s.config.Clock.GetElapsed() + timeout, done: done}
+	c.survey = survey{cluster: s.config.GetDirectory(), reports: make(map[directory.NodeID]*nodeReport)}
+	s.config.Loop.Post(func() { c.surveyAndPlan(c.confirmPlan) })
+}
+
+// surveyAndPlan passes a plan that needs to be carried out to next, and otherwise ends the command.
+func (c *command) surveyAndPlan(next func(*plan)) {
+	c.surveyNodes(func() {
+		planned, err := c.survey.planRecovery(c.request)
+		switch {
+		case err != nil:
+			c.done(nil, err)
+		case c.request.AcceptDataLoss && planned.hasWork():
+			next(planned)
+		default:
+			c.done(planned.response, nil)
+		}
+	})
+}
+
+// confirmPlan repeats the survey. A node counts as answering if it has answered either one, so that neither a
+// restart nor a short partition causes a recovery.
+func (c *command) confirmPlan(*plan) {
+	c.config.Loop.PostAfter(confirmationDelay, func() {
+		if c.request.GetRoot() {
+			c.surveyAndPlan(c.recoverRoot)
+		} else {
+			c.surveyAndPlan(c.recoverCells)
+		}
+	})
+}
+
+func (c *command) recoverCells(planned *plan) {
+	timeout := c.deadline - c.config.Clock.GetElapsed()
+	c.config.Root.RecoverCells(planned.cells, timeout, func(current *directory.Directory, err error) {
+		if err != nil {
+			c.done(nil, err)
+			return
+		}
+		c.config.AcceptDirectory(current)
+		c.done(planned.markStarting(), nil)
+	})
+}
+
+// recoverRoot reserves the epoch on every surviving replica before it starts it on the source. Without that, a
+// source could start the epoch and fail unnoticed, and the next command would start the same epoch elsewhere.
+// Neither of the two roots would then fence the other.
+func (c *command) recoverRoot(planned *plan) {
+	var holders []directory.NodeID
+	for _, survivor := range c.survey.replicas[directory.RootGroupID] {
+		holders = append(holders, survivor.ID.GetNode())
+	}
+	c.callNodes(holders, &call{ReserveEpoch: planned.root.GetEpoch()}, func(reserved map[directory.NodeID][]byte) {
+		if len(reserved) < len(holders) || c.config.Clock.GetElapsed() >= c.deadline {
+			c.done(nil, newUnavailableError("%d of %d root replicas have reserved epoch %d in time",
+				len(reserved), len(holders), planned.root.GetEpoch()))
+			return
+		}
+		start := &call{StartEpoch: planned.root, Directory: c.survey.cluster.Encode()}
+		// The next command shows whether the source has started.
+		c.callNodes(directory.ListNodes(planned.root.Voters), start, func(map[directory.NodeID][]byte) {
+			c.done(planned.markStarting(), nil)
+		})
+	})
+}
+
+func newUnavailableError(format string, arguments ...any) error {
+	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, format, arguments...)
+}

@@ -1,0 +1,128 @@
+package recovery
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+
+	"github.com/muralto/cutline/internal/consensus/multiraft"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
+)
+
+// nodeReport is the answer of one node to a survey.
+type nodeReport struct {
+	DirectoryVersion uint64           `json:"directory_version"`
+	Replicas         []*replicaReport `json:"replicas"`
+}
+
+// replicaReport describes a replica. Only a cell whose data is loaded has the fields after ReplicaStatus.
+type replicaReport struct {
+	multiraft.ReplicaStatus
+	Keys       keyspace.Range `json:"keys"`
+	SplitCount int            `json:"split_count,omitempty"`
+	// Position is the last committed revision of a cell, or the number of the latest cut of the root.
+	Position int64                  `json:"position,omitempty"`
+	LastLoss directory.LostInterval `json:"last_loss,omitzero"`
+}
+
+// buildReport calls done on Config.Loop.
+func (s *Service) buildReport(done func(*nodeReport)) {
+	s.config.Host.InspectReplicas(func(statuses []multiraft.ReplicaStatus) {
+		s.config.Loop.Post(func() {
+			report := &nodeReport{DirectoryVersion: s.config.GetDirectory().Version}
+			for _, status := range statuses {
+				report.Replicas = append(report.Replicas, s.describeReplica(status))
+			}
+			done(report)
+		})
+	})
+}
+
+func (s *Service) describeReplica(status multiraft.ReplicaStatus) *replicaReport {
+	if status.Group == directory.RootGroupID {
+		described := &replicaReport{ReplicaStatus: status}
+		if latest := s.config.GetLatestCut(); latest != nil {
+			described.Position = int64(latest.Number)
+		}
+		return described
+	}
+	replicas := s.config.Replicas
+	described := &replicaReport{
+		ReplicaStatus: status, Keys: replicas.GetRange(status.Group),
+		SplitCount: len(replicas.ListSplits(status.Group)), Position: replicas.GetPosition(status.Group),
+	}
+	if intervals := replicas.ListLostIntervals(status.Group); len(intervals) > 0 {
+		described.LastLoss = intervals[len(intervals)-1]
+	}
+	return described
+}
+
+// survey is what the nodes that answer know.
+type survey struct {
+	// cluster is the newest directory of any of them.
+	cluster *directory.Directory
+	reports map[directory.NodeID]*nodeReport
+	// replicas holds those of reports by group, and then by node.
+	replicas map[directory.GroupID][]*replicaReport
+}
+
+func (s *survey) indexReplicas() {
+	s.replicas = make(map[directory.GroupID][]*replicaReport)
+	for _, node := range slices.Sorted(maps.Keys(s.reports)) {
+		for _, described := range s.reports[node].Replicas {
+			s.replicas[described.Group] = append(s.replicas[described.Group], described)
+		}
+	}
+}
+
+// surveyNodes adds the present reports of all nodes to the survey, and then calls done or fails the command.
+func (c *command) surveyNodes(done func()) {
+	cluster := c.survey.cluster
+	var asked []directory.NodeID
+	for index := range cluster.Nodes {
+		// A retired node runs for as long as a group may need it.
+		if node := &cluster.Nodes[index]; !node.Retired || cluster.HasReplicaOn(node.ID) {
+			asked = append(asked, node.ID)
+		}
+	}
+	c.callNodes(asked, &call{}, func(responses map[directory.NodeID][]byte) {
+		newestNode, newestVersion := directory.NodeID(0), cluster.Version
+		for _, node := range asked {
+			report := new(nodeReport)
+			if json.Unmarshal(responses[node], report) == nil {
+				c.survey.reports[node] = report
+			} else if c.config.Endpoint.IsResponsive(node) {
+				c.done(nil, newUnavailableError("the running node %s has sent no report", cluster.GetNode(node).Name))
+				return
+			}
+			if report.DirectoryVersion > newestVersion {
+				newestNode, newestVersion = node, report.DirectoryVersion
+			}
+		}
+		if newestNode == 0 {
+			done()
+		} else {
+			c.fetchDirectory(newestNode, done)
+		}
+	})
+}
+
+// fetchDirectory gives the survey the directory of node, and surveys again if that has further nodes.
+func (c *command) fetchDirectory(node directory.NodeID, done func()) {
+	c.callNodes([]directory.NodeID{node}, &call{GetDirectory: true}, func(responses map[directory.NodeID][]byte) {
+		newest, err := directory.Decode(responses[node])
+		if err != nil {
+			c.done(nil, newUnavailableError("fetch the directory of node %d: %v", node, err))
+			return
+		}
+		hasNewNodes := len(newest.Nodes) > len(c.survey.cluster.Nodes)
+		c.survey.cluster = newest
+		c.config.AcceptDirectory(newest)
+		if hasNewNodes {
+			c.surveyNodes(done)
+		} else {
+			done()
+		}
+	})
+}

@@ -1,0 +1,177 @@
+package node
+
+import (
+	"sync"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell/replica"
+	"github.com/muralto/cutline/internal/consensus/multiraft"
+	"github.com/muralto/cutline/internal/control/recovery"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/platform/executor"
+	"github.com/muralto/cutline/internal/policy"
+)
+
+const (
+	epochCheckInterval = 200 * time.Millisecond
+	// A recovered root gets recoveredRootVoterCount voters in the region of its source. Its leader then spreads them.
+	recoveredRootVoterCount = 3
+)
+
+// epochState belongs to controlLoop.
+type epochState struct {
+	// isFollowing is set once followRecoveries runs periodically, for the replicas that load their data later.
+	isFollowing bool
+	// rootEpoch is that of the last directory.
+	rootEpoch directory.Epoch
+	// pendingSources holds the cells whose empty source is being created.
+	pendingSources map[directory.GroupID]bool
+	// isolationWarning is safe for concurrent use.
+	isolationWarning sync.Once
+}
+
+// startRecoveryService must precede the start of the endpoint and of the host.
+func (n *Node) startRecoveryService() {
+	n.Recovery = recovery.New(recovery.Config{
+		Endpoint: n.endpoint, Host: n.Host, Replicas: n.Replicas, Root: n.Root, Clock: n.clock,
+		Loop:         n.config.Executors.NewExecutor("epochs", 1),
+		GetDirectory: n.GetDirectory, AcceptDirectory: n.acceptDirectory, GetLatestCut: n.rootService.GetLatestCut,
+	})
+	n.pendingSources = make(map[directory.GroupID]bool)
+	n.followRecoveries(n.GetDirectory())
+}
+
+// Recover is recovery.Service.Recover.
+func (n *Node) Recover(
+	request *cutlinev1.RecoverRequest, timeout time.Duration, done func(*cutlinev1.RecoverResponse, error),
+) {
+	n.Recovery.Recover(request, timeout, done)
+}
+
+// followRecoveries fences the replicas of earlier epochs than those in current, and starts the epochs whose source
+// is on this node. The directory alone drives both, so a recovery ends even if its command or this node fails.
+func (n *Node) followRecoveries(current *directory.Directory) {
+	if current.RecoveryVersion == 0 {
+		return
+	}
+	if !n.isFollowing {
+		n.isFollowing = true
+		executor.Repeat(n.controlLoop, epochCheckInterval, func() { n.followRecoveries(n.GetDirectory()) })
+	}
+	for index := range current.Cells {
+		if cell := &current.Cells[index]; cell.Membership.GetEpoch() > 0 {
+			n.followCellEpoch(current, cell)
+		}
+	}
+	hasNewRoot := current.Root.GetEpoch() > n.rootEpoch
+	n.rootEpoch = current.Root.GetEpoch()
+	for _, group := range n.Host.ListGroups() {
+		if group.GetID() == directory.RootGroupID {
+			observeLaterEpoch(group, current.Root)
+			n.permitClockStart(current.Root)
+			continue
+		}
+		n.fenceIfSplitIsLost(current, group)
+		// The root may have lost splits that it had confirmed.
+		if splits := n.Replicas.ListSplits(group.GetID()); hasNewRoot && len(splits) > 0 {
+			delete(n.splitReports, group.GetID())
+			n.handleSplits(splits)
+		}
+	}
+}
+
+// mayBeSuperseded is multiraft.Config.MayBeSuperseded.
+func (n *Node) mayBeSuperseded(group *multiraft.Group, newest directory.Membership) bool {
+	// The endpoint gets each directory after the node, so it is asked first.
+	isRemotelyVerified, current := n.endpoint.IsRemotelyVerified(), n.GetDirectory()
+	if group.GetID() == directory.RootGroupID || isRemotelyVerified && current.RecoveryVersion == 0 {
+		return false
+	}
+	owner := n.findOwner(current, group.GetID())
+	switch {
+	case owner == nil && current.RecoveryVersion != 0:
+		// This child gets its keys from its parent, and only they show whether a recovery has lost its split.
+		return true
+	case owner != nil && owner.Membership.GetEpoch() > newest.GetEpoch():
+		return true
+	case isRemotelyVerified || group.IsAdmitted() || len(newest.ListMirrors()) == 0:
+		return false
+	case owner != nil && len(current.ResolveRule(owner.Range.Start).Mirrors) == 0:
+		// The operator has given up the mirrors.
+		return false
+	}
+	// A region that restarts in isolation must not serve the cells that were recovered from their mirrors meanwhile.
+	n.isolationWarning.Do(func() {
+		n.config.Logger.Warn("mirrored cells wait for a node of another region, because they may have been recovered")
+	})
+	return true
+}
+
+// permitClockStart lets the clock start without regional peers if this node has the only voter of membership.
+func (n *Node) permitClockStart(membership directory.Membership) {
+	if len(membership.Voters) == 1 && membership.Voters[0].GetNode() == n.endpoint.GetNodeID() {
+		n.clock.PermitStartAlone()
+	}
+}
+
+func observeLaterEpoch(group *multiraft.Group, membership directory.Membership) {
+	if membership.GetEpoch() > group.GetMembership().GetEpoch() {
+		group.ObserveMembership(membership)
+	}
+}
+
+func (n *Node) followCellEpoch(current *directory.Directory, cell *directory.Cell) {
+	group := n.Host.GetGroup(cell.ID)
+	isSourceNode := cell.Recovery != nil && cell.Recovery.SourceNode == n.endpoint.GetNodeID() &&
+		cell.Membership.IsEpochStart()
+	n.permitClockStart(cell.Membership)
+	switch {
+	case group != nil && isSourceNode && group.GetMembership().GetEpoch() < cell.Membership.GetEpoch():
+		group.StartEpoch(cell.Membership, current, func() {})
+	case group != nil:
+		observeLaterEpoch(group, cell.Membership)
+	case isSourceNode && cell.Recovery.SourceCell == 0 && !n.pendingSources[cell.ID]:
+		n.pendingSources[cell.ID] = true
+		n.Host.CreateEmptySource(cell.ID, cell.Membership, replica.NewInitialState(*cell), func(err error) {
+			if err != nil {
+				n.config.Logger.Warn("could not create an empty cell", "cell", cell.ID, "error", err)
+			}
+			n.controlLoop.Post(func() { delete(n.pendingSources, cell.ID) })
+		})
+	}
+}
+
+// findOwner returns the cell of current that has the first key of the local replica with id. It is nil for
+// a child that has no data, and that current lacks.
+func (n *Node) findOwner(current *directory.Directory, id directory.GroupID) *directory.Cell {
+	if start := n.Replicas.GetRange(id).Start; len(start) > 0 {
+		return &current.Cells[current.FindCellIndex(start)]
+	}
+	return current.FindCellByID(id)
+}
+
+// fenceIfSplitIsLost fences group if it is the child of a split that a recovery of its parent has lost. The
+// gateway routes nothing to such a child.
+func (n *Node) fenceIfSplitIsLost(current *directory.Directory, group *multiraft.Group) {
+	if owner := n.findOwner(current, group.GetID()); owner != nil && owner.ID != group.GetID() {
+		observeLaterEpoch(group, directory.Membership{Generation: owner.Membership.Generation})
+	}
+}
+
+// planGrowth returns the voters that the group with id should have next after a recovery, or nil.
+func (n *Node) planGrowth(id directory.GroupID, current directory.Membership) []directory.NodeID {
+	if current.GetEpoch() == 0 {
+		return nil
+	}
+	cluster, voterCount := n.GetDirectory(), recoveredRootVoterCount
+	if id != directory.RootGroupID {
+		voterCount = cluster.ResolveRule(n.Replicas.GetRange(id).Start).ReplicaCount
+	}
+	if len(current.Voters) >= voterCount {
+		return nil
+	}
+	return policy.PlanGrowth(cluster, id, current, voterCount, func(node directory.NodeID) bool {
+		return n.endpoint.IsResponsive(node) && !n.endpoint.IsPeerFull(node)
+	})
+}

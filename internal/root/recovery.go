@@ -1,0 +1,39 @@
+package root
+
+import (
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/root/state"
+)
+
+// RecoverCells records recoveries, unless one of their cells is in that epoch already, and returns the directory.
+func (c *Client) RecoverCells(
+	recoveries []state.CellRecovery, timeout time.Duration, done func(*directory.Directory, error),
+) {
+	startCall(c, nil, timeout, newChange(state.Change{RecoverCells: recoveries}), directory.Decode, done)
+}
+
+// MayKeepUncommitted implements multiraft.EpochMachine.
+func (*machine) MayKeepUncommitted(proposal []byte) bool { return state.IsIndependentOfCuts(proposal) }
+
+// BuildEpochEntries implements multiraft.EpochMachine.
+func (*machine) BuildEpochEntries(
+	first directory.Membership, cluster *directory.Directory, uncommitted [][]byte,
+) [][]byte {
+	recovery := &state.RootRecovery{Membership: first, NewestDirectory: cluster.Encode()}
+	// The entry has no time, so that the first leader accounts for the outage as a gap, and nothing expires by it.
+	return append(uncommitted, state.EncodeChangeEntry(0, &state.Change{RecoverRoot: recovery}))
+}
+
+// checkLostCuts returns an error if a recovery has skipped number.
+func (m *machine) checkLostCuts(number uint64) *cutlinev1.Error {
+	lost, _ := directory.FindNextLostInterval(m.state.Directory.LostCuts, int64(number))
+	if !lost.Contains(int64(number)) {
+		return nil
+	}
+	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_EXPIRED,
+		"cut %d is in the lost interval of a recovery of the root, after cut %d and through cut %d",
+		number, lost.After, lost.Through)
+}

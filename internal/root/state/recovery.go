@@ -1,0 +1,118 @@
+package state
+
+import (
+	"slices"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/cut"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/platform/codec"
+)
+
+// MinSilence is how long a cell must have reported no new position to be recovered. An idle cell with a
+// majority reports one each second.
+const MinSilence = 1500 * time.Millisecond
+
+// CellRecovery starts a new epoch of a cell.
+type CellRecovery struct {
+	Cell       directory.GroupID    `json:"cell"`
+	Membership directory.Membership `json:"membership"`
+	// SplitCount is the directory.Cell.Generation of the source once it has started the epoch.
+	SplitCount uint32 `json:"split_count,omitempty"`
+	// Recovery gets its LostThrough when the change is applied.
+	Recovery directory.Recovery `json:"recovery"`
+}
+
+// RootRecovery starts a new epoch of the root.
+type RootRecovery struct {
+	Membership directory.Membership `json:"membership"`
+	// NewestDirectory is the encoded directory with the highest version that any reachable node has.
+	NewestDirectory []byte `json:"newest_directory"`
+}
+
+// recoverCells records all of recoveries, or none.
+func (s *State) recoverCells(recoveries []CellRecovery) *cutlinev1.Error {
+	next := s.Directory.Clone()
+	for _, recovery := range recoveries {
+		index, isKnown := s.rangeIndexes[recovery.Cell]
+		if !isKnown || next.ValidateMembership(recovery.Cell, recovery.Membership) != nil {
+			return newInvalid("cell %d or its source does not exist", recovery.Cell)
+		}
+		cell, position := &next.Cells[index], s.Latest.Positions.Values[index]
+		if cell.Membership.GetEpoch() >= recovery.Membership.GetEpoch() {
+			// This is a repetition, or a concurrent command was first. An epoch must not get a second source.
+			return nil
+		}
+		if s.Time-position < MinSilence.Microseconds() {
+			return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,
+				"cell %d still reports positions to the root, so it has a majority", cell.ID)
+		}
+		next.SetMembership(index, recovery.Membership)
+		cell.Generation = recovery.SplitCount
+		cell.Recovery = new(recovery.Recovery)
+		cell.Recovery.LostThrough = s.Time
+	}
+	next.Version++
+	next.RecoveryVersion = next.Version
+	s.Directory = next
+	return nil
+}
+
+// recoverRoot continues s in a new epoch. The lost voters may have applied further entries, whose cuts,
+// directories and retentions clients and nodes have seen. The numbers of all three therefore jump to the range
+// of the new epoch. Otherwise a cut number could get a second meaning, and nodes would ignore new directories.
+func (s *State) recoverRoot(recovery *RootRecovery) *cutlinev1.Error {
+	epoch := recovery.Membership.GetEpoch()
+	if epoch <= s.Directory.Root.GetEpoch() || !recovery.Membership.IsEpochStart() {
+		return newInvalid("generation %d does not start a new epoch of the root", recovery.Membership.Generation)
+	}
+	next := s.Directory.Clone()
+	if newest, err := directory.Decode(recovery.NewestDirectory); err == nil && continuesDirectory(newest, next) {
+		next = newest
+	}
+	firstNumber := uint64(epoch)*cut.NumbersPerEpoch + 1
+	lostCuts := directory.LostInterval{After: int64(s.Latest.Number), Through: int64(firstNumber - 1)}
+	next.Root = recovery.Membership
+	next.RootRecovery = &directory.Recovery{SourceNode: recovery.Membership.Voters[0].GetNode()}
+	next.LostCuts = append(slices.Clip(s.Directory.LostCuts), lostCuts)
+	next.Version = firstNumber
+	next.RecoveryVersion = firstNumber
+	if next.FeatureLevel >= directory.FeatureLevelRecovery {
+		// A cell may have adopted declarations that the root has lost.
+		next.KeyGroupsVersion = firstNumber
+	}
+
+	// The position of a range is also one of each part into which it has split.
+	var positions cut.Positions
+	for _, cell := range next.Cells {
+		positions.Starts = append(positions.Starts, cell.Range.Start)
+		positions.Values = append(positions.Values, s.Latest.Positions.GetPosition(cell.Range.Start))
+	}
+	s.Directory = next
+	s.rangeIndexes = indexCells(next)
+	s.Latest = cut.New(firstNumber, s.Time, positions)
+	s.Index = firstNumber
+	s.RetentionIndex = firstNumber
+	return nil
+}
+
+// continuesDirectory reports whether next is at least as new as previous, and has all its nodes and cells.
+func continuesDirectory(next, previous *directory.Directory) bool {
+	isMissing := func(cell directory.Cell) bool {
+		return next.Cells[next.FindCellIndex(cell.Range.Start)].ID != cell.ID
+	}
+	return next.Version >= previous.Version && len(next.Nodes) >= len(previous.Nodes) &&
+		!slices.ContainsFunc(previous.Cells, isMissing)
+}
+
+// IsIndependentOfCuts reports whether entry neither seals a cut nor refers to one. A recovery keeps only such
+// entries of those that are not known to be committed: another leader may have sealed other cuts in their place.
+func IsIndependentOfCuts(entry []byte) bool {
+	reader := codec.NewReader(entry)
+	if entryType, _ := reader.ReadUint(), reader.ReadInt(); entryType != entryChange {
+		return entryType == entryTimeGap
+	}
+	change, err := DecodeChange(reader.ReadRest())
+	return err == nil && change.Splits == nil && (change.CreatePin == nil || change.CreatePin.AsOf != 0)
+}

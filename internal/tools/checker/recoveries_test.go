@@ -1,0 +1,72 @@
+package checker
+
+import (
+	"fmt"
+	"testing"
+)
+
+// recoveredStore has lost the write "lost" of key "a", which lostCut contains, and kept the write "kept".
+type recoveredStore struct {
+	*referenceStore
+	keptCut, lostCut *CutObservation
+	lostRows         []Row
+	lost             *LostRange
+}
+
+func newRecoveredStore() *recoveredStore {
+	s := &recoveredStore{referenceStore: newReferenceStore()}
+	s.putKey("a", "kept")
+	s.keptCut = s.sealCut()
+	s.putKey("a", "lost")
+	s.lostCut = s.sealCut()
+	s.lostRows = s.scanCut(s.lostCut).Rows
+	s.versions["a"] = s.versions["a"][:1]
+	s.revision += 100
+	interval := LostInterval{After: s.keptCut.Watermark, Through: s.revision - 1}
+	ranges := []LostRange{{End: "m", LostInterval: interval}}
+	s.history.Recoveries = []*Recovery{{Call: s.advanceClock(), Ranges: ranges}}
+	s.lost = &ranges[0]
+	return s
+}
+
+func (s *recoveredStore) failWithInterval(read *SnapshotRead) {
+	markExpired(read)
+	read.Error = fmt.Sprintf("the lost interval after %d and through %d", s.lost.After, s.lost.Through)
+}
+
+func TestRecoveryLosesOnlyItsInterval(t *testing.T) {
+	for _, test := range []struct {
+		name     string
+		violated Promise
+		run      func(s *recoveredStore)
+	}{
+		{"new write", "", func(s *recoveredStore) { s.putKey("a", "new") }},
+		{"kept cut", "", func(s *recoveredStore) { s.scanCut(s.keptCut) }},
+		{"lost cut reads as before", "", func(s *recoveredStore) { s.scanCut(s.lostCut).Rows = s.lostRows }},
+		{"lost cut names the interval", "", func(s *recoveredStore) { s.failWithInterval(s.scanCut(s.lostCut)) }},
+		{"lost cut reads differently", PromiseCutRead, func(s *recoveredStore) { s.scanCut(s.lostCut) }},
+		{"lost cut names nothing", PromiseRetention, func(s *recoveredStore) { markExpired(s.scanCut(s.lostCut)) }},
+		{"kept cut fails", PromiseLostInterval, func(s *recoveredStore) { s.failWithInterval(s.scanCut(s.keptCut)) }},
+		{"interval starts too late", PromiseDurable, func(s *recoveredStore) { s.lost.After = s.lostCut.Watermark }},
+		{"interval has other keys", PromiseDurable, func(s *recoveredStore) { s.lost.Start = "b" }},
+		{"fenced replica answers", PromiseDurable, func(s *recoveredStore) { s.getKey("a").Rows = s.lostRows }},
+		{"fenced replica answers at its revision", PromiseLostInterval, func(s *recoveredStore) {
+			read := s.getKey("a")
+			read.Rows = s.lostRows
+			read.Revision = s.lostCut.Watermark
+		}},
+		{"watch skips the interval", PromiseLostInterval, func(s *recoveredStore) {
+			feed := &Feed{Kind: FeedWatch, FromRevision: &s.lost.After, Call: s.advanceClock()}
+			feed.Batches = []FeedBatch{{Return: s.advanceClock(), Revision: s.revision}}
+			s.history.FinishFeed(feed, nil, s.advanceClock())
+		}},
+	} {
+		store := newRecoveredStore()
+		test.run(store)
+		report := store.finishAndVerify(Options{})
+		isCaught := test.violated != "" && report.Promises[test.violated].ViolationCount > 0
+		if !isCaught && (test.violated != "" || !report.IsPassed()) {
+			t.Errorf("%s: expected a violation of %q:\n%v", test.name, test.violated, report)
+		}
+	}
+}

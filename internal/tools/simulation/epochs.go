@@ -1,0 +1,148 @@
+package simulation
+
+import (
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/muralto/cutline/internal/cell"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/root/state"
+	"github.com/muralto/cutline/internal/storage/arena"
+)
+
+// epochLog is what a referenceLog needs for recoveries. Each epoch of a group has its own log, which starts with a
+// copy of what its source had committed.
+type epochLog struct {
+	// proposals holds the data of each entry, if Config.HasRecoveries is set.
+	proposals [][]byte
+	// newCell returns the cell before its first entry.
+	newCell func() *cell.Cell
+	// earlier is the log that this one has replaced, or nil.
+	earlier *referenceLog
+	// isLost marks a child whose split a recovery has lost.
+	isLost bool
+}
+
+func (l *referenceLog) getEpoch() directory.Epoch { return l.memberships[0].GetEpoch() }
+
+// findEpoch returns the newest log of the group whose epoch is at most epoch, or the oldest one.
+func (l *referenceLog) findEpoch(epoch directory.Epoch) *referenceLog {
+	for l.getEpoch() > epoch && l.earlier != nil {
+		l = l.earlier
+	}
+	return l
+}
+
+func (i *invariants) newEmptyLog(keys keyspace.Range, membership directory.Membership) *referenceLog {
+	log := &referenceLog{memberships: []directory.Membership{membership}}
+	log.newCell = func() *cell.Cell {
+		empty, err := cell.Restore((&cell.State{Range: keys}).Encode(), 0, new(arena.Arena))
+		i.cluster.requireSuccess(err)
+		return empty
+	}
+	log.cell = log.newCell()
+	return log
+}
+
+// appliedEntry is the last entry that any replica was about to apply.
+type appliedEntry struct {
+	index, term uint64
+	// epoch is that of the replica before the entry.
+	epoch directory.Epoch
+}
+
+// isOutsideLog reports whether an entry that applier is about to apply does not belong to the newest log of group.
+// What such an entry shows to clients is left to the checker.
+func (i *invariants) isOutsideLog(applier *Node, group directory.GroupID, index, term uint64, data []byte) bool {
+	if !i.cluster.config.HasRecoveries {
+		return false
+	}
+	log, epoch := i.groups[group], applier.started.Host.GetGroup(group).GetMembership().GetEpoch()
+	i.lastApplied = appliedEntry{index: index, term: term, epoch: epoch}
+	// checkMembership adds the entry that starts an epoch.
+	mayStartEpoch := len(data) == 0 && directory.GetTermEpoch(term) > epoch
+	return mayStartEpoch || log == nil || log.isLost || epoch != log.getEpoch()
+}
+
+// startEpoch replaces the log of group, whose source applier has just applied first.
+func (i *invariants) startEpoch(applier *Node, group directory.GroupID, first directory.Membership) {
+	replaced, start := i.groups[group], i.lastApplied
+	if replaced.getEpoch() == first.GetEpoch() {
+		if !slices.Equal(replaced.memberships[0].Voters, first.Voters) {
+			i.cluster.Failf("group %d starts %v and %v", group, replaced.memberships[0], first)
+		}
+		// A source that has lost power before its first election may start from another index.
+		if replaced.entries[len(replaced.entries)-1].term != start.term {
+			return
+		}
+	}
+	source := replaced.findEpoch(start.epoch)
+	described := applier.started.GetDirectory().FindCellByID(group)
+	if described != nil && described.Recovery != nil && described.Recovery.SourceCell == 0 {
+		source = i.newEmptyLog(described.Range, first)
+	}
+	keptCount := start.index - 2
+	log := &referenceLog{
+		memberships: []directory.Membership{first}, origin: replaced.origin,
+		entries:  append(slices.Clone(source.entries[:keptCount]), referenceEntry{start.term, xxh3.Hash(nil)}),
+		epochLog: epochLog{newCell: source.newCell, earlier: replaced},
+	}
+	log.proposals = append(slices.Clone(source.proposals[:keptCount]), nil)
+	if group == directory.RootGroupID {
+		i.root = i.replayRoot(log)
+	} else {
+		log.cell = i.replayCell(log, len(log.proposals))
+		log.splitIndexes = slices.Clone(source.splitIndexes[:len(log.cell.ListSplits())])
+		i.markLostChildren(applier, replaced.cell.ListSplits(), log.cell.ListSplits())
+	}
+	i.groups[group] = log
+	if i.onMembership != nil {
+		i.onMembership(applier, group, first)
+	}
+}
+
+func (i *invariants) replayRoot(log *referenceLog) *state.State {
+	replayed := state.New(i.cluster.Initial)
+	for _, data := range log.proposals {
+		if len(data) > 0 {
+			_, err := replayed.Apply(data)
+			i.cluster.requireSuccess(err)
+		}
+	}
+	return replayed
+}
+
+// replayCell returns the cell of log after entryCount entries.
+func (i *invariants) replayCell(log *referenceLog, entryCount int) *cell.Cell {
+	replayed := log.newCell()
+	for _, data := range log.proposals[:entryCount] {
+		if cell.IsSplitEntry(data) {
+			i.divideCell(replayed, data)
+		} else if len(data) > 0 {
+			i.cluster.requireSuccess(replayed.Apply(data, discardingObserver{}))
+		}
+	}
+	return replayed
+}
+
+// markLostChildren marks the children of splits that neither kept nor the directory of source has.
+func (i *invariants) markLostChildren(source *Node, splits, kept []directory.Split) {
+	for _, split := range splits {
+		isKept := slices.ContainsFunc(kept, func(other directory.Split) bool { return other.Child == split.Child })
+		if child := i.groups[split.Child]; !isKept && source.started.GetDirectory().FindCellByID(split.Child) == nil {
+			child.isLost = true
+			i.markLostChildren(source, child.cell.ListSplits(), nil)
+		}
+	}
+}
+
+// repeatSplit handles the child of a split that the source of a recovery has repeated.
+func (i *invariants) repeatSplit(source *Node, id directory.GroupID, child *referenceLog) {
+	if replaced := i.groups[id]; child.getEpoch() > replaced.getEpoch() {
+		i.markLostChildren(source, replaced.cell.ListSplits(), nil)
+		child.earlier = replaced
+		i.groups[id] = child
+	}
+}

@@ -1,0 +1,111 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/tools/simulation/environment"
+)
+
+// disaster is a random loss of majorities, with its recovery.
+type disaster struct {
+	*scenario
+	injector             *injector
+	lostNodes, survivors []*Node
+}
+
+// TestRandomDisasters loses majorities twice, among splits, lagging replicas and other faults. Survivors restart
+// during each recovery. The lost nodes then return, with their old disks or with empty ones.
+func TestRandomDisasters(t *testing.T) {
+	options := recoveryOptions
+	options.seedCount = 12
+	options.meanDelay = 100 * time.Millisecond
+	runScenario(t, options, func(s *scenario) {
+		s.MirrorPrefix("", "r00", "r01", "r02")
+		s.startAllLoads()
+		for range 2 {
+			d := &disaster{scenario: s, injector: &injector{Cluster: s.Cluster, counts: make(map[string]int)}}
+			d.injector.copies = make(map[*Node]*environment.Snapshot)
+			d.loseNodes()
+			d.recoverGroups()
+			d.returnNodes()
+		}
+	})
+}
+
+// loseNodes stops two or three nodes of one or two regions, after some survivors have stopped hearing them.
+func (d *disaster) loseNodes() {
+	for _, regionIndex := range d.random.Perm(d.config.RegionCount)[:1+d.random.IntN(2)] {
+		nodes := d.ListRegionNodes(regionIndex)
+		for _, index := range d.random.Perm(len(nodes))[:2+d.random.IntN(2)] {
+			d.lostNodes = append(d.lostNodes, nodes[index])
+		}
+	}
+	d.survivors = excludeNodes(d.Nodes, d.lostNodes...)
+	splitter := d.NewClient("splitter", d.lostNodes...)
+	for range 4 {
+		splitter.SplitCell(splitter.chooseSplitKey(splitter.chooseCell()), func(error) {})
+		d.blockLinks(d.lostNodes, []*Node{chooseElement(d.random, d.survivors)})
+		d.Scheduler.RunFor(chooseDuration(d.random, 0, 600*time.Millisecond))
+	}
+	for _, victim := range d.lostNodes {
+		d.Logf("losing node %s", victim.Identity.Name)
+		victim.PowerLoss()
+		d.Scheduler.RunFor(chooseStepDelay(d.injector))
+	}
+	d.Network.Heal()
+}
+
+func (d *disaster) recoverGroups() {
+	d.Scheduler.RunFor(chooseDuration(d.random, 0, 3*time.Second))
+	isSurvivor := func(voter directory.ReplicaID) bool {
+		return slices.Contains(d.survivors, d.findNode(voter.GetNode()))
+	}
+	requests := []*cutlinev1.RecoverRequest{newRootRecovery(), newPrefixRecovery("")}
+	if d.GetMembership(rootID).HasQuorum(isSurvivor) {
+		requests = requests[1:]
+	}
+	d.ObserveMemberships(func(applier *Node, _ directory.GroupID, membership directory.Membership) {
+		if membership.IsEpochStart() && d.random.IntN(8) == 0 {
+			d.Scheduler.Schedule(chooseStepDelay(d.injector), func() { d.restartSurvivor(applier) })
+		}
+	})
+	for _, request := range requests {
+		victim := chooseElement(d.random, d.survivors)
+		d.Scheduler.Schedule(chooseDuration(d.random, 0, 8*time.Second), func() { d.restartSurvivor(victim) })
+		d.RecoverGroups(request, d.survivors...)
+	}
+	d.ObserveMemberships(nil)
+	d.Scheduler.RunFor(chooseDuration(d.random, 0, 4*time.Second))
+}
+
+func (d *disaster) restartSurvivor(survivor *Node) {
+	d.Logf("restarting node %s", survivor.Identity.Name)
+	restartNodes(survivor)
+}
+
+func (d *disaster) returnNodes() {
+	for _, returning := range d.lostNodes {
+		if d.random.IntN(4) == 0 {
+			d.Logf("replacing the disk of node %s", returning.Identity.Name)
+			returning.Machine.GetDisk().Wipe()
+		}
+		d.Scheduler.Schedule(chooseDuration(d.random, 0, time.Second), returning.Start)
+	}
+	if d.lostNodes[0].RegionIndex != d.lostNodes[len(d.lostNodes)-1].RegionIndex {
+		// Two regions that return together are witnesses of each other. They need a survivor, as the runbook says.
+		d.Scheduler.RunFor(3 * time.Second)
+	}
+	// A group may still have one voter, so no further disk may be lost.
+	d.injector.damaged = d.lostNodes[0]
+	for range 6 {
+		d.injector.injectFault()
+		d.Scheduler.RunFor(chooseDuration(d.random, 0, time.Second))
+	}
+	d.Scheduler.RunFor(2 * maxFaultDuration)
+	d.Heal()
+	d.WaitUntil(2*RecoveryTimeout, "the cells are back in their regions", d.IsHealthy)
+}

@@ -1,0 +1,57 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/node"
+)
+
+// recoverTimeout is the timeout of one request for a recovery.
+const recoverTimeout = 20 * time.Second
+
+func newRootRecovery() *cutlinev1.RecoverRequest {
+	return &cutlinev1.RecoverRequest{Target: &cutlinev1.RecoverRequest_Root{Root: true}, AcceptDataLoss: true}
+}
+
+func newPrefixRecovery(prefix string) *cutlinev1.RecoverRequest {
+	target := &cutlinev1.RecoverRequest_Prefix{Prefix: []byte(prefix)}
+	return &cutlinev1.RecoverRequest{Target: target, AcceptDataLoss: true}
+}
+
+// requestRecovery sends request once, to a random one of gateways.
+func (c *Cluster) requestRecovery(
+	request *cutlinev1.RecoverRequest, gateways ...*Node,
+) (response *cutlinev1.RecoverResponse, err error) {
+	send := func(running *node.Node, respond func(*cutlinev1.RecoverResponse, error)) {
+		running.Recover(request, recoverTimeout, respond)
+	}
+	err = Await(c, func(done func(error)) {
+		gateway := chooseElement(c.random, gateways)
+		Request(gateway, 2*recoverTimeout, send, func(received *cutlinev1.RecoverResponse, err error) {
+			response = received
+			done(err)
+		})
+	})
+	c.Logf("recovery {%v} returned {%v} and error %v", request, response, err)
+	return response, err
+}
+
+// RecoverGroups repeats request, as an operator does, until all its groups serve. It records the result.
+func (c *Cluster) RecoverGroups(request *cutlinev1.RecoverRequest, gateways ...*Node) *cutlinev1.RecoverResponse {
+	call := c.GetTimestamp()
+	isPending := func(group *cutlinev1.GroupRecovery) bool {
+		return group.State != cutlinev1.RecoveryState_RECOVERY_STATE_RECOVERED
+	}
+	for deadline := c.Scheduler.GetTime() + 4*RecoveryTimeout; ; c.Scheduler.RunFor(200 * time.Millisecond) {
+		response, err := c.requestRecovery(request, gateways...)
+		if err == nil && !slices.ContainsFunc(response.Groups, isPending) {
+			c.History.RecordRecovery(response, request.GetRoot(), call)
+			return response
+		}
+		if c.Scheduler.GetTime() >= deadline {
+			c.Failf("the recovery still returns {%v} and error %v; health: %v", response, err, c.CheckHealth())
+		}
+	}
+}
