@@ -28,7 +28,7 @@ func encodeRun(keys string) (run []byte) {
 
 // writeBackup writes one file for each of fileKeys, whose bytes are keys.
 func writeBackup(t *testing.T, editManifest func(*Manifest), fileKeys ...string) (directory string) {
-	part := backupPart{directory: t.TempDir(), finishedCount: new(atomic.Int64)}
+	part := backupPart{directory: t.TempDir(), finishedCount: new(atomic.Int64), maxContentBytes: targetFileBytes}
 	for _, keys := range fileKeys {
 		for _, key := range []byte(keys) {
 			part.content = append(part.content, encodeRun(string(key))...)
