@@ -43,7 +43,7 @@ func newBenchCommand(options *globalOptions) *cobra.Command {
 	command.Flags().BoolVar(&clientConfig.FollowRedirects, "follow-redirects", false,
 		"let clients also move to nodes that join during the run")
 	command.Flags().DurationVar(&clientConfig.SendInterval, "send-interval", 0,
-		"how long a busy client waits for a larger batch; 0 is the client's default, and a negative value disables it")
+		"how long a busy client waits for a larger batch; 0 adapts to the load, and a negative value disables it")
 	return command
 }
 

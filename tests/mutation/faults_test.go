@@ -41,6 +41,16 @@ var mutations = []mutation{
 		replacement: "",
 	},
 	{
+		name: "retry_with_new_request_id", path: "client/call.go", scenario: "TestGoClientsUnderRandomFaults",
+		original:    "operation.Type.IsWrite() && operation.Deadline == 0",
+		replacement: "operation.Type.IsWrite()",
+	},
+	{
+		name: "report_lost_write_as_refused", path: "client/overload.go", scenario: "TestGoClientsUnderRandomFaults",
+		original:    "pending.endAttempt(false)",
+		replacement: "pending.endAttempt(true)",
+	},
+	{
 		name: "drop_retry_results_at_apply", path: "internal/cell/cell.go",
 		original:    "c.results.addOutcome(&write.request, outcome)",
 		replacement: "",

@@ -84,7 +84,7 @@ func (l *splitListener) routeConnection(socket net.Conn) {
 	}
 	connlimit.SetEvictable(socket, false)
 	if isFrames {
-		// Poller.TakeSocket closes socket, and continues on a duplicate of its file descriptor.
+		// serveFrames may close socket, and continue on a duplicate of its file descriptor.
 		connlimit.RetainSlot(socket)
 		defer connlimit.ReleaseSlot(socket)
 		l.serveFrames(connection)

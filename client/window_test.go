@@ -1,0 +1,132 @@
+package client
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/network/frames"
+)
+
+// recordingTransport describes each request as "operations/response limit".
+type recordingTransport struct {
+	streamOwner
+	mutex    sync.Mutex
+	requests []string
+}
+
+func (r *recordingTransport) closeTransport() {}
+
+func (r *recordingTransport) startSending() {
+	for frame := r.takeFrame(); frame != nil; frame = r.takeFrame() {
+		operations, responseLimit, _ := cutlinev1.SplitBatchRequest(nil, frame[frames.HeaderBytes:])
+		r.mutex.Lock()
+		r.requests = append(r.requests, fmt.Sprintf("%d/%d", len(operations), responseLimit))
+		r.mutex.Unlock()
+	}
+}
+
+// newRecordingTransport returns the only connection of a new Client, after a first response with requestLimit.
+func newRecordingTransport(t *testing.T, roundTrip time.Duration, requestLimit uint64) *recordingTransport {
+	c := newTestClient(t, Config{Endpoints: []string{"127.0.0.1:1"}})
+	opened := &connection{endpoint: c.endpoints[0], cancel: func() {}}
+	c.endpoints[0].connection = opened
+	r := &recordingTransport{streamOwner: streamOwner{client: c, connection: opened}}
+	opened.transport = r
+	time.Sleep(roundTrip)
+	r.receiveResponse(requestLimit)
+	return r
+}
+
+func (r *recordingTransport) receiveResponse(requestLimit uint64, resultIDs ...uint64) {
+	response := &cutlinev1.BatchResponse{ClusterTime: fakeClusterTime, RequestLimit: requestLimit}
+	for _, id := range resultIDs {
+		response.Results = append(response.Results, &cutlinev1.Result{Id: id})
+	}
+	r.client.handleResponse(r.connection, response)
+}
+
+func (r *recordingTransport) submitPuts(putCount, valueBytes int) {
+	put := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_PUT, Key: []byte("key")}
+	put.Value = make([]byte, valueBytes)
+	for range putCount {
+		r.client.Submit(put, 0, func(*cutlinev1.Result) {})
+	}
+}
+
+// checkRequests compares the requests since its last call, after delay.
+func (r *recordingTransport) checkRequests(t *testing.T, delay time.Duration, expected ...string) {
+	t.Helper()
+	time.Sleep(delay)
+	synctest.Wait()
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if !slices.Equal(r.requests, expected) {
+		t.Fatalf("the requests are %q; expected %q", r.requests, expected)
+	}
+	r.requests = nil
+}
+
+func TestWindowIsOpenedByReceipts(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := newRecordingTransport(t, time.Millisecond, 1)
+		r.submitPuts(6, 1)
+		r.checkRequests(t, 20*time.Millisecond, "1/2")
+		r.receiveResponse(2)
+		r.checkRequests(t, 0, "5/2")
+
+		// The second response reaches the node's limit, which the client raises without an operation.
+		r.receiveResponse(2, 1)
+		r.checkRequests(t, 0)
+		r.receiveResponse(2, 2)
+		r.checkRequests(t, 0, "0/4")
+
+		r.submitPuts(1, frames.FullBatchBytes)
+		r.checkRequests(t, 0, "1/4")
+	})
+}
+
+func TestIntervalReplacesWindowForOlderOrDistantNode(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		older := newRecordingTransport(t, time.Millisecond, 0)
+		distant := newRecordingTransport(t, 2*maxWindowRoundTrip, 1)
+		for interval, r := range map[time.Duration]*recordingTransport{minSendInterval: older, maxSendInterval: distant} {
+			r.submitPuts(6, 1)
+			r.checkRequests(t, interval-1, "1/0")
+			r.checkRequests(t, 1, "5/0")
+		}
+	})
+}
+
+func TestAttemptTableMatchesMap(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	var table attemptTable
+	expected := map[uint64]*call{}
+	var lastID uint64
+	for range 20000 {
+		added := new(call)
+		table.addCall(added)
+		if added.operation.Id <= lastID {
+			t.Fatalf("ID %d follows ID %d", added.operation.Id, lastID)
+		}
+		lastID = added.operation.Id
+		expected[lastID] = added
+		for range 4 {
+			id := lastID - random.Uint64N(min(lastID, 100))
+			if found := table.findCall(id); found != expected[id] {
+				t.Fatalf("ID %d finds %p; expected %p", id, found, expected[id])
+			} else if found != nil {
+				table.removeCall(found)
+				delete(expected, id)
+			}
+		}
+	}
+	if count := len(slices.Collect(table.iterateCalls())); count != len(expected) || table.count != count {
+		t.Fatalf("the table counts %d calls and iterates over %d; expected %d", table.count, count, len(expected))
+	}
+}
