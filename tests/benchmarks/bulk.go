@@ -126,19 +126,24 @@ func (r *bulkRun) loadNewCluster(ctx context.Context, name string, arguments ...
 	if err := r.timeCommand(ctx, name, io.Discard, arguments...); err != nil {
 		return err
 	}
-	cut, err := r.client.FindCut(ctx, time.Now().UnixMicro())
-	if err != nil {
-		return err
-	}
 	var actual record.Digest
-	err = r.client.ScanBorrowing(ctx, client.Range{}, client.AtCut(cut.Number), func(row *cutlinev1.Row) bool {
-		actual.AddRow(row.Key, row.Value, 0)
-		return true
-	})
+	err := r.scanCurrentRows(ctx, func(row *cutlinev1.Row) { actual.AddRow(row.Key, row.Value, 0) })
 	if err == nil && actual != r.expected {
 		return fmt.Errorf("after the %s, the rows have digest %x; expected %x", name, actual, r.expected)
 	}
 	return err
+}
+
+// scanCurrentRows passes the rows of the first cut with all earlier writes to visit.
+func (r *bulkRun) scanCurrentRows(ctx context.Context, visit func(*cutlinev1.Row)) error {
+	cut, err := r.client.FindCut(ctx, time.Now().UnixMicro())
+	if err != nil {
+		return err
+	}
+	return r.client.ScanBorrowing(ctx, client.Range{}, client.AtCut(cut.Number), func(row *cutlinev1.Row) bool {
+		visit(row)
+		return true
+	})
 }
 
 func (r *bulkRun) exportRows(ctx context.Context, format, path string) error {

@@ -57,6 +57,10 @@ var scenarios = map[string]scenario{
 	"starved-cpu": newSlowNodeScenario(newPeriodicStop(85*time.Millisecond, 100*time.Millisecond)),
 	"slow-link":   newSlowNodeScenario(delayPackets),
 
+	"mirror":      measureMirror,
+	"recover":     measureRecovery,
+	"incremental": measureIncrementalBackup,
+
 	"access":       measureAccess,
 	"operations":   measureOperations,
 	"txn":          measureTransactions,

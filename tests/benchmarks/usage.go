@@ -58,20 +58,24 @@ func (e *environment) measureUsage(ctx context.Context, action func() error) (us
 }
 
 func readMetric(ctx context.Context, node devcluster.Node, name string) (float64, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.MetricsURL, nil)
+	metrics, err := readMetrics(ctx, node)
 	if err != nil {
 		return 0, err
+	}
+	return parseField(metrics, name)
+}
+
+func readMetrics(ctx context.Context, node devcluster.Node) ([]byte, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, node.MetricsURL, nil)
+	if err != nil {
+		return nil, err
 	}
 	response, err := http.DefaultClient.Do(request)
 	if err != nil {
-		return 0, err
+		return nil, err
 	}
 	defer func() { _ = response.Body.Close() }()
-	text, err := io.ReadAll(response.Body)
-	if err != nil {
-		return 0, err
-	}
-	return parseField(text, name)
+	return io.ReadAll(response.Body)
 }
 
 // parseField returns the number after name, which is the first word of a line of text.
