@@ -161,3 +161,25 @@ func TestLockFencesFormerHolder(t *testing.T) {
 	requireNoError(t, errors.Join(writeAll(second.Token)...))
 	requireNoError(t, errors.Join(first.Close(ctx), second.Close(ctx)))
 }
+
+func TestBackupKeepsDeadlinesAndLeases(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Config{})
+	lease := c.grantLease("2h")
+	c.runWrite("put", "leased", "v", "--lease", lease)
+	revision := fmt.Sprint(c.runWrite("put", "temporary", "v", "--ttl", "1h"))
+	deadline := getInteger(t, c.runCommand("get", "temporary").parseObject(t), "expires_at")
+	directory := t.TempDir()
+	c.runCommand("backup", directory, "--as-of", revision).requireExitCode(t, 0)
+
+	target := startCluster(t, devcluster.Config{})
+	requireEqual(t, "row_count", getInteger(t, target.runCommand("restore", directory).parseObject(t), "row_count"), 2)
+	target.runCommand("restore", directory, "--prefix", "").requireExitCode(t, 0)
+	restored := target.runCommand("get", "temporary").parseObject(t)
+	requireEqual(t, "expires_at", getInteger(t, restored, "expires_at"), deadline)
+	shown := target.runCommand("lease", "show", lease, "--keys").parseObject(t)
+	requireEqual(t, "ttl_ms", getInteger(t, shown, "ttl_ms"), (2 * time.Hour).Milliseconds())
+	requireEqual(t, "the key count", len(getObjects(t, shown, "keys")), 1)
+	target.runCommand("lease", "revoke", lease).requireExitCode(t, 0)
+	target.runCommand("get", "leased").requireExitCode(t, 3)
+}

@@ -197,7 +197,7 @@ func summarizeFinalPages(history *checker.History) []finalPage {
 }
 
 func (p finalPage) hashRow(digest hash.Hash, key, value string, revision int64) {
-	if !p.isUnsettled[key] {
+	if !p.isUnsettled[key] && !checker.IsLeaseTraceKey(key) {
 		fmt.Fprintf(digest, "%q %q %d\n", key, value, revision)
 	}
 }

@@ -60,19 +60,22 @@ func Backup(ctx context.Context, store *client.Client, directory string, options
 	rowCount, stopPhase := options.ReportProgress.startPhase(PhaseReading, 0)
 	defer stopPhase()
 	parts := make([]backupPart, len(ranges))
-	group, ctx := errgroup.WithContext(ctx)
+	group, scanContext := errgroup.WithContext(ctx)
 	group.SetLimit(cmp.Or(options.Parallelism, workerCount))
 	for index, keys := range ranges {
 		parts[index] = backupPart{directory: directory, index: index, finishedCount: rowCount}
 		group.Go(func() error {
 			return parts[index].copyRows(parents.newReader(keys), func(visit func(*cutlinev1.Row) bool) error {
-				return store.ScanBorrowing(ctx, keys, snapshot, visit, client.WithoutPin(), client.ExpectManyRows())
+				return store.ScanBorrowing(scanContext, keys, snapshot, visit, client.WithoutPin(), client.ExpectManyRows())
 			})
 		})
 	}
 	err = group.Wait()
 	for index := range parts {
 		parts[index].addToManifest(manifest)
+	}
+	if err == nil {
+		manifest.Leases, err = fetchLeases(ctx, store, parts)
 	}
 	if err == nil {
 		err = writeManifest(directory, manifest)

@@ -11,6 +11,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/client"
 )
 
 // progressRowCount is the number of rows after which a backupPart updates the shared count.
@@ -37,6 +38,7 @@ type backupPart struct {
 	rowCount        int64
 	digest          uint64
 	highestRevision int64
+	leaseIDs        map[client.LeaseID]bool
 }
 
 // copyRows writes the differences between parent, which has no rows for a full backup, and the rows of scanRows.
@@ -51,6 +53,7 @@ func (p *backupPart) copyRows(parent *chainReader, scanRows func(visit func(*cut
 	if len(parent.cursors) > 0 {
 		p.maxContentBytes = targetIncrementalFileBytes
 	}
+	p.leaseIDs = map[client.LeaseID]bool{}
 	p.parent = parent
 	p.hasParentRow = parent.readRow()
 	var addErr error
@@ -79,6 +82,9 @@ func (p *backupPart) addRow(row *cutlinev1.Row) error {
 	encodedRow := p.content[startOffset:]
 	p.digest += xxh3.Hash(encodedRow)
 	p.highestRevision = max(p.highestRevision, row.Revision)
+	if row.Lease != 0 {
+		p.leaseIDs[client.LeaseID(row.Lease)] = true
+	}
 	p.rowCount++
 	if p.rowCount%progressRowCount == 0 {
 		p.finishedCount.Add(progressRowCount)

@@ -17,7 +17,8 @@ import (
 
 // A backup is a directory with data files, a manifest and the checksum of the manifest. A data file
 // is an encoded cutlinev1.RowBatch of any length, whose rows have a source revision and, from format 2
-// on, a version and a principal. The checksum file is written last, so a backup without it is incomplete.
+// on, a version, a principal, and their deadline or lease. The checksum file is written last, so a
+// backup without it is incomplete.
 //
 // The files of an incremental backup hold only the rows that differ from its parent. A row without
 // a source revision marks a deleted key.
@@ -51,6 +52,8 @@ type Manifest struct {
 	// HighestRevision is that of the newest row.
 	HighestRevision int64 `json:"highest_revision"`
 	Settings
+	// Leases holds the leases of all rows of the snapshot.
+	Leases []Lease `json:"leases,omitempty"`
 	// Files are in key order.
 	Files []File `json:"files"`
 

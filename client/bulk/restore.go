@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 
 	"golang.org/x/sync/errgroup"
@@ -40,7 +41,7 @@ type RestoreResult struct {
 
 // Restore verifies the backup in directory and those on which it is based, and then writes its settings and rows.
 // Each row gets a revision above all of the backup, and keeps its original one as its source revision. A row
-// that creates its key also keeps its version and its writer.
+// that creates its key also keeps its version and its writer, unless it has a lease.
 //
 // Without options.Prefix it fails with client.ErrConditionFailed if the range of the backup
 // holds a key. To complete an interrupted restore, repeat it with an empty Prefix.
@@ -74,12 +75,13 @@ func Restore(
 		if manifest.FormatVersion > 1 {
 			output.options = append(output.options, client.RestoreRows())
 		}
+		leases := newLeaseRestorer(output, manifest, options.Overwrite)
 		// Workers start far apart, so that they write to different cells.
 		var group errgroup.Group
 		for _, part := range backups.divideRange(keys) {
-			group.Go(func() error { return restoreRows(output, backups.newReader(part), principalIDs) })
+			group.Go(func() error { return restoreRows(output, leases, backups.newReader(part), principalIDs) })
 		}
-		return group.Wait()
+		return cmp.Or(group.Wait(), leases.finishRows(&result.Omissions))
 	}
 	rowCount := check.selectedCount.Load()
 	result.WriteResult, err = writeRuns(ctx, store, keys, writeOptions, manifest.HighestRevision, rowCount, writeParts)
@@ -101,9 +103,15 @@ func selectRange(ctx context.Context, store *client.Client, manifest *Manifest, 
 }
 
 // restoreRows passes rows to output, with the principal IDs of the target cluster.
-func restoreRows(output *writer, rows *chainReader, principalIDs map[uint32]uint32) error {
+func restoreRows(output *writer, leases *leaseRestorer, rows *chainReader, principalIDs map[uint32]uint32) error {
 	var run []byte
 	for rows.readRow() {
+		if rows.row.Lease != 0 {
+			if err := leases.startRow(rows.row); err != nil {
+				return err
+			}
+			continue
+		}
 		if len(run) == 0 {
 			run = make([]byte, 0, runBytes+targetBatchBytes)
 		}

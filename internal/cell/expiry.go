@@ -62,6 +62,7 @@ func (c *Cell) deleteRange(write *command, observer Observer) *cutlinev1.Result 
 
 // newDeadline returns the expiry of a record that is written now, and is due at the cluster time expiresAt.
 func (c *Cell) newDeadline(expiresAt int64) record.Expiry {
+	expiresAt = min(expiresAt, maxTime)
 	return record.Expiry{ExpiresAt: expiresAt, Basis: max(expiresAt-c.expiry.skippedTime, endedLeaseBasis+1)}
 }
 

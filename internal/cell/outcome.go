@@ -99,19 +99,13 @@ func (o Outcome) buildError(operation *cutlinev1.Operation) *cutlinev1.Error {
 	case codeLeaseNotFound:
 		return cutlinev1.NewLeaseNotFoundError(o.detail)
 	case codeForeignLease:
-		return NewForeignLeaseError(o.detail)
+		return cutlinev1.NewForeignLeaseError(o.detail)
 	case codeExpired:
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
 			"deadline %d had passed at revision %d; an earlier attempt may have taken effect", operation.Deadline, o.revision)
 	default:
 		return cutlinev1.Errorf(invalid, "after_revision is %d; the limit is %d", operation.AfterRevision, int64(maxTime))
 	}
-}
-
-// NewForeignLeaseError refuses a caller that does not own the lease with id.
-func NewForeignLeaseError(id int64) *cutlinev1.Error {
-	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
-		"lease %s belongs to another principal", cutlinev1.FormatLeaseID(id))
 }
 
 func newNotOwnedError(key []byte) *cutlinev1.Error {

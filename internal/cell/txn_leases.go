@@ -63,7 +63,7 @@ func (t *transaction) computeExpiry(put *cutlinev1.TxnPut, current *record.Recor
 	case put.TtlMs != 0:
 		return t.cell.newDeadline(t.cell.revision + int64(put.TtlMs)*microsecondsPerMillisecond), nil
 	case put.ExpiresAt != 0:
-		return t.cell.newDeadline(min(put.ExpiresAt, maxTime)), nil
+		return t.cell.newDeadline(put.ExpiresAt), nil
 	case put.Lease == 0:
 		return record.Expiry{}, nil
 	}

@@ -17,6 +17,7 @@ type rowOrigin struct {
 	sourceRevision int64
 	version        uint64
 	principal      uint32
+	expiresAt      int64
 }
 
 func (c *command) restoresRows() bool {
@@ -37,7 +38,7 @@ func (c *Cell) writeRows(write *command, observer Observer) (code outcomeCode, d
 		rowCount := 0
 		for ; rowCount < len(keys) && rows.ReadRow() && c.keys.EndsAfter(rows.Row.Key); rowCount++ {
 			keys[rowCount], values[rowCount] = rows.Row.Key, rows.Row.Value
-			origins[rowCount] = rowOrigin{rows.Row.SourceRevision, rows.Row.Version, rows.Row.Principal}
+			origins[rowCount] = rowOrigin{rows.Row.SourceRevision, rows.Row.Version, rows.Row.Principal, rows.Row.ExpiresAt}
 		}
 		if rowCount == 0 {
 			return codeRowsWritten, ownedCount<<ownedCountShift | storedCount
@@ -53,6 +54,10 @@ func (c *Cell) writeRows(write *command, observer Observer) (code outcomeCode, d
 			c.startVersion(key, &current, write.principal)
 			c.version.Value = values[index]
 			c.version.SourceRevision = origins[index].sourceRevision
+			if write.restoresRows() && origins[index].expiresAt > 0 {
+				c.expiry.markUsed(c.revision)
+				c.version.Expiry = c.newDeadline(origins[index].expiresAt)
+			}
 			c.updateIndex(key, &current.Expiry, &c.version.Expiry)
 			if !entry.Exists() && write.restoresRows() {
 				c.version.Version = max(1, origins[index].version)

@@ -45,7 +45,10 @@ func (t OperationType) HasLeaseArguments() bool {
 // FormatLeaseID returns the 16 hexadecimal digits of id.
 func FormatLeaseID(id int64) string { return fmt.Sprintf("%016x", uint64(id)) }
 
-const leaseNotFoundMessage = "the lease does not exist, or has ended"
+const (
+	leaseNotFoundMessage = "the lease does not exist, or has ended"
+	foreignLeaseMessage  = "the lease belongs to another principal"
+)
 
 // NewLeaseNotFoundError returns an error for which IsLeaseNotFound holds.
 func NewLeaseNotFoundError(id int64) *Error {
@@ -56,6 +59,14 @@ func NewLeaseNotFoundError(id int64) *Error {
 func (e *Error) IsLeaseNotFound() bool {
 	return strings.HasPrefix(e.GetMessage(), leaseNotFoundMessage)
 }
+
+// NewForeignLeaseError returns an error for which IsForeignLease holds.
+func NewForeignLeaseError(id int64) *Error {
+	return Errorf(ErrorCode_ERROR_CODE_PERMISSION_DENIED, "%s: %s", foreignLeaseMessage, FormatLeaseID(id))
+}
+
+// IsForeignLease distinguishes the lease of another principal from a missing grant.
+func (e *Error) IsForeignLease() bool { return strings.HasPrefix(e.GetMessage(), foreignLeaseMessage) }
 
 // ValidateTTL returns an error unless milliseconds is between minimum and MaxTTL.
 func ValidateTTL(milliseconds uint64, minimum time.Duration) *Error {
@@ -165,6 +176,13 @@ func (o *Operation) NeedsLeaseSupport() bool {
 	if o.Type == OperationType_OPERATION_TYPE_TXN {
 		request, _ := o.DecodeTxn()
 		return request != nil && request.RemoveLeaseFields()
+	}
+	if o.Type == OperationType_OPERATION_TYPE_RESTORE_ROWS {
+		for rows := NewRowReader(o.Value); rows.ReadRow(); {
+			if rows.Row.ExpiresAt != 0 {
+				return true
+			}
+		}
 	}
 	return o.Type == OperationType_OPERATION_TYPE_DELETE_RANGE || o.Type.HasLeaseArguments()
 }

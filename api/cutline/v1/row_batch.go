@@ -16,6 +16,8 @@ const (
 const (
 	versionTag        = 5<<3 | varintField
 	sourceRevisionTag = 8<<3 | varintField
+	expiresAtTag      = 9<<3 | varintField
+	leaseTag          = 10<<3 | varintField
 	principalTag      = 12<<3 | varintField
 )
 
@@ -30,12 +32,14 @@ func AppendBatchRow(buffer, key, value []byte, sourceRevision int64) []byte {
 	return appendRow(buffer, key, value, appendIntegerField(storage[:0], sourceRevisionTag, uint64(sourceRevision)))
 }
 
-// AppendRestoredRow appends the fields of row that OPERATION_TYPE_RESTORE_ROWS reads to buffer, an
-// encoded RowBatch. Rows that are equal in those fields have equal encodings.
+// AppendRestoredRow appends the fields of row that a backup holds to buffer, an encoded RowBatch. Rows that
+// are equal in those fields have equal encodings. OPERATION_TYPE_RESTORE_ROWS accepts all but the lease.
 func AppendRestoredRow(buffer []byte, row *Row) []byte {
 	var storage [64]byte
 	integers := appendIntegerField(storage[:0], versionTag, row.Version)
 	integers = appendIntegerField(integers, sourceRevisionTag, uint64(row.SourceRevision))
+	integers = appendIntegerField(integers, expiresAtTag, uint64(row.ExpiresAt))
+	integers = appendIntegerField(integers, leaseTag, uint64(row.Lease))
 	integers = appendIntegerField(integers, principalTag, uint64(row.Principal))
 	return appendRow(buffer, row.Key, row.Value, integers)
 }

@@ -90,7 +90,7 @@ var logSchema = [...]struct {
 	restoredBatchMessage: {"RowBatch", [tagLimit]fieldKind{elementTag: restoredRowMessage}},
 	restoredRowMessage: {"Row", [tagLimit]fieldKind{
 		keyTag: scalarField, endTag: scalarField,
-		versionTag: scalarField, sourceRevisionTag: scalarField, principalTag: scalarField,
+		versionTag: scalarField, sourceRevisionTag: scalarField, principalTag: scalarField, expiresAtTag: scalarField,
 	}},
 }
 

@@ -173,9 +173,9 @@ func decodeRow(row *Row, message []byte) error {
 			row.SourceRevision = int64(reader.integer)
 		case principalTag:
 			row.Principal = uint32(reader.integer)
-		case 9<<3 | varintField:
+		case expiresAtTag:
 			row.ExpiresAt = int64(reader.integer)
-		case 10<<3 | varintField:
+		case leaseTag:
 			row.Lease = int64(reader.integer)
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/lease"
 )
@@ -47,7 +46,7 @@ func (s *Service) VisitLeaseKeys(
 		found := s.convertLease(caller, result.Rows[0])
 		switch {
 		case found == nil:
-			done(nil, cell.NewForeignLeaseError(id))
+			done(nil, cutlinev1.NewForeignLeaseError(id))
 		case visitKey == nil:
 			done(found, nil)
 		default:

@@ -18,6 +18,7 @@ type historyLine struct {
 	Pin          *Pin            `json:"pin,omitempty"`
 	Window       *Window         `json:"window,omitempty"`
 	Feed         *Feed           `json:"feed,omitempty"`
+	Leases       *LeaseHistory   `json:"leases,omitempty"`
 	Trailer      *historyTrailer `json:"trailer,omitempty"`
 }
 
@@ -56,6 +57,7 @@ func (h *History) Encode(writer io.Writer) error {
 	for _, feed := range h.Feeds {
 		encodeLine(historyLine{Feed: feed})
 	}
+	encodeLine(historyLine{Leases: &h.Leases})
 	encodeLine(historyLine{Trailer: &historyTrailer{
 		Retention: h.Retention, Failures: h.Failures, Recoveries: h.Recoveries,
 	}})
@@ -90,6 +92,8 @@ func DecodeHistory(reader io.Reader) (*History, error) {
 			history.Windows = append(history.Windows, line.Window)
 		case line.Feed != nil:
 			history.Feeds = append(history.Feeds, line.Feed)
+		case line.Leases != nil:
+			history.Leases = *line.Leases
 		case line.Trailer == nil:
 			return nil, fmt.Errorf("history line %d holds no event", lineNumber)
 		case slices.Contains(line.Trailer.Recoveries, nil):

@@ -80,6 +80,7 @@ type History struct {
 	Pins          []*Pin
 	Windows       []*Window
 	Feeds         []*Feed
+	Leases        LeaseHistory
 	// Recoveries are in the order of their calls.
 	Recoveries []*Recovery
 	// Failures are the reasons why the run is incomplete. Each fails the check.
@@ -298,6 +299,9 @@ func ClassifyError(err error) Outcome {
 func ConvertRows(rows ...*cutlinev1.Row) []Row {
 	var converted []Row
 	for _, row := range rows {
+		if IsLeaseTraceKey(string(row.Key)) {
+			continue
+		}
 		converted = append(converted, Row{
 			Key: ByteString(row.Key), Value: ByteString(row.Value),
 			Revision: row.Revision, CreateRevision: row.CreateRevision, Version: row.Version, SourceRevision: row.SourceRevision,

@@ -32,6 +32,9 @@ const (
 	PromiseFeedContent   Promise = "feed_content"
 	PromiseFeedComplete  Promise = "feed_complete"
 	PromiseFeedReplay    Promise = "feed_replay"
+	PromiseNoEarlyExpiry Promise = "no_early_expiry"
+	PromiseLeaseEnd      Promise = "lease_end"
+	PromiseFencing       Promise = "fencing"
 )
 
 // Promises lists every Promise in the order of a printed report.
@@ -40,6 +43,7 @@ var Promises = []Promise{
 	PromiseCausalOrder, PromiseCutDense, PromiseCutMonotonic, PromiseCutFinal, PromiseCutSummary,
 	PromiseCutInclusion, PromiseCutRead, PromiseAsOfRead, PromiseRetention, PromiseLostInterval,
 	PromiseFeedOrder, PromiseFeedContent, PromiseFeedComplete, PromiseFeedReplay,
+	PromiseNoEarlyExpiry, PromiseLeaseEnd, PromiseFencing,
 }
 
 // maxMessageCount bounds the messages that a Report keeps per promise, and the

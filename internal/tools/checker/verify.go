@@ -71,6 +71,7 @@ func Verify(history *History, options Options) *Report {
 	v.checkAtomicity()
 	v.checkRowResults()
 	v.checkFeeds()
+	v.checkLeases()
 	return v.report
 }
 
@@ -83,6 +84,7 @@ func CountRequests(history *History) map[string]int {
 
 func (v *verifier) countRequests() {
 	v.countFeeds()
+	v.countLeases()
 	for _, operation := range v.history.Operations {
 		if operation.Txn != 0 {
 			continue

@@ -9,6 +9,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell/replica"
+	"github.com/muralto/cutline/internal/frontend/leases"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/node"
 	"github.com/muralto/cutline/internal/tools/checker"
@@ -52,18 +53,22 @@ func Await[Record any](c *Cluster, start func(done func(Record))) (record Record
 	return record
 }
 
-// Execute sends operation. A write whose outcome is unknown is retried with the same request ID.
-func (c *Client) Execute(operation *cutlinev1.Operation, done func(*checker.Operation)) {
-	if c.library != nil {
-		c.library.Execute(c.name, operation, done)
-		return
-	}
+func (c *Client) prepareOperation(operation *cutlinev1.Operation) {
 	operation.TimeoutMs = uint32(serverTimeout.Milliseconds())
 	if operation.Type.IsWrite() {
 		operation.AfterRevision = c.highestRevision
 		operation.RequestId = binary.LittleEndian.AppendUint64(binary.LittleEndian.AppendUint64(nil, c.random.Uint64()), c.random.Uint64())
 		operation.Deadline = c.cluster.GetTrueTime() + writeLifetime.Microseconds()
 	}
+}
+
+// Execute sends operation. A write whose outcome is unknown is retried with the same request ID.
+func (c *Client) Execute(operation *cutlinev1.Operation, done func(*checker.Operation)) {
+	if c.library != nil {
+		c.library.Execute(c.name, operation, done)
+		return
+	}
+	c.prepareOperation(operation)
 	record := c.cluster.History.BeginOperation(c.name, operation, c.cluster.GetTimestamp())
 	c.startAttempt(operation, 1, func(result *cutlinev1.Result) {
 		record.Finish(result, c.cluster.GetTimestamp())
@@ -76,6 +81,10 @@ func (c *Client) Execute(operation *cutlinev1.Operation, done func(*checker.Oper
 func (c *Client) startAttempt(operation *cutlinev1.Operation, attemptCount int, done func(*cutlinev1.Result)) {
 	target := chooseElement(c.random, c.nodes)
 	Request(target, attemptTimeout, func(running *node.Node, respond func(*cutlinev1.Result, error)) {
+		if leases.NeedsLeaseChecks(operation) {
+			running.Leases.ExecuteTxn(proto.CloneOf(operation), func(result *cutlinev1.Result) { respond(result, nil) })
+			return
+		}
 		target.selectExecute(running)([]*cutlinev1.Operation{proto.CloneOf(operation)}, func(result *cutlinev1.Result) { respond(result.CloneVT(), nil) })
 	}, func(result *cutlinev1.Result, err error) {
 		if err != nil {

@@ -98,6 +98,7 @@ func RunRandom(reporter Reporter, seed uint64, log io.Writer) RunResult {
 	c.StartFeedLoad()
 	c.StartTxnLoad()
 	c.StartRowsLoad()
+	c.StartLeaseLoad()
 	c.StartRetentionLoad()
 	i := &injector{Cluster: c, counts: make(map[string]int), copies: make(map[*Node]*environment.Snapshot)}
 	// The first seconds have no faults, so that each type of request succeeds.

@@ -7,6 +7,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/tools/checker"
 )
 
@@ -19,6 +20,7 @@ func (c *Cluster) Finish(minimumCount int) *checker.Report {
 	c.StopLoad()
 	// A write with an unknown outcome can take effect until its deadline.
 	c.Scheduler.RunFor(writeLifetime)
+	c.readFinalLeaseRows()
 	for _, cell := range c.ListCells() {
 		c.listCell(cell)
 	}
@@ -58,11 +60,20 @@ func (c *Cluster) retryUntilSuccess(description string, attempt func() (checker.
 	}
 }
 
+// writeToCell puts a key, or only advances a cell that starts among the records of leases.
+func (c *Client) writeToCell(cell directory.Cell, done func(*checker.Operation)) {
+	if lease.Keys.Contains(cell.Range.Start) {
+		c.Execute(&cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_ADVANCE, Key: cell.Range.Start}, done)
+	} else {
+		c.Put(GetKeyPrefix(cell)+"final", done)
+	}
+}
+
 func (c *Cluster) listCell(cell directory.Cell) {
 	client := c.NewClient("final", c.ListReplicaNodes(cell.ID)...)
 	var record *checker.Operation
 	c.retryUntilSuccess(fmt.Sprintf("a put to cell %d", cell.ID), func() (checker.Outcome, string) {
-		record = Await(c, func(done func(*checker.Operation)) { client.Put(GetKeyPrefix(cell)+"final", done) })
+		record = Await(c, func(done func(*checker.Operation)) { client.writeToCell(cell, done) })
 		return record.Outcome, record.Error
 	})
 	// The checker orders a read after a write only if it starts strictly later.

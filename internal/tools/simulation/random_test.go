@@ -42,6 +42,9 @@ func TestRandomFaults(t *testing.T) {
 			mutex.Lock()
 			defer mutex.Unlock()
 			totals["operations"] += result.OperationCount
+			for _, name := range []string{"expiry/ok", "lock/ok", "fenced_put/ok", "fenced_put/condition_failed"} {
+				totals[name] += result.Report.RequestCounts[name]
+			}
 			for name, count := range result.FaultCounts {
 				totals[name] += count
 			}

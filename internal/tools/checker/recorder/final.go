@@ -69,6 +69,7 @@ func (r *Recorder) Finish(ctx context.Context) *checker.History {
 			err = latestErr
 		}
 	}
+	w.readFinalLeaseRows(ctx)
 	for _, name := range slices.Clone(r.pins.undeletedNames) {
 		w.deletePin(ctx, name) // pinTTL removes it if this fails
 	}

@@ -72,8 +72,11 @@ func buildCellKeys(status *cutlinev1.Status, tag string) []*cellKeys {
 }
 
 // findPrefix returns a prefix that contains tag, and whose keys all lie in keys.
-// There is none if keys is finite.
+// There is none if keys is finite, or starts among the records of leases.
 func findPrefix(keys client.Range, tag string) (string, bool) {
+	if strings.HasPrefix(keys.Start, cutlinev1.LeaseKeyPrefix) {
+		return "", false
+	}
 	separators := []string{"", "!"}
 	for length := 1; length <= len(keys.End); length++ {
 		separators = append(separators, strings.Repeat("\x00", length))

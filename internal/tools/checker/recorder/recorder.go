@@ -49,7 +49,7 @@ type Config struct {
 	TLS client.TLSFiles
 	// ClientCount is the number of clients that use single keys, at least one per
 	// region. A quarter as many read cuts and snapshots, as many read feeds, as many
-	// use transactions, and an eighth as many write batches of rows.
+	// use transactions, as many use leases, and an eighth as many write batches of rows.
 	ClientCount int
 	// Seed determines the choices of each client, but not their interleaving.
 	Seed uint64
@@ -139,6 +139,7 @@ func Start(ctx context.Context, config Config) (*Recorder, error) {
 	startClients(config.ClientCount/4, (*worker).runFeedStep)
 	startClients(config.ClientCount/4, (*worker).runTxnStep)
 	startClients(config.ClientCount/8, (*worker).runRowsStep)
+	startClients(config.ClientCount/4, (*worker).runLeaseStep)
 	if config.SplitCount > 0 {
 		splitter := r.newWorker(clientIndex, regions[int(config.Seed%uint64(len(regions)))])
 		r.workers.Go(func() { splitter.runSessions(ctx, (*worker).runSplitStep) })

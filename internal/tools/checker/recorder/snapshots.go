@@ -204,7 +204,9 @@ func (w *worker) scanSnapshot(ctx context.Context, target snapshotTarget, keys c
 			return w.finishSnapshotRead(read, err)
 		}
 		if rowLimit == 0 || strings.Contains(row.Key, w.tag) {
-			read.Rows = append(read.Rows, convertRow(row))
+			if !checker.IsLeaseTraceKey(row.Key) {
+				read.Rows = append(read.Rows, convertRow(row))
+			}
 		}
 		if rowCount++; rowCount == rowLimit {
 			read.End = checker.ByteString(row.Key + "\x00")

@@ -1,0 +1,166 @@
+package checker
+
+import (
+	"cmp"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+const (
+	fencedKeyName = "fenced"
+	// maxLeaseStepDelay separates the requests of a LeaseWorkload.
+	maxLeaseStepDelay = 300 * time.Millisecond
+)
+
+// LeaseStore sends the requests of a LeaseWorkload. Its methods block, and its errors carry a
+// cutlinev1.Error.
+type LeaseStore interface {
+	GetTimestamp() Timestamp
+	// Sleep returns false if the workload must end.
+	Sleep(duration time.Duration) bool
+	GrantLease(ttl time.Duration) (id int64, err error)
+	RenewLease(id int64) error
+	RevokeLease(id int64) error
+	PutKey(request *cutlinev1.PutRequest) (revision int64, err error)
+	// GetKey fails as NOT_FOUND if key is absent.
+	GetKey(key string) error
+}
+
+// LeaseWorkload is one client of TTLs, leases and locks. A holder stops renewing at a random time and
+// goes on writing, as a process does after a pause.
+type LeaseWorkload struct {
+	Store  LeaseStore
+	Random *rand.Rand
+	// Prefixes lie in different cells, and are the same for all clients. The first one holds the lock.
+	Prefixes []string
+
+	trace *LeaseTrace
+	// keys holds the acknowledged keys that end with the trace.
+	keys []string
+}
+
+// RunTrace uses one lease or one TTL until after its end. It returns nil if it could not create one.
+func (w *LeaseWorkload) RunTrace() *LeaseTrace {
+	ttl := cutlinev1.MinLeaseTTL + time.Duration(w.Random.IntN(1500))*time.Millisecond
+	w.trace = &LeaseTrace{TTL: ttl, RenewalCall: w.Store.GetTimestamp()}
+	w.keys = nil
+	var err error
+	if w.Random.IntN(5) == 0 {
+		err = w.putExpiringKey(&cutlinev1.PutRequest{TtlMs: uint64(ttl.Milliseconds())})
+	} else {
+		w.trace.Lease, err = w.Store.GrantLease(ttl)
+	}
+	if err != nil {
+		w.Store.Sleep(maxLeaseStepDelay)
+		return nil
+	}
+	if w.trace.Lease != 0 {
+		w.runSteps(time.Duration(w.Random.Int64N(int64(2*ttl))), true)
+	}
+	if w.trace.Lease != 0 && w.Random.IntN(2) == 0 {
+		w.revokeLease()
+		w.runSteps(2*maxLeaseStepDelay, false)
+	} else {
+		w.runSteps(ttl+time.Second, false)
+	}
+	return w.trace
+}
+
+func (w *LeaseWorkload) runSteps(duration time.Duration, isRenewing bool) {
+	end := w.Store.GetTimestamp() + Timestamp(duration)
+	for w.Store.GetTimestamp() < end && w.Store.Sleep(1+time.Duration(w.Random.Int64N(int64(maxLeaseStepDelay)))) {
+		switch choice := w.Random.IntN(8); {
+		case len(w.keys) > 0 && (choice < 2 || w.trace.Lease == 0):
+			w.readKey()
+		case choice < 3:
+			w.useLease(func() error { return w.putExpiringKey(&cutlinev1.PutRequest{Lease: w.trace.Lease}) })
+		case choice < 5 && (isRenewing || w.trace.FirstEndReturn != 0):
+			w.useLease(w.renewLease)
+		case w.trace.Token == 0:
+			w.useLease(w.acquireLock)
+		default:
+			w.useLease(w.putFencedKey)
+		}
+	}
+}
+
+// useLease records what a request that needs a live lease shows.
+func (w *LeaseWorkload) useLease(sendRequest func() error) {
+	call := w.Store.GetTimestamp()
+	switch ClassifyError(sendRequest()) {
+	case OutcomeOK:
+		w.trace.LastLiveCall = call
+	case OutcomeNotFound:
+		w.recordEnd()
+	default:
+	}
+}
+
+func (w *LeaseWorkload) recordEnd() {
+	w.trace.FirstEndReturn = cmp.Or(w.trace.FirstEndReturn, w.Store.GetTimestamp())
+}
+
+func (w *LeaseWorkload) newKey(name string) []byte {
+	prefix := w.Prefixes[w.Random.IntN(len(w.Prefixes))]
+	return fmt.Appendf(nil, "%s%s%s-%016x", prefix, LeaseKeyMarker, name, w.Random.Uint64())
+}
+
+func (w *LeaseWorkload) putExpiringKey(request *cutlinev1.PutRequest) error {
+	request.Key = w.newKey("expiring")
+	_, err := w.Store.PutKey(request)
+	if err == nil {
+		w.keys = append(w.keys, string(request.Key))
+	}
+	return err
+}
+
+func (w *LeaseWorkload) readKey() {
+	call := w.Store.GetTimestamp()
+	switch ClassifyError(w.Store.GetKey(w.keys[w.Random.IntN(len(w.keys))])) {
+	case OutcomeOK:
+		w.trace.LastKeyCall = call
+	case OutcomeNotFound:
+		w.recordEnd()
+	default:
+	}
+}
+
+func (w *LeaseWorkload) renewLease() error {
+	call := w.Store.GetTimestamp()
+	err := w.Store.RenewLease(w.trace.Lease)
+	if err == nil {
+		w.trace.RenewalCall = call
+	}
+	return err
+}
+
+func (w *LeaseWorkload) revokeLease() {
+	w.trace.RevocationCall = w.Store.GetTimestamp()
+	if w.Store.RevokeLease(w.trace.Lease) == nil {
+		w.trace.RevocationReturn = w.Store.GetTimestamp()
+	}
+}
+
+func (w *LeaseWorkload) acquireLock() error {
+	key := w.Prefixes[0] + LeaseKeyMarker + "lock"
+	revision, err := w.Store.PutKey(&cutlinev1.PutRequest{Key: []byte(key), IfRevision: new(int64(0)), Lease: w.trace.Lease})
+	if err == nil {
+		w.trace.Lock = ByteString(key)
+		w.trace.Token = revision
+	}
+	return err
+}
+
+func (w *LeaseWorkload) putFencedKey() error {
+	key := w.newKey(fencedKeyName)
+	revision, err := w.Store.PutKey(&cutlinev1.PutRequest{Key: key, FenceLease: w.trace.Lease})
+	write := &FencedWrite{Key: ByteString(key), Outcome: ClassifyError(err), Revision: revision}
+	w.trace.FencedWrites = append(w.trace.FencedWrites, write)
+	if write.Outcome == OutcomeConditionFailed {
+		w.recordEnd()
+	}
+	return err
+}

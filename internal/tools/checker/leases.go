@@ -1,0 +1,135 @@
+package checker
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+)
+
+// LeaseKeyMarker is part of every key of a LeaseTrace. The cluster deletes such keys by itself, so the
+// other records of a History omit them.
+const LeaseKeyMarker = "/leased/"
+
+// IsLeaseTraceKey reports whether key belongs to a LeaseTrace.
+func IsLeaseTraceKey(key string) bool { return strings.Contains(key, LeaseKeyMarker) }
+
+// LeaseTrace is what one client has observed of one lease, or of one key with a TTL. Timestamps of
+// events that did not happen are 0.
+type LeaseTrace struct {
+	// Lease is 0 for a key with a TTL.
+	Lease int64         `json:"lease,omitempty"`
+	TTL   time.Duration `json:"ttl_ns"`
+	// RenewalCall is the call of the last acknowledged grant or renewal, or of the put with the TTL.
+	RenewalCall Timestamp `json:"renewal_call"`
+	// RevocationCall is the call of a revocation, and RevocationReturn its acknowledgement.
+	RevocationCall   Timestamp `json:"revocation_call,omitempty"`
+	RevocationReturn Timestamp `json:"revocation_return,omitempty"`
+	// FirstEndReturn is the first response that showed the end: an absent key or lease, or a fenced write.
+	FirstEndReturn Timestamp `json:"first_end_return,omitempty"`
+	// LastLiveCall is the call of the last request that succeeded under the lease, and LastKeyCall that
+	// of the last read that found one of its keys.
+	LastLiveCall Timestamp `json:"last_live_call,omitempty"`
+	LastKeyCall  Timestamp `json:"last_key_call,omitempty"`
+	// Lock is the key that the client has created with the lease, at the revision Token.
+	Lock         ByteString     `json:"lock,omitempty"`
+	Token        int64          `json:"token,omitempty"`
+	FencedWrites []*FencedWrite `json:"fenced_writes,omitempty"`
+}
+
+// FencedWrite is the only put of its key, and is conditional on the lease of its LeaseTrace.
+type FencedWrite struct {
+	Key      ByteString `json:"key"`
+	Outcome  Outcome    `json:"outcome"`
+	Revision int64      `json:"revision,omitempty"`
+}
+
+// LeaseHistory is the part of a History about TTLs, leases and locks.
+type LeaseHistory struct {
+	Traces []*LeaseTrace `json:"traces"`
+	// FinalRows holds the keys of all traces that exist long after the last renewal.
+	FinalRows []Row `json:"final_rows"`
+	// HasFinalRows is unset if FinalRows could not be read.
+	HasFinalRows bool `json:"has_final_rows"`
+}
+
+// SetFinalRows replaces FinalRows, and reports whether every key that must expire has.
+func (h *LeaseHistory) SetFinalRows(rows []Row) bool {
+	h.FinalRows = rows
+	h.HasFinalRows = true
+	return !slices.ContainsFunc(rows, mustExpire)
+}
+
+// mustExpire holds for all keys of a LeaseTrace but those of its FencedWrites.
+func mustExpire(row Row) bool {
+	return !strings.Contains(string(row.Key), LeaseKeyMarker+fencedKeyName)
+}
+
+func (v *verifier) countLeases() {
+	for _, trace := range v.history.Leases.Traces {
+		if trace.Token != 0 {
+			v.report.countRequest("lock", OutcomeOK)
+		}
+		if trace.RevocationReturn != 0 {
+			v.report.countRequest("lease_revocation", OutcomeOK)
+		} else if trace.FirstEndReturn != 0 {
+			v.report.countRequest("expiry", OutcomeOK)
+		}
+		for _, write := range trace.FencedWrites {
+			v.report.countRequest("fenced_put", write.Outcome)
+		}
+	}
+}
+
+func (v *verifier) checkLeases() {
+	history := &v.history.Leases
+	if len(history.Traces) > 0 && !history.HasFinalRows {
+		v.report.addInconclusive("the keys of the leases have no final read")
+	}
+	finalRevisions := map[ByteString]int64{}
+	for _, row := range history.FinalRows {
+		finalRevisions[row.Key] = row.Revision
+		v.checkTrace(PromiseLeaseEnd, mustExpire(row), "a key was never deleted", row)
+	}
+	traces := slices.SortedFunc(slices.Values(history.Traces), func(left, right *LeaseTrace) int {
+		return cmp.Or(cmp.Compare(left.Lock, right.Lock), cmp.Compare(left.Token, right.Token))
+	})
+	for index, trace := range traces {
+		v.checkLifetime(trace)
+		var nextToken int64
+		if index+1 < len(traces) && traces[index+1].Lock == trace.Lock {
+			nextToken = traces[index+1].Token
+		}
+		for _, write := range trace.FencedWrites {
+			v.checkFencedWrite(trace, write, finalRevisions[write.Key], nextToken)
+		}
+	}
+}
+
+func (v *verifier) checkTrace(promise Promise, isViolated bool, description string, event any) {
+	if v.report.countCheck(promise, isViolated) {
+		v.report.addViolation(promise, "%s: %s", description, formatEvent(event))
+	}
+}
+
+func (v *verifier) checkLifetime(trace *LeaseTrace) {
+	if end := trace.FirstEndReturn; end != 0 {
+		isRevoked := trace.RevocationCall != 0 && trace.RevocationCall <= end
+		isEarly := !isRevoked && end < trace.RenewalCall+Timestamp(trace.TTL)
+		v.checkTrace(PromiseNoEarlyExpiry, isEarly, "the end was observed before the TTL had passed", trace)
+		v.checkTrace(PromiseLeaseEnd, trace.LastLiveCall > end, "the lease was used after its end", trace)
+	}
+	if trace.RevocationReturn != 0 {
+		isUsed := max(trace.LastLiveCall, trace.LastKeyCall) > trace.RevocationReturn
+		v.checkTrace(PromiseLeaseEnd, isUsed, "the lease or one of its keys existed after its revocation", trace)
+	}
+}
+
+// checkFencedWrite takes the revision of the key at the end, and the token of the next holder. Each may be 0.
+func (v *verifier) checkFencedWrite(trace *LeaseTrace, write *FencedWrite, finalRevision, nextToken int64) {
+	isLate := nextToken != 0 && max(write.Revision, finalRevision) >= nextToken
+	v.checkTrace(PromiseFencing, isLate, "the former holder of a lock wrote "+string(write.Key), trace)
+	if v.history.Leases.HasFinalRows && write.Outcome != OutcomeUnknown {
+		v.checkTrace(PromiseFencing, finalRevision != write.Revision, "the final row contradicts the outcome", write)
+	}
+}

@@ -1,0 +1,106 @@
+package recorder
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/internal/tools/checker"
+)
+
+// maxLeaseCellCount bounds the cells that hold keys of leases, and so the final reads of those.
+const maxLeaseCellCount = 12
+
+// leaseStore implements checker.LeaseStore.
+type leaseStore struct {
+	*worker
+	// workloadContext ends the workload. It does not interrupt requests.
+	workloadContext context.Context
+}
+
+func (s leaseStore) GetTimestamp() checker.Timestamp { return s.getTimestamp() }
+
+func (s leaseStore) Sleep(duration time.Duration) bool {
+	sleepWithContext(s.workloadContext, duration)
+	return s.workloadContext.Err() == nil
+}
+
+func (s leaseStore) GrantLease(ttl time.Duration) (int64, error) {
+	granted, err := s.client.GrantLease(context.Background(), ttl)
+	return int64(granted.ID), err
+}
+
+func (s leaseStore) RenewLease(id int64) error {
+	_, err := s.client.RenewLease(context.Background(), client.LeaseID(id))
+	return err
+}
+
+func (s leaseStore) RevokeLease(id int64) error {
+	_, err := s.client.RevokeLease(context.Background(), client.LeaseID(id))
+	return err
+}
+
+func (s leaseStore) PutKey(request *cutlinev1.PutRequest) (int64, error) {
+	var options []client.WriteOption
+	switch {
+	case request.TtlMs != 0:
+		options = append(options, client.WithTTL(time.Duration(request.TtlMs)*time.Millisecond))
+	case request.Lease != 0:
+		options = append(options, client.WithLease(client.LeaseID(request.Lease)))
+	default:
+		options = append(options, client.WithFence(client.FencingToken{Lease: client.LeaseID(request.FenceLease)}))
+	}
+	if request.IfRevision != nil {
+		options = append(options, client.IfRevision(*request.IfRevision))
+	}
+	return s.client.Put(context.Background(), string(request.Key), nil, options...)
+}
+
+func (s leaseStore) GetKey(key string) error {
+	_, err := s.client.Get(context.Background(), key)
+	return err
+}
+
+// listLeasePrefixes returns the prefixes of cells that are evenly spaced among all.
+func (r *Recorder) listLeasePrefixes() (prefixes []string) {
+	for cells := range slices.Chunk(r.cells, (len(r.cells)+maxLeaseCellCount-1)/maxLeaseCellCount) {
+		prefixes = append(prefixes, cells[0].prefix)
+	}
+	return prefixes
+}
+
+func (w *worker) runLeaseStep(ctx context.Context) checker.Outcome {
+	workload := checker.LeaseWorkload{Store: leaseStore{w, ctx}, Random: w.random, Prefixes: w.listLeasePrefixes()}
+	trace := workload.RunTrace()
+	if trace == nil {
+		return checker.OutcomeRefused
+	}
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.history.Leases.Traces = append(w.history.Leases.Traces, trace)
+	return checker.OutcomeOK
+}
+
+// readFinalLeaseRows waits until the keys of all leases have expired, or ctx ends.
+func (w *worker) readFinalLeaseRows(ctx context.Context) {
+	for ; ctx.Err() == nil; sleepWithContext(ctx, finalRetryInterval) {
+		if rows, err := w.listLeaseRows(ctx); err == nil && w.history.Leases.SetFinalRows(rows) {
+			return
+		}
+	}
+}
+
+func (w *worker) listLeaseRows(ctx context.Context) (rows []checker.Row, _ error) {
+	for _, prefix := range w.listLeasePrefixes() {
+		for row, err := range w.client.List(ctx, client.Prefix(prefix+checker.LeaseKeyMarker), 0) {
+			if err != nil {
+				return nil, fmt.Errorf("list the keys of leases: %w", err)
+			}
+			rows = append(rows, convertRow(row))
+		}
+	}
+	return rows, nil
+}

@@ -1,0 +1,183 @@
+package simulation
+
+import (
+	"fmt"
+	"iter"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/frontend/leases"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/node"
+	"github.com/muralto/cutline/internal/tools/checker"
+)
+
+const leaseClientsPerRegion = 2
+
+// leaseStore implements checker.LeaseStore.
+type leaseStore struct {
+	*Client
+	// await returns once the request that start sends has called done.
+	await func(start func(done func()))
+}
+
+// newLeaseStore returns a store whose methods run the cluster while they wait.
+func (c *Cluster) newLeaseStore(nodes ...*Node) *leaseStore {
+	return &leaseStore{Client: c.NewClient("leases", nodes...), await: func(start func(done func())) {
+		Await(c, func(done func(struct{})) { start(func() { done(struct{}{}) }) })
+	}}
+}
+
+// StartLeaseLoad adds clients of TTLs, leases and one lock in every region to the load of StartLoad.
+func (c *Cluster) StartLeaseLoad() {
+	for index := range leaseClientsPerRegion * c.config.RegionCount {
+		store := c.newLeaseStore(c.ListRegionNodes(index % c.config.RegionCount)...)
+		c.workload.runClient(store.Client, store.startTrace)
+	}
+}
+
+func (c *Cluster) listLeasePrefixes() (prefixes []string) {
+	for _, cell := range c.Initial.Cells {
+		prefixes = append(prefixes, GetKeyPrefix(cell))
+	}
+	return prefixes
+}
+
+// startTrace runs the workload as a coroutine, so that only one goroutine runs at a time.
+func (s *leaseStore) startTrace(done func()) {
+	var trace *checker.LeaseTrace
+	getNextRequest, _ := iter.Pull(func(yield func(func(func())) bool) {
+		s.await = func(start func(func())) { yield(start) }
+		workload := checker.LeaseWorkload{Store: s, Random: s.random, Prefixes: s.cluster.listLeasePrefixes()}
+		trace = workload.RunTrace()
+	})
+	var resumeTrace func()
+	resumeTrace = func() {
+		if start, isRunning := getNextRequest(); isRunning {
+			start(resumeTrace)
+			return
+		}
+		if history := &s.cluster.History.Leases; trace != nil {
+			history.Traces = append(history.Traces, trace)
+			history.HasFinalRows = false
+		}
+		done()
+	}
+	resumeTrace()
+}
+
+func (s *leaseStore) GetTimestamp() checker.Timestamp { return s.cluster.GetTimestamp() }
+
+func (s *leaseStore) Sleep(duration time.Duration) bool {
+	s.await(func(done func()) { s.cluster.Scheduler.Schedule(duration, done) })
+	return s.cluster.workload.isRunning
+}
+
+// callLeaseService makes one attempt of a method of leases.Service.
+func callLeaseService[Message, Response any](
+	s *leaseStore, method func(*leases.Service, leases.Caller, Message, time.Duration, func(Response, error)), request Message,
+) (response Response, err error) {
+	s.await(func(done func()) {
+		Request(chooseElement(s.random, s.nodes), 2*attemptTimeout, func(running *node.Node, respond func(Response, error)) {
+			method(running.Leases, leases.Caller{}, request, attemptTimeout, respond)
+		}, func(received Response, receivedErr error) {
+			response, err = received, receivedErr
+			done()
+		})
+	})
+	return response, err
+}
+
+func (s *leaseStore) GrantLease(ttl time.Duration) (int64, error) {
+	request := &cutlinev1.GrantLeaseRequest{TtlMs: uint64(ttl.Milliseconds())}
+	granted, err := callLeaseService(s, (*leases.Service).GrantLease, request)
+	return granted.GetId(), err
+}
+
+func (s *leaseStore) RenewLease(id int64) error {
+	response, err := callLeaseService(s, (*leases.Service).RenewLeases, &cutlinev1.RenewLeasesRequest{Ids: []int64{id}})
+	if err == nil && response.Renewals[0].Error != nil {
+		return response.Renewals[0].Error
+	}
+	return err
+}
+
+func (s *leaseStore) RevokeLease(id int64) error {
+	_, err := callLeaseService(s, (*leases.Service).RevokeLease, &cutlinev1.RevokeLeaseRequest{Id: id})
+	return err
+}
+
+// executeUnrecorded is Client.Execute without a record in the History.
+func (s *leaseStore) executeUnrecorded(operation *cutlinev1.Operation) (result *cutlinev1.Result, err error) {
+	s.prepareOperation(operation)
+	s.await(func(done func()) {
+		s.startAttempt(operation, 1, func(received *cutlinev1.Result) {
+			result = received
+			done()
+		})
+	})
+	if result.Error != nil {
+		return nil, result.Error
+	}
+	return result, nil
+}
+
+func (s *leaseStore) PutKey(request *cutlinev1.PutRequest) (int64, error) {
+	operation, failure := request.BuildTxn().BuildOperation()
+	if failure != nil {
+		return 0, failure
+	}
+	result, err := s.executeUnrecorded(operation)
+	if err != nil {
+		return 0, err
+	}
+	response, err := result.DecodeTxn()
+	if err == nil && !response.Succeeded {
+		return 0, cutlinev1.NewRevisionMismatchError(request.Key, request.GetIfRevision(), result.Revision)
+	}
+	return result.Revision, err
+}
+
+func (s *leaseStore) GetKey(key string) error {
+	result, err := s.executeUnrecorded(&cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_GET, Key: []byte(key)})
+	if err == nil && result.Row == nil {
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND, "key %q does not exist", key)
+	}
+	return err
+}
+
+// readFinalLeaseRows requires that the keys of all traces expire.
+func (c *Cluster) readFinalLeaseRows() {
+	if len(c.History.Leases.Traces) == 0 {
+		return
+	}
+	store := c.newLeaseStore(c.Nodes...)
+	c.retryUntilSuccess("the expiry of all keys", func() (checker.Outcome, string) {
+		var rows []checker.Row
+		for _, prefix := range c.listLeasePrefixes() {
+			rows = append(rows, store.listRows(prefix+checker.LeaseKeyMarker)...)
+		}
+		if !c.History.Leases.SetFinalRows(rows) {
+			return checker.OutcomeRefused, fmt.Sprint(rows)
+		}
+		return checker.OutcomeOK, ""
+	})
+}
+
+func (s *leaseStore) listRows(prefix string) (rows []checker.Row) {
+	for keys := keyspace.NewPrefixRange([]byte(prefix)); len(keys.Start) > 0; {
+		s.cluster.retryUntilSuccess("a list of "+prefix, func() (checker.Outcome, string) {
+			list := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_LIST, Key: keys.Start, End: keys.End}
+			result, err := s.executeUnrecorded(list)
+			if err != nil {
+				return checker.ClassifyError(err), err.Error()
+			}
+			for _, row := range result.Rows {
+				rows = append(rows, checker.Row{Key: checker.ByteString(row.Key), Revision: row.Revision})
+			}
+			keys.Start = result.NextKey
+			return checker.OutcomeOK, ""
+		})
+	}
+	return rows
+}
