@@ -61,6 +61,21 @@ var mutations = []mutation{
 		replacement: "",
 	},
 	{
+		name: "renew_without_new_deadline", path: "internal/cell/leases.go",
+		original:    "c.restartTTL(stored.row.Expiry.Lease, &stored, observer)",
+		replacement: "",
+	},
+	{
+		name: "accept_write_after_lease_release", path: "internal/cell/expiry_state.go",
+		original:    "> liveRevision",
+		replacement: "< 0",
+	},
+	{
+		name: "free_lock_before_fencing", path: "internal/frontend/leases/release.go",
+		original:    "if ended.IsFence {",
+		replacement: "if false {",
+	},
+	{
 		name: "commit_part_of_transaction", path: "internal/cell/txn.go",
 		original:    "slices.Sorted(maps.Keys(t.writes)) {",
 		replacement: "slices.Sorted(maps.Keys(t.writes))[len(t.writes)/4:] {",

@@ -9,6 +9,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/frontend/gateway"
+	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/storage/history"
 )
 
@@ -156,6 +157,9 @@ func (t *tail) handlePage(page *history.ChangePage, members *roster) error {
 	changeCount := 0
 	addMatch := func(c *cursor) { h.matches = append(h.matches, match{cursor: c, changeIndex: changeCount}) }
 	page.SelectEntries(t.key.withPrevious, func(key []byte) bool {
+		if lease.IsKey(key) {
+			return false // decodeChanges omits it, so it must have no index.
+		}
 		matchCount := len(h.matches)
 		if members.visitContaining(key, addMatch); len(h.matches) > matchCount {
 			changeCount++

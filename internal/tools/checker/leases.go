@@ -7,12 +7,14 @@ import (
 	"time"
 )
 
-// LeaseKeyMarker is part of every key of a LeaseTrace. The cluster deletes such keys by itself, so the
-// other records of a History omit them.
+// LeaseKeyMarker precedes the last segment of every key of a LeaseTrace. The cluster deletes such keys by
+// itself, so the other records of a History omit them.
 const LeaseKeyMarker = "/leased/"
 
 // IsLeaseTraceKey reports whether key belongs to a LeaseTrace.
-func IsLeaseTraceKey(key string) bool { return strings.Contains(key, LeaseKeyMarker) }
+func IsLeaseTraceKey(key string) bool {
+	return strings.HasSuffix(key[:strings.LastIndexByte(key, '/')+1], LeaseKeyMarker)
+}
 
 // LeaseTrace is what one client has observed of one lease, or of one key with a TTL. Timestamps of
 // events that did not happen are 0.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"iter"
 	"time"
@@ -8,6 +9,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/frontend/leases"
 	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/node"
 	"github.com/muralto/cutline/internal/tools/checker"
 )
@@ -17,6 +19,7 @@ const leaseClientsPerRegion = 2
 // leaseStore implements checker.LeaseStore.
 type leaseStore struct {
 	*Client
+	isPausing bool
 	// await returns once the request that start sends has called done.
 	await func(start func(done func()))
 }
@@ -32,6 +35,7 @@ func (c *Cluster) newLeaseStore(nodes ...*Node) *leaseStore {
 func (c *Cluster) StartLeaseLoad() {
 	for index := range leaseClientsPerRegion * c.config.RegionCount {
 		store := c.newLeaseStore(c.ListRegionNodes(index % c.config.RegionCount)...)
+		store.isPausing = true
 		c.workload.runClient(store.Client, store.startTrace)
 	}
 }
@@ -122,10 +126,34 @@ func (s *leaseStore) executeUnrecorded(operation *cutlinev1.Operation) (result *
 	return result, nil
 }
 
+// checkLeaseOfPut returns a put whose lease was live now, as a node holds it between its two steps.
+func (s *leaseStore) checkLeaseOfPut(put *cutlinev1.PutRequest) (*cutlinev1.Operation, error) {
+	arguments := lease.Arguments{ID: cmp.Or(put.Lease, put.FenceLease), Key: put.Key, IsFence: put.FenceLease != 0}
+	result, err := s.executeUnrecorded(&cutlinev1.Operation{
+		Type: cutlinev1.OperationAttachToLease, Key: lease.BuildKey(arguments.ID), Value: arguments.Encode(),
+	})
+	if err != nil {
+		return nil, err
+	}
+	request := put.BuildTxn()
+	request.LeaseChecks = []*cutlinev1.LeaseCheck{{Lease: arguments.ID, LiveRevision: result.Revision}}
+	encoded, err := request.MarshalVT()
+	return &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_TXN, Key: put.Key, Value: encoded}, err
+}
+
+// PutKey sometimes acts as a node that pauses between the check of the lease and the write. Injected
+// faults rarely hit that interval.
 func (s *leaseStore) PutKey(request *cutlinev1.PutRequest) (int64, error) {
 	operation, failure := request.BuildTxn().BuildOperation()
 	if failure != nil {
 		return 0, failure
+	}
+	if s.isPausing && request.TtlMs == 0 && s.random.IntN(4) == 0 {
+		checked, err := s.checkLeaseOfPut(request)
+		if err == nil {
+			operation = checked
+			s.Sleep(chooseDuration(s.random, 0, maxFaultDuration))
+		}
 	}
 	result, err := s.executeUnrecorded(operation)
 	if err != nil {
@@ -146,22 +174,22 @@ func (s *leaseStore) GetKey(key string) error {
 	return err
 }
 
-// readFinalLeaseRows requires that the keys of all traces expire.
+// readFinalLeaseRows waits until the keys of all traces have expired. The checker names those that remain.
 func (c *Cluster) readFinalLeaseRows() {
 	if len(c.History.Leases.Traces) == 0 {
 		return
 	}
 	store := c.newLeaseStore(c.Nodes...)
-	c.retryUntilSuccess("the expiry of all keys", func() (checker.Outcome, string) {
+	for deadline := c.Scheduler.GetTime() + RecoveryTimeout; c.Scheduler.GetTime() < deadline; {
 		var rows []checker.Row
 		for _, prefix := range c.listLeasePrefixes() {
 			rows = append(rows, store.listRows(prefix+checker.LeaseKeyMarker)...)
 		}
-		if !c.History.Leases.SetFinalRows(rows) {
-			return checker.OutcomeRefused, fmt.Sprint(rows)
+		if c.History.Leases.SetFinalRows(rows) {
+			return
 		}
-		return checker.OutcomeOK, ""
-	})
+		c.Scheduler.RunFor(time.Second)
+	}
 }
 
 func (s *leaseStore) listRows(prefix string) (rows []checker.Row) {

@@ -9,7 +9,6 @@ import (
 	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/lease"
-	"github.com/muralto/cutline/internal/node"
 	"github.com/muralto/cutline/internal/tools/checker"
 )
 
@@ -103,27 +102,14 @@ func TestRenewedLeaseSurvivesFailoverAndIsolationOfItsRegion(t *testing.T) {
 			s.require(len(store.listRows(key)) == 1, "the key of the renewed lease is deleted")
 		}
 		renewFor(40 * time.Second)
-		leaseCell := s.FindCell(lease.BuildKey(id))
-		s.require(leaseCell.Region == "r01", "the lease of region r01 is in region %s", leaseCell.Region)
+		leader := s.FindLeader(s.FindCell(lease.BuildKey(id)).ID)
+		s.require(leader.RegionIndex == 1, "%s leads the lease of region r01", leader.Identity.Name)
 		s.partitionNodes(region...)
-		s.FindLeader(leaseCell.ID).PowerLoss()
+		leader.PowerLoss()
 		renewFor(10 * time.Second)
 		s.Scheduler.RunFor(3 * time.Second)
 		s.require(len(store.listRows(key)) == 0, "the lease has not expired in the isolated region")
 	})
-}
-
-// prepareDelayedPut returns a put whose lease was checked now, as a node holds it during a pause.
-func (s *leaseStore) prepareDelayedPut(id int64, put *cutlinev1.PutRequest) *cutlinev1.Operation {
-	arguments := lease.Arguments{ID: id, Key: put.Key, IsFence: put.FenceLease != 0}
-	attachment := &cutlinev1.Operation{Type: cutlinev1.OperationAttachToLease, Key: lease.BuildKey(id), Value: arguments.Encode()}
-	result, err := s.executeUnrecorded(attachment)
-	s.cluster.requireSuccess(err)
-	request := put.BuildTxn()
-	request.LeaseChecks = []*cutlinev1.LeaseCheck{{Lease: id, LiveRevision: result.Revision}}
-	encoded, err := request.MarshalVT()
-	s.cluster.requireSuccess(err)
-	return &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_TXN, Key: put.Key, Value: encoded}
 }
 
 func TestLockOutlastsDelayedWritesOfItsHolder(t *testing.T) {
@@ -133,9 +119,11 @@ func TestLockOutlastsDelayedWritesOfItsHolder(t *testing.T) {
 		lock := formatLeasedKey(s.Initial.Cells[0], "lock")
 		store.requirePut(lock, &cutlinev1.PutRequest{Lease: id})
 		remoteKey := []byte(formatLeasedKey(s.cell, "remote"))
-		delayedPuts := []*cutlinev1.Operation{
-			store.prepareDelayedPut(id, &cutlinev1.PutRequest{Key: remoteKey, FenceLease: id}),
-			store.prepareDelayedPut(id, &cutlinev1.PutRequest{Key: remoteKey, Lease: id}),
+		var delayedPuts []*cutlinev1.Operation
+		for _, put := range []*cutlinev1.PutRequest{{Key: remoteKey, FenceLease: id}, {Key: remoteKey, Lease: id}} {
+			operation, err := store.checkLeaseOfPut(put)
+			s.requireSuccess(err)
+			delayedPuts = append(delayedPuts, operation)
 		}
 		remote := s.ListRegionNodes(1)
 		s.partitionNodes(remote...)
@@ -151,12 +139,8 @@ func TestLockOutlastsDelayedWritesOfItsHolder(t *testing.T) {
 		restartNodes(remote...)
 		s.waitForHealth()
 		for _, operation := range delayedPuts {
-			result, err := awaitRequest(s, remote[0], func(running *node.Node, respond func(*cutlinev1.Result, error)) {
-				running.Gateway.Execute([]*cutlinev1.Operation{operation}, func(result *cutlinev1.Result) {
-					respond(result.Clone(), nil)
-				})
-			})
-			s.require(cell.IsStaleLeaseCheck(result.GetError()), "a delayed put has the result %v, %v", result, err)
+			_, err := store.executeUnrecorded(operation)
+			s.require(cell.IsStaleLeaseCheck(cutlinev1.FindError(err)), "a delayed put has the error %v", err)
 		}
 	})
 }
