@@ -5,8 +5,6 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
-	"os"
-	"os/exec"
 	"slices"
 	"testing"
 
@@ -246,18 +244,9 @@ func readEvents(t *testing.T, store *clientv3.Client, first, last int64) (events
 }
 
 func TestEtcdAPIMatchesEtcd(t *testing.T) {
-	binary, err := exec.LookPath(cmp.Or(os.Getenv("ETCD"), "etcd"))
-	if err != nil {
-		t.Skipf("set ETCD to the server of etcd: %v", err)
-	}
+	binary := findProgram(t, "ETCD", "etcd")
 	c := startCluster(t, devcluster.Config{})
-	addresses := findFreeAddresses(t, 2)
-	clientURL, peerURL := "http://"+addresses[0], "http://"+addresses[1]
-	server := exec.Command(binary, "--data-dir", t.TempDir(), "--listen-client-urls", clientURL, "--advertise-client-urls", clientURL,
-		"--listen-peer-urls", peerURL, "--initial-advertise-peer-urls", peerURL, "--initial-cluster", "default="+peerURL)
-	requireNoError(t, server.Start())
-	t.Cleanup(func() { _, _ = server.Process.Kill(), server.Wait() })
-	requireNoError(t, getError(waitForEtcdLeader(c.ctx, addresses[:1])))
+	addresses := startEtcd(t, binary, 1)
 	reference, subject := connectEtcdClient(t, certificates.Files{}, addresses[0]), connectEtcdClient(t, certificates.Files{}, c.ListEndpoints()[0])
 
 	generator := requestGenerator{Rand: rand.New(rand.NewPCG(1, 1)), lastRevision: 1}

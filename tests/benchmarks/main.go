@@ -75,6 +75,9 @@ var scenarios = map[string]scenario{
 	"watch":        measureWatches,
 	"cuts":         measureCuts,
 	"cut-readers":  measureCutReaders,
+	"renewals":     measureRenewals,
+	"mass-expiry":  measureMassExpiry,
+	"expiry-delay": measureExpiryDelay,
 	"churn":        measureChurn,
 }
 
