@@ -2,9 +2,13 @@ package main
 
 import (
 	"cmp"
+	"crypto/ecdsa"
+	"crypto/elliptic"
+	"crypto/rand"
 	"crypto/tls"
 	"crypto/x509"
 	"encoding/json"
+	"encoding/pem"
 	"errors"
 	"flag"
 	"fmt"
@@ -21,8 +25,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/muralto/cutline/internal/platform/certificates"
-	"github.com/muralto/cutline/internal/platform/certificates/certtest"
 	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
@@ -85,7 +87,9 @@ func startAPIServer(t *testing.T, binary string, endpoints []string) *apiServer 
 	directory := t.TempDir()
 	tokenPath := filepath.Join(directory, "tokens")
 	requireNoError(t, os.WriteFile(tokenPath, []byte(apiToken+",admin,1,system:masters\n"), 0o600))
-	keyPath := certtest.NewAuthority(t).IssueFiles(certificates.RoleClient, "service-accounts").KeyFile
+	keyPath := filepath.Join(directory, "service-accounts.key")
+	key := requireValue(x509.MarshalECPrivateKey(requireValue(ecdsa.GenerateKey(elliptic.P256(), rand.Reader))))
+	requireNoError(t, os.WriteFile(keyPath, pem.EncodeToMemory(&pem.Block{Type: "EC PRIVATE KEY", Bytes: key}), 0o600))
 	address := findFreeAddresses(t, 1)[0]
 	host, port, _ := net.SplitHostPort(address)
 	// Endpoints may not hold a loopback address. The advertised one is reserved for documentation, and is only stored.

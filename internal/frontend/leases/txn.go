@@ -30,7 +30,7 @@ func NeedsLeaseChecks(operation *cutlinev1.Operation) bool {
 		return false
 	}
 	request, _ := operation.DecodeTxn()
-	return request.UsesLeases()
+	return request.UsesLeases() && len(request.LeaseChecks) == 0
 }
 
 // listUses records the fence for routingKey, because the cell that owns that key applies the transaction.
