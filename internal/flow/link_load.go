@@ -13,9 +13,7 @@ const (
 	fallDivisor = 40
 	// The estimate stays within these bounds, so that it reacts quickly after a long time at either.
 	minTypicalRoundTrip = 500 * time.Microsecond
-	maxTypicalRoundTrip = 2 * MaxPacketInterval
-	// MaxPacketInterval bounds the result of LinkLoad.GetPacketInterval.
-	MaxPacketInterval = 12 * time.Millisecond
+	maxTypicalRoundTrip = 24 * time.Millisecond
 	// A network with a typical round trip of congestedRoundTrip counts as congested for congestionHoldTime.
 	// Without that time, relief would end the measures that brought it.
 	congestedRoundTrip = 5 * time.Millisecond
@@ -50,12 +48,6 @@ func (l *LinkLoad) RecordRoundTrip(roundTrip, now time.Duration) {
 	if typical >= congestedRoundTrip {
 		l.congestedUntil = now + congestionHoldTime
 	}
-}
-
-// GetPacketInterval returns the time between the frames of a busy client connection, in each direction.
-// A request takes two or three round trips, so waiting for both adds about a fifth to its latency.
-func (l *LinkLoad) GetPacketInterval() time.Duration {
-	return time.Duration(l.typicalRoundTrip.Load()) / 2
 }
 
 // IsCongested reports whether frames to peers should be compressed.
