@@ -11,7 +11,11 @@ import (
 // the call may remain. After an error the count is a lower bound, and repeating the call deletes the rest.
 //
 // reportProgress may be nil. It receives the count so far after each step.
-func (c *Client) DeleteRange(ctx context.Context, keys Range, reportProgress func(int64)) (deletedCount int64, err error) {
+func (c *Client) DeleteRange(
+	ctx context.Context,
+	keys Range,
+	reportProgress func(int64),
+) (deletedCount int64, err error) {
 	for start := []byte(keys.Start); ; {
 		result, err := c.executeOperation(ctx, &cutlinev1.Operation{
 			Type: cutlinev1.OperationType_OPERATION_TYPE_DELETE_RANGE, Key: start, End: []byte(keys.End),

@@ -63,7 +63,9 @@ func (c *Client) executeAsTxn(ctx context.Context, settings *writeSettings) (*cu
 	case err != nil:
 		return nil, err
 	case !response.Succeeded:
-		return nil, ConvertError(cutlinev1.NewRevisionMismatchError(settings.Key, settings.GetIfRevision(), response.Revision))
+		return nil, ConvertError(
+			cutlinev1.NewRevisionMismatchError(settings.Key, settings.GetIfRevision(), response.Revision),
+		)
 	case settings.Type == cutlinev1.OperationType_OPERATION_TYPE_DELETE && response.Results[0].Count == 0:
 		return nil, newAbsentKeyError(string(settings.Key), response.Revision)
 	}
@@ -78,8 +80,13 @@ func (s *writeSettings) buildTxn() (*cutlinev1.TxnRequest, error) {
 		return nil, ConvertError(failure)
 	}
 	put := cutlinev1.PutRequest{
-		Key: s.Key, Value: s.Value, IfRevision: s.IfRevision, Options: &cutlinev1.WriteOptions{AfterRevision: s.AfterRevision},
-		TtlMs: s.ttlMs, Lease: int64(s.lease), FenceLease: int64(s.fence),
+		Key:        s.Key,
+		Value:      s.Value,
+		IfRevision: s.IfRevision,
+		Options:    &cutlinev1.WriteOptions{AfterRevision: s.AfterRevision},
+		TtlMs:      s.ttlMs,
+		Lease:      int64(s.lease),
+		FenceLease: int64(s.fence),
 	}
 	request := put.BuildTxn()
 	switch {

@@ -24,7 +24,8 @@ func TestEtcdLeaseExpiresAsOneEvent(t *testing.T) {
 	// The watch covers the records of leases, and must not show them.
 	response := <-c.etcd.Watch(c.ctx, "", clientv3.WithPrefix(), clientv3.WithRev(put.Header.Revision+1))
 	requireNoError(t, response.Err())
-	if events := response.Events; len(events) != 1 || events[0].Type != clientv3.EventTypeDelete || string(events[0].Kv.Key) != "k/7" {
+	if events := response.Events; len(events) != 1 || events[0].Type != clientv3.EventTypeDelete ||
+		string(events[0].Kv.Key) != "k/7" {
 		t.Fatalf("the events are %v; expected the deletion of k/7", events)
 	}
 	if ttl := requireValue(c.etcd.TimeToLive(c.ctx, session.Lease())).TTL; ttl != -1 {
@@ -61,14 +62,22 @@ func TestEtcdMutexExcludesThroughSplits(t *testing.T) {
 		})
 	}
 	requireNoError(t, group.Wait())
-	if count := string(requireValue(c.etcd.Get(c.ctx, "count")).Kvs[0].Value); count != fmt.Sprint(sessionCount*roundCount) {
+	if count := string(
+		requireValue(c.etcd.Get(c.ctx, "count")).Kvs[0].Value,
+	); count != fmt.Sprint(
+		sessionCount*roundCount,
+	) {
 		t.Fatalf("the counter is %s; expected %d", count, sessionCount*roundCount)
 	}
 }
 
 func TestEtcdctlLocksAndElects(t *testing.T) {
 	c := startCluster(t, devcluster.Config{})
-	if output := requireValue(c.newEtcdctlCommand("lock name echo locked").CombinedOutput()); string(output) != "locked\n" {
+	if output := requireValue(
+		c.newEtcdctlCommand("lock name echo locked").CombinedOutput(),
+	); string(
+		output,
+	) != "locked\n" {
 		t.Fatalf("etcdctl lock printed %q", output)
 	}
 	candidate := c.newEtcdctlCommand("elect scheduler first")

@@ -93,13 +93,28 @@ func startAPIServer(t *testing.T, binary string, endpoints []string) *apiServer 
 	address := findFreeAddresses(t, 1)[0]
 	host, port, _ := net.SplitHostPort(address)
 	// Endpoints may not hold a loopback address. The advertised one is reserved for documentation, and is only stored.
-	startProgram(t, binary, "--etcd-servers=http://"+strings.Join(endpoints, ",http://"), "--event-ttl=5s",
-		"--bind-address="+host, "--secure-port="+port, "--advertise-address=192.0.2.1", "--cert-dir="+directory,
-		"--token-auth-file="+tokenPath, "--service-cluster-ip-range=10.0.0.0/24", "--service-account-issuer=https://localhost",
-		"--service-account-key-file="+keyPath, "--service-account-signing-key-file="+keyPath)
+	startProgram(
+		t,
+		binary,
+		"--etcd-servers=http://"+strings.Join(endpoints, ",http://"),
+		"--event-ttl=5s",
+		"--bind-address="+host,
+		"--secure-port="+port,
+		"--advertise-address=192.0.2.1",
+		"--cert-dir="+directory,
+		"--token-auth-file="+tokenPath,
+		"--service-cluster-ip-range=10.0.0.0/24",
+		"--service-account-issuer=https://localhost",
+		"--service-account-key-file="+keyPath,
+		"--service-account-signing-key-file="+keyPath,
+	)
 	roots := x509.NewCertPool()
 	transport := &http.Transport{TLSClientConfig: &tls.Config{RootCAs: roots}, MaxIdleConnsPerHost: 256}
-	server := &apiServer{t: t, url: "https://" + address, client: &http.Client{Transport: transport, Timeout: testTimeout}}
+	server := &apiServer{
+		t:      t,
+		url:    "https://" + address,
+		client: &http.Client{Transport: transport, Timeout: testTimeout},
+	}
 	server.waitUntil("the server is ready", func() error {
 		certificate, err := os.ReadFile(filepath.Join(directory, "apiserver.crt"))
 		roots.AppendCertsFromPEM(certificate)
@@ -121,7 +136,9 @@ func (s *apiServer) waitUntil(description string, check func() error) {
 
 // sendRequest sends a GET, or a POST if there is a body.
 func (s *apiServer) sendRequest(path, body string) ([]byte, error) {
-	request := requireValue(http.NewRequestWithContext(s.t.Context(), http.MethodGet, s.url+path, strings.NewReader(body)))
+	request := requireValue(
+		http.NewRequestWithContext(s.t.Context(), http.MethodGet, s.url+path, strings.NewReader(body)),
+	)
 	if body != "" {
 		request.Method = http.MethodPost
 	}
@@ -231,7 +248,12 @@ func (s *apiServer) logRates() {
 		})
 	}
 	sequentialRate := createObjects("configmaps", 1, 500)
-	listRate := measureRate(s.t, 64, 1500, func(int) error { return getError(s.sendRequest(namespacePath+"configmaps", "")) })
+	listRate := measureRate(
+		s.t,
+		64,
+		1500,
+		func(int) error { return getError(s.sendRequest(namespacePath+"configmaps", "")) },
+	)
 	s.t.Logf("per second: %.0f sequential creates, %.0f lists, %.0f creates, %.0f Events",
 		sequentialRate, listRate, createObjects("configmaps", 64, 15_000), createObjects("events", 64, 15_000))
 }

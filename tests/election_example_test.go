@@ -18,7 +18,14 @@ func TestElectionExampleReplacesKilledLeader(t *testing.T) {
 	}
 	c := startCluster(t, devcluster.Config{})
 	startCandidate := func(name string) *exec.Cmd {
-		command := exec.CommandContext(t.Context(), binary, "-name", name, "-endpoints", strings.Join(c.ListEndpoints(), ","))
+		command := exec.CommandContext(
+			t.Context(),
+			binary,
+			"-name",
+			name,
+			"-endpoints",
+			strings.Join(c.ListEndpoints(), ","),
+		)
 		requireNoError(t, command.Start())
 		t.Cleanup(func() { _ = command.Wait() })
 		return command

@@ -57,7 +57,12 @@ func TestLeaseCommands(t *testing.T) {
 	requireEqual(t, "the lease of a scanned row", getField[string](t, scanned[1], "lease"), lease)
 
 	c.runCommand("lease", "revoke", lease).requireExitCode(t, 0)
-	requireEqual(t, "the remaining key", getField[string](t, c.runCommand("list", "").parseObject(t), "key"), "r01/detached")
+	requireEqual(
+		t,
+		"the remaining key",
+		getField[string](t, c.runCommand("list", "").parseObject(t), "key"),
+		"r01/detached",
+	)
 	for _, line := range []string{"lease show", "lease keep-alive", "lease revoke", "put k v --lease"} {
 		c.runCommand(append(strings.Fields(line), lease)...).requireExitCode(t, 3)
 	}

@@ -106,7 +106,10 @@ func (r *leaseRestorer) writeRow(row *cutlinev1.Row) error {
 		return newInvalidError("the backup is damaged: its manifest lacks the lease of key %q", row.Key)
 	}
 	put := cutlinev1.PutRequest{
-		Key: row.Key, Value: row.Value, Lease: row.Lease, Options: &cutlinev1.WriteOptions{AfterRevision: r.afterRevision},
+		Key:     row.Key,
+		Value:   row.Value,
+		Lease:   row.Lease,
+		Options: &cutlinev1.WriteOptions{AfterRevision: r.afterRevision},
 	}
 	if !r.overwrites {
 		put.IfRevision = new(int64(0))

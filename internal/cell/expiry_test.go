@@ -66,10 +66,15 @@ func (h *expiryHarness) putKey(key string, request *cutlinev1.PutRequest, liveRe
 	txn := request.BuildTxn()
 	txn.LeaseChecks = []*cutlinev1.LeaseCheck{{Lease: request.Lease, LiveRevision: liveRevision}}
 	encoded, _ := txn.MarshalVT()
-	return h.applyOperation(&cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_TXN, Key: request.Key, Value: encoded})
+	return h.applyOperation(
+		&cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_TXN, Key: request.Key, Value: encoded},
+	)
 }
 
-func (h *expiryHarness) applyLeaseCommand(operationType cutlinev1.OperationType, arguments lease.Arguments) *cutlinev1.Result {
+func (h *expiryHarness) applyLeaseCommand(
+	operationType cutlinev1.OperationType,
+	arguments lease.Arguments,
+) *cutlinev1.Result {
 	key := lease.BuildKey(arguments.ID)
 	if operationType == cutlinev1.OperationReleaseKeys || operationType == cutlinev1.OperationExpire {
 		key = h.cell.keys.Start
@@ -109,7 +114,13 @@ func TestWritesReplaceOrKeepTTL(t *testing.T) {
 	h.applyOperation(&cutlinev1.Operation{Type: put, Key: []byte("replaced")})
 	rows := cutlinev1.AppendBatchRow(nil, []byte("imported"), nil, 0)
 	rows = cutlinev1.AppendRestoredRow(rows, &cutlinev1.Row{Key: []byte("restored"), ExpiresAt: h.now + 2*second})
-	h.applyOperation(&cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_RESTORE_ROWS, Key: []byte("imported"), Value: rows})
+	h.applyOperation(
+		&cutlinev1.Operation{
+			Type:  cutlinev1.OperationType_OPERATION_TYPE_RESTORE_ROWS,
+			Key:   []byte("imported"),
+			Value: rows,
+		},
+	)
 
 	h.expireAfter(second + ExpiryDelay - 1)
 	h.checkDeletions()
@@ -209,7 +220,10 @@ func TestExpiryAfterSplitIsTheSameOnAllReplicas(t *testing.T) {
 
 func FuzzLeaseCommand(f *testing.F) {
 	for typeOffset := range byte(cutlinev1.OperationExpire - cutlinev1.OperationGrantLease + 1) {
-		f.Add(typeOffset, (&lease.Arguments{ID: 1, TTL: 5, Key: []byte("a"), EndRevision: 1 << 50, Time: 1 << 50}).Encode())
+		f.Add(
+			typeOffset,
+			(&lease.Arguments{ID: 1, TTL: 5, Key: []byte("a"), EndRevision: 1 << 50, Time: 1 << 50}).Encode(),
+		)
 		f.Add(typeOffset, []byte{0x80})
 	}
 	f.Fuzz(func(t *testing.T, typeOffset byte, arguments []byte) {
@@ -227,7 +241,13 @@ func FuzzLeaseCommand(f *testing.F) {
 			h.cell.Read(operation, cutlinev1.PageBytes, new(ResultBuffer))
 		}
 		h.restartCell()
-		if rows := h.cell.Read(&cutlinev1.Operation{Type: list}, cutlinev1.PageBytes, new(ResultBuffer)).Rows; len(rows) != 1 {
+		if rows := h.cell.Read(
+			&cutlinev1.Operation{Type: list},
+			cutlinev1.PageBytes,
+			new(ResultBuffer),
+		).Rows; len(
+			rows,
+		) != 1 {
 			t.Fatalf("the rows are %v; expected only the permanent one", rows)
 		}
 	})

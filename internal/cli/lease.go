@@ -79,7 +79,11 @@ func newLeaseKeepAliveCommand(options *globalOptions) *cobra.Command {
 	return command
 }
 
-func (o *globalOptions) renewLease(ctx context.Context, store *client.Client, id client.LeaseID) (time.Duration, error) {
+func (o *globalOptions) renewLease(
+	ctx context.Context,
+	store *client.Client,
+	id client.LeaseID,
+) (time.Duration, error) {
 	ttl, err := store.RenewLease(ctx, id)
 	if err != nil {
 		return 0, err
@@ -141,7 +145,10 @@ func newLeaseRevokeCommand(options *globalOptions) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return options.printResult(object{{"lease", id.String()}, {"revision", revision}}, "revoked lease "+id.String())
+			return options.printResult(
+				object{{"lease", id.String()}, {"revision", revision}},
+				"revoked lease "+id.String(),
+			)
 		})
 }
 

@@ -178,7 +178,12 @@ func measureMassExpiry(ctx context.Context, e *environment) (string, error) {
 	if err := errors.Join(err, expiry.Wait()); err != nil {
 		return "", err
 	}
-	return fmt.Sprintf("keys=%d deleted_s=%.1f %s", *leaseCount, expiryDuration.Seconds(), formatP99Ratios(with, without)), nil
+	return fmt.Sprintf(
+		"keys=%d deleted_s=%.1f %s",
+		*leaseCount,
+		expiryDuration.Seconds(),
+		formatP99Ratios(with, without),
+	), nil
 }
 
 func (e *environment) loadExpiringRows(ctx context.Context, deadline time.Time) error {

@@ -71,7 +71,12 @@ func (e *Error) IsForeignLease() bool { return strings.HasPrefix(e.GetMessage(),
 // ValidateTTL returns an error unless milliseconds is between minimum and MaxTTL.
 func ValidateTTL(milliseconds uint64, minimum time.Duration) *Error {
 	if milliseconds < uint64(minimum.Milliseconds()) || milliseconds > uint64(MaxTTL.Milliseconds()) {
-		return newInvalid("the TTL is %d ms; it must be %d to %d", milliseconds, minimum.Milliseconds(), MaxTTL.Milliseconds())
+		return newInvalid(
+			"the TTL is %d ms; it must be %d to %d",
+			milliseconds,
+			minimum.Milliseconds(),
+			MaxTTL.Milliseconds(),
+		)
 	}
 	return nil
 }
@@ -213,7 +218,12 @@ func (t *TxnRequest) UsesLeases() bool {
 
 // NewRevisionMismatchError is the error of a write whose transaction from BuildTxn did not succeed at revision.
 func NewRevisionMismatchError(key []byte, ifRevision, revision int64) *Error {
-	failure := Errorf(ErrorCode_ERROR_CODE_CONDITION_FAILED, "key %q does not have the expected revision %d", key, ifRevision)
+	failure := Errorf(
+		ErrorCode_ERROR_CODE_CONDITION_FAILED,
+		"key %q does not have the expected revision %d",
+		key,
+		ifRevision,
+	)
 	if ifRevision == 0 {
 		failure.Message = fmt.Sprintf("key %q exists; expected it to be absent", key)
 	}

@@ -166,7 +166,9 @@ func (s *Service) renewLeases(stream pb.Lease_LeaseKeepAliveServer, ids []int64)
 			renewalErr = newResumableError(failure)
 		default:
 			seconds := int64(renewal.TtlMs / millisecondsPerSecond)
-			if err := stream.Send(&pb.LeaseKeepAliveResponse{Header: header, ID: ids[index], TTL: seconds}); err != nil {
+			if err := stream.Send(
+				&pb.LeaseKeepAliveResponse{Header: header, ID: ids[index], TTL: seconds},
+			); err != nil {
 				return err
 			}
 		}

@@ -47,7 +47,8 @@ func parseQueueJoin(request *pb.TxnRequest) *queueJoin {
 		return nil
 	}
 	join := &queueJoin{request: request, key: put.Key, queue: keyspace.NewPrefixRange(prefix)}
-	if !isRangeOf(request.Failure[0], keyspace.Range{Start: put.Key}) || max(len(request.Success), len(request.Failure)) > 2 {
+	if !isRangeOf(request.Failure[0], keyspace.Range{Start: put.Key}) ||
+		max(len(request.Success), len(request.Failure)) > 2 {
 		return nil
 	}
 	for _, operation := range slices.Concat(request.Success[1:], request.Failure[1:]) {
@@ -106,10 +107,15 @@ func (s *Service) leaveQueueIfTied(ctx context.Context, join *queueJoin, respons
 		return false, err
 	}
 	isSameKey := &pb.Compare{
-		Key: join.key, Target: pb.Compare_CREATE, TargetUnion: &pb.Compare_CreateRevision{CreateRevision: createRevision},
+		Key:         join.key,
+		Target:      pb.Compare_CREATE,
+		TargetUnion: &pb.Compare_CreateRevision{CreateRevision: createRevision},
 	}
 	deletion := &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: &pb.DeleteRangeRequest{Key: join.key}}
-	_, err = s.executeTxn(ctx, &pb.TxnRequest{Compare: []*pb.Compare{isSameKey}, Success: []*pb.RequestOp{{Request: deletion}}})
+	_, err = s.executeTxn(
+		ctx,
+		&pb.TxnRequest{Compare: []*pb.Compare{isSameKey}, Success: []*pb.RequestOp{{Request: deletion}}},
+	)
 	return true, err
 }
 
@@ -126,7 +132,10 @@ func (s *Service) appendQueueReads(ctx context.Context, join *queueJoin, respons
 			return err
 		}
 		rows.Header = response.Header
-		response.Responses = append(response.Responses, &pb.ResponseOp{Response: &pb.ResponseOp_ResponseRange{ResponseRange: rows}})
+		response.Responses = append(
+			response.Responses,
+			&pb.ResponseOp{Response: &pb.ResponseOp_ResponseRange{ResponseRange: rows}},
+		)
 	}
 	return nil
 }

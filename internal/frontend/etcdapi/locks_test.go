@@ -49,7 +49,13 @@ func TestSessionWithTiedCreateRevisionIsNotTheHolder(t *testing.T) {
 	}
 	key := []byte("q/2")
 	readHolder := newRead(&pb.RangeRequest{
-		Key: []byte("q/"), RangeEnd: []byte("q0"), SortTarget: pb.RangeRequest_CREATE, SortOrder: pb.RangeRequest_ASCEND, Limit: 1,
+		Key: []byte(
+			"q/",
+		),
+		RangeEnd:   []byte("q0"),
+		SortTarget: pb.RangeRequest_CREATE,
+		SortOrder:  pb.RangeRequest_ASCEND,
+		Limit:      1,
 	})
 	put := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Lease: 2}}}
 	service := newService(&tiedBackend{fakeBackend: newFakeBackend(map[string]time.Duration{})})

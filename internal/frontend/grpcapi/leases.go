@@ -21,7 +21,10 @@ type leaseMethod[Request, Response any] func(*leases.Service, leases.Caller, Req
 
 func (s *leaseService) describeCaller(ctx context.Context) leases.Caller {
 	rights := s.server.getCaller(ctx).GetRights()
-	return leases.Caller{Principal: rights.GetPrincipalID(), IsAdministrator: rights.HasRange(access.Admin, keyspace.Range{})}
+	return leases.Caller{
+		Principal:       rights.GetPrincipalID(),
+		IsAdministrator: rights.HasRange(access.Admin, keyspace.Range{}),
+	}
 }
 
 func bindLeaseCall[Request, Response any](
@@ -95,7 +98,10 @@ func (s *leaseService) GetLease(ctx context.Context, request *cutlinev1.GetLease
 	rights := s.server.getCaller(ctx).GetRights()
 	for _, key := range found.GetKeys() {
 		if !rights.HasKey(access.Read, key) {
-			return nil, rights.NewDenial("has no read grant for all keys of lease %s", cutlinev1.FormatLeaseID(request.Id))
+			return nil, rights.NewDenial(
+				"has no read grant for all keys of lease %s",
+				cutlinev1.FormatLeaseID(request.Id),
+			)
 		}
 	}
 	return found, err
@@ -122,7 +128,10 @@ func (s *storeService) startOperation(
 }
 
 // putWithTxn executes a put with a TTL, a lease or a fence.
-func (s *storeService) putWithTxn(ctx context.Context, request *cutlinev1.PutRequest) (*cutlinev1.WriteResponse, error) {
+func (s *storeService) putWithTxn(
+	ctx context.Context,
+	request *cutlinev1.PutRequest,
+) (*cutlinev1.WriteResponse, error) {
 	response, err := s.Txn(ctx, request.BuildTxn())
 	if err != nil {
 		return nil, err

@@ -65,7 +65,12 @@ func NewService(config Config) *Service {
 func (s *Service) newOperation(
 	operationType cutlinev1.OperationType, key []byte, arguments *lease.Arguments, deadline time.Duration,
 ) *cutlinev1.Operation {
-	return &cutlinev1.Operation{Type: operationType, Key: key, Value: arguments.Encode(), TimeoutMs: s.getTimeoutMs(deadline)}
+	return &cutlinev1.Operation{
+		Type:      operationType,
+		Key:       key,
+		Value:     arguments.Encode(),
+		TimeoutMs: s.getTimeoutMs(deadline),
+	}
 }
 
 func (s *Service) getTimeoutMs(deadline time.Duration) uint32 {
@@ -132,7 +137,10 @@ func (s *Service) GrantLease(
 			return
 		}
 		done(&cutlinev1.Lease{
-			Id: arguments.ID, TtlMs: request.TtlMs, RemainingMs: request.TtlMs, ExpiresAt: result.Revision + arguments.TTL,
+			Id:          arguments.ID,
+			TtlMs:       request.TtlMs,
+			RemainingMs: request.TtlMs,
+			ExpiresAt:   result.Revision + arguments.TTL,
 		}, nil)
 	})
 }
@@ -143,7 +151,10 @@ func (s *Service) RenewLeases(
 	done func(*cutlinev1.RenewLeasesResponse, error),
 ) {
 	if count := len(request.Ids); count == 0 || count > cutlinev1.MaxBatchOperations {
-		done(nil, newInvalidError("the request has %d lease IDs; it must have 1 to %d", count, cutlinev1.MaxBatchOperations))
+		done(
+			nil,
+			newInvalidError("the request has %d lease IDs; it must have 1 to %d", count, cutlinev1.MaxBatchOperations),
+		)
 		return
 	}
 	deadline := s.config.GetElapsed() + timeout

@@ -98,7 +98,10 @@ func (t *leasedTxn) setLeaseChecks(results []*cutlinev1.Result) *cutlinev1.Error
 		} else if !result.Error.IsLeaseNotFound() {
 			return convertCheckError(result.Error)
 		}
-		knownIndex := slices.IndexFunc(checks, func(known *cutlinev1.LeaseCheck) bool { return known.Lease == check.Lease })
+		knownIndex := slices.IndexFunc(
+			checks,
+			func(known *cutlinev1.LeaseCheck) bool { return known.Lease == check.Lease },
+		)
 		if knownIndex < 0 {
 			checks = append(checks, check)
 		} else {
@@ -113,7 +116,10 @@ func (t *leasedTxn) setLeaseChecks(results []*cutlinev1.Result) *cutlinev1.Error
 // the client that its earlier attempts have had no effect either.
 func convertCheckError(failure *cutlinev1.Error) *cutlinev1.Error {
 	if failure.Code == cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN {
-		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the cell of a lease did not answer in time")
+		return cutlinev1.Errorf(
+			cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"the cell of a lease did not answer in time",
+		)
 	}
 	failure.Revision = 0
 	return failure

@@ -19,14 +19,27 @@ func TestRangesHoldEveryAddedKeyOnce(t *testing.T) {
 		var keys [][]byte
 		for range 30 {
 			key := drawKey()
-			cellRanges := []keyspace.Range{keyspace.NewPrefixRange(key[:1]), {Start: drawKey(), End: drawKey()}, {Start: key}}
+			cellRanges := []keyspace.Range{
+				keyspace.NewPrefixRange(key[:1]),
+				{Start: drawKey(), End: drawKey()},
+				{Start: key},
+			}
 			stored.AddKey(key, cellRanges[random.IntN(21)/10])
 			stored = Decode(stored.AppendEncoding(nil))
 			keys = append(keys, key)
 			for _, added := range keys {
-				holders := slices.DeleteFunc(stored.ListRanges(), func(keys keyspace.Range) bool { return !keys.Contains(added) })
+				holders := slices.DeleteFunc(
+					stored.ListRanges(),
+					func(keys keyspace.Range) bool { return !keys.Contains(added) },
+				)
 				if len(holders) != 1 || len(stored.encodedRanges) > maxRangeBytes {
-					t.Fatalf("seed %d: %d ranges of %d bytes hold key %.3q", seed, len(holders), len(stored.encodedRanges), added)
+					t.Fatalf(
+						"seed %d: %d ranges of %d bytes hold key %.3q",
+						seed,
+						len(holders),
+						len(stored.encodedRanges),
+						added,
+					)
 				}
 			}
 		}
@@ -37,7 +50,8 @@ func TestIDNamesItsRegion(t *testing.T) {
 	for _, random := range []uint64{0, 1<<64 - 1} {
 		id := NewID("r01", random)
 		key := BuildKey(id)
-		if id <= 0 || !IsKey(key) || !bytes.HasPrefix(key, BuildRegionPrefix("r01")) || bytes.HasPrefix(key, BuildRegionPrefix("r02")) {
+		if id <= 0 || !IsKey(key) || !bytes.HasPrefix(key, BuildRegionPrefix("r01")) ||
+			bytes.HasPrefix(key, BuildRegionPrefix("r02")) {
 			t.Fatalf("ID %d has the key %q", id, key)
 		}
 	}

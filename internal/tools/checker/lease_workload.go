@@ -146,7 +146,9 @@ func (w *LeaseWorkload) revokeLease() {
 
 func (w *LeaseWorkload) acquireLock() error {
 	key := w.Prefixes[0] + LeaseKeyMarker + "lock"
-	revision, err := w.Store.PutKey(&cutlinev1.PutRequest{Key: []byte(key), IfRevision: new(int64(0)), Lease: w.trace.Lease})
+	revision, err := w.Store.PutKey(
+		&cutlinev1.PutRequest{Key: []byte(key), IfRevision: new(int64(0)), Lease: w.trace.Lease},
+	)
 	if err == nil {
 		w.trace.Lock = ByteString(key)
 		w.trace.Token = revision

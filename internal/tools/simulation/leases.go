@@ -78,15 +78,22 @@ func (s *leaseStore) Sleep(duration time.Duration) bool {
 
 // callLeaseService makes one attempt of a method of leases.Service.
 func callLeaseService[Message, Response any](
-	s *leaseStore, method func(*leases.Service, leases.Caller, Message, time.Duration, func(Response, error)), request Message,
+	s *leaseStore,
+	method func(*leases.Service, leases.Caller, Message, time.Duration, func(Response, error)),
+	request Message,
 ) (response Response, err error) {
 	s.await(func(done func()) {
-		Request(chooseElement(s.random, s.nodes), 2*attemptTimeout, func(running *node.Node, respond func(Response, error)) {
-			method(running.Leases, leases.Caller{}, request, attemptTimeout, respond)
-		}, func(received Response, receivedErr error) {
-			response, err = received, receivedErr
-			done()
-		})
+		Request(
+			chooseElement(s.random, s.nodes),
+			2*attemptTimeout,
+			func(running *node.Node, respond func(Response, error)) {
+				method(running.Leases, leases.Caller{}, request, attemptTimeout, respond)
+			},
+			func(received Response, receivedErr error) {
+				response, err = received, receivedErr
+				done()
+			},
+		)
 	})
 	return response, err
 }
@@ -166,7 +173,9 @@ func (s *leaseStore) PutKey(request *cutlinev1.PutRequest) (int64, error) {
 }
 
 func (s *leaseStore) GetKey(key string) error {
-	result, err := s.executeUnrecorded(&cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_GET, Key: []byte(key)})
+	result, err := s.executeUnrecorded(
+		&cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_GET, Key: []byte(key)},
+	)
 	if err == nil && result.Row == nil {
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND, "key %q does not exist", key)
 	}
@@ -194,7 +203,11 @@ func (c *Cluster) readFinalLeaseRows() {
 func (s *leaseStore) listRows(prefix string) (rows []checker.Row) {
 	for keys := keyspace.NewPrefixRange([]byte(prefix)); len(keys.Start) > 0; {
 		s.cluster.retryUntilSuccess("a list of "+prefix, func() (checker.Outcome, string) {
-			list := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_LIST, Key: keys.Start, End: keys.End}
+			list := &cutlinev1.Operation{
+				Type: cutlinev1.OperationType_OPERATION_TYPE_LIST,
+				Key:  keys.Start,
+				End:  keys.End,
+			}
 			result, err := s.executeUnrecorded(list)
 			if err != nil {
 				return checker.ClassifyError(err), err.Error()

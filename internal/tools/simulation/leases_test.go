@@ -67,7 +67,11 @@ func TestFaultsNeitherShortenNorRestartTTLs(t *testing.T) {
 				s.invariants.expectedLead = time.Hour
 				store := s.newLeaseStore(s.ListRegionNodes(1)...)
 				start := s.Scheduler.GetTime()
-				keys := []string{formatLeasedKey(s.cell, "a"), formatLeasedKey(s.cell, "c"), formatLeasedKey(s.cell, "d")}
+				keys := []string{
+					formatLeasedKey(s.cell, "a"),
+					formatLeasedKey(s.cell, "c"),
+					formatLeasedKey(s.cell, "d"),
+				}
 				store.requirePut(keys[2], &cutlinev1.PutRequest{TtlMs: uint64(ttl.Milliseconds())})
 				id := store.requireLease(ttl)
 				store.requirePut(keys[0], &cutlinev1.PutRequest{Lease: id})
