@@ -57,6 +57,8 @@ func (c *connection) writeFrame(frame *[]byte) {
 		header.isAnswerRequested = header.isAnswerRequested && isRegional
 		c.updateHoldTimer()
 	}
+	// probeConnection sets this on any channel. If it stayed set, two nodes would exchange empty frames forever.
+	c.window.isReceiptDue = false
 	if !isRegional || c.link.mesh.isCompressing.Load() {
 		header.isCompressed = compressFrame(frame)
 	}
