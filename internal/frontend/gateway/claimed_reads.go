@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/model/directory"
 )
@@ -33,16 +32,16 @@ func (f *FrontEnd) queryTerms(c *call, node directory.NodeID) multiraft.TermQuer
 	return f.confirmer.QueryTerms(c.route.cellID, c.route.cell.Membership.Voters, node)
 }
 
-// checkClaim ends attempt with result, the decoded form of claimed, once its claim is confirmed.
-func (f *FrontEnd) checkClaim(attempt forwardedAttempt, claimed claimedResult, result *cutlinev1.Result) {
+// checkClaim ends attempt with claimed, once its claim is confirmed.
+func (f *FrontEnd) checkClaim(attempt forwardedAttempt, claimed claimedResult) {
 	c := attempt.call
 	if !attempt.query.IsActive() {
-		c.failAttempt(codeUnknown, "node %d answered with a claim that was not requested", claimed.leader)
+		c.abandonAttempt("made a claim that was not requested")
 		return
 	}
 	switch attempt.query.CheckClaim(claimed.claim, claimed.leader) {
 	case multiraft.VerdictConfirmed:
-		c.FinishAttempt(result)
+		f.finishForwarded(c, claimed.encoded)
 	case multiraft.VerdictRejected:
 		f.repeatWithQuorumRound(c)
 	case multiraft.VerdictPending:
@@ -57,9 +56,7 @@ func (f *FrontEnd) checkClaim(attempt forwardedAttempt, claimed claimedResult, r
 func (h *heldResult) HandleVerdict(verdict multiraft.Verdict) {
 	f := h.call.front
 	if verdict == multiraft.VerdictConfirmed {
-		// The result has been decoded before.
-		result, _ := f.forwarder.response.DecodeResult(h.encoded)
-		h.call.FinishAttempt(result)
+		f.finishForwarded(h.call, h.encoded)
 	} else {
 		f.repeatWithQuorumRound(h.call)
 	}

@@ -106,15 +106,16 @@ func (f *fixture) scriptPeer(node directory.NodeID, port *peer.Port) {
 	port.Subscribe(peer.KindForwardReply, func(_ peer.Address, payload []byte) {
 		reader := codec.NewReader(payload)
 		for reader.ReadUint(); reader.HasMore(); {
-			_, encoded := readForwardedReply(reader)
+			reply, encoded := readForwardedReply(reader)
 			result, _ := new(cutlinev1.ResponseBuffer).DecodeResult(encoded)
+			result.Id = reply.requestID
 			f.replies = append(f.replies, result.CloneVT())
 		}
 	})
 }
 
 func encodeReply(startID uint64, leader directory.NodeID, result *cutlinev1.Result) []byte {
-	return forwardedReply{leader: leader}.appendTo(codec.AppendUint(nil, startID), result)
+	return forwardedReply{requestID: result.Id, leader: leader}.appendTo(codec.AppendUint(nil, startID), result)
 }
 
 // deliverMessage passes payload to handler as a message of node.

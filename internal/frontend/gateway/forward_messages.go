@@ -77,14 +77,16 @@ func readForwardedRequest(reader *codec.Reader, buffer *cutlinev1.OperationBuffe
 	return request
 }
 
-// forwardedReply holds the result of a request, with the ID of that request.
+// forwardedReply precedes the result of the request with requestID.
 type forwardedReply struct {
+	requestID uint64
 	// leader is the node that the sender takes for the leader of the cell, or 0.
 	leader directory.NodeID
 	claim  multiraft.LeaderClaim
 }
 
 func (r forwardedReply) appendTo(buffer []byte, result *cutlinev1.Result) []byte {
+	buffer = codec.AppendUint(buffer, r.requestID)
 	buffer = codec.AppendUint(buffer, uint64(r.leader))
 	buffer = codec.AppendUint(buffer, r.claim.Term)
 	buffer = codec.AppendUint(buffer, uint64(r.claim.Generation))
@@ -92,6 +94,7 @@ func (r forwardedReply) appendTo(buffer []byte, result *cutlinev1.Result) []byte
 }
 
 func readForwardedReply(reader *codec.Reader) (reply forwardedReply, encodedResult []byte) {
+	reply.requestID = reader.ReadUint()
 	reply.leader = directory.NodeID(reader.ReadUint())
 	reply.claim.Term = reader.ReadUint()
 	reply.claim.Generation = uint32(reader.ReadUint())

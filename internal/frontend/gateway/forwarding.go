@@ -133,22 +133,30 @@ func (f *FrontEnd) handleReplies(from peer.Address, payload []byte) {
 	f.openTurn()
 	for reader.HasMore() {
 		reply, encodedResult := readForwardedReply(reader)
-		result, err := f.forwarder.response.DecodeResult(encodedResult)
-		if err != nil || reader.Err() != nil {
+		if reader.Err() != nil {
 			break
 		}
-		attempt := source.takeAnswered(result.Id)
+		attempt := source.takeAnswered(reply.requestID)
 		if attempt.call == nil {
 			continue
 		}
 		f.routes.recordLeader(attempt.call.route, reply.leader)
 		if reply.claim.Term == 0 {
-			attempt.call.FinishAttempt(result)
+			f.finishForwarded(attempt.call, encodedResult)
 		} else {
-			f.checkClaim(attempt, claimedResult{leader: from.Node, claim: reply.claim, encoded: encodedResult}, result)
+			f.checkClaim(attempt, claimedResult{leader: from.Node, claim: reply.claim, encoded: encodedResult})
 		}
 	}
 	source.dropEnded()
+}
+
+func (f *FrontEnd) finishForwarded(c *call, encodedResult []byte) {
+	result, err := f.forwarder.response.DecodeResult(encodedResult)
+	if err != nil {
+		c.abandonAttempt("sent a malformed result")
+		return
+	}
+	c.FinishAttempt(result)
 }
 
 func (f *FrontEnd) handlePeerLoss(node directory.NodeID) {
@@ -184,10 +192,15 @@ func (f *FrontEnd) admitReroute(c *call, lateAge, now time.Duration) bool {
 // abandonAttempts stops waiting for the sent attempts that match.
 func abandonAttempts(target *link, matches func(*forwardedAttempt) bool) {
 	for _, c := range target.takeCalls(target.endedCount, len(target.attempts)-target.unsentCount, matches) {
-		code := codeUnavailable
-		if c.operation.Type.IsWrite() {
-			code = codeUnknown
-		}
-		c.failAttempt(code, "a node of cell %d did not respond", c.route.cellID)
+		c.abandonAttempt("did not respond")
 	}
+}
+
+// abandonAttempt fails an attempt that a peer may have executed. cause completes the error message.
+func (c *call) abandonAttempt(cause string) {
+	code := codeUnavailable
+	if c.operation.Type.IsWrite() {
+		code = codeUnknown
+	}
+	c.failAttempt(code, "a node of cell %d %s", c.route.cellID, cause)
 }

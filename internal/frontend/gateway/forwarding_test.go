@@ -66,8 +66,8 @@ func TestFailedForwardedGetIsRepeated(t *testing.T) {
 			f.deliverMessage(f.front.handleReplies, 2, encodeReply(testStartID, 2, refusal))
 		},
 		"unrequested claim": func(f *fixture, id uint64) {
-			reply := forwardedReply{claim: multiraft.LeaderClaim{Term: 1}}
-			message := reply.appendTo(codec.AppendUint(nil, testStartID), &cutlinev1.Result{Id: id, Revision: 1})
+			reply := forwardedReply{requestID: id, claim: multiraft.LeaderClaim{Term: 1}}
+			message := reply.appendTo(codec.AppendUint(nil, testStartID), &cutlinev1.Result{Revision: 1})
 			f.deliverMessage(f.front.handleReplies, 2, message)
 		},
 		"peer loss": func(f *fixture, _ uint64) { f.handlePeerLoss(2) },

@@ -82,7 +82,8 @@ func (f *FrontEnd) handleRequests(from peer.Address, payload []byte) {
 
 // addReply adds result to the next message for recipient. answered is nil if the operation was invalid.
 func (f *FrontEnd) addReply(recipient *origin, answered *route, result *cutlinev1.Result, claim multiraft.LeaderClaim) {
-	reply := forwardedReply{claim: claim}
+	reply := forwardedReply{requestID: result.Id, claim: claim}
+	result.Id = 0
 	if claim.Term != 0 {
 		reply.leader = f.gateway.self
 	} else if answered != nil {
