@@ -10,7 +10,7 @@ const (
 	// maxBytesPerSecond is above what any node can do, so it stands for no limit.
 	maxBytesPerSecond = 64 << 30
 	// In each interval with normal latencies the rate grows by growthFactor, or by idleGrowthFactor
-	// if there is no foreground work to protect.
+	// if there is no foreground work to protect, or if that is far from any delay.
 	growthFactor     = 1.08
 	idleGrowthFactor = 2
 	// Beside foreground work, the rate is at most headroomFactor times what is used, or times the floor.
@@ -58,7 +58,8 @@ func (r *backgroundRate) adjustRate(now time.Duration) {
 	}
 	// One page can be the work of several intervals, so a single interval says little.
 	weight := min(1, elapsed.Seconds()/(4*adjustmentInterval).Seconds())
-	r.usedRate += weight * (float64(r.usedBytes)/elapsed.Seconds() - r.usedRate)
+	lastRate := float64(r.usedBytes) / elapsed.Seconds()
+	r.usedRate += weight * (lastRate - r.usedRate)
 	r.requestRate += weight * (float64(r.requestCount)/elapsed.Seconds() - r.requestRate)
 	floor := max(r.minFloor, floorBytesPerRequest*r.requestRate)
 	isMinimal := min(r.usedRate, r.bytesPerSecond) < 1.5*floor
@@ -72,6 +73,9 @@ func (r *backgroundRate) adjustRate(now time.Duration) {
 			r.nextDecreaseAt = now + decreaseInterval
 		}
 		r.isLimitedByRequests = !r.hasOverflowed && roundTrips != verdictCongested
+	case requests == verdictLight:
+		r.bytesPerSecond = min(r.bytesPerSecond*idleGrowthFactor, max(ceiling, idleGrowthFactor*lastRate))
+		r.isLimitedByRequests = true
 	case requests == verdictNormal:
 		r.bytesPerSecond = min(r.bytesPerSecond*growthFactor, ceiling)
 		r.isLimitedByRequests = true

@@ -28,6 +28,8 @@ const (
 	verdictIdle verdict = iota
 	// verdictPending means that more samples are expected.
 	verdictPending
+	// verdictLight means that the latency could double, and would still be below minThreshold.
+	verdictLight
 	verdictNormal
 	verdictCongested
 )
@@ -78,6 +80,8 @@ func (d *congestionDetector) judgeSamples(now time.Duration, isBackgroundMinimal
 	d.updateBaseline(max(latency, 1), isBackgroundMinimal)
 	tolerance := d.getTolerance()
 	switch {
+	case 2*latency < d.minThreshold:
+		return verdictLight
 	case latency <= d.minThreshold:
 		return verdictNormal
 	case latency > d.baseline+tolerance:

@@ -123,3 +123,13 @@ func TestThrottleKeepsItsFloorAndServesEveryStream(t *testing.T) {
 		t.Errorf("a stream waited for %v, and the status is %+v", m.longestWait, status)
 	}
 }
+
+func TestThrottleRisesQuicklyBesideFastRequests(t *testing.T) {
+	m := newThrottleModel()
+	// The latency reaches 5 ms, which is always normal, at 800 MiB/s.
+	m.getLatency = newLinearLatency(time.Millisecond, 200<<20)
+	m.scheduler.RunFor(5 * time.Second)
+	m.startStream()
+	m.checkRate(t, time.Second, 200<<20, 800<<20)
+	m.checkRate(t, 10*time.Second, 400<<20, 800<<20)
+}
