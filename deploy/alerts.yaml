@@ -58,6 +58,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} ranges lag behind the latest cut; `cutline cut latest` names them."
+      - alert: CutlineMirrorLag
+        expr: cutline_mirror_lag_seconds > 10
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "A mirror on {{ $labels.instance }} is {{ $value | humanizeDuration }} behind; a recovery would lose those writes."
       # The range keeps the alert firing for a node that is demoted repeatedly.
       - alert: CutlineSlowNode
         expr: max_over_time(cutline_slow_penalty_ratio[2m]) > 0

@@ -58,6 +58,16 @@ tests:
         exp_samples:
           - {labels: '{alertname="CutlineCutsStalled"}', value: 1}
           - {labels: '{alertname="CutlineNodeDown"}', value: 1}
+  # The mirrors of n1 are cut off, and those of n2 belong to idle cells.
+  - interval: 1m
+    input_series:
+      - {series: 'cutline_mirror_lag_seconds{job="cutline", instance="n1"}', values: "0+60x5"}
+      - {series: 'cutline_mirror_lag_seconds{job="cutline", instance="n2"}', values: "1+0x5"}
+    promql_expr_test:
+      - expr: count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 5m
+        exp_samples:
+          - {labels: '{alertname="CutlineMirrorLag"}', value: 1}
   # n1 is demoted repeatedly and always throttles. n2 is demoted once, and throttles half of the time.
   - interval: 1m
     input_series:
