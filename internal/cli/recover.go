@@ -105,7 +105,7 @@ func (o *globalOptions) summarizeRecovery(
 	}
 	if plannedCount := counts[cutlinev1.RecoveryState_RECOVERY_STATE_PLANNED]; plannedCount > 0 {
 		fmt.Fprintf(o.stderr, "Nothing was changed. %d groups would lose what they committed after LOST AFTER.\n"+
-			"Make sure that the nodes %s are stopped, and then add --accept-data-loss.\n",
+			"Make sure that none of %s still runs with its data, and then add --accept-data-loss.\n",
 			plannedCount, formatText(formatNames(response.SilentNodes...)))
 	}
 	sourcelessCount := counts[cutlinev1.RecoveryState_RECOVERY_STATE_NO_SOURCE]

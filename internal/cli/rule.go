@@ -77,8 +77,10 @@ func isFirstCellPlaced(status *cutlinev1.Status, rule client.Rule) bool {
 		for _, mirror := range cell.Mirrors {
 			regions = append(regions, mirror.Region)
 		}
-		isMissing := func(region string) bool { return !slices.Contains(regions, region) }
-		return cell.Region == rule.Region && !slices.ContainsFunc(rule.Mirrors, isMissing)
+		expectedRegions := append([]string{rule.Region}, rule.Mirrors...)
+		slices.Sort(expectedRegions)
+		slices.Sort(regions)
+		return cell.Region == rule.Region && slices.Equal(regions, slices.Compact(expectedRegions))
 	}
 	return true
 }

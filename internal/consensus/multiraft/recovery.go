@@ -175,7 +175,8 @@ func (r *recovery) isMoveTarget() bool {
 	}
 	known := g.changes.getNewestMembership()
 	isJoining := known.IsChanging() && known.Generation > g.membership.Load().Generation && !known.IsVoter(g.replicaID)
-	return isJoining && !slices.ContainsFunc(known.Voters, func(voter directory.ReplicaID) bool {
+	isGrowing := len(known.NextVoters) > len(known.Voters)
+	return isJoining && !isGrowing && !slices.ContainsFunc(known.Voters, func(voter directory.ReplicaID) bool {
 		return !g.isLive(voter) || g.host.config.Endpoint.IsRetired(voter.GetNode())
 	})
 }

@@ -17,7 +17,7 @@ import (
 	"github.com/muralto/cutline/internal/tools/checker"
 )
 
-// recoveryOptions gives s.cell the prefix and the region r02. The root has two voters in r00 and r01, and one in r02.
+// recoveryOptions gives s.cell the prefix and the region r02. The root has one voter in each region.
 var recoveryOptions = scenarioOptions{
 	Config: Config{RegionCount: 3, CellsPerRegion: 2, Retention: 2 * time.Minute, HasRecoveries: true}, seedCount: 2,
 }
@@ -158,18 +158,17 @@ func TestTwoLostDisksAreRecoveredInPlace(t *testing.T) {
 }
 
 func TestRootIsRecoveredFromMinority(t *testing.T) {
-	runScenario(t, recoveryOptions, func(s *scenario) {
+	options := recoveryOptions
+	options.RegionCount = 5
+	runScenario(t, options, func(s *scenario) {
 		s.startAllLoads()
 		write := s.waitForPut(failoverTimeout, formatKey(s.cell, "pinned"), s.Nodes...)
 		pinned := Target{Cut: s.waitForContainingCut(write, s.Nodes...).Number}
 		s.requireSuccess(s.createPin("kept", pinned, s.Nodes...))
 		s.Scheduler.RunFor(time.Second)
-		var victims []*Node
-		for _, voter := range s.findNodes(s.GetMembership(rootID).Voters) {
-			if !slices.ContainsFunc(victims, func(other *Node) bool { return other.RegionIndex == voter.RegionIndex }) {
-				victims = append(victims, voter)
-			}
-		}
+		voters := s.findNodes(s.GetMembership(rootID).Voters)
+		s.require(len(voters) == 5, "the root has %d voters", len(voters))
+		victims := voters[:3]
 		survivors := excludeNodes(s.Nodes, victims...)
 		replaceDisks(victims...)
 		during := s.waitForPut(failoverTimeout, formatKey(s.cell, "during"), survivors...)
@@ -213,6 +212,40 @@ func TestIsolatedRestartWaitsOnlyForMirroredCells(t *testing.T) {
 		operator := s.NewClient("operator", nodes...)
 		s.requireSuccess(Await(s.Cluster, func(done func(error)) { operator.SetMirrors("r00/c0001", nil, done) }))
 		s.waitForPut(failoverTimeout, "r00/c0001/mirrored", nodes...)
+	})
+}
+
+func TestCopiedDirectoryBecomesSource(t *testing.T) {
+	runScenario(t, recoveryOptions, func(s *scenario) {
+		nodes := s.ListRegionNodes(2)
+		write := s.waitForPut(failoverTimeout, formatKey(s.cell, "kept"), nodes...)
+		s.Scheduler.RunFor(100 * time.Millisecond)
+		replaceDisks(nodes[:2]...)
+		// A copy needs a reply from every voter, so it does not even load its data.
+		nodes[2].Kill()
+		disk := nodes[2].Machine.GetDisk()
+		disk.RestoreFiles(disk.TakeSnapshot())
+		nodes[2].Start()
+		s.Scheduler.RunFor(time.Second)
+		s.RecoverGroups(newPrefixRecovery("r02"), s.Nodes[0])
+		s.waitForHealth()
+		s.requireValue(write, nodes...)
+	})
+}
+
+func TestConcurrentRecoveriesAgreeOnOneSource(t *testing.T) {
+	runScenario(t, recoveryOptions, func(s *scenario) {
+		s.MirrorPrefix("", "r02")
+		survivors := s.ListRegionNodes(2)
+		cutPower(excludeNodes(s.Nodes, survivors...))
+		s.Scheduler.RunFor(3 * time.Second)
+		for _, request := range []*cutlinev1.RecoverRequest{newRootRecovery(), newPrefixRecovery("")} {
+			for _, gateway := range survivors[1:] {
+				gateway.GetRunning().Recover(request, recoverTimeout, func(*cutlinev1.RecoverResponse, error) {})
+			}
+			s.RecoverGroups(request, survivors[0])
+		}
+		s.waitForPut(failoverTimeout, "r00/after", survivors...)
 	})
 }
 
