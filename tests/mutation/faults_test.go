@@ -192,7 +192,7 @@ var mutations = []mutation{
 		replacement: "case child.machine == nil && child.storeNumber == 0:",
 	},
 	{
-		name: "feed_skips_sealed_segments", path: "internal/storage/history/changes.go",
+		name: "feed_skips_sealed_segments", path: "internal/storage/history/recent.go",
 		original:    " || h.hasInactiveVersionAfter(query.After) {",
 		replacement: " {",
 	},

@@ -3,7 +3,7 @@
 // A subscription has a cursor for each part of its range that one cell owns. A cursor is a key
 // range and a position, and holds nothing on any replica: each page that it reads is complete
 // through the position of that page, from whichever replica or successor of the cell. Cursors
-// that are up to date share one long poll per cell, a tail. The others read pages of their own,
+// that are up to date share one reader per cell, a tail. The others read pages of their own,
 // as fast as their consumer takes them.
 //
 // Invariants:
@@ -78,6 +78,7 @@ type Hub struct {
 
 	consumers   []*consumer
 	tails       map[tailKey]*tail
+	localTails  []*tail
 	cursorCount int
 	// slowConsumerCount is the number of streams that have failed because they were not read.
 	slowConsumerCount int
@@ -100,6 +101,7 @@ func NewHub(config Config) *Hub {
 	h.usage.Store(new(Usage))
 	h.polls = round[*tail]{hub: h, run: (*tail).startPoll, cost: pollCost, maxInterval: time.Second}
 	h.responses = round[*consumer]{hub: h, run: (*consumer).answerRead, cost: responseCost, maxInterval: maxResponseInterval, leader: &h.polls}
+	h.responses.prepare = h.readLocalTails
 	return h
 }
 
@@ -154,8 +156,11 @@ type round[Item any] struct {
 	// run reports whether item caused work.
 	run               func(item Item) bool
 	cost, maxInterval time.Duration
+	// prepare, if set, starts each round and may add items to it. It returns its own cost.
+	prepare func() time.Duration
 
-	// While items is not empty, runItems is posted.
+	// isScheduled is set while runItems is posted or running.
+	isScheduled  bool
 	items, spare []Item
 	interval     time.Duration
 	dueAt        time.Duration
@@ -166,17 +171,27 @@ type round[Item any] struct {
 }
 
 func (r *round[Item]) addItem(item Item) {
-	if r.items = append(r.items, item); len(r.items) == 1 {
+	r.items = append(r.items, item)
+	r.scheduleRound()
+}
+
+func (r *round[Item]) scheduleRound() {
+	if !r.isScheduled {
+		r.isScheduled = true
 		r.startsAt = max(r.dueAt, r.hub.now)
 		r.hub.postTask(r.dueAt-r.hub.now, r.runItems)
 	}
 }
 
 func (r *round[Item]) runItems() {
-	items := r.items
 	r.lateness += (r.hub.now - r.startsAt - r.lateness) / 8
-	r.items, r.dueAt = r.spare, r.hub.now+max(r.interval, minRoundInterval)
 	var cost time.Duration
+	if r.prepare != nil {
+		cost = r.prepare()
+	}
+	isRepeated := cost > 0
+	items := r.items
+	r.items = r.spare
 	for _, item := range items {
 		if r.run(item) {
 			cost += r.cost
@@ -188,6 +203,10 @@ func (r *round[Item]) runItems() {
 	}
 	clear(items)
 	r.spare = items[:0]
+	r.isScheduled = false
+	if isRepeated || len(r.items) > 0 {
+		r.scheduleRound()
+	}
 }
 
 func newInvalidError(format string, arguments ...any) *cutlinev1.Error {

@@ -9,6 +9,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/frontend/gateway"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/storage/history"
 )
@@ -60,6 +61,8 @@ type tail struct {
 	pollNumber             uint64
 	isPolling, isScheduled bool
 	after                  int64
+	// localCell is valid while the tail is in Hub.localTails, which counts as scheduled.
+	localCell directory.GroupID
 	// pageBuffer is the memory of the last page, until a poll takes it.
 	pageBuffer []byte
 
@@ -115,18 +118,31 @@ func (t *tail) updateMembers() {
 	}
 }
 
+// buildQuery returns the query for the next page of all members. It takes pageBuffer.
+func (t *tail) buildQuery() history.ChangeQuery {
+	t.updateMembers()
+	query := history.ChangeQuery{
+		Range:        t.members.getHull(),
+		After:        t.members.position,
+		MaxBytes:     max(t.hub.config.PageBytes/max(t.members.maxOverlap/maxFullPageFanOut, 1), minPageBytes),
+		WithPrevious: t.key.withPrevious,
+		Buffer:       t.pageBuffer,
+	}
+	t.pageBuffer = nil
+	return query
+}
+
 // startPoll starts a poll, even if an earlier one is in progress.
 func (t *tail) startPoll() bool {
 	if t.isScheduled = false; t.memberCount == 0 {
 		return false
 	}
-	t.updateMembers()
+	query := t.buildQuery()
 	t.pollNumber++
-	t.isPolling, t.after = true, t.members.position
-	h, number, members := t.hub, t.pollNumber, t.members
-	pageBytes := max(h.config.PageBytes/max(members.maxOverlap/maxFullPageFanOut, 1), minPageBytes)
-	query := history.ChangeQuery{Range: t.members.getHull(), After: t.after, MaxBytes: pageBytes, WithPrevious: t.key.withPrevious, Buffer: t.pageBuffer}
-	t.pageBuffer = nil
+	t.isPolling = true
+	t.after = query.After
+	h := t.hub
+	number, members := t.pollNumber, t.members
 	h.config.Gateway.ReadChanges(replica.ChangeRequest{ChangeQuery: query, CanWait: true}, t.route, func(page history.ChangePage, err error) {
 		h.postTask(0, func() {
 			if err == nil && t.memberCount > 0 {
@@ -140,7 +156,7 @@ func (t *tail) startPoll() bool {
 				return
 			}
 			t.isPolling = false
-			t.schedulePoll()
+			t.scheduleNextRead()
 		})
 	})
 	return true

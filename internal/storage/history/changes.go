@@ -11,43 +11,8 @@ import (
 	"github.com/muralto/cutline/internal/model/record"
 )
 
-const (
-	// maxRecentBytes bounds the entries that ReadRecentChanges passes over.
-	maxRecentBytes = 128 << 10
-	// maxDeltasPerPage bounds the work of a page for a range with few versions.
-	maxDeltasPerPage = 64
-)
-
-// ReadRecentChanges returns the page of query through position, the revision through which
-// every version was appended. It belongs to the event loop, and returns false unless the
-// page is near the end of the active segment.
-func (h *History) ReadRecentChanges(query *ChangeQuery, position int64) (ChangePage, bool) {
-	page := ChangePage{Entries: query.Buffer[:0], Position: position}
-	if query.After >= h.lastRevision {
-		return page, true
-	}
-	if query.WithPrevious || h.active.size == 0 || h.hasInactiveVersionAfter(query.After) {
-		return page, false
-	}
-	start := h.active.findRevision(query.After, h.changeHint)
-	if h.active.isFarFromEnd(start) {
-		return page, false
-	}
-	h.changeHint = h.active.readChanges(start, query, &page)
-	page.HasMore = page.Position < position
-	return page, true
-}
-
-// hasInactiveVersionAfter reports whether a sealed segment or a file has a version above revision.
-func (h *History) hasInactiveVersionAfter(revision int64) bool {
-	if h.active.firstRevision <= revision {
-		return false
-	}
-	// A segment is dropped only after the layout has its delta.
-	h.sealedMutex.Lock()
-	defer h.sealedMutex.Unlock()
-	return len(selectSegmentsAfter(h.sealed, revision)) > 0 || h.layout.Load().headRevision > revision
-}
+// maxDeltasPerPage bounds the work of a page for a range with few versions.
+const maxDeltasPerPage = 64
 
 // changeHint is the address of an entry of the segment with index. It saves a search.
 type changeHint struct {

@@ -68,13 +68,14 @@ type History struct {
 	ownedKeys keyspace.Range
 	// lastRevision is that of the last Append; sealedRevision that of the last StartFlush.
 	lastRevision, sealedRevision int64
-	changeHint                   changeHint
 
 	// sealedBytes is the size of sealed.
 	sealedBytes atomic.Int64
-	// sealedMutex guards sealed, whose array is never modified, oldest segment first.
+	// sealedMutex guards sealed, whose array is never modified, oldest segment first. It also
+	// guards changeHint and the replacement of active.
 	sealedMutex sync.Mutex
 	sealed      []segment
+	changeHint  changeHint
 
 	// liveBytes is the last argument of SetLiveBytes.
 	liveBytes atomic.Int64
