@@ -100,7 +100,7 @@ var (
 	_ clock.Source     = (*Process)(nil)
 )
 
-// GetFileSystem returns the vfs.FS of p.
+// GetFileSystem returns the filesystem.FS of p.
 func (p *Process) GetFileSystem() *FileSystem { return p.fileSystem }
 
 // GetNetwork returns the network interface of p.
