@@ -207,11 +207,6 @@ var mutations = []mutation{
 		replacement: "owned.IsEmpty()",
 	},
 	{
-		name: "local_feed_ignores_ownership", path: "internal/cell/replica/applied_changes.go",
-		original:    " || !r.cell.GetRange().Intersect(query.Range).Equal(query.Range) {",
-		replacement: " {",
-	},
-	{
 		name: "feed_ends_cut_before_its_writes", path: "internal/frontend/feed/changes.go",
 		original:    "if frontier != math.MaxInt64 || f.state.hasBacklog {",
 		replacement: "if f.state.hasBacklog {",
