@@ -2,6 +2,7 @@ package client
 
 import (
 	"net"
+	"sync/atomic"
 
 	"github.com/muralto/cutline/internal/network/frames"
 	"github.com/muralto/cutline/internal/network/socket"
@@ -16,6 +17,8 @@ type loopTransport struct {
 	connection socket.Stream
 	parser     *frames.Parser
 	sendSignal *executor.Signal
+	// isProbePending is set until the loop has run the task of probeLoop.
+	isProbePending atomic.Bool
 	// handleEnd is nil once it has run.
 	handleEnd func(error)
 	// isBlocked is set while the sending waits for the connection to drain.
@@ -44,6 +47,15 @@ func startLoopTransport(owner streamOwner, loop executor.Loop, connection socket
 func (t *loopTransport) startSending() { t.sendSignal.Raise() }
 
 func (t *loopTransport) closeTransport() { t.loop.Post(func() { t.HandleEnd(net.ErrClosed) }) }
+
+// probeLoop reports whether the loop has had a turn since the previous call.
+func (t *loopTransport) probeLoop() (hasRun bool) {
+	hasRun = !t.isProbePending.Swap(true)
+	if hasRun {
+		t.loop.Post(func() { t.isProbePending.Store(false) })
+	}
+	return hasRun
+}
 
 // writeFrames stops after a failure. The responses that have arrived are still read, and then the connection ends.
 func (t *loopTransport) writeFrames() {

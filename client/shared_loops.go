@@ -13,6 +13,7 @@ import (
 
 // A process with many Clients, such as a load generator, would spend most of its time on waking the goroutine of
 // a connection for each response. Its connections beyond maxGoroutineConnections therefore share event loops.
+// Those run the callbacks, so there is one for each processor.
 const maxGoroutineConnections = 8
 
 // loopPool holds the loops of the process. They stop with its last connection.
@@ -50,9 +51,9 @@ func (p *loopPool) addConnection() executor.Loop {
 		return nil
 	}
 	if p.executors == nil {
-		p.executors = new(executor.Goroutines)
+		p.executors = &executor.Goroutines{SharesProcessors: true}
 	}
-	if len(p.loops) < (runtime.GOMAXPROCS(0)+1)/2 {
+	if len(p.loops) < runtime.GOMAXPROCS(0) {
 		p.loops = append(p.loops, p.executors.NewLoop(executor.ClientLoopName))
 	}
 	// The primary and the standby of a Client tend to be added in turn, and only the primary

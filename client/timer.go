@@ -134,6 +134,8 @@ func (c *Client) checkLiveness(checked *connection, elapsed, now time.Duration) 
 		if checked.silence > connectTimeout {
 			c.failConnection(checked, fmt.Sprintf("no response within %v", connectTimeout), now)
 		}
+	case checked.isPinged && checked.isLoopLate():
+		// The response may be unread. A failover would repeat every attempt, and so overload this process further.
 	case checked.isPinged:
 		// A late tick means that this process did not run, and could not receive either.
 		checked.pingAge += min(elapsed, busyTickInterval+busyTickInterval/10)
@@ -168,4 +170,10 @@ func (c *Client) probeAlternative(silent *connection, now time.Duration) bool {
 func (c *Client) sendPing(target *connection, now time.Duration) {
 	target.isPinged, target.isPingDue = true, true
 	c.requestSend(target, now)
+}
+
+// isLoopLate reports whether the shared loop of n, if it has one, has had no turn since the previous call.
+func (n *connection) isLoopLate() bool {
+	shared, isShared := n.transport.(*loopTransport)
+	return isShared && !shared.probeLoop()
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/platform/executor"
 )
 
 // stall is an interval in which a node does not respond.
@@ -78,6 +79,32 @@ func TestLivenessSeparatesFailuresFromStalls(t *testing.T) {
 			if (leftAt == 0) != (test.maxDelay == 0) || leftAt-start > test.maxDelay {
 				t.Fatalf("%s at %v: the client left at %v; expected a delay of at most %v", test.name, start, leftAt, test.maxDelay)
 			}
+		}
+	}
+}
+
+// stalledLoop collects its tasks.
+type stalledLoop struct {
+	executor.Loop
+	tasks []func()
+}
+
+func (l *stalledLoop) Post(task func()) { l.tasks = append(l.tasks, task) }
+
+func TestLateLoopDoesNotCountAgainstNode(t *testing.T) {
+	c := newTestClient(t, Config{Endpoints: []string{"127.0.0.1:1"}})
+	loop := new(stalledLoop)
+	pinged := &connection{endpoint: new(endpoint), cancel: func() {}, hasResponded: true, isPinged: true}
+	pinged.transport = &loopTransport{loop: loop}
+	for _, isStalled := range []bool{true, false} {
+		for now := time.Duration(0); now < 2*pingTimeout; now += busyTickInterval {
+			if !isStalled {
+				loop.tasks[len(loop.tasks)-1]()
+			}
+			c.checkLiveness(pinged, busyTickInterval, now)
+		}
+		if pinged.isClosed == isStalled {
+			t.Fatalf("isClosed is %t after a silence in which isStalled was %t", pinged.isClosed, isStalled)
 		}
 	}
 }

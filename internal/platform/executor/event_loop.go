@@ -48,6 +48,7 @@ func (g *Goroutines) NewLoop(name string) Loop {
 	if err != nil {
 		panic(fmt.Sprintf("create the poller of loop %q: %v", name, err))
 	}
+	created.sharesProcessor = g.SharesProcessors
 	loop := &EventLoop{poller: created, startTime: time.Now()}
 	g.startWorkers(name, 1, loop.runTurns, loop.requestStop)
 	return loop

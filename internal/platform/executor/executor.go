@@ -40,6 +40,9 @@ func Repeat(executor Executor, interval time.Duration, task func()) {
 type Goroutines struct {
 	// StartWorker, if set, runs on each worker goroutine before its first task.
 	StartWorker func(executorName string)
+	// SharesProcessors makes even a busy loop wait through the Go runtime, and yield after each turn. A library
+	// needs that, because its process has no spare Go processors for threads that block.
+	SharesProcessors bool
 
 	mutex sync.Mutex
 	// stopRequests holds one function for each executor.

@@ -5,6 +5,7 @@ package executor
 import (
 	"errors"
 	"os"
+	"runtime"
 	"syscall"
 	"time"
 	"unsafe"
@@ -38,10 +39,11 @@ type poller struct {
 	isParked    bool
 
 	// timerDeadline is the time to which timer was last set.
-	timerDeadline time.Duration
-	intervalEndAt time.Duration
-	turnCount     int
-	isBusy        bool
+	timerDeadline   time.Duration
+	intervalEndAt   time.Duration
+	turnCount       int
+	isBusy          bool
+	sharesProcessor bool
 
 	events [maxEventsPerTurn]unix.EpollEvent
 	ready  []readyDescriptor
@@ -120,7 +122,7 @@ func (p *poller) waitForEvents(now, deadline time.Duration) []readyDescriptor {
 	switch {
 	case deadline <= now:
 		eventCount = p.pollEvents(p.epoll)
-	case p.isBusy:
+	case p.isBusy && !p.sharesProcessor:
 		p.setTimer(now, deadline)
 		eventCount = p.blockThread()
 	default:
@@ -177,6 +179,9 @@ func (p *poller) blockThread() int {
 
 func (p *poller) parkGoroutine() int {
 	if eventCount := p.pollEvents(p.epoll); eventCount > 0 {
+		if p.sharesProcessor {
+			runtime.Gosched()
+		}
 		return eventCount
 	}
 	p.isParked = false

@@ -16,6 +16,8 @@ const maxPollTimeout = time.Hour
 // poller waits for descriptors with poll. Its cost grows with their number, and its timers have a
 // precision of 1 ms. The build tag portablepoller selects it on Linux, for tests.
 type poller struct {
+	// sharesProcessor has no effect without epoll.
+	sharesProcessor bool
 	// watched starts with the reading end of the pipe whose writing end is wakeup.
 	watched []unix.PollFd
 	wakeup  int
