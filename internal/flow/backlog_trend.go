@@ -17,8 +17,8 @@ const (
 
 // IsTransferSlow reports whether a region with these latencies should move no leader for a backlog. A transfer
 // pauses the writes of its group for several of each, and a region that slow has no better node to offer.
-func IsTransferSlow(roundTrip, syncLatency time.Duration) bool {
-	return roundTrip > minSaturatedRoundTrip || syncLatency > minSlowLatency
+func IsTransferSlow(roundTrip, syncLatency, loopDelay time.Duration) bool {
+	return roundTrip > minSaturatedRoundTrip || syncLatency > minSlowLatency || loopDelay > minSaturatedDelay
 }
 
 // BacklogTrend tells a link that is catching up from one that carries less than its groups write. The leaders

@@ -10,7 +10,15 @@ const (
 	// probes, a link whose last requests or replies were lost would stay backlogged forever.
 	probeInterval       = 100 * time.Millisecond
 	probeBytesPerSecond = 1 << 20
+	// A link is late for writes after lateWriteFactor typical latencies, and at least after MinLateWriteAge.
+	lateWriteFactor = 8
+	MinLateWriteAge = 100 * time.Millisecond
 )
+
+// GetLateWriteAge returns the maxDelay of LinkCredits.IsLate for writes. latency is that of a round trip and an fsync.
+func GetLateWriteAge(latency time.Duration) time.Duration {
+	return max(lateWriteFactor*latency, MinLateWriteAge)
+}
 
 // LinkCredits bounds the requests that wait for one peer. A link delivers in order, so an answer
 // acknowledges its own request and all earlier ones, and a slow cell behind a fast link holds no credit.
@@ -35,6 +43,12 @@ type LinkOffset struct {
 func (c *LinkCredits) HasCredit(now, maxDelay time.Duration) bool {
 	isBacklogged := c.sentBytes-c.acknowledged.sentBytes >= minBacklogBytes && now-c.acknowledged.sentAt > maxDelay
 	return !isBacklogged || now >= c.nextProbeAt
+}
+
+// IsLate reports whether a request should prefer another link, because nothing that was sent within maxDelay has
+// been answered. It is false whenever a probe is due.
+func (c *LinkCredits) IsLate(now, maxDelay time.Duration) bool {
+	return c.sentBytes > c.acknowledged.sentBytes && now-c.acknowledged.sentAt > maxDelay && now < c.nextProbeAt
 }
 
 // RecordRequest counts a request, and returns the argument of its RecordAnswer.

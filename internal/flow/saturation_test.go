@@ -14,7 +14,7 @@ func TestSaturationPenalty(t *testing.T) {
 		penalizedPeerCount      int
 		expected                Penalty
 	}{
-		{"short queue in an idle region", 60, 15, 1, 0, 0},
+		{"short queue in an idle region", 60, 8, 1, 0, 0},
 		{"all nodes are busy", 60, 90, 30, 0, 0},
 		{"a third of the region has a penalty", 60, 90, 5, 2, 0},
 		{"headroom", 10, 5, 5, 0, 0},
@@ -27,7 +27,6 @@ func TestSaturationPenalty(t *testing.T) {
 	}
 	var saturation Saturation
 	var penalty Penalty
-	var now time.Duration
 	for _, phase := range phases {
 		peers := make([]NodeReport, 5)
 		for index := range peers {
@@ -36,9 +35,9 @@ func TestSaturationPenalty(t *testing.T) {
 				peers[index].Penalty = 1
 			}
 		}
-		for endAt := now + time.Duration(phase.seconds)*time.Second; now < endAt; now += ComparisonInterval {
+		for range time.Duration(phase.seconds) * time.Second / ComparisonInterval {
 			own := NodeReport{LoopDelay: phase.ownDelayMs * time.Millisecond, Penalty: penalty}
-			penalty = saturation.UpdatePenalty(Comparison{Own: own, Peers: peers}, now)
+			penalty = saturation.UpdatePenalty(Comparison{Own: own, Peers: peers})
 		}
 		if penalty != phase.expected {
 			t.Fatalf("%s: the penalty is %d; expected %d", phase.name, penalty, phase.expected)

@@ -89,6 +89,11 @@ func (c Comparison) GetMedians() (roundTrip, syncLatency time.Duration) {
 	return roundTrip, syncLatency
 }
 
+// GetMedianLoopDelay returns 0 if too few nodes report a LoopDelay.
+func (c Comparison) GetMedianLoopDelay() time.Duration {
+	return c.getMedian(func(report NodeReport) time.Duration { return report.LoopDelay })
+}
+
 // getMedian returns the upper median, which only a minority of the nodes can exceed.
 func (c Comparison) getMedian(getLatency func(NodeReport) time.Duration) time.Duration {
 	latencies := []time.Duration{getLatency(c.Own)}

@@ -44,7 +44,8 @@ func (l *appendLinks) getLink(owner *loop, node directory.NodeID) *appendLink {
 }
 
 func (l *appendLinks) handleTick(speed peer.SpeedStatus, now time.Duration) {
-	if flow.IsTransferSlow(speed.MedianRoundTrip, max(speed.SyncLatency, speed.MedianSyncLatency)) {
+	syncLatency := max(speed.SyncLatency, speed.MedianSyncLatency)
+	if flow.IsTransferSlow(speed.MedianRoundTrip, syncLatency, speed.MedianLoopDelay) {
 		l.slowUntil = now + congestionHoldTime
 	}
 	for _, link := range l.ordered {
@@ -84,7 +85,9 @@ func (k *appendLink) isRegional() bool { return k.loop.host.config.Endpoint.IsRe
 
 func (k *appendLink) getMaxDelay() time.Duration {
 	if k.isRegional() {
-		return flow.GetAppendDelay(k.loop.host.config.Endpoint.GetSpeedStatus().MedianRoundTrip)
+		// Unlike a ping, a mark also waits for the loops.
+		speed := k.loop.host.config.Endpoint.GetSpeedStatus()
+		return flow.GetAppendDelay(speed.MedianRoundTrip + speed.MedianLoopDelay)
 	}
 	return flow.RemoteAppendDelay
 }

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
@@ -22,6 +23,9 @@ var errLinkBacklogged = &cutlinev1.Error{
 // forwardAttempt sends c to target. If that link has no credit, another node relays c, because the fault
 // may be in the link alone. A relayed call is not relayed again.
 func (f *FrontEnd) forwardAttempt(c *call, target directory.NodeID, scope callScope) {
+	if detour := f.selectDetour(c, target); detour != 0 && f.forwardCall(c, detour, scopeRegion) {
+		return
+	}
 	if f.forwardCall(c, target, scope) {
 		return
 	}
@@ -37,6 +41,33 @@ func (f *FrontEnd) forwardAttempt(c *call, target directory.NodeID, scope callSc
 	if relay == 0 || isCongested || !f.forwardCall(c, relay, scopeRegion) {
 		c.FinishAttempt(&cutlinev1.Result{Error: errLinkBacklogged})
 	}
+}
+
+// selectDetour returns a node that relays the first attempt of a regional write if the link to target is late, or 0.
+// Otherwise the writes behind one slow link would fill the admission queue of this node before that link has used
+// its credits. A late read moves to another replica instead.
+func (f *FrontEnd) selectDetour(c *call, target directory.NodeID) directory.NodeID {
+	if !f.isLinkLate(target, flow.MinLateWriteAge) {
+		return 0
+	}
+	if !c.operation.Type.IsWrite() || !c.isForeground() || c.failureCount > 0 || c.route.remoteNodes != nil {
+		return 0
+	}
+	speed := f.config.Endpoint.GetSpeedStatus()
+	lateAge := flow.GetLateWriteAge(speed.MedianRoundTrip + speed.MedianLoopDelay + speed.MedianSyncLatency)
+	if !f.isLinkLate(target, lateAge) || f.gateway.admission.writes.IsSaturated() {
+		return 0
+	}
+	relay := f.gateway.selectRelay(c, target)
+	if f.isLinkLate(relay, lateAge/2) {
+		return 0
+	}
+	return relay
+}
+
+func (f *FrontEnd) isLinkLate(node directory.NodeID, lateAge time.Duration) bool {
+	checked := f.forwarder.findLink(node)
+	return checked != nil && checked.credits.IsLate(f.now, lateAge)
 }
 
 // selectRelay returns a node other than avoided that can route c, or 0.

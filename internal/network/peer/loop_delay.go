@@ -6,8 +6,12 @@ import (
 	"time"
 )
 
-// loopDelayWeight is the inverse of the weight of one sample in the moving average.
-const loopDelayWeight = 2
+const (
+	// loopDelayWeight is the inverse of the weight of one sample in the moving average.
+	loopDelayWeight = 2
+	// maxLoopDelaySample keeps one long stall from raising that average for many seconds.
+	maxLoopDelaySample = 400 * time.Millisecond
+)
 
 // loopDelayMeter measures how long a task waits for the slowest loop of this node. Pings cannot show that,
 // because they bypass those loops.
@@ -36,7 +40,7 @@ func (e *Endpoint) measureLoopDelay(now time.Duration) time.Duration {
 			})
 		}
 	}
-	meter.average += (sample - meter.average) / loopDelayWeight
+	meter.average += (min(sample, maxLoopDelaySample) - meter.average) / loopDelayWeight
 	// A latency of 0 would mean unknown.
 	return max(meter.average, time.Nanosecond)
 }

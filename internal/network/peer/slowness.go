@@ -35,6 +35,7 @@ type SpeedStatus struct {
 	flow.NodeReport
 	MedianRoundTrip   time.Duration
 	MedianSyncLatency time.Duration
+	MedianLoopDelay   time.Duration
 	// DemotionCount counts the demotions since the start of the process.
 	DemotionCount uint64
 	// IsSaturated is set if Penalty is that of flow.Saturation.
@@ -193,10 +194,11 @@ func (e *Endpoint) compareWithRegion(comparison flow.Comparison, now time.Durati
 	previous := e.GetSpeedStatus()
 	status := SpeedStatus{NodeReport: comparison.Own, DemotionCount: previous.DemotionCount}
 	demotionPenalty := e.speed.demotion.UpdatePenalty(comparison, now)
-	saturationPenalty := e.speed.saturation.UpdatePenalty(comparison, now)
+	saturationPenalty := e.speed.saturation.UpdatePenalty(comparison)
 	status.Penalty = max(demotionPenalty, saturationPenalty)
 	status.IsSaturated = saturationPenalty > demotionPenalty
 	status.MedianRoundTrip, status.MedianSyncLatency = comparison.GetMedians()
+	status.MedianLoopDelay = comparison.GetMedianLoopDelay()
 	switch status.Penalty {
 	case previous.Penalty:
 	case flow.MaxPenalty:
