@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/record"
 	"github.com/muralto/cutline/internal/platform/codec"
@@ -260,6 +261,9 @@ func FuzzApply(f *testing.F) {
 		f.Add(entry[:length])
 	}
 	f.Fuzz(func(t *testing.T, entry []byte) {
+		if IsLossEntry(entry) {
+			t.Skip("a loss entry takes no revision; see FuzzLossEntry")
+		}
 		subject := newHarness(t, keyspace.Range{})
 		var prefetcher table.Prefetcher
 		subject.cell.PrefetchEntry(&prefetcher, entry)
@@ -276,6 +280,7 @@ func FuzzRestore(f *testing.F) {
 	subject := newHarness(f, keyspace.Range{Start: []byte("a"), End: []byte("z")})
 	subject.applyEntry(7, newWrite(increment, 1, "key", ""), newWrite(remove, 2, "absent", ""))
 	f.Add(subject.cell.CaptureState().Encode())
+	f.Add(prependLostIntervals(subject.cell.CaptureState().Encode(), []directory.LostInterval{{After: 1, Through: 5}}))
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		first, err := Restore(encoded, 1, new(arena.Arena))
 		if err != nil {

@@ -154,6 +154,9 @@ func (a *admission) adoptFloors() {
 }
 
 func (a *admission) markAdmitted() {
+	if a.group.fence.isFenced() {
+		panic(fmt.Sprintf("group %d: admission of the fenced replica %v", a.group.id, a.group.replicaID))
+	}
 	a.group.host.config.Endpoint.StartParticipation()
 	a.witnesses = nil
 	a.isAdmitted.Store(true)

@@ -31,6 +31,8 @@ const (
 //  2. The source has kept its ID, so the earlier replicas can address it. It ignores them, and tells them the epoch.
 //  3. A fenced replica may hold the only copy of acknowledged writes. It stays intact while the new epoch has only
 //     its source, so that a repeated recovery can use it. Its checkpoint then moves to FencedDirectoryName.
+//
+// testdata/scripts/fence has a script for each rule.
 type fence struct {
 	group *Group
 	// newestEpoch is the highest epoch of any membership that the replica has seen.

@@ -142,7 +142,9 @@ func (r *recovery) fetchCopy() {
 		return
 	}
 	fetchCount := g.host.fetchCount.Add(1)
-	if fetchCount > maxFetchCount {
+	// Slow moves must not keep a recovered group on one disk.
+	hasExtraFetch := r.isGrowing() && fetchCount == maxFetchCount+1
+	if fetchCount > maxFetchCount && !hasExtraFetch {
 		g.host.fetchCount.Add(-1)
 		return
 	}
@@ -166,6 +168,12 @@ func (r *recovery) fetchCopy() {
 	})
 }
 
+// isGrowing reports whether the group is adding voters after a recovery.
+func (r *recovery) isGrowing() bool {
+	known := r.group.changes.getNewestMembership()
+	return known.GetEpoch() > 0 && len(known.NextVoters) > len(known.Voters)
+}
+
 // isMoveTarget reports whether this replica is a mirror, or joins a group that has all its voters, so that
 // its copy is not urgent.
 func (r *recovery) isMoveTarget() bool {
@@ -175,8 +183,7 @@ func (r *recovery) isMoveTarget() bool {
 	}
 	known := g.changes.getNewestMembership()
 	isJoining := known.IsChanging() && known.Generation > g.membership.Load().Generation && !known.IsVoter(g.replicaID)
-	isGrowing := len(known.NextVoters) > len(known.Voters)
-	return isJoining && !isGrowing && !slices.ContainsFunc(known.Voters, func(voter directory.ReplicaID) bool {
+	return isJoining && !r.isGrowing() && !slices.ContainsFunc(known.Voters, func(voter directory.ReplicaID) bool {
 		return !g.isLive(voter) || g.host.config.Endpoint.IsRetired(voter.GetNode())
 	})
 }

@@ -134,6 +134,25 @@ func TestReturningMajorityIsFenced(t *testing.T) {
 	})
 }
 
+// The operator's assertion is false here, so the history has writes of both epochs and is not checked.
+func TestRunningMajorityIsFencedWhenItReconnects(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) {
+		s.MirrorPrefix("r02", "r01")
+		isolated, survivors, key := s.ListRegionNodes(2), s.ListRegionNodes(1), formatKey(s.cell, "contested")
+		s.partitionNodes(isolated...)
+		s.RecoverGroups(newPrefixRecovery("r02"), survivors...)
+		write := s.waitForPut(failoverTimeout, key, survivors...)
+		isolated[0].GetRunning().SplitCell([]byte(key+"/child"), func(*cutlinev1.Error) {})
+		s.Scheduler.RunFor(time.Second)
+		s.require(s.countLogLines("split a cell") == len(isolated), "the earlier epoch has not split")
+		lostWrite := s.waitForPut(failoverTimeout, key, isolated...)
+		s.Heal()
+		s.waitForHealth()
+		s.requireValue(write, isolated...)
+		s.require(s.hasFencedWrite(isolated[0], s.cell.ID, lostWrite), "the fenced replica lacks its last write")
+	})
+}
+
 func TestTwoLostDisksAreRecoveredInPlace(t *testing.T) {
 	runScenario(t, recoveryOptions, func(s *scenario) {
 		s.startAllLoads()
