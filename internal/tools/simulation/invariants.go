@@ -133,6 +133,10 @@ func (i *invariants) checkReports(sender *environment.Process, message []byte) {
 	}
 	i.cluster.requireSuccess(err)
 	for _, report := range reports {
+		if i.groups[report.Cell] == nil && i.cluster.config.HasRecoveries {
+			// An earlier epoch has split after its recovery.
+			continue
+		}
 		if revision := getPositionLimit(i.groups[report.Cell], report); report.Position > revision {
 			i.cluster.Failf("generation %d of cell %d is reported at position %d, above its committed revision %d", report.Generation, report.Cell, report.Position, revision)
 		}

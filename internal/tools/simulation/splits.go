@@ -111,11 +111,12 @@ func (i *invariants) getOrigin(group directory.GroupID) directory.GroupID {
 
 // getPositionLimit returns the highest position that is true for the range that report names.
 func getPositionLimit(log *referenceLog, report cut.Report) int64 {
+	if log.isLost || report.Generation < log.getEpoch().GetReportGeneration(0) {
+		// The root ignores the reports of earlier epochs, and of their children.
+		return math.MaxInt64
+	}
 	splitCount := int(report.Generation) - int(log.getEpoch().GetReportGeneration(0))
 	switch splits := log.cell.ListSplits(); {
-	case splitCount < 0 || log.isLost:
-		// The root ignores the reports of earlier epochs.
-		return math.MaxInt64
 	case splitCount < len(splits):
 		return splits[splitCount].Revision
 	case splitCount == len(splits):
