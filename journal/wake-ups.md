@@ -28,7 +28,7 @@ times: the first row had taken 66-71% without that.
 - **Branch-free short runs** (80eb01a) decode 2,400 rounded positions in 16-20 µs instead of 53, and encode them in 26 instead of 39 (`go test -bench Column ./internal/model/cut`, busy machine). The gain for the
   leader was below the noise. A faster bit writer alone gained nothing, because the time went into mispredicted branches.
 
-**The target is missed:** 28-34% in the runs with less steal. The message pattern is no longer the limit. `tests/messagefloor`, which had taken 41% with the old pattern, takes 7-8% with the new one. A profile of the leader has:
+**The target is missed:** 28-34% in the runs with less steal. The message pattern is no longer the limit. `tests/messagefloor` (in 54a2854), which had taken 41% with the old pattern, takes 7-8% with the new one. A profile of the leader has:
 
 | Share | Part |
 | --- | --- |

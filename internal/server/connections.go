@@ -14,11 +14,12 @@ import (
 
 const (
 	// A node has a read or merge worker for every two cores, each with up to 33 open history files,
-	// and as many pollers, with 3 descriptors each. The base covers the WAL, one more worker, the
-	// listeners and the runtime.
+	// and five loops for every four cores, with 4 descriptors each. The base covers the WAL, one more
+	// worker, three more loops, the listeners and the runtime.
 	baseStorageDescriptors    = 192
 	storageDescriptorsPerCore = 40
-	// A peer has three connections in each direction, and twice as many while certificates are renewed.
+	// A peer has four connections, and more after simultaneous dials and while certificates are renewed.
+	// In a region of three nodes each loop has one too, which spareNodeCount and the storage reserve cover.
 	descriptorsPerPeer = 12
 	// spareNodeCount covers nodes that join while clients hold all of their connections.
 	spareNodeCount        = 3

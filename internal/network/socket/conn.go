@@ -211,6 +211,11 @@ func (c *Conn) sendBuffered() error {
 // readInput reads once. The loop reports what remains in its next turn, so no system call is spent
 // on learning that the socket is empty, and no connection can starve the others.
 func (c *Conn) readInput() (err error) {
+	// Buffered input goes first. Otherwise each resumption would add a read to it, however little the
+	// handler consumes, and the end of the input would overtake it.
+	if c.resumeTimer.IsSet() && len(c.unconsumed.GetBytes()) > 0 {
+		return nil
+	}
 	scratch := c.loop.GetScratch()
 	// Plaintext gets the larger part, because the first record may have begun in an earlier read.
 	plaintextBytes := 0

@@ -1,9 +1,6 @@
 package socket
 
 import (
-	"errors"
-	"os"
-	"syscall"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
@@ -29,20 +26,4 @@ func sendBytes(descriptor uintptr, data []byte) (int, unix.Errno) {
 
 func receiveBytes(descriptor uintptr, buffer []byte) (int, unix.Errno) {
 	return transferBytes(unix.SYS_RECVFROM, descriptor, buffer)
-}
-
-// SetSocketOption sets an integer option to each of values in turn. Like transferBytes, it
-// bypasses the scheduler.
-func SetSocketOption(socket syscall.RawConn, level, option int, values ...int) error {
-	var optionErr error
-	err := socket.Control(func(descriptor uintptr) {
-		for _, value := range values {
-			argument := int32(value)
-			_, _, errno := unix.RawSyscall6(unix.SYS_SETSOCKOPT, descriptor, uintptr(level), uintptr(option), uintptr(unsafe.Pointer(&argument)), unsafe.Sizeof(argument), 0)
-			if errno != 0 {
-				optionErr = os.NewSyscallError("setsockopt", errno)
-			}
-		}
-	})
-	return errors.Join(err, optionErr)
 }

@@ -51,14 +51,10 @@ func (c *connection) isWritable() bool { return c.stream.GetUnsentBytes() == 0 }
 func (c *connection) writeFrame(frame *[]byte) {
 	defer framePool.Put(frame)
 	isRegional := c.link.isRegional()
-	var header frameHeader
-	if c.link.channel.hasWindow() {
-		header.receipt = c.window.recordSent(len(*frame) > frameHeaderBytes)
-		header.isAnswerRequested = header.isAnswerRequested && isRegional
-		c.updateHoldTimer()
-	}
-	// probeConnection sets this on any channel. If it stayed set, two nodes would exchange empty frames forever.
-	c.window.isReceiptDue = false
+	isCounted := c.link.channel.hasWindow() && len(*frame) > frameHeaderBytes
+	header := frameHeader{receipt: c.window.recordSent(isCounted)}
+	header.isAnswerRequested = header.isAnswerRequested && isRegional
+	c.updateHoldTimer()
 	if !isRegional || c.link.mesh.isCompressing.Load() {
 		header.isCompressed = compressFrame(frame)
 	}

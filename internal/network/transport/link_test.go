@@ -107,13 +107,13 @@ func newLinkFixture(isRegional bool) *linkFixture {
 	}
 	f.mesh.SetNodes(nodes)
 	f.mesh.Start(Local{ID: 2}, f)
-	f.recordingStream = f.addStream(2, 1)
+	f.recordingStream = f.addStream(Hello{Source: 2, Destination: 1, Channel: firstConsensusChannel})
 	return f
 }
 
-func (f *linkFixture) addStream(source, destination directory.NodeID) *recordingStream {
+func (f *linkFixture) addStream(offer Hello) *recordingStream {
 	stream := new(recordingStream)
-	f.mesh.addStream(Hello{Source: source, Destination: destination, Channel: firstConsensusChannel}, stream)
+	f.mesh.addStream(offer, stream)
 	f.loop.FinishTurn()
 	stream.frames = nil
 	return stream
@@ -175,6 +175,18 @@ func TestReceiptTravelsAloneOnlyOnRequest(t *testing.T) {
 	}
 }
 
+func TestNewLivenessConnectionProbesEachChannelOnce(t *testing.T) {
+	for _, channel := range []Channel{channelCalls, channelBulk, channelShared, firstClientChannel} {
+		f := newLinkFixture(true)
+		probed := f.addStream(Hello{Source: 2, Destination: 1, Channel: channel})
+		f.addStream(Hello{Source: 1, Destination: 2, Channel: channelLiveness})
+		requireFrameCount(t, probed, 1)
+		// If the peer's probe were answered, the two nodes would exchange empty frames without end.
+		f.receiveFrame(probed, receipt{})
+		requireFrameCount(t, probed, 1)
+	}
+}
+
 func TestOnlyAConnectionWithoutProgressTimesOut(t *testing.T) {
 	f := newLinkFixture(true)
 	f.unsentBytes = 10
@@ -194,7 +206,7 @@ func TestOnlyAConnectionWithoutProgressTimesOut(t *testing.T) {
 
 func TestSimultaneousDialsConvergeOnOneConnection(t *testing.T) {
 	f := newLinkFixture(true)
-	accepted := f.addStream(1, 2)
+	accepted := f.addStream(Hello{Source: 1, Destination: 2, Channel: firstConsensusChannel})
 	f.sendMessage(nil)
 	requireFrameCount(t, accepted, 0) // It may be a dial that has timed out.
 	f.receiveFrame(accepted, receipt{})

@@ -1,11 +1,10 @@
 package transport
 
 import (
+	"errors"
 	"net"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/muralto/cutline/internal/network/socket"
 )
 
 // setPlatformOptions limits how long sent data may remain unacknowledged. Unless channel has only one lane,
@@ -15,9 +14,13 @@ func setPlatformOptions(connection *net.TCPConn, channel Channel) error {
 	if err != nil {
 		return err
 	}
-	err = socket.SetSocketOption(raw, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(stallTimeout.Milliseconds()))
-	if err != nil || channel == channelBulk {
-		return err
-	}
-	return socket.SetSocketOption(raw, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, MaxUnsentBytes)
+	var timeoutErr, backlogErr error
+	err = raw.Control(func(descriptor uintptr) {
+		timeoutMilliseconds := int(stallTimeout.Milliseconds())
+		timeoutErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, timeoutMilliseconds)
+		if channel != channelBulk {
+			backlogErr = unix.SetsockoptInt(int(descriptor), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, MaxUnsentBytes)
+		}
+	})
+	return errors.Join(err, timeoutErr, backlogErr)
 }

@@ -46,11 +46,11 @@ func (w *window) getMinFrameBytes() int {
 
 // recordSent returns the receipt that the frame carries. Only a full window requests an answer, so on a
 // connection with requests and replies nearly all receipts travel with messages.
-func (w *window) recordSent(hasMessages bool) receipt {
-	if hasMessages {
+func (w *window) recordSent(isCounted bool) receipt {
+	if isCounted {
 		w.inFlightCount = min(w.inFlightCount+1, maxReceiptFrameCount)
 	}
-	sent := receipt{frameCount: w.unconfirmedCount, isAnswerRequested: hasMessages && w.isFull()}
+	sent := receipt{frameCount: w.unconfirmedCount, isAnswerRequested: isCounted && w.isFull()}
 	w.unconfirmedCount = 0
 	w.isReceiptDue = false
 	return sent
