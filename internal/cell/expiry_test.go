@@ -252,3 +252,41 @@ func FuzzLeaseCommand(f *testing.F) {
 		}
 	})
 }
+
+// BenchmarkRenewal renews a million leases in turn, 16 in each entry, each every 10 s.
+func BenchmarkRenewal(b *testing.B) {
+	const leaseCount, batchSize = 1_000_000, 16
+	h := newExpiryHarness(b)
+	buildEntries := func(operationType cutlinev1.OperationType) (entries [][]byte) {
+		random := rand.New(rand.NewPCG(1, 0))
+		for range leaseCount / batchSize {
+			var commands []byte
+			for range batchSize {
+				arguments := lease.Arguments{ID: lease.NewID("r00", random.Uint64()), TTL: 30 * second}
+				operation := &cutlinev1.Operation{Type: operationType, Key: lease.BuildKey(arguments.ID), Value: arguments.Encode()}
+				operation.RequestId = fmt.Appendf(nil, "%d%x", operationType, arguments.ID)
+				operation.Deadline = distantDeadline + int64(operationType)<<bucketBits
+				commands = AppendCommand(commands, operation)
+			}
+			entries = append(entries, commands)
+		}
+		return entries
+	}
+	var entry []byte
+	applyCommands := func(commands []byte) {
+		h.now += 10 * second * batchSize / leaseCount
+		entry = append(AppendEntryHeader(entry[:0], h.now), commands...)
+		if err := h.cell.Apply(entry, discardingObserver{}); err != nil {
+			b.Fatal(err)
+		}
+	}
+	for _, commands := range buildEntries(cutlinev1.OperationGrantLease) {
+		applyCommands(commands)
+	}
+	renewals := buildEntries(cutlinev1.OperationRenewLease)
+	for index := 0; b.Loop(); index++ {
+		applyCommands(renewals[index%len(renewals)])
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*batchSize), "ns/renewal")
+	b.ReportMetric(float64(h.cell.GetTableBytes())/leaseCount, "bytes/lease")
+}
