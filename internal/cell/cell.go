@@ -52,8 +52,9 @@ type Cell struct {
 	keyGroups keyspace.KeyGroups
 	splits    []directory.Split
 	expiry    expiryState
-	// index is the expiry index. It is nil until a record has an expiry.
-	index *table.Table
+	// index is the expiry index. It is nil until a key has an expiry.
+	index  *table.Table
+	leases leaseIndex
 	// lostIntervals includes those of the cell's ancestors.
 	lostIntervals []directory.LostInterval
 
@@ -80,6 +81,7 @@ func (c *Cell) GetMemoryBytes() int64 { return c.GetTableBytes() + c.results.get
 // records and no results, and must not apply entries.
 func (c *Cell) Release() {
 	c.table.Release()
+	c.leases = leaseIndex{}
 	if c.index != nil {
 		c.index.Release()
 	}

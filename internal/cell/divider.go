@@ -65,6 +65,9 @@ func (d *Divider) CopyBatch() (isCaughtUp bool) {
 			}
 			d.child.LoadRecord(row)
 			remainingCost -= recordCost + len(row.Key) + len(row.Value)
+			if row.Expiry.IsSet() {
+				remainingCost -= (indexedCostFactor - 1) * recordCost
+			}
 		}
 	}
 	state := d.state

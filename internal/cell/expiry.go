@@ -2,6 +2,8 @@ package cell
 
 import (
 	"bytes"
+	"cmp"
+	"iter"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/keyspace"
@@ -9,7 +11,7 @@ import (
 	"github.com/muralto/cutline/internal/model/record"
 )
 
-// deletionBatchSize keys are deleted in about 0.3 ms, for which the other cells of the event loop wait.
+// deletionBatchSize bounds the time for which the other cells of an event loop wait for a deletion.
 const deletionBatchSize = 256
 
 // deletionBatch collects the keys that one command deletes.
@@ -74,19 +76,44 @@ func (c *Cell) GetSkippedUntil() int64 { return c.expiry.skippedUntil }
 
 // GetNextDeadline returns the cluster time at which the first record is due, if there is one.
 func (c *Cell) GetNextDeadline() (deadline int64, exists bool) {
-	for measuredDeadline := range c.scanIndex(deadlineSection, 0, nil) {
-		return measuredDeadline + c.expiry.skippedTime, true
+	for entry := range c.leases.scanLiveLeases() {
+		deadline = entry.deadline
+		break
 	}
-	return 0, false
+	for keyDeadline := range c.scanIndex(deadlineSection, 0, nil) {
+		deadline = min(cmp.Or(deadline, keyDeadline), keyDeadline)
+		break
+	}
+	return deadline + c.expiry.skippedTime, deadline != 0
+}
+
+// scanDueRecords yields the keys of the records that are due at clusterTime, as scanIndex does. Leases
+// come first, so that a backlog of keys delays no lock.
+func (c *Cell) scanDueRecords(clusterTime int64) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for entry := range c.leases.scanLiveLeases() {
+			if !c.isDue(entry.deadline, clusterTime) {
+				break
+			}
+			if !yield(lease.BuildKey(entry.id)) {
+				return
+			}
+		}
+		for deadline, key := range c.scanIndex(deadlineSection, 0, nil) {
+			if !c.isDue(deadline, clusterTime) || !yield(key) {
+				return
+			}
+		}
+	}
 }
 
 // CountDueRecords estimates how many records an OperationExpire at clusterTime would end.
 func (c *Cell) CountDueRecords(clusterTime int64) (count int) {
-	for deadline := range c.scanIndex(deadlineSection, 0, nil) {
-		if !c.isDue(deadline, clusterTime) || count == deletionBatchSize {
+	for range c.scanDueRecords(clusterTime) {
+		count++
+		if count == deletionBatchSize {
 			break
 		}
-		count++
 	}
 	return count
 }
@@ -110,10 +137,7 @@ func (c *Cell) expireRecords(arguments *lease.Arguments, observer Observer) {
 	}
 	batch := deletionBatch{groups: c.keyGroups}
 	var foreignKeys [][]byte
-	for deadline, key := range c.scanIndex(deadlineSection, 0, nil) {
-		if !c.isDue(deadline, arguments.Time) {
-			break
-		}
+	for key := range c.scanDueRecords(arguments.Time) {
 		if !c.keys.Contains(key) {
 			foreignKeys = append(foreignKeys, bytes.Clone(key))
 		} else if !batch.addKey(key) {

@@ -9,24 +9,22 @@ import (
 	"github.com/muralto/cutline/internal/storage/table"
 )
 
-// The expiry index is a table with one entry for each record that has a record.Expiry. It is derived
+// The expiry index is a table with one entry for each key that has a TTL or a lease. It is derived
 // from the records, so it is neither stored nor copied. The key of an entry is its section, a number
 // in big-endian order, and the key of the record.
 type indexSection byte
 
 const (
-	// deadlineSection holds keys with a TTL and live leases, by their deadline in measured time.
+	// deadlineSection holds keys with a TTL, by their deadline in measured time.
 	deadlineSection indexSection = iota
 	// attachmentSection holds the keys of leases, by lease ID.
 	attachmentSection
-	// endedLeaseSection holds ended leases, by lease ID.
-	endedLeaseSection
 )
 
 const (
 	indexPrefixBytes = 9
-	// endedLeaseBasis is the record.Expiry.Basis of an ended lease. Every deadline is above it.
-	endedLeaseBasis = 0
+	// indexedCostFactor is how much longer a split takes to copy or to purge a record that is in an index.
+	indexedCostFactor = 4
 )
 
 func appendIndexKey(buffer []byte, section indexSection, number int64, key []byte) []byte {
@@ -36,12 +34,9 @@ func appendIndexKey(buffer []byte, section indexSection, number int64, key []byt
 
 // findIndexEntry leaves the key of the entry in c.indexKey.
 func (c *Cell) findIndexEntry(key []byte, expiry *record.Expiry) table.Entry {
-	switch {
-	case expiry.ExpiresAt == 0:
+	if expiry.ExpiresAt == 0 {
 		c.indexKey = appendIndexKey(c.indexKey[:0], attachmentSection, expiry.Lease, key)
-	case expiry.Basis == endedLeaseBasis:
-		c.indexKey = appendIndexKey(c.indexKey[:0], endedLeaseSection, expiry.Lease, key)
-	default:
+	} else {
 		c.indexKey = appendIndexKey(c.indexKey[:0], deadlineSection, expiry.Basis, key)
 	}
 	var unused record.Record
@@ -57,16 +52,20 @@ func (c *Cell) updateIndex(key []byte, previous, next *record.Expiry) {
 }
 
 func (c *Cell) replaceIndexEntry(key []byte, previous, next *record.Expiry) {
-	if c.index == nil {
-		c.index = table.New(c.results.hashSeed, c.results.memory)
-	}
-	if previous.IsSet() {
+	if previous.IsLeaseRecord() {
+		c.leases.removeLease(previous)
+	} else if previous.IsSet() {
 		// An expiry may already have dropped the entry of a record that a split has given away.
 		if entry := c.findIndexEntry(key, previous); entry.Exists() {
 			c.index.Delete(entry)
 		}
 	}
-	if next.IsSet() {
+	if next.IsLeaseRecord() {
+		c.leases.addLease(next)
+	} else if next.IsSet() {
+		if c.index == nil {
+			c.index = table.New(c.results.hashSeed, c.results.memory)
+		}
 		entry := c.findIndexEntry(key, next)
 		c.index.Put(entry, &record.Record{Key: c.indexKey})
 	}
@@ -91,22 +90,25 @@ func (c *Cell) scanIndex(section indexSection, firstNumber int64, firstKey []byt
 
 func (c *Cell) getIndexBytes() int64 {
 	if c.index == nil {
-		return 0
+		return c.leases.getMemoryBytes()
 	}
-	return c.index.GetMemoryBytes()
+	return c.index.GetMemoryBytes() + c.leases.getMemoryBytes()
 }
 
-// purgeIndex removes the entries of the records that the next PurgeBatch deletes.
-func (c *Cell) purgeIndex() {
-	if c.index == nil {
-		return
+// purgeIndexes removes the entries of the first records that splits have given away, and returns how
+// many records PurgeBatch may delete.
+func (c *Cell) purgeIndexes() (maxRowCount int) {
+	if !c.HasExpiries() {
+		return purgeBatchSize
 	}
+	maxRowCount = purgeBatchSize / indexedCostFactor
 	rowCount := 0
 	for row := range c.table.Scan(keyspace.Range{Start: c.keys.End}) {
 		c.updateIndex(row.Key, &row.Expiry, &record.Expiry{})
 		rowCount++
-		if rowCount == purgeBatchSize {
-			return
+		if rowCount == maxRowCount {
+			break
 		}
 	}
+	return maxRowCount
 }

@@ -199,6 +199,7 @@ func TestExpiryAfterSplitIsTheSameOnAllReplicas(t *testing.T) {
 		for index := range 2000 {
 			h.putKey(fmt.Sprintf("%04d", index), &cutlinev1.PutRequest{TtlMs: 1 + random.Uint64N(3000)}, 0)
 		}
+		h.applyLeaseCommand(cutlinev1.OperationGrantLease, lease.Arguments{ID: 1, TTL: second})
 		if _, _, err := h.cell.ApplySplit(encodeSplit(h.now, "1000")); err != nil {
 			t.Fatal(err)
 		}

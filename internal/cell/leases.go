@@ -188,9 +188,13 @@ func (c *Cell) scanLeaseKeys(id int64, requested keyspace.Range) iter.Seq[[]byte
 func (c *Cell) ScanEndedLeases(firstID int64) iter.Seq2[int64, lease.Lease] {
 	return func(yield func(int64, lease.Lease) bool) {
 		var current record.Record
-		for id, key := range c.scanIndex(endedLeaseSection, firstID, nil) {
+		for entry := range c.leases.scanFrom(leaseEntry{deadline: endedLeaseBasis, id: firstID}) {
+			if entry.deadline != endedLeaseBasis {
+				return
+			}
+			key := lease.BuildKey(entry.id)
 			c.table.Find(key, &current)
-			if !c.keys.Contains(key) || !yield(id, lease.Decode(bytes.Clone(current.Value))) {
+			if !c.keys.Contains(key) || !yield(entry.id, lease.Decode(bytes.Clone(current.Value))) {
 				return
 			}
 		}

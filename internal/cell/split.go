@@ -73,8 +73,8 @@ func (c *Cell) PurgeBatch() (mayHaveMore bool) {
 	if len(c.splits) == 0 {
 		return false
 	}
-	c.purgeIndex()
-	return c.table.DeleteFrom(c.keys.End, purgeBatchSize)
+	maxRowCount := c.purgeIndexes()
+	return c.table.DeleteFrom(c.keys.End, maxRowCount)
 }
 
 // GetTableBytes returns the size of the records and their indexes.

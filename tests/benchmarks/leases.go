@@ -118,7 +118,9 @@ func (l *renewalLoad) renewBatch(ctx context.Context, ids []client.LeaseID, phas
 			} else if errors.Is(err, client.ErrNotFound) {
 				return err
 			}
-			l.retryCount.Add(1)
+			if l.retryCount.Add(1) == 1 {
+				fmt.Printf("The first failed renewal: %.200v\n", err)
+			}
 		}
 		l.renewalCount.Add(int64(len(ids)))
 	}

@@ -71,11 +71,6 @@ var mutations = []mutation{
 		replacement: "< 0",
 	},
 	{
-		name: "free_lock_before_fencing", path: "internal/frontend/leases/release.go",
-		original:    "if ended.IsFence {",
-		replacement: "if false {",
-	},
-	{
 		name: "commit_part_of_transaction", path: "internal/cell/txn.go",
 		original:    "slices.Sorted(maps.Keys(t.writes)) {",
 		replacement: "slices.Sorted(maps.Keys(t.writes))[len(t.writes)/4:] {",

@@ -1,0 +1,60 @@
+package cell
+
+import (
+	"iter"
+
+	"github.com/tidwall/btree"
+
+	"github.com/muralto/cutline/internal/model/record"
+)
+
+const (
+	// endedLeaseBasis is the record.Expiry.Basis of an ended lease. Every deadline is above it.
+	endedLeaseBasis = 0
+	// leaseEntryBytes is the size of a leaseEntry in nodes that are half full.
+	leaseEntryBytes = 32
+)
+
+// leaseEntry is a lease and its deadline in measured time.
+type leaseEntry struct{ deadline, id int64 }
+
+// isBefore orders equal deadlines as the keys of their leases.
+func (e leaseEntry) isBefore(other leaseEntry) bool {
+	return e.deadline < other.deadline || e.deadline == other.deadline && uint64(e.id) < uint64(other.id)
+}
+
+// leaseIndex orders the records of leases by deadline, so the ended ones come first. It is separate from
+// the expiry index of keys because each renewal changes it, and here that touches only the oldest and the
+// newest nodes (journal/leases.md). Like that index, it is derived from the records. Its zero value is empty.
+type leaseIndex struct{ entries *btree.BTreeG[leaseEntry] }
+
+func (x *leaseIndex) addLease(expiry *record.Expiry) {
+	if x.entries == nil {
+		x.entries = btree.NewBTreeGOptions(leaseEntry.isBefore, btree.Options{NoLocks: true})
+	}
+	x.entries.Set(leaseEntry{deadline: expiry.Basis, id: expiry.Lease})
+}
+
+func (x *leaseIndex) removeLease(expiry *record.Expiry) {
+	x.entries.Delete(leaseEntry{deadline: expiry.Basis, id: expiry.Lease})
+}
+
+// scanFrom yields the entries from first on.
+func (x *leaseIndex) scanFrom(first leaseEntry) iter.Seq[leaseEntry] {
+	return func(yield func(leaseEntry) bool) {
+		if x.entries != nil {
+			x.entries.Ascend(first, yield)
+		}
+	}
+}
+
+func (x *leaseIndex) scanLiveLeases() iter.Seq[leaseEntry] {
+	return x.scanFrom(leaseEntry{deadline: endedLeaseBasis + 1})
+}
+
+func (x *leaseIndex) getMemoryBytes() int64 {
+	if x.entries == nil {
+		return 0
+	}
+	return int64(x.entries.Len()) * leaseEntryBytes
+}
