@@ -48,6 +48,7 @@ var clientDependencies = []string{
 	"internal/flow",
 	"internal/model/keyspace",
 	"internal/model/record",
+	"internal/network/clientenv",
 	"internal/network/connlimit",
 	"internal/network/frames",
 	"internal/network/socket",
