@@ -57,8 +57,7 @@ The second run was no better overall: its errors were in other regions. The gain
 
 - **The margin is 7%.** The closed loop reaches 24.7M requests/s without large scans. A server is then about 85% busy, 1.3 cores of that in its tunnels.
   In a profile at the peak, pollers take 25-32% of the server's time, Raft loops 14%, received frames 10-14%, sent frames 8%, and merges up to 19% after a load.
-- **A link that falls behind does not recover under load.** In each of the three bad regions, the control lane of one link stayed full for minutes. Each cell may have 16 MiB of
-  entries in flight, so eight cells overfill a queue of 32 MiB. We infer that dropped appends are then sent again, while read probes wait behind them. Cells had outages of up to 163 s.
-  The next step is one credit for the appends to each peer, with catch-up as background work.
-- **A weak server keeps a full share of leaders,** since it is not eight times slower than its region.
-- **A partitioned region failed over 1% of its local requests in many seconds.** The cause was not traced.
+- **Three faults of these runs were later reproduced in the simulation, and fixed there.** The full peak has not been repeated since.
+  - [A link that fell behind did not recover](append-credit.md). In each of the three bad regions, the control lane of one link stayed full for minutes, with outages of up to 163 s.
+  - [A weak server kept a full share of leaders](slow-nodes.md#weak-nodes), since it was not eight times slower than its region.
+  - [A partitioned region failed over 1% of its local requests](partitioned-regions.md) in many seconds.

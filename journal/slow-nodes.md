@@ -96,10 +96,26 @@ The runs with real processes above used 50,000 puts/s, about a fifth of the 232,
 capacity was only rehearsed, once, on a shared machine where 117,000 puts/s were an overload before the fault. The outages were 4.5 s with two slow nodes
 and 5.9 s with three, without a leader change. The target of 2 s is therefore not established at that load.
 
+## Weak nodes
+
+At the [full peak](congested-networks.md#the-full-peak), a server with a slower processor kept all its leaderships. `TestWeakNodeGivesUpPartOfItsLeaderships` halves the speed of one
+of six nodes at 55% of the region's capacity. On a fast network that node was demoted within 6 s. With round trips of 40 ms, as at the peak, it never was: pings hardly see its queue.
+
+A lower factor for the round trips would demote healthy nodes, as shown above. Processor usage was not tried, because loops that batch by backlog are busy long before they
+are saturated. Each node now reports how long a task waits for its loops, which excludes the network. It gives up its work in eighths, since its peers have little to spare.
+
+| f5ca595, seeds 1 to 3 | Leaderships of the weak node after 16 s, of 16 | Write p99, ms (123-136 before) |
+| --- | --- | --- |
+| Without that penalty | 16, 16, 15 | 288, 245, 318 |
+| With it | 12, 10, 8 | 199, 162, 176 |
+
+The clients of this test do not move, so the weak node still receives a sixth of the requests. A threshold of 20 ms sufficed with the earlier transport. With the present one, the delay stayed
+near 20 ms while the p99 had doubled, so it is 10 ms. None of this has run on real machines.
+
 ## What remains
 
 - A node that stops for less than about a quarter of the time is not detected, and neither is one that alternates between slow and normal every second.
-- One node whose event loops alone are slow answers pings promptly. Its reads move, but it is not demoted.
+- One node whose event loops alone are slow answers pings promptly. It gives up half of its work at most.
 - A demoted node keeps its role as an aggregator, its feeds and its open scans.
 - A client moves to its next endpoint even if that is in another region.
 - The moved get replaces the first attempt instead of racing it, and a link that stays slow exhausts the budget.

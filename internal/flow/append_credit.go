@@ -1,19 +1,17 @@
 package flow
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
 
 const (
-	// minAppendLimitBytes exceeds what one loop has in flight to one peer at the peak of the main job, so a link
-	// whose delay has another cause keeps replicating.
+	// minAppendLimitBytes is the default of the lowest limit. It keeps a link replicating if its delay has
+	// another cause.
 	minAppendLimitBytes = 128 << 10
-	// Twice maxAppendLimitBytes, the ceiling of AppendRequired, is half of the queue of a connection.
-	maxAppendLimitBytes = 8 << 20
-	// A mark follows each markIntervalBytes. That is the lowest ceiling of any class, so a class without credit
-	// always has a mark in flight.
-	markIntervalBytes = minAppendLimitBytes / 2
+	// The highest limit is appendLimitRange times the lowest. AppendRequired may then fill half of a lane.
+	appendLimitRange = 64
 	// An append in the region may take appendDelayFactor median round trips, and at least minAppendDelay.
 	appendDelayFactor = 4
 	minAppendDelay    = 50 * time.Millisecond
@@ -49,7 +47,7 @@ func GetAppendDelay(medianRoundTrip time.Duration) time.Duration {
 //
 // It is not safe for concurrent use.
 type AppendCredit struct {
-	limitBytes int64
+	limitBytes, minLimitBytes int64
 	// These are offsets within all bytes that were sent: their end, the last mark, and the last returned mark.
 	sentOffset, markedOffset, returnedOffset int64
 	// marks have not returned, and are in the order of their offsets.
@@ -64,7 +62,11 @@ type creditMark struct {
 }
 
 // NewAppendCredit returns a credit with nothing in flight. It has the highest limit until a mark is late.
-func NewAppendCredit() AppendCredit { return AppendCredit{limitBytes: maxAppendLimitBytes} }
+// minLimitBytes is the lowest limit; 0 selects the default.
+func NewAppendCredit(minLimitBytes int64) AppendCredit {
+	minLimitBytes = cmp.Or(minLimitBytes, minAppendLimitBytes)
+	return AppendCredit{limitBytes: appendLimitRange * minLimitBytes, minLimitBytes: minLimitBytes}
+}
 
 // GetAvailableBytes returns the credit of class. One message of any size may be sent while it is positive.
 func (c *AppendCredit) GetAvailableBytes(class AppendClass) int64 {
@@ -74,14 +76,15 @@ func (c *AppendCredit) GetAvailableBytes(class AppendClass) int64 {
 // RecordAppend counts byteCount bytes as sent, and reports whether a mark must follow them.
 func (c *AppendCredit) RecordAppend(byteCount int) (needsMark bool) {
 	c.sentOffset += int64(byteCount)
-	return c.sentOffset-c.markedOffset >= markIntervalBytes
+	// This is the lowest ceiling of any class, so a class without credit always has a mark in flight.
+	return c.sentOffset-c.markedOffset >= c.minLimitBytes/2
 }
 
 // AddMark returns the offset for a mark after all sent bytes. It repeats the last mark if none were sent since.
 // It lowers the limit if an earlier mark is older than maxDelay, because a stalled link returns none.
 func (c *AppendCredit) AddMark(now, maxDelay time.Duration) int64 {
 	if len(c.marks) > 0 && now-c.marks[0].sentAt > maxDelay {
-		c.limitBytes = min(c.limitBytes, c.marks[0].estimateLimit(now, maxDelay))
+		c.limitBytes = min(c.limitBytes, c.estimateLimit(c.marks[0], now, maxDelay))
 	}
 	if c.sentOffset > c.markedOffset {
 		c.markedOffset = c.sentOffset
@@ -102,16 +105,16 @@ func (c *AppendCredit) ReturnMark(offset int64, now, maxDelay time.Duration) {
 	c.marks = slices.Delete(c.marks, 0, index+1)
 	c.returnedOffset = offset
 	if now-mark.sentAt > maxDelay {
-		c.limitBytes = mark.estimateLimit(now, maxDelay)
+		c.limitBytes = c.estimateLimit(mark, now, maxDelay)
 	} else {
 		// A link without a queue may be much faster than the few bytes ahead of the mark can show.
-		c.limitBytes = max(c.limitBytes, mark.estimateLimit(now, maxDelay))
+		c.limitBytes = max(c.limitBytes, c.estimateLimit(mark, now, maxDelay))
 	}
 }
 
-// estimateLimit returns the bytes that the link delivers in maxDelay, if m returns at now.
-func (m creditMark) estimateLimit(now, maxDelay time.Duration) int64 {
-	roundTrip := max(now-m.sentAt, time.Microsecond)
-	byteCount := m.inFlightBytes * int64(maxDelay) / int64(roundTrip)
-	return min(max(byteCount, minAppendLimitBytes), maxAppendLimitBytes)
+// estimateLimit returns the bytes that the link delivers in maxDelay, if mark returns at now.
+func (c *AppendCredit) estimateLimit(mark creditMark, now, maxDelay time.Duration) int64 {
+	roundTrip := max(now-mark.sentAt, time.Microsecond)
+	byteCount := mark.inFlightBytes * int64(maxDelay) / int64(roundTrip)
+	return min(max(byteCount, c.minLimitBytes), appendLimitRange*c.minLimitBytes)
 }

@@ -47,7 +47,7 @@ func (l *creditedLink) runLink(class AppendClass, bytesPerSecond int) (sentBytes
 
 func TestAppendCreditFillsLinkWithBoundedQueue(t *testing.T) {
 	for _, class := range []AppendClass{AppendCatchUp, AppendCurrent, AppendRequired} {
-		link := creditedLink{credit: NewAppendCredit()}
+		link := creditedLink{credit: NewAppendCredit(0)}
 		for _, bytesPerSecond := range []int{20 << 20, 5 << 20, 500 << 20, 50 << 20} {
 			sentBytes, queueDelay := link.runLink(class, bytesPerSecond)
 			maxQueueDelay := (minAppendDelay / 2) << class * 11 / 10
@@ -63,7 +63,7 @@ func TestAppendCreditFillsLinkWithBoundedQueue(t *testing.T) {
 }
 
 func TestOnlyReturnedMarkReopensStalledLink(t *testing.T) {
-	credit := NewAppendCredit()
+	credit := NewAppendCredit(0)
 	credit.RecordAppend(4 * minAppendLimitBytes)
 	offset := credit.AddMark(0, minAppendDelay)
 	if repeated := credit.AddMark(time.Minute, minAppendDelay); repeated != offset {

@@ -10,7 +10,7 @@ func TestSaturationPenalty(t *testing.T) {
 	phases := []struct {
 		name                    string
 		seconds                 int
-		ownDelayMs, peerDelayMs time.Duration
+		ownDelayMs, peerDelayMs int
 		penalizedPeerCount      int
 		expected                Penalty
 	}{
@@ -30,13 +30,13 @@ func TestSaturationPenalty(t *testing.T) {
 	for _, phase := range phases {
 		peers := make([]NodeReport, 5)
 		for index := range peers {
-			peers[index].LoopDelay = phase.peerDelayMs * time.Millisecond
+			peers[index].LoopDelay = time.Duration(phase.peerDelayMs) * time.Millisecond
 			if index < phase.penalizedPeerCount {
 				peers[index].Penalty = 1
 			}
 		}
 		for range time.Duration(phase.seconds) * time.Second / ComparisonInterval {
-			own := NodeReport{LoopDelay: phase.ownDelayMs * time.Millisecond, Penalty: penalty}
+			own := NodeReport{LoopDelay: time.Duration(phase.ownDelayMs) * time.Millisecond, Penalty: penalty}
 			penalty = saturation.UpdatePenalty(Comparison{Own: own, Peers: peers})
 		}
 		if penalty != phase.expected {

@@ -120,7 +120,9 @@ func (c Comparison) exceedsMedians(factor time.Duration) bool {
 
 // isDemotionLimitReached reports whether a third of the nodes are demoted peers with an ID below idLimit.
 func (c Comparison) isDemotionLimitReached(idLimit uint64) bool {
-	return c.isThirdOfRegion(func(report NodeReport) bool { return report.Penalty == MaxPenalty && report.ID < idLimit })
+	return c.isThirdOfRegion(func(report NodeReport) bool {
+		return report.Penalty == MaxPenalty && report.ID < idLimit
+	})
 }
 
 // isPenaltyLimitReached reports whether a third of the nodes are peers with any penalty.

@@ -60,6 +60,7 @@ type Tuning struct {
 	LogSegmentBytes, LogTargetBytes         int64
 	RetainedLogBytes, FlushBytes, PageBytes int
 	FlushInterval, ReportInterval           time.Duration
+	MinAppendLimitBytes                     int64
 	SegmentCutCount                         int
 	Splits                                  replica.SplitPolicy
 	Balancer                                balancer.Settings
@@ -244,7 +245,8 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		LoopCount: len(n.Loops.Consensus),
 		Workers:   executors.NewExecutor("recovery", max(2, config.CoreCount)), Random: n.newRandom(), Logger: config.Logger,
 		Load: n.loadMachine, PlanChange: n.planChange, IsStalled: n.isStalled, IsRestored: disk.isRestored, RetainedLogBytes: tuning.RetainedLogBytes,
-		LogTargetBytes: tuning.LogTargetBytes, MayBeSuperseded: n.mayBeSuperseded,
+		MinAppendLimitBytes: tuning.MinAppendLimitBytes,
+		LogTargetBytes:      tuning.LogTargetBytes, MayBeSuperseded: n.mayBeSuperseded,
 		MoveBytesPerSecond: tuning.MoveBytesPerSecond, ObserveMembership: config.ObserveMembership,
 		IsEligible: n.isEligible, OnFailure: n.reportFailure, OnRollback: n.reportDataLoss, ObserveApply: config.ObserveApply,
 	}, records)

@@ -36,7 +36,8 @@ func (l *appendLinks) getLink(owner *loop, node directory.NodeID) *appendLink {
 		if l.byNode == nil {
 			l.byNode = make(map[directory.NodeID]*appendLink)
 		}
-		link = &appendLink{loop: owner, node: node, credit: flow.NewAppendCredit()}
+		credit := flow.NewAppendCredit(owner.host.config.MinAppendLimitBytes)
+		link = &appendLink{loop: owner, node: node, credit: credit}
 		l.byNode[node] = link
 		l.ordered = append(l.ordered, link)
 	}

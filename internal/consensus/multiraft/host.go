@@ -61,6 +61,8 @@ type Config struct {
 	// RetainedLogBytes bounds the applied entries that the node keeps in memory for
 	// lagging followers, and separately those for followers that copy a checkpoint; 0 selects the default.
 	RetainedLogBytes int
+	// MinAppendLimitBytes is the argument of flow.NewAppendCredit.
+	MinAppendLimitBytes int64
 	// PlanChange returns the arguments of Group.ChangeMembership for a group that this node
 	// leads, or nil. It runs on the loop, a few times a second.
 	PlanChange func(group directory.GroupID, current directory.Membership) (voters, learners []directory.NodeID)

@@ -34,6 +34,7 @@ const scriptGroupID = 2
 //	drain               Makes the node give up its leaderships.
 //	propose [count=1] [kib=0 | split]
 //	request-checkpoint
+//	compact index=N     Drops the log through that index, as the limit of the retained log does.
 //	status
 //
 // The output of a command is what the replica has sent since the previous one. The argument only=(WORD, ...) keeps
@@ -105,6 +106,8 @@ func (s *script) runCommand(t *testing.T, data *datadriven.TestData) string {
 		s.proposeEntries(command)
 	case "request-checkpoint":
 		s.group.truncation.requestCheckpoint()
+	case "compact":
+		s.group.truncation.compactLog(command.getNumber("index", 0))
 	case "status":
 		s.output = append(s.output, s.formatStatus())
 	default:

@@ -71,6 +71,10 @@ var faults = []struct {
 // RunRandom runs a cluster of a random shape under load, first with independent and
 // then with correlated faults, and finishes it after each phase. log may be nil.
 func RunRandom(reporter Reporter, seed uint64, log io.Writer) RunResult {
+	return runRandomWithAppendLimit(reporter, seed, log, 0)
+}
+
+func runRandomWithAppendLimit(reporter Reporter, seed uint64, log io.Writer, minAppendLimitBytes int64) RunResult {
 	shape := environment.NewScheduler(^seed).NewRandom()
 	config := Config{Seed: seed, Log: log, CellsPerRegion: 2 + shape.IntN(2), Tuning: node.Tuning{
 		ReportInterval: chooseElement(shape, []time.Duration{5, 20, 20}) * time.Millisecond, RetainedLogBytes: chooseElement(shape, []int{4 << 10, 256 << 10}),
@@ -93,6 +97,7 @@ func RunRandom(reporter Reporter, seed uint64, log io.Writer) RunResult {
 		config.Tuning.Reports.FanIn, config.Tuning.Reports.MinRoundedCellCount = 2, 1
 	}
 	config.Tuning.Balancer = randomBalancerSettings
+	config.Tuning.MinAppendLimitBytes = minAppendLimitBytes
 	c := StartCluster(reporter, config)
 	c.StartLoad(randomLoadDelay)
 	c.StartFeedLoad()

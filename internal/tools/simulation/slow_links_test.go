@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -112,4 +113,16 @@ func TestLeadersLeaveNodeThatCannotReachMajorityAtTheirRate(t *testing.T) {
 	s := startSlowLinkScenario(t)
 	s.limitLinks(80, s.listFollowerNodes()...)
 	s.checkService(t)
+}
+
+// The values of the random workload are too small to exhaust the default credit.
+func TestWithheldAppendsUnderRandomFaults(t *testing.T) {
+	const minAppendLimitBytes = 256
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+max(1, *seedCount/8); seed++ {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			runRandomWithAppendLimit(t, seed, nil, minAppendLimitBytes)
+		})
+	}
 }

@@ -1,0 +1,24 @@
+# Requests for a partitioned region
+
+## Problem
+
+At the [full peak](congested-networks.md#the-full-peak), a partitioned region failed over 1% of its local requests. About 4% of its requests were for other regions,
+which is 13,000 per second and server.
+
+We expected those requests to hold admission slots or the client's window. They do not: admission ignores remote requests, and small operations never wait for the window.
+They are multiplied instead. The first 7,800 fill the retry queue of the gateway, and each of those is tried again at least every 48 ms. All others are refused
+at once, and the client repeats a refusal for unavailability with a backoff from 10 ms, outside its retry budget. A local request that needs a retry finds the queue full.
+
+`TestRequestsForPartitionedRegionsAreNotAmplified` sends 12,000 remote gets per second through the Go client. Each made 11.8 attempts within its timeout of 4 s.
+
+## Decision
+
+About 250 such requests wait on each client loop, so a light load behaves as before, and continues at once after the partition. The others return with `retry_after_ms`,
+which the released client already obeys for any error. Each get in the test now makes 3.0 attempts.
+
+Two alternatives were not built.
+
+- **Failing them without a retry** is cheaper still, but a partition of one second would then fail requests that can succeed.
+- **Holding them in the gateway without attempts** costs no processor time. But 58,000 waiting operations per server would exceed what its streams admit, and be counted as overload.
+
+The cost is that a request may wait for up to 2 s after the partition has healed.
