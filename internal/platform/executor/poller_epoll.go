@@ -16,9 +16,12 @@ import (
 const (
 	maxEventsPerTurn = 1024
 	// A loop is busy while it takes at least busyTurnCount turns in each loadInterval.
-	loadInterval  = 20 * time.Millisecond
-	busyTurnCount = 20
+	loadInterval = 20 * time.Millisecond
 )
+
+var yieldInterval = time.Duration(GetVariant("yield", 7)) * time.Millisecond
+
+var busyTurnCount = GetVariant("busy", 20)
 
 // poller waits for descriptors with epoll, in one of two ways (journal/loops.md).
 //
@@ -44,6 +47,7 @@ type poller struct {
 	turnCount       int
 	isBusy          bool
 	sharesProcessor bool
+	nextYieldAt     time.Duration
 
 	events [maxEventsPerTurn]unix.EpollEvent
 	ready  []readyDescriptor
@@ -118,6 +122,10 @@ func (p *poller) interruptWait() {
 // waitForEvents returns the ready descriptors, at deadline at the latest. It may return early.
 func (p *poller) waitForEvents(now, deadline time.Duration) []readyDescriptor {
 	p.recordTurn(now)
+	if p.isBusy && now >= p.nextYieldAt {
+		p.nextYieldAt = now + yieldInterval
+		runtime.Gosched()
+	}
 	var eventCount int
 	switch {
 	case deadline <= now:
