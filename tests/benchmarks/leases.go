@@ -14,18 +14,22 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
 	"github.com/muralto/cutline/internal/control/provision"
+	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/tools/bench"
 )
 
 const (
 	renewalInterval = 10 * time.Second
-	renewedLeaseTTL = 3 * renewalInterval
+	renewedLeaseTTL = 15 * time.Second
 	// The leases of a batch are granted at once, and then renewed with one request.
 	renewalBatchSize = 100
 	expiringPrefix   = "expiring/"
 )
 
-var leaseCount = flag.Int("leases", 20_000, "the leases of the scenario renewals, or the keys of mass-expiry")
+var (
+	leaseCount     = flag.Int("leases", 20_000, "the leases of the scenario renewals, or the keys of mass-expiry")
+	leaseCellCount = flag.Int("lease-cells", 1, "the cells that hold the leases of renewals before automatic splits")
+)
 
 func formatP99Ratios(with, without *bench.Report) string {
 	return fmt.Sprintf("write_p99_ms=%s read_p99_ms=%s errors=%d",
@@ -42,7 +46,11 @@ type renewalLoad struct {
 // measureRenewals compares the workload without and with leases that are renewed every 10 s. It fails if
 // one of them expires.
 func measureRenewals(ctx context.Context, e *environment) (string, error) {
-	spec, err := e.startWorkload(ctx, e.workloadPath)
+	var splitKeys [][]byte
+	for index := 1; index < *leaseCellCount; index++ {
+		splitKeys = append(splitKeys, fmt.Appendf(lease.BuildRegionPrefix("r00"), "%04x", index<<16 / *leaseCellCount))
+	}
+	spec, err := e.startWorkload(ctx, e.workloadPath, splitKeys...)
 	if err != nil {
 		return "", err
 	}
@@ -75,7 +83,7 @@ func measureRenewals(ctx context.Context, e *environment) (string, error) {
 	sleepUntil(ctx, time.Now().Add(renewedLeaseTTL+time.Second-e.warmup-e.duration))
 	load.renewalCount.Store(0)
 	start = time.Now()
-	with, err := e.runGenerator(ctx, bench.Options{Workload: spec, SkipLoad: true})
+	with, err := e.runGenerator(ctx, bench.Options{Workload: spec, SkipLoad: true, HasTimeline: true})
 	renewalRate := float64(load.renewalCount.Load()) / time.Since(start).Seconds()
 	err = errors.Join(err, load.requireLeaseCount(ctx, batchCount*renewalBatchSize))
 	stopRenewals()
