@@ -12,6 +12,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
 	"github.com/muralto/cutline/internal/control/provision"
+	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/tools/checker/recorder"
 	"github.com/muralto/cutline/internal/tools/devcluster"
 )
@@ -163,5 +164,9 @@ func TestRuleMovesPrefixToAnotherRegion(t *testing.T) {
 		c.runCommand("rule", "delete", prefix).requireExitCode(t, 0)
 		requireRegion("r00")
 	})
-	requireEqual(t, "the number of rules", len(c.runCommand("rule", "list").parseLines(t)), 3)
+	// The first lease that region r01 grants to the recorder adds a rule.
+	rules := slices.DeleteFunc(c.runCommand("rule", "list").parseLines(t), func(rule jsonObject) bool {
+		return getField[string](t, rule, "prefix") == string(lease.BuildRegionPrefix("r01"))
+	})
+	requireEqual(t, "the number of rules", len(rules), 3)
 }

@@ -35,7 +35,8 @@ waits for the cluster to recover, reads everything back from every replica, and 
 the history. A violation or an inconclusive result makes it exit 1.
 
 It writes new keys that contain "check-" to every cell, and leaves them there. The cells
-that its splits and moves add remain too; --splits 0 --moves 0 adds none.`,
+that its splits and moves add remain too; --splits 0 --moves 0 adds none of those. The first
+lease of each region may add one rule and two cells.`,
 		Example: "  cutline check --duration 10m --history-file history.jsonl\n  cutline check --verify history.jsonl",
 		Args:    cobra.ExactArgs(0),
 		RunE:    func(command *cobra.Command, _ []string) error { return options.runCheck(command.Context()) },

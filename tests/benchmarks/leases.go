@@ -216,7 +216,10 @@ func (e *environment) loadExpiringRows(ctx context.Context, deadline time.Time) 
 // delay of each runs from the start of its first request plus its TTL, until a watch has its deletion.
 func measureExpiryDelay(ctx context.Context, e *environment) (string, error) {
 	const ttl = 2 * time.Second
-	if err := e.startCluster(ctx, provision.Plan{SplitKeys: [][]byte{[]byte(cutlinev1.LeaseKeyPrefix)}}); err != nil {
+	if err := e.startCluster(ctx, provision.Plan{}); err != nil {
+		return "", err
+	}
+	if _, err := e.client.SplitCell(ctx, cutlinev1.LeaseKeyPrefix); err != nil {
 		return "", err
 	}
 	keyCount := int(e.rate * e.duration.Seconds())
