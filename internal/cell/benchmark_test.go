@@ -12,6 +12,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/record"
+	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/storage/arena"
 	"github.com/muralto/cutline/internal/storage/table"
 )
@@ -54,7 +55,11 @@ type benchmarkNode struct {
 }
 
 func newBenchmarkNode(b *testing.B, keysPerCell int, valueBytes, sigma float64) *benchmarkNode {
-	node := &benchmarkNode{keysPerCell: keysPerCell, random: rand.New(rand.NewPCG(1, 1)), now: 1 << 50, memory: new(arena.Arena)}
+	var executors executor.Goroutines
+	b.Cleanup(executors.Stop)
+	// An arena with workers uses huge pages, as that of a server does.
+	memory := arena.New(executors.NewExecutor("arena", 1))
+	node := &benchmarkNode{keysPerCell: keysPerCell, random: rand.New(rand.NewPCG(1, 1)), now: 1 << 50, memory: memory}
 	node.operation.RequestId = make([]byte, cutlinev1.RequestIDBytes)
 	content := make([]byte, 8192)
 	for range 4096 {
