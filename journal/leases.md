@@ -1,0 +1,70 @@
+# Leases
+
+## Problem
+
+A lease in one cell must delete keys in any other, exactly once, through splits, moves and crashes, and records without one must not
+pay for it. Unless a row has numbers, the options below were compared by reasoning.
+
+## Where a lease lives
+
+| Option | Result |
+| --- | --- |
+| In the root | Rejected: each renewal would cross regions, and a region without the root would lose all its leases (I8). |
+| In the leader's memory, as etcd keeps deadlines | Rejected: every election would renew every lease. |
+| In the cell state, beside the records | Rejected: each checkpoint would write all leases again, and no split could divide them. |
+| As records under a reserved prefix | Chosen. Checkpoints, splits, moves and placement rules apply unchanged. Lists, scans, transactions and feeds must each omit them. |
+
+The feed first omitted them only while it decoded a page. A watch of all keys had already numbered the changes of that page, so the
+node panicked. The random simulation found this as soon as it had a lease load.
+
+## A write that arrives after the end of its lease
+
+A write records its key in the lease, and then goes to the key's cell. The lease can end, and release that cell, in between.
+
+| Option | Result |
+| --- | --- |
+| The release waits for the deadline of every such write | Rejected: a revocation would take up to a minute. |
+| The key's cell checks the lease again afterwards | Rejected: the key would be visible after the revocation has returned, and a fence would be useless. |
+| Each cell keeps the IDs of ended leases | Rejected: it needs a bound, and so a time after which a write counts as too late. |
+| Each cell keeps the highest end revision in each of 1,024 hash buckets | Chosen. A write carries a revision at which its lease was live, and is refused if its bucket is higher. A collision costs one more check. The state is 8 KiB, and no clock is involved. |
+
+A fenced write uses the same check without attaching its key, so it works for any key and stores nothing. The usual alternative keeps
+the highest token in each key. That accepts a former holder until its successor has written that key, and forgets the token with a delete.
+The price here is a second commit per write, and a lock that stays taken while a cell that its holder wrote to is unreachable.
+
+Faults rarely hit the interval between the two steps, so the simulated clients pause there. With that, the first seed catches a cell that
+ignores the buckets. The random runs did not catch a release that frees the lock before it has closed all cells, in the 7 minutes that they
+were given; `TestLockOutlastsDelayedWritesOfItsHolder` does.
+
+## Time
+
+| Option | Result |
+| --- | --- |
+| Compare deadlines with cluster time | Rejected: an accepted step of an hour, or an outage, would end every lease. |
+| Each replica times its records on its monotonic clock | Rejected: replaying the log would restart the TTLs. |
+| A list of gaps in each cell, as the root has | Rejected: a later gap would change the order of the index. |
+| One total of skipped time for each cell, and each deadline in measured time | Chosen. Two entries more than 2 s apart add their distance. The leader proposes the smaller steps of its own clock. |
+
+Without the first rule, the cases `outage` and `restart with a step` of `TestFaultsNeitherShortenNorRestartTTLs` fail. Without the second,
+`small clock step` does.
+
+## The index of deadlines
+
+The index is exact and derived from the records, so an expiry command names no keys and followers collect no outdated entries. At first, a
+second `table.Table` held both keys and leases. Its hashed entries took two thirds of the time of a renewal in a profile, and e1acf40 moved leases
+to a B-tree of deadline and ID. `BenchmarkRenewal`, with a million leases, ran alternately on a shared machine:
+
+| Index | ns per renewal, three runs | Bytes per lease, with its record |
+| --- | --- | --- |
+| `table.Table` | 4,809, 1,855, 1,615 | 238 |
+| B-tree | 1,000, 1,233, 865 | 160, of which 32 are an estimate |
+
+## etcd's mutex
+
+Its transaction creates one key and reads the whole prefix.
+
+| Option | Result |
+| --- | --- |
+| Declare a key group at the first use | Rejected: it needs the root, there are at most 1,024 rules, and a boundary may already lie in the prefix. |
+| Keep automatic splits out of such prefixes | Rejected: other keys under the prefix, imports and operators also create boundaries. |
+| Write the key, and read the prefix as of that revision | Chosen. Two cells can assign the same revision, and both sessions would then hold the lock, so the greater key joins again. |
