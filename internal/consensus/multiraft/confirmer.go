@@ -13,6 +13,10 @@ import (
 	"github.com/muralto/cutline/internal/platform/executor"
 )
 
+// A Confirmer keeps its state for a group for idleTimeout after the last read. That exceeds the time for
+// which a forwarded read waits for its result.
+const idleTimeout = 3 * time.Second
+
 // Confirmer confirms the reads of all groups for one loop, and answers the probes that arrive at that loop.
 // Both use only what the groups have published, so no other thread takes part unless a read must wait
 // for an entry to be applied (journal/read-path.md). Its methods and callbacks run on its loop.
@@ -33,7 +37,7 @@ type Confirmer struct {
 	// mayAdvance is set by each event of the turn that could finish a read.
 	mayAdvance bool
 
-	// trackers holds active, and those that have become inactive since the last tick.
+	// trackers holds active, and those that have had a read within idleTimeout.
 	trackers map[directory.GroupID]*readTracker
 	active   []*readTracker
 	claims   []pendingClaim
@@ -54,11 +58,12 @@ func (h *Host) NewConfirmer(port *peer.Port) *Confirmer {
 		bit:      1 << (len(h.confirmers) % 64),
 		trackers: make(map[directory.GroupID]*readTracker),
 		polls:    termPolls{byGroup: make(map[directory.GroupID]*termPoll)},
-		prober:   prober{endpoint: h.config.Endpoint, firstRound: h.firstReadRound, nextRound: h.firstReadRound},
+		prober:   prober{firstRound: h.firstReadRound, nextRound: h.firstReadRound},
 	}
 	c.rerouteBudget.FloorPerSecond = minReroutesPerSecond
 	c.wakeSignal = executor.NewSignal(port.GetLoop(), c.scheduleAdvance)
 	c.tickTimer = port.GetLoop().NewTimer(c.handleTick)
+	c.prober.holdTimer = port.GetLoop().NewTimer(c.openTurn)
 	c.finishTask = c.finishTurn
 	port.Subscribe(peer.KindReadProbes, c.handleProbes)
 	port.Subscribe(peer.KindReadReplies, c.handleReplies)
@@ -78,6 +83,7 @@ func (g *Group) ConfirmReadWith(c *Confirmer, readCount int, done func(error)) {
 	}
 	read := pendingRead{round: c.prober.nextRound, arrivedAt: c.now, readCount: readCount, done: done}
 	tracker.reads = append(tracker.reads, read)
+	tracker.lastReadAt = c.now
 	c.rerouteBudget.RecordReads(readCount)
 	if !tracker.isActive {
 		tracker.isActive = true
@@ -159,12 +165,13 @@ func (c *Confirmer) handleReplies(from peer.Address, payload []byte) {
 
 func (c *Confirmer) handleTick() {
 	c.scheduleAdvance()
-	c.prober.expireProbes(c.now - probeTimeout)
 	for index := 0; index < len(c.active); index++ {
 		c.reportLateReads(c.active[index], c.now)
 		c.active[index].handleTick(&c.prober, c.now)
 	}
-	maps.DeleteFunc(c.trackers, func(_ directory.GroupID, tracker *readTracker) bool { return !tracker.isActive })
+	maps.DeleteFunc(c.trackers, func(_ directory.GroupID, tracker *readTracker) bool {
+		return !tracker.isActive && c.now-tracker.lastReadAt >= idleTimeout
+	})
 	c.expirePolls()
 }
 

@@ -6,20 +6,27 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/network/peer"
 	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/platform/executor"
 )
 
-// probeTimeout is the age at which a tick counts a probe, or its reply, as lost.
-const probeTimeout = tickInterval / 2
+const (
+	// probeTimeout is the age at which a tick counts a probe, or its reply, as lost.
+	probeTimeout = tickInterval / 2
+	// A message holds back the next one for at most maxProbeHold. Without that bound, each read would wait for
+	// up to two round trips of a slow or distant peer.
+	maxProbeHold = 2 * time.Millisecond
+)
 
-// prober sends the probes of one Confirmer. Each peer of the region has at most one probe message
-// outstanding, and the probes that are added meanwhile form the next one. An idle loop therefore probes
-// at once, and a busy one sends one message per round trip.
+// prober sends the probes of one Confirmer. The probes that are added while a message to their peer is
+// outstanding form the next one. An idle loop therefore probes at once, and a busy one sends one message per
+// round trip.
 //
 // Each message carries the value that nextRound had when it was sent, and nextRound rises after that. A read
 // notes nextRound when it arrives. A reply with at least that round therefore answers a message that was sent
 // after the read arrived, however long that message waited for the previous one.
 type prober struct {
-	endpoint *peer.Endpoint
+	// holdTimer starts a turn while probes are held back.
+	holdTimer executor.Timer
 	// Rounds from firstRound and below nextRound have been sent.
 	firstRound, nextRound uint64
 	peers                 []*probedPeer
@@ -27,8 +34,7 @@ type prober struct {
 }
 
 type probedPeer struct {
-	node       directory.NodeID
-	isRegional bool
+	node directory.NodeID
 	// probes holds the encoded probes of the next message, which messageCount others have preceded.
 	probes       []byte
 	messageCount uint64
@@ -68,7 +74,7 @@ func (p *prober) getPeer(node directory.NodeID) *probedPeer {
 			return known
 		}
 	}
-	created := &probedPeer{node: node, isRegional: p.endpoint.IsRegional(node)}
+	created := &probedPeer{node: node}
 	p.peers = append(p.peers, created)
 	return created
 }
@@ -76,19 +82,22 @@ func (p *prober) getPeer(node directory.NodeID) *probedPeer {
 func (p *prober) sendProbes(port *peer.Port, now time.Duration) {
 	round := p.nextRound
 	for _, target := range p.peers {
-		if len(target.probes) == 0 || target.outstandingRound != 0 {
+		if len(target.probes) == 0 {
+			continue
+		}
+		if remaining := target.sentAt + maxProbeHold - now; target.outstandingRound != 0 && remaining > 0 {
+			if !p.holdTimer.IsSet() {
+				p.holdTimer.Reset(remaining)
+			}
 			continue
 		}
 		p.message = append(codec.AppendUint(p.message[:0], round), target.probes...)
 		p.nextRound = round + 1
 		target.probes = target.probes[:0]
 		target.messageCount++
-		isSent := port.Send(target.node, peer.KindReadProbes, p.message)
-		// Waiting for a reply from another region would add up to its round trip to each read.
-		if isSent && target.isRegional {
-			target.outstandingRound = round
-			target.sentAt = now
-		}
+		target.outstandingRound = round
+		target.sentAt = now
+		port.Send(target.node, peer.KindReadProbes, p.message)
 	}
 }
 
@@ -101,13 +110,4 @@ func (p *prober) acceptReply(node directory.NodeID, round uint64) bool {
 		sender.outstandingRound = 0
 	}
 	return true
-}
-
-// expireProbes stops waiting for the messages that were sent at or before latestSend.
-func (p *prober) expireProbes(latestSend time.Duration) {
-	for _, target := range p.peers {
-		if target.sentAt <= latestSend {
-			target.outstandingRound = 0
-		}
-	}
 }

@@ -28,6 +28,7 @@ type readTracker struct {
 	reads          []pendingRead
 	confirmedCount int
 	marks          []probeMark
+	lastReadAt     time.Duration
 	// isActive is set while the tracker is in Confirmer.active.
 	isActive bool
 	// replies, leaderRound and leaderCommit are from the term and the membership of status.

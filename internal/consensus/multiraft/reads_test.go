@@ -19,8 +19,8 @@ import (
 const (
 	localGroupID  = 2
 	remoteGroupID = 3
-	// stepDuration exceeds the delay of a message, and is a small part of a tick.
-	stepDuration = 3 * time.Millisecond
+	// stepDuration exceeds maxProbeHold and the delay of a message, and is a small part of a tick.
+	stepDuration = 5 * time.Millisecond
 )
 
 // readScript drives the Confirmer of node 1 of five. The script sets what the replica of localGroupID has
@@ -116,6 +116,13 @@ func (s *readScript) runCommand(a scriptArguments) {
 		s.group.publishApplied()
 	case "read":
 		s.group.ConfirmReadWith(s.confirmer, 0, finishRead)
+	case "read-repeatedly":
+		// Each read arrives in a turn of its own.
+		for index := range a.getNumber("count", 0) {
+			s.confirmer.port.GetLoop().PostAfter(time.Duration(index)*100*time.Microsecond, func() {
+				s.group.ConfirmReadWith(s.confirmer, 0, finishRead)
+			})
+		}
 	case "claim":
 		s.recordEvent("%s claims %+v", name, s.group.ClaimLeadership(s.confirmer, finishRead))
 	case "query":

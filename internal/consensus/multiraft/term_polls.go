@@ -9,9 +9,6 @@ import (
 
 // This file checks condition (3) of a LeaderClaim, on the node that has forwarded the read.
 
-// pollIdleTimeout exceeds the time for which a forwarded read waits for its result.
-const pollIdleTimeout = 5 * time.Second
-
 // Verdict is the result of checking a LeaderClaim.
 type Verdict uint8
 
@@ -166,7 +163,7 @@ func (c *Confirmer) expirePolls() {
 		})
 	}
 	c.polls.all = slices.DeleteFunc(c.polls.all, func(poll *termPoll) bool {
-		if len(poll.waiters) > 0 || c.now-poll.queriedAt < pollIdleTimeout {
+		if len(poll.waiters) > 0 || c.now-poll.queriedAt < idleTimeout {
 			return false
 		}
 		delete(c.polls.byGroup, poll.group)
