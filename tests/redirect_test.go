@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
 	"github.com/muralto/cutline/internal/tools/devcluster"
 )
@@ -29,12 +30,7 @@ func TestBusyNodeRedirectsClientsThatFollow(t *testing.T) {
 		stores[index], err = client.New(client.Config{Endpoints: c.ListEndpoints(busy), FollowRedirects: index > 0, TLS: c.GetAdminFiles()})
 		requireNoError(t, err)
 		t.Cleanup(func() { _ = stores[index].Close() })
-		readers.Go(func() {
-			for ; ctx.Err() == nil; time.Sleep(5 * time.Millisecond) {
-				// Reads fail while the node is paused.
-				_, _ = stores[index].Get(ctx, key)
-			}
-		})
+		readers.Go(func() { sendScheduledGets(ctx, stores[index], key) })
 	}
 	canRead := func(store *client.Client) bool {
 		_, err := store.Get(newContext(t, refusalTimeout), key)
@@ -63,5 +59,16 @@ func TestBusyNodeRedirectsClientsThatFollow(t *testing.T) {
 	}
 	if canRead(stores[0]) {
 		t.Fatal("the client without FollowRedirects has left its only endpoint")
+	}
+}
+
+// sendScheduledGets sends 200 gets per second until ctx ends. It does not wait for their results, because the
+// balancer ignores the low rate that sequential gets reach on a slow machine.
+func sendScheduledGets(ctx context.Context, store *client.Client, key string) {
+	get := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_GET, Key: []byte(key)}
+	for sendAt := time.Now(); ctx.Err() == nil; sendAt = sendAt.Add(5 * time.Millisecond) {
+		time.Sleep(time.Until(sendAt))
+		// Gets fail while their node is paused.
+		store.Submit(get, 0, func(*cutlinev1.Result) {})
 	}
 }
