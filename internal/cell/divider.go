@@ -64,10 +64,7 @@ func (d *Divider) CopyBatch() (isCaughtUp bool) {
 				return false
 			}
 			d.child.LoadRecord(row)
-			remainingCost -= recordCost + len(row.Key) + len(row.Value)
-			if row.Expiry.IsSet() {
-				remainingCost -= (indexedCostFactor - 1) * recordCost
-			}
+			remainingCost -= recordCost*getSplitCostFactor(row) + len(row.Key) + len(row.Value)
 		}
 	}
 	state := d.state

@@ -21,11 +21,7 @@ const (
 	attachmentSection
 )
 
-const (
-	indexPrefixBytes = 9
-	// indexedCostFactor is how much longer a split takes to copy or to purge a record that is in an index.
-	indexedCostFactor = 4
-)
+const indexPrefixBytes = 9
 
 func appendIndexKey(buffer []byte, section indexSection, number int64, key []byte) []byte {
 	buffer = binary.BigEndian.AppendUint64(append(buffer, byte(section)), uint64(number))
@@ -101,14 +97,28 @@ func (c *Cell) purgeIndexes() (maxRowCount int) {
 	if !c.HasExpiries() {
 		return purgeBatchSize
 	}
-	maxRowCount = purgeBatchSize / indexedCostFactor
-	rowCount := 0
+	remainingCost := purgeBatchSize
 	for row := range c.table.Scan(keyspace.Range{Start: c.keys.End}) {
 		c.updateIndex(row.Key, &row.Expiry, &record.Expiry{})
-		rowCount++
-		if rowCount == maxRowCount {
-			break
+		maxRowCount++
+		remainingCost -= getSplitCostFactor(row)
+		if remainingCost <= 0 {
+			return maxRowCount
 		}
 	}
-	return maxRowCount
+	return purgeBatchSize
+}
+
+// getSplitCostFactor returns how many permanent records row counts as in a step of a split. Its index
+// entry takes time too. Cells of leases split under the load of their renewals, several at once, and
+// would saturate the event loop at a higher pace (journal/leases.md).
+func getSplitCostFactor(row *record.Record) int {
+	switch {
+	case row.Expiry.IsLeaseRecord():
+		return 16
+	case row.Expiry.IsSet():
+		return 4
+	default:
+		return 1
+	}
 }
