@@ -24,5 +24,3 @@ func getMemoryBytes() (int64, error) {
 
 // lowerThreadPriority has no effect: macOS has nice values only for whole processes.
 func lowerThreadPriority(int) {}
-
-func pinLoop() {}

@@ -5,7 +5,6 @@ import (
 	"sync"
 
 	"github.com/muralto/cutline/internal/node"
-	"github.com/muralto/cutline/internal/platform/executor"
 )
 
 // Go's scheduler has no priorities, and polls the network only while a processor is idle.
@@ -20,15 +19,11 @@ var niceValues = map[string]int{node.FlushExecutor: 5, node.MergeExecutor: 10, n
 // number of cores.
 var reserveProcessors = sync.OnceValue(func() int {
 	coreCount := runtime.GOMAXPROCS(0)
-	runtime.GOMAXPROCS(executor.GetVariant("processors", coreCount+1+coreCount/2))
+	runtime.GOMAXPROCS(coreCount + 1 + coreCount/2)
 	return coreCount
 })
 
 func startWorker(executorName string) {
-	isLoop := executorName == executor.ConsensusLoopName || executorName == executor.ClientLoopName
-	if isLoop && executor.GetVariant("pin", 0) == 1 {
-		pinLoop()
-	}
 	if nice, isBackground := niceValues[executorName]; isBackground {
 		// The thread ends with the goroutine, so no other goroutine inherits its priority.
 		runtime.LockOSThread()

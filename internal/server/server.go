@@ -30,6 +30,7 @@ import (
 	"github.com/muralto/cutline/internal/platform/filesystem"
 	"github.com/muralto/cutline/internal/platform/timeslice"
 	"github.com/muralto/cutline/internal/server/heap"
+	"github.com/muralto/cutline/internal/server/pinning"
 )
 
 const (
@@ -153,6 +154,9 @@ func (i *instance) runInstance(ctx context.Context) error {
 	i.executors.StartWorker = startWorker
 	i.loops = executor.NewLoopSet(&i.executors, reserveProcessors())
 	defer i.executors.RequestStop()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go pinning.ManageLoops(ctx, i.loops, reserveProcessors(), i.options.Logger)
 	enrollment := newEnrollment(i)
 	api := grpcapi.NewGuardedServer(enrollment, reserveProcessors(), i.guard)
 	failures := make(chan error, 2)

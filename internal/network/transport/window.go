@@ -2,11 +2,11 @@ package transport
 
 import (
 	"time"
-
-	"github.com/muralto/cutline/internal/platform/executor"
 )
 
 const (
+	// windowFrameCount is the number of frames that a connection may have in flight (journal/loops.md).
+	windowFrameCount = 3
 	// A frame of unheldFrameBytes fills its packets, so it gains nothing from waiting for the window.
 	unheldFrameBytes = 64 << 10
 	// A full window opens without a receipt after regionalHoldTimeout. A sender would otherwise never learn
@@ -66,5 +66,3 @@ func (w *window) recordReceived(received receipt, hasMessages bool) {
 
 // confirmAll opens the window without a receipt.
 func (w *window) confirmAll() { w.inFlightCount = 0 }
-
-var windowFrameCount = executor.GetVariant("window", 3)

@@ -24,10 +24,10 @@ type LoopSet struct {
 // loop for every two, which leaves a quarter for background work. One core gets a single loop.
 func NewLoopSet(factory Factory, coreCount int) LoopSet {
 	var loops LoopSet
-	for range min(GetVariant("consensus", max(1, coreCount/4)), MaxConsensusLoopCount) {
+	for range min(max(1, coreCount/4), MaxConsensusLoopCount) {
 		loops.Consensus = append(loops.Consensus, factory.NewLoop(ConsensusLoopName))
 	}
-	for range min(GetVariant("client", coreCount/2), MaxClientLoopCount) {
+	for range min(coreCount/2, MaxClientLoopCount) {
 		loops.Client = append(loops.Client, factory.NewLoop(ClientLoopName))
 	}
 	if len(loops.Client) == 0 {

@@ -17,11 +17,11 @@ const (
 	maxEventsPerTurn = 1024
 	// A loop is busy while it takes at least busyTurnCount turns in each loadInterval.
 	loadInterval = 20 * time.Millisecond
+	busyTurnCount = 20
+	// A busy loop yields its goroutine after yieldInterval. After 10 ms the runtime would take its processor
+	// away, and the monitor thread would then poll thousands of times a second.
+	yieldInterval = 7 * time.Millisecond
 )
-
-var yieldInterval = time.Duration(GetVariant("yield", 7)) * time.Millisecond
-
-var busyTurnCount = GetVariant("busy", 20)
 
 // poller waits for descriptors with epoll, in one of two ways (journal/loops.md).
 //
