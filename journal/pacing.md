@@ -1,5 +1,7 @@
 # Pacing, and the cost per Raft entry
 
+The intervals of this entry no longer exist. [write-batching.md](write-batching.md) describes what has replaced those of the write path.
+
 ## Problem
 
 The baseline served the main job's 920,000 requests/s only with all cores busy, and a p99 of 170 to 980 ms. Its profile was not

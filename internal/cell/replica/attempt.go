@@ -82,7 +82,8 @@ func (u *queueUsage) isFull() bool {
 // reserveAttempt counts attempt, or finishes it as OVERLOADED and returns false.
 func (u *queueUsage) reserveAttempt(attempt *Attempt, kind string) bool {
 	if u.isFull() {
-		attempt.finishWithError(newOverloadedError("cell %d has %d waiting %s of %d bytes", attempt.Cell, u.attemptCount, kind, u.byteCount))
+		attempt.finishWithError(newOverloadedError("cell %d has %d waiting %s of %d bytes",
+			attempt.Cell, u.attemptCount, kind, u.byteCount))
 		return false
 	}
 	u.attemptCount++

@@ -224,7 +224,8 @@ func (r *replica) publishPosition(data []byte) {
 	revision := r.cell.GetRevision()
 	position := r.position.Load()
 	if revision < position || revision == position && !cell.IsSplitEntry(data) && !cell.IsLossEntry(data) {
-		panic(fmt.Sprintf("cell %d: revision %d of an applied entry does not exceed position %d", r.id, revision, position))
+		panic(fmt.Sprintf("cell %d: revision %d of an applied entry does not exceed position %d",
+			r.id, revision, position))
 	}
 	r.position.Store(revision)
 }

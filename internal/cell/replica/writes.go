@@ -146,7 +146,8 @@ func (q *writeQueue) addProposal(attempts []Attempt, timeoutAt time.Duration) {
 		q.waiters, q.finishedCount = slices.Delete(q.waiters, 0, q.finishedCount), 0
 	}
 	for _, attempt := range attempts {
-		q.waiters = append(q.waiters, waiter{Attempt: attempt, request: cell.GetRequestKey(attempt.Operation), timeoutAt: timeoutAt})
+		request := cell.GetRequestKey(attempt.Operation)
+		q.waiters = append(q.waiters, waiter{Attempt: attempt, request: request, timeoutAt: timeoutAt})
 	}
 }
 

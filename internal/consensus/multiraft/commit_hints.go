@@ -11,7 +11,7 @@ import (
 const maxWaitingHints = 4096
 
 // commitHint tells a follower the commit index in its leader's reply to a probe. A read waits for that
-// index, and the leader's own notice of it may still be held for the next append.
+// index, and the leader's own notice of it may be lost, or wait behind entries.
 type commitHint struct {
 	group        *Group
 	leader       directory.ReplicaID

@@ -106,7 +106,10 @@ type Host struct {
 // CreateReplica writes the initial checkpoint of the replica of group on node
 // into the directory at path. The replica exists once the caller has appended the
 // returned record to the WAL.
-func CreateReplica(fileSystem filesystem.FS, path string, node directory.NodeID, group directory.GroupID, membership directory.Membership, state []byte) (wal.Record, error) {
+func CreateReplica(
+	fileSystem filesystem.FS, path string, node directory.NodeID, group directory.GroupID,
+	membership directory.Membership, state []byte,
+) (wal.Record, error) {
 	initial := newInitialImage(directory.NewReplicaID(node, membership.Generation), membership)
 	initial.storeNumber = 1
 	store, err := checkpoint.Create(fileSystem, filepath.Join(path, getStoreName(group, initial.storeNumber)),
@@ -121,7 +124,11 @@ func CreateReplica(fileSystem filesystem.FS, path string, node directory.NodeID,
 // newInitialImage returns the state of one of the first replicas of a group, without a checkpoint.
 func newInitialImage(id directory.ReplicaID, membership directory.Membership) *replicaImage {
 	// Starting above index 0 makes a later replica fetch a checkpoint before the log.
-	return &replicaImage{id: id, base: checkpoint.Metadata{Index: 1, Term: 1, Membership: membership}, hardState: raftpb.HardState{Term: 1, Commit: 1}}
+	return &replicaImage{
+		id:        id,
+		base:      checkpoint.Metadata{Index: 1, Term: 1, Membership: membership},
+		hardState: raftpb.HardState{Term: 1, Commit: 1},
+	}
 }
 
 func getStoreName(group directory.GroupID, storeNumber uint64) string {
@@ -202,7 +209,8 @@ func (h *Host) GetGroup(id directory.GroupID) *Group { return (*h.groups.Load())
 
 // ListGroups returns the local replicas by group ID.
 func (h *Host) ListGroups() []*Group {
-	return slices.SortedFunc(maps.Values(*h.groups.Load()), func(left, right *Group) int { return cmp.Compare(left.id, right.id) })
+	compareIDs := func(left, right *Group) int { return cmp.Compare(left.id, right.id) }
+	return slices.SortedFunc(maps.Values(*h.groups.Load()), compareIDs)
 }
 
 func (h *Host) registerGroup(group *Group) {

@@ -98,7 +98,8 @@ func (g *Group) addPendingWrite(responses []raftpb.Message, done func()) {
 	g.pendingWriteCount++
 	batch := g.loop.batch
 	batch.responses = append(batch.responses, responses...)
-	batch.writes = append(batch.writes, pendingWrite{group: g, epoch: g.epoch, responseCount: len(responses), done: done})
+	write := pendingWrite{group: g, epoch: g.epoch, responseCount: len(responses), done: done}
+	batch.writes = append(batch.writes, write)
 	g.loop.scheduleFlush()
 }
 

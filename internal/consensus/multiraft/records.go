@@ -52,14 +52,19 @@ func appendUpdate(buffer []byte, hardState raftpb.HardState, entries []raftpb.En
 func (b *logBatch) addUpdate(group directory.GroupID, hardState raftpb.HardState, entries []raftpb.Entry) int {
 	previousBytes := b.updateBytes
 	for index := range max(len(entries), 1) {
-		start, record := len(b.payloads), wal.Record{Group: group}
-		if b.payloads = appendHardState(b.payloads, hardState); len(entries) == 0 {
-			b.payloads = appendEntries(b.payloads, nil)
+		record := wal.Record{Group: group}
+		payloadOffset := len(b.payloads)
+		b.payloads = appendHardState(b.payloads, hardState)
+		if len(entries) == 0 {
+			b.payloads = appendEntriesHeader(b.payloads, nil)
 		} else {
-			b.payloads, record.Suffix = appendEntryHeader(appendEntriesHeader(b.payloads, entries[index:index+1]), &entries[index]), entries[index].Data
+			b.payloads = appendEntriesHeader(b.payloads, entries[index:index+1])
+			b.payloads = appendEntryHeader(b.payloads, &entries[index])
+			record.Suffix = entries[index].Data
 		}
-		record.Payload = b.payloads[start:]
-		b.records, b.updateBytes = append(b.records, record), b.updateBytes+len(record.Payload)+len(record.Suffix)
+		record.Payload = b.payloads[payloadOffset:]
+		b.records = append(b.records, record)
+		b.updateBytes += len(record.Payload) + len(record.Suffix)
 	}
 	return b.updateBytes - previousBytes
 }
@@ -73,8 +78,11 @@ func replayRecords(records []wal.Record) (*replicaImage, error) {
 		}
 		reader := codec.NewReader(record.Payload)
 		if record.IsBase {
-			image.id, image.storeNumber = directory.ReplicaID(reader.ReadUint()), reader.ReadUint()
-			image.base = checkpoint.Metadata{Index: reader.ReadUint(), Term: reader.ReadUint(), Membership: directory.ReadMembership(reader)}
+			image.id = directory.ReplicaID(reader.ReadUint())
+			image.storeNumber = reader.ReadUint()
+			image.base.Index = reader.ReadUint()
+			image.base.Term = reader.ReadUint()
+			image.base.Membership = directory.ReadMembership(reader)
 		}
 		image.hardState = raftpb.HardState{Term: reader.ReadUint(), Vote: reader.ReadUint(), Commit: reader.ReadUint()}
 		entries := readEntries(reader, nil)
@@ -84,13 +92,15 @@ func replayRecords(records []wal.Record) (*replicaImage, error) {
 		if len(entries) > 0 {
 			keptCount := entries[0].Index - image.base.Index - 1
 			if keptCount > uint64(len(image.entries)) {
-				return nil, fmt.Errorf("%w: entry %d does not continue the log after index %d", codec.ErrCorrupt, entries[0].Index, image.base.Index)
+				return nil, fmt.Errorf("%w: entry %d does not continue the log after index %d",
+					codec.ErrCorrupt, entries[0].Index, image.base.Index)
 			}
 			image.entries = append(image.entries[:keptCount], entries...)
 		}
 	}
 	if commit := image.hardState.Commit; commit-image.base.Index > uint64(len(image.entries)) {
-		return nil, fmt.Errorf("%w: commit index %d is outside the log after index %d", codec.ErrCorrupt, commit, image.base.Index)
+		return nil, fmt.Errorf("%w: commit index %d is outside the log after index %d",
+			codec.ErrCorrupt, commit, image.base.Index)
 	}
 	return image, nil
 }

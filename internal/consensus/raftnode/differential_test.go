@@ -61,7 +61,8 @@ func newTestConfig(id uint64, members raftpb.ConfState) Config {
 
 func newTestStorage(config Config) *raft.MemoryStorage {
 	storage := raft.NewMemoryStorage()
-	metadata := raftpb.SnapshotMetadata{Index: config.Applied.Index, Term: config.Applied.Term, ConfState: config.Members}
+	metadata := raftpb.SnapshotMetadata{Index: config.Applied.Index, Term: config.Applied.Term}
+	metadata.ConfState = config.Members
 	mustSucceed(storage.ApplySnapshot(raftpb.Snapshot{Metadata: metadata}))
 	mustSucceed(storage.SetHardState(config.HardState))
 	return storage
@@ -76,7 +77,9 @@ func newPairCluster(t *testing.T, seed uint64, members raftpb.ConfState) *pairCl
 			clear(chunk.data)
 			chunk.Recycle()
 		}
-		pair := &replicaPair{cluster: c, node: New(config), storage: newTestStorage(config), written: newTestStorage(config)}
+		pair := &replicaPair{cluster: c, node: New(config)}
+		pair.storage = newTestStorage(config)
+		pair.written = newTestStorage(config)
 		reference, err := raft.NewRawNode(newLibraryConfig(config, pair.storage))
 		mustSucceed(err)
 		pair.reference = reference
@@ -154,7 +157,9 @@ func drainLibrary(library *raft.RawNode, storage *raft.MemoryStorage) (messages,
 func (p *replicaPair) compareOutput() {
 	expectedMessages, expectedResponses := drainLibrary(p.reference, p.storage)
 	expectedStatus := p.reference.BasicStatus()
-	expectedMessages = slices.DeleteFunc(expectedMessages, func(m raftpb.Message) bool { return m.Type == raftpb.MsgApp })
+	expectedMessages = slices.DeleteFunc(expectedMessages, func(m raftpb.Message) bool {
+		return m.Type == raftpb.MsgApp
+	})
 	var output Output
 	for p.node.CollectOutput(&output) {
 		if output.MustSync {
@@ -178,7 +183,7 @@ func (p *replicaPair) compareOutput() {
 			isExpected := slices.ContainsFunc(expectedResponses, func(m raftpb.Message) bool {
 				return reflect.DeepEqual(m, response)
 			})
-			p.requireEqual(fmt.Sprintf("the presence of %v at index %d", response.Type, response.Index), true, isExpected)
+			p.requireEqual(fmt.Sprintf("the presence of %v at %d", response.Type, response.Index), true, isExpected)
 		}
 		p.unsynced = append(p.unsynced, output.Responses...)
 	}
@@ -213,7 +218,9 @@ func (p *replicaPair) checkEntries(firstIndex uint64, entries []raftpb.Entry) {
 
 func listMatchIndexes(source raftAPI) (indexes [replicaCount + 1]uint64) {
 	if source.BasicStatus().RaftState == raft.StateLeader {
-		source.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) { indexes[id] = progress.Match })
+		source.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+			indexes[id] = progress.Match
+		})
 	}
 	return indexes
 }

@@ -65,7 +65,8 @@ func (n *Node) replayFollower(entries []raftpb.Entry) {
 	}
 	mustSucceed(n.library.Step(raftpb.Message{
 		Type: raftpb.MsgApp, From: n.leader, To: n.id, Term: n.hardState.Term,
-		LogTerm: n.log.getTerm(n.view.lastIndex), Index: n.view.lastIndex, Entries: entries, Commit: n.steady.commitIndex,
+		LogTerm: n.log.getTerm(n.view.lastIndex), Index: n.view.lastIndex,
+		Entries: entries, Commit: n.steady.commitIndex,
 	}))
 }
 

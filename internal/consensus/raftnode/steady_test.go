@@ -29,13 +29,13 @@ func TestLeaderCommitsOnlyWithAMajorityOfItsTerm(t *testing.T) {
 		messages       []raftpb.Message
 		expectedCommit uint64
 	}{
-		"leader and follower":       {[]raftpb.Message{own, newAcknowledgement(2, 2, 3)}, 3},
-		"both followers":            {[]raftpb.Message{newAcknowledgement(2, 2, 3), newAcknowledgement(3, 2, 3)}, 3},
-		"before the leader's fsync": {[]raftpb.Message{newAcknowledgement(2, 2, 3), newAcknowledgement(2, 2, 3)}, 2},
-		"learners":                  {[]raftpb.Message{own, newAcknowledgement(4, 2, 3), newAcknowledgement(5, 2, 3)}, 2},
-		"earlier term":              {[]raftpb.Message{own, newAcknowledgement(2, 1, 3)}, 2},
-		"no member":                 {[]raftpb.Message{own, newAcknowledgement(6, 2, 3)}, 2},
-		"rejection":                 {[]raftpb.Message{own, rejection}, 2},
+		"leader and follower": {[]raftpb.Message{own, newAcknowledgement(2, 2, 3)}, 3},
+		"both followers":      {[]raftpb.Message{newAcknowledgement(2, 2, 3), newAcknowledgement(3, 2, 3)}, 3},
+		"one follower twice":  {[]raftpb.Message{newAcknowledgement(2, 2, 3), newAcknowledgement(2, 2, 3)}, 2},
+		"learners":            {[]raftpb.Message{own, newAcknowledgement(4, 2, 3), newAcknowledgement(5, 2, 3)}, 2},
+		"earlier term":        {[]raftpb.Message{own, newAcknowledgement(2, 1, 3)}, 2},
+		"no member":           {[]raftpb.Message{own, newAcknowledgement(6, 2, 3)}, 2},
+		"rejection":           {[]raftpb.Message{own, rejection}, 2},
 	} {
 		t.Run(name, func(t *testing.T) {
 			leader := newSteadyCluster(t).replicas[0]
@@ -72,7 +72,8 @@ func TestLeaderDoesNotCommitAnEarlierTermByCounting(t *testing.T) {
 		leader.stepMessage(encodeMessage(newAcknowledgement(2, 4, step.index)))
 		leader.compareOutput()
 		if commit := leader.node.hardState.Commit; commit != step.expectedCommit {
-			t.Fatalf("the commit index is %d with a majority at %d, expected %d", commit, step.index, step.expectedCommit)
+			t.Fatalf("the commit index is %d with a majority at %d, expected %d",
+				commit, step.index, step.expectedCommit)
 		}
 	}
 }
@@ -98,7 +99,8 @@ func TestFollowerAppendsOnlyWhatContinuesItsLog(t *testing.T) {
 			follower.compareOutput()
 			lastIndex, commit := follower.node.GetLastEntry().Index, follower.node.hardState.Commit
 			if lastIndex != testCase.expectedIndex || commit != testCase.expectedIndex {
-				t.Errorf("the last index is %d and the commit index %d, expected %d", lastIndex, commit, testCase.expectedIndex)
+				t.Errorf("the last index is %d and the commit index %d, expected %d",
+					lastIndex, commit, testCase.expectedIndex)
 			}
 		})
 	}
@@ -111,7 +113,8 @@ func TestTruncationLeavesAnUnsentAppendUnchanged(t *testing.T) {
 	node.ReportUnreachable(3)
 	mustSucceed(node.Step(&raftpb.Message{Type: raftpb.MsgHeartbeatResp, From: 3, To: 1, Term: 2}))
 	mustSucceed(node.Step(&raftpb.Message{
-		Type: raftpb.MsgApp, From: 2, To: 1, Term: 3, LogTerm: 2, Index: 2, Entries: []raftpb.Entry{{Term: 3, Index: 3}},
+		Type: raftpb.MsgApp, From: 2, To: 1, Term: 3, LogTerm: 2, Index: 2,
+		Entries: []raftpb.Entry{{Term: 3, Index: 3}},
 	}))
 	var output Output
 	var sentTerms []uint64
