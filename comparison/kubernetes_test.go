@@ -83,7 +83,7 @@ func startEtcd(t *testing.T, binary string, memberCount int) []string {
 	return addresses[:memberCount]
 }
 
-func startAPIServer(t *testing.T, binary string, endpoints []string) *apiServer {
+func startAPIServer(t *testing.T, binary, eventTTL string, endpoints []string) *apiServer {
 	directory := t.TempDir()
 	tokenPath := filepath.Join(directory, "tokens")
 	requireNoError(t, os.WriteFile(tokenPath, []byte(apiToken+",admin,1,system:masters\n"), 0o600))
@@ -97,7 +97,7 @@ func startAPIServer(t *testing.T, binary string, endpoints []string) *apiServer 
 		t,
 		binary,
 		"--etcd-servers=http://"+strings.Join(endpoints, ",http://"),
-		"--event-ttl=5s",
+		"--event-ttl="+eventTTL,
 		"--bind-address="+host,
 		"--secure-port="+port,
 		"--advertise-address=192.0.2.1",
@@ -203,7 +203,7 @@ func TestKubernetesRunsThroughNodeKill(t *testing.T) {
 	for _, key := range []string{"configmaps/default/w3", "configmaps/default/w6", "events/", "services/"} {
 		requireNoError(t, getError(c.native.SplitCell(c.ctx, "/registry/"+key)))
 	}
-	server := startAPIServer(t, binary, c.ListEndpoints())
+	server := startAPIServer(t, binary, "5s", c.ListEndpoints())
 	server.waitUntil("the Endpoints exist", func() error {
 		return getError(server.sendRequest(namespacePath+"endpoints/kubernetes", ""))
 	})
@@ -265,9 +265,9 @@ func TestKubernetesRates(t *testing.T) {
 	}
 	binary := findProgram(t, "KUBE_APISERVER", "kube-apiserver")
 	t.Run("etcd", func(t *testing.T) {
-		startAPIServer(t, binary, startEtcd(t, findProgram(t, "ETCD", "etcd"), 3)).logRates()
+		startAPIServer(t, binary, "1h", startEtcd(t, findProgram(t, "ETCD", "etcd"), 3)).logRates()
 	})
 	t.Run("cutline", func(t *testing.T) {
-		startAPIServer(t, binary, startCluster(t, devcluster.Config{}).ListEndpoints()).logRates()
+		startAPIServer(t, binary, "1h", startCluster(t, devcluster.Config{}).ListEndpoints()).logRates()
 	})
 }
