@@ -11,8 +11,9 @@ import (
 type usageMeter struct {
 	readAt     time.Time
 	ownSeconds float64
-	// unusedSeconds is 0 if it was not read.
-	unusedSeconds float64
+	// foreignSeconds is the user time of other processes, if hasForeignTime.
+	foreignSeconds float64
+	hasForeignTime bool
 }
 
 // measureUsage returns the usage of cpus since the previous call. If that is unknown, or the node is idle,
@@ -24,32 +25,29 @@ func (m *usageMeter) measureUsage(cpus []int) usage {
 	previous := *m
 	*m = usageMeter{readAt: time.Now(), ownSeconds: ownTime.Seconds()}
 	elapsedSeconds := m.readAt.Sub(previous.readAt).Seconds()
-	cpuCount := float64(len(cpus))
-	ownCores := (m.ownSeconds - previous.ownSeconds) / elapsedSeconds
-	if ownCores/cpuCount >= minOwnShare/hysteresisFactor {
-		m.unusedSeconds = readUnusedSeconds(cpus)
+	ownShare := (m.ownSeconds - previous.ownSeconds) / elapsedSeconds / float64(len(cpus))
+	if ownShare >= minOwnShare/hysteresisFactor {
+		userSeconds, err := readUserSeconds(cpus)
+		m.foreignSeconds = userSeconds - time.Duration(resources.Utime.Nano()).Seconds()
+		m.hasForeignTime = err == nil
 	}
-	if m.unusedSeconds == 0 || previous.unusedSeconds == 0 {
+	if !m.hasForeignTime || !previous.hasForeignTime {
 		return usage{}
 	}
-	unusedCores := (m.unusedSeconds - previous.unusedSeconds) / elapsedSeconds
-	return usage{ownShare: ownCores / cpuCount, foreignCores: cpuCount - unusedCores - ownCores}
+	return usage{ownShare: ownShare, foreignCores: (m.foreignSeconds - previous.foreignSeconds) / elapsedSeconds}
 }
 
-// readUnusedSeconds returns the total time in which no process ran on cpus, or 0 after a failure. The kernel
-// measures idle time exactly, but only samples the time of processes.
-func readUnusedSeconds(cpus []int) (totalSeconds float64) {
+// readUserSeconds returns the user time of all processes on cpus. System time is left out, because kernels
+// differ in whether they charge the handling of packets to the interrupted process.
+func readUserSeconds(cpus []int) (totalSeconds float64, _ error) {
 	fileSystem, err := procfs.NewDefaultFS()
 	if err != nil {
-		return 0
+		return 0, err
 	}
 	statistics, err := fileSystem.Stat()
-	if err != nil {
-		return 0
-	}
 	for _, cpu := range cpus {
 		times := statistics.CPU[int64(cpu)]
-		totalSeconds += times.Idle + times.Iowait + times.IRQ + times.SoftIRQ + times.Steal
+		totalSeconds += times.User + times.Nice
 	}
-	return totalSeconds
+	return totalSeconds, err
 }
