@@ -53,7 +53,7 @@ func (p *loopPool) addConnection() executor.Loop {
 	if p.executors == nil {
 		p.executors = &executor.Goroutines{SharesProcessors: true}
 	}
-	if len(p.loops) < getExperiment("X_LOOPS", runtime.GOMAXPROCS(0)) {
+	if len(p.loops) < runtime.GOMAXPROCS(0) {
 		p.loops = append(p.loops, p.executors.NewLoop(executor.ClientLoopName))
 	}
 	// The primary and the standby of a Client tend to be added in turn, and only the primary

@@ -1,13 +1,11 @@
 package client
 
 import (
-	"os"
-	"strconv"
 	"time"
 )
 
 // responseWindow is the number of responses that a node may have in transit.
-var responseWindow = uint64(getExperiment("X_RESP", 2))
+const responseWindow = 2
 
 // journal/client-window.md has the measurements behind these values.
 const (
@@ -47,11 +45,4 @@ func (c *Client) getSendInterval(carrier *connection) time.Duration {
 	default:
 		return min(max(carrier.roundTrip/3, minSendInterval), maxSendInterval)
 	}
-}
-
-func getExperiment(name string, fallback int) int {
-	if value, err := strconv.Atoi(os.Getenv(name)); err == nil {
-		return value
-	}
-	return fallback
 }

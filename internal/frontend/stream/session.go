@@ -117,10 +117,7 @@ func (s *session) handleRequest(message []byte) {
 	}
 	s.window.receivedCount++
 	admitted := s.admitOperations(request.operations, len(message))
-	if extra&4 != 0 {
-		s.isResponseDue = true
-	}
-	if extra&6 != 0 || len(admitted) < len(request.operations) {
+	if len(admitted) < len(request.operations) {
 		s.window.acknowledgeRequests(s.window.receivedCount)
 	}
 	s.checkClientBlocked()
@@ -195,8 +192,7 @@ func (s *session) hasDueResponse() bool {
 		return false
 	}
 	isReading := s.endError == nil && !s.isFull()
-	isHeld := extra&1 != 0 && s.window.isClientBlocked() && s.window.acknowledgedCount < s.window.receivedCount
-	return s.window.allowsResponse() && !isHeld || s.runningCount == 0 || s.responses.hasFullBatch() || !isReading
+	return s.window.allowsResponse() || s.runningCount == 0 || s.responses.hasFullBatch() || !isReading
 }
 
 // writeResponses runs at the end of each turn in which the session has changed.

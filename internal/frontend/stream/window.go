@@ -1,15 +1,13 @@
 package stream
 
 import (
-	"fmt"
-	"os"
 	"time"
 
 	"github.com/muralto/cutline/internal/platform/executor"
 )
 
 // journal/client-window.md has the measurements behind these values.
-var (
+const (
 	// The busy sessions of a loop divide loopWindowRequests among them. A few clients then send each operation
 	// at once, while many, whose packets would saturate the loop or the network, send batches.
 	loopWindowRequests = 16
@@ -96,21 +94,4 @@ func (r *receiptTimer) handleTick() {
 	if len(r.overdue) > 0 {
 		r.timer.Reset(receiptTickInterval)
 	}
-}
-
-var extra int
-
-func init() {
-	if len(os.Args) < 2 || os.Args[1] != "server" {
-		return
-	}
-	go func() {
-		for range time.Tick(100 * time.Millisecond) {
-			data, _ := os.ReadFile("/tmp/x_server")
-			var tick int
-			if n, _ := fmt.Sscan(string(data), &loopWindowRequests, &minWindowRequests, &maxWindowRequests, &tick, &extra); n == 5 {
-				receiptTickInterval = time.Duration(tick) * time.Microsecond
-			}
-		}
-	}()
 }

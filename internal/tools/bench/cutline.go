@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"iter"
 	"maps"
-	"os"
 	"slices"
 	"time"
 
@@ -22,7 +21,6 @@ type CutlineStore struct {
 	// order of their names.
 	endpoints [][]string
 	splitKeys [][]byte
-	status    *cutlinev1.Status
 	// ClientConfig holds the settings of all clients, other than their endpoints and limits.
 	ClientConfig client.Config
 }
@@ -38,7 +36,7 @@ func NewCutlineStore(status *cutlinev1.Status, regionCount int) (*CutlineStore, 
 	if len(names) < regionCount {
 		return nil, fmt.Errorf("the workload has %d regions, but the cluster has only %v; pass --regions %d", regionCount, names, len(names))
 	}
-	store := &CutlineStore{status: status}
+	store := new(CutlineStore)
 	for _, name := range names {
 		store.endpoints = append(store.endpoints, endpointsByRegion[name])
 	}
@@ -61,9 +59,6 @@ func (s *CutlineStore) Connect(region, group int) (Connection, error) {
 	connected, err := client.New(config)
 	if err != nil {
 		return nil, err
-	}
-	if mode := os.Getenv("X_DIRECT"); mode != "" {
-		return s.connectDirectly(cutlineConnection{connected, &config}, mode == "all")
 	}
 	return cutlineConnection{connected, &config}, nil
 }
@@ -153,41 +148,4 @@ func (c cutlineConnection) Scan(ctx context.Context, keys keyspace.Range, cut ui
 		visit(row.Key, row.Value)
 		return true
 	}, client.WithoutPin())
-}
-
-// directConnection sends writes, or all operations, to the leaders that their cells had at the start of the run.
-type directConnection struct {
-	cutlineConnection
-	splitKeys   [][]byte
-	routesReads bool
-	leaders     []*client.Client
-}
-
-func (s *CutlineStore) connectDirectly(gateway cutlineConnection, routesReads bool) (Connection, error) {
-	direct := &directConnection{cutlineConnection: gateway, splitKeys: s.splitKeys, routesReads: routesReads}
-	clients := map[string]*client.Client{"": gateway.Client}
-	for _, node := range s.status.Nodes {
-		config := *gateway.config
-		config.Endpoints = []string{node.Endpoint}
-		connected, err := client.New(config)
-		if err != nil {
-			return nil, err
-		}
-		if node.Endpoint == gateway.config.Endpoints[0] {
-			connected = gateway.Client
-		}
-		clients[node.Name] = connected
-	}
-	for _, cell := range s.status.Cells {
-		direct.leaders = append(direct.leaders, clients[cell.Leader])
-	}
-	return direct, nil
-}
-
-func (c *directConnection) Submit(operation *cutlinev1.Operation, timeout time.Duration, done func(*cutlinev1.Result)) {
-	target := c.Client
-	if c.routesReads || operation.Type.IsWrite() {
-		target = c.leaders[findCell(c.splitKeys, operation.Key)]
-	}
-	target.SubmitBorrowing(operation, timeout, done)
 }
