@@ -14,7 +14,7 @@ const (
 	minWindowRequests  = 1
 	maxWindowRequests  = 4
 	// A receipt waits for one to two receiptTickInterval, in which a result of its request usually arrives to carry it.
-	receiptTickInterval = time.Millisecond
+	receiptTickInterval = 2 * time.Millisecond
 )
 
 // window limits the messages that are in transit on one stream, in both directions. Whatever arises while a
@@ -41,7 +41,12 @@ func (w *window) isClientBlocked() bool {
 	return w.responseLimit != 0 && w.receivedCount >= w.requestLimit
 }
 
-func (w *window) allowsResponse() bool { return w.responseLimit == 0 || w.sentCount < w.responseLimit }
+// allowsResponse makes the results of earlier requests wait for a pending receipt. A blocked client soon gets that
+// in any case, so a busy connection exchanges one response for each request.
+func (w *window) allowsResponse() bool {
+	isReceiptPending := w.isClientBlocked() && w.acknowledgedCount < w.receivedCount
+	return w.responseLimit == 0 || w.sentCount < w.responseLimit && !isReceiptPending
+}
 
 // acknowledgeRequests acknowledges the requests through requestNumber, and reports whether any of them was not.
 func (w *window) acknowledgeRequests(requestNumber uint64) bool {

@@ -51,6 +51,16 @@ var windowScripts = map[string]string{
 		busy 16 0   -> none
 		oldest 1 0  -> 1 results, limit 2
 		tick 2 0    -> 0 results, limit 3`,
+	"earlier results wait for a receipt, but not for a slow request": `
+		busy 16 0   -> none
+		request 3 9 -> none
+		finish 1 0  -> 1 results, limit 2
+		request 1 9 -> none
+		oldest 1 0  -> none
+		finish 1 0  -> 2 results, limit 3
+		request 1 9 -> none
+		oldest 1 0  -> none
+		tick 2 0    -> 1 results, limit 4`,
 	"results beyond the limit share the next response": `
 		request 9 1 -> none
 		finish 1 0  -> 1 results, limit 5
@@ -122,6 +132,8 @@ func runEvent(t *testing.T, opened *fakeCarrier, event string) string {
 	case "busy":
 		for range count {
 			f.openSession(nil).sendGets(1, 0)
+			// The operations of other sessions never finish.
+			f.running = f.running[:len(f.running)-1]
 		}
 	case "close":
 		opened.endRequests(io.EOF)
