@@ -27,6 +27,8 @@ type Conn struct {
 	resumeTimer   executor.Timer
 	// unconsumed is plaintext, and unsent is ciphertext.
 	unconsumed, unsent Buffer
+	// extraReadCount further reads may follow the first one of a turn.
+	extraReadCount int
 
 	isPaused, hasInputEnded, isClosed bool
 }
@@ -51,6 +53,10 @@ func Take(connection net.Conn) (*Conn, error) {
 	_ = connection.Close() // The duplicate keeps the socket open.
 	return c, nil
 }
+
+// AllowExtraReads lets each turn read up to count more times, while each read fills the buffer of the loop.
+// It precedes Attach.
+func (c *Conn) AllowExtraReads(count int) { c.extraReadCount = count }
 
 // Attach implements Stream.
 func (c *Conn) Attach(loop executor.Loop, handler Handler) error {
@@ -208,13 +214,22 @@ func (c *Conn) sendBuffered() error {
 	return err
 }
 
-// readInput reads once. The loop reports what remains in its next turn, so no system call is spent
-// on learning that the socket is empty, and no connection can starve the others.
-func (c *Conn) readInput() (err error) {
+// readInput reads a bounded number of times. The loop reports what remains in its next turn, so no system call
+// is spent on learning that the socket is empty, and no connection can starve the others.
+func (c *Conn) readInput() error {
+	for remainingCount := c.extraReadCount; ; remainingCount-- {
+		isBufferFull, err := c.readOnce()
+		if err != nil || !isBufferFull || remainingCount == 0 || c.loop == nil || c.isPaused {
+			return err
+		}
+	}
+}
+
+func (c *Conn) readOnce() (isBufferFull bool, err error) {
 	// Buffered input goes first. Otherwise each resumption would add a read to it, however little the
 	// handler consumes, and the end of the input would overtake it.
 	if c.resumeTimer.IsSet() && len(c.unconsumed.GetBytes()) > 0 {
-		return nil
+		return false, nil
 	}
 	scratch := c.loop.GetScratch()
 	// Plaintext gets the larger part, because the first record may have begun in an earlier read.
@@ -226,11 +241,11 @@ func (c *Conn) readInput() (err error) {
 	receivedBytes, errno := receiveBytes(uintptr(c.descriptor), scratch[plaintextBytes:])
 	switch {
 	case errno == unix.EAGAIN:
-		return nil
+		return false, nil
 	case errno != 0:
-		return os.NewSyscallError("receive", errno)
+		return false, os.NewSyscallError("receive", errno)
 	case receivedBytes == 0:
-		return io.EOF
+		return false, io.EOF
 	}
 	data := scratch[plaintextBytes:][:receivedBytes]
 	if c.secured != nil {
@@ -239,7 +254,7 @@ func (c *Conn) readInput() (err error) {
 	if len(data) > 0 {
 		c.offerInput(data)
 	}
-	return err
+	return receivedBytes == len(scratch)-plaintextBytes, err
 }
 
 // offerInput passes the unconsumed input, followed by data, to the handler.

@@ -17,6 +17,9 @@ const (
 	stallTimeout = 4 * time.Second
 	// MaxUnsentBytes is the backlog that a Connector lets a socket hold. No message can pass it there.
 	MaxUnsentBytes = 128 << 10
+	// A peer's socket carries as much as many clients do, and its messages finish admitted work. With one read
+	// per turn, as a client has, a busy loop would leave them in the kernel while it takes new requests.
+	extraReadCount = 15
 )
 
 var errStalled = fmt.Errorf("the socket has accepted no data for %v", stallTimeout)

@@ -174,6 +174,7 @@ func (t *TCP) takeConnection(connection net.Conn, offer Hello, watch certificate
 	if err != nil {
 		return err
 	}
+	taken.AllowExtraReads(extraReadCount)
 	var stream socket.Stream = taken
 	if secured, isTLS := connection.(*socket.TLSConn); isTLS {
 		stream = &securedStream{Conn: taken, connector: t, secured: secured, source: offer.Source, watch: watch}
