@@ -8,6 +8,10 @@ import (
 // LivenessLoopName names the loop that carries pings, votes and reports.
 const LivenessLoopName = "liveness"
 
+// A node with largeNodeClientLoopCount client loops has enough cores to give channelShared loops of its own.
+// Replication then waits for no turn of a client loop (journal/large-regions.md).
+const largeNodeClientLoopCount = 4
+
 // owner is a loop that owns links. Its fields belong to that loop.
 type owner struct {
 	loop executor.Loop
@@ -41,6 +45,8 @@ type ownerSet struct {
 	byLoop                  map[executor.Loop]*owner
 	liveness, calls         *owner
 	bulk, consensus, client []*owner
+	// shared holds the owners of channelShared.
+	shared []*owner
 }
 
 func newOwnerSet(loops executor.LoopSet, executors executor.Factory) ownerSet {
@@ -55,6 +61,13 @@ func newOwnerSet(loops executor.LoopSet, executors executor.Factory) ownerSet {
 	}
 	for _, loop := range loops.Client {
 		set.client = append(set.client, set.addOwner(loop))
+	}
+	set.shared = set.client
+	if len(loops.Client) >= largeNodeClientLoopCount {
+		set.shared = nil
+		for range len(loops.Client) * 3 / 4 {
+			set.shared = append(set.shared, set.addOwner(executors.NewLoop("peers")))
+		}
 	}
 	return set
 }
@@ -79,7 +92,7 @@ func (s *ownerSet) selectOwner(remote directory.NodeID, channel Channel) *owner 
 	case channel == channelCalls || len(s.consensus) == 0 || len(s.client) == 0:
 		return s.calls
 	case channel == channelShared:
-		return s.client[int(remote)%len(s.client)]
+		return s.shared[int(remote)%len(s.shared)]
 	case channel < firstClientChannel:
 		return s.consensus[int(channel-firstConsensusChannel)%len(s.consensus)]
 	default:
