@@ -42,7 +42,6 @@ type Confirmer struct {
 	active   []*readTracker
 	claims   []pendingClaim
 	polls    termPolls
-	hints    commitHints
 
 	prober    prober
 	responder probeResponder
@@ -113,7 +112,6 @@ func (c *Confirmer) scheduleAdvance() {
 // finishTurn finishes the reads that the events of the turn allow, and sends the probes for the others.
 func (c *Confirmer) finishTurn() {
 	c.isTurnOpen = false
-	c.hints.submitHints()
 	if c.mayAdvance {
 		c.mayAdvance = false
 		c.advanceTrackers()
@@ -155,7 +153,6 @@ func (c *Confirmer) handleReplies(from peer.Address, payload []byte) {
 		}
 		if tracker := c.trackers[reply.group]; tracker != nil {
 			tracker.handleReply(reply, round)
-			c.hints.addHint(tracker.group, reply)
 		}
 		if poll := c.polls.byGroup[reply.group]; poll != nil {
 			poll.handleReply(reply, round)

@@ -59,11 +59,8 @@ func newReadScript() *readScript {
 func (s *readScript) createGroup(config Config, port *peer.Port) {
 	host := &Host{config: config, firstReadRound: 1}
 	s.confirmer = host.NewConfirmer(port)
-	// A stalled loop ignores commit hints, so only the script changes the group.
 	s.group = newTestGroup(Config{})
 	s.group.host = host
-	s.group.loop.isStalled = true
-	s.group.loop.executor = port.GetLoop()
 	receiveAdmissionReply(s.group, 2, 2, entryID{})
 	host.groups.Store(&map[directory.GroupID]*Group{localGroupID: s.group})
 }
