@@ -79,7 +79,13 @@ func openSocketPair(t *testing.T) (*net.TCPConn, *Conn) {
 }
 
 func TestBufferedDataSurvivesPausesMovesAndHalfClose(t *testing.T) {
+	t.Run("one read per turn", func(t *testing.T) { checkEcho(t, 0) })
+	t.Run("extra reads", func(t *testing.T) { checkEcho(t, 15) })
+}
+
+func checkEcho(t *testing.T, extraReadCount int) {
 	client, stream := openSocketPair(t)
+	stream.AllowExtraReads(extraReadCount)
 	var executors executor.Goroutines
 	defer executors.Stop()
 	echoer := &lineEchoer{stream: stream, ends: make(chan error, 2)}
