@@ -1,13 +1,12 @@
 package gateway
 
 import (
-	"bytes"
-	"sort"
 	"sync/atomic"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
 const (
@@ -20,8 +19,9 @@ const (
 type routingTable struct {
 	directory *directory.Directory
 	routes    []route
-	// starts holds the start of each route, in one allocation that stays in the CPU cache.
-	starts [][]byte
+	// starts holds the first key of each route.
+	starts     [][]byte
+	rangeIndex keyspace.RangeIndex
 	// remoteRegions holds the nodes of each other region that has cells, or will have.
 	remoteRegions [][]directory.NodeID
 }
@@ -74,15 +74,12 @@ func (g *Gateway) buildRoutes(current *directory.Directory) {
 			table.routes[index].windows = new(cellWindows)
 		}
 	}
-	packed := bytes.Join(table.starts, nil)
-	for index, start := range table.starts {
-		table.starts[index], packed = packed[:len(start)], packed[len(start):]
-	}
+	table.rangeIndex = keyspace.NewRangeIndex(table.starts)
 	g.routes.Store(table)
 }
 
 func (t *routingTable) findRoute(key []byte) *route {
-	return &t.routes[sort.Search(len(t.starts), func(index int) bool { return bytes.Compare(t.starts[index], key) > 0 })-1]
+	return &t.routes[t.rangeIndex.FindRange(key)]
 }
 
 // recordLeader stores the leader that a peer has named for answered.
