@@ -89,3 +89,8 @@ waiter, which could be a retry whose own entry then committed. An excess now ans
 
 At first every copy passed the throttle. Under overload on two-core machines, an emptied node then installed none of its nine replicas in 123 s, and all of them
 within 16 s of the load's end. A second lost disk in that time would have cost a majority. Only moves are throttled now; a repair keeps its limit of 100 MiB/s.
+
+## The end of the foreground
+
+`TestScansOfIdleClusterKeepTheirRate` failed for two of eight seeds, and for one at 16e7f56. A node kept its limit for over 1 s after the last request, because samples were dated by the
+verdict that consumed them. The limit now ends 750 ms after that request. The eight seeds went from 143-165 to 147-167 MiB/s, where the test requires 145.

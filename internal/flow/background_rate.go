@@ -19,6 +19,9 @@ const (
 	// The floor grows with the foreground, which shows how fast the machine is. floorBytesPerRequest is
 	// about a tenth of what a typical request transfers.
 	floorBytesPerRequest = 48
+	// maxRequestGap without a request shows that the foreground has ended. At the lowest rate that
+	// gets a verdict, one gap in 1,800 is that long.
+	maxRequestGap = 750 * time.Millisecond
 )
 
 // backgroundRate is the controller of a Throttle. The rate rises slowly while latencies are normal,
@@ -26,8 +29,9 @@ const (
 type backgroundRate struct {
 	minFloor, bytesPerSecond float64
 	// requestCount counts the foreground requests since adjustedAt, and requestRate averages the earlier intervals.
-	requestCount int
-	requestRate  float64
+	requestCount  int
+	requestRate   float64
+	lastRequestAt time.Duration
 	// requests measures foreground requests. roundTrips measures pings, which protect the
 	// liveness of a node that has few requests.
 	requests, roundTrips congestionDetector
@@ -50,8 +54,20 @@ func newBackgroundRate(minFloor float64, now time.Duration) backgroundRate {
 	}
 }
 
-// adjustRate does nothing within adjustmentInterval of its last effect.
+// endRequestLimit follows the end of the requests that the limit protected. Doubling from the floor would take
+// another second.
+func (r *backgroundRate) endRequestLimit() {
+	r.bytesPerSecond = maxBytesPerSecond
+	r.isLimitedByRequests = false
+}
+
+// adjustRate judges the latencies at most once in adjustmentInterval.
 func (r *backgroundRate) adjustRate(now time.Duration) {
+	// The detector dates samples by their verdict, so by itself it notices the end up to half a second later.
+	if r.isLimitedByRequests && now-r.lastRequestAt >= maxRequestGap {
+		r.requests.restartSampling(now, false)
+		r.endRequestLimit()
+	}
 	elapsed := now - r.adjustedAt
 	if elapsed < adjustmentInterval {
 		return
@@ -80,9 +96,7 @@ func (r *backgroundRate) adjustRate(now time.Duration) {
 		r.bytesPerSecond = min(r.bytesPerSecond*growthFactor, ceiling)
 		r.isLimitedByRequests = true
 	case requests == verdictIdle && r.isLimitedByRequests:
-		// The requests that the limit protected have ended. Doubling from the floor would take another second.
-		r.bytesPerSecond = maxBytesPerSecond
-		r.isLimitedByRequests = false
+		r.endRequestLimit()
 	case requests == verdictIdle && roundTrips != verdictPending:
 		r.bytesPerSecond = min(r.bytesPerSecond*idleGrowthFactor, maxBytesPerSecond)
 	}

@@ -59,15 +59,19 @@ func (d *congestionDetector) addSample(latency time.Duration) {
 	}
 }
 
+func (d *congestionDetector) restartSampling(now time.Duration, isActive bool) {
+	d.samples = d.samples[:0]
+	d.startAt = now
+	d.isActive = isActive
+}
+
 // judgeSamples consumes the samples, if there are enough. isBackgroundMinimal states that too
 // little background work has run to affect them.
 func (d *congestionDetector) judgeSamples(now time.Duration, isBackgroundMinimal bool) verdict {
 	samples := d.samples
 	hasEnough := len(samples) >= minSampleCount
 	if hasEnough || now-d.startAt >= maxSampleAge {
-		d.samples = samples[:0]
-		d.startAt = now
-		d.isActive = hasEnough
+		d.restartSampling(now, hasEnough)
 	}
 	switch {
 	case !d.isActive:

@@ -89,6 +89,7 @@ func (t *Throttle) RecordRequest(latency time.Duration, requestCount int) {
 	t.lockAndRefill()
 	defer t.mutex.Unlock()
 	t.rate.requests.addSample(latency)
+	t.rate.lastRequestAt = t.refilledAt
 	t.rate.requestCount += requestCount
 }
 
