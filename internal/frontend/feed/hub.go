@@ -178,8 +178,10 @@ func (r *round[Item]) addItem(item Item) {
 func (r *round[Item]) scheduleRound() {
 	if !r.isScheduled {
 		r.isScheduled = true
-		r.startsAt = max(r.dueAt, r.hub.now)
-		r.hub.postTask(r.dueAt-r.hub.now, r.runItems)
+		// With Hub.now, the duration of the current task would count as lateness.
+		now := r.hub.config.Clock.GetElapsed()
+		r.startsAt = max(r.dueAt, now)
+		r.hub.postTask(r.dueAt-now, r.runItems)
 	}
 }
 
