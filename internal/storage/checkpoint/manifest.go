@@ -82,5 +82,5 @@ func (m *Manifest) validateFiles() error {
 }
 
 func (m *Manifest) cloneManifest() *Manifest {
-	return &Manifest{Metadata: m.Metadata, State: slices.Clone(m.State), Files: slices.Clone(m.Files)}
+	return &Manifest{Metadata: m.Metadata, State: m.State, Files: slices.Clone(m.Files)}
 }

@@ -148,7 +148,7 @@ func (s *Store) removeUnlistedFiles(manifest *Manifest) error {
 
 // Update calls change with a copy of the manifest, and installs the result
 // atomically and durably. Updates are serialized. Files that change drops are
-// deleted once no Version holds them.
+// deleted once no Version holds them. change may replace State, but must not modify its bytes.
 //
 // After an error Acquire still returns the old manifest, and a restart finds the
 // old or the new one. The next successful Update deletes the files that change

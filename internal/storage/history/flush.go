@@ -65,7 +65,9 @@ func (f *Flush) Run(metadata checkpoint.Metadata, state io.WriterTo) error {
 		return err
 	}
 	next := progress{headRevision: previous.headRevision, flushedRevision: f.revision}
-	inlineState, files, err := h.writeState(state)
+	writer := stateWriterPool.Get().(*stateWriter)
+	defer stateWriterPool.Put(writer)
+	inlineState, files, err := h.writeState(state, writer)
 	if err != nil {
 		return fmt.Errorf("write the state at revision %d: %w", f.revision, err)
 	}

@@ -63,6 +63,7 @@ func releaseSegments(segments ...segment) {
 	for index := range segments {
 		if storage := segments[index].storage; storage.referenceCount.Add(-1) == 0 {
 			storage.memory.FreePages(storage.pages...)
+			segments[index].index.releaseRuns()
 		}
 	}
 }
@@ -141,7 +142,7 @@ func (c *chunkList) compareEntries(a, b address) int {
 }
 
 func (c *chunkList) mergeRuns(a, b []address) []address {
-	merged := make([]address, 0, len(a)+len(b))
+	merged := allocateRun(len(a) + len(b))[:0]
 	for len(a) > 0 && len(b) > 0 {
 		timeslice.YieldEvery(mergedEntriesPerSlice, len(merged))
 		if c.compareEntries(a[0], b[0]) < 0 {

@@ -15,7 +15,8 @@ const (
 	// is one more if the key continues.
 	abbreviatedKeyBytes = 7
 	// minRadixSortItems is the size from which a radix sort beats a comparison sort.
-	minRadixSortItems = 96
+	minRadixSortItems  = 96
+	minPooledRunLength = 4096
 )
 
 type sortItem struct {
@@ -28,13 +29,36 @@ type sorter struct{ items, scratch []sortItem }
 
 var sorterPool = sync.Pool{New: func() any { return new(sorter) }}
 
+// runPool holds the runs of released segments that have at least minPooledRunLength entries.
+var runPool sync.Pool
+
+// allocateRun returns a run of length entries with arbitrary content.
+func allocateRun(length int) []address {
+	if length >= minPooledRunLength {
+		if pooled, isPooled := runPool.Get().(*[]address); isPooled && cap(*pooled) >= length {
+			return (*pooled)[:length]
+		}
+	}
+	return make([]address, length)
+}
+
+// releaseRuns follows the release of the last reference to the segment, so no source still reads its runs.
+func (i *segmentIndex) releaseRuns() {
+	for _, run := range i.runs {
+		if len(run) >= minPooledRunLength {
+			runPool.Put(&run)
+		}
+	}
+	i.runs = nil
+}
+
 // sortRun returns the locations of s.items, which must be ascending, ordered by key and
 // then the later one first.
 func (s *sorter) sortRun(chunks *chunkList) []address {
 	slices.Reverse(s.items)
 	s.scratch = slices.Grow(s.scratch[:0], len(s.items))
 	s.sortItems(chunks, s.items, 0)
-	run := make([]address, len(s.items))
+	run := allocateRun(len(s.items))
 	for index := range run {
 		run[index] = s.items[index].location
 	}

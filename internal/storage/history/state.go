@@ -2,6 +2,7 @@ package history
 
 import (
 	"io"
+	"sync"
 
 	"github.com/muralto/cutline/internal/storage/checkpoint"
 )
@@ -13,6 +14,8 @@ type stateWriter struct {
 	inline []byte
 	file   *checkpoint.FileWriter
 }
+
+var stateWriterPool = sync.Pool{New: func() any { return new(stateWriter) }}
 
 func (w *stateWriter) Write(data []byte) (_ int, err error) {
 	if w.file == nil {
@@ -30,9 +33,9 @@ func (w *stateWriter) Write(data []byte) (_ int, err error) {
 	return w.file.Write(data)
 }
 
-// writeState returns state either as bytes for the manifest, or as one durable file.
-func (h *History) writeState(state io.WriterTo) (inline []byte, files []checkpoint.File, err error) {
-	writer := &stateWriter{config: &h.config}
+// writeState returns state either as bytes for the manifest, which belong to writer, or as one durable file.
+func (h *History) writeState(state io.WriterTo, writer *stateWriter) (inline []byte, _ []checkpoint.File, err error) {
+	*writer = stateWriter{config: &h.config, inline: writer.inline[:0]}
 	_, err = state.WriteTo(writer)
 	if writer.file == nil {
 		return writer.inline, nil, err
