@@ -11,13 +11,13 @@ const timeSlice = 100 * time.Microsecond
 
 // CPU describes the processors of a Machine. In the zero value, the default, tasks cost nothing.
 //
-// A task, or the handler of a received message, takes effect when it gets a core. Its worker is
-// then busy until it has had a core for its whole cost. Executors and inbound connections share
+// A task, or the read of a stream, takes effect when it gets a core. Its worker is
+// then busy until it has had a core for its whole cost. Executors and loops share
 // the cores fairly, as threads do.
 type CPU struct {
 	// CoreCount is 1 if it is 0 and another field is set.
 	CoreCount int
-	// TaskCost is the cost of each task and each received message.
+	// TaskCost is the cost of each task and each read of a stream.
 	TaskCost time.Duration
 	// BytesPerSecond adds a cost for the bytes that a task sends, receives, reads or writes. 0 adds none.
 	BytesPerSecond int64
@@ -43,7 +43,7 @@ func (m *Machine) SetCPU(cpu CPU) {
 // GetCPU returns the processors of m.
 func (m *Machine) GetCPU() CPU { return m.cpu }
 
-// thread is an executor or an inbound connection.
+// thread is an executor or a loop.
 type thread struct {
 	name string
 	// virtualRuntime is the CPU time so far, times the share divisor. The lowest runs next.
