@@ -94,3 +94,10 @@ within 16 s of the load's end. A second lost disk in that time would have cost a
 
 `TestScansOfIdleClusterKeepTheirRate` failed for two of eight seeds, and for one at 16e7f56. A node kept its limit for over 1 s after the last request, because samples were dated by the
 verdict that consumed them. The limit now ends 750 ms after that request. The eight seeds went from 143-165 to 147-167 MiB/s, where the test requires 145.
+
+## Scans beside a light load
+
+`make bench-operations` showed that every scan took over 1 s, whether it had 10 MB or 128 MB, while its digest took 40 ms. A few gets just before had made the throttle start near its floor and rise by 8% per interval,
+although they took 0.3 ms. The rate now doubles while the 90th percentile is below half of the 5 ms that always count as normal (7d07b67).
+
+Beside 3,000 requests/s, `cutline scan` of 300,000 rows took 0.78, 0.81 and 0.77 s, against 2.97, 2.99 and 3.00 s. The write p99 of the 10 s around it was 7.8, 4.7 and 6.2 ms, against 2.5, 4.2 and 6.6 ms. The machine was shared.

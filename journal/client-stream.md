@@ -1,5 +1,7 @@
 # The client stream: transport, batching, liveness and refusals
 
+The sessions, pollers and timers of the first three sections were replaced later; see [client-window.md](client-window.md).
+
 ## Problem
 
 A gRPC message costs far more CPU than an operation, a paused node keeps its TCP connections open, and a caller must be told

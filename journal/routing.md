@@ -73,3 +73,25 @@ the routes in every client. Direct writes would suit a client that values about 
 - 1,000 groups at 230,000 requests/s saturated the generator, so the rate was halved.
 - All three nodes hold every cell. In a larger region the gateway often has no replica and forwards reads too, which favors
   direct routing. That case was not measured.
+
+## Measured again, on event loops and with nine nodes
+
+The first comparison had no large region, and timers hid part of the costs. Commit 483d0c9 repeats it with [windows](client-window.md); `X_DIRECT=all` or `X_DIRECT=writes` makes `cutline bench` send to the leaders.
+The variants alternated on a dedicated 32-core machine, in three rounds of 2.5 s. Nine nodes had 2 cores each and left 14 to the generator; three had 4 each and left 20.
+
+| Nodes | Load | Figure | Gateway | Direct | Generator cores, gateway; direct |
+| --- | --- | --- | --- | --- | --- |
+| 3 | Main job, only writes direct | Read p50, ms | 2.7, 4.1, 3.8 | 3.6, 4.5, 4.3 | 10; 12 |
+| | | Write p50, ms | 4.3, 8.1, 6.8 | 4.5, 6.0, 5.3 | |
+| 3 | `read-mostly.json` saturated, 24 clients | Million/s | 3.61, 3.60, 3.50 | 3.57, 3.24, 3.59 | 8.5; 14 |
+| 9 | The same, 18 clients | Million/s | 2.97, 2.79, 2.96 | 3.17, 3.24, 3.26 | 7.4; 13 |
+| 9 | The same, 240 clients | Million/s | 2.68, 2.22, 2.55 | 1.84, 1.45, 1.73 | 8.8; 12.5 |
+| 9 | 690,000/s, 120 clients | Read p99, ms | 6.5, 7.6, 7.3 | 15.3, 17.2, 14.7 | 8.1; 12 |
+
+A client here is one instance of the library. In the last two rounds of the main job, the host took 2-3 CPUs from the gateway's runs and at most 1.2 from the direct ones.
+
+Direct routing wins only where a client sends over 150,000 operations/s into a large region, and then by 7-16%, for 80% more CPU in the client and three times the packets. That run was limited by its generator, so the servers might gain more.
+The main job's clients send 6,000 operations/s. Splitting their frames nine ways costs more than the forwarding that it saves, because forwarding batches the operations of all clients.
+
+The client therefore always uses one gateway, and has no setting. An automatic switch for very fast clients was not built: it would put a routing table and a connection to every node into the library, for a case that bulk loads and scans,
+which [already go directly](replica-reads.md), mostly cover. Direct routing was not measured on a real network.
