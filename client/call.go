@@ -234,6 +234,12 @@ func (c *Client) retryCall(pending *call, failure *cutlinev1.Error, now time.Dur
 		c.abandonCall(pending, timeoutReason)
 		return
 	}
+	// Only the refusal for an unreachable region has this code with a delay. Such calls must leave room for others.
+	isUnreachable := failure.Code == cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE && failure.RetryAfterMs > 0
+	if isUnreachable && len(c.delayed) > c.config.MaxOutstanding/2 {
+		c.abandonCall(pending, "too many operations are waiting for a retry")
+		return
+	}
 	heap.Push(&c.delayed, pending)
 	c.scheduleTimer(pending.retryAt, now)
 }

@@ -16,6 +16,9 @@ at once, and the client repeats a refusal for unavailability with a backoff from
 About 250 such requests wait on each client loop, so a light load behaves as before, and continues at once after the partition. The others return with `retry_after_ms`,
 which the released client already obeys for any error. Each get in the test now makes 3.0 attempts.
 
+A second cause affects clients with the default settings, which the benchmark overrides. Within a timeout of 10 s, the waiting calls reach the limit of 65,536 outstanding ones, and the
+client then refuses local calls too (`TestRequestsForPartitionedRegionsDoNotFillClient`). They may now take half of that limit.
+
 Two alternatives were not built.
 
 - **Failing them without a retry** is cheaper still, but a partition of one second would then fail requests that can succeed.

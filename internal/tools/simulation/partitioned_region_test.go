@@ -7,8 +7,9 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
 
-// The node gets about as many requests for other regions as a server of the full peak.
-func TestRequestsForPartitionedRegionsAreNotAmplified(t *testing.T) {
+// runPartitionedGets sends local and remote gets through one Go client for 7 s, and requires that the local ones
+// succeed. The node gets about as many remote ones as a server of the full peak. It returns their attempts per get.
+func runPartitionedGets(t *testing.T, timeout time.Duration) float64 {
 	t.Parallel()
 	const remoteGetsPerMillisecond = 12
 	c := StartCluster(t, Config{Seed: *firstSeed})
@@ -17,10 +18,10 @@ func TestRequestsForPartitionedRegionsAreNotAmplified(t *testing.T) {
 	var remoteCount, localFailureCount int
 	submitGet := func(key string, done func(*cutlinev1.Result)) {
 		get := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_GET, Key: []byte(key)}
-		goClient.loop.Post(func() { goClient.library.SubmitBorrowing(get, 0, done) })
+		goClient.loop.Post(func() { goClient.library.SubmitBorrowing(get, timeout, done) })
 	}
 	c.Network.Partition(localNodes[0].Machine, localNodes[1].Machine, localNodes[2].Machine)
-	for range 5000 {
+	for range 7000 {
 		submitGet("r00/key", func(result *cutlinev1.Result) {
 			if result.Error != nil {
 				localFailureCount++
@@ -31,13 +32,22 @@ func TestRequestsForPartitionedRegionsAreNotAmplified(t *testing.T) {
 		}
 		c.Scheduler.RunFor(time.Millisecond)
 	}
-	c.Scheduler.RunFor(goClientTimeout)
+	c.Scheduler.RunFor(timeout)
 
 	failureCounts := &localNodes[0].GetRunning().Gateway.GetStatistics().FailureCounts
-	attemptsPerGet := float64(failureCounts[cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE].Load()) / float64(remoteCount)
-	t.Logf("%d remote gets made %.1f attempts each", remoteCount, attemptsPerGet)
-	if attemptsPerGet < 1 || attemptsPerGet > 4 {
-		t.Errorf("a remote get made %.1f attempts; expected 1 to 4", attemptsPerGet)
-	}
 	checkAtMost(t, "the number of failed local gets", localFailureCount, 0)
+	return float64(failureCounts[cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE].Load()) / float64(remoteCount)
+}
+
+func TestRequestsForPartitionedRegionsAreNotAmplified(t *testing.T) {
+	attemptsPerGet := runPartitionedGets(t, goClientTimeout)
+	t.Logf("a remote get made %.1f attempts", attemptsPerGet)
+	if attemptsPerGet < 1 || attemptsPerGet > 4 {
+		t.Error("expected 1 to 4 attempts")
+	}
+}
+
+// With the default timeout, the remote gets together would exceed Config.MaxOutstanding.
+func TestRequestsForPartitionedRegionsDoNotFillClient(t *testing.T) {
+	runPartitionedGets(t, cutlinev1.DefaultTimeout)
 }
