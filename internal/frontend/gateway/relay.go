@@ -23,7 +23,7 @@ var errLinkBacklogged = &cutlinev1.Error{
 // forwardAttempt sends c to target. If that link has no credit, another node relays c, because the fault
 // may be in the link alone. A relayed call is not relayed again.
 func (f *FrontEnd) forwardAttempt(c *call, target directory.NodeID, scope callScope) {
-	if detour := f.selectDetour(c, target); detour != 0 && f.forwardCall(c, detour, scopeRegion) {
+	if detour, detourScope := f.selectDetour(c, target); detour != 0 && f.forwardCall(c, detour, detourScope) {
 		return
 	}
 	if f.forwardCall(c, target, scope) {
@@ -43,26 +43,30 @@ func (f *FrontEnd) forwardAttempt(c *call, target directory.NodeID, scope callSc
 	}
 }
 
-// selectDetour returns a node that relays the first attempt of a regional write if the link to target is late, or 0.
-// Otherwise the writes behind one slow link would fill the admission queue of this node before that link has used
-// its credits. A late read moves to another replica instead.
-func (f *FrontEnd) selectDetour(c *call, target directory.NodeID) directory.NodeID {
-	if !f.isLinkLate(target, flow.MinLateWriteAge) {
-		return 0
-	}
-	if !c.operation.Type.IsWrite() || !c.isForeground() || c.failureCount > 0 || c.route.remoteNodes != nil {
-		return 0
+// selectDetour returns another node for the first attempt of a regional call if the link to target is late, or 0,
+// and the scope that the call has there. A write is relayed, because the writes behind one slow link would fill the
+// admission queue of this node before that link has used its credits. A read goes to a follower, which leaves the
+// link to replication. Pings have a connection of their own, so isAvoided does not see such a backlog.
+func (f *FrontEnd) selectDetour(c *call, target directory.NodeID) (directory.NodeID, callScope) {
+	if !f.isLinkLate(target, flow.MinLateWriteAge) || !c.isForeground() || c.failureCount > 0 || c.requiredNode != 0 {
+		return 0, 0
 	}
 	speed := f.config.Endpoint.GetSpeedStatus()
 	lateAge := flow.GetLateWriteAge(speed.MedianRoundTrip + speed.MedianLoopDelay + speed.MedianSyncLatency)
-	if !f.isLinkLate(target, lateAge) || f.gateway.admission.writes.IsSaturated() {
-		return 0
+	isWrite := c.operation.Type.IsWrite()
+	if !f.isLinkLate(target, lateAge) || isWrite && f.gateway.admission.writes.IsSaturated() {
+		return 0, 0
 	}
-	relay := f.gateway.selectRelay(c, target)
-	if f.isLinkLate(relay, lateAge/2) {
-		return 0
+	detour := f.gateway.selectRemoteFollower(c.route.cell, target)
+	scope := scopeReplica
+	if isWrite {
+		detour = f.gateway.selectRelay(c, target)
+		scope = scopeRegion
 	}
-	return relay
+	if f.isLinkLate(detour, lateAge/2) {
+		return 0, 0
+	}
+	return detour, scope
 }
 
 func (f *FrontEnd) isLinkLate(node directory.NodeID, lateAge time.Duration) bool {

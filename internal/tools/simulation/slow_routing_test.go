@@ -184,3 +184,22 @@ func TestGetsAvoidSaturatedLink(t *testing.T) {
 	checkAtMost(t, "the p99 of gets", slow.Reads.P99, linkDelay/10)
 	checkAtMost(t, "the error fraction", slow.GetErrorFraction(), 0)
 }
+
+// The results fill the send queue of the leader. Pings have their own connection, and do not show that backlog.
+func TestGetsAvoidBackloggedLink(t *testing.T) {
+	c := startLimitedCluster(t, 6, 6, Hardware{})
+	config := TrafficConfig{Rate: 2000, ReadFraction: 1, ValueBytes: 16 << 10, Cells: c.Initial.Cells[:1]}
+	config.Gateways = c.listNodesWithoutReplica(config.Cells[0].ID)[:1]
+	traffic := c.StartTraffic(config)
+	traffic.WriteAllKeys()
+	from, to := c.FindLeader(config.Cells[0].ID).Machine, config.Gateways[0].Machine
+	narrow := c.Network.GetLink(from, to)
+	narrow.BytesPerSecond = 20 << 20
+	c.Network.SetLink(from, to, narrow)
+	c.Scheduler.RunFor(2 * time.Second)
+	window := c.RunWindow(2 * time.Second)
+	traffic.Stop()
+	report := logWindow(t, "backlogged link", traffic, window)
+	checkAtMost(t, "the p99 of gets", report.Reads.P99, 2*flow.MinLateWriteAge)
+	checkAtMost(t, "the error fraction", report.GetErrorFraction(), 0)
+}
