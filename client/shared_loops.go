@@ -54,7 +54,12 @@ func (p *loopPool) addConnection() executor.Loop {
 		p.executors = &executor.Goroutines{SharesProcessors: true}
 	}
 	if len(p.loops) < runtime.GOMAXPROCS(0) {
-		p.loops = append(p.loops, p.executors.NewLoop(executor.ClientLoopName))
+		started, err := p.executors.StartLoop(executor.ClientLoopName)
+		if err != nil {
+			// The process lacks descriptors, and a goroutine needs none.
+			return nil
+		}
+		p.loops = append(p.loops, started)
 	}
 	// The primary and the standby of a Client tend to be added in turn, and only the primary
 	// is busy. So consecutive pairs share a loop.

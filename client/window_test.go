@@ -95,7 +95,8 @@ func TestIntervalReplacesWindowForOlderOrDistantNode(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		older := newRecordingTransport(t, time.Millisecond, 0)
 		distant := newRecordingTransport(t, 2*maxWindowRoundTrip, 1)
-		for interval, r := range map[time.Duration]*recordingTransport{minSendInterval: older, maxSendInterval: distant} {
+		byInterval := map[time.Duration]*recordingTransport{minSendInterval: older, maxSendInterval: distant}
+		for interval, r := range byInterval {
 			r.submitPuts(6, 1)
 			r.checkRequests(t, interval-1, "1/0")
 			r.checkRequests(t, 1, "5/0")

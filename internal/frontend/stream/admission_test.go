@@ -132,7 +132,8 @@ func startGuard(t *testing.T) (openCaller func(name string) *access.Caller) {
 	current := &directory.Directory{ClusterID: "cluster", Access: rules}
 	authority := certtest.NewAuthority(t)
 	guard := access.NewGuard(authority.IssueStore(certificates.RoleNode, "n1"),
-		func() *directory.Directory { return current }, func() time.Duration { return 1 }, slog.New(slog.DiscardHandler))
+		func() *directory.Directory { return current }, func() time.Duration { return 1 },
+		slog.New(slog.DiscardHandler))
 	return func(name string) *access.Caller {
 		caller, err := guard.OpenCaller(t.Context(), authority.IssueState(certificates.RoleClient, name))
 		checkSuccess(t, err)

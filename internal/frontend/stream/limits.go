@@ -22,7 +22,8 @@ func ValidateBatch(operationCount, byteCount int) *cutlinev1.Error {
 	}
 	if byteCount > cutlinev1.MaxBatchBytes {
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID,
-			"batch has %d bytes; the limit is %d, and %d for one value", byteCount, cutlinev1.MaxBatchBytes, cutlinev1.MaxValueBytes)
+			"batch has %d bytes; the limit is %d, and %d for one value",
+			byteCount, cutlinev1.MaxBatchBytes, cutlinev1.MaxValueBytes)
 	}
 	return nil
 }
@@ -41,7 +42,8 @@ func ShrinkResult(result *cutlinev1.Result, limitBytes int) *cutlinev1.Result {
 		return result
 	case failure == nil && (result.IsTxn() || result.Row == nil && len(result.Rows) == 0):
 		failure = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
-			"a result of %d bytes would take the response over %d bytes; repeat the operation with the same request_id", result.SizeVT(), limitBytes)
+			"a result of %d bytes would take the response over %d bytes; repeat the operation with the same request_id",
+			result.SizeVT(), limitBytes)
 	case failure == nil:
 		failure = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED,
 			"a result of %d bytes would take the response over its limit of %d bytes; send fewer reads at once",

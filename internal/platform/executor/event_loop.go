@@ -44,14 +44,23 @@ type EventLoop struct {
 // NewLoop implements Factory. The result is an *EventLoop. Like the Go runtime for its own poller,
 // it panics if the process cannot get the few descriptors that a loop needs.
 func (g *Goroutines) NewLoop(name string) Loop {
+	loop, err := g.StartLoop(name)
+	if err != nil {
+		panic(err)
+	}
+	return loop
+}
+
+// StartLoop is NewLoop with an error in place of the panic.
+func (g *Goroutines) StartLoop(name string) (*EventLoop, error) {
 	created, err := newPoller()
 	if err != nil {
-		panic(fmt.Sprintf("create the poller of loop %q: %v", name, err))
+		return nil, fmt.Errorf("create the poller of loop %q: %w", name, err)
 	}
 	created.sharesProcessor = g.SharesProcessors
 	loop := &EventLoop{poller: created, startTime: time.Now()}
 	g.startWorkers(name, 1, loop.runTurns, loop.requestStop)
-	return loop
+	return loop, nil
 }
 
 // Post implements Executor. It makes a system call only if the loop sleeps.

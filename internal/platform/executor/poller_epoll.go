@@ -16,7 +16,7 @@ import (
 const (
 	maxEventsPerTurn = 1024
 	// A loop is busy while it takes at least busyTurnCount turns in each loadInterval.
-	loadInterval = 20 * time.Millisecond
+	loadInterval  = 20 * time.Millisecond
 	busyTurnCount = 20
 	// A busy loop yields its goroutine after yieldInterval. After 10 ms the runtime would take its processor
 	// away, and the monitor thread would then poll thousands of times a second.
@@ -61,6 +61,7 @@ func newPoller() (*poller, error) {
 	p.wakeup, errs[2] = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
 	p.timer, errs[3] = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
 	if err := errors.Join(errs[:]...); err != nil {
+		closeAll(p.epoll, p.parking, p.wakeup, p.timer)
 		return nil, err
 	}
 	// In edge-triggered mode each write and each expiry is one event, so neither is ever read.
@@ -71,6 +72,7 @@ func newPoller() (*poller, error) {
 		unix.SetNonblock(p.parking, true),
 	)
 	if err != nil {
+		closeAll(p.epoll, p.parking, p.wakeup, p.timer)
 		return nil, err
 	}
 	p.checkParked = p.armOrFinishParking
@@ -83,7 +85,12 @@ func newPoller() (*poller, error) {
 // closeDescriptors ignores errors, because these descriptors hold no data.
 func (p *poller) closeDescriptors() {
 	_ = p.parkingFile.Close()
-	for _, descriptor := range []int{p.epoll, p.wakeup, p.timer} {
+	closeAll(p.epoll, p.wakeup, p.timer)
+}
+
+// closeAll accepts the descriptor -1 that a failed system call returns.
+func closeAll(descriptors ...int) {
+	for _, descriptor := range descriptors {
 		_ = unix.Close(descriptor)
 	}
 }

@@ -113,7 +113,9 @@ func TestClientReturnsToRestartedNodeAfterItsCatchUp(t *testing.T) {
 		return preferred.GetStreamServer().MeasureClients() > 0
 	}
 	waitUntilServedByPreferred := func() {
-		for deadline := c.Scheduler.GetTime() + RecoveryTimeout; !isServedByPreferred(); c.Scheduler.RunFor(pollInterval) {
+		deadline := c.Scheduler.GetTime() + RecoveryTimeout
+		for !isServedByPreferred() {
+			c.Scheduler.RunFor(pollInterval)
 			if c.Scheduler.GetTime() > deadline {
 				t.Fatal("the client does not use its first endpoint")
 			}
