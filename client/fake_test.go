@@ -25,6 +25,8 @@ const (
 
 // fakeNode is a Store server whose behavior a test scripts. Set its functions before start.
 type fakeNode struct {
+	// placement is optional.
+	placement cutlinev1.PlacementServer
 	cutlinev1.UnimplementedStoreServer
 	cutlinev1.UnimplementedBulkServer
 	// handleOperation returns the result, or nil to leave the operation unanswered.
@@ -66,6 +68,9 @@ func startNode(t testing.TB, node *fakeNode) *fakeNode {
 	node.server = grpc.NewServer(grpc.ForceServerCodecV2(cutlinev1.Codec{}))
 	cutlinev1.RegisterStoreServer(node.server, node)
 	cutlinev1.RegisterBulkServer(node.server, node)
+	if node.placement != nil {
+		cutlinev1.RegisterPlacementServer(node.server, node.placement)
+	}
 	node.running, node.cancel = context.WithCancel(context.Background())
 	go func() { _ = node.server.Serve(frames.SplitListener(listener, node.serveFrames)) }()
 	t.Cleanup(node.stopServer)

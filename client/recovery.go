@@ -3,7 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
-	"math"
+	"slices"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -19,38 +19,53 @@ const (
 // request.AcceptDataLoss it only returns the plan. Otherwise it waits until each group that has a source serves.
 // It fails with ErrConditionFailed if no group needs a recovery or has had one. It may be repeated after any error.
 func (c *Client) Recover(ctx context.Context, request *cutlinev1.RecoverRequest) (*cutlinev1.RecoverResponse, error) {
-	timeout := max(c.GetTimeout(), minRecoveryTimeout)
-	lowestCount, progressAt := math.MaxInt, time.Now()
-	for {
-		callContext, cancel := context.WithTimeout(ctx, timeout)
-		response, err := callIdempotentChange[cutlinev1.RecoverResponse](
-			callContext, c, cutlinev1.Placement_Recover_FullMethodName, request)
-		cancel()
-		startingCount := countStartingGroups(response)
-		switch {
-		case err != nil && lowestCount != math.MaxInt:
-			return nil, newUnfinishedRecoveryError(err.Error())
-		case err != nil || startingCount == 0 || !request.AcceptDataLoss:
-			return response, err
-		case startingCount < lowestCount:
-			lowestCount, progressAt = startingCount, time.Now()
-		case time.Since(progressAt) > timeout:
-			return nil, newUnfinishedRecoveryError(fmt.Sprintf("%d groups have no leader yet", startingCount))
+	response, err := c.callRecover(ctx, request)
+	if err != nil || !request.AcceptDataLoss {
+		return response, err
+	}
+	// The loss was accepted only for the nodes that were silent then. A poll that accepted it again could replace a
+	// source that merely restarts, and lose the writes that it has acknowledged since.
+	poll := &cutlinev1.RecoverRequest{Target: request.Target}
+	pendingIDs := make(map[uint64]bool)
+	for _, group := range response.Groups {
+		if group.State == cutlinev1.RecoveryState_RECOVERY_STATE_STARTING {
+			pendingIDs[group.Id] = true
+		}
+	}
+	for progressAt := time.Now(); len(pendingIDs) > 0; {
+		if ctx.Err() != nil || time.Since(progressAt) > c.getRecoveryTimeout() {
+			return nil, newUnfinishedRecoveryError(len(pendingIDs), err)
 		}
 		time.Sleep(recoveryPollInterval)
-	}
-}
-
-func countStartingGroups(response *cutlinev1.RecoverResponse) (count int) {
-	for _, group := range response.GetGroups() {
-		if group.State == cutlinev1.RecoveryState_RECOVERY_STATE_STARTING {
-			count++
+		var polled *cutlinev1.RecoverResponse
+		polled, err = c.callRecover(ctx, poll)
+		for _, group := range polled.GetGroups() {
+			if pendingIDs[group.Id] && group.State == cutlinev1.RecoveryState_RECOVERY_STATE_RECOVERED {
+				hasSameID := func(started *cutlinev1.GroupRecovery) bool { return started.Id == group.Id }
+				response.Groups[slices.IndexFunc(response.Groups, hasSameID)] = group
+				delete(pendingIDs, group.Id)
+				progressAt = time.Now()
+			}
 		}
 	}
-	return count
+	return response, nil
 }
 
-func newUnfinishedRecoveryError(cause string) error {
-	return ConvertError(cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
-		"the recovery has begun, but not ended; repeat it: %s", cause))
+func (c *Client) getRecoveryTimeout() time.Duration { return max(c.GetTimeout(), minRecoveryTimeout) }
+
+func (c *Client) callRecover(
+	ctx context.Context, request *cutlinev1.RecoverRequest,
+) (*cutlinev1.RecoverResponse, error) {
+	ctx, cancel := context.WithTimeout(ctx, c.getRecoveryTimeout())
+	defer cancel()
+	return callIdempotentChange[cutlinev1.RecoverResponse](ctx, c, cutlinev1.Placement_Recover_FullMethodName, request)
+}
+
+// newUnfinishedRecoveryError includes pollErr, the error of the last poll, unless that is nil.
+func newUnfinishedRecoveryError(pendingCount int, pollErr error) error {
+	message := fmt.Sprintf("the recovery has begun, but %d groups have no leader yet", pendingCount)
+	if pollErr != nil {
+		message += ": " + pollErr.Error()
+	}
+	return ConvertError(cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "%s", message))
 }

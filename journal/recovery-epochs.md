@@ -25,13 +25,14 @@ and the lost voters may return with their disks and form a majority again.
 
 ## What failed
 
-`TestRandomDisasters` found the first four, and a run of the runbook on nine machines the last two.
+`TestRandomDisasters` found the first five, and a run of the runbook on nine machines the last two.
 
 - A region that returned while it was cut off served its earlier epoch, and lost acknowledged writes.
 - The child of a lost split had no data after a power loss, so its node could not tell that it was fenced. It vouched for its peers, which
   answered a get from the earlier epoch. A replica without known keys now vouches for nobody after a recovery.
-- Such a child also waited forever for its keys. A fenced parent now applies its uncommitted splits.
+- Such a child also waited forever for its keys. A fenced parent now applies its uncommitted splits, and the child asks other nodes for a tombstone.
 - An idle change feed skipped the lost cut numbers silently, while a busy one failed.
+- The client waited by repeating its request. A source that restarted during both surveys of such a poll was replaced, with its new writes. Polls now accept no loss.
 - The copies of 44 recovered cells counted as moves, and waited 30 s behind copies of mirrors. They now count as repairs, and have one more slot.
 - The decommission of one destroyed node waited for the others of its region. The runbook now starts all of them first.
 

@@ -21,8 +21,8 @@ const (
 
 // epochState belongs to controlLoop.
 type epochState struct {
-	// isFollowing is set once followRecoveries runs periodically, for the replicas that load their data later.
-	isFollowing bool
+	// checkCount counts the runs of followRecoveries, which repeats for the replicas that load their data later.
+	checkCount int
 	// rootEpoch is that of the last directory.
 	rootEpoch directory.Epoch
 	// pendingSources holds the cells whose empty source is being created.
@@ -55,8 +55,8 @@ func (n *Node) followRecoveries(current *directory.Directory) {
 	if current.RecoveryVersion == 0 {
 		return
 	}
-	if !n.isFollowing {
-		n.isFollowing = true
+	n.checkCount++
+	if n.checkCount == 1 {
 		executor.Repeat(n.controlLoop, epochCheckInterval, func() { n.followRecoveries(n.GetDirectory()) })
 	}
 	for index := range current.Cells {
@@ -154,7 +154,12 @@ func (n *Node) findOwner(current *directory.Directory, id directory.GroupID) *di
 // fenceIfSplitIsLost fences group if it is the child of a split that a recovery of its parent has lost. The
 // gateway routes nothing to such a child.
 func (n *Node) fenceIfSplitIsLost(current *directory.Directory, group *multiraft.Group) {
-	if owner := n.findOwner(current, group.GetID()); owner != nil && owner.ID != group.GetID() {
+	owner := n.findOwner(current, group.GetID())
+	switch {
+	case owner == nil:
+		// This replica knows neither its keys nor, after a restart, its peers. Those may be tombstones by now.
+		group.QueryChildMembership(current.Nodes[n.checkCount%len(current.Nodes)].ID)
+	case owner.ID != group.GetID():
 		observeLaterEpoch(group, directory.Membership{Generation: owner.Membership.Generation})
 	}
 }

@@ -106,6 +106,10 @@ func (f *fence) preserveReplica(removedBy *directory.Membership) (isDone bool) {
 	g := f.group
 	switch f.state {
 	case fenceIntact:
+		if g.getLastEntry().index == 0 {
+			// The replica holds nothing, and after a restart it would know no peer that could fence it again.
+			return true
+		}
 		isReplaced := len(removedBy.Voters) != 1 || removedBy.HasNode(g.replicaID.GetNode())
 		if isReplaced && g.loop.getNow() >= f.fencedAt+preservationDelay {
 			f.applyUncommitted()
@@ -162,4 +166,12 @@ func moveDirectory(fileSystem filesystem.FS, path, newPath string) error {
 		durable.SyncDirectory(fileSystem, filepath.Dir(path)),
 		renameErr,
 	)
+}
+
+// QueryChildMembership makes node send its membership or its tombstone of this group, if a split has created a
+// replica there. It is safe for concurrent use.
+func (g *Group) QueryChildMembership(node directory.NodeID) {
+	if node != g.replicaID.GetNode() {
+		g.loop.executor.Post(func() { g.removal.sendNotice(directory.NewChildReplicaID(node)) })
+	}
 }

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/node"
 )
@@ -38,14 +40,21 @@ func (c *Cluster) requestRecovery(
 	return response, err
 }
 
-// RecoverGroups repeats request, as an operator does, until all its groups serve. It records the result.
+// RecoverGroups repeats request until all its groups serve, and records the result. Like the Go client, it polls
+// for recoverTimeout without accepting a further loss.
 func (c *Cluster) RecoverGroups(request *cutlinev1.RecoverRequest, gateways ...*Node) *cutlinev1.RecoverResponse {
 	call := c.GetTimestamp()
 	isPending := func(group *cutlinev1.GroupRecovery) bool {
 		return group.State != cutlinev1.RecoveryState_RECOVERY_STATE_RECOVERED
 	}
+	var pollDeadline time.Duration
 	for deadline := c.Scheduler.GetTime() + 4*RecoveryTimeout; ; c.Scheduler.RunFor(200 * time.Millisecond) {
-		response, err := c.requestRecovery(request, gateways...)
+		sent := proto.CloneOf(request)
+		sent.AcceptDataLoss = c.Scheduler.GetTime() >= pollDeadline
+		response, err := c.requestRecovery(sent, gateways...)
+		if err == nil && sent.AcceptDataLoss {
+			pollDeadline = c.Scheduler.GetTime() + recoverTimeout
+		}
 		if err == nil && !slices.ContainsFunc(response.Groups, isPending) {
 			c.History.RecordRecovery(response, request.GetRoot(), call)
 			return response

@@ -1,0 +1,47 @@
+package client
+
+import (
+	"context"
+	"sync/atomic"
+	"testing"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+// recoveringNode answers each request for a recovery with the next of states, and with an error for state 0.
+type recoveringNode struct {
+	cutlinev1.UnimplementedPlacementServer
+	states                      []cutlinev1.RecoveryState
+	requestCount, acceptedCount atomic.Int64
+}
+
+func (n *recoveringNode) Recover(
+	_ context.Context, request *cutlinev1.RecoverRequest,
+) (*cutlinev1.RecoverResponse, error) {
+	if request.AcceptDataLoss {
+		n.acceptedCount.Add(1)
+	}
+	state := n.states[n.requestCount.Add(1)-1]
+	if state == 0 {
+		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED, "the root is restarting")
+	}
+	return &cutlinev1.RecoverResponse{Groups: []*cutlinev1.GroupRecovery{{Id: 2, State: state}}}, nil
+}
+
+func TestRecoverWaitsForRestartingSource(t *testing.T) {
+	node := &recoveringNode{states: []cutlinev1.RecoveryState{
+		cutlinev1.RecoveryState_RECOVERY_STATE_STARTING,
+		cutlinev1.RecoveryState_RECOVERY_STATE_PLANNED,
+		0,
+		cutlinev1.RecoveryState_RECOVERY_STATE_RECOVERED,
+	}}
+	store := newTestClient(t, Config{Endpoints: []string{startNode(t, &fakeNode{placement: node}).address}})
+	request := &cutlinev1.RecoverRequest{Target: &cutlinev1.RecoverRequest_Prefix{}, AcceptDataLoss: true}
+	response, err := store.Recover(t.Context(), request)
+	if err != nil || response.Groups[0].State != cutlinev1.RecoveryState_RECOVERY_STATE_RECOVERED {
+		t.Fatalf("Recover returned {%v} and error %v", response, err)
+	}
+	if count := node.acceptedCount.Load(); count != 1 {
+		t.Fatalf("%d requests accepted the loss of data; expected 1", count)
+	}
+}
