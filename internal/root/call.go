@@ -1,6 +1,7 @@
 package root
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -109,7 +110,9 @@ func (c *call) handleResponse(received *response) {
 		return
 	case code == cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED && getReadClass(c.request) != classNone:
 		// The throttle delays the next attempt. It asks the same replica, so that overload does not spread.
-		c.tried, c.lastErr = c.tried[:len(c.tried)-1], received.err
+		c.tried = c.tried[:len(c.tried)-1]
+		// One refusal just before the deadline must not hide that the root was unreachable until then.
+		c.lastErr = cmp.Or(c.lastErr, received.err)
 	case received.isPending:
 		c.tried, c.failedRoundCount, c.lastErr, c.isPending = c.tried[:0], 0, received.err, true
 	case c.lastErr == nil || c.getRemainingTime() > 0: // The deadline explains less than an earlier failure.
