@@ -52,9 +52,14 @@ func (x *leaseIndex) scanLiveLeases() iter.Seq[leaseEntry] {
 	return x.scanFrom(leaseEntry{deadline: endedLeaseBasis + 1})
 }
 
-func (x *leaseIndex) getMemoryBytes() int64 {
+func (x *leaseIndex) countEntries() int {
 	if x.entries == nil {
 		return 0
 	}
-	return int64(x.entries.Len()) * leaseEntryBytes
+	return x.entries.Len()
 }
+
+func (x *leaseIndex) getMemoryBytes() int64 { return int64(x.countEntries()) * leaseEntryBytes }
+
+// CountLeases includes the leases that a split has given away, until they are purged.
+func (c *Cell) CountLeases() int { return c.leases.countEntries() }

@@ -24,6 +24,9 @@ const (
 	minBusyCellCount = 8
 	// maxAutomaticSplitCount bounds the splits that the leaders on a node prepare at once.
 	maxAutomaticSplitCount = 2
+	// maxCellLeaseCount divides leases while they accumulate. Splits by the load of their renewals would
+	// come later, and copy far more records (journal/leases.md).
+	maxCellLeaseCount = 150_000
 )
 
 // SplitPolicy sets when a leader splits its cell. Zero values select the defaults in parentheses.
@@ -140,7 +143,7 @@ func (r *replica) measureLoad(now time.Duration) {
 	} else {
 		s.splitter = loadSplitter{}
 	}
-	isLarge := load.TableBytes > policy.MaxCellBytes
+	isLarge := load.TableBytes > policy.MaxCellBytes || r.cell.CountLeases() > maxCellLeaseCount
 	if key == nil && !isLarge || !r.canSplitAutomatically() {
 		return
 	}
