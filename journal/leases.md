@@ -59,6 +59,24 @@ to a B-tree of deadline and ID. `BenchmarkRenewal`, with a million leases, ran a
 | `table.Table` | 4,809, 1,855, 1,615 | 238 |
 | B-tree | 1,000, 1,233, 865 | 160, of which 32 are an estimate |
 
+## Splits of a cell of leases
+
+A million leases that start in one cell split it several times, and those splits, not the renewals, raise the p99 of other cells. They
+run on the event loop that also applies the renewals. The table has the write p99 of the main job with the leases over that without them,
+directly after all were granted. Each figure is one run on a shared machine, so only the trend counts.
+
+| Change | Ratio |
+| --- | --- |
+| A lease counts as 4 records in a step of a split | 3.7, 5.7, 6.7 |
+| It counts as 16 | 3.7; 2.4 on a quiet machine |
+| A cell also splits at 150,000 leases | 1.9 |
+| The leases start in 12 cells | 1.0 and 1.3 on a quiet machine |
+
+## Lists of kube-apiserver
+
+Each list takes 104 ms, against 42 to 47 ms with etcd 3.4. The probable cause, which was not verified: a header revision rises even without
+writes, so each list waits for the watch cache's next progress request.
+
 ## etcd's mutex
 
 Its transaction creates one key and reads the whole prefix.
