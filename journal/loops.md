@@ -56,6 +56,20 @@ an operator cannot always know what else runs on a machine. Its costs:
 - The first detection of other processes subtracted idle and interrupt time, and read -0.6 cores on an exclusive machine, because this kernel also charges packet handling to the process.
   User time alone reads between -0.2 and 0.1, and about 0.9 beside one busy process.
 
+## What remains
+
+These are profiles and traces of one node on a shared machine, at 750,000-920,000 requests/s. Its generator could not offer 1,840,000.
+
+| Cause | Share of a loop's time |
+| --- | --- |
+| Running | 88-90% of a client loop, and 78% of the consensus loop |
+| Of that, sends and receives | 35 points of a client loop: 20 for responses, and 10 for frames to peers |
+| Waiting in the kernel's run queue | 6-12%. Background threads take 8% of a client loop's CPU. |
+| Waiting for a Go processor, mostly after a yield | 1.4-2.8%. It is 1.5-2.1% with 11 processors instead of 7, so their number stays. |
+| Waiting for locks | Below 0.4% in four traces, and up to 1.7% in one |
+
+A request thus waits mostly for the turns of busy loops, and no longer for the scheduler. Loops that batch by backlog are busy at any substantial load, so only cheaper turns shorten that wait.
+
 ## The window
 
 `go test -bench Window ./internal/tools/simulation/environment` sends Poisson traffic both ways over a round trip of 1.6 ms, in virtual time. Each cell has the frames per round trip,
@@ -70,7 +84,7 @@ bare receipts included, and the mean wait of a message in µs.
 | None | 0.7; 45 | 4.5; 75 | 30; 205 |
 
 A small window costs both packets and time at light load, because more frames need a receipt of their own. At high load the frames of a window leave together, so a larger one saves little
-time. On twelve eight-core machines, windows of 1, 2, 3 and 7 all saturated at 4.0-4.3M requests/s, which something else limited, and a window of 1 added 1.3 ms when idle. Spacing the frames
+time. On twelve eight-core machines, windows of 1, 2, 3 and 7 all saturated at 4.0-4.3M requests/s, limited by [the reads of peer sockets](large-regions.md), and a window of 1 added 1.3 ms when idle. Spacing the frames
 evenly should halve the wait at high load, but needs a timer and an estimate of the round trip. It was not built.
 
 Two timers remain. Between regions a receipt takes up to 300 ms, so the window opens after 3 ms. Within a region it opens after 20 ms, because only a write reveals that the peer's machine has restarted.
