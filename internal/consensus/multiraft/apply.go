@@ -2,7 +2,6 @@ package multiraft
 
 import (
 	"fmt"
-	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -16,73 +15,22 @@ const (
 	maxPrefetchedBytes   = 8 << 10
 )
 
-// A turn applies minFollowerBytes of the entries of followers, and at least one in followerShareDivisor
-// of the followers that wait. Turns thus grow with the backlog, which bounds it.
-const (
-	minFollowerBytes     = 2 * maxPrefetchedBytes
-	followerShareDivisor = 3
-)
-
-// applyQueue holds the groups of one loop that have committed entries to apply. While a loop applies,
-// it handles neither appends nor acknowledgements nor fsyncs, and a write needs five such turns. Only
-// the apply of its leader is on its path, so followers are spread over turns (journal/write-batching.md).
-type applyQueue struct {
-	leaders []*Group
-	// followers is in the order of arrival.
-	followers []*Group
-}
-
-func (q *applyQueue) addGroup(g *Group) {
-	switch {
-	case !g.canApply():
-	case g.leader == g.replicaID:
-		q.leaders = append(q.leaders, g)
-	case !g.isApplyQueued:
-		g.isApplyQueued = true
-		q.followers = append(q.followers, g)
-	}
-}
-
-func (q *applyQueue) applyLeaders() {
-	for remaining := q.leaders; len(remaining) > 0; {
-		groupCount, _ := applyFirstGroups(remaining)
-		remaining = remaining[groupCount:]
-	}
-	clear(q.leaders)
-	q.leaders = q.leaders[:0]
-}
-
-// applyFollowers applies the share of one turn.
-func (q *applyQueue) applyFollowers() {
-	appliedCount := 0
-	appliedBytes := 0
-	for appliedCount < len(q.followers) {
-		groupCount, byteCount := applyFirstGroups(q.followers[appliedCount:])
-		appliedCount += groupCount
-		appliedBytes += byteCount
-		if appliedBytes >= minFollowerBytes && appliedCount*followerShareDivisor >= len(q.followers) {
-			break
+// applyGroups applies the committed entries of groups. An entry has few commands, so it takes several
+// groups at a time through each step, which lets their cache misses overlap.
+func applyGroups(groups []*Group) {
+	for len(groups) > 0 {
+		groupCount := 0
+		for byteCount := 0; groupCount < len(groups) && byteCount < maxPrefetchedBytes; groupCount++ {
+			byteCount += groups[groupCount].prefetchEntryData()
 		}
+		for _, group := range groups[:groupCount] {
+			group.announceEntries()
+		}
+		for _, group := range groups[:groupCount] {
+			group.applyCommitted()
+		}
+		groups = groups[groupCount:]
 	}
-	for _, applied := range q.followers[:appliedCount] {
-		applied.isApplyQueued = false
-	}
-	q.followers = slices.Delete(q.followers, 0, appliedCount)
-}
-
-// applyFirstGroups applies the committed entries of at least one of groups. An entry has few commands, so
-// it takes several groups at a time through each step, which lets their cache misses overlap.
-func applyFirstGroups(groups []*Group) (groupCount, byteCount int) {
-	for ; groupCount < len(groups) && byteCount < maxPrefetchedBytes; groupCount++ {
-		byteCount += groups[groupCount].prefetchEntryData()
-	}
-	for _, group := range groups[:groupCount] {
-		group.announceEntries()
-	}
-	for _, group := range groups[:groupCount] {
-		group.applyCommitted()
-	}
-	return groupCount, byteCount
 }
 
 // canApply reports whether a committed entry waits for the Machine. Without a Machine, entries

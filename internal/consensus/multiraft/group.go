@@ -59,7 +59,6 @@ type Group struct {
 	// pendingWriteCount is the number of pendingWrite values of this group.
 	pendingWriteCount int
 	isDirty           bool
-	isApplyQueued     bool
 	// lastAcknowledged is the last MsgAppResp, which a commit notice does not repeat.
 	lastAcknowledged entryID
 

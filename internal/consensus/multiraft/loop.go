@@ -36,19 +36,18 @@ type loop struct {
 	inboxBytes atomic.Int64
 
 	// The remaining fields belong to executor.
-	random                            *rand.Rand
-	groups                            []*Group
-	groupsByID                        map[directory.GroupID]*Group
-	tickCount                         uint64
-	isStalled                         bool
-	isFlushScheduled                  bool
-	flushTask, finishTask, resumeTask func()
-	spareOutput                       *raftnode.Output
-	dirty, spareDirty                 []*Group
-	unapplied                         applyQueue
-	outboxes                          []*outbox
-	links                             appendLinks
-	received                          message
+	random                *rand.Rand
+	groups                []*Group
+	groupsByID            map[directory.GroupID]*Group
+	tickCount             uint64
+	isStalled             bool
+	isFlushScheduled      bool
+	flushTask, finishTask func()
+	spareOutput           *raftnode.Output
+	dirty, spareDirty     []*Group
+	outboxes              []*outbox
+	links                 appendLinks
+	received              message
 	// batch collects the writes of the current flush.
 	batch                          *logBatch
 	submittedBatches, spareBatches []*logBatch
@@ -69,7 +68,6 @@ func newLoop(host *Host, port *peer.Port) *loop {
 	}
 	l.confirmer = host.NewConfirmer(port)
 	l.flushTask = l.flushGroups
-	l.resumeTask = l.scheduleFlush
 	l.finishTask = l.finishOldestBatch
 	port.Subscribe(peer.KindGroup, l.handleFrame)
 	return l
@@ -174,14 +172,13 @@ func (l *loop) scheduleFlush() {
 	}
 }
 
-// flushGroups handles the output of the dirty groups, and applies committed entries.
+// flushGroups runs the dirty groups until they have nothing left to do without I/O.
 func (l *loop) flushGroups() {
 	for isFirst := true; isFirst || len(l.dirty) > 0; isFirst = false {
 		groups := l.dirty
 		l.dirty = l.spareDirty[:0]
 		for _, group := range groups {
 			group.prepareOutput()
-			l.unapplied.addGroup(group)
 			group.isDirty = false
 			if group.isFlushRequested && group.machine != nil {
 				group.markDirty()
@@ -190,12 +187,8 @@ func (l *loop) flushGroups() {
 		// The sockets and the disk get their work before apply, so that all three overlap.
 		l.sendOutboxes()
 		l.submitBatch()
-		l.unapplied.applyLeaders()
-		l.unapplied.applyFollowers()
+		applyGroups(groups)
 		l.spareDirty = groups
 	}
 	l.isFlushScheduled = false
-	if len(l.unapplied.followers) > 0 {
-		l.executor.Post(l.resumeTask)
-	}
 }
