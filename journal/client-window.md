@@ -83,6 +83,14 @@ A library's loops now wait through the runtime, there is one for each processor,
 
 The client also finds attempts in a table instead of a map, and prefetches the calls of a response. The generator's workers divide the clients among them. These gains were not measured separately.
 
+## Unary calls
+
+With the event loops, etcd clients were about 10% slower than at 16e7f56. The result of a unary call wakes its goroutine on the loop's Go processor. A busy loop then blocks in `epoll_wait`, and keeps that processor.
+Client loops that always waited through the runtime served 110, 102 and 108 thousand operations/s of `read-mostly.json`, against 90, 94 and 88.
+
+A loop now waits that way, and is not pinned, while most of its calls are unary. In nine further rounds on a busy shared machine, with 2-core nodes, that served 80-114 thousand (mean 96), against 79-103 (91) without it and
+84-130 (102) at 16e7f56. These ranges overlap, so neither the gain nor the remaining loss is certain.
+
 ## Saturated reads
 
 `read-mostly.json` with 60,000 operations in flight reached 3.5-3.6M/s in the second series, or 1.7 µs of a client loop per operation. Frames play no part there. The profile is flat:

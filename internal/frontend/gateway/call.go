@@ -76,6 +76,7 @@ type callState struct {
 
 // newCall returns a call that the caller passes to startCall.
 func (f *FrontEnd) newCall(id uint64, timeout time.Duration) *call {
+	f.sharing.recordCall()
 	f.openTurn()
 	f.callCount++
 	c := f.memory.calls.takeValue()

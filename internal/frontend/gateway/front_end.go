@@ -39,6 +39,7 @@ type FrontEnd struct {
 	writer    *replica.Writer
 	// submissions holds the operations of other goroutines.
 	submissions *executor.Queue[submission]
+	sharing     sharingPolicy
 
 	// While isTurnOpen is set, finishTask is deferred, and the next three fields hold the values of this turn.
 	isTurnOpen  bool
@@ -105,6 +106,7 @@ func (f *FrontEnd) openTurn() {
 		return
 	}
 	f.isTurnOpen = true
+	f.sharing.updateLoop(f.port.GetLoop())
 	f.routes = f.gateway.routes.Load()
 	f.now = f.config.Clock.GetElapsed()
 	f.clusterTime = f.gateway.GetClusterTime()

@@ -49,6 +49,7 @@ func (f *FrontEnd) startSubmissions(batch []submission) {
 	f.BeginBatch()
 	for _, submitted := range batch {
 		c := f.newCall(submitted.operation.GetId(), submitted.timeout)
+		f.sharing.recordSubmission()
 		c.caller.Receiver = submitted.done
 		c.requiredNode = submitted.requiredNode
 		f.startCall(c, submitted.operation)

@@ -57,11 +57,17 @@ func (g *Goroutines) StartLoop(name string) (*EventLoop, error) {
 	if err != nil {
 		return nil, fmt.Errorf("create the poller of loop %q: %w", name, err)
 	}
-	created.sharesProcessor = g.SharesProcessors
+	created.sharesProcessor.Store(g.SharesProcessors)
 	loop := &EventLoop{poller: created, startTime: time.Now()}
 	g.startWorkers(name, 1, loop.runTurns, loop.requestStop)
 	return loop, nil
 }
+
+// SetSharing changes what Goroutines.SharesProcessors has set. It is safe for concurrent use.
+func (l *EventLoop) SetSharing(isSharing bool) { l.poller.sharesProcessor.Store(isSharing) }
+
+// IsSharing reports whether the loop shares its Go processor. It is safe for concurrent use.
+func (l *EventLoop) IsSharing() bool { return l.poller.sharesProcessor.Load() }
 
 // Post implements Executor. It makes a system call only if the loop sleeps.
 func (l *EventLoop) Post(task func()) {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"runtime"
+	"sync/atomic"
 	"syscall"
 	"time"
 	"unsafe"
@@ -46,7 +47,7 @@ type poller struct {
 	intervalEndAt   time.Duration
 	turnCount       int
 	isBusy          bool
-	sharesProcessor bool
+	sharesProcessor atomic.Bool
 	nextYieldAt     time.Duration
 
 	events [maxEventsPerTurn]unix.EpollEvent
@@ -137,7 +138,7 @@ func (p *poller) waitForEvents(now, deadline time.Duration) []readyDescriptor {
 	switch {
 	case deadline <= now:
 		eventCount = p.pollEvents(p.epoll)
-	case p.isBusy && !p.sharesProcessor:
+	case p.isBusy && !p.sharesProcessor.Load():
 		p.setTimer(now, deadline)
 		eventCount = p.blockThread()
 	default:
@@ -194,7 +195,7 @@ func (p *poller) blockThread() int {
 
 func (p *poller) parkGoroutine() int {
 	if eventCount := p.pollEvents(p.epoll); eventCount > 0 {
-		if p.sharesProcessor {
+		if p.sharesProcessor.Load() {
 			runtime.Gosched()
 		}
 		return eventCount

@@ -5,6 +5,7 @@ package executor
 import (
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -17,7 +18,7 @@ const maxPollTimeout = time.Hour
 // precision of 1 ms. The build tag portablepoller selects it on Linux, for tests.
 type poller struct {
 	// sharesProcessor has no effect without epoll.
-	sharesProcessor bool
+	sharesProcessor atomic.Bool
 	// watched starts with the reading end of the pipe whose writing end is wakeup.
 	watched []unix.PollFd
 	wakeup  int

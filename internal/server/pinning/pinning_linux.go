@@ -28,7 +28,7 @@ func ManageLoops(ctx context.Context, loops executor.LoopSet, coreCount int, log
 		cpus := listAllowedCPUs()
 		var sample usage
 		// With more CPUs than cores, a quota or GOMAXPROCS limits the node, and its CPUs are meant to be shared.
-		if len(cpus) == coreCount {
+		if len(cpus) == coreCount && !slices.ContainsFunc(loops.Client, isSharing) {
 			sample = meter.measureUsage(cpus)
 		}
 		wasPinned := decision.isPinned
@@ -46,6 +46,9 @@ func ManageLoops(ctx context.Context, loops executor.LoopSet, coreCount int, log
 		}
 	}
 }
+
+// isSharing reports whether loop yields to other goroutines in each turn, which is slow on a locked thread.
+func isSharing(loop executor.Loop) bool { return loop.(*executor.EventLoop).IsSharing() }
 
 // loopThread is the thread of a loop. Its methods run on that loop.
 type loopThread struct {
