@@ -29,7 +29,7 @@ Two runs of one variant differ as much as the variants do, and all used 9.0 to 9
 and over 100 ms in two runs with a window of 1 whose generator also stalled. Once [an entry is cheap](append-path.md), the policy hardly matters, so the last two variants were not kept.
 
 - **The window stays** because it raises goodput under overload. In `TestFlowControlUnderOverload`, with values of 128 bytes at twice the capacity, a cluster served 8,281 puts/s with
-  it and 8,038 without. Two entries let a write start while another is in flight, so a light load does not wait.
+  it, and 8,038 without it a few commits earlier. Two entries let a write start while another is in flight, so a light load does not wait.
 - **Spreading apply** (3ec955f, removed by 820c824) seemed a clear gain on a busy machine, where a prototype cut the median write from 9.9 and 16.6 ms to 7.1 and 7.8 ms. A write passes five
   turns of consensus loops, and each may wait for a long apply. On the dedicated machine it gained nothing at the second load, and the read p99 was 29 and 57 ms against 21 and 35.
 
@@ -49,7 +49,7 @@ One in 32 writes was timed on its leader, in the better run of the chosen varian
 
 ## What stops the second load
 
-Every step there is a wait for a long turn, because all three loops are nearly saturated. On a shared machine, 237,000 writes/s kept the consensus loop 83% busy:
+Every step there grows, including the two that only wait for the next turn of a loop. On a shared machine, 237,000 writes/s kept the consensus loop 83% busy:
 
 | Work | Share of one core |
 | --- | --- |
