@@ -26,6 +26,7 @@ func (n *Node) newLeaseService() *leases.Service {
 		GetElapsed: n.clock.GetElapsed,
 		Region:     n.config.Identity.Region,
 		NodeName:   n.config.Identity.Name,
+		StartID:    n.endpoint.GetStartID(),
 		OnGrant: func() {
 			now := n.clock.GetElapsed()
 			checkAt := nextRuleCheckAt.Load()

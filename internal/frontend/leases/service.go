@@ -35,6 +35,8 @@ type Config struct {
 	GetElapsed func() time.Duration
 	NodeName   string
 	Region     string
+	// StartID differs between the processes of the node.
+	StartID uint64
 	// OnGrant runs before each grant of a lease whose ID names Region.
 	OnGrant func()
 }
@@ -112,8 +114,9 @@ func (s *Service) chooseID(requestID []byte) int64 {
 	if len(requestID) > 0 {
 		return lease.NewID(s.config.Region, xxh3.Hash(requestID))
 	}
-	unique := binary.LittleEndian.AppendUint64([]byte(s.config.NodeName), s.grantCount.Add(1))
-	return lease.NewID(s.config.Region, xxh3.HashSeed(unique, uint64(s.config.Gateway.GetClusterTime())))
+	unique := binary.LittleEndian.AppendUint64(nil, s.config.StartID)
+	unique = binary.LittleEndian.AppendUint64(unique, s.grantCount.Add(1))
+	return lease.NewID(s.config.Region, xxh3.Hash(append(unique, s.config.NodeName...)))
 }
 
 // GrantLease implements the call of that name.

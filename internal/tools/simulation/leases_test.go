@@ -148,3 +148,23 @@ func TestLockOutlastsDelayedWritesOfItsHolder(t *testing.T) {
 		}
 	})
 }
+
+// The first request of each process arrives before its clock is valid.
+func TestRestartedNodeChoosesNewLeaseIDs(t *testing.T) {
+	runSeeds(t, scenarioOptions{}, func(s *scenario) {
+		restarted := s.Nodes[0]
+		store := s.newLeaseStore(restarted)
+		isGranted := map[int64]bool{}
+		for range 3 {
+			s.partitionNodes(restarted)
+			restartNodes(restarted)
+			s.stepUntil(failoverTimeout, "the node runs", func() bool { return restarted.GetRunning() != nil })
+			s.Scheduler.Schedule(10*time.Millisecond, s.Network.Heal)
+			id := store.requireLease(time.Minute)
+			s.require(!isGranted[id], "lease ID %x was chosen twice", id)
+			isGranted[id] = true
+			s.requireSuccess(store.RevokeLease(id))
+			s.waitForHealth()
+		}
+	})
+}
