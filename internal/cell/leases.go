@@ -110,10 +110,10 @@ func (c *Cell) grantLease(write *command, arguments *lease.Arguments, observer O
 func (c *Cell) changeLease(write *command, arguments *lease.Arguments, observer Observer) Outcome {
 	stored, isFound := c.findLease(write.key)
 	if !isFound || stored.EndRevision != 0 && write.operationType != cutlinev1.OperationEndLease {
-		return Outcome{revision: c.revision, code: codeLeaseNotFound, detail: arguments.ID}
+		return c.refuseLeaseChange(write, codeLeaseNotFound, arguments.ID)
 	}
 	if stored.Owner != write.principal && !arguments.IsAdministrator {
-		return Outcome{revision: c.revision, code: codeForeignLease, detail: arguments.ID}
+		return c.refuseLeaseChange(write, codeForeignLease, arguments.ID)
 	}
 	switch write.operationType {
 	case cutlinev1.OperationRenewLease:
@@ -129,6 +129,16 @@ func (c *Cell) changeLease(write *command, arguments *lease.Arguments, observer 
 		return c.revokeLease(write, &stored, observer)
 	}
 	return Outcome{revision: c.revision, detail: stored.TTL}
+}
+
+// refuseLeaseChange stores the refusal of a revocation. A client may grant the same ID afterwards, and a
+// delayed copy of the revocation would otherwise end that lease and delete its keys (I9).
+func (c *Cell) refuseLeaseChange(write *command, code outcomeCode, id int64) Outcome {
+	refusal := Outcome{revision: c.revision, code: code, detail: id}
+	if write.operationType != cutlinev1.OperationEndLease {
+		return refusal
+	}
+	return c.storeFailure(write, refusal.buildError(&cutlinev1.Operation{Key: write.key}))
 }
 
 // revokeLease returns the ended lease in the row of its result.

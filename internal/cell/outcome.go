@@ -95,7 +95,7 @@ func (o Outcome) buildError(operation *cutlinev1.Operation) *cutlinev1.Error {
 	case codeAboveMax:
 		return cutlinev1.Errorf(conditionFailed, "counter %q would be %d, which is above max %d", key, o.detail, operation.GetMax())
 	case codeStaleLeaseCheck:
-		return newStaleLeaseCheckError()
+		return NewStaleLeaseCheckError()
 	case codeLeaseNotFound:
 		return cutlinev1.NewLeaseNotFoundError(o.detail)
 	case codeForeignLease:

@@ -69,7 +69,7 @@ func (c *Cell) readTxn(operation *cutlinev1.Operation, buffer *ResultBuffer) *cu
 	response, failure := pending.evaluateOperation(operation)
 	buffer.txnCost = pending.cost
 	if failure == errStaleLeaseCheck {
-		failure = newStaleLeaseCheckError()
+		failure = NewStaleLeaseCheckError()
 	}
 	if failure != nil {
 		return newErrorResult(failure, c.revision)
@@ -115,8 +115,7 @@ func (t *transaction) evaluateOperation(operation *cutlinev1.Operation) (*cutlin
 		failure = t.cell.checkKeyGroup(operation.Key, request.ListAccesses())
 	}
 	if failure == nil {
-		t.leaseChecks = request.LeaseChecks
-		failure = t.checkFence(request.FenceLease)
+		failure = t.acceptLeaseChecks(request)
 	}
 	if failure != nil {
 		return nil, failure

@@ -15,8 +15,8 @@ const (
 // errStaleLeaseCheck aborts the evaluation of a transaction, which then leaves no result.
 var errStaleLeaseCheck = new(cutlinev1.Error)
 
-// newStaleLeaseCheckError is OVERLOADED, because the gateway would repeat an UNAVAILABLE attempt unchanged.
-func newStaleLeaseCheckError() *cutlinev1.Error {
+// NewStaleLeaseCheckError is OVERLOADED, because the gateway would repeat an UNAVAILABLE attempt unchanged.
+func NewStaleLeaseCheckError() *cutlinev1.Error {
 	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED, staleLeaseCheckMessage)
 }
 
@@ -26,17 +26,28 @@ func IsStaleLeaseCheck(failure *cutlinev1.Error) bool {
 	return strings.HasPrefix(failure.GetMessage(), staleLeaseCheckMessage)
 }
 
-// checkLease returns a revision at which the lease with id was live, or 0 if it had ended. Unless it
-// fails, a live lease has not yet released its keys in this cell, and will do so after its end.
+// acceptLeaseChecks precedes the conditions of request. Unless it fails, no lease that was live has yet
+// released its keys in this cell, and each will do so after its end.
+//
+// It also rejects the stale check of a branch that would not run. A rejection leaves no result, so it must
+// hold for every later copy of the command. Otherwise a delayed copy could find other conditions and run the
+// other branch, after the request has been refused or has been executed under another request ID (I9).
+func (t *transaction) acceptLeaseChecks(request *cutlinev1.TxnRequest) *cutlinev1.Error {
+	for _, check := range request.LeaseChecks {
+		if check.LiveRevision != 0 && t.cell.expiry.mayHaveEnded(check.Lease, check.LiveRevision) {
+			return errStaleLeaseCheck
+		}
+	}
+	t.leaseChecks = request.LeaseChecks
+	return t.checkFence(request.FenceLease)
+}
+
+// checkLease returns a revision at which the lease with id was live, or 0 if it had ended.
 func (t *transaction) checkLease(id int64) (liveRevision int64, failure *cutlinev1.Error) {
 	for _, check := range t.leaseChecks {
-		if check.Lease != id {
-			continue
+		if check.Lease == id {
+			return check.LiveRevision, nil
 		}
-		if check.LiveRevision != 0 && t.cell.expiry.mayHaveEnded(id, check.LiveRevision) {
-			return 0, errStaleLeaseCheck
-		}
-		return check.LiveRevision, nil
 	}
 	return 0, newInvalidError("a transaction with lease %s needs the call Store.Txn or Store.Put",
 		cutlinev1.FormatLeaseID(id))

@@ -79,7 +79,7 @@ func (t *leasedTxn) checkLeases(afterRevision int64) {
 	storeResult := func(index int, result *cutlinev1.Result) { results[index] = result.Clone() }
 	t.service.executeOperations(operations, storeResult, func() {
 		if failure := t.setLeaseChecks(results); failure != nil {
-			t.done(&cutlinev1.Result{Error: failure})
+			t.failTxn(failure)
 		} else {
 			t.sendTxn()
 		}
@@ -125,6 +125,17 @@ func convertCheckError(failure *cutlinev1.Error) *cutlinev1.Error {
 	return failure
 }
 
+// failTxn ends a call that makes no further attempt. A write that has been sent is not reported as refused.
+// A replica matches outcomes by request ID, so the stale check may have been that of a delayed, earlier copy,
+// and the last copy may have taken effect. Only another attempt would have found its result (I9).
+func (t *leasedTxn) failTxn(failure *cutlinev1.Error) {
+	if t.checkCount > 1 && t.operation.Type.IsWrite() {
+		failure = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
+			"an attempt may have taken effect; checking its leases again failed: %s", failure.Message)
+	}
+	t.done(&cutlinev1.Result{Error: failure})
+}
+
 func (t *leasedTxn) sendTxn() {
 	attempt := t.operation.CloneVT()
 	attempt.Value, _ = t.request.MarshalVT() // It has no failing path.
@@ -135,7 +146,7 @@ func (t *leasedTxn) sendTxn() {
 		} else if t.checkCount < maxCheckCount {
 			t.checkLeases(result.Revision)
 		} else {
-			t.done(&cutlinev1.Result{Error: convertCheckError(result.Error)})
+			t.failTxn(convertCheckError(result.Error))
 		}
 	})
 }
