@@ -91,7 +91,8 @@ func (c *Caller) AdmitOperations(operations []*cutlinev1.Operation, refuse func(
 			refuse(&cutlinev1.Result{Id: operation.Id, Error: err})
 			continue
 		}
-		if operation.Type.IsWrite() {
+		// A read-only transaction needs the principal for its fence, which only the owner of the lease may use.
+		if operation.Type.IsWrite() || operation.Type.IsTxn() {
 			operation.Principal = rights.id
 			ScopeRequestID(operation.RequestId, rights.id)
 		}
