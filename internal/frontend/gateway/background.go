@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -104,7 +105,7 @@ func (g *Gateway) admitRead(estimatedBytes int, startRead func(reportSize func(b
 
 // startRowBatch makes the first attempt of c, a bulk write, as background work.
 func (f *FrontEnd) startRowBatch(c *call) {
-	if refusal := f.gateway.checkBackgroundDelay(); refusal != nil {
+	if refusal := cmp.Or(f.gateway.checkBackgroundDelay(), f.checkRestoredPrincipals(c.operation)); refusal != nil {
 		c.failCall(refusal)
 		return
 	}
