@@ -14,6 +14,9 @@ import (
 // each generation, voters must change by joint consensus, and those of a cell must be in distinct zones of one region.
 func (i *invariants) checkMembership(applier *Node, group directory.GroupID, membership directory.Membership) {
 	c, log := i.cluster, i.groups[group]
+	if !c.config.HasRecoveries && (log == nil || membership.GetEpoch() != 0) {
+		c.Failf("%s applies membership %v of group %d without a recovery", applier.Identity.Name, membership, group)
+	}
 	if log == nil || log.isLost || membership.GetEpoch() < log.getEpoch() {
 		return
 	}
@@ -40,7 +43,8 @@ func (i *invariants) checkMembership(applier *Node, group directory.GroupID, mem
 			}
 		}
 		// A recovered cell grows from one voter.
-		isGrowing := len(previous.Voters) < c.config.ReplicaCount && len(zones) >= len(previous.Voters)
+		isRecovered := membership.GetEpoch() != 0
+		isGrowing := isRecovered && len(previous.Voters) < c.config.ReplicaCount && len(zones) >= len(previous.Voters)
 		if len(zones) != c.config.ReplicaCount && !isGrowing || len(membership.Voters) != len(zones) {
 			c.Failf("the voters of membership %v of cell %d are in %d zones of one region", membership, group, len(zones))
 		}
