@@ -1,5 +1,7 @@
 # Forwarding in large regions
 
+[one-call-path.md](one-call-path.md) and [large-regions.md](large-regions.md) describe what has since replaced the pacing and the separate gets of this design.
+
 ## Problem
 
 In a region of N nodes, a gateway forwards to N - 1 peers, and a node's Raft groups have up to eight. Each poller round, each reply

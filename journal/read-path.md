@@ -1,5 +1,7 @@
 # The read path: from the event loop to the poller
 
+[one-call-path.md](one-call-path.md) has since replaced the pollers, the separate gets and the commit hints of this design.
+
 ## Problem
 
 A read was decoded on a poller, confirmed and evaluated on the event loop of its cell, and encoded there into a buffer that the poller then

@@ -40,11 +40,17 @@ type applyProgress struct {
 func (g *Group) publishReadStatus() {
 	previous := g.readStatus.Load()
 	status := previous
-	epoch := readEpoch{term: g.hardState.Term, leader: g.leader, membership: g.membership.Load(), hasAppliedInTerm: g.applied.term == g.hardState.Term}
+	epoch := readEpoch{
+		term:             g.hardState.Term,
+		leader:           g.leader,
+		membership:       g.membership.Load(),
+		hasAppliedInTerm: g.applied.term == g.hardState.Term,
+	}
 	if previous == nil || previous.readEpoch != epoch {
 		status = &readStatus{readEpoch: epoch}
 	}
-	if commit := g.hardState.Commit; g.leader == g.replicaID && (status.readIndex.Load() != 0 || g.hasEntry(entryID{term: epoch.term, index: commit})) {
+	commit := g.hardState.Commit
+	if g.leader == g.replicaID && (status.readIndex.Load() != 0 || g.hasEntry(entryID{term: epoch.term, index: commit})) {
 		status.readIndex.Store(commit)
 	}
 	if status != previous {

@@ -69,7 +69,9 @@ func newFixture(t testing.TB, followers ...directory.NodeID) *fixture {
 
 func (f *fixture) createGateway(t testing.TB, endpoint *peer.Endpoint, node peer.Config, cluster *directory.Directory) {
 	random := rand.New(rand.NewPCG(1, 1))
-	host, err := multiraft.NewHost(multiraft.Config{FS: memoryfs.New(), Directory: "/groups", Endpoint: endpoint, Clock: node.Clock, Random: random}, nil)
+	host, err := multiraft.NewHost(multiraft.Config{
+		FS: memoryfs.New(), Directory: "/groups", Endpoint: endpoint, Clock: node.Clock, Random: random,
+	}, nil)
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -174,7 +174,8 @@ func (f *FrontEnd) expireForwards() {
 		}
 		lateAge := f.config.Endpoint.GetLateReadAge(checked.node)
 		abandonAttempts(checked, func(attempt *forwardedAttempt) bool {
-			return now >= attempt.timeoutAt || now-attempt.sentAt >= lateAge && f.admitReroute(attempt.call, lateAge, now)
+			isLate := now-attempt.sentAt >= lateAge
+			return now >= attempt.timeoutAt || isLate && f.admitReroute(attempt.call, lateAge, now)
 		})
 		if checked.inFlightBytes > 0 && !f.forwarder.timer.IsSet() {
 			f.forwarder.timer.Reset(forwardCheckInterval)
