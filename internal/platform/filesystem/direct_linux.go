@@ -1,47 +1,27 @@
 package filesystem
 
 import (
-	"errors"
 	"os"
 
 	"golang.org/x/sys/unix"
 )
 
 // directFile is opened with O_DSYNC, so each write is durable when it ends.
-type directFile struct {
-	systemFile
-	descriptor int
-	// isCached is set if the file system lacks O_DIRECT.
-	isCached bool
-}
+type directFile struct{ systemFile }
 
 func (*systemFS) OpenDirect(path string) (File, error) {
-	opened, err := os.OpenFile(path, os.O_WRONLY|unix.O_DSYNC, 0)
+	file, err := os.OpenFile(path, os.O_WRONLY|unix.O_DSYNC, 0)
 	if err != nil {
 		return nil, err
 	}
-	file := &directFile{systemFile: systemFile{File: opened}, descriptor: int(opened.Fd())}
-	// A write of a Ring can outlive its process. On a slow disk it could then replace newer data that the
-	// next process has already acknowledged. This lock belongs to the open file, to which the write holds
-	// a reference, so the next process waits here until the write has ended.
-	err = runSystemCall("flock", path, func() error { return unix.Flock(file.descriptor, unix.LOCK_EX) })
-	if err != nil {
-		return nil, errors.Join(err, opened.Close())
-	}
-	file.isCached = !enableDirectWrites(file.descriptor)
-	return file, nil
-}
-
-// enableDirectWrites sets O_DIRECT if the file system supports it with an alignment of BlockBytes.
-func enableDirectWrites(descriptor int) bool {
 	var status unix.Statx_t
-	err := unix.Statx(descriptor, "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &status)
-	if err == nil && max(status.Dio_offset_align, status.Dio_mem_align) > BlockBytes {
-		return false
+	err = unix.Statx(int(file.Fd()), "", unix.AT_EMPTY_PATH, unix.STATX_DIOALIGN, &status)
+	if err != nil || max(status.Dio_offset_align, status.Dio_mem_align) <= BlockBytes {
+		// A file system that refuses O_DIRECT writes through the page cache. F_SETFL cannot clear O_DSYNC.
+		_, _ = unix.FcntlInt(file.Fd(), unix.F_SETFL, unix.O_DIRECT)
 	}
-	_, err = unix.FcntlInt(uintptr(descriptor), unix.F_SETFL, unix.O_DIRECT)
-	return err == nil
+	return &directFile{systemFile{File: file}}, nil
 }
 
-// SyncData has nothing left to do. F_SETFL cannot clear O_DSYNC.
+// SyncData has nothing left to do.
 func (*directFile) SyncData() error { return nil }

@@ -23,8 +23,7 @@ type FS interface {
 	// OpenReadWrite creates the file if necessary, and keeps its content otherwise.
 	OpenReadWrite(path string) (File, error)
 	// OpenDirect opens an existing file for writes that are each followed by SyncData, and that bypass the
-	// page cache where possible. Their offsets, sizes and addresses must be multiples of BlockBytes. It may
-	// wait until an earlier result for that file is closed and all its writes have ended.
+	// page cache where possible. Their offsets, sizes and addresses must be multiples of BlockBytes.
 	OpenDirect(path string) (File, error)
 	// OpenDirectory returns a File that supports only Sync and Close.
 	OpenDirectory(path string) (File, error)

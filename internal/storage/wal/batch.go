@@ -14,15 +14,15 @@ type appendCall struct {
 	done         func()
 }
 
-// queuedBatch is the prefix of the queue that the writer is making durable.
+// queuedBatch is the prefix of the queue that is being made durable.
 type queuedBatch struct {
 	callCount    int
 	records      []Record
 	encodedBytes int64
 }
 
-// enqueueCall adds a call to the queue. If the log was idle, the caller becomes the writer.
-func (l *Log) enqueueCall(appender *Appender, records []Record, done func()) (isWriter bool) {
+// enqueueCall adds a call to the queue. If that was empty, the caller must post a flush.
+func (l *Log) enqueueCall(appender *Appender, records []Record, done func()) (needsFlush bool) {
 	call := appendCall{appender: appender, recordCount: len(records), startTime: l.config.Clock.GetElapsed(), done: done}
 	for index := range records {
 		call.encodedBytes += records[index].getEncodedBytes()
@@ -80,12 +80,13 @@ func (l *Log) encodeBatch() {
 	}
 }
 
-// flushBatch makes one batch durable on Config.Executor, which is the writer. The batch stays within
+// flushBatch makes one batch durable. The batch stays within
 // the allocated space if it can, so that a full disk stalls as few calls as possible.
 func (l *Log) flushBatch() {
 	if l.hasFailed.Load() {
 		return
 	}
+	l.hasAppended = true
 	// One sector beyond the batch must exist, for the marker.
 	allocatedBytes := int64(l.segments.getAllocatedEnd()-l.tail.position-1) * sectorPayloadBytes
 	l.selectBatch(min(maxBatchBytes, allocatedBytes))
@@ -98,44 +99,35 @@ func (l *Log) flushBatch() {
 	case err != nil:
 		l.recordFailure(err)
 	case hasSpace:
-		l.finishBatch(l.ownAppender)
+		l.finishBatch()
 	default:
 		l.isStalled = true
-		l.handleAppends()
+		l.maintainSpace()
 	}
 }
 
-// finishBatch runs on the loop of current, the writer, once l.batch is durable. It starts the next
-// batch before the callbacks, so that the disk works during them.
-func (l *Log) finishBatch(current *Appender) {
-	err := l.writer.endBatch()
-	l.mutex.Lock()
-	needsMaintenance := l.advanceTail(l.batch.records, countSectors(l.batch.encodedBytes)) || !l.hasWritten
-	isLastBatch := len(l.records) == len(l.batch.records)
-	l.mutex.Unlock()
-	l.hasWritten = true
+// finishBatch acknowledges l.batch, which is durable.
+func (l *Log) finishBatch() {
+	needsMaintenance := l.advanceTail(l.batch.records, countSectors(l.batch.encodedBytes))
 	// Any later batch proves that this one was synced. Without one, a marker must (journal/wal-format.md).
-	if err == nil && isLastBatch {
-		err = l.writer.writeMarker()
+	if l.GetPendingBytes() == l.batch.encodedBytes {
+		if err := l.writer.writeMarker(); err != nil {
+			l.recordFailure(err)
+			return
+		}
 	}
-	if err != nil {
-		l.recordFailure(err)
-		return
+	if isIdle := l.dequeueBatch(); !isIdle {
+		l.config.Executor.Post(l.flushTask)
 	}
-	if isIdle := l.dequeueBatch(current); !isIdle {
-		current.startBatch()
-	}
-	current.runCallbacks()
-	if needsMaintenance && current == l.ownAppender {
-		l.handleAppends()
-	} else if needsMaintenance {
-		l.maintenanceSignal.Raise()
+	l.ownAppender.runCallbacks()
+	// Open sets no timer for a log that exceeds its target.
+	if needsMaintenance || !l.isTimerSet && l.GetSizeBytes() > l.config.TargetBytes {
+		l.maintainSpace()
 	}
 }
 
-// dequeueBatch removes l.batch and the barriers that follow it from the queue. If that empties the
-// queue, current is no longer the writer.
-func (l *Log) dequeueBatch(current *Appender) (isIdle bool) {
+// dequeueBatch removes l.batch and the barriers that follow it from the queue.
+func (l *Log) dequeueBatch() (isIdle bool) {
 	now := l.config.Clock.GetElapsed()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -145,7 +137,7 @@ func (l *Log) dequeueBatch(current *Appender) (isIdle bool) {
 		callCount++
 	}
 	for index := range callCount {
-		l.calls[index].scheduleCallback(current)
+		l.calls[index].scheduleCallback(l.ownAppender)
 	}
 	l.calls = slices.Delete(l.calls, 0, callCount)
 	l.records = slices.Delete(l.records, 0, len(l.batch.records))

@@ -10,22 +10,14 @@ import (
 // BenchmarkAppend measures the latency of a batch that an event loop appends to an idle log with recycled segments.
 func BenchmarkAppend(b *testing.B) {
 	for _, payloadBytes := range []int{256, 64 << 10, 1 << 20} {
-		for _, writer := range []string{"loop", "thread"} {
-			b.Run(fmt.Sprintf("bytes=%d/writer=%s", payloadBytes, writer), func(b *testing.B) {
-				measureAppends(b, payloadBytes, writer == "thread")
-			})
-		}
+		b.Run(fmt.Sprint("bytes=", payloadBytes), func(b *testing.B) { measureAppends(b, payloadBytes) })
 	}
 }
 
-func measureAppends(b *testing.B, payloadBytes int, usesThread bool) {
+func measureAppends(b *testing.B, payloadBytes int) {
 	var executors executor.Goroutines
 	log, _ := createRealLog(b, &executors, 0)
-	var loop executor.Executor = executors.NewLoop("loop")
-	if usesThread {
-		// Only an *executor.EventLoop gets a ring.
-		loop = struct{ executor.Executor }{loop}
-	}
+	loop := executors.NewLoop("loop")
 	records := []Record{{IsBase: true, Payload: make([]byte, 1<<20)}}
 	appendAndWait := newSynchronousAppend(log, loop, records)
 	for range 3 * defaultSegmentBytes >> 20 {

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
@@ -31,8 +30,6 @@ type fixture struct {
 	process   *environment.Process
 	random    *rand.Rand
 	log       *Log
-	// ring is used only within the test loopWriterTestName.
-	ring *simulatedRing
 
 	segmentBytes    int64
 	targetBytes     int64
@@ -168,20 +165,10 @@ func (f *fixture) newPayload(size int) []byte {
 	return payload
 }
 
-func (f *fixture) getAppender() *Appender {
-	if !strings.HasPrefix(f.t.Name(), loopWriterTestName) {
-		return f.log.ownAppender
-	}
-	if f.ring == nil || f.ring.appender.log != f.log {
-		f.attachRing()
-	}
-	return f.ring.appender
-}
-
 func (f *fixture) appendRecords(records ...Record) {
 	index := len(f.calls)
 	f.calls = append(f.calls, records)
-	f.getAppender().Append(records, func() {
+	f.log.Append(records, func() {
 		if index != f.acknowledgedCount || f.failure != nil {
 			f.t.Fatalf("call %d is acknowledged after %d calls and failure %v", index, f.acknowledgedCount, f.failure)
 		}

@@ -18,11 +18,7 @@
 // corruption.
 //
 // The methods of Log, except Close, are safe for concurrent use and never wait for
-// I/O. One party at a time is the writer, which makes the queued calls durable. An event
-// loop whose Appender finds the log idle takes that role, and submits batches through
-// io_uring. It passes the role to Config.Executor for a batch that is large or leaves its
-// segment, and for all batches where io_uring or direct writes are unavailable. Only
-// Config.Executor creates, renames and deletes segments and writes the manifest.
+// I/O. All I/O after Create or Open runs on Config.Executor (journal/wal-writer.md).
 package wal
 
 import (
@@ -76,8 +72,7 @@ type Log struct {
 	config    Config
 	flushTask func()
 	// ownAppender is the Appender of Config.Executor.
-	ownAppender       *Appender
-	maintenanceSignal *executor.Signal
+	ownAppender *Appender
 
 	syncedSequence atomic.Uint64
 	latency        latency.Histogram
@@ -87,23 +82,16 @@ type Log struct {
 	hasFailed      atomic.Bool
 
 	mutex sync.Mutex
-	// calls and records hold the appends that are not durable. While they are not empty there is a writer.
-	// It reads a prefix of records without mutex, and only it removes elements.
+	// calls and records hold the appends that are not durable. While they are not empty, a flush is posted,
+	// running or waiting for disk space. It reads a prefix of records without mutex, and only it removes elements.
 	calls   []appendCall
 	records []Record
-	// tail is changed only by the writer, which therefore reads it without mutex.
-	tail location
-	// required maps each group to the oldest batch that its recovery needs.
-	required     map[directory.GroupID]location
-	asyncWriters []asyncWriter
 
-	// These fields belong to the writer.
-	writer     batchWriter
-	batch      queuedBatch
-	hasWritten bool
-
-	// These fields belong to Config.Executor.
+	// The remaining fields belong to Config.Executor.
 	segments *segmentSet
+	writer   batchWriter
+	batch    queuedBatch
+	tail     location
 	reclamation
 }
 
@@ -142,8 +130,7 @@ func newLog(config Config, segments *segmentSet) *Log {
 	log := &Log{config: config, segments: segments, tail: segments.manifest.start}
 	log.writer.segmentFiles = segments.segmentFiles
 	log.flushTask = log.flushBatch
-	log.maintenanceSignal = executor.NewSignal(config.Executor, log.handleAppends)
-	log.ownAppender = log.newAppender(config.Executor)
+	log.ownAppender = log.NewAppender(config.Executor)
 	log.required = make(map[directory.GroupID]location)
 	return log
 }
@@ -183,14 +170,8 @@ func (l *Log) GetSizeBytes() int64 { return l.sizeBytes.Load() }
 // it, all appends stall until something else frees disk space.
 func (l *Log) IsDiskFull() bool { return l.isDiskFull.Load() }
 
-// Close releases the files. The executor and the loops of all Appenders must have stopped.
-func (l *Log) Close() (err error) {
-	for _, writer := range l.asyncWriters {
-		err = errors.Join(err, writer.Close())
-	}
-	l.asyncWriters = nil
-	return errors.Join(err, l.writer.closeFiles())
-}
+// Close releases the files. The executor must have stopped.
+func (l *Log) Close() error { return l.writer.closeFiles() }
 
 // recordFailure stops the log. Nothing is retried, because the kernel may have marked the
 // unwritten pages as clean.

@@ -12,12 +12,12 @@ const (
 	retryInterval = 100 * time.Millisecond
 	// pressureInterval separates the calls of OnPressure for one segment.
 	pressureInterval = time.Second
-	// The next segment is put into use when the tail enters the last 1/leadDivisor of its own.
-	leadDivisor = 4
 )
 
 // reclamation is the part of the state of a Log that bounds its disk space.
 type reclamation struct {
+	// required maps each group to the oldest batch that its recovery needs.
+	required map[directory.GroupID]location
 	// isStalled is set while the next batch waits for disk space.
 	isStalled   bool
 	isTimerSet  bool
@@ -28,7 +28,7 @@ type reclamation struct {
 }
 
 // advanceTail accounts for a durable batch of sectorCount sectors at the tail, and reports whether
-// maintainSpace may have work. The caller holds l.mutex.
+// maintainSpace may have work.
 func (l *Log) advanceTail(records []Record, sectorCount uint64) (needsMaintenance bool) {
 	for index := range records {
 		record := &records[index]
@@ -43,19 +43,7 @@ func (l *Log) advanceTail(records []Record, sectorCount uint64) (needsMaintenanc
 	start := l.tail.position
 	l.tail = location{position: start + sectorCount, sequence: l.tail.sequence + 1}
 	l.syncedSequence.Store(l.tail.sequence)
-	crossesSegment := func(position uint64) bool {
-		return l.writer.getNumber(position) != l.writer.getNumber(position+sectorCount)
-	}
-	return needsMaintenance || crossesSegment(start) || crossesSegment(start+l.getLeadSectorCount())
-}
-
-// getLeadSectorCount returns how far ahead of the tail the next segment is put into use.
-func (l *Log) getLeadSectorCount() uint64 { return l.writer.sectorsPerSegment / leadDivisor }
-
-// handleAppends follows the first batch, and each one that needs or may free space.
-func (l *Log) handleAppends() {
-	l.hasAppended = true
-	l.maintainSpace()
+	return needsMaintenance || l.segments.getNumber(start) != l.segments.getNumber(l.tail.position)
 }
 
 // maintainSpace reclaims segments and asks for base records. A timer repeats it while space is short.
@@ -75,16 +63,12 @@ func (l *Log) maintainSpace() {
 
 // reclaimSegments releases the obsolete segments and replaces a used spare.
 func (l *Log) reclaimSegments() error {
-	l.mutex.Lock()
-	tail := l.tail
-	start := tail
+	start := l.tail
 	for _, required := range l.required {
 		if required.position < start.position {
 			start = required
 		}
 	}
-	hasAsyncWriter := len(l.asyncWriters) > 0
-	l.mutex.Unlock()
 	// Pressure starts only with the segment that exceeds the target.
 	retainedBytes := l.config.TargetBytes + l.segments.getSegmentBytes()
 	if l.segments.isDiskFull {
@@ -92,12 +76,6 @@ func (l *Log) reclaimSegments() error {
 	}
 	if err := l.segments.truncateSegments(start, retainedBytes); err != nil {
 		return err
-	}
-	// The loops keep writing meanwhile, so no batch waits for the two fsyncs that put a spare into use.
-	if hasAsyncWriter && len(l.segments.spares) > 0 {
-		if _, err := l.segments.extendSegments(tail.position + l.getLeadSectorCount() + 1); err != nil {
-			return err
-		}
 	}
 	// On a full disk only the timer tries again, not every batch.
 	if !l.segments.isDiskFull {
@@ -154,8 +132,6 @@ func (l *Log) reportPressure() {
 
 // listHolders returns the groups whose base records would release the segment with number.
 func (l *Log) listHolders(number uint64) (groups []directory.GroupID) {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	if number == l.segments.getNumber(l.tail.position) {
 		return nil
 	}

@@ -93,14 +93,6 @@ func openSegmentSet(fileSystem filesystem.FS, directory string) (*segmentSet, er
 			return nil, fmt.Errorf("%w: %s has %d bytes, expected %d",
 				codec.ErrCorrupt, s.getPath(number), info.Size(), s.getSegmentBytes())
 		}
-		// OpenDirect waits for a write that a killed process has left in flight.
-		file, err := fileSystem.OpenDirect(s.getPath(number))
-		if err != nil {
-			return nil, err
-		}
-		if err := file.Close(); err != nil {
-			return nil, err
-		}
 	}
 	return s, nil
 }

@@ -52,12 +52,7 @@ func (w *batchWriter) seekTail(position uint64, epoch uint32) error {
 	return err
 }
 
-// fitsInSegment reports whether the tail stays in its segment after a batch of encodedBytes.
-func (w *batchWriter) fitsInSegment(encodedBytes int64) bool {
-	return w.getNumber(w.tail+countSectors(encodedBytes)) == w.fileNumber
-}
-
-// beginBatch starts a batch of encodedBytes. It discards an earlier batch of which nothing was written.
+// beginBatch starts a batch of encodedBytes.
 func (w *batchWriter) beginBatch(encodedBytes int64) {
 	w.sectorCount = countSectors(encodedBytes)
 	w.resetBuffer(int(w.sectorCount)*sectorBytes + 2*filesystem.BlockBytes)
@@ -106,20 +101,12 @@ func (w *batchWriter) sealBuffer() {
 	}
 }
 
-// submitBatch passes a batch that fits in the segment to target, and reports whether that accepts it.
-func (w *batchWriter) submitBatch(target asyncWriter) bool {
-	w.sealBuffer()
-	return target.StartWrite(w.directFile, w.buffer, w.getOffset(w.bufferPosition))
-}
-
-// commitBatch makes the batch durable.
+// commitBatch makes the batch durable, and moves the tail behind it.
 func (w *batchWriter) commitBatch() error {
 	w.writeBuffer()
-	return w.err
-}
-
-// endBatch moves the tail behind the batch, which is durable.
-func (w *batchWriter) endBatch() error {
+	if w.err != nil {
+		return w.err
+	}
 	w.tail += w.sectorCount
 	end := int(w.tail-w.bufferPosition) * sectorBytes
 	w.tailBlock = append(w.tailBlock[:0], w.buffer[end-end%w.getBlockBytes():end]...)
