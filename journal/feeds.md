@@ -64,6 +64,24 @@ With 10,000 watches the write p99 rose from 24 to 37 ms, and the guess was that 
 None of this decides the target. A delivery includes the commit, and its p99 followed the write p99 in every run, within a few milliseconds in most. The nodes use 9 of their 12 cores without watches, so
 0.7 more lengthen the tail of both.
 
+## Reading the local replica directly
+
+A change waited for a round of polls, a hand-off to the consensus loop and back, and then a round of responses. Since 080622c, each round of responses first
+reads what the local replicas of busy cells have applied. It holds the cell's lock only to capture a prefix of the active segment. Idle and remote cells keep the long poll.
+Waking the hub for each entry was rejected on paper: a node applies tens of thousands per second, and a gRPC response costs 60 µs.
+
+These are rounds of 4 or 5 s, with 10,000 watches, 1M keys and 920,000 requests/s, on a quiet machine.
+
+| Version | Delivery p50, ms | Delivery p99, ms | Write p99, ms |
+| --- | --- | --- | --- |
+| Polls, unpinned loops | 9.4, 8.6, 9.3 | 26.6, 26.5, 25.6 | 26.8, 20.1, 26.8 |
+| Direct reads (080622c), alternating with those | 16.9, 17.2, 14.0 | 39.7, 35.6, 34.0 | 24.3, 23.9, 16.8 |
+| Polls, pinned loops | 7.2, 7.2, 6.6 | 16.8, 22.9, 34.0 | 13.5, 25.6, 39.9 |
+| Direct reads (4f31432), pinned loops, on another cluster | 6.0, 5.8, 6.1 | 16.6, 24.1, 18.3 | 13.4, 14.2, 13.6 |
+
+The first version was slower than the polls. A round scheduled its successor from the time of its own start, so its duration counted as lateness, and the backoff for saturated
+CPUs lengthened every interval. Watches still raise the write p99 from 8 to 14 ms, because the hub and gRPC add 0.7 cores to the three nodes.
+
 ## The command
 
 `changes` printed 396,000 JSON lines per second while it received and printed on one goroutine, and 509,000 to 607,000 with two.

@@ -32,7 +32,8 @@ the bytes after the tail are old, valid-looking log content.
 | `Open` of an empty log, which scans one segment | 19, 22, 20 ms |
 
 The marker is about 3% of an fsync and below the noise, so it is written before the callbacks: a process that is killed after
-an acknowledgement on an idle log has left proof of the fsync.
+an acknowledgement on an idle log has left proof of the fsync. [wal-writer.md](wal-writer.md#direct-writes-in-format-1) describes how direct writes
+later moved the marker.
 
 ## What failed
 
