@@ -12,6 +12,7 @@ import (
 	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/network/peer"
+	"github.com/muralto/cutline/internal/network/transport"
 	"github.com/muralto/cutline/internal/platform/codec"
 	"github.com/muralto/cutline/internal/platform/filesystem/memoryfs"
 	"github.com/muralto/cutline/internal/tools/simulation/environment"
@@ -32,6 +33,7 @@ type fixture struct {
 	*Gateway
 	front     *FrontEnd
 	scheduler *environment.Scheduler
+	network   refusingNetwork
 	// answer returns the result of an attempt on a peer, or nil for no reply.
 	answer     func(attemptIndex int) *cutlinev1.Result
 	leaderHint directory.NodeID
@@ -41,6 +43,20 @@ type fixture struct {
 	requestIDs []uint64
 	// results are those for the clients of node 1, and replies those for its peers.
 	results, replies []*cutlinev1.Result
+}
+
+// refusingNetwork refuses to send the next refusalCount messages with forwarded requests.
+type refusingNetwork struct {
+	transport.Network
+	refusalCount int
+}
+
+func (n *refusingNetwork) Send(to directory.NodeID, route transport.Route, header, body []byte) bool {
+	if peer.GetKind(header) == peer.KindForward && n.refusalCount > 0 {
+		n.refusalCount--
+		return false
+	}
+	return n.Network.Send(to, route, header, body)
 }
 
 // newFixture adds a replica of the cell on each of followers.
@@ -57,6 +73,9 @@ func newFixture(t testing.TB, followers ...directory.NodeID) *fixture {
 	for _, node := range cluster.Nodes {
 		endpoint, config := peertest.NewEndpoint(network, cluster, node.ID)
 		if node.ID == 1 {
+			f.network.Network = config.Network
+			config.Network = &f.network
+			endpoint = peer.NewEndpoint(config, cluster)
 			f.createGateway(t, endpoint, config, cluster)
 		} else {
 			f.scriptPeer(node.ID, endpoint.GetPort(peer.RoleClient, 0))

@@ -176,3 +176,26 @@ func FuzzHandleRequests(f *testing.F) {
 		receiver.awaitResults(t, 0)
 	})
 }
+
+func TestUnsentGetIsRepeated(t *testing.T) {
+	const retriedRevision = 99
+	f := newFixture(t)
+	f.network.refusalCount = 1
+	f.answer = func(int) *cutlinev1.Result { return &cutlinev1.Result{Revision: retriedRevision} }
+	f.startGet()
+	f.scheduler.RunFor(deliveryTime)
+	f.checkRevisions(t, retriedRevision)
+	if f.network.refusalCount != 0 || len(f.attempts) != 1 || string(f.attempts[0].Key) != "key" {
+		t.Errorf("the attempts are %v, expected one get of the key after the refusal", f.attempts)
+	}
+}
+
+func TestUnsentWriteIsRefused(t *testing.T) {
+	f := newFixture(t)
+	f.network.refusalCount = math.MaxInt
+	f.startPut()
+	f.awaitResults(t, 1)
+	if f.network.refusalCount == math.MaxInt || len(f.attempts) != 0 || f.results[0].Error.GetCode() != unavailable {
+		t.Errorf("the result after %d attempts is %v, expected UNAVAILABLE", len(f.attempts), f.results[0])
+	}
+}
