@@ -109,6 +109,15 @@ func (c *Cell) grantLease(write *command, arguments *lease.Arguments, observer O
 // changeLease executes the commands that need the owner of an existing lease.
 func (c *Cell) changeLease(write *command, arguments *lease.Arguments, observer Observer) Outcome {
 	stored, isFound := c.findLease(write.key)
+	if isFound && write.operationType == cutlinev1.OperationAttachToLease {
+		if arguments.IsFence && c.mayHaveLostEnd(&stored) {
+			return c.refuseLeaseChange(write, codeLeaseNotFound, arguments.ID)
+		}
+		// A repair must distinguish an ended lease from an absent one. It gets a TTL of 0 for the former.
+		if arguments.IsAdministrator && stored.EndRevision != 0 {
+			return Outcome{revision: c.revision}
+		}
+	}
 	if !isFound || stored.EndRevision != 0 && write.operationType != cutlinev1.OperationEndLease {
 		return c.refuseLeaseChange(write, codeLeaseNotFound, arguments.ID)
 	}

@@ -73,6 +73,7 @@ func (n *Node) setDirectory(current *directory.Directory) {
 	n.endpoint.SetDirectory(current)
 	n.Gateway.SetDirectory(current)
 	n.Replicas.SetFeatureLevel(current.FeatureLevel)
+	n.Replicas.ObserveRecoveries(current)
 	n.Replicas.SetKeyGroups(current.GetKeyGroups())
 	n.directory.Store(current)
 	n.requestReinstatement()

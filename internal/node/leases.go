@@ -7,6 +7,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/frontend/leases"
+	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/lease"
 )
 
@@ -16,6 +17,9 @@ func (n *Node) newExpiryConfig() replica.ExpiryConfig {
 	return replica.ExpiryConfig{
 		FindStepAfter: n.clock.FindStepAfter,
 		ReleaseLease:  func(id int64, ended lease.Lease) bool { return n.Leases.ReleaseLease(id, ended) },
+		RepairAttachments: func(attachments []lease.Attachment, cellKeys keyspace.Range, done func(bool)) {
+			n.Leases.RepairAttachments(attachments, cellKeys, done)
+		},
 	}
 }
 

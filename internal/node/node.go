@@ -229,6 +229,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		MemoryBudget: config.Budgets.MemoryBytes,
 	})
 	n.Replicas.SetFeatureLevel(n.GetDirectory().FeatureLevel)
+	n.Replicas.ObserveRecoveries(n.GetDirectory())
 	n.Replicas.SetKeyGroups(n.GetDirectory().GetKeyGroups())
 	n.rootService = root.NewService(root.Config{
 		Endpoint: n.endpoint, Clock: n.clock, FlushWorkers: flushWorkers, ReadWorkers: readWorkers, Logger: config.Logger,

@@ -8,6 +8,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/platform/clock"
 )
@@ -28,6 +29,9 @@ type ExpiryConfig struct {
 	// and returns false if it accepts no further lease for now. A leader calls it on every tick until
 	// the lease is gone.
 	ReleaseLease func(id int64, ended lease.Lease) bool
+	// RepairAttachments makes each live lease record its attachments, which are in cellKeys, and deletes
+	// the keys of absent leases. It must not block, and calls done on any goroutine.
+	RepairAttachments func(attachments []lease.Attachment, cellKeys keyspace.Range, done func(isComplete bool))
 }
 
 // expiryState belongs to the event loop.
@@ -37,6 +41,7 @@ type expiryState struct {
 	isBusy bool
 	// nextLeaseID rotates through the ended leases, so that those of an unavailable cell starve no other.
 	nextLeaseID int64
+	repair      attachmentRepair
 }
 
 // CheckLeaseSupport refuses a write that some node of the cluster could not apply.
@@ -57,6 +62,7 @@ func (r *replica) tickExpiry() {
 	if r.leadsExpiries() {
 		r.releaseEndedLeases()
 		r.scheduleExpiry()
+		r.repairAttachments()
 	}
 }
 

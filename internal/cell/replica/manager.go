@@ -80,6 +80,8 @@ type Manager struct {
 	mirrorLags   latency.Histogram
 	// expiriesReservedUntil is an elapsed time.
 	expiriesReservedUntil atomic.Int64
+	// recoveredAt is the highest directory.Recovery.LostThrough of any cell, or 0.
+	recoveredAt atomic.Int64
 
 	// mutex serializes the writers of registry and retention.
 	mutex    sync.Mutex

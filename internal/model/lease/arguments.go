@@ -10,7 +10,7 @@ type Arguments struct {
 	ID int64
 	// TTL is in microseconds (grant).
 	TTL int64
-	// IsAdministrator permits the operation on the lease of any principal (renew, end).
+	// IsAdministrator permits the operation on the lease of any principal (renew, end, attach in a repair).
 	IsAdministrator bool
 	// Key and CellKeys are the arguments of Lease.AddKey (attach).
 	Key      []byte

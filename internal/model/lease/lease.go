@@ -53,6 +53,12 @@ func BuildRegionPrefix(region string) []byte {
 	return slices.Clip(key[:len(key)-uniqueBits/4])
 }
 
+// Attachment is a key and the ID of its lease.
+type Attachment struct {
+	ID  int64
+	Key []byte
+}
+
 // Lease is the value of a lease record.
 type Lease struct {
 	// Owner is the principal that granted the lease.

@@ -1,0 +1,82 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/lease"
+	"github.com/muralto/cutline/internal/tools/checker"
+)
+
+// newRegionalLeaseStore returns once the leases of the region at regionIndex are in a cell of that region.
+func (s *scenario) newRegionalLeaseStore(regionIndex int) *leaseStore {
+	store := s.newLeaseStore(s.ListRegionNodes(regionIndex)...)
+	leaseKey := lease.BuildKey(store.requireLease(time.Second))
+	s.Scheduler.RunFor(40 * time.Second)
+	leader := s.FindLeader(s.FindCell(leaseKey).ID)
+	s.require(leader.RegionIndex == regionIndex, "%s leads the leases of region %d", leader.Identity.Name, regionIndex)
+	return store
+}
+
+// loseWrites destroys and recovers region r02, whose mirrors in r01 lack the writes of sendWrites.
+func (s *scenario) loseWrites(sendWrites func()) {
+	s.Scheduler.RunFor(time.Second)
+	s.blockLinks(s.ListRegionNodes(2), s.ListRegionNodes(1))
+	sendWrites()
+	for _, victim := range s.ListRegionNodes(2) {
+		victim.Destroy()
+	}
+	s.RecoverGroups(newPrefixRecovery(""), s.ListRegionNodes(1)...)
+	s.Scheduler.RunFor(failoverTimeout)
+}
+
+func TestKeyExpiresAfterItsDeletionIsLost(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) {
+		s.MirrorPrefix("", "r01")
+		store := s.newRegionalLeaseStore(0)
+		id := store.requireLease(time.Hour)
+		const keyCount = 300 // It exceeds one batch of the repair.
+		for index := range keyCount {
+			store.requirePut(formatLeasedKey(s.cell, index), &cutlinev1.PutRequest{Lease: id})
+		}
+		keptKey := formatLeasedKey(s.cell, "kept")
+		store.requirePut(keptKey, &cutlinev1.PutRequest{Lease: store.requireLease(time.Hour)})
+		s.loseWrites(func() { s.requireSuccess(store.RevokeLease(id)) })
+		rows := store.listRows(formatLeasedKey(s.cell, ""))
+		s.require(len(rows) == 1 && !store.isAbsent(keptKey), "%d keys remain, expected only %q", len(rows), keptKey)
+	})
+}
+
+func TestKeyExpiresAfterItsGrantOrAttachmentIsLost(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) {
+		s.MirrorPrefix("", "r01")
+		store := s.newRegionalLeaseStore(2)
+		keptID := store.requireLease(time.Hour)
+		attachedKey := formatLeasedKey(s.Initial.Cells[0], "attached")
+		grantedKey := formatLeasedKey(s.Initial.Cells[0], "granted")
+		s.loseWrites(func() {
+			store.requirePut(attachedKey, &cutlinev1.PutRequest{Lease: keptID})
+			store.requirePut(grantedKey, &cutlinev1.PutRequest{Lease: store.requireLease(time.Hour)})
+		})
+		survivor := s.newLeaseStore(s.ListRegionNodes(0)...)
+		s.require(survivor.isAbsent(grantedKey), "the key of the lost lease remains")
+		s.requireSuccess(survivor.GetKey(attachedKey))
+		s.requireSuccess(survivor.RevokeLease(keptID))
+		s.require(survivor.isAbsent(attachedKey), "the key remains after the revocation of its lease")
+	})
+}
+
+func TestFormerHolderStaysFencedAfterItsRevocationIsLost(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) {
+		s.MirrorPrefix("", "r01")
+		store := s.newRegionalLeaseStore(2)
+		formerID := store.requireLease(time.Hour)
+		store.requirePut(formatLeasedKey(s.Initial.Cells[0], "lock"), &cutlinev1.PutRequest{Lease: formerID})
+		s.loseWrites(func() { s.requireSuccess(store.RevokeLease(formerID)) })
+		survivor := s.newLeaseStore(s.ListRegionNodes(0)...)
+		key := []byte(formatLeasedKey(s.Initial.Cells[0], "fenced"))
+		_, err := survivor.PutKey(&cutlinev1.PutRequest{Key: key, FenceLease: formerID})
+		s.require(checker.ClassifyError(err) == checker.OutcomeConditionFailed, "the fenced put has the error %v", err)
+	})
+}
