@@ -49,6 +49,16 @@ Write p99 in ms, three runs each. The pinned runs happened to meet less steal (2
 With both roles, each step of a write waits for a turn that also serves clients. That balances the load better at saturation, where no shape is near 10 ms. Separate roles win where the
 target is within reach.
 
+The same switches on 6f7b219, with automatic pinning, gave these results at 920,000/s. The host was busy, with 3-27 s of steal per group.
+
+| Loops | Write p99, ms | Read p99, ms | CPU seconds |
+| --- | --- | --- | --- |
+| **1 consensus, 2 client, pinned** | 14.9, 17.9, 13.0 | 10.8, 11.5, 8.6 | 48, 45, 46 |
+| The same, not pinned | 17.7, 20.6, 17.2 | 11.9, 14.1, 11.5 | 46, 44, 45 |
+| 2 consensus, 2 client, pinned | 15.0, 18.3, 18.3 | 11.6, 14.0, 13.0 | 51, 50, 49 |
+
+A second consensus loop takes the core of background work, adds half as many context switches again, and gains nothing on this workload.
+
 A scheduler trace of unpinned loops explains the gain of pinning: of 620 ms in waits above 0.5 ms, 527 were behind the node's own threads of normal priority. Pinning is automatic, since
 an operator cannot always know what else runs on a machine. Its costs:
 
