@@ -8,6 +8,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/platform/cpucache"
 )
 
 // An entry is its format version, its time as a varint, and commands up to its
@@ -31,6 +32,9 @@ const (
 
 // maxTime bounds entry times and after_revision, so revisions cannot overflow.
 const maxTime = 1 << 62
+
+// decodeAheadBytes is how far decodeEntry prefetches beyond the current command.
+const decodeAheadBytes = 2 << 10
 
 // RequestKey identifies a write across its attempts.
 type RequestKey struct {
@@ -152,7 +156,12 @@ func decodeEntry(data []byte, commands []command) (int64, []command, error) {
 	if entryTime > maxTime {
 		reader.Fail()
 	}
+	prefetchedBytes := 0
 	for reader.HasMore() {
+		// Commands are chained by their lengths, so the processor cannot read ahead.
+		prefetchEnd := min(len(data)-reader.GetRemainingBytes()+decodeAheadBytes, len(data))
+		cpucache.PrefetchSlice(data[max(prefetchedBytes, prefetchEnd-decodeAheadBytes):prefetchEnd], decodeAheadBytes)
+		prefetchedBytes = prefetchEnd
 		commands = append(commands, command{})
 		if err := readCommand(reader, &commands[len(commands)-1]); err != nil && reader.Err() == nil {
 			return 0, commands, fmt.Errorf("%w: command %d of a cell entry: %w", codec.ErrNewerFormat, len(commands), err)

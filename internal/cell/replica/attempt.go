@@ -35,7 +35,7 @@ type AttemptHandler interface {
 
 func (a *Attempt) finishWithResult(result *cutlinev1.Result) {
 	if a.channel != nil {
-		a.channel.addResult(a.Done, result)
+		a.channel.addResult(a, result)
 	} else {
 		a.Done.FinishAttempt(result)
 	}

@@ -3,6 +3,7 @@ package replica
 import (
 	"slices"
 
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/platform/clock"
 	"github.com/muralto/cutline/internal/platform/cpucache"
@@ -10,8 +11,14 @@ import (
 	"github.com/muralto/cutline/internal/storage/table"
 )
 
-// maxPrefetchedValueBytes covers a typical value. The processor detects the sequential reads of a longer one.
-const maxPrefetchedValueBytes = 8 * cpucache.LineBytes
+const (
+	// maxPrefetchedValueBytes covers a typical value. The processor detects the sequential reads of a longer one.
+	maxPrefetchedValueBytes = 8 * cpucache.LineBytes
+	// The keys and values of more than maxCachedWrites would leave the CPU cache again before their proposal.
+	maxCachedWrites = 512
+	// prefetchDistance is a number of attempts.
+	prefetchDistance = 6
+)
 
 // eventLoop holds what the replicas on one consensus loop share. Its buffers belong to that loop.
 type eventLoop struct {
@@ -31,7 +38,7 @@ func newEventLoop(loopExecutor executor.Loop, manager *Manager) *eventLoop {
 func (l *eventLoop) acceptWrites(writes []routedWrite) {
 	clusterTime, isValid := l.clock.GetClusterTime()
 	for batch := range slices.Chunk(writes, table.PrefetchBatchSize) {
-		prefetchOperations(batch)
+		prefetchOperations(batch, len(writes) <= maxCachedWrites)
 		for index := range batch {
 			switch write := &batch[index]; {
 			case write.target.isClosed.Load():
@@ -46,14 +53,39 @@ func (l *eventLoop) acceptWrites(writes []routedWrite) {
 }
 
 // prefetchOperations overlaps the cache misses of operations that another core has written.
-func prefetchOperations(writes []routedWrite) {
+func prefetchOperations(writes []routedWrite, includesContent bool) {
 	for index := range writes {
 		cpucache.PrefetchValue(writes[index].Operation)
 	}
-	for index := range writes {
-		operation := writes[index].Operation
-		cpucache.PrefetchSlice(operation.RequestId, cpucache.LineBytes)
-		cpucache.PrefetchSlice(operation.Key, cpucache.LineBytes)
-		cpucache.PrefetchSlice(operation.Value, maxPrefetchedValueBytes)
+	if includesContent {
+		for index := range writes {
+			prefetchContent(writes[index].Operation)
+		}
 	}
+}
+
+// prefetchFollowing precedes the encoding of attempts[index]. It prefetches the content of the operation at
+// prefetchDistance, and the operation at twice that distance. At index 0 it also covers those in between.
+func prefetchFollowing(attempts []Attempt, index int) {
+	for _, attempt := range selectAhead(attempts, index, 2*prefetchDistance) {
+		cpucache.PrefetchValue(attempt.Operation)
+	}
+	for _, attempt := range selectAhead(attempts, index, prefetchDistance) {
+		prefetchContent(attempt.Operation)
+	}
+}
+
+// selectAhead returns the items that come within distance when an iteration reaches index.
+func selectAhead[T any](items []T, index, distance int) []T {
+	end := min(index+distance+1, len(items))
+	if index == 0 {
+		return items[:end]
+	}
+	return items[min(index+distance, end):end]
+}
+
+func prefetchContent(operation *cutlinev1.Operation) {
+	cpucache.PrefetchSlice(operation.RequestId, cpucache.LineBytes)
+	cpucache.PrefetchSlice(operation.Key, cpucache.LineBytes)
+	cpucache.PrefetchSlice(operation.Value, maxPrefetchedValueBytes)
 }

@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sys/cpu"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/platform/cpucache"
 	"github.com/muralto/cutline/internal/platform/executor"
 )
 
@@ -31,9 +32,19 @@ type routedWrite struct {
 // writeResult is the result of an Attempt on its way to the Writer.
 type writeResult struct {
 	done AttemptHandler
+	// operation is only prefetched.
+	operation *cutlinev1.Operation
 	// copied is nil if the result has only a revision and a counter, as that of a successful put does.
 	copied            *cutlinev1.Result
 	revision, counter int64
+}
+
+// prefetchAttempt loads what FinishAttempt needs into the CPU cache.
+func (r *writeResult) prefetchAttempt() {
+	cpucache.PrefetchValue(r.operation)
+	if handler, canPrefetch := r.done.(interface{ Prefetch() }); canPrefetch {
+		handler.Prefetch()
+	}
 }
 
 // writeChannel connects a Writer to one consensus loop.
@@ -96,7 +107,10 @@ func (w *Writer) getChannel(loop *eventLoop) *writeChannel {
 }
 
 func (w *Writer) deliverResults(results []writeResult) {
-	for _, returned := range results {
+	for index, returned := range results {
+		for _, following := range selectAhead(results, index, prefetchDistance) {
+			following.prefetchAttempt()
+		}
 		if returned.copied != nil {
 			returned.done.FinishAttempt(returned.copied)
 			continue
@@ -121,12 +135,14 @@ func (c *writeChannel) submitWrites() {
 	}
 }
 
-// addResult runs on the consensus loop, and copies result for done.
-func (c *writeChannel) addResult(done AttemptHandler, result *cutlinev1.Result) {
+// addResult runs on the consensus loop, and copies result for the handler of attempt.
+func (c *writeChannel) addResult(attempt *Attempt, result *cutlinev1.Result) {
 	if len(c.unreturned) == 0 {
 		c.loop.executor.Defer(c.returnTask)
 	}
-	added := writeResult{done: done, revision: result.Revision, counter: result.Counter}
+	added := writeResult{
+		done: attempt.Done, operation: attempt.Operation, revision: result.Revision, counter: result.Counter,
+	}
 	if result.Error != nil || result.Row != nil || len(result.Rows) > 0 || len(result.NextKey) > 0 {
 		added.copied = result.CloneVT()
 	}

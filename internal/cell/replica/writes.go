@@ -9,6 +9,7 @@ import (
 	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/platform/cpucache"
 )
 
 const (
@@ -123,6 +124,8 @@ func (r *replica) proposeEntry(attempts []Attempt) (proposedCount int, refusal *
 	r.writes.lastEntryTime = entryTime
 	entry := cell.AppendEntryHeader(r.loop.entryBuffer[:0], entryTime)
 	for ; proposedCount < len(attempts) && len(entry) < targetEntryBytes; proposedCount++ {
+		prefetchFollowing(attempts, proposedCount)
+		cpucache.PrefetchSpareCapacity(entry, maxPrefetchedValueBytes)
 		if attempt := &attempts[proposedCount]; attempt.Operation.Type.IsTxn() {
 			entry = r.appendTxn(entry, attempt, entryTime)
 		} else {

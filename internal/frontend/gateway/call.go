@@ -3,6 +3,7 @@ package gateway
 import (
 	"bytes"
 	"time"
+	"unsafe"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
@@ -101,7 +102,7 @@ func (c *call) isReroutable() bool {
 }
 
 // Prefetch implements replica.ReadHandler.
-func (c *call) Prefetch() { cpucache.PrefetchValue(&c.callState) }
+func (c *call) Prefetch() { cpucache.PrefetchPrefix(c, unsafe.Sizeof(callState{})) }
 
 // FinishRead implements replica.ReadHandler.
 func (c *call) FinishRead(result *cutlinev1.Result, claim multiraft.LeaderClaim) {

@@ -92,6 +92,7 @@ func (m *callMemory) copyOperation(c *call) {
 		return
 	}
 	copied := m.operations.takeValue()
+	m.prefetchSpareBuffer()
 	copied.CopyFrom(borrowed)
 	content := copied.getBuffer(len(borrowed.Value) + len(borrowed.End))
 	content = append(content, borrowed.Value...)
@@ -104,10 +105,20 @@ func (m *callMemory) copyOperation(c *call) {
 	c.operation.RequestId = append(copied.requestID[:0], borrowed.RequestId...)
 }
 
+// prefetchSpareBuffer prefetches the buffer of a spare operation that takeValue has prefetched earlier.
+func (m *callMemory) prefetchSpareBuffer() {
+	if index := len(m.operations.spare) - sparePrefetchDistance/2; index >= 0 {
+		cpucache.PrefetchSpareCapacity(m.operations.spare[index].buffer, 4*cpucache.LineBytes)
+	}
+}
+
 // releaseCall makes the memory of a finished call available for the next one.
 func (m *callMemory) releaseCall(c *call) {
 	if copied := c.copied; copied != nil {
-		copied.listed = nil
+		// A consensus loop has read the operation of a write, so a store would have to invalidate its copy.
+		if copied.Operation.Type == cutlinev1.OperationType_OPERATION_TYPE_LIST {
+			copied.listed = nil
+		}
 		if len(copied.Operation.Value)+len(copied.Operation.End) > maxRetainedBytes {
 			copied.Operation.Reset()
 		}

@@ -17,7 +17,14 @@ const (
 	replicaTimeout = 2 * time.Second
 	// maxRegionTimeout is how long another region retries before the origin does.
 	maxRegionTimeout = 2 * time.Second
+	// replyBatchSize is the number of replies whose cache misses overlap.
+	replyBatchSize = 16
 )
+
+type receivedReply struct {
+	forwardedReply
+	encodedResult []byte
+}
 
 // forwarder is the part of a FrontEnd that passes attempts to peers. Each turn sends one message to each of
 // its peers, and the window of the connection joins the messages of several turns (journal/forwarding.md).
@@ -131,23 +138,34 @@ func (f *FrontEnd) handleReplies(from peer.Address, payload []byte) {
 		return
 	}
 	f.openTurn()
+	var buffer [replyBatchSize]receivedReply
 	for reader.HasMore() {
-		reply, encodedResult := readForwardedReply(reader)
-		if reader.Err() != nil {
-			break
+		batch := buffer[:0]
+		for reader.HasMore() && len(batch) < replyBatchSize {
+			reply, encodedResult := readForwardedReply(reader)
+			if reader.Err() == nil {
+				batch = append(batch, receivedReply{forwardedReply: reply, encodedResult: encodedResult})
+			}
 		}
-		attempt := source.takeAnswered(reply.requestID)
-		if attempt.call == nil {
-			continue
-		}
-		f.routes.recordLeader(attempt.call.route, reply.leader)
-		if reply.claim.Term == 0 {
-			f.finishForwarded(attempt.call, encodedResult)
-		} else {
-			f.checkClaim(attempt, claimedResult{leader: from.Node, claim: reply.claim, encoded: encodedResult})
+		source.prefetchCalls(batch)
+		for index := range batch {
+			f.handleReply(source, &batch[index])
 		}
 	}
 	source.dropEnded()
+}
+
+func (f *FrontEnd) handleReply(source *link, reply *receivedReply) {
+	attempt := source.takeAnswered(reply.requestID)
+	if attempt.call == nil {
+		return
+	}
+	f.routes.recordLeader(attempt.call.route, reply.leader)
+	if reply.claim.Term == 0 {
+		f.finishForwarded(attempt.call, reply.encodedResult)
+	} else {
+		f.checkClaim(attempt, claimedResult{leader: source.node, claim: reply.claim, encoded: reply.encodedResult})
+	}
 }
 
 func (f *FrontEnd) finishForwarded(c *call, encodedResult []byte) {

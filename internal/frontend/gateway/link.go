@@ -7,6 +7,7 @@ import (
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/platform/cpucache"
 )
 
 // maxInFlightBytes bounds the calls of one loop that wait for one peer. Other regions have links of
@@ -53,6 +54,21 @@ func (l *link) addAttempt(attempt forwardedAttempt) {
 	l.inFlightBytes += sizeBytes
 	l.attempts = append(l.attempts, attempt)
 	l.unsentCount++
+}
+
+// prefetchCalls loads the calls of replies and their operations into the CPU cache. It affects no result.
+func (l *link) prefetchCalls(replies []receivedReply) {
+	calls := make([]*call, 0, replyBatchSize)
+	for replyIndex := range replies {
+		index := replies[replyIndex].requestID - l.firstID
+		if index < uint64(len(l.attempts)) && l.attempts[index].call != nil {
+			l.attempts[index].call.Prefetch()
+			calls = append(calls, l.attempts[index].call)
+		}
+	}
+	for _, c := range calls {
+		cpucache.PrefetchValue(c.operation)
+	}
 }
 
 // takeAnswered ends the attempt with id. Its call is nil unless it was waiting for a reply.

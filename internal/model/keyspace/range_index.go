@@ -15,9 +15,12 @@ type keyHead [keyHeadBytes / 8]uint64
 
 func getKeyHead(key []byte) (head keyHead) {
 	var padded [keyHeadBytes]byte
-	copy(padded[:], key)
+	if len(key) < keyHeadBytes {
+		copy(padded[:], key)
+		key = padded[:]
+	}
 	for index := range head {
-		head[index] = binary.BigEndian.Uint64(padded[8*index:])
+		head[index] = binary.BigEndian.Uint64(key[8*index:])
 	}
 	return head
 }

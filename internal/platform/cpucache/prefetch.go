@@ -11,6 +11,12 @@ const LineBytes = 64
 // PrefetchValue prefetches the cache lines of *value.
 func PrefetchValue[T any](value *T) { prefetchRange(unsafe.Pointer(value), unsafe.Sizeof(*value)) }
 
+// PrefetchPrefix prefetches the cache lines of the first maxBytes of *value. Taking the address of its first
+// field instead would load from it, to check that value is not nil.
+func PrefetchPrefix[T any](value *T, maxBytes uintptr) {
+	prefetchRange(unsafe.Pointer(value), min(unsafe.Sizeof(*value), maxBytes))
+}
+
 // PrefetchSlice prefetches the cache lines of the first maxBytes of values.
 func PrefetchSlice[T any](values []T, maxBytes uintptr) {
 	if len(values) > 0 {
