@@ -64,6 +64,8 @@ type Tuning struct {
 	SegmentCutCount                         int
 	Splits                                  replica.SplitPolicy
 	Balancer                                balancer.Settings
+	// ParallelApplyBytes is the backlog from which a worker shares the apply of a consensus loop.
+	ParallelApplyBytes int
 	// MoveBytesPerSecond limits the copies into the node that only rebalance.
 	MoveBytesPerSecond int64
 	// Reports takes its interval from ReportInterval.
@@ -239,6 +241,10 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		OnLeaderChange:  func() { n.aggregator.HandleRootLeaderChange() },
 	})
 	n.Root = root.NewClient(root.ClientConfig{Endpoint: n.endpoint, Clock: n.clock, Loop: n.controlLoop, Random: n.newRandom(), GetDirectory: n.GetDirectory})
+	var applyWorkers executor.Executor
+	if config.CoreCount > len(n.Loops.Consensus)+len(n.Loops.Client) {
+		applyWorkers = executors.NewExecutor("apply", len(n.Loops.Consensus))
+	}
 	n.Host, err = multiraft.NewHost(multiraft.Config{
 		Background: n.Background,
 		GetOptions: getGroupOptions,
@@ -249,6 +255,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		MinAppendLimitBytes: tuning.MinAppendLimitBytes,
 		LogTargetBytes:      tuning.LogTargetBytes, MayBeSuperseded: n.mayBeSuperseded,
 		MoveBytesPerSecond: tuning.MoveBytesPerSecond, ObserveMembership: config.ObserveMembership,
+		ApplyWorkers: applyWorkers, ParallelApplyBytes: tuning.ParallelApplyBytes,
 		IsEligible: n.isEligible, OnFailure: n.reportFailure, OnRollback: n.reportDataLoss, ObserveApply: config.ObserveApply,
 	}, records)
 	if err != nil {

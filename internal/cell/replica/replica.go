@@ -175,6 +175,28 @@ func (r *replica) Prefetch(data []byte) {
 // Apply implements multiraft.Machine.
 func (r *replica) Apply(data []byte) error {
 	r.loop.prefetcher.LoadBatch()
+	err := r.ApplyState(data)
+	if err == nil {
+		r.FinishApply(data)
+	}
+	return err
+}
+
+// GetApplyScope implements multiraft.ParallelMachine. HandleOutcome uses the buffers of the loop for each
+// attempt that it finishes, and a split creates a group.
+func (r *replica) GetApplyScope(data []byte) multiraft.ApplyScope {
+	switch {
+	case cell.IsSplitEntry(data) || cell.IsLossEntry(data):
+		return multiraft.ScopeAllGroups
+	case r.writes.getOldestWaiter() != nil || len(r.writes.overdue.byRequest) > 0 || len(r.txns.proposed) > 0:
+		return multiraft.ScopeLoop
+	default:
+		return multiraft.ScopeMachine
+	}
+}
+
+// ApplyState implements multiraft.ParallelMachine.
+func (r *replica) ApplyState(data []byte) error {
 	var err error
 	if cell.IsSplitEntry(data) {
 		// The split retains its key.
@@ -187,11 +209,16 @@ func (r *replica) Apply(data []byte) error {
 	if err != nil {
 		return fmt.Errorf("apply an entry of cell %d after revision %d: %w", r.id, r.cell.GetRevision(), err)
 	}
+	r.publishLostIntervals()
+	r.publishPosition(data)
+	return nil
+}
+
+// FinishApply implements multiraft.ParallelMachine.
+func (r *replica) FinishApply(data []byte) {
 	r.publishTxnResultBytes()
 	r.flush.appliedBytes += len(data)
 	r.idle.hasNewCommands = r.idle.hasNewCommands || !cell.IsAdvanceEntry(data)
-	r.publishLostIntervals()
-	r.publishPosition(data)
 	r.recordMirrorLag()
 	if listener := &r.manager.positionListener; listener.Load() != nil && r.group.IsLeader() {
 		if notify := listener.Swap(nil); notify != nil {
@@ -201,7 +228,6 @@ func (r *replica) Apply(data []byte) error {
 	if len(r.changeReads) > 0 {
 		r.resumeChangeReads(0)
 	}
-	return nil
 }
 
 // lockCell acquires cellMutex for writing. A Reader holds it for some microseconds, and waking a

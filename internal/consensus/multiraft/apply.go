@@ -64,14 +64,17 @@ func (g *Group) announceEntries() {
 }
 
 // applyCommitted applies the entries through the commit index, and never one beyond it (I4).
-func (g *Group) applyCommitted() {
+func (g *Group) applyCommitted() { g.applyCommittedAfter(g.applied.index) }
+
+// applyCommittedAfter is applyCommitted for a Machine whose state already has the entries through stateIndex.
+func (g *Group) applyCommittedAfter(stateIndex uint64) {
 	if !g.canApply() {
 		return
 	}
 	byteCount := 0
 	for g.canApply() {
 		entry := g.listEntries(g.applied.index+1, g.applied.index+2)[0]
-		if err := g.applyEntry(&entry); err != nil {
+		if err := g.applyEntry(&entry, stateIndex); err != nil {
 			g.recovery.closeMachine()
 			g.host.config.OnFailure(fmt.Errorf("apply entry %d of group %d: %w", entry.Index, g.id, err))
 			return
@@ -91,7 +94,7 @@ func (g *Group) applyCommitted() {
 	}
 }
 
-func (g *Group) applyEntry(entry *raftpb.Entry) error {
+func (g *Group) applyEntry(entry *raftpb.Entry, stateIndex uint64) error {
 	proposal := entry.Data
 	if entry.Type == raftpb.EntryConfChangeV2 {
 		proposal = nil
@@ -100,6 +103,9 @@ func (g *Group) applyEntry(entry *raftpb.Entry) error {
 		observe(g.id, entry.Index, entry.Term, proposal)
 	}
 	switch {
+	case entry.Index <= stateIndex:
+		g.machine.(ParallelMachine).FinishApply(proposal)
+		return nil
 	case len(proposal) > 0:
 		return g.machine.Apply(proposal)
 	case entry.Type == raftpb.EntryConfChangeV2:

@@ -41,6 +41,10 @@ type Config struct {
 	Random  *rand.Rand
 	Logger  *slog.Logger
 	Load    Loader
+	// ApplyWorkers, if set, share the apply of a loop that has at least ParallelApplyBytes of committed
+	// entries in one turn; 0 selects the default.
+	ApplyWorkers       executor.Executor
+	ParallelApplyBytes int
 	// GetOptions, if set, returns the options of a group.
 	GetOptions func(directory.GroupID) GroupOptions
 	// Background paces the copies of checkpoints for moves, at both ends.
@@ -139,6 +143,7 @@ func getStoreName(group directory.GroupID, storeNumber uint64) string {
 // with the endpoint. An error wraps codec.ErrCorrupt if a record is malformed.
 func NewHost(config Config, records map[directory.GroupID][]wal.Record) (*Host, error) {
 	config.RetainedLogBytes = cmp.Or(config.RetainedLogBytes, defaultRetainedLogBytes)
+	config.ParallelApplyBytes = cmp.Or(config.ParallelApplyBytes, defaultParallelApplyBytes)
 	h := &Host{config: config, firstReadRound: 1 + config.Random.Uint64()>>2}
 	h.tombstones = make(map[directory.GroupID]directory.Membership)
 	h.groups.Store(&map[directory.GroupID]*Group{})

@@ -33,6 +33,7 @@ type loop struct {
 	port       *peer.Port
 	appender   *wal.Appender
 	confirmer  *Confirmer
+	applier    *parallelApplier
 	inboxBytes atomic.Int64
 
 	// The remaining fields belong to executor.
@@ -59,6 +60,7 @@ func newLoop(host *Host, port *peer.Port) *loop {
 		executor:   port.GetLoop(),
 		port:       port,
 		appender:   host.config.Log.NewAppender(port.GetLoop()),
+		applier:    newParallelApplier(),
 		random:     rand.New(rand.NewPCG(host.config.Random.Uint64(), host.config.Random.Uint64())),
 		groupsByID: make(map[directory.GroupID]*Group),
 		received:   message{entryBuffer: make([]raftpb.Entry, maxBufferedEntries)},
@@ -187,6 +189,7 @@ func (l *loop) flushGroups() {
 		// The sockets and the disk get their work before apply, so that all three overlap.
 		l.sendOutboxes()
 		l.submitBatch()
+		l.applier.applyBacklog(groups, &l.host.config)
 		applyGroups(groups)
 		l.spareDirty = groups
 	}

@@ -96,6 +96,10 @@ func runRandomWithAppendLimit(reporter Reporter, seed uint64, log io.Writer, min
 		// Several levels of aggregators and rounded positions, as in a large cluster.
 		config.Tuning.Reports.FanIn, config.Tuning.Reports.MinRoundedCellCount = 2, 1
 	}
+	if seed%3 == 0 {
+		// Nodes with four cores divide every apply, as under a backlog.
+		config.Tuning.ParallelApplyBytes = 1
+	}
 	config.Tuning.Balancer = randomBalancerSettings
 	config.Tuning.MinAppendLimitBytes = minAppendLimitBytes
 	c := StartCluster(reporter, config)
