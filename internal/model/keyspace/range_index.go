@@ -10,27 +10,29 @@ import (
 const keyHeadBytes = 32
 
 // keyHead is the start of a key as a big-endian number, padded with zeros. If the heads of two keys differ,
-// they are in the order of the keys.
-type keyHead [keyHeadBytes / 8]uint64
+// they are in the order of the keys. The compiler keeps a struct in registers, but not an array.
+type keyHead struct{ first, second, third, fourth uint64 }
 
-func getKeyHead(key []byte) (head keyHead) {
-	var padded [keyHeadBytes]byte
+func getKeyHead(key []byte) keyHead {
 	if len(key) < keyHeadBytes {
+		var padded [keyHeadBytes]byte
 		copy(padded[:], key)
 		key = padded[:]
 	}
-	for index := range head {
-		head[index] = binary.BigEndian.Uint64(key[8*index:])
+	return keyHead{
+		first:  binary.BigEndian.Uint64(key),
+		second: binary.BigEndian.Uint64(key[8:]),
+		third:  binary.BigEndian.Uint64(key[16:]),
+		fourth: binary.BigEndian.Uint64(key[24:]),
 	}
-	return head
 }
 
 // getBorrow returns 1 if h is less than other, and otherwise 0.
-func (h *keyHead) getBorrow(other *keyHead) uint64 {
-	_, borrow := bits.Sub64(h[3], other[3], 0)
-	_, borrow = bits.Sub64(h[2], other[2], borrow)
-	_, borrow = bits.Sub64(h[1], other[1], borrow)
-	_, borrow = bits.Sub64(h[0], other[0], borrow)
+func (h keyHead) getBorrow(other keyHead) uint64 {
+	_, borrow := bits.Sub64(h.fourth, other.fourth, 0)
+	_, borrow = bits.Sub64(h.third, other.third, borrow)
+	_, borrow = bits.Sub64(h.second, other.second, borrow)
+	_, borrow = bits.Sub64(h.first, other.first, borrow)
 	return borrow
 }
 
@@ -56,10 +58,10 @@ func (r *RangeIndex) FindRange(key []byte) int {
 	index := 0
 	for count := len(r.heads); count > 1; count -= count / 2 {
 		half := count / 2
-		mask := head.getBorrow(&r.heads[index+half]) - 1
+		mask := head.getBorrow(r.heads[index+half]) - 1
 		index += half & int(mask)
 	}
-	if r.heads[index].getBorrow(&head) == 1 {
+	if r.heads[index].getBorrow(head) == 1 {
 		return index
 	}
 	// The heads are equal, so the remaining bytes decide.
