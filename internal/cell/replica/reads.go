@@ -132,6 +132,7 @@ func (r *Reader) AddRead(cellID directory.GroupID, read Read) {
 	}
 	round := *open
 	round.reads = append(round.reads, read)
+	cpucache.PrefetchSpareCapacity(round.reads, cpucache.LineBytes)
 	if read.IsReroutable {
 		round.reroutableCount++
 	}

@@ -61,6 +61,7 @@ func (r *replica) acceptWrite(attempt *Attempt) {
 	}
 	if r.writes.usage.reserveAttempt(attempt, "writes") {
 		r.writes.unproposed = append(r.writes.unproposed, *attempt)
+		cpucache.PrefetchSpareCapacity(r.writes.unproposed, cpucache.LineBytes)
 		r.group.RequestFlush()
 	}
 }

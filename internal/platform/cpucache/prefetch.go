@@ -30,9 +30,10 @@ func PrefetchValueForWrite[T any](value *T) {
 }
 
 // PrefetchSpareCapacity prefetches, for writing, up to maxBytes after the end of buffer.
-func PrefetchSpareCapacity(buffer []byte, maxBytes int) {
+func PrefetchSpareCapacity[T any](buffer []T, maxBytes int) {
 	if spare := buffer[len(buffer):cap(buffer)]; len(spare) > 0 {
-		prefetchRangeForWrite(unsafe.Pointer(&spare[0]), uintptr(min(len(spare), maxBytes)))
+		spareBytes := len(spare) * int(unsafe.Sizeof(spare[0]))
+		prefetchRangeForWrite(unsafe.Pointer(&spare[0]), uintptr(min(spareBytes, maxBytes)))
 	}
 }
 
