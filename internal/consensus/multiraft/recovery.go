@@ -125,12 +125,13 @@ func (r *recovery) handleTick(now time.Duration) {
 }
 
 func (r *recovery) openLocalStore() {
-	host := r.group.host
+	g := r.group
+	host := g.host
 	r.isRunning = true
-	storeNumber := r.group.storeNumber
+	storeNumber := g.storeNumber
 	host.config.Workers.Post(func() {
-		store, err := checkpoint.Open(host.config.FS, host.getStorePath(r.group.id, storeNumber))
-		r.loadMachine(storeNumber, store, err)
+		store, err := checkpoint.Open(host.config.FS, host.getStorePath(g.id, storeNumber))
+		r.loadMachine(g, storeNumber, store, err)
 	})
 }
 
@@ -163,7 +164,7 @@ func (r *recovery) fetchCopy() {
 		request.Minimum.Index = r.offered.index
 	}
 	g.host.transfers.FetchCheckpoint(request, func(store *checkpoint.Store, err error) {
-		r.loadMachine(storeNumber, store, err)
+		r.loadMachine(g, storeNumber, store, err)
 		g.host.fetchCount.Add(-1)
 	})
 }
@@ -214,9 +215,9 @@ type loadedMachine struct {
 	metadata    checkpoint.Metadata
 }
 
-// loadMachine runs on a worker with the result of opening or fetching a checkpoint.
-func (r *recovery) loadMachine(storeNumber uint64, store *checkpoint.Store, err error) {
-	g := r.group
+// loadMachine runs on a worker with the result of opening or fetching a checkpoint. It must read no field
+// of r, because the loop may meanwhile install the branch of a split, which resets r.
+func (r *recovery) loadMachine(g *Group, storeNumber uint64, store *checkpoint.Store, err error) {
 	loaded := loadedMachine{store: store, storeNumber: storeNumber}
 	if err == nil {
 		version := store.Acquire()
