@@ -9,8 +9,9 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// defaultParallelApplyBytes takes a loop about 0.3 ms, which is several times the wake-up of a worker.
-const defaultParallelApplyBytes = 128 << 10
+// defaultParallelApplyBytes takes a loop over 1 ms to apply. A loop that keeps up has less even after a slow
+// fsync, so its latency does not depend on the scheduling of a worker.
+const defaultParallelApplyBytes = 512 << 10
 
 // ApplyScope is the unsynchronized state that the apply of an entry may access. Each includes the previous one.
 type ApplyScope int
