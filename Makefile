@@ -74,6 +74,7 @@ verify:
 	go vet -C comparison ./...
 	$(MAKE) lint
 	$(MAKE) test
+	go test -tags portablepoller $(TEST_FLAGS) ./internal/platform/executor ./internal/network/... ./internal/frontend/stream
 	go test -C comparison $(TEST_FLAGS) ./...
 
 install-lint:

@@ -41,12 +41,12 @@ var mutations = []mutation{
 		replacement: "",
 	},
 	{
-		name: "retry_with_new_request_id", path: "client/call.go", scenario: "TestGoClientsUnderRandomFaults",
+		name: "retry_with_new_request_id", path: "client/call.go",
 		original:    "operation.Type.IsWrite() && operation.Deadline == 0",
 		replacement: "operation.Type.IsWrite()",
 	},
 	{
-		name: "report_lost_write_as_refused", path: "client/overload.go", scenario: "TestGoClientsUnderRandomFaults",
+		name: "report_lost_write_as_refused", path: "client/overload.go",
 		original:    "pending.endAttempt(false)",
 		replacement: "pending.endAttempt(true)",
 	},

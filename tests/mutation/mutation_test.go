@@ -97,18 +97,27 @@ func TestSimulationCatchesMutations(t *testing.T) {
 			if applied.scenario != "" {
 				requireCaught(applied.scenario, findAnyViolation(t, binary, applied.scenario))
 			}
-			requireCaught("TestRandomFaults", searchSeeds(t, binary))
+			randomTest := selectRandomTest(applied)
+			requireCaught(randomTest, searchSeeds(t, binary, randomTest))
 		})
 	}
 }
 
+// selectRandomTest returns the test with random faults that runs the mutated file.
+func selectRandomTest(applied mutation) string {
+	if strings.HasPrefix(applied.path, "client/") {
+		return "TestGoClientsUnderRandomFaults"
+	}
+	return "TestRandomFaults"
+}
+
 // searchSeeds returns nil if no seed has a violation. Most faults show in the first seed, so the
 // number of seeds that run at once starts at 1, and doubles.
-func searchSeeds(t *testing.T, binary string) *violation {
+func searchSeeds(t *testing.T, binary, randomTest string) *violation {
 	for firstSeed := 1; firstSeed <= seedCount; firstSeed *= 2 {
 		var testNames []string
 		for seed := firstSeed; seed < 2*firstSeed && seed <= seedCount; seed++ {
-			testNames = append(testNames, fmt.Sprintf("TestRandomFaults/seed=%d", seed))
+			testNames = append(testNames, fmt.Sprintf("%s/seed=%d", randomTest, seed))
 		}
 		if found := findAnyViolation(t, binary, testNames...); found != nil {
 			return found
