@@ -42,6 +42,8 @@ type Config struct {
 	NodesPerRegion int // (3); node i is in zone i mod ReplicaCount
 	CellsPerRegion int // (2)
 	ReplicaCount   int // (3)
+	// Each start of a node draws its number of cores from CoreCounts (2 and 4).
+	CoreCounts []int
 	// Retention (8 s) and the sizes in Tuning are small, so that a short run flushes,
 	// merges, collects, truncates and copies checkpoints.
 	Retention time.Duration
@@ -80,6 +82,9 @@ func StartCluster(reporter Reporter, config Config) *Cluster {
 	config.RegionCount, config.NodesPerRegion = cmp.Or(config.RegionCount, 3), cmp.Or(config.NodesPerRegion, 3)
 	config.CellsPerRegion, config.ReplicaCount = cmp.Or(config.CellsPerRegion, 2), cmp.Or(config.ReplicaCount, 3)
 	config.Retention = cmp.Or(config.Retention, 8*time.Second)
+	if config.CoreCounts == nil {
+		config.CoreCounts = []int{2, 4}
+	}
 	tuning := &config.Tuning
 	tuning.LogSegmentBytes, tuning.LogTargetBytes = cmp.Or(tuning.LogSegmentBytes, 128<<10), cmp.Or(tuning.LogTargetBytes, 1<<20)
 	tuning.RetainedLogBytes, tuning.FlushBytes, tuning.PageBytes = cmp.Or(tuning.RetainedLogBytes, 32<<10), cmp.Or(tuning.FlushBytes, 4<<10), cmp.Or(tuning.PageBytes, 256)

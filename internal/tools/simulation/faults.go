@@ -71,10 +71,11 @@ var faults = []struct {
 // RunRandom runs a cluster of a random shape under load, first with independent and
 // then with correlated faults, and finishes it after each phase. log may be nil.
 func RunRandom(reporter Reporter, seed uint64, log io.Writer) RunResult {
-	return runRandomWithAppendLimit(reporter, seed, log, 0)
+	return runRandomVariant(reporter, seed, log, func(*Config) {})
 }
 
-func runRandomWithAppendLimit(reporter Reporter, seed uint64, log io.Writer, minAppendLimitBytes int64) RunResult {
+// runRandomVariant is RunRandom, with the configuration of seed passed through adjustConfig.
+func runRandomVariant(reporter Reporter, seed uint64, log io.Writer, adjustConfig func(*Config)) RunResult {
 	shape := environment.NewScheduler(^seed).NewRandom()
 	config := Config{Seed: seed, Log: log, CellsPerRegion: 2 + shape.IntN(2), Tuning: node.Tuning{
 		ReportInterval: chooseElement(shape, []time.Duration{5, 20, 20}) * time.Millisecond, RetainedLogBytes: chooseElement(shape, []int{4 << 10, 256 << 10}),
@@ -101,7 +102,7 @@ func runRandomWithAppendLimit(reporter Reporter, seed uint64, log io.Writer, min
 		config.Tuning.ParallelApplyBytes = 1
 	}
 	config.Tuning.Balancer = randomBalancerSettings
-	config.Tuning.MinAppendLimitBytes = minAppendLimitBytes
+	adjustConfig(&config)
 	c := StartCluster(reporter, config)
 	c.StartLoad(randomLoadDelay)
 	c.StartFeedLoad()

@@ -222,7 +222,7 @@ func (n *Node) startNode(process *environment.Process, disk *node.Disk) {
 		Disk: disk, Identity: n.Identity, Executors: process, Clock: process, Random: c.Scheduler.NewRandom(), Logger: n.logger,
 		Network: &observedNetwork{Network: process.GetNetwork(), invariants: &c.invariants, process: process},
 		// Nodes differ in their number of event loops.
-		CoreCount: 2 + 2*c.random.IntN(2), Budgets: c.config.Budgets, Tuning: c.config.Tuning,
+		CoreCount: chooseElement(c.random, c.config.CoreCounts), Budgets: c.config.Budgets, Tuning: c.config.Tuning,
 		AcceptedTime: n.AcceptedTime,
 		OnReady: func(ready *node.Node) {
 			if process.IsAlive() {

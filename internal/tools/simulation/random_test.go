@@ -59,3 +59,17 @@ func TestSeedReplaysRun(t *testing.T) {
 		t.Fatalf("trace hashes are %x and %x for seed 7, and %x for seed 8", first.TraceHash, second.TraceHash, other.TraceHash)
 	}
 }
+
+// One core has a single loop with both roles, and eight have several consensus loops and loops for peers.
+func TestOneAndEightCoresUnderRandomFaults(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+max(1, *seedCount/8); seed++ {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			runRandomVariant(t, seed, nil, func(config *Config) {
+				config.CoreCounts = []int{1, 8}
+				config.NodesPerRegion = max(config.NodesPerRegion, 4)
+			})
+		})
+	}
+}

@@ -122,7 +122,7 @@ func TestWithheldAppendsUnderRandomFaults(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+max(1, *seedCount/8); seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
-			runRandomWithAppendLimit(t, seed, nil, minAppendLimitBytes)
+			runRandomVariant(t, seed, nil, func(config *Config) { config.Tuning.MinAppendLimitBytes = minAppendLimitBytes })
 		})
 	}
 }
