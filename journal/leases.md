@@ -86,3 +86,13 @@ Its transaction creates one key and reads the whole prefix.
 | Declare a key group at the first use | Rejected: it needs the root, there are at most 1,024 rules, and a boundary may already lie in the prefix. |
 | Keep automatic splits out of such prefixes | Rejected: other keys under the prefix, imports and operators also create boundaries. |
 | Write the key, and read the prefix as of that revision | Chosen. Two cells can assign the same revision, and both sessions would then hold the lock, so the greater key joins again. |
+
+## The main job without leases
+
+21b663d and its parent ran `make bench CELLS=96 CPUS_PER_NODE=4 KEYS=3000000 RATE=920000 WARMUP=2 DURATION=8` alternately. The host was
+contended during the first two pairs.
+
+| Commit | Write p99, ms | Read p99, ms | Server CPU, s |
+| --- | --- | --- | --- |
+| Parent | 59.4, 20.8, 15.3 | 40.6, 12.7, 9.3 | 93.3, 91.4, 90.3 |
+| With leases | 37.7, 19.8, 14.9 | 23.2, 11.4, 9.1 | 85.1, 92.5, 90.9 |
