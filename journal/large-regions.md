@@ -43,6 +43,27 @@ and the others up to three. A server also sends 13,000 packets/s instead of 8,50
 At 20,000/s, the medians are about 2.0 times the two idle round trips of a read, and 1.8 times the three round trips and the fsync of a write. A server then sends 13,000 packets/s, twice as many as before.
 Windows form batches only once round trips have grown, so the tunnels are busy at any load.
 
+## The full job of one region
+
+Each version ran once on the same 12 servers and 12 generators, with 150M keys, all scans, 60 s of warm-up and `--rate 3833333 --clients 6667 --undivided-scans`.
+The new one ran first. **It has the worse tail and the lower capacity.**
+
+| Figure | Old, 150 s | cf0950d, 300 s |
+| --- | --- | --- |
+| Loading the keys, s | 99 | 55 |
+| Write p50 / p99, ms | 60 / 137 | 69 / 275 |
+| Read p50 / p99, ms | 53 / 133 | 48 / 225 |
+| Errors | None | 0.0035% |
+| Longest write outage, ms | 690 | 2,559 |
+| Changes of leader | None | About 88 |
+| Cut lag p99, ms | 130 | 86 |
+| One reader scans 37.5M policies, s | 85 | 88 |
+| Peak memory, GiB; final disk use, GiB | 14.3; 11.4 | 14.4; 12.0 |
+| Afterwards, 20 s with 700,000 in flight: million requests/s | 6.29 | 5.21 |
+
+Three servers gave up a share of their leaderships and later regained it, one of them twice, and most changes of leader fall into those periods. Nearly all errors were timeouts as `UNAVAILABLE`, and most
+of their samples name a cell without a reachable leader. Their cause was not traced. The first suspects are those transfers, and reads on followers whose appends are [withheld](append-credit.md).
+
 ## What did not help
 
 | Variant | Result |

@@ -18,6 +18,8 @@ Every operation is a `call` that stays on one client loop from its start to its 
 Two pacing stages, two message kinds and one executor role are gone. The code did not shrink: the gateway had 3,597 lines and has about 3,700, and the read path
 of `replica` and `multiraft` had 1,024 and has about 1,380. About 340 of those lines are [leader claims](leader-claims.md), and dense statements were divided.
 
+An allocation profile of a node at 133,000 requests/s showed no function of the gateway or the read path above 0.5% of the objects.
+
 The change landed between those of the loops and the transport, so its gain was not timed alone. [large-regions.md](large-regions.md) compares the whole.
 
 ## What failed
