@@ -71,9 +71,9 @@ These changes ran side by side in `go test ./internal/cell -bench LargeNode` on 
 That benchmark first ran without the huge pages of a server, which overstated the gain at 26%. Commit 580a71f bounds what is prefetched at once, spins for a cell's lock instead of
 blocking, and separates fields that readers share. About 600 applies a second find that lock held. Those three changes were not measured by themselves.
 
-**Write-only saturation** is 742,000 to 831,000 puts/s. Every node applies every put, for about 0.65 µs of the 1 µs that its consensus loop spends on it, so one
+**Write-only saturation** was 742,000 to 831,000 puts/s. Every node applies every put, for about 0.65 µs of the 1 µs that its consensus loop spends on it, so one
 loop cannot exceed 1M puts/s. An earlier build, whose transport wasted CPU on empty frames, reached 608,000 with one consensus loop, 949,000 with two, and 872,000 with three loops
-that had both roles. Flushes and merges then took another 1 µs for each put. At 1.7M puts/s, all the work of a node would have to fit into 2.4 µs for each, and it took 3.8.
+that had both roles. Flushes and merges then took another 1 µs for each put. At 1.7M puts/s, all the work of a node would have to fit into 2.4 µs for each, and it took 3.8. A worker [now shares the apply](saturation.md) of such a loop.
 
 ## What the new timing exposed
 
