@@ -2,6 +2,7 @@ package multiraft
 
 import (
 	"errors"
+	"sync/atomic"
 	"time"
 )
 
@@ -12,6 +13,8 @@ import (
 const (
 	// minLagDuration is the least time for which reads bypass a replica that has delayed one.
 	minLagDuration = time.Second
+	// A replica is far behind once a read has waited for its apply farBehindDelay longer than a late one.
+	farBehindDelay = 200 * time.Millisecond
 	// A read that leaves the local replica is still evaluated only once, so the budget has a floor.
 	minReroutesPerSecond = 5000
 )
@@ -22,16 +25,24 @@ var ErrLate = errors.New("the replica is late in confirming the read")
 type lagState struct {
 	// laggingUntil is 0 until a tick has seen Group.laggingIndex.
 	laggingUntil time.Duration
+	isFarBehind  atomic.Bool
 }
 
 // IsBehind reports whether the leader would probably answer a read sooner than this replica. It is
 // safe for concurrent use.
 func (g *Group) IsBehind() bool { return g.laggingIndex.Load() != 0 || !g.IsServingVoter() }
 
+// IsFarBehind reports whether every read should leave this follower, whatever the budget. Its leader may be
+// withholding entries from it for seconds, while the other replicas are current. It is safe for concurrent use.
+func (g *Group) IsFarBehind() bool { return g.isFarBehind.Load() && g.laggingIndex.Load() != 0 }
+
 // AdmitBypass reports whether a read may go to the leader instead of a replica that is behind. Bypassing
-// a voter charges the budget of c. The caller is the loop of c.
+// a voter that is not far behind charges the budget of c. The caller is the loop of c.
 func (g *Group) AdmitBypass(c *Confirmer) bool {
-	return !g.IsServingVoter() || c.rerouteBudget.AdmitReads(1, c.host.config.Clock.GetElapsed())
+	if !g.IsServingVoter() || g.IsFarBehind() {
+		return true
+	}
+	return c.rerouteBudget.AdmitReads(1, c.host.config.Clock.GetElapsed())
 }
 
 func (g *Group) tickLag(now time.Duration) {
@@ -41,6 +52,7 @@ func (g *Group) tickLag(now time.Duration) {
 	case g.laggingUntil == 0:
 		g.laggingUntil = now + minLagDuration
 	case g.IsLeader() || now >= g.laggingUntil && g.applied.index >= laggingIndex:
+		g.isFarBehind.Store(false)
 		g.laggingIndex.Store(0)
 		g.laggingUntil = 0
 	}
@@ -62,6 +74,12 @@ func (c *Confirmer) reportLateReads(tracker *readTracker, now time.Duration) {
 		read := &tracker.reads[index]
 		if isApplyLate {
 			g.laggingIndex.Store(max(read.index, tracker.leaderCommit))
+			// The callers of ConfirmRead need this replica, so they keep waiting.
+			if read.arrivedAt <= latestArrival-farBehindDelay && c != g.loop.confirmer {
+				g.isFarBehind.Store(true)
+				tracker.expireReads(now)
+				return
+			}
 		} else if read.index != 0 || leader == 0 {
 			// No other replica could confirm a read during an election.
 			return

@@ -172,6 +172,8 @@ func (f *FrontEnd) startAttempt(c *call) {
 		f.forwardAttempt(c, target, scope)
 	case isWrite:
 		f.writer.AddWrite(replica.Attempt{Cell: c.route.cellID, Operation: c.operation, Done: c})
+	case c.scope == scopeReplica && f.gateway.isFarBehind(c.route.cellID):
+		c.failAttempt(codeUnavailable, "cell %d: this replica is far behind its leader", c.route.cellID)
 	default:
 		f.reader.AddRead(c.route.cellID, replica.Read{
 			Operation:    c.operation,

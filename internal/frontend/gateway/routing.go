@@ -138,7 +138,9 @@ func (f *FrontEnd) selectTarget(c *call) (directory.NodeID, callScope) {
 	// Unless the local replica is behind, the first attempt of a read has used the link to the leader.
 	// The second one avoids that link, which may be the only slow one.
 	needsOtherLink := c.failureCount == 1 && !isLocalBehind && leader != g.self
-	if isRead && (needsOtherLink || g.isAvoided(leader, c.route.cellID)) {
+	// Later attempts accept a slow leader, because the follower may lack entries until the deadline.
+	mayAvoidLeader := isRead && c.failureCount <= 1
+	if mayAvoidLeader && (needsOtherLink || g.isAvoided(leader, c.route.cellID)) {
 		if follower := g.selectRemoteFollower(c.route.cell, leader); follower != 0 {
 			return follower, scopeReplica
 		}
@@ -153,6 +155,12 @@ func (f *FrontEnd) selectTarget(c *call) (directory.NodeID, callScope) {
 // isAvoided reports whether node, or the link to it, is too slow for the reads of a cell.
 func (g *Gateway) isAvoided(node directory.NodeID, cellID directory.GroupID) bool {
 	return g.config.Endpoint.IsAvoided(node, uint64(cellID)) || g.config.Endpoint.HasSaturatedLink(node)
+}
+
+// isFarBehind reports whether this node has a replica of the cell that would delay a read for long.
+func (g *Gateway) isFarBehind(cellID directory.GroupID) bool {
+	group := g.config.Host.GetGroup(cellID)
+	return group != nil && group.IsFarBehind()
 }
 
 // IsSlowForClient reports whether this node asks the client with key to prefer another node.

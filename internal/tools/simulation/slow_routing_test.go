@@ -203,3 +203,41 @@ func TestGetsAvoidBackloggedLink(t *testing.T) {
 	checkAtMost(t, "the p99 of gets", report.Reads.P99, 2*flow.MinLateWriteAge)
 	checkAtMost(t, "the error fraction", report.GetErrorFraction(), 0)
 }
+
+// The link to one follower carries half of what its only cell writes, so the leader withholds ever more entries.
+func TestGetsLeaveFollowerWithWithheldEntries(t *testing.T) {
+	t.Parallel()
+	for _, name := range []string{"local", "forwarded"} {
+		t.Run(name, func(t *testing.T) {
+			c := startLimitedCluster(t, 12, 6, Hardware{})
+			cells := c.Initial.Cells[:1]
+			leader := c.FindLeader(cells[0].ID)
+			follower := excludeNodes(c.ListReplicaNodes(cells[0].ID), leader)[0]
+			// This rate is above the budget for late gets.
+			config := TrafficConfig{Rate: 20_000, ReadFraction: 1, Cells: cells, Gateways: []*Node{follower}}
+			if name == "forwarded" {
+				config.Rate = 300
+				config.Gateways = c.listNodesWithoutReplica(cells[0].ID)[:3]
+				// These gateways avoid their links to the leader.
+				for _, gateway := range config.Gateways {
+					link := c.Network.GetLink(leader.Machine, gateway.Machine)
+					link.Latency += 90 * time.Millisecond
+					c.Network.SetLink(leader.Machine, gateway.Machine, link)
+				}
+			}
+			writes := c.StartTraffic(TrafficConfig{Rate: 250, ValueBytes: 4 << 10, Cells: cells, Gateways: []*Node{leader}})
+			narrow := c.Network.GetLink(leader.Machine, follower.Machine)
+			narrow.BytesPerSecond = 512 << 10
+			c.Network.SetLink(leader.Machine, follower.Machine, narrow)
+			reads := c.StartTraffic(config)
+			c.Scheduler.RunFor(2 * time.Second)
+			window := c.RunWindow(3 * time.Second)
+			reads.Stop()
+			writes.Stop()
+			report := logWindow(t, "withheld entries", reads, window)
+			checkAtMost(t, "the number of leader changes", report.TermCount, 0)
+			checkAtMost(t, "the error fraction", report.GetErrorFraction(), 0)
+			checkAtMost(t, "the p99 of gets", report.Reads.P99, 500*time.Millisecond)
+		})
+	}
+}
