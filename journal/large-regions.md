@@ -62,7 +62,21 @@ The new one ran first. **It has the worse tail and the lower capacity.**
 | Afterwards, 20 s with 700,000 in flight: million requests/s | 6.29 | 5.21 |
 
 Three servers gave up a share of their leaderships and later regained it, one of them twice, and most changes of leader fall into those periods. Nearly all errors were timeouts as `UNAVAILABLE`, and most
-of their samples name a cell without a reachable leader. Their cause was not traced. The first suspects are those transfers, and reads on followers whose appends are [withheld](append-credit.md).
+of their samples name a cell without a reachable leader.
+
+## Reads on a follower without entries
+
+The logs show that one server led the cells in those samples. That suggested followers whose appends it [withheld](append-credit.md), and the simulation then
+reproduced two faults. Local reads above the budget for late reads stayed on such a follower. And a gateway that avoided the leader sent every retry to that same follower.
+Since 2c8d49c, a follower that is far behind fails its reads at once, and a third attempt accepts the leader.
+
+| `TestGetsLeaveFollowerWithWithheldEntries` | Before | After |
+| --- | --- | --- |
+| Local gets: p50 / p99, ms | 1,219 / 1,336 | 2 / 224 |
+| Forwarded gets that failed, of 908 | 15 | 0 |
+
+Two variants failed. Asking the leader in the second attempt raised the p99 of `TestGetsOfSlowLeaderMoveAtMostOnce` from 213 to 313 ms. Refusing only new reads left those
+that were already waiting to their timeout, at a p99 of 1,116 ms.
 
 ## What did not help
 
