@@ -78,6 +78,9 @@ Since 2c8d49c, a follower that is far behind fails its reads at once, and a thir
 Two variants failed. Asking the leader in the second attempt raised the p99 of `TestGetsOfSlowLeaderMoveAtMostOnce` from 213 to 313 ms. Refusing only new reads left those
 that were already waiting to their timeout, at a p99 of 1,116 ms.
 
+One full run of 2c8d49c, on other machines and with ten generators, then had no error, a longest write outage of 859 ms and a write p99 of 183 ms. The machines
+differ, so that does not isolate the gain of the fix. Leaders still changed 107 times in the 5 minutes. Whether those transfers help on real machines is unmeasured.
+
 ## What did not help
 
 | Variant | Result |

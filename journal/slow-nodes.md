@@ -110,7 +110,7 @@ are saturated. Each node now reports how long a task waits for its loops, which 
 | With it | 12, 10, 8 | 199, 162, 176 |
 
 The clients of this test do not move, so the weak node still receives a sixth of the requests. A threshold of 20 ms sufficed with the earlier transport. With the present one, the delay stayed
-near 20 ms while the p99 had doubled, so it is 10 ms. None of this has run on real machines.
+near 20 ms while the p99 had doubled, so it is 10 ms. On real machines the penalty [moves leaders](large-regions.md), and its gain there is unmeasured.
 
 ## What remains
 
