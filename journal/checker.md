@@ -42,3 +42,9 @@ often corrupts a single file, which is the case that failed.
 Seeds 104956 and 109465 failed because a client had not stopped a minute after the load. It was not stuck: it scanned all keys of six regions in
 pages of 256 bytes, at one round trip each, and returned 1,789 and 1,467 correct rows after 79 and 67 s. The batched writes of rows had made runs that large.
 The limit of a minute still holds for every other request. Such a scan must now return a higher key within each minute.
+
+## The writes of a lost interval
+
+A recovery turns the acknowledged writes of its lost interval into unknown ones. One recorded counter had about 20 of them, and the search of their subsets
+exceeded 20M steps, so the run was inconclusive. The source of a recovery keeps a prefix of its log. After reaching its limit, the search therefore tries each
+prefix of the unknown writes by itself. That can only find valid orders, and it found one for the recorded history. The limit of 64 unknown writes per key remains.

@@ -140,17 +140,38 @@ func (v *verifier) searchOrder(key *keyHistory, steps []*step, getStart func(*Op
 		v.report.addInconclusive("key %q has %d writes with an unknown outcome; the limit is %d", key.key, len(unknownSteps), maxUnknownWrites)
 		return nil
 	}
+	isValid, isComplete := findOrder(steps, unknownSteps, v.options.StepLimit)
+	if isValid {
+		return nil
+	}
+	if isComplete {
+		return findRejectedStep(steps)
+	}
+	// The search tries to apply each unknown write first, so it is slowest if the later ones all had no effect, as
+	// in a lost interval. An order without those writes is also an order in which they follow the end.
+	for count := range unknownSteps {
+		if isValid, _ := findOrder(steps, unknownSteps[:count], v.options.StepLimit/len(unknownSteps)); isValid {
+			return nil
+		}
+	}
+	v.report.addInconclusive("the search for an order of key %q exceeded %d steps", key.key, v.options.StepLimit)
+	return nil
+}
+
+// findOrder reports whether steps and a subset of unknownSteps have a valid order, and whether the search ended
+// within stepLimit.
+func findOrder(steps, unknownSteps []*step, stepLimit int) (isValid, isComplete bool) {
 	var operations []porcupine.Operation
 	for _, current := range slices.Concat(steps, unknownSteps, []*step{{start: math.MaxInt64 - 1, end: math.MaxInt64 - 1}}) {
 		operations = append(operations, porcupine.Operation{Input: current, Call: current.start, Return: current.end})
 	}
 	stepCount := 0
 	hashSeed := maphash.MakeSeed() // affects only the layout of the search's cache
-	isValid := porcupine.CheckOperations(porcupine.Model{
+	isValid = porcupine.CheckOperations(porcupine.Model{
 		Init: func() any { return searchState{} },
 		Hash: func(state any) uint64 { return maphash.Comparable(hashSeed, state.(searchState)) },
 		Step: func(state, input, _ any) (bool, any) {
-			if stepCount++; stepCount > v.options.StepLimit {
+			if stepCount++; stepCount > stepLimit {
 				return false, nil
 			}
 			current := input.(*step)
@@ -162,14 +183,7 @@ func (v *verifier) searchOrder(key *keyHistory, steps []*step, getStart func(*Op
 			return true, next
 		},
 	}, operations)
-	if isValid {
-		return nil
-	}
-	if stepCount > v.options.StepLimit {
-		v.report.addInconclusive("the search for an order of key %q exceeded %d steps", key.key, v.options.StepLimit)
-		return nil
-	}
-	return findRejectedStep(steps)
+	return isValid, stepCount <= stepLimit
 }
 
 // findRejectedStep returns the step with the earliest end that was never accepted.

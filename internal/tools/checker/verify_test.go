@@ -312,3 +312,22 @@ func FuzzDecodeAndVerify(f *testing.F) {
 		}
 	})
 }
+
+// The subsets of 30 distinct increments are too many to search, so only their prefixes can explain the last result.
+func TestLostSuffixOfIncrementsIsTractable(t *testing.T) {
+	for wrongBy, isExpectedToPass := range map[int64]bool{0: true, -5: false} {
+		store := newReferenceStore()
+		for index := range 30 {
+			if increment := newIncrement("a", 2<<index); index < 3 {
+				markUnknown(store.executeRequest(increment))
+			} else {
+				store.history.BeginOperation("client", increment, store.advanceClock())
+			}
+		}
+		store.executeRequest(newIncrement("a", 1)).Counter += wrongBy
+		store.getKey("a")
+		if report := store.finishAndVerify(Options{StepLimit: 100_000}); report.IsPassed() != isExpectedToPass {
+			t.Errorf("a counter that is wrong by %d has the report %v", wrongBy, report)
+		}
+	}
+}
