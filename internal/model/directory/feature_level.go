@@ -30,9 +30,12 @@ const (
 	FeatureLevelRecovery
 	// FeatureLevelLeases adds TTLs, leases and range deletes: their commands, fields and cell state.
 	FeatureLevelLeases
+	// FeatureLevelStrictApply adds the entries and fields whose apply checks more, or keeps more state, than that of
+	// their predecessors. The predecessors keep their results, so that released logs replay unchanged.
+	FeatureLevelStrictApply
 
 	// SupportedFeatureLevel is the level of this release.
-	SupportedFeatureLevel = FeatureLevelLeases
+	SupportedFeatureLevel = FeatureLevelStrictApply
 )
 
 // FindCommonFeatureLevel returns the highest level that every node has advertised, and at least
