@@ -36,6 +36,7 @@ type observation struct {
 var frozenFixtureChecksums = map[string]string{
 	"before-33a7810.tar.gz": "37c5f2610b050cdb15a0a0e6be7a5779637ac36a37bfe8fa933620345cf1e73a",
 	"33a7810.tar.gz":        "76ce41759ae5674d6b057c9009837043f447ed6fd1d24bcfc58f45c05c46326b",
+	"7bd288b.tar.gz":        "f3bc8810db0e6c12fb04f706a94f54cf91643ed0aef3d57d5a4a2fc9927bbd07",
 }
 
 func getFixtureConfig(t *testing.T) devcluster.Config {
@@ -109,13 +110,17 @@ func TestFixturesAreFrozen(t *testing.T) {
 }
 
 // parseStableLines omits what changes as time passes: the pins of schedules, the next time of a
-// schedule, and the disk space of a pin.
+// schedule, the disk space of a pin, and the deadline of a lease, which an outage moves.
 func parseStableLines(t *testing.T, result commandResult) []jsonObject {
 	t.Helper()
 	lines := slices.DeleteFunc(result.parseLines(t), func(line jsonObject) bool { return line["schedule"] != nil })
 	for _, line := range lines {
 		delete(line, "next_time")
 		delete(line, "disk_bytes")
+		if line["remaining_ms"] != nil {
+			delete(line, "remaining_ms")
+			delete(line, "expires_at")
+		}
 	}
 	return lines
 }

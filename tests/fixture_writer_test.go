@@ -9,12 +9,15 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
 	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
+
+	"github.com/muralto/cutline/client"
 )
 
 var newFixtureName = flag.String("write-fixture", "", "add testdata/fixtures/`NAME`.tar.gz with the current formats")
@@ -22,7 +25,7 @@ var newFixtureName = flag.String("write-fixture", "", "add testdata/fixtures/`NA
 // walOnlyValue is in the last writes of a fixture, which no history file or manifest may hold.
 const walOnlyValue = "only-in-the-WAL"
 
-// fixtureQueries read everything that writeFixtureHistory and writeFixtureTail store.
+// fixtureQueries read everything that TestWriteFixture stores.
 var fixtureQueries = [][]string{
 	{"list", ""},
 	{"scan", "tenant/", "--pin", "tenants"},
@@ -35,6 +38,11 @@ var fixtureQueries = [][]string{
 	{"grant", "list"},
 	{"pin", "list"},
 	{"pin", "schedule", "list"},
+	{"lease", "list"},
+	{"history", "tenant/1/expired"},
+	{"history", "tenant/1/revoked"},
+	{"recover", "--root"},
+	{"recover", "--prefix", "r01/"},
 }
 
 func TestWriteFixture(t *testing.T) {
@@ -50,6 +58,8 @@ func TestWriteFixture(t *testing.T) {
 	config := getFixtureConfig(t)
 	config.RegionCount = 2
 	cluster := startCluster(t, config)
+	cluster.writeFixtureRecovery()
+	leaseID := cluster.writeFixtureLeases()
 	cluster.writeFixtureHistory()
 	firstCut := fmt.Sprint(cluster.waitForCompleteCut().GetCut())
 	cluster.writeFixtureTail()
@@ -59,6 +69,7 @@ func TestWriteFixture(t *testing.T) {
 		{Arguments: []string{"scan", "", "--pin", "before-split"}, DescribesBackup: true},
 		{Arguments: []string{"changes", "tenant/", "--from-cut", firstCut, "--to-cut", lastCut}},
 		{Arguments: []string{"scan", "tenant/", "--cut", firstCut}},
+		{Arguments: []string{"lease", "show", leaseID, "--keys"}},
 	}
 	for _, arguments := range fixtureQueries {
 		observations = append(observations, observation{Arguments: arguments})
@@ -120,6 +131,40 @@ func (c *testCluster) importFixtureRows(prefix string, rowCount int, value strin
 	c.runFixtureCommands("import " + path)
 }
 
+// writeFixtureRecovery recovers the root and the mirrored cells of region r01, which then returns.
+func (c *testCluster) writeFixtureRecovery() {
+	c.runFixtureCommands("put r01/recovered 1", "rule set r01/ --mirror r00 --retention 87600h --wait")
+	c.waitUntilReplicated()
+	rootVoters := slices.Sorted(slices.Values(c.getStatus().Root.Voters))
+	lostNames := append(c.listNames()[replicaCount:], rootVoters[0])
+	c.killNodes(lostNames...)
+	c.recoverGroups("--root")
+	c.recoverGroups("--prefix", "r01/")
+	c.restartNodes(lostNames...)
+	c.runFixtureCommands("rule set r01/ --region r01 --mirror r00 --wait")
+	c.waitUntilReplicated()
+}
+
+func (c *testCluster) grantFixtureLease() (leaseID string) {
+	return getField[string](c.t, c.runCommand("lease", "grant", "--ttl", "87600h").parseObject(c.t), "lease")
+}
+
+// writeFixtureLeases writes live and ended TTLs and leases. It returns a lease with keys in both regions.
+func (c *testCluster) writeFixtureLeases() (leaseID string) {
+	leaseID, revokedID := c.grantFixtureLease(), c.grantFixtureLease()
+	c.runFixtureCommands(
+		"put tenant/1/expired x --ttl 1ms", "put tenant/1/expiring x --ttl 87600h",
+		"put tenant/1/leased x --lease "+leaseID, "put r01/leased x --lease "+leaseID,
+		"put tenant/1/revoked x --lease "+revokedID, "lease revoke "+revokedID)
+	waitUntil(c.t, "tenant/1/expired is deleted", func() error {
+		if _, err := c.client.Get(c.t.Context(), "tenant/1/expired"); !errors.Is(err, client.ErrNotFound) {
+			return fmt.Errorf("expected ErrNotFound (error %w)", err)
+		}
+		return nil
+	})
+	return leaseID
+}
+
 // writeFixtureHistory writes the backup, the state of the root, and the data of bases and deltas.
 func (c *testCluster) writeFixtureHistory() {
 	c.runFixtureCommands(
@@ -170,6 +215,9 @@ func (c *testCluster) writeFixtureTail() {
 	c.runCommand("txn", "if-value", "tenant/5/then", "other", "delete", "tenant/5/then",
 		"else", "put", "tenant/5/else", walOnlyValue, "get", "tenant/5/then").requireExitCode(c.t, 4)
 	c.writeFixtureEtcdTxn()
+	leaseID := c.grantFixtureLease()
+	c.runFixtureCommands("put tenant/5/leased "+walOnlyValue+" --lease "+leaseID,
+		"put tenant/5/expiring "+walOnlyValue+" --ttl 87600h", "lease keep-alive --once "+leaseID)
 	c.createFixturePin("last --prefix tenant/5/")
 }
 
