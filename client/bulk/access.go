@@ -77,7 +77,7 @@ func restoreAccess(
 	if err != nil {
 		return nil, err
 	}
-	return mapPrincipalIDs(settings.Principals, updated.Principals)
+	return mapPrincipalIDs(settings, updated)
 }
 
 // listAccessRequests returns the changes that add what settings has, and existing lacks.
@@ -108,19 +108,27 @@ func listMissing[Element any](expected, existing []Element, getKey func(Element)
 	return slices.Chunk(missing, accessBatchSize)
 }
 
-// mapPrincipalIDs returns the ID in targetNames of each known name of sourceNames. Both are ordered by ID, from 1 on.
-func mapPrincipalIDs(sourceNames, targetNames []string) (map[uint32]uint32, error) {
-	targetIDs := make(map[string]uint32, len(targetNames))
-	for index, name := range targetNames {
-		targetIDs[name] = uint32(index + 1)
+// mapPrincipalIDs returns the ID in target of each known principal of source, by its ID in source.
+func mapPrincipalIDs(source *Settings, target *cutlinev1.ListAccessResponse) (map[uint32]uint32, error) {
+	targetIDs := make(map[string]uint32, len(target.Principals))
+	for index, name := range slices.Backward(target.Principals) {
+		targetIDs[name] = getPrincipalID(target.PrincipalIds, index)
 	}
-	principalIDs := make(map[uint32]uint32, len(sourceNames))
-	for index, name := range sourceNames {
+	principalIDs := make(map[uint32]uint32, len(source.Principals))
+	for index, name := range source.Principals {
 		if name != "" && targetIDs[name] == 0 {
 			return nil, newError(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
 				"the node has not received the new principal %q from the root yet", name)
 		}
-		principalIDs[uint32(index+1)] = targetIDs[name]
+		principalIDs[getPrincipalID(source.PrincipalIDs, index)] = targetIDs[name]
 	}
 	return principalIDs, nil
+}
+
+// getPrincipalID returns the ID of the principal at index; see ListAccessResponse.PrincipalIds for ids.
+func getPrincipalID(ids []uint32, index int) uint32 {
+	if index < len(ids) {
+		return ids[index]
+	}
+	return uint32(index + 1)
 }

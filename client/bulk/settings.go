@@ -21,6 +21,8 @@ type Settings struct {
 	RateLimits []*cutlinev1.RateLimit `json:"rate_limits,omitempty"`
 	// Principals names the writers of the rows by ID, from 1 on. A name is empty if the author may not see it.
 	Principals []string `json:"principals,omitempty"`
+	// PrincipalIDs holds the ID of each of Principals instead, if the root of the cluster had been recovered.
+	PrincipalIDs []uint32 `json:"principal_ids,omitempty"`
 	// Omissions describe the settings that may be missing, and why.
 	Omissions []string `json:"omissions,omitempty"`
 }
@@ -45,7 +47,7 @@ func fetchSettings(ctx context.Context, store *client.Client, keys client.Range)
 	if err != nil {
 		return Settings{}, err
 	}
-	settings := Settings{Rules: selectRules(listed.Rules, keys), Principals: access.Principals}
+	settings := Settings{Rules: selectRules(listed.Rules, keys), Principals: access.Principals, PrincipalIDs: access.PrincipalIds}
 	settings.Grants, settings.RateLimits = selectAccess(access, keys)
 	for _, schedule := range listed.PinSchedules {
 		if pinned := schedule.Keys.Intersect(keys); !pinned.IsEmpty() {
@@ -72,7 +74,7 @@ func restoreSettings(
 	ctx context.Context, store *client.Client, settings *Settings, options RestoreOptions, result *RestoreResult,
 ) (principalIDs map[uint32]uint32, err error) {
 	if options.Prefix != nil || options.SkipSettings {
-		return restoreAccess(ctx, store, &Settings{Principals: settings.Principals}, result)
+		return restoreAccess(ctx, store, &Settings{Principals: settings.Principals, PrincipalIDs: settings.PrincipalIDs}, result)
 	}
 	result.Omissions = slices.Clone(settings.Omissions)
 	if !options.SkipRules {

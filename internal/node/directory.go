@@ -88,13 +88,14 @@ func (n *Node) updateDiskLazily() {
 	n.updateDiskUnless(func(current *directory.Directory) bool {
 		return n.savedDirectory != nil && n.clock.GetElapsed()-n.savedAt < time.Duration(len(current.Cells))*saveIntervalPerCell && current.DiffersOnlyInCells(n.savedDirectory)
 	})
+	n.reportLostChanges()
 }
 
 func (n *Node) updateDiskUnless(mayDefer func(current *directory.Directory) bool) {
 	disk := n.config.Disk
 	var err error
 	if current := n.GetDirectory(); current.Version != n.savedVersion && !mayDefer(current) {
-		if err = disk.saveDirectory(current); err == nil {
+		if err = n.replaceSavedDirectory(current); err == nil {
 			n.savedVersion, n.savedDirectory, n.savedAt = current.Version, current, n.clock.GetElapsed()
 			err = disk.removeReplacedData(current)
 		}

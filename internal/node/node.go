@@ -140,6 +140,7 @@ type Node struct {
 	diskLoop       executor.Executor
 	savedVersion   uint64
 	savedDirectory *directory.Directory
+	lostChanges    lostChangeQueue
 	savedAt        time.Duration
 }
 

@@ -40,11 +40,12 @@ func UpdateAccess(a *directory.Access, authorID uint32, request *cutlinev1.Updat
 	} else if err := CheckAccessUpdate(author, request); err != nil {
 		return directory.Access{}, err
 	}
-	next := directory.Access{Version: a.Version + 1, Principals: slices.Clone(a.Principals), DefaultRate: a.DefaultRate}
+	next := *a
+	next.Version, next.Principals = a.Version+1, slices.Clone(a.Principals)
 	indexes := findIndexes(a, request)
 	getChanged := func(name string) *directory.Principal {
 		if indexes[name] < 0 {
-			indexes[name], next.Principals = len(next.Principals), append(next.Principals, directory.Principal{Name: name})
+			indexes[name], next.Principals = len(next.Principals), append(next.Principals, directory.Principal{Name: name, Epoch: a.Epoch})
 		}
 		return &next.Principals[indexes[name]]
 	}
@@ -53,6 +54,9 @@ func UpdateAccess(a *directory.Access, authorID uint32, request *cutlinev1.Updat
 	}
 	for _, grant := range request.Grants {
 		changed := directory.Grant{Prefix: grant.Prefix, Level: directory.AccessLevel(grant.Level)}
+		if a.Epoch > 0 {
+			changed.Version = next.Version
+		}
 		if err := setGrant(getChanged(grant.Principal), changed); err != nil {
 			return directory.Access{}, err
 		}
@@ -120,9 +124,16 @@ const maxGrantsPerPrincipal = 1024
 // estimateAccessBytes returns an upper bound of the JSON of Principals.
 func estimateAccessBytes(a *directory.Access) (byteCount int) {
 	const principalOverheadBytes, grantOverheadBytes = 42, 28
+	const epochBytes, versionBytes = 13, 27
 	for index := range a.Principals {
 		byteCount += principalOverheadBytes + len(a.Principals[index].Name)
+		if a.Principals[index].Epoch > 0 {
+			byteCount += epochBytes
+		}
 		for _, grant := range a.Principals[index].Grants {
+			if grant.Version > 0 {
+				byteCount += versionBytes
+			}
 			byteCount += grantOverheadBytes + len(grant.Prefix)*4/3
 		}
 	}

@@ -23,8 +23,9 @@ func UpdateNodes(cluster *directory.Directory, update NodeUpdate) ([]directory.N
 		}
 		return nil, NewUnknownNodeError(update.Name)
 	}
-	nodes := slices.Clone(cluster.Nodes)
-	nodes[found.ID-1].Decommissioning = !update.IsCancel
+	updated := cluster.Clone()
+	updated.GetNode(found.ID).Decommissioning = !update.IsCancel
+	nodes := updated.Nodes
 	for _, rule := range cluster.Rules {
 		if target := FindTarget(cluster.Rules, rule.Prefix); target.Region == found.Region && !update.IsCancel {
 			if err := validateTarget(rule.Prefix, target, nodes); err != nil {

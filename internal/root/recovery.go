@@ -15,16 +15,19 @@ func (c *Client) RecoverCells(
 	startCall(c, nil, timeout, newChange(state.Change{RecoverCells: recoveries}), directory.Decode, done)
 }
 
+// MergeLostChanges adds lost to the directory. It needs directory.FeatureLevelStrictApply.
+func (c *Client) MergeLostChanges(lost *directory.LostChanges, timeout time.Duration, done func(error)) {
+	c.applyChange(nil, state.Change{MergeLostChanges: lost}, timeout, done)
+}
+
 // MayKeepUncommitted implements multiraft.EpochMachine.
 func (*machine) MayKeepUncommitted(proposal []byte) bool { return state.IsIndependentOfCuts(proposal) }
 
 // BuildEpochEntries implements multiraft.EpochMachine.
-func (*machine) BuildEpochEntries(
+func (m *machine) BuildEpochEntries(
 	first directory.Membership, cluster *directory.Directory, uncommitted [][]byte,
 ) [][]byte {
-	recovery := &state.RootRecovery{Membership: first, NewestDirectory: cluster.Encode()}
-	// The entry has no time, so that the first leader accounts for the outage as a gap, and nothing expires by it.
-	return append(uncommitted, state.EncodeChangeEntry(0, &state.Change{RecoverRoot: recovery}))
+	return m.state.BuildEpochEntries(first, cluster, uncommitted)
 }
 
 // checkLostCuts returns an error if a recovery has skipped number.

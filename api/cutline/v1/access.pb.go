@@ -353,10 +353,13 @@ type ListAccessResponse struct {
 	Limits []*RateLimit           `protobuf:"bytes,2,rep,name=limits,proto3" json:"limits,omitempty"`
 	// False if the node runs without TLS, and therefore permits everything.
 	Enforced bool `protobuf:"varint,3,opt,name=enforced,proto3" json:"enforced,omitempty"`
-	// The principals by ID, from 1 on. A name is empty unless the caller may read all keys, or sees a grant of it.
+	// The principals by ID; see principal_ids. A name is empty unless the caller may read all keys, or sees a grant of it.
 	Principals []string `protobuf:"bytes,4,rep,name=principals,proto3" json:"principals,omitempty"`
 	// The caller has the admin grant for all keys.
-	IsAdmin       bool `protobuf:"varint,5,opt,name=is_admin,json=isAdmin,proto3" json:"is_admin,omitempty"`
+	IsAdmin bool `protobuf:"varint,5,opt,name=is_admin,json=isAdmin,proto3" json:"is_admin,omitempty"`
+	// The ID of each of principals. It is empty until the root has been recovered, and the IDs then count from 1.
+	// A name has several IDs if a recovery has lost one. The first is the current one.
+	PrincipalIds  []uint32 `protobuf:"varint,6,rep,packed,name=principal_ids,json=principalIds,proto3" json:"principal_ids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -426,6 +429,13 @@ func (x *ListAccessResponse) GetIsAdmin() bool {
 	return false
 }
 
+func (x *ListAccessResponse) GetPrincipalIds() []uint32 {
+	if x != nil {
+		return x.PrincipalIds
+	}
+	return nil
+}
+
 var File_cutline_v1_access_proto protoreflect.FileDescriptor
 
 const file_cutline_v1_access_proto_rawDesc = "" +
@@ -448,7 +458,7 @@ const file_cutline_v1_access_proto_rawDesc = "" +
 	"\x14UpdateAccessResponse\x12#\n" +
 	"\rpending_nodes\x18\x01 \x03(\tR\fpendingNodes\"1\n" +
 	"\x11ListAccessRequest\x12\x1c\n" +
-	"\tprincipal\x18\x01 \x01(\tR\tprincipal\"\xc5\x01\n" +
+	"\tprincipal\x18\x01 \x01(\tR\tprincipal\"\xea\x01\n" +
 	"\x12ListAccessResponse\x12)\n" +
 	"\x06grants\x18\x01 \x03(\v2\x11.cutline.v1.GrantR\x06grants\x12-\n" +
 	"\x06limits\x18\x02 \x03(\v2\x15.cutline.v1.RateLimitR\x06limits\x12\x1a\n" +
@@ -456,7 +466,8 @@ const file_cutline_v1_access_proto_rawDesc = "" +
 	"\n" +
 	"principals\x18\x04 \x03(\tR\n" +
 	"principals\x12\x19\n" +
-	"\bis_admin\x18\x05 \x01(\bR\aisAdmin*k\n" +
+	"\bis_admin\x18\x05 \x01(\bR\aisAdmin\x12#\n" +
+	"\rprincipal_ids\x18\x06 \x03(\rR\fprincipalIds*k\n" +
 	"\vAccessLevel\x12\x15\n" +
 	"\x11ACCESS_LEVEL_NONE\x10\x00\x12\x15\n" +
 	"\x11ACCESS_LEVEL_READ\x10\x01\x12\x16\n" +

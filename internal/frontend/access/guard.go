@@ -35,8 +35,9 @@ type Guard struct {
 	loggedSecond                             atomic.Int64
 
 	mutex sync.Mutex
-	// ids maps the names of the first len(ids) principals of the cluster with clusterID.
+	// ids maps the names of the first len(ids) principals of the cluster with clusterID, in rootEpoch.
 	clusterID string
+	rootEpoch directory.Epoch
 	ids       map[string]uint32
 	// accounts has one entry for each identity that has connected.
 	accounts map[certificates.Identity]*account
@@ -69,11 +70,11 @@ func (g *Guard) findPrincipalID(identity certificates.Identity, current *directo
 	}
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.ids == nil || g.clusterID != current.ClusterID {
-		g.clusterID, g.ids = current.ClusterID, map[string]uint32{}
+	if g.ids == nil || g.clusterID != current.ClusterID || g.rootEpoch != current.Root.GetEpoch() {
+		g.clusterID, g.rootEpoch, g.ids = current.ClusterID, current.Root.GetEpoch(), map[string]uint32{}
 	}
 	for index := len(g.ids); index < len(current.Access.Principals); index++ {
-		g.ids[current.Access.Principals[index].Name] = directory.GetPrincipalID(index)
+		g.ids[current.Access.Principals[index].Name] = current.Access.GetID(index)
 	}
 	if id := g.ids[identity.Name]; current.Access.GetPrincipal(id) != nil {
 		return id
@@ -137,8 +138,10 @@ func (c *Caller) GetRights() *Rights {
 		return rights
 	}
 	rights := c.rights.Load()
-	if rights == nil || rights.version != current.Access.Version {
+	// Below directory.FeatureLevelStrictApply, two epochs can have the same version.
+	if rights == nil || rights.version != current.Access.Version || rights.rootEpoch != current.Root.GetEpoch() {
 		rights = newRights(c.identity, c.guard.findPrincipalID(c.identity, current), &current.Access)
+		rights.rootEpoch = current.Root.GetEpoch()
 		c.rights.Store(rights)
 	}
 	return rights

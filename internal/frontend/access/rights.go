@@ -7,6 +7,8 @@ package access
 
 import (
 	"bytes"
+	"cmp"
+	"maps"
 	"slices"
 	"sort"
 
@@ -32,9 +34,10 @@ type Rights struct {
 	principal directory.Principal
 	// ranges[level] holds the keys with at least that level, in disjoint, ascending ranges
 	// that are not adjacent.
-	ranges  [Admin + 1][]keyspace.Range
-	rate    uint32
-	version uint64
+	ranges    [Admin + 1][]keyspace.Range
+	rate      uint32
+	version   uint64
+	rootEpoch directory.Epoch
 	// failure replaces every denial if it is set.
 	failure *cutlinev1.Error
 }
@@ -187,8 +190,16 @@ func (r *Rights) ListRules(rules *directory.Access, name string) *cutlinev1.List
 	listed := &cutlinev1.ListAccessResponse{Enforced: r != nil}
 	isAdmin := r == nil || r.principal.CanAdminister(nil)
 	listed.IsAdmin = isAdmin
-	for id := uint32(directory.AdminPrincipalID); rules.GetPrincipal(id) != nil; id++ {
-		principal := rules.GetPrincipal(id)
+	ids := []uint32{directory.AdminPrincipalID}
+	for index := range rules.Principals {
+		ids = append(ids, rules.GetID(index))
+	}
+	ids = append(ids, slices.Sorted(maps.Keys(rules.FormerNames))...)
+	if name == "" && rules.Epoch > 0 {
+		listed.PrincipalIds = ids
+	}
+	for _, id := range ids {
+		principal := cmp.Or(rules.GetPrincipal(id), &directory.Principal{Name: rules.FormerNames[id]})
 		if name == "" {
 			listed.Principals = append(listed.Principals, r.getVisibleName(id, principal))
 		}

@@ -29,7 +29,7 @@ type receivedReply struct {
 // forwarder is the part of a FrontEnd that passes attempts to peers. Each turn sends one message to each of
 // its peers, and the window of the connection joins the messages of several turns (journal/forwarding.md).
 type forwarder struct {
-	// byNode is indexed by node ID, and is nil for a node that has had no attempt.
+	// byNode caches links by the ordinal of their node ID, which nodes of two epochs of the root may share.
 	byNode []*link
 	links  []*link
 	// unsent holds the links that may have a message.
@@ -43,8 +43,17 @@ type forwarder struct {
 
 // findLink returns nil if no attempt has been forwarded to node.
 func (f *forwarder) findLink(node directory.NodeID) *link {
-	if int(node) < len(f.byNode) {
-		return f.byNode[node]
+	ordinal := directory.GetOrdinal(node)
+	if ordinal >= len(f.byNode) {
+		return nil
+	}
+	if cached := f.byNode[ordinal]; cached == nil || cached.node == node {
+		return cached
+	}
+	for _, candidate := range f.links {
+		if candidate.node == node {
+			return candidate
+		}
 	}
 	return nil
 }
@@ -53,12 +62,13 @@ func (f *forwarder) getLink(node directory.NodeID) *link {
 	if found := f.findLink(node); found != nil {
 		return found
 	}
-	for len(f.byNode) <= int(node) {
+	ordinal := directory.GetOrdinal(node)
+	for len(f.byNode) <= ordinal {
 		f.byNode = append(f.byNode, nil)
 	}
-	f.byNode[node] = &link{node: node}
-	f.links = append(f.links, f.byNode[node])
-	return f.byNode[node]
+	f.byNode[ordinal] = &link{node: node}
+	f.links = append(f.links, f.byNode[ordinal])
+	return f.byNode[ordinal]
 }
 
 // forwardCall adds c to the next message for node. It returns false, and does nothing, if the link has no credit.

@@ -10,7 +10,7 @@ func (f *FrontEnd) checkRestoredPrincipals(operation *cutlinev1.Operation) *cutl
 		return nil
 	}
 	for rows := cutlinev1.NewRowReader(operation.Value); rows.ReadRow(); {
-		if id := rows.Row.Principal; id != 0 && f.routes.directory.Access.GetPrincipal(id) == nil {
+		if id := rows.Row.Principal; id != 0 && !f.routes.directory.Access.HasName(id) {
 			const format = "the row of key %.100q has principal %d, which this node does not know"
 			return cutlinev1.Errorf(codeUnavailable, format, rows.Row.Key, id)
 		}

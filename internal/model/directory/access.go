@@ -2,6 +2,7 @@ package directory
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 )
 
@@ -13,6 +14,9 @@ const (
 
 // AdminPrincipalName is the name of the principal with AdminPrincipalID.
 const AdminPrincipalName = "admin"
+
+// LostPrincipalName names a writer whose ID a recovery of the root has lost. No certificate can have that name.
+const LostPrincipalName = "(lost)"
 
 // AccessLevel is what a grant permits. Each level includes the lower ones.
 type AccessLevel int32
@@ -29,18 +33,22 @@ const (
 type Grant struct {
 	Prefix []byte      `json:"prefix,omitempty"`
 	Level  AccessLevel `json:"level"`
+	// Version is the Access.Version that set the grant, or 0 if Access.Epoch was 0 then.
+	Version uint64 `json:"version,omitempty"`
 }
 
 // Principal holds the rules of one client name.
 type Principal struct {
 	Name string `json:"name"`
+	// Epoch is part of the ID.
+	Epoch Epoch `json:"epoch,omitempty"`
 	// Grants are sorted by prefix.
 	Grants []Grant `json:"grants,omitempty"`
 	// Rate is the rate limit, or 0 for Access.DefaultRate.
 	Rate uint32 `json:"rate,omitempty"`
 }
 
-// Access holds the principals of a cluster. Its methods modify nothing.
+// Access holds the principals of a cluster. A published value is immutable.
 type Access struct {
 	// Version increases with each change.
 	Version uint64 `json:"version"`
@@ -48,30 +56,45 @@ type Access struct {
 	Principals []Principal `json:"principals,omitempty"`
 	// DefaultRate is 0 if there is no default rate limit.
 	DefaultRate uint32 `json:"default_rate,omitempty"`
+
+	// Epoch is Directory.GetIDEpoch. Version is in the range of that epoch.
+	Epoch Epoch `json:"epoch,omitempty"`
+	// BaseVersion is the last Version with Epoch 0. It has every grant without a Grant.Version.
+	BaseVersion uint64 `json:"base_version,omitempty"`
+	// FormerNames maps the IDs that a recovery has lost to the names that returning nodes had for them.
+	FormerNames map[uint32]string `json:"former_names,omitempty"`
 }
 
-// GetPrincipalID returns the ID of Access.Principals[index].
+// GetPrincipalID returns the ID of Access.Principals[index] if its Epoch is 0.
 func GetPrincipalID(index int) uint32 { return uint32(index + firstPrincipalID) }
 
+// GetID returns the ID of a.Principals[index].
+func (a *Access) GetID(index int) uint32 {
+	return a.Principals[index].Epoch.NewID(int(GetPrincipalID(index)))
+}
+
 // GetPrincipal returns the principal with id, or nil if this copy of the directory is older
-// than that principal. ID 0 has an empty name and no grant.
+// than that principal, or a recovery has lost id. ID 0 has an empty name and no grant.
 func (a *Access) GetPrincipal(id uint32) *Principal {
-	switch {
+	switch index := GetOrdinal(id) - firstPrincipalID; {
 	case id == 0:
 		return &Principal{}
 	case id == AdminPrincipalID:
 		return &Principal{Name: AdminPrincipalName, Grants: []Grant{{Level: AccessAdmin}}}
-	case uint64(id-firstPrincipalID) < uint64(len(a.Principals)):
-		return &a.Principals[id-firstPrincipalID]
+	case index >= 0 && index < len(a.Principals) && a.GetID(index) == id:
+		return &a.Principals[index]
 	default:
 		return nil
 	}
 }
 
-// GetName returns the name of the principal with id; see GetPrincipal.
+// GetName returns the name of the principal with id. isKnown is false if only a later version can have it.
 func (a *Access) GetName(id uint32) (name string, isKnown bool) {
 	if principal := a.GetPrincipal(id); principal != nil {
 		return principal.Name, true
+	}
+	if Epoch(id>>epochGenerationShift) < a.Epoch {
+		return cmp.Or(a.FormerNames[id], LostPrincipalName), true
 	}
 	return "", false
 }

@@ -68,7 +68,7 @@ type Directory struct {
 	Version uint64 `json:"version"`
 	// FeatureLevel is the level that nodes may use. It never decreases.
 	FeatureLevel FeatureLevel `json:"feature_level,omitempty"`
-	// Nodes[i] has ID i+1.
+	// Nodes[i] has an ID with the ordinal i+1, unless a recovery of the root had lost that node.
 	Nodes []Node `json:"nodes"`
 	// Cells are in key order and cover every key.
 	Cells []Cell     `json:"cells"`
@@ -99,20 +99,40 @@ func (d *Directory) Clone() *Directory {
 
 // GetNode returns the node with id, or nil.
 func (d *Directory) GetNode(id NodeID) *Node {
-	if id == 0 || int(id) > len(d.Nodes) {
+	if index := GetOrdinal(id) - 1; index >= 0 && index < len(d.Nodes) && d.Nodes[index].ID == id {
+		return &d.Nodes[index]
+	}
+	if id == 0 || d.Root.GetEpoch() == 0 {
 		return nil
 	}
-	return &d.Nodes[id-1]
+	return d.findNode(func(node *Node) bool { return node.ID == id })
+}
+
+func (d *Directory) findNode(matches func(*Node) bool) *Node {
+	for index := range d.Nodes {
+		if node := &d.Nodes[index]; matches(node) {
+			return node
+		}
+	}
+	return nil
+}
+
+// GetIDEpoch returns the epoch in the IDs of new nodes and principals.
+func (d *Directory) GetIDEpoch() Epoch {
+	if d.FeatureLevel < FeatureLevelStrictApply {
+		return 0
+	}
+	return d.Root.GetEpoch()
 }
 
 // FindNodeByName returns the node with name that is not retired, or nil.
 func (d *Directory) FindNodeByName(name string) *Node {
-	return d.GetNode(NodeID(1 + slices.IndexFunc(d.Nodes, func(node Node) bool { return node.Name == name && !node.Retired })))
+	return d.findNode(func(node *Node) bool { return node.Name == name && !node.Retired })
 }
 
 // FindNodeByDisk returns the node with diskID, or nil.
 func (d *Directory) FindNodeByDisk(diskID string) *Node {
-	return d.GetNode(NodeID(1 + slices.IndexFunc(d.Nodes, func(node Node) bool { return node.DiskID == diskID })))
+	return d.findNode(func(node *Node) bool { return node.DiskID == diskID })
 }
 
 // ListRegionNodes returns the nodes of region that are not retired, by ID.
@@ -184,7 +204,7 @@ func (d *Directory) validateContent() error {
 		return errors.New("cluster_id, cells and a positive retention are required")
 	}
 	for index, node := range d.Nodes {
-		if int(node.ID) != index+1 {
+		if d.GetNode(node.ID) != &d.Nodes[index] {
 			return fmt.Errorf("node at index %d has ID %d", index, node.ID)
 		}
 	}

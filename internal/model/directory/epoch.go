@@ -25,6 +25,13 @@ const (
 // GetFirstGeneration returns the generation of the first membership of e.
 func (e Epoch) GetFirstGeneration() uint32 { return uint32(e)<<epochGenerationShift + 1 }
 
+// NewID returns the ID that the root gives in e to the node or principal with ordinal, which is below 2^20. An
+// earlier epoch may have given that ordinal to another one, without the knowledge of any survivor.
+func (e Epoch) NewID(ordinal int) uint32 { return uint32(e)<<epochGenerationShift | uint32(ordinal) }
+
+// GetOrdinal returns the ordinal of an ID from Epoch.NewID.
+func GetOrdinal[ID ~uint32](id ID) int { return int(id & (1<<epochGenerationShift - 1)) }
+
 // GetFirstTerm returns the lowest Raft term of e.
 func (e Epoch) GetFirstTerm() uint64 { return uint64(e)<<epochTermShift + 1 }
 

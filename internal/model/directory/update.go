@@ -82,8 +82,10 @@ func (x *UpdateIndex) Encode(current *Directory, baseVersion uint64) []byte {
 
 func (x *UpdateIndex) addVersion(current *Directory) {
 	previous := x.latest
-	if previous == nil {
+	if previous == nil || previous.Root.GetEpoch() != current.Root.GetEpoch() {
+		// A recovery of the root may remove parts, so no update crosses one.
 		previous = new(Directory)
+		x.versions, x.nodeVersions, x.principalVersions = nil, nil, nil
 	}
 	if !reflect.DeepEqual(current.getSettings(), previous.getSettings()) {
 		x.settingsVersion = current.Version
@@ -211,6 +213,6 @@ func mergeCells(base, changed []Cell) []Cell {
 
 func (p *Principal) isEqual(other *Principal) bool {
 	return p.Rate == other.Rate && slices.EqualFunc(p.Grants, other.Grants, func(left, right Grant) bool {
-		return left.Level == right.Level && bytes.Equal(left.Prefix, right.Prefix)
+		return left.Level == right.Level && left.Version == right.Version && bytes.Equal(left.Prefix, right.Prefix)
 	})
 }

@@ -39,6 +39,8 @@ type Change struct {
 
 	RecoverCells []CellRecovery `json:"recover_cells,omitempty"`
 	RecoverRoot  *RootRecovery  `json:"recover_root,omitempty"`
+	// MergeLostChanges needs directory.FeatureLevelStrictApply.
+	MergeLostChanges *directory.LostChanges `json:"merge_lost_changes,omitempty"`
 }
 
 // MembershipUpdate records the membership of the root or of a cell.
@@ -86,6 +88,9 @@ func (s *State) applyChange(change *Change) *Result {
 		return &Result{ID: change.ID, Error: s.recoverCells(change.RecoverCells)}
 	case change.RecoverRoot != nil:
 		return &Result{ID: change.ID, Error: s.recoverRoot(change.RecoverRoot)}
+	case change.MergeLostChanges != nil:
+		s.mergeLostChanges(change.MergeLostChanges)
+		return &Result{ID: change.ID}
 	case change.Join != nil:
 		return &Result{ID: change.ID, Error: s.joinNode(*change.Join, change.CertificateIssuedAt)}
 	default:
@@ -144,7 +149,7 @@ func (s *State) joinNode(node directory.Node, certificateIssuedAt int64) *cutlin
 		}
 		replaced.Retired, replaced.Decommissioning, node.Decommissioning = true, false, replaced.Decommissioning
 	}
-	node.ID, node.Retired = directory.NodeID(len(next.Nodes)+1), false
+	node.ID, node.Retired = directory.NodeID(next.GetIDEpoch().NewID(len(next.Nodes)+1)), false
 	next.Nodes = append(next.Nodes, node)
 	next.Version++
 	s.Directory = next

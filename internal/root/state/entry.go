@@ -91,6 +91,7 @@ func (s *State) Apply(entry []byte) (Outcome, error) {
 		}
 		s.raiseFeatureLevel()
 		s.revokeCertificates()
+		s.startAccessEpoch()
 		return outcome, nil
 	default:
 		return Outcome{Cut: s.sealCut(values)}, nil

@@ -97,6 +97,80 @@ func (s *State) recoverRoot(recovery *RootRecovery) *cutlinev1.Error {
 	return nil
 }
 
+// startAccessEpoch moves the versions and the new IDs of principals to the range of the root's epoch. It follows
+// every change, so that it also covers a recovery from before directory.FeatureLevelStrictApply.
+func (s *State) startAccessEpoch() {
+	epoch := s.Directory.GetIDEpoch()
+	if s.Directory.Access.Epoch >= epoch {
+		return
+	}
+	s.Directory = s.Directory.Clone()
+	rules := &s.Directory.Access
+	if rules.Epoch == 0 {
+		rules.BaseVersion = rules.Version
+	}
+	rules.Epoch, rules.Version = epoch, uint64(epoch)*cut.NumbersPerEpoch+1
+	s.Directory.Version++
+}
+
+func (s *State) mergeLostChanges(lost *directory.LostChanges) {
+	if next := s.Directory.Clone(); next.MergeLostChanges(lost) {
+		next.Version++
+		s.Directory = next
+	}
+}
+
+// BuildEpochEntries returns the entries that continue s in the epoch of first. s has applied the committed entries
+// of the source, and surveyed is the newest directory of any survivor.
+//
+// Another leader may have replaced the uncommitted entries, and given their versions and IDs another meaning. Those
+// that change the directory therefore never enter the log. They count only if no survivor is ahead of s, and they
+// add no node, principal or grant. Their revocations always count.
+func (s *State) BuildEpochEntries(
+	first directory.Membership, surveyed *directory.Directory, uncommitted [][]byte,
+) (entries [][]byte) {
+	tentative := *s
+	for _, entry := range uncommitted {
+		next := tentative
+		if _, err := next.Apply(entry); err != nil || len(next.Directory.Nodes) > len(tentative.Directory.Nodes) {
+			continue
+		}
+		if next.Directory == tentative.Directory && !isDirectoryChange(entry) {
+			entries = append(entries, entry)
+		}
+		tentative = next
+	}
+	newest := tentative.Directory.Clone()
+	newest.Access = s.Directory.Access
+	if surveyed.Version > s.Directory.Version && continuesDirectory(surveyed, s.Directory) {
+		newest = surveyed.Clone()
+	}
+	for _, other := range []*directory.Directory{surveyed, tentative.Directory} {
+		if other.Access.Version > newest.Access.Version {
+			newest.Access.Intersect(&other.Access)
+		}
+	}
+	// The entry has no time, so that the first leader accounts for the outage as a gap, and nothing expires by it.
+	recovery := &RootRecovery{Membership: first, NewestDirectory: newest.Encode()}
+	return append(entries, EncodeChangeEntry(0, &Change{RecoverRoot: recovery}))
+}
+
+// isDirectoryChange reports whether entry, which is valid, is a change of anything but pins and retention. One
+// that has no effect after the entries before it might have an effect without them.
+func isDirectoryChange(entry []byte) bool {
+	change, _ := decodeChangeEntry(entry)
+	return change != nil && change.CreatePin == nil && change.DeletePin == nil && change.Retention == nil
+}
+
+// decodeChangeEntry returns the type of entry, and its change or nil.
+func decodeChangeEntry(entry []byte) (change *Change, entryType uint64) {
+	reader := codec.NewReader(entry)
+	if entryType, _ = reader.ReadUint(), reader.ReadInt(); entryType == entryChange {
+		change, _ = DecodeChange(reader.ReadRest())
+	}
+	return change, entryType
+}
+
 // continuesDirectory reports whether next is at least as new as previous, and has all its nodes and cells.
 func continuesDirectory(next, previous *directory.Directory) bool {
 	isMissing := func(cell directory.Cell) bool {
@@ -109,10 +183,9 @@ func continuesDirectory(next, previous *directory.Directory) bool {
 // IsIndependentOfCuts reports whether entry neither seals a cut nor refers to one. A recovery keeps only such
 // entries of those that are not known to be committed: another leader may have sealed other cuts in their place.
 func IsIndependentOfCuts(entry []byte) bool {
-	reader := codec.NewReader(entry)
-	if entryType, _ := reader.ReadUint(), reader.ReadInt(); entryType != entryChange {
+	change, entryType := decodeChangeEntry(entry)
+	if change == nil {
 		return entryType == entryTimeGap
 	}
-	change, err := DecodeChange(reader.ReadRest())
-	return err == nil && change.Splits == nil && (change.CreatePin == nil || change.CreatePin.AsOf != 0)
+	return change.Splits == nil && (change.CreatePin == nil || change.CreatePin.AsOf != 0)
 }

@@ -1,0 +1,55 @@
+package state
+
+import (
+	"testing"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
+)
+
+func newStrictState(cellCount int) *State {
+	cluster := newDirectory(cellCount)
+	cluster.FeatureLevel = directory.FeatureLevelStrictApply
+	return New(cluster)
+}
+
+func encodeGrantEntry(id uint64, principal string, level cutlinev1.AccessLevel) []byte {
+	request := &cutlinev1.UpdateAccessRequest{Grants: []*cutlinev1.Grant{{Principal: principal, Level: level}}}
+	change := &AccessChange{AuthorID: directory.AdminPrincipalID, Request: request}
+	return EncodeChangeEntry(1, &Change{ID: RequestID{id}, Access: change})
+}
+
+// startNextEpoch returns source after a recovery.
+func startNextEpoch(t *testing.T, source State, surveyed *directory.Directory, uncommitted ...[]byte) *State {
+	t.Helper()
+	first := (source.Directory.Root.GetEpoch() + 1).NewMembership(source.Directory.Root.Voters[0])
+	for _, entry := range source.BuildEpochEntries(first, surveyed, uncommitted) {
+		applyEntry(t, &source, entry)
+	}
+	return reloadState(t, &source)
+}
+
+func TestRecoveryKeepsRevocationsOfEverySurvivor(t *testing.T) {
+	const write, none = cutlinev1.AccessLevel_ACCESS_LEVEL_WRITE, cutlinev1.AccessLevel_ACCESS_LEVEL_NONE
+	source := newStrictState(1)
+	applyEntry(t, source, encodeGrantEntry(1, "alice", write))
+	revocation, revoked := encodeGrantEntry(2, "alice", none), []directory.Principal{{Name: "alice"}}
+
+	recovered := startNextEpoch(t, *source, source.Directory, revocation)
+	assertEqual(t, "the result of an uncommitted revocation", recovered.Directory.Access.Principals, revoked)
+
+	// The source has two entries that a later leader has replaced by the revocation.
+	majority := *source
+	applyEntry(t, &majority, revocation)
+	recovered = startNextEpoch(t, *source, majority.Directory,
+		encodeGrantEntry(3, "bob", write), encodeGrantEntry(4, "carol", write))
+	assertEqual(t, "the result of replaced entries", recovered.Directory.Access.Principals, revoked)
+}
+
+func TestUncommittedEntriesAllocateNoID(t *testing.T) {
+	source, join := newStrictState(1), newJoin("n2", "second", directory.FeatureLevelStrictApply)
+	recovered := startNextEpoch(t, *source, source.Directory,
+		EncodeChangeEntry(1, &join), encodeGrantEntry(1, "alice", cutlinev1.AccessLevel_ACCESS_LEVEL_WRITE))
+	assertEqual(t, "the node count", len(recovered.Directory.Nodes), 1)
+	assertEqual(t, "the principal count", len(recovered.Directory.Access.Principals), 0)
+}

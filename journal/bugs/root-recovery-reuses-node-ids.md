@@ -1,0 +1,14 @@
+# A recovered root reused node IDs
+
+- **Found by:** Independent testing of recovery at 7bd288b.
+- **Symptom:** Three healthy nodes abandoned their disks when a lost node returned, because it challenged them with the stamps of the nodes that had
+  their IDs before.
+- **Cause:** An ID was the number of nodes plus one, and the recovery had lost three joins.
+- **Fix:** The epoch of the root is the high part of each new ID. A node that gets a directory of a later epoch first saves what that lacks of its own
+  (`lost-changes`), and reports it to the root. Nodes whose joins were lost therefore return with their IDs and disks. Making them join as new nodes
+  was rejected: they may hold the majority of a cell.
+- **Cost:** A new root change at the new feature level, and a new file on the nodes of a recovered cluster. The look-up of such a returned node takes
+  linear time.
+- **Test:** `TestRecoveredRootReusesNoNodeIDAndRegainsNodes`.
+- **Limits:** IDs still repeat until a rolling upgrade from 7bd288b has ended. A node whose join was lost returns only after a member that knew of the
+  join has returned.
