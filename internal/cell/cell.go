@@ -7,7 +7,8 @@
 //
 // A write executes at most once. A command whose revision exceeds its deadline is
 // rejected without effect, and the outcome of an executed command is kept at least
-// until the revision of the cell exceeds that deadline.
+// until the revision of the cell exceeds that deadline. It answers only commands with the
+// same fingerprint; any other with its request ID and deadline is rejected without effect.
 //
 // A Cell is not safe for concurrent use.
 package cell
@@ -154,7 +155,9 @@ func (c *Cell) applyCommands(data []byte, observer Observer) error {
 				prefetcher.LoadBatch()
 			}
 			for index := range batch {
-				observer.HandleOutcome(&batch[index].request, c.applyCommand(&batch[index], entryTime, observer))
+				write := &batch[index]
+				write.setFingerprints()
+				observer.HandleOutcome(&write.attempt, c.applyCommand(write, entryTime, observer))
 			}
 		}
 		c.results.dropExpired(c.revision)
@@ -208,7 +211,11 @@ func (c *Cell) applyCommand(write *command, entryTime int64, observer Observer) 
 	if c.revision > write.request.Deadline {
 		return Outcome{revision: c.revision, code: codeExpired}
 	}
-	if outcome, isRetry := c.results.findOutcome(&write.request); isRetry {
+	if outcome, isRetry := c.results.findOutcome(&write.attempt); isRetry {
+		if outcome.code == codeRequestIDReused && !c.keys.Contains(write.key) {
+			// The owner of the key may lack the other result, and may have executed write.
+			return Outcome{revision: c.revision, code: codeNotOwned}
+		}
 		return c.limitStoredOutcome(write, outcome, entryTime)
 	}
 	if write.operationType == CommandSetKeyGroups {
@@ -229,6 +236,9 @@ func (c *Cell) applyCommand(write *command, entryTime int64, observer Observer) 
 	outcome := Outcome{revision: c.revision}
 	if write.operationType != cutlinev1.OperationType_OPERATION_TYPE_ADVANCE {
 		outcome.code, outcome.detail = c.executeWrite(write, observer)
+	} else if write.flags&hasFingerprint != 0 {
+		// A repeated advance is harmless, and a read grant permits it, so its result must take no memory.
+		return outcome
 	}
 	c.results.addOutcome(&write.request, outcome)
 	return outcome

@@ -94,7 +94,8 @@ func (d *Divider) CopyBatch() (isCaughtUp bool) {
 func (s *resultSet) copyResult(log *resultLog, index int) int {
 	stored := log.results.GetElement(index)
 	request := RequestKey{ID: stored.id, Deadline: log.bucket.number<<bucketBits | int64(stored.deadlineOffset)}
-	outcome := Outcome{revision: stored.revision, detail: stored.detail, code: stored.code}
+	request.fingerprint = stored.getFingerprint()
+	outcome := stored.getOutcome()
 	if !stored.code.hasPayload() {
 		s.addOutcome(&request, outcome)
 		return 0

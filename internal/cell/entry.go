@@ -27,7 +27,10 @@ const (
 	hasMin
 	hasMax
 	hasPrincipal
-	knownFlags = hasIfRevision | hasMin | hasMax | hasPrincipal
+	// hasFingerprint announces no field. The result of the command is stored with its fingerprint, and
+	// that of an advance is not stored.
+	hasFingerprint
+	knownFlags = hasIfRevision | hasMin | hasMax | hasPrincipal | hasFingerprint
 )
 
 // maxTime bounds entry times and after_revision, so revisions cannot overflow.
@@ -38,13 +41,14 @@ const decodeAheadBytes = 2 << 10
 
 // RequestKey identifies a write across its attempts.
 type RequestKey struct {
-	ID       [cutlinev1.RequestIDBytes]byte
-	Deadline int64
+	ID          [cutlinev1.RequestIDBytes]byte
+	Deadline    int64
+	fingerprint fingerprint
 }
 
 // GetRequestKey returns the RequestKey of a write.
 func GetRequestKey(operation *cutlinev1.Operation) RequestKey {
-	request := RequestKey{Deadline: operation.Deadline}
+	request := RequestKey{Deadline: operation.Deadline, fingerprint: computeOperationFingerprint(operation)}
 	copy(request.ID[:], operation.RequestId)
 	return request
 }
@@ -54,15 +58,17 @@ type command struct {
 	operationType cutlinev1.OperationType
 	flags         byte
 	// isBounded marks a commandBoundedTxn, whose operationType is TXN.
-	isBounded     bool
-	principal     uint32
-	request       RequestKey
-	afterRevision int64
-	key, value    []byte
-	ifRevision    int64
-	delta         int64
-	min, max      int64
-	costLimit     int64
+	isBounded bool
+	principal uint32
+	// request is the key of the stored result. attempt is the same, but has its fingerprint even without
+	// hasFingerprint. Only Apply sets the fingerprints.
+	request, attempt RequestKey
+	afterRevision    int64
+	key, value       []byte
+	ifRevision       int64
+	delta            int64
+	min, max         int64
+	costLimit        int64
 }
 
 // AppendEntryHeader starts an entry with entryTime, in Unix microseconds. Without
@@ -79,11 +85,12 @@ func IsAdvanceEntry(data []byte) bool {
 
 // AppendCommand appends a validated write to the entry in buffer.
 func AppendCommand(buffer []byte, operation *cutlinev1.Operation) []byte {
-	request := GetRequestKey(operation)
+	var requestID [cutlinev1.RequestIDBytes]byte
+	copy(requestID[:], operation.RequestId)
 	buffer = append(buffer, byte(operation.Type), 0)
 	flagsIndex := len(buffer) - 1
-	buffer = append(buffer, request.ID[:]...)
-	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(request.Deadline))
+	buffer = append(buffer, requestID[:]...)
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(operation.Deadline))
 	buffer = codec.AppendInt(buffer, operation.AfterRevision)
 	buffer = codec.AppendBytes(buffer, operation.Key)
 	for flagIndex, field := range [...]*int64{operation.IfRevision, operation.Min, operation.Max} {
@@ -128,6 +135,9 @@ func GetFeatureLevel(data []byte) directory.FeatureLevel {
 	}
 	// A split entry has no commands.
 	_, commands, _ := decodeEntry(data, nil)
+	if slices.ContainsFunc(commands, func(decoded command) bool { return decoded.flags&hasFingerprint != 0 }) {
+		return directory.FeatureLevelStrictApply
+	}
 	for _, decoded := range commands {
 		operation := cutlinev1.Operation{Type: decoded.operationType, Value: decoded.value}
 		if operation.NeedsLeaseSupport() {
@@ -238,7 +248,7 @@ func readCommand(reader *codec.Reader, decoded *command) error {
 func readTxnCommand(reader *codec.Reader, decoded *command) error {
 	decoded.value = reader.ReadBytes()
 	decoded.costLimit = NoCostLimit
-	if decoded.flags&^hasPrincipal != 0 {
+	if decoded.flags&^(hasPrincipal|hasFingerprint) != 0 {
 		reader.Fail()
 	}
 	if decoded.operationType != commandBoundedTxn {

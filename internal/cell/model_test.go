@@ -30,7 +30,8 @@ func (m *naiveCell) applyEntry(entryTime int64, operations []*cutlinev1.Operatio
 	}
 	for _, operation := range operations {
 		m.revision = max(m.revision+1, entryTime, operation.AfterRevision+1)
-		result, isRetry := m.results[GetRequestKey(operation)]
+		request := RequestKey{ID: GetRequestKey(operation).ID, Deadline: operation.Deadline}
+		result, isRetry := m.results[request]
 		switch {
 		case m.revision > operation.Deadline:
 			result = summary{code: outcomeUnknown, revision: m.revision}
@@ -40,7 +41,7 @@ func (m *naiveCell) applyEntry(entryTime int64, operations []*cutlinev1.Operatio
 		default:
 			result = summary{revision: m.revision}
 			result.code, result.counter = m.executeWrite(operation)
-			m.results[GetRequestKey(operation)] = result
+			m.results[request] = result
 		}
 		summaries = append(summaries, result)
 	}

@@ -33,6 +33,7 @@ const (
 	// The detail of these is the ID of the lease.
 	codeLeaseNotFound
 	codeForeignLease
+	codeRequestIDReused
 )
 
 // Outcome is the pointer-free result of a write.
@@ -59,6 +60,11 @@ func (o Outcome) BuildResult(operation *cutlinev1.Operation, buffer *ResultBuffe
 	if o.code == codeNotOwned {
 		// A revision would settle earlier attempts, which the owner may have executed.
 		return newErrorResult(newNotOwnedError(operation.Key), 0)
+	}
+	if o.code == codeRequestIDReused {
+		// The caller may consider the other write an earlier attempt, so this has no revision either.
+		const format = "request_id and deadline %d were used for a different write; each write needs a new request_id"
+		return newErrorResult(newInvalidError(format, operation.Deadline), 0)
 	}
 	if o.IsOverCostLimit() {
 		// Another attempt may have executed, or may still execute, so this has no revision either.

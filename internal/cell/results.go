@@ -18,13 +18,23 @@ const (
 	maxExpectedResults = 100_000
 )
 
-// storedResult is a RequestKey and its Outcome, packed into 40 bytes.
+// storedResult is a RequestKey and its Outcome, packed into 48 bytes.
 type storedResult struct {
 	id               [cutlinev1.RequestIDBytes]byte
 	revision, detail int64
+	digest           uint64
 	// deadlineOffset is the deadline less the start of the bucket.
 	deadlineOffset uint32
 	code           outcomeCode
+	operationType  uint8
+}
+
+func (r *storedResult) getOutcome() Outcome {
+	return Outcome{revision: r.revision, detail: r.detail, code: r.code}
+}
+
+func (r *storedResult) getFingerprint() fingerprint {
+	return fingerprint{operationType: r.operationType, digest: r.digest}
 }
 
 // resultBucket holds the results whose deadlines, shifted right by bucketBits, are number.
@@ -86,6 +96,7 @@ func (s *resultSet) prefetchOutcome(request *RequestKey) {
 	}
 }
 
+// findOutcome returns codeRequestIDReused if the result with the ID and the deadline of request is that of another write.
 func (s *resultSet) findOutcome(request *RequestKey) (outcome Outcome, isFound bool) {
 	bucketIndex, isFound := s.findBucketIndex(request.Deadline)
 	if !isFound {
@@ -94,7 +105,10 @@ func (s *resultSet) findOutcome(request *RequestKey) (outcome Outcome, isFound b
 	bucket := s.buckets[bucketIndex]
 	for id := range bucket.index.ListCandidates(s.hashRequest(request)) {
 		if stored := bucket.results.GetElement(int(id - 1)); stored.id == request.ID && stored.deadlineOffset == getDeadlineOffset(request.Deadline) {
-			return Outcome{revision: stored.revision, detail: stored.detail, code: stored.code}, true
+			if !stored.getFingerprint().matchesWrite(request.fingerprint) {
+				return Outcome{code: codeRequestIDReused}, true
+			}
+			return stored.getOutcome(), true
 		}
 	}
 	return Outcome{}, false
@@ -110,6 +124,7 @@ func (s *resultSet) addOutcome(request *RequestKey, outcome Outcome) {
 	bucket.results.Append(storedResult{
 		id: request.ID, deadlineOffset: getDeadlineOffset(request.Deadline),
 		revision: outcome.revision, detail: outcome.detail, code: outcome.code,
+		operationType: request.fingerprint.operationType, digest: request.fingerprint.digest,
 	})
 	bucket.index.Insert(s.hashRequest(request), uint32(bucket.results.GetLength()))
 }

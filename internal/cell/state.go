@@ -2,6 +2,7 @@ package cell
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
 	"io"
 
@@ -16,6 +17,10 @@ const (
 	// A state has format 2, which adds the expiryState, only once its cell has used that.
 	initialStateFormatVersion = 1
 	stateFormatVersion        = 2
+	// fingerprintMarker is added to the code of a result if an operation type and a digest follow. A release
+	// without fingerprints takes such a code for a newer format.
+	fingerprintMarker = 1 << 6
+	fingerprintBytes  = 1 + 8
 	// writeBatchBytes is the size from which WriteTo writes its buffer.
 	writeBatchBytes = 16 << 10
 )
@@ -87,7 +92,7 @@ func (s *State) WriteTo(writer io.Writer) (writtenBytes int64, err error) {
 			}
 			result := log.results.GetElement(index)
 			deadline := log.bucket.number<<bucketBits | int64(result.deadlineOffset)
-			buffer = codec.AppendUint(append(buffer, result.id[:]...), uint64(result.code))
+			buffer = appendResultCode(append(buffer, result.id[:]...), result)
 			buffer = codec.AppendInt(buffer, deadline-previousDeadline)
 			buffer = codec.AppendInt(buffer, result.revision-previousRevision)
 			if result.code.hasPayload() {
@@ -100,6 +105,27 @@ func (s *State) WriteTo(writer io.Writer) (writtenBytes int64, err error) {
 	}
 	err = writeBuffer()
 	return writtenBytes, err
+}
+
+// appendResultCode appends the code of result, and its fingerprint unless that is zero.
+func appendResultCode(buffer []byte, result *storedResult) []byte {
+	if result.operationType == 0 {
+		return codec.AppendUint(buffer, uint64(result.code))
+	}
+	buffer = codec.AppendUint(buffer, uint64(result.code)|fingerprintMarker)
+	return binary.LittleEndian.AppendUint64(append(buffer, result.operationType), result.digest)
+}
+
+// readResultCode is the inverse of appendResultCode.
+func readResultCode(reader *codec.Reader) (code uint64, decoded fingerprint) {
+	code = reader.ReadUint()
+	if code&fingerprintMarker == 0 {
+		return code, decoded
+	}
+	if encoded := reader.ReadFixed(fingerprintBytes); encoded != nil {
+		decoded = fingerprint{operationType: encoded[0], digest: binary.LittleEndian.Uint64(encoded[1:])}
+	}
+	return code &^ fingerprintMarker, decoded
 }
 
 // Restore returns a cell with an encoded State and no records; the caller adds
@@ -132,7 +158,8 @@ func Restore(encoded []byte, hashSeed uint64, memory *arena.Arena) (*Cell, error
 	var outcome Outcome
 	for reader.HasMore() {
 		copy(request.ID[:], reader.ReadFixed(len(request.ID)))
-		code := reader.ReadUint()
+		var code uint64
+		code, request.fingerprint = readResultCode(reader)
 		if code >= uint64(codeExpired) {
 			restored.Release()
 			return nil, fmt.Errorf("%w: cell state has a result with code %d", codec.ErrNewerFormat, code)

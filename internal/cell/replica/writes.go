@@ -24,6 +24,9 @@ const (
 	advanceInterval = time.Second
 
 	maxRetainedWaiters = 256
+	// maxFullCellResultBytes bounds the retry results of a cell that refuses puts. A delete stores its result
+	// even if it frees nothing.
+	maxFullCellResultBytes = 16 << 20
 )
 
 // writeQueue holds the writes of a cell from their arrival to their result.
@@ -78,17 +81,41 @@ func (r *replica) checkWrite(operation *cutlinev1.Operation) *cutlinev1.Error {
 	if err := r.checkWriteTimes(operation); err != nil {
 		return err
 	}
-	if operation.Type == cutlinev1.OperationType_OPERATION_TYPE_ADVANCE || operation.Type == cell.CommandSetKeyGroups {
+	if IsNodeAdvance(operation) || operation.Type == cell.CommandSetKeyGroups {
 		return nil
 	}
 	isRestore := operation.Type == cutlinev1.OperationType_OPERATION_TYPE_RESTORE_ROWS
 	if isRestore && !r.manager.hasFeatureLevel(directory.FeatureLevelRecovery) {
 		return newUnavailableError("cell %d restores rows only once all nodes have been upgraded", r.id)
 	}
-	if err := r.checkGrowth(); err != nil && operation.CanGrow() {
-		return cloneError(err)
+	if err := r.checkSpace(operation); err != nil {
+		return err
 	}
 	return r.checkFlushBacklog()
+}
+
+// IsNodeAdvance reports whether operation is an advance without a principal. Reads and feeds wait for those,
+// so they are exempt from the limits of writes.
+func IsNodeAdvance(operation *cutlinev1.Operation) bool {
+	return operation.Type == cutlinev1.OperationType_OPERATION_TYPE_ADVANCE && operation.Principal == 0
+}
+
+// checkSpace returns an error if the cell lacks the memory or the disk space for operation.
+func (r *replica) checkSpace(operation *cutlinev1.Operation) *cutlinev1.Error {
+	err := r.checkGrowth()
+	switch {
+	case err == nil:
+		return nil
+	case operation.CanGrow():
+		return cloneError(err)
+	case operation.Type.HasLeaseArguments() && operation.Type != cutlinev1.OperationEndLease:
+		return nil
+	}
+	if resultBytes := r.cell.GetMemoryBytes() - r.cell.GetTableBytes(); resultBytes > maxFullCellResultBytes {
+		return newOverloadedError("cell %d has no space, and holds %d bytes of retry results until their deadlines; the limit is %d",
+			r.id, resultBytes, maxFullCellResultBytes)
+	}
+	return nil
 }
 
 func (r *replica) isAdvanceDue() bool {
@@ -124,13 +151,18 @@ func (r *replica) proposeEntry(attempts []Attempt) (proposedCount int, refusal *
 	}
 	r.writes.lastEntryTime = entryTime
 	entry := cell.AppendEntryHeader(r.loop.entryBuffer[:0], entryTime)
+	hasFingerprints := r.manager.hasFeatureLevel(directory.FeatureLevelStrictApply)
 	for ; proposedCount < len(attempts) && len(entry) < targetEntryBytes; proposedCount++ {
 		prefetchFollowing(attempts, proposedCount)
 		cpucache.PrefetchSpareCapacity(entry, maxPrefetchedValueBytes)
+		commandStart := len(entry)
 		if attempt := &attempts[proposedCount]; attempt.Operation.Type.IsTxn() {
 			entry = r.appendTxn(entry, attempt, entryTime)
 		} else {
 			entry = cell.AppendCommand(entry, attempt.Operation)
+		}
+		if hasFingerprints {
+			cell.EnableFingerprint(entry[commandStart:])
 		}
 	}
 	r.loop.entryBuffer = entry

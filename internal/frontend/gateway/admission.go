@@ -6,6 +6,7 @@ import (
 	"golang.org/x/sys/cpu"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/flow"
 )
 
@@ -70,8 +71,7 @@ func (f *FrontEnd) acquireCredits(c *call) *cutlinev1.Error {
 // checkQueueDelay applies to the first node that c reaches in the region of its cell. The distance between
 // regions would look like a queue.
 func (f *FrontEnd) checkQueueDelay(c *call) *cutlinev1.Error {
-	isAdvance := c.operation.Type == cutlinev1.OperationType_OPERATION_TYPE_ADVANCE
-	if c.scope == scopeReplica || !c.isForeground() || isAdvance {
+	if c.scope == scopeReplica || !c.isForeground() || replica.IsNodeAdvance(c.operation) {
 		return nil
 	}
 	// The streams of a loop bound their own operations, and a get waits for nothing but that loop and its peers.
