@@ -94,12 +94,8 @@ func (c Codec) Unmarshal(data mem.BufferSlice, value any) error {
 	}
 	message, isGenerated := value.(generatedMessage)
 	handler, isHandler := value.(messageHandler)
-	if !isGenerated && !isHandler {
-		// A decoded message can be 100 times as large, and these have no check of their own.
-		if data.Len() > MaxBatchBytes {
-			return newInvalid("message has %d bytes; the limit is %d", data.Len(), MaxBatchBytes)
-		}
-		return encoding.GetCodecV2(protocodec.Name).Unmarshal(data, value)
+	if !isGenerated && !isHandler && data.Len() > MaxBatchBytes {
+		return newInvalid("message has %d bytes; the limit is %d", data.Len(), MaxBatchBytes)
 	}
 	buffer := data.MaterializeToBuffer(&messageBuffers)
 	defer buffer.Free()
@@ -110,40 +106,13 @@ func (c Codec) Unmarshal(data mem.BufferSlice, value any) error {
 	if request, isTxn := value.(*TxnRequest); isTxn {
 		return unmarshalTxn(request, buffer.ReadOnlyData())
 	}
-	if buffer.Len() > maxDecodedOperations {
-		if err := checkElementCount(value, buffer.ReadOnlyData()); err != nil {
-			return err
-		}
+	if err := checkElementCount(value, buffer.ReadOnlyData()); err != nil {
+		return err
+	}
+	if !isGenerated {
+		return encoding.GetCodecV2(protocodec.Name).Unmarshal(mem.BufferSlice{buffer}, value)
 	}
 	return message.UnmarshalVT(buffer.ReadOnlyData())
-}
-
-// checkElementCount bounds the memory that decoding message into request takes.
-func checkElementCount(request any, message []byte) (err error) {
-	elementCount := 0
-	switch request.(type) {
-	case *BatchRequest:
-		_, _, err = SplitBatchRequest(nil, message)
-	case *UpdateAccessRequest, *WatchRequest, *CheckStopRequest:
-		elementCount = countFields(message)
-	case *WriteRowsRequest:
-		for reader := (fieldReader{data: message}); reader.readField(); {
-			if reader.tag == elementTag {
-				elementCount += countFields(reader.content)
-			}
-		}
-	}
-	if elementCount > maxDecodedElements {
-		return newInvalid("request has %d elements; the limit is %d", elementCount, maxDecodedElements)
-	}
-	return err
-}
-
-func countFields(message []byte) (fieldCount int) {
-	for reader := (fieldReader{data: message}); reader.readField(); {
-		fieldCount++
-	}
-	return fieldCount
 }
 
 func allocateBuffer(size int) mem.Buffer {

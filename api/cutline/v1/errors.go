@@ -36,11 +36,15 @@ var grpcCodes = map[ErrorCode]codes.Code{
 	ErrorCode_ERROR_CODE_PERMISSION_DENIED: codes.PermissionDenied,
 }
 
-// GRPCStatus returns the gRPC status that carries e as a detail.
+// GRPCStatus returns the gRPC status that carries e as a detail. Its message is that of AbbreviateMessage.
 func (e *Error) GRPCStatus() *status.Status {
 	code, found := grpcCodes[e.GetCode()]
 	if !found {
 		code = codes.Internal
+	}
+	if message := AbbreviateMessage(e.GetMessage()); message != e.GetMessage() {
+		e = e.CloneVT()
+		e.Message = message
 	}
 	plain := status.New(code, e.GetMessage())
 	detailed, err := plain.WithDetails(e)

@@ -2,6 +2,7 @@ package cutlinev1
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 )
 
@@ -208,19 +209,19 @@ func (r *Result) DecodeTxn() (*TxnResponse, error) {
 // unmarshalTxn decodes the request of a unary call. One that is too complex to decode safely
 // is kept as unknown fields, so that BuildOperation names the limit that it exceeds.
 func unmarshalTxn(request *TxnRequest, message []byte) error {
-	if checkTxnCounts(message) != nil {
+	if checkTxnCounts(message) != nil || checkElementCount(request, message) != nil {
 		request.unknownFields = bytes.Clone(message)
 		return nil
 	}
 	return request.UnmarshalVT(message)
 }
 
-// validateTxnEncoding is checkTxnEncoding, and also refuses unknown fields.
+// validateTxnEncoding is checkTxnEncoding, and also refuses unknown fields and too many lease checks.
 func validateTxnEncoding(message []byte) *Error {
 	if err := checkTxnEncoding(message); err != nil {
 		return err
 	}
-	if err := CheckTxnFields(message); err != nil {
+	if err := cmp.Or(CheckTxnFields(message), checkElementCount((*TxnRequest)(nil), message)); err != nil {
 		return newInvalid("transaction of %d bytes: %v", len(message), err)
 	}
 	return nil

@@ -68,6 +68,8 @@ func NewGuardedServer(cluster ClusterBackend, coreCount int, guard *access.Guard
 	s.grpcServer = grpc.NewServer(append(s.listGuardOptions(),
 		grpc.ForceServerCodecV2(cutlinev1.Codec{}),
 		grpc.StreamInterceptor(compressScans), // It precedes the chained interceptors.
+		grpc.ChainUnaryInterceptor(boundUnaryCall),
+		grpc.ChainStreamInterceptor(boundStreamCall),
 		grpc.MaxRecvMsgSize(cutlinev1.MaxMessageBytes),
 		grpc.StaticStreamWindowSize(cutlinev1.StreamWindowBytes),
 		grpc.StaticConnWindowSize(cutlinev1.ConnectionWindowBytes),
