@@ -25,8 +25,9 @@ const (
 
 // fakeNode is a Store server whose behavior a test scripts. Set its functions before start.
 type fakeNode struct {
-	// placement is optional.
+	// placement and leases are optional.
 	placement cutlinev1.PlacementServer
+	leases    cutlinev1.LeasesServer
 	cutlinev1.UnimplementedStoreServer
 	cutlinev1.UnimplementedBulkServer
 	// handleOperation returns the result, or nil to leave the operation unanswered.
@@ -70,6 +71,9 @@ func startNode(t testing.TB, node *fakeNode) *fakeNode {
 	cutlinev1.RegisterBulkServer(node.server, node)
 	if node.placement != nil {
 		cutlinev1.RegisterPlacementServer(node.server, node.placement)
+	}
+	if node.leases != nil {
+		cutlinev1.RegisterLeasesServer(node.server, node.leases)
 	}
 	node.running, node.cancel = context.WithCancel(context.Background())
 	go func() { _ = node.server.Serve(frames.SplitListener(listener, node.serveFrames)) }()

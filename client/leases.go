@@ -67,42 +67,6 @@ func (c *Client) GrantLeaseWithID(ctx context.Context, id LeaseID, ttl time.Dura
 	return convertLease(granted), err
 }
 
-// LeaseRenewal is the result for one lease of RenewLeases.
-type LeaseRenewal struct {
-	// TTL is how long the lease lasts at least, from the start of the call.
-	TTL time.Duration
-	// Err is ErrNotFound if the lease has ended.
-	Err error
-}
-
-// RenewLeases restarts the TTLs of up to 4,096 leases with one request, and returns a result for each.
-func (c *Client) RenewLeases(ctx context.Context, ids ...LeaseID) ([]LeaseRenewal, error) {
-	request := &cutlinev1.RenewLeasesRequest{Ids: make([]int64, len(ids))}
-	for index, id := range ids {
-		request.Ids[index] = int64(id)
-	}
-	const method = cutlinev1.Leases_RenewLeases_FullMethodName
-	response, err := callUnary[cutlinev1.RenewLeasesResponse](ctx, c, method, request)
-	if err != nil {
-		return nil, err
-	}
-	renewals := make([]LeaseRenewal, len(response.Renewals))
-	for index, renewal := range response.Renewals {
-		renewals[index].TTL = time.Duration(renewal.TtlMs) * time.Millisecond
-		renewals[index].Err = ConvertError(renewal.Error)
-	}
-	return renewals, nil
-}
-
-// RenewLease is RenewLeases for one lease.
-func (c *Client) RenewLease(ctx context.Context, id LeaseID) (ttl time.Duration, err error) {
-	renewals, err := c.RenewLeases(ctx, id)
-	if err != nil {
-		return 0, err
-	}
-	return renewals[0].TTL, renewals[0].Err
-}
-
 // RevokeLease ends a lease. It returns once all its keys are deleted, with a revision that covers that.
 func (c *Client) RevokeLease(ctx context.Context, id LeaseID) (revision int64, err error) {
 	request := &cutlinev1.RevokeLeaseRequest{Id: int64(id), Options: new(cutlinev1.WriteOptions)}

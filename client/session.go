@@ -55,7 +55,7 @@ func (s *Session) renewUntilEnd(ttl time.Duration, renewedAt time.Time) error {
 	for renewAt := renewedAt.Add(ttl / renewalsPerTTL); sleepFor(s.ctx, time.Until(renewAt)); {
 		expiresAt := renewedAt.Add(ttl)
 		requestedAt := time.Now()
-		ctx, cancel := context.WithTimeout(s.ctx, min(ttl/renewalsPerTTL, time.Until(expiresAt)))
+		ctx, cancel := context.WithDeadline(s.ctx, expiresAt)
 		_, err := s.client.RenewLease(ctx, s.Lease)
 		cancel()
 		switch {

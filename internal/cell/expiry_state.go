@@ -47,9 +47,15 @@ func (s *expiryState) skipTime(start, end int64) {
 
 // observeEntryTime must precede every entry. revision is that of the previous one.
 func (s *expiryState) observeEntryTime(revision, entryTime int64) {
-	if entryTime-revision > maxEntryInterval {
-		s.skipTime(revision, entryTime)
+	s.skipTime(revision, revision+MeasureOutage(revision, entryTime))
+}
+
+// MeasureOutage returns how far an entry at clusterTime moves the deadlines of a cell that is at revision.
+func MeasureOutage(revision, clusterTime int64) int64 {
+	if clusterTime-revision > maxEntryInterval {
+		return clusterTime - revision
 	}
+	return 0
 }
 
 func getLeaseBucket(id int64) uint64 {

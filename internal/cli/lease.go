@@ -92,19 +92,32 @@ func (o *globalOptions) renewLease(
 	return ttl, o.printResult(fields, fmt.Sprintf("renewed lease %v for %v", id, ttl))
 }
 
-// keepLeaseAlive fails once no renewal has succeeded for the TTL plus the timeout.
+// keepLeaseAlive fails with a transient error only before its first renewal. A TTL does not run during an outage
+// of the cell, so only the cell can tell that the lease has ended.
 func (o *globalOptions) keepLeaseAlive(ctx context.Context, store *client.Client, id client.LeaseID) error {
 	const retryDelay = 50 * time.Millisecond
-	for failAt := time.Now().Add(o.timeout / 2); ; {
-		ttl, err := o.renewLease(ctx, store, id)
+	failAt, timeout := time.Now().Add(o.timeout/2), o.timeout
+	var hasRenewed, isFailing bool
+	for {
+		requestedAt := time.Now()
+		renewalContext, cancel := context.WithTimeout(ctx, timeout)
+		ttl, err := o.renewLease(renewalContext, store, id)
+		cancel()
 		isTransient := errors.Is(err, client.ErrRefused) || errors.Is(err, client.ErrOutcomeUnknown)
-		if err == nil {
-			failAt = time.Now().Add(ttl + o.timeout)
-		} else if ctx.Err() == nil && (!isTransient || time.Now().After(failAt)) {
+		switch {
+		case ctx.Err() != nil:
+			return nil
+		case err == nil:
+			// The call then tries a second node before the TTL ends.
+			hasRenewed, timeout = true, min(o.timeout, ttl*2/3)
+		case !isTransient || !hasRenewed && time.Now().After(failAt):
 			return err
+		case hasRenewed && !isFailing:
+			fmt.Fprintf(o.stderr, "could not renew lease %v; retrying: %s\n", id, formatText(err.Error()))
 		}
+		isFailing = err != nil
 		select {
-		case <-time.After(max(ttl/3, retryDelay)):
+		case <-time.After(max(ttl/3-time.Since(requestedAt), retryDelay)):
 		case <-ctx.Done():
 			return nil
 		}

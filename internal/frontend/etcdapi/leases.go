@@ -2,8 +2,6 @@ package etcdapi
 
 import (
 	"context"
-	"errors"
-	"io"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -16,10 +14,6 @@ const (
 	millisecondsPerSecond = 1000
 	// minLeaseSeconds is the TTL to which etcd, with its default timing, raises shorter ones.
 	minLeaseSeconds = 2
-	// renewalTimeout bounds how long a lease in an unavailable cell delays the others of its stream.
-	renewalTimeout = time.Second
-	// maxRenewalBatch bounds the requests of one stream that are renewed together.
-	maxRenewalBatch = 1024
 )
 
 // newCurrentHeader returns the header of a lease call that changes no key.
@@ -99,79 +93,4 @@ func (s *Service) LeaseLeases(ctx context.Context, _ *pb.LeaseLeasesRequest) (*p
 		}
 		request.PageToken = page.NextPageToken
 	}
-}
-
-// LeaseKeepAlive renews the leases whose requests have arrived during the previous renewal together.
-func (s *Service) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
-	ids := make(chan int64, maxRenewalBatch)
-	var receiveErr error
-	go func() {
-		defer close(ids)
-		receiveErr = receiveLeaseIDs(stream, ids)
-	}()
-	for {
-		select {
-		case <-s.stopping:
-			return newResumableError(errors.New("the node is stopping"))
-		case id, isOpen := <-ids:
-			if !isOpen {
-				return receiveErr
-			}
-			batch := []int64{id}
-			for range len(ids) {
-				batch = append(batch, <-ids)
-			}
-			if err := s.renewLeases(stream, batch); err != nil {
-				return err
-			}
-		}
-	}
-}
-
-func receiveLeaseIDs(stream pb.Lease_LeaseKeepAliveServer, ids chan<- int64) error {
-	for {
-		request, err := stream.Recv()
-		if errors.Is(err, io.EOF) {
-			return nil
-		} else if err != nil {
-			return err
-		}
-		select {
-		case ids <- request.ID:
-		case <-stream.Context().Done():
-			return stream.Context().Err()
-		}
-	}
-}
-
-// renewLeases answers each lease that was renewed or has ended. A response cannot carry any other
-// failure, so the stream then ends, and the client repeats its renewals on a new one.
-func (s *Service) renewLeases(stream pb.Lease_LeaseKeepAliveServer, ids []int64) error {
-	ctx, cancel := context.WithTimeout(stream.Context(), renewalTimeout)
-	defer cancel()
-	response, err := s.leases.RenewLeases(ctx, &cutlinev1.RenewLeasesRequest{Ids: ids})
-	if err != nil {
-		return newResumableError(err)
-	}
-	header, err := s.newCurrentHeader(stream.Context())
-	if err != nil {
-		return err
-	}
-	var renewalErr error
-	for index, renewal := range response.Renewals {
-		switch failure := renewal.Error; {
-		case failure.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED:
-			renewalErr = rpctypes.ErrGRPCPermissionDenied
-		case failure != nil && !failure.IsLeaseNotFound():
-			renewalErr = newResumableError(failure)
-		default:
-			seconds := int64(renewal.TtlMs / millisecondsPerSecond)
-			if err := stream.Send(
-				&pb.LeaseKeepAliveResponse{Header: header, ID: ids[index], TTL: seconds},
-			); err != nil {
-				return err
-			}
-		}
-	}
-	return renewalErr
 }

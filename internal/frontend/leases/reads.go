@@ -1,24 +1,29 @@
 package leases
 
 import (
+	"cmp"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/lease"
 )
 
-// convertLease returns nil unless caller may see the lease in row.
-func (s *Service) convertLease(caller Caller, row *cutlinev1.Row) *cutlinev1.Lease {
+// convertLease returns nil unless caller may see the lease in row, which its cell has read at revision.
+func (s *Service) convertLease(caller Caller, row *cutlinev1.Row, revision int64) *cutlinev1.Lease {
 	stored := lease.Decode(row.Value)
 	if stored.Owner != caller.Principal && !caller.IsAdministrator {
 		return nil
 	}
-	remaining := min(max(row.ExpiresAt-s.config.Gateway.GetClusterTime(), 0), stored.TTL)
+	// A new leader serves reads before its first entry shows the outage to the cell.
+	now := s.config.Gateway.GetClusterTime()
+	expiresAt := row.ExpiresAt + cell.MeasureOutage(revision, now)
+	remaining := min(max(expiresAt-cmp.Or(now, revision), 0), stored.TTL)
 	return &cutlinev1.Lease{
 		Id:          row.Lease,
 		TtlMs:       uint64(stored.TTL / microsecondsPerMillisecond),
-		ExpiresAt:   row.ExpiresAt,
+		ExpiresAt:   expiresAt,
 		RemainingMs: uint64(remaining / microsecondsPerMillisecond),
 	}
 }
@@ -43,7 +48,7 @@ func (s *Service) VisitLeaseKeys(
 			done(nil, result.Error)
 			return
 		}
-		found := s.convertLease(caller, result.Rows[0])
+		found := s.convertLease(caller, result.Rows[0], result.Revision)
 		switch {
 		case found == nil:
 			done(nil, cutlinev1.NewForeignLeaseError(id))
@@ -125,7 +130,7 @@ func (s *Service) ListLeases(
 		}
 		response := &cutlinev1.ListLeasesResponse{NextPageToken: result.NextKey}
 		for _, row := range result.Rows {
-			if visible := s.convertLease(caller, row); visible != nil {
+			if visible := s.convertLease(caller, row, result.Revision); visible != nil {
 				response.Leases = append(response.Leases, visible)
 			}
 		}

@@ -96,6 +96,7 @@ func (r *release) releaseFrom(key []byte, arguments *lease.Arguments, afterRevis
 	operation.AfterRevision = afterRevision
 	operation.Principal = r.ended.Revoker
 	r.service.executeOperation(operation, func(result *cutlinev1.Result) {
+		r.observeRevision(result.Revision)
 		if result.Error == nil && len(result.NextKey) > 0 {
 			r.releaseFrom(result.NextKey, arguments, afterRevision, next)
 			return
@@ -110,10 +111,15 @@ func (r *release) releaseFrom(key []byte, arguments *lease.Arguments, afterRevis
 	})
 }
 
+func (r *release) observeRevision(revision int64) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.revision = max(r.revision, revision)
+}
+
 func (r *release) finishPart(result *cutlinev1.Result) (isLast bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.revision = max(r.revision, result.Revision)
 	if result.Error != nil {
 		r.err = result.Error
 	}

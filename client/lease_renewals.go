@@ -1,0 +1,124 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+// LeaseRenewal is the result for one lease of RenewLeases.
+type LeaseRenewal struct {
+	// TTL is how long the lease lasts at least, from the start of the call.
+	TTL time.Duration
+	// Err is ErrNotFound if the lease has ended.
+	Err error
+}
+
+// RenewLeases restarts the TTLs of up to 4,096 leases with one request, and returns a result for each. If a
+// node cannot renew a lease, the request is repeated on another.
+func (c *Client) RenewLeases(ctx context.Context, ids ...LeaseID) ([]LeaseRenewal, error) {
+	call := renewalCall{
+		rpc:      rpc{client: c, timeout: c.getTimeout(ctx)},
+		request:  &cutlinev1.RenewLeasesRequest{Ids: make([]int64, len(ids))},
+		outcomes: make([]renewalOutcome, len(ids)),
+	}
+	for index, id := range ids {
+		call.request.Ids[index] = int64(id)
+	}
+	err := call.runAttempts(ctx, func(channel *grpc.ClientConn) error { return call.sendAttempt(ctx, channel) })
+	if !call.hasResponse {
+		return nil, convertRenewalError(ctx, err, call.hasLostResponse)
+	}
+	renewals := make([]LeaseRenewal, len(ids))
+	for index, outcome := range call.outcomes {
+		leaseErr := err
+		if outcome.final != nil {
+			leaseErr = ConvertError(outcome.final.Error)
+		}
+		renewals[index] = LeaseRenewal{
+			TTL: time.Duration(outcome.final.GetTtlMs()) * time.Millisecond,
+			Err: convertRenewalError(ctx, leaseErr, call.hasLostResponse || outcome.isUncertain),
+		}
+	}
+	return renewals, nil
+}
+
+// RenewLease is RenewLeases for one lease.
+func (c *Client) RenewLease(ctx context.Context, id LeaseID) (ttl time.Duration, err error) {
+	renewals, err := c.RenewLeases(ctx, id)
+	if err != nil {
+		return 0, err
+	}
+	return renewals[0].TTL, renewals[0].Err
+}
+
+// renewalCall is one call of RenewLeases. Each attempt has all its leases, so that none expires while the
+// call waits for another.
+type renewalCall struct {
+	rpc
+	request  *cutlinev1.RenewLeasesRequest
+	outcomes []renewalOutcome
+	// hasResponse is set once a node has returned a result for each lease.
+	hasResponse bool
+	// hasLostResponse is set once an attempt may have renewed any of the leases.
+	hasLostResponse bool
+}
+
+type renewalOutcome struct {
+	// final is nil until an attempt has a result that is not retryable.
+	final       *cutlinev1.LeaseRenewal
+	isUncertain bool
+}
+
+func (r *renewalCall) sendAttempt(ctx context.Context, channel *grpc.ClientConn) error {
+	// Half of the timeout remains for another node.
+	ctx, cancel := context.WithTimeout(ctx, min(r.getAttemptTimeout(), r.timeout/2))
+	defer cancel()
+	response := new(cutlinev1.RenewLeasesResponse)
+	if err := channel.Invoke(ctx, cutlinev1.Leases_RenewLeases_FullMethodName, r.request, response); err != nil {
+		failure := cutlinev1.FindError(err)
+		r.hasLostResponse = r.hasLostResponse || failure == nil ||
+			failure.Code == cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN
+		return err
+	}
+	if len(response.Renewals) != len(r.outcomes) {
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INTERNAL,
+			"the response has %d renewals; expected %d", len(response.Renewals), len(r.outcomes))
+	}
+	r.hasResponse = true
+	err := r.recordRenewals(response.Renewals)
+	hasFinalResult := slices.ContainsFunc(r.outcomes, func(outcome renewalOutcome) bool { return outcome.final != nil })
+	if hasFinalResult && r.failureCount > 0 {
+		// The caller needs the results of the available leases before their TTLs end.
+		r.expiresAt = r.client.getElapsed()
+	}
+	return err
+}
+
+// recordRenewals returns the error of a lease that has no final result yet, or nil.
+func (r *renewalCall) recordRenewals(renewals []*cutlinev1.LeaseRenewal) (err error) {
+	for index, renewal := range renewals {
+		outcome, code := &r.outcomes[index], renewal.Error.GetCode()
+		if !isRetryable(code) {
+			outcome.final = renewal
+		} else if outcome.final == nil {
+			outcome.isUncertain = outcome.isUncertain || code == cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN
+			err = renewal.Error
+		}
+	}
+	return err
+}
+
+// convertRenewalError replaces err, which may be nil, if it denies an effect although isUncertain is set.
+func convertRenewalError(ctx context.Context, err error, isUncertain bool) error {
+	if err == nil || !isUncertain || errors.Is(err, ErrNotFound) {
+		return err
+	}
+	failure := newFinalFailure("a renewal may have taken effect", cutlinev1.FindError(err), true)
+	return &Error{Detail: failure, cause: ctx.Err()}
+}
