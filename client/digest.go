@@ -96,6 +96,8 @@ type digestReader struct {
 	last *cutlinev1.DigestResponse
 	// highestKey is the highest NextKey of all attempts.
 	highestKey []byte
+	// previousKey is the NextKey of the previous response of this attempt.
+	previousKey []byte
 }
 
 func (r *digestReader) newHandler() streamHandler[cutlinev1.DigestResponse] {
@@ -105,6 +107,7 @@ func (r *digestReader) newHandler() streamHandler[cutlinev1.DigestResponse] {
 func (r *digestReader) openStream(
 	ctx context.Context, channel *grpc.ClientConn, timeout time.Duration,
 ) (grpc.ServerStreamingClient[cutlinev1.DigestResponse], error) {
+	r.previousKey = nil
 	r.request.TimeoutMs = convertTimeout(timeout)
 	return cutlinev1.NewStoreClient(channel).Digest(ctx, r.request)
 }
@@ -116,5 +119,8 @@ func (r *digestReader) handleResponse(response *cutlinev1.DigestResponse) (isPro
 	if isProgress {
 		r.highestKey = response.NextKey
 	}
-	return isProgress, len(response.NextKey) == 0
+	// A node repeats its response while the next one waits for the caller's rate limit.
+	isHeartbeat := bytes.Equal(response.NextKey, r.previousKey)
+	r.previousKey = response.NextKey
+	return isProgress || isHeartbeat, len(response.NextKey) == 0
 }

@@ -98,7 +98,7 @@ func (c *Cell) grantLease(write *command, arguments *lease.Arguments, observer O
 		return c.storeFailure(write, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,
 			"lease ID %s is in use", cutlinev1.FormatLeaseID(arguments.ID)))
 	}
-	stored.Lease = lease.Lease{Owner: write.principal, TTL: arguments.TTL}
+	stored.Lease = lease.Lease{Owner: write.principal, TTL: arguments.TTL, IsRestored: arguments.IsRestored}
 	c.expiry.markUsed(c.revision)
 	c.restartTTL(arguments.ID, &stored, observer)
 	outcome := Outcome{revision: c.revision}
@@ -110,7 +110,7 @@ func (c *Cell) grantLease(write *command, arguments *lease.Arguments, observer O
 func (c *Cell) changeLease(write *command, arguments *lease.Arguments, observer Observer) Outcome {
 	stored, isFound := c.findLease(write.key)
 	if isFound && write.operationType == cutlinev1.OperationAttachToLease {
-		if arguments.IsFence && c.mayHaveLostEnd(&stored) {
+		if arguments.IsFence && (stored.IsRestored || c.mayHaveLostEnd(&stored)) {
 			return c.refuseLeaseChange(write, codeLeaseNotFound, arguments.ID)
 		}
 		// A repair must distinguish an ended lease from an absent one. It gets a TTL of 0 for the former.

@@ -330,6 +330,9 @@ func (t *transaction) executePut(put *cutlinev1.TxnPut, result *cutlinev1.TxnRes
 		return newInvalidError("source_revision %d of key %q is above after_revision", put.SourceRevision, put.Key)
 	}
 	t.addVersion(&current, record.Record{Key: put.Key, Value: value, SourceRevision: put.SourceRevision, Expiry: expiry})
+	if !exists && put.HasRestoreFields() {
+		t.restoreOrigin(put)
+	}
 	return nil
 }
 

@@ -550,6 +550,174 @@ func (x *GetSettingsResponse) GetConfirmed() bool {
 	return false
 }
 
+// LeaseDefinition holds the fields of a lease that are fixed by its grant.
+type LeaseDefinition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Id    int64                  `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
+	TtlMs uint64                 `protobuf:"varint,2,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
+	// The ID of a principal, as in Row.principal.
+	Owner         uint32 `protobuf:"varint,3,opt,name=owner,proto3" json:"owner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LeaseDefinition) Reset() {
+	*x = LeaseDefinition{}
+	mi := &file_cutline_v1_bulk_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LeaseDefinition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LeaseDefinition) ProtoMessage() {}
+
+func (x *LeaseDefinition) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_bulk_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LeaseDefinition.ProtoReflect.Descriptor instead.
+func (*LeaseDefinition) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_bulk_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *LeaseDefinition) GetId() int64 {
+	if x != nil {
+		return x.Id
+	}
+	return 0
+}
+
+func (x *LeaseDefinition) GetTtlMs() uint64 {
+	if x != nil {
+		return x.TtlMs
+	}
+	return 0
+}
+
+func (x *LeaseDefinition) GetOwner() uint32 {
+	if x != nil {
+		return x.Owner
+	}
+	return 0
+}
+
+type GetKeyLeaseRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
+	// A cut or a time.
+	Snapshot      *Snapshot `protobuf:"bytes,2,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetKeyLeaseRequest) Reset() {
+	*x = GetKeyLeaseRequest{}
+	mi := &file_cutline_v1_bulk_proto_msgTypes[11]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetKeyLeaseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetKeyLeaseRequest) ProtoMessage() {}
+
+func (x *GetKeyLeaseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_bulk_proto_msgTypes[11]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetKeyLeaseRequest.ProtoReflect.Descriptor instead.
+func (*GetKeyLeaseRequest) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_bulk_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *GetKeyLeaseRequest) GetKey() []byte {
+	if x != nil {
+		return x.Key
+	}
+	return nil
+}
+
+func (x *GetKeyLeaseRequest) GetSnapshot() *Snapshot {
+	if x != nil {
+		return x.Snapshot
+	}
+	return nil
+}
+
+type RestoreLeaseRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// An owner of 0 is the caller. Another principal needs the admin grant for all keys.
+	Lease         *LeaseDefinition `protobuf:"bytes,1,opt,name=lease,proto3" json:"lease,omitempty"`
+	Options       *WriteOptions    `protobuf:"bytes,2,opt,name=options,proto3" json:"options,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RestoreLeaseRequest) Reset() {
+	*x = RestoreLeaseRequest{}
+	mi := &file_cutline_v1_bulk_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RestoreLeaseRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RestoreLeaseRequest) ProtoMessage() {}
+
+func (x *RestoreLeaseRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_bulk_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RestoreLeaseRequest.ProtoReflect.Descriptor instead.
+func (*RestoreLeaseRequest) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_bulk_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *RestoreLeaseRequest) GetLease() *LeaseDefinition {
+	if x != nil {
+		return x.Lease
+	}
+	return nil
+}
+
+func (x *RestoreLeaseRequest) GetOptions() *WriteOptions {
+	if x != nil {
+		return x.Options
+	}
+	return nil
+}
+
 var File_cutline_v1_bulk_proto protoreflect.FileDescriptor
 
 const file_cutline_v1_bulk_proto_rawDesc = "" +
@@ -585,12 +753,24 @@ const file_cutline_v1_bulk_proto_rawDesc = "" +
 	"\x13GetSettingsResponse\x123\n" +
 	"\x05rules\x18\x01 \x01(\v2\x1d.cutline.v1.ListRulesResponseR\x05rules\x12B\n" +
 	"\tschedules\x18\x02 \x01(\v2$.cutline.v1.ListPinSchedulesResponseR\tschedules\x12\x1c\n" +
-	"\tconfirmed\x18\x03 \x01(\bR\tconfirmed2\xc9\x02\n" +
+	"\tconfirmed\x18\x03 \x01(\bR\tconfirmed\"N\n" +
+	"\x0fLeaseDefinition\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x15\n" +
+	"\x06ttl_ms\x18\x02 \x01(\x04R\x05ttlMs\x12\x14\n" +
+	"\x05owner\x18\x03 \x01(\rR\x05owner\"X\n" +
+	"\x12GetKeyLeaseRequest\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\fR\x03key\x120\n" +
+	"\bsnapshot\x18\x02 \x01(\v2\x14.cutline.v1.SnapshotR\bsnapshot\"|\n" +
+	"\x13RestoreLeaseRequest\x121\n" +
+	"\x05lease\x18\x01 \x01(\v2\x1b.cutline.v1.LeaseDefinitionR\x05lease\x122\n" +
+	"\aoptions\x18\x02 \x01(\v2\x18.cutline.v1.WriteOptionsR\aoptions2\xe1\x03\n" +
 	"\x04Bulk\x12H\n" +
 	"\tWriteRows\x12\x1c.cutline.v1.WriteRowsRequest\x1a\x1d.cutline.v1.WriteRowsResponse\x12W\n" +
 	"\x0eListBoundaries\x12!.cutline.v1.ListBoundariesRequest\x1a\".cutline.v1.ListBoundariesResponse\x12N\n" +
 	"\vLocateCells\x12\x1e.cutline.v1.LocateCellsRequest\x1a\x1f.cutline.v1.LocateCellsResponse\x12N\n" +
-	"\vGetSettings\x12\x1e.cutline.v1.GetSettingsRequest\x1a\x1f.cutline.v1.GetSettingsResponseB5Z3github.com/muralto/cutline/api/cutline/v1;cutlinev1b\x06proto3"
+	"\vGetSettings\x12\x1e.cutline.v1.GetSettingsRequest\x1a\x1f.cutline.v1.GetSettingsResponse\x12J\n" +
+	"\vGetKeyLease\x12\x1e.cutline.v1.GetKeyLeaseRequest\x1a\x1b.cutline.v1.LeaseDefinition\x12J\n" +
+	"\fRestoreLease\x12\x1f.cutline.v1.RestoreLeaseRequest\x1a\x19.cutline.v1.WriteResponseB5Z3github.com/muralto/cutline/api/cutline/v1;cutlinev1b\x06proto3"
 
 var (
 	file_cutline_v1_bulk_proto_rawDescOnce sync.Once
@@ -604,7 +784,7 @@ func file_cutline_v1_bulk_proto_rawDescGZIP() []byte {
 	return file_cutline_v1_bulk_proto_rawDescData
 }
 
-var file_cutline_v1_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_cutline_v1_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_cutline_v1_bulk_proto_goTypes = []any{
 	(*RowBatch)(nil),                 // 0: cutline.v1.RowBatch
 	(*WriteRowsRequest)(nil),         // 1: cutline.v1.WriteRowsRequest
@@ -616,34 +796,46 @@ var file_cutline_v1_bulk_proto_goTypes = []any{
 	(*CellLocation)(nil),             // 7: cutline.v1.CellLocation
 	(*GetSettingsRequest)(nil),       // 8: cutline.v1.GetSettingsRequest
 	(*GetSettingsResponse)(nil),      // 9: cutline.v1.GetSettingsResponse
-	(*Row)(nil),                      // 10: cutline.v1.Row
-	(*WriteOptions)(nil),             // 11: cutline.v1.WriteOptions
-	(*KeyRange)(nil),                 // 12: cutline.v1.KeyRange
-	(*ListRulesResponse)(nil),        // 13: cutline.v1.ListRulesResponse
-	(*ListPinSchedulesResponse)(nil), // 14: cutline.v1.ListPinSchedulesResponse
+	(*LeaseDefinition)(nil),          // 10: cutline.v1.LeaseDefinition
+	(*GetKeyLeaseRequest)(nil),       // 11: cutline.v1.GetKeyLeaseRequest
+	(*RestoreLeaseRequest)(nil),      // 12: cutline.v1.RestoreLeaseRequest
+	(*Row)(nil),                      // 13: cutline.v1.Row
+	(*WriteOptions)(nil),             // 14: cutline.v1.WriteOptions
+	(*KeyRange)(nil),                 // 15: cutline.v1.KeyRange
+	(*ListRulesResponse)(nil),        // 16: cutline.v1.ListRulesResponse
+	(*ListPinSchedulesResponse)(nil), // 17: cutline.v1.ListPinSchedulesResponse
+	(*Snapshot)(nil),                 // 18: cutline.v1.Snapshot
+	(*WriteResponse)(nil),            // 19: cutline.v1.WriteResponse
 }
 var file_cutline_v1_bulk_proto_depIdxs = []int32{
-	10, // 0: cutline.v1.RowBatch.rows:type_name -> cutline.v1.Row
+	13, // 0: cutline.v1.RowBatch.rows:type_name -> cutline.v1.Row
 	0,  // 1: cutline.v1.WriteRowsRequest.batch:type_name -> cutline.v1.RowBatch
-	11, // 2: cutline.v1.WriteRowsRequest.options:type_name -> cutline.v1.WriteOptions
-	12, // 3: cutline.v1.ListBoundariesRequest.range:type_name -> cutline.v1.KeyRange
-	12, // 4: cutline.v1.LocateCellsRequest.range:type_name -> cutline.v1.KeyRange
+	14, // 2: cutline.v1.WriteRowsRequest.options:type_name -> cutline.v1.WriteOptions
+	15, // 3: cutline.v1.ListBoundariesRequest.range:type_name -> cutline.v1.KeyRange
+	15, // 4: cutline.v1.LocateCellsRequest.range:type_name -> cutline.v1.KeyRange
 	7,  // 5: cutline.v1.LocateCellsResponse.cells:type_name -> cutline.v1.CellLocation
-	13, // 6: cutline.v1.GetSettingsResponse.rules:type_name -> cutline.v1.ListRulesResponse
-	14, // 7: cutline.v1.GetSettingsResponse.schedules:type_name -> cutline.v1.ListPinSchedulesResponse
-	1,  // 8: cutline.v1.Bulk.WriteRows:input_type -> cutline.v1.WriteRowsRequest
-	3,  // 9: cutline.v1.Bulk.ListBoundaries:input_type -> cutline.v1.ListBoundariesRequest
-	5,  // 10: cutline.v1.Bulk.LocateCells:input_type -> cutline.v1.LocateCellsRequest
-	8,  // 11: cutline.v1.Bulk.GetSettings:input_type -> cutline.v1.GetSettingsRequest
-	2,  // 12: cutline.v1.Bulk.WriteRows:output_type -> cutline.v1.WriteRowsResponse
-	4,  // 13: cutline.v1.Bulk.ListBoundaries:output_type -> cutline.v1.ListBoundariesResponse
-	6,  // 14: cutline.v1.Bulk.LocateCells:output_type -> cutline.v1.LocateCellsResponse
-	9,  // 15: cutline.v1.Bulk.GetSettings:output_type -> cutline.v1.GetSettingsResponse
-	12, // [12:16] is the sub-list for method output_type
-	8,  // [8:12] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	16, // 6: cutline.v1.GetSettingsResponse.rules:type_name -> cutline.v1.ListRulesResponse
+	17, // 7: cutline.v1.GetSettingsResponse.schedules:type_name -> cutline.v1.ListPinSchedulesResponse
+	18, // 8: cutline.v1.GetKeyLeaseRequest.snapshot:type_name -> cutline.v1.Snapshot
+	10, // 9: cutline.v1.RestoreLeaseRequest.lease:type_name -> cutline.v1.LeaseDefinition
+	14, // 10: cutline.v1.RestoreLeaseRequest.options:type_name -> cutline.v1.WriteOptions
+	1,  // 11: cutline.v1.Bulk.WriteRows:input_type -> cutline.v1.WriteRowsRequest
+	3,  // 12: cutline.v1.Bulk.ListBoundaries:input_type -> cutline.v1.ListBoundariesRequest
+	5,  // 13: cutline.v1.Bulk.LocateCells:input_type -> cutline.v1.LocateCellsRequest
+	8,  // 14: cutline.v1.Bulk.GetSettings:input_type -> cutline.v1.GetSettingsRequest
+	11, // 15: cutline.v1.Bulk.GetKeyLease:input_type -> cutline.v1.GetKeyLeaseRequest
+	12, // 16: cutline.v1.Bulk.RestoreLease:input_type -> cutline.v1.RestoreLeaseRequest
+	2,  // 17: cutline.v1.Bulk.WriteRows:output_type -> cutline.v1.WriteRowsResponse
+	4,  // 18: cutline.v1.Bulk.ListBoundaries:output_type -> cutline.v1.ListBoundariesResponse
+	6,  // 19: cutline.v1.Bulk.LocateCells:output_type -> cutline.v1.LocateCellsResponse
+	9,  // 20: cutline.v1.Bulk.GetSettings:output_type -> cutline.v1.GetSettingsResponse
+	10, // 21: cutline.v1.Bulk.GetKeyLease:output_type -> cutline.v1.LeaseDefinition
+	19, // 22: cutline.v1.Bulk.RestoreLease:output_type -> cutline.v1.WriteResponse
+	17, // [17:23] is the sub-list for method output_type
+	11, // [11:17] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_cutline_v1_bulk_proto_init() }
@@ -659,7 +851,7 @@ func file_cutline_v1_bulk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutline_v1_bulk_proto_rawDesc), len(file_cutline_v1_bulk_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

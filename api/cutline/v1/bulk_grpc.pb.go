@@ -23,6 +23,8 @@ const (
 	Bulk_ListBoundaries_FullMethodName = "/cutline.v1.Bulk/ListBoundaries"
 	Bulk_LocateCells_FullMethodName    = "/cutline.v1.Bulk/LocateCells"
 	Bulk_GetSettings_FullMethodName    = "/cutline.v1.Bulk/GetSettings"
+	Bulk_GetKeyLease_FullMethodName    = "/cutline.v1.Bulk/GetKeyLease"
+	Bulk_RestoreLease_FullMethodName   = "/cutline.v1.Bulk/RestoreLease"
 )
 
 // BulkClient is the client API for Bulk service.
@@ -42,6 +44,12 @@ type BulkClient interface {
 	LocateCells(ctx context.Context, in *LocateCellsRequest, opts ...grpc.CallOption) (*LocateCellsResponse, error)
 	// GetSettings returns the rules and the pin schedules. It works without the root.
 	GetSettings(ctx context.Context, in *GetSettingsRequest, opts ...grpc.CallOption) (*GetSettingsResponse, error)
+	// GetKeyLease describes the lease that a key has in a snapshot. It fails with
+	// ERROR_CODE_NOT_FOUND if the key has none, or if no retained state holds the lease.
+	GetKeyLease(ctx context.Context, in *GetKeyLeaseRequest, opts ...grpc.CallOption) (*LeaseDefinition, error)
+	// RestoreLease grants a lease of a backup again. The lease is never a valid fence.
+	// It fails with ERROR_CODE_CONDITION_FAILED if the ID is in use.
+	RestoreLease(ctx context.Context, in *RestoreLeaseRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 }
 
 type bulkClient struct {
@@ -92,6 +100,26 @@ func (c *bulkClient) GetSettings(ctx context.Context, in *GetSettingsRequest, op
 	return out, nil
 }
 
+func (c *bulkClient) GetKeyLease(ctx context.Context, in *GetKeyLeaseRequest, opts ...grpc.CallOption) (*LeaseDefinition, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(LeaseDefinition)
+	err := c.cc.Invoke(ctx, Bulk_GetKeyLease_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *bulkClient) RestoreLease(ctx context.Context, in *RestoreLeaseRequest, opts ...grpc.CallOption) (*WriteResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(WriteResponse)
+	err := c.cc.Invoke(ctx, Bulk_RestoreLease_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BulkServer is the server API for Bulk service.
 // All implementations must embed UnimplementedBulkServer
 // for forward compatibility.
@@ -109,6 +137,12 @@ type BulkServer interface {
 	LocateCells(context.Context, *LocateCellsRequest) (*LocateCellsResponse, error)
 	// GetSettings returns the rules and the pin schedules. It works without the root.
 	GetSettings(context.Context, *GetSettingsRequest) (*GetSettingsResponse, error)
+	// GetKeyLease describes the lease that a key has in a snapshot. It fails with
+	// ERROR_CODE_NOT_FOUND if the key has none, or if no retained state holds the lease.
+	GetKeyLease(context.Context, *GetKeyLeaseRequest) (*LeaseDefinition, error)
+	// RestoreLease grants a lease of a backup again. The lease is never a valid fence.
+	// It fails with ERROR_CODE_CONDITION_FAILED if the ID is in use.
+	RestoreLease(context.Context, *RestoreLeaseRequest) (*WriteResponse, error)
 	mustEmbedUnimplementedBulkServer()
 }
 
@@ -130,6 +164,12 @@ func (UnimplementedBulkServer) LocateCells(context.Context, *LocateCellsRequest)
 }
 func (UnimplementedBulkServer) GetSettings(context.Context, *GetSettingsRequest) (*GetSettingsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetSettings not implemented")
+}
+func (UnimplementedBulkServer) GetKeyLease(context.Context, *GetKeyLeaseRequest) (*LeaseDefinition, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetKeyLease not implemented")
+}
+func (UnimplementedBulkServer) RestoreLease(context.Context, *RestoreLeaseRequest) (*WriteResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method RestoreLease not implemented")
 }
 func (UnimplementedBulkServer) mustEmbedUnimplementedBulkServer() {}
 func (UnimplementedBulkServer) testEmbeddedByValue()              {}
@@ -224,6 +264,42 @@ func _Bulk_GetSettings_Handler(srv interface{}, ctx context.Context, dec func(in
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Bulk_GetKeyLease_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetKeyLeaseRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BulkServer).GetKeyLease(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Bulk_GetKeyLease_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BulkServer).GetKeyLease(ctx, req.(*GetKeyLeaseRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _Bulk_RestoreLease_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(RestoreLeaseRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BulkServer).RestoreLease(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Bulk_RestoreLease_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BulkServer).RestoreLease(ctx, req.(*RestoreLeaseRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Bulk_ServiceDesc is the grpc.ServiceDesc for Bulk service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -246,6 +322,14 @@ var Bulk_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetSettings",
 			Handler:    _Bulk_GetSettings_Handler,
+		},
+		{
+			MethodName: "GetKeyLease",
+			Handler:    _Bulk_GetKeyLease_Handler,
+		},
+		{
+			MethodName: "RestoreLease",
+			Handler:    _Bulk_RestoreLease_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -2,6 +2,7 @@ package cutlinev1
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"iter"
 	"strings"
@@ -81,9 +82,12 @@ func ValidateTTL(milliseconds uint64, minimum time.Duration) *Error {
 	return nil
 }
 
+// IsReservedKey reports whether key starts with LeaseKeyPrefix.
+func IsReservedKey(key []byte) bool { return bytes.HasPrefix(key, []byte(LeaseKeyPrefix)) }
+
 // checkUnreservedKey is no part of ValidateKey, because released logs may hold any key.
 func checkUnreservedKey(key []byte) *Error {
-	if bytes.HasPrefix(key, []byte(LeaseKeyPrefix)) {
+	if IsReservedKey(key) {
 		return newInvalid("key %.100q has the prefix %q, which is reserved for leases", key, LeaseKeyPrefix)
 	}
 	return nil
@@ -143,8 +147,15 @@ func (p *TxnPut) validateExpiry() *Error {
 		return newInvalid("the put of key %q has more than one of ttl_ms, expires_at, lease and keep_expiry", p.Key)
 	case p.GetExpiresAt() < 0 || p.GetSourceRevision() < 0:
 		return newInvalid("expires_at %d and source_revision %d must not be negative", p.ExpiresAt, p.SourceRevision)
+	case p.HasRestoreFields() && p.Lease == 0:
+		return newInvalid("the put of key %.100q has source_version, source_principal or lease_owner, but no lease", p.Key)
 	}
-	return ValidateTTL(p.GetTtlMs(), 0)
+	return cmp.Or(validateRestoredVersion(p.GetSourceVersion()), ValidateTTL(p.GetTtlMs(), 0))
+}
+
+// HasRestoreFields reports whether p sets source_version, source_principal or lease_owner.
+func (p *TxnPut) HasRestoreFields() bool {
+	return p.GetSourceVersion() != 0 || p.GetSourcePrincipal() != 0 || p.GetLeaseOwner() != 0
 }
 
 // RemoveLeaseFields makes t what a release without leases decodes, and reports whether that differs.
@@ -161,6 +172,7 @@ func (t *TxnRequest) RemoveLeaseFields() (hasChanged bool) {
 			put.Lease = 0
 			put.KeepExpiry = false
 			put.SourceRevision = 0
+			put.SourceVersion, put.SourcePrincipal, put.LeaseOwner = 0, 0, 0
 		}
 	}
 	return t.SizeVT() != previousBytes

@@ -2,6 +2,7 @@ package cutlinev1
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -12,6 +13,10 @@ const (
 	MaxRowBatchRows  = 4096
 	MaxRowBatchBytes = MaxValueBytes + 2*MaxKeyBytes
 )
+
+// MaxRestoredVersion bounds the version of a restored row. Conditions compare versions as int64, and no
+// sequence of writes can raise one from this bound to 2^63.
+const MaxRestoredVersion = 1 << 62
 
 const (
 	versionTag        = 5<<3 | varintField
@@ -143,6 +148,18 @@ func ValidateRow(key, value []byte) *Error {
 	return ValidateKey(key)
 }
 
+// ValidateNewRow is ValidateRow for a row that is about to be written, whose key must not be reserved.
+func ValidateNewRow(key, value []byte) *Error {
+	return cmp.Or(ValidateRow(key, value), checkUnreservedKey(key))
+}
+
+func validateRestoredVersion(version uint64) *Error {
+	if version > MaxRestoredVersion {
+		return newInvalid("a restored row has version %d; the limit is %d", version, uint64(MaxRestoredVersion))
+	}
+	return nil
+}
+
 // ValidateRowBatch checks the fields of a write of rows: batch is an encoded RowBatch
 // that starts with firstKey, and no source revision exceeds afterRevision.
 func ValidateRowBatch(firstKey, batch []byte, afterRevision int64) *Error {
@@ -188,11 +205,11 @@ func (o *Operation) validateRowWrite() *Error {
 	if err := CheckRowBatchFields(o.Type, o.Value); err != nil {
 		return newInvalid("row batch of %d bytes: %v", len(o.Value), err)
 	}
-	if !bytes.Contains(o.Value, []byte(LeaseKeyPrefix)) {
+	if o.Type == OperationType_OPERATION_TYPE_WRITE_ROWS && !bytes.Contains(o.Value, []byte(LeaseKeyPrefix)) {
 		return nil
 	}
 	for rows := NewRowReader(o.Value); rows.ReadRow(); {
-		if err := checkUnreservedKey(rows.Row.Key); err != nil {
+		if err := cmp.Or(checkUnreservedKey(rows.Row.Key), validateRestoredVersion(rows.Row.Version)); err != nil {
 			return err
 		}
 	}

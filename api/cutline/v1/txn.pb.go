@@ -328,8 +328,14 @@ type TxnPut struct {
 	ExpiresAt int64 `protobuf:"varint,9,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	// As in Row. after_revision must be at least this.
 	SourceRevision int64 `protobuf:"varint,10,opt,name=source_revision,json=sourceRevision,proto3" json:"source_revision,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Row.version, if the put creates its key; at most 2^62.
+	SourceVersion uint64 `protobuf:"varint,11,opt,name=source_version,json=sourceVersion,proto3" json:"source_version,omitempty"`
+	// Row.principal, if the put creates its key.
+	SourcePrincipal uint32 `protobuf:"varint,12,opt,name=source_principal,json=sourcePrincipal,proto3" json:"source_principal,omitempty"`
+	// The principal that must own the lease; 0 is the caller.
+	LeaseOwner    uint32 `protobuf:"varint,13,opt,name=lease_owner,json=leaseOwner,proto3" json:"lease_owner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *TxnPut) Reset() {
@@ -428,6 +434,27 @@ func (x *TxnPut) GetExpiresAt() int64 {
 func (x *TxnPut) GetSourceRevision() int64 {
 	if x != nil {
 		return x.SourceRevision
+	}
+	return 0
+}
+
+func (x *TxnPut) GetSourceVersion() uint64 {
+	if x != nil {
+		return x.SourceVersion
+	}
+	return 0
+}
+
+func (x *TxnPut) GetSourcePrincipal() uint32 {
+	if x != nil {
+		return x.SourcePrincipal
+	}
+	return 0
+}
+
+func (x *TxnPut) GetLeaseOwner() uint32 {
+	if x != nil {
+		return x.LeaseOwner
 	}
 	return 0
 }
@@ -641,7 +668,7 @@ const file_cutline_v1_txn_proto_rawDesc = "" +
 	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x1b\n" +
 	"\tkeys_only\x18\x04 \x01(\bR\bkeysOnly\x12\x1d\n" +
 	"\n" +
-	"count_only\x18\x05 \x01(\bR\tcountOnly\"\xad\x02\n" +
+	"count_only\x18\x05 \x01(\bR\tcountOnly\"\xa0\x03\n" +
 	"\x06TxnPut\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12'\n" +
@@ -657,7 +684,11 @@ const file_cutline_v1_txn_proto_rawDesc = "" +
 	"\n" +
 	"expires_at\x18\t \x01(\x03R\texpiresAt\x12'\n" +
 	"\x0fsource_revision\x18\n" +
-	" \x01(\x03R\x0esourceRevision\"G\n" +
+	" \x01(\x03R\x0esourceRevision\x12%\n" +
+	"\x0esource_version\x18\v \x01(\x04R\rsourceVersion\x12)\n" +
+	"\x10source_principal\x18\f \x01(\rR\x0fsourcePrincipal\x12\x1f\n" +
+	"\vlease_owner\x18\r \x01(\rR\n" +
+	"leaseOwner\"G\n" +
 	"\n" +
 	"LeaseCheck\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x03R\x05lease\x12#\n" +

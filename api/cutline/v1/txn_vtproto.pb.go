@@ -140,6 +140,9 @@ func (m *TxnPut) CloneVT() *TxnPut {
 	r.KeepExpiry = m.KeepExpiry
 	r.ExpiresAt = m.ExpiresAt
 	r.SourceRevision = m.SourceRevision
+	r.SourceVersion = m.SourceVersion
+	r.SourcePrincipal = m.SourcePrincipal
+	r.LeaseOwner = m.LeaseOwner
 	if rhs := m.Key; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -460,6 +463,21 @@ func (m *TxnPut) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LeaseOwner != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaseOwner))
+		i--
+		dAtA[i] = 0x68
+	}
+	if m.SourcePrincipal != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourcePrincipal))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.SourceVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceVersion))
+		i--
+		dAtA[i] = 0x58
 	}
 	if m.SourceRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceRevision))
@@ -827,6 +845,15 @@ func (m *TxnPut) SizeVT() (n int) {
 	}
 	if m.SourceRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SourceRevision))
+	}
+	if m.SourceVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SourceVersion))
+	}
+	if m.SourcePrincipal != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SourcePrincipal))
+	}
+	if m.LeaseOwner != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaseOwner))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1570,6 +1597,63 @@ func (m *TxnPut) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SourceRevision |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceVersion", wireType)
+			}
+			m.SourceVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourcePrincipal", wireType)
+			}
+			m.SourcePrincipal = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourcePrincipal |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaseOwner", wireType)
+			}
+			m.LeaseOwner = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaseOwner |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -2633,6 +2717,63 @@ func (m *TxnPut) UnmarshalVTUnsafe(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.SourceRevision |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceVersion", wireType)
+			}
+			m.SourceVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceVersion |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourcePrincipal", wireType)
+			}
+			m.SourcePrincipal = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourcePrincipal |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaseOwner", wireType)
+			}
+			m.LeaseOwner = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaseOwner |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

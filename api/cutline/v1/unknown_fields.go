@@ -70,7 +70,8 @@ var logSchema = [...]struct {
 		keyTag: scalarField, endTag: scalarField,
 		3<<3 | varintField: scalarField, 4<<3 | varintField: scalarField, 5<<3 | varintField: scalarField,
 		6<<3 | varintField: scalarField, 7<<3 | varintField: scalarField, 8<<3 | varintField: scalarField,
-		9<<3 | varintField: scalarField, 10<<3 | varintField: scalarField,
+		9<<3 | varintField: scalarField, 10<<3 | varintField: scalarField, 11<<3 | varintField: scalarField,
+		12<<3 | varintField: scalarField, 13<<3 | varintField: scalarField,
 	}},
 	leaseCheckMessage: {"LeaseCheck", [tagLimit]fieldKind{
 		1<<3 | varintField: scalarField, 2<<3 | varintField: scalarField,

@@ -46,6 +46,10 @@ type expiryState struct {
 
 // CheckLeaseSupport refuses a write that some node of the cluster could not apply.
 func (m *Manager) CheckLeaseSupport(operation *cutlinev1.Operation) *cutlinev1.Error {
+	if !m.hasFeatureLevel(directory.FeatureLevelStrictApply) && cell.IsLeaseRestore(operation) {
+		return newUnavailableError("restoring a lease or its keys needs feature level %d; upgrade all nodes",
+			directory.FeatureLevelStrictApply)
+	}
 	if m.hasFeatureLevel(directory.FeatureLevelLeases) || !operation.NeedsLeaseSupport() {
 		return nil
 	}

@@ -33,6 +33,8 @@ type PageRequest struct {
 	MaxBytes int
 	// IsContinuation is set if the previous page of the scan ended within this cell.
 	IsContinuation bool
+	// IncludesLeases adds the records of leases to the rows.
+	IncludesLeases bool
 }
 
 // IsSingleKey reports whether the range can hold only one row.
@@ -170,7 +172,7 @@ func readPage(view *history.View, request *PageRequest, pageBytes int) (*Page, e
 			return false
 		}
 		byteCount += cell.GetRowBytes(row)
-		if row.Expiry.IsLeaseRecord() {
+		if row.Expiry.IsLeaseRecord() && !request.IncludesLeases {
 			return true
 		}
 		page.RowCount++

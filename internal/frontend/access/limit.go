@@ -23,6 +23,7 @@ type account struct {
 	mutex      sync.Mutex
 	usedUnits  float64
 	refilledAt time.Duration
+	pageQueue  pageQueue
 }
 
 // lockBucket refills the bucket. The caller unlocks the mutex of the account.

@@ -1,6 +1,7 @@
 package access
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 
@@ -48,6 +49,15 @@ func (r *Rights) checkRows(operation *cutlinev1.Operation) *cutlinev1.Error {
 	return err
 }
 
+// CheckPrincipalUse returns an error unless the caller may name the principal with id as the writer of a row or
+// the owner of a lease. 0 names none.
+func (r *Rights) CheckPrincipalUse(id uint32) *cutlinev1.Error {
+	if id == 0 || id == r.id {
+		return nil
+	}
+	return r.CheckRange(Admin, keyspace.Range{})
+}
+
 // checkTxn checks every branch, whichever will run.
 func (r *Rights) checkTxn(operation *cutlinev1.Operation) *cutlinev1.Error {
 	if err := r.CheckKey(Read, operation.Key); err != nil {
@@ -57,6 +67,11 @@ func (r *Rights) checkTxn(operation *cutlinev1.Operation) *cutlinev1.Error {
 	if len(request.GetLeaseChecks()) > 0 {
 		// They would let the caller attach keys to the lease of another principal.
 		return r.NewDenial("may not set lease_checks")
+	}
+	for put := range request.ListPuts() {
+		if denial := cmp.Or(r.CheckPrincipalUse(put.SourcePrincipal), r.CheckPrincipalUse(put.LeaseOwner)); denial != nil {
+			return denial
+		}
 	}
 	for _, used := range request.ListAccesses() {
 		level, keys := Read, keyspace.Range{Start: used.Key, End: used.End}

@@ -112,7 +112,12 @@ func encodePageRequest(request replica.PageRequest) []byte {
 	payload := codec.AppendInt(codec.AppendUint(nil, uint64(request.Cell)), request.Position)
 	payload = codec.AppendUint(payload, uint64(request.MaxBytes))
 	payload = codec.AppendBool(payload, request.IsContinuation)
-	return codec.AppendBytes(codec.AppendBytes(codec.AppendBool(payload, request.DigestOnly), request.Range.Start), request.Range.End)
+	payload = codec.AppendBytes(codec.AppendBytes(codec.AppendBool(payload, request.DigestOnly), request.Range.Start), request.Range.End)
+	if request.IncludesLeases {
+		// A node of an earlier release rejects this byte, instead of answering without the lease.
+		payload = codec.AppendBool(payload, true)
+	}
+	return payload
 }
 
 func decodePageRequest(payload []byte) (replica.PageRequest, error) {
@@ -122,6 +127,7 @@ func decodePageRequest(payload []byte) (replica.PageRequest, error) {
 		MaxBytes: int(reader.ReadUint()), IsContinuation: reader.ReadBool(), DigestOnly: reader.ReadBool(),
 		Range: keyspace.Range{Start: reader.ReadBytes(), End: reader.ReadBytes()},
 	}
+	request.IncludesLeases = reader.HasMore() && reader.ReadBool()
 	return request, reader.Finish()
 }
 

@@ -156,8 +156,8 @@ func (c *guardedCall) prepareResponse(rights *access.Rights, request, response a
 	if c.filter != nil {
 		response = c.filter(rights, request, response)
 	}
-	if sized, isSized := response.(interface{ SizeVT() int }); isSized && !c.isUnmetered && rights.HasRateLimit() {
-		c.caller.ChargeUnits(max(max(sized.SizeVT(), c.responseBytes)/access.UnitBytes, minUnits))
+	if sized, isSized := response.(interface{ SizeVT() int }); isSized && !c.isUnmetered && !c.chargesResponses && rights.HasRateLimit() {
+		c.caller.ChargeUnits(max(sized.SizeVT()/access.UnitBytes, minUnits))
 	}
 	return response
 }
@@ -217,7 +217,7 @@ func (g *guardedStream) RecvMsg(message any) error {
 }
 
 func (g *guardedStream) SendMsg(response any) error {
-	if !g.call.isUnmetered {
+	if !g.call.isUnmetered && !g.call.chargesResponses {
 		g.call.caller.WaitForLimit(g.Context())
 	}
 	rights, err := g.call.checkRequest(g.request)

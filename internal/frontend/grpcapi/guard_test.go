@@ -117,6 +117,9 @@ var foreignRequests = map[string]proto.Message{
 	cutlinev1.Access_UpdateAccess_FullMethodName: &cutlinev1.UpdateAccessRequest{
 		Grants: []*cutlinev1.Grant{{Principal: "service", Prefix: foreignKey, Level: access.Read}},
 	},
+	cutlinev1.Bulk_RestoreLease_FullMethodName: &cutlinev1.RestoreLeaseRequest{
+		Lease: &cutlinev1.LeaseDefinition{Owner: directory.AdminPrincipalID},
+	},
 }
 
 // anyGrantMethods succeed with any grant, and return only what that grant covers.

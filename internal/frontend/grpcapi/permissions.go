@@ -29,8 +29,8 @@ var permissions = map[string]permission{
 	cutlinev1.Store_Batch_FullMethodName:     perOperation,
 	cutlinev1.Store_Stream_FullMethodName:    {check: allowCertificate, isUnmetered: true},
 
-	cutlinev1.Store_Scan_FullMethodName:   requireRange(access.Read, (*cutlinev1.ScanRequest).GetRange),
-	cutlinev1.Store_Digest_FullMethodName: {check: requireRange(access.Read, (*cutlinev1.ScanRequest).GetRange).check, responseBytes: cutlinev1.PageBytes},
+	cutlinev1.Store_Scan_FullMethodName:   pagedRead,
+	cutlinev1.Store_Digest_FullMethodName: pagedRead,
 
 	cutlinev1.Store_GetCut_FullMethodName:    require(checkGetCut).addFilter(filterCut),
 	cutlinev1.Store_WatchCuts_FullMethodName: anyGrant.addFilter(filterCut),
@@ -64,6 +64,8 @@ var permissions = map[string]permission{
 	cutlinev1.Bulk_ListBoundaries_FullMethodName: anyGrant.addFilter(filterResponse(hideBoundaries)),
 	cutlinev1.Bulk_GetSettings_FullMethodName:    anyGrant.addFilter(filterResponse(hideSettings)),
 	cutlinev1.Bulk_LocateCells_FullMethodName:    requireRange(access.Read, (*cutlinev1.LocateCellsRequest).GetRange),
+	cutlinev1.Bulk_GetKeyLease_FullMethodName:    requireKey(access.Read, (*cutlinev1.GetKeyLeaseRequest).GetKey),
+	cutlinev1.Bulk_RestoreLease_FullMethodName:   require(checkRestoreLease),
 
 	cutlinev1.Placement_SetRule_FullMethodName:    requirePrefix(access.Admin, (*cutlinev1.SetRuleRequest).GetPrefix),
 	cutlinev1.Placement_DeleteRule_FullMethodName: requirePrefix(access.Admin, (*cutlinev1.DeleteRuleRequest).GetPrefix),
@@ -110,10 +112,9 @@ type permission struct {
 	// filter, if set, returns response without what the caller may not see. It does not modify
 	// response, which may be shared.
 	filter func(rights *access.Rights, request, response any) any
-	// The rate limit is charged for the call, unless countsOperations, and for each response as
-	// if it had at least responseBytes. isUnmetered disables both.
-	countsOperations, isUnmetered bool
-	responseBytes                 int
+	// The rate limit is charged for the call, unless countsOperations, and for each response,
+	// unless the handler chargesResponses. isUnmetered disables both.
+	countsOperations, chargesResponses, isUnmetered bool
 }
 
 // checkedCall is the context of a check.
@@ -130,6 +131,9 @@ var (
 	// awaitRead or awaitChange, which checks each of them.
 	perOperation = permission{check: allowCertificate, countsOperations: true}
 	anyGrant     = permission{check: func(call *checkedCall, _ any) *cutlinev1.Error { return call.CheckAnyGrant() }}
+
+	// pagedRead suits a method whose handler sends its responses through a pageSender.
+	pagedRead = permission{check: requireRange(access.Read, (*cutlinev1.ScanRequest).GetRange).check, chargesResponses: true}
 
 	anyWriteGrant = permission{check: func(call *checkedCall, _ any) *cutlinev1.Error { return call.CheckAnyWriteGrant() }}
 )

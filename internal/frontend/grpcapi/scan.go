@@ -13,19 +13,24 @@ import (
 )
 
 func (s *storeService) Scan(request *cutlinev1.ScanRequest, stream grpc.ServerStreamingServer[cutlinev1.ScanResponse]) error {
+	sender := s.newPageSender(stream, request)
 	return s.readPages(stream.Context(), request, false, func(page *replica.Page, snapshot *cutlinev1.Snapshot) error {
 		defer page.ReleaseRows() // Send encodes the rows before it returns.
-		return stream.Send(&cutlinev1.ScanResponse{Rows: page.Rows, NextKey: page.NextKey, Snapshot: snapshot})
+		heartbeat := &cutlinev1.ScanResponse{NextKey: sender.nextKey, Snapshot: snapshot}
+		return sender.sendPage(&cutlinev1.ScanResponse{Rows: page.Rows, NextKey: page.NextKey, Snapshot: snapshot}, heartbeat, 0)
 	})
 }
 
 func (s *storeService) Digest(request *cutlinev1.ScanRequest, stream grpc.ServerStreamingServer[cutlinev1.DigestResponse]) error {
 	var digest record.Digest
 	var rowCount uint64
+	sender := s.newPageSender(stream, request)
 	return s.readPages(stream.Context(), request, true, func(page *replica.Page, snapshot *cutlinev1.Snapshot) error {
+		heartbeat := &cutlinev1.DigestResponse{Digest: digest.GetBytes(), RowCount: rowCount, NextKey: sender.nextKey, Snapshot: snapshot}
 		digest.Merge(page.Digest)
 		rowCount += page.RowCount
-		return stream.Send(&cutlinev1.DigestResponse{Digest: digest.GetBytes(), RowCount: rowCount, NextKey: page.NextKey, Snapshot: snapshot})
+		response := &cutlinev1.DigestResponse{Digest: digest.GetBytes(), RowCount: rowCount, NextKey: page.NextKey, Snapshot: snapshot}
+		return sender.sendPage(response, heartbeat, cutlinev1.PageBytes)
 	})
 }
 

@@ -71,7 +71,7 @@ func (t *leasedTxn) checkLeases(afterRevision int64) {
 	for index, use := range t.uses {
 		use.CellKeys = t.service.config.Gateway.FindCellRange(use.Key)
 		attachment := t.service.newOperation(cutlinev1.OperationAttachToLease, lease.BuildKey(use.ID), &use, t.deadline)
-		attachment.Principal = t.operation.Principal
+		attachment.Principal = t.getRequiredOwner(&use)
 		attachment.AfterRevision = afterRevision
 		operations[index] = attachment
 	}

@@ -27,6 +27,8 @@ type Arguments struct {
 	// The clock of the leader has skipped the time from StepStart to StepEnd (expire).
 	StepStart int64
 	StepEnd   int64
+	// IsRestored sets Lease.IsRestored (grant). It needs directory.FeatureLevelStrictApply, and is encoded only if set.
+	IsRestored bool
 }
 
 // Encode returns the input of DecodeArguments.
@@ -43,7 +45,11 @@ func (a *Arguments) Encode() []byte {
 	buffer = codec.AppendBool(buffer, a.IsExpired)
 	buffer = codec.AppendInt(buffer, a.Time)
 	buffer = codec.AppendInt(buffer, a.StepStart)
-	return codec.AppendInt(buffer, a.StepEnd)
+	buffer = codec.AppendInt(buffer, a.StepEnd)
+	if a.IsRestored {
+		buffer = codec.AppendBool(buffer, true)
+	}
+	return buffer
 }
 
 // DecodeArguments returns arguments that alias encoded.
@@ -63,5 +69,6 @@ func DecodeArguments(encoded []byte) (Arguments, error) {
 		StepStart:       reader.ReadInt(),
 		StepEnd:         reader.ReadInt(),
 	}
+	decoded.IsRestored = reader.HasMore() && reader.ReadBool()
 	return decoded, reader.Finish()
 }

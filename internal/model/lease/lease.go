@@ -39,7 +39,10 @@ func BuildKey(id int64) []byte {
 }
 
 // IsKey reports whether key has the form of a result of BuildKey.
-func IsKey(key []byte) bool { return len(key) == keyBytes && string(key[:len(KeyPrefix)]) == KeyPrefix }
+func IsKey(key []byte) bool {
+	return len(key) == keyBytes && string(key[:len(KeyPrefix)]) == KeyPrefix &&
+		len(bytes.TrimLeft(key[len(KeyPrefix):], "0123456789abcdef")) == 0
+}
 
 // NewID returns an ID that is not 0, and whose key starts with BuildRegionPrefix(region).
 func NewID(region string, random uint64) int64 {
@@ -72,8 +75,27 @@ type Lease struct {
 	Revoker uint32
 	// IsFence is set once a write was made conditional on the lease.
 	IsFence bool
+	// IsRestored is set if a restore granted the lease. An earlier lease with its ID may have ended, and its
+	// lock may have had another holder since, so it is never a valid fence.
+	IsRestored bool
 	// encodedRanges holds the result of ListRanges, which a renewal need not decode.
 	encodedRanges []byte
+}
+
+// The bits of the encoded flags of a Lease.
+const (
+	fenceFlag = 1 << iota
+	restoredFlag
+)
+
+func (l *Lease) encodeFlags() (flags uint64) {
+	if l.IsFence {
+		flags |= fenceFlag
+	}
+	if l.IsRestored {
+		flags |= restoredFlag
+	}
+	return flags
 }
 
 // AppendEncoding appends the input of Decode to buffer.
@@ -83,7 +105,7 @@ func (l *Lease) AppendEncoding(buffer []byte) []byte {
 	buffer = codec.AppendInt(buffer, l.EndRevision)
 	buffer = codec.AppendBool(buffer, l.IsExpired)
 	buffer = codec.AppendUint(buffer, uint64(l.Revoker))
-	buffer = codec.AppendBool(buffer, l.IsFence)
+	buffer = codec.AppendUint(buffer, l.encodeFlags())
 	return append(buffer, l.encodedRanges...)
 }
 
@@ -91,15 +113,17 @@ func (l *Lease) AppendEncoding(buffer []byte) []byte {
 // values, and checksums cover them, so it reports no error.
 func Decode(value []byte) Lease {
 	reader := codec.NewReader(value)
-	return Lease{
-		Owner:         uint32(reader.ReadUint()),
-		TTL:           reader.ReadInt(),
-		EndRevision:   reader.ReadInt(),
-		IsExpired:     reader.ReadBool(),
-		Revoker:       uint32(reader.ReadUint()),
-		IsFence:       reader.ReadBool(),
-		encodedRanges: reader.ReadRest(),
+	decoded := Lease{
+		Owner:       uint32(reader.ReadUint()),
+		TTL:         reader.ReadInt(),
+		EndRevision: reader.ReadInt(),
+		IsExpired:   reader.ReadBool(),
+		Revoker:     uint32(reader.ReadUint()),
 	}
+	flags := reader.ReadUint()
+	decoded.IsFence, decoded.IsRestored = flags&fenceFlag != 0, flags&restoredFlag != 0
+	decoded.encodedRanges = reader.ReadRest()
+	return decoded
 }
 
 // ListRanges returns disjoint, ascending ranges that hold every key that was attached to the lease,
