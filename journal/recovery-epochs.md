@@ -44,6 +44,4 @@ it reports `durable`, `linearizable` and `lost_interval`.
 ## Limits
 
 - A majority that still runs cannot be fenced before it reconnects. A lease from the root would do that, but an isolated region must keep serving.
-- The first writes of an epoch are on one disk. Waiting for two more copies would make the outage depend on the size of the region.
-- Two lost regions that return while the survivors are cut off take each other as witnesses, and serve the earlier epoch. `TestRandomDisasters` therefore delays
-  its faults by 3 s in that case. Without the delay, seed 12 loses acknowledged writes outside every reported interval.
+- A returning majority of the root, or of a cell without mirrors, serves if it reaches no survivor; see [returning-regions-vouch-for-each-other](bugs/returning-regions-vouch-for-each-other.md).

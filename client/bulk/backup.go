@@ -13,6 +13,8 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/internal/platform/durable"
+	"github.com/muralto/cutline/internal/platform/filesystem"
 )
 
 // BackupOptions configure Backup. The zero value selects all keys at the latest cut.
@@ -137,7 +139,7 @@ var volumeDirectoryNames = []string{
 
 // prepareDirectory creates directory, or checks that it is empty.
 func prepareDirectory(directory string) error {
-	if err := os.MkdirAll(directory, 0o700); err != nil {
+	if err := durable.CreateDirectory(filesystem.System, directory); err != nil {
 		return err
 	}
 	entries, err := os.ReadDir(directory)

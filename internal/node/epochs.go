@@ -84,8 +84,11 @@ func (n *Node) followRecoveries(current *directory.Directory) {
 // mayBeSuperseded is multiraft.Config.MayBeSuperseded.
 func (n *Node) mayBeSuperseded(group *multiraft.Group, newest directory.Membership) bool {
 	// The endpoint gets each directory after the node, so it is asked first.
-	isRemotelyVerified, current := n.endpoint.IsRemotelyVerified(), n.GetDirectory()
-	if group.GetID() == directory.RootGroupID || isRemotelyVerified && current.RecoveryVersion == 0 {
+	hasMirrors := len(newest.ListMirrors()) > 0
+	knowsRecoveries := n.endpoint.KnowsAllRecoveries() ||
+		hasMirrors && n.endpoint.KnowsRecoveriesOf(newest.ListReplicas())
+	current := n.GetDirectory()
+	if group.GetID() == directory.RootGroupID || knowsRecoveries && current.RecoveryVersion == 0 {
 		return false
 	}
 	owner := n.findOwner(current, group.GetID())
@@ -95,15 +98,15 @@ func (n *Node) mayBeSuperseded(group *multiraft.Group, newest directory.Membersh
 		return true
 	case owner != nil && owner.Membership.GetEpoch() > newest.GetEpoch():
 		return true
-	case isRemotelyVerified || group.IsAdmitted() || len(newest.ListMirrors()) == 0:
+	case knowsRecoveries || group.IsAdmitted() || !hasMirrors:
 		return false
 	case owner != nil && len(current.ResolveRule(owner.Range.Start).Mirrors) == 0:
 		// The operator has given up the mirrors.
 		return false
 	}
-	// A region that restarts in isolation must not serve the cells that were recovered from their mirrors meanwhile.
+	// Each replica whose node is silent may have become the source of a later epoch.
 	n.isolationWarning.Do(func() {
-		n.config.Logger.Warn("mirrored cells wait for a node of another region, because they may have been recovered")
+		n.config.Logger.Warn("mirrored cells wait for the nodes of their replicas, because they may have been recovered")
 	})
 	return true
 }

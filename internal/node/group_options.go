@@ -24,5 +24,7 @@ func getGroupOptions(group directory.GroupID) multiraft.GroupOptions {
 		RequiresClusterTime: true,
 		PublishesEntries:    true,
 		HoldsOutput:         true,
+		// The nodes for further voters join through the root.
+		AllowsSoleVoter: true,
 	}
 }

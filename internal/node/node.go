@@ -96,6 +96,8 @@ type Config struct {
 	OnFailure func(error)
 	// ObserveMembership, if set, sees each membership that a replica applies.
 	ObserveMembership func(directory.GroupID, directory.Membership)
+	// ObserveLeadership, if set, sees each term that a replica begins to lead.
+	ObserveLeadership func(group directory.GroupID, epoch directory.Epoch, term uint64)
 	// ObserveApply, if set, sees each log entry before it is applied.
 	ObserveApply func(group directory.GroupID, index, term uint64, data []byte)
 }
@@ -258,6 +260,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		MoveBytesPerSecond: tuning.MoveBytesPerSecond, ObserveMembership: config.ObserveMembership,
 		ApplyWorkers: applyWorkers, ParallelApplyBytes: tuning.ParallelApplyBytes,
 		IsEligible: n.isEligible, OnFailure: n.reportFailure, OnRollback: n.reportDataLoss, ObserveApply: config.ObserveApply,
+		ObserveLeadership: config.ObserveLeadership,
 	}, records)
 	if err != nil {
 		return err

@@ -26,6 +26,7 @@ import (
 	"github.com/muralto/cutline/internal/network/transport"
 	"github.com/muralto/cutline/internal/node"
 	"github.com/muralto/cutline/internal/platform/clock"
+	"github.com/muralto/cutline/internal/platform/durable"
 	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/platform/filesystem"
 	"github.com/muralto/cutline/internal/platform/timeslice"
@@ -61,7 +62,7 @@ func Run(ctx context.Context, options Options, getDroppedLineCount func() uint64
 	if err != nil {
 		return err
 	}
-	if err := os.MkdirAll(options.DataDirectory, 0o700); err != nil {
+	if err := durable.CreateDirectory(filesystem.System, options.DataDirectory); err != nil {
 		return newInvalid("create the data directory: %v", err)
 	}
 	lock, err := filesystem.LockFile(filepath.Join(options.DataDirectory, "LOCK"))

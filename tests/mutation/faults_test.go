@@ -15,6 +15,12 @@ var mutations = []mutation{
 		replacement: "g.addPendingWrite(nil, nil); g.deliverResponses(output.Responses)",
 	},
 	{
+		name: "request_votes_before_fsync", path: "internal/consensus/raftnode/node.go",
+		scenario:    "TestRestartedCandidateLeadsNoTermTwice",
+		original:    "return m.Type == raftpb.MsgVote",
+		replacement: "return m == nil",
+	},
+	{
 		name: "skip_wal_fsync", path: "internal/storage/wal/writer.go",
 		original:    "err := w.directFile.SyncData(); err != nil",
 		replacement: "err := error(nil); err != nil",
@@ -183,8 +189,8 @@ var mutations = []mutation{
 	},
 	{
 		name: "reset_child_on_replay", path: "internal/consensus/multiraft/split.go", scenario: "TestReplayedSplitKeepsRaftStateOfChild",
-		original:    "case child.base.Index == 0:",
-		replacement: "case child.machine == nil && child.storeNumber == 0:",
+		original:    "case child.base.Index == 0 ||",
+		replacement: "case child.machine == nil && child.storeNumber == 0 ||",
 	},
 	{
 		name: "feed_skips_sealed_segments", path: "internal/storage/history/recent.go",

@@ -41,6 +41,7 @@ var safetyChecks = []struct {
 }{
 	{"checker: $1", regexp.MustCompile(`violation of (\w+): `)},
 	{"invariant: one entry per index", regexp.MustCompile(`applies .* at index \d+ of group \d+, where `)},
+	{"invariant: one leadership per term", regexp.MustCompile(`leads term \d+ of group \d+, which `)},
 	{"invariant: reports are committed", regexp.MustCompile(`above its committed revision`)},
 	{"invariant: a child is saved before its parent moves on", regexp.MustCompile(`has given up the keys of`)},
 	{"invariant: no split divides a key group", regexp.MustCompile(`a split inside the declared key group`)},

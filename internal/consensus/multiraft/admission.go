@@ -20,12 +20,14 @@ import (
 //
 //  1. After each start, a replica ignores all Raft messages until a majority of the voters, itself included, has
 //     answered its query. A peer delivers the query only if this disk holds all that the peer has seen of it
-//     (package peer), so each reply vouches for the disk.
+//     (package peer), so each reply vouches for the disk. The other witnesses of the node must have answered or
+//     timed out too, because they may have seen more than that majority.
 //  2. A disk that is known to be a copy may be outdated although a majority has seen nothing newer: in the
 //     example, only A has seen the acknowledgement of entry 20. Such a replica needs a reply from every voter.
 //  3. It then takes the highest term among the replies with its vote already spent, and neither supports a
 //     candidate nor campaigns with a log behind the best among them. Each promise that it may have forgotten was
-//     made to one of those voters, whose term and log therefore cover it.
+//     made to one of those voters, whose term and log therefore cover it. A reply names only durable state, or
+//     a crash of its sender could leave no log that is recent enough.
 //
 // testdata/scripts/admission has a script for each rule.
 type admission struct {
@@ -81,7 +83,7 @@ func (a *admission) handleTick(now time.Duration) {
 		// The highest generation comes from whichever witness replies, so all are asked.
 		for _, queried := range a.witnesses {
 			if queried.replica != g.replicaID {
-				g.sendControl(queried.replica, admissionQuery{})
+				g.sendControl(queried.replica, admissionQuery{startID: g.host.config.Endpoint.GetQueryStartID()})
 			}
 		}
 	}
@@ -99,7 +101,7 @@ func (a *admission) hasRecoveredLosses() bool {
 // hasRequiredReplies evaluates rules 1 and 2. It adds each voter that it considers to the witnesses.
 func (a *admission) hasRequiredReplies() bool {
 	membership := a.group.changes.getNewestMembership()
-	// No peer vouches for the only voter, so the witnesses of its node must have answered.
+	// No peer vouches for the only voter, so it must be able to vouch for itself.
 	if len(membership.Voters) == 1 && !a.mayVouch() {
 		return false
 	}
@@ -110,7 +112,9 @@ func (a *admission) hasRequiredReplies() bool {
 			missingCount++
 		}
 	}
-	return membership.HasQuorum(hasReplied) && (missingCount == 0 || !a.group.host.config.IsRestored)
+	config := &a.group.host.config
+	return membership.HasQuorum(hasReplied) && (missingCount == 0 || !config.IsRestored) &&
+		config.Endpoint.IsDiskVerified()
 }
 
 // listPromiseHolders returns the voters that may rely on a vote or an acknowledgement of replica.
@@ -175,19 +179,32 @@ func (a *admission) mayVouch() bool {
 	return a.group.host.config.Endpoint.IsDiskVerified() && !a.group.fence.mayBeSuperseded()
 }
 
-func (a *admission) answerQuery(sender directory.ReplicaID) {
+func (a *admission) answerQuery(sender directory.ReplicaID, query admissionQuery) {
 	g := a.group
 	// Without this check, two older disks would admit each other before a witness has answered either.
 	if !a.mayVouch() {
 		return
 	}
 	g.drainRaft()
-	reply := admissionReply{term: g.hardState.Term, lastEntry: g.getLastEntry(), membership: g.GetMembership()}
-	g.sendControl(sender, reply)
+	reply := admissionReply{
+		term: g.hardState.Term, lastEntry: g.getLastEntry(), membership: g.GetMembership(), startID: query.startID,
+	}
+	sendReply := func() {
+		if !g.fence.isFenced() {
+			g.sendControl(sender, reply)
+		}
+	}
+	if g.pendingWriteCount == 0 {
+		sendReply()
+	} else if !g.loop.isStalled {
+		// The sender repeats its query on each tick, so a stalled disk would collect replies without bound.
+		g.addPendingWrite(nil, sendReply)
+	}
 }
 
 func (a *admission) handleReply(sender directory.ReplicaID, reply admissionReply) {
-	if a.isAdmitted.Load() {
+	// A delayed reply to an earlier start omits what its sender has seen of this disk since.
+	if a.isAdmitted.Load() || reply.startID != a.group.host.config.Endpoint.GetQueryStartID() {
 		return
 	}
 	a.addWitness(sender).hasReplied = true
@@ -198,7 +215,7 @@ func (a *admission) handleReply(sender directory.ReplicaID, reply admissionReply
 	a.group.changes.observeMembership(reply.membership)
 }
 
-// assertMayRespond panics if sending response, which is a vote or an acknowledgement, would violate I10.
+// assertMayRespond panics if sending response, which has waited for the WAL, would violate I10.
 func (a *admission) assertMayRespond(response *raftpb.Message) {
 	if !a.isAdmitted.Load() || response.Term < a.termFloor {
 		panic(fmt.Sprintf("group %d: I10: %v in term %d with isAdmitted %t and termFloor %d",

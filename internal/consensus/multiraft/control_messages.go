@@ -38,13 +38,18 @@ type checkpointOffer struct {
 }
 
 // admissionQuery asks for an admissionReply.
-type admissionQuery struct{}
+type admissionQuery struct {
+	// startID is the result of peer.Endpoint.GetQueryStartID on the sender. The encoding omits 0.
+	startID uint64
+}
 
 // admissionReply holds the state of its sender, and vouches for the disk of its recipient.
 type admissionReply struct {
 	term       uint64
 	lastEntry  entryID
 	membership directory.Membership
+	// startID is that of the query.
+	startID uint64
 }
 
 // membershipNotice holds a committed membership.
@@ -87,10 +92,25 @@ func (m checkpointOffer) appendTo(buffer []byte) []byte {
 	return appendUints(buffer, m.term, m.entry.term, m.entry.index)
 }
 
-func (admissionQuery) appendTo(buffer []byte) []byte { return buffer }
+func (m admissionQuery) appendTo(buffer []byte) []byte { return appendStartID(buffer, m.startID) }
 
 func (m admissionReply) appendTo(buffer []byte) []byte {
-	return m.membership.AppendTo(appendUints(buffer, m.term, m.lastEntry.term, m.lastEntry.index))
+	buffer = m.membership.AppendTo(appendUints(buffer, m.term, m.lastEntry.term, m.lastEntry.index))
+	return appendStartID(buffer, m.startID)
+}
+
+func appendStartID(buffer []byte, startID uint64) []byte {
+	if startID == 0 {
+		return buffer
+	}
+	return codec.AppendUint(buffer, startID)
+}
+
+func readStartID(reader *codec.Reader) uint64 {
+	if !reader.HasMore() {
+		return 0
+	}
+	return reader.ReadUint()
 }
 
 func (m membershipNotice) appendTo(buffer []byte) []byte { return m.membership.AppendTo(buffer) }
@@ -123,10 +143,11 @@ func readControlMessage(kind messageKind, reader *codec.Reader) controlMessage {
 	case kindCheckpointOffer:
 		return checkpointOffer{term: readTerm(reader), entry: readEntryID(reader)}
 	case kindAdmissionQuery:
-		return admissionQuery{}
+		return admissionQuery{startID: readStartID(reader)}
 	case kindAdmissionReply:
 		return admissionReply{
 			term: reader.ReadUint(), lastEntry: readEntryID(reader), membership: directory.ReadMembership(reader),
+			startID: readStartID(reader),
 		}
 	case kindMembershipNotice:
 		return membershipNotice{membership: directory.ReadMembership(reader)}

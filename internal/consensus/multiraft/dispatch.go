@@ -50,7 +50,7 @@ func (g *Group) handleMessage(m *message, now time.Duration) {
 	}
 	switch control := m.control.(type) {
 	case admissionQuery:
-		g.admission.answerQuery(m.getSender())
+		g.admission.answerQuery(m.getSender(), control)
 	case admissionReply:
 		g.admission.handleReply(m.getSender(), control)
 	case membershipNotice:

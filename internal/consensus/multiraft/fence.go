@@ -7,6 +7,8 @@ import (
 	"path/filepath"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/durable"
 	"github.com/muralto/cutline/internal/platform/filesystem"
@@ -83,6 +85,10 @@ func (f *fence) fenceReplica() {
 	g.drainRaft()
 	if g.IsLeader() {
 		g.leadership.stepDown()
+	}
+	if g.IsLeader() {
+		// The only voter always has its quorum, so only a later term deposes it. This heartbeat names no leader.
+		g.stepLibrary(&raftpb.Message{Type: raftpb.MsgHeartbeat, Term: g.hardState.Term + 1})
 	}
 	g.election.forgetLeader()
 	f.state = fenceIntact

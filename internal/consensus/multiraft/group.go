@@ -150,6 +150,9 @@ func (g *Group) setLeader(leader directory.ReplicaID) {
 	if leader == g.replicaID {
 		g.admission.assertMayLead()
 		g.logger.Info("became the leader", "term", g.hardState.Term)
+		if observe := g.host.config.ObserveLeadership; observe != nil {
+			observe(g.id, g.membership.Load().GetEpoch(), g.hardState.Term)
+		}
 	}
 	g.leader = leader
 	g.leaderNode.Store(uint32(leader.GetNode()))
@@ -251,6 +254,8 @@ func (g *Group) Propose(data []byte) error {
 		return ErrNotLeader
 	case !g.hasLiveQuorum() || g.leadership.isTransferring():
 		return ErrUnavailable
+	case len(g.membership.Load().Voters) == 1 && !g.options.AllowsSoleVoter:
+		return ErrSoleVoter
 	case g.host.config.Log.GetPendingBytes() > maxProposingLogBytes:
 		return ErrLogBacklog
 	}

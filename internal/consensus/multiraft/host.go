@@ -20,6 +20,7 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/network/peer"
 	"github.com/muralto/cutline/internal/platform/clock"
+	"github.com/muralto/cutline/internal/platform/durable"
 	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/platform/filesystem"
 	"github.com/muralto/cutline/internal/storage/checkpoint"
@@ -76,6 +77,8 @@ type Config struct {
 	OnRollback func(error)
 	// ObserveMembership, if set, sees each membership that a replica applies.
 	ObserveMembership func(directory.GroupID, directory.Membership)
+	// ObserveLeadership, if set, sees each term that a replica begins to lead.
+	ObserveLeadership func(group directory.GroupID, epoch directory.Epoch, term uint64)
 	// ObserveApply, if set, sees each entry before it is applied; data is empty unless
 	// the entry is a proposal of the Machine.
 	ObserveApply func(group directory.GroupID, index, term uint64, data []byte)
@@ -180,7 +183,7 @@ func NewHost(config Config, records map[directory.GroupID][]wal.Record) (*Host, 
 
 func (h *Host) removeUnusedStores(usedStores map[string]bool) error {
 	fileSystem := h.config.FS
-	if err := fileSystem.MkdirAll(h.config.Directory, 0o700); err != nil {
+	if err := durable.CreateDirectory(fileSystem, h.config.Directory); err != nil {
 		return err
 	}
 	names, err := fileSystem.List(h.config.Directory)

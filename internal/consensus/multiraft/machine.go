@@ -30,6 +30,8 @@ var (
 	ErrOverloaded  = errors.New("too many entries are waiting for the log")
 	// ErrLogBacklog is the ErrOverloaded of the WAL, which all groups of the node share.
 	ErrLogBacklog = fmt.Errorf("%w of the node", ErrOverloaded)
+	// ErrSoleVoter means that an entry would be committed on one disk.
+	ErrSoleVoter = errors.New("it has one voter after a recovery, and accepts writes once a second zone has a copy")
 )
 
 // Loader builds a Machine from the manifest of store. It runs on a worker, and may

@@ -16,4 +16,6 @@ type GroupOptions struct {
 	// PublishesEntries is set if an applied entry has effects outside its replica, even a fenced one. Such a
 	// replica therefore does not apply its uncommitted entries (fence.go).
 	PublishesEntries bool
+	// AllowsSoleVoter lets the source of a recovery accept proposals before the group has a second voter.
+	AllowsSoleVoter bool
 }

@@ -94,6 +94,13 @@ func (g *Group) writeBase(done func()) {
 	g.truncation.scheduleLogRelease()
 }
 
+// writeCommitIndex passes the hard state to the WAL at once, so that it precedes the later records of all loops.
+func (g *Group) writeCommitIndex() {
+	g.loop.batch.addUpdate(g.id, g.hardState, nil)
+	g.addPendingWrite(nil, nil)
+	g.loop.submitBatch()
+}
+
 func (g *Group) addPendingWrite(responses []raftpb.Message, done func()) {
 	g.pendingWriteCount++
 	batch := g.loop.batch

@@ -95,9 +95,11 @@ func buildControlMessage(fields arguments, recipient directory.ReplicaID) contro
 			isReadyToLead: fields.data.HasArg("ready"), isCongested: fields.data.HasArg("congested"),
 		}
 	case "admissionQuery":
-		return admissionQuery{}
+		return admissionQuery{startID: fields.getNumber("start", 0)}
 	case "admissionReply":
-		return admissionReply{term: term, lastEntry: fields.getEntry(), membership: membership}
+		return admissionReply{
+			term: term, lastEntry: fields.getEntry(), membership: membership, startID: fields.getNumber("start", 0),
+		}
 	case "membershipNotice":
 		return membershipNotice{membership: membership}
 	case "replicaAnnouncement":
@@ -140,6 +142,9 @@ func formatScriptMessage(m *message) string {
 		return formatRaftMessage(&m.Message)
 	case membershipNotice:
 		return fmt.Sprintf("membershipNotice generation=%d", control.membership.Generation)
+	case admissionReply:
+		return fmt.Sprintf("admissionReply term=%d entry=%d/%d start=%d",
+			control.term, control.lastEntry.term, control.lastEntry.index, control.startID)
 	case replicaAnnouncement:
 		return "replicaAnnouncement"
 	default:

@@ -24,13 +24,14 @@ const scriptGroupID = 2
 // TestScripts runs the files in testdata, each of which plays the peers of one replica. -rewrite updates them.
 // The commands are:
 //
-//	start [node=1] [restored] [unadmitted] [silence-timeout=D] [requires-cluster-time]
+//	start [node=1] [restored] [unadmitted] [unverified] [silence-timeout=D] [requires-cluster-time]
 //	    Starts a replica of voters 1, 2 and 3 in term 2. Its log ends at entry 2/9, and is committed through 6.
 //	elect               Makes the replica the leader of term 3, with entry 3/10 on all voters. It has no output.
 //	receive from=NODE   Delivers one message for each input line (script_messages_test.go).
 //	sync                Completes the pending writes to the WAL.
 //	run for=D           Advances the time, with its ticks. Each output line starts with the time since the command.
 //	disconnect node=N   Makes a peer count as lost.
+//	upgrade             Enables the newest feature level.
 //	drain               Makes the node give up its leaderships.
 //	propose [count=1] [kib=0 | split]
 //	request-checkpoint
@@ -100,6 +101,10 @@ func (s *script) runCommand(t *testing.T, data *datadriven.TestData) string {
 	case "disconnect":
 		s.group.host.config.Endpoint.HandleDisconnect(directory.NodeID(command.getNumber("node", 0)))
 		s.scheduler.RunFor(time.Millisecond)
+	case "upgrade":
+		upgraded := newTestDirectory()
+		upgraded.FeatureLevel = directory.SupportedFeatureLevel
+		s.group.host.config.Endpoint.SetDirectory(upgraded)
 	case "drain":
 		s.group.host.Drain()
 	case "propose":
@@ -121,10 +126,21 @@ func (s *script) startReplica(command arguments) {
 	self := newScriptReplicaID(command.getNumber("node", 1))
 	s.scheduler = environment.NewScheduler(1)
 	process := environment.NewNetwork(s.scheduler).AddMachine("node").StartProcess()
+	log, err := wal.Create(wal.Config{
+		FS: process.GetFileSystem(), Directory: "/wal", Executor: process.NewExecutor("wal", 1), Clock: process,
+		Logger: slog.New(slog.DiscardHandler), SegmentBytes: 1 << 20, TargetBytes: 1 << 30,
+	})
+	if err != nil {
+		command.t.Fatal(err)
+	}
+	var earlierStarts []peer.Stamp
+	if command.data.HasArg("unverified") {
+		earlierStarts = []peer.Stamp{{}}
+	}
 	owner := newTestLoop(process, self.GetNode(), Config{
 		FS:             process.GetFileSystem(),
 		IsRestored:     command.data.HasArg("restored"),
-		Log:            new(wal.Log),
+		Log:            log,
 		LogTargetBytes: 1 << 30,
 		IsStalled:      func() bool { return false },
 		IsEligible:     func(directory.NodeID) bool { return true },
@@ -136,7 +152,9 @@ func (s *script) startReplica(command arguments) {
 				RequiresClusterTime: command.data.HasArg("requires-cluster-time"),
 			}
 		},
-	})
+	}, earlierStarts...)
+	owner.appender = log.NewAppender(owner.executor)
+	owner.finishTask = owner.finishOldestBatch
 	image := &replicaImage{id: self, storeNumber: 1, hardState: raftpb.HardState{Term: 2, Commit: 6}}
 	image.base = checkpoint.Metadata{Index: 5, Term: 2, Membership: command.getMembership()}
 	for index := uint64(6); index <= 9; index++ {
@@ -156,19 +174,17 @@ func (s *script) startReplica(command arguments) {
 }
 
 // newTestLoop returns the only loop of a host on node self, in a region of nodes 1 to 5. It never flushes.
-func newTestLoop(process *environment.Process, self directory.NodeID, config Config) *loop {
-	cluster := new(directory.Directory)
-	for id := range directory.NodeID(5) {
-		cluster.Nodes = append(cluster.Nodes, directory.Node{ID: id + 1})
-	}
+// With earlierStarts, its disk stays unverified.
+func newTestLoop(process *environment.Process, self directory.NodeID, config Config, earlierStarts ...peer.Stamp) *loop {
 	nodeClock := clock.NewCluster(process, 0)
 	config.Clock = nodeClock
 	config.Logger = slog.New(slog.DiscardHandler)
 	config.Workers = process.NewExecutor("workers", 1)
 	config.Endpoint = peer.NewEndpoint(peer.Config{
 		Self: self, Network: process.GetNetwork(), Clock: nodeClock, Loop: process.NewLoop("peer"),
-		Logger: config.Logger, Starts: []peer.Stamp{{StartID: 1}}, GetSyncedSequence: func() uint64 { return 0 },
-	}, cluster)
+		Logger: config.Logger, Starts: append(earlierStarts, peer.Stamp{StartID: 1}),
+		GetSyncedSequence: func() uint64 { return 0 },
+	}, newTestDirectory())
 	host := &Host{config: config, tombstones: make(map[directory.GroupID]directory.Membership)}
 	host.groups.Store(&map[directory.GroupID]*Group{})
 	created := &loop{
@@ -183,6 +199,14 @@ func newTestLoop(process *environment.Process, self directory.NodeID, config Con
 	host.loops = []*loop{created}
 	config.Endpoint.SubscribeLoss(created.handlePeerLoss)
 	return created
+}
+
+func newTestDirectory() *directory.Directory {
+	cluster := new(directory.Directory)
+	for id := range directory.NodeID(5) {
+		cluster.Nodes = append(cluster.Nodes, directory.Node{ID: id + 1})
+	}
+	return cluster
 }
 
 func (s *script) electReplica() {

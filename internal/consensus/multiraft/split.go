@@ -41,8 +41,11 @@ type Splitter interface {
 //   - Only the replica that applies the split as the leader of the entry's term leads the first
 //     term of the child. A term has one leader, and a restarted replica never leads in an earlier term
 //     again, so that happens at most once and needs no election.
+//   - The log of a child continues only the split that created it. The WAL has the commit index of that split
+//     before any record of the child. If a recovery repeats the split nevertheless, the child starts with an
+//     empty log: its entries would have other results on the new state.
 //
-// testdata/scripts/split has scripts for the last two rules, and the simulation a scenario for the first.
+// testdata/scripts/split has scripts for the second and third rules, and the simulation scenarios for the others.
 type splits struct {
 	group *Group
 
@@ -105,6 +108,7 @@ func (g *Group) CreateChild(split directory.Split) *Child {
 	// A disk that cannot have lost the split cannot have lost the child either.
 	isVouchedFor := g.admission.coversEntry(entryID{term: term, index: index})
 	leader := g.GetLeader()
+	g.writeCommitIndex()
 	host.postToChild(split, func(child *Group) {
 		child.splits.isAwaitingParent = true
 		if isVouchedFor && !child.IsAdmitted() {
@@ -190,8 +194,8 @@ func (h *Host) postToChild(split directory.Split, task func(*Group)) {
 		case child == nil:
 			child = childLoop.addChild(split.Child, newInitialImage(id, split.Membership))
 			child.logger.Info("created the child of a split", "parent", split.Parent)
-		case child.base.Index == 0:
-			// A message has created it, and it may have voted since.
+		case child.base.Index == 0 || child.splits.precedesEpoch(split.Membership.GetEpoch()):
+			// A message or a lost split has created it, and it may have voted since.
 			child.drainRaft()
 			image := newInitialImage(id, split.Membership)
 			if child.hardState.Term >= image.hardState.Term {
@@ -215,6 +219,11 @@ func (l *loop) addChild(id directory.GroupID, image *replicaImage) *Group {
 func (s *splits) needsBranch() bool {
 	g := s.group
 	return g.replicaID == g.host.getChildReplicaID() && g.machine == nil && g.storeNumber == 0 && g.base.Index == 1
+}
+
+// precedesEpoch reports whether this replica still waits for the Machine from a split of an earlier epoch.
+func (s *splits) precedesEpoch(epoch directory.Epoch) bool {
+	return s.needsBranch() && s.group.base.Membership.GetEpoch() < epoch
 }
 
 // isBranch reports whether the Machine was derived from that of the parent, and has no checkpoint yet.

@@ -133,7 +133,9 @@ func decodeMessage(encoded []byte) (m raftpb.Message) {
 func drainLibrary(library *raft.RawNode, storage *raft.MemoryStorage) (messages, responses []raftpb.Message) {
 	for library.HasReady() {
 		for _, m := range library.Ready().Messages {
-			if !raft.IsLocalMsgTarget(m.To) {
+			if m.Type == raftpb.MsgVote {
+				responses = append(responses, m)
+			} else if !raft.IsLocalMsgTarget(m.To) {
 				messages = append(messages, m)
 			}
 			if m.Type != raftpb.MsgStorageAppend {
@@ -160,6 +162,7 @@ func (p *replicaPair) compareOutput() {
 	expectedMessages = slices.DeleteFunc(expectedMessages, func(m raftpb.Message) bool {
 		return m.Type == raftpb.MsgApp
 	})
+	earlierResponseCount := len(p.unsynced)
 	var output Output
 	for p.node.CollectOutput(&output) {
 		if output.MustSync {
@@ -188,9 +191,20 @@ func (p *replicaPair) compareOutput() {
 		p.unsynced = append(p.unsynced, output.Responses...)
 	}
 	p.requireEqual("the number of further messages", 0, len(expectedMessages))
+	p.requireEqual("the list of vote requests",
+		listVoteRequests(p.unsynced[earlierResponseCount:]), listVoteRequests(expectedResponses))
 	p.requireEqual("the hard state of the output", p.node.hardState, expectedStatus.HardState)
 	p.requireEqual("the leader of the output", p.node.leader, expectedStatus.Lead)
 	p.compareState()
+}
+
+func listVoteRequests(messages []raftpb.Message) (requests []raftpb.Message) {
+	for _, m := range messages {
+		if m.Type == raftpb.MsgVote {
+			requests = append(requests, m)
+		}
+	}
+	return requests
 }
 
 func (p *replicaPair) checkAppend(m raftpb.Message, commitIndex uint64) {

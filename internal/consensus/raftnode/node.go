@@ -57,6 +57,7 @@ type Output struct {
 	// Messages may be sent at once.
 	Messages []raftpb.Message
 	// Responses may be delivered once this and all earlier writes are durable. Some are for the Node itself.
+	// They include the requests for votes (requiresDurableState).
 	Responses []raftpb.Message
 }
 
@@ -187,11 +188,21 @@ func (n *Node) collectLibraryOutput(output *Output) {
 	output.Responses = append(output.Responses[:0], n.acceptEntries(&ready)...)
 	output.Messages = output.Messages[:0]
 	for index := range ready.Messages {
-		if !raft.IsLocalMsgTarget(ready.Messages[index].To) {
-			output.Messages = append(output.Messages, ready.Messages[index])
+		switch m := &ready.Messages[index]; {
+		case requiresDurableState(m):
+			output.Responses = append(output.Responses, *m)
+		case !raft.IsLocalMsgTarget(m.To):
+			output.Messages = append(output.Messages, *m)
 		}
 	}
 }
+
+// requiresDurableState reports whether m must wait for the disk, although the library would send it at once.
+//
+// The library delays only a candidate's own vote, and elects it by any majority. A candidate could therefore lead a
+// term that its disk lacks, restart, and win that term again, because voters repeat their votes. Its two logs would
+// have different entries with the same term and index.
+func requiresDurableState(m *raftpb.Message) bool { return m.Type == raftpb.MsgVote }
 
 // acceptEntries tells the library that the log holds the entries of ready, so that it drops its own
 // copy. That promises no durability. Only the responses do, which acceptEntries returns.

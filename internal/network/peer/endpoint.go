@@ -81,6 +81,7 @@ type Endpoint struct {
 	// isParticipating is set by StartParticipation.
 	isParticipating atomic.Bool
 	verification    verificationState
+	recoveries      recoveryKnowledge
 
 	clockSpread clockSpreadState
 	speed       ownSpeed
@@ -106,6 +107,7 @@ type peerState struct {
 	_ cpu.CacheLinePad
 	livenessState
 	directoryState
+	recoveryQueryState
 	// clockBounds belongs to Config.Loop.
 	clockBounds clockBounds
 	speed       peerSpeed
@@ -121,6 +123,8 @@ func NewEndpoint(config Config, initial *directory.Directory) *Endpoint {
 		known.stamp = witnessed.Stamp
 		known.acceptedStartID = witnessed.StartID
 	}
+	// No witness has seen a disk before its first start.
+	e.verification.isVerified.Store(len(config.Starts) == 1)
 	e.calls.pending = make(map[uint64]*pendingCall)
 	e.Subscribe(kindPing, e.handlePing)
 	e.Subscribe(kindPong, e.handlePong)
@@ -153,6 +157,14 @@ func (e *Endpoint) GetNodeID() directory.NodeID { return e.config.Self }
 
 // GetStartID returns a number that differs between the starts of this node.
 func (e *Endpoint) GetStartID() uint64 { return e.config.Starts[len(e.config.Starts)-1].StartID }
+
+// GetQueryStartID is GetStartID once all nodes can return that in their replies to admission queries, and 0 before.
+func (e *Endpoint) GetQueryStartID() uint64 {
+	if e.directory.Load().FeatureLevel < directory.FeatureLevelStrictApply {
+		return 0
+	}
+	return e.GetStartID()
+}
 
 // Subscribe sets the handler of kind. The handler runs on any goroutine, must not
 // block, and owns the payload.
@@ -205,7 +217,7 @@ func (e *Endpoint) HandleMessage(from directory.NodeID, message []byte, caller e
 	case kind == kindProof:
 		e.handleProof(sender, stamp, payload)
 	case kind == kindStampQuery:
-		e.handleStampQuery(sender, stamp)
+		e.handleStampQuery(sender, stamp, payload)
 	case kind == kindStampReply:
 		e.handleStampReply(sender, payload)
 	case kind == kindDirectory:
@@ -266,6 +278,7 @@ func (e *Endpoint) handleTick() {
 	e.pushDirectory(peers, now)
 	e.config.Network.SetCompression(e.linkLoad.IsCongested(now))
 	e.tickVerification(now)
+	e.tickRecoveryQueries(peers)
 	e.failCalls(func(call *pendingCall) bool { return now >= call.deadline })
 	e.lastTickAt = now
 }

@@ -85,10 +85,7 @@ func (e *Endpoint) GetRoundTrip(node directory.NodeID) time.Duration {
 
 // HandleDisconnect implements transport.Handler.
 func (e *Endpoint) HandleDisconnect(node directory.NodeID) {
-	e.config.Loop.Post(func() {
-		e.markDown(e.getPeer(node))
-		e.removePendingWitness(node)
-	})
+	e.config.Loop.Post(func() { e.markDown(e.getPeer(node)) })
 }
 
 func (e *Endpoint) markDown(lost *peerState) {

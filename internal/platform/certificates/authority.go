@@ -21,6 +21,8 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/platform/durable"
+	"github.com/muralto/cutline/internal/platform/filesystem"
 )
 
 // The default lifetimes of certificates.
@@ -56,7 +58,7 @@ func (a Authority) Create(lifetime time.Duration) (*x509.Certificate, error) {
 			return nil, fmt.Errorf("%s: %w", path, fs.ErrExist)
 		}
 	}
-	if err := os.MkdirAll(string(a), 0o700); err != nil {
+	if err := durable.CreateDirectory(filesystem.System, string(a)); err != nil {
 		return nil, err
 	}
 	return a.addAuthority(nil, lifetime)
@@ -210,5 +212,5 @@ func replaceFile(path string, content []byte, mode fs.FileMode) error {
 	if err != nil {
 		return errors.Join(err, os.Remove(file.Name()))
 	}
-	return nil
+	return durable.SyncDirectory(filesystem.System, filepath.Dir(path))
 }

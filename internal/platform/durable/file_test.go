@@ -1,4 +1,4 @@
-package durable
+package durable_test
 
 import (
 	"errors"
@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/platform/durable"
 	"github.com/muralto/cutline/internal/tools/simulation/environment"
 )
 
@@ -15,14 +16,14 @@ func TestWriteFileIsAtomicAndDurableAtEveryCrashPoint(t *testing.T) {
 		for crashPoint, isWritten := 1, false; !isWritten; crashPoint++ {
 			machine := environment.NewNetwork(environment.NewScheduler(seed)).AddMachine("node")
 			fileSystem := machine.GetDisk().Mount()
-			if err := errors.Join(CreateDirectory(fileSystem, "/parent/child"), WriteFile(fileSystem, path, 1, []byte("old"))); err != nil {
+			if err := errors.Join(durable.CreateDirectory(fileSystem, "/parent/child"), durable.WriteFile(fileSystem, path, 1, []byte("old"))); err != nil {
 				t.Fatal(err)
 			}
 			machine.GetDisk().ArmCrash(crashPoint, environment.CrashPowerLoss)
-			isWritten = WriteFile(fileSystem, path, 1, []byte("new")) == nil
+			isWritten = durable.WriteFile(fileSystem, path, 1, []byte("new")) == nil
 			machine.GetDisk().ArmCrash(0, environment.CrashKill)
 			machine.PowerLoss()
-			payload, err := ReadFile(machine.GetDisk().Mount(), path, 1)
+			payload, err := durable.ReadFile(machine.GetDisk().Mount(), path, 1)
 			if err != nil || string(payload) != "new" && (isWritten || string(payload) != "old") {
 				t.Fatalf("seed %d, crash point %d, isWritten %t: payload is %q, error %v", seed, crashPoint, isWritten, payload, err)
 			}
@@ -33,11 +34,11 @@ func TestWriteFileIsAtomicAndDurableAtEveryCrashPoint(t *testing.T) {
 func TestReadFileClassifiesErrors(t *testing.T) {
 	disk := environment.NewNetwork(environment.NewScheduler(1)).AddMachine("node").GetDisk()
 	fileSystem := disk.Mount()
-	if err := errors.Join(WriteFile(fileSystem, "/newer", 2, nil), WriteFile(fileSystem, "/damaged", 1, nil), disk.FlipBit("/damaged", 3)); err != nil {
+	if err := errors.Join(durable.WriteFile(fileSystem, "/newer", 2, nil), durable.WriteFile(fileSystem, "/damaged", 1, nil), disk.FlipBit("/damaged", 3)); err != nil {
 		t.Fatal(err)
 	}
 	for path, expected := range map[string]error{"/missing": fs.ErrNotExist, "/newer": codec.ErrNewerFormat, "/damaged": codec.ErrCorrupt} {
-		if _, err := ReadFile(fileSystem, path, 1); !errors.Is(err, expected) {
+		if _, err := durable.ReadFile(fileSystem, path, 1); !errors.Is(err, expected) {
 			t.Errorf("error for %s is %v, expected %v", path, err, expected)
 		}
 	}

@@ -66,6 +66,7 @@ func (i *injector) runCorrelatedFaults() {
 	if i.forwardReadsToDeposedLeader(i.chooseFaultTarget()) {
 		i.counts["forwarded_reads_on_deposed_leader"]++
 	}
+	i.restartUnsyncedCandidate(i.chooseFaultTarget())
 }
 
 // chooseFaultTarget waits until the cluster is healthy.

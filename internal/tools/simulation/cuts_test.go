@@ -123,11 +123,17 @@ func TestRootIsUnreachableForTenMinutes(t *testing.T) {
 				start := cutPower(stopped)
 				s.Scheduler.RunFor(time.Second)
 				start()
+				// The remote witnesses are silent, so a restarted node is admitted a few ticks after their 2 s.
+				admissionDeadline := s.Scheduler.GetTime() + 2200*time.Millisecond
 				write := s.waitForPut(failoverTimeout, formatKey(cell, minute), members...)
 				s.require(s.GetTerm(cell.ID) > term, "cell %d is still in term %d", cell.ID, term)
 				s.Scheduler.RunFor(500 * time.Millisecond)
 				for _, member := range members {
 					s.requireValue(write, member)
+				}
+				for _, member := range members {
+					remaining := max(0, admissionDeadline-s.Scheduler.GetTime())
+					s.stepUntil(remaining, "the replica is admitted", member.GetGroup(cell.ID).IsAdmitted)
 					read := s.requireScan(Target{AsOf: write.Revision}, getScenarioRange(cell), member)
 					s.require(len(read.Rows) == minute+1, "the as-of scan of cell %d has %d rows; expected %d", cell.ID, len(read.Rows), minute+1)
 				}

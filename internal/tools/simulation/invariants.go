@@ -22,6 +22,7 @@ const maxRevisionLead = 2 * time.Second
 
 // invariants checks the internal events of all nodes against one reference log per group:
 //   - Every replica applies the same entry at an index, and skips none (I1, I11).
+//   - No term is led twice, also not by one replica before and after a restart.
 //   - No report, from a deposed leader either, exceeds the revision of the committed log (I4).
 //   - A node keeps the keys of a child until it has saved the child.
 //   - A bad clock does not move revisions into the future.
@@ -33,6 +34,8 @@ type invariants struct {
 
 	cluster *Cluster
 	groups  map[directory.GroupID]*referenceLog
+	// termLeaders names the node that has led each term.
+	termLeaders map[groupTerm]string
 	// root has applied the entries of the root, and children lists the cells from splits.
 	root     *state.State
 	children []directory.GroupID
@@ -72,6 +75,7 @@ type referenceEntry struct{ term, dataHash uint64 }
 func newInvariants(cluster *Cluster) invariants {
 	groups := map[directory.GroupID]*referenceLog{directory.RootGroupID: {memberships: []directory.Membership{cluster.Initial.Root}}}
 	created := invariants{cluster: cluster, groups: groups, root: state.New(cluster.Initial)}
+	created.termLeaders = make(map[groupTerm]string)
 	for _, described := range cluster.Initial.Cells {
 		groups[described.ID] = created.newEmptyLog(described.Range, described.Membership)
 	}

@@ -233,6 +233,9 @@ func (n *Node) startNode(process *environment.Process, disk *node.Disk) {
 		ObserveMembership: func(group directory.GroupID, membership directory.Membership) {
 			c.invariants.checkMembership(n, group, membership)
 		},
+		ObserveLeadership: func(group directory.GroupID, epoch directory.Epoch, term uint64) {
+			c.invariants.checkLeadership(n, groupTerm{group: group, epoch: epoch, term: term})
+		},
 		ObserveApply: func(group directory.GroupID, index, term uint64, data []byte) {
 			if group != directory.RootGroupID && n.Identity.FeatureLevel < uint32(directory.SupportedFeatureLevel) &&
 				n.Identity.FeatureLevel < uint32(cell.GetFeatureLevel(data)) {

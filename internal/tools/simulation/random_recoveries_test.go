@@ -95,10 +95,6 @@ func (d *disaster) returnNodes() {
 		}
 		d.Scheduler.Schedule(chooseDuration(d.random, 0, time.Second), returning.Start)
 	}
-	if d.lostNodes[0].RegionIndex != d.lostNodes[len(d.lostNodes)-1].RegionIndex {
-		// Two regions that return together are witnesses of each other. They need a survivor, as the runbook says.
-		d.Scheduler.RunFor(3 * time.Second)
-	}
 	// A group may still have one voter, so no further disk may be lost.
 	d.injector.damaged = d.lostNodes[0]
 	for range 6 {
