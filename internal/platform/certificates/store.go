@@ -22,6 +22,7 @@ type Store struct {
 	current      atomic.Pointer[credentials]
 	revoked      atomic.Pointer[revocationList]
 	isRejecting  atomic.Bool
+	clock        wallClock
 	// mutex serializes changes of current and revoked.
 	mutex sync.Mutex
 }
@@ -87,6 +88,7 @@ func (s *Store) applyContents(contents fileContents) error {
 
 // WatchFiles reloads the files until ctx ends. It takes only contents that two consecutive
 // reads have returned, because a list of authorities that is being written can be valid.
+// It also makes WatchPeer follow steps of the wall clock.
 func (s *Store) WatchFiles(ctx context.Context, logger *slog.Logger) {
 	ticker := time.NewTicker(ReloadInterval)
 	defer ticker.Stop()
@@ -97,6 +99,7 @@ func (s *Store) WatchFiles(ctx context.Context, logger *slog.Logger) {
 		case <-ctx.Done():
 			return
 		}
+		s.clock.detectStep()
 		contents, err := s.files.readContents()
 		if contents != lastContents {
 			lastContents = contents
@@ -143,7 +146,7 @@ func (s *Store) GetPeerExpiry(state tls.ConnectionState) time.Time {
 
 // IsPeerTrusted reports whether the other side of a connection is still trusted.
 func (s *Store) IsPeerTrusted(state tls.ConnectionState) bool {
-	return time.Now().Before(s.GetPeerExpiry(state))
+	return s.clock.readTime().Before(s.GetPeerExpiry(state))
 }
 
 // WatchPeer returns a context that ends with ctx, or once the other side of a connection is
@@ -155,13 +158,15 @@ func (s *Store) WatchPeer(ctx context.Context, state tls.ConnectionState) contex
 		for ctx.Err() == nil {
 			reloaded := s.GetReloadSignal()
 			revocationsReplaced := s.revoked.Load().replaced
-			remaining := time.Until(s.GetPeerExpiry(state))
+			clockStepped := s.clock.getStepSignal()
+			remaining := s.GetPeerExpiry(state).Sub(s.clock.readTime())
 			if remaining <= 0 {
 				return
 			}
 			select {
 			case <-reloaded:
 			case <-revocationsReplaced:
+			case <-clockStepped:
 			case <-time.After(remaining):
 			case <-ctx.Done():
 			}
