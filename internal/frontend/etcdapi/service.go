@@ -9,6 +9,7 @@ package etcdapi
 import (
 	"context"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
@@ -155,6 +156,17 @@ func convertError(err error) error {
 	}
 	if converted := etcdErrors[cutlinev1.FindError(err).GetCode()]; converted != nil {
 		return converted
+	}
+	return err
+}
+
+// ConvertGuardError returns the error of etcd for err if that is a denial or the refusal of a rate limit, and
+// the gRPC method is one of etcd. Otherwise it returns err.
+func ConvertGuardError(method string, err error) error {
+	code := cutlinev1.FindError(err).GetCode()
+	isGuardError := code == cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED || code == cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED
+	if isGuardError && strings.HasPrefix(method, "/etcdserverpb.") {
+		return convertError(err)
 	}
 	return err
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"io"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -44,7 +45,8 @@ type watchStream struct {
 type watch struct {
 	id        int64
 	sessionID uint64
-	request   *pb.WatchCreateRequest
+	// request is a result of extractWatchOptions.
+	request *pb.WatchCreateRequest
 	// sentRevision is that of the last response.
 	sentRevision int64
 	// These are the revisions that the oldest and the newest unanswered progress request require.
@@ -160,7 +162,7 @@ func (w *watchStream) createWatch(request *pb.WatchCreateRequest) error {
 		return w.refuseWatch(current, err)
 	}
 	w.lastSessionID++
-	added := &watch{id: request.WatchId, sessionID: w.lastSessionID, request: request}
+	added := &watch{id: request.WatchId, sessionID: w.lastSessionID, request: extractWatchOptions(request)}
 	if added.id == 0 {
 		for w.byID[w.nextID] != nil {
 			w.nextID++
@@ -181,6 +183,18 @@ func (w *watchStream) createWatch(request *pb.WatchCreateRequest) error {
 	err = w.sendResponse(added, max(current, request.StartRevision-1), &pb.WatchResponse{Created: true})
 	added.sentRevision = request.StartRevision - 1
 	return err
+}
+
+// extractWatchOptions returns the fields of request that apply after the creation of its watch. Their size is
+// constant, whereas request can repeat a filter any number of times.
+func extractWatchOptions(request *pb.WatchCreateRequest) *pb.WatchCreateRequest {
+	options := &pb.WatchCreateRequest{Fragment: request.Fragment, ProgressNotify: request.ProgressNotify}
+	for _, filter := range [...]pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_NOPUT, pb.WatchCreateRequest_NODELETE} {
+		if slices.Contains(request.Filters, filter) {
+			options.Filters = append(options.Filters, filter)
+		}
+	}
+	return options
 }
 
 func (w *watchStream) refuseWatch(revision int64, cause error) error {

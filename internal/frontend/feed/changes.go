@@ -46,8 +46,13 @@ type ChangeFeed struct {
 // OpenChanges returns the feed of request, which it retains. The caller must keep calling
 // ReadNext, and finally Close.
 func (h *Hub) OpenChanges(request *cutlinev1.ChangesRequest) *ChangeFeed {
+	return h.OpenChangesAs(0, request)
+}
+
+// OpenChangesAs is OpenChanges, and charges the feed to the share of principal.
+func (h *Hub) OpenChangesAs(principal uint32, request *cutlinev1.ChangesRequest) *ChangeFeed {
 	f := &ChangeFeed{lastCut: math.MaxUint64}
-	f.state = consumer{hub: h, stream: f}
+	f.state = consumer{hub: h, stream: f, principal: principal}
 	f.consumer, f.owner, f.replica = &f.state, f, request.Replica
 	h.postTask(0, func() {
 		f.state.registerConsumer()
@@ -86,7 +91,7 @@ func (f *ChangeFeed) openFeed(request *cutlinev1.ChangesRequest) (err *cutlinev1
 	firstCut, positions := request.FromCut, []rangePosition(nil)
 	if len(request.ResumeToken) > 0 {
 		firstCut = new(uint64)
-		*firstCut, positions, err = f.tokens.decodeToken(request.ResumeToken)
+		*firstCut, positions, err = f.tokens.decodeToken(request.ResumeToken, f.getMaxTokenParts())
 		f.isMidCut = len(positions) > 0
 	}
 	lookup := &cutlinev1.GetCutRequest{Ranges: f.getRangeMessage()}

@@ -21,6 +21,8 @@ type stream interface {
 type consumer struct {
 	hub    *Hub
 	stream stream
+	// principal is 0 without TLS.
+	principal uint32
 	// isWaiting is set from a ReadNext to its response. changedAt is when it last changed.
 	isWaiting bool
 	changedAt time.Duration

@@ -127,7 +127,7 @@ func TestTokenDescribesExactlyTheDeliveredChanges(t *testing.T) {
 			if hasMore && expected[len(delivered)].Revision == delivered[len(delivered)-1].Revision {
 				dividedRevisionCount++
 			}
-			_, positions, err := tokens.decodeToken(tokens.appendToken(nil, 0, s.appendDelivered(nil)))
+			_, positions, err := tokens.decodeToken(tokens.appendToken(nil, 0, s.appendDelivered(nil)), math.MaxInt)
 			if err != nil {
 				t.Fatalf("seed %d: %v", seed, err)
 			}
@@ -154,12 +154,12 @@ func TestTokenOfAnotherFeedIsInvalid(t *testing.T) {
 	for name, tokens := range map[string]tokenCodec{
 		"kind": newTokenCodec(changesToken, "cluster", keys), "cluster": newTokenCodec(watchToken, "other", keys), "range": newTokenCodec(watchToken, "cluster", keyspace.Range{}),
 	} {
-		if _, _, err := tokens.decodeToken(token); err.GetCode() != cutlinev1.ErrorCode_ERROR_CODE_INVALID {
+		if _, _, err := tokens.decodeToken(token, math.MaxInt); err.GetCode() != cutlinev1.ErrorCode_ERROR_CODE_INVALID {
 			t.Errorf("a token of another %s gave error %v", name, err)
 		}
 	}
 	for length := range token {
-		if _, _, err := issuer.decodeToken(token[:length]); err == nil {
+		if _, _, err := issuer.decodeToken(token[:length], math.MaxInt); err == nil {
 			t.Errorf("the first %d bytes of a token are valid", length)
 		}
 	}
@@ -170,7 +170,7 @@ func FuzzToken(f *testing.F) {
 	token := tokens.appendToken(nil, 3, []rangePosition{{tokens.keys.Start, 7}, {formatKey(1), 9}})
 	f.Add(token[:len(token)-tokenChecksumBytes])
 	f.Fuzz(func(t *testing.T, payload []byte) {
-		_, positions, _ := tokens.decodeToken(tokens.appendChecksum(slices.Clone(payload), 0))
+		_, positions, _ := tokens.decodeToken(tokens.appendChecksum(slices.Clone(payload), 0), math.MaxInt)
 		for index, part := range positions {
 			if !tokens.keys.Contains(part.start) || part.position < 0 || index > 0 && bytes.Compare(positions[index-1].start, part.start) >= 0 {
 				t.Fatalf("part %d of %v is invalid", index, positions)

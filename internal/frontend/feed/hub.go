@@ -35,7 +35,7 @@ const (
 	// stallTimeout is how long a read waits for a cell or the root before it is refused, so that
 	// the client can try another node.
 	stallTimeout = 3 * time.Second
-	// maxCursorCount bounds the cursors of a node.
+	// maxCursorCount bounds the cursors of a node, in the units of cursorBudget.
 	maxCursorCount = 1 << 20
 
 	// Each poll, and each response, delays the next round of its kind by a fixed cost. An idle node
@@ -76,10 +76,11 @@ type Hub struct {
 	// now is the elapsed time at the start of the current task.
 	now time.Duration
 
-	consumers   []*consumer
-	tails       map[tailKey]*tail
-	localTails  []*tail
-	cursorCount int
+	consumers    []*consumer
+	tails        map[tailKey]*tail
+	localTails   []*tail
+	cursorCount  int
+	cursorBudget cursorBudget
 	// slowConsumerCount is the number of streams that have failed because they were not read.
 	slowConsumerCount int
 	catchUp           catchUpQueue

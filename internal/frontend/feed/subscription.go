@@ -101,9 +101,10 @@ func (s *subscription) setRange(keys *cutlinev1.KeyRange) *cutlinev1.Error {
 
 // startCursors creates the cursors. The first of positions starts at s.keys.Start.
 func (s *subscription) startCursors(positions []rangePosition) *cutlinev1.Error {
-	if s.cursors = s.newCursors(positions, s.keys.End); s.consumer.hub.cursorCount > maxCursorCount {
+	s.cursors = s.newCursors(positions, s.keys.End)
+	if err := s.consumer.hub.cursorBudget.checkUsage(s.consumer.principal); err != nil {
 		s.closeCursors()
-		return newOverloadedError("the feeds of this node read %d ranges; that is the limit", maxCursorCount)
+		return err
 	}
 	s.resumeCursors()
 	return nil
@@ -124,6 +125,9 @@ func (s *subscription) newCursors(positions []rangePosition, end []byte) (cursor
 			})
 			rest.Start, isLast = keys.End, bytes.Equal(keys.End, rest.End)
 		}
+	}
+	for _, added := range cursors {
+		hub.cursorBudget.addUnits(s.consumer.principal, added.getBudgetUnits())
 	}
 	hub.cursorCount += len(cursors)
 	hub.catchUp.cursorCount += len(cursors)
@@ -274,6 +278,7 @@ func (c *cursor) closeCursor() {
 	c.addQueueBytes(-c.queueBytes)
 	c.queue, c.isMidRevision = nil, false
 	hub := c.subscription.consumer.hub
+	hub.cursorBudget.addUnits(c.subscription.consumer.principal, -c.getBudgetUnits())
 	hub.cursorCount--
 	hub.catchUp.cursorCount--
 }

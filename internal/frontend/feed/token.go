@@ -58,7 +58,14 @@ func (t *tokenCodec) appendChecksum(buffer []byte, start int) []byte {
 	return binary.LittleEndian.AppendUint32(buffer, uint32(xxh3.HashSeed(buffer[start:], t.seed)))
 }
 
-func (t *tokenCodec) decodeToken(token []byte) (completedCut uint64, positions []rangePosition, _ *cutlinev1.Error) {
+// getMaxTokenParts bounds a token of s, since a part of 8 bytes can become a cursor with a key of 4 KiB. A token
+// has a part for each cell, and one for each key within a revision at which a feed has stopped and not yet caught up.
+func (s *subscription) getMaxTokenParts() int {
+	const partsPerCell, sparePartCount = 4, 256
+	return partsPerCell*len(s.consumer.hub.config.Gateway.ListBoundaries(s.keys)) + sparePartCount
+}
+
+func (t *tokenCodec) decodeToken(token []byte, maxPartCount int) (completedCut uint64, positions []rangePosition, _ *cutlinev1.Error) {
 	end := len(token) - tokenChecksumBytes
 	if end < 0 || binary.LittleEndian.Uint32(token[end:]) != uint32(xxh3.HashSeed(token[:end], t.seed)) {
 		return 0, nil, newInvalidError("resume_token is damaged, or belongs to another cluster, kind of feed or range than %v", t.keys)
@@ -67,6 +74,11 @@ func (t *tokenCodec) decodeToken(token []byte) (completedCut uint64, positions [
 	completedCut = reader.ReadUint()
 	part, startBytes := rangePosition{start: t.keys.Start}, 0
 	for reader.HasMore() {
+		if len(positions) == maxPartCount {
+			// Another node may know of more splits, so the token is not INVALID.
+			const format = "resume_token has more than %d parts, which is the limit for the cells that this node knows in its range"
+			return 0, nil, newUnavailableError(format, maxPartCount)
+		}
 		if len(positions) > 0 {
 			previousStart := part.start
 			sharedLength := min(reader.ReadUint(), uint64(len(previousStart)))

@@ -1,6 +1,7 @@
 package feed
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -50,9 +51,12 @@ type watch struct {
 
 // OpenSession returns a Session without watches. The caller must keep calling ReadNext, and
 // finally Close.
-func (h *Hub) OpenSession() *Session {
+func (h *Hub) OpenSession() *Session { return h.OpenSessionAs(0) }
+
+// OpenSessionAs is OpenSession, and charges the watches to the share of principal.
+func (h *Hub) OpenSessionAs(principal uint32) *Session {
 	s := &Session{byID: map[uint64]*watch{}, checkRange: func(keyspace.Range) *cutlinev1.Error { return nil }}
-	s.consumer = consumer{hub: h, stream: s}
+	s.consumer = consumer{hub: h, stream: s, principal: principal}
 	h.postTask(0, s.consumer.registerConsumer)
 	return s
 }
@@ -140,7 +144,7 @@ func (s *Session) dropEndedWatches() {
 
 func (w *watch) startWatch(request *cutlinev1.StartWatch) *cutlinev1.Error {
 	config := &w.consumer.hub.config
-	if err := w.setRange(request.Range); err != nil {
+	if err := cmp.Or(w.setRange(request.Range), cutlinev1.ValidateFieldSizes(request)); err != nil {
 		return err
 	}
 	if err := w.session.checkRange(w.keys); err != nil {
@@ -154,7 +158,7 @@ func (w *watch) startWatch(request *cutlinev1.StartWatch) *cutlinev1.Error {
 	if len(request.ResumeToken) > 0 {
 		var err *cutlinev1.Error
 		var resumedRevision uint64
-		resumedRevision, positions, err = w.tokens.decodeToken(request.ResumeToken)
+		resumedRevision, positions, err = w.tokens.decodeToken(request.ResumeToken, w.getMaxTokenParts())
 		w.resumedRevision = int64(resumedRevision)
 		if err != nil {
 			return err

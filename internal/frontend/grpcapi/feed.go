@@ -40,7 +40,7 @@ func (s *feedService) Changes(request *cutlinev1.ChangesRequest, stream grpc.Ser
 	if err != nil {
 		return err
 	}
-	changes := backend.feeds.OpenChanges(request)
+	changes := backend.feeds.OpenChangesAs(s.server.getCaller(stream.Context()).GetRights().GetPrincipalID(), request)
 	defer changes.Close()
 	return sendResponses(stream.Context(), s.server, changes.ReadNext, stream.Send, func(response *cutlinev1.ChangesResponse) bool {
 		return request.ToCut != nil && response.CompletedCut == *request.ToCut
@@ -63,7 +63,7 @@ func (s *Server) openWatchSession(ctx context.Context) (*feed.Session, error) {
 	if err != nil {
 		return nil, err
 	}
-	session := backend.feeds.OpenSession()
+	session := backend.feeds.OpenSessionAs(s.getCaller(ctx).GetRights().GetPrincipalID())
 	if caller := s.getCaller(ctx); caller != nil {
 		session.SetRangeCheck(func(keys keyspace.Range) *cutlinev1.Error { return caller.GetRights().CheckRange(access.Read, keys) })
 	}

@@ -3,13 +3,16 @@
 //
 // A connection is evictable until its protocol marks it otherwise. At the limit, a new connection
 // replaces the one that has been evictable for longest, or is closed if there is none. Connections
-// that never complete a handshake therefore cannot exclude those that do.
+// that never complete a handshake therefore cannot exclude those that do. Nor can one authenticated
+// owner exclude the others, because it gets only a share of the connections.
 package connlimit
 
 import (
 	"container/list"
 	"net"
 	"sync"
+
+	"github.com/muralto/cutline/internal/flow"
 )
 
 // Limiter counts the connections of its listeners. It is safe for concurrent use.
@@ -23,6 +26,9 @@ type Limiter struct {
 	openCount int
 	// evictable holds values of type *connection, oldest first.
 	evictable list.List
+	// ownedCounts holds the number of connections of each owner, and ownedTotal their sum.
+	ownedCounts map[string]int
+	ownedTotal  int
 }
 
 // Listen returns a TCP listener whose connections count against l until they are closed.
@@ -87,6 +93,8 @@ type connection struct {
 	// element is set while the connection is in Limiter.evictable.
 	element                *list.Element
 	isRetained, isReleased bool
+	// owner is empty until AssignOwner.
+	owner string
 }
 
 func (c *connection) Close() error {
@@ -115,7 +123,20 @@ func (c *connection) releaseSlotLocked() {
 	if !c.isReleased {
 		c.isReleased = true
 		c.limiter.openCount--
+		c.addOwnedCount(-1)
 	}
+}
+
+// addOwnedCount requires the mutex.
+func (c *connection) addOwnedCount(delta int) {
+	if c.owner == "" {
+		return
+	}
+	if c.limiter.ownedCounts == nil {
+		c.limiter.ownedCounts = map[string]int{}
+	}
+	c.limiter.ownedCounts[c.owner] += delta
+	c.limiter.ownedTotal += delta
 }
 
 // updateConnection calls update with the mutex held, if socket comes from a Limiter.
@@ -131,6 +152,28 @@ func updateConnection(socket net.Conn, update func(*connection)) {
 // has no effect on a socket that does not come from a Limiter.
 func SetEvictable(socket net.Conn, isEvictable bool) {
 	updateConnection(socket, func(limited *connection) { limited.setEvictable(isEvictable) })
+}
+
+// AssignOwner counts socket, which has no owner yet, against the share of owner. It returns false if
+// the caller must close socket instead.
+func AssignOwner(socket net.Conn, owner string) (isAccepted bool) {
+	limited, isLimited := socket.(*connection)
+	if !isLimited {
+		return true
+	}
+	limiter := limited.limiter
+	limit := limiter.GetLimit()
+	limiter.mutex.Lock()
+	isAccepted = !flow.ExceedsShare(limiter.ownedCounts[owner], limit-limiter.ownedTotal)
+	if isAccepted && !limited.isReleased {
+		limited.owner = owner
+		limited.addOwnedCount(1)
+	}
+	limiter.mutex.Unlock()
+	if !isAccepted {
+		limiter.OnDrop()
+	}
+	return isAccepted
 }
 
 // RetainSlot makes socket count until ReleaseSlot, even if it is closed. A caller that continues

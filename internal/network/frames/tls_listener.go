@@ -11,6 +11,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/network/connlimit"
 	"github.com/muralto/cutline/internal/network/socket"
 )
 
@@ -32,7 +33,11 @@ func SplitTLSListener(listener net.Listener, config *tls.Config, serveFrames fun
 			socket.DiscardInput(plain)
 			return nil, false
 		}
-		return secured, secured.GetState().NegotiatedProtocol == Protocol
+		state := secured.GetState()
+		if len(state.PeerCertificates) > 0 && !connlimit.AssignOwner(plain, state.PeerCertificates[0].Subject.CommonName) {
+			return nil, false
+		}
+		return secured, state.NegotiatedProtocol == Protocol
 	})
 }
 
