@@ -18,6 +18,7 @@ const (
 // Recover continues the cells of a prefix, or the root, that have lost their majority. Without
 // request.AcceptDataLoss it only returns the plan. Otherwise it waits until each group that has a source serves.
 // It fails with ErrConditionFailed if no group needs a recovery or has had one. It may be repeated after any error.
+// If a group does not start in time, it returns the response so far together with ErrOutcomeUnknown.
 func (c *Client) Recover(ctx context.Context, request *cutlinev1.RecoverRequest) (*cutlinev1.RecoverResponse, error) {
 	response, err := c.callRecover(ctx, request)
 	if err != nil || !request.AcceptDataLoss {
@@ -34,7 +35,7 @@ func (c *Client) Recover(ctx context.Context, request *cutlinev1.RecoverRequest)
 	}
 	for progressAt := time.Now(); len(pendingIDs) > 0; {
 		if ctx.Err() != nil || time.Since(progressAt) > c.getRecoveryTimeout() {
-			return nil, newUnfinishedRecoveryError(len(pendingIDs), err)
+			return response, newUnfinishedRecoveryError(len(pendingIDs), err)
 		}
 		time.Sleep(recoveryPollInterval)
 		var polled *cutlinev1.RecoverResponse

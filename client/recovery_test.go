@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"testing"
 
@@ -44,4 +45,31 @@ func TestRecoverWaitsForRestartingSource(t *testing.T) {
 	if count := node.acceptedCount.Load(); count != 1 {
 		t.Fatalf("%d requests accepted the loss of data; expected 1", count)
 	}
+}
+
+func TestUnfinishedRecoveryReturnsItsGroups(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	node := &startingNode{onPoll: cancel}
+	store := newTestClient(t, Config{Endpoints: []string{startNode(t, &fakeNode{placement: node}).address}})
+	request := &cutlinev1.RecoverRequest{Target: &cutlinev1.RecoverRequest_Prefix{}, AcceptDataLoss: true}
+	if response, err := store.Recover(ctx, request); !errors.Is(err, ErrOutcomeUnknown) || len(response.GetGroups()) != 1 {
+		t.Fatalf("Recover returned {%v} and error %v", response, err)
+	}
+}
+
+// startingNode has one group that never gets a leader.
+type startingNode struct {
+	cutlinev1.UnimplementedPlacementServer
+	onPoll func()
+}
+
+func (n *startingNode) Recover(
+	_ context.Context, request *cutlinev1.RecoverRequest,
+) (*cutlinev1.RecoverResponse, error) {
+	if !request.AcceptDataLoss {
+		n.onPoll()
+	}
+	group := &cutlinev1.GroupRecovery{Id: 2, State: cutlinev1.RecoveryState_RECOVERY_STATE_STARTING}
+	return &cutlinev1.RecoverResponse{Groups: []*cutlinev1.GroupRecovery{group}}, nil
 }

@@ -22,6 +22,19 @@ func EncodeSplitEntry(entryTime int64, split directory.Split) []byte {
 	return split.AppendTo(codec.AppendInt([]byte{splitEntryType}, entryTime))
 }
 
+// DecodeSplitEntry is the inverse of EncodeSplitEntry. It requires IsSplitEntry.
+func DecodeSplitEntry(data []byte) (entryTime int64, split directory.Split, _ error) {
+	reader := codec.NewReader(data[1:])
+	entryTime, split = reader.ReadInt(), directory.ReadSplit(reader)
+	if entryTime > maxTime || split.Child != 0 && len(split.Membership.Voters) == 0 {
+		reader.Fail()
+	}
+	if err := reader.Finish(); err != nil {
+		return 0, directory.Split{}, fmt.Errorf("split entry of %d bytes: %w", len(data), err)
+	}
+	return entryTime, split, nil
+}
+
 // IsSplitEntry reports whether a log entry is for ApplySplit instead of Apply.
 func IsSplitEntry(data []byte) bool { return len(data) > 0 && data[0] == splitEntryType }
 
@@ -41,13 +54,9 @@ func (c *Cell) CheckSplitKey(key []byte) *cutlinev1.Error {
 // After a split with a child, childState is the first state of that, which the caller must
 // release. The records of the child stay in the table, invisibly, until PurgeBatch.
 func (c *Cell) ApplySplit(data []byte) (split directory.Split, childState *State, err error) {
-	reader := codec.NewReader(data[1:])
-	entryTime, split := reader.ReadInt(), directory.ReadSplit(reader)
-	if entryTime > maxTime || split.Child != 0 && len(split.Membership.Voters) == 0 {
-		reader.Fail()
-	}
-	if err := reader.Finish(); err != nil {
-		return directory.Split{}, nil, fmt.Errorf("split entry of %d bytes: %w", len(data), err)
+	entryTime, split, err := DecodeSplitEntry(data)
+	if err != nil {
+		return directory.Split{}, nil, err
 	}
 	c.expiry.observeEntryTime(c.revision, entryTime)
 	c.revision = max(c.revision+1, entryTime)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,8 @@ after an interruption. The exit code is 4 if every group has a majority, and non
 	isRoot := flags.Bool("root", false, "recover the root")
 	flags.BoolVar(&request.AcceptDataLoss, "accept-data-loss", false, "carry out the plan")
 	flags.BoolVar(&request.AllowEmpty, "allow-empty", false, "let cells without any replica start again without keys")
+	flags.BoolVar(&request.ReplaceSource, "replace-source", false,
+		"also lose everything since an earlier recovery whose source does not answer")
 	command.MarkFlagsOneRequired("prefix", "root")
 	command.MarkFlagsMutuallyExclusive("prefix", "root")
 	command.MarkFlagsMutuallyExclusive("allow-empty", "root")
@@ -40,15 +43,30 @@ after an interruption. The exit code is 4 if every group has a majority, and non
 			request.Target = &cutlinev1.RecoverRequest_Prefix{Prefix: []byte(*prefix)}
 		}
 		response, err := store.Recover(ctx, request)
-		if err != nil {
+		if response == nil {
 			return err
 		}
-		if err := options.printRecoveries(response.Groups); err != nil {
+		if err := cmp.Or(options.printRecoveries(expandIntervals(response.Groups)), err); err != nil {
 			return err
 		}
 		return options.summarizeRecovery(request, response)
 	})
 	return command
+}
+
+// expandIntervals returns groups, each after one recovered element for each of its earlier intervals.
+func expandIntervals(groups []*cutlinev1.GroupRecovery) (expanded []*cutlinev1.GroupRecovery) {
+	for _, group := range groups {
+		for _, earlier := range group.EarlierIntervals {
+			expanded = append(expanded, &cutlinev1.GroupRecovery{
+				Id: group.Id, Start: group.Start, End: group.End,
+				State:     cutlinev1.RecoveryState_RECOVERY_STATE_RECOVERED,
+				LostAfter: earlier.LostAfter, LostThrough: earlier.LostThrough,
+			})
+		}
+		expanded = append(expanded, group)
+	}
+	return expanded
 }
 
 func (o *globalOptions) printRecoveries(groups []*cutlinev1.GroupRecovery) error {
@@ -107,6 +125,14 @@ func (o *globalOptions) summarizeRecovery(
 		fmt.Fprintf(o.stderr, "Nothing was changed. %d groups would lose what they committed after LOST AFTER.\n"+
 			"Make sure that none of %s still runs with its data, and then add --accept-data-loss.\n",
 			plannedCount, formatText(formatNames(response.SilentNodes...)))
+	}
+	if len(response.SilentSources) > 0 && !request.AcceptDataLoss {
+		fmt.Fprintf(o.stderr, "Everything since an earlier recovery is only on %s. Start those nodes, "+
+			"or add --replace-source to lose that too.\n", formatText(formatNames(response.SilentSources...)))
+	}
+	if request.AcceptDataLoss && !request.GetRoot() && counts[cutlinev1.RecoveryState_RECOVERY_STATE_RECOVERED] > 0 {
+		fmt.Fprintln(o.stderr, "A recovered cell accepts writes once a second zone of its region has a copy; "+
+			"`cutline status` names those that still wait.")
 	}
 	sourcelessCount := counts[cutlinev1.RecoveryState_RECOVERY_STATE_NO_SOURCE]
 	if sourcelessCount == 0 {

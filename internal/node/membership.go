@@ -13,6 +13,7 @@ const membershipReportInterval = 500 * time.Millisecond
 // until the directory shows them. The splits of a cell come first, so that the directory
 // never omits a node that holds a replica of a child.
 func (n *Node) reportMemberships() {
+	n.Recovery.ReportLosses()
 	current := n.GetDirectory()
 	var hints []gateway.Hint
 	defer func() { n.Gateway.AddHints(hints) }()

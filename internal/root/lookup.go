@@ -217,6 +217,8 @@ func (m *machine) serveGetCut(incoming *request, argument []byte) {
 			m.findByNumber(query.MinNumber, done)
 		case *cutlinev1.GetCutRequest_SealedBy:
 			m.findSealedBy(query.MinSealedAt-1, done)
+		case *cutlinev1.GetCutRequest_Containing:
+			m.findContaining(query, done)
 		default:
 			m.findFirst(query, done)
 		}

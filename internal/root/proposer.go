@@ -100,6 +100,12 @@ func (m *machine) servePrepare(incoming *request, change *state.Change) {
 		return
 	}
 	finish := func() {
+		if change.CreatePin != nil {
+			if err := m.state.CheckPinIsDecidable(change.CreatePin); err != nil {
+				incoming.sendError(err)
+				return
+			}
+		}
 		change.PinChangeCount = m.state.PinChangeCount
 		m.respondOnWorker(incoming, change.Encode)
 	}

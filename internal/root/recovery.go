@@ -1,10 +1,13 @@
 package root
 
 import (
+	"slices"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/cut"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/root/state"
 )
 
@@ -18,6 +21,11 @@ func (c *Client) RecoverCells(
 // MergeLostChanges adds lost to the directory. It needs directory.FeatureLevelStrictApply.
 func (c *Client) MergeLostChanges(lost *directory.LostChanges, timeout time.Duration, done func(error)) {
 	c.applyChange(nil, state.Change{MergeLostChanges: lost}, timeout, done)
+}
+
+// RecordLosses records the lost intervals of cells. It needs directory.FeatureLevelStrictApply.
+func (c *Client) RecordLosses(reports []state.CellLosses, timeout time.Duration, done func(error)) {
+	c.applyChange(nil, state.Change{RecordLosses: reports}, timeout, done)
 }
 
 // MayKeepUncommitted implements multiraft.EpochMachine.
@@ -39,4 +47,15 @@ func (m *machine) checkLostCuts(number uint64) *cutlinev1.Error {
 	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_EXPIRED,
 		"cut %d is in the lost interval of a recovery of the root, after cut %d and through cut %d",
 		number, lost.After, lost.Through)
+}
+
+// findContaining is findFirst for the write of query.Key at query.MinPosition. A recovery raises the position of
+// its cell above the lost writes, so a position alone does not show that a cut has the write.
+func (m *machine) findContaining(query cut.Query, done cutCallback) {
+	keys := keyspace.Range{Start: query.Key, End: append(slices.Clip(query.Key), 0)}
+	if err := m.state.CheckLostRevision(keys, query.MinPosition); err != nil {
+		done(nil, err)
+		return
+	}
+	m.findFirst(query, done)
 }

@@ -31,7 +31,7 @@ const (
 	RecoveryState_RECOVERY_STATE_NO_SOURCE RecoveryState = 2
 	// The recovery is decided, and its source does not lead yet.
 	RecoveryState_RECOVERY_STATE_STARTING RecoveryState = 3
-	// The group serves after its last recovery.
+	// The group has had a leader since its last recovery.
 	RecoveryState_RECOVERY_STATE_RECOVERED RecoveryState = 4
 )
 
@@ -753,7 +753,9 @@ type RecoverRequest struct {
 	// Without it, the call only returns the plan.
 	AcceptDataLoss bool `protobuf:"varint,3,opt,name=accept_data_loss,json=acceptDataLoss,proto3" json:"accept_data_loss,omitempty"`
 	// Lets a cell without any surviving replica start again without keys.
-	AllowEmpty    bool `protobuf:"varint,4,opt,name=allow_empty,json=allowEmpty,proto3" json:"allow_empty,omitempty"`
+	AllowEmpty bool `protobuf:"varint,4,opt,name=allow_empty,json=allowEmpty,proto3" json:"allow_empty,omitempty"`
+	// Accepts the loss of everything since an earlier recovery; see RecoverResponse.silent_sources.
+	ReplaceSource bool `protobuf:"varint,5,opt,name=replace_source,json=replaceSource,proto3" json:"replace_source,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -827,6 +829,13 @@ func (x *RecoverRequest) GetAllowEmpty() bool {
 	return false
 }
 
+func (x *RecoverRequest) GetReplaceSource() bool {
+	if x != nil {
+		return x.ReplaceSource
+	}
+	return false
+}
+
 type isRecoverRequest_Target interface {
 	isRecoverRequest_Target()
 }
@@ -850,16 +859,18 @@ type GroupRecovery struct {
 	Start []byte                 `protobuf:"bytes,2,opt,name=start,proto3" json:"start,omitempty"`
 	End   []byte                 `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
 	State RecoveryState          `protobuf:"varint,4,opt,name=state,proto3,enum=cutline.v1.RecoveryState" json:"state,omitempty"`
-	// The name of the node from whose replica the group continues.
+	// The name of the node from whose replica the group continues. It is empty for a cell that has split off since.
 	Source string `protobuf:"bytes,5,opt,name=source,proto3" json:"source,omitempty"`
 	// The cell continues without keys.
 	Empty bool `protobuf:"varint,6,opt,name=empty,proto3" json:"empty,omitempty"`
 	// The revisions of a cell, or the cuts of the root, above lost_after and up to lost_through may be
 	// lost. lost_through is 0 until the recovery is decided.
-	LostAfter     int64 `protobuf:"varint,7,opt,name=lost_after,json=lostAfter,proto3" json:"lost_after,omitempty"`
-	LostThrough   int64 `protobuf:"varint,8,opt,name=lost_through,json=lostThrough,proto3" json:"lost_through,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LostAfter   int64 `protobuf:"varint,7,opt,name=lost_after,json=lostAfter,proto3" json:"lost_after,omitempty"`
+	LostThrough int64 `protobuf:"varint,8,opt,name=lost_through,json=lostThrough,proto3" json:"lost_through,omitempty"`
+	// The intervals of the earlier recoveries of these keys, in order.
+	EarlierIntervals []*RecoveryInterval `protobuf:"bytes,9,rep,name=earlier_intervals,json=earlierIntervals,proto3" json:"earlier_intervals,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *GroupRecovery) Reset() {
@@ -948,19 +959,82 @@ func (x *GroupRecovery) GetLostThrough() int64 {
 	return 0
 }
 
+func (x *GroupRecovery) GetEarlierIntervals() []*RecoveryInterval {
+	if x != nil {
+		return x.EarlierIntervals
+	}
+	return nil
+}
+
+// RecoveryInterval holds the fields of a GroupRecovery with the same names.
+type RecoveryInterval struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LostAfter     int64                  `protobuf:"varint,1,opt,name=lost_after,json=lostAfter,proto3" json:"lost_after,omitempty"`
+	LostThrough   int64                  `protobuf:"varint,2,opt,name=lost_through,json=lostThrough,proto3" json:"lost_through,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RecoveryInterval) Reset() {
+	*x = RecoveryInterval{}
+	mi := &file_cutline_v1_placement_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RecoveryInterval) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RecoveryInterval) ProtoMessage() {}
+
+func (x *RecoveryInterval) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_placement_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RecoveryInterval.ProtoReflect.Descriptor instead.
+func (*RecoveryInterval) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *RecoveryInterval) GetLostAfter() int64 {
+	if x != nil {
+		return x.LostAfter
+	}
+	return 0
+}
+
+func (x *RecoveryInterval) GetLostThrough() int64 {
+	if x != nil {
+		return x.LostThrough
+	}
+	return 0
+}
+
 type RecoverResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In key order.
 	Groups []*GroupRecovery `protobuf:"bytes,1,rep,name=groups,proto3" json:"groups,omitempty"`
 	// The nodes that have not answered, and hold replicas of the groups without a majority.
-	SilentNodes   []string `protobuf:"bytes,2,rep,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
+	SilentNodes []string `protobuf:"bytes,2,rep,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
+	// Those of silent_nodes that alone have what a group has committed since an earlier recovery. If there are any,
+	// a request with accept_data_loss fails as CONDITION_FAILED, unless it sets replace_source.
+	SilentSources []string `protobuf:"bytes,3,rep,name=silent_sources,json=silentSources,proto3" json:"silent_sources,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecoverResponse) Reset() {
 	*x = RecoverResponse{}
-	mi := &file_cutline_v1_placement_proto_msgTypes[15]
+	mi := &file_cutline_v1_placement_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1046,7 @@ func (x *RecoverResponse) String() string {
 func (*RecoverResponse) ProtoMessage() {}
 
 func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_placement_proto_msgTypes[15]
+	mi := &file_cutline_v1_placement_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1059,7 @@ func (x *RecoverResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverResponse.ProtoReflect.Descriptor instead.
 func (*RecoverResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{15}
+	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RecoverResponse) GetGroups() []*GroupRecovery {
@@ -998,6 +1072,13 @@ func (x *RecoverResponse) GetGroups() []*GroupRecovery {
 func (x *RecoverResponse) GetSilentNodes() []string {
 	if x != nil {
 		return x.SilentNodes
+	}
+	return nil
+}
+
+func (x *RecoverResponse) GetSilentSources() []string {
+	if x != nil {
+		return x.SilentSources
 	}
 	return nil
 }
@@ -1049,14 +1130,15 @@ const file_cutline_v1_placement_proto_rawDesc = "" +
 	"\x11CheckStopResponse\x12\x12\n" +
 	"\x04safe\x18\x01 \x01(\bR\x04safe\x12#\n" +
 	"\rproblem_count\x18\x02 \x01(\rR\fproblemCount\x12\x1a\n" +
-	"\bproblems\x18\x03 \x03(\tR\bproblems\"\x95\x01\n" +
+	"\bproblems\x18\x03 \x03(\tR\bproblems\"\xbc\x01\n" +
 	"\x0eRecoverRequest\x12\x18\n" +
 	"\x06prefix\x18\x01 \x01(\fH\x00R\x06prefix\x12\x14\n" +
 	"\x04root\x18\x02 \x01(\bH\x00R\x04root\x12(\n" +
 	"\x10accept_data_loss\x18\x03 \x01(\bR\x0eacceptDataLoss\x12\x1f\n" +
 	"\vallow_empty\x18\x04 \x01(\bR\n" +
-	"allowEmptyB\b\n" +
-	"\x06target\"\xe8\x01\n" +
+	"allowEmpty\x12%\n" +
+	"\x0ereplace_source\x18\x05 \x01(\bR\rreplaceSourceB\b\n" +
+	"\x06target\"\xb3\x02\n" +
 	"\rGroupRecovery\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
 	"\x05start\x18\x02 \x01(\fR\x05start\x12\x10\n" +
@@ -1066,10 +1148,16 @@ const file_cutline_v1_placement_proto_rawDesc = "" +
 	"\x05empty\x18\x06 \x01(\bR\x05empty\x12\x1d\n" +
 	"\n" +
 	"lost_after\x18\a \x01(\x03R\tlostAfter\x12!\n" +
-	"\flost_through\x18\b \x01(\x03R\vlostThrough\"g\n" +
+	"\flost_through\x18\b \x01(\x03R\vlostThrough\x12I\n" +
+	"\x11earlier_intervals\x18\t \x03(\v2\x1c.cutline.v1.RecoveryIntervalR\x10earlierIntervals\"T\n" +
+	"\x10RecoveryInterval\x12\x1d\n" +
+	"\n" +
+	"lost_after\x18\x01 \x01(\x03R\tlostAfter\x12!\n" +
+	"\flost_through\x18\x02 \x01(\x03R\vlostThrough\"\x8e\x01\n" +
 	"\x0fRecoverResponse\x121\n" +
 	"\x06groups\x18\x01 \x03(\v2\x19.cutline.v1.GroupRecoveryR\x06groups\x12!\n" +
-	"\fsilent_nodes\x18\x02 \x03(\tR\vsilentNodes*\xa4\x01\n" +
+	"\fsilent_nodes\x18\x02 \x03(\tR\vsilentNodes\x12%\n" +
+	"\x0esilent_sources\x18\x03 \x03(\tR\rsilentSources*\xa4\x01\n" +
 	"\rRecoveryState\x12\x1e\n" +
 	"\x1aRECOVERY_STATE_UNSPECIFIED\x10\x00\x12\x1a\n" +
 	"\x16RECOVERY_STATE_PLANNED\x10\x01\x12\x1c\n" +
@@ -1099,7 +1187,7 @@ func file_cutline_v1_placement_proto_rawDescGZIP() []byte {
 }
 
 var file_cutline_v1_placement_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cutline_v1_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_cutline_v1_placement_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_cutline_v1_placement_proto_goTypes = []any{
 	(RecoveryState)(0),               // 0: cutline.v1.RecoveryState
 	(*Rule)(nil),                     // 1: cutline.v1.Rule
@@ -1117,32 +1205,34 @@ var file_cutline_v1_placement_proto_goTypes = []any{
 	(*CheckStopResponse)(nil),        // 13: cutline.v1.CheckStopResponse
 	(*RecoverRequest)(nil),           // 14: cutline.v1.RecoverRequest
 	(*GroupRecovery)(nil),            // 15: cutline.v1.GroupRecovery
-	(*RecoverResponse)(nil),          // 16: cutline.v1.RecoverResponse
+	(*RecoveryInterval)(nil),         // 16: cutline.v1.RecoveryInterval
+	(*RecoverResponse)(nil),          // 17: cutline.v1.RecoverResponse
 }
 var file_cutline_v1_placement_proto_depIdxs = []int32{
 	2,  // 0: cutline.v1.SetRuleRequest.mirrors:type_name -> cutline.v1.RegionList
 	1,  // 1: cutline.v1.ListRulesResponse.rules:type_name -> cutline.v1.Rule
 	0,  // 2: cutline.v1.GroupRecovery.state:type_name -> cutline.v1.RecoveryState
-	15, // 3: cutline.v1.RecoverResponse.groups:type_name -> cutline.v1.GroupRecovery
-	3,  // 4: cutline.v1.Placement.SetRule:input_type -> cutline.v1.SetRuleRequest
-	4,  // 5: cutline.v1.Placement.ListRules:input_type -> cutline.v1.ListRulesRequest
-	6,  // 6: cutline.v1.Placement.DeleteRule:input_type -> cutline.v1.DeleteRuleRequest
-	8,  // 7: cutline.v1.Placement.SplitCell:input_type -> cutline.v1.SplitCellRequest
-	10, // 8: cutline.v1.Placement.DecommissionNode:input_type -> cutline.v1.DecommissionNodeRequest
-	12, // 9: cutline.v1.Placement.CheckStop:input_type -> cutline.v1.CheckStopRequest
-	14, // 10: cutline.v1.Placement.Recover:input_type -> cutline.v1.RecoverRequest
-	1,  // 11: cutline.v1.Placement.SetRule:output_type -> cutline.v1.Rule
-	5,  // 12: cutline.v1.Placement.ListRules:output_type -> cutline.v1.ListRulesResponse
-	7,  // 13: cutline.v1.Placement.DeleteRule:output_type -> cutline.v1.DeleteRuleResponse
-	9,  // 14: cutline.v1.Placement.SplitCell:output_type -> cutline.v1.SplitCellResponse
-	11, // 15: cutline.v1.Placement.DecommissionNode:output_type -> cutline.v1.DecommissionNodeResponse
-	13, // 16: cutline.v1.Placement.CheckStop:output_type -> cutline.v1.CheckStopResponse
-	16, // 17: cutline.v1.Placement.Recover:output_type -> cutline.v1.RecoverResponse
-	11, // [11:18] is the sub-list for method output_type
-	4,  // [4:11] is the sub-list for method input_type
-	4,  // [4:4] is the sub-list for extension type_name
-	4,  // [4:4] is the sub-list for extension extendee
-	0,  // [0:4] is the sub-list for field type_name
+	16, // 3: cutline.v1.GroupRecovery.earlier_intervals:type_name -> cutline.v1.RecoveryInterval
+	15, // 4: cutline.v1.RecoverResponse.groups:type_name -> cutline.v1.GroupRecovery
+	3,  // 5: cutline.v1.Placement.SetRule:input_type -> cutline.v1.SetRuleRequest
+	4,  // 6: cutline.v1.Placement.ListRules:input_type -> cutline.v1.ListRulesRequest
+	6,  // 7: cutline.v1.Placement.DeleteRule:input_type -> cutline.v1.DeleteRuleRequest
+	8,  // 8: cutline.v1.Placement.SplitCell:input_type -> cutline.v1.SplitCellRequest
+	10, // 9: cutline.v1.Placement.DecommissionNode:input_type -> cutline.v1.DecommissionNodeRequest
+	12, // 10: cutline.v1.Placement.CheckStop:input_type -> cutline.v1.CheckStopRequest
+	14, // 11: cutline.v1.Placement.Recover:input_type -> cutline.v1.RecoverRequest
+	1,  // 12: cutline.v1.Placement.SetRule:output_type -> cutline.v1.Rule
+	5,  // 13: cutline.v1.Placement.ListRules:output_type -> cutline.v1.ListRulesResponse
+	7,  // 14: cutline.v1.Placement.DeleteRule:output_type -> cutline.v1.DeleteRuleResponse
+	9,  // 15: cutline.v1.Placement.SplitCell:output_type -> cutline.v1.SplitCellResponse
+	11, // 16: cutline.v1.Placement.DecommissionNode:output_type -> cutline.v1.DecommissionNodeResponse
+	13, // 17: cutline.v1.Placement.CheckStop:output_type -> cutline.v1.CheckStopResponse
+	17, // 18: cutline.v1.Placement.Recover:output_type -> cutline.v1.RecoverResponse
+	12, // [12:19] is the sub-list for method output_type
+	5,  // [5:12] is the sub-list for method input_type
+	5,  // [5:5] is the sub-list for extension type_name
+	5,  // [5:5] is the sub-list for extension extendee
+	0,  // [0:5] is the sub-list for field type_name
 }
 
 func init() { file_cutline_v1_placement_proto_init() }
@@ -1161,7 +1251,7 @@ func file_cutline_v1_placement_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutline_v1_placement_proto_rawDesc), len(file_cutline_v1_placement_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

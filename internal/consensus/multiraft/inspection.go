@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"maps"
 	"sync"
 
 	"github.com/muralto/cutline/internal/model/directory"
@@ -90,6 +91,9 @@ type ReplicaStatus struct {
 	// LastTerm and LastIndex name the last entry of the log.
 	LastTerm  uint64 `json:"last_term"`
 	LastIndex uint64 `json:"last_index"`
+	// A replica without data needs a checkpoint at or above BaseIndex. One with data can write one at CommitIndex.
+	BaseIndex   uint64 `json:"base_index,omitempty"`
+	CommitIndex uint64 `json:"commit_index,omitempty"`
 }
 
 // InspectReplicas calls done, on a loop, with all replicas of this node.
@@ -104,9 +108,17 @@ func (l *loop) inspectReplicas() (statuses []ReplicaStatus) {
 			Group: g.id, ID: g.replicaID, Membership: g.GetMembership(), Data: g.getDataState(),
 			HasLeader: g.leader != 0 && g.isLive(g.leader) && (!g.IsLeader() || g.hasLiveQuorum()),
 			Term:      g.hardState.Term, LastTerm: last.term, LastIndex: last.index,
+			BaseIndex: g.base.Index, CommitIndex: g.hardState.Commit,
 		})
 	}
 	return statuses
+}
+
+// ListTombstones returns, by group, the memberships that have removed the replicas of this node.
+func (h *Host) ListTombstones() map[directory.GroupID]directory.Membership {
+	h.groupsMutex.Lock()
+	defer h.groupsMutex.Unlock()
+	return maps.Clone(h.tombstones)
 }
 
 func (g *Group) getDataState() DataState {
@@ -116,7 +128,7 @@ func (g *Group) getDataState() DataState {
 	case g.machine != nil:
 		return DataLoaded
 	case g.host.config.IsRestored && !g.IsAdmitted():
-		if g.recovery.hasLocalStore {
+		if g.recovery.hasLocalStore || g.splits.isAwaitingParent {
 			return DataUnverified
 		}
 		return DataAbsent

@@ -57,6 +57,7 @@ func (s *survey) planRecovery(request *cutlinev1.RecoverRequest) (*plan, error) 
 	}
 	slices.Sort(planned.response.SilentNodes)
 	planned.response.SilentNodes = slices.Compact(planned.response.SilentNodes)
+	planned.response.SilentSources = slices.Compact(slices.Sorted(slices.Values(planned.response.SilentSources)))
 	return planned, err
 }
 
@@ -68,19 +69,21 @@ func (s *survey) planRoot(planned *plan) error {
 		if membership.GetEpoch() == 0 {
 			return nil
 		}
-		if s.cluster.Root.GetEpoch() == membership.GetEpoch() && s.findLedReplica(id, membership.GetEpoch()) != nil {
-			s.describeRecovered(described, s.cluster.RootRecovery, s.cluster.LostCuts[len(s.cluster.LostCuts)-1])
+		if s.cluster.Root.GetEpoch() == membership.GetEpoch() && s.hasStartedEpoch(id, membership) {
+			s.describeRecovered(described, s.cluster.RootRecovery, s.cluster.LostCuts)
 		}
 		planned.response.Groups = append(planned.response.Groups, described)
 		return nil
 	}
 	planned.response.Groups = append(planned.response.Groups, described)
 	planned.response.SilentNodes = s.listSilentNodes(membership)
+	described.EarlierIntervals = convertIntervals(s.cluster.LostCuts)
 	source, err := s.selectSource(id)
 	if source == nil {
 		described.State = stateNoSource
 		return err
 	}
+	planned.response.SilentSources = s.listSilentSources(membership, source)
 	epoch, err := s.findUnusedEpoch(id, s.cluster.Root)
 	planned.root = new(epoch.NewMembership(source.ID))
 	described.State = statePlanned
@@ -89,17 +92,47 @@ func (s *survey) planRoot(planned *plan) error {
 	return err
 }
 
+// describeRecovered completes described. recovery is nil for a cell that has split off since, and if a recovery of
+// the root has lost it.
 func (s *survey) describeRecovered(
-	described *cutlinev1.GroupRecovery, recovery *directory.Recovery, lost directory.LostInterval,
+	described *cutlinev1.GroupRecovery, recovery *directory.Recovery, intervals []directory.LostInterval,
 ) {
 	described.State = stateRecovered
-	described.Source = s.cluster.GetNode(recovery.SourceNode).Name
-	described.LostAfter = lost.After
-	described.LostThrough = lost.Through
+	if recovery != nil {
+		described.Source = s.cluster.GetNode(recovery.SourceNode).Name
+	}
+	if last := len(intervals) - 1; last >= 0 {
+		described.LostAfter, described.LostThrough = intervals[last].After, intervals[last].Through
+		described.EarlierIntervals = convertIntervals(intervals[:last])
+	}
 }
 
-// getNewestMembership returns the newest of recorded and the memberships that the replicas of group have applied.
+func convertIntervals(intervals []directory.LostInterval) (messages []*cutlinev1.RecoveryInterval) {
+	for _, lost := range intervals {
+		messages = append(messages, &cutlinev1.RecoveryInterval{LostAfter: lost.After, LostThrough: lost.Through})
+	}
+	return messages
+}
+
+// hasStartedEpoch reports whether group has or has had a leader in the epoch of its newest membership.
+func (s *survey) hasStartedEpoch(group directory.GroupID, membership directory.Membership) bool {
+	return !membership.IsEpochStart() || s.findLedReplica(group, membership.GetEpoch()) != nil
+}
+
+// listSilentSources returns the silent nodes of membership, the newest of a group, if a recovery from source would
+// drop their whole epoch. source may be nil. The operator may be repeating the command that started that epoch.
+func (s *survey) listSilentSources(membership directory.Membership, source *replicaReport) []string {
+	if membership.GetEpoch() == 0 || source != nil && source.Membership.GetEpoch() >= membership.GetEpoch() {
+		return nil
+	}
+	return s.listSilentNodes(membership)
+}
+
+// getNewestMembership returns the newest of recorded and the memberships of the replicas and tombstones of group.
 func (s *survey) getNewestMembership(group directory.GroupID, recorded directory.Membership) directory.Membership {
+	if tombstone := s.tombstones[group]; tombstone.Generation > recorded.Generation {
+		recorded = tombstone
+	}
 	for _, survivor := range s.replicas[group] {
 		if survivor.Membership.Generation > recorded.Generation {
 			recorded = survivor.Membership
@@ -111,13 +144,20 @@ func (s *survey) getNewestMembership(group directory.GroupID, recorded directory
 // hasMajority reports whether group, whose newest membership is given, can elect a leader without a recovery.
 func (s *survey) hasMajority(group directory.GroupID, membership directory.Membership) bool {
 	canVote := func(voter directory.ReplicaID) bool {
-		// A restored disk waits for every voter. A node that lacks the replica is about to apply a split.
+		// A restored disk waits for every voter. A node that lacks the replica is about to apply a split, because
+		// membership is at least as new as each tombstone.
 		found := s.findReplica(group, voter.GetNode())
 		return s.reports[voter.GetNode()] != nil && (found == nil || found.Data != multiraft.DataUnverified)
 	}
-	hasData := func(voter directory.ReplicaID) bool {
-		found := s.findReplica(group, voter.GetNode())
-		return canVote(voter) && (found == nil || found.Data != multiraft.DataAbsent)
+	canLead := func(voter directory.ReplicaID) bool {
+		candidate := s.findReplica(group, voter.GetNode())
+		if candidate == nil || !canVote(voter) {
+			return canVote(voter)
+		}
+		return s.canObtainData(candidate, membership) && membership.HasQuorum(func(other directory.ReplicaID) bool {
+			found := s.findReplica(group, other.GetNode())
+			return canVote(other) && (found == nil || compareLastEntries(candidate, found) >= 0)
+		})
 	}
 	isSilent := func(voter directory.ReplicaID) bool { return s.reports[voter.GetNode()] == nil }
 	voters := membership.ListVoters()
@@ -125,7 +165,19 @@ func (s *survey) hasMajority(group directory.GroupID, membership directory.Membe
 		// The whole cluster was restored, and its replicas are about to admit each other.
 		return true
 	}
-	return membership.HasQuorum(canVote) && slices.ContainsFunc(voters, hasData)
+	return membership.HasQuorum(canVote) && slices.ContainsFunc(voters, canLead)
+}
+
+// canObtainData reports whether candidate has data, or can copy a checkpoint that its log continues.
+func (s *survey) canObtainData(candidate *replicaReport, membership directory.Membership) bool {
+	return slices.ContainsFunc(membership.ListVoters(), func(voter directory.ReplicaID) bool {
+		holder := s.findReplica(candidate.Group, voter.GetNode())
+		if holder == nil || holder.Data == multiraft.DataAbsent || holder.Data == multiraft.DataUnverified {
+			return false
+		}
+		// A node of an earlier release reports no CommitIndex.
+		return holder == candidate || holder.CommitIndex == 0 || holder.CommitIndex >= candidate.BaseIndex
+	})
 }
 
 // findReplica returns the replica of group on node, or nil.
@@ -157,9 +209,10 @@ func (s *survey) selectSource(group directory.GroupID) (source *replicaReport, _
 		case survivor.HasLeader:
 			// A leader without a majority steps down within two seconds, and the client tries again.
 			return nil, newUnavailableError("the replica of group %d on node %s still has a leader", group, name)
-		case survivor.Data == multiraft.DataLoading:
+		case survivor.Data == multiraft.DataLoading || survivor.IsInspecting:
 			return nil, newUnavailableError("the replica of group %d on node %s is still loading", group, name)
-		case survivor.Data != multiraft.DataAbsent && (source == nil || compareLogs(survivor, source) > 0):
+		case survivor.Data == multiraft.DataAbsent || survivor.IsCorrupt:
+		case source == nil || compareLogs(survivor, source) > 0:
 			source = survivor
 		}
 	}
@@ -171,15 +224,18 @@ func (s *survey) selectSource(group directory.GroupID) (source *replicaReport, _
 func compareLogs(left, right *replicaReport) int {
 	return cmp.Or(
 		cmp.Compare(left.Membership.GetEpoch(), right.Membership.GetEpoch()),
-		cmp.Compare(left.LastTerm, right.LastTerm),
-		cmp.Compare(left.LastIndex, right.LastIndex),
+		compareLastEntries(left, right),
 		cmp.Compare(left.Position, right.Position),
 	)
 }
 
+func compareLastEntries(left, right *replicaReport) int {
+	return cmp.Or(cmp.Compare(left.LastTerm, right.LastTerm), cmp.Compare(left.LastIndex, right.LastIndex))
+}
+
 // findUnusedEpoch returns an epoch of group above recorded, and above all that its replicas have seen or reserved.
 func (s *survey) findUnusedEpoch(group directory.GroupID, recorded directory.Membership) (directory.Epoch, error) {
-	used := recorded.GetEpoch()
+	used := s.getNewestMembership(group, recorded).GetEpoch()
 	for _, survivor := range s.replicas[group] {
 		used = max(used, survivor.Membership.GetEpoch(), directory.GetTermEpoch(survivor.Term))
 	}

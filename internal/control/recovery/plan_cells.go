@@ -18,6 +18,8 @@ type lostCell struct {
 	*directory.Cell
 	// source is a replica of the cell, or of an ancestor that has not applied the split. It is nil if there is neither.
 	source *replicaReport
+	// err tells why the source cannot be selected yet.
+	err error
 }
 
 // planCells adds the cells that overlap keys to planned, if they need a recovery or have had one.
@@ -39,14 +41,16 @@ func (s *survey) planCells(planned *plan, keys keyspace.Range, allowsEmpty bool)
 		}
 		epoch = max(epoch, unused)
 	}
+	isListed := s.selectRecoveredCells(keys)
 	for index := range s.cluster.Cells {
 		cell := &s.cluster.Cells[index]
 		described := &cutlinev1.GroupRecovery{Id: uint64(cell.ID), Start: cell.Range.Start, End: cell.Range.End}
 		switch {
 		case len(lostCells) > 0 && lostCells[0].Cell == cell:
 			s.planCell(planned, described, lostCells[0], epoch, allowsEmpty)
+			described.EarlierIntervals = convertIntervals(s.listLostIntervals(cell))
 			lostCells = lostCells[1:]
-		case cell.Recovery != nil && cell.Range.Overlaps(keys):
+		case isListed[cell.ID]:
 			s.describeLastRecovery(described, cell)
 		default:
 			continue
@@ -61,26 +65,34 @@ func (s *survey) planCells(planned *plan, keys keyspace.Range, allowsEmpty bool)
 func (s *survey) selectLostCells(keys keyspace.Range) ([]lostCell, error) {
 	var lostCells []lostCell
 	isSelected := make(map[*replicaReport]bool)
-	failures := make(map[directory.GroupID]error)
 	for index := range s.cluster.Cells {
 		cell := &s.cluster.Cells[index]
 		if !s.isLost(cell) {
 			continue
 		}
 		source, err := s.selectCellSource(cell, lostCells)
-		failures[cell.ID] = err
-		lostCells = append(lostCells, lostCell{Cell: cell, source: source})
-		isSelected[source] = isSelected[source] || source != nil && cell.Range.Overlaps(keys)
+		lostCells = append(lostCells, lostCell{Cell: cell, source: source, err: err})
+		if source != nil && cell.Range.Overlaps(keys) {
+			isSelected[s.findOrigin(source)] = true
+		}
 	}
 	lostCells = slices.DeleteFunc(lostCells, func(lost lostCell) bool {
-		return !lost.Range.Overlaps(keys) && !isSelected[lost.source]
+		return !lost.Range.Overlaps(keys) && !isSelected[s.findOrigin(lost.source)]
 	})
 	for _, lost := range lostCells {
-		if err := cmp.Or(failures[lost.ID], s.checkSplitsAreRecorded(lost.Cell)); err != nil {
+		if err := cmp.Or(lost.err, s.checkSplitsAreRecorded(lost.Cell)); err != nil {
 			return nil, err
 		}
 	}
 	return lostCells, nil
+}
+
+// findOrigin returns the replica whose checkpoint has the keys of source, which may be nil.
+func (s *survey) findOrigin(source *replicaReport) *replicaReport {
+	if source == nil || source.Ancestor == 0 {
+		return source
+	}
+	return s.findReplica(source.Ancestor, source.ID.GetNode())
 }
 
 // isLost reports whether cell needs a new epoch.
@@ -98,7 +110,7 @@ func (s *survey) isLost(cell *directory.Cell) bool {
 		return s.reports[node] == nil
 	}
 	source := s.findReplica(cell.Recovery.SourceCell, node)
-	if source == nil || source.Data == multiraft.DataAbsent {
+	if source == nil || source.Data == multiraft.DataAbsent || source.IsCorrupt {
 		return true
 	}
 	hasStarted := source.Membership.GetEpoch() >= membership.GetEpoch()
@@ -109,8 +121,9 @@ func (s *survey) isLost(cell *directory.Cell) bool {
 // selectCellSource returns the source of cell, or nil. preceding holds the lost cells with lower keys.
 func (s *survey) selectCellSource(cell *directory.Cell, preceding []lostCell) (*replicaReport, error) {
 	source, err := s.selectSource(cell.ID)
-	if source != nil && source.Data == multiraft.DataUnverified {
-		// If this assumption is wrong, the source does not start. It is loaded by then, so the next plan is right.
+	if source != nil && source.Data == multiraft.DataUnverified && source.Keys.Equal(keyspace.Range{}) {
+		// This child waits for the Machine that its parent has derived, or its node runs an earlier release. If this
+		// assumption is wrong, the source does not start. It is loaded by then, so the next plan is right.
 		source.Keys = cell.Range
 		source.SplitCount = int(cell.Generation)
 	}
@@ -118,6 +131,10 @@ func (s *survey) selectCellSource(cell *directory.Cell, preceding []lostCell) (*
 		return source, err
 	}
 	for _, ancestor := range slices.Backward(preceding) {
+		if ancestor.err != nil && cell.ID >= directory.FirstChildID {
+			// The source of that cell is not known yet, and may hold these keys.
+			return nil, ancestor.err
+		}
 		if ancestor.source == nil || !ancestor.source.Keys.Contains(cell.Range.Start) {
 			continue
 		}
@@ -136,7 +153,8 @@ func (s *survey) selectCellSource(cell *directory.Cell, preceding []lostCell) (*
 func (s *survey) checkSplitsAreRecorded(cell *directory.Cell) error {
 	for group, survivors := range s.replicas {
 		for _, survivor := range survivors {
-			isCurrent := survivor.Data == multiraft.DataLoaded && group != directory.RootGroupID &&
+			isInspected := survivor.Data == multiraft.DataUnverified && !survivor.Keys.Equal(keyspace.Range{})
+			isCurrent := (survivor.Data == multiraft.DataLoaded || isInspected) && group != directory.RootGroupID &&
 				survivor.Membership.GetEpoch() >= cell.Membership.GetEpoch()
 			if !isCurrent || !cell.Range.Contains(survivor.Keys.Start) {
 				continue
@@ -154,8 +172,8 @@ func (s *survey) checkSplitsAreRecorded(cell *directory.Cell) error {
 func (s *survey) planCell(
 	planned *plan, described *cutlinev1.GroupRecovery, lost lostCell, epoch directory.Epoch, allowsEmpty bool,
 ) {
-	silentNodes := s.listSilentNodes(s.getNewestMembership(lost.ID, lost.Membership))
-	planned.response.SilentNodes = append(planned.response.SilentNodes, silentNodes...)
+	membership := s.getNewestMembership(lost.ID, lost.Membership)
+	planned.response.SilentNodes = append(planned.response.SilentNodes, s.listSilentNodes(membership)...)
 	recovery := state.CellRecovery{Cell: lost.ID, Recovery: directory.Recovery{SourceEnd: lost.Range.End}}
 	var voter directory.ReplicaID
 	switch source := lost.source; {
@@ -179,6 +197,8 @@ func (s *survey) planCell(
 	recovery.Membership = epoch.NewMembership(voter)
 	recovery.Recovery.SourceNode = voter.GetNode()
 	planned.cells = append(planned.cells, recovery)
+	silentSources := s.listSilentSources(membership, lost.source)
+	planned.response.SilentSources = append(planned.response.SilentSources, silentSources...)
 	described.State = statePlanned
 	described.Source = s.cluster.GetNode(voter.GetNode()).Name
 }
@@ -197,16 +217,4 @@ func (s *survey) selectEmptyNode(cell *directory.Cell, rotation int) directory.N
 		}
 	}
 	return candidates[rotation%len(candidates)]
-}
-
-// describeLastRecovery completes described for cell, which has had a recovery and needs no other.
-func (s *survey) describeLastRecovery(described *cutlinev1.GroupRecovery, cell *directory.Cell) {
-	led := s.findLedReplica(cell.ID, cell.Membership.GetEpoch())
-	if led != nil {
-		s.describeRecovered(described, cell.Recovery, led.LastLoss)
-	} else {
-		s.describeRecovered(described, cell.Recovery, directory.LostInterval{Through: cell.Recovery.LostThrough})
-		described.State = stateStarting
-	}
-	described.Empty = cell.Recovery.SourceCell == 0
 }

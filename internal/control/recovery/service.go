@@ -5,10 +5,11 @@
 //   - For cells, in one change of the root. Each node then acts on the directory by itself.
 //   - For the root, on its surviving replicas.
 //
-// The service itself keeps no state, so a command may fail at any point, and be repeated on any node.
+// The service itself keeps no durable state, so a command may fail at any point, and be repeated on any node.
 package recovery
 
 import (
+	"sync/atomic"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -44,12 +45,15 @@ type Config struct {
 
 // Service is the part of one node. Its methods are safe for concurrent use.
 type Service struct {
-	config Config
+	config            Config
+	isReportingLosses atomic.Bool
+	// inspections belongs to Config.Loop.
+	inspections map[directory.GroupID]*inspection
 }
 
 // New returns a Service that is registered with config.Endpoint.
 func New(config Config) *Service {
-	s := &Service{config: config}
+	s := &Service{config: config, inspections: make(map[directory.GroupID]*inspection)}
 	config.Endpoint.Serve(peer.MethodRecovery, s.serveCall)
 	return s
 }
@@ -96,12 +100,21 @@ func (c *command) surveyAndPlan(next func(*plan)) {
 // restart nor a short partition causes a recovery.
 func (c *command) confirmPlan(*plan) {
 	c.config.Loop.PostAfter(confirmationDelay, func() {
-		if c.request.GetRoot() {
-			c.surveyAndPlan(c.recoverRoot)
-		} else {
-			c.surveyAndPlan(c.recoverCells)
-		}
+		c.surveyAndPlan(c.executePlan)
 	})
+}
+
+func (c *command) executePlan(planned *plan) {
+	switch silentSources := planned.response.SilentSources; {
+	case len(silentSources) > 0 && !c.request.ReplaceSource:
+		c.done(nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,
+			"nothing was changed, because only the silent nodes %q have the writes since an earlier recovery; "+
+				"start them, or set replace_source (--replace-source) to lose those writes too", silentSources))
+	case planned.root != nil:
+		c.recoverRoot(planned)
+	default:
+		c.recoverCells(planned)
+	}
 }
 
 func (c *command) recoverCells(planned *plan) {

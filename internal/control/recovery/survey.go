@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
@@ -14,26 +15,47 @@ import (
 type nodeReport struct {
 	DirectoryVersion uint64           `json:"directory_version"`
 	Replicas         []*replicaReport `json:"replicas"`
+	// Tombstones may be newer than the directory, if a group has just moved away from the node.
+	Tombstones map[directory.GroupID]directory.Membership `json:"tombstones,omitempty"`
 }
 
-// replicaReport describes a replica. Only a cell whose data is loaded has the fields after ReplicaStatus.
+// replicaReport describes a replica. Only a cell whose data is loaded or inspected has the fields after
+// ReplicaStatus.
 type replicaReport struct {
 	multiraft.ReplicaStatus
 	Keys       keyspace.Range `json:"keys"`
 	SplitCount int            `json:"split_count,omitempty"`
 	// Position is the last committed revision of a cell, or the number of the latest cut of the root.
-	Position int64                  `json:"position,omitempty"`
-	LastLoss directory.LostInterval `json:"last_loss,omitzero"`
+	Position      int64                    `json:"position,omitempty"`
+	LastLoss      directory.LostInterval   `json:"last_loss,omitzero"`
+	EarlierLosses []directory.LostInterval `json:"earlier_losses,omitempty"`
+
+	// The remaining fields concern unverified replicas; see inspection.
+
+	IsInspecting bool `json:"is_inspecting,omitempty"`
+	IsCorrupt    bool `json:"is_corrupt,omitempty"`
+	// Ancestor is the cell whose replica on the same node must be loaded to give this one its keys, or 0.
+	Ancestor directory.GroupID `json:"ancestor,omitempty"`
+}
+
+func (r *replicaReport) setOutline(outline replica.Outline) {
+	r.Keys, r.SplitCount, r.Position = outline.Keys, len(outline.Splits), outline.Position
+	if last := len(outline.LostIntervals) - 1; last >= 0 {
+		r.EarlierLosses, r.LastLoss = outline.LostIntervals[:last], outline.LostIntervals[last]
+	}
 }
 
 // buildReport calls done on Config.Loop.
 func (s *Service) buildReport(done func(*nodeReport)) {
 	s.config.Host.InspectReplicas(func(statuses []multiraft.ReplicaStatus) {
 		s.config.Loop.Post(func() {
-			report := &nodeReport{DirectoryVersion: s.config.GetDirectory().Version}
+			report := &nodeReport{
+				DirectoryVersion: s.config.GetDirectory().Version, Tombstones: s.config.Host.ListTombstones(),
+			}
 			for _, status := range statuses {
 				report.Replicas = append(report.Replicas, s.describeReplica(status))
 			}
+			s.describeUnverified(report)
 			done(report)
 		})
 	})
@@ -47,14 +69,8 @@ func (s *Service) describeReplica(status multiraft.ReplicaStatus) *replicaReport
 		}
 		return described
 	}
-	replicas := s.config.Replicas
-	described := &replicaReport{
-		ReplicaStatus: status, Keys: replicas.GetRange(status.Group),
-		SplitCount: len(replicas.ListSplits(status.Group)), Position: replicas.GetPosition(status.Group),
-	}
-	if intervals := replicas.ListLostIntervals(status.Group); len(intervals) > 0 {
-		described.LastLoss = intervals[len(intervals)-1]
-	}
+	described := &replicaReport{ReplicaStatus: status}
+	described.setOutline(s.config.Replicas.GetOutline(status.Group))
 	return described
 }
 
@@ -65,11 +81,19 @@ type survey struct {
 	reports map[directory.NodeID]*nodeReport
 	// replicas holds those of reports by group, and then by node.
 	replicas map[directory.GroupID][]*replicaReport
+	// tombstones holds the newest one of each group in reports.
+	tombstones map[directory.GroupID]directory.Membership
 }
 
 func (s *survey) indexReplicas() {
 	s.replicas = make(map[directory.GroupID][]*replicaReport)
+	s.tombstones = make(map[directory.GroupID]directory.Membership)
 	for _, node := range slices.Sorted(maps.Keys(s.reports)) {
+		for group, tombstone := range s.reports[node].Tombstones {
+			if len(tombstone.Voters) > 0 && tombstone.Generation > s.tombstones[group].Generation {
+				s.tombstones[group] = tombstone
+			}
+		}
 		for _, described := range s.reports[node].Replicas {
 			s.replicas[described.Group] = append(s.replicas[described.Group], described)
 		}

@@ -56,6 +56,8 @@ type Cell struct {
 	// Generation counts the splits of this cell. A report names it.
 	Generation uint32    `json:"generation,omitempty"`
 	Recovery   *Recovery `json:"recovery,omitempty"`
+	// Losses is nil until a leader of a recovered cell has reported them. It needs FeatureLevelStrictApply.
+	Losses *Losses `json:"losses,omitempty"`
 }
 
 // Directory describes a cluster.

@@ -94,6 +94,17 @@ type LostInterval struct {
 	Through int64 `json:"through"`
 }
 
+// Losses holds the lost intervals of a cell in one epoch, in order. Values are immutable.
+type Losses struct {
+	Epoch     Epoch          `json:"epoch"`
+	Intervals []LostInterval `json:"intervals,omitempty"`
+}
+
+// HasCurrentLosses reports whether c.Losses has every lost interval of c.
+func (c *Cell) HasCurrentLosses() bool {
+	return c.Membership.GetEpoch() == 0 || c.Losses != nil && c.Losses.Epoch >= c.Membership.GetEpoch()
+}
+
 // Contains reports whether value is in i.
 func (i LostInterval) Contains(value int64) bool { return i.After < value && value <= i.Through }
 

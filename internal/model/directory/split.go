@@ -65,7 +65,7 @@ func ReadSplit(reader *codec.Reader) Split {
 func (d *Directory) InsertCell(key []byte, id GroupID, membership Membership) {
 	index := d.FindCellIndex(key)
 	parent := &d.Cells[index]
-	child := Cell{ID: id, Range: parent.Range, Region: parent.Region, Membership: membership}
+	child := Cell{ID: id, Range: parent.Range, Region: parent.Region, Membership: membership, Losses: parent.Losses}
 	parent.Range.End, child.Range.Start = key, key
 	d.Cells = slices.Insert(d.Cells, index+1, child)
 	d.SetMembership(index+1, membership)

@@ -39,8 +39,9 @@ type Change struct {
 
 	RecoverCells []CellRecovery `json:"recover_cells,omitempty"`
 	RecoverRoot  *RootRecovery  `json:"recover_root,omitempty"`
-	// MergeLostChanges needs directory.FeatureLevelStrictApply.
+	// MergeLostChanges and RecordLosses need directory.FeatureLevelStrictApply.
 	MergeLostChanges *directory.LostChanges `json:"merge_lost_changes,omitempty"`
+	RecordLosses     []CellLosses           `json:"record_losses,omitempty"`
 }
 
 // MembershipUpdate records the membership of the root or of a cell.
@@ -90,6 +91,9 @@ func (s *State) applyChange(change *Change) *Result {
 		return &Result{ID: change.ID, Error: s.recoverRoot(change.RecoverRoot)}
 	case change.MergeLostChanges != nil:
 		s.mergeLostChanges(change.MergeLostChanges)
+		return &Result{ID: change.ID}
+	case len(change.RecordLosses) > 0:
+		s.recordLosses(change.RecordLosses)
 		return &Result{ID: change.ID}
 	case change.Join != nil:
 		return &Result{ID: change.ID, Error: s.joinNode(*change.Join, change.CertificateIssuedAt)}

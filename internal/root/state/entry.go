@@ -77,6 +77,9 @@ func (s *State) Apply(entry []byte) (Outcome, error) {
 	}
 	s.Time = max(s.Time, now)
 	s.removeExpiredPins()
+	if s.ArePinFloorsDue && now != 0 {
+		s.setPinFloors()
+	}
 	switch {
 	case entryType == entryTimeGap:
 		return Outcome{}, nil

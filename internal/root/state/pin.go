@@ -209,6 +209,9 @@ func (s *State) createPin(request *PinRequest) (*Pin, *cutlinev1.Error) {
 	if err := s.checkRetained(&pin); err != nil {
 		return nil, err
 	}
+	if err := s.checkLostPositions(pin.buildPositions().Positions); err != nil {
+		return nil, err
+	}
 	if request.IsTemporary {
 		pin.RenewalTTL, pin.ExpiresAt = request.TTL, s.Time+request.TTL.Microseconds()
 	} else if request.TTL > 0 {
@@ -269,7 +272,7 @@ func (s *State) checkRetained(pin *Pin) *cutlinev1.Error {
 					"a pin on a prefix with a longer retention may still succeed", keys, position, retention.GetFloor(keys))
 		}
 	}
-	return nil
+	return s.checkPinFloors(needed, retention.Pins)
 }
 
 func (s *State) deletePin(name string) *cutlinev1.Error {

@@ -94,6 +94,7 @@ func (s *State) recoverRoot(recovery *RootRecovery) *cutlinev1.Error {
 	s.Latest = cut.New(firstNumber, s.Time, positions)
 	s.Index = firstNumber
 	s.RetentionIndex = firstNumber
+	s.ArePinFloorsDue = next.FeatureLevel >= directory.FeatureLevelStrictApply
 	return nil
 }
 

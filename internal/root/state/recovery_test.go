@@ -53,3 +53,18 @@ func TestUncommittedEntriesAllocateNoID(t *testing.T) {
 	assertEqual(t, "the node count", len(recovered.Directory.Nodes), 1)
 	assertEqual(t, "the principal count", len(recovered.Directory.Access.Principals), 0)
 }
+
+func TestRecoveredRootPinsNothingThatLostRootMayHaveCollected(t *testing.T) {
+	const recoveredAt = 10 * retentionMicroseconds
+	root := newStrictState(2)
+	createPin := func(now int64, name string, asOf int64) cutlinev1.ErrorCode {
+		root = reloadState(t, root)
+		return applyNewChange(t, root, now, Change{CreatePin: &PinRequest{Name: name, AsOf: asOf}})
+	}
+	assertEqual(t, "a pin before the recovery", createPin(100, "first", 50), codeOK)
+	root = startNextEpoch(t, *root, root.Directory)
+	const windowStart = recoveredAt - retentionMicroseconds
+	assertEqual(t, "a pin before the window", createPin(recoveredAt, "old", windowStart-1), codeExpired)
+	assertEqual(t, "a second pin of a kept time", createPin(recoveredAt, "second", 50), codeOK)
+	assertEqual(t, "a later pin in that window", createPin(2*recoveredAt, "recent", windowStart), codeOK)
+}

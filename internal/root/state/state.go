@@ -46,6 +46,10 @@ type State struct {
 	PinResults     []Result `json:"pin_results"`
 	// AddedCells lists the cells that the initial directory did not have, oldest first.
 	AddedCells []directory.GroupID `json:"added_cells,omitempty"`
+	// PinFloors is sorted by key, and bounds the floors of the earlier epochs of the root. ArePinFloorsDue is set
+	// from a recovery until the first entry with a time. Both need directory.FeatureLevelStrictApply.
+	PinFloors       []PinFloor `json:"pin_floors,omitempty"`
+	ArePinFloorsDue bool       `json:"are_pin_floors_due,omitempty"`
 
 	Directory *directory.Directory `json:"-"`
 	// Latest is the newest cut, and Floor the oldest of Floors. Both start as a

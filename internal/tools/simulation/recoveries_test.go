@@ -375,7 +375,12 @@ func TestLostSourceIsReplacedByFencedReplica(t *testing.T) {
 		first := findRecovery(s.RecoverGroups(newPrefixRecovery("r02"), s.Nodes[0]), s.cell.ID)
 		s.require(first.Source == nodes[0].Identity.Name, "the first source is %s", first.Source)
 		nodes[0].PowerLoss()
-		s.RecoverGroups(newPrefixRecovery("r02"), s.Nodes[0])
+		s.Scheduler.RunFor(3 * time.Second)
+		request := newPrefixRecovery("r02")
+		_, err := s.requestRecovery(request, s.Nodes[0])
+		s.require(err != nil && strings.Contains(err.Error(), "replace_source"), "a repetition has returned %v", err)
+		request.ReplaceSource = true
+		s.RecoverGroups(request, s.Nodes[0])
 		s.Heal()
 		s.waitForHealth()
 		s.requireValue(write, nodes...)

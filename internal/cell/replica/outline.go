@@ -1,0 +1,62 @@
+package replica
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/muralto/cutline/internal/cell"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/storage/arena"
+	"github.com/muralto/cutline/internal/storage/checkpoint"
+	"github.com/muralto/cutline/internal/storage/history"
+)
+
+// Outline describes a replica of a cell without its records.
+type Outline struct {
+	Keys   keyspace.Range
+	Splits []directory.Split
+	// Position is at most the last committed revision.
+	Position      int64
+	LostIntervals []directory.LostInterval
+}
+
+// GetOutline returns that of the local replica of a cell, or the zero Outline if none is loaded.
+func (m *Manager) GetOutline(id directory.GroupID) Outline {
+	// The position is read first, so the other fields are at least as recent.
+	position := m.GetPosition(id)
+	return Outline{
+		Keys: m.GetRange(id), Splits: m.ListSplits(id), Position: position, LostIntervals: m.ListLostIntervals(id),
+	}
+}
+
+// ReadOutline returns the Outline of the checkpoint in store.
+func ReadOutline(store *checkpoint.Store) (Outline, error) {
+	versions, restored, err := openHistory(history.Config{Store: store, Memory: new(arena.Arena)}, 0)
+	if err != nil {
+		return Outline{}, err
+	}
+	defer versions.Close()
+	defer restored.Release()
+	return Outline{
+		Keys: restored.GetRange(), Splits: restored.ListSplits(), Position: restored.GetRevision(),
+		LostIntervals: restored.ListLostIntervals(),
+	}, nil
+}
+
+// ApplySplit narrows o by a committed split entry, and returns the child. An Outline has no key groups, which can
+// reject a split, so childExists must confirm it. childID is 0 if the entry has no effect.
+func (o *Outline) ApplySplit(
+	entry []byte, childExists func(directory.GroupID) bool,
+) (childID directory.GroupID, child Outline) {
+	_, split, err := cell.DecodeSplitEntry(entry)
+	isInside := o.Keys.Contains(split.Key) && !bytes.Equal(split.Key, o.Keys.Start)
+	if err != nil || split.Child == 0 || !isInside || !childExists(split.Child) {
+		return 0, Outline{}
+	}
+	child = *o
+	child.Keys.Start, child.Splits = split.Key, nil
+	split.Generation, split.Revision = uint32(len(o.Splits)+1), o.Position
+	o.Keys.End, o.Splits = split.Key, append(slices.Clip(o.Splits), split)
+	return split.Child, child
+}

@@ -1,0 +1,116 @@
+package recovery
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/consensus/multiraft"
+	"github.com/muralto/cutline/internal/model/directory"
+)
+
+func newMembership(generation uint32, nodes ...directory.NodeID) directory.Membership {
+	membership := directory.Membership{Generation: generation}
+	for _, node := range nodes {
+		membership.Voters = append(membership.Voters, directory.NewReplicaID(node, generation))
+	}
+	return membership
+}
+
+// newSurvey returns one of a single cell on nodes 1 to 3, and a root on node 7. Only that and answering have reports.
+func newSurvey(answering ...directory.NodeID) *survey {
+	cell := directory.Cell{ID: directory.FirstCellID, Membership: newMembership(1, 1, 2, 3)}
+	s := &survey{
+		cluster: &directory.Directory{Root: newMembership(1, 7), Cells: []directory.Cell{cell}, Rules: []directory.Rule{{}}},
+		reports: make(map[directory.NodeID]*nodeReport),
+	}
+	for id := directory.NodeID(1); id <= 7; id++ {
+		s.cluster.Nodes = append(s.cluster.Nodes, directory.Node{ID: id, Name: fmt.Sprint("n", id)})
+	}
+	for _, node := range append(answering, 7) {
+		s.reports[node] = new(nodeReport)
+	}
+	return s
+}
+
+func (s *survey) addReplica(
+	group directory.GroupID, node directory.NodeID, membership directory.Membership, lastIndex uint64,
+) *replicaReport {
+	added := &replicaReport{ReplicaStatus: multiraft.ReplicaStatus{
+		Group: group, ID: directory.NewReplicaID(node, membership.Generation), Membership: membership,
+		Data: multiraft.DataLoaded, LastIndex: lastIndex, CommitIndex: lastIndex,
+	}}
+	s.reports[node].Replicas = append(s.reports[node].Replicas, added)
+	return added
+}
+
+// planGroup returns the response for group, which has no Groups if there is nothing to recover.
+func (s *survey) planGroup(t *testing.T, group directory.GroupID) *cutlinev1.RecoverResponse {
+	t.Helper()
+	request := &cutlinev1.RecoverRequest{Target: &cutlinev1.RecoverRequest_Root{Root: group == directory.RootGroupID}}
+	planned, err := s.planRecovery(request)
+	if err != nil && cutlinev1.ConvertError(err).Code != cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED {
+		t.Fatal(err)
+	}
+	return planned.response
+}
+
+func requireState(t *testing.T, response *cutlinev1.RecoverResponse, expected cutlinev1.RecoveryState) {
+	t.Helper()
+	if len(response.Groups) != 1 || response.Groups[0].State != expected {
+		t.Fatalf("the response is {%v}; expected one group in state %v", response, expected)
+	}
+}
+
+func TestTombstonesRevealMoveToSilentNodes(t *testing.T) {
+	s := newSurvey(1, 2, 3)
+	s.reports[1].Tombstones = map[directory.GroupID]directory.Membership{directory.FirstCellID: newMembership(4, 4, 5, 6)}
+	response := s.planGroup(t, directory.FirstCellID)
+	if requireState(t, response, stateNoSource); !slices.Equal(response.SilentNodes, []string{"n4", "n5", "n6"}) {
+		t.Fatalf("the silent nodes are %v", response.SilentNodes)
+	}
+}
+
+func TestCorruptVoterNeedsRecoveryOnlyIfItCannotCopyCheckpoint(t *testing.T) {
+	for _, group := range []directory.GroupID{directory.RootGroupID, directory.FirstCellID} {
+		s, membership := newSurvey(1, 2), newMembership(1, 1, 2, 3)
+		if group == directory.RootGroupID {
+			s.cluster.Root = membership
+		}
+		s.addReplica(group, 1, membership, 100)
+		corrupt := s.addReplica(group, 2, membership, 300)
+		corrupt.Data, corrupt.BaseIndex = multiraft.DataAbsent, 100
+		if response := s.planGroup(t, group); len(response.Groups) > 0 {
+			t.Fatalf("group %d can repair itself, and has the plan {%v}", group, response)
+		}
+		corrupt.BaseIndex++
+		requireState(t, s.planGroup(t, group), statePlanned)
+	}
+}
+
+func TestEarlierRecoveryIsListedWithoutLeaderOrDirectoryRecord(t *testing.T) {
+	for _, isRecorded := range []bool{true, false} {
+		s, membership := newSurvey(1, 2, 3), newMembership(directory.Epoch(1).GetFirstGeneration()+3, 1, 2, 3)
+		if cell := &s.cluster.Cells[0]; isRecorded {
+			cell.Membership = membership
+			cell.Recovery = &directory.Recovery{SourceNode: 1, SourceCell: cell.ID, LostThrough: 20}
+		}
+		for _, node := range directory.ListNodes(membership.Voters) {
+			s.addReplica(directory.FirstCellID, node, membership, 1).LastLoss = directory.LostInterval{After: 10, Through: 20}
+		}
+		response := s.planGroup(t, directory.FirstCellID)
+		if requireState(t, response, stateRecovered); response.Groups[0].LostAfter != 10 {
+			t.Fatalf("with isRecorded %t the response is {%v}", isRecorded, response)
+		}
+	}
+}
+
+func TestPlanNamesSilentSourceOfRoot(t *testing.T) {
+	s := newSurvey(2)
+	s.cluster.Root = directory.Epoch(1).NewMembership(directory.NewReplicaID(1, 1))
+	s.addReplica(directory.RootGroupID, 2, newMembership(1, 1, 2, 3), 1)
+	if response := s.planGroup(t, directory.RootGroupID); !slices.Equal(response.SilentSources, []string{"n1"}) {
+		t.Fatalf("the response is {%v}; expected the silent source n1", response)
+	}
+}

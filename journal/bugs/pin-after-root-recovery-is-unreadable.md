@@ -1,0 +1,12 @@
+# A recovered root pinned a collected cut
+
+- **Found by:** Independent testing of recovery at 7bd288b.
+- **Symptom:** `pin create` succeeded, and every read of the pin failed as expired.
+- **Cause:** The lost root had raised the floors, and the cells had collected their history. The source had the older floors.
+- **Fix:** The first entry with a time after the recovery records the start of each retention window. No new pin may be below that, unless another pin
+  has the same snapshot. Raising the floors themselves was rejected, because it would delete history that is usually intact.
+- **Cost:** After a long outage, a snapshot that is older than its window may be readable and yet cannot be pinned. The root state has new fields at
+  the new feature level.
+- **Test:** `TestRecoveredRootPinsNothingThatLostRootMayHaveCollected`.
+- **Limits:** The bound uses the windows and pins of the recovered root. It is too low if the lost root had also shortened a window, or deleted a pin
+  of the same snapshot, and no survivor learned of it.
