@@ -23,6 +23,12 @@ func ListMirrorRegions(rules []directory.Rule, key []byte, voterRegion string) [
 	return slices.DeleteFunc(regions, func(region string) bool { return region == voterRegion })
 }
 
+// ListRuleRegions returns the distinct regions that need a replica of the cell of key. That of the voters is first.
+func ListRuleRegions(rules []directory.Rule, key []byte) []string {
+	voterRegion := FindTarget(rules, key).Region
+	return append([]string{voterRegion}, ListMirrorRegions(rules, key, voterRegion)...)
+}
+
 // FindTarget returns what rules require of the cell that owns key.
 func FindTarget(rules []directory.Rule, key []byte) Target {
 	resolved := directory.ResolveRule(rules, key)

@@ -52,3 +52,8 @@ func (r copiedReplica) RetainLog(until time.Duration) {
 }
 
 func (r copiedReplica) ReportCorruption(err error) { r.group.ReportCorruption(err) }
+
+func (r copiedReplica) IsMirrorCopy(receiver directory.NodeID) bool {
+	membership := r.group.GetMembership()
+	return membership.IsMirrorNode(receiver) && !membership.RestoresVoter(r.group.host.IsMissing)
+}

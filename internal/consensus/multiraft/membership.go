@@ -36,15 +36,17 @@ type membershipChanges struct {
 }
 
 // ChangeMembership asks for replicas on exactly the given nodes; voters[0] becomes the
-// preferred leader. A change that still waits for its replicas is cancelled instead. Nothing
-// happens unless this replica leads and its membership has generation. It is safe for
-// concurrent use.
+// preferred leader. A change that still waits for its replicas is cancelled instead, and a repair that
+// Config.PlanChange asks for takes precedence. Nothing happens unless this replica leads and its membership
+// has generation. It is safe for concurrent use.
 func (g *Group) ChangeMembership(generation uint32, voters, learners []directory.NodeID) {
 	g.loop.executor.Post(func() {
 		switch current := g.GetMembership(); {
 		case current.Generation != generation || current.IsJoint() || !g.changes.canPropose():
 		case current.IsChanging():
 			g.changes.proposeMembership(current.CancelChange())
+		case g.changes.isRepairDue(current):
+			g.changes.proposeNextStep(g.loop.getNow())
 		default:
 			g.changes.beginChange(current, voters, learners)
 		}
@@ -89,6 +91,17 @@ func (c *membershipChanges) isIneligible(replica directory.ReplicaID) bool {
 	return !c.group.host.config.IsEligible(replica.GetNode())
 }
 
+// isRepairDue reports whether Config.PlanChange changes the voters of current, which is not changing.
+func (c *membershipChanges) isRepairDue(current directory.Membership) bool {
+	voters, _ := c.group.host.config.PlanChange(c.group.id, current)
+	return len(voters) > 0 && !slices.Equal(voters, directory.ListNodes(current.Voters))
+}
+
+// IsMissing reports whether node is down or retired.
+func (h *Host) IsMissing(node directory.NodeID) bool {
+	return h.config.Endpoint.IsRetired(node) || !h.config.Endpoint.IsLive(node)
+}
+
 // proposeNextStep proposes the next step of a change, if one is due.
 func (c *membershipChanges) proposeNextStep(now time.Duration) {
 	g := c.group
@@ -101,6 +114,9 @@ func (c *membershipChanges) proposeNextStep(now time.Duration) {
 		if slices.Contains(current.Voters, g.replicaID) {
 			c.proposeMembership(current.AdvanceChange())
 		}
+	case current.IsChanging() && !current.RestoresVoter(g.host.IsMissing) && c.isRepairDue(current.CancelChange()):
+		g.logger.Info("cancelling a membership change for a repair", "joining", fmt.Sprint(current.ListJoining()))
+		c.proposeMembership(current.CancelChange())
 	case current.IsChanging():
 		c.awaitJoining(current, now)
 	default:
@@ -118,7 +134,7 @@ func (c *membershipChanges) awaitJoining(current directory.Membership, now time.
 	next := current.AdvanceChange()
 	isReady := next.HasQuorum(g.isLive)
 	isFailed := now-c.waitingSince > joinTimeout
-	for _, joining := range current.ListJoining() {
+	for _, joining := range c.listAwaitedReplicas(current) {
 		silence := now - max(c.waitingSince, g.leadership.getLastReplyTime(joining))
 		isReady = isReady && g.leadership.isCaughtUp(joining, now)
 		isFailed = isFailed || c.isIneligible(joining) || silence > joinSilenceTimeout
@@ -130,6 +146,18 @@ func (c *membershipChanges) awaitJoining(current directory.Membership, now time.
 	} else if isReady {
 		c.proposeMembership(next)
 	}
+}
+
+// listAwaitedReplicas returns the followers that must be caught up before the change of current removes a replica.
+// A voter of a cell that becomes a mirror is one of them, because it will be the only replica in its region.
+func (c *membershipChanges) listAwaitedReplicas(current directory.Membership) []directory.ReplicaID {
+	awaited := current.ListJoining()
+	for _, learner := range current.NextLearners {
+		if current.IsVoter(learner) && learner != c.group.replicaID && !c.group.options.SpansRegions {
+			awaited = append(awaited, learner)
+		}
+	}
+	return awaited
 }
 
 // proposeMembership requires canPropose, under which the library appends the entry

@@ -17,8 +17,6 @@ import (
 
 const (
 	recoveryRetryInterval = 200 * time.Millisecond
-	// maxFetchCount bounds the checkpoints that one node copies or loads from a copy at once.
-	maxFetchCount = 2
 	// storeNumbersPerReplica separates the directories of successive replicas of a group on one node.
 	storeNumbersPerReplica = 1_000_000
 )
@@ -38,6 +36,9 @@ type recovery struct {
 	lastStoreNumber uint64
 	// offered is the checkpoint that the leader needs this replica to reach.
 	offered entryID
+
+	// runningCopy is the copy of the running attempt, or nil.
+	runningCopy *transfer.Copy
 
 	isRunning     bool
 	nextAttemptAt time.Duration
@@ -113,6 +114,8 @@ func (r *recovery) isBehindOffer() bool {
 func (r *recovery) handleTick(now time.Duration) {
 	g := r.group
 	switch {
+	case r.runningCopy != nil:
+		r.runningCopy.SetClass(r.getCopyClass())
 	case g.machine != nil && !r.isBehindOffer():
 	case r.isRunning || g.splits.isAwaitingParent || now < r.nextAttemptAt:
 	case g.host.config.IsRestored && !g.IsAdmitted():
@@ -142,51 +145,42 @@ func (r *recovery) fetchCopy() {
 		r.failureCount++
 		return
 	}
-	fetchCount := g.host.fetchCount.Add(1)
-	// Slow moves must not keep a recovered group on one disk.
-	hasExtraFetch := r.isGrowing() && fetchCount == maxFetchCount+1
-	if fetchCount > maxFetchCount && !hasExtraFetch {
-		g.host.fetchCount.Add(-1)
-		return
-	}
-	r.isRunning = true
-	r.lastStoreNumber++
-	storeNumber := r.lastStoreNumber
+	storeNumber := r.lastStoreNumber + 1
 	request := transfer.Request{
 		Source:      source.GetNode(),
 		Group:       g.id,
 		Minimum:     transfer.Minimum{Index: max(1, g.base.Index), Generation: g.replicaID.GetGeneration()},
 		Path:        g.host.getStorePath(g.id, storeNumber),
-		IsMove:      r.isMoveTarget(),
+		Class:       r.getCopyClass(),
 		IsCancelled: g.isDeleted.Load,
 	}
 	if r.isBehindOffer() {
 		request.Minimum.Index = r.offered.index
 	}
-	g.host.transfers.FetchCheckpoint(request, func(store *checkpoint.Store, err error) {
+	r.runningCopy = g.host.transfers.FetchCheckpoint(request, func(store *checkpoint.Store, err error) {
 		r.loadMachine(g, storeNumber, store, err)
-		g.host.fetchCount.Add(-1)
 	})
-}
-
-// isGrowing reports whether the group is adding voters after a recovery.
-func (r *recovery) isGrowing() bool {
-	known := r.group.changes.getNewestMembership()
-	return known.GetEpoch() > 0 && len(known.NextVoters) > len(known.Voters)
-}
-
-// isMoveTarget reports whether this replica is a mirror, or joins a group that has all its voters, so that
-// its copy is not urgent.
-func (r *recovery) isMoveTarget() bool {
-	g := r.group
-	if g.IsMirror() {
-		return true
+	if r.runningCopy != nil {
+		r.isRunning = true
+		r.lastStoreNumber = storeNumber
 	}
+}
+
+// getCopyClass returns the class of a copy for this replica. It changes if a voter fails during the copy.
+func (r *recovery) getCopyClass() transfer.Class {
+	g := r.group
 	known := g.changes.getNewestMembership()
-	isJoining := known.IsChanging() && known.Generation > g.membership.Load().Generation && !known.IsVoter(g.replicaID)
-	return isJoining && !r.isGrowing() && !slices.ContainsFunc(known.Voters, func(voter directory.ReplicaID) bool {
-		return !g.isLive(voter) || g.host.config.Endpoint.IsRetired(voter.GetNode())
-	})
+	isJoining := known.IsChanging() && !known.IsJoint() && slices.Contains(known.ListJoining(), g.replicaID)
+	switch {
+	case isJoining && known.RestoresVoter(g.host.IsMissing):
+		return transfer.ClassRepair
+	case known.IsMirrorNode(g.replicaID.GetNode()):
+		return transfer.ClassMirror
+	case isJoining && known.Generation > g.membership.Load().Generation:
+		return transfer.ClassMove
+	default:
+		return transfer.ClassRepair
+	}
 }
 
 // selectSource returns the leader at first, and each live voter after failures.
@@ -273,6 +267,7 @@ func (r *recovery) handleFailure(storeNumber uint64, err error) {
 		g.host.config.OnFailure(fmt.Errorf("load the checkpoint of group %d: %w", g.id, err))
 	}
 	r.isRunning = false
+	r.runningCopy = nil
 	r.failureCount++
 	r.nextAttemptAt = g.loop.getNow() + recoveryRetryInterval
 	isPowerOfTwo := r.failureCount&(r.failureCount-1) == 0

@@ -1,11 +1,18 @@
 package transfer
 
 import (
+	"math"
+
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/codec"
 )
 
-const maxChunkBytes = 1 << 20
+const (
+	maxChunkBytes = 1 << 20
+	// With renewalOffset, operationReadManifest only renews the lease. Its response is empty unless a read of that
+	// lease waits in the throttle of the source.
+	renewalOffset = math.MaxUint64
+)
 
 // Operations of a checkpointCall. The values are part of the peer protocol.
 const (
@@ -24,7 +31,7 @@ const (
 // checkpointCall is a request from the receiver of a copy to its source.
 type checkpointCall struct {
 	operation uint64
-	// group, minimum and isMove are those of the Request.
+	// group and minimum are those of the Request. isMove is set while the copy has ClassMove.
 	group   directory.GroupID
 	minimum Minimum
 	isMove  bool

@@ -3,7 +3,7 @@ package transfer
 import (
 	"errors"
 	"fmt"
-	"sync"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -14,11 +14,14 @@ import (
 )
 
 const (
-	// fetchBytesPerSecond limits the bandwidth of one copy that is not for a move.
-	fetchBytesPerSecond = 100 << 20
-	fetchCallTimeout    = 2 * time.Second
-	// fetchAttemptCount is how often a call without a response is sent.
-	fetchAttemptCount = 3
+	// maxFetchCount bounds the checkpoints of one Class that a node copies or loads from a copy at once.
+	maxFetchCount    = 2
+	fetchCallTimeout = 2 * time.Second
+	// fetchAttemptCount is how often a call without a response is sent before a repair tries another source. Other
+	// copies may have run for minutes, so they repeat the call after fetchRetryDelay while their lease may be valid.
+	fetchAttemptCount    = 3
+	fetchRetryDelay      = 100 * time.Millisecond
+	leaseRenewalInterval = time.Second
 	// One round trip carries up to maxBatchChunkCount chunks, so that neither small files nor
 	// the distance between regions limit a copy.
 	maxBatchChunkCount = 64
@@ -30,20 +33,6 @@ const (
 	minRepeatedRound = 5 * time.Second
 )
 
-// pacer spaces out transfers. It is safe for concurrent use.
-type pacer struct {
-	mutex sync.Mutex
-	dueAt time.Duration
-}
-
-// reserveDelay returns how long to wait for a transfer that began at startedAt, and may take duration.
-func (p *pacer) reserveDelay(startedAt, now, duration time.Duration) time.Duration {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	p.dueAt = max(p.dueAt, startedAt) + duration
-	return max(0, p.dueAt-now)
-}
-
 // ErrCancelled is the result of a copy whose Request.IsCancelled has returned true.
 var ErrCancelled = errors.New("the copy was cancelled")
 
@@ -54,22 +43,42 @@ type Request struct {
 	Minimum Minimum
 	// Path is the directory that the copy creates.
 	Path string
-	// IsMove makes the copy background work, and selects the limit of Config.MoveBytesPerSecond.
-	IsMove bool
-	// IsCancelled is called on a worker before each response is handled.
+	// Class is the initial class of the copy.
+	Class Class
+	// IsCancelled is called on any goroutine, at least before each response is handled.
 	IsCancelled func() bool
 }
+
+// Copy is the handle of a running copy. It is safe for concurrent use.
+type Copy struct{ class atomic.Int32 }
+
+// SetClass changes the bandwidth limits of the rest of the copy.
+func (c *Copy) SetClass(class Class) { c.class.Store(int32(class)) }
+
+func (c *Copy) getClass() Class { return Class(c.class.Load()) }
 
 // fetch copies the checkpoint of a peer, one batch of chunks at a time, on the workers.
 type fetch struct {
 	Request
+	Copy
 	service *Service
 	done    func(*checkpoint.Store, error)
 	pacer   pacer
 	// requestedAt is when the last batch was requested.
 	requestedAt time.Duration
+	// batchBytes is the size limit of the last batch.
+	batchBytes int
+	// resumeBatch ends the wait of the last batch in the throttle of this node. Only its first call has an effect.
+	resumeBatch atomic.Pointer[func()]
+	isFinished  atomic.Bool
+	// handlerCount is positive while responses are being written. A stalled disk thereby lets the lease expire.
+	handlerCount atomic.Int32
 
-	leaseID uint64
+	leaseID atomic.Uint64
+	// queuedAt is the elapsed time at which the source last reported that a read waits in its throttle.
+	queuedAt atomic.Int64
+	// partialChunk holds the received start of the next chunk of imported.
+	partialChunk []byte
 	// manifest holds the chunks received so far, of manifestSize bytes in total.
 	manifest     []byte
 	manifestSize uint64
@@ -78,10 +87,45 @@ type fetch struct {
 	roundStartedAt, previousRound time.Duration
 }
 
-// FetchCheckpoint starts a copy. done runs on a worker.
-func (s *Service) FetchCheckpoint(request Request, done func(*checkpoint.Store, error)) {
-	started := &fetch{Request: request, service: s, done: done}
+// FetchCheckpoint starts a copy, whose done runs on a worker. It returns nil, and never calls done, if all slots
+// of request.Class are in use.
+func (s *Service) FetchCheckpoint(request Request, done func(*checkpoint.Store, error)) *Copy {
+	fetchCount := &s.fetchCounts[request.Class]
+	if fetchCount.Add(1) > maxFetchCount {
+		fetchCount.Add(-1)
+		return nil
+	}
+	started := &fetch{Request: request, service: s, batchBytes: initialBatchBytes}
+	started.done = func(store *checkpoint.Store, err error) {
+		started.isFinished.Store(true)
+		done(store, err)
+		fetchCount.Add(-1)
+	}
+	started.SetClass(request.Class)
 	started.startRound()
+	s.config.Workers.PostAfter(leaseRenewalInterval, started.renewLease)
+	return &started.Copy
+}
+
+// renewLease repeats until the copy ends, so that the lease outlasts any wait for a bandwidth limit.
+func (f *fetch) renewLease() {
+	if f.isFinished.Load() {
+		return
+	}
+	config := &f.service.config
+	config.Workers.PostAfter(leaseRenewalInterval, f.renewLease)
+	if resumeBatch := f.resumeBatch.Load(); resumeBatch != nil && (f.getClass() != ClassMove || f.IsCancelled()) {
+		(*resumeBatch)()
+	}
+	if f.handlerCount.Load() > 0 {
+		return
+	}
+	request := checkpointCall{operation: operationReadManifest, offset: renewalOffset}
+	f.sendCall(request, leaseTimeout, func(response []byte, err error) {
+		if err == nil && len(response) > 0 {
+			f.queuedAt.Store(int64(config.Clock.GetElapsed()))
+		}
+	})
 }
 
 func (f *fetch) startRound() {
@@ -90,29 +134,31 @@ func (f *fetch) startRound() {
 	f.callSource(f.handleLease, checkpointCall{operation: operationOpen, minimum: f.Minimum})
 }
 
-// reserveDelay returns how long a response of byteCount bytes must wait for the bandwidth limit.
-func (f *fetch) reserveDelay(byteCount int) time.Duration {
-	limiter := &f.pacer
-	bytesPerSecond := int64(fetchBytesPerSecond)
-	if f.IsMove {
-		limiter = &f.service.movePacer
-		bytesPerSecond = f.service.config.MoveBytesPerSecond
-	}
-	duration := time.Duration(byteCount) * time.Second / time.Duration(bytesPerSecond)
-	return limiter.reserveDelay(f.requestedAt, f.service.config.Clock.GetElapsed(), duration)
+// sendCall makes one attempt. done runs on any goroutine.
+func (f *fetch) sendCall(request checkpointCall, timeout time.Duration, done func([]byte, error)) {
+	request.group = f.Group
+	request.leaseID = f.leaseID.Load()
+	request.isMove = f.getClass() == ClassMove
+	f.service.config.Endpoint.Call(f.Source, peer.MethodCheckpoint, request.encodePayload(), timeout, done)
 }
 
 // sendRequest repeats request until it gets a response. done runs on any goroutine.
 func (f *fetch) sendRequest(request checkpointCall, attempt int, done func([]byte, error)) {
-	handleResponse := func(response []byte, err error) {
-		if errors.Is(err, peer.ErrNoResponse) && attempt < fetchAttemptCount {
-			f.sendRequest(request, attempt+1, done)
-		} else {
+	config := &f.service.config
+	class := f.getClass()
+	f.sendCall(request, time.Duration(min(attempt, fetchAttemptCount))*fetchCallTimeout, func(response []byte, err error) {
+		silence := config.Clock.GetElapsed() - max(f.requestedAt, time.Duration(f.queuedAt.Load()))
+		switch {
+		case !errors.Is(err, peer.ErrNoResponse) || f.IsCancelled():
 			done(response, err)
+		case attempt < fetchAttemptCount:
+			f.sendRequest(request, attempt+1, done)
+		case class != ClassRepair && silence < leaseTimeout && f.leaseID.Load() != 0:
+			config.Workers.PostAfter(fetchRetryDelay, func() { f.sendRequest(request, attempt+1, done) })
+		default:
+			done(nil, err)
 		}
-	}
-	timeout := time.Duration(attempt) * fetchCallTimeout
-	f.service.config.Endpoint.Call(f.Source, peer.MethodCheckpoint, request.encodePayload(), timeout, handleResponse)
+	})
 }
 
 // callSource sends requests at once. On a worker, it then passes each response in order to handle,
@@ -121,6 +167,8 @@ func (f *fetch) callSource(handle func(response []byte, isLast bool) error, requ
 	responses := make([][]byte, len(requests))
 	errs := make([]error, len(requests))
 	handleResponses := func() {
+		f.handlerCount.Add(1)
+		defer f.handlerCount.Add(-1)
 		for index, request := range requests {
 			err := errs[index]
 			switch {
@@ -141,10 +189,11 @@ func (f *fetch) callSource(handle func(response []byte, isLast bool) error, requ
 	var responseCount, byteCount atomic.Int64
 	f.requestedAt = f.service.config.Clock.GetElapsed()
 	for index, request := range requests {
-		request.group = f.Group
-		request.leaseID = f.leaseID
-		request.isMove = f.IsMove
 		f.sendRequest(request, 1, func(response []byte, err error) {
+			if err == nil && request.operation == operationOpen {
+				// The lease needs renewals while this response waits for the bandwidth limits.
+				f.leaseID.Store(codec.NewReader(response).ReadUint())
+			}
 			responses[index] = response
 			errs[index] = err
 			byteCount.Add(int64(len(response)))
@@ -156,18 +205,9 @@ func (f *fetch) callSource(handle func(response []byte, isLast bool) error, requ
 	}
 }
 
-// paceResponses runs handle on a worker, once the limits allow for the byteCount bytes that were received.
-func (f *fetch) paceResponses(byteCount int, handle func()) {
-	if f.IsMove {
-		f.service.movedBytes.Add(uint64(byteCount))
-	}
-	config := &f.service.config
-	config.admitCopy(f.IsMove, byteCount, func() { config.Workers.PostAfter(f.reserveDelay(byteCount), handle) })
-}
-
 func (f *fetch) handleLease(response []byte, _ bool) error {
 	reader := codec.NewReader(response)
-	f.leaseID = reader.ReadUint()
+	reader.ReadUint() // callSource has stored the lease ID.
 	f.manifestSize = reader.ReadUint()
 	return f.handleManifestChunk(reader.ReadRest(), true)
 }
@@ -197,23 +237,35 @@ func (f *fetch) handleManifestChunk(chunk []byte, _ bool) error {
 	return f.requestChunks()
 }
 
+// handleChunk takes a chunk of imported, or the next part of one.
 func (f *fetch) handleChunk(chunk []byte, isLast bool) error {
-	if err := f.imported.WriteChunk(chunk); err != nil || !isLast {
+	if f.partialChunk != nil {
+		chunk, f.partialChunk = append(f.partialChunk, chunk...), nil
+	} else {
+		// The capacity of a response may belong to other messages.
+		chunk = slices.Clip(chunk)
+	}
+	if _, _, size, _ := f.imported.GetNextChunk(); len(chunk) < size {
+		f.partialChunk = chunk
+	} else if err := f.imported.WriteChunk(chunk); err != nil {
 		return err
+	}
+	if !isLast {
+		return nil
 	}
 	return f.requestChunks()
 }
 
 func (f *fetch) requestChunks() error {
-	batchBytes := remoteBatchBytes
-	if f.service.config.Endpoint.IsRegional(f.Source) {
-		batchBytes = regionalBatchBytes
-	}
+	f.adjustBatchBytes()
 	var requests []checkpointCall
-	for _, chunk := range f.imported.ListNextChunks(maxBatchChunkCount, batchBytes) {
+	receivedBytes, remainingBytes := len(f.partialChunk), f.batchBytes
+	for _, chunk := range f.imported.ListNextChunks(maxBatchChunkCount, receivedBytes+remainingBytes) {
+		size := min(chunk.Size-receivedBytes, remainingBytes)
 		requests = append(requests, checkpointCall{
-			operation: operationRead, fileNumber: chunk.Number, offset: uint64(chunk.Offset), size: uint64(chunk.Size),
+			operation: operationRead, fileNumber: chunk.Number, offset: uint64(chunk.Offset) + uint64(receivedBytes), size: uint64(size),
 		})
+		receivedBytes, remainingBytes = 0, remainingBytes-size
 	}
 	if len(requests) > 0 {
 		f.callSource(f.handleChunk, requests...)
@@ -244,7 +296,7 @@ func (f *fetch) handleFailure(request checkpointCall, err error) {
 	}
 	if request.operation == operationRead && errors.Is(err, codec.ErrCorrupt) {
 		f.closeLease(checkpointCall{operation: operationVerify, fileNumber: request.fileNumber})
-	} else if f.leaseID != 0 {
+	} else if f.leaseID.Load() != 0 {
 		f.closeLease(checkpointCall{operation: operationClose})
 	}
 	f.done(nil, fmt.Errorf("copy the checkpoint of node %d: %w", f.Source, err))
@@ -252,8 +304,5 @@ func (f *fetch) handleFailure(request checkpointCall, err error) {
 
 // closeLease ignores the response, because the source also expires leases.
 func (f *fetch) closeLease(request checkpointCall) {
-	request.group = f.Group
-	request.leaseID = f.leaseID
-	payload := request.encodePayload()
-	f.service.config.Endpoint.Call(f.Source, peer.MethodCheckpoint, payload, fetchCallTimeout, func([]byte, error) {})
+	f.sendCall(request, fetchCallTimeout, func([]byte, error) {})
 }

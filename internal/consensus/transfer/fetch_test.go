@@ -27,6 +27,8 @@ func (storedReplica) RetainLog(time.Duration) {}
 
 func (storedReplica) ReportCorruption(err error) { panic(err) }
 
+func (storedReplica) IsMirrorCopy(directory.NodeID) bool { return false }
+
 func startService(machine *environment.Machine, id directory.NodeID) *Service {
 	process := machine.StartProcess()
 	nodeClock := clock.NewCluster(process, 0)

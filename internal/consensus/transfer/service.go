@@ -30,11 +30,26 @@ type Config struct {
 	Workers executor.Executor
 	// Background paces the copies for moves, at both ends.
 	Background *flow.Throttle
-	// MoveBytesPerSecond limits all copies for moves into this node together; 0 selects the default.
+	// MoveBytesPerSecond limits all copies for moves and mirrors into this node together; 0 selects the default.
 	MoveBytesPerSecond int64
 	// GetReplica returns the local replica of a group, or nil. Its results for one replica must be equal.
 	GetReplica func(directory.GroupID) Replica
 }
+
+// Class selects the limits of a copy. Each class has its own slots on the receiver and its own leases on the source,
+// so no copy waits for one of a slower class.
+type Class int32
+
+const (
+	// ClassRepair restores a voter. Each such copy has its own bandwidth limit.
+	ClassRepair Class = iota
+	// ClassMirror creates or restores a mirror, within Config.MoveBytesPerSecond. It is not background work: at the
+	// floor of the throttle, its cell would be exposed to the loss of one region throughout an overload.
+	ClassMirror
+	// ClassMove adds no redundancy. It shares Config.MoveBytesPerSecond, and is background work at both ends.
+	ClassMove
+	classCount
+)
 
 // Minimum is the oldest checkpoint that a receiver can use.
 type Minimum struct {
@@ -52,6 +67,8 @@ type Replica interface {
 	RetainLog(until time.Duration)
 	// ReportCorruption reports that a file of the checkpoint is damaged.
 	ReportCorruption(err error)
+	// IsMirrorCopy reports whether a copy to receiver that is not for a move has ClassMirror.
+	IsMirrorCopy(receiver directory.NodeID) bool
 }
 
 // Service serves the checkpoints of one node, and fetches those of its peers. It is safe for concurrent use.
@@ -60,6 +77,8 @@ type Service struct {
 	source     source
 	movePacer  pacer
 	movedBytes atomic.Uint64
+	// fetchCounts counts the copies into this node by the class with which they started.
+	fetchCounts [classCount]atomic.Int32
 }
 
 // NewService registers with config.Endpoint.
@@ -74,15 +93,5 @@ func NewService(config Config) *Service {
 // Start begins to expire leases.
 func (s *Service) Start() { executor.Repeat(s.config.Workers, leaseTimeout/2, s.source.expireLeases) }
 
-// GetMovedBytes returns the bytes that this node has received for requests with IsMove.
+// GetMovedBytes returns the bytes that this node has received for moves and mirrors.
 func (s *Service) GetMovedBytes() uint64 { return s.movedBytes.Load() }
-
-// admitCopy calls start once byteCount bytes of a copy are due. Only a move is background work. Any other copy
-// restores a missing voter, and at the floor of the throttle its group would lack that voter throughout an overload.
-func (c *Config) admitCopy(isMove bool, byteCount int, start func()) {
-	if isMove {
-		c.Background.AdmitWork(byteCount, start)
-	} else {
-		start()
-	}
-}

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// maxLeaseCount bounds the concurrent copies from one node.
+	// maxLeaseCount bounds the concurrent copies of one Class from one node.
 	maxLeaseCount = 4
 	// leaseTimeout ends a copy that makes no progress.
 	leaseTimeout = 10 * time.Second
@@ -34,11 +34,14 @@ type source struct {
 type lease struct {
 	id        uint64
 	holder    directory.NodeID
+	class     Class
 	replica   Replica
 	version   *checkpoint.Version
 	expiresAt time.Duration
 	// manifest is the encoded version.Manifest. It can exceed the size limit of a message.
 	manifest []byte
+	// queuedReads holds the respond function of the last repetition of each read that waits in the throttle.
+	queuedReads map[checkpointCall]func([]byte, error)
 }
 
 func (l *lease) getManifestChunk(offset uint64) []byte {
@@ -53,11 +56,39 @@ func (s *source) handleCall(from directory.NodeID, payload []byte, respond func(
 		respond(nil, err)
 	case call.operation == operationOpen:
 		s.handleOpen(from, call, respond)
+	case call.operation == operationRead && call.isMove:
+		s.config.Workers.Post(func() { s.queueRead(call, respond) })
 	default:
-		s.config.admitCopy(call.isMove, int(call.size), func() {
-			s.config.Workers.Post(func() { respond(s.useLease(call)) })
-		})
+		s.config.Workers.Post(func() { respond(s.useLease(call)) })
 	}
+}
+
+// queueRead answers call once the throttle admits it. A repetition of a queued call keeps its position in the
+// queue, and is not charged again.
+func (s *source) queueRead(call checkpointCall, respond func([]byte, error)) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index, err := s.findLease(call.leaseID)
+	if err != nil {
+		respond(nil, err)
+		return
+	}
+	queuedReads := s.leases[index].queuedReads
+	_, isQueued := queuedReads[call]
+	queuedReads[call] = respond
+	if isQueued {
+		return
+	}
+	serveRead := func() {
+		chunk, err := s.useLease(call)
+		s.config.Background.ReturnBytes(int(call.size) - len(chunk))
+		s.mutex.Lock()
+		respondToLast := queuedReads[call]
+		delete(queuedReads, call)
+		s.mutex.Unlock()
+		respondToLast(chunk, err)
+	}
+	s.config.Background.AdmitWork(int(call.size), func() { s.config.Workers.Post(serveRead) })
 }
 
 func (s *source) handleOpen(holder directory.NodeID, call checkpointCall, respond func([]byte, error)) {
@@ -73,6 +104,12 @@ func (s *source) handleOpen(holder directory.NodeID, call checkpointCall, respon
 			return
 		}
 		opened := &lease{holder: holder, replica: replica, version: version}
+		opened.queuedReads = make(map[checkpointCall]func([]byte, error))
+		if call.isMove {
+			opened.class = ClassMove
+		} else if replica.IsMirrorCopy(holder) {
+			opened.class = ClassMirror
+		}
 		s.config.Workers.Post(func() { respond(s.openLease(opened)) })
 	})
 }
@@ -91,9 +128,15 @@ func (s *source) openLease(opened *lease) ([]byte, error) {
 		}
 		s.releaseLease(index)
 	}
-	if len(s.leases) >= maxLeaseCount {
+	runningCount := 0
+	for _, held := range s.leases {
+		if held.class == opened.class {
+			runningCount++
+		}
+	}
+	if runningCount >= maxLeaseCount {
 		opened.version.Release()
-		return nil, fmt.Errorf("%d copies are already running", len(s.leases))
+		return nil, fmt.Errorf("%d copies are already running", runningCount)
 	}
 	s.leaseCount++
 	opened.id = s.config.Endpoint.GetStartID() + s.leaseCount
@@ -115,17 +158,29 @@ func (s *source) describeLease(held *lease) []byte {
 	return append(response, held.getManifestChunk(0)...)
 }
 
+// findLease requires the mutex.
+func (s *source) findLease(id uint64) (index int, err error) {
+	index = slices.IndexFunc(s.leases, func(held *lease) bool { return held.id == id })
+	if index < 0 {
+		return 0, fmt.Errorf("lease %d has ended", id)
+	}
+	return index, nil
+}
+
 func (s *source) useLease(call checkpointCall) (chunk []byte, err error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	index := slices.IndexFunc(s.leases, func(held *lease) bool { return held.id == call.leaseID })
-	if index < 0 {
-		return nil, fmt.Errorf("lease %d has ended", call.leaseID)
+	index, err := s.findLease(call.leaseID)
+	if err != nil {
+		return nil, err
 	}
 	held := s.leases[index]
 	s.renewLease(held)
 	switch call.operation {
 	case operationReadManifest:
+		if call.offset == renewalOffset && len(held.queuedReads) > 0 {
+			return codec.AppendBool(nil, true), nil
+		}
 		return held.getManifestChunk(call.offset), nil
 	case operationRead:
 		chunk = make([]byte, call.size)

@@ -13,6 +13,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +25,7 @@ import (
 	"github.com/muralto/cutline/internal/network/peer"
 	"github.com/muralto/cutline/internal/platform/clock"
 	"github.com/muralto/cutline/internal/platform/executor"
+	"github.com/muralto/cutline/internal/policy"
 )
 
 const (
@@ -107,15 +109,24 @@ func (s *Service) requestMove(move placement.Move) {
 func (s *Service) serveMove(_ directory.NodeID, request []byte, respond func([]byte, error)) {
 	var move placement.Move
 	err := json.Unmarshal(request, &move)
-	if group := s.config.Host.GetGroup(move.Cell); err == nil && group != nil {
+	if group := s.config.Host.GetGroup(move.Cell); err == nil && group != nil && s.matchesRule(move) {
 		group.ChangeMembership(move.Generation, move.Voters, move.Mirrors)
 	}
 	respond(nil, err)
 }
 
+// matchesRule reports whether this node has the rule from which move follows, if there is one.
+func (s *Service) matchesRule(move placement.Move) bool {
+	regions := policy.ListRuleRegions(s.config.GetDirectory().Rules, s.config.Replicas.GetRange(move.Cell).Start)
+	return move.RuleRegions == nil || slices.Equal(move.RuleRegions, regions)
+}
+
 func (s *Service) listNames(nodes []directory.NodeID) (names []string) {
 	for _, id := range nodes {
-		names = append(names, s.config.GetDirectory().GetNode(id).Name)
+		// A mirror may be on a node whose join this node has not seen yet.
+		if node := s.config.GetDirectory().GetNode(id); node != nil {
+			names = append(names, node.Name)
+		}
 	}
 	return names
 }

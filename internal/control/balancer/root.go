@@ -26,13 +26,14 @@ func (s *Service) maintainRoot() {
 	}
 	cluster, current := s.config.GetDirectory(), group.GetMembership()
 	s.retireDrainedNodes(cluster)
-	if current.IsChanging() || slices.ContainsFunc(current.ListReplicas(), func(member directory.ReplicaID) bool { return cluster.GetNode(member.GetNode()) == nil }) {
+	if current.IsJoint() || slices.ContainsFunc(current.ListReplicas(), func(member directory.ReplicaID) bool { return cluster.GetNode(member.GetNode()) == nil }) {
 		return
 	}
-	voters, learners := placement.PlanRoot(cluster, current, func(node directory.NodeID) bool {
-		_, isDown := s.outages[node]
-		return isDown && !current.HasNode(node) || s.isDead(node)
-	})
+	if current.IsChanging() {
+		s.cancelRootMoveForRepair(group, cluster, current)
+		return
+	}
+	voters, learners := s.planRoot(cluster, current)
 	isReady := len(voters) > 0
 	for _, node := range slices.Concat(voters, learners) {
 		// A candidate that does not answer is passed over from the next round on.
@@ -50,6 +51,24 @@ func (s *Service) maintainRoot() {
 		s.moveRoot(group, current.Generation, voters, learners)
 	} else {
 		s.checkRootSpace(group, cluster, current)
+	}
+}
+
+func (s *Service) planRoot(cluster *directory.Directory, current directory.Membership) (voters, learners []directory.NodeID) {
+	return placement.PlanRoot(cluster, current, func(node directory.NodeID) bool {
+		_, isDown := s.outages[node]
+		return isDown && !current.HasNode(node) || s.isDead(node)
+	})
+}
+
+// cancelRootMoveForRepair cancels the change of current if it delays the replacement of a dead voter.
+func (s *Service) cancelRootMoveForRepair(group *multiraft.Group, cluster *directory.Directory, current directory.Membership) {
+	if !slices.ContainsFunc(directory.ListNodes(current.Voters), s.isDead) || current.RestoresVoter(s.config.Host.IsMissing) {
+		return
+	}
+	if voters, _ := s.planRoot(cluster, current.CancelChange()); len(voters) > 0 {
+		s.config.Logger.Info("cancelling a move of the root for a repair")
+		group.ChangeMembership(current.Generation, nil, nil)
 	}
 }
 

@@ -20,8 +20,8 @@ const (
 	refinementRoundCount = 40
 	// A cell that has moved for the balance stays for cooldownRoundCount rounds.
 	cooldownRoundCount = 30
-	// A node is the target of at most maxRepairCount moves, and the source or the target of
-	// at most maxBalanceCount moves that only improve the balance.
+	// A node is the target of at most maxRepairCount repairs. Another move starts only if the node has fewer moves
+	// than that in total. It is the source or the target of at most maxBalanceCount moves that only improve the balance.
 	maxRepairCount  = 6
 	maxBalanceCount = 2
 	// newPeerPenalty divides the gain of a move once for each peer that its target does not have yet.
@@ -80,8 +80,9 @@ const (
 	ReasonSpace        = "space"
 	ReasonReplicas     = "replica balance"
 	ReasonLeaders      = "leader balance"
-	// ReasonCancel cancels the move that is running.
-	ReasonCancel = "target is full"
+	// ReasonCancel and ReasonPreemption cancel the move that is running.
+	ReasonCancel     = "target is full"
+	ReasonPreemption = "cancelled for a repair"
 )
 
 // Move asks Leader to put Cell on Voters and Mirrors, if its membership still has Generation.
@@ -90,8 +91,11 @@ type Move struct {
 	Generation uint32             `json:"generation"`
 	Voters     []directory.NodeID `json:"voters"`
 	Mirrors    []directory.NodeID `json:"mirrors,omitempty"`
-	Leader     directory.NodeID   `json:"-"`
-	Reason     string             `json:"-"`
+	// RuleRegions is the result of policy.ListRuleRegions, if the move follows from it. A leader with another
+	// result refuses the move, so that an outdated rule removes no replica.
+	RuleRegions []string         `json:"rule_regions,omitempty"`
+	Leader      directory.NodeID `json:"-"`
+	Reason      string           `json:"-"`
 }
 
 // Plan is the output of one round.
@@ -151,6 +155,7 @@ func (b *Balancer) PlanRound(view *View) Plan {
 	// Lost replicas are the first to get the limited number of moves.
 	for _, cell := range own {
 		r.replaceVoters(cell, ReasonDeadNode, r.isLost)
+		r.cancelIfRepairIsDue(cell)
 	}
 	for _, cell := range own {
 		r.cancelIfTargetIsFull(cell)
@@ -194,6 +199,9 @@ func (r *round) addMove(cell *modelCell, voters []*modelNode, reason string) {
 		move.Voters = append(move.Voters, voter.ID)
 	}
 	move.Mirrors = r.listKeptMirrors(cell)
+	if reason == ReasonRule {
+		move.RuleRegions = policy.ListRuleRegions(r.view.Directory.Rules, cell.Range.Start)
+	}
 	r.plan.Moves = append(r.plan.Moves, move)
 }
 
@@ -234,7 +242,14 @@ func (r *round) selectNode(cell *modelCell, voters []*modelNode, index int, regi
 			selected, lowestCost = node, cost
 		}
 	}
-	if selected == nil || selected.incomingCount >= maxRepairCount {
+	if selected == nil {
+		return nil
+	}
+	moveCount := selected.incomingCount
+	if r.isLost(cell.voters[index]) {
+		moveCount = selected.repairCount
+	}
+	if moveCount >= maxRepairCount {
 		return nil
 	}
 	return selected
@@ -267,13 +282,33 @@ func (r *round) replaceVoters(cell *modelCell, reason string, matches func(*mode
 	r.addMove(cell, voters, reason)
 }
 
+// cancelIfRepairIsDue cancels a move that delays the replacement of a lost voter. A later round starts it again.
+func (r *round) cancelIfRepairIsDue(cell *modelCell) {
+	membership := cell.Membership
+	if !membership.IsChanging() || membership.IsJoint() || membership.RestoresVoter(r.isMissing) {
+		return
+	}
+	for index, voter := range cell.voters {
+		isLostVoter := membership.IsVoter(membership.NextVoters[index]) && r.isLost(voter)
+		if isLostVoter && r.selectNode(cell, cell.voters, index, voter.Region) != nil {
+			r.addCancellation(cell, ReasonPreemption)
+			return
+		}
+	}
+}
+
+func (r *round) addCancellation(cell *modelCell, reason string) {
+	r.plan.Moves = append(r.plan.Moves, Move{
+		Cell: cell.ID, Generation: cell.Membership.Generation, Voters: directory.ListNodes(cell.Membership.Voters),
+		Leader: cell.Leader, Reason: reason,
+	})
+}
+
 func (r *round) cancelIfTargetIsFull(cell *modelCell) {
 	if membership := cell.Membership; membership.IsChanging() && !membership.IsJoint() &&
 		slices.ContainsFunc(membership.ListJoining(), func(joining directory.ReplicaID) bool { return r.view.Nodes[joining.GetNode()].IsFull }) &&
 		!slices.ContainsFunc(membership.Voters, func(voter directory.ReplicaID) bool { return !r.view.Nodes[voter.GetNode()].IsLive }) {
-		r.plan.Moves = append(r.plan.Moves, Move{
-			Cell: cell.ID, Generation: membership.Generation, Voters: directory.ListNodes(membership.Voters), Leader: cell.Leader, Reason: ReasonCancel,
-		})
+		r.addCancellation(cell, ReasonCancel)
 	}
 }
 

@@ -30,27 +30,43 @@ func (m *regionModel) countMirrors(cell *modelCell) {
 	}
 }
 
-// listKeptMirrors returns the nodes of the mirrors of cell that are outside the region of cell.voters.
+// listKeptMirrors returns the nodes of the mirrors that cell has after its move to cell.voters. A cell that leaves its
+// region keeps its leader as a mirror, if its rule names that region, or more regions than would have a replica.
 func (r *round) listKeptMirrors(cell *modelCell) (kept []directory.NodeID) {
-	for _, id := range directory.ListNodes(cell.Membership.Learners) {
-		if node := r.nodesByID[id]; node == nil || node.Region != cell.voters[0].Region {
-			kept = append(kept, id)
-		}
+	voterRegion := cell.voters[0].Region
+	kept = r.listMirrorsOutside(cell, voterRegion)
+	ruleRegions := policy.ListRuleRegions(r.view.Directory.Rules, cell.Range.Start)
+	if voterRegion != r.view.Region && (slices.Contains(ruleRegions, r.view.Region) || 1+len(kept) < len(ruleRegions)) {
+		kept = append(kept, cell.Leader)
 	}
 	return kept
 }
 
-// updateMirrors gives cell one mirror in each region that its rule names, and removes its other mirrors.
+// listMirrorsOutside returns the nodes of the mirrors of cell that are in none of regions.
+func (r *round) listMirrorsOutside(cell *modelCell, regions ...string) []directory.NodeID {
+	return slices.DeleteFunc(directory.ListNodes(cell.Membership.Learners), func(id directory.NodeID) bool {
+		node := r.nodesByID[id]
+		return node != nil && slices.Contains(regions, node.Region)
+	})
+}
+
+// updateMirrors gives cell one mirror in each region that its rule names. It removes the other mirrors only in a change
+// that leaves replicas in as many regions as the rule names. Such a change ends once its new mirrors have caught up.
 func (r *round) updateMirrors(cell *modelCell) {
 	// A cell that spans two rules splits first.
 	if !cell.isMovable || policy.FindBoundary(r.boundaries, cell.Range) != nil {
 		return
 	}
 	var mirrors []directory.NodeID
-	for _, region := range policy.ListMirrorRegions(r.view.Directory.Rules, cell.Range.Start, r.view.Region) {
+	mirrorRegions := policy.ListMirrorRegions(r.view.Directory.Rules, cell.Range.Start, r.view.Region)
+	for _, region := range mirrorRegions {
 		if node := r.placeMirror(cell, region); node != nil {
 			mirrors = append(mirrors, node.ID)
 		}
+	}
+	ruleRegions := policy.ListRuleRegions(r.view.Directory.Rules, cell.Range.Start)
+	if 1+len(mirrors) < len(ruleRegions) {
+		mirrors = append(mirrors, r.listMirrorsOutside(cell, mirrorRegions...)...)
 	}
 	voters := directory.ListNodes(cell.Membership.Voters)
 	if cell.Membership.IsPlacedOn(voters, mirrors) {
@@ -60,7 +76,7 @@ func (r *round) updateMirrors(cell *modelCell) {
 	cell.isSettled = false
 	r.plan.Moves = append(r.plan.Moves, Move{
 		Cell: cell.ID, Generation: cell.Membership.Generation, Leader: cell.Leader, Reason: ReasonMirrors,
-		Voters: voters, Mirrors: mirrors,
+		Voters: voters, Mirrors: mirrors, RuleRegions: ruleRegions,
 	})
 }
 
@@ -75,20 +91,16 @@ func (r *round) placeMirror(cell *modelCell, region string) *modelNode {
 	if current != nil && !r.mustMoveMirror(current) {
 		return current
 	}
-	switch selected := r.selectMirrorNode(cell, region); {
-	case selected == nil && current != nil && !current.IsActive():
-		// The mirror would otherwise prevent the decommissioning of the last node of its region.
-		return nil
-	case selected == nil || selected.incomingCount >= maxMirrorCopyCount:
+	selected := r.selectMirrorNode(cell, region)
+	if selected == nil || selected.incomingCount >= maxMirrorCopyCount {
 		return current
-	default:
-		selected.mirrorCount++
-		selected.countIncomingCopy(cell)
-		if current != nil {
-			current.outgoingCount++
-		}
-		return selected
 	}
+	selected.mirrorCount++
+	selected.countIncomingCopy(cell)
+	if current != nil {
+		current.outgoingCount++
+	}
+	return selected
 }
 
 // mustMoveMirror reports whether a mirror must leave node. A node that lacks space loses one in each round.

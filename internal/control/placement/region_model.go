@@ -51,6 +51,8 @@ type modelNode struct {
 	sharedCellCounts map[directory.NodeID]int
 	// incomingCount and outgoingCount count the running moves to and from the node.
 	incomingCount, outgoingCount int
+	// repairCount counts those of the incoming moves that replace a missing voter.
+	repairCount int
 	// mirrorCount includes the mirrors that are being copied to the node.
 	mirrorCount int
 }
@@ -155,16 +157,28 @@ func predictLoads(rates cellRates, voterCount, nodeCount int) (replicaLoad, lead
 
 // countMove counts cell, which is moving away from the voters on previous.
 func (m *regionModel) countMove(cell *modelCell, previous []directory.NodeID) {
-	for _, voter := range cell.voters {
-		if !slices.Contains(previous, voter.ID) {
-			voter.countIncomingCopy(cell)
-		}
-	}
+	isRepair := false
 	for _, id := range previous {
 		if node := m.nodesByID[id]; node != nil && !slices.Contains(cell.voters, node) {
 			node.outgoingCount++
+			isRepair = isRepair || m.isMissing(id)
 		}
 	}
+	for _, voter := range cell.voters {
+		if slices.Contains(previous, voter.ID) {
+			continue
+		}
+		voter.countIncomingCopy(cell)
+		if isRepair {
+			voter.repairCount++
+		}
+	}
+}
+
+// isMissing reports whether the node with id is down or retired.
+func (m *regionModel) isMissing(id directory.NodeID) bool {
+	node := m.nodesByID[id]
+	return node != nil && (!node.IsLive || node.Retired)
 }
 
 // countIncomingCopy reserves the space of a new replica of cell.

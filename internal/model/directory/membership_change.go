@@ -54,6 +54,18 @@ func (m Membership) ListJoining() []ReplicaID {
 	})
 }
 
+// RestoresVoter reports whether the change of m is a repair: it raises the number of voters, or removes a voter
+// for which isMissing returns true. It is false from joint consensus on.
+func (m Membership) RestoresVoter(isMissing func(NodeID) bool) bool {
+	removedNodes := ListNodes(excludeReplicas(m.Voters, m.NextVoters))
+	return m.IsChanging() && (len(m.NextVoters) > len(m.Voters) || slices.ContainsFunc(removedNodes, isMissing))
+}
+
+// IsMirrorNode reports whether node has a learner that is not becoming a voter. That learner may still be joining.
+func (m Membership) IsMirrorNode(node NodeID) bool {
+	return slices.Contains(ListNodes(excludeReplicas(m.Learners, m.NextVoters)), node)
+}
+
 // AdvanceChange returns the next step of the change of m.
 func (m Membership) AdvanceChange() Membership {
 	if m.IsJoint() || hasSameElements(m.Voters, m.NextVoters) {

@@ -35,7 +35,9 @@ func (i *invariants) checkMembership(applier *Node, group directory.GroupID, mem
 		c.Failf("group %d changes its voters without joint consensus, from %v to %v", group, previous, membership)
 	}
 	log.memberships = append(log.memberships, membership)
+	c.checkSuccessors(group, previous, membership)
 	if group != directory.RootGroupID {
+		c.checkRegionCount(group, log.memberships)
 		zones := make(map[string]bool)
 		for _, voter := range c.findNodes(membership.Voters) {
 			if voter.RegionIndex == c.findNode(membership.Voters[0].GetNode()).RegionIndex {

@@ -1,0 +1,74 @@
+package transfer
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	// fetchBytesPerSecond limits the bandwidth of one repair.
+	fetchBytesPerSecond = 100 << 20
+	// The batches of other copies adapt, so that each waits for the bandwidth limits for at most about
+	// maxBatchDelay. A throttle delays the batch after a large one, so its queue may briefly be four times as long.
+	maxBatchDelay     = 200 * time.Millisecond
+	minBatchBytes     = 16 << 10
+	initialBatchBytes = 32 << 10
+)
+
+// pacer spaces out transfers. It is safe for concurrent use.
+type pacer struct {
+	mutex sync.Mutex
+	dueAt time.Duration
+}
+
+// reserveDelay returns how long to wait for a transfer that began at startedAt, and may take duration.
+func (p *pacer) reserveDelay(startedAt, now, duration time.Duration) time.Duration {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.dueAt = max(p.dueAt, startedAt) + duration
+	return max(0, p.dueAt-now)
+}
+
+// reserveDelay returns how long a response of byteCount bytes must wait for the bandwidth limit.
+func (f *fetch) reserveDelay(byteCount int) time.Duration {
+	limiter := &f.pacer
+	bytesPerSecond := int64(fetchBytesPerSecond)
+	if f.getClass() != ClassRepair {
+		limiter = &f.service.movePacer
+		bytesPerSecond = f.service.config.MoveBytesPerSecond
+	}
+	duration := time.Duration(byteCount) * time.Second / time.Duration(bytesPerSecond)
+	return limiter.reserveDelay(f.requestedAt, f.service.config.Clock.GetElapsed(), duration)
+}
+
+// paceResponses runs handle on a worker, once the limits allow for the byteCount bytes that were received.
+func (f *fetch) paceResponses(byteCount int, handle func()) {
+	config, class := &f.service.config, f.getClass()
+	if class != ClassRepair {
+		f.service.movedBytes.Add(uint64(byteCount))
+	}
+	resumeBatch := sync.OnceFunc(func() { config.Workers.PostAfter(f.reserveDelay(byteCount), handle) })
+	if class == ClassMove {
+		f.resumeBatch.Store(&resumeBatch)
+		config.Background.AdmitWork(byteCount, resumeBatch)
+	} else {
+		resumeBatch()
+	}
+}
+
+// adjustBatchBytes sets the size of the next batch from the duration of the last one.
+func (f *fetch) adjustBatchBytes() {
+	config := &f.service.config
+	maxBytes := remoteBatchBytes
+	if config.Endpoint.IsRegional(f.Source) {
+		maxBytes = regionalBatchBytes
+	}
+	switch delay := config.Clock.GetElapsed() - f.requestedAt - config.Endpoint.GetRoundTrip(f.Source); {
+	case f.getClass() == ClassRepair:
+		f.batchBytes = maxBytes
+	case delay > maxBatchDelay:
+		f.batchBytes = max(minBatchBytes, int(float64(f.batchBytes)*maxBatchDelay.Seconds()/delay.Seconds()))
+	case delay < maxBatchDelay/2:
+		f.batchBytes = min(2*f.batchBytes, maxBytes)
+	}
+}

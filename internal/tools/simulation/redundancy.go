@@ -1,0 +1,57 @@
+package simulation
+
+import (
+	"slices"
+
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/policy"
+)
+
+// This file checks that no change of membership removes a replica before its successor is complete.
+
+// checkSuccessors requires that each replica that has joined between previous and next has installed a checkpoint.
+func (c *Cluster) checkSuccessors(group directory.GroupID, previous, next directory.Membership) {
+	if !previous.IsChanging() || previous.IsJoint() {
+		return
+	}
+	for _, joined := range previous.ListJoining() {
+		holder := c.findNode(joined.GetNode())
+		replica := holder.GetGroup(group)
+		// A replica that has restarted since it caught up may be on an outdated disk.
+		if !next.Contains(joined) || holder.GetID() != joined.GetNode() || replica == nil || !replica.IsRecovered() {
+			continue
+		}
+		if !replica.GetMembership().Contains(joined) {
+			c.Failf("group %d advances to %v, although replica %v has no checkpoint", group, next, joined)
+		}
+	}
+}
+
+// checkRegionCount requires that the change that ends with the last of memberships has not reduced the number of
+// regions with a replica of cell below that of its rule. Any node's version of the rule may have caused the change.
+func (c *Cluster) checkRegionCount(cell directory.GroupID, memberships []directory.Membership) {
+	next := memberships[len(memberships)-1]
+	settled := slices.DeleteFunc(slices.Clone(memberships), directory.Membership.IsChanging)
+	if next.IsChanging() || len(settled) < 2 {
+		return
+	}
+	previous, start := settled[len(settled)-2], c.invariants.groups[cell].cell.GetRange().Start
+	minCount := min(c.countRegions(previous), len(policy.ListRuleRegions(c.GetDirectory().Rules, start)))
+	for _, holder := range c.Nodes {
+		if holder.running != nil {
+			minCount = min(minCount, len(policy.ListRuleRegions(holder.running.GetDirectory().Rules, start)))
+		}
+	}
+	if regionCount := c.countRegions(next); regionCount < minCount {
+		c.Failf("cell %d changes from %v to %v, with replicas in %d regions; expected at least %d",
+			cell, previous, next, regionCount, minCount)
+	}
+}
+
+func (c *Cluster) countRegions(membership directory.Membership) int {
+	regions := make(map[int]bool)
+	for _, holder := range c.findNodes(membership.ListReplicas()) {
+		regions[holder.RegionIndex] = true
+	}
+	return len(regions)
+}

@@ -1,0 +1,143 @@
+package simulation
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
+)
+
+// setPlacement sets the region and the mirror regions of prefix in one change.
+func (s *scenario) setPlacement(prefix, region string, mirrorRegions ...string) {
+	request := &cutlinev1.SetRuleRequest{Prefix: []byte(prefix), Region: &region, Mirrors: &cutlinev1.RegionList{Regions: mirrorRegions}}
+	s.requireSuccess(Await(s.Cluster, func(done func(error)) { s.NewClient("operator", s.Nodes[0]).changeRule(request, done) }))
+}
+
+// In these tests, checkRegionCount checks each change of membership.
+func TestMirrorStaysUntilItsSuccessorExists(t *testing.T) {
+	t.Parallel()
+	for name, regions := range map[string][2]string{"new_mirror_region": {"r02", "r01"}, "new_voter_region": {"r01", "r02"}} {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, scenarioOptions{Config: mirrorOptions.Config}, func(s *scenario) {
+				s.MirrorPrefix("r02", "r00")
+				mirror := s.findMirror(s.cell.ID)
+				restorePower := cutPower(s.ListRegionNodes(1))
+				s.setPlacement("r02", regions[0], regions[1])
+				s.Scheduler.RunFor(8 * time.Second)
+				s.require(s.findMirror(s.cell.ID) == mirror, "the mirror has moved")
+				restorePower()
+				s.WaitUntil(RecoveryTimeout, "the mirror is in "+regions[1], func() bool {
+					return s.IsHealthy() && s.findMirror(s.cell.ID).Identity.Region == regions[1]
+				})
+			})
+		})
+	}
+}
+
+func TestMoveToMirrorRegionKeepsRemoteReplica(t *testing.T) {
+	t.Parallel()
+	for _, mirrorRegion := range []string{"r02", "r00"} {
+		t.Run(mirrorRegion, func(t *testing.T) {
+			runScenario(t, mirrorOptions, func(s *scenario) {
+				s.MirrorPrefix("r02", "r01")
+				s.setPlacement("r02", "r01", mirrorRegion)
+				s.WaitUntil(RecoveryTimeout, "the mirror is in "+mirrorRegion, func() bool {
+					return s.IsHealthy() && s.findMirror(s.cell.ID).Identity.Region == mirrorRegion
+				})
+				mirror := s.findMirror(s.cell.ID)
+				copyCount := s.countInstalledCheckpoints(mirror, s.cell.ID)
+				s.require(mirrorRegion != "r02" || copyCount == 0, "the former voter has made %d copies; expected 0", copyCount)
+				restartNodes(mirror)
+				s.waitForHealth()
+				write := s.waitForPut(failoverTimeout, formatKey(s.cell, "moved"), s.Nodes...)
+				read := s.requireScan(Target{AsOf: write.Revision}, getScenarioRange(s.cell), mirror)
+				s.require(len(read.Rows) == 1, "the mirror returned %v", read.Rows)
+			})
+		})
+	}
+}
+
+// stallMoves gives the throttle of each running node a deficit that no rate repays within a test.
+func (s *scenario) stallMoves() (resumeMoves func()) {
+	const deficitBytes = 1 << 50
+	var returnFunctions []func(int)
+	for _, throttled := range s.Nodes {
+		throttled.GetRunning().Background.ReturnBytes(-deficitBytes)
+		returnFunctions = append(returnFunctions, throttled.GetRunning().Background.ReturnBytes)
+	}
+	return func() {
+		for _, returnBytes := range returnFunctions {
+			returnBytes(deficitBytes)
+		}
+	}
+}
+
+// waitForReplacement waits until no group has a replica on the node with id.
+func (s *scenario) waitForReplacement(id directory.NodeID) {
+	s.WaitUntil(20*time.Second, "the lost voters are replaced", func() bool {
+		return !slices.ContainsFunc(s.ListGroups(), func(group directory.GroupID) bool { return s.GetMembership(group).HasNode(id) })
+	})
+}
+
+func TestRepairDoesNotWaitForMoveOfItsGroup(t *testing.T) {
+	t.Parallel()
+	for _, groupName := range []string{"cell", "root"} {
+		for _, fault := range []string{"dead_node", "empty_disk", "dead_source"} {
+			options := spareZoneOptions
+			if fault == "dead_node" {
+				options.Tuning.Balancer.ReplacementDelay = 2 * time.Second
+			}
+			t.Run(groupName+"/"+fault, func(t *testing.T) {
+				runScenario(t, options, func(s *scenario) {
+					group := map[string]directory.GroupID{"cell": s.cell.ID, "root": rootID}[groupName]
+					_, followers := s.getRoles(group)
+					defer s.stallMoves()()
+					s.RequestMove(group, followers[0], s.findSubstitute(followers[0]))
+					s.Scheduler.RunFor(3 * time.Second)
+					s.require(s.GetMembership(group).IsChanging(), "the move is not stalled")
+					victim := followers[1]
+					if fault == "dead_source" {
+						victim = followers[0]
+					}
+					victimID := victim.GetID()
+					victim.PowerLoss()
+					if fault == "empty_disk" {
+						victim.Machine.GetDisk().Wipe()
+						victim.Start()
+					}
+					s.WaitUntil(15*time.Second, "the lost voter is replaced", func() bool { return !s.GetMembership(group).HasNode(victimID) })
+				})
+			})
+		}
+	}
+}
+
+// The only substitute of the victim is the target of more moves than the balancer would start.
+func TestRepairDoesNotWaitForMovesOfOtherCells(t *testing.T) {
+	options := spareZoneOptions
+	options.CellsPerRegion, options.Tuning.Balancer.ReplacementDelay = 16, 2*time.Second
+	runScenario(t, options, func(s *scenario) {
+		source, victim := s.Nodes[1], s.Nodes[4]
+		target := s.AddNode(0, source.Identity.Zone)
+		s.waitForHealth()
+		defer s.stallMoves()()
+		s.requireSuccess(s.startDecommission(source))
+		s.WaitUntil(RecoveryTimeout, "the target has 6 learners", func() bool { return len(target.GetRunning().Host.ListGroups()) >= 6 })
+		victim.PowerLoss()
+		s.waitForReplacement(victim.GetID())
+	})
+}
+
+func (s *scenario) startDecommission(target *Node) error {
+	target.isLeaving = true
+	return Await(s.Cluster, func(done func(error)) { s.NewClient("operator", s.Nodes[0]).DecommissionNode(target, done) })
+}
+
+func TestMirrorDoesNotWaitForBackgroundWork(t *testing.T) {
+	runScenario(t, scenarioOptions{Config: mirrorOptions.Config}, func(s *scenario) {
+		defer s.stallMoves()()
+		s.MirrorPrefix("r02", "r01")
+	})
+}
