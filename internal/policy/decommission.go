@@ -11,10 +11,12 @@ import (
 type NodeUpdate struct {
 	Name     string `json:"name"`
 	IsCancel bool   `json:"is_cancel,omitempty"`
+	// ChecksMirrors needs directory.FeatureLevelStrictApply.
+	ChecksMirrors bool `json:"checks_mirrors,omitempty"`
 }
 
 // UpdateNodes returns the nodes of cluster after update. Its errors are *cutlinev1.Error
-// values. It refuses to leave a rule without enough zones.
+// values. It refuses to leave a rule without enough zones or, with update.ChecksMirrors, without a node in a mirror region.
 func UpdateNodes(cluster *directory.Directory, update NodeUpdate) ([]directory.Node, error) {
 	found := cluster.FindNodeByName(update.Name)
 	if found == nil {
@@ -27,6 +29,11 @@ func UpdateNodes(cluster *directory.Directory, update NodeUpdate) ([]directory.N
 	updated.GetNode(found.ID).Decommissioning = !update.IsCancel
 	nodes := updated.Nodes
 	for _, rule := range cluster.Rules {
+		if update.ChecksMirrors && slices.Contains(rule.Mirrors, found.Region) && !hasActiveNode(nodes, found.Region) {
+			return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,
+				"without node %q, the mirror region %q of prefix %q has no node; first add a node there, or change the mirrors of the prefix",
+				update.Name, found.Region, rule.Prefix)
+		}
 		if target := FindTarget(cluster.Rules, rule.Prefix); target.Region == found.Region && !update.IsCancel {
 			if err := validateTarget(rule.Prefix, target, nodes); err != nil {
 				return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,
@@ -35,6 +42,10 @@ func UpdateNodes(cluster *directory.Directory, update NodeUpdate) ([]directory.N
 		}
 	}
 	return nodes, nil
+}
+
+func hasActiveNode(nodes []directory.Node, region string) bool {
+	return slices.ContainsFunc(nodes, func(node directory.Node) bool { return node.Region == region && node.IsActive() })
 }
 
 // NewUnknownNodeError returns the NOT_FOUND error for the name of a node.

@@ -96,8 +96,7 @@ func (u RuleUpdate) applyMirrorsTo(rule *directory.Rule, cluster *directory.Dire
 		return nil
 	}
 	for _, region := range *u.Mirrors {
-		isActiveInRegion := func(node directory.Node) bool { return node.Region == region && node.IsActive() }
-		if !slices.ContainsFunc(cluster.Nodes, isActiveInRegion) {
+		if !hasActiveNode(cluster.Nodes, region) {
 			return newInvalid("the mirror region %q of prefix %q has no node", region, u.Prefix)
 		}
 	}

@@ -2,6 +2,7 @@ package balancer
 
 import (
 	"encoding/json"
+	"slices"
 	"time"
 
 	"github.com/muralto/cutline/internal/consensus/multiraft"
@@ -18,6 +19,12 @@ type report struct {
 	ReplicaCount      int                 `json:"replica_count"`
 	DeadNodes         []directory.NodeID  `json:"dead_nodes,omitempty"`
 	Led               []ledGroup          `json:"led,omitempty"`
+	// VotingGroups holds the groups in which the node has a voter.
+	VotingGroups []directory.GroupID `json:"voting_groups,omitempty"`
+	// DownNodes holds the voters of those groups that the node does not reach.
+	DownNodes []directory.NodeID `json:"down_nodes,omitempty"`
+	// DirectoryVersion is 0 in the report of a release that precedes this field.
+	DirectoryVersion uint64 `json:"directory_version,omitempty"`
 	// ReadRates has an entry for each replica that has answered reads.
 	ReadRates map[directory.GroupID]int64 `json:"read_rates,omitempty"`
 }
@@ -31,12 +38,13 @@ type ledGroup struct {
 }
 
 func (s *Service) serveReport(_ directory.NodeID, _ []byte, respond func([]byte, error)) {
-	// A node that knows of its decommissioning creates no replica, so this precedes the count.
-	isDecommissioning := s.config.GetDirectory().GetNode(s.self).Decommissioning
+	// A node that knows of a decommissioning adds no replica to that node, so this precedes the inspection.
+	cluster := s.config.GetDirectory()
 	s.config.Host.InspectLeaders(func(statuses []multiraft.LeaderStatus) {
 		s.config.Loop.Post(func() {
 			built := s.buildReport(statuses)
-			built.IsDecommissioning = isDecommissioning
+			built.IsDecommissioning = cluster.GetNode(s.self).Decommissioning
+			built.DirectoryVersion = cluster.Version
 			respond(json.Marshal(built))
 		})
 	})
@@ -48,6 +56,7 @@ func (s *Service) buildReport(statuses []multiraft.LeaderStatus) *report {
 		Led: make([]ledGroup, len(statuses)), ReadRates: make(map[directory.GroupID]int64),
 	}
 	built.State.ClientRate = s.clientRate
+	s.describeVoters(built)
 	led := make(map[directory.GroupID]*ledGroup)
 	for index, status := range statuses {
 		built.Led[index] = ledGroup{LeaderStatus: status}
@@ -64,6 +73,19 @@ func (s *Service) buildReport(statuses []multiraft.LeaderStatus) *report {
 		}
 	}
 	return built
+}
+
+// describeVoters sets VotingGroups and DownNodes of built.
+func (s *Service) describeVoters(built *report) {
+	var nodes []directory.NodeID
+	for _, group := range s.config.Host.ListGroups() {
+		if voters := directory.ListNodes(group.GetMembership().ListVoters()); slices.Contains(voters, s.self) {
+			built.VotingGroups = append(built.VotingGroups, group.GetID())
+			nodes = append(nodes, voters...)
+		}
+	}
+	slices.Sort(nodes)
+	built.DownNodes = slices.DeleteFunc(slices.Compact(nodes), s.config.Endpoint.IsLive)
 }
 
 // reportTable has an entry for each node that has answered.

@@ -2,19 +2,14 @@ package balancer
 
 import (
 	"slices"
-	"time"
 
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/control/placement"
 	"github.com/muralto/cutline/internal/model/directory"
-	"github.com/muralto/cutline/internal/policy"
 )
 
-// retirementDelay is how long a drained node must be down to be retired without its confirmation.
-const retirementDelay = 3 * time.Second
-
 type rootState struct {
-	isRetiring bool
+	retirementState
 	rootSpaceState
 }
 
@@ -22,10 +17,11 @@ type rootState struct {
 func (s *Service) maintainRoot() {
 	group := s.config.Host.GetGroup(directory.RootGroupID)
 	if group == nil || !group.IsLeader() {
+		s.drainedVersions = nil
 		return
 	}
 	cluster, current := s.config.GetDirectory(), group.GetMembership()
-	s.retireDrainedNodes(cluster)
+	s.retireDrainedNodes(cluster, current)
 	if current.IsJoint() || slices.ContainsFunc(current.ListReplicas(), func(member directory.ReplicaID) bool { return cluster.GetNode(member.GetNode()) == nil }) {
 		return
 	}
@@ -75,30 +71,4 @@ func (s *Service) cancelRootMoveForRepair(group *multiraft.Group, cluster *direc
 func (s *Service) moveRoot(group *multiraft.Group, generation uint32, voters, learners []directory.NodeID) {
 	s.config.Logger.Info("moving the root", "voters", s.listNames(voters), "learners", s.listNames(learners))
 	group.ChangeMembership(generation, voters, learners)
-}
-
-// retireDrainedNodes ends the decommissioning of the nodes without replicas. The directory may
-// lack a recent move, so a node that is up must confirm that it has none.
-func (s *Service) retireDrainedNodes(cluster *directory.Directory) {
-	var drained []directory.NodeID
-	for index := range cluster.Nodes {
-		if node := &cluster.Nodes[index]; policy.IsDrained(cluster, node) {
-			drained = append(drained, node.ID)
-		}
-	}
-	if s.isRetiring || len(drained) == 0 {
-		return
-	}
-	s.isRetiring = true
-	s.collectReports(drained, callTimeout, func(reports reportTable) {
-		index := slices.IndexFunc(drained, func(node directory.NodeID) bool {
-			if received := reports[node]; received != nil {
-				return received.IsDecommissioning && received.ReplicaCount == 0
-			}
-			return s.watchNode(node) >= retirementDelay
-		})
-		if s.isRetiring = index >= 0; s.isRetiring {
-			s.config.RetireNode(drained[index], func(error) { s.config.Loop.Post(func() { s.isRetiring = false }) })
-		}
-	})
 }

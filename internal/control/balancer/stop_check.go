@@ -14,7 +14,7 @@ import (
 // maxProblemCount bounds the problems that CheckStop lists.
 const maxProblemCount = 20
 
-// CheckStop finds the groups that would lack a caught-up majority if the nodes with names
+// CheckStop finds the groups that would lack a connected, caught-up majority if the nodes with names
 // stopped now. It does not need the root. done runs once, on any goroutine.
 func (s *Service) CheckStop(names []string, timeout time.Duration, done func(*cutlinev1.CheckStopResponse, error)) {
 	cluster := s.config.GetRoutedDirectory()
@@ -32,10 +32,11 @@ func (s *Service) CheckStop(names []string, timeout time.Duration, done func(*cu
 		return
 	}
 	isAffected := func(membership directory.Membership) bool { return slices.ContainsFunc(stopped, membership.HasNode) }
-	// The directory may not show that a node has joined the root.
+	// The directory may not show that a node has joined a group.
 	recorded := map[directory.GroupID]directory.Membership{directory.RootGroupID: cluster.Root}
 	for index := range cluster.Cells {
-		if cell := &cluster.Cells[index]; isAffected(cell.Membership) {
+		cell := &cluster.Cells[index]
+		if isAffected(cell.Membership) || mayMoveTo(cluster, cell, stopped) {
 			recorded[cell.ID] = cell.Membership
 		}
 	}
@@ -46,8 +47,8 @@ func (s *Service) CheckStop(names []string, timeout time.Duration, done func(*cu
 	s.collectReports(slices.Compact(asked), min(timeout, callTimeout), func(reports reportTable) {
 		problems := make(map[directory.GroupID]string)
 		leaders := reports.indexLeaders()
-		for group, membership := range recorded {
-			if _, hasLeader := leaders[group]; !hasLeader && isAffected(membership) {
+		for _, group := range listAffectedGroups(cluster, stopped, reports) {
+			if _, hasLeader := leaders[group]; !hasLeader {
 				problems[group] = "has no reachable leader"
 			}
 		}
@@ -55,15 +56,61 @@ func (s *Service) CheckStop(names []string, timeout time.Duration, done func(*cu
 			remains := func(voter directory.ReplicaID) bool {
 				return slices.Contains(led.CaughtUp, voter) && reports[voter.GetNode()] != nil && !slices.Contains(stopped, voter.GetNode())
 			}
+			remaining := slices.DeleteFunc(slices.Clone(led.Membership.ListVoters()), func(voter directory.ReplicaID) bool { return !remains(voter) })
 			if isAffected(led.Membership) && !led.Membership.HasQuorum(remains) {
-				remaining := slices.DeleteFunc(slices.Clone(led.Membership.ListVoters()), func(voter directory.ReplicaID) bool { return !remains(voter) })
 				problems[group] = fmt.Sprintf("would have %d of %d voters up and caught up", len(remaining), len(led.Membership.ListVoters()))
 			} else if isAffected(led.Membership) && len(led.FormerVoters) > 0 {
 				problems[group] = "is ending a change of its voters"
+			} else if slices.Contains(stopped, led.leader) && !reports.hasConnectedQuorum(led.Membership, nil, remaining) {
+				problems[group] = "could not elect a leader, because its remaining voters do not reach each other"
 			}
 		}
 		done(buildStopResponse(problems), nil)
 	})
+}
+
+// listAffectedGroups returns the groups of cluster that may have a replica on one of stopped. A region moves replicas
+// without the root, so only a node that has answered is known to have no further ones.
+func listAffectedGroups(cluster *directory.Directory, stopped []directory.NodeID, reports reportTable) (groups []directory.GroupID) {
+	var silentNodes []directory.NodeID
+	hasStoppedVoter := make(map[directory.GroupID]bool)
+	for _, node := range stopped {
+		if reports[node] == nil {
+			silentNodes = append(silentNodes, node)
+			continue
+		}
+		for _, group := range reports[node].VotingGroups {
+			hasStoppedVoter[group] = true
+		}
+	}
+	if hasStoppedVoter[directory.RootGroupID] || slices.ContainsFunc(stopped, cluster.Root.HasNode) {
+		groups = append(groups, directory.RootGroupID)
+	}
+	for index := range cluster.Cells {
+		cell := &cluster.Cells[index]
+		if hasStoppedVoter[cell.ID] || slices.ContainsFunc(stopped, cell.Membership.HasNode) || mayMoveTo(cluster, cell, silentNodes) {
+			groups = append(groups, cell.ID)
+		}
+	}
+	return groups
+}
+
+// hasConnectedQuorum reports whether selected and some of candidates form a quorum of membership in which all voters
+// reach each other. One voter that reaches a quorum is not enough, because its log may be too short for an election.
+func (t reportTable) hasConnectedQuorum(membership directory.Membership, selected, candidates []directory.ReplicaID) bool {
+	if membership.HasQuorum(func(voter directory.ReplicaID) bool { return slices.Contains(selected, voter) }) {
+		return true
+	}
+	for index, candidate := range candidates {
+		connected := slices.DeleteFunc(slices.Clone(candidates[index+1:]), func(other directory.ReplicaID) bool {
+			return slices.Contains(t[candidate.GetNode()].DownNodes, other.GetNode()) ||
+				slices.Contains(t[other.GetNode()].DownNodes, candidate.GetNode())
+		})
+		if t.hasConnectedQuorum(membership, append(selected, candidate), connected) {
+			return true
+		}
+	}
+	return false
 }
 
 func buildStopResponse(problems map[directory.GroupID]string) *cutlinev1.CheckStopResponse {

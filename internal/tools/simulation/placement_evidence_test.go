@@ -1,0 +1,74 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/node"
+)
+
+func (s *scenario) isSafeToStop(observer, stopped *Node) bool {
+	response, err := awaitRequest(s, observer, func(running *node.Node, respond func(*cutlinev1.CheckStopResponse, error)) {
+		running.CheckStop([]string{stopped.Identity.Name}, attemptTimeout, respond)
+	})
+	s.requireSuccess(err)
+	return response.Safe
+}
+
+func TestStopNeedsConnectedMajority(t *testing.T) {
+	runScenario(t, scenarioOptions{}, func(s *scenario) {
+		leader, followers := s.getRoles(s.cell.ID)
+		s.require(s.isSafeToStop(leader, leader), "the leader of a healthy cell is not safe to stop")
+		s.blockLinks(followers[:1], followers[1:])
+		s.Scheduler.RunFor(time.Second)
+		for range 30 {
+			s.require(!s.isSafeToStop(leader, leader), "the leader is safe to stop, although its followers are disconnected")
+			s.Scheduler.RunFor(time.Second)
+		}
+		s.require(s.isSafeToStop(leader, followers[1]), "a follower is not safe to stop")
+		s.Network.Heal()
+		s.WaitUntil(failoverTimeout, "the leader is safe to stop", func() bool { return s.isSafeToStop(leader, leader) })
+	})
+}
+
+func TestCutOffNodeIsNotRetired(t *testing.T) {
+	runScenario(t, scenarioOptions{Config: Config{RegionCount: 2}}, func(s *scenario) {
+		_, followers := s.getRoles(s.cell.ID)
+		added := s.AddNode(1, followers[0].Identity.Zone)
+		s.waitForHealth()
+		s.Scheduler.RunFor(2 * time.Second)
+		s.partitionNodes(s.ListRegionNodes(1)...)
+		s.moveReplica(s.cell.ID, followers[0], added)
+		s.require(!s.isSafeToStop(s.Nodes[0], added), "a node with an unrecorded voter is safe to stop")
+		s.requireSuccess(s.startDecommission(added))
+		isRetired := func() bool { return s.GetDirectory().GetNode(added.GetID()).Retired }
+		s.Scheduler.RunFor(15 * time.Second)
+		s.require(!isRetired(), "a node with a voter is retired")
+		added.Destroy()
+		s.Network.Heal()
+		s.WaitUntil(RecoveryTimeout, "the node is retired", isRetired)
+		s.require(!s.GetMembership(s.cell.ID).HasNode(added.GetID()), "a node with a voter is retired")
+	})
+}
+
+func TestLastNodeOfMirrorRegionIsNotDecommissioned(t *testing.T) {
+	runScenario(t, scenarioOptions{}, func(s *scenario) {
+		first, last := s.AddNode(1, "z0"), s.AddNode(1, "z1")
+		s.waitForHealth()
+		s.MirrorPrefix("", "r01")
+		if s.findMirror(s.cell.ID) == last {
+			first, last = last, first
+		}
+		last.PowerLoss()
+		s.requireSuccess(s.startDecommission(first))
+		err := s.startDecommission(last)
+		s.require(err != nil && cutlinev1.ConvertError(err).Code == cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,
+			"the decommissioning of the last node returned %v", err)
+		s.Scheduler.RunFor(8 * time.Second)
+		s.require(s.findMirror(s.cell.ID) == first, "the mirror has left its node without a successor")
+		last.Start()
+		s.waitForHealth()
+		s.require(s.findMirror(s.cell.ID) == last, "the mirror is not on the last node")
+	})
+}
