@@ -1,6 +1,7 @@
 package health
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strconv"
@@ -9,6 +10,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/cut"
+	"github.com/muralto/cutline/internal/model/directory"
 )
 
 const (
@@ -16,7 +18,7 @@ const (
 	maxCutAge = 2 * cut.LagThreshold
 	// maxNameCount bounds the cells, nodes or regions that one warning names.
 	maxNameCount = 10
-	// minVoterCount is the size of the smallest group. A status omits the voters on retired nodes.
+	// minVoterCount is the size of the smallest group that has had no recovery.
 	minVoterCount = 3
 )
 
@@ -26,6 +28,8 @@ type Observation struct {
 	Status *cutlinev1.Status
 	// Reports holds the report of each node that has answered, by name.
 	Reports map[string]Report
+	// VoterCounts holds the number of voters of each group. Status omits those on retired nodes.
+	VoterCounts map[directory.GroupID]int
 	// StartTime and EndTime are the cluster time of the observer before the first request and after the
 	// last response. Each is 0 if that time was not valid.
 	StartTime, EndTime int64
@@ -36,6 +40,7 @@ var warningChecks = []func(*Observation) []string{
 	(*Observation).checkIsolation,
 	(*Observation).checkRoot,
 	(*Observation).checkCells,
+	(*Observation).checkSingleVoters,
 	(*Observation).listNodeWarnings,
 	(*Observation).checkClusterTimes,
 	(*Observation).checkLatestCut,
@@ -51,20 +56,20 @@ func (o *Observation) AddWarnings() {
 	}
 }
 
-func (o *Observation) hasQuorum(voters []string) bool {
+func (o *Observation) hasQuorum(group directory.GroupID, voters []string) bool {
 	liveCount := 0
 	for _, name := range voters {
 		if _, hasAnswered := o.Reports[name]; hasAnswered {
 			liveCount++
 		}
 	}
-	return HasQuorum(liveCount, max(len(voters), minVoterCount))
+	return HasQuorum(liveCount, cmp.Or(o.VoterCounts[group], max(len(voters), minVoterCount)))
 }
 
 func (o *Observation) checkRoot() []string {
 	const effect = "; new cuts and changes of pins, rules and grants are unavailable"
 	switch root := o.Status.Root; {
-	case !o.hasQuorum(root.Voters):
+	case !o.hasQuorum(directory.RootGroupID, root.Voters):
 		return []string{"the root has no reachable quorum, and so no leader" + effect}
 	case root.Leader == "":
 		return []string{"the root has no leader" + effect}
@@ -79,7 +84,7 @@ func (o *Observation) checkCells() (warnings []string) {
 		switch {
 		case cell.State == cutlinev1.CellState_CELL_STATE_UNKNOWN:
 			// The cell may be healthy on the other side of the partition.
-		case !o.hasQuorum(cell.Replicas):
+		case !o.hasQuorum(directory.GroupID(cell.Id), cell.Replicas):
 			withoutQuorum = append(withoutQuorum, strconv.FormatUint(cell.Id, 10))
 		case cell.Leader == "":
 			withoutLeader = append(withoutLeader, strconv.FormatUint(cell.Id, 10))
@@ -91,6 +96,24 @@ func (o *Observation) checkCells() (warnings []string) {
 	}
 	if len(withoutLeader) > 0 {
 		warnings = append(warnings, "no leader is reachable for "+formatNames("cell", withoutLeader)+effect)
+	}
+	return warnings
+}
+
+// checkSingleVoters names the groups that have a leader, and have added no voter since their recovery.
+func (o *Observation) checkSingleVoters() (warnings []string) {
+	if o.Status.Root.Leader != "" && o.VoterCounts[directory.RootGroupID] == 1 {
+		warnings = append(warnings, "the root has one voter, so new cuts, pins, rules and grants are on one disk")
+	}
+	var ids []string
+	for _, cell := range o.Status.Cells {
+		if cell.Leader != "" && o.VoterCounts[directory.GroupID(cell.Id)] == 1 {
+			ids = append(ids, strconv.FormatUint(cell.Id, 10))
+		}
+	}
+	if len(ids) > 0 {
+		warnings = append(warnings, "there is only one voter for "+formatNames("cell", ids)+
+			"; reads of those keys work, and writes are refused until a second zone of the region has a copy")
 	}
 	return warnings
 }

@@ -16,14 +16,15 @@ func (g *Gateway) GetStatus(timeout time.Duration, done func(*cutlinev1.Status, 
 	g.collectLeaders(current, false, timeout, func(answers leaderAnswers) {
 		g.learnRoutes(answers)
 		updated := g.routes.Load().directory
-		status := buildStatus(updated, answers)
+		status, voterCounts := buildStatus(updated, answers)
 		status.Observer = updated.GetNode(g.self).Name
 		g.addUsage(status, current, answers)
 		observation := health.Observation{
-			Status:    status,
-			Reports:   collectReports(updated, answers),
-			StartTime: startTime,
-			EndTime:   g.GetClusterTime(),
+			Status:      status,
+			Reports:     collectReports(updated, answers),
+			VoterCounts: voterCounts,
+			StartTime:   startTime,
+			EndTime:     g.GetClusterTime(),
 		}
 		health.MarkIsolation(status)
 		addPlacementStatus(status, updated, observation.Reports)
@@ -44,7 +45,9 @@ func collectReports(current *directory.Directory, answers leaderAnswers) map[str
 	return reports
 }
 
-func buildStatus(current *directory.Directory, answers leaderAnswers) *cutlinev1.Status {
+// buildStatus also returns health.Observation.VoterCounts.
+func buildStatus(current *directory.Directory, answers leaderAnswers) (*cutlinev1.Status, map[directory.GroupID]int) {
+	voterCounts := make(map[directory.GroupID]int)
 	status := &cutlinev1.Status{ClusterId: current.ClusterID}
 	leaders, memberships := make(map[directory.GroupID]string), make(ledGroups)
 	for _, node := range current.Nodes {
@@ -78,6 +81,7 @@ func buildStatus(current *directory.Directory, answers leaderAnswers) *cutlinev1
 	for _, cell := range current.Cells {
 		newest := getNewest(cell.ID, cell.Membership)
 		voters, others := newest.divideReplicas()
+		voterCounts[cell.ID] = len(voters)
 		mirrors := newest.ListMirrors()
 		isMirror := func(other directory.ReplicaID) bool { return slices.Contains(mirrors, other) }
 		others = slices.DeleteFunc(others, isMirror)
@@ -89,5 +93,6 @@ func buildStatus(current *directory.Directory, answers leaderAnswers) *cutlinev1
 	}
 	voters, others := getNewest(directory.RootGroupID, current.Root).divideReplicas()
 	status.Root = &cutlinev1.RootStatus{Leader: leaders[directory.RootGroupID], Replicas: listNames(slices.Concat(voters, others)), Voters: listNames(voters)}
-	return status
+	voterCounts[directory.RootGroupID] = len(voters)
+	return status, voterCounts
 }

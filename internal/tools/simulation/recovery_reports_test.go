@@ -131,3 +131,19 @@ func TestCopyWithUnsavedChildBecomesItsSource(t *testing.T) {
 		s.requireValue(kept, nodes...)
 	})
 }
+
+func TestStatusNamesSingleVotersAfterRecovery(t *testing.T) {
+	options := getLightRecoveryOptions()
+	options.RegionCount = 1
+	runScenario(t, options, func(s *scenario) {
+		cutPower(s.Nodes[1:])
+		s.RecoverGroups(newRootRecovery(), s.Nodes[0])
+		s.RecoverGroups(newPrefixRecovery(""), s.Nodes[0])
+		status, err := awaitRequest(s, s.Nodes[0], func(running *node.Node, respond func(*cutlinev1.Status, error)) {
+			running.Gateway.GetStatus(attemptTimeout, respond)
+		})
+		s.requireSuccess(err)
+		text := strings.Join(status.Warnings, "\n")
+		s.require(!strings.Contains(text, "quorum") && strings.Count(text, "one voter") == 2, "the warnings are:\n%s", text)
+	})
+}
