@@ -17,7 +17,7 @@ import (
 type Health struct {
 	ReplicaCount, ServingCount, LeaderCount int
 	// LeaderlessCount counts the replicas that know no live leader, and UnderReplicatedCount
-	// the groups that this node leads in which a voter is down or lost.
+	// the groups that this node leads in which a voter is down, is lost or does not catch up.
 	LeaderlessCount, UnderReplicatedCount int
 	IsRefusingGrowth                      bool
 	// WithoutQuorumCount counts the leaderless replicas that reach no majority of their voters.
@@ -57,7 +57,7 @@ func (n *Node) GetHealth() Health {
 			n.addLeaderlessReplica(&result, group.GetID(), voters)
 		} else if group.IsLeader() {
 			result.LeaderCount++
-			if slices.ContainsFunc(voters, n.isDown) {
+			if slices.ContainsFunc(voters, n.isDown) || len(group.GetLaggingVoters()) > 0 {
 				result.UnderReplicatedCount++
 			}
 		}

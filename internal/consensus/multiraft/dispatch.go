@@ -168,7 +168,7 @@ func (g *Group) sendHeartbeatReply(leader directory.ReplicaID, term uint64, isRe
 		term:          term,
 		generation:    g.membership.Load().Generation,
 		isReadyToLead: isReadyToLead,
-		isCongested:   g.leadership.isCongested(g.loop.getNow()),
+		isCongested:   g.leadership.isCongested(g.loop.getNow()) || g.recovery.isCopyingSlowly(),
 	})
 }
 

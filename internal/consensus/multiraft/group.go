@@ -33,13 +33,14 @@ type Group struct {
 	options   GroupOptions
 
 	// These fields are written on the loop, and read anywhere.
-	leaderNode   atomic.Uint32
-	membership   atomic.Pointer[directory.Membership]
-	isLoaded     atomic.Bool
-	isVoter      atomic.Bool
-	isMirror     atomic.Bool
-	spansRegions atomic.Bool
-	isDeleted    atomic.Bool
+	leaderNode    atomic.Uint32
+	membership    atomic.Pointer[directory.Membership]
+	isLoaded      atomic.Bool
+	isVoter       atomic.Bool
+	isMirror      atomic.Bool
+	laggingVoters atomic.Pointer[[]directory.ReplicaID]
+	spansRegions  atomic.Bool
+	isDeleted     atomic.Bool
 	// laggingIndex is set by confirmers, and is 0 unless the replica lags (late_reads.go).
 	laggingIndex atomic.Uint64
 	// isSaved is set once a durable base record names a checkpoint.
@@ -157,6 +158,7 @@ func (g *Group) setLeader(leader directory.ReplicaID) {
 	g.leader = leader
 	g.leaderNode.Store(uint32(leader.GetNode()))
 	g.leadership = leadership{group: g, shedUntil: g.leadership.shedUntil}
+	g.laggingVoters.Store(nil)
 	g.replication.discardBacklogs()
 	g.changes.resetStep()
 	g.publishReadStatus()

@@ -103,7 +103,6 @@ type Host struct {
 	transfers      *transfer.Service
 	backlogCount   atomic.Int64
 	shedCount      atomic.Uint64
-	fetchCount     atomic.Int32
 	branchCount    atomic.Uint64
 	_              cpu.CacheLinePad
 	// writtenLogBytes counts the records of all groups since the start, except base records.

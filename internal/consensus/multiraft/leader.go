@@ -13,8 +13,6 @@ import (
 
 const (
 	groupsPerHeartbeatTick = 512
-	// maxLagEntries is how far a replica may lag and count as caught up.
-	maxLagEntries = 256
 	// A follower is ready while its heartbeat replies say so, at most readyTimeout apart.
 	readyTimeout = 750 * time.Millisecond
 	// preferredLeaderDelay is how long the preferred leader must be ready before it
@@ -31,8 +29,10 @@ type leadership struct {
 
 	readiness         map[directory.ReplicaID]readiness
 	isTransferStarted bool
-	// earlierCommits holds the commit index at the last two heartbeats, the older one first.
-	earlierCommits [2]uint64
+	// earlierCommits holds the commit index at each of the last heartbeats, the newest first.
+	earlierCommits [maxLagHeartbeats]uint64
+	// laggingSince holds the time since which each live voter has not been caught up.
+	laggingSince map[directory.ReplicaID]time.Duration
 	// shedUntil is shedDuration after the last transfer by shedLeadership, or 0.
 	shedUntil time.Duration
 }
@@ -60,7 +60,7 @@ func (l *leadership) handleTick(now time.Duration) {
 		g.node.Tick()
 		g.markDirty()
 		l.announceReplicas()
-		l.earlierCommits = [2]uint64{l.earlierCommits[1], g.hardState.Commit}
+		l.recordLags(now)
 	} else if !isDraining && !membership.IsJoint() {
 		return
 	}
@@ -187,24 +187,6 @@ func (l *leadership) getLastReplyTime(follower directory.ReplicaID) time.Duratio
 }
 
 func (l *leadership) forgetFollower(follower directory.ReplicaID) { delete(l.readiness, follower) }
-
-// isCaughtUp reports whether follower has a Machine and nearly the whole log.
-func (l *leadership) isCaughtUp(follower directory.ReplicaID, now time.Duration) (isCaughtUp bool) {
-	g := l.group
-	if now >= l.readiness[follower].until || !g.isLive(follower) {
-		return false
-	}
-	l.visitFollowers(func(replica directory.ReplicaID, progress *tracker.Progress) {
-		if replica != follower || progress.State != tracker.StateReplicate {
-			return
-		}
-		// A learner in another region always lacks the entries of one round trip.
-		isRemote := !g.host.config.Endpoint.IsRegional(replica.GetNode())
-		hasEarlierCommit := l.earlierCommits[0] != 0 && progress.Match >= l.earlierCommits[0]
-		isCaughtUp = progress.Match+maxLagEntries >= g.hardState.Commit || isRemote && hasEarlierCommit
-	})
-	return isCaughtUp
-}
 
 func (l *leadership) visitFollowers(visit func(directory.ReplicaID, *tracker.Progress)) {
 	l.group.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {

@@ -12,7 +12,7 @@ import (
 
 const (
 	// A change is cancelled if a joining replica is silent for joinSilenceTimeout, or has
-	// not caught up after joinTimeout.
+	// not caught up joinTimeout after the last sign that bandwidth is its limit.
 	joinSilenceTimeout = 10 * time.Second
 	joinTimeout        = 30 * time.Minute
 )
@@ -33,6 +33,8 @@ type membershipChanges struct {
 	isProposed bool
 	// waitingSince is when this leader began to wait for the joining replicas, or 0.
 	waitingSince time.Duration
+	// congestedAt is when a joining replica last reported congestion, as it does during a slow copy.
+	congestedAt time.Duration
 }
 
 // ChangeMembership asks for replicas on exactly the given nodes; voters[0] becomes the
@@ -133,10 +135,13 @@ func (c *membershipChanges) awaitJoining(current directory.Membership, now time.
 	}
 	next := current.AdvanceChange()
 	isReady := next.HasQuorum(g.isLive)
-	isFailed := now-c.waitingSince > joinTimeout
+	isFailed := now-max(c.waitingSince, c.congestedAt) > joinTimeout
 	for _, joining := range c.listAwaitedReplicas(current) {
 		silence := now - max(c.waitingSince, g.leadership.getLastReplyTime(joining))
 		isReady = isReady && g.leadership.isCaughtUp(joining, now)
+		if reply := g.leadership.readiness[joining]; reply.isCongested {
+			c.congestedAt = max(c.congestedAt, reply.respondedAt)
+		}
 		isFailed = isFailed || c.isIneligible(joining) || silence > joinSilenceTimeout
 	}
 	if isFailed {

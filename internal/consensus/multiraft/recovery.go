@@ -17,6 +17,8 @@ import (
 
 const (
 	recoveryRetryInterval = 200 * time.Millisecond
+	// slowCopyTime exceeds the time after which a copy without progress fails.
+	slowCopyTime = time.Minute
 	// storeNumbersPerReplica separates the directories of successive replicas of a group on one node.
 	storeNumbersPerReplica = 1_000_000
 )
@@ -38,7 +40,8 @@ type recovery struct {
 	offered entryID
 
 	// runningCopy is the copy of the running attempt, or nil.
-	runningCopy *transfer.Copy
+	runningCopy   *transfer.Copy
+	copyStartedAt time.Duration
 
 	isRunning     bool
 	nextAttemptAt time.Duration
@@ -163,7 +166,13 @@ func (r *recovery) fetchCopy() {
 	if r.runningCopy != nil {
 		r.isRunning = true
 		r.lastStoreNumber = storeNumber
+		r.copyStartedAt = g.loop.getNow()
 	}
+}
+
+// isCopyingSlowly reports whether the replica has no Machine, and one copy has run for slowCopyTime without a failure.
+func (r *recovery) isCopyingSlowly() bool {
+	return r.runningCopy != nil && r.group.machine == nil && r.group.loop.getNow()-r.copyStartedAt >= slowCopyTime
 }
 
 // getCopyClass returns the class of a copy for this replica. It changes if a voter fails during the copy.

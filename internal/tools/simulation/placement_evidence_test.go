@@ -72,3 +72,22 @@ func TestLastNodeOfMirrorRegionIsNotDecommissioned(t *testing.T) {
 		s.require(s.findMirror(s.cell.ID) == last, "the mirror is not on the last node")
 	})
 }
+
+// The follower answers every heartbeat, and lacks far fewer entries than a busy cell has in flight.
+func TestStopNeedsFollowerWithSmallBacklog(t *testing.T) {
+	config := Config{Tuning: node.Tuning{RetainedLogBytes: 1 << 30, LogTargetBytes: 1 << 30, LogSegmentBytes: 64 << 20, FlushBytes: 64 << 20}}
+	runScenario(t, scenarioOptions{Config: config, meanDelay: 400 * time.Millisecond}, func(s *scenario) {
+		leader, followers := s.getRoles(s.cell.ID)
+		followers[1].SetDiskDelay(150 * time.Millisecond)
+		for range 60 {
+			s.requireAcknowledged(s.putRandomValue(formatKey(s.cell, "large"), 1<<20, leader))
+		}
+		for !s.isSafeToStop(leader, followers[0]) {
+			s.require(s.Scheduler.GetTime() < time.Minute, "the follower does not catch up")
+		}
+		followers[0].PowerLoss()
+		write := s.requireAcknowledged(s.putKey(formatKey(s.cell, "after"), leader))
+		latency := time.Duration(write.Return - write.Call)
+		s.require(latency < 2*time.Second, "a put after a permitted stop took %v", latency)
+	})
+}

@@ -141,3 +141,21 @@ func TestMirrorDoesNotWaitForBackgroundWork(t *testing.T) {
 		s.MirrorPrefix("r02", "r01")
 	})
 }
+
+func TestThrottledMoveOutlastsJoinTimeout(t *testing.T) {
+	t.Parallel()
+	config := Config{Seed: 1, RegionCount: 1, NodesPerRegion: 4, CellsPerRegion: 1}
+	config.Tuning.ReportInterval = time.Second
+	s := &scenario{Cluster: StartCluster(t, config)}
+	cell, source, target := s.Initial.Cells[0].ID, s.Nodes[0], s.Nodes[3]
+	if s.GetMembership(cell).HasNode(target.GetID()) {
+		source, target = target, source
+	}
+	s.Scheduler.RunFor(time.Second)
+	resumeMoves := s.stallMoves()
+	s.RequestMove(cell, source, target)
+	s.Scheduler.RunFor(31 * time.Minute)
+	s.require(s.GetMembership(cell).IsChanging(), "the move has been cancelled")
+	resumeMoves()
+	s.WaitUntil(RecoveryTimeout, "the move has ended", func() bool { return !s.GetMembership(cell).HasNode(source.GetID()) })
+}
