@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -83,8 +84,11 @@ func (n *Node) followRecoveries(current *directory.Directory) {
 
 // mayBeSuperseded is multiraft.Config.MayBeSuperseded.
 func (n *Node) mayBeSuperseded(group *multiraft.Group, newest directory.Membership) bool {
+	// This includes a mirror that a move is promoting.
+	hasMirrors := slices.ContainsFunc(newest.ListReplicas(), func(replica directory.ReplicaID) bool {
+		return n.GetDirectory().GetNode(replica.GetNode()) != nil && !n.endpoint.IsRegional(replica.GetNode())
+	}) || len(newest.ListMirrors()) > 0
 	// The endpoint gets each directory after the node, so it is asked first.
-	hasMirrors := len(newest.ListMirrors()) > 0
 	knowsRecoveries := n.endpoint.KnowsAllRecoveries() ||
 		hasMirrors && n.endpoint.KnowsRecoveriesOf(newest.ListReplicas())
 	current := n.GetDirectory()
