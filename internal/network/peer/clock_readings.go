@@ -103,7 +103,7 @@ func (e *Endpoint) adjustClock(peers []*peerState, now time.Duration) {
 			readings = sampled.clockSamples.regional.appendReading(readings, now, maxReadingAge)
 		}
 	}
-	e.config.Clock.Adjust(readings, regions)
+	e.config.Clock.Adjust(now, readings, regions)
 	e.sampleRemoteClocks(now)
 }
 

@@ -66,6 +66,8 @@ type Cluster struct {
 	// The remaining fields belong to the caller of Adjust.
 	start startState
 	steps stepState
+	// readAt is the argument of the running Adjust.
+	readAt time.Duration
 	// surveyUntil is the elapsed time until which Adjust needs the readings of other regions.
 	surveyUntil time.Duration
 }
@@ -101,15 +103,26 @@ func (c *Cluster) GetReading() Reading {
 	return Reading{Trust: trust, ClusterTime: now, WallTime: c.source.GetWallTime(), AcceptedTime: c.acceptedTime.Load()}
 }
 
-// Adjust corrects the clock with the current readings of regional peers and of the other regions.
+// getReadingAt returns the state of the clock at the past elapsed time readAt.
+func (c *Cluster) getReadingAt(readAt time.Duration) Reading {
+	reading := c.GetReading()
+	reading.ClusterTime = c.offset.Load() + readAt.Microseconds()
+	// A pause before this line only lowers the wall time, and cluster time follows no wall clock backwards.
+	reading.WallTime -= (c.GetElapsed() - readAt).Microseconds()
+	return reading
+}
+
+// Adjust corrects the clock with the readings of regional peers and of the other regions, which hold at the elapsed
+// time readAt. It compares all clocks at that instant, or a pause of this process would appear as an offset.
 // Calls must not overlap.
-func (c *Cluster) Adjust(peers []Reading, regions RemoteRegions) {
-	own := c.GetReading()
+func (c *Cluster) Adjust(readAt time.Duration, peers []Reading, regions RemoteRegions) {
+	c.readAt = readAt
+	own := c.getReadingAt(readAt)
 	if c.isMajorityRequested.Swap(false) || hasDistantTime(own, peers, regions) {
 		c.requestSurvey()
 	}
 	if len(peers) == 0 && (own.Trust == TrustValid || !c.mayStartAlone.Load()) {
-		c.start.waitingSince = c.GetElapsed()
+		c.start.waitingSince = readAt
 		c.steps.isAgreed = false
 		c.updateMajorityTime(own.ClusterTime, regions)
 		return

@@ -25,7 +25,7 @@ func exchangeReadings(elapsed *time.Duration, clocks []*Cluster, check func(inde
 			readings = append(readings, sampled.GetReading())
 		}
 		for index, adjusted := range clocks {
-			adjusted.Adjust(slices.Delete(slices.Clone(readings), index, index+1), nil)
+			adjusted.Adjust(*elapsed, slices.Delete(slices.Clone(readings), index, index+1), nil)
 			if now, isValid := adjusted.GetClusterTime(); isValid {
 				check(index, time.Duration(now-initialTime)*time.Microsecond-*elapsed)
 			}
@@ -54,6 +54,26 @@ func TestOneBadClockNeverMovesValidTimeAhead(t *testing.T) {
 					}
 				}
 			}
+		}
+	}
+}
+
+func TestPauseBeforeAdjustMovesNoTime(t *testing.T) {
+	for _, pause := range []time.Duration{190 * time.Millisecond, 5600 * time.Millisecond} {
+		elapsed := new(time.Duration)
+		var clocks []*Cluster
+		for range 3 {
+			clocks = append(clocks, NewCluster(&fakeSource{elapsed: elapsed}, 0))
+		}
+		exchangeReadings(elapsed, clocks, func(int, time.Duration) {})
+		readAt, peers := *elapsed, []Reading{clocks[1].GetReading(), clocks[2].GetReading()}
+		*elapsed += pause
+		clocks[0].Adjust(readAt, peers, nil)
+		clusterTime, _ := clocks[0].GetClusterTime()
+		majorityTime, _ := clocks[0].GetMajorityTime()
+		if expected := initialTime + elapsed.Microseconds(); clusterTime != expected || majorityTime != expected {
+			t.Errorf("a pause of %v has moved cluster time by %d µs, and the time of the majority by %d µs",
+				pause, clusterTime-expected, majorityTime-expected)
 		}
 	}
 }

@@ -37,7 +37,7 @@ func (c *Cluster) GetMajorityTime() (now int64, isConfirmed bool) {
 func (c *Cluster) updateMajorityTime(now int64, regions RemoteRegions) {
 	times := append(regions.listValidTimes(), now)
 	c.majority.Store(&majorityTime{
-		offset:      getLowerMedian(times) - c.GetElapsed().Microseconds(),
+		offset:      getLowerMedian(times) - c.readAt.Microseconds(),
 		isConfirmed: len(times) >= regions.getMajorityCount(),
 	})
 }

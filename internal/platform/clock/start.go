@@ -44,7 +44,7 @@ func (c *Cluster) selectStartTime(own Reading, readings []Reading, regions Remot
 	for _, recordedTime := range listClusterTimes(readings, TrustSuspect) {
 		usedTime = max(usedTime, recordedTime)
 	}
-	hasTimedOut := c.GetElapsed()-c.start.waitingSince >= agreementTimeout
+	hasTimedOut := c.readAt-c.start.waitingSince >= agreementTimeout
 	wallTimes := listClusterTimes(readings, TrustStarting)
 	hasWallTime := len(wallTimes) > 0
 	selected := usedTime
@@ -55,7 +55,7 @@ func (c *Cluster) selectStartTime(own Reading, readings []Reading, regions Remot
 		selected = max(lower, usedTime)
 		isAgreed = len(wallTimes) > 1 && upper-lower <= tolerance
 		if hasTimedOut && upper-lower > tolerance && len(regions) == 0 {
-			c.start.rejectedOffset = upper - c.GetElapsed().Microseconds()
+			c.start.rejectedOffset = upper - c.readAt.Microseconds()
 		}
 	}
 	if !hasWallTime || selected-usedTime > maxStep {
@@ -75,7 +75,7 @@ func (c *Cluster) selectStartTime(own Reading, readings []Reading, regions Remot
 // the start. A cluster of one region has no other region to catch up to, so one slow wall clock
 // would otherwise leave it behind for good.
 func (c *Cluster) resolveStartTie(wallTime int64) {
-	rejectedTime := c.start.rejectedOffset + c.GetElapsed().Microseconds()
+	rejectedTime := c.start.rejectedOffset + c.readAt.Microseconds()
 	if c.start.rejectedOffset != 0 && getDistance(wallTime, rejectedTime) <= maxStep {
 		c.start.rejectedOffset = 0
 		// The window ends once the regional peers have had time to adopt it.

@@ -41,7 +41,7 @@ func (c *Cluster) followWallClocks(now int64, own Reading, readings []Reading, r
 	if own.Trust == TrustValid {
 		cost = max(0, min(lead, wallTime-own.ClusterTime))
 	}
-	elapsed := c.GetElapsed()
+	elapsed := c.readAt
 	c.resolveStartTie(wallTime)
 	if c.adoptAcceptedTime(wallTime, readings) || lead <= maxStep && c.steps.spendBudget(cost, elapsed) {
 		return wallTime
