@@ -35,6 +35,9 @@ const defaultMaxOutstanding = 1 << 16
 type Config struct {
 	// Endpoints holds the HOST:PORT addresses of nodes, in order of preference.
 	Endpoints []string
+	// ClusterID, as `cutline status` prints it, makes the Client ignore the nodes of other clusters. The default is
+	// the cluster of the first node that answers.
+	ClusterID string
 	// Timeout limits a call whose context has no deadline, and the time that an
 	// iterator or a digest may spend without progress. The default is 10 s.
 	Timeout time.Duration
@@ -71,6 +74,7 @@ type Client struct {
 	// simulation is nil outside the simulation.
 	simulation      *clientenv.Environment
 	highestRevision atomic.Int64
+	cluster         clusterBinding
 	// pinReleases is read-locked for each pin of KeepSnapshot that is being released.
 	pinReleases  sync.RWMutex
 	watchStreams watchStreamSet
@@ -128,6 +132,7 @@ func New(config Config) (*Client, error) {
 		return nil, newInvalidError("load the TLS files: %v", err)
 	}
 	c := &Client{config: config, certificates: store, random: processRandom, connectionsChanged: make(chan struct{})}
+	_ = c.cluster.bindCluster(config.ClusterID) // The first call succeeds.
 	startTime := time.Now()
 	c.getElapsed = func() time.Duration { return time.Since(startTime) }
 	for _, address := range config.Endpoints {

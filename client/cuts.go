@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"iter"
+	"slices"
 	"sort"
 	"time"
 
@@ -86,8 +87,17 @@ func (c *Client) fetchCut(ctx context.Context, request *cutlinev1.GetCutRequest,
 	if err != nil {
 		return Cut{}, err
 	}
-	c.observeRevision(message.Watermark)
+	c.observeCut(message)
+	c.observeRevision(request.GetContaining().GetRevision())
 	return convertCut(message), nil
+}
+
+// observeCut makes later writes of c follow every position in message.
+func (c *Client) observeCut(message *cutlinev1.Cut) {
+	c.observeRevision(message.Watermark)
+	for _, keys := range slices.Concat(message.Ranges, message.Lagging) {
+		c.observeRevision(keys.Position)
+	}
 }
 
 // GetLatestCut returns the latest cut that the nearest root replica has applied, however old it is.
@@ -140,7 +150,7 @@ func (c *Client) WatchCuts(ctx context.Context, from uint64, options ...CutOptio
 				return cutlinev1.NewStoreClient(channel).WatchCuts(ctx, request)
 			},
 			handleResponse: func(message *cutlinev1.Cut) (isProgress, isLast bool) {
-				c.observeRevision(message.Watermark)
+				c.observeCut(message)
 				request.From = message.Number + 1
 				return true, !yield(convertCut(message), nil)
 			},

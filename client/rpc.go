@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io"
+	"strconv"
 	"time"
 
 	"google.golang.org/grpc"
@@ -234,6 +235,23 @@ func readStream[Response any](ctx context.Context, c *Client, handler streamHand
 	})
 }
 
+// acceptHeader also makes later writes of c follow the deletes that a snapshot read reflects, which no row shows.
+func (h streamHandler[Response]) acceptHeader(c *Client, header metadata.MD) error {
+	if h.handleHeader != nil {
+		if err := h.handleHeader(header); err != nil {
+			return err
+		}
+	}
+	for _, text := range header.Get(cutlinev1.PositionHeader) {
+		position, err := strconv.ParseInt(text, 10, 64)
+		if err != nil {
+			return err
+		}
+		c.observeRevision(position)
+	}
+	return nil
+}
+
 // runAttempt opens the stream on channel, and returns nil once h has accepted its last response.
 func (h streamHandler[Response]) runAttempt(ctx context.Context, state *rpc, channel *grpc.ClientConn) error {
 	attemptContext, cancel := context.WithCancel(ctx)
@@ -246,9 +264,9 @@ func (h streamHandler[Response]) runAttempt(ctx context.Context, state *rpc, cha
 	for isFirst := true; err == nil; isFirst = false {
 		var response *Response
 		response, err = stream.Recv()
-		if err == nil && isFirst && h.handleHeader != nil {
+		if err == nil && isFirst {
 			header, _ := stream.Header() // It has arrived before the response.
-			err = h.handleHeader(header)
+			err = h.acceptHeader(state.client, header)
 		}
 		if err != nil {
 			break

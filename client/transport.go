@@ -56,6 +56,9 @@ func (o streamOwner) handleMessage(message []byte) error {
 	if err := buffer.Decode(message); err != nil {
 		return err
 	}
+	if err := o.client.cluster.bindCluster(buffer.Response.ClusterId); err != nil {
+		return err
+	}
 	o.client.handleResponse(o.connection, &buffer.Response)
 	return nil
 }

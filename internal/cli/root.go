@@ -37,6 +37,7 @@ const (
 const (
 	defaultEndpoint   = "127.0.0.1:7400"
 	endpointsVariable = "CUTLINE_ENDPOINTS"
+	clusterIDVariable = "CUTLINE_CLUSTER_ID"
 )
 
 var commandConstructors = []func(*globalOptions) *cobra.Command{
@@ -77,6 +78,7 @@ var commandConstructors = []func(*globalOptions) *cobra.Command{
 type globalOptions struct {
 	// endpoints comes from --endpoints, CUTLINE_ENDPOINTS or the default.
 	endpoints []string
+	clusterID string
 	timeout   time.Duration
 	output    string
 	// tls comes from --tls-ca, --tls-cert and --tls-key, or from their variables.
@@ -121,6 +123,8 @@ func newRootCommand(options *globalOptions) *cobra.Command {
 	flags := root.PersistentFlags()
 	flags.StringSliceVar(&options.endpoints, "endpoints", nil,
 		"client addresses of nodes, as `HOST:PORT,...` (default $"+endpointsVariable+" or "+defaultEndpoint+")")
+	flags.StringVar(&options.clusterID, "cluster-id", "",
+		"use or join only the cluster with this `ID` (default $"+clusterIDVariable+" or any)")
 	flags.DurationVar(&options.timeout, "timeout", cutlinev1.DefaultTimeout, "limit of a request, or of the time without progress")
 	flags.StringVarP(&options.output, "output", "o", "text", "output format: text or json; for list and scan also csv")
 	options.addTLSFlags(flags)
@@ -162,6 +166,9 @@ func (o *globalOptions) resolveFlags(command *cobra.Command) error {
 	for index, endpoint := range o.endpoints {
 		o.endpoints[index] = strings.TrimSpace(endpoint)
 	}
+	if !command.Flags().Changed("cluster-id") {
+		o.clusterID = os.Getenv(clusterIDVariable)
+	}
 	o.resolveTLSFlags(command.Flags())
 	if o.timeout <= 0 {
 		return newUsageError("--timeout is %v; it must be positive", o.timeout)
@@ -174,7 +181,7 @@ func (o *globalOptions) resolveFlags(command *cobra.Command) error {
 
 // newClient returns a client for the endpoints and the timeout. The caller closes it.
 func (o *globalOptions) newClient() (*client.Client, error) {
-	return client.New(client.Config{Endpoints: o.endpoints, Timeout: o.timeout, TLS: o.tls})
+	return client.New(client.Config{Endpoints: o.endpoints, ClusterID: o.clusterID, Timeout: o.timeout, TLS: o.tls})
 }
 
 // runWithClient returns a RunE function that calls run with a new client.

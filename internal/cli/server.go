@@ -43,6 +43,7 @@ func newServerCommand(options *globalOptions) *cobra.Command {
 				settings.Logger.Error("dropped log lines that standard error did not accept", "line_count", droppedCount)
 			})
 			settings.TLS = options.tls
+			settings.ClusterID = options.clusterID
 			settings.Logger.Info("starting", "version", describeVersion())
 			err := server.Run(command.Context(), settings, options.logQueue.GetDroppedCount)
 			if errors.Is(err, codec.ErrNewerFormat) {

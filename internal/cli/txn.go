@@ -34,7 +34,7 @@ then 4. Put -- before the clauses if an argument starts with a dash.`,
 	var afterRevision optionalInteger
 	command.Flags().Var(&afterRevision, "after-revision", "give the writes a revision above `R`")
 	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
-		parser := txnParser{arguments: arguments, stdin: command.InOrStdin()}
+		parser := txnParser{arguments: arguments, stdin: command.InOrStdin(), valuesByPath: make(map[string][]byte)}
 		for len(parser.arguments) > 0 && parser.err == nil {
 			parser.parseClause()
 		}
@@ -63,7 +63,9 @@ type txnClause struct{ name, key string }
 type txnParser struct {
 	arguments []string
 	stdin     io.Reader
-	err       error
+	// valuesByPath holds each file that has been read. A second read of a pipe would return no bytes.
+	valuesByPath map[string][]byte
+	err          error
 	// clauseName is that of the current clause.
 	clauseName string
 	hasElse    bool
@@ -153,11 +155,15 @@ func (p *txnParser) addCondition(condition client.Condition) {
 	p.txn.If = append(p.txn.If, condition)
 }
 
-func (p *txnParser) readFile() (value []byte) {
-	if path := p.readArgument("FILE"); p.err == nil {
-		value, p.err = readValueFile(path, p.stdin)
+func (p *txnParser) readFile() []byte {
+	path := p.readArgument("FILE")
+	if path == "/dev/stdin" || path == "/dev/fd/0" || path == "/proc/self/fd/0" {
+		path = "-"
 	}
-	return value
+	if _, isRead := p.valuesByPath[path]; !isRead && p.err == nil {
+		p.valuesByPath[path], p.err = readValueFile(path, p.stdin)
+	}
+	return p.valuesByPath[path]
 }
 
 func (p *txnParser) readBounds() (bounds []client.WriteOption) {

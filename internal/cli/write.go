@@ -135,11 +135,7 @@ func (o *globalOptions) deletePrefix(ctx context.Context, store *client.Client, 
 			fmt.Fprintf(o.stderr, "deleted %d keys so far\n", deletedCount)
 		}
 	})
-	if err != nil && deletedCount > 0 {
-		// The exit code of a refusal would promise that nothing was deleted.
-		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
-			"stopped after at least %d keys; repeat the command to delete the rest: %v", deletedCount, err)
-	} else if err != nil {
+	if err != nil {
 		return err
 	}
 	return o.printResult(object{{"deleted_count", deletedCount}}, fmt.Sprintf("deleted %d keys", deletedCount))

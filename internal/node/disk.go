@@ -56,6 +56,8 @@ type identity struct {
 	FirstDirectory []byte `json:"first_directory,omitempty"`
 	// JoinEndpoints are the other nodes that the abandoned data knew.
 	JoinEndpoints []string `json:"join_endpoints,omitempty"`
+	// JoinClusterID is the cluster of the abandoned data.
+	JoinClusterID string `json:"join_cluster_id,omitempty"`
 }
 
 // OpenDisk opens or creates a data directory, which the caller has locked.
@@ -109,16 +111,21 @@ func (d *Disk) GetFirstDirectory() []byte { return d.identity.FirstDirectory }
 // GetJoinEndpoints returns the client addresses of the cluster of abandoned data.
 func (d *Disk) GetJoinEndpoints() []string { return d.identity.JoinEndpoints }
 
+// GetJoinClusterID returns the ID of the cluster of abandoned data, or "".
+func (d *Disk) GetJoinClusterID() string { return d.identity.JoinClusterID }
+
 // Abandon makes this an uninitialized node with a new disk ID. The old data stays
 // on the disk until its replicas have been replaced.
 func (d *Disk) Abandon() error {
 	next := identity{DiskID: fmt.Sprintf("%016x%016x", d.config.Random.Uint64(), d.config.Random.Uint64()), JoinEndpoints: d.identity.JoinEndpoints}
+	next.JoinClusterID = d.identity.JoinClusterID
 	if d.IsInitialized() {
 		known, err := d.loadDirectory()
 		if err != nil {
 			return err
 		}
 		next.JoinEndpoints = nil
+		next.JoinClusterID = known.ClusterID
 		for _, other := range known.Nodes {
 			if other.DiskID != d.GetID() && !other.Retired {
 				next.JoinEndpoints = append(next.JoinEndpoints, other.ClientAddress)

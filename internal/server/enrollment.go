@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 	"google.golang.org/protobuf/proto"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -69,6 +71,9 @@ func (e *enrollment) Bootstrap(encoded []byte) error {
 	if err != nil {
 		return newInvalid("%v", err)
 	}
+	if err := e.checkClusterID(first); err != nil {
+		return err
+	}
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
 	select {
@@ -123,10 +128,14 @@ func (e *enrollment) Join(
 func (e *enrollment) waitUntilInitialized(ctx context.Context) error {
 	e.mutex.Lock()
 	endpoints := slices.Concat(e.options.Join, e.disk.GetJoinEndpoints())
+	clusterID, first := cmp.Or(e.options.ClusterID, e.disk.GetJoinClusterID()), e.first
 	if !e.disk.IsInitialized() {
 		e.options.Logger.Info("waiting for `cutline init`, or to join a cluster", "endpoint", e.identity.ClientAddress, "join_endpoint_count", len(endpoints))
 	}
 	e.mutex.Unlock()
+	if err := e.checkClusterID(first); err != nil {
+		return err
+	}
 	for attempt := 0; ; attempt++ {
 		select {
 		case <-e.initialized:
@@ -138,8 +147,15 @@ func (e *enrollment) waitUntilInitialized(ctx context.Context) error {
 		if len(endpoints) == 0 {
 			continue
 		}
+		if clusterID == "" {
+			var err error
+			clusterID, err = e.findCommonCluster(ctx, endpoints)
+			if err != nil {
+				return err
+			}
+		}
 		endpoint := endpoints[attempt%len(endpoints)]
-		encoded, err := e.requestJoin(ctx, endpoint)
+		encoded, err := e.requestJoin(ctx, endpoint, clusterID)
 		if err == nil {
 			return e.Bootstrap(encoded)
 		}
@@ -154,10 +170,18 @@ func (e *enrollment) waitUntilInitialized(ctx context.Context) error {
 	}
 }
 
-func (e *enrollment) requestJoin(ctx context.Context, endpoint string) ([]byte, error) {
-	connection, err := grpc.NewClient("passthrough:///"+endpoint, e.guard.GetCertificates().NewDialOption(), grpc.WithNoProxy())
+func (e *enrollment) openChannel(endpoint string) (*grpc.ClientConn, error) {
+	return grpc.NewClient("passthrough:///"+endpoint, e.guard.GetCertificates().NewDialOption(), grpc.WithNoProxy())
+}
+
+// requestJoin accepts any cluster if clusterID is empty.
+func (e *enrollment) requestJoin(ctx context.Context, endpoint, clusterID string) ([]byte, error) {
+	connection, err := e.openChannel(endpoint)
 	if err != nil {
 		return nil, err
+	}
+	if clusterID != "" {
+		ctx = metadata.AppendToOutgoingContext(ctx, cutlinev1.ClusterIDHeader, clusterID)
 	}
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout+time.Second)
 	defer cancel()

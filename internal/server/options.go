@@ -23,6 +23,8 @@ type Options struct {
 	AdvertiseHost string
 	// Join lists client endpoints through which an uninitialized node joins a cluster.
 	Join []string
+	// ClusterID, unless it is empty, is the only cluster that the node may join or belong to.
+	ClusterID string
 	// TLS, if set, makes every listener require mutual TLS, and enables access control.
 	TLS certificates.Files
 	// Insecure permits listeners on addresses other than loopback without TLS.

@@ -1915,7 +1915,9 @@ type BatchResponse struct {
 	// On a stream, once the client has sent this many requests with operations, it
 	// should collect further operations until a response raises the limit. The node
 	// raises it when it has received those requests, even if they are unanswered.
-	RequestLimit  uint64 `protobuf:"varint,6,opt,name=request_limit,json=requestLimit,proto3" json:"request_limit,omitempty"`
+	RequestLimit uint64 `protobuf:"varint,6,opt,name=request_limit,json=requestLimit,proto3" json:"request_limit,omitempty"`
+	// The cluster of the node, in the first response of a stream. Send no operation to another cluster than before.
+	ClusterId     string `protobuf:"bytes,7,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1990,6 +1992,13 @@ func (x *BatchResponse) GetRequestLimit() uint64 {
 		return x.RequestLimit
 	}
 	return 0
+}
+
+func (x *BatchResponse) GetClusterId() string {
+	if x != nil {
+		return x.ClusterId
+	}
+	return ""
 }
 
 type ScanRequest struct {
@@ -3319,14 +3328,16 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x15.cutline.v1.OperationR\n" +
 	"operations\x12%\n" +
-	"\x0eresponse_limit\x18\x02 \x01(\x04R\rresponseLimit\"\xd1\x01\n" +
+	"\x0eresponse_limit\x18\x02 \x01(\x04R\rresponseLimit\"\xf0\x01\n" +
 	"\rBatchResponse\x12,\n" +
 	"\aresults\x18\x01 \x03(\v2\x12.cutline.v1.ResultR\aresults\x12!\n" +
 	"\fcluster_time\x18\x02 \x01(\x03R\vclusterTime\x12\x1a\n" +
 	"\bdraining\x18\x03 \x01(\bR\bdraining\x12\x1a\n" +
 	"\bredirect\x18\x04 \x01(\tR\bredirect\x12\x12\n" +
 	"\x04slow\x18\x05 \x01(\bR\x04slow\x12#\n" +
-	"\rrequest_limit\x18\x06 \x01(\x04R\frequestLimit\"\xa4\x01\n" +
+	"\rrequest_limit\x18\x06 \x01(\x04R\frequestLimit\x12\x1d\n" +
+	"\n" +
+	"cluster_id\x18\a \x01(\tR\tclusterId\"\xa4\x01\n" +
 	"\vScanRequest\x12*\n" +
 	"\x05range\x18\x01 \x01(\v2\x14.cutline.v1.KeyRangeR\x05range\x120\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x14.cutline.v1.SnapshotR\bsnapshot\x12\x18\n" +

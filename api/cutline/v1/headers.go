@@ -1,9 +1,14 @@
 package cutlinev1
 
-// The response headers of Store.Scan and Store.Digest.
+// ClusterIDHeader holds the ID of a cluster. A node of another cluster refuses a request with this header as
+// UNAVAILABLE. An empty value matches every cluster, and makes the node return its own in the response headers, as
+// Store.Scan and Store.Digest always do.
+const ClusterIDHeader = "cutline-cluster-id"
+
+// Further response headers of Store.Scan and Store.Digest.
 const (
-	// ClusterIDHeader holds the ID of the cluster that answers.
-	ClusterIDHeader = "cutline-cluster-id"
 	// RelayHeader is present if the node has to fetch some of the pages from other nodes.
 	RelayHeader = "cutline-relay"
+	// PositionHeader holds, in decimal, a revision at or above every put and delete that the read reflects.
+	PositionHeader = "cutline-position"
 )

@@ -24,6 +24,7 @@ const (
 	redirectTag     = 4<<3 | bytesField
 	slowTag         = 5<<3 | varintField
 	requestLimitTag = 6<<3 | varintField
+	clusterIDTag    = 7<<3 | bytesField
 	// responseLimitTag belongs to a BatchRequest, and the other tags to a BatchResponse.
 	responseLimitTag = 2<<3 | varintField
 )
@@ -228,6 +229,8 @@ func (b *ResponseBuffer) Decode(message []byte) error {
 			b.Response.RequestLimit = reader.integer
 		case redirectTag:
 			b.Response.Redirect = string(reader.content)
+		case clusterIDTag:
+			b.Response.ClusterId = string(reader.content)
 		case slowTag:
 			b.Response.Slow = reader.integer != 0
 		}
@@ -346,6 +349,11 @@ func AppendResponseLimit(buffer []byte, limit uint64) []byte {
 // AppendRedirect appends the field redirect to an encoded BatchResponse.
 func AppendRedirect(buffer []byte, endpoint string) []byte {
 	return protowire.AppendString(append(buffer, byte(redirectTag)), endpoint)
+}
+
+// AppendClusterID appends the field cluster_id to an encoded BatchResponse.
+func AppendClusterID(buffer []byte, clusterID string) []byte {
+	return protowire.AppendString(append(buffer, byte(clusterIDTag)), clusterID)
 }
 
 // Clone returns a copy of the known fields that shares no memory with r.

@@ -42,6 +42,16 @@ type segment struct {
 // GetSnapshot returns the cut or the time that the scan reads.
 func (s *Scan) GetSnapshot() *cutlinev1.Snapshot { return s.snapshot }
 
+// GetHighestPosition returns the highest position at which an unread part of the scan is read.
+func (s *Scan) GetHighestPosition() (position int64) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, unread := range s.segments {
+		position = max(position, unread.request.Position)
+	}
+	return position
+}
+
 // GetHeldBytes returns the size of the prefetched pages, and of the one that the caller is sending.
 func (s *Scan) GetHeldBytes() int {
 	s.mutex.Lock()

@@ -52,13 +52,15 @@ type keyBackend interface {
 // pageReader is an open scan.
 type pageReader interface {
 	GetSnapshot() *cutlinev1.Snapshot
+	GetHighestPosition() int64
 	GetHeldBytes() int
 	ReadNext(done func(*replica.Page, error))
 }
 
 // storeBackend is StoreBackend in terms of interfaces.
 type storeBackend struct {
-	keys keyBackend
+	clusterID string
+	keys      keyBackend
 	// cells serves the etcd API. It is nil in tests with a fake keyBackend.
 	cells     *gateway.Gateway
 	root      RootBackend

@@ -140,6 +140,8 @@ func (f *fakeScan) GetSnapshot() *cutlinev1.Snapshot {
 	return &cutlinev1.Snapshot{Selector: &cutlinev1.Snapshot_Cut{Cut: 7}}
 }
 
+func (f *fakeScan) GetHighestPosition() int64 { return 0 }
+
 func (f *fakeScan) GetHeldBytes() int { return 0 }
 
 func (f *fakeScan) ReadNext(done func(*replica.Page, error)) {

@@ -22,6 +22,7 @@ type StoreBackend struct {
 // SetStore starts serving Store calls, and makes the server SERVING unless it is draining.
 func (s *Server) SetStore(backend StoreBackend) {
 	s.setBackend(&storeBackend{
+		clusterID:      backend.Gateway.GetClusterID(),
 		keys:           backend.Gateway,
 		cells:          backend.Gateway,
 		root:           backend.Root,

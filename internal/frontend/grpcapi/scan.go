@@ -2,6 +2,7 @@ package grpcapi
 
 import (
 	"context"
+	"strconv"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/metadata"
@@ -45,6 +46,8 @@ func (s *storeService) readPages(
 	if err != nil {
 		return err
 	}
+	position := strconv.FormatInt(scan.GetHighestPosition(), 10)
+	_ = grpc.SetHeader(ctx, metadata.Pairs(cutlinev1.PositionHeader, position)) // It fails only if the stream has ended.
 	s.server.openScans.Store(scan, nil)
 	defer s.server.openScans.Delete(scan)
 	for {

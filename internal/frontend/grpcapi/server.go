@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -65,7 +66,7 @@ func NewServer(cluster ClusterBackend, coreCount int) *Server {
 // NewGuardedServer is NewServer with mutual TLS and access control, unless guard is nil.
 func NewGuardedServer(cluster ClusterBackend, coreCount int, guard *access.Guard) *Server {
 	s := &Server{guard: guard, health: health.NewServer()}
-	s.grpcServer = grpc.NewServer(append(s.listGuardOptions(),
+	s.grpcServer = grpc.NewServer(append(slices.Concat(s.listClusterCheckOptions(), s.listGuardOptions()),
 		grpc.ForceServerCodecV2(cutlinev1.Codec{}),
 		grpc.StreamInterceptor(compressScans), // It precedes the chained interceptors.
 		grpc.ChainUnaryInterceptor(boundUnaryCall),

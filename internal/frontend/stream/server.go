@@ -40,6 +40,7 @@ type Config struct {
 	Loops       []executor.Loop
 	GetFrontEnd func(executor.Loop) FrontEnd
 	Status      NodeStatus
+	ClusterID   string
 	// GetElapsed reads a monotonic clock.
 	GetElapsed func() time.Duration
 }
@@ -77,6 +78,7 @@ func NewGatewayServer(backend *gateway.Gateway, loops []executor.Loop, getElapse
 		Loops:       loops,
 		GetFrontEnd: func(loop executor.Loop) FrontEnd { return backend.GetFrontEnd(loop) },
 		Status:      backend,
+		ClusterID:   backend.GetClusterID(),
 		GetElapsed:  getElapsed,
 	})
 }

@@ -62,6 +62,8 @@ type session struct {
 	endError error
 	// redirect is an endpoint for the next response, or empty.
 	redirect string
+	// unsentClusterID is empty after the first response.
+	unsentClusterID string
 
 	heartbeatTimer executor.Timer
 	stopTrustWatch func() bool
@@ -72,6 +74,7 @@ type session struct {
 func (l *clientLoop) openSession(source carrier, caller *access.Caller, number uint16) *session {
 	s := &session{loop: l, carrier: source, caller: caller, number: number}
 	s.responses.nodeBytes = &l.server.unsentBytes
+	s.unsentClusterID = l.server.config.ClusterID
 	s.heartbeatTimer = l.NewTimer(s.requestResponse)
 	if caller != nil {
 		s.stopTrustWatch = context.AfterFunc(caller.Trusted, func() {
@@ -241,6 +244,10 @@ func (s *session) takeResponse() *response {
 	if s.redirect != "" {
 		taken.frame = cutlinev1.AppendRedirect(taken.frame, s.redirect)
 		s.redirect = ""
+	}
+	if s.unsentClusterID != "" {
+		taken.frame = cutlinev1.AppendClusterID(taken.frame, s.unsentClusterID)
+		s.unsentClusterID = ""
 	}
 	frames.FinishMessage(taken.frame)
 	s.isResponseDue = false

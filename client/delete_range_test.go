@@ -1,0 +1,34 @@
+package client
+
+import (
+	"errors"
+	"testing"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+func TestDeleteRangeDeniesNoEffectThatItHad(t *testing.T) {
+	for _, code := range []cutlinev1.ErrorCode{
+		cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE, cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED,
+	} {
+		for _, expectedCount := range []int64{0, 3} {
+			node := startNode(t, &fakeNode{handleOperation: func(operation *cutlinev1.Operation) *cutlinev1.Result {
+				if string(operation.Key) == "a" {
+					return &cutlinev1.Result{Revision: 1, Counter: expectedCount, NextKey: []byte("m")}
+				}
+				return &cutlinev1.Result{Error: cutlinev1.Errorf(code, "the second step fails")}
+			}})
+			store, err := New(Config{Endpoints: []string{node.address}, Timeout: longTimeout})
+			if err != nil {
+				t.Fatal(err)
+			}
+			t.Cleanup(func() { _ = store.Close() })
+			deletedCount, err := store.DeleteRange(t.Context(), Between("a", "z"), nil)
+			hasEffect := expectedCount > 0
+			isTrueClass := errors.Is(err, ErrOutcomeUnknown) == hasEffect && errors.Is(err, errorClasses[code]) != hasEffect
+			if deletedCount != expectedCount || !isTrueClass {
+				t.Errorf("after %d keys and %v, the count is %d and the error %v", expectedCount, code, deletedCount, err)
+			}
+		}
+	}
+}

@@ -1,0 +1,17 @@
+# A running client switched to another cluster
+
+**Found by** independent testing of the clients at 7bd288b.
+
+**Symptom.** After a dead node's address had passed to a node of another cluster, a client wrote 8 acknowledged puts there. A node with an emptied
+disk joined that cluster too, and retired its node of the same name.
+
+**Cause.** Only the direct reads of large scans compared cluster IDs.
+
+**Fix.** The first response of a stream names the cluster, and the client sends no operation before it. A gRPC channel reconnects unseen, so each call
+carries the expected ID, and the node refuses a mismatch before it checks grants. A node that abandons its data keeps the ID. One with an empty disk
+asks all its join endpoints, and stops if they disagree.
+
+**Cost.** One header on each gRPC call. A join takes one more round trip, or 2 s if an endpoint is silent. A new client or an empty node that reaches
+only the wrong cluster has nothing to compare unless it is given the ID, and nodes of 7bd288b name none.
+
+**Tests.** `TestClientIgnoresClusterAtReusedAddresses` and `TestNodeJoinsOnlyUnambiguousCluster`.
