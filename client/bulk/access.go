@@ -50,34 +50,69 @@ func getGrantKey(grant *cutlinev1.Grant) string {
 	return grant.GetPrincipal() + " " + string(grant.GetPrefix())
 }
 
-// restoreAccess adds the principals, grants and rate limits of settings that the cluster lacks. It returns the
-// principal IDs of the cluster by those of the backup.
-func restoreAccess(
-	ctx context.Context, store *client.Client, settings *Settings, result *RestoreResult,
-) (principalIDs map[uint32]uint32, _ error) {
+// principalMapping holds the principal IDs of the target cluster by those of a backup. An absent one stands for
+// the restoring principal.
+type principalMapping struct {
+	// writerIDs is empty unless that principal administers all keys.
+	writerIDs, ownerIDs map[uint32]uint32
+	// isEnforced is set if the target cluster distinguishes its callers.
+	isEnforced bool
+}
+
+// restoreAccess adds the principals, grants and rate limits of settings that the cluster lacks.
+func (r *settingsRestorer) restoreAccess(ctx context.Context, settings *Settings) (mapping principalMapping, _ error) {
 	if len(settings.Principals) == 0 {
 		// The backup has format 1.
-		return nil, nil
+		return mapping, nil
 	}
-	existing, err := store.ListAccess(ctx, "")
+	existing, err := r.store.ListAccess(ctx, "")
 	if err != nil {
-		return nil, err
+		return mapping, err
 	}
+	mapping.isEnforced = existing.Enforced
 	if !existing.IsAdmin {
-		result.Omissions = append(result.Omissions,
-			"grants, rate limits and the writers of rows were not restored: that needs the admin grant for all keys")
-		return nil, nil
+		// This is no deviation, because the caller cannot see whether the cluster already has the grants.
+		r.addOmission("grants, rate limits and the writers of rows were not restored: that needs the admin grant for all keys")
+		mapping.ownerIDs, _ = mapPrincipalIDs(settings, existing) // The cluster hides most names from this caller.
+		return mapping, nil
 	}
-	for _, request := range listAccessRequests(settings, existing) {
-		if _, err := store.UpdateAccess(ctx, request); err != nil {
-			return nil, fmt.Errorf("restore the grants, rate limits and principals: %w", err)
+	for _, request := range listAccessRequests(r.removeSharedLimits(*settings, existing), existing) {
+		err := r.applyChange(ctx, func() error {
+			_, err := r.store.UpdateAccess(ctx, request)
+			return err
+		})
+		if err != nil {
+			return mapping, fmt.Errorf("restore the grants, rate limits and principals: %w", err)
 		}
 	}
-	updated, err := store.ListAccess(ctx, "")
-	if err != nil {
-		return nil, err
+	err = retryRequest(ctx, r.store.GetTimeout(), func() error {
+		updated, err := r.store.ListAccess(ctx, "")
+		if err == nil {
+			mapping.ownerIDs, err = mapPrincipalIDs(settings, updated)
+		}
+		return err
+	})
+	mapping.writerIDs = mapping.ownerIDs
+	return mapping, err
+}
+
+// removeSharedLimits returns settings without the rate limits of the principals that have grants outside r.keys
+// in existing. A limit applies to all requests of its principal.
+func (r *settingsRestorer) removeSharedLimits(settings Settings, existing *cutlinev1.ListAccessResponse) *Settings {
+	isShared := map[string]bool{}
+	for _, grant := range existing.Grants {
+		isShared[grant.Principal] = isShared[grant.Principal] || !containsPrefix(r.keys, grant.Prefix)
 	}
-	return mapPrincipalIDs(settings, updated)
+	for _, limit := range existing.Limits {
+		delete(isShared, limit.Principal) // listAccessRequests keeps this limit.
+	}
+	settings.RateLimits = slices.DeleteFunc(slices.Clone(settings.RateLimits), func(limit *cutlinev1.RateLimit) bool {
+		if isShared[limit.Principal] {
+			r.addOmission("principal %q has grants outside the backup, so it keeps its rate limit in the cluster", limit.Principal)
+		}
+		return isShared[limit.Principal]
+	})
+	return &settings
 }
 
 // listAccessRequests returns the changes that add what settings has, and existing lacks.
@@ -109,7 +144,8 @@ func listMissing[Element any](expected, existing []Element, getKey func(Element)
 }
 
 // mapPrincipalIDs returns the ID in target of each known principal of source, by its ID in source.
-func mapPrincipalIDs(source *Settings, target *cutlinev1.ListAccessResponse) (map[uint32]uint32, error) {
+// If target lacks a principal, it returns the others and an error.
+func mapPrincipalIDs(source *Settings, target *cutlinev1.ListAccessResponse) (_ map[uint32]uint32, err error) {
 	targetIDs := make(map[string]uint32, len(target.Principals))
 	for index, name := range slices.Backward(target.Principals) {
 		targetIDs[name] = getPrincipalID(target.PrincipalIds, index)
@@ -117,12 +153,12 @@ func mapPrincipalIDs(source *Settings, target *cutlinev1.ListAccessResponse) (ma
 	principalIDs := make(map[uint32]uint32, len(source.Principals))
 	for index, name := range source.Principals {
 		if name != "" && targetIDs[name] == 0 {
-			return nil, newError(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			err = newError(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
 				"the node has not received the new principal %q from the root yet", name)
 		}
 		principalIDs[getPrincipalID(source.PrincipalIDs, index)] = targetIDs[name]
 	}
-	return principalIDs, nil
+	return principalIDs, err
 }
 
 // getPrincipalID returns the ID of the principal at index; see ListAccessResponse.PrincipalIds for ids.

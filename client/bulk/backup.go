@@ -39,7 +39,10 @@ func Backup(ctx context.Context, store *client.Client, directory string, options
 	if err != nil {
 		return nil, err
 	}
-	if err := prepareDirectory(directory); err != nil {
+	if directory, err = resolvePath(directory); err == nil {
+		err = prepareDirectory(directory)
+	}
+	if err != nil {
 		return nil, newInvalidError("%v", err)
 	}
 	snapshot, err := store.ResolveSnapshot(ctx, options.Keys, options.Snapshot)
@@ -77,7 +80,7 @@ func Backup(ctx context.Context, store *client.Client, directory string, options
 		parts[index].addToManifest(manifest)
 	}
 	if err == nil {
-		manifest.Leases, err = fetchLeases(ctx, store, parts)
+		err = fetchLeases(ctx, store, parts, manifest)
 	}
 	if err == nil {
 		err = writeManifest(directory, manifest)

@@ -38,7 +38,8 @@ type backupPart struct {
 	rowCount        int64
 	digest          uint64
 	highestRevision int64
-	leaseIDs        map[client.LeaseID]bool
+	// leaseKeys holds one key of each lease.
+	leaseKeys map[client.LeaseID]string
 }
 
 // copyRows writes the differences between parent, which has no rows for a full backup, and the rows of scanRows.
@@ -53,7 +54,7 @@ func (p *backupPart) copyRows(parent *chainReader, scanRows func(visit func(*cut
 	if len(parent.cursors) > 0 {
 		p.maxContentBytes = targetIncrementalFileBytes
 	}
-	p.leaseIDs = map[client.LeaseID]bool{}
+	p.leaseKeys = map[client.LeaseID]string{}
 	p.parent = parent
 	p.hasParentRow = parent.readRow()
 	var addErr error
@@ -83,7 +84,7 @@ func (p *backupPart) addRow(row *cutlinev1.Row) error {
 	p.digest += xxh3.Hash(encodedRow)
 	p.highestRevision = max(p.highestRevision, row.Revision)
 	if row.Lease != 0 {
-		p.leaseIDs[client.LeaseID(row.Lease)] = true
+		p.leaseKeys[client.LeaseID(row.Lease)] = string(row.Key)
 	}
 	p.rowCount++
 	if p.rowCount%progressRowCount == 0 {

@@ -6,7 +6,8 @@
 //
 // Restore and Import check their whole input before the first write. They are not
 // atomic: rows become visible in batches. A failure after the first write wraps
-// client.ErrOutcomeUnknown, and repeating the operation completes it.
+// client.ErrOutcomeUnknown, and repeating the operation completes it. A repeated Restore of a
+// whole backup needs RestoreOptions.Resume.
 package bulk
 
 import (

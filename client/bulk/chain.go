@@ -3,10 +3,14 @@ package bulk
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
+	"io/fs"
+	"os"
 	"path/filepath"
 	"slices"
 	"sort"
+	"strings"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
@@ -20,6 +24,10 @@ type chain []*Manifest
 
 // readChain reads the manifests of the backup in directory and of its ancestors.
 func readChain(directory string) (chain, error) {
+	directory, err := resolvePath(directory)
+	if err != nil {
+		return nil, newInvalidError("%v", err)
+	}
 	manifest, err := readManifest(directory)
 	if err != nil {
 		return nil, err
@@ -37,11 +45,7 @@ func readChain(directory string) (chain, error) {
 
 // readParent returns the manifest of the parent of child. Its checksum also excludes a cycle.
 func readParent(child *Manifest) (*Manifest, error) {
-	childDirectory, err := resolvePath(child.directory)
-	if err != nil {
-		return nil, newInvalidError("%v", err)
-	}
-	parent, err := readManifest(filepath.Join(childDirectory, filepath.FromSlash(child.Parent.Directory)))
+	parent, err := readManifest(filepath.Join(child.directory, filepath.FromSlash(child.Parent.Directory)))
 	if err != nil {
 		return nil, fmt.Errorf("read the parent of backup %s: %w", child.directory, err)
 	}
@@ -52,25 +56,33 @@ func readParent(child *Manifest) (*Manifest, error) {
 	return parent, nil
 }
 
-// describeParent returns the Parent with which a backup in directory continues c.
+// describeParent returns the Parent with which a backup in directory, a result of resolvePath, continues c.
 func (c chain) describeParent(directory string) (*Parent, error) {
-	childDirectory, childErr := resolvePath(directory)
-	parentDirectory, parentErr := resolvePath(c[0].directory)
-	if err := cmp.Or(childErr, parentErr); err != nil {
-		return nil, err
-	}
-	relativePath, err := filepath.Rel(childDirectory, parentDirectory)
+	relativePath, err := filepath.Rel(directory, c[0].directory)
 	return &Parent{Directory: filepath.ToSlash(relativePath), ManifestSHA256: c[0].checksum}, err
 }
 
 // resolvePath returns an absolute path without symbolic links, in which ".." means the same to package
-// filepath as to the file system.
+// filepath as to the file system. filepath.Abs would remove each ".." before the links are resolved.
+// The last elements of path need not exist.
 func resolvePath(path string) (string, error) {
-	absolutePath, err := filepath.Abs(path)
-	if err != nil {
-		return "", err
+	if path == "" {
+		return "", errors.New("the path of the backup directory is empty")
 	}
-	return filepath.EvalSymlinks(absolutePath)
+	parent, name := filepath.Split(strings.TrimRight(path, string(filepath.Separator)))
+	path, err := filepath.EvalSymlinks(path)
+	if errors.Is(err, fs.ErrNotExist) && name != "" {
+		parent, err = resolvePath(cmp.Or(parent, "."))
+		return filepath.Join(parent, name), err
+	}
+	if err != nil || filepath.IsAbs(path) {
+		return path, err
+	}
+	workingDirectory, err := os.Getwd()
+	if err == nil {
+		workingDirectory, err = filepath.EvalSymlinks(workingDirectory)
+	}
+	return filepath.Join(workingDirectory, path), err
 }
 
 // divideRange divides keys into at most workerCount parts with similar numbers of bytes in the files of c.

@@ -7,7 +7,9 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"strconv"
 	"strings"
+	"time"
 )
 
 // Padding selects what Import does with the spaces around a CSV field.
@@ -81,7 +83,7 @@ func (f *csvFormat) parseRows(text []byte, addRow func(key, value []byte) error)
 			trimUnquotedFields(reader, record, source)
 		}
 		f.restoreCarriageReturns(record, source)
-		err = f.addRecord(record, &fields, addRow)
+		err = f.addRecord(record, source, &fields, addRow)
 		if err != nil {
 			line, _ = reader.FieldPos(0)
 			return line, err
@@ -96,17 +98,20 @@ func (f *csvFormat) describeParseError(cause error) error {
 	return fmt.Errorf("%w; put such a field in quotation marks, and double those inside it", cause)
 }
 
-// addRecord passes record to addRow, unless it repeats the header. fields is a reusable buffer.
-func (f *csvFormat) addRecord(record []string, fields *rowFields, addRow func(key, value []byte) error) error {
+// addRecord passes record, whose text is source, to addRow, unless it repeats the header. fields is a reusable buffer.
+func (f *csvFormat) addRecord(record []string, source []byte, fields *rowFields, addRow func(key, value []byte) error) error {
 	if f.isSecondHeader(record) {
 		return f.checkSecondHeader(record)
+	}
+	if err := checkRowText(source); err != nil {
+		return err
 	}
 	if !f.hasHeaderWidth(record) {
 		return fmt.Errorf("the row has %d fields, and the header %d; a field that holds %q must be in quotation marks",
 			len(record), len(f.header), f.delimiter)
 	}
 	if f.isTotalRow(record) {
-		return fmt.Errorf("the row %q has no value, and could be the totals of a spreadsheet; "+
+		return fmt.Errorf("the row %q could be the totals of a spreadsheet; "+
 			"remove it, or use JSON Lines to store such a row", record[f.columns[keyField]])
 	}
 	if f.lacksValueColumn() && record[f.columns[valueField+base64Offset]] == "" {
@@ -129,18 +134,37 @@ func (f *csvFormat) addRecord(record []string, fields *rowFields, addRow func(ke
 
 var totalLabels = []string{"Total", "TOTAL", "Totals", "Subtotal", "Grand Total", "Sum"}
 
-// isTotalRow reports whether record has one of totalLabels as its key, no value, and content in another
-// column. The row of such a key in an export has a version.
+// isTotalRow reports whether record has one of totalLabels as its key, unless it is the row of such a key in an
+// export. That row has a version and a revision. A revision is a time, so the sum of two is decades in the future.
 func (f *csvFormat) isTotalRow(record []string) bool {
 	keyColumn := f.columns[keyField]
 	if keyColumn < 0 || !slices.Contains(totalLabels, record[keyColumn]) {
 		return false
 	}
-	dataColumns := []int{f.columns[valueField], f.columns[valueField+base64Offset], slices.Index(f.header, "version")}
-	if slices.ContainsFunc(dataColumns, func(column int) bool { return column >= 0 && record[column] != "" }) {
-		return false
+	revisionColumn, versionColumn := slices.Index(f.header, "revision"), slices.Index(f.header, "version")
+	if revisionColumn < 0 || versionColumn < 0 || !hasContent(record[versionColumn]) {
+		return true
 	}
-	return slices.ContainsFunc(record[keyColumn+1:], hasContent)
+	revision, err := strconv.ParseFloat(strings.TrimSpace(record[revisionColumn]), 64)
+	return err != nil || revision > float64(time.Now().AddDate(10, 0, 0).UnixMicro())
+}
+
+// checkRowText rejects the artifacts of concatenation that would become part of a field. source is one valid record.
+func checkRowText(source []byte) error {
+	if bytes.HasPrefix(source, []byte(byteOrderMark)) {
+		return errors.New("the row starts with a byte order mark; remove it, or put the field in quotation marks to store it")
+	}
+	source = bytes.TrimSuffix(bytes.TrimSuffix(source, []byte("\n")), []byte("\r"))
+	for quoteCount := 0; ; {
+		before, after, hasCarriageReturn := bytes.Cut(source, []byte("\r"))
+		if !hasCarriageReturn {
+			return nil
+		}
+		if quoteCount += bytes.Count(before, []byte{'"'}); quoteCount%2 == 0 {
+			return errors.New("the row has a carriage return outside quotation marks; give all lines the same ending")
+		}
+		source = after
+	}
 }
 
 // lacksValueColumn reports whether the header has both forms of the key, as an export does, but

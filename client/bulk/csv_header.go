@@ -12,25 +12,31 @@ import (
 const csvDelimiters = ",;\t|"
 
 // findCSVHeader returns the format that the first header in preview defines, and the end
-// of its line. The lines before it must be titles.
-func findCSVHeader(preview []byte) (format *csvFormat, headerEnd int, err error) {
-	line := 0
+// of its line. The lines before it must be titles, unless headerLine is not 0 and selects the header.
+func findCSVHeader(preview []byte, headerLine uint) (format *csvFormat, headerEnd int, err error) {
+	var line uint
+	var expectedHeader []byte
 	for content := range bytes.Lines(preview) {
 		line++
+		titles := preview[:headerEnd]
+		headerEnd += len(content)
+		if line == max(headerLine, 1) {
+			expectedHeader, titles = content, nil
+		} else if headerLine != 0 {
+			continue
+		}
 		for _, delimiter := range csvDelimiters {
 			format, err := parseCSVHeader(content, delimiter)
 			if err != nil {
 				return nil, 0, newInvalidError("line %d: %v", line, err)
 			}
 			if format != nil {
-				return format, headerEnd + len(content), format.checkTitles(preview[:headerEnd])
+				return format, headerEnd, format.checkTitles(titles)
 			}
 		}
-		headerEnd += len(content)
 	}
-	firstLine, _, _ := bytes.Cut(preview, []byte{'\n'})
-	return nil, 0, newInvalidError(`line 1 is %.60q; expected a JSON object, or a CSV header with the columns `+
-		`"key" and "value", separated by commas, semicolons, tabs or bars`, bytes.TrimSpace(firstLine))
+	return nil, 0, newInvalidError(`line %d is %.60q; expected a JSON object, or a CSV header with the columns `+
+		`"key" and "value", separated by commas, semicolons, tabs or bars`, max(headerLine, 1), bytes.TrimSpace(expectedHeader))
 }
 
 // parseCSVHeader returns nil if line is not a header with delimiter.
@@ -93,37 +99,30 @@ func (f *csvFormat) splitLine(line []byte) []string {
 // Without it, an export that has passed through sort would lose every key below "key".
 func (f *csvFormat) checkTitles(text []byte) error {
 	lines := slices.Collect(bytes.Lines(text))
-	endsWithEmptyRow := len(lines) > 0 && !slices.ContainsFunc(f.splitLine(lines[len(lines)-1]), hasContent)
 	for index, line := range lines {
-		record := f.splitLine(line)
-		content := string(bytes.TrimSpace(line))
-		if !f.hasKeyAndValue(record) || content == "sep="+string(f.delimiter) {
-			continue
+		if f.isPossibleRow(line) {
+			return newInvalidError("line %d: %.60q could be a row, but the header is on line %d; move the header to line 1, "+
+				"or give --header-line %[3]d if the lines above it are titles", index+1, bytes.TrimSpace(line), len(lines)+1)
 		}
-		// A spreadsheet pads a title with delimiters, so it resembles a row with an empty value. Sorting
-		// puts no empty row directly above the header, and each row of an export has a revision.
-		hasOneField := !slices.ContainsFunc(record[1:], hasContent)
-		if hasOneField && (endsWithEmptyRow || slices.Contains(f.header, "revision")) {
-			continue
-		}
-		return newInvalidError("line %d: %.60q could be a row, but the header is on line %d; "+
-			"move the header to line 1, or remove this line if it is a title", index+1, content, len(lines)+1)
 	}
 	return nil
 }
 
-// hasKeyAndValue reports whether record has a key, and extends to a value column.
-func (f *csvFormat) hasKeyAndValue(record []string) bool {
-	var hasKey, hasValue bool
-	for column, text := range record {
-		switch column {
-		case f.columns[keyField], f.columns[keyField+base64Offset]:
-			hasKey = hasKey || text != ""
-		case f.columns[valueField], f.columns[valueField+base64Offset]:
-			hasValue = true
-		}
+// isPossibleRow reports whether line has content and several fields. It tries every delimiter, because line may
+// come from another file than the header.
+func (f *csvFormat) isPossibleRow(line []byte) bool {
+	if string(bytes.TrimRight(line, " \r\n")) == "sep="+string(f.delimiter) {
+		return false
 	}
-	return hasKey && hasValue
+	if !slices.ContainsFunc(f.splitLine(line), hasContent) {
+		return false
+	}
+	return strings.ContainsFunc(csvDelimiters, func(delimiter rune) bool {
+		record := (&csvFormat{delimiter: delimiter}).splitLine(line)
+		// A spreadsheet pads a title with delimiters, so it resembles a row with an empty value. Only
+		// in an export can the two be distinguished, because each of its rows has a revision.
+		return len(record) > 1 && (slices.ContainsFunc(record[1:], hasContent) || !slices.Contains(f.header, "revision"))
+	})
 }
 
 // isSecondHeader reports whether record is the header of a concatenated file. In an export, the

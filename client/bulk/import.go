@@ -38,6 +38,8 @@ type ImportOptions struct {
 	Encoding encoding.Encoding
 	// Padding applies to CSV files.
 	Padding Padding
+	// HeaderLine, unless it is 0, is the line of the CSV header, from 1 on. The lines above it are skipped unchecked.
+	HeaderLine uint
 	// CheckOnly ends Import after the check, without using its client.
 	CheckOnly bool
 }
@@ -81,7 +83,7 @@ func Import(ctx context.Context, store *client.Client, file io.ReadSeeker, optio
 			}
 		}
 		if source, canReadAt := file.(io.ReaderAt); canReadAt && layout.isVerbatim {
-			err = layout.parseSections(ctx, source, sections, newChunkWriter)
+			err = layout.parseSections(ctx, source, output.groups.alignSections(sections), newChunkWriter)
 		} else {
 			_, err = parseFile(ctx, file, options, true, newChunkWriter())
 		}
@@ -141,6 +143,7 @@ func parseFile(ctx context.Context, file io.ReadSeeker, options ImportOptions, b
 	}
 	// The byte order marks of UTF-16 start with 0xfe and 0xff.
 	layout.isVerbatim = options.Encoding == nil && len(start) > 0 && start[0] < 0xfe
+	isDecoded := !layout.isVerbatim && string(start) != byteOrderMark
 	if string(start) == byteOrderMark {
 		layout.startOffset = int64(len(start))
 	}
@@ -152,12 +155,16 @@ func parseFile(ctx context.Context, file io.ReadSeeker, options ImportOptions, b
 		return layout, err
 	}
 	if end := bytes.IndexAny(preview, "\r\n"); end >= 0 && bytes.HasPrefix(preview[end:], []byte("\r")) && !bytes.HasPrefix(preview[end:], []byte("\r\n")) {
-		text, layout.isVerbatim = bufio.NewReaderSize(carriageReturnReader{text}, previewBytes), false
+		converted := &carriageReturnReader{source: text, isCSV: !bytes.HasPrefix(bytes.TrimSpace(preview), []byte("{"))}
+		text, layout.isVerbatim = bufio.NewReaderSize(converted, previewBytes), false
 	}
 	var preamble []byte
-	layout.format, preamble, err = readPreamble(text, options.Padding)
+	layout.format, preamble, err = readPreamble(text, options)
 	if err != nil {
 		return layout, err
+	}
+	if isDecoded {
+		layout.format = decodedFormat{layout.format}
 	}
 	var rows io.Reader = text
 	if layout.isVerbatim {
@@ -233,22 +240,9 @@ func parseChunks(ctx context.Context, text io.Reader, format textFormat, lineCou
 	return group.Wait()
 }
 
-// carriageReturnReader converts the line endings of "CSV (Macintosh)" files.
-type carriageReturnReader struct{ source io.Reader }
-
-func (r carriageReturnReader) Read(buffer []byte) (int, error) {
-	size, err := r.source.Read(buffer)
-	for index, character := range buffer[:size] {
-		if character == '\r' {
-			buffer[index] = '\n'
-		}
-	}
-	return size, err
-}
-
 // readPreamble selects the format, and consumes and returns the lines before the first row. They are
 // valid until the next read of text.
-func readPreamble(text *bufio.Reader, padding Padding) (format textFormat, preamble []byte, err error) {
+func readPreamble(text *bufio.Reader, options ImportOptions) (format textFormat, preamble []byte, err error) {
 	preview, err := text.Peek(previewBytes)
 	if err != nil && !errors.Is(err, io.EOF) {
 		return nil, nil, err
@@ -262,14 +256,14 @@ func readPreamble(text *bufio.Reader, padding Padding) (format textFormat, pream
 	case len(content) == 0 || content[0] == '{':
 		return jsonLinesFormat{}, nil, nil
 	}
-	csvFormat, headerEnd, err := findCSVHeader(preview)
+	csvFormat, headerEnd, err := findCSVHeader(preview, options.HeaderLine)
 	if err != nil {
 		if csvFormat == nil && content[0] == '[' {
 			err = newInvalidError("the file is a JSON array; convert it to JSON Lines, for example with jq -c '.[]'")
 		}
 		return nil, nil, err
 	}
-	csvFormat.padding = padding
+	csvFormat.padding = options.Padding
 	_, err = text.Discard(headerEnd)
 	return csvFormat, preview[:headerEnd], err
 }
@@ -326,7 +320,7 @@ func (c *chunk) parseText(format textFormat, buildsRun bool) {
 	sorter := sorterPool.Get().(*rowSorter)
 	defer sorterPool.Put(sorter)
 	line, err := format.parseRows(*c.text, func(key, value []byte) error {
-		if err := cutlinev1.ValidateRow(key, value); err != nil {
+		if err := cutlinev1.ValidateNewRow(key, value); err != nil {
 			return err
 		}
 		if c.rowCount++; buildsRun {

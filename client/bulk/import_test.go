@@ -55,7 +55,7 @@ func TestSavedFormsReadAlike(t *testing.T) {
 		"semicolons":           "key;value\nb;\"é, \"\"x\"\"\"\na;1\nc;\n",
 		"tabs":                 "key\tvalue\nb\t\"é, \"\"x\"\"\"\na\t1\nc\t\n",
 		"spaces in the header": strings.Replace(cleanCSV, ",", ", ", 1),
-		"title and empty rows": "Export \"2030\",\nsep=,\n,\n" + cleanCSV + ",\n\n",
+		"title and empty rows": "Export \"2030\"\nsep=,\n,\n" + cleanCSV + ",\n\n",
 		"other columns":        "Note,\"VALUE \",Key,,\nn,\"é, \"\"x\"\"\",b,,\n,1,a\nn,,c,,\n",
 		"concatenated CSV":     "key,value,n\na,1,\n\ufeffkey,value,n\nb,\"é, \"\"x\"\"\",\nc,,\n",
 		"base64 columns":       "key,value,key_base64,value_base64\n,1,YQ==,\nb,,,w6ksICJ4Ig==\nc,,,\n",
@@ -75,6 +75,30 @@ func TestSavedFormsReadAlike(t *testing.T) {
 	}
 	if rows, err := parseRows(t, encodeText(t, charmap.Windows1252, cleanCSV), charmap.Windows1252); err != nil || !maps.Equal(rows, expected) {
 		t.Errorf("Windows-1252: rows are %q, error %v; expected %q", rows, err, expected)
+	}
+}
+
+func TestHeaderLineSkipsTitlesThatCouldBeRows(t *testing.T) {
+	const text = "Export \"2030\",\nsep=,\n,\nkey,value\na,1\n"
+	if rows, err := parseRowsWithOptions(t, text, ImportOptions{HeaderLine: 4}); err != nil || !maps.Equal(rows, map[string]string{"a": "1"}) {
+		t.Errorf("rows are %q, error %v; expected only key a", rows, err)
+	}
+	for _, headerLine := range []uint{0, 3, 5, 6} {
+		if _, err := parseRowsWithOptions(t, text, ImportOptions{HeaderLine: headerLine}); !errors.Is(err, client.ErrInvalid) {
+			t.Errorf("header line %d: error is %v; expected ErrInvalid", headerLine, err)
+		}
+	}
+}
+
+func TestUndecodableBytesAreRejected(t *testing.T) {
+	utf16Text := encodeText(t, unicode.UTF16(unicode.LittleEndian, unicode.UseBOM), "key,value\na,1")
+	for text, textEncoding := range map[string]encoding.Encoding{
+		"key,value\nM\x81ller,1\n": charmap.Windows1252, utf16Text + "2": nil, utf16Text + "\x00\xd82\x00": nil,
+		byteOrderMark + "key,value\nM\x81ller,1\n": charmap.Windows1252,
+	} {
+		if rows, err := parseRows(t, text, textEncoding); !errors.Is(err, client.ErrInvalid) || !strings.Contains(err.Error(), "line 2:") {
+			t.Errorf("%q: rows are %q, error %v; expected ErrInvalid for line 2", text, rows, err)
+		}
 	}
 }
 

@@ -2,12 +2,10 @@ package bulk
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -19,129 +17,61 @@ import (
 const (
 	// maxLeaseRequestCount bounds the concurrent requests for leases, and for their rows.
 	maxLeaseRequestCount = 256
-	// unknownLeaseTTL stands for the TTL of a lease that the principal of the backup may not read.
+	// unknownLeaseTTL stands for the TTL of a lease whose record the backup could not read.
 	unknownLeaseTTL = time.Hour
+	// The bits of a lease ID from leaseRegionShift on identify the region that granted it.
+	leaseRegionShift = 48
 )
 
 // Lease describes a lease to which rows of a backup are attached.
 type Lease struct {
 	ID    client.LeaseID `json:"id,string"`
 	TTLMs int64          `json:"ttl_ms"`
+	// Owner is the ID of a principal of the backup. If it is 0, a restore takes the writer of the first row.
+	Owner uint32 `json:"owner,omitempty"`
+	// IsUnknown is set if the backup could not read the lease. TTLMs is then one hour, and Owner is 0.
+	IsUnknown bool `json:"is_unknown,omitempty"`
 }
 
-// fetchLeases returns the leases of the rows of parts, ordered by ID.
-func fetchLeases(ctx context.Context, store *client.Client, parts []backupPart) ([]Lease, error) {
-	var ids []client.LeaseID
+// fetchLeases adds the leases of the rows of parts to manifest, as of its snapshot and ordered by ID. An unreadable
+// lease becomes an omission, because the rows may be the last copy of a lost region.
+func fetchLeases(ctx context.Context, store *client.Client, parts []backupPart, manifest *Manifest) error {
+	leaseKeys := map[client.LeaseID]string{}
 	for index := range parts {
-		ids = slices.AppendSeq(ids, maps.Keys(parts[index].leaseIDs))
+		maps.Copy(leaseKeys, parts[index].leaseKeys)
 	}
-	slices.Sort(ids)
-	ids = slices.Compact(ids)
-	leases := make([]Lease, len(ids))
-	group, ctx := errgroup.WithContext(ctx)
+	manifest.Leases = make([]Lease, len(leaseKeys))
+	readErrors := make([]error, len(leaseKeys))
+	// An unavailable region costs one timeout, not one for each of its leases.
+	var regionErrors sync.Map
+	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(maxLeaseRequestCount)
-	for index, id := range ids {
+	for index, id := range slices.Sorted(maps.Keys(leaseKeys)) {
+		manifest.Leases[index] = Lease{ID: id, TTLMs: unknownLeaseTTL.Milliseconds(), IsUnknown: true}
 		group.Go(func() error {
-			found, err := store.GetLease(ctx, id)
+			if err, hasFailed := regionErrors.Load(id >> leaseRegionShift); hasFailed {
+				readErrors[index] = err.(error)
+				return nil
+			}
+			found, err := store.GetKeyLease(groupContext, leaseKeys[id], manifest.GetSnapshot())
 			switch {
-			case errors.Is(err, client.ErrNotFound):
-				found.TTL = cutlinev1.MinLeaseTTL // It has ended since the snapshot.
-			case errors.Is(err, client.ErrPermissionDenied):
-				found.TTL = unknownLeaseTTL
-			case err != nil:
+			case err == nil:
+				manifest.Leases[index] = Lease{ID: id, TTLMs: int64(found.TtlMs), Owner: found.Owner}
+			case cutlinev1.FindError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE && ctx.Err() == nil:
+				regionErrors.Store(id>>leaseRegionShift, err)
+			case !cutlinev1.FindError(err).IsLeaseNotFound():
 				return fmt.Errorf("read lease %v: %w", id, err)
 			}
-			leases[index] = Lease{ID: id, TTLMs: found.TTL.Milliseconds()}
+			readErrors[index] = err
 			return nil
 		})
 	}
-	return leases, group.Wait()
-}
-
-// leaseRestorer writes the rows that have a lease, each with a transaction, because the lease must record
-// the key first. It grants each lease before its first row. It is safe for concurrent use.
-type leaseRestorer struct {
-	output        *writer
-	afterRevision int64
-	overwrites    bool
-	grants        map[client.LeaseID]func() error
-	group         *errgroup.Group
-	ctx           context.Context
-	// omittedCount counts the rows whose lease has ended during the restore, or has another owner.
-	omittedCount atomic.Int64
-}
-
-func newLeaseRestorer(output *writer, manifest *Manifest, overwrites bool) *leaseRestorer {
-	r := &leaseRestorer{
-		output: output, afterRevision: manifest.HighestRevision, overwrites: overwrites,
-		grants: make(map[client.LeaseID]func() error, len(manifest.Leases)),
-	}
-	r.group, r.ctx = errgroup.WithContext(output.ctx)
-	r.group.SetLimit(maxLeaseRequestCount)
-	for _, lease := range manifest.Leases {
-		r.grants[lease.ID] = sync.OnceValue(func() error { return r.grantLease(lease) })
-	}
-	return r
-}
-
-// grantLease keeps a lease that exists.
-func (r *leaseRestorer) grantLease(lease Lease) error {
-	_, err := r.output.store.GrantLeaseWithID(r.ctx, lease.ID, time.Duration(lease.TTLMs)*time.Millisecond)
-	if errors.Is(err, client.ErrConditionFailed) {
-		return nil
-	}
-	return err
-}
-
-// startRow copies row. It fails if an earlier row has.
-func (r *leaseRestorer) startRow(row *cutlinev1.Row) error {
-	copied := row.Clone()
-	r.group.Go(func() error { return r.writeRow(copied) })
-	return context.Cause(r.ctx)
-}
-
-func (r *leaseRestorer) writeRow(row *cutlinev1.Row) error {
-	grantLease := r.grants[client.LeaseID(row.Lease)]
-	if grantLease == nil {
-		return newInvalidError("the backup is damaged: its manifest lacks the lease of key %q", row.Key)
-	}
-	put := cutlinev1.PutRequest{
-		Key:     row.Key,
-		Value:   row.Value,
-		Lease:   row.Lease,
-		Options: &cutlinev1.WriteOptions{AfterRevision: r.afterRevision},
-	}
-	if !r.overwrites {
-		put.IfRevision = new(int64(0))
-	}
-	request := put.BuildTxn()
-	request.Success[0].GetPut().SourceRevision = row.SourceRevision
-	var response *cutlinev1.TxnResponse
-	err := grantLease()
-	if err == nil {
-		r.output.mutex.Lock()
-		r.output.hasEffect = true
-		r.output.mutex.Unlock()
-		response, err = r.output.store.ExecuteTxn(r.ctx, request)
-	}
-	if failure := cutlinev1.FindError(err); failure.IsLeaseNotFound() || failure.IsForeignLease() {
-		r.omittedCount.Add(1)
-	} else if err != nil {
+	if err := group.Wait(); err != nil {
 		return err
 	}
-	if !response.GetSucceeded() {
-		r.output.skippedCount.Add(1)
+	if readErrors = slices.DeleteFunc(readErrors, func(err error) bool { return err == nil }); len(readErrors) > 0 {
+		manifest.Omissions = append(manifest.Omissions, fmt.Sprintf(
+			"the backup has all rows, but lacks the TTL and the owner of %d leases: %v", len(readErrors), readErrors[0]))
 	}
-	r.output.finishedCount.Add(1)
 	return nil
-}
-
-// finishRows waits for all rows, and adds to omissions.
-func (r *leaseRestorer) finishRows(omissions *[]string) error {
-	err := r.group.Wait()
-	if count := r.omittedCount.Load(); count > 0 {
-		const format = "%d keys were skipped, because their leases have ended meanwhile or belong to another principal"
-		*omissions = append(*omissions, fmt.Sprintf(format, count))
-	}
-	return err
 }

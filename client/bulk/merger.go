@@ -36,15 +36,21 @@ func (m *runMerger) addRun(run []byte, replacedCount int64) error {
 	if m.output.rowsPerSecond == 0 && m.sizeBytes < targetBytes && len(m.runs) < maxMergedRunCount {
 		return nil
 	}
-	return m.flushRuns()
+	completeGroups, lastGroup := m.output.groups.splitLastGroup(m.takeMergedRun())
+	if len(lastGroup) > 0 {
+		m.runs, m.sizeBytes = [][]byte{lastGroup}, len(lastGroup)
+	}
+	return m.output.writeRun(completeGroups)
 }
 
-func (m *runMerger) flushRuns() error {
+func (m *runMerger) flushRuns() error { return m.output.writeRun(m.takeMergedRun()) }
+
+func (m *runMerger) takeMergedRun() []byte {
 	merged, replacedCount := mergeRuns(m.runs, m.sizeBytes)
 	m.runs = nil
 	m.sizeBytes = 0
 	m.output.finishedCount.Add(replacedCount)
-	return m.output.writeRun(merged)
+	return merged
 }
 
 // runCursor is the position of a merge in one run.

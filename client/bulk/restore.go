@@ -1,8 +1,8 @@
 package bulk
 
 import (
-	"cmp"
 	"context"
+	"errors"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,6 +18,9 @@ type RestoreOptions struct {
 	// Prefix, if not nil, restores only the rows with this prefix, and no settings. The cluster
 	// may then hold keys. Keys that the backup lacks are never deleted.
 	Prefix *string
+	// Resume completes an interrupted restore of a whole backup: it adds the missing settings and rows,
+	// although the cluster holds keys. It excludes Prefix.
+	Resume bool
 	// Overwrite replaces the values of existing keys, which are otherwise kept.
 	Overwrite bool
 	// SkipRules leaves the placement rules of the cluster unchanged.
@@ -32,19 +35,22 @@ type RestoreOptions struct {
 // RestoreResult is the result of Restore.
 type RestoreResult struct {
 	WriteResult
+	// RowCount excludes these rows. ExpiredCount counts those whose deadline had passed. OmittedCount counts
+	// those that could not be stored, and implies ErrInexactRestore.
+	ExpiredCount, OmittedCount int64
 	// MissingRegions are named by rules of the backup, but have no node in the cluster. The
 	// keys of those rules are placed by the rules of shorter prefixes.
 	MissingRegions []string
-	// Omissions describe the other settings that were not restored, and why.
+	// Omissions describe the settings that the backup lacks, or for which the cluster has kept its own.
 	Omissions []string
 }
 
 // Restore verifies the backup in directory and those on which it is based, and then writes its settings and rows.
 // Each row gets a revision above all of the backup, and keeps its original one as its source revision. A row
-// that creates its key also keeps its version and its writer, unless it has a lease.
+// that creates its key also keeps its version and its writer.
 //
 // Without options.Prefix it fails with client.ErrConditionFailed if the range of the backup
-// holds a key. To complete an interrupted restore, repeat it with an empty Prefix.
+// holds a key. To complete an interrupted restore, repeat it with options.Resume.
 func Restore(
 	ctx context.Context, store *client.Client, directory string, options RestoreOptions,
 ) (result RestoreResult, err error) {
@@ -53,7 +59,7 @@ func Restore(
 		return result, err
 	}
 	manifest := backups[0]
-	keys, err := selectRange(ctx, store, manifest, options.Prefix)
+	keys, err := selectRange(ctx, store, manifest, options)
 	if err != nil {
 		return result, err
 	}
@@ -62,36 +68,42 @@ func Restore(
 		return result, err
 	}
 	// Rules come first, so that no split separates a key group and rows arrive in their region.
-	principalIDs, err := restoreSettings(ctx, store, &manifest.Settings, options, &result)
-	if err != nil {
+	deviations := new(deviationList)
+	settings := settingsRestorer{store: store, keys: keys, result: &result, deviations: deviations}
+	principals, err := settings.restoreSettings(ctx, &manifest.Settings, options)
+	if err == nil {
+		presplitCells(ctx, store, keys, &check.sample)
+		rows := rowRestorer{options: options, principals: principals, deviations: deviations}
+		writeOptions := WriteOptions{
+			KeepExisting: !options.Overwrite, RowsPerSecond: options.RowsPerSecond, ReportProgress: options.ReportProgress,
+		}
+		writeChain := func(output *writer) error {
+			rows.output = output
+			return rows.restoreChain(backups, keys)
+		}
+		rowCount := check.selectedCount.Load()
+		result.WriteResult, err = writeRuns(ctx, store, keys, writeOptions, manifest.HighestRevision, rowCount, writeChain)
+		result.ExpiredCount, result.OmittedCount = rows.expiredCount.Load(), rows.omittedCount.Load()
+	}
+	switch {
+	case err == nil:
+		return result, deviations.buildError()
+	case settings.hasEffect && errors.Is(err, client.ErrRefused):
+		return result, newError(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "the restore is incomplete: %v", err)
+	default:
 		return result, err
 	}
-	presplitCells(ctx, store, keys, &check.sample)
-
-	writeOptions := WriteOptions{
-		KeepExisting: !options.Overwrite, RowsPerSecond: options.RowsPerSecond, ReportProgress: options.ReportProgress,
-	}
-	writeParts := func(output *writer) error {
-		if manifest.FormatVersion > 1 {
-			output.options = append(output.options, client.RestoreRows())
-		}
-		leases := newLeaseRestorer(output, manifest, options.Overwrite)
-		// Workers start far apart, so that they write to different cells.
-		var group errgroup.Group
-		for _, part := range backups.divideRange(keys) {
-			group.Go(func() error { return restoreRows(output, leases, backups.newReader(part), principalIDs) })
-		}
-		return cmp.Or(group.Wait(), leases.finishRows(&result.Omissions))
-	}
-	rowCount := check.selectedCount.Load()
-	result.WriteResult, err = writeRuns(ctx, store, keys, writeOptions, manifest.HighestRevision, rowCount, writeParts)
-	return result, err
 }
 
-// selectRange returns the keys that a restore of manifest with prefix writes.
-func selectRange(ctx context.Context, store *client.Client, manifest *Manifest, prefix *string) (client.Range, error) {
-	keys := manifest.getRange()
-	if prefix == nil {
+// selectRange returns the keys that a restore of manifest with options writes.
+func selectRange(ctx context.Context, store *client.Client, manifest *Manifest, options RestoreOptions) (client.Range, error) {
+	keys, prefix := manifest.getRange(), options.Prefix
+	switch {
+	case options.Resume && prefix != nil:
+		return keys, newInvalidError("resume excludes a prefix; to complete the restore of prefix %q, repeat it unchanged", *prefix)
+	case options.Resume:
+		return keys, nil
+	case prefix == nil:
 		return keys, requireEmptyRange(ctx, store, keys)
 	}
 	keys = keys.Intersect(client.Prefix(*prefix))
@@ -100,35 +112,6 @@ func selectRange(ctx context.Context, store *client.Client, manifest *Manifest, 
 			*prefix, manifest.Start, manifest.End)
 	}
 	return keys, nil
-}
-
-// restoreRows passes rows to output, with the principal IDs of the target cluster.
-func restoreRows(output *writer, leases *leaseRestorer, rows *chainReader, principalIDs map[uint32]uint32) error {
-	var run []byte
-	for rows.readRow() {
-		if rows.row.Lease != 0 {
-			if err := leases.startRow(rows.row); err != nil {
-				return err
-			}
-			continue
-		}
-		if len(run) == 0 {
-			run = make([]byte, 0, runBytes+targetBatchBytes)
-		}
-		rows.row.Principal = principalIDs[rows.row.Principal]
-		run = cutlinev1.AppendRestoredRow(run, rows.row)
-		if len(run) < runBytes {
-			continue
-		}
-		if err := output.writeRun(run); err != nil {
-			return err
-		}
-		run = nil
-	}
-	if rows.err != nil {
-		return rows.err
-	}
-	return output.writeRun(run)
 }
 
 func requireEmptyRange(ctx context.Context, store *client.Client, keys client.Range) error {
@@ -145,7 +128,7 @@ func requireEmptyRange(ctx context.Context, store *client.Client, keys client.Ra
 					return err
 				}
 				return newError(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,
-					"the cluster is not empty: it holds key %q; give a prefix, which may be empty, to restore into a live cluster or to complete a restore", row.Key)
+					"the cluster is not empty: it holds key %q; give a prefix, which may be empty, to restore into a live cluster, or --resume to complete a restore", row.Key)
 			}
 			return nil
 		})

@@ -1,13 +1,15 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
-	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
 )
 
@@ -44,56 +46,177 @@ func selectRules(listed []client.Rule, keys client.Range) (rules []Rule) {
 	return rules
 }
 
-// restoreRules sets each setting of rules that the cluster's rule of the same prefix does
-// not set. It omits, and returns, the regions in which the cluster has no node.
-func restoreRules(ctx context.Context, store *client.Client, rules []Rule) (missingRegions []string, err error) {
-	listed, err := store.ListRules(ctx)
-	if err != nil {
-		return nil, err
+// removeSettings clears the settings of r that other has. It reports whether any of those differed.
+func (r *Rule) removeSettings(other Rule) (hasConflict bool) {
+	if other.Region != "" {
+		hasConflict, r.Region = r.Region != "" && r.Region != other.Region, ""
 	}
-	existingRules := selectRules(listed, client.Range{})
+	if other.RetentionMs != 0 {
+		hasConflict, r.RetentionMs = hasConflict || r.RetentionMs != 0 && r.RetentionMs != other.RetentionMs, 0
+	}
+	if other.GroupDepth != 0 {
+		hasConflict, r.GroupDepth = hasConflict || r.GroupDepth != 0 && r.GroupDepth != other.GroupDepth, 0
+	}
+	if len(other.Mirrors) > 0 {
+		hasConflict, r.Mirrors = hasConflict || len(r.Mirrors) > 0 && !slices.Equal(r.Mirrors, other.Mirrors), nil
+	}
+	return hasConflict
+}
+
+// addInnerRule adds the settings of inner, whose prefix is longer than that of each rule that was added before.
+func (r *Rule) addInnerRule(inner Rule) {
+	r.Region = cmp.Or(inner.Region, r.Region)
+	r.RetentionMs = cmp.Or(inner.RetentionMs, r.RetentionMs)
+	// Of nested key groups the outermost one counts.
+	if inner.GroupDepth != 0 && (r.GroupDepth == 0 || inner.GroupDepth < r.GroupDepth) {
+		r.GroupDepth = inner.GroupDepth
+	}
+	if len(inner.Mirrors) > 0 {
+		r.Mirrors = inner.Mirrors
+	}
+}
+
+func (r *Rule) buildSettings() (settings client.RuleSettings) {
+	if r.Region != "" {
+		settings.Region = &r.Region
+	}
+	if r.RetentionMs != 0 {
+		settings.Retention = new(time.Duration(r.RetentionMs) * time.Millisecond)
+	}
+	if r.GroupDepth != 0 {
+		settings.GroupDepth = &r.GroupDepth
+	}
+	if len(r.Mirrors) > 0 {
+		settings.Mirrors = &r.Mirrors
+	}
+	return settings
+}
+
+// findRule returns the element of rules with prefix, or a rule without settings.
+func findRule(rules []Rule, prefix string) Rule {
+	if index := slices.IndexFunc(rules, func(rule Rule) bool { return string(rule.Prefix) == prefix }); index >= 0 {
+		return rules[index]
+	}
+	return Rule{Prefix: []byte(prefix)}
+}
+
+// planRules returns the settings of backedUp that the rules of existing with the same prefixes lack, and the
+// prefixes at which the two conflict. If keys is the range of a prefix, the rules that enclose it become one rule
+// of that prefix, so that no other key changes its region, retention, key group or mirrors.
+func planRules(backedUp, existing []Rule, keys client.Range) (planned []Rule, conflictingPrefixes []string) {
+	var prefixes []string
+	for _, rule := range slices.Concat(backedUp, existing) {
+		prefixes = append(prefixes, string(rule.Prefix))
+	}
+	slices.Sort(prefixes)
+	planned = []Rule{{Prefix: []byte(keys.Start)}}
+	for _, prefix := range slices.Compact(prefixes) {
+		rule, existingRule := findRule(backedUp, prefix), findRule(existing, prefix)
+		target := &planned[0]
+		if client.Prefix(keys.Start) == keys && strings.HasPrefix(keys.Start, prefix) {
+			target.addInnerRule(rule)
+		} else {
+			planned = append(planned, rule)
+			target = &planned[len(planned)-1]
+		}
+		if target.removeSettings(existingRule) {
+			conflictingPrefixes = append(conflictingPrefixes, prefix)
+		}
+	}
+	isEmpty := func(rule Rule) bool { return rule.buildSettings() == client.RuleSettings{} }
+	return slices.DeleteFunc(planned, isEmpty), conflictingPrefixes
+}
+
+// restoreRules sets the rules that planRules selects. It omits, and reports, the regions in which the cluster has no node.
+func (r *settingsRestorer) restoreRules(ctx context.Context, rules []Rule) error {
+	listed, err := r.store.ListRules(ctx)
+	if err != nil {
+		return err
+	}
+	existingRules := selectRules(listed, r.keys)
 	// The status needs a grant for all keys, so it is fetched only for a rule that changes.
-	getStatus := sync.OnceValues(func() (*cutlinev1.Status, error) { return store.GetStatus(ctx) })
-	var statusErr error
+	listRegions := sync.OnceValues(func() (regions []string, _ error) {
+		status, err := r.store.GetStatus(ctx)
+		for _, node := range status.GetNodes() {
+			regions = append(regions, node.Region)
+		}
+		return regions, err
+	})
+	if err := unsetInitialRegion(existingRules, findRule(rules, "").Region, listRegions); err != nil {
+		return err
+	}
+	planned, conflictingPrefixes := planRules(rules, existingRules, r.keys)
+	for _, prefix := range conflictingPrefixes {
+		r.addOmission("the cluster's rule of prefix %q has other settings than the backup, and keeps them", prefix)
+	}
+	for _, rule := range planned {
+		if err := r.removeMissingRegions(&rule, listRegions); err != nil {
+			return err
+		}
+		if err := r.setRule(ctx, rule); err != nil {
+			return fmt.Errorf("set the rule of prefix %q: %w", rule.Prefix, err)
+		}
+	}
+	return nil
+}
+
+// unsetInitialRegion lets backedUpRegion replace the default region in existing if that is the one which init
+// selects: the first by name.
+func unsetInitialRegion(existing []Rule, backedUpRegion string, listRegions func() ([]string, error)) error {
+	defaultRegion := findRule(existing, "").Region
+	if defaultRegion == "" || backedUpRegion == "" || defaultRegion == backedUpRegion {
+		return nil
+	}
+	regions, err := listRegions()
+	if len(regions) > 0 && slices.Min(regions) == defaultRegion {
+		existing[0].Region = ""
+	}
+	if errors.Is(err, client.ErrPermissionDenied) {
+		return nil // planRules reports the conflict.
+	}
+	return err
+}
+
+func (r *settingsRestorer) removeMissingRegions(rule *Rule, listRegions func() ([]string, error)) error {
+	if rule.Region == "" && len(rule.Mirrors) == 0 {
+		return nil
+	}
+	regions, err := listRegions()
+	if err != nil {
+		return err
+	}
 	isMissing := func(region string) bool {
-		var status *cutlinev1.Status
-		status, statusErr = getStatus()
-		isInRegion := func(node *cutlinev1.NodeStatus) bool { return node.Region == region }
-		hasNode := slices.ContainsFunc(status.GetNodes(), isInRegion)
-		if !hasNode && statusErr == nil && !slices.Contains(missingRegions, region) {
-			missingRegions = append(missingRegions, region)
+		hasNode := slices.Contains(regions, region)
+		if !hasNode && !slices.Contains(r.result.MissingRegions, region) {
+			r.result.MissingRegions = append(r.result.MissingRegions, region)
 		}
 		return !hasNode
 	}
-	for _, rule := range rules {
-		var existing Rule
-		if index := slices.IndexFunc(existingRules, func(other Rule) bool { return string(other.Prefix) == string(rule.Prefix) }); index >= 0 {
-			existing = existingRules[index]
-		}
-		var settings client.RuleSettings
-		if rule.Region != "" && existing.Region == "" && !isMissing(rule.Region) {
-			settings.Region = &rule.Region
-		}
-		if len(existing.Mirrors) == 0 {
-			if mirrors := slices.DeleteFunc(slices.Clone(rule.Mirrors), isMissing); len(mirrors) > 0 {
-				settings.Mirrors = &mirrors
-			}
-		}
-		if statusErr != nil {
-			return missingRegions, statusErr
-		}
-		if rule.RetentionMs != 0 && existing.RetentionMs == 0 {
-			settings.Retention = new(time.Duration(rule.RetentionMs) * time.Millisecond)
-		}
-		if rule.GroupDepth != 0 && existing.GroupDepth == 0 {
-			settings.GroupDepth = &rule.GroupDepth
-		}
-		if settings == (client.RuleSettings{}) {
-			continue
-		}
-		if _, err := store.SetRule(ctx, string(rule.Prefix), settings); err != nil {
-			return missingRegions, fmt.Errorf("set the rule of prefix %q: %w", rule.Prefix, err)
-		}
+	if rule.Region != "" && isMissing(rule.Region) {
+		rule.Region = ""
 	}
-	return missingRegions, nil
+	rule.Mirrors = slices.DeleteFunc(slices.Clone(rule.Mirrors), isMissing)
+	return nil
+}
+
+// setRule omits a rule that applies to a key outside r.keys.
+func (r *settingsRestorer) setRule(ctx context.Context, rule Rule) error {
+	prefix, settings := string(rule.Prefix), rule.buildSettings()
+	switch {
+	case settings == client.RuleSettings{}:
+		return nil
+	case !containsPrefix(r.keys, rule.Prefix):
+		r.deviations.addDeviation("rules were omitted, because they also apply to keys outside the backup", prefix)
+		return nil
+	}
+	return r.applyChange(ctx, func() error {
+		_, err := r.store.SetRule(ctx, prefix, settings)
+		return err
+	})
+}
+
+// containsPrefix reports whether keys holds every key with prefix.
+func containsPrefix(keys client.Range, prefix []byte) bool {
+	prefixKeys := client.Prefix(string(prefix))
+	return prefixKeys.Intersect(keys) == prefixKeys
 }

@@ -84,7 +84,7 @@ func (w *writer) writeRowSet(rows iter.Seq2[[]byte, []byte]) error {
 	merger := runMerger{output: w}
 	var rowIndex int64
 	for key, value := range rows {
-		if err := cutlinev1.ValidateRow(key, value); err != nil {
+		if err := cutlinev1.ValidateNewRow(key, value); err != nil {
 			return newInvalidError("row %d: %v", rowIndex, err)
 		}
 		rowIndex++

@@ -68,39 +68,97 @@ func fetchSettings(ctx context.Context, store *client.Client, keys client.Range)
 	return settings, nil
 }
 
-// restoreSettings adds those of settings that options select and the cluster lacks, and describes the omitted ones
-// in result. It returns the principal IDs of the cluster by those of the backup.
-func restoreSettings(
-	ctx context.Context, store *client.Client, settings *Settings, options RestoreOptions, result *RestoreResult,
-) (principalIDs map[uint32]uint32, err error) {
+// changeRetryDelay separates the attempts of a change of a setting.
+const changeRetryDelay = 100 * time.Millisecond
+
+// settingsRestorer adds the settings of a backup that a cluster lacks, as far as they apply only to keys.
+type settingsRestorer struct {
+	store      *client.Client
+	keys       client.Range
+	result     *RestoreResult
+	deviations *deviationList
+	// hasEffect is set once a setting may have changed.
+	hasEffect bool
+}
+
+// restoreSettings adds those of settings that options select.
+func (r *settingsRestorer) restoreSettings(ctx context.Context, settings *Settings, options RestoreOptions) (principalMapping, error) {
 	if options.Prefix != nil || options.SkipSettings {
-		return restoreAccess(ctx, store, &Settings{Principals: settings.Principals, PrincipalIDs: settings.PrincipalIDs}, result)
+		return r.restoreAccess(ctx, &Settings{Principals: settings.Principals, PrincipalIDs: settings.PrincipalIDs})
 	}
-	result.Omissions = slices.Clone(settings.Omissions)
+	r.result.Omissions = slices.Clone(settings.Omissions)
 	if !options.SkipRules {
-		result.MissingRegions, err = restoreRules(ctx, store, settings.Rules)
-		if err != nil {
-			return nil, fmt.Errorf("restore the placement rules: %w", err)
+		if err := r.restoreRules(ctx, settings.Rules); err != nil {
+			return principalMapping{}, fmt.Errorf("restore the placement rules: %w", err)
 		}
 	}
 	for _, schedule := range settings.PinSchedules {
-		if err := restorePinSchedule(ctx, store, schedule, result); err != nil {
-			return nil, fmt.Errorf("restore pin schedule %q: %w", schedule.Name, err)
+		if err := r.restorePinSchedule(ctx, schedule); err != nil {
+			return principalMapping{}, fmt.Errorf("restore pin schedule %q: %w", schedule.Name, err)
 		}
 	}
-	return restoreAccess(ctx, store, settings, result)
+	return r.restoreAccess(ctx, settings)
+}
+
+func (r *settingsRestorer) addOmission(format string, arguments ...any) {
+	r.result.Omissions = append(r.result.Omissions, fmt.Sprintf(format, arguments...))
+}
+
+// applyChange is retryRequest for a change of a setting.
+func (r *settingsRestorer) applyChange(ctx context.Context, sendChange func() error) error {
+	return retryRequest(ctx, r.store.GetTimeout(), func() error {
+		err := sendChange()
+		r.hasEffect = r.hasEffect || err == nil || errors.Is(err, client.ErrOutcomeUnknown)
+		return err
+	})
+}
+
+// retryRequest repeats sendRequest, which must be idempotent, while its outcome is unknown or a node is
+// unavailable. timeout starts at the first failure, because that attempt may itself have taken as long.
+func retryRequest(ctx context.Context, timeout time.Duration, sendRequest func() error) error {
+	err := sendRequest()
+	for deadline := time.Now().Add(timeout); ; err = sendRequest() {
+		code := cutlinev1.FindError(err).GetCode()
+		isRetried := code == cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN || code == cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE
+		if !isRetried || time.Now().After(deadline) {
+			return err
+		}
+		select {
+		case <-time.After(changeRetryDelay):
+		case <-ctx.Done():
+			return err
+		}
+	}
 }
 
 // restorePinSchedule keeps a schedule of the cluster that has the same name.
-func restorePinSchedule(ctx context.Context, store *client.Client, schedule PinSchedule, result *RestoreResult) error {
-	_, err := store.CreatePinSchedule(ctx, client.PinSchedule{
-		Name: schedule.Name, Period: schedule.Period, TTL: time.Duration(schedule.TTLMs) * time.Millisecond,
-		Keys: client.Between(string(schedule.Start), string(schedule.End)), TimeZone: schedule.TimeZone,
+func (r *settingsRestorer) restorePinSchedule(ctx context.Context, backedUp PinSchedule) error {
+	schedule := client.PinSchedule{
+		Name: backedUp.Name, Period: backedUp.Period, TTL: time.Duration(backedUp.TTLMs) * time.Millisecond,
+		Keys: client.Between(string(backedUp.Start), string(backedUp.End)), TimeZone: backedUp.TimeZone,
+	}
+	err := r.applyChange(ctx, func() error {
+		_, err := r.store.CreatePinSchedule(ctx, schedule)
+		return err
 	})
-	if errors.Is(err, client.ErrPermissionDenied) || errors.Is(err, client.ErrConditionFailed) {
-		omission := fmt.Sprintf("pin schedule %q was not restored: %v", schedule.Name, err)
-		result.Omissions = append(result.Omissions, omission)
+	if errors.Is(err, client.ErrPermissionDenied) {
+		r.deviations.addDeviation("pin schedules were omitted, because they need the admin grant for their keys", schedule.Name)
 		return nil
 	}
-	return err
+	if !errors.Is(err, client.ErrConditionFailed) {
+		return err
+	}
+	listed, err := r.store.GetSettings(ctx)
+	if err != nil {
+		return err
+	}
+	index := slices.IndexFunc(listed.PinSchedules, func(existing client.PinSchedule) bool {
+		return existing.Name == schedule.Name && existing.Keys.Intersect(schedule.Keys) == schedule.Keys
+	})
+	if index < 0 {
+		r.deviations.addDeviation("pin schedules were omitted, because schedules of other keys have their names", schedule.Name)
+	} else if kept := listed.PinSchedules[index]; kept.Period != schedule.Period || kept.TTL != schedule.TTL || kept.TimeZone != schedule.TimeZone {
+		r.addOmission("the cluster's pin schedule %q has other settings than the backup, and keeps them", schedule.Name)
+	}
+	return nil
 }

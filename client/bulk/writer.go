@@ -52,6 +52,7 @@ type writer struct {
 	rows          *client.RowWriter
 	options       []client.WriteOption
 	rowsPerSecond int64
+	groups        groupAligner
 	// finishedCount and skippedCount count rows.
 	finishedCount *atomic.Int64
 	skippedCount  atomic.Int64
@@ -79,6 +80,10 @@ func writeRuns(
 	ctx context.Context, store *client.Client, keys client.Range, options WriteOptions, afterRevision, totalRowCount int64,
 	produceRuns func(*writer) error,
 ) (WriteResult, error) {
+	groups, err := fetchKeyGroups(ctx, store)
+	if err != nil {
+		return WriteResult{}, err
+	}
 	rows, err := store.OpenRowWriter(ctx, keys)
 	if err != nil {
 		return WriteResult{}, err
@@ -87,7 +92,7 @@ func writeRuns(
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	w := &writer{
-		store: store, rows: rows, ctx: ctx, rowsPerSecond: options.RowsPerSecond,
+		store: store, rows: rows, ctx: ctx, rowsPerSecond: options.RowsPerSecond, groups: groups,
 		options: []client.WriteOption{client.AfterRevision(afterRevision)}, refreshRequests: make(chan struct{}, 1),
 	}
 	if options.KeepExisting {
@@ -105,16 +110,22 @@ func writeRuns(
 	defer stopPhase()
 
 	err = produceRuns(w)
+	err = cmp.Or(w.waitForBatches(), err)
+	result := WriteResult{RowCount: w.finishedCount.Load(), SkippedCount: w.skippedCount.Load()}
+	if err != nil && w.hasEffect {
+		err = newError(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "the operation is incomplete, with %d rows confirmed: %v", result.RowCount, err)
+	}
+	return result, err
+}
+
+// waitForBatches returns the first failure once no batch is pending.
+func (w *writer) waitForBatches() error {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	for len(w.pending) > 0 {
 		w.changed.Wait()
 	}
-	result := WriteResult{RowCount: w.finishedCount.Load(), SkippedCount: w.skippedCount.Load()}
-	if err = cmp.Or(w.err, err); err != nil && w.hasEffect {
-		err = newError(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "the operation is incomplete, with %d rows confirmed: %v", result.RowCount, err)
-	}
-	return result, err
+	return w.err
 }
 
 // errNoProgress marks the expiry of the watchdog until a batch reports its own cause.
@@ -176,7 +187,7 @@ func (w *writer) takeBatch(run []byte) *batch {
 	if w.rowsPerSecond > 0 {
 		maxRowCount = min(maxRowCount, w.rowsPerSecond/100+1)
 	}
-	return cutBatch(run, cellEnd, maxRowCount)
+	return w.groups.alignBatch(cutBatch(run, cellEnd, maxRowCount), run)
 }
 
 func (w *writer) startBatch(started *batch) error {

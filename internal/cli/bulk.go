@@ -75,6 +75,7 @@ func newRestoreCommand(options *globalOptions) *cobra.Command {
 		settings.Prefix = &prefix
 		return nil
 	})
+	flags.BoolVar(&settings.Resume, "resume", false, "complete an interrupted restore: add the missing settings and rows")
 	flags.BoolVar(&settings.Overwrite, "overwrite", false, "replace the values of existing keys, instead of keeping them")
 	flags.BoolVar(&settings.SkipRules, "skip-rules", false, "do not restore placement rules")
 	flags.BoolVar(&settings.SkipSettings, "skip-settings", false,
@@ -94,14 +95,29 @@ func newRestoreCommand(options *globalOptions) *cobra.Command {
 		if len(result.MissingRegions) > 0 {
 			fmt.Fprintf(options.stderr, "the cluster has no node in the regions %q; their keys are placed by the rules of shorter prefixes\n", result.MissingRegions)
 		}
-		if errors.Is(err, client.ErrOutcomeUnknown) && settings.Prefix == nil && result.RowCount > 0 {
-			return fmt.Errorf("%w\nTo complete the restore, repeat it with --prefix ''", err)
-		} else if err != nil {
+		if settings.Prefix != nil && *settings.Prefix == "" && !settings.SkipSettings && err == nil {
+			fmt.Fprintln(options.stderr, "--prefix restores no settings; --resume also adds those that the cluster lacks")
+		}
+		switch {
+		case errors.Is(err, client.ErrOutcomeUnknown) && settings.Prefix == nil:
+			return fmt.Errorf("%w\nTo complete the restore, repeat it with --resume; --prefix '' would restore no settings", err)
+		case err != nil && !errors.Is(err, bulk.ErrInexactRestore):
 			return err
 		}
-		return options.printWriteResult("restored", result.WriteResult)
+		return cmp.Or(options.printRestoreResult(result), err)
 	})
 	return command
+}
+
+func (o *globalOptions) printRestoreResult(result bulk.RestoreResult) error {
+	fields, text := describeWriteResult("restored", result.WriteResult)
+	if result.ExpiredCount > 0 {
+		text += fmt.Sprintf("; %d rows had expired", result.ExpiredCount)
+	}
+	if result.OmittedCount > 0 {
+		text += fmt.Sprintf("; omitted %d rows", result.OmittedCount)
+	}
+	return o.printResult(append(fields, object{{"expired_count", result.ExpiredCount}, {"omitted_count", result.OmittedCount}}...), text)
 }
 
 func newImportCommand(options *globalOptions) *cobra.Command {
@@ -125,6 +141,7 @@ func newImportCommand(options *globalOptions) *cobra.Command {
 	})
 	flags.StringVar((*string)(&settings.Padding), "padding", "",
 		"`MODE` for the spaces around CSV fields: keep or trim (default keep, unless the header has them too)")
+	flags.UintVar(&settings.HeaderLine, "header-line", 0, "the CSV header is on line `N`; skip the lines above it")
 	flags.BoolVar(&settings.CheckOnly, "check", false, "only check the file; needs no cluster")
 	rate := addRateFlag(command)
 	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
@@ -177,12 +194,16 @@ func addRateFlag(command *cobra.Command) *uint32 {
 }
 
 func (o *globalOptions) printWriteResult(action string, result bulk.WriteResult) error {
+	return o.printResult(describeWriteResult(action, result))
+}
+
+func describeWriteResult(action string, result bulk.WriteResult) (object, string) {
 	storedCount := result.RowCount - result.SkippedCount
 	text := fmt.Sprintf("%s %d rows", action, storedCount)
 	if result.SkippedCount > 0 {
 		text += fmt.Sprintf("; kept %d existing keys, which --overwrite would replace", result.SkippedCount)
 	}
-	return o.printResult(object{{"row_count", storedCount}, {"skipped_count", result.SkippedCount}}, text)
+	return object{{"row_count", storedCount}, {"skipped_count", result.SkippedCount}}, text
 }
 
 func (o *globalOptions) printProgress(progress bulk.Progress) {

@@ -1,0 +1,102 @@
+package bulk
+
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/client"
+)
+
+// rowRestorer writes the rows of a backup. It is safe for concurrent use.
+type rowRestorer struct {
+	output     *writer
+	options    RestoreOptions
+	principals principalMapping
+	deviations *deviationList
+	// startTime is the cluster time at startedAt.
+	startTime int64
+	startedAt time.Time
+
+	expiredCount, omittedCount atomic.Int64
+}
+
+// restoreChain writes the rows of keys. Those with a lease come last, so that their leases need few renewals.
+func (r *rowRestorer) restoreChain(backups chain, keys client.Range) (err error) {
+	manifest := backups[0]
+	if manifest.FormatVersion > 1 {
+		r.output.options = append(r.output.options, client.RestoreRows())
+	}
+	if r.startTime, err = r.output.store.GetClusterTime(r.output.ctx); err != nil {
+		return err
+	}
+	r.startedAt = time.Now()
+	// Workers start far apart, so that they write to different cells.
+	readParts := func(handleRows func(*chainReader) error) error {
+		var group errgroup.Group
+		for _, part := range r.output.groups.alignRanges(backups.divideRange(keys)) {
+			group.Go(func() error { return handleRows(backups.newReader(part)) })
+		}
+		return group.Wait()
+	}
+	if err := readParts(r.restoreRows); err != nil || len(manifest.Leases) == 0 {
+		return err
+	}
+	if err := r.output.waitForBatches(); err != nil {
+		return err
+	}
+	leases := newLeaseRestorer(r, manifest)
+	return cmp.Or(readParts(leases.startRows), leases.finishRows())
+}
+
+// restoreRows passes those of rows that have no lease to r.output, with the principal IDs of the target cluster.
+func (r *rowRestorer) restoreRows(rows *chainReader) error {
+	var run []byte
+	for rows.readRow() {
+		if rows.row.Lease != 0 || !r.prepareRow(rows.row) {
+			continue
+		}
+		if cap(run) < runBytes {
+			run = append(make([]byte, 0, runBytes+targetBatchBytes), run...)
+		}
+		rows.row.Principal = r.principals.writerIDs[rows.row.Principal]
+		run = cutlinev1.AppendRestoredRow(run, rows.row)
+		if len(run) < runBytes {
+			continue
+		}
+		completeGroups, lastGroup := r.output.groups.splitLastGroup(run)
+		if err := r.output.writeRun(completeGroups); err != nil {
+			return err
+		}
+		run = lastGroup
+	}
+	if rows.err != nil {
+		return rows.err
+	}
+	return r.output.writeRun(run)
+}
+
+// prepareRow makes row acceptable to the cluster, or counts it and reports false.
+func (r *rowRestorer) prepareRow(row *cutlinev1.Row) (isWritten bool) {
+	switch {
+	case cutlinev1.IsReservedKey(row.Key):
+		r.omitRow(row, "keys were omitted, because the prefix "+cutlinev1.LeaseKeyPrefix+" is reserved")
+		return false
+	case row.ExpiresAt != 0 && row.ExpiresAt <= r.startTime+time.Since(r.startedAt).Microseconds():
+		// Writing the row would delete an existing key.
+		r.expiredCount.Add(1)
+		return false
+	case row.Version > cutlinev1.MaxRestoredVersion:
+		row.Version = cutlinev1.MaxRestoredVersion
+		r.deviations.addDeviation("versions were lowered to the limit of 2^62", string(row.Key))
+	}
+	return true
+}
+
+func (r *rowRestorer) omitRow(row *cutlinev1.Row, description string) {
+	r.omittedCount.Add(1)
+	r.deviations.addDeviation(description, string(row.Key))
+}

@@ -1,0 +1,54 @@
+package bulk
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"unicode/utf8"
+)
+
+// carriageReturnReader converts the line ending CR, of "CSV (Macintosh)" files, to LF. It converts CR CR LF, which
+// results from writing CRLF in the text mode of Windows, to CRLF. It leaves quoted CSV fields unchanged.
+type carriageReturnReader struct {
+	source          *bufio.Reader
+	isCSV, isQuoted bool
+}
+
+func (r *carriageReturnReader) Read(buffer []byte) (size int, _ error) {
+	for size < len(buffer) {
+		character, err := r.source.ReadByte()
+		if err != nil {
+			return size, err
+		}
+		if character == '"' && r.isCSV {
+			r.isQuoted = !r.isQuoted
+		}
+		if character == '\r' && !r.isQuoted {
+			following, err := r.source.Peek(2)
+			switch {
+			case err != nil && !errors.Is(err, io.EOF):
+				return size, err
+			case string(following) == "\r\n":
+				continue
+			case !bytes.HasPrefix(following, []byte("\n")):
+				character = '\n'
+			}
+		}
+		buffer[size] = character
+		size++
+	}
+	return size, nil
+}
+
+// decodedFormat parses text that was decoded from another encoding than UTF-8. Decoders report an invalid
+// byte only by replacing it with U+FFFD.
+type decodedFormat struct{ textFormat }
+
+func (f decodedFormat) parseRows(text []byte, addRow func(key, value []byte) error) (line int, err error) {
+	if index := bytes.IndexRune(text, utf8.RuneError); index >= 0 {
+		return 1 + bytes.Count(text[:index], []byte{'\n'}), errors.New(
+			"the text has U+FFFD, or bytes that are invalid in its encoding; give the correct encoding, or save the file as UTF-8")
+	}
+	return f.textFormat.parseRows(text, addRow)
+}

@@ -1,0 +1,144 @@
+package tests
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/internal/control/provision"
+	"github.com/muralto/cutline/internal/tools/devcluster"
+)
+
+func TestRestoreValidatesNoFormerFence(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCluster(t, devcluster.Config{}), t.Context()
+	first, err := c.client.AcquireLock(ctx, "scheduler/leader", []byte("first"), time.Hour)
+	requireNoError(t, err)
+	directory := c.createBackup()
+	requireNoError(t, first.Close(ctx))
+	second, err := c.client.AcquireLock(ctx, "scheduler/leader", []byte("second"), time.Hour)
+	requireNoError(t, err)
+	requireFenced := func(expectedHolder string) {
+		t.Helper()
+		_, err := c.client.Put(ctx, "scheduler/vm", nil, client.WithFence(first.Token))
+		requireErrorClass(t, "a write of the former holder", err, client.ErrConditionFailed)
+		c.requireValues(map[string]string{"scheduler/leader": expectedHolder})
+	}
+
+	c.runCommand("restore", directory, "--prefix", "scheduler/").requireExitCode(t, 0)
+	requireFenced("second")
+	c.runCommand("restore", directory, "--prefix", "scheduler/", "--overwrite").requireMessage(t, 1, "other leases")
+	requireFenced("second")
+	c.runCommand("lease", "show", first.Token.Lease.String()).requireExitCode(t, 3)
+
+	requireNoError(t, second.Close(ctx))
+	c.runCommand("restore", directory, "--prefix", "scheduler/").requireExitCode(t, 0)
+	c.runCommand("restore", directory, "--prefix", "scheduler/", "--overwrite").requireExitCode(t, 0)
+	c.killNodes(c.listNames()...)
+	c.restartNodes(c.listNames()...)
+	_, err = c.client.RenewLease(ctx, first.Token.Lease)
+	requireNoError(t, err)
+	requireFenced("first")
+}
+
+func TestRestoredLeaseKeepsTTLAndOwnerOfSnapshot(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCluster(t, devcluster.Config{UsesTLS: true}), t.Context()
+	service := c.newPrincipal("service", c.ListEndpoints(), "host/", "write")
+	other := c.newPrincipal("other", c.ListEndpoints(), "host/", "write")
+	archiver := c.newPrincipal("archiver", c.ListEndpoints(), "", "read")
+	lease, err := service.GrantLease(ctx, 720*time.Hour)
+	requireNoError(t, err)
+	for _, key := range []string{"host/1", "host/1", "host/2"} {
+		service.runCommand("put", key, "up", "--lease", lease.ID.String()).requireExitCode(t, 0)
+	}
+	expected, cutNumber := c.listRestoredFields(), fmt.Sprint(c.waitForCompleteCut().GetCut())
+	backUpCut := func() string {
+		directory := t.TempDir()
+		archiver.runCommand("backup", directory, "--cut", cutNumber).requireExitCode(t, 0)
+		return directory
+	}
+	requireRestored := func() {
+		t.Helper()
+		if actual := c.listRestoredFields(); !slices.Equal(actual, expected) {
+			t.Fatalf("the restored rows are %q; expected %q", actual, expected)
+		}
+		ttl, err := service.RenewLease(ctx, lease.ID)
+		requireNoError(t, err)
+		requireEqual(t, "the TTL", ttl, lease.TTL)
+	}
+
+	// The lease is live, and only its owner or an administrator may attach keys to it.
+	c.runCommand("delete", "host/1").requireExitCode(t, 0)
+	directory := backUpCut()
+	other.runCommand("restore", directory, "--prefix", "host/").requireMessage(t, 1, "1 keys were omitted")
+	c.runCommand("restore", directory, "--prefix", "host/").requireExitCode(t, 0)
+	requireRestored()
+
+	for _, runCommand := range []func(...string) commandResult{c.runCommand, service.runCommand} {
+		service.runCommand("lease", "revoke", lease.ID.String()).requireExitCode(t, 0)
+		runCommand("restore", backUpCut(), "--prefix", "host/").requireExitCode(t, 0)
+		requireRestored()
+	}
+}
+
+func TestRestoreRenewsItsLeasesAndLimitsTheirRows(t *testing.T) {
+	t.Parallel()
+	const ttl, rowCount, rowsPerSecond = 5 * time.Second, 15, 2
+	c, ctx := startCluster(t, devcluster.Config{}), t.Context()
+	session, err := c.client.OpenSession(ctx, ttl)
+	requireNoError(t, err)
+	values := map[string]string{}
+	for index := range rowCount {
+		key := fmt.Sprint("member/", index)
+		values[key] = "up"
+		_, err := c.client.Put(ctx, key, []byte("up"), client.WithLease(session.Lease))
+		requireNoError(t, err)
+	}
+	directory := c.createBackup()
+	requireNoError(t, session.Close(ctx))
+	startedAt := time.Now()
+	c.runCommand("restore", directory, "--rate", fmt.Sprint(rowsPerSecond)).requireExitCode(t, 0)
+	if elapsed := time.Since(startedAt); elapsed < (rowCount-2)*time.Second/rowsPerSecond {
+		t.Errorf("%d rows took %v at %d rows per second", rowCount, elapsed, rowsPerSecond)
+	}
+	c.requireValues(values)
+}
+
+func TestBackupOfMirrorHasLeasedRowsWithoutTheirLeaseCell(t *testing.T) {
+	t.Parallel()
+	source := startCluster(t, devcluster.Config{RegionCount: 2, NoDelay: true, Plan: provision.Plan{CellCount: 3}})
+	source.runCommand("rule", "set", cutlinev1.LeaseKeyPrefix, "--region", "r01", "--wait").requireExitCode(t, 0)
+	source.runCommand("rule", "set", "r01/", "--mirror", "r00", "--wait").requireExitCode(t, 0)
+	lease, err := source.client.GrantLeaseWithID(t.Context(), 1, 2*time.Hour)
+	requireNoError(t, err)
+	revision := fmt.Sprint(source.runWrite("put", "r01/leader", "host7", "--lease", lease.ID.String()))
+	inRegion := "--endpoints=" + strings.Join(source.ListEndpoints("r00"), ",")
+	waitUntil(t, "the mirror has the write", func() error {
+		for _, cell := range source.getStatus().Cells {
+			for _, mirror := range cell.Mirrors {
+				if source.runCommand("get", "r01/leader", "--as-of", revision, "--replica", mirror.Node, inRegion).exitCode == 0 {
+					return nil
+				}
+			}
+		}
+		return errors.New("no mirror answers")
+	})
+	for _, node := range source.ListNodes() {
+		if node.Region == "r01" {
+			source.killNodes(node.Name)
+		}
+	}
+	directory := t.TempDir()
+	source.runCommand("backup", directory, "--prefix", "r01/", "--as-of", revision, inRegion, "--timeout", "10s").
+		requireMessage(t, 0, "lacks the TTL and the owner of 1 leases")
+
+	target := startCluster(t, devcluster.Config{})
+	target.runCommand("restore", directory).requireMessage(t, 1, "1 leases got a TTL of one hour")
+	target.requireValues(map[string]string{"r01/leader": "host7"})
+}
