@@ -3,7 +3,6 @@ package root
 import (
 	"time"
 
-	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/clock"
 	"github.com/muralto/cutline/internal/root/state"
 )
@@ -53,10 +52,8 @@ func (m *machine) prepareEntryTime() (now int64, isValid bool) {
 	if !isConfirmed && elapsed-m.entryClock.termStartedAt < majorityTimeout {
 		return 0, false
 	}
-	if m.state.Directory.FeatureLevel >= directory.FeatureLevelTimeGaps {
-		if err := m.group.Propose(state.EncodeTimeGapEntry(now, measuredTime)); err != nil {
-			return 0, false
-		}
+	if err := m.group.Propose(state.EncodeTimeGapEntry(now, measuredTime)); err != nil {
+		return 0, false
 	}
 	m.entryClock.offset = now - elapsed.Microseconds()
 	return now, true

@@ -135,6 +135,10 @@ func (f *FrontEnd) startCall(c *call, operation *cutlinev1.Operation) {
 		c.failCall(refusal)
 		return
 	}
+	if refusal := f.checkTxnPrincipals(operation); refusal != nil {
+		c.failCall(refusal)
+		return
+	}
 	f.memory.copyOperation(c)
 	switch {
 	case operation.Type == cutlinev1.OperationType_OPERATION_TYPE_LIST && operation.Limit == 0:

@@ -10,10 +10,30 @@ func (f *FrontEnd) checkRestoredPrincipals(operation *cutlinev1.Operation) *cutl
 		return nil
 	}
 	for rows := cutlinev1.NewRowReader(operation.Value); rows.ReadRow(); {
-		if id := rows.Row.Principal; id != 0 && !f.routes.directory.Access.HasName(id) {
-			const format = "the row of key %.100q has principal %d, which this node does not know"
-			return cutlinev1.Errorf(codeUnavailable, format, rows.Row.Key, id)
+		if err := f.checkRowPrincipal(rows.Row.Key, rows.Row.Principal); err != nil {
+			return err
 		}
+	}
+	return nil
+}
+
+// checkTxnPrincipals is checkRestoredPrincipals for the puts of a transaction.
+func (f *FrontEnd) checkTxnPrincipals(operation *cutlinev1.Operation) *cutlinev1.Error {
+	if operation.Type != cutlinev1.OperationType_OPERATION_TYPE_TXN {
+		return nil
+	}
+	request, _ := operation.DecodeTxn() // An invalid one has no puts.
+	for put := range request.ListPuts() {
+		if err := f.checkRowPrincipal(put.Key, put.SourcePrincipal); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *FrontEnd) checkRowPrincipal(key []byte, id uint32) *cutlinev1.Error {
+	if id != 0 && !f.routes.directory.Access.HasName(id) {
+		return cutlinev1.Errorf(codeUnavailable, "the row of key %.100q has principal %d, which this node does not know", key, id)
 	}
 	return nil
 }

@@ -18,7 +18,8 @@ type TimeGap struct {
 }
 
 // EncodeTimeGapEntry returns an entry that advances the time to now, of which the part after
-// measuredTime is a TimeGap. It needs directory.FeatureLevelTimeGaps.
+// measuredTime is a TimeGap. It does not wait for directory.FeatureLevelTimeGaps, because the stop for an upgrade is
+// a gap before that level is enabled. Every release that can be a peer of this one applies it.
 func EncodeTimeGapEntry(now, measuredTime int64) []byte {
 	return codec.AppendInt(appendEntryHeader(nil, entryTimeGap, now), measuredTime)
 }
