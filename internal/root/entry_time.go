@@ -52,8 +52,11 @@ func (m *machine) prepareEntryTime() (now int64, isValid bool) {
 	if !isConfirmed && elapsed-m.entryClock.termStartedAt < majorityTimeout {
 		return 0, false
 	}
-	if err := m.group.Propose(state.EncodeTimeGapEntry(now, measuredTime)); err != nil {
-		return 0, false
+	// Before its first entry, the root has nothing that could age.
+	if m.state.Time != 0 {
+		if err := m.group.Propose(state.EncodeTimeGapEntry(now, measuredTime)); err != nil {
+			return 0, false
+		}
 	}
 	m.entryClock.offset = now - elapsed.Microseconds()
 	return now, true
