@@ -60,6 +60,8 @@ type ChangeBatch struct {
 	Changes []Change
 	// CompletedCut marks the end of every cut through it. Changes may end with a part of the next cut.
 	CompletedCut uint64
+	// Incomplete is set once a part of the cut after CompletedCut has been delivered, also before a resumption.
+	Incomplete bool
 	// ResumeToken continues the feed after this batch.
 	ResumeToken []byte
 }
@@ -103,6 +105,7 @@ func (c *Client) convertChangeBatch(response *cutlinev1.ChangesResponse) ChangeB
 		changeCount += len(part.Changes)
 	}
 	batch := ChangeBatch{Changes: make([]Change, 0, changeCount), CompletedCut: response.CompletedCut, ResumeToken: response.ResumeToken}
+	batch.Incomplete = response.Incomplete
 	for _, part := range response.Cuts {
 		batch.Changes = c.appendChanges(batch.Changes, part.Changes, part.Cut)
 	}

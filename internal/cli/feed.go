@@ -49,6 +49,7 @@ func newChangesCommand(options *globalOptions) *cobra.Command {
 			}
 			if isFirst {
 				printer.completedCut, isFirst = batch.CompletedCut, false
+				printer.hasChanges = batch.Incomplete
 			}
 			for index := range batch.Changes {
 				printer.completeCuts(batch.Changes[index].Cut - 1)

@@ -300,8 +300,10 @@ type ChangesResponse struct {
 	// Cuts without writes are omitted. The last cut may continue in the next response.
 	Cuts []*CutChanges `protobuf:"bytes,1,rep,name=cuts,proto3" json:"cuts,omitempty"`
 	// Marks the end of every cut through this one.
-	CompletedCut  uint64 `protobuf:"varint,2,opt,name=completed_cut,json=completedCut,proto3" json:"completed_cut,omitempty"`
-	ResumeToken   []byte `protobuf:"bytes,3,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
+	CompletedCut uint64 `protobuf:"varint,2,opt,name=completed_cut,json=completedCut,proto3" json:"completed_cut,omitempty"`
+	ResumeToken  []byte `protobuf:"bytes,3,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
+	// Some writes of the cut after completed_cut were delivered, possibly before a resumption.
+	Incomplete    bool `protobuf:"varint,4,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -355,6 +357,13 @@ func (x *ChangesResponse) GetResumeToken() []byte {
 		return x.ResumeToken
 	}
 	return nil
+}
+
+func (x *ChangesResponse) GetIncomplete() bool {
+	if x != nil {
+		return x.Incomplete
+	}
+	return false
 }
 
 type WatchRequest struct {
@@ -803,11 +812,14 @@ const file_cutline_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"CutChanges\x12\x10\n" +
 	"\x03cut\x18\x01 \x01(\x04R\x03cut\x12,\n" +
-	"\achanges\x18\x02 \x03(\v2\x12.cutline.v1.ChangeR\achanges\"\x85\x01\n" +
+	"\achanges\x18\x02 \x03(\v2\x12.cutline.v1.ChangeR\achanges\"\xa5\x01\n" +
 	"\x0fChangesResponse\x12*\n" +
 	"\x04cuts\x18\x01 \x03(\v2\x16.cutline.v1.CutChangesR\x04cuts\x12#\n" +
 	"\rcompleted_cut\x18\x02 \x01(\x04R\fcompletedCut\x12!\n" +
-	"\fresume_token\x18\x03 \x01(\fR\vresumeToken\"T\n" +
+	"\fresume_token\x18\x03 \x01(\fR\vresumeToken\x12\x1e\n" +
+	"\n" +
+	"incomplete\x18\x04 \x01(\bR\n" +
+	"incomplete\"T\n" +
 	"\fWatchRequest\x12,\n" +
 	"\x05start\x18\x01 \x03(\v2\x16.cutline.v1.StartWatchR\x05start\x12\x16\n" +
 	"\x06cancel\x18\x02 \x03(\x04R\x06cancel\"\x80\x02\n" +

@@ -104,7 +104,9 @@ func (h *Hub) handlePage(c *cursor, page history.ChangePage, err error) {
 		changes, err = h.decodeChanges(nil, &page, c.subscription.withPrevious)
 	}
 	if isFinal(err) {
-		c.subscription.owner.handleFailure(cutlinev1.ConvertError(err))
+		c.setState(stateFailed)
+		c.err = cutlinev1.ConvertError(err)
+		c.subscription.owner.handleProgress()
 		return
 	}
 	if c.route.RecordOutcome(err == nil); err != nil {
@@ -114,6 +116,11 @@ func (h *Hub) handlePage(c *cursor, page history.ChangePage, err error) {
 			}
 		})
 		return
+	}
+	if c.isMidRevision && len(c.queue)+len(changes) == 0 && page.Position > c.position {
+		// The rest of the revision had only records that no feed shows.
+		c.isMidRevision = false
+		c.delivered = c.position + 1
 	}
 	previousBytes := c.queueBytes
 	c.queue = slices.Grow(c.queue, len(changes))

@@ -37,6 +37,8 @@ type ChangeFeed struct {
 	// cuts follow completedCut. They are consecutive, except where no change lies in between.
 	cuts                    []*cutlinev1.Cut
 	isListing, hasResponded bool
+	// listErr is the error for the cut after cuts.
+	listErr *cutlinev1.Error
 	// isMidCut is set if some changes of the next cut were delivered.
 	isMidCut bool
 	// sealedAt is that of completedCut, or 0 if the next cuts must be listed.
@@ -156,7 +158,13 @@ func (f *ChangeFeed) listCuts() {
 		return
 	}
 	hub.config.Root.ListCuts(listedCut+1, f.getRangeMessage(), stallTimeout, func(cuts []*cutlinev1.Cut, err error) {
-		f.handleRootResponse(err, func() *cutlinev1.Error {
+		f.handleRootResponse(nil, func() *cutlinev1.Error {
+			if err != nil {
+				// isListing stays set, so no further cuts are listed.
+				f.listErr = cutlinev1.ConvertError(err)
+				f.state.markDirty()
+				return nil
+			}
 			f.cuts = append(f.cuts, cuts[:min(uint64(len(cuts)), f.lastCut-listedCut)]...)
 			f.handleProgress()
 			var delay time.Duration
@@ -218,7 +226,14 @@ func (f *ChangeFeed) handleProgress() {
 	}
 }
 
-func (f *ChangeFeed) handleFailure(err *cutlinev1.Error) { f.state.failConsumer(err) }
+// checkNextCut returns the error that ends the feed, once everything before it was delivered.
+func (f *ChangeFeed) checkNextCut() *cutlinev1.Error {
+	if len(f.cuts) == 0 {
+		return f.listErr
+	}
+	f.setLimits(f.cuts[0])
+	return f.findDueError()
+}
 
 func (f *ChangeFeed) closeSubscriptions() {
 	f.closeCursors()
@@ -276,19 +291,24 @@ func (f *ChangeFeed) sendResponse() bool {
 		f.completedCut, f.sealedAt = f.cuts[0].Number, f.cuts[0].SealedAt
 		f.cuts[0], f.cuts, f.isMidCut = nil, f.cuts[1:], false
 	}
+	dueErr := f.checkNextCut()
 	f.resumeCursors()
 	if len(f.cuts) > 0 {
 		f.listenForProgress()
 	}
 	f.listCuts()
 	if f.hasResponded && f.completedCut == previousCut && len(changes) == 0 {
+		if dueErr != nil {
+			f.state.failConsumer(dueErr)
+		}
 		return false
 	}
 	if hub.positions = hub.positions[:0]; f.isMidCut {
 		hub.positions = f.appendDelivered(hub.positions)
 	}
 	response.CompletedCut, response.ResumeToken = f.completedCut, f.tokens.appendToken(nil, f.completedCut, hub.positions)
-	f.state.isDirty = f.state.isDirty || !f.hasResponded
+	response.Incomplete = f.isMidCut
+	f.state.isDirty = f.state.isDirty || !f.hasResponded || dueErr != nil
 	f.hasResponded = true
 	f.reader(response, nil)
 	return true

@@ -28,11 +28,8 @@ type subscription struct {
 	keys         keyspace.Range
 	replica      string
 	withPrevious bool
-	// owner learns of new changes and failures, and of other progress if it listens for that.
-	owner interface {
-		handleProgress()
-		handleFailure(err *cutlinev1.Error)
-	}
+	// owner learns of new changes and failed cursors, and of other progress if it listens for that.
+	owner interface{ handleProgress() }
 	// cursors are in key order, and cover keys.
 	cursors []*cursor
 }
@@ -45,6 +42,8 @@ const (
 	// stateCatchingUp: it reads a page of its own, or waits to do so.
 	stateCatchingUp
 	stateTailing
+	// stateFailed: the revisions after its position cannot be read.
+	stateFailed
 	stateClosed
 )
 
@@ -53,6 +52,10 @@ type cursor struct {
 	subscription *subscription
 	keys         keyspace.Range
 	state        cursorState
+	// err is set in stateFailed.
+	err *cutlinev1.Error
+	// mayStartInCell is cleared once keys is known to start at the boundary of a cell.
+	mayStartInCell bool
 	// tail is set in stateTailing, and roster once a poll of it has included the cursor. The
 	// position of the roster then counts too: see refreshPosition.
 	tail   *tail
@@ -121,7 +124,7 @@ func (s *subscription) newCursors(positions []rangePosition, end []byte) (cursor
 			keys := rest.Intersect(hub.config.Gateway.FindCellRange(rest.Start))
 			cursors = append(cursors, &cursor{
 				subscription: s, keys: keys, position: part.position, delivered: part.position, limit: math.MaxInt64,
-				route: gateway.ChangeRoute{Replica: s.replica}, pageBytes: firstPageBytes,
+				route: gateway.ChangeRoute{Replica: s.replica}, pageBytes: firstPageBytes, mayStartInCell: true,
 			})
 			rest.Start, isLast = keys.End, bytes.Equal(keys.End, rest.End)
 		}
@@ -176,6 +179,23 @@ func (s *subscription) getDelivered() int64 {
 		delivered = min(delivered, c.delivered)
 	}
 	return delivered
+}
+
+// findDueError returns the error of the failed cursor with the lowest position, once all changes before it were
+// delivered. Cursors read ahead, so an error that was raised at once would discard intact changes, or concern
+// revisions beyond their limits.
+func (s *subscription) findDueError() *cutlinev1.Error {
+	var first *cursor
+	for _, c := range s.cursors {
+		if c.state == stateFailed && c.position < c.limit && (first == nil || c.position < first.position) {
+			first = c
+		}
+	}
+	isBehind := func(c *cursor) bool { return c.delivered < min(first.position, c.limit) }
+	if first == nil || slices.ContainsFunc(s.cursors, isBehind) {
+		return nil
+	}
+	return first.err
 }
 
 // appendDelivered appends the positions through which the changes of s were delivered.

@@ -288,7 +288,7 @@ func (w *watch) checkStarted() bool {
 
 func (w *watch) addUpdate(builder *responseBuilder) {
 	if w.err == nil {
-		w.err = w.session.checkRange(w.keys)
+		w.err = cmp.Or(w.session.checkRange(w.keys), w.findDueError())
 	}
 	if w.err != nil {
 		builder.updates = append(builder.updates, cutlinev1.WatchUpdate{Id: w.id, Error: w.err})
@@ -305,13 +305,16 @@ func (w *watch) addUpdate(builder *responseBuilder) {
 	frontier := int64(math.MaxInt64)
 	if w.isOrdered {
 		frontier = w.getFrontier()
+	} else {
+		w.limitDividedCells()
 	}
 	changesStart := len(builder.changes)
 	var hasMore bool
-	if builder.changes, hasMore = w.takeChanges(builder.changes, frontier, &builder.remainingBytes); hasMore {
+	builder.changes, hasMore = w.takeChanges(builder.changes, frontier, &builder.remainingBytes)
+	w.clearLimits()
+	if hasMore || w.findDueError() != nil {
 		w.markDirty()
-	}
-	if len(builder.changes) == changesStart && w.isStalled(frontier) {
+	} else if len(builder.changes) == changesStart && w.isStalled(frontier) {
 		w.handleFailure(newUnavailableError(
 			"the watch of %v has made no progress for %v: this node reaches no current replica", w.keys, watchStallTimeout))
 		return
@@ -346,6 +349,7 @@ func (w *watch) findIncompleteRevision(delivered int64) (revision int64) {
 	if delivered < w.resumedRevision {
 		revision = w.resumedRevision
 	}
+	revision = max(revision, w.findDividedRevision())
 	for _, c := range w.cursors {
 		switch {
 		case !c.isMidRevision:
