@@ -68,6 +68,14 @@ func (c *Cell) newDeadline(expiresAt int64) record.Expiry {
 	return record.Expiry{ExpiresAt: expiresAt, Basis: max(expiresAt-c.expiry.skippedTime, endedLeaseBasis+1)}
 }
 
+// getCurrentDeadline returns the deadline of expiry after all outages and steps so far, or 0 if it has none.
+func (c *Cell) getCurrentDeadline(expiry *record.Expiry) int64 {
+	if expiry.ExpiresAt == 0 {
+		return 0
+	}
+	return expiry.Basis + c.expiry.skippedTime
+}
+
 // HasExpiries reports whether the cell has ever used a TTL or a lease.
 func (c *Cell) HasExpiries() bool { return c.expiry.isUsed() }
 
@@ -125,17 +133,23 @@ const ExpiryDelay = 250_000
 
 // isDue compares with the time of the leader and not with the revision, which a client can raise.
 func (c *Cell) isDue(measuredDeadline, clusterTime int64) bool {
-	return measuredDeadline <= clusterTime-c.expiry.skippedTime-ExpiryDelay
+	return measuredDeadline+c.expiry.commitDelays.FindDelay(measuredDeadline) <= c.getLastDueDeadline(clusterTime)
+}
+
+func (c *Cell) getLastDueDeadline(clusterTime int64) int64 {
+	return clusterTime - c.expiry.skippedTime - ExpiryDelay
 }
 
 // expireRecords deletes the first keys that are due, and ends the leases among them.
 func (c *Cell) expireRecords(arguments *lease.Arguments, observer Observer) {
+	c.expiry.commitDelays = c.expiry.commitDelays.AddDelays(arguments.CommitDelays...)
 	if arguments.StepEnd != 0 {
 		// The leader may know further steps, so nothing expires yet.
 		c.expiry.skipTime(arguments.StepStart, arguments.StepEnd)
 		return
 	}
 	batch := deletionBatch{groups: c.keyGroups}
+	c.expiry.commitDelays = c.expiry.commitDelays.DropElapsed(c.getLastDueDeadline(arguments.Time))
 	var foreignKeys [][]byte
 	for key := range c.scanDueRecords(arguments.Time) {
 		if !c.keys.Contains(key) {

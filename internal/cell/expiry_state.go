@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/platform/codec"
 )
 
@@ -27,6 +28,16 @@ type expiryState struct {
 	// endRevisions holds, by a hash of the ID, the highest lease.Lease.EndRevision of the leases that
 	// have released their keys in this cell. It is nil before the first.
 	endRevisions []int64
+
+	// The remaining fields are zero below directory.FeatureLevelStrictApply.
+	barrier      barrierState
+	locks        lockHolders
+	commitDelays lease.CommitDelays
+}
+
+// hasStrictFields reports whether the state needs the format strictStateFormatVersion.
+func (s *expiryState) hasStrictFields() bool {
+	return s.barrier != barrierState{} || s.locks.byLease.Len() > 0 || len(s.commitDelays) > 0
 }
 
 func (s *expiryState) isUsed() bool { return s.skippedUntil != 0 }
@@ -80,12 +91,15 @@ func (s *expiryState) recordLeaseEnd(id, endRevision int64) {
 // true for each such write. It can also be true because of another lease in the same bucket, which
 // only costs another check.
 func (s *expiryState) mayHaveEnded(id, liveRevision int64) bool {
-	return s.endRevisions != nil && s.endRevisions[getLeaseBucket(id)] > liveRevision
+	return liveRevision < s.barrier.minLiveRevision ||
+		s.endRevisions != nil && s.endRevisions[getLeaseBucket(id)] > liveRevision
 }
 
 func (s *expiryState) cloneState() expiryState {
 	cloned := *s
 	cloned.endRevisions = slices.Clone(s.endRevisions)
+	cloned.locks = s.locks.cloneHolders()
+	cloned.commitDelays = slices.Clone(s.commitDelays)
 	return cloned
 }
 
@@ -96,16 +110,24 @@ func (s *expiryState) appendEncoding(buffer []byte) []byte {
 	for _, revision := range s.endRevisions {
 		buffer = codec.AppendInt(buffer, revision)
 	}
+	if s.hasStrictFields() {
+		buffer = s.commitDelays.AppendEncoding(s.locks.appendEncoding(s.barrier.appendEncoding(buffer)))
+	}
 	return buffer
 }
 
-func readExpiryState(reader *codec.Reader) expiryState {
+func readExpiryState(reader *codec.Reader, hasStrictFields bool) expiryState {
 	state := expiryState{skippedTime: reader.ReadInt(), skippedUntil: reader.ReadInt()}
 	if reader.ReadBool() {
 		state.endRevisions = make([]int64, 1<<leaseBucketBits)
 	}
 	for index := range state.endRevisions {
 		state.endRevisions[index] = reader.ReadInt()
+	}
+	if hasStrictFields {
+		state.barrier = readBarrierState(reader)
+		state.locks = readLockHolders(reader)
+		state.commitDelays = lease.ReadCommitDelays(reader)
 	}
 	if !state.isUsed() {
 		reader.Fail()

@@ -110,8 +110,12 @@ func (c *Cell) grantLease(write *command, arguments *lease.Arguments, observer O
 func (c *Cell) changeLease(write *command, arguments *lease.Arguments, observer Observer) Outcome {
 	stored, isFound := c.findLease(write.key)
 	if isFound && write.operationType == cutlinev1.OperationAttachToLease {
-		if arguments.IsFence && (stored.IsRestored || c.mayHaveLostEnd(&stored)) {
+		if arguments.IsFence && (stored.IsRestored || stored.HasLostLock || c.mayHaveLostEnd(&stored)) {
 			return c.refuseLeaseChange(write, codeLeaseNotFound, arguments.ID)
+		}
+		// The sender cannot tell whether a recovery that it does not know has lost the lock.
+		if arguments.IsFence && arguments.RecoveryVersion < c.GetRecoveryVersion() {
+			return Outcome{revision: c.revision, code: codeStaleLeaseCheck}
 		}
 		// A repair must distinguish an ended lease from an absent one. It gets a TTL of 0 for the former.
 		if arguments.IsAdministrator && stored.EndRevision != 0 {
@@ -128,6 +132,15 @@ func (c *Cell) changeLease(write *command, arguments *lease.Arguments, observer 
 	case cutlinev1.OperationRenewLease:
 		c.restartTTL(stored.row.Expiry.Lease, &stored, observer)
 	case cutlinev1.OperationAttachToLease:
+		if arguments.Action == lease.ActionInvalidateFence {
+			stored.HasLostLock = true
+			c.storeLease(&stored, stored.row.Expiry, observer)
+			break
+		}
+		// Only the commands of directory.FeatureLevelStrictApply have a fingerprint.
+		if write.flags&hasFingerprint != 0 && stored.FirstKeyRevision == 0 && len(stored.ListRanges()) == 0 {
+			stored.FirstKeyRevision = c.revision
+		}
 		isFirstFence := arguments.IsFence && !stored.IsFence
 		stored.IsFence = stored.IsFence || arguments.IsFence
 		hasNewRange := stored.AddKey(arguments.Key, arguments.CellKeys)
@@ -138,6 +151,17 @@ func (c *Cell) changeLease(write *command, arguments *lease.Arguments, observer 
 		return c.revokeLease(write, &stored, observer)
 	}
 	return Outcome{revision: c.revision, detail: stored.TTL}
+}
+
+// buildAttachmentResult returns the lease in the row of its result.
+func (c *Cell) buildAttachmentResult(
+	outcome Outcome, operation *cutlinev1.Operation, buffer *ResultBuffer,
+) *cutlinev1.Result {
+	result := outcome.BuildResult(operation, buffer)
+	stored, _ := c.findLease(operation.Key)
+	stored.row.Value = bytes.Clone(stored.row.Value)
+	result.Row = buffer.setRow(0, &stored.row, operation.Key)
+	return result
 }
 
 // refuseLeaseChange stores the refusal of a revocation. A client may grant the same ID afterwards, and a
@@ -168,10 +192,17 @@ func (c *Cell) revokeLease(write *command, stored *storedLease, observer Observe
 // that lease in a range. It returns the key at which to continue, or nil.
 func (c *Cell) releaseKeys(write *command, arguments *lease.Arguments, observer Observer) (nextKey []byte) {
 	c.expiry.markUsed(c.revision)
-	c.expiry.recordLeaseEnd(arguments.ID, min(arguments.EndRevision, c.revision))
 	requested := keyspace.Range{Start: write.key, End: arguments.End}
 	nextKey = c.findNextCellKey(requested)
+	if c.expiry.barrier.applyStep(arguments, c.revision) {
+		return nextKey
+	}
+	c.expiry.recordLeaseEnd(arguments.ID, min(arguments.EndRevision, c.revision))
 	if arguments.IsFence {
+		return nextKey
+	}
+	c.expiry.locks.releaseLock(arguments.ID, arguments.EndRevision)
+	if arguments.Action == lease.ActionForgetLock {
 		return nextKey
 	}
 	batch := deletionBatch{groups: c.keyGroups}
@@ -231,7 +262,6 @@ func (c *Cell) readLeases(operation *cutlinev1.Operation, pageBytes int, buffer 
 	rows := func(yield func(*record.Record) bool) {
 		for row := range c.table.Scan(requested.Intersect(c.keys).Intersect(lease.Keys)) {
 			isLive := row.Expiry.IsLeaseRecord() && row.Expiry.Basis != endedLeaseBasis
-			row.Expiry.ExpiresAt = row.Expiry.Basis + c.expiry.skippedTime
 			if isLive && !yield(row) {
 				return
 			}

@@ -62,6 +62,7 @@ func (c *Cell) Read(operation *cutlinev1.Operation, pageBytes int, buffer *Resul
 	var found record.Record
 	if c.findRow(operation.Key, &found) {
 		result.Row = buffer.setRow(0, &found, nil)
+		result.Row.ExpiresAt = c.getCurrentDeadline(&found.Expiry)
 	}
 	return result
 }
@@ -100,7 +101,7 @@ func (c *Cell) readPage(
 			result.NextKey = row.Key
 			break
 		}
-		buffer.setRow(rowCount, row, row.Key)
+		buffer.setRow(rowCount, row, row.Key).ExpiresAt = c.getCurrentDeadline(&row.Expiry)
 		rowCount++
 		byteCount += GetRowBytes(row)
 	}

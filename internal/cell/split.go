@@ -70,6 +70,8 @@ func (c *Cell) ApplySplit(data []byte) (split directory.Split, childState *State
 	childState = c.CaptureState()
 	childState.Range.Start, childState.Splits = split.Key, nil
 	c.keys.End, c.splits = split.Key, append(slices.Clip(c.splits), split)
+	childState.expiry.locks = c.expiry.locks.selectRange(childState.Range)
+	c.expiry.locks = c.expiry.locks.selectRange(c.keys)
 	return split, childState, nil
 }
 

@@ -17,6 +17,8 @@ const (
 	// A state has format 2, which adds the expiryState, only once its cell has used that.
 	initialStateFormatVersion = 1
 	stateFormatVersion        = 2
+	// Format 3 adds the lock holders, the recovery barrier and the commit delays, if the cell has any.
+	strictStateFormatVersion = 3
 	// fingerprintMarker is added to the code of a result if an operation type and a digest follow. A release
 	// without fingerprints takes such a code for a newer format.
 	fingerprintMarker = 1 << 6
@@ -79,6 +81,9 @@ func (s *State) WriteTo(writer io.Writer) (writtenBytes int64, err error) {
 	}
 	if s.expiry.isUsed() {
 		buffer[0] = stateFormatVersion
+		if s.expiry.hasStrictFields() {
+			buffer[0] = strictStateFormatVersion
+		}
 		buffer = s.expiry.appendEncoding(buffer)
 	}
 	buffer = prependLostIntervals(buffer, s.lostIntervals)
@@ -136,8 +141,8 @@ func Restore(encoded []byte, hashSeed uint64, memory *arena.Arena) (*Cell, error
 	if len(encoded) == 0 {
 		return nil, fmt.Errorf("%w: cell state is empty", codec.ErrCorrupt)
 	}
-	if encoded[0] != initialStateFormatVersion && encoded[0] != stateFormatVersion {
-		return nil, fmt.Errorf("%w: cell state has version %d, supported %d", codec.ErrNewerFormat, encoded[0], stateFormatVersion)
+	if encoded[0] < initialStateFormatVersion || encoded[0] > strictStateFormatVersion {
+		return nil, fmt.Errorf("%w: cell state has version %d, supported %d", codec.ErrNewerFormat, encoded[0], strictStateFormatVersion)
 	}
 	reader := codec.NewReader(encoded[1:])
 	restored := &Cell{
@@ -150,8 +155,8 @@ func Restore(encoded []byte, hashSeed uint64, memory *arena.Arena) (*Cell, error
 	for range reader.ReadCount() {
 		restored.splits = append(restored.splits, directory.ReadSplit(reader))
 	}
-	if encoded[0] == stateFormatVersion {
-		restored.expiry = readExpiryState(reader)
+	if encoded[0] >= stateFormatVersion {
+		restored.expiry = readExpiryState(reader, encoded[0] >= strictStateFormatVersion)
 	}
 	restored.lostIntervals = lostIntervals
 	var request RequestKey

@@ -25,18 +25,25 @@ type transaction struct {
 	// hasLeaseFields is unset for the released command, which must go on ignoring them.
 	hasLeaseFields bool
 	leaseChecks    []*cutlinev1.LeaseCheck
+	// showsMovedDeadlines is unset for released commands, whose stored results must not change.
+	showsMovedDeadlines bool
+	// formerHolder is the lease that has caused errFormerHolder.
+	formerHolder int64
 }
 
 // applyTxn executes a TXN command and stores its result for retries, unless it exceeds its cost limit.
 func (c *Cell) applyTxn(write *command, entryTime int64, observer Observer) Outcome {
 	pending := transaction{
 		cell: c, principal: write.principal, writes: map[string]record.Record{}, costLimit: write.costLimit,
-		hasLeaseFields: write.isBounded,
+		hasLeaseFields: write.isBounded, showsMovedDeadlines: write.flags&hasFingerprint != 0,
 	}
 	operation := &cutlinev1.Operation{Type: write.operationType, Key: write.key, Value: write.value}
 	response, failure := pending.evaluateOperation(operation)
 	if failure == errStaleLeaseCheck {
 		return Outcome{revision: c.revision, code: codeStaleLeaseCheck}
+	}
+	if failure == errFormerHolder {
+		return pending.rejectForFormerHolder()
 	}
 	if failure == errCostLimit {
 		estimate := min(max(2*pending.cost, costLimitFactor*write.costLimit), NoCostLimit)
@@ -65,7 +72,7 @@ func (c *Cell) applyTxn(write *command, entryTime int64, observer Observer) Outc
 
 // readTxn evaluates a READ_TXN.
 func (c *Cell) readTxn(operation *cutlinev1.Operation, buffer *ResultBuffer) *cutlinev1.Result {
-	pending := transaction{cell: c, costLimit: NoCostLimit, hasLeaseFields: true}
+	pending := transaction{cell: c, costLimit: NoCostLimit, hasLeaseFields: true, showsMovedDeadlines: true}
 	response, failure := pending.evaluateOperation(operation)
 	buffer.txnCost = pending.cost
 	if failure == errStaleLeaseCheck {
@@ -81,6 +88,9 @@ func (c *Cell) readTxn(operation *cutlinev1.Operation, buffer *ResultBuffer) *cu
 
 // BuildResult is Outcome.BuildResult for any write, during HandleOutcome.
 func (c *Cell) BuildResult(outcome Outcome, operation *cutlinev1.Operation, buffer *ResultBuffer) *cutlinev1.Result {
+	if operation.Type == cutlinev1.OperationAttachToLease && outcome.code == codeSucceeded {
+		return c.buildAttachmentResult(outcome, operation, buffer)
+	}
 	if !outcome.code.hasPayload() {
 		return outcome.BuildResult(operation, buffer)
 	}
@@ -137,6 +147,7 @@ func (t *transaction) commitWrites(observer Observer) {
 		c.version = t.writes[key]
 		if c.version.Expiry.IsSet() {
 			c.expiry.markUsed(c.revision)
+			t.recordLockHolder(&c.version)
 		}
 		var current record.Record
 		c.commitVersion(c.table.Find(c.version.Key, &current), &current, observer)
@@ -273,13 +284,16 @@ func (t *transaction) listRows(key, end []byte, limit uint64) ([]record.Record, 
 	return rows[:min(limit, rowCount)], rowCount, nil
 }
 
-func convertRows(records []record.Record, hasValues bool) []*cutlinev1.Row {
+func (t *transaction) convertRows(records []record.Record, hasValues bool) []*cutlinev1.Row {
 	rows := make([]*cutlinev1.Row, len(records))
 	for index := range records {
 		source := &records[index]
 		rows[index] = new(cutlinev1.Row)
 		if setRowFields(rows[index], source, source.Key, nil); hasValues {
 			rows[index].Value = source.Value
+		}
+		if t.showsMovedDeadlines {
+			rows[index].ExpiresAt = t.cell.getCurrentDeadline(&source.Expiry)
 		}
 	}
 	return rows
@@ -292,7 +306,7 @@ func (t *transaction) executeRead(read *cutlinev1.TxnRead, result *cutlinev1.Txn
 	}
 	rows, rowCount, failure := t.listRows(read.Key, read.End, limit)
 	result.Count = rowCount
-	result.Rows = convertRows(rows, !read.KeysOnly)
+	result.Rows = t.convertRows(rows, !read.KeysOnly)
 	return failure
 }
 
@@ -320,7 +334,7 @@ func (t *transaction) executePut(put *cutlinev1.TxnPut, result *cutlinev1.TxnRes
 		value = bytes.Clone(current.Value)
 	}
 	if exists && put.ReturnPrevious {
-		result.Rows = convertRows([]record.Record{current}, true)
+		result.Rows = t.convertRows([]record.Record{current}, true)
 	}
 	expiry, failure := t.computeExpiry(put, &current)
 	if failure != nil {
@@ -340,7 +354,7 @@ func (t *transaction) executeDelete(deletion *cutlinev1.TxnDelete, result *cutli
 	rows, rowCount, failure := t.listRows(deletion.Key, deletion.End, math.MaxUint32)
 	result.Count = rowCount
 	if deletion.ReturnPrevious {
-		result.Rows = convertRows(rows, true)
+		result.Rows = t.convertRows(rows, true)
 	}
 	for index := range rows {
 		if failure := t.addCost(len(rows[index].Key)); failure != nil {

@@ -61,7 +61,7 @@ func (t *transaction) checkFence(id int64) *cutlinev1.Error {
 	liveRevision, failure := t.checkLease(id)
 	if failure == nil && liveRevision == 0 {
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,
-			"the write is fenced, because lease %s has ended", cutlinev1.FormatLeaseID(id))
+			"the write is fenced, because lease %s has ended or may have lost its lock", cutlinev1.FormatLeaseID(id))
 	}
 	return failure
 }
@@ -81,6 +81,9 @@ func (t *transaction) computeExpiry(put *cutlinev1.TxnPut, current *record.Recor
 	liveRevision, failure := t.checkLease(put.Lease)
 	if failure == nil && liveRevision == 0 {
 		failure = cutlinev1.NewLeaseNotFoundError(put.Lease)
+	}
+	if failure == nil {
+		failure = t.checkLockHolder(put)
 	}
 	return record.Expiry{Lease: put.Lease, Basis: liveRevision}, failure
 }

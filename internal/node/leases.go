@@ -16,7 +16,10 @@ const leaseRuleCheckInterval = 10 * time.Second
 func (n *Node) newExpiryConfig() replica.ExpiryConfig {
 	return replica.ExpiryConfig{
 		FindStepAfter: n.clock.FindStepAfter,
-		ReleaseLease:  func(id int64, ended lease.Lease) bool { return n.Leases.ReleaseLease(id, ended) },
+		ReleaseLease: func(id int64, ended lease.Lease, recoveryVersion uint64) bool {
+			return n.Leases.ReleaseLease(id, ended, recoveryVersion)
+		},
+		AdvanceBarrier: func(recoveryVersion uint64) bool { return n.Leases.AdvanceBarrier(recoveryVersion) },
 		RepairAttachments: func(attachments []lease.Attachment, cellKeys keyspace.Range, done func(bool)) {
 			n.Leases.RepairAttachments(attachments, cellKeys, done)
 		},
@@ -26,11 +29,12 @@ func (n *Node) newExpiryConfig() replica.ExpiryConfig {
 func (n *Node) newLeaseService() *leases.Service {
 	var nextRuleCheckAt atomic.Int64
 	return leases.NewService(leases.Config{
-		Gateway:    n.Gateway,
-		GetElapsed: n.clock.GetElapsed,
-		Region:     n.config.Identity.Region,
-		NodeName:   n.config.Identity.Name,
-		StartID:    n.endpoint.GetStartID(),
+		Gateway:      n.Gateway,
+		GetDirectory: n.GetDirectory,
+		GetElapsed:   n.clock.GetElapsed,
+		Region:       n.config.Identity.Region,
+		NodeName:     n.config.Identity.Name,
+		StartID:      n.endpoint.GetStartID(),
 		OnGrant: func() {
 			now := n.clock.GetElapsed()
 			checkAt := nextRuleCheckAt.Load()

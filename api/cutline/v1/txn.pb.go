@@ -465,7 +465,11 @@ type LeaseCheck struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Lease int64                  `protobuf:"varint,1,opt,name=lease,proto3" json:"lease,omitempty"`
 	// A revision of that cell at which the lease was live, or 0 if it had ended.
-	LiveRevision  int64 `protobuf:"varint,2,opt,name=live_revision,json=liveRevision,proto3" json:"live_revision,omitempty"`
+	LiveRevision int64 `protobuf:"varint,2,opt,name=live_revision,json=liveRevision,proto3" json:"live_revision,omitempty"`
+	// Identifies the last recovery that the node knew before the check.
+	RecoveryVersion uint64 `protobuf:"varint,3,opt,name=recovery_version,json=recoveryVersion,proto3" json:"recovery_version,omitempty"`
+	// The transaction creates the only key of the lease, if that key is absent.
+	IsLock        bool `protobuf:"varint,4,opt,name=is_lock,json=isLock,proto3" json:"is_lock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -512,6 +516,20 @@ func (x *LeaseCheck) GetLiveRevision() int64 {
 		return x.LiveRevision
 	}
 	return 0
+}
+
+func (x *LeaseCheck) GetRecoveryVersion() uint64 {
+	if x != nil {
+		return x.RecoveryVersion
+	}
+	return 0
+}
+
+func (x *LeaseCheck) GetIsLock() bool {
+	if x != nil {
+		return x.IsLock
+	}
+	return false
 }
 
 // TxnDelete deletes the keys that exist, which may be none.
@@ -688,11 +706,13 @@ const file_cutline_v1_txn_proto_rawDesc = "" +
 	"\x0esource_version\x18\v \x01(\x04R\rsourceVersion\x12)\n" +
 	"\x10source_principal\x18\f \x01(\rR\x0fsourcePrincipal\x12\x1f\n" +
 	"\vlease_owner\x18\r \x01(\rR\n" +
-	"leaseOwner\"G\n" +
+	"leaseOwner\"\x8b\x01\n" +
 	"\n" +
 	"LeaseCheck\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x03R\x05lease\x12#\n" +
-	"\rlive_revision\x18\x02 \x01(\x03R\fliveRevision\"X\n" +
+	"\rlive_revision\x18\x02 \x01(\x03R\fliveRevision\x12)\n" +
+	"\x10recovery_version\x18\x03 \x01(\x04R\x0frecoveryVersion\x12\x17\n" +
+	"\ais_lock\x18\x04 \x01(\bR\x06isLock\"X\n" +
 	"\tTxnDelete\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12'\n" +

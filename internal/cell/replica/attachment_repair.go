@@ -30,7 +30,7 @@ type attachmentRepair struct {
 	isBusy bool
 }
 
-// ObserveRecoveries takes the time of the latest recovery of any cell from cluster.
+// ObserveRecoveries takes the epochs, and the time of the latest recovery of any cell, from cluster.
 func (m *Manager) ObserveRecoveries(cluster *directory.Directory) {
 	recoveredAt := m.recoveredAt.Load()
 	for index := range cluster.Cells {
@@ -39,6 +39,7 @@ func (m *Manager) ObserveRecoveries(cluster *directory.Directory) {
 		}
 	}
 	m.recoveredAt.Store(recoveredAt)
+	m.cluster.Store(cluster)
 }
 
 func (a *attachmentRepair) startPassIfDue(dueAt, clusterTime int64) {

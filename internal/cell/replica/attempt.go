@@ -75,13 +75,24 @@ const (
 	maxWaitingBytes    = 8 * cutlinev1.MaxBatchBytes
 )
 
-func (u *queueUsage) isFull() bool {
-	return u.attemptCount >= maxWaitingAttempts || u.byteCount >= maxWaitingBytes
+// getLimitFactor gives renewals a reserve above the limits of the queue and of the flush backlog. TTLs run while a
+// cell is overloaded, so the writes of others would otherwise end the leases of connected holders.
+func getLimitFactor(operation *cutlinev1.Operation) int {
+	if operation.Type == cutlinev1.OperationRenewLease {
+		return 2
+	}
+	return 1
+}
+
+func (u *queueUsage) isFull() bool { return u.reachesLimits(1) }
+
+func (u *queueUsage) reachesLimits(factor int) bool {
+	return u.attemptCount >= factor*maxWaitingAttempts || u.byteCount >= factor*maxWaitingBytes
 }
 
 // reserveAttempt counts attempt, or finishes it as OVERLOADED and returns false.
 func (u *queueUsage) reserveAttempt(attempt *Attempt, kind string) bool {
-	if u.isFull() {
+	if u.reachesLimits(getLimitFactor(attempt.Operation)) {
 		attempt.finishWithError(newOverloadedError("cell %d has %d waiting %s of %d bytes",
 			attempt.Cell, u.attemptCount, kind, u.byteCount))
 		return false

@@ -27,8 +27,11 @@ type ExpiryConfig struct {
 	FindStepAfter func(clusterTime int64) (clock.Step, bool)
 	// ReleaseLease starts to delete the keys of an ended lease, and then the lease. It must not block,
 	// and returns false if it accepts no further lease for now. A leader calls it on every tick until
-	// the lease is gone.
-	ReleaseLease func(id int64, ended lease.Lease) bool
+	// the lease is gone. recoveryVersion is that of a directory in which the leader's epoch is current.
+	ReleaseLease func(id int64, ended lease.Lease, recoveryVersion uint64) bool
+	// AdvanceBarrier continues the barrier of the recoveries through recoveryVersion, and reports whether it
+	// is complete. It must not block.
+	AdvanceBarrier func(recoveryVersion uint64) (isComplete bool)
 	// RepairAttachments makes each live lease record its attachments, which are in cellKeys, and deletes
 	// the keys of absent leases. It must not block, and calls done on any goroutine.
 	RepairAttachments func(attachments []lease.Attachment, cellKeys keyspace.Range, done func(isComplete bool))
@@ -42,6 +45,7 @@ type expiryState struct {
 	// nextLeaseID rotates through the ended leases, so that those of an unavailable cell starve no other.
 	nextLeaseID int64
 	repair      attachmentRepair
+	timing      expiryTiming
 }
 
 // CheckLeaseSupport refuses a write that some node of the cluster could not apply.
@@ -57,25 +61,37 @@ func (m *Manager) CheckLeaseSupport(operation *cutlinev1.Operation) *cutlinev1.E
 		"TTLs, leases and range deletes need feature level %d; upgrade all nodes", directory.FeatureLevelLeases)
 }
 
-func (r *replica) leadsExpiries() bool {
-	return r.cell.HasExpiries() && r.config.Expiry.ReleaseLease != nil && r.group.IsLeader() && !r.isClosed.Load()
+func (r *replica) leadsExpiries() bool { return r.cell.HasExpiries() && r.mayProposeLeaseCommands() }
+
+func (r *replica) mayProposeLeaseCommands() bool {
+	return r.config.Expiry.ReleaseLease != nil && r.group.IsLeader() && !r.isClosed.Load()
 }
 
 // tickExpiry starts the work that is due. It also repeats whatever has failed.
 func (r *replica) tickExpiry() {
+	hasWork := r.cell.HasExpiries() || r.awaitsBarrier()
+	if !hasWork || !r.mayProposeLeaseCommands() {
+		return
+	}
+	cluster := r.findCurrentDirectory()
+	if cluster == nil {
+		return
+	}
+	r.settleRecovery(cluster)
 	if r.leadsExpiries() {
-		r.releaseEndedLeases()
+		r.releaseEndedLeases(cluster.GetLeaseRecoveryVersion())
 		r.scheduleExpiry()
 		r.repairAttachments()
 	}
 }
 
-func (r *replica) releaseEndedLeases() {
+func (r *replica) releaseEndedLeases(recoveryVersion uint64) {
 	firstID := r.expiry.nextLeaseID
 	r.expiry.nextLeaseID = 0
 	leaseCount := 0
 	for id, ended := range r.cell.ScanEndedLeases(firstID) {
-		if leaseCount == maxReleasesPerTick || !r.config.Expiry.ReleaseLease(id, ended) {
+		if leaseCount == maxReleasesPerTick ||
+			!r.mustDelayRelease(id) && !r.config.Expiry.ReleaseLease(id, ended, recoveryVersion) {
 			r.expiry.nextLeaseID = id
 			return
 		}
@@ -89,12 +105,11 @@ func (r *replica) scheduleExpiry() {
 	if r.expiry.isBusy || !isValid {
 		return
 	}
-	_, hasStep := r.config.Expiry.FindStepAfter(r.cell.GetSkippedUntil())
+	_, hasStep := r.findUnknownStep()
 	dueCount := r.cell.CountDueRecords(clusterTime)
-	if dueCount == 0 && !hasStep {
+	if dueCount == 0 && !hasStep && len(r.expiry.timing.commitDelays) == 0 {
 		return
 	}
-	r.expiry.owner = r
 	r.expiry.isBusy = true
 	r.loop.executor.PostAfter(r.manager.reserveExpiries(dueCount), r.proposeExpiry)
 }
@@ -122,11 +137,25 @@ func (r *replica) proposeExpiry() {
 		return
 	}
 	clusterTime, _ := r.config.Clock.GetClusterTime()
-	step, _ := r.config.Expiry.FindStepAfter(r.cell.GetSkippedUntil())
-	arguments := lease.Arguments{Time: clusterTime, StepStart: step.Start, StepEnd: step.End}
+	if revision := r.cell.GetRevision(); r.writes.lastEntryTime > revision || !r.expiry.timing.hasOwnEntry {
+		// The delay of an unapplied entry, and the step before the first one, are not yet known.
+		clusterTime = min(clusterTime, revision+timingTolerance)
+	}
+	step, _ := r.findUnknownStep()
+	timing := &r.expiry.timing
+	timing.proposedDelays, timing.commitDelays = timing.commitDelays, nil
+	r.proposeLeaseCommand(cutlinev1.OperationExpire, &lease.Arguments{
+		Time: clusterTime, StepStart: step.Start, StepEnd: step.End, CommitDelays: timing.proposedDelays,
+	})
+}
+
+func (r *replica) proposeLeaseCommand(operationType cutlinev1.OperationType, arguments *lease.Arguments) {
+	r.expiry.owner = r
+	r.expiry.isBusy = true
+	clusterTime, _ := r.config.Clock.GetClusterTime()
 	requestID := binary.LittleEndian.AppendUint64(make([]byte, cutlinev1.RequestIDBytes/2), r.random.Uint64())
 	operation := &cutlinev1.Operation{
-		Type:      cutlinev1.OperationExpire,
+		Type:      operationType,
 		Key:       r.cell.GetRange().Start,
 		Value:     arguments.Encode(),
 		RequestId: requestID,
@@ -140,11 +169,17 @@ func (s *expiryState) FinishAttempt(result *cutlinev1.Result) {
 	s.isBusy = false
 	if result.Error == nil {
 		s.owner.loop.executor.Post(s.owner.tickExpiry)
+	} else {
+		s.timing.commitDelays = s.timing.commitDelays.AddDelays(s.timing.proposedDelays...)
 	}
+	s.timing.proposedDelays = nil
 }
 
 // getExpiryDeadline returns the elapsed time at which an idle cell needs its next tickExpiry.
 func (r *replica) getExpiryDeadline(now time.Duration) time.Duration {
+	if r.awaitsBarrier() {
+		return now
+	}
 	if !r.leadsExpiries() {
 		return math.MaxInt64
 	}

@@ -82,6 +82,8 @@ type Manager struct {
 	expiriesReservedUntil atomic.Int64
 	// recoveredAt is the highest directory.Recovery.LostThrough of any cell, or 0.
 	recoveredAt atomic.Int64
+	// cluster is the argument of the last ObserveRecoveries, or nil.
+	cluster atomic.Pointer[directory.Directory]
 
 	// mutex serializes the writers of registry and retention.
 	mutex    sync.Mutex

@@ -198,6 +198,7 @@ func (r *replica) GetApplyScope(data []byte) multiraft.ApplyScope {
 // ApplyState implements multiraft.ParallelMachine.
 func (r *replica) ApplyState(data []byte) error {
 	var err error
+	previousRevision := r.cell.GetRevision()
 	if cell.IsSplitEntry(data) {
 		// The split retains its key.
 		err = r.applySplitEntry(bytes.Clone(data))
@@ -209,6 +210,7 @@ func (r *replica) ApplyState(data []byte) error {
 	if err != nil {
 		return fmt.Errorf("apply an entry of cell %d after revision %d: %w", r.id, r.cell.GetRevision(), err)
 	}
+	r.observeAppliedEntry(previousRevision)
 	r.publishLostIntervals()
 	r.publishPosition(data)
 	return nil
@@ -220,6 +222,7 @@ func (r *replica) FinishApply(data []byte) {
 	r.flush.appliedBytes += len(data)
 	r.idle.hasNewCommands = r.idle.hasNewCommands || !cell.IsAdvanceEntry(data)
 	r.recordMirrorLag()
+	r.proposeTiming()
 	if listener := &r.manager.positionListener; listener.Load() != nil && r.group.IsLeader() {
 		if notify := listener.Swap(nil); notify != nil {
 			(*notify)()
@@ -259,6 +262,9 @@ func (r *replica) publishPosition(data []byte) {
 // HandleVersion implements cell.Observer.
 func (r *replica) HandleVersion(version *record.Record) {
 	r.history.Append(version)
+	if version.Expiry.ExpiresAt != 0 {
+		r.recordCommitDelay(version)
+	}
 	if r.split.prepared != nil {
 		r.split.prepared.HandleVersion(version)
 	}
@@ -297,6 +303,7 @@ func (r *replica) HandleLeadershipChange() {
 	r.writes.abandonProposals("leadership changed before it was applied")
 	r.abandonTxns()
 	r.writes.advanceAt, r.split.nextProposalAt = 0, 0
+	r.expiry.timing.firstEntryTime, r.expiry.timing.hasOwnEntry = 0, false
 	r.group.RequestFlush()
 }
 

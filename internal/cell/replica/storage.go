@@ -59,9 +59,9 @@ func (r *replica) Checkpoint(metadata checkpoint.Metadata, done func(error)) {
 }
 
 // checkFlushBacklog refuses writes while flushes are far behind or failing.
-func (r *replica) checkFlushBacklog() *cutlinev1.Error {
+func (r *replica) checkFlushBacklog(operation *cutlinev1.Operation) *cutlinev1.Error {
 	unflushedBytes, limit := r.history.GetUnflushedBytes(), max(backlogFactor*r.getFlushBytes(), minBacklogBytes)
-	if unflushedBytes > limit {
+	if limit *= getLimitFactor(operation); unflushedBytes > limit {
 		return newOverloadedError("cell %d has %d bytes of unflushed history; the limit is %d", r.id, unflushedBytes, limit)
 	}
 	return nil

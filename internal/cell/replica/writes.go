@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -91,7 +92,10 @@ func (r *replica) checkWrite(operation *cutlinev1.Operation) *cutlinev1.Error {
 	if err := r.checkSpace(operation); err != nil {
 		return err
 	}
-	return r.checkFlushBacklog()
+	if err := r.checkLeaseEpochs(operation); err != nil {
+		return err
+	}
+	return r.checkFlushBacklog(operation)
 }
 
 // IsNodeAdvance reports whether operation is an advance without a principal. Reads and feeds wait for those,
@@ -150,6 +154,7 @@ func (r *replica) proposeEntry(attempts []Attempt) (proposedCount int, refusal *
 		return 0, r.newInvalidClockError()
 	}
 	r.writes.lastEntryTime = entryTime
+	r.expiry.timing.firstEntryTime = cmp.Or(r.expiry.timing.firstEntryTime, entryTime)
 	entry := cell.AppendEntryHeader(r.loop.entryBuffer[:0], entryTime)
 	hasFingerprints := r.manager.hasFeatureLevel(directory.FeatureLevelStrictApply)
 	for ; proposedCount < len(attempts) && len(entry) < targetEntryBytes; proposedCount++ {

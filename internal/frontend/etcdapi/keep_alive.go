@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"maps"
+	"slices"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -170,10 +171,13 @@ func (k *keepAliveStream) startBatch(batch *renewalBatch, timeout time.Duration)
 		ctx, cancel := context.WithTimeout(k.stream.Context(), timeout)
 		defer cancel()
 		response, err := k.service.leases.RenewLeases(ctx, &cutlinev1.RenewLeasesRequest{Ids: batch.ids})
-		if err == nil {
+		switch failure := cutlinev1.FindError(err); {
+		case err == nil:
 			batch.renewals = response.Renewals
 			batch.header, batch.err = k.service.newCurrentHeader(k.stream.Context())
-		} else {
+		case failure.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN:
+			batch.renewals = slices.Repeat([]*cutlinev1.LeaseRenewal{{Error: failure}}, len(batch.ids))
+		default:
 			batch.err = newResumableError(err)
 		}
 		select {

@@ -41,7 +41,7 @@ func (fakeLeases) RenewLeases(
 		case id == foreignLease:
 			renewal.Error = cutlinev1.NewForeignLeaseError(id)
 		case id == slowLease && sleepFor(ctx, 2*time.Second) != nil:
-			renewal.Error = &cutlinev1.Error{Code: cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN}
+			return nil, &cutlinev1.Error{Code: cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN}
 		}
 		response.Renewals = append(response.Renewals, renewal)
 	}

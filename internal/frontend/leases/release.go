@@ -17,13 +17,13 @@ const (
 )
 
 // ReleaseLease implements replica.ExpiryConfig.ReleaseLease.
-func (s *Service) ReleaseLease(id int64, ended lease.Lease) bool {
+func (s *Service) ReleaseLease(id int64, ended lease.Lease, recoveryVersion uint64) bool {
 	s.mutex.Lock()
 	isInProgress := s.releaseCounts[id] > 0
 	isFull := len(s.releaseCounts) >= maxReleaseCount
 	s.mutex.Unlock()
 	if !isInProgress && !isFull {
-		s.startRelease(id, ended, s.config.GetElapsed()+releaseTimeout, func(int64, error) {})
+		s.startRelease(id, ended, recoveryVersion, s.config.GetElapsed()+releaseTimeout, func(int64, error) {})
 	}
 	return !isFull
 }
@@ -40,11 +40,13 @@ func (s *Service) addReleaseCount(id int64, delta int) {
 // release deletes the keys of an ended lease, and then the lease. Each step is idempotent, so any number
 // of nodes may release one lease at the same time.
 type release struct {
-	service  *Service
-	id       int64
-	ended    lease.Lease
-	deadline time.Duration
-	done     func(revision int64, err error)
+	service *Service
+	id      int64
+	ended   lease.Lease
+	// recoveryVersion is the lease.Arguments.RecoveryVersion of all steps.
+	recoveryVersion uint64
+	deadline        time.Duration
+	done            func(revision int64, err error)
 
 	mutex sync.Mutex
 	// revision is the highest of the steps so far.
@@ -58,13 +60,22 @@ type release struct {
 // The key of a lock is among the keys, and the next holder can start as soon as it is deleted. If one
 // round did everything, a delayed write of the former holder could then still reach a cell that the round
 // has not. A lease that is a fence therefore gets a first round that only closes all its cells.
-func (s *Service) startRelease(id int64, ended lease.Lease, deadline time.Duration, done func(int64, error)) {
+func (s *Service) startRelease(
+	id int64, ended lease.Lease, recoveryVersion uint64, deadline time.Duration, done func(int64, error),
+) {
 	if len(ended.ListRanges()) == 0 {
 		done(ended.EndRevision, nil) // Its cell has removed it already.
 		return
 	}
 	s.addReleaseCount(id, 1)
-	r := &release{service: s, id: id, ended: ended, deadline: deadline, done: done, revision: ended.EndRevision}
+	r := &release{
+		service: s, id: id, ended: ended, recoveryVersion: recoveryVersion, deadline: deadline,
+		revision: ended.EndRevision,
+		done: func(revision int64, err error) {
+			s.addReleaseCount(id, -1)
+			done(revision, err)
+		},
+	}
 	deleteKeys := func() { r.startRound(false, r.removeLease) }
 	if ended.IsFence {
 		r.startRound(true, deleteKeys)
@@ -73,20 +84,29 @@ func (s *Service) startRelease(id int64, ended lease.Lease, deadline time.Durati
 	}
 }
 
-// startRound sends a release to each cell of the ranges, and calls next if all succeed.
 func (r *release) startRound(isFence bool, next func()) {
+	r.sendRound(r.ended.ListRanges(), lease.Arguments{
+		ID: r.id, EndRevision: r.ended.EndRevision, IsExpired: r.ended.IsExpired, IsFence: isFence,
+	}, next)
+}
+
+// sendRound sends a release with arguments to each cell of ranges, and calls next if all succeed.
+func (r *release) sendRound(ranges []keyspace.Range, arguments lease.Arguments, next func()) {
 	var parts []keyspace.Range
-	for _, keys := range r.ended.ListRanges() {
+	for _, keys := range ranges {
 		parts = append(parts, keys.Divide(r.service.config.Gateway.ListBoundaries(keys))...)
+	}
+	if len(parts) == 0 {
+		next()
+		return
 	}
 	r.pendingCount = len(parts)
 	// With this after_revision, a snapshot as of a time has no deletion without the fenced writes.
 	afterRevision := r.revision
 	for _, part := range parts {
-		arguments := lease.Arguments{
-			ID: r.id, End: part.End, EndRevision: r.ended.EndRevision, IsExpired: r.ended.IsExpired, IsFence: isFence,
-		}
-		r.releaseFrom(part.Start, &arguments, afterRevision, next)
+		partArguments := arguments
+		partArguments.End, partArguments.RecoveryVersion = part.End, r.recoveryVersion
+		r.releaseFrom(part.Start, &partArguments, afterRevision, next)
 	}
 }
 
@@ -134,7 +154,4 @@ func (r *release) removeLease() {
 	r.service.executeOperation(operation, func(*cutlinev1.Result) { r.finishRelease() })
 }
 
-func (r *release) finishRelease() {
-	r.service.addReleaseCount(r.id, -1)
-	r.done(r.revision, r.err)
-}
+func (r *release) finishRelease() { r.done(r.revision, r.err) }

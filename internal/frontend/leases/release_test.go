@@ -5,6 +5,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/lease"
 )
@@ -18,10 +19,13 @@ type staleGateway struct {
 func (*staleGateway) ListBoundaries(keyspace.Range) [][]byte { return nil }
 func (g *staleGateway) GetClusterTime() int64                { return g.clusterTime }
 
+func newEmptyDirectory() *directory.Directory { return new(directory.Directory) }
+
 func newScriptedService(clusterTime int64, results ...*cutlinev1.Result) *Service {
 	return NewService(Config{
-		Gateway:    &staleGateway{scriptedGateway{results: results}, clusterTime},
-		GetElapsed: func() time.Duration { return 0 },
+		Gateway:      &staleGateway{scriptedGateway{results: results}, clusterTime},
+		GetDirectory: newEmptyDirectory,
+		GetElapsed:   func() time.Duration { return 0 },
 	})
 }
 

@@ -22,6 +22,7 @@ func (s *Service) RepairAttachments(
 		return
 	}
 	deadline := s.config.GetElapsed() + releaseTimeout
+	recoveryVersion := s.config.GetDirectory().GetLeaseRecoveryVersion()
 	checks := make([]*cutlinev1.Operation, len(attachments))
 	for index, attachment := range attachments {
 		arguments := lease.Arguments{ID: attachment.ID, Key: attachment.Key, CellKeys: cellKeys, IsAdministrator: true}
@@ -32,7 +33,8 @@ func (s *Service) RepairAttachments(
 	releases := make([]*cutlinev1.Operation, len(attachments))
 	handleCheck := func(index int, result *cutlinev1.Result) {
 		if result.Error.IsLeaseNotFound() {
-			releases[index] = s.newAbsentLeaseRelease(attachments[index].ID, result.Error.Revision, cellKeys)
+			id := attachments[index].ID
+			releases[index] = s.newAbsentLeaseRelease(id, result.Error.Revision, recoveryVersion, cellKeys)
 		} else if result.Error != nil || result.Counter == 0 {
 			isIncomplete.Store(true)
 		}
@@ -55,8 +57,12 @@ func (s *Service) RepairAttachments(
 
 // newAbsentLeaseRelease returns an operation that deletes those of cellKeys that were attached to the lease with id
 // before absentRevision. A later lease with that ID keeps its keys.
-func (s *Service) newAbsentLeaseRelease(id, absentRevision int64, cellKeys keyspace.Range) *cutlinev1.Operation {
-	arguments := lease.Arguments{ID: id, End: cellKeys.End, EndRevision: absentRevision, IsExpired: true}
+func (s *Service) newAbsentLeaseRelease(
+	id, absentRevision int64, recoveryVersion uint64, cellKeys keyspace.Range,
+) *cutlinev1.Operation {
+	arguments := lease.Arguments{
+		ID: id, End: cellKeys.End, EndRevision: absentRevision, IsExpired: true, RecoveryVersion: recoveryVersion,
+	}
 	deadline := s.config.GetElapsed() + releaseTimeout
 	operation := s.newOperation(cutlinev1.OperationReleaseKeys, cellKeys.Start, &arguments, deadline)
 	operation.AfterRevision = absentRevision

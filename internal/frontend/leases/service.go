@@ -15,6 +15,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/lease"
 )
@@ -31,10 +32,11 @@ type Gateway interface {
 
 // Config holds the dependencies of a Service.
 type Config struct {
-	Gateway    Gateway
-	GetElapsed func() time.Duration
-	NodeName   string
-	Region     string
+	Gateway      Gateway
+	GetDirectory func() *directory.Directory
+	GetElapsed   func() time.Duration
+	NodeName     string
+	Region       string
 	// StartID differs between the processes of the node.
 	StartID uint64
 	// OnGrant runs before each grant of a lease whose ID names Region.
@@ -56,6 +58,8 @@ type Service struct {
 	mutex sync.Mutex
 	// releaseCounts holds the number of releases in progress, by lease ID.
 	releaseCounts map[int64]int
+	// barrier is that of the latest recovery, or nil.
+	barrier *recoveryBarrier
 }
 
 // NewService returns a Service.
@@ -181,6 +185,7 @@ func (s *Service) RevokeLease(
 	done func(*cutlinev1.WriteResponse, error),
 ) {
 	deadline := s.config.GetElapsed() + timeout
+	recoveryVersion := s.config.GetDirectory().GetLeaseRecoveryVersion()
 	arguments := lease.Arguments{ID: request.Id, IsAdministrator: caller.IsAdministrator}
 	operation := s.newOperation(cutlinev1.OperationEndLease, lease.BuildKey(request.Id), &arguments, deadline)
 	setWriteOptions(operation, caller, request.Options)
@@ -189,7 +194,8 @@ func (s *Service) RevokeLease(
 			done(nil, result.Error)
 			return
 		}
-		s.startRelease(request.Id, lease.Decode(result.Row.GetValue()), deadline, func(revision int64, err error) {
+		ended := lease.Decode(result.Row.GetValue())
+		s.startRelease(request.Id, ended, recoveryVersion, deadline, func(revision int64, err error) {
 			if err != nil {
 				done(nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
 					"lease %s has ended, and its remaining keys will be deleted later: %v",

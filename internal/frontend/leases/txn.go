@@ -6,6 +6,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/lease"
 )
 
@@ -21,7 +22,10 @@ type leasedTxn struct {
 	uses       []lease.Arguments
 	deadline   time.Duration
 	checkCount int
-	done       func(*cutlinev1.Result)
+	isSent     bool
+	// cluster is the directory from before the latest checks.
+	cluster *directory.Directory
+	done    func(*cutlinev1.Result)
 }
 
 // NeedsLeaseChecks reports whether operation must be run by ExecuteTxn.
@@ -67,8 +71,10 @@ func (s *Service) ExecuteTxn(operation *cutlinev1.Operation, done func(*cutlinev
 
 func (t *leasedTxn) checkLeases(afterRevision int64) {
 	t.checkCount++
+	t.cluster = t.service.config.GetDirectory()
 	operations := make([]*cutlinev1.Operation, len(t.uses))
 	for index, use := range t.uses {
+		use.RecoveryVersion = t.cluster.GetLeaseRecoveryVersion()
 		use.CellKeys = t.service.config.Gateway.FindCellRange(use.Key)
 		attachment := t.service.newOperation(cutlinev1.OperationAttachToLease, lease.BuildKey(use.ID), &use, t.deadline)
 		attachment.Principal = t.getRequiredOwner(&use)
@@ -92,12 +98,10 @@ func (t *leasedTxn) checkLeases(afterRevision int64) {
 func (t *leasedTxn) setLeaseChecks(results []*cutlinev1.Result) *cutlinev1.Error {
 	var checks []*cutlinev1.LeaseCheck
 	for index, result := range results {
-		check := &cutlinev1.LeaseCheck{Lease: t.uses[index].ID}
-		if result.Error == nil {
-			check.LiveRevision = result.Revision
-		} else if !result.Error.IsLeaseNotFound() {
+		if result.Error != nil && !result.Error.IsLeaseNotFound() {
 			return convertCheckError(result.Error)
 		}
+		check := t.buildLeaseCheck(&t.uses[index], result)
 		knownIndex := slices.IndexFunc(
 			checks,
 			func(known *cutlinev1.LeaseCheck) bool { return known.Lease == check.Lease },
@@ -106,10 +110,22 @@ func (t *leasedTxn) setLeaseChecks(results []*cutlinev1.Result) *cutlinev1.Error
 			checks = append(checks, check)
 		} else {
 			checks[knownIndex].LiveRevision = min(checks[knownIndex].LiveRevision, check.LiveRevision)
+			checks[knownIndex].IsLock = checks[knownIndex].IsLock || check.IsLock
 		}
 	}
 	t.request.LeaseChecks = checks
 	return nil
+}
+
+func (t *leasedTxn) buildLeaseCheck(use *lease.Arguments, result *cutlinev1.Result) *cutlinev1.LeaseCheck {
+	check := &cutlinev1.LeaseCheck{Lease: use.ID, RecoveryVersion: t.cluster.GetLeaseRecoveryVersion()}
+	if result.Error != nil || use.IsFence && mayHaveLostLock(t.cluster, result.Row) {
+		return check
+	}
+	check.LiveRevision = result.Revision
+	check.IsLock = t.cluster.FeatureLevel >= directory.FeatureLevelStrictApply && !use.IsFence &&
+		isLockAcquisition(t.request, use, result.Row)
+	return check
 }
 
 // convertCheckError returns the error of a transaction that was not sent. A revision in it would tell
@@ -129,7 +145,7 @@ func convertCheckError(failure *cutlinev1.Error) *cutlinev1.Error {
 // A replica matches outcomes by request ID, so the stale check may have been that of a delayed, earlier copy,
 // and the last copy may have taken effect. Only another attempt would have found its result (I9).
 func (t *leasedTxn) failTxn(failure *cutlinev1.Error) {
-	if t.checkCount > 1 && t.operation.Type.IsWrite() {
+	if t.isSent && t.operation.Type.IsWrite() {
 		failure = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
 			"an attempt may have taken effect; checking its leases again failed: %s", failure.Message)
 	}
@@ -137,16 +153,20 @@ func (t *leasedTxn) failTxn(failure *cutlinev1.Error) {
 }
 
 func (t *leasedTxn) sendTxn() {
+	t.isSent = true
 	attempt := t.operation.CloneVT()
 	attempt.Value, _ = t.request.MarshalVT() // It has no failing path.
 	attempt.TimeoutMs = t.service.getTimeoutMs(t.deadline)
 	t.service.executeOperation(attempt, func(result *cutlinev1.Result) {
-		if !cell.IsStaleLeaseCheck(result.Error) {
+		switch formerHolder := cell.FindFormerHolder(result.Error); {
+		case formerHolder == 0 && !cell.IsStaleLeaseCheck(result.Error):
 			t.done(result)
-		} else if t.checkCount < maxCheckCount {
-			t.checkLeases(result.Revision)
-		} else {
+		case t.checkCount == maxCheckCount:
 			t.failTxn(convertCheckError(result.Error))
+		case formerHolder != 0:
+			t.takeLock(formerHolder, result.Revision)
+		default:
+			t.checkLeases(result.Revision)
 		}
 	})
 }

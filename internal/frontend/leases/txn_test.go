@@ -42,7 +42,9 @@ func TestTxnIsRefusedOnlyIfNoCopyCanTakeEffect(t *testing.T) {
 		"the third check is recent": {[]*cutlinev1.Result{success, stale, success, stale, success, success}, 0},
 	} {
 		gateway := &scriptedGateway{results: test.results}
-		service := NewService(Config{Gateway: gateway, GetElapsed: func() time.Duration { return 0 }})
+		service := NewService(Config{
+			Gateway: gateway, GetDirectory: newEmptyDirectory, GetElapsed: func() time.Duration { return 0 },
+		})
 		operation, _ := (&cutlinev1.PutRequest{Key: []byte("key"), Lease: 7}).BuildTxn().BuildOperation()
 		var actual *cutlinev1.Result
 		service.ExecuteTxn(operation, func(result *cutlinev1.Result) { actual = result })

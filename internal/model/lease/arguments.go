@@ -27,8 +27,22 @@ type Arguments struct {
 	// The clock of the leader has skipped the time from StepStart to StepEnd (expire).
 	StepStart int64
 	StepEnd   int64
-	// IsRestored sets Lease.IsRestored (grant). It needs directory.FeatureLevelStrictApply, and is encoded only if set.
+
+	// The remaining fields need directory.FeatureLevelStrictApply, and are encoded only if any of them is set.
+
+	// IsRestored sets Lease.IsRestored (grant).
 	IsRestored bool
+	// Action selects a variant (attach, release).
+	Action Action
+	// RecoveryVersion is that of the directory of the sender, before it asked the cell of the lease (attach, release).
+	RecoveryVersion uint64
+	// CommitDelays are those that the leader has measured (expire).
+	CommitDelays CommitDelays
+}
+
+// NeedsStrictApply reports whether a has a field that needs directory.FeatureLevelStrictApply.
+func (a *Arguments) NeedsStrictApply() bool {
+	return a.IsRestored || a.Action != ActionDefault || a.RecoveryVersion != 0 || len(a.CommitDelays) > 0
 }
 
 // Encode returns the input of DecodeArguments.
@@ -46,8 +60,11 @@ func (a *Arguments) Encode() []byte {
 	buffer = codec.AppendInt(buffer, a.Time)
 	buffer = codec.AppendInt(buffer, a.StepStart)
 	buffer = codec.AppendInt(buffer, a.StepEnd)
-	if a.IsRestored {
-		buffer = codec.AppendBool(buffer, true)
+	if a.NeedsStrictApply() {
+		buffer = codec.AppendBool(buffer, a.IsRestored)
+		buffer = codec.AppendUint(buffer, uint64(a.Action))
+		buffer = codec.AppendUint(buffer, a.RecoveryVersion)
+		buffer = a.CommitDelays.AppendEncoding(buffer)
 	}
 	return buffer
 }
@@ -69,6 +86,11 @@ func DecodeArguments(encoded []byte) (Arguments, error) {
 		StepStart:       reader.ReadInt(),
 		StepEnd:         reader.ReadInt(),
 	}
-	decoded.IsRestored = reader.HasMore() && reader.ReadBool()
+	if reader.HasMore() {
+		decoded.IsRestored = reader.ReadBool()
+		decoded.Action = Action(reader.ReadUint())
+		decoded.RecoveryVersion = reader.ReadUint()
+		decoded.CommitDelays = ReadCommitDelays(reader)
+	}
 	return decoded, reader.Finish()
 }

@@ -78,6 +78,10 @@ type Lease struct {
 	// IsRestored is set if a restore granted the lease. An earlier lease with its ID may have ended, and its
 	// lock may have had another holder since, so it is never a valid fence.
 	IsRestored bool
+	// HasLostLock is set once another lease is taking the lock of this one, which is then no valid fence.
+	HasLostLock bool
+	// FirstKeyRevision is the revision at which the first range was recorded, or 0 if that is unknown.
+	FirstKeyRevision int64
 	// encodedRanges holds the result of ListRanges, which a renewal need not decode.
 	encodedRanges []byte
 }
@@ -86,6 +90,9 @@ type Lease struct {
 const (
 	fenceFlag = 1 << iota
 	restoredFlag
+	lostLockFlag
+	// firstKeyFlag announces FirstKeyRevision.
+	firstKeyFlag
 )
 
 func (l *Lease) encodeFlags() (flags uint64) {
@@ -94,6 +101,12 @@ func (l *Lease) encodeFlags() (flags uint64) {
 	}
 	if l.IsRestored {
 		flags |= restoredFlag
+	}
+	if l.HasLostLock {
+		flags |= lostLockFlag
+	}
+	if l.FirstKeyRevision != 0 {
+		flags |= firstKeyFlag
 	}
 	return flags
 }
@@ -106,6 +119,9 @@ func (l *Lease) AppendEncoding(buffer []byte) []byte {
 	buffer = codec.AppendBool(buffer, l.IsExpired)
 	buffer = codec.AppendUint(buffer, uint64(l.Revoker))
 	buffer = codec.AppendUint(buffer, l.encodeFlags())
+	if l.FirstKeyRevision != 0 {
+		buffer = codec.AppendInt(buffer, l.FirstKeyRevision)
+	}
 	return append(buffer, l.encodedRanges...)
 }
 
@@ -122,6 +138,10 @@ func Decode(value []byte) Lease {
 	}
 	flags := reader.ReadUint()
 	decoded.IsFence, decoded.IsRestored = flags&fenceFlag != 0, flags&restoredFlag != 0
+	decoded.HasLostLock = flags&lostLockFlag != 0
+	if flags&firstKeyFlag != 0 {
+		decoded.FirstKeyRevision = reader.ReadInt()
+	}
 	decoded.encodedRanges = reader.ReadRest()
 	return decoded
 }

@@ -135,6 +135,9 @@ func (s *leaseStore) executeUnrecorded(operation *cutlinev1.Operation) (result *
 // checkLeaseOfPut returns a put whose lease was live now, as a node holds it between its two steps.
 func (s *leaseStore) checkLeaseOfPut(put *cutlinev1.PutRequest) (*cutlinev1.Operation, error) {
 	arguments := lease.Arguments{ID: cmp.Or(put.Lease, put.FenceLease), Key: put.Key, IsFence: put.FenceLease != 0}
+	if running := s.nodes[0].GetRunning(); running != nil {
+		arguments.RecoveryVersion = running.GetDirectory().GetLeaseRecoveryVersion()
+	}
 	result, err := s.executeUnrecorded(&cutlinev1.Operation{
 		Type: cutlinev1.OperationAttachToLease, Key: lease.BuildKey(arguments.ID), Value: arguments.Encode(),
 	})
@@ -142,7 +145,9 @@ func (s *leaseStore) checkLeaseOfPut(put *cutlinev1.PutRequest) (*cutlinev1.Oper
 		return nil, err
 	}
 	request := put.BuildTxn()
-	request.LeaseChecks = []*cutlinev1.LeaseCheck{{Lease: arguments.ID, LiveRevision: result.Revision}}
+	request.LeaseChecks = []*cutlinev1.LeaseCheck{
+		{Lease: arguments.ID, LiveRevision: result.Revision, RecoveryVersion: arguments.RecoveryVersion},
+	}
 	encoded, err := request.MarshalVT()
 	return &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_TXN, Key: put.Key, Value: encoded}, err
 }

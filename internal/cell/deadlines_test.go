@@ -1,0 +1,48 @@
+package cell
+
+import (
+	"testing"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/lease"
+)
+
+func TestReadsShowDeadlineThatOutageHasMoved(t *testing.T) {
+	h := newExpiryHarness(t)
+	h.putKey("a", &cutlinev1.PutRequest{TtlMs: 1000}, 0)
+	h.expireAfter(30 * second)
+	key := []byte("a")
+	readKey := func(operation *cutlinev1.Operation) *cutlinev1.Result {
+		return h.cell.Read(operation, cutlinev1.PageBytes, new(ResultBuffer))
+	}
+	read := &cutlinev1.TxnOperation{Kind: &cutlinev1.TxnOperation_Read{Read: &cutlinev1.TxnRead{Key: key}}}
+	txn, _ := (&cutlinev1.TxnRequest{Success: []*cutlinev1.TxnOperation{read}}).BuildOperation()
+	response, _ := readKey(txn).DecodeTxn()
+	for _, row := range []*cutlinev1.Row{
+		readKey(&cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_GET, Key: key}).Row,
+		readKey(&cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_LIST, Key: key}).Rows[0],
+		response.Results[0].Rows[0],
+	} {
+		if row.ExpiresAt != h.now+second {
+			t.Errorf("the row is %v; expected expires_at %d", row, h.now+second)
+		}
+	}
+}
+
+func TestCommitDelaySurvivesRestart(t *testing.T) {
+	h := newExpiryHarness(t)
+	deadline := h.putKey("slow", &cutlinev1.PutRequest{TtlMs: 1000}, 0).Revision + second
+	h.putKey("fast", &cutlinev1.PutRequest{TtlMs: 500}, 0)
+	delays := lease.CommitDelays{{FirstDeadline: deadline, LastDeadline: deadline, Delay: second}}
+	h.applyLeaseCommand(cutlinev1.OperationExpire, lease.Arguments{Time: h.now, CommitDelays: delays})
+	h.restartCell()
+	h.expireAfter(second + ExpiryDelay)
+	h.checkDeletions("fast")
+	h.expireAfter(second - 1)
+	h.checkDeletions()
+	h.expireAfter(1)
+	h.checkDeletions("slow")
+	if h.cell.expiry.hasStrictFields() {
+		t.Fatalf("the delays %v remain", h.cell.expiry.commitDelays)
+	}
+}

@@ -1,0 +1,133 @@
+package cell
+
+import (
+	"strconv"
+	"strings"
+
+	"github.com/tidwall/btree"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/record"
+	"github.com/muralto/cutline/internal/platform/codec"
+)
+
+// Any write can delete or overwrite the key of a lock, and the lease of its holder then remains a valid fence. The
+// cell therefore remembers the holder apart from the key, until that lease is released. It refuses to attach the key
+// to another lease before then, and the node of that write first invalidates the fence of the holder.
+
+const formerHolderMessage = "the key is a lock, whose former holder is not yet fenced: "
+
+// errFormerHolder aborts the evaluation of a transaction, which then leaves no result.
+var errFormerHolder = new(cutlinev1.Error)
+
+// newFormerHolderError is OVERLOADED, because the gateway would repeat an UNAVAILABLE attempt unchanged.
+func newFormerHolderError(id int64) *cutlinev1.Error {
+	const overloaded = cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED
+	return cutlinev1.Errorf(overloaded, "%s%s", formerHolderMessage, cutlinev1.FormatLeaseID(id))
+}
+
+// FindFormerHolder returns the lease that failure asks to fence, or 0. The lease checks of the attempt are then stale.
+func FindFormerHolder(failure *cutlinev1.Error) int64 {
+	text, isFound := strings.CutPrefix(failure.GetMessage(), formerHolderMessage)
+	if !isFound {
+		return 0
+	}
+	const idLength = 16
+	id, _ := strconv.ParseUint(text[:min(len(text), idLength)], 16, 64) // It returns 0 for a syntax error.
+	return int64(id)
+}
+
+type lockHolder struct {
+	key string
+	// liveRevision is that of the lease check of the acquisition.
+	liveRevision int64
+}
+
+// lockHolders maps locks and leases one to one. Its zero value is empty.
+type lockHolders struct {
+	byLease    btree.Map[int64, lockHolder]
+	leaseByKey btree.Map[string, int64]
+}
+
+func (h *lockHolders) addHolder(id int64, holder lockHolder) {
+	h.removeHolder(id)
+	h.byLease.Set(id, holder)
+	h.leaseByKey.Set(holder.key, id)
+}
+
+func (h *lockHolders) removeHolder(id int64) {
+	if holder, isFound := h.byLease.Delete(id); isFound {
+		h.leaseByKey.Delete(holder.key)
+	}
+}
+
+// releaseLock keeps the lock of a later lease with the same ID.
+func (h *lockHolders) releaseLock(id, endRevision int64) {
+	if holder, isFound := h.byLease.Get(id); isFound && holder.liveRevision < endRevision {
+		h.removeHolder(id)
+	}
+}
+
+// selectRange returns the holders of the locks in keys.
+func (h *lockHolders) selectRange(keys keyspace.Range) (selected lockHolders) {
+	for id, holder := range h.byLease.Scan {
+		if keys.Contains([]byte(holder.key)) {
+			selected.addHolder(id, holder)
+		}
+	}
+	return selected
+}
+
+// cloneHolders takes constant time.
+func (h *lockHolders) cloneHolders() lockHolders {
+	if h.byLease.Len() == 0 {
+		return lockHolders{}
+	}
+	return lockHolders{byLease: *h.byLease.Copy(), leaseByKey: *h.leaseByKey.Copy()}
+}
+
+func (h *lockHolders) appendEncoding(buffer []byte) []byte {
+	buffer = codec.AppendUint(buffer, uint64(h.byLease.Len()))
+	for id, holder := range h.byLease.Scan {
+		buffer = codec.AppendBytes(codec.AppendInt(buffer, id), []byte(holder.key))
+		buffer = codec.AppendInt(buffer, holder.liveRevision)
+	}
+	return buffer
+}
+
+func readLockHolders(reader *codec.Reader) (holders lockHolders) {
+	for range reader.ReadCount() {
+		holders.addHolder(reader.ReadInt(), lockHolder{key: string(reader.ReadBytes()), liveRevision: reader.ReadInt()})
+	}
+	return holders
+}
+
+// checkLockHolder fails if put attaches the lock of another lease.
+func (t *transaction) checkLockHolder(put *cutlinev1.TxnPut) *cutlinev1.Error {
+	id, isLock := t.cell.expiry.locks.leaseByKey.Get(string(put.Key))
+	if !isLock || id == put.Lease {
+		return nil
+	}
+	t.formerHolder = id
+	return errFormerHolder
+}
+
+// rejectForFormerHolder leaves no result, so the rejection must hold for every later copy of the command, also
+// once the holder is fenced (I9). It therefore makes the checks of the command stale.
+func (t *transaction) rejectForFormerHolder() Outcome {
+	for _, check := range t.leaseChecks {
+		t.cell.expiry.recordLeaseEnd(check.Lease, check.LiveRevision+1)
+	}
+	return Outcome{revision: t.cell.revision, code: codeFormerHolder, detail: t.formerHolder}
+}
+
+// recordLockHolder must receive each version that the transaction commits.
+func (t *transaction) recordLockHolder(version *record.Record) {
+	for _, check := range t.leaseChecks {
+		if check.IsLock && check.Lease == version.Expiry.Lease {
+			holder := lockHolder{key: string(version.Key), liveRevision: check.LiveRevision}
+			t.cell.expiry.locks.addHolder(check.Lease, holder)
+		}
+	}
+}

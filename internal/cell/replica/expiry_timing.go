@@ -1,0 +1,109 @@
+package replica
+
+import (
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/lease"
+	"github.com/muralto/cutline/internal/model/record"
+	"github.com/muralto/cutline/internal/platform/clock"
+)
+
+const (
+	// timingTolerance, in microseconds, is the part of cell.ExpiryDelay that no clock offset needs.
+	timingTolerance = 50_000
+	// maxCommitDelay, in microseconds, bounds the delay of an entry that an earlier leader has proposed. A longer
+	// one is an outage, which moves all deadlines.
+	maxCommitDelay = 2_000_000
+)
+
+// expiryTiming holds what a leader knows about time, and its log does not show. The leader proposes it before or
+// with its next expiry. Only Apply and the event loop use it, and never at the same time.
+type expiryTiming struct {
+	// previousLeader led the cell when the last entry was applied. It is 0 if that is unknown, as after a restart.
+	previousLeader directory.NodeID
+	// entryAge is how old that entry was then, by the clock of this node.
+	entryAge int64
+	// firstEntryTime is that of the first entry of the current leadership, or 0.
+	firstEntryTime int64
+	hasOwnEntry    bool
+	// handoverStep is the part of the time before that entry which may not have elapsed.
+	handoverStep clock.Step
+	// commitDelays are not yet proposed, and proposedDelays not yet applied.
+	commitDelays, proposedDelays lease.CommitDelays
+}
+
+// observeAppliedEntry follows each entry. previousRevision is that of the cell before it.
+func (r *replica) observeAppliedEntry(previousRevision int64) {
+	timing := &r.expiry.timing
+	switch {
+	case !r.group.IsLeader():
+		timing.previousLeader = 0
+		if r.cell.HasExpiries() {
+			r.recordEntryAge()
+		}
+	case !timing.hasOwnEntry && timing.firstEntryTime != 0 && r.cell.GetRevision() >= timing.firstEntryTime:
+		timing.hasOwnEntry = true
+		unmeasured := r.boundUnmeasuredTime(timing.firstEntryTime - previousRevision)
+		if _, hasDeadline := r.cell.GetNextDeadline(); hasDeadline && unmeasured > timingTolerance {
+			timing.handoverStep = clock.Step{Start: previousRevision, End: previousRevision + unmeasured}
+		}
+		r.recordEntryAge()
+	}
+}
+
+func (r *replica) recordEntryAge() {
+	if now, isValid := r.config.Clock.GetClusterTime(); isValid {
+		r.expiry.timing.previousLeader = r.group.GetLeader()
+		r.expiry.timing.entryAge = now - r.cell.GetRevision()
+	}
+}
+
+// boundUnmeasuredTime returns how much of gap, the distance between the entries of two leaders, may be an offset
+// of their clocks. The running nodes of one region share their time. That of another region, or that from before a
+// restart, may be behind it.
+func (r *replica) boundUnmeasuredTime(gap int64) int64 {
+	timing, cluster := &r.expiry.timing, r.manager.cluster.Load()
+	if timing.previousLeader == 0 || cluster == nil {
+		return gap
+	}
+	previous, current := cluster.GetNode(timing.previousLeader), cluster.GetNode(r.group.GetLeader())
+	if previous != nil && current != nil && previous.Region == current.Region {
+		return 0
+	}
+	return min(gap, timing.entryAge)
+}
+
+// recordCommitDelay must receive each version with a deadline. That was computed at the proposal, and a TTL runs
+// from the commit.
+func (r *replica) recordCommitDelay(version *record.Record) {
+	if !r.group.IsLeader() || !r.manager.hasFeatureLevel(directory.FeatureLevelStrictApply) {
+		return
+	}
+	timing, deadline := &r.expiry.timing, version.Expiry.Basis
+	now, _ := r.config.Clock.GetClusterTime()
+	delay := now - version.Revision
+	if timing.firstEntryTime == 0 || version.Revision < timing.firstEntryTime {
+		delay = min(delay, maxCommitDelay)
+	}
+	if delay > timingTolerance {
+		added := lease.CommitDelay{FirstDeadline: deadline, LastDeadline: deadline, Delay: delay}
+		timing.commitDelays = timing.commitDelays.AddDelays(added)
+	}
+}
+
+// findUnknownStep returns the first step that the cell has not yet excluded from its TTLs.
+func (r *replica) findUnknownStep() (step clock.Step, isFound bool) {
+	skippedUntil, handover := r.cell.GetSkippedUntil(), r.expiry.timing.handoverStep
+	step, isFound = r.config.Expiry.FindStepAfter(skippedUntil)
+	if handover.End > skippedUntil && (!isFound || handover.Start < step.Start) {
+		return handover, true
+	}
+	return step, isFound
+}
+
+// proposeTiming does not wait for a tick, because the next leader would not know the timing.
+func (r *replica) proposeTiming() {
+	timing := &r.expiry.timing
+	if (len(timing.commitDelays) > 0 || timing.handoverStep.End > r.cell.GetSkippedUntil()) && r.leadsExpiries() {
+		r.scheduleExpiry()
+	}
+}

@@ -1,0 +1,27 @@
+package directory
+
+import "github.com/muralto/cutline/internal/model/keyspace"
+
+// GetLeaseRecoveryVersion returns the RecoveryVersion for operations on leases. It is 0 until they may carry one.
+func (d *Directory) GetLeaseRecoveryVersion() uint64 {
+	if d.FeatureLevel < FeatureLevelStrictApply {
+		return 0
+	}
+	return d.RecoveryVersion
+}
+
+// FindLostThrough returns a revision at or above the end of every lost interval of keys, or 0 if they have none.
+func (d *Directory) FindLostThrough(keys keyspace.Range) (lostThrough int64) {
+	first := d.FindCellIndex(keys.Start)
+	end := first + 1 + len(d.ListCellsInside(keys))
+	// The child of a split has the epoch of its parent, but only the parent has the Recovery.
+	for first > 0 && d.Cells[first].Recovery == nil && d.Cells[first].Membership.GetEpoch() > 0 {
+		first--
+	}
+	for index := first; index < end; index++ {
+		if recovery := d.Cells[index].Recovery; recovery != nil {
+			lostThrough = max(lostThrough, recovery.LostThrough)
+		}
+	}
+	return lostThrough
+}

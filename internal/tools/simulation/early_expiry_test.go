@@ -1,0 +1,90 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+// requireWholeTTL waits for the expiry of key, whose TTL has started at startedAt or later.
+func (s *scenario) requireWholeTTL(store *leaseStore, key string, startedAt, ttl time.Duration) {
+	const maxDelay = 4 * time.Second
+	for !store.isAbsent(key) {
+		s.require(s.Scheduler.GetTime() < startedAt+ttl+maxDelay, "%q remains %v after its deadline", key, maxDelay)
+		s.Scheduler.RunFor(20 * time.Millisecond)
+	}
+	age := s.Scheduler.GetTime() - startedAt
+	s.require(age >= ttl, "the TTL %v of %q ended after %v", ttl, key, age)
+}
+
+func TestQuickRestartWithClocksAheadShortensNoTTL(t *testing.T) {
+	for _, step := range []time.Duration{900 * time.Millisecond, 1400 * time.Millisecond} {
+		t.Run(fmt.Sprint(step), func(t *testing.T) {
+			options := newClockOptions(2)
+			options.seedCount = 4
+			runSeeds(t, options, func(s *scenario) {
+				s.invariants.expectedLead = time.Hour
+				store := s.newLeaseStore(s.ListRegionNodes(1)...)
+				startedAt, key := s.Scheduler.GetTime(), formatLeasedKey(s.cell, "a")
+				store.requirePut(key, &cutlinev1.PutRequest{TtlMs: 20000})
+				s.Scheduler.RunFor(3 * time.Second)
+				s.restartWithClockStep(0, step, s.Nodes...)
+				s.requireWholeTTL(store, key, startedAt, 20*time.Second)
+			})
+		})
+	}
+}
+
+func TestMoveToRegionWithTimeAheadShortensNoTTL(t *testing.T) {
+	options := newClockOptions(2)
+	options.seedCount = 2
+	runSeeds(t, options, func(s *scenario) {
+		s.moveRegionTime(1200*time.Millisecond, s.ListRegionNodes(0))
+		store := s.newLeaseStore(s.ListRegionNodes(1)...)
+		s.waitForHealth()
+		startedAt, key := s.Scheduler.GetTime(), formatLeasedKey(s.cell, "a")
+		store.requirePut(key, &cutlinev1.PutRequest{TtlMs: 15000})
+		s.requireSuccess(Await(s.Cluster, func(done func(error)) { store.SetRegion("r01", "r00", done) }))
+		s.requireWholeTTL(store, key, startedAt, 15*time.Second)
+		s.require(s.FindLeader(s.FindCell([]byte(key)).ID).RegionIndex == 0, "the cell of %q has not moved", key)
+	})
+}
+
+func TestTTLRunsFromSlowCommit(t *testing.T) {
+	runSeeds(t, scenarioOptions{seedCount: 2}, func(s *scenario) {
+		leader := s.FindLeader(s.cell.ID)
+		store, key := s.newLeaseStore(leader), formatLeasedKey(s.cell, "a")
+		const commitDelay = 800 * time.Millisecond
+		committedAt := s.Scheduler.GetTime() + commitDelay
+		for _, follower := range excludeNodes(s.Nodes, leader) {
+			follower.GetProcess().Pause()
+			s.Scheduler.Schedule(commitDelay, follower.GetProcess().Resume)
+		}
+		store.requirePut(key, &cutlinev1.PutRequest{TtlMs: 5000})
+		s.Scheduler.RunFor(time.Second)
+		leader.Kill()
+		s.requireWholeTTL(s.newLeaseStore(excludeNodes(s.Nodes, leader)...), key, committedAt, 5*time.Second)
+	})
+}
+
+func TestEarlierEpochDeletesNoKeyOfLiveLease(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) {
+		s.MirrorPrefix("", "r01")
+		isolated, holder := s.newRegionalLeaseStore(2), s.newLeaseStore(s.ListRegionNodes(0)...)
+		id, key := isolated.requireLease(15*time.Second), formatLeasedKey(s.Initial.Cells[0], "host")
+		holder.requirePut(key, &cutlinev1.PutRequest{Lease: id})
+		s.Scheduler.RunFor(time.Second)
+		s.partitionNodes(isolated.nodes...)
+		s.RecoverGroups(newPrefixRecovery(""), s.ListRegionNodes(1)...)
+		for second := range 25 {
+			if second == 18 {
+				s.Network.Heal()
+			}
+			s.Scheduler.RunFor(time.Second)
+			s.requireSuccess(holder.RenewLease(id))
+		}
+		s.requireSuccess(holder.GetKey(key))
+	})
+}

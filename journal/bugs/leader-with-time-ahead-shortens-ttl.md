@@ -1,0 +1,17 @@
+# A quick restart or a move shortened a TTL
+
+**Found by.** An audit of the documented limits at 7bd288b.
+
+**Symptom.** A cluster restarted within 2 s with its clocks 1.4 s ahead, and a TTL of 20 s ended after 18.9 s. A move to a region whose time was ahead
+did the same.
+
+**Cause.** The cell counted every distance of up to 2 s between two entries, even if no clock had measured it.
+
+**Fix.** A new leader proposes the distance before its first entry as a step, unless it has followed a leader of its own region. After a leader of
+another region, the step is at most the age of the last entry on its arrival.
+
+**Remaining limit.** The step is lost if that leader fails between its first entry and its second.
+
+**Cost.** A restart of a majority lengthens TTLs by up to 2 s, and a move between regions by about a round trip.
+
+**Test.** `TestQuickRestartWithClocksAheadShortensNoTTL`, `TestMoveToRegionWithTimeAheadShortensNoTTL`.
