@@ -127,7 +127,31 @@ func parseStableLines(t *testing.T, result commandResult) []jsonObject {
 
 func (c *testCluster) requireObservation(expected observation) {
 	c.t.Helper()
-	requireFields(c.t, c.runCommand(expected.Arguments...), parseStableLines(c.t, commandResult{stdout: expected.Output}))
+	result := c.runCommand(expected.Arguments...)
+	expectedLines := parseStableLines(c.t, commandResult{stdout: expected.Output})
+	if command := expected.Arguments[0]; command == "get" || command == "list" {
+		rows := result.parseLines(c.t)
+		for index := range min(len(rows), len(expectedLines)) {
+			c.acceptMovedDeadline(rows[index], expectedLines[index])
+		}
+	}
+	requireFields(c.t, result, expectedLines)
+}
+
+// acceptMovedDeadline lets row have a deadline that outages have moved. Its history must have the exact one of expected.
+func (c *testCluster) acceptMovedDeadline(row, expected jsonObject) {
+	c.t.Helper()
+	if expected["expires_at"] == nil {
+		return
+	}
+	original := getInteger(c.t, expected, "expires_at")
+	versions := c.runCommand("history", getField[string](c.t, expected, "key")).parseLines(c.t)
+	requireEqual(c.t, "the stored deadline", getInteger(c.t, versions[len(versions)-1], "expires_at"), original)
+	age := max(0, time.Now().UnixMicro()-getInteger(c.t, expected, "revision")) + time.Minute.Microseconds()
+	if shift := getInteger(c.t, row, "expires_at") - original; shift < 0 || shift > age {
+		c.t.Fatalf("the deadline of %v has moved by %d µs; expected 0 to %d", row, shift, age)
+	}
+	expected["expires_at"] = row["expires_at"]
 }
 
 // requireFields accepts fields that a later version has added.
