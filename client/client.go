@@ -74,7 +74,9 @@ type Client struct {
 	// simulation is nil outside the simulation.
 	simulation      *clientenv.Environment
 	highestRevision atomic.Int64
-	cluster         clusterBinding
+	// directoryVersion is the highest that SetRule or a change of a node has returned.
+	directoryVersion atomic.Int64
+	cluster          clusterBinding
 	// pinReleases is read-locked for each pin of KeepSnapshot that is being released.
 	pinReleases  sync.RWMutex
 	watchStreams watchStreamSet
@@ -179,10 +181,12 @@ func (c *Client) Close() error {
 // to another service, which uses AfterRevision to order its writes after it.
 func (c *Client) GetHighestRevision() int64 { return c.highestRevision.Load() }
 
-func (c *Client) observeRevision(revision int64) {
+func (c *Client) observeRevision(revision int64) { storeMaximum(&c.highestRevision, revision) }
+
+func storeMaximum(maximum *atomic.Int64, value int64) {
 	for {
-		highest := c.highestRevision.Load()
-		if revision <= highest || c.highestRevision.CompareAndSwap(highest, revision) {
+		previous := maximum.Load()
+		if value <= previous || maximum.CompareAndSwap(previous, value) {
 			return
 		}
 	}

@@ -19,7 +19,8 @@ func (c *Client) CancelDecommission(ctx context.Context, name string) error {
 }
 
 func (c *Client) updateNode(ctx context.Context, request *cutlinev1.DecommissionNodeRequest) error {
-	_, err := callChange[cutlinev1.DecommissionNodeResponse](ctx, c, cutlinev1.Placement_DecommissionNode_FullMethodName, request)
+	response, err := callChange[cutlinev1.DecommissionNodeResponse](ctx, c, cutlinev1.Placement_DecommissionNode_FullMethodName, request)
+	storeMaximum(&c.directoryVersion, int64(response.GetDirectoryVersion()))
 	return err
 }
 
@@ -29,7 +30,9 @@ func (c *Client) CheckStop(ctx context.Context, names ...string) (*cutlinev1.Che
 	return callUnary[cutlinev1.CheckStopResponse](ctx, c, cutlinev1.Placement_CheckStop_FullMethodName, &cutlinev1.CheckStopRequest{Names: names})
 }
 
-// GetStatus returns the nodes, the cells and the root, as one node sees them.
+// GetStatus returns the nodes, the cells and the root, as one node sees them. That node knows of each SetRule,
+// DecommissionNode and CancelDecommission of this client that has succeeded.
 func (c *Client) GetStatus(ctx context.Context) (*cutlinev1.Status, error) {
-	return callUnary[cutlinev1.Status](ctx, c, cutlinev1.Cluster_GetStatus_FullMethodName, &cutlinev1.GetStatusRequest{})
+	request := &cutlinev1.GetStatusRequest{MinDirectoryVersion: uint64(c.directoryVersion.Load())}
+	return callUnary[cutlinev1.Status](ctx, c, cutlinev1.Cluster_GetStatus_FullMethodName, request)
 }

@@ -57,6 +57,7 @@ func (c *Client) SetRule(ctx context.Context, prefix string, settings RuleSettin
 	if err != nil {
 		return Rule{}, err
 	}
+	storeMaximum(&c.directoryVersion, int64(message.DirectoryVersion))
 	return convertRule(message), nil
 }
 

@@ -67,7 +67,7 @@ inherits from the rule with the next shorter prefix.`,
 }
 
 // isFirstCellPlaced reports whether the cell with the first key of rule is in its regions. It detects a
-// status from a node that does not know rule yet.
+// concurrent change of rule.
 func isFirstCellPlaced(status *cutlinev1.Status, rule client.Rule) bool {
 	for _, cell := range status.Cells {
 		if !(keyspace.Range{Start: cell.Start, End: cell.End}).Contains([]byte(rule.Prefix)) {
@@ -85,10 +85,13 @@ func isFirstCellPlaced(status *cutlinev1.Status, rule client.Rule) bool {
 	return true
 }
 
-// countUnplacedCells counts the cells with keys of prefix that are not where their rules put them.
+// countUnplacedCells counts the cells with keys of prefix that are not where their rules put them, or whose
+// leader or mirrors have not confirmed that.
 func countUnplacedCells(status *cutlinev1.Status, prefix string) (count int) {
 	for _, cell := range status.Cells {
-		if cell.Misplaced && keyspace.NewPrefixRange([]byte(prefix)).Overlaps(keyspace.Range{Start: cell.Start, End: cell.End}) {
+		isUnconfirmed := cell.Leader == "" ||
+			slices.ContainsFunc(cell.Mirrors, func(mirror *cutlinev1.MirrorStatus) bool { return mirror.LagMs == nil })
+		if (cell.Misplaced || isUnconfirmed) && keyspace.NewPrefixRange([]byte(prefix)).Overlaps(keyspace.Range{Start: cell.Start, End: cell.End}) {
 			count++
 		}
 	}

@@ -191,6 +191,10 @@ func (o *globalOptions) reportDigests(cells []*cutlinev1.CellStatus, results [][
 		printProblem := func(node, problem string) {
 			fmt.Fprintf(o.stderr, "cell %d %s on %s: %s\n", cell.Id, formatRange(getCellRange(cell)), formatText(node), escapeMessage(problem))
 		}
+		for _, node := range cell.RetiredReplicas {
+			unreachableCount++
+			printProblem(node, "the replica is on a retired disk, and has not been replaced yet")
+		}
 		var answered []replicaDigest
 		for _, result := range results[index] {
 			if result.err != nil {

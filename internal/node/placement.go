@@ -60,7 +60,13 @@ func (n *Node) isEligible(id directory.NodeID) bool {
 func (n *Node) DecommissionNode(request *cutlinev1.DecommissionNodeRequest, timeout time.Duration, done func(*cutlinev1.DecommissionNodeResponse, error)) {
 	change := state.PlacementChange{UpdateNode: &policy.NodeUpdate{Name: request.Name, IsCancel: request.Cancel}}
 	change.UpdateNode.ChecksMirrors = n.GetDirectory().FeatureLevel >= directory.FeatureLevelStrictApply
-	n.changePlacement(change, timeout, func(_ *directory.Directory, err error) { done(&cutlinev1.DecommissionNodeResponse{}, err) })
+	n.changePlacement(change, timeout, func(current *directory.Directory, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		done(&cutlinev1.DecommissionNodeResponse{DirectoryVersion: current.Version}, nil)
+	})
 }
 
 // CheckStop is balancer.Service.CheckStop.

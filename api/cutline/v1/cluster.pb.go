@@ -28,7 +28,7 @@ const (
 	CellState_CELL_STATE_HEALTHY     CellState = 1
 	// A replica is moving, or must move because of a rule or a decommissioning.
 	CellState_CELL_STATE_MOVING CellState = 2
-	// The cell serves with fewer live replicas than its rule requires.
+	// The cell serves with fewer live, caught-up replicas than its rule requires.
 	CellState_CELL_STATE_DEGRADED CellState = 3
 	// No reachable node leads the cell.
 	CellState_CELL_STATE_UNAVAILABLE CellState = 4
@@ -182,9 +182,11 @@ func (x *NodeIdentity) GetFeatureLevel() uint32 {
 }
 
 type GetStatusRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A node that does not yet know the change with this directory_version answers UNAVAILABLE.
+	MinDirectoryVersion uint64 `protobuf:"varint,1,opt,name=min_directory_version,json=minDirectoryVersion,proto3" json:"min_directory_version,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *GetStatusRequest) Reset() {
@@ -215,6 +217,13 @@ func (x *GetStatusRequest) ProtoReflect() protoreflect.Message {
 // Deprecated: Use GetStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetStatusRequest) Descriptor() ([]byte, []int) {
 	return file_cutline_v1_cluster_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *GetStatusRequest) GetMinDirectoryVersion() uint64 {
+	if x != nil {
+		return x.MinDirectoryVersion
+	}
+	return 0
 }
 
 type NodeStatus struct {
@@ -362,11 +371,13 @@ type CellStatus struct {
 	// The size of the live rows in the memory of one replica.
 	TableBytes uint64    `protobuf:"varint,10,opt,name=table_bytes,json=tableBytes,proto3" json:"table_bytes,omitempty"`
 	State      CellState `protobuf:"varint,15,opt,name=state,proto3,enum=cutline.v1.CellState" json:"state,omitempty"`
-	// Set while a rule puts keys of the cell, or its mirrors, in another region.
-	Misplaced     bool            `protobuf:"varint,14,opt,name=misplaced,proto3" json:"misplaced,omitempty"`
-	Mirrors       []*MirrorStatus `protobuf:"bytes,16,rep,name=mirrors,proto3" json:"mirrors,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// Set while a rule puts keys of the cell, or its mirrors, in another region, or its leader does not know that rule yet.
+	Misplaced bool            `protobuf:"varint,14,opt,name=misplaced,proto3" json:"misplaced,omitempty"`
+	Mirrors   []*MirrorStatus `protobuf:"bytes,16,rep,name=mirrors,proto3" json:"mirrors,omitempty"`
+	// The names of the retired nodes that have a voting replica. replicas omits them.
+	RetiredReplicas []string `protobuf:"bytes,17,rep,name=retired_replicas,json=retiredReplicas,proto3" json:"retired_replicas,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CellStatus) Reset() {
@@ -486,6 +497,13 @@ func (x *CellStatus) GetMisplaced() bool {
 func (x *CellStatus) GetMirrors() []*MirrorStatus {
 	if x != nil {
 		return x.Mirrors
+	}
+	return nil
+}
+
+func (x *CellStatus) GetRetiredReplicas() []string {
+	if x != nil {
+		return x.RetiredReplicas
 	}
 	return nil
 }
@@ -1096,8 +1114,9 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	"\fpeer_address\x18\x04 \x01(\tR\vpeerAddress\x12%\n" +
 	"\x0eclient_address\x18\x05 \x01(\tR\rclientAddress\x12\x17\n" +
 	"\adisk_id\x18\x06 \x01(\tR\x06diskId\x12#\n" +
-	"\rfeature_level\x18\a \x01(\rR\ffeatureLevel\"\x12\n" +
-	"\x10GetStatusRequest\"\xe6\x02\n" +
+	"\rfeature_level\x18\a \x01(\rR\ffeatureLevel\"F\n" +
+	"\x10GetStatusRequest\x122\n" +
+	"\x15min_directory_version\x18\x01 \x01(\x04R\x13minDirectoryVersion\"\xe6\x02\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
@@ -1110,7 +1129,7 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	"\rhistory_bytes\x18\b \x01(\x04R\fhistoryBytes\x12(\n" +
 	"\x0fdecommissioning\x18\x0e \x01(\bR\x0fdecommissioning\x12#\n" +
 	"\rreplica_count\x18\x0f \x01(\rR\freplicaCount\x12)\n" +
-	"\x10liveness_unknown\x18\x10 \x01(\bR\x0flivenessUnknown\"\x8e\x03\n" +
+	"\x10liveness_unknown\x18\x10 \x01(\bR\x0flivenessUnknown\"\xb9\x03\n" +
 	"\n" +
 	"CellStatus\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x14\n" +
@@ -1128,7 +1147,8 @@ const file_cutline_v1_cluster_proto_rawDesc = "" +
 	"tableBytes\x12+\n" +
 	"\x05state\x18\x0f \x01(\x0e2\x15.cutline.v1.CellStateR\x05state\x12\x1c\n" +
 	"\tmisplaced\x18\x0e \x01(\bR\tmisplaced\x122\n" +
-	"\amirrors\x18\x10 \x03(\v2\x18.cutline.v1.MirrorStatusR\amirrors\"a\n" +
+	"\amirrors\x18\x10 \x03(\v2\x18.cutline.v1.MirrorStatusR\amirrors\x12)\n" +
+	"\x10retired_replicas\x18\x11 \x03(\tR\x0fretiredReplicas\"a\n" +
 	"\fMirrorStatus\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12\x1a\n" +

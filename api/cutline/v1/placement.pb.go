@@ -93,9 +93,11 @@ type Rule struct {
 	Inherited []string `protobuf:"bytes,6,rep,name=inherited,proto3" json:"inherited,omitempty"`
 	// The regions that hold a non-voting replica of each cell, unless its voters are there.
 	// inherited names this field only if it is not empty.
-	Mirrors       []string `protobuf:"bytes,7,rep,name=mirrors,proto3" json:"mirrors,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Mirrors []string `protobuf:"bytes,7,rep,name=mirrors,proto3" json:"mirrors,omitempty"`
+	// Set only in the response of SetRule. See GetStatusRequest.
+	DirectoryVersion uint64 `protobuf:"varint,8,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Rule) Reset() {
@@ -175,6 +177,13 @@ func (x *Rule) GetMirrors() []string {
 		return x.Mirrors
 	}
 	return nil
+}
+
+func (x *Rule) GetDirectoryVersion() uint64 {
+	if x != nil {
+		return x.DirectoryVersion
+	}
+	return 0
 }
 
 type RegionList struct {
@@ -602,9 +611,11 @@ func (x *DecommissionNodeRequest) GetCancel() bool {
 }
 
 type DecommissionNodeResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// See GetStatusRequest.
+	DirectoryVersion uint64 `protobuf:"varint,1,opt,name=directory_version,json=directoryVersion,proto3" json:"directory_version,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DecommissionNodeResponse) Reset() {
@@ -635,6 +646,13 @@ func (x *DecommissionNodeResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use DecommissionNodeResponse.ProtoReflect.Descriptor instead.
 func (*DecommissionNodeResponse) Descriptor() ([]byte, []int) {
 	return file_cutline_v1_placement_proto_rawDescGZIP(), []int{10}
+}
+
+func (x *DecommissionNodeResponse) GetDirectoryVersion() uint64 {
+	if x != nil {
+		return x.DirectoryVersion
+	}
+	return 0
 }
 
 type CheckStopRequest struct {
@@ -1088,7 +1106,7 @@ var File_cutline_v1_placement_proto protoreflect.FileDescriptor
 const file_cutline_v1_placement_proto_rawDesc = "" +
 	"\n" +
 	"\x1acutline/v1/placement.proto\x12\n" +
-	"cutline.v1\"\xd7\x01\n" +
+	"cutline.v1\"\x84\x02\n" +
 	"\x04Rule\x12\x16\n" +
 	"\x06prefix\x18\x01 \x01(\fR\x06prefix\x12\x16\n" +
 	"\x06region\x18\x02 \x01(\tR\x06region\x12#\n" +
@@ -1097,7 +1115,8 @@ const file_cutline_v1_placement_proto_rawDesc = "" +
 	"\vgroup_depth\x18\x05 \x01(\rR\n" +
 	"groupDepth\x12\x1c\n" +
 	"\tinherited\x18\x06 \x03(\tR\tinherited\x12\x18\n" +
-	"\amirrors\x18\a \x03(\tR\amirrors\"&\n" +
+	"\amirrors\x18\a \x03(\tR\amirrors\x12+\n" +
+	"\x11directory_version\x18\b \x01(\x04R\x10directoryVersion\"&\n" +
 	"\n" +
 	"RegionList\x12\x18\n" +
 	"\aregions\x18\x01 \x03(\tR\aregions\"\xf1\x01\n" +
@@ -1123,8 +1142,9 @@ const file_cutline_v1_placement_proto_rawDesc = "" +
 	"\acell_id\x18\x01 \x01(\x04R\x06cellId\"E\n" +
 	"\x17DecommissionNodeRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
-	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"\x1a\n" +
-	"\x18DecommissionNodeResponse\"(\n" +
+	"\x06cancel\x18\x02 \x01(\bR\x06cancel\"G\n" +
+	"\x18DecommissionNodeResponse\x12+\n" +
+	"\x11directory_version\x18\x01 \x01(\x04R\x10directoryVersion\"(\n" +
 	"\x10CheckStopRequest\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"h\n" +
 	"\x11CheckStopResponse\x12\x12\n" +

@@ -22,14 +22,25 @@ const (
 	minVoterCount = 3
 )
 
+// Group holds what a status omits about the root or a cell.
+type Group struct {
+	// VoterCount includes the voters on retired nodes.
+	VoterCount int
+	// IsQuorumLive is set if a leader has reported that it reaches a quorum.
+	IsQuorumLive bool
+	// LaggingNodes names the live nodes whose voters do not catch up.
+	LaggingNodes []string
+	// MissingMirrorRegions holds the regions in which the rule of a cell lists a mirror that it does not have.
+	MissingMirrorRegions []string
+}
+
 // Observation is the cluster as one node has seen it.
 type Observation struct {
 	// Status has passed MarkIsolation, and its cells have their states.
 	Status *cutlinev1.Status
 	// Reports holds the report of each node that has answered, by name.
 	Reports map[string]Report
-	// VoterCounts holds the number of voters of each group. Status omits those on retired nodes.
-	VoterCounts map[directory.GroupID]int
+	Groups  map[directory.GroupID]Group
 	// StartTime and EndTime are the cluster time of the observer before the first request and after the
 	// last response. Each is 0 if that time was not valid.
 	StartTime, EndTime int64
@@ -45,6 +56,7 @@ var warningChecks = []func(*Observation) []string{
 	(*Observation).checkClusterTimes,
 	(*Observation).checkLatestCut,
 	(*Observation).checkRootReplicas,
+	(*Observation).checkRedundancy,
 }
 
 // AddWarnings sets o.Status.Root.CutsAdvancing, and appends to o.Status.Warnings.
@@ -63,7 +75,9 @@ func (o *Observation) hasQuorum(group directory.GroupID, voters []string) bool {
 			liveCount++
 		}
 	}
-	return HasQuorum(liveCount, cmp.Or(o.VoterCounts[group], max(len(voters), minVoterCount)))
+	// A leader on the minority side of a partition notices it up to a second later than the observer.
+	isConfirmed := o.Groups[group].IsQuorumLive && !o.Status.CutOff
+	return isConfirmed || HasQuorum(liveCount, cmp.Or(o.Groups[group].VoterCount, max(len(voters), minVoterCount)))
 }
 
 func (o *Observation) checkRoot() []string {
@@ -102,12 +116,12 @@ func (o *Observation) checkCells() (warnings []string) {
 
 // checkSingleVoters names the groups that have a leader, and have added no voter since their recovery.
 func (o *Observation) checkSingleVoters() (warnings []string) {
-	if o.Status.Root.Leader != "" && o.VoterCounts[directory.RootGroupID] == 1 {
+	if o.Status.Root.Leader != "" && o.Groups[directory.RootGroupID].VoterCount == 1 {
 		warnings = append(warnings, "the root has one voter, so new cuts, pins, rules and grants are on one disk")
 	}
 	var ids []string
 	for _, cell := range o.Status.Cells {
-		if cell.Leader != "" && o.VoterCounts[directory.GroupID(cell.Id)] == 1 {
+		if cell.Leader != "" && o.Groups[directory.GroupID(cell.Id)].VoterCount == 1 {
 			ids = append(ids, strconv.FormatUint(cell.Id, 10))
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/muralto/cutline/internal/control/health"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/network/peer"
+	"github.com/muralto/cutline/internal/policy"
 )
 
 const (
@@ -29,6 +30,12 @@ type ledGroup struct {
 	FormerVoters []directory.ReplicaID `json:"former_voters,omitempty"`
 	// Start is the first key of the child of a split, which the caller may not know yet.
 	Start []byte `json:"start,omitempty"`
+	// LaggingVoters is the result of multiraft.Group.GetLaggingVoters.
+	LaggingVoters []directory.ReplicaID `json:"lagging_voters,omitempty"`
+	// IsQuorumLive is set if the leader reaches a quorum, whether or not the caller does.
+	IsQuorumLive bool `json:"is_quorum_live,omitempty"`
+	// RuleRegions is the result of policy.ListRuleRegions on the leader of a cell.
+	RuleRegions []string `json:"rule_regions,omitempty"`
 }
 
 // divideReplicas returns the voters on which the group's availability rests, and its other
@@ -70,11 +77,20 @@ func (g *Gateway) serveStatus(_ directory.NodeID, payload []byte, respond func([
 		return
 	}
 	led := make(ledGroups)
+	// A leader starts no move for an earlier rule than its own, so this precedes the memberships.
+	rules := g.GetRoutedDirectory().Rules
 	for _, group := range g.config.Host.ListGroups() {
 		if group.IsLeader() {
 			described := ledGroup{Membership: group.GetMembership(), FormerVoters: group.GetFormerVoters()}
 			if group.GetID() >= directory.FirstChildID {
 				described.Start = g.config.Replicas.GetRange(group.GetID()).Start
+			}
+			described.LaggingVoters = group.GetLaggingVoters()
+			described.IsQuorumLive = described.HasQuorum(func(voter directory.ReplicaID) bool {
+				return g.config.Endpoint.IsLive(voter.GetNode())
+			})
+			if group.GetID() != directory.RootGroupID {
+				described.RuleRegions = policy.ListRuleRegions(rules, g.config.Replicas.GetRange(group.GetID()).Start)
 			}
 			led[group.GetID()] = described
 		}
@@ -86,11 +102,13 @@ func (g *Gateway) serveStatus(_ directory.NodeID, payload []byte, respond func([
 	})
 }
 
-// collectLeaders asks the nodes of current that are not retired which groups they lead, and for their usage.
+// collectLeaders asks the nodes of current which groups they lead, and for their usage. A retired node may lead
+// until its replicas have moved, unless its successor runs at its address.
 func (g *Gateway) collectLeaders(current *directory.Directory, withPins bool, timeout time.Duration, done func(leaderAnswers)) {
 	var nodes []directory.NodeID
 	for index := range current.Nodes {
-		if node := &current.Nodes[index]; !node.Retired {
+		node := &current.Nodes[index]
+		if !node.Retired || policy.FindLocalSuccessor(current, node) == nil && current.HasReplicaOn(node.ID) {
 			nodes = append(nodes, node.ID)
 		}
 	}

@@ -12,7 +12,7 @@ import (
 )
 
 // addPlacementStatus adds the states of nodes and cells to status, which has passed health.MarkIsolation.
-func addPlacementStatus(status *cutlinev1.Status, current *directory.Directory, reports map[string]health.Report) {
+func addPlacementStatus(status *cutlinev1.Status, current *directory.Directory, reports map[string]health.Report, groups ledGroups) {
 	nodes := make(map[string]*cutlinev1.NodeStatus, len(status.Nodes))
 	for _, node := range status.Nodes {
 		nodes[node.Name] = node
@@ -46,7 +46,10 @@ func addPlacementStatus(status *cutlinev1.Status, current *directory.Directory, 
 		for _, mirror := range cell.Mirrors {
 			nodes[mirror.Node].ReplicaCount++
 		}
-		cell.Misplaced = cell.Misplaced || !hasExpectedMirrors(current, cell)
+		group := groups[directory.GroupID(cell.Id)]
+		// A leader with another rule may still start a move for it.
+		hasOtherRule := group.RuleRegions != nil && !slices.Equal(group.RuleRegions, policy.ListRuleRegions(current.Rules, cell.Start))
+		cell.Misplaced = cell.Misplaced || hasOtherRule || !hasExpectedMirrors(current, cell)
 		needsFullReplica := fullCount > 0 && liveCount-fullCount <= len(cell.Replicas)/2
 		switch {
 		case cell.Leader == "" && status.CutOff && !slices.ContainsFunc(cell.Replicas, isLivenessKnown):
@@ -55,7 +58,7 @@ func addPlacementStatus(status *cutlinev1.Status, current *directory.Directory, 
 			cell.State = cutlinev1.CellState_CELL_STATE_UNAVAILABLE
 		case needsFullReplica || reports[cell.Leader].HasWarning(health.KindRefusingPuts):
 			cell.State = cutlinev1.CellState_CELL_STATE_REFUSING_PUTS
-		case liveCount < rule.ReplicaCount:
+		case liveCount < rule.ReplicaCount || len(group.LaggingVoters) > 0:
 			cell.State = cutlinev1.CellState_CELL_STATE_DEGRADED
 		case isMoving || cell.Misplaced:
 			cell.State = cutlinev1.CellState_CELL_STATE_MOVING

@@ -7,6 +7,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/control/health"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/policy"
 )
 
 // GetStatus asks every node which groups it leads, and for its health. It does not need the root.
@@ -16,18 +17,18 @@ func (g *Gateway) GetStatus(timeout time.Duration, done func(*cutlinev1.Status, 
 	g.collectLeaders(current, false, timeout, func(answers leaderAnswers) {
 		g.learnRoutes(answers)
 		updated := g.routes.Load().directory
-		status, voterCounts := buildStatus(updated, answers)
+		status, groups := buildStatus(updated, answers)
 		status.Observer = updated.GetNode(g.self).Name
 		g.addUsage(status, current, answers)
 		observation := health.Observation{
-			Status:      status,
-			Reports:     collectReports(updated, answers),
-			VoterCounts: voterCounts,
-			StartTime:   startTime,
-			EndTime:     g.GetClusterTime(),
+			Status:    status,
+			Reports:   collectReports(updated, answers),
+			StartTime: startTime,
+			EndTime:   g.GetClusterTime(),
 		}
 		health.MarkIsolation(status)
-		addPlacementStatus(status, updated, observation.Reports)
+		addPlacementStatus(status, updated, observation.Reports, groups)
+		observation.Groups = describeGroups(status, updated, groups)
 		observation.AddWarnings()
 		status.Warnings = append(status.Warnings, listPlacementWarnings(status)...)
 		done(status, nil)
@@ -45,18 +46,47 @@ func collectReports(current *directory.Directory, answers leaderAnswers) map[str
 	return reports
 }
 
-// buildStatus also returns health.Observation.VoterCounts.
-func buildStatus(current *directory.Directory, answers leaderAnswers) (*cutlinev1.Status, map[directory.GroupID]int) {
-	voterCounts := make(map[directory.GroupID]int)
+// describeGroups requires that status has passed addPlacementStatus.
+func describeGroups(status *cutlinev1.Status, current *directory.Directory, groups ledGroups) map[directory.GroupID]health.Group {
+	describeGroup := func(id directory.GroupID) health.Group {
+		voters, _ := groups[id].divideReplicas()
+		described := health.Group{VoterCount: len(voters), IsQuorumLive: groups[id].IsQuorumLive}
+		described.LaggingNodes = listNodeNames(current, groups[id].LaggingVoters, false)
+		return described
+	}
+	described := map[directory.GroupID]health.Group{directory.RootGroupID: describeGroup(directory.RootGroupID)}
+	for _, cell := range status.Cells {
+		group := describeGroup(directory.GroupID(cell.Id))
+		mirrorRegions := policy.ListMirrorRegions(current.Rules, cell.Start, cell.Region)
+		group.MissingMirrorRegions = slices.DeleteFunc(mirrorRegions, func(region string) bool {
+			return slices.ContainsFunc(cell.Mirrors, func(mirror *cutlinev1.MirrorStatus) bool { return mirror.Region == region })
+		})
+		described[directory.GroupID(cell.Id)] = group
+	}
+	return described
+}
+
+// listNodeNames returns the names of those nodes of replicas that are retired, or of the others. The name of a
+// retired node may belong to its successor, so no list has both.
+func listNodeNames(current *directory.Directory, replicas []directory.ReplicaID, isRetired bool) (names []string) {
+	for _, member := range replicas {
+		if node := current.GetNode(member.GetNode()); node != nil && node.Retired == isRetired {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+// buildStatus also returns each group as its leader has described it, or else as current does.
+func buildStatus(current *directory.Directory, answers leaderAnswers) (*cutlinev1.Status, ledGroups) {
 	status := &cutlinev1.Status{ClusterId: current.ClusterID}
 	leaders, memberships := make(map[directory.GroupID]string), make(ledGroups)
 	for _, node := range current.Nodes {
-		if node.Retired {
-			continue
+		if !node.Retired {
+			status.Nodes = append(status.Nodes, &cutlinev1.NodeStatus{
+				Name: node.Name, Region: node.Region, Zone: node.Zone, Live: answers[node.ID].Led != nil, Endpoint: node.ClientAddress,
+			})
 		}
-		status.Nodes = append(status.Nodes, &cutlinev1.NodeStatus{
-			Name: node.Name, Region: node.Region, Zone: node.Zone, Live: answers[node.ID].Led != nil, Endpoint: node.ClientAddress,
-		})
 		for group, led := range answers[node.ID].Led {
 			if led.Generation >= memberships[group].Generation {
 				leaders[group], memberships[group] = node.Name, led
@@ -64,35 +94,29 @@ func buildStatus(current *directory.Directory, answers leaderAnswers) (*cutlinev
 		}
 	}
 	getNewest := func(group directory.GroupID, recorded directory.Membership) ledGroup {
-		if led, hasLeader := memberships[group]; hasLeader {
-			return led
+		if _, hasLeader := memberships[group]; !hasLeader {
+			memberships[group] = ledGroup{Membership: recorded}
 		}
-		return ledGroup{Membership: recorded}
-	}
-	// A replica on a retired node is lost, so it is not listed.
-	listNames := func(replicas []directory.ReplicaID) (names []string) {
-		for _, member := range replicas {
-			if node := current.GetNode(member.GetNode()); node != nil && !node.Retired {
-				names = append(names, node.Name)
-			}
-		}
-		return names
+		return memberships[group]
 	}
 	for _, cell := range current.Cells {
 		newest := getNewest(cell.ID, cell.Membership)
 		voters, others := newest.divideReplicas()
-		voterCounts[cell.ID] = len(voters)
 		mirrors := newest.ListMirrors()
 		isMirror := func(other directory.ReplicaID) bool { return slices.Contains(mirrors, other) }
 		others = slices.DeleteFunc(others, isMirror)
 		status.Cells = append(status.Cells, &cutlinev1.CellStatus{
 			Id: uint64(cell.ID), Start: cell.Range.Start, End: cell.Range.End, Region: cell.Region, Leader: leaders[cell.ID],
-			Replicas: listNames(voters), Learners: listNames(others),
-			Mirrors: describeMirrors(current, cell.ID, mirrors, answers),
+			Replicas: listNodeNames(current, voters, false), Learners: listNodeNames(current, others, false),
+			RetiredReplicas: listNodeNames(current, voters, true),
+			Mirrors:         describeMirrors(current, cell.ID, mirrors, answers),
 		})
 	}
 	voters, others := getNewest(directory.RootGroupID, current.Root).divideReplicas()
-	status.Root = &cutlinev1.RootStatus{Leader: leaders[directory.RootGroupID], Replicas: listNames(slices.Concat(voters, others)), Voters: listNames(voters)}
-	voterCounts[directory.RootGroupID] = len(voters)
-	return status, voterCounts
+	status.Root = &cutlinev1.RootStatus{
+		Leader:   leaders[directory.RootGroupID],
+		Replicas: listNodeNames(current, slices.Concat(voters, others), false),
+		Voters:   listNodeNames(current, voters, false),
+	}
+	return status, memberships
 }

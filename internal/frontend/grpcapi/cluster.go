@@ -13,8 +13,13 @@ type clusterService struct {
 	backend ClusterBackend
 }
 
-func (c *clusterService) GetStatus(ctx context.Context, _ *cutlinev1.GetStatusRequest) (*cutlinev1.Status, error) {
+func (c *clusterService) GetStatus(ctx context.Context, request *cutlinev1.GetStatusRequest) (*cutlinev1.Status, error) {
 	return awaitRead(ctx, c.server, func(backend *storeBackend, done func(*cutlinev1.Status, error)) {
+		if minVersion := request.MinDirectoryVersion; minVersion > 0 && backend.cells.GetRoutedDirectory().Version < minVersion {
+			done(nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+				"this node has not received directory version %d yet", minVersion))
+			return
+		}
 		backend.keys.GetStatus(getTimeout(ctx), done)
 	})
 }

@@ -1,6 +1,9 @@
 package simulation
 
 import (
+	"errors"
+	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -89,5 +92,58 @@ func TestStopNeedsFollowerWithSmallBacklog(t *testing.T) {
 		write := s.requireAcknowledged(s.putKey(formatKey(s.cell, "after"), leader))
 		latency := time.Duration(write.Return - write.Call)
 		s.require(latency < 2*time.Second, "a put after a permitted stop took %v", latency)
+	})
+}
+
+// The follower answers every ping and heartbeat, but cannot load a checkpoint.
+func TestStatusReportsVoterThatDoesNotCatchUp(t *testing.T) {
+	runScenario(t, scenarioOptions{}, func(s *scenario) {
+		leader, followers := s.getRoles(s.cell.ID)
+		followers[1].GetProcess().SetExecutorStalled("recovery", true)
+		followers[1].GetGroup(s.cell.ID).ReportCorruption(errors.New("injected"))
+		status := s.waitForWarnings(leader, followers[1].Identity.Name+" does not catch up with the leader of cell")
+		s.requireCellState(status, cutlinev1.CellState_CELL_STATE_DEGRADED)
+		s.require(leader.GetRunning().GetHealth().UnderReplicatedCount == 1, "the leader counts no under-replicated group")
+		followers[1].GetProcess().SetExecutorStalled("recovery", false)
+		s.waitForNoWarning(leader)
+	})
+}
+
+func (s *scenario) requireCellState(status *cutlinev1.Status, expected cutlinev1.CellState) {
+	index := slices.IndexFunc(status.Cells, func(cell *cutlinev1.CellStatus) bool { return cell.Id == uint64(s.cell.ID) })
+	s.require(status.Cells[index].State == expected, "the cell is %v; expected state %v", status.Cells[index], expected)
+}
+
+func TestStatusTakesQuorumFromLeader(t *testing.T) {
+	runScenario(t, spareZoneOptions, func(s *scenario) {
+		leader, followers := s.getRoles(s.cell.ID)
+		observer := s.findSubstitute(leader)
+		s.blockLinks([]*Node{observer}, followers)
+		status := s.waitForWarnings(observer, followers[0].Identity.Name+" is down", followers[1].Identity.Name+" is down")
+		s.require(!hasWarning(status, fmt.Sprintf(`no quorum .* %d\b`, s.cell.ID)), "the warnings are %q", status.Warnings)
+	})
+}
+
+func TestStatusListsVotersOnRetiredDisks(t *testing.T) {
+	runScenario(t, scenarioOptions{}, func(s *scenario) {
+		leader, followers := s.getRoles(s.cell.ID)
+		emptied := followers[1]
+		emptied.PowerLoss()
+		emptied.Machine.GetDisk().Wipe()
+		emptied.Start()
+		s.stepUntil(RecoveryTimeout, "the node has joined", func() bool { return emptied.GetRunning() != nil })
+		emptied.Kill()
+		status := s.waitForWarnings(leader, "a retired disk of node "+emptied.Identity.Name)
+		s.requireCellState(status, cutlinev1.CellState_CELL_STATE_DEGRADED)
+	})
+}
+
+func TestStatusReportsMissingMirror(t *testing.T) {
+	runScenario(t, scenarioOptions{Config: mirrorOptions.Config}, func(s *scenario) {
+		restorePower := cutPower(s.ListRegionNodes(1))
+		s.setPlacement("r02", "r02", "r01")
+		s.waitForWarnings(s.Nodes[0], "region r01 has no mirror of cell")
+		restorePower()
+		s.waitForNoWarning(s.Nodes[0])
 	})
 }

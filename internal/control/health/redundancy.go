@@ -1,0 +1,35 @@
+package health
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strconv"
+
+	"github.com/muralto/cutline/internal/model/directory"
+)
+
+// checkRedundancy names the groups with a voter that does not catch up or is on a retired node, or without a mirror.
+func (o *Observation) checkRedundancy() (warnings []string) {
+	const lagFormat = "node %s does not catch up with the leader of "
+	for _, name := range o.Groups[directory.RootGroupID].LaggingNodes {
+		warnings = append(warnings, fmt.Sprintf(lagFormat+"the root", name))
+	}
+	idsByCondition := make(map[string][]string)
+	for _, cell := range o.Status.Cells {
+		addConditions := func(format string, names []string) {
+			for _, name := range names {
+				condition := fmt.Sprintf(format, name)
+				idsByCondition[condition] = append(idsByCondition[condition], strconv.FormatUint(cell.Id, 10))
+			}
+		}
+		group := o.Groups[directory.GroupID(cell.Id)]
+		addConditions(lagFormat, group.LaggingNodes)
+		addConditions("a retired disk of node %s still counts as a voter of ", cell.RetiredReplicas)
+		addConditions("region %s has no mirror of ", group.MissingMirrorRegions)
+	}
+	for _, condition := range slices.Sorted(maps.Keys(idsByCondition)) {
+		warnings = append(warnings, condition+formatNames("cell", idsByCondition[condition]))
+	}
+	return warnings
+}
