@@ -35,6 +35,9 @@ func (n *Node) newLeaseService() *leases.Service {
 		Region:       n.config.Identity.Region,
 		NodeName:     n.config.Identity.Name,
 		StartID:      n.endpoint.GetStartID(),
+		ListFormerIDs: func(principal uint32) []uint32 {
+			return n.GetDirectory().Access.ListFormerIDs(principal)
+		},
 		OnGrant: func() {
 			now := n.clock.GetElapsed()
 			checkAt := nextRuleCheckAt.Load()

@@ -7,6 +7,8 @@
 - **Fix:** The epoch of the root is the high part of each new ID. The guard drops its cache when the epoch changes. Uncommitted entries of the source
   allocate no ID, since another leader may have replaced them. Skipping a fixed number of IDs was rejected, because no survivor knows how many were
   used. IDs from a hash of the name were rejected, because they can collide.
+- **First attempt:** With only that, a principal could not renew its own lease under its new ID. Once a returning node has reported the name of a lost ID,
+  an operation that a cell refuses as foreign is repeated with that ID (`TestOnlyPrincipalWithNameOfLostOwnerRenewsItsLease`).
 - **Cost:** The directory has new fields at the new feature level. `ListAccess` and the settings of a backup list the IDs of a recovered cluster. Such
   an ID takes up to 4 more bytes in each version.
 - **Test:** `TestRecoveredRootReusesNoPrincipalIDAndRegainsRevocations`, `TestUncommittedEntriesAllocateNoID`,

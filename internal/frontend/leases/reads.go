@@ -13,7 +13,7 @@ import (
 // convertLease returns nil unless caller may see the lease in row, which its cell has read at revision.
 func (s *Service) convertLease(caller Caller, row *cutlinev1.Row, revision int64) *cutlinev1.Lease {
 	stored := lease.Decode(row.Value)
-	if stored.Owner != caller.Principal && !caller.IsAdministrator {
+	if !s.isOwner(caller, stored.Owner) && !caller.IsAdministrator {
 		return nil
 	}
 	// A new leader serves reads before its first entry shows the outage to the cell.

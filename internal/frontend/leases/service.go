@@ -41,6 +41,8 @@ type Config struct {
 	StartID uint64
 	// OnGrant runs before each grant of a lease whose ID names Region.
 	OnGrant func()
+	// ListFormerIDs is directory.Access.ListFormerIDs. It may be nil.
+	ListFormerIDs func(principal uint32) []uint32
 }
 
 // Caller identifies the sender of a request.
@@ -64,6 +66,9 @@ type Service struct {
 
 // NewService returns a Service.
 func NewService(config Config) *Service {
+	if config.ListFormerIDs != nil {
+		config.Gateway = formerOwnerGateway{Gateway: config.Gateway, listFormerIDs: config.ListFormerIDs}
+	}
 	return &Service{config: config, releaseCounts: map[int64]int{}}
 }
 

@@ -80,6 +80,21 @@ func (d *Directory) MergeLostChanges(lost *LostChanges) (isChanged bool) {
 // HasName reports whether a has the true name of the principal with id.
 func (a *Access) HasName(id uint32) bool { return a.GetPrincipal(id) != nil || a.FormerNames[id] != "" }
 
+// ListFormerIDs returns the IDs that recoveries have lost of the principal whose current ID is id, in order.
+func (a *Access) ListFormerIDs(id uint32) (formerIDs []uint32) {
+	if len(a.FormerNames) == 0 {
+		return nil
+	}
+	principal := a.GetPrincipal(id)
+	for formerID, name := range a.FormerNames {
+		if principal != nil && name == principal.Name {
+			formerIDs = append(formerIDs, formerID)
+		}
+	}
+	slices.Sort(formerIDs)
+	return formerIDs
+}
+
 func (a *Access) mergeNames(names map[uint32]string) (isChanged bool) {
 	merged := maps.Clone(names)
 	maps.DeleteFunc(merged, func(id uint32, _ string) bool { return a.HasName(id) })
