@@ -145,3 +145,13 @@ func TestImportAndRestoreWriteEachKeyGroupAtOneRevision(t *testing.T) {
 	requireEqual(t, "row_count", getInteger(t, counts, "row_count"), groupCount*rowsPerGroup)
 	requireAtomicGroups()
 }
+
+// A revision names no cluster. This test passes while the target of a restore answers a read at a revision of the
+// source with its own earlier state; see journal/bugs/source-revision-is-valid-on-restored-cluster.md.
+func TestKnownBugRestoredClusterAcceptsRevisionOfSource(t *testing.T) {
+	t.Parallel()
+	target, source := startCluster(t, devcluster.Config{}), startCluster(t, devcluster.Config{})
+	revision := fmt.Sprint(source.runWrite("put", "key", "value"))
+	target.runCommand("restore", source.createBackup()).requireExitCode(t, 0)
+	target.runCommand("get", "key", "--as-of", revision).requireExitCode(t, 3)
+}

@@ -49,7 +49,7 @@ func (c *Cell) deleteRange(write *command, observer Observer) *cutlinev1.Result 
 	requested := keyspace.Range{Start: write.key, End: write.value}
 	result := &cutlinev1.Result{NextKey: c.findNextCellKey(requested)}
 	batch := deletionBatch{groups: c.keyGroups}
-	for row := range c.scanRows(requested.Intersect(c.keys)) {
+	for row := range c.scanRows(requested.Intersect(c.keys), write.seesReservedRows()) {
 		if !batch.addKey(row.Key) {
 			result.NextKey = bytes.Clone(row.Key)
 			break

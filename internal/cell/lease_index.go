@@ -26,7 +26,11 @@ func (e leaseEntry) isBefore(other leaseEntry) bool {
 // leaseIndex orders the records of leases by deadline, so the ended ones come first. It is separate from
 // the expiry index of keys because each renewal changes it, and here that touches only the oldest and the
 // newest nodes (journal/leases.md). Like that index, it is derived from the records. Its zero value is empty.
-type leaseIndex struct{ entries *btree.BTreeG[leaseEntry] }
+type leaseIndex struct {
+	entries *btree.BTreeG[leaseEntry]
+	// reservedKeys is the cache of Cell.scanReservedRows, or nil before its first call.
+	reservedKeys [][]byte
+}
 
 func (x *leaseIndex) addLease(expiry *record.Expiry) {
 	if x.entries == nil {

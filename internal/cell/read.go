@@ -56,7 +56,7 @@ func (c *Cell) Read(operation *cutlinev1.Operation, pageBytes int, buffer *Resul
 	case cutlinev1.OperationType_OPERATION_TYPE_LIST:
 		requested := keyspace.Range{Start: operation.Key, End: operation.End}
 		limit := int(cmp.Or(operation.Limit, cutlinev1.DefaultListRows))
-		return c.readPage(c.scanRows(requested.Intersect(c.keys)), requested, limit, pageBytes, buffer)
+		return c.readPage(c.scanRows(requested.Intersect(c.keys), true), requested, limit, pageBytes, buffer)
 	}
 	result := buffer.startResult(c.revision)
 	var found record.Record
@@ -73,19 +73,30 @@ func (c *Cell) findRow(key []byte, found *record.Record) bool {
 }
 
 // scanRows yields the records of keys, except those of leases. It seeks past them, because a cell
-// may have millions.
-func (c *Cell) scanRows(keys keyspace.Range) iter.Seq[*record.Record] {
+// may have millions. See command.seesReservedRows for seesReservedRows.
+func (c *Cell) scanRows(keys keyspace.Range, seesReservedRows bool) iter.Seq[*record.Record] {
 	return func(yield func(*record.Record) bool) {
-		hasLeases := false
+		var firstLeaseKey []byte
 		for row := range c.table.Scan(keys) {
-			hasLeases = row.Expiry.IsLeaseRecord()
-			if hasLeases || !yield(row) {
+			if row.Expiry.IsLeaseRecord() {
+				firstLeaseKey = row.Key
 				break
 			}
+			if !yield(row) {
+				return
+			}
 		}
-		if hasLeases {
-			c.table.Scan(keyspace.Range{Start: lease.Keys.End, End: keys.End})(yield)
+		if firstLeaseKey == nil {
+			return
 		}
+		if seesReservedRows {
+			for row := range c.scanReservedRows(keyspace.Range{Start: firstLeaseKey, End: keys.End}) {
+				if !yield(row) {
+					return
+				}
+			}
+		}
+		c.table.Scan(keyspace.Range{Start: lease.Keys.End, End: keys.End})(yield)
 	}
 }
 

@@ -19,9 +19,10 @@ type transaction struct {
 	cell      *Cell
 	principal uint32
 	// writes holds the new version, or the tombstone, of each key.
-	writes          map[string]record.Record
-	visitedRowCount int
-	cost, costLimit int64
+	writes           map[string]record.Record
+	visitedRowCount  int
+	cost, costLimit  int64
+	seesReservedRows bool
 	// hasLeaseFields is unset for the released command, which must go on ignoring them.
 	hasLeaseFields bool
 	leaseChecks    []*cutlinev1.LeaseCheck
@@ -35,7 +36,7 @@ type transaction struct {
 func (c *Cell) applyTxn(write *command, entryTime int64, observer Observer) Outcome {
 	pending := transaction{
 		cell: c, principal: write.principal, writes: map[string]record.Record{}, costLimit: write.costLimit,
-		hasLeaseFields: write.isBounded, showsMovedDeadlines: write.flags&hasFingerprint != 0,
+		hasLeaseFields: write.isBounded, seesReservedRows: write.seesReservedRows(), showsMovedDeadlines: write.flags&hasFingerprint != 0,
 	}
 	operation := &cutlinev1.Operation{Type: write.operationType, Key: write.key, Value: write.value}
 	response, failure := pending.evaluateOperation(operation)
@@ -72,7 +73,7 @@ func (c *Cell) applyTxn(write *command, entryTime int64, observer Observer) Outc
 
 // readTxn evaluates a READ_TXN.
 func (c *Cell) readTxn(operation *cutlinev1.Operation, buffer *ResultBuffer) *cutlinev1.Result {
-	pending := transaction{cell: c, costLimit: NoCostLimit, hasLeaseFields: true, showsMovedDeadlines: true}
+	pending := transaction{cell: c, costLimit: NoCostLimit, hasLeaseFields: true, seesReservedRows: true, showsMovedDeadlines: true}
 	response, failure := pending.evaluateOperation(operation)
 	buffer.txnCost = pending.cost
 	if failure == errStaleLeaseCheck {
@@ -232,7 +233,7 @@ func (t *transaction) visitStoredRows(key, end []byte, visit func(*record.Record
 		}
 		return nil
 	}
-	for row := range t.cell.scanRows(keyspace.Range{Start: key, End: end}) {
+	for row := range t.cell.scanRows(keyspace.Range{Start: key, End: end}, t.seesReservedRows) {
 		t.visitedRowCount++
 		if t.visitedRowCount > cutlinev1.MaxTxnRows {
 			return newInvalidError("the ranges of the transaction hold more than the limit of %d rows", cutlinev1.MaxTxnRows)

@@ -37,6 +37,9 @@ func newVerifyCommand(options *globalOptions) *cobra.Command {
 			return err
 		}
 		keys := apimodel.ConvertRange(&cutlinev1.KeyRange{Prefix: []byte(*prefix), Start: []byte(pinnedKeys.Start), End: []byte(pinnedKeys.End)})
+		if keys.IsEmpty() {
+			return newUsageError("pin %q keeps no key with prefix %q (see `cutline pin list`)", selected.pinName, *prefix)
+		}
 		if selected.pinName == "" {
 			// The snapshot could expire before the digest of a later cell begins.
 			defer store.KeepSnapshot(client.Prefix(*prefix), snapshot, time.Second)()

@@ -1,0 +1,13 @@
+# A reserved key aborted an import or a restore midway
+
+**Found by.** Independent testing of the bulk commands at 7bd288b.
+
+**Symptom.** `--check` accepted a key under `~cutline/leases/`. The load then failed after some rows, and so did each repetition.
+
+**Cause.** Only the node checked for reserved keys, for a whole batch.
+
+**Fix.** The check of an import rejects the key. A restore stores all other rows, counts it in `omitted_count` and exits 1, which `--check` announces.
+
+**Cost.** None.
+
+**Tests.** `bulk.TestAmbiguousRowIsRejected`, `bulk.TestRowThatTheClusterRefusesMakesTheRestoreInexact`.
