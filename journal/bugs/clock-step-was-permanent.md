@@ -17,7 +17,7 @@ and only the gateway checked `after_revision`.
 | One expiry time that trails cluster time | Rejected: after a step of a year, new history would stay for a year. |
 | The log records each unmeasured interval as a gap | Chosen. Windows skip gaps, and pins stay longer by them. Moving `expires_at` itself failed `TestFixturesOpen`, so the delay is a field of its own. A log without gap entries replays as before. |
 
-**Limits.** A region that starts alone cannot tell a downtime of up to 7 days from wrong clocks. Gaps need a feature level, so a
-downtime before the cluster has enabled it can still count as age.
+**Limits.** A region that starts alone cannot tell a downtime of up to 7 days from wrong clocks. Gaps at first
+[needed a feature level](upgrade-downtime-counted-as-age.md).
 
 **Tests.** `clock_steps_test.go` and `clock_expiry_test.go` in the simulation. Each of ten rules was disabled in turn, and at least one test failed each time.

@@ -19,8 +19,7 @@ columns of the rows below it. The header `key, value` removed the leading spaces
 A run over 129 resaved forms of three files then found two more misreads, which are now errors: an export without its column `value`
 emptied every value, and a spreadsheet's row of totals became a key.
 
-**What remains.** In a file without a column `revision`, `a,` followed by an empty row and the header is taken as a spreadsheet's title.
-A row of totals that has a sum in the column `value` or `version` is stored.
+Two misreads remained, and were [fixed later](import-misreads-padded-titles-and-totals.md).
 
 **Cost.** `import --check` of 3M exported CSV rows with values of 200 bytes, in alternating runs on a shared machine and before the
 last two checks were added, took 0.93, 0.92 and 0.91 s before, and 1.07, 0.99 and 0.90 s after. Its user CPU time rose from 2.4-2.5 s to 3.0-3.2 s.
