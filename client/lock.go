@@ -22,7 +22,7 @@ type FencingToken struct {
 }
 
 // Lock is a key that exists while its holder renews a lease. Close releases it. To break the lock of
-// another holder, revoke the lease in its row; deleting or overwriting the key would not fence that holder.
+// another holder, revoke the lease in its row. After a delete of the key, the next acquisition fences that holder.
 //
 // An election is a lock whose value names the leader: see WatchHolder.
 type Lock struct {
