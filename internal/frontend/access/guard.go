@@ -130,6 +130,8 @@ func (c *Caller) GetRights() *Rights {
 	if c == nil {
 		return nil
 	}
+	// The directory is read second, so it is at least as new as the stored rights.
+	rights := c.rights.Load()
 	current := c.guard.getDirectory()
 	if current == nil {
 		current = new(directory.Directory)
@@ -137,12 +139,15 @@ func (c *Caller) GetRights() *Rights {
 		rights.failure = errNoRules
 		return rights
 	}
-	rights := c.rights.Load()
 	// Below directory.FeatureLevelStrictApply, two epochs can have the same version.
 	if rights == nil || rights.version != current.Access.Version || rights.rootEpoch != current.Root.GetEpoch() {
+		previous := rights
 		rights = newRights(c.identity, c.guard.findPrincipalID(c.identity, current), &current.Access)
 		rights.rootEpoch = current.Root.GetEpoch()
-		c.rights.Store(rights)
+		rights.countRevocations(previous)
+		if !c.rights.CompareAndSwap(previous, rights) {
+			return c.GetRights()
+		}
 	}
 	return rights
 }

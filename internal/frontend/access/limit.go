@@ -63,7 +63,7 @@ func (c *Caller) takeOperations(rights *Rights, operations []*cutlinev1.Operatio
 		if a.usedUnits+1 > float64(rights.rate) {
 			return index, c.newLimitError(rights.rate, a.getDelay(rights.rate), len(operations)-index)
 		}
-		a.usedUnits += float64(max(1, (len(operation.Key)+len(operation.Value))/UnitBytes))
+		a.usedUnits += float64(max(1, operation.SizeVT()/UnitBytes))
 	}
 	return len(operations), nil
 }

@@ -38,6 +38,8 @@ type Rights struct {
 	rate      uint32
 	version   uint64
 	rootEpoch directory.Epoch
+	// revocationCount is the result of Caller.GetRevocationCount.
+	revocationCount uint64
 	// failure replaces every denial if it is set.
 	failure *cutlinev1.Error
 }
@@ -48,27 +50,10 @@ func newRights(identity certificates.Identity, id uint32, rules *directory.Acces
 	if r.rate = r.principal.Rate; r.rate == 0 && id != directory.AdminPrincipalID && identity.Role == certificates.RoleClient {
 		r.rate = rules.DefaultRate
 	}
-	for _, grant := range r.principal.Grants {
-		for level := Read; level <= min(cutlinev1.AccessLevel(grant.Level), Admin); level++ {
-			r.ranges[level] = appendMerged(r.ranges[level], keyspace.NewPrefixRange(grant.Prefix))
-		}
+	for level := Read; level <= Admin; level++ {
+		r.ranges[level] = policy.ListGrantedRanges(&r.principal, directory.AccessLevel(level))
 	}
 	return r
-}
-
-// appendMerged requires that no element of ranges starts after added.
-func appendMerged(ranges []keyspace.Range, added keyspace.Range) []keyspace.Range {
-	if len(ranges) == 0 {
-		return append(ranges, added)
-	}
-	last := &ranges[len(ranges)-1]
-	if !last.EndsAfter(added.Start) && !bytes.Equal(last.End, added.Start) {
-		return append(ranges, added)
-	}
-	if len(last.End) > 0 && added.EndsAfter(last.End) {
-		last.End = added.End
-	}
-	return ranges
 }
 
 // GetPrincipalID returns the ID that is stored with the caller's writes.

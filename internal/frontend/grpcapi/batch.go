@@ -27,6 +27,8 @@ func (s *storeService) Batch(ctx context.Context, request *cutlinev1.BatchReques
 			operation.TimeoutMs = uint32(min(timeout, cutlinev1.GetTimeout(operation.TimeoutMs)).Milliseconds())
 		}
 	}
+	caller := s.server.getCaller(ctx)
+	revocationCount := caller.GetRevocationCount()
 	return awaitChange(ctx, s.server, func(backend *storeBackend, done func(*cutlinev1.BatchResponse, error)) {
 		results := make([]*cutlinev1.Result, len(callerIDs))
 		sendResponse := func() {
@@ -43,6 +45,7 @@ func (s *storeService) Batch(ctx context.Context, request *cutlinev1.BatchReques
 		spareBytes := cutlinev1.MaxBatchBytes - responseHeaderBytes - len(operations)*stream.SmallResultBytes
 		backend.keys.Execute(operations, func(result *cutlinev1.Result) {
 			index := result.Id
+			result = caller.RecheckResult(revocationCount, operations[index], result)
 			result.Id = callerIDs[index]
 			extraBytes := max(stream.GetResultSize(result)-stream.SmallResultBytes, 0)
 			mutex.Lock()

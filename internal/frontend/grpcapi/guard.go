@@ -12,9 +12,11 @@ import (
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/peer"
+	"google.golang.org/protobuf/proto"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/frontend/access"
+	"github.com/muralto/cutline/internal/frontend/etcdapi"
 	"github.com/muralto/cutline/internal/network/frames"
 	"github.com/muralto/cutline/internal/network/socket"
 )
@@ -156,29 +158,54 @@ func (c *guardedCall) prepareResponse(rights *access.Rights, request, response a
 	if c.filter != nil {
 		response = c.filter(rights, request, response)
 	}
-	if sized, isSized := response.(interface{ SizeVT() int }); isSized && !c.isUnmetered && !c.chargesResponses && rights.HasRateLimit() {
-		c.caller.ChargeUnits(max(sized.SizeVT()/access.UnitBytes, minUnits))
+	if !c.isUnmetered && !c.chargesResponses && rights.HasRateLimit() {
+		c.caller.ChargeUnits(max(countUnits(response), minUnits))
 	}
 	return response
 }
 
-func (s *Server) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (any, error) {
+// chargeRequest charges the size of request beyond its first unit.
+func (c *guardedCall) chargeRequest(request any) {
+	if !c.isUnmetered && !c.countsOperations && c.caller.GetRights().HasRateLimit() {
+		c.caller.ChargeUnits(countUnits(request) - 1)
+	}
+}
+
+// countUnits returns the size of message in whole units of the rate limit.
+func countUnits(message any) int {
+	if sized, isSized := message.(interface{ SizeVT() int }); isSized {
+		return sized.SizeVT() / access.UnitBytes
+	}
+	standard, _ := message.(proto.Message)
+	return proto.Size(standard) / access.UnitBytes
+}
+
+func (s *Server) interceptUnary(ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler) (_ any, err error) {
+	defer func() { err = etcdapi.ConvertGuardError(info.FullMethod, err) }()
 	call, err := s.startCall(ctx, info.FullMethod)
 	if err != nil {
 		return nil, err
 	}
+	call.chargeRequest(request)
 	rights, err := call.checkRequest(request)
 	if err != nil {
 		return nil, err
 	}
 	response, err := handler(call.ctx, request)
+	if !call.hasEffect {
+		// A read can wait for a cut or a cell until after a revocation.
+		var denial error
+		rights, denial = call.checkRequest(request)
+		err = cmp.Or(denial, err)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return call.prepareResponse(rights, request, response, 0), nil
 }
 
-func (s *Server) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) error {
+func (s *Server) interceptStream(service any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler) (err error) {
+	defer func() { err = etcdapi.ConvertGuardError(info.FullMethod, err) }()
 	call, err := s.startCall(stream.Context(), info.FullMethod)
 	if err == nil && info.IsClientStream {
 		_, err = call.checkRequest(nil)
@@ -209,8 +236,10 @@ func (g *guardedStream) RecvMsg(message any) error {
 	if g.isClientStream {
 		g.call.caller.WaitForLimit(g.Context())
 		g.call.caller.ChargeUnits(1)
+		g.call.chargeRequest(message)
 		return nil
 	}
+	g.call.chargeRequest(message)
 	g.request = message
 	_, err := g.call.checkRequest(message)
 	return err

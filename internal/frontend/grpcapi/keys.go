@@ -86,11 +86,17 @@ func (s *storeService) executeOperation(ctx context.Context, options *cutlinev1.
 	if operation.Type.IsWrite() {
 		await = awaitChange
 	}
+	caller := s.server.getCaller(ctx)
+	revocationCount := caller.GetRevocationCount()
 	result, err := await(ctx, s.server, func(backend *storeBackend, done func(*cutlinev1.Result, error)) {
 		s.startOperation(ctx, backend, operation, func(result *cutlinev1.Result) { done(result, nil) })
 	})
-	if err == nil && result.Error != nil {
+	if err != nil {
+		return nil, err
+	}
+	result = caller.RecheckResult(revocationCount, operation, result)
+	if result.Error != nil {
 		return nil, result.Error
 	}
-	return result, err
+	return result, nil
 }

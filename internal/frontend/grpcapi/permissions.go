@@ -35,23 +35,23 @@ var permissions = map[string]permission{
 	cutlinev1.Store_GetCut_FullMethodName:    require(checkGetCut).addFilter(filterCut),
 	cutlinev1.Store_WatchCuts_FullMethodName: anyGrant.addFilter(filterCut),
 
-	cutlinev1.Store_CreatePin_FullMethodName:         require(checkCreatePin),
+	cutlinev1.Store_CreatePin_FullMethodName:         require(checkCreatePin).markEffect(),
 	cutlinev1.Store_ListPins_FullMethodName:          anyGrant.addFilter(filterResponse(hidePins)),
-	cutlinev1.Store_DeletePin_FullMethodName:         require(checkPinChange[*cutlinev1.DeletePinRequest]),
-	cutlinev1.Store_RenewPin_FullMethodName:          require(checkPinChange[*cutlinev1.RenewPinRequest]),
-	cutlinev1.Store_CreatePinSchedule_FullMethodName: requireRange(access.Admin, (*cutlinev1.PinSchedule).GetRange),
+	cutlinev1.Store_DeletePin_FullMethodName:         require(checkPinChange[*cutlinev1.DeletePinRequest]).markEffect(),
+	cutlinev1.Store_RenewPin_FullMethodName:          require(checkPinChange[*cutlinev1.RenewPinRequest]).markEffect(),
+	cutlinev1.Store_CreatePinSchedule_FullMethodName: requireRange(access.Admin, (*cutlinev1.PinSchedule).GetRange).markEffect(),
 	cutlinev1.Store_ListPinSchedules_FullMethodName:  anyGrant.addFilter(filterResponse(hidePinSchedules)),
-	cutlinev1.Store_DeletePinSchedule_FullMethodName: require(checkDeletePinSchedule),
+	cutlinev1.Store_DeletePinSchedule_FullMethodName: require(checkDeletePinSchedule).markEffect(),
 
 	// The cell of a lease checks its owner.
-	cutlinev1.Leases_GrantLease_FullMethodName:  anyWriteGrant,
-	cutlinev1.Leases_RenewLeases_FullMethodName: anyWriteGrant,
-	cutlinev1.Leases_RevokeLease_FullMethodName: anyWriteGrant,
+	cutlinev1.Leases_GrantLease_FullMethodName:  anyWriteGrant.markEffect(),
+	cutlinev1.Leases_RenewLeases_FullMethodName: anyWriteGrant.markEffect(),
+	cutlinev1.Leases_RevokeLease_FullMethodName: anyWriteGrant.markEffect(),
 	cutlinev1.Leases_GetLease_FullMethodName:    anyGrant,
 	cutlinev1.Leases_ListLeases_FullMethodName:  anyGrant,
-	etcdpb.Lease_LeaseGrant_FullMethodName:      anyWriteGrant,
+	etcdpb.Lease_LeaseGrant_FullMethodName:      anyWriteGrant.markEffect(),
 	etcdpb.Lease_LeaseKeepAlive_FullMethodName:  anyWriteGrant,
-	etcdpb.Lease_LeaseRevoke_FullMethodName:     anyWriteGrant,
+	etcdpb.Lease_LeaseRevoke_FullMethodName:     anyWriteGrant.markEffect(),
 	etcdpb.Lease_LeaseTimeToLive_FullMethodName: anyGrant,
 	etcdpb.Lease_LeaseLeases_FullMethodName:     anyGrant,
 
@@ -65,31 +65,31 @@ var permissions = map[string]permission{
 	cutlinev1.Bulk_GetSettings_FullMethodName:    anyGrant.addFilter(filterResponse(hideSettings)),
 	cutlinev1.Bulk_LocateCells_FullMethodName:    requireRange(access.Read, (*cutlinev1.LocateCellsRequest).GetRange),
 	cutlinev1.Bulk_GetKeyLease_FullMethodName:    requireKey(access.Read, (*cutlinev1.GetKeyLeaseRequest).GetKey),
-	cutlinev1.Bulk_RestoreLease_FullMethodName:   require(checkRestoreLease),
+	cutlinev1.Bulk_RestoreLease_FullMethodName:   require(checkRestoreLease).markEffect(),
 
-	cutlinev1.Placement_SetRule_FullMethodName:    requirePrefix(access.Admin, (*cutlinev1.SetRuleRequest).GetPrefix),
-	cutlinev1.Placement_DeleteRule_FullMethodName: requirePrefix(access.Admin, (*cutlinev1.DeleteRuleRequest).GetPrefix),
+	cutlinev1.Placement_SetRule_FullMethodName:    requirePrefix(access.Admin, (*cutlinev1.SetRuleRequest).GetPrefix).markEffect(),
+	cutlinev1.Placement_DeleteRule_FullMethodName: requirePrefix(access.Admin, (*cutlinev1.DeleteRuleRequest).GetPrefix).markEffect(),
 	// Each cell costs the whole cluster CPU and memory for good.
-	cutlinev1.Placement_SplitCell_FullMethodName:        requireAllKeys(access.Admin),
-	cutlinev1.Placement_DecommissionNode_FullMethodName: requireAllKeys(access.Admin),
-	cutlinev1.Placement_Recover_FullMethodName:          requireAllKeys(access.Admin),
+	cutlinev1.Placement_SplitCell_FullMethodName:        requireAllKeys(access.Admin).markEffect(),
+	cutlinev1.Placement_DecommissionNode_FullMethodName: requireAllKeys(access.Admin).markEffect(),
+	cutlinev1.Placement_Recover_FullMethodName:          requireAllKeys(access.Admin).markEffect(),
 	cutlinev1.Placement_CheckStop_FullMethodName:        requireAllKeys(access.Read),
 	cutlinev1.Placement_ListRules_FullMethodName:        anyGrant.addFilter(filterResponse(hideRules)),
 
-	cutlinev1.Access_UpdateAccess_FullMethodName: require(checkUpdateAccess),
+	cutlinev1.Access_UpdateAccess_FullMethodName: require(checkUpdateAccess).markEffect(),
 	cutlinev1.Access_ListAccess_FullMethodName:   anyGrant,
 
 	cutlinev1.Cluster_GetStatus_FullMethodName:    requireAllKeys(access.Read),
 	cutlinev1.Cluster_DescribeNode_FullMethodName: requireAllKeys(access.Admin),
-	cutlinev1.Cluster_Bootstrap_FullMethodName:    requireAllKeys(access.Admin),
-	cutlinev1.Cluster_Join_FullMethodName:         require(checkJoin),
+	cutlinev1.Cluster_Bootstrap_FullMethodName:    requireAllKeys(access.Admin).markEffect(),
+	cutlinev1.Cluster_Join_FullMethodName:         require(checkJoin).markEffect(),
 
 	// etcdBackend checks the keys of each request.
-	etcdpb.KV_Range_FullMethodName:           perOperation,
-	etcdpb.KV_RangeStream_FullMethodName:     perOperation,
-	etcdpb.KV_Put_FullMethodName:             perOperation,
-	etcdpb.KV_DeleteRange_FullMethodName:     perOperation,
-	etcdpb.KV_Txn_FullMethodName:             perOperation,
+	etcdpb.KV_Range_FullMethodName:           perEtcdOperation,
+	etcdpb.KV_RangeStream_FullMethodName:     perEtcdOperation,
+	etcdpb.KV_Put_FullMethodName:             perEtcdOperation,
+	etcdpb.KV_DeleteRange_FullMethodName:     perEtcdOperation,
+	etcdpb.KV_Txn_FullMethodName:             perEtcdOperation,
 	etcdpb.KV_Compact_FullMethodName:         anyGrant,
 	etcdpb.Watch_Watch_FullMethodName:        anyGrant,
 	etcdpb.Cluster_MemberList_FullMethodName: anyGrant,
@@ -106,9 +106,11 @@ var permissions = map[string]permission{
 
 // permission is what one method requires.
 type permission struct {
-	// check runs before the handler, and again before each response of a stream, so that a
-	// revocation ends it. request is nil if the client streams its requests.
+	// check runs before the handler, and again before each response, so that a
+	// revocation ends the call. request is nil if the client streams its requests.
 	check func(call *checkedCall, request any) *cutlinev1.Error
+	// hasEffect omits the second check of a unary call, because a denial means that nothing has changed.
+	hasEffect bool
 	// filter, if set, returns response without what the caller may not see. It does not modify
 	// response, which may be shared.
 	filter func(rights *access.Rights, request, response any) any
@@ -129,8 +131,11 @@ type checkedCall struct {
 var (
 	// perOperation suits a method whose handler only passes operations to the keyBackend of
 	// awaitRead or awaitChange, which checks each of them.
-	perOperation = permission{check: allowCertificate, countsOperations: true}
-	anyGrant     = permission{check: func(call *checkedCall, _ any) *cutlinev1.Error { return call.CheckAnyGrant() }}
+	perOperation = permission{check: allowCertificate, countsOperations: true, hasEffect: true}
+	// etcdBackend charges the results of the operations of perEtcdOperation.
+	perEtcdOperation = permission{check: allowCertificate, countsOperations: true, hasEffect: true, chargesResponses: true}
+
+	anyGrant = permission{check: func(call *checkedCall, _ any) *cutlinev1.Error { return call.CheckAnyGrant() }}
 
 	// pagedRead suits a method whose handler sends its responses through a pageSender.
 	pagedRead = permission{check: requireRange(access.Read, (*cutlinev1.ScanRequest).GetRange).check, chargesResponses: true}
@@ -171,6 +176,11 @@ func requireAllKeys(level cutlinev1.AccessLevel) permission {
 
 func (p permission) addFilter(filter func(rights *access.Rights, request, response any) any) permission {
 	p.filter = filter
+	return p
+}
+
+func (p permission) markEffect() permission {
+	p.hasEffect = true
 	return p
 }
 

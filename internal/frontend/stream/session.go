@@ -18,8 +18,9 @@ const (
 	// heartbeatInterval separates the empty responses of a session whose pings cannot be read.
 	heartbeatInterval = 50 * time.Millisecond
 	// The low tagSizeBits of an operation's tag hold its size, which is at most MaxBatchBytes. The others hold the
-	// number of its request.
+	// number of its request, and tagWriteBit.
 	tagSizeBits = 23
+	tagWriteBit = 1 << 63
 )
 
 // carrier moves the messages of one session. Its methods run on the loop of the session, do not block, and
@@ -58,6 +59,8 @@ type session struct {
 	chargedCount int
 	responses    responseQueue
 	window       window
+	// revocationCount is the last one of caller. The requests through revokedRequestNumber were admitted before it.
+	revocationCount, revokedRequestNumber uint64
 	// endError is set once no more requests are accepted. io.EOF is the normal end.
 	endError error
 	// redirect is an endpoint for the next response, or empty.
@@ -118,6 +121,7 @@ func (s *session) handleRequest(message []byte) {
 		s.isResponseDue = s.isResponseDue || isPing
 		return
 	}
+	s.observeRevocations()
 	s.window.receivedCount++
 	admitted := s.admitOperations(request.operations, len(message))
 	if len(admitted) < len(request.operations) {
@@ -146,6 +150,9 @@ func (s *session) startOperation(operation *cutlinev1.Operation) {
 	s.runningBytes += requestBytes
 	s.loop.runningCount++
 	tag := s.window.receivedCount<<tagSizeBits | uint64(requestBytes)
+	if operation.Type.IsWrite() {
+		tag |= tagWriteBit
+	}
 	caller := gateway.Caller{Receiver: s, Tag: tag, Connection: s.number}
 	s.loop.frontEnd.StartOperation(operation, caller)
 }
@@ -161,8 +168,21 @@ func (s *session) FinishOperation(tag uint64, result *cutlinev1.Result) {
 	if s.runningCount == 0 {
 		s.loop.busySessionCount--
 	}
-	s.window.acknowledgeRequests(tag >> tagSizeBits)
+	requestNumber := (tag &^ tagWriteBit) >> tagSizeBits
+	s.window.acknowledgeRequests(requestNumber)
+	s.observeRevocations()
+	if requestNumber <= s.revokedRequestNumber {
+		// The session has not kept the keys of the operation, so only a retry can be checked.
+		result = access.WithholdResult(result, tag&tagWriteBit != 0)
+	}
 	s.addResult(result)
+}
+
+func (s *session) observeRevocations() {
+	if count := s.caller.GetRevocationCount(); count != s.revocationCount {
+		s.revocationCount = count
+		s.revokedRequestNumber = s.window.receivedCount
+	}
 }
 
 func (s *session) addResult(result *cutlinev1.Result) {

@@ -1,0 +1,77 @@
+package grpcapi
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"testing"
+	"time"
+
+	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/peer"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/frontend/access"
+	"github.com/muralto/cutline/internal/platform/certificates"
+)
+
+// noopStream discards sent messages, and leaves received ones unchanged.
+type noopStream struct {
+	grpc.ServerStream
+	ctx context.Context
+}
+
+func (s noopStream) Context() context.Context { return s.ctx }
+func (noopStream) SendMsg(any) error          { return nil }
+func (noopStream) RecvMsg(any) error          { return nil }
+
+func TestRateLimitChargesEverySize(t *testing.T) {
+	const rate = 3
+	large := make([]byte, (rate+1)*access.UnitBytes)
+	f := startGuardedServer(t, &fakeBackend{})
+	f.updateAccess(&cutlinev1.UpdateAccessRequest{Limits: []*cutlinev1.RateLimit{{Principal: "service", Rate: rate}}})
+	runUnary := func(method string, request, response any) func(context.Context) error {
+		return func(ctx context.Context) error {
+			handler := func(context.Context, any) (any, error) { return response, nil }
+			_, err := f.interceptUnary(ctx, request, &grpc.UnaryServerInfo{FullMethod: method}, handler)
+			return err
+		}
+	}
+	runEtcdWatch := func(transfer func(grpc.ServerStream, any) error, message any) func(context.Context) error {
+		return func(ctx context.Context) error {
+			info := &grpc.StreamServerInfo{FullMethod: etcdpb.Watch_Watch_FullMethodName, IsClientStream: true}
+			handler := func(_ any, stream grpc.ServerStream) error { return transfer(stream, message) }
+			return f.interceptStream(nil, noopStream{ctx: ctx}, info, handler)
+		}
+	}
+	for name, runCall := range map[string]func(context.Context) error{
+		"unary request":     runUnary(cutlinev1.Leases_ListLeases_FullMethodName, &cutlinev1.ListLeasesRequest{PageToken: large}, nil),
+		"etcd response":     runUnary(etcdpb.Lease_LeaseTimeToLive_FullMethodName, nil, &etcdpb.LeaseTimeToLiveResponse{Keys: [][]byte{large}}),
+		"streamed request":  runEtcdWatch(grpc.ServerStream.RecvMsg, &etcdpb.WatchCreateRequest{Key: large}),
+		"streamed response": runEtcdWatch(grpc.ServerStream.SendMsg, &etcdpb.WatchResponse{CancelReason: string(large)}),
+		"end of an operation": func(ctx context.Context) error {
+			f.getCaller(ctx).AdmitOperations([]*cutlinev1.Operation{{Type: typeGet, End: large}}, func(*cutlinev1.Result) {})
+			return nil
+		},
+	} {
+		// The clock of this guard is constant, so its bucket never refills.
+		guard := access.NewGuard(f.guard.Certificates, f.current.Load, func() time.Duration { return 0 }, slog.New(slog.DiscardHandler))
+		caller, err := guard.OpenCaller(t.Context(), f.authority.IssueState(certificates.RoleClient, "service"))
+		checkSuccess(t, err)
+		checkSuccess(t, runCall(peer.NewContext(t.Context(), &peer.Peer{AuthInfo: callerInfo{caller: caller}})))
+		if caller.AdmitCall() == nil {
+			t.Errorf("%s: %d bytes did not exhaust a limit of %d", name, len(large), rate)
+		}
+	}
+}
+
+func TestEtcdCallsGetEtcdDenials(t *testing.T) {
+	channel := startGuardedServer(t, &fakeBackend{}).openClientChannel("unknown")
+	for _, method := range []string{etcdpb.Lease_LeaseGrant_FullMethodName, etcdpb.Watch_Watch_FullMethodName} {
+		if err := callMethod(t.Context(), channel, method); !errors.Is(rpctypes.Error(err), rpctypes.ErrPermissionDenied) {
+			t.Errorf("%s ended with %v; expected %v", method, err, rpctypes.ErrPermissionDenied)
+		}
+	}
+}
