@@ -1,13 +1,18 @@
 package apimodel
 
 import (
+	"cmp"
+
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
 // BuildRuleMessage describes rule, an element of cluster.Rules, with its effective settings.
 func BuildRuleMessage(cluster *directory.Directory, rule directory.Rule) *cutlinev1.Rule {
-	resolved := cluster.ResolveRule(rule.Prefix)
+	return describeRule(rule, cluster.ResolveRule(rule.Prefix))
+}
+
+func describeRule(rule, resolved directory.Rule) *cutlinev1.Rule {
 	message := &cutlinev1.Rule{
 		Prefix: rule.Prefix, Region: resolved.Region, ReplicaCount: uint32(resolved.ReplicaCount),
 		RetentionMs: uint64(resolved.Retention.Milliseconds()), GroupDepth: uint32(resolved.GroupDepth),
@@ -29,8 +34,11 @@ func BuildRuleMessage(cluster *directory.Directory, rule directory.Rule) *cutlin
 // ListRules describes all rules of cluster.
 func ListRules(cluster *directory.Directory) *cutlinev1.ListRulesResponse {
 	message := new(cutlinev1.ListRulesResponse)
+	index := directory.NewRuleIndex(cluster.Rules)
 	for _, rule := range cluster.Rules {
-		message.Rules = append(message.Rules, BuildRuleMessage(cluster, rule))
+		resolved := index.ResolveRule(rule.Prefix)
+		resolved.Retention = cmp.Or(resolved.Retention, cluster.Retention)
+		message.Rules = append(message.Rules, describeRule(rule, resolved))
 	}
 	return message
 }

@@ -12,6 +12,11 @@ import (
 
 // SetRule creates or changes a rule, and returns it. done runs once, on any goroutine.
 func (n *Node) SetRule(request *cutlinev1.SetRuleRequest, timeout time.Duration, done func(*cutlinev1.Rule, error)) {
+	n.SetRuleAs(0, request, timeout, done)
+}
+
+// SetRuleAs is SetRule under the grants and the quotas of the principal with authorID, unless that is 0.
+func (n *Node) SetRuleAs(authorID uint32, request *cutlinev1.SetRuleRequest, timeout time.Duration, done func(*cutlinev1.Rule, error)) {
 	update := policy.RuleUpdate{Prefix: request.Prefix, Region: request.Region, RetentionMs: request.RetentionMs, GroupDepth: request.GroupDepth}
 	if request.Mirrors != nil {
 		if err := n.requireFeatureLevel(directory.FeatureLevelRecovery, "mirrors"); err != nil {
@@ -21,7 +26,7 @@ func (n *Node) SetRule(request *cutlinev1.SetRuleRequest, timeout time.Duration,
 		// An empty list must not be encoded as null, which would keep the mirrors.
 		update.Mirrors = new(append([]string{}, request.Mirrors.Regions...))
 	}
-	n.updateRule(update, timeout, func(current *directory.Directory, err error) {
+	n.updateRule(authorID, update, timeout, func(current *directory.Directory, err error) {
 		if err != nil {
 			done(nil, err)
 			return
@@ -37,7 +42,12 @@ func (n *Node) SetRule(request *cutlinev1.SetRuleRequest, timeout time.Duration,
 
 // DeleteRule removes the rule of prefix. done runs once, on any goroutine.
 func (n *Node) DeleteRule(prefix []byte, timeout time.Duration, done func(*cutlinev1.DeleteRuleResponse, error)) {
-	n.updateRule(policy.RuleUpdate{Prefix: prefix, IsDelete: true}, timeout, func(_ *directory.Directory, err error) {
+	n.DeleteRuleAs(0, prefix, timeout, done)
+}
+
+// DeleteRuleAs is DeleteRule with the authorID of SetRuleAs.
+func (n *Node) DeleteRuleAs(authorID uint32, prefix []byte, timeout time.Duration, done func(*cutlinev1.DeleteRuleResponse, error)) {
+	n.updateRule(authorID, policy.RuleUpdate{Prefix: prefix, IsDelete: true}, timeout, func(_ *directory.Directory, err error) {
 		done(&cutlinev1.DeleteRuleResponse{}, err)
 	})
 }
@@ -60,9 +70,9 @@ func (n *Node) GetSettings(timeout time.Duration, done func(*cutlinev1.GetSettin
 }
 
 // updateRule runs the steps of a change of a rule.
-func (n *Node) updateRule(update policy.RuleUpdate, timeout time.Duration, done func(*directory.Directory, error)) {
+func (n *Node) updateRule(authorID uint32, update policy.RuleUpdate, timeout time.Duration, done func(*directory.Directory, error)) {
 	deadline, previous := n.clock.GetElapsed()+timeout, n.GetDirectory()
-	n.changePlacement(state.PlacementChange{UpdateRule: &update}, timeout, func(current *directory.Directory, err error) {
+	n.changePlacement(state.PlacementChange{AuthorID: authorID, UpdateRule: &update}, timeout, func(current *directory.Directory, err error) {
 		if err != nil || update.GroupDepth == nil && (!update.IsDelete || current.KeyGroupsVersion == previous.KeyGroupsVersion) {
 			done(current, err)
 			return

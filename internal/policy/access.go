@@ -122,19 +122,34 @@ func setGrant(p *directory.Principal, grant directory.Grant) *cutlinev1.Error {
 const maxGrantsPerPrincipal = 1024
 
 // estimateAccessBytes returns an upper bound of the JSON of Principals.
-func estimateAccessBytes(a *directory.Access) (byteCount int) {
+func estimateAccessBytes(a *directory.Access) int {
+	return estimateAuthoredBytes(a, func(uint32) bool { return true })
+}
+
+// estimateAuthoredBytes is estimateAccessBytes for the principals and grants whose AuthorID satisfies isCounted.
+func estimateAuthoredBytes(a *directory.Access, isCounted func(authorID uint32) bool) (byteCount int) {
 	const principalOverheadBytes, grantOverheadBytes = 42, 28
-	const epochBytes, versionBytes = 13, 27
-	for index := range a.Principals {
-		byteCount += principalOverheadBytes + len(a.Principals[index].Name)
-		if a.Principals[index].Epoch > 0 {
-			byteCount += epochBytes
+	const epochBytes, versionBytes, authorBytes = 13, 27, 23
+	addBytes := func(authorID uint32, addedBytes int) {
+		if authorID != 0 {
+			addedBytes += authorBytes
 		}
-		for _, grant := range a.Principals[index].Grants {
+		if isCounted(authorID) {
+			byteCount += addedBytes
+		}
+	}
+	for _, principal := range a.Principals {
+		principalBytes := principalOverheadBytes + len(principal.Name)
+		if principal.Epoch > 0 {
+			principalBytes += epochBytes
+		}
+		addBytes(principal.AuthorID, principalBytes)
+		for _, grant := range principal.Grants {
+			grantBytes := grantOverheadBytes + len(grant.Prefix)*4/3
 			if grant.Version > 0 {
-				byteCount += versionBytes
+				grantBytes += versionBytes
 			}
-			byteCount += grantOverheadBytes + len(grant.Prefix)*4/3
+			addBytes(grant.AuthorID, grantBytes)
 		}
 	}
 	return byteCount

@@ -53,9 +53,10 @@ func UpdateRules(cluster *directory.Directory, update RuleUpdate) ([]directory.R
 		}
 	}
 	slices.SortFunc(rules, func(left, right directory.Rule) int { return bytes.Compare(left.Prefix, right.Prefix) })
+	previous, updated := directory.NewRuleIndex(cluster.Rules), directory.NewRuleIndex(rules)
 	for _, rule := range rules {
 		// A region that has lost a zone does not prevent changes that leave its keys where they are.
-		if target := FindTarget(rules, rule.Prefix); target != FindTarget(cluster.Rules, rule.Prefix) {
+		if target := getTarget(updated.ResolveRule(rule.Prefix)); target != getTarget(previous.ResolveRule(rule.Prefix)) {
 			if err := validateTarget(rule.Prefix, target, cluster.Nodes); err != nil {
 				return nil, err
 			}

@@ -31,9 +31,10 @@ func ListRuleRegions(rules []directory.Rule, key []byte) []string {
 
 // FindTarget returns what rules require of the cell that owns key.
 func FindTarget(rules []directory.Rule, key []byte) Target {
-	resolved := directory.ResolveRule(rules, key)
-	return Target{resolved.Region, resolved.ReplicaCount}
+	return getTarget(directory.ResolveRule(rules, key))
 }
+
+func getTarget(resolved directory.Rule) Target { return Target{resolved.Region, resolved.ReplicaCount} }
 
 // ListRuleBoundaries returns the start keys, in order, of the fewest cells that
 // satisfy rules. The first is the empty key.
@@ -43,10 +44,10 @@ func ListRuleBoundaries(rules []directory.Rule) [][]byte {
 		keys := keyspace.NewPrefixRange(bytes.Clone(rule.Prefix))
 		candidates = append(candidates, keys.Start, keys.End)
 	}
+	index := directory.NewRuleIndex(rules)
 	return slices.CompactFunc(SortKeys(candidates), func(left, right []byte) bool {
-		leftMirrors := directory.ResolveRule(rules, left).Mirrors
-		rightMirrors := directory.ResolveRule(rules, right).Mirrors
-		return FindTarget(rules, left) == FindTarget(rules, right) && slices.Equal(leftMirrors, rightMirrors)
+		leftRule, rightRule := index.ResolveRule(left), index.ResolveRule(right)
+		return getTarget(leftRule) == getTarget(rightRule) && slices.Equal(leftRule.Mirrors, rightRule.Mirrors)
 	})
 }
 

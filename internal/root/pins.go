@@ -76,7 +76,7 @@ func (c *Client) CreatePin(request *cutlinev1.CreatePinRequest, timeout time.Dur
 	c.CreatePinAs(0, request, timeout, done)
 }
 
-// CreatePinAs is CreatePin, and charges a temporary pin to the quota of principal, unless that is 0.
+// CreatePinAs is CreatePin, and charges the pin to the quota of principal, unless that is 0.
 func (c *Client) CreatePinAs(
 	principal uint32, request *cutlinev1.CreatePinRequest, timeout time.Duration, done func(*cutlinev1.Pin, error),
 ) {
@@ -85,6 +85,7 @@ func (c *Client) CreatePinAs(
 		Name: request.GetName(), TTL: time.Duration(request.GetTtlMs()) * time.Millisecond, IsTemporary: request.GetTemporary(),
 		CutNumber: snapshot.GetCut(), AsOf: snapshot.GetAsOf(), SourcePin: snapshot.GetPin(), Keys: apimodel.ConvertRange(request.GetRange()),
 	}}
+	change.CreatePin.Principal = c.selectAuthorID(principal)
 	if request.GetTemporary() && c.config.GetDirectory().FeatureLevel >= directory.FeatureLevelRevocations {
 		change.CreatePin.Principal = principal
 	}
@@ -101,6 +102,14 @@ func (c *Client) CreatePinAs(
 	// The root pins this cut or a later one, whose positions are at least as high.
 	lookup := &cutlinev1.GetCutRequest{Ranges: cmp.Or(request.Range, new(cutlinev1.KeyRange)), RequireCurrent: true}
 	c.GetCut(lookup, timeout, func(_ *cutlinev1.Cut, err error) { submitChange(cutlinev1.ConvertError(err)) })
+}
+
+// selectAuthorID returns principal, or 0 while a root replica may not support the authors of changes.
+func (c *Client) selectAuthorID(principal uint32) uint32 {
+	if c.config.GetDirectory().FeatureLevel < directory.FeatureLevelStrictApply {
+		return 0
+	}
+	return principal
 }
 
 // GetPin returns the pin with name, or NOT_FOUND. It sees every pin change that was
@@ -130,9 +139,16 @@ func (c *Client) RenewPin(name string, expected *state.PinScope, timeout time.Du
 
 // CreatePinSchedule creates a schedule, whose first pin is at the start of the next period.
 func (c *Client) CreatePinSchedule(request *cutlinev1.PinSchedule, timeout time.Duration, done func(*cutlinev1.PinSchedule, error)) {
+	c.CreatePinScheduleAs(0, request, timeout, done)
+}
+
+// CreatePinScheduleAs is CreatePinSchedule, and charges the schedule to the quota of principal, unless that is 0.
+func (c *Client) CreatePinScheduleAs(
+	principal uint32, request *cutlinev1.PinSchedule, timeout time.Duration, done func(*cutlinev1.PinSchedule, error),
+) {
 	schedule := state.Schedule{
 		Name: request.GetName(), Period: request.GetPeriod(), TTL: time.Duration(request.GetTtlMs()) * time.Millisecond,
-		Keys: apimodel.ConvertRange(request.GetRange()), TimeZone: request.GetTimeZone(),
+		Keys: apimodel.ConvertRange(request.GetRange()), TimeZone: request.GetTimeZone(), Principal: c.selectAuthorID(principal),
 	}
 	invalid := cmp.Or(validateName("schedule", schedule.Name, maxScheduleNameBytes), validateRanges(request.GetRange()), validateTTL(request.GetTtlMs(), true, maxPinTTL))
 	if invalid == nil && strings.Contains(schedule.Name, "@") {

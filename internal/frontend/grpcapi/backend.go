@@ -32,7 +32,9 @@ type RootBackend interface {
 	GetPin(name string, timeout time.Duration, done func(*cutlinev1.Pin, error))
 	DeletePin(name string, expected *state.PinScope, timeout time.Duration, done func(error))
 	RenewPin(name string, expected *state.PinScope, timeout time.Duration, done func(*cutlinev1.Pin, error))
-	CreatePinSchedule(request *cutlinev1.PinSchedule, timeout time.Duration, done func(*cutlinev1.PinSchedule, error))
+	CreatePinScheduleAs(
+		principal uint32, request *cutlinev1.PinSchedule, timeout time.Duration, done func(*cutlinev1.PinSchedule, error),
+	)
 	ListPinSchedules(timeout time.Duration, done func(*cutlinev1.ListPinSchedulesResponse, error))
 	DeletePinSchedule(name string, expected *state.PinScope, timeout time.Duration, done func(error))
 }

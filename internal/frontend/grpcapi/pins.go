@@ -57,7 +57,7 @@ func (s *storeService) RenewPin(ctx context.Context, request *cutlinev1.RenewPin
 
 func (s *storeService) CreatePinSchedule(ctx context.Context, request *cutlinev1.PinSchedule) (*cutlinev1.PinSchedule, error) {
 	return awaitChange(ctx, s.server, func(backend *storeBackend, done func(*cutlinev1.PinSchedule, error)) {
-		backend.root.CreatePinSchedule(request, getTimeout(ctx), done)
+		backend.root.CreatePinScheduleAs(s.server.getCaller(ctx).GetRights().GetPrincipalID(), request, getTimeout(ctx), done)
 	})
 }
 

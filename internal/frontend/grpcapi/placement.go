@@ -12,11 +12,11 @@ type PlacementBackend interface {
 	DecommissionNode(request *cutlinev1.DecommissionNodeRequest, timeout time.Duration, done func(*cutlinev1.DecommissionNodeResponse, error))
 	CheckStop(names []string, timeout time.Duration, done func(*cutlinev1.CheckStopResponse, error))
 	Recover(request *cutlinev1.RecoverRequest, timeout time.Duration, done func(*cutlinev1.RecoverResponse, error))
-	SetRule(request *cutlinev1.SetRuleRequest, timeout time.Duration, done func(*cutlinev1.Rule, error))
+	SetRuleAs(authorID uint32, request *cutlinev1.SetRuleRequest, timeout time.Duration, done func(*cutlinev1.Rule, error))
 	RequestSplit(key []byte, timeout time.Duration, done func(*cutlinev1.SplitCellResponse, error))
 	ListRules(timeout time.Duration, done func(*cutlinev1.ListRulesResponse, error))
 	GetSettings(timeout time.Duration, done func(*cutlinev1.GetSettingsResponse, error))
-	DeleteRule(prefix []byte, timeout time.Duration, done func(*cutlinev1.DeleteRuleResponse, error))
+	DeleteRuleAs(authorID uint32, prefix []byte, timeout time.Duration, done func(*cutlinev1.DeleteRuleResponse, error))
 }
 
 // placementService implements the Placement service.
@@ -27,7 +27,7 @@ type placementService struct {
 
 func (p *placementService) SetRule(ctx context.Context, request *cutlinev1.SetRuleRequest) (*cutlinev1.Rule, error) {
 	return awaitChange(ctx, p.server, func(backend *storeBackend, done func(*cutlinev1.Rule, error)) {
-		backend.placement.SetRule(request, getTimeout(ctx), done)
+		backend.placement.SetRuleAs(p.server.getCaller(ctx).GetRights().GetPrincipalID(), request, getTimeout(ctx), done)
 	})
 }
 
@@ -45,7 +45,7 @@ func (p *placementService) ListRules(ctx context.Context, _ *cutlinev1.ListRules
 
 func (p *placementService) DeleteRule(ctx context.Context, request *cutlinev1.DeleteRuleRequest) (*cutlinev1.DeleteRuleResponse, error) {
 	return awaitChange(ctx, p.server, func(backend *storeBackend, done func(*cutlinev1.DeleteRuleResponse, error)) {
-		backend.placement.DeleteRule(request.Prefix, getTimeout(ctx), done)
+		backend.placement.DeleteRuleAs(p.server.getCaller(ctx).GetRights().GetPrincipalID(), request.Prefix, getTimeout(ctx), done)
 	})
 }
 

@@ -33,6 +33,8 @@ const (
 type Grant struct {
 	Prefix []byte      `json:"prefix,omitempty"`
 	Level  AccessLevel `json:"level"`
+	// AuthorID is the principal against whose quota this counts, or 0.
+	AuthorID uint32 `json:"author_id,omitempty"`
 	// Version is the Access.Version that set the grant, or 0 if Access.Epoch was 0 then.
 	Version uint64 `json:"version,omitempty"`
 }
@@ -46,6 +48,8 @@ type Principal struct {
 	Grants []Grant `json:"grants,omitempty"`
 	// Rate is the rate limit, or 0 for Access.DefaultRate.
 	Rate uint32 `json:"rate,omitempty"`
+	// AuthorID is the principal against whose quota this counts, or 0.
+	AuthorID uint32 `json:"author_id,omitempty"`
 }
 
 // Access holds the principals of a cluster. A published value is immutable.

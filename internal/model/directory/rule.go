@@ -21,6 +21,8 @@ type Rule struct {
 	GroupDepth int `json:"group_depth,omitempty"`
 	// PreviousGroupDepth returns if a concurrent split prevents the declaration of GroupDepth.
 	PreviousGroupDepth int `json:"previous_group_depth,omitempty"`
+	// AuthorID is the principal against whose quota this counts, or 0.
+	AuthorID uint32 `json:"author_id,omitempty"`
 }
 
 // ResolveRule returns the effective settings of key. Each comes from the rule with
@@ -34,16 +36,21 @@ func ResolveRule(rules []Rule, key []byte) (resolved Rule) {
 	}
 	slices.SortFunc(matches, func(left, right Rule) int { return cmp.Compare(len(left.Prefix), len(right.Prefix)) })
 	for _, rule := range matches {
-		resolved.Prefix = rule.Prefix
-		resolved.Region = cmp.Or(rule.Region, resolved.Region)
-		resolved.ReplicaCount = cmp.Or(rule.ReplicaCount, resolved.ReplicaCount)
-		resolved.Retention = cmp.Or(rule.Retention, resolved.Retention)
-		resolved.GroupDepth = cmp.Or(rule.GroupDepth, resolved.GroupDepth)
-		if len(rule.Mirrors) > 0 {
-			resolved.Mirrors = rule.Mirrors
-		}
+		resolved.overrideSettings(rule)
 	}
 	return resolved
+}
+
+// overrideSettings applies rule, whose prefix is longer, to the effective settings r.
+func (r *Rule) overrideSettings(rule Rule) {
+	r.Prefix = rule.Prefix
+	r.Region = cmp.Or(rule.Region, r.Region)
+	r.ReplicaCount = cmp.Or(rule.ReplicaCount, r.ReplicaCount)
+	r.Retention = cmp.Or(rule.Retention, r.Retention)
+	r.GroupDepth = cmp.Or(rule.GroupDepth, r.GroupDepth)
+	if len(rule.Mirrors) > 0 {
+		r.Mirrors = rule.Mirrors
+	}
 }
 
 // ResolveRule returns the effective settings of key. The retention of the cluster

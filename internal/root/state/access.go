@@ -13,6 +13,9 @@ type AccessChange struct {
 
 func (s *State) applyAccessChange(change *AccessChange) *cutlinev1.Error {
 	updated, err := policy.UpdateAccess(&s.Directory.Access, change.AuthorID, change.Request)
+	if err == nil && s.checksAuthors() {
+		err = policy.ChargeAccessUpdate(&s.Directory.Access, &updated, change.AuthorID, change.Request)
+	}
 	if err == nil {
 		next := s.Directory.Clone()
 		next.Access = updated

@@ -58,6 +58,13 @@ type Result struct {
 	Pin *Pin `json:"pin,omitempty"`
 }
 
+// abbreviateError bounds a stored result. Entries and checkpoints of earlier releases can hold any request.
+func (r *Result) abbreviateError() {
+	if len(r.Error.GetMessage()) > cutlinev1.MaxErrorMessageBytes {
+		r.Error = cutlinev1.Errorf(r.Error.Code, "%s", cutlinev1.AbbreviateMessage(r.Error.Message))
+	}
+}
+
 // Encode returns the encoding of c.
 func (c *Change) Encode() []byte { return encodeJSON(c) }
 
@@ -125,6 +132,7 @@ func (s *State) applyChangeOnce(change *Change) *Result {
 	default:
 		result.Error = s.deletePin(*change.DeletePin)
 	}
+	result.abbreviateError()
 	s.PinResults = slices.Concat(s.PinResults[max(0, len(s.PinResults)+1-maxPinResultCount):], []Result{result})
 	s.PinChangeCount++
 	return &result

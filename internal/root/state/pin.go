@@ -10,6 +10,7 @@ import (
 	"github.com/muralto/cutline/internal/model/cut"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/platform/codec"
+	"github.com/muralto/cutline/internal/policy"
 )
 
 // Each kind of pin has its own limit, so that no kind can exhaust another.
@@ -34,7 +35,7 @@ type Pin struct {
 	ExpiryDelay int64 `json:"expiry_delay,omitempty"`
 	// RenewalTTL is 0 unless the pin is temporary.
 	RenewalTTL time.Duration `json:"renewal_ttl,omitempty"`
-	// Principal is the ID of the creator of a temporary pin, and otherwise 0, as it is without TLS.
+	// Principal is the ID of the creator of the pin or its schedule, or 0; see PinRequest.
 	Principal uint32 `json:"principal,omitempty"`
 	// Schedule is the name of the schedule that created the pin, if any.
 	Schedule string `json:"schedule,omitempty"`
@@ -74,7 +75,8 @@ type PinRequest struct {
 	// TTL is 0 if the pin does not expire.
 	TTL         time.Duration `json:"ttl,omitempty"`
 	IsTemporary bool          `json:"is_temporary,omitempty"`
-	// Principal becomes Pin.Principal. It needs directory.FeatureLevelRevocations.
+	// Principal becomes Pin.Principal. It is 0 without TLS. It needs directory.FeatureLevelRevocations for a
+	// temporary pin, and directory.FeatureLevelStrictApply for another.
 	Principal uint32 `json:"principal,omitempty"`
 	// EncodedCut is cut CutNumber, so Apply does not read the cut log. It is empty if the
 	// cut had already expired.
@@ -164,6 +166,10 @@ func newConditionFailed(format string, arguments ...any) *cutlinev1.Error {
 }
 
 func (s *State) checkNewPin(request *PinRequest) *cutlinev1.Error {
+	scope := PinScope{Keys: request.Keys, IsTemporary: request.IsTemporary}
+	if err := s.checkPinAuthor(request.Principal, request.Name, scope); err != nil {
+		return err
+	}
 	if _, isFound := s.findPinIndex(request.Name); isFound {
 		return newConditionFailed("pin %q already exists", request.Name)
 	}
@@ -181,7 +187,14 @@ func (s *State) checkNewPin(request *PinRequest) *cutlinev1.Error {
 	if freeCount <= 0 {
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE, "the limit of %d %s is reached; delete a pin first", limit, kind)
 	}
-	return s.checkPinQuota(request.Principal, freeCount)
+	if request.IsTemporary {
+		return s.checkPinQuota(request.Principal, freeCount)
+	}
+	if !policy.HasQuota(&s.Directory.Access, request.Principal) {
+		return nil
+	}
+	heldCount := s.countPins(func(pin *Pin) bool { return isSameKind(pin) && pin.Principal == request.Principal })
+	return policy.CheckQuota(kind, heldCount+1, freeCount-1)
 }
 
 // checkPinQuota lets a principal add a temporary pin only while it holds fewer than freeCount. A read
@@ -190,7 +203,7 @@ func (s *State) checkPinQuota(principal uint32, freeCount int) *cutlinev1.Error 
 	if principal == 0 {
 		return nil
 	}
-	if heldCount := s.countPins(func(pin *Pin) bool { return pin.Principal == principal }); heldCount >= freeCount {
+	if heldCount := s.countPins(func(pin *Pin) bool { return pin.Principal == principal && pin.RenewalTTL != 0 }); heldCount >= freeCount {
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE,
 			"the principal holds %d temporary pins, and the remaining %d are reserved for others; delete a pin first",
 			heldCount, freeCount)

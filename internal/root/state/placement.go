@@ -6,8 +6,11 @@ import (
 	"github.com/muralto/cutline/internal/policy"
 )
 
-// PlacementChange changes what the balancers act on. Exactly one field is set.
+// PlacementChange changes what the balancers act on. Exactly one of the fields from UpdateRule on is set.
 type PlacementChange struct {
+	// AuthorID is the principal that requested UpdateRule, or 0. It needs directory.FeatureLevelStrictApply.
+	AuthorID uint32 `json:"author_id,omitempty"`
+
 	UpdateRule *policy.RuleUpdate `json:"update_rule,omitempty"`
 	UpdateNode *policy.NodeUpdate `json:"update_node,omitempty"`
 	// RetireNode ends the decommissioning of a node, unless that was cancelled or a group has the node.
@@ -21,7 +24,7 @@ func (s *State) applyPlacementChange(change *PlacementChange) *cutlinev1.Error {
 	var err error
 	switch {
 	case change.UpdateRule != nil:
-		next.Rules, err = policy.UpdateRules(s.Directory, *change.UpdateRule)
+		next.Rules, err = s.updateRules(change)
 	case change.UpdateNode != nil:
 		next.Nodes, err = policy.UpdateNodes(s.Directory, *change.UpdateNode)
 	case change.RetireNode != 0:

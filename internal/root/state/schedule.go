@@ -29,6 +29,8 @@ type Schedule struct {
 	TimeZone string              `json:"time_zone,omitempty"`
 	// NextTime is the time of the newest pin.
 	NextTime int64 `json:"next_time"`
+	// Principal is the ID of the creator, or 0. It needs directory.FeatureLevelStrictApply.
+	Principal uint32 `json:"principal,omitempty"`
 }
 
 // ScheduleRequest describes a schedule to create.
@@ -100,8 +102,16 @@ func (s *State) findScheduleIndex(name string) (int, bool) {
 	return slices.BinarySearchFunc(s.Schedules, name, func(schedule Schedule, name string) int { return strings.Compare(schedule.Name, name) })
 }
 
+func (s *State) isOfDeletedSchedule(pin *Pin) bool {
+	_, hasSchedule := s.findScheduleIndex(pin.Schedule)
+	return pin.Schedule != "" && !hasSchedule
+}
+
 func (s *State) createSchedule(request *ScheduleRequest) (*Pin, *cutlinev1.Error) {
 	schedule := request.Schedule
+	if err := s.checkPinAuthor(schedule.Principal, schedule.Name, PinScope{Keys: schedule.Keys}); err != nil {
+		return nil, err
+	}
 	index, isFound := s.findScheduleIndex(schedule.Name)
 	if isFound {
 		return nil, newConditionFailed("schedule %q already exists", schedule.Name)
@@ -115,16 +125,16 @@ func (s *State) createSchedule(request *ScheduleRequest) (*Pin, *cutlinev1.Error
 	schedule.ID, schedule.NextTime = s.Index, request.FirstPin.AsOf
 	schedules := slices.Concat(s.Schedules[:index], []Schedule{schedule}, s.Schedules[index:])
 	// The pins of deleted schedules count until they expire.
-	pinCount := s.countPins(func(pin *Pin) bool {
-		_, hasSchedule := s.findScheduleIndex(pin.Schedule)
-		return pin.Schedule != "" && !hasSchedule
-	})
+	pinCount := s.countPins(s.isOfDeletedSchedule)
 	for _, counted := range schedules {
 		pinCount += counted.getMaxPinCount()
 	}
 	if len(schedules) > MaxScheduleCount || pinCount > MaxScheduledPinCount {
 		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE,
 			"there would be %d schedules with up to %d pins; the limits are %d and %d", len(schedules), pinCount, MaxScheduleCount, MaxScheduledPinCount)
+	}
+	if err := s.checkScheduleQuota(schedule.Principal, schedules, pinCount); err != nil {
+		return nil, err
 	}
 	pin := s.newScheduledPin(&schedule, &request.FirstPin)
 	if err := s.checkRetained(&pin); err != nil {
@@ -136,7 +146,7 @@ func (s *State) createSchedule(request *ScheduleRequest) (*Pin, *cutlinev1.Error
 
 func (s *State) newScheduledPin(schedule *Schedule, planned *PlannedPin) Pin {
 	return Pin{
-		Name: planned.Name, AsOf: planned.AsOf, Keys: schedule.Keys, Schedule: schedule.Name,
+		Name: planned.Name, AsOf: planned.AsOf, Keys: schedule.Keys, Schedule: schedule.Name, Principal: schedule.Principal,
 		CreatedAt: s.Time, ExpiresAt: planned.AsOf + schedule.TTL.Microseconds(),
 		// A pin for a period that began within a gap is planned after it, and could otherwise expire at once.
 		ExpiryDelay: s.sumGapsAfter(planned.AsOf),

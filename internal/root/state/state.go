@@ -109,6 +109,9 @@ func decodePayload(payload []byte) (decoded *State, err error) {
 	if err := codec.DecodeJSON(reader.ReadBytes(), decoded); err != nil {
 		return nil, err
 	}
+	for index := range decoded.PinResults {
+		decoded.PinResults[index].abbreviateError()
+	}
 	for index := range decoded.Schedules {
 		if err := decoded.Schedules[index].checkPeriod(); err != nil {
 			return nil, err
