@@ -159,3 +159,25 @@ func TestThrottledMoveOutlastsJoinTimeout(t *testing.T) {
 	resumeMoves()
 	s.WaitUntil(RecoveryTimeout, "the move has ended", func() bool { return !s.GetMembership(cell).HasNode(source.GetID()) })
 }
+
+// Each rule names two regions, so checkRegionCount requires a remote replica throughout.
+func TestRandomRuleChangesKeepRemoteReplica(t *testing.T) {
+	options := scenarioOptions{Config: Config{RegionCount: 3, NodesPerRegion: 4}, seedCount: 3, meanDelay: 200 * time.Millisecond}
+	options.Tuning.Balancer = randomBalancerSettings
+	runScenario(t, options, func(s *scenario) {
+		s.MirrorPrefix("r02", "r01")
+		for range 8 {
+			regions := s.random.Perm(3)
+			request := &cutlinev1.SetRuleRequest{
+				Prefix: []byte("r02"), Region: new(formatRegion(regions[0])),
+				Mirrors: &cutlinev1.RegionList{Regions: []string{formatRegion(regions[1])}},
+			}
+			s.NewClient("operator", s.Nodes...).changeRule(request, func(error) {})
+			s.Scheduler.RunFor(chooseDuration(s.random, 0, 6*time.Second))
+			victim := chooseElement(s.random, s.findNodes(s.GetMembership(s.cell.ID).ListReplicas()))
+			restorePower := cutPower(chooseElement(s.random, [][]*Node{{victim}, {victim}, s.ListRegionNodes(victim.RegionIndex)}))
+			s.Scheduler.RunFor(chooseDuration(s.random, 0, 6*time.Second))
+			restorePower()
+		}
+	})
+}
