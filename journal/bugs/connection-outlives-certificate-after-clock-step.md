@@ -6,9 +6,12 @@
 
 **Cause.** `WatchPeer` waited for the remaining lifetime on one monotonic timer.
 
-**Fix.** The loop that reloads the files compares the wall clock with the monotonic one, and wakes all such waits after a step. This covers
-client and peer connections.
+**Fix.** The loop that reloads the files compares all expiries with the wall clock, four times a second. This covers client and peer
+connections.
 
-**Cost.** None.
+A first attempt detected steps between two ticks. It failed on real processes, where the clock went back and forth within one tick while the
+connection opened.
+
+**Cost.** One map entry for each distinct expiry, until then.
 
 **Tests.** `certificates.TestWatchPeerFollowsClockStep`.

@@ -99,7 +99,7 @@ func (s *Store) WatchFiles(ctx context.Context, logger *slog.Logger) {
 		case <-ctx.Done():
 			return
 		}
-		s.clock.detectStep()
+		s.clock.signalExpiries()
 		contents, err := s.files.readContents()
 		if contents != lastContents {
 			lastContents = contents
@@ -158,15 +158,15 @@ func (s *Store) WatchPeer(ctx context.Context, state tls.ConnectionState) contex
 		for ctx.Err() == nil {
 			reloaded := s.GetReloadSignal()
 			revocationsReplaced := s.revoked.Load().replaced
-			clockStepped := s.clock.getStepSignal()
-			remaining := s.GetPeerExpiry(state).Sub(s.clock.readTime())
+			expiry := s.GetPeerExpiry(state)
+			remaining := expiry.Sub(s.clock.readTime())
 			if remaining <= 0 {
 				return
 			}
 			select {
 			case <-reloaded:
 			case <-revocationsReplaced:
-			case <-clockStepped:
+			case <-s.clock.getExpirySignal(expiry):
 			case <-time.After(remaining):
 			case <-ctx.Done():
 			}

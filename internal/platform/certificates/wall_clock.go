@@ -5,47 +5,45 @@ import (
 	"time"
 )
 
-// minStepDuration is the smallest step that wallClock reports. Smaller ones add up.
-const minStepDuration = 100 * time.Millisecond
-
-// wallClock reports steps of the wall clock. Certificates expire by that clock, whereas timers follow the
-// monotonic one, which ignores a correction and a suspend. The zero value is ready, and safe for concurrent use.
+// wallClock signals expiries by the wall clock. A timer follows the monotonic clock, which ignores a correction
+// and a suspend. The zero value is ready, and safe for concurrent use.
 type wallClock struct {
 	// getTime, if set, replaces time.Now.
 	getTime func() time.Time
 
 	mutex sync.Mutex
-	// stepped is nil while nothing waits for a step. The times are the readings at its creation.
-	stepped                 chan struct{}
-	wallTime, monotonicTime time.Time
+	// signals is indexed by the expiry in Unix seconds, so the connections of one certificate share an entry.
+	signals map[int64]chan struct{}
 }
 
-// readTime returns a time without a monotonic reading.
 func (c *wallClock) readTime() time.Time {
 	if c.getTime != nil {
-		return c.getTime().Round(0)
+		return c.getTime()
 	}
-	return time.Now().Round(0)
+	return time.Now()
 }
 
-// getStepSignal returns a channel that detectStep closes after the next step.
-func (c *wallClock) getStepSignal() <-chan struct{} {
+// getExpirySignal returns a channel that signalExpiries closes once the clock has reached expiry, a whole second.
+func (c *wallClock) getExpirySignal(expiry time.Time) <-chan struct{} {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if c.stepped == nil {
-		c.stepped = make(chan struct{})
-		c.wallTime = c.readTime()
-		c.monotonicTime = time.Now()
+	if c.signals == nil {
+		c.signals = map[int64]chan struct{}{}
 	}
-	return c.stepped
+	if c.signals[expiry.Unix()] == nil {
+		c.signals[expiry.Unix()] = make(chan struct{})
+	}
+	return c.signals[expiry.Unix()]
 }
 
-func (c *wallClock) detectStep() {
+func (c *wallClock) signalExpiries() {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	step := c.readTime().Sub(c.wallTime) - time.Since(c.monotonicTime)
-	if c.stepped != nil && step.Abs() >= minStepDuration {
-		close(c.stepped)
-		c.stepped = nil
+	now := c.readTime().Unix()
+	for expiry, signal := range c.signals {
+		if expiry <= now {
+			close(signal)
+			delete(c.signals, expiry)
+		}
 	}
 }

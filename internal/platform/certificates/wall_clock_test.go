@@ -17,15 +17,18 @@ func TestWatchPeerFollowsClockStep(t *testing.T) {
 		var offset atomic.Int64
 		store.SetWallClock(func() time.Time { return time.Now().Add(time.Duration(offset.Load())) })
 		go store.WatchFiles(t.Context(), slog.New(slog.DiscardHandler))
-		// The certificate lasts an hour.
+		// The certificate lasts an hour. The clock is behind only while the connection opens.
+		offset.Store(int64(-time.Hour))
 		trusted := store.WatchPeer(t.Context(), authority.IssueState(roleClient, "service"))
-		for _, expectsTrust := range []bool{true, false} {
-			synctest.Wait()
-			offset.Add(int64(40 * time.Minute))
-			time.Sleep(time.Second)
-			if isTrusted := trusted.Err() == nil; isTrusted != expectsTrust {
-				t.Fatalf("after steps of %v, isTrusted is %t", time.Duration(offset.Load()), isTrusted)
-			}
+		synctest.Wait()
+		offset.Store(0)
+		time.Sleep(time.Hour - time.Minute)
+		if trusted.Err() != nil {
+			t.Fatal("the trust ended before the expiry")
+		}
+		time.Sleep(time.Minute + time.Second)
+		if trusted.Err() == nil {
+			t.Fatal("the trust has outlasted the expiry")
 		}
 	})
 }
