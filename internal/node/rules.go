@@ -36,7 +36,9 @@ func (n *Node) SetRuleAs(authorID uint32, request *cutlinev1.SetRuleRequest, tim
 		if index := current.FindRuleIndex(request.Prefix); index >= 0 {
 			rule = current.Rules[index]
 		}
-		done(apimodel.BuildRuleMessage(current, rule), nil)
+		message := apimodel.BuildRuleMessage(current, rule)
+		message.DirectoryVersion = current.Version
+		done(message, nil)
 	})
 }
 
