@@ -192,6 +192,7 @@ func (s *survey) planCell(
 	}
 	if lost.source != nil {
 		recovery.Recovery.SourceCell = lost.source.Group
+		recovery.Recovery.LostThrough = lost.source.Position + 1
 		described.LostAfter = lost.source.Position
 	}
 	recovery.Membership = epoch.NewMembership(voter)

@@ -24,7 +24,8 @@ import (
 )
 
 // confirmationDelay separates the two surveys of an accepted recovery. It exceeds an election, state.MinSilence
-// and the lead of a revision over cluster time. The time of the root is then above every revision of the lost voters.
+// and the lead of a revision over cluster time. The time of the root, plus the state.PositionLead of a cell, is then
+// above every revision of its lost voters.
 const confirmationDelay = 2500 * time.Millisecond
 
 // Config holds the dependencies of a Service. Its functions are safe for concurrent use.

@@ -158,6 +158,8 @@ func (s *State) sealCut(values []int64) *cut.Cut {
 	if !isChanged {
 		return nil
 	}
+	previous := s.Latest
 	s.Latest = cut.New(s.Latest.Number+1, s.Time, cut.Positions{Starts: s.Latest.Positions.Starts, Values: values})
+	s.updateLeads(previous)
 	return s.Latest
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -20,9 +21,12 @@ type CellRecovery struct {
 	Membership directory.Membership `json:"membership"`
 	// SplitCount is the directory.Cell.Generation of the source once it has started the epoch.
 	SplitCount uint32 `json:"split_count,omitempty"`
-	// Recovery gets its LostThrough when the change is applied.
+	// Recovery has a lower bound of its LostThrough, and gets the final value when the change is applied.
 	Recovery directory.Recovery `json:"recovery"`
 }
+
+// getSourceID returns the cell of the source, or the cell of r if that starts without keys.
+func (r *CellRecovery) getSourceID() directory.GroupID { return cmp.Or(r.Recovery.SourceCell, r.Cell) }
 
 // RootRecovery starts a new epoch of the root.
 type RootRecovery struct {
@@ -33,25 +37,25 @@ type RootRecovery struct {
 
 // recoverCells records all of recoveries, or none.
 func (s *State) recoverCells(recoveries []CellRecovery) *cutlinev1.Error {
-	next := s.Directory.Clone()
+	next, intervalEnds := s.Directory.Clone(), s.findIntervalEnds(recoveries)
 	for _, recovery := range recoveries {
 		index, isKnown := s.rangeIndexes[recovery.Cell]
 		if !isKnown || next.ValidateMembership(recovery.Cell, recovery.Membership) != nil {
 			return newInvalid("cell %d or its source does not exist", recovery.Cell)
 		}
-		cell, position := &next.Cells[index], s.Latest.Positions.Values[index]
+		cell := &next.Cells[index]
 		if cell.Membership.GetEpoch() >= recovery.Membership.GetEpoch() {
 			// This is a repetition, or a concurrent command was first. An epoch must not get a second source.
 			return nil
 		}
-		if s.Time-position < MinSilence.Microseconds() {
+		if s.getSilence(index) < MinSilence.Microseconds() {
 			return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,
 				"cell %d still reports positions to the root, so it has a majority", cell.ID)
 		}
 		next.SetMembership(index, recovery.Membership)
 		cell.Generation = recovery.SplitCount
 		cell.Recovery = new(recovery.Recovery)
-		cell.Recovery.LostThrough = s.Time
+		cell.Recovery.LostThrough = intervalEnds[recovery.getSourceID()]
 	}
 	next.Version++
 	next.RecoveryVersion = next.Version

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"fmt"
 	"testing"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -91,4 +92,47 @@ func TestKnownBugRecoveredRootPinsSnapshotOfLostPinDeletion(t *testing.T) {
 	creation := Change{CreatePin: &PinRequest{Name: "new", AsOf: 50}}
 	assertEqual(t, "the result on the lost root", applyNewChange(t, &lost, 2000, creation), codeExpired)
 	assertEqual(t, "the result on the recovered root", applyNewChange(t, recovered, 2000, creation), codeOK)
+}
+
+func TestRecoveryOfCellWhoseTimeIsAhead(t *testing.T) {
+	const second, startTime = 1_000_000, 1_000_000_000
+	// The cell is cut off for silence, and may write until the end of that.
+	for _, times := range []struct{ lead, silence int64 }{{20 * second, 25 * second}, {3600 * second, 3 * second}} {
+		t.Run(fmt.Sprint(times), func(t *testing.T) {
+			root := newStrictState(2)
+			reportPosition := func(now, position int64) {
+				reports := []cut.Report{{Cell: directory.FirstCellID, Position: position}}
+				applyEntry(t, root, new(ReportEncoder).EncodeEntry(root, now, reports))
+			}
+			reportPosition(startTime-5*second, startTime-5*second+times.lead)
+			// The last report is delayed.
+			reportPosition(startTime, startTime-4*second+times.lead)
+			root = reloadState(t, root)
+			var change Change
+			for _, cell := range root.Directory.Cells {
+				change.RecoverCells = append(change.RecoverCells, CellRecovery{
+					Cell: cell.ID, Membership: directory.Epoch(1).NewMembership(cell.Membership.Voters[0]),
+					Recovery: directory.Recovery{SourceNode: 1, SourceCell: cell.ID},
+				})
+			}
+			assertEqual(t, "a recovery of a reporting cell", applyNewChange(t, root, startTime+second, change),
+				cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED)
+			now := startTime + times.silence
+			assertEqual(t, "a recovery of a silent cell", applyNewChange(t, root, now, change), codeOK)
+			if through := root.Directory.Cells[0].Recovery.LostThrough; through < now+times.lead-second {
+				t.Fatalf("LostThrough is %d, and the time of the cell is %d", through, now+times.lead)
+			}
+			assertEqual(t, "LostThrough of the other cell", root.Directory.Cells[1].Recovery.LostThrough, now)
+		})
+	}
+}
+
+// The root is in the same state for every lead that a region gets while it reaches no survivor.
+func TestKnownBugLostIntervalOmitsLeadThatAroseInPartition(t *testing.T) {
+	const now, lostRevision = 10_000_000, 30_000_000
+	root := newStrictState(1)
+	cell := root.Directory.Cells[0]
+	recovery := CellRecovery{Cell: cell.ID, Membership: directory.Epoch(1).NewMembership(cell.Membership.Voters[0])}
+	assertEqual(t, "the recovery", applyNewChange(t, root, now, Change{RecoverCells: []CellRecovery{recovery}}), codeOK)
+	assertEqual(t, "whether the interval ends early", root.Directory.Cells[0].Recovery.LostThrough < lostRevision, true)
 }

@@ -50,6 +50,8 @@ type State struct {
 	// from a recovery until the first entry with a time. Both need directory.FeatureLevelStrictApply.
 	PinFloors       []PinFloor `json:"pin_floors,omitempty"`
 	ArePinFloorsDue bool       `json:"are_pin_floors_due,omitempty"`
+	// Leads is sorted by key. It needs directory.FeatureLevelStrictApply.
+	Leads []PositionLead `json:"leads,omitempty"`
 
 	Directory *directory.Directory `json:"-"`
 	// Latest is the newest cut, and Floor the oldest of Floors. Both start as a

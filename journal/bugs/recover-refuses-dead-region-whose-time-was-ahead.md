@@ -1,0 +1,8 @@
+# `recover` refused a dead region whose time was ahead
+
+- **Found by:** Independent testing of clocks at 7bd288b.
+- **Symptom:** For as long as the offset, `recover` exited 4 and said that the cell still reported to the root.
+- **Cause:** Silence was the time of the root minus the position, which is from another clock.
+- **Fix:** For a range whose positions lead, the root records when they last rose, on its own time.
+- **Cost:** The same state bounds the lost interval, so there is no further cost.
+- **Test:** `TestRecoveryOfCellWhoseTimeIsAhead`.

@@ -1,0 +1,12 @@
+# A lost interval ended before the lost writes
+
+- **Found by:** Independent testing of clocks at 7bd288b.
+- **Symptom:** A region whose time was 20 s ahead was cut off and destroyed. A lost put was 17 s above `lost_through`, a later put got a lower
+  revision, and a read as of the lost revision changed.
+- **Cause:** The interval ended at the time of the root.
+- **Fix:** The root records by how much the positions of each range lead its time, and adds that lead. A delayed report lowers it only slowly. The
+  highest lead ever seen was rejected, because it would move revisions ahead long after the clocks were corrected.
+- **Cost:** A new field of the root state at the new feature level. While any range leads by over 500 ms, each cut takes a search for each range.
+- **Test:** `TestRecoveryOfCellWhoseTimeIsAhead`.
+- **Limits:** A lead that arises while the region reaches no survivor, as by a restart with wrong wall clocks, cannot be known: the survivors are in
+  the same state for every size of it.
