@@ -51,6 +51,8 @@ type identity struct {
 	// Each start creates a marker file, and records its name and file identity.
 	MarkerName     string `json:"marker_name"`
 	MarkerIdentity string `json:"marker_identity"`
+	// WasRestored is set once a copy of the directory has been accepted.
+	WasRestored bool `json:"was_restored,omitempty"`
 	// FirstDirectory is the encoded directory with which the node entered its
 	// cluster; empty until then.
 	FirstDirectory []byte `json:"first_directory,omitempty"`
@@ -138,6 +140,7 @@ func (d *Disk) Abandon() error {
 // saveIdentity stores next with a new marker, and so accepts the directory as the original.
 func (d *Disk) saveIdentity(next identity) error {
 	fileSystem := d.config.FS
+	next.WasRestored = next.WasRestored || d.isRestored && next.DiskID == d.identity.DiskID
 	next.MarkerName = fmt.Sprintf("%s%016x", markerPrefix, d.config.Random.Uint64())
 	err := durable.WriteFile(fileSystem, d.getPath(next.MarkerName), formatVersion, nil)
 	if err != nil {

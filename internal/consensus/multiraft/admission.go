@@ -16,7 +16,7 @@ import (
 //
 // Raft assumes that a disk keeps what it has synced. Suppose that voters A and B have committed entry 20, and that
 // B restarts from an older disk. B and C could elect C, whose log ends at 19, and the entry would be lost. B could
-// also vote a second time in one term, which would give that term two leaders. Three rules prevent both.
+// also vote a second time in one term, which would give that term two leaders. Four rules prevent both.
 //
 //  1. After each start, a replica ignores all Raft messages until a majority of the voters, itself included, has
 //     answered its query. A peer delivers the query only if this disk holds all that the peer has seen of it
@@ -28,8 +28,12 @@ import (
 //     candidate nor campaigns with a log behind the best among them. Each promise that it may have forgotten was
 //     made to one of those voters, whose term and log therefore cover it. A reply names only durable state, or
 //     a crash of its sender could leave no log that is recent enough.
+//  4. A copy is accepted once its replicas have recovered, but it may lack the child of a split entirely, and a
+//     message creates that again under its old ID. On such a disk, rules 2 and 3 therefore hold for every child
+//     without a checkpoint, unless its parent vouches for it. Its first checkpoint must cover the floor of rule 3,
+//     which a restart forgets.
 //
-// testdata/scripts/admission has a script for each rule.
+// testdata/scripts/admission has a script for each of the first three rules.
 type admission struct {
 	group *Group
 
@@ -37,6 +41,10 @@ type admission struct {
 	isAdmitted  atomic.Bool
 	isRecovered atomic.Bool
 
+	// isSuspect selects rules 2 and 3.
+	isSuspect bool
+	// hasFloors is set by adoptFloors, and by a fence, after which the replica can only start a new epoch.
+	hasFloors bool
 	witnesses []witness
 	// highestTerm and bestEntry are the maxima of the replies.
 	highestTerm uint64
@@ -58,6 +66,17 @@ func (g *Group) IsAdmitted() bool { return g.admission.isAdmitted.Load() }
 // IsRecovered reports whether the replica is admitted, and durably holds all that a
 // restored disk may have lost. It is safe for concurrent use.
 func (g *Group) IsRecovered() bool { return g.admission.isRecovered.Load() }
+
+// mayHaveLostState reports whether the disk may lack votes or entries of replica, whose checkpoint has storeNumber.
+func (h *Host) mayHaveLostState(group directory.GroupID, replica directory.ReplicaID, storeNumber uint64) bool {
+	isUnsavedChild := group >= directory.FirstChildID && replica == h.getChildReplicaID() && storeNumber == 0
+	return h.config.IsRestored || h.config.WasRestored && isUnsavedChild
+}
+
+// needsFloors reports whether adoptFloors is still to come.
+func (a *admission) needsFloors() bool {
+	return a.isSuspect && !a.isAdmitted.Load() && !a.hasFloors
+}
 
 // addWitness returns the record of replica, which it creates if necessary.
 func (a *admission) addWitness(replica directory.ReplicaID) *witness {
@@ -95,7 +114,7 @@ func (a *admission) hasRecoveredLosses() bool {
 		return false
 	}
 	// What the disk has lost may include the children of splits.
-	return !g.host.config.IsRestored || !g.splits.hasUnsavedChildren()
+	return !a.isSuspect || !g.splits.hasUnsavedChildren()
 }
 
 // hasRequiredReplies evaluates rules 1 and 2. It adds each voter that it considers to the witnesses.
@@ -112,9 +131,8 @@ func (a *admission) hasRequiredReplies() bool {
 			missingCount++
 		}
 	}
-	config := &a.group.host.config
-	return membership.HasQuorum(hasReplied) && (missingCount == 0 || !config.IsRestored) &&
-		config.Endpoint.IsDiskVerified()
+	return membership.HasQuorum(hasReplied) && (missingCount == 0 || !a.isSuspect) &&
+		a.group.host.config.Endpoint.IsDiskVerified()
 }
 
 // listPromiseHolders returns the voters that may rely on a vote or an acknowledgement of replica.
@@ -134,7 +152,7 @@ func listPromiseHolders(membership directory.Membership, replica directory.Repli
 }
 
 func (a *admission) admitReplica(now time.Duration) {
-	if a.group.host.config.IsRestored {
+	if a.needsFloors() {
 		a.adoptFloors()
 	}
 	a.markAdmitted()
@@ -145,6 +163,7 @@ func (a *admission) admitReplica(now time.Duration) {
 // its Machine only after this point (recovery.handleTick).
 func (a *admission) adoptFloors() {
 	g := a.group
+	a.hasFloors = true
 	a.termFloor = a.highestTerm
 	a.voteFloor = a.bestEntry
 	g.drainRaft()

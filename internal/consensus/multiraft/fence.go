@@ -96,6 +96,7 @@ func (f *fence) fenceReplica() {
 	// This drops the votes and acknowledgements that wait for the WAL.
 	g.epoch++
 	g.admission.isAdmitted.Store(false)
+	g.admission.hasFloors = true
 	g.isMirror.Store(false)
 }
 

@@ -108,6 +108,7 @@ func newGroup(owner *loop, id directory.GroupID, image *replicaImage) *Group {
 		g.options = getOptions(id)
 	}
 	g.admission.group = g
+	g.admission.isSuspect = g.host.mayHaveLostState(id, image.id, image.storeNumber)
 	g.changes.group = g
 	g.election.group = g
 	g.fence.group = g

@@ -54,6 +54,8 @@ type Config struct {
 	IsStalled func() bool
 	// IsRestored is set if the data directory is a copy, which may be outdated.
 	IsRestored bool
+	// WasRestored is set if the data directory was a copy at an earlier start, and has been accepted since.
+	WasRestored bool
 	// MayBeSuperseded, if set, reports whether a recovery may have replaced a replica that is not fenced yet.
 	MayBeSuperseded func(replica *Group, newest directory.Membership) bool
 	// IsEligible reports whether node, which may be this one, may get a replica.

@@ -127,7 +127,7 @@ func (g *Group) getDataState() DataState {
 		return DataAbsent
 	case g.machine != nil:
 		return DataLoaded
-	case g.host.config.IsRestored && !g.IsAdmitted():
+	case g.admission.needsFloors():
 		if g.recovery.hasLocalStore || g.splits.isAwaitingParent {
 			return DataUnverified
 		}

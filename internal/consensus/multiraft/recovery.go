@@ -121,7 +121,7 @@ func (r *recovery) handleTick(now time.Duration) {
 		r.runningCopy.SetClass(r.getCopyClass())
 	case g.machine != nil && !r.isBehindOffer():
 	case r.isRunning || g.splits.isAwaitingParent || now < r.nextAttemptAt:
-	case g.host.config.IsRestored && !g.IsAdmitted():
+	case g.admission.needsFloors():
 	case g.machine == nil && r.hasLocalStore && r.failureCount%2 == 0:
 		// After an I/O error the own checkpoint and the peers are tried in turn.
 		r.openLocalStore()
@@ -159,6 +159,9 @@ func (r *recovery) fetchCopy() {
 	}
 	if r.isBehindOffer() {
 		request.Minimum.Index = r.offered.index
+	}
+	if g.storeNumber == 0 && g.replicaID == g.host.getChildReplicaID() {
+		request.Minimum.Index = max(request.Minimum.Index, g.admission.voteFloor.index)
 	}
 	r.runningCopy = g.host.transfers.FetchCheckpoint(request, func(store *checkpoint.Store, err error) {
 		r.loadMachine(g, storeNumber, store, err)

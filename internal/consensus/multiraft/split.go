@@ -107,11 +107,13 @@ func (g *Group) CreateChild(split directory.Split) *Child {
 	term := g.listEntries(index, index+1)[0].Term
 	// A disk that cannot have lost the split cannot have lost the child either.
 	isVouchedFor := g.admission.coversEntry(entryID{term: term, index: index})
+	isIntact := isVouchedFor || !g.admission.isSuspect
 	leader := g.GetLeader()
 	g.writeCommitIndex()
 	host.postToChild(split, func(child *Group) {
 		child.splits.isAwaitingParent = true
-		if isVouchedFor && !child.IsAdmitted() {
+		child.admission.isSuspect = child.admission.isSuspect && !isIntact
+		if isVouchedFor && !child.IsAdmitted() && !child.fence.isFenced() {
 			child.admission.markAdmitted()
 		}
 		// The first leader may have sent entries before this replica existed.
@@ -147,7 +149,7 @@ func (c *Child) Install(machine Machine, store *checkpoint.Store, bind func(*Gro
 			machine.Close()
 			c.host.closeBranch(store)
 			c.Abandon()
-		case c.host.config.IsRestored && !child.IsAdmitted():
+		case child.admission.needsFloors():
 			childLoop.executor.PostAfter(tickInterval, install)
 		default:
 			bind(child)
@@ -308,8 +310,12 @@ func (s *splits) awaitChildren(machine Machine, done func()) {
 		done()
 		return
 	}
+	// A replica that has recovered its own losses has created every child that this disk ever had from it.
+	isIntact := g.storeNumber != 0 && (!g.admission.isSuspect || g.IsRecovered())
 	for _, split := range unsaved {
-		g.host.postToChild(split, func(*Group) {})
+		g.host.postToChild(split, func(child *Group) {
+			child.admission.isSuspect = child.admission.isSuspect && !isIntact
+		})
 	}
 	g.loop.executor.PostAfter(childPollInterval, func() { s.awaitChildren(machine, done) })
 }

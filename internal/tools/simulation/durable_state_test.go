@@ -19,14 +19,10 @@ func TestCopiesAwaitNoEntryThatWasNeverDurable(t *testing.T) {
 	runScenario(t, scenarioOptions{seedCount: 3}, func(s *scenario) {
 		leader, followers := s.getRoles(s.cell.ID)
 		stallExecutor(leader, "wal")
-		startFollowers := cutPower(followers)
+		cutPower(followers)
 		s.NewClient("scenario", leader).Put(formatKey(s.cell, "unsynced"), func(*checker.Operation) {})
 		s.Scheduler.RunFor(50 * time.Millisecond)
-		for _, follower := range followers {
-			disk := follower.Machine.GetDisk()
-			disk.RestoreFiles(disk.TakeSnapshot())
-		}
-		startFollowers()
+		restartOnCopies(followers...)
 		s.Scheduler.RunUntil(maxWALDelay, func() bool {
 			replica := followers[0].GetGroup(s.cell.ID)
 			return replica != nil && replica.IsAdmitted()

@@ -174,3 +174,17 @@ func TestKnownBugIsolatedMajorityServesEarlierEpoch(t *testing.T) {
 		s.requireAbsent(key, survivor)
 	})
 }
+
+func TestMirroredCellResumesWithRebuiltMirrorRegion(t *testing.T) {
+	options := recoveryOptions
+	options.RegionCount = 2
+	runSeeds(t, options, func(s *scenario) {
+		s.MirrorPrefix("r00/c0001", "r01")
+		nodes, mirrorNodes := s.ListRegionNodes(0), s.ListRegionNodes(1)
+		cutPower(mirrorNodes)
+		restartNodes(nodes...)
+		s.Scheduler.RunFor(failoverTimeout)
+		replaceDisks(mirrorNodes...)
+		s.waitForPut(2*failoverTimeout, "r00/c0001/mirrored", nodes...)
+	})
+}
