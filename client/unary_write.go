@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
@@ -33,6 +34,9 @@ func callWrite[Response any](ctx context.Context, c *Client, method string, requ
 	err = state.runAttempts(ctx, func(channel *grpc.ClientConn) error {
 		attemptContext, cancel := context.WithTimeout(ctx, state.getAttemptTimeout())
 		defer cancel()
+		if !isUncertain && method == cutlinev1.Leases_GrantLease_FullMethodName {
+			attemptContext = metadata.AppendToOutgoingContext(attemptContext, cutlinev1.FirstAttemptHeader, "true")
+		}
 		response = new(Response)
 		err := channel.Invoke(attemptContext, method, request, response)
 		failure := cutlinev1.FindError(err)

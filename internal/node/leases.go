@@ -28,6 +28,7 @@ func (n *Node) newExpiryConfig() replica.ExpiryConfig {
 
 func (n *Node) newLeaseService() *leases.Service {
 	var nextRuleCheckAt atomic.Int64
+	var checkedVersion atomic.Uint64
 	return leases.NewService(leases.Config{
 		Gateway:      n.Gateway,
 		GetDirectory: n.GetDirectory,
@@ -39,9 +40,10 @@ func (n *Node) newLeaseService() *leases.Service {
 			return n.GetDirectory().Access.ListFormerIDs(principal)
 		},
 		OnGrant: func() {
-			now := n.clock.GetElapsed()
+			now, version := n.clock.GetElapsed(), n.GetDirectory().Version
 			checkAt := nextRuleCheckAt.Load()
-			if int64(now) >= checkAt && nextRuleCheckAt.CompareAndSwap(checkAt, int64(now+leaseRuleCheckInterval)) {
+			isDue := checkedVersion.Swap(version) != version || int64(now) >= checkAt
+			if isDue && nextRuleCheckAt.CompareAndSwap(checkAt, int64(now+leaseRuleCheckInterval)) {
 				n.controlLoop.Post(n.addLeaseRule)
 			}
 		},
@@ -52,7 +54,7 @@ func (n *Node) newLeaseService() *leases.Service {
 // their prefix. Until the balancer has moved them, the cell that has them serves them.
 func (n *Node) addLeaseRule() {
 	region := n.config.Identity.Region
-	prefix := lease.BuildRegionPrefix(region)
+	prefix := n.Leases.GetRegionPrefix()
 	current := n.GetDirectory()
 	if current.ResolveRule(prefix).Region == region || current.FindRuleIndex(prefix) >= 0 {
 		return
@@ -60,7 +62,7 @@ func (n *Node) addLeaseRule() {
 	request := &cutlinev1.SetRuleRequest{Prefix: prefix, Region: &region}
 	n.SetRule(request, leaseRuleCheckInterval, func(_ *cutlinev1.Rule, err error) {
 		if err != nil {
-			n.config.Logger.Info("the leases of this region stay in another region for now", "error", err)
+			n.config.Logger.Warn("the leases of this region stay in another region for now", "error", err)
 		}
 	})
 }

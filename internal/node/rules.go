@@ -73,6 +73,21 @@ func (n *Node) GetSettings(timeout time.Duration, done func(*cutlinev1.GetSettin
 
 // updateRule runs the steps of a change of a rule.
 func (n *Node) updateRule(authorID uint32, update policy.RuleUpdate, timeout time.Duration, done func(*directory.Directory, error)) {
+	deadline, current := n.clock.GetElapsed()+timeout, n.GetDirectory()
+	update.GroupsOmitLeases = current.FeatureLevel >= directory.FeatureLevelStrictApply
+	n.keepLeasesInRegions(listDisplacedLeaseRegions(current, update), deadline, func(err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		n.commitRuleUpdate(authorID, update, deadline-n.clock.GetElapsed(), done)
+	})
+}
+
+// commitRuleUpdate also waits for the cells to adopt changed key groups.
+func (n *Node) commitRuleUpdate(
+	authorID uint32, update policy.RuleUpdate, timeout time.Duration, done func(*directory.Directory, error),
+) {
 	deadline, previous := n.clock.GetElapsed()+timeout, n.GetDirectory()
 	n.changePlacement(state.PlacementChange{AuthorID: authorID, UpdateRule: &update}, timeout, func(current *directory.Directory, err error) {
 		if err != nil || update.GroupDepth == nil && (!update.IsDelete || current.KeyGroupsVersion == previous.KeyGroupsVersion) {

@@ -7,6 +7,8 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/lease"
 )
 
 // Limits of rules.
@@ -26,6 +28,9 @@ type RuleUpdate struct {
 	GroupDepth  *uint32 `json:"group_depth,omitempty"`
 	// Mirrors needs directory.FeatureLevelRecovery.
 	Mirrors *[]string `json:"mirrors,omitempty"`
+	// GroupsOmitLeases sets that field of every rule whose key groups could hold leases. It needs
+	// directory.FeatureLevelStrictApply.
+	GroupsOmitLeases bool `json:"groups_omit_leases,omitempty"`
 }
 
 // UpdateRules returns the rules of cluster after update, sorted by prefix. Its errors
@@ -50,6 +55,11 @@ func UpdateRules(cluster *directory.Directory, update RuleUpdate) ([]directory.R
 		}
 		if err := update.applyMirrorsTo(&rules[index], cluster); err != nil {
 			return nil, err
+		}
+	}
+	for index, rule := range rules {
+		if update.GroupsOmitLeases && rule.GroupDepth > 0 && keyspace.NewPrefixRange(rule.Prefix).Overlaps(lease.Keys) {
+			rules[index].GroupsOmitLeases = true
 		}
 	}
 	slices.SortFunc(rules, func(left, right directory.Rule) int { return bytes.Compare(left.Prefix, right.Prefix) })

@@ -20,6 +20,10 @@ const (
 // LeaseKeyPrefix starts the keys under which cells store leases. Reads omit them, and puts are refused.
 const LeaseKeyPrefix = "~cutline/leases/"
 
+// FirstAttemptHeader is a request header of Leases.GrantLease, with any value. It states that no earlier attempt
+// with the request ID can have taken effect, so the node need not look for one in the other regions.
+const FirstAttemptHeader = "cutline-first-attempt"
+
 // Nodes build the Leases service from operations of these types, which are no part of the API. The
 // value of each holds lease.Arguments. Logs store these numbers.
 const (

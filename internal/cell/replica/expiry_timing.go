@@ -13,6 +13,9 @@ const (
 	// maxCommitDelay, in microseconds, bounds the delay of an entry that an earlier leader has proposed. A longer
 	// one is an outage, which moves all deadlines.
 	maxCommitDelay = 2_000_000
+	// maxHiddenStep is the longest step that a cell can take without seeing an outage in its log. A longer step that
+	// the log does not show has only made this node catch up with its peers, as after a suspend.
+	maxHiddenStep = maxCommitDelay + clock.MaxRevisionLead
 )
 
 // expiryTiming holds what a leader knows about time, and its log does not show. The leader proposes it before or
@@ -94,6 +97,9 @@ func (r *replica) recordCommitDelay(version *record.Record) {
 func (r *replica) findUnknownStep() (step clock.Step, isFound bool) {
 	skippedUntil, handover := r.cell.GetSkippedUntil(), r.expiry.timing.handoverStep
 	step, isFound = r.config.Expiry.FindStepAfter(skippedUntil)
+	for isFound && step.End-step.Start > maxHiddenStep {
+		step, isFound = r.config.Expiry.FindStepAfter(step.End)
+	}
 	if handover.End > skippedUntil && (!isFound || handover.Start < step.Start) {
 		return handover, true
 	}

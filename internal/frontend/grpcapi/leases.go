@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/grpc/metadata"
+
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/frontend/access"
 	"github.com/muralto/cutline/internal/frontend/leases"
@@ -24,6 +26,7 @@ func (s *leaseService) describeCaller(ctx context.Context) leases.Caller {
 	return leases.Caller{
 		Principal:       rights.GetPrincipalID(),
 		IsAdministrator: rights.HasRange(access.Admin, keyspace.Range{}),
+		IsFirstAttempt:  len(metadata.ValueFromIncomingContext(ctx, cutlinev1.FirstAttemptHeader)) > 0,
 	}
 }
 

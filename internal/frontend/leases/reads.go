@@ -33,6 +33,13 @@ func (s *Service) readLeases(keys keyspace.Range, deadline time.Duration, done f
 	s.executeOperation(s.newOperation(cutlinev1.OperationReadLeases, keys.Start, &arguments, deadline), done)
 }
 
+// CheckForLeases calls done with false only if no live lease has a key with prefix.
+func (s *Service) CheckForLeases(prefix []byte, timeout time.Duration, done func(mayHaveLeases bool)) {
+	s.readLeases(keyspace.NewPrefixRange(prefix), s.config.GetElapsed()+timeout, func(result *cutlinev1.Result) {
+		done(result.Error != nil || len(result.Rows) > 0 || len(result.NextKey) > 0)
+	})
+}
+
 // VisitLeaseKeys reads a lease. Unless visitKey is nil, it also passes each key of the lease to it in
 // ascending order, until that fails.
 func (s *Service) VisitLeaseKeys(

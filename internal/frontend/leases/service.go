@@ -7,12 +7,9 @@ package leases
 
 import (
 	"bytes"
-	"encoding/binary"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/zeebo/xxh3"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
@@ -50,12 +47,15 @@ type Caller struct {
 	Principal uint32
 	// IsAdministrator permits everything but attachments and fences on the leases of other principals.
 	IsAdministrator bool
+	// IsFirstAttempt is set if the request has cutlinev1.FirstAttemptHeader.
+	IsFirstAttempt bool
 }
 
 // Service serves the leases of all regions through one node.
 type Service struct {
-	config     Config
-	grantCount atomic.Uint64
+	config        Config
+	grantCount    atomic.Uint64
+	regionNumbers atomic.Pointer[regionNumbers]
 
 	mutex sync.Mutex
 	// releaseCounts holds the number of releases in progress, by lease ID.
@@ -117,17 +117,6 @@ func setWriteOptions(operation *cutlinev1.Operation, caller Caller, options *cut
 	operation.Deadline = options.GetDeadline()
 }
 
-// chooseID derives the ID from the request ID if there is one, so that a retry reaches the stored result.
-func (s *Service) chooseID(requestID []byte) int64 {
-	s.config.OnGrant()
-	if len(requestID) > 0 {
-		return lease.NewID(s.config.Region, xxh3.Hash(requestID))
-	}
-	unique := binary.LittleEndian.AppendUint64(nil, s.config.StartID)
-	unique = binary.LittleEndian.AppendUint64(unique, s.grantCount.Add(1))
-	return lease.NewID(s.config.Region, xxh3.Hash(append(unique, s.config.NodeName...)))
-}
-
 // GrantLease implements the call of that name.
 func (s *Service) GrantLease(
 	caller Caller, request *cutlinev1.GrantLeaseRequest, timeout time.Duration, done func(*cutlinev1.Lease, error),
@@ -136,11 +125,20 @@ func (s *Service) GrantLease(
 		done(nil, failure)
 		return
 	}
-	arguments := lease.Arguments{ID: request.Id, TTL: int64(request.TtlMs) * microsecondsPerMillisecond}
-	if arguments.ID == 0 {
-		arguments.ID = s.chooseID(request.Options.GetRequestId())
-	}
 	deadline := s.config.GetElapsed() + timeout
+	sendGrant := func(id int64) { s.sendGrant(caller, request, id, deadline, done) }
+	if request.Id != 0 {
+		sendGrant(request.Id)
+	} else {
+		s.chooseID(caller, request.Options.GetRequestId(), min(timeout/2, maxLookupTimeout), sendGrant)
+	}
+}
+
+func (s *Service) sendGrant(
+	caller Caller, request *cutlinev1.GrantLeaseRequest, id int64, deadline time.Duration,
+	done func(*cutlinev1.Lease, error),
+) {
+	arguments := lease.Arguments{ID: id, TTL: int64(request.TtlMs) * microsecondsPerMillisecond}
 	operation := s.newOperation(cutlinev1.OperationGrantLease, lease.BuildKey(arguments.ID), &arguments, deadline)
 	setWriteOptions(operation, caller, request.Options)
 	s.executeOperation(operation, func(result *cutlinev1.Result) {

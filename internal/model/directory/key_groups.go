@@ -9,7 +9,7 @@ import (
 
 // GetGroupRule returns the key groups that r declares; its Depth is 0 if there are none.
 func (r Rule) GetGroupRule() keyspace.GroupRule {
-	return keyspace.GroupRule{Prefix: r.Prefix, Depth: r.GroupDepth}
+	return keyspace.GroupRule{Prefix: r.Prefix, Depth: r.GroupDepth, OmitsLeases: r.GroupsOmitLeases}
 }
 
 // CollectKeyGroups returns the declarations of rules, with version 0.
@@ -32,7 +32,8 @@ func (d *Directory) GetKeyGroups() keyspace.KeyGroups {
 // UpdateKeyGroupsVersion raises KeyGroupsVersion if the declarations differ from those of previous.
 func (d *Directory) UpdateKeyGroupsVersion(previous *Directory) {
 	isSame := slices.EqualFunc(d.GetKeyGroups().Rules, previous.GetKeyGroups().Rules, func(left, right keyspace.GroupRule) bool {
-		return bytes.Equal(left.Prefix, right.Prefix) && left.Depth == right.Depth
+		return bytes.Equal(left.Prefix, right.Prefix) && left.Depth == right.Depth &&
+			left.OmitsLeases == right.OmitsLeases
 	})
 	if !isSame {
 		d.KeyGroupsVersion = previous.KeyGroupsVersion + 1

@@ -21,6 +21,8 @@ type Rule struct {
 	GroupDepth int `json:"group_depth,omitempty"`
 	// PreviousGroupDepth returns if a concurrent split prevents the declaration of GroupDepth.
 	PreviousGroupDepth int `json:"previous_group_depth,omitempty"`
+	// GroupsOmitLeases is keyspace.GroupRule.OmitsLeases. It needs FeatureLevelStrictApply.
+	GroupsOmitLeases bool `json:"groups_omit_leases,omitempty"`
 	// AuthorID is the principal against whose quota this counts, or 0.
 	AuthorID uint32 `json:"author_id,omitempty"`
 }

@@ -6,11 +6,20 @@ import (
 	"github.com/muralto/cutline/internal/platform/codec"
 )
 
+const (
+	// LeasePrefix starts the keys of the records of leases.
+	LeasePrefix = "~cutline/leases/"
+	// omitsLeasesFlag is added to the encoded depth of a GroupRule, which is far lower.
+	omitsLeasesFlag = 1 << 16
+)
+
 // GroupRule declares that the keys with Prefix that are equal through their Depth-th
 // slash form a key group. A key with fewer slashes is in no group of the rule.
 type GroupRule struct {
 	Prefix []byte
 	Depth  int
+	// OmitsLeases excludes each group that could hold a record of a lease, so that regions can divide those.
+	OmitsLeases bool
 }
 
 // KeyGroups is an immutable set of declarations. Each group is the range of a prefix, so
@@ -36,6 +45,9 @@ func (r GroupRule) findGroupPrefix(key []byte) []byte {
 		length += index + 1
 	}
 	length = max(length, len(r.Prefix))
+	if shared := min(length, len(LeasePrefix)); r.OmitsLeases && string(key[:shared]) == LeasePrefix[:shared] {
+		return nil
+	}
 	return key[:length:length]
 }
 
@@ -88,7 +100,11 @@ func (g KeyGroups) AlignSplitKey(candidate []byte, keys Range) []byte {
 func (g KeyGroups) AppendEncoding(buffer []byte) []byte {
 	buffer = codec.AppendUint(codec.AppendUint(buffer, g.Version), uint64(len(g.Rules)))
 	for _, rule := range g.Rules {
-		buffer = codec.AppendInt(codec.AppendBytes(buffer, rule.Prefix), int64(rule.Depth))
+		depth := int64(rule.Depth)
+		if rule.OmitsLeases {
+			depth |= omitsLeasesFlag
+		}
+		buffer = codec.AppendInt(codec.AppendBytes(buffer, rule.Prefix), depth)
 	}
 	return buffer
 }
@@ -97,7 +113,9 @@ func (g KeyGroups) AppendEncoding(buffer []byte) []byte {
 func ReadKeyGroups(reader *codec.Reader) KeyGroups {
 	groups := KeyGroups{Version: reader.ReadUint()}
 	for range reader.ReadCount() {
-		groups.Rules = append(groups.Rules, GroupRule{Prefix: bytes.Clone(reader.ReadBytes()), Depth: int(reader.ReadInt())})
+		prefix, depth := bytes.Clone(reader.ReadBytes()), int(reader.ReadInt())
+		rule := GroupRule{Prefix: prefix, Depth: depth &^ omitsLeasesFlag, OmitsLeases: depth&omitsLeasesFlag != 0}
+		groups.Rules = append(groups.Rules, rule)
 	}
 	return groups
 }

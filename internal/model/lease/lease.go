@@ -19,7 +19,7 @@ import (
 
 const (
 	// KeyPrefix is followed by the ID in hexadecimal. It equals cutlinev1.LeaseKeyPrefix.
-	KeyPrefix = "~cutline/leases/"
+	KeyPrefix = keyspace.LeasePrefix
 	keyBytes  = len(KeyPrefix) + 16
 	// An ID that a node chooses is positive, and has a hash of its region above uniqueBits.
 	uniqueBits = 48
@@ -44,17 +44,35 @@ func IsKey(key []byte) bool {
 		len(bytes.TrimLeft(key[len(KeyPrefix):], "0123456789abcdef")) == 0
 }
 
-// NewID returns an ID that is not 0, and whose key starts with BuildRegionPrefix(region).
-func NewID(region string, random uint64) int64 {
-	regionHash := 1 + xxh3.HashString(region)%(1<<(63-uniqueBits)-1)
-	return int64(regionHash<<uniqueBits | random&(1<<uniqueBits-1))
+// RegionNumber is the part of an ID that names the region of its grant. It is 1 to maxRegionNumber.
+type RegionNumber uint64
+
+const maxRegionNumber = 1<<(63-uniqueBits) - 1
+
+// HashRegion returns the number that region has unless another region has the same hash.
+func HashRegion(region string) RegionNumber {
+	return RegionNumber(xxh3.HashString(region)).GetSuccessor()
 }
 
-// BuildRegionPrefix returns the prefix of the keys of the leases that the nodes of region grant.
-func BuildRegionPrefix(region string) []byte {
-	key := BuildKey(NewID(region, 0))
+// GetSuccessor returns the next number in cyclic order.
+func (n RegionNumber) GetSuccessor() RegionNumber { return 1 + n%maxRegionNumber }
+
+// NewID returns an ID that is not 0, and whose key starts with n.BuildPrefix().
+func (n RegionNumber) NewID(random uint64) int64 {
+	return int64(uint64(n)<<uniqueBits | random&(1<<uniqueBits-1))
+}
+
+// BuildPrefix returns the prefix of the keys of the leases whose IDs have n.
+func (n RegionNumber) BuildPrefix() []byte {
+	key := BuildKey(n.NewID(0))
 	return slices.Clip(key[:len(key)-uniqueBits/4])
 }
+
+// NewID is RegionNumber.NewID for the hash of region.
+func NewID(region string, random uint64) int64 { return HashRegion(region).NewID(random) }
+
+// BuildRegionPrefix is RegionNumber.BuildPrefix for the hash of region.
+func BuildRegionPrefix(region string) []byte { return HashRegion(region).BuildPrefix() }
 
 // Attachment is a key and the ID of its lease.
 type Attachment struct {

@@ -1,0 +1,75 @@
+package leases
+
+import (
+	"encoding/binary"
+	"sync/atomic"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/lease"
+)
+
+// maxLookupTimeout bounds how long an unreachable region delays a grant that may be a retry.
+const maxLookupTimeout = time.Second
+
+// regionNumbers is derived from one version of the directory, and is immutable.
+type regionNumbers struct {
+	directoryVersion uint64
+	own              lease.RegionNumber
+	others           []lease.RegionNumber
+}
+
+func (s *Service) getRegionNumbers() *regionNumbers {
+	cluster := s.config.GetDirectory()
+	if cached := s.regionNumbers.Load(); cached != nil && cached.directoryVersion == cluster.Version {
+		return cached
+	}
+	numbers := &regionNumbers{directoryVersion: cluster.Version}
+	for _, region := range cluster.ListLeaseRegions() {
+		if region.Name == s.config.Region {
+			numbers.own = region.Number
+		} else {
+			numbers.others = append(numbers.others, region.Number)
+		}
+	}
+	s.regionNumbers.Store(numbers)
+	return numbers
+}
+
+// GetRegionPrefix returns the prefix of the keys of the leases that this region grants.
+func (s *Service) GetRegionPrefix() []byte { return s.getRegionNumbers().own.BuildPrefix() }
+
+// chooseID derives the ID from the request ID if there is one, so that a retry reaches the stored result. An
+// earlier attempt may have reached another region, whose ID differs only in the region number. That ID is chosen if
+// its lease exists. A region that does not answer within lookupTimeout is ignored, because a grant must not need it.
+func (s *Service) chooseID(caller Caller, requestID []byte, lookupTimeout time.Duration, done func(id int64)) {
+	s.config.OnGrant()
+	numbers := s.getRegionNumbers()
+	if len(requestID) == 0 {
+		unique := binary.LittleEndian.AppendUint64(nil, s.config.StartID)
+		unique = binary.LittleEndian.AppendUint64(unique, s.grantCount.Add(1))
+		done(numbers.own.NewID(xxh3.Hash(append(unique, s.config.NodeName...))))
+		return
+	}
+	hash := xxh3.Hash(requestID)
+	if caller.IsFirstAttempt || len(numbers.others) == 0 {
+		done(numbers.own.NewID(hash))
+		return
+	}
+	deadline := s.config.GetElapsed() + lookupTimeout
+	reads := make([]*cutlinev1.Operation, len(numbers.others))
+	for index, number := range numbers.others {
+		keys := keyspace.NewKeyRange(lease.BuildKey(number.NewID(hash)))
+		reads[index] = s.newOperation(cutlinev1.OperationReadLeases, keys.Start, &lease.Arguments{End: keys.End}, deadline)
+	}
+	var chosenID atomic.Int64
+	chosenID.Store(numbers.own.NewID(hash))
+	s.executeOperations(reads, func(_ int, result *cutlinev1.Result) {
+		if len(result.Rows) > 0 {
+			chosenID.Store(result.Rows[0].Lease)
+		}
+	}, func() { done(chosenID.Load()) })
+}

@@ -1,0 +1,69 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/frontend/leases"
+)
+
+func TestChangeOfDefaultRegionMovesNoLiveLease(t *testing.T) {
+	runSeeds(t, newClockOptions(2), func(s *scenario) {
+		store := s.newLeaseStore(s.ListRegionNodes(0)...)
+		id := store.requireLease(time.Hour)
+		s.requireSuccess(Await(s.Cluster, func(done func(error)) { store.SetRegion("", "r01", done) }))
+		s.Scheduler.RunFor(40 * time.Second)
+		s.partitionNodes(store.nodes...)
+		s.requireSuccess(store.RenewLease(id))
+	})
+}
+
+func TestKeyGroupsLetRegionsKeepTheirLeases(t *testing.T) {
+	for _, depth := range []uint32{1, 2} {
+		t.Run(fmt.Sprint("depth=", depth), func(t *testing.T) {
+			runSeeds(t, newClockOptions(2), func(s *scenario) {
+				operator := s.NewClient("operator", s.Nodes...)
+				s.requireSuccess(Await(s.Cluster, func(done func(error)) { operator.SetGroupDepth("~", depth, done) }))
+				store := s.newRegionalLeaseStore(1)
+				// The boundaries of the leases prevent no later declaration either.
+				s.requireSuccess(Await(s.Cluster, func(done func(error)) { operator.SetGroupDepth("~", 3-depth, done) }))
+				s.partitionNodes(store.nodes...)
+				s.requireSuccess(store.RenewLease(store.requireLease(time.Hour)))
+			})
+		})
+	}
+}
+
+// grantInBothRegions returns the leases of two attempts of the request with requestNumber.
+func (s *scenario) grantInBothRegions(requestNumber int) (ids [2]int64) {
+	request := &cutlinev1.GrantLeaseRequest{TtlMs: 600_000, Options: &cutlinev1.WriteOptions{
+		RequestId: fmt.Appendf(nil, "%016d", requestNumber), Deadline: s.GetTrueTime() + (30 * time.Second).Microseconds(),
+	}}
+	for regionIndex := range ids {
+		store := s.newLeaseStore(s.ListRegionNodes(regionIndex)...)
+		granted, err := callLeaseService(store, (*leases.Service).GrantLease, request)
+		s.requireSuccess(err)
+		ids[regionIndex] = granted.Id
+	}
+	return ids
+}
+
+func TestGrantRetryInOtherRegionReturnsFirstLease(t *testing.T) {
+	runSeeds(t, newClockOptions(2), func(s *scenario) {
+		sharedCellIDs := s.grantInBothRegions(1)
+		s.newRegionalLeaseStore(1)
+		for _, ids := range [][2]int64{sharedCellIDs, s.grantInBothRegions(2)} {
+			s.require(ids[0] == ids[1], "two attempts of one request have returned the leases %x", ids)
+		}
+	})
+}
+
+func TestKnownBugGrantRetryAcrossPartitionGrantsSecondLease(t *testing.T) {
+	runSeeds(t, newClockOptions(2), func(s *scenario) {
+		s.partitionNodes(s.newRegionalLeaseStore(1).nodes...)
+		ids := s.grantInBothRegions(1)
+		s.require(ids[0] != ids[1], "both attempts have returned the lease %x, so the bug is fixed", ids[0])
+	})
+}
