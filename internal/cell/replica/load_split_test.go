@@ -51,3 +51,41 @@ func TestLoadSplitter(t *testing.T) {
 		}
 	}
 }
+
+func TestLoadSplitterKeepsSequenceWithItsDeletions(t *testing.T) {
+	// A cursor advances by step keys in each window.
+	type cursor struct {
+		start, step int
+		isCreating  bool
+	}
+	for name, test := range map[string]struct {
+		cursors         []cursor
+		isSplitExpected bool
+	}{
+		"a TTL":                      {[]cursor{{100_000, 1000, false}, {200_000, 1000, true}}, false},
+		"descending keys with a TTL": {[]cursor{{100_000, -1000, true}, {200_000, -1000, false}}, false},
+		"a queue with three consumers": {
+			[]cursor{{0, 1000, false}, {50_000, 1000, false}, {100_000, 1000, false}, {200_000, 1000, true}}, false,
+		},
+		"two sequences":                  {[]cursor{{100_000, 1000, true}, {200_000, 1000, true}}, true},
+		"a sequence and stationary load": {[]cursor{{100_000, 0, false}, {200_000, 1000, true}}, true},
+	} {
+		random := rand.New(rand.NewPCG(1, 0))
+		var splitter loadSplitter
+		var splitKey []byte
+		for window := 0; window < 30 && splitKey == nil; window++ {
+			samples := make([][]byte, maxSampleCount)
+			for index := range samples {
+				source := test.cursors[random.IntN(len(test.cursors))]
+				samples[index] = fmt.Appendf(nil, "%06d", source.start+window*source.step+random.IntN(1000))
+				if source.isCreating {
+					splitter.addCreatedKey(samples[index])
+				}
+			}
+			splitKey = splitter.AddWindow(samples, keyspace.Range{}, keyspace.KeyGroups{})
+		}
+		if (splitKey != nil) != test.isSplitExpected {
+			t.Errorf("%s: the split key is %q; isSplitExpected is %t", name, splitKey, test.isSplitExpected)
+		}
+	}
+}

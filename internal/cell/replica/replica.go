@@ -271,6 +271,9 @@ func (r *replica) HandleVersion(version *record.Record) {
 	if r.load.unsampledWriteCount++; r.load.unsampledWriteCount == writeSampleStride {
 		r.load.unsampledWriteCount = 0
 		r.load.addSample(version.Key, true)
+		if version.Version == 1 && !version.Deleted {
+			r.load.splitter.addCreatedKey(version.Key)
+		}
 	}
 }
 

@@ -73,13 +73,14 @@ type View struct {
 
 // Reasons of a Move.
 const (
-	ReasonDeadNode     = "dead node"
-	ReasonDecommission = "decommission"
-	ReasonRule         = "rule"
-	ReasonMirrors      = "mirrors"
-	ReasonSpace        = "space"
-	ReasonReplicas     = "replica balance"
-	ReasonLeaders      = "leader balance"
+	ReasonDeadNode      = "dead node"
+	ReasonDecommission  = "decommission"
+	ReasonRule          = "rule"
+	ReasonMirrors       = "mirrors"
+	ReasonSpace         = "space"
+	ReasonReplicas      = "replica balance"
+	ReasonMirrorBalance = "mirror balance"
+	ReasonLeaders       = "leader balance"
 	// ReasonCancel and ReasonPreemption cancel the move that is running.
 	ReasonCancel     = "target is full"
 	ReasonPreemption = "cancelled for a repair"
@@ -109,8 +110,9 @@ type Plan struct {
 // Balancer decides the moves of one region. Its state only smooths and delays decisions, so
 // a new Balancer may replace it at any time. The zero value is ready for use.
 type Balancer struct {
-	roundCount      int
-	imbalancedCount int
+	roundCount            int
+	imbalancedCount       int
+	mirrorImbalancedCount int
 	// remainingRoundCount is positive while the region is being balanced.
 	remainingRoundCount int
 	clients             clientWindow
@@ -167,6 +169,7 @@ func (b *Balancer) PlanRound(view *View) Plan {
 	}
 	r.relieveFullNodes(own)
 	r.improveBalance(own)
+	r.balanceMirrors(own)
 	r.planRedirects()
 	return r.plan
 }

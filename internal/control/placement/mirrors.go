@@ -12,13 +12,17 @@ import (
 // bandwidth of moves, and their cells neither split nor move meanwhile.
 const maxMirrorCopyCount = 16
 
-// countMirrors adds the mirrors that cell has once its change has ended to their nodes.
-func (m *regionModel) countMirrors(cell *modelCell) {
-	mirrors := cell.Membership.Learners
-	if cell.Membership.IsChanging() {
-		mirrors = cell.Membership.NextLearners
+// listFinalMirrors returns the mirrors that c has once its change has ended.
+func (c *modelCell) listFinalMirrors() []directory.ReplicaID {
+	if c.Membership.IsChanging() {
+		return c.Membership.NextLearners
 	}
-	for _, mirror := range mirrors {
+	return c.Membership.Learners
+}
+
+// countMirrors adds the final mirrors of cell to their nodes.
+func (m *regionModel) countMirrors(cell *modelCell) {
+	for _, mirror := range cell.listFinalMirrors() {
 		node := m.nodesByID[mirror.GetNode()]
 		if node == nil {
 			continue
@@ -64,19 +68,21 @@ func (r *round) updateMirrors(cell *modelCell) {
 			mirrors = append(mirrors, node.ID)
 		}
 	}
-	ruleRegions := policy.ListRuleRegions(r.view.Directory.Rules, cell.Range.Start)
-	if 1+len(mirrors) < len(ruleRegions) {
+	if 1+len(mirrors) < len(policy.ListRuleRegions(r.view.Directory.Rules, cell.Range.Start)) {
 		mirrors = append(mirrors, r.listMirrorsOutside(cell, mirrorRegions...)...)
 	}
-	voters := directory.ListNodes(cell.Membership.Voters)
-	if cell.Membership.IsPlacedOn(voters, mirrors) {
-		return
+	if !slices.Equal(mirrors, directory.ListNodes(cell.Membership.Learners)) {
+		r.addMirrorMove(cell, mirrors, ReasonMirrors)
 	}
+}
+
+func (r *round) addMirrorMove(cell *modelCell, mirrors []directory.NodeID, reason string) {
 	cell.isMovable = false
 	cell.isSettled = false
 	r.plan.Moves = append(r.plan.Moves, Move{
-		Cell: cell.ID, Generation: cell.Membership.Generation, Leader: cell.Leader, Reason: ReasonMirrors,
-		Voters: voters, Mirrors: mirrors, RuleRegions: ruleRegions,
+		Cell: cell.ID, Generation: cell.Membership.Generation, Leader: cell.Leader, Reason: reason,
+		Voters: directory.ListNodes(cell.Membership.Voters), Mirrors: mirrors,
+		RuleRegions: policy.ListRuleRegions(r.view.Directory.Rules, cell.Range.Start),
 	})
 }
 

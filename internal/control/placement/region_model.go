@@ -40,6 +40,12 @@ func (u *usage) addScaled(other usage, factor float64) {
 	}
 }
 
+func (u *usage) raiseTo(minimum usage) {
+	for dimension := range u {
+		u[dimension] = max(u[dimension], minimum[dimension])
+	}
+}
+
 // modelNode is a node with the usage that it has once all moves have ended.
 type modelNode struct {
 	*directory.Node
@@ -60,8 +66,8 @@ type modelNode struct {
 type modelCell struct {
 	*CellState
 	voters []*modelNode
-	// Each voter has replicaUsage, and the first one also leaderUsage.
-	replicaUsage, leaderUsage usage
+	// Each voter has replicaUsage, and the first one also leaderUsage. Each mirror has mirrorUsage.
+	replicaUsage, leaderUsage, mirrorUsage usage
 	// transientLoad is the load on all voters beyond the sustained load in their usage.
 	transientLoad float64
 	// isMovable is set if a move may start, and isSettled if also one that only improves the balance.
@@ -79,40 +85,52 @@ type regionModel struct {
 
 func buildModel(view *View, estimateCell func(*CellState) cellEstimate) *regionModel {
 	model := &regionModel{nodesByID: make(map[directory.NodeID]*modelNode)}
-	activeCounts := make(map[string]int)
 	for index := range view.Directory.Nodes {
 		described := &view.Directory.Nodes[index]
 		if state, isKnown := view.Nodes[described.ID]; isKnown {
 			node := &modelNode{Node: described, NodeState: state, sharedCellCounts: make(map[directory.NodeID]int)}
 			model.nodes, model.nodesByID[node.ID] = append(model.nodes, node), node
-			if node.isAvailable() {
-				activeCounts[node.Region]++
-			}
 		}
 	}
+	activeCounts := countAvailableNodes(model.nodes)
 	for index := range view.Cells {
 		cell := &view.Cells[index]
 		model.addCell(cell, estimateCell(cell), activeCounts)
 	}
-	scales := make(map[string]*usage)
-	for _, node := range model.nodes {
-		if scales[node.Region] == nil {
-			scales[node.Region] = new(usage)
-		}
-		node.scale = scales[node.Region]
-		node.scale.addScaled(node.usage, 1/float64(max(1, activeCounts[node.Region])))
-	}
+	scales := computeScales(model.nodes)
 	// A difference in sustained load matters only in proportion to all load.
 	for _, cell := range model.cells {
 		leader := cell.voters[0]
 		leader.scale[dimensionLoad] += cell.transientLoad / float64(max(1, activeCounts[leader.Region]))
 	}
 	for _, scale := range scales {
-		for dimension := range scale {
-			scale[dimension] = max(scale[dimension], minScales[dimension])
-		}
+		scale.raiseTo(minScales)
 	}
 	return model
+}
+
+// computeScales sets the scale of each of nodes to the usage of its region per available node, and returns them by region.
+func computeScales(nodes []*modelNode) map[string]*usage {
+	activeCounts := countAvailableNodes(nodes)
+	scales := make(map[string]*usage)
+	for _, node := range nodes {
+		if scales[node.Region] == nil {
+			scales[node.Region] = new(usage)
+		}
+		node.scale = scales[node.Region]
+		node.scale.addScaled(node.usage, 1/float64(max(1, activeCounts[node.Region])))
+	}
+	return scales
+}
+
+func countAvailableNodes(nodes []*modelNode) (countsByRegion map[string]int) {
+	countsByRegion = make(map[string]int)
+	for _, node := range nodes {
+		if node.isAvailable() {
+			countsByRegion[node.Region]++
+		}
+	}
+	return countsByRegion
 }
 
 // addCell ignores a cell that is moving to a region outside the model.
@@ -131,6 +149,8 @@ func (m *regionModel) addCell(state *CellState, estimate cellEstimate, activeCou
 	nodeCount := activeCounts[cell.voters[0].Region]
 	replicaLoad, leaderLoad := predictLoads(estimate.sustained, len(voters), nodeCount)
 	cell.replicaUsage = usage{replicaLoad, float64(estimate.size.memoryBytes), float64(estimate.size.diskBytes), 1, 0}
+	cell.mirrorUsage = cell.replicaUsage
+	cell.mirrorUsage[dimensionLoad] = replicaWriteCost * estimate.sustained.write
 	cell.leaderUsage = usage{dimensionLoad: leaderLoad, dimensionLeaders: 1}
 	latestReplicaLoad, latestLeaderLoad := predictLoads(estimate.latest, len(voters), nodeCount)
 	cell.transientLoad = (latestReplicaLoad-replicaLoad)*float64(len(voters)) + latestLeaderLoad - leaderLoad

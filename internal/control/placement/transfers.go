@@ -19,6 +19,14 @@ func (r *round) isCoolingDown(cell *modelCell) bool {
 	return r.roundCount < r.cooldownEnds[cell.ID]
 }
 
+func (r *round) startCooldown(cell *modelCell) {
+	if r.cooldownEnds == nil {
+		r.cooldownEnds = make(map[directory.GroupID]int)
+	}
+	maps.DeleteFunc(r.cooldownEnds, func(_ directory.GroupID, end int) bool { return end <= r.roundCount })
+	r.cooldownEnds[cell.ID] = r.roundCount + cooldownRoundCount
+}
+
 func (r *round) improveBalance(own []*modelCell) {
 	r.imbalancedCount++
 	if r.findTransfer(own, startTolerance, math.MaxInt).cell == nil {
@@ -42,10 +50,6 @@ func (r *round) improveBalance(own []*modelCell) {
 
 // addTransfers plans the transfers that are worth stopTolerance, up to the limit of each node.
 func (r *round) addTransfers(own []*modelCell) {
-	if r.cooldownEnds == nil {
-		r.cooldownEnds = make(map[directory.GroupID]int)
-	}
-	maps.DeleteFunc(r.cooldownEnds, func(_ directory.GroupID, end int) bool { return end <= r.roundCount })
 	eligible := slices.DeleteFunc(slices.Clone(own), r.isCoolingDown)
 	for {
 		best := r.findTransfer(eligible, stopTolerance, maxBalanceCount)
@@ -59,7 +63,7 @@ func (r *round) addTransfers(own []*modelCell) {
 			best.target.incomingCount++
 		}
 		voters[best.index] = best.target
-		r.cooldownEnds[best.cell.ID] = r.roundCount + cooldownRoundCount
+		r.startCooldown(best.cell)
 		r.addMove(best.cell, voters, reason)
 	}
 }

@@ -181,3 +181,24 @@ func TestRandomRuleChangesKeepRemoteReplica(t *testing.T) {
 		}
 	})
 }
+
+func TestMirrorsOfSplitCellsSpreadAndStay(t *testing.T) {
+	options := scenarioOptions{Config: Config{RegionCount: 2}, meanDelay: 200 * time.Millisecond}
+	options.Tuning.Balancer.Interval = balancerRound
+	runScenario(t, options, func(s *scenario) {
+		s.MirrorPrefix("r01", "r00")
+		operator := s.NewClient("operator", s.ListRegionNodes(1)...)
+		for index := range 11 {
+			s.requireSuccess(Await(s.Cluster, func(done func(error)) { operator.SplitCell([]byte(formatKey(s.cell, index)), done) }))
+		}
+		s.WaitUntil(time.Minute, "each node has 3 to 5 of the 12 mirrors", func() bool {
+			return s.IsHealthy() && !slices.ContainsFunc(s.ListRegionNodes(0), func(holder *Node) bool {
+				mirrorCount := len(holder.GetRunning().Replicas.GetMirrorLags())
+				return mirrorCount < 3 || mirrorCount > 5
+			})
+		})
+		moveCount := s.countLogLines("mirror balance")
+		s.Scheduler.RunFor(100 * balancerRound)
+		s.require(s.countLogLines("mirror balance") == moveCount, "balanced mirrors keep moving")
+	})
+}

@@ -1,0 +1,87 @@
+package placement
+
+import (
+	"slices"
+
+	"github.com/muralto/cutline/internal/model/directory"
+)
+
+// minMirrorCountScale tolerates the difference of two mirrors that selectMirrorNode may create.
+const minMirrorCountScale = 8
+
+// mirrorModel holds a modelNode for each node of the View, with only the usage of the mirrors of this region's cells.
+// Each region spreads its own mirrors, so no two balancers react to the same difference.
+type mirrorModel map[directory.NodeID]*modelNode
+
+func (r *round) buildMirrorModel(own []*modelCell) mirrorModel {
+	model := make(mirrorModel)
+	var nodes []*modelNode
+	for _, node := range r.nodes {
+		model[node.ID] = &modelNode{Node: node.Node, NodeState: node.NodeState}
+		nodes = append(nodes, model[node.ID])
+	}
+	for _, cell := range own {
+		finalMirrors := cell.listFinalMirrors()
+		for _, learner := range cell.Membership.Learners {
+			switch node := model[learner.GetNode()]; {
+			case node == nil:
+			case slices.Contains(finalMirrors, learner):
+				node.usage.addScaled(cell.mirrorUsage, 1)
+			default:
+				node.outgoingCount++
+			}
+		}
+	}
+	for _, scale := range computeScales(nodes) {
+		scale.raiseTo(minScales)
+		scale.raiseTo(usage{dimensionReplicas: minMirrorCountScale})
+	}
+	return model
+}
+
+// balanceMirrors moves mirrors within their regions, once that has been worth startTolerance for imbalanceRoundCount
+// rounds. The child of a split inherits its mirrors, so those of a growing prefix would otherwise stay on one node.
+func (r *round) balanceMirrors(own []*modelCell) {
+	model := r.buildMirrorModel(own)
+	isImbalanced := false
+	for _, cell := range own {
+		mirrors := directory.ListNodes(cell.Membership.Learners)
+		for index, id := range mirrors {
+			source := model[id]
+			if !cell.isSettled || source == nil || !source.isAvailable() {
+				continue
+			}
+			target := r.selectMirrorTarget(model, cell, source)
+			isImbalanced = isImbalanced || target != nil
+			isDue := target != nil && r.mirrorImbalancedCount >= imbalanceRoundCount && !r.isCoolingDown(cell)
+			if !isDue || max(source.outgoingCount, target.incomingCount) >= maxBalanceCount {
+				continue
+			}
+			source.outgoingCount++
+			source.usage.addScaled(cell.mirrorUsage, -1)
+			model[target.ID].usage.addScaled(cell.mirrorUsage, 1)
+			target.countIncomingCopy(cell)
+			r.startCooldown(cell)
+			mirrors[index] = target.ID
+			r.addMirrorMove(cell, mirrors, ReasonMirrorBalance)
+		}
+	}
+	r.mirrorImbalancedCount++
+	if !isImbalanced {
+		r.mirrorImbalancedCount = 0
+	}
+}
+
+// selectMirrorTarget returns the node of r that gains most from the mirror of cell on source, or nil.
+func (r *round) selectMirrorTarget(model mirrorModel, cell *modelCell, source *modelNode) (selected *modelNode) {
+	bestGain := 0.0
+	for _, target := range r.nodes {
+		if target.Region != source.Region || !target.isHealthy() || !target.hasRoom(cell, 2) {
+			continue
+		}
+		if gain := getGain(source, model[target.ID], cell.mirrorUsage, startTolerance); gain > bestGain {
+			selected, bestGain = target, gain
+		}
+	}
+	return selected
+}
