@@ -25,4 +25,4 @@ Root state of a later release must not count as corrupt, because a corrupt check
 3. Omit a new JSON field while it is zero, and never remove a released one.
 4. Give a new field of a transaction or a row a new command type. The commands `TXN` and `WRITE_ROWS` must go on ignoring it.
 
-`WRITE_ROWS` has no strict command yet: its unknown fields are refused before proposing, and ignored at apply.
+`WRITE_ROWS` is strict if it has the flag `hasFingerprint`, which every command has from `FeatureLevelStrictApply` on.

@@ -214,7 +214,8 @@ func readCommand(reader *codec.Reader, decoded *command) error {
 		if cutlinev1.ValidateRowBatch(decoded.key, decoded.value, decoded.afterRevision) != nil {
 			reader.Fail()
 		}
-		if decoded.restoresRows() {
+		// Released logs have WRITE_ROWS commands with unknown fields, and none with hasFingerprint.
+		if decoded.restoresRows() || decoded.flags&hasFingerprint != 0 {
 			return cutlinev1.CheckRowBatchFields(decoded.operationType, decoded.value)
 		}
 		return nil

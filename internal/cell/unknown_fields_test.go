@@ -4,6 +4,7 @@ import (
 	"errors"
 	"testing"
 
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/platform/codec"
 )
 
@@ -28,5 +29,21 @@ func TestUnknownTxnFieldIsRefusedStopsApplyAndReplaysAsReleased(t *testing.T) {
 		if !errors.Is(err, codec.ErrNewerFormat) || h.cell.GetRevision() != revision {
 			t.Errorf("the bounded command with %q has the error %v, or has changed the cell", suffix, err)
 		}
+	}
+}
+
+func TestUnknownRowFieldStopsApplyAndReplaysAsReleased(t *testing.T) {
+	h := newTxnHarness(t)
+	operation := h.buildOperation(newPutOp("t/1/a"))
+	operation.Type = cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS
+	operation.Value = []byte("\x0a\x09\x0a\x05t/1/a\x78\x01") // The row has field 15.
+	h.operation = operation
+	strict := encodeEntry(1, operation)
+	EnableFingerprint(strict[len(AppendEntryHeader(nil, 1)):])
+	if err := h.cell.Apply(strict, h); !errors.Is(err, codec.ErrNewerFormat) || len(h.versions) != 0 {
+		t.Errorf("the strict command has the error %v, and %d versions", err, len(h.versions))
+	}
+	if err := h.cell.Apply(encodeEntry(1, operation), h); err != nil || len(h.versions) != 1 {
+		t.Errorf("the released command has the error %v, and %d versions", err, len(h.versions))
 	}
 }
