@@ -33,7 +33,7 @@ func newDecommissionCommand(options *globalOptions) *cobra.Command {
 
 The node may be down. A running one exits when it has been removed. Interrupting this command
 does not stop the decommissioning; running it again waits again. The exit code is 4 if a rule
-would be left without enough zones.`,
+would be left without enough zones, or without a node in a mirror region.`,
 		Args: cobra.ExactArgs(1),
 	}
 	isCancel := command.Flags().Bool("cancel", false, "let the node hold replicas again")

@@ -183,12 +183,16 @@ func (r *recovery) getCopyClass() transfer.Class {
 	g := r.group
 	known := g.changes.getNewestMembership()
 	isJoining := known.IsChanging() && !known.IsJoint() && slices.Contains(known.ListJoining(), g.replicaID)
+	isFirstCopy := isJoining && known.Generation > g.membership.Load().Generation
+	hasRegionalMirror := slices.ContainsFunc(directory.ListNodes(known.ListMirrors()), func(node directory.NodeID) bool {
+		return g.host.config.Endpoint.IsRegional(node) && !g.host.IsMissing(node)
+	})
 	switch {
 	case isJoining && known.RestoresVoter(g.host.IsMissing):
 		return transfer.ClassRepair
-	case known.IsMirrorNode(g.replicaID.GetNode()):
+	case known.IsMirrorNode(g.replicaID.GetNode()) && (!isFirstCopy || !hasRegionalMirror):
 		return transfer.ClassMirror
-	case isJoining && known.Generation > g.membership.Load().Generation:
+	case isFirstCopy:
 		return transfer.ClassMove
 	default:
 		return transfer.ClassRepair
