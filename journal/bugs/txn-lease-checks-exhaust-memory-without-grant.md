@@ -7,9 +7,13 @@
 **Cause.** The codec counted the elements of a fixed list of fields.
 
 **Fix.** It walks the descriptor of every request, etcd's too, and counts all repeated fields, packed or not, at any depth. A transaction
-inside an operation is counted in the same way.
+inside an operation is counted in the same way. The open gRPC connections of a principal without a grant may send 64 MiB in total; the one
+that exceeds that is closed.
 
-**Cost.** One more pass over each request above 64 KiB. gRPC still buffers up to 32 MiB for each call before any check, but only bytes that
-the caller has sent.
+A principal with a grant can still make gRPC buffer 32 MiB for each of its calls. gRPC has no hook for a message that is partly received, so
+a budget would have to parse HTTP/2. That was not tried.
 
-**Tests.** `grpcapi.TestEveryRepeatedFieldIsBoundedBeforeDecoding`.
+**Cost.** One more pass over each request above 64 KiB.
+
+**Tests.** `grpcapi.TestEveryRepeatedFieldIsBoundedBeforeDecoding`, `grpcapi.TestInputWithoutGrantIsBounded`;
+`grpcapi.TestKnownBugIncompleteMessagesHaveNoTotalLimit` shows what remains.

@@ -91,6 +91,8 @@ type Caller struct {
 	// Trusted ends once the caller's certificate is no longer trusted.
 	Trusted context.Context
 	rights  atomic.Pointer[Rights]
+	// ungrantedInputBytes is the part of this connection in that of account, whose mutex guards it.
+	ungrantedInputBytes int
 }
 
 // OpenCaller returns the caller behind a connection with state. ctx must end with the connection.

@@ -24,6 +24,8 @@ type account struct {
 	usedUnits  float64
 	refilledAt time.Duration
 	pageQueue  pageQueue
+	// ungrantedInputBytes counts against MaxUngrantedInputBytes.
+	ungrantedInputBytes int
 }
 
 // lockBucket refills the bucket. The caller unlocks the mutex of the account.

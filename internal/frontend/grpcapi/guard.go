@@ -86,6 +86,20 @@ func (c cancelingConn) Close() error {
 	return c.Conn.Close()
 }
 
+// chargedConn charges its input to caller.
+type chargedConn struct {
+	net.Conn
+	caller *access.Caller
+}
+
+func (c chargedConn) Read(buffer []byte) (int, error) {
+	byteCount, err := c.Conn.Read(buffer)
+	if refusal := c.caller.ChargeInput(byteCount); refusal != nil {
+		return 0, refusal
+	}
+	return byteCount, err
+}
+
 func (c callerCredentials) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	ctx, cancel := context.WithCancel(context.Background())
 	caller, err := c.server.openCaller(ctx, connection)
@@ -100,7 +114,7 @@ func (c callerCredentials) ServerHandshake(connection net.Conn) (net.Conn, crede
 	}
 	// New calls are refused at once. Those in progress get time to send their outcome.
 	context.AfterFunc(caller.Trusted, func() { time.AfterFunc(untrustedCloseDelay, func() { _ = connection.Close() }) })
-	return cancelingConn{connection, cancel}, callerInfo{caller: caller}, nil
+	return cancelingConn{chargedConn{connection, caller}, cancel}, callerInfo{caller: caller}, nil
 }
 
 // getCaller returns nil if the server has no guard; otherwise no handler runs without a caller.
