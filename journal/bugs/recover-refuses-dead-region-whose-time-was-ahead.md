@@ -5,4 +5,5 @@
 - **Cause:** Silence was the time of the root minus the position, which is from another clock.
 - **Fix:** For a range whose positions lead, the root records when they last rose, on its own time.
 - **Cost:** The same state bounds the lost interval, so there is no further cost.
+- **Limits:** Writes to the recovered cell still time out until the time of its new region is within their timeout of its revisions.
 - **Test:** `TestRecoveryOfCellWhoseTimeIsAhead`.

@@ -7,6 +7,7 @@
 - **Fix:** The root records by how much the positions of each range lead its time, and adds that lead. A delayed report lowers it only slowly. The
   highest lead ever seen was rejected, because it would move revisions ahead long after the clocks were corrected.
 - **Cost:** A new field of the root state at the new feature level. While any range leads by over 500 ms, each cut takes a search for each range.
+  The new revisions are ahead of the surviving region, and a deadline is compared with them. Writes therefore time out until the lead is below their timeout.
 - **Test:** `TestRecoveryOfCellWhoseTimeIsAhead`.
 - **Limits:** A lead that arises while the region reaches no survivor, as by a restart with wrong wall clocks, cannot be known: the survivors are in
   the same state for every size of it.
