@@ -19,13 +19,14 @@ func (s *Service) ReportLosses() {
 		if cell.HasCurrentLosses() || group == nil || !group.IsLeader() || group.GetMembership().GetEpoch() != epoch {
 			continue
 		}
+		hasLeftStart := !group.GetMembership().IsEpochStart()
 		outline := s.config.Replicas.GetOutline(cell.ID)
 		lostThrough := getLastLostRevision(outline.LostIntervals)
 		if cell.Recovery != nil {
 			lostThrough = max(lostThrough, cell.Recovery.LostThrough)
 		}
 		// The first membership of an epoch precedes its loss entry, and the higher position follows that.
-		if lostThrough > 0 && outline.Position > lostThrough {
+		if lostThrough > 0 && outline.Position > lostThrough || hasLeftStart {
 			losses := directory.Losses{Epoch: epoch, Intervals: outline.LostIntervals}
 			reports = append(reports, state.CellLosses{Cell: cell.ID, Losses: losses})
 		}

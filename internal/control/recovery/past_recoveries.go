@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 )
@@ -62,8 +63,14 @@ func getLastLostRevision(intervals []directory.LostInterval) int64 {
 // describeLastRecovery completes described for cell, which has had a recovery and needs no other.
 func (s *survey) describeLastRecovery(described *cutlinev1.GroupRecovery, cell *directory.Cell) {
 	intervals, recovery := s.listLostIntervals(cell), cell.Recovery
+	membership := s.getNewestMembership(cell.ID, cell.Membership)
+	// An earlier release recorded no interval if the revision of the source was above Recovery.LostThrough.
+	isComplete := slices.ContainsFunc(s.replicas[cell.ID], func(survivor *replicaReport) bool {
+		return survivor.Data == multiraft.DataLoaded &&
+			survivor.Membership.Generation > membership.GetEpoch().GetFirstGeneration()
+	})
 	hasInterval := len(intervals) > 0
-	if recovery != nil && getLastLostRevision(intervals) < recovery.LostThrough {
+	if recovery != nil && getLastLostRevision(intervals) < recovery.LostThrough && !isComplete {
 		// Only the source knows the start of the interval.
 		intervals = append(slices.Clip(intervals), directory.LostInterval{Through: recovery.LostThrough})
 		hasInterval = false
@@ -72,7 +79,7 @@ func (s *survey) describeLastRecovery(described *cutlinev1.GroupRecovery, cell *
 		recovery = nil
 	}
 	s.describeRecovered(described, recovery, intervals)
-	if !hasInterval || !s.hasStartedEpoch(cell.ID, s.getNewestMembership(cell.ID, cell.Membership)) {
+	if !hasInterval && !isComplete || !s.hasStartedEpoch(cell.ID, membership) {
 		described.State = stateStarting
 	}
 	described.Empty = recovery != nil && recovery.SourceCell == 0

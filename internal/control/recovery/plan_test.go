@@ -114,3 +114,20 @@ func TestPlanNamesSilentSourceOfRoot(t *testing.T) {
 		t.Fatalf("the response is {%v}; expected the silent source n1", response)
 	}
 }
+
+func TestIntervalEndsAbovePositionOfSource(t *testing.T) {
+	s := newSurvey(1)
+	s.addReplica(directory.FirstCellID, 1, newMembership(1, 1, 2, 3), 1).Position = 30
+	planned, err := s.planRecovery(&cutlinev1.RecoverRequest{})
+	if err != nil || planned.cells[0].Recovery.LostThrough <= 30 {
+		t.Fatalf("planRecovery returned %+v and error %v", planned.cells, err)
+	}
+}
+
+// An earlier release recorded no interval if the revision of the source was above the time of the root.
+func TestRecoveryWithoutIntervalIsFinished(t *testing.T) {
+	s, membership := newSurvey(1), newMembership(directory.Epoch(1).GetFirstGeneration()+3, 1)
+	s.cluster.Cells[0].Recovery = &directory.Recovery{SourceNode: 1, SourceCell: directory.FirstCellID, LostThrough: 20}
+	s.addReplica(directory.FirstCellID, 1, membership, 1).Position = 30
+	requireState(t, s.planGroup(t, directory.FirstCellID), stateRecovered)
+}
