@@ -52,6 +52,8 @@ type Load struct {
 	// it has applied, per second. Both are estimates from samples.
 	ReadRate, WriteRate float64
 	TableBytes          int64
+	// TransientBytes is the other memory of the replica: mostly unflushed history and retry results.
+	TransientBytes int64
 }
 
 // getWork returns the load in writes per second.
@@ -133,6 +135,7 @@ func (r *replica) measureLoad(now time.Duration) {
 		Cell: r.id, Range: r.cell.GetRange(), TableBytes: r.cell.GetTableBytes(),
 		ReadRate: float64(window.readSampleCount*readSampleStride) / seconds, WriteRate: float64(window.writeSampleCount*writeSampleStride) / seconds,
 	}
+	load.TransientBytes = max(0, r.cell.GetMemoryBytes()-load.TableBytes) + int64(r.history.GetUnflushedBytes())
 	s.last.Store(load)
 	var key []byte
 	if r.group.IsLeader() && r.isDominant(load) {

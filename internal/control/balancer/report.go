@@ -32,9 +32,10 @@ type report struct {
 // ledGroup describes a group that the node leads.
 type ledGroup struct {
 	multiraft.LeaderStatus
-	Range       keyspace.Range `json:"range"`
-	WriteRate   int64          `json:"write_rate,omitempty"`
-	MemoryBytes int64          `json:"memory_bytes,omitempty"`
+	Range          keyspace.Range `json:"range"`
+	WriteRate      int64          `json:"write_rate,omitempty"`
+	MemoryBytes    int64          `json:"memory_bytes,omitempty"`
+	TransientBytes int64          `json:"transient_bytes,omitempty"`
 }
 
 func (s *Service) serveReport(_ directory.NodeID, _ []byte, respond func([]byte, error)) {
@@ -65,11 +66,13 @@ func (s *Service) buildReport(statuses []multiraft.LeaderStatus) *report {
 		}
 	}
 	for _, load := range s.config.Replicas.ListLoads() {
+		built.State.TransientBytes += load.TransientBytes
 		if load.ReadRate > 0 {
 			built.ReadRates[load.Cell] = int64(load.ReadRate)
 		}
 		if group := led[load.Cell]; group != nil {
 			group.WriteRate, group.MemoryBytes = int64(load.WriteRate), load.TableBytes
+			group.TransientBytes = load.TransientBytes
 		}
 	}
 	return built

@@ -38,6 +38,8 @@ type NodeState struct {
 	IsLive, IsDead bool
 	// FreeMemoryBytes and FreeDiskBytes are negative if the node should give up replicas.
 	FreeMemoryBytes, FreeDiskBytes int64
+	// TransientBytes is the sum of CellState.TransientBytes over the replicas of the node.
+	TransientBytes int64 `json:",omitempty"`
 	// IsFull is set while the node refuses writes for lack of space.
 	IsFull bool
 	// IsSlow is set while the peers of the node have demoted it. Such a node hands over its
@@ -59,6 +61,8 @@ type CellState struct {
 	// ReadRate is the sum over all replicas.
 	ReadRate, WriteRate    float64
 	MemoryBytes, DiskBytes int64
+	// TransientBytes is the memory beyond MemoryBytes, which grows with writes and falls with each flush.
+	TransientBytes int64
 }
 
 // View is the input of one round. It covers Region, and the regions that its cells must move to.
@@ -153,6 +157,7 @@ func (b *Balancer) PlanRound(view *View) Plan {
 		// A directory that shows the last move also has the rules that caused it. This also
 		// limits how far the routes of other regions fall behind while the root is unreachable.
 		cell.isSettled = cell.isMovable && recordedGenerations[cell.ID] == cell.Membership.Generation
+		cell.canFreeSpace = cell.isSettled
 	}
 	// Lost replicas are the first to get the limited number of moves.
 	for _, cell := range own {
@@ -221,8 +226,13 @@ func (r *round) isLost(node *modelNode) bool {
 // selectNode returns the best node of region for the voter of cell at index, or nil.
 func (r *round) selectNode(cell *modelCell, voters []*modelNode, index int, region string) *modelNode {
 	var healthy, slow []*modelNode
+	source := cell.voters[index]
+	isForSpace := source.isAvailable() && source.Region == region && source.lacksSpace()
 	for _, node := range r.nodes {
 		if node.Region != region || !node.isAvailable() || !node.hasRoom(cell, 1) || !node.fitsAmong(voters, index) {
+			continue
+		}
+		if isForSpace && !node.hasPeakRoom(cell, 1) {
 			continue
 		}
 		if node.IsSlow {
@@ -310,7 +320,7 @@ func (r *round) addCancellation(cell *modelCell, reason string) {
 func (r *round) cancelIfTargetIsFull(cell *modelCell) {
 	if membership := cell.Membership; membership.IsChanging() && !membership.IsJoint() &&
 		slices.ContainsFunc(membership.ListJoining(), func(joining directory.ReplicaID) bool { return r.view.Nodes[joining.GetNode()].IsFull }) &&
-		!slices.ContainsFunc(membership.Voters, func(voter directory.ReplicaID) bool { return !r.view.Nodes[voter.GetNode()].IsLive }) {
+		!membership.RestoresVoter(r.isMissing) {
 		r.addCancellation(cell, ReasonCancel)
 	}
 }
@@ -341,13 +351,13 @@ func (r *round) followRules(cell *modelCell) {
 // relieveFullNodes moves one replica from each node that is near a budget, the largest that fits elsewhere.
 func (r *round) relieveFullNodes(own []*modelCell) {
 	for _, node := range r.nodes {
-		if node.outgoingCount > 0 || node.FreeMemoryBytes >= 0 && node.FreeDiskBytes >= 0 || node.incomingCount > 0 {
+		if node.outgoingCount > 0 || !node.lacksSpace() || node.incomingCount > 0 {
 			continue
 		}
 		var largest *modelCell
 		for _, cell := range own {
 			index := slices.Index(cell.voters, node)
-			if index >= 0 && cell.isSettled && !r.isCoolingDown(cell) && (largest == nil || cell.MemoryBytes+cell.DiskBytes > largest.MemoryBytes+largest.DiskBytes) &&
+			if index >= 0 && cell.isMovable && cell.canFreeSpace && !r.isCoolingDown(cell) && (largest == nil || cell.MemoryBytes+cell.DiskBytes > largest.MemoryBytes+largest.DiskBytes) &&
 				r.selectNode(cell, cell.voters, index, node.Region) != nil {
 				largest = cell
 			}

@@ -2,6 +2,7 @@ package placement
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/muralto/cutline/internal/model/directory"
 )
@@ -31,6 +32,8 @@ type cellHistory struct {
 	sampleCount int
 	// reportedSize is from the last report, and stableSize from the last window without a bulk load.
 	reportedSize, stableSize cellSize
+	// transientPeaks holds the maximum of TransientBytes in the incomplete window, and then in the earlier ones.
+	transientPeaks [windowCount + 1]int64
 }
 
 type cellSize struct {
@@ -39,6 +42,7 @@ type cellSize struct {
 
 func (h *cellHistory) addSample(cell *CellState) {
 	h.reportedSize = cellSize{cell.MemoryBytes, cell.DiskBytes}
+	h.transientPeaks[0] = max(h.transientPeaks[0], cell.TransientBytes)
 	h.sampleCount++
 	h.current.read += (cell.ReadRate - h.current.read) / float64(h.sampleCount)
 	h.current.write += (cell.WriteRate - h.current.write) / float64(h.sampleCount)
@@ -49,11 +53,14 @@ func (h *cellHistory) addSample(cell *CellState) {
 	h.windows = h.windows[max(0, len(h.windows)-windowCount):]
 	h.current = cellRates{}
 	h.sampleCount = 0
+	copy(h.transientPeaks[1:], h.transientPeaks[:])
+	h.transientPeaks[0] = 0
 }
 
 // cellEstimate is the usage of a cell that the balancer spreads.
 type cellEstimate struct {
-	size cellSize
+	size               cellSize
+	peakTransientBytes int64
 	// latest is at least sustained.
 	sustained, latest cellRates
 }
@@ -69,7 +76,7 @@ func (h *cellHistory) getEstimate() cellEstimate {
 		sustained.read = min(sustained.read, window.read)
 		sustained.write = min(sustained.write, window.write)
 	}
-	return cellEstimate{size: h.stableSize, sustained: sustained, latest: latest}
+	return cellEstimate{size: h.stableSize, sustained: sustained, latest: latest, peakTransientBytes: slices.Max(h.transientPeaks[:])}
 }
 
 // usageHistory holds the histories of the cells of a View. Its zero value is empty.

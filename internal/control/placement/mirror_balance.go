@@ -61,6 +61,7 @@ func (r *round) balanceMirrors(own []*modelCell) {
 			source.usage.addScaled(cell.mirrorUsage, -1)
 			model[target.ID].usage.addScaled(cell.mirrorUsage, 1)
 			target.countIncomingCopy(cell)
+			target.peakTransientBytes += cell.peakTransientBytes
 			r.startCooldown(cell)
 			mirrors[index] = target.ID
 			r.addMirrorMove(cell, mirrors, ReasonMirrorBalance)
@@ -76,7 +77,7 @@ func (r *round) balanceMirrors(own []*modelCell) {
 func (r *round) selectMirrorTarget(model mirrorModel, cell *modelCell, source *modelNode) (selected *modelNode) {
 	bestGain := 0.0
 	for _, target := range r.nodes {
-		if target.Region != source.Region || !target.isHealthy() || !target.hasRoom(cell, 2) {
+		if target.Region != source.Region || !target.isHealthy() || !target.hasPeakRoom(cell, 2) {
 			continue
 		}
 		if gain := getGain(source, model[target.ID], cell.mirrorUsage, startTolerance); gain > bestGain {

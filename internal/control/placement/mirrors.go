@@ -28,6 +28,7 @@ func (m *regionModel) countMirrors(cell *modelCell) {
 			continue
 		}
 		node.mirrorCount++
+		node.peakTransientBytes += cell.peakTransientBytes
 		if !slices.Contains(cell.Membership.ListMirrors(), mirror) {
 			node.countIncomingCopy(cell)
 		}
@@ -111,8 +112,7 @@ func (r *round) placeMirror(cell *modelCell, region string) *modelNode {
 
 // mustMoveMirror reports whether a mirror must leave node. A node that lacks space loses one in each round.
 func (r *round) mustMoveMirror(node *modelNode) bool {
-	lacksSpace := node.FreeMemoryBytes < 0 || node.FreeDiskBytes < 0
-	return r.isLost(node) || node.Decommissioning || lacksSpace && node.outgoingCount == 0
+	return r.isLost(node) || node.Decommissioning || node.lacksSpace() && node.outgoingCount == 0
 }
 
 // selectMirrorNode returns the best node of region for a new mirror of cell, or nil. The cells of one leader

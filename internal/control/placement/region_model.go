@@ -61,6 +61,8 @@ type modelNode struct {
 	repairCount int
 	// mirrorCount includes the mirrors that are being copied to the node.
 	mirrorCount int
+	// peakTransientBytes is the sum over the replicas of the node.
+	peakTransientBytes int64
 }
 
 type modelCell struct {
@@ -72,6 +74,11 @@ type modelCell struct {
 	transientLoad float64
 	// isMovable is set if a move may start, and isSettled if also one that only improves the balance.
 	isMovable, isSettled bool
+	// canFreeSpace is isSettled without the health of the voters and the rule. A full node must be relieved while a
+	// zone, or the region of the rule, is down.
+	canFreeSpace bool
+	// peakTransientBytes is the recent maximum of TransientBytes.
+	peakTransientBytes int64
 }
 
 // regionModel predicts the usage of nodes from that of cells. A move does not change the
@@ -149,6 +156,7 @@ func (m *regionModel) addCell(state *CellState, estimate cellEstimate, activeCou
 	nodeCount := activeCounts[cell.voters[0].Region]
 	replicaLoad, leaderLoad := predictLoads(estimate.sustained, len(voters), nodeCount)
 	cell.replicaUsage = usage{replicaLoad, float64(estimate.size.memoryBytes), float64(estimate.size.diskBytes), 1, 0}
+	cell.peakTransientBytes = estimate.peakTransientBytes
 	cell.mirrorUsage = cell.replicaUsage
 	cell.mirrorUsage[dimensionLoad] = replicaWriteCost * estimate.sustained.write
 	cell.leaderUsage = usage{dimensionLoad: leaderLoad, dimensionLeaders: 1}
@@ -212,6 +220,7 @@ func (n *modelNode) countIncomingCopy(cell *modelCell) {
 func (c *modelCell) addToVoters(sign int) {
 	for index, voter := range c.voters {
 		voter.usage.addScaled(c.getUsage(index), float64(sign))
+		voter.peakTransientBytes += int64(sign) * c.peakTransientBytes
 		for _, peer := range c.voters {
 			if voter.sharedCellCounts[peer.ID] += sign; voter.sharedCellCounts[peer.ID] == 0 {
 				delete(voter.sharedCellCounts, peer.ID)
@@ -240,6 +249,16 @@ func (n *modelNode) isHealthy() bool { return n.isAvailable() && !n.IsSlow }
 func (n *modelNode) hasRoom(cell *modelCell, copyCount int64) bool {
 	return n.FreeMemoryBytes >= copyCount*cell.MemoryBytes && n.FreeDiskBytes >= copyCount*cell.DiskBytes
 }
+
+// hasPeakRoom is hasRoom for the time at which cell and all replicas of n have their peak memory. A move that is
+// optional needs that, or a move for space would revert it.
+func (n *modelNode) hasPeakRoom(cell *modelCell, copyCount int64) bool {
+	growthBytes := max(0, n.peakTransientBytes-n.TransientBytes)
+	return n.hasRoom(cell, copyCount) && n.FreeMemoryBytes-growthBytes >= copyCount*(cell.MemoryBytes+cell.peakTransientBytes)
+}
+
+// lacksSpace reports whether n should give up replicas.
+func (n *modelNode) lacksSpace() bool { return n.FreeMemoryBytes < 0 || n.FreeDiskBytes < 0 }
 
 // fitsAmong reports whether n can be in one cell with voters, apart from the one at index and nil elements.
 func (n *modelNode) fitsAmong(voters []*modelNode, index int) bool {

@@ -89,7 +89,7 @@ func (r *round) findTransfer(own []*modelCell, tolerance float64, moveLimit int)
 				gain := 0.0
 				if index == 0 && !target.IsFull && slices.Contains(cell.voters, target) {
 					gain = getGain(source, target, cell.leaderUsage, tolerance)
-				} else if isReplaceable && target.fitsAmong(cell.voters, index) && target.hasRoom(cell, 2) {
+				} else if isReplaceable && target.fitsAmong(cell.voters, index) && target.hasPeakRoom(cell, 2) {
 					if gain = getGain(source, target, moved, tolerance); gain > bestGain {
 						gain /= math.Pow(newPeerPenalty, float64(target.countNewPeers(cell.voters, index)))
 					}
