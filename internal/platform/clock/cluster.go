@@ -23,6 +23,8 @@ const (
 	MaxRevisionLead = second
 	// MaxSkew is the lead above which a time from a caller is invalid.
 	MaxSkew = 5 * second
+	// A clock that is ahead runs slower by 1 part in slewDivisor.
+	slewDivisor = 10
 )
 
 // Trust ranks the clock of a node.
@@ -50,11 +52,14 @@ type Reading struct {
 // Cluster is the Clock of a node. It starts at a time that its peers confirm (start.go), runs on
 // the monotonic clock, and is clamped to the median of the node's regional peers, so that one bad
 // wall clock has no effect on it. Revisions never decrease, so a step forward cannot be undone;
-// steps.go decides which ones are taken.
+// steps.go decides which ones are taken. Once valid, it never steps back: below a revision that it has assigned,
+// a node would find deadlines expired and revisions invalid.
 type Cluster struct {
 	source Source
 	// offset is cluster time minus elapsed time, in microseconds.
-	offset       atomic.Int64
+	offset atomic.Int64
+	// slewBase plus the slowed elapsed time is a lower bound of cluster time.
+	slewBase     atomic.Int64
 	trust        atomic.Uint32
 	acceptedTime atomic.Int64
 	majority     atomic.Pointer[majorityTime]
@@ -93,7 +98,18 @@ func (c *Cluster) GetElapsed() time.Duration { return c.source.GetElapsed() }
 func (c *Cluster) GetClusterTime() (now int64, isValid bool) {
 	// Adjust stores the offset before the trust, so the trust is loaded first.
 	isValid = Trust(c.trust.Load()) == TrustValid
-	return c.offset.Load() + c.source.GetElapsed().Microseconds(), isValid
+	return c.convertElapsed(c.source.GetElapsed()), isValid
+}
+
+// convertElapsed returns the cluster time at the elapsed time elapsed.
+func (c *Cluster) convertElapsed(elapsed time.Duration) int64 {
+	// Adjust raises slewBase before it lowers the offset, so the offset is loaded first.
+	target := c.offset.Load() + elapsed.Microseconds()
+	return max(target, c.slewBase.Load()+getSlowedTime(elapsed))
+}
+
+func getSlowedTime(elapsed time.Duration) int64 {
+	return (elapsed - elapsed/slewDivisor).Microseconds()
 }
 
 // GetReading returns the state of the clock, for peers.
@@ -106,7 +122,7 @@ func (c *Cluster) GetReading() Reading {
 // getReadingAt returns the state of the clock at the past elapsed time readAt.
 func (c *Cluster) getReadingAt(readAt time.Duration) Reading {
 	reading := c.GetReading()
-	reading.ClusterTime = c.offset.Load() + readAt.Microseconds()
+	reading.ClusterTime = c.convertElapsed(readAt)
 	// A pause before this line only lowers the wall time, and cluster time follows no wall clock backwards.
 	reading.WallTime -= (c.GetElapsed() - readAt).Microseconds()
 	return reading
@@ -132,13 +148,16 @@ func (c *Cluster) Adjust(readAt time.Duration, peers []Reading, regions RemoteRe
 	if !isSelected {
 		return
 	}
-	adjusted = c.followWallClocks(adjusted, own, readings, regions)
+	adjusted = c.followWallClocks(followRunningPeers(adjusted, readings), own, readings, regions)
 	adjusted = regions.catchUpTime(adjusted)
 	c.updateMajorityTime(adjusted, regions)
-	if own.Trust == TrustValid {
+	if own.Trust == TrustValid && adjusted < own.ClusterTime {
+		elapsed := c.GetElapsed()
+		c.slewBase.Store(c.convertElapsed(elapsed) - getSlowedTime(elapsed))
+	} else if own.Trust == TrustValid {
 		c.recordStep(Step{Start: own.ClusterTime, End: adjusted})
 	}
-	c.offset.Add(adjusted - own.ClusterTime)
+	c.offset.Store(adjusted - readAt.Microseconds())
 	c.trust.Store(uint32(TrustValid))
 }
 

@@ -25,7 +25,7 @@ func exchangeReadings(elapsed *time.Duration, clocks []*Cluster, check func(inde
 			readings = append(readings, sampled.GetReading())
 		}
 		for index, adjusted := range clocks {
-			adjusted.Adjust(*elapsed, slices.Delete(slices.Clone(readings), index, index+1), nil)
+			adjusted.Adjust(adjusted.GetElapsed(), slices.Delete(slices.Clone(readings), index, index+1), nil)
 			if now, isValid := adjusted.GetClusterTime(); isValid {
 				check(index, time.Duration(now-initialTime)*time.Microsecond-*elapsed)
 			}
@@ -125,5 +125,59 @@ func TestLargeStepIsFollowedOnlyAsPlausibleDowntime(t *testing.T) {
 		} else {
 			requireLead(max(step, 0))
 		}
+	}
+}
+
+// suspendedSource is the source of a machine whose monotonic clock has stood still for suspended.
+type suspendedSource struct {
+	fakeSource
+	suspended time.Duration
+}
+
+func (s *suspendedSource) GetElapsed() time.Duration { return *s.elapsed - s.suspended }
+
+func TestResumedMajoritySetsNoTimeBack(t *testing.T) {
+	const suspension = 3 * time.Second
+	// If the wall clocks have stood still too, the running node is the one that yields.
+	for _, wallSkew := range []time.Duration{0, -suspension} {
+		elapsed := new(time.Duration)
+		var sources []*suspendedSource
+		var clocks []*Cluster
+		for index := range 3 {
+			sources = append(sources, &suspendedSource{fakeSource: fakeSource{elapsed: elapsed}})
+			clocks = append(clocks, NewCluster(sources[index], 0))
+		}
+		exchangeReadings(elapsed, clocks, func(int, time.Duration) {})
+		*elapsed += suspension
+		for _, source := range sources[1:] {
+			source.suspended = suspension
+			source.skew = wallSkew
+		}
+		times := make([]time.Duration, len(clocks))
+		for range 8 {
+			exchangeReadings(elapsed, clocks, func(index int, lead time.Duration) {
+				if *elapsed+lead <= times[index] || index == 0 && times[0] == 0 && lead < 0 {
+					t.Fatalf("wall skew %v: clock %d has stepped back to a lead of %v", wallSkew, index, lead)
+				}
+				times[index] = *elapsed + lead
+			})
+		}
+		for index, final := range times {
+			if offset := (final - *elapsed - wallSkew).Abs(); offset.Microseconds() > tolerance {
+				t.Errorf("wall skew %v: clock %d is %v from the median wall clock", wallSkew, index, offset)
+			}
+		}
+	}
+}
+
+func TestOneSlowRegionDoesNotSetStartTime(t *testing.T) {
+	const slowTime = initialTime - 4*maxPlausibleDowntime
+	starting := NewCluster(&fakeSource{elapsed: new(time.Duration)}, slowTime)
+	correct := starting.GetReading()
+	slow := Reading{Trust: TrustValid, ClusterTime: slowTime, WallTime: slowTime}
+	starting.start.waitingSince = -agreementTimeout
+	starting.Adjust(0, []Reading{correct, correct}, RemoteRegions{{correct, correct}, {slow, slow}})
+	if now, isValid := starting.GetClusterTime(); !isValid || now != initialTime {
+		t.Fatalf("the time is %d µs from the wall clocks of most regions, with isValid %t", now-initialTime, isValid)
 	}
 }

@@ -61,12 +61,19 @@ func (c *Cluster) selectStartTime(own Reading, readings []Reading, regions Remot
 	if !hasWallTime || selected-usedTime > maxStep {
 		// The region alone cannot tell a downtime from an error that its wall clocks share.
 		c.requestSurvey()
-		if wallTime := getMedianWallTime(readings); !hasWallTime && regions.confirmsWallTime(wallTime) {
+		wallTime := getMedianWallTime(readings)
+		isConfirmed := !hasWallTime && regions.confirmsWallTime(wallTime)
+		if isConfirmed {
 			// After a long downtime of the cluster, a later step would fail the writes in flight.
 			selected = wallTime
 		}
 		isAgreed = isAgreed && regions.canDecideStart(selected)
-		selected = max(usedTime, regions.correctStartTime(selected, hasWallTime))
+		corrected := regions.correctStartTime(selected, hasWallTime)
+		if isConfirmed {
+			// A minority of regions that has started earlier must not lower the time of the majority.
+			corrected = max(corrected, selected)
+		}
+		selected = max(usedTime, corrected)
 	}
 	return joinTime(own, selected, selected), isAgreed || hasTimedOut
 }

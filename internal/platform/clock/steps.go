@@ -1,6 +1,9 @@
 package clock
 
-import "time"
+import (
+	"slices"
+	"time"
+)
 
 const (
 	// The budget for steps holds maxStep, and refills by 1 part in refillDivisor of the elapsed
@@ -26,6 +29,17 @@ type stepState struct {
 // AcceptTime lets cluster time follow the wall clocks of the region by a step of any size, while
 // they are within acceptanceWindow of acceptedTime. Regional peers adopt the permission.
 func (c *Cluster) AcceptTime(acceptedTime int64) { c.acceptedTime.Store(acceptedTime) }
+
+// followRunningPeers returns the highest valid time of readings that most wall clocks have reached, if that is
+// clearly ahead of now, and otherwise now. Nodes whose monotonic clocks were suspended thus rejoin one that has kept
+// running. No budget applies, because the region may have used that time already.
+func followRunningPeers(now int64, readings []Reading) int64 {
+	highestTime := slices.Max(append(listClusterTimes(readings, TrustValid), now))
+	if reached := min(highestTime, getMedianWallTime(readings)); reached-now > MaxWallClockLead {
+		return reached
+	}
+	return now
+}
 
 // followWallClocks returns the median wall time of the region if that is ahead of now and the step
 // is permitted, and otherwise now.
