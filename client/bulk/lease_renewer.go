@@ -88,13 +88,18 @@ func (r *leaseRenewer) takeDueLeases() (ids []client.LeaseID) {
 func (r *leaseRenewer) renewAllLeases(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(workerCount)
+	retrier := overloadRetrier{timeout: r.store.GetTimeout()}
 	for leases := range slices.Chunk(r.leases, cutlinev1.MaxBatchOperations) {
 		var ids []client.LeaseID
 		for _, lease := range leases {
 			ids = append(ids, lease.id)
 		}
 		group.Go(func() error {
-			renewals, err := r.store.RenewLeases(ctx, ids...)
+			var renewals []client.LeaseRenewal
+			err := retrier.runRequest(ctx, func() (err error) {
+				renewals, err = r.store.RenewLeases(ctx, ids...)
+				return err
+			})
 			for index, renewal := range renewals {
 				if errors.Is(renewal.Err, client.ErrNotFound) {
 					r.deviations.addDeviation("leases ended during the restore, which has deleted their keys", ids[index].String())

@@ -20,6 +20,7 @@ type leaseRestorer struct {
 	afterRevision int64
 	leases        map[client.LeaseID]*restoredLease
 	renewer       *leaseRenewer
+	retrier       overloadRetrier
 	group         *errgroup.Group
 	ctx           context.Context
 }
@@ -39,6 +40,7 @@ func newLeaseRestorer(rows *rowRestorer, manifest *Manifest) *leaseRestorer {
 		rowRestorer: rows, afterRevision: manifest.HighestRevision,
 		leases:  make(map[client.LeaseID]*restoredLease, len(manifest.Leases)),
 		renewer: startLeaseRenewer(rows.output.ctx, rows.output.store, rows.deviations),
+		retrier: overloadRetrier{timeout: rows.output.store.GetTimeout()},
 	}
 	r.group, r.ctx = errgroup.WithContext(rows.output.ctx)
 	r.group.SetLimit(maxLeaseRequestCount)
@@ -116,7 +118,10 @@ func (r *leaseRestorer) prepareLease(row *cutlinev1.Row, lease *restoredLease) e
 	}
 	// The interrupted restore may have granted the lease, which needs renewals even if all its keys exist.
 	startedAt := time.Now()
-	_, err := r.output.store.RenewLease(r.ctx, lease.ID)
+	err := r.retrier.runRequest(r.ctx, func() error {
+		_, err := r.output.store.RenewLease(r.ctx, lease.ID)
+		return err
+	})
 	if err == nil {
 		r.renewer.addLease(lease.Lease, startedAt)
 	} else if failure := cutlinev1.FindError(err); failure.IsLeaseNotFound() || failure.IsForeignLease() {
@@ -128,10 +133,15 @@ func (r *leaseRestorer) prepareLease(row *cutlinev1.Row, lease *restoredLease) e
 // storeRow reports false if the key of row exists and is kept.
 func (r *leaseRestorer) storeRow(row *cutlinev1.Row, lease *restoredLease) (isStored bool, _ error) {
 	store, request := r.output.store, r.buildRowTxn(row, lease)
-	response, err := store.ExecuteTxn(r.ctx, request)
+	var response *cutlinev1.TxnResponse
+	sendTxn := func() (err error) {
+		response, err = store.ExecuteTxn(r.ctx, request)
+		return err
+	}
+	err := r.retrier.runRequest(r.ctx, sendTxn)
 	if cutlinev1.FindError(err).IsLeaseNotFound() {
 		if err = r.grantLease(row, lease); err == nil {
-			response, err = store.ExecuteTxn(r.ctx, request)
+			err = r.retrier.runRequest(r.ctx, sendTxn)
 		}
 	}
 	if cutlinev1.FindError(err).IsForeignLease() && !r.options.Overwrite {
@@ -177,7 +187,8 @@ func (r *leaseRestorer) grantLease(row *cutlinev1.Row, lease *restoredLease) err
 	lease.grantOnce.Do(func() {
 		owner := r.principals.ownerIDs[lease.Owner]
 		startedAt := time.Now()
-		err := r.output.store.RestoreLease(r.ctx, &cutlinev1.LeaseDefinition{Id: row.Lease, TtlMs: uint64(lease.TTLMs), Owner: owner})
+		definition := &cutlinev1.LeaseDefinition{Id: row.Lease, TtlMs: uint64(lease.TTLMs), Owner: owner}
+		err := r.retrier.runRequest(r.ctx, func() error { return r.output.store.RestoreLease(r.ctx, definition) })
 		switch {
 		case errors.Is(err, client.ErrConditionFailed):
 			startedAt = time.Time{} // The existing lease may be about to expire.

@@ -44,6 +44,7 @@ func fetchLeases(ctx context.Context, store *client.Client, parts []backupPart, 
 	readErrors := make([]error, len(leaseKeys))
 	// An unavailable region costs one timeout, not one for each of its leases.
 	var regionErrors sync.Map
+	retrier := overloadRetrier{timeout: store.GetTimeout()}
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(maxLeaseRequestCount)
 	for index, id := range slices.Sorted(maps.Keys(leaseKeys)) {
@@ -53,7 +54,11 @@ func fetchLeases(ctx context.Context, store *client.Client, parts []backupPart, 
 				readErrors[index] = err.(error)
 				return nil
 			}
-			found, err := store.GetKeyLease(groupContext, leaseKeys[id], manifest.GetSnapshot())
+			var found *cutlinev1.LeaseDefinition
+			err := retrier.runRequest(groupContext, func() (err error) {
+				found, err = store.GetKeyLease(groupContext, leaseKeys[id], manifest.GetSnapshot())
+				return err
+			})
 			switch {
 			case err == nil:
 				manifest.Leases[index] = Lease{ID: id, TTLMs: int64(found.TtlMs), Owner: found.Owner}

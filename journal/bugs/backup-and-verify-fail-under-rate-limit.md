@@ -11,6 +11,9 @@ timeout, and new calls were refused meanwhile.
 a response without rows twice a second, which the client counts as progress. Order alone is not enough: 24 digests need 24 s. A watchdog for the whole
 command would not help the separate workers of a divided scan.
 
+A backup of 20,000 leases then still failed, because some of its concurrent requests for leases starved. Those, and the requests of a restore for
+leased rows, now share one timeout without progress.
+
 **Cost.** A limited scan gets half of the burst. Clients of 7bd288b still time out on a digest that waits.
 
-**Tests.** `tests.TestBackupAndVerifyOutlastTheirTimeoutUnderRateLimit`.
+**Tests.** `tests.TestBackupAndVerifyOutlastTheirTimeoutUnderRateLimit`, `bulk.TestOverloadedRequestFailsOnlyWithoutProgressOfOthers`.
