@@ -255,7 +255,8 @@ func (c *testCluster) corruptFiles(name string, chooseOffsets func(content []byt
 func (c *testCluster) recordAndVerify(seed uint64, injectFaults func()) *checker.History {
 	c.t.Helper()
 	run, err := recorder.Start(c.t.Context(), recorder.Config{
-		Endpoints: c.ListEndpoints(), Seed: seed, Retention: c.retention, RecoveryTimeout: waitTimeout, TLS: c.GetAdminFiles(),
+		Endpoints: c.ListEndpoints(), ClientCount: 48, Seed: seed,
+		Retention: c.retention, RecoveryTimeout: waitTimeout, TLS: c.GetAdminFiles(),
 		SplitCount: c.splitCount, SplitInterval: splitInterval, MoveCount: c.moveCount, MoveInterval: 3 * splitInterval,
 	})
 	requireNoError(c.t, err)

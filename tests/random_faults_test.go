@@ -100,13 +100,16 @@ var diskFaults = []fault{
 		f.killNodes(node.Name)
 		// A separate generator keeps the fault sequence independent of the file count.
 		random := rand.New(rand.NewPCG(f.random.Uint64(), 0))
-		f.corruptFiles(node.Name, func(content []byte) []int {
-			usedLength := len(bytes.TrimRight(content, "\x00"))
-			if usedLength == 0 || random.IntN(2) == 0 {
-				return nil
-			}
-			return []int{random.IntN(usedLength)}
-		})
+		// With a low probability, mostly one file is damaged, which is harder to detect.
+		oneInCount := []int{2, 32}[random.IntN(2)]
+		for byteCount := 0; byteCount == 0; {
+			byteCount = f.corruptFiles(node.Name, func(content []byte) []int {
+				if random.IntN(oneInCount) != 0 {
+					return nil
+				}
+				return []int{random.IntN(max(1, len(bytes.TrimRight(content, "\x00"))))}
+			})
+		}
 		f.restartNodes(node.Name)
 	}},
 }
@@ -171,7 +174,7 @@ func (f *faultInjector) partitionTemporarily(name string) {
 type finalPage struct {
 	keys   client.Range
 	digest []byte
-	// isUnsettled marks the keys of the round with a write that may still take effect.
+	// isUnsettled marks the keys of the round with a write or an expiry that may still take effect.
 	isUnsettled map[string]bool
 }
 
@@ -179,7 +182,7 @@ func summarizeFinalPages(history *checker.History) []finalPage {
 	isUnsettled := map[string]bool{}
 	var pages []finalPage
 	for _, operation := range history.Operations {
-		if operation.Outcome == checker.OutcomeUnknown {
+		if operation.Outcome == checker.OutcomeUnknown || operation.ExpiresFrom != 0 {
 			isUnsettled[string(operation.Key)] = true
 		}
 		if operation.Client != recorder.FinalClient || operation.Outcome != checker.OutcomeOK {
@@ -197,7 +200,7 @@ func summarizeFinalPages(history *checker.History) []finalPage {
 }
 
 func (p finalPage) hashRow(digest hash.Hash, key, value string, revision int64) {
-	if !p.isUnsettled[key] && !checker.IsLeaseTraceKey(key) {
+	if !p.isUnsettled[key] {
 		fmt.Fprintf(digest, "%q %q %d\n", key, value, revision)
 	}
 }

@@ -47,7 +47,7 @@ lease of each region may add one rule and two cells.`,
 	flags.Uint64Var(&options.config.Seed, "seed", 1, "seed of the clients' choices")
 	flags.DurationVar(&options.config.Retention, "retention", 0, "the cluster's retention window; if set, an early expiry is a violation")
 	flags.DurationVar(&options.config.RecoveryTimeout, "recovery-timeout", recorder.DefaultRecoveryTimeout, "limit of the wait for recovery and of the final reads")
-	flags.IntVar(&options.maxRecordCount, "max-records", 4_000_000, "pace the clients to record about this many requests and rows (500 bytes of memory each)")
+	flags.IntVar(&options.maxRecordCount, "max-records", 4_000_000, "pace the clients to record about this many requests and rows (750 bytes of memory each)")
 	flags.IntVar(&options.config.SplitCount, "splits", 8, "cells to split during the run, among the keys in use")
 	flags.IntVar(&options.config.MoveCount, "moves", 2, "times that keys of the run move to another region, if there is one")
 	flags.IntVar(&options.minimumCount, "min-count", 10, "successful requests of each type that a conclusive history needs")

@@ -61,9 +61,6 @@ type Feed struct {
 // ConvertChanges appends copies of changes of the API, which belong to cut, to converted.
 func ConvertChanges(converted []Change, cut uint64, changes ...*cutlinev1.Change) []Change {
 	for _, change := range changes {
-		if IsLeaseTraceKey(string(change.Key)) {
-			continue
-		}
 		added := Change{Deleted: change.Deleted, Cut: cut, Row: Row{
 			Key: ByteString(change.Key), Value: ByteString(change.Value),
 			Revision: change.Revision, CreateRevision: change.CreateRevision, Version: change.Version, SourceRevision: change.SourceRevision,

@@ -125,7 +125,13 @@ type Operation struct {
 	SourceRevision int64 `json:"source_revision,omitempty"`
 	// Repetitions holds the later results of a write of rows.
 	Repetitions []RowsResult `json:"repetitions,omitempty"`
+	// ExpiresFrom is set for a put with a TTL or a lease. The cluster may delete its row once, from that time.
+	ExpiresFrom Timestamp `json:"expires_from,omitempty"`
 
+	// isExpiry marks the delete that the cluster makes of the row with Value.
+	isExpiry bool
+	// lostRevision is the revision of an acknowledged write in a lost interval.
+	lostRevision int64
 	// parts holds the writes of a transaction or the rows until Finish.
 	parts []*Operation
 }
@@ -299,9 +305,6 @@ func ClassifyError(err error) Outcome {
 func ConvertRows(rows ...*cutlinev1.Row) []Row {
 	var converted []Row
 	for _, row := range rows {
-		if IsLeaseTraceKey(string(row.Key)) {
-			continue
-		}
 		converted = append(converted, Row{
 			Key: ByteString(row.Key), Value: ByteString(row.Value),
 			Revision: row.Revision, CreateRevision: row.CreateRevision, Version: row.Version, SourceRevision: row.SourceRevision,

@@ -67,6 +67,9 @@ func (v *verifier) buildKeyHistories() {
 		if operation.isWrite() {
 			key.writes = append(key.writes, operation)
 		}
+		if expiry := operation.buildExpiry(); expiry != nil {
+			key.writes = append(key.writes, expiry)
+		}
 	}
 	slices.SortFunc(v.keys, func(a, b *keyHistory) int { return cmp.Compare(a.key, b.key) })
 

@@ -40,13 +40,15 @@ type LeaseWorkload struct {
 	trace *LeaseTrace
 	// keys holds the acknowledged keys that end with the trace.
 	keys []string
+	puts []*Operation
 }
 
-// RunTrace uses one lease or one TTL until after its end. It returns nil if it could not create one.
-func (w *LeaseWorkload) RunTrace() *LeaseTrace {
+// RunTrace uses one lease or one TTL until after its end. It returns false if it could not create one.
+// RecordTrace must follow in either case.
+func (w *LeaseWorkload) RunTrace() bool {
 	ttl := cutlinev1.MinLeaseTTL + time.Duration(w.Random.IntN(1500))*time.Millisecond
 	w.trace = &LeaseTrace{TTL: ttl, RenewalCall: w.Store.GetTimestamp()}
-	w.keys = nil
+	w.keys, w.puts = nil, nil
 	var err error
 	if w.Random.IntN(5) == 0 {
 		err = w.putExpiringKey(&cutlinev1.PutRequest{TtlMs: uint64(ttl.Milliseconds())})
@@ -55,7 +57,8 @@ func (w *LeaseWorkload) RunTrace() *LeaseTrace {
 	}
 	if err != nil {
 		w.Store.Sleep(maxLeaseStepDelay)
-		return nil
+		w.trace = nil
+		return false
 	}
 	if w.trace.Lease != 0 {
 		w.runSteps(time.Duration(w.Random.Int64N(int64(2*ttl))), true)
@@ -66,7 +69,45 @@ func (w *LeaseWorkload) RunTrace() *LeaseTrace {
 	} else {
 		w.runSteps(ttl+time.Second, false)
 	}
+	return true
+}
+
+// RunLockAttempt is a RunTrace that only grants a lease with ttl and tries once to acquire lock. The caller may
+// revoke the lease at any time. It returns nil if the grant fails.
+func (w *LeaseWorkload) RunLockAttempt(lock string, ttl time.Duration) *LeaseTrace {
+	call := w.Store.GetTimestamp()
+	w.trace, w.puts = nil, nil
+	if id, err := w.Store.GrantLease(ttl); err == nil {
+		w.trace = &LeaseTrace{Lease: id, TTL: ttl, RenewalCall: call}
+		w.useLease(func() error { return w.acquireLock(lock) })
+		w.trace.RevocationCall = w.Store.GetTimestamp()
+	}
 	return w.trace
+}
+
+// RecordTrace adds the trace and the puts of the last run to history. It returns their highest revision.
+func (w *LeaseWorkload) RecordTrace(history *History) (highestRevision int64) {
+	for _, put := range w.puts {
+		highestRevision = max(highestRevision, put.Revision)
+		if put.ExpiresFrom != 0 && w.trace != nil {
+			put.ExpiresFrom = max(put.Call, w.trace.getEarliestEnd())
+		}
+	}
+	history.Operations = append(history.Operations, w.puts...)
+	if w.trace != nil {
+		history.Leases.Traces = append(history.Leases.Traces, w.trace)
+		history.Leases.HasFinalRows = false
+	}
+	return highestRevision
+}
+
+// putKey sends request with a unique value.
+func (w *LeaseWorkload) putKey(request *cutlinev1.PutRequest) (int64, error) {
+	request.Value = fmt.Appendf(nil, "%x-%d", w.trace.Lease, len(w.puts))
+	call := w.Store.GetTimestamp()
+	revision, err := w.Store.PutKey(request)
+	w.puts = append(w.puts, NewLeasePut(request, call, w.Store.GetTimestamp(), revision, err))
+	return revision, err
 }
 
 func (w *LeaseWorkload) runSteps(duration time.Duration, isRenewing bool) {
@@ -80,7 +121,7 @@ func (w *LeaseWorkload) runSteps(duration time.Duration, isRenewing bool) {
 		case choice < 5 && (isRenewing || w.trace.FirstEndReturn != 0):
 			w.useLease(w.renewLease)
 		case w.trace.Token == 0:
-			w.useLease(w.acquireLock)
+			w.useLease(func() error { return w.acquireLock(w.Prefixes[0] + LeaseKeyMarker + "lock") })
 		default:
 			w.useLease(w.putFencedKey)
 		}
@@ -110,7 +151,7 @@ func (w *LeaseWorkload) newKey(name string) []byte {
 
 func (w *LeaseWorkload) putExpiringKey(request *cutlinev1.PutRequest) error {
 	request.Key = w.newKey("expiring")
-	_, err := w.Store.PutKey(request)
+	_, err := w.putKey(request)
 	if err == nil {
 		w.keys = append(w.keys, string(request.Key))
 	}
@@ -144,9 +185,8 @@ func (w *LeaseWorkload) revokeLease() {
 	}
 }
 
-func (w *LeaseWorkload) acquireLock() error {
-	key := w.Prefixes[0] + LeaseKeyMarker + "lock"
-	revision, err := w.Store.PutKey(
+func (w *LeaseWorkload) acquireLock(key string) error {
+	revision, err := w.putKey(
 		&cutlinev1.PutRequest{Key: []byte(key), IfRevision: new(int64(0)), Lease: w.trace.Lease},
 	)
 	if err == nil {
@@ -158,7 +198,7 @@ func (w *LeaseWorkload) acquireLock() error {
 
 func (w *LeaseWorkload) putFencedKey() error {
 	key := w.newKey(fencedKeyName)
-	revision, err := w.Store.PutKey(&cutlinev1.PutRequest{Key: key, FenceLease: w.trace.Lease})
+	revision, err := w.putKey(&cutlinev1.PutRequest{Key: key, FenceLease: w.trace.Lease})
 	write := &FencedWrite{Key: ByteString(key), Outcome: ClassifyError(err), Revision: revision}
 	w.trace.FencedWrites = append(w.trace.FencedWrites, write)
 	if write.Outcome == OutcomeConditionFailed {

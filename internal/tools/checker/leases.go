@@ -5,15 +5,42 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
 
-// LeaseKeyMarker precedes the last segment of every key of a LeaseTrace. The cluster deletes such keys by
-// itself, so the other records of a History omit them.
+// LeaseKeyMarker precedes the last segment of every key of a LeaseTrace.
 const LeaseKeyMarker = "/leased/"
 
-// IsLeaseTraceKey reports whether key belongs to a LeaseTrace.
-func IsLeaseTraceKey(key string) bool {
-	return strings.HasSuffix(key[:strings.LastIndexByte(key, '/')+1], LeaseKeyMarker)
+// leaseClientName is the Operation.Client of the puts of all traces.
+const leaseClientName = "lease-holder"
+
+// NewLeasePut returns the record of request, a put with a TTL, a lease or a fence that returned revision and err.
+func NewLeasePut(request *cutlinev1.PutRequest, call, now Timestamp, revision int64, err error) *Operation {
+	put := &Operation{
+		Client: leaseClientName, Kind: KindPut, Key: ByteString(request.Key), Value: ByteString(request.Value),
+		IfRevision: request.IfRevision, Call: call, Return: now, Outcome: ClassifyError(err), Revision: revision,
+	}
+	if err != nil {
+		// A failed condition or an absent lease may concern another key, so it shows only that the put had no effect.
+		put.forgetResult(put.Outcome == OutcomeUnknown)
+		put.Error = err.Error()
+	}
+	if request.FenceLease == 0 {
+		put.ExpiresFrom = call
+	}
+	return put
+}
+
+// buildExpiry returns the delete that may follow o, or nil if o has written no expiring row.
+func (o *Operation) buildExpiry() *Operation {
+	if o.ExpiresFrom == 0 || o.Outcome != OutcomeOK && o.Outcome != OutcomeUnknown {
+		return nil
+	}
+	return &Operation{
+		Client: "expiry", Kind: KindDelete, Key: o.Key, Value: o.Value,
+		Call: o.ExpiresFrom, Return: o.ExpiresFrom, Outcome: OutcomeUnknown, isExpiry: true,
+	}
 }
 
 // LeaseTrace is what one client has observed of one lease, or of one key with a TTL. Timestamps of
@@ -37,6 +64,12 @@ type LeaseTrace struct {
 	Lock         ByteString     `json:"lock,omitempty"`
 	Token        int64          `json:"token,omitempty"`
 	FencedWrites []*FencedWrite `json:"fenced_writes,omitempty"`
+}
+
+// getEarliestEnd returns the time before which neither the lease nor its keys may end.
+func (t *LeaseTrace) getEarliestEnd() Timestamp {
+	deadline := t.RenewalCall + Timestamp(t.TTL)
+	return min(deadline, cmp.Or(t.RevocationCall, deadline))
 }
 
 // FencedWrite is the only put of its key, and is conditional on the lease of its LeaseTrace.
@@ -116,8 +149,7 @@ func (v *verifier) checkTrace(promise Promise, isViolated bool, description stri
 
 func (v *verifier) checkLifetime(trace *LeaseTrace) {
 	if end := trace.FirstEndReturn; end != 0 {
-		isRevoked := trace.RevocationCall != 0 && trace.RevocationCall <= end
-		isEarly := !isRevoked && end < trace.RenewalCall+Timestamp(trace.TTL)
+		isEarly := end < trace.getEarliestEnd()
 		v.checkTrace(PromiseNoEarlyExpiry, isEarly, "the end was observed before the TTL had passed", trace)
 		v.checkTrace(PromiseLeaseEnd, trace.LastLiveCall > end, "the lease was used after its end", trace)
 	}

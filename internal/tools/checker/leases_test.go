@@ -1,6 +1,9 @@
 package checker
 
-import "testing"
+import (
+	"testing"
+	"time"
+)
 
 func TestLeaseViolationsAreFound(t *testing.T) {
 	const fencedKey = "a" + LeaseKeyMarker + fencedKeyName
@@ -35,6 +38,77 @@ func TestLeaseViolationsAreFound(t *testing.T) {
 			if isViolated := result.ViolationCount > 0; isViolated != (promise == test.violated) {
 				t.Errorf("%s: promise %s has %d violations", name, promise, result.ViolationCount)
 			}
+		}
+	}
+}
+
+// expireKey deletes key without a record in the history.
+func (s *referenceStore) expireKey(key string) (revision int64) {
+	revision = s.deleteKey(key).Revision
+	s.history.Operations = s.history.Operations[:len(s.history.Operations)-1]
+	return revision
+}
+
+func TestExpiringKeysAreCheckedInListsCutsAndFeeds(t *testing.T) {
+	const key = "a" + LeaseKeyMarker + "expiring"
+	// watchExpiry records a watch that delivers put, and its expiry deleteCount times.
+	watchExpiry := func(deleteCount int) func(*referenceStore, *Operation) {
+		return func(s *referenceStore, put *Operation) {
+			changes := []Change{{Row: ConvertRows(s.findRow(key, s.revision))[0]}}
+			deleted := Row{Key: key, Revision: s.expireKey(key), CreateRevision: put.Revision, Version: 2}
+			for range deleteCount {
+				changes = append(changes, Change{Row: deleted, Deleted: true})
+				deleted.Revision++
+			}
+			s.revision = deleted.Revision
+			s.scanCut(s.sealCut())
+			feed := &Feed{Kind: FeedWatch, FromRevision: new(put.Revision - 1), Call: s.advanceClock()}
+			feed.Batches = []FeedBatch{{Return: s.advanceClock(), Revision: s.revision, Changes: changes}}
+			s.history.FinishFeed(feed, nil, s.advanceClock())
+		}
+	}
+	for name, test := range map[string]struct {
+		violated Promise
+		run      func(s *referenceStore, put *Operation)
+	}{
+		"feed has the expiry once":  {"", watchExpiry(1)},
+		"feed omits the expiry":     {PromiseFeedReplay, watchExpiry(0)},
+		"feed has the expiry twice": {PromiseFeedContent, watchExpiry(2)},
+		"list shows an early expiry": {PromiseLinearizable, func(s *referenceStore, put *Operation) {
+			put.ExpiresFrom += Timestamp(time.Hour)
+			s.expireKey(key)
+		}},
+		"cut omits the live key": {PromiseCutRead, func(s *referenceStore, _ *Operation) {
+			s.scanCut(s.sealCut()).Rows = nil
+			s.putKey("b", "value")
+			s.scanCut(s.sealCut())
+		}},
+		"cut has the expired key": {PromiseCutRead, func(s *referenceStore, _ *Operation) {
+			rows := s.listKeys().Rows
+			s.expireKey(key)
+			s.getKey(key)
+			s.scanCut(s.sealCut()).Rows = rows
+		}},
+	} {
+		store := newReferenceStore()
+		put := store.putKey(key, "value")
+		put.ExpiresFrom = put.Return
+		test.run(store, put)
+		report := store.finishAndVerify(Options{})
+		isCaught := test.violated != "" && report.Promises[test.violated].ViolationCount > 0
+		if !isCaught && (test.violated != "" || !report.IsPassed()) {
+			t.Errorf("%s: expected a violation of %q:\n%v", name, test.violated, report)
+		}
+	}
+}
+
+func TestFencedWriteMayBeMissingOnlyInLostInterval(t *testing.T) {
+	for _, offset := range []int64{0, 1} {
+		store := newRecoveredStore()
+		write := &FencedWrite{Key: "a", Outcome: OutcomeOK, Revision: store.lost.After + offset}
+		store.history.Leases = LeaseHistory{Traces: []*LeaseTrace{{FencedWrites: []*FencedWrite{write}}}, HasFinalRows: true}
+		if report := store.finishAndVerify(Options{}); report.IsPassed() != (offset > 0) {
+			t.Errorf("a missing write at offset %d from the lost interval:\n%v", offset, report)
 		}
 	}
 }

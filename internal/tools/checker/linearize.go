@@ -10,9 +10,6 @@ import (
 	"github.com/anishathalye/porcupine"
 )
 
-// maxUnknownWrites is the number of bits in searchState.appliedUnknown.
-const maxUnknownWrites = 64
-
 // step is one event of a search: a write, a read, or, if neither is set, the end of
 // the history. Writes with an unknown outcome that are ordered after the end never
 // took effect.
@@ -21,16 +18,28 @@ type step struct {
 	read  *keyRead
 	// start and end are timestamps, or indexes in the order of revisions.
 	start, end int64
-	// unknownBit identifies a write with an unknown outcome. requiredBits identifies
-	// the interchangeable writes that were sent before it. Applying those first loses
-	// no linearization, and avoids a search of all their subsets.
-	unknownBit, requiredBits uint64
-	wasAccepted              bool
+	// unknownNumber identifies a write with an unknown outcome, from 1. requiredNumber, if not 0,
+	// identifies the last interchangeable write that was sent before it. Applying that first loses
+	// no linearization, and avoids a search of all subsets of such writes.
+	unknownNumber, requiredNumber int
+	wasAccepted                   bool
+}
+
+// bitSet is an immutable, comparable set of small integers.
+type bitSet string
+
+func (s bitSet) hasBit(index int) bool { return index/8 < len(s) && s[index/8]>>(index%8)&1 != 0 }
+
+func (s bitSet) addBit(index int) bitSet {
+	bits := make([]byte, max(len(s), index/8+1))
+	copy(bits, s)
+	bits[index/8] |= 1 << (index % 8)
+	return bitSet(bits)
 }
 
 type searchState struct {
 	register
-	appliedUnknown uint64
+	appliedUnknown bitSet
 	isEnded        bool
 }
 
@@ -135,11 +144,10 @@ func findLastWrite(steps []*step) *Operation {
 // key with an unknown outcome, none of which precedes its getStart. If there is no
 // such order, it returns the earliest step that no attempt accepted.
 func (v *verifier) searchOrder(key *keyHistory, steps []*step, getStart func(*Operation) int64) *step {
-	unknownSteps := buildUnknownSteps(key, getStart)
-	if len(unknownSteps) > maxUnknownWrites {
-		v.report.addInconclusive("key %q has %d writes with an unknown outcome; the limit is %d", key.key, len(unknownSteps), maxUnknownWrites)
+	if v.hasOrderWithLostSuffix(key, steps, getStart) {
 		return nil
 	}
+	unknownSteps := buildUnknownSteps(key, getStart, math.MaxInt64)
 	isValid, isComplete := findOrder(steps, unknownSteps, v.options.StepLimit)
 	if isValid {
 		return nil
@@ -147,8 +155,8 @@ func (v *verifier) searchOrder(key *keyHistory, steps []*step, getStart func(*Op
 	if isComplete {
 		return findRejectedStep(steps)
 	}
-	// The search tries to apply each unknown write first, so it is slowest if the later ones all had no effect, as
-	// in a lost interval. An order without those writes is also an order in which they follow the end.
+	// The search tries to apply each unknown write first, so it is slowest if the later ones all had no effect.
+	// An order without those writes is also an order in which they follow the end.
 	for count := range unknownSteps {
 		if isValid, _ := findOrder(steps, unknownSteps[:count], v.options.StepLimit/len(unknownSteps)); isValid {
 			return nil
@@ -156,6 +164,23 @@ func (v *verifier) searchOrder(key *keyHistory, steps []*step, getStart func(*Op
 	}
 	v.report.addInconclusive("the search for an order of key %q exceeded %d steps", key.key, v.options.StepLimit)
 	return nil
+}
+
+// hasOrderWithLostSuffix reports whether steps have a valid order in which the acknowledged writes of lost intervals
+// had no effect from some revision on. A recovery keeps a prefix of the log, so this avoids a search of their subsets.
+func (v *verifier) hasOrderWithLostSuffix(key *keyHistory, steps []*step, getStart func(*Operation) int64) bool {
+	var lostRevisions []int64
+	for _, write := range key.writes {
+		if write.lostRevision != 0 {
+			lostRevisions = append(lostRevisions, write.lostRevision)
+		}
+	}
+	slices.Sort(lostRevisions)
+	return slices.ContainsFunc(lostRevisions, func(firstLostRevision int64) bool {
+		unknownSteps := buildUnknownSteps(key, getStart, firstLostRevision)
+		isValid, _ := findOrder(steps, unknownSteps, v.options.StepLimit/len(lostRevisions))
+		return isValid
+	})
 }
 
 // findOrder reports whether steps and a subset of unknownSteps have a valid order, and whether the search ended
@@ -198,10 +223,11 @@ func findRejectedStep(steps []*step) *step {
 	return sorted[len(sorted)-1]
 }
 
-func buildUnknownSteps(key *keyHistory, getStart func(*Operation) int64) []*step {
+// buildUnknownSteps omits the writes whose lostRevision is at least firstLostRevision.
+func buildUnknownSteps(key *keyHistory, getStart func(*Operation) int64, firstLostRevision int64) []*step {
 	var steps []*step
 	for _, write := range key.writes {
-		if write.Outcome == OutcomeUnknown {
+		if write.Outcome == OutcomeUnknown && write.lostRevision < firstLostRevision {
 			steps = append(steps, &step{write: write, start: getStart(write), end: math.MaxInt64})
 		}
 	}
@@ -215,16 +241,16 @@ func buildUnknownSteps(key *keyHistory, getStart func(*Operation) int64) []*step
 			isObserved[read.row.Value] = true
 		}
 	}
-	bitsByEffect := map[string]uint64{}
+	lastNumberByEffect := map[string]int{}
 	for index, current := range steps {
 		write := current.write
 		effect := Operation{Kind: write.Kind, IfRevision: write.IfRevision, Delta: write.Delta, Min: write.Min, Max: write.Max}
-		if isCounter || isObserved[write.Value] {
+		if isCounter || write.isExpiry || isObserved[write.Value] {
 			effect.Value = write.Value
 		}
 		signature := fmt.Sprint(isObserved[write.Value], formatEvent(effect))
-		current.unknownBit, current.requiredBits = 1<<index, bitsByEffect[signature]
-		bitsByEffect[signature] |= current.unknownBit
+		current.unknownNumber, current.requiredNumber = index+1, lastNumberByEffect[signature]
+		lastNumberByEffect[signature] = current.unknownNumber
 	}
 	return steps
 }
@@ -235,9 +261,11 @@ func (s searchState) applyStep(current *step) (next searchState, isPossible bool
 		return searchState{isEnded: true}, true
 	case current.read != nil:
 		s.register, isPossible = s.applyRead(current.read.row, current.read.position)
-	case s.appliedUnknown&current.requiredBits == current.requiredBits:
+	case current.requiredNumber == 0 || s.appliedUnknown.hasBit(current.requiredNumber):
 		s.register, isPossible = s.applyWrite(current.write)
-		s.appliedUnknown |= current.unknownBit
+		if isPossible && current.unknownNumber != 0 {
+			s.appliedUnknown = s.appliedUnknown.addBit(current.unknownNumber)
+		}
 	}
 	return s, isPossible
 }

@@ -194,8 +194,15 @@ func (c *recoveryChecker) buildSurvivingHistory() *History {
 	surviving.Recoveries = c.history.Recoveries[1:]
 	surviving.Operations = convertEvents(c.history.Operations, func(operation *Operation) bool {
 		if slices.ContainsFunc(c.Ranges, func(lost LostRange) bool { return c.isEvaluatedIn(operation, lost) }) {
+			if operation.Outcome == OutcomeOK {
+				operation.lostRevision = operation.Revision
+			}
 			operation.forgetResult(operation.Outcome == OutcomeOK)
 		}
+		return true
+	})
+	surviving.Leases.Traces = convertEvents(c.history.Leases.Traces, func(trace *LeaseTrace) bool {
+		c.forgetLostEvents(trace)
 		return true
 	})
 	surviving.SnapshotReads = convertEvents(c.history.SnapshotReads, func(read *SnapshotRead) bool {
@@ -220,6 +227,25 @@ func (c *recoveryChecker) buildSurvivingHistory() *History {
 		})
 	}
 	return &surviving
+}
+
+// forgetLostEvents removes from trace what a lost interval may have undone: the end of its lease or of its keys,
+// and its fenced writes. Their revisions remain, so the order of the holders of a lock is still checked.
+func (c *recoveryChecker) forgetLostEvents(trace *LeaseTrace) {
+	for _, lost := range c.Ranges {
+		for _, end := range []*Timestamp{&trace.FirstEndReturn, &trace.RevocationReturn} {
+			isLost := *end < c.Call && time.Duration(*end).Microseconds()+lagThreshold > lost.After
+			if isLost && *end >= trace.getEarliestEnd() {
+				*end = 0
+			}
+		}
+		trace.FencedWrites = convertEvents(trace.FencedWrites, func(write *FencedWrite) bool {
+			if lost.overlaps(write.Key, write.Key+"\x00") && lost.contains(write.Revision) {
+				write.Outcome = OutcomeUnknown
+			}
+			return true
+		})
+	}
 }
 
 // findLastSurvivingSeal returns a time before which the recovered root has lost no change.

@@ -70,3 +70,21 @@ func TestRecoveryLosesOnlyItsInterval(t *testing.T) {
 		}
 	}
 }
+
+// Increments with distinct deltas are not interchangeable, so a search of their subsets would reach the step limit.
+func TestManyLostWritesOfOneKeyAreConclusive(t *testing.T) {
+	for _, keptCount := range []int{0, 5} {
+		store := newReferenceStore()
+		lostAfter := store.executeRequest(newIncrement("n", 1)).Revision
+		for delta := range int64(200) {
+			store.executeRequest(newIncrement("n", 2+delta))
+		}
+		store.versions["n"] = store.versions["n"][:1+keptCount]
+		lost := LostRange{LostInterval: LostInterval{After: lostAfter, Through: store.revision}}
+		store.history.Recoveries = []*Recovery{{Call: store.advanceClock(), Ranges: []LostRange{lost}}}
+		store.executeRequest(newIncrement("n", 1))
+		if report := store.finishAndVerify(Options{}); !report.IsPassed() {
+			t.Errorf("with %d kept writes:\n%v", keptCount, report)
+		}
+	}
+}

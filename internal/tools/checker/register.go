@@ -40,7 +40,7 @@ func (r register) applyWrite(write *Operation) (register, bool) {
 	case OutcomeConditionFailed:
 		return r.raiseFloor(write.Revision), r.canFailCondition(write)
 	}
-	isPossible := true
+	isPossible := !write.isExpiry || r.value == write.Value
 	if write.IfRevision != nil && *write.IfRevision == 0 {
 		isPossible = !r.isPresent
 	} else if write.IfRevision != nil {

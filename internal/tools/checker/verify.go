@@ -86,7 +86,7 @@ func (v *verifier) countRequests() {
 	v.countFeeds()
 	v.countLeases()
 	for _, operation := range v.history.Operations {
-		if operation.Txn != 0 {
+		if operation.Txn != 0 || operation.Client == leaseClientName {
 			continue
 		}
 		name := string(operation.Kind)

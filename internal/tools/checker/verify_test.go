@@ -8,8 +8,6 @@ import (
 	"strings"
 	"testing"
 	"time"
-
-	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
 
 func TestCorrectHistoriesPass(t *testing.T) {
@@ -260,12 +258,6 @@ func TestInconclusiveHistoriesFail(t *testing.T) {
 		},
 		"no recovery": func(s *referenceStore) *Report {
 			s.history.Failures = []string{"no recovery"}
-			return s.finishAndVerify(Options{})
-		},
-		"the limit is 64": func(s *referenceStore) *Report {
-			for range maxUnknownWrites + 1 {
-				s.history.BeginOperation("client", newRequest(cutlinev1.OperationType_OPERATION_TYPE_DELETE, "a"), s.advanceClock())
-			}
 			return s.finishAndVerify(Options{})
 		},
 	} {

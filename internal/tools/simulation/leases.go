@@ -48,21 +48,17 @@ func (c *Cluster) listLeasePrefixes() (prefixes []string) {
 
 // startTrace runs the workload as a coroutine, so that only one goroutine runs at a time.
 func (s *leaseStore) startTrace(done func()) {
-	var trace *checker.LeaseTrace
 	getNextRequest, _ := iter.Pull(func(yield func(func(func())) bool) {
 		s.await = func(start func(func())) { yield(start) }
 		workload := checker.LeaseWorkload{Store: s, Random: s.random, Prefixes: s.cluster.listLeasePrefixes()}
-		trace = workload.RunTrace()
+		workload.RunTrace()
+		workload.RecordTrace(&s.cluster.History)
 	})
 	var resumeTrace func()
 	resumeTrace = func() {
 		if start, isRunning := getNextRequest(); isRunning {
 			start(resumeTrace)
 			return
-		}
-		if history := &s.cluster.History.Leases; trace != nil {
-			history.Traces = append(history.Traces, trace)
-			history.HasFinalRows = false
 		}
 		done()
 	}

@@ -24,8 +24,11 @@ func (s *leaseStore) requireLease(ttl time.Duration) int64 {
 
 func (s *leaseStore) requirePut(key string, request *cutlinev1.PutRequest) {
 	request.Key = []byte(key)
-	_, err := s.PutKey(request)
+	call := s.GetTimestamp()
+	revision, err := s.PutKey(request)
 	s.cluster.requireSuccess(err)
+	history := &s.cluster.History
+	history.Operations = append(history.Operations, checker.NewLeasePut(request, call, s.GetTimestamp(), revision, nil))
 }
 
 func (s *leaseStore) isAbsent(key string) bool {

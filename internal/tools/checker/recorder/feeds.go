@@ -101,9 +101,6 @@ func (w *worker) recordFeed(ctx context.Context, feed *checker.Feed, readFeed fu
 			if !strings.Contains(change.Key, w.tag) {
 				continue
 			}
-			if checker.IsLeaseTraceKey(change.Key) {
-				continue
-			}
 			converted := checker.Change{Row: convertRow(change.Row), Deleted: change.Deleted, Cut: change.Cut}
 			if change.Previous != nil {
 				converted.Previous = new(convertRow(*change.Previous))

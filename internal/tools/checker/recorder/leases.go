@@ -56,7 +56,7 @@ func (s leaseStore) PutKey(request *cutlinev1.PutRequest) (int64, error) {
 	if request.IfRevision != nil {
 		options = append(options, client.IfRevision(*request.IfRevision))
 	}
-	return s.client.Put(context.Background(), string(request.Key), nil, options...)
+	return s.client.Put(context.Background(), string(request.Key), request.Value, options...)
 }
 
 func (s leaseStore) GetKey(key string) error {
@@ -74,13 +74,13 @@ func (r *Recorder) listLeasePrefixes() (prefixes []string) {
 
 func (w *worker) runLeaseStep(ctx context.Context) checker.Outcome {
 	workload := checker.LeaseWorkload{Store: leaseStore{w, ctx}, Random: w.random, Prefixes: w.listLeasePrefixes()}
-	trace := workload.RunTrace()
-	if trace == nil {
-		return checker.OutcomeRefused
-	}
+	isCreated := workload.RunTrace()
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
-	w.history.Leases.Traces = append(w.history.Leases.Traces, trace)
+	w.highestRevision = max(w.highestRevision, workload.RecordTrace(&w.history))
+	if !isCreated {
+		return checker.OutcomeRefused
+	}
 	return checker.OutcomeOK
 }
 

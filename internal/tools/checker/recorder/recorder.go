@@ -54,7 +54,7 @@ type Config struct {
 	// Seed determines the choices of each client, but not their interleaving.
 	Seed uint64
 	// RecordRate limits the requests, rows and ranges that are recorded per second.
-	// Recording and verifying take about 500 bytes of memory for each.
+	// Recording and verifying take about 750 bytes of memory for each.
 	RecordRate int
 	// SplitCount splits are requested, SplitInterval apart.
 	SplitCount    int

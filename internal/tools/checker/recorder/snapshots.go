@@ -204,9 +204,7 @@ func (w *worker) scanSnapshot(ctx context.Context, target snapshotTarget, keys c
 			return w.finishSnapshotRead(read, err)
 		}
 		if rowLimit == 0 || strings.Contains(row.Key, w.tag) {
-			if !checker.IsLeaseTraceKey(row.Key) {
-				read.Rows = append(read.Rows, convertRow(row))
-			}
+			read.Rows = append(read.Rows, convertRow(row))
 		}
 		if rowCount++; rowCount == rowLimit {
 			read.End = checker.ByteString(row.Key + "\x00")
