@@ -11,6 +11,7 @@ import (
 	"testing"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/network/socket"
 )
 
 func encodeMessage(message []byte) []byte {
@@ -36,6 +37,27 @@ func parseChunks(newParser func(func([]byte) error) *Parser, data []byte, chunkS
 	return messages, err
 }
 
+// requireBoundedBuffer parses data chunkSize bytes at a time. The buffer of the incomplete frame must stay
+// proportional to the received bytes, whatever length its header announces.
+func requireBoundedBuffer(t *testing.T, newParser func(func([]byte) error) *Parser, data []byte, chunkSize int) {
+	// Two collections empty the pool, which may hold the buffer of a larger input.
+	runtime.GC()
+	runtime.GC()
+	parser := newParser(func([]byte) error { return nil })
+	var incomplete socket.Buffer
+	receivedBytes := 0
+	for chunk := range slices.Chunk(data, chunkSize) {
+		err := parser.parseAfter(&incomplete, chunk)
+		receivedBytes += len(chunk)
+		if capacity := cap(incomplete.GetBytes()); capacity > 4*max(receivedBytes, HeaderBytes) {
+			t.Fatalf("the buffer has a capacity of %d bytes after an input of %d", capacity, receivedBytes)
+		}
+		if err != nil {
+			return
+		}
+	}
+}
+
 func TestMessagesSurviveAnySplit(t *testing.T) {
 	expected := []string{"", "a", strings.Repeat("b", cutlinev1.MaxBatchBytes), "", "c"}
 	data := []byte(Preface)
@@ -43,6 +65,7 @@ func TestMessagesSurviveAnySplit(t *testing.T) {
 		data = append(data, encodeMessage([]byte(message))...)
 	}
 	for _, chunkSize := range []int{3, 7, 4096, len(data)} {
+		requireBoundedBuffer(t, NewRequestParser, data, chunkSize)
 		if messages, err := parseChunks(NewRequestParser, data, chunkSize); err != nil || !slices.Equal(messages, expected) {
 			t.Errorf("chunks of %d bytes give %d messages and the error %v", chunkSize, len(messages), err)
 		}
@@ -64,6 +87,7 @@ func FuzzParser(f *testing.F) {
 	f.Add([]byte{'M', 0, 0x40, 0, 0, 1}, uint8(0))
 	f.Add([]byte{'M', 0xff, 0xff, 0xff, 0xff}, uint8(2))
 	f.Fuzz(func(t *testing.T, data []byte, chunkSize uint8) {
+		requireBoundedBuffer(t, NewResponseParser, data, int(chunkSize)+1)
 		whole, wholeErr := parseChunks(NewResponseParser, data, len(data)+1)
 		split, splitErr := parseChunks(NewResponseParser, data, int(chunkSize)+1)
 		var encoded []byte

@@ -159,6 +159,8 @@ type ScanOptions struct {
 	Replica string
 	// PageDelay is the time that the client takes for each page.
 	PageDelay time.Duration
+	// ExtraTimeout extends the timeouts of the node and the client.
+	ExtraTimeout time.Duration
 	// ObservePage, if set, sees each page.
 	ObservePage func(*replica.Page)
 }
@@ -183,10 +185,10 @@ func (c *Client) Scan(options ScanOptions, done func(*checker.SnapshotRead)) {
 		}
 	}
 	target := chooseElement(c.random, c.nodes)
-	reader := pageReader{target: target, timeout: attemptTimeout, pageDelay: options.PageDelay, handlePage: recordPage}
+	reader := pageReader{target: target, timeout: attemptTimeout + options.ExtraTimeout, pageDelay: options.PageDelay, handlePage: recordPage}
 	reader.readPages(&cutlinev1.ScanRequest{
 		Range: &cutlinev1.KeyRange{Start: options.Keys.Start, End: options.Keys.End}, Snapshot: options.getSnapshot(),
-		Replica: options.Replica, TimeoutMs: uint32(serverTimeout.Milliseconds()),
+		Replica: options.Replica, TimeoutMs: uint32((serverTimeout + options.ExtraTimeout).Milliseconds()),
 	}, finish)
 }
 

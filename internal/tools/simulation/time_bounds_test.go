@@ -3,6 +3,8 @@ package simulation
 import (
 	"testing"
 	"time"
+
+	"github.com/muralto/cutline/internal/tools/checker"
 )
 
 // requireTimeBounds requires that the bounds of each of observers are those of the clocks of
@@ -63,7 +65,10 @@ func TestReadAsOfFutureTimeKeepsRevisionsWithinTimeBounds(t *testing.T) {
 	runScenario(t, scenarioOptions{}, func(s *scenario) {
 		reader := s.Nodes[0]
 		// The scan waits for its time, which must therefore be within its timeout.
-		s.requireScan(Target{AsOf: s.GetTrueTime() + serverTimeout.Microseconds()/2}, s.cell.Range, reader)
+		const lead = 750 * time.Millisecond
+		options := ScanOptions{Target: Target{AsOf: s.GetTrueTime() + lead.Microseconds()}, Keys: s.cell.Range, ExtraTimeout: lead}
+		read := Await(s.Cluster, func(done func(*checker.SnapshotRead)) { s.NewClient("scenario", reader).Scan(options, done) })
+		s.require(read.Outcome == checker.OutcomeOK, "the scan ended as %s: %s", read.Outcome, read.Error)
 		write := s.requireAcknowledged(s.putKey(formatKey(s.cell, "key"), reader))
 		bounds := reader.running.Gateway.GetTimeBounds()
 		s.require(write.Revision < bounds.Latest,

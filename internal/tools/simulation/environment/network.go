@@ -75,6 +75,9 @@ func (n *Network) GetLink(from, to *Machine) Link {
 	return n.defaultLink
 }
 
+// IsBlocked reports whether SetBlocked drops what from sends to to.
+func (n *Network) IsBlocked(from, to *Machine) bool { return !from.canReach(to) }
+
 // SetBlocked starts or stops the silent loss of everything that from sends to to,
 // including messages in flight. The opposite direction is not affected.
 func (n *Network) SetBlocked(from, to *Machine, isBlocked bool) {

@@ -33,10 +33,7 @@ func (r recorder) HandleMessage(from directory.NodeID, message []byte, _ executo
 }
 
 func (r recorder) HandleDisconnect(peer directory.NodeID) {
-	// Each failed redial repeats the event.
-	if !slices.Contains(r.cluster.events, fmt.Sprintf("%d>%d:disconnect", peer, r.self)) {
-		r.HandleMessage(peer, []byte("disconnect"), nil)
-	}
+	r.HandleMessage(peer, []byte("disconnect"), nil)
 }
 
 func startCluster(seed uint64) *cluster {
@@ -74,12 +71,23 @@ func (c *cluster) sendMessage(from, to directory.NodeID, text string) bool {
 	return c.processes[from].GetNetwork().Send(to, transport.Route{Lane: transport.LaneLiveness}, []byte(text[:1]), []byte(text[1:]))
 }
 
-// requireEvents runs for a second and compares the new events, in sorted order.
+// requireEvents runs for a second and compares the new events, in sorted order. A repeated event has its count
+// after "*". Each failed dial is a disconnect, and the wait between dials doubles from 5 to 80 ms.
 func (c *cluster) requireEvents(t *testing.T, expected string) {
 	t.Helper()
 	c.scheduler.RunFor(time.Second)
 	slices.Sort(c.events)
-	requireEqual(t, "list of events", strings.Join(c.events, " "), expected)
+	counts := map[string]int{}
+	for _, event := range c.events {
+		counts[event]++
+	}
+	events := slices.Compact(c.events)
+	for index, event := range events {
+		if counts[event] > 1 {
+			events[index] = fmt.Sprint(event, "*", counts[event])
+		}
+	}
+	requireEqual(t, "list of events", strings.Join(events, " "), expected)
 	c.events = nil
 }
 
@@ -142,12 +150,13 @@ func TestPartitions(t *testing.T) {
 func TestKillDisconnectsAndPowerLossIsSilent(t *testing.T) {
 	c := startConnectedCluster()
 	c.processes[2].Kill()
-	c.requireEvents(t, "2>1:disconnect 2>3:disconnect")
+	c.requireEvents(t, "2>1:disconnect*17 2>3:disconnect")
 	c.sendMessage(1, 2, "a")
 	requireEqual(t, "result of a second Send", c.sendMessage(1, 2, "a"), false)
-	c.requireEvents(t, "2>1:disconnect")
-	// Node 1 of that cluster still redials node 2.
-	c = startConnectedCluster()
+	c.requireEvents(t, "2>1:disconnect*12")
+	// The dials end after 25 attempts without a Send.
+	c.requireEvents(t, "2>1:disconnect*13")
+	c.requireEvents(t, "")
 	c.processes[3].PowerLoss()
 	c.sendMessage(1, 3, "a")
 	c.requireEvents(t, "")
@@ -162,7 +171,7 @@ func TestMessageReachesOnlyItsIncarnationAndIdentity(t *testing.T) {
 	c.startNode(2, "cluster", 2)
 	c.requireEvents(t, "2>1:disconnect")
 	c.sendMessage(1, 2, "new")
-	c.requireEvents(t, "1>2:new 1>2:new")
+	c.requireEvents(t, "1>2:new*2")
 
 	c.processes[2].PowerLoss()
 	c.startNode(2, "cluster", 4)
@@ -170,7 +179,7 @@ func TestMessageReachesOnlyItsIncarnationAndIdentity(t *testing.T) {
 	c.startNode(3, "other", 3)
 	c.sendMessage(1, 2, "a")
 	c.sendMessage(1, 3, "a")
-	c.requireEvents(t, "2>1:disconnect 3>1:disconnect")
+	c.requireEvents(t, "2>1:disconnect*16 3>1:disconnect*17")
 }
 
 func TestPausedProcessReceivesMessagesAfterResume(t *testing.T) {
@@ -183,7 +192,7 @@ func TestPausedProcessReceivesMessagesAfterResume(t *testing.T) {
 }
 
 func TestArmedCrashDropsRestOfTask(t *testing.T) {
-	for kind, expected := range map[CrashKind]string{CrashKill: "1>2:before 1>2:disconnect 1>3:disconnect", CrashPowerLoss: "1>2:before"} {
+	for kind, expected := range map[CrashKind]string{CrashKill: "1>2:before 1>2:disconnect 1>3:disconnect*17", CrashPowerLoss: "1>2:before"} {
 		c := startConnectedCluster()
 		loop, network := c.processes[1].livenessLoop, c.processes[1].GetNetwork()
 		writeMessage := func(text string) {

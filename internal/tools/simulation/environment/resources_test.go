@@ -166,8 +166,8 @@ func TestFullLaneRefusesAndDelaysNoHigherLane(t *testing.T) {
 		c.scheduler.RunUntil(time.Minute, func() bool {
 			return len(c.events) > 0 && strings.HasSuffix(c.events[len(c.events)-1], "ping")
 		})
-		// The ping waits for the frame in transit, and may share its own with one message of 100 ms.
-		requireBetween(t, "the delay of the ping", c.scheduler.GetTime(), 0, 201*time.Millisecond)
+		// The ping waits for the frame in transit.
+		requireBetween(t, "the delay of the ping", c.scheduler.GetTime(), 0, 101*time.Millisecond)
 
 		c.scheduler.RunFor(time.Millisecond)
 		c.events = nil
