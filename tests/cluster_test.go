@@ -278,7 +278,7 @@ func (c *testCluster) recordAndVerify(seed uint64, injectFaults func()) *checker
 			}
 		}()
 		injectFaults()
-		run.WaitForCoverage(c.t.Context(), minimumCounts)
+		run.WaitForCoverage(c.t.Context(), minimumCounts, c.recoveries.Recoveries...)
 	}()
 	return history
 }

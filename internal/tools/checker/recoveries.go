@@ -77,14 +77,28 @@ type recoveryChecker struct {
 	cuts map[uint64]*CutObservation
 }
 
-// verifyAcrossRecovery is Verify for a history with recoveries.
-func verifyAcrossRecovery(history *History, options Options) *Report {
+func newRecoveryChecker(history *History) *recoveryChecker {
 	c := &recoveryChecker{Recovery: history.Recoveries[0], history: history, cuts: map[uint64]*CutObservation{}}
 	for _, cut := range history.Cuts {
 		if len(cut.Ranges) > 0 {
 			c.cuts[cut.Number] = cut
 		}
 	}
+	return c
+}
+
+// CountSurvivingRequests returns the counts that Verify compares with Options.MinimumCounts. They omit the requests
+// that the recoveries of history have affected.
+func CountSurvivingRequests(history *History) map[string]int {
+	for len(history.Recoveries) > 0 {
+		history = newRecoveryChecker(history).buildSurvivingHistory()
+	}
+	return CountRequests(history)
+}
+
+// verifyAcrossRecovery is Verify for a history with recoveries.
+func verifyAcrossRecovery(history *History, options Options) *Report {
+	c := newRecoveryChecker(history)
 	report := Verify(c.buildSurvivingHistory(), options)
 	report.RequestCounts = CountRequests(history)
 	for promise, former := range Verify(c.buildFormerHistory(), Options{StepLimit: options.StepLimit}).Promises {

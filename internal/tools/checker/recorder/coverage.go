@@ -17,16 +17,20 @@ func NewMinimumCounts(count int) map[string]int {
 
 // WaitForCoverage lets the clients run until the history has minimumCounts, so that a short
 // run on a slow machine is not inconclusive for lack of a rare request. It returns at once if
-// even the puts fall short, because the run then says nothing about the faults.
-func (r *Recorder) WaitForCoverage(ctx context.Context, minimumCounts map[string]int) {
+// even the puts fall short, because the run then says nothing about the faults. Requests that recoveries
+// have affected do not count.
+func (r *Recorder) WaitForCoverage(ctx context.Context, minimumCounts map[string]int, recoveries ...*checker.Recovery) {
 	ctx, cancel := context.WithTimeout(ctx, maxExtension)
 	defer cancel()
 	for ; ctx.Err() == nil; sleepWithContext(ctx, burstInterval) {
 		r.mutex.Lock()
 		counts, isCovered := checker.CountRequests(&r.history), true
+		history := r.history
+		history.Recoveries = recoveries
+		survivingCounts := checker.CountSurvivingRequests(&history)
 		r.mutex.Unlock()
 		for name, minimum := range minimumCounts {
-			isCovered = isCovered && counts[name] >= minimum
+			isCovered = isCovered && survivingCounts[name] >= minimum
 		}
 		if isCovered || counts["put/ok"] < minimumCounts["put/ok"] {
 			return
