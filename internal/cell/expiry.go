@@ -82,6 +82,9 @@ func (c *Cell) HasExpiries() bool { return c.expiry.isUsed() }
 // GetSkippedUntil returns the cluster time through which the cell has excluded steps from its TTLs.
 func (c *Cell) GetSkippedUntil() int64 { return c.expiry.skippedUntil }
 
+// GetLastEntryTime returns the time of the last entry, or 0 if none was applied since Restore.
+func (c *Cell) GetLastEntryTime() int64 { return c.expiry.lastEntryTime }
+
 // GetNextDeadline returns the cluster time at which the first record is due, if there is one.
 func (c *Cell) GetNextDeadline() (deadline int64, exists bool) {
 	for entry := range c.leases.scanLiveLeases() {

@@ -28,6 +28,8 @@ type expiryState struct {
 	// endRevisions holds, by a hash of the ID, the highest lease.Lease.EndRevision of the leases that
 	// have released their keys in this cell. It is nil before the first.
 	endRevisions []int64
+	// lastEntryTime is not stored, and no result depends on it.
+	lastEntryTime int64
 
 	// The remaining fields are zero below directory.FeatureLevelStrictApply.
 	barrier      barrierState
@@ -58,6 +60,7 @@ func (s *expiryState) skipTime(start, end int64) {
 
 // observeEntryTime must precede every entry. revision is that of the previous one.
 func (s *expiryState) observeEntryTime(revision, entryTime int64) {
+	s.lastEntryTime = entryTime
 	s.skipTime(revision, revision+MeasureOutage(revision, entryTime))
 }
 

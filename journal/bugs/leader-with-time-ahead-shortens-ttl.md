@@ -15,3 +15,6 @@ another region, the step is at most the age of the last entry on its arrival.
 **Cost.** A restart of a majority lengthens TTLs by up to 2 s, and a move between regions by about a round trip.
 
 **Test.** `TestQuickRestartWithClocksAheadShortensNoTTL`, `TestMoveToRegionWithTimeAheadShortensNoTTL`.
+
+**Failed attempt.** The first fix measured from the revision of the last entry instead of its time. `after_revision` puts that up to 1 s ahead, and
+seed 8 of the move still ended a TTL 0.37 s early.

@@ -1,6 +1,9 @@
 package replica
 
 import (
+	"cmp"
+
+	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/model/record"
@@ -34,8 +37,15 @@ type expiryTiming struct {
 	commitDelays, proposedDelays lease.CommitDelays
 }
 
-// observeAppliedEntry follows each entry. previousRevision is that of the cell before it.
-func (r *replica) observeAppliedEntry(previousRevision int64) {
+// getLastEntryTime returns a lower bound of the time of the last applied entry. Its revision may be ahead of
+// that, through after_revision.
+func (r *replica) getLastEntryTime() int64 {
+	return cmp.Or(r.cell.GetLastEntryTime(), r.cell.GetRevision()-clock.MaxRevisionLead)
+}
+
+// observeAppliedEntry follows each entry, and precedes its position. previousTime is the result of
+// getLastEntryTime before it.
+func (r *replica) observeAppliedEntry(previousTime int64) {
 	timing := &r.expiry.timing
 	switch {
 	case !r.group.IsLeader():
@@ -43,11 +53,14 @@ func (r *replica) observeAppliedEntry(previousRevision int64) {
 		if r.cell.HasExpiries() {
 			r.recordEntryAge()
 		}
-	case !timing.hasOwnEntry && timing.firstEntryTime != 0 && r.cell.GetRevision() >= timing.firstEntryTime:
+	case !timing.hasOwnEntry && timing.firstEntryTime != 0 && r.getLastEntryTime() >= timing.firstEntryTime:
 		timing.hasOwnEntry = true
-		unmeasured := r.boundUnmeasuredTime(timing.firstEntryTime - previousRevision)
+		// The cell may have skipped a part as an outage.
+		start := max(previousTime, r.cell.GetSkippedUntil())
+		skipped := cell.MeasureOutage(r.position.Load(), timing.firstEntryTime)
+		unmeasured := r.boundUnmeasuredTime(timing.firstEntryTime-previousTime) - skipped
 		if _, hasDeadline := r.cell.GetNextDeadline(); hasDeadline && unmeasured > timingTolerance {
-			timing.handoverStep = clock.Step{Start: previousRevision, End: previousRevision + unmeasured}
+			timing.handoverStep = clock.Step{Start: start, End: start + unmeasured}
 		}
 		r.recordEntryAge()
 	}
@@ -56,7 +69,7 @@ func (r *replica) observeAppliedEntry(previousRevision int64) {
 func (r *replica) recordEntryAge() {
 	if now, isValid := r.config.Clock.GetClusterTime(); isValid {
 		r.expiry.timing.previousLeader = r.group.GetLeader()
-		r.expiry.timing.entryAge = now - r.cell.GetRevision()
+		r.expiry.timing.entryAge = now - r.getLastEntryTime()
 	}
 }
 

@@ -198,7 +198,7 @@ func (r *replica) GetApplyScope(data []byte) multiraft.ApplyScope {
 // ApplyState implements multiraft.ParallelMachine.
 func (r *replica) ApplyState(data []byte) error {
 	var err error
-	previousRevision := r.cell.GetRevision()
+	previousTime := r.getLastEntryTime()
 	if cell.IsSplitEntry(data) {
 		// The split retains its key.
 		err = r.applySplitEntry(bytes.Clone(data))
@@ -210,7 +210,7 @@ func (r *replica) ApplyState(data []byte) error {
 	if err != nil {
 		return fmt.Errorf("apply an entry of cell %d after revision %d: %w", r.id, r.cell.GetRevision(), err)
 	}
-	r.observeAppliedEntry(previousRevision)
+	r.observeAppliedEntry(previousTime)
 	r.publishLostIntervals()
 	r.publishPosition(data)
 	return nil

@@ -154,7 +154,6 @@ func (r *replica) proposeEntry(attempts []Attempt) (proposedCount int, refusal *
 		return 0, r.newInvalidClockError()
 	}
 	r.writes.lastEntryTime = entryTime
-	r.expiry.timing.firstEntryTime = cmp.Or(r.expiry.timing.firstEntryTime, entryTime)
 	entry := cell.AppendEntryHeader(r.loop.entryBuffer[:0], entryTime)
 	hasFingerprints := r.manager.hasFeatureLevel(directory.FeatureLevelStrictApply)
 	for ; proposedCount < len(attempts) && len(entry) < targetEntryBytes; proposedCount++ {
@@ -176,6 +175,7 @@ func (r *replica) proposeEntry(attempts []Attempt) (proposedCount int, refusal *
 		return 0, r.convertGroupError(err)
 	}
 	now := r.config.Clock.GetElapsed()
+	r.expiry.timing.firstEntryTime = cmp.Or(r.expiry.timing.firstEntryTime, entryTime)
 	// Idle cells advance in the same second of cluster time, so they share messages, fsyncs and cuts.
 	r.writes.advanceAt = now + advanceInterval - time.Duration(entryTime)*time.Microsecond%advanceInterval
 	r.writes.addProposal(attempts[:proposedCount], now+proposalTimeout)

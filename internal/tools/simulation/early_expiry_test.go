@@ -39,7 +39,7 @@ func TestQuickRestartWithClocksAheadShortensNoTTL(t *testing.T) {
 
 func TestMoveToRegionWithTimeAheadShortensNoTTL(t *testing.T) {
 	options := newClockOptions(2)
-	options.seedCount = 2
+	options.seedCount = 8
 	runSeeds(t, options, func(s *scenario) {
 		s.moveRegionTime(1200*time.Millisecond, s.ListRegionNodes(0))
 		store := s.newLeaseStore(s.ListRegionNodes(1)...)
