@@ -3,7 +3,8 @@
 // clock, so its state is a function of the applied entries alone.
 //
 // Every command, whether or not it changes a key, and every advance entry takes
-// the revision max(previous revision + 1, entry time, after_revision + 1).
+// the revision max(previous revision + 1, entry time, after_revision + 1). A command with a
+// directory.RevisionClass rounds it up to that class.
 //
 // A write executes at most once. A command whose revision exceeds its deadline is
 // rejected without effect, and the outcome of an executed command is kept at least
@@ -208,6 +209,9 @@ func (c *Cell) applyCommand(write *command, entryTime int64, observer Observer) 
 		return Outcome{revision: c.revision, code: codeAfterRevisionTooHigh}
 	}
 	c.revision = max(c.revision, write.afterRevision+1)
+	if write.flags&hasRevisionClass != 0 {
+		c.revision = write.revisionClass.AlignRevision(c.revision)
+	}
 	if c.revision > write.request.Deadline {
 		return Outcome{revision: c.revision, code: codeExpired}
 	}

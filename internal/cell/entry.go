@@ -30,7 +30,9 @@ const (
 	// hasFingerprint announces no field. The result of the command is stored with its fingerprint, and
 	// that of an advance is not stored.
 	hasFingerprint
-	knownFlags = hasIfRevision | hasMin | hasMax | hasPrincipal | hasFingerprint
+	// hasRevisionClass announces a directory.RevisionClass after the cost limit of a commandBoundedTxn.
+	hasRevisionClass
+	knownFlags = hasRevisionClass | hasIfRevision | hasMin | hasMax | hasPrincipal | hasFingerprint
 )
 
 // maxTime bounds entry times and after_revision, so revisions cannot overflow.
@@ -58,8 +60,9 @@ type command struct {
 	operationType cutlinev1.OperationType
 	flags         byte
 	// isBounded marks a commandBoundedTxn, whose operationType is TXN.
-	isBounded bool
-	principal uint32
+	isBounded     bool
+	revisionClass directory.RevisionClass
+	principal     uint32
 	// request is the key of the stored result. attempt is the same, but has its fingerprint even without
 	// hasFingerprint. Only Apply sets the fingerprints.
 	request, attempt RequestKey
@@ -128,6 +131,13 @@ func AppendBoundedTxn(buffer []byte, operation *cutlinev1.Operation, costLimit i
 	return codec.AppendInt(buffer, costLimit)
 }
 
+// AppendRevisionClass restricts the revision of the last command of entry, an output of AppendBoundedTxn that starts
+// at commandStart, to class. The command then needs directory.FeatureLevelStrictApply.
+func AppendRevisionClass(entry []byte, commandStart int, class directory.RevisionClass) []byte {
+	entry[commandStart+1] |= hasRevisionClass | hasFingerprint
+	return codec.AppendUint(entry, uint64(class))
+}
+
 // GetFeatureLevel returns the level that a node needs to apply the valid entry in data.
 func GetFeatureLevel(data []byte) directory.FeatureLevel {
 	if isCompressedEntry(data) {
@@ -194,6 +204,9 @@ func readCommand(reader *codec.Reader, decoded *command) error {
 	if decoded.flags&^knownFlags != 0 {
 		return fmt.Errorf("its flags %#x are unknown", decoded.flags)
 	}
+	if decoded.flags&hasRevisionClass != 0 && decoded.operationType != commandBoundedTxn {
+		return fmt.Errorf("its flags %#x are unknown for the type %d", decoded.flags, decoded.operationType)
+	}
 	copy(decoded.request.ID[:], header[2:])
 	decoded.request.Deadline = int64(binary.LittleEndian.Uint64(header[deadlineOffset:]))
 	decoded.afterRevision = reader.ReadInt()
@@ -249,7 +262,7 @@ func readCommand(reader *codec.Reader, decoded *command) error {
 func readTxnCommand(reader *codec.Reader, decoded *command) error {
 	decoded.value = reader.ReadBytes()
 	decoded.costLimit = NoCostLimit
-	if decoded.flags&^(hasPrincipal|hasFingerprint) != 0 {
+	if decoded.flags&^(hasPrincipal|hasFingerprint|hasRevisionClass) != 0 {
 		reader.Fail()
 	}
 	if decoded.operationType != commandBoundedTxn {
@@ -258,5 +271,12 @@ func readTxnCommand(reader *codec.Reader, decoded *command) error {
 	decoded.operationType = cutlinev1.OperationType_OPERATION_TYPE_TXN
 	decoded.isBounded = true
 	decoded.costLimit = reader.ReadInt()
+	if decoded.flags&hasRevisionClass != 0 {
+		class := reader.ReadUint()
+		if class >= directory.RevisionClassCount {
+			return fmt.Errorf("its revision class %d is unknown", class)
+		}
+		decoded.revisionClass = directory.RevisionClass(class)
+	}
 	return cutlinev1.CheckTxnFields(decoded.value)
 }

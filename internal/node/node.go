@@ -233,6 +233,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		HasFullPeer: n.endpoint.HasFullPeer, CheckQuorumGrowth: n.checkQuorumGrowth,
 		MemoryBudget: config.Budgets.MemoryBytes,
 	})
+	n.Replicas.SetRevisionClasses(n.GetDirectory())
 	n.Replicas.SetFeatureLevel(n.GetDirectory().FeatureLevel)
 	n.Replicas.ObserveRecoveries(n.GetDirectory())
 	n.Replicas.SetKeyGroups(n.GetDirectory().GetKeyGroups())

@@ -76,8 +76,9 @@ type Manager struct {
 	pageCost        atomic.Int64
 	changeReadCount atomic.Int64
 
-	featureLevel atomic.Uint32
-	mirrorLags   latency.Histogram
+	featureLevel    atomic.Uint32
+	revisionClasses atomic.Pointer[map[directory.GroupID]directory.RevisionClass]
+	mirrorLags      latency.Histogram
 	// expiriesReservedUntil is an elapsed time.
 	expiriesReservedUntil atomic.Int64
 	// recoveredAt is the highest directory.Recovery.LostThrough of any cell, or 0.

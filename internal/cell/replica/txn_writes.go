@@ -3,6 +3,7 @@ package replica
 import (
 	"math"
 	"sync"
+	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell"
@@ -84,6 +85,8 @@ func (a *txnAccount) releaseCost(released txnReservation) {
 
 // txnState is the part of a replica that tracks transactions.
 type txnState struct {
+	// classReservedUntil is the elapsed time until which the revisions of the class of the cell are reserved.
+	classReservedUntil time.Duration
 	// proposed is in the order of the log. A proposal stays in it after its attempt has timed out,
 	// because its entry can still add a result.
 	proposed []*txnProposal
@@ -96,12 +99,13 @@ type txnProposal struct {
 	owner   *replica
 	attempt Attempt
 	// costLimit is 0 while the cluster has not enabled commands with a limit.
-	costLimit     int64
-	reservation   txnReservation
-	proposalCount int
-	request       cell.RequestKey
-	entryTime     int64
-	isReleased    bool
+	costLimit          int64
+	reservation        txnReservation
+	proposalCount      int
+	request            cell.RequestKey
+	entryTime          int64
+	isReleased         bool
+	needsRevisionClass bool
 	// excess is set if the command has exceeded costLimit.
 	excess cell.CostExcess
 }
@@ -112,6 +116,12 @@ func (r *replica) admitTxn(attempt *Attempt) bool {
 		return true
 	}
 	proposal := &txnProposal{owner: r, attempt: *attempt, proposalCount: 1}
+	if proposal.needsRevisionClass = r.needsRevisionClass(attempt.Operation); proposal.needsRevisionClass {
+		if refusal := r.reserveClassRevision(); refusal != nil {
+			attempt.finishWithError(refusal)
+			return false
+		}
+	}
 	proposal.reservation.resultBytes = cutlinev1.MaxTxnBytes
 	if r.manager.hasFeatureLevel(directory.FeatureLevelBoundedTxn) {
 		spareBytes := max(0, spareCostBytes-r.manager.proposedCost.Load()) / 16
@@ -179,7 +189,12 @@ func (r *replica) appendTxn(entry []byte, attempt *Attempt, entryTime int64) []b
 	if proposal.costLimit == 0 {
 		return cell.AppendCommand(entry, attempt.Operation)
 	}
-	return cell.AppendBoundedTxn(entry, attempt.Operation, proposal.costLimit)
+	commandStart := len(entry)
+	entry = cell.AppendBoundedTxn(entry, attempt.Operation, proposal.costLimit)
+	if proposal.needsRevisionClass {
+		entry = cell.AppendRevisionClass(entry, commandStart, r.getRevisionClass())
+	}
+	return entry
 }
 
 func (s *txnState) dropReleased() {

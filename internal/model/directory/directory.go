@@ -58,6 +58,8 @@ type Cell struct {
 	Recovery   *Recovery `json:"recovery,omitempty"`
 	// Losses is nil until a leader of a recovered cell has reported them. It needs FeatureLevelStrictApply.
 	Losses *Losses `json:"losses,omitempty"`
+	// RevisionClass is set only for the child of a split at FeatureLevelStrictApply; see ListRevisionClasses.
+	RevisionClass RevisionClass `json:"revision_class,omitempty"`
 }
 
 // Directory describes a cluster.

@@ -45,6 +45,7 @@ func recordSplit(cluster *directory.Directory, positions *cut.Positions, split d
 	parent.Generation = split.Generation
 	cluster.WithdrawKeyGroups(split.Key)
 	cluster.InsertCell(split.Key, split.Child, split.Membership)
+	cluster.AssignRevisionClass(index + 1)
 	positions.Values[index] = max(positions.Values[index], split.Revision)
 	positions.Starts, positions.Values = slices.Insert(positions.Starts, index+1, split.Key), slices.Insert(positions.Values, index+1, positions.Values[index])
 	return nil

@@ -1,0 +1,54 @@
+package directory
+
+// RevisionClass is the residue, modulo RevisionClassCount, of the revisions at which a cell writes leased keys. Lock
+// recipes order such keys by revision, so the cells of one lock must not assign the same one. Cells that are at most
+// RevisionClassDistance apart have different classes (journal/bugs/etcd-rwmutex-has-two-holders-across-cells.md).
+//
+// Class 0 is that of a cell which is not yet in the directory.
+type RevisionClass uint8
+
+// A cell has one in RevisionClassCount revisions for leased keys.
+const (
+	RevisionClassCount    = 16
+	RevisionClassDistance = (RevisionClassCount - 2) / 2
+)
+
+// AlignRevision returns the lowest revision of c that is at least revision, which must not be negative.
+func (c RevisionClass) AlignRevision(revision int64) int64 {
+	return revision + (RevisionClassCount+int64(c)-revision%RevisionClassCount)%RevisionClassCount
+}
+
+// ListRevisionClasses returns the class of each of d.Cells. Cells without a stored class take theirs in rotation.
+// From FeatureLevelStrictApply on no such cell is added, so no class changes.
+func (d *Directory) ListRevisionClasses() []RevisionClass {
+	classes := make([]RevisionClass, len(d.Cells))
+	var rotation RevisionClass
+	for index := range d.Cells {
+		if classes[index] = d.Cells[index].RevisionClass; classes[index] == 0 {
+			rotation = rotation%(RevisionClassCount-1) + 1
+			classes[index] = rotation
+		}
+	}
+	return classes
+}
+
+// AssignRevisionClass gives the newly inserted cell at index the class whose nearest use is furthest away. Cells are
+// never removed, so distances only grow. d must not be published.
+func (d *Directory) AssignRevisionClass(index int) {
+	if d.FeatureLevel < FeatureLevelStrictApply {
+		return
+	}
+	assigned := &d.Cells[index].RevisionClass
+	*assigned = 1 // Any stored class excludes the cell from the rotation.
+	var proximities [RevisionClassCount]int
+	for otherIndex, class := range d.ListRevisionClasses() {
+		if otherIndex != index {
+			proximities[class] = max(proximities[class], len(d.Cells)-max(index-otherIndex, otherIndex-index))
+		}
+	}
+	for class := RevisionClass(1); class < RevisionClassCount; class++ {
+		if proximities[class] < proximities[*assigned] {
+			*assigned = class
+		}
+	}
+}

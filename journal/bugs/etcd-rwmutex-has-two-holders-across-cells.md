@@ -1,0 +1,26 @@
+# A reader and a writer both held etcd's `RWMutex`
+
+**Found by.** Independent testing of the etcd API at 7bd288b.
+
+**Symptom.** With a cell boundary inside the prefix of the lock, both calls returned in 15 of 41,743 rounds.
+
+**Cause.** Two cells gave the two keys one revision, and the recipe waits only for lower ones. Only `Mutex` and `Election` had a tie-break.
+
+**Fix.** Each cell has a residue class modulo 16, and a transaction that may put a leased key takes the next revision of that class. The
+root gives the child of a split the class whose nearest use is furthest away. With 15 classes, any 8 adjacent cells differ, and so do all
+cells of a cluster with at most 15. Class 0 is for a child that its leader does not yet see in the directory, so it needs no root to accept
+writes.
+
+**Cost.** A command flag and a directory field, at `FeatureLevelStrictApply`. The leader decodes each transaction once more. It admits one
+leased transaction per 16 µs, in bursts of 256, so revisions can lead its time by 4 ms.
+
+**Test.** `TestNearbyCellsWriteLeasedKeysAtDistinctRevisions`, `TestRevisionClassesAreStableAndDifferBetweenNearbyCells`.
+
+**What remains.** Distant cells can tie (`TestKnownBugDistantCellsShareRevisionClass`), as can two children that the root has not yet
+recorded, and keys without a lease. A second has a million revisions, and the cluster must take three million writes in it, so unique
+microseconds are impossible. One class per cell would leave each of 2,400 cells about 400 leased puts per second. Cell bits in the revisions
+of the etcd API would invalidate every revision that clients have stored. Deleting and recreating any tied key needs the prefix of its lock,
+which a request does not name, and would show false events to watchers of other leased keys.
+
+The keys of a lease are still deleted at several revisions. One revision would need an atomic commit across cells, in which an unreachable
+cell blocks reads and writes of the reachable ones. Within a cell, the batches bound the time for which one entry stops all other work.
