@@ -1,7 +1,9 @@
 package feed
 
 import (
+	"cmp"
 	"slices"
+	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell/replica"
@@ -71,15 +73,27 @@ func (h *Hub) readPage(c *cursor) {
 		query.Range.Start = c.nextKey
 		query.MaxBytes = 1
 	}
+	startedAt := h.now
 	h.config.Gateway.ReadChanges(replica.ChangeRequest{ChangeQuery: query}, c.route, func(page history.ChangePage, err error) {
 		h.postTask(0, func() {
 			h.catchUp.readCount--
 			h.catchUp.chargedBytes -= pageBytes
 			if c.state != stateClosed {
+				c.recordReadResult(startedAt, err)
 				h.handlePage(c, page, err)
 			}
 		})
 	})
+}
+
+// recordReadResult updates failedReadAt. The refusal of a throttle is no failure of the cell.
+func (c *cursor) recordReadResult(startedAt time.Duration, err error) {
+	if err == nil || cutlinev1.FindError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED {
+		c.failedReadAt, c.failureDuration = 0, 0
+		return
+	}
+	c.failedReadAt = cmp.Or(c.failedReadAt, startedAt)
+	c.failureDuration = c.subscription.consumer.hub.now - c.failedReadAt
 }
 
 // convertRevisionPart makes page, which continues the partial revision of c, valid for all keys of c.

@@ -78,6 +78,9 @@ type cursor struct {
 	limit int64
 	// progressedAt is when position last rose, or the cursor last left statePaused.
 	progressedAt time.Duration
+	// failedReadAt is the start of the first of the consecutive reads of its own that no replica has served, or 0.
+	// failureDuration is the time from then to the end of the last one.
+	failedReadAt, failureDuration time.Duration
 
 	route gateway.ChangeRoute
 	// pageBytes is the size of the next page of its own. chargedBytes is the part of queueBytes that
@@ -233,6 +236,11 @@ func (c *cursor) isSilent() bool { return c.isSilentFor(cut.LagThreshold) }
 
 func (c *cursor) isSilentFor(duration time.Duration) bool {
 	return c.state != statePaused && c.subscription.consumer.hub.now-c.progressedAt >= duration
+}
+
+// isUnreachableFor is isSilentFor, except that the wait for a read slot or for the throttle does not count.
+func (c *cursor) isUnreachableFor(duration time.Duration) bool {
+	return c.isSilentFor(duration) && (c.state != stateCatchingUp || c.failureDuration >= duration)
 }
 
 func (c *cursor) isFull() bool {

@@ -367,7 +367,7 @@ func (w *watch) findIncompleteRevision(delivered int64) (revision int64) {
 func (w *watch) isStalled(frontier int64) bool {
 	stalledCount := 0
 	for _, c := range w.cursors {
-		if !c.isSilentFor(watchStallTimeout) {
+		if !c.isUnreachableFor(watchStallTimeout) {
 			continue
 		}
 		if c.getReadRevision() == frontier {
