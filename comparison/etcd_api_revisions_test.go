@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -12,9 +11,10 @@ import (
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
@@ -202,15 +202,36 @@ func TestEtcdAPIWatchFailsAtRevisionAboveBufferLimit(t *testing.T) {
 	c.putRows("g/1/", rowCount, cutlinev1.MaxValueBytes)
 	revision := requireValue(c.etcd.Delete(c.ctx, "g/1/", clientv3.WithPrefix())).Header.Revision
 	requireValue(c.etcd.Put(c.ctx, "g/1/later", ""))
-	readFirstResponse := func(start int64) clientv3.WatchResponse {
-		return <-c.etcd.Watch(c.ctx, "g/1/", clientv3.WithPrefix(), clientv3.WithRev(start), clientv3.WithPrevKV())
+	startWatch := func(option clientv3.OpOption) clientv3.WatchChan {
+		return c.etcd.Watch(c.ctx, "g/1/", clientv3.WithPrefix(), clientv3.WithRev(revision), clientv3.WithPrevKV(), option)
 	}
-	failure := readFirstResponse(revision)
-	if len(failure.Events) > 0 || !errors.Is(failure.Err(), rpctypes.ErrCompacted) {
+	fragmented, other := startWatch(clientv3.WithFragment()), c.etcd.Watch(c.ctx, "g/1/later", clientv3.WithRev(revision))
+	if response := <-fragmented; len(response.Events) < rowCount {
+		t.Fatalf("the watch with fragments got %d of %d events, and the error %v", len(response.Events), rowCount, response.Err())
+	}
+	for version := int64(1); version <= 2; version++ {
+		if response := <-other; len(response.Events) != 1 || response.Events[0].Kv.Version != version {
+			t.Fatalf("another watch of the stream got %v and the error %v; expected version %d", response.Events, response.Err(), version)
+		}
+		requireValue(c.etcd.Put(c.ctx, "g/1/later", ""))
+	}
+	if failure := <-startWatch(clientv3.WithPrevKV()); len(failure.Events) > 0 || status.Code(failure.Err()) != codes.ResourceExhausted {
 		t.Fatalf("the watch got %d of %d events, and the error %v", len(failure.Events), rowCount, failure.Err())
 	}
-	resumed := readFirstResponse(failure.CompactRevision)
-	if len(resumed.Events) != 1 || string(resumed.Events[0].Kv.Key) != "g/1/later" {
-		t.Errorf("the watch from compact_revision got %d events, and the error %v", len(resumed.Events), resumed.Err())
+}
+
+func TestEtcdAPIWatchesShareBufferLimit(t *testing.T) {
+	c := startCluster(t, devcluster.Config{})
+	const rowCount, watchCount = 30, 12
+	c.putRows("g/1/", rowCount, cutlinev1.MaxValueBytes)
+	var watches []clientv3.WatchChan
+	for range watchCount {
+		watches = append(watches, c.etcd.Watch(c.ctx, "g/1/", clientv3.WithPrefix(), clientv3.WithPrevKV()))
+	}
+	requireValue(c.etcd.Delete(c.ctx, "g/1/", clientv3.WithPrefix()))
+	for index, watch := range watches {
+		if response := <-watch; len(response.Events) != rowCount {
+			t.Errorf("watch %d got %d of %d events, and the error %v", index, len(response.Events), rowCount, response.Err())
+		}
 	}
 }

@@ -145,7 +145,7 @@ func TestEtcdAPIFailsExplicitly(t *testing.T) {
 		{runTxn(clientv3.OpPut("a", ""), clientv3.OpPut("b", "")), codes.InvalidArgument, "--group-depth"},
 		{getError(store.Delete(ctx, "g/", clientv3.WithPrefix())), codes.InvalidArgument, "spans key groups"},
 		{getError(store.Delete(ctx, "g/1/", clientv3.WithFromKey())), codes.InvalidArgument, "spans key groups"},
-		{runTxn(clientv3.OpGet("g/1/a", clientv3.WithRev(revision))), codes.Unimplemented, "past revision"},
+		{runTxn(clientv3.OpGet("g/1/a", clientv3.WithRev(revision)), clientv3.OpPut("g/1/a", "")), codes.Unimplemented, "past revision"},
 		{getError(store.MemberRemove(ctx, 1)), codes.Unimplemented, "MemberRemove"},
 	} {
 		if status.Code(test.err) != test.expectedCode || !strings.Contains(test.err.Error(), test.expectedMessage) {

@@ -261,8 +261,8 @@ func (c *Cell) readLeases(operation *cutlinev1.Operation, pageBytes int, buffer 
 	requested := keyspace.Range{Start: operation.Key, End: arguments.End}
 	rows := func(yield func(*record.Record) bool) {
 		for row := range c.table.Scan(requested.Intersect(c.keys).Intersect(lease.Keys)) {
-			isLive := row.Expiry.IsLeaseRecord() && row.Expiry.Basis != endedLeaseBasis
-			if isLive && !yield(row) {
+			isSelected := row.Expiry.IsLeaseRecord() && (arguments.IsExpired || row.Expiry.Basis != endedLeaseBasis)
+			if isSelected && !yield(row) {
 				return
 			}
 		}

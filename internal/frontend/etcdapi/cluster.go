@@ -15,7 +15,7 @@ func (s *Service) describeMemberWithHeader(ctx context.Context) (Member, *pb.Res
 	if err != nil {
 		return Member{}, nil, err
 	}
-	revision, err := s.awaitHeaderRevision(ctx, 0)
+	revision, err := s.awaitMemberRevision(ctx)
 	return self, s.newHeader(revision), err
 }
 
@@ -54,18 +54,22 @@ func (s *Service) Status(ctx context.Context, _ *pb.StatusRequest) (*pb.StatusRe
 	}, nil
 }
 
-// Alarm lists NOSPACE while this node refuses puts. The health check of etcdctl calls it.
+// Alarm lists NOSPACE for each full node. The health check of etcdctl calls it.
 func (s *Service) Alarm(ctx context.Context, request *pb.AlarmRequest) (*pb.AlarmResponse, error) {
 	if request.Action != pb.AlarmRequest_GET {
 		return nil, newUnsupportedError("alarms cannot be changed; the action is %v", request.Action)
 	}
-	self, header, err := s.describeMemberWithHeader(ctx)
+	// The pongs that complete the bounds also state which peers are full.
+	if _, err := s.awaitTimeBounds(ctx, false); err != nil {
+		return nil, err
+	}
+	_, header, err := s.describeMemberWithHeader(ctx)
 	if err != nil {
 		return nil, err
 	}
 	response := &pb.AlarmResponse{Header: header}
-	if self.IsRefusingGrowth {
-		response.Alarms = []*pb.AlarmMember{{MemberID: uint64(self.ID), Alarm: pb.AlarmType_NOSPACE}}
+	for _, node := range s.backend.ListFullNodes() {
+		response.Alarms = append(response.Alarms, &pb.AlarmMember{MemberID: uint64(node), Alarm: pb.AlarmType_NOSPACE})
 	}
 	return response, nil
 }

@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/lease"
 )
 
 const (
@@ -18,7 +19,7 @@ const (
 
 // newCurrentHeader returns the header of a lease call that changes no key.
 func (s *Service) newCurrentHeader(ctx context.Context) (*pb.ResponseHeader, error) {
-	revision, err := s.awaitHeaderRevision(ctx, 0)
+	revision, err := s.awaitMemberRevision(ctx)
 	if err != nil {
 		return nil, rpctypes.ErrGRPCTimeout // The call may have had an effect, which this does not deny.
 	}
@@ -44,6 +45,9 @@ func (s *Service) LeaseGrant(ctx context.Context, request *pb.LeaseGrantRequest)
 
 // LeaseRevoke returns a header that covers the deletion of every key.
 func (s *Service) LeaseRevoke(ctx context.Context, request *pb.LeaseRevokeRequest) (*pb.LeaseRevokeResponse, error) {
+	if err := s.checkLeader(ctx, lease.BuildKey(request.ID)); err != nil {
+		return nil, err
+	}
 	current, err := s.getCurrentRevision(ctx)
 	if err != nil {
 		return nil, err
@@ -63,6 +67,9 @@ func (s *Service) LeaseRevoke(ctx context.Context, request *pb.LeaseRevokeReques
 func (s *Service) LeaseTimeToLive(
 	ctx context.Context, request *pb.LeaseTimeToLiveRequest,
 ) (*pb.LeaseTimeToLiveResponse, error) {
+	if err := s.checkLeader(ctx, lease.BuildKey(request.ID)); err != nil {
+		return nil, err
+	}
 	response := &pb.LeaseTimeToLiveResponse{ID: request.ID, TTL: -1}
 	found, err := s.leases.GetLease(ctx, &cutlinev1.GetLeaseRequest{Id: request.ID, WithKeys: request.Keys})
 	if err == nil {

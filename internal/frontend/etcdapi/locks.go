@@ -79,6 +79,7 @@ func (s *Service) joinQueue(ctx context.Context, join *queueJoin) (*pb.TxnRespon
 		if err != nil {
 			return nil, err
 		}
+		ctx = markAdmitted(ctx)
 		hasLeft, err := s.leaveQueueIfTied(ctx, join, response)
 		if err == nil && !hasLeft {
 			err = s.appendQueueReads(ctx, join, response)

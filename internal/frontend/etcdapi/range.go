@@ -26,6 +26,8 @@ const (
 	maxHeldBytes  = 2 * maxRangeBytes
 	// rowOverheadBytes approximates the memory of a KeyValue.
 	rowOverheadBytes = 128
+	// minFirstPageRows lets one list count a small range, whatever the limit of the request is.
+	minFirstPageRows = 128
 )
 
 func getRowBytes(row *mvccpb.KeyValue) int64 {
@@ -135,22 +137,30 @@ func (r *rangeResult) buildResponse(header *pb.ResponseHeader) *pb.RangeResponse
 // Range reads keys at one revision.
 func (s *Service) Range(ctx context.Context, request *pb.RangeRequest) (*pb.RangeResponse, error) {
 	var heldBytes int64
-	defer func() {
-		if heldBytes != 0 {
-			s.heldBytes.Add(-heldBytes)
-		}
-	}()
-	countedRows := 0
+	defer s.releaseRows(&heldBytes)
+	return s.collectRange(ctx, request, &heldBytes)
+}
+
+// releaseRows ends a call that has passed heldBytes to collectRange.
+func (s *Service) releaseRows(heldBytes *int64) {
+	if *heldBytes != 0 {
+		s.heldBytes.Add(-*heldBytes)
+	}
+}
+
+// collectRange adds the size of the rows that it scans to heldBytes, which is the total of its call.
+func (s *Service) collectRange(ctx context.Context, request *pb.RangeRequest, heldBytes *int64) (*pb.RangeResponse, error) {
+	initialBytes, countedRows := *heldBytes, 0
 	return s.readRange(ctx, request, func(result *rangeResult) error {
-		size := heldBytes
+		size := *heldBytes
 		if request.Limit > 0 && !isKeyOrder(request) {
-			size, countedRows = 0, 0 // Sorting may have replaced rows.
+			size, countedRows = initialBytes, 0 // Sorting may have replaced rows.
 		}
 		for _, row := range result.rows[countedRows:] {
 			size += getRowBytes(row)
 		}
-		totalBytes := s.heldBytes.Add(size - heldBytes)
-		if heldBytes, countedRows = size, len(result.rows); size > maxRangeBytes {
+		totalBytes := s.heldBytes.Add(size - *heldBytes)
+		if *heldBytes, countedRows = size, len(result.rows); size > maxRangeBytes {
 			return status.Errorf(codes.ResourceExhausted, "cutline: the range has more than %d bytes; read it in pages with a limit", maxRangeBytes)
 		} else if totalBytes > maxHeldBytes {
 			return rpctypes.ErrGRPCRequestTooManyRequests
@@ -182,6 +192,9 @@ func (s *Service) readRange(ctx context.Context, request *pb.RangeRequest, finis
 	if err := validateRange(request); err != nil {
 		return nil, err
 	}
+	if err := s.checkLeader(ctx, request.Key); err != nil {
+		return nil, err
+	}
 	result := &rangeResult{request: request}
 	var headerRevision int64
 	var isComplete bool
@@ -193,6 +206,7 @@ func (s *Service) readRange(ctx context.Context, request *pb.RangeRequest, finis
 	} else {
 		headerRevision, isComplete, err = s.readCurrent(ctx, result)
 		snapshotRevision = headerRevision
+		ctx = markAdmitted(ctx)
 	}
 	if err == nil && !isComplete {
 		err = s.readSnapshot(ctx, result, snapshotRevision, finishPage)
@@ -222,6 +236,7 @@ func (s *Service) readCurrent(ctx context.Context, result *rangeResult) (revisio
 			}
 			return page.Revision, true, nil
 		}
+		ctx = markAdmitted(ctx)
 	}
 	current, err := s.getCurrentRevision(ctx)
 	if err != nil {
@@ -242,6 +257,9 @@ func (s *Service) readFirstPage(
 	if len(request.RangeEnd) > 0 {
 		operation.Type = cutlinev1.OperationType_OPERATION_TYPE_LIST
 		operation.End = keys.End
+		if request.CountOnly || request.Limit > 0 && isKeyOrder(request) && !hasFilters(request) {
+			operation.Limit = uint32(min(max(request.Limit, minFirstPageRows), cutlinev1.DefaultListRows))
+		}
 	}
 	if request.Serializable {
 		return s.executeSerializableRead(ctx, operation)
@@ -268,6 +286,7 @@ func (s *Service) readSnapshot(ctx context.Context, result *rangeResult, revisio
 		if !errors.Is(err, errLimitReached) {
 			return err
 		}
+		ctx = markAdmitted(ctx)
 	}
 	return s.backend.ReadPages(ctx, remaining, revision, true, func(page *replica.Page) error {
 		result.rowCount += int64(page.RowCount)

@@ -14,3 +14,12 @@ func requiresLeader(ctx context.Context) bool {
 	values := metadata.ValueFromIncomingContext(ctx, rpctypes.MetadataRequireLeaderKey)
 	return slices.Contains(values, rpctypes.MetadataHasLeader)
 }
+
+// checkLeader fails if the caller of ctx requires a leader, and the node reaches none for the cell of key. As in
+// etcd, only the start of a call is checked.
+func (s *Service) checkLeader(ctx context.Context, key []byte) error {
+	if requiresLeader(ctx) && !IsAdmitted(ctx) && !s.backend.MayReachLeader(key) {
+		return rpctypes.ErrGRPCNoLeader
+	}
+	return nil
+}

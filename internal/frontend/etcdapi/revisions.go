@@ -27,6 +27,8 @@ const (
 	validClockPollInterval = 10 * time.Millisecond
 	// maxCommitWait exceeds the lead of any revision over the slowest correct clock.
 	maxCommitWait = 3 * time.Second
+	// maxMemberRevisionWait is a quarter of the shortest TTL of a lease.
+	maxMemberRevisionWait = minLeaseSeconds * time.Second / 4
 )
 
 // sleepFor returns after duration, or with an error once ctx ends.
@@ -39,22 +41,49 @@ func sleepFor(ctx context.Context, duration time.Duration) error {
 	}
 }
 
-// getCurrentRevision returns a revision at or above that of every acknowledged write.
-func (s *Service) getCurrentRevision(ctx context.Context) (int64, error) {
+// awaitTimeBounds waits until the clock of the node is valid and, unless allowsPartial, all clocks are measured.
+func (s *Service) awaitTimeBounds(ctx context.Context, allowsPartial bool) (gateway.TimeBounds, error) {
 	for range validClockTimeout / validClockPollInterval {
 		bounds, err := s.backend.GetTimeBounds()
 		if err != nil {
-			return 0, convertError(err)
+			return bounds, convertError(err)
 		}
-		if bounds.Latest != 0 {
-			// A commit takes more than a microsecond, and with equal clocks this revision needs no wait.
-			return max(bounds.Latest-1, s.highestRevision.Load()), nil
+		if bounds.Latest != 0 && (allowsPartial || !bounds.IsPartial) {
+			return bounds, nil
 		}
 		if err := sleepFor(ctx, validClockPollInterval); err != nil {
-			return 0, err
+			return bounds, err
 		}
 	}
-	return 0, rpctypes.ErrGRPCNoLeader
+	return gateway.TimeBounds{}, rpctypes.ErrGRPCNoLeader
+}
+
+// getCurrentRevision returns a revision at or above that of every acknowledged write.
+func (s *Service) getCurrentRevision(ctx context.Context) (int64, error) {
+	bounds, err := s.awaitTimeBounds(ctx, false)
+	if err != nil {
+		return 0, err
+	}
+	if width := bounds.GetWidth(); width > maxCommitWait {
+		return 0, status.Errorf(codes.FailedPrecondition,
+			"cutline: the clocks of the nodes differ by %v, and revisions can be ordered only up to %v", width, maxCommitWait)
+	}
+	// A commit takes more than a microsecond, and with equal clocks this revision needs no wait.
+	return max(bounds.Latest-1, s.highestRevision.Load()), nil
+}
+
+// awaitMemberRevision returns the header revision of a call that etcd answers with the possibly stale revision of one
+// member. It does not wait for a faulty clock, which would otherwise end the leases of healthy holders.
+func (s *Service) awaitMemberRevision(ctx context.Context) (int64, error) {
+	bounds, err := s.awaitTimeBounds(ctx, true)
+	if err != nil {
+		return 0, err
+	}
+	if bounds.GetWidth() > maxMemberRevisionWait {
+		return max(bounds.Earliest-1, s.highestRevision.Load()), nil
+	}
+	revision := max(bounds.Latest-1, s.highestRevision.Load())
+	return revision, s.waitUntilPassed(ctx, revision)
 }
 
 // waitUntilPassed returns once the clocks of all nodes are above revision. Without this commit
@@ -102,6 +131,9 @@ func (s *Service) awaitHeaderRevision(ctx context.Context, requested int64) (int
 
 // executeWrite runs operation at a revision above the current one. Its error is not yet converted.
 func (s *Service) executeWrite(ctx context.Context, operation *cutlinev1.Operation) (*cutlinev1.Result, error) {
+	if err := s.checkLeader(ctx, operation.Key); err != nil {
+		return nil, err
+	}
 	current, err := s.getCurrentRevision(ctx)
 	if err != nil {
 		return nil, err

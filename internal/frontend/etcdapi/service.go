@@ -38,8 +38,6 @@ type Member struct {
 	Directory   *directory.Directory
 	ClusterTime int64
 	UsesTLS     bool
-	// IsRefusingGrowth is set while the node refuses puts for lack of memory or disk space.
-	IsRefusingGrowth bool
 }
 
 // Backend is the request handler of a node. Its methods block, check the rights of the caller
@@ -47,6 +45,10 @@ type Member struct {
 type Backend interface {
 	DescribeMember() (Member, error)
 	GetMemoryBytes() int64
+	// ListFullNodes returns the nodes that lack memory or disk space.
+	ListFullNodes() []directory.NodeID
+	// MayReachLeader returns false if the node is known to be disconnected from the cell that owns key.
+	MayReachLeader(key []byte) bool
 	// Execute returns a result without an error, which the caller owns.
 	Execute(ctx context.Context, operation *cutlinev1.Operation) (*cutlinev1.Result, error)
 	GetTimeBounds() (gateway.TimeBounds, error)

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
@@ -36,6 +37,9 @@ func (s *Service) Put(ctx context.Context, request *pb.PutRequest) (*pb.PutRespo
 // DeleteRange deletes keys of one key group at one revision.
 func (s *Service) DeleteRange(ctx context.Context, request *pb.DeleteRangeRequest) (*pb.DeleteRangeResponse, error) {
 	response, err := s.executeAlone(ctx, &pb.RequestOp{Request: &pb.RequestOp_RequestDeleteRange{RequestDeleteRange: request}})
+	if request.PrevKv && strings.HasPrefix(cutlinev1.FindError(err).GetMessage(), cell.OversizedResponseMessage) {
+		return s.deleteLargeRange(markAdmitted(ctx), request)
+	}
 	return response.GetResponseDeleteRange(), err
 }
 
@@ -47,10 +51,13 @@ func (s *Service) executeAlone(ctx context.Context, operation *pb.RequestOp) (*p
 	return response.Responses[0], nil
 }
 
-// Txn executes request as a transaction of one key group, unless it joins the queue of a lock.
+// Txn executes request as a transaction of one key group, unless it joins the queue of a lock or only reads history.
 func (s *Service) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnResponse, error) {
 	if join := parseQueueJoin(request); join != nil {
 		return s.joinQueue(ctx, join)
+	}
+	if isHistoricalTxn(request) {
+		return s.executeHistoricalTxn(ctx, request)
 	}
 	return s.executeTxn(ctx, request)
 }
@@ -71,7 +78,7 @@ func (s *Service) executeTxn(ctx context.Context, request *pb.TxnRequest) (*pb.T
 		if err != nil {
 			return nil, err
 		}
-		return convertResponse(request, buildEmptyResponse(converted), s.newHeader(revision)), nil
+		return convertResponse(request, buildEmptyResponse(converted), &txnHeaders{final: s.newHeader(revision)}), nil
 	}
 	operation, failure := converted.BuildOperation()
 	if failure != nil && strings.HasPrefix(failure.Message, cutlinev1.DuplicateKeyMessage) {
@@ -83,7 +90,7 @@ func (s *Service) executeTxn(ctx context.Context, request *pb.TxnRequest) (*pb.T
 	var err error
 	if operation.Type.IsWrite() {
 		result, err = s.executeWrite(ctx, operation)
-	} else {
+	} else if err = s.checkLeader(ctx, operation.Key); err == nil {
 		result, err = s.executeRead(ctx, operation, keyspace.NewKeyRange(operation.Key))
 	}
 	if err != nil {
@@ -93,7 +100,22 @@ func (s *Service) executeTxn(ctx context.Context, request *pb.TxnRequest) (*pb.T
 	if err != nil {
 		return nil, err
 	}
-	return convertResponse(request, response, s.newHeader(response.Revision)), nil
+	headers := &txnHeaders{current: s.newHeader(response.Revision), final: s.newHeader(response.Revision)}
+	return convertResponse(request, response, headers), nil
+}
+
+// txnHeaders gives each operation the revision of the state that it has seen.
+type txnHeaders struct {
+	// current is shared by the operations before the first write, and is final from that write on.
+	current, final *pb.ResponseHeader
+}
+
+// recordWrite precedes the conversion of an operation that has changed a key.
+func (h *txnHeaders) recordWrite() {
+	if h.current != h.final {
+		h.current.Revision = h.final.Revision - 1
+		h.current = h.final
+	}
 }
 
 // buildEmptyResponse returns the response of a request that holds only nested transactions.
@@ -209,7 +231,7 @@ func (c *txnConverter) convertBranch(branch []*pb.RequestOp, count *int) (conver
 func (c *txnConverter) convertRead(request *pb.RangeRequest) *cutlinev1.TxnRead {
 	err := validateRange(request)
 	if err == nil && request.Revision > 0 {
-		err = newUnsupportedError("a range in a transaction cannot read the past revision %d", request.Revision)
+		err = newUnsupportedError("a transaction that reads the past revision %d can hold only ranges with a revision", request.Revision)
 	}
 	c.addKeys(request.Key, request.RangeEnd, err)
 	read := &cutlinev1.TxnRead{Key: request.Key, End: request.RangeEnd, KeysOnly: !needsValues(request), CountOnly: request.CountOnly}
@@ -219,8 +241,8 @@ func (c *txnConverter) convertRead(request *pb.RangeRequest) *cutlinev1.TxnRead 
 	return read
 }
 
-func convertResponse(request *pb.TxnRequest, response *cutlinev1.TxnResponse, header *pb.ResponseHeader) *pb.TxnResponse {
-	converted, branch := &pb.TxnResponse{Header: header, Succeeded: response.Succeeded}, request.Failure
+func convertResponse(request *pb.TxnRequest, response *cutlinev1.TxnResponse, headers *txnHeaders) *pb.TxnResponse {
+	converted, branch := &pb.TxnResponse{Header: headers.final, Succeeded: response.Succeeded}, request.Failure
 	if response.Succeeded {
 		branch = request.Success
 	}
@@ -233,18 +255,22 @@ func convertResponse(request *pb.TxnRequest, response *cutlinev1.TxnResponse, he
 				rows.addRow(row.Key, row, false)
 			}
 			rows.rowCount = int64(result.Count)
-			operation.Response = &pb.ResponseOp_ResponseRange{ResponseRange: rows.buildResponse(header)}
+			operation.Response = &pb.ResponseOp_ResponseRange{ResponseRange: rows.buildResponse(headers.current)}
 		case *pb.RequestOp_RequestPut:
-			put := &pb.PutResponse{Header: header}
+			headers.recordWrite()
+			put := &pb.PutResponse{Header: headers.current}
 			if len(result.Rows) > 0 {
 				put.PrevKv = convertRow(result.Rows[0].Key, result.Rows[0])
 			}
 			operation.Response = &pb.ResponseOp_ResponsePut{ResponsePut: put}
 		case *pb.RequestOp_RequestDeleteRange:
-			deletion := &pb.DeleteRangeResponse{Header: header, Deleted: int64(result.Count), PrevKvs: convertRows(result.Rows)}
+			if result.Count > 0 {
+				headers.recordWrite()
+			}
+			deletion := &pb.DeleteRangeResponse{Header: headers.current, Deleted: int64(result.Count), PrevKvs: convertRows(result.Rows)}
 			operation.Response = &pb.ResponseOp_ResponseDeleteRange{ResponseDeleteRange: deletion}
 		case *pb.RequestOp_RequestTxn:
-			operation.Response = &pb.ResponseOp_ResponseTxn{ResponseTxn: convertResponse(kind.RequestTxn, result.Txn, header)}
+			operation.Response = &pb.ResponseOp_ResponseTxn{ResponseTxn: convertResponse(kind.RequestTxn, result.Txn, headers)}
 		}
 		converted.Responses = append(converted.Responses, operation)
 	}

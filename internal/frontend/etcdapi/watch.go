@@ -1,6 +1,7 @@
 package etcdapi
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"io"
@@ -15,6 +16,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/frontend/feed"
+	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
 const (
@@ -40,6 +42,10 @@ type watchStream struct {
 	creating *watch
 	// bufferedBytes is the total of the bufferedBytes of its watches.
 	bufferedBytes int64
+	// suspended holds the watches that wait for buffer space. They are not in bySessionID.
+	suspended []*watch
+	// fragmenting is the watch that has sent fragments of an incomplete revision. No other response may follow those.
+	fragmenting *watch
 }
 
 type watch struct {
@@ -47,6 +53,9 @@ type watch struct {
 	sessionID uint64
 	// request is a result of extractWatchOptions.
 	request *pb.WatchCreateRequest
+	keys    keyspace.Range
+	// completeRevision is the revision through which all events were sent.
+	completeRevision int64
 	// sentRevision is that of the last response.
 	sentRevision int64
 	// These are the revisions that the oldest and the newest unanswered progress request require.
@@ -66,6 +75,16 @@ type received[Message any] struct {
 
 // Watch delivers the writes of each watch in revision order, also across cells.
 func (s *Service) Watch(stream pb.Watch_WatchServer) error {
+	err := s.serveWatchStream(stream)
+	// clientv3 closes all watches of the stream after each of these errors, whose causes are transient.
+	if errors.Is(err, rpctypes.ErrGRPCNoLeader) && !requiresLeader(stream.Context()) ||
+		errors.Is(err, rpctypes.ErrGRPCRequestTooManyRequests) || status.Code(err) == codes.FailedPrecondition {
+		return newResumableError(err)
+	}
+	return err
+}
+
+func (s *Service) serveWatchStream(stream pb.Watch_WatchServer) error {
 	ctx := stream.Context()
 	session, stopping, err := s.backend.OpenWatchSession(ctx)
 	if err != nil {
@@ -80,8 +99,11 @@ func (s *Service) Watch(stream pb.Watch_WatchServer) error {
 		responses <- received[*cutlinev1.WatchResponse]{response, err}
 	}
 	for session.ReadNext(deliver); err == nil; {
+		if w.bufferedBytes == 0 {
+			w.resumeWatches(len(w.suspended))
+		}
 		acceptedRequests := requests
-		if w.creating != nil {
+		if w.creating != nil || w.fragmenting != nil {
 			acceptedRequests = nil
 		}
 		select {
@@ -123,13 +145,23 @@ func (w *watchStream) handleRequest(request *pb.WatchRequest) error {
 		return w.createWatch(kind.CreateRequest)
 	case *pb.WatchRequest_CancelRequest:
 		if canceled := w.byID[kind.CancelRequest.WatchId]; canceled != nil {
-			w.session.CancelWatch(canceled.sessionID)
-			return w.endWatch(canceled, &pb.WatchResponse{})
+			return w.cancelWatch(canceled)
 		}
 	case *pb.WatchRequest_ProgressRequest:
 		return w.requestProgress()
 	}
 	return nil
+}
+
+// cancelWatch answers with the current revision, as etcd does.
+func (w *watchStream) cancelWatch(canceled *watch) error {
+	w.session.CancelWatch(canceled.sessionID)
+	w.forgetWatch(canceled)
+	current, err := w.service.getCurrentRevision(w.stream.Context())
+	if err != nil {
+		return err
+	}
+	return w.sendResponse(canceled, current, &pb.WatchResponse{Canceled: true})
 }
 
 func (w *watchStream) createWatch(request *pb.WatchCreateRequest) error {
@@ -161,34 +193,44 @@ func (w *watchStream) createWatch(request *pb.WatchCreateRequest) error {
 	if err != nil {
 		return w.refuseWatch(current, err)
 	}
-	w.lastSessionID++
-	added := &watch{id: request.WatchId, sessionID: w.lastSessionID, request: extractWatchOptions(request)}
+	added := &watch{id: request.WatchId, request: extractWatchOptions(request)}
+	added.keys = keyspace.Range{Start: bytes.Clone(keys.Start), End: bytes.Clone(keys.End)}
 	if added.id == 0 {
 		for w.byID[w.nextID] != nil {
 			w.nextID++
 		}
 		added.id, w.nextID = w.nextID, w.nextID+1
 	}
-	w.byID[added.id], w.bySessionID[added.sessionID] = added, added
-	start := &cutlinev1.StartWatch{Id: added.sessionID, Range: &cutlinev1.KeyRange{Start: keys.Start, End: keys.End}, Ordered: true, WithPrevious: request.PrevKv}
+	w.byID[added.id] = added
 	if request.StartRevision == 0 {
 		w.creating = added
-		start.FromRevision = &current
-		w.session.StartWatch(start)
+		added.completeRevision = current
+		w.startFeed(added)
 		return nil
 	}
-	start.FromRevision = new(request.StartRevision - 1)
-	w.session.StartWatch(start)
+	added.completeRevision = request.StartRevision - 1
+	w.startFeed(added)
 	// As in etcd, this header has the current revision. It does not state which events were sent.
 	err = w.sendResponse(added, max(current, request.StartRevision-1), &pb.WatchResponse{Created: true})
 	added.sentRevision = request.StartRevision - 1
 	return err
 }
 
+// startFeed subscribes target to the changes above its completeRevision, under a new sessionID.
+func (w *watchStream) startFeed(target *watch) {
+	w.lastSessionID++
+	target.sessionID = w.lastSessionID
+	w.bySessionID[target.sessionID] = target
+	w.session.StartWatch(&cutlinev1.StartWatch{
+		Id: target.sessionID, Range: &cutlinev1.KeyRange{Start: target.keys.Start, End: target.keys.End},
+		FromRevision: new(target.completeRevision), Ordered: true, WithPrevious: target.request.PrevKv,
+	})
+}
+
 // extractWatchOptions returns the fields of request that apply after the creation of its watch. Their size is
 // constant, whereas request can repeat a filter any number of times.
 func extractWatchOptions(request *pb.WatchCreateRequest) *pb.WatchCreateRequest {
-	options := &pb.WatchCreateRequest{Fragment: request.Fragment, ProgressNotify: request.ProgressNotify}
+	options := &pb.WatchCreateRequest{Fragment: request.Fragment, ProgressNotify: request.ProgressNotify, PrevKv: request.PrevKv}
 	for _, filter := range [...]pb.WatchCreateRequest_FilterType{pb.WatchCreateRequest_NOPUT, pb.WatchCreateRequest_NODELETE} {
 		if slices.Contains(request.Filters, filter) {
 			options.Filters = append(options.Filters, filter)
@@ -214,6 +256,7 @@ func (w *watchStream) sendResponse(source *watch, revision int64, response *pb.W
 func (w *watchStream) forgetWatch(ended *watch) {
 	delete(w.byID, ended.id)
 	delete(w.bySessionID, ended.sessionID)
+	w.suspended = slices.DeleteFunc(w.suspended, func(waiting *watch) bool { return waiting == ended })
 	w.takeBufferedEvents(ended)
 }
 

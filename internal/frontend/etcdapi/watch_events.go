@@ -1,7 +1,6 @@
 package etcdapi
 
 import (
-	"fmt"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -10,77 +9,48 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
 
-const (
-	// fragmentBytes is the size at which a fragment ends.
-	fragmentBytes = 512 << 10
-	// These bound the events of incomplete revisions in one stream, and in all streams of a node.
-	maxStreamBufferBytes = 256 << 20
-	maxNodeBufferBytes   = 2 * maxStreamBufferBytes
-)
+// fragmentBytes is the size at which a fragment ends.
+const fragmentBytes = 512 << 10
 
 // sendChanges sends the events of the revisions that update completes, and buffers the others.
 //
 // The feed divides a large revision between updates. An etcd client resumes after the revision of
 // the last event that it has received, so if a response ended within a revision, a disconnection
-// would silently lose the rest of it. Fragments cannot be sent early either, because clientv3 discards
-// the responses of other watches that arrive between two fragments.
+// would silently lose the rest of it. Sending fragments early stops the other watches, because clientv3
+// discards their responses between two fragments.
 func (w *watchStream) sendChanges(target *watch, update *cutlinev1.WatchUpdate) error {
 	var events []*mvccpb.Event
 	if len(target.bufferedEvents) > 0 && target.bufferedEvents[0].Kv.ModRevision <= update.Revision {
 		events = w.takeBufferedEvents(target)
+		w.resumeWatches(min(len(w.suspended), 1))
 	}
+	target.completeRevision = max(target.completeRevision, update.Revision)
 	for _, change := range update.Changes {
 		switch event := convertChange(change, target.request.Filters); {
 		case event == nil:
 		case change.Revision <= update.Revision:
 			events = append(events, event)
 		default:
-			target.bufferedEvents = append(target.bufferedEvents, event)
-			w.addBufferedBytes(target, getEventBytes(event))
+			w.bufferEvent(target, event)
 		}
 	}
+	return w.sendEvents(target, update.Revision, events, true)
+}
+
+// sendEvents marks its last response as a fragment too, unless isComplete.
+func (w *watchStream) sendEvents(target *watch, revision int64, events []*mvccpb.Event, isComplete bool) error {
 	for len(events) > 0 {
 		eventCount := len(events)
 		if target.request.Fragment {
 			eventCount = countFragmentEvents(events)
 		}
-		response := &pb.WatchResponse{Events: events[:eventCount], Fragment: eventCount < len(events)}
-		if err := w.sendResponse(target, update.Revision, response); err != nil {
+		response := &pb.WatchResponse{Events: events[:eventCount], Fragment: eventCount < len(events) || !isComplete}
+		if err := w.sendResponse(target, revision, response); err != nil {
 			return err
 		}
 		events = events[eventCount:]
 	}
 	return nil
-}
-
-// enforceBufferLimits follows an update that leaves target with buffered events.
-func (w *watchStream) enforceBufferLimits(target *watch) error {
-	revision := target.bufferedEvents[0].Kv.ModRevision
-	if w.bufferedBytes > maxStreamBufferBytes {
-		// A resumed watch would fail again. ErrCompacted makes a client read the current rows and
-		// watch from there, and is the only cancellation that clientv3 reports as an error.
-		reason := fmt.Sprintf("cutline: the events of revision %d exceed the %d bytes that a stream buffers",
-			revision, maxStreamBufferBytes)
-		w.session.CancelWatch(target.sessionID)
-		return w.endWatch(target, &pb.WatchResponse{CompactRevision: revision + 1, CancelReason: reason})
-	}
-	if w.service.bufferedEventBytes.Load() > maxNodeBufferBytes {
-		return newResumableError(fmt.Errorf("the watches of this node buffer more than %d bytes", maxNodeBufferBytes))
-	}
-	return nil
-}
-
-func (w *watchStream) takeBufferedEvents(target *watch) []*mvccpb.Event {
-	events := target.bufferedEvents
-	target.bufferedEvents = nil
-	w.addBufferedBytes(target, -target.bufferedBytes)
-	return events
-}
-
-func (w *watchStream) addBufferedBytes(target *watch, byteCount int64) {
-	target.bufferedBytes += byteCount
-	w.bufferedBytes += byteCount
-	w.service.bufferedEventBytes.Add(byteCount)
 }
 
 // countFragmentEvents returns the length of the first fragment of events.

@@ -103,8 +103,33 @@ func (g *Gateway) DescribeNode() (directory.NodeID, *directory.Directory) {
 // GetMemoryBytes returns the memory that the replicas of this node use.
 func (g *Gateway) GetMemoryBytes() int64 { return g.config.Replicas.GetMemoryBytes() }
 
-// IsRefusingGrowth reports whether this node refuses puts for lack of space.
-func (g *Gateway) IsRefusingGrowth() bool { return g.config.Replicas.IsRefusingGrowth() }
+// ListFullNodes returns the live nodes that lack memory or disk space, as far as this node knows. A cell refuses puts
+// if its leader, or a follower that its quorum needs, is among them.
+func (g *Gateway) ListFullNodes() (full []directory.NodeID) {
+	if g.config.Replicas.IsRefusingGrowth() {
+		full = append(full, g.self)
+	}
+	for _, node := range g.routes.Load().directory.Nodes {
+		if node.ID != g.self && !node.Retired && g.config.Endpoint.IsPeerFull(node.ID) && g.config.Endpoint.IsLive(node.ID) {
+			full = append(full, node.ID)
+		}
+	}
+	return full
+}
+
+// MayReachLeader returns false if this node reaches neither a majority of the cell of key, nor a peer that leads it.
+func (g *Gateway) MayReachLeader(key []byte) bool {
+	cell := g.routes.Load().findRoute(key).cell
+	if cell.Membership.HasQuorum(func(voter directory.ReplicaID) bool { return g.config.Endpoint.IsLive(voter.GetNode()) }) {
+		return true
+	}
+	group := g.config.Host.GetGroup(cell.ID)
+	if group == nil {
+		return false
+	}
+	leader := group.GetLeader()
+	return leader != 0 && leader != g.self && g.config.Endpoint.IsLive(leader)
+}
 
 // ListBoundaries returns the keys in keys, other than its start, at which a cell starts
 // according to this node's directory. The caller must not modify them.

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"time"
+
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/platform/clock"
 )
@@ -10,6 +12,13 @@ import (
 type TimeBounds struct {
 	Earliest int64
 	Latest   int64
+	// IsPartial is set until each node has been measured, or has failed to answer.
+	IsPartial bool
+}
+
+// GetWidth returns the offset between the two extreme clocks.
+func (b TimeBounds) GetWidth() time.Duration {
+	return time.Duration(b.Latest-b.Earliest) * time.Microsecond
 }
 
 // GetTimeBounds returns the current bounds. From its first call on, this node measures the clocks
@@ -20,8 +29,8 @@ func (g *Gateway) GetTimeBounds() TimeBounds {
 	if now == 0 {
 		return TimeBounds{}
 	}
-	spread := g.config.Endpoint.GetClockSpread()
-	return TimeBounds{Earliest: now - spread.Lag.Microseconds(), Latest: now + spread.Lead.Microseconds()}
+	spread, isComplete := g.config.Endpoint.GetFullClockSpread()
+	return TimeBounds{Earliest: now - spread.Lag.Microseconds(), Latest: now + spread.Lead.Microseconds(), IsPartial: !isComplete}
 }
 
 // getMaxRevisionLead returns how far the after_revision of an operation may be ahead of cluster

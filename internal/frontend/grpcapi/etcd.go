@@ -10,6 +10,7 @@ import (
 	"github.com/muralto/cutline/internal/frontend/etcdapi"
 	"github.com/muralto/cutline/internal/frontend/feed"
 	"github.com/muralto/cutline/internal/frontend/gateway"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
@@ -23,8 +24,19 @@ func (b *etcdBackend) DescribeMember() (etcdapi.Member, error) {
 	}
 	member := etcdapi.Member{ClusterTime: backend.keys.GetClusterTime(), UsesTLS: b.server.guard != nil}
 	member.ID, member.Directory = backend.cells.DescribeNode()
-	member.IsRefusingGrowth = backend.cells.IsRefusingGrowth()
 	return member, nil
+}
+
+func (b *etcdBackend) ListFullNodes() []directory.NodeID {
+	if backend, err := b.server.getBackend(); err == nil {
+		return backend.cells.ListFullNodes()
+	}
+	return nil
+}
+
+func (b *etcdBackend) MayReachLeader(key []byte) bool {
+	backend, err := b.server.getBackend()
+	return err == nil && backend.cells.MayReachLeader(key)
 }
 
 func (b *etcdBackend) GetMemoryBytes() int64 {
@@ -35,6 +47,9 @@ func (b *etcdBackend) GetMemoryBytes() int64 {
 }
 
 func (b *etcdBackend) Execute(ctx context.Context, operation *cutlinev1.Operation) (*cutlinev1.Result, error) {
+	if caller := b.server.getCaller(ctx); caller != nil && etcdapi.IsAdmitted(ctx) {
+		caller.WaitForLimit(ctx)
+	}
 	result, err := b.executeOperation(ctx, &cutlinev1.WriteOptions{AfterRevision: operation.AfterRevision}, operation)
 	if caller := b.server.getCaller(ctx); caller != nil && err == nil && caller.GetRights().HasRateLimit() {
 		caller.ChargeUnits(result.SizeVT() / access.UnitBytes)
@@ -106,7 +121,10 @@ func (b *etcdBackend) CheckRead(ctx context.Context, keys keyspace.Range) error 
 
 // admitRead applies the grants and the rate limit of the caller to a read that is no operation.
 func (b *etcdBackend) admitRead(ctx context.Context, keys keyspace.Range) error {
-	if caller := b.server.getCaller(ctx); caller != nil {
+	if caller := b.server.getCaller(ctx); caller != nil && etcdapi.IsAdmitted(ctx) {
+		caller.WaitForLimit(ctx)
+		caller.ChargeUnits(1)
+	} else if caller != nil {
 		if err := caller.RecordFailure(caller.AdmitCall()); err != nil {
 			return err
 		}

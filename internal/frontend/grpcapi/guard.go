@@ -149,6 +149,10 @@ func (s *Server) startCall(ctx context.Context, method string) (guardedCall, err
 		return call, call.caller.RecordFailure(call.caller.GetRights().NewDenial("cannot call %s, which has no permission", method))
 	case call.isUnmetered || call.countsOperations:
 		return call, nil
+	case etcdapi.IsResumableStream(method):
+		call.caller.WaitForLimit(ctx)
+		call.caller.ChargeUnits(1)
+		return call, nil
 	default:
 		return call, call.caller.RecordFailure(call.caller.AdmitCall())
 	}

@@ -16,6 +16,8 @@ import (
 type leaseService struct {
 	cutlinev1.UnimplementedLeasesServer
 	server *Server
+	// seesEndedLeases is set for the etcd API, in which a lease exists until its keys are deleted.
+	seesEndedLeases bool
 }
 
 // leaseMethod is a method of leases.Service.
@@ -26,6 +28,7 @@ func (s *leaseService) describeCaller(ctx context.Context) leases.Caller {
 	return leases.Caller{
 		Principal:       rights.GetPrincipalID(),
 		IsAdministrator: rights.HasRange(access.Admin, keyspace.Range{}),
+		SeesEndedLeases: s.seesEndedLeases,
 		IsFirstAttempt:  len(metadata.ValueFromIncomingContext(ctx, cutlinev1.FirstAttemptHeader)) > 0,
 	}
 }

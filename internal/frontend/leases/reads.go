@@ -20,6 +20,9 @@ func (s *Service) convertLease(caller Caller, row *cutlinev1.Row, revision int64
 	now := s.config.Gateway.GetClusterTime()
 	expiresAt := row.ExpiresAt + cell.MeasureOutage(revision, now)
 	remaining := min(max(expiresAt-cmp.Or(now, revision), 0), stored.TTL)
+	if stored.EndRevision != 0 {
+		expiresAt, remaining = stored.EndRevision, 0
+	}
 	return &cutlinev1.Lease{
 		Id:          row.Lease,
 		TtlMs:       uint64(stored.TTL / microsecondsPerMillisecond),
@@ -28,14 +31,14 @@ func (s *Service) convertLease(caller Caller, row *cutlinev1.Row, revision int64
 	}
 }
 
-func (s *Service) readLeases(keys keyspace.Range, deadline time.Duration, done func(*cutlinev1.Result)) {
-	arguments := lease.Arguments{End: keys.End}
+func (s *Service) readLeases(keys keyspace.Range, includesEnded bool, deadline time.Duration, done func(*cutlinev1.Result)) {
+	arguments := lease.Arguments{End: keys.End, IsExpired: includesEnded}
 	s.executeOperation(s.newOperation(cutlinev1.OperationReadLeases, keys.Start, &arguments, deadline), done)
 }
 
 // CheckForLeases calls done with false only if no live lease has a key with prefix.
 func (s *Service) CheckForLeases(prefix []byte, timeout time.Duration, done func(mayHaveLeases bool)) {
-	s.readLeases(keyspace.NewPrefixRange(prefix), s.config.GetElapsed()+timeout, func(result *cutlinev1.Result) {
+	s.readLeases(keyspace.NewPrefixRange(prefix), false, s.config.GetElapsed()+timeout, func(result *cutlinev1.Result) {
 		done(result.Error != nil || len(result.Rows) > 0 || len(result.NextKey) > 0)
 	})
 }
@@ -47,7 +50,7 @@ func (s *Service) VisitLeaseKeys(
 	done func(*cutlinev1.Lease, error),
 ) {
 	deadline := s.config.GetElapsed() + timeout
-	s.readLeases(keyspace.NewKeyRange(lease.BuildKey(id)), deadline, func(result *cutlinev1.Result) {
+	s.readLeases(keyspace.NewKeyRange(lease.BuildKey(id)), caller.SeesEndedLeases, deadline, func(result *cutlinev1.Result) {
 		if result.Error == nil && len(result.Rows) == 0 {
 			result.Error = cutlinev1.NewLeaseNotFoundError(id)
 		}
@@ -130,7 +133,7 @@ func (s *Service) ListLeases(
 		return
 	}
 	keys := lease.Keys.Intersect(keyspace.Range{Start: request.PageToken})
-	s.readLeases(keys, s.config.GetElapsed()+timeout, func(result *cutlinev1.Result) {
+	s.readLeases(keys, caller.SeesEndedLeases, s.config.GetElapsed()+timeout, func(result *cutlinev1.Result) {
 		if result.Error != nil {
 			done(nil, result.Error)
 			return

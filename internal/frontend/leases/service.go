@@ -49,6 +49,8 @@ type Caller struct {
 	IsAdministrator bool
 	// IsFirstAttempt is set if the request has cutlinev1.FirstAttemptHeader.
 	IsFirstAttempt bool
+	// SeesEndedLeases makes reads return an ended lease, with no remaining time, until its keys are deleted.
+	SeesEndedLeases bool
 }
 
 // Service serves the leases of all regions through one node.

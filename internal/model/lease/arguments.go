@@ -19,7 +19,8 @@ type Arguments struct {
 	IsFence bool
 	// End bounds the range that starts at the key of the operation (release, both reads).
 	End []byte
-	// EndRevision (release, remove) and IsExpired (release) are those of the Lease.
+	// EndRevision (release, remove) and IsExpired (release) are those of the Lease. In a read of leases, IsExpired
+	// adds the ended ones that are not yet released.
 	EndRevision int64
 	IsExpired   bool
 	// Time is the cluster time of the leader (expire).

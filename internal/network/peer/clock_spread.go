@@ -13,8 +13,8 @@ import (
 // less than the delay of a message between the two nodes (journal/etcd-header-revisions.md).
 
 const (
-	// maxClockSpread is the largest offset that counts. A peer with a larger one has a faulty
-	// clock, which must neither delay the requests of this node nor raise its revisions.
+	// maxClockSpread is the largest offset that counts for GetClockSpread. A peer with a larger one has a
+	// faulty clock, which must not raise the revisions of this node.
 	maxClockSpread = 500 * time.Millisecond
 	// Bounds widen by 1 part in clockDriftDivisor of their age, and expire after maxClockBoundsAge.
 	clockDriftDivisor = 5000
@@ -37,6 +37,10 @@ type clockBounds struct {
 	lower      int64
 	upper      int64
 	measuredAt time.Duration
+}
+
+func (b clockBounds) isValidAt(now time.Duration) bool {
+	return b.measuredAt != 0 && now-b.measuredAt <= maxClockBoundsAge
 }
 
 // widenUntil returns the bounds that hold at the elapsed time now.
@@ -63,7 +67,28 @@ func (b *clockBounds) addPong(pong *receivedPong) {
 
 type clockSpreadState struct {
 	current        atomic.Pointer[ClockSpread]
+	full           atomic.Pointer[ClockSpread]
 	isMeasuringAll atomic.Bool
+	// isComplete is set after full has included the first measurement of all nodes.
+	isComplete atomic.Bool
+	// measurementTickCount counts the ticks of that measurement. It belongs to Config.Loop.
+	measurementTickCount int
+}
+
+// includeOffsets widens s to lead and lag, which are in microseconds.
+func (s *ClockSpread) includeOffsets(lead, lag int64) {
+	s.Lead = max(s.Lead, time.Duration(lead)*time.Microsecond)
+	s.Lag = max(s.Lag, time.Duration(lag)*time.Microsecond)
+}
+
+// GetFullClockSpread is GetClockSpread with the offsets above maxClockSpread. isComplete is set once each node has been
+// measured or has failed to answer, which needs MeasureAllClocks.
+func (e *Endpoint) GetFullClockSpread() (spread ClockSpread, isComplete bool) {
+	isComplete = e.clockSpread.isComplete.Load()
+	if full := e.clockSpread.full.Load(); full != nil {
+		spread = *full
+	}
+	return spread, isComplete
 }
 
 // GetClockSpread covers the peers that have answered a ping within maxClockBoundsAge.
@@ -74,7 +99,7 @@ func (e *Endpoint) GetClockSpread() ClockSpread {
 	return ClockSpread{}
 }
 
-// MeasureAllClocks makes this node ping all nodes in rotation, one on each tick, until it stops.
+// MeasureAllClocks makes this node ping all nodes at once, and then in rotation, one on each tick.
 // GetClockSpread then also covers the nodes that this node does not otherwise contact.
 func (e *Endpoint) MeasureAllClocks() {
 	// The load keeps the cache line shared between the cores that call this for each request.
@@ -92,26 +117,48 @@ func (e *Endpoint) updateClockSpread(peers []*peerState) {
 		return
 	}
 	ownOffset := clusterTime - now.Microseconds()
-	var spread ClockSpread
+	var spread, full ClockSpread
+	isMeasuringAll := e.clockSpread.isMeasuringAll.Load()
 	for _, measured := range peers {
-		if measuredAt := measured.clockBounds.measuredAt; measuredAt == 0 || now-measuredAt > maxClockBoundsAge {
+		if !measured.clockBounds.isValidAt(now) {
 			continue
 		}
 		bounds := measured.clockBounds.widenUntil(now)
 		lead := bounds.lower - ownOffset
 		lag := ownOffset - bounds.upper
+		full.includeOffsets(lead, lag)
 		if max(lead, lag) <= maxClockSpread.Microseconds() {
-			spread.Lead = max(spread.Lead, time.Duration(lead)*time.Microsecond)
-			spread.Lag = max(spread.Lag, time.Duration(lag)*time.Microsecond)
+			spread.includeOffsets(lead, lag)
+		} else if isMeasuringAll && e.tickCount%repeatedPingTickCount == 0 {
+			// The rotation alone would notice the correction of this clock late.
+			e.sendPing(measured, now)
 		}
 	}
 	e.clockSpread.current.Store(&spread)
+	e.clockSpread.full.Store(&full)
 
-	if e.clockSpread.isMeasuringAll.Load() {
+	if isMeasuringAll {
+		if !e.clockSpread.isComplete.Load() {
+			e.clockSpread.isComplete.Store(e.measureUnknownClocks(now))
+		}
 		nodes := e.tickDirectory.Nodes
 		next := &nodes[(e.tickCount+uint64(e.config.Self))%uint64(len(nodes))]
 		if !next.Retired && next.ID != e.config.Self {
 			e.sendPing(e.getPeer(next.ID), now)
 		}
 	}
+}
+
+// measureUnknownClocks reports whether the first measurement has ended. IsLive starts the pings of each node. A live
+// node may lack a valid clock, and then assigns no revision, so the measurement has a timeout.
+func (e *Endpoint) measureUnknownClocks(now time.Duration) bool {
+	isComplete := true
+	for index := range e.tickDirectory.Nodes {
+		node := &e.tickDirectory.Nodes[index]
+		if !node.Retired && node.ID != e.config.Self && !e.getPeer(node.ID).clockBounds.isValidAt(now) && e.IsLive(node.ID) {
+			isComplete = false
+		}
+	}
+	e.clockSpread.measurementTickCount++
+	return isComplete || e.clockSpread.measurementTickCount > int(remoteSilenceTimeout/tickInterval)
 }

@@ -34,6 +34,9 @@ func TestClockSpreadCountsOnlyProvenOffsets(t *testing.T) {
 		if spread := observer.GetClockSpread(); spread != step.expected {
 			t.Errorf("after %s, the spread is %+v; expected %+v", step.name, spread, step.expected)
 		}
+		if full, _ := observer.GetFullClockSpread(); (full.Lead - full.Lag - step.offset).Abs() > millisecond {
+			t.Errorf("after %s, the full spread is %+v; expected the offset %v", step.name, full, step.offset)
+		}
 	}
 	scheduler.RunFor(maxClockBoundsAge + time.Second)
 	observer.updateClockSpread([]*peerState{measured})

@@ -46,7 +46,11 @@ func TestTimeBoundsCoverClocksOfAllRegions(t *testing.T) {
 		skewed := s.ListRegionNodes(1)
 		for index, step := range []time.Duration{offset, -offset} {
 			skewed[index].Machine.StepClock(step)
+			// A node whose first reading is that of the other skewed clock would adopt it.
+			s.blockLinks(skewed[:1], skewed[1:2])
 			restartNodes(skewed[index])
+			s.waitForValidTime(skewed[index])
+			s.Network.Heal()
 			s.waitForHealth()
 		}
 		// The measurements from the pings of the restarts expire meanwhile.

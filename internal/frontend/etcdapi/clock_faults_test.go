@@ -1,0 +1,92 @@
+package etcdapi
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/frontend/feed"
+	"github.com/muralto/cutline/internal/frontend/gateway"
+)
+
+// startingBackend opens no watch session, and has partial time bounds until measuredAt.
+type startingBackend struct {
+	*fakeBackend
+	measuredAt time.Time
+}
+
+func (b *startingBackend) GetTimeBounds() (gateway.TimeBounds, error) {
+	if now := time.Now(); now.Before(b.measuredAt) {
+		return gateway.TimeBounds{Earliest: now.UnixMicro(), Latest: now.UnixMicro(), IsPartial: true}, nil
+	}
+	return b.fakeBackend.GetTimeBounds()
+}
+
+func (*startingBackend) OpenWatchSession(context.Context) (*feed.Session, <-chan struct{}, error) {
+	return nil, nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the node is starting")
+}
+
+func TestFirstCallWaitsForMeasurementOfClocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		backend := &startingBackend{newFakeBackend(map[string]time.Duration{"ahead": time.Second}), time.Now().Add(time.Second / 4)}
+		backend.measuredOffset = time.Second
+		acknowledged := backend.commitEntry("ahead", 0)
+		response, err := newService(backend).Range(t.Context(), &pb.RangeRequest{Key: []byte("key")})
+		if response.GetHeader().GetRevision() < acknowledged {
+			t.Errorf("the get returned %v and the error %v after a write at %d", response, err, acknowledged)
+		}
+	})
+}
+
+func TestKnownBugHeaderOmitsWriteAtUnmeasuredOffset(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		backend := newFakeBackend(map[string]time.Duration{"ahead": 30 * time.Millisecond})
+		acknowledged := backend.commitEntry("ahead", 0)
+		response, err := newService(backend).Range(t.Context(), &pb.RangeRequest{Key: []byte("key")})
+		if err != nil || response.Header.Revision >= acknowledged {
+			t.Errorf("the get returned %v and the error %v after a write at %d", response, err, acknowledged)
+		}
+	})
+}
+
+func TestLargeClockOffsetRefusesWritesButNotLeaseCalls(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		backend := newFakeBackend(nil)
+		backend.measuredOffset = time.Minute
+		service, startTime := newService(backend), time.Now()
+		_, err := service.Put(t.Context(), &pb.PutRequest{Key: []byte("key")})
+		if status.Code(err) != codes.FailedPrecondition || len(backend.revisions) > 0 {
+			t.Errorf("the put ended with %v, and left the revisions %v", err, backend.revisions)
+		}
+		if _, err := service.newCurrentHeader(t.Context()); err != nil || time.Since(startTime) > 0 {
+			t.Errorf("the header of a lease call took %v, and has the error %v", time.Since(startTime), err)
+		}
+	})
+}
+
+type fakeWatchServer struct {
+	pb.Watch_WatchServer
+	ctx context.Context
+}
+
+func (s fakeWatchServer) Context() context.Context { return s.ctx }
+
+func TestWatchEndsWithNoLeaderOnlyOnRequest(t *testing.T) {
+	service := newService(&startingBackend{fakeBackend: newFakeBackend(nil)})
+	for value, expectsNoLeader := range map[string]bool{"": false, rpctypes.MetadataHasLeader: true} {
+		ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs(rpctypes.MetadataRequireLeaderKey, value))
+		err := service.Watch(fakeWatchServer{ctx: ctx})
+		if status.Code(err) != codes.Unavailable || errors.Is(err, rpctypes.ErrGRPCNoLeader) != expectsNoLeader {
+			t.Errorf("with the metadata value %q, the stream ended with %v", value, err)
+		}
+	}
+}
