@@ -57,6 +57,13 @@ func NewClient(config ClientConfig) *Client {
 func startCall[Value any](c *Client, invalid *cutlinev1.Error, timeout time.Duration, start func(*call),
 	decode func(body []byte) (Value, error), done func(Value, error),
 ) {
+	startLimitedCall(c, maxRequestCount, invalid, timeout, start, decode, done)
+}
+
+// startLimitedCall is startCall for a call that is refused while requestLimit calls are pending.
+func startLimitedCall[Value any](c *Client, requestLimit int64, invalid *cutlinev1.Error, timeout time.Duration,
+	start func(*call), decode func(body []byte) (Value, error), done func(Value, error),
+) {
 	var zero Value
 	if invalid != nil {
 		done(zero, invalid)
@@ -72,7 +79,7 @@ func startCall[Value any](c *Client, invalid *cutlinev1.Error, timeout time.Dura
 			done(value, nil)
 		}
 	}}
-	if c.requestCount.Add(1) > maxRequestCount {
+	if c.requestCount.Add(1) > requestLimit {
 		started.done(nil, newOverloaded())
 		return
 	}
@@ -194,7 +201,7 @@ func (c *Client) Sync(knownVersion uint64, timeout time.Duration, done func(*dir
 		result, decodeErr = decodeSyncResult(body, base)
 		return result, decodeErr
 	}
-	startCall(c, nil, timeout, request, decode, func(result syncResult, err error) {
+	startLimitedCall(c, syncRequestLimit, nil, timeout, request, decode, func(result syncResult, err error) {
 		if result.retention != nil {
 			c.retention.Store(result.retention)
 		}

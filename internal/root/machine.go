@@ -253,7 +253,7 @@ func (m *machine) serveSync(incoming *request, arguments *codec.Reader) {
 	encodeRetention := m.getRetentionEncoder(incoming.from, arguments.ReadUint())
 	incoming.response.isProvisional = !m.isCurrent()
 	current, baseVersion := m.state.Directory, arguments.ReadUint()
-	m.service.config.ReadWorkers.Post(func() {
+	m.service.config.DirectoryWorkers.Post(func() {
 		var encodedDirectory []byte
 		if current.Version > knownVersion {
 			encodedDirectory = m.service.directoryUpdates.Encode(current, baseVersion)

@@ -166,7 +166,7 @@ func (m *machine) finishCommits(result *state.Result) {
 			waiting.request.sendBody(codec.AppendUint(nil, m.state.Directory.Version))
 		case waiting.change.Join != nil || waiting.change.Placement != nil || len(waiting.change.RecoverCells) > 0:
 			encodeDirectory := m.encodeDirectory
-			m.service.config.ReadWorkers.Post(func() { waiting.request.sendBody(encodeDirectory()) })
+			m.service.config.DirectoryWorkers.Post(func() { waiting.request.sendBody(encodeDirectory()) })
 		default:
 			waiting.request.sendBody(nil)
 		}

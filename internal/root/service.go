@@ -36,6 +36,8 @@ const (
 	// maxRequestCount bounds the unanswered requests of a Service or a Client, which
 	// include those that wait for a future cut.
 	maxRequestCount = 16384
+	// syncRequestLimit replaces maxRequestCount for a Sync, which the requests of clients must not exclude.
+	syncRequestLimit = maxRequestCount + 4096
 )
 
 // Endpoint is the part of peer.Endpoint that this package uses.
@@ -55,6 +57,9 @@ type Config struct {
 	// ResponseWorkers encode and send small responses, which must not wait for ReadWorkers and
 	// their lower priority; nil selects ReadWorkers.
 	ResponseWorkers executor.Executor
+	// DirectoryWorkers encode the directory for Sync and for the results of changes. Revocations reach the nodes
+	// that way, so no read of a client may delay them. nil selects ResponseWorkers.
+	DirectoryWorkers executor.Executor
 	// CoreCount scales the budgets of requests for cuts.
 	CoreCount int
 	Logger    *slog.Logger
@@ -90,6 +95,7 @@ func NewInitialState(initial *directory.Directory) []byte { return state.New(ini
 func NewService(config Config) *Service {
 	config.CheckpointInterval = cmp.Or(config.CheckpointInterval, defaultCheckpointInterval)
 	config.ResponseWorkers = cmp.Or(config.ResponseWorkers, config.ReadWorkers)
+	config.DirectoryWorkers = cmp.Or(config.DirectoryWorkers, config.ResponseWorkers)
 	if config.OnLeaderChange == nil {
 		config.OnLeaderChange = func() {}
 	}
@@ -116,8 +122,12 @@ func (s *Service) receiveCall(from directory.NodeID, payload []byte, respond fun
 	}}
 	s.callCount.Add(1)
 	running := s.machine.Load()
+	requestLimit := int64(maxRequestCount)
+	if len(payload) > 0 && payload[0]&^flagNoWait == callSync {
+		requestLimit = syncRequestLimit
+	}
 	switch {
-	case s.requestCount.Add(1) > maxRequestCount:
+	case s.requestCount.Add(1) > requestLimit:
 		incoming.sendError(newOverloaded())
 	case running == nil:
 		incoming.sendError(s.newNoReplicaError())
