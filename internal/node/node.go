@@ -238,7 +238,9 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 	n.Replicas.ObserveRecoveries(n.GetDirectory())
 	n.Replicas.SetKeyGroups(n.GetDirectory().GetKeyGroups())
 	n.rootService = root.NewService(root.Config{
-		Endpoint: n.endpoint, Clock: n.clock, FlushWorkers: flushWorkers, ReadWorkers: readWorkers, Logger: config.Logger,
+		Endpoint: n.endpoint, Clock: n.clock, FlushWorkers: flushWorkers, Logger: config.Logger,
+		// The pages of the cells can occupy readWorkers for longer than a root call waits.
+		ReadWorkers: executors.NewExecutor(ReadExecutor, workerCount+1), DirectoryWorkers: executors.NewExecutor("directory", workerCount),
 		ResponseWorkers: executors.NewExecutor("cuts", workerCount), CoreCount: config.CoreCount,
 		SegmentCutCount: tuning.SegmentCutCount, CheckpointInterval: tuning.FlushInterval,
 		GetMajorityTime: n.clock.GetMajorityTime,
