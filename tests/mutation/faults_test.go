@@ -144,8 +144,8 @@ var mutations = []mutation{
 	},
 	{
 		name: "skip_clock_clamping", path: "internal/platform/clock/cluster.go",
-		original:    "c.offset.Add(adjusted - own.ClusterTime)",
-		replacement: "_ = adjusted",
+		original:    "c.offset.Store(adjusted - ",
+		replacement: "c.offset.Store(own.ClusterTime - ",
 	},
 	{
 		name: "ignore_after_revision", path: "internal/cell/cell.go",
