@@ -176,9 +176,9 @@ func moveDirectory(fileSystem filesystem.FS, path, newPath string) error {
 }
 
 // QueryChildMembership makes node send its membership or its tombstone of this group, if a split has created a
-// replica there. It is safe for concurrent use.
+// replica there. An empty replica is discarded discardDelay after the first query. It is safe for concurrent use.
 func (g *Group) QueryChildMembership(node directory.NodeID) {
 	if node != g.replicaID.GetNode() {
-		g.loop.executor.Post(func() { g.removal.sendNotice(directory.NewChildReplicaID(node)) })
+		g.loop.executor.Post(func() { g.removal.queryChild(node) })
 	}
 }

@@ -94,6 +94,9 @@ type ReplicaStatus struct {
 	// A replica without data needs a checkpoint at or above BaseIndex. One with data can write one at CommitIndex.
 	BaseIndex   uint64 `json:"base_index,omitempty"`
 	CommitIndex uint64 `json:"commit_index,omitempty"`
+	// A replica on a restored disk supports no log, not even its own, that ends before FloorTerm and FloorIndex.
+	FloorTerm  uint64 `json:"floor_term,omitempty"`
+	FloorIndex uint64 `json:"floor_index,omitempty"`
 }
 
 // InspectReplicas calls done, on a loop, with all replicas of this node.
@@ -109,6 +112,7 @@ func (l *loop) inspectReplicas() (statuses []ReplicaStatus) {
 			HasLeader: g.leader != 0 && g.isLive(g.leader) && (!g.IsLeader() || g.hasLiveQuorum()),
 			Term:      g.hardState.Term, LastTerm: last.term, LastIndex: last.index,
 			BaseIndex: g.base.Index, CommitIndex: g.hardState.Commit,
+			FloorTerm: g.admission.voteFloor.term, FloorIndex: g.admission.voteFloor.index,
 		})
 	}
 	return statuses

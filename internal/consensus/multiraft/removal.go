@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -11,6 +12,9 @@ import (
 
 // noticeInterval is the time between the notices of a replica without a leader.
 const noticeInterval = time.Second
+
+// discardDelay is how long an empty child that no directory lists waits for its peers.
+const discardDelay = 10 * time.Second
 
 // removal deletes a replica once it has seen a committed membership that has removed it.
 //
@@ -30,16 +34,35 @@ type removal struct {
 	// removedBy is a membership that has removed the replica, or nil. Group.isDeleted follows.
 	removedBy    *directory.Membership
 	nextNoticeAt time.Duration
+	// discardAt is 0 before the first queryChild.
+	discardAt time.Duration
 }
 
 func (r *removal) sendNotice(recipient directory.ReplicaID) {
 	r.group.sendControl(recipient, membershipNotice{membership: r.group.GetMembership()})
 }
 
+func (r *removal) queryChild(node directory.NodeID) {
+	r.discardAt = cmp.Or(r.discardAt, r.group.loop.getNow()+discardDelay)
+	r.sendNotice(directory.NewChildReplicaID(node))
+}
+
+// isEmpty reports whether the replica has no data, has made no promise, and knows no membership.
+func (r *removal) isEmpty() bool {
+	g := r.group
+	return !g.IsAdmitted() && g.hardState.Term == 0 && g.getLastEntry().index == 0 && g.machine == nil &&
+		g.changes.getNewestMembership().Generation == 0 && !g.fence.isFenced()
+}
+
 func (r *removal) handleTick(now time.Duration) {
 	g := r.group
 	switch {
 	case r.removedBy != nil:
+		r.deleteReplica()
+	case r.discardAt != 0 && now >= r.discardAt && r.isEmpty():
+		// A recovery may have lost every other trace of this child. The zero membership removes no replica,
+		// so the split or a message can still create this one again, in the same state.
+		r.removedBy = new(directory.Membership)
 		r.deleteReplica()
 	case g.leader != 0 || r.nextNoticeAt == 0:
 		r.nextNoticeAt = now + noticeInterval
@@ -112,17 +135,23 @@ func encodeTombstone(group directory.GroupID, membership directory.Membership) w
 
 // renewTombstone releases the WAL segment that holds the tombstone of group, if it has one.
 func (l *loop) renewTombstone(group directory.GroupID) {
-	if membership := l.host.GetTombstone(group); membership.Generation != 0 {
+	if membership, isFound := l.host.findTombstone(group); isFound {
 		l.host.config.Log.Append([]wal.Record{encodeTombstone(group, membership)}, nil)
 	}
 }
 
 // GetTombstone returns the membership that removed the node's last replica of group. It is
-// zero if the node has a replica, or never had one.
+// zero if the node has a replica, never had one, or has discarded an empty one.
 func (h *Host) GetTombstone(group directory.GroupID) directory.Membership {
+	membership, _ := h.findTombstone(group)
+	return membership
+}
+
+func (h *Host) findTombstone(group directory.GroupID) (_ directory.Membership, isFound bool) {
 	h.groupsMutex.Lock()
 	defer h.groupsMutex.Unlock()
-	return h.tombstones[group]
+	membership, isFound := h.tombstones[group]
+	return membership, isFound
 }
 
 // HasRemoved reports whether this node knows that replica of group was removed. That replica

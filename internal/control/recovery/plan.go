@@ -154,9 +154,10 @@ func (s *survey) hasMajority(group directory.GroupID, membership directory.Membe
 		if candidate == nil || !canVote(voter) {
 			return canVote(voter)
 		}
-		return s.canObtainData(candidate, membership) && membership.HasQuorum(func(other directory.ReplicaID) bool {
+		canCampaign := candidate.supportsCandidate(candidate) && s.canObtainData(candidate, membership)
+		return canCampaign && membership.HasQuorum(func(other directory.ReplicaID) bool {
 			found := s.findReplica(group, other.GetNode())
-			return canVote(other) && (found == nil || compareLastEntries(candidate, found) >= 0)
+			return canVote(other) && (found == nil || found.supportsCandidate(candidate))
 		})
 	}
 	isSilent := func(voter directory.ReplicaID) bool { return s.reports[voter.GetNode()] == nil }
@@ -166,6 +167,12 @@ func (s *survey) hasMajority(group directory.GroupID, membership directory.Membe
 		return true
 	}
 	return membership.HasQuorum(canVote) && slices.ContainsFunc(voters, canLead)
+}
+
+// supportsCandidate reports whether the log of candidate is recent enough for the vote of r.
+func (r *replicaReport) supportsCandidate(candidate *replicaReport) bool {
+	floorOrder := cmp.Or(cmp.Compare(candidate.LastTerm, r.FloorTerm), cmp.Compare(candidate.LastIndex, r.FloorIndex))
+	return floorOrder >= 0 && compareLastEntries(candidate, r) >= 0
 }
 
 // canObtainData reports whether candidate has data, or can copy a checkpoint that its log continues.

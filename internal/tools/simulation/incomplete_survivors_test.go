@@ -1,0 +1,56 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/muralto/cutline/internal/model/directory"
+)
+
+// The copy is admitted with the last entry of a voter that is then lost. It supports no candidate without that entry.
+func TestCopyThatAwaitsLostEntryIsRecovered(t *testing.T) {
+	runScenario(t, recoveryOptions, func(s *scenario) {
+		leader, followers := s.getRoles(s.cell.ID)
+		copied, key := followers[0], formatKey(s.cell, "key")
+		s.blockLinks([]*Node{leader}, followers[1:])
+		copied.Kill()
+		s.putKey(key, leader)
+		restartOnCopies(copied)
+		s.stepUntil(failoverTimeout, "the copy is admitted", func() bool {
+			replica := copied.GetGroup(s.cell.ID)
+			return replica != nil && replica.IsAdmitted()
+		})
+		leader.PowerLoss()
+		s.partitionNodes(leader)
+		s.Scheduler.RunFor(failoverTimeout)
+		s.require(s.FindLeader(s.cell.ID) == nil, "the survivors have elected a leader")
+		s.RecoverGroups(newPrefixRecovery(key), followers...)
+		s.waitForPut(failoverTimeout, key, followers...)
+	})
+}
+
+// A mirror hears from the child of a split, but never receives the split. Every other trace of the child is then lost.
+func TestEmptyChildOfLostSplitIsDiscarded(t *testing.T) {
+	runScenario(t, recoveryOptions, func(s *scenario) {
+		s.MirrorPrefix("r02", "r01")
+		mirror, lostNodes := s.findMirror(s.cell.ID), s.ListRegionNodes(2)
+		s.blockLinks(lostNodes, excludeNodes(s.Nodes, lostNodes...))
+		s.waitForPut(failoverTimeout, formatKey(s.cell, "key"), lostNodes...)
+		var child directory.GroupID
+		s.ObserveSplits(func(_ *Node, split directory.Split) { child = split.Child })
+		s.NewClient("splitter", lostNodes...).SplitCell([]byte(formatKey(s.cell, "child")), func(error) {})
+		s.WaitUntil(failoverTimeout, "the cell has split", func() bool { return child != 0 })
+		s.Scheduler.RunFor(200 * time.Millisecond)
+		// The leaders hear no response, so they never send the missing entries.
+		for _, sender := range lostNodes {
+			s.Network.SetBlocked(sender.Machine, mirror.Machine, false)
+		}
+		s.stepUntil(failoverTimeout, "the mirror has the child", func() bool { return mirror.GetGroup(child) != nil })
+		replaceDisks(lostNodes...)
+		s.Network.Heal()
+		s.RecoverGroups(newPrefixRecovery("r02"), mirror)
+		s.WaitUntil(RecoveryTimeout, "the mirror has discarded the child", func() bool { return mirror.GetGroup(child) == nil })
+		s.Scheduler.RunFor(time.Second)
+		restartNodes(mirror)
+	})
+}
