@@ -14,7 +14,7 @@ func TestSaturationPenalty(t *testing.T) {
 		penalizedPeerCount      int
 		expected                Penalty
 	}{
-		{"short queue in an idle region", 60, 8, 1, 0, 0},
+		{"short queue in an idle region", 60, 10, 1, 0, 0},
 		{"all nodes are busy", 60, 90, 30, 0, 0},
 		{"a third of the region has a penalty", 60, 90, 5, 2, 0},
 		{"headroom", 10, 5, 5, 0, 0},
@@ -24,6 +24,8 @@ func TestSaturationPenalty(t *testing.T) {
 		{"saturation that no penalty ends", 60, 90, 5, 0, maxSaturationPenalty},
 		{"headroom for one step", 35, 5, 5, 0, maxSaturationPenalty - 1},
 		{"lasting headroom", 90, 5, 5, 0, 0},
+		// These are the delays of the saturated node in the simulation's TestWeakNodeGivesUpPartOfItsLeaderships.
+		{"lasting queue beside idle peers", 60, 15, 1, 0, maxSaturationPenalty},
 	}
 	var saturation Saturation
 	var penalty Penalty
