@@ -11,7 +11,7 @@ were lost outside every reported interval.
 replicas, since each recovery needs one of those. Until then a mirrored cell needs replies from the nodes of all its own replicas, which are its
 possible sources.
 
-**Cost.** After a restart of all regions in which the node of a root replica stays down, the mirrored cells with a replica on a silent node wait,
+**Cost.** After a restart of all regions in which the node of a root replica and [a further one](one-dead-node-blocks-mirrored-cells-after-cluster-restart.md) stay down, the mirrored cells with a replica on a silent node wait,
 although they have a majority. The reply has a new trailing field, which only nodes that ask for it get.
 
 **Tests.** `TestTwoReturningRegionsAwaitMirrors`, and `TestRandomDisasters` without the pause.

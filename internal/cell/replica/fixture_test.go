@@ -96,6 +96,8 @@ func (f *fixture) ConfirmReadWith(_ *multiraft.Confirmer, _ int, done func(error
 
 func (f *fixture) CountUncommittedEntries() int { return f.uncommittedCount }
 
+func (f *fixture) ProposeSplit(data []byte) error { return f.Propose(data) }
+
 func (f *fixture) Propose(data []byte) error {
 	if f.proposeError == nil {
 		f.entries = append(f.entries, bytes.Clone(data))

@@ -38,6 +38,7 @@ type raftGroup interface {
 	RequestFlush()
 	RequestFlushAfterCommit()
 	Propose(data []byte) error
+	ProposeSplit(data []byte) error
 	CountUncommittedEntries() int
 	ConfirmReadWith(confirmer *multiraft.Confirmer, readCount int, done func(error))
 	ClaimLeadership(confirmer *multiraft.Confirmer, done func(error)) multiraft.LeaderClaim

@@ -117,7 +117,7 @@ func (r *replica) advanceSplit(now time.Duration) {
 	if isPrepared {
 		split.Child, split.Membership = r.group.NewChildID(), r.group.GetMembership().NewChildMembership()
 	}
-	if r.group.Propose(cell.EncodeSplitEntry(entryTime, split)) == nil {
+	if r.group.ProposeSplit(cell.EncodeSplitEntry(entryTime, split)) == nil {
 		s.nextProposalAt = now + proposalTimeout
 	}
 }

@@ -251,13 +251,15 @@ func (g *Group) CountUncommittedEntries() int {
 
 // Propose appends a copy of data to the log. An error guarantees that data is
 // never applied.
-func (g *Group) Propose(data []byte) error {
+func (g *Group) Propose(data []byte) error { return g.proposeEntry(data, g.options.AllowsSoleVoter) }
+
+func (g *Group) proposeEntry(data []byte, allowsSoleVoter bool) error {
 	switch {
 	case !g.IsLeader():
 		return ErrNotLeader
 	case !g.hasLiveQuorum() || g.leadership.isTransferring():
 		return ErrUnavailable
-	case len(g.membership.Load().Voters) == 1 && !g.options.AllowsSoleVoter:
+	case len(g.membership.Load().Voters) == 1 && !allowsSoleVoter:
 		return ErrSoleVoter
 	case g.host.config.Log.GetPendingBytes() > maxProposingLogBytes:
 		return ErrLogBacklog

@@ -71,6 +71,10 @@ func (g *Group) CanSplit() bool {
 	})
 }
 
+// ProposeSplit is Propose for an entry of a split. That holds no write, so a sole voter accepts it too, and a part
+// of its keys can move to a region with more zones.
+func (g *Group) ProposeSplit(data []byte) error { return g.proposeEntry(data, true) }
+
 // NewChildID returns a random ID for a child, which this node runs on the loop with the fewest groups.
 func (g *Group) NewChildID() directory.GroupID {
 	groupCounts := make([]int, len(g.host.loops))
@@ -312,6 +316,8 @@ func (s *splits) awaitChildren(machine Machine, done func()) {
 	}
 	// A replica that has recovered its own losses has created every child that this disk ever had from it.
 	isIntact := g.storeNumber != 0 && (!g.admission.isSuspect || g.IsRecovered())
+	// A disk that never had this child never had its children either.
+	isIntact = isIntact || !g.admission.isSuspect && g.replicaID == g.host.getChildReplicaID()
 	for _, split := range unsaved {
 		g.host.postToChild(split, func(child *Group) {
 			child.admission.isSuspect = child.admission.isSuspect && !isIntact

@@ -34,21 +34,33 @@ type recoveryQueryState struct {
 // KnowsAllRecoveries reports whether the directory has every recovery that preceded the start of this node.
 func (e *Endpoint) KnowsAllRecoveries() bool { return e.recoveries.isComplete.Load() }
 
-// KnowsRecoveriesOf reports whether the directory has every recovery that the nodes of replicas knew at the start
-// of this node. It queries those that have not replied, unless they are retired.
+// KnowsRecoveriesOf reports whether the directory has every recovery of the group with replicas that preceded the
+// start of this node, as far as one dead node permits. That node may hold both a replica and the root. It is
+// excused if the rest of its region has replied, because a recovered cell needs a second node there for a write.
 func (e *Endpoint) KnowsRecoveriesOf(replicas []directory.ReplicaID) bool {
-	hasAllReplies := true
-	for _, replica := range replicas {
-		node := replica.GetNode()
+	cluster := e.directory.Load()
+	silentNodes := e.querySilentNodes(directory.ListNodes(replicas))
+	if len(silentNodes) == 1 && cluster.GetNode(silentNodes[0]) != nil {
+		excused := cluster.GetNode(silentNodes[0])
+		required := slices.Concat(directory.ListNodes(cluster.Root.ListReplicas()), cluster.ListRegionNodes(excused.Region))
+		required = slices.DeleteFunc(required, func(node directory.NodeID) bool { return node == excused.ID })
+		silentNodes = e.querySilentNodes(required)
+	}
+	return len(silentNodes) == 0 && e.hasReportedRecoveries()
+}
+
+// querySilentNodes returns those of nodes that are not retired and have not replied, and schedules their queries.
+func (e *Endpoint) querySilentNodes(nodes []directory.NodeID) (silentNodes []directory.NodeID) {
+	for _, node := range nodes {
 		if node == e.config.Self || e.IsRetired(node) {
 			continue
 		}
 		if queried := e.getPeer(node); !queried.hasRecoveryReply.Load() {
 			queried.needsRecoveryReply.Store(true)
-			hasAllReplies = false
+			silentNodes = append(silentNodes, node)
 		}
 	}
-	return hasAllReplies && e.hasReportedRecoveries()
+	return silentNodes
 }
 
 func (e *Endpoint) hasReportedRecoveries() bool {
@@ -75,9 +87,9 @@ func (e *Endpoint) tickRecoveryQueries(peers []*peerState) {
 	remoteNodes := slices.DeleteFunc(slices.Clone(cluster.Nodes), func(node directory.Node) bool {
 		return node.Region == ownRegion || node.Retired
 	})
-	hasRootReplies := e.KnowsRecoveriesOf(cluster.Root.ListReplicas())
-	if hasRootReplies && (knowledge.hasRemoteReply || len(remoteNodes) == 0) ||
-		knowledge.hasCompleteReply && e.hasReportedRecoveries() {
+	hasRootReplies := len(e.querySilentNodes(directory.ListNodes(cluster.Root.ListReplicas()))) == 0
+	hasReplies := knowledge.hasCompleteReply || hasRootReplies && (knowledge.hasRemoteReply || len(remoteNodes) == 0)
+	if hasReplies && e.hasReportedRecoveries() {
 		knowledge.isComplete.Store(true)
 		return
 	}

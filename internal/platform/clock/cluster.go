@@ -52,8 +52,8 @@ type Reading struct {
 // Cluster is the Clock of a node. It starts at a time that its peers confirm (start.go), runs on
 // the monotonic clock, and is clamped to the median of the node's regional peers, so that one bad
 // wall clock has no effect on it. Revisions never decrease, so a step forward cannot be undone;
-// steps.go decides which ones are taken. Once valid, it never steps back: below a revision that it has assigned,
-// a node would find deadlines expired and revisions invalid.
+// steps.go decides which ones are taken. Once valid, it slows down instead of stepping back, unless its source is
+// faulty: below a revision that it has assigned, a node would find deadlines expired and revisions invalid.
 type Cluster struct {
 	source Source
 	// offset is cluster time minus elapsed time, in microseconds.
@@ -151,10 +151,16 @@ func (c *Cluster) Adjust(readAt time.Duration, peers []Reading, regions RemoteRe
 	adjusted = c.followWallClocks(followRunningPeers(adjusted, readings), own, readings, regions)
 	adjusted = regions.catchUpTime(adjusted)
 	c.updateMajorityTime(adjusted, regions)
-	if own.Trust == TrustValid && adjusted < own.ClusterTime {
+	switch lead := own.ClusterTime - adjusted; {
+	case own.Trust != TrustValid:
+	case lead > maxStep:
+		// Most monotonic and wall clocks of the region contradict this one. During a slew, it would pass its error
+		// to the revisions of its cells and to starting peers.
+		c.slewBase.Store(0)
+	case lead > 0:
 		elapsed := c.GetElapsed()
 		c.slewBase.Store(c.convertElapsed(elapsed) - getSlowedTime(elapsed))
-	} else if own.Trust == TrustValid {
+	default:
 		c.recordStep(Step{Start: own.ClusterTime, End: adjusted})
 	}
 	c.offset.Store(adjusted - readAt.Microseconds())

@@ -137,9 +137,9 @@ type suspendedSource struct {
 func (s *suspendedSource) GetElapsed() time.Duration { return *s.elapsed - s.suspended }
 
 func TestResumedMajoritySetsNoTimeBack(t *testing.T) {
-	const suspension = 3 * time.Second
 	// If the wall clocks have stood still too, the running node is the one that yields.
-	for _, wallSkew := range []time.Duration{0, -suspension} {
+	const shortSuspension = 900 * time.Millisecond
+	for suspension, wallSkew := range map[time.Duration]time.Duration{time.Minute: 0, shortSuspension: -shortSuspension} {
 		elapsed := new(time.Duration)
 		var sources []*suspendedSource
 		var clocks []*Cluster
@@ -180,4 +180,21 @@ func TestOneSlowRegionDoesNotSetStartTime(t *testing.T) {
 	if now, isValid := starting.GetClusterTime(); !isValid || now != initialTime {
 		t.Fatalf("the time is %d µs from the wall clocks of most regions, with isValid %t", now-initialTime, isValid)
 	}
+}
+
+func TestOneClockSourceThatStepsForwardIsCorrectedAtOnce(t *testing.T) {
+	elapsed := new(time.Duration)
+	faulty := &suspendedSource{fakeSource: fakeSource{elapsed: elapsed}}
+	clocks := []*Cluster{NewCluster(faulty, 0)}
+	for range 2 {
+		clocks = append(clocks, NewCluster(&fakeSource{elapsed: elapsed}, 0))
+	}
+	exchangeReadings(elapsed, clocks, func(int, time.Duration) {})
+	faulty.skew = 10 * time.Minute
+	faulty.suspended = -faulty.skew
+	exchangeReadings(elapsed, clocks, func(index int, lead time.Duration) {
+		if lead.Abs().Microseconds() > tolerance {
+			t.Fatalf("clock %d has a lead of %v", index, lead)
+		}
+	})
 }

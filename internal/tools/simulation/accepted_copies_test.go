@@ -60,14 +60,18 @@ func TestAcceptedCopyCatchesUpAcrossSplitWithMajority(t *testing.T) {
 		restartOnCopies(s.Nodes...)
 		s.waitForHealth()
 		leader, followers := s.getRoles(s.cell.ID)
-		key := s.formatNumberedKey(5)
+		keys := []string{formatKey(s.cell, ""), s.formatNumberedKey(5), s.formatNumberedKey(7)}
 		s.partitionNodes(followers[0])
-		s.splitAt(key, leader)
-		s.fillLog(formatKey(s.cell, ""), leader)
+		for _, key := range keys[1:] {
+			s.splitAt(key, leader)
+		}
+		for _, key := range keys {
+			s.fillLog(key, leader)
+		}
 		followers[1].Kill()
 		restartNodes(leader)
 		s.Network.Heal()
-		for _, written := range []string{formatKey(s.cell, ""), key} {
+		for _, written := range keys {
 			s.waitForPut(2*failoverTimeout, written, leader)
 		}
 	})

@@ -188,3 +188,28 @@ func TestMirroredCellResumesWithRebuiltMirrorRegion(t *testing.T) {
 		s.waitForPut(2*failoverTimeout, "r00/c0001/mirrored", nodes...)
 	})
 }
+
+func TestMirroredCellResumesAfterClusterRestartWithoutOneNode(t *testing.T) {
+	runScenario(t, recoveryOptions, func(s *scenario) {
+		s.MirrorPrefix("r02", "r01")
+		for _, rootNode := range s.ListReplicaNodes(rootID) {
+			rootNode.PowerLoss()
+			others := excludeNodes(s.Nodes, rootNode)
+			restartNodes(others...)
+			s.waitForPut(2*failoverTimeout, formatKey(s.cell, "key"), others...)
+			s.Heal()
+			s.waitForHealth()
+		}
+	})
+}
+
+func TestPrefixMovesOutOfCellWithOneVoter(t *testing.T) {
+	runScenario(t, recoveryOptions, func(s *scenario) {
+		gateways, prefix := s.ListRegionNodes(1), formatKey(s.cell, "moved/")
+		cutPower(s.ListRegionNodes(2)[1:])
+		s.RecoverGroups(newPrefixRecovery("r02"), gateways...)
+		operator := s.NewClient("operator", gateways...)
+		s.requireSuccess(Await(s.Cluster, func(done func(error)) { operator.SetRegion(prefix, "r01", done) }))
+		s.waitForPut(RecoveryTimeout, prefix+"key", gateways...)
+	})
+}
