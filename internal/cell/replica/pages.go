@@ -35,6 +35,9 @@ type PageRequest struct {
 	IsContinuation bool
 	// IncludesLeases adds the records of leases to the rows.
 	IncludesLeases bool
+	// IsInteractive makes the first rows of each cell foreground work, like a list. With DigestOnly, rows are only
+	// counted, and their values have no cost. It needs directory.FeatureLevelStrictApply.
+	IsInteractive bool
 }
 
 // IsSingleKey reports whether the range can hold only one row.
@@ -116,7 +119,7 @@ func (m *Manager) ReadPage(request PageRequest, done func(*Page, error)) {
 		}
 		view := target.history.NewView()
 		m.config.ReadWorkers.Post(func() {
-			page, err := readPage(view, &request, m.GetPageBytes(&request))
+			page, err := m.readViewPage(view, &request)
 			view.Release()
 			if err = target.convertPageError(&request, err); err != nil {
 				page = nil
@@ -151,6 +154,33 @@ func (r *replica) checkPageRequest(request *PageRequest) error {
 	}
 	// A lost interval is published before the positions in it, so it is read after the position.
 	return r.checkLostPosition(request.Position)
+}
+
+func (m *Manager) readViewPage(view *history.View, request *PageRequest) (*Page, error) {
+	if request.DigestOnly && request.IsInteractive {
+		return countRows(view, request, digestPageFactor*m.config.PageBytes)
+	}
+	return readPage(view, request, m.GetPageBytes(request))
+}
+
+// countRows returns a page without rows and without a digest, which covers about maxBytes of rows.
+func countRows(view *history.View, request *PageRequest, maxBytes int) (*Page, error) {
+	page := &Page{}
+	var byteCount, valueBytes int
+	err := view.Read(request.Range, request.Position, func(row *record.Record) bool {
+		if byteCount >= maxBytes {
+			page.NextKey = bytes.Clone(row.Key)
+			return false
+		}
+		byteCount += cell.GetRowBytes(row)
+		valueBytes += len(row.Value)
+		if !row.Expiry.IsLeaseRecord() {
+			page.RowCount++
+		}
+		return true
+	})
+	page.CostBytes = (byteCount - valueBytes) / digestPageFactor
+	return page, err
 }
 
 func readPage(view *history.View, request *PageRequest, pageBytes int) (*Page, error) {

@@ -39,9 +39,9 @@ func (g *Gateway) checkBackgroundDelay() *cutlinev1.Error {
 // pageSource reads a page from a local replica or from a peer.
 type pageSource func(request replica.PageRequest, done func(*replica.Page, error))
 
-// readThrottledPage reads a page as background work, unless it is a single key.
+// readThrottledPage reads a page as background work, unless it is a single key or the first rows of an interactive scan.
 func (g *Gateway) readThrottledPage(request replica.PageRequest, readPage pageSource, done func(*replica.Page, error)) {
-	if request.IsSingleKey() {
+	if request.IsSingleKey() || request.IsInteractive && !request.DigestOnly && !request.IsContinuation {
 		readPage(request, done)
 		return
 	}

@@ -113,8 +113,11 @@ func encodePageRequest(request replica.PageRequest) []byte {
 	payload = codec.AppendUint(payload, uint64(request.MaxBytes))
 	payload = codec.AppendBool(payload, request.IsContinuation)
 	payload = codec.AppendBytes(codec.AppendBytes(codec.AppendBool(payload, request.DigestOnly), request.Range.Start), request.Range.End)
-	if request.IncludesLeases {
+	if request.IncludesLeases || request.IsInteractive {
 		// A node of an earlier release rejects this byte, instead of answering without the lease.
+		payload = codec.AppendBool(payload, request.IncludesLeases)
+	}
+	if request.IsInteractive {
 		payload = codec.AppendBool(payload, true)
 	}
 	return payload
@@ -128,6 +131,7 @@ func decodePageRequest(payload []byte) (replica.PageRequest, error) {
 		Range: keyspace.Range{Start: reader.ReadBytes(), End: reader.ReadBytes()},
 	}
 	request.IncludesLeases = reader.HasMore() && reader.ReadBool()
+	request.IsInteractive = reader.HasMore() && reader.ReadBool()
 	return request, reader.Finish()
 }
 

@@ -42,6 +42,13 @@ type segment struct {
 // GetSnapshot returns the cut or the time that the scan reads.
 func (s *Scan) GetSnapshot() *cutlinev1.Snapshot { return s.snapshot }
 
+// MarkInteractive sets replica.PageRequest.IsInteractive, if all nodes support that. It must precede ReadNext.
+func (s *Scan) MarkInteractive() {
+	for _, unread := range s.segments {
+		unread.request.IsInteractive = s.gateway.routes.Load().directory.FeatureLevel >= directory.FeatureLevelStrictApply
+	}
+}
+
 // GetHighestPosition returns the highest position at which an unread part of the scan is read.
 func (s *Scan) GetHighestPosition() (position int64) {
 	s.mutex.Lock()

@@ -10,6 +10,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/apimodel"
 	"github.com/muralto/cutline/internal/cell/replica"
+	"github.com/muralto/cutline/internal/frontend/gateway"
 	"github.com/muralto/cutline/internal/model/record"
 )
 
@@ -45,6 +46,9 @@ func (s *storeService) readPages(
 	})
 	if err != nil {
 		return err
+	}
+	if opened, isScan := scan.(*gateway.Scan); isScan && s.hasInteractiveScans {
+		opened.MarkInteractive()
 	}
 	position := strconv.FormatInt(scan.GetHighestPosition(), 10)
 	_ = grpc.SetHeader(ctx, metadata.Pairs(cutlinev1.PositionHeader, position)) // It fails only if the stream has ended.

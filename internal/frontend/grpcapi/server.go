@@ -91,7 +91,7 @@ func NewGuardedServer(cluster ClusterBackend, coreCount int, guard *access.Guard
 	cutlinev1.RegisterAccessServer(s.grpcServer, &accessService{server: s})
 	cutlinev1.RegisterFeedServer(s.grpcServer, &feedService{server: s})
 	cutlinev1.RegisterLeasesServer(s.grpcServer, &leaseService{server: s})
-	etcdapi.Register(s.grpcServer, &etcdBackend{storeService{server: s}}, &leaseService{server: s, seesEndedLeases: true}, s.stopping.Done())
+	etcdapi.Register(s.grpcServer, &etcdBackend{storeService{server: s, hasInteractiveScans: true}}, &leaseService{server: s, seesEndedLeases: true}, s.stopping.Done())
 	healthv1.RegisterHealthServer(s.grpcServer, s.health)
 	registerReflection(s.grpcServer)
 	return s
