@@ -41,7 +41,7 @@ waits.
 Nodes ping only the peers that they use. A node that serves etcd calls therefore also pings one further node on each tick. The first
 two versions of the test passed without those pings, because measurements from the restarts were still valid; it now waits until they expire.
 
-An offset above 500 ms is ignored. Following it would let one region's clocks stall, or raise the revisions of, all others.
+An offset above 500 ms was ignored at first, which [gave wrong headers](bugs/etcd-header-omits-write-to-other-cell.md).
 
 **From etcd's source (3.7.4).** A range at a past revision, and the `created` response of any watch, have the current revision in their
 header, so they now do here. etcd also puts the current revision on the events of a watch that is catching up. Cutline keeps the

@@ -16,6 +16,10 @@ holds for a `serializable` read, which may be stale in etcd too.
 **Test.** `TestFirstCompleteTimeBoundsCoverAllClocks`, `TestFirstCallWaitsForMeasurementOfClocks`,
 `TestLargeClockOffsetRefusesWritesButNotLeaseCalls`, `TestClockSpreadCountsOnlyProvenOffsets`.
 
+**A future `after_revision`** moved its cell up to 1 s ahead of all clocks, with the same effect. Such a write now waits, once a flag in
+pings has told its node that the cluster serves etcd calls. Other clusters keep the lead, which spares their writes the offsets between
+regions. The first etcd call of a cluster waits 1.3 s for earlier leads to pass. `TestFutureAfterRevisionStaysWithinTimeBounds` shows both.
+
 **What remains.** An offset below the one-way delay is indistinguishable from an asymmetric path, and the clock of an unreachable node, or a
 step since its last pong, is unknown (`TestKnownBugHeaderOmitsWriteAtUnmeasuredOffset`). Waiting out the uncertainty would add a round trip
 to the furthest region to each call, and still not cover the last two cases. Any exact order needs a message from every cell or a sequencer

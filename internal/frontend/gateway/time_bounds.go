@@ -38,10 +38,15 @@ func (g *Gateway) GetTimeBounds() TimeBounds {
 //
 // An advance, which reads and watches of a future revision send, waits until some clock has reached
 // its revision. Otherwise any reader could make a cell assign revisions above TimeBounds.Latest, and
-// the etcd header revisions of other cells would omit those writes.
+// the etcd header revisions of other cells would omit those writes. Once the cluster serves etcd calls,
+// all other writes wait in the same way.
 func (g *Gateway) getMaxRevisionLead(operationType cutlinev1.OperationType) int64 {
 	if operationType == cutlinev1.OperationType_OPERATION_TYPE_ADVANCE {
 		return g.config.Endpoint.GetClockSpread().Lead.Microseconds()
+	}
+	if g.config.Endpoint.NeedsRevisionOrder() {
+		spread, _ := g.config.Endpoint.GetFullClockSpread()
+		return min(spread.Lead.Microseconds(), clock.MaxRevisionLead)
 	}
 	return clock.MaxRevisionLead
 }

@@ -69,7 +69,9 @@ type clockSpreadState struct {
 	current        atomic.Pointer[ClockSpread]
 	full           atomic.Pointer[ClockSpread]
 	isMeasuringAll atomic.Bool
-	// isComplete is set after full has included the first measurement of all nodes.
+	// orderRequestedAt is the elapsed time from which NeedsRevisionOrder holds.
+	orderRequestedAt atomic.Pointer[time.Duration]
+	// isComplete is set after full has included the first measurement of all nodes, and after revisionOrderDelay.
 	isComplete atomic.Bool
 	// measurementTickCount counts the ticks of that measurement. It belongs to Config.Loop.
 	measurementTickCount int
@@ -104,6 +106,7 @@ func (e *Endpoint) GetClockSpread() ClockSpread {
 func (e *Endpoint) MeasureAllClocks() {
 	// The load keeps the cache line shared between the cores that call this for each request.
 	if !e.clockSpread.isMeasuringAll.Load() {
+		e.requestRevisionOrder()
 		e.clockSpread.isMeasuringAll.Store(true)
 	}
 }
@@ -139,7 +142,7 @@ func (e *Endpoint) updateClockSpread(peers []*peerState) {
 
 	if isMeasuringAll {
 		if !e.clockSpread.isComplete.Load() {
-			e.clockSpread.isComplete.Store(e.measureUnknownClocks(now))
+			e.clockSpread.isComplete.Store(e.measureUnknownClocks(now) && e.hasRevisionOrder(now))
 		}
 		nodes := e.tickDirectory.Nodes
 		next := &nodes[(e.tickCount+uint64(e.config.Self))%uint64(len(nodes))]
@@ -155,7 +158,7 @@ func (e *Endpoint) measureUnknownClocks(now time.Duration) bool {
 	isComplete := true
 	for index := range e.tickDirectory.Nodes {
 		node := &e.tickDirectory.Nodes[index]
-		if !node.Retired && node.ID != e.config.Self && !e.getPeer(node.ID).clockBounds.isValidAt(now) && e.IsLive(node.ID) {
+		if !node.Retired && node.ID != e.config.Self && e.IsLive(node.ID) && !e.getPeer(node.ID).clockBounds.isValidAt(now) {
 			isComplete = false
 		}
 	}

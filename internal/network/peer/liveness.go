@@ -174,6 +174,7 @@ func (e *Endpoint) handlePing(from directory.NodeID, payload []byte) {
 	}
 	sender := e.getPeer(from)
 	sender.isFull.Store(isFull)
+	e.readSendTime(codec.NewReader(sentAt))
 	sender.speed.recordPing(observedRoundTrip, e.config.Clock.GetElapsed())
 	reading := e.config.Clock.GetReading()
 	pong := appendNodeReport(make([]byte, 0, 64), e.GetSpeedStatus().NodeReport)
@@ -191,7 +192,7 @@ func (e *Endpoint) handlePong(from directory.NodeID, payload []byte) {
 	reading.AcceptedTime = reader.ReadInt()
 	isFull := reader.ReadBool()
 	directoryVersion, now := reader.ReadUint(), e.config.Clock.GetElapsed()
-	roundTrip := now - time.Duration(reader.ReadInt())
+	roundTrip := now - e.readSendTime(reader)
 	if reader.Finish() != nil || roundTrip < 0 {
 		return
 	}

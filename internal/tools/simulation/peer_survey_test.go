@@ -4,6 +4,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"github.com/muralto/cutline/internal/tools/checker"
 )
 
 func (s *scenario) waitForCompleteTimeBounds(observer *Node) {
@@ -21,6 +23,20 @@ func TestFirstCompleteTimeBoundsCoverAllClocks(t *testing.T) {
 		for _, observer := range s.ListRegionNodes(0) {
 			s.waitForCompleteTimeBounds(observer)
 			s.requireTimeBounds([]*Node{observer}, s.Nodes, 60*time.Millisecond)
+		}
+	})
+}
+
+func TestFutureAfterRevisionStaysWithinTimeBounds(t *testing.T) {
+	runScenario(t, scenarioOptions{}, func(s *scenario) {
+		observer := s.Nodes[0]
+		for _, phase := range []string{"before", "after"} {
+			client := s.NewClient("writer "+phase, s.Nodes[1])
+			client.highestRevision = s.GetTrueTime() + (400 * time.Millisecond).Microseconds()
+			write := s.requireAcknowledged(Await(s.Cluster, func(done func(*checker.Operation)) { client.Put(formatKey(s.cell, "key"), done) }))
+			s.waitForCompleteTimeBounds(observer)
+			bounds := observer.running.Gateway.GetTimeBounds()
+			s.require(write.Revision < bounds.Latest, "a write %s the first measurement has revision %d, above %+v", phase, write.Revision, bounds)
 		}
 	})
 }
