@@ -28,6 +28,8 @@ type epochState struct {
 	rootEpoch directory.Epoch
 	// pendingSources holds the cells whose empty source is being created.
 	pendingSources map[directory.GroupID]bool
+	// unloadedStarts holds the first keys that findOwnerOfUnloaded has read, and nil while it reads.
+	unloadedStarts map[directory.GroupID][]byte
 	// isolationWarning is safe for concurrent use.
 	isolationWarning sync.Once
 }
@@ -39,6 +41,7 @@ func (n *Node) startRecoveryService() {
 		Loop:         n.config.Executors.NewExecutor("epochs", 1),
 		GetDirectory: n.GetDirectory, AcceptDirectory: n.acceptDirectory, GetLatestCut: n.rootService.GetLatestCut,
 	})
+	n.unloadedStarts = make(map[directory.GroupID][]byte)
 	n.pendingSources = make(map[directory.GroupID]bool)
 	n.followRecoveries(n.GetDirectory())
 }
@@ -162,6 +165,9 @@ func (n *Node) findOwner(current *directory.Directory, id directory.GroupID) *di
 // gateway routes nothing to such a child.
 func (n *Node) fenceIfSplitIsLost(current *directory.Directory, group *multiraft.Group) {
 	owner := n.findOwner(current, group.GetID())
+	if owner == nil {
+		owner = n.findOwnerOfUnloaded(current, group)
+	}
 	switch {
 	case owner == nil:
 		// This replica knows neither its keys nor, after a restart, its peers. Those may be tombstones by now.

@@ -54,3 +54,22 @@ func TestEmptyChildOfLostSplitIsDiscarded(t *testing.T) {
 		restartNodes(mirror)
 	})
 }
+
+// The other voters of the child are gone, so they never admit its copy, and no tombstone names it.
+func TestCopiedChildOfLostSplitIsFenced(t *testing.T) {
+	runScenario(t, recoveryOptions, func(s *scenario) {
+		s.MirrorPrefix("r02", "r01")
+		mirror, lostNodes, key := s.findMirror(s.cell.ID), s.ListRegionNodes(2), formatKey(s.cell, "child")
+		s.partitionNodes(lostNodes...)
+		s.splitAt(key, lostNodes...)
+		child, lostWrite := s.FindCell([]byte(key)).ID, s.waitForPut(failoverTimeout, key, lostNodes...)
+		s.Scheduler.RunFor(failoverTimeout)
+		cutPower(lostNodes)
+		s.Network.Heal()
+		s.RecoverGroups(newPrefixRecovery("r02"), mirror)
+		replaceDisks(lostNodes[1:]...)
+		restartOnCopies(lostNodes[0])
+		s.waitForHealth()
+		s.require(s.hasFencedWrite(lostNodes[0], child, lostWrite), "the fenced child lacks its write")
+	})
+}
