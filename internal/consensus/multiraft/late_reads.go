@@ -15,6 +15,9 @@ const (
 	minLagDuration = time.Second
 	// A replica is far behind once a read has waited for its apply farBehindDelay longer than a late one.
 	farBehindDelay = 200 * time.Millisecond
+	// For relapseDuration after it was far behind, any late read makes it so again. It has only reached an earlier
+	// commit index, and the replies that would show the present one wait behind the missing entries.
+	relapseDuration = 2 * time.Second
 	// A read that leaves the local replica is still evaluated only once, so the budget has a floor.
 	minReroutesPerSecond = 5000
 )
@@ -26,6 +29,8 @@ type lagState struct {
 	// laggingUntil is 0 until a tick has seen Group.laggingIndex.
 	laggingUntil time.Duration
 	isFarBehind  atomic.Bool
+	// relapseUntil is the elapsed time at which relapseDuration ends.
+	relapseUntil atomic.Int64
 }
 
 // IsBehind reports whether the leader would probably answer a read sooner than this replica. It is
@@ -52,7 +57,9 @@ func (g *Group) tickLag(now time.Duration) {
 	case g.laggingUntil == 0:
 		g.laggingUntil = now + minLagDuration
 	case g.IsLeader() || now >= g.laggingUntil && g.applied.index >= laggingIndex:
-		g.isFarBehind.Store(false)
+		if g.isFarBehind.Swap(false) {
+			g.relapseUntil.Store(int64(now + relapseDuration))
+		}
 		g.laggingIndex.Store(0)
 		g.laggingUntil = 0
 	}
@@ -70,12 +77,13 @@ func (c *Confirmer) reportLateReads(tracker *readTracker, now time.Duration) {
 	}
 	tracker.awaitedIndex = tracker.reads[0].index
 	latestArrival := now - c.host.config.Endpoint.GetLateReadAge(leader.GetNode())
+	isRelapse := leader != 0 && int64(now) < g.relapseUntil.Load()
 	for index := 0; index < len(tracker.reads) && tracker.reads[index].arrivedAt <= latestArrival; index++ {
 		read := &tracker.reads[index]
-		if isApplyLate {
-			g.laggingIndex.Store(max(read.index, tracker.leaderCommit))
+		if isApplyLate || isRelapse {
+			g.laggingIndex.Store(max(read.index, tracker.leaderCommit, g.laggingIndex.Load(), g.appliedIndex.Load()))
 			// The callers of ConfirmRead need this replica, so they keep waiting.
-			if read.arrivedAt <= latestArrival-farBehindDelay && c != g.loop.confirmer {
+			if (isRelapse || read.arrivedAt <= latestArrival-farBehindDelay) && c != g.loop.confirmer {
 				g.isFarBehind.Store(true)
 				tracker.expireReads(now)
 				return

@@ -138,6 +138,8 @@ func (f *FrontEnd) selectTarget(c *call) (directory.NodeID, callScope) {
 	// Unless the local replica is behind, the first attempt of a read has used the link to the leader.
 	// The second one avoids that link, which may be the only slow one.
 	needsOtherLink := c.failureCount == 1 && !isLocalBehind && leader != g.self
+	// That link is also the likely reason why a replica is far behind, although single pings over it are fast.
+	needsOtherLink = needsOtherLink || isLocalBehind && leader != g.self && g.isFarBehind(c.route.cellID)
 	// Later attempts accept a slow leader, because the follower may lack entries until the deadline.
 	mayAvoidLeader := isRead && c.failureCount <= 1
 	if mayAvoidLeader && (needsOtherLink || g.isAvoided(leader, c.route.cellID)) {

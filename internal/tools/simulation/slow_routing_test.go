@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -207,17 +208,21 @@ func TestGetsAvoidBackloggedLink(t *testing.T) {
 // The link to one follower carries half of what its only cell writes, so the leader withholds ever more entries.
 func TestGetsLeaveFollowerWithWithheldEntries(t *testing.T) {
 	t.Parallel()
-	for _, name := range []string{"local", "forwarded"} {
-		t.Run(name, func(t *testing.T) {
-			c := startLimitedCluster(t, 12, 6, Hardware{})
+	for _, test := range []struct {
+		name      string
+		nodeCount int
+	}{{"local", 6}, {"local", 12}, {"forwarded", 6}, {"forwarded", 12}} {
+		t.Run(fmt.Sprint(test.name, "_", test.nodeCount), func(t *testing.T) {
+			c := startLimitedCluster(t, test.nodeCount, 6, Hardware{})
 			cells := c.Initial.Cells[:1]
 			leader := c.FindLeader(cells[0].ID)
 			follower := excludeNodes(c.ListReplicaNodes(cells[0].ID), leader)[0]
 			// This rate is above the budget for late gets.
 			config := TrafficConfig{Rate: 20_000, ReadFraction: 1, Cells: cells, Gateways: []*Node{follower}}
-			if name == "forwarded" {
+			if test.name == "forwarded" {
 				config.Rate = 300
-				config.Gateways = c.listNodesWithoutReplica(cells[0].ID)[:3]
+				// A leader with delays on half of its links would be demoted.
+				config.Gateways = c.listNodesWithoutReplica(cells[0].ID)[:test.nodeCount/4]
 				// These gateways avoid their links to the leader.
 				for _, gateway := range config.Gateways {
 					link := c.Network.GetLink(leader.Machine, gateway.Machine)
