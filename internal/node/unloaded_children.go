@@ -8,13 +8,25 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
-// findOwnerOfUnloaded is findOwner for a child on a copied disk, which loads its checkpoint only once its voters
-// have answered or it is fenced. It returns nil until it has read the first key from that checkpoint.
+// findOwnerOfUnloaded is findOwner for a child on a copied disk, which gets its keys only once its voters
+// have answered or it is fenced. It returns nil until its parent or its checkpoint has shown the first key.
 func (n *Node) findOwnerOfUnloaded(current *directory.Directory, group *multiraft.Group) *directory.Cell {
 	id := group.GetID()
 	start, isStarted := n.unloadedStarts[id]
 	if len(start) > 0 {
 		return &current.Cells[current.FindCellIndex(start)]
+	}
+	for _, parent := range n.Host.ListGroups() {
+		for _, split := range n.Replicas.ListSplits(parent.GetID()) {
+			if split.Child != id {
+				continue
+			}
+			// The replica of a new child may not know its own epoch yet.
+			owner := &current.Cells[current.FindCellIndex(split.Key)]
+			if owner.Membership.GetEpoch() > split.Membership.GetEpoch() {
+				return owner
+			}
+		}
 	}
 	if isStarted {
 		return nil

@@ -54,6 +54,7 @@ func (w *LeaseWorkload) RunTrace() bool {
 		err = w.putExpiringKey(&cutlinev1.PutRequest{TtlMs: uint64(ttl.Milliseconds())})
 	} else {
 		w.trace.Lease, err = w.Store.GrantLease(ttl)
+		w.trace.GrantReturn = w.Store.GetTimestamp()
 	}
 	if err != nil {
 		w.Store.Sleep(maxLeaseStepDelay)
@@ -202,7 +203,7 @@ func (w *LeaseWorkload) putFencedKey() error {
 	write := &FencedWrite{Key: ByteString(key), Outcome: ClassifyError(err), Revision: revision}
 	w.trace.FencedWrites = append(w.trace.FencedWrites, write)
 	if write.Outcome == OutcomeConditionFailed {
-		w.recordEnd()
+		w.trace.FirstFencedReturn = cmp.Or(w.trace.FirstFencedReturn, w.Store.GetTimestamp())
 	}
 	return err
 }

@@ -49,13 +49,17 @@ type LeaseTrace struct {
 	// Lease is 0 for a key with a TTL.
 	Lease int64         `json:"lease,omitempty"`
 	TTL   time.Duration `json:"ttl_ns"`
+	// GrantReturn is the acknowledgement of the grant.
+	GrantReturn Timestamp `json:"grant_return,omitempty"`
 	// RenewalCall is the call of the last acknowledged grant or renewal, or of the put with the TTL.
 	RenewalCall Timestamp `json:"renewal_call"`
 	// RevocationCall is the call of a revocation, and RevocationReturn its acknowledgement.
 	RevocationCall   Timestamp `json:"revocation_call,omitempty"`
 	RevocationReturn Timestamp `json:"revocation_return,omitempty"`
-	// FirstEndReturn is the first response that showed the end: an absent key or lease, or a fenced write.
+	// FirstEndReturn is the first response that showed the end: an absent key or lease.
 	FirstEndReturn Timestamp `json:"first_end_return,omitempty"`
+	// FirstFencedReturn is the first rejection of a fenced write. Unless a recovery explains it, it also shows the end.
+	FirstFencedReturn Timestamp `json:"first_fenced_return,omitempty"`
 	// LastLiveCall is the call of the last request that succeeded under the lease, and LastKeyCall that
 	// of the last read that found one of its keys.
 	LastLiveCall Timestamp `json:"last_live_call,omitempty"`
@@ -148,7 +152,10 @@ func (v *verifier) checkTrace(promise Promise, isViolated bool, description stri
 }
 
 func (v *verifier) checkLifetime(trace *LeaseTrace) {
-	if end := trace.FirstEndReturn; end != 0 {
+	for _, end := range []Timestamp{trace.FirstEndReturn, trace.FirstFencedReturn} {
+		if end == 0 {
+			continue
+		}
 		isEarly := end < trace.getEarliestEnd()
 		v.checkTrace(PromiseNoEarlyExpiry, isEarly, "the end was observed before the TTL had passed", trace)
 		v.checkTrace(PromiseLeaseEnd, trace.LastLiveCall > end, "the lease was used after its end", trace)

@@ -15,6 +15,7 @@ func TestLeaseViolationsAreFound(t *testing.T) {
 		"early expiry":       {PromiseNoEarlyExpiry, func(_ *LeaseHistory, first *LeaseTrace) { first.RenewalCall++ }},
 		"use after the end":  {PromiseLeaseEnd, func(_ *LeaseHistory, first *LeaseTrace) { first.LastLiveCall = 111 }},
 		"key after revoking": {PromiseLeaseEnd, func(_ *LeaseHistory, first *LeaseTrace) { first.RevocationReturn = 119 }},
+		"early fencing":      {PromiseNoEarlyExpiry, func(_ *LeaseHistory, first *LeaseTrace) { first.FirstFencedReturn = 109 }},
 		"remaining key": {PromiseLeaseEnd, func(history *LeaseHistory, _ *LeaseTrace) {
 			history.FinalRows = append(history.FinalRows, Row{Key: "a" + LeaseKeyMarker + "lock"})
 		}},

@@ -247,7 +247,12 @@ func (c *recoveryChecker) buildSurvivingHistory() *History {
 // and its fenced writes. Their revisions remain, so the order of the holders of a lock is still checked.
 func (c *recoveryChecker) forgetLostEvents(trace *LeaseTrace) {
 	for _, lost := range c.Ranges {
-		for _, end := range []*Timestamp{&trace.FirstEndReturn, &trace.RevocationReturn} {
+		// A recovery may invalidate the fence of an earlier lease without ending it.
+		isEarlierLease := time.Duration(trace.GrantReturn).Microseconds() < lost.Through+lagThreshold
+		if isEarlierLease && trace.FirstFencedReturn > c.Call {
+			trace.FirstFencedReturn = 0
+		}
+		for _, end := range []*Timestamp{&trace.FirstEndReturn, &trace.FirstFencedReturn, &trace.RevocationReturn} {
 			isLost := *end < c.Call && time.Duration(*end).Microseconds()+lagThreshold > lost.After
 			if isLost && *end >= trace.getEarliestEnd() {
 				*end = 0

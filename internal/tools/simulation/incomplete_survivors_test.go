@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/node"
 )
 
 // The copy is admitted with the last entry of a voter that is then lost. It supports no candidate without that entry.
@@ -57,11 +58,20 @@ func TestEmptyChildOfLostSplitIsDiscarded(t *testing.T) {
 
 // The other voters of the child are gone, so they never admit its copy, and no tombstone names it.
 func TestCopiedChildOfLostSplitIsFenced(t *testing.T) {
+	t.Run("saved", func(t *testing.T) { checkCopiedChildIsFenced(t, true) })
+	t.Run("unsaved", func(t *testing.T) { checkCopiedChildIsFenced(t, false) })
+}
+
+func checkCopiedChildIsFenced(t *testing.T, isSaved bool) {
 	runScenario(t, recoveryOptions, func(s *scenario) {
 		s.MirrorPrefix("r02", "r01")
 		mirror, lostNodes, key := s.findMirror(s.cell.ID), s.ListRegionNodes(2), formatKey(s.cell, "child")
 		s.partitionNodes(lostNodes...)
+		s.ObserveSplits(func(_ *Node, split directory.Split) {
+			lostNodes[0].GetProcess().SetExecutorStalled(node.FlushExecutor, !isSaved && split.Child != 0)
+		})
 		s.splitAt(key, lostNodes...)
+		s.ObserveSplits(nil)
 		child, lostWrite := s.FindCell([]byte(key)).ID, s.waitForPut(failoverTimeout, key, lostNodes...)
 		s.Scheduler.RunFor(failoverTimeout)
 		cutPower(lostNodes)
