@@ -35,18 +35,24 @@ type recoveryQueryState struct {
 func (e *Endpoint) KnowsAllRecoveries() bool { return e.recoveries.isComplete.Load() }
 
 // KnowsRecoveriesOf reports whether the directory has every recovery of the group with replicas that preceded the
-// start of this node, as far as one dead node permits. That node may hold both a replica and the root. It is
-// excused if the rest of its region has replied, because a recovered cell needs a second node there for a write.
+// start of this node, as far as a dead zone permits. The silence of one replica is excused if a majority of the root
+// and the other zones of its region have replied, because a recovered cell needs a second zone there for a write.
 func (e *Endpoint) KnowsRecoveriesOf(replicas []directory.ReplicaID) bool {
 	cluster := e.directory.Load()
 	silentNodes := e.querySilentNodes(directory.ListNodes(replicas))
-	if len(silentNodes) == 1 && cluster.GetNode(silentNodes[0]) != nil {
+	if len(silentNodes) == 1 && cluster.GetNode(silentNodes[0]) != nil && e.hasRootMajorityReplied(cluster) {
 		excused := cluster.GetNode(silentNodes[0])
-		required := slices.Concat(directory.ListNodes(cluster.Root.ListReplicas()), cluster.ListRegionNodes(excused.Region))
-		required = slices.DeleteFunc(required, func(node directory.NodeID) bool { return node == excused.ID })
-		silentNodes = e.querySilentNodes(required)
+		isExcused := func(node directory.NodeID) bool { return cluster.GetNode(node).Zone == excused.Zone }
+		silentNodes = e.querySilentNodes(slices.DeleteFunc(slices.Clone(cluster.ListRegionNodes(excused.Region)), isExcused))
 	}
 	return len(silentNodes) == 0 && e.hasReportedRecoveries()
+}
+
+func (e *Endpoint) hasRootMajorityReplied(cluster *directory.Directory) bool {
+	silentNodes := e.querySilentNodes(directory.ListNodes(cluster.Root.ListVoters()))
+	return cluster.Root.HasQuorum(func(voter directory.ReplicaID) bool {
+		return !slices.Contains(silentNodes, voter.GetNode())
+	})
 }
 
 // querySilentNodes returns those of nodes that are not retired and have not replied, and schedules their queries.

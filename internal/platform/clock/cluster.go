@@ -148,7 +148,7 @@ func (c *Cluster) Adjust(readAt time.Duration, peers []Reading, regions RemoteRe
 	if !isSelected {
 		return
 	}
-	adjusted = c.followWallClocks(followRunningPeers(adjusted, readings), own, readings, regions)
+	adjusted = c.followWallClocks(c.followRunningPeers(adjusted, readings), own, readings, regions)
 	adjusted = regions.catchUpTime(adjusted)
 	c.updateMajorityTime(adjusted, regions)
 	switch lead := own.ClusterTime - adjusted; {
@@ -157,6 +157,7 @@ func (c *Cluster) Adjust(readAt time.Duration, peers []Reading, regions RemoteRe
 		// Most monotonic and wall clocks of the region contradict this one. During a slew, it would pass its error
 		// to the revisions of its cells and to starting peers.
 		c.slewBase.Store(0)
+		c.steps.formerOffset = own.ClusterTime - readAt.Microseconds()
 	case lead > 0:
 		elapsed := c.GetElapsed()
 		c.slewBase.Store(c.convertElapsed(elapsed) - getSlowedTime(elapsed))

@@ -198,3 +198,20 @@ func TestOneClockSourceThatStepsForwardIsCorrectedAtOnce(t *testing.T) {
 		}
 	})
 }
+
+func TestRegionRegainsItsTimeOnceResumedWallClocksAreCorrected(t *testing.T) {
+	elapsed := new(time.Duration)
+	resumed := &suspendedSource{fakeSource: fakeSource{elapsed: elapsed}}
+	clocks := []*Cluster{NewCluster(&fakeSource{elapsed: elapsed}, 0), NewCluster(resumed, 0), NewCluster(resumed, 0)}
+	exchangeReadings(elapsed, clocks, func(int, time.Duration) {})
+	*elapsed += time.Minute
+	resumed.suspended = time.Minute
+	for _, resumed.skew = range []time.Duration{-time.Minute, 0} {
+		exchangeReadings(elapsed, clocks, func(int, time.Duration) {})
+	}
+	exchangeReadings(elapsed, clocks, func(index int, lead time.Duration) {
+		if lead.Abs().Microseconds() > tolerance {
+			t.Fatalf("clock %d has a lead of %v after the correction", index, lead)
+		}
+	})
+}

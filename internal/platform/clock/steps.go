@@ -24,6 +24,8 @@ type stepState struct {
 	isAgreed    bool
 	agreedLead  int64
 	agreedSince time.Duration
+	// formerOffset is cluster time minus elapsed time before the last step back, or 0.
+	formerOffset int64
 }
 
 // AcceptTime lets cluster time follow the wall clocks of the region by a step of any size, while
@@ -33,8 +35,9 @@ func (c *Cluster) AcceptTime(acceptedTime int64) { c.acceptedTime.Store(accepted
 // followRunningPeers returns the highest valid time of readings that most wall clocks have reached, if that is
 // clearly ahead of now, and otherwise now. Nodes whose monotonic clocks were suspended thus rejoin one that has kept
 // running. No budget applies, because the region may have used that time already.
-func followRunningPeers(now int64, readings []Reading) int64 {
-	highestTime := slices.Max(append(listClusterTimes(readings, TrustValid), now))
+// The time from which this node has stepped back counts too, because resumed wall clocks may be corrected late.
+func (c *Cluster) followRunningPeers(now int64, readings []Reading) int64 {
+	highestTime := slices.Max(append(listClusterTimes(readings, TrustValid), now, c.steps.formerOffset+c.readAt.Microseconds()))
 	if reached := min(highestTime, getMedianWallTime(readings)); reached-now > MaxWallClockLead {
 		return reached
 	}

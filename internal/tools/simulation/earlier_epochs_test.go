@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -211,5 +212,26 @@ func TestPrefixMovesOutOfCellWithOneVoter(t *testing.T) {
 		operator := s.NewClient("operator", gateways...)
 		s.requireSuccess(Await(s.Cluster, func(done func(error)) { operator.SetRegion(prefix, "r01", done) }))
 		s.waitForPut(RecoveryTimeout, prefix+"key", gateways...)
+	})
+}
+
+func TestMirroredCellsResumeAfterClusterRestartWithoutMinorities(t *testing.T) {
+	options := recoveryOptions
+	options.RegionCount = 5
+	options.NodesPerRegion = 6
+	options.seedCount = 1
+	runSeeds(t, options, func(s *scenario) {
+		s.MirrorPrefix("r04", "r01")
+		rootNodes := s.ListReplicaNodes(rootID)
+		findRootNode := func(regionIndex int) *Node {
+			return rootNodes[slices.IndexFunc(rootNodes, func(holder *Node) bool { return holder.RegionIndex == regionIndex })]
+		}
+		deadNodes := slices.DeleteFunc(slices.Clone(s.ListRegionNodes(4)), func(other *Node) bool {
+			return other.Identity.Zone != findRootNode(4).Identity.Zone
+		})
+		others := excludeNodes(s.Nodes, append(deadNodes, findRootNode(2))...)
+		cutPower(s.Nodes)
+		restartNodes(others...)
+		s.waitForPut(2*failoverTimeout, formatKey(s.cell, "key"), others...)
 	})
 }
