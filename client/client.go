@@ -76,7 +76,7 @@ type Client struct {
 	highestRevision atomic.Int64
 	// directoryVersion is the highest that SetRule or a change of a node has returned.
 	directoryVersion atomic.Int64
-	cluster          clusterBinding
+	cluster          *clusterBinding
 	// pinReleases is read-locked for each pin of KeepSnapshot that is being released.
 	pinReleases  sync.RWMutex
 	watchStreams watchStreamSet
@@ -134,6 +134,7 @@ func New(config Config) (*Client, error) {
 		return nil, newInvalidError("load the TLS files: %v", err)
 	}
 	c := &Client{config: config, certificates: store, random: processRandom, connectionsChanged: make(chan struct{})}
+	c.cluster = new(clusterBinding)
 	_ = c.cluster.bindCluster(config.ClusterID) // The first call succeeds.
 	startTime := time.Now()
 	c.getElapsed = func() time.Duration { return time.Since(startTime) }

@@ -61,7 +61,7 @@ func (n *connection) isBusy() bool  { return len(n.queue)+n.inFlight.count+n.rpc
 
 // openChannel returns a channel to address, which connects on first use.
 func (c *Client) openChannel(address string, options ...grpc.DialOption) (*grpc.ClientConn, error) {
-	options = append(options, c.certificates.NewDialOption(), grpc.WithPerRPCCredentials(&c.cluster))
+	options = append(options, c.certificates.NewDialOption(), grpc.WithPerRPCCredentials(c.cluster))
 	return grpc.NewClient("passthrough:///"+address, append(options, dialOptions...)...)
 }
 

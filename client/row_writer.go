@@ -142,7 +142,7 @@ func (w *RowWriter) selectRoute(key []byte) *rowRoute {
 	return w.leaderRoutes[leader]
 }
 
-// newPinnedClient returns a Client that uses address, one of Config.Endpoints, unless that node fails.
+// newPinnedClient returns a Client for the cluster of c that uses address, one of Config.Endpoints, unless that node fails.
 func (c *Client) newPinnedClient(address string) (*Client, error) {
 	config := c.config
 	index := slices.Index(config.Endpoints, address)
@@ -151,6 +151,7 @@ func (c *Client) newPinnedClient(address string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
+	pinned.cluster = c.cluster
 	pinned.endpoints[0].isPinned = true
 	return pinned, nil
 }

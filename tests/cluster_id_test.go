@@ -1,9 +1,12 @@
 package tests
 
 import (
+	"context"
 	"errors"
+	"net"
 	"os/exec"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -70,4 +73,67 @@ func TestNodeJoinsOnlyUnambiguousCluster(t *testing.T) {
 		return err
 	})
 	requireEqual(t, "node count of the other cluster", len(other.getStatus().Nodes), replicaCount)
+}
+
+func TestRowWriterIgnoresClusterAtReusedAddresses(t *testing.T) {
+	t.Parallel()
+	config := devcluster.Config{BasePort: reservePorts(t)}
+	original := startCluster(t, config)
+	original.runWrite("put", "key", "value")
+	rows, err := original.client.OpenRowWriter(t.Context(), client.Range{})
+	requireNoError(t, err)
+	original.killNodes(original.listNames()...)
+	other := startCluster(t, config)
+	_, err = rows.WriteRowBatch(newContext(t, 2*time.Second), cutlinev1.AppendBatchRow(nil, []byte("key"), nil, 0))
+	if err == nil {
+		t.Error("the other cluster has acknowledged a batch")
+	}
+	requireNoError(t, rows.Close())
+	other.runCommand("get", "key").requireExitCode(t, 3)
+}
+
+// legacyClusterServer neither reads nor sends the cluster header, like release 7bd288b.
+type legacyClusterServer struct {
+	cutlinev1.UnimplementedClusterServer
+	clusterID string
+	joinCount atomic.Int64
+}
+
+func (s *legacyClusterServer) DescribeNode(context.Context, *cutlinev1.DescribeNodeRequest) (*cutlinev1.DescribeNodeResponse, error) {
+	return &cutlinev1.DescribeNodeResponse{ClusterId: s.clusterID}, nil
+}
+
+func (s *legacyClusterServer) Join(_ context.Context, request *cutlinev1.JoinRequest) (*cutlinev1.JoinResponse, error) {
+	if request.Identity != nil {
+		s.joinCount.Add(1)
+	}
+	return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the root has no leader")
+}
+
+func TestNodeSendsNoJoinToOtherClusterOfEarlierRelease(t *testing.T) {
+	t.Parallel()
+	other, intended := &legacyClusterServer{clusterID: "other"}, &legacyClusterServer{clusterID: "intended"}
+	var endpoints []string
+	for _, service := range []*legacyClusterServer{other, intended} {
+		listener, err := net.Listen("tcp", "127.0.0.1:0")
+		requireNoError(t, err)
+		server := grpc.NewServer()
+		cutlinev1.RegisterClusterServer(server, service)
+		go func() { _ = server.Serve(listener) }()
+		t.Cleanup(server.Stop)
+		endpoints = append(endpoints, listener.Addr().String())
+	}
+	port := reservePorts(t)
+	joining := exec.CommandContext(t.Context(), binaryPath, "server", "--cluster-id", intended.clusterID,
+		"--join", strings.Join(endpoints, ","), "--listen", formatAddress(port), "--peer-listen", formatAddress(port+1),
+		"--name", "added", "--region", "r00", "--zone", "added", "--data-dir", t.TempDir())
+	requireNoError(t, joining.Start())
+	t.Cleanup(func() { _ = joining.Wait() }) // The end of the context has killed it.
+	waitUntil(t, "the intended cluster receives a join", func() error {
+		if intended.joinCount.Load() == 0 {
+			return errors.New("it has received none")
+		}
+		return nil
+	})
+	requireEqual(t, "the joins at the other cluster", other.joinCount.Load(), 0)
 }

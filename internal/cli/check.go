@@ -138,7 +138,7 @@ func (o *checkOptions) recordHistory(ctx context.Context) (history *checker.Hist
 
 // runRecorder ends the workload early when ctx ends, and still does the final reads.
 func (o *checkOptions) runRecorder(ctx context.Context) (*checker.History, error) {
-	o.config.Endpoints, o.config.TLS = o.endpoints, o.tls
+	o.config.Endpoints, o.config.ClusterID, o.config.TLS = o.endpoints, o.clusterID, o.tls
 	o.config.RecordRate = max(1, int(float64(o.maxRecordCount)/o.duration.Seconds()))
 	o.config.SplitInterval = o.duration / time.Duration(o.config.SplitCount+1)
 	o.config.MoveInterval = o.duration / time.Duration(o.config.MoveCount+2)

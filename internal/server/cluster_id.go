@@ -53,11 +53,37 @@ func (e *enrollment) queryClusterID(ctx context.Context, endpoint string) string
 		return ""
 	}
 	defer func() { _ = connection.Close() }() // It fails only if it is called twice.
+	clusterID, _ := fetchClusterID(ctx, connection)
+	return clusterID
+}
+
+// fetchClusterID returns "" if the node at connection serves no cluster, or hides its ID from this caller.
+func fetchClusterID(ctx context.Context, connection *grpc.ClientConn) (string, error) {
 	ctx, cancel := context.WithTimeout(ctx, clusterQueryTimeout)
 	defer cancel()
-	ctx = metadata.AppendToOutgoingContext(ctx, cutlinev1.ClusterIDHeader, "")
+	service := cutlinev1.NewClusterClient(connection)
 	var header metadata.MD
 	// A request without an identity fails, and only the response headers matter.
-	_, _ = cutlinev1.NewClusterClient(connection).Join(ctx, new(cutlinev1.JoinRequest), grpc.Header(&header))
-	return strings.Join(header.Get(cutlinev1.ClusterIDHeader), "")
+	joinContext := metadata.AppendToOutgoingContext(ctx, cutlinev1.ClusterIDHeader, "")
+	_, _ = service.Join(joinContext, new(cutlinev1.JoinRequest), grpc.Header(&header))
+	if clusterID := strings.Join(header.Get(cutlinev1.ClusterIDHeader), ""); clusterID != "" {
+		return clusterID, nil
+	}
+	// Release 7bd288b sends no such header.
+	response, err := service.DescribeNode(ctx, new(cutlinev1.DescribeNodeRequest), grpc.MaxCallRecvMsgSize(maxDirectoryBytes))
+	if cutlinev1.FindError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED {
+		return "", nil
+	}
+	return response.GetClusterId(), err
+}
+
+// checkEndpointCluster fails if the node at connection does not answer, or names another cluster than expectedID.
+// It must precede a join, because release 7bd288b ignores the cluster that the request names.
+func checkEndpointCluster(ctx context.Context, connection *grpc.ClientConn, expectedID string) error {
+	actualID, err := fetchClusterID(ctx, connection)
+	if actualID != "" && actualID != expectedID {
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"the node belongs to cluster %q; expected %q", actualID, expectedID)
+	}
+	return err
 }

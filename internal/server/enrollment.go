@@ -181,6 +181,9 @@ func (e *enrollment) requestJoin(ctx context.Context, endpoint, clusterID string
 		return nil, err
 	}
 	if clusterID != "" {
+		if err := checkEndpointCluster(ctx, connection, clusterID); err != nil {
+			return nil, errors.Join(err, connection.Close())
+		}
 		ctx = metadata.AppendToOutgoingContext(ctx, cutlinev1.ClusterIDHeader, clusterID)
 	}
 	ctx, cancel := context.WithTimeout(ctx, joinTimeout+time.Second)

@@ -23,6 +23,7 @@ type CutlineStore struct {
 	splitKeys [][]byte
 	// ClientConfig holds the settings of all clients, other than their endpoints and limits.
 	ClientConfig client.Config
+	clusterID    string
 }
 
 // NewCutlineStore returns a driver for the cluster with status. Workload region i is
@@ -36,7 +37,7 @@ func NewCutlineStore(status *cutlinev1.Status, regionCount int) (*CutlineStore, 
 	if len(names) < regionCount {
 		return nil, fmt.Errorf("the workload has %d regions, but the cluster has only %v; pass --regions %d", regionCount, names, len(names))
 	}
-	store := new(CutlineStore)
+	store := &CutlineStore{clusterID: status.ClusterId}
 	for _, name := range names {
 		store.endpoints = append(store.endpoints, endpointsByRegion[name])
 	}
@@ -54,6 +55,7 @@ func (s *CutlineStore) ListSplitKeys() [][]byte { return s.splitKeys }
 // Connect returns a client that knows only the nodes of region.
 func (s *CutlineStore) Connect(region, group int) (Connection, error) {
 	config := s.ClientConfig
+	config.ClusterID = s.clusterID
 	// The run bounds the outstanding operations itself.
 	config.Endpoints, config.MaxOutstanding = orderEndpoints(s.endpoints[region], group), maxInFlight
 	connected, err := client.New(config)

@@ -38,7 +38,7 @@ func (r *Recorder) Finish(ctx context.Context) *checker.History {
 	for _, region := range slices.Sorted(maps.Keys(r.endpointsByRegion)) {
 		endpoints = append(endpoints, r.listEndpoints(region)...)
 	}
-	finalClient, err := client.New(client.Config{Endpoints: endpoints, TLS: r.config.TLS})
+	finalClient, err := r.newClient(endpoints, cutlinev1.DefaultTimeout)
 	if err != nil {
 		r.addFailure(err)
 		return &r.history
@@ -48,7 +48,7 @@ func (r *Recorder) Finish(ctx context.Context) *checker.History {
 	// Through one node, the reads of each replica would connect it to the whole cluster.
 	byRegion := map[string]*worker{}
 	for region, regional := range r.endpointsByRegion {
-		regionalClient, err := client.New(client.Config{Endpoints: slices.Concat(regional, endpoints), TLS: r.config.TLS})
+		regionalClient, err := r.newClient(slices.Concat(regional, endpoints), cutlinev1.DefaultTimeout)
 		if err != nil {
 			r.addFailure(err)
 			return &r.history

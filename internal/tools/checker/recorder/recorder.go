@@ -45,6 +45,8 @@ const (
 // Config configures a Recorder.
 type Config struct {
 	Endpoints []string
+	// ClusterID selects the cluster of all clients. The default is the one that returns the first status.
+	ClusterID string
 	// TLS, if set, holds the files of an administrator of all keys.
 	TLS client.TLSFiles
 	// ClientCount is the number of clients that use single keys, at least one per
@@ -94,6 +96,10 @@ type Recorder struct {
 	windows         windowRules
 }
 
+func (r *Recorder) newClient(endpoints []string, timeout time.Duration) (*client.Client, error) {
+	return client.New(client.Config{Endpoints: endpoints, ClusterID: r.config.ClusterID, Timeout: timeout, TLS: r.config.TLS})
+}
+
 // Start waits for the status of the cluster, and starts the clients. They run until
 // ctx ends or Finish is called, which the caller must do in either case.
 func Start(ctx context.Context, config Config) (*Recorder, error) {
@@ -104,7 +110,7 @@ func Start(ctx context.Context, config Config) (*Recorder, error) {
 		config: config, tag: "check-" + strings.ToLower(cryptorand.Text()[:8]),
 		history: checker.History{Retention: config.Retention}, endpointsByRegion: map[string][]string{},
 	}
-	statusClient, err := client.New(client.Config{Endpoints: config.Endpoints, Timeout: config.RecoveryTimeout, TLS: config.TLS})
+	statusClient, err := r.newClient(config.Endpoints, config.RecoveryTimeout)
 	if err != nil {
 		return nil, err
 	}
@@ -112,6 +118,7 @@ func Start(ctx context.Context, config Config) (*Recorder, error) {
 	if err = errors.Join(err, statusClient.Close()); err != nil {
 		return nil, fmt.Errorf("get the status of the cluster: %w", err)
 	}
+	r.config.ClusterID = r.status.ClusterId
 	for _, node := range r.status.Nodes {
 		if endpoints := r.endpointsByRegion[node.Region]; node.Endpoint != "" && !slices.Contains(endpoints, node.Endpoint) {
 			r.endpointsByRegion[node.Region] = append(endpoints, node.Endpoint)
@@ -207,7 +214,7 @@ func (w *worker) runSessions(ctx context.Context, runStep func(*worker, context.
 		}
 		w.name = fmt.Sprintf("%d@%s", w.index, endpoints[0])
 		var err error
-		if w.client, err = client.New(client.Config{Endpoints: endpoints, Timeout: requestTimeout, TLS: w.config.TLS}); err != nil {
+		if w.client, err = w.newClient(endpoints, requestTimeout); err != nil {
 			w.addFailure(fmt.Errorf("create a client for %v: %w", endpoints, err))
 			return
 		}
