@@ -32,14 +32,17 @@ type Lease struct {
 	ExpiresAt int64
 	// Remaining is the time until ExpiresAt.
 	Remaining time.Duration
+	// IsRestored is set if a restore has granted the lease, which is then never a valid fence.
+	IsRestored bool
 }
 
 func convertLease(message *cutlinev1.Lease) Lease {
 	return Lease{
-		ID:        LeaseID(message.GetId()),
-		TTL:       time.Duration(message.GetTtlMs()) * time.Millisecond,
-		ExpiresAt: message.GetExpiresAt(),
-		Remaining: time.Duration(message.GetRemainingMs()) * time.Millisecond,
+		ID:         LeaseID(message.GetId()),
+		TTL:        time.Duration(message.GetTtlMs()) * time.Millisecond,
+		ExpiresAt:  message.GetExpiresAt(),
+		Remaining:  time.Duration(message.GetRemainingMs()) * time.Millisecond,
+		IsRestored: message.GetRestored(),
 	}
 }
 

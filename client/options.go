@@ -49,10 +49,11 @@ func WithMax(bound int64) WriteOption {
 type ReadOption func(*readSettings)
 
 type readSettings struct {
-	snapshot *cutlinev1.Snapshot
-	replica  string
-	skipsPin bool
-	isLarge  bool
+	snapshot             *cutlinev1.Snapshot
+	replica              string
+	skipsPin             bool
+	isLarge              bool
+	usesCurrentDeadlines bool
 }
 
 // AtSnapshot makes a Get read from snapshot.
@@ -69,6 +70,12 @@ func FromReplica(name string) ReadOption {
 // first row on, which costs a round trip. By default it does so once it has proved to be large.
 func ExpectManyRows() ReadOption {
 	return func(settings *readSettings) { settings.isLarge = true }
+}
+
+// WithCurrentDeadlines makes a Scan add the outages and clock steps since the write to each Row.ExpiresAt, as a
+// current read does. Two scans of one snapshot may then differ in that field.
+func WithCurrentDeadlines() ReadOption {
+	return func(settings *readSettings) { settings.usesCurrentDeadlines = true }
 }
 
 func collectReadOptions(options []ReadOption) readSettings {

@@ -89,6 +89,7 @@ func buildScanRequest(keys Range, snapshot Snapshot, options []ReadOption) (*cut
 		return nil, newInvalidError("AtSnapshot applies only to Get")
 	}
 	request := &cutlinev1.ScanRequest{Range: keys.buildMessage(), Snapshot: snapshot.buildMessage(), Replica: settings.replica}
+	request.CurrentDeadlines = settings.usesCurrentDeadlines
 	return request, ConvertError(cutlinev1.ValidateBounds(request.Range.Start, request.Range.End))
 }
 

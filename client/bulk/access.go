@@ -152,7 +152,10 @@ func mapPrincipalIDs(source *Settings, target *cutlinev1.ListAccessResponse) (_ 
 	}
 	principalIDs := make(map[uint32]uint32, len(source.Principals))
 	for index, name := range source.Principals {
-		if name != "" && targetIDs[name] == 0 {
+		if name == "" {
+			continue // The name is hidden, so it identifies no principal.
+		}
+		if targetIDs[name] == 0 {
 			err = newError(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
 				"the node has not received the new principal %q from the root yet", name)
 		}

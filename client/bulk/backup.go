@@ -71,7 +71,8 @@ func Backup(ctx context.Context, store *client.Client, directory string, options
 		parts[index] = backupPart{directory: directory, index: index, finishedCount: rowCount}
 		group.Go(func() error {
 			return parts[index].copyRows(parents.newReader(keys), func(visit func(*cutlinev1.Row) bool) error {
-				return store.ScanBorrowing(scanContext, keys, snapshot, visit, client.WithoutPin(), client.ExpectManyRows())
+				return store.ScanBorrowing(scanContext, keys, snapshot, visit,
+					client.WithoutPin(), client.ExpectManyRows(), client.WithCurrentDeadlines())
 			})
 		})
 	}

@@ -132,13 +132,19 @@ func (f *csvFormat) addRecord(record []string, source []byte, fields *rowFields,
 	return fields.addTo(addRow)
 }
 
-var totalLabels = []string{"Total", "TOTAL", "Totals", "Subtotal", "Grand Total", "Sum"}
+var totalLabels = []string{"Total", "Totals", "Subtotal", "Grand Total", "Sum"}
+
+// isTotalLabel reports whether key is one of totalLabels, ignoring case, padding and a final colon.
+func isTotalLabel(key string) bool {
+	key = strings.TrimSuffix(strings.TrimSpace(key), ":")
+	return slices.ContainsFunc(totalLabels, func(label string) bool { return strings.EqualFold(key, label) })
+}
 
 // isTotalRow reports whether record has one of totalLabels as its key, unless it is the row of such a key in an
 // export. That row has a version and a revision. A revision is a time, so the sum of two is decades in the future.
 func (f *csvFormat) isTotalRow(record []string) bool {
 	keyColumn := f.columns[keyField]
-	if keyColumn < 0 || !slices.Contains(totalLabels, record[keyColumn]) {
+	if keyColumn < 0 || !isTotalLabel(record[keyColumn]) {
 		return false
 	}
 	revisionColumn, versionColumn := slices.Index(f.header, "revision"), slices.Index(f.header, "version")

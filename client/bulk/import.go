@@ -76,7 +76,7 @@ func Import(ctx context.Context, store *client.Client, file io.ReadSeeker, optio
 			merger := runMerger{output: output}
 			return func(parsed *chunk) error {
 				rowCount.Add(parsed.rowCount)
-				if err := merger.addRun(parsed.run, parsed.replacedCount); err != nil || !parsed.isLast {
+				if err := merger.addRun(parsed.run, parsed.replacedCount, parsed.lastKey); err != nil || !parsed.isLast {
 					return err
 				}
 				return merger.flushRuns()
@@ -115,7 +115,7 @@ type chunk struct {
 	parsed                  chan struct{}
 	err                     error
 	rowCount, replacedCount int64
-	run                     []byte
+	run, lastKey            []byte
 }
 
 var (
@@ -155,7 +155,8 @@ func parseFile(ctx context.Context, file io.ReadSeeker, options ImportOptions, b
 		return layout, err
 	}
 	if end := bytes.IndexAny(preview, "\r\n"); end >= 0 && bytes.HasPrefix(preview[end:], []byte("\r")) && !bytes.HasPrefix(preview[end:], []byte("\r\n")) {
-		converted := &carriageReturnReader{source: text, isCSV: !bytes.HasPrefix(bytes.TrimSpace(preview), []byte("{"))}
+		isCSV := !bytes.HasPrefix(bytes.TrimSpace(preview), []byte("{"))
+		converted := &carriageReturnReader{source: text, isCSV: isCSV, headerLine: options.HeaderLine}
 		text, layout.isVerbatim = bufio.NewReaderSize(converted, previewBytes), false
 	}
 	var preamble []byte
@@ -331,6 +332,7 @@ func (c *chunk) parseText(format textFormat, buildsRun bool) {
 		}
 		return nil
 	})
+	c.lastKey = sorter.copyLastKey()
 	if c.run, c.replacedCount = sorter.takeRun(); err != nil {
 		c.err = c.newLineError(line, err)
 	}

@@ -62,20 +62,21 @@ func (a groupAligner) alignBatch(proposed *batch, run []byte) *batch {
 	return &aligned
 }
 
-// splitLastGroup separates a copy of the rows of the last group of run, which the next run may continue.
-// lastGroup is empty if those already exceed a batch.
-func (a groupAligner) splitLastGroup(run []byte) (completeGroups, lastGroup []byte) {
-	var lastKey []byte
-	for rows := cutlinev1.NewRowReader(run); len(a.Rules) > 0 && rows.ReadRow(); {
-		lastKey = rows.Row.Key
-	}
-	if prefix := a.FindGroupPrefix(lastKey); prefix != nil {
-		lastGroup, _ = skipRowsBelow(run, string(prefix))
-	}
-	if len(lastGroup) > cutlinev1.MaxRowBatchBytes {
+// splitLastGroup separates from run a copy of the rows of the group that the next run may continue: that of lastKey,
+// the last key in the order of the input. lastGroup is empty if those rows already exceed a batch. It invalidates run.
+func (a groupAligner) splitLastGroup(run, lastKey []byte) (completeGroups, lastGroup []byte) {
+	prefix := a.FindGroupPrefix(lastKey)
+	if prefix == nil {
 		return run, nil
 	}
-	return run[:len(run)-len(lastGroup)], bytes.Clone(lastGroup)
+	fromGroup, _ := skipRowsBelow(run, string(prefix))
+	afterGroup, _ := skipRowsBelow(fromGroup, client.Prefix(string(prefix)).End)
+	start, end := len(run)-len(fromGroup), len(run)-len(afterGroup)
+	if end-start > cutlinev1.MaxRowBatchBytes {
+		return run, nil
+	}
+	lastGroup = bytes.Clone(run[start:end])
+	return slices.Delete(run, start, end), lastGroup
 }
 
 // alignRanges moves the boundaries between the adjacent parts to the starts of their groups, in place.

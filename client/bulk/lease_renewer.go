@@ -17,6 +17,7 @@ import (
 const (
 	renewalPollInterval = cutlinev1.MinLeaseTTL / 10
 	renewalsPerTTL      = 3
+	endedLeaseDeviation = "leases ended during the restore, which has deleted their keys"
 )
 
 // leaseRenewer renews the leases that a restore has granted, because their holders cannot be expected to
@@ -102,7 +103,7 @@ func (r *leaseRenewer) renewAllLeases(ctx context.Context) error {
 			})
 			for index, renewal := range renewals {
 				if errors.Is(renewal.Err, client.ErrNotFound) {
-					r.deviations.addDeviation("leases ended during the restore, which has deleted their keys", ids[index].String())
+					r.deviations.addDeviation(endedLeaseDeviation, ids[index].String())
 				} else if renewal.Err != nil {
 					return fmt.Errorf("renew lease %v: %w", ids[index], renewal.Err)
 				}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -29,10 +30,18 @@ type leaseRestorer struct {
 type restoredLease struct {
 	Lease
 	prepareOnce sync.Once
-	// grantOnce is also used up by a stored row. A lease that ends afterwards has deleted that row, and
+	// grantOnce is also used up by an attached key. A lease that ends afterwards has deleted that key, and
 	// a grant for the remaining ones would hide the loss.
 	grantOnce sync.Once
 	grantErr  error
+	// hasKeys is set once a key of the backup is attached to the lease. isRenewed is set if the renewer has the lease.
+	hasKeys, isRenewed atomic.Bool
+}
+
+// recordAttachedKey records that a stored or kept key depends on l.
+func (l *restoredLease) recordAttachedKey() {
+	l.hasKeys.Store(true)
+	l.grantOnce.Do(func() {})
 }
 
 func newLeaseRestorer(rows *rowRestorer, manifest *Manifest) *leaseRestorer {
@@ -65,14 +74,52 @@ func (r *leaseRestorer) startRows(rows *chainReader) error {
 	return cmp.Or(rows.err, context.Cause(r.ctx))
 }
 
-// finishRows waits for all rows, and then restarts the TTLs of the leases that r has granted.
+// finishRows waits for all rows, and then restarts the TTLs of the leases that r renews.
 func (r *leaseRestorer) finishRows() error {
 	err := r.group.Wait()
+	if err == nil {
+		err = r.checkUnrenewedLeases()
+	}
 	r.renewer.stopRenewals()
 	if err != nil {
 		return err
 	}
 	return r.renewer.renewAllLeases(r.output.ctx)
+}
+
+// checkUnrenewedLeases records each lease that only its holder renews, and that has ended with restored or kept keys.
+func (r *leaseRestorer) checkUnrenewedLeases() error {
+	group, ctx := errgroup.WithContext(r.output.ctx)
+	group.SetLimit(maxLeaseRequestCount)
+	for id, lease := range r.leases {
+		if !lease.hasKeys.Load() || lease.isRenewed.Load() {
+			continue
+		}
+		group.Go(func() error {
+			_, err := r.fetchLease(ctx, id)
+			if failure := cutlinev1.FindError(err); failure.IsLeaseNotFound() {
+				r.deviations.addDeviation(endedLeaseDeviation, id.String())
+			} else if !failure.IsForeignLease() {
+				return err
+			}
+			return nil
+		})
+	}
+	return group.Wait()
+}
+
+func (r *leaseRestorer) fetchLease(ctx context.Context, id client.LeaseID) (found client.Lease, err error) {
+	err = r.retrier.runRequest(ctx, func() error {
+		found, err = r.output.store.GetLease(ctx, id)
+		return err
+	})
+	return found, err
+}
+
+// startRenewals passes lease, whose TTL started at or after startedAt, to the renewer.
+func (r *leaseRestorer) startRenewals(lease *restoredLease, startedAt time.Time) {
+	lease.isRenewed.Store(true)
+	r.renewer.addLease(lease.Lease, startedAt)
 }
 
 func (r *leaseRestorer) writeRow(row *cutlinev1.Row) error {
@@ -113,29 +160,57 @@ func (r *leaseRestorer) writeRow(row *cutlinev1.Row) error {
 func (r *leaseRestorer) prepareLease(row *cutlinev1.Row, lease *restoredLease) error {
 	// Only the owner of a lease can attach a key to it.
 	lease.Owner = cmp.Or(lease.Owner, row.Principal)
-	if !r.options.Resume {
-		return nil
+	existing, err := r.fetchLease(r.ctx, lease.ID)
+	if err == nil && (existing.IsRestored || r.options.Resume) {
+		// An interrupted restore may have granted the lease, which needs renewals even if all its keys exist.
+		startedAt := time.Now()
+		err = r.retrier.runRequest(r.ctx, func() error {
+			_, err := r.output.store.RenewLease(r.ctx, lease.ID)
+			return err
+		})
+		if err == nil {
+			r.startRenewals(lease, startedAt)
+		}
 	}
-	// The interrupted restore may have granted the lease, which needs renewals even if all its keys exist.
-	startedAt := time.Now()
-	err := r.retrier.runRequest(r.ctx, func() error {
-		_, err := r.output.store.RenewLease(r.ctx, lease.ID)
-		return err
-	})
-	if err == nil {
-		r.renewer.addLease(lease.Lease, startedAt)
-	} else if failure := cutlinev1.FindError(err); failure.IsLeaseNotFound() || failure.IsForeignLease() {
+	if failure := cutlinev1.FindError(err); failure.IsLeaseNotFound() || failure.IsForeignLease() {
 		return nil
 	}
 	return err
 }
 
-// storeRow reports false if the key of row exists and is kept.
+// storeRow reports false if the key of row exists and is kept. It never replaces a key of another lease. That key may
+// be a lock, whose holder would keep a valid fence while the restored lease ends and frees the lock for a second holder.
 func (r *leaseRestorer) storeRow(row *cutlinev1.Row, lease *restoredLease) (isStored bool, _ error) {
-	store, request := r.output.store, r.buildRowTxn(row, lease)
+	condition := &cutlinev1.TxnCondition{Key: row.Key, Target: &cutlinev1.TxnCondition_Revision{}}
+	if r.options.Overwrite {
+		condition = buildLeaseCondition(row.Key, 0)
+	}
+	isStored, isAttached, err := r.putRow(row, lease, condition)
+	switch {
+	case r.options.Overwrite && isAttached && !isStored:
+		// One transaction with the put in both branches could exceed the size limit.
+		isStored, _, err = r.putRow(row, lease, buildLeaseCondition(row.Key, row.Lease))
+	case !r.options.Overwrite && cutlinev1.FindError(err).IsForeignLease():
+		// The owner is checked before the condition.
+		existing, getErr := r.output.store.Get(r.ctx, string(row.Key))
+		if existing.Lease == lease.ID {
+			lease.recordAttachedKey()
+		}
+		if !errors.Is(getErr, client.ErrNotFound) {
+			return false, getErr
+		}
+	}
+	return isStored, err
+}
+
+// putRow stores row if condition holds. isAttached reports whether its key has lease afterwards.
+func (r *leaseRestorer) putRow(
+	row *cutlinev1.Row, lease *restoredLease, condition *cutlinev1.TxnCondition,
+) (isStored, isAttached bool, _ error) {
+	request := r.buildRowTxn(row, lease, condition)
 	var response *cutlinev1.TxnResponse
 	sendTxn := func() (err error) {
-		response, err = store.ExecuteTxn(r.ctx, request)
+		response, err = r.output.store.ExecuteTxn(r.ctx, request)
 		return err
 	}
 	err := r.retrier.runRequest(r.ctx, sendTxn)
@@ -144,42 +219,32 @@ func (r *leaseRestorer) storeRow(row *cutlinev1.Row, lease *restoredLease) (isSt
 			err = r.retrier.runRequest(r.ctx, sendTxn)
 		}
 	}
-	if cutlinev1.FindError(err).IsForeignLease() && !r.options.Overwrite {
-		// The owner is checked before the condition.
-		if _, getErr := store.Get(r.ctx, string(row.Key)); !errors.Is(getErr, client.ErrNotFound) {
-			return false, getErr
-		}
-	}
 	nestedResults := response.GetResults()
-	isStored = response.GetSucceeded() || len(nestedResults) > 0 && nestedResults[0].Txn.GetSucceeded()
-	if isStored {
-		lease.grantOnce.Do(func() {})
+	isAttached = response.GetSucceeded() || len(nestedResults) > 0 && nestedResults[0].Txn.GetSucceeded()
+	if isAttached {
+		lease.recordAttachedKey()
 	}
-	return isStored, err
+	return response.GetSucceeded(), isAttached, err
 }
 
-// buildRowTxn never replaces a key of another lease. That key may be a lock, whose holder would keep a valid
-// fence while the restored lease ends and frees the lock for a second holder.
-func (r *leaseRestorer) buildRowTxn(row *cutlinev1.Row, lease *restoredLease) *cutlinev1.TxnRequest {
+func buildLeaseCondition(key []byte, leaseID int64) *cutlinev1.TxnCondition {
+	return &cutlinev1.TxnCondition{Key: key, Target: &cutlinev1.TxnCondition_Lease{Lease: leaseID}}
+}
+
+// buildRowTxn returns a put of row under condition. Its failure branch tests whether the key already has lease.
+func (r *leaseRestorer) buildRowTxn(row *cutlinev1.Row, lease *restoredLease, condition *cutlinev1.TxnCondition) *cutlinev1.TxnRequest {
+	// Only an administrator may name another principal, so the owner also comes from writerIDs.
 	put := &cutlinev1.TxnPut{
 		Key: row.Key, Value: row.Value, Lease: row.Lease, SourceRevision: row.SourceRevision, SourceVersion: row.Version,
-		SourcePrincipal: r.principals.writerIDs[row.Principal], LeaseOwner: r.principals.ownerIDs[lease.Owner],
+		SourcePrincipal: r.principals.writerIDs[row.Principal], LeaseOwner: r.principals.writerIDs[lease.Owner],
 	}
-	buildConditionalPut := func(condition *cutlinev1.TxnCondition) *cutlinev1.TxnRequest {
-		condition.Key = row.Key
-		return &cutlinev1.TxnRequest{
-			Conditions: []*cutlinev1.TxnCondition{condition},
-			Success:    []*cutlinev1.TxnOperation{{Kind: &cutlinev1.TxnOperation_Put{Put: put}}},
-		}
+	leaseTest := &cutlinev1.TxnRequest{Conditions: []*cutlinev1.TxnCondition{buildLeaseCondition(row.Key, row.Lease)}}
+	return &cutlinev1.TxnRequest{
+		Conditions: []*cutlinev1.TxnCondition{condition},
+		Success:    []*cutlinev1.TxnOperation{{Kind: &cutlinev1.TxnOperation_Put{Put: put}}},
+		Failure:    []*cutlinev1.TxnOperation{{Kind: &cutlinev1.TxnOperation_Txn{Txn: leaseTest}}},
+		Options:    &cutlinev1.WriteOptions{AfterRevision: r.afterRevision},
 	}
-	request := buildConditionalPut(&cutlinev1.TxnCondition{Target: &cutlinev1.TxnCondition_Revision{}})
-	if r.options.Overwrite {
-		request = buildConditionalPut(&cutlinev1.TxnCondition{Target: &cutlinev1.TxnCondition_Lease{}})
-		nested := buildConditionalPut(&cutlinev1.TxnCondition{Target: &cutlinev1.TxnCondition_Lease{Lease: row.Lease}})
-		request.Failure = []*cutlinev1.TxnOperation{{Kind: &cutlinev1.TxnOperation_Txn{Txn: nested}}}
-	}
-	request.Options = &cutlinev1.WriteOptions{AfterRevision: r.afterRevision}
-	return request
 }
 
 // grantLease grants lease, that of row, at most once. It keeps a lease that exists.
@@ -202,7 +267,7 @@ func (r *leaseRestorer) grantLease(row *cutlinev1.Row, lease *restoredLease) err
 			r.deviations.addDeviation("leases now belong to the restoring principal, because their owners are unknown to it", lease.ID.String())
 		}
 		if lease.grantErr == nil {
-			r.renewer.addLease(lease.Lease, startedAt)
+			r.startRenewals(lease, startedAt)
 		}
 	})
 	return lease.grantErr

@@ -19,6 +19,8 @@ const (
 	maxLeaseRequestCount = 256
 	// unknownLeaseTTL stands for the TTL of a lease whose record the backup could not read.
 	unknownLeaseTTL = time.Hour
+	// leaseProbeTimeout limits the read of a lease after another lease of its region was unavailable.
+	leaseProbeTimeout = time.Second
 	// The bits of a lease ID from leaseRegionShift on identify the region that granted it.
 	leaseRegionShift = 48
 )
@@ -42,28 +44,30 @@ func fetchLeases(ctx context.Context, store *client.Client, parts []backupPart, 
 	}
 	manifest.Leases = make([]Lease, len(leaseKeys))
 	readErrors := make([]error, len(leaseKeys))
-	// An unavailable region costs one timeout, not one for each of its leases.
-	var regionErrors sync.Map
+	// The leases of a region may span several cells, so each is requested even after a failure in its region.
+	var failedRegions sync.Map
 	retrier := overloadRetrier{timeout: store.GetTimeout()}
 	group, groupContext := errgroup.WithContext(ctx)
 	group.SetLimit(maxLeaseRequestCount)
 	for index, id := range slices.Sorted(maps.Keys(leaseKeys)) {
 		manifest.Leases[index] = Lease{ID: id, TTLMs: unknownLeaseTTL.Milliseconds(), IsUnknown: true}
 		group.Go(func() error {
-			if err, hasFailed := regionErrors.Load(id >> leaseRegionShift); hasFailed {
-				readErrors[index] = err.(error)
-				return nil
+			timeout := store.GetTimeout()
+			if _, hasFailed := failedRegions.Load(id >> leaseRegionShift); hasFailed {
+				timeout = min(timeout, leaseProbeTimeout)
 			}
 			var found *cutlinev1.LeaseDefinition
 			err := retrier.runRequest(groupContext, func() (err error) {
-				found, err = store.GetKeyLease(groupContext, leaseKeys[id], manifest.GetSnapshot())
+				requestContext, cancel := context.WithTimeout(groupContext, timeout)
+				defer cancel()
+				found, err = store.GetKeyLease(requestContext, leaseKeys[id], manifest.GetSnapshot())
 				return err
 			})
 			switch {
 			case err == nil:
 				manifest.Leases[index] = Lease{ID: id, TTLMs: int64(found.TtlMs), Owner: found.Owner}
 			case cutlinev1.FindError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE && ctx.Err() == nil:
-				regionErrors.Store(id>>leaseRegionShift, err)
+				failedRegions.Store(id>>leaseRegionShift, true)
 			case !cutlinev1.FindError(err).IsLeaseNotFound():
 				return fmt.Errorf("read lease %v: %w", id, err)
 			}

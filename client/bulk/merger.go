@@ -23,8 +23,9 @@ type runMerger struct {
 	sizeBytes int
 }
 
-// addRun takes a result of rowSorter.takeRun. The caller calls flushRuns after the last one.
-func (m *runMerger) addRun(run []byte, replacedCount int64) error {
+// addRun takes a result of rowSorter.takeRun, and the key of the row that the sorter received last. The caller
+// calls flushRuns after the last run.
+func (m *runMerger) addRun(run []byte, replacedCount int64, lastKey []byte) error {
 	m.output.finishedCount.Add(replacedCount)
 	if len(run) == 0 {
 		return nil
@@ -36,7 +37,7 @@ func (m *runMerger) addRun(run []byte, replacedCount int64) error {
 	if m.output.rowsPerSecond == 0 && m.sizeBytes < targetBytes && len(m.runs) < maxMergedRunCount {
 		return nil
 	}
-	completeGroups, lastGroup := m.output.groups.splitLastGroup(m.takeMergedRun())
+	completeGroups, lastGroup := m.output.groups.splitLastGroup(m.takeMergedRun(), lastKey)
 	if len(lastGroup) > 0 {
 		m.runs, m.sizeBytes = [][]byte{lastGroup}, len(lastGroup)
 	}

@@ -34,6 +34,7 @@ func (r *rowRestorer) restoreChain(backups chain, keys client.Range) (err error)
 		return err
 	}
 	r.startedAt = time.Now()
+	r.output.filterRows = r.removeExpiredRows
 	// Workers start far apart, so that they write to different cells.
 	readParts := func(handleRows func(*chainReader) error) error {
 		var group errgroup.Group
@@ -67,7 +68,7 @@ func (r *rowRestorer) restoreRows(rows *chainReader) error {
 		if len(run) < runBytes {
 			continue
 		}
-		completeGroups, lastGroup := r.output.groups.splitLastGroup(run)
+		completeGroups, lastGroup := r.output.groups.splitLastGroup(run, rows.row.Key)
 		if err := r.output.writeRun(completeGroups); err != nil {
 			return err
 		}
@@ -85,8 +86,7 @@ func (r *rowRestorer) prepareRow(row *cutlinev1.Row) (isWritten bool) {
 	case cutlinev1.IsReservedKey(row.Key):
 		r.omitRow(row, "keys were omitted, because the prefix "+cutlinev1.LeaseKeyPrefix+" is reserved")
 		return false
-	case row.ExpiresAt != 0 && row.ExpiresAt <= r.startTime+time.Since(r.startedAt).Microseconds():
-		// Writing the row would delete an existing key.
+	case r.isExpired(row):
 		r.expiredCount.Add(1)
 		return false
 	case row.Version > cutlinev1.MaxRestoredVersion:
@@ -94,6 +94,29 @@ func (r *rowRestorer) prepareRow(row *cutlinev1.Row) (isWritten bool) {
 		r.deviations.addDeviation("versions were lowered to the limit of 2^62", string(row.Key))
 	}
 	return true
+}
+
+// isExpired reports whether the deadline of row has passed. Writing such a row would delete an existing key.
+func (r *rowRestorer) isExpired(row *cutlinev1.Row) bool {
+	return row.ExpiresAt != 0 && row.ExpiresAt <= r.startTime+time.Since(r.startedAt).Microseconds()
+}
+
+// removeExpiredRows counts the rows of encoded that have expired since prepareRow, and returns the others.
+// It does not modify encoded.
+func (r *rowRestorer) removeExpiredRows(encoded []byte) []byte {
+	var liveRows []byte
+	for cursor := (runCursor{rows: cutlinev1.NewRowReader(encoded)}); cursor.readRow(); {
+		if r.isExpired(&cursor.rows.Row) {
+			r.expiredCount.Add(1)
+			remainder := cursor.rows.GetRemainder()
+			liveRows = append(liveRows, encoded[:len(encoded)-len(remainder)-len(cursor.encodedRow)]...)
+			encoded = remainder
+		}
+	}
+	if len(liveRows) == 0 {
+		return encoded
+	}
+	return append(liveRows, encoded...)
 }
 
 func (r *rowRestorer) omitRow(row *cutlinev1.Row, description string) {

@@ -43,6 +43,7 @@ func selectRules(listed []client.Rule, keys client.Range) (rules []Rule) {
 		}
 		rules = append(rules, own)
 	}
+	slices.SortFunc(rules, func(left, right Rule) int { return slices.Compare(left.Prefix, right.Prefix) })
 	return rules
 }
 

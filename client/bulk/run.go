@@ -34,6 +34,14 @@ func (s *rowSorter) addRow(key, value []byte) {
 
 func (s *rowSorter) getKey(row rowLocation) []byte { return s.encoded[row.keyStart:row.keyEnd] }
 
+// copyLastKey returns the key of the row that was added last, or nil if s is empty.
+func (s *rowSorter) copyLastKey() []byte {
+	if len(s.rows) == 0 {
+		return nil
+	}
+	return bytes.Clone(s.getKey(s.rows[len(s.rows)-1]))
+}
+
 // takeRun returns the rows in key order, and empties s. Of the rows with one key it keeps
 // the last, and counts the others in replacedCount.
 func (s *rowSorter) takeRun() (run []byte, replacedCount int64) {
@@ -82,6 +90,11 @@ func WriteRowSets(
 func (w *writer) writeRowSet(rows iter.Seq2[[]byte, []byte]) error {
 	var sorter rowSorter
 	merger := runMerger{output: w}
+	addSortedRun := func() error {
+		lastKey := sorter.copyLastKey()
+		run, replacedCount := sorter.takeRun()
+		return merger.addRun(run, replacedCount, lastKey)
+	}
 	var rowIndex int64
 	for key, value := range rows {
 		if err := cutlinev1.ValidateNewRow(key, value); err != nil {
@@ -92,11 +105,11 @@ func (w *writer) writeRowSet(rows iter.Seq2[[]byte, []byte]) error {
 		if len(sorter.encoded) < runBytes {
 			continue
 		}
-		if err := merger.addRun(sorter.takeRun()); err != nil {
+		if err := addSortedRun(); err != nil {
 			return err
 		}
 	}
-	if err := merger.addRun(sorter.takeRun()); err != nil {
+	if err := addSortedRun(); err != nil {
 		return err
 	}
 	return merger.flushRuns()

@@ -13,6 +13,24 @@ import (
 type carriageReturnReader struct {
 	source          *bufio.Reader
 	isCSV, isQuoted bool
+	// headerLine is ImportOptions.HeaderLine.
+	headerLine uint
+	// line and lineCount advance until hasHeader is set. A title is not CSV, so its quotation marks open no field.
+	line      []byte
+	lineCount uint
+	hasHeader bool
+}
+
+// scanPreamble takes the next converted character, and sets hasHeader at the end of the header.
+func (r *carriageReturnReader) scanPreamble(character byte) {
+	r.line = append(r.line, character)
+	if character != '\n' {
+		return
+	}
+	r.lineCount++
+	format, _, _ := findCSVHeader(r.line, 0) // readPreamble reports the errors.
+	r.hasHeader = format != nil && r.lineCount >= r.headerLine
+	r.line = r.line[:0]
 }
 
 func (r *carriageReturnReader) Read(buffer []byte) (size int, _ error) {
@@ -21,7 +39,7 @@ func (r *carriageReturnReader) Read(buffer []byte) (size int, _ error) {
 		if err != nil {
 			return size, err
 		}
-		if character == '"' && r.isCSV {
+		if character == '"' && r.hasHeader {
 			r.isQuoted = !r.isQuoted
 		}
 		if character == '\r' && !r.isQuoted {
@@ -34,6 +52,9 @@ func (r *carriageReturnReader) Read(buffer []byte) (size int, _ error) {
 			case !bytes.HasPrefix(following, []byte("\n")):
 				character = '\n'
 			}
+		}
+		if r.isCSV && !r.hasHeader {
+			r.scanPreamble(character)
 		}
 		buffer[size] = character
 		size++

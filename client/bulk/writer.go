@@ -53,6 +53,8 @@ type writer struct {
 	options       []client.WriteOption
 	rowsPerSecond int64
 	groups        groupAligner
+	// filterRows, if set, returns the rows of encoded that are still to be written. It precedes each request.
+	filterRows func(encoded []byte) []byte
 	// finishedCount and skippedCount count rows.
 	finishedCount *atomic.Int64
 	skippedCount  atomic.Int64
@@ -258,7 +260,8 @@ func (w *writer) waitForRate(rowCount int64) {
 // sendBatch writes sent, in several commands if a cell has split.
 func (w *writer) sendBatch(sent *batch) (hasEffect bool, err error) {
 	for remaining := sent.encoded; len(remaining) > 0; {
-		result, err := w.sendCommand(remaining)
+		var result client.RowBatchResult
+		remaining, result, err = w.sendCommand(remaining)
 		if err != nil {
 			return hasEffect || errors.Is(err, client.ErrOutcomeUnknown), err
 		}
@@ -278,16 +281,23 @@ func (w *writer) sendBatch(sent *batch) (hasEffect bool, err error) {
 
 // sendCommand writes the leading rows of encoded that lie in one cell. A request that ends as overloaded
 // had no effect, so a new one follows, until the watchdog finds that no batch makes progress.
-func (w *writer) sendCommand(encoded []byte) (client.RowBatchResult, error) {
+// It returns the rows of the last request, which w.filterRows has selected.
+func (w *writer) sendCommand(encoded []byte) ([]byte, client.RowBatchResult, error) {
 	for {
+		if w.filterRows != nil {
+			encoded = w.filterRows(encoded)
+		}
+		if len(encoded) == 0 {
+			return nil, client.RowBatchResult{}, nil
+		}
 		result, err := w.rows.WriteRowBatch(w.ctx, encoded, w.options...)
 		if cutlinev1.FindError(err).GetCode() != cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED {
-			return result, err
+			return encoded, result, err
 		}
 		select {
 		case <-time.After(overloadDelay):
 		case <-w.ctx.Done():
-			return result, err
+			return encoded, result, err
 		}
 	}
 }

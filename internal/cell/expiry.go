@@ -79,6 +79,9 @@ func (c *Cell) getCurrentDeadline(expiry *record.Expiry) int64 {
 // HasExpiries reports whether the cell has ever used a TTL or a lease.
 func (c *Cell) HasExpiries() bool { return c.expiry.isUsed() }
 
+// GetSkippedTime returns the total length of the outages and steps, by which a deadline exceeds its record.Expiry.Basis.
+func (c *Cell) GetSkippedTime() int64 { return c.expiry.skippedTime }
+
 // GetSkippedUntil returns the cluster time through which the cell has excluded steps from its TTLs.
 func (c *Cell) GetSkippedUntil() int64 { return c.expiry.skippedUntil }
 

@@ -2008,9 +2008,12 @@ type ScanRequest struct {
 	// The name of the node whose replicas must answer.
 	Replica string `protobuf:"bytes,3,opt,name=replica,proto3" json:"replica,omitempty"`
 	// How long the server may wait for each page: at most 60,000; 0 means 10,000.
-	TimeoutMs     uint32 `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	TimeoutMs uint32 `protobuf:"varint,4,opt,name=timeout_ms,json=timeoutMs,proto3" json:"timeout_ms,omitempty"`
+	// Makes expires_at include the outages and clock steps since the write, as in a current
+	// read. It has no effect until all nodes support it.
+	CurrentDeadlines bool `protobuf:"varint,5,opt,name=current_deadlines,json=currentDeadlines,proto3" json:"current_deadlines,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ScanRequest) Reset() {
@@ -2069,6 +2072,13 @@ func (x *ScanRequest) GetTimeoutMs() uint32 {
 		return x.TimeoutMs
 	}
 	return 0
+}
+
+func (x *ScanRequest) GetCurrentDeadlines() bool {
+	if x != nil {
+		return x.CurrentDeadlines
+	}
+	return false
 }
 
 type ScanResponse struct {
@@ -3337,13 +3347,14 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\x04slow\x18\x05 \x01(\bR\x04slow\x12#\n" +
 	"\rrequest_limit\x18\x06 \x01(\x04R\frequestLimit\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\a \x01(\tR\tclusterId\"\xa4\x01\n" +
+	"cluster_id\x18\a \x01(\tR\tclusterId\"\xd1\x01\n" +
 	"\vScanRequest\x12*\n" +
 	"\x05range\x18\x01 \x01(\v2\x14.cutline.v1.KeyRangeR\x05range\x120\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x14.cutline.v1.SnapshotR\bsnapshot\x12\x18\n" +
 	"\areplica\x18\x03 \x01(\tR\areplica\x12\x1d\n" +
 	"\n" +
-	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\"\x80\x01\n" +
+	"timeout_ms\x18\x04 \x01(\rR\ttimeoutMs\x12+\n" +
+	"\x11current_deadlines\x18\x05 \x01(\bR\x10currentDeadlines\"\x80\x01\n" +
 	"\fScanResponse\x12#\n" +
 	"\x04rows\x18\x01 \x03(\v2\x0f.cutline.v1.RowR\x04rows\x12\x19\n" +
 	"\bnext_key\x18\x02 \x01(\fR\anextKey\x120\n" +

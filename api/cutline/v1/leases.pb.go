@@ -29,7 +29,9 @@ type Lease struct {
 	ExpiresAt   int64  `protobuf:"varint,3,opt,name=expires_at,json=expiresAt,proto3" json:"expires_at,omitempty"`
 	RemainingMs uint64 `protobuf:"varint,4,opt,name=remaining_ms,json=remainingMs,proto3" json:"remaining_ms,omitempty"`
 	// The attached keys in ascending order, if with_keys is set.
-	Keys          [][]byte `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"`
+	Keys [][]byte `protobuf:"bytes,5,rep,name=keys,proto3" json:"keys,omitempty"`
+	// A restore has granted the lease, so it is never a valid fence.
+	Restored      bool `protobuf:"varint,6,opt,name=restored,proto3" json:"restored,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -97,6 +99,13 @@ func (x *Lease) GetKeys() [][]byte {
 		return x.Keys
 	}
 	return nil
+}
+
+func (x *Lease) GetRestored() bool {
+	if x != nil {
+		return x.Restored
+	}
+	return false
 }
 
 type GrantLeaseRequest struct {
@@ -511,14 +520,15 @@ var File_cutline_v1_leases_proto protoreflect.FileDescriptor
 const file_cutline_v1_leases_proto_rawDesc = "" +
 	"\n" +
 	"\x17cutline/v1/leases.proto\x12\n" +
-	"cutline.v1\x1a\x18cutline/v1/cutline.proto\"\x84\x01\n" +
+	"cutline.v1\x1a\x18cutline/v1/cutline.proto\"\xa0\x01\n" +
 	"\x05Lease\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x03R\x02id\x12\x15\n" +
 	"\x06ttl_ms\x18\x02 \x01(\x04R\x05ttlMs\x12\x1d\n" +
 	"\n" +
 	"expires_at\x18\x03 \x01(\x03R\texpiresAt\x12!\n" +
 	"\fremaining_ms\x18\x04 \x01(\x04R\vremainingMs\x12\x12\n" +
-	"\x04keys\x18\x05 \x03(\fR\x04keys\"n\n" +
+	"\x04keys\x18\x05 \x03(\fR\x04keys\x12\x1a\n" +
+	"\brestored\x18\x06 \x01(\bR\brestored\"n\n" +
 	"\x11GrantLeaseRequest\x12\x15\n" +
 	"\x06ttl_ms\x18\x01 \x01(\x04R\x05ttlMs\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x03R\x02id\x122\n" +

@@ -38,6 +38,12 @@ type PageRequest struct {
 	// IsInteractive makes the first rows of each cell foreground work, like a list. With DigestOnly, rows are only
 	// counted, and their values have no cost. It needs directory.FeatureLevelStrictApply.
 	IsInteractive bool
+	// UsesCurrentDeadlines moves the deadline of each row by the outages and steps that the replica has applied since the
+	// write. It needs directory.FeatureLevelStrictApply.
+	UsesCurrentDeadlines bool
+
+	// skippedTime is that of the cell. ReadPage sets it.
+	skippedTime int64
 }
 
 // IsSingleKey reports whether the range can hold only one row.
@@ -117,6 +123,7 @@ func (m *Manager) ReadPage(request PageRequest, done func(*Page, error)) {
 		if len(owned.End) > 0 && request.Range.EndsAfter(owned.End) {
 			request.Range.End, nextCellKey = owned.End, owned.End
 		}
+		request.skippedTime = target.cell.GetSkippedTime()
 		view := target.history.NewView()
 		m.config.ReadWorkers.Post(func() {
 			page, err := m.readViewPage(view, &request)
@@ -208,8 +215,12 @@ func readPage(view *history.View, request *PageRequest, pageBytes int) (*Page, e
 		page.RowCount++
 		if request.DigestOnly {
 			page.Digest.AddRow(row.Key, row.Value, row.Revision)
-		} else {
-			rows.AddRow(row).Principal = row.Principal
+			return true
+		}
+		added := rows.AddRow(row)
+		added.Principal = row.Principal
+		if request.UsesCurrentDeadlines && added.ExpiresAt != 0 {
+			added.ExpiresAt = row.Expiry.Basis + request.skippedTime
 		}
 		return true
 	})

@@ -113,11 +113,14 @@ func encodePageRequest(request replica.PageRequest) []byte {
 	payload = codec.AppendUint(payload, uint64(request.MaxBytes))
 	payload = codec.AppendBool(payload, request.IsContinuation)
 	payload = codec.AppendBytes(codec.AppendBytes(codec.AppendBool(payload, request.DigestOnly), request.Range.Start), request.Range.End)
-	if request.IncludesLeases || request.IsInteractive {
+	if request.IncludesLeases || request.IsInteractive || request.UsesCurrentDeadlines {
 		// A node of an earlier release rejects this byte, instead of answering without the lease.
 		payload = codec.AppendBool(payload, request.IncludesLeases)
 	}
-	if request.IsInteractive {
+	if request.IsInteractive || request.UsesCurrentDeadlines {
+		payload = codec.AppendBool(payload, request.IsInteractive)
+	}
+	if request.UsesCurrentDeadlines {
 		payload = codec.AppendBool(payload, true)
 	}
 	return payload
@@ -132,6 +135,7 @@ func decodePageRequest(payload []byte) (replica.PageRequest, error) {
 	}
 	request.IncludesLeases = reader.HasMore() && reader.ReadBool()
 	request.IsInteractive = reader.HasMore() && reader.ReadBool()
+	request.UsesCurrentDeadlines = reader.HasMore() && reader.ReadBool()
 	return request, reader.Finish()
 }
 

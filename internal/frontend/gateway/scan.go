@@ -49,6 +49,14 @@ func (s *Scan) MarkInteractive() {
 	}
 }
 
+// UseCurrentDeadlines sets replica.PageRequest.UsesCurrentDeadlines, if all nodes support that. It must precede ReadNext.
+func (s *Scan) UseCurrentDeadlines() {
+	isSupported := s.gateway.routes.Load().directory.FeatureLevel >= directory.FeatureLevelStrictApply
+	for _, unread := range s.segments {
+		unread.request.UsesCurrentDeadlines = isSupported
+	}
+}
+
 // GetHighestPosition returns the highest position at which an unread part of the scan is read.
 func (s *Scan) GetHighestPosition() (position int64) {
 	s.mutex.Lock()

@@ -50,6 +50,9 @@ func (s *storeService) readPages(
 	if opened, isScan := scan.(*gateway.Scan); isScan && s.hasInteractiveScans {
 		opened.MarkInteractive()
 	}
+	if opened, isScan := scan.(*gateway.Scan); isScan && request.CurrentDeadlines {
+		opened.UseCurrentDeadlines()
+	}
 	position := strconv.FormatInt(scan.GetHighestPosition(), 10)
 	_ = grpc.SetHeader(ctx, metadata.Pairs(cutlinev1.PositionHeader, position)) // It fails only if the stream has ended.
 	s.server.openScans.Store(scan, nil)

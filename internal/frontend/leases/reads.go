@@ -28,6 +28,7 @@ func (s *Service) convertLease(caller Caller, row *cutlinev1.Row, revision int64
 		TtlMs:       uint64(stored.TTL / microsecondsPerMillisecond),
 		ExpiresAt:   expiresAt,
 		RemainingMs: uint64(remaining / microsecondsPerMillisecond),
+		Restored:    stored.IsRestored,
 	}
 }
 
