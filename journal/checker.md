@@ -21,6 +21,8 @@ Three things bound the search. The recorder retires a key at 7 open requests. Ro
 refutes a wrongly applied unknown write. Unknown writes with the same visible effect are tried only in the order of their calls.
 The limit is a number of model steps, not a timeout, so a simulation gets the same verdict on every machine.
 
+An expiry is an unknown delete that matches only the value of its put. The many expiries of a lock therefore have no subsets to search.
+
 ## Numbers
 
 Measured on a shared 32-core machine with a load average of up to 87. The three bounds were not measured separately.
@@ -47,4 +49,7 @@ The limit of a minute still holds for every other request. Such a scan must now 
 
 A recovery turns the acknowledged writes of its lost interval into unknown ones. One recorded counter had about 20 of them, and the search of their subsets
 exceeded 20M steps, so the run was inconclusive. The source of a recovery keeps a prefix of its log. After reaching its limit, the search therefore tries each
-prefix of the unknown writes by itself. That can only find valid orders, and it found one for the recorded history. The limit of 64 unknown writes per key remains.
+prefix of the unknown writes by itself. That can only find valid orders, and it found one for the recorded history.
+
+More than 64 such writes were still inconclusive. That limit is gone, and since a recovery keeps a prefix of the log, the search now starts with each prefix of the
+lost writes in the order of their revisions (`TestManyLostWritesOfOneKeyAreConclusive`).

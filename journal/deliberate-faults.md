@@ -115,3 +115,8 @@ With the race detector, the simulation package had not finished after 94 CPU-min
 The concurrency of a real node shows in `tests/`, where `go test -race` used to instrument only the test process. The nodes are now built with the
 detector too, and write their reports to files that the test binary reads at its end, because a killed node has no exit code to report a race with.
 A race that was added to the server on purpose failed the run, although every test passed. The detector found no other.
+
+## Three faults that had been deleted
+
+The random runs missed `count_removed_voter_for_claim`, `free_lock_before_fencing` and `local_feed_ignores_ownership`, so each run now ends with a step for each
+(`closing_faults.go`). The first two were caught in seed 1, and the third in 1 of 8 seeds. It was missed while its puts stopped at a fixed time, and not after the split.

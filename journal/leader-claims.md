@@ -38,4 +38,4 @@ the terms is copied, and was at first also decoded twice; ffe3395 removed that.
 
 The scripts in `multiraft/testdata/reads` cover each condition. The simulation stalls only the consensus loops of a leader, so that it keeps making claims after it is
 deposed, also after a move and after a split. The deliberate fault `accept_claim_of_deposed_leader` is caught by a scenario and by the random runs. Removing the comparison of generations makes
-`TestHistoryOfForwardedReadsWithRemovedVoter` report a stale read. That fault is not in the list, because it needs five nodes for a cell of three replicas, which no random run has.
+`TestHistoryOfForwardedReadsWithRemovedVoter` report a stale read. That fault needs five nodes for a cell of three replicas, so each random run adds two at its end.

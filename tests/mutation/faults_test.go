@@ -47,6 +47,12 @@ var mutations = []mutation{
 		replacement: "",
 	},
 	{
+		name: "count_removed_voter_for_claim", path: "internal/consensus/multiraft/term_polls.go",
+		scenario:    "TestHistoryOfForwardedReadsWithRemovedVoter",
+		original:    "sample.generation == claim.Generation && ",
+		replacement: "",
+	},
+	{
 		name: "retry_with_new_request_id", path: "client/call.go",
 		original:    "operation.Type.IsWrite() && operation.Deadline == 0",
 		replacement: "operation.Type.IsWrite()",
@@ -75,6 +81,11 @@ var mutations = []mutation{
 		name: "accept_write_after_lease_release", path: "internal/cell/expiry_state.go",
 		original:    "> liveRevision",
 		replacement: "< 0",
+	},
+	{
+		name: "free_lock_before_fencing", path: "internal/frontend/leases/release.go",
+		original:    "if ended.IsFence {",
+		replacement: "if false {",
 	},
 	{
 		name: "commit_part_of_transaction", path: "internal/cell/txn.go",
@@ -206,6 +217,11 @@ var mutations = []mutation{
 		name: "feed_ignores_ownership", path: "internal/cell/replica/changes.go",
 		original:    "c.Range.IsEmpty() || !owned.Intersect(c.Range).Equal(c.Range)",
 		replacement: "owned.IsEmpty()",
+	},
+	{
+		name: "local_feed_ignores_ownership", path: "internal/cell/replica/applied_changes.go",
+		original:    " || !r.cell.GetRange().Intersect(query.Range).Equal(query.Range) {",
+		replacement: " {",
 	},
 	{
 		name: "feed_ends_cut_before_its_writes", path: "internal/frontend/feed/changes.go",

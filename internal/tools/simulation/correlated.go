@@ -33,10 +33,11 @@ const (
 
 // faultTarget is a cell, with its followers in random order.
 type faultTarget struct {
-	key       string
-	leader    *Node
-	followers []*Node
-	cell      directory.GroupID
+	// key starts with prefix, the key prefix of an initial cell.
+	prefix, key string
+	leader      *Node
+	followers   []*Node
+	cell        directory.GroupID
 	// voters is sorted.
 	voters []directory.ReplicaID
 }
@@ -67,14 +68,24 @@ func (i *injector) runCorrelatedFaults() {
 		i.counts["forwarded_reads_on_deposed_leader"]++
 	}
 	i.restartUnsyncedCandidate(i.chooseFaultTarget())
+	// The remaining steps send their own requests.
+	i.workload.isRunning = false
+	i.splitUnderBusyWatches(i.chooseFaultTarget())
+	if i.delayFencedPutPastRevocation(i.chooseFaultTarget()) {
+		i.counts["fenced_put_after_revocation"]++
+	}
+	if i.forwardReadsPastRemovedVoter(i.chooseFaultTarget()) {
+		i.counts["forwarded_reads_after_removal"]++
+	}
 }
 
 // chooseFaultTarget waits until the cluster is healthy.
 func (i *injector) chooseFaultTarget() faultTarget {
 	i.WaitUntil(RecoveryTimeout, "the cluster has recovered", func() bool { return i.damaged == nil && i.IsHealthy() })
-	key := GetKeyPrefix(chooseElement(i.random, i.Initial.Cells)) + "correlated"
+	prefix := GetKeyPrefix(chooseElement(i.random, i.Initial.Cells))
+	key := prefix + "correlated"
 	cell := i.FindCell([]byte(key))
-	target := faultTarget{key: key, leader: i.FindLeader(cell.ID), cell: cell.ID, voters: i.listSortedVoters(cell.ID)}
+	target := faultTarget{prefix: prefix, key: key, leader: i.FindLeader(cell.ID), cell: cell.ID, voters: i.listSortedVoters(cell.ID)}
 	target.followers = slices.DeleteFunc(i.ListReplicaNodes(cell.ID), func(member *Node) bool {
 		return member == target.leader
 	})
@@ -92,7 +103,11 @@ func (i *injector) forwardReadsToDeposedLeader(target faultTarget) bool {
 	if len(outsiders) == 0 {
 		return false
 	}
-	reader := i.NewClient("correlated", outsiders[0])
+	i.readThroughDeposedLeader(target, i.NewClient("correlated", outsiders[0]))
+	return true
+}
+
+func (i *injector) readThroughDeposedLeader(target faultTarget, reader *Client) {
 	readKey := func(done func(*checker.Operation)) { reader.Get(target.key, done) }
 	Await(i.Cluster, readKey)
 	resume := stallExecutor(target.leader, executor.ConsensusLoopName)
@@ -102,7 +117,6 @@ func (i *injector) forwardReadsToDeposedLeader(target faultTarget) bool {
 	Await(i.Cluster, readKey)
 	unblock()
 	resume()
-	return true
 }
 
 // stallExecutor stalls the executors of target that have name, until resume is called.
@@ -143,12 +157,17 @@ func (c *Cluster) listSortedVoters(group directory.GroupID) []directory.ReplicaI
 }
 
 // putTargetKey repeats a put through gateways until it is acknowledged, or until a balancer has
-// changed the set of voters: the nodes that the fault leaves connected may then be no majority.
+// changed the voters so that the nodes which the fault leaves connected to gateways are no majority.
 func (i *injector) putTargetKey(target faultTarget, gateways ...*Node) {
 	client := i.NewClient("correlated", gateways...)
+	isConnected := func(voter directory.ReplicaID) bool {
+		holder := i.findNode(voter.GetNode())
+		process := holder.GetProcess()
+		return process != nil && !process.IsPaused() && !i.Network.IsBlocked(gateways[0].Machine, holder.Machine)
+	}
 	i.retryUntilSuccess("a put of "+target.key, func() (checker.Outcome, string) {
 		record := Await(i.Cluster, func(done func(*checker.Operation)) { client.Put(target.key, done) })
-		if !slices.Equal(i.listSortedVoters(target.cell), target.voters) {
+		if !slices.Equal(i.listSortedVoters(target.cell), target.voters) && !i.GetMembership(target.cell).HasQuorum(isConnected) {
 			return checker.OutcomeOK, ""
 		}
 		return record.Outcome, record.Error

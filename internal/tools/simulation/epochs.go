@@ -21,6 +21,10 @@ type epochLog struct {
 	newCell func() *cell.Cell
 	// earlier is the log that this one has replaced, or nil.
 	earlier *referenceLog
+	// startTerm is the term in which the source of a recovery applies the entries that it had not known as committed.
+	startTerm uint64
+	// isEmptyStart marks an epoch that has started without the keys of the earlier one.
+	isEmptyStart bool
 	// isLost marks a child whose split a recovery has lost.
 	isLost bool
 }
@@ -63,7 +67,13 @@ func (i *invariants) isOutsideLog(applier *Node, group directory.GroupID, index,
 	i.lastApplied = appliedEntry{index: index, term: term, epoch: epoch}
 	// checkMembership adds the entry that starts an epoch.
 	mayStartEpoch := len(data) == 0 && directory.GetTermEpoch(term) > epoch
-	return mayStartEpoch || log == nil || log.isLost || epoch != log.getEpoch()
+	isSuperseded := log == nil || log.isLost || epoch != log.getEpoch()
+	if isSuperseded && cell.IsSplitEntry(data) {
+		_, split, err := cell.DecodeSplitEntry(data)
+		i.cluster.requireSuccess(err)
+		i.supersededChildren = append(i.supersededChildren, split.Child)
+	}
+	return mayStartEpoch || isSuperseded
 }
 
 // startEpoch replaces the log of group, whose source applier has just applied first.
@@ -80,15 +90,21 @@ func (i *invariants) startEpoch(applier *Node, group directory.GroupID, first di
 	}
 	source := replaced.findEpoch(start.epoch)
 	described := applier.started.GetDirectory().FindCellByID(group)
-	if described != nil && described.Recovery != nil && described.Recovery.SourceCell == 0 {
+	switch {
+	case replaced.getEpoch() == first.GetEpoch() && replaced.isEmptyStart:
+		// The source has restarted, and its saved directory may be from before the recovery.
+		source = replaced
+	case described != nil && described.Recovery != nil && described.Recovery.SourceCell == 0:
 		source = i.newEmptyLog(described.Range, first)
+		source.isEmptyStart = true
 	}
 	keptCount := start.index - 2
 	log := &referenceLog{
 		memberships: []directory.Membership{first}, origin: replaced.origin,
 		entries:  append(slices.Clone(source.entries[:keptCount]), referenceEntry{start.term, xxh3.Hash(nil)}),
-		epochLog: epochLog{newCell: source.newCell, earlier: replaced},
+		epochLog: epochLog{newCell: source.newCell, earlier: replaced, startTerm: start.term},
 	}
+	log.isEmptyStart = source.isEmptyStart && source.getEpoch() == first.GetEpoch()
 	log.proposals = append(slices.Clone(source.proposals[:keptCount]), nil)
 	if group == directory.RootGroupID {
 		i.root = i.replayRoot(log)

@@ -23,7 +23,9 @@ type RunResult struct {
 	OperationCount int
 	// FaultCounts is keyed by the name of the fault.
 	FaultCounts map[string]int
-	TraceHash   uint64
+	// CountsDuringFaults is the part of Report.RequestCounts from the phase of independent faults.
+	CountsDuringFaults map[string]int
+	TraceHash          uint64
 }
 
 // injector injects random, overlapping faults, within the fault model: one bad
@@ -35,6 +37,10 @@ type injector struct {
 	damaged *Node
 	// copies holds an earlier image of some disks.
 	copies map[*Node]*environment.Snapshot
+}
+
+func newInjector(c *Cluster) *injector {
+	return &injector{Cluster: c, counts: make(map[string]int), copies: make(map[*Node]*environment.Snapshot)}
 }
 
 // A fault returns the function that ends it, or nil if it does not apply now.
@@ -110,15 +116,20 @@ func runRandomVariant(reporter Reporter, seed uint64, log io.Writer, adjustConfi
 	c.StartRowsLoad()
 	c.StartLeaseLoad()
 	c.StartRetentionLoad()
-	i := &injector{Cluster: c, counts: make(map[string]int), copies: make(map[*Node]*environment.Snapshot)}
+	i := newInjector(c)
 	// The first seconds have no faults, so that each type of request succeeds.
 	c.Scheduler.RunFor(2 * time.Second)
+	initialCounts := checker.CountRequests(&c.History)
 	stopSplits, stopPlacementEvents := i.startSplits(), i.startPlacementEvents()
 	for faultCount := 0; faultCount < MinFaultCount || len(c.History.Operations) < MinOperationCount; {
 		if i.injectFault() {
 			faultCount++
 			c.Scheduler.RunFor(chooseDuration(c.random, 0, 2500*time.Millisecond))
 		}
+	}
+	countsDuringFaults := checker.CountRequests(&c.History)
+	for name, count := range initialCounts {
+		countsDuringFaults[name] -= count
 	}
 	stopSplits()
 	stopPlacementEvents()
@@ -132,7 +143,10 @@ func runRandomVariant(reporter Reporter, seed uint64, log io.Writer, adjustConfi
 	c.Scheduler.RunFor(2 * time.Second)
 	c.Finish(1)
 	i.runCorrelatedFaults()
-	return RunResult{Report: c.Finish(1), OperationCount: len(c.History.Operations), FaultCounts: i.counts, TraceHash: c.Scheduler.GetTraceHash()}
+	return RunResult{
+		Report: c.Finish(1), OperationCount: len(c.History.Operations), FaultCounts: i.counts,
+		CountsDuringFaults: countsDuringFaults, TraceHash: c.Scheduler.GetTraceHash(),
+	}
 }
 
 const (

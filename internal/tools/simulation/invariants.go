@@ -3,6 +3,7 @@ package simulation
 import (
 	"bytes"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
@@ -25,6 +26,7 @@ const maxRevisionLead = 2 * time.Second
 //   - No term is led twice, also not by one replica before and after a restart.
 //   - No report, from a deposed leader either, exceeds the revision of the committed log (I4).
 //   - A node keeps the keys of a child until it has saved the child.
+//   - A recovered cell commits no write on a single disk.
 //   - A bad clock does not move revisions into the future.
 type invariants struct {
 	// expectedLead is how far a scenario has deliberately moved cluster time ahead of true time.
@@ -39,6 +41,8 @@ type invariants struct {
 	// root has applied the entries of the root, and children lists the cells from splits.
 	root     *state.State
 	children []directory.GroupID
+	// supersededChildren lists the children of the splits that an epoch has applied after its recovery.
+	supersededChildren []directory.GroupID
 	// decoder reads the messages that their origin sends. Relayed ones are copies of those, or of
 	// messages that a node sent to itself.
 	decoder, relayDecoder cut.MessageDecoder
@@ -107,7 +111,8 @@ func (i *invariants) checkEntry(applier *Node, group directory.GroupID, index, t
 			i.applySplitEntry(applier, log, index, data)
 		} else if len(data) > 0 {
 			i.highestEntryLevel = max(i.highestEntryLevel, cell.GetFeatureLevel(data))
-			i.cluster.requireSuccess(log.cell.Apply(data, discardingObserver{}))
+			observer := redundancyObserver{cluster: i.cluster, group: group, isRecoveredEntry: term == log.startTerm}
+			i.cluster.requireSuccess(log.cell.Apply(data, observer))
 			i.checkRevisionLead(applier, group, log.cell.GetRevision())
 		}
 	}
@@ -128,6 +133,22 @@ type discardingObserver struct{}
 func (discardingObserver) HandleVersion(*record.Record)                 {}
 func (discardingObserver) HandleOutcome(*cell.RequestKey, cell.Outcome) {}
 
+// redundancyObserver requires that a recovered cell commits no write while it has a single voter.
+type redundancyObserver struct {
+	discardingObserver
+	cluster *Cluster
+	group   directory.GroupID
+	// isRecoveredEntry is set for an entry that the earlier epoch has proposed.
+	isRecoveredEntry bool
+}
+
+func (o redundancyObserver) HandleVersion(version *record.Record) {
+	membership := o.cluster.GetMembership(o.group)
+	if !o.isRecoveredEntry && len(membership.ListVoters()) < min(2, o.cluster.config.ReplicaCount) {
+		o.cluster.Failf("cell %d commits a write of %q under membership %v", o.group, version.Key, membership)
+	}
+}
+
 func (i *invariants) checkReports(sender *environment.Process, message []byte) {
 	header, reports, err := i.relayDecoder.Decode(message)
 	if header.RelayCount == 0 {
@@ -137,8 +158,10 @@ func (i *invariants) checkReports(sender *environment.Process, message []byte) {
 	}
 	i.cluster.requireSuccess(err)
 	for _, report := range reports {
-		if i.groups[report.Cell] == nil && i.cluster.config.HasRecoveries {
-			// An earlier epoch has split after its recovery.
+		if i.groups[report.Cell] == nil {
+			if !slices.Contains(i.supersededChildren, report.Cell) {
+				i.cluster.Failf("cell %d is reported, but no split has created it", report.Cell)
+			}
 			continue
 		}
 		if revision := getPositionLimit(i.groups[report.Cell], report); report.Position > revision {

@@ -10,6 +10,8 @@ import (
 	"slices"
 	"sync"
 	"testing"
+
+	"github.com/muralto/cutline/internal/tools/checker"
 )
 
 var (
@@ -24,10 +26,20 @@ func TestRandomFaults(t *testing.T) {
 		log = os.Stdout
 	}
 	var mutex sync.Mutex
-	totals := map[string]int{}
+	totals, totalsDuringFaults := map[string]int{}, map[string]int{}
 	t.Cleanup(func() {
 		for _, name := range slices.Sorted(maps.Keys(totals)) {
 			t.Logf("%-20s %d", name, totals[name])
+		}
+		// A single run may lack a rare request until its faults have ended. On average, each must have one.
+		if runCount := totals["runs"]; runCount >= 10 {
+			minimumCounts := checker.AddRowsMinimumCounts(checker.AddFeedMinimumCounts(checker.NewMinimumCounts(1), 1), 1)
+			for name := range minimumCounts {
+				t.Logf("%-20s %d during faults", name, totalsDuringFaults[name])
+				if totalsDuringFaults[name] < runCount {
+					t.Errorf("the count of %s during the faults of %d runs is %d", name, runCount, totalsDuringFaults[name])
+				}
+			}
 		}
 	})
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
@@ -41,6 +53,10 @@ func TestRandomFaults(t *testing.T) {
 			result := RunRandom(t, seed, log)
 			mutex.Lock()
 			defer mutex.Unlock()
+			totals["runs"]++
+			for name, count := range result.CountsDuringFaults {
+				totalsDuringFaults[name] += count
+			}
 			totals["operations"] += result.OperationCount
 			for _, name := range []string{"expiry/ok", "lock/ok", "fenced_put/ok", "fenced_put/condition_failed"} {
 				totals[name] += result.Report.RequestCounts[name]

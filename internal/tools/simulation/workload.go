@@ -58,9 +58,15 @@ func (c *Cluster) StartLoad(meanDelay time.Duration) {
 func (c *Cluster) StopLoad() {
 	w := &c.workload
 	w.isRunning = false
+	stoppedAt, initialRowCount := c.Scheduler.GetTime(), w.scannedRowCount
 	c.WaitUntil(time.Minute, "the clients have stopped", func() bool { return w.activeCount == w.openEndedScanCount })
-	// A scan to the last key takes a round trip between regions for every few rows, so each of its pages has a timeout.
+	// A scan to the last key takes a round trip between regions for every few rows, so its time depends on their number.
+	const maxRowDuration = 200 * time.Millisecond
 	for w.activeCount > 0 {
+		rowCount := w.scannedRowCount - initialRowCount
+		if duration := c.Scheduler.GetTime() - stoppedAt; duration > time.Minute+time.Duration(rowCount)*maxRowDuration {
+			c.Failf("the last scans have taken %v for %d rows", duration, rowCount)
+		}
 		scannedRowCount := w.scannedRowCount
 		c.WaitUntil(time.Minute, "the clients have stopped, or a scan has advanced", func() bool { return w.activeCount == 0 || w.scannedRowCount > scannedRowCount })
 	}

@@ -1,0 +1,109 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/platform/executor"
+	"github.com/muralto/cutline/internal/tools/checker"
+)
+
+// splitUnderBusyWatches splits the cell of target between two sequences of puts, while each replica serves a watch
+// of both. At this rate the watches alternate between polls and direct reads of their local replica.
+func (i *injector) splitUnderBusyWatches(target faultTarget) {
+	const putInterval, maxPutDuration = 300 * time.Microsecond, 200 * time.Millisecond
+	prefix := target.key + "-busy/"
+	var readers []*FeedReader
+	for _, member := range i.ListReplicaNodes(target.cell) {
+		watch := &checker.Feed{Kind: checker.FeedWatch, Start: checker.ByteString(prefix), End: checker.ByteString(prefix + "~")}
+		readers = append(readers, i.NewClient("correlated", member).StartFeed(watch, func() {}))
+	}
+	i.Scheduler.RunFor(100 * time.Millisecond)
+	writer := i.NewClient("correlated", target.leader)
+	stopAt := i.Scheduler.GetTime() + maxPutDuration
+	var sendPut func(index int)
+	sendPut = func(index int) {
+		key, value := fmt.Appendf(nil, "%s%c%d", prefix, "aaz"[index%3], index%8), fmt.Append(nil, index)
+		put := &cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_PUT, Key: key, Value: value}
+		writer.Execute(put, func(*checker.Operation) {})
+		if i.Scheduler.GetTime() < stopAt {
+			i.Scheduler.Schedule(putInterval, func() { sendPut(index + 1) })
+		}
+	}
+	sendPut(0)
+	i.splitAt(prefix+"m", target.leader)
+	stopAt = i.Scheduler.GetTime() + pollInterval
+	i.Scheduler.RunFor(time.Second)
+	for _, reader := range readers {
+		reader.Stop()
+	}
+	i.WaitUntil(RecoveryTimeout, "the watches have ended", func() bool {
+		return !slices.ContainsFunc(readers, func(reader *FeedReader) bool { return !reader.HasEnded })
+	})
+}
+
+// delayFencedPutPastRevocation isolates the region of target, and revokes a lock in another region. A second
+// lease then tries to acquire the lock, and a delayed put of the former holder reaches the cell of target.
+// It returns false if a request before the partition fails.
+func (i *injector) delayFencedPutPastRevocation(target faultTarget) bool {
+	const ttl = 5 * time.Second
+	isolated := i.ListRegionNodes(target.leader.RegionIndex)
+	regionIndex := (target.leader.RegionIndex + 1) % i.config.RegionCount
+	store := i.newLeaseStore(i.ListRegionNodes(regionIndex)...)
+	lock := GetKeyPrefix(i.Initial.Cells[regionIndex*i.config.CellsPerRegion]) + checker.LeaseKeyMarker + "closing-lock"
+	acquireLock := func() *checker.LeaseTrace {
+		workload := checker.LeaseWorkload{Store: store}
+		defer workload.RecordTrace(&i.History)
+		return workload.RunLockAttempt(lock, ttl)
+	}
+	former := acquireLock()
+	if former == nil || former.Token == 0 {
+		return false
+	}
+	request := &cutlinev1.PutRequest{Key: []byte(target.prefix + checker.LeaseKeyMarker + "fenced"), FenceLease: former.Lease}
+	call := i.GetTimestamp()
+	delayed, err := store.checkLeaseOfPut(request)
+	if err != nil {
+		return false
+	}
+	defer i.blockLinks(isolated, i.Nodes, true)()
+	// The revocation cannot finish while the cell of target is unreachable.
+	_ = store.RevokeLease(former.Lease)
+	acquireLock()
+	result, err := i.newLeaseStore(isolated...).executeUnrecorded(delayed)
+	put := checker.NewLeasePut(request, call, i.GetTimestamp(), result.GetRevision(), err)
+	i.History.Operations = append(i.History.Operations, put)
+	former.FencedWrites = []*checker.FencedWrite{{Key: put.Key, Outcome: put.Outcome, Revision: put.Revision}}
+	return true
+}
+
+// forwardReadsPastRemovedVoter is forwardReadsToDeposedLeader after the removal of a voter, which stays in the
+// term of the leader and in the routes of the reader. It adds the nodes for the reader and for the successor of
+// that voter, and returns false if the cell has changed meanwhile.
+func (i *injector) forwardReadsPastRemovedVoter(target faultTarget) bool {
+	removed := target.followers[0]
+	// A balancer would put a replica on the node of the reader.
+	for _, member := range i.ListRegionNodes(removed.RegionIndex) {
+		defer stallExecutor(member, "balancer")()
+	}
+	outsider := i.AddNode(removed.RegionIndex, target.leader.Identity.Zone)
+	successor := i.AddNode(removed.RegionIndex, removed.Identity.Zone)
+	i.WaitUntil(RecoveryTimeout, "the added nodes have joined", func() bool {
+		return outsider.GetRunning() != nil && successor.GetRunning() != nil
+	})
+	i.Scheduler.RunFor(time.Second)
+	reader := i.NewClient("correlated", outsider)
+	Await(i.Cluster, func(done func(*checker.Operation)) { reader.Get(target.key, done) })
+	defer stallExecutor(outsider, "control")()
+	defer stallExecutor(removed, executor.ConsensusLoopName)()
+	isRemoved := func() bool { return !i.GetMembership(target.cell).HasNode(removed.GetID()) }
+	if !i.RequestMove(target.cell, removed, successor) || !i.Scheduler.RunUntil(maxFaultDuration, isRemoved) {
+		return false
+	}
+	i.Scheduler.RunFor(200 * time.Millisecond)
+	target.followers[0], target.voters = successor, i.listSortedVoters(target.cell)
+	i.readThroughDeposedLeader(target, reader)
+	return true
+}
