@@ -4,10 +4,12 @@ import (
 	"bufio"
 	"errors"
 	"fmt"
+	"log"
 	"os"
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
@@ -43,12 +45,23 @@ func TestEtcdMutexExcludesThroughSplits(t *testing.T) {
 		count := requireValue(strconv.Atoi(string(requireValue(c.etcd.Get(c.ctx, "count")).Kvs[0].Value)))
 		return getError(c.etcd.Put(c.ctx, "count", strconv.Itoa(count+1)))
 	}
+	// The sessions leave the queue at testTimeout, so a blocked queue is visible only before.
+	diagnosis := time.AfterFunc(testTimeout/2, func() {
+		queue, err := c.etcd.Get(c.ctx, "/locks/a", clientv3.WithPrefix())
+		log.Printf("%s: the queue is {%v}, and its read has the error %v", t.Name(), queue, err)
+	})
+	defer diagnosis.Stop()
 	var group errgroup.Group
 	for range sessionCount {
 		session := requireValue(concurrency.NewSession(c.etcd))
 		mutex := concurrency.NewMutex(session, "/locks/a")
 		group.Go(func() (err error) {
-			defer func() { err = errors.Join(err, session.Close()) }()
+			defer func() {
+				if err != nil {
+					t.Logf("the session with key %q has failed: %v; its last lock had the header {%v}", mutex.Key(), err, mutex.Header())
+				}
+				err = errors.Join(err, session.Close())
+			}()
 			for round := 0; round < roundCount && err == nil; round++ {
 				err = mutex.Lock(c.ctx)
 				if round == 1 {

@@ -86,7 +86,12 @@ func startCluster(t *testing.T, config devcluster.Config) *testCluster {
 	config.Binary, config.Directory, config.Plan.CellCount = filepath.Join(binaryDirectory, "cutline"), t.TempDir(), 1
 	cluster, err := devcluster.Start(ctx, config)
 	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, cluster.Stop()) })
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Log(cluster.FormatLogTails())
+		}
+		requireNoError(t, cluster.Stop())
+	})
 	c := &testCluster{Cluster: cluster, t: t, ctx: ctx, directory: config.Directory}
 	c.native, err = client.New(client.Config{Endpoints: c.ListEndpoints(), TLS: c.GetAdminFiles()})
 	requireNoError(t, err)

@@ -70,7 +70,12 @@ func startCluster(t *testing.T, config devcluster.Config) *testCluster {
 	}
 	cluster, err := devcluster.Start(newContext(t, waitTimeout), config)
 	requireNoError(t, err)
-	t.Cleanup(func() { requireNoError(t, cluster.Stop()) })
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Log(cluster.FormatLogTails())
+		}
+		requireNoError(t, cluster.Stop())
+	})
 	c := &testCluster{Cluster: cluster, t: t, directory: directory, retention: config.Plan.Retention}
 	c.client = c.newClient()
 	c.initialStatus = c.getStatus()

@@ -99,3 +99,11 @@ func readLogTail(path string) []byte {
 	tail, _ := io.ReadAll(file)
 	return bytes.TrimSpace(tail)
 }
+
+// FormatLogTails returns the end of the log of each node.
+func (c *Cluster) FormatLogTails() (tails string) {
+	for _, node := range c.ListNodes() {
+		tails += fmt.Sprintf("the log of %s ends with:\n%s\n", node.Name, readLogTail(node.LogFile))
+	}
+	return tails
+}
