@@ -24,6 +24,10 @@ type Change struct {
 	Previous *Row
 }
 
+// IsCollectedDelete reports whether c, from Client.History, stands for a delete that is no longer retained.
+// The key was absent at c.Revision. The revision and the principal of the delete are unknown.
+func (c *Change) IsCollectedDelete() bool { return c.Deleted && c.Version == 0 }
+
 // appendChanges also makes later writes of c follow the changes.
 func (c *Client) appendChanges(changes []Change, messages []*cutlinev1.Change, cut uint64) []Change {
 	var highestRevision int64

@@ -199,8 +199,14 @@ func (p *changePrinter) printChange(change *client.Change) {
 		if change.Expired {
 			line = append(line, `,"expired":true`...)
 		}
+		if change.IsCollectedDelete() {
+			line = append(line, `,"collected":true`...)
+		}
 		line = append(line, '}', '\n')
 	} else {
+		if change.IsCollectedDelete() {
+			changeType = "absent"
+		}
 		if change.Expired {
 			changeType = "expire"
 		}

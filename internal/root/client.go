@@ -134,11 +134,11 @@ func unmarshalMessage[Message any, Pointer interface {
 // seal time waits for a later cut, so that its answer is final.
 func (c *Client) GetCut(request *cutlinev1.GetCutRequest, timeout time.Duration, done func(*cutlinev1.Cut, error)) {
 	invalid := c.checkCutRequest(request)
+	start := newRead(callGetCut|getSizeFlag(c.config.GetDirectory(), request.GetRanges()), marshalMessage(request))
 	if request.GetRequireCurrent() {
-		done = c.requireCurrentCut(done)
+		start, done = refuseProvisionalCut(start), c.requireCurrentCut(done)
 	}
-	header := callGetCut | getSizeFlag(c.config.GetDirectory(), request.GetRanges())
-	startCall(c, invalid, timeout, newRead(header, marshalMessage(request)), unmarshalMessage[cutlinev1.Cut], done)
+	startCall(c, invalid, timeout, start, unmarshalMessage[cutlinev1.Cut], done)
 }
 
 func (c *Client) callListCuts(from uint64, ranges *cutlinev1.KeyRange, timeout time.Duration, done func([]*cutlinev1.Cut, error)) {

@@ -22,6 +22,29 @@ func (c *Client) checkCutRequest(request *cutlinev1.GetCutRequest) *cutlinev1.Er
 		apimodel.CheckExistedAt(cluster, "revision", request.GetContaining().GetRevision()))
 }
 
+// hasRecentCut uses the monotonic clock, because the cluster time of a caller can be behind that of the seal.
+func (m *machine) hasRecentCut() bool {
+	return m.cutAppliedAt != 0 && m.getElapsed()-m.cutAppliedAt <= cut.LagThreshold
+}
+
+// refuseProvisionalCut returns start for a call that fails if no reachable replica has a recent cut.
+func refuseProvisionalCut(start func(*call)) func(*call) {
+	return func(lookup *call) {
+		done := lookup.done
+		lookup.done = func(received *response, err *cutlinev1.Error) {
+			if err == nil && received.isProvisional {
+				// done reports a malformed body.
+				if latest, decodeErr := unmarshalMessage[cutlinev1.Cut](received.body); decodeErr == nil {
+					cause := fmt.Sprintf("this node has received no cut for over %v", cut.LagThreshold)
+					err = cutlinev1.ConvertError(newStaleCutError(latest, cause))
+				}
+			}
+			done(received, err)
+		}
+		start(lookup)
+	}
+}
+
 // requireCurrentCut returns a callback that passes its result to done, but replaces a stale cut with an error.
 func (c *Client) requireCurrentCut(done func(*cutlinev1.Cut, error)) func(*cutlinev1.Cut, error) {
 	return func(latest *cutlinev1.Cut, err error) {

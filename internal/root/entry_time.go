@@ -26,12 +26,28 @@ type entryClock struct {
 	termStartedAt time.Duration
 	// loadedAt is the elapsed time at which the machine started.
 	loadedAt time.Duration
+	// checkedAt is the elapsed time of the last call of skipSuspension or resetEntryClock.
+	checkedAt time.Duration
 }
 
-// resetEntryClock runs at the start of the machine and of each term.
+// resetEntryClock runs at the start of the machine and of each term. More than maxSilence without an
+// entry is an outage, in which nobody could read a new cut or renew a pin, so it does not count as measured.
 func (m *machine) resetEntryClock() {
-	m.entryClock.offset = m.state.Time - max(m.appliedAt, m.entryClock.loadedAt).Microseconds()
-	m.entryClock.termStartedAt = m.getElapsed()
+	elapsed, measuredFrom := m.getElapsed(), max(m.appliedAt, m.entryClock.loadedAt)
+	if elapsed-measuredFrom > maxSilence {
+		measuredFrom = elapsed
+	}
+	m.entryClock.offset = m.state.Time - measuredFrom.Microseconds()
+	m.entryClock.termStartedAt, m.entryClock.checkedAt = elapsed, elapsed
+}
+
+// skipSuspension excludes more than maxSilence without a tick from the measured time. A leader that was
+// suspended together with its followers keeps its term.
+func (c *entryClock) skipSuspension(elapsed time.Duration) {
+	if interval := elapsed - c.checkedAt; interval > maxSilence {
+		c.offset -= interval.Microseconds()
+	}
+	c.checkedAt = elapsed
 }
 
 // prepareEntryTime returns the time for the next entries of a leader. If the leader has not
@@ -42,6 +58,7 @@ func (m *machine) prepareEntryTime() (now int64, isValid bool) {
 		return now, isValid
 	}
 	elapsed := m.getElapsed()
+	m.entryClock.skipSuspension(elapsed)
 	// Time that was measured while entry times stood still must not pay for a later step. A pin
 	// created meanwhile would expire early.
 	m.entryClock.offset = min(m.entryClock.offset, max(now, m.state.Time)-elapsed.Microseconds())

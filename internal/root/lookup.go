@@ -211,7 +211,11 @@ func (m *machine) serveGetCut(incoming *request, argument []byte) {
 	m.waitForCut(incoming, query, func() {
 		switch message.Selector.(type) {
 		case nil:
-			incoming.response.isProvisional = !m.hasCaughtUp
+			if message.RequireCurrent && !m.hasCaughtUp && m.getReachableLeader() != 0 {
+				done(nil, newUnavailable("the root replica on node %d is catching up", m.service.config.Endpoint.GetNodeID()))
+				return
+			}
+			incoming.response.isProvisional = !m.hasCaughtUp || message.RequireCurrent && !m.hasRecentCut()
 			done(m.state.Latest, nil)
 		case *cutlinev1.GetCutRequest_Number:
 			m.findByNumber(query.MinNumber, done)

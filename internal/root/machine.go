@@ -65,6 +65,8 @@ type machine struct {
 	hasCaughtUp  bool
 	isConfirming bool
 	appliedAt    time.Duration
+	// cutAppliedAt is the elapsed time at which the latest cut was applied, or 0 if it was loaded.
+	cutAppliedAt time.Duration
 
 	checkpointedAt time.Duration
 }
@@ -80,17 +82,22 @@ func loadMachine(service *Service, group raftGroup, store *checkpoint.Store) (mu
 	m.log, err = cutlog.Open(cutlog.Config{
 		Store: store, Loop: group.GetLoop(), FlushWorkers: service.config.FlushWorkers,
 		ReadWorkers: m.initializeAdmission(), SegmentCutCount: service.config.SegmentCutCount,
-		OnMergeError: func(err error) {
-			if !m.isClosed {
-				service.config.Logger.Warn("cut log maintenance failed", "error", m.convertLogError(err))
-			}
-		},
+		OnMergeError: m.handleMaintenanceError,
 	}, loaded.Floor.Number, loaded.Latest)
 	if err != nil {
 		return nil, err
 	}
 	return m, nil
 }
+
+func (m *machine) handleMaintenanceError(err error) {
+	if !m.isClosed {
+		m.service.config.Logger.Warn("cut log maintenance failed", "error", m.convertLogError(err))
+	}
+}
+
+// TolerateCorruptFiles implements multiraft.DegradableMachine. Only reads of old cuts need the files of the cut log.
+func (*machine) TolerateCorruptFiles() {}
 
 func (m *machine) getElapsed() time.Duration { return m.service.config.Clock.GetElapsed() }
 
@@ -130,6 +137,7 @@ func (m *machine) Apply(data []byte) error {
 		m.publishDirectory()
 	}
 	if outcome.Cut != nil {
+		m.cutAppliedAt = m.appliedAt
 		m.service.cutCount.Add(1)
 		m.latest.Store(outcome.Cut)
 		m.log.Append(outcome.Cut)
@@ -155,6 +163,7 @@ func (m *machine) Tick() {
 		m.scheduleCut()
 	}
 	m.collectCuts()
+	m.log.VerifyNextFile(m.getElapsed(), m.handleMaintenanceError)
 }
 
 // NeedsCheckpoint implements multiraft.Machine.

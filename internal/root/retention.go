@@ -31,7 +31,12 @@ func (m *machine) collectCuts() {
 		if schedule.NextTime > now {
 			continue
 		}
-		if planned, err := schedule.PlanPin(schedule.NextTime); err != nil {
+		zone, isExact := m.state.ResolveTimeZone(&schedule)
+		if !isExact {
+			m.service.config.Logger.Error("a schedule has an unknown time zone, and keeps its last UTC offset; create it again",
+				"schedule", schedule.Name, "time_zone", schedule.TimeZone)
+		}
+		if planned, err := schedule.PlanPinInZone(schedule.NextTime, zone); err != nil {
 			m.service.config.Logger.Error("no history is collected until the next pin of a schedule is planned", "schedule", schedule.Name, "error", err)
 		} else {
 			_ = m.group.Propose(state.EncodeChangeEntry(now, &state.Change{Retention: &state.RetentionChange{PlanPin: &planned}}))

@@ -12,8 +12,10 @@ const (
 	// planningDelay is added to it for each pair of a file and a span of retention, which
 	// keeps the checks of a cell with a long history below 1% of a core.
 	planningDelay = 10 * time.Microsecond
-	// verifyBytesPerSecond paces the verification of the old files of one cell after a start.
+	// verifyBytesPerSecond paces the verification of the old files of one cell.
 	verifyBytesPerSecond = 1 << 20
+	// verifyPassInterval separates two passes over the files of a cell.
+	verifyPassInterval = 24 * time.Hour
 )
 
 type maintenanceSchedule struct {
@@ -49,6 +51,9 @@ func (r *replica) startMaintenance(now time.Duration) {
 		r.loop.executor.Post(func() {
 			r.maintenance.isRunning = false
 			r.maintenance.dueAt += delay
+			if isVerifyDue && err == nil && verifiedBytes == 0 {
+				r.maintenance.verifyAt = now + verifyPassInterval
+			}
 			r.maintenance.verifyAt = max(r.maintenance.verifyAt, now+time.Duration(verifiedBytes)*(time.Second/verifyBytesPerSecond))
 		})
 	})

@@ -17,6 +17,8 @@ import (
 
 const (
 	recoveryRetryInterval = 200 * time.Millisecond
+	// maxRepairRetryInterval bounds the backoff of a DegradableMachine whose peers have no intact checkpoint.
+	maxRepairRetryInterval = time.Minute
 	// slowCopyTime exceeds the time after which a copy without progress fails.
 	slowCopyTime = time.Minute
 	// storeNumbersPerReplica separates the directories of successive replicas of a group on one node.
@@ -58,13 +60,26 @@ func getFirstStoreNumber(replica directory.ReplicaID) uint64 {
 	return uint64(max(1, replica.GetGeneration())-1) * storeNumbersPerReplica
 }
 
-// ReportCorruption makes the replica discard its Machine and fetch a checkpoint
-// from a peer. It is safe for concurrent use.
+// DegradableMachine is a Machine that can apply entries and write checkpoints although one of its files is corrupt.
+type DegradableMachine interface {
+	Machine
+	// TolerateCorruptFiles only marks the type.
+	TolerateCorruptFiles()
+}
+
+// isDegraded reports whether a DegradableMachine runs on a corrupt checkpoint.
+func (r *recovery) isDegraded() bool { return r.group.machine != nil && !r.hasLocalStore }
+
+// ReportCorruption makes the replica fetch a checkpoint from a peer. It discards a DegradableMachine
+// once that has arrived, and any other Machine at once. It is safe for concurrent use.
 func (g *Group) ReportCorruption(err error) {
 	g.loop.executor.Post(func() {
-		if g.machine != nil {
-			g.logger.Error("checkpoint is corrupt; fetching a copy", "error", err)
-			g.recovery.hasLocalStore = false
+		if g.machine == nil || g.recovery.isDegraded() {
+			return
+		}
+		g.logger.Error("checkpoint is corrupt; fetching a copy", "error", err)
+		g.recovery.hasLocalStore, g.wakeAt = false, 0
+		if _, isDegradable := g.machine.(DegradableMachine); !isDegradable {
 			g.recovery.closeMachine()
 		}
 	})
@@ -119,7 +134,7 @@ func (r *recovery) handleTick(now time.Duration) {
 	switch {
 	case r.runningCopy != nil:
 		r.runningCopy.SetClass(r.getCopyClass())
-	case g.machine != nil && !r.isBehindOffer():
+	case g.machine != nil && !r.isBehindOffer() && !r.isDegraded():
 	case r.isRunning || g.splits.isAwaitingParent || now < r.nextAttemptAt:
 	case g.admission.needsFloors():
 	case g.machine == nil && r.hasLocalStore && r.failureCount%2 == 0:
@@ -156,6 +171,9 @@ func (r *recovery) fetchCopy() {
 		Path:        g.host.getStorePath(g.id, storeNumber),
 		Class:       r.getCopyClass(),
 		IsCancelled: g.isDeleted.Load,
+	}
+	if r.isDegraded() {
+		request.Minimum.Index = max(request.Minimum.Index, g.getCompactedEntry().index)
 	}
 	if r.isBehindOffer() {
 		request.Minimum.Index = r.offered.index
@@ -249,6 +267,10 @@ func (r *recovery) loadMachine(g *Group, storeNumber uint64, store *checkpoint.S
 
 func (r *recovery) finishAttempt(loaded loadedMachine) {
 	r.group.drainRaft()
+	if r.isDegraded() {
+		// The copy may precede the applied index. If it is rejected, its source still has an intact checkpoint.
+		r.closeMachine()
+	}
 	if err := r.checkReplacement(&loaded); err != nil {
 		loaded.machine.Close()
 		loaded.store.Close()
@@ -286,6 +308,9 @@ func (r *recovery) handleFailure(storeNumber uint64, err error) {
 	r.runningCopy = nil
 	r.failureCount++
 	r.nextAttemptAt = g.loop.getNow() + recoveryRetryInterval
+	if r.isDegraded() && !r.isBehindOffer() {
+		r.nextAttemptAt += min(time.Duration(r.failureCount-1)*recoveryRetryInterval, maxRepairRetryInterval)
+	}
 	isPowerOfTwo := r.failureCount&(r.failureCount-1) == 0
 	if isPowerOfTwo && !g.isDeleted.Load() {
 		g.logger.Warn("could not load a checkpoint", "failure_count", r.failureCount, "error", err)

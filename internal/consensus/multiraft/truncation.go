@@ -85,7 +85,8 @@ func (t *truncation) handleTick(now time.Duration) {
 		return
 	}
 	isBranch := g.splits.isBranch()
-	if g.machine != nil && !isBranch {
+	// A degraded replica needs the entries that follow the checkpoint that it copies.
+	if g.machine != nil && !isBranch && !g.recovery.isDegraded() {
 		t.compactReplicatedEntries(now)
 	}
 	if now < t.nextCheckpointAt {

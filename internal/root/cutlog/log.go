@@ -64,6 +64,7 @@ type Log struct {
 	foundCuts        cache[uint64, *cut.Cut]
 	pendingReadCount int
 	isMerging        bool
+	verification     verificationSchedule
 }
 
 // segment is the index entry of a cut.Segment, which is either in data or in a file.

@@ -8,6 +8,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/cut"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/platform/codec"
 	"github.com/muralto/cutline/internal/policy"
@@ -289,8 +290,13 @@ func (s *State) checkRetained(pin *Pin) *cutlinev1.Error {
 }
 
 func (s *State) deletePin(name string) *cutlinev1.Error {
-	if _, err := s.GetPin(name); err != nil {
+	deleted, err := s.GetPin(name)
+	if err != nil {
 		return err
+	}
+	index, hasSchedule := s.findScheduleIndex(deleted.Schedule)
+	if hasSchedule && s.Schedules[index].NextTime == deleted.AsOf && s.Directory.FeatureLevel >= directory.FeatureLevelStrictApply {
+		return newConditionFailed("pin %q is the next pin of schedule %q; `pin schedule delete` removes both", name, deleted.Schedule)
 	}
 	s.removePins(func(pin Pin) bool { return pin.Name == name })
 	return nil

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-	_ "time/tzdata" // A root leader must know every zone, whatever its system has.
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/keyspace"
@@ -59,16 +58,21 @@ func (s *Schedule) getPinPrefix() string { return s.Name + "@" }
 
 // PlanPin returns the pin of the first period that starts after previousTime.
 func (s *Schedule) PlanPin(previousTime int64) (PlannedPin, error) {
-	zone, err := time.LoadLocation(s.TimeZone)
-	if err != nil || zone == time.Local {
-		return PlannedPin{}, fmt.Errorf("time zone %q is not an IANA name such as Europe/Berlin", s.TimeZone)
+	zone, err := loadTimeZone(s.TimeZone)
+	if err != nil {
+		return PlannedPin{}, err
 	}
+	return s.PlanPinInZone(previousTime, zone)
+}
+
+// PlanPinInZone is PlanPin with zone instead of s.TimeZone.
+func (s *Schedule) PlanPinInZone(previousTime int64, zone *time.Location) (PlannedPin, error) {
 	previous := time.UnixMicro(previousTime).In(zone).Truncate(time.Second)
 	year, month, day := previous.Date()
 	var next time.Time
 	switch s.Period {
 	case cutlinev1.PinPeriod_PIN_PERIOD_HOURLY:
-		next = previous.Add(time.Hour - time.Duration(60*previous.Minute()+previous.Second())*time.Second)
+		next = findNextHourStart(previous)
 	case cutlinev1.PinPeriod_PIN_PERIOD_DAILY:
 		next = findDayStart(year, month, day+1, zone)
 	case cutlinev1.PinPeriod_PIN_PERIOD_MONTHLY:
@@ -77,6 +81,16 @@ func (s *Schedule) PlanPin(previousTime int64) (PlannedPin, error) {
 		return PlannedPin{}, fmt.Errorf("period is %v; it must be hourly, daily or monthly", s.Period)
 	}
 	return PlannedPin{ScheduleID: s.ID, PreviousTime: previousTime, Name: s.getPinPrefix() + next.Format(time.RFC3339), AsOf: next.UnixMicro()}, nil
+}
+
+// findNextHourStart returns the first start of an hour after previous. A clock change by a part of an hour
+// starts one if it skips a full hour, and none if it returns into the previous hour.
+func findNextHourStart(previous time.Time) time.Time {
+	next := previous.Add(time.Hour - time.Duration(60*previous.Minute()+previous.Second())*time.Second)
+	if next.Minute() != 0 && next.Hour() == previous.Hour() {
+		return findNextHourStart(next)
+	}
+	return next
 }
 
 // findDayStart returns the first instant of a day, on which a clock change may skip or repeat midnight.

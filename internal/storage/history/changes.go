@@ -1,7 +1,6 @@
 package history
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -235,58 +234,4 @@ func (v *View) addPreviousRecords(page ChangePage, maxBytes int) (ChangePage, er
 		extended.Entries = appendChangeEntry(appendChangeEntry(extended.Entries, key, body), nil, previousBody)
 	}
 	return extended, nil
-}
-
-// ReadKeyVersions is ReadChanges for a query of one key, but omits what is no longer
-// retained. Of the versions through floor it returns those that are live at floor or at
-// one of the sorted pinned positions.
-func (v *View) ReadKeyVersions(query ChangeQuery, floor int64, pinned []int64, position int64) (ChangePage, error) {
-	files, err := decodeLayout(v.version.Manifest, v.layout)
-	if err != nil {
-		return ChangePage{}, err
-	}
-	floor = min(max(floor, files.getOldestGaplessPosition(query.Range)), position)
-	if query.After >= floor {
-		return v.ReadChanges(query, position)
-	}
-	page, lastRevision := ChangePage{Position: query.After}, query.After
-	pinnedCount := sort.Search(len(pinned), func(index int) bool { return pinned[index] >= floor })
-	for _, retained := range append(pinned[:pinnedCount:pinnedCount], floor) {
-		if retained <= query.After || len(page.Entries) >= query.MaxBytes {
-			continue
-		}
-		page.Position = retained
-		err := v.Read(query.Range, retained, func(live *record.Record) bool {
-			if live.Revision > lastRevision {
-				page.Entries, lastRevision = appendChangeEntry(page.Entries, live.Key, live.AppendBody(nil)), live.Revision
-			}
-			return false
-		})
-		if err != nil && !errors.Is(err, ErrExpired) {
-			return ChangePage{}, err
-		}
-	}
-	if page.Position < floor {
-		page.HasMore = true
-		return page, nil
-	}
-	// The floor keeps rising, so the page must continue beyond it.
-	query.After = floor
-	rest, err := v.ReadChanges(query, position)
-	rest.Entries = append(page.Entries, rest.Entries...)
-	return rest, err
-}
-
-// getOldestGaplessPosition returns the lowest position at which key, a range of one key, is
-// readable, and after which none of its versions was collected.
-func (l *layout) getOldestGaplessPosition(key keyspace.Range) int64 {
-	oldest := l.headRevision
-	for index := len(l.deltas) - 1; index >= 0 && l.deltas[index].revision >= oldest && l.deltas[index].coversRange(key); index-- {
-		oldest = min(oldest, l.deltas[index].afterRevision)
-	}
-	if _, isReadable := l.findChain(key, oldest); isReadable {
-		return oldest
-	}
-	later := l.bases[countThrough(l.bases, oldest):]
-	return later[slices.IndexFunc(later, func(base *tableFile) bool { return base.coversRange(key) })].revision
 }

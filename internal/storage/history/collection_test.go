@@ -81,8 +81,8 @@ func (s *windowScenario) checkReads() {
 		s.Fatalf("changes of %+v: %v", query, err)
 	}
 	key := keyspace.NewKeyRange([]byte(s.generateKey()))
-	if _, err := view.ReadKeyVersions(ChangeQuery{Range: key, MaxBytes: 1 << 20}, 0, nil, s.revision); err != nil {
-		s.Fatalf("versions of %v: %v", key, err)
+	if s.config.Range.Contains(key.Start) {
+		s.checkKeyVersions(view, key)
 	}
 }
 

@@ -34,7 +34,8 @@ func (h *History) verifyRecentFiles(version *checkpoint.Version, files *layout) 
 }
 
 // VerifyNextFile verifies one of the files that Open has skipped, and returns its size, or
-// 0 if none remains. Only one call may run at a time. Damage wraps codec.ErrCorrupt.
+// 0 if none remains. The following calls then make a pass over all files.
+// Only one call may run at a time. Damage wraps codec.ErrCorrupt.
 func (h *History) VerifyNextFile() (int64, error) {
 	version := h.config.Store.Acquire()
 	defer version.Release()
@@ -43,6 +44,9 @@ func (h *History) VerifyNextFile() (int64, error) {
 		if h.unverified = h.unverified[1:]; isListed {
 			return file.Size, version.VerifyFile(file.Number)
 		}
+	}
+	for _, file := range version.Manifest.Files {
+		h.unverified = append(h.unverified, file.Number)
 	}
 	return 0, nil
 }

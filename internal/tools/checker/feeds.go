@@ -129,6 +129,11 @@ func (c *feedChecker) checkOrder(feed *Feed) map[ByteString][]*Change {
 					formatEvent(change), formatEvent(last), progress.CompletedCut, progress.Revision, feed)
 				continue
 			}
+			if feed.Kind == FeedHistory && change.Deleted && change.Version == 0 {
+				c.checkCollectedDelete(feed, change, last.Revision)
+				last = change
+				continue
+			}
 			c.checkContent(feed, change)
 			changesByKey[change.Key], last = append(earlier, change), change
 		}
@@ -146,6 +151,18 @@ func (c *feedChecker) isInFirstCut(change *Change) bool {
 	own, previous := c.cuts[change.Cut], c.cuts[change.Cut-1]
 	return (own == nil || len(own.Ranges) == 0 || own.getPosition(change.Key) >= change.Revision) &&
 		(previous == nil || previous.getPosition(change.Key) < change.Revision)
+}
+
+// checkCollectedDelete checks that a client may have deleted the key of marker after afterRevision, and by its revision.
+func (c *feedChecker) checkCollectedDelete(feed *Feed, marker *Change, afterRevision int64) {
+	isSource := func(source *Operation) bool {
+		isInInterval := source.Outcome == OutcomeOK && afterRevision < source.Revision && source.Revision <= marker.Revision
+		return source.Kind == KindDelete && (isInInterval || source.Outcome == OutcomeUnknown)
+	}
+	key := c.byKey[marker.Key]
+	if c.report.countCheck(PromiseFeedContent, key == nil || !slices.ContainsFunc(key.writes, isSource)) {
+		c.report.addViolation(PromiseFeedContent, "no acknowledged or unknown delete explains %s in %v", formatEvent(marker), feed)
+	}
 }
 
 // checkContent checks that change is a write that a client made, and that all feeds agree on it.
