@@ -88,7 +88,7 @@ func TestFailedForwardedGetIsRepeated(t *testing.T) {
 }
 
 func TestForwardedWritesAreAcceptedOnceAndInOrder(t *testing.T) {
-	origins := originTable{byAddress: make(map[peer.Address]*origin)}
+	origins := originTable{byAddress: make(map[peer.Address][]*origin)}
 	for _, step := range []struct {
 		channel             uint8
 		startID, id         uint64
@@ -101,10 +101,17 @@ func TestForwardedWritesAreAcceptedOnceAndInOrder(t *testing.T) {
 		{0, 5, 3, true, false},
 		{1, 5, 2, true, true},
 		{0, 6, 0, true, true},
-		{0, 5, 6, true, false},
+		{0, 5, 4, true, false},
+		{0, 5, 3, true, false},
+		{0, 6, 0, true, false},
+		// The node has returned to a directory that did not count the starts 5 and 6.
+		{0, 4, 0, true, true},
+		{0, 6, 0, true, false},
+		{0, 4, 0, true, false},
+		{0, 4, 1, true, true},
 	} {
 		sender := origins.findOrigin(peer.Address{Node: 2, Channel: step.channel}, step.startID)
-		if isAccepted := sender != nil && sender.acceptRequest(step.id, step.isWrite); isAccepted != step.isAccepted {
+		if isAccepted := sender.acceptRequest(step.id, step.isWrite); isAccepted != step.isAccepted {
 			t.Fatalf("step %+v has isAccepted %t", step, isAccepted)
 		}
 	}

@@ -69,7 +69,7 @@ func (g *Gateway) newFrontEnd(port *peer.Port) *FrontEnd {
 		confirmer:       g.config.Host.NewConfirmer(port),
 		writer:          g.config.Replicas.NewWriter(loop),
 		requestIDPrefix: g.config.Random.Uint64(),
-		origins:         originTable{byAddress: make(map[peer.Address]*origin)},
+		origins:         originTable{byAddress: make(map[peer.Address][]*origin)},
 	}
 	f.reader = g.config.Replicas.NewReader(loop, f.confirmer)
 	f.submissions = executor.NewQueue(loop, f.startSubmissions)

@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"slices"
+
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/model/directory"
@@ -8,10 +10,14 @@ import (
 	"github.com/muralto/cutline/internal/platform/codec"
 )
 
+// A start is forgotten once maxOriginStartCount others of its node have sent requests since its last one. It has then
+// ended, and can report no refusal to a client.
+const maxOriginStartCount = 64
+
 // originTable is the part of a FrontEnd that serves the requests that peers forward.
 type originTable struct {
-	// byAddress holds the latest start of each peer's loop.
-	byAddress map[peer.Address]*origin
+	// byAddress holds up to maxOriginStartCount starts of each peer's loop, the most recently used first.
+	byAddress map[peer.Address][]*origin
 	// unsent holds the origins that may have a message.
 	unsent    []*origin
 	operation cutlinev1.OperationBuffer
@@ -26,17 +32,27 @@ type origin struct {
 	message []byte
 }
 
-// findOrigin returns nil if a later start of the peer has sent a request.
+// findOrigin adds the origin on first use.
+//
+// Start IDs have no order: a node may return to its directory after starts on a copy, which that directory has not
+// counted. A late message of an ended start must therefore neither displace the running start nor reset its nextID.
 func (t *originTable) findOrigin(address peer.Address, startID uint64) *origin {
-	known := t.byAddress[address]
-	if known == nil || known.startID < startID {
-		known = &origin{address: address, startID: startID}
-		t.byAddress[address] = known
+	starts := t.byAddress[address]
+	index := slices.IndexFunc(starts, func(known *origin) bool { return known.startID == startID })
+	if index == 0 {
+		return starts[0]
 	}
-	if known.startID != startID {
-		return nil
+	if len(starts) > 0 {
+		// This releases the spare capacity of the buffer.
+		starts[0].message = append([]byte(nil), starts[0].message...)
 	}
-	return known
+	found := &origin{address: address, startID: startID}
+	if index > 0 {
+		found = starts[index]
+		starts = slices.Delete(starts, index, index+1)
+	}
+	t.byAddress[address] = slices.Insert(starts[:min(len(starts), maxOriginStartCount-1)], 0, found)
+	return found
 }
 
 // acceptRequest reports whether the request with id may start.
@@ -62,9 +78,6 @@ func (f *FrontEnd) handleRequests(from peer.Address, payload []byte) {
 		return
 	}
 	sender := f.origins.findOrigin(from, startID)
-	if sender == nil {
-		return
-	}
 	operation := &f.origins.operation.Operation
 	for id := firstID; reader.HasMore(); id++ {
 		request := readForwardedRequest(reader, &f.origins.operation)
