@@ -57,7 +57,8 @@ func (d *Demotion) UpdatePenalty(comparison Comparison, now time.Duration) Penal
 	} else {
 		d.score = max(d.score-scoreDecrement, 0)
 	}
-	isDemotionDue := isSlow && (d.score == demotionScore || d.penalty > 0 && d.score >= relapseScore)
+	// A channel fails only after seconds without progress, so it needs no score.
+	isDemotionDue := comparison.HasFailedChannels() || isSlow && (d.score == demotionScore || d.penalty > 0 && d.score >= relapseScore)
 	switch {
 	case d.penalty == MaxPenalty && comparison.isDemotionLimitReached(comparison.Own.ID):
 		// Several nodes were demoted before they heard of each other.
@@ -65,7 +66,7 @@ func (d *Demotion) UpdatePenalty(comparison Comparison, now time.Duration) Penal
 	case isDemotionDue && d.penalty < MaxPenalty && !comparison.isDemotionLimitReached(math.MaxUint64):
 		d.demoteNode(now)
 	case d.penalty == 0:
-	case comparison.exceedsMedians(normalFactor):
+	case comparison.HasFailedChannels() || comparison.exceedsMedians(normalFactor):
 		d.postponeRecovery(now)
 	case now >= d.nextStepAt:
 		d.penalty--

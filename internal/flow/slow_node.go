@@ -80,7 +80,12 @@ type NodeReport struct {
 type Comparison struct {
 	Own   NodeReport
 	Peers []NodeReport
+	// FailedPeerCount is the number of live peers, not demoted, to which a channel has recently failed.
+	FailedPeerCount int
 }
+
+// HasFailedChannels reports whether FailedPeerCount locates the fault at this node.
+func (c Comparison) HasFailedChannels() bool { return c.FailedPeerCount >= minObserverCount }
 
 // GetMedians returns the latencies of the region, each of which is 0 if too few nodes report it.
 func (c Comparison) GetMedians() (roundTrip, syncLatency time.Duration) {

@@ -21,6 +21,11 @@ func (n *Node) describeSlowness() string {
 		const format = "was saturated at an equal share of the load, and keeps %d/%d of its leaderships and clients"
 		return fmt.Sprintf(format, flow.MaxPenalty-status.Penalty, flow.MaxPenalty)
 	}
+	if status.HasFailedChannels {
+		const format = "had stalled or refused connections with several live peers, and keeps %d/%d of its leaderships and clients; " +
+			"check its firewall and MTU"
+		return fmt.Sprintf(format, flow.MaxPenalty-status.Penalty, flow.MaxPenalty)
+	}
 	state := "is demoted as slow, and hands over its leaderships and clients"
 	if status.Penalty < flow.MaxPenalty {
 		state = fmt.Sprintf("was slow, and has regained %d/%d of its leaderships and clients",

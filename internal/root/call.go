@@ -80,8 +80,13 @@ func (c *call) startAttempt() {
 
 // sendRequest makes one attempt, and runs done on the loop.
 func (c *Client) sendRequest(target directory.NodeID, request []byte, remaining time.Duration, done func(*response)) {
+	c.callMethod(target, peer.MethodRoot, request, remaining, done)
+}
+
+// callMethod is sendRequest for any method that returns the response of a root replica.
+func (c *Client) callMethod(target directory.NodeID, method peer.Method, request []byte, remaining time.Duration, done func(*response)) {
 	config := &c.config
-	config.Endpoint.Call(target, peer.MethodRoot, request, min(remaining, attemptTimeout), func(encoded []byte, err error) {
+	config.Endpoint.Call(target, method, request, min(remaining, attemptTimeout), func(encoded []byte, err error) {
 		var received *response
 		if err == nil {
 			received, err = decodeResponse(encoded)
@@ -120,8 +125,27 @@ func (c *call) handleResponse(received *response) {
 	}
 	if c.isCommit() && received.leader != 0 {
 		c.leader = received.leader
+		if c.relayCommit() {
+			return
+		}
 	}
 	c.startAttempt()
+}
+
+// relayCommit starts an attempt through the replica that has just named c.leader, and therefore reaches it. It returns
+// false if this node reaches c.leader itself, or has tried it in this round.
+func (c *call) relayCommit() bool {
+	config := &c.client.config
+	remaining := c.getRemainingTime()
+	needsRelay := !slices.Contains(c.tried, c.leader) && !route.IsReachable(config.Endpoint, c.leader)
+	if !needsRelay || len(c.tried) == 0 || remaining <= 0 || !peer.CanRelayCalls(config.GetDirectory()) {
+		return false
+	}
+	relay := c.tried[len(c.tried)-1]
+	c.tried = append(c.tried, c.leader)
+	request := peer.EncodeRelayRequest(c.leader, peer.MethodRoot, c.request, min(remaining, attemptTimeout))
+	c.client.callMethod(relay, peer.MethodRelay, request, remaining, c.handleResponse)
+	return true
 }
 
 // finishRound runs once every reachable replica has been asked.

@@ -92,11 +92,12 @@ func startSyntheticNode(s settings, cluster *directory.Directory, id directory.N
 	return started
 }
 
-func (n *syntheticNode) GetClusterTime() (int64, bool)             { return n.GetWallTime(), true }
-func (n *syntheticNode) GetNodeID() directory.NodeID               { return n.id }
-func (*syntheticNode) IsLive(directory.NodeID) bool                { return true }
-func (*syntheticNode) GetRoundTrip(directory.NodeID) time.Duration { return 0 }
-func (*syntheticNode) HandleDisconnect(directory.NodeID)           {}
+func (n *syntheticNode) GetClusterTime() (int64, bool)                                { return n.GetWallTime(), true }
+func (n *syntheticNode) GetNodeID() directory.NodeID                                  { return n.id }
+func (*syntheticNode) IsLive(directory.NodeID) bool                                   { return true }
+func (*syntheticNode) GetRoundTrip(directory.NodeID) time.Duration                    { return 0 }
+func (*syntheticNode) HandleChannelFailure(directory.NodeID, transport.Channel, bool) {}
+func (*syntheticNode) HandleDisconnect(directory.NodeID)                              {}
 
 func (n *syntheticNode) Subscribe(_ peer.Kind, handler func(directory.NodeID, []byte)) {
 	n.receiveReport = handler

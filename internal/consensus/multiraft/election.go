@@ -146,13 +146,17 @@ func (e *election) getLeaderDeadline() time.Duration {
 	return e.lastLeaderContact + e.group.getTiming().leaderTimeout
 }
 
+// hasClusterTime reports whether the node's clock is valid. A leader without one serves reads, but refuses writes.
+func (g *Group) hasClusterTime() bool {
+	_, isValid := g.host.config.Clock.GetClusterTime()
+	return isValid
+}
+
 // canLead reports whether the replica may start an election.
 func (e *election) canLead() bool {
 	g := e.group
-	if g.options.RequiresClusterTime {
-		if _, isValid := g.host.config.Clock.GetClusterTime(); !isValid {
-			return false
-		}
+	if g.options.RequiresClusterTime && !g.hasClusterTime() {
+		return false
 	}
 	isNodeAvailable := !g.loop.isStalled && !g.host.isDraining.Load()
 	return isNodeAvailable && g.IsServing() && g.admission.isElectable(g.getLastEntry())
@@ -162,7 +166,7 @@ func (e *election) canLead() bool {
 // without delaying requests.
 func (e *election) isReadyToLead() bool {
 	g := e.group
-	return e.canLead() && g.hasLiveQuorum() && g.hardState.Commit <= g.applied.index+maxLagEntries
+	return e.canLead() && g.hasClusterTime() && g.hasLiveQuorum() && g.hardState.Commit <= g.applied.index+maxLagEntries
 }
 
 // handleTick runs on replicas that do not lead.

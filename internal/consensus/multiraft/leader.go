@@ -116,12 +116,13 @@ func (l *leadership) canSucceed(voter directory.ReplicaID, now time.Duration) bo
 }
 
 // selectSuccessor returns the voter that should take over the leadership now, or 0. A voter on a slow
-// node is selected only if this replica is draining, and no other is ready.
+// node is selected only if this replica is draining or has no cluster time, and no other is ready.
 func (l *leadership) selectSuccessor(
 	membership *directory.Membership, isDraining bool, now time.Duration,
 ) directory.ReplicaID {
 	g := l.group
-	isLeaving := isDraining || g.isAvoided(g.replicaID)
+	needsSuccessor := isDraining || !g.hasClusterTime()
+	isLeaving := needsSuccessor || g.isAvoided(g.replicaID)
 	var fallback directory.ReplicaID
 	for index, voter := range membership.Voters {
 		known := l.readiness[voter]
@@ -130,7 +131,7 @@ func (l *leadership) selectSuccessor(
 		case !isLeaving && !isPreferred || !l.canSucceed(voter, now):
 		case !g.isAvoided(voter):
 			return voter
-		case isDraining:
+		case needsSuccessor:
 			fallback = voter
 		}
 	}

@@ -153,6 +153,11 @@ func (s *script) startReplica(command arguments) {
 			}
 		},
 	}, earlierStarts...)
+	if !command.data.HasArg("requires-cluster-time") && !command.data.HasArg("invalid-clock") {
+		validClock := clock.NewCluster(process, 0)
+		validClock.Adjust(process.GetElapsed(), []clock.Reading{{Trust: clock.TrustValid, ClusterTime: process.GetWallTime()}}, nil)
+		owner.host.config.Clock = validClock
+	}
 	owner.appender = log.NewAppender(owner.executor)
 	owner.finishTask = owner.finishOldestBatch
 	image := &replicaImage{id: self, storeNumber: 1, hardState: raftpb.HardState{Term: 2, Commit: 6}}

@@ -72,6 +72,8 @@ type Gateway struct {
 	_ cpu.CacheLinePad
 
 	submissionCount atomic.Uint64
+	// nextUnreachableLookupAt is an elapsed time.
+	nextUnreachableLookupAt atomic.Int64
 
 	sources     routeSources
 	largeWrites largeWriteBudget

@@ -92,3 +92,21 @@ func (g *Gateway) selectRelay(c *call, avoided directory.NodeID) directory.NodeI
 	}
 	return 0
 }
+
+// selectLeaderRelay returns a voter that routes c if this node has no working link to leader, and otherwise 0.
+// A call is relayed at most once within its cell's region.
+func (g *Gateway) selectLeaderRelay(c *call, leader directory.NodeID) directory.NodeID {
+	if leader == 0 || g.hasWorkingLink(leader) || c.route.remoteNodes != nil {
+		return 0
+	}
+	if c.scope != scopeOrigin && g.config.Endpoint.IsRegional(c.origin.address.Node) {
+		return 0
+	}
+	return findVoter(c.route.cell, int(c.failureCount), func(node directory.NodeID) bool {
+		return node != g.self && g.hasWorkingLink(node)
+	})
+}
+
+func (g *Gateway) hasWorkingLink(node directory.NodeID) bool {
+	return g.config.Endpoint.IsLive(node) && !g.config.Endpoint.HasFailedChannel(node)
+}

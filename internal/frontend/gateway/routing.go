@@ -135,6 +135,9 @@ func (f *FrontEnd) selectTarget(c *call) (directory.NodeID, callScope) {
 		}
 		leader = group.GetLeader()
 	}
+	if relay := g.selectLeaderRelay(c, leader); relay != 0 {
+		return relay, scopeRegion
+	}
 	// Unless the local replica is behind, the first attempt of a read has used the link to the leader.
 	// The second one avoids that link, which may be the only slow one.
 	needsOtherLink := c.failureCount == 1 && !isLocalBehind && leader != g.self

@@ -46,7 +46,19 @@ func (r *splitRequest) startAttempt() {
 		return
 	}
 	r.isSent = true
-	g.config.Endpoint.Call(target, peer.MethodSplit, r.key, min(replicaTimeout, r.deadline-g.config.Clock.GetElapsed()), r.finishAttempt)
+	endpoint := g.config.Endpoint
+	timeout := min(replicaTimeout, r.deadline-g.config.Clock.GetElapsed())
+	// After one round, a voter that is down for this node is asked through another, because it may be the leader.
+	voters := owner.cell.Membership.Voters
+	destination := voters[r.attemptCount%len(voters)].GetNode()
+	if roundCount := r.attemptCount / len(voters); roundCount > 0 && destination != target && peer.CanRelayCalls(g.GetRoutedDirectory()) {
+		relay := findVoter(owner.cell, roundCount, func(node directory.NodeID) bool { return node != g.self && endpoint.IsLive(node) })
+		if relay != 0 {
+			endpoint.Call(relay, peer.MethodRelay, peer.EncodeRelayRequest(destination, peer.MethodSplit, r.key, timeout), timeout, r.finishAttempt)
+			return
+		}
+	}
+	endpoint.Call(target, peer.MethodSplit, r.key, timeout, r.finishAttempt)
 }
 
 func (r *splitRequest) finishAttempt(hint []byte, err error) {

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"slices"
+	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
@@ -13,6 +14,8 @@ const (
 	// probably partitioned.
 	silentRegionRetryAfterMs = 250
 	lostRegionRetryAfterMs   = 1000
+	// unreachableLookupInterval separates the look-ups of a node for all cells of unreachable regions.
+	unreachableLookupInterval = 10 * time.Millisecond
 )
 
 // failUnreachable ends an attempt of c for which no node is reachable.
@@ -24,6 +27,9 @@ func (f *FrontEnd) failUnreachable(c *call) {
 	const format = "no node of cell %d in region %s is reachable"
 	err := cutlinev1.Errorf(codeUnavailable, format, c.route.cellID, c.route.cell.Region)
 	remoteNodes := c.route.remoteNodes
+	if remoteNodes != nil {
+		f.lookUpUnreachableRoute(c)
+	}
 	if remoteNodes == nil || !c.isStreamed || f.retries.sizeBytes < maxUnreachableRetryBytes {
 		c.FinishAttempt(&cutlinev1.Result{Error: err})
 		return
@@ -33,4 +39,13 @@ func (f *FrontEnd) failUnreachable(c *call) {
 		err.RetryAfterMs = silentRegionRetryAfterMs
 	}
 	c.failCall(err)
+}
+
+// lookUpUnreachableRoute asks whether the cell of c has left its region, in which no paired node can resolve the route.
+func (f *FrontEnd) lookUpUnreachableRoute(c *call) {
+	now, nextLookupAt := int64(f.now), &f.gateway.nextUnreachableLookupAt
+	dueAt := nextLookupAt.Load()
+	if now >= max(dueAt, c.route.nextLookupAt.Load()) && nextLookupAt.CompareAndSwap(dueAt, now+int64(unreachableLookupInterval)) {
+		f.gateway.lookUpRoute(c.route, c.key)
+	}
 }

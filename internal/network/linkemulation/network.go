@@ -195,3 +195,7 @@ func (h innerHandler) HandleMessage(from directory.NodeID, message []byte, calle
 func (h innerHandler) HandleDisconnect(peer directory.NodeID) {
 	h.network.receiveEvent(event{from: peer, isDisconnect: true})
 }
+
+func (h innerHandler) HandleChannelFailure(peer directory.NodeID, channel transport.Channel, isPersistent bool) {
+	h.network.handler.HandleChannelFailure(peer, channel, isPersistent)
+}

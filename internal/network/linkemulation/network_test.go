@@ -46,6 +46,8 @@ func (f *fixture) HandleMessage(from directory.NodeID, message []byte, _ executo
 	f.events = append(f.events, fmt.Sprintf("%d:%.10s@%v", from, message, time.Since(f.startedAt)))
 }
 
+func (*fixture) HandleChannelFailure(directory.NodeID, transport.Channel, bool) {}
+
 func (f *fixture) HandleDisconnect(peer directory.NodeID) {
 	f.HandleMessage(peer, []byte("disconnect"), nil)
 }

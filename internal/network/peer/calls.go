@@ -30,6 +30,7 @@ const (
 	MethodMove
 	MethodRedirect
 	MethodRecovery
+	MethodRelay
 	methodCount
 )
 

@@ -16,6 +16,9 @@ const (
 	maxReadingAge       = 500 * time.Millisecond
 	// maxRemoteRoundTrip keeps the error of a remote reading below the offsets that the clock acts on.
 	maxRemoteRoundTrip = time.Second
+	// After slowReadingTickCount ticks without a valid clock, a node applies the rules for remote readings to a regional
+	// peer that has no other. Their lower bound cannot put it ahead of its region.
+	slowReadingTickCount = 20
 
 	// A survey pings one node of each other region on one tick in surveyTickCount. A starting node
 	// waits for the result, so it pings more nodes, and more often.
@@ -94,13 +97,19 @@ func (e *Endpoint) adjustClock(peers []*peerState, now time.Duration) {
 	for distance := 1; distance <= min(clockPeerCount, len(regionNodes)); distance++ {
 		e.IsLive(regionNodes[(ownIndex+distance)%len(regionNodes)])
 	}
+	_, isValid := e.config.Clock.GetClusterTime()
+	acceptsSlowReadings := !isValid && e.tickCount > slowReadingTickCount
 	var readings []clock.Reading
 	regions := make(clock.RemoteRegions, len(e.remoteRegions.nodes))
 	for _, sampled := range peers {
 		if index, isRemote := e.remoteRegions.indexesByNode[sampled.id]; isRemote {
 			regions[index] = sampled.clockSamples.remote.appendReading(regions[index], now, clock.MaxRemoteReadingAge)
 		} else if e.IsRegional(sampled.id) {
+			readingCount := len(readings)
 			readings = sampled.clockSamples.regional.appendReading(readings, now, maxReadingAge)
+			if acceptsSlowReadings && len(readings) == readingCount {
+				readings = sampled.clockSamples.remote.appendReading(readings, now, maxReadingAge)
+			}
 		}
 	}
 	e.config.Clock.Adjust(now, readings, regions)

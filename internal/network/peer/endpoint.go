@@ -106,6 +106,7 @@ type peerState struct {
 	// Each message writes the fields above, and each request reads those below.
 	_ cpu.CacheLinePad
 	livenessState
+	channelState
 	directoryState
 	recoveryQueryState
 	// clockBounds belongs to Config.Loop.
@@ -128,8 +129,10 @@ func NewEndpoint(config Config, initial *directory.Directory) *Endpoint {
 	e.calls.pending = make(map[uint64]*pendingCall)
 	e.Subscribe(kindPing, e.handlePing)
 	e.Subscribe(kindPong, e.handlePong)
+	e.Subscribe(kindChannelFailure, e.handleChannelFailureReport)
 	e.Subscribe(kindRequest, e.handleRequest)
 	e.Subscribe(kindResponse, e.handleResponse)
+	e.Serve(MethodRelay, e.serveRelay)
 	e.addPorts(RoleConsensus, config.Loops.Consensus)
 	e.addPorts(RoleClient, config.Loops.Client)
 	e.SetDirectory(initial)
@@ -271,6 +274,7 @@ func (e *Endpoint) handleTick() {
 	e.isStalled.Store(e.config.IsStalled())
 	peers := e.listPeers()
 	e.checkLiveness(peers, now)
+	e.updateChannelFailures(peers, now)
 	e.updatePenalties(peers, now)
 	e.adjustClock(peers, now)
 	e.updateClockSpread(peers)
@@ -285,6 +289,7 @@ func (e *Endpoint) handleTick() {
 
 // notifyLoss runs on Config.Loop.
 func (e *Endpoint) notifyLoss(node directory.NodeID) {
+	e.getPeer(node).clearChannelFailures(e.config.Clock.GetElapsed())
 	e.failCalls(func(call *pendingCall) bool { return call.to == node })
 	for _, listener := range e.lossListeners {
 		listener(node)

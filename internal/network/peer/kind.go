@@ -27,6 +27,9 @@ const (
 	kindStampQuery
 	kindStampReply
 	KindVotes
+	kindChannelFailure
+	// kindChannelProbe has no subscriber. Sending it dials its channel.
+	kindChannelProbe
 	kindCount
 )
 

@@ -40,6 +40,8 @@ type SpeedStatus struct {
 	DemotionCount uint64
 	// IsSaturated is set if Penalty is that of flow.Saturation.
 	IsSaturated bool
+	// HasFailedChannels is set if channels to several peers have failed since Penalty was last 0.
+	HasFailedChannels bool
 }
 
 type ownSpeed struct {
@@ -116,6 +118,12 @@ func (s *peerSpeed) recordPong(report flow.NodeReport, roundTrip, now time.Durat
 	s.penalty.Store(uint32(report.Penalty))
 }
 
+func (s *peerSpeed) getLastPongTime() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.reportedAt
+}
+
 func appendNodeReport(buffer []byte, report flow.NodeReport) []byte {
 	buffer = codec.AppendInt(buffer, int64(report.RoundTrip))
 	buffer = codec.AppendInt(buffer, int64(report.SyncLatency))
@@ -163,6 +171,10 @@ func (e *Endpoint) buildComparison(peers []*peerState, now time.Duration) (compa
 		if speed.reportedAt > 0 && now-speed.reportedAt <= flow.MaxReportAge {
 			comparison.Peers = append(comparison.Peers, speed.report)
 		}
+		// The demotion of a peer explains the failures of its channels.
+		if known.hasFailedChannel.Load() && speed.report.Penalty < flow.MaxPenalty {
+			comparison.FailedPeerCount++
+		}
 		speed.mutex.Unlock()
 	}
 	comparison.Own = flow.NodeReport{
@@ -197,6 +209,7 @@ func (e *Endpoint) compareWithRegion(comparison flow.Comparison, now time.Durati
 	saturationPenalty := e.speed.saturation.UpdatePenalty(comparison)
 	status.Penalty = max(demotionPenalty, saturationPenalty)
 	status.IsSaturated = saturationPenalty > demotionPenalty
+	status.HasFailedChannels = demotionPenalty > 0 && (previous.HasFailedChannels || comparison.HasFailedChannels())
 	status.MedianRoundTrip, status.MedianSyncLatency = comparison.GetMedians()
 	status.MedianLoopDelay = comparison.GetMedianLoopDelay()
 	switch status.Penalty {
@@ -205,7 +218,8 @@ func (e *Endpoint) compareWithRegion(comparison flow.Comparison, now time.Durati
 		status.DemotionCount++
 		e.config.Logger.Warn("this node is slow, and hands over its leaderships and clients",
 			"round_trip", status.RoundTrip, "median_round_trip", status.MedianRoundTrip,
-			"sync_latency", status.SyncLatency, "median_sync_latency", status.MedianSyncLatency)
+			"sync_latency", status.SyncLatency, "median_sync_latency", status.MedianSyncLatency,
+			"peers_with_failed_channels", comparison.FailedPeerCount)
 	case 0:
 		e.config.Logger.Info("this node has regained its share of leaderships and clients")
 	}

@@ -57,3 +57,17 @@ func (d *description) selectChannel(route Route) Channel {
 		return route.Channel
 	}
 }
+
+// FindChannelRoute returns a Route that selects the channel with number, or false if there is none.
+func FindChannelRoute(number uint64) (Route, bool) {
+	switch {
+	case number == uint64(channelCalls):
+		return Route{Lane: LaneClient}, true
+	case number == uint64(channelBulk):
+		return Route{Lane: LaneBulk}, true
+	case number >= uint64(channelShared) && number < uint64(channelCount):
+		return Route{Lane: LaneControl, Channel: Channel(number)}, true
+	default:
+		return Route{}, false
+	}
+}

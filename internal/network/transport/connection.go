@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/muralto/cutline/internal/network/socket"
@@ -148,6 +149,9 @@ func (c *connection) HandleDrained() {
 func (c *connection) HandleEnd(err error) {
 	if c == c.link.current {
 		c.link.handleFailure("lost connection to peer", err)
+		if errors.Is(err, errStalled) || errors.Is(err, syscall.ETIMEDOUT) {
+			c.link.reportChannelFailure(true)
+		}
 	} else {
 		c.closeStream()
 	}

@@ -89,10 +89,11 @@ type linkFixture struct {
 	messages [][]byte
 }
 
-func (*linkFixture) Start(Local, func(Hello, socket.Stream))  {}
-func (*linkFixture) SetNodes([]directory.Node)                {}
-func (*linkFixture) Dial(*directory.Node, Hello, func(error)) {}
-func (*linkFixture) HandleDisconnect(directory.NodeID)        {}
+func (*linkFixture) Start(Local, func(Hello, socket.Stream))              {}
+func (*linkFixture) SetNodes([]directory.Node)                            {}
+func (*linkFixture) Dial(*directory.Node, Hello, func(error))             {}
+func (*linkFixture) HandleChannelFailure(directory.NodeID, Channel, bool) {}
+func (*linkFixture) HandleDisconnect(directory.NodeID)                    {}
 
 func (f *linkFixture) HandleMessage(_ directory.NodeID, message []byte, _ executor.Loop) {
 	f.messages = append(f.messages, bytes.Clone(message))

@@ -78,4 +78,7 @@ type Handler interface {
 	// HandleDisconnect reports that the liveness connection to peer was closed or
 	// could not be established.
 	HandleDisconnect(peer directory.NodeID)
+	// HandleChannelFailure reports that another channel to peer has stalled or could not be established.
+	// isPersistent is false for the first of consecutive failed dials, after which a dial by peer may succeed.
+	HandleChannelFailure(peer directory.NodeID, channel Channel, isPersistent bool)
 }

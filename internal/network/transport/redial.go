@@ -9,8 +9,10 @@ import (
 const (
 	// DialTimeout is the time after which a Connector gives up on a silent address.
 	DialTimeout = 2 * time.Second
-	minBackoff  = 5 * time.Millisecond
-	maxBackoff  = 80 * time.Millisecond
+	// MaxFailureDelay is the time after which a channel without progress causes Handler.HandleChannelFailure.
+	MaxFailureDelay = max(stallTimeout, DialTimeout+handshakeTimeout)
+	minBackoff      = 5 * time.Millisecond
+	maxBackoff      = 80 * time.Millisecond
 	// idleDialCount is the number of consecutive dials with no Send in between
 	// after which a link stops dialing and forgets that they failed.
 	idleDialCount = 25
@@ -57,8 +59,17 @@ func (l *link) handleDialFailure(err error) {
 	l.isDialing = false
 	// The peer's own dial may have succeeded in the meantime.
 	if l.current == nil {
-		l.setRefusing(true)
+		wasRefusing := l.setRefusing(true)
 		l.handleFailure("cannot connect to peer", err)
+		l.reportChannelFailure(wasRefusing)
+	}
+}
+
+// reportChannelFailure follows a failed dial or a stall. A reset is no failure of the channel: an idle connection
+// may reveal one long after a partition, and the next dial succeeds.
+func (l *link) reportChannelFailure(isPersistent bool) {
+	if l.channel != channelLiveness && l.mesh.isRunning.Load() {
+		l.mesh.handler.HandleChannelFailure(l.peer.id, l.channel, isPersistent)
 	}
 }
 

@@ -44,6 +44,8 @@ func (n *testNode) HandleMessage(from directory.NodeID, message []byte, _ execut
 	n.messages <- receivedMessage{from, bytes.Clone(message)}
 }
 
+func (*testNode) HandleChannelFailure(directory.NodeID, Channel, bool) {}
+
 func (n *testNode) HandleDisconnect(peer directory.NodeID) {
 	select {
 	case n.disconnects <- peer:

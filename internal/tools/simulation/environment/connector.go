@@ -76,6 +76,8 @@ func (d *dial) handleRequest() {
 	process := d.remote.GetProcess()
 	responseDelay := local.network.drawDelay(d.remote, local)
 	switch {
+	case d.remote.firewall.DropsInboundDials:
+		scheduler.Schedule(dialRetryInterval, d.sendRequest)
 	case process != nil && process.endpoint.connector.acceptsOffer(d.offer):
 		acceptor := &process.endpoint.connector
 		dialed, accepted := newStreamPair(d.dialer, acceptor)

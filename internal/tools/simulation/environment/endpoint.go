@@ -84,6 +84,10 @@ func (e *endpoint) deliverMessage(source *Machine, from directory.NodeID, messag
 
 func (e *endpoint) HandleDisconnect(peer directory.NodeID) { e.handler.HandleDisconnect(peer) }
 
+func (e *endpoint) HandleChannelFailure(peer directory.NodeID, channel transport.Channel, isPersistent bool) {
+	e.handler.HandleChannelFailure(peer, channel, isPersistent)
+}
+
 // RunAfterLivenessOutput runs task directly after p has written the messages that are now queued in
 // transport.LaneLiveness.
 func (p *Process) RunAfterLivenessOutput(task func()) {

@@ -24,7 +24,8 @@ type Machine struct {
 	process      *Process
 	isPoweredOff bool
 	// routes holds the state of the link to each machine, by its index.
-	routes []route
+	routes   []route
+	firewall Firewall
 
 	cpu                         CPU
 	firstStopAt, syncLatency    time.Duration

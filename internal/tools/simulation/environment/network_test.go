@@ -32,6 +32,8 @@ func (r recorder) HandleMessage(from directory.NodeID, message []byte, _ executo
 	clear(message)
 }
 
+func (recorder) HandleChannelFailure(directory.NodeID, transport.Channel, bool) {}
+
 func (r recorder) HandleDisconnect(peer directory.NodeID) {
 	r.HandleMessage(peer, []byte("disconnect"), nil)
 }

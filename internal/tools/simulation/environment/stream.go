@@ -37,7 +37,7 @@ type stream struct {
 	// lastArrivalAt is the time at which the last packet of this end arrives.
 	lastArrivalAt time.Duration
 
-	isTransmitting, isEventPosted, isDrainAwaited, isPaused, isReset, isClosed bool
+	isTransmitting, isEventPosted, isDrainAwaited, isPaused, isReset, isStalled, isClosed bool
 }
 
 func newStreamPair(dialer, acceptor *connector) (dialed, accepted *stream) {
@@ -116,6 +116,9 @@ func (s *stream) sendSegment(sizeBytes int) {
 	remote.input.Append(s.untransmitted.GetBytes()[:sizeBytes])
 	s.untransmitted.Discard(sizeBytes)
 	s.postEvent()
+	if s.dropSegment(sizeBytes) {
+		return
+	}
 	s.sendPacket(func() {
 		if remote.isOpen() {
 			remote.arrivedBytes += sizeBytes
@@ -168,6 +171,9 @@ func (s *stream) handleEvent() {
 	case s.loop == nil:
 	case s.isReadable():
 		s.readInput()
+	case s.isReset && s.isStalled:
+		s.Detach()
+		s.handler.HandleEnd(syscall.ETIMEDOUT)
 	case s.isReset:
 		s.Detach()
 		s.handler.HandleEnd(syscall.ECONNRESET)

@@ -25,6 +25,8 @@ func (r *delayRecorder) HandleMessage(_ directory.NodeID, message []byte, _ exec
 	r.messageCount++
 }
 
+func (*delayRecorder) HandleChannelFailure(directory.NodeID, transport.Channel, bool) {}
+
 func (*delayRecorder) HandleDisconnect(directory.NodeID) {}
 
 // measureWindow sends Poisson traffic of messageRate per second in both directions of one connection. It
