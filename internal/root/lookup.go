@@ -211,11 +211,11 @@ func (m *machine) serveGetCut(incoming *request, argument []byte) {
 	m.waitForCut(incoming, query, func() {
 		switch message.Selector.(type) {
 		case nil:
-			if message.RequireCurrent && !m.hasCaughtUp && m.getReachableLeader() != 0 {
+			if message.RequireCurrent && !m.isCurrent() && m.getReachableLeader() != 0 {
 				done(nil, newUnavailable("the root replica on node %d is catching up", m.service.config.Endpoint.GetNodeID()))
 				return
 			}
-			incoming.response.isProvisional = !m.hasCaughtUp || message.RequireCurrent && !m.hasRecentCut()
+			incoming.response.isProvisional = !m.isCurrent() || message.RequireCurrent && !m.hasRecentCut()
 			done(m.state.Latest, nil)
 		case *cutlinev1.GetCutRequest_Number:
 			m.findByNumber(query.MinNumber, done)
@@ -238,7 +238,7 @@ func (m *machine) serveListCuts(incoming *request, argument []byte) {
 	m.waitForCut(incoming, cut.Query{MinNumber: message.From}, func() {
 		first := message.From
 		if first == 0 {
-			first, incoming.response.isProvisional = m.state.Latest.Number, !m.hasCaughtUp
+			first, incoming.response.isProvisional = m.state.Latest.Number, !m.isCurrent()
 		}
 		if err := m.checkLostCuts(first); err != nil {
 			incoming.sendError(err)

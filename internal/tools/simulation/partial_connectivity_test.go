@@ -154,3 +154,18 @@ func TestStaleRouteToLostRegionIsResolved(t *testing.T) {
 		restart()
 	})
 }
+
+func TestLatestCutBypassesRootReplicaWithoutLeader(t *testing.T) {
+	runScenario(t, scenarioOptions{Config: Config{RegionCount: 3}}, func(s *scenario) {
+		leader, followers := s.getRoles(rootID)
+		stale := followers[slices.IndexFunc(followers, func(follower *Node) bool { return follower.RegionIndex != leader.RegionIndex })]
+		s.blockLinks([]*Node{leader}, []*Node{stale})
+		s.Scheduler.RunFor(failoverTimeout)
+		minNumber := s.getLatestCut(leader).Number
+		s.Scheduler.RunFor(time.Second)
+		for _, gateway := range s.ListRegionNodes(stale.RegionIndex) {
+			number := s.getLatestCut(gateway).Number
+			s.require(number >= minNumber, "the latest cut on %s is %d; expected at least %d", gateway.Identity.Name, number, minNumber)
+		}
+	})
+}
