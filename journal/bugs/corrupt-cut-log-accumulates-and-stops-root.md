@@ -11,4 +11,4 @@ copy has arrived, and fails only reads of the damaged cuts.
 
 **Cost and limits.** Background reads of up to 4 MiB/s. A repair needs one peer whose whole checkpoint is intact. `status` does not show a pending repair.
 
-**Tests.** `TestCorruptCutLogIsRepairedOrTolerated`.
+**Tests.** `TestCorruptCutLogIsReportedWithoutRead`, `TestCorruptCutLogIsRepairedOrTolerated`.
