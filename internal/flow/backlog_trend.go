@@ -3,10 +3,12 @@ package flow
 import "time"
 
 const (
-	// A backlog is persistent if it shrinks by less than 1/backlogShrinkDivisor within backlogPeriod. It would
-	// then last for more than five seconds.
-	backlogPeriod        = 250 * time.Millisecond
-	backlogShrinkDivisor = 20
+	// A backlog is persistent if it shrinks so little within a period that it would outlast maxBacklogDuration.
+	maxBacklogDuration = 5 * time.Second
+	backlogPeriod      = 250 * time.Millisecond
+	// A backlog that delays no commit does not slow its writers, so the replies behind it pile up. Its period and
+	// one transfer must fit in maxQueueDelay, after which admission refuses the writes that the transfer would relieve.
+	unthrottledBacklogPeriod = maxQueueDelay / 2
 	// The groups with 1/shedDivisor of a persistent backlog change their leader in one period.
 	shedDivisor = 4
 	// A group dominates a link if it has 1/dominanceDivisor more of its bytes than all others together.
@@ -26,8 +28,8 @@ func IsTransferSlow(roundTrip, syncLatency, loopDelay time.Duration) bool {
 // concurrent use.
 type BacklogTrend struct {
 	// startBytes is the backlog at the start of the period that ends at periodEndAt, or 0.
-	startBytes  int64
-	periodEndAt time.Duration
+	startBytes          int64
+	period, periodEndAt time.Duration
 
 	// If one group has most of the recent totalBytes, it is majorGroup, and it has about surplusBytes more than
 	// the others (the majority vote of Boyer and Moore).
@@ -59,9 +61,13 @@ func (t *BacklogTrend) RecordBacklog(sizeBytes int64, isDelayingCommits bool, no
 	if hasLasted && now < t.periodEndAt {
 		return 0
 	}
-	isShrinking := sizeBytes < t.startBytes-t.startBytes/backlogShrinkDivisor
+	isShrinking := sizeBytes < t.startBytes-t.startBytes*t.period.Milliseconds()/maxBacklogDuration.Milliseconds()
 	t.startBytes = sizeBytes
-	t.periodEndAt = now + backlogPeriod
+	t.period = backlogPeriod
+	if !isDelayingCommits {
+		t.period = unthrottledBacklogPeriod
+	}
+	t.periodEndAt = now + t.period
 	// A hot cell would overload the links of its next leader too. Admission limits it instead.
 	hasHotGroup := t.surplusBytes > t.totalBytes/dominanceDivisor
 	if !hasLasted || hasHotGroup || isShrinking && !isDelayingCommits {
