@@ -17,7 +17,7 @@ const (
 	maxCatchUpReadCount = 128
 	minPageBytes        = 8 << 10
 	// The pages of a cursor start at firstPageBytes, so that a short feed reads little, and grow by pageGrowth.
-	firstPageBytes = 64 << 10
+	firstPageBytes = history.SmallPageBytes
 	pageGrowth     = 4
 )
 
@@ -124,6 +124,7 @@ func (h *Hub) handlePage(c *cursor, page history.ChangePage, err error) {
 		return
 	}
 	if c.route.RecordOutcome(err == nil); err != nil {
+		c.pageBytes = firstPageBytes
 		h.postTask(c.route.GetRetryDelay(), func() {
 			if c.state != stateClosed {
 				h.scheduleCatchUp(c)

@@ -69,6 +69,8 @@ type tail struct {
 	// position is the highest of any page. The cell is advanced while it is below requiredPosition.
 	position, requiredPosition int64
 	isAdvancing                bool
+	// hasPollFailed makes the next poll small, since the size of its page may have caused a timeout.
+	hasPollFailed bool
 }
 
 func (h *Hub) joinTail(c *cursor) {
@@ -128,6 +130,9 @@ func (t *tail) buildQuery() history.ChangeQuery {
 		WithPrevious: t.key.withPrevious,
 		Buffer:       t.pageBuffer,
 	}
+	if t.hasPollFailed {
+		query.MaxBytes = min(query.MaxBytes, history.SmallPageBytes)
+	}
 	t.pageBuffer = nil
 	return query
 }
@@ -151,6 +156,7 @@ func (t *tail) startPoll() bool {
 			if number != t.pollNumber || t.memberCount == 0 {
 				return
 			}
+			t.hasPollFailed = err != nil
 			if t.route.RecordOutcome(err == nil && page.Position > t.after); err != nil {
 				t.handleFailure(err)
 				return

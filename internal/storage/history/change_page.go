@@ -16,6 +16,20 @@ import (
 // rewrite or delete any amount of data, so a whole revision may exceed the limit of a peer message.
 const maxRevisionPartBytes = 8 << 20
 
+// SmallPageBytes is the highest ChangeQuery.MaxBytes for which a page ends after smallRevisionPartBytes instead.
+// A reader starts with such pages and returns to them after a failure, so that it progresses on a slow node or link.
+const SmallPageBytes = 64 << 10
+
+const smallRevisionPartBytes = 1 << 20
+
+// getPartBytes returns the size at which a page with maxBytes ends within a revision.
+func getPartBytes(maxBytes int) int {
+	if maxBytes <= SmallPageBytes {
+		return smallRevisionPartBytes
+	}
+	return maxRevisionPartBytes
+}
+
 // ChangeQuery selects the versions of Range, tombstones included, whose revisions are
 // above After.
 type ChangeQuery struct {
@@ -157,13 +171,13 @@ func (p *ChangePage) sortEntries(maxBytes int) {
 		remaining = rest
 	}
 	p.Entries = make([]byte, 0, len(p.Entries))
-	p.appendSortedEntries(references, maxBytes)
+	p.appendSortedEntries(references, maxBytes, getPartBytes(maxBytes))
 }
 
 // appendSortedEntries appends references to p, ordered by revision and key, and keeps the last of those
 // with equal revision and key. It lowers Position to the first revision at which p has maxBytes, or
-// ends p within a revision that exceeds maxRevisionPartBytes.
-func (p *ChangePage) appendSortedEntries(references []entryReference, maxBytes int) {
+// ends p within a revision that exceeds partBytes.
+func (p *ChangePage) appendSortedEntries(references []entryReference, maxBytes, partBytes int) {
 	slices.SortFunc(references, func(a, b entryReference) int {
 		if a.revision != b.revision {
 			return cmp.Compare(a.revision, b.revision)
@@ -182,7 +196,7 @@ func (p *ChangePage) appendSortedEntries(references []entryReference, maxBytes i
 			revisionStart = len(p.Entries)
 		case bytes.Equal(current.getKey(), references[index-1].getKey()):
 			continue
-		case len(p.Entries)-revisionStart >= maxRevisionPartBytes:
+		case len(p.Entries)-revisionStart >= partBytes:
 			p.endBefore(current.revision, current.getKey())
 			return
 		}

@@ -57,7 +57,7 @@ func (s *segment) readChanges(start address, query *ChangeQuery, page *ChangePag
 	})
 	remainingBytes := size - len(page.Entries)
 	if remainingBytes > 0 {
-		page.Entries = slices.Grow(page.Entries, min(remainingBytes, maxRevisionPartBytes))
+		page.Entries = slices.Grow(page.Entries, min(remainingBytes, getPartBytes(query.MaxBytes)))
 		var references []entryReference
 		s.visitEntries(start, func(_ address, key []byte, revision int64, encoded []byte) bool {
 			if revision <= query.After || !query.Range.Contains(key) {
@@ -71,7 +71,7 @@ func (s *segment) readChanges(start address, query *ChangeQuery, page *ChangePag
 			remainingBytes -= len(encoded)
 			return remainingBytes > 0
 		})
-		page.appendSortedEntries(references, math.MaxInt)
+		page.appendSortedEntries(references, math.MaxInt, getPartBytes(query.MaxBytes))
 	}
 	return changeHint{index: s.index, location: last}
 }
@@ -171,7 +171,7 @@ func (v *View) readDeltaChanges(delta *tableFile, query *ChangeQuery) (ChangePag
 		sortBytes = max(sortBytes, 2*len(page.Entries))
 		if page.Position == query.After+1 {
 			// The page has one revision, so sorting removes nothing until it exceeds a part.
-			sortBytes = len(page.Entries) + maxRevisionPartBytes
+			sortBytes = len(page.Entries) + getPartBytes(query.MaxBytes)
 		}
 	}
 	var current entry
@@ -219,7 +219,7 @@ func (v *View) addPreviousRecords(page ChangePage, maxBytes int) (ChangePage, er
 			extended.endBefore(revision, nil)
 			break
 		}
-		if len(extended.Entries)-revisionStart >= maxRevisionPartBytes {
+		if len(extended.Entries)-revisionStart >= getPartBytes(maxBytes) {
 			extended.endBefore(revision, key)
 			break
 		}
