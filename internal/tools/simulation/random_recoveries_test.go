@@ -7,7 +7,6 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
-	"github.com/muralto/cutline/internal/tools/simulation/environment"
 )
 
 // disaster is a random loss of majorities, with its recovery.
@@ -15,6 +14,12 @@ type disaster struct {
 	*scenario
 	injector             *injector
 	lostNodes, survivors []*Node
+	// mayLoseAnyReplicas is set if the lost nodes may hold all replicas of a cell, or the majority of none.
+	mayLoseAnyReplicas bool
+}
+
+func newDisaster(s *scenario) *disaster {
+	return &disaster{scenario: s, injector: newInjector(s.Cluster)}
 }
 
 // TestRandomDisasters loses majorities twice, among splits, lagging replicas and other faults. Survivors restart
@@ -27,8 +32,7 @@ func TestRandomDisasters(t *testing.T) {
 		s.MirrorPrefix("", "r00", "r01", "r02")
 		s.startAllLoads()
 		for range 2 {
-			d := &disaster{scenario: s, injector: &injector{Cluster: s.Cluster, counts: make(map[string]int)}}
-			d.injector.copies = make(map[*Node]*environment.Snapshot)
+			d := newDisaster(s)
 			d.loseNodes()
 			d.recoverGroups()
 			d.returnNodes()
@@ -65,7 +69,8 @@ func (d *disaster) recoverGroups() {
 		return slices.Contains(d.survivors, d.findNode(voter.GetNode()))
 	}
 	requests := []*cutlinev1.RecoverRequest{newRootRecovery(), newPrefixRecovery("")}
-	if d.GetMembership(rootID).HasQuorum(isSurvivor) {
+	requests[1].AllowEmpty = d.mayLoseAnyReplicas
+	if !d.mayLoseAnyReplicas && d.GetMembership(rootID).HasQuorum(isSurvivor) {
 		requests = requests[1:]
 	}
 	d.ObserveMemberships(func(applier *Node, _ directory.GroupID, membership directory.Membership) {
@@ -76,7 +81,7 @@ func (d *disaster) recoverGroups() {
 	for _, request := range requests {
 		victim := chooseElement(d.random, d.survivors)
 		d.Scheduler.Schedule(chooseDuration(d.random, 0, 8*time.Second), func() { d.restartSurvivor(victim) })
-		d.RecoverGroups(request, d.survivors...)
+		d.runRecovery(request, d.mayLoseAnyReplicas, d.survivors)
 	}
 	d.ObserveMemberships(nil)
 	d.Scheduler.RunFor(chooseDuration(d.random, 0, 4*time.Second))
@@ -87,7 +92,7 @@ func (d *disaster) restartSurvivor(survivor *Node) {
 	restartNodes(survivor)
 }
 
-func (d *disaster) returnNodes() {
+func (d *disaster) startLostNodes() {
 	for _, returning := range d.lostNodes {
 		if d.random.IntN(4) == 0 {
 			d.Logf("replacing the disk of node %s", returning.Identity.Name)
@@ -95,6 +100,10 @@ func (d *disaster) returnNodes() {
 		}
 		d.Scheduler.Schedule(chooseDuration(d.random, 0, time.Second), returning.Start)
 	}
+}
+
+func (d *disaster) returnNodes() {
+	d.startLostNodes()
 	// A group may still have one voter, so no further disk may be lost.
 	d.injector.damaged = d.lostNodes[0]
 	for range 6 {

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/protobuf/proto"
@@ -43,6 +44,11 @@ func (c *Cluster) requestRecovery(
 // RecoverGroups repeats request until all its groups serve, and records the result. Like the Go client, it polls
 // for recoverTimeout without accepting a further loss.
 func (c *Cluster) RecoverGroups(request *cutlinev1.RecoverRequest, gateways ...*Node) *cutlinev1.RecoverResponse {
+	return c.runRecovery(request, false, gateways)
+}
+
+// runRecovery is RecoverGroups. If isOptional is set, it returns nil when no group needs a recovery.
+func (c *Cluster) runRecovery(request *cutlinev1.RecoverRequest, isOptional bool, gateways []*Node) *cutlinev1.RecoverResponse {
 	call := c.GetTimestamp()
 	isPending := func(group *cutlinev1.GroupRecovery) bool {
 		return group.State != cutlinev1.RecoveryState_RECOVERY_STATE_RECOVERED
@@ -52,6 +58,9 @@ func (c *Cluster) RecoverGroups(request *cutlinev1.RecoverRequest, gateways ...*
 		sent := proto.CloneOf(request)
 		sent.AcceptDataLoss = c.Scheduler.GetTime() >= pollDeadline
 		response, err := c.requestRecovery(sent, gateways...)
+		if isOptional && err != nil && strings.Contains(err.Error(), "nothing to recover") {
+			return nil
+		}
 		if err == nil && sent.AcceptDataLoss {
 			pollDeadline = c.Scheduler.GetTime() + recoverTimeout
 		}

@@ -26,6 +26,7 @@ func (s *scenario) startAllLoads() {
 	s.StartFeedLoad()
 	s.StartTxnLoad()
 	s.StartRowsLoad()
+	s.StartLeaseLoad()
 }
 
 // replaceDisks restarts nodes at once, with empty disks.
@@ -96,7 +97,11 @@ func TestDestroyedRegionIsRecoveredFromMirrors(t *testing.T) {
 		s.requireLostInterval(survivors[0], Target{AsOf: recovered.LostAfter + 1}, s.cell.Range)
 
 		operator := s.NewClient("operator", survivors...)
-		s.requireSuccess(Await(s.Cluster, func(done func(error)) { operator.SetRegion("r02", "r01", done) }))
+		for _, rule := range s.GetDirectory().Rules {
+			if rule.Region == "r02" {
+				s.requireSuccess(Await(s.Cluster, func(done func(error)) { operator.SetRegion(string(rule.Prefix), "r01", done) }))
+			}
+		}
 		for _, victim := range lostNodes {
 			s.requireSuccess(Await(s.Cluster, func(done func(error)) { operator.DecommissionNode(victim, done) }))
 		}
