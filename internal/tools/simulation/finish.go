@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
@@ -12,7 +13,7 @@ import (
 )
 
 // Finish heals the cluster, and requires it to recover unattended and to accept a
-// write to every cell. It then reads every key on every replica and verifies the
+// write to every cell, and requests through every node. It then reads every key on every replica and verifies the
 // History, which must hold minimumCount successful requests of each type.
 func (c *Cluster) Finish(minimumCount int) *checker.Report {
 	c.Heal()
@@ -24,6 +25,7 @@ func (c *Cluster) Finish(minimumCount int) *checker.Report {
 	for _, cell := range c.ListCells() {
 		c.listCell(cell)
 	}
+	c.requireServiceThroughEveryNode()
 	for _, cell := range c.ListCells() {
 		c.scanReplicas(cell)
 	}
@@ -58,6 +60,35 @@ func (c *Cluster) retryUntilSuccess(description string, attempt func() (checker.
 			c.Failf("%s still ends as %s: %s; health: %v", description, outcome, message, c.CheckHealth())
 		}
 	}
+}
+
+// requireServiceThroughEveryNode requires each cell to commit an entry and to answer a get through each node.
+func (c *Cluster) requireServiceThroughEveryNode() {
+	deadline, pendingCount := c.Scheduler.GetTime()+RecoveryTimeout, 0
+	var sendRequest func(gateway *Node, operationType cutlinev1.OperationType, key []byte)
+	sendRequest = func(gateway *Node, operationType cutlinev1.OperationType, key []byte) {
+		client, operation := c.NewClient("final", gateway), &cutlinev1.Operation{Type: operationType, Key: key}
+		client.prepareOperation(operation)
+		client.startAttempt(operation, 1, func(result *cutlinev1.Result) {
+			switch outcome := checker.ClassifyError(result.Error); {
+			case result.Error == nil || outcome == checker.OutcomeNotFound || gateway.isRemoved:
+				pendingCount--
+			case c.Scheduler.GetTime() >= deadline:
+				c.Failf("%v of %q through node %s still fails: %v", operationType, key, gateway.Identity.Name, result.Error)
+			default:
+				c.Scheduler.Schedule(100*time.Millisecond, func() { sendRequest(gateway, operationType, key) })
+			}
+		})
+	}
+	for _, cell := range c.ListCells() {
+		key := []byte(cmp.Or(string(cell.Range.Start), "\x00"))
+		for _, gateway := range c.Nodes {
+			pendingCount += 2
+			sendRequest(gateway, cutlinev1.OperationType_OPERATION_TYPE_ADVANCE, key)
+			sendRequest(gateway, cutlinev1.OperationType_OPERATION_TYPE_GET, key)
+		}
+	}
+	c.WaitUntil(2*RecoveryTimeout, "every cell has served through every node", func() bool { return pendingCount == 0 })
 }
 
 // writeToCell puts a key, or only advances a cell that starts among the records of leases.
