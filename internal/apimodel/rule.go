@@ -5,14 +5,18 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/lease"
 )
 
 // BuildRuleMessage describes rule, an element of cluster.Rules, with its effective settings.
 func BuildRuleMessage(cluster *directory.Directory, rule directory.Rule) *cutlinev1.Rule {
-	return describeRule(rule, cluster.ResolveRule(rule.Prefix))
+	return describeRule(cluster, rule, cluster.ResolveRule(rule.Prefix))
 }
 
-func describeRule(rule, resolved directory.Rule) *cutlinev1.Rule {
+func describeRule(cluster *directory.Directory, rule, resolved directory.Rule) *cutlinev1.Rule {
+	if lease.Keys.Contains(rule.Prefix) {
+		resolved.Mirrors = directory.ResolveMirrors(cluster.Rules, rule.Prefix)
+	}
 	message := &cutlinev1.Rule{
 		Prefix: rule.Prefix, Region: resolved.Region, ReplicaCount: uint32(resolved.ReplicaCount),
 		RetentionMs: uint64(resolved.Retention.Milliseconds()), GroupDepth: uint32(resolved.GroupDepth),
@@ -38,7 +42,7 @@ func ListRules(cluster *directory.Directory) *cutlinev1.ListRulesResponse {
 	for _, rule := range cluster.Rules {
 		resolved := index.ResolveRule(rule.Prefix)
 		resolved.Retention = cmp.Or(resolved.Retention, cluster.Retention)
-		message.Rules = append(message.Rules, describeRule(rule, resolved))
+		message.Rules = append(message.Rules, describeRule(cluster, rule, resolved))
 	}
 	return message
 }

@@ -19,7 +19,7 @@ type Target struct {
 
 // ListMirrorRegions returns the regions that need a mirror of the cell of key, whose voters are in voterRegion.
 func ListMirrorRegions(rules []directory.Rule, key []byte, voterRegion string) []string {
-	regions := slices.Clone(directory.ResolveRule(rules, key).Mirrors)
+	regions := directory.ResolveMirrors(rules, key)
 	return slices.DeleteFunc(regions, func(region string) bool { return region == voterRegion })
 }
 

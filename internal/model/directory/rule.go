@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"slices"
 	"time"
+
+	"github.com/muralto/cutline/internal/model/lease"
 )
 
 // Rule holds the settings of the keys with Prefix. A zero field inherits from the
@@ -41,6 +43,22 @@ func ResolveRule(rules []Rule, key []byte) (resolved Rule) {
 		resolved.overrideSettings(rule)
 	}
 	return resolved
+}
+
+// ResolveMirrors returns the mirror regions of key, as a new slice. The cluster places the leases of a region in that
+// region. If that is one of their inherited mirror regions, the region that they would have inherited gets a mirror,
+// so that they keep their number of regions.
+func ResolveMirrors(rules []Rule, key []byte) []string {
+	resolved := ResolveRule(rules, key)
+	mirrors := slices.Clone(resolved.Mirrors)
+	if !lease.Keys.Contains(key) || !slices.Contains(mirrors, resolved.Region) {
+		return mirrors
+	}
+	if parent := ResolveRule(rules, lease.Keys.Start); slices.Equal(parent.Mirrors, mirrors) {
+		mirrors = append(mirrors, parent.Region)
+		slices.Sort(mirrors)
+	}
+	return slices.Compact(mirrors)
 }
 
 // overrideSettings applies rule, whose prefix is longer, to the effective settings r.

@@ -67,3 +67,28 @@ func TestKnownBugGrantRetryAcrossPartitionGrantsSecondLease(t *testing.T) {
 		s.require(ids[0] != ids[1], "both attempts have returned the lease %x, so the bug is fixed", ids[0])
 	})
 }
+
+func TestLeasesOfMirrorRegionSurviveItsLoss(t *testing.T) {
+	for name, leaseRegion := range map[string]int{"swapped with the default region": 0, "never the default region": 1} {
+		t.Run(name, func(t *testing.T) {
+			runSeeds(t, recoveryOptions, func(s *scenario) {
+				s.MirrorPrefix("", "r01")
+				holder, survivor := s.newRegionalLeaseStore(leaseRegion), s.newLeaseStore(s.ListRegionNodes(2)...)
+				id, key := holder.requireLease(time.Hour), formatLeasedKey(s.FindCell([]byte("r02")), "a")
+				holder.requirePut(key, &cutlinev1.PutRequest{Lease: id})
+				if leaseRegion == 0 {
+					swap := &cutlinev1.SetRuleRequest{Region: new("r01"), Mirrors: &cutlinev1.RegionList{Regions: []string{"r00"}}}
+					s.requireSuccess(Await(s.Cluster, func(done func(error)) { survivor.changeRule(swap, done) }))
+				}
+				s.Scheduler.RunFor(40 * time.Second)
+				for _, victim := range holder.nodes {
+					victim.Destroy()
+				}
+				s.RecoverGroups(newPrefixRecovery(cutlinev1.LeaseKeyPrefix), survivor.nodes...)
+				s.Scheduler.RunFor(2 * failoverTimeout)
+				s.requireSuccess(survivor.RenewLease(id))
+				s.requireSuccess(survivor.GetKey(key))
+			})
+		})
+	}
+}
