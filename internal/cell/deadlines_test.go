@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"fmt"
 	"testing"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -44,5 +45,34 @@ func TestCommitDelaySurvivesRestart(t *testing.T) {
 	h.checkDeletions("slow")
 	if h.cell.expiry.hasStrictFields() {
 		t.Fatalf("the delays %v remain", h.cell.expiry.commitDelays)
+	}
+}
+
+func TestDelayedRecordBlocksNoLaterExpiry(t *testing.T) {
+	for name, hasLeases := range map[string]bool{"keys": false, "leases": true} {
+		// After the split, the delayed record is foreign and not yet purged.
+		for _, hasSplit := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s/split=%v", name, hasSplit), func(t *testing.T) {
+				h := newExpiryHarness(t)
+				addRecord := func(id int64) (key string, revision int64) {
+					if hasLeases {
+						grant := lease.Arguments{ID: id, TTL: second}
+						return string(lease.BuildKey(id)), h.applyLeaseCommand(cutlinev1.OperationGrantLease, grant).Revision
+					}
+					return fmt.Sprint(id), h.putKey(fmt.Sprint(id), &cutlinev1.PutRequest{TtlMs: 1000}, 0).Revision
+				}
+				delayedKey, revision := addRecord(2)
+				dueKey, _ := addRecord(1)
+				delays := lease.CommitDelays{{FirstDeadline: revision + second, LastDeadline: revision + second, Delay: second}}
+				h.applyLeaseCommand(cutlinev1.OperationExpire, lease.Arguments{Time: h.now, CommitDelays: delays})
+				if hasSplit {
+					if _, _, err := h.cell.ApplySplit(encodeSplit(h.now, delayedKey)); err != nil {
+						t.Fatal(err)
+					}
+				}
+				h.expireAfter(second + 2*ExpiryDelay)
+				h.checkDeletions(dueKey)
+			})
+		}
 	}
 }

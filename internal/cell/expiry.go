@@ -105,20 +105,37 @@ func (c *Cell) GetNextDeadline() (deadline int64, exists bool) {
 // come first, so that a backlog of keys delays no lock.
 func (c *Cell) scanDueRecords(clusterTime int64) iter.Seq[[]byte] {
 	return func(yield func([]byte) bool) {
-		for entry := range c.leases.scanLiveLeases() {
-			if !c.isDue(entry.deadline, clusterTime) {
+		scanKeys := func(firstDeadline int64) iter.Seq2[int64, []byte] {
+			return c.scanIndex(deadlineSection, firstDeadline, nil)
+		}
+		lastDeadline := c.getLastDueDeadline(clusterTime)
+		if c.yieldDueKeys(c.leases.scanKeys, lastDeadline, yield) {
+			c.yieldDueKeys(scanKeys, lastDeadline, yield)
+		}
+	}
+}
+
+// yieldDueKeys yields the keys of an index whose deadline plus commit delay is at most lastDeadline. It returns false
+// once yield does. Whether it yields a key depends on no other entry, because replicas purge at different times.
+func (c *Cell) yieldDueKeys(
+	scanFrom func(firstDeadline int64) iter.Seq2[int64, []byte], lastDeadline int64, yield func([]byte) bool,
+) bool {
+	for firstDeadline, hasMore := int64(endedLeaseBasis+1), true; hasMore; {
+		hasMore = false
+		for deadline, key := range scanFrom(firstDeadline) {
+			if deadline > lastDeadline {
 				break
 			}
-			if !yield(lease.BuildKey(entry.id)) {
-				return
+			if delayed := c.expiry.commitDelays.FindRange(deadline); delayed.Delay > lastDeadline-deadline {
+				firstDeadline, hasMore = delayed.LastDeadline+1, delayed.LastDeadline < lastDeadline
+				break
 			}
-		}
-		for deadline, key := range c.scanIndex(deadlineSection, 0, nil) {
-			if !c.isDue(deadline, clusterTime) || !yield(key) {
-				return
+			if !yield(key) {
+				return false
 			}
 		}
 	}
+	return true
 }
 
 // CountDueRecords estimates how many records an OperationExpire at clusterTime would end.
@@ -137,11 +154,7 @@ func (c *Cell) CountDueRecords(clusterTime int64) (count int) {
 // Without the delay, their offset could shorten a TTL.
 const ExpiryDelay = 250_000
 
-// isDue compares with the time of the leader and not with the revision, which a client can raise.
-func (c *Cell) isDue(measuredDeadline, clusterTime int64) bool {
-	return measuredDeadline+c.expiry.commitDelays.FindDelay(measuredDeadline) <= c.getLastDueDeadline(clusterTime)
-}
-
+// getLastDueDeadline takes the time of the leader and not the revision, which a client can raise.
 func (c *Cell) getLastDueDeadline(clusterTime int64) int64 {
 	return clusterTime - c.expiry.skippedTime - ExpiryDelay
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tidwall/btree"
 
+	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/model/record"
 )
 
@@ -54,6 +55,17 @@ func (x *leaseIndex) scanFrom(first leaseEntry) iter.Seq[leaseEntry] {
 
 func (x *leaseIndex) scanLiveLeases() iter.Seq[leaseEntry] {
 	return x.scanFrom(leaseEntry{deadline: endedLeaseBasis + 1})
+}
+
+// scanKeys yields the deadlines from firstDeadline on, and the keys of their leases.
+func (x *leaseIndex) scanKeys(firstDeadline int64) iter.Seq2[int64, []byte] {
+	return func(yield func(int64, []byte) bool) {
+		for entry := range x.scanFrom(leaseEntry{deadline: firstDeadline}) {
+			if !yield(entry.deadline, lease.BuildKey(entry.id)) {
+				return
+			}
+		}
+	}
 }
 
 func (x *leaseIndex) countEntries() int {

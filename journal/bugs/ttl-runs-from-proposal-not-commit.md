@@ -12,6 +12,6 @@ it expires anything. Moving all deadlines was rejected: the delays would add up 
 **Remaining limit.** If the leader fails between a slow commit and the commit of its delay, that TTL runs from the proposal, which is still after the
 start of the call.
 
-**Cost.** Other deadlines just after a delayed one wait for it. A slow cell commits one more command per round trip. The cell state has format 3.
+**Cost.** Deadlines between two close, delayed ones get their delay. A slow cell commits one more command per round trip. The cell state has format 3.
 
 **Test.** `TestTTLRunsFromSlowCommit`, `TestCommitDelaySurvivesRestart`.

@@ -31,6 +31,10 @@ type expiryTiming struct {
 	// firstEntryTime is that of the first entry of the current leadership, or 0.
 	firstEntryTime int64
 	hasOwnEntry    bool
+	// lastProposalTime is the time of the last entry that this replica has proposed.
+	lastProposalTime int64
+	// lastOutage is the last interval before such an entry that the cell excludes from all TTLs.
+	lastOutage clock.Step
 	// handoverStep is the part of the time before that entry which may not have elapsed.
 	handoverStep clock.Step
 	// commitDelays are not yet proposed, and proposedDelays not yet applied.
@@ -41,6 +45,23 @@ type expiryTiming struct {
 // that, through after_revision.
 func (r *replica) getLastEntryTime() int64 {
 	return cmp.Or(r.cell.GetLastEntryTime(), r.cell.GetRevision()-clock.MaxRevisionLead)
+}
+
+// observeProposedEntry follows each proposal.
+func (r *replica) observeProposedEntry(entryTime int64) {
+	timing := &r.expiry.timing
+	timing.firstEntryTime = cmp.Or(timing.firstEntryTime, entryTime)
+	if outage := r.measurePendingOutage(entryTime); outage > 0 {
+		timing.lastOutage = clock.Step{Start: entryTime - outage, End: entryTime}
+	}
+	timing.lastProposalTime = entryTime
+}
+
+// measurePendingOutage returns a lower bound of how far an entry at entryTime moves the deadlines of the entries that
+// this leader has proposed.
+func (r *replica) measurePendingOutage(entryTime int64) int64 {
+	maxRevision := max(r.expiry.timing.lastProposalTime, r.position.Load()) + clock.MaxRevisionLead
+	return cell.MeasureOutage(maxRevision, entryTime)
 }
 
 // observeAppliedEntry follows each entry, and precedes its position. previousTime is the result of
@@ -99,6 +120,12 @@ func (r *replica) recordCommitDelay(version *record.Record) {
 	delay := now - version.Revision
 	if timing.firstEntryTime == 0 || version.Revision < timing.firstEntryTime {
 		delay = min(delay, maxCommitDelay)
+	} else {
+		// An outage after the proposal moves this deadline with all others, and must not count twice.
+		delay -= r.measurePendingOutage(now)
+		if version.Revision <= timing.lastOutage.Start {
+			delay -= timing.lastOutage.End - timing.lastOutage.Start
+		}
 	}
 	if delay > timingTolerance {
 		added := lease.CommitDelay{FirstDeadline: deadline, LastDeadline: deadline, Delay: delay}

@@ -119,6 +119,7 @@ func (r *replica) advanceSplit(now time.Duration) {
 	}
 	if r.group.ProposeSplit(cell.EncodeSplitEntry(entryTime, split)) == nil {
 		s.nextProposalAt = now + proposalTimeout
+		r.expiry.timing.lastProposalTime = entryTime
 	}
 }
 

@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -175,7 +174,7 @@ func (r *replica) proposeEntry(attempts []Attempt) (proposedCount int, refusal *
 		return 0, r.convertGroupError(err)
 	}
 	now := r.config.Clock.GetElapsed()
-	r.expiry.timing.firstEntryTime = cmp.Or(r.expiry.timing.firstEntryTime, entryTime)
+	r.observeProposedEntry(entryTime)
 	// Idle cells advance in the same second of cluster time, so they share messages, fsyncs and cuts.
 	r.writes.advanceAt = now + advanceInterval - time.Duration(entryTime)*time.Microsecond%advanceInterval
 	r.writes.addProposal(attempts[:proposedCount], now+proposalTimeout)

@@ -20,3 +20,14 @@ func TestMergesNeverShortenCommitDelay(t *testing.T) {
 		}
 	}
 }
+
+func TestLongCommitDelayDoesNotSpread(t *testing.T) {
+	const longDelay, shortDelay, stride = 20_000_000, 60_000, 1000
+	delays := CommitDelays{{stride, stride, longDelay}}
+	for deadline := int64(0); deadline < 1000*stride; deadline += stride {
+		delays = delays.AddDelays(CommitDelay{deadline, deadline + 2*stride, shortDelay})
+	}
+	if delays.FindDelay(stride) != longDelay || delays.FindDelay(stride+1) != shortDelay || len(delays) != 3 {
+		t.Fatalf("the delays are %v; expected %d only for the deadline %d", delays, longDelay, stride)
+	}
+}

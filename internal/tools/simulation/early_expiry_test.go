@@ -52,16 +52,33 @@ func TestMoveToRegionWithTimeAheadShortensNoTTL(t *testing.T) {
 	})
 }
 
+func (s *scenario) pauseFollowers(leader *Node, duration time.Duration) {
+	for _, follower := range excludeNodes(s.Nodes, leader) {
+		follower.GetProcess().Pause()
+		s.Scheduler.Schedule(duration, follower.GetProcess().Resume)
+	}
+}
+
+func TestDelayedKeyOfChildChangesNoExpiryOfParent(t *testing.T) {
+	runSeeds(t, scenarioOptions{seedCount: 2}, func(s *scenario) {
+		leader := s.FindLeader(s.cell.ID)
+		store, key := s.newLeaseStore(leader), formatLeasedKey(s.cell, "a")
+		s.pauseFollowers(leader, 800*time.Millisecond)
+		store.requirePut(formatLeasedKey(s.cell, "z"), &cutlinev1.PutRequest{TtlMs: 5000})
+		startedAt := s.Scheduler.GetTime()
+		store.requirePut(key, &cutlinev1.PutRequest{TtlMs: 4300})
+		s.splitAt(formatLeasedKey(s.cell, "m"), leader)
+		s.requireWholeTTL(store, key, startedAt, 4300*time.Millisecond)
+	})
+}
+
 func TestTTLRunsFromSlowCommit(t *testing.T) {
 	runSeeds(t, scenarioOptions{seedCount: 2}, func(s *scenario) {
 		leader := s.FindLeader(s.cell.ID)
 		store, key := s.newLeaseStore(leader), formatLeasedKey(s.cell, "a")
 		const commitDelay = 800 * time.Millisecond
 		committedAt := s.Scheduler.GetTime() + commitDelay
-		for _, follower := range excludeNodes(s.Nodes, leader) {
-			follower.GetProcess().Pause()
-			s.Scheduler.Schedule(commitDelay, follower.GetProcess().Resume)
-		}
+		s.pauseFollowers(leader, commitDelay)
 		store.requirePut(key, &cutlinev1.PutRequest{TtlMs: 5000})
 		s.Scheduler.RunFor(time.Second)
 		leader.Kill()
@@ -86,5 +103,21 @@ func TestEarlierEpochDeletesNoKeyOfLiveLease(t *testing.T) {
 			s.requireSuccess(holder.RenewLease(id))
 		}
 		s.requireSuccess(holder.GetKey(key))
+	})
+}
+
+func TestOutageDuringCommitDelaysExpiryOnce(t *testing.T) {
+	runSeeds(t, scenarioOptions{seedCount: 4}, func(s *scenario) {
+		const outage, ttl = 15 * time.Second, 3 * time.Second
+		leader := s.FindLeader(s.cell.ID)
+		store, key := s.newLeaseStore(leader), formatLeasedKey(s.cell, "a")
+		resumedAt := s.Scheduler.GetTime() + outage
+		s.pauseFollowers(leader, outage)
+		s.Scheduler.Schedule(150*time.Millisecond, leader.GetProcess().Pause)
+		s.Scheduler.Schedule(outage, leader.GetProcess().Resume)
+		// The call may time out. requireWholeTTL fails unless the put has committed.
+		_, _ = store.PutKey(&cutlinev1.PutRequest{Key: []byte(key), TtlMs: uint64(ttl.Milliseconds())})
+		s.Scheduler.RunFor(resumedAt + time.Second - s.Scheduler.GetTime())
+		s.requireWholeTTL(store, key, resumedAt, ttl)
 	})
 }

@@ -68,6 +68,8 @@ type referenceLog struct {
 	entries []referenceEntry
 	// cell has applied entries; nil for the root.
 	cell *cell.Cell
+	// purgedCell is cell without the records that splits have given away; nil before a split.
+	purgedCell *cell.Cell
 	// origin is the initial cell from which a child descends, and otherwise 0.
 	origin directory.GroupID
 	// splitIndexes holds the index of each split of cell.
@@ -112,7 +114,7 @@ func (i *invariants) checkEntry(applier *Node, group directory.GroupID, index, t
 		} else if len(data) > 0 {
 			i.highestEntryLevel = max(i.highestEntryLevel, cell.GetFeatureLevel(data))
 			observer := redundancyObserver{cluster: i.cluster, group: group, isRecoveredEntry: term == log.startTerm}
-			i.cluster.requireSuccess(log.cell.Apply(data, observer))
+			i.applyCellEntry(log, data, observer)
 			i.checkRevisionLead(applier, group, log.cell.GetRevision())
 		}
 	}

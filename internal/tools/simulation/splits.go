@@ -27,6 +27,12 @@ const (
 // applySplitEntry applies a split entry to the reference of a cell, and adds that of its child.
 func (i *invariants) applySplitEntry(applier *Node, parent *referenceLog, index uint64, data []byte) {
 	split, divided := i.divideCell(parent.cell, data)
+	if len(parent.cell.ListSplits()) > 0 {
+		if parent.purgedCell != nil {
+			parent.purgedCell.Release()
+		}
+		parent.purgedCell = copyCell(parent.cell, parent.cell.CaptureState())
+	}
 	if divided != nil {
 		parent.splitIndexes = append(parent.splitIndexes, index)
 		child := &referenceLog{
@@ -58,11 +64,7 @@ func (i *invariants) divideCell(parent *cell.Cell, data []byte) (split directory
 	if childState == nil {
 		return split, nil
 	}
-	divider := parent.NewDivider(childState.Range, 0)
-	divider.SetState(childState)
-	for !divider.CopyBatch() {
-	}
-	return split, divider.Finish()
+	return split, copyCell(parent, childState)
 }
 
 // applyRootEntry requires that no cut gives a child a position that it has not committed, as a
