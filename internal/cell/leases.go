@@ -132,9 +132,10 @@ func (c *Cell) changeLease(write *command, arguments *lease.Arguments, observer 
 	case cutlinev1.OperationRenewLease:
 		c.restartTTL(stored.row.Expiry.Lease, &stored, observer)
 	case cutlinev1.OperationAttachToLease:
-		if arguments.Action == lease.ActionInvalidateFence {
-			stored.HasLostLock = true
-			c.storeLease(&stored, stored.row.Expiry, observer)
+		if arguments.Action != lease.ActionDefault {
+			if stored.ApplyAction(arguments) {
+				c.storeLease(&stored, stored.row.Expiry, observer)
+			}
 			break
 		}
 		// Only the commands of directory.FeatureLevelStrictApply have a fingerprint.
@@ -201,10 +202,11 @@ func (c *Cell) releaseKeys(write *command, arguments *lease.Arguments, observer 
 	if arguments.IsFence {
 		return nextKey
 	}
-	c.expiry.locks.releaseLock(arguments.ID, arguments.EndRevision)
 	if arguments.Action == lease.ActionForgetLock {
+		c.expiry.locks.removeFencedHolder(arguments.ID, requested, arguments.LockRevision)
 		return nextKey
 	}
+	c.expiry.locks.releaseLock(arguments.ID, arguments.EndRevision)
 	batch := deletionBatch{groups: c.keyGroups}
 	var current record.Record
 	for key := range c.scanLeaseKeys(arguments.ID, requested) {

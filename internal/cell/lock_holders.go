@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"cmp"
 	"strconv"
 	"strings"
 
@@ -42,6 +43,9 @@ type lockHolder struct {
 	key string
 	// liveRevision is that of the lease check of the acquisition.
 	liveRevision int64
+	// rejectionRevision is that of the first write that the cell has rejected because of this holder, or 0. From then
+	// on, a node may be invalidating its fence.
+	rejectionRevision int64
 }
 
 // lockHolders maps locks and leases one to one. Its zero value is empty.
@@ -69,6 +73,14 @@ func (h *lockHolders) releaseLock(id, endRevision int64) {
 	}
 }
 
+// removeFencedHolder removes the holder of a lock in keys, unless it has acquired that after rejectionRevision.
+func (h *lockHolders) removeFencedHolder(id int64, keys keyspace.Range, rejectionRevision int64) {
+	holder, _ := h.byLease.Get(id)
+	if holder.rejectionRevision != 0 && holder.rejectionRevision <= rejectionRevision && keys.Contains([]byte(holder.key)) {
+		h.removeHolder(id)
+	}
+}
+
 // selectRange returns the holders of the locks in keys.
 func (h *lockHolders) selectRange(keys keyspace.Range) (selected lockHolders) {
 	for id, holder := range h.byLease.Scan {
@@ -91,22 +103,29 @@ func (h *lockHolders) appendEncoding(buffer []byte) []byte {
 	buffer = codec.AppendUint(buffer, uint64(h.byLease.Len()))
 	for id, holder := range h.byLease.Scan {
 		buffer = codec.AppendBytes(codec.AppendInt(buffer, id), []byte(holder.key))
-		buffer = codec.AppendInt(buffer, holder.liveRevision)
+		buffer = codec.AppendInt(codec.AppendInt(buffer, holder.liveRevision), holder.rejectionRevision)
 	}
 	return buffer
 }
 
 func readLockHolders(reader *codec.Reader) (holders lockHolders) {
 	for range reader.ReadCount() {
-		holders.addHolder(reader.ReadInt(), lockHolder{key: string(reader.ReadBytes()), liveRevision: reader.ReadInt()})
+		holders.addHolder(reader.ReadInt(), lockHolder{
+			key: string(reader.ReadBytes()), liveRevision: reader.ReadInt(), rejectionRevision: reader.ReadInt(),
+		})
 	}
 	return holders
 }
 
-// checkLockHolder fails if put attaches the lock of another lease.
-func (t *transaction) checkLockHolder(put *cutlinev1.TxnPut) *cutlinev1.Error {
+// checkLockHolder fails if put attaches the lock of another lease. It also fails if the holder acquires its lock again
+// after a rejection, because the pending invalidation would fence that acquisition.
+func (t *transaction) checkLockHolder(put *cutlinev1.TxnPut, current *record.Record) *cutlinev1.Error {
 	id, isLock := t.cell.expiry.locks.leaseByKey.Get(string(put.Key))
-	if !isLock || id == put.Lease {
+	if !isLock {
+		return nil
+	}
+	holder, _ := t.cell.expiry.locks.byLease.Get(id)
+	if id == put.Lease && (holder.rejectionRevision == 0 || current.Expiry.Lease == id) {
 		return nil
 	}
 	t.formerHolder = id
@@ -119,13 +138,21 @@ func (t *transaction) rejectForFormerHolder() Outcome {
 	for _, check := range t.leaseChecks {
 		t.cell.expiry.recordLeaseEnd(check.Lease, check.LiveRevision+1)
 	}
+	holder, _ := t.cell.expiry.locks.byLease.Get(t.formerHolder)
+	holder.rejectionRevision = cmp.Or(holder.rejectionRevision, t.cell.revision)
+	t.cell.expiry.locks.byLease.Set(t.formerHolder, holder)
 	return Outcome{revision: t.cell.revision, code: codeFormerHolder, detail: t.formerHolder}
 }
 
-// recordLockHolder must receive each version that the transaction commits.
+// recordLockHolder must receive each version that the transaction commits. A lease keeps its first lock, because the
+// next holder of a replaced one would not fence it.
 func (t *transaction) recordLockHolder(version *record.Record) {
 	for _, check := range t.leaseChecks {
-		if check.IsLock && check.Lease == version.Expiry.Lease {
+		// Only a created key has passed checkLockHolder, which keeps the map one to one.
+		if !check.IsLock || check.Lease != version.Expiry.Lease || version.CreateRevision != version.Revision {
+			continue
+		}
+		if _, hasLock := t.cell.expiry.locks.byLease.Get(check.Lease); !hasLock {
 			holder := lockHolder{key: string(version.Key), liveRevision: check.LiveRevision}
 			t.cell.expiry.locks.addHolder(check.Lease, holder)
 		}

@@ -83,7 +83,7 @@ func (t *transaction) computeExpiry(put *cutlinev1.TxnPut, current *record.Recor
 		failure = cutlinev1.NewLeaseNotFoundError(put.Lease)
 	}
 	if failure == nil {
-		failure = t.checkLockHolder(put)
+		failure = t.checkLockHolder(put, current)
 	}
 	return record.Expiry{Lease: put.Lease, Basis: liveRevision}, failure
 }

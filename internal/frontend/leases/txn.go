@@ -25,7 +25,11 @@ type leasedTxn struct {
 	isSent     bool
 	// cluster is the directory from before the latest checks.
 	cluster *directory.Directory
-	done    func(*cutlinev1.Result)
+	// acquisitions are those of the latest checks.
+	acquisitions []acquisition
+	// fenceLockRevision is the lease.Lease.LockRevision of the fence at the first check.
+	fenceLockRevision int64
+	done              func(*cutlinev1.Result)
 }
 
 // NeedsLeaseChecks reports whether operation must be run by ExecuteTxn.
@@ -87,7 +91,8 @@ func (t *leasedTxn) checkLeases(afterRevision int64) {
 		if failure := t.setLeaseChecks(results); failure != nil {
 			t.failTxn(failure)
 		} else {
-			t.sendTxn()
+			t.acquisitions = t.listAcquisitions(results)
+			t.markLocks(t.acquisitions)
 		}
 	})
 }
@@ -110,7 +115,6 @@ func (t *leasedTxn) setLeaseChecks(results []*cutlinev1.Result) *cutlinev1.Error
 			checks = append(checks, check)
 		} else {
 			checks[knownIndex].LiveRevision = min(checks[knownIndex].LiveRevision, check.LiveRevision)
-			checks[knownIndex].IsLock = checks[knownIndex].IsLock || check.IsLock
 		}
 	}
 	t.request.LeaseChecks = checks
@@ -122,9 +126,16 @@ func (t *leasedTxn) buildLeaseCheck(use *lease.Arguments, result *cutlinev1.Resu
 	if result.Error != nil || use.IsFence && mayHaveLostLock(t.cluster, result.Row) {
 		return check
 	}
+	if use.IsFence {
+		// A write from before the loss of the lock stays fenced after a reacquisition.
+		lockRevision := lease.Decode(result.Row.GetValue()).LockRevision
+		if t.checkCount == 1 {
+			t.fenceLockRevision = lockRevision
+		} else if lockRevision != t.fenceLockRevision {
+			return check
+		}
+	}
 	check.LiveRevision = result.Revision
-	check.IsLock = t.cluster.FeatureLevel >= directory.FeatureLevelStrictApply && !use.IsFence &&
-		isLockAcquisition(t.request, use, result.Row)
 	return check
 }
 
@@ -160,7 +171,7 @@ func (t *leasedTxn) sendTxn() {
 	t.service.executeOperation(attempt, func(result *cutlinev1.Result) {
 		switch formerHolder := cell.FindFormerHolder(result.Error); {
 		case formerHolder == 0 && !cell.IsStaleLeaseCheck(result.Error):
-			t.done(result)
+			t.restoreFences(result)
 		case t.checkCount == maxCheckCount:
 			t.failTxn(convertCheckError(result.Error))
 		case formerHolder != 0:

@@ -39,11 +39,15 @@ type Arguments struct {
 	RecoveryVersion uint64
 	// CommitDelays are those that the leader has measured (expire).
 	CommitDelays CommitDelays
+	// LockRevision is the revision at which the cell of a lock has rejected its next holder (ActionInvalidateFence,
+	// ActionForgetLock), or has applied its acquisition (ActionRestoreFence).
+	LockRevision int64
 }
 
 // NeedsStrictApply reports whether a has a field that needs directory.FeatureLevelStrictApply.
 func (a *Arguments) NeedsStrictApply() bool {
-	return a.IsRestored || a.Action != ActionDefault || a.RecoveryVersion != 0 || len(a.CommitDelays) > 0
+	return a.IsRestored || a.Action != ActionDefault || a.RecoveryVersion != 0 || len(a.CommitDelays) > 0 ||
+		a.LockRevision != 0
 }
 
 // Encode returns the input of DecodeArguments.
@@ -66,6 +70,7 @@ func (a *Arguments) Encode() []byte {
 		buffer = codec.AppendUint(buffer, uint64(a.Action))
 		buffer = codec.AppendUint(buffer, a.RecoveryVersion)
 		buffer = a.CommitDelays.AppendEncoding(buffer)
+		buffer = codec.AppendInt(buffer, a.LockRevision)
 	}
 	return buffer
 }
@@ -92,6 +97,7 @@ func DecodeArguments(encoded []byte) (Arguments, error) {
 		decoded.Action = Action(reader.ReadUint())
 		decoded.RecoveryVersion = reader.ReadUint()
 		decoded.CommitDelays = ReadCommitDelays(reader)
+		decoded.LockRevision = reader.ReadInt()
 	}
 	return decoded, reader.Finish()
 }

@@ -96,8 +96,15 @@ type Lease struct {
 	// IsRestored is set if a restore granted the lease. An earlier lease with its ID may have ended, and its
 	// lock may have had another holder since, so it is never a valid fence.
 	IsRestored bool
-	// HasLostLock is set once another lease is taking the lock of this one, which is then no valid fence.
+	// HasLostLock is set once another lease is taking the lock of this one, which is then no valid fence until it
+	// acquires that lock again.
 	HasLostLock bool
+	// LockKey is the last lock that the lease has lost. It is empty if that is unknown, or if it has lost several.
+	LockKey []byte
+	// LockRevision is the revision, in the cell of the lock, of the last loss or reacquisition, or 0.
+	LockRevision int64
+	// HasAttachedKey is set once a node has seen a key of the lease. No later key is its first one.
+	HasAttachedKey bool
 	// FirstKeyRevision is the revision at which the first range was recorded, or 0 if that is unknown.
 	FirstKeyRevision int64
 	// encodedRanges holds the result of ListRanges, which a renewal need not decode.
@@ -111,6 +118,9 @@ const (
 	lostLockFlag
 	// firstKeyFlag announces FirstKeyRevision.
 	firstKeyFlag
+	// lockFlag announces LockKey and LockRevision.
+	lockFlag
+	attachedKeyFlag
 )
 
 func (l *Lease) encodeFlags() (flags uint64) {
@@ -126,6 +136,12 @@ func (l *Lease) encodeFlags() (flags uint64) {
 	if l.FirstKeyRevision != 0 {
 		flags |= firstKeyFlag
 	}
+	if l.LockRevision != 0 {
+		flags |= lockFlag
+	}
+	if l.HasAttachedKey {
+		flags |= attachedKeyFlag
+	}
 	return flags
 }
 
@@ -139,6 +155,9 @@ func (l *Lease) AppendEncoding(buffer []byte) []byte {
 	buffer = codec.AppendUint(buffer, l.encodeFlags())
 	if l.FirstKeyRevision != 0 {
 		buffer = codec.AppendInt(buffer, l.FirstKeyRevision)
+	}
+	if l.LockRevision != 0 {
+		buffer = codec.AppendInt(codec.AppendBytes(buffer, l.LockKey), l.LockRevision)
 	}
 	return append(buffer, l.encodedRanges...)
 }
@@ -160,6 +179,10 @@ func Decode(value []byte) Lease {
 	if flags&firstKeyFlag != 0 {
 		decoded.FirstKeyRevision = reader.ReadInt()
 	}
+	if flags&lockFlag != 0 {
+		decoded.LockKey, decoded.LockRevision = reader.ReadBytes(), reader.ReadInt()
+	}
+	decoded.HasAttachedKey = flags&attachedKeyFlag != 0
 	decoded.encodedRanges = reader.ReadRest()
 	return decoded
 }

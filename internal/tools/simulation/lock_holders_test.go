@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -123,5 +124,88 @@ func TestLostLockWaitsForRegionOfItsHolder(t *testing.T) {
 		s.Scheduler.RunFor(2 * failoverTimeout)
 		s.requireSuccess(survivor.acquireLock(lock, second))
 		s.requireOnlyHolder(isolated, second, first, delayed)
+	})
+}
+
+func (s *leaseStore) deleteLockKey(key string) {
+	_, err := s.executeUnrecorded(&cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_DELETE, Key: []byte(key)})
+	s.cluster.requireSuccess(err)
+}
+
+func TestLockAfterFailedAcquisitionFencesItsHolder(t *testing.T) {
+	runSeeds(t, newClockOptions(2), func(s *scenario) {
+		store := s.newLeaseStore(s.ListRegionNodes(0)...)
+		first, second := store.requireLease(time.Hour), store.requireLease(time.Hour)
+		for _, occupied := range []string{formatLeasedKey(s.Initial.Cells[0], "slot0"), formatLeasedKey(s.cell, "slot1")} {
+			store.requirePut(occupied, &cutlinev1.PutRequest{TtlMs: 600_000})
+			s.require(store.acquireLock(occupied, first) != nil, "the acquisition of %q has succeeded", occupied)
+		}
+		lock := formatLeasedKey(s.cell, "slot2")
+		s.requireSuccess(store.acquireLock(lock, first))
+		delayed := store.delayFencedPut(formatLeasedKey(s.Initial.Cells[0], "fenced"), first)
+		store.deleteLockKey(lock)
+		s.requireSuccess(store.acquireLock(lock, second))
+		s.requireOnlyHolder(store, second, first, delayed)
+
+		err := store.acquireLock(formatLeasedKey(s.cell, "slot3"), first)
+		s.require(cutlinev1.ConvertError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_INVALID,
+			"the acquisition of another lock with an invalid fence has the error %v", err)
+	})
+}
+
+func TestLossOfSecondKeyKeepsFenceValid(t *testing.T) {
+	runSeeds(t, newClockOptions(2), func(s *scenario) {
+		store := s.newLeaseStore(s.ListRegionNodes(0)...)
+		holder, key := store.requireLease(time.Hour), formatLeasedKey(s.Initial.Cells[0], "second")
+		s.requireSuccess(store.acquireLock(formatLeasedKey(s.cell, "lock"), holder))
+		s.requireSuccess(store.acquireLock(key, holder))
+		store.deleteLockKey(key)
+		s.requireSuccess(store.acquireLock(key, store.requireLease(time.Hour)))
+		store.requirePut(formatLeasedKey(s.cell, "fenced"), &cutlinev1.PutRequest{FenceLease: holder})
+	})
+}
+
+func TestReacquiredLockHasValidFence(t *testing.T) {
+	runSeeds(t, newClockOptions(2), func(s *scenario) {
+		store, lock := s.newLeaseStore(s.ListRegionNodes(0)...), formatLeasedKey(s.cell, "lock")
+		holder, waiter := store.requireLease(time.Hour), store.requireLease(time.Hour)
+		s.requireSuccess(store.acquireLock(lock, holder))
+		for round := range 4 {
+			store.requirePut(formatLeasedKey(s.cell, fmt.Sprint("kept", round)), &cutlinev1.PutRequest{Lease: holder})
+			delayed := store.delayFencedPut(formatLeasedKey(s.Initial.Cells[0], fmt.Sprint("fenced", round)), holder)
+			store.deleteLockKey(lock)
+			holder, waiter = waiter, holder
+			s.requireSuccess(store.acquireLock(lock, holder))
+			s.requireOnlyHolder(store, holder, waiter, delayed)
+		}
+	})
+}
+
+// The former holder acquires its lock again at each step of the takeover by another lease.
+func TestWinnerOfConcurrentAcquisitionsHasOnlyValidFence(t *testing.T) {
+	runSeeds(t, newClockOptions(2), func(s *scenario) {
+		store, lock := s.newLeaseStore(s.ListRegionNodes(0)...), formatLeasedKey(s.cell, "lock")
+		holder, waiter := store.requireLease(time.Hour), store.requireLease(time.Hour)
+		s.requireSuccess(store.acquireLock(lock, holder))
+		const roundCount = 40
+		takeoverCount := 0
+		for round := range roundCount {
+			delayed := store.delayFencedPut(formatLeasedKey(s.cell, fmt.Sprint("fenced", round)), holder)
+			store.deleteLockKey(lock)
+			takeover, _ := (&cutlinev1.PutRequest{Key: []byte(lock), Lease: waiter, IfRevision: new(int64(0))}).BuildTxn().BuildOperation()
+			store.prepareOperation(takeover)
+			store.startAttempt(takeover, 1, func(*cutlinev1.Result) {})
+			s.Scheduler.RunFor(time.Duration(round) * 10 * time.Millisecond)
+			err := store.acquireLock(lock, holder)
+			s.Scheduler.RunFor(time.Second)
+			if err == nil {
+				store.requirePut(string(delayed.Key), &cutlinev1.PutRequest{FenceLease: holder})
+				continue
+			}
+			takeoverCount++
+			holder, waiter = waiter, holder
+			s.requireOnlyHolder(store, holder, waiter, delayed)
+		}
+		s.require(takeoverCount > 0 && takeoverCount < roundCount, "%d of %d takeovers have won", takeoverCount, roundCount)
 	})
 }
