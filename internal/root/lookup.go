@@ -211,7 +211,7 @@ func (m *machine) serveGetCut(incoming *request, argument []byte) {
 	m.waitForCut(incoming, query, func() {
 		switch message.Selector.(type) {
 		case nil:
-			if message.RequireCurrent && !m.isCurrent() && m.getReachableLeader() != 0 {
+			if message.RequireCurrent && !m.hasCaughtUp && m.getReachableLeader() != 0 {
 				done(nil, newUnavailable("the root replica on node %d is catching up", m.service.config.Endpoint.GetNodeID()))
 				return
 			}

@@ -246,8 +246,21 @@ func (m *machine) handleRequest(incoming *request) {
 	}
 }
 
+// refuseWithoutLeader reports whether it has failed incoming because this replica reaches no leader. The caller then
+// asks another replica at once, which may reach one.
+func (m *machine) refuseWithoutLeader(incoming *request) bool {
+	if incoming.response.leader != 0 {
+		return false
+	}
+	incoming.sendError(newUnavailable("the root replica on node %d cannot reach a leader", m.service.config.Endpoint.GetNodeID()))
+	return true
+}
+
 // confirmRead calls serve once the state holds every committed entry, or fails incoming.
 func (m *machine) confirmRead(incoming *request, serve func()) {
+	if m.refuseWithoutLeader(incoming) {
+		return
+	}
 	m.group.ConfirmRead(func(err error) {
 		if err != nil {
 			incoming.sendError(newUnavailable("confirm the root state on node %d: %v", m.service.config.Endpoint.GetNodeID(), err))

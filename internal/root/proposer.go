@@ -95,8 +95,7 @@ func (m *machine) Flush() {
 // servePrepare completes change with what its entry needs from the state and the cut
 // log. Whether the change succeeds is decided only when the entry is applied.
 func (m *machine) servePrepare(incoming *request, change *state.Change) {
-	if incoming.response.leader == 0 {
-		incoming.sendError(newUnavailable("the root replica on node %d cannot reach a leader", m.service.config.Endpoint.GetNodeID()))
+	if m.refuseWithoutLeader(incoming) {
 		return
 	}
 	finish := func() {

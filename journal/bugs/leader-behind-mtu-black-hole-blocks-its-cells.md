@@ -17,4 +17,5 @@ only a preference.
 region of three, a node that is already demoted as slow prevents this demotion. The peer protocol has two new kinds of message, which earlier versions
 ignore.
 
-**Tests.** `TestLeaderBehindMTUBlackHoleIsDemoted`; `TestRestartsAndPartitionsDemoteNoNode` guards against false demotions.
+**Tests.** `TestLeaderBehindMTUBlackHoleIsDemoted`; `TestRestartsAndPartitionsDemoteNoNode` and
+`TestChannelFailureCountsOnlyWithoutPeerLoss` guard against false demotions.

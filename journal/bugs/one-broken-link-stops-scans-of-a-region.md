@@ -7,7 +7,8 @@
 **Cause.** The replica marked its latest cut as provisional only until it had first caught up, so no caller asked another replica.
 
 **Fix.** The latest cut, and the start of a stream of cuts, are provisional whenever the replica is not current.
+A replica without a leader also refuses reads of pins and rules at once; it used to wait 1.5 s before the caller could ask another.
 
 **Cost.** While the root has no leader, such a request asks every reachable replica before it returns the newest answer.
 
-**Test.** `TestLatestCutBypassesRootReplicaWithoutLeader`.
+**Tests.** `TestLatestCutBypassesRootReplicaWithoutLeader`, `TestConfirmedRootReadBypassesReplicaWithoutLeader`.

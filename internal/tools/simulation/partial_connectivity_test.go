@@ -169,3 +169,13 @@ func TestLatestCutBypassesRootReplicaWithoutLeader(t *testing.T) {
 		}
 	})
 }
+
+func TestConfirmedRootReadBypassesReplicaWithoutLeader(t *testing.T) {
+	runScenario(t, scenarioOptions{Config: Config{RegionCount: 3}}, func(s *scenario) {
+		leader, followers := s.getRoles(rootID)
+		s.requireSuccess(s.createPin("pin", Target{Cut: s.getLatestCut(leader).Number}, leader))
+		s.blockLinks([]*Node{leader}, followers[:1])
+		s.Scheduler.RunFor(failoverTimeout)
+		s.requireSuccess(s.getPinError("pin", followers[0]))
+	})
+}
