@@ -1,6 +1,6 @@
 # Peers dropped the forwarded requests of a node that had started on a copy
 
-**Found by** independent testing of returning nodes at 7bd288b.
+**Found by** independent testing of returning nodes at 7bd288b. `TestRandomFaults` found it too, in 1 of 140 seeds, once it required every cell to serve through every node.
 
 **Symptom.** After two starts on a copy and a return to its original directory, every put through the node timed out.
 
