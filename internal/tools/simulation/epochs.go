@@ -25,6 +25,8 @@ type epochLog struct {
 	startTerm uint64
 	// isEmptyStart marks an epoch that has started without the keys of the earlier one.
 	isEmptyStart bool
+	// ruleRegionCount is the number of regions that the rule named when the last change of membership began.
+	ruleRegionCount int
 	// isLost marks a child whose split a recovery has lost.
 	isLost bool
 }

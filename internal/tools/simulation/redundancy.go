@@ -32,16 +32,22 @@ func (c *Cluster) checkSuccessors(group directory.GroupID, previous, next direct
 func (c *Cluster) checkRegionCount(cell directory.GroupID, memberships []directory.Membership) {
 	next := memberships[len(memberships)-1]
 	settled := slices.DeleteFunc(slices.Clone(memberships), directory.Membership.IsChanging)
-	if next.IsChanging() || len(settled) < 2 {
-		return
-	}
-	previous, start := settled[len(settled)-2], c.invariants.groups[cell].cell.GetRange().Start
-	minCount := min(c.countRegions(previous), len(policy.ListRuleRegions(c.GetDirectory().Rules, start)))
+	log := c.invariants.groups[cell]
+	start := log.cell.GetRange().Start
+	minCount := len(policy.ListRuleRegions(c.GetDirectory().Rules, start))
 	for _, holder := range c.Nodes {
 		if holder.running != nil {
 			minCount = min(minCount, len(policy.ListRuleRegions(holder.running.GetDirectory().Rules, start)))
 		}
 	}
+	if !memberships[len(memberships)-2].IsChanging() {
+		log.ruleRegionCount = minCount
+	}
+	if next.IsChanging() || len(settled) < 2 {
+		return
+	}
+	previous := settled[len(settled)-2]
+	minCount = min(minCount, log.ruleRegionCount, c.countRegions(previous))
 	if regionCount := c.countRegions(next); regionCount < minCount {
 		c.Failf("cell %d changes from %v to %v, with replicas in %d regions; expected at least %d",
 			cell, previous, next, regionCount, minCount)
