@@ -6,10 +6,10 @@ import (
 	"github.com/muralto/cutline/internal/platform/cpucache"
 )
 
-// Vector is an append-only array of a pointer-free type. It is one heap slice up to a
+// Vector is a growable array of a pointer-free type. It is one heap slice up to a
 // quarter of a page, and consists of pages beyond that. It is not safe for concurrent
 // use, but a copy of the struct is a prefix that stays readable, during appends to the
-// original, until Release.
+// original, until RemoveLast or Release.
 type Vector[T any] struct {
 	memory *Arena
 	length int
@@ -30,7 +30,7 @@ func NewVector[T any](memory *Arena, expectedLength int) Vector[T] {
 // GetLength returns the number of elements.
 func (v *Vector[T]) GetLength() int { return v.length }
 
-// GetElement returns the element at index. The pointer is valid until the next Append.
+// GetElement returns the element at index. The pointer is valid until the next Append or RemoveLast.
 func (v *Vector[T]) GetElement(index int) *T {
 	if len(v.pages) == 0 {
 		return &v.small[index]
@@ -54,6 +54,18 @@ func (v *Vector[T]) Append(element T) {
 		v.pages, v.small = append(v.pages, page), nil
 	}
 	*v.GetElement(v.length - 1) = element
+}
+
+// RemoveLast removes the last element, and frees a page that becomes empty, except for the first.
+func (v *Vector[T]) RemoveLast() {
+	v.length--
+	switch last := len(v.pages) - 1; {
+	case last < 0:
+		v.small = v.small[:v.length]
+	case last > 0 && v.length == last*int(getElementsPerPage[T]()):
+		v.memory.FreePages(v.pages[last])
+		v.pages = v.pages[:last]
+	}
 }
 
 // PrefetchEnd prefetches the memory that the next few calls of Append write.

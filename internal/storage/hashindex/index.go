@@ -131,10 +131,41 @@ func (x *Index) Delete(hash, id uint32) {
 	}
 	slots[hole] = 0
 	owner.occupancy--
+	for x.mergeSegment(hash) {
+	}
 }
 
-// GetMemoryBytes returns the size of the index. Segments never merge, so it follows
-// the highest number of IDs.
+// mergeSegment reverses the last split of the segment of hash, if the result is at most half full.
+func (x *Index) mergeSegment(hash uint32) (isMerged bool) {
+	depth := x.getSegment(hash).depth
+	if depth == 0 {
+		return false
+	}
+	splitBit := 1 << (depth - 1)
+	firstIndex := int(hash) & (splitBit - 1)
+	kept, freed := x.directory[firstIndex], x.directory[firstIndex|splitBit]
+	kept.occupancy += freed.occupancy
+	if kept.depth != freed.depth || int(kept.occupancy) > getMaxOccupancy(len(kept.slots))/2 {
+		return false
+	}
+	kept.depth--
+	kept.slots.insertSlots(freed.slots)
+	for index := firstIndex; index < len(x.directory); index += splitBit {
+		x.directory[index] = kept
+	}
+	x.freeSlots(freed.slots)
+	return true
+}
+
+func (x *Index) freeSlots(slots slotArray) {
+	index := slices.IndexFunc(x.pages, func(page arena.Page) bool {
+		return &arena.GetElements[uint64](x.memory, page)[0] == &slots[0]
+	})
+	x.memory.FreePages(x.pages[index])
+	x.pages = slices.Delete(x.pages, index, index+1)
+}
+
+// GetMemoryBytes returns the size of the index.
 func (x *Index) GetMemoryBytes() int64 {
 	size := len(x.pages)*arena.PageBytes + cap(x.directory)*int(unsafe.Sizeof(segment{}))
 	if len(x.pages) == 0 && len(x.directory) > 0 {
@@ -173,9 +204,13 @@ func (x *Index) growHeapSegment() {
 	} else {
 		only.slots = x.allocateSlots()
 	}
-	for _, slot := range previous {
+	only.slots.insertSlots(previous)
+}
+
+func (s slotArray) insertSlots(source slotArray) {
+	for _, slot := range source {
 		if slot != 0 {
-			only.slots.insertSlot(slot)
+			s.insertSlot(slot)
 		}
 	}
 }

@@ -1,5 +1,7 @@
 package table
 
+import "slices"
+
 // FindMiddleKey returns a key with about half of the records below it, or nil if the table
 // is empty. It takes time proportional to a hundredth of the number of records.
 func (t *Table) FindMiddleKey() []byte {
@@ -34,12 +36,14 @@ func (t *Table) DeleteFrom(start []byte, maxCount int) (mayHaveMore bool) {
 		ids = append(ids, id)
 		return len(ids) < maxCount
 	})
+	// Delete changes only the highest ID, so descending order keeps the remaining entries valid.
+	slices.Sort(ids)
 	entries := make([]Entry, len(ids))
 	for index, id := range ids {
 		entries[index] = Entry{id: id, hash: t.hashKey(t.records.getKey(id))}
 		t.hashed.PrefetchSlots(entries[index].hash)
 	}
-	for _, entry := range entries {
+	for _, entry := range slices.Backward(entries) {
 		t.Delete(entry)
 	}
 	return len(ids) == maxCount

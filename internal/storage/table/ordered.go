@@ -199,6 +199,7 @@ func (x *orderedIndex) deleteKey(key []byte, id recordID) {
 		x.root = x.innerNodes[previousRoot].children[0].node
 		x.freeNode(previousRoot, x.height)
 	}
+	x.removeUnusedLeaves()
 }
 
 func (x *orderedIndex) deleteBelow(node nodeID, height int, key []byte, id recordID) {

@@ -26,10 +26,10 @@ const (
 	sliceHeaderBytes = int64(unsafe.Sizeof([]byte(nil)))
 )
 
-// recordID identifies a record while its key exists. 0 is not an ID.
+// recordID identifies a record until the next deletion. The IDs are 1 to the number of records.
 type recordID = uint32
 
-// location is the address of a slot. For an unused ID, slab is the next unused ID.
+// location is the address of a slot.
 type location struct {
 	// slab is an arena.Page, or heapSlabFlag and an index in recordStore.heapSlabs.
 	slab       uint32
@@ -54,8 +54,7 @@ type recordStore struct {
 	memory  *arena.Arena
 	classes []sizeClass
 	// The location of an ID is at index ID-1.
-	locations     arena.Vector[location]
-	firstUnusedID recordID
+	locations arena.Vector[location]
 	// heapSlabs is nil at unusedHeapIndexes.
 	heapSlabs         [][]byte
 	unusedHeapIndexes []uint32
@@ -95,14 +94,8 @@ func (s *recordStore) getKey(id recordID) []byte { return decodeKey(s.getSlot(id
 
 func (s *recordStore) addRecord(row *record.Record) recordID {
 	address := s.allocateSlot(getClassIndex(getEncodedSize(row)))
-	id := s.firstUnusedID
-	if id != 0 {
-		unused := s.getLocation(id)
-		s.firstUnusedID, *unused = unused.slab, address
-	} else {
-		s.locations.Append(address)
-		id = recordID(s.locations.GetLength())
-	}
+	s.locations.Append(address)
+	id := s.getLastID()
 	encodeSlot(s.getSlotAt(address), id, row)
 	return id
 }
@@ -116,10 +109,17 @@ func (s *recordStore) replaceRecord(id recordID, row *record.Record) {
 	encodeSlot(s.getSlotAt(*address), id, row)
 }
 
+func (s *recordStore) getLastID() recordID { return recordID(s.locations.GetLength()) }
+
+// removeRecord reassigns id to the record with the last ID.
 func (s *recordStore) removeRecord(id recordID) {
 	address := s.getLocation(id)
 	s.freeSlot(*address)
-	*address, s.firstUnusedID = location{slab: s.firstUnusedID}, id
+	if lastID := s.getLastID(); lastID != id {
+		*address = *s.getLocation(lastID)
+		encodeID(s.getSlotAt(*address), id)
+	}
+	s.locations.RemoveLast()
 }
 
 func (s *recordStore) allocateSlot(classIndex uint16) location {
