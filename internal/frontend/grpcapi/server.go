@@ -47,6 +47,7 @@ type Server struct {
 	// store is nil until the node belongs to a cluster and has started.
 	store atomic.Pointer[storeBackend]
 
+	responses responseAccount
 	// openScans has a pageReader as the key for each scan in progress.
 	openScans sync.Map
 	// mutex orders additions to frameConnections before the start of Stop.
@@ -67,8 +68,10 @@ func NewServer(cluster ClusterBackend, coreCount int) *Server {
 func NewGuardedServer(cluster ClusterBackend, coreCount int, guard *access.Guard) *Server {
 	s := &Server{guard: guard, health: health.NewServer()}
 	s.grpcServer = grpc.NewServer(append(slices.Concat(s.listClusterCheckOptions(), s.listGuardOptions()),
-		grpc.ForceServerCodecV2(cutlinev1.Codec{}),
-		grpc.StreamInterceptor(compressScans), // It precedes the chained interceptors.
+		grpc.ForceServerCodecV2(accountingCodec{}),
+		grpc.StatsHandler(&s.responses),
+		grpc.UnaryInterceptor(accountResponse), // It precedes the chained interceptors.
+		grpc.StreamInterceptor(compressScans),  // It precedes the chained interceptors.
 		grpc.ChainUnaryInterceptor(boundUnaryCall),
 		grpc.ChainStreamInterceptor(boundStreamCall),
 		grpc.MaxRecvMsgSize(cutlinev1.MaxMessageBytes),

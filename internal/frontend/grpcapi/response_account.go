@@ -1,0 +1,177 @@
+package grpcapi
+
+import (
+	"context"
+	"runtime"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/stats"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/frontend/etcdapi"
+)
+
+// gRPC queues the response of a unary call after its handler has returned, without a bound on the bytes. This file
+// counts each such response until gRPC frees its buffer, and refuses calls that return rows above a limit.
+
+const (
+	// A connection with more than minConnectionShareBytes of unsent responses gets refusals once it holds more
+	// than remains of maxUnsentResponseBytes. One connection can therefore use only half of that limit.
+	maxUnsentResponseBytes  = 256 << 20
+	minConnectionShareBytes = 1 << 20
+	// Smaller responses are neither counted nor refused. maxCallsPerConnection bounds them.
+	minAccountedResponseBytes = 4 << 10
+)
+
+// discardedResponseCodes has the methods that return rows, with the code that replaces a response above the limit.
+var discardedResponseCodes = map[string]cutlinev1.ErrorCode{
+	cutlinev1.Store_Get_FullMethodName:   cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED,
+	cutlinev1.Store_List_FullMethodName:  cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED,
+	etcdpb.KV_Range_FullMethodName:       cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED,
+	cutlinev1.Store_Batch_FullMethodName: cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
+	cutlinev1.Store_Txn_FullMethodName:   cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
+	etcdpb.KV_Txn_FullMethodName:         cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
+	etcdpb.KV_Put_FullMethodName:         cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
+	etcdpb.KV_DeleteRange_FullMethodName: cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
+}
+
+// responseAccount is a stats.Handler that gives each connection a connectionAccount.
+type responseAccount struct{ unsentBytes atomic.Int64 }
+
+type connectionAccountKey struct{}
+
+// TagConn implements stats.Handler.
+func (a *responseAccount) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context {
+	return context.WithValue(ctx, connectionAccountKey{}, &connectionAccount{node: a})
+}
+
+// HandleConn implements stats.Handler. gRPC leaves the buffers of a closed connection to the garbage collector.
+func (*responseAccount) HandleConn(ctx context.Context, event stats.ConnStats) {
+	if _, hasEnded := event.(*stats.ConnEnd); hasEnded {
+		getConnectionAccount(ctx).closeAccount()
+	}
+}
+
+// TagRPC implements stats.Handler.
+func (*responseAccount) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context { return ctx }
+
+// HandleRPC implements stats.Handler.
+func (*responseAccount) HandleRPC(context.Context, stats.RPCStats) {}
+
+// connectionAccount is the share of one connection in a responseAccount.
+type connectionAccount struct {
+	node *responseAccount
+	// mutex guards isClosed, and changes of unsentBytes.
+	mutex       sync.Mutex
+	isClosed    bool
+	unsentBytes atomic.Int64
+}
+
+func getConnectionAccount(ctx context.Context) *connectionAccount {
+	return ctx.Value(connectionAccountKey{}).(*connectionAccount)
+}
+
+func (c *connectionAccount) isFull() bool {
+	return c.unsentBytes.Load() > max(minConnectionShareBytes, maxUnsentResponseBytes-c.node.unsentBytes.Load())
+}
+
+func (c *connectionAccount) addBytes(byteCount int) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if !c.isClosed {
+		c.unsentBytes.Add(int64(byteCount))
+		c.node.unsentBytes.Add(int64(byteCount))
+	}
+}
+
+func (c *connectionAccount) closeAccount() {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.isClosed = true
+	c.node.unsentBytes.Add(-c.unsentBytes.Swap(0))
+}
+
+// accountResponse must be the outermost unary interceptor, because its result may be an accountedResponse.
+func accountResponse(ctx context.Context, request any, call *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
+	code, returnsRows := discardedResponseCodes[call.FullMethod]
+	if !returnsRows {
+		return next(ctx, request)
+	}
+	account := getConnectionAccount(ctx)
+	if code == cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED && account.isFull() {
+		return nil, newUnsentResponsesError(call.FullMethod, code)
+	}
+	response, err := next(ctx, request)
+	if err != nil {
+		return nil, err
+	}
+	encoded, err := cutlinev1.Codec{}.Marshal(response)
+	if err != nil {
+		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INTERNAL, "encode the response: %v", err)
+	}
+	if encoded.Len() >= minAccountedResponseBytes {
+		if account.isFull() {
+			encoded.Free()
+			return nil, newUnsentResponsesError(call.FullMethod, code)
+		}
+		for index, buffer := range encoded {
+			encoded[index] = account.trackBuffer(buffer)
+		}
+	}
+	return accountedResponse(encoded), nil
+}
+
+func newUnsentResponsesError(method string, code cutlinev1.ErrorCode) error {
+	if code == cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN && strings.HasPrefix(method, "/etcdserverpb.") {
+		return rpctypes.ErrGRPCTimeout
+	}
+	return etcdapi.ConvertGuardError(method, cutlinev1.Errorf(code,
+		"the unsent responses of this connection exceed its share of %d bytes; send fewer reads at once", maxUnsentResponseBytes))
+}
+
+// trackBuffer takes ownership of buffer, and counts it until the result is freed.
+func (c *connectionAccount) trackBuffer(buffer mem.Buffer) mem.Buffer {
+	data := buffer.ReadOnlyData()
+	if mem.IsBelowBufferPoolingThreshold(cap(data)) {
+		return buffer
+	}
+	c.addBytes(cap(data))
+	owner := &bufferOwner{buffer: buffer, account: c}
+	// gRPC does not free a response that it queues just after the cancellation of its call.
+	owner.cleanup = runtime.AddCleanup(owner, c.addBytes, -cap(data))
+	return mem.NewBuffer(&data, owner)
+}
+
+// bufferOwner is the mem.BufferPool of one tracked buffer.
+type bufferOwner struct {
+	mem.NopBufferPool
+	buffer  mem.Buffer
+	account *connectionAccount
+	cleanup runtime.Cleanup
+}
+
+// Put implements mem.BufferPool.
+func (o *bufferOwner) Put(data *[]byte) {
+	o.cleanup.Stop()
+	o.account.addBytes(-cap(*data))
+	o.buffer.Free()
+}
+
+// accountedResponse is a response in wire format, whose buffers accountingCodec passes to gRPC.
+type accountedResponse mem.BufferSlice
+
+type accountingCodec struct{ cutlinev1.Codec }
+
+// Marshal implements encoding.CodecV2.
+func (c accountingCodec) Marshal(value any) (mem.BufferSlice, error) {
+	if encoded, isEncoded := value.(accountedResponse); isEncoded {
+		return mem.BufferSlice(encoded), nil
+	}
+	return c.Codec.Marshal(value)
+}

@@ -1,0 +1,75 @@
+package grpcapi
+
+import (
+	"context"
+	"runtime"
+	"testing"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+	"google.golang.org/grpc/mem"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+func waitForEmptyAccount(t *testing.T, getUnsentBytes func() int64) {
+	t.Helper()
+	for deadline := time.Now().Add(longTimeout); getUnsentBytes() != 0; time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("%d bytes are still accounted after %v", getUnsentBytes(), longTimeout)
+		}
+	}
+}
+
+// startUnreadLists leaves the responses of lists unread until one fails, and returns its error.
+func startUnreadLists(ctx context.Context, t *testing.T, channel *grpc.ClientConn, request any) error {
+	for range maxUnsentResponseBytes / len(largeValue) {
+		call, err := channel.NewStream(ctx, &grpc.StreamDesc{}, cutlinev1.Store_List_FullMethodName)
+		checkSuccess(t, err)
+		checkSuccess(t, call.SendMsg(request))
+		if header, _ := call.Header(); header == nil {
+			return call.RecvMsg(new(cutlinev1.ListResponse))
+		}
+	}
+	return nil
+}
+
+func TestUnreadUnaryResponsesAreBounded(t *testing.T) {
+	for _, closesConnection := range []bool{false, true} {
+		f := startServer(t, &fakeBackend{handleOperation: func(_ *cutlinev1.Operation, done func(*cutlinev1.Result)) {
+			done(&cutlinev1.Result{Rows: []*cutlinev1.Row{{Value: largeValue}}})
+		}})
+		channel, err := grpc.NewClient("passthrough:///"+f.address, grpc.WithNoProxy(),
+			grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10))
+		checkSuccess(t, err)
+		t.Cleanup(func() { _ = channel.Close() })
+		ctx, cancel := context.WithCancel(t.Context())
+		t.Cleanup(cancel)
+		request := &cutlinev1.ListRequest{Range: &cutlinev1.KeyRange{Prefix: []byte("key")}}
+		checkCode(t, startUnreadLists(ctx, t, channel, request), cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED)
+		if size := f.GetUnsentBytes(); size < maxUnsentResponseBytes/2 || size > maxUnsentResponseBytes {
+			t.Fatalf("%d bytes are accounted at the first refusal; the limit is %d", size, maxUnsentResponseBytes)
+		}
+		// Small responses and other connections are unaffected.
+		_, err = cutlinev1.NewStoreClient(channel).Put(ctx, &cutlinev1.PutRequest{Key: []byte("key")})
+		checkSuccess(t, err)
+		_, err = f.List(ctx, request)
+		checkSuccess(t, err)
+		if closesConnection {
+			checkSuccess(t, channel.Close())
+		} else {
+			cancel()
+		}
+		waitForEmptyAccount(t, f.GetUnsentBytes)
+	}
+}
+
+func TestCollectedResponseLeavesTheAccount(t *testing.T) {
+	account := &connectionAccount{node: new(responseAccount)}
+	account.trackBuffer(make(mem.SliceBuffer, minAccountedResponseBytes))
+	waitForEmptyAccount(t, func() int64 {
+		runtime.GC()
+		return account.node.unsentBytes.Load()
+	})
+}
