@@ -94,6 +94,9 @@ type Manager struct {
 	txnAccount txnAccount
 	// proposedCost is the sum of the cost limits that txnAccount has reserved.
 	proposedCost atomic.Int64
+
+	_             cpu.CacheLinePad
+	memoryAccount memoryAccount
 }
 
 // registry is an immutable list of the started replicas and their event loops.
@@ -148,12 +151,7 @@ func (m *Manager) SetRetention(retention *cut.Retention) {
 
 // GetMemoryBytes returns the size of the live tables, the unflushed history and
 // the retry results, as of the last tick of each replica.
-func (m *Manager) GetMemoryBytes() (total int64) {
-	for _, hosted := range m.registry.Load().sorted {
-		total += hosted.memoryBytes.Load()
-	}
-	return total
-}
+func (m *Manager) GetMemoryBytes() int64 { return m.memoryAccount.totalBytes.Load() }
 
 // addReplica assigns added its eventLoop, and makes it visible to requests.
 func (m *Manager) addReplica(added *replica) {

@@ -81,6 +81,8 @@ type replica struct {
 	expiry      expiryState
 
 	keyGroupsProposal keyGroupsProposal
+	// accountedUnflushedBytes is the share of this replica in memoryAccount.unflushedBytes.
+	accountedUnflushedBytes int
 }
 
 // NewInitialState returns the checkpoint state of an empty cell.
@@ -214,6 +216,7 @@ func (r *replica) ApplyState(data []byte) error {
 	r.observeAppliedEntry(previousTime)
 	r.publishLostIntervals()
 	r.publishPosition(data)
+	r.publishUnflushedGrowth()
 	return nil
 }
 
@@ -315,6 +318,7 @@ func (r *replica) HandleLeadershipChange() {
 func (r *replica) Close() {
 	r.isClosed.Store(true)
 	r.manager.removeReplica(r)
+	r.publishMemoryBytes()
 	r.resumeChangeReads(math.MaxInt64)
 	r.closeSplits()
 	r.history.Close()
@@ -325,10 +329,6 @@ func (r *replica) Close() {
 	r.abandonTxns()
 	r.writes.usage.failAttempts(r.writes.unproposed, r.newClosedError())
 	r.writes.unproposed = nil
-}
-
-func (r *replica) publishMemoryBytes() {
-	r.memoryBytes.Store(r.cell.GetMemoryBytes() + r.split.getMemoryBytes() + int64(r.history.GetUnflushedBytes()))
 }
 
 // reportIfCorrupt makes the host replace this replica if err shows a damaged file.

@@ -42,7 +42,10 @@ func (r *replica) scheduleFlush(spread float64) {
 // NeedsCheckpoint implements multiraft.Machine.
 func (r *replica) NeedsCheckpoint() bool {
 	isDue := r.idle.flushSkipCount == 0 && r.config.Clock.GetElapsed() >= r.flush.dueAt
-	return isDue || max(r.flush.appliedBytes, r.history.GetUnflushedBytes()) >= r.flush.dueBytes
+	// The last checkpoint may have reduced the state, and with it the backlog limit.
+	dueBytes := min(r.flush.dueBytes, r.getFlushBytes())
+	return isDue || max(r.flush.appliedBytes, r.history.GetUnflushedBytes()) >= dueBytes ||
+		r.HasFlushBacklog() || r.needsFlushForBudget()
 }
 
 // Checkpoint implements multiraft.Machine.
@@ -58,9 +61,11 @@ func (r *replica) Checkpoint(metadata checkpoint.Metadata, done func(error)) {
 	})
 }
 
+func (r *replica) getBacklogLimit() int { return max(backlogFactor*r.getFlushBytes(), minBacklogBytes) }
+
 // checkFlushBacklog refuses writes while flushes are far behind or failing.
 func (r *replica) checkFlushBacklog(operation *cutlinev1.Operation) *cutlinev1.Error {
-	unflushedBytes, limit := r.history.GetUnflushedBytes(), max(backlogFactor*r.getFlushBytes(), minBacklogBytes)
+	unflushedBytes, limit := r.history.GetUnflushedBytes(), r.getBacklogLimit()
 	if limit *= getLimitFactor(operation); unflushedBytes > limit {
 		return newOverloadedError("cell %d has %d bytes of unflushed history; the limit is %d", r.id, unflushedBytes, limit)
 	}

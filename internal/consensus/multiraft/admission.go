@@ -204,7 +204,7 @@ func (a *admission) answerQuery(sender directory.ReplicaID, query admissionQuery
 	if !a.mayVouch() {
 		return
 	}
-	g.drainRaft()
+	g.drainUntilApplyPauses()
 	reply := admissionReply{
 		term: g.hardState.Term, lastEntry: g.getLastEntry(), membership: g.GetMembership(), startID: query.startID,
 	}

@@ -33,9 +33,16 @@ func applyGroups(groups []*Group) {
 	}
 }
 
-// canApply reports whether a committed entry waits for the Machine. Without a Machine, entries
+// hasUnappliedEntries reports whether a committed entry waits for the Machine. Without a Machine, entries
 // stay in the log until the restart that installs one.
-func (g *Group) canApply() bool { return g.applied.index < g.hardState.Commit && g.machine != nil }
+func (g *Group) hasUnappliedEntries() bool {
+	return g.applied.index < g.hardState.Commit && g.machine != nil
+}
+
+// canApply reports whether the next committed entry may be applied now.
+func (g *Group) canApply() bool {
+	return g.hasUnappliedEntries() && !hasFlushBacklog(g.getPausableMachine())
+}
 
 // listNextEntries returns the first entries that applyCommitted would apply.
 func (g *Group) listNextEntries() []raftpb.Entry {
@@ -68,11 +75,11 @@ func (g *Group) applyCommitted() { g.applyCommittedAfter(g.applied.index) }
 
 // applyCommittedAfter is applyCommitted for a Machine whose state already has the entries through stateIndex.
 func (g *Group) applyCommittedAfter(stateIndex uint64) {
-	if !g.canApply() {
+	if g.applied.index >= stateIndex && !g.canApply() {
 		return
 	}
 	byteCount := 0
-	for g.canApply() {
+	for g.applied.index < stateIndex || g.canApply() {
 		entry := g.listEntries(g.applied.index+1, g.applied.index+2)[0]
 		if err := g.applyEntry(&entry, stateIndex); err != nil {
 			g.recovery.closeMachine()

@@ -224,7 +224,7 @@ func (e *election) forgetLostLeader(now time.Duration) {
 func (e *election) forgetLeader() {
 	// ForgetLeader has no failure case.
 	_ = e.group.node.ForgetLeader()
-	e.group.drainRaft()
+	e.group.drainUntilApplyPauses()
 	e.group.markDirty()
 }
 

@@ -28,6 +28,7 @@ func (g *Group) StartEpoch(first directory.Membership, cluster *directory.Direct
 	g.loop.executor.Post(func() {
 		defer done()
 		g.changes.observeMembership(first)
+		g.drainRaft()
 		machine, isLoaded := g.machine.(EpochMachine)
 		isSource := first.IsEpochStart() && first.IsVoter(g.replicaID) && g.fence.newestEpoch == first.GetEpoch()
 		if !isLoaded || !isSource || g.fence.isFenced() || g.membership.Load().GetEpoch() >= first.GetEpoch() {

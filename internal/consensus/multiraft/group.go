@@ -72,6 +72,8 @@ type Group struct {
 	isFlushRequested bool
 	// isFlushDueAtCommit is set from RequestFlushAfterCommit until the commit index rises.
 	isFlushDueAtCommit bool
+	// isApplyForced is set during drainRaft.
+	isApplyForced bool
 
 	heldOutput
 	lagState

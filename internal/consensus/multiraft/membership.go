@@ -274,7 +274,7 @@ func (c *membershipChanges) observeMembership(membership directory.Membership) {
 	c.recordCommitted(membership)
 	g.fence.observeMembership(membership)
 	isRemoved := membership.HasRemoved(g.replicaID)
-	g.drainRaft()
+	g.drainUntilApplyPauses()
 	if g.IsAdmitted() && !g.IsLeader() && (g.leader == 0 || isRemoved) {
 		c.commitMembership(membership)
 	}
@@ -297,7 +297,7 @@ func (c *membershipChanges) commitMembership(membership directory.Membership) {
 		if err == nil && proposed.Generation == membership.Generation {
 			// A heartbeat without a sender names no leader.
 			g.stepLibrary(&raftpb.Message{Type: raftpb.MsgHeartbeat, Term: g.hardState.Term, Commit: entry.Index})
-			g.drainRaft()
+			g.drainUntilApplyPauses()
 			return
 		}
 	}

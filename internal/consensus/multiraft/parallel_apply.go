@@ -59,6 +59,7 @@ type parallelApplier struct {
 type applyJob struct {
 	group     *Group
 	machine   ParallelMachine
+	pausable  PausableMachine
 	entries   []raftpb.Entry
 	byteCount int
 	// appliedCount is the number of entries for which ApplyState has succeeded.
@@ -97,7 +98,7 @@ func (a *parallelApplier) applyBacklog(groups []*Group, config *Config) {
 }
 
 func (g *Group) listUnappliedEntries() []raftpb.Entry {
-	if !g.canApply() {
+	if !g.hasUnappliedEntries() {
 		return nil
 	}
 	return g.listEntries(g.applied.index+1, g.hardState.Commit+1)
@@ -116,7 +117,7 @@ func countUnappliedBytes(groups ...*Group) (byteCount int) {
 func (a *parallelApplier) addGroup(group *Group) {
 	machine, isParallel := group.machine.(ParallelMachine)
 	entries := group.listUnappliedEntries()
-	if !isParallel || len(entries) == 0 {
+	if !isParallel || !group.canApply() {
 		return
 	}
 	scope := ScopeMachine
@@ -129,6 +130,7 @@ func (a *parallelApplier) addGroup(group *Group) {
 	switch scope {
 	case ScopeMachine:
 		job := applyJob{group: group, machine: machine, entries: entries, byteCount: countUnappliedBytes(group)}
+		job.pausable = group.getPausableMachine()
 		a.jobs = append(a.jobs, job)
 	case ScopeLoop:
 		a.loopGroups = append(a.loopGroups, group)
@@ -164,7 +166,7 @@ func (a *parallelApplier) claimJob() *applyJob {
 	return job
 }
 
-// applyState stops at an error. finishJob then repeats that entry, and reports the error.
+// applyState stops at a flush backlog, and at an error. finishJob then repeats that entry, and reports the error.
 func (j *applyJob) applyState() {
 	for _, entry := range j.entries {
 		err := j.machine.ApplyState(entry.Data)
@@ -172,6 +174,9 @@ func (j *applyJob) applyState() {
 			return
 		}
 		j.appliedCount++
+		if hasFlushBacklog(j.pausable) {
+			return
+		}
 	}
 }
 

@@ -32,8 +32,17 @@ func (g *Group) collectReady() {
 	g.loop.spareOutput = output
 }
 
-// drainRaft handles all pending output, outside a flush.
+// drainRaft handles all pending output, outside a flush. It applies all committed entries even if the Machine has
+// a flush backlog: a new epoch, a fence and a removal require that.
 func (g *Group) drainRaft() {
+	wasApplyForced := g.isApplyForced
+	g.isApplyForced = true
+	g.drainUntilApplyPauses()
+	g.isApplyForced = wasApplyForced
+}
+
+// drainUntilApplyPauses is drainRaft for a caller that permits committed entries to stay unapplied.
+func (g *Group) drainUntilApplyPauses() {
 	g.collectReady()
 	for g.canApply() {
 		g.applyCommitted()

@@ -266,7 +266,7 @@ func (r *recovery) loadMachine(g *Group, storeNumber uint64, store *checkpoint.S
 }
 
 func (r *recovery) finishAttempt(loaded loadedMachine) {
-	r.group.drainRaft()
+	r.group.drainUntilApplyPauses()
 	if r.isDegraded() {
 		// The copy may precede the applied index. If it is rejected, its source still has an intact checkpoint.
 		r.closeMachine()

@@ -21,6 +21,9 @@ const (
 	compactionInterval = time.Second
 	// Entries count as many from 1/largeLogDivisor of the WAL's target size on: 1 MiB by default.
 	largeLogDivisor = 1024
+	// checkpointLogBytes starts a checkpoint whatever the schedule of the Machine, early enough for it to finish
+	// before the replica drops appends.
+	checkpointLogBytes = maxAcceptingLogBytes / 2
 )
 
 // truncation starts the checkpoints of a replica, and drops the entries that they cover from the WAL and from
@@ -34,7 +37,7 @@ type truncation struct {
 	// retainedBytes is at least the size of the entries in memory that the checkpoint covers.
 	retainedBytes atomic.Int64
 
-	// appendedBytes is the size of the entries since the last successful checkpoint began.
+	// appendedBytes is the size of the entries that the last successful checkpoint does not cover.
 	appendedBytes         int
 	isCheckpointRequested bool
 	isCheckpointRunning   bool
@@ -80,6 +83,10 @@ func (t *truncation) scheduleLogRelease() {
 
 func (t *truncation) handleTick(now time.Duration) {
 	g := t.group
+	if g.canApply() {
+		// A checkpoint has ended the flush backlog that paused apply.
+		g.markDirty()
+	}
 	// The base record of a running checkpoint needs the entries that follow it.
 	if t.isCheckpointRunning || g.splits.hasUnsavedChildren() {
 		return
@@ -99,7 +106,7 @@ func (t *truncation) handleTick(now time.Duration) {
 		t.nextCheckpointAt = now + minCheckpointInterval
 	}
 	switch {
-	case hasNewEntries && (needsBaseRecord || g.machine.NeedsCheckpoint()):
+	case hasNewEntries && (needsBaseRecord || t.appendedBytes >= checkpointLogBytes || g.machine.NeedsCheckpoint()):
 		t.startCheckpoint(needsBaseRecord)
 	case needsBaseRecord:
 		g.writeBase(nil)
@@ -110,7 +117,8 @@ func (t *truncation) startCheckpoint(needsBaseRecord bool) {
 	g := t.group
 	t.isCheckpointRunning = true
 	machine := g.machine
-	coveredBytes := t.appendedBytes
+	// Unapplied entries keep counting, which bounds the log of a follower that flushes more slowly than its leader.
+	coveredBytes := max(0, t.appendedBytes-countUnappliedBytes(g))
 	metadata := checkpoint.Metadata{Index: g.applied.index, Term: g.applied.term, Membership: g.GetMembership()}
 	machine.Checkpoint(metadata, func(err error) {
 		g.loop.executor.Post(func() {

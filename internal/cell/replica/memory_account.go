@@ -1,0 +1,64 @@
+package replica
+
+import "sync/atomic"
+
+const (
+	// Between ticks, a replica publishes its unflushed history in steps of unflushedStepBytes.
+	unflushedStepBytes = 256 << 10
+	// Apply pauses above pauseBacklogFactor times the backlog at which a leader refuses writes.
+	pauseBacklogFactor = 2
+	// Memory pressure starts no flush while the unflushed history of the node is below 1/minReclaimDivisor of
+	// its budget. A node whose tables fill the budget would otherwise write a file in each tick.
+	minReclaimDivisor = 128
+)
+
+// memoryAccount holds sums over the started replicas of a node.
+type memoryAccount struct {
+	// totalBytes includes the unflushed history as of the last tick of each replica.
+	totalBytes, unflushedBytes atomic.Int64
+}
+
+func (r *replica) publishMemoryBytes() {
+	unflushedBytes, totalBytes := 0, int64(0)
+	if !r.isClosed.Load() {
+		unflushedBytes = r.history.GetUnflushedBytes()
+		totalBytes = r.cell.GetMemoryBytes() + r.split.getMemoryBytes() + int64(unflushedBytes)
+	}
+	r.publishUnflushedBytes(unflushedBytes)
+	r.manager.memoryAccount.totalBytes.Add(totalBytes - r.memoryBytes.Swap(totalBytes))
+}
+
+// publishUnflushedGrowth follows each entry, because a replica that catches up can apply gigabytes between two ticks.
+func (r *replica) publishUnflushedGrowth() {
+	if unflushedBytes := r.history.GetUnflushedBytes(); unflushedBytes >= r.accountedUnflushedBytes+unflushedStepBytes {
+		r.publishUnflushedBytes(unflushedBytes)
+	}
+}
+
+func (r *replica) publishUnflushedBytes(unflushedBytes int) {
+	r.manager.memoryAccount.unflushedBytes.Add(int64(unflushedBytes - r.accountedUnflushedBytes))
+	r.accountedUnflushedBytes = unflushedBytes
+}
+
+// HasFlushBacklog implements multiraft.PausableMachine. The replica's own flush always ends the backlog, so it
+// never waits for another cell.
+func (r *replica) HasFlushBacklog() bool {
+	unflushedBytes, budget := r.history.GetUnflushedBytes(), r.config.MemoryBudget
+	if unflushedBytes <= minBacklogBytes {
+		return false
+	}
+	return unflushedBytes > pauseBacklogFactor*r.getBacklogLimit() ||
+		budget > 0 && r.manager.memoryAccount.unflushedBytes.Load() > budget/2
+}
+
+// needsFlushForBudget reports whether the unflushed history of the node exceeds its free budget, and this replica
+// has at least the mean share of it.
+func (r *replica) needsFlushForBudget() bool {
+	account, budget := &r.manager.memoryAccount, r.config.MemoryBudget
+	nodeBytes := account.unflushedBytes.Load()
+	if budget == 0 || nodeBytes <= max(budget-account.totalBytes.Load(), budget/minReclaimDivisor) {
+		return false
+	}
+	replicaCount := len(r.manager.registry.Load().sorted)
+	return int64(r.history.GetUnflushedBytes())*int64(replicaCount) >= nodeBytes
+}

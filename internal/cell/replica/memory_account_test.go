@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"strings"
+	"testing"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+// newBudgetFixture returns a fixture whose flush size is never reached.
+func newBudgetFixture(t *testing.T, budget int64) *fixture {
+	f := newFixture(t)
+	f.manager.config.FlushBytes, f.manager.config.MemoryBudget = 1<<30, budget
+	f.replica.scheduleFlush(0)
+	return f
+}
+
+func TestMemoryPressureStartsAFlush(t *testing.T) {
+	const budget = 2 << 20
+	f := newBudgetFixture(t, budget)
+	for !f.replica.NeedsCheckpoint() {
+		f.commitWrite(f.newPut("key", strings.Repeat("v", 10_000)))
+		if f.advanceTime(0); f.manager.GetMemoryBytes() > budget {
+			t.Fatalf("no flush is due at %d bytes; the budget is %d", f.manager.GetMemoryBytes(), budget)
+		}
+	}
+	if size := f.manager.GetMemoryBytes(); size < budget/2 {
+		t.Fatalf("a flush is due at %d bytes; the budget is %d", size, budget)
+	}
+	f.replica.Close()
+	if account := &f.manager.memoryAccount; account.totalBytes.Load() != 0 || account.unflushedBytes.Load() != 0 {
+		t.Fatal("a closed replica remains in the memory account")
+	}
+}
+
+func TestFlushBacklogFollowsTheBudgetBetweenTicks(t *testing.T) {
+	const budget = 4 * minBacklogBytes
+	f := newBudgetFixture(t, budget)
+	for range budget / 2 / cutlinev1.MaxValueBytes {
+		if f.replica.HasFlushBacklog() {
+			t.Fatalf("%d unflushed bytes pause apply", f.replica.history.GetUnflushedBytes())
+		}
+		f.commitWrite(f.newPut("key", strings.Repeat("v", cutlinev1.MaxValueBytes)))
+	}
+	if !f.replica.HasFlushBacklog() || !f.replica.NeedsCheckpoint() {
+		t.Fatal("unflushed history of half the budget must pause apply and start a flush")
+	}
+	if f.writeCheckpoint(); f.replica.HasFlushBacklog() {
+		t.Fatal("apply remains paused after the flush")
+	}
+}
+
+func TestFlushIsDueBeforeTheBacklogLimitOfASmallerState(t *testing.T) {
+	f := newFixture(t)
+	// This is the schedule of a checkpoint that has replaced a state of 1 GiB.
+	f.replica.flush.dueBytes = 1 << 30
+	for !f.replica.NeedsCheckpoint() {
+		f.commitWrite(f.newPut("key", strings.Repeat("v", cutlinev1.MaxValueBytes)))
+	}
+}
