@@ -258,6 +258,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		LoopCount: len(n.Loops.Consensus),
 		Workers:   executors.NewExecutor("recovery", max(2, config.CoreCount)), Random: n.newRandom(), Logger: config.Logger,
 		Load: n.loadMachine, PlanChange: n.planChange, IsStalled: n.isStalled, IsRestored: disk.isRestored, RetainedLogBytes: tuning.RetainedLogBytes,
+		ReadSplits:          replica.ReadSplits,
 		WasRestored:         disk.identity.WasRestored,
 		MinAppendLimitBytes: tuning.MinAppendLimitBytes,
 		LogTargetBytes:      tuning.LogTargetBytes, MayBeSuperseded: n.mayBeSuperseded,

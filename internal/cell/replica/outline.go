@@ -44,6 +44,12 @@ func ReadOutline(store *checkpoint.Store) (Outline, error) {
 	}, nil
 }
 
+// ReadSplits returns the splits of the checkpoint in store.
+func ReadSplits(store *checkpoint.Store) ([]directory.Split, error) {
+	outline, err := ReadOutline(store)
+	return outline.Splits, err
+}
+
 // ApplySplit narrows o by a committed split entry, and returns the child. An Outline has no key groups, which can
 // reject a split, so childExists must confirm it. childID is 0 if the entry has no effect.
 func (o *Outline) ApplySplit(

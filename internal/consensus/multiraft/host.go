@@ -42,6 +42,8 @@ type Config struct {
 	Random  *rand.Rand
 	Logger  *slog.Logger
 	Load    Loader
+	// ReadSplits returns the splits in the checkpoint of a Splitter, without loading it. It runs on a worker.
+	ReadSplits func(store *checkpoint.Store) ([]directory.Split, error)
 	// ApplyWorkers, if set, share the apply of a loop that has at least ParallelApplyBytes of committed
 	// entries in one turn; 0 selects the default.
 	ApplyWorkers       executor.Executor

@@ -152,7 +152,7 @@ func (r *recovery) openLocalStore() {
 	storeNumber := g.storeNumber
 	host.config.Workers.Post(func() {
 		store, err := checkpoint.Open(host.config.FS, host.getStorePath(g.id, storeNumber))
-		r.loadMachine(g, storeNumber, store, err)
+		r.loadMachine(g, loadedMachine{store: store, storeNumber: storeNumber}, err)
 	})
 }
 
@@ -181,8 +181,9 @@ func (r *recovery) fetchCopy() {
 	if g.storeNumber == 0 && g.replicaID == g.host.getChildReplicaID() {
 		request.Minimum.Index = max(request.Minimum.Index, g.admission.voteFloor.index)
 	}
+	_, isLoadDeferred := g.machine.(Splitter)
 	r.runningCopy = g.host.transfers.FetchCheckpoint(request, func(store *checkpoint.Store, err error) {
-		r.loadMachine(g, storeNumber, store, err)
+		r.loadMachine(g, loadedMachine{store: store, storeNumber: storeNumber, isLoadDeferred: isLoadDeferred}, err)
 	})
 	if r.runningCopy != nil {
 		r.isRunning = true
@@ -241,26 +242,42 @@ type loadedMachine struct {
 	// storeNumber is 0 for the branch store of a split.
 	storeNumber uint64
 	metadata    checkpoint.Metadata
+	// If isLoadDeferred is set, machine is nil. A copy that replaces a Machine first becomes the replica's own
+	// checkpoint, and is then loaded as after a restart, so that the two Machines are never in memory together.
+	isLoadDeferred bool
+}
+
+// readCheckpoint sets l.metadata and l.machine from l.store, and returns the splits in that checkpoint.
+func (l *loadedMachine) readCheckpoint(g *Group) (children []directory.Split, err error) {
+	version := l.store.Acquire()
+	l.metadata = version.Manifest.Metadata
+	version.Release()
+	if l.isLoadDeferred {
+		return g.host.config.ReadSplits(l.store)
+	}
+	if l.machine, err = g.host.config.Load(g, l.store); err != nil {
+		return nil, err
+	}
+	if splitter, canSplit := l.machine.(Splitter); canSplit {
+		children = splitter.ListSplits()
+	}
+	return children, nil
 }
 
 // loadMachine runs on a worker with the result of opening or fetching a checkpoint. It must read no field
 // of r, because the loop may meanwhile install the branch of a split, which resets r.
-func (r *recovery) loadMachine(g *Group, storeNumber uint64, store *checkpoint.Store, err error) {
-	loaded := loadedMachine{store: store, storeNumber: storeNumber}
+func (r *recovery) loadMachine(g *Group, loaded loadedMachine, err error) {
+	var children []directory.Split
 	if err == nil {
-		version := store.Acquire()
-		loaded.metadata = version.Manifest.Metadata
-		version.Release()
-		loaded.machine, err = g.host.config.Load(g, store)
-		if err != nil {
-			store.Close()
+		if children, err = loaded.readCheckpoint(g); err != nil {
+			loaded.store.Close()
 		}
 	}
 	g.loop.executor.Post(func() {
 		if err != nil {
-			r.handleFailure(storeNumber, err)
+			r.handleFailure(loaded.storeNumber, err)
 		} else {
-			g.splits.awaitChildren(loaded.machine, func() { r.finishAttempt(loaded) })
+			g.splits.awaitChildren(children, func() { r.finishAttempt(loaded) })
 		}
 	})
 }
@@ -272,7 +289,9 @@ func (r *recovery) finishAttempt(loaded loadedMachine) {
 		r.closeMachine()
 	}
 	if err := r.checkReplacement(&loaded); err != nil {
-		loaded.machine.Close()
+		if !loaded.isLoadDeferred {
+			loaded.machine.Close()
+		}
 		loaded.store.Close()
 		r.handleFailure(loaded.storeNumber, err)
 		return
@@ -347,6 +366,12 @@ func (r *recovery) installMachine(loaded loadedMachine) {
 		group: g, store: loaded.store, hasLocalStore: true, lastStoreNumber: r.lastStoreNumber, isRunning: r.isRunning,
 	}
 	g.truncation.appendedBytes = 0
+	if loaded.isLoadDeferred {
+		r.store.Close()
+		r.store = nil
+		r.openLocalStore()
+		return
+	}
 	g.machine = loaded.machine
 	g.isLoaded.Store(true)
 	g.machine.Start()

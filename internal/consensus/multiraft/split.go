@@ -302,14 +302,11 @@ func (s *splits) hasUnsavedChildren() bool {
 	return len(s.unsavedChildren) > 0
 }
 
-// awaitChildren calls done on the loop once the children of machine, which is not yet
-// installed, are saved. If machine has skipped their splits, they fetch checkpoints.
-func (s *splits) awaitChildren(machine Machine, done func()) {
+// awaitChildren calls done on the loop once the children of a checkpoint, which is not yet
+// installed, are saved. If the replica has skipped their splits, they fetch checkpoints.
+func (s *splits) awaitChildren(children []directory.Split, done func()) {
 	g := s.group
-	var unsaved []directory.Split
-	if splitter, ok := machine.(Splitter); ok {
-		unsaved = slices.DeleteFunc(slices.Clone(splitter.ListSplits()), g.host.IsChildSaved)
-	}
+	unsaved := slices.DeleteFunc(slices.Clone(children), g.host.IsChildSaved)
 	if len(unsaved) == 0 {
 		done()
 		return
@@ -323,5 +320,5 @@ func (s *splits) awaitChildren(machine Machine, done func()) {
 			child.admission.isSuspect = child.admission.isSuspect && !isIntact
 		})
 	}
-	g.loop.executor.PostAfter(childPollInterval, func() { s.awaitChildren(machine, done) })
+	g.loop.executor.PostAfter(childPollInterval, func() { s.awaitChildren(children, done) })
 }
