@@ -52,6 +52,8 @@ type admission struct {
 	// termFloor and voteFloor are those maxima at the admission of a restored disk, and otherwise zero.
 	termFloor uint64
 	voteFloor entryID
+	// floorEpoch is the newest epoch of the replies, and so that of the log in which voteFloor names an entry.
+	floorEpoch directory.Epoch
 }
 
 type witness struct {
@@ -166,6 +168,7 @@ func (a *admission) adoptFloors() {
 	a.hasFloors = true
 	a.termFloor = a.highestTerm
 	a.voteFloor = a.bestEntry
+	a.floorEpoch = g.changes.getNewestMembership().GetEpoch()
 	g.drainRaft()
 	image := g.getImage()
 	if a.termFloor > image.hardState.Term || image.hardState.Vote == 0 {

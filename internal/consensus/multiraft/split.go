@@ -207,6 +207,10 @@ func (h *Host) postToChild(split directory.Split, task func(*Group)) {
 			if child.hardState.Term >= image.hardState.Term {
 				image.hardState.Term, image.hardState.Vote = child.hardState.Term, child.hardState.Vote
 			}
+			if split.Membership.IsEpochStart() && child.admission.floorEpoch < split.Membership.GetEpoch() {
+				// A recovery has repeated the split, so this log starts again and never reaches the lost entries.
+				child.admission.voteFloor = entryID{}
+			}
 			child.restartRaft(image)
 			child.writeBase(nil)
 		}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/node"
 )
@@ -81,5 +82,33 @@ func checkCopiedChildIsFenced(t *testing.T, isSaved bool) {
 		restartOnCopies(lostNodes[0])
 		s.waitForHealth()
 		s.require(s.hasFencedWrite(lostNodes[0], child, lostWrite), "the fenced child lacks its write")
+	})
+}
+
+// The copied mirror admits the child of a split that it has not applied, and then repeats that split as the source.
+func TestCopiedSourceLeadsChildOfRepeatedSplit(t *testing.T) {
+	runScenario(t, recoveryOptions, func(s *scenario) {
+		s.MirrorPrefix("r02", "r01")
+		mirror, lostNodes, key := s.findMirror(s.cell.ID), s.ListRegionNodes(2), formatKey(s.cell, "child")
+		mirror.Kill()
+		// The log then no longer reaches back to the mirror, which therefore receives no entry.
+		for range 64 {
+			s.executeOperation(&cutlinev1.Operation{
+				Type: cutlinev1.OperationType_OPERATION_TYPE_PUT, Key: []byte(key), Value: make([]byte, 4<<10),
+			}, lostNodes...)
+		}
+		s.Scheduler.RunFor(failoverTimeout)
+		s.splitAt(key, lostNodes...)
+		s.waitForPut(failoverTimeout, key, lostNodes...)
+		restartOnCopies(mirror)
+		childID := s.FindCell([]byte(key)).ID
+		s.stepUntil(failoverTimeout, "the child is admitted", func() bool {
+			child := mirror.GetGroup(childID)
+			return child != nil && child.IsAdmitted()
+		})
+		cutPower(lostNodes)
+		s.partitionNodes(lostNodes...)
+		s.RecoverGroups(newPrefixRecovery("r02"), mirror)
+		s.waitForPut(failoverTimeout, key, mirror)
 	})
 }
