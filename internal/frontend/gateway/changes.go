@@ -86,11 +86,16 @@ func (g *Gateway) ReadChanges(request replica.ChangeRequest, route ChangeRoute, 
 			return g.selectVoter(cell, int(g.self)+route.rotation+1)
 		})
 	}
+	readLocalChanges := g.config.Replicas.ReadChanges
+	if route.Replica == "" {
+		target = g.avoidStalledDisk(target, cell, route.failureCount)
+		readLocalChanges = addLocalTimeout(g, cell, readLocalChanges, func(history.ChangePage) {})
+	}
 	switch target {
 	case 0:
 		done(history.ChangePage{}, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "no node of cell %d in region %s is reachable", cell.ID, cell.Region))
 	case g.self:
-		g.readThrottledChanges(request, g.config.Replicas.ReadChanges, done)
+		g.readThrottledChanges(request, readLocalChanges, done)
 	default:
 		g.readThrottledChanges(request, g.newPeerChangeSource(target), done)
 	}

@@ -77,6 +77,7 @@ type Gateway struct {
 
 	sources     routeSources
 	largeWrites largeWriteBudget
+	localReads  localReads
 
 	admission nodeAdmission
 

@@ -34,6 +34,7 @@ func (r *pageRead) startAttempt() {
 	if r.request.Cell = owner.cell.ID; r.failureCount > 1 {
 		g.lookUpRoute(owner, r.request.Range.Start)
 	}
+	readLocalPage := g.config.Replicas.ReadPage
 	if target == 0 {
 		if r.failureCount%2 == 0 && g.config.Replicas.CanReadHistory(r.request.Cell) {
 			target = g.self
@@ -42,12 +43,14 @@ func (r *pageRead) startAttempt() {
 				return g.selectPageSource(owner.cell, r.failureCount/2)
 			})
 		}
+		target = g.avoidStalledDisk(target, owner.cell, r.failureCount)
+		readLocalPage = addLocalTimeout(g, owner.cell, readLocalPage, (*replica.Page).ReleaseRows)
 	}
 	switch target {
 	case 0:
 		r.finishAttempt(nil, peer.ErrNoResponse)
 	case g.self:
-		g.readThrottledPage(r.request, g.config.Replicas.ReadPage, r.finishAttempt)
+		g.readThrottledPage(r.request, readLocalPage, r.finishAttempt)
 	default:
 		g.readThrottledPage(r.request, func(request replica.PageRequest, done func(*replica.Page, error)) {
 			r.readFromPeer(target, request, done)
