@@ -114,6 +114,7 @@ func (n *testNode) GetLeader() directory.NodeID                    { return n.le
 func (n *testNode) IsLeader() bool                                 { return n.leader == n.id }
 func (n *testNode) IsAdmitted() bool                               { return n.isAdmitted }
 func (n *testNode) ReportCorruption(err error)                     { n.t.Fatal(err) }
+func (n *testNode) YieldLeadership(cause error)                    { n.t.Fatal(cause) }
 func (n *testNode) RequestFlush()                                  { n.loop.Post(n.machine.Flush) }
 
 func (n *testNode) GetMembership() directory.Membership {

@@ -36,6 +36,7 @@ type raftGroup interface {
 	GetMembership() directory.Membership
 	IsAdmitted() bool
 	ReportCorruption(err error)
+	YieldLeadership(cause error)
 	RequestFlush()
 	Propose(data []byte) error
 	ConfirmRead(done func(error))

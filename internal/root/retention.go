@@ -58,6 +58,11 @@ func (m *machine) proposeFloors(now int64, expiryTimes []int64) {
 		if err == nil && !m.isClosed && m.state.CanRaiseFloor(floor, now) {
 			_ = m.group.Propose(state.EncodeFloorEntry(now, floor))
 		}
+		if err.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE && !m.isClosed {
+			// Only the leader raises floors, so its read errors would stop collection on all nodes.
+			m.service.config.Logger.Warn("could not find the cut for the next floor", "error", err)
+			m.group.YieldLeadership(err)
+		}
 		m.proposeFloors(now, expiryTimes[1:])
 	}
 	if m.state.Latest.SealedAt <= expiryTimes[0] {

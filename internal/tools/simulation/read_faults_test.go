@@ -1,0 +1,50 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/node"
+	"github.com/muralto/cutline/internal/tools/checker"
+	"github.com/muralto/cutline/internal/tools/simulation/environment"
+)
+
+func TestStalledLocalReadMovesToPeer(t *testing.T) {
+	runScenario(t, scenarioOptions{seedCount: 2}, func(s *scenario) {
+		stalled, _ := s.getRoles(s.cell.ID)
+		key := formatKey(s.cell, "key")
+		write := s.requireAcknowledged(s.putKey(key, s.Nodes...))
+		s.requireAcknowledged(s.putKey(key, s.Nodes...))
+		requireRow := func() {
+			options := ScanOptions{Target: Target{AsOf: write.Revision}, Keys: keyspace.NewKeyRange([]byte(key)), ExtraTimeout: cutlinev1.DefaultTimeout - serverTimeout}
+			read := Await(s.Cluster, func(done func(*checker.SnapshotRead)) { s.NewClient("scenario", stalled).Scan(options, done) })
+			s.require(len(read.Rows) == 1 && read.Rows[0].Value == write.Value, "the scan returned %v, and ended as %s: %s", read.Rows, read.Outcome, read.Error)
+		}
+		stalled.GetProcess().SetExecutorDelay(node.ReadExecutor, 2*cutlinev1.DefaultTimeout)
+		requireRow()
+		startedAt := s.Scheduler.GetTime()
+		requireRow()
+		latency := s.Scheduler.GetTime() - startedAt
+		s.require(latency < time.Second, "a read took %v although the stall was known", latency)
+		stalled.GetProcess().SetExecutorDelay(node.ReadExecutor, 0)
+		s.Scheduler.RunFor(2 * cutlinev1.DefaultTimeout)
+	})
+}
+
+func TestReadErrorsOfRootLeaderDoNotStopCollection(t *testing.T) {
+	config := shortRetention
+	config.Retention, config.Tuning.SegmentCutCount = 10*time.Second, 4
+	runScenario(t, scenarioOptions{Config: config, seedCount: 2, meanDelay: 150 * time.Millisecond}, func(s *scenario) {
+		s.Scheduler.RunFor(config.Retention)
+		leader, followers := s.getRoles(directory.RootGroupID)
+		leader.Machine.GetDisk().InjectFault(environment.Fault{Operations: environment.OperationRead, PathSubstring: formatGroupPath(directory.RootGroupID)})
+		write := s.requireAcknowledged(s.putKey(formatKey(s.cell, "key"), s.Nodes...))
+		s.WaitUntil(2*config.Retention, "the floor has passed a write after the fault", func() bool {
+			return followers[0].GetRunning().Replicas.GetRetention().GetFloor(s.cell.Range) >= write.Revision
+		})
+		leader.Machine.GetDisk().ClearFaults()
+	})
+}
