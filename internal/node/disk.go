@@ -73,6 +73,9 @@ func OpenDisk(config DiskConfig) (*Disk, error) {
 		config.Logger.Error("the identity file is corrupt; this is now a new node", "error", err)
 	}
 	if errors.Is(err, codec.ErrCorrupt) || errors.Is(err, fs.ErrNotExist) {
+		if err := d.recoverJoinTarget(); err != nil {
+			return nil, err
+		}
 		return d, d.Abandon()
 	}
 	if err == nil {
@@ -126,13 +129,7 @@ func (d *Disk) Abandon() error {
 		if err != nil {
 			return err
 		}
-		next.JoinEndpoints = nil
-		next.JoinClusterID = known.ClusterID
-		for _, other := range known.Nodes {
-			if other.DiskID != d.GetID() && !other.Retired {
-				next.JoinEndpoints = append(next.JoinEndpoints, other.ClientAddress)
-			}
-		}
+		next.setJoinTarget(known, d.GetID())
 	}
 	return d.saveIdentity(next)
 }
@@ -162,11 +159,12 @@ func (d *Disk) saveIdentity(next identity) error {
 
 // removeReplacedData deletes abandoned data that no group of current counts on.
 func (d *Disk) removeReplacedData(current *directory.Directory) error {
-	return d.removeEntries(func(name string) bool {
+	err := d.removeEntries(func(name string) bool {
 		diskID, isData := strings.CutPrefix(name, dataPrefix)
 		former := current.FindNodeByDisk(diskID)
 		return isData && diskID != d.GetID() && former != nil && former.Retired && !current.HasReplicaOn(former.ID)
 	})
+	return errors.Join(err, d.removeReplacedStores(current))
 }
 
 func (d *Disk) removeEntries(matches func(name string) bool) error {

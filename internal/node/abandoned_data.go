@@ -1,0 +1,86 @@
+package node
+
+import (
+	"cmp"
+	"errors"
+	"io/fs"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/platform/durable"
+)
+
+// setJoinTarget makes i join the cluster of known, the directory of the data with diskID.
+func (i *identity) setJoinTarget(known *directory.Directory, diskID string) {
+	i.JoinEndpoints, i.JoinClusterID = nil, known.ClusterID
+	for _, other := range known.Nodes {
+		if other.DiskID != diskID && !other.Retired {
+			i.JoinEndpoints = append(i.JoinEndpoints, other.ClientAddress)
+		}
+	}
+}
+
+// recoverJoinTarget takes the cluster of a lost identity file from the newest readable directory, if there is one.
+func (d *Disk) recoverJoinTarget() error {
+	names, err := d.config.FS.List(d.config.Path)
+	slices.Sort(names)
+	var newest *directory.Directory
+	for _, name := range names {
+		diskID, isData := strings.CutPrefix(name, dataPrefix)
+		if !isData {
+			continue
+		}
+		encoded, err := durable.ReadFile(d.config.FS, filepath.Join(d.getPath(name), "directory"), formatVersion)
+		if err != nil {
+			continue
+		}
+		known, err := directory.Decode(encoded)
+		if err == nil && (newest == nil || cmp.Or(cmp.Compare(known.CreatedAt, newest.CreatedAt), cmp.Compare(known.Version, newest.Version)) > 0) {
+			newest = known
+			d.identity.setJoinTarget(known, diskID)
+		}
+	}
+	return err
+}
+
+// removeReplacedStores deletes each abandoned checkpoint whose group has replaced that replica. The copies
+// of the other groups may need its space.
+func (d *Disk) removeReplacedStores(current *directory.Directory) error {
+	names, err := d.config.FS.List(d.config.Path)
+	for _, name := range names {
+		diskID, isData := strings.CutPrefix(name, dataPrefix)
+		if former := current.FindNodeByDisk(diskID); isData && diskID != d.GetID() && former != nil && former.Retired {
+			err = errors.Join(err, d.removeReplacedStoresOf(former.ID, filepath.Join(d.getPath(name), groupsName), current))
+		}
+	}
+	return err
+}
+
+func (d *Disk) removeReplacedStoresOf(former directory.NodeID, groupsPath string, current *directory.Directory) error {
+	names, err := d.config.FS.List(groupsPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	storeNames := map[directory.GroupID][]string{}
+	for _, name := range names {
+		digits, _, _ := strings.Cut(name, "-")
+		if id, err := strconv.ParseUint(digits, 10, 64); err == nil {
+			storeNames[directory.GroupID(id)] = append(storeNames[directory.GroupID(id)], name)
+		}
+	}
+	// The rows of a cell without a checkpoint may be in that of its parent, which precedes it in key order.
+	isNeeded := false
+	for _, cell := range slices.Backward(current.Cells) {
+		isNeeded = isNeeded || cell.Membership.HasNode(former)
+		for _, name := range storeNames[cell.ID] {
+			if !isNeeded {
+				err = errors.Join(err, d.config.FS.RemoveAll(filepath.Join(groupsPath, name)))
+			}
+		}
+		isNeeded = isNeeded && len(storeNames[cell.ID]) == 0
+	}
+	return err
+}
