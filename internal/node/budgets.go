@@ -77,6 +77,7 @@ func (n *Node) checkQuorumGrowth(membership directory.Membership) *cutlinev1.Err
 }
 
 func (n *Node) checkBudgets() {
+	n.resizeBallast()
 	disk, budgets, name := n.config.Disk.config, n.config.Budgets, n.config.Identity.Name
 	space, err := disk.FS.GetDiskUsage(disk.Path)
 	if err != nil {

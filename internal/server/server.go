@@ -32,6 +32,7 @@ import (
 	"github.com/muralto/cutline/internal/platform/timeslice"
 	"github.com/muralto/cutline/internal/server/heap"
 	"github.com/muralto/cutline/internal/server/pinning"
+	"github.com/muralto/cutline/internal/storage/volume"
 )
 
 const (
@@ -77,7 +78,8 @@ func Run(ctx context.Context, options Options, getDroppedLineCount func() uint64
 		return newInvalid("the node of data directory %q has been decommissioned; empty the directory to join as a new node", options.DataDirectory)
 	}
 	disk, err := node.OpenDisk(node.DiskConfig{
-		FS: filesystem.System, Path: options.DataDirectory, GetFileIdentity: getFileIdentity, Random: newRandom(), Logger: options.Logger,
+		FS: volume.New(filesystem.System, options.DataDirectory), Path: options.DataDirectory,
+		GetFileIdentity: getFileIdentity, Random: newRandom(), Logger: options.Logger,
 	})
 	if err != nil {
 		return fmt.Errorf("open the data directory: %w", err)

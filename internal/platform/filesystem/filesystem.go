@@ -6,6 +6,8 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"slices"
+	"syscall"
 	"unsafe"
 )
 
@@ -63,6 +65,24 @@ type DiskUsage struct {
 	AvailableBytes uint64
 	TotalBytes     uint64
 	UsedBytes      uint64
+}
+
+// IsNoSpace reports whether err is caused by a full disk or an exhausted quota.
+func IsNoSpace(err error) bool {
+	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
+}
+
+// IsMediaError reports whether err, from a read, may be caused by a bad sector or a failed checksum of the file system.
+func IsMediaError(err error) bool {
+	return slices.ContainsFunc(mediaErrors, func(target error) bool { return errors.Is(err, target) })
+}
+
+// DisableCopyOnWrite makes overwrites of the files that are later created in directory allocate no space,
+// if fileSystem has such a setting.
+func DisableCopyOnWrite(fileSystem FS, directory string) {
+	if configurable, hasSetting := fileSystem.(interface{ DisableCopyOnWrite(directory string) }); hasSetting {
+		configurable.DisableCopyOnWrite(directory)
+	}
 }
 
 // LinkOrCopy gives the immutable file at oldPath the additional name newPath. On a file system

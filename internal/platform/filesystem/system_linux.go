@@ -2,6 +2,7 @@ package filesystem
 
 import (
 	"errors"
+	"os"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,6 +13,24 @@ const (
 	maxWritebackBytes = 1 << 20
 	largeFileBytes    = 16 << 20
 )
+
+// noCopyOnWriteFlag is FS_NOCOW_FL of linux/fs.h.
+const noCopyOnWriteFlag = 0x00800000
+
+// ext4 and xfs report a failed checksum as EBADMSG, and damaged metadata as EUCLEAN.
+var mediaErrors = []error{unix.EIO, unix.EBADMSG, unix.EUCLEAN}
+
+// DisableCopyOnWrite sets FS_NOCOW_FL, which new files inherit on btrfs. Other file systems refuse or ignore the flag.
+func (*systemFS) DisableCopyOnWrite(directory string) {
+	file, err := os.Open(directory)
+	if err != nil {
+		return
+	}
+	if flags, err := unix.IoctlGetUint32(int(file.Fd()), unix.FS_IOC_GETFLAGS); err == nil && flags&noCopyOnWriteFlag == 0 {
+		_ = unix.IoctlSetPointerInt(int(file.Fd()), unix.FS_IOC_SETFLAGS, int(flags|noCopyOnWriteFlag))
+	}
+	_ = file.Close() // Nothing was written.
+}
 
 func getBlockBytes(status *unix.Statfs_t) uint64 { return uint64(status.Frsize) }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/platform/filesystem"
 	"github.com/muralto/cutline/internal/storage/checkpoint"
 )
 
@@ -61,9 +62,24 @@ func (f *Flush) Run(metadata checkpoint.Metadata, state io.WriterTo) error {
 	// The segments are retained first: if Close has dropped them, prepareWrite fails.
 	captured := h.retainSealedThrough(f.revision)
 	defer releaseSegments(captured...)
+	segments := selectSegmentsAfter(captured, previous.headRevision)
+	// state can be written only once, so on a full disk the flushes alternate between a delta and a base.
+	if h.hasDeltaLackedSpace && f.canReplaceFiles(segments) {
+		h.hasDeltaLackedSpace = false
+		return f.replaceFiles(segments, metadata, state)
+	}
+	err := f.storeSegments(segments, metadata, state, false)
+	h.hasDeltaLackedSpace = filesystem.IsNoSpace(err)
+	return err
+}
+
+// storeSegments makes one attempt of Run. With replacesFiles it stores a base, and drops all other files.
+func (f *Flush) storeSegments(segments []segment, metadata checkpoint.Metadata, state io.WriterTo, replacesFiles bool) error {
+	h := f.history
 	if err := h.prepareWrite(); err != nil {
 		return err
 	}
+	previous := h.layout.Load().progress
 	next := progress{headRevision: previous.headRevision, flushedRevision: f.revision}
 	writer := stateWriterPool.Get().(*stateWriter)
 	defer stateWriterPool.Put(writer)
@@ -71,10 +87,15 @@ func (f *Flush) Run(metadata checkpoint.Metadata, state io.WriterTo) error {
 	if err != nil {
 		return fmt.Errorf("write the state at revision %d: %w", f.revision, err)
 	}
-	if segments := selectSegmentsAfter(captured, previous.headRevision); len(segments) > 0 {
+	if len(segments) > 0 {
 		next.headRevision = segments[len(segments)-1].lastRevision
-		delta := description{afterRevision: previous.headRevision, revision: next.headRevision}
-		file, err := h.writeFile(delta, filePart{keys: f.keys, sources: listSegmentSources(segments)})
+		var file checkpoint.File
+		if replacesFiles {
+			file, err = f.writeBase(segments)
+		} else {
+			delta := description{afterRevision: previous.headRevision, revision: next.headRevision}
+			file, err = h.writeFile(delta, filePart{keys: f.keys, sources: listSegmentSources(segments)})
+		}
 		if err != nil {
 			h.config.Store.DiscardFiles(files)
 			return fmt.Errorf("flush through revision %d: %w", f.revision, err)
@@ -84,6 +105,9 @@ func (f *Flush) Run(metadata checkpoint.Metadata, state io.WriterTo) error {
 	err = h.updateManifest(func(manifest *checkpoint.Manifest) {
 		manifest.Metadata = metadata
 		manifest.State = next.encodeState(inlineState)
+		if replacesFiles {
+			manifest.Files = nil
+		}
 		manifest.Files = append(slices.DeleteFunc(manifest.Files, isStateFile), files...)
 	})
 	if err != nil {

@@ -10,7 +10,7 @@
 //   - Deltas are disjoint, and a file never omits a version of the keys that it covers,
 //     so a read whose chain has no gap is exact. Any other read fails with ErrExpired.
 //   - The chain of the head, the newest revision in any file, has no gap and covers all keys.
-//   - A segment is dropped only after a durable manifest lists its delta.
+//   - A segment is dropped only after a durable manifest lists its delta, or a base that replaces it.
 //
 // Append, StartFlush, NewView, GetUnflushedBytes and Close belong to one event loop, and
 // never wait for I/O or for a sort. The other Get methods are cheap
@@ -26,6 +26,7 @@ import (
 	"sync"
 	"sync/atomic"
 
+	"github.com/muralto/cutline/internal/model/cut"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/record"
 	"github.com/muralto/cutline/internal/storage/arena"
@@ -80,8 +81,17 @@ type History struct {
 	// liveBytes is the last argument of SetLiveBytes.
 	liveBytes atomic.Int64
 
-	// flushMutex serializes flushes.
+	// lastRetention is the last argument of Maintain.
+	lastRetention atomic.Pointer[cut.Retention]
+	// rangeSizes belongs to Maintain.
+	rangeSizes map[uint64]*rangeSize
+
+	// flushMutex serializes flushes, and guards the two fields that follow it.
 	flushMutex sync.Mutex
+	// hasDeltaLackedSpace is set if the last flush wrote a delta, and failed on a full disk.
+	hasDeltaLackedSpace bool
+	// oversizedBaseRevision is that of the last base that failed with errBaseTooLarge.
+	oversizedBaseRevision int64
 	// layoutMutex orders the stores to layout.
 	layoutMutex sync.Mutex
 	layout      atomic.Pointer[layout]

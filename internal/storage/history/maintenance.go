@@ -5,6 +5,8 @@ import (
 	"slices"
 
 	"github.com/muralto/cutline/internal/model/cut"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/platform/filesystem"
 	"github.com/muralto/cutline/internal/storage/checkpoint"
 )
 
@@ -15,8 +17,19 @@ const maxJobsPerCall = 32
 // not need. Only one call may run at a time. After an error every retained position is
 // still readable.
 func (h *History) Maintain(retention *cut.Retention) error {
+	h.lastRetention.Store(retention)
+	if h.rangeSizes == nil {
+		h.rangeSizes = map[uint64]*rangeSize{}
+	}
 	for range maxJobsPerCall {
-		if hasRun, err := h.runNextJob(retention); err != nil {
+		hasRun, err := h.runNextJob(retention, false)
+		if filesystem.IsNoSpace(err) && h.newPlanner(h.layout.Load(), retention).planFullDiskJob() != nil {
+			err = h.config.Store.RunWithBallast(func() (err error) {
+				hasRun, err = h.runNextJob(retention, true)
+				return err
+			})
+		}
+		if err != nil {
 			return fmt.Errorf("maintain history %v at root index %d: %w", h.GetStoredRange(), retention.RootIndex, err)
 		} else if !hasRun {
 			break
@@ -25,7 +38,7 @@ func (h *History) Maintain(retention *cut.Retention) error {
 	return nil
 }
 
-func (h *History) runNextJob(retention *cut.Retention) (hasRun bool, err error) {
+func (h *History) runNextJob(retention *cut.Retention, isDiskFull bool) (hasRun bool, err error) {
 	if err := h.prepareWrite(); err != nil {
 		return false, err
 	}
@@ -35,9 +48,14 @@ func (h *History) runNextJob(retention *cut.Retention) (hasRun bool, err error) 
 	if err != nil {
 		return false, err
 	}
-	next := h.newPlanner(files, retention).planJob()
+	var next *job
+	if p := h.newPlanner(files, retention); isDiskFull {
+		next = p.planFullDiskJob()
+	} else if next = p.planJob(); next == nil {
+		next, err = p.planForeignKeyRemoval(version, retention.GetFloor(keyspace.Range{}), h.rangeSizes)
+	}
 	if next == nil {
-		return false, nil
+		return false, err
 	}
 	var added []checkpoint.File
 	if len(next.inputs) > 0 {

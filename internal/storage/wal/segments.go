@@ -8,7 +8,6 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"syscall"
 
 	"github.com/muralto/cutline/internal/platform/codec"
 	"github.com/muralto/cutline/internal/platform/durable"
@@ -61,6 +60,7 @@ func createSegmentSet(fileSystem filesystem.FS, directory string, sectorsPerSegm
 	if err := durable.CreateDirectory(fileSystem, directory); err != nil {
 		return nil, err
 	}
+	filesystem.DisableCopyOnWrite(fileSystem, directory)
 	for _, number := range []uint64{1, 2} {
 		if err := s.allocateFile(number); err != nil {
 			return nil, err
@@ -102,10 +102,6 @@ func classifyMissing(err error) error {
 		return fmt.Errorf("%w: %w", codec.ErrCorrupt, err)
 	}
 	return err
-}
-
-func isNoSpace(err error) bool {
-	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
 }
 
 func (s *segmentSet) getManifestPath() string {
@@ -155,7 +151,7 @@ func (s *segmentSet) addSpare(number uint64) (isAdded bool, err error) {
 		s.spares = append(s.spares, number)
 		return true, nil
 	}
-	if isNoSpace(err) {
+	if filesystem.IsNoSpace(err) {
 		if err = s.fileSystem.Remove(s.getPath(number)); errors.Is(err, fs.ErrNotExist) {
 			err = nil
 		}
@@ -222,7 +218,7 @@ func (s *segmentSet) extendSegments(end uint64) (hasSpace bool, err error) {
 		index := slices.IndexFunc(s.spares, func(spare uint64) bool {
 			return spare <= s.manifest.lastSegment || spare > next.lastSegment
 		})
-		if err := s.fileSystem.Rename(s.getPath(s.spares[index]), s.getPath(number)); isNoSpace(err) {
+		if err := s.fileSystem.Rename(s.getPath(s.spares[index]), s.getPath(number)); filesystem.IsNoSpace(err) {
 			return false, nil
 		} else if err != nil {
 			return false, err
