@@ -22,7 +22,7 @@ func startGuard(ctx context.Context, options Options, identity *cutlinev1.NodeId
 	host, _, _ := net.SplitHostPort(identity.ClientAddress) // getIdentity has built it.
 	store, err := certificates.LoadNode(options.TLS, options.Name, host)
 	if err != nil {
-		return nil, newInvalid("load the TLS files: %v", err)
+		return nil, classifyStartError("load the TLS files", err)
 	} else if store == nil {
 		return nil, nil
 	}

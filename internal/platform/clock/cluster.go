@@ -32,7 +32,8 @@ type Trust uint8
 
 const (
 	// TrustSuspect marks a node whose wall clock is behind its recorded time, or implausibly far
-	// beyond it. Its Reading.ClusterTime continues from the recorded time.
+	// beyond it. Its Reading.ClusterTime continues from the recorded time. A starting node also
+	// announces its recorded time this way, if its region is about to start below it.
 	TrustSuspect Trust = iota
 	// TrustStarting marks a wall clock that no peer has confirmed.
 	TrustStarting
@@ -67,6 +68,8 @@ type Cluster struct {
 	// isMajorityRequested is set by GetMajorityTime, and cleared by Adjust.
 	isMajorityRequested atomic.Bool
 	mayStartAlone       atomic.Bool
+	// isRecordedTimeNeeded is set once the wall clocks of a starting region have been below start.lastTime.
+	isRecordedTimeNeeded atomic.Bool
 
 	// The remaining fields belong to the caller of Adjust.
 	start startState
@@ -114,6 +117,14 @@ func getSlowedTime(elapsed time.Duration) int64 {
 
 // GetReading returns the state of the clock, for peers.
 func (c *Cluster) GetReading() Reading {
+	reading := c.getOwnReading()
+	if reading.Trust == TrustStarting && c.isRecordedTimeNeeded.Load() {
+		reading.Trust, reading.ClusterTime = TrustSuspect, c.start.lastTime
+	}
+	return reading
+}
+
+func (c *Cluster) getOwnReading() Reading {
 	trust := Trust(c.trust.Load())
 	now, _ := c.GetClusterTime()
 	return Reading{Trust: trust, ClusterTime: now, WallTime: c.source.GetWallTime(), AcceptedTime: c.acceptedTime.Load()}
@@ -121,7 +132,7 @@ func (c *Cluster) GetReading() Reading {
 
 // getReadingAt returns the state of the clock at the past elapsed time readAt.
 func (c *Cluster) getReadingAt(readAt time.Duration) Reading {
-	reading := c.GetReading()
+	reading := c.getOwnReading()
 	reading.ClusterTime = c.convertElapsed(readAt)
 	// A pause before this line only lowers the wall time, and cluster time follows no wall clock backwards.
 	reading.WallTime -= (c.GetElapsed() - readAt).Microseconds()

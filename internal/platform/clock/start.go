@@ -37,6 +37,17 @@ func joinTime(own Reading, lower, upper int64) int64 {
 	return lower
 }
 
+// listPlausibleWallTimes returns the start times that the wall clocks of starting nodes propose.
+func listPlausibleWallTimes(readings []Reading) []int64 {
+	wallTimes := listClusterTimes(readings, TrustStarting)
+	for _, reading := range readings {
+		if reading.Trust == TrustSuspect && isPlausibleStart(reading.WallTime, reading.ClusterTime) {
+			wallTimes = append(wallTimes, max(reading.WallTime, reading.ClusterTime))
+		}
+	}
+	return wallTimes
+}
+
 // selectStartTime returns the first time of a region in which no node has a valid time.
 func (c *Cluster) selectStartTime(own Reading, readings []Reading, regions RemoteRegions) (int64, bool) {
 	// Below a time that the region has used, its cells would find every deadline expired.
@@ -45,7 +56,7 @@ func (c *Cluster) selectStartTime(own Reading, readings []Reading, regions Remot
 		usedTime = max(usedTime, recordedTime)
 	}
 	hasTimedOut := c.readAt-c.start.waitingSince >= agreementTimeout
-	wallTimes := listClusterTimes(readings, TrustStarting)
+	wallTimes := listPlausibleWallTimes(readings)
 	hasWallTime := len(wallTimes) > 0
 	selected := usedTime
 	isAgreed := false
@@ -53,6 +64,9 @@ func (c *Cluster) selectStartTime(own Reading, readings []Reading, regions Remot
 		// The lower median counts, because only a time that is too low can be corrected later.
 		lower, upper := getMedians(wallTimes)
 		selected = max(lower, usedTime)
+		if c.start.lastTime-lower > tolerance {
+			c.isRecordedTimeNeeded.Store(true)
+		}
 		isAgreed = len(wallTimes) > 1 && upper-lower <= tolerance
 		if hasTimedOut && upper-lower > tolerance && len(regions) == 0 {
 			c.start.rejectedOffset = upper - c.readAt.Microseconds()
@@ -95,7 +109,7 @@ func (r RemoteRegions) listStartTimes() (times []int64) {
 	for _, readings := range r {
 		if validTimes := listClusterTimes(readings, TrustValid); len(validTimes) > 0 {
 			times = append(times, getLowerMedian(validTimes))
-		} else if wallTimes := listClusterTimes(readings, TrustStarting); len(wallTimes) > 1 {
+		} else if wallTimes := listPlausibleWallTimes(readings); len(wallTimes) > 1 {
 			times = append(times, getLowerMedian(wallTimes))
 		}
 	}

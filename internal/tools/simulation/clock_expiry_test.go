@@ -39,6 +39,7 @@ func TestAcceptedClockJumpExpiresNothing(t *testing.T) {
 				replica := s.ListReplicaNodes(s.cell.ID)[0]
 				s.requireScan(unpinned, s.cell.Range, replica)
 
+				s.deletePinsAt(unpinned, s.cell.Range)
 				s.Scheduler.RunFor(lifetime / 2)
 				s.require(s.getPinError("audit", gateway) != nil, "the pin remains after its TTL of %v", lifetime)
 				read := s.scanReplica(unpinned, s.cell.Range, replica)
