@@ -47,6 +47,8 @@ type Demotion struct {
 	// nextStepAt is when the penalty falls, and penalizedAt when it was last above 0.
 	nextStepAt  time.Duration
 	penalizedAt time.Duration
+	// isExemptFromLimit is set if channels have failed since the start of the last demotion.
+	isExemptFromLimit bool
 }
 
 // UpdatePenalty returns the penalty of the node after comparison.
@@ -57,16 +59,23 @@ func (d *Demotion) UpdatePenalty(comparison Comparison, now time.Duration) Penal
 	} else {
 		d.score = max(d.score-scoreDecrement, 0)
 	}
-	// A channel fails only after seconds without progress, so it needs no score.
-	isDemotionDue := comparison.HasFailedChannels() || isSlow && (d.score == demotionScore || d.penalty > 0 && d.score >= relapseScore)
+	isDemotionDue := isSlow && (d.score == demotionScore || d.penalty > 0 && d.score >= relapseScore)
 	switch {
-	case d.penalty == MaxPenalty && comparison.isDemotionLimitReached(comparison.Own.ID):
+	case comparison.HasFailedChannels():
+		// A channel fails only after seconds without progress, so it needs no score. The node serves no peer, so its
+		// demotion costs the region no capacity.
+		if d.penalty < MaxPenalty {
+			d.demoteNode(now)
+		}
+		d.isExemptFromLimit = true
+		d.postponeRecovery(now)
+	case d.penalty == MaxPenalty && !d.isExemptFromLimit && comparison.isDemotionLimitReached(comparison.Own.ID):
 		// Several nodes were demoted before they heard of each other.
 		d.penalty = 0
 	case isDemotionDue && d.penalty < MaxPenalty && !comparison.isDemotionLimitReached(math.MaxUint64):
 		d.demoteNode(now)
 	case d.penalty == 0:
-	case comparison.HasFailedChannels() || comparison.exceedsMedians(normalFactor):
+	case comparison.exceedsMedians(normalFactor):
 		d.postponeRecovery(now)
 	case now >= d.nextStepAt:
 		d.penalty--
@@ -84,6 +93,7 @@ func (d *Demotion) demoteNode(now time.Duration) {
 	}
 	d.backoff = min(max(2*d.backoff, minDemotionBackoff), maxDemotionBackoff)
 	d.penalty = MaxPenalty
+	d.isExemptFromLimit = false
 	d.postponeRecovery(now)
 }
 

@@ -80,12 +80,17 @@ type NodeReport struct {
 type Comparison struct {
 	Own   NodeReport
 	Peers []NodeReport
-	// FailedPeerCount is the number of live peers, not demoted, to which a channel has recently failed.
-	FailedPeerCount int
+	// FailedPeerCount is the number of live peers to which a channel has recently failed.
+	// DemotedFailedPeerCount of them are demoted.
+	FailedPeerCount, DemotedFailedPeerCount int
 }
 
-// HasFailedChannels reports whether FailedPeerCount locates the fault at this node.
-func (c Comparison) HasFailedChannels() bool { return c.FailedPeerCount >= minObserverCount }
+// HasFailedChannels reports whether FailedPeerCount locates the fault at this node. The demotion of a peer
+// explains the failures of its channels, unless this node has failures with all its peers.
+func (c Comparison) HasFailedChannels() bool {
+	unexplainedCount := c.FailedPeerCount - c.DemotedFailedPeerCount
+	return unexplainedCount >= minObserverCount || unexplainedCount > 0 && c.FailedPeerCount >= max(minObserverCount, len(c.Peers))
+}
 
 // GetMedians returns the latencies of the region, each of which is 0 if too few nodes report it.
 func (c Comparison) GetMedians() (roundTrip, syncLatency time.Duration) {

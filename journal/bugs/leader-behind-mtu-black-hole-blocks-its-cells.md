@@ -13,9 +13,10 @@ regional peers is demoted like a slow one, with the same backoff and a warning. 
 **Rejected.** Marking the peer as down. With another node lost, that would take the quorum from a cell that still serves small writes. A demotion is
 only a preference.
 
-**Cost.** Detection takes one stall timeout of 4 s, or two if the relay has to meet the fault first. At most a third of a region is demoted, so in a
-region of three, a node that is already demoted as slow prevents this demotion. The peer protocol has two new kinds of message, which earlier versions
-ignore.
+**Cost.** Detection takes one stall timeout of 4 s, or two if the relay has to meet the fault first. Such a demotion is exempt from the limit of a
+third of the region, because a slow follower would otherwise keep the faulty leader in its role. The peer protocol has two new kinds of message, which
+earlier versions ignore.
 
-**Tests.** `TestLeaderBehindMTUBlackHoleIsDemoted`; `TestRestartsAndPartitionsDemoteNoNode` and
+**Tests.** `TestLeaderBehindMTUBlackHoleIsDemoted` and `TestSlowFollowerDoesNotPreventDemotionForFailedChannels`;
+`TestRestartsAndPartitionsDemoteNoNode` and
 `TestChannelFailureCountsOnlyWithoutPeerLoss` guard against false demotions.

@@ -171,9 +171,11 @@ func (e *Endpoint) buildComparison(peers []*peerState, now time.Duration) (compa
 		if speed.reportedAt > 0 && now-speed.reportedAt <= flow.MaxReportAge {
 			comparison.Peers = append(comparison.Peers, speed.report)
 		}
-		// The demotion of a peer explains the failures of its channels.
-		if known.hasFailedChannel.Load() && speed.report.Penalty < flow.MaxPenalty {
+		if known.hasFailedChannel.Load() {
 			comparison.FailedPeerCount++
+			if speed.report.Penalty == flow.MaxPenalty {
+				comparison.DemotedFailedPeerCount++
+			}
 		}
 		speed.mutex.Unlock()
 	}

@@ -179,3 +179,20 @@ func TestConfirmedRootReadBypassesReplicaWithoutLeader(t *testing.T) {
 		s.requireSuccess(s.getPinError("pin", followers[0]))
 	})
 }
+
+func TestSlowFollowerDoesNotPreventDemotionForFailedChannels(t *testing.T) {
+	runScenario(t, scenarioOptions{}, func(s *scenario) {
+		slow, others := s.getRoles(s.cell.ID)
+		slow.AddPacketDelay(30 * time.Millisecond)
+		leader := s.waitForLeader(3*failoverTimeout, s.cell.ID, others...)
+		healthy := excludeNodes(others, leader)[0]
+		s.Scheduler.RunFor(failoverTimeout)
+		leader.Machine.SetFirewall(environment.Firewall{MaxInboundBytes: 1400})
+		s.WaitUntil(3*failoverTimeout, "the healthy node leads", func() bool {
+			s.putRandomValue(formatKey(s.cell, "key"), 2000, healthy)
+			return isLeader(healthy, s.cell.ID)
+		})
+		s.requireService(20*time.Second, 2000, healthy)
+		leader.Machine.SetFirewall(environment.Firewall{})
+	})
+}
