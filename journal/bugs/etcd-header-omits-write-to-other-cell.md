@@ -7,11 +7,13 @@ ms.
 
 **Cause.** A node measured 20 clocks per second from its first call on, but served at once. It ignored offsets above 500 ms.
 
-**Fix.** The first call waits until every node has answered a ping or timed out. All measured offsets count. Above 3 s, a call fails before
-it has an effect. Calls that etcd answers with the revision of one member do not wait for a large offset, so leases survive it. The same
-holds for a `serializable` read, which may be stale in etcd too.
+**Fix.** The first call waits until every node has answered a ping or timed out. Measured offsets count, except those of
+[outliers](wrong-clocks-of-one-region-stop-etcd-api-everywhere.md). Above 3 s, a call fails before
+it has an effect. Calls that etcd answers with the revision of one member do not wait for a large offset, so leases survive it. A
+`serializable` read does not start from the fastest clock, but waits until the slowest has passed its revision, or fails above 3 s, because
+a watch may start from its header.
 
-**Cost.** Up to 1 s for the first call. A region with a wrong time now delays or fails the etcd calls on keys of all regions.
+**Cost.** Up to 1 s for the first call. An offset that counts delays or fails the etcd calls on keys of all regions.
 
 **Test.** `TestFirstCompleteTimeBoundsCoverAllClocks`, `TestFirstCallWaitsForMeasurementOfClocks`,
 `TestLargeClockOffsetRefusesWritesButNotLeaseCalls`, `TestClockSpreadCountsOnlyProvenOffsets`.

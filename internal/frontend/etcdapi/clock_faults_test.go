@@ -73,6 +73,29 @@ func TestLargeClockOffsetRefusesWritesButNotLeaseCalls(t *testing.T) {
 	})
 }
 
+// resumingBackend measures a clock that is 5 s behind, after resumedAt and until correctedAt.
+type resumingBackend struct {
+	*fakeBackend
+	resumedAt, correctedAt time.Time
+}
+
+func (b *resumingBackend) GetTimeBounds() (gateway.TimeBounds, error) {
+	if now := time.Now(); now.After(b.resumedAt) && now.Before(b.correctedAt) {
+		return gateway.TimeBounds{Earliest: now.Add(-5 * time.Second).UnixMicro(), Latest: now.UnixMicro(), IsPartial: true}, nil
+	}
+	return b.fakeBackend.GetTimeBounds()
+}
+
+func TestCommittedPutWaitsForCorrectionOfClock(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		backend := &resumingBackend{newFakeBackend(nil), time.Now(), time.Now().Add(time.Second / 2)}
+		_, err := newService(backend).Put(t.Context(), &pb.PutRequest{Key: []byte("key")})
+		if delay := time.Since(backend.correctedAt); err != nil || delay < 0 || delay > time.Second/4 {
+			t.Errorf("the put ended %v after the correction, with the error %v", delay, err)
+		}
+	})
+}
+
 type fakeWatchServer struct {
 	pb.Watch_WatchServer
 	ctx context.Context

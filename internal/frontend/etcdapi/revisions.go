@@ -26,7 +26,8 @@ const (
 	validClockTimeout      = 3 * time.Second
 	validClockPollInterval = 10 * time.Millisecond
 	// maxCommitWait exceeds the lead of any revision over the slowest correct clock.
-	maxCommitWait = 3 * time.Second
+	maxCommitWait          = 3 * time.Second
+	commitWaitPollInterval = 100 * time.Millisecond
 	// maxMemberRevisionWait is a quarter of the shortest TTL of a lease.
 	maxMemberRevisionWait = minLeaseSeconds * time.Second / 4
 )
@@ -102,12 +103,13 @@ func (s *Service) waitUntilPassed(ctx context.Context, revision int64) error {
 		switch remaining := revision + 1 - bounds.Earliest; {
 		case remaining <= 0:
 			s.highestRevision.CompareAndSwap(highest, revision)
-		case remaining > maxCommitWait.Microseconds():
+		case remaining > maxCommitWait.Microseconds() && !bounds.IsPartial:
 			return status.Errorf(codes.FailedPrecondition,
 				"cutline: revision %d is more than %v ahead of cluster time %d; check the clocks of the nodes",
 				revision, maxCommitWait, bounds.Earliest)
 		default:
-			if err := sleepFor(ctx, time.Duration(remaining)*time.Microsecond); err != nil {
+			// The correction of a clock can end the wait early.
+			if err := sleepFor(ctx, min(time.Duration(remaining)*time.Microsecond, commitWaitPollInterval)); err != nil {
 				return err
 			}
 		}
@@ -180,7 +182,8 @@ func (s *Service) executeRead(
 }
 
 // executeSerializableRead runs operation at the revision of its cell, which may be below that of an
-// acknowledged write to another cell. Its error is not yet converted.
+// acknowledged write to another cell. It still needs the commit wait, because a watch may start from its header.
+// Its error is not yet converted.
 func (s *Service) executeSerializableRead(
 	ctx context.Context, operation *cutlinev1.Operation,
 ) (*cutlinev1.Result, error) {

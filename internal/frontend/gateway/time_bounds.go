@@ -12,7 +12,8 @@ import (
 type TimeBounds struct {
 	Earliest int64
 	Latest   int64
-	// IsPartial is set until each node has been measured, or has failed to answer.
+	// IsPartial is set until each node has been measured, or has failed to answer, and while a new, large offset
+	// may still be corrected.
 	IsPartial bool
 }
 

@@ -65,9 +65,22 @@ func (b *clockBounds) addPong(pong *receivedPong) {
 	*b = clockBounds{lower: lower, upper: upper, measuredAt: pong.receivedAt}
 }
 
+// getOffsets returns the proven lead and lag of the peer at the elapsed time now, in microseconds. ownOffset is the
+// cluster time of this node minus now.
+func (b clockBounds) getOffsets(now time.Duration, ownOffset int64) (lead, lag int64) {
+	bounds := b.widenUntil(now)
+	return bounds.lower - ownOffset, ownOffset - bounds.upper
+}
+
+type fullClockSpread struct {
+	ClockSpread
+	// awaitsCorrection is set during the first clockCorrectionTimeout of an offset above maxAgreedOffset.
+	awaitsCorrection bool
+}
+
 type clockSpreadState struct {
 	current        atomic.Pointer[ClockSpread]
-	full           atomic.Pointer[ClockSpread]
+	full           atomic.Pointer[fullClockSpread]
 	isMeasuringAll atomic.Bool
 	// orderRequestedAt is the elapsed time from which NeedsRevisionOrder holds.
 	orderRequestedAt atomic.Pointer[time.Duration]
@@ -75,6 +88,8 @@ type clockSpreadState struct {
 	isComplete atomic.Bool
 	// measurementTickCount counts the ticks of that measurement. It belongs to Config.Loop.
 	measurementTickCount int
+	// lastAgreedAt is the last elapsed time at which full had no offset above maxAgreedOffset. It belongs to Config.Loop.
+	lastAgreedAt time.Duration
 }
 
 // includeOffsets widens s to lead and lag, which are in microseconds.
@@ -83,12 +98,13 @@ func (s *ClockSpread) includeOffsets(lead, lag int64) {
 	s.Lag = max(s.Lag, time.Duration(lag)*time.Microsecond)
 }
 
-// GetFullClockSpread is GetClockSpread with the offsets above maxClockSpread. isComplete is set once each node has been
-// measured or has failed to answer, which needs MeasureAllClocks.
+// GetFullClockSpread is GetClockSpread with the offsets above maxClockSpread, except those of outliers
+// (clock_outliers.go). isComplete is set once each node has been measured or has failed to answer, which needs
+// MeasureAllClocks. It is unset again while a new, large offset may still be corrected.
 func (e *Endpoint) GetFullClockSpread() (spread ClockSpread, isComplete bool) {
 	isComplete = e.clockSpread.isComplete.Load()
 	if full := e.clockSpread.full.Load(); full != nil {
-		spread = *full
+		return full.ClockSpread, isComplete && !full.awaitsCorrection
 	}
 	return spread, isComplete
 }
@@ -122,14 +138,15 @@ func (e *Endpoint) updateClockSpread(peers []*peerState) {
 	ownOffset := clusterTime - now.Microseconds()
 	var spread, full ClockSpread
 	isMeasuringAll := e.clockSpread.isMeasuringAll.Load()
+	agreesWithMajority := e.agreesWithMostRegions(peers, now, ownOffset)
 	for _, measured := range peers {
 		if !measured.clockBounds.isValidAt(now) {
 			continue
 		}
-		bounds := measured.clockBounds.widenUntil(now)
-		lead := bounds.lower - ownOffset
-		lag := ownOffset - bounds.upper
-		full.includeOffsets(lead, lag)
+		lead, lag := measured.clockBounds.getOffsets(now, ownOffset)
+		if !agreesWithMajority || !isClockOutlier(lead, lag, now-measured.clockBounds.measuredAt) {
+			full.includeOffsets(lead, lag)
+		}
 		if max(lead, lag) <= maxClockSpread.Microseconds() {
 			spread.includeOffsets(lead, lag)
 		} else if isMeasuringAll && e.tickCount%repeatedPingTickCount == 0 {
@@ -138,7 +155,11 @@ func (e *Endpoint) updateClockSpread(peers []*peerState) {
 		}
 	}
 	e.clockSpread.current.Store(&spread)
-	e.clockSpread.full.Store(&full)
+	agreesWithAll := max(full.Lead, full.Lag) <= maxAgreedOffset
+	if agreesWithAll {
+		e.clockSpread.lastAgreedAt = now
+	}
+	e.clockSpread.full.Store(&fullClockSpread{full, !agreesWithAll && now-e.clockSpread.lastAgreedAt < clockCorrectionTimeout})
 
 	if isMeasuringAll {
 		if !e.clockSpread.isComplete.Load() {
