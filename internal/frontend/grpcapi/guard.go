@@ -8,10 +8,12 @@ import (
 	"slices"
 	"time"
 
+	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -25,6 +27,9 @@ import (
 
 // untrustedCloseDelay is how long a connection stays open after its certificate has lost its trust.
 const untrustedCloseDelay = time.Second
+
+// maxUnqueuedUnits is the size of the largest response of an etcd watch that is charged at once.
+const maxUnqueuedUnits = 8
 
 var errNoCaller = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAUTHENTICATED, "the connection has no client certificate")
 
@@ -264,6 +269,11 @@ func (g *guardedStream) RecvMsg(message any) error {
 }
 
 func (g *guardedStream) SendMsg(response any) error {
+	if _, isEtcdWatch := response.(*etcdpb.WatchResponse); isEtcdWatch && g.call.caller.GetRights().HasRateLimit() {
+		if unitCount := countUnits(response); unitCount > maxUnqueuedUnits {
+			return g.sendAsPage(response, unitCount)
+		}
+	}
 	if !g.call.isUnmetered && !g.call.chargesResponses {
 		g.call.caller.WaitForLimit(g.Context())
 	}
@@ -272,6 +282,18 @@ func (g *guardedStream) SendMsg(response any) error {
 		return err
 	}
 	return g.ServerStream.SendMsg(g.call.prepareResponse(rights, g.request, response, 1))
+}
+
+// sendAsPage charges unitCount in parts before it sends response. The response of an etcd watch holds whole revisions,
+// whose size other principals decide. Charged at once, its deficit could outlast the leases of the caller.
+func (g *guardedStream) sendAsPage(response any, unitCount int) error {
+	if err := g.call.caller.ChargePage(g.Context(), unitCount, func() error { return nil }); err != nil {
+		return status.FromContextError(err).Err()
+	}
+	if _, err := g.call.checkRequest(g.request); err != nil {
+		return err
+	}
+	return g.ServerStream.SendMsg(response)
 }
 
 // guardedKeys executes only the operations that its caller may.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -74,4 +75,32 @@ func TestEtcdCallsGetEtcdDenials(t *testing.T) {
 			t.Errorf("%s ended with %v; expected %v", method, err, rpctypes.ErrPermissionDenied)
 		}
 	}
+}
+
+func TestLargeEtcdWatchResponseLeavesRateForOtherCalls(t *testing.T) {
+	const rate, expectedSeconds = 100, 20
+	f := startGuardedServer(t, &fakeBackend{})
+	f.updateAccess(&cutlinev1.UpdateAccessRequest{Limits: []*cutlinev1.RateLimit{{Principal: "service", Rate: rate}}})
+	var startTime time.Time
+	guard := access.NewGuard(f.guard.Certificates, f.current.Load, func() time.Duration { return time.Since(startTime) }, slog.New(slog.DiscardHandler))
+	caller, err := guard.OpenCaller(t.Context(), f.authority.IssueState(certificates.RoleClient, "service"))
+	checkSuccess(t, err)
+	synctest.Test(t, func(t *testing.T) {
+		startTime = time.Now()
+		results := make(chan error, 1)
+		go func() {
+			stream := noopStream{ctx: peer.NewContext(t.Context(), &peer.Peer{AuthInfo: callerInfo{caller: caller}})}
+			info := &grpc.StreamServerInfo{FullMethod: etcdpb.Watch_Watch_FullMethodName, IsClientStream: true}
+			results <- f.interceptStream(nil, stream, info, func(_ any, guarded grpc.ServerStream) error {
+				return guarded.SendMsg(&etcdpb.WatchResponse{CancelReason: string(make([]byte, expectedSeconds*rate*access.UnitBytes))})
+			})
+		}()
+		for second := 1; second < expectedSeconds; second++ {
+			time.Sleep(time.Second)
+			if refusal := caller.AdmitCall(); refusal != nil || len(results) > 0 {
+				t.Fatalf("after %d s, another call got the refusal %v, and %d responses were sent", second, refusal, len(results))
+			}
+		}
+		checkSuccess(t, <-results)
+	})
 }
