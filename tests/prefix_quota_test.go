@@ -1,6 +1,8 @@
 package tests
 
 import (
+	"fmt"
+	"path/filepath"
 	"testing"
 
 	"github.com/muralto/cutline/internal/tools/devcluster"
@@ -19,4 +21,35 @@ func TestQuotasApplyToPrefixAdministrator(t *testing.T) {
 		tenant.runCommand("pin", "schedule", "create", name, "--prefix", "a/", "--every", "day", "--ttl", "1h").requireExitCode(t, exitCode)
 	}
 	c.runCommand("rule", "delete", "a/").requireExitCode(t, 0)
+}
+
+func TestTenantRestoresRowsOfRuleThatNeedsSplit(t *testing.T) {
+	t.Parallel()
+	source, target := startCluster(t, devcluster.Config{UsesTLS: true}), startCluster(t, devcluster.Config{UsesTLS: true})
+	backupDirectory := filepath.Join(t.TempDir(), "backup")
+	source.runCommand("put", "a/1/key", "value").requireExitCode(t, 0)
+	source.runCommand("rule", "set", "a/1/", "--mirror", "r00", "--group-depth", "3").requireExitCode(t, 0)
+	source.runCommand("backup", backupDirectory, "--cut", fmt.Sprint(source.waitForCompleteCut().GetCut()), "--prefix", "a/").requireExitCode(t, 0)
+
+	writer := target.newPrincipal("writer", target.ListEndpoints(), "a/", "write", "", "read")
+	writer.runCommand("restore", backupDirectory).requireMessage(t, 1, "set the rule of prefix")
+	tenant := target.newPrincipal("tenant", target.ListEndpoints(), "a/", "admin", "", "read")
+	tenant.runCommand("restore", backupDirectory).requireMessage(t, 1, "1 rules lack their region and mirrors")
+	target.requireValues(map[string]string{"a/1/key": "value"})
+	// The rule exists, because of its group depth.
+	tenant.runCommand("rule", "delete", "a/1/").requireExitCode(t, 0)
+}
+
+// A backup does not record the authors of grants, so a restored grant counts as one from the restoring administrator.
+func TestKnownBugRestoredGrantOfTenantPermitsSplit(t *testing.T) {
+	t.Parallel()
+	source, target := startCluster(t, devcluster.Config{UsesTLS: true}), startCluster(t, devcluster.Config{UsesTLS: true})
+	backupDirectory := filepath.Join(t.TempDir(), "backup")
+	tenant := source.newPrincipal("tenant", source.ListEndpoints(), "a/", "admin")
+	tenant.runCommand("grant", "set", "tenant", "a/1/", "admin").requireExitCode(t, 0)
+	tenant.runCommand("rule", "set", "a/1/", "--mirror", "r00").requireExitCode(t, 1)
+	source.runCommand("backup", backupDirectory, "--cut", fmt.Sprint(source.waitForCompleteCut().GetCut())).requireExitCode(t, 0)
+	target.runCommand("restore", backupDirectory).requireExitCode(t, 0)
+	tenant = target.newPrincipal("tenant", target.ListEndpoints(), "a/", "admin")
+	tenant.runCommand("rule", "set", "a/1/", "--mirror", "r00").requireExitCode(t, 0)
 }

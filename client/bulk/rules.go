@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
 )
 
@@ -200,7 +201,7 @@ func (r *settingsRestorer) removeMissingRegions(rule *Rule, listRegions func() (
 	return nil
 }
 
-// setRule omits a rule that applies to a key outside r.keys.
+// setRule omits a rule that applies to a key outside r.keys, and a placement that needs a split which the caller may not cause.
 func (r *settingsRestorer) setRule(ctx context.Context, rule Rule) error {
 	prefix, settings := string(rule.Prefix), rule.buildSettings()
 	switch {
@@ -210,9 +211,25 @@ func (r *settingsRestorer) setRule(ctx context.Context, rule Rule) error {
 		r.deviations.addDeviation("rules were omitted, because they also apply to keys outside the backup", prefix)
 		return nil
 	}
-	return r.applyChange(ctx, func() error {
+	err := r.applyChange(ctx, func() error {
 		_, err := r.store.SetRule(ctx, prefix, settings)
 		return err
+	})
+	hasPlacement := rule.Region != "" || len(rule.Mirrors) > 0
+	if !hasPlacement || !errors.Is(err, client.ErrPermissionDenied) || !r.canAdminister(ctx, prefix) {
+		return err
+	}
+	r.deviations.addDeviation("rules lack their region and mirrors, which need a split by an administrator of all keys", prefix)
+	rule.Region, rule.Mirrors = "", nil
+	return r.setRule(ctx, rule)
+}
+
+// canAdminister reports whether the caller is known to have admin on prefix. The cluster lists only the grants of
+// the caller, and those within the prefixes that it administers.
+func (r *settingsRestorer) canAdminister(ctx context.Context, prefix string) bool {
+	listed, err := r.store.ListAccess(ctx, "")
+	return err == nil && slices.ContainsFunc(listed.Grants, func(grant *cutlinev1.Grant) bool {
+		return grant.Level == cutlinev1.AccessLevel_ACCESS_LEVEL_ADMIN && strings.HasPrefix(prefix, string(grant.Prefix))
 	})
 }
 

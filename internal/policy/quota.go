@@ -52,7 +52,10 @@ func ChargeAccessUpdate(previous, next *directory.Access, authorID uint32, reque
 		}
 		if replaced := findGrant(previous.GetPrincipal(next.GetID(index)), requested.Prefix); replaced != nil {
 			granted.AuthorID = replaced.AuthorID
-			continue
+			// A grant that the author raises to admin counts as new, or it would permit splits.
+			if isDelegation(replaced) || !isDelegation(granted) {
+				continue
+			}
 		}
 		granted.AuthorID = authorID
 		hasGrown = true
@@ -132,10 +135,15 @@ func checkNewBoundaries(cluster *directory.Directory, rules []directory.Rule) *c
 	return nil
 }
 
+// isDelegation reports whether grant is an admin grant from an administrator of all keys.
+func isDelegation(grant *directory.Grant) bool {
+	return grant.Level == directory.AccessAdmin && grant.AuthorID == 0
+}
+
 func isBoundOfDelegatedPrefix(a *directory.Access, key []byte) bool {
 	for index := range a.Principals {
 		for _, grant := range a.Principals[index].Grants {
-			if grant.Level != directory.AccessAdmin || grant.AuthorID != 0 {
+			if !isDelegation(&grant) {
 				continue
 			}
 			if keys := keyspace.NewPrefixRange(grant.Prefix); bytes.Equal(keys.Start, key) || bytes.Equal(keys.End, key) {

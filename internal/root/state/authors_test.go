@@ -161,3 +161,12 @@ func TestStoredErrorsAreBounded(t *testing.T) {
 	root.PinResults[0].Error = newInvalid("%q", deletion.Prefix)
 	assertEqual(t, "the state from a checkpoint is small", len(reloadState(t, root).Encode()) < maxStateBytes, true)
 }
+
+func TestGrantRaisedByPrefixAdministratorPermitsNoSplit(t *testing.T) {
+	root := newStateWithTenants(t, directory.FeatureLevelStrictApply)
+	checkChangeCode(t, root, clusterAdmin.buildGrantChange("reader", cutlinev1.AccessLevel_ACCESS_LEVEL_READ, "a/1/"), codeOK)
+	checkChangeCode(t, root, tenantA.buildGrantChange("reader", levelAdmin, "1/", "1/"), codeOK)
+	checkChangeCode(t, root, tenantA.buildRuleChange("1/", "r"), codeDenied)
+	checkChangeCode(t, root, clusterAdmin.buildGrantChange("reader", levelAdmin, "a/1/"), codeOK)
+	checkChangeCode(t, root, tenantA.buildRuleChange("1/", "r"), codeOK)
+}
