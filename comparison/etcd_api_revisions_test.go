@@ -206,8 +206,19 @@ func TestEtcdAPIWatchFailsAtRevisionAboveBufferLimit(t *testing.T) {
 		return c.etcd.Watch(c.ctx, "g/1/", clientv3.WithPrefix(), clientv3.WithRev(revision), clientv3.WithPrevKV(), option)
 	}
 	fragmented, other := startWatch(clientv3.WithFragment()), c.etcd.Watch(c.ctx, "g/1/later", clientv3.WithRev(revision))
-	if response := <-fragmented; len(response.Events) < rowCount {
-		t.Fatalf("the watch with fragments got %d of %d events, and the error %v", len(response.Events), rowCount, response.Err())
+	response := <-fragmented
+	deletions, deletedKeys := response.Events, map[string]bool{}
+	if len(deletions) == rowCount+1 && string(deletions[rowCount].Kv.Key) == "g/1/later" {
+		deletions = deletions[:rowCount] // A response may also hold the next revision.
+	}
+	for _, event := range deletions {
+		if event.Type == clientv3.EventTypeDelete && event.Kv.ModRevision == revision {
+			deletedKeys[string(event.Kv.Key)] = true
+		}
+	}
+	if len(deletions) != rowCount || len(deletedKeys) != rowCount {
+		t.Fatalf("the watch with fragments got %d events that delete %d keys, and the error %v; expected %d",
+			len(deletions), len(deletedKeys), response.Err(), rowCount)
 	}
 	for version := int64(1); version <= 2; version++ {
 		if response := <-other; len(response.Events) != 1 || response.Events[0].Kv.Version != version {
@@ -217,6 +228,23 @@ func TestEtcdAPIWatchFailsAtRevisionAboveBufferLimit(t *testing.T) {
 	}
 	if failure := <-startWatch(clientv3.WithPrevKV()); len(failure.Events) > 0 || status.Code(failure.Err()) != codes.ResourceExhausted {
 		t.Fatalf("the watch got %d of %d events, and the error %v", len(failure.Events), rowCount, failure.Err())
+	}
+	// clientv3 reports the failure before it discards the stream, so a new watch of c.etcd could still join that.
+	watcher := clientv3.NewWatcher(c.etcd)
+	defer func() { _ = watcher.Close() }()
+	resumed := watcher.Watch(c.ctx, "g/1/", clientv3.WithPrefix(), clientv3.WithRev(revision+1), clientv3.WithPrevKV())
+	const putCount = 3
+	for version := int64(1); version <= putCount; {
+		response = <-resumed
+		if len(response.Events) == 0 {
+			t.Fatalf("the watch after the failure got the error %v; expected version %d", response.Err(), version)
+		}
+		for _, event := range response.Events {
+			if string(event.Kv.Key) != "g/1/later" || event.Kv.Version != version {
+				t.Fatalf("the watch after the failure got version %d of %q; expected version %d", event.Kv.Version, event.Kv.Key, version)
+			}
+			version++
+		}
 	}
 }
 
