@@ -181,6 +181,9 @@ func (c *call) continueList(result *cutlinev1.Result) bool {
 		result.Counter = listed.Counter + 1
 		result.Rows = append(listed.Rows, result.Rows...)
 		result.Revision = max(result.Revision, listed.Revision)
+		if trimListPage(result) {
+			return false
+		}
 	}
 	endsWithCell := len(result.NextKey) > 0 && bytes.Equal(result.NextKey, c.route.cell.Range.End)
 	if remainingCount <= 0 || !endsWithCell || result.SizeVT() >= cutlinev1.PageBytes {
@@ -197,6 +200,19 @@ func (c *call) continueList(result *cutlinev1.Result) bool {
 	c.failureCount = 0
 	c.front.restartCall(c)
 	return true
+}
+
+// trimListPage ends page after the row with which it reaches PageBytes, and reports whether that has removed rows.
+func trimListPage(page *cutlinev1.Result) bool {
+	sizeBytes := 0
+	for index, row := range page.Rows {
+		if sizeBytes >= cutlinev1.PageBytes {
+			page.Rows, page.NextKey = page.Rows[:index], row.Key
+			return true
+		}
+		sizeBytes += len(row.Key) + len(row.Value)
+	}
+	return false
 }
 
 func newFailure(code cutlinev1.ErrorCode, format string, arguments ...any) *cutlinev1.Result {
