@@ -15,6 +15,9 @@ import (
 // unread requests would reset it, which can discard responses that are in transit.
 const lingerTimeout = time.Second
 
+// maxLingerStall is how long a connection lingers while the client receives none of the remaining output.
+const maxLingerStall = 5 * time.Second
+
 // frameCarrier carries a session in plain frames, on a connection that the loop of the session owns.
 type frameCarrier struct {
 	connection socket.Stream
@@ -138,8 +141,25 @@ func (c *frameCarrier) endStream(reason error) {
 		return
 	}
 	c.connection.SetReading(true)
-	c.session.loop.PostAfter(lingerTimeout, c.closeConnection)
+	c.scheduleClose(0)
 	c.closeIfFinished()
+}
+
+// scheduleClose closes the connection lingerTimeout or more after the client has received all output. stallDuration
+// is the time for which it has received none.
+func (c *frameCarrier) scheduleClose(stallDuration time.Duration) {
+	previousBytes := socket.GetUndeliveredBytes(c.connection)
+	c.session.loop.PostAfter(lingerTimeout, func() {
+		stallDuration += lingerTimeout
+		if socket.GetUndeliveredBytes(c.connection) < previousBytes {
+			stallDuration = 0
+		}
+		if c.isClosed || previousBytes == 0 || stallDuration >= maxLingerStall || c.session.loop.server.isClosed.Load() {
+			c.closeConnection()
+		} else {
+			c.scheduleClose(stallDuration)
+		}
+	})
 }
 
 func (c *frameCarrier) closeIfFinished() {
