@@ -49,6 +49,7 @@ type call struct {
 	lastFailure  *cutlinev1.Error
 	// avoidedEndpoint is not used for the next attempt if there is an alternative.
 	avoidedEndpoint *endpoint
+	failedEndpoints endpointSet
 	// isUncertain is set once an attempt of a write has ended without a refusal.
 	isUncertain bool
 
@@ -84,7 +85,7 @@ func (c *Client) SubmitBorrowing(operation *cutlinev1.Operation, timeout time.Du
 // startCall implements Submit. It returns nil if operation is invalid.
 func (c *Client) startCall(operation *cutlinev1.Operation, timeout time.Duration, done func(*cutlinev1.Result), isBorrowing bool) *call {
 	if failure := operation.Validate(); failure != nil {
-		done(&cutlinev1.Result{Id: operation.GetId(), Error: failure})
+		c.runImmediateCallbacks(&call{done: done, result: &cutlinev1.Result{Id: operation.GetId(), Error: failure}})
 		return nil
 	}
 	now := c.getElapsed()
@@ -104,7 +105,7 @@ func (c *Client) startCall(operation *cutlinev1.Operation, timeout time.Duration
 	}
 
 	c.mutex.Lock()
-	defer c.unlockAndFlush()
+	defer c.finishSubmission()
 	c.outstandingCount++
 	c.sendWindow.RecordSubmission()
 	if c.outstandingCount > c.config.MaxOutstanding {
@@ -146,7 +147,7 @@ func (c *Client) executeOperation(ctx context.Context, operation *cutlinev1.Oper
 // routeCall queues the next attempt of pending.
 func (c *Client) routeCall(pending *call, now time.Duration) {
 	c.releaseWindow(pending)
-	selected := c.selectConnection(pending.avoidedEndpoint)
+	selected := c.selectUntriedConnection(pending.failedEndpoints, pending.avoidedEndpoint)
 	switch {
 	case pending.result != nil:
 	case c.isClosed:
@@ -214,8 +215,7 @@ func (c *Client) handleResult(pending *call, result *cutlinev1.Result, now time.
 		pending.avoidedEndpoint = source
 		c.spillCall(pending, failure, now)
 	case isRetryable(code) && (code != cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED || c.retryBudget.takeRetry(now)):
-		pending.avoidedEndpoint = c.recordFailure(source, failure, now)
-		c.retryCall(pending, failure, now)
+		c.retryCall(pending, source, failure, now)
 	case pending.isUncertain:
 		c.finishCall(pending, &cutlinev1.Result{Error: newFinalFailure("an attempt may have taken effect", failure, true)})
 	default:
@@ -223,9 +223,11 @@ func (c *Client) handleResult(pending *call, result *cutlinev1.Result, now time.
 	}
 }
 
-// retryCall schedules the next attempt of pending, or fails it if that attempt
+// retryCall schedules the next attempt of pending after a failure on source, or fails it if that attempt
 // could not finish in time.
-func (c *Client) retryCall(pending *call, failure *cutlinev1.Error, now time.Duration) {
+func (c *Client) retryCall(pending *call, source *endpoint, failure *cutlinev1.Error, now time.Duration) {
+	pending.avoidedEndpoint = c.recordFailure(source, failure, now)
+	c.addFailedEndpoint(&pending.failedEndpoints, pending.avoidedEndpoint, now)
 	c.releaseWindow(pending)
 	pending.failureCount++
 	pending.lastFailure = failure

@@ -80,6 +80,7 @@ func (c *Client) Changes(ctx context.Context, keys Range, options ChangesOptions
 			Range: keys.buildMessage(), FromCut: options.FromCut, ToCut: options.ToCut, ResumeToken: options.ResumeToken, Replica: options.Replica,
 		}
 		hasYielded, isResuming := false, false
+		var completedCut uint64
 		err := ConvertError(cutlinev1.ValidateBounds(request.Range.Start, request.Range.End))
 		if err == nil {
 			err = readStream(ctx, c, streamHandler[cutlinev1.ChangesResponse]{
@@ -88,11 +89,13 @@ func (c *Client) Changes(ctx context.Context, keys Range, options ChangesOptions
 					return cutlinev1.NewFeedClient(channel).Changes(ctx, request)
 				},
 				handleResponse: func(response *cutlinev1.ChangesResponse) (isProgress, isLast bool) {
-					if isResuming {
+					// A heartbeat keeps this attempt alive. As progress, it would let retries continue without end.
+					isHeartbeat := hasYielded && len(response.Cuts) == 0 && response.CompletedCut == completedCut
+					if isResuming || isHeartbeat {
 						isResuming = false
 						return false, false
 					}
-					hasYielded, request.ResumeToken = true, response.ResumeToken
+					hasYielded, completedCut, request.ResumeToken = true, response.CompletedCut, response.ResumeToken
 					return true, !yield(c.convertChangeBatch(response), nil) || options.ToCut != nil && response.CompletedCut == *options.ToCut
 				},
 			})

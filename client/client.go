@@ -82,12 +82,16 @@ type Client struct {
 	watchStreams watchStreamSet
 	replicaNodes replicaNodeSet
 	lagProber    lagProber
+	// immediateCallbackCount is the number of calls of runImmediateCallbacks in progress, on all goroutines.
+	immediateCallbackCount atomic.Int64
 
 	mutex     sync.Mutex
 	isClosed  bool
 	endpoints []*endpoint
 	// primary and standby are the best two ready connections; either may be nil.
 	primary, standby *connection
+	// lingering holds the closed connections whose channels stay open until their RPCs end.
+	lingering []*connection
 	// connectionError describes the latest failure of a connection.
 	connectionError string
 	// hasAuthenticated is set once any node has responded.
@@ -169,6 +173,9 @@ func (c *Client) Close() error {
 			c.closeConnection(target.connection, closedReason)
 		}
 	}
+	for _, closed := range c.lingering {
+		closed.cancel()
+	}
 	for _, pending := range slices.Concat(c.unrouted, c.delayed, c.deferred) {
 		c.abandonCall(pending, closedReason)
 	}
@@ -207,17 +214,9 @@ func (c *Client) unlockAndFlush() {
 	var dueBuffer [targetConnectionCount]*connection
 	due := append(dueBuffer[:0], c.due...)
 	c.due = c.due[:0]
-	finished := c.firstFinished
-	c.firstFinished = nil
-	c.lastFinished = nil
+	finished := c.takeFinishedCalls()
 	c.mutex.Unlock()
-	for finished != nil {
-		next := finished.nextFinished
-		finished.nextFinished = nil
-		next.prefetchCallback()
-		finished.runCallback()
-		finished = next
-	}
+	runCallbacks(finished)
 	for _, carrier := range due {
 		carrier.transport.startSending()
 	}

@@ -2,7 +2,9 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc"
@@ -12,7 +14,7 @@ import (
 )
 
 // connection is the operation stream to one node, and a gRPC channel for all other RPCs.
-// They fail as soon as the stream shows that the node is not live.
+// They fail as soon as either shows that the node is not live.
 type connection struct {
 	endpoint *endpoint
 	// getChannel creates the channel on its first call. It does not need the mutex.
@@ -31,7 +33,8 @@ type connection struct {
 	// No attempt in inFlight expires before nextExpiryAt.
 	nextExpiryAt time.Duration
 	// rpcCount is the number of other RPCs that use the channel.
-	rpcCount int
+	rpcCount        int
+	channelLiveness channelLiveness
 
 	// isSending is set from startSending until takeFrame returns nil.
 	isSending bool
@@ -46,6 +49,8 @@ type connection struct {
 	// first unanswered ping. They exclude the time in which this process did not run.
 	silence, pingAge    time.Duration
 	isPinged, isPingDue bool
+	// receivedBytes estimates the input of the stream since pingAge was last 0. It does not need the mutex.
+	receivedBytes atomic.Int64
 	// roundTrip is the shortest time that any response has taken.
 	roundTrip      time.Duration
 	lastResponseAt time.Duration
@@ -59,6 +64,8 @@ type connection struct {
 func (n *connection) isReady() bool { return n.clock.isValid && !n.isDraining }
 func (n *connection) isBusy() bool  { return len(n.queue)+n.inFlight.count+n.rpcCount > 0 }
 
+func (n *connection) recordInput(byteCount int) { n.receivedBytes.Add(int64(byteCount)) }
+
 // openChannel returns a channel to address, which connects on first use.
 func (c *Client) openChannel(address string, options ...grpc.DialOption) (*grpc.ClientConn, error) {
 	options = append(options, c.certificates.NewDialOption(), grpc.WithPerRPCCredentials(c.cluster))
@@ -69,7 +76,7 @@ func (c *Client) openConnection(target *endpoint, now time.Duration) {
 	ctx, cancel := context.WithCancel(context.Background())
 	opened := &connection{endpoint: target, cancel: cancel, openedAt: now}
 	opened.getChannel = sync.OnceValues(func() (*grpc.ClientConn, error) {
-		channel, err := c.openChannel(target.address)
+		channel, err := c.openChannel(target.address, c.newChannelDialer(opened))
 		if err == nil {
 			context.AfterFunc(ctx, func() { _ = channel.Close() }) // It fails only if it is called twice.
 		}
@@ -90,6 +97,10 @@ func (c *Client) handleStreamEnd(ended *connection, err error) {
 	c.mutex.Lock()
 	defer c.unlockAndFlush()
 	if !ended.isClosed {
+		if ended.isDraining && ended.rpcCount > 0 {
+			// A stopping node ends an idle stream at once, but still answers the changes that it has accepted.
+			c.lingering = append(c.lingering, ended)
+		}
 		now := c.getElapsed()
 		c.failConnection(ended, status.Convert(err).Message(), now)
 		c.recordRejection(ended.endpoint, err)
@@ -100,13 +111,24 @@ func (c *Client) handleStreamEnd(ended *connection, err error) {
 // closeConnection ends closed, and passes its calls on to other connections.
 func (c *Client) closeConnection(closed *connection, reason string) {
 	closed.isClosed = true
-	closed.cancel()
+	if !slices.Contains(c.lingering, closed) {
+		closed.cancel()
+	}
 	if closed.transport != nil {
 		closed.transport.closeTransport()
 	}
 	closed.endpoint.connection = nil
 	c.retryLostAttempts(closed, newUnavailable("%s", reason))
 	c.unqueueCalls(closed)
+}
+
+// releaseConnection reverses rpc.acquireConnection.
+func (c *Client) releaseConnection(released *connection) {
+	released.rpcCount--
+	if index := slices.Index(c.lingering, released); index >= 0 && released.rpcCount == 0 {
+		c.lingering = slices.Delete(c.lingering, index, index+1)
+		released.cancel()
+	}
 }
 
 func (c *Client) unqueueCalls(source *connection) {

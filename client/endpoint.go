@@ -34,6 +34,13 @@ type endpoint struct {
 	silenceCount  int
 	lastSuccessAt time.Duration
 	demotedUntil  time.Duration
+	// No success resets silenceCount before slowUploadUntil, because a small request says nothing about a large one.
+	slowUploadUntil time.Duration
+	// channelFailureCount counts the recent timeouts of checkChannelLiveness, of which the last was at channelFailedAt.
+	channelFailureCount int
+	channelFailedAt     time.Duration
+	// Before requiredUntil the endpoint has a connection, for calls that the preferred endpoints have failed.
+	requiredUntil time.Duration
 	// overloadedUntil is overloadMemory after the last refusal for overload of the whole node.
 	overloadedUntil time.Duration
 	// isRejected is set if the last connection failed to authenticate.
@@ -45,7 +52,10 @@ type endpoint struct {
 }
 
 func (e *endpoint) recordSuccess(now time.Duration) {
-	e.lastSuccessAt, e.silenceCount, e.demotedUntil = now, 0, 0
+	e.lastSuccessAt, e.demotedUntil = now, 0
+	if now >= e.slowUploadUntil {
+		e.silenceCount = 0
+	}
 }
 
 // recordFailure notes that an attempt on source ended with a retryable failure. It
@@ -93,7 +103,8 @@ func (c *Client) updateConnections(now time.Duration) {
 		if !isDemoted {
 			target.demotedUntil = 0
 		}
-		if target.connection == nil && now >= target.reconnectAt && healthyCount+connectingCount < targetConnectionCount {
+		isRequired := now < target.requiredUntil
+		if target.connection == nil && now >= target.reconnectAt && (isRequired || healthyCount+connectingCount < targetConnectionCount) {
 			c.openConnection(target, now)
 		}
 		current := target.connection
@@ -101,7 +112,7 @@ func (c *Client) updateConnections(now time.Duration) {
 		case current == nil:
 		case !current.isBusy() && current.isDraining:
 			c.failConnection(current, "the node is stopping", now)
-		case !current.isBusy() && healthyCount >= targetConnectionCount:
+		case !current.isBusy() && !isRequired && healthyCount >= targetConnectionCount:
 			c.closeConnection(current, "the connection is not needed")
 		case current.isReady():
 			c.rankConnection(current)

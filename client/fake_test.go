@@ -25,9 +25,10 @@ const (
 
 // fakeNode is a Store server whose behavior a test scripts. Set its functions before start.
 type fakeNode struct {
-	// placement and leases are optional.
+	// placement, leases and feed are optional.
 	placement cutlinev1.PlacementServer
 	leases    cutlinev1.LeasesServer
+	feed      cutlinev1.FeedServer
 	cutlinev1.UnimplementedStoreServer
 	cutlinev1.UnimplementedBulkServer
 	// handleOperation returns the result, or nil to leave the operation unanswered.
@@ -74,6 +75,9 @@ func startNode(t testing.TB, node *fakeNode) *fakeNode {
 	}
 	if node.leases != nil {
 		cutlinev1.RegisterLeasesServer(node.server, node.leases)
+	}
+	if node.feed != nil {
+		cutlinev1.RegisterFeedServer(node.server, node.feed)
 	}
 	node.running, node.cancel = context.WithCancel(context.Background())
 	go func() { _ = node.server.Serve(frames.SplitListener(listener, node.serveFrames)) }()

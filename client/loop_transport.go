@@ -74,6 +74,9 @@ func (t *loopTransport) writeFrames() {
 // HandleInput implements socket.Handler.
 func (t *loopTransport) HandleInput(data []byte) int {
 	consumedBytes, err := t.parser.Parse(data)
+	if consumedBytes < len(data) {
+		t.owner.connection.recordInput(len(data) - consumedBytes)
+	}
 	if err != nil {
 		t.HandleEnd(err)
 	}

@@ -23,14 +23,16 @@ type rpc struct {
 	// isChange is set if the request must not be repeated unless it was refused.
 	isChange bool
 
-	expiresAt    time.Duration
-	failureCount int
-	lastFailure  *cutlinev1.Error
+	expiresAt       time.Duration
+	failureCount    int
+	lastFailure     *cutlinev1.Error
+	failedEndpoints endpointSet
 }
 
 // recordProgress restarts the timeout.
 func (r *rpc) recordProgress() {
 	r.expiresAt, r.failureCount, r.lastFailure = r.client.getElapsed()+r.timeout, 0, nil
+	r.failedEndpoints = nil
 }
 
 func (r *rpc) getRemainingTime() time.Duration { return r.expiresAt - r.client.getElapsed() }
@@ -65,9 +67,10 @@ func (r *rpc) runAttempts(ctx context.Context, attempt func(*grpc.ClientConn) er
 		isRetried := isUntrusted || isRetryable(failure.GetCode()) && (!r.isChange || failure.Code.IsRefusal())
 
 		c.mutex.Lock()
-		carrier.rpcCount--
+		c.releaseConnection(carrier)
 		if isRetried && ctx.Err() == nil && !carrier.isClosed {
 			avoided = c.recordFailure(carrier.endpoint, failure, c.getElapsed())
+			c.addFailedEndpoint(&r.failedEndpoints, avoided, c.getElapsed())
 		}
 		c.unlockAndFlush()
 		if failure == nil {
@@ -129,7 +132,7 @@ func (r *rpc) acquireConnection(ctx context.Context, avoided *endpoint) (*connec
 		if failure := c.findRejection(); failure != nil {
 			return nil, ConvertError(failure)
 		}
-		selected := c.selectRPCConnection(avoided)
+		selected := c.selectRPCConnection(r.failedEndpoints, avoided)
 		if ctx.Err() != nil || r.getRemainingTime() <= 0 {
 			if selected == nil {
 				r.lastFailure = c.describeConnectionFailure()
@@ -152,10 +155,10 @@ func (r *rpc) acquireConnection(ctx context.Context, avoided *endpoint) (*connec
 	}
 }
 
-// selectRPCConnection is selectConnection, but also accepts a node without a valid
+// selectRPCConnection is selectUntriedConnection, but also accepts a node without a valid
 // cluster time, which can still report status and serve snapshots.
-func (c *Client) selectRPCConnection(avoided *endpoint) *connection {
-	if selected := c.selectConnection(avoided); selected != nil {
+func (c *Client) selectRPCConnection(failed endpointSet, avoided *endpoint) *connection {
+	if selected := c.selectUntriedConnection(failed, avoided); selected != nil {
 		return selected
 	}
 	var selected *connection
@@ -208,12 +211,27 @@ func invokeUnary[Response any](ctx context.Context, c *Client, method string, re
 		attemptContext, cancel := context.WithTimeout(ctx, state.getAttemptTimeout())
 		defer cancel()
 		response = new(Response)
+		if isChange {
+			return invokeChange(attemptContext, channel, method, request, response)
+		}
 		return channel.Invoke(attemptContext, method, request, response)
 	})
 	if err != nil {
 		return nil, err
 	}
 	return response, nil
+}
+
+// invokeChange is channel.Invoke, but returns a refusal if it fails before gRPC has been given request.
+func invokeChange(ctx context.Context, channel *grpc.ClientConn, method string, request, response any) error {
+	stream, err := channel.NewStream(ctx, new(grpc.StreamDesc), method)
+	if err != nil {
+		return newUnavailable("the request was not sent: %s", status.Convert(err).Message())
+	}
+	if err := stream.SendMsg(request); err != nil {
+		return err
+	}
+	return stream.RecvMsg(response)
 }
 
 // streamHandler describes a resumable server stream.

@@ -22,6 +22,16 @@ const (
 	connectTimeout   = 5 * time.Second
 	// attemptGracePeriod is how long after its timeout_ms a result may still arrive.
 	attemptGracePeriod = 3 * time.Second
+	// A tick adds at most maxTickSilence to the age of a ping. A later tick means that this process did not run, and
+	// could not receive either.
+	maxTickSilence = busyTickInterval + busyTickInterval/10
+	// Each minTransferBytes of an incomplete response restart the timeout of a ping. The control frames of a gRPC
+	// proxy are smaller.
+	minTransferBytes = 1 << 10
+	// A ping behind requests of minSlowUploadBytes may time out because the link is slow. The doubled timeout
+	// then lasts for slowUploadPeriod.
+	minSlowUploadBytes = 64 << 10
+	slowUploadPeriod   = 15 * time.Second
 )
 
 // requestTicks starts the Client if this is its first call, and makes the timer run
@@ -84,6 +94,7 @@ func (c *Client) handleTick(now time.Duration) {
 			current.queue = c.expireCalls(current.queue, now)
 			current.releaseLargeFrame()
 			c.checkLiveness(current, elapsed, now)
+			c.checkChannelLiveness(current, elapsed, now)
 		}
 	}
 	c.unrouted = c.expireCalls(c.unrouted, now)
@@ -113,8 +124,7 @@ func (c *Client) expireAttempts(carrier *connection, now time.Duration) {
 		} else if now >= pending.attemptExpiresAt {
 			failure := newUnavailable("no response from %s", carrier.endpoint.address)
 			pending.endAttempt(false)
-			pending.avoidedEndpoint = c.recordFailure(carrier.endpoint, failure, now)
-			c.retryCall(pending, failure, now)
+			c.retryCall(pending, carrier.endpoint, failure, now)
 		} else {
 			carrier.nextExpiryAt = min(carrier.nextExpiryAt, pending.expiresAt, pending.attemptExpiresAt)
 		}
@@ -136,19 +146,33 @@ func (c *Client) checkLiveness(checked *connection, elapsed, now time.Duration) 
 		}
 	case checked.isPinged && checked.isLoopLate():
 		// The response may be unread. A failover would repeat every attempt, and so overload this process further.
+	case checked.isPinged && checked.receivedBytes.Load() >= minTransferBytes:
+		checked.receivedBytes.Store(0)
+		checked.pingAge = 0
 	case checked.isPinged:
-		// A late tick means that this process did not run, and could not receive either.
-		checked.pingAge += min(elapsed, busyTickInterval+busyTickInterval/10)
+		checked.pingAge += min(elapsed, maxTickSilence)
 		timeout := pingTimeout
 		if isNeeded && checked.pingAge > 2*checked.roundTrip && c.probeAlternative(checked, now) {
 			timeout = failoverTimeout
 		}
 		if timeout = (timeout + 2*checked.roundTrip) << min(checked.endpoint.silenceCount, 4); checked.pingAge >= timeout {
-			checked.endpoint.silenceCount++
+			checked.recordSilence(now)
 			c.failConnection(checked, fmt.Sprintf("no response to a ping within %v", timeout), now)
 		}
 	case checked.silence >= idlePingInterval || (isNeeded && checked.silence >= busyPingInterval):
 		c.sendPing(checked, now)
+	}
+}
+
+// recordSilence doubles the next liveness timeout of the endpoint of n.
+func (n *connection) recordSilence(now time.Duration) {
+	n.endpoint.silenceCount++
+	requestBytes := 0
+	for pending := range n.inFlight.iterateCalls() {
+		requestBytes += len(pending.operation.Key) + len(pending.operation.Value)
+	}
+	if requestBytes >= minSlowUploadBytes {
+		n.endpoint.slowUploadUntil = now + slowUploadPeriod
 	}
 }
 
@@ -169,6 +193,7 @@ func (c *Client) probeAlternative(silent *connection, now time.Duration) bool {
 
 func (c *Client) sendPing(target *connection, now time.Duration) {
 	target.isPinged, target.isPingDue = true, true
+	target.receivedBytes.Store(0)
 	c.requestSend(target, now)
 }
 

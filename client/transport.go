@@ -79,7 +79,7 @@ func runGoroutineTransport(owner streamOwner, connection net.Conn) error {
 		return err
 	}
 	t.writeBlocking([]byte(frames.Preface))
-	return frames.NewResponseParser(owner.handleMessage).ReadAll(connection)
+	return frames.NewResponseParser(owner.handleMessage).ReadAll(observedConnection{connection, owner.connection.recordInput})
 }
 
 // startSending writes only one frame itself, so that other callers cannot keep this one busy.

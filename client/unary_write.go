@@ -23,6 +23,7 @@ func callWrite[Response any](ctx context.Context, c *Client, method string, requ
 	if err != nil {
 		return nil, err
 	}
+	state.timeout = state.getRemainingTime() // runAttempts restarts it.
 	options := request.GetOptions()
 	options.AfterRevision = max(options.AfterRevision, c.GetHighestRevision())
 	options.Deadline = clusterTime + (state.timeout + unaryDeadlineMargin).Microseconds()
@@ -64,7 +65,7 @@ func (r *rpc) awaitClusterTime(ctx context.Context) (int64, error) {
 			return 0, err
 		}
 		c.mutex.Lock()
-		carrier.rpcCount--
+		c.releaseConnection(carrier)
 		clock := carrier.clock
 		c.unlockAndFlush()
 		if clock.isValid {

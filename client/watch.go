@@ -145,7 +145,8 @@ func (w *watcher) getResumeTimeout() time.Duration {
 func (w *watcher) readUpdates(ctx context.Context, channel *grpc.ClientConn) error {
 	queue := w.client.watchStreams.startWatch(channel, w.request.CloneVT())
 	defer queue.closeQueue()
-	stall := time.NewTimer(w.getResumeTimeout())
+	resumeTimeout := w.getResumeTimeout()
+	stall, stallAt := time.NewTimer(resumeTimeout), w.client.getElapsed()+resumeTimeout
 	defer stall.Stop()
 	var updates []*cutlinev1.WatchUpdate
 	for {
@@ -159,7 +160,7 @@ func (w *watcher) readUpdates(ctx context.Context, channel *grpc.ClientConn) err
 		}
 		var err error
 		updates, err = queue.takeUpdates(updates)
-		isProgress := false
+		isProgress, receivedAt := false, w.client.getElapsed()
 		for _, update := range updates {
 			hasAdvanced := !bytes.Equal(update.ResumeToken, w.request.ResumeToken)
 			isProgress = isProgress || hasAdvanced
@@ -178,6 +179,10 @@ func (w *watcher) readUpdates(ctx context.Context, channel *grpc.ClientConn) err
 				return nil
 			}
 		}
+		// The time in the caller's code is no silence of the node.
+		now := w.client.getElapsed()
+		stallAt += now - receivedAt
+		w.expiresAt += now - receivedAt
 		if err == nil && isProgress {
 			err = w.checkLagging(channel, updates[len(updates)-1].Lagging)
 		}
@@ -185,8 +190,9 @@ func (w *watcher) readUpdates(ctx context.Context, channel *grpc.ClientConn) err
 			w.timeout = max(w.timeout, watchStallTimeout)
 			w.recordProgress()
 			w.stallCount = 0
-			stall.Reset(watchStallTimeout)
+			stallAt = now + watchStallTimeout
 		}
+		stall.Reset(stallAt - now)
 		if err != nil {
 			return err
 		}

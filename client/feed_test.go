@@ -1,0 +1,70 @@
+package client
+
+import (
+	"slices"
+	"sync/atomic"
+	"testing"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+type fakeFeed struct {
+	cutlinev1.UnimplementedFeedServer
+	// While hasWrites is false, each Watch stream ends after an update without progress.
+	hasWrites atomic.Bool
+}
+
+func (f *fakeFeed) Watch(stream cutlinev1.Feed_WatchServer) error {
+	request, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	response := new(cutlinev1.WatchResponse)
+	for _, start := range request.Start {
+		update := &cutlinev1.WatchUpdate{Id: start.Id, ResumeToken: start.ResumeToken}
+		if f.hasWrites.Load() {
+			update.Revision, update.ResumeToken = 1, []byte("next")
+		}
+		response.Updates = append(response.Updates, update)
+	}
+	return stream.Send(response)
+}
+
+func (*fakeFeed) Changes(_ *cutlinev1.ChangesRequest, stream cutlinev1.Feed_ChangesServer) error {
+	for _, completedCut := range []uint64{1, 1, 2, 2, 2, 3} {
+		if err := stream.Send(&cutlinev1.ChangesResponse{CompletedCut: completedCut}); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func TestTimeInCallerDoesNotEndWatch(t *testing.T) {
+	t.Parallel()
+	feed := new(fakeFeed)
+	c := newTestClient(t, Config{Endpoints: []string{startNode(t, &fakeNode{feed: feed}).address}})
+	advanceClock := installClockOffset(c)
+	for update, err := range c.Watch(t.Context(), Prefix("key"), WatchOptions{ResumeToken: []byte("first")}) {
+		checkError(t, err, nil)
+		if update.Revision > 0 {
+			return
+		}
+		advanceClock(2 * longTimeout)
+		feed.hasWrites.Store(true)
+	}
+	t.Fatal("the watch has ended without progress")
+}
+
+func TestChangesOmitsHeartbeats(t *testing.T) {
+	t.Parallel()
+	c := connectClient(t, startNode(t, &fakeNode{feed: new(fakeFeed)}))
+	getStablePrimary(t, c)
+	var completedCuts []uint64
+	for batch, err := range c.Changes(t.Context(), Prefix("key"), ChangesOptions{ToCut: new(uint64(3))}) {
+		checkError(t, err, nil)
+		completedCuts = append(completedCuts, batch.CompletedCut)
+	}
+	if expected := []uint64{1, 2, 3}; !slices.Equal(completedCuts, expected) {
+		t.Fatalf("the batches have completed the cuts %v; expected %v", completedCuts, expected)
+	}
+}
