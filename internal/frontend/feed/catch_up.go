@@ -30,6 +30,9 @@ type catchUpQueue struct {
 	chargedBytes int
 }
 
+// isSaturated reports whether another read would have to wait for a slot.
+func (q *catchUpQueue) isSaturated() bool { return q.readCount+len(q.waiting) >= maxCatchUpReadCount }
+
 func (h *Hub) getPageBytes(c *cursor) int {
 	return min(c.pageBytes, h.config.PageBytes, max(maxCatchUpBytes/2/max(h.catchUp.cursorCount, 1), minPageBytes))
 }
@@ -74,6 +77,7 @@ func (h *Hub) readPage(c *cursor) {
 		query.MaxBytes = 1
 	}
 	startedAt := h.now
+	c.readStartedAt = startedAt
 	h.config.Gateway.ReadChanges(replica.ChangeRequest{ChangeQuery: query}, c.route, func(page history.ChangePage, err error) {
 		h.postTask(0, func() {
 			h.catchUp.readCount--
@@ -88,6 +92,7 @@ func (h *Hub) readPage(c *cursor) {
 
 // recordReadResult updates failedReadAt. The refusal of a throttle is no failure of the cell.
 func (c *cursor) recordReadResult(startedAt time.Duration, err error) {
+	c.readStartedAt = 0
 	if err == nil || cutlinev1.FindError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED {
 		c.failedReadAt, c.failureDuration = 0, 0
 		return

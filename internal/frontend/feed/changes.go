@@ -43,6 +43,9 @@ type ChangeFeed struct {
 	isMidCut bool
 	// sealedAt is that of completedCut, or 0 if the next cuts must be listed.
 	sealedAt int64
+	// A heartbeat is a response without progress, which shows that the cursors wait for read slots or the throttle.
+	// hasSentHeartbeat is set if the last response was one.
+	isHeartbeatDue, hasSentHeartbeat bool
 }
 
 // OpenChanges returns the feed of request, which it retains. The caller must keep calling
@@ -242,17 +245,23 @@ func (f *ChangeFeed) closeSubscriptions() {
 
 func (f *ChangeFeed) sendError(err *cutlinev1.Error) { f.reader(nil, err) }
 
-// checkTimers refuses a feed that waits for a silent cell. The root has a timeout of its own.
+// checkTimers refuses a feed that waits for a silent cell, and requests a heartbeat for one that waits for this node.
+// The root has a timeout of its own.
 func (f *ChangeFeed) checkTimers() {
-	if !f.state.isWaiting || len(f.cuts) == 0 || f.state.hub.now-f.state.changedAt < stallTimeout {
+	isOverdue := f.state.hub.now-f.state.changedAt >= stallTimeout
+	if !f.state.isWaiting || len(f.cuts) == 0 || !isOverdue && !f.hasSentHeartbeat {
 		return
 	}
 	f.refreshPositions()
 	for _, c := range f.cursors {
-		if c.position < c.limit && c.isSilent() {
+		if c.position < c.limit && c.isUnreachableFor(cut.LagThreshold) {
 			f.state.failConsumer(newUnavailableError("no reachable replica of %v has the writes of cut %d", c.keys, f.completedCut+1))
 			return
 		}
+	}
+	if isOverdue && slices.ContainsFunc(f.cursors, func(c *cursor) bool { return c.position < c.limit && c.isDelayedLocally() }) {
+		f.isHeartbeatDue = true
+		f.state.markDirty()
 	}
 }
 
@@ -297,7 +306,8 @@ func (f *ChangeFeed) sendResponse() bool {
 		f.listenForProgress()
 	}
 	f.listCuts()
-	if f.hasResponded && f.completedCut == previousCut && len(changes) == 0 {
+	isUnchanged := f.hasResponded && f.completedCut == previousCut && len(changes) == 0
+	if isUnchanged && (dueErr != nil || !f.isHeartbeatDue) {
 		if dueErr != nil {
 			f.state.failConsumer(dueErr)
 		}
@@ -309,7 +319,7 @@ func (f *ChangeFeed) sendResponse() bool {
 	response.CompletedCut, response.ResumeToken = f.completedCut, f.tokens.appendToken(nil, f.completedCut, hub.positions)
 	response.Incomplete = f.isMidCut
 	f.state.isDirty = f.state.isDirty || !f.hasResponded || dueErr != nil
-	f.hasResponded = true
+	f.hasResponded, f.hasSentHeartbeat, f.isHeartbeatDue = true, isUnchanged, false
 	f.reader(response, nil)
 	return true
 }

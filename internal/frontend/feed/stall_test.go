@@ -25,3 +25,27 @@ func TestOnlyFailedReadsStallCatchUp(t *testing.T) {
 		}
 	}
 }
+
+func TestChangeFeedFailsOnlyForUnansweredReads(t *testing.T) {
+	const now = time.Minute
+	for name, test := range map[string]struct {
+		reader    cursor
+		isFailure bool
+	}{
+		"waiting for a read slot": {cursor{state: stateCatchingUp}, false},
+		"recent read":             {cursor{state: stateCatchingUp, readStartedAt: now - time.Second}, false},
+		"unanswered read":         {cursor{state: stateCatchingUp, readStartedAt: now - stallTimeout}, true},
+		"failed reads":            {cursor{state: stateCatchingUp, failedReadAt: 1, failureDuration: stallTimeout}, true},
+		"silent tail":             {cursor{state: stateTailing}, true},
+	} {
+		hasFailed := false
+		f := &ChangeFeed{cuts: []*cutlinev1.Cut{{}}, reader: func(_ *cutlinev1.ChangesResponse, err error) { hasFailed = err != nil }}
+		f.state = consumer{hub: &Hub{now: now}, stream: f, isWaiting: true, isScheduled: true}
+		f.consumer, f.cursors = &f.state, []*cursor{&test.reader}
+		test.reader.subscription, test.reader.limit = &f.subscription, 1
+		f.checkTimers()
+		if hasFailed != test.isFailure || f.isHeartbeatDue == test.isFailure {
+			t.Errorf("%s: hasFailed is %t and isHeartbeatDue is %t", name, hasFailed, f.isHeartbeatDue)
+		}
+	}
+}

@@ -20,6 +20,10 @@ const (
 	maxConsumerBytes     = 64 << 20
 	// A cursor that starts within maxJoinLag of cluster time joins a tail at once.
 	maxJoinLag = int64(100 * time.Millisecond / time.Microsecond)
+	// While all read slots are taken, so does a new subscription of one cell within maxSharedCatchUpLag. When a node
+	// stops, its watches resume together, and one poll per cell replaces a read per watch. The limit covers the
+	// default timeout of a client plus the age of its token, and bounds the delay of the other members of the tail.
+	maxSharedCatchUpLag = int64(15 * time.Second / time.Microsecond)
 )
 
 // subscription reads one key range.
@@ -81,6 +85,8 @@ type cursor struct {
 	// failedReadAt is the start of the first of the consecutive reads of its own that no replica has served, or 0.
 	// failureDuration is the time from then to the end of the last one.
 	failedReadAt, failureDuration time.Duration
+	// readStartedAt is the start of the read of its own that is in progress, or 0.
+	readStartedAt time.Duration
 
 	route gateway.ChangeRoute
 	// pageBytes is the size of the next page of its own. chargedBytes is the part of queueBytes that
@@ -111,6 +117,12 @@ func (s *subscription) startCursors(positions []rangePosition) *cutlinev1.Error 
 	if err := s.consumer.hub.cursorBudget.checkUsage(s.consumer.principal); err != nil {
 		s.closeCursors()
 		return err
+	}
+	hub := s.consumer.hub
+	if len(s.cursors) == 1 && hub.catchUp.isSaturated() &&
+		s.cursors[0].position >= hub.config.Gateway.GetClusterTime()-maxSharedCatchUpLag {
+		s.cursors[0].progressedAt = hub.now
+		hub.joinTail(s.cursors[0])
 	}
 	s.resumeCursors()
 	return nil
@@ -240,8 +252,15 @@ func (c *cursor) isSilentFor(duration time.Duration) bool {
 
 // isUnreachableFor is isSilentFor, except that the wait for a read slot or for the throttle does not count.
 func (c *cursor) isUnreachableFor(duration time.Duration) bool {
-	return c.isSilentFor(duration) && (c.state != stateCatchingUp || c.failureDuration >= duration)
+	unansweredDuration := c.failureDuration
+	if c.readStartedAt != 0 {
+		unansweredDuration += c.subscription.consumer.hub.now - c.readStartedAt
+	}
+	return c.isSilentFor(duration) && (c.state != stateCatchingUp || unansweredDuration >= duration)
 }
+
+// isDelayedLocally reports whether c is catching up, and its last read has not failed.
+func (c *cursor) isDelayedLocally() bool { return c.state == stateCatchingUp && c.failedReadAt == 0 }
 
 func (c *cursor) isFull() bool {
 	s := c.subscription

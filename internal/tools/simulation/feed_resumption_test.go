@@ -1,0 +1,43 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+func TestManyRemoteWatchesResumeTogether(t *testing.T) {
+	// The Go client leaves a node after 4 s without progress.
+	const watchCount, maxDelay = 30_000, 3 * time.Second
+	runScenario(t, scenarioOptions{Config: Config{RegionCount: 3, Retention: time.Minute}, seedCount: 1}, func(s *scenario) {
+		owners := s.ListReplicaNodes(s.cell.ID)
+		write := s.requireAcknowledged(s.putKey(formatKey(s.cell, fmt.Sprintf("%05d", watchCount-1)), owners...))
+		s.Scheduler.RunFor(10 * time.Second)
+		request := new(cutlinev1.WatchRequest)
+		for id := range uint64(watchCount) {
+			keys := &cutlinev1.KeyRange{Prefix: []byte(formatKey(s.cell, fmt.Sprintf("%05d", id)))}
+			request.Start = append(request.Start, &cutlinev1.StartWatch{Id: id, Range: keys, FromRevision: new(write.Revision - 1)})
+		}
+		session := excludeNodes(s.Nodes, owners...)[0].GetRunning().Feeds.OpenSession()
+		defer session.Close()
+		session.HandleRequest(request, func() {})
+		advancedIDs, changeCount := map[uint64]bool{}, 0
+		for startedAt := s.Scheduler.GetTime(); len(advancedIDs) < watchCount; {
+			s.requireSuccess(Await(s.Cluster, func(done func(error)) {
+				session.ReadNext(func(response *cutlinev1.WatchResponse, err error) {
+					for _, update := range response.GetUpdates() {
+						changeCount += len(update.Changes)
+						if update.Revision >= write.Revision {
+							advancedIDs[update.Id] = true
+						}
+					}
+					done(err)
+				})
+			}))
+			s.require(s.Scheduler.GetTime()-startedAt < maxDelay, "%d of %d watches have progressed within %v", len(advancedIDs), watchCount, maxDelay)
+		}
+		s.require(changeCount == 1, "the watches have delivered %d changes; expected 1", changeCount)
+	})
+}

@@ -1,0 +1,15 @@
+# The stop of a node ended watches of remote keys
+
+**Found by.** Independent testing of watches at 7bd288b.
+
+**Symptom.** A third of 10,000 watches of another region ended with "the watch has made no progress".
+
+**Cause.** Each resumed watch read a page of its own, 128 at a time, which is 900 per second at a round trip of 140 ms.
+
+**Fix.** While all read slots are taken, a new subscription of one cell that is at most 15 s behind joins the tail of that cell, so one poll serves all of them.
+
+**Cost.** The other members of that tail wait while it reads up to 15 s of the cell again, outside the throttle.
+
+**Limit.** Watches that are further behind, or span several cells, still read their own pages, and thousands of remote ones at once can exceed the timeout of the client.
+
+**Test.** `TestManyRemoteWatchesResumeTogether`.
