@@ -1,12 +1,21 @@
 package node
 
-import "github.com/muralto/cutline/internal/storage/volume"
+import (
+	"slices"
+	"time"
+
+	"github.com/muralto/cutline/internal/consensus/multiraft"
+	"github.com/muralto/cutline/internal/storage/volume"
+)
 
 const (
 	// minBallastBytes is the part of the ballast for manifests.
 	minBallastBytes = 8 << 20
 	// The growth of the ballast leaves half of the disk reserve free, up to maxBallastMarginBytes.
 	maxBallastMarginBytes = 64 << 20
+	// After a start, the sizes of the replicas are unknown until their first maintenance. A ballast that shrank
+	// meanwhile could not grow again on a full disk.
+	ballastShrinkDelay = 5 * time.Second
 )
 
 // resizeBallast preallocates the space in which the largest replica can be rewritten on a full disk.
@@ -15,8 +24,15 @@ func (n *Node) resizeBallast() {
 	if !hasBallast {
 		return
 	}
+	resize := dataVolume.ResizeBallast
+	if n.servingTime < ballastShrinkDelay {
+		resize = dataVolume.ExtendBallast
+		if !slices.ContainsFunc(n.Host.ListGroups(), func(group *multiraft.Group) bool { return !group.IsServing() }) {
+			n.servingTime += budgetInterval
+		}
+	}
 	minFreeBytes := min(n.config.Budgets.DiskReserveBytes/2, maxBallastMarginBytes)
-	if err := dataVolume.ResizeBallast(minBallastBytes+n.Replicas.GetMaxRewriteBytes(), minFreeBytes); err != nil {
+	if err := resize(minBallastBytes+n.Replicas.GetMaxRewriteBytes(), minFreeBytes); err != nil {
 		n.config.Logger.Warn("could not resize the ballast", "error", err)
 	}
 }

@@ -44,6 +44,9 @@ type Usage struct {
 type budgetState struct {
 	growthError atomic.Pointer[cutlinev1.Error]
 	usage       atomic.Pointer[Usage]
+	renewals    renewalBudget
+	// servingTime is how long all replicas have served, up to ballastShrinkDelay. It belongs to diskLoop.
+	servingTime time.Duration
 }
 
 // GetUsage returns the last measurement, which is zero before the first.
@@ -98,6 +101,7 @@ func (n *Node) checkBudgets() {
 			"disk_free_bytes", usage.DiskFreeBytes, "disk_reserve_bytes", budgets.DiskReserveBytes)
 	}
 	n.usage.Store(usage)
+	n.renewals.observeFreeSpace(usage.DiskFreeBytes, budgets.DiskReserveBytes, name)
 
 	var refusal *cutlinev1.Error
 	if usage.DiskFreeBytes < budgets.DiskReserveBytes || n.log.IsDiskFull() {

@@ -230,7 +230,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		Clock: n.clock, FlushWorkers: flushWorkers, MergeWorkers: executors.NewExecutor(MergeExecutor, workerCount), ReadWorkers: readWorkers,
 		Logger: config.Logger, CheckGrowth: n.checkGrowth, FlushBytes: tuning.FlushBytes, FlushInterval: tuning.FlushInterval, PageBytes: tuning.PageBytes,
 		Splits: tuning.Splits, LoopCount: len(n.Loops.Consensus), OnSplits: n.handleSplits, Expiry: n.newExpiryConfig(),
-		HasFullPeer: n.endpoint.HasFullPeer, CheckQuorumGrowth: n.checkQuorumGrowth,
+		HasFullPeer: n.endpoint.HasFullPeer, CheckQuorumGrowth: n.checkQuorumGrowth, AdmitRenewals: n.renewals.admitRenewals,
 		MemoryBudget: config.Budgets.MemoryBytes,
 	})
 	n.Replicas.SetRevisionClasses(n.GetDirectory())

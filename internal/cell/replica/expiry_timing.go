@@ -37,6 +37,8 @@ type expiryTiming struct {
 	lastOutage clock.Step
 	// handoverStep is the part of the time before that entry which may not have elapsed.
 	handoverStep clock.Step
+	// suspendedAt is the time of the first refused renewal since the last accepted one, or 0.
+	suspendedAt int64
 	// commitDelays are not yet proposed, and proposedDelays not yet applied.
 	commitDelays, proposedDelays lease.CommitDelays
 }
@@ -143,7 +145,10 @@ func (r *replica) findUnknownStep() (step clock.Step, isFound bool) {
 	if handover.End > skippedUntil && (!isFound || handover.Start < step.Start) {
 		return handover, true
 	}
-	return step, isFound
+	if isFound {
+		return step, true
+	}
+	return r.findSuspensionStep()
 }
 
 // proposeTiming does not wait for a tick, because the next leader would not know the timing.

@@ -27,6 +27,15 @@ type writeQuota struct {
 // ResizeBallast shrinks the ballast to targetBytes, or grows it as far as minFreeBytes stay free.
 // It does nothing during RunWithBallast, or if the file system cannot preallocate.
 func (v *Volume) ResizeBallast(targetBytes, minFreeBytes int64) error {
+	return v.updateBallast(targetBytes, minFreeBytes, true)
+}
+
+// ExtendBallast is ResizeBallast, but never shrinks the ballast.
+func (v *Volume) ExtendBallast(targetBytes, minFreeBytes int64) error {
+	return v.updateBallast(targetBytes, minFreeBytes, false)
+}
+
+func (v *Volume) updateBallast(targetBytes, minFreeBytes int64, mayShrink bool) error {
 	if !v.ballastMutex.TryLock() {
 		return nil
 	}
@@ -35,6 +44,9 @@ func (v *Volume) ResizeBallast(targetBytes, minFreeBytes int64) error {
 		return err
 	}
 	fileCount := int((targetBytes + ballastFileBytes - 1) / ballastFileBytes)
+	if !mayShrink {
+		fileCount = max(fileCount, v.ballastFileCount)
+	}
 	return errors.Join(v.shrinkBallast(fileCount), v.growBallast(fileCount, minFreeBytes))
 }
 

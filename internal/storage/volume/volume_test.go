@@ -59,6 +59,7 @@ func TestBallastServesOneDirectoryAndIsRestored(t *testing.T) {
 	disk.SetCapacity(capacity)
 	disk.Crash(environment.CrashKill)
 	v = New(disk.Mount(), "/data")
+	requireSuccess(t, v.ExtendBallast(1, 0))
 	for range 3 {
 		requireSuccess(t, v.RunWithBallast("/data/cell", func() error {
 			if err := durable.WriteFile(v, "/data/other", 1, nil); !errors.Is(err, syscall.ENOSPC) {
