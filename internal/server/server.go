@@ -64,13 +64,13 @@ func Run(ctx context.Context, options Options, getDroppedLineCount func() uint64
 		return err
 	}
 	if err := durable.CreateDirectory(filesystem.System, options.DataDirectory); err != nil {
-		return newInvalid("create the data directory: %v", err)
+		return classifyStartError("create the data directory", err)
 	}
 	lock, err := filesystem.LockFile(filepath.Join(options.DataDirectory, "LOCK"))
 	if errors.Is(err, syscall.EAGAIN) {
 		return newInvalid("data directory %q is in use by another process", options.DataDirectory)
 	} else if err != nil {
-		return newInvalid("lock the data directory: %v", err)
+		return classifyStartError("lock the data directory", err)
 	}
 	// Closing a lock file that holds no data cannot lose anything.
 	defer func() { _ = lock.Close() }()

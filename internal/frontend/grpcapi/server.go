@@ -79,6 +79,7 @@ func NewGuardedServer(cluster ClusterBackend, coreCount int, guard *access.Guard
 		grpc.StaticConnWindowSize(cutlinev1.ConnectionWindowBytes),
 		grpc.WriteBufferSize(writeBufferBytes),
 		grpc.NumStreamWorkers(uint32(min(coreCount*callWorkersPerCore, maxCallWorkers))),
+		grpc.ConnectionTimeout(handshakeTimeout),
 		grpc.MaxConcurrentStreams(maxCallsPerConnection),
 		grpc.KeepaliveParams(keepalive.ServerParameters{Time: keepaliveInterval, Timeout: keepaliveInterval}),
 		grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second, PermitWithoutStream: true}),
@@ -102,7 +103,7 @@ func NewGuardedServer(cluster ClusterBackend, coreCount int, guard *access.Guard
 
 // Serve accepts connections on listener until Stop, and then returns nil.
 func (s *Server) Serve(listener net.Listener) error {
-	if err := s.grpcServer.Serve(s.splitListener(listener)); !errors.Is(err, grpc.ErrServerStopped) {
+	if err := s.grpcServer.Serve(handshakeListener{s.splitListener(listener), s.closing}); !errors.Is(err, grpc.ErrServerStopped) {
 		return err
 	}
 	return nil

@@ -68,8 +68,18 @@ func TestScansOfIdleClusterKeepTheirRate(t *testing.T) {
 	scans := StartGreedyScans(c.Nodes...)
 	c.Scheduler.RunFor(time.Second)
 	initialBytes := scans.ScannedBytes
-	window := c.RunWindow(3 * time.Second)
-	bytesPerSecond := float64(scans.ScannedBytes-initialBytes) / 3
+	sumThrottledTime := func() (total time.Duration) {
+		for _, member := range c.Nodes {
+			total += member.GetRunning().Background.GetStatus().ThrottledTime
+		}
+		return total
+	}
+	initialThrottledTime := sumThrottledTime()
+	// Even without any throttling, the rate of 3 s varies by more than the permitted loss.
+	const duration = 8 * time.Second
+	window := c.RunWindow(duration)
+	checkAtMost(t, "the time in which the throttle delayed a page", sumThrottledTime()-initialThrottledTime, 0)
+	bytesPerSecond := float64(scans.ScannedBytes-initialBytes) / duration.Seconds()
 	t.Logf("%.1f MiB/s; scans: %+v", bytesPerSecond/(1<<20), *scans)
 	checkAtMost(t, "the lost fraction of the scan rate", 1-bytesPerSecond/unthrottledBytesPerSecond, 0.1)
 	checkAtMost(t, "the election count", window.ElectionCount, 0)

@@ -207,11 +207,11 @@ func (w *worker) executeRequest(request *cutlinev1.Operation, timeout time.Durat
 	previousCount := len(w.history.Operations)
 	operation := w.history.BeginOperation(w.name, request, w.getTimestamp())
 	w.recordCount += len(w.history.Operations) - previousCount
-	w.mutex.Unlock()
 	if request.Type.IsWrite() {
 		// The client library promises to add this bound.
 		operation.AfterRevision = max(operation.AfterRevision, seenRevision)
 	}
+	w.mutex.Unlock()
 	result := w.submitRequest(request, timeout)
 	returnedAt := w.getTimestamp()
 	w.mutex.Lock()
