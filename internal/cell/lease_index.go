@@ -14,6 +14,8 @@ const (
 	endedLeaseBasis = 0
 	// leaseEntryBytes is the size of a leaseEntry in nodes that are half full.
 	leaseEntryBytes = 32
+	// maxNewlyEndedLeases bounds leaseIndex.newlyEndedIDs, which only a leader drains.
+	maxNewlyEndedLeases = 1024
 )
 
 // leaseEntry is a lease and its deadline in measured time.
@@ -31,6 +33,15 @@ type leaseIndex struct {
 	entries *btree.BTreeG[leaseEntry]
 	// reservedKeys is the cache of Cell.scanReservedRows, or nil before its first call.
 	reservedKeys [][]byte
+	// newlyEndedIDs is the queue of Cell.TakeNewlyEndedLeases. It is no replicated state.
+	newlyEndedIDs []int64
+}
+
+func (x *leaseIndex) addNewlyEnded(id int64) {
+	if len(x.newlyEndedIDs) == maxNewlyEndedLeases {
+		x.newlyEndedIDs = x.newlyEndedIDs[1:]
+	}
+	x.newlyEndedIDs = append(x.newlyEndedIDs, id)
 }
 
 func (x *leaseIndex) addLease(expiry *record.Expiry) {

@@ -56,6 +56,7 @@ func (c *Cell) endLease(stored *storedLease, observer Observer) {
 	}
 	expiry := stored.row.Expiry
 	expiry.Basis = endedLeaseBasis
+	c.leases.addNewlyEnded(expiry.Lease)
 	c.storeLease(stored, expiry, observer)
 }
 
@@ -144,7 +145,12 @@ func (c *Cell) changeLease(write *command, arguments *lease.Arguments, observer 
 		}
 		isFirstFence := arguments.IsFence && !stored.IsFence
 		stored.IsFence = stored.IsFence || arguments.IsFence
-		hasNewRange := stored.AddKey(arguments.Key, arguments.CellKeys)
+		var hasNewRange bool
+		if write.flags&hasFingerprint != 0 {
+			hasNewRange = stored.AddExactKey(arguments.Key, arguments.CellKeys)
+		} else {
+			hasNewRange = stored.AddKey(arguments.Key, arguments.CellKeys)
+		}
 		if hasNewRange || isFirstFence {
 			c.storeLease(&stored, stored.row.Expiry, observer)
 		}
@@ -247,6 +253,21 @@ func (c *Cell) ScanEndedLeases(firstID int64) iter.Seq2[int64, lease.Lease] {
 			key := lease.BuildKey(entry.id)
 			c.table.Find(key, &current)
 			if !c.keys.Contains(key) || !yield(entry.id, lease.Decode(bytes.Clone(current.Value))) {
+				return
+			}
+		}
+	}
+}
+
+// TakeNewlyEndedLeases yields the ended leases that no earlier call has yielded, in the order of their ends. It
+// omits all but the last maxNewlyEndedLeases, and those from a checkpoint or a split.
+func (c *Cell) TakeNewlyEndedLeases() iter.Seq2[int64, lease.Lease] {
+	return func(yield func(int64, lease.Lease) bool) {
+		for len(c.leases.newlyEndedIDs) > 0 {
+			id := c.leases.newlyEndedIDs[0]
+			c.leases.newlyEndedIDs = c.leases.newlyEndedIDs[1:]
+			stored, _ := c.findLease(lease.BuildKey(id))
+			if c.keys.Contains(stored.key) && stored.EndRevision != 0 && !yield(id, lease.Decode(bytes.Clone(stored.row.Value))) {
 				return
 			}
 		}

@@ -16,7 +16,7 @@ const leaseRuleCheckInterval = 10 * time.Second
 func (n *Node) newExpiryConfig() replica.ExpiryConfig {
 	return replica.ExpiryConfig{
 		FindStepAfter: n.clock.FindStepAfter,
-		ReleaseLease: func(id int64, ended lease.Lease, recoveryVersion uint64) bool {
+		ReleaseLease: func(id int64, ended lease.Lease, recoveryVersion uint64) int {
 			return n.Leases.ReleaseLease(id, ended, recoveryVersion)
 		},
 		AdvanceBarrier: func(recoveryVersion uint64) bool { return n.Leases.AdvanceBarrier(recoveryVersion) },

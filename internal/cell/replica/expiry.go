@@ -2,6 +2,7 @@ package replica
 
 import (
 	"encoding/binary"
+	"iter"
 	"math"
 	"time"
 
@@ -18,6 +19,8 @@ const (
 	expiryTimePerRecord = 20 * time.Microsecond
 	// maxReleasesPerTick bounds the ended leases that a leader offers to ReleaseLease at once.
 	maxReleasesPerTick = 1024
+	// maxReleaseCellsPerTick bounds the sum of the cell counts of those leases.
+	maxReleaseCellsPerTick = 4096
 )
 
 // ExpiryConfig connects the leaders of a node to its clock and to its lease service. Without it,
@@ -26,9 +29,9 @@ type ExpiryConfig struct {
 	// FindStepAfter is clock.Cluster.FindStepAfter.
 	FindStepAfter func(clusterTime int64) (clock.Step, bool)
 	// ReleaseLease starts to delete the keys of an ended lease, and then the lease. It must not block,
-	// and returns false if it accepts no further lease for now. A leader calls it on every tick until
+	// may postpone the lease, and returns the number of cells that it has examined. A leader repeats the call until
 	// the lease is gone. recoveryVersion is that of a directory in which the leader's epoch is current.
-	ReleaseLease func(id int64, ended lease.Lease, recoveryVersion uint64) bool
+	ReleaseLease func(id int64, ended lease.Lease, recoveryVersion uint64) (cellCount int)
 	// AdvanceBarrier continues the barrier of the recoveries through recoveryVersion, and reports whether it
 	// is complete. It must not block.
 	AdvanceBarrier func(recoveryVersion uint64) (isComplete bool)
@@ -85,18 +88,24 @@ func (r *replica) tickExpiry() {
 	}
 }
 
+// releaseEndedLeases starts with the first attempts, which must not wait for a rotation through blocked leases.
 func (r *replica) releaseEndedLeases(recoveryVersion uint64) {
-	firstID := r.expiry.nextLeaseID
-	r.expiry.nextLeaseID = 0
-	leaseCount := 0
-	for id, ended := range r.cell.ScanEndedLeases(firstID) {
-		if leaseCount == maxReleasesPerTick ||
-			!r.mustDelayRelease(id) && !r.config.Expiry.ReleaseLease(id, ended, recoveryVersion) {
-			r.expiry.nextLeaseID = id
-			return
+	r.offerLeases(r.cell.TakeNewlyEndedLeases(), recoveryVersion)
+	r.expiry.nextLeaseID = r.offerLeases(r.cell.ScanEndedLeases(r.expiry.nextLeaseID), recoveryVersion)
+}
+
+// offerLeases returns the successor of the last offered ID if it has reached a limit, and otherwise 0.
+func (r *replica) offerLeases(endedLeases iter.Seq2[int64, lease.Lease], recoveryVersion uint64) (nextID int64) {
+	leaseCount, cellCount := 0, 0
+	for id, ended := range endedLeases {
+		if !r.mustDelayRelease(id) {
+			cellCount += r.config.Expiry.ReleaseLease(id, ended, recoveryVersion)
 		}
-		leaseCount++
+		if leaseCount++; leaseCount == maxReleasesPerTick || cellCount >= maxReleaseCellsPerTick {
+			return id + 1
+		}
 	}
+	return 0
 }
 
 // scheduleExpiry reserves a part of the node's rate for the records that are due.

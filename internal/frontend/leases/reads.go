@@ -67,7 +67,7 @@ func (s *Service) VisitLeaseKeys(
 			done(found, nil)
 		default:
 			stored := lease.Decode(result.Rows[0].Value)
-			s.visitRanges(id, stored.ListRanges(), deadline, visitKey, func(err error) { done(found, err) })
+			s.visitRanges(id, s.listParts(stored.ListRanges()), deadline, visitKey, func(err error) { done(found, err) })
 		}
 	})
 }

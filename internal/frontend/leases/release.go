@@ -1,6 +1,7 @@
 package leases
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -9,23 +10,52 @@ import (
 	"github.com/muralto/cutline/internal/model/lease"
 )
 
-const (
-	// maxReleaseCount bounds the ended leases that the leaders of a node release at once.
-	maxReleaseCount = 1024
-	// releaseTimeout is short, because the leader starts a failed release again.
-	releaseTimeout = 2 * time.Second
-)
+// releaseTimeout is short, because the leader starts a failed release again.
+const releaseTimeout = 2 * time.Second
 
 // ReleaseLease implements replica.ExpiryConfig.ReleaseLease.
-func (s *Service) ReleaseLease(id int64, ended lease.Lease, recoveryVersion uint64) bool {
+func (s *Service) ReleaseLease(id int64, ended lease.Lease, recoveryVersion uint64) (cellCount int) {
 	s.mutex.Lock()
 	isInProgress := s.releaseCounts[id] > 0
-	isFull := len(s.releaseCounts) >= maxReleaseCount
 	s.mutex.Unlock()
-	if !isInProgress && !isFull {
-		s.startRelease(id, ended, recoveryVersion, s.config.GetElapsed()+releaseTimeout, func(int64, error) {})
+	if isInProgress {
+		return 0
 	}
-	return !isFull
+	parts := s.listParts(ended.ListRanges())
+	r := s.newRelease(id, ended, recoveryVersion, s.config.GetElapsed()+releaseTimeout)
+	r.weight = len(parts)
+	admitted := slices.DeleteFunc(slices.Clone(parts), func(part keyspace.Range) bool { return !s.limiter.hasCapacity(part.Start) })
+	isComplete := len(admitted) == len(parts) && s.limiter.hasCapacity(lease.BuildKey(id))
+	recordProgress := func(_ int64, err error) { s.limiter.setFinished(r, r.finishedParts, err != nil || !isComplete) }
+	if isComplete {
+		r.registerRelease(recordProgress)
+		r.releaseAllParts()
+	} else if !ended.IsFence {
+		// The keys in the available cells do not wait for the other cells.
+		admitted = slices.DeleteFunc(admitted, func(part keyspace.Range) bool { return s.limiter.isFinished(r, part) })
+		if len(admitted) > 0 {
+			r.registerRelease(recordProgress)
+			r.startRound(admitted, false, r.finishRelease)
+		}
+	}
+	return len(parts)
+}
+
+// listParts returns one range for each cell that the ascending ranges overlap, which spans their keys in that cell.
+// One command can therefore delete all keys of a key group.
+func (s *Service) listParts(ranges []keyspace.Range) (parts []keyspace.Range) {
+	for _, keys := range ranges {
+		divided := keys.Divide(s.config.Gateway.ListBoundaries(keys))
+		if len(parts) > 0 {
+			last := &parts[len(parts)-1]
+			between := keyspace.Range{Start: last.Start, End: keyspace.GetSuccessor(keys.Start)}
+			if len(s.config.Gateway.ListBoundaries(between)) == 0 {
+				last.End, divided = divided[0].End, divided[1:]
+			}
+		}
+		parts = append(parts, divided...)
+	}
+	return parts
 }
 
 func (s *Service) addReleaseCount(id int64, delta int) {
@@ -47,12 +77,16 @@ type release struct {
 	recoveryVersion uint64
 	deadline        time.Duration
 	done            func(revision int64, err error)
+	// weight is that of each operation in the releaseLimiter, or 0 if that does not count them.
+	weight int
 
 	mutex sync.Mutex
 	// revision is the highest of the steps so far.
 	revision     int64
 	pendingCount int
 	err          error
+	// finishedParts have completed a round other than the fence round.
+	finishedParts []keyspace.Range
 }
 
 // startRelease calls done with a revision at or above that of every deletion.
@@ -67,35 +101,59 @@ func (s *Service) startRelease(
 		done(ended.EndRevision, nil) // Its cell has removed it already.
 		return
 	}
-	s.addReleaseCount(id, 1)
-	r := &release{
+	r := s.newRelease(id, ended, recoveryVersion, deadline)
+	r.registerRelease(done)
+	r.releaseAllParts()
+}
+
+func (s *Service) newRelease(id int64, ended lease.Lease, recoveryVersion uint64, deadline time.Duration) *release {
+	return &release{
 		service: s, id: id, ended: ended, recoveryVersion: recoveryVersion, deadline: deadline,
 		revision: ended.EndRevision,
-		done: func(revision int64, err error) {
-			s.addReleaseCount(id, -1)
-			done(revision, err)
-		},
 	}
-	deleteKeys := func() { r.startRound(false, r.removeLease) }
+}
+
+// registerRelease counts r as in progress until it calls done.
+func (r *release) registerRelease(done func(int64, error)) {
+	r.service.addReleaseCount(r.id, 1)
+	r.done = func(revision int64, err error) {
+		r.service.addReleaseCount(r.id, -1)
+		done(revision, err)
+	}
+}
+
+func (r *release) releaseAllParts() {
+	ended := &r.ended
+	ranges := ended.ListRanges()
+	deleteKeys := func() { r.startRound(ranges, false, r.removeLease) }
 	if ended.IsFence {
-		r.startRound(true, deleteKeys)
+		r.startRound(ranges, true, deleteKeys)
 	} else {
 		deleteKeys()
 	}
 }
 
-func (r *release) startRound(isFence bool, next func()) {
-	r.sendRound(r.ended.ListRanges(), lease.Arguments{
+func (r *release) executeOperation(operation *cutlinev1.Operation, done func(*cutlinev1.Result)) {
+	if r.weight == 0 {
+		r.service.executeOperation(operation, done)
+		return
+	}
+	finishOperation := r.service.limiter.startOperation(operation.Key, r.weight)
+	r.service.executeOperation(operation, func(result *cutlinev1.Result) {
+		finishOperation(result.Error != nil)
+		done(result)
+	})
+}
+
+func (r *release) startRound(ranges []keyspace.Range, isFence bool, next func()) {
+	r.sendRound(ranges, lease.Arguments{
 		ID: r.id, EndRevision: r.ended.EndRevision, IsExpired: r.ended.IsExpired, IsFence: isFence,
 	}, next)
 }
 
 // sendRound sends a release with arguments to each cell of ranges, and calls next if all succeed.
 func (r *release) sendRound(ranges []keyspace.Range, arguments lease.Arguments, next func()) {
-	var parts []keyspace.Range
-	for _, keys := range ranges {
-		parts = append(parts, keys.Divide(r.service.config.Gateway.ListBoundaries(keys))...)
-	}
+	parts := r.service.listParts(ranges)
 	if len(parts) == 0 {
 		next()
 		return
@@ -106,22 +164,22 @@ func (r *release) sendRound(ranges []keyspace.Range, arguments lease.Arguments, 
 	for _, part := range parts {
 		partArguments := arguments
 		partArguments.End, partArguments.RecoveryVersion = part.End, r.recoveryVersion
-		r.releaseFrom(part.Start, &partArguments, afterRevision, next)
+		r.releaseFrom(part, part.Start, &partArguments, afterRevision, next)
 	}
 }
 
 // releaseFrom follows the cells of a part, so it needs no current directory.
-func (r *release) releaseFrom(key []byte, arguments *lease.Arguments, afterRevision int64, next func()) {
+func (r *release) releaseFrom(part keyspace.Range, key []byte, arguments *lease.Arguments, afterRevision int64, next func()) {
 	operation := r.service.newOperation(cutlinev1.OperationReleaseKeys, key, arguments, r.deadline)
 	operation.AfterRevision = afterRevision
 	operation.Principal = r.ended.Revoker
-	r.service.executeOperation(operation, func(result *cutlinev1.Result) {
+	r.executeOperation(operation, func(result *cutlinev1.Result) {
 		r.observeRevision(result.Revision)
 		if result.Error == nil && len(result.NextKey) > 0 {
-			r.releaseFrom(result.NextKey, arguments, afterRevision, next)
+			r.releaseFrom(part, result.NextKey, arguments, afterRevision, next)
 			return
 		}
-		switch isLast := r.finishPart(result); {
+		switch isLast := r.finishPart(part, arguments.IsFence, result); {
 		case !isLast:
 		case r.err != nil:
 			r.finishRelease()
@@ -137,11 +195,13 @@ func (r *release) observeRevision(revision int64) {
 	r.revision = max(r.revision, revision)
 }
 
-func (r *release) finishPart(result *cutlinev1.Result) (isLast bool) {
+func (r *release) finishPart(part keyspace.Range, isFence bool, result *cutlinev1.Result) (isLast bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if result.Error != nil {
 		r.err = result.Error
+	} else if !isFence {
+		r.finishedParts = append(r.finishedParts, part)
 	}
 	r.pendingCount--
 	return r.pendingCount == 0
@@ -151,7 +211,7 @@ func (r *release) finishPart(result *cutlinev1.Result) (isLast bool) {
 func (r *release) removeLease() {
 	arguments := lease.Arguments{ID: r.id, EndRevision: r.ended.EndRevision}
 	operation := r.service.newOperation(cutlinev1.OperationRemoveLease, lease.BuildKey(r.id), &arguments, r.deadline)
-	r.service.executeOperation(operation, func(*cutlinev1.Result) { r.finishRelease() })
+	r.executeOperation(operation, func(*cutlinev1.Result) { r.finishRelease() })
 }
 
 func (r *release) finishRelease() { r.done(r.revision, r.err) }

@@ -58,6 +58,7 @@ type Service struct {
 	config        Config
 	grantCount    atomic.Uint64
 	regionNumbers atomic.Pointer[regionNumbers]
+	limiter       *releaseLimiter
 
 	mutex sync.Mutex
 	// releaseCounts holds the number of releases in progress, by lease ID.
@@ -71,7 +72,7 @@ func NewService(config Config) *Service {
 	if config.ListFormerIDs != nil {
 		config.Gateway = formerOwnerGateway{Gateway: config.Gateway, listFormerIDs: config.ListFormerIDs}
 	}
-	return &Service{config: config, releaseCounts: map[int64]int{}}
+	return &Service{config: config, limiter: newReleaseLimiter(config), releaseCounts: map[int64]int{}}
 }
 
 // newOperation returns an operation that may run until the elapsed time deadline.

@@ -198,7 +198,8 @@ func (l *Lease) ListRanges() (ranges []keyspace.Range) {
 
 // AddKey makes the ranges hold key, and reports whether that has changed them. cellKeys is the probable
 // range of the cell of key. The first key in it is recorded alone, so that a lease with one key
-// concerns one cell after any number of splits. A second one adds all of cellKeys.
+// concerns one cell after any number of splits. A second one adds all of cellKeys. Only the commands
+// below directory.FeatureLevelStrictApply use it; see AddExactKey.
 func (l *Lease) AddKey(key []byte, cellKeys keyspace.Range) (hasChanged bool) {
 	ranges := l.ListRanges()
 	added := keyspace.NewKeyRange(key)
@@ -208,11 +209,9 @@ func (l *Lease) AddKey(key []byte, cellKeys keyspace.Range) (hasChanged bool) {
 	if cellKeys.Contains(key) && slices.ContainsFunc(ranges, cellKeys.Overlaps) {
 		added = cellKeys
 	}
-	ranges = append(ranges, added)
-	slices.SortFunc(ranges, func(left, right keyspace.Range) int { return bytes.Compare(left.Start, right.Start) })
-	l.encodedRanges = encodeMergedRanges(ranges, false)
+	l.insertRange(ranges, added)
 	if len(l.encodedRanges) > maxRangeBytes {
-		l.encodedRanges = encodeMergedRanges(ranges, true)
+		l.encodedRanges = encodeMergedRanges(l.ListRanges(), true)
 	}
 	return true
 }

@@ -12,6 +12,11 @@ import (
 
 // The cell ranges are arbitrary, as outdated hints are. Long keys exceed maxRangeBytes.
 func TestRangesHoldEveryAddedKeyOnce(t *testing.T) {
+	t.Run("AddKey", func(t *testing.T) { checkRandomKeys(t, (*Lease).AddKey) })
+	t.Run("AddExactKey", func(t *testing.T) { checkRandomKeys(t, (*Lease).AddExactKey) })
+}
+
+func checkRandomKeys(t *testing.T, addKey func(*Lease, []byte, keyspace.Range) bool) {
 	for seed := range uint64(50) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		drawKey := func() []byte { return fmt.Appendf(nil, "%-*d", int(1+seed%2*2000), random.IntN(1000)) }
@@ -24,7 +29,7 @@ func TestRangesHoldEveryAddedKeyOnce(t *testing.T) {
 				{Start: drawKey(), End: drawKey()},
 				{Start: key},
 			}
-			stored.AddKey(key, cellRanges[random.IntN(21)/10])
+			addKey(&stored, key, cellRanges[random.IntN(21)/10])
 			stored = Decode(stored.AppendEncoding(nil))
 			keys = append(keys, key)
 			for _, added := range keys {
