@@ -83,8 +83,21 @@ func (c Codec) Marshal(value any) (mem.BufferSlice, error) {
 		}
 		return mem.BufferSlice{buffer}, nil
 	default:
-		return encoding.GetCodecV2(protocodec.Name).Marshal(value)
+		return marshalWithDefaultCodec(value)
 	}
+}
+
+// marshalWithDefaultCodec copies a message out of a much larger buffer. The default pool takes 1 MiB for
+// any message above 32 KiB, and an unsent response would hold all of it.
+func marshalWithDefaultCodec(value any) (mem.BufferSlice, error) {
+	encoded, err := encoding.GetCodecV2(protocodec.Name).Marshal(value)
+	if err != nil || len(encoded) == 0 || cap(encoded[0].ReadOnlyData()) <= 2*encoded.Len() {
+		return encoded, err
+	}
+	defer encoded.Free()
+	buffer := allocateBuffer(encoded.Len())
+	encoded.CopyTo(buffer.ReadOnlyData())
+	return mem.BufferSlice{buffer}, nil
 }
 
 // Unmarshal merges data into value, which does not reference data afterwards.

@@ -56,3 +56,19 @@ func TestCodecBoundsRequestsWithRepeatedFields(t *testing.T) {
 		}
 	}
 }
+
+func TestCodecHoldsAtMostTwiceTheMessageSize(t *testing.T) {
+	for _, valueBytes := range []int{5 << 10, 33 << 10, 600 << 10} {
+		expected, decoded := wrapperspb.Bytes(bytes.Repeat([]byte("v"), valueBytes)), new(wrapperspb.BytesValue)
+		encoded, err := Codec{}.Marshal(expected)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if capacity := cap(encoded[0].ReadOnlyData()); capacity > 2*encoded.Len() {
+			t.Errorf("a message of %d bytes holds %d", encoded.Len(), capacity)
+		}
+		if err := proto.Unmarshal(encoded.Materialize(), decoded); err != nil || !proto.Equal(decoded, expected) {
+			t.Errorf("a value of %d bytes has changed, with the error %v", valueBytes, err)
+		}
+	}
+}

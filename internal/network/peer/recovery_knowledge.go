@@ -42,8 +42,13 @@ func (e *Endpoint) KnowsRecoveriesOf(replicas []directory.ReplicaID) bool {
 	silentNodes := e.querySilentNodes(directory.ListNodes(replicas))
 	if len(silentNodes) == 1 && cluster.GetNode(silentNodes[0]) != nil && e.hasRootMajorityReplied(cluster) {
 		excused := cluster.GetNode(silentNodes[0])
-		isExcused := func(node directory.NodeID) bool { return cluster.GetNode(node).Zone == excused.Zone }
-		silentNodes = e.querySilentNodes(slices.DeleteFunc(slices.Clone(cluster.ListRegionNodes(excused.Region)), isExcused))
+		witnesses := slices.DeleteFunc(slices.Clone(cluster.ListRegionNodes(excused.Region)), func(node directory.NodeID) bool {
+			return cluster.GetNode(node).Zone == excused.Zone || e.IsRetired(node)
+		})
+		// A region of one zone may have got its second one since this directory.
+		if len(witnesses) > 0 {
+			silentNodes = e.querySilentNodes(witnesses)
+		}
 	}
 	return len(silentNodes) == 0 && e.hasReportedRecoveries()
 }

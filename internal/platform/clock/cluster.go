@@ -168,7 +168,7 @@ func (c *Cluster) Adjust(readAt time.Duration, peers []Reading, regions RemoteRe
 		// Most monotonic and wall clocks of the region contradict this one. During a slew, it would pass its error
 		// to the revisions of its cells and to starting peers.
 		c.slewBase.Store(0)
-		c.steps.formerOffset = own.ClusterTime - readAt.Microseconds()
+		c.steps.formerOffset, c.steps.formerUntil = own.ClusterTime-readAt.Microseconds(), readAt+formerTimeRetention
 	case lead > 0:
 		elapsed := c.GetElapsed()
 		c.slewBase.Store(c.convertElapsed(elapsed) - getSlowedTime(elapsed))

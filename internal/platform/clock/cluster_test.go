@@ -215,3 +215,18 @@ func TestRegionRegainsItsTimeOnceResumedWallClocksAreCorrected(t *testing.T) {
 		}
 	})
 }
+
+func TestStepBackPermitsNoLaterStepToAnotherTime(t *testing.T) {
+	elapsed := new(time.Duration)
+	stepped, others := &suspendedSource{fakeSource: fakeSource{elapsed: elapsed}}, &fakeSource{elapsed: elapsed}
+	clocks := []*Cluster{NewCluster(stepped, 0), NewCluster(others, 0), NewCluster(others, 0)}
+	exchangeReadings(elapsed, clocks, func(int, time.Duration) {})
+	stepped.suspended = -10 * time.Minute
+	exchangeReadings(elapsed, clocks, func(int, time.Duration) {})
+	others.skew = 5 * time.Minute
+	exchangeReadings(elapsed, clocks, func(index int, lead time.Duration) {
+		if lead.Microseconds() > maxStep {
+			t.Fatalf("clock %d has followed the wall clocks of one region by %v", index, lead)
+		}
+	})
+}

@@ -14,6 +14,8 @@ const (
 	stepAgreementDuration = MaxRemoteReadingAge + 3*time.Second
 	// acceptanceWindow is how far wall clocks may be from the time that an operator has named.
 	acceptanceWindow = 15 * 60 * second
+	// formerTimeRetention is how long a node may return to the time from which it has stepped back.
+	formerTimeRetention = 10 * time.Minute
 )
 
 type stepState struct {
@@ -24,8 +26,9 @@ type stepState struct {
 	isAgreed    bool
 	agreedLead  int64
 	agreedSince time.Duration
-	// formerOffset is cluster time minus elapsed time before the last step back, or 0.
+	// formerOffset is cluster time minus elapsed time before the last step back. It counts until formerUntil.
 	formerOffset int64
+	formerUntil  time.Duration
 }
 
 // AcceptTime lets cluster time follow the wall clocks of the region by a step of any size, while
@@ -35,10 +38,14 @@ func (c *Cluster) AcceptTime(acceptedTime int64) { c.acceptedTime.Store(accepted
 // followRunningPeers returns the highest valid time of readings that most wall clocks have reached, if that is
 // clearly ahead of now, and otherwise now. Nodes whose monotonic clocks were suspended thus rejoin one that has kept
 // running. No budget applies, because the region may have used that time already.
-// The time from which this node has stepped back counts too, because resumed wall clocks may be corrected late.
+// The time from which this node has stepped back counts if most wall clocks show it, because resumed ones may be corrected late.
 func (c *Cluster) followRunningPeers(now int64, readings []Reading) int64 {
-	highestTime := slices.Max(append(listClusterTimes(readings, TrustValid), now, c.steps.formerOffset+c.readAt.Microseconds()))
-	if reached := min(highestTime, getMedianWallTime(readings)); reached-now > MaxWallClockLead {
+	highestTime := slices.Max(append(listClusterTimes(readings, TrustValid), now))
+	wallTime, formerTime := getMedianWallTime(readings), c.steps.formerOffset+c.readAt.Microseconds()
+	if c.readAt < c.steps.formerUntil && getDistance(wallTime, formerTime) <= maxStep {
+		highestTime = max(highestTime, formerTime)
+	}
+	if reached := min(highestTime, wallTime); reached-now > MaxWallClockLead {
 		return reached
 	}
 	return now

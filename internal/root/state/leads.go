@@ -48,6 +48,8 @@ func (s *State) updateLeads(previous *cut.Cut) {
 		lead := s.findLead(keys.Start)
 		if position > previous.Positions.Values[index] {
 			decay := min((s.Time-lead.RaisedAt)/leadDecayDivisor, maxLeadDecay.Microseconds())
+			// A gap may be the step with which the root has followed the region.
+			decay += s.sumGapsAfter(lead.RaisedAt)
 			lead.Microseconds, lead.RaisedAt = max(position-s.Time, lead.Microseconds-decay), s.Time
 		}
 		if lead.Keys = keys; lead.Microseconds > maxIgnoredLead.Microseconds() {

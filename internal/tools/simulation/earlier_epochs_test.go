@@ -235,3 +235,17 @@ func TestMirroredCellsResumeAfterClusterRestartWithoutMinorities(t *testing.T) {
 		s.waitForPut(2*failoverTimeout, formatKey(s.cell, "key"), others...)
 	})
 }
+
+func TestReturningRegionAwaitsMirrorRegionOfOneZone(t *testing.T) {
+	options := recoveryOptions
+	options.RegionCount = 1
+	runSeeds(t, options, func(s *scenario) {
+		nodes := slices.Clone(s.Nodes)
+		mirrorNodes := []*Node{s.AddNode(1, "z0"), s.AddNode(1, "z0")}
+		s.waitForHealth()
+		s.MirrorPrefix("", "r01")
+		s.partitionNodes(mirrorNodes...)
+		restartNodes(nodes...)
+		s.requireNoAdmission(10*time.Second, s.cell.ID, nodes)
+	})
+}
