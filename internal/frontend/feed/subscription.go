@@ -196,16 +196,21 @@ func (s *subscription) getDelivered() int64 {
 	return delivered
 }
 
-// findDueError returns the error of the failed cursor with the lowest position, once all changes before it were
-// delivered. Cursors read ahead, so an error that was raised at once would discard intact changes, or concern
-// revisions beyond their limits.
-func (s *subscription) findDueError() *cutlinev1.Error {
-	var first *cursor
+// findFirstFailure returns the failed cursor with the lowest position below its limit, or nil.
+func (s *subscription) findFirstFailure() (first *cursor) {
 	for _, c := range s.cursors {
 		if c.state == stateFailed && c.position < c.limit && (first == nil || c.position < first.position) {
 			first = c
 		}
 	}
+	return first
+}
+
+// findDueError returns the error of the failed cursor with the lowest position, once all changes before it were
+// delivered. Cursors read ahead, so an error that was raised at once would discard intact changes, or concern
+// revisions beyond their limits.
+func (s *subscription) findDueError() *cutlinev1.Error {
+	first := s.findFirstFailure()
 	isBehind := func(c *cursor) bool { return c.delivered < min(first.position, c.limit) }
 	if first == nil || slices.ContainsFunc(s.cursors, isBehind) {
 		return nil

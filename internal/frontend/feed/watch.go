@@ -314,6 +314,10 @@ func (w *watch) addUpdate(builder *responseBuilder) {
 	w.clearLimits()
 	if hasMore || w.findDueError() != nil {
 		w.markDirty()
+	} else if err := w.findBlockedError(); err != nil {
+		// The error follows the changes that were just taken.
+		w.err = err
+		w.markDirty()
 	} else if len(builder.changes) == changesStart && w.isStalled(frontier) {
 		w.handleFailure(newUnavailableError(
 			"the watch of %v has made no progress for %v: this node reaches no current replica", w.keys, watchStallTimeout))
@@ -360,6 +364,20 @@ func (w *watch) findIncompleteRevision(delivered int64) (revision int64) {
 		}
 	}
 	return revision
+}
+
+// findBlockedError returns the error of a failed cursor of a default watch that only unreachable cells hold back, since
+// those may delay only their own keys. It requires that all deliverable changes were taken, so that a cursor with
+// undelivered revisions waits for another cursor of its cell.
+func (w *watch) findBlockedError() *cutlinev1.Error {
+	first := w.findFirstFailure()
+	canAdvance := func(c *cursor) bool {
+		return c.position < first.position && c.delivered == c.position && !c.isUnreachableFor(watchStallTimeout)
+	}
+	if first == nil || w.isOrdered || slices.ContainsFunc(w.cursors, canAdvance) {
+		return nil
+	}
+	return first.err
 }
 
 // isStalled reports whether w can deliver nothing because of cells that have been silent for

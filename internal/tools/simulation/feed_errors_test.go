@@ -57,3 +57,19 @@ func TestChangesDeliverEverythingBeforeLostCuts(t *testing.T) {
 		s.requireDeliveryBeforeLostInterval(last, s.startFeed(record, getScenarioRange(s.cell), survivors...))
 	})
 }
+
+func TestUnreachableCellDoesNotWithholdErrorOfWatch(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) {
+		s.MirrorPrefix("r02", "r01")
+		survivors := s.ListRegionNodes(1)
+		record := checker.Feed{Kind: checker.FeedWatch, FromRevision: new(s.getLatestCut(survivors...).Watermark)}
+		s.Scheduler.RunFor(3 * time.Second)
+		cutPower(s.ListRegionNodes(2))
+		s.RecoverGroups(newPrefixRecovery("r02"), survivors...)
+		s.Scheduler.RunFor(3 * time.Second)
+		s.partitionNodes(survivors...)
+		reader := s.startFeed(record, keyspace.NewPrefixRange([]byte("r0")), survivors...)
+		s.WaitUntil(30*time.Second, "the watch has ended", func() bool { return reader.HasEnded })
+		s.require(strings.Contains(reader.Record.Error, "lost interval"), "feed %v has another end", reader.Record)
+	})
+}
