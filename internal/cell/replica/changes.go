@@ -150,7 +150,7 @@ func (c *changeRead) readPage() {
 		var page history.ChangePage
 		var err error
 		if c.IsKeyHistory {
-			page, err = view.ReadKeyVersions(c.ChangeQuery, floor, retention.ListSpans(c.Range)[0].Pinned, position)
+			page, err = r.readKeyVersions(view, c.ChangeQuery, retention, position)
 		} else {
 			page, err = view.ReadChanges(c.ChangeQuery, position)
 		}

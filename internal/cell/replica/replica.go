@@ -70,6 +70,8 @@ type replica struct {
 
 	writes writeQueue
 	txns   txnState
+	// startRootIndex is the RootIndex of the node's retention at Start.
+	startRootIndex uint64
 	// changeReads wait for a higher position.
 	changeReads []*changeRead
 	flush       flushSchedule
@@ -163,6 +165,7 @@ func (r *replica) Start() {
 	r.publishMemoryBytes()
 	r.publishTxnResultBytes()
 	r.load.startWindow(r.config.Clock.GetElapsed())
+	r.startRootIndex = r.manager.GetRetention().RootIndex
 	r.manager.addReplica(r)
 	if splits := r.ListSplits(); len(splits) > 0 {
 		r.config.OnSplits(splits)

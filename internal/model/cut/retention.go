@@ -1,6 +1,7 @@
 package cut
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -91,19 +92,28 @@ func (r *Retention) ListSpans(keys keyspace.Range) []Span {
 	return spans
 }
 
+// FollowsRootRecovery reports whether r is from a recovered root. Cells may have collected history above its floors.
+func (r *Retention) FollowsRootRecovery() bool { return SpansRecovery(0, r.RootIndex) }
+
 // Restrict returns a smaller Retention that retains the same as r on kept. Elsewhere its
 // floor either equals that of r or is 0, so it never permits more collection than r.
-// It omits the pins that the windows still cover.
+// It omits the pins that the windows still cover, unless the root was recovered.
 func (r *Retention) Restrict(kept []keyspace.Range) *Retention {
 	restricted := &Retention{RootIndex: r.RootIndex, Floor: r.Floor.restrictRanges(kept), Summary: r.Summary}
-	highestFloor := slices.Max(restricted.Floor.Values)
+	getPinLimit := func(floor int64) int64 {
+		if floor > 0 && r.FollowsRootRecovery() {
+			return math.MaxInt64
+		}
+		return floor
+	}
+	highestFloor := getPinLimit(slices.Max(restricted.Floor.Values))
 	for _, pin := range r.Pins {
 		if !slices.ContainsFunc(pin.Positions.Values, func(position int64) bool { return 0 < position && position < highestFloor }) {
 			continue
 		}
 		var needed Positions
 		for index, position := range pin.Positions.Values {
-			if position >= restricted.GetFloor(pin.Positions.GetRange(index)) {
+			if position >= getPinLimit(restricted.GetFloor(pin.Positions.GetRange(index))) {
 				position = 0
 			}
 			needed.appendRange(pin.Positions.Starts[index], position)

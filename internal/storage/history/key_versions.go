@@ -46,6 +46,16 @@ func (v *View) ReadKeyVersions(query ChangeQuery, floor int64, pinned []int64, p
 	return rest, err
 }
 
+// ReadRemainingKeyVersions is ReadKeyVersions for a caller whose pins are current although versions above its
+// floor may have been collected.
+func (v *View) ReadRemainingKeyVersions(query ChangeQuery, floor int64, pinned []int64, position int64) (ChangePage, error) {
+	files, err := decodeLayout(v.version.Manifest, v.layout)
+	if err != nil {
+		return ChangePage{}, err
+	}
+	return v.ReadKeyVersions(query, max(floor, files.getOldestGaplessPosition(query.Range)), pinned, position)
+}
+
 // readRetainedVersions returns how the key of query differs from each of the sorted positions to the next.
 func (v *View) readRetainedVersions(query ChangeQuery, positions []int64) (ChangePage, error) {
 	page, key := ChangePage{Position: query.After}, query.Range.Start
