@@ -135,7 +135,7 @@ func retryRequest(ctx context.Context, timeout time.Duration, sendRequest func()
 func (r *settingsRestorer) restorePinSchedule(ctx context.Context, backedUp PinSchedule) error {
 	schedule := client.PinSchedule{
 		Name: backedUp.Name, Period: backedUp.Period, TTL: time.Duration(backedUp.TTLMs) * time.Millisecond,
-		Keys: client.Between(string(backedUp.Start), string(backedUp.End)), TimeZone: backedUp.TimeZone,
+		Keys: client.Between(string(backedUp.Start), string(backedUp.End)), TimeZone: cutlinev1.TrimTimeZonePrefix(backedUp.TimeZone),
 	}
 	err := r.applyChange(ctx, func() error {
 		_, err := r.store.CreatePinSchedule(ctx, schedule)
@@ -143,6 +143,11 @@ func (r *settingsRestorer) restorePinSchedule(ctx context.Context, backedUp PinS
 	})
 	if errors.Is(err, client.ErrPermissionDenied) {
 		r.deviations.addDeviation("pin schedules were omitted, because they need the admin grant for their keys", schedule.Name)
+		return nil
+	}
+	if errors.Is(err, client.ErrInvalid) {
+		// An earlier release accepted any zone file of its host.
+		r.deviations.addDeviation(fmt.Sprintf("pin schedules were omitted, because the cluster refuses them: %v", err), schedule.Name)
 		return nil
 	}
 	if !errors.Is(err, client.ErrConditionFailed) {
@@ -157,7 +162,8 @@ func (r *settingsRestorer) restorePinSchedule(ctx context.Context, backedUp PinS
 	})
 	if index < 0 {
 		r.deviations.addDeviation("pin schedules were omitted, because schedules of other keys have their names", schedule.Name)
-	} else if kept := listed.PinSchedules[index]; kept.Period != schedule.Period || kept.TTL != schedule.TTL || kept.TimeZone != schedule.TimeZone {
+	} else if kept := listed.PinSchedules[index]; kept.Period != schedule.Period || kept.TTL != schedule.TTL ||
+		cutlinev1.TrimTimeZonePrefix(kept.TimeZone) != schedule.TimeZone {
 		r.addOmission("the cluster's pin schedule %q has other settings than the backup, and keeps them", schedule.Name)
 	}
 	return nil

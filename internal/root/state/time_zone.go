@@ -7,6 +7,8 @@ import (
 	"strings"
 	"time"
 	_ "time/tzdata" // A root leader must know every zone, whatever its system has.
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
 
 // timeZoneNames lists the zones of time/tzdata, which has no function for that. It is the output of
@@ -27,8 +29,7 @@ func loadTimeZone(name string) (*time.Location, error) {
 // file. It cannot fail, because no history is collected until the next pin is planned. If isExact is false, the zone
 // is the UTC offset of the newest pin of schedule.
 func (s *State) ResolveTimeZone(schedule *Schedule) (zone *time.Location, isExact bool) {
-	name := strings.TrimPrefix(strings.TrimPrefix(schedule.TimeZone, "right/"), "posix/")
-	if loaded, err := time.LoadLocation(name); err == nil {
+	if loaded, err := time.LoadLocation(cutlinev1.TrimTimeZonePrefix(schedule.TimeZone)); err == nil {
 		return loaded, true
 	}
 	for _, pin := range slices.Backward(s.Pins) {
