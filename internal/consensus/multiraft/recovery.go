@@ -284,10 +284,6 @@ func (r *recovery) loadMachine(g *Group, loaded loadedMachine, err error) {
 
 func (r *recovery) finishAttempt(loaded loadedMachine) {
 	r.group.drainUntilApplyPauses()
-	if r.isDegraded() {
-		// The copy may precede the applied index. If it is rejected, its source still has an intact checkpoint.
-		r.closeMachine()
-	}
 	if err := r.checkReplacement(&loaded); err != nil {
 		if !loaded.isLoadDeferred {
 			loaded.machine.Close()
@@ -311,6 +307,9 @@ func (r *recovery) checkReplacement(loaded *loadedMachine) error {
 	case index < g.base.Index:
 		return fmt.Errorf("%w: checkpoint at index %d precedes the log, which follows index %d",
 			codec.ErrCorrupt, index, g.base.Index)
+	case r.isDegraded() && index >= g.getCompactedEntry().index:
+		// The copy may precede the applied index, because the entries after it are applied again.
+		return nil
 	case g.machine != nil && index <= g.applied.index:
 		return fmt.Errorf("checkpoint at index %d is obsolete at applied index %d", index, g.applied.index)
 	default:

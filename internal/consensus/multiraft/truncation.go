@@ -105,8 +105,10 @@ func (t *truncation) handleTick(now time.Duration) {
 		t.isCheckpointRequested = false
 		t.nextCheckpointAt = now + minCheckpointInterval
 	}
+	// A checkpoint would make the copy obsolete, so the schedule of the Machine waits.
+	isRepairing := g.recovery.isDegraded() && g.recovery.isRunning
 	switch {
-	case hasNewEntries && (needsBaseRecord || t.appendedBytes >= checkpointLogBytes || g.machine.NeedsCheckpoint()):
+	case hasNewEntries && (needsBaseRecord || t.appendedBytes >= checkpointLogBytes || !isRepairing && g.machine.NeedsCheckpoint()):
 		t.startCheckpoint(needsBaseRecord)
 	case needsBaseRecord:
 		g.writeBase(nil)
