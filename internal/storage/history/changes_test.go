@@ -209,8 +209,7 @@ func TestKeyVersionsHavePinsFloorAndLaterWrites(t *testing.T) {
 			requireSuccess(t, page.VisitVersions(false, func(version, _ *record.Record) { values = append(values, string(version.Value)) }))
 			query.After, hasMore = page.Position, page.HasMore
 		}
-		// The CreateRevision of "5" follows the pins, which implies a delete.
-		if expected := []string{"2", "", "5", "6", "", "8"}; !slices.Equal(values, expected) {
+		if expected := []string{"2", "5", "6", "", "8"}; !slices.Equal(values, expected) {
 			t.Fatalf("pages of %d bytes have the values %q, expected %q", maxBytes, values, expected)
 		}
 	}

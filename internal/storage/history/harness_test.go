@@ -50,6 +50,16 @@ func (m model) listRows(keys keyspace.Range, position int64) (rows []string) {
 	return rows
 }
 
+// findVersion returns the last version of key through position, or nil.
+func (m model) findVersion(key string, position int64) *record.Record {
+	for index := len(m) - 1; index >= 0; index-- {
+		if m[index].Revision <= position && string(m[index].Key) == key {
+			return &m[index]
+		}
+	}
+	return nil
+}
+
 func readRows(view *View, keys keyspace.Range, position int64) (rows []string, err error) {
 	err = view.Read(keys, position, func(row *record.Record) bool {
 		rows = append(rows, formatRow(row))
@@ -112,9 +122,13 @@ func (h *harness) getManifest() *checkpoint.Manifest {
 
 // appendVersion writes at the current revision. An empty value is a tombstone.
 func (h *harness) appendVersion(key, value string) {
+	createRevision := h.revision
+	if previous := h.versions.findVersion(key, h.revision-1); previous != nil && !previous.Deleted {
+		createRevision = previous.CreateRevision
+	}
 	h.versions = append(h.versions, record.Record{
 		Key: []byte(key), Value: []byte(value), Deleted: value == "",
-		Revision: h.revision, CreateRevision: h.revision / 2, Version: uint64(len(h.versions)), Principal: uint32(len(key)),
+		Revision: h.revision, CreateRevision: createRevision, Version: uint64(len(h.versions)), Principal: uint32(len(key)),
 	})
 	h.history.Append(&h.versions[len(h.versions)-1])
 }

@@ -25,8 +25,8 @@ func listKeyVersions(view *View, query ChangeQuery, floor int64, pinned []int64,
 	return versions, nil
 }
 
-// checkKeyVersions requires that the versions of key give its state at each retained position. Only a
-// read without the retention may be refused.
+// checkKeyVersions requires that the versions of key give its state at each retained position, and that each
+// stands for a write of its own. Only a read without the retention may be refused.
 func (s *windowScenario) checkKeyVersions(view *View, key keyspace.Range) {
 	span := s.current.ListSpans(key)[0]
 	for _, floor := range []int64{span.Floor, 0} {
@@ -35,6 +35,14 @@ func (s *windowScenario) checkKeyVersions(view *View, key keyspace.Range) {
 			continue
 		} else if err != nil {
 			s.Fatalf("versions of %v: %v", key, err)
+		}
+		previousRevision := int64(0)
+		for _, version := range versions {
+			source := s.versions.findVersion(string(key.Start), version.Revision)
+			if source == nil || source.Deleted != version.Deleted || source.Revision <= previousRevision {
+				s.Fatalf("%v has the version %+v after revision %d; the model has %+v", key, version, previousRevision, source)
+			}
+			previousRevision = version.Revision
 		}
 		for _, position := range slices.Concat(span.Pinned, []int64{span.Floor, s.revision}) {
 			var actual, expected int64

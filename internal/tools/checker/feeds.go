@@ -112,6 +112,7 @@ func compareChanges(a, b *Change) int {
 // checkOrder checks each change against those before it, and returns the changes of each key.
 func (c *feedChecker) checkOrder(feed *Feed) map[ByteString][]*Change {
 	changesByKey, last := map[ByteString][]*Change{}, new(Change)
+	usedDeletes := map[*Operation]bool{}
 	progress := FeedBatch{CompletedCut: feed.FromCut}
 	if feed.FromRevision != nil {
 		progress.Revision = *feed.FromRevision
@@ -130,7 +131,7 @@ func (c *feedChecker) checkOrder(feed *Feed) map[ByteString][]*Change {
 				continue
 			}
 			if feed.Kind == FeedHistory && change.Deleted && change.Version == 0 {
-				c.checkCollectedDelete(feed, change, last.Revision)
+				c.checkCollectedDelete(feed, change, last.Revision, usedDeletes)
 				last = change
 				continue
 			}
@@ -153,15 +154,29 @@ func (c *feedChecker) isInFirstCut(change *Change) bool {
 		(previous == nil || previous.getPosition(change.Key) < change.Revision)
 }
 
-// checkCollectedDelete checks that a client may have deleted the key of marker after afterRevision, and by its revision.
-func (c *feedChecker) checkCollectedDelete(feed *Feed, marker *Change, afterRevision int64) {
-	isSource := func(source *Operation) bool {
-		isInInterval := source.Outcome == OutcomeOK && afterRevision < source.Revision && source.Revision <= marker.Revision
-		return source.Kind == KindDelete && (isInInterval || source.Outcome == OutcomeUnknown)
+// checkCollectedDelete checks that no read shows the key of marker live at its revision, and that a client may have
+// deleted it after afterRevision. A delete with an unknown outcome must precede the end of feed, and explains
+// only one marker. usedDeletes holds those that explain earlier markers of feed.
+func (c *feedChecker) checkCollectedDelete(feed *Feed, marker *Change, afterRevision int64, usedDeletes map[*Operation]bool) {
+	key := cmp.Or(c.byKey[marker.Key], new(keyHistory))
+	index := slices.IndexFunc(key.writes, func(source *Operation) bool {
+		return source.Kind == KindDelete && source.Outcome == OutcomeOK && afterRevision < source.Revision && source.Revision <= marker.Revision
+	})
+	if index < 0 {
+		index = slices.IndexFunc(key.writes, func(source *Operation) bool {
+			return source.Kind == KindDelete && source.Outcome == OutcomeUnknown && source.Call <= feed.Return && !usedDeletes[source]
+		})
 	}
-	key := c.byKey[marker.Key]
-	if c.report.countCheck(PromiseFeedContent, key == nil || !slices.ContainsFunc(key.writes, isSource)) {
+	if c.report.countCheck(PromiseFeedContent, index < 0) {
 		c.report.addViolation(PromiseFeedContent, "no acknowledged or unknown delete explains %s in %v", formatEvent(marker), feed)
+		return
+	}
+	usedDeletes[key.writes[index]] = true
+	index = slices.IndexFunc(key.reads, func(read keyRead) bool {
+		return read.row != nil && read.row.CreateRevision <= marker.Revision && marker.Revision <= max(read.row.Revision, read.position)
+	})
+	if c.report.countCheck(PromiseFeedContent, index >= 0) {
+		c.report.addViolation(PromiseFeedContent, "%v, so the key was live at %s in %v", key.reads[index], formatEvent(marker), feed)
 	}
 }
 

@@ -67,3 +67,32 @@ func TestFeedViolationsAreCaught(t *testing.T) {
 		}
 	}
 }
+
+func TestFalseDeleteMarkersAreCaught(t *testing.T) {
+	for _, name := range []string{"valid", "repeated", "key is live", "delete follows the feed"} {
+		store := newReferenceStore()
+		store.putKey("a", "first")
+		liveCut := store.sealCut()
+		store.scanCut(liveCut)
+		feed := &Feed{Kind: FeedHistory, Start: "a", End: "a\x00", Call: store.advanceClock()}
+		earlyReturn := store.advanceClock()
+		deleted := store.executeRequest(newRequest(cutlinev1.OperationType_OPERATION_TYPE_DELETE, "a"))
+		revisions, returnedAt := []int64{deleted.Revision}, store.advanceClock()
+		switch name {
+		case "repeated":
+			revisions = append(revisions, deleted.Revision+1)
+		case "key is live":
+			revisions[0] = liveCut.getPosition("a")
+		case "delete follows the feed":
+			returnedAt = earlyReturn
+		}
+		markUnknown(store.history.Operations[len(store.history.Operations)-1])
+		for _, revision := range revisions {
+			feed.Batches = append(feed.Batches, FeedBatch{Changes: []Change{{Row: Row{Key: "a", Revision: revision}, Deleted: true}}})
+		}
+		store.history.FinishFeed(feed, nil, returnedAt)
+		if report := store.finishAndVerify(Options{}); (report.Promises[PromiseFeedContent].ViolationCount == 0) != (name == "valid") {
+			t.Errorf("case %q has the report:\n%v", name, report)
+		}
+	}
+}
