@@ -37,7 +37,7 @@ func TestKeyHistoryAcceptsLowerFloorOnlyFromRecoveredRoot(t *testing.T) {
 		"recovered root":          {newRetention(recoveredIndex, revisions[1]), 0, false},
 		"no retention":            {new(cut.Retention), 0, true},
 		"outdated retention":      {newRetention(1, revisions[1]), 0, true},
-		"retention of other keys": {newRetention(recoveredIndex, 0), 0, true},
+		"recovered floor of 0":    {newRetention(recoveredIndex, 0), 0, false},
 		"files were copied later": {newRetention(recoveredIndex, revisions[1]), recoveredIndex, true},
 	} {
 		f.replica.startRootIndex = test.startRootIndex

@@ -1,7 +1,6 @@
 package cut
 
 import (
-	"math"
 	"slices"
 	"time"
 
@@ -97,23 +96,21 @@ func (r *Retention) FollowsRootRecovery() bool { return SpansRecovery(0, r.RootI
 
 // Restrict returns a smaller Retention that retains the same as r on kept. Elsewhere its
 // floor either equals that of r or is 0, so it never permits more collection than r.
-// It omits the pins that the windows still cover, unless the root was recovered.
+// It omits the pins that the windows still cover. After a root recovery it omits nothing, because
+// a replica can then no longer tell from its floor that pins are missing.
 func (r *Retention) Restrict(kept []keyspace.Range) *Retention {
-	restricted := &Retention{RootIndex: r.RootIndex, Floor: r.Floor.restrictRanges(kept), Summary: r.Summary}
-	getPinLimit := func(floor int64) int64 {
-		if floor > 0 && r.FollowsRootRecovery() {
-			return math.MaxInt64
-		}
-		return floor
+	if r.FollowsRootRecovery() {
+		return r
 	}
-	highestFloor := getPinLimit(slices.Max(restricted.Floor.Values))
+	restricted := &Retention{RootIndex: r.RootIndex, Floor: r.Floor.restrictRanges(kept), Summary: r.Summary}
+	highestFloor := slices.Max(restricted.Floor.Values)
 	for _, pin := range r.Pins {
 		if !slices.ContainsFunc(pin.Positions.Values, func(position int64) bool { return 0 < position && position < highestFloor }) {
 			continue
 		}
 		var needed Positions
 		for index, position := range pin.Positions.Values {
-			if position >= getPinLimit(restricted.GetFloor(pin.Positions.GetRange(index))) {
+			if position >= restricted.GetFloor(pin.Positions.GetRange(index)) {
 				position = 0
 			}
 			needed.appendRange(pin.Positions.Starts[index], position)
