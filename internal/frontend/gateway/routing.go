@@ -154,6 +154,12 @@ func (f *FrontEnd) selectTarget(c *call) (directory.NodeID, callScope) {
 	if leader != 0 && c.failureCount%3 != 2 && endpoint.IsLive(leader) {
 		return leader, scopeReplica
 	}
+	// A client may give up before the second attempt, so the first must not take a link that drops large messages.
+	if c.failureCount == 0 {
+		if voter := findVoter(c.route.cell, 0, g.hasWorkingLink); voter != 0 {
+			return voter, scopeReplica
+		}
+	}
 	return g.selectVoter(c.route.cell, int(c.failureCount+c.failureCount/3)), scopeReplica
 }
 

@@ -45,42 +45,61 @@ func newMachineForValues(valueBytes int) Hardware {
 
 func TestFlowControlUnderOverload(t *testing.T) {
 	t.Parallel()
-	for _, valueBytes := range []int{128, 8 << 10, 256 << 10} {
+	for _, sized := range []struct {
+		valueBytes      int
+		seedCount       uint64
+		maxLostFraction float64
+	}{
+		{128, 1, 0.1},
+		// One seed has a standard deviation of 0.02, so a mean gets a tighter bound.
+		{8 << 10, 3, 0.09},
+		// The control capacity is lower than the initial one, so it gets a tighter bound.
+		{256 << 10, 1, 0.05},
+	} {
 		for _, loadFactor := range []float64{2, 4, 10} {
-			t.Run(fmt.Sprintf("%dB_at_%vx", valueBytes, loadFactor), func(t *testing.T) {
-				c := startLimitedCluster(t, 3, 24, newMachineForValues(valueBytes))
-				capacity := measureCapacity(t, c, valueBytes)
-				traffic := c.StartTraffic(TrafficConfig{Rate: capacity / 3, ValueBytes: valueBytes, KeysPerCell: 2})
-				// A p99 needs a few hundred requests.
-				normalDuration := time.Duration(max(1, 300/(capacity/3)) * float64(time.Second))
-				beforeWindow := runBaseline(c, normalDuration)
-				traffic.SetRate(loadFactor * capacity)
-				overloadWindow := c.RunWindow(6 * time.Second)
-				traffic.SetRate(capacity / 3)
-				drainWindow := c.RunWindow(2 * time.Second)
-				afterWindow := c.RunWindow(normalDuration)
-				traffic.Stop()
-
-				before := logWindow(t, "before", traffic, beforeWindow)
-				overloaded := logWindow(t, "overload", traffic, overloadWindow)
-				after := logWindow(t, "2 s after its end", traffic, afterWindow)
-				maxLostFraction := 0.1
-				if valueBytes >= 256<<10 {
-					// The control cluster runs the same code, and also refuses puts. Without the bound on the initial
-					// capacity, a regression that slows both clusters would pass.
-					checkAtMost(t, "the lost fraction of the initial capacity", 1-overloaded.Goodput/capacity, 0.2)
-					// The control capacity is lower than the initial one, so it gets a tighter bound.
-					maxLostFraction = 0.05
-					capacity = measureControlCapacity(t, valueBytes, normalDuration, overloadWindow)
+			t.Run(fmt.Sprintf("%dB_at_%vx", sized.valueBytes, loadFactor), func(t *testing.T) {
+				reserveClusterSlot(t)
+				var lostFraction float64
+				for index := range sized.seedCount {
+					t.Run(fmt.Sprintf("seed=%d", *firstSeed+index), func(t *testing.T) {
+						lostFraction += checkOverload(t, *firstSeed+index, sized.valueBytes, loadFactor) / float64(sized.seedCount)
+					})
 				}
-				checkAtMost(t, "the lost fraction of the capacity", 1-overloaded.Goodput/capacity, maxLostFraction)
-				checkAtMost(t, "the p99 of refusals", overloaded.Refusals.P99, 50*time.Millisecond)
-				checkAtMost(t, "the number of unknown outcomes", overloaded.UnknownCount, 0)
-				checkAtMost(t, "the election count", overloaded.ElectionCount+drainWindow.ElectionCount, 0)
-				checkTailLatency(t, after, before, 2)
+				checkAtMost(t, "the lost fraction of the capacity", lostFraction, sized.maxLostFraction)
 			})
 		}
 	}
+}
+
+// checkOverload returns the fraction of its capacity that a cluster loses under overload.
+func checkOverload(t *testing.T, seed uint64, valueBytes int, loadFactor float64) float64 {
+	c := newSeededLimitedCluster(t, seed, 3, 24, newMachineForValues(valueBytes))
+	capacity := measureCapacity(t, c, valueBytes)
+	traffic := c.StartTraffic(TrafficConfig{Rate: capacity / 3, ValueBytes: valueBytes, KeysPerCell: 2})
+	// A p99 needs a few hundred requests.
+	normalDuration := time.Duration(max(1, 300/(capacity/3)) * float64(time.Second))
+	beforeWindow := runBaseline(c, normalDuration)
+	traffic.SetRate(loadFactor * capacity)
+	overloadWindow := c.RunWindow(6 * time.Second)
+	traffic.SetRate(capacity / 3)
+	drainWindow := c.RunWindow(2 * time.Second)
+	afterWindow := c.RunWindow(normalDuration)
+	traffic.Stop()
+
+	before := logWindow(t, "before", traffic, beforeWindow)
+	overloaded := logWindow(t, "overload", traffic, overloadWindow)
+	after := logWindow(t, "2 s after its end", traffic, afterWindow)
+	if valueBytes >= 256<<10 {
+		// The control cluster runs the same code, and also refuses puts. Without the bound on the initial
+		// capacity, a regression that slows both clusters would pass.
+		checkAtMost(t, "the lost fraction of the initial capacity", 1-overloaded.Goodput/capacity, 0.2)
+		capacity = measureControlCapacity(t, valueBytes, normalDuration, overloadWindow)
+	}
+	checkAtMost(t, "the p99 of refusals", overloaded.Refusals.P99, 50*time.Millisecond)
+	checkAtMost(t, "the number of unknown outcomes", overloaded.UnknownCount, 0)
+	checkAtMost(t, "the election count", overloaded.ElectionCount+drainWindow.ElectionCount, 0)
+	checkTailLatency(t, after, before, 2)
+	return 1 - overloaded.Goodput/capacity
 }
 
 func TestFlowControlIsolatesCell(t *testing.T) {

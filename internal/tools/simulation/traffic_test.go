@@ -23,16 +23,24 @@ var limitedClusterSlots = make(chan struct{}, 3)
 // startLimitedCluster returns one region with the sizes of a server, because queues of that size are
 // what overload fills. Leaders have had the time to return to their preferred replicas.
 func startLimitedCluster(t *testing.T, nodeCount, cellCount int, hardware Hardware) *Cluster {
+	reserveClusterSlot(t)
+	return newLimitedCluster(t, nodeCount, cellCount, hardware)
+}
+
+func reserveClusterSlot(t *testing.T) {
 	t.Parallel()
 	limitedClusterSlots <- struct{}{}
 	t.Cleanup(func() { <-limitedClusterSlots })
-	return newLimitedCluster(t, nodeCount, cellCount, hardware)
 }
 
 // newLimitedCluster starts a further cluster in a test that has called startLimitedCluster.
 func newLimitedCluster(t *testing.T, nodeCount, cellCount int, hardware Hardware) *Cluster {
+	return newSeededLimitedCluster(t, *firstSeed, nodeCount, cellCount, hardware)
+}
+
+func newSeededLimitedCluster(t *testing.T, seed uint64, nodeCount, cellCount int, hardware Hardware) *Cluster {
 	config := Config{
-		Seed: *firstSeed, RegionCount: 1, NodesPerRegion: nodeCount, CellsPerRegion: cellCount, Retention: time.Minute,
+		Seed: seed, RegionCount: 1, NodesPerRegion: nodeCount, CellsPerRegion: cellCount, Retention: time.Minute,
 		Tuning: node.Tuning{
 			LogSegmentBytes: 8 << 20, LogTargetBytes: 1 << 30, RetainedLogBytes: 1 << 30,
 			FlushBytes: 16 << 20, FlushInterval: time.Minute, PageBytes: cutlinev1.PageBytes,
