@@ -88,6 +88,9 @@ type Manager struct {
 	// cluster is the argument of the last ObserveRecoveries, or nil.
 	cluster atomic.Pointer[directory.Directory]
 
+	// unstartedChildren maps a cell ID to the *replica that a split has derived, until that starts or closes.
+	unstartedChildren sync.Map
+
 	// mutex serializes the writers of registry and retention.
 	mutex    sync.Mutex
 	registry atomic.Pointer[registry]

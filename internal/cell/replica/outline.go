@@ -21,13 +21,21 @@ type Outline struct {
 	LostIntervals []directory.LostInterval
 }
 
-// GetOutline returns that of the local replica of a cell, or the zero Outline if none is loaded.
+// GetOutline returns that of the local replica of a cell, or the zero Outline if none is loaded. On a restored disk,
+// that includes a child which waits for its voters before it starts.
 func (m *Manager) GetOutline(id directory.GroupID) Outline {
-	// The position is read first, so the other fields are at least as recent.
-	position := m.GetPosition(id)
-	return Outline{
-		Keys: m.GetRange(id), Splits: m.ListSplits(id), Position: position, LostIntervals: m.ListLostIntervals(id),
+	child, isUnstarted := m.unstartedChildren.Load(id)
+	hosted := m.registry.Load().byID[id]
+	if hosted == nil && isUnstarted {
+		hosted = child.(*replica)
 	}
+	if hosted == nil {
+		return Outline{}
+	}
+	// The position is read first, so the other fields are at least as recent.
+	position := hosted.position.Load()
+	descriptor := hosted.descriptor.Load()
+	return Outline{Keys: descriptor.keys, Splits: hosted.ListSplits(), Position: position, LostIntervals: descriptor.lostIntervals}
 }
 
 // ReadOutline returns the Outline of the checkpoint in store.

@@ -167,6 +167,7 @@ func (r *replica) Start() {
 	r.load.startWindow(r.config.Clock.GetElapsed())
 	r.startRootIndex = r.manager.GetRetention().RootIndex
 	r.manager.addReplica(r)
+	r.manager.unstartedChildren.CompareAndDelete(r.id, r)
 	if splits := r.ListSplits(); len(splits) > 0 {
 		r.config.OnSplits(splits)
 	}
@@ -321,6 +322,7 @@ func (r *replica) HandleLeadershipChange() {
 func (r *replica) Close() {
 	r.isClosed.Store(true)
 	r.manager.removeReplica(r)
+	r.manager.unstartedChildren.CompareAndDelete(r.id, r)
 	r.publishMemoryBytes()
 	r.resumeChangeReads(math.MaxInt64)
 	r.closeSplits()

@@ -183,6 +183,7 @@ func (r *replica) copyForChild() {
 	r.split.children[0], r.split.children = nil, r.split.children[1:]
 	created := r.manager.newReplica(child.id, child.history, child.divider.Finish())
 	created.expiry.timing.previousLeader = r.expiry.timing.previousLeader
+	r.manager.unstartedChildren.Store(child.id, created)
 	child.group.Install(created, child.store, func(group *multiraft.Group) { created.group = group })
 }
 

@@ -168,7 +168,6 @@ func (a *admission) adoptFloors() {
 	a.hasFloors = true
 	a.termFloor = a.highestTerm
 	a.voteFloor = a.bestEntry
-	a.floorEpoch = g.changes.getNewestMembership().GetEpoch()
 	g.drainRaft()
 	image := g.getImage()
 	if a.termFloor > image.hardState.Term || image.hardState.Vote == 0 {
@@ -231,6 +230,7 @@ func (a *admission) handleReply(sender directory.ReplicaID, reply admissionReply
 	}
 	a.addWitness(sender).hasReplied = true
 	a.highestTerm = max(a.highestTerm, reply.term)
+	a.floorEpoch = max(a.floorEpoch, reply.membership.GetEpoch())
 	if reply.lastEntry.isAtLeast(a.bestEntry) {
 		a.bestEntry = reply.lastEntry
 	}

@@ -48,6 +48,10 @@ func (s *survey) planCells(planned *plan, keys keyspace.Range, allowsEmpty bool)
 		switch {
 		case len(lostCells) > 0 && lostCells[0].Cell == cell:
 			s.planCell(planned, described, lostCells[0], epoch, allowsEmpty)
+			if source := lostCells[0].source; source != nil && source.hasAssumedKeys {
+				// It may hold the keys of the following cells.
+				allowsEmpty = false
+			}
 			described.EarlierIntervals = convertIntervals(s.listLostIntervals(cell))
 			lostCells = lostCells[1:]
 		case isListed[cell.ID]:
@@ -122,9 +126,9 @@ func (s *survey) isLost(cell *directory.Cell) bool {
 func (s *survey) selectCellSource(cell *directory.Cell, preceding []lostCell) (*replicaReport, error) {
 	source, err := s.selectSource(cell.ID)
 	if source != nil && source.Data == multiraft.DataUnverified && source.Keys.Equal(keyspace.Range{}) {
-		// This child waits for the Machine that its parent has derived, or its node runs an earlier release. If this
+		// The parent of this child is still deriving its Machine, or its node runs an earlier release. If this
 		// assumption is wrong, the source does not start. It is loaded by then, so the next plan is right.
-		source.Keys = cell.Range
+		source.Keys, source.hasAssumedKeys = cell.Range, true
 		source.SplitCount = int(cell.Generation)
 	}
 	if source != nil || err != nil {

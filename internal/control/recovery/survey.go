@@ -23,6 +23,9 @@ type nodeReport struct {
 // ReplicaStatus.
 type replicaReport struct {
 	multiraft.ReplicaStatus
+	// hasAssumedKeys is set by a plan that has taken Keys from the directory.
+	hasAssumedKeys bool
+
 	Keys       keyspace.Range `json:"keys"`
 	SplitCount int            `json:"split_count,omitempty"`
 	// Position is the last committed revision of a cell, or the number of the latest cut of the root.

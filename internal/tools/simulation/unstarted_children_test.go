@@ -1,0 +1,34 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+)
+
+func TestUnstartedChildOfCopyIsSourceOfGrandchild(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) {
+		s.MirrorPrefix("r02", "r01")
+		s.StopLoad()
+		mirror, lostNodes, key := s.findMirror(s.cell.ID), s.ListRegionNodes(2), formatKey(s.cell, "z")
+		write := s.waitForPut(failoverTimeout, key, lostNodes...)
+		s.Scheduler.RunFor(2 * time.Second)
+		mirror.Kill()
+		s.splitAt(formatKey(s.cell, "y"), lostNodes...)
+		s.splitAt(key, lostNodes...)
+		// The parent gets the replies of all voters, and the child only that of the leader.
+		leader, followers := s.getRoles(s.cell.ID)
+		s.blockLinks([]*Node{mirror}, []*Node{leader})
+		startOnCopy(mirror)
+		s.Scheduler.RunFor(4 * time.Second)
+		s.Network.Heal()
+		s.blockLinks([]*Node{mirror}, excludeNodes(followers, mirror))
+		splitCount := s.countLogLines("split a cell")
+		s.WaitUntil(failoverTimeout, "the mirror has split", func() bool { return s.countLogLines("split a cell") > splitCount })
+		cutPower(lostNodes)
+		request := newPrefixRecovery("r02")
+		request.AllowEmpty = true
+		s.RecoverGroups(request, mirror)
+		s.waitForPut(RecoveryTimeout, key+"later", mirror)
+		s.requireValue(write, mirror)
+	})
+}
