@@ -30,7 +30,7 @@ VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null
 PLATFORMS ?= linux/amd64 linux/arm64 darwin/arm64
 RELEASE_DIRECTORY ?= dist
 
-.PHONY: fixture release test-release build test test-race test-mutations lint verify install-lint node-example generate demo bench
+.PHONY: fixture release test-release build test test-race test-mutations test-known-bugs lint verify install-lint node-example generate demo bench
 
 build:
 	go build -o bin/cutline ./cmd/cutline
@@ -50,6 +50,12 @@ test-race:
 # Requires the simulation to catch each deliberate fault; see journal/deliberate-faults.md.
 test-mutations:
 	go test -count=1 -timeout=60m -v $(TEST_FLAGS) ./tests/mutation -mutations
+
+# Requires each known issue of README.md to show; see docs/testing.md.
+test-known-bugs: build
+	go test -count=1 $(TEST_FLAGS) ./... -run TestKnownBug
+	go test -C comparison -count=1 $(TEST_FLAGS) ./... -run TestKnownBug
+	go test -count=1 -timeout=60m -v -parallel=$(RACE_CLUSTER_COUNT) $(TEST_FLAGS) ./tests/knownbugs -scripts
 
 release:
 	@scripts/release.sh '$(RELEASE_DIRECTORY)' '$(VERSION)' $(PLATFORMS)

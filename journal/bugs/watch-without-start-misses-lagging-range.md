@@ -8,7 +8,7 @@
 
 **Fix.** None yet. Withholding the first update until each cell has answered was built and undone: an isolated region could no longer start a
 watch that includes remote keys, which failed `TestUnorderedWatchDeliversBothSidesOfPartition` and two more tests. Not tried: starting a silent range at its
-position in the latest cut, which also delivers earlier writes.
+position in the latest cut, which also delivers earlier writes. All ranges would have to start there, or a scan at the revision of the first update would leave a gap.
 
 **Cost and limits.** A watch with `from_revision` is not affected.
 

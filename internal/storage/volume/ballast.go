@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"syscall"
 
+	"github.com/muralto/cutline/internal/platform/durable"
 	"github.com/muralto/cutline/internal/platform/filesystem"
 )
 
@@ -121,7 +122,7 @@ func (v *Volume) growBallast(fileCount int, minFreeBytes int64) error {
 }
 
 func (v *Volume) addBallastFile() error {
-	if err := v.MkdirAll(v.getPath(ballastName), 0o700); err != nil {
+	if err := durable.CreateDirectory(v.FS, v.getPath(ballastName)); err != nil {
 		return err
 	}
 	file, err := v.FS.OpenReadWrite(v.getBallastPath(v.ballastFileCount))
