@@ -1,0 +1,114 @@
+package tests
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
+
+	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/internal/tools/devcluster"
+)
+
+func TestKnownBugGrantOfEndedLeaseIDRevalidatesFencingToken(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCluster(t, devcluster.Config{}), t.Context()
+	former, err := c.client.AcquireLock(ctx, "scheduler/leader", []byte("former"), time.Hour)
+	requireNoError(t, err)
+	requireNoError(t, former.Close(ctx))
+	_, err = c.client.AcquireLock(ctx, "scheduler/leader", []byte("current"), time.Hour)
+	requireNoError(t, err)
+	_, err = c.client.Put(ctx, "scheduler/vm", nil, client.WithFence(former.Token))
+	requireErrorClass(t, "a write of the former holder", err, client.ErrConditionFailed)
+
+	waitUntil(t, "the lease ID is granted again", func() error {
+		_, err := c.client.GrantLeaseWithID(ctx, former.Token.Lease, time.Hour)
+		return err
+	})
+	_, err = c.client.Put(ctx, "scheduler/vm", []byte("former"), client.WithFence(former.Token))
+	requireNoError(t, err)
+	c.requireValues(map[string]string{"scheduler/leader": "current", "scheduler/vm": "former"})
+}
+
+// etcd deletes all keys of a lease at one revision, whereas each cell chooses its own.
+func TestKnownBugKeysOfEtcdLeaseAreDeletedAtSeveralRevisions(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Config{})
+	channel, ctx := dialNode(t, c.ListEndpoints()[0]), newContext(t, waitTimeout)
+	lease, err := c.client.GrantLease(ctx, time.Hour)
+	requireNoError(t, err)
+	keys := []string{"host/1", "host/2", "host/3", "host/4", "host/5", "host/6"}
+	var lastRevision int64
+	for _, key := range keys {
+		c.runCommand("cell", "split", key).requireExitCode(t, 0)
+		lastRevision = max(lastRevision, c.runWrite("put", key, "up", "--lease", lease.ID.String()))
+	}
+	c.runCommand("lease", "revoke", lease.ID.String()).requireExitCode(t, 0)
+	watch, err := etcdpb.NewWatchClient(channel).Watch(ctx)
+	requireNoError(t, err)
+	requireNoError(t, watch.Send(&etcdpb.WatchRequest{RequestUnion: &etcdpb.WatchRequest_CreateRequest{
+		CreateRequest: &etcdpb.WatchCreateRequest{Key: []byte("host/"), RangeEnd: []byte("host0"), StartRevision: lastRevision + 1},
+	}}))
+	var revisions []int64
+	for len(revisions) < len(keys) {
+		response, err := watch.Recv()
+		requireNoError(t, err)
+		for _, event := range response.Events {
+			revisions = append(revisions, event.Kv.ModRevision)
+		}
+	}
+	requireEqual(t, "whether the deletions share a revision", slices.Min(revisions) == slices.Max(revisions), false)
+}
+
+func TestKnownBugRestoredLeaseGetsItsWholeTTL(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Config{})
+	id := c.grantLease("1h")
+	c.runWrite("put", "host/1", "up", "--lease", id)
+	const ageAtBackup = 2 * time.Second
+	time.Sleep(ageAtBackup)
+	directory := c.createBackup()
+	c.runCommand("lease", "revoke", id).requireExitCode(t, 0)
+	restoreTime := time.Now()
+	c.runCommand("restore", directory, "--prefix", "host/").requireExitCode(t, 0)
+	remaining := time.Duration(getInteger(t, c.runCommand("lease", "show", id).parseObject(t), "remaining_ms")) * time.Millisecond
+	if ageAtRestore := time.Hour - remaining - time.Since(restoreTime); ageAtRestore > ageAtBackup/2 {
+		t.Fatalf("the restored lease has an age of at least %v, so the bug is fixed", ageAtRestore)
+	}
+}
+
+func TestKnownBugImportDividesKeyGroupWithNonconsecutiveRows(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Config{})
+	c.runCommand("rule", "set", "vm/", "--group-depth", "2").requireExitCode(t, 0)
+	// The rows between those of the group vm/a/ exceed a chunk of an import.
+	text := []byte("key,value\nvm/a/first,1\n")
+	for index := range 2500 {
+		text = fmt.Appendf(text, "vm/%d/disk,%02000d\n", index, index)
+	}
+	c.runCommand("import", writeTemporaryFile(t, string(text)+"vm/a/last,1\n")).requireExitCode(t, 0)
+	first, err := c.client.Get(t.Context(), "vm/a/first")
+	requireNoError(t, err)
+	last, err := c.client.Get(t.Context(), "vm/a/last")
+	requireNoError(t, err)
+	requireEqual(t, "whether the rows of the group share a revision", first.Revision == last.Revision, false)
+}
+
+// An atomic deletion that removes the later of two writes would remove the earlier one too.
+func TestKnownBugDeleteRangeIsNotAtomic(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Config{})
+	c.runCommand("cell", "split", "vm/m").requireExitCode(t, 0)
+	isFirstStep := true
+	_, err := c.client.DeleteRange(t.Context(), client.Prefix("vm/"), func(int64) {
+		if isFirstStep {
+			isFirstStep = false
+			c.runWrite("put", "vm/a", "earlier")
+			c.runWrite("put", "vm/z", "later")
+		}
+	})
+	requireNoError(t, err)
+	c.requireValues(map[string]string{"vm/a": "earlier"})
+}
