@@ -3,6 +3,7 @@ package grpcapi
 import (
 	"context"
 	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,7 +19,7 @@ import (
 )
 
 // gRPC queues the response of a unary call after its handler has returned, without a bound on the bytes. This file
-// counts each such response until gRPC frees its buffer, and refuses calls that return rows above a limit.
+// counts each such response until gRPC frees its buffer, and refuses large responses above a limit.
 
 const (
 	// A connection with more than minConnectionShareBytes of unsent responses gets refusals once it holds more
@@ -29,16 +30,40 @@ const (
 	minAccountedResponseBytes = 4 << 10
 )
 
-// discardedResponseCodes has the methods that return rows, with the code that replaces a response above the limit.
-var discardedResponseCodes = map[string]cutlinev1.ErrorCode{
-	cutlinev1.Store_Get_FullMethodName:   cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED,
-	cutlinev1.Store_List_FullMethodName:  cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED,
-	etcdpb.KV_Range_FullMethodName:       cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED,
-	cutlinev1.Store_Batch_FullMethodName: cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
-	cutlinev1.Store_Txn_FullMethodName:   cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
-	etcdpb.KV_Txn_FullMethodName:         cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
-	etcdpb.KV_Put_FullMethodName:         cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
-	etcdpb.KV_DeleteRange_FullMethodName: cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
+// isRowRead reports whether method is refused before its handler runs, while its connection is above the limit.
+func isRowRead(method string) bool {
+	return method == cutlinev1.Store_Get_FullMethodName || method == cutlinev1.Store_List_FullMethodName ||
+		method == etcdpb.KV_Range_FullMethodName
+}
+
+// metadataReadMethods has the other methods without an effect whose responses can be large.
+var metadataReadMethods = []string{
+	cutlinev1.Store_GetCut_FullMethodName,
+	cutlinev1.Store_ListPins_FullMethodName,
+	cutlinev1.Store_ListPinSchedules_FullMethodName,
+	cutlinev1.Leases_GetLease_FullMethodName,
+	cutlinev1.Leases_ListLeases_FullMethodName,
+	cutlinev1.Access_ListAccess_FullMethodName,
+	cutlinev1.Bulk_ListBoundaries_FullMethodName,
+	cutlinev1.Bulk_LocateCells_FullMethodName,
+	cutlinev1.Bulk_GetSettings_FullMethodName,
+	cutlinev1.Bulk_GetKeyLease_FullMethodName,
+	cutlinev1.Placement_ListRules_FullMethodName,
+	cutlinev1.Placement_CheckStop_FullMethodName,
+	cutlinev1.Cluster_GetStatus_FullMethodName,
+	cutlinev1.Cluster_DescribeNode_FullMethodName,
+	etcdpb.Lease_LeaseTimeToLive_FullMethodName,
+	etcdpb.Lease_LeaseLeases_FullMethodName,
+	etcdpb.Cluster_MemberList_FullMethodName,
+}
+
+// getDiscardedResponseCode returns the code that replaces a response of method above the limit. OVERLOADED promises
+// that the call had no effect, so an unlisted method does not get it.
+func getDiscardedResponseCode(method string) cutlinev1.ErrorCode {
+	if isRowRead(method) || slices.Contains(metadataReadMethods, method) {
+		return cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED
+	}
+	return cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN
 }
 
 // responseAccount is a stats.Handler that gives each connection a connectionAccount.
@@ -99,13 +124,9 @@ func (c *connectionAccount) closeAccount() {
 
 // accountResponse must be the outermost unary interceptor, because its result may be an accountedResponse.
 func accountResponse(ctx context.Context, request any, call *grpc.UnaryServerInfo, next grpc.UnaryHandler) (any, error) {
-	code, returnsRows := discardedResponseCodes[call.FullMethod]
-	if !returnsRows {
-		return next(ctx, request)
-	}
 	account := getConnectionAccount(ctx)
-	if code == cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED && account.isFull() {
-		return nil, newUnsentResponsesError(call.FullMethod, code)
+	if isRowRead(call.FullMethod) && account.isFull() {
+		return nil, newUnsentResponsesError(call.FullMethod)
 	}
 	response, err := next(ctx, request)
 	if err != nil {
@@ -118,7 +139,7 @@ func accountResponse(ctx context.Context, request any, call *grpc.UnaryServerInf
 	if encoded.Len() >= minAccountedResponseBytes {
 		if account.isFull() {
 			encoded.Free()
-			return nil, newUnsentResponsesError(call.FullMethod, code)
+			return nil, newUnsentResponsesError(call.FullMethod)
 		}
 		for index, buffer := range encoded {
 			encoded[index] = account.trackBuffer(buffer)
@@ -127,7 +148,8 @@ func accountResponse(ctx context.Context, request any, call *grpc.UnaryServerInf
 	return accountedResponse(encoded), nil
 }
 
-func newUnsentResponsesError(method string, code cutlinev1.ErrorCode) error {
+func newUnsentResponsesError(method string) error {
+	code := getDiscardedResponseCode(method)
 	if code == cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN && strings.HasPrefix(method, "/etcdserverpb.") {
 		return rpctypes.ErrGRPCTimeout
 	}

@@ -73,3 +73,32 @@ func TestCollectedResponseLeavesTheAccount(t *testing.T) {
 		return account.node.unsentBytes.Load()
 	})
 }
+
+func TestEveryUnaryResponseIsAccounted(t *testing.T) {
+	for method, permission := range permissions {
+		ctx := new(responseAccount).TagConn(t.Context(), nil)
+		account := getConnectionAccount(ctx)
+		callMethod := func(value []byte) (any, error) {
+			return accountResponse(ctx, nil, &grpc.UnaryServerInfo{FullMethod: method}, func(context.Context, any) (any, error) {
+				return &cutlinev1.Row{Value: value}, nil
+			})
+		}
+		value := make([]byte, minAccountedResponseBytes)
+		response, err := callMethod(value)
+		checkSuccess(t, err)
+		if size := account.unsentBytes.Load(); size < minAccountedResponseBytes {
+			t.Errorf("%s: %d bytes are accounted for a value of %d bytes", method, size, len(value))
+		}
+		runtime.KeepAlive(response)
+		account.addBytes(maxUnsentResponseBytes)
+		if _, err = callMethod(value); err == nil {
+			t.Errorf("%s: a full account accepted a value of %d bytes", method, len(value))
+		}
+		if permission.hasEffect && !isRowRead(method) && getDiscardedResponseCode(method) != cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN {
+			t.Errorf("%s: the error %q denies the effect of the call", method, err)
+		}
+		if _, err = callMethod(nil); err != nil && !isRowRead(method) {
+			t.Errorf("%s: a full account refused an empty response: %v", method, err)
+		}
+	}
+}
