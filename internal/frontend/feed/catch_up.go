@@ -7,6 +7,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell/replica"
+	"github.com/muralto/cutline/internal/model/record"
 	"github.com/muralto/cutline/internal/storage/history"
 )
 
@@ -78,16 +79,52 @@ func (h *Hub) readPage(c *cursor) {
 	}
 	startedAt := h.now
 	c.readStartedAt = startedAt
+	h.extendPage(c, query, history.ChangePage{}, func(page history.ChangePage, err error) {
+		h.catchUp.readCount--
+		h.catchUp.chargedBytes -= pageBytes
+		if c.state != stateClosed {
+			c.recordReadResult(startedAt, err)
+			h.handlePage(c, page, err)
+		}
+	})
+}
+
+// extendPage appends the result of query to head, which is empty or ends where query starts, and passes that to done
+// on the event loop. It reads further parts while the page would divide a revision before maxRevisionBytes.
+func (h *Hub) extendPage(c *cursor, query history.ChangeQuery, head history.ChangePage, done func(history.ChangePage, error)) {
 	h.config.Gateway.ReadChanges(replica.ChangeRequest{ChangeQuery: query}, c.route, func(page history.ChangePage, err error) {
 		h.postTask(0, func() {
-			h.catchUp.readCount--
-			h.catchUp.chargedBytes -= pageBytes
-			if c.state != stateClosed {
-				c.recordReadResult(startedAt, err)
-				h.handlePage(c, page, err)
+			if err == nil && len(head.NextKey) > 0 {
+				err = limitRevisionPart(&page, head.Position+1)
+				page.Entries = slices.Concat(head.Entries, page.Entries)
 			}
+			if err != nil || c.state == stateClosed || !h.dividesSmallRevision(c, &page) {
+				done(page, err)
+				return
+			}
+			next := query
+			next.Range.Start, next.After, next.MaxBytes = page.NextKey, page.Position, 1
+			h.extendPage(c, next, page, done)
 		})
 	})
+}
+
+// dividesSmallRevision reports whether page ends with the first part of a revision, and that is below maxRevisionBytes.
+func (h *Hub) dividesSmallRevision(c *cursor, page *history.ChangePage) bool {
+	if len(page.NextKey) == 0 || c.hasPartialRevision() {
+		return false
+	}
+	partBytes := 0
+	err := page.VisitVersions(c.subscription.withPrevious, func(version, previous *record.Record) {
+		if version.Revision > page.Position {
+			partBytes += len(version.Key) + len(version.Value) + changeOverheadBytes
+			if previous != nil {
+				partBytes += len(previous.Value)
+			}
+		}
+	})
+	// handlePage reports a corrupt page.
+	return err == nil && partBytes < maxRevisionBytes
 }
 
 // recordReadResult updates failedReadAt. The refusal of a throttle is no failure of the cell.
@@ -103,11 +140,16 @@ func (c *cursor) recordReadResult(startedAt time.Duration, err error) {
 
 // convertRevisionPart makes page, which continues the partial revision of c, valid for all keys of c.
 func (c *cursor) convertRevisionPart(page *history.ChangePage) error {
+	return limitRevisionPart(page, c.getReadRevision())
+}
+
+// limitRevisionPart ends page, which continues revision from a NextKey, at that revision.
+func limitRevisionPart(page *history.ChangePage, revision int64) error {
 	if len(page.Entries) == 0 {
 		return replica.ErrNotApplied
 	}
 	// The query omitted the keys below nextKey, so a higher position would skip their later changes.
-	if revision := c.getReadRevision(); page.Position > revision {
+	if page.Position > revision {
 		page.Position = revision
 		page.HasMore = true
 	}

@@ -236,6 +236,8 @@ func (t *tail) removeMembersThrough(position int64, members *roster) {
 	for _, c := range members.cursors {
 		c.refreshPosition()
 		if c.tail == t && c.position <= position {
+			// The route of c dates from before it joined, and may select a replica whose poll has just timed out.
+			c.route = t.route
 			t.hub.scheduleCatchUp(c)
 		}
 	}

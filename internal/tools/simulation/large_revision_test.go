@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -61,4 +62,37 @@ func TestSlowWatchAdvancesThroughLargeRevision(t *testing.T) {
 	// The shared poll may time out once.
 	requireChanges(running, cutlinev1.DefaultTimeout)
 	requireChanges(startWatch(), clientStallTimeout)
+}
+
+func TestFirstPageOfWatchHoldsWholeTransaction(t *testing.T) {
+	// The keys and the encoding take the rest of cutlinev1.MaxTxnBytes.
+	const keyCount, valueBytes = cutlinev1.MaxTxnOperations, cutlinev1.MaxTxnBytes/cutlinev1.MaxTxnOperations - 64
+	c := startLimitedCluster(t, 4, 1, Hardware{})
+	cell := c.Initial.Cells[0]
+	prefix := GetKeyPrefix(cell)
+	store := c.newLeaseStore(c.ListReplicaNodes(cell.ID)...)
+	c.requireSuccess(Await(c, func(done func(error)) { store.SetGroupDepth(prefix, 1, done) }))
+	c.Scheduler.RunFor(time.Second)
+	fromRevision := c.GetTrueTime()
+	c.Scheduler.RunFor(time.Second)
+	txn := new(cutlinev1.TxnRequest)
+	for index := range keyCount {
+		put := &cutlinev1.TxnPut{Key: fmt.Append(nil, prefix, index), Value: make([]byte, valueBytes)}
+		txn.Success = append(txn.Success, &cutlinev1.TxnOperation{Kind: &cutlinev1.TxnOperation_Put{Put: put}})
+	}
+	operation, failure := txn.BuildOperation()
+	if failure != nil {
+		t.Fatal(failure)
+	}
+	_, err := store.executeUnrecorded(operation)
+	c.requireSuccess(err)
+	for index, gateway := range c.Nodes {
+		reader := c.NewClient("watcher", gateway).StartFeed(&checker.Feed{Kind: checker.FeedWatch, FromRevision: &fromRevision}, func() {})
+		hasChanges := func(batch checker.FeedBatch) bool { return len(batch.Changes) > 0 }
+		c.WaitUntil(cutlinev1.DefaultTimeout, "the watch has changes", func() bool { return slices.ContainsFunc(reader.Record.Batches, hasChanges) })
+		batches := reader.Record.Batches
+		if count := len(batches[slices.IndexFunc(batches, hasChanges)].Changes); count != keyCount {
+			t.Errorf("the first update from node %d has %d changes; expected %d", index, count, keyCount)
+		}
+	}
 }
