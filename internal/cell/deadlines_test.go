@@ -76,3 +76,21 @@ func TestDelayedRecordBlocksNoLaterExpiry(t *testing.T) {
 		}
 	}
 }
+
+// Merged ranges of commit delays also hold the deadlines of later writes.
+func TestKnownBugSlowCommitDelaysExpiryOfLaterKey(t *testing.T) {
+	h := newExpiryHarness(t)
+	h.putKey("slow", &cutlinev1.PutRequest{TtlMs: 300_000}, 0)
+	var delays lease.CommitDelays
+	for index := range int64(1000) {
+		deadline := h.now + index*3*second/10
+		delays = delays.AddDelays(lease.CommitDelay{FirstDeadline: deadline, LastDeadline: deadline, Delay: 2 * second})
+	}
+	h.applyLeaseCommand(cutlinev1.OperationExpire, lease.Arguments{Time: h.now, CommitDelays: delays})
+	h.putKey("later", &cutlinev1.PutRequest{TtlMs: 1000}, 0)
+	h.expireAfter(second + 2*ExpiryDelay)
+	h.checkDeletions() // The key is due.
+	h.expireAfter(second)
+	h.expireAfter(second)
+	h.checkDeletions("later")
+}

@@ -31,6 +31,12 @@ func (c *Cell) findLease(key []byte) (stored storedLease, isFound bool) {
 	return stored, true
 }
 
+// GetLeaseTTL returns the TTL of the lease record at key in microseconds, or 0 if there is none.
+func (c *Cell) GetLeaseTTL(key []byte) int64 {
+	stored, _ := c.findLease(key)
+	return stored.TTL
+}
+
 // storeLease writes the next version of stored.
 func (c *Cell) storeLease(stored *storedLease, expiry record.Expiry, observer Observer) {
 	c.leaseValue = stored.AppendEncoding(c.leaseValue[:0])

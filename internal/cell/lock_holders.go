@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"bytes"
 	"cmp"
 	"strconv"
 	"strings"
@@ -9,6 +10,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/model/record"
 	"github.com/muralto/cutline/internal/platform/codec"
 )
@@ -19,24 +21,26 @@ import (
 
 const formerHolderMessage = "the key is a lock, whose former holder is not yet fenced: "
 
-// errFormerHolder aborts the evaluation of a transaction, which then leaves no result.
-var errFormerHolder = new(cutlinev1.Error)
-
 // newFormerHolderError is OVERLOADED, because the gateway would repeat an UNAVAILABLE attempt unchanged.
-func newFormerHolderError(id int64) *cutlinev1.Error {
+func newFormerHolderError(id int64, lockKey string) *cutlinev1.Error {
 	const overloaded = cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED
-	return cutlinev1.Errorf(overloaded, "%s%s", formerHolderMessage, cutlinev1.FormatLeaseID(id))
+	return cutlinev1.Errorf(overloaded, "%s%s %q", formerHolderMessage, cutlinev1.FormatLeaseID(id), lockKey)
 }
 
-// FindFormerHolder returns the lease that failure asks to fence, or 0. The lease checks of the attempt are then stale.
-func FindFormerHolder(failure *cutlinev1.Error) int64 {
+// FindFormerHolder returns the lease that failure asks to fence, or 0, and its lock. The lease checks of the attempt are then stale.
+func FindFormerHolder(failure *cutlinev1.Error) (id int64, lockKey []byte) {
 	text, isFound := strings.CutPrefix(failure.GetMessage(), formerHolderMessage)
 	if !isFound {
-		return 0
+		return 0, nil
 	}
-	const idLength = 16
-	id, _ := strconv.ParseUint(text[:min(len(text), idLength)], 16, 64) // It returns 0 for a syntax error.
-	return int64(id)
+	idText, text, _ := strings.Cut(text, " ")
+	quotedKey, err := strconv.QuotedPrefix(text)
+	if err != nil {
+		return 0, nil
+	}
+	key, _ := strconv.Unquote(quotedKey)               // QuotedPrefix has validated it.
+	unsignedID, _ := strconv.ParseUint(idText, 16, 64) // It returns 0 for a syntax error.
+	return int64(unsignedID), []byte(key)
 }
 
 type lockHolder struct {
@@ -117,19 +121,48 @@ func readLockHolders(reader *codec.Reader) (holders lockHolders) {
 	return holders
 }
 
-// checkLockHolder fails if put attaches the lock of another lease. It also fails if the holder acquires its lock again
-// after a rejection, because the pending invalidation would fence that acquisition.
-func (t *transaction) checkLockHolder(put *cutlinev1.TxnPut, current *record.Record) *cutlinev1.Error {
+// recordFormerHolder sets formerHolder if put attaches the lock of another lease. It also does so if the holder acquires its
+// lock again after a rejection, because the pending invalidation would fence that acquisition. The evaluation continues,
+// because a transaction that fails must fence no holder.
+func (t *transaction) recordFormerHolder(put *cutlinev1.TxnPut, current *record.Record) {
 	id, isLock := t.cell.expiry.locks.leaseByKey.Get(string(put.Key))
 	if !isLock {
-		return nil
+		return
 	}
 	holder, _ := t.cell.expiry.locks.byLease.Get(id)
 	if id == put.Lease && (holder.rejectionRevision == 0 || current.Expiry.Lease == id) {
-		return nil
+		return
 	}
-	t.formerHolder = id
-	return errFormerHolder
+	t.formerHolder = cmp.Or(t.formerHolder, id)
+}
+
+// checkLostLock fails if put acquires a lock for which its lease would be no valid fence.
+func (t *transaction) checkLostLock(put *cutlinev1.TxnPut, current *record.Record) *cutlinev1.Error {
+	for _, check := range t.leaseChecks {
+		if check.Lease == put.Lease && check.HasLostOtherLock && current.CreateRevision == 0 && !t.isSecondaryKey(put.Lease, put.Key) {
+			return newInvalidError("lease %s has lost another lock, so it would be no valid fence for key %q; grant a new lease",
+				cutlinev1.FormatLeaseID(put.Lease), put.Key)
+		}
+	}
+	return nil
+}
+
+func findAcquiredKeys(request *cutlinev1.TxnRequest) (keys map[int64][]byte) {
+	for _, check := range request.LeaseChecks {
+		if check.IsLock || check.HasLostOtherLock {
+			if keys == nil {
+				keys = map[int64][]byte{}
+			}
+			keys[check.Lease] = lease.FindAcquiredKey(request, check.Lease)
+		}
+	}
+	return keys
+}
+
+// isSecondaryKey reports whether the transaction acquires another key than key for the lease with id.
+func (t *transaction) isSecondaryKey(id int64, key []byte) bool {
+	acquiredKey := t.acquiredKeys[id]
+	return acquiredKey != nil && !bytes.Equal(acquiredKey, key)
 }
 
 // rejectForFormerHolder leaves no result, so the rejection must hold for every later copy of the command, also
@@ -148,11 +181,11 @@ func (t *transaction) rejectForFormerHolder() Outcome {
 // next holder of a replaced one would not fence it.
 func (t *transaction) recordLockHolder(version *record.Record) {
 	for _, check := range t.leaseChecks {
-		// Only a created key has passed checkLockHolder, which keeps the map one to one.
+		// Only a created key has passed recordFormerHolder, which keeps the map one to one.
 		if !check.IsLock || check.Lease != version.Expiry.Lease || version.CreateRevision != version.Revision {
 			continue
 		}
-		if _, hasLock := t.cell.expiry.locks.byLease.Get(check.Lease); !hasLock {
+		if _, hasLock := t.cell.expiry.locks.byLease.Get(check.Lease); !hasLock && !t.isSecondaryKey(check.Lease, version.Key) {
 			holder := lockHolder{key: string(version.Key), liveRevision: check.LiveRevision}
 			t.cell.expiry.locks.addHolder(check.Lease, holder)
 		}

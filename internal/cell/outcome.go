@@ -107,8 +107,6 @@ func (o Outcome) buildError(operation *cutlinev1.Operation) *cutlinev1.Error {
 		return cutlinev1.NewLeaseNotFoundError(o.detail)
 	case codeForeignLease:
 		return cutlinev1.NewForeignLeaseError(o.detail)
-	case codeFormerHolder:
-		return newFormerHolderError(o.detail)
 	case codeExpired:
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
 			"deadline %d had passed at revision %d; an earlier attempt may have taken effect", operation.Deadline, o.revision)

@@ -29,9 +29,11 @@ type transaction struct {
 	// hasLeaseFields is unset for the released command, which must go on ignoring them.
 	hasLeaseFields bool
 	leaseChecks    []*cutlinev1.LeaseCheck
+	// acquiredKeys has the result of lease.FindAcquiredKey for each lease whose check concerns a lock.
+	acquiredKeys map[int64][]byte
 	// showsMovedDeadlines is unset for released commands, whose stored results must not change.
 	showsMovedDeadlines bool
-	// formerHolder is the lease that has caused errFormerHolder.
+	// formerHolder is a lease that must be fenced before the transaction can commit, or 0.
 	formerHolder int64
 }
 
@@ -45,9 +47,6 @@ func (c *Cell) applyTxn(write *command, entryTime int64, observer Observer) Outc
 	response, failure := pending.evaluateOperation(operation)
 	if failure == errStaleLeaseCheck {
 		return Outcome{revision: c.revision, code: codeStaleLeaseCheck}
-	}
-	if failure == errFormerHolder {
-		return pending.rejectForFormerHolder()
 	}
 	if failure == errCostLimit {
 		estimate := min(max(2*pending.cost, costLimitFactor*write.costLimit), NoCostLimit)
@@ -65,6 +64,9 @@ func (c *Cell) applyTxn(write *command, entryTime int64, observer Observer) Outc
 	pending.cost += int64(result.SizeVT())
 	if pending.cost > pending.costLimit {
 		return Outcome{revision: entryTime, detail: pending.cost, code: codeOverCostLimit}
+	}
+	if failure == nil && pending.formerHolder != 0 {
+		return pending.rejectForFormerHolder()
 	}
 	// The response aliases the table, so it is encoded before the writes. That has no failing path.
 	payload, _ := result.MarshalVT()
@@ -94,6 +96,10 @@ func (c *Cell) readTxn(operation *cutlinev1.Operation, buffer *ResultBuffer) *cu
 func (c *Cell) BuildResult(outcome Outcome, operation *cutlinev1.Operation, buffer *ResultBuffer) *cutlinev1.Result {
 	if operation.Type == cutlinev1.OperationAttachToLease && outcome.code == codeSucceeded {
 		return c.buildAttachmentResult(outcome, operation, buffer)
+	}
+	if outcome.code == codeFormerHolder {
+		holder, _ := c.expiry.locks.byLease.Get(outcome.detail)
+		return newErrorResult(newFormerHolderError(outcome.detail, holder.key), outcome.revision)
 	}
 	if !outcome.code.hasPayload() {
 		return outcome.BuildResult(operation, buffer)

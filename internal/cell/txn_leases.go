@@ -38,7 +38,7 @@ func (t *transaction) acceptLeaseChecks(request *cutlinev1.TxnRequest) *cutlinev
 			return errStaleLeaseCheck
 		}
 	}
-	t.leaseChecks = request.LeaseChecks
+	t.leaseChecks, t.acquiredKeys = request.LeaseChecks, findAcquiredKeys(request)
 	return t.checkFence(request.FenceLease)
 }
 
@@ -83,7 +83,8 @@ func (t *transaction) computeExpiry(put *cutlinev1.TxnPut, current *record.Recor
 		failure = cutlinev1.NewLeaseNotFoundError(put.Lease)
 	}
 	if failure == nil {
-		failure = t.checkLockHolder(put, current)
+		t.recordFormerHolder(put, current)
+		failure = t.checkLostLock(put, current)
 	}
 	return record.Expiry{Lease: put.Lease, Basis: liveRevision}, failure
 }

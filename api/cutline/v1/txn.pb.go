@@ -468,10 +468,12 @@ type LeaseCheck struct {
 	LiveRevision int64 `protobuf:"varint,2,opt,name=live_revision,json=liveRevision,proto3" json:"live_revision,omitempty"`
 	// Identifies the last recovery that the node knew before the check.
 	RecoveryVersion uint64 `protobuf:"varint,3,opt,name=recovery_version,json=recoveryVersion,proto3" json:"recovery_version,omitempty"`
-	// The transaction creates the only key of the lease, if that key is absent.
-	IsLock        bool `protobuf:"varint,4,opt,name=is_lock,json=isLock,proto3" json:"is_lock,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The transaction creates the lock of the lease, if that key is absent.
+	IsLock bool `protobuf:"varint,4,opt,name=is_lock,json=isLock,proto3" json:"is_lock,omitempty"`
+	// The lease has lost another lock, so the transaction is invalid if it creates that key.
+	HasLostOtherLock bool `protobuf:"varint,5,opt,name=has_lost_other_lock,json=hasLostOtherLock,proto3" json:"has_lost_other_lock,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *LeaseCheck) Reset() {
@@ -528,6 +530,13 @@ func (x *LeaseCheck) GetRecoveryVersion() uint64 {
 func (x *LeaseCheck) GetIsLock() bool {
 	if x != nil {
 		return x.IsLock
+	}
+	return false
+}
+
+func (x *LeaseCheck) GetHasLostOtherLock() bool {
+	if x != nil {
+		return x.HasLostOtherLock
 	}
 	return false
 }
@@ -706,13 +715,14 @@ const file_cutline_v1_txn_proto_rawDesc = "" +
 	"\x0esource_version\x18\v \x01(\x04R\rsourceVersion\x12)\n" +
 	"\x10source_principal\x18\f \x01(\rR\x0fsourcePrincipal\x12\x1f\n" +
 	"\vlease_owner\x18\r \x01(\rR\n" +
-	"leaseOwner\"\x8b\x01\n" +
+	"leaseOwner\"\xba\x01\n" +
 	"\n" +
 	"LeaseCheck\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x03R\x05lease\x12#\n" +
 	"\rlive_revision\x18\x02 \x01(\x03R\fliveRevision\x12)\n" +
 	"\x10recovery_version\x18\x03 \x01(\x04R\x0frecoveryVersion\x12\x17\n" +
-	"\ais_lock\x18\x04 \x01(\bR\x06isLock\"X\n" +
+	"\ais_lock\x18\x04 \x01(\bR\x06isLock\x12-\n" +
+	"\x13has_lost_other_lock\x18\x05 \x01(\bR\x10hasLostOtherLock\"X\n" +
 	"\tTxnDelete\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12'\n" +

@@ -173,6 +173,7 @@ func (m *LeaseCheck) CloneVT() *LeaseCheck {
 	r.LiveRevision = m.LiveRevision
 	r.RecoveryVersion = m.RecoveryVersion
 	r.IsLock = m.IsLock
+	r.HasLostOtherLock = m.HasLostOtherLock
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -588,6 +589,16 @@ func (m *LeaseCheck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasLostOtherLock {
+		i--
+		if m.HasLostOtherLock {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.IsLock {
 		i--
 		if m.IsLock {
@@ -892,6 +903,9 @@ func (m *LeaseCheck) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecoveryVersion))
 	}
 	if m.IsLock {
+		n += 2
+	}
+	if m.HasLostOtherLock {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1809,6 +1823,26 @@ func (m *LeaseCheck) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLock = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostOtherLock", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostOtherLock = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2968,6 +3002,26 @@ func (m *LeaseCheck) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.IsLock = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasLostOtherLock", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasLostOtherLock = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -39,6 +39,8 @@ type expiryTiming struct {
 	handoverStep clock.Step
 	// suspendedAt is the time of the first refused renewal since the last accepted one, or 0.
 	suspendedAt int64
+	// suspendedUntil is the time at which every refused holder has sent no renewal for a whole TTL.
+	suspendedUntil int64
 	// commitDelays are not yet proposed, and proposedDelays not yet applied.
 	commitDelays, proposedDelays lease.CommitDelays
 }

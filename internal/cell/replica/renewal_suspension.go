@@ -13,8 +13,8 @@ import (
 // suspensionLead, in microseconds, is how far each of those steps extends into the future.
 const suspensionLead = 500_000
 
-// checkRenewal refuses a renewal for which the node has no disk space.
-func (r *replica) checkRenewal() *cutlinev1.Error {
+// checkRenewal refuses a renewal of leaseKey for which the node has no disk space.
+func (r *replica) checkRenewal(leaseKey []byte) *cutlinev1.Error {
 	if r.config.AdmitRenewals == nil {
 		return nil
 	}
@@ -25,6 +25,8 @@ func (r *replica) checkRenewal() *cutlinev1.Error {
 	now, _ := r.config.Clock.GetClusterTime()
 	if refusal != nil {
 		timing.suspendedAt = cmp.Or(timing.suspendedAt, now)
+		// A new leader may not have applied the grant yet.
+		timing.suspendedUntil = max(timing.suspendedUntil, now+max(r.cell.GetLeaseTTL(leaseKey), maxCommitDelay))
 		return cloneError(refusal)
 	}
 	if now < r.cell.GetSkippedUntil() {
@@ -35,14 +37,14 @@ func (r *replica) checkRenewal() *cutlinev1.Error {
 	return nil
 }
 
-// findSuspensionStep returns the next step while renewals are refused.
+// findSuspensionStep returns the next step while renewals are refused. Without any, expiries resume and free space.
 func (r *replica) findSuspensionStep() (_ clock.Step, isFound bool) {
 	suspendedAt := r.expiry.timing.suspendedAt
 	if suspendedAt == 0 || r.config.AdmitRenewals(0) == nil {
 		return clock.Step{}, false
 	}
 	now, isValid := r.config.Clock.GetClusterTime()
-	if !isValid || r.cell.GetSkippedUntil() > now+suspensionLead/2 {
+	if !isValid || now > r.expiry.timing.suspendedUntil || r.cell.GetSkippedUntil() > now+suspensionLead/2 {
 		return clock.Step{}, false
 	}
 	// suspendedAt may be that of an earlier suspension, if no renewal has arrived since.

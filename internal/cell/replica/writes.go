@@ -106,7 +106,7 @@ func IsNodeAdvance(operation *cutlinev1.Operation) bool {
 // checkSpace returns an error if the cell lacks the memory or the disk space for operation.
 func (r *replica) checkSpace(operation *cutlinev1.Operation) *cutlinev1.Error {
 	if operation.Type == cutlinev1.OperationRenewLease {
-		return r.checkRenewal()
+		return r.checkRenewal(operation.Key)
 	}
 	err := r.checkGrowth()
 	switch {

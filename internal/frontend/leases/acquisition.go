@@ -3,6 +3,7 @@ package leases
 import (
 	"bytes"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -10,9 +11,6 @@ import (
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/lease"
 )
-
-// keySearchTimeout bounds the wait of an acquisition for the other cells of its lease.
-const keySearchTimeout = time.Second
 
 // errKeyFound ends a search for the keys of a lease.
 var errKeyFound = new(cutlinev1.Error)
@@ -26,39 +24,19 @@ type acquisition struct {
 	stored lease.Lease
 }
 
-// createsKeyIfAbsent reports whether request requires that the key of use is absent, and attaches no other key to
-// its lease.
-func createsKeyIfAbsent(request *cutlinev1.TxnRequest, use *lease.Arguments) bool {
-	for put := range request.ListPuts() {
-		if put.Lease == use.ID && !bytes.Equal(put.Key, use.Key) {
-			return false
-		}
-	}
-	return slices.ContainsFunc(request.Conditions, func(condition *cutlinev1.TxnCondition) bool {
-		return bytes.Equal(condition.Key, use.Key) && isAbsenceCondition(condition)
-	})
-}
-
-func isAbsenceCondition(condition *cutlinev1.TxnCondition) bool {
-	switch condition.Target.(type) {
-	case *cutlinev1.TxnCondition_Revision, *cutlinev1.TxnCondition_CreateRevision, *cutlinev1.TxnCondition_Version:
-		isZero := condition.GetRevision() == 0 && condition.GetCreateRevision() == 0 && condition.GetVersion() == 0
-		return isZero && !condition.Comparison.Accepts(1)
-	default:
-		return false
-	}
-}
-
 // listAcquisitions follows setLeaseChecks, and takes the same results.
 func (t *leasedTxn) listAcquisitions(results []*cutlinev1.Result) (acquisitions []acquisition) {
 	if t.cluster.FeatureLevel < directory.FeatureLevelStrictApply {
 		return nil
 	}
 	for _, check := range t.request.LeaseChecks {
-		index := slices.IndexFunc(t.uses, func(use lease.Arguments) bool { return use.ID == check.Lease && !use.IsFence })
-		if index >= 0 && check.LiveRevision != 0 && createsKeyIfAbsent(t.request, &t.uses[index]) {
+		key := lease.FindAcquiredKey(t.request, check.Lease)
+		if key != nil && check.LiveRevision != 0 {
+			index := slices.IndexFunc(t.uses, func(use lease.Arguments) bool {
+				return use.ID == check.Lease && !use.IsFence && bytes.Equal(use.Key, key)
+			})
 			stored := lease.Decode(results[index].Row.GetValue())
-			acquisitions = append(acquisitions, acquisition{key: t.uses[index].Key, check: check, stored: stored})
+			acquisitions = append(acquisitions, acquisition{key: key, check: check, stored: stored})
 		}
 	}
 	return acquisitions
@@ -79,37 +57,59 @@ func (t *leasedTxn) markLocks(pending []acquisition) {
 	case bytes.Equal(stored.LockKey, key):
 		markNext(true)
 	case stored.HasLostLock && stored.IsFence:
-		t.failTxn(newInvalidError("lease %s has lost another lock, so it would be no valid fence for key %q; grant a new lease",
-			cutlinev1.FormatLeaseID(check.Lease), key))
+		// Only the cell knows whether the put runs, and whether an earlier attempt has succeeded.
+		check.HasLostOtherLock = true
+		markNext(false)
 	case len(ranges) == 1 && ranges[0].Equal(keyspace.NewKeyRange(key)):
 		markNext(true)
 	case stored.HasAttachedKey || stored.LockRevision != 0 || stored.IsRestored:
 		markNext(false)
 	default:
 		// The ranges also hold the keys of puts that have failed.
-		t.service.findAttachedKey(check.Lease, ranges, t.deadline, func(isFound bool) { markNext(!isFound) })
+		t.service.findAttachedKey(check.Lease, ranges, t.deadline, func(isFound bool, err error) {
+			if err != nil {
+				t.failTxn(convertCheckError(cutlinev1.ConvertError(err)))
+			} else {
+				markNext(!isFound)
+			}
+		})
 	}
 }
 
-// findAttachedKey searches ranges for a key of the lease with id, and records a success in the lease, so that it is
-// the last search. After a failure, isFound is false: a key that is tracked needlessly never leaves two valid fences.
-func (s *Service) findAttachedKey(id int64, ranges []keyspace.Range, deadline time.Duration, done func(isFound bool)) {
-	now := s.config.GetElapsed()
-	deadline = now + min(keySearchTimeout, (deadline-now)/2)
-	isFound := false
-	endSearch := func([]byte) *cutlinev1.Error {
-		isFound = true
-		return errKeyFound
-	}
-	s.visitRanges(id, ranges, deadline, endSearch, func(error) {
-		if !isFound {
-			done(false)
-			return
+// findAttachedKey searches the nonempty ranges for a key of the lease with id, and records a success in the lease, so that it is
+// the last search. It reads all cells concurrently, and fails only if one is unavailable and no other has a key.
+func (s *Service) findAttachedKey(id int64, ranges []keyspace.Range, deadline time.Duration, done func(isFound bool, err error)) {
+	parts := s.listParts(ranges)
+	var isFound atomic.Bool
+	var missCount atomic.Int64
+	var failure atomic.Pointer[cutlinev1.Error]
+	for _, part := range parts {
+		hasKey := false
+		endSearch := func([]byte) *cutlinev1.Error {
+			hasKey = true
+			return errKeyFound
 		}
-		arguments := lease.Arguments{ID: id, Action: lease.ActionConfirmKey, IsAdministrator: true}
-		confirmation := s.newOperation(cutlinev1.OperationAttachToLease, lease.BuildKey(id), &arguments, deadline)
-		s.executeOperation(confirmation, func(*cutlinev1.Result) { done(true) })
-	})
+		s.visitRanges(id, []keyspace.Range{part}, deadline, endSearch, func(err error) {
+			if hasKey {
+				if !isFound.Swap(true) {
+					arguments := lease.Arguments{ID: id, Action: lease.ActionConfirmKey, IsAdministrator: true}
+					confirmation := s.newOperation(cutlinev1.OperationAttachToLease, lease.BuildKey(id), &arguments, deadline)
+					s.executeOperation(confirmation, func(*cutlinev1.Result) { done(true, nil) })
+				}
+				return
+			}
+			if err != nil {
+				failure.Store(cutlinev1.ConvertError(err).CloneVT())
+			}
+			switch {
+			case missCount.Add(1) < int64(len(parts)):
+			case failure.Load() != nil:
+				done(false, failure.Load())
+			default:
+				done(false, nil)
+			}
+		})
+	}
 }
 
 // restoreFences returns result once each lease that has reacquired its lock is a valid fence again.
@@ -120,7 +120,7 @@ func (t *leasedTxn) restoreFences(result *cutlinev1.Result) {
 			continue
 		}
 		id := acquired.check.Lease
-		if response, err := result.DecodeTxn(); err == nil && hasExecutedPut(t.request, response, id) {
+		if response, err := result.DecodeTxn(); err == nil && hasExecutedPut(t.request, response, id, acquired.key) {
 			arguments := lease.Arguments{
 				ID: id, Key: acquired.key, Action: lease.ActionRestoreFence, LockRevision: result.Revision, IsAdministrator: true,
 			}
@@ -146,14 +146,15 @@ func (t *leasedTxn) restoreFences(result *cutlinev1.Result) {
 	})
 }
 
-// hasExecutedPut reports whether the branches that have produced response attach a key to the lease with id.
-func hasExecutedPut(request *cutlinev1.TxnRequest, response *cutlinev1.TxnResponse, id int64) bool {
+// hasExecutedPut reports whether the branches that have produced response attach key to the lease with id.
+func hasExecutedPut(request *cutlinev1.TxnRequest, response *cutlinev1.TxnResponse, id int64, key []byte) bool {
 	branch := request.GetFailure()
 	if response.GetSucceeded() {
 		branch = request.GetSuccess()
 	}
 	for index, operation := range branch[:min(len(branch), len(response.GetResults()))] {
-		if operation.GetPut().GetLease() == id || hasExecutedPut(operation.GetTxn(), response.Results[index].Txn, id) {
+		put := operation.GetPut()
+		if put.GetLease() == id && bytes.Equal(put.Key, key) || hasExecutedPut(operation.GetTxn(), response.Results[index].Txn, id, key) {
 			return true
 		}
 	}

@@ -2,7 +2,6 @@ package leases
 
 import (
 	"bytes"
-	"slices"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -10,13 +9,11 @@ import (
 	"github.com/muralto/cutline/internal/model/lease"
 )
 
-// takeLock fences formerHolder, for which the cell has rejected the transaction at revision, and sends that again.
-func (t *leasedTxn) takeLock(formerHolder, revision int64) {
-	var keys [][]byte
+// takeLock fences formerHolder of lockKey, for which the cell has rejected the transaction at revision, and sends that again.
+func (t *leasedTxn) takeLock(formerHolder int64, lockKey []byte, revision int64) {
 	hasOtherLease := false
 	for put := range t.request.ListPuts() {
-		if put.Lease != 0 {
-			keys = append(keys, put.Key)
+		if put.Lease != 0 && bytes.Equal(put.Key, lockKey) {
 			hasOtherLease = hasOtherLease || put.Lease != formerHolder
 		}
 	}
@@ -26,10 +23,7 @@ func (t *leasedTxn) takeLock(formerHolder, revision int64) {
 		t.done(&cutlinev1.Result{Error: failure})
 		return
 	}
-	// The rejection does not name the lock, which is one of keys.
-	firstKey, lastKey := slices.MinFunc(keys, bytes.Compare), slices.MaxFunc(keys, bytes.Compare)
-	lockKeys := keyspace.Range{Start: firstKey, End: keyspace.NewKeyRange(lastKey).End}
-	t.service.fenceFormerHolder(formerHolder, lockKeys, revision, t.deadline, func(fenceRevision int64, err error) {
+	t.service.fenceFormerHolder(formerHolder, lockKey, revision, t.deadline, func(fenceRevision int64, err error) {
 		if err != nil {
 			t.failTxn(convertCheckError(cutlinev1.ConvertError(err)))
 		} else {
@@ -38,16 +32,15 @@ func (t *leasedTxn) takeLock(formerHolder, revision int64) {
 	})
 }
 
-// fenceFormerHolder lets another lease take the lock of the lease with id. The lock is in lockKeys, and its cell has
+// fenceFormerHolder lets another lease take the lock of the lease with id. The lock is lockKey, and its cell has
 // rejected a write at lockRevision. The lease stays live, and keeps its other keys. Each step is idempotent, and the next
 // attempt repeats all of them. done gets a revision above that of every write with the fence.
 func (s *Service) fenceFormerHolder(
-	id int64, lockKeys keyspace.Range, lockRevision int64, deadline time.Duration, done func(revision int64, err error),
+	id int64, lockKey []byte, lockRevision int64, deadline time.Duration, done func(revision int64, err error),
 ) {
 	recoveryVersion := s.config.GetDirectory().GetLeaseRecoveryVersion()
-	arguments := lease.Arguments{ID: id, Action: lease.ActionInvalidateFence, IsAdministrator: true, LockRevision: lockRevision}
-	if lockKeys.Equal(keyspace.NewKeyRange(lockKeys.Start)) {
-		arguments.Key = lockKeys.Start
+	arguments := lease.Arguments{
+		ID: id, Key: lockKey, Action: lease.ActionInvalidateFence, IsAdministrator: true, LockRevision: lockRevision,
 	}
 	operation := s.newOperation(cutlinev1.OperationAttachToLease, lease.BuildKey(id), &arguments, deadline)
 	s.executeOperation(operation, func(result *cutlinev1.Result) {
@@ -63,7 +56,7 @@ func (s *Service) fenceFormerHolder(
 		r := &release{service: s, recoveryVersion: recoveryVersion, deadline: deadline, done: done, revision: revision}
 		r.sendRound(fencedKeys, lease.Arguments{ID: id, EndRevision: revision, IsFence: true}, func() {
 			arguments := lease.Arguments{ID: id, EndRevision: revision, Action: lease.ActionForgetLock, LockRevision: lockRevision}
-			r.sendRound([]keyspace.Range{lockKeys}, arguments, r.finishRelease)
+			r.sendRound([]keyspace.Range{keyspace.NewKeyRange(lockKey)}, arguments, r.finishRelease)
 		})
 	})
 }

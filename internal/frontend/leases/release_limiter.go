@@ -14,6 +14,8 @@ const (
 	// answer can therefore not take the capacity of those that do.
 	maxReleaseOperations = 4096
 	reservedCellLoad     = 16
+	// For responsivePeriod after a success, maxCellLoad applies to cellLoad.operationCount instead of the weight.
+	responsivePeriod = 500 * time.Millisecond
 	// A cell gets one release at a time for probePeriod after a failure, or until a success.
 	probePeriod = 3 * releaseTimeout
 	// progressRetention is the minimum time for which an unused entry of releaseLimiter.finishedParts is kept.
@@ -25,8 +27,10 @@ type cellLoad struct {
 	// weight counts each operation in flight once for each cell of its release, so that the releases which share
 	// a cell have about maxCellLoad operations in all their cells together.
 	weight int
-	// probesUntil is an elapsed time.
-	probesUntil time.Duration
+	// operationCount counts each of them once.
+	operationCount int
+	// probesUntil and responsiveUntil are elapsed times.
+	probesUntil, responsiveUntil time.Duration
 }
 
 // partID identifies the keys of an ended lease in one cell.
@@ -65,6 +69,8 @@ func (l *releaseLimiter) hasCapacity(key []byte) bool {
 		return load.weight == 0
 	case l.operationCount >= maxReleaseOperations:
 		return load.weight < reservedCellLoad
+	case now < load.responsiveUntil:
+		return load.operationCount < maxCellLoad
 	default:
 		return load.weight < maxCellLoad
 	}
@@ -78,20 +84,21 @@ func (l *releaseLimiter) startOperation(key []byte, weight int) (finishOperation
 	l.operationCount++
 	load := l.loads[cellStart]
 	load.weight += weight
+	load.operationCount++
 	l.loads[cellStart] = load
 	return func(hasFailed bool) {
 		now := l.getElapsed()
 		l.mutex.Lock()
 		defer l.mutex.Unlock()
 		l.operationCount--
-		remaining := cellLoad{weight: l.loads[cellStart].weight - weight}
+		previous := l.loads[cellStart]
+		remaining := cellLoad{weight: previous.weight - weight, operationCount: previous.operationCount - 1}
 		if hasFailed {
 			remaining.probesUntil = now + probePeriod
+		} else {
+			remaining.responsiveUntil = now + responsivePeriod
 		}
 		l.loads[cellStart] = remaining
-		if remaining == (cellLoad{}) {
-			delete(l.loads, cellStart)
-		}
 	}
 }
 

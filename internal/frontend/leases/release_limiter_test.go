@@ -95,3 +95,17 @@ func TestBlockedLeaseReleasesAvailableCellOnceUnlessItIsFence(t *testing.T) {
 		t.Fatal("a lock was released or a lease was removed while one of its cells was unavailable")
 	}
 }
+
+func TestResponsiveCellsShareLimitOfNode(t *testing.T) {
+	const cells = "ABCDEFGHIJKLMNOP"
+	service, gateway := newBlockingService()
+	offerEndedLeases(service, 1, 1, false, cells)
+	for _, done := range gateway.blocked {
+		done(&cutlinev1.Result{Revision: 2})
+	}
+	gateway.blocked = nil
+	offerEndedLeases(service, 2, 2500, false, cells)
+	if actual := len(gateway.blocked); actual != maxReleaseOperations {
+		t.Errorf("%d operations are in flight; expected %d", actual, maxReleaseOperations)
+	}
+}

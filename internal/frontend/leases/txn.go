@@ -169,13 +169,13 @@ func (t *leasedTxn) sendTxn() {
 	attempt.Value, _ = t.request.MarshalVT() // It has no failing path.
 	attempt.TimeoutMs = t.service.getTimeoutMs(t.deadline)
 	t.service.executeOperation(attempt, func(result *cutlinev1.Result) {
-		switch formerHolder := cell.FindFormerHolder(result.Error); {
+		switch formerHolder, lockKey := cell.FindFormerHolder(result.Error); {
 		case formerHolder == 0 && !cell.IsStaleLeaseCheck(result.Error):
 			t.restoreFences(result)
 		case t.checkCount == maxCheckCount:
 			t.failTxn(convertCheckError(result.Error))
 		case formerHolder != 0:
-			t.takeLock(formerHolder, result.Revision)
+			t.takeLock(formerHolder, lockKey, result.Revision)
 		default:
 			t.checkLeases(result.Revision)
 		}

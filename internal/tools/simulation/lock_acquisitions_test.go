@@ -1,0 +1,108 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/tools/checker"
+)
+
+func buildAcquisition(key string, id int64) *cutlinev1.TxnRequest {
+	return (&cutlinev1.PutRequest{Key: []byte(key), Lease: id, IfRevision: new(int64(0))}).BuildTxn()
+}
+
+func (s *scenario) buildTxnOperation(request *cutlinev1.TxnRequest) *cutlinev1.Operation {
+	operation, failure := request.BuildOperation()
+	s.require(failure == nil, "BuildOperation failed: %v", failure)
+	return operation
+}
+
+func (s *scenario) declareKeyGroup(prefix string) {
+	s.requireSuccess(Await(s.Cluster, func(done func(error)) { s.NewClient("scenario", s.Nodes...).SetGroupDepth(prefix, 1, done) }))
+	s.Scheduler.RunFor(3 * time.Second)
+}
+
+func TestFailedTxnKeepsFenceOfHolderValid(t *testing.T) {
+	runSeeds(t, newClockOptions(2), func(s *scenario) {
+		store, lock := s.newLeaseStore(s.ListRegionNodes(0)...), formatLeasedKey(s.cell, "lock/")
+		holder, other := store.requireLease(time.Hour), store.requireLease(time.Hour)
+		s.declareKeyGroup(lock)
+		s.requireSuccess(store.acquireLock(lock, holder))
+		request := (&cutlinev1.PutRequest{Key: []byte(lock), Lease: other}).BuildTxn()
+		increment := &cutlinev1.TxnIncrement{Key: []byte(lock + "count"), Delta: 1, Max: new(int64(0))}
+		request.Success = append(request.Success, &cutlinev1.TxnOperation{Kind: &cutlinev1.TxnOperation_Increment{Increment: increment}})
+		_, err := store.executeUnrecorded(s.buildTxnOperation(request))
+		s.require(checker.ClassifyError(err) == checker.OutcomeConditionFailed, "the transaction has the error %v", err)
+		store.requirePut(formatLeasedKey(s.cell, "fenced"), &cutlinev1.PutRequest{FenceLease: holder})
+	})
+}
+
+func TestRetryAfterLossOfLockReturnsFirstResult(t *testing.T) {
+	runSeeds(t, newClockOptions(2), func(s *scenario) {
+		store, lock := s.newLeaseStore(s.ListRegionNodes(0)...), formatLeasedKey(s.cell, "lock/")
+		holder, other := store.requireLease(time.Hour), store.requireLease(time.Hour)
+		s.requireSuccess(store.acquireLock(lock, holder))
+		store.requirePut(formatLeasedKey(s.cell, "fenced"), &cutlinev1.PutRequest{FenceLease: holder})
+		operation := s.buildTxnOperation(buildAcquisition(formatLeasedKey(s.cell, "task"), holder))
+		store.prepareOperation(operation)
+		executeAttempt := func() int64 {
+			var result *cutlinev1.Result
+			store.startAttempt(operation.CloneVT(), 1, func(received *cutlinev1.Result) { result = received.Clone() })
+			s.Scheduler.RunFor(time.Second)
+			s.require(result != nil && result.Error == nil, "the attempt has the result %v", result)
+			return result.Revision
+		}
+		expected := executeAttempt()
+		store.deleteLockKey(lock)
+		s.requireSuccess(store.acquireLock(lock, other))
+		actual := executeAttempt()
+		s.require(actual == expected, "the retry has revision %d; expected %d", actual, expected)
+	})
+}
+
+func TestSecondKeyIsNoLockDuringPartition(t *testing.T) {
+	for _, isLockReachable := range []bool{true, false} {
+		t.Run(fmt.Sprint("isLockReachable=", isLockReachable), func(t *testing.T) {
+			runSeeds(t, newClockOptions(2), func(s *scenario) {
+				store, local := s.newRegionalLeaseStore(0), s.Initial.Cells[0]
+				s.splitAt(formatLeasedKey(local, "m"), s.ListRegionNodes(0)...)
+				s.Scheduler.RunFor(failoverTimeout)
+				holder, key := store.requireLease(time.Hour), formatLeasedKey(local, "second")
+				lock := formatLeasedKey(s.cell, "lock/")
+				if isLockReachable {
+					lock = "z-lock"
+				}
+				s.requireSuccess(store.acquireLock(lock, holder))
+				store.requirePut(formatLeasedKey(s.cell, "fenced"), &cutlinev1.PutRequest{FenceLease: holder})
+				s.partitionNodes(s.ListRegionNodes(1)...)
+				err := store.acquireLock(key, holder)
+				s.require((err == nil) == isLockReachable, "the put of the second key has the error %v", err)
+				s.Network.Heal()
+				s.Scheduler.RunFor(2 * failoverTimeout)
+				store.requirePut(key, &cutlinev1.PutRequest{Lease: store.requireLease(time.Hour)})
+				store.requirePut(formatLeasedKey(s.cell, "fenced"), &cutlinev1.PutRequest{FenceLease: holder})
+			})
+		})
+	}
+}
+
+func TestAcquisitionWithSecondKeyHasOnlyValidFence(t *testing.T) {
+	runSeeds(t, newClockOptions(2), func(s *scenario) {
+		store, lock := s.newLeaseStore(s.ListRegionNodes(0)...), formatLeasedKey(s.cell, "lock/")
+		holder, waiter := store.requireLease(time.Hour), store.requireLease(time.Hour)
+		s.declareKeyGroup(lock)
+		s.requireSuccess(store.acquireLock(lock, holder))
+		for round := range 4 {
+			delayed := store.delayFencedPut(formatLeasedKey(s.Initial.Cells[0], fmt.Sprint("fenced", round)), holder)
+			store.deleteLockKey(lock)
+			holder, waiter = waiter, holder
+			request := buildAcquisition(lock, holder)
+			request.Success = append(buildAcquisition(lock+"owner", holder).Success, request.Success...)
+			_, err := store.executeUnrecorded(s.buildTxnOperation(request))
+			s.requireSuccess(err)
+			s.requireOnlyHolder(store, holder, waiter, delayed)
+		}
+	})
+}

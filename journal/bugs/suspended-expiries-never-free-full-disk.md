@@ -1,0 +1,14 @@
+# Suspended expiries never freed a full disk
+
+**Found by.** Independent testing of the lease fixes that followed 7bd288b.
+
+**Symptom.** After one refused renewal, all holders exited. Their leases never expired, so their keys kept the disk full.
+
+**Cause.** Only free space ended the suspension.
+
+**Fix.** Each refusal extends the suspension by the TTL of its lease. A fixed period was rejected, because it would end the leases of holders that renew less often.
+
+**Cost.** The lease of a holder that has exited expires after up to two TTLs. One holder that keeps trying, or a refused lease with a long TTL, still delays all
+expiries of its cell.
+
+**Test.** `TestSuspensionEndsOneTTLAfterLastRefusal`.
