@@ -161,6 +161,11 @@ func (c *Cluster) Adjust(readAt time.Duration, peers []Reading, regions RemoteRe
 	}
 	adjusted = c.followWallClocks(c.followRunningPeers(adjusted, readings), own, readings, regions)
 	adjusted = regions.catchUpTime(adjusted)
+	if own.Trust == TrustValid && adjusted <= own.ClusterTime && regions.isAheadOfMajority(adjusted, readings) {
+		// A small lead is slewed below, so the region slows down until it agrees.
+		adjusted = min(adjusted, own.ClusterTime-tolerance)
+		c.requestSurvey()
+	}
 	c.updateMajorityTime(adjusted, regions)
 	switch lead := own.ClusterTime - adjusted; {
 	case own.Trust != TrustValid:

@@ -10,6 +10,8 @@ const (
 	MaxRemoteReadingAge = 5 * time.Second
 	// surveyDuration is how long other regions are sampled after the last reason to do so.
 	surveyDuration = 2 * time.Second
+	// maxUncorrectedLead exceeds the error of a reading from another region.
+	maxUncorrectedLead = 2 * MaxWallClockLead
 )
 
 // RemoteRegions has one element for each other region of the cluster: the current readings of its
@@ -107,4 +109,25 @@ func (r RemoteRegions) catchUpTime(now int64) int64 {
 		return times[index]
 	}
 	return now
+}
+
+// isAheadOfMajority reports whether now is clearly ahead of most wall clocks in readings, and of the cluster times of
+// enough other regions to form a majority with this one.
+func (r RemoteRegions) isAheadOfMajority(now int64, readings []Reading) bool {
+	limit := now - maxUncorrectedLead
+	wallClockCount, regionCount := 0, 1
+	for _, reading := range readings {
+		if reading.WallTime < limit {
+			wallClockCount++
+		}
+	}
+	if 2*wallClockCount <= len(readings) {
+		return false
+	}
+	for _, remoteTime := range r.listValidTimes() {
+		if remoteTime < limit {
+			regionCount++
+		}
+	}
+	return len(r) > 0 && regionCount >= r.getMajorityCount()
 }

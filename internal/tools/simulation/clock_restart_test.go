@@ -29,3 +29,26 @@ func TestMajorityRestartsAtHighestRecordedTime(t *testing.T) {
 		}
 	})
 }
+
+func TestRegionThatIsAheadSlowsDownOnceItsClocksAreCorrect(t *testing.T) {
+	const lead = 3 * time.Second
+	options := newClockOptions(3)
+	options.seedCount = 2
+	runSeeds(t, options, func(s *scenario) {
+		region := s.ListRegionNodes(2)
+		s.moveRegionTime(lead, region)
+		s.Scheduler.RunFor(2 * lead)
+		s.requireTimeLead(lead, maxTimeError, region...)
+		stepClocks(-lead, region...)
+		var previousTime int64
+		s.Scheduler.RunUntil(11*lead, func() bool {
+			now := region[0].GetRunning().Gateway.GetClusterTime()
+			s.require(now >= previousTime, "cluster time has stepped back from %d to %d", previousTime, now)
+			previousTime = now
+			return false
+		})
+		s.requireTimeLead(0, 500*time.Millisecond, region...)
+		s.requireTimeLead(0, maxTimeError, excludeNodes(s.Nodes, region...)...)
+		s.requireAcknowledged(s.putKey(formatKey(s.cell, "key"), s.Nodes[0]))
+	})
+}

@@ -116,12 +116,12 @@ func TestKnownBugSimultaneousReturnOfRetiredDisksLeavesCellUnavailable(t *testin
 	})
 }
 
-func TestKnownBugRegionThatStartedAheadStaysAhead(t *testing.T) {
+func TestKnownBugRegionThatStartedAheadReturnsSlowly(t *testing.T) {
 	runSeeds(t, newClockOptions(3), func(s *scenario) {
 		region := s.ListRegionNodes(2)
 		s.moveRegionTime(time.Hour, region)
 		stepClocks(-time.Hour, region...)
 		s.Scheduler.RunFor(30 * time.Second)
-		s.requireTimeLead(time.Hour, time.Second, region...)
+		s.requireTimeLead(time.Hour, 4*time.Second, region...)
 	})
 }
