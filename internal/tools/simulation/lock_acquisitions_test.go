@@ -106,3 +106,37 @@ func TestAcquisitionWithSecondKeyHasOnlyValidFence(t *testing.T) {
 		}
 	})
 }
+
+func TestKnownBugInterruptedOverwriteFencesHolder(t *testing.T) {
+	runSeeds(t, newClockOptions(2), func(s *scenario) {
+		store, lock := s.newRegionalLeaseStore(0), formatLeasedKey(s.Initial.Cells[0], "lock")
+		holder, other := store.requireLease(time.Hour), store.requireLease(time.Hour)
+		s.requireSuccess(store.acquireLock(lock, holder))
+		key := formatLeasedKey(s.cell, "fenced")
+		store.requirePut(key, &cutlinev1.PutRequest{FenceLease: holder})
+		s.partitionNodes(s.ListRegionNodes(1)...)
+		_, err := store.PutKey(&cutlinev1.PutRequest{Key: []byte(lock), Lease: other})
+		s.require(err != nil, "the overwrite has succeeded during the partition")
+		s.Network.Heal()
+		s.Scheduler.RunFor(2 * failoverTimeout)
+		_, err = store.PutKey(&cutlinev1.PutRequest{Key: []byte(key), FenceLease: holder})
+		s.require(checker.ClassifyError(err) == checker.OutcomeConditionFailed, "the bug is gone: the fenced write has the error %v", err)
+	})
+}
+
+func TestKnownBugLockFromBeforeUpgradeIsNotTracked(t *testing.T) {
+	runSeeds(t, newClockOptions(2), func(s *scenario) {
+		store, lock := s.newLeaseStore(s.ListRegionNodes(0)...), formatLeasedKey(s.cell, "lock")
+		first, second := store.requireLease(time.Hour), store.requireLease(time.Hour)
+		// Like an acquisition below directory.FeatureLevelStrictApply, this one has no LeaseCheck.IsLock.
+		acquisition, err := store.checkLeaseOfPut(&cutlinev1.PutRequest{Key: []byte(lock), Lease: first, IfRevision: new(int64(0))})
+		s.requireSuccess(err)
+		_, err = store.executeUnrecorded(acquisition)
+		s.requireSuccess(err)
+		store.deleteLockKey(lock)
+		s.requireSuccess(store.acquireLock(lock, second))
+		for _, id := range []int64{second, first} {
+			store.requirePut(formatLeasedKey(s.cell, "fenced"), &cutlinev1.PutRequest{FenceLease: id})
+		}
+	})
+}
