@@ -27,12 +27,26 @@ func (n *Node) resizeBallast() {
 	resize := dataVolume.ResizeBallast
 	if n.servingTime < ballastShrinkDelay {
 		resize = dataVolume.ExtendBallast
-		if !slices.ContainsFunc(n.Host.ListGroups(), func(group *multiraft.Group) bool { return !group.IsServing() }) {
+		if !slices.ContainsFunc(n.Host.ListGroups(), hasUnknownSize) {
 			n.servingTime += budgetInterval
 		}
 	}
 	minFreeBytes := min(n.config.Budgets.DiskReserveBytes/2, maxBallastMarginBytes)
 	if err := resize(minBallastBytes+n.Replicas.GetMaxRewriteBytes(), minFreeBytes); err != nil {
 		n.config.Logger.Warn("could not resize the ballast", "error", err)
+	}
+}
+
+// hasUnknownSize is false for a replica that awaits a copy: it has nothing to rewrite, and the copy may need the space of the ballast.
+func hasUnknownSize(group *multiraft.Group) bool {
+	return !group.IsServing() && !group.IsAwaitingCopy()
+}
+
+// releaseBallast frees the ballast of abandoned data for the WAL and the copies that replace that data.
+func (d *Disk) releaseBallast() {
+	if dataVolume, hasBallast := d.config.FS.(*volume.Volume); hasBallast {
+		if err := dataVolume.ResizeBallast(0, 0); err != nil {
+			d.config.Logger.Warn("could not release the ballast", "error", err)
+		}
 	}
 }

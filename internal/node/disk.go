@@ -131,6 +131,7 @@ func (d *Disk) Abandon() error {
 		}
 		next.setJoinTarget(known, d.GetID())
 	}
+	d.releaseBallast()
 	return d.saveIdentity(next)
 }
 

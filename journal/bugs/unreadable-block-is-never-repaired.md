@@ -1,26 +1,22 @@
-# A block that read as EIO was never repaired
+# A block that reads as EIO is never repaired
+
+Open.
 
 ## Symptom
 
-Found by independent testing of disk faults at 7bd288b. One bad block stopped the collection of a replica, and one in the WAL
-ended every start.
+Found by independent testing of disk faults at 7bd288b. One bad block stops the collection of a replica, and one in the WAL, the
+identity or a cache file ends every start, until an operator replaces the data directory.
 
 ## Cause
 
-Only `codec.ErrCorrupt` starts a repair, and no read error wrapped it.
+Only `codec.ErrCorrupt` starts a repair, and no read error wraps it.
 
-## Fix
+## Failed attempt
 
-All reads of the data directory pass through `storage/volume`. It repeats a read that fails with EIO, EBADMSG or EUCLEAN three
-times, and after each failed retry writes, syncs and reads a probe file. If all probes succeed, the error wraps
-`codec.ErrCorrupt`, and the existing repairs apply. An outage of the whole volume stays an I/O error, because it may affect all
-replicas at once.
-
-## Cost and limits
-
-Such a read takes 200 ms longer to fail. On a disk without a free block the probe fails, so the repair waits for space. Errors of
-`open` and `stat` are not classified.
+A read error that repeated while a probe file worked counted as corruption. That
+[made intact nodes abandon their data](transient-read-errors-destroy-majority.md), and was removed. A safe repair keeps the old
+identity and the running replica until a majority has accepted the replacement.
 
 ## Test
 
-`volume.TestOnlyPersistentReadErrorOfOneFileIsCorruption`.
+`node.TestKnownBugUnreadableBlockFailsEveryStart` shows the failed starts. The stopped collection has no test.

@@ -36,6 +36,7 @@ type Group struct {
 	leaderNode    atomic.Uint32
 	membership    atomic.Pointer[directory.Membership]
 	isLoaded      atomic.Bool
+	needsCopy     atomic.Bool
 	isVoter       atomic.Bool
 	isMirror      atomic.Bool
 	laggingVoters atomic.Pointer[[]directory.ReplicaID]
@@ -220,6 +221,10 @@ func (g *Group) GetMembership() directory.Membership { return *g.membership.Load
 // IsServing reports whether the replica is admitted and has a Machine. It is safe
 // for concurrent use.
 func (g *Group) IsServing() bool { return g.IsAdmitted() && g.isLoaded.Load() }
+
+// IsAwaitingCopy reports whether the replica has neither a Machine nor an intact checkpoint, and has tried to
+// fetch one. It is safe for concurrent use.
+func (g *Group) IsAwaitingCopy() bool { return g.needsCopy.Load() }
 
 // IsServingVoter is IsServing for a replica that votes. A learner may be far behind. It is
 // safe for concurrent use.

@@ -158,6 +158,7 @@ func (r *recovery) openLocalStore() {
 
 func (r *recovery) fetchCopy() {
 	g := r.group
+	g.needsCopy.Store(g.machine == nil && !r.hasLocalStore)
 	source := r.selectSource()
 	if source == 0 || !g.IsAdmitted() {
 		r.failureCount++
@@ -373,6 +374,7 @@ func (r *recovery) installMachine(loaded loadedMachine) {
 	}
 	g.machine = loaded.machine
 	g.isLoaded.Store(true)
+	g.needsCopy.Store(false)
 	g.machine.Start()
 }
 

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"io"
 	"io/fs"
-	"slices"
 	"syscall"
 	"unsafe"
 )
@@ -70,11 +69,6 @@ type DiskUsage struct {
 // IsNoSpace reports whether err is caused by a full disk or an exhausted quota.
 func IsNoSpace(err error) bool {
 	return errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT)
-}
-
-// IsMediaError reports whether err, from a read, may be caused by a bad sector or a failed checksum of the file system.
-func IsMediaError(err error) bool {
-	return slices.ContainsFunc(mediaErrors, func(target error) bool { return errors.Is(err, target) })
 }
 
 // DisableCopyOnWrite makes overwrites of the files that are later created in directory allocate no space,

@@ -7,8 +7,6 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-var mediaErrors = []error{unix.EIO}
-
 type remover struct{}
 
 func (remover) removeFile(path string) error { return os.Remove(path) }

@@ -17,9 +17,6 @@ const (
 // noCopyOnWriteFlag is FS_NOCOW_FL of linux/fs.h.
 const noCopyOnWriteFlag = 0x00800000
 
-// ext4 and xfs report a failed checksum as EBADMSG, and damaged metadata as EUCLEAN.
-var mediaErrors = []error{unix.EIO, unix.EBADMSG, unix.EUCLEAN}
-
 // DisableCopyOnWrite sets FS_NOCOW_FL, which new files inherit on btrfs. Other file systems refuse or ignore the flag.
 func (*systemFS) DisableCopyOnWrite(directory string) {
 	file, err := os.Open(directory)

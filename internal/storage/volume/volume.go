@@ -1,5 +1,5 @@
 // Package volume wraps the file system of a data directory. It keeps a ballast of preallocated space
-// for the writes that free space, and reports a block that stays unreadable as corruption.
+// for the writes that free space.
 package volume
 
 import (
@@ -14,9 +14,6 @@ import (
 type Volume struct {
 	filesystem.FS
 	path string
-
-	// probeMutex guards the probe file.
-	probeMutex sync.Mutex
 
 	// ballastMutex guards the ballast files and the two fields that follow it.
 	ballastMutex     sync.Mutex

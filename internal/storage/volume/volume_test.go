@@ -24,28 +24,19 @@ func newTestVolume(t *testing.T) (*environment.Disk, *Volume) {
 	return disk, v
 }
 
-func TestOnlyPersistentReadErrorOfOneFileIsCorruption(t *testing.T) {
-	for name, test := range map[string]struct {
-		fault                environment.Fault
-		isFailure, isCorrupt bool
-	}{
-		"one file":       {environment.Fault{PathSubstring: "manifest"}, true, true},
-		"transient":      {environment.Fault{PathSubstring: "manifest", FailureCount: readRetryCount}, false, false},
-		"whole volume":   {environment.Fault{}, true, false},
-		"no media error": {environment.Fault{PathSubstring: "manifest", Err: syscall.ENOMEM}, true, false},
-	} {
+func TestReadErrorIsNeverCorruption(t *testing.T) {
+	for name, pathSubstring := range map[string]string{"one file": "manifest", "whole volume": ""} {
 		t.Run(name, func(t *testing.T) {
 			disk, v := newTestVolume(t)
 			requireSuccess(t, durable.WriteFile(v, "/data/manifest", 1, nil))
 			file, err := v.Open("/data/manifest")
 			requireSuccess(t, err)
-			test.fault.Operations = environment.OperationRead
-			disk.InjectFault(test.fault)
+			disk.InjectFault(environment.Fault{Operations: environment.OperationRead, PathSubstring: pathSubstring})
 			_, positionalErr := file.ReadAt(make([]byte, 1), 0)
 			_, sequentialErr := file.Read(make([]byte, 1))
 			for _, err := range []error{positionalErr, sequentialErr} {
-				if (err != nil) != test.isFailure || errors.Is(err, codec.ErrCorrupt) != test.isCorrupt {
-					t.Errorf("error is %v, expected %+v", err, test)
+				if !errors.Is(err, syscall.EIO) || errors.Is(err, codec.ErrCorrupt) {
+					t.Errorf("error is %v, expected EIO without ErrCorrupt", err)
 				}
 			}
 		})
