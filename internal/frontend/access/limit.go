@@ -24,6 +24,8 @@ type account struct {
 	usedUnits  float64
 	refilledAt time.Duration
 	pageQueue  pageQueue
+	// deferredUnits is the part of the charges of DeferCharge that has not moved to usedUnits yet.
+	deferredUnits float64
 	// ungrantedInputBytes counts against MaxUngrantedInputBytes.
 	ungrantedInputBytes int
 }
@@ -33,7 +35,11 @@ func (c *Caller) lockBucket(rate uint32) *account {
 	a := c.account
 	a.mutex.Lock()
 	now := c.guard.getElapsed()
-	a.usedUnits, a.refilledAt = max(0, a.usedUnits-(now-a.refilledAt).Seconds()*float64(rate)), now
+	refilledUnits := (now - a.refilledAt).Seconds() * float64(rate)
+	// Deferred charges leave half of the bucket to other requests, and get at least a quarter of the rate.
+	movedUnits := min(a.deferredUnits, max(float64(rate)/2-a.usedUnits+refilledUnits, refilledUnits/4))
+	a.deferredUnits -= movedUnits
+	a.usedUnits, a.refilledAt = max(0, a.usedUnits+movedUnits-refilledUnits), now
 	return a
 }
 
@@ -88,11 +94,31 @@ func (c *Caller) ChargeUnits(unitCount int) {
 	}
 }
 
+// DeferCharge is ChargeUnits for a response of a feed, whose size other principals decide. Its excess delays only
+// WaitForDeferredCharges, because a deficit of the bucket would refuse the renewals of the caller's leases.
+func (c *Caller) DeferCharge(unitCount int) {
+	if rate := c.GetRights().rate; rate != 0 {
+		a := c.lockBucket(rate)
+		a.deferredUnits += float64(unitCount)
+		a.mutex.Unlock()
+	}
+}
+
+// WaitForDeferredCharges paces a feed: it returns once the bucket has taken all units of DeferCharge, or ctx ends.
+func (c *Caller) WaitForDeferredCharges(ctx context.Context) {
+	c.waitForBucket(ctx, func(a *account, rate uint32) time.Duration {
+		return time.Duration(math.Ceil(a.deferredUnits/float64(rate)*1000)) * time.Millisecond
+	})
+}
+
 // WaitForLimit paces a stream: it returns once the caller is within its limit, or ctx ends.
-func (c *Caller) WaitForLimit(ctx context.Context) {
+func (c *Caller) WaitForLimit(ctx context.Context) { c.waitForBucket(ctx, (*account).getDelay) }
+
+// waitForBucket returns once getDelay, which runs under the mutex of the account, returns 0, or ctx ends.
+func (c *Caller) waitForBucket(ctx context.Context, getDelay func(a *account, rate uint32) time.Duration) {
 	for rate := c.GetRights().rate; rate != 0 && ctx.Err() == nil; rate = c.GetRights().rate {
 		a := c.lockBucket(rate)
-		delay := a.getDelay(rate)
+		delay := getDelay(a, rate)
 		a.mutex.Unlock()
 		if delay == 0 {
 			return

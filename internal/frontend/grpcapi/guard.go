@@ -182,7 +182,11 @@ func (c *guardedCall) prepareResponse(rights *access.Rights, request, response a
 		response = c.filter(rights, request, response)
 	}
 	if !c.isUnmetered && !c.chargesResponses && rights.HasRateLimit() {
-		c.caller.ChargeUnits(max(countUnits(response), minUnits))
+		if unitCount := max(countUnits(response), minUnits); c.isFeed {
+			c.caller.DeferCharge(unitCount)
+		} else {
+			c.caller.ChargeUnits(unitCount)
+		}
 	}
 	return response
 }
@@ -274,7 +278,9 @@ func (g *guardedStream) SendMsg(response any) error {
 			return g.sendAsPage(response, unitCount)
 		}
 	}
-	if !g.call.isUnmetered && !g.call.chargesResponses {
+	if g.call.isFeed {
+		g.call.caller.WaitForDeferredCharges(g.Context())
+	} else if !g.call.isUnmetered && !g.call.chargesResponses {
 		g.call.caller.WaitForLimit(g.Context())
 	}
 	rights, err := g.call.checkRequest(g.request)

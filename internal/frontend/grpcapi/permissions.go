@@ -55,10 +55,10 @@ var permissions = map[string]permission{
 	etcdpb.Lease_LeaseTimeToLive_FullMethodName: anyGrant,
 	etcdpb.Lease_LeaseLeases_FullMethodName:     anyGrant,
 
-	cutlinev1.Feed_Changes_FullMethodName: requireRange(access.Read, (*cutlinev1.ChangesRequest).GetRange),
-	cutlinev1.Feed_History_FullMethodName: requireKey(access.Read, (*cutlinev1.HistoryRequest).GetKey),
+	cutlinev1.Feed_Changes_FullMethodName: requireRange(access.Read, (*cutlinev1.ChangesRequest).GetRange).markFeed(),
+	cutlinev1.Feed_History_FullMethodName: requireKey(access.Read, (*cutlinev1.HistoryRequest).GetKey).markFeed(),
 	// The handler checks the range of each watch, at its start and before each update.
-	cutlinev1.Feed_Watch_FullMethodName: anyGrant,
+	cutlinev1.Feed_Watch_FullMethodName: anyGrant.markFeed(),
 
 	cutlinev1.Bulk_WriteRows_FullMethodName:      perOperation,
 	cutlinev1.Bulk_ListBoundaries_FullMethodName: anyGrant.addFilter(filterResponse(hideBoundaries)),
@@ -117,6 +117,8 @@ type permission struct {
 	// The rate limit is charged for the call, unless countsOperations, and for each response,
 	// unless the handler chargesResponses. isUnmetered disables both.
 	countsOperations, chargesResponses, isUnmetered bool
+	// isFeed charges responses through DeferCharge.
+	isFeed bool
 }
 
 // checkedCall is the context of a check.
@@ -181,6 +183,11 @@ func (p permission) addFilter(filter func(rights *access.Rights, request, respon
 
 func (p permission) markEffect() permission {
 	p.hasEffect = true
+	return p
+}
+
+func (p permission) markFeed() permission {
+	p.isFeed = true
 	return p
 }
 

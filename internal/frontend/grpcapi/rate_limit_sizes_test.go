@@ -104,3 +104,30 @@ func TestLargeEtcdWatchResponseLeavesRateForOtherCalls(t *testing.T) {
 		checkSuccess(t, <-results)
 	})
 }
+
+func TestFeedBacklogLeavesRateForOtherCalls(t *testing.T) {
+	const rate, backlogSeconds = 100, 20
+	f := startGuardedServer(t, &fakeBackend{})
+	f.updateAccess(&cutlinev1.UpdateAccessRequest{Limits: []*cutlinev1.RateLimit{{Principal: "service", Rate: rate}}})
+	for _, unitCount := range []int{4, 5 * rate} {
+		var startTime time.Time
+		guard := access.NewGuard(f.guard.Certificates, f.current.Load, func() time.Duration { return time.Since(startTime) }, slog.New(slog.DiscardHandler))
+		caller, err := guard.OpenCaller(t.Context(), f.authority.IssueState(certificates.RoleClient, "service"))
+		checkSuccess(t, err)
+		synctest.Test(t, func(t *testing.T) {
+			startTime = time.Now()
+			stream := noopStream{ctx: peer.NewContext(t.Context(), &peer.Peer{AuthInfo: callerInfo{caller: caller}})}
+			info := &grpc.StreamServerInfo{FullMethod: cutlinev1.Feed_Watch_FullMethodName, IsClientStream: true}
+			for sentUnits := 0; sentUnits <= backlogSeconds*rate; sentUnits += unitCount {
+				// A new stream must not escape the charge for the previous response, of which only the size matters.
+				checkSuccess(t, f.interceptStream(nil, stream, info, func(_ any, guarded grpc.ServerStream) error {
+					return guarded.SendMsg(&cutlinev1.PutRequest{Value: make([]byte, unitCount*access.UnitBytes)})
+				}))
+				elapsed, expected := time.Since(startTime), time.Duration(sentUnits)*time.Second/rate
+				if refusal := caller.AdmitCall(); refusal != nil || elapsed < expected-time.Second || elapsed > expected*3/2 {
+					t.Fatalf("%d units took %v, expected %v; another call got the refusal %v", sentUnits, elapsed, expected, refusal)
+				}
+			}
+		})
+	}
+}
