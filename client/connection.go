@@ -13,6 +13,9 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
 
+// lingerTimeout, plus four round trips, bounds the time in Client.lingering. It exceeds the grace period of a stopping node.
+const lingerTimeout = 3 * time.Second
+
 // connection is the operation stream to one node, and a gRPC channel for all other RPCs.
 // They fail as soon as either shows that the node is not live.
 type connection struct {
@@ -32,9 +35,9 @@ type connection struct {
 	inFlight    attemptTable
 	// No attempt in inFlight expires before nextExpiryAt.
 	nextExpiryAt time.Duration
-	// rpcCount is the number of other RPCs that use the channel.
-	rpcCount        int
-	channelLiveness channelLiveness
+	// rpcCount is the number of other RPCs that use the channel. changeCount counts those with rpc.isChange.
+	rpcCount, changeCount int
+	channelLiveness       channelLiveness
 
 	// isSending is set from startSending until takeFrame returns nil.
 	isSending bool
@@ -97,9 +100,10 @@ func (c *Client) handleStreamEnd(ended *connection, err error) {
 	c.mutex.Lock()
 	defer c.unlockAndFlush()
 	if !ended.isClosed {
-		if ended.isDraining && ended.rpcCount > 0 {
+		if ended.isDraining && ended.changeCount > 0 {
 			// A stopping node ends an idle stream at once, but still answers the changes that it has accepted.
 			c.lingering = append(c.lingering, ended)
+			time.AfterFunc(lingerTimeout+4*ended.roundTrip, ended.cancel)
 		}
 		now := c.getElapsed()
 		c.failConnection(ended, status.Convert(err).Message(), now)
@@ -123,9 +127,12 @@ func (c *Client) closeConnection(closed *connection, reason string) {
 }
 
 // releaseConnection reverses rpc.acquireConnection.
-func (c *Client) releaseConnection(released *connection) {
+func (c *Client) releaseConnection(released *connection, isChange bool) {
 	released.rpcCount--
-	if index := slices.Index(c.lingering, released); index >= 0 && released.rpcCount == 0 {
+	if isChange {
+		released.changeCount--
+	}
+	if index := slices.Index(c.lingering, released); index >= 0 && released.changeCount == 0 {
 		c.lingering = slices.Delete(c.lingering, index, index+1)
 		released.cancel()
 	}

@@ -67,7 +67,7 @@ func (r *rpc) runAttempts(ctx context.Context, attempt func(*grpc.ClientConn) er
 		isRetried := isUntrusted || isRetryable(failure.GetCode()) && (!r.isChange || failure.Code.IsRefusal())
 
 		c.mutex.Lock()
-		c.releaseConnection(carrier)
+		c.releaseConnection(carrier, r.isChange)
 		if isRetried && ctx.Err() == nil && !carrier.isClosed {
 			avoided = c.recordFailure(carrier.endpoint, failure, c.getElapsed())
 			c.addFailedEndpoint(&r.failedEndpoints, avoided, c.getElapsed())
@@ -141,6 +141,9 @@ func (r *rpc) acquireConnection(ctx context.Context, avoided *endpoint) (*connec
 		}
 		if selected != nil {
 			selected.rpcCount++
+			if r.isChange {
+				selected.changeCount++
+			}
 			return selected, nil
 		}
 		changed := c.connectionsChanged

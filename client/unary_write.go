@@ -65,7 +65,7 @@ func (r *rpc) awaitClusterTime(ctx context.Context) (int64, error) {
 			return 0, err
 		}
 		c.mutex.Lock()
-		c.releaseConnection(carrier)
+		c.releaseConnection(carrier, r.isChange)
 		clock := carrier.clock
 		c.unlockAndFlush()
 		if clock.isValid {

@@ -6,7 +6,7 @@
 
 **Cause.** A stopping node ends an idle operation stream at once, and the client then closed the gRPC channel under its own calls. A change that could not be sent at all also had an unknown outcome.
 
-**Fix.** The channel of a draining node stays open until its RPCs end, or the client is closed. A change whose gRPC stream cannot be opened counts as refused, and moves to another node.
+**Fix.** The channel of a draining node stays open until its changes end, or the client is closed, for at most 3 s and four round trips. A change whose gRPC stream cannot be opened counts as refused, and moves to another node.
 
 **Cost.** None.
 
