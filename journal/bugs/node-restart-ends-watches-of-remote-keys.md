@@ -6,10 +6,10 @@
 
 **Cause.** Each resumed watch read a page of its own, 128 at a time, which is 900 per second at a round trip of 140 ms.
 
-**Fix.** While all read slots are taken, a new subscription of one cell that is at most 15 s behind joins the tail of that cell, so one poll serves all of them.
+**Fix.** While all read slots are taken, a new subscription of one cell that is at most 15 s behind joins a separate tail of that cell, so one poll serves all of them.
 
-**Cost.** The other members of that tail wait while it reads up to 15 s of the cell again, outside the throttle.
+**Cost.** That tail reads up to 15 s of the cell again, outside the throttle.
 
-**Limit.** Watches that are further behind, or span several cells, still read their own pages, and thousands of remote ones at once can exceed the timeout of the client.
+**Limit.** Watches that are further behind, span several cells, or are far ahead of the others in a busy cell still read their own pages, and thousands of remote ones at once can exceed the timeout of the client.
 
 **Test.** `TestManyRemoteWatchesResumeTogether`.

@@ -20,10 +20,6 @@ const (
 	maxConsumerBytes     = 64 << 20
 	// A cursor that starts within maxJoinLag of cluster time joins a tail at once.
 	maxJoinLag = int64(100 * time.Millisecond / time.Microsecond)
-	// While all read slots are taken, so does a new subscription of one cell within maxSharedCatchUpLag. When a node
-	// stops, its watches resume together, and one poll per cell replaces a read per watch. The limit covers the
-	// default timeout of a client plus the age of its token, and bounds the delay of the other members of the tail.
-	maxSharedCatchUpLag = int64(15 * time.Second / time.Microsecond)
 )
 
 // subscription reads one key range.
@@ -118,12 +114,7 @@ func (s *subscription) startCursors(positions []rangePosition) *cutlinev1.Error 
 		s.closeCursors()
 		return err
 	}
-	hub := s.consumer.hub
-	if len(s.cursors) == 1 && hub.catchUp.isSaturated() &&
-		s.cursors[0].position >= hub.config.Gateway.GetClusterTime()-maxSharedCatchUpLag {
-		s.cursors[0].progressedAt = hub.now
-		hub.joinTail(s.cursors[0])
-	}
+	s.joinSharedCatchUp()
 	s.resumeCursors()
 	return nil
 }

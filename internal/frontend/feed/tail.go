@@ -31,6 +31,8 @@ type tailKey struct {
 	// start is the first key of the cell.
 	start, replica string
 	withPrevious   bool
+	// isCatchingUp marks the separate tail of joinSharedCatchUp.
+	isCatchingUp bool
 }
 
 // roster is a fixed set of the members of a tail.
@@ -73,9 +75,12 @@ type tail struct {
 	hasPollFailed bool
 }
 
-func (h *Hub) joinTail(c *cursor) {
+func (h *Hub) joinTail(c *cursor) { h.addTailMember(c, false) }
+
+func (h *Hub) addTailMember(c *cursor, isCatchingUp bool) {
 	s := c.subscription
 	key := tailKey{start: string(h.config.Gateway.FindCellRange(c.keys.Start).Start), replica: s.replica, withPrevious: s.withPrevious}
+	key.isCatchingUp = isCatchingUp
 	t := h.tails[key]
 	if t == nil {
 		t = &tail{hub: h, key: key, route: c.route, members: &roster{rangeIndex: new(rangeIndex)}}
@@ -227,6 +232,9 @@ func (t *tail) handlePage(page *history.ChangePage, members *roster) error {
 	}
 	clear(t.listeners)
 	t.listeners = t.listeners[:0]
+	if t.key.isCatchingUp {
+		t.transferMembers(page, members)
+	}
 	return nil
 }
 

@@ -41,3 +41,44 @@ func TestManyRemoteWatchesResumeTogether(t *testing.T) {
 		s.require(changeCount == 1, "the watches have delivered %d changes; expected 1", changeCount)
 	})
 }
+
+func TestResumedWatchesDelayNoWatchAtHigherPosition(t *testing.T) {
+	const watchCount, backlogPageCount, maxDelay = 400, 100, 2 * time.Second
+	const establishedID, recentID = watchCount, watchCount + 1
+	runScenario(t, scenarioOptions{Config: Config{RegionCount: 3, Retention: time.Minute}, seedCount: 1}, func(s *scenario) {
+		owners := s.ListReplicaNodes(s.cell.ID)
+		newStart := func(id uint64, name string, fromRevision *int64) *cutlinev1.StartWatch {
+			return &cutlinev1.StartWatch{Id: id, Range: &cutlinev1.KeyRange{Prefix: []byte(formatKey(s.cell, name))}, FromRevision: fromRevision}
+		}
+		session := excludeNodes(s.Nodes, owners...)[0].GetRunning().Feeds.OpenSession()
+		defer session.Close()
+		session.HandleRequest(&cutlinev1.WatchRequest{Start: []*cutlinev1.StartWatch{newStart(establishedID, "watched", nil)}}, func() {})
+		var revisions []int64
+		for range backlogPageCount {
+			write := s.putRandomValue(formatKey(s.cell, "00300-unwatched"), 16<<10, owners...)
+			revisions = append(revisions, s.requireAcknowledged(write).Revision)
+		}
+		s.Scheduler.RunFor(time.Second)
+		request := new(cutlinev1.WatchRequest)
+		for id := range uint64(watchCount) {
+			request.Start = append(request.Start, newStart(id, fmt.Sprintf("%05d-idle", id), &revisions[0]))
+		}
+		request.Start = append(request.Start, newStart(recentID, "watched", &revisions[backlogPageCount-1]))
+		session.HandleRequest(request, func() {})
+		s.Scheduler.RunFor(300 * time.Millisecond)
+		s.requireAcknowledged(s.putKey(formatKey(s.cell, "watched"), owners...))
+		changeCounts := map[uint64]int{}
+		for startedAt := s.Scheduler.GetTime(); changeCounts[establishedID] != 1 || changeCounts[recentID] != 1; {
+			s.requireSuccess(Await(s.Cluster, func(done func(error)) {
+				session.ReadNext(func(response *cutlinev1.WatchResponse, err error) {
+					for _, update := range response.GetUpdates() {
+						changeCounts[update.Id] += len(update.Changes)
+					}
+					done(err)
+				})
+			}))
+			s.require(s.Scheduler.GetTime()-startedAt < maxDelay, "after %v, the established watch has %d changes and the recent one %d; expected 1 each",
+				maxDelay, changeCounts[establishedID], changeCounts[recentID])
+		}
+	})
+}
