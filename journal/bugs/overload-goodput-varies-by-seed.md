@@ -11,6 +11,6 @@
 the window, and no pacing of small requests, gained nothing over 36 seeds. Slower or earlier pacing gained under a point, and refused requests in
 `TestNetworkDelayCausesNoRefusal`.
 
-**Cost.** Six more simulated runs.
+**Cost.** Six more simulated runs. No single run has a bound any more. At ten times the load the mean is 8.0%, so a change of the schedule can still exceed the bound.
 
 **Tests.** The same test.

@@ -8,6 +8,6 @@
 
 **Fix.** The listener closes them at the end of the grace period. A handshake has 20 s.
 
-**Cost.** One timer per connection.
+**Cost.** One registration per open connection.
 
 **Tests.** `TestStopClosesConnectionInHandshake`.

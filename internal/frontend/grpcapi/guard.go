@@ -107,7 +107,7 @@ func (c chargedConn) Read(buffer []byte) (int, error) {
 
 func (c callerCredentials) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
 	ctx, cancel := context.WithCancel(context.Background())
-	caller, err := c.server.openCaller(ctx, connection)
+	caller, err := c.server.openCaller(ctx, connection.(cancelingConn).Conn) // handshakeListener has wrapped it.
 	if errors.Is(err, access.ErrRevoked) {
 		// After a failed handshake, a joining node would retry without learning the cause.
 		time.AfterFunc(untrustedCloseDelay, func() { _ = connection.Close() })

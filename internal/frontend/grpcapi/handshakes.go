@@ -9,7 +9,7 @@ import (
 // handshakeTimeout bounds the HTTP/2 handshake of a connection.
 const handshakeTimeout = 20 * time.Second
 
-// handshakeListener closes its recent connections once closing ends. A stopping gRPC server waits for every
+// handshakeListener closes its open connections once closing ends. A stopping gRPC server waits for every
 // connection that is still in its handshake, but closes only the others.
 type handshakeListener struct {
 	net.Listener
@@ -22,6 +22,5 @@ func (l handshakeListener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	cancelClose := context.AfterFunc(l.closing, func() { _ = connection.Close() }) // It may be closed already.
-	time.AfterFunc(2*handshakeTimeout, func() { cancelClose() })
-	return connection, nil
+	return cancelingConn{connection, func() { cancelClose() }}, nil
 }

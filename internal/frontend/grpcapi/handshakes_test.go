@@ -3,8 +3,10 @@ package grpcapi
 import (
 	"io"
 	"net"
+	"runtime"
 	"testing"
 	"time"
+	"weak"
 )
 
 func TestStopClosesConnectionInHandshake(t *testing.T) {
@@ -21,5 +23,31 @@ func TestStopClosesConnectionInHandshake(t *testing.T) {
 	f.Stop(0)
 	if duration := time.Since(startTime); duration > handshakeTimeout/2 {
 		t.Errorf("Stop took %v, so it waited for the handshake", duration)
+	}
+}
+
+type trackedConn struct{ net.Conn }
+
+// pipeListener keeps only a weak pointer to the connection that it has accepted last.
+type pipeListener struct {
+	net.Listener
+	accepted weak.Pointer[trackedConn]
+}
+
+func (l *pipeListener) Accept() (net.Conn, error) {
+	pipe, _ := net.Pipe()
+	connection := &trackedConn{pipe}
+	l.accepted = weak.Make(connection)
+	return connection, nil
+}
+
+func TestClosedConnectionIsReleased(t *testing.T) {
+	listener := new(pipeListener)
+	connection, err := handshakeListener{listener, t.Context()}.Accept()
+	checkSuccess(t, err)
+	checkSuccess(t, connection.Close())
+	runtime.GC()
+	if listener.accepted.Value() != nil {
+		t.Error("the closed connection is still reachable")
 	}
 }
