@@ -53,3 +53,22 @@ func TestKnownBugRestoredGrantOfTenantPermitsSplit(t *testing.T) {
 	tenant = target.newPrincipal("tenant", target.ListEndpoints(), "a/", "admin")
 	tenant.runCommand("rule", "set", "a/1/", "--mirror", "r00").requireExitCode(t, 0)
 }
+
+func TestTenantRestoresRulesWithoutGrantForAllKeys(t *testing.T) {
+	t.Parallel()
+	source := startCluster(t, devcluster.Config{UsesTLS: true, RegionCount: 2, NoDelay: true})
+	target := startCluster(t, devcluster.Config{UsesTLS: true})
+	tenant := target.newPrincipal("tenant", target.ListEndpoints(), "r00/", "admin", "r01/", "admin")
+	createBackup := func(mirror string) string {
+		prefix, backupDirectory := mirror+"/", filepath.Join(t.TempDir(), "backup")
+		source.runCommand("put", prefix+"key", "value").requireExitCode(t, 0)
+		source.runCommand("rule", "set", prefix, "--mirror", mirror).requireExitCode(t, 0)
+		source.runCommand("backup", backupDirectory, "--cut", fmt.Sprint(source.waitForCompleteCut().GetCut()), "--prefix", prefix).requireExitCode(t, 0)
+		return backupDirectory
+	}
+	tenant.runCommand("restore", createBackup("r00")).requireExitCode(t, 0)
+	// The mirror is the only setting of the rule.
+	tenant.runCommand("rule", "delete", "r00/").requireExitCode(t, 0)
+	tenant.runCommand("restore", createBackup("r01")).requireMessage(t, 1, "1 rules lack their region and mirrors, which the cluster rejects")
+	target.requireValues(map[string]string{"r00/key": "value", "r01/key": "value"})
+}

@@ -155,7 +155,7 @@ func (r *settingsRestorer) restoreRules(ctx context.Context, rules []Rule) error
 		if err := r.removeMissingRegions(&rule, listRegions); err != nil {
 			return err
 		}
-		if err := r.setRule(ctx, rule); err != nil {
+		if err := r.setRuleWithFallback(ctx, rule, listRegions); err != nil {
 			return fmt.Errorf("set the rule of prefix %q: %w", rule.Prefix, err)
 		}
 	}
@@ -184,7 +184,9 @@ func (r *settingsRestorer) removeMissingRegions(rule *Rule, listRegions func() (
 		return nil
 	}
 	regions, err := listRegions()
-	if err != nil {
+	if errors.Is(err, client.ErrPermissionDenied) {
+		return nil // SetRule checks the regions.
+	} else if err != nil {
 		return err
 	}
 	isMissing := func(region string) bool {
@@ -199,6 +201,20 @@ func (r *settingsRestorer) removeMissingRegions(rule *Rule, listRegions func() (
 	}
 	rule.Mirrors = slices.DeleteFunc(slices.Clone(rule.Mirrors), isMissing)
 	return nil
+}
+
+// setRuleWithFallback omits a placement that the cluster rejects, if the caller may not list its regions beforehand.
+func (r *settingsRestorer) setRuleWithFallback(ctx context.Context, rule Rule, listRegions func() ([]string, error)) error {
+	err := r.setRule(ctx, rule)
+	if !errors.Is(err, client.ErrInvalid) || rule.Region == "" && len(rule.Mirrors) == 0 {
+		return err
+	}
+	if _, listErr := listRegions(); !errors.Is(listErr, client.ErrPermissionDenied) {
+		return err
+	}
+	r.deviations.addDeviation("rules lack their region and mirrors, which the cluster rejects", string(rule.Prefix))
+	rule.Region, rule.Mirrors = "", nil
+	return r.setRule(ctx, rule)
 }
 
 // setRule omits a rule that applies to a key outside r.keys, and a placement that needs a split which the caller may not cause.
