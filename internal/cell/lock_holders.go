@@ -9,8 +9,8 @@ import (
 	"github.com/tidwall/btree"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/apimodel"
 	"github.com/muralto/cutline/internal/model/keyspace"
-	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/model/record"
 	"github.com/muralto/cutline/internal/platform/codec"
 )
@@ -153,7 +153,7 @@ func findAcquiredKeys(request *cutlinev1.TxnRequest) (keys map[int64][]byte) {
 			if keys == nil {
 				keys = map[int64][]byte{}
 			}
-			keys[check.Lease] = lease.FindAcquiredKey(request, check.Lease)
+			keys[check.Lease] = apimodel.FindAcquiredKey(request, check.Lease)
 		}
 	}
 	return keys

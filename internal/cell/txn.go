@@ -29,7 +29,7 @@ type transaction struct {
 	// hasLeaseFields is unset for the released command, which must go on ignoring them.
 	hasLeaseFields bool
 	leaseChecks    []*cutlinev1.LeaseCheck
-	// acquiredKeys has the result of lease.FindAcquiredKey for each lease whose check concerns a lock.
+	// acquiredKeys has the result of apimodel.FindAcquiredKey for each lease whose check concerns a lock.
 	acquiredKeys map[int64][]byte
 	// showsMovedDeadlines is unset for released commands, whose stored results must not change.
 	showsMovedDeadlines bool

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/apimodel"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/lease"
@@ -30,7 +31,7 @@ func (t *leasedTxn) listAcquisitions(results []*cutlinev1.Result) (acquisitions 
 		return nil
 	}
 	for _, check := range t.request.LeaseChecks {
-		key := lease.FindAcquiredKey(t.request, check.Lease)
+		key := apimodel.FindAcquiredKey(t.request, check.Lease)
 		if key != nil && check.LiveRevision != 0 {
 			index := slices.IndexFunc(t.uses, func(use lease.Arguments) bool {
 				return use.ID == check.Lease && !use.IsFence && bytes.Equal(use.Key, key)

@@ -136,6 +136,11 @@ func (c *feedChecker) checkOrder(feed *Feed) map[ByteString][]*Change {
 				continue
 			}
 			c.checkContent(feed, change)
+			if key := c.byKey[change.Key]; feed.Kind == FeedHistory && change.Deleted && key != nil && c.acknowledged[knownWrite{change.Key, change.Revision}] == nil {
+				if index := findUnknownDelete(key, feed, usedDeletes); index >= 0 {
+					usedDeletes[key.writes[index]] = true
+				}
+			}
 			changesByKey[change.Key], last = append(earlier, change), change
 		}
 		if c.report.countCheck(PromiseFeedOrder, batch.CompletedCut < progress.CompletedCut || batch.Revision < progress.Revision) {
@@ -156,16 +161,14 @@ func (c *feedChecker) isInFirstCut(change *Change) bool {
 
 // checkCollectedDelete checks that no read shows the key of marker live at its revision, and that a client may have
 // deleted it after afterRevision. A delete with an unknown outcome must precede the end of feed, and explains
-// only one marker. usedDeletes holds those that explain earlier markers of feed.
+// only one marker. usedDeletes holds those that explain earlier changes of feed.
 func (c *feedChecker) checkCollectedDelete(feed *Feed, marker *Change, afterRevision int64, usedDeletes map[*Operation]bool) {
 	key := cmp.Or(c.byKey[marker.Key], new(keyHistory))
 	index := slices.IndexFunc(key.writes, func(source *Operation) bool {
 		return source.Kind == KindDelete && source.Outcome == OutcomeOK && afterRevision < source.Revision && source.Revision <= marker.Revision
 	})
 	if index < 0 {
-		index = slices.IndexFunc(key.writes, func(source *Operation) bool {
-			return source.Kind == KindDelete && source.Outcome == OutcomeUnknown && source.Call <= feed.Return && !usedDeletes[source]
-		})
+		index = findUnknownDelete(key, feed, usedDeletes)
 	}
 	if c.report.countCheck(PromiseFeedContent, index < 0) {
 		c.report.addViolation(PromiseFeedContent, "no acknowledged or unknown delete explains %s in %v", formatEvent(marker), feed)
@@ -178,6 +181,13 @@ func (c *feedChecker) checkCollectedDelete(feed *Feed, marker *Change, afterRevi
 	if c.report.countCheck(PromiseFeedContent, index >= 0) {
 		c.report.addViolation(PromiseFeedContent, "%v, so the key was live at %s in %v", key.reads[index], formatEvent(marker), feed)
 	}
+}
+
+// findUnknownDelete returns the index in key.writes of an unused delete with an unknown outcome that feed can show, or -1.
+func findUnknownDelete(key *keyHistory, feed *Feed, usedDeletes map[*Operation]bool) int {
+	return slices.IndexFunc(key.writes, func(source *Operation) bool {
+		return source.Kind == KindDelete && source.Outcome == OutcomeUnknown && source.Call <= feed.Return && !usedDeletes[source]
+	})
 }
 
 // checkContent checks that change is a write that a client made, and that all feeds agree on it.
