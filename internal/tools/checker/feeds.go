@@ -137,7 +137,9 @@ func (c *feedChecker) checkOrder(feed *Feed) map[ByteString][]*Change {
 			}
 			c.checkContent(feed, change)
 			if key := c.byKey[change.Key]; feed.Kind == FeedHistory && change.Deleted && key != nil && c.acknowledged[knownWrite{change.Key, change.Revision}] == nil {
-				if index := findUnknownDelete(key, feed, usedDeletes); index >= 0 {
+				if index := findUnknownDelete(key, feed, usedDeletes); c.report.countCheck(PromiseFeedContent, index < 0) {
+					c.report.addViolation(PromiseFeedContent, "no unused unknown delete explains %s in %v", formatEvent(change), feed)
+				} else {
 					usedDeletes[key.writes[index]] = true
 				}
 			}
