@@ -33,9 +33,11 @@ const (
 	// FeatureLevelStrictApply adds the entries and fields whose apply checks more, or keeps more state, than that of
 	// their predecessors. The predecessors keep their results, so that released logs replay unchanged.
 	FeatureLevelStrictApply
+	// FeatureLevelCheckedState adds further entries, fields and state of that kind.
+	FeatureLevelCheckedState
 
 	// SupportedFeatureLevel is the level of this release.
-	SupportedFeatureLevel = FeatureLevelStrictApply
+	SupportedFeatureLevel = FeatureLevelCheckedState
 )
 
 // FindCommonFeatureLevel returns the highest level that every node has advertised, and at least
