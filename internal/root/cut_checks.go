@@ -27,6 +27,29 @@ func (m *machine) hasRecentCut() bool {
 	return m.cutAppliedAt != 0 && m.getElapsed()-m.cutAppliedAt <= cut.LagThreshold
 }
 
+// serveCurrentCut passes to done a cut that is at least as new as every cut that was published before incoming
+// arrived, or else marks the response as provisional. While its cut is recent, a replica without a leader fails
+// incoming instead, so that the caller retries during an election.
+func (m *machine) serveCurrentCut(incoming *request, done cutCallback) {
+	sendLatest := func() { done(m.state.Latest, nil) }
+	if m.hasCaughtUp && m.hasRecentCut() {
+		// The round trip precedes the queue of incoming, which limits the number of running reads.
+		m.confirmRead(incoming, func() { m.enqueueRead(incoming, sendLatest) })
+		return
+	}
+	m.waitForCut(incoming, cut.Query{}, func() {
+		switch {
+		case !m.hasCaughtUp && m.getReachableLeader() != 0:
+			done(nil, newUnavailable("the root replica on node %d is catching up", m.service.config.Endpoint.GetNodeID()))
+		case m.hasCaughtUp && m.hasRecentCut():
+			m.confirmRead(incoming, sendLatest)
+		default:
+			incoming.response.isProvisional = true
+			sendLatest()
+		}
+	})
+}
+
 // refuseProvisionalCut returns start for a call that fails if no reachable replica has a recent cut.
 func refuseProvisionalCut(start func(*call)) func(*call) {
 	return func(lookup *call) {

@@ -17,6 +17,9 @@ const (
 	// majorityTimeout is how long a new leader waits for the times of most regions. The root can
 	// have a quorum while most regions are down, so it then continues with those that have answered.
 	majorityTimeout = 3 * time.Second
+	// probeInterval is the silence after which a leader proposes an entry without effect. A leader that can commit
+	// is therefore never silent for maxSilence, even if no cell reports.
+	probeInterval = maxSilence / 2
 )
 
 // entryClock is the time that a leader has measured since the last entry before its term.
@@ -26,8 +29,10 @@ type entryClock struct {
 	termStartedAt time.Duration
 	// loadedAt is the elapsed time at which the machine started.
 	loadedAt time.Duration
-	// checkedAt is the elapsed time of the last call of skipSuspension or resetEntryClock.
+	// checkedAt is the elapsed time of the last call of skipOutage or resetEntryClock.
 	checkedAt time.Duration
+	// probedAt is the elapsed time at which proposeProbe last proposed an entry.
+	probedAt time.Duration
 }
 
 // resetEntryClock runs at the start of the machine and of each term. More than maxSilence without an
@@ -41,13 +46,33 @@ func (m *machine) resetEntryClock() {
 	m.entryClock.termStartedAt, m.entryClock.checkedAt = elapsed, elapsed
 }
 
-// skipSuspension excludes more than maxSilence without a tick from the measured time. A leader that was
-// suspended together with its followers keeps its term.
-func (c *entryClock) skipSuspension(elapsed time.Duration) {
-	if interval := elapsed - c.checkedAt; interval > maxSilence {
+// skipOutage excludes the time since the last call from the measured time if isStalled is set, or if that time
+// exceeds maxSilence. A leader that was suspended together with its followers keeps its term.
+func (c *entryClock) skipOutage(elapsed time.Duration, isStalled bool) {
+	if interval := elapsed - c.checkedAt; isStalled || interval > maxSilence {
 		c.offset -= interval.Microseconds()
 	}
 	c.checkedAt = elapsed
+}
+
+// getLeaderSilence returns the time for which this replica has led without applying an entry. It is 0 before
+// the first entry with a time.
+func (m *machine) getLeaderSilence() time.Duration {
+	if !m.group.IsLeader() || m.state.Time == 0 {
+		return 0
+	}
+	return m.getElapsed() - max(m.appliedAt, m.entryClock.termStartedAt)
+}
+
+// isStalled reports whether this replica leads but cannot commit. It then proposes only probes, because any other
+// entry would commit later with a time from within the outage.
+func (m *machine) isStalled() bool { return m.getLeaderSilence() > maxSilence }
+
+func (m *machine) proposeProbe() {
+	if elapsed := m.getElapsed(); min(m.getLeaderSilence(), elapsed-m.entryClock.probedAt) >= probeInterval {
+		m.entryClock.probedAt = elapsed
+		_ = m.group.Propose(state.EncodeProbeEntry())
+	}
 }
 
 // prepareEntryTime returns the time for the next entries of a leader. If the leader has not
@@ -57,8 +82,10 @@ func (m *machine) prepareEntryTime() (now int64, isValid bool) {
 	if !isValid || !m.group.IsLeader() {
 		return now, isValid
 	}
-	elapsed := m.getElapsed()
-	m.entryClock.skipSuspension(elapsed)
+	elapsed, isStalled := m.getElapsed(), m.isStalled()
+	if m.entryClock.skipOutage(elapsed, isStalled); isStalled {
+		return 0, false
+	}
 	// Time that was measured while entry times stood still must not pay for a later step. A pin
 	// created meanwhile would expire early.
 	m.entryClock.offset = min(m.entryClock.offset, max(now, m.state.Time)-elapsed.Microseconds())

@@ -208,14 +208,14 @@ func (m *machine) serveGetCut(incoming *request, argument []byte) {
 		cluster := m.state.Directory
 		m.respondOnWorker(incoming, func() []byte { return m.encodedCuts.encodeCut(found, message.Ranges, cluster) })
 	}
+	if message.RequireCurrent && message.Selector == nil {
+		m.serveCurrentCut(incoming, done)
+		return
+	}
 	m.waitForCut(incoming, query, func() {
 		switch message.Selector.(type) {
 		case nil:
-			if message.RequireCurrent && !m.hasCaughtUp && m.getReachableLeader() != 0 {
-				done(nil, newUnavailable("the root replica on node %d is catching up", m.service.config.Endpoint.GetNodeID()))
-				return
-			}
-			incoming.response.isProvisional = !m.isCurrent() || message.RequireCurrent && !m.hasRecentCut()
+			incoming.response.isProvisional = !m.isCurrent()
 			done(m.state.Latest, nil)
 		case *cutlinev1.GetCutRequest_Number:
 			m.findByNumber(query.MinNumber, done)

@@ -163,6 +163,7 @@ func (m *machine) Tick() {
 	if m.proposer.isRetryDue {
 		m.scheduleCut()
 	}
+	m.proposeProbe()
 	m.collectCuts()
 	m.log.VerifyNextFile(m.getElapsed(), m.handleMaintenanceError)
 }

@@ -134,6 +134,11 @@ func (m *machine) servePrepare(incoming *request, change *state.Change) {
 }
 
 func (m *machine) serveCommit(incoming *request, change *state.Change) {
+	if m.isStalled() {
+		incoming.sendError(newUnavailable("the root leader on node %d has committed no entry for over %v",
+			m.service.config.Endpoint.GetNodeID(), maxSilence))
+		return
+	}
 	now, isValid := m.prepareEntryTime()
 	if !isValid && (change.CreatePin != nil || change.Retention != nil || len(change.RecoverCells) > 0) {
 		incoming.sendError(newUnavailable("node %d has no valid cluster time", m.service.config.Endpoint.GetNodeID()))

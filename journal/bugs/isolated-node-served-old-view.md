@@ -7,8 +7,8 @@ silent, even if it required a leader.
 measured from the seal time. A watch named its silent cells in `lagging`, which the etcd API cannot express, and only the Go client had a timeout.
 
 **Fix for cuts.** Each request that defaults to the latest cut sets `require_current`. The node refuses the cut if it was sealed more than 2 s ago, or
-if a range of the request is lagging in it; the second case is the same fault, seen from the other side of the partition. Confirming the cut with the root leader would
-need no clock, but would add a round trip between regions to each scan, so it was not built. A node whose clock is behind that of the root leader therefore refuses later by that offset.
+if a range of the request is lagging in it; the second case is the same fault, seen from the other side of the partition. The replica also
+[confirms the cut](isolated-node-serves-superseded-cut.md) with the root leader.
 `ResolveSnapshot` read only the first key of its range, so `backup` and `scan --divide` needed the check for the whole range. `cut latest` still answers, because
 it is how an operator sees the lag.
 

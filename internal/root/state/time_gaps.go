@@ -24,6 +24,9 @@ func EncodeTimeGapEntry(now, measuredTime int64) []byte {
 	return codec.AppendInt(appendEntryHeader(nil, entryTimeGap, now), measuredTime)
 }
 
+// EncodeProbeEntry returns an entry that changes only State.Index: an empty gap without a time.
+func EncodeProbeEntry() []byte { return EncodeTimeGapEntry(0, 0) }
+
 // addTimeGap must run before Time advances to the end of gap, which would remove the pins that
 // expire within it.
 func (s *State) addTimeGap(gap TimeGap) {
