@@ -121,6 +121,7 @@ func (b *etcdBackend) CheckRead(ctx context.Context, keys keyspace.Range) error 
 
 // admitRead applies the grants and the rate limit of the caller to a read that is no operation.
 func (b *etcdBackend) admitRead(ctx context.Context, keys keyspace.Range) error {
+	markMetered(ctx)
 	if caller := b.server.getCaller(ctx); caller != nil && etcdapi.IsAdmitted(ctx) {
 		caller.WaitForLimit(ctx)
 		caller.ChargeUnits(1)

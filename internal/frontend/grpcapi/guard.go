@@ -11,7 +11,6 @@ import (
 	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
-	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -60,22 +59,20 @@ func (s *Server) listGuardOptions() []grpc.ServerOption {
 	if s.guard == nil {
 		return nil
 	}
-	return []grpc.ServerOption{
-		grpc.Creds(callerCredentials{insecure.NewCredentials(), s}),
-		grpc.ChainUnaryInterceptor(s.interceptUnary), grpc.ChainStreamInterceptor(s.interceptStream),
-	}
+	return []grpc.ServerOption{grpc.ChainUnaryInterceptor(s.interceptUnary), grpc.ChainStreamInterceptor(s.interceptStream)}
 }
 
-// callerCredentials attaches the caller to a connection whose handshake is complete.
+// callerCredentials attaches the caller and the request account to a connection whose handshake is complete.
 type callerCredentials struct {
 	credentials.TransportCredentials
 	server *Server
 }
 
-// callerInfo has either a caller, or the refusal that ends every call of the connection.
+// callerInfo has, under TLS, either a caller or the refusal that ends every call of the connection.
 type callerInfo struct {
-	caller  *access.Caller
-	refusal error
+	caller     *access.Caller
+	refusal    error
+	connection *accountedConn
 }
 
 func (callerInfo) AuthType() string { return "tls" }
@@ -106,12 +103,19 @@ func (c chargedConn) Read(buffer []byte) (int, error) {
 }
 
 func (c callerCredentials) ServerHandshake(connection net.Conn) (net.Conn, credentials.AuthInfo, error) {
+	finishHandshake := func(connection net.Conn, info callerInfo) (net.Conn, credentials.AuthInfo, error) {
+		info.connection = c.server.requests.wrapConnection(connection, info.caller)
+		return info.connection, info, nil
+	}
+	if c.server.guard == nil {
+		return finishHandshake(connection, callerInfo{})
+	}
 	ctx, cancel := context.WithCancel(context.Background())
 	caller, err := c.server.openCaller(ctx, connection.(cancelingConn).Conn) // handshakeListener has wrapped it.
 	if errors.Is(err, access.ErrRevoked) {
 		// After a failed handshake, a joining node would retry without learning the cause.
 		time.AfterFunc(untrustedCloseDelay, func() { _ = connection.Close() })
-		return cancelingConn{connection, cancel}, callerInfo{refusal: err}, nil
+		return finishHandshake(cancelingConn{connection, cancel}, callerInfo{refusal: err})
 	}
 	if err != nil {
 		cancel()
@@ -119,7 +123,7 @@ func (c callerCredentials) ServerHandshake(connection net.Conn) (net.Conn, crede
 	}
 	// New calls are refused at once. Those in progress get time to send their outcome.
 	context.AfterFunc(caller.Trusted, func() { time.AfterFunc(untrustedCloseDelay, func() { _ = connection.Close() }) })
-	return cancelingConn{chargedConn{connection, caller}, cancel}, callerInfo{caller: caller}, nil
+	return finishHandshake(cancelingConn{chargedConn{connection, caller}, cancel}, callerInfo{caller: caller})
 }
 
 // getCaller returns nil if the server has no guard; otherwise no handler runs without a caller.
@@ -159,6 +163,7 @@ func (s *Server) startCall(ctx context.Context, method string) (guardedCall, err
 		call.caller.ChargeUnits(1)
 		return call, nil
 	default:
+		markMetered(ctx)
 		return call, call.caller.RecordFailure(call.caller.AdmitCall())
 	}
 }
@@ -318,6 +323,7 @@ func (g guardedKeys) Execute(operations []*cutlinev1.Operation, done func(*cutli
 func (s *Server) getCallBackend(ctx context.Context) (*storeBackend, error) {
 	backend, err := s.getBackend()
 	if caller := s.getCaller(ctx); caller != nil && err == nil {
+		markMetered(ctx)
 		guarded := *backend
 		guarded.keys = guardedKeys{backend.keys, caller}
 		return &guarded, nil

@@ -86,8 +86,12 @@ func (*responseAccount) HandleConn(ctx context.Context, event stats.ConnStats) {
 // TagRPC implements stats.Handler.
 func (*responseAccount) TagRPC(ctx context.Context, _ *stats.RPCTagInfo) context.Context { return ctx }
 
-// HandleRPC implements stats.Handler.
-func (*responseAccount) HandleRPC(context.Context, stats.RPCStats) {}
+// HandleRPC implements stats.Handler, also for the requestAccount.
+func (*responseAccount) HandleRPC(ctx context.Context, event stats.RPCStats) {
+	if received, isReceived := event.(*stats.InPayload); isReceived {
+		getAccountedCall(ctx).releaseMessage(received.WireLength)
+	}
+}
 
 // connectionAccount is the share of one connection in a responseAccount.
 type connectionAccount struct {

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/health"
 	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/keepalive"
@@ -47,7 +48,10 @@ type Server struct {
 	// store is nil until the node belongs to a cluster and has started.
 	store atomic.Pointer[storeBackend]
 
+	requests  requestAccount
 	responses responseAccount
+	// unaryMethods holds the full names of the unary methods. It is constant once the server is created.
+	unaryMethods map[string]bool
 	// openScans has a pageReader as the key for each scan in progress.
 	openScans sync.Map
 	// mutex orders additions to frameConnections before the start of Stop.
@@ -66,9 +70,13 @@ func NewServer(cluster ClusterBackend, coreCount int) *Server {
 
 // NewGuardedServer is NewServer with mutual TLS and access control, unless guard is nil.
 func NewGuardedServer(cluster ClusterBackend, coreCount int, guard *access.Guard) *Server {
-	s := &Server{guard: guard, health: health.NewServer()}
+	s := &Server{guard: guard, health: health.NewServer(), unaryMethods: map[string]bool{}}
 	s.grpcServer = grpc.NewServer(append(slices.Concat(s.listClusterCheckOptions(), s.listGuardOptions()),
 		grpc.ForceServerCodecV2(accountingCodec{}),
+		grpc.Creds(callerCredentials{insecure.NewCredentials(), s}),
+		grpc.InTapHandle(s.openAccountedCall),
+		grpc.ReadBufferSize(0), // accountedConn has the buffer.
+		grpc.MaxHeaderListSize(maxMetadataBytes),
 		grpc.StatsHandler(&s.responses),
 		grpc.UnaryInterceptor(accountResponse), // It precedes the chained interceptors.
 		grpc.StreamInterceptor(compressScans),  // It precedes the chained interceptors.
@@ -88,15 +96,16 @@ func NewGuardedServer(cluster ClusterBackend, coreCount int, guard *access.Guard
 	s.stopping, s.startStopping = context.WithCancel(context.Background())
 	s.closing, s.startClosing = context.WithCancel(context.Background())
 	s.setHealth(healthv1.HealthCheckResponse_NOT_SERVING)
-	cutlinev1.RegisterStoreServer(s.grpcServer, &storeService{server: s})
-	cutlinev1.RegisterClusterServer(s.grpcServer, &clusterService{server: s, backend: cluster})
-	cutlinev1.RegisterPlacementServer(s.grpcServer, &placementService{server: s})
-	cutlinev1.RegisterBulkServer(s.grpcServer, &bulkService{server: s})
-	cutlinev1.RegisterAccessServer(s.grpcServer, &accessService{server: s})
-	cutlinev1.RegisterFeedServer(s.grpcServer, &feedService{server: s})
-	cutlinev1.RegisterLeasesServer(s.grpcServer, &leaseService{server: s})
-	etcdapi.Register(s.grpcServer, &etcdBackend{storeService{server: s, hasInteractiveScans: true}}, &leaseService{server: s, seesEndedLeases: true}, s.stopping.Done())
-	healthv1.RegisterHealthServer(s.grpcServer, s.health)
+	registrar := admittingRegistrar{s}
+	cutlinev1.RegisterStoreServer(registrar, &storeService{server: s})
+	cutlinev1.RegisterClusterServer(registrar, &clusterService{server: s, backend: cluster})
+	cutlinev1.RegisterPlacementServer(registrar, &placementService{server: s})
+	cutlinev1.RegisterBulkServer(registrar, &bulkService{server: s})
+	cutlinev1.RegisterAccessServer(registrar, &accessService{server: s})
+	cutlinev1.RegisterFeedServer(registrar, &feedService{server: s})
+	cutlinev1.RegisterLeasesServer(registrar, &leaseService{server: s})
+	etcdapi.Register(registrar, &etcdBackend{storeService{server: s, hasInteractiveScans: true}}, &leaseService{server: s, seesEndedLeases: true}, s.stopping.Done())
+	healthv1.RegisterHealthServer(registrar, s.health)
 	registerReflection(s.grpcServer)
 	return s
 }

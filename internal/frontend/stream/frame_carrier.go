@@ -6,6 +6,7 @@ import (
 	"net"
 	"time"
 
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/frontend/access"
 	"github.com/muralto/cutline/internal/network/frames"
 	"github.com/muralto/cutline/internal/network/socket"
@@ -18,11 +19,21 @@ const lingerTimeout = time.Second
 // maxLingerStall is how long a connection lingers while the client receives none of the remaining output.
 const maxLingerStall = 5 * time.Second
 
+// inputUnitBytes is the unit to which unparsed input is rounded down, so that ordinary reads take no lock.
+const inputUnitBytes = 64 << 10
+
+// errInputExceedsShare is no refusal, for the reason of errStopping.
+var errInputExceedsShare = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
+	"the incomplete frames of this client exceed its share of %d bytes; send large requests on fewer connections", access.MaxInputBytes)
+
 // frameCarrier carries a session in plain frames, on a connection that the loop of the session owns.
 type frameCarrier struct {
 	connection socket.Stream
 	parser     *frames.Parser
 	session    *session
+	// inputBytes is the reservation of the unparsed input in inputShare.
+	inputShare *access.InputShare
+	inputBytes int
 	// assigned is nil until the first request that is no ping.
 	assigned *clientLoop
 	// hasUnreadFrames is set while the connection holds input that it offers again when reading resumes.
@@ -35,7 +46,7 @@ type frameCarrier struct {
 // ServeFrames serves a session on connection, which is not attached to a loop. caller is nil without TLS.
 // done runs on a loop once connection is closed.
 func (s *Server) ServeFrames(connection socket.Stream, caller *access.Caller, done func()) {
-	c := &frameCarrier{connection: connection, done: done}
+	c := &frameCarrier{connection: connection, inputShare: s.frameInput.OpenShare(caller), done: done}
 	c.parser = frames.NewRequestParser(c.handleMessage)
 	number, initial := s.registerStream()
 	initial.Post(func() {
@@ -54,9 +65,14 @@ func (c *frameCarrier) attachSession(opened *session) {
 // HandleInput implements socket.Handler. It discards the input of a session that is ending.
 func (c *frameCarrier) HandleInput(data []byte) int {
 	if c.session.endError != nil {
+		c.inputShare.ResizeReservation(&c.inputBytes, 0)
 		return len(data)
 	}
 	consumedBytes, err := c.parser.Parse(data)
+	if !c.isClosed && !c.inputShare.ResizeReservation(&c.inputBytes, (len(data)-consumedBytes)/inputUnitBytes*inputUnitBytes) {
+		c.inputShare.ResizeReservation(&c.inputBytes, 0)
+		consumedBytes, err = len(data), errInputExceedsShare
+	}
 	c.hasUnreadFrames = errors.Is(err, frames.ErrPaused)
 	switch {
 	case c.hasUnreadFrames:
@@ -173,6 +189,7 @@ func (c *frameCarrier) closeConnection() {
 		return
 	}
 	c.isClosed = true
+	c.inputShare.ResizeReservation(&c.inputBytes, 0)
 	c.session.closeSession()
 	c.connection.Close()
 	if c.assigned != nil {

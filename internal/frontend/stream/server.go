@@ -15,6 +15,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/frontend/access"
 	"github.com/muralto/cutline/internal/frontend/gateway"
 	"github.com/muralto/cutline/internal/platform/executor"
 )
@@ -57,6 +58,8 @@ type Server struct {
 	shedCount   atomic.Uint64
 	// unsentBytes is the sum of responseQueue.accountedBytes over all sessions.
 	unsentBytes atomic.Int64
+	// frameInput holds the input that connections with plain frames have not parsed yet.
+	frameInput access.InputBudget
 
 	// assignmentMutex guards clientLoop.assignedCount.
 	assignmentMutex sync.Mutex
