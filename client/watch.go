@@ -41,7 +41,8 @@ type WatchOptions struct {
 // WatchUpdate is a part of a watch. Without Changes it is a progress event.
 type WatchUpdate struct {
 	Changes []Change
-	// Every write of the watch through Revision is in this update or an earlier one.
+	// Every write of the watch through Revision is in this update or an earlier one. Without FromRevision,
+	// it is 0 until the ranges that the first update names in Lagging have caught up.
 	Revision int64
 	// ResumeToken continues the watch after this update.
 	ResumeToken []byte

@@ -96,7 +96,11 @@ func newWatchCommand(options *globalOptions) *cobra.Command {
 				printer.printProgress(&update)
 			} else if len(update.Lagging) != laggingCount {
 				laggingCount = len(update.Lagging)
-				fmt.Fprintf(options.stderr, "%d ranges are lagging; the watch is complete through %s\n", laggingCount, formatTime(update.Revision))
+				progress := "the watch is complete through " + formatTime(update.Revision)
+				if update.Revision == 0 {
+					progress = "no revision of the watch is complete yet"
+				}
+				fmt.Fprintf(options.stderr, "%d ranges are lagging; %s\n", laggingCount, progress)
 			}
 			if err := printer.flushLines(update.ResumeToken); err != nil {
 				return err

@@ -1,15 +1,25 @@
-# A watch without a start can miss writes to a lagging range (open)
+# A watch without a start missed writes to a lagging range
 
 **Found by.** A review of the documented limits at 7bd288b.
 
-**Symptom.** Writes are missing if the range was silent at the first update, and its time is over 2 s behind the node's.
+**Symptom.** Writes were missing if the range was silent at the first update, and its time was over 2 s behind the node's. An etcd watch
+without `start_revision` had the same gap.
 
-**Cause.** The watch starts at the node's time, and those writes get lower revisions.
+**Cause.** The watch started at the node's time, and those writes got lower revisions.
 
-**Fix.** None yet. Withholding the first update until each cell has answered was built and undone: an isolated region could no longer start a
-watch that includes remote keys, which failed `TestUnorderedWatchDeliversBothSidesOfPartition` and two more tests. Not tried: starting a silent range at its
-position in the latest cut, which also delivers earlier writes. All ranges would have to start there, or a scan at the revision of the first update would leave a gap.
+**Fix.** Before the first update, each range that has not answered restarts at its position in the latest cut of the nearest root replica. That
+position is committed, so all later writes are above it, whatever the clocks are. If no replica has a cut within 1 s, it restarts at 0.
+The other ranges lack their writes up to the node's time, so a scan at a lower revision would leave a gap. Updates therefore have
+the revision 0 until all ranges have passed that time, and their tokens carry it.
 
-**Cost and limits.** A watch with `from_revision` is not affected.
+An etcd watch is ordered and cannot deliver earlier writes. Its `created` response waits until all its cells have passed its start.
 
-**Tests.** `TestKnownBugWatchWithoutStartMissesLaggingRange`.
+**Failed attempts.** Withholding the first update until each cell has answered: an isolated region could no longer start a watch that includes
+remote keys, which failed `TestUnorderedWatchDeliversBothSidesOfPartition` and two more tests. Starting all ranges at the lowest position was
+rejected without a try: it replays the whole outage for healthy cells, and expires if that exceeds their retention.
+
+**Cost.** A lagging range also delivers its writes since the cut, or since its first write without one. The watch expires once that range answers, if
+those are collected. An earlier release rejects the token of an update with revision 0 as invalid.
+
+**Tests.** `TestWatchWithoutStartHasWritesOfLaggingRange`, `TestWatchWithoutStartAnnouncesRevisionOnceLaggingRangeReturns`,
+`TestWatchWithoutStartIsCreatedOnceAllCellsHavePassedItsStart`. The checker's `feed_complete` no longer excepts lagging ranges.

@@ -526,7 +526,8 @@ type WatchUpdate struct {
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
 	// The writes of a transaction are in one update, unless incomplete is set.
 	Changes []*Change `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
-	// Every write of the watch through this revision has been sent.
+	// Every write of the watch through this revision has been sent. Without from_revision,
+	// it is 0 until the ranges that the first update names as lagging have caught up.
 	Revision    int64  `protobuf:"varint,3,opt,name=revision,proto3" json:"revision,omitempty"`
 	ResumeToken []byte `protobuf:"bytes,4,opt,name=resume_token,json=resumeToken,proto3" json:"resume_token,omitempty"`
 	// The parts of the range whose cells have been silent for 2 s.

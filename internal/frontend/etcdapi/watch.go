@@ -37,7 +37,7 @@ type watchStream struct {
 	// nextID is the first candidate for a watch without an ID.
 	nextID        int64
 	lastSessionID uint64
-	// creating is the watch whose first update is awaited. Clients match the responses to
+	// creating is the watch without a start whose cells have not all answered. Clients match the responses to
 	// their create requests by order, so no request is handled meanwhile.
 	creating *watch
 	// bufferedBytes is the total of the bufferedBytes of its watches.
@@ -310,6 +310,10 @@ func (w *watchStream) handleFailure(failed *watch, failure *cutlinev1.Error) err
 
 func (w *watchStream) handleUpdate(target *watch, update *cutlinev1.WatchUpdate) error {
 	if target == w.creating {
+		if update.Revision <= target.completeRevision && len(update.Changes) == 0 {
+			// A silent cell may be behind the start, and the watch would miss its next writes.
+			return nil
+		}
 		w.creating = nil
 		revision := update.Revision
 		if len(update.Changes) > 0 {

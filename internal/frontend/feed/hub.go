@@ -84,6 +84,7 @@ type Hub struct {
 	// slowConsumerCount is the number of streams that have failed because they were not read.
 	slowConsumerCount int
 	catchUp           catchUpQueue
+	startCut          startCutLookup
 	polls             round[*tail]
 	responses         round[*consumer]
 	// The remaining fields are scratch space.

@@ -54,6 +54,22 @@ func (t *tokenCodec) appendToken(buffer []byte, completedCut uint64, positions [
 	return t.appendChecksum(buffer, start)
 }
 
+// appendHighestStart extends the token at buffer[start:] by watch.highestStart and a second, inverted checksum.
+func (t *tokenCodec) appendHighestStart(buffer []byte, start int, highestStart int64) []byte {
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(highestStart))
+	return binary.LittleEndian.AppendUint32(buffer, ^uint32(xxh3.HashSeed(buffer[start:], t.seed)))
+}
+
+// splitHighestStart reverses appendHighestStart. It returns any other token unchanged, and 0.
+func (t *tokenCodec) splitHighestStart(token []byte) (inner []byte, highestStart int64) {
+	const revisionBytes = 8
+	end := len(token) - tokenChecksumBytes
+	if end < revisionBytes || binary.LittleEndian.Uint32(token[end:]) != ^uint32(xxh3.HashSeed(token[:end], t.seed)) {
+		return token, 0
+	}
+	return token[:end-revisionBytes], int64(binary.LittleEndian.Uint64(token[end-revisionBytes:]))
+}
+
 func (t *tokenCodec) appendChecksum(buffer []byte, start int) []byte {
 	return binary.LittleEndian.AppendUint32(buffer, uint32(xxh3.HashSeed(buffer[start:], t.seed)))
 }

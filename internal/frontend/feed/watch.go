@@ -43,7 +43,14 @@ type watch struct {
 	// resumedRevision is the revision within which the resume token was issued, or 0.
 	resumedRevision int64
 	// isStarting is set until the first update of a new watch, which waits for an answer from each cell.
-	isStarting                       bool
+	isStarting bool
+	// startsNow is set for a watch without from_revision and resume_token.
+	startsNow bool
+	// awaitsStartCut is set while the watch is in startCutLookup.waiting.
+	awaitsStartCut bool
+	// highestStart is the highest position at which a cursor has started, if others have started below it, or 0.
+	// The watch lacks writes up to it, so no lower revision is announced.
+	highestStart                     int64
 	isDirty, isProgressDue, hasEnded bool
 	updatedAt                        time.Duration
 	err                              *cutlinev1.Error
@@ -158,7 +165,9 @@ func (w *watch) startWatch(request *cutlinev1.StartWatch) *cutlinev1.Error {
 	if len(request.ResumeToken) > 0 {
 		var err *cutlinev1.Error
 		var resumedRevision uint64
-		resumedRevision, positions, err = w.tokens.decodeToken(request.ResumeToken, w.getMaxTokenParts())
+		var token []byte
+		token, w.highestStart = w.tokens.splitHighestStart(request.ResumeToken)
+		resumedRevision, positions, err = w.tokens.decodeToken(token, w.getMaxTokenParts())
 		w.resumedRevision = int64(resumedRevision)
 		if err != nil {
 			return err
@@ -166,7 +175,7 @@ func (w *watch) startWatch(request *cutlinev1.StartWatch) *cutlinev1.Error {
 			return newInvalidError("resume_token has no position")
 		}
 	} else {
-		if request.FromRevision != nil {
+		if w.startsNow = request.FromRevision == nil; !w.startsNow {
 			positions[0].position = *request.FromRevision
 		}
 		if err := apimodel.CheckExistedAt(config.GetDirectory(), "from_revision", request.GetFromRevision()); err != nil {
@@ -278,7 +287,7 @@ func (s *Session) sendResponse() bool {
 func (w *watch) checkStarted() bool {
 	isStarted := true
 	for _, c := range w.cursors {
-		if c.getReadRevision() == c.delivered && !c.isSilent() {
+		if !c.hasAnswered() && !c.isSilent() {
 			c.requirePosition(c.position + 1)
 			isStarted = false
 		}
@@ -298,7 +307,7 @@ func (w *watch) addUpdate(builder *responseBuilder) {
 	}
 	defer w.resumeCursors()
 	w.refreshPositions()
-	if w.isStarting && !w.checkStarted() {
+	if w.isStarting && (!w.checkStarted() || w.startsNow && !w.rewindSilentCursors()) {
 		w.listenForProgress()
 		return
 	}
@@ -335,8 +344,13 @@ func (w *watch) addUpdate(builder *responseBuilder) {
 	hub.positions = w.appendDelivered(hub.positions[:0])
 	incompleteRevision := w.findIncompleteRevision(delivered)
 	builder.tokens = w.tokens.appendToken(builder.tokens, uint64(incompleteRevision), hub.positions)
+	announced := delivered
+	if delivered < w.highestStart {
+		announced = 0
+		builder.tokens = w.tokens.appendHighestStart(builder.tokens, tokenStart, w.highestStart)
+	}
 	builder.updates = append(builder.updates, cutlinev1.WatchUpdate{
-		Id: w.id, Changes: slices.Clip(builder.changes[changesStart:]), Revision: delivered,
+		Id: w.id, Changes: slices.Clip(builder.changes[changesStart:]), Revision: announced,
 		ResumeToken: slices.Clip(builder.tokens[tokenStart:]), Lagging: w.listLagging(),
 		Incomplete: incompleteRevision != 0,
 	})

@@ -228,8 +228,12 @@ func (c *feedChecker) getInterval(feed *Feed, changesByKey map[ByteString][]*Cha
 		return interval, false
 	}
 	last := feed.GetLastBatch()
-	// A watch from the current time starts at or before its first progress.
-	interval.lowest, interval.highest = *cmp.Or(feed.FromRevision, &feed.Batches[0].Revision), last.Revision
+	// A watch from the current time starts at or before its first progress. It may announce none while a range is lagging.
+	firstProgress := int64(math.MaxInt64)
+	if index := slices.IndexFunc(feed.Batches, func(batch FeedBatch) bool { return batch.Revision != 0 }); index >= 0 {
+		firstProgress = feed.Batches[index].Revision
+	}
+	interval.lowest, interval.highest = *cmp.Or(feed.FromRevision, &firstProgress), last.Revision
 	after := interval.lowest
 	interval.getAfter = func(ByteString) int64 { return after }
 	getProgress := func(ByteString) int64 { return last.Revision }
@@ -298,8 +302,8 @@ func (f *Feed) canFollow(row *Row, change *Change) bool {
 func (c *feedChecker) checkCompleteness(feed *Feed, interval feedInterval, changesByKey map[ByteString][]*Change) {
 	// A watch from the current time has the writes that start after its first update, whatever their revisions.
 	startedAt, lowest := Timestamp(math.MaxInt64), interval.lowest
-	if feed.Kind != FeedChanges && feed.FromRevision == nil && !feed.Batches[0].IsLagging {
-		startedAt, lowest = feed.Batches[0].Return, lowest-lagThreshold
+	if feed.Kind != FeedChanges && feed.FromRevision == nil {
+		startedAt, lowest = feed.Batches[0].Return, 0
 	}
 	for _, write := range c.writes[sort.Search(len(c.writes), func(index int) bool { return c.writes[index].revision > lowest }):] {
 		if write.revision > interval.highest {
