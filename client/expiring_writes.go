@@ -2,7 +2,10 @@ package client
 
 import (
 	"context"
+	"strconv"
 	"time"
+
+	"google.golang.org/grpc/metadata"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
@@ -11,12 +14,20 @@ import (
 type expirySettings struct {
 	ttlMs uint64
 	lease LeaseID
-	fence LeaseID
+	fence FencingToken
 	// err is why an option is invalid.
 	err error
 }
 
 func (s *expirySettings) hasExpiry() bool { return s.ttlMs != 0 || s.lease != 0 }
+
+// addFenceRevision returns the context of a call with the fence.
+func (s *expirySettings) addFenceRevision(ctx context.Context) context.Context {
+	if s.fence.Revision == 0 {
+		return ctx
+	}
+	return metadata.AppendToOutgoingContext(ctx, cutlinev1.FenceRevisionHeader, strconv.FormatInt(s.fence.Revision, 10))
+}
 
 // WithTTL deletes the key of a put once ttl has passed. A later put replaces the TTL, and an increment
 // keeps it.
@@ -44,7 +55,7 @@ func WithLease(id LeaseID) WriteOption {
 // fail with ErrConditionFailed. That does not depend on clocks.
 func WithFence(token FencingToken) WriteOption {
 	return func(settings *writeSettings) {
-		settings.fence = token.Lease
+		settings.fence = token
 		if token.Lease == 0 {
 			settings.err = newInvalidError("the lease of the fencing token is 0")
 		}
@@ -58,7 +69,7 @@ func (c *Client) executeAsTxn(ctx context.Context, settings *writeSettings) (*cu
 	if err != nil {
 		return nil, err
 	}
-	response, err := c.ExecuteTxn(ctx, request)
+	response, err := c.ExecuteTxn(settings.addFenceRevision(ctx), request)
 	switch {
 	case err != nil:
 		return nil, err
@@ -86,7 +97,7 @@ func (s *writeSettings) buildTxn() (*cutlinev1.TxnRequest, error) {
 		Options:    &cutlinev1.WriteOptions{AfterRevision: s.AfterRevision},
 		TtlMs:      s.ttlMs,
 		Lease:      int64(s.lease),
-		FenceLease: int64(s.fence),
+		FenceLease: int64(s.fence.Lease),
 	}
 	request := put.BuildTxn()
 	switch {

@@ -59,7 +59,8 @@ func (c *Client) GrantLease(ctx context.Context, ttl time.Duration) (Lease, erro
 	return c.GrantLeaseWithID(ctx, 0, ttl)
 }
 
-// GrantLeaseWithID is GrantLease with a given ID. It fails with ErrConditionFailed if that is in use.
+// GrantLeaseWithID is GrantLease with a given ID. It fails with ErrConditionFailed if that is in use. An
+// earlier lease may have had the ID, so this one is never a valid fence.
 func (c *Client) GrantLeaseWithID(ctx context.Context, id LeaseID, ttl time.Duration) (Lease, error) {
 	milliseconds, err := convertBoundedTTL(ttl, cutlinev1.MinLeaseTTL)
 	if err != nil {

@@ -14,10 +14,10 @@ const abandonTimeout = 2 * time.Second
 
 // FencingToken identifies one acquisition of a lock.
 type FencingToken struct {
-	// Lease is what WithFence checks.
+	// Lease holds the lock, as its first key.
 	Lease LeaseID
-	// Revision is above that of every earlier holder. Another system can refuse the requests of former
-	// holders by keeping the highest that it has seen.
+	// Revision is that of the acquisition, and above that of every earlier holder. Another system can refuse the
+	// requests of former holders by keeping the highest that it has seen.
 	Revision int64
 }
 

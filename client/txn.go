@@ -76,7 +76,7 @@ func OpList(keys Range, limit uint32) Op {
 // OpPut stores value under key. Its options are WithTTL and WithLease.
 func OpPut(key string, value []byte, options ...WriteOption) Op {
 	settings := applyWriteOptions(new(cutlinev1.Operation), options)
-	if settings.SizeVT() != 0 || settings.fence != 0 {
+	if settings.SizeVT() != 0 || settings.fence.Lease != 0 {
 		return Op{err: newInvalidError("only WithTTL and WithLease apply to OpPut")}
 	}
 	put := &cutlinev1.TxnPut{Key: []byte(key), Value: value, TtlMs: settings.ttlMs, Lease: int64(settings.lease)}
@@ -174,9 +174,9 @@ func (c *Client) Txn(ctx context.Context, txn Txn, options ...WriteOption) (TxnR
 	if settings.err != nil {
 		return TxnResult{}, settings.err
 	}
-	request.FenceLease = int64(settings.fence)
+	request.FenceLease = int64(settings.fence.Lease)
 	request.Options = &cutlinev1.WriteOptions{AfterRevision: settings.AfterRevision}
-	response, err := c.ExecuteTxn(ctx, request)
+	response, err := c.ExecuteTxn(settings.addFenceRevision(ctx), request)
 	if err != nil {
 		return TxnResult{}, err
 	}

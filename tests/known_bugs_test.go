@@ -12,26 +12,6 @@ import (
 	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
-func TestKnownBugGrantOfEndedLeaseIDRevalidatesFencingToken(t *testing.T) {
-	t.Parallel()
-	c, ctx := startCluster(t, devcluster.Config{}), t.Context()
-	former, err := c.client.AcquireLock(ctx, "scheduler/leader", []byte("former"), time.Hour)
-	requireNoError(t, err)
-	requireNoError(t, former.Close(ctx))
-	_, err = c.client.AcquireLock(ctx, "scheduler/leader", []byte("current"), time.Hour)
-	requireNoError(t, err)
-	_, err = c.client.Put(ctx, "scheduler/vm", nil, client.WithFence(former.Token))
-	requireErrorClass(t, "a write of the former holder", err, client.ErrConditionFailed)
-
-	waitUntil(t, "the lease ID is granted again", func() error {
-		_, err := c.client.GrantLeaseWithID(ctx, former.Token.Lease, time.Hour)
-		return err
-	})
-	_, err = c.client.Put(ctx, "scheduler/vm", []byte("former"), client.WithFence(former.Token))
-	requireNoError(t, err)
-	c.requireValues(map[string]string{"scheduler/leader": "current", "scheduler/vm": "former"})
-}
-
 // etcd deletes all keys of a lease at one revision, whereas each cell chooses its own.
 func TestKnownBugKeysOfEtcdLeaseAreDeletedAtSeveralRevisions(t *testing.T) {
 	t.Parallel()

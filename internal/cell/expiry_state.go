@@ -42,6 +42,18 @@ func (s *expiryState) hasStrictFields() bool {
 	return s.barrier != barrierState{} || s.locks.byLease.Len() > 0 || len(s.commitDelays) > 0
 }
 
+// getFormatVersion returns the lowest format of a cell state that holds s, which is used.
+func (s *expiryState) getFormatVersion() byte {
+	switch {
+	case s.locks.hasCheckedFields():
+		return checkedStateFormatVersion
+	case s.hasStrictFields():
+		return strictStateFormatVersion
+	default:
+		return stateFormatVersion
+	}
+}
+
 func (s *expiryState) isUsed() bool { return s.skippedUntil != 0 }
 
 func (s *expiryState) markUsed(revision int64) {
@@ -106,20 +118,23 @@ func (s *expiryState) cloneState() expiryState {
 	return cloned
 }
 
-func (s *expiryState) appendEncoding(buffer []byte) []byte {
+func (s *expiryState) appendEncoding(buffer []byte, formatVersion byte) []byte {
 	buffer = codec.AppendInt(buffer, s.skippedTime)
 	buffer = codec.AppendInt(buffer, s.skippedUntil)
 	buffer = codec.AppendBool(buffer, s.endRevisions != nil)
 	for _, revision := range s.endRevisions {
 		buffer = codec.AppendInt(buffer, revision)
 	}
-	if s.hasStrictFields() {
+	if formatVersion >= strictStateFormatVersion {
 		buffer = s.commitDelays.AppendEncoding(s.locks.appendEncoding(s.barrier.appendEncoding(buffer)))
+	}
+	if formatVersion >= checkedStateFormatVersion {
+		buffer = s.locks.appendCheckedFields(buffer)
 	}
 	return buffer
 }
 
-func readExpiryState(reader *codec.Reader, hasStrictFields bool) expiryState {
+func readExpiryState(reader *codec.Reader, formatVersion byte) expiryState {
 	state := expiryState{skippedTime: reader.ReadInt(), skippedUntil: reader.ReadInt()}
 	if reader.ReadBool() {
 		state.endRevisions = make([]int64, 1<<leaseBucketBits)
@@ -127,10 +142,13 @@ func readExpiryState(reader *codec.Reader, hasStrictFields bool) expiryState {
 	for index := range state.endRevisions {
 		state.endRevisions[index] = reader.ReadInt()
 	}
-	if hasStrictFields {
+	if formatVersion >= strictStateFormatVersion {
 		state.barrier = readBarrierState(reader)
 		state.locks = readLockHolders(reader)
 		state.commitDelays = lease.ReadCommitDelays(reader)
+	}
+	if formatVersion >= checkedStateFormatVersion {
+		state.locks.readCheckedFields(reader)
 	}
 	if !state.isUsed() {
 		reader.Fail()

@@ -80,6 +80,9 @@ func (c *Cell) applyLeaseCommand(write *command, observer Observer) Outcome {
 	case cutlinev1.OperationGrantLease:
 		return c.grantLease(write, &arguments, observer)
 	case cutlinev1.OperationReleaseKeys:
+		if arguments.Action == lease.ActionConfirmHolder {
+			return Outcome{revision: c.revision, detail: c.confirmHolder(arguments.ID, write.key)}
+		}
 		if nextKey := c.releaseKeys(write, &arguments, observer); nextKey != nil {
 			return c.storeResult(write, &cutlinev1.Result{NextKey: nextKey})
 		}
@@ -105,7 +108,7 @@ func (c *Cell) grantLease(write *command, arguments *lease.Arguments, observer O
 		return c.storeFailure(write, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,
 			"lease ID %s is in use", cutlinev1.FormatLeaseID(arguments.ID)))
 	}
-	stored.Lease = lease.Lease{Owner: write.principal, TTL: arguments.TTL, IsRestored: arguments.IsRestored}
+	stored.Lease = lease.Lease{Owner: write.principal, TTL: arguments.TTL, IsRestored: arguments.IsRestored, HasChosenID: arguments.HasChosenID}
 	c.expiry.markUsed(c.revision)
 	c.restartTTL(arguments.ID, &stored, observer)
 	outcome := Outcome{revision: c.revision}
@@ -117,7 +120,8 @@ func (c *Cell) grantLease(write *command, arguments *lease.Arguments, observer O
 func (c *Cell) changeLease(write *command, arguments *lease.Arguments, observer Observer) Outcome {
 	stored, isFound := c.findLease(write.key)
 	if isFound && write.operationType == cutlinev1.OperationAttachToLease {
-		if arguments.IsFence && (stored.IsRestored || stored.HasLostLock || c.mayHaveLostEnd(&stored)) {
+		isInvalidFence := (stored.HasLostLock || stored.HasChosenID) && arguments.Action != lease.ActionCheckFence
+		if arguments.IsFence && (stored.IsRestored || isInvalidFence || c.mayHaveLostEnd(&stored)) {
 			return c.refuseLeaseChange(write, codeLeaseNotFound, arguments.ID)
 		}
 		// The sender cannot tell whether a recovery that it does not know has lost the lock.
@@ -139,7 +143,7 @@ func (c *Cell) changeLease(write *command, arguments *lease.Arguments, observer 
 	case cutlinev1.OperationRenewLease:
 		c.restartTTL(stored.row.Expiry.Lease, &stored, observer)
 	case cutlinev1.OperationAttachToLease:
-		if arguments.Action != lease.ActionDefault {
+		if arguments.Action != lease.ActionDefault && arguments.Action != lease.ActionCheckFence {
 			if stored.ApplyAction(arguments) {
 				c.storeLease(&stored, stored.row.Expiry, observer)
 			}
@@ -214,8 +218,8 @@ func (c *Cell) releaseKeys(write *command, arguments *lease.Arguments, observer 
 	if arguments.IsFence {
 		return nextKey
 	}
-	if arguments.Action == lease.ActionForgetLock {
-		c.expiry.locks.removeFencedHolder(arguments.ID, requested, arguments.LockRevision)
+	if arguments.Action == lease.ActionForgetLock || arguments.Action == lease.ActionMarkFenced {
+		c.expiry.locks.finishFencing(arguments, requested)
 		return nextKey
 	}
 	c.expiry.locks.releaseLock(arguments.ID, arguments.EndRevision)

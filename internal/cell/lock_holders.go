@@ -1,7 +1,6 @@
 package cell
 
 import (
-	"bytes"
 	"cmp"
 	"strconv"
 	"strings"
@@ -9,15 +8,20 @@ import (
 	"github.com/tidwall/btree"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/apimodel"
 	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/model/record"
 	"github.com/muralto/cutline/internal/platform/codec"
 )
 
 // Any write can delete or overwrite the key of a lock, and the lease of its holder then remains a valid fence. The
 // cell therefore remembers the holder apart from the key, until that lease is released. It refuses to attach the key
-// to another lease before then, and the node of that write first invalidates the fence of the holder.
+// to another lease before then, and the node of that write first invalidates the fence of the holder. That
+// write may still fail, so the cell can confirm a holder that has kept the key, which makes its fence valid again.
+
+// takeoverTimeout is how long, in microseconds, a rejected write has to take a lock before its holder can be confirmed.
+// Without it, a holder that writes often would cancel every takeover.
+const takeoverTimeout = 2_000_000
 
 const formerHolderMessage = "the key is a lock, whose former holder is not yet fenced: "
 
@@ -50,6 +54,13 @@ type lockHolder struct {
 	// rejectionRevision is that of the first write that the cell has rejected because of this holder, or 0. From then
 	// on, a node may be invalidating its fence.
 	rejectionRevision int64
+
+	// The remaining fields are zero below directory.FeatureLevelCheckedState.
+
+	// acquisitionRevision is that of the put of key, or 0 if that is the create revision of key.
+	acquisitionRevision int64
+	// isFenced is set once the fence is invalid, so that another lease may take key.
+	isFenced bool
 }
 
 // lockHolders maps locks and leases one to one. Its zero value is empty.
@@ -77,12 +88,33 @@ func (h *lockHolders) releaseLock(id, endRevision int64) {
 	}
 }
 
-// removeFencedHolder removes the holder of a lock in keys, unless it has acquired that after rejectionRevision.
-func (h *lockHolders) removeFencedHolder(id int64, keys keyspace.Range, rejectionRevision int64) {
-	holder, _ := h.byLease.Get(id)
-	if holder.rejectionRevision != 0 && holder.rejectionRevision <= rejectionRevision && keys.Contains([]byte(holder.key)) {
-		h.removeHolder(id)
+// finishFencing frees the lock in keys of the lease of arguments, unless that was acquired or confirmed after the rejection.
+func (h *lockHolders) finishFencing(arguments *lease.Arguments, keys keyspace.Range) {
+	holder, _ := h.byLease.Get(arguments.ID)
+	switch {
+	case holder.rejectionRevision == 0 || holder.rejectionRevision > arguments.LockRevision || !keys.Contains([]byte(holder.key)):
+	case arguments.Action == lease.ActionForgetLock:
+		h.removeHolder(arguments.ID)
+	default:
+		holder.isFenced = true
+		h.byLease.Set(arguments.ID, holder)
 	}
+}
+
+// confirmHolder executes lease.ActionConfirmHolder. No other lease has had key while its holder is recorded.
+func (c *Cell) confirmHolder(id int64, key []byte) (acquisitionRevision int64) {
+	holder, _ := c.expiry.locks.byLease.Get(id)
+	var current record.Record
+	c.table.Find(key, &current)
+	switch {
+	case holder.key != string(key) || current.Expiry.Lease != id:
+		return lease.LockLost
+	case holder.rejectionRevision != 0 && c.revision < holder.rejectionRevision+takeoverTimeout:
+		return lease.LockContested
+	}
+	holder.rejectionRevision, holder.isFenced = 0, false
+	c.expiry.locks.byLease.Set(id, holder)
+	return cmp.Or(holder.acquisitionRevision, current.CreateRevision)
 }
 
 // selectRange returns the holders of the locks in keys.
@@ -121,73 +153,27 @@ func readLockHolders(reader *codec.Reader) (holders lockHolders) {
 	return holders
 }
 
-// recordFormerHolder sets formerHolder if put attaches the lock of another lease. It also does so if the holder acquires its
-// lock again after a rejection, because the pending invalidation would fence that acquisition. The evaluation continues,
-// because a transaction that fails must fence no holder.
-func (t *transaction) recordFormerHolder(put *cutlinev1.TxnPut, current *record.Record) {
-	id, isLock := t.cell.expiry.locks.leaseByKey.Get(string(put.Key))
-	if !isLock {
-		return
-	}
-	holder, _ := t.cell.expiry.locks.byLease.Get(id)
-	if id == put.Lease && (holder.rejectionRevision == 0 || current.Expiry.Lease == id) {
-		return
-	}
-	t.formerHolder = cmp.Or(t.formerHolder, id)
-}
-
-// checkLostLock fails if put acquires a lock for which its lease would be no valid fence.
-func (t *transaction) checkLostLock(put *cutlinev1.TxnPut, current *record.Record) *cutlinev1.Error {
-	for _, check := range t.leaseChecks {
-		if check.Lease == put.Lease && check.HasLostOtherLock && current.CreateRevision == 0 && !t.isSecondaryKey(put.Lease, put.Key) {
-			return newInvalidError("lease %s has lost another lock, so it would be no valid fence for key %q; grant a new lease",
-				cutlinev1.FormatLeaseID(put.Lease), put.Key)
+// hasCheckedFields reports whether the holders need the format checkedStateFormatVersion.
+func (h *lockHolders) hasCheckedFields() bool {
+	for _, holder := range h.byLease.Scan {
+		if holder.acquisitionRevision != 0 || holder.isFenced {
+			return true
 		}
 	}
-	return nil
+	return false
 }
 
-func findAcquiredKeys(request *cutlinev1.TxnRequest) (keys map[int64][]byte) {
-	for _, check := range request.LeaseChecks {
-		if check.IsLock || check.HasLostOtherLock {
-			if keys == nil {
-				keys = map[int64][]byte{}
-			}
-			keys[check.Lease] = apimodel.FindAcquiredKey(request, check.Lease)
-		}
+func (h *lockHolders) appendCheckedFields(buffer []byte) []byte {
+	for _, holder := range h.byLease.Scan {
+		buffer = codec.AppendBool(codec.AppendInt(buffer, holder.acquisitionRevision), holder.isFenced)
 	}
-	return keys
+	return buffer
 }
 
-// isSecondaryKey reports whether the transaction acquires another key than key for the lease with id.
-func (t *transaction) isSecondaryKey(id int64, key []byte) bool {
-	acquiredKey := t.acquiredKeys[id]
-	return acquiredKey != nil && !bytes.Equal(acquiredKey, key)
-}
-
-// rejectForFormerHolder leaves no result, so the rejection must hold for every later copy of the command, also
-// once the holder is fenced (I9). It therefore makes the checks of the command stale.
-func (t *transaction) rejectForFormerHolder() Outcome {
-	for _, check := range t.leaseChecks {
-		t.cell.expiry.recordLeaseEnd(check.Lease, check.LiveRevision+1)
-	}
-	holder, _ := t.cell.expiry.locks.byLease.Get(t.formerHolder)
-	holder.rejectionRevision = cmp.Or(holder.rejectionRevision, t.cell.revision)
-	t.cell.expiry.locks.byLease.Set(t.formerHolder, holder)
-	return Outcome{revision: t.cell.revision, code: codeFormerHolder, detail: t.formerHolder}
-}
-
-// recordLockHolder must receive each version that the transaction commits. A lease keeps its first lock, because the
-// next holder of a replaced one would not fence it.
-func (t *transaction) recordLockHolder(version *record.Record) {
-	for _, check := range t.leaseChecks {
-		// Only a created key has passed recordFormerHolder, which keeps the map one to one.
-		if !check.IsLock || check.Lease != version.Expiry.Lease || version.CreateRevision != version.Revision {
-			continue
-		}
-		if _, hasLock := t.cell.expiry.locks.byLease.Get(check.Lease); !hasLock && !t.isSecondaryKey(check.Lease, version.Key) {
-			holder := lockHolder{key: string(version.Key), liveRevision: check.LiveRevision}
-			t.cell.expiry.locks.addHolder(check.Lease, holder)
-		}
+func (h *lockHolders) readCheckedFields(reader *codec.Reader) {
+	for _, id := range h.byLease.Keys() {
+		holder, _ := h.byLease.Get(id)
+		holder.acquisitionRevision, holder.isFenced = reader.ReadInt(), reader.ReadBool()
+		h.byLease.Set(id, holder)
 	}
 }

@@ -28,7 +28,9 @@ func (h *expiryHarness) applyRandomLeaseCommand(seed uint64) {
 		if random.IntN(4) == 0 {
 			txn.Success[0].Kind = &cutlinev1.TxnOperation_Put{Put: kept}
 		}
-		txn.LeaseChecks = []*cutlinev1.LeaseCheck{{Lease: id, LiveRevision: revision, IsLock: true}}
+		txn.LeaseChecks = []*cutlinev1.LeaseCheck{{Lease: id, LiveRevision: revision, IsLock: true, AcceptsAnyCondition: random.IntN(2) == 0}}
+		txn.Conditions = []*cutlinev1.TxnCondition{{Key: key, Comparison: cutlinev1.Comparison_COMPARISON_GREATER,
+			Target: &cutlinev1.TxnCondition_Revision{Revision: -1}}}[:random.IntN(2)]
 		encoded, _ := txn.MarshalVT()
 		h.applyOperation(&cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_TXN, Key: key, Value: encoded})
 	case 3:
@@ -36,7 +38,7 @@ func (h *expiryHarness) applyRandomLeaseCommand(seed uint64) {
 	case 4:
 		h.applyLeaseCommand(cutlinev1.OperationGrantLease, arguments)
 	case 5:
-		arguments.Action = lease.Action(random.IntN(int(lease.ActionConfirmKey) + 1))
+		arguments.Action = lease.Action(random.IntN(int(lease.ActionConfirmHolder) + 1))
 		operationTypes := []cutlinev1.OperationType{cutlinev1.OperationAttachToLease, cutlinev1.OperationReleaseKeys}
 		if h.cell.HasExpiries() {
 			h.applyLeaseCommand(operationTypes[random.IntN(2)], arguments)

@@ -19,6 +19,8 @@ const (
 	stateFormatVersion        = 2
 	// Format 3 adds the lock holders, the recovery barrier and the commit delays, if the cell has any.
 	strictStateFormatVersion = 3
+	// Format 4 adds the fields of directory.FeatureLevelCheckedState, if any is set.
+	checkedStateFormatVersion = 4
 	// fingerprintMarker is added to the code of a result if an operation type and a digest follow. A release
 	// without fingerprints takes such a code for a newer format.
 	fingerprintMarker = 1 << 6
@@ -80,11 +82,8 @@ func (s *State) WriteTo(writer io.Writer) (writtenBytes int64, err error) {
 		buffer = split.AppendTo(buffer)
 	}
 	if s.expiry.isUsed() {
-		buffer[0] = stateFormatVersion
-		if s.expiry.hasStrictFields() {
-			buffer[0] = strictStateFormatVersion
-		}
-		buffer = s.expiry.appendEncoding(buffer)
+		buffer[0] = s.expiry.getFormatVersion()
+		buffer = s.expiry.appendEncoding(buffer, buffer[0])
 	}
 	buffer = prependLostIntervals(buffer, s.lostIntervals)
 	var previousDeadline, previousRevision int64
@@ -141,8 +140,8 @@ func Restore(encoded []byte, hashSeed uint64, memory *arena.Arena) (*Cell, error
 	if len(encoded) == 0 {
 		return nil, fmt.Errorf("%w: cell state is empty", codec.ErrCorrupt)
 	}
-	if encoded[0] < initialStateFormatVersion || encoded[0] > strictStateFormatVersion {
-		return nil, fmt.Errorf("%w: cell state has version %d, supported %d", codec.ErrNewerFormat, encoded[0], strictStateFormatVersion)
+	if encoded[0] < initialStateFormatVersion || encoded[0] > checkedStateFormatVersion {
+		return nil, fmt.Errorf("%w: cell state has version %d, supported %d", codec.ErrNewerFormat, encoded[0], checkedStateFormatVersion)
 	}
 	reader := codec.NewReader(encoded[1:])
 	restored := &Cell{
@@ -156,7 +155,7 @@ func Restore(encoded []byte, hashSeed uint64, memory *arena.Arena) (*Cell, error
 		restored.splits = append(restored.splits, directory.ReadSplit(reader))
 	}
 	if encoded[0] >= stateFormatVersion {
-		restored.expiry = readExpiryState(reader, encoded[0] >= strictStateFormatVersion)
+		restored.expiry = readExpiryState(reader, encoded[0])
 	}
 	restored.lostIntervals = lostIntervals
 	var request RequestKey

@@ -29,8 +29,8 @@ type transaction struct {
 	// hasLeaseFields is unset for the released command, which must go on ignoring them.
 	hasLeaseFields bool
 	leaseChecks    []*cutlinev1.LeaseCheck
-	// acquiredKeys has the result of apimodel.FindAcquiredKey for each lease whose check concerns a lock.
-	acquiredKeys map[int64][]byte
+	// acquiredKeys has the result of apimodel.ListAcquiredKeys for each lease whose check concerns a lock.
+	acquiredKeys map[int64][][]byte
 	// showsMovedDeadlines is unset for released commands, whose stored results must not change.
 	showsMovedDeadlines bool
 	// formerHolder is a lease that must be fenced before the transaction can commit, or 0.
@@ -155,12 +155,13 @@ func (t *transaction) commitWrites(observer Observer) {
 	c := t.cell
 	for _, key := range slices.Sorted(maps.Keys(t.writes)) {
 		c.version = t.writes[key]
+		var current record.Record
+		entry := c.table.Find(c.version.Key, &current)
 		if c.version.Expiry.IsSet() {
 			c.expiry.markUsed(c.revision)
-			t.recordLockHolder(&c.version)
+			t.recordLockHolder(&c.version, &current)
 		}
-		var current record.Record
-		c.commitVersion(c.table.Find(c.version.Key, &current), &current, observer)
+		c.commitVersion(entry, &current, observer)
 	}
 }
 

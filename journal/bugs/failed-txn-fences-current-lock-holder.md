@@ -11,4 +11,4 @@
 **Cost.** None. An overwrite that would commit at first, and then times out, loses its node or fails after a concurrent write, still leaves the holder fenced.
 That holder must delete the key and acquire it again, or revoke its lease.
 
-**Test.** `TestFailedTxnKeepsFenceOfHolderValid`. `TestKnownBugInterruptedOverwriteFencesHolder` shows the rest.
+**Test.** `TestFailedTxnKeepsFenceOfHolderValid`. The rest is in failed-compare-and-swap-fences-lock-holder.md.

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"fmt"
 	"iter"
+	"slices"
 	"strings"
 	"time"
 )
@@ -23,6 +24,11 @@ const LeaseKeyPrefix = "~cutline/leases/"
 // FirstAttemptHeader is a request header of Leases.GrantLease, with any value. It states that no earlier attempt
 // with the request ID can have taken effect, so the node need not look for one in the other regions.
 const FirstAttemptHeader = "cutline-first-attempt"
+
+// FenceRevisionHeader is a request header of a call with a fence_lease. Its value is the decimal revision at which that lease
+// acquired its lock, so the write stays fenced if the lease loses the lock and acquires it again. It is no field, because earlier
+// releases refuse unknown fields.
+const FenceRevisionHeader = "cutline-fence-revision"
 
 // Nodes build the Leases service from operations of these types, which are no part of the API. The
 // value of each holds lease.Arguments. Logs store these numbers.
@@ -118,6 +124,16 @@ func (t *TxnRequest) ListPuts() iter.Seq[*TxnPut] {
 			return operation.GetPut() == nil || yield(operation.GetPut())
 		})
 	}
+}
+
+// ComparesKey reports whether a condition of t, or of a nested transaction, reads key.
+func (t *TxnRequest) ComparesKey(key []byte) bool {
+	hasCondition := func(request *TxnRequest) bool {
+		return slices.ContainsFunc(request.GetConditions(), func(condition *TxnCondition) bool {
+			return TxnAccess{Key: condition.Key, End: condition.End}.Contains(key)
+		})
+	}
+	return hasCondition(t) || !t.visitOperations(func(operation *TxnOperation) bool { return !hasCondition(operation.GetTxn()) })
 }
 
 // validateNewTxn holds the checks that precede the log.

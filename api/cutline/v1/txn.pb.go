@@ -472,8 +472,10 @@ type LeaseCheck struct {
 	IsLock bool `protobuf:"varint,4,opt,name=is_lock,json=isLock,proto3" json:"is_lock,omitempty"`
 	// The lease has lost another lock, so the transaction is invalid if it creates that key.
 	HasLostOtherLock bool `protobuf:"varint,5,opt,name=has_lost_other_lock,json=hasLostOtherLock,proto3" json:"has_lost_other_lock,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// A put acquires a lock if any condition compares its key, and also if it overwrites that.
+	AcceptsAnyCondition bool `protobuf:"varint,6,opt,name=accepts_any_condition,json=acceptsAnyCondition,proto3" json:"accepts_any_condition,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *LeaseCheck) Reset() {
@@ -537,6 +539,13 @@ func (x *LeaseCheck) GetIsLock() bool {
 func (x *LeaseCheck) GetHasLostOtherLock() bool {
 	if x != nil {
 		return x.HasLostOtherLock
+	}
+	return false
+}
+
+func (x *LeaseCheck) GetAcceptsAnyCondition() bool {
+	if x != nil {
+		return x.AcceptsAnyCondition
 	}
 	return false
 }
@@ -715,14 +724,15 @@ const file_cutline_v1_txn_proto_rawDesc = "" +
 	"\x0esource_version\x18\v \x01(\x04R\rsourceVersion\x12)\n" +
 	"\x10source_principal\x18\f \x01(\rR\x0fsourcePrincipal\x12\x1f\n" +
 	"\vlease_owner\x18\r \x01(\rR\n" +
-	"leaseOwner\"\xba\x01\n" +
+	"leaseOwner\"\xee\x01\n" +
 	"\n" +
 	"LeaseCheck\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x03R\x05lease\x12#\n" +
 	"\rlive_revision\x18\x02 \x01(\x03R\fliveRevision\x12)\n" +
 	"\x10recovery_version\x18\x03 \x01(\x04R\x0frecoveryVersion\x12\x17\n" +
 	"\ais_lock\x18\x04 \x01(\bR\x06isLock\x12-\n" +
-	"\x13has_lost_other_lock\x18\x05 \x01(\bR\x10hasLostOtherLock\"X\n" +
+	"\x13has_lost_other_lock\x18\x05 \x01(\bR\x10hasLostOtherLock\x122\n" +
+	"\x15accepts_any_condition\x18\x06 \x01(\bR\x13acceptsAnyCondition\"X\n" +
 	"\tTxnDelete\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12'\n" +

@@ -174,6 +174,7 @@ func (m *LeaseCheck) CloneVT() *LeaseCheck {
 	r.RecoveryVersion = m.RecoveryVersion
 	r.IsLock = m.IsLock
 	r.HasLostOtherLock = m.HasLostOtherLock
+	r.AcceptsAnyCondition = m.AcceptsAnyCondition
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -589,6 +590,16 @@ func (m *LeaseCheck) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptsAnyCondition {
+		i--
+		if m.AcceptsAnyCondition {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.HasLostOtherLock {
 		i--
 		if m.HasLostOtherLock {
@@ -906,6 +917,9 @@ func (m *LeaseCheck) SizeVT() (n int) {
 		n += 2
 	}
 	if m.HasLostOtherLock {
+		n += 2
+	}
+	if m.AcceptsAnyCondition {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -1843,6 +1857,26 @@ func (m *LeaseCheck) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasLostOtherLock = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsAnyCondition", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsAnyCondition = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3022,6 +3056,26 @@ func (m *LeaseCheck) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.HasLostOtherLock = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsAnyCondition", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsAnyCondition = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

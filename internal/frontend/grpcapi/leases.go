@@ -2,6 +2,7 @@ package grpcapi
 
 import (
 	"context"
+	"strconv"
 	"time"
 
 	"google.golang.org/grpc/metadata"
@@ -128,9 +129,29 @@ func (s *storeService) startOperation(
 		backend.keys.Execute(operations, func(result *cutlinev1.Result) { done(result.Clone()) })
 		return
 	}
-	if caller := s.server.getCaller(ctx); caller == nil || len(caller.AdmitOperations(operations, done)) > 0 {
-		backend.leases.ExecuteTxn(operation, done)
+	if caller := s.server.getCaller(ctx); caller != nil && len(caller.AdmitOperations(operations, done)) == 0 {
+		return
 	}
+	if fenceRevision, failure := parseFenceRevision(ctx); failure != nil {
+		done(&cutlinev1.Result{Error: failure})
+	} else {
+		backend.leases.ExecuteTxn(operation, fenceRevision, done)
+	}
+}
+
+// parseFenceRevision returns the last value of cutlinev1.FenceRevisionHeader, or 0.
+func parseFenceRevision(ctx context.Context) (int64, *cutlinev1.Error) {
+	values := metadata.ValueFromIncomingContext(ctx, cutlinev1.FenceRevisionHeader)
+	if len(values) == 0 {
+		return 0, nil
+	}
+	text := values[len(values)-1]
+	revision, err := strconv.ParseInt(text, 10, 64)
+	if err != nil {
+		const format = "the header %s is %.100q; expected a decimal revision"
+		return 0, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, format, cutlinev1.FenceRevisionHeader, text)
+	}
+	return revision, nil
 }
 
 // putWithTxn executes a put with a TTL, a lease or a fence.

@@ -16,10 +16,10 @@ import (
 // errKeyFound ends a search for the keys of a lease.
 var errKeyFound = new(cutlinev1.Error)
 
-// acquisition is a put that creates key if it is absent. It acquires a lock if that is the first key of its lease, or
+// acquisition holds the conditional puts of one lease. One of them acquires a lock if that is the first key of the lease, or
 // the lock that the lease has lost.
 type acquisition struct {
-	key   []byte
+	keys  [][]byte
 	check *cutlinev1.LeaseCheck
 	// stored is the lease at its check.
 	stored lease.Lease
@@ -31,13 +31,14 @@ func (t *leasedTxn) listAcquisitions(results []*cutlinev1.Result) (acquisitions 
 		return nil
 	}
 	for _, check := range t.request.LeaseChecks {
-		key := apimodel.FindAcquiredKey(t.request, check.Lease)
-		if key != nil && check.LiveRevision != 0 {
+		check.AcceptsAnyCondition = t.confirmsHolders()
+		keys := apimodel.ListAcquiredKeys(t.request, check)
+		if len(keys) > 0 && check.LiveRevision != 0 {
 			index := slices.IndexFunc(t.uses, func(use lease.Arguments) bool {
-				return use.ID == check.Lease && !use.IsFence && bytes.Equal(use.Key, key)
+				return use.ID == check.Lease && !use.IsFence && bytes.Equal(use.Key, keys[0])
 			})
 			stored := lease.Decode(results[index].Row.GetValue())
-			acquisitions = append(acquisitions, acquisition{key: key, check: check, stored: stored})
+			acquisitions = append(acquisitions, acquisition{keys: keys, check: check, stored: stored})
 		}
 	}
 	return acquisitions
@@ -49,19 +50,19 @@ func (t *leasedTxn) markLocks(pending []acquisition) {
 		t.sendTxn()
 		return
 	}
-	key, check, stored := pending[0].key, pending[0].check, &pending[0].stored
+	keys, check, stored := pending[0].keys, pending[0].check, &pending[0].stored
 	markNext := func(isLock bool) {
 		check.IsLock = isLock
 		t.markLocks(pending[1:])
 	}
 	switch ranges := stored.ListRanges(); {
-	case bytes.Equal(stored.LockKey, key):
+	case slices.ContainsFunc(keys, func(key []byte) bool { return bytes.Equal(stored.LockKey, key) }):
 		markNext(true)
 	case stored.HasLostLock && stored.IsFence:
 		// Only the cell knows whether the put runs, and whether an earlier attempt has succeeded.
 		check.HasLostOtherLock = true
 		markNext(false)
-	case len(ranges) == 1 && ranges[0].Equal(keyspace.NewKeyRange(key)):
+	case len(ranges) == 1 && ranges[0].Equal(keyspace.NewKeyRange(keys[0])):
 		markNext(true)
 	case stored.HasAttachedKey || stored.LockRevision != 0 || stored.IsRestored:
 		markNext(false)
@@ -113,17 +114,18 @@ func (s *Service) findAttachedKey(id int64, ranges []keyspace.Range, deadline ti
 	}
 }
 
-// restoreFences returns result once each lease that has reacquired its lock is a valid fence again.
+// restoreFences returns result once each lease that has reacquired its lock is a valid fence again. From
+// directory.FeatureLevelCheckedState on, its next fenced write does that.
 func (t *leasedTxn) restoreFences(result *cutlinev1.Result) {
 	var operations []*cutlinev1.Operation
 	for _, acquired := range t.acquisitions {
-		if result.Error != nil || !acquired.check.IsLock || !acquired.stored.HasLostLock {
+		if t.confirmsHolders() || result.Error != nil || !acquired.check.IsLock || !acquired.stored.HasLostLock {
 			continue
 		}
 		id := acquired.check.Lease
-		if response, err := result.DecodeTxn(); err == nil && hasExecutedPut(t.request, response, id, acquired.key) {
+		if response, err := result.DecodeTxn(); err == nil && hasExecutedPut(t.request, response, id, acquired.keys[0]) {
 			arguments := lease.Arguments{
-				ID: id, Key: acquired.key, Action: lease.ActionRestoreFence, LockRevision: result.Revision, IsAdministrator: true,
+				ID: id, Key: acquired.keys[0], Action: lease.ActionRestoreFence, LockRevision: result.Revision, IsAdministrator: true,
 			}
 			operation := t.service.newOperation(cutlinev1.OperationAttachToLease, lease.BuildKey(id), &arguments, t.deadline)
 			operations = append(operations, operation)

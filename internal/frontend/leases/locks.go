@@ -5,6 +5,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/lease"
 )
@@ -38,7 +39,11 @@ func (t *leasedTxn) takeLock(formerHolder int64, lockKey []byte, revision int64)
 func (s *Service) fenceFormerHolder(
 	id int64, lockKey []byte, lockRevision int64, deadline time.Duration, done func(revision int64, err error),
 ) {
-	recoveryVersion := s.config.GetDirectory().GetLeaseRecoveryVersion()
+	cluster, lastAction := s.config.GetDirectory(), lease.ActionForgetLock
+	if cluster.FeatureLevel >= directory.FeatureLevelCheckedState {
+		lastAction = lease.ActionMarkFenced
+	}
+	recoveryVersion := cluster.GetLeaseRecoveryVersion()
 	arguments := lease.Arguments{
 		ID: id, Key: lockKey, Action: lease.ActionInvalidateFence, IsAdministrator: true, LockRevision: lockRevision,
 	}
@@ -55,7 +60,7 @@ func (s *Service) fenceFormerHolder(
 		revision := max(result.Revision, result.Error.GetRevision())
 		r := &release{service: s, recoveryVersion: recoveryVersion, deadline: deadline, done: done, revision: revision}
 		r.sendRound(fencedKeys, lease.Arguments{ID: id, EndRevision: revision, IsFence: true}, func() {
-			arguments := lease.Arguments{ID: id, EndRevision: revision, Action: lease.ActionForgetLock, LockRevision: lockRevision}
+			arguments := lease.Arguments{ID: id, EndRevision: revision, Action: lastAction, LockRevision: lockRevision}
 			r.sendRound([]keyspace.Range{keyspace.NewKeyRange(lockKey)}, arguments, r.finishRelease)
 		})
 	})

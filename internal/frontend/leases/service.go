@@ -142,6 +142,7 @@ func (s *Service) sendGrant(
 	done func(*cutlinev1.Lease, error),
 ) {
 	arguments := lease.Arguments{ID: id, TTL: int64(request.TtlMs) * microsecondsPerMillisecond}
+	arguments.HasChosenID = request.Id != 0 && s.config.GetDirectory().FeatureLevel >= directory.FeatureLevelCheckedState
 	operation := s.newOperation(cutlinev1.OperationGrantLease, lease.BuildKey(arguments.ID), &arguments, deadline)
 	setWriteOptions(operation, caller, request.Options)
 	s.executeOperation(operation, func(result *cutlinev1.Result) {

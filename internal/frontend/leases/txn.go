@@ -27,9 +27,16 @@ type leasedTxn struct {
 	cluster *directory.Directory
 	// acquisitions are those of the latest checks.
 	acquisitions []acquisition
-	// fenceLockRevision is the lease.Lease.LockRevision of the fence at the first check.
+	// fenceRevision is the value of cutlinev1.FenceRevisionHeader, or 0.
+	fenceRevision int64
+	// fenceLockRevision is the lease.Lease.LockRevision of the fence at the check that has set hasCheckedFence.
 	fenceLockRevision int64
-	done              func(*cutlinev1.Result)
+	hasCheckedFence   bool
+	// hasChosenFenceID is the lease.Lease.HasChosenID of the fence.
+	hasChosenFenceID bool
+	// lostLeaseIDs are the leases that the cell of their lock has not confirmed.
+	lostLeaseIDs []int64
+	done         func(*cutlinev1.Result)
 }
 
 // NeedsLeaseChecks reports whether operation must be run by ExecuteTxn.
@@ -56,7 +63,8 @@ func listUses(request *cutlinev1.TxnRequest, routingKey []byte) (uses []lease.Ar
 
 // ExecuteTxn runs a transaction for which NeedsLeaseChecks holds, and whose principal is set. Each lease
 // first records the keys, so that its release reaches their cells whenever the write arrives there.
-func (s *Service) ExecuteTxn(operation *cutlinev1.Operation, done func(*cutlinev1.Result)) {
+// fenceRevision is the value of cutlinev1.FenceRevisionHeader, or 0.
+func (s *Service) ExecuteTxn(operation *cutlinev1.Operation, fenceRevision int64, done func(*cutlinev1.Result)) {
 	if failure := operation.Validate(); failure != nil {
 		done(&cutlinev1.Result{Error: failure})
 		return
@@ -69,6 +77,8 @@ func (s *Service) ExecuteTxn(operation *cutlinev1.Operation, done func(*cutlinev
 		uses:      listUses(request, operation.Key),
 		deadline:  s.config.GetElapsed() + cutlinev1.GetTimeout(operation.TimeoutMs),
 		done:      done,
+
+		fenceRevision: fenceRevision,
 	}
 	pending.checkLeases(0)
 }
@@ -80,6 +90,9 @@ func (t *leasedTxn) checkLeases(afterRevision int64) {
 	for index, use := range t.uses {
 		use.RecoveryVersion = t.cluster.GetLeaseRecoveryVersion()
 		use.CellKeys = t.service.config.Gateway.FindCellRange(use.Key)
+		if use.IsFence && t.confirmsHolders() {
+			use.Action = lease.ActionCheckFence
+		}
 		attachment := t.service.newOperation(cutlinev1.OperationAttachToLease, lease.BuildKey(use.ID), &use, t.deadline)
 		attachment.Principal = t.getRequiredOwner(&use)
 		attachment.AfterRevision = afterRevision
@@ -88,7 +101,9 @@ func (t *leasedTxn) checkLeases(afterRevision int64) {
 	results := make([]*cutlinev1.Result, len(operations))
 	storeResult := func(index int, result *cutlinev1.Result) { results[index] = result.Clone() }
 	t.service.executeOperations(operations, storeResult, func() {
-		if failure := t.setLeaseChecks(results); failure != nil {
+		if id, lockKey := t.findUnconfirmedLease(results); id != 0 {
+			t.confirmHolder(id, lockKey)
+		} else if failure := t.setLeaseChecks(results); failure != nil {
 			t.failTxn(failure)
 		} else {
 			t.acquisitions = t.listAcquisitions(results)
@@ -123,20 +138,24 @@ func (t *leasedTxn) setLeaseChecks(results []*cutlinev1.Result) *cutlinev1.Error
 
 func (t *leasedTxn) buildLeaseCheck(use *lease.Arguments, result *cutlinev1.Result) *cutlinev1.LeaseCheck {
 	check := &cutlinev1.LeaseCheck{Lease: use.ID, RecoveryVersion: t.cluster.GetLeaseRecoveryVersion()}
-	if result.Error != nil || use.IsFence && mayHaveLostLock(t.cluster, result.Row) {
-		return check
+	if result.Error == nil && (!use.IsFence || t.acceptFence(result.Row)) {
+		check.LiveRevision = result.Revision
 	}
-	if use.IsFence {
-		// A write from before the loss of the lock stays fenced after a reacquisition.
-		lockRevision := lease.Decode(result.Row.GetValue()).LockRevision
-		if t.checkCount == 1 {
-			t.fenceLockRevision = lockRevision
-		} else if lockRevision != t.fenceLockRevision {
-			return check
-		}
-	}
-	check.LiveRevision = result.Revision
+	t.hasCheckedFence = t.hasCheckedFence || use.IsFence
 	return check
+}
+
+// acceptFence reports whether the live lease in row is a valid fence. A write from before the loss of the lock, or with
+// the token of an acquisition before it, stays fenced after a reacquisition.
+func (t *leasedTxn) acceptFence(row *cutlinev1.Row) bool {
+	stored := lease.Decode(row.GetValue())
+	if !t.hasCheckedFence {
+		t.fenceLockRevision = stored.LockRevision
+	}
+	t.hasChosenFenceID = stored.HasChosenID
+	isEarlierToken := t.fenceRevision != 0 && t.fenceRevision < stored.AcquisitionRevision
+	return !stored.HasLostLock && !stored.HasChosenID && !isEarlierToken && stored.LockRevision == t.fenceLockRevision &&
+		!mayHaveLostLock(t.cluster, row)
 }
 
 // convertCheckError returns the error of a transaction that was not sent. A revision in it would tell
@@ -171,8 +190,11 @@ func (t *leasedTxn) sendTxn() {
 	t.service.executeOperation(attempt, func(result *cutlinev1.Result) {
 		switch formerHolder, lockKey := cell.FindFormerHolder(result.Error); {
 		case formerHolder == 0 && !cell.IsStaleLeaseCheck(result.Error):
+			if t.hasChosenFenceID && result.Error.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED {
+				result.Error.Message += "; a lease whose ID the caller chose is never a valid fence"
+			}
 			t.restoreFences(result)
-		case t.checkCount == maxCheckCount:
+		case t.checkCount >= maxCheckCount:
 			t.failTxn(convertCheckError(result.Error))
 		case formerHolder != 0:
 			t.takeLock(formerHolder, lockKey, result.Revision)

@@ -30,9 +30,27 @@ const (
 	ActionRestoreFence
 	// ActionConfirmKey is an attachment that records no key, and sets Lease.HasAttachedKey.
 	ActionConfirmKey
+
+	// The remaining actions need directory.FeatureLevelCheckedState.
+
+	// ActionCheckFence is the default attachment for a fence, but leaves Lease.HasLostLock and Lease.HasChosenID to its sender.
+	ActionCheckFence
+	// ActionMarkFenced is ActionForgetLock, but the cell remembers the holder until another lease has the key.
+	ActionMarkFenced
+	// ActionConfirmHolder is a release that deletes no key. Its counter is the revision at which Arguments.ID acquired the lock
+	// at the key of the operation, LockLost or LockContested. A revision cancels a takeover that has not completed.
+	ActionConfirmHolder
 )
 
-// ApplyAction executes an attachment whose action is not ActionDefault, and reports whether that has changed l.
+// The results of ActionConfirmHolder that are no revision.
+const (
+	// LockLost means that the lease does not hold the lock.
+	LockLost = 0
+	// LockContested means that the lease has the key, and that a takeover is in progress.
+	LockContested = -1
+)
+
+// ApplyAction executes an attachment whose action records no key, and reports whether that has changed l.
 // Nodes send losses and reacquisitions concurrently and repeatedly, so only their LockRevision orders them.
 func (l *Lease) ApplyAction(arguments *Arguments) (hasChanged bool) {
 	isSameLock := bytes.Equal(arguments.Key, l.LockKey)
@@ -42,6 +60,7 @@ func (l *Lease) ApplyAction(arguments *Arguments) (hasChanged bool) {
 		l.HasAttachedKey = true
 	case arguments.Action == ActionRestoreFence && l.HasLostLock && isSameLock && !isOutdated:
 		l.HasLostLock, l.LockRevision = false, arguments.LockRevision
+		l.AcquisitionRevision = max(l.AcquisitionRevision, arguments.AcquisitionRevision)
 	case arguments.Action == ActionInvalidateFence && !isOutdated:
 		l.LockKey = arguments.Key
 		if l.HasLostLock && !isSameLock {

@@ -40,14 +40,23 @@ type Arguments struct {
 	// CommitDelays are those that the leader has measured (expire).
 	CommitDelays CommitDelays
 	// LockRevision is the revision at which the cell of a lock has rejected its next holder (ActionInvalidateFence,
-	// ActionForgetLock), or has applied its acquisition (ActionRestoreFence).
+	// ActionForgetLock, ActionMarkFenced), or has applied or confirmed its acquisition (ActionRestoreFence).
 	LockRevision int64
+
+	// The remaining fields need directory.FeatureLevelCheckedState, and are encoded only if any of them is set.
+
+	// HasChosenID sets Lease.HasChosenID (grant).
+	HasChosenID bool
+	// AcquisitionRevision is the result of ActionConfirmHolder (ActionRestoreFence).
+	AcquisitionRevision int64
 }
+
+func (a *Arguments) hasCheckedFields() bool { return a.HasChosenID || a.AcquisitionRevision != 0 }
 
 // NeedsStrictApply reports whether a has a field that needs directory.FeatureLevelStrictApply.
 func (a *Arguments) NeedsStrictApply() bool {
 	return a.IsRestored || a.Action != ActionDefault || a.RecoveryVersion != 0 || len(a.CommitDelays) > 0 ||
-		a.LockRevision != 0
+		a.LockRevision != 0 || a.hasCheckedFields()
 }
 
 // Encode returns the input of DecodeArguments.
@@ -71,6 +80,9 @@ func (a *Arguments) Encode() []byte {
 		buffer = codec.AppendUint(buffer, a.RecoveryVersion)
 		buffer = a.CommitDelays.AppendEncoding(buffer)
 		buffer = codec.AppendInt(buffer, a.LockRevision)
+	}
+	if a.hasCheckedFields() {
+		buffer = codec.AppendInt(codec.AppendBool(buffer, a.HasChosenID), a.AcquisitionRevision)
 	}
 	return buffer
 }
@@ -98,6 +110,9 @@ func DecodeArguments(encoded []byte) (Arguments, error) {
 		decoded.RecoveryVersion = reader.ReadUint()
 		decoded.CommitDelays = ReadCommitDelays(reader)
 		decoded.LockRevision = reader.ReadInt()
+	}
+	if reader.HasMore() {
+		decoded.HasChosenID, decoded.AcquisitionRevision = reader.ReadBool(), reader.ReadInt()
 	}
 	return decoded, reader.Finish()
 }

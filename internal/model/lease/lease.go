@@ -96,13 +96,17 @@ type Lease struct {
 	// IsRestored is set if a restore granted the lease. An earlier lease with its ID may have ended, and its
 	// lock may have had another holder since, so it is never a valid fence.
 	IsRestored bool
-	// HasLostLock is set once another lease is taking the lock of this one, which is then no valid fence until it
-	// acquires that lock again.
+	// HasChosenID is set if the caller chose the ID. Such a lease is never a valid fence, for the reason of IsRestored.
+	HasChosenID bool
+	// HasLostLock is set once another lease is taking the lock of this one, which is then no valid fence until the
+	// cell of that lock confirms it as the holder.
 	HasLostLock bool
 	// LockKey is the last lock that the lease has lost. It is empty if that is unknown, or if it has lost several.
 	LockKey []byte
 	// LockRevision is the revision, in the cell of the lock, of the last loss or reacquisition, or 0.
 	LockRevision int64
+	// AcquisitionRevision is that of the last acquisition that the cell of the lock has confirmed, or 0.
+	AcquisitionRevision int64
 	// HasAttachedKey is set once a node has seen a key of the lease. No later key is its first one.
 	HasAttachedKey bool
 	// FirstKeyRevision is the revision at which the first range was recorded, or 0 if that is unknown.
@@ -121,6 +125,9 @@ const (
 	// lockFlag announces LockKey and LockRevision.
 	lockFlag
 	attachedKeyFlag
+	chosenIDFlag
+	// acquisitionFlag announces AcquisitionRevision.
+	acquisitionFlag
 )
 
 func (l *Lease) encodeFlags() (flags uint64) {
@@ -142,6 +149,12 @@ func (l *Lease) encodeFlags() (flags uint64) {
 	if l.HasAttachedKey {
 		flags |= attachedKeyFlag
 	}
+	if l.HasChosenID {
+		flags |= chosenIDFlag
+	}
+	if l.AcquisitionRevision != 0 {
+		flags |= acquisitionFlag
+	}
 	return flags
 }
 
@@ -158,6 +171,9 @@ func (l *Lease) AppendEncoding(buffer []byte) []byte {
 	}
 	if l.LockRevision != 0 {
 		buffer = codec.AppendInt(codec.AppendBytes(buffer, l.LockKey), l.LockRevision)
+	}
+	if l.AcquisitionRevision != 0 {
+		buffer = codec.AppendInt(buffer, l.AcquisitionRevision)
 	}
 	return append(buffer, l.encodedRanges...)
 }
@@ -182,7 +198,10 @@ func Decode(value []byte) Lease {
 	if flags&lockFlag != 0 {
 		decoded.LockKey, decoded.LockRevision = reader.ReadBytes(), reader.ReadInt()
 	}
-	decoded.HasAttachedKey = flags&attachedKeyFlag != 0
+	if flags&acquisitionFlag != 0 {
+		decoded.AcquisitionRevision = reader.ReadInt()
+	}
+	decoded.HasAttachedKey, decoded.HasChosenID = flags&attachedKeyFlag != 0, flags&chosenIDFlag != 0
 	decoded.encodedRanges = reader.ReadRest()
 	return decoded
 }

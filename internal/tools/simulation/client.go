@@ -82,7 +82,7 @@ func (c *Client) startAttempt(operation *cutlinev1.Operation, attemptCount int, 
 	target := chooseElement(c.random, c.nodes)
 	Request(target, attemptTimeout, func(running *node.Node, respond func(*cutlinev1.Result, error)) {
 		if leases.NeedsLeaseChecks(operation) {
-			running.Leases.ExecuteTxn(proto.CloneOf(operation), func(result *cutlinev1.Result) { respond(result, nil) })
+			running.Leases.ExecuteTxn(proto.CloneOf(operation), 0, func(result *cutlinev1.Result) { respond(result, nil) })
 			return
 		}
 		target.selectExecute(running)([]*cutlinev1.Operation{proto.CloneOf(operation)}, func(result *cutlinev1.Result) { respond(result.CloneVT(), nil) })

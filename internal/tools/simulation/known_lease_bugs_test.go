@@ -38,7 +38,7 @@ func TestKnownBugLossOfFirstLockInvalidatesFenceOfSecondLock(t *testing.T) {
 	})
 }
 
-// A fence names only a lease, so a request from before the loss of a lock equals one from after its reacquisition.
+// Without a revision, a fence names only a lease, so a request from before the loss of a lock equals one from after its reacquisition.
 func TestKnownBugReacquiredLockAcceptsRequestFromBeforeItsLoss(t *testing.T) {
 	runSeeds(t, newClockOptions(1), func(s *scenario) {
 		store, lock := s.newLeaseStore(s.Nodes...), formatLeasedKey(s.cell, "lock")

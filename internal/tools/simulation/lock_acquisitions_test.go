@@ -107,7 +107,55 @@ func TestAcquisitionWithSecondKeyHasOnlyValidFence(t *testing.T) {
 	})
 }
 
-func TestKnownBugInterruptedOverwriteFencesHolder(t *testing.T) {
+func TestEveryConditionalPutAcquiresLock(t *testing.T) {
+	nestTxn := func(request *cutlinev1.TxnRequest) []*cutlinev1.TxnOperation {
+		return []*cutlinev1.TxnOperation{{Kind: &cutlinev1.TxnOperation_Txn{Txn: request}}}
+	}
+	for name, buildRequest := range map[string]func(store *leaseStore, lock string, id int64) *cutlinev1.TxnRequest{
+		"else branch": func(_ *leaseStore, lock string, id int64) *cutlinev1.TxnRequest {
+			request := buildAcquisition(lock, id)
+			request.Conditions[0].Comparison = cutlinev1.Comparison_COMPARISON_GREATER
+			request.Success, request.Failure = nil, request.Success
+			return request
+		},
+		"nested": func(_ *leaseStore, lock string, id int64) *cutlinev1.TxnRequest {
+			return &cutlinev1.TxnRequest{Success: nestTxn(buildAcquisition(lock, id))}
+		},
+		"second choice": func(store *leaseStore, lock string, id int64) *cutlinev1.TxnRequest {
+			store.requirePut(lock+"taken", &cutlinev1.PutRequest{TtlMs: 600_000})
+			request := buildAcquisition(lock+"taken", id)
+			request.Failure = nestTxn(buildAcquisition(lock, id))
+			return request
+		},
+		"compare-and-swap": func(store *leaseStore, lock string, id int64) *cutlinev1.TxnRequest {
+			store.requirePut(lock, &cutlinev1.PutRequest{TtlMs: 600_000})
+			request := buildAcquisition(lock, id)
+			request.Conditions[0].Comparison = cutlinev1.Comparison_COMPARISON_GREATER
+			return request
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runSeeds(t, newClockOptions(2), func(s *scenario) {
+				store, lock := s.newLeaseStore(s.ListRegionNodes(0)...), formatLeasedKey(s.cell, "lock/")
+				holder, waiter := store.requireLease(time.Hour), store.requireLease(time.Hour)
+				s.declareKeyGroup(lock)
+				var delayed *cutlinev1.Operation
+				for round := range 4 {
+					_, err := store.executeUnrecorded(s.buildTxnOperation(buildRequest(store, lock, holder)))
+					s.requireSuccess(err)
+					if delayed != nil {
+						s.requireOnlyHolder(store, holder, waiter, delayed)
+					}
+					delayed = store.delayFencedPut(formatLeasedKey(s.Initial.Cells[0], fmt.Sprint("fenced", round)), holder)
+					store.deleteLockKey(lock)
+					holder, waiter = waiter, holder
+				}
+			})
+		})
+	}
+}
+
+func TestInterruptedOverwriteKeepsFenceOfHolderValid(t *testing.T) {
 	runSeeds(t, newClockOptions(2), func(s *scenario) {
 		store, lock := s.newRegionalLeaseStore(0), formatLeasedKey(s.Initial.Cells[0], "lock")
 		holder, other := store.requireLease(time.Hour), store.requireLease(time.Hour)
@@ -119,8 +167,47 @@ func TestKnownBugInterruptedOverwriteFencesHolder(t *testing.T) {
 		s.require(err != nil, "the overwrite has succeeded during the partition")
 		s.Network.Heal()
 		s.Scheduler.RunFor(2 * failoverTimeout)
-		_, err = store.PutKey(&cutlinev1.PutRequest{Key: []byte(key), FenceLease: holder})
-		s.require(checker.ClassifyError(err) == checker.OutcomeConditionFailed, "the bug is gone: the fenced write has the error %v", err)
+		s.requireSuccess(store.acquireLock(formatLeasedKey(s.cell, "task"), holder))
+		store.requirePut(key, &cutlinev1.PutRequest{FenceLease: holder})
+
+		delayed := store.delayFencedPut(formatLeasedKey(s.cell, "delayed"), holder)
+		store.requirePut(lock, &cutlinev1.PutRequest{Lease: other})
+		s.requireOnlyHolder(store, other, holder, delayed)
+	})
+}
+
+// The write of the holder arrives at each step of the takeover in turn.
+func TestWinnerOfCompareAndSwapHasValidFence(t *testing.T) {
+	runSeeds(t, newClockOptions(2), func(s *scenario) {
+		store, contenderStore := s.newLeaseStore(s.ListRegionNodes(0)...), s.newLeaseStore(s.ListRegionNodes(0)...)
+		key, keptCount := formatLeasedKey(s.Initial.Cells[0], "fenced"), 0
+		const roundCount = 12
+		for round := range roundCount {
+			lock := formatLeasedKey(s.cell, fmt.Sprint("lock", round))
+			winner, loser := store.requireLease(time.Hour), store.requireLease(time.Hour)
+			revision, err := store.PutKey(&cutlinev1.PutRequest{Key: []byte(lock), Lease: winner, IfRevision: new(int64(0))})
+			s.requireSuccess(err)
+			takeover := s.buildTxnOperation((&cutlinev1.PutRequest{Key: []byte(lock), Lease: loser, IfRevision: &revision}).BuildTxn())
+			contenderStore.prepareOperation(takeover)
+			isFinished := false
+			contenderStore.startAttempt(takeover, 1, func(*cutlinev1.Result) { isFinished = true })
+			s.Scheduler.RunFor(time.Duration(round) * 30 * time.Millisecond)
+			_, err = store.PutKey(&cutlinev1.PutRequest{Key: []byte(lock), Lease: winner, IfRevision: &revision})
+			s.WaitUntil(RecoveryTimeout, "the takeover has ended", func() bool { return isFinished })
+			if err == nil {
+				keptCount++
+			} else {
+				winner, loser = loser, winner
+				_, err = store.PutKey(&cutlinev1.PutRequest{Key: []byte(key), FenceLease: loser})
+				s.require(checker.ClassifyError(err) == checker.OutcomeConditionFailed, "the former holder got the error %v", err)
+			}
+			s.WaitUntil(failoverTimeout, "the winner has written", func() bool {
+				_, err = store.PutKey(&cutlinev1.PutRequest{Key: []byte(key), FenceLease: winner})
+				s.require(checker.ClassifyError(err) != checker.OutcomeConditionFailed, "the winner of round %d is fenced", round)
+				return err == nil
+			})
+		}
+		s.require(keptCount > 1 && keptCount < roundCount, "the holder has won %d of %d rounds", keptCount, roundCount)
 	})
 }
 

@@ -1,0 +1,85 @@
+package tests
+
+import (
+	"context"
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/internal/tools/devcluster"
+)
+
+func TestGrantOfEndedLeaseIDKeepsFencingTokenInvalid(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCluster(t, devcluster.Config{}), t.Context()
+	former, err := c.client.AcquireLock(ctx, "scheduler/leader", []byte("former"), time.Hour)
+	requireNoError(t, err)
+	requireNoError(t, former.Close(ctx))
+	_, err = c.client.AcquireLock(ctx, "scheduler/leader", []byte("current"), time.Hour)
+	requireNoError(t, err)
+
+	waitUntil(t, "the lease ID is granted again", func() error {
+		_, err := c.client.GrantLeaseWithID(ctx, former.Token.Lease, time.Hour)
+		return err
+	})
+	_, err = c.client.Put(ctx, "scheduler/vm", []byte("former"), client.WithFence(former.Token))
+	requireErrorClass(t, "a write of the former holder", err, client.ErrConditionFailed)
+}
+
+func TestTokenFromBeforeReacquisitionStaysInvalid(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCluster(t, devcluster.Config{}), t.Context()
+	var tokens []client.FencingToken
+	first, err := c.client.GrantLease(ctx, time.Hour)
+	requireNoError(t, err)
+	second, err := c.client.GrantLease(ctx, time.Hour)
+	requireNoError(t, err)
+	for _, id := range []client.LeaseID{first.ID, second.ID, first.ID, second.ID, first.ID} {
+		revision, err := c.client.Put(ctx, "lock", nil, client.IfAbsent(), client.WithLease(id))
+		requireNoError(t, err)
+		current := client.FencingToken{Lease: id, Revision: revision}
+		for _, token := range tokens {
+			_, err = c.client.Put(ctx, "data", nil, client.WithFence(token))
+			requireErrorClass(t, "a put with an earlier token", err, client.ErrConditionFailed)
+			_, err = c.client.Txn(ctx, client.Txn{Then: []client.Op{client.OpPut("data", nil)}}, client.WithFence(token))
+			requireErrorClass(t, "a transaction with an earlier token", err, client.ErrConditionFailed)
+		}
+		_, err = c.client.Put(ctx, "data", nil, client.WithFence(current))
+		requireNoError(t, err)
+		_, err = c.client.Delete(ctx, "lock")
+		requireNoError(t, err)
+		tokens = append(tokens, current)
+	}
+}
+
+func TestOverwriteTakesLockFromHolderThatKeepsWriting(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCluster(t, devcluster.Config{}), t.Context()
+	lock, err := c.client.AcquireLock(ctx, "lock", nil, time.Hour)
+	requireNoError(t, err)
+	successor, err := c.client.GrantLease(ctx, time.Hour)
+	requireNoError(t, err)
+	writeContext, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	lastError := make(chan error, 1)
+	go func() {
+		var err error
+		for err == nil || errors.Is(err, client.ErrRefused) && writeContext.Err() == nil {
+			_, err = c.client.Put(writeContext, "data", nil, client.WithFence(lock.Token))
+		}
+		lastError <- err
+	}()
+	waitUntil(t, "the holder has written", func() error {
+		_, err := c.client.Get(ctx, "data")
+		return err
+	})
+	takeoverRevision, err := c.client.Put(ctx, "lock", nil, client.WithLease(successor.ID))
+	requireNoError(t, err)
+	requireErrorClass(t, "the last write of the holder", <-lastError, client.ErrConditionFailed)
+	row, err := c.client.Get(ctx, "data")
+	requireNoError(t, err)
+	if row.Revision >= takeoverRevision {
+		t.Errorf("the former holder wrote at revision %d, after the takeover at %d", row.Revision, takeoverRevision)
+	}
+}
