@@ -147,7 +147,7 @@ func (r *replica) proposeExpiry() {
 	}
 	clusterTime, _ := r.config.Clock.GetClusterTime()
 	if revision := r.cell.GetRevision(); r.writes.lastEntryTime > revision || !r.expiry.timing.hasOwnEntry {
-		// The delay of an unapplied entry, and the step before the first one, are not yet known.
+		// The delay of an unapplied entry is not yet known.
 		clusterTime = min(clusterTime, revision+timingTolerance)
 	}
 	step, _ := r.findUnknownStep()
@@ -161,16 +161,19 @@ func (r *replica) proposeExpiry() {
 func (r *replica) proposeLeaseCommand(operationType cutlinev1.OperationType, arguments *lease.Arguments) {
 	r.expiry.owner = r
 	r.expiry.isBusy = true
+	r.acceptWrite(&Attempt{Cell: r.id, Operation: r.newLeaseOperation(operationType, arguments), Done: &r.expiry})
+}
+
+func (r *replica) newLeaseOperation(operationType cutlinev1.OperationType, arguments *lease.Arguments) *cutlinev1.Operation {
 	clusterTime, _ := r.config.Clock.GetClusterTime()
 	requestID := binary.LittleEndian.AppendUint64(make([]byte, cutlinev1.RequestIDBytes/2), r.random.Uint64())
-	operation := &cutlinev1.Operation{
+	return &cutlinev1.Operation{
 		Type:      operationType,
 		Key:       r.cell.GetRange().Start,
 		Value:     arguments.Encode(),
 		RequestId: requestID,
 		Deadline:  clusterTime + cutlinev1.MaxTimeout.Microseconds(),
 	}
-	r.acceptWrite(&Attempt{Cell: r.id, Operation: operation, Done: &r.expiry})
 }
 
 // FinishAttempt implements Attempt.Done. A backlog continues without waiting for the next tick.

@@ -24,9 +24,9 @@ const (
 // expiryTiming holds what a leader knows about time, and its log does not show. The leader proposes it before or
 // with its next expiry. Only Apply and the event loop use it, and never at the same time.
 type expiryTiming struct {
-	// previousLeader led the cell when the last entry was applied. It is 0 if that is unknown, as after a restart.
+	// previousLeader has proposed the last applied entry. It is 0 if that is unknown, as after a restart.
 	previousLeader directory.NodeID
-	// entryAge is how old that entry was then, by the clock of this node.
+	// entryAge is how old that entry was at its apply, by the clock of this node.
 	entryAge int64
 	// firstEntryTime is that of the first entry of the current leadership, or 0.
 	firstEntryTime int64
@@ -35,8 +35,6 @@ type expiryTiming struct {
 	lastProposalTime int64
 	// lastOutage is the last interval before such an entry that the cell excludes from all TTLs.
 	lastOutage clock.Step
-	// handoverStep is the part of the time before that entry which may not have elapsed.
-	handoverStep clock.Step
 	// suspendedAt is the time of the first refused renewal since the last accepted one, or 0.
 	suspendedAt int64
 	// suspendedUntil is the time at which every refused holder has sent no renewal for a whole TTL.
@@ -68,49 +66,19 @@ func (r *replica) measurePendingOutage(entryTime int64) int64 {
 	return cell.MeasureOutage(maxRevision, entryTime)
 }
 
-// observeAppliedEntry follows each entry, and precedes its position. previousTime is the result of
-// getLastEntryTime before it.
-func (r *replica) observeAppliedEntry(previousTime int64) {
+// observeAppliedEntry follows each entry, and precedes its position.
+func (r *replica) observeAppliedEntry() {
 	timing := &r.expiry.timing
 	switch {
 	case !r.group.IsLeader():
 		timing.previousLeader = 0
-		if r.cell.HasExpiries() {
+		if r.cell.HasExpiries() && r.group.HasAppliedInTerm() {
 			r.recordEntryAge()
 		}
 	case !timing.hasOwnEntry && timing.firstEntryTime != 0 && r.getLastEntryTime() >= timing.firstEntryTime:
 		timing.hasOwnEntry = true
-		// The cell may have skipped a part as an outage.
-		start := max(previousTime, r.cell.GetSkippedUntil())
-		skipped := cell.MeasureOutage(r.position.Load(), timing.firstEntryTime)
-		unmeasured := r.boundUnmeasuredTime(timing.firstEntryTime-previousTime) - skipped
-		if _, hasDeadline := r.cell.GetNextDeadline(); hasDeadline && unmeasured > timingTolerance {
-			timing.handoverStep = clock.Step{Start: start, End: start + unmeasured}
-		}
 		r.recordEntryAge()
 	}
-}
-
-func (r *replica) recordEntryAge() {
-	if now, isValid := r.config.Clock.GetClusterTime(); isValid {
-		r.expiry.timing.previousLeader = r.group.GetLeader()
-		r.expiry.timing.entryAge = now - r.getLastEntryTime()
-	}
-}
-
-// boundUnmeasuredTime returns how much of gap, the distance between the entries of two leaders, may be an offset
-// of their clocks. The running nodes of one region share their time. That of another region, or that from before a
-// restart, may be behind it.
-func (r *replica) boundUnmeasuredTime(gap int64) int64 {
-	timing, cluster := &r.expiry.timing, r.manager.cluster.Load()
-	if timing.previousLeader == 0 || cluster == nil {
-		return gap
-	}
-	previous, current := cluster.GetNode(timing.previousLeader), cluster.GetNode(r.group.GetLeader())
-	if previous != nil && current != nil && previous.Region == current.Region {
-		return 0
-	}
-	return min(gap, timing.entryAge)
 }
 
 // recordCommitDelay must receive each version with a deadline. That was computed at the proposal, and a TTL runs
@@ -139,13 +107,9 @@ func (r *replica) recordCommitDelay(version *record.Record) {
 
 // findUnknownStep returns the first step that the cell has not yet excluded from its TTLs.
 func (r *replica) findUnknownStep() (step clock.Step, isFound bool) {
-	skippedUntil, handover := r.cell.GetSkippedUntil(), r.expiry.timing.handoverStep
-	step, isFound = r.config.Expiry.FindStepAfter(skippedUntil)
+	step, isFound = r.config.Expiry.FindStepAfter(r.cell.GetSkippedUntil())
 	for isFound && step.End-step.Start > maxHiddenStep {
 		step, isFound = r.config.Expiry.FindStepAfter(step.End)
-	}
-	if handover.End > skippedUntil && (!isFound || handover.Start < step.Start) {
-		return handover, true
 	}
 	if isFound {
 		return step, true
@@ -155,8 +119,7 @@ func (r *replica) findUnknownStep() (step clock.Step, isFound bool) {
 
 // proposeTiming does not wait for a tick, because the next leader would not know the timing.
 func (r *replica) proposeTiming() {
-	timing := &r.expiry.timing
-	if (len(timing.commitDelays) > 0 || timing.handoverStep.End > r.cell.GetSkippedUntil()) && r.leadsExpiries() {
+	if len(r.expiry.timing.commitDelays) > 0 && r.leadsExpiries() {
 		r.scheduleExpiry()
 	}
 }

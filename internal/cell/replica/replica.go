@@ -40,6 +40,8 @@ type raftGroup interface {
 	Propose(data []byte) error
 	ProposeSplit(data []byte) error
 	CountUncommittedEntries() int
+	HasAppliedInTerm() bool
+	HasUnappliedProposals() bool
 	ConfirmReadWith(confirmer *multiraft.Confirmer, readCount int, done func(error))
 	ClaimLeadership(confirmer *multiraft.Confirmer, done func(error)) multiraft.LeaderClaim
 }
@@ -205,7 +207,6 @@ func (r *replica) GetApplyScope(data []byte) multiraft.ApplyScope {
 // ApplyState implements multiraft.ParallelMachine.
 func (r *replica) ApplyState(data []byte) error {
 	var err error
-	previousTime := r.getLastEntryTime()
 	if cell.IsSplitEntry(data) {
 		// The split retains its key.
 		err = r.applySplitEntry(bytes.Clone(data))
@@ -217,7 +218,7 @@ func (r *replica) ApplyState(data []byte) error {
 	if err != nil {
 		return fmt.Errorf("apply an entry of cell %d after revision %d: %w", r.id, r.cell.GetRevision(), err)
 	}
-	r.observeAppliedEntry(previousTime)
+	r.observeAppliedEntry()
 	r.publishLostIntervals()
 	r.publishPosition(data)
 	r.publishUnflushedGrowth()
@@ -231,6 +232,9 @@ func (r *replica) FinishApply(data []byte) {
 	r.idle.hasNewCommands = r.idle.hasNewCommands || !cell.IsAdvanceEntry(data)
 	r.recordMirrorLag()
 	r.proposeTiming()
+	if r.expiry.timing.firstEntryTime == 0 && r.group.IsLeader() {
+		r.group.RequestFlush() // The last Flush may have waited for this entry.
+	}
 	if listener := &r.manager.positionListener; listener.Load() != nil && r.group.IsLeader() {
 		if notify := listener.Swap(nil); notify != nil {
 			(*notify)()
@@ -287,6 +291,9 @@ func (r *replica) HandleVersion(version *record.Record) {
 
 // Flush implements multiraft.Machine.
 func (r *replica) Flush() {
+	if r.awaitsEarlierEntries() {
+		return
+	}
 	if r.group.CountUncommittedEntries() < maxUncommittedEntries {
 		r.proposeWrites()
 	} else {

@@ -155,8 +155,11 @@ func (r *replica) proposeEntry(attempts []Attempt) (proposedCount int, refusal *
 	if !isValid {
 		return 0, r.newInvalidClockError()
 	}
+	if r.awaitsEarlierEntries() {
+		return 0, newUnavailableError("the new leader of cell %d has not yet applied the entries of its predecessor", r.id)
+	}
 	r.writes.lastEntryTime = entryTime
-	entry := cell.AppendEntryHeader(r.loop.entryBuffer[:0], entryTime)
+	entry := r.appendHandoverStep(cell.AppendEntryHeader(r.loop.entryBuffer[:0], entryTime), entryTime)
 	hasFingerprints := r.manager.hasFeatureLevel(directory.FeatureLevelStrictApply)
 	for ; proposedCount < len(attempts) && len(entry) < targetEntryBytes; proposedCount++ {
 		prefetchFollowing(attempts, proposedCount)

@@ -37,6 +37,35 @@ func TestQuickRestartWithClocksAheadShortensNoTTL(t *testing.T) {
 	}
 }
 
+// The first entry of a term is empty, and the second has the time of its leader.
+func TestLeaderLossAfterQuickRestartShortensNoTTL(t *testing.T) {
+	const ttl = 15 * time.Second
+	for entryCount := range 3 {
+		t.Run(fmt.Sprint(entryCount+1), func(t *testing.T) {
+			options := newClockOptions(1)
+			options.seedCount = 8
+			runSeeds(t, options, func(s *scenario) {
+				s.StopLoad()
+				s.invariants.expectedLead = time.Second
+				startedAt, key := s.Scheduler.GetTime(), formatLeasedKey(s.cell, "key")
+				s.newLeaseStore(s.Nodes...).requirePut(key, &cutlinev1.PutRequest{TtlMs: uint64(ttl.Milliseconds())})
+				s.Scheduler.RunFor(3 * time.Second)
+				startNodes := cutPower(s.Nodes)
+				stepClocks(time.Second, s.Nodes...)
+				startNodes()
+				expectedCount := s.getCommittedCount(s.cell.ID) + 1 + entryCount
+				s.stepUntil(RecoveryTimeout, "a leader has committed its first entries", func() bool {
+					return s.getCommittedCount(s.cell.ID) >= expectedCount && s.FindLeader(s.cell.ID) != nil
+				})
+				leader := s.FindLeader(s.cell.ID)
+				s.partitionNodes(leader)
+				leader.Kill()
+				s.requireWholeTTL(s.newLeaseStore(excludeNodes(s.Nodes, leader)...), key, startedAt, ttl)
+			})
+		})
+	}
+}
+
 func TestMoveToRegionWithTimeAheadShortensNoTTL(t *testing.T) {
 	options := newClockOptions(2)
 	options.seedCount = 8

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -52,42 +51,5 @@ func TestKnownBugReacquiredLockAcceptsRequestFromBeforeItsLoss(t *testing.T) {
 		}
 		_, err := store.PutKey(delayed)
 		s.requireSuccess(err)
-	})
-}
-
-// The first leader after a restart corrects the deadlines with its third entry. A slow election counts as an outage,
-// which hides the bug, so the test requires a short TTL in at least one seed.
-func TestKnownBugLeaderLossAfterQuickRestartShortensTTL(t *testing.T) {
-	const ttl = 15 * time.Second
-	var shortCount atomic.Int64
-	t.Cleanup(func() {
-		if shortCount.Load() == 0 {
-			t.Error("no TTL ended early, so the bug is fixed")
-		}
-		t.Logf("%d TTLs ended early", shortCount.Load())
-	})
-	options := newClockOptions(1)
-	options.seedCount = 8
-	runSeeds(t, options, func(s *scenario) {
-		s.StopLoad()
-		s.invariants.expectedLead = time.Second
-		startedAt, key := s.Scheduler.GetTime(), formatLeasedKey(s.cell, "key")
-		s.newLeaseStore(s.Nodes...).requirePut(key, &cutlinev1.PutRequest{TtlMs: uint64(ttl.Milliseconds())})
-		s.Scheduler.RunFor(3 * time.Second)
-		startNodes := cutPower(s.Nodes)
-		stepClocks(time.Second, s.Nodes...)
-		startNodes()
-		expectedCount := s.getCommittedCount(s.cell.ID) + 2
-		s.stepUntil(RecoveryTimeout, "a leader has committed two entries", func() bool {
-			return s.getCommittedCount(s.cell.ID) >= expectedCount && s.FindLeader(s.cell.ID) != nil
-		})
-		leader := s.FindLeader(s.cell.ID)
-		s.partitionNodes(leader)
-		leader.Kill()
-		store := s.newLeaseStore(excludeNodes(s.Nodes, leader)...)
-		s.WaitUntil(RecoveryTimeout, "the key has expired", func() bool { return store.isAbsent(key) })
-		if s.Scheduler.GetTime()-startedAt < ttl {
-			shortCount.Add(1)
-		}
 	})
 }

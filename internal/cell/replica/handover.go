@@ -1,0 +1,67 @@
+package replica
+
+import (
+	"math"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell"
+	"github.com/muralto/cutline/internal/model/lease"
+	"github.com/muralto/cutline/internal/platform/clock"
+)
+
+// After a restart or a move, a part of the distance between the entries of two leaders may be an offset of their clocks.
+// The first entry of the new leader excludes that part from all TTLs. A later entry could be lost with that leader.
+
+// recordEntryAge follows an entry that the current leader has proposed.
+func (r *replica) recordEntryAge() {
+	if now, isValid := r.config.Clock.GetClusterTime(); isValid {
+		r.expiry.timing.previousLeader = r.group.GetLeader()
+		r.expiry.timing.entryAge = now - r.getLastEntryTime()
+	}
+}
+
+// boundUnmeasuredTime returns how much of gap, the distance between the entries of two leaders, may be an offset
+// of their clocks. The running nodes of one region share their time. That of another region, or that from before a
+// restart, may be behind it.
+func (r *replica) boundUnmeasuredTime(gap int64) int64 {
+	timing, cluster := &r.expiry.timing, r.manager.cluster.Load()
+	if timing.previousLeader == 0 || cluster == nil {
+		return gap
+	}
+	previous, current := cluster.GetNode(timing.previousLeader), cluster.GetNode(r.group.GetLeader())
+	if previous != nil && current != nil && previous.Region == current.Region {
+		return 0
+	}
+	return min(gap, timing.entryAge)
+}
+
+// awaitsEarlierEntries reports whether this leader must apply the entries of its predecessors before it proposes one.
+// They may hold a deadline, and the last of them starts the result of findHandoverStep.
+func (r *replica) awaitsEarlierEntries() bool {
+	return r.expiry.timing.firstEntryTime == 0 && r.group.IsLeader() &&
+		r.boundUnmeasuredTime(math.MaxInt64) > timingTolerance && r.group.HasUnappliedProposals()
+}
+
+// findHandoverStep returns the time before entryTime, that of the first entry of this leader, which may not have elapsed.
+func (r *replica) findHandoverStep(entryTime int64) (_ clock.Step, isFound bool) {
+	previousTime := r.getLastEntryTime()
+	start, unmeasured := max(previousTime, r.cell.GetSkippedUntil()), r.boundUnmeasuredTime(entryTime-previousTime)
+	if outage := cell.MeasureOutage(r.cell.GetRevision(), entryTime); outage > 0 {
+		start, unmeasured = max(start, entryTime), unmeasured-outage
+	}
+	_, hasDeadline := r.cell.GetNextDeadline()
+	return clock.Step{Start: start, End: start + unmeasured}, hasDeadline && unmeasured > timingTolerance
+}
+
+// appendHandoverStep appends the command for that step, if there is one, to the header of an entry at entryTime.
+func (r *replica) appendHandoverStep(entry []byte, entryTime int64) []byte {
+	if r.expiry.timing.firstEntryTime != 0 {
+		return entry
+	}
+	step, isFound := r.findHandoverStep(entryTime)
+	if !isFound {
+		return entry
+	}
+	arguments := lease.Arguments{StepStart: step.Start, StepEnd: step.End}
+	return cell.AppendCommand(entry, r.newLeaseOperation(cutlinev1.OperationExpire, &arguments))
+}
