@@ -4,6 +4,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/platform/codec"
 )
@@ -58,6 +59,18 @@ func (c *Cell) FindUnsettledLoss() (lostThrough int64) {
 func (c *Cell) MayHaveLostRanges(id int64) bool {
 	stored, isFound := c.findLease(lease.BuildKey(id))
 	return !isFound || c.mayHaveLostEnd(&stored)
+}
+
+// ListRangesOfRecoveredLease returns the ranges of the lease at key, if its grant precedes a recovery of the cell. They
+// alias the cell.
+func (c *Cell) ListRangesOfRecoveredLease(key []byte) []keyspace.Range {
+	if len(c.lostIntervals) == 0 {
+		return nil
+	}
+	if stored, isFound := c.findLease(key); isFound && c.mayHaveLostEnd(&stored) {
+		return stored.ListRanges()
+	}
+	return nil
 }
 
 // DecodeLeaseChecks returns the lease checks of a valid, encoded TxnRequest. It decodes no other field.

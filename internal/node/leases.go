@@ -20,6 +20,9 @@ func (n *Node) newExpiryConfig() replica.ExpiryConfig {
 			return n.Leases.ReleaseLease(id, ended, recoveryVersion)
 		},
 		AdvanceBarrier: func(recoveryVersion uint64) bool { return n.Leases.AdvanceBarrier(recoveryVersion) },
+		AnnounceRecovery: func(recoveryVersion uint64, ranges []keyspace.Range) bool {
+			return n.Leases.AnnounceRecovery(recoveryVersion, ranges)
+		},
 		RepairAttachments: func(attachments []lease.Attachment, cellKeys keyspace.Range, done func(bool)) {
 			n.Leases.RepairAttachments(attachments, cellKeys, done)
 		},

@@ -15,8 +15,8 @@ type Attempt struct {
 	//
 	// UNAVAILABLE, OVERLOADED and NO_SPACE guarantee that this attempt never takes
 	// effect. OUTCOME_UNKNOWN means that the write was proposed, and then leadership
-	// changed, the attempt timed out or its deadline had passed. All other results
-	// are final.
+	// changed, the attempt timed out, its deadline had passed or a renewal cannot be
+	// confirmed. All other results are final.
 	//
 	// A list covers the part of [key, end) that the cell owns. NextKey is where to
 	// continue, and is empty if [key, end) is exhausted.
@@ -26,6 +26,8 @@ type Attempt struct {
 	channel *writeChannel
 	// requestBytes is set while a queueUsage counts the attempt.
 	requestBytes int
+	// isUnconfirmedRenewal replaces a successful result by OUTCOME_UNKNOWN; see mayConfirmRenewal.
+	isUnconfirmedRenewal bool
 }
 
 // AttemptHandler receives the result of an Attempt.
@@ -34,6 +36,10 @@ type AttemptHandler interface {
 }
 
 func (a *Attempt) finishWithResult(result *cutlinev1.Result) {
+	if a.isUnconfirmedRenewal && result.Error == nil {
+		result = &cutlinev1.Result{Error: cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
+			"cell %d was recovered, and confirms a renewal only once the cells of its keys have learned that", a.Cell)}
+	}
 	if a.channel != nil {
 		a.channel.addResult(a, result)
 	} else {

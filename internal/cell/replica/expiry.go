@@ -35,6 +35,9 @@ type ExpiryConfig struct {
 	// AdvanceBarrier continues the barrier of the recoveries through recoveryVersion, and reports whether it
 	// is complete. It must not block.
 	AdvanceBarrier func(recoveryVersion uint64) (isComplete bool)
+	// AnnounceRecovery reports whether all cells of ranges refuse the releases from before recoveryVersion, and
+	// otherwise starts to tell them. It must not block or retain ranges.
+	AnnounceRecovery func(recoveryVersion uint64, ranges []keyspace.Range) (isComplete bool)
 	// RepairAttachments makes each live lease record its attachments, which are in cellKeys, and deletes
 	// the keys of absent leases. It must not block, and calls done on any goroutine.
 	RepairAttachments func(attachments []lease.Attachment, cellKeys keyspace.Range, done func(isComplete bool))

@@ -7,12 +7,14 @@ import (
 	"github.com/muralto/cutline/internal/model/lease"
 )
 
-// A release, and a write with a lease, act on an answer that the cell of the lease gave earlier. Two rules keep that
+// A release, and a write with a lease, act on an answer that the cell of the lease gave earlier. Three rules keep that
 // safe when a recovery replaces the state of a cell.
 //
 //  1. Each carries the recovery version that its node knew before it asked. If the cell of the lease may have been
 //     recovered since, the answer may be that of an earlier epoch, and the leader of the keys refuses it.
 //  2. Until the recovery barrier (package leases) is complete, a recovered cell lets no lock change hands.
+//  3. A recovered cell confirms no renewal of an earlier lease until the cells of its keys apply rule 1. The earlier
+//     epoch may still run in a partition with them, where it ends that lease one TTL after the last renewal that it has.
 
 // findCurrentDirectory returns the directory of the node, or nil if that has another epoch of the cell than
 // this replica.
@@ -28,7 +30,7 @@ func findEpoch(cluster *directory.Directory, key []byte) directory.Epoch {
 	return cluster.Cells[cluster.FindCellIndex(key)].Membership.GetEpoch()
 }
 
-// checkLeaseEpochs applies both rules to a write.
+// checkLeaseEpochs applies the first two rules to a write.
 func (r *replica) checkLeaseEpochs(operation *cutlinev1.Operation) *cutlinev1.Error {
 	if !operation.Type.IsTxn() && !operation.Type.HasLeaseArguments() {
 		return nil
@@ -77,6 +79,16 @@ func (r *replica) checkRecoveryVersion(cluster *directory.Directory, id int64, v
 	}
 	return newOverloadedError("lease %s was checked by a node with recovery version %d; cell %d has version %d",
 		cutlinev1.FormatLeaseID(id), version, r.id, latest)
+}
+
+// mayConfirmRenewal applies rule 3. The renewal takes effect in either case, so the lease keeps its other keys.
+func (r *replica) mayConfirmRenewal(leaseKey []byte) bool {
+	ranges := r.cell.ListRangesOfRecoveredLease(leaseKey)
+	if len(ranges) == 0 || !r.mayProposeLeaseCommands() || !r.manager.hasFeatureLevel(directory.FeatureLevelStrictApply) {
+		return true
+	}
+	cluster := r.findCurrentDirectory()
+	return cluster != nil && r.config.Expiry.AnnounceRecovery(cluster.RecoveryVersion, ranges)
 }
 
 func (r *replica) newUnsettledError() *cutlinev1.Error {

@@ -52,6 +52,9 @@ type waiter struct {
 }
 
 func (r *replica) acceptWrite(attempt *Attempt) {
+	if attempt.Operation.Type == cutlinev1.OperationRenewLease {
+		attempt.isUnconfirmedRenewal = !r.mayConfirmRenewal(attempt.Operation.Key)
+	}
 	if r.attachRetry(attempt) {
 		return
 	}

@@ -32,16 +32,24 @@ type recoveryBarrier struct {
 	// announcedAt and retryAt are elapsed times.
 	announcedAt, retryAt time.Duration
 	isBusy, isComplete   bool
+	// announcements has the start and the end of each cell as its key.
+	announcements map[[2]string]recoveryAnnouncement
+}
+
+// getBarrier returns the barrier of recoveryVersion, or that of a later one. The caller holds s.mutex.
+func (s *Service) getBarrier(recoveryVersion uint64) *recoveryBarrier {
+	if s.barrier == nil || s.barrier.recoveryVersion < recoveryVersion {
+		s.barrier = &recoveryBarrier{recoveryVersion: recoveryVersion, announcements: map[[2]string]recoveryAnnouncement{}}
+	}
+	return s.barrier
 }
 
 // AdvanceBarrier implements replica.ExpiryConfig.AdvanceBarrier.
 func (s *Service) AdvanceBarrier(recoveryVersion uint64) (isComplete bool) {
 	now := s.config.GetElapsed()
 	s.mutex.Lock()
-	if s.barrier == nil || s.barrier.recoveryVersion < recoveryVersion {
-		s.barrier = &recoveryBarrier{recoveryVersion: recoveryVersion}
-	}
-	barrier, announcedRevision := s.barrier, s.barrier.announcedRevision
+	barrier := s.getBarrier(recoveryVersion)
+	announcedRevision := barrier.announcedRevision
 	isComplete = barrier.isComplete || announcedRevision != 0 && now >= barrier.announcedAt+maxCheckAge
 	isRoundDue := !isComplete && !barrier.isBusy && now >= barrier.retryAt
 	barrier.isBusy = barrier.isBusy || isRoundDue
