@@ -118,22 +118,8 @@ func TestBackupOfMirrorHasLeasedRowsWithoutTheirLeaseCell(t *testing.T) {
 	lease, err := source.client.GrantLeaseWithID(t.Context(), 1, 2*time.Hour)
 	requireNoError(t, err)
 	revision := fmt.Sprint(source.runWrite("put", "r01/leader", "host7", "--lease", lease.ID.String()))
-	inRegion := "--endpoints=" + strings.Join(source.ListEndpoints("r00"), ",")
-	waitUntil(t, "the mirror has the write", func() error {
-		for _, cell := range source.getStatus().Cells {
-			for _, mirror := range cell.Mirrors {
-				if source.runCommand("get", "r01/leader", "--as-of", revision, "--replica", mirror.Node, inRegion).exitCode == 0 {
-					return nil
-				}
-			}
-		}
-		return errors.New("no mirror answers")
-	})
-	for _, node := range source.ListNodes() {
-		if node.Region == "r01" {
-			source.killNodes(node.Name)
-		}
-	}
+	inRegion := source.waitForMirror("r01/leader", revision, "r00")
+	source.killRegion("r01")
 	directory := t.TempDir()
 	source.runCommand("backup", directory, "--prefix", "r01/", "--as-of", revision, inRegion, "--timeout", "10s").
 		requireMessage(t, 0, "lacks the TTL and the owner of 1 leases")
@@ -141,4 +127,30 @@ func TestBackupOfMirrorHasLeasedRowsWithoutTheirLeaseCell(t *testing.T) {
 	target := startCluster(t, devcluster.Config{})
 	target.runCommand("restore", directory).requireMessage(t, 1, "1 leases got a TTL of one hour")
 	target.requireValues(map[string]string{"r01/leader": "host7"})
+}
+
+// waitForMirror waits until a mirror has key at revision, and returns the flag for the endpoints of region.
+func (c *testCluster) waitForMirror(key, revision, region string) (inRegion string) {
+	c.t.Helper()
+	inRegion = "--endpoints=" + strings.Join(c.ListEndpoints(region), ",")
+	waitUntil(c.t, "the mirror has the write", func() error {
+		for _, cell := range c.getStatus().Cells {
+			for _, mirror := range cell.Mirrors {
+				if c.runCommand("get", key, "--as-of", revision, "--replica", mirror.Node, inRegion).exitCode == 0 {
+					return nil
+				}
+			}
+		}
+		return errors.New("no mirror answers")
+	})
+	return inRegion
+}
+
+func (c *testCluster) killRegion(region string) {
+	c.t.Helper()
+	for _, node := range c.ListNodes() {
+		if node.Region == region {
+			c.killNodes(node.Name)
+		}
+	}
 }

@@ -36,6 +36,27 @@ func TestRestoredDeadlineIncludesOutageOfSource(t *testing.T) {
 	}
 }
 
+func TestBackupOfMirrorIncludesOutageThatContinues(t *testing.T) {
+	t.Parallel()
+	const outage = 3 * time.Second
+	c, ctx := startCluster(t, devcluster.Config{RegionCount: 2, NoDelay: true, Plan: provision.Plan{CellCount: 3}}), t.Context()
+	c.runCommand("rule", "set", "r01/", "--mirror", "r00", "--wait").requireExitCode(t, 0)
+	revision := c.runWrite("put", "r01/vm", "reserved", "--ttl", "1h")
+	inRegion := c.waitForMirror("r01/vm", fmt.Sprint(revision), "r00")
+	c.killRegion("r01")
+	time.Sleep(outage)
+	directory := t.TempDir()
+	c.runCommand("backup", directory, "--prefix", "r01/", "--as-of", fmt.Sprint(revision), inRegion).requireExitCode(t, 0)
+
+	target := startCluster(t, devcluster.Config{})
+	target.runCommand("restore", directory).requireExitCode(t, 0)
+	restored, err := target.client.Get(ctx, "r01/vm")
+	requireNoError(t, err)
+	if expected := revision + (time.Hour + outage - time.Second).Microseconds(); restored.ExpiresAt < expected {
+		t.Fatalf("the restored deadline is %d; expected at least %d", restored.ExpiresAt, expected)
+	}
+}
+
 // putLeasedKeys attaches the keys host/FIRST to host/END-1 to lease.
 func (c *testCluster) putLeasedKeys(lease client.LeaseID, firstIndex, endIndex int) {
 	c.t.Helper()

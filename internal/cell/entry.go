@@ -32,7 +32,9 @@ const (
 	hasFingerprint
 	// hasRevisionClass announces a directory.RevisionClass after the cost limit of a commandBoundedTxn.
 	hasRevisionClass
-	knownFlags = hasRevisionClass | hasIfRevision | hasMin | hasMax | hasPrincipal | hasFingerprint
+	// hasCheckedRules announces no field. It selects the apply rules of directory.FeatureLevelCheckedState.
+	hasCheckedRules
+	knownFlags = hasCheckedRules | hasRevisionClass | hasIfRevision | hasMin | hasMax | hasPrincipal | hasFingerprint
 )
 
 // maxTime bounds entry times and after_revision, so revisions cannot overflow.
@@ -138,6 +140,12 @@ func AppendRevisionClass(entry []byte, commandStart int, class directory.Revisio
 	return codec.AppendUint(entry, uint64(class))
 }
 
+// EnableCheckedRules is EnableFingerprint for hasCheckedRules, which needs directory.FeatureLevelCheckedState.
+func EnableCheckedRules(encodedCommand []byte) {
+	const flagsIndex = 1
+	encodedCommand[flagsIndex] |= hasCheckedRules
+}
+
 // GetFeatureLevel returns the level that a node needs to apply the valid entry in data.
 func GetFeatureLevel(data []byte) directory.FeatureLevel {
 	if isCompressedEntry(data) {
@@ -145,6 +153,9 @@ func GetFeatureLevel(data []byte) directory.FeatureLevel {
 	}
 	// A split entry has no commands.
 	_, commands, _ := decodeEntry(data, nil)
+	if slices.ContainsFunc(commands, func(decoded command) bool { return decoded.flags&hasCheckedRules != 0 }) {
+		return directory.FeatureLevelCheckedState
+	}
 	if slices.ContainsFunc(commands, func(decoded command) bool { return decoded.flags&hasFingerprint != 0 }) {
 		return directory.FeatureLevelStrictApply
 	}
@@ -262,7 +273,7 @@ func readCommand(reader *codec.Reader, decoded *command) error {
 func readTxnCommand(reader *codec.Reader, decoded *command) error {
 	decoded.value = reader.ReadBytes()
 	decoded.costLimit = NoCostLimit
-	if decoded.flags&^(hasPrincipal|hasFingerprint|hasRevisionClass) != 0 {
+	if decoded.flags&^(hasPrincipal|hasFingerprint|hasRevisionClass|hasCheckedRules) != 0 {
 		reader.Fail()
 	}
 	if decoded.operationType != commandBoundedTxn {

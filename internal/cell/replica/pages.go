@@ -38,8 +38,8 @@ type PageRequest struct {
 	// IsInteractive makes the first rows of each cell foreground work, like a list. With DigestOnly, rows are only
 	// counted, and their values have no cost. It needs directory.FeatureLevelStrictApply.
 	IsInteractive bool
-	// UsesCurrentDeadlines moves the deadline of each row by the outages and steps that the replica has applied since the
-	// write. It needs directory.FeatureLevelStrictApply.
+	// UsesCurrentDeadlines moves the deadline of each row by the outages and steps since the write, and by the time for
+	// which the replica has received no entry. It needs directory.FeatureLevelStrictApply.
 	UsesCurrentDeadlines bool
 
 	// skippedTime is that of the cell. ReadPage sets it.
@@ -123,7 +123,11 @@ func (m *Manager) ReadPage(request PageRequest, done func(*Page, error)) {
 		if len(owned.End) > 0 && request.Range.EndsAfter(owned.End) {
 			request.Range.End, nextCellKey = owned.End, owned.End
 		}
-		request.skippedTime = target.cell.GetSkippedTime()
+		if request.UsesCurrentDeadlines {
+			// The log does not yet show an outage that continues, as that of a mirror without its voters.
+			now, _ := m.config.Clock.GetClusterTime()
+			request.skippedTime = target.cell.GetSkippedTime() + cell.MeasureOutage(target.cell.GetRevision(), now)
+		}
 		view := target.history.NewView()
 		m.config.ReadWorkers.Post(func() {
 			page, err := m.readViewPage(view, &request)

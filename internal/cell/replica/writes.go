@@ -164,6 +164,7 @@ func (r *replica) proposeEntry(attempts []Attempt) (proposedCount int, refusal *
 	r.writes.lastEntryTime = entryTime
 	entry := r.appendHandoverStep(cell.AppendEntryHeader(r.loop.entryBuffer[:0], entryTime), entryTime)
 	hasFingerprints := r.manager.hasFeatureLevel(directory.FeatureLevelStrictApply)
+	hasCheckedRules := r.manager.hasFeatureLevel(directory.FeatureLevelCheckedState)
 	for ; proposedCount < len(attempts) && len(entry) < targetEntryBytes; proposedCount++ {
 		prefetchFollowing(attempts, proposedCount)
 		cpucache.PrefetchSpareCapacity(entry, maxPrefetchedValueBytes)
@@ -175,6 +176,9 @@ func (r *replica) proposeEntry(attempts []Attempt) (proposedCount int, refusal *
 		}
 		if hasFingerprints {
 			cell.EnableFingerprint(entry[commandStart:])
+		}
+		if hasCheckedRules {
+			cell.EnableCheckedRules(entry[commandStart:])
 		}
 	}
 	r.loop.entryBuffer = entry

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -19,6 +20,8 @@ type Scan struct {
 	snapshot     *cutlinev1.Snapshot
 	timeout      time.Duration
 	isDigestOnly bool
+	// refusesDeadlines is set if the caller needs current deadlines, which some node cannot return.
+	refusesDeadlines bool
 
 	mutex sync.Mutex
 	// segments are the unread parts, in key order.
@@ -49,12 +52,14 @@ func (s *Scan) MarkInteractive() {
 	}
 }
 
-// UseCurrentDeadlines sets replica.PageRequest.UsesCurrentDeadlines, if all nodes support that. It must precede ReadNext.
+// UseCurrentDeadlines sets replica.PageRequest.UsesCurrentDeadlines. Unless all nodes support that, the scan instead
+// fails at the first row with a deadline. It must precede ReadNext.
 func (s *Scan) UseCurrentDeadlines() {
 	isSupported := s.gateway.routes.Load().directory.FeatureLevel >= directory.FeatureLevelStrictApply
 	for _, unread := range s.segments {
 		unread.request.UsesCurrentDeadlines = isSupported
 	}
+	s.refusesDeadlines = !isSupported
 }
 
 // GetHighestPosition returns the highest position at which an unread part of the scan is read.
@@ -136,6 +141,9 @@ func (s *Scan) takePage() (*replica.Page, error) {
 	switch {
 	case first.err != nil:
 		return nil, first.err
+	case s.refusesDeadlines && slices.ContainsFunc(page.Rows, func(row *cutlinev1.Row) bool { return row.ExpiresAt != 0 }):
+		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID,
+			"the current deadline of a key, which a backup stores, needs feature level %d; upgrade all nodes", directory.FeatureLevelStrictApply)
 	case len(page.NextKey) > 0:
 		first.request.Range.Start = page.NextKey
 		first.request.IsContinuation = true
