@@ -24,11 +24,9 @@ func (c *command) restoresRows() bool {
 	return c.operationType == cutlinev1.OperationType_OPERATION_TYPE_RESTORE_ROWS
 }
 
-// keepsExistingKey reports whether c omits the row with origin if its key exists. A row that has expired at revision
-// would only delete that key.
-func (c *command) keepsExistingKey(origin *rowOrigin, revision int64) bool {
-	isExpired := c.restoresRows() && origin.expiresAt > 0 && origin.expiresAt <= revision
-	return c.flags&hasIfRevision != 0 || isExpired && c.flags&hasCheckedRules != 0
+// isExpiredRow reports whether the row of c with origin has expired at revision. It would only delete an existing key.
+func (c *command) isExpiredRow(origin *rowOrigin, revision int64) bool {
+	return c.flags&hasCheckedRules != 0 && c.restoresRows() && origin.expiresAt > 0 && origin.expiresAt <= revision
 }
 
 // writeRows stores the leading rows of write that the cell owns, all at the current
@@ -55,7 +53,7 @@ func (c *Cell) writeRows(write *command, observer Observer) (code outcomeCode, d
 		for index, key := range keys[:rowCount] {
 			var current record.Record
 			entry := c.table.Find(key, &current)
-			if entry.Exists() && write.keepsExistingKey(&origins[index], c.revision) {
+			if entry.Exists() && write.flags&hasIfRevision != 0 || entry.Exists() && write.isExpiredRow(&origins[index], c.revision) {
 				continue
 			}
 			c.startVersion(key, &current, write.principal)
