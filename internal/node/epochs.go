@@ -39,6 +39,7 @@ func (n *Node) startRecoveryService() {
 	n.Recovery = recovery.New(recovery.Config{
 		Endpoint: n.endpoint, Host: n.Host, Replicas: n.Replicas, Root: n.Root, Clock: n.clock,
 		Loop:         n.config.Executors.NewExecutor("epochs", 1),
+		FeatureLevel: n.getSupportedFeatureLevel(),
 		GetDirectory: n.GetDirectory, AcceptDirectory: n.acceptDirectory, GetLatestCut: n.rootService.GetLatestCut,
 	})
 	n.unloadedStarts = make(map[directory.GroupID][]byte)

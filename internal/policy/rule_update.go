@@ -50,7 +50,7 @@ func UpdateRules(cluster *directory.Directory, update RuleUpdate) ([]directory.R
 		if index < 0 {
 			rules, index = append(rules, directory.Rule{Prefix: update.Prefix}), len(rules)
 		}
-		if err := update.applyTo(&rules[index]); err != nil {
+		if err := update.applyTo(&rules[index], cluster.FeatureLevel); err != nil {
 			return nil, err
 		}
 		if err := update.applyMirrorsTo(&rules[index], cluster); err != nil {
@@ -75,7 +75,7 @@ func UpdateRules(cluster *directory.Directory, update RuleUpdate) ([]directory.R
 	return rules, validateKeyGroups(cluster, rules, update.Prefix)
 }
 
-func (u RuleUpdate) applyTo(rule *directory.Rule) error {
+func (u RuleUpdate) applyTo(rule *directory.Rule, level directory.FeatureLevel) error {
 	if err := validatePrefix(u.Prefix); err != nil {
 		return err
 	}
@@ -95,9 +95,7 @@ func (u RuleUpdate) applyTo(rule *directory.Rule) error {
 		if *u.GroupDepth > maxGroupDepth {
 			return newInvalid("group_depth is %d; the maximum is %d", *u.GroupDepth, maxGroupDepth)
 		}
-		if depth := int(*u.GroupDepth); depth != rule.GroupDepth {
-			rule.PreviousGroupDepth, rule.GroupDepth = rule.GroupDepth, depth
-		}
+		rule.SetGroupDepth(int(*u.GroupDepth), level)
 	}
 	return nil
 }

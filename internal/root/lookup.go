@@ -110,16 +110,30 @@ func (m *machine) findByNumber(number uint64, done cutCallback) {
 	}
 }
 
-// findFirst requires that the latest cut satisfies query. If the oldest retained cut
-// does too, then so may a collected one, and the answer is unknown.
+// findFirst requires that the latest cut satisfies query. If the oldest retained cut does too, it is the
+// answer only if its predecessor does not.
 func (m *machine) findFirst(query cut.Query, done cutCallback) {
-	if floor := m.state.Floor; floor.Number > 1 && query.IsSatisfiedBy(floor) {
-		done(nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_EXPIRED,
-			"the requested cut has expired; the oldest retained cut is %d, sealed at %d", floor.Number, floor.SealedAt))
+	floor := m.state.Floor
+	if floor.Number <= 1 || !query.IsSatisfiedBy(floor) {
+		m.readCut(query, done)
 		return
 	}
-	m.readCut(query, done)
+	// The log returns floor if it lacks the predecessor, after a recovery or a checkpoint of an earlier release.
+	m.readCut(cut.Query{MinNumber: floor.Number - 1}, func(predecessor *cut.Cut, err *cutlinev1.Error) {
+		switch {
+		case err != nil:
+			done(nil, err)
+		case query.IsSatisfiedBy(predecessor):
+			done(nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_EXPIRED,
+				"the requested cut has expired; the oldest retained cut is %d, sealed at %d", floor.Number, floor.SealedAt))
+		default:
+			done(floor, nil)
+		}
+	})
 }
+
+// updateLogFloor keeps the predecessor of the oldest retained cut in the log, for findFirst.
+func (m *machine) updateLogFloor() { m.log.SetFloor(max(m.state.Floor.Number, 1) - 1) }
 
 // findSealedBy returns the newest cut that was sealed at or before sealTime. It
 // requires that the latest cut was sealed later, which makes the answer final.

@@ -88,6 +88,7 @@ func loadMachine(service *Service, group raftGroup, store *checkpoint.Store) (mu
 	if err != nil {
 		return nil, err
 	}
+	m.updateLogFloor()
 	return m, nil
 }
 
@@ -133,7 +134,7 @@ func (m *machine) Apply(data []byte) error {
 	}
 	m.appliedAt = m.getElapsed()
 	m.service.logBytes.Add(uint64(len(data)))
-	m.log.SetFloor(m.state.Floor.Number)
+	m.updateLogFloor()
 	if m.state.Directory != previousDirectory {
 		m.publishDirectory()
 	}

@@ -45,7 +45,22 @@ func (m *machine) collectCuts() {
 	if m.state.HasExpiredPin(now) {
 		_ = m.group.Propose(state.EncodeFloorEntry(now, m.state.Floor))
 	}
+	m.proposeCreationTime(now)
 	m.proposeFloors(now, m.state.ListDueExpiryTimes(now))
+}
+
+// proposeCreationTime completes the directory of a cluster that 33a7810 created. Its `init` returned only after a cut
+// had a watermark, so every later write is above the first one. Once that cut has expired, the floors are above it.
+func (m *machine) proposeCreationTime(now int64) {
+	if !m.state.NeedsCreationTime() || m.state.Latest.Watermark == 0 || m.state.Floor.Watermark != 0 {
+		return
+	}
+	m.findFirst(cut.Query{MinWatermark: 1}, func(first *cut.Cut, err *cutlinev1.Error) {
+		// The first cuts may be in a lost interval, and a cut of a later epoch then follows earlier writes.
+		if err == nil && !m.isClosed && !cut.SpansRecovery(0, first.Number) {
+			_ = m.group.Propose(state.EncodeChangeEntry(now, &state.Change{CreationTime: first.Watermark}))
+		}
+	})
 }
 
 // proposeFloors looks up one cut at a time, and then ends the run of collectCuts.

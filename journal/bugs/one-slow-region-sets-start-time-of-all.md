@@ -9,6 +9,9 @@ already.
 
 **Fix.** A confirmed wall time is not lowered.
 
-**Cost.** None. The creation time is still that of the slowest region, so times between it and `init` read as empty, not as expired.
+The creation time was also that of the slowest region, so times between it and `init` read as empty. It is now at most 2 s below the median of the
+regions, and no node starts below it. With two regions the slower one still counts, as it does for the first revisions.
 
-**Tests.** `TestOneSlowRegionDoesNotSetStartTime`.
+**Cost.** None. A cluster keeps the creation time that it has.
+
+**Tests.** `TestOneSlowRegionDoesNotSetStartTime`, `provision.TestCreationTimeIsLowestPossibleClusterTime`.

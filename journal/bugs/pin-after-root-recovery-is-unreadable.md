@@ -8,5 +8,8 @@
 - **Cost:** After a long outage, a snapshot that is older than its window may be readable and yet cannot be pinned. The root state has new fields at
   the new feature level.
 - **Test:** `TestRecoveredRootPinsNothingThatLostRootMayHaveCollected`.
-- **Limits:** The bound uses the windows and pins of the recovered root. It is too low if the lost root had also shortened a window, or deleted a pin
-  of the same snapshot, and no survivor learned of it.
+- **Second fix:** That bound is too low if the lost root had also shortened a window, or deleted a pin of the same snapshot. The directory now has the
+  time of the recovery, and `CreatePin` reads one row of each cell at every position before it. Refusing such pins outright was rejected, because
+  backups of older pins would fail. The read makes those pins depend on their cells (`TestRecoveredRootPinsNoSnapshotOfLostPinDeletion`).
+- **Limits:** One replica of each cell is read, and only by a node that has learned of the recovery. A pin whose deletion was lost is listed again, and
+  its reads may fail as expired.

@@ -10,4 +10,5 @@
   The new revisions are ahead of the surviving region, and a deadline is compared with them. Writes therefore time out until the lead is below their timeout.
 - **Test:** `TestRecoveryOfCellWhoseTimeIsAhead`.
 - **Limits:** A lead that arises while the region reaches no survivor, as by a restart with wrong wall clocks, cannot be known: the survivors are in
-  the same state for every size of it.
+  the same state for every size of it, so any end that they choose is too early for some lead. The region would have to limit its own revisions to a
+  bound from the root, and then refuse writes in a long partition, which the guarantees forbid (`TestKnownBugLostIntervalOmitsLeadThatAroseInPartition`).

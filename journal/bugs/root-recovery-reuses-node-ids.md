@@ -10,5 +10,8 @@
 - **Cost:** A new root change at the new feature level, and a new file on the nodes of a recovered cluster. The look-up of such a returned node takes
   linear time.
 - **Test:** `TestRecoveredRootReusesNoNodeIDAndRegainsNodes`.
-- **Limits:** IDs still repeat until a rolling upgrade from 7bd288b has ended. A node whose join was lost returns only after a member that knew of the
+- **During an upgrade:** IDs still repeated below the feature level, which dead nodes never advertise. The recovery now enables that level itself, and is
+  refused while a node that answers has not reported it. Refusing joins instead was rejected: the replicas of the dead nodes could then never be
+  replaced. The cost is that survivors must be upgraded first, and other nodes before they return (`TestRootRecoveryDuringUpgradeReusesNoNodeID`).
+- **Limits:** A node of an earlier release that receives the command does neither. A node whose join was lost returns only after a member that knew of the
   join has returned.

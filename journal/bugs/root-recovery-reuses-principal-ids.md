@@ -13,5 +13,4 @@
   an ID takes up to 4 more bytes in each version.
 - **Test:** `TestRecoveredRootReusesNoPrincipalIDAndRegainsRevocations`, `TestUncommittedEntriesAllocateNoID`,
   `TestRightsOfEarlierRootEpochAreNotReused`, `TestPrincipalIDsOfRecoveredClustersAreMappedByName`.
-- **Limits:** Until a rolling upgrade from 7bd288b has ended, IDs are still indexes, because that release must apply the same log. Rights are correct
-  even then.
+- **During an upgrade:** The recovery enables the feature level, as for [node IDs](root-recovery-reuses-node-ids.md).

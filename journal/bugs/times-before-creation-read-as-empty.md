@@ -18,7 +18,11 @@ continued without an error, so its client kept keys that the restore had discard
 needs no root. As-of reads, pins, cut lookups, watches and key histories below it fail as expired. Revision 0 (etcd's `start_revision` 1) names no time, and
 still selects the first write.
 
-**Limits.** A cluster that an earlier version created has no `created_at`, and relies on its floors. If the source cluster still wrote after the
+A cluster that 33a7810 created has no `created_at`. Once all nodes are upgraded, the root records the watermark of its first complete cut, or the time
+of an earlier pin. The `init` of that release waited for this cut, so only a write that was sent while `init` ran can be below it. Such a write stays
+in all later snapshots, but its own revision is refused as a time (`TestClusterOfFirstReleaseGetsCreationTime`).
+
+**Limits.** If the source cluster still wrote after the
 new one was created, those revisions are also valid times of the new one.
 
 **Tests.** `tests.TestTimesBeforeClusterCreationAreExpired` and `provision.TestCreationTimeIsLowestPossibleClusterTime`.

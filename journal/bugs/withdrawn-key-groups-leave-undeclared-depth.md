@@ -1,13 +1,13 @@
-# Two withdrawn declarations leave an undeclared depth (open)
+# Two withdrawn declarations left an undeclared depth
 
 **Found by** independent testing of key groups at 7bd288b.
 
 **Symptom.** Depths 2 and 3 failed in a partition, and the rule then had depth 4.
 
-**Cause.** Each declaration overwrites the previous depth, even an unconfirmed one.
+**Cause.** Each declaration overwrote the previous depth, even an unconfirmed one.
 
-**Fix.** Not attempted yet.
+**Fix.** A rule keeps its distinct earlier depths, and a withdrawal restores the newest that the boundary permits.
 
-**Cost.** None.
+**Cost.** A new field of a rule, once all nodes are upgraded.
 
-**Tests.** `tests/knownbugs/testdata/withdrawn-key-groups-leave-undeclared-depth`.
+**Tests.** `TestWithdrawnKeyGroupsRestoreDeclaredDepth`.

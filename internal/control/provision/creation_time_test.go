@@ -19,6 +19,8 @@ func TestCreationTimeIsLowestPossibleClusterTime(t *testing.T) {
 		{[][]time.Duration{{0, 0, -time.Hour}}, -time.Duration(clock.MaxWallClockLead) * time.Microsecond},
 		{[][]time.Duration{{0, 0, 0}, {time.Hour, time.Hour, time.Hour}}, 0},
 		{[][]time.Duration{{0, 0, 0}, {0, -time.Hour, -time.Hour}}, -time.Hour},
+		{[][]time.Duration{{0}, {0}, {-time.Second}}, -time.Second},
+		{[][]time.Duration{{0}, {0}, {-time.Hour}}, -time.Duration(clock.MaxRegionOffset) * time.Microsecond},
 	} {
 		var descriptions []*cutlinev1.DescribeNodeResponse
 		for regionIndex, offsets := range test.offsetsByRegion {

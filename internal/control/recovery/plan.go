@@ -92,6 +92,30 @@ func (s *survey) planRoot(planned *plan) error {
 	return err
 }
 
+// buildEpochDirectory returns the directory for the source of a new epoch of the root. Below
+// directory.FeatureLevelStrictApply, that epoch would reuse the IDs of lost nodes and principals. Dead nodes never
+// advertise a level, so the recovery enables it, and fails unless all nodes that answer support it.
+func (s *survey) buildEpochDirectory() (*directory.Directory, error) {
+	const requiredLevel = directory.FeatureLevelStrictApply
+	if s.cluster.FeatureLevel >= requiredLevel {
+		return s.cluster, nil
+	}
+	var outdatedNames []string
+	for _, node := range s.cluster.Nodes {
+		if report := s.reports[node.ID]; report != nil && report.FeatureLevel < requiredLevel {
+			outdatedNames = append(outdatedNames, node.Name)
+		}
+	}
+	if len(outdatedNames) > 0 {
+		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,
+			"nothing was changed, because a root at feature level %d could reuse the IDs of lost nodes and principals; "+
+				"upgrade the nodes %q, one at a time, and repeat the command", s.cluster.FeatureLevel, outdatedNames)
+	}
+	cluster := s.cluster.Clone()
+	cluster.FeatureLevel = requiredLevel
+	return cluster, nil
+}
+
 // describeRecovered completes described. recovery is nil for a cell that has split off since, and if a recovery of
 // the root has lost it.
 func (s *survey) describeRecovered(

@@ -35,6 +35,8 @@ type Config struct {
 	Replicas *replica.Manager
 	Root     *root.Client
 	Clock    *clock.Cluster
+	// FeatureLevel is the level that this node supports.
+	FeatureLevel directory.FeatureLevel
 	// Loop may be busy for milliseconds at a time.
 	Loop         executor.Executor
 	GetDirectory func() *directory.Directory
@@ -134,6 +136,11 @@ func (c *command) recoverCells(planned *plan) {
 // source could start the epoch and fail unnoticed, and the next command would start the same epoch elsewhere.
 // Neither of the two roots would then fence the other.
 func (c *command) recoverRoot(planned *plan) {
+	cluster, err := c.survey.buildEpochDirectory()
+	if err != nil {
+		c.done(nil, err)
+		return
+	}
 	var holders []directory.NodeID
 	for _, survivor := range c.survey.replicas[directory.RootGroupID] {
 		holders = append(holders, survivor.ID.GetNode())
@@ -144,7 +151,7 @@ func (c *command) recoverRoot(planned *plan) {
 				len(reserved), len(holders), planned.root.GetEpoch()))
 			return
 		}
-		start := &call{StartEpoch: planned.root, Directory: c.survey.cluster.Encode()}
+		start := &call{StartEpoch: planned.root, Directory: cluster.Encode()}
 		// The next command shows whether the source has started.
 		c.callNodes(directory.ListNodes(planned.root.Voters), start, func(map[directory.NodeID][]byte) {
 			c.done(planned.markStarting(), nil)

@@ -15,6 +15,8 @@ import (
 type nodeReport struct {
 	DirectoryVersion uint64           `json:"directory_version"`
 	Replicas         []*replicaReport `json:"replicas"`
+	// FeatureLevel is the level that the node supports, or 0 if its release does not report it.
+	FeatureLevel directory.FeatureLevel `json:"feature_level,omitempty"`
 	// Tombstones may be newer than the directory, if a group has just moved away from the node.
 	Tombstones map[directory.GroupID]directory.Membership `json:"tombstones,omitempty"`
 }
@@ -54,6 +56,7 @@ func (s *Service) buildReport(done func(*nodeReport)) {
 		s.config.Loop.Post(func() {
 			report := &nodeReport{
 				DirectoryVersion: s.config.GetDirectory().Version, Tombstones: s.config.Host.ListTombstones(),
+				FeatureLevel: s.config.FeatureLevel,
 			}
 			for _, status := range statuses {
 				report.Replicas = append(report.Replicas, s.describeReplica(status))

@@ -48,6 +48,7 @@ type keyBackend interface {
 	Execute(operations []*cutlinev1.Operation, done func(*cutlinev1.Result))
 	Get(request *cutlinev1.GetRequest, timeout time.Duration, done func(*cutlinev1.GetResponse, error))
 	GetStatus(timeout time.Duration, done func(*cutlinev1.Status, error))
+	CheckPinHistory(request *cutlinev1.CreatePinRequest, timeout time.Duration, done func(error))
 	MeasurePins(pins []*cutlinev1.Pin, timeout time.Duration, done func(*cutlinev1.ListPinsResponse, error))
 }
 

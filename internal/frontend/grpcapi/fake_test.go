@@ -226,3 +226,7 @@ func checkCode(t *testing.T, err error, expected cutlinev1.ErrorCode) {
 		t.Fatalf("error is %v; expected %v", err, expected)
 	}
 }
+
+func (*fakeBackend) CheckPinHistory(_ *cutlinev1.CreatePinRequest, _ time.Duration, done func(error)) {
+	done(nil)
+}

@@ -22,6 +22,12 @@ func (s *storeService) CreatePin(ctx context.Context, request *cutlinev1.CreateP
 	if !utf8.ValidString(request.Name) {
 		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "pin name %.256q is not valid UTF-8", request.Name)
 	}
+	_, err := awaitRead(ctx, s.server, func(backend *storeBackend, done func(struct{}, error)) {
+		backend.keys.CheckPinHistory(request, getTimeout(ctx), func(err error) { done(struct{}{}, err) })
+	})
+	if err != nil {
+		return nil, err
+	}
 	return awaitChange(ctx, s.server, func(backend *storeBackend, done func(*cutlinev1.Pin, error)) {
 		principal := s.server.getCaller(ctx).GetRights().GetPrincipalID()
 		backend.root.CreatePinAs(principal, request, getTimeout(ctx), done)

@@ -63,15 +63,13 @@ func (c *Cell) GetReportGeneration() uint32 {
 // Recovery describes the last recovery of a group.
 type Recovery struct {
 	SourceNode NodeID `json:"source_node"`
-
-	// The remaining fields apply only to cells.
-
-	// SourceCell is the cell of the source. It is an ancestor if the source has not applied the split that
-	// created this cell, and 0 if the cell starts again without keys.
+	// SourceCell and SourceEnd apply only to cells. SourceCell is the cell of the source. It is an ancestor if the
+	// source has not applied the split that created this cell, and 0 if the cell starts again without keys.
 	SourceCell GroupID `json:"source_cell,omitempty"`
 	// SourceEnd is the end of the keys of the source.
 	SourceEnd []byte `json:"source_end,omitempty"`
-	// LostThrough is at least every revision of the earlier epochs.
+	// LostThrough is at least every revision of the earlier epochs. For the root it is a time after the recovery,
+	// and 0 until the first entry with a time at FeatureLevelCheckedState.
 	LostThrough int64 `json:"lost_through,omitempty"`
 }
 

@@ -49,11 +49,36 @@ func (d *Directory) WithdrawKeyGroups(key []byte) {
 		if !rule.GetGroupRule().IsInsideGroup(key) {
 			continue
 		}
-		// The previous depth is illegal only if it was being declared too.
-		for rule.GroupDepth = rule.PreviousGroupDepth; rule.GetGroupRule().IsInsideGroup(key); {
-			rule.GroupDepth++
+		// A previous depth is illegal only if it was being declared too.
+		rule.restorePreviousDepth()
+		for rule.GetGroupRule().IsInsideGroup(key) && rule.PreviousGroupDepth != rule.GroupDepth {
+			rule.restorePreviousDepth()
 		}
-		rule.PreviousGroupDepth = rule.GroupDepth
+		// A rule from before FeatureLevelCheckedState has no EarlierGroupDepths.
+		for rule.GetGroupRule().IsInsideGroup(key) {
+			rule.GroupDepth++
+			rule.PreviousGroupDepth = rule.GroupDepth
+		}
 		d.KeyGroupsVersion++
 	}
+}
+
+// restorePreviousDepth undoes SetGroupDepth. It leaves PreviousGroupDepth equal to GroupDepth if no earlier one is known.
+func (r *Rule) restorePreviousDepth() {
+	r.GroupDepth = r.PreviousGroupDepth
+	if len(r.EarlierGroupDepths) > 0 {
+		r.PreviousGroupDepth, r.EarlierGroupDepths = r.EarlierGroupDepths[0], r.EarlierGroupDepths[1:]
+	}
+}
+
+// SetGroupDepth declares depth in a cluster with level, and records the depths that WithdrawKeyGroups may restore.
+func (r *Rule) SetGroupDepth(depth int, level FeatureLevel) {
+	if depth == r.GroupDepth {
+		return
+	}
+	if level >= FeatureLevelCheckedState {
+		earlier := slices.Concat([]int{r.PreviousGroupDepth}, r.EarlierGroupDepths)
+		r.EarlierGroupDepths = slices.DeleteFunc(earlier, func(other int) bool { return other == r.GroupDepth })
+	}
+	r.PreviousGroupDepth, r.GroupDepth = r.GroupDepth, depth
 }

@@ -23,6 +23,9 @@ type Rule struct {
 	GroupDepth int `json:"group_depth,omitempty"`
 	// PreviousGroupDepth returns if a concurrent split prevents the declaration of GroupDepth.
 	PreviousGroupDepth int `json:"previous_group_depth,omitempty"`
+	// EarlierGroupDepths holds the distinct depths before PreviousGroupDepth, newest first, because that may be
+	// unconfirmed too. It needs FeatureLevelCheckedState.
+	EarlierGroupDepths []int `json:"earlier_group_depths,omitempty"`
 	// GroupsOmitLeases is keyspace.GroupRule.OmitsLeases. It needs FeatureLevelStrictApply.
 	GroupsOmitLeases bool `json:"groups_omit_leases,omitempty"`
 	// AuthorID is the principal against whose quota this counts, or 0.

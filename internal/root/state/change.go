@@ -42,6 +42,8 @@ type Change struct {
 	// MergeLostChanges and RecordLosses need directory.FeatureLevelStrictApply.
 	MergeLostChanges *directory.LostChanges `json:"merge_lost_changes,omitempty"`
 	RecordLosses     []CellLosses           `json:"record_losses,omitempty"`
+	// CreationTime needs directory.FeatureLevelCheckedState.
+	CreationTime int64 `json:"creation_time,omitempty"`
 }
 
 // MembershipUpdate records the membership of the root or of a cell.
@@ -101,6 +103,9 @@ func (s *State) applyChange(change *Change) *Result {
 		return &Result{ID: change.ID}
 	case len(change.RecordLosses) > 0:
 		s.recordLosses(change.RecordLosses)
+		return &Result{ID: change.ID}
+	case change.CreationTime != 0:
+		s.recordCreationTime(change.CreationTime)
 		return &Result{ID: change.ID}
 	case change.Join != nil:
 		return &Result{ID: change.ID, Error: s.joinNode(*change.Join, change.CertificateIssuedAt)}

@@ -80,6 +80,9 @@ func (s *State) Apply(entry []byte) (Outcome, error) {
 	if s.ArePinFloorsDue && now != 0 {
 		s.setPinFloors()
 	}
+	if now != 0 {
+		s.recordRecoveryTime()
+	}
 	switch {
 	case entryType == entryTimeGap:
 		return Outcome{}, nil

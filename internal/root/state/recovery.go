@@ -102,6 +102,18 @@ func (s *State) recoverRoot(recovery *RootRecovery) *cutlinev1.Error {
 	return nil
 }
 
+// recordRecoveryTime follows an entry with a time. It also covers a recovery from before
+// directory.FeatureLevelCheckedState.
+func (s *State) recordRecoveryTime() {
+	recovery := s.Directory.RootRecovery
+	if recovery == nil || recovery.LostThrough != 0 || s.Directory.FeatureLevel < directory.FeatureLevelCheckedState {
+		return
+	}
+	s.Directory = s.Directory.Clone()
+	s.Directory.RootRecovery = &directory.Recovery{SourceNode: recovery.SourceNode, LostThrough: s.Time}
+	s.Directory.Version++
+}
+
 // startAccessEpoch moves the versions and the new IDs of principals to the range of the root's epoch. It follows
 // every change, so that it also covers a recovery from before directory.FeatureLevelStrictApply.
 func (s *State) startAccessEpoch() {
@@ -126,7 +138,7 @@ func (s *State) mergeLostChanges(lost *directory.LostChanges) {
 }
 
 // BuildEpochEntries returns the entries that continue s in the epoch of first. s has applied the committed entries
-// of the source, and surveyed is the newest directory of any survivor.
+// of the source, and surveyed is the newest directory of any survivor, with the feature level that the epoch needs.
 //
 // Another leader may have replaced the uncommitted entries, and given their versions and IDs another meaning. Those
 // that change the directory therefore never enter the log. They count only if no survivor is ahead of s, and they
@@ -155,6 +167,7 @@ func (s *State) BuildEpochEntries(
 			newest.Access.Intersect(&other.Access)
 		}
 	}
+	newest.FeatureLevel = max(newest.FeatureLevel, surveyed.FeatureLevel)
 	// The entry has no time, so that the first leader accounts for the outage as a gap, and nothing expires by it.
 	recovery := &RootRecovery{Membership: first, NewestDirectory: newest.Encode()}
 	return append(entries, EncodeChangeEntry(0, &Change{RecoverRoot: recovery}))

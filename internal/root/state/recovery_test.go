@@ -71,27 +71,16 @@ func TestRecoveredRootPinsNothingThatLostRootMayHaveCollected(t *testing.T) {
 	assertEqual(t, "a later pin in that window", createPin(2*recoveredAt, "recent", windowStart), codeOK)
 }
 
-// An earlier release must be able to apply the log, so IDs have no epoch until the rolling upgrade has ended.
-func TestKnownBugRecoveryDuringUpgradeReusesNodeID(t *testing.T) {
+func TestRecoveryDuringUpgradeReusesNoNodeID(t *testing.T) {
 	source := New(newDirectory(1))
-	lost, recovered := *source, startNextEpoch(t, *source, source.Directory)
+	surveyed := source.Directory.Clone()
+	surveyed.FeatureLevel = directory.FeatureLevelStrictApply
+	lost, recovered := *source, startNextEpoch(t, *source, surveyed)
 	applyNewChange(t, &lost, 1, newJoin("n2", "lost", directory.FeatureLevelStrictApply))
 	applyNewChange(t, recovered, 1, newJoin("n3", "new", directory.FeatureLevelStrictApply))
-	assertEqual(t, "the new ID", recovered.Directory.FindNodeByDisk("new").ID, lost.Directory.FindNodeByDisk("lost").ID)
-}
-
-// No survivor knows that the lost root has deleted a pin, and so has let the cells collect its snapshot.
-func TestKnownBugRecoveredRootPinsSnapshotOfLostPinDeletion(t *testing.T) {
-	source := newStrictState(1)
-	applyNewChange(t, source, 100, Change{CreatePin: &PinRequest{Name: "deleted", AsOf: 50}})
-	lost, recovered := *source, startNextEpoch(t, *source, source.Directory)
-	report := []cut.Report{{Cell: directory.FirstCellID, Position: 100}}
-	floor := applyEntry(t, &lost, new(ReportEncoder).EncodeEntry(&lost, 100, report)).Cut
-	applyNewChange(t, &lost, 100, Change{DeletePin: new("deleted")})
-	applyEntry(t, &lost, EncodeFloorEntry(1000, floor))
-	creation := Change{CreatePin: &PinRequest{Name: "new", AsOf: 50}}
-	assertEqual(t, "the result on the lost root", applyNewChange(t, &lost, 2000, creation), codeExpired)
-	assertEqual(t, "the result on the recovered root", applyNewChange(t, recovered, 2000, creation), codeOK)
+	if id := recovered.Directory.FindNodeByDisk("new").ID; id == lost.Directory.FindNodeByDisk("lost").ID {
+		t.Fatalf("node ID %d is used again", id)
+	}
 }
 
 func TestRecoveryOfCellWhoseTimeIsAhead(t *testing.T) {

@@ -1,0 +1,30 @@
+package root
+
+import (
+	"testing"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/root/state"
+)
+
+func TestClusterOfFirstReleaseGetsCreationTime(t *testing.T) {
+	for _, times := range []struct{ pinnedAt, expected int64 }{{pinnedAt: 70, expected: 50}, {pinnedAt: 30, expected: 30}} {
+		c := startCluster(t)
+		c.reportPosition(100)
+		c.reportPosition(200)
+		snapshot := &cutlinev1.Snapshot{Selector: &cutlinev1.Snapshot_AsOf{AsOf: times.pinnedAt}}
+		runCall(c, codeOK, func(done func(*cutlinev1.Pin, error)) {
+			c.client.CreatePin(&cutlinev1.CreatePinRequest{Name: "audit", Snapshot: snapshot}, testTimeout, done)
+		})
+		c.scheduler.RunFor(time.Second)
+		assertEqual(t, "CreatedAt before the upgrade", c.runSync(0).directory.CreatedAt, int64(0))
+		for _, upgraded := range c.nodes[1:] {
+			update := state.FeatureLevelUpdate{Node: upgraded.id, Level: directory.FeatureLevelCheckedState}
+			c.client.UpdateFeatureLevel(update, testTimeout, func(err error) { assertEqual(t, "update error", err, nil) })
+		}
+		c.scheduler.RunFor(2 * time.Second)
+		assertEqual(t, "CreatedAt", c.runSync(0).directory.CreatedAt, times.expected)
+	}
+}

@@ -1,0 +1,64 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/node"
+)
+
+func checkPinHistory(s *scenario, gateway *Node, snapshot *cutlinev1.Snapshot) cutlinev1.ErrorCode {
+	_, err := awaitRequest(s, gateway, func(running *node.Node, respond func(struct{}, error)) {
+		request := &cutlinev1.CreatePinRequest{Name: "new", Snapshot: snapshot}
+		running.Gateway.CheckPinHistory(request, attemptTimeout, func(err error) { respond(struct{}{}, err) })
+	})
+	return cutlinev1.ConvertError(err).GetCode()
+}
+
+func TestRecoveredRootPinsNoSnapshotOfLostPinDeletion(t *testing.T) {
+	options := scenarioOptions{Config: shortRetention}
+	options.RegionCount, options.HasRecoveries = 2, true
+	runScenario(t, options, func(s *scenario) {
+		lostNodes, survivors := s.ListRegionNodes(0), s.ListRegionNodes(1)
+		// Each call replaces the files that a later snapshot needs.
+		overwriteKey := func() {
+			for range 50 {
+				s.putRandomValue(formatKey(s.cell, "key"), 4<<10, lostNodes[0])
+				s.Scheduler.RunFor(200 * time.Millisecond)
+			}
+		}
+		createPin := func(name string) *cutlinev1.Snapshot {
+			asOf := s.waitForPut(failoverTimeout, formatKey(s.cell, "key"), lostNodes...).Revision
+			snapshot := &cutlinev1.Snapshot{Selector: &cutlinev1.Snapshot_AsOf{AsOf: asOf}}
+			_, err := awaitRequest(s, lostNodes[0], func(running *node.Node, respond func(*cutlinev1.Pin, error)) {
+				running.Root.CreatePin(&cutlinev1.CreatePinRequest{Name: name, Snapshot: snapshot}, attemptTimeout, respond)
+			})
+			s.requireSuccess(err)
+			overwriteKey()
+			return snapshot
+		}
+		kept, deleted := createPin("kept"), createPin("deleted")
+		s.partitionNodes(lostNodes...)
+		s.Scheduler.RunFor(3 * time.Second)
+		_, err := awaitRequest(s, lostNodes[0], func(running *node.Node, respond func(struct{}, error)) {
+			running.Root.DeletePin("deleted", nil, attemptTimeout, func(err error) { respond(struct{}{}, err) })
+		})
+		s.requireSuccess(err)
+		overwriteKey()
+		cutPower(lostNodes)
+		s.RecoverGroups(newRootRecovery(), survivors...)
+		s.Heal()
+		s.waitForHealth()
+		s.Scheduler.RunFor(3 * time.Second)
+
+		s.requireSuccess(s.getPinError("deleted", survivors[0]))
+		for _, snapshot := range []*cutlinev1.Snapshot{deleted, {Selector: &cutlinev1.Snapshot_Pin{Pin: "deleted"}}} {
+			code := checkPinHistory(s, survivors[0], snapshot)
+			s.require(code == cutlinev1.ErrorCode_ERROR_CODE_EXPIRED, "a pin of {%v} has the code %v; expected EXPIRED", snapshot, code)
+		}
+		code := checkPinHistory(s, survivors[0], kept)
+		s.require(code == cutlinev1.ErrorCode_ERROR_CODE_UNSPECIFIED, "a pin of the kept snapshot has the code %v", code)
+		s.require(survivors[0].GetRunning().GetDirectory().RootRecovery.LostThrough > deleted.GetAsOf(), "the recovery has no time")
+	})
+}
