@@ -7,6 +7,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/platform/codec"
 	"github.com/muralto/cutline/internal/platform/cpucache"
 )
@@ -153,7 +154,7 @@ func GetFeatureLevel(data []byte) directory.FeatureLevel {
 	}
 	// A split entry has no commands.
 	_, commands, _ := decodeEntry(data, nil)
-	if slices.ContainsFunc(commands, func(decoded command) bool { return decoded.flags&hasCheckedRules != 0 }) {
+	if slices.ContainsFunc(commands, func(decoded command) bool { return decoded.needsCheckedState() }) {
 		return directory.FeatureLevelCheckedState
 	}
 	if slices.ContainsFunc(commands, func(decoded command) bool { return decoded.flags&hasFingerprint != 0 }) {
@@ -172,6 +173,19 @@ func GetFeatureLevel(data []byte) directory.FeatureLevel {
 		return directory.FeatureLevelBoundedTxn
 	}
 	return directory.FeatureLevelInitial
+}
+
+// needsCheckedState reports whether c needs directory.FeatureLevelCheckedState.
+func (c *command) needsCheckedState() bool {
+	if c.flags&hasCheckedRules != 0 {
+		return true
+	}
+	if c.operationType.HasLeaseArguments() {
+		arguments, _ := lease.DecodeArguments(c.value) // Apply refuses malformed arguments.
+		return arguments.NeedsCheckedState()
+	}
+	return c.operationType == cutlinev1.OperationType_OPERATION_TYPE_TXN &&
+		slices.ContainsFunc(DecodeLeaseChecks(c.value), (*cutlinev1.LeaseCheck).GetAcceptsAnyCondition)
 }
 
 // decodeEntry returns the time of an entry, and appends its commands to commands.

@@ -214,6 +214,10 @@ func (c *Cell) releaseKeys(write *command, arguments *lease.Arguments, observer 
 	if c.expiry.barrier.applyStep(arguments, c.revision) {
 		return nextKey
 	}
+	if arguments.Action == lease.ActionAdoptLock {
+		c.adoptLock(arguments.ID)
+		return nextKey
+	}
 	c.expiry.recordLeaseEnd(arguments.ID, min(arguments.EndRevision, c.revision))
 	if arguments.IsFence {
 		return nextKey

@@ -117,6 +117,24 @@ func (c *Cell) confirmHolder(id int64, key []byte) (acquisitionRevision int64) {
 	return cmp.Or(holder.acquisitionRevision, current.CreateRevision)
 }
 
+// adoptLock executes lease.ActionAdoptLock.
+func (c *Cell) adoptLock(id int64) {
+	if _, hasLock := c.expiry.locks.byLease.Get(id); hasLock {
+		return
+	}
+	var oldest lockHolder
+	var current record.Record
+	for key := range c.scanLeaseKeys(id, c.keys) {
+		c.table.Find(key, &current)
+		if oldest.key == "" || current.CreateRevision < oldest.acquisitionRevision {
+			oldest = lockHolder{key: string(key), liveRevision: current.Expiry.Basis, acquisitionRevision: current.CreateRevision}
+		}
+	}
+	if _, isTaken := c.expiry.locks.leaseByKey.Get(oldest.key); oldest.key != "" && !isTaken {
+		c.expiry.locks.addHolder(id, oldest)
+	}
+}
+
 // selectRange returns the holders of the locks in keys.
 func (h *lockHolders) selectRange(keys keyspace.Range) (selected lockHolders) {
 	for id, holder := range h.byLease.Scan {

@@ -38,7 +38,7 @@ func (h *expiryHarness) applyRandomLeaseCommand(seed uint64) {
 	case 4:
 		h.applyLeaseCommand(cutlinev1.OperationGrantLease, arguments)
 	case 5:
-		arguments.Action = lease.Action(random.IntN(int(lease.ActionConfirmHolder) + 1))
+		arguments.Action = lease.Action(random.IntN(int(lease.ActionAdoptLock) + 1))
 		operationTypes := []cutlinev1.OperationType{cutlinev1.OperationAttachToLease, cutlinev1.OperationReleaseKeys}
 		if h.cell.HasExpiries() {
 			h.applyLeaseCommand(operationTypes[random.IntN(2)], arguments)

@@ -1,11 +1,16 @@
-# A lock from before the upgrade is not tracked (open)
+# A lock from before the upgrade was not tracked
 
 **Found by.** Independent testing of the lease fixes that followed 7bd288b.
 
-**Symptom.** A lock is held through a rolling upgrade. After a delete of its key and the next acquisition, both holders have valid fences, as in 7bd288b.
+**Symptom.** A lock is held through a rolling upgrade. After a delete of its key and the next acquisition, both holders had valid fences, as in 7bd288b.
 
-**Cause.** Only an acquisition at `FeatureLevelStrictApply` records a holder.
+**Cause.** Only an acquisition at `FeatureLevelStrictApply` recorded a holder.
 
-**Fix.** None yet. The cell of an older key does not know whether it is the first of its lease. The changelog asks for a new acquisition after the upgrade.
+**Fix.** The first fenced write after the upgrade makes each cell of the lease record its oldest key as a lock. If the lease has no key, its fence is invalid.
 
-**Test.** `TestKnownBugLockFromBeforeUpgradeIsNotTracked`.
+**Remaining limit.** If the lock is deleted before that write and the lease has another key, that key passes for the lock. 7bd288b stored nothing that names the first key.
+Invalidating all older fences would close this, but would leave each holder with a key that it keeps renewing and a fence that never works.
+
+**Cost.** That write takes three more rounds, needs all cells of the lease, and visits all its keys once. A fence whose older lease has no key stops working at the upgrade.
+
+**Tests.** `TestLockFromBeforeUpgradeFencesItsHolder`. `TestKnownBugSecondKeyHidesLossOfLockFromBeforeUpgrade` shows the limit.

@@ -103,6 +103,8 @@ func (t *leasedTxn) checkLeases(afterRevision int64) {
 	t.service.executeOperations(operations, storeResult, func() {
 		if id, lockKey := t.findUnconfirmedLease(results); id != 0 {
 			t.confirmHolder(id, lockKey)
+		} else if t.needsAdoption(results) {
+			t.adoptLock(results[0].Row)
 		} else if failure := t.setLeaseChecks(results); failure != nil {
 			t.failTxn(failure)
 		} else {

@@ -40,6 +40,10 @@ const (
 	// ActionConfirmHolder is a release that deletes no key. Its counter is the revision at which Arguments.ID acquired the lock
 	// at the key of the operation, LockLost or LockContested. A revision cancels a takeover that has not completed.
 	ActionConfirmHolder
+	// ActionAdoptLock concerns a lease from before directory.FeatureLevelStrictApply, whose lock no cell has recorded. As a release,
+	// it deletes no key, and records the oldest key of the lease in the cell as a lock. As an attachment, it records no key, and sets
+	// Lease.FirstKeyRevision to Arguments.LockRevision.
+	ActionAdoptLock
 )
 
 // The results of ActionConfirmHolder that are no revision.
@@ -58,6 +62,8 @@ func (l *Lease) ApplyAction(arguments *Arguments) (hasChanged bool) {
 	switch {
 	case arguments.Action == ActionConfirmKey && !l.HasAttachedKey:
 		l.HasAttachedKey = true
+	case arguments.Action == ActionAdoptLock && l.FirstKeyRevision == 0:
+		l.FirstKeyRevision = arguments.LockRevision
 	case arguments.Action == ActionRestoreFence && l.HasLostLock && isSameLock && !isOutdated:
 		l.HasLostLock, l.LockRevision = false, arguments.LockRevision
 		l.AcquisitionRevision = max(l.AcquisitionRevision, arguments.AcquisitionRevision)

@@ -53,6 +53,11 @@ type Arguments struct {
 
 func (a *Arguments) hasCheckedFields() bool { return a.HasChosenID || a.AcquisitionRevision != 0 }
 
+// NeedsCheckedState reports whether a has a field that needs directory.FeatureLevelCheckedState.
+func (a *Arguments) NeedsCheckedState() bool {
+	return a.hasCheckedFields() || a.Action >= ActionCheckFence
+}
+
 // NeedsStrictApply reports whether a has a field that needs directory.FeatureLevelStrictApply.
 func (a *Arguments) NeedsStrictApply() bool {
 	return a.IsRestored || a.Action != ActionDefault || a.RecoveryVersion != 0 || len(a.CommitDelays) > 0 ||

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/tools/checker"
 )
 
@@ -211,19 +212,53 @@ func TestWinnerOfCompareAndSwapHasValidFence(t *testing.T) {
 	})
 }
 
-func TestKnownBugLockFromBeforeUpgradeIsNotTracked(t *testing.T) {
-	runSeeds(t, newClockOptions(2), func(s *scenario) {
-		store, lock := s.newLeaseStore(s.ListRegionNodes(0)...), formatLeasedKey(s.cell, "lock")
-		first, second := store.requireLease(time.Hour), store.requireLease(time.Hour)
-		// Like an acquisition below directory.FeatureLevelStrictApply, this one has no LeaseCheck.IsLock.
-		acquisition, err := store.checkLeaseOfPut(&cutlinev1.PutRequest{Key: []byte(lock), Lease: first, IfRevision: new(int64(0))})
-		s.requireSuccess(err)
-		_, err = store.executeUnrecorded(acquisition)
-		s.requireSuccess(err)
-		store.deleteLockKey(lock)
-		s.requireSuccess(store.acquireLock(lock, second))
-		for _, id := range []int64{second, first} {
-			store.requirePut(formatLeasedKey(s.cell, "fenced"), &cutlinev1.PutRequest{FenceLease: id})
+// runAfterUpgrade calls check with a lock that holder has acquired and used at the level of 7bd288b.
+func runAfterUpgrade(t *testing.T, check func(s *scenario, store *leaseStore, lock string, holder int64)) {
+	options := newClockOptions(2)
+	options.HasInitialFeatureLevel = true
+	runSeeds(t, options, func(s *scenario) {
+		upgradeNodes := func(level directory.FeatureLevel) {
+			for _, member := range s.Nodes {
+				restartWithLevel(member, level)
+				s.Scheduler.RunFor(failoverTimeout)
+			}
+			s.waitForEnabledLevel(s.Nodes, level)
 		}
+		upgradeNodes(directory.FeatureLevelLeases)
+		store, lock := s.newLeaseStore(s.ListRegionNodes(0)...), formatLeasedKey(s.cell, "lock")
+		holder := store.requireLease(time.Hour)
+		s.requireSuccess(store.acquireLock(lock, holder))
+		store.requirePut(formatLeasedKey(s.Initial.Cells[0], "earlier"), &cutlinev1.PutRequest{FenceLease: holder})
+		upgradeNodes(directory.SupportedFeatureLevel)
+		check(s, store, lock, holder)
+	})
+}
+
+func TestLockFromBeforeUpgradeFencesItsHolder(t *testing.T) {
+	for _, writesAfterUpgrade := range []bool{true, false} {
+		t.Run(fmt.Sprint("writesAfterUpgrade=", writesAfterUpgrade), func(t *testing.T) {
+			runAfterUpgrade(t, func(s *scenario, store *leaseStore, lock string, holder int64) {
+				key, successor := formatLeasedKey(s.cell, "fenced"), store.requireLease(time.Hour)
+				if writesAfterUpgrade {
+					store.requirePut(formatLeasedKey(s.cell, "a-second-key"), &cutlinev1.PutRequest{Lease: holder})
+					store.requirePut(key, &cutlinev1.PutRequest{FenceLease: holder})
+				}
+				store.deleteLockKey(lock)
+				s.requireSuccess(store.acquireLock(lock, successor))
+				store.requirePut(key, &cutlinev1.PutRequest{FenceLease: successor})
+				_, err := store.PutKey(&cutlinev1.PutRequest{Key: []byte(key), FenceLease: holder})
+				s.require(checker.ClassifyError(err) == checker.OutcomeConditionFailed, "the former holder got the error %v", err)
+			})
+		})
+	}
+}
+
+// The lock is deleted before the first fenced write after the upgrade, so the second key passes for it.
+func TestKnownBugSecondKeyHidesLossOfLockFromBeforeUpgrade(t *testing.T) {
+	runAfterUpgrade(t, func(s *scenario, store *leaseStore, lock string, holder int64) {
+		store.requirePut(formatLeasedKey(s.cell, "second"), &cutlinev1.PutRequest{Lease: holder})
+		store.deleteLockKey(lock)
+		s.requireSuccess(store.acquireLock(lock, store.requireLease(time.Hour)))
+		store.requirePut(formatLeasedKey(s.cell, "fenced"), &cutlinev1.PutRequest{FenceLease: holder})
 	})
 }
