@@ -41,7 +41,7 @@ func TestAmbiguousRowIsRejected(t *testing.T) {
 		{"a,1\nkey,note,value\nb,,2\n", "give --header-line 2"},
 		{"\ufeffkey,value\na,1\n\ufeffb,2\n", "line 3: the row starts with a byte order mark"},
 		{"key,value\na,1\r\r\n", "line 2: the row has a carriage return"},
-		{"key,value\na,1\n~cutline/leases/1,2\n", "line 3: key \"~cutline/leases/1\" has the prefix"},
+		{"key,value\na,1\n~cutline/leases/0000000000000001,2\n", "line 3: key \"~cutline/leases/0000000000000001\" has the prefix"},
 		{"key, value\na,1\nb,  2\n", `line 3: the value "  2" has spaces around it`},
 		{"key |value\na   |1\n", `line 2: the key "a   " has spaces around it`},
 		{"key, value\na, \"1\"\n", "give --padding trim"},

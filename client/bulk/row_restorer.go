@@ -84,7 +84,7 @@ func (r *rowRestorer) restoreRows(rows *chainReader) error {
 func (r *rowRestorer) prepareRow(row *cutlinev1.Row) (isWritten bool) {
 	switch {
 	case cutlinev1.IsReservedKey(row.Key):
-		r.omitRow(row, "keys were omitted, because the prefix "+cutlinev1.LeaseKeyPrefix+" is reserved")
+		r.omitRow(row, "keys were omitted, because the keys of leases under "+cutlinev1.LeaseKeyPrefix+" are reserved")
 		return false
 	case r.isExpired(row):
 		r.expiredCount.Add(1)

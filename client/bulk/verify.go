@@ -25,7 +25,7 @@ func VerifyBackup(ctx context.Context, directory string, reportProgress Progress
 	err = check.checkChain(ctx, reportProgress)
 	if check.hasReservedKey.Load() {
 		backups[0].Omissions = append(backups[0].Omissions,
-			"a restore will omit the keys of this backup that have the reserved prefix "+cutlinev1.LeaseKeyPrefix)
+			"a restore will omit the keys of this backup that are reserved for leases, under "+cutlinev1.LeaseKeyPrefix)
 	}
 	return backups[0], err
 }

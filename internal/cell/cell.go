@@ -63,6 +63,9 @@ type Cell struct {
 	// prefetchedEntryCount is the number of entries between PrefetchEntry and Apply.
 	prefetchedEntryCount int
 
+	// hasCheckedRules is that flag of the command that is being applied.
+	hasCheckedRules bool
+
 	// Scratch space, which keeps Apply free of allocations.
 	version       record.Record
 	counterBuffer [maxCounterBytes]byte
@@ -100,6 +103,7 @@ func (c *Cell) LoadRecord(row *record.Record) {
 // storeVersion replaces previous, the record of entry or else zero, by version.
 func (c *Cell) storeVersion(entry table.Entry, previous, version *record.Record) {
 	c.updateIndex(version.Key, &previous.Expiry, &version.Expiry)
+	c.leases.updateReservedKeys(version)
 	if !version.Deleted {
 		c.table.Put(entry, version)
 	} else if entry.Exists() {
@@ -120,6 +124,9 @@ func (c *Cell) startVersion(key []byte, current *record.Record, principal uint32
 
 // commitVersion stores c.version, and reports it.
 func (c *Cell) commitVersion(entry table.Entry, previous *record.Record, observer Observer) {
+	if c.version.Deleted {
+		c.markRowTombstone(previous)
+	}
 	c.storeVersion(entry, previous, &c.version)
 	observer.HandleVersion(&c.version)
 }
@@ -158,6 +165,7 @@ func (c *Cell) applyCommands(data []byte, observer Observer) error {
 			for index := range batch {
 				write := &batch[index]
 				write.setFingerprints()
+				c.hasCheckedRules = write.flags&hasCheckedRules != 0
 				observer.HandleOutcome(&write.attempt, c.applyCommand(write, entryTime, observer))
 			}
 		}

@@ -6,6 +6,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/lease"
+	"github.com/muralto/cutline/internal/model/record"
 )
 
 func TestRangesIncludeReservedKeysOfEarlierRelease(t *testing.T) {
@@ -40,7 +41,41 @@ func TestRangesIncludeReservedKeysOfEarlierRelease(t *testing.T) {
 		t.Fatal(err)
 	}
 	requireListedKeys("", nil)
+	// The cell has already listed its reserved keys.
+	h.applyOperation(&cutlinev1.Operation{Type: put, Key: []byte(keys[3])})
+	h.applyOperation(&cutlinev1.Operation{
+		Type: cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS, Key: []byte(keys[2]), Value: cutlinev1.AppendBatchRow(nil, []byte(keys[2]), nil, 0),
+	})
+	requireListedKeys("", keys[2:4])
 	if count := h.cell.CountLeases(); count != 2 {
 		t.Fatalf("%d leases remain; expected 2", count)
+	}
+}
+
+// versionClassifier records the result of IsLeaseVersion for each version.
+type versionClassifier struct{ isLease []bool }
+
+func (c *versionClassifier) HandleVersion(version *record.Record) {
+	c.isLease = append(c.isLease, IsLeaseVersion(version))
+}
+
+func (*versionClassifier) HandleOutcome(*RequestKey, Outcome) {}
+
+func TestTombstoneOfRowDiffersFromThatOfLease(t *testing.T) {
+	h, key := newExpiryHarness(t), string(lease.BuildKey(1))
+	arguments := string((&lease.Arguments{ID: 1, TTL: second}).Encode())
+	var classifier versionClassifier
+	for _, operation := range []*cutlinev1.Operation{
+		newWrite(put, 1, key, ""), newWrite(cutlinev1.OperationType_OPERATION_TYPE_DELETE, 2, key, ""),
+		newWrite(cutlinev1.OperationGrantLease, 3, key, arguments), newWrite(cutlinev1.OperationEndLease, 4, key, arguments),
+	} {
+		encodedCommand := AppendCommand(nil, operation)
+		EnableCheckedRules(encodedCommand)
+		if err := h.cell.Apply(append(encodeEntry(h.now), encodedCommand...), &classifier); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if expected := []bool{false, false, true, true}; !slices.Equal(classifier.isLease, expected) {
+		t.Fatalf("IsLeaseVersion returned %v; expected %v", classifier.isLease, expected)
 	}
 }

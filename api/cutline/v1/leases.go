@@ -1,7 +1,6 @@
 package cutlinev1
 
 import (
-	"bytes"
 	"cmp"
 	"fmt"
 	"iter"
@@ -17,9 +16,6 @@ const (
 	// MaxLeaseKeyBytes bounds the keys that GetLease returns.
 	MaxLeaseKeyBytes = 3 << 20
 )
-
-// LeaseKeyPrefix starts the keys under which cells store leases. Reads omit them, and puts are refused.
-const LeaseKeyPrefix = "~cutline/leases/"
 
 // FirstAttemptHeader is a request header of Leases.GrantLease, with any value. It states that no earlier attempt
 // with the request ID can have taken effect, so the node need not look for one in the other regions.
@@ -88,17 +84,6 @@ func ValidateTTL(milliseconds uint64, minimum time.Duration) *Error {
 			minimum.Milliseconds(),
 			MaxTTL.Milliseconds(),
 		)
-	}
-	return nil
-}
-
-// IsReservedKey reports whether key starts with LeaseKeyPrefix.
-func IsReservedKey(key []byte) bool { return bytes.HasPrefix(key, []byte(LeaseKeyPrefix)) }
-
-// checkUnreservedKey is no part of ValidateKey, because released logs may hold any key.
-func checkUnreservedKey(key []byte) *Error {
-	if IsReservedKey(key) {
-		return newInvalid("key %.100q has the prefix %q, which is reserved for leases", key, LeaseKeyPrefix)
 	}
 	return nil
 }

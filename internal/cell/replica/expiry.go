@@ -60,6 +60,10 @@ func (m *Manager) CheckLeaseSupport(operation *cutlinev1.Operation) *cutlinev1.E
 		return newUnavailableError("restoring a lease or its keys needs feature level %d; upgrade all nodes",
 			directory.FeatureLevelStrictApply)
 	}
+	if !m.hasFeatureLevel(directory.FeatureLevelCheckedState) && operation.StoresKeyWithLeasePrefix() {
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "a key with the prefix %q needs feature level %d; upgrade all nodes",
+			lease.KeyPrefix, directory.FeatureLevelCheckedState)
+	}
 	if m.hasFeatureLevel(directory.FeatureLevelLeases) || !operation.NeedsLeaseSupport() {
 		return nil
 	}

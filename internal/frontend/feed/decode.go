@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/model/record"
 	"github.com/muralto/cutline/internal/storage/history"
@@ -20,6 +21,12 @@ func getChangeBytes(change *cutlinev1.Change) int {
 	return len(change.Key) + len(change.Value) + len(change.Previous.GetValue()) + changeOverheadBytes
 }
 
+// isLeaseEntry reports whether decodeChanges omits an entry of a page. It reports a malformed one instead.
+func isLeaseEntry(key, body []byte) bool {
+	var version record.Record
+	return lease.IsKey(key) && version.DecodeBody(key, body) == nil && cell.IsLeaseVersion(&version)
+}
+
 // decodeChanges appends the changes of page, which they alias, to changes.
 func (h *Hub) decodeChanges(changes []*cutlinev1.Change, page *history.ChangePage, withPrevious bool) ([]*cutlinev1.Change, error) {
 	var block []cutlinev1.Change
@@ -29,7 +36,7 @@ func (h *Hub) decodeChanges(changes []*cutlinev1.Change, page *history.ChangePag
 		remainingCount /= 2
 	}
 	err := page.VisitVersions(withPrevious, func(version, previous *record.Record) {
-		if lease.IsKey(version.Key) {
+		if cell.IsLeaseVersion(version) {
 			return
 		}
 		if len(block) == 0 {
@@ -39,12 +46,12 @@ func (h *Hub) decodeChanges(changes []*cutlinev1.Change, page *history.ChangePag
 		change := &block[0]
 		changes, block = append(changes, change), block[1:]
 		change.Key, change.Revision, change.Deleted = version.Key, version.Revision, version.Deleted
-		change.CreateRevision, change.Version, change.SourceRevision = version.CreateRevision, version.Version, version.SourceRevision
+		change.CreateRevision, change.Version = version.CreateRevision, version.Version
 		change.ExpiresAt = version.Expiry.ExpiresAt
 		change.Lease = version.Expiry.Lease
 		change.Expired = version.Expired
 		if !version.Deleted {
-			change.Value = version.Value
+			change.Value, change.SourceRevision = version.Value, version.SourceRevision
 		}
 		if version.Principal != 0 {
 			var isKnown bool

@@ -10,7 +10,6 @@ import (
 	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/frontend/gateway"
 	"github.com/muralto/cutline/internal/model/directory"
-	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/storage/history"
 )
 
@@ -183,8 +182,8 @@ func (t *tail) handlePage(page *history.ChangePage, members *roster) error {
 	// Only the changes that some cursor needs are decoded, and none is queued unless all can be.
 	changeCount := 0
 	addMatch := func(c *cursor) { h.matches = append(h.matches, match{cursor: c, changeIndex: changeCount}) }
-	page.SelectEntries(t.key.withPrevious, func(key []byte) bool {
-		if lease.IsKey(key) {
+	page.SelectEntries(t.key.withPrevious, func(key, body []byte) bool {
+		if isLeaseEntry(key, body) {
 			return false // decodeChanges omits it, so it must have no index.
 		}
 		matchCount := len(h.matches)

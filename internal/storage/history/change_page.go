@@ -101,12 +101,12 @@ func (p *ChangePage) CountEntries() (count int) {
 	return count
 }
 
-// SelectEntries removes, in place, the versions whose keys isSelected rejects. It keeps a truncated
+// SelectEntries removes, in place, the versions that isSelected rejects. It keeps a truncated
 // remainder, for VisitVersions to report.
-func (p *ChangePage) SelectEntries(withPrevious bool, isSelected func(key []byte) bool) {
+func (p *ChangePage) SelectEntries(withPrevious bool, isSelected func(key, body []byte) bool) {
 	selected, remaining := p.Entries[:0], p.Entries
 	for {
-		key, _, rest, isValid := splitChangeEntry(remaining)
+		key, body, rest, isValid := splitChangeEntry(remaining)
 		if isValid && withPrevious {
 			_, _, rest, isValid = splitChangeEntry(rest)
 		}
@@ -114,7 +114,7 @@ func (p *ChangePage) SelectEntries(withPrevious bool, isSelected func(key []byte
 			p.Entries = append(selected, remaining...)
 			return
 		}
-		if isSelected(key) {
+		if isSelected(key, body) {
 			selected = append(selected, remaining[:len(remaining)-len(rest)]...)
 		}
 		remaining = rest

@@ -224,7 +224,7 @@ func FuzzChangePage(f *testing.F) {
 			t.Fatalf("%d entries have %d versions", entryCount, versionCount)
 		}
 		selected := ChangePage{Entries: slices.Clone(entries)}
-		if selected.SelectEntries(withPrevious, func([]byte) bool { return true }); !slices.Equal(selected.Entries, entries) {
+		if selected.SelectEntries(withPrevious, func(_, _ []byte) bool { return true }); !slices.Equal(selected.Entries, entries) {
 			t.Fatalf("the selection of all keys is %q; expected %q", selected.Entries, entries)
 		}
 	})

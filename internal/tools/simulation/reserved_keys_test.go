@@ -1,0 +1,33 @@
+package simulation
+
+import (
+	"testing"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
+)
+
+func TestKeyWithLeasePrefixIsWritableAfterUpgrade(t *testing.T) {
+	runSeeds(t, scenarioOptions{Config: Config{HasInitialFeatureLevel: true}, seedCount: 1}, func(s *scenario) {
+		store, key := s.newLeaseStore(s.Nodes...), []byte(cutlinev1.LeaseKeyPrefix+"zone-a")
+		txn, _ := (&cutlinev1.PutRequest{Key: key}).BuildTxn().BuildOperation()
+		row := cutlinev1.AppendRestoredRow(nil, &cutlinev1.Row{Key: key, Revision: 1, Version: 1})
+		operations := []*cutlinev1.Operation{
+			{Type: cutlinev1.OperationType_OPERATION_TYPE_PUT, Key: key}, txn,
+			{Type: cutlinev1.OperationType_OPERATION_TYPE_RESTORE_ROWS, Key: key, Value: row},
+		}
+		s.upgradeNodes(directory.FeatureLevelStrictApply)
+		for _, operation := range operations {
+			_, err := store.executeUnrecorded(operation.CloneVT())
+			s.require(cutlinev1.FindError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_INVALID, "%v returned %v, expected INVALID", operation.Type, err)
+		}
+		s.upgradeNodes(directory.FeatureLevelCheckedState)
+		for _, operation := range operations {
+			_, err := store.executeUnrecorded(operation)
+			s.requireSuccess(err)
+			s.requireSuccess(store.GetKey(string(key)))
+			_, err = store.executeUnrecorded(&cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_DELETE, Key: key})
+			s.requireSuccess(err)
+		}
+	})
+}
