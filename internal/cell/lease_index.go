@@ -31,8 +31,8 @@ func (e leaseEntry) isBefore(other leaseEntry) bool {
 // newest nodes (journal/leases.md). Like that index, it is derived from the records. Its zero value is empty.
 type leaseIndex struct {
 	entries *btree.BTreeG[leaseEntry]
-	// reservedKeys is the cache of Cell.scanReservedRows, or nil before its first call.
-	reservedKeys [][]byte
+	// reservedKeys holds the keys of Cell.scanReservedRows, and those that a split has given away.
+	reservedKeys btree.Set[string]
 	// newlyEndedIDs is the queue of Cell.TakeNewlyEndedLeases. It is no replicated state.
 	newlyEndedIDs []int64
 }

@@ -3,7 +3,6 @@ package cell
 import (
 	"bytes"
 	"iter"
-	"slices"
 
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/lease"
@@ -17,37 +16,24 @@ import (
 // directory.FeatureLevelStrictApply skipped those that follow a lease, and must replay with the same result.
 func (c *command) seesReservedRows() bool { return c.flags&hasFingerprint != 0 }
 
-// scanReservedRows yields the rows of keys that have lease.KeyPrefix. Only the first call visits all leases.
+// scanReservedRows yields the rows of keys that have lease.KeyPrefix.
 func (c *Cell) scanReservedRows(keys keyspace.Range) iter.Seq[*record.Record] {
-	if c.leases.reservedKeys == nil {
-		c.leases.reservedKeys = [][]byte{}
-		for row := range c.table.Scan(lease.Keys) {
-			if !row.Expiry.IsLeaseRecord() {
-				c.leases.reservedKeys = append(c.leases.reservedKeys, bytes.Clone(row.Key))
-			}
-		}
-	}
 	return func(yield func(*record.Record) bool) {
 		var row record.Record
-		firstIndex, _ := slices.BinarySearchFunc(c.leases.reservedKeys, keys.Start, bytes.Compare)
-		for _, key := range c.leases.reservedKeys[firstIndex:] {
-			if !keys.EndsAfter(key) || c.findRow(key, &row) && !yield(&row) {
-				return
-			}
-		}
+		c.leases.reservedKeys.Ascend(string(keys.Start), func(key string) bool {
+			return keys.EndsAfter([]byte(key)) && (!c.findRow([]byte(key), &row) || yield(&row))
+		})
 	}
 }
 
 // updateReservedKeys must receive each version that the table stores.
 func (x *leaseIndex) updateReservedKeys(version *record.Record) {
-	if x.reservedKeys == nil || version.Expiry.IsLeaseRecord() || !lease.Keys.Contains(version.Key) {
-		return
-	}
-	switch index, isFound := slices.BinarySearchFunc(x.reservedKeys, version.Key, bytes.Compare); {
-	case isFound && version.Deleted:
-		x.reservedKeys = slices.Delete(x.reservedKeys, index, index+1)
-	case !isFound && !version.Deleted:
-		x.reservedKeys = slices.Insert(x.reservedKeys, index, bytes.Clone(version.Key))
+	switch {
+	case !bytes.HasPrefix(version.Key, lease.Keys.Start) || version.Expiry.IsLeaseRecord():
+	case version.Deleted:
+		x.reservedKeys.Delete(string(version.Key))
+	default:
+		x.reservedKeys.Insert(string(version.Key))
 	}
 }
 

@@ -41,7 +41,6 @@ func TestRangesIncludeReservedKeysOfEarlierRelease(t *testing.T) {
 		t.Fatal(err)
 	}
 	requireListedKeys("", nil)
-	// The cell has already listed its reserved keys.
 	h.applyOperation(&cutlinev1.Operation{Type: put, Key: []byte(keys[3])})
 	h.applyOperation(&cutlinev1.Operation{
 		Type: cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS, Key: []byte(keys[2]), Value: cutlinev1.AppendBatchRow(nil, []byte(keys[2]), nil, 0),

@@ -72,3 +72,29 @@ func TestSuspensionEndsOneTTLAfterLastRefusal(t *testing.T) {
 		s.require(store.isAbsent(key), "the key exists three TTLs after the last attempt of a renewal")
 	})
 }
+
+// A refusal moves all deadlines of the cell.
+func TestKnownBugRefusedRenewalsDelayOtherExpiries(t *testing.T) {
+	const reserveBytes, ttl = 2 << 20, 5 * time.Second
+	options := scenarioOptions{seedCount: 2}
+	options.Budgets.DiskReserveBytes = reserveBytes
+	runSeeds(t, options, func(s *scenario) {
+		store, liveKey, abandonedKey := s.newLeaseStore(s.Nodes...), formatLeasedKey(s.cell, "a"), formatLeasedKey(s.cell, "b")
+		liveID, abandonedID := store.requireLease(ttl), store.requireLease(2*ttl)
+		store.requirePut(liveKey, &cutlinev1.PutRequest{Lease: liveID})
+		store.requirePut(abandonedKey, &cutlinev1.PutRequest{Lease: abandonedID})
+		s.setFreeDiskBytes(reserveBytes - 1)
+		for range 1100 {
+			s.requireSuccess(store.RenewLease(liveID))
+			s.requireSuccess(store.RenewLease(abandonedID))
+		}
+		s.Scheduler.RunFor(500 * time.Millisecond)
+		s.setFreeDiskBytes(reserveBytes / 4)
+		for end := s.Scheduler.GetTime() + 2*ttl + time.Second; s.Scheduler.GetTime() < end; s.Scheduler.RunFor(time.Second) {
+			err := store.RenewLease(liveID)
+			s.require(cutlinev1.FindError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE, "a renewal returned %v, expected NO_SPACE", err)
+		}
+		s.requireSuccess(store.GetKey(liveKey))
+		s.require(!store.isAbsent(abandonedKey), "the lease without renewals has expired, so the bug is fixed")
+	})
+}
