@@ -71,6 +71,11 @@ func TestFixturesOpen(t *testing.T) {
 			firstNodes, err := filepath.Glob(filepath.Join(config.Directory, "r*-n0"))
 			requireNoError(t, err)
 			config.RegionCount = len(firstNodes)
+			identityPaths, err := filepath.Glob(filepath.Join(config.Directory, "r*-n*", "identity"))
+			requireNoError(t, err)
+			for _, identityPath := range identityPaths {
+				confirmCopy(t, filepath.Dir(identityPath))
+			}
 
 			cluster := startCluster(t, config)
 			for _, expected := range observations {

@@ -3,9 +3,11 @@ package tests
 import (
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
+	"github.com/muralto/cutline/internal/node"
 	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
@@ -41,7 +43,7 @@ func TestRegionSurvivesStartOnUnmountedVolumes(t *testing.T) {
 	writes.putKeys(c.client, c.listPrefixes(""), 1)
 }
 
-// No witness remains when all nodes start on older copies, so those run as a restored cluster.
+// No witness remains when all nodes start on older copies, so those run only once they are confirmed.
 func TestClusterSurvivesStartOnOlderCopies(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, devcluster.Config{})
@@ -62,6 +64,16 @@ func TestClusterSurvivesStartOnOlderCopies(t *testing.T) {
 		c.replaceDataDirectory(name, dataDirectory+".older")
 	}
 	c.restartNodes(names...)
+	waitUntil(t, "the status names the confirmation file for each node", func() error {
+		if result := c.runCommand("status"); strings.Count(result.stdout, node.ConfirmationFileName) != len(names) {
+			return fmt.Errorf("the result is %v", result)
+		}
+		return nil
+	})
+	c.runCommand("--timeout", "1s", "get", "key").requireExitCode(t, 5)
+	for _, name := range names {
+		confirmCopy(t, c.getNode(name).DataDirectory)
+	}
 	c.waitUntilReplicated()
 
 	c.killNodes(names...)
@@ -70,4 +82,9 @@ func TestClusterSurvivesStartOnOlderCopies(t *testing.T) {
 	}
 	c.restartNodes(names...)
 	writes.requireAllWritesOnReplicas()
+}
+
+func confirmCopy(t *testing.T, dataDirectory string) {
+	t.Helper()
+	requireNoError(t, os.WriteFile(filepath.Join(dataDirectory, node.ConfirmationFileName), nil, 0o600))
 }

@@ -90,6 +90,7 @@ func (n *Node) updateDiskLazily() {
 		return n.savedDirectory != nil && n.clock.GetElapsed()-n.savedAt < time.Duration(len(current.Cells))*saveIntervalPerCell && current.DiffersOnlyInCells(n.savedDirectory)
 	})
 	n.reportLostChanges()
+	n.checkConfirmation()
 }
 
 func (n *Node) updateDiskUnless(mayDefer func(current *directory.Directory) bool) {
@@ -101,7 +102,9 @@ func (n *Node) updateDiskUnless(mayDefer func(current *directory.Directory) bool
 			err = disk.removeReplacedData(current)
 		}
 	} else if disk.isRestored && !slices.ContainsFunc(n.Host.ListGroups(), func(group *multiraft.Group) bool { return !group.IsRecovered() }) {
-		err = disk.saveIdentity(disk.identity)
+		if err = disk.saveIdentity(disk.identity); !disk.isRestored {
+			n.Host.AcceptCopy()
+		}
 	}
 	if err != nil {
 		n.config.Logger.Warn("could not update the data directory", "error", err)

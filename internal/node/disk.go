@@ -44,6 +44,8 @@ type Disk struct {
 	// isRestored is set if the directory is a copy, or the identity file is older
 	// than the marker file.
 	isRestored bool
+	// isConfirmed is set once an operator has confirmed that copy.
+	isConfirmed bool
 }
 
 type identity struct {
@@ -95,6 +97,9 @@ func OpenDisk(config DiskConfig) (*Disk, error) {
 		return d, d.Abandon()
 	case d.isRestored:
 		config.Logger.Warn("the data directory is a copy; each group admits it only after all of its voters have answered")
+		if err := d.loadConfirmation(); err != nil {
+			return nil, err
+		}
 	default:
 		if err := d.saveIdentity(d.identity); err != nil {
 			// The node must also start on a full disk. The previous marker stays valid.

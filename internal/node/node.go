@@ -144,6 +144,8 @@ type Node struct {
 	savedDirectory *directory.Directory
 	lostChanges    lostChangeQueue
 	savedAt        time.Duration
+	// hasRequestedConfirmation is set once checkConfirmation has logged its request.
+	hasRequestedConfirmation bool
 }
 
 // Start recovers the node's state and starts it. To stop it, also after an error,
@@ -304,6 +306,7 @@ func (n *Node) startComponents() {
 	executor.RepeatAligned(n.diskLoop, n.clock, diskUpdateInterval, 0, n.saveHints)
 	executor.RepeatAligned(n.controlLoop, n.clock, pressureCheckInterval, 0, n.reportDiskPressure)
 	n.diskLoop.Post(n.checkBudgets)
+	n.diskLoop.Post(n.checkConfirmation)
 	executor.RepeatAligned(n.diskLoop, n.clock, budgetInterval, 0, n.checkBudgets)
 	executor.RepeatAligned(n.diskLoop, n.clock, diskUpdateInterval, 0, n.updateDiskLazily)
 	n.config.OnReady(n)

@@ -23,6 +23,7 @@ var warningChecks = []struct {
 	{health.KindSlow, (*Node).describeSlowness},
 	{health.KindThrottling, (*Node).describeThrottling},
 	{health.KindMirrorLag, (*Node).describeMirrorLag},
+	{health.KindUnconfirmedCopy, (*Node).describeUnconfirmedCopy},
 }
 
 // ListWarningKinds returns the kinds that the result of BuildHealthReport can have.

@@ -16,7 +16,7 @@ import (
 //
 // Raft assumes that a disk keeps what it has synced. Suppose that voters A and B have committed entry 20, and that
 // B restarts from an older disk. B and C could elect C, whose log ends at 19, and the entry would be lost. B could
-// also vote a second time in one term, which would give that term two leaders. Four rules prevent both.
+// also vote a second time in one term, which would give that term two leaders. Five rules prevent both.
 //
 //  1. After each start, a replica ignores all Raft messages until a majority of the voters, itself included, has
 //     answered its query. A peer delivers the query only if this disk holds all that the peer has seen of it
@@ -32,14 +32,18 @@ import (
 //     message creates that again under its old ID. On such a disk, rules 2 and 3 therefore hold for every child
 //     without a checkpoint, unless its parent vouches for it. Its first checkpoint must cover the floor of rule 3,
 //     which a restart forgets.
+//  5. If A and B are both copies, no reply may cover entry 20, and a current copy looks the same. No copy is therefore
+//     admitted while a majority of the voters are copies that have neither recovered nor been confirmed by an operator.
 //
-// testdata/scripts/admission has a script for each of the first three rules.
+// testdata/scripts/admission has a script for each rule but the fourth.
 type admission struct {
 	group *Group
 
 	// isAdmitted and isRecovered are written on the loop, and read anywhere.
 	isAdmitted  atomic.Bool
 	isRecovered atomic.Bool
+	// hasCopiedMajority is the last result of rule 5, and is shared likewise.
+	hasCopiedMajority atomic.Bool
 
 	// isSuspect selects rules 2 and 3.
 	isSuspect bool
@@ -59,6 +63,8 @@ type admission struct {
 type witness struct {
 	replica    directory.ReplicaID
 	hasReplied bool
+	// isUnconfirmedCopy is that of the last reply.
+	isUnconfirmedCopy bool
 }
 
 // IsAdmitted reports whether peers have vouched for the disk of this replica. Until
@@ -69,15 +75,37 @@ func (g *Group) IsAdmitted() bool { return g.admission.isAdmitted.Load() }
 // restored disk may have lost. It is safe for concurrent use.
 func (g *Group) IsRecovered() bool { return g.admission.isRecovered.Load() }
 
+// NeedsConfirmedCopies reports whether the admission waits for an operator, because a majority of the voters are
+// copies. It is safe for concurrent use.
+func (g *Group) NeedsConfirmedCopies() bool {
+	return g.admission.hasCopiedMajority.Load() && !g.IsAdmitted()
+}
+
+// ConfirmCopy records that an operator vouches for the copied data directory.
+func (h *Host) ConfirmCopy() { h.isCopyConfirmed.Store(true) }
+
+// AcceptCopy records that the next start would have Config.WasRestored instead of Config.IsRestored.
+func (h *Host) AcceptCopy() { h.isCopyAccepted.Store(true) }
+
+// IsUnconfirmedCopy reports whether the data directory is a copy that is neither confirmed nor accepted.
+func (h *Host) IsUnconfirmedCopy() bool { return h.isPendingCopy() && !h.isCopyConfirmed.Load() }
+
+func (h *Host) isPendingCopy() bool { return h.config.IsRestored && !h.isCopyAccepted.Load() }
+
 // mayHaveLostState reports whether the disk may lack votes or entries of replica, whose checkpoint has storeNumber.
 func (h *Host) mayHaveLostState(group directory.GroupID, replica directory.ReplicaID, storeNumber uint64) bool {
 	isUnsavedChild := group >= directory.FirstChildID && replica == h.getChildReplicaID() && storeNumber == 0
-	return h.config.IsRestored || h.config.WasRestored && isUnsavedChild
+	return h.isPendingCopy() || (h.config.IsRestored || h.config.WasRestored) && isUnsavedChild
 }
 
 // needsFloors reports whether adoptFloors is still to come.
 func (a *admission) needsFloors() bool {
 	return a.isSuspect && !a.isAdmitted.Load() && !a.hasFloors
+}
+
+// isUnconfirmedCopy reports whether this replica counts as a copy in rule 5.
+func (a *admission) isUnconfirmedCopy() bool {
+	return a.isSuspect && !a.isRecovered.Load() && a.group.host.IsUnconfirmedCopy()
 }
 
 // addWitness returns the record of replica, which it creates if necessary.
@@ -94,6 +122,7 @@ func (a *admission) handleTick(now time.Duration) {
 	g := a.group
 	switch {
 	case g.fence.isFenced():
+		a.hasCopiedMajority.Store(false)
 	case g.IsAdmitted():
 		if !g.IsRecovered() && a.hasRecoveredLosses() {
 			a.isRecovered.Store(true)
@@ -119,7 +148,7 @@ func (a *admission) hasRecoveredLosses() bool {
 	return !a.isSuspect || !g.splits.hasUnsavedChildren()
 }
 
-// hasRequiredReplies evaluates rules 1 and 2. It adds each voter that it considers to the witnesses.
+// hasRequiredReplies evaluates rules 1, 2 and 5. It adds each voter that it considers to the witnesses.
 func (a *admission) hasRequiredReplies() bool {
 	membership := a.group.changes.getNewestMembership()
 	// No peer vouches for the only voter, so it must be able to vouch for itself.
@@ -133,8 +162,18 @@ func (a *admission) hasRequiredReplies() bool {
 			missingCount++
 		}
 	}
-	return membership.HasQuorum(hasReplied) && (missingCount == 0 || !a.isSuspect) &&
+	// The operator who has made this replica the source of a recovery has accepted its losses.
+	isNewSource := membership.IsEpochStart() && membership.GetEpoch() > a.group.GetMembership().GetEpoch()
+	a.hasCopiedMajority.Store(a.needsFloors() && !isNewSource && membership.HasQuorum(a.isUnconfirmedVoter))
+	return membership.HasQuorum(hasReplied) && (missingCount == 0 || !a.isSuspect) && !a.hasCopiedMajority.Load() &&
 		a.group.host.config.Endpoint.IsDiskVerified()
+}
+
+func (a *admission) isUnconfirmedVoter(voter directory.ReplicaID) bool {
+	if voter == a.group.replicaID {
+		return a.isUnconfirmedCopy()
+	}
+	return a.addWitness(voter).isUnconfirmedCopy
 }
 
 // listPromiseHolders returns the voters that may rely on a vote or an acknowledgement of replica.
@@ -209,6 +248,7 @@ func (a *admission) answerQuery(sender directory.ReplicaID, query admissionQuery
 	g.drainUntilApplyPauses()
 	reply := admissionReply{
 		term: g.hardState.Term, lastEntry: g.getLastEntry(), membership: g.GetMembership(), startID: query.startID,
+		isUnconfirmedCopy: a.isUnconfirmedCopy(),
 	}
 	sendReply := func() {
 		if !g.fence.isFenced() {
@@ -228,7 +268,7 @@ func (a *admission) handleReply(sender directory.ReplicaID, reply admissionReply
 	if a.isAdmitted.Load() || reply.startID != a.group.host.config.Endpoint.GetQueryStartID() {
 		return
 	}
-	a.addWitness(sender).hasReplied = true
+	*a.addWitness(sender) = witness{replica: sender, hasReplied: true, isUnconfirmedCopy: reply.isUnconfirmedCopy}
 	a.highestTerm = max(a.highestTerm, reply.term)
 	a.floorEpoch = max(a.floorEpoch, reply.membership.GetEpoch())
 	if reply.lastEntry.isAtLeast(a.bestEntry) {

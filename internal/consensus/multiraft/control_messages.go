@@ -50,6 +50,8 @@ type admissionReply struct {
 	membership directory.Membership
 	// startID is that of the query.
 	startID uint64
+	// isUnconfirmedCopy is encoded only if it is set. Releases up to 7437957 then drop the reply, instead of trusting it.
+	isUnconfirmedCopy bool
 }
 
 // membershipNotice holds a committed membership.
@@ -96,6 +98,9 @@ func (m admissionQuery) appendTo(buffer []byte) []byte { return appendStartID(bu
 
 func (m admissionReply) appendTo(buffer []byte) []byte {
 	buffer = m.membership.AppendTo(appendUints(buffer, m.term, m.lastEntry.term, m.lastEntry.index))
+	if m.isUnconfirmedCopy {
+		return codec.AppendBool(codec.AppendUint(buffer, m.startID), true)
+	}
 	return appendStartID(buffer, m.startID)
 }
 
@@ -147,7 +152,7 @@ func readControlMessage(kind messageKind, reader *codec.Reader) controlMessage {
 	case kindAdmissionReply:
 		return admissionReply{
 			term: reader.ReadUint(), lastEntry: readEntryID(reader), membership: directory.ReadMembership(reader),
-			startID: readStartID(reader),
+			startID: readStartID(reader), isUnconfirmedCopy: reader.HasMore() && reader.ReadBool(),
 		}
 	case kindMembershipNotice:
 		return membershipNotice{membership: directory.ReadMembership(reader)}

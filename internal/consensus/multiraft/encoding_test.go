@@ -56,6 +56,18 @@ func listControlMessages() []controlMessage {
 	}
 }
 
+func TestReplyOfUnconfirmedCopyRoundTrips(t *testing.T) {
+	for _, startID := range []uint64{0, 7} {
+		reply := admissionReply{membership: newTestImage().base.Membership, startID: startID, isUnconfirmedCopy: true}
+		encoded := appendControlMessage(nil, address{group: 2, sender: 1, recipient: 3}, reply)
+		var decoded controlMessage
+		err := decodeMessages(encoded, func(m *message) { decoded = m.control })
+		if err != nil || !reflect.DeepEqual(decoded, reply) {
+			t.Errorf("decoded %+v with error %v, expected %+v", decoded, err, reply)
+		}
+	}
+}
+
 func TestControlMessagesRoundTrip(t *testing.T) {
 	for kind := firstControlKind; kind < messageKindCount; kind++ {
 		control := listControlMessages()[kind-firstControlKind]

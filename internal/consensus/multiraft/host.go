@@ -101,14 +101,16 @@ type Host struct {
 	tombstones map[directory.GroupID]directory.Membership
 	// confirmers does not change after Start. Their rounds start at firstReadRound, which differs
 	// between starts, or a delayed reply could confirm a read.
-	confirmers     []*Confirmer
-	firstReadRound uint64
-	isDraining     atomic.Bool
-	transfers      *transfer.Service
-	backlogCount   atomic.Int64
-	shedCount      atomic.Uint64
-	branchCount    atomic.Uint64
-	_              cpu.CacheLinePad
+	confirmers      []*Confirmer
+	firstReadRound  uint64
+	isDraining      atomic.Bool
+	isCopyConfirmed atomic.Bool
+	isCopyAccepted  atomic.Bool
+	transfers       *transfer.Service
+	backlogCount    atomic.Int64
+	shedCount       atomic.Uint64
+	branchCount     atomic.Uint64
+	_               cpu.CacheLinePad
 	// writtenLogBytes counts the records of all groups since the start, except base records.
 	writtenLogBytes atomic.Int64
 }

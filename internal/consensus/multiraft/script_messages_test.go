@@ -99,6 +99,7 @@ func buildControlMessage(fields arguments, recipient directory.ReplicaID) contro
 	case "admissionReply":
 		return admissionReply{
 			term: term, lastEntry: fields.getEntry(), membership: membership, startID: fields.getNumber("start", 0),
+			isUnconfirmedCopy: fields.data.HasArg("copy"),
 		}
 	case "membershipNotice":
 		return membershipNotice{membership: membership}

@@ -23,12 +23,13 @@ type Kind string
 
 // The kinds of a NodeWarning.
 const (
-	KindRefusingPuts Kind = "refusing_puts"
-	KindLowDisk      Kind = "low_disk"
-	KindClockOffset  Kind = "clock_offset"
-	KindSlow         Kind = "slow"
-	KindMirrorLag    Kind = "mirror_lag"
-	KindThrottling   Kind = "throttling"
+	KindRefusingPuts    Kind = "refusing_puts"
+	KindLowDisk         Kind = "low_disk"
+	KindClockOffset     Kind = "clock_offset"
+	KindSlow            Kind = "slow"
+	KindMirrorLag       Kind = "mirror_lag"
+	KindThrottling      Kind = "throttling"
+	KindUnconfirmedCopy Kind = "unconfirmed_copy"
 )
 
 // NodeWarning is a condition of one node that needs an operator.

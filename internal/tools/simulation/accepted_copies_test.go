@@ -58,6 +58,7 @@ func TestAcceptedCopyCatchesUpAcrossSplitWithMajority(t *testing.T) {
 	options := scenarioOptions{Config: Config{Tuning: node.Tuning{RetainedLogBytes: 4 << 10}}, seedCount: 2}
 	runScenario(t, options, func(s *scenario) {
 		restartOnCopies(s.Nodes...)
+		confirmCopies(s.Nodes...)
 		s.waitForHealth()
 		leader, followers := s.getRoles(s.cell.ID)
 		keys := []string{formatKey(s.cell, ""), s.formatNumberedKey(5), s.formatNumberedKey(7)}
@@ -90,6 +91,7 @@ func TestFencedReplicaOnAcceptedCopyBecomesSource(t *testing.T) {
 	runScenario(t, recoveryOptions, func(s *scenario) {
 		s.MirrorPrefix("r02", "r01")
 		restartOnCopies(s.Nodes...)
+		confirmCopies(s.Nodes...)
 		s.waitForHealth()
 		nodes := s.ListRegionNodes(2)
 		write := s.waitForPut(failoverTimeout, formatKey(s.cell, "kept"), nodes...)

@@ -23,6 +23,7 @@ func TestCopiesAwaitNoEntryThatWasNeverDurable(t *testing.T) {
 		s.NewClient("scenario", leader).Put(formatKey(s.cell, "unsynced"), func(*checker.Operation) {})
 		s.Scheduler.RunFor(50 * time.Millisecond)
 		restartOnCopies(followers...)
+		confirmCopies(followers...)
 		s.Scheduler.RunUntil(maxWALDelay, func() bool {
 			replica := followers[0].GetGroup(s.cell.ID)
 			return replica != nil && replica.IsAdmitted()

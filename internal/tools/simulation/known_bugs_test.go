@@ -23,19 +23,6 @@ func (s *scenario) permitDivergence() {
 	clear(s.invariants.termLeaders)
 }
 
-func TestKnownBugClusterOnOlderCopiesServesOlderState(t *testing.T) {
-	runSeeds(t, scenarioOptions{}, func(s *scenario) {
-		s.StopLoad()
-		olderImages, key := s.takeOlderImages(s.Nodes...), formatKey(s.cell, "lost")
-		s.waitForPut(failoverTimeout, key, s.Nodes...)
-		stopNodes(s.Nodes...)
-		s.permitDivergence()
-		startOnWrongDirectories((*environment.Disk).RestoreFiles, olderImages, s.Nodes...)
-		s.waitForPut(2*failoverTimeout, formatKey(s.cell, "later"), s.Nodes...)
-		s.requireAbsent(key, s.Nodes...)
-	})
-}
-
 func TestKnownBugBlockRollbackWithoutWitnessLosesWrite(t *testing.T) {
 	runSeeds(t, scenarioOptions{}, func(s *scenario) {
 		s.StopLoad()

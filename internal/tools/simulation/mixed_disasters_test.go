@@ -101,9 +101,10 @@ func (d *disaster) stallWorkers(stallCount int) {
 	}
 }
 
-// copyDirectory stops victim, and replaces its files with copies.
+// copyDirectory stops victim, and replaces its files with confirmed copies.
 func (d *disaster) copyDirectory(victim *Node) {
 	d.Logf("copying the directory of node %s", victim.Identity.Name)
 	victim.Kill()
 	victim.Machine.GetDisk().RestoreFiles(victim.Machine.GetDisk().TakeSnapshot())
+	confirmCopies(victim)
 }

@@ -150,6 +150,7 @@ func TestAllNodesResumeFromCopies(t *testing.T) {
 		}
 		s.Nodes[0].Start()
 		s.Nodes[1].Start()
+		confirmCopies(s.Nodes[:2]...)
 		s.Scheduler.RunFor(2 * time.Second)
 		for _, group := range s.ListGroups() {
 			s.require(!s.Nodes[0].GetGroup(group).IsAdmitted(), "group %d admitted a copy before every voter had answered", group)

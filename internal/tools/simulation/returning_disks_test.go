@@ -265,6 +265,9 @@ func TestCopiesOfRetiredDisksAreReinstated(t *testing.T) {
 					victim.MayLoseData = false
 					victim.Start()
 				}
+				if victimCount > 1 {
+					confirmCopies(victims...)
+				}
 				s.requireRecovery(writes)
 			})
 		})
