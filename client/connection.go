@@ -28,6 +28,8 @@ type connection struct {
 	// responseBuffer belongs to the transport.
 	responseBuffer cutlinev1.ResponseBuffer
 	openedAt       time.Duration
+	// clusterCheck is the state of streamOwner.checkCluster. It does not need the mutex.
+	clusterCheck atomic.Int32
 
 	queue []*call
 	// queuedBytes is the size of the calls that were added since queue was last sent completely.

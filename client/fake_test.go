@@ -25,9 +25,10 @@ const (
 
 // fakeNode is a Store server whose behavior a test scripts. Set its functions before start.
 type fakeNode struct {
-	// placement, leases and feed are optional.
+	// placement, leases, access and feed are optional.
 	placement cutlinev1.PlacementServer
 	leases    cutlinev1.LeasesServer
+	access    cutlinev1.AccessServer
 	feed      cutlinev1.FeedServer
 	cutlinev1.UnimplementedStoreServer
 	cutlinev1.UnimplementedBulkServer
@@ -47,6 +48,8 @@ type fakeNode struct {
 	running                         context.Context
 	cancel                          context.CancelFunc
 	isSilent, isDraining, hasNoTime atomic.Bool
+	// omitsClusterID makes the stream behave like that of release 7bd288b.
+	omitsClusterID bool
 	// isUnrecorded keeps attempts empty.
 	isUnrecorded bool
 	batchCount   atomic.Int64
@@ -75,6 +78,9 @@ func startNode(t testing.TB, node *fakeNode) *fakeNode {
 	}
 	if node.leases != nil {
 		cutlinev1.RegisterLeasesServer(node.server, node.leases)
+	}
+	if node.access != nil {
+		cutlinev1.RegisterAccessServer(node.server, node.access)
 	}
 	if node.feed != nil {
 		cutlinev1.RegisterFeedServer(node.server, node.feed)
@@ -110,6 +116,7 @@ func (f *fakeNode) Stream(stream cutlinev1.Store_StreamServer) error {
 }
 
 func (f *fakeNode) serveStream(readRequests func(func([]byte) error) error, sendResponse func([]byte) error) error {
+	hasSentClusterID := f.omitsClusterID
 	handleRequest := func(message []byte) error {
 		request := new(cutlinev1.BatchRequest)
 		if request.UnmarshalVT(message) != nil || len(request.Operations) > cutlinev1.MaxBatchOperations || len(message) > cutlinev1.MaxBatchBytes {
@@ -137,6 +144,9 @@ func (f *fakeNode) serveStream(readRequests func(func([]byte) error) error, send
 		}
 		if f.isSilent.Load() {
 			return nil
+		}
+		if !hasSentClusterID {
+			response, hasSentClusterID = cutlinev1.AppendClusterID(response, fakeClusterID), true
 		}
 		return sendResponse(cutlinev1.AppendResponseStatus(response, clusterTime, f.isDraining.Load()))
 	}

@@ -77,13 +77,20 @@ func fetchClusterID(ctx context.Context, connection *grpc.ClientConn) (string, e
 	return response.GetClusterId(), err
 }
 
-// checkEndpointCluster fails if the node at connection does not answer, or names another cluster than expectedID.
+// checkEndpointCluster fails if the node at connection does not name the cluster expectedID.
 // It must precede a join, because release 7bd288b ignores the cluster that the request names.
 func checkEndpointCluster(ctx context.Context, connection *grpc.ClientConn, expectedID string) error {
 	actualID, err := fetchClusterID(ctx, connection)
-	if actualID != "" && actualID != expectedID {
+	switch {
+	case err != nil:
+		return err
+	case actualID == "":
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"the node serves no cluster, or has an earlier release that names none to a joining node; expected %q", expectedID)
+	case actualID != expectedID:
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
 			"the node belongs to cluster %q; expected %q", actualID, expectedID)
+	default:
+		return nil
 	}
-	return err
 }

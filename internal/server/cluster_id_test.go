@@ -11,7 +11,7 @@ import (
 )
 
 // A node of 7bd288b with the same authority sends no cluster ID header, and denies DescribeNode to a joining node.
-func TestKnownBugJoinAcceptsEndpointThatHidesItsCluster(t *testing.T) {
+func TestJoinSkipsEndpointThatHidesItsCluster(t *testing.T) {
 	denyCall := func(context.Context, string, any, any, *grpc.ClientConn, grpc.UnaryInvoker, ...grpc.CallOption) error {
 		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, "the caller has no grant")
 	}
@@ -22,7 +22,8 @@ func TestKnownBugJoinAcceptsEndpointThatHidesItsCluster(t *testing.T) {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = channel.Close() })
-	if err := checkEndpointCluster(t.Context(), channel, "intended"); err != nil {
-		t.Fatalf("the check has the error %v, so the bug is fixed", err)
+	err = checkEndpointCluster(t.Context(), channel, "intended")
+	if cutlinev1.FindError(err).GetCode() != cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE {
+		t.Fatalf("the check has the error %v, expected the code UNAVAILABLE", err)
 	}
 }
