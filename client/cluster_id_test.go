@@ -102,3 +102,11 @@ func TestClientStaysWithClusterOfEarlierRelease(t *testing.T) {
 		requireRefusedPut(t, store, other, `"other"`)
 	}
 }
+
+// This test passes while its entry in the known issues of README.md is true.
+func TestKnownBugNewClientWithoutClusterIDUsesAnyCluster(t *testing.T) {
+	store := connectConfiguredClient(t, Config{Timeout: longTimeout}, startLegacyNode(t, "other", nil))
+	if _, err := store.Put(t.Context(), "key", nil); err != nil {
+		t.Fatalf("the put has the error %v, so the bug is fixed", err)
+	}
+}
