@@ -6,7 +6,14 @@
 
 **Cause.** Both disks are then identical to those of a run in which the write never happened, and the third node is down in both runs.
 
-**Fix.** None is possible while two intact replicas of three must resume: they cannot tell the runs apart.
+**Fix.** None is possible while two intact replicas of three must resume: they cannot tell the runs apart. A second review looked for evidence outside those two disks:
+
+| Evidence | Result |
+| --- | --- |
+| The time of the last record, or a mark of a clean stop | A snapshot at time T equals the disk after a power loss at T. |
+| A counter on another volume, or the boot ID | A snapshot of the machine restores that volume too, and a power loss also changes the boot ID. |
+| The positions in the root's log | They reach the root sooner than a witness saves a stamp (500 ms), but a region must restart without the root (I8), and any reachable witness detects an older snapshot. |
+| Treating each restart as a copy | It closes the gap for a minority, but a power loss with one dead machine would then need `recover`. The promise on crashes of a minority forbids that. |
 
 **Cost.** None.
 

@@ -9,6 +9,8 @@
 **Fix.** Each replica has its own flag, which a recovered parent clears for its children. Clearing it for the whole node would cause
 [restarted-copy-votes-in-child-with-empty-log](restarted-copy-votes-in-child-with-empty-log.md).
 
-**Cost.** Until its next start, such a node still needs every voter for a new learner.
+A new learner on such a node still needed every voter, until the next start. The acceptance of the copy now has the same effect on new replicas as that start.
 
-**Tests.** `TestAcceptedCopyCatchesUpAcrossSplitWithMajority`.
+**Cost.** None.
+
+**Tests.** `TestAcceptedCopyCatchesUpAcrossSplitWithMajority` and `TestAcceptedCopyGetsNewReplicaFromMajority`.

@@ -7,7 +7,7 @@
 **Cause.** 7bd288b neither reads nor sends the cluster header of a join.
 
 **Fix.** Before each join the node asks the endpoint for its cluster, through `DescribeNode` if no header names it. A node of 7bd288b that denies this
-call has accepted the TLS certificate, and still gets the join.
+call [gets no join](node-of-earlier-release-names-no-cluster.md).
 
 **Cost.** One or two more calls for each attempt to join.
 

@@ -25,3 +25,7 @@ Take voters A and B, which restart and cannot reach C. In one history, C is dead
 an operator has recovered the group on C while they were stopped. A and B have the same disks and receive the same messages in both, so no rule can serve in the
 first and wait in the second. The same holds for a majority that still runs during the recovery. Waiting in both would make every restart of a majority need all
 replicas. Mirrored cells pay that price, because their operator has planned for a recovery.
+
+A second review considered that wait for the root alone, whose cuts may be delayed. Any root replica can be a source, so a restarted majority would need all of them. After a
+power loss that kills one of their machines, the root could not replace it, and only `recover` would help: a tolerated fault would end in a lost interval. It would not protect
+the cells without mirrors either. A lease that the majority must hold, and that `recover` waits out, fails in the same way as waiting: A and B cannot renew it without C.
