@@ -109,9 +109,7 @@ func (g *Group) stepRaft(m *raftpb.Message, now time.Duration) {
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		g.election.handleVoteRequest(m, now)
 	case raftpb.MsgTimeoutNow:
-		if g.election.canLead() {
-			g.stepLibrary(m)
-		}
+		g.election.handleTransfer(m, now)
 	default:
 		g.stepLibrary(m)
 	}

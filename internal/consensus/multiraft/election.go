@@ -60,6 +60,9 @@ type election struct {
 	// silentLeader was forgotten after GroupOptions.SilenceTimeout, and delays no campaign. It is 0 once a
 	// leader is known.
 	silentLeader directory.ReplicaID
+	// transferTerm is the term of the last transfer to this replica, which starts no other before transferDeadline.
+	transferTerm     uint64
+	transferDeadline time.Duration
 }
 
 func (g *Group) getTiming() *timing {
@@ -87,6 +90,7 @@ func (e *election) handleLeaderChange(leader directory.ReplicaID, now time.Durat
 		e.lastLeaderContact = now
 		e.leaderlessTermCount = 0
 		e.silentLeader = 0
+		e.transferDeadline = 0
 	case e.leaderlessTermCount > 0:
 		e.postponeCampaign(now)
 	default:
@@ -189,6 +193,20 @@ func (e *election) handleLeaderLoss(now time.Duration) {
 	e.campaignAt = max(e.campaignAt, now+firstCampaignDelay)
 }
 
+// handleTransfer starts the campaign that request, a MsgTimeoutNow, asks for. That term has no rival and so no split
+// vote, and a repeated campaign would only discard the votes that are on their way. If it fails, the other voters
+// campaign as usual.
+func (e *election) handleTransfer(request *raftpb.Message, now time.Duration) {
+	g := e.group
+	if !e.canLead() {
+		return
+	}
+	if request.Term == g.hardState.Term {
+		e.transferTerm, e.transferDeadline = request.Term+1, now+g.getTiming().leaderTimeout
+	}
+	g.stepLibrary(request)
+}
+
 // handleVoteRequest passes a MsgPreVote or MsgVote to the library, unless I10 forbids the vote.
 func (e *election) handleVoteRequest(request *raftpb.Message, now time.Duration) {
 	g := e.group
@@ -231,6 +249,9 @@ func (e *election) forgetLeader() {
 func (e *election) campaignIfDue(now time.Duration) {
 	g := e.group
 	if g.leader != 0 || now < e.campaignAt || !e.canLead() || !g.isVoter.Load() {
+		return
+	}
+	if g.hardState.Term == e.transferTerm && now < e.transferDeadline {
 		return
 	}
 	if !g.hasLiveQuorum() {
