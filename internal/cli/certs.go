@@ -73,16 +73,26 @@ func newIssueCommand(options *globalOptions, authority *certificates.Authority, 
 		command.Flags().StringSliceVar(&hosts, "host", nil, "every DNS name or IP address under which the node is reached, besides loopback")
 	}
 	lifetime := command.Flags().Duration("lifetime", certificates.DefaultLifetime, "how long the certificate is valid")
+	revokesPrevious := command.Flags().Bool("revoke-previous", false,
+		"revoke all earlier certificates of NAME in ca.crt, which you must then copy to every node")
 	command.Args = cobra.ExactArgs(1)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		identity := certificates.Identity{Role: role, Name: arguments[0]}
-		issued, err := authority.Issue(identity, hosts, *lifetime)
+		issueCertificate := authority.Issue
+		if *revokesPrevious {
+			issueCertificate = authority.IssueAndRevokePrevious
+		}
+		issued, err := issueCertificate(identity, hosts, *lifetime)
 		if err != nil {
 			return newUsageError("%v", err)
 		}
 		files := authority.GetFiles(identity)
 		fields := object{{"ca_file", files.CAFile}, {"cert_file", files.CertFile}, {"key_file", files.KeyFile}}
-		return options.printCertificate(fields, files.CertFile+" and "+files.KeyFile, issued)
+		paths := files.CertFile + " and " + files.KeyFile
+		if *revokesPrevious {
+			paths = files.CAFile + " (copy it to every node), " + paths
+		}
+		return options.printCertificate(fields, paths, issued)
 	}
 	return command
 }

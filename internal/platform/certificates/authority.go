@@ -61,16 +61,16 @@ func (a Authority) Create(lifetime time.Duration) (*x509.Certificate, error) {
 	if err := durable.CreateDirectory(filesystem.System, string(a)); err != nil {
 		return nil, err
 	}
-	return a.addAuthority(nil, lifetime)
+	return a.addAuthority(nil, nil, lifetime)
 }
 
 // Rotate creates an authority that signs from now on. The previous ones stay trusted.
 func (a Authority) Rotate(lifetime time.Duration) (*x509.Certificate, error) {
-	trusted, err := a.readTrusted()
+	trusted, generations, err := a.readTrusted()
 	if err != nil {
 		return nil, err
 	}
-	return a.addAuthority(trusted, lifetime)
+	return a.addAuthority(trusted, generations, lifetime)
 }
 
 // RemovePrevious leaves only the signing authority in the list, and returns it.
@@ -79,10 +79,22 @@ func (a Authority) RemovePrevious() (*x509.Certificate, error) {
 	if err != nil {
 		return nil, err
 	}
-	return signer, replaceFile(a.GetCAFile(), encodeCertificates(signer), 0o644)
+	_, generations, err := a.readTrusted()
+	if err != nil {
+		return nil, err
+	}
+	return signer, a.writeTrusted(generations, signer)
 }
 
-func (a Authority) addAuthority(trusted []*x509.Certificate, lifetime time.Duration) (*x509.Certificate, error) {
+func (a Authority) writeTrusted(generations generationTable, trusted ...*x509.Certificate) error {
+	content := generations.encodeAuthorities(trusted...)
+	if len(content) > maxFileBytes {
+		return fmt.Errorf("%s would have more than %d bytes", a.GetCAFile(), maxFileBytes)
+	}
+	return replaceFile(a.GetCAFile(), content, 0o644)
+}
+
+func (a Authority) addAuthority(trusted []*x509.Certificate, generations generationTable, lifetime time.Duration) (*x509.Certificate, error) {
 	template := &x509.Certificate{
 		Subject: pkix.Name{CommonName: "Cutline authority " + rand.Text()[:8]}, KeyUsage: x509.KeyUsageCertSign,
 		IsCA: true, BasicConstraintsValid: true, MaxPathLenZero: true,
@@ -92,7 +104,7 @@ func (a Authority) addAuthority(trusted []*x509.Certificate, lifetime time.Durat
 		return nil, err
 	}
 	// After a failure between the two files, the previous key still has its certificate.
-	if err := replaceFile(a.GetCAFile(), encodeCertificates(append(trusted, created)...), 0o644); err != nil {
+	if err := a.writeTrusted(generations, append(trusted, created)...); err != nil {
 		return nil, err
 	}
 	return created, replaceFile(a.getKeyFile(), key, 0o600)
@@ -101,6 +113,16 @@ func (a Authority) addAuthority(trusted []*x509.Certificate, lifetime time.Durat
 // Issue creates or replaces the certificate and the key of identity. The certificate of a
 // node is valid for hosts and for loopback.
 func (a Authority) Issue(identity Identity, hosts []string, lifetime time.Duration) (*x509.Certificate, error) {
+	return a.issueCertificate(identity, hosts, lifetime, false)
+}
+
+// IssueAndRevokePrevious is Issue, and records in the list of authorities that all earlier certificates of identity
+// are revoked.
+func (a Authority) IssueAndRevokePrevious(identity Identity, hosts []string, lifetime time.Duration) (*x509.Certificate, error) {
+	return a.issueCertificate(identity, hosts, lifetime, true)
+}
+
+func (a Authority) issueCertificate(identity Identity, hosts []string, lifetime time.Duration, revokesPrevious bool) (*x509.Certificate, error) {
 	if err := cutlinev1.ValidatePrincipal(identity.Name); err != nil {
 		return nil, err
 	}
@@ -121,6 +143,16 @@ func (a Authority) Issue(identity Identity, hosts []string, lifetime time.Durati
 			}
 		}
 	}
+	trusted, generations, err := a.readTrusted()
+	if err != nil {
+		return nil, err
+	}
+	if revokesPrevious {
+		generations[identity]++
+	}
+	if generations[identity] > 0 {
+		template.URIs = append(template.URIs, encodeStatedNumber(generationPrefix, generations[identity]))
+	}
 	signer, signerKey, err := a.loadSigner()
 	if err != nil {
 		return nil, err
@@ -129,6 +161,12 @@ func (a Authority) Issue(identity Identity, hosts []string, lifetime time.Durati
 	if err != nil {
 		return nil, err
 	}
+	// The list is first, so that no certificate has a generation that the next revocation would spare.
+	if revokesPrevious {
+		if err := a.writeTrusted(generations, trusted...); err != nil {
+			return nil, err
+		}
+	}
 	files := a.GetFiles(identity)
 	if err := replaceFile(files.KeyFile, key, 0o600); err != nil {
 		return nil, err
@@ -136,17 +174,19 @@ func (a Authority) Issue(identity Identity, hosts []string, lifetime time.Durati
 	return created, replaceFile(files.CertFile, encodeCertificates(created), 0o644)
 }
 
-func (a Authority) readTrusted() ([]*x509.Certificate, error) {
+func (a Authority) readTrusted() ([]*x509.Certificate, generationTable, error) {
 	content, err := readFile(a.GetCAFile())
 	if err != nil {
-		return nil, fmt.Errorf("%w (`cutline certs ca` creates an authority)", err)
+		return nil, nil, fmt.Errorf("%w (`cutline certs ca` creates an authority)", err)
 	}
-	return parseCertificates(a.GetCAFile(), content)
+	trusted, certificateErr := parseCertificates(a.GetCAFile(), content)
+	generations, generationErr := parseGenerations(a.GetCAFile(), content)
+	return trusted, generations, errors.Join(certificateErr, generationErr)
 }
 
 // loadSigner returns the key of the authority, and the trusted certificate that matches it.
 func (a Authority) loadSigner() (*x509.Certificate, crypto.PrivateKey, error) {
-	trusted, err := a.readTrusted()
+	trusted, _, err := a.readTrusted()
 	if err != nil {
 		return nil, nil, err
 	}

@@ -95,6 +95,7 @@ type credentials struct {
 	certificate tls.Certificate
 	authorities []*x509.Certificate
 	pool        *x509.CertPool
+	generations generationTable
 	// chains lead from certificate to an authority.
 	chains [][]*x509.Certificate
 	// replaced is closed once a newer version is in use.
@@ -106,6 +107,9 @@ type credentials struct {
 func (f Files) parseContents(contents fileContents) (parsed *credentials, err error) {
 	parsed = &credentials{contents: contents, replaced: make(chan struct{})}
 	if parsed.authorities, err = parseCertificates(f.CAFile, contents.authorities); err != nil {
+		return nil, err
+	}
+	if parsed.generations, err = parseGenerations(f.CAFile, contents.authorities); err != nil {
 		return nil, err
 	}
 	parsed.pool = newPool(parsed.authorities)
@@ -133,14 +137,14 @@ func (f Files) parseContents(contents fileContents) (parsed *credentials, err er
 }
 
 // getExpiry returns when the last of chains that ends at a trusted authority expires, or the
-// zero time if there is no such chain.
+// zero time if there is no such chain or its generation is revoked.
 func (c *credentials) getExpiry(chains [][]*x509.Certificate) (expiry time.Time) {
 	for _, chain := range chains {
 		isTrusted := slices.ContainsFunc(c.authorities, func(authority *x509.Certificate) bool {
 			return bytes.Equal(authority.RawSubjectPublicKeyInfo, chain[len(chain)-1].RawSubjectPublicKeyInfo)
 		})
 		first := slices.MinFunc(chain, func(left, right *x509.Certificate) int { return left.NotAfter.Compare(right.NotAfter) })
-		if isTrusted && first.NotAfter.After(expiry) {
+		if isTrusted && first.NotAfter.After(expiry) && c.generations.checkCertificate(chain[0]) == nil {
 			expiry = first.NotAfter
 		}
 	}

@@ -44,21 +44,41 @@ func newRevocationList(revocations Revocations) *revocationList {
 }
 
 func encodeIssueTime(issuedAt time.Time) *url.URL {
-	return &url.URL{Scheme: issueTimeScheme, Opaque: issueTimePrefix + strconv.FormatInt(issuedAt.UnixMicro(), 10)}
+	return encodeStatedNumber(issueTimePrefix, issuedAt.UnixMicro())
+}
+
+func encodeStatedNumber(prefix string, number int64) *url.URL {
+	return &url.URL{Scheme: issueTimeScheme, Opaque: prefix + strconv.FormatInt(number, 10)}
+}
+
+// findStatedNumber returns the number in the last URI of certificate that encodeStatedNumber gives for prefix.
+func findStatedNumber(certificate *x509.Certificate, prefix string) (number int64, isFound bool) {
+	for _, uri := range certificate.URIs {
+		digits, hasPrefix := strings.CutPrefix(uri.Opaque, prefix)
+		stated, err := strconv.ParseInt(digits, 10, 64)
+		if uri.Scheme == issueTimeScheme && hasPrefix && err == nil {
+			number, isFound = stated, true
+		}
+	}
+	return number, isFound
 }
 
 // GetIssueTime returns a positive time in Unix microseconds. It is NotBefore unless certificate states its
 // issue time, so the backdating of another tool can revoke a certificate but never exempt one.
 func GetIssueTime(certificate *x509.Certificate) int64 {
-	issuedAt := certificate.NotBefore.UnixMicro()
-	for _, uri := range certificate.URIs {
-		digits, hasPrefix := strings.CutPrefix(uri.Opaque, issueTimePrefix)
-		stated, err := strconv.ParseInt(digits, 10, 64)
-		if uri.Scheme == issueTimeScheme && hasPrefix && err == nil {
-			issuedAt = stated
-		}
+	issuedAt, isStated := findStatedNumber(certificate, issueTimePrefix)
+	if !isStated {
+		issuedAt = certificate.NotBefore.UnixMicro()
 	}
 	return max(issuedAt, 1)
+}
+
+// GetOwnIssueTime returns GetIssueTime of the certificate that s now uses, or 0 if s is nil.
+func (s *Store) GetOwnIssueTime() int64 {
+	if s == nil {
+		return 0
+	}
+	return GetIssueTime(s.current.Load().certificate.Leaf)
 }
 
 // SetRevocations replaces the revocations, which ends the contexts of WatchPeer that they cover.

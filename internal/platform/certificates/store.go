@@ -204,8 +204,10 @@ func (c *credentials) newServerConfig(protocols []string) *tls.Config {
 	config := c.newConfig(protocols)
 	config.Certificates, config.ClientAuth, config.ClientCAs = []tls.Certificate{c.certificate}, tls.RequireAndVerifyClientCert, c.pool
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		_, err := GetPeerIdentity(state)
-		return err
+		if _, err := GetPeerIdentity(state); err != nil {
+			return err
+		}
+		return c.generations.checkCertificate(state.VerifiedChains[0][0])
 	}
 	return config
 }
@@ -223,7 +225,10 @@ func (s *Store) NewClientConfig(address, nodeName string, protocols ...string) *
 		if s.IsPeerRevoked(state) {
 			return ErrRevoked
 		}
-		return CheckNode(state, nodeName)
+		if err := CheckNode(state, nodeName); err != nil {
+			return err
+		}
+		return current.generations.checkCertificate(state.VerifiedChains[0][0])
 	}
 	return config
 }
