@@ -375,6 +375,10 @@ func (f *rowFields) addTo(addRow func(key, value []byte) error) (err error) {
 		case len(f.text[field]) > 0:
 			return fmt.Errorf("the row has both %q and %q", fieldNames[field], fieldNames[field+base64Offset])
 		default:
+			if bytes.HasPrefix(encoded, []byte("'+")) {
+				// A CSV export marks this field as text, because it starts like a formula.
+				encoded = encoded[1:]
+			}
 			if f.text[field], err = base64.StdEncoding.AppendDecode(f.text[field], encoded); err != nil {
 				return fmt.Errorf("field %q: %w", fieldNames[field+base64Offset], err)
 			}

@@ -13,6 +13,8 @@ const (
 	// csvAnnotation marks the commands that accept --output csv.
 	csvAnnotation = "csv"
 	csvHeader     = "key,value,revision,create_revision,version,source_revision,key_base64,value_base64\n"
+	// base64PlusDigit is the value of "+" in base64.
+	base64PlusDigit = 62
 )
 
 // appendCSVRow appends row in the columns of csvHeader.
@@ -31,7 +33,12 @@ func appendCSVRow(line []byte, row client.Row) []byte {
 		line = strconv.AppendInt(line, row.SourceRevision, 10)
 	}
 	for _, data := range fields {
-		line = base64.StdEncoding.AppendEncode(append(line, ','), []byte(data))
+		line = append(line, ',')
+		if data != "" && data[0]>>2 == base64PlusDigit {
+			// A spreadsheet would evaluate the field. Import removes this mark.
+			line = append(line, '\'')
+		}
+		line = base64.StdEncoding.AppendEncode(line, []byte(data))
 	}
 	return append(line, '\n')
 }

@@ -18,6 +18,8 @@ func newServerCommand(options *globalOptions) *cobra.Command {
 	var settings server.Options
 	var logLevel slog.Level
 	var logFormat string
+	// unknownVariables wait for the logger, whose format is a setting too.
+	var unknownVariables []string
 	command := &cobra.Command{
 		Use:   "server",
 		Short: "Run a node until SIGINT or SIGTERM",
@@ -28,7 +30,7 @@ func newServerCommand(options *globalOptions) *cobra.Command {
 		Args:    cobra.ExactArgs(0),
 		PreRunE: func(command *cobra.Command, _ []string) error {
 			options.startLogQueue()
-			return applySettings(command.Flags(), os.Environ(), options.stderr)
+			return applySettings(command.Flags(), os.Environ(), func(variable string) { unknownVariables = append(unknownVariables, variable) })
 		},
 		RunE: func(command *cobra.Command, _ []string) error {
 			switch handlerOptions := (&slog.HandlerOptions{Level: logLevel}); logFormat {
@@ -42,6 +44,9 @@ func newServerCommand(options *globalOptions) *cobra.Command {
 			options.logQueue.SetDropReporter(func(droppedCount uint64) {
 				settings.Logger.Error("dropped log lines that standard error did not accept", "line_count", droppedCount)
 			})
+			for _, variable := range unknownVariables {
+				settings.Logger.Warn("ignoring an environment variable that is not a setting", "variable", variable)
+			}
 			settings.TLS = options.tls
 			settings.ClusterID = options.clusterID
 			settings.Logger.Info("starting", "version", describeVersion())

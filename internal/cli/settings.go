@@ -3,7 +3,6 @@ package cli
 import (
 	"cmp"
 	"fmt"
-	"io"
 	"maps"
 	"os"
 	"slices"
@@ -22,9 +21,9 @@ const (
 var clientOnlyFlags = []string{"endpoints", "timeout", "output", "help"}
 
 // applySettings sets each flag that the command line omits from its environment variable,
-// or else from the TOML file that configFlag names. An unknown variable is only reported
-// to warnings, because orchestrators derive such names from the name of a service.
-func applySettings(flags *pflag.FlagSet, environment []string, warnings io.Writer) error {
+// or else from the TOML file that configFlag names. An unknown variable is only passed
+// to reportUnknown, because orchestrators derive such names from the name of a service.
+func applySettings(flags *pflag.FlagSet, environment []string, reportUnknown func(variable string)) error {
 	for _, assignment := range slices.Sorted(slices.Values(environment)) {
 		variable, value, _ := strings.Cut(assignment, "=")
 		name, hasPrefix := strings.CutPrefix(variable, variablePrefix)
@@ -33,7 +32,7 @@ func applySettings(flags *pflag.FlagSet, environment []string, warnings io.Write
 		}
 		switch flag := findSetting(flags, strings.ToLower(name)); {
 		case flag == nil:
-			fmt.Fprintf(warnings, "cutline: ignoring the environment variable %s, which is not a setting\n", formatText(variable))
+			reportUnknown(variable)
 		case flag.Changed || slices.Contains(clientOnlyFlags, flag.Name):
 		default:
 			if err := flags.Set(flag.Name, value); err != nil {

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"bytes"
+	"encoding/json"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -23,7 +24,7 @@ func resolveSettings(t *testing.T, config string, environment []string, argument
 		t.Fatal(err)
 	}
 	var output bytes.Buffer
-	err = applySettings(command.Flags(), append(environment, "CUTLINE_CONFIG="+path), &output)
+	err = applySettings(command.Flags(), append(environment, "CUTLINE_CONFIG="+path), func(variable string) { fmt.Fprintln(&output, variable) })
 	for _, name := range []string{"name", "region", "zone", "join", "insecure", "memory-budget", "tls-ca"} {
 		if flag := command.Flag(name); flag.Changed {
 			settings += fmt.Sprintf("%s=%v ", name, flag.Value)
@@ -41,6 +42,17 @@ func TestFlagsOverrideEnvironmentAndFile(t *testing.T) {
 	}
 	if strings.Count(warnings, "\n") != 1 || !strings.Contains(warnings, "CUTLINE_DATADIR") {
 		t.Errorf("warnings are %q; expected one about CUTLINE_DATADIR", warnings)
+	}
+}
+
+func TestUnknownVariableIsLoggedInLogFormat(t *testing.T) {
+	t.Setenv("CUTLINE_DATADIR", "x")
+	var stdout, stderr bytes.Buffer
+	// The server logs its start, and then refuses its empty name.
+	RunCommand(t.Context(), []string{"server", "--log-format", "json", "--name", ""}, nil, &stdout, &stderr)
+	firstLine, _, _ := strings.Cut(stderr.String(), "\n")
+	if !json.Valid([]byte(firstLine)) || !strings.Contains(firstLine, "CUTLINE_DATADIR") {
+		t.Errorf("the log is %q; expected a JSON record about CUTLINE_DATADIR first", &stderr)
 	}
 }
 

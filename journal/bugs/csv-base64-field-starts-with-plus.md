@@ -1,13 +1,13 @@
-# A base64 field of a CSV export can start like a formula (open)
+# A base64 field of a CSV export could start like a formula
 
 **Found by** independent testing of exports at 7bd288b.
 
-**Symptom.** One binary value in 64 starts with `+`.
+**Symptom.** One binary value in 64 started with `+`.
 
 **Cause.** The export uses the standard base64 alphabet.
 
-**Fix.** Not attempted yet.
+**Fix.** Such a field gets an apostrophe first, which `import` removes. The URL alphabet has `-` in that position, which starts a formula too, and would change most fields.
 
-**Cost.** None.
+**Cost.** A strict base64 decoder, such as that of an earlier `import`, rejects those fields.
 
-**Tests.** `tests/knownbugs/testdata/csv-base64-field-starts-with-plus`.
+**Tests.** `cli.TestCSVKeepsDataAsText`, `tests.TestBase64FieldWithLeadingPlusRoundTripsAsText`.
