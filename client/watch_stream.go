@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"google.golang.org/grpc"
 
@@ -54,6 +55,8 @@ type watchQueue struct {
 	isReady chan struct{}
 	updates []*cutlinev1.WatchUpdate
 	bytes   int
+	// isRateLimited is set by a response that reports a wait for the rate limit, and cleared by the reader.
+	isRateLimited atomic.Bool
 	// err follows updates.
 	err error
 }
@@ -95,6 +98,9 @@ func (s *watchStream) receiveResponses(ctx context.Context) {
 		var response *cutlinev1.WatchResponse
 		if response, err = stream.Recv(); err == nil {
 			s.dispatchUpdates(response.Updates)
+			if response.RateLimited {
+				s.reportRateLimit()
+			}
 		}
 	}
 	if errors.Is(err, io.EOF) {
@@ -154,6 +160,15 @@ func (s *watchStream) dispatchUpdates(updates []*cutlinev1.WatchUpdate) {
 			queue.updates, queue.bytes, s.queueBytes = append(queue.updates, update), queue.bytes+size, s.queueBytes+size
 			queue.signalReady()
 		}
+	}
+}
+
+func (s *watchStream) reportRateLimit() {
+	s.set.mutex.Lock()
+	defer s.set.mutex.Unlock()
+	for _, queue := range s.queues {
+		queue.isRateLimited.Store(true)
+		queue.signalReady()
 	}
 }
 

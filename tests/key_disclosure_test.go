@@ -24,21 +24,27 @@ func TestPinRangeIsNotDisclosed(t *testing.T) {
 	c.runCommand("pin", "create", "audit", "--as-of", pinnedTime, "--prefix", secretPrefix).requireExitCode(t, 0)
 	c.runCommand("pin", "create", "all-keys", "--as-of", pinnedTime).requireExitCode(t, 0)
 
-	for _, testCase := range []struct {
-		exitCode  int
-		arguments []string
-	}{
-		{2, []string{"get", "public/a"}},
-		{2, []string{"scan", "public/"}},
-		{2, []string{"backup", filepath.Join(t.TempDir(), "backup"), "--prefix", "public/"}},
-		{1, []string{"pin", "create", "copy", "--prefix", "public/"}},
-	} {
-		result := caller.runCommand(append(testCase.arguments, "--pin", "audit")...)
-		if result.exitCode != testCase.exitCode || strings.Contains(result.stdout+result.stderr, "secret") {
-			t.Errorf("expected exit code %d and no key of the pin: %v", testCase.exitCode, result)
+	commands := [][]string{
+		{"get", "public/a"},
+		{"scan", "public/"},
+		{"backup", filepath.Join(t.TempDir(), "backup"), "--prefix", "public/"},
+		{"pin", "create", "~caller/copy", "--prefix", "public/"},
+	}
+	requireRefusals := func(exitCode int) {
+		for _, arguments := range commands {
+			result := caller.runCommand(append(arguments, "--pin", "audit")...)
+			if result.exitCode != exitCode || strings.Contains(result.stdout+result.stderr, "secret") {
+				t.Errorf("expected exit code %d and no key of the pin: %v", exitCode, result)
+			}
 		}
+	}
+	requireRefusals(3)
+	// With a readable key, the pin exists for the caller.
+	c.changeAccess("grant", "set", "caller", secretPrefix+"shared/", "read")
+	requireRefusals(2)
+	for _, arguments := range commands {
 		// A pin of all keys serves every principal for its own keys.
-		caller.runCommand(append(testCase.arguments, "--pin", "all-keys")...).requireExitCode(t, 0)
+		caller.runCommand(append(arguments, "--pin", "all-keys")...).requireExitCode(t, 0)
 	}
 }
 

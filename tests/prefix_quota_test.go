@@ -40,8 +40,7 @@ func TestTenantRestoresRowsOfRuleThatNeedsSplit(t *testing.T) {
 	tenant.runCommand("rule", "delete", "a/1/").requireExitCode(t, 0)
 }
 
-// A backup does not record the authors of grants, so a restored grant counts as one from the restoring administrator.
-func TestKnownBugRestoredGrantOfTenantPermitsSplit(t *testing.T) {
+func TestRestoredGrantOfTenantPermitsNoSplit(t *testing.T) {
 	t.Parallel()
 	source, target := startCluster(t, devcluster.Config{UsesTLS: true}), startCluster(t, devcluster.Config{UsesTLS: true})
 	backupDirectory := filepath.Join(t.TempDir(), "backup")
@@ -50,8 +49,9 @@ func TestKnownBugRestoredGrantOfTenantPermitsSplit(t *testing.T) {
 	tenant.runCommand("rule", "set", "a/1/", "--mirror", "r00").requireExitCode(t, 1)
 	source.runCommand("backup", backupDirectory, "--cut", fmt.Sprint(source.waitForCompleteCut().GetCut())).requireExitCode(t, 0)
 	target.runCommand("restore", backupDirectory).requireExitCode(t, 0)
-	tenant = target.newPrincipal("tenant", target.ListEndpoints(), "a/", "admin")
-	tenant.runCommand("rule", "set", "a/1/", "--mirror", "r00").requireExitCode(t, 0)
+	tenant = target.newPrincipal("tenant", target.ListEndpoints())
+	tenant.runCommand("rule", "set", "a/1/", "--mirror", "r00").requireExitCode(t, 1)
+	tenant.runCommand("rule", "set", "a/", "--mirror", "r00").requireExitCode(t, 0)
 }
 
 func TestTenantRestoresRulesWithoutGrantForAllKeys(t *testing.T) {

@@ -1,6 +1,12 @@
 package tests
 
 import (
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"encoding/pem"
+	"fmt"
+	"net/url"
 	"os"
 	"path/filepath"
 	"testing"
@@ -43,4 +49,29 @@ func TestDecommissionRevokesEarlierCertificates(t *testing.T) {
 		c.killNodes(running)
 		requireNoError(t, os.RemoveAll(removed.DataDirectory))
 	}
+}
+
+func TestDecommissionRevokesRenewalFromClockAhead(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Config{UsesTLS: true})
+	const name = "r00-n0"
+	authority := devcluster.GetAuthority(c.directory)
+	files := authority.GetFiles(certificates.Identity{Role: certificates.RoleNode, Name: name})
+	signer, err := tls.LoadX509KeyPair(files.CAFile, filepath.Join(string(authority), "ca.key"))
+	requireNoError(t, err)
+	current, err := tls.LoadX509KeyPair(files.CertFile, files.KeyFile)
+	requireNoError(t, err)
+	current.Leaf.URIs = []*url.URL{{Scheme: "cutline", Opaque: fmt.Sprint("issued-at:", time.Now().Add(30*time.Minute).UnixMicro())}}
+	renewed, err := x509.CreateCertificate(rand.Reader, current.Leaf, signer.Leaf, current.Leaf.PublicKey, signer.PrivateKey)
+	requireNoError(t, err)
+	c.killNodes(name)
+	requireNoError(t, os.WriteFile(files.CertFile, pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: renewed}), 0o600))
+	c.restartNodes(name)
+
+	c.addNode("z0")
+	c.runCommand("node", "decommission", name).requireExitCode(t, 0)
+	c.waitForStatus("the node has exited", func(*cutlinev1.Status) bool { return !c.IsRunning(name) })
+	removed := c.getNode(name)
+	requireNoError(t, os.RemoveAll(removed.DataDirectory))
+	runBinary(t, removed.Command[1:]...).requireMessage(t, 2, "the certificate was issued before")
 }

@@ -25,14 +25,16 @@ func selectAccess(
 		case grant.Principal == cutlinev1.AdminPrincipal:
 			continue
 		case isPrefix && granted.Intersect(keys) == keys:
-			grant = &cutlinev1.Grant{Principal: grant.Principal, Prefix: []byte(keys.Start), Level: grant.Level}
+			grant = &cutlinev1.Grant{Principal: grant.Principal, Prefix: []byte(keys.Start), Level: grant.Level, FromPrefixAdmin: grant.FromPrefixAdmin}
 		case granted.Intersect(keys) != granted:
 			continue
 		}
 		hasGrant[grant.Principal] = true
 		// The grants of a principal are sorted by prefix, so those that were narrowed are adjacent.
 		if last := len(grants) - 1; last >= 0 && getGrantKey(grants[last]) == getGrantKey(grant) {
-			grants[last].Level = max(grants[last].Level, grant.Level)
+			if grant.Level > grants[last].Level || grant.Level == grants[last].Level && !grant.FromPrefixAdmin {
+				grants[last] = grant
+			}
 		} else {
 			grants = append(grants, grant)
 		}

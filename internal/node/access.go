@@ -34,6 +34,12 @@ func (n *Node) UpdateAccess(authorID uint32, request *cutlinev1.UpdateAccessRequ
 			return
 		}
 	}
+	if slices.ContainsFunc(request.Grants, (*cutlinev1.Grant).GetFromPrefixAdmin) {
+		if err := n.requireFeatureLevel(directory.FeatureLevelCheckedState, "grants with from_prefix_admin"); err != nil {
+			done(nil, err)
+			return
+		}
+	}
 	deadline := n.clock.GetElapsed() + timeout
 	n.Root.ChangeAccess(state.AccessChange{AuthorID: authorID, Request: request}, timeout, func(version uint64, err error) {
 		if err != nil {

@@ -90,6 +90,9 @@ type Config struct {
 	Tuning    Tuning
 	// AcceptedTime, unless 0, is the argument of clock.Cluster.AcceptTime.
 	AcceptedTime int64
+	// With UsesTLS, GetCertificateIssueTime returns certificates.GetIssueTime of the node's present certificate.
+	UsesTLS                 bool
+	GetCertificateIssueTime func() int64
 	// OnReady runs on any goroutine once the node accepts requests.
 	OnReady func(*Node)
 	// OnFailure runs once, on any goroutine, if the node must be stopped. It must not block.
@@ -233,7 +236,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		Logger: config.Logger, CheckGrowth: n.checkGrowth, FlushBytes: tuning.FlushBytes, FlushInterval: tuning.FlushInterval, PageBytes: tuning.PageBytes,
 		Splits: tuning.Splits, LoopCount: len(n.Loops.Consensus), OnSplits: n.handleSplits, Expiry: n.newExpiryConfig(),
 		HasFullPeer: n.endpoint.HasFullPeer, CheckQuorumGrowth: n.checkQuorumGrowth, AdmitRenewals: n.renewals.admitRenewals,
-		MemoryBudget: config.Budgets.MemoryBytes,
+		MemoryBudget: config.Budgets.MemoryBytes, UsesTLS: config.UsesTLS,
 	})
 	n.Replicas.SetRevisionClasses(n.GetDirectory())
 	n.Replicas.SetFeatureLevel(n.GetDirectory().FeatureLevel)

@@ -57,7 +57,12 @@ func UpdateAccess(a *directory.Access, authorID uint32, request *cutlinev1.Updat
 		if a.Epoch > 0 {
 			changed.Version = next.Version
 		}
-		if err := setGrant(getChanged(grant.Principal), changed); err != nil {
+		grantee := getChanged(grant.Principal)
+		if grant.FromPrefixAdmin && !HasQuota(a, authorID) {
+			// The original author is unknown, so the grant counts against the quota of its holder.
+			changed.AuthorID = next.GetID(indexes[grant.Principal])
+		}
+		if err := setGrant(grantee, changed); err != nil {
 			return directory.Access{}, err
 		}
 	}

@@ -19,3 +19,16 @@ reason depends on the node ID, so a successor that starts with the old certifica
 
 **Tests.** `tests.TestDecommissionRevokesEarlierCertificates`, `transport.TestRevokedCertificateLosesItsPeerConnections` and
 `state.TestJoinNeedsCertificateFromAfterDecommission`.
+
+## An issuer whose clock is ahead
+
+A review of 7bd288b found that a certificate can state a time up to an hour after the decommission, and stayed valid. From
+`FeatureLevelCheckedState`, the root records a future issue time at a join, and a node reports that of a renewed certificate after its next sync. The
+revocation extends to the highest such time. Extending every revocation by an hour was rejected, because it would refuse the successor for that long.
+
+The cluster cannot tell a certificate that it has never seen from one that was issued after the decommission.
+[`--revoke-previous`](replaced-client-certificate-stays-valid.md) covers that one without a clock.
+
+**Cost.** After such a decommission, a correct clock issues a valid certificate only once it has passed the recorded time.
+
+**Test.** `state.TestDecommissionRevokesCertificateFromClockAhead`, `tests.TestDecommissionRevokesRenewalFromClockAhead`.

@@ -10,10 +10,7 @@
 inside an operation is counted in the same way. The open gRPC connections of a principal without a grant may send 64 MiB in total; the one
 that exceeds that is closed.
 
-A principal with a grant can still make gRPC buffer 32 MiB for each of its calls. gRPC has no hook for a message that is partly received, so
-a budget would have to parse HTTP/2. That was not tried.
-
 **Cost.** One more pass over each request above 64 KiB.
 
-**Tests.** `grpcapi.TestEveryRepeatedFieldIsBoundedBeforeDecoding`, `grpcapi.TestInputWithoutGrantIsBounded`;
-`grpcapi.TestKnownBugIncompleteMessagesHaveNoTotalLimit` shows what remains.
+**Tests.** `grpcapi.TestEveryRepeatedFieldIsBoundedBeforeDecoding`, `grpcapi.TestInputWithoutGrantIsBounded`. [Incomplete messages](incomplete-messages-exhaust-node-memory.md)
+have their own budget.

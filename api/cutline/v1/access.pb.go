@@ -77,12 +77,15 @@ func (AccessLevel) EnumDescriptor() ([]byte, []int) {
 // Grant gives a principal a level on all keys with a prefix. The highest level
 // among the grants that match a key applies.
 type Grant struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Principal     string                 `protobuf:"bytes,1,opt,name=principal,proto3" json:"principal,omitempty"`
-	Prefix        []byte                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
-	Level         AccessLevel            `protobuf:"varint,3,opt,name=level,proto3,enum=cutline.v1.AccessLevel" json:"level,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Principal string                 `protobuf:"bytes,1,opt,name=principal,proto3" json:"principal,omitempty"`
+	Prefix    []byte                 `protobuf:"bytes,2,opt,name=prefix,proto3" json:"prefix,omitempty"`
+	Level     AccessLevel            `protobuf:"varint,3,opt,name=level,proto3,enum=cutline.v1.AccessLevel" json:"level,omitempty"`
+	// Set if the administrator of a prefix has made the grant, which then permits no
+	// split of a cell. An administrator of all keys sets it to restore such a grant.
+	FromPrefixAdmin bool `protobuf:"varint,4,opt,name=from_prefix_admin,json=fromPrefixAdmin,proto3" json:"from_prefix_admin,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Grant) Reset() {
@@ -134,6 +137,13 @@ func (x *Grant) GetLevel() AccessLevel {
 		return x.Level
 	}
 	return AccessLevel_ACCESS_LEVEL_NONE
+}
+
+func (x *Grant) GetFromPrefixAdmin() bool {
+	if x != nil {
+		return x.FromPrefixAdmin
+	}
+	return false
 }
 
 // RateLimit bounds the units per second that each node accepts from a principal.
@@ -441,11 +451,12 @@ var File_cutline_v1_access_proto protoreflect.FileDescriptor
 const file_cutline_v1_access_proto_rawDesc = "" +
 	"\n" +
 	"\x17cutline/v1/access.proto\x12\n" +
-	"cutline.v1\"l\n" +
+	"cutline.v1\"\x98\x01\n" +
 	"\x05Grant\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\fR\x06prefix\x12-\n" +
-	"\x05level\x18\x03 \x01(\x0e2\x17.cutline.v1.AccessLevelR\x05level\"=\n" +
+	"\x05level\x18\x03 \x01(\x0e2\x17.cutline.v1.AccessLevelR\x05level\x12*\n" +
+	"\x11from_prefix_admin\x18\x04 \x01(\bR\x0ffromPrefixAdmin\"=\n" +
 	"\tRateLimit\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x12\n" +
 	"\x04rate\x18\x02 \x01(\rR\x04rate\"\x8f\x01\n" +

@@ -622,8 +622,11 @@ func (x *WatchUpdate) GetIncomplete() bool {
 }
 
 type WatchResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Updates       []*WatchUpdate         `protobuf:"bytes,1,rep,name=updates,proto3" json:"updates,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Updates []*WatchUpdate         `protobuf:"bytes,1,rep,name=updates,proto3" json:"updates,omitempty"`
+	// Set in a response without updates, twice a second, while the next updates wait
+	// for the rate limit of the caller.
+	RateLimited   bool `protobuf:"varint,2,opt,name=rate_limited,json=rateLimited,proto3" json:"rate_limited,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -663,6 +666,13 @@ func (x *WatchResponse) GetUpdates() []*WatchUpdate {
 		return x.Updates
 	}
 	return nil
+}
+
+func (x *WatchResponse) GetRateLimited() bool {
+	if x != nil {
+		return x.RateLimited
+	}
+	return false
 }
 
 type HistoryRequest struct {
@@ -843,9 +853,10 @@ const file_cutline_v1_feed_proto_rawDesc = "" +
 	"\x05error\x18\x06 \x01(\v2\x11.cutline.v1.ErrorR\x05error\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\a \x01(\bR\n" +
-	"incomplete\"B\n" +
+	"incomplete\"e\n" +
 	"\rWatchResponse\x121\n" +
-	"\aupdates\x18\x01 \x03(\v2\x17.cutline.v1.WatchUpdateR\aupdates\"c\n" +
+	"\aupdates\x18\x01 \x03(\v2\x17.cutline.v1.WatchUpdateR\aupdates\x12!\n" +
+	"\frate_limited\x18\x02 \x01(\bR\vrateLimited\"c\n" +
 	"\x0eHistoryRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12%\n" +
 	"\x0eafter_revision\x18\x02 \x01(\x03R\rafterRevision\x12\x18\n" +

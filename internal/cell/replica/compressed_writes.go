@@ -13,7 +13,7 @@ func (r *replica) compressRowBatches(entry []byte, attempts []Attempt) []byte {
 	hasRowBatch := slices.ContainsFunc(attempts, func(attempt Attempt) bool {
 		return attempt.Operation.Type.IsRowWrite()
 	})
-	if hasRowBatch && r.manager.hasFeatureLevel(directory.FeatureLevelCompressedEntries) {
+	if hasRowBatch && !r.manager.config.UsesTLS && r.manager.hasFeatureLevel(directory.FeatureLevelCompressedEntries) {
 		return cell.CompressEntry(entry)
 	}
 	return entry

@@ -53,6 +53,8 @@ type Config struct {
 	HasFullPeer       func() bool
 	// MemoryBudget is that of the node, and bounds the results of transactions; 0 is no bound.
 	MemoryBudget int64
+	// UsesTLS disables the compression of entries and history files, whose size would confirm a guess of a value in them.
+	UsesTLS bool
 	// A cell flushes its history after about FlushBytes or FlushInterval. A page
 	// ends at PageBytes. Zero values select the defaults.
 	FlushBytes    int

@@ -131,6 +131,7 @@ func (m *Manager) loadReplica(group raftGroup, store *checkpoint.Store) (*replic
 	versions, restored, err := openHistory(history.Config{
 		Store: store, Memory: m.memory, MinBaseIntervalBytes: int64(m.config.FlushBytes / 4),
 		MaxInlineStateBytes: m.config.FlushBytes / 64,
+		SkipsCompression:    m.config.UsesTLS,
 		IsSpaceLow:          func() bool { return m.config.CheckGrowth != nil && m.config.CheckGrowth() != nil },
 	}, m.newRandom(group.GetID()).Uint64())
 	if err != nil {

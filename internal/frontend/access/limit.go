@@ -1,6 +1,7 @@
 package access
 
 import (
+	"container/list"
 	"context"
 	"math"
 	"sync"
@@ -24,8 +25,12 @@ type account struct {
 	usedUnits  float64
 	refilledAt time.Duration
 	pageQueue  pageQueue
-	// deferredUnits is the part of the charges of DeferCharge that has not moved to usedUnits yet.
+	// deferredUnits is the part of the charges of ChargeFeedResponse that has not moved to usedUnits yet.
 	deferredUnits float64
+	// feedQueue has a *queuedResponse for each response that waits in ChargeFeedResponse.
+	feedQueue list.List
+	// renewalUnits is the part of usedUnits that is due to renewals; see renewal_limit.go.
+	renewalUnits float64
 	// ungrantedInputBytes counts against MaxUngrantedInputBytes.
 	ungrantedInputBytes int
 }
@@ -40,6 +45,7 @@ func (c *Caller) lockBucket(rate uint32) *account {
 	movedUnits := min(a.deferredUnits, max(float64(rate)/2-a.usedUnits+refilledUnits, refilledUnits/4))
 	a.deferredUnits -= movedUnits
 	a.usedUnits, a.refilledAt = max(0, a.usedUnits+movedUnits-refilledUnits), now
+	a.renewalUnits = min(max(0, a.renewalUnits-refilledUnits/2), a.usedUnits)
 	return a
 }
 
@@ -92,23 +98,6 @@ func (c *Caller) ChargeUnits(unitCount int) {
 		a.usedUnits += float64(unitCount)
 		a.mutex.Unlock()
 	}
-}
-
-// DeferCharge is ChargeUnits for a response of a feed, whose size other principals decide. Its excess delays only
-// WaitForDeferredCharges, because a deficit of the bucket would refuse the renewals of the caller's leases.
-func (c *Caller) DeferCharge(unitCount int) {
-	if rate := c.GetRights().rate; rate != 0 {
-		a := c.lockBucket(rate)
-		a.deferredUnits += float64(unitCount)
-		a.mutex.Unlock()
-	}
-}
-
-// WaitForDeferredCharges paces a feed: it returns once the bucket has taken all units of DeferCharge, or ctx ends.
-func (c *Caller) WaitForDeferredCharges(ctx context.Context) {
-	c.waitForBucket(ctx, func(a *account, rate uint32) time.Duration {
-		return time.Duration(math.Ceil(a.deferredUnits/float64(rate)*1000)) * time.Millisecond
-	})
 }
 
 // WaitForLimit paces a stream: it returns once the caller is within its limit, or ctx ends.

@@ -193,7 +193,9 @@ func (r *Rights) ListRules(rules *directory.Access, name string) *cutlinev1.List
 		}
 		for _, grant := range principal.Grants {
 			if isAdmin || id == r.id || r.principal.CanAdminister(grant.Prefix) {
-				listed.Grants = append(listed.Grants, &cutlinev1.Grant{Principal: principal.Name, Prefix: grant.Prefix, Level: cutlinev1.AccessLevel(grant.Level)})
+				listed.Grants = append(listed.Grants, &cutlinev1.Grant{
+					Principal: principal.Name, Prefix: grant.Prefix, Level: cutlinev1.AccessLevel(grant.Level), FromPrefixAdmin: grant.AuthorID != 0,
+				})
 			}
 		}
 		if principal.Rate != 0 && (isAdmin || id == r.id) {

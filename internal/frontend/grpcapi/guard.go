@@ -147,6 +147,8 @@ type guardedCall struct {
 	ctx    context.Context
 	server *Server
 	caller *access.Caller
+	// hasCheckedPin is set once a request has been passed to checkSnapshotPin.
+	hasCheckedPin bool
 }
 
 func (s *Server) startCall(ctx context.Context, method string) (guardedCall, error) {
@@ -159,12 +161,31 @@ func (s *Server) startCall(ctx context.Context, method string) (guardedCall, err
 	case call.isUnmetered || call.countsOperations:
 		return call, nil
 	case etcdapi.IsResumableStream(method):
-		call.caller.WaitForLimit(ctx)
-		call.caller.ChargeUnits(1)
+		call.waitForLimit()
+		call.chargeUnits(1)
 		return call, nil
+	case call.isRenewal:
+		markMetered(ctx)
+		return call, call.caller.RecordFailure(call.caller.AdmitRenewal())
 	default:
 		markMetered(ctx)
 		return call, call.caller.RecordFailure(call.caller.AdmitCall())
+	}
+}
+
+func (c *guardedCall) waitForLimit() {
+	if c.isRenewal {
+		c.caller.WaitForRenewalLimit(c.ctx)
+	} else {
+		c.caller.WaitForLimit(c.ctx)
+	}
+}
+
+func (c *guardedCall) chargeUnits(unitCount int) {
+	if c.isRenewal {
+		c.caller.ChargeRenewal(unitCount)
+	} else {
+		c.caller.ChargeUnits(unitCount)
 	}
 }
 
@@ -175,6 +196,11 @@ func (c *guardedCall) checkRequest(request any) (*access.Rights, error) {
 	}
 	checked := &checkedCall{Rights: c.caller.GetRights(), ctx: c.ctx, server: c.server}
 	denial := c.check(checked, request)
+	if denial == nil && request != nil && !c.hasCheckedPin {
+		// Later checks must not need the root, or the pin.
+		c.hasCheckedPin = true
+		denial = checked.checkSnapshotPin(request)
+	}
 	if checked.pinScope != nil {
 		c.ctx = context.WithValue(c.ctx, checkedScopeKey{}, checked.pinScope)
 	}
@@ -186,12 +212,8 @@ func (c *guardedCall) prepareResponse(rights *access.Rights, request, response a
 	if c.filter != nil {
 		response = c.filter(rights, request, response)
 	}
-	if !c.isUnmetered && !c.chargesResponses && rights.HasRateLimit() {
-		if unitCount := max(countUnits(response), minUnits); c.isFeed {
-			c.caller.DeferCharge(unitCount)
-		} else {
-			c.caller.ChargeUnits(unitCount)
-		}
+	if !c.isUnmetered && !c.chargesResponses && !c.isFeed && rights.HasRateLimit() {
+		c.chargeUnits(max(countUnits(response), minUnits))
 	}
 	return response
 }
@@ -199,7 +221,7 @@ func (c *guardedCall) prepareResponse(rights *access.Rights, request, response a
 // chargeRequest charges the size of request beyond its first unit.
 func (c *guardedCall) chargeRequest(request any) {
 	if !c.isUnmetered && !c.countsOperations && c.caller.GetRights().HasRateLimit() {
-		c.caller.ChargeUnits(countUnits(request) - 1)
+		c.chargeUnits(countUnits(request) - 1)
 	}
 }
 
@@ -259,6 +281,8 @@ type guardedStream struct {
 	isClientStream bool
 	// request is the only request, unless isClientStream.
 	request any
+	// changesHeartbeat repeats the position of the last response of Changes.
+	changesHeartbeat *cutlinev1.ChangesResponse
 }
 
 func (g *guardedStream) RecvMsg(message any) error {
@@ -266,8 +290,8 @@ func (g *guardedStream) RecvMsg(message any) error {
 		return err
 	}
 	if g.isClientStream {
-		g.call.caller.WaitForLimit(g.Context())
-		g.call.caller.ChargeUnits(1)
+		g.call.waitForLimit()
+		g.call.chargeUnits(1)
 		g.call.chargeRequest(message)
 		return nil
 	}
@@ -284,9 +308,11 @@ func (g *guardedStream) SendMsg(response any) error {
 		}
 	}
 	if g.call.isFeed {
-		g.call.caller.WaitForDeferredCharges(g.Context())
+		if err := g.paceFeed(response); err != nil {
+			return err
+		}
 	} else if !g.call.isUnmetered && !g.call.chargesResponses {
-		g.call.caller.WaitForLimit(g.Context())
+		g.call.waitForLimit()
 	}
 	rights, err := g.call.checkRequest(g.request)
 	if err != nil {

@@ -38,19 +38,19 @@ var permissions = map[string]permission{
 	cutlinev1.Store_CreatePin_FullMethodName:         require(checkCreatePin).markEffect(),
 	cutlinev1.Store_ListPins_FullMethodName:          anyGrant.addFilter(filterResponse(hidePins)),
 	cutlinev1.Store_DeletePin_FullMethodName:         require(checkPinChange[*cutlinev1.DeletePinRequest]).markEffect(),
-	cutlinev1.Store_RenewPin_FullMethodName:          require(checkPinChange[*cutlinev1.RenewPinRequest]).markEffect(),
+	cutlinev1.Store_RenewPin_FullMethodName:          require(checkPinChange[*cutlinev1.RenewPinRequest]).markEffect().markRenewal(),
 	cutlinev1.Store_CreatePinSchedule_FullMethodName: requireRange(access.Admin, (*cutlinev1.PinSchedule).GetRange).markEffect(),
 	cutlinev1.Store_ListPinSchedules_FullMethodName:  anyGrant.addFilter(filterResponse(hidePinSchedules)),
 	cutlinev1.Store_DeletePinSchedule_FullMethodName: require(checkDeletePinSchedule).markEffect(),
 
 	// The cell of a lease checks its owner.
 	cutlinev1.Leases_GrantLease_FullMethodName:  anyWriteGrant.markEffect(),
-	cutlinev1.Leases_RenewLeases_FullMethodName: anyWriteGrant.markEffect(),
+	cutlinev1.Leases_RenewLeases_FullMethodName: anyWriteGrant.markEffect().markRenewal(),
 	cutlinev1.Leases_RevokeLease_FullMethodName: anyWriteGrant.markEffect(),
 	cutlinev1.Leases_GetLease_FullMethodName:    anyGrant,
 	cutlinev1.Leases_ListLeases_FullMethodName:  anyGrant,
 	etcdpb.Lease_LeaseGrant_FullMethodName:      anyWriteGrant.markEffect(),
-	etcdpb.Lease_LeaseKeepAlive_FullMethodName:  anyWriteGrant,
+	etcdpb.Lease_LeaseKeepAlive_FullMethodName:  anyWriteGrant.markRenewal(),
 	etcdpb.Lease_LeaseRevoke_FullMethodName:     anyWriteGrant.markEffect(),
 	etcdpb.Lease_LeaseTimeToLive_FullMethodName: anyGrant,
 	etcdpb.Lease_LeaseLeases_FullMethodName:     anyGrant,
@@ -117,8 +117,10 @@ type permission struct {
 	// The rate limit is charged for the call, unless countsOperations, and for each response,
 	// unless the handler chargesResponses. isUnmetered disables both.
 	countsOperations, chargesResponses, isUnmetered bool
-	// isFeed charges responses through DeferCharge.
+	// isFeed charges responses through ChargeFeedResponse.
 	isFeed bool
+	// isRenewal lets the call pass a deficit that other calls have left.
+	isRenewal bool
 }
 
 // checkedCall is the context of a check.
@@ -191,6 +193,11 @@ func (p permission) markFeed() permission {
 	return p
 }
 
+func (p permission) markRenewal() permission {
+	p.isRenewal = true
+	return p
+}
+
 // filterResponse adapts a filter of one type of response.
 func filterResponse[Response any](filter func(*access.Rights, Response) Response) func(*access.Rights, any, any) any {
 	return func(rights *access.Rights, _, response any) any { return filter(rights, response.(Response)) }
@@ -219,31 +226,33 @@ func getPinLevel(isTemporary bool) cutlinev1.AccessLevel {
 	return access.Admin
 }
 
-// checkCreatePin also requires a readable key in the source pin, if there is one. That pin may be
+// checkCreatePin leaves the source pin to checkSnapshotPin. That pin may be
 // replaced before the change is applied. This is safe, because the root intersects its range with
 // request.Range, so the new pin never holds or reveals a key outside the checked range.
 func checkCreatePin(call *checkedCall, request *cutlinev1.CreatePinRequest) *cutlinev1.Error {
-	if err := call.CheckRange(getPinLevel(request.Temporary), apimodel.ConvertRange(request.Range)); err != nil {
-		return err
-	}
-	sourceName := request.Snapshot.GetPin()
-	if sourceName == "" || call.HasRange(access.Read, keyspace.Range{}) {
-		return nil
-	}
-	source, err := call.fetchPin(sourceName)
-	if err != nil {
-		return cutlinev1.ConvertError(err)
-	}
-	if len(call.ListReadableParts(apimodel.ConvertRange(source.Range))) == 0 {
-		return call.NewDenial("has no read grant for any key of pin %.256q", sourceName)
-	}
-	return nil
+	return call.CheckRange(getPinLevel(request.Temporary), apimodel.ConvertRange(request.Range))
 }
 
+// checkSnapshotPin returns the error of fetchPin if request names a pin as its snapshot.
+func (c *checkedCall) checkSnapshotPin(request any) *cutlinev1.Error {
+	selecting, hasSnapshot := request.(interface{ GetSnapshot() *cutlinev1.Snapshot })
+	if !hasSnapshot || selecting.GetSnapshot().GetPin() == "" || c.HasRange(access.Read, keyspace.Range{}) {
+		return nil
+	}
+	_, err := c.fetchPin(selecting.GetSnapshot().GetPin())
+	return cutlinev1.ConvertError(err)
+}
+
+// fetchPin returns the same error for a pin without a readable key as for an absent one.
 func (c *checkedCall) fetchPin(name string) (*cutlinev1.Pin, error) {
-	return awaitRead(c.ctx, c.server, func(backend *storeBackend, done func(*cutlinev1.Pin, error)) {
+	pin, err := awaitRead(c.ctx, c.server, func(backend *storeBackend, done func(*cutlinev1.Pin, error)) {
 		backend.root.GetPin(name, getTimeout(c.ctx), done)
 	})
+	const notFound = cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND
+	if cutlinev1.FindError(err).GetCode() == notFound || err == nil && len(c.ListReadableParts(apimodel.ConvertRange(pin.Range))) == 0 {
+		return nil, cutlinev1.Errorf(notFound, "pin %q does not exist", name)
+	}
+	return pin, err
 }
 
 func checkPinChange[Request interface{ GetName() string }](call *checkedCall, request Request) *cutlinev1.Error {

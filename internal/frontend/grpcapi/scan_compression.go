@@ -13,9 +13,9 @@ import (
 )
 
 // compressScans is a stream interceptor that compresses the pages of Store.Scan for the clients on other
-// machines that accept it. It must be the outermost one, so that the guard charges for uncompressed pages.
-func compressScans(service any, stream grpc.ServerStream, call *grpc.StreamServerInfo, next grpc.StreamHandler) error {
-	if call.FullMethod != cutlinev1.Store_Scan_FullMethodName || isLoopbackCall(stream.Context()) {
+// machines that accept it. It does not under TLS, where the size of a page would confirm a guess of a value in it.
+func (s *Server) compressScans(service any, stream grpc.ServerStream, call *grpc.StreamServerInfo, next grpc.StreamHandler) error {
+	if s.guard != nil || call.FullMethod != cutlinev1.Store_Scan_FullMethodName || isLoopbackCall(stream.Context()) {
 		return next(service, stream)
 	}
 	accepted := metadata.ValueFromIncomingContext(stream.Context(), cutlinev1.CompressionHeader)

@@ -88,6 +88,19 @@ func TestScanIsCompressedOnlyForRemoteClientsThatAcceptIt(t *testing.T) {
 	}
 }
 
+func TestScanIsNotCompressedUnderTLS(t *testing.T) {
+	ctx := metadata.NewIncomingContext(t.Context(), metadata.Pairs(cutlinev1.CompressionHeader, cutlinev1.S2Compression))
+	call := &grpc.StreamServerInfo{FullMethod: cutlinev1.Store_Scan_FullMethodName}
+	for _, server := range []*Server{startServer(t, &fakeBackend{}).Server, startGuardedServer(t, &fakeBackend{}).Server} {
+		checkSuccess(t, server.compressScans(nil, noopStream{ctx: ctx}, call, func(_ any, stream grpc.ServerStream) error {
+			if _, isCompressing := stream.(compressingStream); isCompressing != (server.guard == nil) {
+				t.Errorf("compression is %t, and TLS %t", isCompressing, server.guard != nil)
+			}
+			return nil
+		}))
+	}
+}
+
 // buildWorkloadPage returns the first page of keys, with revisions that are spread over 10 minutes.
 func buildWorkloadPage(keys *workload.KeySet) *cutlinev1.ScanResponse {
 	var rows []*cutlinev1.Row

@@ -78,8 +78,8 @@ func NewGuardedServer(cluster ClusterBackend, coreCount int, guard *access.Guard
 		grpc.ReadBufferSize(0), // accountedConn has the buffer.
 		grpc.MaxHeaderListSize(maxMetadataBytes),
 		grpc.StatsHandler(&s.responses),
-		grpc.UnaryInterceptor(accountResponse), // It precedes the chained interceptors.
-		grpc.StreamInterceptor(compressScans),  // It precedes the chained interceptors.
+		grpc.UnaryInterceptor(accountResponse),  // It precedes the chained interceptors.
+		grpc.StreamInterceptor(s.compressScans), // It precedes the chained interceptors.
 		grpc.ChainUnaryInterceptor(boundUnaryCall),
 		grpc.ChainStreamInterceptor(boundStreamCall),
 		grpc.MaxRecvMsgSize(cutlinev1.MaxMessageBytes),

@@ -3,9 +3,15 @@ package transport
 import (
 	"bytes"
 	"errors"
+	"io"
 	"math/rand/v2"
+	"net"
 	"strings"
+	"sync/atomic"
 	"testing"
+
+	"github.com/muralto/cutline/internal/platform/certificates"
+	"github.com/muralto/cutline/internal/platform/certificates/certtest"
 
 	"github.com/muralto/cutline/internal/platform/codec"
 )
@@ -50,6 +56,40 @@ func TestCompressedMessagesAreDelivered(t *testing.T) {
 		first.SetCompression(isEnabled)
 		checkDelivery(t, first, second, LaneLiveness, strings.Repeat("compressible", 1<<17))
 	}
+}
+
+func TestFramesAreNotCompressedUnderTLS(t *testing.T) {
+	authority := certtest.NewAuthority(t)
+	first, second := startTLSNode(t, 1, authority.IssueStore(certificates.RoleNode, "n1")), startTLSNode(t, 2, authority.IssueStore(certificates.RoleNode, "n2"))
+	proxy := openListener(t, "127.0.0.1:0")
+	defer func() { _ = proxy.Close() }()
+	var sentBytes countingWriter
+	go func() {
+		for accepted, err := proxy.Accept(); err == nil; accepted, err = proxy.Accept() {
+			if dialed, err := net.Dial("tcp", second.getAddress()); err == nil {
+				// The nodes close both connections.
+				go func() { _, _ = io.Copy(accepted, dialed) }()
+				go func() { _, _ = io.Copy(io.MultiWriter(&sentBytes, dialed), accepted) }()
+			}
+		}
+	}()
+	nodes := describePair(first, second)
+	second.SetNodes(nodes)
+	nodes[1].PeerAddress = proxy.Addr().String()
+	first.SetNodes(nodes)
+	first.SetCompression(true)
+	message := strings.Repeat("compressible", 1<<16)
+	checkDelivery(t, first, second, LaneLiveness, message)
+	if sentBytes.Load() < int64(len(message)) {
+		t.Errorf("%d bytes carried a message of %d", sentBytes.Load(), len(message))
+	}
+}
+
+type countingWriter struct{ atomic.Int64 }
+
+func (w *countingWriter) Write(data []byte) (int, error) {
+	w.Add(int64(len(data)))
+	return len(data), nil
 }
 
 func FuzzDecompressPayload(f *testing.F) {

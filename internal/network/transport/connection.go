@@ -59,7 +59,8 @@ func (c *connection) writeFrame(frame *[]byte) {
 	header := frameHeader{receipt: c.window.recordSent(isCounted)}
 	header.isAnswerRequested = header.isAnswerRequested && isRegional
 	c.updateHoldTimer()
-	if !isRegional || c.link.mesh.isCompressing.Load() {
+	// A frame holds the data of many principals, so under TLS its compressed size would confirm a guess of a value.
+	if _, usesTLS := c.stream.(*securedStream); !usesTLS && (!isRegional || c.link.mesh.isCompressing.Load()) {
 		header.isCompressed = compressFrame(frame)
 	}
 	if err := c.stream.Write(header.finishFrame(*frame)); err != nil {

@@ -9,8 +9,8 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// fileMode leaves the permissions to the umask. Only its owner can enter the data directory.
-const fileMode = 0o666
+// fileMode excludes other users, who may be able to enter a data directory that the operator has created.
+const fileMode = 0o600
 
 // System is the file system of the operating system.
 var System FS = new(systemFS)

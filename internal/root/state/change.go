@@ -167,6 +167,9 @@ func (s *State) joinNode(node directory.Node, certificateIssuedAt int64) *cutlin
 		replaced.Retired, replaced.Decommissioning, node.Decommissioning = true, false, replaced.Decommissioning
 	}
 	node.ID, node.Retired = directory.NodeID(next.GetIDEpoch().NewID(len(next.Nodes)+1)), false
+	if certificateIssuedAt > s.Time && next.FeatureLevel >= directory.FeatureLevelCheckedState {
+		node.CertificateIssuedAt = certificateIssuedAt
+	}
 	next.Nodes = append(next.Nodes, node)
 	next.Version++
 	s.Directory = next

@@ -9,6 +9,8 @@ import (
 type FeatureLevelUpdate struct {
 	Node  directory.NodeID       `json:"node"`
 	Level directory.FeatureLevel `json:"level"`
+	// CertificateIssuedAt raises that of the node. It needs directory.FeatureLevelCheckedState.
+	CertificateIssuedAt int64 `json:"certificate_issued_at,omitempty"`
 }
 
 // updateFeatureLevel also accepts a lower level than before, so that an upgrade can be rolled
@@ -21,9 +23,10 @@ func (s *State) updateFeatureLevel(update *FeatureLevelUpdate) *cutlinev1.Error 
 	if err := s.Directory.CheckFeatureLevel(node.Name, update.Level); err != nil {
 		return newInvalid("%v", err)
 	}
-	if node.FeatureLevel != update.Level {
+	if node.FeatureLevel != update.Level || update.CertificateIssuedAt > node.CertificateIssuedAt {
 		s.Directory = s.Directory.Clone()
-		s.Directory.GetNode(update.Node).FeatureLevel = update.Level
+		node = s.Directory.GetNode(update.Node)
+		node.FeatureLevel, node.CertificateIssuedAt = update.Level, max(node.CertificateIssuedAt, update.CertificateIssuedAt)
 		s.Directory.Version++
 	}
 	return nil

@@ -26,8 +26,15 @@ func (s *State) revokeCertificates() {
 
 // recordRevocation revokes the certificates that node has had until now, if the feature level permits it.
 func (s *State) recordRevocation(node *directory.Node) {
-	if s.Directory.FeatureLevel >= directory.FeatureLevelRevocations {
-		node.RevokedAt = s.Time
+	if s.Directory.FeatureLevel < directory.FeatureLevelRevocations {
+		return
+	}
+	node.RevokedAt = s.Time
+	// The clock of an issuer may have been ahead. Earlier disks of the node have entries of their own.
+	for index := range s.Directory.Nodes {
+		if other := &s.Directory.Nodes[index]; other.Name == node.Name {
+			node.RevokedAt = max(node.RevokedAt, other.CertificateIssuedAt)
+		}
 	}
 }
 

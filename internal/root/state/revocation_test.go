@@ -35,3 +35,43 @@ func TestJoinNeedsCertificateFromAfterDecommission(t *testing.T) {
 		assertEqual(t, "join after a disk loss", joinNode("fourth", 101), codeOK)
 	}
 }
+
+func TestDecommissionRevokesCertificateFromClockAhead(t *testing.T) {
+	const level, issuedAt = directory.FeatureLevelCheckedState, 5000
+	for _, isRenewal := range []bool{false, true} {
+		root := New(newDirectory(1))
+		join, update := newJoin("n2", "second", level), newLevelUpdate(2, level)
+		if isRenewal {
+			update.FeatureLevel.CertificateIssuedAt = issuedAt
+		} else {
+			join.CertificateIssuedAt = issuedAt
+		}
+		for _, change := range []Change{
+			newLevelUpdate(1, level), join, update,
+			{Placement: &PlacementChange{UpdateNode: &policy.NodeUpdate{Name: "n2"}}},
+			{Placement: &PlacementChange{RetireNode: 2}},
+		} {
+			assertEqual(t, "change", applyNewChange(t, root, 100, change), codeOK)
+			root = reloadState(t, root)
+		}
+		join = newJoin("n2", "third", level)
+		join.CertificateIssuedAt = issuedAt
+		assertEqual(t, "join with the old certificate", applyNewChange(t, root, 200, join), codeDenied)
+		join.CertificateIssuedAt++
+		assertEqual(t, "join with a new certificate", applyNewChange(t, root, 200, join), codeOK)
+	}
+}
+
+// The root cannot tell a certificate that it has never seen from one that was issued after the decommission.
+func TestKnownBugUnusedCertificateFromClockAheadOutlivesDecommission(t *testing.T) {
+	const level = directory.FeatureLevelCheckedState
+	root, join := New(newDirectory(1)), newJoin("n2", "third", level)
+	join.CertificateIssuedAt = 5000
+	for _, change := range []Change{
+		newLevelUpdate(1, level), newJoin("n2", "second", level),
+		{Placement: &PlacementChange{UpdateNode: &policy.NodeUpdate{Name: "n2"}}},
+		{Placement: &PlacementChange{RetireNode: 2}}, join,
+	} {
+		assertEqual(t, "change", applyNewChange(t, root, 100, change), codeOK)
+	}
+}

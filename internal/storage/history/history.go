@@ -51,6 +51,8 @@ type Config struct {
 	IsSpaceLow func() bool
 	// BlockBytes is the uncompressed size of the data blocks of new files. 0 selects 16 KiB.
 	BlockBytes int
+	// SkipsCompression stores the blocks of new files as they are, so that no size depends on the content of values.
+	SkipsCompression bool
 	// MaxInlineStateBytes is the largest caller's state that a flush stores in the
 	// manifest. 0 selects 64 KiB.
 	MaxInlineStateBytes int

@@ -30,7 +30,7 @@ func (h *History) writeFile(content description, parts ...filePart) (checkpoint.
 	writer := tableWriterPool.Get().(*tableWriter)
 	defer tableWriterPool.Put(writer)
 	writer.block, writer.blockEntries, writer.keyHashes = writer.block[:0], writer.blockEntries[:0], writer.keyHashes[:0]
-	writer.savedBytes = 0
+	writer.savedBytes, writer.skipsCompression = 0, h.config.SkipsCompression
 	writeEntry := func(current *entry) (bool, error) {
 		if content.isBase && record.IsTombstone(current.body) {
 			return true, nil
@@ -67,8 +67,9 @@ func (h *History) writeFile(content description, parts ...filePart) (checkpoint.
 
 // tableWriter encodes the blocks and the index of a file.
 type tableWriter struct {
-	block      []byte
-	compressed compression.Buffer
+	block            []byte
+	compressed       compression.Buffer
+	skipsCompression bool
 	// savedBytes is what compression has saved in the blocks written so far.
 	savedBytes int64
 	// index is built from the three fields that follow it.
@@ -98,7 +99,10 @@ func (w *tableWriter) writeBlock(file *checkpoint.FileWriter) error {
 	if len(w.block) == 0 {
 		return nil
 	}
-	stored, _ := w.compressed.CompressBlock(w.block)
+	stored := w.block
+	if !w.skipsCompression {
+		stored, _ = w.compressed.CompressBlock(w.block)
+	}
 	savedBytes := len(w.block) - len(stored)
 	w.savedBytes += int64(savedBytes)
 	checksum := xxh3.Hash(stored)
