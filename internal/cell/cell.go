@@ -127,6 +127,7 @@ func (c *Cell) commitVersion(entry table.Entry, previous *record.Record, observe
 	if c.version.Deleted {
 		c.markRowTombstone(previous)
 	}
+	c.expiry.keepCommitDelay(previous, &c.version)
 	c.storeVersion(entry, previous, &c.version)
 	observer.HandleVersion(&c.version)
 }

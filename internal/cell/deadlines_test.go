@@ -77,20 +77,43 @@ func TestDelayedRecordBlocksNoLaterExpiry(t *testing.T) {
 	}
 }
 
-// Merged ranges of commit delays also hold the deadlines of later writes.
-func TestKnownBugSlowCommitDelaysExpiryOfLaterKey(t *testing.T) {
-	h := newExpiryHarness(t)
-	h.putKey("slow", &cutlinev1.PutRequest{TtlMs: 300_000}, 0)
+// addMergedDelays delays 1,000 deadlines of the next 300 s by 2 s. Their merged ranges also hold other deadlines.
+func (h *expiryHarness) addMergedDelays() {
 	var delays lease.CommitDelays
 	for index := range int64(1000) {
 		deadline := h.now + index*3*second/10
 		delays = delays.AddDelays(lease.CommitDelay{FirstDeadline: deadline, LastDeadline: deadline, Delay: 2 * second})
 	}
-	h.applyLeaseCommand(cutlinev1.OperationExpire, lease.Arguments{Time: h.now, CommitDelays: delays})
+	h.operation = newWrite(cutlinev1.OperationExpire, 100, "", string((&lease.Arguments{Time: h.now, CommitDelays: delays}).Encode()))
+	encodedCommand := AppendCommand(nil, h.operation)
+	EnableCheckedRules(encodedCommand)
+	if err := h.cell.Apply(append(encodeEntry(h.now), encodedCommand...), h); err != nil {
+		h.t.Fatal(err)
+	}
+}
+
+func TestSlowCommitDelaysNoExpiryOfLaterKey(t *testing.T) {
+	h := newExpiryHarness(t)
+	h.putKey("slow", &cutlinev1.PutRequest{TtlMs: 900}, 0)
+	h.addMergedDelays()
 	h.putKey("later", &cutlinev1.PutRequest{TtlMs: 1000}, 0)
+	h.restartCell()
 	h.expireAfter(second + 2*ExpiryDelay)
-	h.checkDeletions() // The key is due.
-	h.expireAfter(second)
-	h.expireAfter(second)
 	h.checkDeletions("later")
+	h.expireAfter(3 * second / 2)
+	h.checkDeletions()
+	h.expireAfter(second / 2)
+	h.checkDeletions("slow")
+}
+
+func TestIncrementKeepsCommitDelay(t *testing.T) {
+	h := newExpiryHarness(t)
+	h.putKey("slow", &cutlinev1.PutRequest{Value: []byte("1"), TtlMs: 900}, 0)
+	h.addMergedDelays()
+	h.applyOperation(&cutlinev1.Operation{Type: cutlinev1.OperationType_OPERATION_TYPE_INCREMENT, Key: []byte("slow"), Delta: 1})
+	h.expireAfter(3 * second / 2)
+	h.expireAfter(3 * second / 2)
+	h.checkDeletions()
+	h.expireAfter(second / 2)
+	h.checkDeletions("slow")
 }

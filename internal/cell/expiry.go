@@ -116,10 +116,12 @@ func (c *Cell) scanDueRecords(clusterTime int64) iter.Seq[[]byte] {
 }
 
 // yieldDueKeys yields the keys of an index whose deadline plus commit delay is at most lastDeadline. It returns false
-// once yield does. Whether it yields a key depends on no other entry, because replicas purge at different times.
+// once yield does. Whether it yields a key depends on no entry of another cell, because replicas purge at
+// different times.
 func (c *Cell) yieldDueKeys(
 	scanFrom func(firstDeadline int64) iter.Seq2[int64, []byte], lastDeadline int64, yield func([]byte) bool,
 ) bool {
+	passedCount := 0
 	for firstDeadline, hasMore := int64(endedLeaseBasis+1), true; hasMore; {
 		hasMore = false
 		for deadline, key := range scanFrom(firstDeadline) {
@@ -127,8 +129,17 @@ func (c *Cell) yieldDueKeys(
 				break
 			}
 			if delayed := c.expiry.commitDelays.FindRange(deadline); delayed.Delay > lastDeadline-deadline {
-				firstDeadline, hasMore = delayed.LastDeadline+1, delayed.LastDeadline < lastDeadline
-				break
+				if c.expiry.longDelayRevision == 0 || lastDeadline-deadline < maxShortDelay || passedCount == maxPassedRecordCount {
+					firstDeadline, hasMore = delayed.LastDeadline+1, delayed.LastDeadline < lastDeadline
+					break
+				}
+				if !c.keys.Contains(key) {
+					continue
+				}
+				if !c.followsLongDelays(key) {
+					passedCount++
+					continue
+				}
 			}
 			if !yield(key) {
 				return false
@@ -161,14 +172,14 @@ func (c *Cell) getLastDueDeadline(clusterTime int64) int64 {
 
 // expireRecords deletes the first keys that are due, and ends the leases among them.
 func (c *Cell) expireRecords(arguments *lease.Arguments, observer Observer) {
-	c.expiry.commitDelays = c.expiry.commitDelays.AddDelays(arguments.CommitDelays...)
+	c.addCommitDelays(arguments.CommitDelays)
 	if arguments.StepEnd != 0 {
 		// The leader may know further steps, so nothing expires yet.
 		c.expiry.skipTime(arguments.StepStart, arguments.StepEnd)
 		return
 	}
 	batch := deletionBatch{groups: c.keyGroups}
-	c.expiry.commitDelays = c.expiry.commitDelays.DropElapsed(c.getLastDueDeadline(arguments.Time))
+	c.expiry.dropElapsedDelays(c.getLastDueDeadline(arguments.Time))
 	var foreignKeys [][]byte
 	for key := range c.scanDueRecords(arguments.Time) {
 		if !c.keys.Contains(key) {

@@ -35,6 +35,9 @@ type expiryState struct {
 	barrier      barrierState
 	locks        lockHolders
 	commitDelays lease.CommitDelays
+	// longDelayRevision is at least the revision of every record whose own commit delay exceeds maxShortDelay. It is 0 if
+	// that is unknown, as below directory.FeatureLevelCheckedState.
+	longDelayRevision int64
 }
 
 // hasStrictFields reports whether the state needs the format strictStateFormatVersion.
@@ -45,7 +48,7 @@ func (s *expiryState) hasStrictFields() bool {
 // getFormatVersion returns the lowest format of a cell state that holds s, which is used.
 func (s *expiryState) getFormatVersion() byte {
 	switch {
-	case s.locks.hasCheckedFields():
+	case s.longDelayRevision != 0 || s.locks.hasCheckedFields():
 		return checkedStateFormatVersion
 	case s.hasStrictFields():
 		return strictStateFormatVersion
@@ -130,6 +133,7 @@ func (s *expiryState) appendEncoding(buffer []byte, formatVersion byte) []byte {
 	}
 	if formatVersion >= checkedStateFormatVersion {
 		buffer = s.locks.appendCheckedFields(buffer)
+		buffer = codec.AppendInt(buffer, s.longDelayRevision)
 	}
 	return buffer
 }
@@ -149,6 +153,7 @@ func readExpiryState(reader *codec.Reader, formatVersion byte) expiryState {
 	}
 	if formatVersion >= checkedStateFormatVersion {
 		state.locks.readCheckedFields(reader)
+		state.longDelayRevision = reader.ReadInt()
 	}
 	if !state.isUsed() {
 		reader.Fail()
