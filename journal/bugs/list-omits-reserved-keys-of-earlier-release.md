@@ -7,10 +7,16 @@ key. Feeds omitted it if it had the length of a lease's key.
 
 **Cause.** At the first lease, `scanRows` sought past the whole prefix.
 
-**Fix.** A cell finds such keys once, and yields them before it seeks. Commands do so only from `FeatureLevelStrictApply` on, so released logs replay
-unchanged. Feeds omit only keys that end in 16 lowercase hexadecimal digits; the tombstone of such a key cannot be distinguished from that of a lease.
-The keys can be read and deleted, but the prefix stays closed to puts.
+**Fix.** A cell indexes such keys, and yields them before it seeks. Commands do so only from `FeatureLevelStrictApply` on, so released logs replay unchanged. At 7437957
+the first list built that index under a shared lock, where two lists could race; each write now maintains it.
 
-**Cost.** One pass over a cell's leases after each start.
+From `FeatureLevelCheckedState` on, only the prefix with 16 lowercase hexadecimal digits is reserved, so all other keys can be overwritten and restored. Feeds recognize a lease
+by its record. The tombstone of a row with that form has a source revision, which that of a lease lacks.
 
-**Tests.** `cell.TestRangesIncludeReservedKeysOfEarlierRelease`.
+**Remaining limit.** A key with exactly that form cannot be overwritten or restored, because it is also the key of the lease with that ID. If an earlier release deleted it, its
+tombstone equals that of a lease, and feeds omit it.
+
+**Cost.** One comparison of a prefix for each write.
+
+**Tests.** `cell.TestRangesIncludeReservedKeysOfEarlierRelease`, `cell.TestTombstoneOfRowDiffersFromThatOfLease`, `feed.TestFeedHasKeyOfEarlierReleaseWithFormOfLease`,
+`TestKeyWithLeasePrefixIsWritableAfterUpgrade`, `TestKnownBugReservedKeyOfEarlierReleaseCannotBeWritten`.

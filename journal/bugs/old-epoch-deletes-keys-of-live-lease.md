@@ -12,8 +12,14 @@ keys refuses a lower version than its own if that cell has been recovered. A lea
 Confirming the end at the sender, or cancelling at the fence, was rejected: the earlier epoch confirms itself, and a release can be in flight at the
 healing.
 
-**Remaining limit.** A cell that has not yet learned of the recovery cannot tell the epochs apart, as it cannot before the recovery.
+A cell that is cut off together with the earlier epoch cannot tell that from an ordinary partition, in which the lease must expire. The recovered cell therefore
+confirms the renewal of an earlier lease only once each cell of its keys has committed the recovery version. Until then the renewal takes effect, but its outcome is
+unknown, so no key is deleted within the TTL of a confirmed renewal. A refusal was rejected: the lease would expire, with its keys in healthy cells, while one large
+cell still copies to its second voter. Holding it by commit delays was built and dropped, because merged ranges gave delays of minutes to unrelated deadlines.
 
-**Cost.** For about a second after a recovery, a node with the earlier directory has its leased writes refused, and they are retried.
+**Remaining limit.** The end of a lease in the earlier epoch is a lost write. After a whole TTL without a confirmed renewal, the lease can continue without those keys.
 
-**Test.** `TestEarlierEpochDeletesNoKeyOfLiveLease`.
+**Cost.** For about a second after a recovery, a node with the earlier directory has its leased writes refused, and they are retried. The first renewal of
+an earlier lease waits for one write to each cell of its keys. The leader's node keeps that knowledge in memory, so it needs those cells again after a restart, a failover or another recovery.
+
+**Test.** `TestEarlierEpochDeletesNoKeyOfLiveLease`, `TestRenewalAfterRecoveryIsUnconfirmedWhileCellOfKeyIsIsolated`.

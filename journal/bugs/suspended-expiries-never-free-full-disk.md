@@ -11,4 +11,7 @@
 **Cost.** The lease of a holder that has exited expires after up to two TTLs. One holder that keeps trying, or a refused lease with a long TTL, still delays all
 expiries of its cell.
 
-**Test.** `TestSuspensionEndsOneTTLAfterLastRefusal`.
+**Failed attempt.** Recording each refusal as a commit delay of its own lease was built and dropped. Above 64 leases the ranges merge, and give other deadlines a delay as long
+as the suspension, also after its end. Renewing a lease only just before its deadline still fills the disk. An exact fix needs a replicated deadline for each lease outside its history.
+
+**Tests.** `TestSuspensionEndsOneTTLAfterLastRefusal`, `TestKnownBugRefusedRenewalsDelayOtherExpiries`.

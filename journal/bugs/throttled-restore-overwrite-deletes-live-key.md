@@ -6,9 +6,9 @@
 
 **Cause.** The deadline was checked before the waits for the rate limit.
 
-**Fix.** The writer removes expired rows directly before each request. A request that starts before a deadline can still commit after it; its result
-is that of a commit just before the deadline.
+**Fix.** The writer removes expired rows directly before each request. A request can still commit after a deadline. From `FeatureLevelCheckedState` on,
+the cell then keeps an existing key, and the row counts as skipped.
 
-**Cost.** One more pass over each batch of a restore.
+**Cost.** One more pass over each batch of a restore, and the command flag `hasCheckedRules`.
 
-**Tests.** `tests.TestRowThatExpiresDuringRateLimitDoesNotOverwriteLiveKey`.
+**Tests.** `tests.TestRowThatExpiresDuringRateLimitDoesNotOverwriteLiveKey`, `TestRestoredRowThatExpiresInFlightKeepsLiveKey`.
