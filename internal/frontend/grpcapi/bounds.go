@@ -3,6 +3,7 @@ package grpcapi
 import (
 	"context"
 
+	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
@@ -41,7 +42,7 @@ func (b *boundedStream) RecvMsg(request any) error {
 // an oversized one fails alone.
 func validatesElements(method string) bool {
 	return method == cutlinev1.Store_Stream_FullMethodName || method == cutlinev1.Feed_Watch_FullMethodName ||
-		permissions[method].countsOperations
+		method == etcdpb.Watch_Watch_FullMethodName || permissions[method].countsOperations
 }
 
 func validateRequestSize(method string, request any) error {

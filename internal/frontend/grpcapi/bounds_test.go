@@ -123,8 +123,7 @@ func TestEveryFieldIsBoundedBeforeItsHandler(t *testing.T) {
 	f := startUninitializedServer(t, &fakeBackend{})
 	checkedCount := 0
 	visitRequestFields(t, f.Server, func(method string, path fieldPath) {
-		// The handler of etcd's Watch needs a backend before it receives a request.
-		if validatesElements(method) || method == "/etcdserverpb.Watch/Watch" {
+		if validatesElements(method) {
 			return
 		}
 		leaf := path.getLeaf()
