@@ -47,6 +47,7 @@ func TestFirstCallWaitsForMeasurementOfClocks(t *testing.T) {
 	})
 }
 
+// The time bounds omit a clock that has stepped since its last pong, or has been unreachable for a minute.
 func TestKnownBugHeaderOmitsWriteAtUnmeasuredOffset(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		backend := newFakeBackend(map[string]time.Duration{"ahead": 30 * time.Millisecond})

@@ -17,9 +17,9 @@ import (
 // acknowledged before the call, and below that of every write that starts after it. Three rules
 // give cells with separate revisions the same order (journal/etcd-header-revisions.md):
 //
-//  1. A call starts by taking the current revision from the clock that is furthest ahead.
+//  1. A call starts by taking the current revision from the clock that may be furthest ahead.
 //  2. A write is assigned a revision above that one. A read first advances its cells to it.
-//  3. No revision is returned before the clock that is furthest behind has passed it.
+//  3. No revision is returned before the clock that may be furthest behind has passed it.
 
 const (
 	// A call waits up to validClockTimeout for a starting node to validate its clock.
@@ -28,8 +28,8 @@ const (
 	// maxCommitWait exceeds the lead of any revision over the slowest correct clock.
 	maxCommitWait          = 3 * time.Second
 	commitWaitPollInterval = 100 * time.Millisecond
-	// maxMemberRevisionWait is a quarter of the shortest TTL of a lease.
-	maxMemberRevisionWait = minLeaseSeconds * time.Second / 4
+	// maxMemberRevisionWait is below the round trip between two regions.
+	maxMemberRevisionWait = 50 * time.Millisecond
 )
 
 // sleepFor returns after duration, or with an error once ctx ends.
@@ -69,12 +69,18 @@ func (s *Service) getCurrentRevision(ctx context.Context) (int64, error) {
 		return 0, status.Errorf(codes.FailedPrecondition,
 			"cutline: the clocks of the nodes differ by %v, and revisions can be ordered only up to %v", width, maxCommitWait)
 	}
-	// A commit takes more than a microsecond, and with equal clocks this revision needs no wait.
+	// A gateway refuses an operation until some clock has certainly reached its after_revision, and retries with a backoff.
+	if bounds.UnprovenLead > 0 {
+		if err := sleepFor(ctx, bounds.UnprovenLead); err != nil {
+			return 0, err
+		}
+	}
+	// A commit takes more than a microsecond.
 	return max(bounds.Latest-1, s.highestRevision.Load()), nil
 }
 
 // awaitMemberRevision returns the header revision of a call that etcd answers with the possibly stale revision of one
-// member. It does not wait for a faulty clock, which would otherwise end the leases of healthy holders.
+// member. It waits for no faulty or distant clock, which would delay the renewals of healthy holders.
 func (s *Service) awaitMemberRevision(ctx context.Context) (int64, error) {
 	bounds, err := s.awaitTimeBounds(ctx, true)
 	if err != nil {

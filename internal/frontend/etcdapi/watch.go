@@ -153,11 +153,11 @@ func (w *watchStream) handleRequest(request *pb.WatchRequest) error {
 	return nil
 }
 
-// cancelWatch answers with the current revision, as etcd does.
+// cancelWatch answers with the revision of the member, as etcd does.
 func (w *watchStream) cancelWatch(canceled *watch) error {
 	w.session.CancelWatch(canceled.sessionID)
 	w.forgetWatch(canceled)
-	current, err := w.service.getCurrentRevision(w.stream.Context())
+	current, err := w.service.awaitMemberRevision(w.stream.Context())
 	if err != nil {
 		return err
 	}
@@ -186,7 +186,7 @@ func (w *watchStream) createWatch(request *pb.WatchCreateRequest) error {
 		if err = validateKeys(request.Key, request.RangeEnd); err == nil {
 			err = convertError(w.service.backend.CheckRead(w.stream.Context(), keys))
 		}
-		if err == nil {
+		if err == nil && request.StartRevision-1 > current {
 			_, err = w.service.awaitHeaderRevision(w.stream.Context(), request.StartRevision-1)
 		}
 	}

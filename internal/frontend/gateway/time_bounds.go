@@ -7,11 +7,13 @@ import (
 	"github.com/muralto/cutline/internal/platform/clock"
 )
 
-// TimeBounds holds the lowest and the highest cluster time of any node, as far as this node has
-// measured them. Both are 0 while the clock of this node is not valid.
+// TimeBounds holds the lowest and the highest cluster time that any node can have, according to the
+// measurements of this node. Both are 0 while the clock of this node is not valid.
 type TimeBounds struct {
 	Earliest int64
 	Latest   int64
+	// UnprovenLead is the time after which some clock has certainly reached Latest.
+	UnprovenLead time.Duration
 	// IsPartial is set until each node has been measured, or has failed to answer, and while a new, large offset
 	// may still be corrected.
 	IsPartial bool
@@ -31,7 +33,11 @@ func (g *Gateway) GetTimeBounds() TimeBounds {
 		return TimeBounds{}
 	}
 	spread, isComplete := g.config.Endpoint.GetFullClockSpread()
-	return TimeBounds{Earliest: now - spread.Lag.Microseconds(), Latest: now + spread.Lead.Microseconds(), IsPartial: !isComplete}
+	possible := g.config.Endpoint.GetPossibleClockSpread()
+	return TimeBounds{
+		Earliest: now - possible.Lag.Microseconds(), Latest: now + possible.Lead.Microseconds(),
+		UnprovenLead: max(possible.Lead-spread.Lead, 0), IsPartial: !isComplete,
+	}
 }
 
 // getMaxRevisionLead returns how far the after_revision of an operation may be ahead of cluster

@@ -6,9 +6,9 @@ import (
 	"github.com/muralto/cutline/internal/platform/clock"
 )
 
-// A node whose clock agrees with most regions omits outliers from its full spread, so that wrong clocks in a minority do
-// not stop its etcd calls. A clock that is behind counts as long as it answers. A node that is ahead therefore waits
-// for all others before it returns a revision, or fails, and the calls of all nodes remain ordered.
+// A node whose clock agrees with most regions omits a silent peer that was behind from its full spread, so that a node
+// which stops just after a suspend does not stop its etcd calls. A clock that is ahead always counts, because
+// the writes that it has acknowledged keep their revisions.
 
 const (
 	// maxAgreedOffset is the largest offset between clocks that agree. One region may step that far by itself.
@@ -19,9 +19,9 @@ const (
 	maxLaggingBoundsAge = 1500 * time.Millisecond
 )
 
-// isClockOutlier takes the offsets of a peer from a clock that agrees with most regions, and the age of their measurement.
-func isClockOutlier(lead, lag int64, age time.Duration) bool {
-	return lead > maxAgreedOffset.Microseconds() || lag > maxAgreedOffset.Microseconds() && age > maxLaggingBoundsAge
+// isClockOutlier takes the lag of a peer behind a clock that agrees with most regions, and the age of its measurement.
+func isClockOutlier(lag int64, age time.Duration) bool {
+	return lag > maxAgreedOffset.Microseconds() && age > maxLaggingBoundsAge
 }
 
 // agreesWithMostRegions reports whether, in more than half of all regions, most measured clocks agree with that of this node.

@@ -19,7 +19,8 @@ func measureRegions(observer *testNode, age time.Duration, offsets ...[]time.Dur
 		for _, offset := range regionOffsets {
 			id, bound := directory.NodeID(10+len(peers)), clusterTime-now.Microseconds()+offset.Microseconds()
 			observer.remoteRegions.indexesByNode[id] = index
-			peers = append(peers, &peerState{id: id, clockBounds: clockBounds{lower: bound, upper: bound, measuredAt: now - age}})
+			bounds := clockBounds{lower: bound, upper: bound, measuredAt: now - age}
+			peers = append(peers, &peerState{id: id, clockBounds: peerClock{clockBounds: bounds}})
 		}
 	}
 	observer.clockSpread.isComplete.Store(true)
@@ -35,8 +36,9 @@ func TestFullClockSpreadOmitsOnlyOutliers(t *testing.T) {
 		offsets             [][]time.Duration
 		age, expectedOffset time.Duration
 	}{
-		"one of three regions is ahead":  {offsets: [][]time.Duration{{0}, {large, large, large}}},
-		"one node is ahead":              {offsets: [][]time.Duration{{0, 0, large}}},
+		"one of three regions is ahead":  {offsets: [][]time.Duration{{0}, {large, large, large}}, expectedOffset: large},
+		"one node is ahead":              {offsets: [][]time.Duration{{0, 0, large}}, expectedOffset: large},
+		"a silent node was ahead":        {offsets: [][]time.Duration{{0, 0, large}}, age: 2 * time.Second, expectedOffset: large},
 		"a region is slightly ahead":     {offsets: [][]time.Duration{{0}, {time.Second}}, expectedOffset: time.Second},
 		"one of two regions is ahead":    {offsets: [][]time.Duration{{large}}, expectedOffset: large},
 		"the third region is unmeasured": {offsets: [][]time.Duration{{}, {large}}, expectedOffset: large},

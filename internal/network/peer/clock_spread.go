@@ -8,9 +8,9 @@ import (
 )
 
 // A peer reads its clock between the departure of a ping and the arrival of its pong, so each pong
-// bounds that clock from both sides. The spread counts only the offset that these bounds prove:
-// equal clocks have a spread of 0, however slow or asymmetric the network is. The unproven rest is
-// less than the delay of a message between the two nodes (journal/etcd-header-revisions.md).
+// bounds that clock from both sides. The proven spread counts only the offset that these bounds prove:
+// equal clocks have a spread of 0, however slow or asymmetric the network is. The possible spread counts
+// every offset that they do not exclude (journal/etcd-header-revisions.md).
 
 const (
 	// maxClockSpread is the largest offset that counts for GetClockSpread. A peer with a larger one has a
@@ -19,6 +19,8 @@ const (
 	// Bounds widen by 1 part in clockDriftDivisor of their age, and expire after maxClockBoundsAge.
 	clockDriftDivisor = 5000
 	maxClockBoundsAge = time.Minute
+	// A pong replaces narrower bounds of an earlier one if they differ by at most 1 part in clockSlewDivisor of their age.
+	clockSlewDivisor = 10
 	// maxClockReadDuration bounds the time between the readings of elapsed time and cluster time.
 	maxClockReadDuration = 20 * time.Microsecond
 )
@@ -37,6 +39,29 @@ type clockBounds struct {
 	lower      int64
 	upper      int64
 	measuredAt time.Duration
+}
+
+// peerClock holds the measurements of one peer.
+type peerClock struct {
+	// clockBounds is the intersection of successive pongs. A slow adjustment of the clock can leave it for a while.
+	clockBounds
+	// recent holds the bounds of one recent pong with a short round trip.
+	recent clockBounds
+}
+
+func (c *peerClock) addPong(pong *receivedPong) {
+	c.clockBounds.addPong(pong)
+	var added clockBounds
+	if added.addPong(pong); added.measuredAt == 0 || pong.roundTrip > maxRemoteRoundTrip {
+		return
+	}
+	// One delayed pong must not lengthen the commit wait of all calls.
+	previous := c.recent.widenUntil(pong.receivedAt)
+	tolerance := (pong.receivedAt - c.recent.measuredAt).Microseconds() / clockSlewDivisor
+	isContradicted := previous.lower > added.upper || added.lower > previous.upper
+	if c.recent.measuredAt == 0 || isContradicted || added.upper-added.lower <= previous.upper-previous.lower+tolerance {
+		c.recent = added
+	}
 }
 
 func (b clockBounds) isValidAt(now time.Duration) bool {
@@ -72,8 +97,15 @@ func (b clockBounds) getOffsets(now time.Duration, ownOffset int64) (lead, lag i
 	return bounds.lower - ownOffset, ownOffset - bounds.upper
 }
 
+// getPossibleOffsets is getOffsets for the largest lead and lag that b does not exclude.
+func (b clockBounds) getPossibleOffsets(now time.Duration, ownOffset int64) (lead, lag int64) {
+	bounds := b.widenUntil(now)
+	return bounds.upper - ownOffset, ownOffset - bounds.lower
+}
+
 type fullClockSpread struct {
 	ClockSpread
+	possible ClockSpread
 	// awaitsCorrection is set during the first clockCorrectionTimeout of an offset above maxAgreedOffset.
 	awaitsCorrection bool
 }
@@ -98,7 +130,7 @@ func (s *ClockSpread) includeOffsets(lead, lag int64) {
 	s.Lag = max(s.Lag, time.Duration(lag)*time.Microsecond)
 }
 
-// GetFullClockSpread is GetClockSpread with the offsets above maxClockSpread, except those of outliers
+// GetFullClockSpread is GetClockSpread with the offsets above maxClockSpread, except those of silent outliers
 // (clock_outliers.go). isComplete is set once each node has been measured or has failed to answer, which needs
 // MeasureAllClocks. It is unset again while a new, large offset may still be corrected.
 func (e *Endpoint) GetFullClockSpread() (spread ClockSpread, isComplete bool) {
@@ -107,6 +139,14 @@ func (e *Endpoint) GetFullClockSpread() (spread ClockSpread, isComplete bool) {
 		return full.ClockSpread, isComplete && !full.awaitsCorrection
 	}
 	return spread, isComplete
+}
+
+// GetPossibleClockSpread widens the result of GetFullClockSpread to the offsets that the pongs do not exclude.
+func (e *Endpoint) GetPossibleClockSpread() ClockSpread {
+	if full := e.clockSpread.full.Load(); full != nil {
+		return full.possible
+	}
+	return ClockSpread{}
 }
 
 // GetClockSpread covers the peers that have answered a ping within maxClockBoundsAge.
@@ -136,7 +176,7 @@ func (e *Endpoint) updateClockSpread(peers []*peerState) {
 		return
 	}
 	ownOffset := clusterTime - now.Microseconds()
-	var spread, full ClockSpread
+	var spread, full, possible ClockSpread
 	isMeasuringAll := e.clockSpread.isMeasuringAll.Load()
 	agreesWithMajority := e.agreesWithMostRegions(peers, now, ownOffset)
 	for _, measured := range peers {
@@ -144,8 +184,12 @@ func (e *Endpoint) updateClockSpread(peers []*peerState) {
 			continue
 		}
 		lead, lag := measured.clockBounds.getOffsets(now, ownOffset)
-		if !agreesWithMajority || !isClockOutlier(lead, lag, now-measured.clockBounds.measuredAt) {
+		if !agreesWithMajority || !isClockOutlier(lag, now-measured.clockBounds.measuredAt) {
 			full.includeOffsets(lead, lag)
+			possible.includeOffsets(lead, lag)
+			if recent := measured.clockBounds.recent; recent.isValidAt(now) {
+				possible.includeOffsets(recent.getPossibleOffsets(now, ownOffset))
+			}
 		}
 		if max(lead, lag) <= maxClockSpread.Microseconds() {
 			spread.includeOffsets(lead, lag)
@@ -159,7 +203,7 @@ func (e *Endpoint) updateClockSpread(peers []*peerState) {
 	if agreesWithAll {
 		e.clockSpread.lastAgreedAt = now
 	}
-	e.clockSpread.full.Store(&fullClockSpread{full, !agreesWithAll && now-e.clockSpread.lastAgreedAt < clockCorrectionTimeout})
+	e.clockSpread.full.Store(&fullClockSpread{full, possible, !agreesWithAll && now-e.clockSpread.lastAgreedAt < clockCorrectionTimeout})
 
 	if isMeasuringAll {
 		if !e.clockSpread.isComplete.Load() {

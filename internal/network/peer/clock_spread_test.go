@@ -44,3 +44,30 @@ func TestClockSpreadCountsOnlyProvenOffsets(t *testing.T) {
 		t.Errorf("the spread is %+v after the bounds of a silent peer have expired", spread)
 	}
 }
+
+func TestPossibleClockSpreadCoversUnprovenOffsets(t *testing.T) {
+	const millisecond = time.Millisecond
+	scheduler, _, observer, _ := startPair()
+	scheduler.RunFor(time.Second)
+	measured := new(peerState)
+	addPong := func(offset, pingDelay, pongDelay time.Duration) ClockSpread {
+		scheduler.RunFor(100 * millisecond)
+		clusterTime, _ := observer.config.Clock.GetClusterTime()
+		measured.clockBounds.addPong(&receivedPong{
+			receivedAt: observer.config.Clock.GetElapsed(),
+			roundTrip:  pingDelay + pongDelay,
+			reading:    clock.Reading{Trust: clock.TrustValid, ClusterTime: clusterTime + (offset - pongDelay).Microseconds()},
+		})
+		observer.updateClockSpread([]*peerState{measured})
+		return observer.GetPossibleClockSpread()
+	}
+	// The clock slews, so that successive pongs never contradict each other.
+	for offset := -30 * millisecond; offset <= 60*millisecond; offset += 5 * millisecond {
+		if spread := addPong(offset, 35*millisecond, 35*millisecond); spread.Lead < offset || spread.Lag < -offset {
+			t.Errorf("the possible spread %+v omits the offset %v", spread, offset)
+		}
+	}
+	if spread := addPong(60*millisecond, 35*millisecond, 800*millisecond); spread.Lead+spread.Lag > 100*millisecond {
+		t.Errorf("one delayed pong has widened the possible spread to %+v", spread)
+	}
+}

@@ -110,7 +110,7 @@ type peerState struct {
 	directoryState
 	recoveryQueryState
 	// clockBounds belongs to Config.Loop.
-	clockBounds clockBounds
+	clockBounds peerClock
 	speed       peerSpeed
 	isFull      atomic.Bool
 }

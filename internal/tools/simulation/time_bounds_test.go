@@ -8,7 +8,7 @@ import (
 )
 
 // requireTimeBounds requires that the bounds of each of observers are those of the clocks of
-// measured. They may be narrower by the delay of a message, which is at most maxError.
+// measured. They must not be narrower, and may be wider by the delay of a message, which is at most maxError.
 func (s *scenario) requireTimeBounds(observers, measured []*Node, maxError time.Duration) {
 	earliest := measured[0].running.Gateway.GetClusterTime()
 	latest := earliest
@@ -18,10 +18,14 @@ func (s *scenario) requireTimeBounds(observers, measured []*Node, maxError time.
 	}
 	for _, observer := range observers {
 		bounds := observer.running.Gateway.GetTimeBounds()
-		for _, boundError := range []int64{bounds.Earliest - earliest, latest - bounds.Latest} {
+		for _, boundError := range []int64{earliest - bounds.Earliest, bounds.Latest - latest} {
 			s.require(boundError >= -100 && boundError <= maxError.Microseconds(),
 				"%s has the bounds %+v; the clocks span [%d, %d]", observer.Identity.Name, bounds, earliest, latest)
 		}
+		// The proven part of the lead limits after_revision, so it must not exceed any clock.
+		provenError := latest - (bounds.Latest - bounds.UnprovenLead.Microseconds())
+		s.require(provenError >= -100 && provenError <= maxError.Microseconds(),
+			"%s has the bounds %+v; the latest clock is at %d", observer.Identity.Name, bounds, latest)
 	}
 }
 
@@ -39,7 +43,7 @@ func TestTimeBoundsCoverClocksOfAllRegions(t *testing.T) {
 	options := scenarioOptions{Config: Config{RegionCount: 2, NodesPerRegion: 6}, meanDelay: 500 * time.Millisecond}
 	runScenario(t, options, func(s *scenario) {
 		s.measureAllClocks()
-		s.requireTimeBounds(s.Nodes, s.Nodes, 5*time.Millisecond)
+		s.requireTimeBounds(s.Nodes, s.Nodes, 60*time.Millisecond)
 
 		// These offsets are within the tolerance of cluster time, so they persist.
 		const offset = 90 * time.Millisecond
@@ -77,5 +81,25 @@ func TestReadAsOfFutureTimeKeepsRevisionsWithinTimeBounds(t *testing.T) {
 		bounds := reader.running.Gateway.GetTimeBounds()
 		s.require(write.Revision < bounds.Latest,
 			"a write has revision %d, above the bounds %+v", write.Revision, bounds)
+	})
+}
+
+func TestTimeBoundsOfOneRegionAreNarrow(t *testing.T) {
+	runScenario(t, scenarioOptions{}, func(s *scenario) {
+		s.measureAllClocks()
+		s.requireTimeBounds(s.Nodes, s.Nodes, 5*time.Millisecond)
+	})
+}
+
+func TestTimeBoundsCoverWriteOfRegionThatIsFarAhead(t *testing.T) {
+	runSeeds(t, newClockOptions(3), func(s *scenario) {
+		replicas := s.ListReplicaNodes(s.cell.ID)
+		s.moveRegionTime(2*time.Second, s.ListRegionNodes(replicas[0].RegionIndex))
+		s.measureAllClocks()
+		write := s.waitForPut(failoverTimeout, formatKey(s.cell, "key"), replicas...)
+		for _, observer := range s.Nodes {
+			bounds := observer.running.Gateway.GetTimeBounds()
+			s.require(write.Revision < bounds.Latest, "%s has the bounds %+v after a write at %d", observer.Identity.Name, bounds, write.Revision)
+		}
 	})
 }
