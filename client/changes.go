@@ -84,6 +84,7 @@ func (c *Client) Changes(ctx context.Context, keys Range, options ChangesOptions
 		err := ConvertError(cutlinev1.ValidateBounds(request.Range.Start, request.Range.End))
 		if err == nil {
 			err = readStream(ctx, c, streamHandler[cutlinev1.ChangesResponse]{
+				hasHeartbeats: true,
 				open: func(ctx context.Context, channel *grpc.ClientConn, _ time.Duration) (grpc.ServerStreamingClient[cutlinev1.ChangesResponse], error) {
 					isResuming = hasYielded
 					return cutlinev1.NewFeedClient(channel).Changes(ctx, request)

@@ -1,9 +1,11 @@
 package client
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
@@ -66,5 +68,47 @@ func TestChangesOmitsHeartbeats(t *testing.T) {
 	}
 	if expected := []uint64{1, 2, 3}; !slices.Equal(completedCuts, expected) {
 		t.Fatalf("the batches have completed the cuts %v; expected %v", completedCuts, expected)
+	}
+}
+
+// busyFeed fails its first failureCount Changes streams after a heartbeat that follows the timeout of the client.
+type busyFeed struct {
+	cutlinev1.UnimplementedFeedServer
+	failureCount int32
+	attemptCount atomic.Int32
+	advanceClock atomic.Pointer[func(time.Duration)]
+	// hasStarted is closed once the client has the first batch.
+	hasStarted chan struct{}
+}
+
+const busyFeedTimeout = longTimeout / 3
+
+func (f *busyFeed) Changes(_ *cutlinev1.ChangesRequest, stream cutlinev1.Feed_ChangesServer) error {
+	if err := stream.Send(&cutlinev1.ChangesResponse{CompletedCut: 1}); err != nil {
+		return err
+	}
+	if f.attemptCount.Add(1) > f.failureCount {
+		return stream.Send(&cutlinev1.ChangesResponse{CompletedCut: 2})
+	}
+	<-f.hasStarted
+	(*f.advanceClock.Load())(busyFeedTimeout + time.Second)
+	return cmp.Or(stream.Send(&cutlinev1.ChangesResponse{CompletedCut: 1}), error(newUnavailable("the node has failed")))
+}
+
+func TestChangesResumesAfterHeartbeatsButNotWithoutEnd(t *testing.T) {
+	t.Parallel()
+	for failureCount, expectedErr := range map[int32]error{1: nil, maxHeartbeatAttemptCount + 2: ErrRefused} {
+		feed := &busyFeed{failureCount: failureCount, hasStarted: make(chan struct{})}
+		c := newTestClient(t, Config{Endpoints: []string{startNode(t, &fakeNode{feed: feed}).address}, Timeout: busyFeedTimeout})
+		feed.advanceClock.Store(new(installClockOffset(c)))
+		var lastErr error
+		for batch, err := range c.Changes(t.Context(), Prefix("key"), ChangesOptions{ToCut: new(uint64(2))}) {
+			if lastErr = err; batch.CompletedCut == 1 {
+				getStablePrimary(t, c)
+				// The client restarts its timeout after this iteration.
+				time.AfterFunc(50*time.Millisecond, func() { close(feed.hasStarted) })
+			}
+		}
+		checkError(t, lastErr, expectedErr)
 	}
 }

@@ -27,12 +27,14 @@ type rpc struct {
 	failureCount    int
 	lastFailure     *cutlinev1.Error
 	failedEndpoints endpointSet
+	// heartbeatAttemptCount is the number of attempts since the last progress that have ended after a heartbeat.
+	heartbeatAttemptCount int
 }
 
 // recordProgress restarts the timeout.
 func (r *rpc) recordProgress() {
 	r.expiresAt, r.failureCount, r.lastFailure = r.client.getElapsed()+r.timeout, 0, nil
-	r.failedEndpoints = nil
+	r.failedEndpoints, r.heartbeatAttemptCount = nil, 0
 }
 
 func (r *rpc) getRemainingTime() time.Duration { return r.expiresAt - r.client.getElapsed() }
@@ -246,7 +248,14 @@ type streamHandler[Response any] struct {
 	handleResponse func(response *Response) (isProgress, isLast bool)
 	// handleHeader, if set, runs before the first response of each attempt. Its error ends the attempt.
 	handleHeader func(header metadata.MD) error
+	// hasHeartbeats is set if each response without progress, other than the first of an attempt, shows that the
+	// node is still working on the request.
+	hasHeartbeats bool
 }
+
+// maxHeartbeatAttemptCount is the number of attempts without progress whose heartbeats restart the timeout. Without a
+// limit, a request that every busy node finally refuses would be retried without end.
+const maxHeartbeatAttemptCount = 3
 
 // readStream passes responses to handler, and reopens the stream after failures.
 func readStream[Response any](ctx context.Context, c *Client, handler streamHandler[Response]) error {
@@ -282,6 +291,7 @@ func (h streamHandler[Response]) runAttempt(ctx context.Context, state *rpc, cha
 	watchdog := time.AfterFunc(state.getRemainingTime()+maxResponseMargin, cancel)
 	defer watchdog.Stop()
 	stream, err := h.open(attemptContext, channel, timeout)
+	isLastHeartbeat := false
 	for isFirst := true; err == nil; isFirst = false {
 		var response *Response
 		response, err = stream.Recv()
@@ -300,7 +310,14 @@ func (h streamHandler[Response]) runAttempt(ctx context.Context, state *rpc, cha
 		if isProgress {
 			state.recordProgress()
 		}
+		isLastHeartbeat = h.hasHeartbeats && !isProgress && !isFirst
+		if isLastHeartbeat && state.heartbeatAttemptCount < maxHeartbeatAttemptCount {
+			state.expiresAt = state.client.getElapsed() + state.timeout
+		}
 		watchdog.Reset(state.timeout + maxResponseMargin)
+	}
+	if isLastHeartbeat {
+		state.heartbeatAttemptCount++
 	}
 	if errors.Is(err, io.EOF) {
 		return newUnavailable("the stream ended before its last response")
