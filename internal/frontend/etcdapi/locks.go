@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"regexp"
 	"slices"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -21,6 +22,9 @@ import (
 //
 // That equals one transaction unless a key in another cell was created at the same revision, in which
 // case both sessions would consider themselves the holder. The greater key then joins the queue again.
+//
+// An RWMutex creates PREFIX/read/TIME or PREFIX/write/TIME, and waits for the conflicting keys with lower
+// revisions. Readers may tie with each other. In any other tie the greater key is a writer, which joins again too.
 
 // queueJoin is a transaction by which a session joins a queue.
 type queueJoin struct {
@@ -30,16 +34,39 @@ type queueJoin struct {
 	queue keyspace.Range
 }
 
+// writerKeyPattern matches the key of a writer of an RWMutex. Its group is the prefix of the lock.
+var writerKeyPattern = regexp.MustCompile(`(?s)^(.*/)write/[0-9]+$`)
+
+// parseWriterJoin returns nil unless request has the form that RWMutex.Lock sends.
+func parseWriterJoin(request *pb.TxnRequest) *queueJoin {
+	if len(request.Compare) != 1 || len(request.Success) != 1 || len(request.Failure) != 0 {
+		return nil
+	}
+	put := request.Success[0].GetRequestPut()
+	if !isLeasedCreation(request.Compare[0], pb.Compare_VERSION, put) {
+		return nil
+	}
+	match := writerKeyPattern.FindSubmatch(put.Key)
+	if match == nil {
+		return nil
+	}
+	return &queueJoin{request: request, key: put.Key, queue: keyspace.NewPrefixRange(match[1])}
+}
+
+// isLeasedCreation reports whether put has a lease, and compare requires that target is 0 for its key.
+func isLeasedCreation(compare *pb.Compare, target pb.Compare_CompareTarget, put *pb.PutRequest) bool {
+	isAbsenceCheck := compare.Target == target && compare.Result == pb.Compare_EQUAL &&
+		compare.GetCreateRevision() == 0 && compare.GetVersion() == 0 && len(compare.RangeEnd) == 0
+	return isAbsenceCheck && put.GetLease() != 0 && bytes.Equal(compare.Key, put.Key)
+}
+
 // parseQueueJoin returns nil unless request has the form that concurrency.Mutex or Election sends.
 func parseQueueJoin(request *pb.TxnRequest) *queueJoin {
 	if len(request.Compare) != 1 || len(request.Success) == 0 || len(request.Failure) == 0 {
 		return nil
 	}
-	compare := request.Compare[0]
 	put := request.Success[0].GetRequestPut()
-	isAbsenceCheck := compare.Target == pb.Compare_CREATE && compare.Result == pb.Compare_EQUAL &&
-		compare.GetCreateRevision() == 0 && len(compare.RangeEnd) == 0
-	if !isAbsenceCheck || put.GetLease() == 0 || !bytes.Equal(compare.Key, put.Key) {
+	if !isLeasedCreation(request.Compare[0], pb.Compare_CREATE, put) {
 		return nil
 	}
 	prefix, hasLeaseSuffix := bytes.CutSuffix(put.Key, fmt.Appendf(nil, "%x", put.Lease))
@@ -73,11 +100,12 @@ func (s *Service) joinQueue(ctx context.Context, join *queueJoin) (*pb.TxnRespon
 		return nil, convertError(err)
 	}
 	request := join.request
-	ownPart := &pb.TxnRequest{Compare: request.Compare, Success: request.Success[:1], Failure: request.Failure[:1]}
+	ownPart := &pb.TxnRequest{Compare: request.Compare, Success: request.Success[:1], Failure: request.Failure[:min(len(request.Failure), 1)]}
 	for {
 		response, err := s.executeTxn(ctx, ownPart)
-		if err != nil {
-			return nil, err
+		// An RWMutex whose key exists has no response, and chooses another key.
+		if err != nil || len(response.Responses) == 0 {
+			return response, err
 		}
 		ctx = markAdmitted(ctx)
 		hasLeft, err := s.leaveQueueIfTied(ctx, join, response)

@@ -72,3 +72,19 @@ func TestSessionWithTiedCreateRevisionIsNotTheHolder(t *testing.T) {
 		t.Fatalf("the holder is %v, and the session has revision %d", holder, response.Header.Revision)
 	}
 }
+
+func TestWriterOfRWMutexLeavesTiedRevision(t *testing.T) {
+	backend := &tiedBackend{fakeBackend: newFakeBackend(map[string]time.Duration{})}
+	key := []byte("q/write/1799416365145999000")
+	response, err := newService(backend).Txn(t.Context(), &pb.TxnRequest{
+		Compare: []*pb.Compare{{Key: key, Target: pb.Compare_VERSION}},
+		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Lease: 2}}}},
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+	// The writer waits only for keys below its revision.
+	if other := backend.rows[0]; !response.Succeeded || other.CreateRevision >= response.Header.Revision {
+		t.Fatalf("the other key is %v, and the writer got the response %v", other, response)
+	}
+}

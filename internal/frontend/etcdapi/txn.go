@@ -56,6 +56,10 @@ func (s *Service) Txn(ctx context.Context, request *pb.TxnRequest) (*pb.TxnRespo
 	if join := parseQueueJoin(request); join != nil {
 		return s.joinQueue(ctx, join)
 	}
+	// A caller that cannot read the prefix cannot acquire the lock.
+	if join := parseWriterJoin(request); join != nil && s.backend.CheckRead(ctx, join.queue) == nil {
+		return s.joinQueue(ctx, join)
+	}
 	if isHistoricalTxn(request) {
 		return s.executeHistoricalTxn(ctx, request)
 	}

@@ -153,11 +153,11 @@ func (w *watchStream) handleRequest(request *pb.WatchRequest) error {
 	return nil
 }
 
-// cancelWatch answers with the revision of the member, as etcd does.
+// cancelWatch answers with the current revision, as etcd does.
 func (w *watchStream) cancelWatch(canceled *watch) error {
 	w.session.CancelWatch(canceled.sessionID)
 	w.forgetWatch(canceled)
-	current, err := w.service.awaitMemberRevision(w.stream.Context())
+	current, err := w.service.getCurrentRevision(w.stream.Context())
 	if err != nil {
 		return err
 	}

@@ -25,7 +25,7 @@ func TestRevisionClassesAreStableAndDifferBetweenNearbyCells(t *testing.T) {
 	}
 }
 
-// Locks whose keys are in such cells can have two holders, unless they are a Mutex or an Election.
+// Locks whose keys are in such cells can have two holders, unless they are a Mutex, an RWMutex or an Election.
 func TestKnownBugDistantCellsShareRevisionClass(t *testing.T) {
 	classes := (&Directory{Cells: make([]Cell, RevisionClassCount)}).ListRevisionClasses()
 	if classes[0].AlignRevision(1000) != classes[len(classes)-1].AlignRevision(1000) {
