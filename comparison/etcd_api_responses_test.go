@@ -123,8 +123,10 @@ func TestEtcdAPIDelaysAdmittedWorkAtRateLimit(t *testing.T) {
 
 func TestEtcdAPIRefusesCallsThatRequireLeaderOnIsolatedNode(t *testing.T) {
 	c := startCluster(t, devcluster.Config{})
-	keys := pb.NewKVClient(c.connectToEachNode()[0].ActiveConnection())
+	channel := c.connectToEachNode()[0].ActiveConnection()
+	keys, leases := pb.NewKVClient(channel), pb.NewLeaseClient(channel)
 	requireValue(keys.Put(c.ctx, &pb.PutRequest{Key: []byte("key")}))
+	leaseID := requireValue(leases.LeaseGrant(c.ctx, &pb.LeaseGrantRequest{TTL: 600})).ID
 	for _, node := range c.ListNodes()[1:] {
 		requireNoError(t, c.KillNode(node.Name))
 	}
@@ -134,6 +136,18 @@ func TestEtcdAPIRefusesCallsThatRequireLeaderOnIsolatedNode(t *testing.T) {
 			return getError(keys.Range(ctx, &pb.RangeRequest{Key: []byte("key")}))
 		},
 		func(ctx context.Context) error { return getError(keys.Put(ctx, &pb.PutRequest{Key: []byte("key")})) },
+		func(ctx context.Context) error {
+			return getError(leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{TTL: 600}))
+		},
+		func(ctx context.Context) error {
+			return getError(leases.LeaseGrant(ctx, &pb.LeaseGrantRequest{ID: leaseID + 1, TTL: 600}))
+		},
+		func(ctx context.Context) error { return getError(leases.LeaseLeases(ctx, new(pb.LeaseLeasesRequest))) },
+		func(ctx context.Context) error {
+			stream := requireValue(leases.LeaseKeepAlive(ctx))
+			requireNoError(t, stream.Send(&pb.LeaseKeepAliveRequest{ID: leaseID}))
+			return getError(stream.Recv())
+		},
 	} {
 		// A call from before the detection of the failures waits for its timeout.
 		requireNoError(t, waitUntil(c.ctx, func() bool {

@@ -10,6 +10,8 @@ import (
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/lease"
@@ -39,6 +41,8 @@ type keepAliveStream struct {
 	// queues holds the cells with unanswered requests, by their first key.
 	queues   map[string]*renewalQueue
 	finished chan *renewalBatch
+	// sampleIDs holds one requested lease of each cell, by the first key of the cell.
+	sampleIDs map[string]int64
 	// failure is the first one. graceTimer fires failureGracePeriod after it.
 	failure    error
 	graceTimer <-chan time.Time
@@ -81,6 +85,7 @@ func (s *Service) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
 	}()
 	k := keepAliveStream{
 		service: s, stream: stream, queues: map[string]*renewalQueue{}, finished: make(chan *renewalBatch),
+		sampleIDs: map[string]int64{},
 	}
 	for received := ids; (received != nil || len(k.queues) > 0) && !k.isFailureDue(); {
 		select {
@@ -96,7 +101,7 @@ func (s *Service) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
 			}
 		case batch := <-k.finished:
 			if err := k.finishBatch(batch); err != nil {
-				return err
+				return k.convertFailure(err)
 			}
 		case <-k.graceTimer:
 			k.awaitedQueues = maps.Clone(k.queues)
@@ -105,7 +110,21 @@ func (s *Service) LeaseKeepAlive(stream pb.Lease_LeaseKeepAliveServer) error {
 			})
 		}
 	}
-	return k.failure
+	return k.convertFailure(k.failure)
+}
+
+// convertFailure replaces an UNAVAILABLE err by ErrNoLeader if the client requires a leader, and the node reaches none for
+// any lease of the stream. clientv3 then gives up all leases that require one, so one unreachable cell is not enough.
+func (k *keepAliveStream) convertFailure(err error) error {
+	if status.Code(err) != codes.Unavailable || !requiresLeader(k.stream.Context()) {
+		return err
+	}
+	for _, id := range k.sampleIDs {
+		if k.service.backend.MayReachLeader(lease.BuildKey(id)) {
+			return err
+		}
+	}
+	return rpctypes.ErrGRPCNoLeader
 }
 
 func receiveLeaseIDs(stream pb.Lease_LeaseKeepAliveServer, ids chan<- int64) error {
@@ -133,7 +152,7 @@ func (k *keepAliveStream) addRequest(id int64) {
 	queue := k.queues[cellStart]
 	if queue == nil {
 		queue = &renewalQueue{cellStart: cellStart, requestCounts: map[int64]int{}}
-		k.queues[cellStart] = queue
+		k.queues[cellStart], k.sampleIDs[cellStart] = queue, id
 	}
 	if queue.requestCounts[id] == 0 {
 		if len(queue.ids) == maxQueuedLeases {

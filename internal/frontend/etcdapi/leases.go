@@ -32,6 +32,9 @@ func (s *Service) LeaseGrant(ctx context.Context, request *pb.LeaseGrantRequest)
 	if seconds > int64(cutlinev1.MaxTTL/time.Second) {
 		return nil, rpctypes.ErrGRPCLeaseTTLTooLarge
 	}
+	if err := s.checkGrantLeader(ctx, request.ID); err != nil {
+		return nil, err
+	}
 	converted := &cutlinev1.GrantLeaseRequest{Id: request.ID, TtlMs: uint64(seconds) * millisecondsPerSecond}
 	granted, err := s.leases.GrantLease(ctx, converted)
 	if cutlinev1.FindError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED {
@@ -41,6 +44,13 @@ func (s *Service) LeaseGrant(ctx context.Context, request *pb.LeaseGrantRequest)
 	}
 	header, err := s.newCurrentHeader(ctx)
 	return &pb.LeaseGrantResponse{Header: header, ID: granted.Id, TTL: seconds}, err
+}
+
+func (s *Service) checkGrantLeader(ctx context.Context, id int64) error {
+	if id == 0 {
+		return s.checkRegionalLeader(ctx)
+	}
+	return s.checkLeader(ctx, lease.BuildKey(id))
 }
 
 // LeaseRevoke returns a header that covers the deletion of every key.
@@ -85,6 +95,9 @@ func (s *Service) LeaseTimeToLive(
 
 // LeaseLeases lists the leases of all regions that the caller may renew.
 func (s *Service) LeaseLeases(ctx context.Context, _ *pb.LeaseLeasesRequest) (*pb.LeaseLeasesResponse, error) {
+	if err := s.checkRegionalLeader(ctx); err != nil {
+		return nil, err
+	}
 	var listed []*pb.LeaseStatus
 	for request := new(cutlinev1.ListLeasesRequest); ; {
 		page, err := s.leases.ListLeases(ctx, request)

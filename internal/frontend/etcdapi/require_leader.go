@@ -23,3 +23,20 @@ func (s *Service) checkLeader(ctx context.Context, key []byte) error {
 	}
 	return nil
 }
+
+// checkRegionalLeader is checkLeader for the cell of the leases that the region of this node grants.
+func (s *Service) checkRegionalLeader(ctx context.Context) error {
+	if !requiresLeader(ctx) {
+		return nil
+	}
+	member, err := s.describeMember()
+	if err != nil {
+		return err
+	}
+	for _, region := range member.Directory.ListLeaseRegions() {
+		if region.Name == member.Directory.GetNode(member.ID).Region {
+			return s.checkLeader(ctx, region.Number.BuildPrefix())
+		}
+	}
+	return nil
+}
