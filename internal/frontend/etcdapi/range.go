@@ -61,6 +61,8 @@ type rangeResult struct {
 	rows    []*mvccpb.KeyValue
 	// rowCount counts all rows of the range, and matchCount those that pass the filters.
 	rowCount, matchCount int64
+	// isTruncated is set if maxRangeBytes has ended the rows before the limit of request.
+	isTruncated bool
 }
 
 func isKeyOrder(request *pb.RangeRequest) bool {
@@ -103,7 +105,20 @@ func (r *rangeResult) addRow(key []byte, row *cutlinev1.Row, isBorrowed bool) {
 	}
 }
 
-func (r *rangeResult) hasMore() bool { return r.request.Limit > 0 && r.matchCount > r.request.Limit }
+func (r *rangeResult) hasMore() bool {
+	return r.isTruncated || r.request.Limit > 0 && r.matchCount > r.request.Limit
+}
+
+// truncatePage drops the last rows of a page, but not its first, until size is within maxRangeBytes, and returns the new
+// size. Only a request with a limit in key order is a page, which its client can continue after the last key.
+func (r *rangeResult) truncatePage(size int64) int64 {
+	for r.request.Limit > 0 && isKeyOrder(r.request) && size > maxRangeBytes && len(r.rows) > 1 {
+		last := len(r.rows) - 1
+		size -= getRowBytes(r.rows[last])
+		r.rows, r.isTruncated = slices.Delete(r.rows, last, last+1), true
+	}
+	return size
+}
 
 // needsRows reports whether further rows can change more than the count.
 func (r *rangeResult) needsRows() bool {
@@ -159,6 +174,7 @@ func (s *Service) collectRange(ctx context.Context, request *pb.RangeRequest, he
 		for _, row := range result.rows[countedRows:] {
 			size += getRowBytes(row)
 		}
+		size = result.truncatePage(size)
 		totalBytes := s.heldBytes.Add(size - *heldBytes)
 		if *heldBytes, countedRows = size, len(result.rows); size > maxRangeBytes {
 			return status.Errorf(codes.ResourceExhausted, "cutline: the range has more than %d bytes; read it in pages with a limit", maxRangeBytes)
