@@ -33,10 +33,9 @@ Only the last one was built and measured.
 3. The response waits until the clock that is furthest behind has passed its revision. Native writes therefore need no change.
 4. An advance waits until some clock has reached its revision, so no reader moves a cell into the future.
 
-**The offset.** A pong bounds the peer's clock from both sides, and the bounds of successive pongs are intersected. Only the offset that
-they prove counts. The midpoint, which cluster time uses, would turn every asymmetric path or delayed pong into a wait for each call.
-The unproven rest is below the one-way delay, and the news of a write needs that long to reach the other node. With equal clocks, no call
-waits.
+**The offset.** A pong bounds the peer's clock from both sides, and the bounds of successive pongs are intersected. At first only the offset that
+they prove counted, so that no call waited with equal clocks. A client with a faster path than the nodes could observe the rest, so
+[every possible offset now counts](bugs/etcd-header-omits-write-to-other-cell.md).
 
 Nodes ping only the peers that they use. A node that serves etcd calls therefore also pings one further node on each tick. The first
 two versions of the test passed without those pings, because measurements from the restarts were still valid; it now waits until they expire.

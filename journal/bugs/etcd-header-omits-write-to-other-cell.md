@@ -7,8 +7,8 @@ ms.
 
 **Cause.** A node measured 20 clocks per second from its first call on, but served at once. It ignored offsets above 500 ms.
 
-**Fix.** The first call waits until every node has answered a ping or timed out. Measured offsets count, except those of
-[outliers](wrong-clocks-of-one-region-stop-etcd-api-everywhere.md). Above 3 s, a call fails before
+**Fix.** The first call waits until every node has answered a ping or timed out. Measured offsets count,
+[also large ones](wrong-clocks-of-one-region-stop-etcd-api-everywhere.md). Above 3 s, a call fails before
 it has an effect. Calls that etcd answers with the revision of one member do not wait for a large offset, so leases survive it. A
 `serializable` read does not start from the fastest clock, but waits until the slowest has passed its revision, or fails above 3 s, because
 a watch may start from its header.
@@ -22,7 +22,25 @@ a watch may start from its header.
 pings has told its node that the cluster serves etcd calls. Other clusters keep the lead, which spares their writes the offsets between
 regions. The first etcd call of a cluster waits 1.3 s for earlier leads to pass. `TestFutureAfterRevisionStaysWithinTimeBounds` shows both.
 
-**What remains.** An offset below the one-way delay is indistinguishable from an asymmetric path, and the clock of an unreachable node, or a
-step since its last pong, is unknown (`TestKnownBugHeaderOmitsWriteAtUnmeasuredOffset`). Waiting out the uncertainty would add a round trip
-to the furthest region to each call, and still not cover the last two cases. Any exact order needs a message from every cell or a sequencer
-for each call, so no etcd call would succeed during a partition.
+**An offset below the one-way delay** is indistinguishable from an asymmetric path, and 7437957 counted only proven offsets. The time bounds
+now cover every offset that one recent pong does not exclude. The intersection of successive pongs is not used for that, because a slewing
+clock leaves it. A delayed pong replaces a narrower one only as that ages. A call first waits until some clock has certainly reached its
+revision, so cells still never lead all clocks. `TestPossibleClockSpreadCoversUnprovenOffsets` and `TestTimeBoundsCoverClocksOfAllRegions` show it.
+
+Medians of `clientv3` on `cutline dev`, with three shared cores and one run each. The furthest of three regions was 80 ms away.
+
+| | One region, before | After | Three regions, before | After |
+| --- | --- | --- | --- | --- |
+| Put, ms | 1.6 | 2.6 | 1.7 | 85 |
+| Get, ms | 1.6 | 2.4 | 1.8 | 85 |
+| Creation of a watch, ms | 4.9 | 5.3 | 5.0 | 128 |
+| Renewal, ms | 1.3 | 2.5 | 1.7 | 1.1 |
+| Lock and unlock, ms | 5.2 | 9.9 | 7.4 | 339 |
+| 256 callers, operations/s | 19,163 | 20,304 | 14,109 | 3,072 |
+
+A stream creates its watches in turn, so one with many watches resumes at one watch per round trip. The headers of lease calls, which may be
+stale as in etcd, wait only while the bounds are within 50 ms.
+
+**What remains.** The clock of an unreachable node, or a step since its last pong, is unknown
+(`TestKnownBugHeaderOmitsWriteAtUnmeasuredOffset`). A cut-off cell must keep acknowledging writes at revisions from its own clock, and no other
+node learns of them. Any exact order needs a message from every cell or a sequencer for each call, so no etcd call would succeed while one cell is unreachable.

@@ -6,8 +6,10 @@
 
 **Cause.** Only watches read that metadata.
 
-**Fix.** A call on a key, a revocation and `TimeToLive` first check that the node reaches a majority or the leader of the cell. Keep-alive
-streams do not, because `clientv3` would give up leases that another node can renew. Grants and lists of leases do not either.
+**Fix.** A call on a key or a lease first checks that the node reaches a majority or the leader of the cell. A grant without an ID and a
+list of leases check the lease cell of the node's region. `clientv3` sets the metadata on every keep-alive stream, and after `ErrNoLeader`
+gives up the leases whose own context has it. Such a stream therefore still tries its renewals, and reports their failure as `ErrNoLeader`
+only if the node reaches the cell of none of its leases.
 
 **Cost.** A node that could reach the cell only through a third one refuses such calls.
 
