@@ -12,8 +12,11 @@ import (
 const (
 	heartbeatTicks     = 5
 	firstCampaignDelay = 5 * time.Millisecond
-	// maxCampaignBackoff bounds the exponent of the delay between elections.
-	maxCampaignBackoff = 4
+	// maxCampaignDelay bounds the delay between elections. It exceeds two writes of a disk that does not yet count
+	// as stalled, because the vote of a replica waits for the running write and then for its own.
+	maxCampaignDelay = 4800 * time.Millisecond
+	// maxCampaignBackoff is the exponent at which the delay of every group reaches maxCampaignDelay.
+	maxCampaignBackoff = 7
 )
 
 type timing struct {
@@ -129,8 +132,20 @@ func (e *election) getRank() (rank int) {
 // postponeCampaign leaves time for the running election. The delay doubles with
 // each failed term, so that elections also finish on slow disks.
 func (e *election) postponeCampaign(now time.Duration) {
-	delay := e.group.getTiming().campaignStagger << min(e.leaderlessTermCount+1, maxCampaignBackoff)
+	delay := min(e.group.getTiming().campaignStagger<<min(e.leaderlessTermCount+1, maxCampaignBackoff), maxCampaignDelay)
 	e.campaignAt = now + delay + e.drawDelay(delay)
+}
+
+// isRunning reports whether a term has begun whose leader is not yet known.
+func (e *election) isRunning() bool { return e.leaderlessTermCount > 0 }
+
+// handleDurableWrite follows a write of the group that has taken duration. A request for votes, or a vote, leaves only now, and
+// the other disks may be as slow.
+func (e *election) handleDurableWrite(duration, now time.Duration) {
+	delay := min(2*duration, maxCampaignDelay)
+	if !e.group.loop.isStalled && delay > e.group.getTiming().campaignStagger && now+delay > e.campaignAt {
+		e.campaignAt = now + delay + e.drawDelay(delay)
+	}
 }
 
 // drawDelay returns a random duration below limit.
@@ -256,6 +271,9 @@ func (e *election) campaignIfDue(now time.Duration) {
 	}
 	if !g.hasLiveQuorum() {
 		e.scheduleFirstCampaign(now)
+		return
+	}
+	if e.isRunning() && g.pendingWriteCount > 0 {
 		return
 	}
 	// A campaign that the library declines is repeated like one that fails.

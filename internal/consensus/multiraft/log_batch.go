@@ -30,6 +30,8 @@ type logBatch struct {
 	// heldWriteCount writes need not start before the elapsed time heldUntil (holdAppend).
 	heldWriteCount int
 	heldUntil      time.Duration
+	// submittedAt is the elapsed time at which the WAL received the batch.
+	submittedAt time.Duration
 }
 
 // pendingWrite is what follows once the records of a flush are durable.
@@ -51,6 +53,7 @@ func (l *loop) submitBatch() {
 	if len(batch.writes) == 0 || len(batch.writes) == batch.heldWriteCount && l.getNow() < batch.heldUntil {
 		return
 	}
+	batch.submittedAt = l.getNow()
 	l.submittedBatches = append(l.submittedBatches, batch)
 	if last := len(l.spareBatches) - 1; last >= 0 {
 		l.batch = l.spareBatches[last]
@@ -74,6 +77,10 @@ func (l *loop) finishBatch(batch *logBatch) {
 	for _, write := range batch.writes {
 		write.group.pendingWriteCount--
 		if write.epoch == write.group.epoch {
+			if running := &write.group.election; running.isRunning() {
+				now := l.getNow()
+				running.handleDurableWrite(now-batch.submittedAt, now)
+			}
 			write.group.deliverResponses(responses[:write.responseCount])
 		}
 		responses = responses[write.responseCount:]
