@@ -88,7 +88,7 @@ func (g *Gateway) ReadChanges(request replica.ChangeRequest, route ChangeRoute, 
 	}
 	readLocalChanges := g.config.Replicas.ReadChanges
 	if route.Replica == "" {
-		target = g.avoidStalledDisk(target, cell, route.failureCount)
+		target = g.avoidSlowSource(g.avoidStalledDisk(target, cell, route.failureCount), cell, route.failureCount)
 		readLocalChanges = addLocalTimeout(g, cell, readLocalChanges, func(history.ChangePage) {})
 	}
 	switch target {
@@ -104,7 +104,13 @@ func (g *Gateway) ReadChanges(request replica.ChangeRequest, route ChangeRoute, 
 func (g *Gateway) newPeerChangeSource(target directory.NodeID) changeSource {
 	return func(request replica.ChangeRequest, done func(history.ChangePage, error)) {
 		payload := encodeChangeRequest(&request)
+		var maxWait time.Duration
+		if request.CanWait {
+			maxWait = replica.MaxChangeWait
+		}
+		finishRead := g.trackPeerRead(target, maxWait)
 		g.config.Endpoint.Call(target, peer.MethodReadChanges, payload, pageCallTimeout, func(response []byte, err error) {
+			finishRead(err)
 			if err != nil {
 				done(history.ChangePage{}, err)
 				return

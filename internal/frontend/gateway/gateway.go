@@ -78,6 +78,7 @@ type Gateway struct {
 	sources     routeSources
 	largeWrites largeWriteBudget
 	localReads  localReads
+	slowSources slowSources
 
 	admission nodeAdmission
 

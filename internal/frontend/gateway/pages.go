@@ -43,7 +43,7 @@ func (r *pageRead) startAttempt() {
 				return g.selectPageSource(owner.cell, r.failureCount/2)
 			})
 		}
-		target = g.avoidStalledDisk(target, owner.cell, r.failureCount)
+		target = g.avoidSlowSource(g.avoidStalledDisk(target, owner.cell, r.failureCount), owner.cell, r.failureCount)
 		readLocalPage = addLocalTimeout(g, owner.cell, readLocalPage, (*replica.Page).ReleaseRows)
 	}
 	switch target {
@@ -61,7 +61,9 @@ func (r *pageRead) startAttempt() {
 func (r *pageRead) readFromPeer(target directory.NodeID, request replica.PageRequest, done func(*replica.Page, error)) {
 	config := &r.gateway.config
 	timeout := min(pageCallTimeout, r.deadline-config.Clock.GetElapsed())
+	finishRead := r.gateway.trackPeerRead(target, 0)
 	config.Endpoint.Call(target, peer.MethodReadPage, encodePageRequest(request), timeout, func(response []byte, err error) {
+		finishRead(err)
 		if err != nil {
 			done(nil, err)
 			return

@@ -34,6 +34,30 @@ func TestStalledLocalReadMovesToPeer(t *testing.T) {
 	})
 }
 
+// Each scan stands for one attempt of the Go client, which has 2 s.
+func TestStalledReadOfPeerMovesToAnotherReplica(t *testing.T) {
+	runScenario(t, scenarioOptions{Config: Config{NodesPerRegion: 4, Retention: time.Hour}, seedCount: 2}, func(s *scenario) {
+		replicas, key := s.ListReplicaNodes(s.cell.ID), formatKey(s.cell, "key")
+		store := s.NewClient("scenario", excludeNodes(s.Nodes, replicas...)...)
+		write := s.requireAcknowledged(s.putKey(key, s.Nodes...))
+		s.requireAcknowledged(s.putKey(key, s.Nodes...))
+		options := ScanOptions{
+			Target: Target{AsOf: write.Revision}, Keys: keyspace.NewKeyRange([]byte(key)), ExtraTimeout: 2*time.Second - serverTimeout,
+		}
+		hasRow := func() bool {
+			read := Await(s.Cluster, func(done func(*checker.SnapshotRead)) { store.Scan(options, done) })
+			return len(read.Rows) == 1 && read.Rows[0].Value == write.Value
+		}
+		for _, stalled := range replicas {
+			stalled.GetProcess().SetExecutorDelay(node.ReadExecutor, cutlinev1.DefaultTimeout)
+			hasRow()
+			s.require(hasRow(), "the second attempt has failed too, with stalled reads on %s", stalled.Identity.Name)
+			stalled.GetProcess().SetExecutorDelay(node.ReadExecutor, 0)
+			s.Scheduler.RunFor(2 * cutlinev1.DefaultTimeout)
+		}
+	})
+}
+
 func TestReadErrorsOfRootLeaderDoNotStopCollection(t *testing.T) {
 	config := shortRetention
 	config.Retention, config.Tuning.SegmentCutCount = 10*time.Second, 4
