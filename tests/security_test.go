@@ -51,8 +51,11 @@ func (c *testCluster) newPrincipal(name string, endpoints []string, grants ...st
 // changeAccess runs a command as the administrator, and waits until every node enforces the change.
 func (c *testCluster) changeAccess(arguments ...string) {
 	c.t.Helper()
-	pendingNodes := getField[[]any](c.t, c.runCommand(arguments...).parseObject(c.t), "pending_nodes")
-	// A busy machine can make a node appear down.
+	// A busy machine can make a node appear down. A revocation exits 6 if that node has a root replica.
+	result, pendingNodes := c.runCommand(arguments...), []any{"a root replica"}
+	if result.exitCode != 6 || !strings.Contains(result.stderr, "the root has revoked the grant") {
+		pendingNodes = getField[[]any](c.t, result.parseObject(c.t), "pending_nodes")
+	}
 	for attempt := 0; len(pendingNodes) > 0; attempt++ {
 		if attempt == 20 {
 			c.t.Fatalf("nodes %v have not confirmed %q", pendingNodes, arguments)
@@ -285,9 +288,13 @@ func TestGrantsWorkWithoutTheRoot(t *testing.T) {
 	requireNoError(t, c.Partition("r02"))
 	var pendingNodes []string
 	waitUntil(t, "the root commits without r02", func() (err error) {
-		pendingNodes, err = c.newClient("r00").SetGrant(t.Context(), "service", "r02/", client.LevelRead)
+		pendingNodes, err = c.newClient("r00").SetGrant(t.Context(), "service", "r02-new/", client.LevelRead)
 		return err
 	})
+	_, err := c.newClient("r00").SetGrant(t.Context(), "service", "r02/", client.LevelRead)
+	if !errors.Is(err, client.ErrOutcomeUnknown) || !strings.Contains(err.Error(), "the root has revoked the grant") {
+		t.Fatalf("a revocation without the root replica of r02 returned %v", err)
+	}
 	isolated := []string{"r02-n0", "r02-n1", "r02-n2"}
 	if !slices.Equal(pendingNodes[max(0, len(pendingNodes)-3):], isolated) {
 		t.Fatalf("the pending nodes are %v; expected %v", pendingNodes, isolated)
@@ -305,7 +312,7 @@ func TestGrantsWorkWithoutTheRoot(t *testing.T) {
 		requireNoError(t, err)
 		requireEqual(t, "the principal", version.Principal, "service")
 	}
-	_, err := service.Get(t.Context(), "r02")
+	_, err = service.Get(t.Context(), "r02")
 	requireErrorClass(t, "a read without a grant", err, client.ErrPermissionDenied)
 
 	requireNoError(t, c.Heal())

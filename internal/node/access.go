@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -19,6 +20,8 @@ const (
 	confirmationTimeout  = 3 * time.Second
 	minConfirmationDelay = 2 * time.Millisecond
 	maxConfirmationDelay = 50 * time.Millisecond
+	// revocationRetryDelay separates the attempts to reach all root replicas. The last one gets at least that long.
+	revocationRetryDelay = 250 * time.Millisecond
 	// A starting node waits up to catchUpTimeout for the root, and compares its directory with
 	// those of up to catchUpPeerCount nodes of its region.
 	catchUpTimeout   = time.Second
@@ -26,7 +29,8 @@ const (
 )
 
 // UpdateAccess commits request, and then waits until every reachable node enforces it and has
-// saved it, so that no restart brings back a revoked grant. done runs once, on any goroutine.
+// saved it, so that no restart brings back a revoked grant. A revocation also needs confirmRevocation.
+// done runs once, on any goroutine.
 func (n *Node) UpdateAccess(authorID uint32, request *cutlinev1.UpdateAccessRequest, timeout time.Duration, done func(*cutlinev1.UpdateAccessResponse, error)) {
 	if len(request.Principals) > 0 {
 		if err := n.requireFeatureLevel(directory.FeatureLevelRecovery, "principals without grants"); err != nil {
@@ -42,20 +46,43 @@ func (n *Node) UpdateAccess(authorID uint32, request *cutlinev1.UpdateAccessRequ
 	}
 	deadline := n.clock.GetElapsed() + timeout
 	n.Root.ChangeAccess(state.AccessChange{AuthorID: authorID, Request: request}, timeout, func(version uint64, err error) {
+		deadline = min(deadline, n.clock.GetElapsed()+confirmationTimeout)
+		if cutlinev1.FindError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND && hasGrantDeletion(request) {
+			// The request may repeat a deletion that confirmRevocation has failed.
+			n.fetchDirectory(rootCallTimeout, func(fetchErr error) {
+				if fetchErr != nil {
+					done(nil, fetchErr)
+					return
+				}
+				n.confirmRevocation(n.listRootNodes(), n.GetDirectory().Version, deadline, func(unconfirmed error) {
+					done(nil, cmp.Or(unconfirmed, err))
+				})
+			})
+			return
+		}
 		if err != nil {
 			done(nil, err)
 			return
 		}
-		deadline = min(deadline, n.clock.GetElapsed()+confirmationTimeout)
 		// This node is first, since it may not yet know all others.
 		n.confirmDirectory(n.endpoint.GetNodeID(), version, minConfirmationDelay, deadline, func(bool) {
-			n.confirmOnAllNodes(version, deadline, func(pendingNodes []string) { done(&cutlinev1.UpdateAccessResponse{PendingNodes: pendingNodes}, nil) })
+			n.confirmOnAllNodes(version, deadline, func(pendingNodes []string) {
+				n.finishAccessUpdate(request, version, deadline, pendingNodes, done)
+			})
 		})
 	})
 }
 
 func (n *Node) confirmOnAllNodes(version uint64, deadline time.Duration, done func(pendingNodes []string)) {
 	nodes := slices.DeleteFunc(slices.Clone(n.GetDirectory().Nodes), func(node directory.Node) bool { return node.Retired })
+	n.confirmOnNodes(nodes, version, deadline, done)
+}
+
+// confirmOnNodes passes the sorted names of the nodes that have not saved version to done, on controlLoop.
+func (n *Node) confirmOnNodes(nodes []directory.Node, version uint64, deadline time.Duration, done func(pendingNodes []string)) {
+	if len(nodes) == 0 {
+		n.controlLoop.Post(func() { done(nil) })
+	}
 	var pendingNodes []string
 	remainingCount := len(nodes)
 	for _, node := range nodes {

@@ -10,5 +10,9 @@
 - **Cost:** A grant that no survivor knew to be committed is lost. A revocation that was never committed can take effect; its client was told that the
   outcome is unknown.
 - **Test:** `TestRecoveryKeepsRevocationsOfEverySurvivor`, `TestRecoveredRootReusesNoPrincipalIDAndRegainsRevocations`.
-- **Limits:** A revocation that reached no survivor stays lost until a node that saved it returns. Its response named every survivor in
-  `pending_nodes`.
+- **Second fix:** A revocation that had reached no survivor was still acknowledged, and then undone. It now fails as `OUTCOME_UNKNOWN` unless the nodes
+  of all root replicas have saved it. A repetition must not succeed earlier, so a deletion of an absent grant waits for them too, and a grant records that it
+  was lowered. Suspending all grants at a recovery was rejected: the survivors cannot tell whether they have missed anything, so every recovery would
+  lock out every client. The cost is that revocations exit 6 while any root replica is down, although they take effect
+  (`TestRevocationIsAcknowledgedOnlyOnceNoRecoveryUndoesIt`).
+- **Limits:** A retired node is not asked, even if it still has a root replica. Lowered grants are covered once all nodes are upgraded.

@@ -37,6 +37,8 @@ type Grant struct {
 	AuthorID uint32 `json:"author_id,omitempty"`
 	// Version is the Access.Version that set the grant, or 0 if Access.Epoch was 0 then.
 	Version uint64 `json:"version,omitempty"`
+	// IsLowered is set if Level has replaced a higher one. It needs FeatureLevelCheckedState.
+	IsLowered bool `json:"is_lowered,omitempty"`
 }
 
 // Principal holds the rules of one client name.

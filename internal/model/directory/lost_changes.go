@@ -1,7 +1,6 @@
 package directory
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 )
@@ -161,9 +160,8 @@ func (a *Access) precedesVersion(grant Grant, version uint64) bool {
 
 // findGrantLevel returns the level of prefix in grants, which are sorted by prefix, or else AccessNone.
 func findGrantLevel(grants []Grant, prefix []byte) (_ AccessLevel, isFound bool) {
-	comparePrefix := func(grant Grant, prefix []byte) int { return bytes.Compare(grant.Prefix, prefix) }
-	if index, isFound := slices.BinarySearchFunc(grants, prefix, comparePrefix); isFound {
-		return grants[index].Level, true
+	if grant := findGrant(grants, prefix); grant != nil {
+		return grant.Level, true
 	}
 	return AccessNone, false
 }

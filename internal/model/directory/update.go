@@ -214,6 +214,6 @@ func mergeCells(base, changed []Cell) []Cell {
 func (p *Principal) isEqual(other *Principal) bool {
 	return p.Rate == other.Rate && slices.EqualFunc(p.Grants, other.Grants, func(left, right Grant) bool {
 		return left.Level == right.Level && left.Version == right.Version && left.AuthorID == right.AuthorID &&
-			bytes.Equal(left.Prefix, right.Prefix)
+			left.IsLowered == right.IsLowered && bytes.Equal(left.Prefix, right.Prefix)
 	})
 }

@@ -2,6 +2,7 @@ package state
 
 import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/policy"
 )
 
@@ -17,6 +18,9 @@ func (s *State) applyAccessChange(change *AccessChange) *cutlinev1.Error {
 		err = policy.ChargeAccessUpdate(&s.Directory.Access, &updated, change.AuthorID, change.Request)
 	}
 	if err == nil {
+		if s.Directory.FeatureLevel >= directory.FeatureLevelCheckedState {
+			updated.MarkLoweredGrants(&s.Directory.Access)
+		}
 		next := s.Directory.Clone()
 		next.Access = updated
 		next.Version++

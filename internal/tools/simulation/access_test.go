@@ -12,14 +12,32 @@ import (
 
 // setGrant returns the nodes that have not confirmed the change.
 func setGrant(c *Cluster, gateway *Node, level cutlinev1.AccessLevel) (pendingNodes []string) {
-	request := &cutlinev1.UpdateAccessRequest{Grants: []*cutlinev1.Grant{{Principal: "dns", Level: level}}}
-	c.requireSuccess(Await(c, func(done func(error)) {
+	pendingNodes, err := requestGrant(c, gateway, &cutlinev1.Grant{Principal: "dns", Level: level})
+	c.requireSuccess(err)
+	return pendingNodes
+}
+
+func requestGrant(c *Cluster, gateway *Node, grant *cutlinev1.Grant) (pendingNodes []string, err error) {
+	request := &cutlinev1.UpdateAccessRequest{Grants: []*cutlinev1.Grant{grant}}
+	err = Await(c, func(done func(error)) {
 		gateway.GetRunning().UpdateAccess(directory.AdminPrincipalID, request, 10*time.Second, func(response *cutlinev1.UpdateAccessResponse, err error) {
 			pendingNodes = response.GetPendingNodes()
 			done(err)
 		})
-	}))
-	return pendingNodes
+	})
+	return pendingNodes, err
+}
+
+// requireGrantResult sets grant through gateway, and requires the code expected.
+func (s *scenario) requireGrantResult(gateway *Node, grant *cutlinev1.Grant, expected cutlinev1.ErrorCode) {
+	_, err := requestGrant(s.Cluster, gateway, grant)
+	s.require(cutlinev1.FindError(err).GetCode() == expected, "the change {%v} has the error %v; expected %v", grant, err, expected)
+}
+
+// revokeWithoutRootReplica deletes a grant while a root replica is unreachable.
+func (s *scenario) revokeWithoutRootReplica(gateway *Node, principal, prefix string) {
+	grant := &cutlinev1.Grant{Principal: principal, Prefix: []byte(prefix), Level: cutlinev1.AccessLevel_ACCESS_LEVEL_NONE}
+	s.requireGrantResult(gateway, grant, cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN)
 }
 
 func hasGrant(checked *Node) bool {

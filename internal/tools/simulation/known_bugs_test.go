@@ -63,7 +63,7 @@ func TestKnownBugIsolatedNodeHonoursRevokedGrant(t *testing.T) {
 		isolated := s.ListRegionNodes(2)
 		setGrant(s.Cluster, s.Nodes[0], cutlinev1.AccessLevel_ACCESS_LEVEL_WRITE)
 		s.partitionNodes(isolated...)
-		setGrant(s.Cluster, s.Nodes[0], cutlinev1.AccessLevel_ACCESS_LEVEL_NONE)
+		s.revokeWithoutRootReplica(s.Nodes[0], "dns", "")
 		s.require(!hasGrant(s.Nodes[0]), "the root has not revoked the grant")
 		s.require(hasGrant(isolated[0]), "the isolated node lacks the grant, so the bug is fixed")
 	})

@@ -34,7 +34,7 @@ func listGrants(holder *Node) (text string) {
 }
 
 func TestRecoveredRootReusesNoPrincipalIDAndRegainsRevocations(t *testing.T) {
-	const write, none = cutlinev1.AccessLevel_ACCESS_LEVEL_WRITE, cutlinev1.AccessLevel_ACCESS_LEVEL_NONE
+	const write = cutlinev1.AccessLevel_ACCESS_LEVEL_WRITE
 	runScenario(t, lostRootOptions, func(s *scenario) {
 		lostNodes, survivors := s.ListRegionNodes(0), s.ListRegionNodes(1)
 		getRules := func(holder *Node) *directory.Access { return &holder.GetRunning().GetDirectory().Access }
@@ -43,8 +43,8 @@ func TestRecoveredRootReusesNoPrincipalIDAndRegainsRevocations(t *testing.T) {
 		}
 		s.partitionNodes(lostNodes...)
 		s.Scheduler.RunFor(3 * time.Second)
-		s.updateGrant(lostNodes[0], "carol", "regranted", none)
-		s.updateGrant(lostNodes[0], "carol", "revoked", none)
+		s.revokeWithoutRootReplica(lostNodes[0], "carol", "regranted")
+		s.revokeWithoutRootReplica(lostNodes[0], "carol", "revoked")
 		s.updateGrant(lostNodes[0], "alice", "alice", write)
 		lostID, lostVersion := directory.GetPrincipalID(1), getRules(lostNodes[0]).Version
 		cutPower(lostNodes)
