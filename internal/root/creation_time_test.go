@@ -26,5 +26,10 @@ func TestClusterOfFirstReleaseGetsCreationTime(t *testing.T) {
 		}
 		c.scheduler.RunFor(2 * time.Second)
 		assertEqual(t, "CreatedAt", c.runSync(0).directory.CreatedAt, times.expected)
+		// The client still has the directory without CreatedAt.
+		snapshot.Selector = &cutlinev1.Snapshot_AsOf{AsOf: times.expected - 1}
+		runCall(c, codeExpired, func(done func(*cutlinev1.Pin, error)) {
+			c.client.CreatePin(&cutlinev1.CreatePinRequest{Name: "early", Snapshot: snapshot}, testTimeout, done)
+		})
 	}
 }

@@ -20,7 +20,8 @@ still selects the first write.
 
 A cluster that 33a7810 created has no `created_at`. Once all nodes are upgraded, the root records the watermark of its first complete cut, or the time
 of an earlier pin. The `init` of that release waited for this cut, so only a write that was sent while `init` ran can be below it. Such a write stays
-in all later snapshots, but its own revision is refused as a time (`TestClusterOfFirstReleaseGetsCreationTime`).
+in all later snapshots, but its own revision is refused as a time (`TestClusterOfFirstReleaseGetsCreationTime`). The root also refuses new pins
+below it: `TestRandomFaults` showed that a node with an older directory could otherwise create one that no node reads.
 
 **Limits.** If the source cluster still wrote after the
 new one was created, those revisions are also valid times of the new one.

@@ -1,6 +1,10 @@
 package state
 
-import "github.com/muralto/cutline/internal/model/directory"
+import (
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/apimodel"
+	"github.com/muralto/cutline/internal/model/directory"
+)
 
 // NeedsCreationTime reports whether a change with CreationTime would have an effect.
 func (s *State) NeedsCreationTime() bool {
@@ -20,4 +24,12 @@ func (s *State) recordCreationTime(createdAt int64) {
 	s.Directory = s.Directory.Clone()
 	s.Directory.CreatedAt = createdAt
 	s.Directory.Version++
+}
+
+// checkCreationTime repeats the check of the node that received a pin of asOf, whose directory may lack CreatedAt.
+func (s *State) checkCreationTime(asOf int64) *cutlinev1.Error {
+	if s.Directory.FeatureLevel < directory.FeatureLevelCheckedState {
+		return nil
+	}
+	return apimodel.CheckExistedAt(s.Directory, "as_of", asOf)
 }

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -220,7 +221,7 @@ func (s *State) createPin(request *PinRequest) (*Pin, *cutlinev1.Error) {
 	if err := s.resolveSnapshot(request, &pin); err != nil {
 		return nil, err
 	}
-	if err := s.checkRetained(&pin); err != nil {
+	if err := cmp.Or(s.checkRetained(&pin), s.checkCreationTime(pin.AsOf)); err != nil {
 		return nil, err
 	}
 	if err := s.checkLostPositions(pin.buildPositions().Positions); err != nil {
