@@ -15,6 +15,8 @@ const (
 	collectInterval = 500 * time.Millisecond
 	// summaryInterval bounds the age of the summary in a cached retention.
 	summaryInterval = 10 * time.Second
+	// maxInitDuration is how long the `init` of 33a7810 waited for a cut with a watermark.
+	maxInitDuration = 2 * time.Minute
 )
 
 // collectCuts periodically proposes what time has made due: the next pin of a schedule, the
@@ -49,8 +51,8 @@ func (m *machine) collectCuts() {
 	m.proposeFloors(now, m.state.ListDueExpiryTimes(now))
 }
 
-// proposeCreationTime completes the directory of a cluster that 33a7810 created. Its `init` returned only after a cut
-// had a watermark, so every later write is above the first one. Once that cut has expired, the floors are above it.
+// proposeCreationTime completes the directory of a cluster that 33a7810 created. A write can precede the first
+// watermark, but by at most maxInitDuration. Once that cut has expired, the floors are above the result.
 func (m *machine) proposeCreationTime(now int64) {
 	if !m.state.NeedsCreationTime() || m.state.Latest.Watermark == 0 || m.state.Floor.Watermark != 0 {
 		return
@@ -58,7 +60,8 @@ func (m *machine) proposeCreationTime(now int64) {
 	m.findFirst(cut.Query{MinWatermark: 1}, func(first *cut.Cut, err *cutlinev1.Error) {
 		// The first cuts may be in a lost interval, and a cut of a later epoch then follows earlier writes.
 		if err == nil && !m.isClosed && !cut.SpansRecovery(0, first.Number) {
-			_ = m.group.Propose(state.EncodeChangeEntry(now, &state.Change{CreationTime: first.Watermark}))
+			change := &state.Change{CreationTime: max(first.Watermark-maxInitDuration.Microseconds(), 1)}
+			_ = m.group.Propose(state.EncodeChangeEntry(now, change))
 		}
 	})
 }

@@ -18,10 +18,12 @@ continued without an error, so its client kept keys that the restore had discard
 needs no root. As-of reads, pins, cut lookups, watches and key histories below it fail as expired. Revision 0 (etcd's `start_revision` 1) names no time, and
 still selects the first write.
 
-A cluster that 33a7810 created has no `created_at`. Once all nodes are upgraded, the root records the watermark of its first complete cut, or the time
-of an earlier pin. The `init` of that release waited for this cut, so only a write that was sent while `init` ran can be below it. Such a write stays
-in all later snapshots, but its own revision is refused as a time (`TestClusterOfFirstReleaseGetsCreationTime`). The root also refuses new pins
-below it: `TestRandomFaults` showed that a node with an older directory could otherwise create one that no node reads.
+A cluster that 33a7810 created has no `created_at`. Once all nodes are upgraded, the root records its first watermark minus 2 minutes, which is
+how long the `init` of that release waited for it, or the time of an earlier pin (`TestClusterOfFirstReleaseGetsCreationTime`). The root also refuses new
+pins below it, because a node with an older directory could otherwise create one that no node reads.
+
+The watermark itself was tried first. The simulation then wrote before the first cut, and could not read as of those writes. Times within those
+2 minutes therefore still read as empty (`TestKnownBugCreationTimeOfFirstReleaseIsTooEarly`). Left to try: ask every cell for its first write.
 
 **Limits.** If the source cluster still wrote after the
 new one was created, those revisions are also valid times of the new one.
