@@ -95,6 +95,7 @@ func (f *fakeBackend) startStreams(t *testing.T) *stream.Server {
 			return created
 		},
 		Status:     f,
+		ClusterID:  fakeClusterID,
 		GetElapsed: func() time.Duration { return 0 },
 	})
 }
@@ -183,7 +184,7 @@ func startUninitializedServer(t *testing.T, backend *fakeBackend) *fixture {
 }
 
 func (f *fixture) initializeServer() *fixture {
-	f.setBackend(&storeBackend{keys: f.backend, root: f.backend, streams: f.streams, openScan: func(_ *cutlinev1.ScanRequest, _ bool, done func(pageReader, error)) {
+	f.setBackend(&storeBackend{clusterID: fakeClusterID, keys: f.backend, root: f.backend, streams: f.streams, openScan: func(_ *cutlinev1.ScanRequest, _ bool, done func(pageReader, error)) {
 		done(&fakeScan{pages: f.backend.pages}, nil)
 	}})
 	return f
@@ -230,3 +231,6 @@ func checkCode(t *testing.T, err error, expected cutlinev1.ErrorCode) {
 func (*fakeBackend) CheckPinHistory(_ *cutlinev1.CreatePinRequest, _ time.Duration, done func(error)) {
 	done(nil)
 }
+
+// fakeClusterID keeps the Go client from querying a fake node as one of an earlier release.
+const fakeClusterID = "cluster"

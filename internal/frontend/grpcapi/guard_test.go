@@ -60,7 +60,7 @@ func startGuardedServer(t *testing.T, backend *fakeBackend) *guardedFixture {
 	startTime := time.Now()
 	f.Server = NewGuardedServer(backend, 4, access.NewGuard(f.authority.IssueStore(certificates.RoleNode, "n1"), f.current.Load,
 		func() time.Duration { return time.Since(startTime) }, slog.New(slog.DiscardHandler)))
-	f.setBackend(&storeBackend{keys: backend, root: pinBackend{backend}, streams: backend.startStreams(t)})
+	f.setBackend(&storeBackend{keys: backend, root: pinBackend{backend}, clusterID: fakeClusterID, streams: backend.startStreams(t)})
 	served := make(chan error, 1)
 	go func() { served <- f.Serve(listener) }()
 	t.Cleanup(func() {
