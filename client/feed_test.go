@@ -112,3 +112,35 @@ func TestChangesResumesAfterHeartbeatsButNotWithoutEnd(t *testing.T) {
 		checkError(t, lastErr, expectedErr)
 	}
 }
+
+// queuedFeed reports that a watch is queued for longer than watchStallTimeout, and then its progress.
+type queuedFeed struct {
+	cutlinev1.UnimplementedFeedServer
+}
+
+func (queuedFeed) Watch(stream cutlinev1.Feed_WatchServer) error {
+	request, err := stream.Recv()
+	const interval = watchStallTimeout / 20
+	for waited := time.Duration(0); err == nil; waited += interval {
+		update := &cutlinev1.WatchUpdate{Id: request.Start[0].Id, ResumeToken: request.Start[0].ResumeToken, Queued: true}
+		if waited > watchStallTimeout+2*interval {
+			update.Revision, update.ResumeToken, update.Queued = 1, []byte("next"), false
+		}
+		err = stream.Send(&cutlinev1.WatchResponse{Updates: []*cutlinev1.WatchUpdate{update}})
+		time.Sleep(interval)
+	}
+	return err
+}
+
+func TestQueuedWatchKeepsItsTurn(t *testing.T) {
+	t.Parallel()
+	c := connectClient(t, startNode(t, &fakeNode{feed: queuedFeed{}}))
+	getStablePrimary(t, c)
+	for update, err := range c.Watch(t.Context(), Prefix("key"), WatchOptions{ResumeToken: []byte("first")}) {
+		checkError(t, err, nil)
+		if update.Revision > 0 {
+			return
+		}
+	}
+	t.Fatal("the watch has ended without progress")
+}

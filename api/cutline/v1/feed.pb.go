@@ -537,7 +537,10 @@ type WatchUpdate struct {
 	Error *Error `protobuf:"bytes,6,opt,name=error,proto3" json:"error,omitempty"`
 	// Set while a revision above 2 MiB may have been sent only in part. To apply whole
 	// transactions, buffer the changes until an update does not have it.
-	Incomplete    bool `protobuf:"varint,7,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	Incomplete bool `protobuf:"varint,7,opt,name=incomplete,proto3" json:"incomplete,omitempty"`
+	// Set while a part of the range waits for its turn among the watches that the node
+	// is catching up. Resuming the watch elsewhere would only lose that turn.
+	Queued        bool `protobuf:"varint,8,opt,name=queued,proto3" json:"queued,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -617,6 +620,13 @@ func (x *WatchUpdate) GetError() *Error {
 func (x *WatchUpdate) GetIncomplete() bool {
 	if x != nil {
 		return x.Incomplete
+	}
+	return false
+}
+
+func (x *WatchUpdate) GetQueued() bool {
+	if x != nil {
+		return x.Queued
 	}
 	return false
 }
@@ -843,7 +853,7 @@ const file_cutline_v1_feed_proto_rawDesc = "" +
 	"\aordered\x18\x05 \x01(\bR\aordered\x12#\n" +
 	"\rwith_previous\x18\x06 \x01(\bR\fwithPrevious\x12\x18\n" +
 	"\areplica\x18\a \x01(\tR\areplicaB\x10\n" +
-	"\x0e_from_revision\"\x88\x02\n" +
+	"\x0e_from_revision\"\xa0\x02\n" +
 	"\vWatchUpdate\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12,\n" +
 	"\achanges\x18\x02 \x03(\v2\x12.cutline.v1.ChangeR\achanges\x12\x1a\n" +
@@ -853,7 +863,8 @@ const file_cutline_v1_feed_proto_rawDesc = "" +
 	"\x05error\x18\x06 \x01(\v2\x11.cutline.v1.ErrorR\x05error\x12\x1e\n" +
 	"\n" +
 	"incomplete\x18\a \x01(\bR\n" +
-	"incomplete\"e\n" +
+	"incomplete\x12\x16\n" +
+	"\x06queued\x18\b \x01(\bR\x06queued\"e\n" +
 	"\rWatchResponse\x121\n" +
 	"\aupdates\x18\x01 \x03(\v2\x17.cutline.v1.WatchUpdateR\aupdates\x12!\n" +
 	"\frate_limited\x18\x02 \x01(\bR\vrateLimited\"c\n" +

@@ -29,6 +29,16 @@ type catchUpQueue struct {
 	// cursorCount is the number of cursors outside of tails, which share maxCatchUpBytes.
 	cursorCount  int
 	chargedBytes int
+	// servedAt is when the last read succeeded, or 0.
+	servedAt time.Duration
+}
+
+// isQueued reports whether a cursor of s waits for this node, whose queue is moving. Without recent successes, the reads
+// ahead of it may be waiting for a cell that only another node reaches.
+func (s *subscription) isQueued() bool {
+	hub := s.consumer.hub
+	isMoving := hub.catchUp.servedAt != 0 && hub.now-hub.catchUp.servedAt <= progressInterval
+	return isMoving && slices.ContainsFunc(s.cursors, func(c *cursor) bool { return c.isDelayedLocally() && c.readStartedAt == 0 })
 }
 
 // isSaturated reports whether another read would have to wait for a slot.
@@ -82,6 +92,9 @@ func (h *Hub) readPage(c *cursor) {
 	h.extendPage(c, query, history.ChangePage{}, func(page history.ChangePage, err error) {
 		h.catchUp.readCount--
 		h.catchUp.chargedBytes -= pageBytes
+		if err == nil {
+			h.catchUp.servedAt = h.now
+		}
 		if c.state != stateClosed {
 			c.recordReadResult(startedAt, err)
 			h.handlePage(c, page, err)

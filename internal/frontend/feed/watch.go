@@ -352,7 +352,7 @@ func (w *watch) addUpdate(builder *responseBuilder) {
 	builder.updates = append(builder.updates, cutlinev1.WatchUpdate{
 		Id: w.id, Changes: slices.Clip(builder.changes[changesStart:]), Revision: announced,
 		ResumeToken: slices.Clip(builder.tokens[tokenStart:]), Lagging: w.listLagging(),
-		Incomplete: incompleteRevision != 0,
+		Incomplete: incompleteRevision != 0, Queued: w.isQueued(),
 	})
 	builder.remainingBytes -= len(builder.tokens) - tokenStart
 	for _, part := range builder.updates[len(builder.updates)-1].Lagging {

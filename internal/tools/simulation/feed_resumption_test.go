@@ -82,3 +82,42 @@ func TestResumedWatchesDelayNoWatchAtHigherPosition(t *testing.T) {
 		}
 	})
 }
+
+// These watches are too far behind to share a tail, and the last ones wait for longer than the Go client does.
+func TestWatchesReportTheirWaitForReadSlots(t *testing.T) {
+	const watchCount, clientStallTimeout = 12_000, 4 * time.Second
+	runScenario(t, scenarioOptions{Config: Config{RegionCount: 3, Retention: time.Minute}, seedCount: 1}, func(s *scenario) {
+		owners := s.ListReplicaNodes(s.cell.ID)
+		start := s.requireAcknowledged(s.putKey(formatKey(s.cell, "key"), owners...)).Revision
+		s.Scheduler.RunFor(20 * time.Second)
+		request := new(cutlinev1.WatchRequest)
+		startedAt, activeAt := s.Scheduler.GetTime(), map[uint64]time.Duration{}
+		for id := range uint64(watchCount) {
+			keys := &cutlinev1.KeyRange{Prefix: []byte(formatKey(s.cell, fmt.Sprintf("%05d", id)))}
+			request.Start = append(request.Start, &cutlinev1.StartWatch{Id: id, Range: keys, FromRevision: &start})
+			activeAt[id] = startedAt
+		}
+		session := excludeNodes(s.Nodes, owners...)[0].GetRunning().Feeds.OpenSession()
+		defer session.Close()
+		session.HandleRequest(request, func() {})
+		for longestStall := time.Duration(0); len(activeAt) > 0; {
+			s.requireSuccess(Await(s.Cluster, func(done func(error)) {
+				session.ReadNext(func(response *cutlinev1.WatchResponse, err error) {
+					for _, update := range response.GetUpdates() {
+						if previous, isBehind := activeAt[update.Id]; isBehind {
+							longestStall = max(longestStall, s.Scheduler.GetTime()-previous)
+							if update.Revision > start {
+								delete(activeAt, update.Id)
+							} else if update.Queued {
+								activeAt[update.Id] = s.Scheduler.GetTime()
+							}
+						}
+					}
+					done(err)
+				})
+			}))
+			s.require(longestStall < clientStallTimeout, "a watch has reported neither progress nor a wait for %v", longestStall)
+		}
+		s.require(s.Scheduler.GetTime()-startedAt > clientStallTimeout, "no watch had to wait for %v", clientStallTimeout)
+	})
+}
