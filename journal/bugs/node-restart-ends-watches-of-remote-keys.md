@@ -10,6 +10,8 @@
 
 **Cost.** That tail reads up to 15 s of the cell again, outside the throttle.
 
-**Limit.** Watches that are further behind, span several cells, or are far ahead of the others in a busy cell still read their own pages, and thousands of remote ones at once can exceed the timeout of the client.
+**Watches that read their own pages.** Those are further behind, span several cells, or are far ahead of the others in a busy cell. At 7437957 the
+Go client gave them up after its timeout: 22,257 of 30,000 that were 17 s behind, at a round trip of 140 ms. Their updates now have `queued` set while
+they wait for a read slot and some read has succeeded within a second, and the client keeps waiting. All 30,000 then caught up, in 34 s.
 
-**Test.** `TestManyRemoteWatchesResumeTogether`.
+**Test.** `TestManyRemoteWatchesResumeTogether`, `TestWatchesReportTheirWaitForReadSlots`, `TestQueuedWatchKeepsItsTurn`.
