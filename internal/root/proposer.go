@@ -30,8 +30,10 @@ type proposer struct {
 	reports    []cut.Report
 	encoder    state.ReportEncoder
 
-	isCollecting bool
-	collectedAt  time.Duration
+	collectedAt time.Duration
+	// isCollecting is set from lookupStartedAt until the cuts of the next floors have been read.
+	isCollecting    bool
+	lookupStartedAt time.Duration
 
 	commits []commit
 }

@@ -13,6 +13,8 @@ import (
 
 const (
 	collectInterval = 500 * time.Millisecond
+	// floorLookupTimeout is how long a leader waits for the cuts of the next floors before it transfers its role.
+	floorLookupTimeout = 5 * time.Second
 	// summaryInterval bounds the age of the summary in a cached retention.
 	summaryInterval = 10 * time.Second
 	// maxInitDuration is how long the `init` of 33a7810 waited for a cut with a watermark.
@@ -25,10 +27,10 @@ const (
 func (m *machine) collectCuts() {
 	// On a follower, this call keeps the times of the other regions current for an election.
 	now, isValid := m.prepareEntryTime()
-	if !isValid || !m.group.IsLeader() || m.proposer.isCollecting || m.getElapsed()-m.proposer.collectedAt < collectInterval {
+	if !isValid || !m.group.IsLeader() || m.getElapsed()-m.proposer.collectedAt < collectInterval {
 		return
 	}
-	m.proposer.isCollecting, m.proposer.collectedAt = true, m.getElapsed()
+	m.proposer.collectedAt = m.getElapsed()
 	for _, schedule := range m.state.Schedules {
 		if schedule.NextTime > now {
 			continue
@@ -47,6 +49,14 @@ func (m *machine) collectCuts() {
 	if m.state.HasExpiredPin(now) {
 		_ = m.group.Propose(state.EncodeFloorEntry(now, m.state.Floor))
 	}
+	if m.proposer.isCollecting {
+		// Only the leader raises floors, so its stalled read would stop collection on all nodes.
+		if duration := m.getElapsed() - m.proposer.lookupStartedAt; duration >= floorLookupTimeout {
+			m.group.YieldLeadership(newUnavailable("the look-up of the next floor has not returned for %v", duration))
+		}
+		return
+	}
+	m.proposer.isCollecting, m.proposer.lookupStartedAt = true, m.getElapsed()
 	m.proposeCreationTime(now)
 	m.proposeFloors(now, m.state.ListDueExpiryTimes(now))
 }

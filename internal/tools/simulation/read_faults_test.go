@@ -72,3 +72,18 @@ func TestReadErrorsOfRootLeaderDoNotStopCollection(t *testing.T) {
 		leader.Machine.GetDisk().ClearFaults()
 	})
 }
+
+func TestStalledReadsOfRootLeaderDoNotStopCollection(t *testing.T) {
+	config := shortRetention
+	config.Retention, config.Tuning.SegmentCutCount = 10*time.Second, 4
+	runScenario(t, scenarioOptions{Config: config, seedCount: 2, meanDelay: 150 * time.Millisecond}, func(s *scenario) {
+		s.Scheduler.RunFor(config.Retention)
+		leader, followers := s.getRoles(directory.RootGroupID)
+		leader.GetProcess().SetExecutorStalled(node.ReadExecutor, true)
+		write := s.requireAcknowledged(s.putKey(formatKey(s.cell, "key"), s.Nodes...))
+		s.WaitUntil(2*config.Retention, "the floor has passed a write after the fault", func() bool {
+			return followers[0].GetRunning().Replicas.GetRetention().GetFloor(s.cell.Range) >= write.Revision
+		})
+		leader.GetProcess().SetExecutorStalled(node.ReadExecutor, false)
+	})
+}
