@@ -15,12 +15,17 @@ func TestPrefixAdministratorDeletesOnlyOwnPins(t *testing.T) {
 	_, err := authority.Issue(identity, nil, time.Hour)
 	requireNoError(t, err)
 	cluster.runCommand("grant", "set", "owner", "a/", "admin").requireExitCode(t, 0)
+	cluster.runCommand("grant", "set", "owner", "b/", "write").requireExitCode(t, 0)
 	ownerArguments := listTLSArguments(authority.GetFiles(identity))
-	for prefix, exitCode := range map[string]int{"a/": 0, "b/": 1} {
+	// The pin of c/ has no readable key, so it appears absent.
+	for prefix, exitCode := range map[string]int{"a/": 0, "b/": 1, "c/": 3} {
 		name := prefix[:1]
 		cluster.runCommand("pin", "create", name, "--as-of", time.Now().Format(time.RFC3339Nano), "--prefix", prefix).requireExitCode(t, 0)
 		cluster.runCommand("pin", "schedule", "create", name, "--every", "day", "--ttl", "1h", "--prefix", prefix).requireExitCode(t, 0)
 		cluster.runCommand(append([]string{"pin", "delete", name}, ownerArguments...)...).requireExitCode(t, exitCode)
-		cluster.runCommand(append([]string{"pin", "schedule", "delete", name}, ownerArguments...)...).requireExitCode(t, exitCode)
+		cluster.runCommand(append([]string{"pin", "schedule", "delete", name}, ownerArguments...)...).requireExitCode(t, min(exitCode, 1))
+		if exitCode != 0 {
+			cluster.runCommand("pin", "delete", name).requireExitCode(t, 0)
+		}
 	}
 }
