@@ -30,10 +30,20 @@ func (r *replica) getRevisionClass() directory.RevisionClass {
 	return 0
 }
 
-// needsRevisionClass reports whether operation, a transaction, may attach a key to a lease.
+// classMarkerLimit in Operation.Limit, which a transaction does not otherwise use, requests a revision class. Earlier
+// releases ignore it, whereas they would reject a new field.
+const classMarkerLimit = 1
+
+// RequestRevisionClass makes operation, a transaction that writes, take a revision that no nearby cell gives to such a transaction.
+func RequestRevisionClass(operation *cutlinev1.Operation) { operation.Limit = classMarkerLimit }
+
+// needsRevisionClass reports whether operation, a transaction, has requested a class or may attach a key to a lease.
 func (r *replica) needsRevisionClass(operation *cutlinev1.Operation) bool {
 	if !r.manager.hasFeatureLevel(directory.FeatureLevelStrictApply) {
 		return false
+	}
+	if operation.Limit == classMarkerLimit {
+		return true
 	}
 	request, _ := operation.DecodeTxn() // An invalid one has no puts.
 	for put := range request.ListPuts() {
@@ -44,13 +54,13 @@ func (r *replica) needsRevisionClass(operation *cutlinev1.Operation) bool {
 	return false
 }
 
-// reserveClassRevision limits leased puts to the rate at which the class of the cell has revisions. Above that rate,
+// reserveClassRevision limits those transactions to the rate at which the class of the cell has revisions. Above that rate,
 // revisions would outrun cluster time without bound. The gateway retries the refusal.
 func (r *replica) reserveClassRevision() *cutlinev1.Error {
 	now := r.config.Clock.GetElapsed()
 	reservedUntil := max(r.txns.classReservedUntil, now) + revisionClassPeriod
 	if reservedUntil > now+maxRevisionClassLead {
-		return newUnavailableError("cell %d writes leased keys at most once per %v", r.id, revisionClassPeriod)
+		return newUnavailableError("cell %d writes leased keys and etcd transactions at most once per %v", r.id, revisionClassPeriod)
 	}
 	r.txns.classReservedUntil = reservedUntil
 	return nil

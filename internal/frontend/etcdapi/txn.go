@@ -12,6 +12,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell"
+	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
@@ -93,6 +94,8 @@ func (s *Service) executeTxn(ctx context.Context, request *pb.TxnRequest) (*pb.T
 	var result *cutlinev1.Result
 	var err error
 	if operation.Type.IsWrite() {
+		// kube-apiserver resumes a watch above the revision of one event, so two objects must not share it.
+		replica.RequestRevisionClass(operation)
 		result, err = s.executeWrite(ctx, operation)
 	} else if err = s.checkLeader(ctx, operation.Key); err == nil {
 		result, err = s.executeRead(ctx, operation, keyspace.NewKeyRange(operation.Key))
