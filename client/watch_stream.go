@@ -55,7 +55,7 @@ type watchQueue struct {
 	isReady chan struct{}
 	updates []*cutlinev1.WatchUpdate
 	bytes   int
-	// isRateLimited is set by a response that reports a wait for the rate limit, and cleared by the reader.
+	// isRateLimited is set by a response that reports a wait for the rate limit or for other watches, and cleared by the reader.
 	isRateLimited atomic.Bool
 	// err follows updates.
 	err error
@@ -98,7 +98,7 @@ func (s *watchStream) receiveResponses(ctx context.Context) {
 		var response *cutlinev1.WatchResponse
 		if response, err = stream.Recv(); err == nil {
 			s.dispatchUpdates(response.Updates)
-			if response.RateLimited {
+			if response.RateLimited || response.Backlogged {
 				s.reportRateLimit()
 			}
 		}

@@ -636,7 +636,10 @@ type WatchResponse struct {
 	Updates []*WatchUpdate         `protobuf:"bytes,1,rep,name=updates,proto3" json:"updates,omitempty"`
 	// Set in a response without updates, twice a second, while the next updates wait
 	// for the rate limit of the caller.
-	RateLimited   bool `protobuf:"varint,2,opt,name=rate_limited,json=rateLimited,proto3" json:"rate_limited,omitempty"`
+	RateLimited bool `protobuf:"varint,2,opt,name=rate_limited,json=rateLimited,proto3" json:"rate_limited,omitempty"`
+	// Set up to twice a second while further watches have updates that did not fit in
+	// this response. They take turns, so a watch without an update has not stalled.
+	Backlogged    bool `protobuf:"varint,3,opt,name=backlogged,proto3" json:"backlogged,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -681,6 +684,13 @@ func (x *WatchResponse) GetUpdates() []*WatchUpdate {
 func (x *WatchResponse) GetRateLimited() bool {
 	if x != nil {
 		return x.RateLimited
+	}
+	return false
+}
+
+func (x *WatchResponse) GetBacklogged() bool {
+	if x != nil {
+		return x.Backlogged
 	}
 	return false
 }
@@ -864,10 +874,13 @@ const file_cutline_v1_feed_proto_rawDesc = "" +
 	"\n" +
 	"incomplete\x18\a \x01(\bR\n" +
 	"incomplete\x12\x16\n" +
-	"\x06queued\x18\b \x01(\bR\x06queued\"e\n" +
+	"\x06queued\x18\b \x01(\bR\x06queued\"\x85\x01\n" +
 	"\rWatchResponse\x121\n" +
 	"\aupdates\x18\x01 \x03(\v2\x17.cutline.v1.WatchUpdateR\aupdates\x12!\n" +
-	"\frate_limited\x18\x02 \x01(\bR\vrateLimited\"c\n" +
+	"\frate_limited\x18\x02 \x01(\bR\vrateLimited\x12\x1e\n" +
+	"\n" +
+	"backlogged\x18\x03 \x01(\bR\n" +
+	"backlogged\"c\n" +
 	"\x0eHistoryRequest\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12%\n" +
 	"\x0eafter_revision\x18\x02 \x01(\x03R\rafterRevision\x12\x18\n" +

@@ -37,7 +37,7 @@ type watchStream struct {
 	// nextID is the first candidate for a watch without an ID.
 	nextID        int64
 	lastSessionID uint64
-	// creating is the watch without a start whose cells have not all answered. Clients match the responses to
+	// creating is the watch whose first update is awaited. Clients match the responses to
 	// their create requests by order, so no request is handled meanwhile.
 	creating *watch
 	// bufferedBytes is the total of the bufferedBytes of its watches.
@@ -216,15 +216,20 @@ func (w *watchStream) createWatch(request *pb.WatchCreateRequest) error {
 	return err
 }
 
-// startFeed subscribes target to the changes above its completeRevision, under a new sessionID.
+// startFeed subscribes target to the changes above its completeRevision, under a new sessionID. The feed chooses
+// the start of the watch that is being created.
 func (w *watchStream) startFeed(target *watch) {
 	w.lastSessionID++
 	target.sessionID = w.lastSessionID
 	w.bySessionID[target.sessionID] = target
-	w.session.StartWatch(&cutlinev1.StartWatch{
+	start := &cutlinev1.StartWatch{
 		Id: target.sessionID, Range: &cutlinev1.KeyRange{Start: target.keys.Start, End: target.keys.End},
-		FromRevision: new(target.completeRevision), Ordered: true, WithPrevious: target.request.PrevKv,
-	})
+		Ordered: true, WithPrevious: target.request.PrevKv,
+	}
+	if target != w.creating {
+		start.FromRevision = new(target.completeRevision)
+	}
+	w.session.StartWatch(start)
 }
 
 // extractWatchOptions returns the fields of request that apply after the creation of its watch. Their size is
@@ -310,15 +315,15 @@ func (w *watchStream) handleFailure(failed *watch, failure *cutlinev1.Error) err
 
 func (w *watchStream) handleUpdate(target *watch, update *cutlinev1.WatchUpdate) error {
 	if target == w.creating {
-		if update.Revision <= target.completeRevision && len(update.Changes) == 0 {
-			// A silent cell may be behind the start, and the watch would miss its next writes.
-			return nil
-		}
 		w.creating = nil
+		if update.Revision == 0 {
+			return w.createLaggingWatch(target, update.Lagging)
+		}
 		revision := update.Revision
 		if len(update.Changes) > 0 {
 			revision = update.Changes[0].Revision - 1
 		}
+		target.completeRevision = revision
 		if err := w.sendResponse(target, revision, &pb.WatchResponse{Created: true}); err != nil {
 			return err
 		}
@@ -330,6 +335,18 @@ func (w *watchStream) handleUpdate(target *watch, update *cutlinev1.WatchUpdate)
 		return w.enforceBufferLimits(target)
 	}
 	return w.sendProgress(target, update.Revision)
+}
+
+// createLaggingWatch restarts all cells of target at the lowest position in lagging, because a client resumes from one
+// revision. The next writes of a silent cell are certain to be above only that position.
+func (w *watchStream) createLaggingWatch(target *watch, lagging []*cutlinev1.RangePosition) error {
+	w.session.CancelWatch(target.sessionID)
+	delete(w.bySessionID, target.sessionID)
+	for _, part := range lagging {
+		target.completeRevision = min(target.completeRevision, part.Position)
+	}
+	w.startFeed(target)
+	return w.sendResponse(target, target.completeRevision, &pb.WatchResponse{Created: true})
 }
 
 // requestProgress makes each watch report a revision at or above the current one. The watches are

@@ -30,6 +30,8 @@ type Session struct {
 	// dirty holds the watches that may have an update, oldest first.
 	dirty   []*watch
 	builder responseBuilder
+	// backlogReportedAt is the time of the last response with Backlogged.
+	backlogReportedAt time.Duration
 }
 
 type watch struct {
@@ -277,6 +279,11 @@ func (s *Session) sendResponse() bool {
 	}
 	for index := range builder.updates {
 		builder.response.Updates = append(builder.response.Updates, &builder.updates[index])
+	}
+	// A client wakes all its watches for each report.
+	now := s.consumer.hub.now
+	if builder.response.Backlogged = s.consumer.hasBacklog && len(s.dirty) > 1 && now-s.backlogReportedAt >= progressInterval/2; builder.response.Backlogged {
+		s.backlogReportedAt = now
 	}
 	s.reader(&builder.response, nil)
 	return true

@@ -17,7 +17,7 @@ import (
 const (
 	// maxStartCutAge is how long new watches share the result of one lookup. An older cut only adds earlier writes.
 	maxStartCutAge = time.Second
-	// startCutTimeout keeps the first update within the time for which a client waits for it.
+	// startCutTimeout keeps the first update or the failure within the time for which a client waits.
 	startCutTimeout = time.Second
 )
 
@@ -34,7 +34,7 @@ type startCutLookup struct {
 func (c *cursor) hasAnswered() bool { return c.getReadRevision() > c.delivered }
 
 // rewindSilentCursors restarts each cursor without an answer at its position in the latest cut. It returns false
-// while that cut is awaited.
+// while that cut is awaited, or after it has failed the watch.
 func (w *watch) rewindSilentCursors() bool {
 	hub := w.consumer.hub
 	if !slices.ContainsFunc(w.cursors, func(c *cursor) bool { return !c.hasAnswered() }) {
@@ -43,6 +43,10 @@ func (w *watch) rewindSilentCursors() bool {
 	lookup := &hub.startCut
 	if lookup.finishedAt == 0 || hub.now-lookup.finishedAt > maxStartCutAge {
 		hub.lookUpStartCut(w)
+		return false
+	}
+	if len(lookup.ranges) == 0 {
+		w.handleFailure(newUnavailableError("a cell of %v is silent, and this node reaches no cut with its position", w.keys))
 		return false
 	}
 	for index := 0; index < len(w.cursors); index++ {
@@ -92,11 +96,8 @@ func (h *Hub) lookUpStartCut(waiter *watch) {
 	})
 }
 
-// getLowestPosition returns the lowest position of any of keys in the cut. Without a cut, only 0 is certain.
+// getLowestPosition returns the lowest position of any of keys in the cut.
 func (l *startCutLookup) getLowestPosition(keys keyspace.Range) int64 {
-	if len(l.ranges) == 0 {
-		return 0
-	}
 	first := sort.Search(len(l.ranges), func(index int) bool {
 		end := l.ranges[index].End
 		return len(end) == 0 || bytes.Compare(end, keys.Start) > 0

@@ -121,3 +121,29 @@ func TestWatchesReportTheirWaitForReadSlots(t *testing.T) {
 		s.require(s.Scheduler.GetTime()-startedAt > clientStallTimeout, "no watch had to wait for %v", clientStallTimeout)
 	})
 }
+
+func TestSlowStreamReportsWatchesThatWaitForTheirTurn(t *testing.T) {
+	const watchCount = 16
+	runScenario(t, scenarioOptions{Config: Config{Retention: time.Minute}, seedCount: 1}, func(s *scenario) {
+		request := new(cutlinev1.WatchRequest)
+		start := s.requireAcknowledged(s.putKey(formatKey(s.cell, "key"), s.Nodes...)).Revision
+		for range 64 {
+			s.requireAcknowledged(s.putRandomValue(formatKey(s.cell, "key"), 16<<10, s.Nodes...))
+		}
+		for id := range uint64(watchCount) {
+			keys := &cutlinev1.KeyRange{Prefix: []byte(formatKey(s.cell, "key"))}
+			request.Start = append(request.Start, &cutlinev1.StartWatch{Id: id, Range: keys, FromRevision: &start})
+		}
+		session := s.Nodes[0].GetRunning().Feeds.OpenSession()
+		defer session.Close()
+		session.HandleRequest(request, func() {})
+		for range 4 {
+			s.Scheduler.RunFor(time.Second)
+			response := Await(s.Cluster, func(done func(*cutlinev1.WatchResponse)) {
+				session.ReadNext(func(response *cutlinev1.WatchResponse, _ error) { done(response.CloneVT()) })
+			})
+			s.require(len(response.GetUpdates()) < watchCount && response.GetBacklogged(),
+				"a response has %d updates, and backlogged is %v", len(response.GetUpdates()), response.GetBacklogged())
+		}
+	})
+}

@@ -15,6 +15,8 @@ func TestWatchWithoutStartHasWritesOfLaggingRange(t *testing.T) {
 		replicas := s.ListReplicaNodes(s.cell.ID)
 		ahead := s.ListRegionNodes((replicas[0].RegionIndex + 1) % 3)
 		s.moveRegionTime(time.Hour, ahead)
+		// The restarted root replica of that region receives a cut.
+		s.Scheduler.RunFor(5 * time.Second)
 		s.partitionNodes(ahead...)
 		start := ahead[0].running.Gateway.GetClusterTime()
 		reader := s.startFeed(checker.Feed{Kind: checker.FeedWatch}, keyspace.Range{}, ahead[0])
@@ -50,5 +52,19 @@ func TestWatchWithoutStartAnnouncesRevisionOnceLaggingRangeReturns(t *testing.T)
 		})
 		s.require(hasDelivered(reader, write) && len(reader.Errors) == 0, "the write is missing, or the watch had the errors %v", reader.Errors)
 		s.stopFeeds(reader)
+	})
+}
+
+func TestWatchWithoutStartIsRefusedWithoutCut(t *testing.T) {
+	runSeeds(t, newClockOptions(3), func(s *scenario) {
+		ahead := s.ListRegionNodes((s.ListReplicaNodes(s.cell.ID)[0].RegionIndex + 1) % 3)
+		s.moveRegionTime(time.Hour, ahead)
+		s.partitionNodes(ahead...)
+		reader := s.NewClient("scenario", ahead[0]).StartFeed(&checker.Feed{Kind: checker.FeedWatch}, func() {})
+		s.Scheduler.RunFor(10 * time.Second)
+		s.require(len(reader.Record.Batches) == 0 && len(reader.Errors) > 0 && checker.ClassifyError(reader.Errors[0]) == checker.OutcomeRefused,
+			"the watch has the updates %+v and the errors %v", reader.Record.Batches, reader.Errors)
+		s.Heal()
+		s.WaitUntil(10*time.Second, "the watch has started", func() bool { return len(reader.Record.Batches) > 0 })
 	})
 }
