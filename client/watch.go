@@ -59,7 +59,7 @@ type WatchUpdate struct {
 // After a failure it resumes without repeating or omitting a write. A caller that falls behind is
 // served from the retained history, and delays no other watch; beyond that history the watch ends
 // with ErrExpired. It ends with ErrRefused when ctx ends, or when no part of keys has progressed for
-// Config.Timeout and at least 4 s. A wait for the rate limit, or behind other watches that catch up, counts as progress.
+// Config.Timeout and at least 4 s. A wait for the rate limit, or behind other watches, counts as progress.
 func (c *Client) Watch(ctx context.Context, keys Range, options WatchOptions) iter.Seq2[WatchUpdate, error] {
 	return func(yield func(WatchUpdate, error) bool) {
 		w := &watcher{rpc: rpc{client: c, timeout: c.config.Timeout}, yield: yield, request: &cutlinev1.StartWatch{
