@@ -76,7 +76,10 @@ func (n *Node) setDirectory(current *directory.Directory) {
 	n.Replicas.SetFeatureLevel(current.FeatureLevel)
 	n.Replicas.ObserveRecoveries(current)
 	n.Replicas.SetKeyGroups(current.GetKeyGroups())
-	n.directory.Store(current)
+	if previous := n.directory.Swap(current); current.RecoveryVersion > previous.RecoveryVersion {
+		// The source of a recovered cell waits for this.
+		n.diskLoop.Post(n.updateDisk)
+	}
 	n.requestReinstatement()
 }
 
@@ -99,6 +102,7 @@ func (n *Node) updateDiskUnless(mayDefer func(current *directory.Directory) bool
 	if current := n.GetDirectory(); current.Version != n.savedVersion && !mayDefer(current) {
 		if err = n.replaceSavedDirectory(current); err == nil {
 			n.savedVersion, n.savedDirectory, n.savedAt = current.Version, current, n.clock.GetElapsed()
+			n.savedRecoveryVersion.Store(current.RecoveryVersion)
 			err = disk.removeReplacedData(current)
 		}
 	} else if disk.isRestored && !slices.ContainsFunc(n.Host.ListGroups(), func(group *multiraft.Group) bool { return !group.IsRecovered() }) {

@@ -22,6 +22,7 @@ const (
 
 // epochState belongs to controlLoop.
 type epochState struct {
+	savedRecoveries
 	// checkCount counts the runs of followRecoveries, which repeats for the replicas that load their data later.
 	checkCount int
 	// rootEpoch is that of the last directory.
@@ -41,7 +42,11 @@ func (n *Node) startRecoveryService() {
 		Loop:         n.config.Executors.NewExecutor("epochs", 1),
 		FeatureLevel: n.getSupportedFeatureLevel(),
 		GetDirectory: n.GetDirectory, AcceptDirectory: n.acceptDirectory, GetLatestCut: n.rootService.GetLatestCut,
+		GetSavedRecoveryVersion: n.savedRecoveryVersion.Load,
 	})
+	n.savedRecoveryVersion.Store(n.GetDirectory().RecoveryVersion)
+	n.peerRecoveryVersions = make(map[directory.NodeID]uint64)
+	n.endpoint.SetRecoverySource(n.getRootRecoveryVersion)
 	n.unloadedStarts = make(map[directory.GroupID][]byte)
 	n.pendingSources = make(map[directory.GroupID]bool)
 	n.followRecoveries(n.GetDirectory())
@@ -138,11 +143,12 @@ func (n *Node) followCellEpoch(current *directory.Directory, cell *directory.Cel
 		cell.Membership.IsEpochStart()
 	n.permitClockStart(cell.Membership)
 	switch {
-	case group != nil && isSourceNode && group.GetMembership().GetEpoch() < cell.Membership.GetEpoch():
+	case group != nil && isSourceNode && group.GetMembership().GetEpoch() < cell.Membership.GetEpoch() &&
+		n.isRecoverySaved(current):
 		group.StartEpoch(cell.Membership, current, func() {})
 	case group != nil:
 		observeLaterEpoch(group, cell.Membership)
-	case isSourceNode && cell.Recovery.SourceCell == 0 && !n.pendingSources[cell.ID]:
+	case isSourceNode && cell.Recovery.SourceCell == 0 && !n.pendingSources[cell.ID] && n.isRecoverySaved(current):
 		n.pendingSources[cell.ID] = true
 		n.Host.CreateEmptySource(cell.ID, cell.Membership, replica.NewInitialState(*cell), func(err error) {
 			if err != nil {

@@ -64,6 +64,26 @@ func (g *Group) ReserveEpoch(epoch directory.Epoch, done func(isReserved bool)) 
 	})
 }
 
+// GetStartedEpoch returns the newest epoch whose start this replica has applied, or has yet to replay from its log.
+// It is safe for concurrent use.
+func (g *Group) GetStartedEpoch() directory.Epoch {
+	return max(g.storedEpoch, g.GetMembership().GetEpoch())
+}
+
+// findNewestEpoch ignores the terms, because ReserveEpoch also raises them for an epoch that never starts.
+func (image *replicaImage) findNewestEpoch() directory.Epoch {
+	epoch := image.base.Membership.GetEpoch()
+	for index := range image.entries {
+		if entry := &image.entries[index]; entry.Type == raftpb.EntryConfChangeV2 {
+			// Apply reports an entry that does not decode.
+			if membership, err := decodeMembershipChange(entry.Data); err == nil {
+				epoch = max(epoch, membership.GetEpoch())
+			}
+		}
+	}
+	return epoch
+}
+
 // listUncommitted returns the proposals after the commit index.
 func (g *Group) listUncommitted() (proposals [][]byte) {
 	for _, entry := range g.listEntries(g.hardState.Commit+1, g.getLastEntry().index+1) {

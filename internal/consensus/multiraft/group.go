@@ -31,6 +31,8 @@ type Group struct {
 	loop      *loop
 	logger    *slog.Logger
 	options   GroupOptions
+	// storedEpoch is the newest epoch of the memberships that the replica had on disk at its creation.
+	storedEpoch directory.Epoch
 
 	// These fields are written on the loop, and read anywhere.
 	leaderNode    atomic.Uint32
@@ -110,6 +112,7 @@ func newGroup(owner *loop, id directory.GroupID, image *replicaImage) *Group {
 	if getOptions := g.host.config.GetOptions; getOptions != nil {
 		g.options = getOptions(id)
 	}
+	g.storedEpoch = image.findNewestEpoch()
 	g.admission.group = g
 	g.admission.isSuspect = g.host.mayHaveLostState(id, image.id, image.storeNumber)
 	g.changes.group = g

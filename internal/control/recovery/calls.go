@@ -13,10 +13,30 @@ const callTimeout = 2 * time.Second
 // call is a request to another node. Without any field, it asks for a nodeReport.
 type call struct {
 	GetDirectory bool `json:"get_directory,omitempty"`
+	// GetSavedVersion asks for a savedVersion.
+	GetSavedVersion bool `json:"get_saved_version,omitempty"`
 	// ReserveEpoch and StartEpoch concern the root replica. StartEpoch comes with Directory.
 	ReserveEpoch directory.Epoch       `json:"reserve_epoch,omitempty"`
 	StartEpoch   *directory.Membership `json:"start_epoch,omitempty"`
 	Directory    []byte                `json:"directory,omitempty"`
+}
+
+type savedVersion struct {
+	// RecoveryVersion is nil in the nodeReport with which releases up to 7437957 answer.
+	RecoveryVersion *uint64 `json:"saved_recovery_version"`
+}
+
+// CheckSavedVersion calls onSaved, on Config.Loop, if node has saved a directory with at least recoveryVersion, or
+// its release cannot tell.
+func (s *Service) CheckSavedVersion(node directory.NodeID, recoveryVersion uint64, onSaved func()) {
+	s.callNodes([]directory.NodeID{node}, &call{GetSavedVersion: true}, func(responses map[directory.NodeID][]byte) {
+		var saved savedVersion
+		// The missing response of a failed call does not decode.
+		err := json.Unmarshal(responses[node], &saved)
+		if err == nil && (saved.RecoveryVersion == nil || *saved.RecoveryVersion >= recoveryVersion) {
+			onSaved()
+		}
+	})
 }
 
 // callNodes sends request to nodes, which is not empty, and passes the successful responses to done on Config.Loop.
@@ -35,6 +55,8 @@ func (s *Service) serveCall(_ directory.NodeID, payload []byte, respond func([]b
 			respond(nil, err)
 		case request.GetDirectory:
 			respond(s.config.GetDirectory().Encode(), nil)
+		case request.GetSavedVersion:
+			respond(json.Marshal(savedVersion{RecoveryVersion: new(s.config.GetSavedRecoveryVersion())}))
 		case request.ReserveEpoch != 0 || request.StartEpoch != nil:
 			s.serveRootCall(&request, func(err error) { respond(nil, err) })
 		default:

@@ -42,6 +42,8 @@ type Config struct {
 	GetDirectory func() *directory.Directory
 	// GetLatestCut returns that of the local root replica, or nil.
 	GetLatestCut func() *cut.Cut
+	// GetSavedRecoveryVersion returns the RecoveryVersion of the directory on the disk of the node.
+	GetSavedRecoveryVersion func() uint64
 	// AcceptDirectory makes the node adopt a directory, unless it has a newer one.
 	AcceptDirectory func(*directory.Directory)
 }

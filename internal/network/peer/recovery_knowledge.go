@@ -24,11 +24,28 @@ type recoveryKnowledge struct {
 	reportedVersion atomic.Uint64
 	// hasRemoteReply is set by a reply from another region, and hasCompleteReply if its sender knew all recoveries.
 	hasRemoteReply, hasCompleteReply bool
+	// getStoredVersion may be nil, and does not change after Start.
+	getStoredVersion func() uint64
 }
 
 // recoveryQueryState belongs to one peer.
 type recoveryQueryState struct {
 	needsRecoveryReply, hasRecoveryReply atomic.Bool
+}
+
+// SetRecoverySource makes the replies of this node name the result of getVersion, the RecoveryVersion of a recovery
+// that its directory may still lack. It must precede Start.
+func (e *Endpoint) SetRecoverySource(getVersion func() uint64) {
+	e.recoveries.getStoredVersion = getVersion
+}
+
+// getRecoveryVersion returns the version of the last recovery of which this node knows.
+func (e *Endpoint) getRecoveryVersion() uint64 {
+	version := e.directory.Load().RecoveryVersion
+	if getStoredVersion := e.recoveries.getStoredVersion; getStoredVersion != nil {
+		version = max(version, getStoredVersion())
+	}
+	return version
 }
 
 // KnowsAllRecoveries reports whether the directory has every recovery that preceded the start of this node.

@@ -120,7 +120,7 @@ func (e *Endpoint) handleStampQuery(sender *peerState, queryStamp Stamp, payload
 	sender.witnessMutex.Lock()
 	defer sender.witnessMutex.Unlock()
 	reply := sender.stamp.appendTo(appendFixed(nil, queryStamp.StartID))
-	reply = appendFixed(reply, e.directory.Load().RecoveryVersion)
+	reply = appendFixed(reply, e.getRecoveryVersion())
 	if len(payload) > 0 {
 		reply = codec.AppendBool(reply, knowsAllRecoveries)
 	}
