@@ -37,6 +37,7 @@ var frozenFixtureChecksums = map[string]string{
 	"before-33a7810.tar.gz": "37c5f2610b050cdb15a0a0e6be7a5779637ac36a37bfe8fa933620345cf1e73a",
 	"33a7810.tar.gz":        "76ce41759ae5674d6b057c9009837043f447ed6fd1d24bcfc58f45c05c46326b",
 	"7bd288b.tar.gz":        "f3bc8810db0e6c12fb04f706a94f54cf91643ed0aef3d57d5a4a2fc9927bbd07",
+	"7437957.tar.gz":        "6973bd097f80ffea1c7206266a084ab18f46efeedcf48305abec8a266ed301ba",
 }
 
 func getFixtureConfig(t *testing.T) devcluster.Config {
