@@ -36,6 +36,7 @@ func (n *Node) syncWithRoot() {
 		}
 		n.Replicas.SetRetention(retention)
 		n.advertiseFeatureLevel(cmp.Or(current, n.GetDirectory()))
+		n.advertiseLevelsOfStoppedNodes(cmp.Or(current, n.GetDirectory()))
 		if current != nil {
 			n.acceptDirectory(current)
 		}
@@ -103,7 +104,7 @@ func (n *Node) updateDiskUnless(mayDefer func(current *directory.Directory) bool
 		if err = n.replaceSavedDirectory(current); err == nil {
 			n.savedVersion, n.savedDirectory, n.savedAt = current.Version, current, n.clock.GetElapsed()
 			n.savedRecoveryVersion.Store(current.RecoveryVersion)
-			err = disk.removeReplacedData(current)
+			err = errors.Join(disk.removeReplacedData(current), disk.upgradeIdentity(current))
 		}
 	} else if disk.isRestored && !slices.ContainsFunc(n.Host.ListGroups(), func(group *multiraft.Group) bool { return !group.IsRecovered() }) {
 		if err = disk.saveIdentity(disk.identity); !disk.isRestored {

@@ -46,6 +46,8 @@ type Disk struct {
 	isRestored bool
 	// isConfirmed is set once an operator has confirmed that copy.
 	isConfirmed bool
+	// isUpgraded selects upgradedIdentityVersion.
+	isUpgraded bool
 }
 
 type identity struct {
@@ -70,7 +72,7 @@ func OpenDisk(config DiskConfig) (*Disk, error) {
 	if err := durable.CreateDirectory(config.FS, config.Path); err != nil {
 		return nil, err
 	}
-	encoded, err := durable.ReadFile(config.FS, d.getPath(identityName), formatVersion)
+	encoded, err := d.readIdentity()
 	if errors.Is(err, codec.ErrCorrupt) {
 		config.Logger.Error("the identity file is corrupt; this is now a new node", "error", err)
 	}
@@ -152,11 +154,7 @@ func (d *Disk) saveIdentity(next identity) error {
 	if next.MarkerIdentity, err = d.config.GetFileIdentity(d.getPath(next.MarkerName)); err != nil {
 		return err
 	}
-	encoded, err := json.Marshal(next)
-	if err != nil {
-		return err
-	}
-	if err := durable.WriteFile(fileSystem, d.getPath(identityName), formatVersion, encoded); err != nil {
+	if err := d.writeIdentity(next, d.isUpgraded); err != nil {
 		return err
 	}
 	d.identity, d.isRestored = next, false

@@ -88,6 +88,8 @@ type Config struct {
 	CoreCount int
 	Budgets   Budgets
 	Tuning    Tuning
+	// MinPeerFeatureLevel is supported by every release that can connect through Network.
+	MinPeerFeatureLevel directory.FeatureLevel
 	// AcceptedTime, unless 0, is the argument of clock.Cluster.AcceptTime.
 	AcceptedTime int64
 	// With UsesTLS, GetCertificateIssueTime returns certificates.GetIssueTime of the node's present certificate.
@@ -184,6 +186,10 @@ func (n *Node) recoverState() error {
 	}
 	if err := n.checkFeatureLevel(current); err != nil {
 		return err
+	}
+	if err := disk.upgradeIdentity(current); err != nil {
+		// The node must also start on a full disk. The next save of the directory repeats this.
+		config.Logger.Warn("could not upgrade the identity file", "error", err)
 	}
 	n.directory.Store(current)
 	first, err := directory.Decode(disk.GetFirstDirectory())

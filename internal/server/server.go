@@ -204,8 +204,8 @@ func (i *instance) runNode(
 		Disk: i.disk, Identity: i.identity, Executors: &i.executors, Loops: i.loops,
 		Clock: clock.System{}, Network: network, Random: newRandom(),
 		Logger: i.options.Logger, CoreCount: reserveProcessors(), Budgets: budgets,
-		AcceptedTime: i.options.AcceptedTime,
-		UsesTLS:      i.guard != nil, GetCertificateIssueTime: i.guard.GetCertificates().GetOwnIssueTime,
+		AcceptedTime: i.options.AcceptedTime, MinPeerFeatureLevel: transport.MinPeerFeatureLevel,
+		UsesTLS: i.guard != nil, GetCertificateIssueTime: i.guard.GetCertificates().GetOwnIssueTime,
 		Tuning: node.Tuning{
 			Balancer: balancer.Settings{ReplacementDelay: i.options.ReplacementDelay}, MoveBytesPerSecond: i.options.MoveBytesPerSecond, FlushBytes: int(i.options.FlushBytes),
 		},

@@ -23,6 +23,9 @@ const (
 	handshakeTimeout  = 2 * time.Second
 )
 
+// MinPeerFeatureLevel is the level of 7bd288b, the first release with protocolVersion.
+const MinPeerFeatureLevel = directory.FeatureLevelLeases
+
 // Hello identifies both ends of a connection, as its dialer expects them.
 type Hello struct {
 	ClusterID           string

@@ -39,6 +39,8 @@ type Node struct {
 	AbandonCount int
 	// AcceptedTime is node.Config.AcceptedTime for the next start.
 	AcceptedTime int64
+	// MinPeerFeatureLevel is node.Config.MinPeerFeatureLevel for the next start.
+	MinPeerFeatureLevel directory.FeatureLevel
 
 	cluster *Cluster
 	logger  *slog.Logger
@@ -223,7 +225,7 @@ func (n *Node) startNode(process *environment.Process, disk *node.Disk) {
 		Network: &observedNetwork{Network: process.GetNetwork(), invariants: &c.invariants, process: process},
 		// Nodes differ in their number of event loops.
 		CoreCount: chooseElement(c.random, c.config.CoreCounts), Budgets: c.config.Budgets, Tuning: c.config.Tuning,
-		AcceptedTime: n.AcceptedTime,
+		AcceptedTime: n.AcceptedTime, MinPeerFeatureLevel: n.MinPeerFeatureLevel,
 		OnReady: func(ready *node.Node) {
 			if process.IsAlive() {
 				n.running, n.id = ready, ready.GetDirectory().FindNodeByDisk(disk.GetID()).ID
