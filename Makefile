@@ -55,7 +55,7 @@ test-mutations:
 test-known-bugs: build
 	go test -count=1 $(TEST_FLAGS) ./... -run TestKnownBug
 	go test -C comparison -count=1 $(TEST_FLAGS) ./... -run TestKnownBug
-	CUTLINE_OLD='$(OLD_BINARY)' go test -count=1 -timeout=60m -v -parallel=$(RACE_CLUSTER_COUNT) $(TEST_FLAGS) ./tests/knownbugs -scripts
+	go test -count=1 -timeout=60m -v -parallel=$(RACE_CLUSTER_COUNT) $(TEST_FLAGS) ./tests/knownbugs -scripts
 
 release:
 	@scripts/release.sh '$(RELEASE_DIRECTORY)' '$(VERSION)' $(PLATFORMS)
