@@ -33,7 +33,7 @@ func TestLeaseCommands(t *testing.T) {
 	c := startCluster(t, devcluster.Config{RegionCount: 2})
 	for _, line := range []string{
 		"put k v --ttl 0", "put k v --ttl -1s", "put k v --ttl 100000h", "put k v --lease x", "put k v --lease 0",
-		"put k v --ttl 1s --lease 1", "lease grant", "lease grant --ttl 10ms", "put " + cutlinev1.LeaseKeyPrefix + "1 v",
+		"put k v --ttl 1s --lease 1", "lease grant", "lease grant --ttl 10ms", "put " + cutlinev1.LeaseKeyPrefix + "0000000000000001 v",
 		"delete --prefix=", "delete k --prefix k", "delete --prefix k --all-keys",
 	} {
 		c.runCommand(strings.Fields(line)...).requireExitCode(t, 2)

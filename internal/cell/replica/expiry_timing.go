@@ -33,6 +33,8 @@ type expiryTiming struct {
 	hasOwnEntry    bool
 	// lastProposalTime is the time of the last entry that this replica has proposed.
 	lastProposalTime int64
+	// highestAfterRevision is that of the commands that this replica has proposed.
+	highestAfterRevision int64
 	// lastOutage is the last interval before such an entry that the cell excludes from all TTLs.
 	lastOutage clock.Step
 	// suspendedAt is the time of the first refused renewal since the last accepted one, or 0.

@@ -53,15 +53,33 @@ func (r *replica) findHandoverStep(entryTime int64) (_ clock.Step, isFound bool)
 	return clock.Step{Start: start, End: start + unmeasured}, hasDeadline && unmeasured > timingTolerance
 }
 
-// appendHandoverStep appends the command for that step, if there is one, to the header of an entry at entryTime.
-func (r *replica) appendHandoverStep(entry []byte, entryTime int64) []byte {
-	if r.expiry.timing.firstEntryTime != 0 {
-		return entry
+// listEntrySteps returns the steps with which an entry at entryTime must start.
+func (r *replica) listEntrySteps(entryTime int64) []clock.Step {
+	timing := &r.expiry.timing
+	if !r.cell.HasExpiries() {
+		return nil
 	}
-	step, isFound := r.findHandoverStep(entryTime)
-	if !isFound {
-		return entry
+	if timing.firstEntryTime == 0 {
+		if step, isFound := r.findHandoverStep(entryTime); isFound {
+			return []clock.Step{step}
+		}
 	}
-	arguments := lease.Arguments{StepStart: step.Start, StepEnd: step.End}
-	return cell.AppendCommand(entry, r.newLeaseOperation(cutlinev1.OperationExpire, &arguments))
+	// The cell measures an outage from its revision, which after_revision may have put ahead of the previous entry. If
+	// the outage is a step of cluster time, that lead has not elapsed either.
+	previousTime := max(timing.lastProposalTime, r.getLastEntryTime())
+	lead := min(max(r.cell.GetRevision(), timing.highestAfterRevision)-previousTime, clock.MaxRevisionLead)
+	if lead <= timingTolerance || cell.MeasureOutage(previousTime, entryTime) == 0 {
+		return nil
+	}
+	// The first step has no effect if the cell sees the outage, and the second then adds the lead.
+	return []clock.Step{{Start: previousTime, End: entryTime}, {Start: entryTime, End: entryTime + lead}}
+}
+
+// appendEntrySteps appends the commands for those steps to the header of an entry at entryTime.
+func (r *replica) appendEntrySteps(entry []byte, entryTime int64) []byte {
+	for _, step := range r.listEntrySteps(entryTime) {
+		arguments := lease.Arguments{StepStart: step.Start, StepEnd: step.End}
+		entry = cell.AppendCommand(entry, r.newLeaseOperation(cutlinev1.OperationExpire, &arguments))
+	}
+	return entry
 }

@@ -162,12 +162,13 @@ func (r *replica) proposeEntry(attempts []Attempt) (proposedCount int, refusal *
 		return 0, newUnavailableError("the new leader of cell %d has not yet applied the entries of its predecessor", r.id)
 	}
 	r.writes.lastEntryTime = entryTime
-	entry := r.appendHandoverStep(cell.AppendEntryHeader(r.loop.entryBuffer[:0], entryTime), entryTime)
+	entry := r.appendEntrySteps(cell.AppendEntryHeader(r.loop.entryBuffer[:0], entryTime), entryTime)
 	hasFingerprints := r.manager.hasFeatureLevel(directory.FeatureLevelStrictApply)
 	hasCheckedRules := r.manager.hasFeatureLevel(directory.FeatureLevelCheckedState)
 	for ; proposedCount < len(attempts) && len(entry) < targetEntryBytes; proposedCount++ {
 		prefetchFollowing(attempts, proposedCount)
 		cpucache.PrefetchSpareCapacity(entry, maxPrefetchedValueBytes)
+		r.expiry.timing.highestAfterRevision = max(r.expiry.timing.highestAfterRevision, attempts[proposedCount].Operation.AfterRevision)
 		commandStart := len(entry)
 		if attempt := &attempts[proposedCount]; attempt.Operation.Type.IsTxn() {
 			entry = r.appendTxn(entry, attempt, entryTime)

@@ -66,6 +66,34 @@ func TestLeaderLossAfterQuickRestartShortensNoTTL(t *testing.T) {
 	}
 }
 
+func TestClockStepWithRevisionLeadShortensNoTTL(t *testing.T) {
+	const ttl, step = 20 * time.Second, 6 * time.Second
+	options := newClockOptions(2)
+	options.seedCount = 4
+	runSeeds(t, options, func(s *scenario) {
+		s.StopLoad()
+		s.invariants.expectedLead = time.Hour
+		leader := s.FindLeader(s.cell.ID)
+		store, key := s.newLeaseStore(leader), formatLeasedKey(s.cell, "a")
+		startedAt := s.Scheduler.GetTime()
+		store.requirePut(key, &cutlinev1.PutRequest{TtlMs: uint64(ttl.Milliseconds())})
+		stepClocks(step, s.Nodes...)
+		gateway := leader.GetRunning().Gateway
+		for hasStepped := false; !hasStepped; s.Scheduler.RunFor(20 * time.Millisecond) {
+			s.require(s.Scheduler.GetTime() < startedAt+ttl/2, "cluster time has not followed the clocks")
+			hasStepped = gateway.GetClusterTime()-s.GetTrueTime() > (step / 2).Microseconds()
+			put := &cutlinev1.Operation{
+				Type: cutlinev1.OperationType_OPERATION_TYPE_PUT, Key: []byte(formatLeasedKey(s.cell, "b")), TimeoutMs: 1000,
+				AfterRevision: gateway.GetClusterTime() + (900 * time.Millisecond).Microseconds(),
+			}
+			Await(s.Cluster, func(done func(bool)) {
+				gateway.Execute([]*cutlinev1.Operation{put}, func(*cutlinev1.Result) { done(true) })
+			})
+		}
+		s.requireWholeTTL(store, key, startedAt, ttl)
+	})
+}
+
 func TestMoveToRegionWithTimeAheadShortensNoTTL(t *testing.T) {
 	options := newClockOptions(2)
 	options.seedCount = 8
