@@ -329,6 +329,18 @@ func (c *recoveryChecker) listIntervalsAhead(recovery *Recovery, feed *Feed) (ah
 	return ahead
 }
 
+// resolveLaggingStart returns feed with an upper bound of its start as FromRevision, if it is a watch whose first update
+// has no revision. That update follows the start by lagThreshold. The lagging ranges start at unknown, lower positions.
+func resolveLaggingStart(feed *Feed) *Feed {
+	isWatch := feed.Kind == FeedWatch || feed.Kind == FeedOrderedWatch
+	if !isWatch || feed.FromRevision != nil || len(feed.Batches) == 0 || feed.Batches[0].Revision != 0 {
+		return feed
+	}
+	resolved := *feed
+	resolved.FromRevision = new(time.Duration(feed.Batches[0].Return).Microseconds())
+	return &resolved
+}
+
 // hasCrossed reports whether feed, which started before the end of lost, has continued after it.
 func (c *recoveryChecker) hasCrossed(feed *Feed, lost LostRange) bool {
 	last := feed.GetLastBatch()
@@ -366,7 +378,7 @@ func (c *recoveryChecker) checkLostIntervals(report *Report) {
 	}
 	for _, feed := range c.history.Feeds {
 		checkError(feed.Error, feed, func(recovery *Recovery) bool { return c.explainsFeedError(recovery, feed) })
-		for _, lost := range c.listIntervalsAhead(c.Recovery, feed) {
+		for _, lost := range c.listIntervalsAhead(c.Recovery, resolveLaggingStart(feed)) {
 			// The history of a key shows what has survived.
 			if feed.Kind != FeedHistory && report.countCheck(PromiseLostInterval, c.hasCrossed(feed, lost)) {
 				report.addViolation(PromiseLostInterval, "%v continued after %s", feed, formatEvent(lost))
