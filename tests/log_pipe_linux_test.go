@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -64,6 +65,51 @@ func TestNodeServesAndExitsWithUnreadLog(t *testing.T) {
 			command = startNode()
 			_ = command.Wait()
 			requireEqual(t, "the exit code of a node whose port is in use", command.ProcessState.ExitCode(), 1)
+		})
+	}
+}
+
+// openFullSocket returns a socket, like that of the systemd journal, on which the next write blocks.
+func openFullSocket(t *testing.T) (reader, writer *os.File) {
+	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	requireNoError(t, err)
+	reader, writer = os.NewFile(uintptr(descriptors[0]), "reader"), os.NewFile(uintptr(descriptors[1]), "writer")
+	t.Cleanup(func() {
+		_ = reader.Close()
+		_ = writer.Close()
+	})
+	for err == nil {
+		err = unix.Send(descriptors[1], make([]byte, 4096), unix.MSG_DONTWAIT)
+	}
+	requireErrorClass(t, "a write to the full socket", err, unix.EAGAIN)
+	return reader, writer
+}
+
+// On SIGABRT, as on a panic, the Go runtime writes the stack traces to standard error before it exits.
+func TestCrashedNodeExitsWithUnreadLog(t *testing.T) {
+	t.Parallel()
+	for name, openLog := range map[string]func(*testing.T) (_, _ *os.File){"pipe": openFullPipe, "socket": openFullSocket} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startCluster(t, devcluster.Config{})
+			node := c.ListNodes()[0]
+			c.killNodes(node.Name)
+			command := exec.CommandContext(t.Context(), node.Command[0], node.Command[1:]...)
+			_, command.Stderr = openLog(t)
+			requireNoError(t, command.Start())
+			exited := make(chan struct{})
+			go func() {
+				_ = command.Wait() // The end of the context kills it.
+				close(exited)
+			}()
+			t.Cleanup(func() { <-exited })
+			c.waitForHTTPStatus(node.Name, "/readyz?replicas", http.StatusOK)
+			requireNoError(t, command.Process.Signal(unix.SIGABRT))
+			select {
+			case <-exited:
+			case <-time.After(30 * time.Second):
+				t.Fatal("the node has not exited 30 s after SIGABRT")
+			}
 		})
 	}
 }

@@ -47,7 +47,7 @@ An existing directory restarts the same cluster, with its original ports, nodes 
 			if command.Flags().Changed("replace-after") {
 				config.ServerArguments = append(config.ServerArguments, "--replace-after", replacementDelay.String())
 			}
-			options.startLogQueue()
+			options.startLogQueue(false)
 			config.Plan.Progress = options.stderr
 			return runDevCluster(command.Context(), options, config)
 		},

@@ -17,8 +17,14 @@ import (
 const logDrainTimeout = 2 * time.Second
 
 // startLogQueue makes a long-running command independent of the reader of its standard error.
-func (o *globalOptions) startLogQueue() {
+func (o *globalOptions) startLogQueue(isServer bool) {
 	isProcessLog := o.stderr == io.Writer(os.Stderr)
+	if isProcessLog && isServer {
+		// A log that can block a crash is better than no node.
+		if logOutput, err := unblockCrashOutput(); err == nil {
+			o.stderr = logOutput
+		}
+	}
 	o.logQueue = logqueue.NewWriter(o.stderr)
 	o.stderr = o.logQueue
 	if !isProcessLog {

@@ -29,7 +29,7 @@ func newServerCommand(options *globalOptions) *cobra.Command {
 		Example: "  cutline server --name n1 --region eu --zone a --data-dir /var/lib/cutline \\\n    --tls-ca certs/ca.crt --tls-cert certs/node-n1.crt --tls-key certs/node-n1.key",
 		Args:    cobra.ExactArgs(0),
 		PreRunE: func(command *cobra.Command, _ []string) error {
-			options.startLogQueue()
+			options.startLogQueue(true)
 			return applySettings(command.Flags(), os.Environ(), func(variable string) { unknownVariables = append(unknownVariables, variable) })
 		},
 		RunE: func(command *cobra.Command, _ []string) error {

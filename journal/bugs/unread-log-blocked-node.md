@@ -11,7 +11,10 @@ for it; without that bound, a failed node would never be restarted.
 `O_NONBLOCK` was rejected without a trial: it would also change the pipe for other processes that share it, can write part of a line,
 and has no effect on a file whose disk stalls.
 
-**What remains.** SIGKILL or a panic loses the lines that are still queued. The Go runtime writes the trace of a panic itself, so on a full pipe
-the process then stops without exiting.
+**A crash did not exit.** The Go runtime writes the trace of a panic itself, so on a full pipe the process stopped without exiting (found by an audit at
+7bd288b). On Linux, a server now makes a pipe or a socket on descriptor 2 non-blocking, and the queue waits in the poller. A pipe is reopened first, so that other writers keep their flags.
+The cost: a trace is truncated where it exceeds the free buffer, and other writers of a socket see the flag.
 
-**Tests.** `tests.TestNodeServesAndExitsWithUnreadLog`, and those of `logqueue`.
+**What remains.** SIGKILL or a panic loses the lines that are still queued.
+
+**Tests.** `tests.TestNodeServesAndExitsWithUnreadLog`, `tests.TestCrashedNodeExitsWithUnreadLog`, and those of `logqueue`.
