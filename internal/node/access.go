@@ -54,7 +54,8 @@ func (n *Node) UpdateAccess(authorID uint32, request *cutlinev1.UpdateAccessRequ
 					done(nil, fetchErr)
 					return
 				}
-				n.confirmRevocation(n.listRootNodes(), n.GetDirectory().Version, deadline, func(unconfirmed error) {
+				messageStart := cutlinev1.FindError(err).Message + ", so this attempt has changed nothing; if an earlier one has deleted it,"
+				n.confirmRevocation(messageStart, n.listRootNodes(), n.GetDirectory().Version, deadline, func(unconfirmed error) {
 					done(nil, cmp.Or(unconfirmed, err))
 				})
 			})

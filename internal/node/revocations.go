@@ -36,7 +36,7 @@ func (n *Node) finishAccessUpdate(request *cutlinev1.UpdateAccessRequest, versio
 		done(&cutlinev1.UpdateAccessResponse{PendingNodes: pendingNodes}, nil)
 		return
 	}
-	n.confirmRevocation(pendingRootNodes, version, deadline, func(err error) {
+	n.confirmRevocation("the root has revoked the grant, but", pendingRootNodes, version, deadline, func(err error) {
 		if err != nil {
 			done(nil, err)
 			return
@@ -59,20 +59,20 @@ func selectNamedNodes(nodes []directory.Node, names []string) []directory.Node {
 }
 
 // confirmRevocation fails as OUTCOME_UNKNOWN unless all of rootNodes have saved version by deadline. done runs on
-// controlLoop.
-func (n *Node) confirmRevocation(rootNodes []directory.Node, version uint64, deadline time.Duration, done func(error)) {
+// controlLoop. messageStart tells what the request has changed.
+func (n *Node) confirmRevocation(messageStart string, rootNodes []directory.Node, version uint64, deadline time.Duration, done func(error)) {
 	n.confirmOnNodes(rootNodes, version, deadline, func(pendingNodes []string) {
 		switch {
 		case len(pendingNodes) == 0:
 			done(nil)
 		case n.clock.GetElapsed()+revocationRetryDelay < deadline-revocationRetryDelay:
 			n.controlLoop.PostAfter(revocationRetryDelay, func() {
-				n.confirmRevocation(selectNamedNodes(rootNodes, pendingNodes), version, deadline, done)
+				n.confirmRevocation(messageStart, selectNamedNodes(rootNodes, pendingNodes), version, deadline, done)
 			})
 		default:
 			done(cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
-				"the root has revoked the grant, but its replicas on %q have not saved that, and a recovery from them would undo it; "+
-					"repeat the request once they are reachable or replaced, or after such a recovery", pendingNodes))
+				"%s the root replicas on %q have not saved that, and a recovery from them would undo it; "+
+					"repeat the request once they are reachable or replaced, or after such a recovery", messageStart, pendingNodes))
 		}
 	})
 }

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"strings"
 	"testing"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -25,6 +26,14 @@ func TestRevocationIsAcknowledgedOnlyOnceNoRecoveryUndoesIt(t *testing.T) {
 			s.requireGrantResult(leader, grant, codeUnknown)
 		}
 		s.require(!hasGrant(leader) && !hasGrant(followers[1]), "a reachable node has the revoked grant")
+
+		mistyped := &cutlinev1.UpdateAccessRequest{Grants: []*cutlinev1.Grant{{Principal: "vm", Prefix: []byte("mistyped")}}}
+		err := Await(s.Cluster, func(done func(error)) {
+			leader.GetRunning().UpdateAccess(0, mistyped, attemptTimeout, func(_ *cutlinev1.UpdateAccessResponse, err error) { done(err) })
+		})
+		message := cutlinev1.FindError(err).GetMessage()
+		s.require(strings.Contains(message, "mistyped") && strings.Contains(message, "has changed nothing"),
+			"the deletion of an absent grant has the error %v", err)
 
 		s.Heal()
 		s.waitForHealth()
