@@ -27,10 +27,7 @@ func TestRevocationIsAcknowledgedOnlyOnceNoRecoveryUndoesIt(t *testing.T) {
 		}
 		s.require(!hasGrant(leader) && !hasGrant(followers[1]), "a reachable node has the revoked grant")
 
-		mistyped := &cutlinev1.UpdateAccessRequest{Grants: []*cutlinev1.Grant{{Principal: "vm", Prefix: []byte("mistyped")}}}
-		err := Await(s.Cluster, func(done func(error)) {
-			leader.GetRunning().UpdateAccess(0, mistyped, attemptTimeout, func(_ *cutlinev1.UpdateAccessResponse, err error) { done(err) })
-		})
+		_, err := requestGrant(s.Cluster, leader, &cutlinev1.Grant{Principal: "vm", Prefix: []byte("mistyped")})
 		message := cutlinev1.FindError(err).GetMessage()
 		s.require(strings.Contains(message, "mistyped") && strings.Contains(message, "has changed nothing"),
 			"the deletion of an absent grant has the error %v", err)
