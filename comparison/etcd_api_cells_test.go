@@ -55,3 +55,18 @@ func TestEtcdWatchOfUnreachableCellStartsAtItsLastCutAndBlocksNoOther(t *testing
 		t.Fatalf("the watch of the remote key has the response %+v; expected revision %d", response, expected)
 	}
 }
+
+func TestEtcdWatchesResumeWithoutRoundTripToOtherRegions(t *testing.T) {
+	const watchCount, minRoundTrip = 300, 70 * time.Millisecond
+	c := startCluster(t, devcluster.Config{RegionCount: 2})
+	local := connectEtcdClient(t, c.GetAdminFiles(), c.ListEndpoints("r00")[0])
+	revision := requireValue(local.Put(c.ctx, "r00/key", "")).Header.Revision
+	startTime := time.Now()
+	var last clientv3.WatchChan
+	for range watchCount {
+		last = local.Watch(c.ctx, "r00/key", clientv3.WithRev(revision))
+	}
+	if response := <-last; len(response.Events) != 1 || time.Since(startTime) >= watchCount*minRoundTrip {
+		t.Fatalf("after %v, the last of %d watches has the response %+v", time.Since(startTime), watchCount, response)
+	}
+}

@@ -2,6 +2,7 @@ package etcdapi
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
@@ -10,6 +11,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/frontend/gateway"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
@@ -61,22 +63,44 @@ func (s *Service) awaitTimeBounds(ctx context.Context, allowsPartial bool) (gate
 
 // getCurrentRevision returns a revision at or above that of every acknowledged write.
 func (s *Service) getCurrentRevision(ctx context.Context) (int64, error) {
+	current, lead, err := s.selectCurrentRevision(ctx)
+	// A gateway refuses an operation until some clock has certainly reached its after_revision, and retries with a backoff.
+	if err == nil && lead > 0 {
+		err = sleepFor(ctx, lead)
+	}
+	return current, err
+}
+
+// selectCurrentRevision is getCurrentRevision, but returns the time until some clock has certainly reached the revision.
+func (s *Service) selectCurrentRevision(ctx context.Context) (revision int64, lead time.Duration, _ error) {
 	bounds, err := s.awaitTimeBounds(ctx, false)
+	if err != nil {
+		return 0, 0, err
+	}
+	if width := bounds.GetWidth(); width > maxCommitWait {
+		return 0, 0, status.Errorf(codes.FailedPrecondition,
+			"cutline: the clocks of the nodes differ by %v, and revisions can be ordered only up to %v", width, maxCommitWait)
+	}
+	// A commit takes more than a microsecond.
+	return max(bounds.Latest-1, s.highestRevision.Load()), bounds.UnprovenLead, nil
+}
+
+// awaitStreamRevision returns the header revision for a request of a watch stream that no watch starts from. A stream
+// handles its requests in turn, so across regions it does not wait, and the revision may be stale as that of an etcd member.
+func (s *Service) awaitStreamRevision(ctx context.Context) (int64, error) {
+	current, _, err := s.selectCurrentRevision(ctx)
 	if err != nil {
 		return 0, err
 	}
-	if width := bounds.GetWidth(); width > maxCommitWait {
-		return 0, status.Errorf(codes.FailedPrecondition,
-			"cutline: the clocks of the nodes differ by %v, and revisions can be ordered only up to %v", width, maxCommitWait)
+	member, err := s.describeMember()
+	if err != nil {
+		return 0, err
 	}
-	// A gateway refuses an operation until some clock has certainly reached its after_revision, and retries with a backoff.
-	if bounds.UnprovenLead > 0 {
-		if err := sleepFor(ctx, bounds.UnprovenLead); err != nil {
-			return 0, err
-		}
+	region := member.Directory.GetNode(member.ID).Region
+	if slices.ContainsFunc(member.Directory.Nodes, func(node directory.Node) bool { return !node.Retired && node.Region != region }) {
+		return s.awaitMemberRevision(ctx)
 	}
-	// A commit takes more than a microsecond.
-	return max(bounds.Latest-1, s.highestRevision.Load()), nil
+	return current, s.waitUntilPassed(ctx, current)
 }
 
 // awaitMemberRevision returns the header revision of a call that etcd answers with the possibly stale revision of one

@@ -157,15 +157,23 @@ func (w *watchStream) handleRequest(request *pb.WatchRequest) error {
 func (w *watchStream) cancelWatch(canceled *watch) error {
 	w.session.CancelWatch(canceled.sessionID)
 	w.forgetWatch(canceled)
-	current, err := w.service.getCurrentRevision(w.stream.Context())
+	current, err := w.service.awaitStreamRevision(w.stream.Context())
 	if err != nil {
 		return err
 	}
 	return w.sendResponse(canceled, current, &pb.WatchResponse{Canceled: true})
 }
 
+// awaitCreationRevision returns the lowest start of a watch without startRevision. Any other needs only a header.
+func (w *watchStream) awaitCreationRevision(startRevision int64) (int64, error) {
+	if startRevision == 0 {
+		return w.service.awaitHeaderRevision(w.stream.Context(), 0)
+	}
+	return w.service.awaitStreamRevision(w.stream.Context())
+}
+
 func (w *watchStream) createWatch(request *pb.WatchCreateRequest) error {
-	current, err := w.service.awaitHeaderRevision(w.stream.Context(), 0)
+	current, err := w.awaitCreationRevision(request.StartRevision)
 	if err != nil {
 		return err
 	}
@@ -352,15 +360,26 @@ func (w *watchStream) createLaggingWatch(target *watch, lagging []*cutlinev1.Ran
 // requestProgress makes each watch report a revision at or above the current one. The watches are
 // at different revisions, so each gets a response of its own.
 func (w *watchStream) requestProgress() error {
-	current, err := w.service.awaitHeaderRevision(w.stream.Context(), 0)
+	current, _, err := w.service.selectCurrentRevision(w.stream.Context())
 	if err != nil {
 		return err
 	}
+	self, err := w.service.describeMember()
+	if err != nil {
+		return err
+	}
+	sessionIDs := make([]uint64, 0, len(w.byID))
 	for _, open := range w.byID {
 		open.firstProgressRevision = cmp.Or(open.firstProgressRevision, current)
 		open.lastProgressRevision = current
-		w.session.RequestProgress(open.sessionID)
+		sessionIDs = append(sessionIDs, open.sessionID)
 	}
+	// The session advances cells to the time of this node, which must first reach current.
+	time.AfterFunc(time.Duration(current-self.ClusterTime)*time.Microsecond, func() {
+		for _, id := range sessionIDs {
+			w.session.RequestProgress(id)
+		}
+	})
 	return nil
 }
 
