@@ -6,6 +6,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
@@ -15,6 +16,8 @@ const (
 	fillRateSampleCount = 600
 	// Replicas move off a disk that has less than lowDiskReserveFactor times its reserve free.
 	lowDiskReserveFactor = 2
+	// Followers pause below 1/pauseReserveDivisor of the reserve. The rest is for their flushes and the root.
+	pauseReserveDivisor = 4
 )
 
 // Budgets bound the growth of a node. Beyond either, the cells that it leads, and those that have no
@@ -45,6 +48,8 @@ type budgetState struct {
 	growthError atomic.Pointer[cutlinev1.Error]
 	usage       atomic.Pointer[Usage]
 	renewals    renewalBudget
+	// isDiskExhausted is set below 1/pauseReserveDivisor of the reserve, or while the WAL has no spare segment.
+	isDiskExhausted atomic.Bool
 	// servingTime is how long all replicas have served, up to ballastShrinkDelay. It belongs to diskLoop.
 	servingTime time.Duration
 }
@@ -63,20 +68,33 @@ func (n *Node) checkGrowth() *cutlinev1.Error { return n.growthError.Load() }
 // Otherwise the cell would fill that follower completely, and then serve neither reads nor the deletes
 // that free space.
 func (n *Node) checkQuorumGrowth(membership directory.Membership) *cutlinev1.Error {
-	hasSpace := func(voter directory.ReplicaID) bool {
-		return !n.endpoint.IsPeerFull(voter.GetNode()) && n.endpoint.IsLive(voter.GetNode())
-	}
 	for _, voter := range membership.ListVoters() {
 		if !n.endpoint.IsPeerFull(voter.GetNode()) || !n.endpoint.IsLive(voter.GetNode()) {
 			continue
 		}
 		follower := n.GetDirectory().GetNode(voter.GetNode())
-		if follower != nil && !membership.HasQuorum(hasSpace) {
+		if follower != nil && !membership.HasQuorum(n.hasSpace) {
 			return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE,
 				"the disk or the memory of node %q is full, and the cell has no majority without it", follower.Name)
 		}
 	}
 	return nil
+}
+
+// hasSpace reports whether the node of voter is live, and is not a full peer.
+func (n *Node) hasSpace(voter directory.ReplicaID) bool {
+	return !n.endpoint.IsPeerFull(voter.GetNode()) && n.endpoint.IsLive(voter.GetNode())
+}
+
+// shouldPauseAppends is the counterpart of checkQuorumGrowth: a cell that accepts puts without this node would fill
+// its disk. The log of the root does not grow with puts, and carries the floors that free space.
+func (n *Node) shouldPauseAppends(follower *multiraft.Group) bool {
+	if !n.isDiskExhausted.Load() || follower.GetID() == directory.RootGroupID {
+		return false
+	}
+	return follower.GetMembership().HasQuorum(func(voter directory.ReplicaID) bool {
+		return voter.GetNode() != n.endpoint.GetNodeID() && n.hasSpace(voter)
+	})
 }
 
 func (n *Node) checkBudgets() {
@@ -102,6 +120,11 @@ func (n *Node) checkBudgets() {
 	}
 	n.usage.Store(usage)
 	n.renewals.observeFreeSpace(usage.DiskFreeBytes, budgets.DiskReserveBytes, name)
+
+	isExhausted := usage.DiskFreeBytes < budgets.DiskReserveBytes/pauseReserveDivisor || n.log.IsDiskFull()
+	if wasExhausted := n.isDiskExhausted.Swap(isExhausted); isExhausted && !wasExhausted {
+		n.config.Logger.Error("pausing the followers whose cells have a majority without this node", "disk_free_bytes", usage.DiskFreeBytes)
+	}
 
 	var refusal *cutlinev1.Error
 	if usage.DiskFreeBytes < budgets.DiskReserveBytes || n.log.IsDiskFull() {

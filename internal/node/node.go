@@ -276,7 +276,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		MoveBytesPerSecond: tuning.MoveBytesPerSecond, ObserveMembership: config.ObserveMembership,
 		ApplyWorkers: applyWorkers, ParallelApplyBytes: tuning.ParallelApplyBytes,
 		IsEligible: n.isEligible, OnFailure: n.reportFailure, OnRollback: n.reportDataLoss, ObserveApply: config.ObserveApply,
-		ObserveLeadership: config.ObserveLeadership,
+		ObserveLeadership: config.ObserveLeadership, ShouldPauseAppends: n.shouldPauseAppends,
 	}, records)
 	if err != nil {
 		return err

@@ -123,7 +123,7 @@ func (g *Group) checkLeaderMessage(m *raftpb.Message) bool {
 	}
 	if len(m.Entries) > 0 {
 		hasBacklog := g.host.config.Log.GetPendingBytes() > maxAcceptingLogBytes
-		return !hasBacklog && g.truncation.appendedBytes <= maxAcceptingLogBytes
+		return !hasBacklog && g.truncation.appendedBytes <= maxAcceptingLogBytes && !g.appendPause.shouldDropEntries(g, m)
 	}
 	// A heartbeat commits only entries that this replica has acknowledged, so a shorter log has lost some (I10).
 	if m.Type == raftpb.MsgHeartbeat && m.Term >= g.hardState.Term && m.Commit > g.getLastEntry().index {

@@ -81,6 +81,7 @@ type Group struct {
 	heldOutput
 	lagState
 
+	appendPause  appendPause
 	changes      membershipChanges
 	election     election
 	fence        fence

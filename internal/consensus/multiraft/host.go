@@ -54,6 +54,9 @@ type Config struct {
 	Background *flow.Throttle
 	// IsStalled reports whether the disk is stalled. The node then leads no group.
 	IsStalled func() bool
+	// ShouldPauseAppends, if set, reports whether follower has no space for entries, and its group needs none
+	// of its acknowledgements. It runs on the loop, for each append.
+	ShouldPauseAppends func(follower *Group) bool
 	// IsRestored is set if the data directory is a copy, which may be outdated.
 	IsRestored bool
 	// WasRestored is set if the data directory was a copy at an earlier start, and has been accepted since.

@@ -19,6 +19,8 @@ const (
 	recoveryRetryInterval = 200 * time.Millisecond
 	// maxRepairRetryInterval bounds the backoff of a DegradableMachine whose peers have no intact checkpoint.
 	maxRepairRetryInterval = time.Minute
+	// noSpaceRetryInterval follows a copy that did not fit on the disk.
+	noSpaceRetryInterval = 2 * time.Second
 	// slowCopyTime exceeds the time after which a copy without progress fails.
 	slowCopyTime = time.Minute
 	// storeNumbersPerReplica separates the directories of successive replicas of a group on one node.
@@ -327,6 +329,9 @@ func (r *recovery) handleFailure(storeNumber uint64, err error) {
 	r.runningCopy = nil
 	r.failureCount++
 	r.nextAttemptAt = g.loop.getNow() + recoveryRetryInterval
+	if errors.Is(err, checkpoint.ErrInsufficientSpace) {
+		r.nextAttemptAt = g.loop.getNow() + noSpaceRetryInterval
+	}
 	if r.isDegraded() && !r.isBehindOffer() {
 		r.nextAttemptAt += min(time.Duration(r.failureCount-1)*recoveryRetryInterval, maxRepairRetryInterval)
 	}

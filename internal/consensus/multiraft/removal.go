@@ -97,7 +97,8 @@ func (r *removal) recordRemoval(membership *directory.Membership) {
 }
 
 // deleteReplica requires removedBy. It does nothing until the replica has applied its log, and the children of
-// its splits have saved their keys. The files go only after the tombstone is durable.
+// its splits have saved their keys. The files do not wait for the tombstone, whose write may need their space. After
+// a crash in between, the replica has its log and its vote but no checkpoint, and learns of its removal again.
 func (r *removal) deleteReplica() {
 	g := r.group
 	if g.isDeleted.Load() {
@@ -123,7 +124,8 @@ func (r *removal) deleteReplica() {
 	delete(l.groupsByID, g.id)
 	g.host.replaceWithTombstone(g.id, membership)
 	l.batch.records = append(l.batch.records, encodeTombstone(g.id, membership))
-	g.addPendingWrite(nil, func() { g.recovery.removeStore(g.storeNumber) })
+	g.addPendingWrite(nil, nil)
+	g.recovery.removeStore(g.storeNumber)
 }
 
 // encodeTombstone returns a base record whose replica ID is 0.

@@ -257,6 +257,9 @@ func (f *fetch) handleChunk(chunk []byte, isLast bool) error {
 }
 
 func (f *fetch) requestChunks() error {
+	if err := f.imported.CheckSpace(); err != nil {
+		return err
+	}
 	f.adjustBatchBytes()
 	var requests []checkpointCall
 	receivedBytes, remainingBytes := len(f.partialChunk), f.batchBytes

@@ -64,6 +64,16 @@ func (i *Import) Continue(manifest *Manifest) error {
 	return nil
 }
 
+// CheckSpace applies Store.CheckSpace to the rest of the copy.
+func (i *Import) CheckSpace() error {
+	_, offset, _, _ := i.GetNextChunk()
+	remainingBytes := -offset
+	for _, file := range i.remainingFiles {
+		remainingBytes += file.Size
+	}
+	return i.store.CheckSpace(remainingBytes)
+}
+
 // GetNextChunk returns the part of a file that WriteChunk expects next. The size is
 // 0 for an empty file.
 func (i *Import) GetNextChunk() (number uint64, offset int64, size int, isDone bool) {

@@ -1,6 +1,7 @@
 package history
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
@@ -23,7 +24,8 @@ func (h *History) Maintain(retention *cut.Retention) error {
 	}
 	for range maxJobsPerCall {
 		hasRun, err := h.runNextJob(retention, false)
-		if filesystem.IsNoSpace(err) && h.newPlanner(h.layout.Load(), retention).planFullDiskJob() != nil {
+		lacksSpace := filesystem.IsNoSpace(err) || errors.Is(err, checkpoint.ErrInsufficientSpace)
+		if lacksSpace && h.newPlanner(h.layout.Load(), retention).planFullDiskJob() != nil {
 			err = h.config.Store.RunWithBallast(func() (err error) {
 				hasRun, err = h.runNextJob(retention, true)
 				return err
@@ -53,6 +55,8 @@ func (h *History) runNextJob(retention *cut.Retention, isDiskFull bool) (hasRun 
 		next = p.planFullDiskJob()
 	} else if next = p.planJob(); next == nil {
 		next, err = p.planForeignKeyRemoval(version, retention.GetFloor(keyspace.Range{}), h.rangeSizes)
+	} else if err := h.checkJobSpace(next); err != nil {
+		return false, err
 	}
 	if next == nil {
 		return false, err
@@ -79,4 +83,19 @@ func (h *History) runNextJob(retention *cut.Retention, isDiskFull bool) (hasRun 
 		manifest.State = upgradeState(manifest.State)
 		manifest.Files = append(slices.DeleteFunc(manifest.Files, func(listed checkpoint.File) bool { return isObsolete[listed.Number] }), added...)
 	})
+}
+
+// checkJobSpace keeps a merge of deltas that cannot fit from taking the last free blocks from the flushes, at each
+// attempt. A base is always attempted, because it may be far smaller than its inputs, and may free their space.
+func (h *History) checkJobSpace(next *job) error {
+	if next.output.isBase || h.config.IsSpaceLow == nil || !h.config.IsSpaceLow() {
+		return nil
+	}
+	var outputBytes int64
+	for _, input := range next.inputs {
+		for _, file := range input.listFiles() {
+			outputBytes += file.size
+		}
+	}
+	return h.config.Store.CheckSpace(outputBytes)
 }

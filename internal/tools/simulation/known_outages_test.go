@@ -67,19 +67,3 @@ func TestKnownBugPartitionDuringMoveBetweenRegionsLeavesCellUnavailable(t *testi
 		s.waitForPut(RecoveryTimeout, formatKey(s.cell, "key"), s.Nodes...)
 	})
 }
-
-// A cell refuses puts only if the replicas with space form no majority.
-func TestKnownBugFollowerOutsideQuorumFillsItsDisk(t *testing.T) {
-	options := newClockOptions(1)
-	options.Budgets.DiskReserveBytes = 2 << 20
-	options.Tuning.LogSegmentBytes = 64 << 10
-	runSeeds(t, options, func(s *scenario) {
-		leader, followers := s.getRoles(s.cell.ID)
-		followers[0].SetDiskCapacity(options.Budgets.DiskReserveBytes + 1<<20)
-		for index := range 200 {
-			s.putRandomValue(formatKey(s.cell, index), 32<<10, leader)
-			s.Scheduler.RunFor(100 * time.Millisecond)
-		}
-		s.require(s.countLogLines("no space left") > 0, "no write failed with ENOSPC, so the bug is fixed")
-	})
-}

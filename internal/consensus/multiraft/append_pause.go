@@ -1,0 +1,43 @@
+package multiraft
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+const (
+	// maxCommitStall exceeds the interval between the entries of an idle cell.
+	maxCommitStall = 3 * time.Second
+	// requiredDuration is how long a follower accepts entries after a pause has stalled the commits of its leader.
+	requiredDuration = 30 * time.Second
+)
+
+// appendPause makes a follower drop entries while Config.ShouldPauseAppends holds, which to Raft is message loss.
+// That function sees only the links of this node. So the pause also ends if the leader commits nothing without
+// this replica.
+type appendPause struct {
+	isPaused bool
+	// commitIndex is the highest that a leader has sent during the pause. It arrived at committedAt.
+	commitIndex   uint64
+	committedAt   time.Duration
+	requiredUntil time.Duration
+}
+
+// shouldDropEntries reports whether g must ignore m, a MsgApp with entries.
+func (p *appendPause) shouldDropEntries(g *Group, m *raftpb.Message) bool {
+	shouldPause := g.host.config.ShouldPauseAppends
+	if shouldPause == nil || !shouldPause(g) {
+		p.isPaused = false
+		return false
+	}
+	now := g.loop.getNow()
+	if !p.isPaused || m.Commit > p.commitIndex {
+		p.commitIndex, p.committedAt = m.Commit, now
+	}
+	if now-p.committedAt > maxCommitStall {
+		p.requiredUntil = now + requiredDuration
+	}
+	p.isPaused = now >= p.requiredUntil
+	return p.isPaused
+}

@@ -1,0 +1,130 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+)
+
+const smallReserveBytes = 2 << 20
+
+func newSmallDiskOptions() scenarioOptions {
+	options := newClockOptions(1)
+	options.Budgets.DiskReserveBytes = smallReserveBytes
+	options.Tuning.LogSegmentBytes = 64 << 10
+	return options
+}
+
+// writeHistory puts putCount values of 32 KiB, and requires that each is acknowledged.
+func (s *scenario) writeHistory(putCount int, gateway *Node) {
+	for index := range putCount {
+		s.requireAcknowledged(s.putRandomValue(formatKey(s.cell, index), 32<<10, gateway))
+		s.Scheduler.RunFor(100 * time.Millisecond)
+	}
+}
+
+// pauseFollower writes more than the disk of one follower can hold.
+func (s *scenario) pauseFollower() (leader, paused, other *Node) {
+	leader, followers := s.getRoles(s.cell.ID)
+	followers[0].SetDiskCapacity(smallReserveBytes + 1<<20)
+	s.writeHistory(200, leader)
+	s.require(s.countLogLines("no space left") == 0, "a write failed with ENOSPC")
+	return leader, followers[0], followers[1]
+}
+
+func TestFollowerOutsideQuorumKeepsFreeSpace(t *testing.T) {
+	runScenario(t, newSmallDiskOptions(), func(s *scenario) {
+		_, paused, _ := s.pauseFollower()
+		paused.ClearDiskFaults()
+		s.waitForHealth()
+	})
+}
+
+// The follower has space for its backlog, because only other files have taken it below the limit of the pause.
+func TestPausedFollowerResumesWhenQuorumNeedsIt(t *testing.T) {
+	for name, loseOther := range map[string]func(s *scenario, leader, other *Node){
+		"other_is_down": func(_ *scenario, _, other *Node) { other.Kill() },
+		// The paused follower sees two live voters with space.
+		"leader_cannot_reach_other": func(s *scenario, leader, other *Node) { s.blockLinks([]*Node{leader}, []*Node{other}) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			options := newSmallDiskOptions()
+			options.Budgets.DiskReserveBytes, options.Tuning.RetainedLogBytes = 64<<20, 64<<20
+			runScenario(t, options, func(s *scenario) {
+				leader, followers := s.getRoles(s.cell.ID)
+				followers[0].SetDiskCapacity(options.Budgets.DiskReserveBytes / 8)
+				s.Scheduler.RunFor(time.Second)
+				s.writeHistory(10, leader)
+				s.require(s.countLogLines("pausing the followers") > 0, "no follower has paused")
+				loseOther(s, leader, followers[1])
+				s.WaitUntil(RecoveryTimeout, "a delete is acknowledged", func() bool {
+					return isAcknowledgedWrite(s.deleteKey(formatKey(s.cell, 0), leader))
+				})
+			})
+		})
+	}
+}
+
+func TestPausedFollowerIsReplaced(t *testing.T) {
+	runScenario(t, newSmallDiskOptions(), func(s *scenario) {
+		_, paused, _ := s.pauseFollower()
+		s.AddNode(paused.RegionIndex, paused.Identity.Zone)
+		s.WaitUntil(2*time.Minute, "the replica has moved", func() bool { return !s.GetMembership(s.cell.ID).HasNode(paused.GetID()) })
+		s.waitForDeletion(paused, s.cell.ID)
+	})
+}
+
+// A WAL that waits for space cannot write the tombstone, and a power loss then restores the replica without its files.
+func TestRemovedReplicaFreesItsFilesWithoutWAL(t *testing.T) {
+	runScenario(t, spareZoneOptions, func(s *scenario) {
+		_, followers := s.getRoles(s.cell.ID)
+		removed := followers[0]
+		removed.GetProcess().SetExecutorDelay("wal", time.Hour)
+		s.moveReplica(s.cell.ID, removed, s.findSubstitute(removed))
+		s.waitForDeletion(removed, s.cell.ID)
+		removed.PowerLoss()
+		removed.Start()
+		s.waitForHealth()
+		s.waitForDeletion(removed, s.cell.ID)
+	})
+}
+
+// startCopyBeyondFreeSpace restarts a follower behind the retained log, with less free space than the history of its cell.
+func (s *scenario) startCopyBeyondFreeSpace() (lagging *Node) {
+	leader, followers := s.getRoles(s.cell.ID)
+	s.writeHistory(200, leader)
+	followers[0].Kill()
+	s.writeHistory(50, leader)
+	s.Scheduler.RunFor(failoverTimeout)
+	followers[0].SetDiskCapacity(2 * smallReserveBytes)
+	followers[0].Start()
+	return followers[0]
+}
+
+func newShortLogOptions() scenarioOptions {
+	options := newSmallDiskOptions()
+	options.Tuning.RetainedLogBytes, options.Tuning.FlushInterval = 64<<10, time.Second
+	options.seedCount = 2
+	return options
+}
+
+func TestCopyBeyondFreeSpaceWaitsWithoutFillingDisk(t *testing.T) {
+	runScenario(t, newShortLogOptions(), func(s *scenario) {
+		lagging := s.startCopyBeyondFreeSpace()
+		disk := lagging.Machine.GetDisk()
+		maxUsedBytes := disk.GetUsedBytes() + smallReserveBytes
+		isFilled := s.Scheduler.RunUntil(20*time.Second, func() bool { return disk.GetUsedBytes() > maxUsedBytes })
+		s.require(!isFilled, "the copy has used the disk reserve")
+		s.require(s.countLogLines("could not load a checkpoint", "insufficient disk space") > 0, "no warning names the size of the copy")
+		lagging.ClearDiskFaults()
+		s.waitForHealth()
+	})
+}
+
+// The old checkpoint stays until the copy is installed, and the two share no file.
+func TestKnownBugLaggingFollowerNeedsSpaceForSecondCopy(t *testing.T) {
+	runSeeds(t, newShortLogOptions(), func(s *scenario) {
+		lagging := s.startCopyBeyondFreeSpace()
+		s.Scheduler.RunFor(RecoveryTimeout)
+		s.require(s.countInstalledCheckpoints(lagging, s.cell.ID) == 0, "the follower has caught up, so the bug is fixed")
+	})
+}
