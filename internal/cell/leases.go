@@ -215,7 +215,7 @@ func (c *Cell) releaseKeys(write *command, arguments *lease.Arguments, observer 
 		return nextKey
 	}
 	if arguments.Action == lease.ActionAdoptLock {
-		c.adoptLock(arguments.ID)
+		c.adoptLock(arguments.ID, arguments.LockRevision)
 		return nextKey
 	}
 	c.expiry.recordLeaseEnd(arguments.ID, min(arguments.EndRevision, c.revision))

@@ -118,16 +118,24 @@ func (c *Cell) confirmHolder(id int64, key []byte) (acquisitionRevision int64) {
 }
 
 // adoptLock executes lease.ActionAdoptLock.
-func (c *Cell) adoptLock(id int64) {
+// The lease was granted at grantRevision.
+func (c *Cell) adoptLock(id, grantRevision int64) {
 	if _, hasLock := c.expiry.locks.byLease.Get(id); hasLock {
 		return
 	}
 	var oldest lockHolder
+	var oldestAttachedAt int64
 	var current record.Record
 	for key := range c.scanLeaseKeys(id, c.keys) {
 		c.table.Find(key, &current)
-		if oldest.key == "" || current.CreateRevision < oldest.acquisitionRevision {
+		// A key that is older than the lease was attached by a later write.
+		attachedAt := current.CreateRevision
+		if attachedAt < grantRevision {
+			attachedAt = current.Revision
+		}
+		if oldest.key == "" || attachedAt < oldestAttachedAt {
 			oldest = lockHolder{key: string(key), liveRevision: current.Expiry.Basis, acquisitionRevision: current.CreateRevision}
+			oldestAttachedAt = attachedAt
 		}
 	}
 	if _, isTaken := c.expiry.locks.leaseByKey.Get(oldest.key); oldest.key != "" && !isTaken {

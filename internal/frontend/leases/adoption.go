@@ -23,7 +23,7 @@ func (t *leasedTxn) adoptLock(row *cutlinev1.Row) {
 	s, id, stored := t.service, t.request.FenceLease, lease.Decode(row.GetValue())
 	failAdoption := func(_ int64, err error) { t.failTxn(convertCheckError(cutlinev1.ConvertError(err))) }
 	r := &release{service: s, recoveryVersion: t.cluster.GetLeaseRecoveryVersion(), deadline: t.deadline, done: failAdoption}
-	r.sendRound(stored.ListRanges(), lease.Arguments{ID: id, Action: lease.ActionAdoptLock}, func() {
+	r.sendRound(stored.ListRanges(), lease.Arguments{ID: id, Action: lease.ActionAdoptLock, LockRevision: row.CreateRevision}, func() {
 		s.findAttachedKey(id, stored.ListRanges(), t.deadline, func(isFound bool, err error) {
 			if err != nil {
 				failAdoption(0, err)

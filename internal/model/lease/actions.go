@@ -42,7 +42,7 @@ const (
 	ActionConfirmHolder
 	// ActionAdoptLock concerns a lease from before directory.FeatureLevelStrictApply, whose lock no cell has recorded. As a release,
 	// it deletes no key, and records the oldest key of the lease in the cell as a lock. As an attachment, it records no key, and sets
-	// Lease.FirstKeyRevision to Arguments.LockRevision.
+	// Lease.FirstKeyRevision. Arguments.LockRevision is the revision of the grant.
 	ActionAdoptLock
 )
 

@@ -214,6 +214,13 @@ func TestWinnerOfCompareAndSwapHasValidFence(t *testing.T) {
 
 // runAfterUpgrade calls check with a lock that holder has acquired and used at the level of 7bd288b.
 func runAfterUpgrade(t *testing.T, check func(s *scenario, store *leaseStore, lock string, holder int64)) {
+	runAfterUpgradeFrom(t, directory.FeatureLevelLeases, (*leaseStore).acquireLock, check)
+}
+
+func runAfterUpgradeFrom(
+	t *testing.T, formerLevel directory.FeatureLevel, acquireLock func(store *leaseStore, lock string, id int64) error,
+	check func(s *scenario, store *leaseStore, lock string, holder int64),
+) {
 	options := newClockOptions(2)
 	options.HasInitialFeatureLevel = true
 	runSeeds(t, options, func(s *scenario) {
@@ -224,10 +231,12 @@ func runAfterUpgrade(t *testing.T, check func(s *scenario, store *leaseStore, lo
 			}
 			s.waitForEnabledLevel(s.Nodes, level)
 		}
-		upgradeNodes(directory.FeatureLevelLeases)
+		upgradeNodes(formerLevel)
 		store, lock := s.newLeaseStore(s.ListRegionNodes(0)...), formatLeasedKey(s.cell, "lock")
+		store.requirePut(formatLeasedKey(s.cell, "a-second-key"), &cutlinev1.PutRequest{TtlMs: 3_600_000})
+		s.Scheduler.RunFor(time.Second)
 		holder := store.requireLease(time.Hour)
-		s.requireSuccess(store.acquireLock(lock, holder))
+		s.requireSuccess(acquireLock(store, lock, holder))
 		store.requirePut(formatLeasedKey(s.Initial.Cells[0], "earlier"), &cutlinev1.PutRequest{FenceLease: holder})
 		upgradeNodes(directory.SupportedFeatureLevel)
 		check(s, store, lock, holder)
@@ -257,6 +266,23 @@ func TestLockFromBeforeUpgradeFencesItsHolder(t *testing.T) {
 func TestKnownBugSecondKeyHidesLossOfLockFromBeforeUpgrade(t *testing.T) {
 	runAfterUpgrade(t, func(s *scenario, store *leaseStore, lock string, holder int64) {
 		store.requirePut(formatLeasedKey(s.cell, "second"), &cutlinev1.PutRequest{Lease: holder})
+		store.deleteLockKey(lock)
+		s.requireSuccess(store.acquireLock(lock, store.requireLease(time.Hour)))
+		store.requirePut(formatLeasedKey(s.cell, "fenced"), &cutlinev1.PutRequest{FenceLease: holder})
+	})
+}
+
+// 7437957 has recorded only the locks that it created under a condition of absence.
+func TestKnownBugSwappedLockFromBeforeUpgradeIsNotTracked(t *testing.T) {
+	swapLock := func(store *leaseStore, lock string, id int64) error {
+		store.requirePut(lock, &cutlinev1.PutRequest{TtlMs: 3_600_000})
+		request := buildAcquisition(lock, id)
+		request.Conditions[0].Comparison = cutlinev1.Comparison_COMPARISON_GREATER
+		operation, _ := request.BuildOperation()
+		_, err := store.executeUnrecorded(operation)
+		return err
+	}
+	runAfterUpgradeFrom(t, directory.FeatureLevelStrictApply, swapLock, func(s *scenario, store *leaseStore, lock string, holder int64) {
 		store.deleteLockKey(lock)
 		s.requireSuccess(store.acquireLock(lock, store.requireLease(time.Hour)))
 		store.requirePut(formatLeasedKey(s.cell, "fenced"), &cutlinev1.PutRequest{FenceLease: holder})
