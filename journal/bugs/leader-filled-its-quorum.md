@@ -13,7 +13,6 @@ run lasted, so nothing that a client could do would free space. The status said 
 | Refuse puts once any voter is full | Not built. One small disk would stop all writes of a region of three nodes, although the fault model tolerates the loss of that node. |
 | Refuse puts once the live voters with space are no majority | Chosen. Pings and pongs carry one flag. While no peer is full, a write pays one more atomic load. |
 
-**What remains.** A full follower that its cell does not need still fills its disk, and then appears down. In a region of more than three
-nodes, different cells can so fill two nodes that share a third cell, if the balancer finds no space for their replicas in time.
+A full follower that its cell does not need [pauses](follower-outside-quorum-fills-its-disk.md).
 
 **Test.** `TestLeaderWithSpaceKeepsDiskReserveOfItsQuorum` in `internal/tools/simulation`.

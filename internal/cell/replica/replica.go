@@ -31,6 +31,7 @@ type raftGroup interface {
 	IsAdmitted() bool
 	IsMirror() bool
 	ReportCorruption(err error)
+	SetUnreadable(isUnreadable bool)
 	GetMembership() directory.Membership
 	CanSplit() bool
 	NewChildID() directory.GroupID

@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"errors"
+	"syscall"
 	"time"
 
 	"github.com/muralto/cutline/internal/model/cut"
@@ -16,11 +18,15 @@ const (
 	verifyBytesPerSecond = 1 << 20
 	// verifyPassInterval separates two passes over the files of a cell.
 	verifyPassInterval = 24 * time.Hour
+	// maxIOErrorCount consecutive runs of maintenance that fail with EIO start a repair.
+	maxIOErrorCount = 5
 )
 
 type maintenanceSchedule struct {
 	dueAt, verifyAt time.Duration
 	isRunning       bool
+	// ioErrorCount counts the consecutive runs that have failed with EIO.
+	ioErrorCount int
 }
 
 // GetRetention returns the last argument of SetRetention, or one that retains everything.
@@ -50,6 +56,7 @@ func (r *replica) startMaintenance(now time.Duration) {
 		delay := time.Duration(fileCount*len(retention.ListSpans(r.history.GetStoredRange()))) * planningDelay
 		r.loop.executor.Post(func() {
 			r.maintenance.isRunning = false
+			r.recordMaintenanceResult(err)
 			r.maintenance.dueAt += delay
 			if isVerifyDue && err == nil && verifiedBytes == 0 {
 				r.maintenance.verifyAt = now + verifyPassInterval
@@ -57,6 +64,17 @@ func (r *replica) startMaintenance(now time.Duration) {
 			r.maintenance.verifyAt = max(r.maintenance.verifyAt, now+time.Duration(verifiedBytes)*(time.Second/verifyBytesPerSecond))
 		})
 	})
+}
+
+func (r *replica) recordMaintenanceResult(err error) {
+	r.maintenance.ioErrorCount++
+	if !errors.Is(err, syscall.EIO) {
+		r.maintenance.ioErrorCount = 0
+	}
+	// The group of a closed replica may have another Machine.
+	if !r.isClosed.Load() {
+		r.group.SetUnreadable(r.maintenance.ioErrorCount >= maxIOErrorCount)
+	}
 }
 
 // MeasurePins passes the size of the files that each pin keeps on this node to done, on a worker.

@@ -38,7 +38,9 @@ type recovery struct {
 	// store is the checkpoint store of Group.machine, or nil.
 	store *checkpoint.Store
 	// hasLocalStore is false if the own checkpoint is missing or corrupt.
-	hasLocalStore   bool
+	hasLocalStore bool
+	// isUnreadable is the last argument of SetUnreadable for the present Machine.
+	isUnreadable    bool
 	lastStoreNumber uint64
 	// offered is the checkpoint that the leader needs this replica to reach.
 	offered entryID
@@ -69,18 +71,33 @@ type DegradableMachine interface {
 	TolerateCorruptFiles()
 }
 
-// isDegraded reports whether a DegradableMachine runs on a corrupt checkpoint.
-func (r *recovery) isDegraded() bool { return r.group.machine != nil && !r.hasLocalStore }
+// isDegraded reports whether a DegradableMachine runs on a corrupt checkpoint, or any Machine on an unreadable one.
+func (r *recovery) isDegraded() bool {
+	return r.group.machine != nil && (!r.hasLocalStore || r.isUnreadable)
+}
+
+// SetUnreadable states whether the I/O of the Machine on its checkpoint keeps failing. Meanwhile the replica fetches a
+// checkpoint from a peer. The error may be transient and affect all replicas, so unlike ReportCorruption this
+// discards nothing before a complete copy has been verified.
+func (g *Group) SetUnreadable(isUnreadable bool) {
+	if isUnreadable == g.recovery.isUnreadable {
+		return
+	}
+	if isUnreadable {
+		g.logger.Error("checkpoint is unreadable; fetching a copy")
+	}
+	g.recovery.isUnreadable, g.recovery.nextAttemptAt, g.wakeAt = isUnreadable, 0, 0
+}
 
 // ReportCorruption makes the replica fetch a checkpoint from a peer. It discards a DegradableMachine
 // once that has arrived, and any other Machine at once. It is safe for concurrent use.
 func (g *Group) ReportCorruption(err error) {
 	g.loop.executor.Post(func() {
-		if g.machine == nil || g.recovery.isDegraded() {
+		if g.machine == nil || !g.recovery.hasLocalStore {
 			return
 		}
 		g.logger.Error("checkpoint is corrupt; fetching a copy", "error", err)
-		g.recovery.hasLocalStore, g.wakeAt = false, 0
+		g.recovery.hasLocalStore, g.recovery.nextAttemptAt, g.wakeAt = false, 0, 0
 		if _, isDegradable := g.machine.(DegradableMachine); !isDegradable {
 			g.recovery.closeMachine()
 		}
@@ -310,6 +327,8 @@ func (r *recovery) checkReplacement(loaded *loadedMachine) error {
 	case index < g.base.Index:
 		return fmt.Errorf("%w: checkpoint at index %d precedes the log, which follows index %d",
 			codec.ErrCorrupt, index, g.base.Index)
+	case r.isDegraded() && index <= g.applied.index && (g.splits.isBranch() || g.splits.hasUnsavedChildren()):
+		return fmt.Errorf("the copied checkpoint at index %d may precede a split that is not saved", index)
 	case r.isDegraded() && index >= g.getCompactedEntry().index:
 		// The copy may precede the applied index, because the entries after it are applied again.
 		return nil

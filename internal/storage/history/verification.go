@@ -2,7 +2,9 @@ package history
 
 import (
 	"cmp"
+	"errors"
 	"slices"
+	"syscall"
 
 	"github.com/muralto/cutline/internal/storage/checkpoint"
 )
@@ -35,14 +37,20 @@ func (h *History) verifyRecentFiles(version *checkpoint.Version, files *layout) 
 
 // VerifyNextFile verifies one of the files that Open has skipped, and returns its size, or
 // 0 if none remains. The following calls then make a pass over all files.
-// Only one call may run at a time. Damage wraps codec.ErrCorrupt.
+// Only one call may run at a time. Damage wraps codec.ErrCorrupt. After EIO, the next call verifies the same file.
 func (h *History) VerifyNextFile() (int64, error) {
 	version := h.config.Store.Acquire()
 	defer version.Release()
 	for len(h.unverified) > 0 && !h.isClosed.Load() {
 		file, isListed := version.FindFile(h.unverified[0])
+		var err error
+		if isListed {
+			if err = version.VerifyFile(file.Number); errors.Is(err, syscall.EIO) {
+				return 0, err
+			}
+		}
 		if h.unverified = h.unverified[1:]; isListed {
-			return file.Size, version.VerifyFile(file.Number)
+			return file.Size, err
 		}
 	}
 	for _, file := range version.Manifest.Files {

@@ -3,6 +3,8 @@ package simulation
 import (
 	"testing"
 	"time"
+
+	"github.com/muralto/cutline/internal/tools/checker"
 )
 
 const smallReserveBytes = 2 << 20
@@ -126,5 +128,21 @@ func TestKnownBugLaggingFollowerNeedsSpaceForSecondCopy(t *testing.T) {
 		lagging := s.startCopyBeyondFreeSpace()
 		s.Scheduler.RunFor(RecoveryTimeout)
 		s.require(s.countInstalledCheckpoints(lagging, s.cell.ID) == 0, "the follower has caught up, so the bug is fixed")
+	})
+}
+
+// No flush succeeds, so nothing truncates the WALs, which deletes and idle entries fill. Reads need a majority
+// whose WALs are not stalled.
+func TestKnownBugDisksWithoutFreeBlockStopReads(t *testing.T) {
+	runSeeds(t, newSmallDiskOptions(), func(s *scenario) {
+		write := s.waitForPut(failoverTimeout, formatKey(s.cell, "key"), s.Nodes...)
+		for _, member := range s.Nodes {
+			member.SetDiskCapacity(0)
+		}
+		s.WaitUntil(10*time.Minute, "a get fails, as the known bug requires", func() bool {
+			s.Scheduler.RunFor(time.Second)
+			return s.getKey(string(write.Key), s.Nodes...).Outcome != checker.OutcomeOK
+		})
+		s.require(s.countLogLines("WAL cannot allocate a segment") > 0, "the get has failed although no WAL is full")
 	})
 }
