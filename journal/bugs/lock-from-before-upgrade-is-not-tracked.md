@@ -7,7 +7,8 @@
 **Cause.** Only an acquisition at `FeatureLevelStrictApply` recorded a holder.
 
 **Fix.** The first fenced write after the upgrade makes each cell of the lease record its oldest key as a lock. The first version took the lowest create revision, and independent testing at b39ac9e showed that an older key
-that the holder had overwritten then passed for the lock. A key from before the grant now counts from its last write. If the lease has no key, its fence is invalid.
+that the holder had overwritten then passed for the lock. A key from before the grant now counts from its last write. That does not fix the tester's own case, in which the other key was created after
+the grant: its row equals that of a lock that its holder has rewritten. If the lease has no key, its fence is invalid.
 
 **Remaining limit.** If the lock is deleted before that write and the lease has another key, that key passes for the lock. 7bd288b stored nothing that names the first key.
 Invalidating all older fences would close this, but would leave each holder with a key that it keeps renewing and a fence that never works.

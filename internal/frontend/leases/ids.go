@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/lease"
 )
@@ -42,12 +43,12 @@ func (s *Service) getRegionNumbers() *regionNumbers {
 // GetRegionPrefix returns the prefix of the keys of the leases that this region grants.
 func (s *Service) GetRegionPrefix() []byte { return s.getRegionNumbers().own.BuildPrefix() }
 
-// chooseID derives the ID from the request ID if there is one, so that a retry reaches the stored result. An
+// chooseID derives the ID from the request ID and its deadline, if set, so that only a retry reaches the same lease. An
 // earlier attempt may have reached another region, whose ID differs only in the region number. That ID is chosen if
 // its lease exists. A region that does not answer within lookupTimeout is ignored, because a grant must not need it.
-func (s *Service) chooseID(caller Caller, requestID []byte, lookupTimeout time.Duration, done func(id int64)) {
+func (s *Service) chooseID(caller Caller, options *cutlinev1.WriteOptions, lookupTimeout time.Duration, done func(id int64)) {
 	s.config.OnGrant()
-	numbers := s.getRegionNumbers()
+	numbers, requestID := s.getRegionNumbers(), options.GetRequestId()
 	if len(requestID) == 0 {
 		unique := binary.LittleEndian.AppendUint64(nil, s.config.StartID)
 		unique = binary.LittleEndian.AppendUint64(unique, s.grantCount.Add(1))
@@ -55,6 +56,10 @@ func (s *Service) chooseID(caller Caller, requestID []byte, lookupTimeout time.D
 		return
 	}
 	hash := xxh3.Hash(requestID)
+	// A retry may reach a node of an earlier release, which must choose the same ID.
+	if s.config.GetDirectory().FeatureLevel >= directory.FeatureLevelCheckedState {
+		hash = xxh3.HashSeed(requestID, uint64(options.Deadline))
+	}
 	if caller.IsFirstAttempt || len(numbers.others) == 0 {
 		done(numbers.own.NewID(hash))
 		return

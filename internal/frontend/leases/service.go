@@ -133,7 +133,7 @@ func (s *Service) GrantLease(
 	if request.Id != 0 {
 		sendGrant(request.Id)
 	} else {
-		s.chooseID(caller, request.Options.GetRequestId(), min(timeout/2, maxLookupTimeout), sendGrant)
+		s.chooseID(caller, request.Options, min(timeout/2, maxLookupTimeout), sendGrant)
 	}
 }
 

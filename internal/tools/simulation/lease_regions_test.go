@@ -60,6 +60,14 @@ func TestGrantRetryInOtherRegionReturnsFirstLease(t *testing.T) {
 	})
 }
 
+func TestRequestIDWithAnotherDeadlineGrantsAnotherLeaseID(t *testing.T) {
+	runSeeds(t, newClockOptions(2), func(s *scenario) {
+		endedID := s.grantInBothRegions(1)[0]
+		s.requireSuccess(s.newLeaseStore(s.Nodes...).RevokeLease(endedID))
+		s.require(s.grantInBothRegions(1)[0] != endedID, "lease ID %x was granted again, which revalidates its tokens", endedID)
+	})
+}
+
 func TestKnownBugGrantRetryAcrossPartitionGrantsSecondLease(t *testing.T) {
 	runSeeds(t, newClockOptions(2), func(s *scenario) {
 		s.partitionNodes(s.newRegionalLeaseStore(1).nodes...)
