@@ -98,7 +98,7 @@ func TestPinWithoutReadableKeyAppearsAbsent(t *testing.T) {
 	listOutcomes := func() (outcomes []string) {
 		for _, arguments := range [][]string{
 			{"get", "a/key", "--pin", "audit"}, {"scan", "a/", "--pin", "audit"}, {"pin", "delete", "audit"},
-			{"pin", "create", "~tenant/copy", "--prefix", "a/", "--pin", "audit"}, {"pin", "create", "audit", "--prefix", "a/", "--cut", "1"},
+			{"pin", "create", "copy", "--prefix", "a/", "--pin", "audit"},
 		} {
 			result := tenant.runCommand(arguments...)
 			outcomes = append(outcomes, fmt.Sprintln(arguments, result.exitCode, result.stderr))
@@ -110,4 +110,21 @@ func TestPinWithoutReadableKeyAppearsAbsent(t *testing.T) {
 	requireEqual(t, "the outcomes with the pin", strings.Join(listOutcomes(), ""), strings.Join(expected, ""))
 	c.runCommand("pin", "create", "shared", "--cut", cutNumber).requireExitCode(t, 0)
 	tenant.runCommand("get", "a/key", "--pin", "shared").requireExitCode(t, 0)
+}
+
+func TestTenantSharesPinsAndSchedulesByPlainName(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Config{UsesTLS: true})
+	tenant := c.newPrincipal("alice@example.com", c.ListEndpoints(), "a/", "admin")
+	reader := c.newPrincipal("reader", c.ListEndpoints(), "a/", "read")
+	c.runWrite("put", "a/key", "value")
+	cutNumber, backupDirectory := fmt.Sprint(c.waitForCompleteCut().GetCut()), filepath.Join(t.TempDir(), "backup")
+	tenant.runCommand("pin", "create", "audit", "--prefix", "a/", "--cut", cutNumber).requireExitCode(t, 0)
+	reader.runCommand("get", "a/key", "--pin", "audit").requireExitCode(t, 0)
+	tenant.runCommand("pin", "schedule", "create", "nightly", "--prefix", "a/", "--every", "day", "--ttl", "48h").requireExitCode(t, 0)
+	tenant.runCommand("backup", backupDirectory, "--prefix", "a/", "--pin", "audit").requireExitCode(t, 0)
+	tenant.runCommand("pin", "schedule", "delete", "nightly").requireExitCode(t, 0)
+	tenant.runCommand("delete", "a/key").requireExitCode(t, 0)
+	tenant.runCommand("restore", backupDirectory).requireExitCode(t, 0)
+	tenant.runCommand("pin", "schedule", "delete", "nightly").requireExitCode(t, 0)
 }

@@ -28,7 +28,7 @@ func TestPinRangeIsNotDisclosed(t *testing.T) {
 		{"get", "public/a"},
 		{"scan", "public/"},
 		{"backup", filepath.Join(t.TempDir(), "backup"), "--prefix", "public/"},
-		{"pin", "create", "~caller/copy", "--prefix", "public/"},
+		{"pin", "create", "copy", "--prefix", "public/"},
 	}
 	requireRefusals := func(exitCode int) {
 		for _, arguments := range commands {

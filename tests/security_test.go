@@ -101,15 +101,15 @@ func TestCommandsNeedGrants(t *testing.T) {
 		{isReader, "cut wait dns/a " + revision}, {isReader, "backup " + backupDirectory + " --prefix dns/ --cut " + cut},
 		{isWriter, "delete dns/a"}, {isWriter, "restore " + backupDirectory}, {isWriter, "increment dns/a"},
 		{isTeam, "rule set dns/x/ --retention 2h"}, {isTeam, "rule delete dns/x/"}, {isAdmin, "cell split dns/m"},
-		{isTeam, "pin create ~team/own --prefix dns/ --cut " + cut}, {isReader, "scan dns/ --pin ~team/own"}, {isTeam, "pin delete ~team/own"},
-		{isTeam, "pin schedule create ~team/own --prefix dns/ --every day --ttl 1h"}, {isTeam, "pin schedule delete ~team/own"},
+		{isTeam, "pin create own --prefix dns/ --cut " + cut}, {isReader, "scan dns/ --pin own"}, {isTeam, "pin delete own"},
+		{isTeam, "pin schedule create own --prefix dns/ --every day --ttl 1h"}, {isTeam, "pin schedule delete own"},
 		{isWriter, "txn if-exists dns/a delete dns/a"},
 		{isTeam, "grant set other dns/x/ admin"}, {isTeam, "grant delete other dns/x/"},
 		{isAdmin, "scan d"}, {isAdmin, "status"}, {isAdmin, "verify --cut " + cut}, {isAdmin, "pin create all --cut " + cut}, {isAdmin, "pin delete all"},
 		{isAdmin, "grant set other d read"}, {isAdmin, "limit set other 5"}, {isAdmin, "limit delete other"},
 	} {
 		for rank, caller := range ranked[:command.rank] {
-			if rank == isOutsider && command.line == "pin delete ~team/own" {
+			if rank == isOutsider && command.line == "pin delete own" {
 				// A denial would reveal the pin, of which this principal may read no key.
 				caller.runCommand(strings.Fields(command.line)...).requireMessage(t, 3, "does not exist")
 				continue

@@ -87,15 +87,33 @@ func (r *settingsRestorer) restoreAccess(ctx context.Context, settings *Settings
 			return mapping, fmt.Errorf("restore the grants, rate limits and principals: %w", err)
 		}
 	}
-	err = retryRequest(ctx, r.store.GetTimeout(), func() error {
-		updated, err := r.store.ListAccess(ctx, "")
-		if err == nil {
+	var updated *cutlinev1.ListAccessResponse
+	err = retryRequest(ctx, r.store.GetTimeout(), func() (err error) {
+		if updated, err = r.store.ListAccess(ctx, ""); err == nil {
 			mapping.ownerIDs, err = mapPrincipalIDs(settings, updated)
 		}
 		return err
 	})
 	mapping.writerIDs = mapping.ownerIDs
+	r.reportUnmarkedGrants(settings.Grants, existing.Grants, updated.GetGrants())
 	return mapping, err
+}
+
+// reportUnmarkedGrants adds an omission for each admin grant that the restore has added without its FromPrefixAdmin.
+// existing and updated are the grants of the cluster before and after the restore.
+func (r *settingsRestorer) reportUnmarkedGrants(backedUp, existing, updated []*cutlinev1.Grant) {
+	expectsMark := map[string]bool{}
+	for grants := range listMissing(backedUp, existing, getGrantKey) {
+		for _, grant := range grants {
+			expectsMark[getGrantKey(grant)] = grant.FromPrefixAdmin
+		}
+	}
+	for _, grant := range updated {
+		if expectsMark[getGrantKey(grant)] && !grant.FromPrefixAdmin && grant.Level == cutlinev1.AccessLevel_ACCESS_LEVEL_ADMIN {
+			r.addOmission("the admin grant of %q on %q now permits splits at its bounds, because from_prefix_admin needs all nodes to be upgraded",
+				grant.Principal, grant.Prefix)
+		}
+	}
 }
 
 // removeSharedLimits returns settings without the rate limits of the principals that have grants outside r.keys

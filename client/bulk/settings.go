@@ -142,8 +142,7 @@ func (r *settingsRestorer) restorePinSchedule(ctx context.Context, backedUp PinS
 		return err
 	})
 	if errors.Is(err, client.ErrPermissionDenied) {
-		r.deviations.addDeviation("pin schedules were omitted, because they need the admin grant for their keys, "+
-			"and for all keys unless their names start with ~PRINCIPAL/", schedule.Name)
+		r.deviations.addDeviation("pin schedules were omitted, because they need the admin grant for their keys", schedule.Name)
 		return nil
 	}
 	if errors.Is(err, client.ErrInvalid) {

@@ -6,6 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/cut"
 	"github.com/muralto/cutline/internal/model/directory"
@@ -38,10 +40,11 @@ func (n *Node) UpdateAccess(authorID uint32, request *cutlinev1.UpdateAccessRequ
 			return
 		}
 	}
-	if slices.ContainsFunc(request.Grants, (*cutlinev1.Grant).GetFromPrefixAdmin) {
-		if err := n.requireFeatureLevel(directory.FeatureLevelCheckedState, "grants with from_prefix_admin"); err != nil {
-			done(nil, err)
-			return
+	if n.GetDirectory().FeatureLevel < directory.FeatureLevelCheckedState {
+		// Root replicas of earlier releases would apply the grants differently. Nodes of those releases ignore the field too.
+		request = proto.CloneOf(request)
+		for _, grant := range request.Grants {
+			grant.FromPrefixAdmin = false
 		}
 	}
 	deadline := n.clock.GetElapsed() + timeout

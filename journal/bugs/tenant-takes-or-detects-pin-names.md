@@ -1,17 +1,28 @@
-# A tenant could take or detect the pin names of another
+# A tenant can take or detect the pin names of another
 
-**Found by** a review of the [shared limits](one-principal-exhausts-shared-limits.md).
+**Found by** a review of the [shared limits](one-principal-exhausts-shared-limits.md). Open for names without `~`.
 
-**Symptom.** The first principal got any name without `~`. The errors of a creation, a read and a deletion showed whether a name was in use.
+**Symptom.** The first principal gets any name without `~`. The errors of a creation, a read and a deletion showed whether a name was in use.
 
-**Cause.** All principals shared one namespace, and a lookup ignored the grants of its caller.
+**Cause.** All principals share one namespace, and a lookup ignored the grants of its caller.
 
-**Fix.** From `FeatureLevelCheckedState`, a principal without `admin` on all keys creates only names that start with `~NAME/`, and the random names of temporary
-pins. The root checks that before it looks the name up. A pin without a readable key gives the same `NOT_FOUND` as an absent one.
+**Fixed part.** A read, copy or deletion of a pin without a readable key gives the same `NOT_FOUND` as an absent one. It costs a principal without `read` on all
+keys one more call of the root for each read by pin name.
 
-Adding the prefix silently was rejected. Another principal that reads the short name could then get an administrator's pin of another snapshot.
+**Failed attempt.** From `FeatureLevelCheckedState`, a tenant could create only names that start with `~NAME/`. Independent testing of access at cc53fd0 showed that
+the upgrade of the last node, which has no rollback, stopped every job that ran `pin create audit`, so that its snapshot was collected. Restores of a tenant omitted
+its schedules. A principal with `@` in its name could create no schedule at all, because `@` ends the name of a schedule in those of its pins. The rule was removed before its release.
 
-**Cost.** Tenants must rename the pins and schedules that they create, and their restores omit schedules with other names. Existing ones keep working. A read by pin name
-costs a principal without `read` on all keys one more call of the root.
+**Why no other rule works.** The released manual gives a plain name to the first principal that asks, and lets every principal read that pin by that name. While
+that holds, a second creation of the name must fail or have another meaning.
 
-**Tests.** `state.TestTenantCreatesOnlyItsOwnPinNames`, `tests.TestPinWithoutReadableKeyAppearsAbsent`.
+| Option | Result |
+| --- | --- |
+| Store the second pin as `~NAME/audit`, and resolve a tenant's own name first | Its creation succeeds, but the readers to which it passes the name get the first pin, which has another snapshot. A refusal becomes a wrong answer. |
+| A setting that requires `~NAME/` | The default keeps the bug. |
+
+**What remains.** A creation shows that a plain name is in use, and a tenant can take one first. Names that start with `~NAME/` have neither problem. A principal with `@` in its
+name has such names only for pins, as in 7437957.
+
+**Tests.** `state.TestKnownBugTenantTakesPinNameOfAnotherTenant`, `state.TestUpgradeKeepsPinNamesOfTenants`, `tests.TestTenantSharesPinsAndSchedulesByPlainName`,
+`tests.TestPinWithoutReadableKeyAppearsAbsent`.

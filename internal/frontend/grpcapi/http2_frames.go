@@ -6,6 +6,10 @@ import "encoding/binary"
 const (
 	http2PrefaceBytes     = 24
 	http2FrameHeaderBytes = 9
+	// http2MaxFrameBytes is the largest payload that gRPC accepts.
+	http2MaxFrameBytes = 16 << 10
+	// http2UnusedStreamID is even, so it belongs to no call. gRPC discards its DATA frames, and returns their connection credit.
+	http2UnusedStreamID = 2
 
 	http2FrameData    = 0x0
 	http2FrameHeaders = 0x1
@@ -25,6 +29,8 @@ func (h *http2FrameHeader) getType() byte { return h[3] }
 func (h *http2FrameHeader) hasFlag(flag byte) bool { return h[4]&flag != 0 }
 
 func (h *http2FrameHeader) getStreamID() uint32 { return binary.BigEndian.Uint32(h[5:]) &^ (1 << 31) }
+
+func (h *http2FrameHeader) setStreamID(streamID uint32) { binary.BigEndian.PutUint32(h[5:], streamID) }
 
 // http2Scanner finds the frame headers in the output of a server.
 type http2Scanner struct {

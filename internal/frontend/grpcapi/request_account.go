@@ -71,6 +71,8 @@ type accountedCall struct {
 	// prefix has prefixBytes of the start of a unary request. After that, unaryBytes covers prepaidBytes of further input.
 	prefix                    [messagePrefixBytes]byte
 	prefixBytes, prepaidBytes int
+	// discardsInput is set for a unary call that ends without receiving its request.
+	discardsInput bool
 	// isMetered is set once the rate limit has seen the call or one of its operations.
 	isMetered atomic.Bool
 }
@@ -111,12 +113,13 @@ func (c *accountedConn) inspectNextFrame() error {
 		if peeked, err = c.input.Peek(min(c.frameRestBytes, http2FrameHeaderBytes+1+messagePrefixBytes)); err != nil {
 			return err
 		}
-		return c.chargeData(&header, peeked[http2FrameHeaderBytes:])
+		// gRPC reads the header from the same buffer, so it sees a change by chargeData.
+		return c.chargeData((*http2FrameHeader)(peeked), peeked[http2FrameHeaderBytes:])
 	}
 	return nil
 }
 
-// chargeData charges a DATA frame whose payload starts with payloadStart.
+// chargeData charges a DATA frame whose payload starts with payloadStart, or changes header so that gRPC discards it.
 func (c *accountedConn) chargeData(header *http2FrameHeader, payloadStart []byte) error {
 	dataBytes := header.getLength()
 	if header.hasFlag(http2FlagPadded) && dataBytes > 0 {
@@ -129,6 +132,13 @@ func (c *accountedConn) chargeData(header *http2FrameHeader, payloadStart []byte
 		return nil // gRPC discards the frame.
 	}
 	call.extendPrefix(payloadStart[:min(len(payloadStart), dataBytes)], header.hasFlag(http2FlagEndStream))
+	if call.discardsInput {
+		// gRPC would buffer the frames until the handler has run and its status is written.
+		header.setStreamID(http2UnusedStreamID)
+		return nil
+	}
+	// gRPC needs this frame to reject the announced length, but no later one.
+	call.discardsInput = call.isOversized()
 	if dataBytes == 0 {
 		return nil
 	}
@@ -153,19 +163,28 @@ func (c *accountedCall) extendPrefix(data []byte, isEnd bool) {
 	}
 	c.prefixBytes = messagePrefixBytes
 	length := c.getRequestBytes()
+	if c.isOversized() {
+		length = http2MaxFrameBytes
+	}
 	isAdmitted := c.connection.unary.ResizeReservation(&c.unaryBytes, c.unaryBytes+length)
 	if isAdmitted {
 		c.prepaidBytes += length
 	}
+	c.discardsInput = !isAdmitted
 	c.admissions <- isAdmitted
 }
 
-// getRequestBytes returns the length of a unary request, or 0 if gRPC rejects that length without reading on.
+// isOversized reports whether a unary call has announced a length that gRPC rejects without reading on.
+func (c *accountedCall) isOversized() bool {
+	return c.prefixBytes == messagePrefixBytes && binary.BigEndian.Uint32(c.prefix[1:]) > cutlinev1.MaxMessageBytes
+}
+
+// getRequestBytes returns the length of a unary request, or 0 if it is oversized.
 func (c *accountedCall) getRequestBytes() int {
-	if length := binary.BigEndian.Uint32(c.prefix[1:]); length <= cutlinev1.MaxMessageBytes {
-		return int(length)
+	if c.isOversized() {
+		return 0
 	}
-	return 0
+	return int(binary.BigEndian.Uint32(c.prefix[1:]))
 }
 
 // openCall charges the call of lastHeaders, whose metadata has metadataBytes. It returns nil if that exceeds a budget.

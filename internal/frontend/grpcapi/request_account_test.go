@@ -1,7 +1,9 @@
 package grpcapi
 
 import (
+	"bytes"
 	"crypto/tls"
+	"encoding/binary"
 	"io"
 	"slices"
 	"sync"
@@ -156,5 +158,40 @@ func TestHTTP2ScannerFindsHeadersInAnyChunks(t *testing.T) {
 		if !slices.Equal(streamIDs, []uint32{1, 3, 5}) {
 			t.Errorf("chunks of %d bytes gave the streams %v", chunkBytes, streamIDs)
 		}
+	}
+}
+
+// No handler runs in this test, as on a node whose readers outrun its handlers.
+func TestFramesOfRejectedUnaryCallsAreDiscarded(t *testing.T) {
+	for name, test := range map[string]struct {
+		length                    uint32
+		heldBytes, expectedFrames int
+	}{
+		"refused":   {cutlinev1.MaxValueBytes, access.MaxInputBytes/2 - cutlinev1.MaxValueBytes, 0},
+		"oversized": {cutlinev1.MaxMessageBytes + 1, 0, 1},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var account requestAccount
+			connection := account.wrapConnection(nil, nil)
+			connection.frameRestBytes = 0
+			// The streaming share is full, so any charge to it closes the connection.
+			if !connection.unary.ResizeReservation(new(int), test.heldBytes) || !connection.streaming.ResizeReservation(new(int), access.MaxInputBytes/2) {
+				t.Fatal("a reservation was refused")
+			}
+			connection.lastHeaders.setStreamID(1)
+			connection.openCall(true, 0)
+			frame := make([]byte, http2FrameHeaderBytes+http2MaxFrameBytes)
+			binary.BigEndian.PutUint32(frame, http2MaxFrameBytes<<8|http2FrameData)
+			(*http2FrameHeader)(frame).setStreamID(1)
+			binary.BigEndian.PutUint32(frame[http2FrameHeaderBytes+1:], test.length)
+			connection.input.Reset(bytes.NewReader(bytes.Repeat(frame, 64)))
+			received, err := io.ReadAll(connection)
+			checkSuccess(t, err)
+			frameCounts := map[uint32]int{}
+			new(http2Scanner).scanBytes(received, func(header *http2FrameHeader) { frameCounts[header.getStreamID()]++ })
+			if frameCounts[1] != test.expectedFrames || frameCounts[http2UnusedStreamID] != 64-test.expectedFrames {
+				t.Errorf("the frame counts by stream ID are %v", frameCounts)
+			}
+		})
 	}
 }

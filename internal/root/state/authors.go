@@ -13,13 +13,6 @@ import (
 // reservedNameMarker starts the names "~PRINCIPAL/..." of pins and schedules, which no other principal can take.
 const reservedNameMarker = "~"
 
-// holdNamePrefix starts the random name of the temporary pin of a scan, which has at least minHoldNameBytes. Such a name
-// can be neither guessed nor needed by another principal.
-const (
-	holdNamePrefix   = "hold-"
-	minHoldNameBytes = len(holdNamePrefix) + 26
-)
-
 // checksAuthors is false while a root replica may run a release without the checks of this file.
 func (s *State) checksAuthors() bool {
 	return s.Directory.FeatureLevel >= directory.FeatureLevelStrictApply
@@ -52,17 +45,13 @@ func (s *State) checkPinAuthor(authorID uint32, name string, scope PinScope) *cu
 	if err := s.checkAuthor(authorID, level, scope.Keys); err != nil && !scope.Keys.IsEmpty() {
 		return err
 	}
-	if !s.checksAuthors() || !policy.HasQuota(&s.Directory.Access, authorID) {
-		return nil
-	}
-	isHold := scope.IsTemporary && strings.HasPrefix(name, holdNamePrefix) && len(name) >= minHoldNameBytes
-	if !strings.HasPrefix(name, reservedNameMarker) && (isHold || s.Directory.FeatureLevel < directory.FeatureLevelCheckedState) {
+	if !s.checksAuthors() || !policy.HasQuota(&s.Directory.Access, authorID) || !strings.HasPrefix(name, reservedNameMarker) {
 		return nil
 	}
 	authorName, _ := s.Directory.Access.GetName(authorID)
 	if ownPrefix := reservedNameMarker + authorName + "/"; !strings.HasPrefix(name, ownPrefix) {
-		const format = "name %q is reserved; without the admin grant for all keys, the names of this principal must start with %q"
-		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, format, name, ownPrefix)
+		const format = "name %q is reserved; a name of this principal that starts with %q must start with %q"
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED, format, name, reservedNameMarker, ownPrefix)
 	}
 	return nil
 }

@@ -171,25 +171,14 @@ func TestGrantRaisedByPrefixAdministratorPermitsNoSplit(t *testing.T) {
 	checkChangeCode(t, root, tenantA.buildRuleChange("1/", "r"), codeOK)
 }
 
-func TestTenantCreatesOnlyItsOwnPinNames(t *testing.T) {
-	holdName := "hold-" + strings.Repeat("R", 26)
-	for _, test := range []struct {
-		name        string
-		isTemporary bool
-		expected    cutlinev1.ErrorCode
-	}{
-		{"audit", false, codeDenied}, {"audit", true, codeDenied}, {"taken", false, codeDenied}, {"~b/audit", false, codeDenied},
-		{holdName, false, codeDenied}, {"hold-audit", true, codeDenied}, {holdName, true, codeOK}, {"~a/audit", false, codeOK},
-	} {
-		root := newStateWithTenants(t, directory.FeatureLevelCheckedState)
-		checkChangeCode(t, root, clusterAdmin.buildPinChange("taken"), codeOK)
-		change := tenantA.buildPinChange(test.name)
-		change.CreatePin.IsTemporary, change.CreatePin.TTL = test.isTemporary, time.Minute
-		checkChangeCode(t, root, change, test.expected)
-		if !test.isTemporary {
-			checkChangeCode(t, root, tenantA.buildScheduleChange(test.name, time.Hour), test.expected)
+func TestUpgradeKeepsPinNamesOfTenants(t *testing.T) {
+	for _, level := range []directory.FeatureLevel{directory.FeatureLevelStrictApply, directory.SupportedFeatureLevel} {
+		for name, expected := range map[string]cutlinev1.ErrorCode{"audit": codeOK, "~a/audit": codeOK, "~b/audit": codeDenied, "~a": codeDenied} {
+			temporary := tenantA.buildPinChange(name)
+			temporary.CreatePin.IsTemporary, temporary.CreatePin.TTL = true, time.Minute
+			for _, change := range []Change{tenantA.buildPinChange(name), temporary, tenantA.buildScheduleChange(name, time.Hour)} {
+				checkChangeCode(t, newStateWithTenants(t, level), change, expected)
+			}
 		}
 	}
-	// A released log replays unchanged.
-	checkChangeCode(t, newStateWithTenants(t, directory.FeatureLevelStrictApply), tenantA.buildPinChange("audit"), codeOK)
 }
