@@ -63,7 +63,9 @@ type election struct {
 	// silentLeader was forgotten after GroupOptions.SilenceTimeout, and delays no campaign. It is 0 once a
 	// leader is known.
 	silentLeader directory.ReplicaID
-	// transferTerm is the term of the last transfer to this replica, which starts no other before transferDeadline.
+	// transferTerm is the term of the last transfer. A replica that has voted for successor in it, or is that successor,
+	// starts no other before transferDeadline.
+	successor        directory.ReplicaID
 	transferTerm     uint64
 	transferDeadline time.Duration
 }
@@ -210,16 +212,28 @@ func (e *election) handleLeaderLoss(now time.Duration) {
 
 // handleTransfer starts the campaign that request, a MsgTimeoutNow, asks for. That term has no rival and so no split
 // vote, and a repeated campaign would only discard the votes that are on their way. If it fails, the other voters
-// campaign as usual.
+// campaign as usual, unless they have voted in it.
 func (e *election) handleTransfer(request *raftpb.Message, now time.Duration) {
 	g := e.group
 	if !e.canLead() {
 		return
 	}
 	if request.Term == g.hardState.Term {
-		e.transferTerm, e.transferDeadline = request.Term+1, now+g.getTiming().leaderTimeout
+		e.recordTransfer(g.replicaID, request.Term+1, now)
 	}
 	g.stepLibrary(request)
+}
+
+func (e *election) recordTransfer(successor directory.ReplicaID, term uint64, now time.Duration) {
+	e.successor, e.transferTerm, e.transferDeadline = successor, term, now+e.group.getTiming().leaderTimeout
+}
+
+// isAwaitingSuccessor reports whether the successor of a transfer may have won already. On a saturated link, its first
+// append arrives later than the usual delay of a campaign.
+func (e *election) isAwaitingSuccessor(now time.Duration) bool {
+	g := e.group
+	return g.hardState.Term == e.transferTerm && now < e.transferDeadline && g.hardState.Vote == uint64(e.successor) &&
+		(e.successor == g.replicaID || g.isLive(e.successor))
 }
 
 // handleVoteRequest passes a MsgPreVote or MsgVote to the library, unless I10 forbids the vote.
@@ -230,6 +244,10 @@ func (e *election) handleVoteRequest(request *raftpb.Message, now time.Duration)
 		return
 	}
 	e.forgetLostLeader(now)
+	// The library sets Context only in the campaign of a transfer.
+	if request.Type == raftpb.MsgVote && len(request.Context) > 0 && request.Term > g.hardState.Term {
+		e.recordTransfer(directory.ReplicaID(request.From), request.Term, now)
+	}
 	g.stepLibrary(request)
 	// A candidate with an older log cannot win this vote, so this replica need not wait for it.
 	isFirstPreVote := request.Type == raftpb.MsgPreVote && e.leaderlessTermCount == 0
@@ -266,7 +284,7 @@ func (e *election) campaignIfDue(now time.Duration) {
 	if g.leader != 0 || now < e.campaignAt || !e.canLead() || !g.isVoter.Load() {
 		return
 	}
-	if g.hardState.Term == e.transferTerm && now < e.transferDeadline {
+	if e.isAwaitingSuccessor(now) {
 		return
 	}
 	if !g.hasLiveQuorum() {

@@ -128,6 +128,9 @@ func buildRaftMessage(fields arguments, to address) *raftpb.Message {
 		Commit: fields.getNumber("commit", 0), Reject: fields.data.HasArg("rejected"),
 		RejectHint: fields.getNumber("hint", 0),
 	}
+	if fields.data.HasArg("transfer") {
+		m.Context = []byte("CampaignTransfer")
+	}
 	if fields.data.HasArg("generation") {
 		change := raftpb.ConfChangeV2{Context: fields.getMembership().AppendTo(nil)}
 		data, err := change.Marshal()
