@@ -6,6 +6,9 @@
 - **Fix.** A follower pauses apply until its own flush ends, at twice the leader's backlog limit, or when the node's unflushed history exceeds half of its budget. The condition also makes a
   checkpoint due. Unapplied entries keep counting against the limit on the log.
 - **Cost.** A follower catches up no faster than it flushes, and stops applying while its flushes fail.
-- **What remains.** A leader never pauses, because it must serve while its flushes fail, so a paused follower that wins an election applies its backlog at once. So does a replica that is
-  fenced, removed or chosen as the source of a recovery. One entry is never divided.
-- **Tests.** `TestApplyWaitsForTheFlushBacklog`, `TestFlushBacklogFollowsTheBudgetBetweenTicks`.
+- **Other roles.** A paused follower still applied its backlog at once when it was elected, fenced, removed or chosen as the source of a recovery. It now pauses in each of these roles, a leader
+  until it has applied an entry of its own term. That delays the first request after such a failover, and the removal or the recovery, by the flushes.
+- **What remains.** Once a flush has failed or a pause has lasted 10 s, a leader, a removal and a recovery apply the rest at once. A leader must serve reads on a full disk, and the removal
+  is what frees that disk. One entry is never divided.
+- **Tests.** `TestApplyWaitsForTheFlushBacklog`, `TestFlushBacklogFollowsTheBudgetBetweenTicks`, `TestLaggingReplicaWaitsForFlushInEveryRole`, `TestLeaderStopsWaitingForStalledFlush`,
+  `TestKnownBugFailedFlushAppliesWholeBacklog`.

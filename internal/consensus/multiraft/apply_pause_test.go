@@ -3,7 +3,10 @@ package multiraft
 import (
 	"math"
 	"testing"
+	"time"
 
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/storage/checkpoint"
 )
 
@@ -71,4 +74,72 @@ func TestCheckpointStartsBeforeAppendsAreDropped(t *testing.T) {
 				machine.checkpointCount, g.truncation.appendedBytes, expectedCount)
 		}
 	}
+}
+
+// newPausedGroup returns a follower whose apply has paused at index 7, and that has committed index 10.
+func newPausedGroup(t *testing.T) (*Group, *backlogMachine) {
+	g, machine := newPausableGroup(Config{})
+	applyGroups(g.loop.groups)
+	requireAppliedIndex(t, g, 7)
+	return g, machine
+}
+
+func requireAppliedIndex(t *testing.T, g *Group, expected uint64) {
+	t.Helper()
+	if g.applied.index != expected {
+		t.Fatalf("the applied index is %d, expected %d", g.applied.index, expected)
+	}
+}
+
+func TestLaggingReplicaWaitsForFlushInEveryRole(t *testing.T) {
+	successor := directory.Membership{Generation: 100, Voters: []directory.ReplicaID{directory.NewChildReplicaID(9)}}
+	for name, changeRole := range map[string]func(*Group){
+		"fenced": func(g *Group) { g.fence.fenceReplica() },
+		"removed": func(g *Group) {
+			g.removal.removedBy = &successor
+			g.removal.deleteReplica()
+		},
+		"source": func(g *Group) {
+			g.loop.executor = inlineExecutor{g.loop.executor}
+			g.StartEpoch(directory.Membership{}, nil, func() {})
+		},
+		"elected": setLeaderOfNextTerm,
+	} {
+		t.Run(name, func(t *testing.T) {
+			g, machine := newPausedGroup(t)
+			changeRole(g)
+			applyGroups(g.loop.groups)
+			if requireAppliedIndex(t, g, 7); g.isDeleted.Load() {
+				t.Fatal("the replica was deleted before it applied its log")
+			}
+			g.truncation.handleTick(0)
+			applyGroups(g.loop.groups)
+			if requireAppliedIndex(t, g, 9); machine.checkpointCount != 1 {
+				t.Fatalf("%d checkpoints have started, expected 1", machine.checkpointCount)
+			}
+		})
+	}
+}
+
+type inlineExecutor struct{ executor.Loop }
+
+func (inlineExecutor) Post(task func()) { task() }
+
+func setLeaderOfNextTerm(g *Group) {
+	g.hardState.Term = g.getLastEntry().term + 1
+	g.leaderNode.Store(uint32(g.replicaID.GetNode()))
+}
+
+func TestLeaderStopsWaitingForStalledFlush(t *testing.T) {
+	g, _ := newPausedGroup(t)
+	setLeaderOfNextTerm(g)
+	g.truncation.isCheckpointRunning = true
+	for _, now := range []time.Duration{0, flushWaitTimeout - 1} {
+		g.truncation.handleTick(now)
+		applyGroups(g.loop.groups)
+		requireAppliedIndex(t, g, 7)
+	}
+	g.truncation.handleTick(flushWaitTimeout)
+	applyGroups(g.loop.groups)
+	requireAppliedIndex(t, g, 10)
 }

@@ -20,15 +20,17 @@ type EpochMachine interface {
 }
 
 // StartEpoch makes this replica the only voter of the epoch of first, and calls done on the loop. Nothing happens
-// if the replica is not that voter, is in that epoch already or has no Machine yet, so the caller repeats the call
-// until the membership has changed. It is safe for concurrent use.
+// if the replica is not that voter, is in that epoch already, has no Machine yet or is still applying its log, so the
+// caller repeats the call until the membership has changed. It is safe for concurrent use.
 //
 // The caller guarantees that the epoch gets no other source, and that the voters of earlier epochs have stopped.
 func (g *Group) StartEpoch(first directory.Membership, cluster *directory.Directory, done func()) {
 	g.loop.executor.Post(func() {
 		defer done()
 		g.changes.observeMembership(first)
-		g.drainRaft()
+		if !g.drainBacklog() {
+			return
+		}
 		machine, isLoaded := g.machine.(EpochMachine)
 		isSource := first.IsEpochStart() && first.IsVoter(g.replicaID) && g.fence.newestEpoch == first.GetEpoch()
 		if !isLoaded || !isSource || g.fence.isFenced() || g.membership.Load().GetEpoch() >= first.GetEpoch() {

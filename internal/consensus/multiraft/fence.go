@@ -82,7 +82,7 @@ func (f *fence) observeMembership(membership directory.Membership) {
 func (f *fence) fenceReplica() {
 	g := f.group
 	g.logger.Warn("fenced the replica, because its group was recovered without it", "epoch", f.newestEpoch)
-	g.drainRaft()
+	g.drainUntilApplyPauses()
 	if g.IsLeader() {
 		g.leadership.stepDown()
 	}

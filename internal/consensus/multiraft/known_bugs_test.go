@@ -1,16 +1,14 @@
 package multiraft
 
-import "testing"
+import (
+	"errors"
+	"testing"
+)
 
-// A follower calls drainRaft when it is fenced, removed or made the source of a recovery.
-func TestKnownBugDrainAppliesWholeBacklogWithoutFlush(t *testing.T) {
-	g, machine := newPausableGroup(Config{})
-	applyGroups(g.loop.groups)
-	pausedIndex := g.applied.index
-	if !machine.HasFlushBacklog() {
-		t.Fatalf("the machine has no flush backlog at index %d", pausedIndex)
-	}
-	if g.drainRaft(); g.applied.index == pausedIndex {
-		t.Fatalf("the applied index is still %d, so the bug is fixed", pausedIndex)
+func TestKnownBugFailedFlushAppliesWholeBacklog(t *testing.T) {
+	g, machine := newPausedGroup(t)
+	g.truncation.handleCheckpointFailure(g.applied.index, errors.New("disk full"))
+	if !g.drainBacklog() || machine.checkpointCount > 0 {
+		t.Fatalf("the applied index is %d after %d checkpoints, so the bug is fixed", g.applied.index, machine.checkpointCount)
 	}
 }

@@ -158,7 +158,7 @@ func (l *leadership) stepDown() {
 		// The library accepts a local message only from a local source.
 		l.group.stepLibrary(&raftpb.Message{Type: raftpb.MsgCheckQuorum, From: raft.LocalApplyThread})
 	}
-	l.group.drainRaft()
+	l.group.drainUntilApplyPauses()
 }
 
 func (l *leadership) recordReadiness(follower directory.ReplicaID, reply heartbeatReply, now time.Duration) {

@@ -33,7 +33,7 @@ func (g *Group) collectReady() {
 }
 
 // drainRaft handles all pending output, outside a flush. It applies all committed entries even if the Machine has
-// a flush backlog: a new epoch, a fence and a removal require that.
+// a flush backlog. A replica that may lag calls drainBacklog first.
 func (g *Group) drainRaft() {
 	wasApplyForced := g.isApplyForced
 	g.isApplyForced = true

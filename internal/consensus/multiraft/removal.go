@@ -101,10 +101,9 @@ func (r *removal) recordRemoval(membership *directory.Membership) {
 // a crash in between, the replica has its log and its vote but no checkpoint, and learns of its removal again.
 func (r *removal) deleteReplica() {
 	g := r.group
-	if g.isDeleted.Load() {
+	if g.isDeleted.Load() || !g.drainBacklog() {
 		return
 	}
-	g.drainRaft()
 	isLoading := g.machine == nil && g.recovery.hasLocalStore
 	if isLoading || g.splits.hasUnsavedChildren() || !g.fence.preserveReplica(r.removedBy) {
 		return

@@ -44,6 +44,7 @@ type truncation struct {
 	nextCheckpointAt      time.Duration
 	// A checkpoint is due once the node has written dueLogBytes to the WAL.
 	dueLogBytes int64
+	flushWait   flushWait
 
 	// compactableIndex was applied at least compactionInterval before nextCompactionAt.
 	compactableIndex uint64
@@ -71,6 +72,7 @@ func (t *truncation) requestCheckpoint() {
 func (t *truncation) handleMachineClose() {
 	t.isCheckpointRunning = false
 	t.compactableIndex = 0
+	t.flushWait = flushWait{}
 }
 
 // scheduleLogRelease makes the group release its WAL records at a random point before
@@ -83,6 +85,7 @@ func (t *truncation) scheduleLogRelease() {
 
 func (t *truncation) handleTick(now time.Duration) {
 	g := t.group
+	t.flushWait.handleTick(g.hasUnappliedEntries() && !g.canApply(), now)
 	if g.canApply() {
 		// A checkpoint has ended the flush backlog that paused apply.
 		g.markDirty()
@@ -140,6 +143,7 @@ func (t *truncation) startCheckpoint(needsBaseRecord bool) {
 func (t *truncation) handleCheckpointFailure(index uint64, err error) {
 	g := t.group
 	g.logger.Warn("checkpoint failed", "index", index, "error", err)
+	t.flushWait.hasFailed = true
 	t.requestCheckpoint()
 	t.nextCheckpointAt = g.loop.getNow() + minCheckpointInterval
 	if errors.Is(err, codec.ErrCorrupt) {
@@ -151,6 +155,7 @@ func (t *truncation) finishCheckpoint(metadata checkpoint.Metadata, coveredBytes
 	g := t.group
 	g.splits.adoptBranchStore()
 	g.base = metadata
+	t.flushWait = flushWait{}
 	t.appendedBytes -= coveredBytes
 	// A base record repeats the entries that arrived during the checkpoint, so with many it waits until
 	// the WAL needs it. A restart then finds the state of a crash right after the checkpoint.
