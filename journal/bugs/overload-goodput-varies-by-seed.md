@@ -11,6 +11,14 @@
 the window, and no pacing of small requests, gained nothing over 36 seeds. Slower or earlier pacing gained under a point, and refused requests in
 `TestNetworkDelayCausesNoRefusal`.
 
-**Cost.** Six more simulated runs. No single run has a bound any more. At ten times the load the mean is 8.0%, so a change of the schedule can still exceed the bound.
+**Cost.** Six more simulated runs. No single run has a bound any more.
 
-**Tests.** The same test.
+**The second cause.** At ten times the load, 30 seeds lost 7.5% at 8 KiB and 12.0% at 256 KiB, where one exceeded the bound of 20%. With no scheduled flush, 12 and 8 seeds lost 4.5% and 0.4%.
+
+**The second fix.** A flush that becomes due while its node refuses writes moves once, by a quarter to one period. The losses are now 3.1% over 12 seeds and 1.4% over 30, at most 5.8% and 9.9%.
+This gains nothing in an overload that outlasts the period. Such a node holds up to twice the unflushed history, within its memory budget.
+
+**What remains.** The start of a uniform overload looks like a slow link, and moves a few leaders for a minute. In one of 30 seeds at 256 KiB, seven transfers preceded a later p99 of 2.07 times the
+earlier one, against a bound of 2. No fix was attempted; it must distinguish a slow link from a saturated node.
+
+**Tests.** The same test, `TestOverloadPostponesEachFlushOnce` and `TestKnownBugUniformOverloadMovesLeaders`.

@@ -83,8 +83,8 @@ type Manager struct {
 	featureLevel    atomic.Uint32
 	revisionClasses atomic.Pointer[map[directory.GroupID]directory.RevisionClass]
 	mirrorLags      latency.Histogram
-	// expiriesReservedUntil is an elapsed time.
-	expiriesReservedUntil atomic.Int64
+	// expiriesReservedUntil and overloadedUntil are elapsed times.
+	expiriesReservedUntil, overloadedUntil atomic.Int64
 	// recoveredAt is the highest directory.Recovery.LostThrough of any cell, or 0.
 	recoveredAt atomic.Int64
 	// cluster is the argument of the last ObserveRecoveries, or nil.

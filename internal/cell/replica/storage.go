@@ -10,8 +10,11 @@ import (
 const (
 	// Each flush is due earlier than configured by a random fraction up to its
 	// spread, so that cells that start together do not flush together.
-	firstFlushSpread = 0.9
-	flushSpread      = 0.25
+	firstFlushSpread   = 0.9
+	flushSpread        = 0.25
+	postponementSpread = 0.75
+	// A node counts as overloaded for up to overloadDuration after a refusal.
+	overloadDuration = time.Second
 	// Writes are refused while the unflushed history exceeds both backlogFactor times
 	// the flush size and minBacklogBytes.
 	backlogFactor   = 8
@@ -25,6 +28,8 @@ type flushSchedule struct {
 	// appliedBytes is the size of the entries since the last checkpoint began. It
 	// also counts failed writes, which fill the log but not the history.
 	appliedBytes int
+	// postponedBytes is added to dueBytes. It is positive once the flush has been postponed.
+	postponedBytes int
 }
 
 // getFlushBytes returns the nominal size of a flush. Each checkpoint rewrites all
@@ -39,13 +44,38 @@ func (r *replica) scheduleFlush(spread float64) {
 	}
 }
 
+// RecordOverload reports that the node has refused a write at now, because the whole node is overloaded. It is safe for
+// concurrent use.
+func (m *Manager) RecordOverload(now time.Duration) {
+	// Few refusals write the shared memory.
+	if m.overloadedUntil.Load() < int64(now+overloadDuration/2) {
+		m.overloadedUntil.Store(int64(now + overloadDuration))
+	}
+}
+
 // NeedsCheckpoint implements multiraft.Machine.
 func (r *replica) NeedsCheckpoint() bool {
-	isDue := r.idle.flushSkipCount == 0 && r.config.Clock.GetElapsed() >= r.flush.dueAt
+	if r.HasFlushBacklog() || r.needsFlushForBudget() {
+		return true
+	}
+	now := r.config.Clock.GetElapsed()
+	isDue := r.idle.flushSkipCount == 0 && now >= r.flush.dueAt
 	// The last checkpoint may have reduced the state, and with it the backlog limit.
-	dueBytes := min(r.flush.dueBytes, r.getFlushBytes())
-	return isDue || max(r.flush.appliedBytes, r.history.GetUnflushedBytes()) >= dueBytes ||
-		r.HasFlushBacklog() || r.needsFlushForBudget()
+	dueBytes := min(r.flush.dueBytes, r.getFlushBytes()) + r.flush.postponedBytes
+	isDue = isDue || max(r.flush.appliedBytes, r.history.GetUnflushedBytes()) >= dueBytes
+	return isDue && !r.postponeFlush(now)
+}
+
+// postponeFlush moves a due flush by a random part of one period while the node refuses writes, and reports whether it
+// has. Each flush moves once at most. Flushes that all waited for the end of the overload would start together.
+func (r *replica) postponeFlush(now time.Duration) bool {
+	if r.flush.postponedBytes > 0 || int64(now) >= r.manager.overloadedUntil.Load() {
+		return false
+	}
+	fraction := 1 - postponementSpread*r.random.Float64()
+	r.flush.dueAt = max(r.flush.dueAt, now+time.Duration(fraction*float64(r.config.FlushInterval)))
+	r.flush.postponedBytes = 1 + int(fraction*float64(r.getFlushBytes()))
+	return true
 }
 
 // Checkpoint implements multiraft.Machine.

@@ -90,6 +90,9 @@ func (f *FrontEnd) checkQueueDelay(c *call) *cutlinev1.Error {
 		request.Source = uint32(c.caller.Connection)
 	}
 	credit, decision := admission.AdmitRequest(request, f.now)
+	if decision == flow.NodeOverloaded && c.operation.Type.IsWrite() {
+		f.gateway.config.Replicas.RecordOverload(f.now)
+	}
 	switch {
 	case decision == flow.Admitted:
 		c.credit = credit
