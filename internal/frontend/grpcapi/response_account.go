@@ -106,8 +106,11 @@ func getConnectionAccount(ctx context.Context) *connectionAccount {
 	return ctx.Value(connectionAccountKey{}).(*connectionAccount)
 }
 
-func (c *connectionAccount) isFull() bool {
-	return c.unsentBytes.Load() > max(minConnectionShareBytes, maxUnsentResponseBytes-c.node.unsentBytes.Load())
+func (c *connectionAccount) isFull() bool { return c.getExcessBytes() > 0 }
+
+// getExcessBytes returns the unsent bytes above the share of the connection. It is negative within the share.
+func (c *connectionAccount) getExcessBytes() int64 {
+	return c.unsentBytes.Load() - max(minConnectionShareBytes, maxUnsentResponseBytes-c.node.unsentBytes.Load())
 }
 
 func (c *connectionAccount) addBytes(byteCount int) {

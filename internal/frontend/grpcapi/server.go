@@ -50,6 +50,8 @@ type Server struct {
 
 	requests  requestAccount
 	responses responseAccount
+	// streamResponses is separate, so that unread streams cause no refusal of a unary call.
+	streamResponses streamResponseAccount
 	// unaryMethods holds the full names of the unary methods. It is constant once the server is created.
 	unaryMethods map[string]bool
 	// openScans has a pageReader as the key for each scan in progress.
@@ -78,8 +80,9 @@ func NewGuardedServer(cluster ClusterBackend, coreCount int, guard *access.Guard
 		grpc.ReadBufferSize(0), // accountedConn has the buffer.
 		grpc.MaxHeaderListSize(maxMetadataBytes),
 		grpc.StatsHandler(&s.responses),
-		grpc.UnaryInterceptor(accountResponse),  // It precedes the chained interceptors.
-		grpc.StreamInterceptor(s.compressScans), // It precedes the chained interceptors.
+		grpc.StatsHandler(&s.streamResponses),
+		grpc.UnaryInterceptor(accountResponse),       // It precedes the chained interceptors.
+		grpc.StreamInterceptor(s.interceptRowStream), // It precedes the chained interceptors.
 		grpc.ChainUnaryInterceptor(boundUnaryCall),
 		grpc.ChainStreamInterceptor(boundStreamCall),
 		grpc.MaxRecvMsgSize(cutlinev1.MaxMessageBytes),

@@ -1,0 +1,89 @@
+package grpcapi
+
+import (
+	"context"
+	"slices"
+
+	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/stats"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+// A stream whose client does not read holds a queued response, the response that waits behind it, and its prefetched
+// pages. This file counts the first two, and ends a stream that would add a response above the share of its connection.
+// It never waits, because a waiting stream would keep its pages.
+
+// rowStreamMethods has the streaming methods that return rows. None has an effect.
+var rowStreamMethods = []string{
+	cutlinev1.Store_Scan_FullMethodName,
+	cutlinev1.Feed_Changes_FullMethodName,
+	cutlinev1.Feed_History_FullMethodName,
+	cutlinev1.Feed_Watch_FullMethodName,
+	etcdpb.KV_RangeStream_FullMethodName,
+	etcdpb.Watch_Watch_FullMethodName,
+}
+
+// streamResponseAccount is a stats.Handler that gives each connection a connectionAccount for rowStreamMethods.
+type streamResponseAccount struct{ responseAccount }
+
+type streamAccountKey struct{}
+
+func getStreamAccount(ctx context.Context) *connectionAccount {
+	return ctx.Value(streamAccountKey{}).(*connectionAccount)
+}
+
+// TagConn implements stats.Handler.
+func (a *streamResponseAccount) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context {
+	return context.WithValue(ctx, streamAccountKey{}, &connectionAccount{node: &a.responseAccount})
+}
+
+// HandleConn implements stats.Handler.
+func (*streamResponseAccount) HandleConn(ctx context.Context, event stats.ConnStats) {
+	if _, hasEnded := event.(*stats.ConnEnd); hasEnded {
+		getStreamAccount(ctx).closeAccount()
+	}
+}
+
+// HandleRPC implements stats.Handler.
+func (*streamResponseAccount) HandleRPC(context.Context, stats.RPCStats) {}
+
+// interceptRowStream must be the outermost stream interceptor, because its stream sends accountedResponse values.
+func (s *Server) interceptRowStream(service any, stream grpc.ServerStream, call *grpc.StreamServerInfo, next grpc.StreamHandler) error {
+	if slices.Contains(rowStreamMethods, call.FullMethod) {
+		stream = &accountedStream{ServerStream: stream, account: getStreamAccount(stream.Context())}
+	}
+	return s.compressScans(service, stream, call, next)
+}
+
+type accountedStream struct {
+	grpc.ServerStream
+	account *connectionAccount
+	// previousBytes is what the last counted response added to account.
+	previousBytes int64
+}
+
+// SendMsg permits an excess of two responses of the stream, which even a fast client may not have read yet.
+func (s *accountedStream) SendMsg(response any) error {
+	encoded, err := cutlinev1.Codec{}.Marshal(response)
+	if err != nil {
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INTERNAL, "encode the response: %v", err)
+	}
+	if encoded.Len() < minAccountedResponseBytes {
+		return s.ServerStream.SendMsg(accountedResponse(encoded))
+	}
+	if s.account.getExcessBytes() > 2*s.previousBytes {
+		encoded.Free()
+		// Clients reopen a stream after this code.
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"the unread responses of the streams of this connection exceed its share of %d bytes; open fewer streams at once",
+			maxUnsentResponseBytes)
+	}
+	s.previousBytes = 0
+	for index, buffer := range encoded {
+		s.previousBytes += int64(cap(buffer.ReadOnlyData()))
+		encoded[index] = s.account.trackBuffer(buffer)
+	}
+	return s.ServerStream.SendMsg(accountedResponse(encoded))
+}

@@ -1,0 +1,56 @@
+package grpcapi
+
+import (
+	"context"
+	"testing"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell/replica"
+)
+
+func TestUnreadScansAreBounded(t *testing.T) {
+	for _, closesConnection := range []bool{false, true} {
+		backend := &fakeBackend{handleOperation: func(_ *cutlinev1.Operation, done func(*cutlinev1.Result)) {
+			done(&cutlinev1.Result{Rows: []*cutlinev1.Row{{Value: largeValue}}})
+		}}
+		f := startServer(t, backend)
+		channel, err := grpc.NewClient("passthrough:///"+f.address, grpc.WithNoProxy(),
+			grpc.WithTransportCredentials(insecure.NewCredentials()), grpc.WithStaticStreamWindowSize(64<<10))
+		checkSuccess(t, err)
+		t.Cleanup(func() { _ = channel.Close() })
+		ctx, cancel := context.WithCancel(t.Context())
+		t.Cleanup(cancel)
+		// startScan returns nil once the node has queued the only page of a scan.
+		startScan := func(store cutlinev1.StoreClient) error {
+			backend.pages = []*replica.Page{{Rows: []*cutlinev1.Row{{Value: largeValue}}}}
+			accountedBytes := f.GetUnsentBytes()
+			scan, err := store.Scan(ctx, &cutlinev1.ScanRequest{Range: &cutlinev1.KeyRange{Prefix: []byte("key")}})
+			checkSuccess(t, err)
+			if _, _ = scan.Header(); store == f.StoreClient || f.GetUnsentBytes() == accountedBytes {
+				_, err = scan.Recv()
+			}
+			return err
+		}
+		store := cutlinev1.NewStoreClient(channel)
+		for scanCount := 0; err == nil && scanCount < maxUnsentResponseBytes/len(largeValue); scanCount++ {
+			err = startScan(store)
+		}
+		checkCode(t, err, cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE)
+		if size := f.GetUnsentBytes(); size < maxUnsentResponseBytes/2 || size > maxUnsentResponseBytes {
+			t.Fatalf("%d bytes are accounted at the first refusal; the limit is %d", size, maxUnsentResponseBytes)
+		}
+		// Unary calls and other connections are unaffected.
+		_, err = store.List(ctx, &cutlinev1.ListRequest{Range: &cutlinev1.KeyRange{Prefix: []byte("key")}})
+		checkSuccess(t, err)
+		checkSuccess(t, startScan(f.StoreClient))
+		if closesConnection {
+			checkSuccess(t, channel.Close())
+		} else {
+			cancel()
+		}
+		waitForEmptyAccount(t, f.GetUnsentBytes)
+	}
+}

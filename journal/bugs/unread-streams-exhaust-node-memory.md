@@ -1,0 +1,16 @@
+# Unread streams exhausted the memory of a node
+
+**Found by** the audit of documented limits, and measured on real processes at 7437957.
+
+**Symptom.** 600 unread scans of one connection took 3.3 GiB, and 1,000 unread watch streams 1.6 GiB.
+
+**Cause.** Each stream holds a response in the queue of gRPC, the next one, and its prefetched pages. Nothing bounded their sum.
+
+**Fix.** The responses of the streams that return rows have an account like that of unary calls. A stream that would add one above the share of its connection ends as `UNAVAILABLE`, and
+so releases its pages. With 3,000 unread scans, 3,000 histories or 4,000 watch streams, the node stayed below 1 GiB.
+
+**Cost.** A connection can hold about 60 unread scans. The Go client resumes the others; 200 concurrent scans of 10 MiB all completed.
+
+**What remains.** Each lane of each peer connection has its own bound, and their sum has none. That was not measured.
+
+**Tests.** `TestUnreadScansAreBounded`.
