@@ -22,8 +22,8 @@ const (
 )
 
 // call is one operation on keys, across all its attempts. Until it is finished, it
-// is in exactly one of Client.unrouted, Client.delayed, Client.deferred, connection.queue and
-// connection.inFlight. A finished call may remain in the first four.
+// is in exactly one of Client.unrouted, Client.delayed, Client.deferred, Client.throttled,
+// connection.queue and connection.inFlight. A finished call may remain in the first five.
 type call struct {
 	// operation has the ID and the timeout of the current attempt.
 	operation cutlinev1.Operation
@@ -208,6 +208,7 @@ func (c *Client) handleResult(pending *call, result *cutlinev1.Result, now time.
 		source.recordSuccess(now)
 		pending.sampleLatency(now)
 		c.retryBudget.recordSuccess()
+		c.replaceServedCall(pending, now)
 		c.finishCall(pending, result)
 	case failure.GetNodeWide() && c.sendWindow.IsShedding() && !pending.isUncertain:
 		c.finishCall(pending, result)
@@ -216,6 +217,8 @@ func (c *Client) handleResult(pending *call, result *cutlinev1.Result, now time.
 		c.spillCall(pending, failure, now)
 	case isRetryable(code) && (code != cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED || c.retryBudget.takeRetry(now)):
 		c.retryCall(pending, source, failure, now)
+	case c.canThrottle(failure):
+		c.throttleCall(pending, source, failure, now)
 	case pending.isUncertain:
 		c.finishCall(pending, &cutlinev1.Result{Error: newFinalFailure("an attempt may have taken effect", failure, true)})
 	default:
@@ -223,9 +226,9 @@ func (c *Client) handleResult(pending *call, result *cutlinev1.Result, now time.
 	}
 }
 
-// retryCall schedules the next attempt of pending after a failure on source, or fails it if that attempt
-// could not finish in time.
-func (c *Client) retryCall(pending *call, source *endpoint, failure *cutlinev1.Error, now time.Duration) {
+// prepareRetry sets the time of the next attempt of pending after a failure on source. If that attempt could not
+// finish in time, it fails pending and returns false.
+func (c *Client) prepareRetry(pending *call, source *endpoint, failure *cutlinev1.Error, now time.Duration) bool {
 	pending.avoidedEndpoint = c.recordFailure(source, failure, now)
 	c.addFailedEndpoint(&pending.failedEndpoints, pending.avoidedEndpoint, now)
 	c.releaseWindow(pending)
@@ -234,11 +237,24 @@ func (c *Client) retryCall(pending *call, source *endpoint, failure *cutlinev1.E
 	pending.retryAt = now + getBackoff(c.random, pending.failureCount, failure)
 	if pending.retryAt > pending.sendBy {
 		c.abandonCall(pending, timeoutReason)
+		return false
+	}
+	return true
+}
+
+// hasMaxWaitingCalls reports whether the calls that wait for a retry take half of Config.MaxOutstanding.
+func (c *Client) hasMaxWaitingCalls() bool {
+	return len(c.delayed)+len(c.throttled) > c.config.MaxOutstanding/2
+}
+
+// retryCall schedules the next attempt of pending after a failure on source, or fails it.
+func (c *Client) retryCall(pending *call, source *endpoint, failure *cutlinev1.Error, now time.Duration) {
+	if !c.prepareRetry(pending, source, failure, now) {
 		return
 	}
 	// Only the refusal for an unreachable region has this code with a delay. Such calls must leave room for others.
 	isUnreachable := failure.Code == cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE && failure.RetryAfterMs > 0
-	if isUnreachable && len(c.delayed) > c.config.MaxOutstanding/2 {
+	if isUnreachable && c.hasMaxWaitingCalls() {
 		c.abandonCall(pending, "too many operations are waiting for a retry")
 		return
 	}

@@ -107,6 +107,10 @@ type Client struct {
 	unrouted []*call
 	// delayed holds the calls that wait for their backoff to end.
 	delayed retryHeap
+	// throttled holds the calls that wait for their backoff, and then for the retry budget or a success.
+	throttled retryHeap
+	// throttleDebtBytes is the size of the throttled calls that were released in excess of the served calls.
+	throttleDebtBytes int
 	// deferred holds the calls that wait for space in sendWindow.
 	deferred   []*call
 	sendWindow flow.SendWindow
@@ -119,6 +123,8 @@ type Client struct {
 	timer      timer
 	timerAt    time.Duration
 	lastTickAt time.Duration
+	// pausedTime is the total time through pauseEndAt in which the process did not run.
+	pausedTime, pauseEndAt time.Duration
 }
 
 // New returns a Client for the cluster at config.Endpoints. It connects on first use.
@@ -176,11 +182,11 @@ func (c *Client) Close() error {
 	for _, closed := range c.lingering {
 		closed.cancel()
 	}
-	for _, pending := range slices.Concat(c.unrouted, c.delayed, c.deferred) {
+	for _, pending := range slices.Concat(c.unrouted, c.delayed, c.deferred, c.throttled) {
 		c.abandonCall(pending, closedReason)
 	}
 	c.unrouted, c.delayed = nil, nil
-	c.deferred = nil
+	c.deferred, c.throttled = nil, nil
 	close(c.connectionsChanged)
 	return nil
 }

@@ -22,6 +22,10 @@ type rpc struct {
 	timeout time.Duration
 	// isChange is set if the request must not be repeated unless it was refused.
 	isChange bool
+	// isStream is set if the time in which the process does not run is excluded from timeout.
+	isStream bool
+	// pausedTime is Client.pausedTime at the last excludePause.
+	pausedTime time.Duration
 
 	expiresAt       time.Duration
 	failureCount    int
@@ -35,6 +39,21 @@ type rpc struct {
 func (r *rpc) recordProgress() {
 	r.expiresAt, r.failureCount, r.lastFailure = r.client.getElapsed()+r.timeout, 0, nil
 	r.failedEndpoints, r.heartbeatAttemptCount = nil, 0
+}
+
+// excludePause extends the timeout of a stream by the pauses of the process since the last call. The timers of an
+// attempt may fire before the responses that arrived during a pause are read. It requires the mutex of the client.
+func (r *rpc) excludePause() {
+	c := r.client
+	if !r.isStream || c.isClosed {
+		return
+	}
+	now := c.getElapsed()
+	c.recordPause(now)
+	if c.pausedTime > r.pausedTime {
+		r.expiresAt = min(r.expiresAt+c.pausedTime-r.pausedTime, now+r.timeout)
+		r.pausedTime = c.pausedTime
+	}
 }
 
 func (r *rpc) getRemainingTime() time.Duration { return r.expiresAt - r.client.getElapsed() }
@@ -69,6 +88,7 @@ func (r *rpc) runAttempts(ctx context.Context, attempt func(*grpc.ClientConn) er
 		isRetried := isUntrusted || isRetryable(failure.GetCode()) && (!r.isChange || failure.Code.IsRefusal())
 
 		c.mutex.Lock()
+		r.excludePause()
 		c.releaseConnection(carrier, r.isChange)
 		if isRetried && ctx.Err() == nil && !carrier.isClosed {
 			avoided = c.recordFailure(carrier.endpoint, failure, c.getElapsed())
@@ -134,6 +154,7 @@ func (r *rpc) acquireConnection(ctx context.Context, avoided *endpoint) (*connec
 		if failure := c.findRejection(); failure != nil {
 			return nil, ConvertError(failure)
 		}
+		r.excludePause()
 		selected := c.selectRPCConnection(r.failedEndpoints, avoided)
 		if ctx.Err() != nil || r.getRemainingTime() <= 0 {
 			if selected == nil {
@@ -259,7 +280,7 @@ const maxHeartbeatAttemptCount = 3
 
 // readStream passes responses to handler, and reopens the stream after failures.
 func readStream[Response any](ctx context.Context, c *Client, handler streamHandler[Response]) error {
-	state := rpc{client: c, timeout: c.config.Timeout}
+	state := rpc{client: c, timeout: c.config.Timeout, isStream: true}
 	return state.runAttempts(ctx, func(channel *grpc.ClientConn) error {
 		return handler.runAttempt(ctx, &state, channel)
 	})

@@ -14,7 +14,13 @@ func installClockOffset(c *Client) (advanceClock func(time.Duration)) {
 	var offset atomic.Int64
 	getElapsed := c.getElapsed
 	c.getElapsed = func() time.Duration { return getElapsed() + time.Duration(offset.Load()) }
-	return func(duration time.Duration) { offset.Add(int64(duration)) }
+	return func(duration time.Duration) {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		offset.Add(int64(duration))
+		// The timer is late for the new time, although the process was not paused.
+		c.pauseEndAt = c.getElapsed()
+	}
 }
 
 // getStablePrimary returns the primary connection of c, whose ping timeout it extends beyond any stall of the machine.

@@ -25,6 +25,8 @@ const (
 	// A tick adds at most maxTickSilence to the age of a ping. A later tick means that this process did not run, and
 	// could not receive either.
 	maxTickSilence = busyTickInterval + busyTickInterval/10
+	// A timer that is late by minPauseDuration extends the timeouts of streams.
+	minPauseDuration = 500 * time.Millisecond
 	// Each minTransferBytes of an incomplete response restart the timeout of a ping. The control frames of a gRPC
 	// proxy are smaller.
 	minTransferBytes = 1 << 10
@@ -63,6 +65,7 @@ func (c *Client) handleTimer() {
 		return
 	}
 	now := c.getElapsed()
+	c.recordPause(now)
 	for len(c.delayed) > 0 && c.delayed[0].retryAt <= now {
 		c.routeCall(heap.Pop(&c.delayed).(*call), now)
 	}
@@ -77,6 +80,14 @@ func (c *Client) handleTimer() {
 		c.timerAt = min(c.timerAt, max(c.delayed[0].retryAt, now+time.Millisecond))
 	}
 	c.timer.Reset(c.timerAt - now)
+}
+
+// recordPause adds the lateness of the timer to pausedTime, if it shows that the process was stopped.
+func (c *Client) recordPause(now time.Duration) {
+	if lateness := now - max(c.timerAt, c.pauseEndAt); lateness >= minPauseDuration {
+		c.pausedTime += lateness
+		c.pauseEndAt = now
+	}
 }
 
 func (c *Client) isBusy() bool {
@@ -100,6 +111,7 @@ func (c *Client) handleTick(now time.Duration) {
 	c.unrouted = c.expireCalls(c.unrouted, now)
 	c.updateConnections(now)
 	c.checkOverload(now)
+	c.checkThrottledCalls(now)
 }
 
 // expireCalls fails the calls that are too late to send, and returns the unfinished ones.

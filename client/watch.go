@@ -62,7 +62,7 @@ type WatchUpdate struct {
 // Config.Timeout and at least 4 s. A wait for the rate limit, or behind other watches, counts as progress.
 func (c *Client) Watch(ctx context.Context, keys Range, options WatchOptions) iter.Seq2[WatchUpdate, error] {
 	return func(yield func(WatchUpdate, error) bool) {
-		w := &watcher{rpc: rpc{client: c, timeout: c.config.Timeout}, yield: yield, request: &cutlinev1.StartWatch{
+		w := &watcher{rpc: rpc{client: c, timeout: c.config.Timeout, isStream: true}, yield: yield, request: &cutlinev1.StartWatch{
 			Range: keys.buildMessage(), FromRevision: options.FromRevision, ResumeToken: options.ResumeToken,
 			Ordered: options.Ordered, WithPrevious: options.WithPrevious, Replica: options.Replica,
 		}}
