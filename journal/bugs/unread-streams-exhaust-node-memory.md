@@ -9,8 +9,10 @@
 **Fix.** The responses of the streams that return rows have an account like that of unary calls. A stream that would add one above the share of its connection ends as `UNAVAILABLE`, and
 so releases its pages. With 3,000 unread scans, 3,000 histories or 4,000 watch streams, the node stayed below 1 GiB.
 
+**Idle streams** had a limit only per connection, and 16,000 took 280 MiB. A node now accepts 65,536, and a caller half of what the others leave.
+
 **Cost.** A connection can hold about 60 unread scans. The Go client resumes the others; 200 concurrent scans of 10 MiB all completed.
 
 **What remains.** Each lane of each peer connection has its own bound, and their sum has none. That was not measured.
 
-**Tests.** `TestUnreadScansAreBounded`.
+**Tests.** `TestUnreadScansAreBounded`, `TestEstablishedStreamsAreBounded`.

@@ -22,6 +22,8 @@ const (
 	messagePrefixBytes = 5
 	// callOverheadBytes stands for the goroutine and the state of a call.
 	callOverheadBytes = 4 << 10
+	// openStreamBytes permits 32,768 streams for one caller, and 65,536 for a node. An idle one takes about 17 KiB.
+	openStreamBytes = access.MaxInputBytes >> 16
 	// gRPC allocates for each frame, so a shorter one counts as minFrameBytes. A unary request may exceed its
 	// length by unarySlackBytes in that way.
 	minFrameBytes   = 64
@@ -36,12 +38,14 @@ type requestAccount struct {
 	unary access.InputBudget
 	// streaming holds all other input as it arrives. The connection that exceeds it is closed.
 	streaming access.InputBudget
+	// openStreams holds openStreamBytes for each streaming call. A call that exceeds it is refused.
+	openStreams access.InputBudget
 }
 
 // accountedConn charges the calls of one HTTP/2 connection to a requestAccount.
 type accountedConn struct {
 	net.Conn
-	unary, streaming *access.InputShare
+	unary, streaming, openStreams *access.InputShare
 
 	// These fields belong to the goroutine that reads. Read never passes the end of a frame, so lastHeaders is the
 	// frame for which gRPC calls openCall.
@@ -60,8 +64,8 @@ type accountedConn struct {
 // accountedCall is the part of one call in a requestAccount.
 type accountedCall struct {
 	connection *accountedConn
-	// unaryBytes and streamingBytes are its reservations.
-	unaryBytes, streamingBytes int
+	// unaryBytes, streamingBytes and openBytes are its reservations.
+	unaryBytes, streamingBytes, openBytes int
 	// overheadBytes and inputBytes are the parts of streamingBytes for callOverheadBytes and for frames. Those
 	// frames hold unreadBytes of messages.
 	overheadBytes, inputBytes, unreadBytes int
@@ -81,7 +85,7 @@ func (a *requestAccount) wrapConnection(connection net.Conn, caller *access.Call
 	return &accountedConn{
 		Conn: connection, unary: a.unary.OpenShare(caller), streaming: a.streaming.OpenShare(caller),
 		input: bufio.NewReaderSize(connection, readBufferBytes), frameRestBytes: http2PrefaceBytes,
-		calls: map[uint32]*accountedCall{},
+		openStreams: a.openStreams.OpenShare(caller), calls: map[uint32]*accountedCall{},
 	}
 }
 
@@ -201,8 +205,11 @@ func (c *accountedConn) openCall(isUnary bool, metadataBytes int) *accountedCall
 		}
 		call.admissions, call.prepaidBytes = make(chan bool, 1), unarySlackBytes
 		call.extendPrefix(nil, c.lastHeaders.hasFlag(http2FlagEndStream))
+	case !c.openStreams.ResizeReservation(&call.openBytes, openStreamBytes):
+		return nil
 	default:
 		if !c.streaming.ResizeReservation(&call.streamingBytes, metadataBytes+callOverheadBytes) {
+			call.releaseAll()
 			c.readErr = errStreamInputExceedsShare
 			return nil
 		}
@@ -213,7 +220,7 @@ func (c *accountedConn) openCall(isUnary bool, metadataBytes int) *accountedCall
 }
 
 // releaseMessage reverses the charge for a message of a streaming call that its handler has received. The first one
-// also releases the overhead, because established feeds and scans have their own limits.
+// also releases the overhead, because requestAccount.openStreams bounds established streams.
 func (c *accountedCall) releaseMessage(wireBytes int) {
 	c.connection.mutex.Lock()
 	defer c.connection.mutex.Unlock()
@@ -229,6 +236,7 @@ func (c *accountedCall) releaseMessage(wireBytes int) {
 func (c *accountedCall) releaseAll() {
 	c.connection.unary.ResizeReservation(&c.unaryBytes, 0)
 	c.connection.streaming.ResizeReservation(&c.streamingBytes, 0)
+	c.connection.openStreams.ResizeReservation(&c.openBytes, 0)
 	c.unreadBytes = 0
 }
 

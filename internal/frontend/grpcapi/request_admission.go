@@ -58,7 +58,8 @@ func (s *Server) openAccountedCall(ctx context.Context, info *tap.Info) (context
 		return ctx, newRequestMemoryError(info.FullMethodName)
 	default:
 		// Clients reopen a stream after this code.
-		return ctx, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "%v", errStreamInputExceedsShare)
+		return ctx, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+			"the open streams of this client, or their unprocessed input, exceed its share; open fewer streams at once")
 	}
 }
 

@@ -1,0 +1,41 @@
+package grpcapi
+
+import (
+	"context"
+	"testing"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/frontend/access"
+)
+
+func TestEstablishedStreamsAreBounded(t *testing.T) {
+	const permittedCount = 4
+	f := startGuardedServer(t, &fakeBackend{handleOperation: returnPrincipal})
+	// Other callers leave space for twice permittedCount streams.
+	for freeBytes := access.MaxInputBytes; freeBytes > 2*permittedCount*openStreamBytes; freeBytes /= 2 {
+		f.requests.openStreams.OpenShare(nil).ResizeReservation(new(int), freeBytes/2)
+	}
+	otherBytes := f.requests.openStreams.GetHeldBytes()
+	store := cutlinev1.NewStoreClient(f.openClientChannel("service"))
+	openStream := func(ctx context.Context) error {
+		stream, err := store.Stream(ctx)
+		checkSuccess(t, err)
+		_ = stream.Send(new(cutlinev1.BatchRequest)) // Recv returns the error.
+		_, err = stream.Recv()
+		return err
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	for range permittedCount {
+		checkSuccess(t, openStream(ctx))
+	}
+	if err := openStream(ctx); status.Code(err) != codes.Unavailable {
+		t.Fatalf("the error of stream %d is %v, expected UNAVAILABLE", permittedCount+1, err)
+	}
+	cancel()
+	waitForEmptyAccount(t, func() int64 { return int64(f.requests.openStreams.GetHeldBytes() - otherBytes) })
+	checkSuccess(t, openStream(t.Context()))
+}
