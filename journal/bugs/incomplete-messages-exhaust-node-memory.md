@@ -10,12 +10,12 @@ operations, which an invalid request never becomes.
 
 **Fix.** The connection observes the HTTP/2 frame headers in both directions, and charges each call until its stream is closed on the wire. It passes gRPC one frame
 at a time, which ties the tap handle of a call to its stream ID. A unary call reserves its announced length before its handler receives anything, or is
-`OVERLOADED`. Streams and plain frames are charged as they arrive, and lose their connection above the share. Each principal gets half of what the others
+`OVERLOADED`. Streams are charged as they arrive, and lose their connection above the share. Plain frames [wait](burst-of-large-frames-collapses-on-input-share.md). Each principal gets half of what the others
 leave. A unary call that ends without any charge pays for its size, and gets the refusal of the rate limit in place of its error.
 
 | Option | Result |
 | --- | --- |
-| Stop reading above the budget | Rejected: interleaved messages would each wait for the others, and pings would stop too. |
+| Stop reading HTTP/2 above the budget | Rejected: interleaved messages would each wait for the others, and pings would stop too. |
 | Charge unary requests as they arrive | Rejected: clients interleave their calls, so an honest burst would fail as a whole. |
 | Release when the handler returns | Rejected: gRPC keeps a stream and its window until the client reads the status. |
 

@@ -56,18 +56,46 @@ func TestIncompleteFramesOfOnePrincipalAreBounded(t *testing.T) {
 	config := f.authority.IssueStore(certificates.RoleClient, "service").NewClientConfig(f.address, "", frames.Protocol)
 	frame := append(frames.StartMessage(nil), make([]byte, cutlinev1.MaxBatchBytes)...)
 	frames.FinishMessage(frame)
-	const connectionCount = access.MaxInputBytes/2/cutlinev1.MaxBatchBytes + 4
-	failures := make(chan error, connectionCount)
+	const excessCount = 4
+	const connectionCount = access.MaxInputBytes/2/cutlinev1.MaxBatchBytes + excessCount
+	failures, pauses, finishing := make(chan error, connectionCount), make(chan struct{}, connectionCount), make(chan struct{})
 	for range connectionCount {
 		connection, err := tls.Dial("tcp", f.address, config)
 		checkSuccess(t, err)
 		defer func() { _ = connection.Close() }()
 		checkSuccess(t, connection.SetDeadline(time.Now().Add(longTimeout)))
-		go func() { failures <- frames.NewResponseParser(func([]byte) error { return nil }).ReadAll(connection) }()
-		// The server may end the connection meanwhile.
-		_, _ = connection.Write(slices.Concat([]byte(frames.Preface), frame[:len(frame)-1]))
+		go func() {
+			responseCount := 0
+			failures <- frames.NewResponseParser(func([]byte) error {
+				// Only a connection that the server does not read gets heartbeats.
+				if responseCount++; responseCount == 3 {
+					pauses <- struct{}{}
+				}
+				return nil
+			}).ReadAll(connection)
+		}()
+		go func() {
+			// The reader reports a failure.
+			_, _ = connection.Write(slices.Concat([]byte(frames.Preface), frame[:len(frame)-1]))
+			select {
+			case <-finishing:
+				_, _ = connection.Write(frame[len(frame)-1:])
+			case <-t.Context().Done():
+			}
+		}()
 	}
-	checkCode(t, <-failures, cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN)
+	for range excessCount {
+		select {
+		case <-pauses:
+		case err := <-failures:
+			t.Fatalf("a connection ended before %d were paused: %v", excessCount, err)
+		}
+	}
+	close(finishing)
+	// The message is malformed, which the server notices only once it has the whole frame.
+	for range connectionCount {
+		checkCode(t, <-failures, cutlinev1.ErrorCode_ERROR_CODE_INVALID)
+	}
 }
 
 func TestReceivedUnaryRequestsAreBounded(t *testing.T) {

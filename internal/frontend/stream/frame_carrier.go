@@ -6,7 +6,6 @@ import (
 	"net"
 	"time"
 
-	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/frontend/access"
 	"github.com/muralto/cutline/internal/network/frames"
 	"github.com/muralto/cutline/internal/network/socket"
@@ -19,21 +18,12 @@ const lingerTimeout = time.Second
 // maxLingerStall is how long a connection lingers while the client receives none of the remaining output.
 const maxLingerStall = 5 * time.Second
 
-// inputUnitBytes is the unit to which unparsed input is rounded down, so that ordinary reads take no lock.
-const inputUnitBytes = 64 << 10
-
-// errInputExceedsShare is no refusal, for the reason of errStopping.
-var errInputExceedsShare = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
-	"the incomplete frames of this client exceed its share of %d bytes; send large requests on fewer connections", access.MaxInputBytes)
-
 // frameCarrier carries a session in plain frames, on a connection that the loop of the session owns.
 type frameCarrier struct {
 	connection socket.Stream
 	parser     *frames.Parser
 	session    *session
-	// inputBytes is the reservation of the unparsed input in inputShare.
-	inputShare *access.InputShare
-	inputBytes int
+	input      frameInput
 	// assigned is nil until the first request that is no ping.
 	assigned *clientLoop
 	// hasUnreadFrames is set while the connection holds input that it offers again when reading resumes.
@@ -46,7 +36,8 @@ type frameCarrier struct {
 // ServeFrames serves a session on connection, which is not attached to a loop. caller is nil without TLS.
 // done runs on a loop once connection is closed.
 func (s *Server) ServeFrames(connection socket.Stream, caller *access.Caller, done func()) {
-	c := &frameCarrier{connection: connection, inputShare: s.frameInput.OpenShare(caller), done: done}
+	c := &frameCarrier{connection: connection, done: done}
+	c.input = frameInput{frameShare: s.frameInput.OpenShare(caller), excessShare: s.excessInput.OpenShare(caller)}
 	c.parser = frames.NewRequestParser(c.handleMessage)
 	number, initial := s.registerStream()
 	initial.Post(func() {
@@ -65,12 +56,13 @@ func (c *frameCarrier) attachSession(opened *session) {
 // HandleInput implements socket.Handler. It discards the input of a session that is ending.
 func (c *frameCarrier) HandleInput(data []byte) int {
 	if c.session.endError != nil {
-		c.inputShare.ResizeReservation(&c.inputBytes, 0)
+		c.input.releaseAll()
 		return len(data)
 	}
 	consumedBytes, err := c.parser.Parse(data)
-	if !c.isClosed && !c.inputShare.ResizeReservation(&c.inputBytes, (len(data)-consumedBytes)/inputUnitBytes*inputUnitBytes) {
-		c.inputShare.ResizeReservation(&c.inputBytes, 0)
+	unparsed := data[consumedBytes:]
+	if !c.isClosed && !c.input.chargeUnparsed(len(unparsed), c.parser.GetFrameBytes(unparsed)) {
+		c.input.releaseAll()
 		consumedBytes, err = len(data), errInputExceedsShare
 	}
 	c.hasUnreadFrames = errors.Is(err, frames.ErrPaused)
@@ -81,6 +73,9 @@ func (c *frameCarrier) HandleInput(data []byte) int {
 		c.session.endRequests(err)
 	case c.hasInputEnded:
 		c.session.endRequests(io.EOF)
+	case c.input.awaitedBytes > 0:
+		c.connection.SetReading(false)
+		c.session.awaitReservation(c.input.reserveFrame)
 	}
 	return consumedBytes
 }
@@ -189,7 +184,7 @@ func (c *frameCarrier) closeConnection() {
 		return
 	}
 	c.isClosed = true
-	c.inputShare.ResizeReservation(&c.inputBytes, 0)
+	c.input.releaseAll()
 	c.session.closeSession()
 	c.connection.Close()
 	if c.assigned != nil {

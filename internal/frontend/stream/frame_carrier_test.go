@@ -1,8 +1,13 @@
 package stream
 
 import (
+	"errors"
+	"slices"
 	"testing"
 
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/frontend/access"
+	"github.com/muralto/cutline/internal/network/frames"
 	"github.com/muralto/cutline/internal/network/socket"
 	"github.com/muralto/cutline/internal/platform/executor"
 )
@@ -48,5 +53,35 @@ func TestConnectionLingersWhileClientReceivesOutput(t *testing.T) {
 	}
 	if !connection.isClosed {
 		t.Fatalf("the connection is open although the client has received nothing for %v", maxLingerStall)
+	}
+}
+
+func TestInputOfWaitingConnectionsIsBounded(t *testing.T) {
+	const readBytes = 4 * inputUnitBytes
+	frame := append(frames.StartMessage(nil), make([]byte, cutlinev1.MaxBatchBytes)...)
+	frames.FinishMessage(frame)
+	input := slices.Concat([]byte(frames.Preface), frame[:readBytes])
+	f := newFixture(t)
+	var carriers []*frameCarrier
+	for isEnded := false; !isEnded; {
+		connection := new(slowStream)
+		f.server.ServeFrames(connection, nil, func() {})
+		f.runTurn(0)
+		added := connection.handler.(*frameCarrier)
+		added.HandleInput(input)
+		carriers = append(carriers, added)
+		if isEnded = errors.Is(added.session.endError, errInputExceedsShare); len(carriers)*readBytes > 2*access.MaxInputBytes {
+			t.Fatalf("%d connections hold %d bytes each", len(carriers), readBytes)
+		}
+	}
+	if len(carriers)*readBytes < access.MaxInputBytes {
+		t.Errorf("connection %d was ended although it could wait", len(carriers))
+	}
+	for _, opened := range carriers {
+		opened.closeConnection()
+	}
+	f.runTurn(heartbeatInterval)
+	if heldBytes := f.server.frameInput.GetHeldBytes() + f.server.excessInput.GetHeldBytes(); heldBytes != 0 {
+		t.Errorf("the budgets hold %d bytes without a connection", heldBytes)
 	}
 }

@@ -58,8 +58,8 @@ type Server struct {
 	shedCount   atomic.Uint64
 	// unsentBytes is the sum of responseQueue.accountedBytes over all sessions.
 	unsentBytes atomic.Int64
-	// frameInput holds the input that connections with plain frames have not parsed yet.
-	frameInput access.InputBudget
+	// frameInput and excessInput bound the unparsed input of all frameCarriers; see the type frameInput.
+	frameInput, excessInput access.InputBudget
 
 	// assignmentMutex guards clientLoop.assignedCount.
 	assignmentMutex sync.Mutex

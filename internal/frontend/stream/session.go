@@ -63,6 +63,8 @@ type session struct {
 	revocationCount, revokedRequestNumber uint64
 	// endError is set once no more requests are accepted. io.EOF is the normal end.
 	endError error
+	// reserveInput is nil unless the requests are paused until it returns true.
+	reserveInput func() bool
 	// redirect is an endpoint for the next response, or empty.
 	redirect string
 	// unsentClusterID is empty after the first response.
@@ -205,6 +207,14 @@ func (s *session) endRequests(reason error) {
 	s.loop.markChanged(s)
 }
 
+// awaitReservation pauses the requests until reserveInput returns true. It is called at least with each heartbeat.
+func (s *session) awaitReservation(reserveInput func() bool) {
+	s.reserveInput = reserveInput
+	s.loop.markChanged(s)
+}
+
+func (s *session) isPaused() bool { return s.isFull() || s.reserveInput != nil }
+
 // hasDueResponse ignores the window if waiting cannot make the next response larger, or if the session
 // would not read a higher limit.
 func (s *session) hasDueResponse() bool {
@@ -214,7 +224,7 @@ func (s *session) hasDueResponse() bool {
 	if s.responses.resultCount == 0 {
 		return false
 	}
-	isReading := s.endError == nil && !s.isFull()
+	isReading := s.endError == nil && !s.isPaused()
 	return s.window.allowsResponse() || s.runningCount == 0 || s.responses.hasFullBatch() || !isReading
 }
 
@@ -223,6 +233,9 @@ func (s *session) writeResponses() {
 	s.chargeCaller(s.runningCount)
 	if s.isClosed {
 		return
+	}
+	if s.reserveInput != nil && (s.endError != nil || s.reserveInput()) {
+		s.reserveInput = nil
 	}
 	isBroken := s.loop.server.isClosed.Load()
 	for !isBroken && s.hasDueResponse() && s.carrier.isWritable() {
@@ -235,7 +248,7 @@ func (s *session) writeResponses() {
 	case s.endError != nil && s.runningCount == 0 && !s.hasDueResponse() && s.carrier.isWritable():
 		s.closeSession()
 		s.carrier.endStream(s.endError)
-	case !s.isFull():
+	case !s.isPaused():
 		s.carrier.setReading(true)
 	default:
 		s.carrier.setReading(false)

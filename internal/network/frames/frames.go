@@ -98,6 +98,12 @@ func (p *Parser) Parse(data []byte) (consumedBytes int, err error) {
 	}
 }
 
+// GetFrameBytes returns the size of the first frame in unparsed, which Parse has left, or 0 if its header is invalid.
+func (p *Parser) GetFrameBytes(unparsed []byte) int {
+	frameBytes, _ := p.getFrameSize(unparsed) // Parse has returned the error.
+	return frameBytes
+}
+
 // getFrameSize returns the size of the frame at the start of data, or HeaderBytes if
 // its header is incomplete.
 func (p *Parser) getFrameSize(data []byte) (int, error) {
