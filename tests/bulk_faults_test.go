@@ -116,6 +116,18 @@ func TestInterruptedOperationsAreNeverTakenAsComplete(t *testing.T) {
 
 	// A partition blocks only the traffic between nodes. A backup reads from replicas directly, and must be whole.
 	requireNoError(t, source.Partition("r01"))
+	observer, err := client.New(client.Config{Endpoints: source.ListEndpoints("r00")[:1], TLS: source.GetAdminFiles()})
+	requireNoError(t, err)
+	defer observer.Close() //nolint:errcheck // It never fails.
+	waitUntil(t, "the gateway of the backup reaches no node of r01", func() error {
+		status, err := observer.GetStatus(t.Context())
+		for _, node := range status.GetNodes() {
+			if node.Region == "r01" && node.Live {
+				return fmt.Errorf("%s is live", node.Name)
+			}
+		}
+		return err
+	})
 	arguments := []string{"backup", "--endpoints", source.ListEndpoints("r00")[0], "--as-of", fmt.Sprint(source.client.GetHighestRevision())}
 	partitioned := t.TempDir()
 	runBinary(t, append(arguments, partitioned, "--timeout", "60s")...).requireExitCode(t, 0)

@@ -58,7 +58,7 @@ func (c *call) startAttempt() {
 	config := &c.client.config
 	target := c.leader
 	if slices.Contains(c.tried, target) || !route.IsReachable(config.Endpoint, target) {
-		target = route.FindNearest(config.Endpoint, config.GetDirectory(), slices.Concat(c.tried, c.client.listExcludedReplicas(c))...)
+		target = c.client.selectReplica(slices.Concat(c.tried, c.client.listExcludedReplicas(c)))
 	}
 	if target == 0 {
 		c.finishRound()
@@ -78,15 +78,45 @@ func (c *call) startAttempt() {
 	}
 }
 
+// selectReplica returns the nearest reachable replica that is not in excluded, or 0. Slow replicas come last.
+func (c *Client) selectReplica(excluded []directory.NodeID) directory.NodeID {
+	cluster := c.config.GetDirectory()
+	nearest := route.FindNearest(c.config.Endpoint, cluster, excluded...)
+	for candidate := nearest; candidate != 0; candidate = route.FindNearest(c.config.Endpoint, cluster, excluded...) {
+		if !c.slowReplicas.IsSlow(candidate) {
+			return candidate
+		}
+		excluded = append(excluded, candidate)
+	}
+	return nearest
+}
+
+// getMaxWait returns how long a healthy replica may hold request for a future cut or for its leader.
+func getMaxWait(request []byte) time.Duration {
+	switch {
+	case getReadClass(request) == classNone:
+		return commitTimeout
+	case request[0]&flagNoWait != 0:
+		return 0
+	default:
+		return maxWait
+	}
+}
+
 // sendRequest makes one attempt, and runs done on the loop.
 func (c *Client) sendRequest(target directory.NodeID, request []byte, remaining time.Duration, done func(*response)) {
-	c.callMethod(target, peer.MethodRoot, request, remaining, done)
+	c.callMethod(target, peer.MethodRoot, request, getMaxWait(request), remaining, done)
 }
 
 // callMethod is sendRequest for any method that returns the response of a root replica.
-func (c *Client) callMethod(target directory.NodeID, method peer.Method, request []byte, remaining time.Duration, done func(*response)) {
+// A healthy target answers within expectedWait.
+func (c *Client) callMethod(
+	target directory.NodeID, method peer.Method, request []byte, expectedWait, remaining time.Duration, done func(*response),
+) {
 	config := &c.config
+	finishCall := c.slowReplicas.TrackCall(target, expectedWait)
 	config.Endpoint.Call(target, method, request, min(remaining, attemptTimeout), func(encoded []byte, err error) {
+		finishCall(err)
 		var received *response
 		if err == nil {
 			received, err = decodeResponse(encoded)
@@ -144,7 +174,7 @@ func (c *call) relayCommit() bool {
 	relay := c.tried[len(c.tried)-1]
 	c.tried = append(c.tried, c.leader)
 	request := peer.EncodeRelayRequest(c.leader, peer.MethodRoot, c.request, min(remaining, attemptTimeout))
-	c.client.callMethod(relay, peer.MethodRelay, request, remaining, c.handleResponse)
+	c.client.callMethod(relay, peer.MethodRelay, request, attemptTimeout, remaining, c.handleResponse)
 	return true
 }
 

@@ -9,6 +9,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/cut"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/network/peer"
 	"github.com/muralto/cutline/internal/platform/clock"
 	"github.com/muralto/cutline/internal/platform/codec"
 	"github.com/muralto/cutline/internal/platform/executor"
@@ -39,6 +40,7 @@ type Client struct {
 	remoteSyncAt atomic.Int64
 	followers    followers
 	throttles    [readClassCount]throttle
+	slowReplicas *peer.SlowPeers
 	// retention is the result of the last Sync.
 	retention atomic.Pointer[cut.Retention]
 }
@@ -46,6 +48,7 @@ type Client struct {
 // NewClient returns a Client.
 func NewClient(config ClientConfig) *Client {
 	client := &Client{config: config, followers: followers{calls: make(map[listKey]*sharedList)}}
+	client.slowReplicas = peer.NewSlowPeers(config.Endpoint, config.Clock)
 	for class := range readClassCount {
 		client.throttles[class] = throttle{client: client, canShare: class == classSmall, queuedByKey: make(map[attemptKey]*attempt), interval: minSendInterval}
 	}

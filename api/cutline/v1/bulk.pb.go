@@ -392,8 +392,8 @@ type CellLocation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The part starts at the end of the previous one. The last ends with the range.
 	End []byte `protobuf:"bytes,1,opt,name=end,proto3" json:"end,omitempty"`
-	// The advertised endpoints of the healthy nodes with a replica. There are none if
-	// the answering node has one.
+	// The advertised endpoints of the healthy nodes with a replica, or else of those that the
+	// answering node finds slow or cannot reach. There are none if that node has a replica.
 	Endpoints []string `protobuf:"bytes,2,rep,name=endpoints,proto3" json:"endpoints,omitempty"`
 	// The advertised endpoint of the probable leader, which stores rows without forwarding them.
 	LeaderEndpoint string `protobuf:"bytes,3,opt,name=leader_endpoint,json=leaderEndpoint,proto3" json:"leader_endpoint,omitempty"`

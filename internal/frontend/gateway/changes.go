@@ -80,7 +80,7 @@ func (g *Gateway) ReadChanges(request replica.ChangeRequest, route ChangeRoute, 
 		target = g.self
 	default:
 		target = g.selectHistorySource(cell, route.failureCount, func() directory.NodeID {
-			if voter := g.selectVoter(cell, int(g.self)+route.rotation); voter != g.self {
+			if voter := g.selectPageSource(cell, route.rotation); voter != g.self {
 				return voter
 			}
 			return g.selectVoter(cell, int(g.self)+route.rotation+1)
@@ -108,7 +108,7 @@ func (g *Gateway) newPeerChangeSource(target directory.NodeID) changeSource {
 		if request.CanWait {
 			maxWait = replica.MaxChangeWait
 		}
-		finishRead := g.trackPeerRead(target, maxWait)
+		finishRead := g.slowSources.TrackCall(target, maxWait)
 		g.config.Endpoint.Call(target, peer.MethodReadChanges, payload, pageCallTimeout, func(response []byte, err error) {
 			finishRead(err)
 			if err != nil {

@@ -78,7 +78,8 @@ type Gateway struct {
 	sources     routeSources
 	largeWrites largeWriteBudget
 	localReads  localReads
-	slowSources slowSources
+	// slowSources tracks the reads of history from peers.
+	slowSources *peer.SlowPeers
 
 	admission nodeAdmission
 
@@ -88,7 +89,7 @@ type Gateway struct {
 
 // New returns a Gateway that is registered with config.Endpoint.
 func New(config Config, initial *directory.Directory) *Gateway {
-	g := &Gateway{config: config, self: config.Endpoint.GetNodeID()}
+	g := &Gateway{config: config, self: config.Endpoint.GetNodeID(), slowSources: peer.NewSlowPeers(config.Endpoint, config.Clock)}
 	if len(config.ClientLoops) >= largeNodeLoopCount {
 		// A node with 8 cores or more serves such a queue quickly, and its network alone may hold it.
 		g.admission.reads.MinQueueBytes = flow.LargeQueueBytes

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"iter"
+	"slices"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
@@ -22,20 +23,33 @@ func (g *Gateway) LocateCells(keys keyspace.Range, replicaName string) *cutlinev
 		if g.isReadLocally(current, cell, replicaName) {
 			continue
 		}
-		sources := directory.ListNodes(cell.Membership.Voters)
-		if replicaName != "" {
-			sources = append(sources, directory.ListNodes(cell.Membership.ListMirrors())...)
-		} else if mirror := g.selectRegionalMirror(cell); mirror != 0 {
-			sources = []directory.NodeID{mirror}
-		}
-		for _, source := range sources {
-			node := current.GetNode(source)
-			if (replicaName == "" || node.Name == replicaName) && !node.Retired && g.isHealthy(node.ID, cell.ID) {
-				location.Endpoints = append(location.Endpoints, node.ClientAddress)
-			}
+		for _, source := range g.listDirectSources(current, cell, replicaName) {
+			location.Endpoints = append(location.Endpoints, current.GetNode(source).ClientAddress)
 		}
 	}
 	return response
+}
+
+// listDirectSources returns the nodes from which a client should read cell: the regional mirror, or else the healthy
+// voters. Without either it returns the unhealthy replicas, because the client may reach a node that this one does not.
+func (g *Gateway) listDirectSources(current *directory.Directory, cell *directory.Cell, replicaName string) []directory.NodeID {
+	var healthyVoters, unhealthy []directory.NodeID
+	regionalMirror := g.selectRegionalMirror(cell)
+	for index, member := range slices.Concat(cell.Membership.Voters, cell.Membership.ListMirrors()) {
+		switch node := current.GetNode(member.GetNode()); {
+		case node.Retired || replicaName != "" && node.Name != replicaName:
+		case !g.isHealthy(node.ID, cell.ID):
+			unhealthy = append(unhealthy, node.ID)
+		case node.ID == regionalMirror || replicaName != "":
+			return []directory.NodeID{node.ID}
+		case index < len(cell.Membership.Voters):
+			healthyVoters = append(healthyVoters, node.ID)
+		}
+	}
+	if len(healthyVoters) > 0 {
+		return healthyVoters
+	}
+	return unhealthy
 }
 
 // findProbableLeader returns the leader that the local replica of cell follows, or else the voter to which

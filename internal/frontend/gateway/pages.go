@@ -61,7 +61,7 @@ func (r *pageRead) startAttempt() {
 func (r *pageRead) readFromPeer(target directory.NodeID, request replica.PageRequest, done func(*replica.Page, error)) {
 	config := &r.gateway.config
 	timeout := min(pageCallTimeout, r.deadline-config.Clock.GetElapsed())
-	finishRead := r.gateway.trackPeerRead(target, 0)
+	finishRead := r.gateway.slowSources.TrackCall(target, 0)
 	config.Endpoint.Call(target, peer.MethodReadPage, encodePageRequest(request), timeout, func(response []byte, err error) {
 		finishRead(err)
 		if err != nil {

@@ -85,12 +85,9 @@ func (g *Gateway) selectRelay(c *call, avoided directory.NodeID) directory.NodeI
 		}
 		return 0
 	}
-	for _, voter := range c.route.cell.Membership.Voters {
-		if node := voter.GetNode(); node != avoided && node != g.self && g.config.Endpoint.IsLive(node) {
-			return node
-		}
-	}
-	return 0
+	return g.findFastVoter(c.route.cell, 0, func(node directory.NodeID) bool {
+		return node != avoided && node != g.self && g.config.Endpoint.IsLive(node)
+	})
 }
 
 // selectLeaderRelay returns a voter that routes c if this node has no working link to leader, and otherwise 0.
@@ -102,7 +99,7 @@ func (g *Gateway) selectLeaderRelay(c *call, leader directory.NodeID) directory.
 	if c.scope != scopeOrigin && g.config.Endpoint.IsRegional(c.origin.address.Node) {
 		return 0
 	}
-	return findVoter(c.route.cell, int(c.failureCount), func(node directory.NodeID) bool {
+	return g.findFastVoter(c.route.cell, int(c.failureCount), func(node directory.NodeID) bool {
 		return node != g.self && g.hasWorkingLink(node)
 	})
 }

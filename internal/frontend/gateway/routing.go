@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/network/peer"
 )
 
 const (
@@ -156,16 +158,17 @@ func (f *FrontEnd) selectTarget(c *call) (directory.NodeID, callScope) {
 	}
 	// A client may give up before the second attempt, so the first must not take a link that drops large messages.
 	if c.failureCount == 0 {
-		if voter := findVoter(c.route.cell, 0, g.hasWorkingLink); voter != 0 {
+		if voter := g.findFastVoter(c.route.cell, 0, g.hasWorkingLink); voter != 0 {
 			return voter, scopeReplica
 		}
 	}
-	return g.selectVoter(c.route.cell, int(c.failureCount+c.failureCount/3)), scopeReplica
+	return g.findFastVoter(c.route.cell, int(c.failureCount+c.failureCount/3), endpoint.IsLive), scopeReplica
 }
 
 // isAvoided reports whether node, or the link to it, is too slow for the reads of a cell.
 func (g *Gateway) isAvoided(node directory.NodeID, cellID directory.GroupID) bool {
-	return g.config.Endpoint.IsAvoided(node, uint64(cellID)) || g.config.Endpoint.HasSaturatedLink(node)
+	endpoint := g.config.Endpoint
+	return endpoint.IsAvoided(node, uint64(cellID)) || endpoint.HasSaturatedLink(node) || peer.HasSlowRoundTrip(endpoint, node)
 }
 
 // isFarBehind reports whether this node has a replica of the cell that would delay a read for long.
@@ -226,6 +229,9 @@ func (g *Gateway) selectPairedNode(nodes []directory.NodeID, rotation int) direc
 		node := nodes[(int(g.self)+(rotation+offset)%candidateCount)%len(nodes)]
 		switch {
 		case !g.config.Endpoint.IsResponsive(node):
+		case peer.HasSlowRoundTrip(g.config.Endpoint, node):
+			// Any node can route a call, so a retry gains nothing from this one.
+			slowNode = cmp.Or(slowNode, node)
 		case rotation == 0 && g.config.Endpoint.IsAvoided(node, uint64(g.self)):
 			slowNode = node
 		default:
