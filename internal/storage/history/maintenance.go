@@ -53,10 +53,8 @@ func (h *History) runNextJob(retention *cut.Retention, isDiskFull bool) (hasRun 
 	var next *job
 	if p := h.newPlanner(files, retention); isDiskFull {
 		next = p.planFullDiskJob()
-	} else if next = p.planJob(); next == nil {
+	} else if next, err = h.planFittingJob(p); next == nil && err == nil {
 		next, err = p.planForeignKeyRemoval(version, retention.GetFloor(keyspace.Range{}), h.rangeSizes)
-	} else if err := h.checkJobSpace(next); err != nil {
-		return false, err
 	}
 	if next == nil {
 		return false, err
@@ -85,10 +83,25 @@ func (h *History) runNextJob(retention *cut.Retention, isDiskFull bool) (hasRun 
 	})
 }
 
-// checkJobSpace keeps a merge of deltas that cannot fit from taking the last free blocks from the flushes, at each
-// attempt. A base is always attempted, because it may be far smaller than its inputs, and may free their space.
-func (h *History) checkJobSpace(next *job) error {
-	if next.output.isBase || h.config.IsSpaceLow == nil || !h.config.IsSpaceLow() {
+// planFittingJob is planJob without a base at the head or a merge of deltas that cannot fit, which would take the
+// last free blocks from the flushes at each attempt. If only such a job is due, it returns the error of checkJobSpace.
+func (h *History) planFittingJob(p *planner) (*job, error) {
+	next := p.planJob()
+	err := h.checkJobSpace(p, next)
+	if err == nil {
+		return next, nil
+	}
+	p.skipsHeadBase = true
+	if next = p.planJob(); next != nil && h.checkJobSpace(p, next) == nil {
+		return next, nil
+	}
+	return nil, err
+}
+
+// checkJobSpace applies only while space is low, because its estimate may be too high. For the same reason it
+// accepts any base at or below the floor, which frees the space of its inputs.
+func (h *History) checkJobSpace(p *planner, next *job) error {
+	if next == nil || next.output.isBase && next.output.revision <= p.highestFloor || h.config.IsSpaceLow == nil || !h.config.IsSpaceLow() {
 		return nil
 	}
 	var outputBytes int64
@@ -96,6 +109,9 @@ func (h *History) checkJobSpace(next *job) error {
 		for _, file := range input.listFiles() {
 			outputBytes += file.size
 		}
+	}
+	if next.output.isBase {
+		outputBytes = min(outputBytes, p.liveBytes)
 	}
 	return h.config.Store.CheckSpace(outputBytes)
 }

@@ -50,6 +50,8 @@ type planner struct {
 	liveBytes    int64
 	// head is the chain of all keys at the head.
 	head chain
+	// skipsHeadBase makes planJob return the job that follows a base at the head.
+	skipsHeadBase bool
 }
 
 func (h *History) newPlanner(files *layout, retention *cut.Retention) *planner {
@@ -71,7 +73,7 @@ func (p *planner) planJob() *job {
 	if len(obsolete) > 0 {
 		return &job{obsolete: obsolete}
 	}
-	if p.isBaseDue(p.head) && !p.isHeadMostlyLive() {
+	if !p.skipsHeadBase && p.isBaseDue(p.head) && !p.isHeadMostlyLive() {
 		return p.newBaseJob(p.headRevision, p.head)
 	}
 	if narrowing != nil {
