@@ -51,9 +51,15 @@ func (c *testCluster) newPrincipal(name string, endpoints []string, grants ...st
 // changeAccess runs a command as the administrator, and waits until every node enforces the change.
 func (c *testCluster) changeAccess(arguments ...string) {
 	c.t.Helper()
-	// A busy machine can make a node appear down. A revocation exits 6 if that node has a root replica.
-	result, pendingNodes := c.runCommand(arguments...), []any{"a root replica"}
-	if result.exitCode != 6 || !strings.Contains(result.stderr, "the root has revoked the grant") {
+	// A busy machine can make a node appear down. A revocation exits 6 if that node has a root replica, and its
+	// repetition exits 3 once all of them have saved it.
+	result, repeatCount := c.runCommand(arguments...), 0
+	for ; result.exitCode == 6 && repeatCount < 3; repeatCount++ {
+		result.requireMessage(c.t, 6, "the root replicas on")
+		result = c.runCommand(arguments...)
+	}
+	pendingNodes := []any{"outside the root"}
+	if repeatCount == 0 || result.exitCode != 3 {
 		pendingNodes = getField[[]any](c.t, result.parseObject(c.t), "pending_nodes")
 	}
 	for attempt := 0; len(pendingNodes) > 0; attempt++ {

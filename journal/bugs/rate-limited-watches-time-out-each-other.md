@@ -11,4 +11,5 @@ progress, and the existing forms for `Changes` and `History`.
 
 **Cost.** A limited response can wait 50 ms longer. The progress of an idle watch waits for one response of each busy stream. Earlier Go clients ignore the field, and still time out.
 
-**Tests.** `grpcapi.TestRateLimitedWatchesTakeTurnsAndGetHeartbeats`, `client.TestWaitForRateLimitDoesNotEndWatch`.
+**Tests.** `grpcapi.TestRateLimitedWatchesTakeTurnsAndGetHeartbeats`, `client.TestWaitForRateLimitDoesNotEndWatch`,
+`tests.TestBusyWatchesOfRateLimitedPrincipalSlowDown`.
