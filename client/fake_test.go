@@ -25,11 +25,12 @@ const (
 
 // fakeNode is a Store server whose behavior a test scripts. Set its functions before start.
 type fakeNode struct {
-	// placement, leases, access and feed are optional.
+	// placement, leases, access, feed and cluster are optional.
 	placement cutlinev1.PlacementServer
 	leases    cutlinev1.LeasesServer
 	access    cutlinev1.AccessServer
 	feed      cutlinev1.FeedServer
+	cluster   cutlinev1.ClusterServer
 	cutlinev1.UnimplementedStoreServer
 	cutlinev1.UnimplementedBulkServer
 	// handleOperation returns the result, or nil to leave the operation unanswered.
@@ -81,6 +82,9 @@ func startNode(t testing.TB, node *fakeNode) *fakeNode {
 	}
 	if node.access != nil {
 		cutlinev1.RegisterAccessServer(node.server, node.access)
+	}
+	if node.cluster != nil {
+		cutlinev1.RegisterClusterServer(node.server, node.cluster)
 	}
 	if node.feed != nil {
 		cutlinev1.RegisterFeedServer(node.server, node.feed)

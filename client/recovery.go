@@ -6,6 +6,9 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
+
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
 
@@ -13,11 +16,14 @@ const (
 	// minRecoveryTimeout covers two surveys of unreachable nodes, and the wait between them.
 	minRecoveryTimeout   = 20 * time.Second
 	recoveryPollInterval = 200 * time.Millisecond
+	// minRootCoordinatorLevel is directory.FeatureLevelCheckedState, which the client must not import.
+	minRootCoordinatorLevel = 7
 )
 
 // Recover continues the cells of a prefix, or the root, that have lost their majority. Without
 // request.AcceptDataLoss it only returns the plan. Otherwise it waits until each group that has a source serves.
-// It fails with ErrConditionFailed if no group needs a recovery or has had one. It may be repeated after any error.
+// It fails with ErrConditionFailed if no group needs a recovery or has had one, or if a node of an earlier
+// release would recover the root. It may be repeated after any error.
 // If a group does not start in time, it returns the response so far together with ErrOutcomeUnknown.
 func (c *Client) Recover(ctx context.Context, request *cutlinev1.RecoverRequest) (*cutlinev1.RecoverResponse, error) {
 	response, err := c.callRecover(ctx, request)
@@ -59,7 +65,27 @@ func (c *Client) callRecover(
 ) (*cutlinev1.RecoverResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, c.getRecoveryTimeout())
 	defer cancel()
-	return callIdempotentChange[cutlinev1.RecoverResponse](ctx, c, cutlinev1.Placement_Recover_FullMethodName, request)
+	var change any = request
+	if request.GetRoot() && request.AcceptDataLoss {
+		change = guardedChange{request: request, checkNode: checkRootCoordinator}
+	}
+	return callIdempotentChange[cutlinev1.RecoverResponse](ctx, c, cutlinev1.Placement_Recover_FullMethodName, change)
+}
+
+// checkRootCoordinator fails if the node of channel would recover the root without checking the releases of the survivors.
+func checkRootCoordinator(ctx context.Context, channel *grpc.ClientConn) error {
+	described, err := cutlinev1.NewClusterClient(channel).DescribeNode(ctx, new(cutlinev1.DescribeNodeRequest))
+	switch identity := described.GetIdentity(); {
+	case cutlinev1.FindError(err) != nil:
+		return err
+	case err != nil:
+		return newUnavailable("the request was not sent: %s", status.Convert(err).Message())
+	case identity.GetFeatureLevel() < minRootCoordinatorLevel:
+		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED,
+			"node %q runs an earlier release, whose recovery of the root could reuse the IDs of lost nodes and principals; "+
+				"upgrade the surviving nodes, one at a time, and repeat the command", identity.GetName())
+	}
+	return nil
 }
 
 // newUnfinishedRecoveryError includes pollErr, the error of the last poll, unless that is nil.

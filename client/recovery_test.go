@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
 )
 
 // recoveringNode answers each request for a recovery with the next of states, and with an error for state 0.
@@ -72,4 +73,34 @@ func (n *startingNode) Recover(
 	}
 	group := &cutlinev1.GroupRecovery{Id: 2, State: cutlinev1.RecoveryState_RECOVERY_STATE_STARTING}
 	return &cutlinev1.RecoverResponse{Groups: []*cutlinev1.GroupRecovery{group}}, nil
+}
+
+// describedNode advertises featureLevel.
+type describedNode struct {
+	cutlinev1.UnimplementedClusterServer
+	featureLevel directory.FeatureLevel
+}
+
+func (n describedNode) DescribeNode(context.Context, *cutlinev1.DescribeNodeRequest) (*cutlinev1.DescribeNodeResponse, error) {
+	return &cutlinev1.DescribeNodeResponse{Identity: &cutlinev1.NodeIdentity{FeatureLevel: uint32(n.featureLevel)}}, nil
+}
+
+func TestRootRecoveryRefusesCoordinatorOfEarlierRelease(t *testing.T) {
+	for level, expected := range map[directory.FeatureLevel]struct {
+		err           error
+		acceptedCount int64
+	}{
+		directory.FeatureLevelLeases:       {err: ErrConditionFailed},
+		directory.FeatureLevelStrictApply:  {err: ErrConditionFailed},
+		directory.FeatureLevelCheckedState: {acceptedCount: 1},
+	} {
+		node := &recoveringNode{states: []cutlinev1.RecoveryState{cutlinev1.RecoveryState_RECOVERY_STATE_RECOVERED}}
+		address := startNode(t, &fakeNode{placement: node, cluster: describedNode{featureLevel: level}}).address
+		request := &cutlinev1.RecoverRequest{Target: &cutlinev1.RecoverRequest_Root{Root: true}, AcceptDataLoss: true}
+		_, err := newTestClient(t, Config{Endpoints: []string{address}}).Recover(t.Context(), request)
+		if count := node.acceptedCount.Load(); !errors.Is(err, expected.err) || count != expected.acceptedCount {
+			t.Errorf("at feature level %d, the error is %v after %d requests; expected %v after %d",
+				level, err, count, expected.err, expected.acceptedCount)
+		}
+	}
 }

@@ -13,5 +13,5 @@
 - **During an upgrade:** IDs still repeated below the feature level, which dead nodes never advertise. The recovery now enables that level itself, and is
   refused while a node that answers has not reported it. Refusing joins instead was rejected: the replicas of the dead nodes could then never be
   replaced. The cost is that survivors must be upgraded first, and other nodes before they return (`TestRootRecoveryDuringUpgradeReusesNoNodeID`).
-- **Limits:** A node of an earlier release that receives the command does neither. A node whose join was lost returns only after a member that knew of the
+- **Limits:** A node of an earlier release that receives the command does neither, so [the client refuses it](recover-root-through-old-node-skips-upgrade-check.md). A node whose join was lost returns only after a member that knew of the
   join has returned.
