@@ -103,7 +103,7 @@ func (n *Node) updateDiskUnless(mayDefer func(current *directory.Directory) bool
 	if current := n.GetDirectory(); current.Version != n.savedVersion && !mayDefer(current) {
 		if err = n.replaceSavedDirectory(current); err == nil {
 			n.savedVersion, n.savedDirectory, n.savedAt = current.Version, current, n.clock.GetElapsed()
-			n.savedRecoveryVersion.Store(current.RecoveryVersion)
+			n.directoryOnDisk.Store(current)
 			err = errors.Join(disk.removeReplacedData(current), disk.upgradeIdentity(current))
 		}
 	} else if disk.isRestored && !slices.ContainsFunc(n.Host.ListGroups(), func(group *multiraft.Group) bool { return !group.IsRecovered() }) {

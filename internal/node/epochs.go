@@ -30,9 +30,11 @@ type epochState struct {
 	// pendingSources holds the cells whose empty source is being created.
 	pendingSources map[directory.GroupID]bool
 	// unloadedStarts holds the first keys that findOwnerOfUnloaded has read, and nil while it reads.
-	unloadedStarts map[directory.GroupID][]byte
-	// isolationWarning is safe for concurrent use.
-	isolationWarning sync.Once
+	unloadedStarts          map[directory.GroupID][]byte
+	isPendingCheckScheduled bool
+	// The remaining fields are safe for concurrent use.
+	pendingRecoveries                pendingRecoveries
+	isolationWarning, pendingWarning sync.Once
 }
 
 // startRecoveryService must precede the start of the endpoint and of the host.
@@ -42,9 +44,9 @@ func (n *Node) startRecoveryService() {
 		Loop:         n.config.Executors.NewExecutor("epochs", 1),
 		FeatureLevel: n.getSupportedFeatureLevel(),
 		GetDirectory: n.GetDirectory, AcceptDirectory: n.acceptDirectory, GetLatestCut: n.rootService.GetLatestCut,
-		GetSavedRecoveryVersion: n.savedRecoveryVersion.Load,
+		GetSavedRecoveryVersion: n.getSavedRecoveryVersion, StorePending: n.storePendingRecovery,
 	})
-	n.savedRecoveryVersion.Store(n.GetDirectory().RecoveryVersion)
+	n.startPendingRecoveries()
 	n.peerRecoveryVersions = make(map[directory.NodeID]uint64)
 	n.endpoint.SetRecoverySource(n.getRootRecoveryVersion)
 	n.unloadedStarts = make(map[directory.GroupID][]byte)
@@ -101,7 +103,12 @@ func (n *Node) mayBeSuperseded(group *multiraft.Group, newest directory.Membersh
 	knowsRecoveries := n.endpoint.KnowsAllRecoveries() ||
 		hasMirrors && n.endpoint.KnowsRecoveriesOf(newest.ListReplicas())
 	current := n.GetDirectory()
-	if group.GetID() == directory.RootGroupID || knowsRecoveries && current.RecoveryVersion == 0 {
+	switch {
+	case group.GetID() == directory.RootGroupID:
+		return false
+	case !group.IsAdmitted() && len(n.pendingRecoveries.listUnresolved(current)) > 0:
+		return true
+	case knowsRecoveries && current.RecoveryVersion == 0:
 		return false
 	}
 	owner := n.findOwner(current, group.GetID())

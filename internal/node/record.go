@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/muralto/cutline/internal/control/recovery"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/network/peer"
 	"github.com/muralto/cutline/internal/platform/codec"
@@ -24,6 +25,8 @@ type nodeRecord struct {
 	Witnessed []peer.Witnessed `json:"witnessed"`
 	// LastTime is a recent valid cluster time, or 0.
 	LastTime int64 `json:"last_time"`
+	// PendingRecoveries holds those that the saved directory does not resolve.
+	PendingRecoveries []recovery.Pending `json:"pending_recoveries,omitempty"`
 }
 
 func (r nodeRecord) encodeRecord() wal.Record {
@@ -44,6 +47,7 @@ func decodeNodeRecord(records []wal.Record) (decoded nodeRecord, err error) {
 // saveRecord appends the node record, and schedules the next one once it is durable.
 func (n *Node) saveRecord() {
 	n.record.Witnessed = n.endpoint.ListWitnessed()
+	n.record.PendingRecoveries = n.listUnsavedRecoveries()
 	if now, isValid := n.clock.GetClusterTime(); isValid {
 		n.record.LastTime = now
 	}

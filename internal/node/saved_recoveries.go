@@ -15,13 +15,15 @@ import (
 //   - The directory of a recovered root follows the start of its epoch, so a root replica also reports that of its log.
 
 type savedRecoveries struct {
-	// savedRecoveryVersion is the RecoveryVersion of the saved directory. It is safe for concurrent use.
-	savedRecoveryVersion atomic.Uint64
-	// peerRecoveryVersions holds that of other nodes, and queriedAtCheck the epochState.checkCount of the last queries
-	// for it. Both belong to controlLoop.
+	// directoryOnDisk is safe for concurrent use.
+	directoryOnDisk atomic.Pointer[directory.Directory]
+	// peerRecoveryVersions holds its RecoveryVersion on other nodes, and queriedAtCheck the epochState.checkCount of the
+	// last queries for that. Both belong to controlLoop.
 	peerRecoveryVersions map[directory.NodeID]uint64
 	queriedAtCheck       int
 }
+
+func (n *Node) getSavedRecoveryVersion() uint64 { return n.directoryOnDisk.Load().RecoveryVersion }
 
 // isRecoverySaved reports whether this node may start the epochs of cells in current. If not, it asks the root voters.
 func (n *Node) isRecoverySaved(current *directory.Directory) bool {
@@ -29,7 +31,7 @@ func (n *Node) isRecoverySaved(current *directory.Directory) bool {
 		return n.peerRecoveryVersions[voter.GetNode()] >= current.RecoveryVersion
 	}
 	if current.Root.HasQuorum(hasSaved) {
-		return n.savedRecoveryVersion.Load() >= current.RecoveryVersion
+		return n.getSavedRecoveryVersion() >= current.RecoveryVersion
 	}
 	if n.queriedAtCheck == n.checkCount {
 		return false

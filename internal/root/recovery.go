@@ -18,6 +18,14 @@ func (c *Client) RecoverCells(
 	startCall(c, nil, timeout, newChange(state.Change{RecoverCells: recoveries}), directory.Decode, done)
 }
 
+// GetCommittedDirectory returns the directory after every entry that the leader had proposed before this call. A
+// confirmed read would omit the uncommitted ones, so it commits a recovery into epoch 0, which every release ignores.
+func (c *Client) GetCommittedDirectory(timeout time.Duration, done func(*directory.Directory, error)) {
+	cluster := c.config.GetDirectory()
+	membership := directory.Membership{Voters: []directory.ReplicaID{directory.NewReplicaID(cluster.Nodes[0].ID, 1)}}
+	c.RecoverCells([]state.CellRecovery{{Cell: cluster.Cells[0].ID, Membership: membership}}, timeout, done)
+}
+
 // MergeLostChanges adds lost to the directory. It needs directory.FeatureLevelStrictApply.
 func (c *Client) MergeLostChanges(lost *directory.LostChanges, timeout time.Duration, done func(error)) {
 	c.applyChange(nil, state.Change{MergeLostChanges: lost}, timeout, done)

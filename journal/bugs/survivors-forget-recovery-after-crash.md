@@ -14,7 +14,20 @@ command that fails leaves a reserved term, and returning nodes would wait for a 
 **Cost.** A recovery of cells waits for the next sync of the root's nodes, up to 1 s, and for a root majority that fails in that time. Root nodes of earlier releases
 count as having saved it.
 
-**What remains.** Lost voters that restart after the decision of the root, but before any node that they ask has it, serve until it arrives. The command has not ended then.
-That is the case of a majority that still runs: to exclude it, every restart of a cell would need the root, which I8 forbids.
+**Second case.** That fix was incomplete. If the survivors crashed after the decision of the root and before any node had saved it, the lost voters served for 3 s, and
+168 to 204 acknowledged puts were lost. The decision can take effect once it is in the log of the root, so the survivors must know before that. The command now stores a
+*pending recovery* (its first cell and epoch) in the WAL record of every node that answers, and needs the sources and a root majority. Stamp replies carry it. A node
+with an unresolved one lets no restarted cell replica vouch for another. A directory with that epoch resolves it. Otherwise the node waits 8 s, which exceeds the
+command's call to the root, and commits an empty change: a directory after it that lacks the epoch proves that the command has failed.
 
-**Tests.** `TestSurvivorsRememberStartedEpochOfCell` and `TestSurvivorRemembersStartedEpochOfRoot`.
+Reporting the log of the root replicas alone was rejected: a mirror's reply suffices for a returning cell, without the root (I8). Reporting a higher
+`RecoveryVersion` was rejected: it blocks the verification of the whole disk, and so the root that could resolve it.
+
+The cost is one more round of calls and fsyncs for each command. After an interrupted command, any cell whose majority restarts needs the root and up to 8 s more.
+Nodes of earlier releases store nothing, and 7437957 treats a node with a pending recovery as silent.
+
+**What remains.** Lost voters that restart before the command has stored the pending recovery are a majority that still runs. The root refuses the recovery once they have reported a
+position. A call to the root that is delayed by more than a second beyond its timeout can follow the empty change, with the same result.
+
+**Tests.** `TestSurvivorsRememberStartedEpochOfCell`, `TestSurvivorRemembersStartedEpochOfRoot`, `TestSurvivorsRememberDecidedRecovery` and
+`TestPendingRecoveryWithoutDecisionIsAbandoned`.

@@ -15,6 +15,8 @@ type call struct {
 	GetDirectory bool `json:"get_directory,omitempty"`
 	// GetSavedVersion asks for a savedVersion.
 	GetSavedVersion bool `json:"get_saved_version,omitempty"`
+	// StorePending gets a nodeReport from releases up to 7437957, which thus count as having stored it.
+	StorePending *Pending `json:"store_pending,omitempty"`
 	// ReserveEpoch and StartEpoch concern the root replica. StartEpoch comes with Directory.
 	ReserveEpoch directory.Epoch       `json:"reserve_epoch,omitempty"`
 	StartEpoch   *directory.Membership `json:"start_epoch,omitempty"`
@@ -57,6 +59,8 @@ func (s *Service) serveCall(_ directory.NodeID, payload []byte, respond func([]b
 			respond(s.config.GetDirectory().Encode(), nil)
 		case request.GetSavedVersion:
 			respond(json.Marshal(savedVersion{RecoveryVersion: new(s.config.GetSavedRecoveryVersion())}))
+		case request.StorePending != nil:
+			s.config.StorePending(*request.StorePending, func() { respond(nil, nil) })
 		case request.ReserveEpoch != 0 || request.StartEpoch != nil:
 			s.serveRootCall(&request, func(err error) { respond(nil, err) })
 		default:

@@ -2,7 +2,7 @@
 // node. The node that receives the command surveys all replicas (survey.go), selects a source for each group
 // (plan.go, plan_cells.go), and makes that decision durable:
 //
-//   - For cells, in one change of the root. Each node then acts on the directory by itself.
+//   - For cells, in one change of the root, after pending.go. Each node then acts on the directory by itself.
 //   - For the root, on its surviving replicas.
 //
 // The service itself keeps no durable state, so a command may fail at any point, and be repeated on any node.
@@ -44,6 +44,8 @@ type Config struct {
 	GetLatestCut func() *cut.Cut
 	// GetSavedRecoveryVersion returns the RecoveryVersion of the directory on the disk of the node.
 	GetSavedRecoveryVersion func() uint64
+	// StorePending makes the node report pending to starting nodes, and calls done, on any goroutine, once that is durable.
+	StorePending func(pending Pending, done func())
 	// AcceptDirectory makes the node adopt a directory, unless it has a newer one.
 	AcceptDirectory func(*directory.Directory)
 }
@@ -118,12 +120,11 @@ func (c *command) executePlan(planned *plan) {
 	case planned.root != nil:
 		c.recoverRoot(planned)
 	default:
-		c.recoverCells(planned)
+		c.storePending(planned, func(timeout time.Duration) { c.recoverCells(planned, timeout) })
 	}
 }
 
-func (c *command) recoverCells(planned *plan) {
-	timeout := c.deadline - c.config.Clock.GetElapsed()
+func (c *command) recoverCells(planned *plan, timeout time.Duration) {
 	c.config.Root.RecoverCells(planned.cells, timeout, func(current *directory.Directory, err error) {
 		if err != nil {
 			c.done(nil, err)

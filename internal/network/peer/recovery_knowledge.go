@@ -24,8 +24,10 @@ type recoveryKnowledge struct {
 	reportedVersion atomic.Uint64
 	// hasRemoteReply is set by a reply from another region, and hasCompleteReply if its sender knew all recoveries.
 	hasRemoteReply, hasCompleteReply bool
-	// getStoredVersion may be nil, and does not change after Start.
+	// The functions may be nil, and do not change after Start.
 	getStoredVersion func() uint64
+	encodePending    func() []byte
+	adoptPending     func([]byte) bool
 }
 
 // recoveryQueryState belongs to one peer.
@@ -37,6 +39,13 @@ type recoveryQueryState struct {
 // that its directory may still lack. It must precede Start.
 func (e *Endpoint) SetRecoverySource(getVersion func() uint64) {
 	e.recoveries.getStoredVersion = getVersion
+}
+
+// SetPendingRecoveryHandlers makes the replies of this node carry the result of encodePending, which is empty unless the
+// root may have recorded a recovery that the directory lacks. adoptPending receives such a result from a peer before its
+// reply counts, and reports whether it is valid. Both run on any goroutine. The call must precede Start.
+func (e *Endpoint) SetPendingRecoveryHandlers(encodePending func() []byte, adoptPending func([]byte) (isValid bool)) {
+	e.recoveries.encodePending, e.recoveries.adoptPending = encodePending, adoptPending
 }
 
 // getRecoveryVersion returns the version of the last recovery of which this node knows.

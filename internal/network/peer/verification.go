@@ -115,14 +115,19 @@ func (e *Endpoint) sendStampQuery(witness directory.NodeID) {
 
 // handleStampQuery replies with the start ID of the query, and the Stamp that this node holds for sender.
 func (e *Endpoint) handleStampQuery(sender *peerState, queryStamp Stamp, payload []byte) {
-	// This is read first, so that the version below is at least as new.
+	// These are read first, so that the version below is at least as new.
 	knowsAllRecoveries := e.KnowsAllRecoveries()
+	var pendingRecoveries []byte
+	if encodePending := e.recoveries.encodePending; encodePending != nil {
+		pendingRecoveries = encodePending()
+	}
 	sender.witnessMutex.Lock()
 	defer sender.witnessMutex.Unlock()
 	reply := sender.stamp.appendTo(appendFixed(nil, queryStamp.StartID))
 	reply = appendFixed(reply, e.getRecoveryVersion())
 	if len(payload) > 0 {
-		reply = codec.AppendBool(reply, knowsAllRecoveries)
+		// 7437957 drops a reply with pendingRecoveries, and so treats this node as silent.
+		reply = append(codec.AppendBool(reply, knowsAllRecoveries), pendingRecoveries...)
 	}
 	e.Send(sender.id, kindStampReply, reply)
 }
@@ -133,8 +138,12 @@ func (e *Endpoint) handleStampReply(sender *peerState, payload []byte) {
 	seen := readStamp(reader)
 	recoveryVersion := readFixed(reader)
 	knowsAllRecoveries := reader.HasMore() && reader.ReadBool()
+	pendingRecoveries := reader.ReadRest()
 	// A delayed reply to an earlier start omits what the witness has seen since.
 	if reader.Finish() != nil || startID != e.GetStartID() {
+		return
+	}
+	if adoptPending := e.recoveries.adoptPending; len(pendingRecoveries) > 0 && adoptPending != nil && !adoptPending(pendingRecoveries) {
 		return
 	}
 	e.config.Loop.Post(func() {
