@@ -81,11 +81,20 @@ func (n *Node) checkConfirmation() {
 }
 
 func (n *Node) describeUnconfirmedCopy() string {
-	if !n.Host.IsUnconfirmedCopy() || !slices.ContainsFunc(n.Host.ListGroups(), (*multiraft.Group).NeedsConfirmedCopies) {
+	var problem string
+	switch {
+	case !n.Host.IsUnconfirmedCopy():
+		return ""
+	case slices.ContainsFunc(n.Host.ListGroups(), (*multiraft.Group).NeedsConfirmedCopies):
+		problem = "like most voters of its groups, so those may lack acknowledged writes and serve nothing: " +
+			"stop these nodes and start them on their original directories"
+	case slices.ContainsFunc(n.Host.ListGroups(), (*multiraft.Group).IsAdmissionDeferred):
+		problem = "and none of its replicas serves while the silent voters of one of its groups may be copies too: " +
+			"start those voters, or start this node on its original directory"
+	default:
 		return ""
 	}
-	return fmt.Sprintf("runs on an unconfirmed copy of its data directory, like most voters of its groups, so those "+
-		"may lack acknowledged writes and serve nothing: stop these nodes and start them on their original directories, "+
+	return fmt.Sprintf("runs on an unconfirmed copy of its data directory, %s, "+
 		"or, if the copy is current or the later writes may be lost, create the file %s in its data directory",
-		ConfirmationFileName)
+		problem, ConfirmationFileName)
 }

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"sync/atomic"
@@ -10,6 +11,9 @@ import (
 
 	"github.com/muralto/cutline/internal/model/directory"
 )
+
+// deferralWarningDelay exceeds the time in which running voters reply after a start.
+const deferralWarningDelay = 5 * time.Second
 
 // admission enforces I10: a replica that has lost acknowledged entries or votes never votes or acknowledges
 // under its old ID.
@@ -34,6 +38,8 @@ import (
 //     which a restart forgets.
 //  5. If A and B are both copies, no reply may cover entry 20, and a current copy looks the same. No copy is therefore
 //     admitted while a majority of the voters are copies that have neither recovered nor been confirmed by an operator.
+//     Until a node can exclude that for all its voters, it admits no other replica either: the first admission makes
+//     peers keep the stamps of the copy, after which the original directory counts as rolled back.
 //
 // testdata/scripts/admission has a script for each rule but the fourth.
 type admission struct {
@@ -44,6 +50,11 @@ type admission struct {
 	isRecovered atomic.Bool
 	// hasCopiedMajority is the last result of rule 5, and is shared likewise.
 	hasCopiedMajority atomic.Bool
+	// excludesCopiedMajority is set if no further reply can set hasCopiedMajority for a voter, and isDeferred if only
+	// the replies of another group have been missing for deferralWarningDelay. Both are shared likewise.
+	excludesCopiedMajority, isDeferred atomic.Bool
+	// deferredAt is the time since which that holds, or 0.
+	deferredAt time.Duration
 
 	// isSuspect selects rules 2 and 3.
 	isSuspect bool
@@ -79,6 +90,24 @@ func (g *Group) IsRecovered() bool { return g.admission.isRecovered.Load() }
 // copies. It is safe for concurrent use.
 func (g *Group) NeedsConfirmedCopies() bool {
 	return g.admission.hasCopiedMajority.Load() && !g.IsAdmitted()
+}
+
+// IsAdmissionDeferred reports whether the admission waits because another group of the node may have a majority of
+// copies. It is safe for concurrent use.
+func (g *Group) IsAdmissionDeferred() bool { return g.admission.isDeferred.Load() && !g.IsAdmitted() }
+
+// mayNeedOriginalDirectory reports whether the original of this copy can still return, and a group may depend on that.
+func (h *Host) mayNeedOriginalDirectory() (isNeeded bool) {
+	if !h.IsUnconfirmedCopy() {
+		return false
+	}
+	for _, group := range *h.groups.Load() {
+		if group.IsAdmitted() {
+			return false
+		}
+		isNeeded = isNeeded || !group.admission.excludesCopiedMajority.Load()
+	}
+	return isNeeded
 }
 
 // ConfirmCopy records that an operator vouches for the copied data directory.
@@ -123,11 +152,13 @@ func (a *admission) handleTick(now time.Duration) {
 	switch {
 	case g.fence.isFenced():
 		a.hasCopiedMajority.Store(false)
+		a.excludesCopiedMajority.Store(true)
+		a.isDeferred.Store(false)
 	case g.IsAdmitted():
 		if !g.IsRecovered() && a.hasRecoveredLosses() {
 			a.isRecovered.Store(true)
 		}
-	case a.hasRequiredReplies():
+	case a.hasRequiredReplies() && !a.deferAdmission(now):
 		a.admitReplica(now)
 	default:
 		// The highest generation comes from whichever witness replies, so all are asked.
@@ -162,11 +193,28 @@ func (a *admission) hasRequiredReplies() bool {
 			missingCount++
 		}
 	}
-	// The operator who has made this replica the source of a recovery has accepted its losses.
-	isNewSource := membership.IsEpochStart() && membership.GetEpoch() > a.group.GetMembership().GetEpoch()
-	a.hasCopiedMajority.Store(a.needsFloors() && !isNewSource && membership.HasQuorum(a.isUnconfirmedVoter))
+	appliesCopyRule := a.needsFloors() && !a.isNewSource()
+	a.hasCopiedMajority.Store(appliesCopyRule && membership.HasQuorum(a.isUnconfirmedVoter))
+	mayBeCopy := func(voter directory.ReplicaID) bool { return !hasReplied(voter) || a.isUnconfirmedVoter(voter) }
+	a.excludesCopiedMajority.Store(!appliesCopyRule || !membership.IsVoter(a.group.replicaID) || !membership.HasQuorum(mayBeCopy))
 	return membership.HasQuorum(hasReplied) && (missingCount == 0 || !a.isSuspect) && !a.hasCopiedMajority.Load() &&
 		a.group.host.config.Endpoint.IsDiskVerified()
+}
+
+// isNewSource reports whether an operator has made this replica the source of a recovery, and so accepted its losses.
+func (a *admission) isNewSource() bool {
+	membership := a.group.changes.getNewestMembership()
+	return membership.IsEpochStart() && membership.GetEpoch() > a.group.GetMembership().GetEpoch()
+}
+
+// deferAdmission applies the second part of rule 5 to a replica that has its replies, and reports whether it must wait.
+func (a *admission) deferAdmission(now time.Duration) bool {
+	if a.isNewSource() || !a.group.host.mayNeedOriginalDirectory() {
+		return false
+	}
+	a.deferredAt = cmp.Or(a.deferredAt, now)
+	a.isDeferred.Store(now >= a.deferredAt+deferralWarningDelay)
+	return true
 }
 
 func (a *admission) isUnconfirmedVoter(voter directory.ReplicaID) bool {

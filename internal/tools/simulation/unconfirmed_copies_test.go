@@ -120,3 +120,22 @@ func TestAcceptedCopyGetsNewReplicaFromMajority(t *testing.T) {
 		})
 	})
 }
+
+// The region also has a root replica and mirrors, whose groups have no copied majority.
+func TestRegionReturnsFromUnconfirmedCopies(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) {
+		s.MirrorPrefix("r00", "r02")
+		copied, key := s.ListRegionNodes(2), formatKey(s.cell, "kept")
+		write := s.waitForPut(failoverTimeout, key, s.Nodes...)
+		intactImages := stopNodes(copied...)
+		// The first copy cannot tell that the other two will follow.
+		startOnWrongDirectories((*environment.Disk).RestoreFiles, intactImages, copied[0])
+		s.requireUnconfirmedCopies(key)
+		s.Scheduler.RunFor(5 * time.Second)
+		s.requireUnconfirmedCopies(key, copied[0])
+		startOnWrongDirectories((*environment.Disk).RestoreFiles, intactImages, copied[1:]...)
+		s.requireUnconfirmedCopies(key, copied...)
+		restartOnIntactDisks(intactImages, copied...)
+		s.requireRecovery([]*checker.Operation{write})
+	})
+}
