@@ -4,11 +4,17 @@ import (
 	"encoding/json"
 	"time"
 
+	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/network/peer"
 )
 
-const callTimeout = 2 * time.Second
+const (
+	callTimeout = 2 * time.Second
+	// startTimeout bounds the repetitions of StartEpoch, which continue after the call has timed out.
+	startTimeout       = 30 * time.Second
+	startRetryInterval = 50 * time.Millisecond
+)
 
 // call is a request to another node. Without any field, it asks for a nodeReport.
 type call struct {
@@ -75,6 +81,7 @@ func (s *Service) serveRootCall(request *call, done func(error)) {
 		done(newUnavailableError("the node has no root replica"))
 		return
 	}
+	s.rootCallCount++
 	if request.ReserveEpoch != 0 {
 		group.ReserveEpoch(request.ReserveEpoch, func(isReserved bool) {
 			if isReserved {
@@ -91,5 +98,25 @@ func (s *Service) serveRootCall(request *call, done func(error)) {
 		return
 	}
 	s.config.Clock.PermitStartAlone()
-	group.StartEpoch(*request.StartEpoch, newest, func() { done(nil) })
+	s.startRootEpoch(group, *request.StartEpoch, newest, done)
+}
+
+// startRootEpoch repeats group.StartEpoch while the replica loads, which on a copied directory begins only with the
+// first call. The call of a later command ends that, because its epoch may get another source.
+func (s *Service) startRootEpoch(
+	group *multiraft.Group, first directory.Membership, cluster *directory.Directory, done func(error),
+) {
+	callCount, deadline := s.rootCallCount, s.config.Clock.GetElapsed()+startTimeout
+	var attemptStart func()
+	attemptStart = func() {
+		switch {
+		case group.GetMembership().GetEpoch() >= first.GetEpoch():
+			done(nil)
+		case s.rootCallCount != callCount || s.config.Clock.GetElapsed() >= deadline:
+			done(newUnavailableError("the root replica has not started epoch %d", first.GetEpoch()))
+		default:
+			group.StartEpoch(first, cluster, func() { s.config.Loop.PostAfter(startRetryInterval, attemptStart) })
+		}
+	}
+	attemptStart()
 }

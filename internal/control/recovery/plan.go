@@ -167,11 +167,16 @@ func (s *survey) getNewestMembership(group directory.GroupID, recorded directory
 
 // hasMajority reports whether group, whose newest membership is given, can elect a leader without a recovery.
 func (s *survey) hasMajority(group directory.GroupID, membership directory.Membership) bool {
+	hasLeftEpoch := func(voter directory.ReplicaID) bool {
+		// No directory records an epoch of the root before its start, so nothing but another command completes it.
+		found := s.findReplica(group, voter.GetNode())
+		return group == directory.RootGroupID && found != nil && found.NewestEpoch > membership.GetEpoch()
+	}
 	canVote := func(voter directory.ReplicaID) bool {
 		// A restored disk waits for every voter. A node that lacks the replica is about to apply a split, because
 		// membership is at least as new as each tombstone.
 		found := s.findReplica(group, voter.GetNode())
-		return s.reports[voter.GetNode()] != nil && (found == nil || found.Data != multiraft.DataUnverified)
+		return s.reports[voter.GetNode()] != nil && (found == nil || found.Data != multiraft.DataUnverified) && !hasLeftEpoch(voter)
 	}
 	canLead := func(voter directory.ReplicaID) bool {
 		candidate := s.findReplica(group, voter.GetNode())
@@ -186,7 +191,7 @@ func (s *survey) hasMajority(group directory.GroupID, membership directory.Membe
 	}
 	isSilent := func(voter directory.ReplicaID) bool { return s.reports[voter.GetNode()] == nil }
 	voters := membership.ListVoters()
-	if !slices.ContainsFunc(voters, isSilent) && !membership.HasQuorum(canVote) {
+	if !slices.ContainsFunc(voters, isSilent) && !slices.ContainsFunc(voters, hasLeftEpoch) && !membership.HasQuorum(canVote) {
 		// The whole cluster was restored, and its replicas are about to admit each other.
 		return true
 	}
@@ -268,7 +273,7 @@ func compareLastEntries(left, right *replicaReport) int {
 func (s *survey) findUnusedEpoch(group directory.GroupID, recorded directory.Membership) (directory.Epoch, error) {
 	used := s.getNewestMembership(group, recorded).GetEpoch()
 	for _, survivor := range s.replicas[group] {
-		used = max(used, survivor.Membership.GetEpoch(), directory.GetTermEpoch(survivor.Term))
+		used = max(used, survivor.Membership.GetEpoch(), survivor.NewestEpoch, directory.GetTermEpoch(survivor.Term))
 	}
 	if used >= directory.MaxEpoch {
 		return 0, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID,

@@ -54,8 +54,9 @@ type Config struct {
 type Service struct {
 	config            Config
 	isReportingLosses atomic.Bool
-	// inspections belongs to Config.Loop.
-	inspections map[directory.GroupID]*inspection
+	// The remaining fields belong to Config.Loop. rootCallCount counts the calls that reserve or start an epoch.
+	rootCallCount uint64
+	inspections   map[directory.GroupID]*inspection
 }
 
 // New returns a Service that is registered with config.Endpoint.
