@@ -9,13 +9,17 @@ import (
 	"github.com/muralto/cutline/internal/platform/codec"
 )
 
+// announcedOffset is below the distance between the ends of two lost intervals. Releases up to 7437957 apply it too.
+const announcedOffset = 1
+
 // barrierState holds the steps of the recovery barrier (package leases) that the cell has applied.
 type barrierState struct {
 	// recoveryVersion is the highest of any lease.ActionAnnounceRecovery.
 	recoveryVersion uint64
 	// minLiveRevision is the lowest revision of a lease check that is not stale.
 	minLiveRevision int64
-	// settledThrough is the end of the last lost interval whose barrier is complete.
+	// settledThrough is the end of the last lost interval whose barrier is complete, plus announcedOffset if that
+	// barrier has reached every cell, instead of timing out.
 	settledThrough int64
 }
 
@@ -51,6 +55,15 @@ func (c *Cell) GetRecoveryVersion() uint64 { return c.expiry.barrier.recoveryVer
 func (c *Cell) FindUnsettledLoss() (lostThrough int64) {
 	if count := len(c.lostIntervals); count > 0 && c.lostIntervals[count-1].Through > c.expiry.barrier.settledThrough {
 		return c.lostIntervals[count-1].Through
+	}
+	return 0
+}
+
+// FindUnannouncedLoss returns the EndRevision of a lease.ActionSettleRecovery which records that every cell knows of the
+// last recovery of this one. It returns 0 if that is recorded, or the cell was never recovered.
+func (c *Cell) FindUnannouncedLoss() (endRevision int64) {
+	if count := len(c.lostIntervals); count > 0 && c.lostIntervals[count-1].Through >= c.expiry.barrier.settledThrough {
+		return c.lostIntervals[count-1].Through + announcedOffset
 	}
 	return 0
 }

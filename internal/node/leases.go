@@ -19,7 +19,7 @@ func (n *Node) newExpiryConfig() replica.ExpiryConfig {
 		ReleaseLease: func(id int64, ended lease.Lease, recoveryVersion uint64) int {
 			return n.Leases.ReleaseLease(id, ended, recoveryVersion)
 		},
-		AdvanceBarrier: func(recoveryVersion uint64) bool { return n.Leases.AdvanceBarrier(recoveryVersion) },
+		AdvanceBarrier: func(recoveryVersion uint64) (bool, bool) { return n.Leases.AdvanceBarrier(recoveryVersion) },
 		AnnounceRecovery: func(recoveryVersion uint64, ranges []keyspace.Range) bool {
 			return n.Leases.AnnounceRecovery(recoveryVersion, ranges)
 		},

@@ -20,6 +20,6 @@ cell still copies to its second voter. Holding it by commit delays was built and
 **Remaining limit.** The end of a lease in the earlier epoch is a lost write. After a whole TTL without a confirmed renewal, the lease can continue without those keys.
 
 **Cost.** For about a second after a recovery, a node with the earlier directory has its leased writes refused, and they are retried. The first renewal of
-an earlier lease waits for one write to each cell of its keys. The leader's node keeps that knowledge in memory, so it needs those cells again after a restart, a failover or another recovery.
+an earlier lease waits for one write to each cell of its keys. A new leader repeats those writes until the barrier has [reached every cell](recovered-lease-needs-remote-region-after-restart.md).
 
 **Test.** `TestEarlierEpochDeletesNoKeyOfLiveLease`, `TestRenewalAfterRecoveryIsUnconfirmedWhileCellOfKeyIsIsolated`.

@@ -33,8 +33,8 @@ type ExpiryConfig struct {
 	// the lease is gone. recoveryVersion is that of a directory in which the leader's epoch is current.
 	ReleaseLease func(id int64, ended lease.Lease, recoveryVersion uint64) (cellCount int)
 	// AdvanceBarrier continues the barrier of the recoveries through recoveryVersion, and reports whether it
-	// is complete. It must not block.
-	AdvanceBarrier func(recoveryVersion uint64) (isComplete bool)
+	// is complete, and whether that is because every cell has applied it. It must not block.
+	AdvanceBarrier func(recoveryVersion uint64) (isComplete, hasReachedAllCells bool)
 	// AnnounceRecovery reports whether all cells of ranges refuse the releases from before recoveryVersion, and
 	// otherwise starts to tell them. It must not block or retain ranges.
 	AnnounceRecovery func(recoveryVersion uint64, ranges []keyspace.Range) (isComplete bool)

@@ -83,8 +83,11 @@ func (r *replica) checkRecoveryVersion(cluster *directory.Directory, id int64, v
 
 // mayConfirmRenewal applies rule 3. The renewal takes effect in either case, so the lease keeps its other keys.
 func (r *replica) mayConfirmRenewal(leaseKey []byte) bool {
+	if !r.awaitsAnnouncement() {
+		return true
+	}
 	ranges := r.cell.ListRangesOfRecoveredLease(leaseKey)
-	if len(ranges) == 0 || !r.mayProposeLeaseCommands() || !r.manager.hasFeatureLevel(directory.FeatureLevelStrictApply) {
+	if len(ranges) == 0 || !r.mayProposeLeaseCommands() {
 		return true
 	}
 	cluster := r.findCurrentDirectory()
@@ -106,14 +109,29 @@ func (r *replica) awaitsBarrier() bool {
 	return r.cell.FindUnsettledLoss() != 0 && r.manager.hasFeatureLevel(directory.FeatureLevelStrictApply)
 }
 
-// settleRecovery drives the barrier of a recovered cell, and proposes its completion.
+// awaitsAnnouncement reports whether some cell may not know of the last recovery of this one. That outlasts
+// awaitsBarrier if the barrier has timed out.
+func (r *replica) awaitsAnnouncement() bool {
+	return r.cell.FindUnannouncedLoss() != 0 && r.manager.hasFeatureLevel(directory.FeatureLevelStrictApply)
+}
+
+// settleRecovery drives the barrier of a recovered cell, and proposes its completion. After a timeout, a cell of leases
+// continues until the barrier has reached every cell, so that later leaders confirm renewals without other cells.
 func (r *replica) settleRecovery(cluster *directory.Directory) {
-	if !r.awaitsBarrier() || !r.config.Expiry.AdvanceBarrier(cluster.RecoveryVersion) || r.expiry.isBusy {
+	if !r.awaitsBarrier() && (!r.awaitsAnnouncement() || !r.cell.GetRange().Overlaps(lease.Keys)) {
+		return
+	}
+	isComplete, hasReachedAllCells := r.config.Expiry.AdvanceBarrier(cluster.RecoveryVersion)
+	endRevision := r.cell.FindUnsettledLoss()
+	if hasReachedAllCells {
+		endRevision = r.cell.FindUnannouncedLoss()
+	}
+	if !isComplete || endRevision == 0 || r.expiry.isBusy {
 		return
 	}
 	r.proposeLeaseCommand(cutlinev1.OperationReleaseKeys, &lease.Arguments{
 		Action:          lease.ActionSettleRecovery,
-		EndRevision:     r.cell.FindUnsettledLoss(),
+		EndRevision:     endRevision,
 		RecoveryVersion: cluster.RecoveryVersion,
 	})
 }

@@ -20,6 +20,8 @@ import (
 
 const (
 	barrierRetryDelay = 500 * time.Millisecond
+	// lateBarrierRetryDelay applies after maxCheckAge, when no request waits for the round.
+	lateBarrierRetryDelay = 10 * time.Second
 	// maxCheckAge exceeds the time from a lease check to the deadline of its write.
 	maxCheckAge = cutlinev1.MaxTimeout + 10*time.Second
 )
@@ -45,19 +47,24 @@ func (s *Service) getBarrier(recoveryVersion uint64) *recoveryBarrier {
 }
 
 // AdvanceBarrier implements replica.ExpiryConfig.AdvanceBarrier.
-func (s *Service) AdvanceBarrier(recoveryVersion uint64) (isComplete bool) {
+func (s *Service) AdvanceBarrier(recoveryVersion uint64) (isComplete, hasReachedAllCells bool) {
 	now := s.config.GetElapsed()
 	s.mutex.Lock()
 	barrier := s.getBarrier(recoveryVersion)
 	announcedRevision := barrier.announcedRevision
-	isComplete = barrier.isComplete || announcedRevision != 0 && now >= barrier.announcedAt+maxCheckAge
-	isRoundDue := !isComplete && !barrier.isBusy && now >= barrier.retryAt
+	hasReachedAllCells = barrier.isComplete
+	isComplete = hasReachedAllCells || barrier.hasTimedOut(now)
+	isRoundDue := !hasReachedAllCells && !barrier.isBusy && now >= barrier.retryAt
 	barrier.isBusy = barrier.isBusy || isRoundDue
 	s.mutex.Unlock()
 	if isRoundDue {
 		s.startBarrierRound(barrier, announcedRevision)
 	}
-	return isComplete
+	return isComplete, hasReachedAllCells
+}
+
+func (b *recoveryBarrier) hasTimedOut(now time.Duration) bool {
+	return b.announcedRevision != 0 && now >= b.announcedAt+maxCheckAge
 }
 
 func (s *Service) startBarrierRound(barrier *recoveryBarrier, announcedRevision int64) {
@@ -80,6 +87,8 @@ func (s *Service) finishBarrierRound(barrier *recoveryBarrier, revision int64, e
 	defer s.mutex.Unlock()
 	barrier.isBusy = false
 	switch {
+	case err != nil && barrier.hasTimedOut(now):
+		barrier.retryAt = now + lateBarrierRetryDelay
 	case err != nil:
 		barrier.retryAt = now + barrierRetryDelay
 	case barrier.announcedRevision == 0:

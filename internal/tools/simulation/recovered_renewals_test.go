@@ -36,3 +36,46 @@ func TestRenewalAfterRecoveryIsUnconfirmedWhileCellOfKeyIsIsolated(t *testing.T)
 		s.requireSuccess(holder.GetKey(reachableKey))
 	})
 }
+
+// The new leaders have only the replicated state of the cell. With isKeyLate, the barrier times out before it reaches
+// the cell of the key.
+func TestRenewalAfterAnnouncedRecoveryNeedsNoOtherRegion(t *testing.T) {
+	t.Parallel()
+	for name, isKeyLate := range map[string]bool{"complete_barrier": false, "timed_out_barrier": true} {
+		t.Run(name, func(t *testing.T) {
+			options := newClockOptions(5)
+			options.HasRecoveries = true
+			runSeeds(t, options, func(s *scenario) {
+				s.StopLoad()
+				holder, keyNodes := s.newRegionalLeaseStore(2), s.ListRegionNodes(4)
+				id := holder.requireLease(10 * time.Minute)
+				holder.requirePut(formatLeasedKey(s.cell, "host"), &cutlinev1.PutRequest{Lease: id})
+				s.Scheduler.RunFor(time.Second)
+				isRenewed := func() bool { return holder.RenewLease(id) == nil }
+				restartHolderNodes := func() {
+					restartNodes(holder.nodes...)
+					s.Scheduler.RunFor(2 * failoverTimeout)
+				}
+				if isKeyLate {
+					s.partitionNodes(keyNodes...)
+				}
+				startLostNodes := cutPower(holder.nodes[1:])
+				s.RecoverGroups(newPrefixRecovery(string(lease.BuildKey(id))), holder.nodes[0])
+				startLostNodes()
+				if isKeyLate {
+					s.Scheduler.RunFor(100 * time.Second)
+					restartHolderNodes()
+					err := holder.RenewLease(id)
+					s.require(cutlinev1.FindError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN, "a renewal returned %v, expected OUTCOME_UNKNOWN", err)
+					s.Network.Heal()
+				}
+				s.WaitUntil(RecoveryTimeout, "the lease is renewed", isRenewed)
+				s.Scheduler.RunFor(15 * time.Second)
+				s.partitionNodes(keyNodes...)
+				restartHolderNodes()
+				s.WaitUntil(failoverTimeout, "the lease is renewed without the region of its key", isRenewed)
+				s.Network.Heal()
+			})
+		})
+	}
+}
