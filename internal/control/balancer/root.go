@@ -50,11 +50,29 @@ func (s *Service) maintainRoot() {
 	}
 }
 
+// planRoot keeps a member that is down until it is dead. The exception is a learner that would succeed a dead or
+// decommissioned voter: it cannot be promoted, so it would block that replacement.
 func (s *Service) planRoot(cluster *directory.Directory, current directory.Membership) (voters, learners []directory.NodeID) {
-	return placement.PlanRoot(cluster, current, func(node directory.NodeID) bool {
-		_, isDown := s.outages[node]
-		return isDown && !current.HasNode(node) || s.isDead(node)
-	})
+	isDown := func(node directory.NodeID) bool {
+		_, hasOutage := s.outages[node]
+		return hasOutage
+	}
+	planWithMembers := func(retained []directory.NodeID) (voters, learners []directory.NodeID) {
+		return placement.PlanRoot(cluster, current, func(node directory.NodeID) bool {
+			return isDown(node) && !slices.Contains(retained, node) || s.isDead(node)
+		})
+	}
+	currentVoters := directory.ListNodes(current.Voters)
+	isLeaving := func(node directory.NodeID) bool {
+		described := cluster.GetNode(node)
+		return described != nil && !described.IsActive() || s.isDead(node)
+	}
+	isBlocking := func(node directory.NodeID) bool { return isDown(node) && !slices.Contains(currentVoters, node) }
+	voters, learners = planWithMembers(directory.ListNodes(current.ListReplicas()))
+	if slices.ContainsFunc(currentVoters, isLeaving) && slices.ContainsFunc(voters, isBlocking) {
+		return planWithMembers(currentVoters)
+	}
+	return voters, learners
 }
 
 // cancelRootMoveForRepair cancels the change of current if it delays the replacement of a dead voter.
