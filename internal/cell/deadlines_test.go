@@ -106,6 +106,17 @@ func TestSlowCommitDelaysNoExpiryOfLaterKey(t *testing.T) {
 	h.checkDeletions("slow")
 }
 
+// As TestSlowCommitDelaysNoExpiryOfLaterKey, but the key is written before the slow commits of other deadlines.
+func TestKnownBugKeyGetsCommitDelayOfMergedRange(t *testing.T) {
+	h := newExpiryHarness(t)
+	h.putKey("earlier", &cutlinev1.PutRequest{TtlMs: 1000}, 0)
+	h.addMergedDelays()
+	h.expireAfter(second + 2*ExpiryDelay)
+	h.checkDeletions()
+	h.expireAfter(2 * second)
+	h.checkDeletions("earlier")
+}
+
 func TestIncrementKeepsCommitDelay(t *testing.T) {
 	h := newExpiryHarness(t)
 	h.putKey("slow", &cutlinev1.PutRequest{Value: []byte("1"), TtlMs: 900}, 0)

@@ -109,3 +109,24 @@ func TestResponsiveCellsShareLimitOfNode(t *testing.T) {
 		t.Errorf("%d operations are in flight; expected %d", actual, maxReleaseOperations)
 	}
 }
+
+// The operations above the limit of the node wait for a later offer, although every cell answers.
+func TestKnownBugMassExpiryWaitsForSeveralRoundTrips(t *testing.T) {
+	const cells, leaseCount = "ABCDEFGHIJKLMNOP", 2500
+	service, gateway := newBlockingService()
+	roundTripCount := 0
+	for firstID := int64(1); firstID <= leaseCount; roundTripCount++ {
+		offerEndedLeases(service, firstID, leaseCount+1-firstID, false, cells)
+		firstID += int64(len(gateway.blocked) / len(cells))
+		if len(gateway.blocked) == 0 {
+			t.Fatalf("lease %d gets no release", firstID)
+		}
+		for _, done := range gateway.blocked {
+			done(&cutlinev1.Result{Revision: 2})
+		}
+		gateway.blocked = nil
+	}
+	if released := gateway.successCounts[lease.KeyPrefix[0]]; released != leaseCount || roundTripCount < 10 {
+		t.Errorf("%d leases were released in %d round trips; expected %d in at least 10", released, roundTripCount, leaseCount)
+	}
+}

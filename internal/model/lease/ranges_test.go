@@ -38,3 +38,18 @@ func TestKeysWithoutCommonPrefixOmitLeaseRecords(t *testing.T) {
 		t.Fatalf("the ranges are %v; expected at most %d outside %v", ranges, maxRangesPerCell, Keys)
 	}
 }
+
+// A release waits for each cell that overlaps a range, so also for a later one that has only the keys of between.
+func TestKnownBugMergedRangeIncludesKeysBetweenThoseOfLease(t *testing.T) {
+	between := keyspace.NewPrefixRange([]byte("host/00/other/"))
+	for keyCount, isIncluded := range map[int]bool{maxRangesPerCell: false, maxRangesPerCell + 1: true} {
+		var stored Lease
+		stored.AddExactKey([]byte("host/00/zone"), keyspace.Range{})
+		for index := range keyCount - 1 {
+			stored.AddExactKey(fmt.Appendf(nil, "host/%02d/address", index), keyspace.Range{})
+		}
+		if ranges := stored.ListRanges(); slices.ContainsFunc(ranges, between.Overlaps) != isIncluded {
+			t.Errorf("the ranges of %d keys are %v; expected an overlap with %v: %v", keyCount, ranges, between, isIncluded)
+		}
+	}
+}

@@ -13,3 +13,14 @@ func TestKnownBugTenantTakesPinNameOfAnotherTenant(t *testing.T) {
 	checkChangeCode(t, root, tenantA.buildPinChange("b/audit"), codeOK)
 	checkChangeCode(t, root, tenantB.buildPinChange("b/audit"), cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED)
 }
+
+// A backup of 7437957 lacks FromPrefixAdmin, and a node clears it below FeatureLevelCheckedState.
+func TestKnownBugRestoredGrantWithoutMarkPermitsSplit(t *testing.T) {
+	for hasMark, expected := range map[bool]cutlinev1.ErrorCode{true: codeDenied, false: codeOK} {
+		root := newStateWithTenants(t, directory.SupportedFeatureLevel)
+		restored := clusterAdmin.buildGrantChange("reader", levelAdmin, "a/1/")
+		restored.Access.Request.Grants[0].FromPrefixAdmin = hasMark
+		checkChangeCode(t, root, restored, codeOK)
+		checkChangeCode(t, root, tenantA.buildRuleChange("1/", "r"), expected)
+	}
+}
