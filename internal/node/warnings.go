@@ -2,11 +2,13 @@ package node
 
 import (
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/muralto/cutline/internal/apimodel"
 	"github.com/muralto/cutline/internal/control/health"
 	"github.com/muralto/cutline/internal/model/cut"
+	"github.com/muralto/cutline/internal/model/directory"
 )
 
 // warningChecks holds the conditions that a node detects by itself. Each row appears in the status, on the
@@ -24,6 +26,7 @@ var warningChecks = []struct {
 	{health.KindThrottling, (*Node).describeThrottling},
 	{health.KindMirrorLag, (*Node).describeMirrorLag},
 	{health.KindUnconfirmedCopy, (*Node).describeUnconfirmedCopy},
+	{health.KindDamagedFiles, (*Node).describeDamagedFiles},
 }
 
 // ListWarningKinds returns the kinds that the result of BuildHealthReport can have.
@@ -39,6 +42,12 @@ func (n *Node) BuildHealthReport() (report health.Report) {
 	for _, check := range warningChecks {
 		if message := check.describe(n); message != "" {
 			report.Warnings = append(report.Warnings, health.NodeWarning{Kind: check.kind, Message: message})
+		}
+	}
+	_, downNodes := n.Host.InspectVoters()
+	for _, id := range downNodes {
+		if down := n.GetDirectory().GetNode(id); down != nil && !down.Retired {
+			report.DownVoters = append(report.DownVoters, down.Name)
 		}
 	}
 	now, isValid := n.clock.GetClusterTime()
@@ -88,6 +97,27 @@ func (n *Node) describeMirrorLag() string {
 		return ""
 	}
 	return fmt.Sprintf("has %d mirrors that lag by up to %v", laggingCount, highestLag.Round(time.Second))
+}
+
+func (n *Node) describeDamagedFiles() string {
+	var parts []string
+	cellCount := 0
+	for _, group := range n.Host.ListGroups() {
+		switch {
+		case !group.IsAwaitingRepair():
+		case group.GetID() == directory.RootGroupID:
+			parts = append(parts, "the cut log")
+		default:
+			cellCount++
+		}
+	}
+	if cellCount > 0 {
+		parts = append(parts, fmt.Sprintf("the history of %d cells", cellCount))
+	}
+	if len(parts) == 0 {
+		return ""
+	}
+	return "has corrupt or unreadable files in " + strings.Join(parts, " and ") + ", and waits for an intact copy from a peer"
 }
 
 func (n *Node) describeClockOffset() string {

@@ -39,6 +39,7 @@ type Group struct {
 	membership    atomic.Pointer[directory.Membership]
 	isLoaded      atomic.Bool
 	needsCopy     atomic.Bool
+	needsRepair   atomic.Bool
 	isVoter       atomic.Bool
 	isMirror      atomic.Bool
 	laggingVoters atomic.Pointer[[]directory.ReplicaID]
@@ -229,6 +230,10 @@ func (g *Group) IsServing() bool { return g.IsAdmitted() && g.isLoaded.Load() }
 // IsAwaitingCopy reports whether the replica has neither a Machine nor an intact checkpoint, and has tried to
 // fetch one. It is safe for concurrent use.
 func (g *Group) IsAwaitingCopy() bool { return g.needsCopy.Load() }
+
+// IsAwaitingRepair reports whether, at its last tick, the replica ran on a corrupt or unreadable checkpoint.
+// It is safe for concurrent use.
+func (g *Group) IsAwaitingRepair() bool { return g.needsRepair.Load() }
 
 // IsServingVoter is IsServing for a replica that votes. A learner may be far behind. It is
 // safe for concurrent use.

@@ -150,6 +150,7 @@ func (r *recovery) isBehindOffer() bool {
 
 func (r *recovery) handleTick(now time.Duration) {
 	g := r.group
+	g.needsRepair.Store(r.isDegraded())
 	switch {
 	case r.runningCopy != nil:
 		r.runningCopy.SetClass(r.getCopyClass())

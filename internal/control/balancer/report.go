@@ -2,7 +2,6 @@ package balancer
 
 import (
 	"encoding/json"
-	"slices"
 	"time"
 
 	"github.com/muralto/cutline/internal/consensus/multiraft"
@@ -57,7 +56,7 @@ func (s *Service) buildReport(statuses []multiraft.LeaderStatus) *report {
 		Led: make([]ledGroup, len(statuses)), ReadRates: make(map[directory.GroupID]int64),
 	}
 	built.State.ClientRate = s.clientRate
-	s.describeVoters(built)
+	built.VotingGroups, built.DownNodes = s.config.Host.InspectVoters()
 	led := make(map[directory.GroupID]*ledGroup)
 	for index, status := range statuses {
 		built.Led[index] = ledGroup{LeaderStatus: status}
@@ -76,19 +75,6 @@ func (s *Service) buildReport(statuses []multiraft.LeaderStatus) *report {
 		}
 	}
 	return built
-}
-
-// describeVoters sets VotingGroups and DownNodes of built.
-func (s *Service) describeVoters(built *report) {
-	var nodes []directory.NodeID
-	for _, group := range s.config.Host.ListGroups() {
-		if voters := directory.ListNodes(group.GetMembership().ListVoters()); slices.Contains(voters, s.self) {
-			built.VotingGroups = append(built.VotingGroups, group.GetID())
-			nodes = append(nodes, voters...)
-		}
-	}
-	slices.Sort(nodes)
-	built.DownNodes = slices.DeleteFunc(slices.Compact(nodes), s.config.Endpoint.IsLive)
 }
 
 // reportTable has an entry for each node that has answered.

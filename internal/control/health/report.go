@@ -16,6 +16,8 @@ type Report struct {
 	ClusterTime int64 `json:"cluster_time,omitempty"`
 	// LatestCut is nil unless the node has a root replica and a valid cluster time.
 	LatestCut *CutSummary `json:"latest_cut,omitempty"`
+	// DownVoters names the nodes that vote in a group with this node, and that it does not reach.
+	DownVoters []string `json:"down_voters,omitempty"`
 }
 
 // Kind classifies a NodeWarning. It is the value of the label "kind" of the metric cutline_node_warning.
@@ -30,6 +32,7 @@ const (
 	KindMirrorLag       Kind = "mirror_lag"
 	KindThrottling      Kind = "throttling"
 	KindUnconfirmedCopy Kind = "unconfirmed_copy"
+	KindDamagedFiles    Kind = "damaged_files"
 )
 
 // NodeWarning is a condition of one node that needs an operator.

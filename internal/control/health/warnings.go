@@ -49,6 +49,7 @@ type Observation struct {
 // warningChecks return the warnings of a status. Causes precede their consequences.
 var warningChecks = []func(*Observation) []string{
 	(*Observation).checkIsolation,
+	(*Observation).checkLinks,
 	(*Observation).checkRoot,
 	(*Observation).checkCells,
 	(*Observation).checkSingleVoters,

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/node"
 )
 
 // waitForWarnings returns the first status of observer in which each of patterns matches a warning.
@@ -153,5 +154,42 @@ func TestStatusOfIsolatedNodeNamesThePartition(t *testing.T) {
 		s.require(!hasWarning(status, "is down"), "the warnings are %q", status.Warnings)
 		status = s.waitForWarnings(s.Nodes[1], "node "+s.Nodes[0].Identity.Name+" is down")
 		s.require(!status.CutOff, "the majority side has the status %v", status)
+	})
+}
+
+func TestStatusNamesBrokenLinkBetweenFollowers(t *testing.T) {
+	runSeeds(t, scenarioOptions{}, func(s *scenario) {
+		leader, followers := s.getRoles(s.cell.ID)
+		s.waitForNoWarning(leader)
+		s.blockLinks(followers[:1], followers[1:])
+		names := []string{followers[0].Identity.Name, followers[1].Identity.Name}
+		s.waitForWarnings(leader, "voters do not reach each other over link "+slices.Min(names)+" to "+slices.Max(names)+";")
+		s.Network.Heal()
+		s.waitForNoWarning(leader)
+		followers[0].Kill()
+		status := s.waitForWarnings(leader, "node "+names[0]+" is down")
+		s.require(!hasWarning(status, "do not reach each other"), "the warnings are %q", status.Warnings)
+	})
+}
+
+func TestStatusNamesCorruptCutLogUntilItsRepair(t *testing.T) {
+	config := Config{Retention: time.Hour, Tuning: node.Tuning{FlushInterval: time.Second, SegmentCutCount: 8}}
+	runScenario(t, scenarioOptions{Config: config, seedCount: 2}, func(s *scenario) {
+		replicas := s.ListReplicaNodes(rootID)
+		corruptCutLogs := func(victims ...*Node) {
+			s.Scheduler.RunFor(3 * time.Second)
+			start := cutPower(s.Nodes)
+			for _, victim := range victims {
+				s.damageFiles(victim, `/groups/1-.*\.data$`, flipBits)
+			}
+			start()
+			s.Scheduler.RunFor(10 * time.Second)
+		}
+		corruptCutLogs(replicas[0])
+		s.waitForNoWarning(s.Nodes[0])
+		corruptCutLogs(replicas...)
+		for _, replica := range replicas {
+			s.waitForWarnings(s.Nodes[0], "node "+replica.Identity.Name+" has corrupt or unreadable files in the cut log,")
+		}
 	})
 }
