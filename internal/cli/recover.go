@@ -23,7 +23,8 @@ func newRecoverCommand(options *globalOptions) *cobra.Command {
 Each group continues from its surviving replica or mirror with the most recent log. Without
 --accept-data-loss the command prints its plan and changes nothing. With it, you assert that the
 nodes which do not answer are stopped. Recover the root before any cell. The command may be repeated
-after an interruption. The exit code is 4 if every group has a majority, and none was ever recovered.`,
+after an interruption. The exit code is 4 if every group has a majority, and none was ever recovered.
+A survey of unreachable nodes takes seconds, so a --timeout below 20s counts as 20s.`,
 		Example: "  cutline recover --prefix r01/\n  cutline recover --prefix r01/ --accept-data-loss",
 		Args:    cobra.ExactArgs(0),
 	}

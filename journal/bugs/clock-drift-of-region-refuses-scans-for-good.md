@@ -12,3 +12,7 @@ stale.
 **Cost.** The return takes ten times the lead, and TTLs there last a ninth longer meanwhile (`TestKnownBugRegionThatStartedAheadReturnsSlowly`).
 
 **Tests.** `TestRegionThatIsAheadSlowsDownOnceItsClocksAreCorrect`.
+
+**Why the return stays slow.** Revisions with the lead are acknowledged, and a position promises that none below it follows (I3, I4). So the region cannot step back, and even a stopped time would need
+the whole lead. Deadlines and TTLs run on that time too: at half the rate it would return in twice the lead, and each lock of a dead holder would last twice as long. Refusing a time that
+is ahead at the start is no fix either, because a region that starts alone sees the same after a real downtime, and must serve (I8).

@@ -24,3 +24,7 @@ cell is `degraded`, and the safe-to-stop check fails. Losing the leader earlier 
 
 **Tests.** `TestReportedReplacementSurvivesLossOfLeader` cuts the power of all voters as soon as `status` lists the new one; it failed for every seed before
 the fix. `TestReplacementIsNotReportedWhileItNeedsTheLeader` holds the window open. The test that found the bug is unchanged.
+
+**Why the window stays.** In `TestKnownBugLeaderLossAfterReplacementLeavesCellUnavailable`, two of the three original voters are down: the replaced one and the leader. The survivors
+may continue only if they can rule out that those two are cut off and still committing. That takes a message from the leader, and the leader can fail just before any such message arrives.
+Using a membership once it is appended would end the window one round trip earlier, and not remove it. So the replacement counts as finished only when `status` says so.

@@ -1,0 +1,14 @@
+# A partition during a move between regions leaves the cell unavailable
+
+**Found by** the audit of the project's history at 7bd288b. Open; no protocol removes the window.
+
+**Symptom.** If the two regions are separated during joint consensus, neither side serves the cell until they reconnect. Nothing is lost.
+
+**Why.** Before the move, region A can serve alone and B cannot. After it, the reverse holds. Order the messages between them, and cut the link after each in turn. The delivery of one
+message changes the state of only its receiver, so one delivery cannot both take the ability from A and give it to B. At some point both can serve alone, or neither.
+The first loses writes, so every safe move has the second.
+
+Moving one voter at a time does not escape this. The step from two voters in A to two in B passes through an even number of voters, or needs an entry that only one side knows
+to be committed. It would also keep the cell's quorum across regions for the length of a copy. Joint consensus starts only once all copies have caught up, so the window is a few round trips.
+
+**Test.** `TestKnownBugPartitionDuringMoveBetweenRegionsLeavesCellUnavailable`.
