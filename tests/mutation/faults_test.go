@@ -254,4 +254,14 @@ var mutations = []mutation{
 		original:    "case known.HasRemoved(recipient):",
 		replacement: "case known.HasRemoved(recipient) && received.kind == kindMembershipNotice:",
 	},
+	{
+		name: "leak_replaced_files", path: "internal/storage/checkpoint/store.go",
+		original:    "s.fs.Remove(s.getFilePath(number))",
+		replacement: "error(nil)",
+	},
+	{
+		name: "leak_memory_of_closed_replica", path: "internal/cell/replica/memory_account.go",
+		original:    "if !r.isClosed.Load() {",
+		replacement: "if r.cell != nil {",
+	},
 }

@@ -49,6 +49,7 @@ var safetyChecks = []struct {
 	{"invariant: voters change by joint consensus", regexp.MustCompile(`changes its voters without joint consensus`)},
 	{"invariant: revisions follow true time", regexp.MustCompile(`ahead of true time`)},
 	{"invariant: an undamaged disk keeps synced data", regexp.MustCompile(`without an injected cause: this node's data cannot be trusted`)},
+	{"invariant: no disk space or memory leaks", regexp.MustCompile(`node \S+ leaks, `)},
 }
 
 // testNameLine precedes the output of a test in verbose mode.

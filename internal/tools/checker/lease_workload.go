@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"strings"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -105,6 +107,10 @@ func (w *LeaseWorkload) RecordTrace(history *History) (highestRevision int64) {
 // putKey sends request with a unique value.
 func (w *LeaseWorkload) putKey(request *cutlinev1.PutRequest) (int64, error) {
 	request.Value = fmt.Appendf(nil, "%x-%d", w.trace.Lease, len(w.puts))
+	prefix, _, _ := strings.Cut(string(request.Key), LeaseKeyMarker)
+	if !slices.Contains(w.trace.KeyPrefixes, ByteString(prefix)) {
+		w.trace.KeyPrefixes = append(w.trace.KeyPrefixes, ByteString(prefix))
+	}
 	call := w.Store.GetTimestamp()
 	revision, err := w.Store.PutKey(request)
 	w.puts = append(w.puts, NewLeasePut(request, call, w.Store.GetTimestamp(), revision, err))

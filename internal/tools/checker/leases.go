@@ -2,6 +2,7 @@ package checker
 
 import (
 	"cmp"
+	"fmt"
 	"slices"
 	"strings"
 	"time"
@@ -68,6 +69,20 @@ type LeaseTrace struct {
 	Lock         ByteString     `json:"lock,omitempty"`
 	Token        int64          `json:"token,omitempty"`
 	FencedWrites []*FencedWrite `json:"fenced_writes,omitempty"`
+	// KeyPrefixes holds the part before LeaseKeyMarker of each key that the client has tried to put.
+	KeyPrefixes []ByteString `json:"key_prefixes,omitempty"`
+}
+
+// overlapsRange reports whether lost may contain the record of the lease or one of its keys. A lease tracks many
+// keys as one range, so all keys with one of KeyPrefixes count.
+func (t *LeaseTrace) overlapsRange(lost LostRange) bool {
+	leaseKey := ByteString(fmt.Sprintf("%s%016x", cutlinev1.LeaseKeyPrefix, uint64(t.Lease)))
+	if t.Lease != 0 && lost.overlaps(leaseKey, leaseKey+"\x00") {
+		return true
+	}
+	return slices.ContainsFunc(t.KeyPrefixes, func(prefix ByteString) bool {
+		return lost.overlaps(prefix+LeaseKeyMarker, prefix+LeaseKeyMarker+"\xff")
+	})
 }
 
 // getEarliestEnd returns the time before which neither the lease nor its keys may end.

@@ -3,6 +3,8 @@ package checker
 import (
 	"testing"
 	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
 
 func TestLeaseViolationsAreFound(t *testing.T) {
@@ -107,9 +109,45 @@ func TestFencedWriteMayBeMissingOnlyInLostInterval(t *testing.T) {
 	for _, offset := range []int64{0, 1} {
 		store := newRecoveredStore()
 		write := &FencedWrite{Key: "a", Outcome: OutcomeOK, Revision: store.lost.After + offset}
-		store.history.Leases = LeaseHistory{Traces: []*LeaseTrace{{FencedWrites: []*FencedWrite{write}}}, HasFinalRows: true}
+		trace := &LeaseTrace{FencedWrites: []*FencedWrite{write}, KeyPrefixes: []ByteString{"a"}}
+		store.history.Leases = LeaseHistory{Traces: []*LeaseTrace{trace}, HasFinalRows: true}
 		if report := store.finishAndVerify(Options{}); report.IsPassed() != (offset > 0) {
 			t.Errorf("a missing write at offset %d from the lost interval:\n%v", offset, report)
+		}
+	}
+}
+
+func TestRecoveryExcusesOnlyLeasesThatOverlapItsRange(t *testing.T) {
+	const leaseCell = cutlinev1.LeaseKeyPrefix
+	for event, recordEvent := range map[string]func(trace *LeaseTrace, recoveredAt Timestamp){
+		"early fencing": func(trace *LeaseTrace, recoveredAt Timestamp) {
+			trace.TTL, trace.FirstFencedReturn = time.Duration(2*recoveredAt), recoveredAt+1
+		},
+		"use after the end": func(trace *LeaseTrace, recoveredAt Timestamp) {
+			trace.FirstEndReturn, trace.LastLiveCall = recoveredAt-1, recoveredAt+1
+		},
+		"key after the revocation": func(trace *LeaseTrace, recoveredAt Timestamp) {
+			trace.RevocationReturn, trace.LastKeyCall = recoveredAt-1, recoveredAt+1
+		},
+	} {
+		for _, test := range []struct {
+			start, end ByteString
+			isExcused  bool
+		}{
+			{"n", "o", true},
+			{leaseCell, leaseCell + "1", true},
+			{"o", "p", false},
+			{leaseCell + "1", "", false},
+		} {
+			store := newRecoveredStore()
+			recovery := store.history.Recoveries[0]
+			recovery.Ranges = append(recovery.Ranges, LostRange{test.start, test.end, store.lost.LostInterval})
+			trace := &LeaseTrace{Lease: 1, KeyPrefixes: []ByteString{"n"}}
+			recordEvent(trace, recovery.Call)
+			store.history.Leases = LeaseHistory{Traces: []*LeaseTrace{trace}, HasFinalRows: true}
+			if report := store.finishAndVerify(Options{}); report.IsPassed() != test.isExcused {
+				t.Errorf("%s, with the lost range [%q, %q):\n%v", event, test.start, test.end, report)
+			}
 		}
 	}
 }

@@ -247,6 +247,9 @@ func (c *recoveryChecker) buildSurvivingHistory() *History {
 // and its fenced writes. Their revisions remain, so the order of the holders of a lock is still checked.
 func (c *recoveryChecker) forgetLostEvents(trace *LeaseTrace) {
 	for _, lost := range c.Ranges {
+		if !trace.overlapsRange(lost) {
+			continue
+		}
 		// A recovery may invalidate the fence of an earlier lease without ending it.
 		isEarlierLease := time.Duration(trace.GrantReturn).Microseconds() < lost.Through+lagThreshold
 		if isEarlierLease && trace.FirstFencedReturn > c.Call {

@@ -131,9 +131,11 @@ func TestRootIsUnreachableForTenMinutes(t *testing.T) {
 				for _, member := range members {
 					s.requireValue(write, member)
 				}
-				for _, member := range members {
-					remaining := max(0, admissionDeadline-s.Scheduler.GetTime())
-					s.stepUntil(remaining, "the replica is admitted", member.GetGroup(cell.ID).IsAdmitted)
+				for _, member := range append(excludeNodes(members, stopped...), stopped...) {
+					if slices.Contains(stopped, member) {
+						remaining := max(0, admissionDeadline-s.Scheduler.GetTime())
+						s.stepUntil(remaining, "the replica is admitted", member.GetGroup(cell.ID).IsAdmitted)
+					}
 					read := s.requireScan(Target{AsOf: write.Revision}, getScenarioRange(cell), member)
 					s.require(len(read.Rows) == minute+1, "the as-of scan of cell %d has %d rows; expected %d", cell.ID, len(read.Rows), minute+1)
 				}

@@ -143,8 +143,10 @@ func runRandomVariant(reporter Reporter, seed uint64, log io.Writer, adjustConfi
 	c.Scheduler.RunFor(2 * time.Second)
 	c.Finish(1)
 	i.runCorrelatedFaults()
+	report := c.Finish(1)
+	c.requireNoLeaks()
 	return RunResult{
-		Report: c.Finish(1), OperationCount: len(c.History.Operations), FaultCounts: i.counts,
+		Report: report, OperationCount: len(c.History.Operations), FaultCounts: i.counts,
 		CountsDuringFaults: countsDuringFaults, TraceHash: c.Scheduler.GetTraceHash(),
 	}
 }

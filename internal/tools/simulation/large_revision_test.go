@@ -8,11 +8,48 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/tools/checker"
+	"github.com/muralto/cutline/internal/tools/simulation/environment"
 )
 
 // The Go client leaves a node after 4 s without progress, and a node repeats a read from a peer after as long.
 // A part of a revision that takes longer is therefore never delivered.
 func TestSlowWatchAdvancesThroughLargeRevision(t *testing.T) {
+	err := checkWatchOfLargeRevision(t, func(member, gateway *Node) {
+		network := member.cluster.Network
+		link := network.GetLink(member.Machine, gateway.Machine)
+		link.BytesPerSecond = 1 << 20
+		network.SetLink(member.Machine, gateway.Machine, link)
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestWatchUnderCPUQuotaAdvancesThroughLargeRevision(t *testing.T) {
+	if err := checkWatchOfLargeRevision(t, newCPULimiter(smallMachine.CPU)); err != nil {
+		t.Fatal(err)
+	}
+}
+
+// A node sends nothing while it reads a part, which takes longer than the client waits at this speed.
+func TestKnownBugWatchOnVerySlowCPUsStallsInLargeRevision(t *testing.T) {
+	if checkWatchOfLargeRevision(t, newCPULimiter(environment.CPU{CoreCount: 2, BytesPerSecond: 4 << 20})) == nil {
+		t.Fatal("the watch has never stalled, so the known bug is fixed")
+	}
+}
+
+// newCPULimiter returns a function that gives both nodes cpu, for half of the time.
+func newCPULimiter(cpu environment.CPU) func(member, gateway *Node) {
+	cpu.StopDuration, cpu.StopPeriod = 50*time.Millisecond, 100*time.Millisecond
+	return func(member, gateway *Node) {
+		member.SetHardware(Hardware{CPU: cpu})
+		gateway.SetHardware(Hardware{CPU: cpu})
+	}
+}
+
+// checkWatchOfLargeRevision calls limitSpeed for each node with a replica, and the gateway of the watch.
+// It returns an error if a watch stalls.
+func checkWatchOfLargeRevision(t *testing.T, limitSpeed func(member, gateway *Node)) error {
 	const keyCount, valueBytes, clientStallTimeout = 40, 256 << 10, 4 * time.Second
 	c := startLimitedCluster(t, 4, 1, Hardware{})
 	cell := c.Initial.Cells[0]
@@ -32,14 +69,12 @@ func TestSlowWatchAdvancesThroughLargeRevision(t *testing.T) {
 	c.Scheduler.RunFor(time.Second)
 	gateway, fromRevision := c.listNodesWithoutReplica(cell.ID)[0], c.GetTrueTime()
 	for _, member := range members {
-		link := c.Network.GetLink(member.Machine, gateway.Machine)
-		link.BytesPerSecond = 1 << 20
-		c.Network.SetLink(member.Machine, gateway.Machine, link)
+		limitSpeed(member, gateway)
 	}
 	startWatch := func() *FeedReader {
 		return c.NewClient("watcher", gateway).StartFeed(&checker.Feed{Kind: checker.FeedWatch, FromRevision: &fromRevision}, func() {})
 	}
-	requireChanges := func(reader *FeedReader, firstTimeout time.Duration) {
+	waitForChanges := func(reader *FeedReader, firstTimeout time.Duration) error {
 		countChanges := func() (count int) {
 			for _, batch := range reader.Record.Batches {
 				count += len(batch.Changes)
@@ -48,8 +83,11 @@ func TestSlowWatchAdvancesThroughLargeRevision(t *testing.T) {
 		}
 		for timeout := firstTimeout; countChanges() < keyCount; timeout = clientStallTimeout {
 			count := countChanges()
-			c.WaitUntil(timeout, fmt.Sprintf("the watch has more than %d changes", count), func() bool { return countChanges() > count })
+			if !c.Scheduler.RunUntil(timeout, func() bool { return countChanges() > count }) {
+				return fmt.Errorf("the watch has stayed at %d changes for %v", count, timeout)
+			}
 		}
+		return nil
 	}
 	running := startWatch()
 	c.Scheduler.RunFor(2 * time.Second)
@@ -60,8 +98,10 @@ func TestSlowWatchAdvancesThroughLargeRevision(t *testing.T) {
 	_, err := store.executeUnrecorded(operation)
 	c.requireSuccess(err)
 	// The shared poll may time out once.
-	requireChanges(running, cutlinev1.DefaultTimeout)
-	requireChanges(startWatch(), clientStallTimeout)
+	if err := waitForChanges(running, cutlinev1.DefaultTimeout); err != nil {
+		return err
+	}
+	return waitForChanges(startWatch(), clientStallTimeout)
 }
 
 func TestFirstPageOfWatchHoldsWholeTransaction(t *testing.T) {

@@ -71,7 +71,7 @@ func (c *Cluster) delayMessagesPastRemoval() bool {
 			leader.Kill()
 			leader.Start()
 			// The restarted node first waits for the blocked witness.
-			c.Scheduler.RunUntil(RecoveryTimeout, func() bool { return c.FindLeader(cell.ID) != nil })
+			c.WaitUntil(RecoveryTimeout, "the cell has a new leader", func() bool { return c.FindLeader(cell.ID) != nil })
 			c.Scheduler.RunFor(2 * time.Second)
 			c.Heal()
 			c.RequestMove(cell.ID, removed, substitute)

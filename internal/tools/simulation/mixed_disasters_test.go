@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/muralto/cutline/internal/control/health"
 	"github.com/muralto/cutline/internal/node"
 	"github.com/muralto/cutline/internal/platform/executor"
 )
@@ -17,7 +18,7 @@ func TestDisastersAmongChanges(t *testing.T) {
 	options := scenarioOptions{Config: recoveryOptions.Config, seedCount: 12, meanDelay: 150 * time.Millisecond}
 	options.CellsPerRegion, options.CoreCounts = 1, []int{1, 2, 8}
 	options.Tuning = node.Tuning{ReportInterval: 100 * time.Millisecond, Balancer: randomBalancerSettings}
-	runScenario(t, options, func(s *scenario) {
+	runSeeds(t, options, func(s *scenario) {
 		d := newDisaster(s)
 		d.mayLoseAnyReplicas = true
 		if d.random.IntN(4) != 0 {
@@ -42,6 +43,8 @@ func TestDisastersAmongChanges(t *testing.T) {
 		d.stallWorkers(6)
 		stopChanges()
 		d.WaitUntil(2*RecoveryTimeout, "the cells are back in their regions", d.IsHealthy)
+		s.Finish(0)
+		s.requireNoLeaks()
 	})
 }
 
@@ -101,10 +104,21 @@ func (d *disaster) stallWorkers(stallCount int) {
 	}
 }
 
-// copyDirectory stops victim, and replaces its files with confirmed copies.
+// copyDirectory stops victim, and replaces its files with copies. It confirms them only once the node asks
+// for that, as it does if most voters of one of its groups are copies.
 func (d *disaster) copyDirectory(victim *Node) {
 	d.Logf("copying the directory of node %s", victim.Identity.Name)
 	victim.Kill()
 	victim.Machine.GetDisk().RestoreFiles(victim.Machine.GetDisk().TakeSnapshot())
-	confirmCopies(victim)
+	var confirmOnRequest func()
+	confirmOnRequest = func() {
+		if running := victim.GetRunning(); running != nil && slices.ContainsFunc(running.BuildHealthReport().Warnings,
+			func(warning health.NodeWarning) bool { return warning.Kind == health.KindUnconfirmedCopy }) {
+			d.Logf("confirming the copy of node %s", victim.Identity.Name)
+			confirmCopies(victim)
+			return
+		}
+		d.Scheduler.Schedule(time.Second, confirmOnRequest)
+	}
+	confirmOnRequest()
 }

@@ -50,6 +50,8 @@ type Node struct {
 	isEnabled bool
 	// isLeaving is set once the node was chosen for removal, and isRemoved once it has left Cluster.Nodes.
 	isLeaving, isRemoved bool
+	// hasRemovalFault is set if an injected fault may have failed the removal of a file by the last process.
+	hasRemovalFault bool
 	// started becomes running once it accepts requests.
 	started, running *node.Node
 	// operationCount makes selectExecute alternate.
@@ -126,6 +128,7 @@ func (n *Node) PowerLoss() {
 // InjectDiskFault makes file operations fail until ClearDiskFaults.
 func (n *Node) InjectDiskFault(fault environment.Fault) {
 	n.MayFail = true
+	n.hasRemovalFault = n.hasRemovalFault || fault.Operations&(environment.OperationMetadata|environment.OperationLookup) != 0
 	n.Machine.GetDisk().InjectFault(fault)
 }
 
@@ -172,6 +175,7 @@ func (n *Node) Start() {
 	}
 	process := n.Machine.StartProcess()
 	n.running = nil
+	n.hasRemovalFault = n.hasRemovalFault && n.Machine.GetDisk().HasFaults()
 	n.requests = process.NewExecutor("requests", 1)
 	disk, err := n.openDisk(process.GetFileSystem())
 	switch {

@@ -28,7 +28,7 @@ func TestRandomDisasters(t *testing.T) {
 	options := recoveryOptions
 	options.seedCount = 12
 	options.meanDelay = 100 * time.Millisecond
-	runScenario(t, options, func(s *scenario) {
+	runSeeds(t, options, func(s *scenario) {
 		s.MirrorPrefix("", "r00", "r01", "r02")
 		s.startAllLoads()
 		for range 2 {
@@ -37,6 +37,8 @@ func TestRandomDisasters(t *testing.T) {
 			d.recoverGroups()
 			d.returnNodes()
 		}
+		s.Finish(0)
+		s.requireNoLeaks()
 	})
 }
 
