@@ -6,6 +6,7 @@ import (
 	"errors"
 	"iter"
 	"math/rand/v2"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -83,7 +84,7 @@ type watcher struct {
 	yield   func(WatchUpdate, error) bool
 	// lagging is that of the last update.
 	lagging []*cutlinev1.RangePosition
-	// stallCount is the number of attempts that have timed out since the last progress.
+	// stallCount is the number of attempts that have stalled since the last progress.
 	stallCount int
 	// probeAt is when the lagging ranges of the current node are probed, or 0 if it has reported none.
 	probeAt time.Duration
@@ -157,7 +158,8 @@ func (w *watcher) readUpdates(ctx context.Context, channel *grpc.ClientConn) err
 			return ctx.Err()
 		case <-stall.C:
 			w.stallCount++
-			return newUnavailable("the watch has made no progress")
+			return newUnavailable("the watch has made no progress in %d attempts, last through %s", w.stallCount,
+				strings.TrimPrefix(channel.Target(), "passthrough:///"))
 		}
 		var err error
 		updates, err = queue.takeUpdates(updates)
@@ -195,6 +197,10 @@ func (w *watcher) readUpdates(ctx context.Context, channel *grpc.ClientConn) err
 			stallAt = now + watchStallTimeout
 		}
 		stall.Reset(stallAt - now)
+		// The stall timeout of the node expires first if the caller's code has delayed stallAt.
+		if len(w.lagging) > 0 && cutlinev1.FindError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE {
+			w.stallCount++
+		}
 		if err != nil {
 			return err
 		}

@@ -37,10 +37,17 @@ func TestBusyNodeRedirectsClientsThatFollow(t *testing.T) {
 		return err == nil
 	}
 	// A pause restarts the 10 s for which the balancer must observe the node, so it cannot serve as a probe.
+	var busyReadCounts []int
+	startedAt := time.Now()
 	waitUntil(t, "a client has moved", func() error {
 		const series, expectedCount = `cutline_operation_duration_seconds_count{kind="read"}`, 500
+		// The balancer decides by this rate.
+		for len(busyReadCounts) <= int(time.Since(startedAt).Seconds()) {
+			busyReadCounts = append(busyReadCounts, int(c.scrapeNode(busy)[series]))
+		}
 		if readCount := c.scrapeNode("r00-n0")[series] + c.scrapeNode("r00-n1")[series]; readCount < expectedCount {
-			return fmt.Errorf("the other nodes have served %v reads; expected %d", readCount, expectedCount)
+			return fmt.Errorf("the other nodes have served %v reads; expected %d; the total of %s at each second is %v",
+				readCount, expectedCount, busy, busyReadCounts)
 		}
 		return nil
 	})

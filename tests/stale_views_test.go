@@ -149,10 +149,17 @@ func TestFeedsOfIsolatedNodeEnd(t *testing.T) {
 
 	// The unordered watch of all keys outlasts the other two, because its local cells make progress.
 	endCodes := map[uint64]cutlinev1.ErrorCode{}
+	partitionedAt, lastUpdates := time.Now(), map[uint64]string{}
+	t.Cleanup(func() {
+		if t.Failed() {
+			t.Logf("the last update of each watch, with its time since the partition: %v", lastUpdates)
+		}
+	})
 	for isDelivered := false; !isDelivered; {
 		response, err := watches.Recv()
 		requireNoError(t, err)
 		for _, update := range response.Updates {
+			lastUpdates[update.Id] = fmt.Sprintf("%v {%v}", time.Since(partitionedAt), update)
 			isDelivered = isDelivered || len(update.Changes) > 0 && len(update.Lagging) > 0
 			if update.Error == nil {
 				continue

@@ -10,3 +10,15 @@ makes progress at once by then, because an idle cell advances every second. The 
 endpoint for 4 s was not built: with 18 endpoints, the watch of a cell that is really down would exceed its timeout by a minute.
 
 **Test.** `TestWatchPassesThreeIsolatedEndpoints` in `tests`.
+
+## A stall that the node reported did not count
+
+**Found by** that test, once, on a very busy machine: the watch failed 10.5 s after the partition.
+
+**Cause.** Time in the caller's code delays the client's stall timeout. After about 1 s there, the node's timeout of 5 s ends the first attempt instead, which did not count as a stall.
+The second isolated node then got 4 s too, and the third used the rest. A sleep of 1.5 s in the test shows those attempts, with 0.9 s to spare; the failure needs about 1 s.
+That the failed run had this delay is inferred from its times.
+
+**Fix.** An attempt that ends as unavailable while ranges lag counts as a stall. The error names the attempts and the last endpoint. **Cost.** None.
+
+**Test.** `TestStallThatNodeReportsShortensNextAttempt` in `client`.
