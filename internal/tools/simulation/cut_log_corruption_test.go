@@ -1,10 +1,13 @@
 package simulation
 
 import (
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/muralto/cutline/internal/node"
+	"github.com/muralto/cutline/internal/tools/simulation/environment"
 )
 
 func TestCorruptCutLogIsRepairedOrTolerated(t *testing.T) {
@@ -25,6 +28,28 @@ func TestCorruptCutLogIsRepairedOrTolerated(t *testing.T) {
 					"%s has not repaired its cut log", victim.Identity.Name)
 			}
 			s.waitForContainingCut(s.waitForPut(failoverTimeout, formatKey(s.cell, "key"), s.Nodes...), s.Nodes[0])
+		}
+	})
+}
+
+// Each replica has another corrupt file, so every cut is intact on two of them.
+func TestKnownBugCutLogIsNotRepairedFromPartlyIntactPeers(t *testing.T) {
+	config := Config{Retention: time.Hour, Tuning: node.Tuning{FlushInterval: time.Second, SegmentCutCount: 8}}
+	runScenario(t, scenarioOptions{Config: config}, func(s *scenario) {
+		s.Scheduler.RunFor(5 * time.Second)
+		replicas := s.ListReplicaNodes(rootID)
+		start := cutPower(s.Nodes)
+		for index, victim := range replicas {
+			files := slices.DeleteFunc(listFiles(victim, ""), func(file environment.FileEntry) bool {
+				return !strings.Contains(file.Path, "/groups/1-") || !strings.HasSuffix(file.Path, ".data")
+			})
+			s.require(len(files) > len(replicas), "%s has only %d files of the cut log", victim.Identity.Name, len(files))
+			s.requireSuccess(flipBits(victim.Machine.GetDisk(), files[index]))
+		}
+		start()
+		s.Scheduler.RunFor(RecoveryTimeout)
+		for _, victim := range replicas {
+			s.require(victim.GetRunning().Host.GetGroup(rootID).IsAwaitingRepair(), "%s is repaired, so the bug is fixed", victim.Identity.Name)
 		}
 	})
 }
