@@ -169,22 +169,31 @@ func (w *worker) scanCells(ctx context.Context, original *cellKeys, cut *checker
 	return nil
 }
 
-// scanReplicas scans keys on each replica: at cut, as of its watermark, and at the oldest pin of all keys.
+// scanReplicas scans keys on each replica: at cut, as of its watermark, and at the oldest pin of all keys
+// that is not in a lost interval. checker.Verify requires a reported interval for each pin that fails with one.
 func (w *worker) scanReplicas(ctx context.Context, keys client.Range, cut *checker.CutObservation, replicas []string) error {
-	targets := []snapshotTarget{{cut: cut.Number}, {asOf: cut.Watermark}}
-	for _, pin := range w.pins.live {
-		if !pin.target.isLimited && pin.record.LiveUntil > w.getTimestamp() {
-			targets = append(targets, pin.target)
-			break
-		}
-	}
 	if len(replicas) == 0 {
 		return fmt.Errorf("the status names no replica for %q", keys.Start)
 	}
-	for _, target := range targets {
-		for _, replica := range replicas {
+	scanTarget := func(target snapshotTarget) (isLost bool, err error) {
+		for index, replica := range replicas {
 			if read := w.scanSnapshot(ctx, target, keys, replica, 0); read.Outcome != checker.OutcomeOK {
-				return fmt.Errorf("scan %q at %v on replica %s: %s", keys, target.getSnapshot(), replica, read.Error)
+				// All replicas must have a snapshot that the first one has.
+				return index == 0 && read.IsInLostInterval(),
+					fmt.Errorf("scan %q at %v on replica %s: %s", keys, target.getSnapshot(), replica, read.Error)
+			}
+		}
+		return false, nil
+	}
+	for _, target := range []snapshotTarget{{cut: cut.Number}, {asOf: cut.Watermark}} {
+		if _, err := scanTarget(target); err != nil {
+			return err
+		}
+	}
+	for _, pin := range w.pins.live {
+		if !pin.target.isLimited && pin.record.LiveUntil > w.getTimestamp() {
+			if isLost, err := scanTarget(pin.target); !isLost {
+				return err
 			}
 		}
 	}
