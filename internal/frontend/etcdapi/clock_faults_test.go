@@ -16,6 +16,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/frontend/feed"
 	"github.com/muralto/cutline/internal/frontend/gateway"
+	"github.com/muralto/cutline/internal/model/directory"
 )
 
 // startingBackend opens no watch session, and has partial time bounds until measuredAt.
@@ -113,4 +114,43 @@ func TestWatchEndsWithNoLeaderOnlyOnRequest(t *testing.T) {
 			t.Errorf("with the metadata value %q, the stream ended with %v", value, err)
 		}
 	}
+}
+
+// invalidatedBackend has no valid clock after invalidAt.
+type invalidatedBackend struct {
+	*fakeBackend
+	invalidAt time.Time
+}
+
+func (*invalidatedBackend) DescribeMember() (Member, error) {
+	return Member{ID: 1, Directory: &directory.Directory{Nodes: []directory.Node{{ID: 1}}}, ClusterTime: time.Now().UnixMicro()}, nil
+}
+
+func (b *invalidatedBackend) GetTimeBounds() (gateway.TimeBounds, error) {
+	if time.Now().After(b.invalidAt) {
+		return gateway.TimeBounds{}, nil
+	}
+	return b.fakeBackend.GetTimeBounds()
+}
+
+type recordingWatchServer struct {
+	fakeWatchServer
+	responses []*pb.WatchResponse
+}
+
+func (s *recordingWatchServer) Send(response *pb.WatchResponse) error {
+	s.responses = append(s.responses, response)
+	return nil
+}
+
+func TestTransientClockErrorCancelsNoWatch(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := &recordingWatchServer{fakeWatchServer: fakeWatchServer{ctx: t.Context()}}
+		backend := &invalidatedBackend{newFakeBackend(nil), time.Now().Add(time.Second / 2)}
+		stream := &watchStream{service: newService(backend), stream: server}
+		err := stream.createWatch(&pb.WatchCreateRequest{Key: []byte("key"), StartRevision: time.Now().Add(time.Second).UnixMicro()})
+		if !errors.Is(err, rpctypes.ErrGRPCNoLeader) || len(server.responses) > 0 {
+			t.Errorf("the creation ended with the error %v and the responses %v", err, server.responses)
+		}
+	})
 }

@@ -65,6 +65,8 @@ type watch struct {
 	// bufferedEvents belong to one revision that has further changes. bufferedBytes is their size.
 	bufferedEvents []*mvccpb.Event
 	bufferedBytes  int64
+	// laggingStart is set for a watch that was created with a silent cell, until completeRevision rises.
+	laggingStart *laggingStart
 }
 
 // received is a message or the error that ends its source.
@@ -196,6 +198,10 @@ func (w *watchStream) createWatch(request *pb.WatchCreateRequest) error {
 		}
 		if err == nil && request.StartRevision-1 > current {
 			_, err = w.service.awaitHeaderRevision(w.stream.Context(), request.StartRevision-1)
+			// A refusal ends the watch permanently, so a transient error of the clocks ends the stream instead.
+			if err != nil && !errors.Is(err, rpctypes.ErrGRPCFutureRev) {
+				return err
+			}
 		}
 	}
 	if err != nil {
@@ -234,7 +240,9 @@ func (w *watchStream) startFeed(target *watch) {
 		Id: target.sessionID, Range: &cutlinev1.KeyRange{Start: target.keys.Start, End: target.keys.End},
 		Ordered: true, WithPrevious: target.request.PrevKv,
 	}
-	if target != w.creating {
+	if lagging := target.laggingStart; lagging != nil && lagging.isHeaderExpired {
+		start.ResumeToken, lagging.resumedAt = lagging.token, time.Now()
+	} else if target != w.creating {
 		start.FromRevision = new(target.completeRevision)
 	}
 	w.session.StartWatch(start)
@@ -307,7 +315,16 @@ func (w *watchStream) handleFailure(failed *watch, failure *cutlinev1.Error) err
 	switch {
 	case failure.Code == cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE && requiresLeader(w.stream.Context()):
 		return rpctypes.ErrGRPCNoLeader
-	case err != nil || failure.Code.IsRefusal():
+	case err != nil:
+		return newResumableError(failure)
+	case w.resumeLaggingWatch(failed, failure):
+		return nil
+	case failure.Code == cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE && failed == w.creating && w.service.isPartitionedFrom(failed.keys):
+		// The client would repeat this request first on each new stream, which blocks its watches of reachable cells.
+		w.creating = nil
+		w.forgetWatch(failed)
+		return w.refuseWatch(self.ClusterTime, newResumableError(failure))
+	case failure.Code.IsRefusal():
 		return newResumableError(failure)
 	case failed == w.creating:
 		w.creating = nil
@@ -324,8 +341,12 @@ func (w *watchStream) handleFailure(failed *watch, failure *cutlinev1.Error) err
 func (w *watchStream) handleUpdate(target *watch, update *cutlinev1.WatchUpdate) error {
 	if target == w.creating {
 		w.creating = nil
+		if len(update.Lagging) > 0 && w.service.isIsolated() {
+			// Its latest cut can be expired, whereas another node may start the watch at the current revision.
+			return newResumableError(errors.New("this node reaches no cell"))
+		}
 		if update.Revision == 0 {
-			return w.createLaggingWatch(target, update.Lagging)
+			return w.createLaggingWatch(target, update)
 		}
 		revision := update.Revision
 		if len(update.Changes) > 0 {
@@ -336,6 +357,9 @@ func (w *watchStream) handleUpdate(target *watch, update *cutlinev1.WatchUpdate)
 			return err
 		}
 	}
+	if update.Revision > target.completeRevision {
+		target.laggingStart = nil
+	}
 	if err := w.sendChanges(target, update); err != nil {
 		return err
 	}
@@ -343,18 +367,6 @@ func (w *watchStream) handleUpdate(target *watch, update *cutlinev1.WatchUpdate)
 		return w.enforceBufferLimits(target)
 	}
 	return w.sendProgress(target, update.Revision)
-}
-
-// createLaggingWatch restarts all cells of target at the lowest position in lagging, because a client resumes from one
-// revision. The next writes of a silent cell are certain to be above only that position.
-func (w *watchStream) createLaggingWatch(target *watch, lagging []*cutlinev1.RangePosition) error {
-	w.session.CancelWatch(target.sessionID)
-	delete(w.bySessionID, target.sessionID)
-	for _, part := range lagging {
-		target.completeRevision = min(target.completeRevision, part.Position)
-	}
-	w.startFeed(target)
-	return w.sendResponse(target, target.completeRevision, &pb.WatchResponse{Created: true})
 }
 
 // requestProgress makes each watch report a revision at or above the current one. The watches are

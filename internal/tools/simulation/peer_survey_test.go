@@ -22,7 +22,7 @@ func TestFirstCompleteTimeBoundsCoverAllClocks(t *testing.T) {
 		s.Scheduler.RunFor(80 * time.Second)
 		for _, observer := range s.ListRegionNodes(0) {
 			s.waitForCompleteTimeBounds(observer)
-			s.requireTimeBounds([]*Node{observer}, s.Nodes, 60*time.Millisecond)
+			s.requireTimeBounds([]*Node{observer}, s.Nodes, 60*time.Millisecond, 60*time.Millisecond)
 		}
 	})
 }

@@ -9,7 +9,8 @@ import (
 
 // requireTimeBounds requires that the bounds of each of observers are those of the clocks of
 // measured. They must not be narrower, and may be wider by the delay of a message, which is at most maxError.
-func (s *scenario) requireTimeBounds(observers, measured []*Node, maxError time.Duration) {
+// The proven lead may be too low by maxProvenError.
+func (s *scenario) requireTimeBounds(observers, measured []*Node, maxError, maxProvenError time.Duration) {
 	earliest := measured[0].running.Gateway.GetClusterTime()
 	latest := earliest
 	for _, member := range measured {
@@ -24,7 +25,7 @@ func (s *scenario) requireTimeBounds(observers, measured []*Node, maxError time.
 		}
 		// The proven part of the lead limits after_revision, so it must not exceed any clock.
 		provenError := latest - (bounds.Latest - bounds.UnprovenLead.Microseconds())
-		s.require(provenError >= -100 && provenError <= maxError.Microseconds(),
+		s.require(provenError >= -100 && provenError <= maxProvenError.Microseconds(),
 			"%s has the bounds %+v; the latest clock is at %d", observer.Identity.Name, bounds, latest)
 	}
 }
@@ -43,7 +44,7 @@ func TestTimeBoundsCoverClocksOfAllRegions(t *testing.T) {
 	options := scenarioOptions{Config: Config{RegionCount: 2, NodesPerRegion: 6}, meanDelay: 500 * time.Millisecond}
 	runScenario(t, options, func(s *scenario) {
 		s.measureAllClocks()
-		s.requireTimeBounds(s.Nodes, s.Nodes, 60*time.Millisecond)
+		s.requireTimeBounds(s.Nodes, s.Nodes, 60*time.Millisecond, 5*time.Millisecond)
 
 		// These offsets are within the tolerance of cluster time, so they persist.
 		const offset = 90 * time.Millisecond
@@ -62,8 +63,8 @@ func TestTimeBoundsCoverClocksOfAllRegions(t *testing.T) {
 		s.measureAllClocks()
 		span := skewed[0].running.Gateway.GetClusterTime() - skewed[1].running.Gateway.GetClusterTime()
 		s.require(span > offset.Microseconds(), "the clocks span %d µs; expected more than %v", span, offset)
-		s.requireTimeBounds(skewed, s.Nodes, 5*time.Millisecond)
-		s.requireTimeBounds(s.ListRegionNodes(0), s.Nodes, 60*time.Millisecond)
+		s.requireTimeBounds(skewed, s.Nodes, 5*time.Millisecond, 5*time.Millisecond)
+		s.requireTimeBounds(s.ListRegionNodes(0), s.Nodes, 60*time.Millisecond, 60*time.Millisecond)
 	})
 }
 
@@ -87,7 +88,7 @@ func TestReadAsOfFutureTimeKeepsRevisionsWithinTimeBounds(t *testing.T) {
 func TestTimeBoundsOfOneRegionAreNarrow(t *testing.T) {
 	runScenario(t, scenarioOptions{}, func(s *scenario) {
 		s.measureAllClocks()
-		s.requireTimeBounds(s.Nodes, s.Nodes, 5*time.Millisecond)
+		s.requireTimeBounds(s.Nodes, s.Nodes, 5*time.Millisecond, 5*time.Millisecond)
 	})
 }
 
