@@ -34,6 +34,8 @@ type FeedBatch struct {
 	CompletedCut uint64 `json:"completed_cut,omitempty"`
 	Revision     int64  `json:"revision,omitempty"`
 	IsLagging    bool   `json:"is_lagging,omitempty"`
+	// Lagging holds the positions of the lagging ranges of a watch.
+	Lagging []RangePosition `json:"lagging,omitempty"`
 }
 
 // Feed is one change feed, watch or key history, across all its resumptions.
@@ -72,6 +74,14 @@ func ConvertChanges(converted []Change, cut uint64, changes ...*cutlinev1.Change
 		converted = append(converted, added)
 	}
 	return converted
+}
+
+// ConvertWatchUpdate returns the batch of update, without its Return.
+func ConvertWatchUpdate(update *cutlinev1.WatchUpdate) FeedBatch {
+	return FeedBatch{
+		Changes: ConvertChanges(nil, 0, update.Changes...), Revision: update.Revision,
+		IsLagging: len(update.Lagging) > 0, Lagging: convertPositions(update.Lagging),
+	}
 }
 
 // FinishFeed records the end of feed, and adds it to the history.

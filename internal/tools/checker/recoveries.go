@@ -320,6 +320,9 @@ func (c *recoveryChecker) listIntervalsAhead(recovery *Recovery, feed *Feed) (ah
 	var fromRevision int64
 	if feed.FromRevision != nil {
 		fromRevision = *feed.FromRevision
+	} else if hasLaggingStart(feed) {
+		// This is a lower bound for the ranges that are not lagging.
+		fromRevision = time.Duration(feed.Call).Microseconds() - lagThreshold
 	} else if len(feed.Batches) > 0 && feed.Kind != FeedHistory {
 		fromRevision = feed.Batches[0].Revision
 	}
@@ -327,16 +330,41 @@ func (c *recoveryChecker) listIntervalsAhead(recovery *Recovery, feed *Feed) (ah
 		start := c.getPosition(max(feed.Start, lost.Start), feed.FromCut, fromRevision)
 		if lost.overlaps(feed.Start, feed.End) && start < lost.Through {
 			ahead = append(ahead, lost)
+		} else {
+			ahead = append(ahead, listLaggingPartsAhead(feed, lost)...)
 		}
 	}
 	return ahead
 }
 
-// resolveLaggingStart returns feed with an upper bound of its start as FromRevision, if it is a watch whose first update
-// has no revision. That update follows the start by lagThreshold. The lagging ranges start at unknown, lower positions.
-func resolveLaggingStart(feed *Feed) *Feed {
+// listLaggingPartsAhead returns the parts of lost that the first update of feed names as lagging, at a position before the end of lost.
+func listLaggingPartsAhead(feed *Feed, lost LostRange) (parts []LostRange) {
+	if len(feed.Batches) == 0 {
+		return nil
+	}
+	for _, lagging := range feed.Batches[0].Lagging {
+		if !lost.overlaps(lagging.Start, lagging.End) || lagging.Position >= lost.Through {
+			continue
+		}
+		part := LostRange{max(lost.Start, lagging.Start), lagging.End, lost.LostInterval}
+		if lost.End != "" && isBelowEnd(lost.End, lagging.End) {
+			part.End = lost.End
+		}
+		parts = append(parts, part)
+	}
+	return parts
+}
+
+// hasLaggingStart reports whether feed is a watch without a start whose first update has no revision.
+func hasLaggingStart(feed *Feed) bool {
 	isWatch := feed.Kind == FeedWatch || feed.Kind == FeedOrderedWatch
-	if !isWatch || feed.FromRevision != nil || len(feed.Batches) == 0 || feed.Batches[0].Revision != 0 {
+	return isWatch && feed.FromRevision == nil && len(feed.Batches) > 0 && feed.Batches[0].Revision == 0
+}
+
+// resolveLaggingStart returns feed with an upper bound of its start as FromRevision, if it is a watch whose first update
+// has no revision. That update follows the start by lagThreshold. It has the lower starts of the lagging ranges.
+func resolveLaggingStart(feed *Feed) *Feed {
+	if !hasLaggingStart(feed) {
 		return feed
 	}
 	resolved := *feed

@@ -3,6 +3,9 @@ package checker
 import (
 	"fmt"
 	"testing"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
 
 // recoveredStore has lost the write "lost" of key "a", which lostCut contains, and kept the write "kept".
@@ -34,6 +37,19 @@ func (s *recoveredStore) failWithInterval(read *SnapshotRead) {
 	read.Error = fmt.Sprintf("the lost interval after %d and through %d", s.lost.After, s.lost.Through)
 }
 
+// startLaggingWatch returns a watch that starts long after the lost interval, except for its lagging keys.
+func (s *recoveredStore) startLaggingWatch(lagging RangePosition) *Feed {
+	s.now += Timestamp(10 * time.Second)
+	feed := &Feed{Kind: FeedWatch, Call: s.advanceClock()}
+	feed.Batches = []FeedBatch{{Return: s.advanceClock(), IsLagging: true, Lagging: []RangePosition{lagging}}}
+	return feed
+}
+
+func (s *recoveredStore) failFeedWithInterval(feed *Feed) {
+	err := cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_EXPIRED, "the lost interval after %d and through %d", s.lost.After, s.lost.Through)
+	s.history.FinishFeed(feed, err, s.advanceClock())
+}
+
 func TestRecoveryLosesOnlyItsInterval(t *testing.T) {
 	for _, test := range []struct {
 		name     string
@@ -59,6 +75,20 @@ func TestRecoveryLosesOnlyItsInterval(t *testing.T) {
 			feed := &Feed{Kind: FeedWatch, FromRevision: &s.lost.After, Call: s.advanceClock()}
 			feed.Batches = []FeedBatch{{Return: s.advanceClock(), Revision: s.revision}}
 			s.history.FinishFeed(feed, nil, s.advanceClock())
+		}},
+		{"lagging range skips the interval", PromiseLostInterval, func(s *recoveredStore) {
+			feed := s.startLaggingWatch(RangePosition{End: "m", Position: s.lost.After})
+			feed.Batches = append(feed.Batches, FeedBatch{Return: s.advanceClock(), Revision: time.Duration(s.now).Microseconds()})
+			s.history.FinishFeed(feed, nil, s.advanceClock())
+		}},
+		{"lagging range names the interval", "", func(s *recoveredStore) {
+			s.failFeedWithInterval(s.startLaggingWatch(RangePosition{End: "m", Position: s.lost.After}))
+		}},
+		{"lagging range starts after the interval and names it", PromiseLostInterval, func(s *recoveredStore) {
+			s.failFeedWithInterval(s.startLaggingWatch(RangePosition{End: "m", Position: s.lost.Through}))
+		}},
+		{"watch with other lagging keys names the interval", PromiseLostInterval, func(s *recoveredStore) {
+			s.failFeedWithInterval(s.startLaggingWatch(RangePosition{Start: "m", Position: s.lost.After}))
 		}},
 	} {
 		store := newRecoveredStore()

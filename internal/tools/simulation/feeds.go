@@ -190,7 +190,7 @@ func convertWatchResponse(response *cutlinev1.WatchResponse) (converted feedResp
 		if update.Error != nil {
 			return feedResponse{}, update.Error
 		}
-		batch := checker.FeedBatch{Changes: checker.ConvertChanges(nil, 0, update.Changes...), Revision: update.Revision, IsLagging: len(update.Lagging) > 0}
+		batch := checker.ConvertWatchUpdate(update)
 		converted.batches, converted.resumeToken = append(converted.batches, batch), slices.Clone(update.ResumeToken)
 	}
 	return converted, nil

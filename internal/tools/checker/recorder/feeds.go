@@ -138,8 +138,12 @@ func (w *worker) readWatch(ctx context.Context, feed *checker.Feed, addBatch bat
 		FromRevision: feed.FromRevision, Ordered: feed.Kind == checker.FeedOrderedWatch, WithPrevious: feed.WithPrevious, Replica: feed.Replica,
 	}
 	for update, err := range w.client.Watch(ctx, client.Between(string(feed.Start), string(feed.End)), options) {
-		if err != nil || !addBatch(checker.FeedBatch{Revision: update.Revision, IsLagging: len(update.Lagging) > 0}, update.Changes) {
+		if err != nil {
 			return err
+		}
+		batch := checker.FeedBatch{Revision: update.Revision, IsLagging: len(update.Lagging) > 0, Lagging: convertPositions(update.Lagging)}
+		if !addBatch(batch, update.Changes) {
+			return nil
 		}
 	}
 	return nil
