@@ -15,11 +15,11 @@ import (
 	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
+// startWatchAfterLongPartition watches keys of all regions through r00-n2, once r02 has been isolated for longer than the retention.
 // See journal/bugs/watch-without-start-misses-lagging-range.md.
-func TestEtcdWatchWithoutStartSurvivesPartitionLongerThanRetention(t *testing.T) {
-	const timeAboveStallTimeout = 7 * time.Second
+func startWatchAfterLongPartition(t *testing.T) (*testCluster, *clientv3.Client, clientv3.WatchChan) {
 	c := startCluster(t, devcluster.Config{RegionCount: 3, Plan: provision.Plan{Retention: 25 * time.Second}})
-	local := connectEtcdClient(t, c.GetAdminFiles(), c.ListEndpoints("r00")...)
+	local := connectEtcdClient(t, c.GetAdminFiles(), c.ListEndpoints("r00-n2")...)
 	remote := connectEtcdClient(t, c.GetAdminFiles(), c.ListEndpoints("r02")...)
 	requireValue(local.Put(c.ctx, "r02/other", ""))
 	requireValue(remote.Put(c.ctx, "r02/other", ""))
@@ -31,7 +31,12 @@ func TestEtcdWatchWithoutStartSurvivesPartitionLongerThanRetention(t *testing.T)
 	requireNoError(t, waitUntil(c.ctx, func() bool {
 		return errors.Is(getError(local.Get(c.ctx, "r00/watched", clientv3.WithRev(oldRevision))), rpctypes.ErrCompacted)
 	}))
-	responses := local.Watch(c.ctx, "r00/watched", clientv3.WithRange("r02/watched0"))
+	return c, local, local.Watch(c.ctx, "r00/watched", clientv3.WithRange("r02/watched0"))
+}
+
+func TestEtcdWatchWithoutStartSurvivesPartitionLongerThanRetention(t *testing.T) {
+	const timeAboveStallTimeout = 7 * time.Second
+	c, local, responses := startWatchAfterLongPartition(t)
 	requireValue(local.Put(c.ctx, "r00/watched", "new"))
 	time.Sleep(timeAboveStallTimeout)
 	requireNoError(t, c.Heal())
@@ -49,6 +54,15 @@ func TestEtcdWatchWithoutStartSurvivesPartitionLongerThanRetention(t *testing.T)
 	}
 	if expected := []string{"remote", "new"}; !slices.Equal(values, expected) {
 		t.Fatalf("the watch delivered the values %q; expected %q", values, expected)
+	}
+}
+
+func TestKnownBugEtcdWatchWithoutStartResumesFromExpiredHeader(t *testing.T) {
+	c, _, responses := startWatchAfterLongPartition(t)
+	requireNoError(t, c.KillNode("r00-n2"))
+	requireNoError(t, c.RestartNode("r00-n2"))
+	if response := <-responses; !errors.Is(response.Err(), rpctypes.ErrCompacted) {
+		t.Fatalf("the resumed watch has the response %+v, so the bug is fixed", response)
 	}
 }
 

@@ -343,7 +343,7 @@ func (w *watchStream) handleUpdate(target *watch, update *cutlinev1.WatchUpdate)
 		w.creating = nil
 		if len(update.Lagging) > 0 && w.service.isIsolated() {
 			// Its latest cut can be expired, whereas another node may start the watch at the current revision.
-			return newResumableError(errors.New("this node reaches no cell"))
+			return rpctypes.ErrGRPCNoLeader
 		}
 		if update.Revision == 0 {
 			return w.createLaggingWatch(target, update)
