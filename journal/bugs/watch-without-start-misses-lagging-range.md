@@ -34,7 +34,7 @@ Independent testing of the second version found three more, and a review a fourt
 Limiting the rewind to 3 s was rejected: it misses the writes of a cell that is further behind, without an error.
 
 **Open.** An etcd client resumes from the header. No revision is both below all later writes of the silent cell and retained by the others, so
-a stream that breaks before the first event of such a watch yields `ErrCompacted`.
+a stream that breaks before the first event of such a watch yields `ErrCompacted`. `TestKnownBugEtcdWatchWithoutStartResumesFromExpiredHeader` shows it.
 
 **Cost.** A lagging range also delivers its writes since the cut. The watch expires once that range answers, if
 those are collected. During an upgrade, it replays the outage for all ranges. An etcd watch with an expired header does not move to another node.
