@@ -342,6 +342,7 @@ func (h streamHandler[Response]) runAttempt(ctx context.Context, state *rpc, cha
 		}
 		if isProgress {
 			state.recordProgress()
+			state.client.streamProgressAt.Store(int64(state.client.getElapsed()))
 		}
 		isLastHeartbeat = h.hasHeartbeats && !isProgress && !isFirst
 		if isLastHeartbeat && state.heartbeatAttemptCount < maxHeartbeatAttemptCount {
@@ -351,6 +352,10 @@ func (h streamHandler[Response]) runAttempt(ctx context.Context, state *rpc, cha
 	}
 	if isLastHeartbeat {
 		state.heartbeatAttemptCount++
+	}
+	if cutlinev1.FindError(err).IsUnreadStreams() {
+		// The stream is queued behind the others of this client, so their progress counts as its own.
+		state.expiresAt = max(state.expiresAt, time.Duration(state.client.streamProgressAt.Load())+state.timeout)
 	}
 	if errors.Is(err, io.EOF) {
 		return newUnavailable("the stream ended before its last response")

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"iter"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -89,6 +90,41 @@ func TestScanResumesAtSameSnapshot(t *testing.T) {
 	if err != nil || fmt.Sprint(keys) != "[a b c d e]" || c.GetHighestRevision() != 'e' {
 		t.Fatalf("keys are %v, error is %v, highest revision is %d", keys, err, c.GetHighestRevision())
 	}
+}
+
+func TestRefusedScanWaitsWhileAnotherScanProgresses(t *testing.T) {
+	t.Parallel()
+	const timeout = 2 * time.Second
+	var isShareFree atomic.Bool
+	node := &fakeNode{}
+	node.handleScan = func(request *cutlinev1.ScanRequest, stream grpc.ServerStreamingServer[cutlinev1.ScanResponse]) error {
+		if string(request.Range.End) == "refused" && !isShareFree.Load() {
+			return cutlinev1.NewUnreadStreamsError(1)
+		}
+		snapshot := AtCut(7).buildMessage()
+		for index, startedAt := 0, time.Now(); !isShareFree.Load(); index++ {
+			if err := stream.Send(&cutlinev1.ScanResponse{NextKey: fmt.Appendf(nil, "%06d", index), Snapshot: snapshot}); err != nil {
+				return err
+			}
+			time.Sleep(20 * time.Millisecond)
+			isShareFree.Store(time.Since(startedAt) > 2*timeout)
+		}
+		return stream.Send(&cutlinev1.ScanResponse{Snapshot: snapshot})
+	}
+	c, err := New(Config{Endpoints: []string{startNode(t, node).address}, Timeout: timeout})
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { _ = c.Close() })
+	var scans sync.WaitGroup
+	for _, end := range []string{"served", "refused"} {
+		scans.Go(func() {
+			if _, err := collectRows(c.Scan(t.Context(), Range{End: end}, LatestCut())); err != nil {
+				t.Errorf("the scan that is %s has the error %v", end, err)
+			}
+		})
+	}
+	scans.Wait()
 }
 
 func TestScanEndsWithFinalError(t *testing.T) {

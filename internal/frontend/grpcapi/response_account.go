@@ -110,7 +110,11 @@ func (c *connectionAccount) isFull() bool { return c.getExcessBytes() > 0 }
 
 // getExcessBytes returns the unsent bytes above the share of the connection. It is negative within the share.
 func (c *connectionAccount) getExcessBytes() int64 {
-	return c.unsentBytes.Load() - max(minConnectionShareBytes, maxUnsentResponseBytes-c.node.unsentBytes.Load())
+	return c.unsentBytes.Load() - c.getShareBytes()
+}
+
+func (c *connectionAccount) getShareBytes() int64 {
+	return max(minConnectionShareBytes, maxUnsentResponseBytes-c.node.unsentBytes.Load())
 }
 
 func (c *connectionAccount) addBytes(byteCount int) {

@@ -75,10 +75,7 @@ func (s *accountedStream) SendMsg(response any) error {
 	}
 	if s.account.getExcessBytes() > 2*s.previousBytes {
 		encoded.Free()
-		// Clients reopen a stream after this code.
-		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
-			"the unread responses of the streams of this connection exceed its share of %d bytes; open fewer streams at once",
-			maxUnsentResponseBytes)
+		return cutlinev1.NewUnreadStreamsError(s.account.getShareBytes())
 	}
 	s.previousBytes = 0
 	for index, buffer := range encoded {
