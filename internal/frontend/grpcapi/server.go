@@ -50,8 +50,8 @@ type Server struct {
 
 	requests  requestAccount
 	responses responseAccount
-	// streamResponses is separate, so that unread streams cause no refusal of a unary call.
-	streamResponses streamResponseAccount
+	// These are separate, so that slow scans cause no refusal of a unary call or of a watch.
+	scanResponses, feedResponses streamResponseAccount
 	// unaryMethods holds the full names of the unary methods. It is constant once the server is created.
 	unaryMethods map[string]bool
 	// openScans has a pageReader as the key for each scan in progress.
@@ -80,7 +80,8 @@ func NewGuardedServer(cluster ClusterBackend, coreCount int, guard *access.Guard
 		grpc.ReadBufferSize(0), // accountedConn has the buffer.
 		grpc.MaxHeaderListSize(maxMetadataBytes),
 		grpc.StatsHandler(&s.responses),
-		grpc.StatsHandler(&s.streamResponses),
+		grpc.StatsHandler(&s.scanResponses),
+		grpc.StatsHandler(&s.feedResponses),
 		grpc.UnaryInterceptor(accountResponse),       // It precedes the chained interceptors.
 		grpc.StreamInterceptor(s.interceptRowStream), // It precedes the chained interceptors.
 		grpc.ChainUnaryInterceptor(boundUnaryCall),

@@ -62,5 +62,6 @@ func (s *Server) GetShedCount() uint64 { return s.store.Load().streams.GetShedCo
 
 // GetUnsentBytes returns the size of the unsent results of streams and of unary calls. It requires SetStore.
 func (s *Server) GetUnsentBytes() int64 {
-	return s.store.Load().streams.GetUnsentBytes() + s.responses.unsentBytes.Load() + s.streamResponses.unsentBytes.Load()
+	return s.store.Load().streams.GetUnsentBytes() + s.responses.unsentBytes.Load() +
+		s.scanResponses.unsentBytes.Load() + s.feedResponses.unsentBytes.Load()
 }

@@ -15,34 +15,33 @@ import (
 // pages. This file counts the first two, and ends a stream that would add a response above the share of its connection.
 // It never waits, because a waiting stream would keep its pages.
 
-// rowStreamMethods has the streaming methods that return rows. None has an effect.
-var rowStreamMethods = []string{
-	cutlinev1.Store_Scan_FullMethodName,
-	cutlinev1.Feed_Changes_FullMethodName,
-	cutlinev1.Feed_History_FullMethodName,
-	cutlinev1.Feed_Watch_FullMethodName,
-	etcdpb.KV_RangeStream_FullMethodName,
-	etcdpb.Watch_Watch_FullMethodName,
-}
+// scanMethods and feedMethods are the streaming methods that return rows. None has an effect.
+var (
+	scanMethods = []string{
+		cutlinev1.Store_Scan_FullMethodName, cutlinev1.Feed_History_FullMethodName, etcdpb.KV_RangeStream_FullMethodName,
+	}
+	feedMethods = []string{
+		cutlinev1.Feed_Changes_FullMethodName, cutlinev1.Feed_Watch_FullMethodName, etcdpb.Watch_Watch_FullMethodName,
+	}
+)
 
-// streamResponseAccount is a stats.Handler that gives each connection a connectionAccount for rowStreamMethods.
+// streamResponseAccount is a stats.Handler that gives each connection a connectionAccount for one list of methods. It is also
+// the context key of that.
 type streamResponseAccount struct{ responseAccount }
 
-type streamAccountKey struct{}
-
-func getStreamAccount(ctx context.Context) *connectionAccount {
-	return ctx.Value(streamAccountKey{}).(*connectionAccount)
+func (a *streamResponseAccount) getStreamAccount(ctx context.Context) *connectionAccount {
+	return ctx.Value(a).(*connectionAccount)
 }
 
 // TagConn implements stats.Handler.
 func (a *streamResponseAccount) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context {
-	return context.WithValue(ctx, streamAccountKey{}, &connectionAccount{node: &a.responseAccount})
+	return context.WithValue(ctx, a, &connectionAccount{node: &a.responseAccount})
 }
 
 // HandleConn implements stats.Handler.
-func (*streamResponseAccount) HandleConn(ctx context.Context, event stats.ConnStats) {
+func (a *streamResponseAccount) HandleConn(ctx context.Context, event stats.ConnStats) {
 	if _, hasEnded := event.(*stats.ConnEnd); hasEnded {
-		getStreamAccount(ctx).closeAccount()
+		a.getStreamAccount(ctx).closeAccount()
 	}
 }
 
@@ -51,8 +50,11 @@ func (*streamResponseAccount) HandleRPC(context.Context, stats.RPCStats) {}
 
 // interceptRowStream must be the outermost stream interceptor, because its stream sends accountedResponse values.
 func (s *Server) interceptRowStream(service any, stream grpc.ServerStream, call *grpc.StreamServerInfo, next grpc.StreamHandler) error {
-	if slices.Contains(rowStreamMethods, call.FullMethod) {
-		stream = &accountedStream{ServerStream: stream, account: getStreamAccount(stream.Context())}
+	switch {
+	case slices.Contains(scanMethods, call.FullMethod):
+		stream = &accountedStream{ServerStream: stream, account: s.scanResponses.getStreamAccount(stream.Context())}
+	case slices.Contains(feedMethods, call.FullMethod):
+		stream = &accountedStream{ServerStream: stream, account: s.feedResponses.getStreamAccount(stream.Context())}
 	}
 	return s.compressScans(service, stream, call, next)
 }

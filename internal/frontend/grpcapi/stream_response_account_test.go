@@ -54,3 +54,29 @@ func TestUnreadScansAreBounded(t *testing.T) {
 		waitForEmptyAccount(t, f.GetUnsentBytes)
 	}
 }
+
+// sendingStream accepts every message.
+type sendingStream struct {
+	grpc.ServerStream
+	getContext func() context.Context
+}
+
+func (s sendingStream) Context() context.Context { return s.getContext() }
+
+func (sendingStream) SendMsg(any) error { return nil }
+
+func TestUnreadScansRefuseNoWatchOfTheirConnection(t *testing.T) {
+	s := new(Server)
+	ctx := s.feedResponses.TagConn(s.scanResponses.TagConn(t.Context(), nil), nil)
+	s.scanResponses.getStreamAccount(ctx).addBytes(maxUnsentResponseBytes)
+	sendResponse := func(method string) error {
+		call, stream := &grpc.StreamServerInfo{FullMethod: method}, sendingStream{getContext: func() context.Context { return ctx }}
+		return s.interceptRowStream(nil, stream, call, func(_ any, accounted grpc.ServerStream) error {
+			return accounted.SendMsg(&cutlinev1.WatchResponse{Updates: []*cutlinev1.WatchUpdate{{ResumeToken: largeValue}}})
+		})
+	}
+	checkSuccess(t, sendResponse(cutlinev1.Feed_Watch_FullMethodName))
+	if err := sendResponse(cutlinev1.Feed_History_FullMethodName); !cutlinev1.FindError(err).IsUnreadStreams() {
+		t.Errorf("a history beside unread scans has the error %v", err)
+	}
+}
