@@ -12,6 +12,8 @@ type InputBudget struct {
 	mutex     sync.Mutex
 	heldBytes int
 	shares    map[*account]*InputShare
+	// refusalCount is the number of refused reservations in all shares.
+	refusalCount uint64
 }
 
 // InputShare is the part of an InputBudget that one principal holds or, without TLS, one connection.
@@ -43,6 +45,13 @@ func (b *InputBudget) GetHeldBytes() int {
 	return b.heldBytes
 }
 
+// GetRefusalCount returns the number of reservations that b has refused.
+func (b *InputBudget) GetRefusalCount() uint64 {
+	b.mutex.Lock()
+	defer b.mutex.Unlock()
+	return b.refusalCount
+}
+
 // ResizeReservation changes the reservation *heldBytes to byteCount. It refuses to grow the share beyond half of
 // what the other shares leave, and then returns false.
 func (s *InputShare) ResizeReservation(heldBytes *int, byteCount int) bool {
@@ -53,6 +62,7 @@ func (s *InputShare) ResizeReservation(heldBytes *int, byteCount int) bool {
 	s.budget.mutex.Lock()
 	defer s.budget.mutex.Unlock()
 	if addedBytes > 0 && s.heldBytes+addedBytes > MaxInputBytes-s.budget.heldBytes-addedBytes {
+		s.budget.refusalCount++
 		return false
 	}
 	s.heldBytes += addedBytes

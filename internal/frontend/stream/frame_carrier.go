@@ -24,6 +24,7 @@ type frameCarrier struct {
 	parser     *frames.Parser
 	session    *session
 	input      frameInput
+	stall      inputStall
 	// assigned is nil until the first request that is no ping.
 	assigned *clientLoop
 	// hasUnreadFrames is set while the connection holds input that it offers again when reading resumes.
@@ -48,6 +49,7 @@ func (s *Server) ServeFrames(connection socket.Stream, caller *access.Caller, do
 
 func (c *frameCarrier) attachSession(opened *session) {
 	c.session = opened
+	c.stall = inputStall{timer: opened.loop.NewTimer(c.checkInputStall)}
 	if err := c.connection.Attach(opened.loop.Loop, c); err != nil {
 		c.closeConnection()
 	}
@@ -65,6 +67,7 @@ func (c *frameCarrier) HandleInput(data []byte) int {
 		c.input.releaseAll()
 		consumedBytes, err = len(data), errInputExceedsShare
 	}
+	c.recordInputProgress()
 	c.hasUnreadFrames = errors.Is(err, frames.ErrPaused)
 	switch {
 	case c.hasUnreadFrames:
@@ -105,6 +108,7 @@ func (c *frameCarrier) moveToAssignedLoop() {
 	previous := c.session
 	isResponseDue := previous.isResponseDue
 	previous.closeSession()
+	c.stall.timer.Stop()
 	c.connection.Detach()
 	c.assigned.Post(func() {
 		c.attachSession(c.assigned.openSession(c, previous.caller, previous.number))
@@ -184,6 +188,7 @@ func (c *frameCarrier) closeConnection() {
 		return
 	}
 	c.isClosed = true
+	c.stall.timer.Stop()
 	c.input.releaseAll()
 	c.session.closeSession()
 	c.connection.Close()

@@ -85,3 +85,38 @@ func TestInputOfWaitingConnectionsIsBounded(t *testing.T) {
 		t.Errorf("the budgets hold %d bytes without a connection", heldBytes)
 	}
 }
+
+func TestStalledFrameLosesReservationOnlyWhileAnotherWaits(t *testing.T) {
+	frame := append(frames.StartMessage(nil), make([]byte, cutlinev1.MaxBatchBytes)...)
+	frames.FinishMessage(frame)
+	f := newFixture(t)
+	startUpload := func() *frameCarrier {
+		connection := new(slowStream)
+		f.server.ServeFrames(connection, nil, func() {})
+		f.runTurn(0)
+		connection.handler.HandleInput(slices.Concat([]byte(frames.Preface), frame[:inputUnitBytes]))
+		return connection.handler.(*frameCarrier)
+	}
+	slow, stalled := startUpload(), startUpload()
+	receivedBytes := inputUnitBytes
+	runSlowUpload := func() {
+		for range 2 * maxInputStall / inputStallCheckInterval {
+			receivedBytes++
+			slow.HandleInput(frame[:receivedBytes])
+			f.runTurn(inputStallCheckInterval)
+		}
+	}
+	runSlowUpload()
+	if stalled.isClosed {
+		t.Fatal("the stalled connection is closed although no frame waits")
+	}
+	waiting := startUpload()
+	for waiting.input.awaitedBytes == 0 {
+		waiting = startUpload()
+	}
+	runSlowUpload()
+	if !stalled.isClosed || slow.isClosed || waiting.isClosed || waiting.input.frameBytes != len(frame) {
+		t.Fatalf("isClosed is %t for stalled, %t for slow and %t for waiting, which has reserved %d bytes",
+			stalled.isClosed, slow.isClosed, waiting.isClosed, waiting.input.frameBytes)
+	}
+}

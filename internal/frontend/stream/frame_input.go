@@ -44,6 +44,9 @@ func (f *frameInput) reserveFrame() bool {
 	return false
 }
 
+// hasLargeFrame reports whether a frame holds or awaits a reservation.
+func (f *frameInput) hasLargeFrame() bool { return f.frameBytes > 0 || f.awaitedBytes > 0 }
+
 func (f *frameInput) releaseAll() {
 	f.frameShare.ResizeReservation(&f.frameBytes, 0)
 	f.excessShare.ResizeReservation(&f.excessBytes, 0)
