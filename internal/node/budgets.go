@@ -18,6 +18,11 @@ const (
 	lowDiskReserveFactor = 2
 	// Followers pause below 1/pauseReserveDivisor of the reserve. The rest is for their flushes and the root.
 	pauseReserveDivisor = 4
+	// shrinkingPauseReserveDivisor replaces pauseReserveDivisor for a follower whose backlog frees space.
+	shrinkingPauseReserveDivisor = 16
+	// shrinkCheckInterval exceeds the window in which a replica measures its table. A growing cell is thereby never
+	// compared with a size from before the pause.
+	shrinkCheckInterval = 5 * time.Second
 )
 
 // Budgets bound the growth of a node. Beyond either, the cells that it leads, and those that have no
@@ -50,6 +55,10 @@ type budgetState struct {
 	renewals    renewalBudget
 	// isDiskExhausted is set below 1/pauseReserveDivisor of the reserve, or while the WAL has no spare segment.
 	isDiskExhausted atomic.Bool
+	// shrinkingCells is the last result of Gateway.FindShrinkingCells while isDiskExhausted is set, or nil.
+	shrinkingCells atomic.Pointer[map[directory.GroupID]bool]
+	// uncheckedTime is how long isDiskExhausted has been set since the last such call. It belongs to diskLoop.
+	uncheckedTime time.Duration
 	// servingTime is how long all replicas have served, up to ballastShrinkDelay. It belongs to diskLoop.
 	servingTime time.Duration
 }
@@ -89,12 +98,31 @@ func (n *Node) hasSpace(voter directory.ReplicaID) bool {
 // shouldPauseAppends is the counterpart of checkQuorumGrowth: a cell that accepts puts without this node would fill
 // its disk. The log of the root does not grow with puts, and carries the floors that free space.
 func (n *Node) shouldPauseAppends(follower *multiraft.Group) bool {
-	if !n.isDiskExhausted.Load() || follower.GetID() == directory.RootGroupID {
+	if !n.isDiskExhausted.Load() || follower.GetID() == directory.RootGroupID || n.canApplyDeletes(follower.GetID()) {
 		return false
 	}
 	return follower.GetMembership().HasQuorum(func(voter directory.ReplicaID) bool {
 		return voter.GetNode() != n.endpoint.GetNodeID() && n.hasSpace(voter)
 	})
+}
+
+// canApplyDeletes reports whether the backlog of cell frees space, and the disk has room to receive more of it.
+// Without those entries, neither the ballast nor the history of a paused follower would ever shrink.
+func (n *Node) canApplyDeletes(cell directory.GroupID) bool {
+	isShrinking := n.shrinkingCells.Load()
+	return isShrinking != nil && (*isShrinking)[cell] && !n.log.IsDiskFull() &&
+		n.GetUsage().DiskFreeBytes >= n.config.Budgets.DiskReserveBytes/shrinkingPauseReserveDivisor
+}
+
+// updateShrinkingCells follows each update of isDiskExhausted.
+func (n *Node) updateShrinkingCells() {
+	if !n.isDiskExhausted.Load() {
+		n.uncheckedTime = 0
+		n.shrinkingCells.Store(nil)
+	} else if n.uncheckedTime += budgetInterval; n.uncheckedTime >= shrinkCheckInterval {
+		n.uncheckedTime = 0
+		n.Gateway.FindShrinkingCells(func(isShrinking map[directory.GroupID]bool) { n.shrinkingCells.Store(&isShrinking) })
+	}
 }
 
 func (n *Node) checkBudgets() {
@@ -125,6 +153,7 @@ func (n *Node) checkBudgets() {
 	if wasExhausted := n.isDiskExhausted.Swap(isExhausted); isExhausted && !wasExhausted {
 		n.config.Logger.Error("pausing the followers whose cells have a majority without this node", "disk_free_bytes", usage.DiskFreeBytes)
 	}
+	n.updateShrinkingCells()
 
 	var refusal *cutlinev1.Error
 	if usage.DiskFreeBytes < budgets.DiskReserveBytes || n.log.IsDiskFull() {

@@ -66,6 +66,50 @@ func TestPausedFollowerResumesWhenQuorumNeedsIt(t *testing.T) {
 	}
 }
 
+// deleteBehindBacklog pauses a follower with 2 MiB free, puts backlogCount values, and deletes all 6.25 MiB of its cell.
+// It reports whether the follower then frees space.
+func (s *scenario) deleteBehindBacklog(backlogCount int) (isFreed bool) {
+	const keyCount, freeBytes = 200, 2 << 20
+	// The pins of the load would retain the deleted values.
+	s.StopLoad()
+	for _, pin := range s.workload.pins {
+		s.requireSuccess(Await(s.Cluster, func(done func(error)) { s.NewClient("scenario", s.Nodes...).DeletePin(pin, done) }))
+	}
+	leader, followers := s.getRoles(s.cell.ID)
+	disk := followers[0].Machine.GetDisk()
+	s.writeHistory(keyCount, leader)
+	s.Scheduler.RunFor(20 * time.Second)
+	followers[0].SetDiskCapacity(freeBytes)
+	usedBytes := disk.GetUsedBytes()
+	s.Scheduler.RunFor(time.Second)
+	s.writeHistory(backlogCount, leader)
+	s.require(s.countLogLines("pausing the followers") > 0, "no follower has paused")
+	for index := range keyCount {
+		s.requireAcknowledged(s.deleteKey(formatKey(s.cell, index), leader))
+	}
+	return s.Scheduler.RunUntil(time.Minute, func() bool { return disk.GetUsedBytes() < usedBytes-freeBytes })
+}
+
+func newLongLogOptions() scenarioOptions {
+	options := newSmallDiskOptions()
+	options.Budgets.DiskReserveBytes, options.Tuning.RetainedLogBytes = 10<<20, 64<<20
+	options.Retention, options.seedCount = 5*time.Second, 2
+	return options
+}
+
+func TestPausedFollowerFreesDeletedData(t *testing.T) {
+	runScenario(t, newLongLogOptions(), func(s *scenario) {
+		s.require(s.deleteBehindBacklog(2), "the follower has not freed the deleted data")
+	})
+}
+
+// Entries apply in order, and the leader offers no copy while it retains them.
+func TestKnownBugPausedFollowerNeedsSpaceForBacklogBeforeDeletes(t *testing.T) {
+	runSeeds(t, newLongLogOptions(), func(s *scenario) {
+		s.require(!s.deleteBehindBacklog(200), "the follower has freed the deleted data, so the bug is fixed")
+	})
+}
+
 func TestPausedFollowerIsReplaced(t *testing.T) {
 	runScenario(t, newSmallDiskOptions(), func(s *scenario) {
 		_, paused, _ := s.pauseFollower()
