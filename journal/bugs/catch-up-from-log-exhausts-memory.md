@@ -7,7 +7,8 @@
   checkpoint due. Unapplied entries keep counting against the limit on the log.
 - **Cost.** A follower catches up no faster than it flushes, and stops applying while its flushes fail.
 - **Other roles.** A paused follower still applied its backlog at once when it was elected, fenced, removed or chosen as the source of a recovery. It now pauses in each of these roles, a leader
-  until it has applied an entry of its own term. That delays the first request after such a failover, and the removal or the recovery, by the flushes.
+  until it has applied an entry of its own term. That delays the first request after such a failover, and the removal or the recovery, by the flushes. A leader now has
+  [a higher limit](new-leader-waits-a-minute-for-flushes.md).
 - **What remains.** Once a flush has failed or a pause has lasted 10 s, a leader, a removal and a recovery apply the rest at once. A leader must serve reads on a full disk, and the removal
   is what frees that disk. One entry is never divided.
 - **Tests.** `TestApplyWaitsForTheFlushBacklog`, `TestFlushBacklogFollowsTheBudgetBetweenTicks`, `TestLaggingReplicaWaitsForFlushInEveryRole`, `TestLeaderStopsWaitingForStalledFlush`,

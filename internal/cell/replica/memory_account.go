@@ -43,12 +43,15 @@ func (r *replica) publishUnflushedBytes(unflushedBytes int) {
 // HasFlushBacklog implements multiraft.PausableMachine. The replica's own flush always ends the backlog, so it
 // never waits for another cell.
 func (r *replica) HasFlushBacklog() bool {
-	unflushedBytes, budget := r.history.GetUnflushedBytes(), r.config.MemoryBudget
-	if unflushedBytes <= minBacklogBytes {
-		return false
-	}
-	return unflushedBytes > pauseBacklogFactor*r.getBacklogLimit() ||
-		budget > 0 && r.manager.memoryAccount.unflushedBytes.Load() > budget/2
+	return r.history.GetUnflushedBytes() > max(minBacklogBytes, pauseBacklogFactor*r.getBacklogLimit()) ||
+		r.HasBacklogAboveBudget(0)
+}
+
+// HasBacklogAboveBudget implements multiraft.PausableMachine. The share of the unflushed history is half of the budget.
+func (r *replica) HasBacklogAboveBudget(allowanceBytes int) bool {
+	budget := r.config.MemoryBudget
+	return budget > 0 && r.history.GetUnflushedBytes() > minBacklogBytes &&
+		r.manager.memoryAccount.unflushedBytes.Load() > budget/2+int64(allowanceBytes)
 }
 
 // needsFlushForBudget reports whether the unflushed history of the node exceeds its free budget, and this replica

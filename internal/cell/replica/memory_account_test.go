@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/consensus/multiraft"
 )
 
 // newBudgetFixture returns a fixture whose flush size is never reached.
@@ -56,5 +57,22 @@ func TestFlushIsDueBeforeTheBacklogLimitOfASmallerState(t *testing.T) {
 	f.replica.flush.dueBytes = 1 << 30
 	for !f.replica.NeedsCheckpoint() {
 		f.commitWrite(f.newPut("key", strings.Repeat("v", cutlinev1.MaxValueBytes)))
+	}
+}
+
+func TestBacklogAboveBudgetDependsOnlyOnBudgetAndAllowance(t *testing.T) {
+	const backlogBytes = 3 * minBacklogBytes
+	f := newBudgetFixture(t, 4*backlogBytes)
+	for range backlogBytes / cutlinev1.MaxValueBytes {
+		f.commitWrite(f.newPut("key", strings.Repeat("v", cutlinev1.MaxValueBytes)))
+	}
+	f.manager.config.FlushBytes = 1
+	var machine multiraft.PausableMachine = f.replica
+	if !machine.HasFlushBacklog() || machine.HasBacklogAboveBudget(0) {
+		t.Fatal("a backlog above the limit of the cell and within the budget must pause only a follower")
+	}
+	f.manager.config.MemoryBudget = minBacklogBytes
+	if !machine.HasBacklogAboveBudget(minBacklogBytes) || machine.HasBacklogAboveBudget(backlogBytes) {
+		t.Fatal("the backlog must exceed half of the budget plus allowanceBytes")
 	}
 }

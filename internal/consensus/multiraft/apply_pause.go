@@ -11,7 +11,20 @@ type PausableMachine interface {
 	// HasFlushBacklog reports whether apply should wait for a checkpoint. It implies NeedsCheckpoint. It may run
 	// on any goroutine, while no other method runs.
 	HasFlushBacklog() bool
+	// HasBacklogAboveBudget reports whether that state exceeds its share of the memory budget of the node by more
+	// than allowanceBytes. It implies HasFlushBacklog, and may run wherever that does.
+	HasBacklogAboveBudget(allowanceBytes int) bool
 }
+
+// newLeaderMachine pauses only at the memory budget, because the group serves nothing during the pause. It may exceed
+// the budget by logBytes, the size of the entries that the replica has accepted since its checkpoint. So only state
+// that is larger than its entries delays a failover.
+type newLeaderMachine struct {
+	PausableMachine
+	logBytes int
+}
+
+func (m newLeaderMachine) HasFlushBacklog() bool { return m.HasBacklogAboveBudget(m.logBytes) }
 
 // flushWait tracks whether checkpoints end the pauses of apply. A successful checkpoint resets it.
 type flushWait struct {
@@ -50,7 +63,10 @@ func (g *Group) getPausableMachine() PausableMachine {
 	if g.isApplyForced || g.IsLeader() && (g.applied.term == g.hardState.Term || g.truncation.flushWait.hasFailed) {
 		return nil
 	}
-	pausable, _ := g.machine.(PausableMachine)
+	pausable, isPausable := g.machine.(PausableMachine)
+	if isPausable && g.IsLeader() {
+		return newLeaderMachine{pausable, g.truncation.appendedBytes + g.truncation.loadedBytes}
+	}
 	return pausable
 }
 

@@ -10,7 +10,10 @@ import (
 	"github.com/muralto/cutline/internal/storage/checkpoint"
 )
 
-// backlogMachine has a flush backlog after each two entries.
+// backlogEntryBytes is the size of the state that each entry adds to a backlogMachine.
+const backlogEntryBytes = 1 << 20
+
+// backlogMachine has a flush backlog after each two entries. Its budget holds one.
 type backlogMachine struct {
 	*recordingMachine
 	flushedCallCount, checkpointCount int
@@ -19,6 +22,10 @@ type backlogMachine struct {
 func (*backlogMachine) FinishApply([]byte)      {}
 func (m *backlogMachine) HasFlushBacklog() bool { return len(m.calls)-m.flushedCallCount >= 2 }
 func (m *backlogMachine) NeedsCheckpoint() bool { return m.HasFlushBacklog() }
+
+func (m *backlogMachine) HasBacklogAboveBudget(allowanceBytes int) bool {
+	return (len(m.calls)-m.flushedCallCount)*backlogEntryBytes > backlogEntryBytes+allowanceBytes
+}
 
 func (m *backlogMachine) Checkpoint(checkpoint.Metadata, func(error)) {
 	m.flushedCallCount = len(m.calls)
@@ -142,4 +149,26 @@ func TestLeaderStopsWaitingForStalledFlush(t *testing.T) {
 	g.truncation.handleTick(flushWaitTimeout)
 	applyGroups(g.loop.groups)
 	requireAppliedIndex(t, g, 10)
+}
+
+func TestNewLeaderAppliesBacklogOfLogSizeWithoutFlush(t *testing.T) {
+	for _, config := range []Config{{}, {ApplyWorkers: postFunc(func(task func()) { task() }), ParallelApplyBytes: 1}} {
+		g, _ := newPausableGroup(config)
+		g.truncation.recordAppend(5 * backlogEntryBytes)
+		applyGroups(g.loop.groups)
+		requireAppliedIndex(t, g, 7)
+		setLeaderOfNextTerm(g)
+		newParallelApplier().applyBacklog(g.loop.groups, &g.host.config)
+		applyGroups(g.loop.groups)
+		requireAppliedIndex(t, g, 10)
+	}
+}
+
+func TestAllowanceOfNewLeaderIncludesLogFromBeforeRestart(t *testing.T) {
+	g, _ := newPausableGroup(Config{})
+	g.truncation.handleMachineLoad()
+	setLeaderOfNextTerm(g)
+	if logBytes, dataBytes := g.getPausableMachine().(newLeaderMachine).logBytes, countUnappliedBytes(g); logBytes <= dataBytes {
+		t.Fatalf("logBytes is %d, expected more than the %d bytes of entry data", logBytes, dataBytes)
+	}
 }

@@ -12,3 +12,11 @@ func TestKnownBugFailedFlushAppliesWholeBacklog(t *testing.T) {
 		t.Fatalf("the applied index is %d after %d checkpoints, so the bug is fixed", g.applied.index, machine.checkpointCount)
 	}
 }
+
+func TestKnownBugNewLeaderWaitsForFlushOfBacklogAboveBudget(t *testing.T) {
+	g, _ := newPausedGroup(t)
+	g.truncation.recordAppend(backlogEntryBytes)
+	setLeaderOfNextTerm(g)
+	applyGroups(g.loop.groups)
+	requireAppliedIndex(t, g, 8)
+}

@@ -390,7 +390,7 @@ func (r *recovery) installMachine(loaded loadedMachine) {
 	*r = recovery{
 		group: g, store: loaded.store, hasLocalStore: true, lastStoreNumber: r.lastStoreNumber, isRunning: r.isRunning,
 	}
-	g.truncation.appendedBytes = 0
+	g.truncation.handleMachineLoad()
 	if loaded.isLoadDeferred {
 		r.store.Close()
 		r.store = nil

@@ -45,6 +45,10 @@ type truncation struct {
 	// A checkpoint is due once the node has written dueLogBytes to the WAL.
 	dueLogBytes int64
 	flushWait   flushWait
+	// loadedBytes is the size of the entries through loadedIndex that followed the checkpoint when it was loaded.
+	// appendedBytes omits them. It is 0 once a checkpoint covers them all.
+	loadedBytes int
+	loadedIndex uint64
 
 	// compactableIndex was applied at least compactionInterval before nextCompactionAt.
 	compactableIndex uint64
@@ -66,6 +70,15 @@ func (t *truncation) recordAppend(byteCount int) {
 func (t *truncation) requestCheckpoint() {
 	t.isCheckpointRequested = true
 	t.group.wakeAt = 0
+}
+
+// handleMachineLoad restarts the measurement of the log from a loaded checkpoint.
+func (t *truncation) handleMachineLoad() {
+	g := t.group
+	t.appendedBytes, t.loadedBytes, t.loadedIndex = 0, 0, g.getLastEntry().index
+	for _, entry := range g.listEntries(g.applied.index+1, t.loadedIndex+1) {
+		t.loadedBytes += entry.Size()
+	}
 }
 
 // handleMachineClose forgets the running checkpoint of the closed Machine, and what it had applied.
@@ -157,6 +170,9 @@ func (t *truncation) finishCheckpoint(metadata checkpoint.Metadata, coveredBytes
 	g.base = metadata
 	t.flushWait = flushWait{}
 	t.appendedBytes -= coveredBytes
+	if metadata.Index >= t.loadedIndex {
+		t.loadedBytes = 0
+	}
 	// A base record repeats the entries that arrived during the checkpoint, so with many it waits until
 	// the WAL needs it. A restart then finds the state of a crash right after the checkpoint.
 	if needsBaseRecord || !t.isLargeLog(t.appendedBytes) {
