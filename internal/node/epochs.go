@@ -103,12 +103,7 @@ func (n *Node) mayBeSuperseded(group *multiraft.Group, newest directory.Membersh
 	knowsRecoveries := n.endpoint.KnowsAllRecoveries() ||
 		hasMirrors && n.endpoint.KnowsRecoveriesOf(newest.ListReplicas())
 	current := n.GetDirectory()
-	switch {
-	case group.GetID() == directory.RootGroupID:
-		return false
-	case !group.IsAdmitted() && len(n.pendingRecoveries.listUnresolved(current)) > 0:
-		return true
-	case knowsRecoveries && current.RecoveryVersion == 0:
+	if group.GetID() == directory.RootGroupID || knowsRecoveries && current.RecoveryVersion == 0 {
 		return false
 	}
 	owner := n.findOwner(current, group.GetID())

@@ -272,7 +272,7 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		ReadSplits:          replica.ReadSplits,
 		WasRestored:         disk.identity.WasRestored,
 		MinAppendLimitBytes: tuning.MinAppendLimitBytes,
-		LogTargetBytes:      tuning.LogTargetBytes, MayBeSuperseded: n.mayBeSuperseded,
+		LogTargetBytes:      tuning.LogTargetBytes, MayBeSuperseded: n.mayBeSuperseded, IsRecoveryPending: n.isRecoveryPending,
 		MoveBytesPerSecond: tuning.MoveBytesPerSecond, ObserveMembership: config.ObserveMembership,
 		ApplyWorkers: applyWorkers, ParallelApplyBytes: tuning.ParallelApplyBytes,
 		IsEligible: n.isEligible, OnFailure: n.reportFailure, OnRollback: n.reportDataLoss, ObserveApply: config.ObserveApply,

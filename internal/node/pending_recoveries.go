@@ -15,7 +15,7 @@ const pendingCheckInterval = 500 * time.Millisecond
 
 // pendingRecoveries holds the recoveries that the root may have recorded although the directory of this node lacks
 // them. They come from a command, from the node record and from the replies of peers after a start. While one is
-// unresolved, a cell replica that is not admitted vouches for no other (mayBeSuperseded).
+// unresolved, no cell replica of this node becomes admitted or vouches for another (isRecoveryPending).
 //
 // A directory with the recovery resolves it. So does a directory without it that the root has committed after
 // recovery.PendingTimeout. The methods are safe for concurrent use.
@@ -99,6 +99,12 @@ func (n *Node) adoptPendingRecoveries(recoveries []recovery.Pending) {
 	}
 }
 
+// isRecoveryPending is multiraft.Config.IsRecoveryPending. It holds for every cell, because a replica that has not
+// loaded its keys cannot tell whether a recovery includes them. The root must run to resolve the recovery.
+func (n *Node) isRecoveryPending(group directory.GroupID) bool {
+	return group != directory.RootGroupID && len(n.pendingRecoveries.listUnresolved(n.GetDirectory())) > 0
+}
+
 // encodePendingRecoveries returns nil if the directory resolves all pending recoveries.
 func (n *Node) encodePendingRecoveries() (encoded []byte) {
 	if unresolved := n.pendingRecoveries.listUnresolved(n.GetDirectory()); len(unresolved) > 0 {
@@ -149,7 +155,7 @@ func (n *Node) checkPendingRecoveries() {
 				n.pendingRecoveries.abandonExpired(committed, now)
 			} else {
 				n.pendingWarning.Do(func() {
-					n.config.Logger.Warn("cells whose majority has restarted wait for the root, "+
+					n.config.Logger.Warn("new and restarted cell replicas wait for the root, "+
 						"because a recover command has ended without a known outcome", "error", err)
 				})
 			}

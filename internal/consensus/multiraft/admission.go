@@ -198,7 +198,7 @@ func (a *admission) hasRequiredReplies() bool {
 	mayBeCopy := func(voter directory.ReplicaID) bool { return !hasReplied(voter) || a.isUnconfirmedVoter(voter) }
 	a.excludesCopiedMajority.Store(!appliesCopyRule || !membership.IsVoter(a.group.replicaID) || !membership.HasQuorum(mayBeCopy))
 	return membership.HasQuorum(hasReplied) && (missingCount == 0 || !a.isSuspect) && !a.hasCopiedMajority.Load() &&
-		a.group.host.config.Endpoint.IsDiskVerified()
+		a.group.host.config.Endpoint.IsDiskVerified() && !a.group.fence.isRecoveryPending()
 }
 
 // isNewSource reports whether an operator has made this replica the source of a recovery, and so accepted its losses.

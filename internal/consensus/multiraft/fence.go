@@ -29,7 +29,8 @@ const (
 //
 //  1. A replica that sees a later epoch without itself is fenced: it is no longer admitted, and vouches for no
 //     other. A restarted node sees each recovery that its reachable witnesses know before it vouches for any
-//     replica (package peer). If the group has mirrors, that must include a witness in another region.
+//     replica (package peer). If the group has mirrors, that must include a witness in another region. While a
+//     recovery is pending on its node, a replica does not become admitted, and even an admitted one vouches for no other.
 //  2. The source has kept its ID, so the earlier replicas can address it. It ignores them, and tells them the epoch.
 //  3. A fenced replica may hold the only copy of acknowledged writes. It stays intact while the new epoch has only
 //     its source, so that a repeated recovery can use it. Its checkpoint then moves to FencedDirectoryName.
@@ -60,7 +61,14 @@ func (f *fence) isFenced() bool { return f.state != fenceAbsent }
 // mayBeSuperseded reports whether the replica is fenced, or its node cannot tell yet.
 func (f *fence) mayBeSuperseded() bool {
 	check := f.group.host.config.MayBeSuperseded
-	return f.isFenced() || check != nil && check(f.group, f.group.changes.getNewestMembership())
+	// Between the reads, a reply of a peer can add a pending recovery and satisfy check, or a directory can resolve one.
+	return f.isFenced() || f.isRecoveryPending() ||
+		check != nil && check(f.group, f.group.changes.getNewestMembership()) || f.isRecoveryPending()
+}
+
+func (f *fence) isRecoveryPending() bool {
+	check := f.group.host.config.IsRecoveryPending
+	return check != nil && check(f.group.id)
 }
 
 // observeMembership applies rule 1 to a committed membership.

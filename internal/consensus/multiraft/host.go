@@ -63,6 +63,8 @@ type Config struct {
 	WasRestored bool
 	// MayBeSuperseded, if set, reports whether a recovery may have replaced a replica that is not fenced yet.
 	MayBeSuperseded func(replica *Group, newest directory.Membership) bool
+	// IsRecoveryPending, if set, reports whether a recovery of group may take effect although no directory has it yet.
+	IsRecoveryPending func(group directory.GroupID) bool
 	// IsEligible reports whether node, which may be this one, may get a replica.
 	IsEligible func(node directory.NodeID) bool
 	// MoveBytesPerSecond limits the checkpoint copies into this node for groups that have all

@@ -23,6 +23,8 @@ type call struct {
 	GetSavedVersion bool `json:"get_saved_version,omitempty"`
 	// StorePending gets a nodeReport from releases up to 7437957, which thus count as having stored it.
 	StorePending *Pending `json:"store_pending,omitempty"`
+	// StartInterval comes with StorePending, and is the interval of storedPending.StartingNodes.
+	StartInterval time.Duration `json:"start_interval,omitempty"`
 	// ReserveEpoch and StartEpoch concern the root replica. StartEpoch comes with Directory.
 	ReserveEpoch directory.Epoch       `json:"reserve_epoch,omitempty"`
 	StartEpoch   *directory.Membership `json:"start_epoch,omitempty"`
@@ -66,7 +68,10 @@ func (s *Service) serveCall(_ directory.NodeID, payload []byte, respond func([]b
 		case request.GetSavedVersion:
 			respond(json.Marshal(savedVersion{RecoveryVersion: new(s.config.GetSavedRecoveryVersion())}))
 		case request.StorePending != nil:
-			s.config.StorePending(*request.StorePending, func() { respond(nil, nil) })
+			since := s.config.Clock.GetElapsed() - request.StartInterval
+			s.config.StorePending(*request.StorePending, func() {
+				respond(json.Marshal(storedPending{StartingNodes: s.config.Endpoint.ListStartingNodes(since)}))
+			})
 		case request.ReserveEpoch != 0 || request.StartEpoch != nil:
 			s.serveRootCall(&request, func(err error) { respond(nil, err) })
 		default:

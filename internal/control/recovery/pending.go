@@ -1,6 +1,7 @@
 package recovery
 
 import (
+	"encoding/json"
 	"maps"
 	"slices"
 	"time"
@@ -24,6 +25,12 @@ type Pending struct {
 	Epoch directory.Epoch   `json:"epoch"`
 }
 
+// storedPending is the response to call.StorePending.
+type storedPending struct {
+	// StartingNodes may have been admitted before the Pending was stored, and too late to answer the second survey.
+	StartingNodes []directory.NodeID `json:"starting_nodes,omitempty"`
+}
+
 // IsResolvedBy reports whether cluster has the recovery, or another one that makes the root ignore it.
 func (p Pending) IsResolvedBy(cluster *directory.Directory) bool {
 	cell := cluster.FindCellByID(p.Cell)
@@ -31,7 +38,7 @@ func (p Pending) IsResolvedBy(cluster *directory.Directory) bool {
 }
 
 // storePending sends the Pending of planned to all nodes that answer. It calls next, with the timeout for the call to
-// the root, once the sources and a majority of the root have stored it, and otherwise fails the command.
+// the root, once all of them have stored it, and otherwise fails the command. A returning node may rely on any one.
 func (c *command) storePending(planned *plan, next func(timeout time.Duration)) {
 	rootMembership := c.survey.getNewestMembership(directory.RootGroupID, c.survey.cluster.Root)
 	if !rootMembership.HasQuorum(func(voter directory.ReplicaID) bool { return c.survey.reports[voter.GetNode()] != nil }) {
@@ -39,21 +46,39 @@ func (c *command) storePending(planned *plan, next func(timeout time.Duration)) 
 		return
 	}
 	deadline := min(c.deadline, c.config.Clock.GetElapsed()+decisionTimeout)
-	request := &call{StorePending: &Pending{Cell: planned.cells[0].Cell, Epoch: planned.cells[0].Membership.GetEpoch()}}
-	c.callNodes(slices.Sorted(maps.Keys(c.survey.reports)), request, func(responses map[directory.NodeID][]byte) {
-		hasStored := func(replica directory.ReplicaID) bool {
-			_, hasResponse := responses[replica.GetNode()]
-			return hasResponse
+	// StartInterval begins between the surveys, so it omits the last queries of nodes that stopped before the command.
+	request := &call{
+		StorePending:  &Pending{Cell: planned.cells[0].Cell, Epoch: planned.cells[0].Membership.GetEpoch()},
+		StartInterval: c.config.Clock.GetElapsed() - c.firstSurveyAt - confirmationDelay/2,
+	}
+	survivors := slices.Sorted(maps.Keys(c.survey.reports))
+	c.callNodes(survivors, request, func(responses map[directory.NodeID][]byte) {
+		for _, survivor := range survivors {
+			if err := c.checkStoredPending(planned, survivor, responses[survivor]); err != nil {
+				c.done(nil, err)
+				return
+			}
 		}
-		isStored := rootMembership.HasQuorum(hasStored)
-		for index := range planned.cells {
-			isStored = isStored && planned.cells[index].Membership.HasQuorum(hasStored)
-		}
-		if timeout := deadline - c.config.Clock.GetElapsed(); isStored && timeout > 0 {
+		if timeout := deadline - c.config.Clock.GetElapsed(); timeout > 0 {
 			next(timeout)
 		} else {
-			c.done(nil, newUnavailableError(
-				"nothing was changed, because a source or a majority of the root has not stored the pending recovery in time"))
+			c.done(nil, newUnavailableError("nothing was changed, because the nodes have not stored the pending recovery in time"))
 		}
 	})
+}
+
+// checkStoredPending returns an error if survivor may tell, or may have told, a silent replica of planned that there
+// is no recovery. response is its storedPending, or nil.
+func (c *command) checkStoredPending(planned *plan, survivor directory.NodeID, response []byte) error {
+	var stored storedPending
+	if json.Unmarshal(response, &stored) != nil {
+		return newUnavailableError("nothing was changed, because node %s has not stored the pending recovery; "+
+			"repeat the command, and stop that node if it fails again", c.survey.cluster.GetNode(survivor).Name)
+	}
+	for _, id := range stored.StartingNodes {
+		if node := c.survey.cluster.GetNode(id); node != nil && slices.Contains(planned.response.SilentNodes, node.Name) {
+			return newUnavailableError("nothing was changed, because node %s has started during the command", node.Name)
+		}
+	}
+	return nil
 }

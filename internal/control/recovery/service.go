@@ -73,6 +73,8 @@ type command struct {
 	deadline time.Duration
 	done     func(*cutlinev1.RecoverResponse, error)
 	survey   survey
+	// firstSurveyAt is the elapsed time at which the first survey has ended.
+	firstSurveyAt time.Duration
 }
 
 // Recover plans the recovery of request, and starts it if the request accepts the loss of data. done runs once, on
@@ -107,6 +109,7 @@ func (c *command) surveyAndPlan(next func(*plan)) {
 // confirmPlan repeats the survey. A node counts as answering if it has answered either one, so that neither a
 // restart nor a short partition causes a recovery.
 func (c *command) confirmPlan(*plan) {
+	c.firstSurveyAt = c.config.Clock.GetElapsed()
 	c.config.Loop.PostAfter(confirmationDelay, func() {
 		c.surveyAndPlan(c.executePlan)
 	})

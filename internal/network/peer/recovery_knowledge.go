@@ -3,6 +3,7 @@ package peer
 import (
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/muralto/cutline/internal/model/directory"
 )
@@ -33,6 +34,20 @@ type recoveryKnowledge struct {
 // recoveryQueryState belongs to one peer.
 type recoveryQueryState struct {
 	needsRecoveryReply, hasRecoveryReply atomic.Bool
+	// lastQueryAt is the elapsed time of the last stamp query of the peer, or 0.
+	lastQueryAt atomic.Int64
+}
+
+// ListStartingNodes returns the nodes whose stamp queries, which follow a start, have arrived after the elapsed time
+// since. Any later query gets a reply with the result of a later call of encodePending.
+func (e *Endpoint) ListStartingNodes(since time.Duration) (nodes []directory.NodeID) {
+	since, cluster := max(0, since), e.directory.Load()
+	for index := range cluster.Nodes {
+		if node := cluster.Nodes[index].ID; node != e.config.Self && e.getPeer(node).lastQueryAt.Load() > int64(since) {
+			nodes = append(nodes, node)
+		}
+	}
+	return nodes
 }
 
 // SetRecoverySource makes the replies of this node name the result of getVersion, the RecoveryVersion of a recovery

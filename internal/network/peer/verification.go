@@ -115,6 +115,7 @@ func (e *Endpoint) sendStampQuery(witness directory.NodeID) {
 
 // handleStampQuery replies with the start ID of the query, and the Stamp that this node holds for sender.
 func (e *Endpoint) handleStampQuery(sender *peerState, queryStamp Stamp, payload []byte) {
+	sender.lastQueryAt.Store(int64(e.config.Clock.GetElapsed()))
 	// These are read first, so that the version below is at least as new.
 	knowsAllRecoveries := e.KnowsAllRecoveries()
 	var pendingRecoveries []byte

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -80,5 +81,93 @@ func TestPendingRecoveryWithoutDecisionIsAbandoned(t *testing.T) {
 		s.requireRecovery([]*checker.Operation{write})
 		epoch := gateway.GetRunning().GetDirectory().GetMembership(s.cell.ID).GetEpoch()
 		s.require(epoch == directory.Epoch(0), "the cell is in epoch %d, expected 0", epoch)
+	})
+}
+
+// startPrefixRecovery sends gateway a recovery of prefix. The result is nil until the command has failed.
+func startPrefixRecovery(gateway *Node, prefix string) *error {
+	request, result := newPrefixRecovery(prefix), new(error)
+	Request(gateway, recoverTimeout, func(running *node.Node, respond func(*cutlinev1.RecoverResponse, error)) {
+		running.Recover(request, recoverTimeout, respond)
+	}, func(_ *cutlinev1.RecoverResponse, err error) { *result = err })
+	return result
+}
+
+// The region is cut off once the root has the recovery, and the voter that has kept running has only the pending recovery.
+func TestRunningVoterAdmitsNoneDuringPendingRecovery(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) {
+		s.MirrorPrefix("r02", "r01")
+		s.StopLoad()
+		region, rootNodes := s.ListRegionNodes(2), s.ListReplicaNodes(directory.RootGroupID)
+		survivor := excludeNodes(region, rootNodes...)[0]
+		lostNodes := excludeNodes(region, survivor)
+		startLostNodes := cutPower(lostNodes)
+		s.Scheduler.RunFor(5 * time.Second)
+		gateway := s.FindLeader(directory.RootGroupID)
+		startPrefixRecovery(gateway, "r02")
+		s.stepUntil(recoverTimeout, "the root has recorded the recovery", func() bool {
+			return gateway.GetRunning().GetDirectory().RecoveryVersion != 0
+		})
+		s.partitionNodes(region...)
+		startLostNodes()
+		for elapsed := time.Duration(0); elapsed < 2*recovery.PendingTimeout; elapsed += 5 * time.Second {
+			s.requireNoEarlierEpoch(s.cell.ID, lostNodes)
+		}
+		s.require(survivor.GetRunning().GetDirectory().RecoveryVersion == 0, "the directory has reached the survivor")
+		s.Network.Heal()
+		s.RecoverGroups(newPrefixRecovery("r02"), gateway)
+		s.waitForPut(RecoveryTimeout, formatKey(s.cell, "key"), region...)
+	})
+}
+
+// requireUnchangedEpoch waits for the end of the command with result, which must fail with a text that contains expected.
+func (s *scenario) requireUnchangedEpoch(gateway *Node, result *error, expected string) {
+	s.WaitUntil(recoverTimeout, "the command has failed", func() bool { return *result != nil })
+	s.require(strings.Contains((*result).Error(), expected), "the command returned %v, expected %q", *result, expected)
+	s.Scheduler.RunFor(recovery.PendingTimeout)
+	s.require(gateway.GetRunning().GetDirectory().RecoveryVersion == 0, "the root has recorded a recovery")
+}
+
+// The lost voters start too late for the second survey, and get replies that name no pending recovery.
+func TestRecoveryFailsIfVotersStartBeforePendingRecovery(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) {
+		s.MirrorPrefix("r02", "r01")
+		s.StopLoad()
+		gateway := excludeNodes(s.ListRegionNodes(0), s.ListReplicaNodes(directory.RootGroupID)...)[0]
+		lostNodes := s.ListRegionNodes(2)
+		startLostNodes := cutPower(lostNodes)
+		s.Scheduler.RunFor(5 * time.Second)
+		// After this plan, the surveys of gateway do not wait for lostNodes.
+		request := newPrefixRecovery("r02")
+		request.AcceptDataLoss = false
+		_, err := s.requestRecovery(request, gateway)
+		s.requireSuccess(err)
+		for _, lost := range lostNodes {
+			s.Network.SetBlocked(lost.Machine, gateway.Machine, true)
+		}
+		result := startPrefixRecovery(gateway, "r02")
+		s.Scheduler.RunFor(2200 * time.Millisecond)
+		startLostNodes()
+		s.requireUnchangedEpoch(gateway, result, "has started during the command")
+		s.Network.Heal()
+		s.waitForPut(RecoveryTimeout, formatKey(s.cell, "key"), lostNodes...)
+	})
+}
+
+// A survivor without the pending recovery would tell returning nodes that it knows all recoveries.
+func TestRecoveryFailsIfSurvivorMissesPendingRecovery(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) {
+		s.MirrorPrefix("r02", "r01")
+		s.StopLoad()
+		others := excludeNodes(excludeNodes(s.Nodes, s.ListRegionNodes(2)...), s.ListReplicaNodes(directory.RootGroupID)...)
+		gateway, isolated := others[1], others[0]
+		cutPower(s.ListRegionNodes(2))
+		s.Scheduler.RunFor(5 * time.Second)
+		result := startPrefixRecovery(gateway, "r02")
+		s.Scheduler.RunFor(time.Second)
+		s.partitionNodes(isolated)
+		s.requireUnchangedEpoch(gateway, result, isolated.Identity.Name+" has not stored")
+		s.Network.Heal()
+		s.RecoverGroups(newPrefixRecovery("r02"), gateway)
 	})
 }
