@@ -87,10 +87,10 @@ func (n *Node) describeUnconfirmedCopy() string {
 		return ""
 	case slices.ContainsFunc(n.Host.ListGroups(), (*multiraft.Group).NeedsConfirmedCopies):
 		problem = "like most voters of its groups, so those may lack acknowledged writes and serve nothing: " +
-			"stop these nodes and start them on their original directories"
+			"stop these nodes and start them on their original directories (unless `recover` has run since they started on the copies)"
 	case slices.ContainsFunc(n.Host.ListGroups(), (*multiraft.Group).IsAdmissionDeferred):
 		problem = "and none of its replicas serves while the silent voters of one of its groups may be copies too: " +
-			"start those voters, or start this node on its original directory"
+			"start those voters, or start this node on its original directory (unless `recover` has run since it started on the copy)"
 	default:
 		return ""
 	}

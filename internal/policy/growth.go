@@ -39,5 +39,11 @@ func PlanGrowth(
 	if len(voters) == len(current.Voters) {
 		return nil
 	}
+	// A change is cancelled if any of its new replicas stays silent, and a cell with one voter refuses writes. Each
+	// repetition therefore adds only one, in turn. It is two generations after the last: one to begin, one to cancel.
+	attempt := int(current.Generation-current.GetEpoch().GetFirstGeneration()) / 2
+	if added := voters[1:]; len(current.Voters) == 1 && attempt > 0 {
+		return []directory.NodeID{voters[0], added[attempt%len(added)]}
+	}
 	return voters
 }
