@@ -82,8 +82,7 @@ type Client struct {
 	watchStreams watchStreamSet
 	replicaNodes replicaNodeSet
 	lagProber    lagProber
-	// streamProgressAt is the time at which any scan or feed last made progress.
-	streamProgressAt atomic.Int64
+	scanShare    scanShare
 	// immediateCallbackCount is the number of calls of runImmediateCallbacks in progress, on all goroutines.
 	immediateCallbackCount atomic.Int64
 

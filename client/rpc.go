@@ -336,13 +336,12 @@ func (h streamHandler[Response]) runAttempt(ctx context.Context, state *rpc, cha
 			break
 		}
 		watchdog.Stop()
-		isProgress, isLast := h.handleResponse(response)
+		isProgress, isLast := h.passResponse(state.client, response, cancel)
 		if isLast {
 			return nil
 		}
 		if isProgress {
 			state.recordProgress()
-			state.client.streamProgressAt.Store(int64(state.client.getElapsed()))
 		}
 		isLastHeartbeat = h.hasHeartbeats && !isProgress && !isFirst
 		if isLastHeartbeat && state.heartbeatAttemptCount < maxHeartbeatAttemptCount {
@@ -353,9 +352,9 @@ func (h streamHandler[Response]) runAttempt(ctx context.Context, state *rpc, cha
 	if isLastHeartbeat {
 		state.heartbeatAttemptCount++
 	}
-	if cutlinev1.FindError(err).IsUnreadStreams() {
-		// The stream is queued behind the others of this client, so their progress counts as its own.
-		state.expiresAt = max(state.expiresAt, time.Duration(state.client.streamProgressAt.Load())+state.timeout)
+	if usesScanShare[Response]() && cutlinev1.FindError(err).IsUnreadStreams() {
+		// The scan is queued behind the others of this client, so their progress counts as its own.
+		state.expiresAt = max(state.expiresAt, state.client.scanShare.reclaimShare(state.client.getElapsed())+state.timeout)
 	}
 	if errors.Is(err, io.EOF) {
 		return newUnavailable("the stream ended before its last response")

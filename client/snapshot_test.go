@@ -127,6 +127,39 @@ func TestRefusedScanWaitsWhileAnotherScanProgresses(t *testing.T) {
 	scans.Wait()
 }
 
+// The fake node has room for one stream.
+func TestNestedScanReclaimsShareOfOuterScan(t *testing.T) {
+	t.Parallel()
+	var isShareTaken atomic.Bool
+	node := &fakeNode{}
+	node.handleScan = func(request *cutlinev1.ScanRequest, stream grpc.ServerStreamingServer[cutlinev1.ScanResponse]) error {
+		if isShareTaken.Swap(true) {
+			return cutlinev1.NewUnreadStreamsError(1)
+		}
+		defer isShareTaken.Store(false)
+		rows, nextKey := buildPage(request.Range.Start, 4)
+		err := stream.Send(&cutlinev1.ScanResponse{Rows: rows, NextKey: nextKey, Snapshot: AtCut(7).buildMessage()})
+		if err == nil && nextKey != nil {
+			<-stream.Context().Done()
+		}
+		return err
+	}
+	c := connectClient(t, startNode(t, node))
+	var keys []string
+	for row, err := range c.Scan(t.Context(), Range{}, LatestCut()) {
+		if err == nil {
+			_, err = collectRows(c.Scan(t.Context(), Range{Start: "e"}, LatestCut()))
+		}
+		if err != nil {
+			t.Fatalf("after the keys %v, a scan has the error %v", keys, err)
+		}
+		keys = append(keys, row.Key)
+	}
+	if fmt.Sprint(keys) != "[a b c d e]" {
+		t.Errorf("the outer scan has the keys %v", keys)
+	}
+}
+
 func TestScanEndsWithFinalError(t *testing.T) {
 	t.Parallel()
 	for code, expected := range map[cutlinev1.ErrorCode]error{cutlinev1.ErrorCode_ERROR_CODE_EXPIRED: ErrExpired, unavailable: ErrRefused} {

@@ -6,7 +6,7 @@
 
 **Cause.** The unread scans left each other connection a share of one page. The node refused the other streams of the backup, and the client counted that as no progress.
 
-**Fix.** After that refusal, the progress of any stream of the client extends the timeout. The message names the actual share.
+**Fix.** After that refusal, the progress of any scan of the client extends the timeout. The message names the actual share.
 
 **Cost.** None. Earlier clients still time out there.
 

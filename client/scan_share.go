@@ -1,0 +1,73 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+// maxUnreadDuration is how long a scan may keep its stream without reading it while another scan is refused.
+const maxUnreadDuration = time.Second
+
+// scanShare tracks the scans and histories of a client, whose unread responses have one limit on each connection. The consumer
+// of a scan may be waiting for another scan, so a refused one cancels the streams that are not read. They resume later.
+type scanShare struct {
+	mutex sync.Mutex
+	// progressAt is the time at which any of these streams last made progress.
+	progressAt time.Duration
+	// unread holds the streams whose response is in the code of the caller.
+	unread map[*unreadStream]struct{}
+}
+
+type unreadStream struct {
+	since  time.Duration
+	cancel context.CancelFunc
+}
+
+// usesScanShare reports whether a node counts the streams of Response in the limit of scans.
+func usesScanShare[Response any]() bool {
+	switch any((*Response)(nil)).(type) {
+	case *cutlinev1.ScanResponse, *cutlinev1.HistoryResponse:
+		return true
+	default:
+		return false
+	}
+}
+
+// passResponse is h.handleResponse for the attempt that cancel ends.
+func (h streamHandler[Response]) passResponse(c *Client, response *Response, cancel context.CancelFunc) (isProgress, isLast bool) {
+	if !usesScanShare[Response]() {
+		return h.handleResponse(response)
+	}
+	share, stream := &c.scanShare, &unreadStream{since: c.getElapsed(), cancel: cancel}
+	share.mutex.Lock()
+	if share.unread == nil {
+		share.unread = map[*unreadStream]struct{}{}
+	}
+	share.unread[stream] = struct{}{}
+	share.mutex.Unlock()
+	defer func() {
+		share.mutex.Lock()
+		defer share.mutex.Unlock()
+		delete(share.unread, stream)
+		if isProgress {
+			share.progressAt = c.getElapsed()
+		}
+	}()
+	return h.handleResponse(response)
+}
+
+// reclaimShare follows the refusal of a scan. It returns the time of the last progress of any scan.
+func (s *scanShare) reclaimShare(now time.Duration) (progressAt time.Duration) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for stream := range s.unread {
+		if now-stream.since > maxUnreadDuration {
+			stream.cancel()
+			delete(s.unread, stream)
+		}
+	}
+	return s.progressAt
+}
