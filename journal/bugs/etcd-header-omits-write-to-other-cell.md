@@ -38,9 +38,7 @@ Medians of `clientv3` on `cutline dev`, with three shared cores and one run each
 | Lock and unlock, ms | 5.2 | 9.9 | 7.4 | 339 |
 | 256 callers, operations/s | 19,163 | 20,304 | 14,109 | 3,072 |
 
-A stream creates its watches in turn, and at first each waited for a round trip: independent testing measured 24 s until 200 had resumed.
-Across regions, a cancellation and a watch with a start now get the revision of the member, as in etcd, and a progress request does not block
-its stream (`TestEtcdWatchesResumeWithoutRoundTripToOtherRegions`). The headers of lease calls, which may be
+At first that wait also [delayed each resumed watch](etcd-watches-resume-one-round-trip-each.md). The headers of lease calls, which may be
 stale as in etcd, wait only while the bounds are within 50 ms.
 
 **What remains.** The clock of an unreachable node, or a step since its last pong, is unknown

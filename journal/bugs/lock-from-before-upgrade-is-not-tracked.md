@@ -6,16 +6,14 @@
 
 **Cause.** Only an acquisition at `FeatureLevelStrictApply` recorded a holder.
 
-**Fix.** The first fenced write after the upgrade makes each cell of the lease record its oldest key as a lock. The first version took the lowest create revision, and independent testing at b39ac9e showed that an older key
-that the holder had overwritten then passed for the lock. A key from before the grant now counts from its last write. That does not fix the tester's own case, in which the other key was created after
-the grant: its row equals that of a lock that its holder has rewritten. If the lease has no key, its fence is invalid.
+**Fix.** The first fenced write after the upgrade makes each cell of the lease record its oldest key as a lock. That [can be the wrong key](upgrade-adopts-wrong-key-as-lock.md).
+If the lease has no key, its fence is invalid.
 
 **Remaining limit.** If the lock is deleted before that write and the lease has another key, that key passes for the lock. 7bd288b stored nothing that names the first key.
 Invalidating all older fences would close this, but would leave each holder with a key that it keeps renewing and a fence that never works.
 
-7437957 has not recorded a lock from a compare-and-swap, an `Else` branch or a nested transaction (same testing). Its leases do not say whether their lock was recorded. Adopting them
-all would make a lock of the second keys of every correct holder, so they are left as they are.
+A lock that 7437957 acquired by compare-and-swap [is not adopted](swapped-lock-of-7437957-is-never-tracked.md).
 
 **Cost.** That write takes three more rounds, needs all cells of the lease, and visits all its keys once. A fence whose older lease has no key stops working at the upgrade.
 
-**Tests.** `TestLockFromBeforeUpgradeFencesItsHolder`. `TestKnownBugSecondKeyHidesLossOfLockFromBeforeUpgrade` and `TestKnownBugSwappedLockFromBeforeUpgradeIsNotTracked` show the limits.
+**Tests.** `TestLockFromBeforeUpgradeFencesItsHolder`. `TestKnownBugSecondKeyHidesLossOfLockFromBeforeUpgrade` shows the limit.

@@ -6,7 +6,7 @@
 
 **Cause.** The running scans kept the share of the connection, which scans and watches had in common.
 
-**Fix.** Feeds and watches have their own account. Refused scans wait as in unread-scans-fail-backup-of-another-client.md. In one run, no call failed.
+**Fix.** Feeds and watches have their own account. Refused scans [wait for the other scans of their client](unread-scans-fail-backup-of-another-client.md). In one run, no call failed.
 
 **Cost.** The bound on the unsent responses of a node is 256 MiB higher.
 

@@ -9,9 +9,8 @@
 **Fixed part.** A read, copy or deletion of a pin without a readable key gives the same `NOT_FOUND` as an absent one. It costs a principal without `read` on all
 keys one more call of the root for each read by pin name.
 
-**Failed attempt.** From `FeatureLevelCheckedState`, a tenant could create only names that start with `~NAME/`. Independent testing of access at cc53fd0 showed that
-the upgrade of the last node, which has no rollback, stopped every job that ran `pin create audit`, so that its snapshot was collected. Restores of a tenant omitted
-its schedules. A principal with `@` in its name could create no schedule at all, because `@` ends the name of a schedule in those of its pins. The rule was removed before its release.
+**Failed attempt.** From `FeatureLevelCheckedState`, a tenant could create only names that start with `~NAME/`. That [broke released programs](upgrade-denies-pin-names-of-tenants.md)
+and [the schedules of principals with `@`](principal-with-at-sign-cannot-create-schedule.md), so the rule was removed before its release.
 
 **Why no other rule works.** The released manual gives a plain name to the first principal that asks, and lets every principal read that pin by that name. While
 that holds, a second creation of the name must fail or have another meaning.

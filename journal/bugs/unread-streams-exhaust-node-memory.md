@@ -6,7 +6,7 @@
 
 **Cause.** Each stream holds a response in the queue of gRPC, the next one, and its prefetched pages. Nothing bounded their sum.
 
-**Fix.** The responses of the streams that return rows have an account like that of unary calls. A stream that would add one above the share of its connection ends as `UNAVAILABLE`, and
+**Fix.** The responses of the streams that return rows have accounts like that of unary calls: one for scans, and [one for feeds and watches](slow-scans-fail-other-scans-and-watch-of-their-client.md). A stream that would add one above the share of its connection ends as `UNAVAILABLE`, and
 so releases its pages. With 3,000 unread scans, 3,000 histories or 4,000 watch streams, the node stayed below 1 GiB.
 
 **Idle streams** had a limit only per connection, and 16,000 took 280 MiB. A node now accepts 65,536, and a caller half of what the others leave.

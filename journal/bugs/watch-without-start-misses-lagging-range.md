@@ -18,28 +18,17 @@ An etcd client resumes from one revision, so all cells of its watch restart at t
 remote keys, which failed `TestUnorderedWatchDeliversBothSidesOfPartition` and two more tests. Starting all ranges at the lowest position was
 rejected without a try: it replays the whole outage for healthy cells, and expires if that exceeds their retention.
 
-Independent testing of the first version found two regressions. Without a cut it started at 0, so a watch through an isolated node expired
-instead of moving to another. And it withheld `created` from an etcd watch until all cells had answered, which blocked all later watches and
-locks of that client for the whole partition.
+The first two versions caused these regressions:
 
-Independent testing of the second version found three more, and a review a fourth:
+- A watch [expired on an isolated node](watch-without-start-expires-on-isolated-node.md).
+- An etcd watch [blocked the later ones of its client](etcd-watch-of-unreachable-region-blocks-local-watches.md), and then still did so [without a cut](etcd-local-watches-block-in-isolated-region-without-root-replica.md).
+- An etcd watch [failed with `ErrCompacted`](etcd-watch-without-start-fails-as-compacted.md) in a long partition. One case is open.
+- An earlier release [rejected the resume token](old-node-rejects-token-of-lagging-watch.md).
 
-| Symptom | Fix |
-| --- | --- |
-| An etcd watch failed at once with `ErrCompacted` if the partition was older than the retention, because healthy cells had collected the header revision. | After that expiry, the watch continues from the token of its first update, and restarts from it after each stall. The floor of the silent cell has not moved. A node that reaches no cell ends the stream instead, since its cut may be old. |
-| Without a cut, the stream ended before `created`, and clientv3 repeated that request ahead of all others. | A node that is disconnected from a cell of the watch, but not from all cells, refuses only that watch. |
-| An earlier release rejected the token of an update with revision 0. | Below `FeatureLevelCheckedState`, all ranges start at the lowest position, which needs no extension. Omitting it would announce revisions with gaps. |
-| A clock error during the wait for a `start_revision` canceled the watch permanently. | It ends the stream, and the client resumes. |
-
-Limiting the rewind to 3 s was rejected: it misses the writes of a cell that is further behind, without an error.
-
-**Open.** An etcd client resumes from the header. No revision is both below all later writes of the silent cell and retained by the others, so
-a stream that breaks before the first event of such a watch yields `ErrCompacted`. `TestKnownBugEtcdWatchWithoutStartResumesFromExpiredHeader` shows it.
+A review of the second version also found that a clock error during the wait for a `start_revision` canceled the watch permanently. It now ends the stream, and the client resumes.
 
 **Cost.** A lagging range also delivers its writes since the cut. The watch expires once that range answers, if
-those are collected. During an upgrade, it replays the outage for all ranges. An etcd watch with an expired header does not move to another node.
+those are collected.
 
 **Tests.** `TestWatchWithoutStartHasWritesOfLaggingRange`, `TestWatchWithoutStartAnnouncesRevisionOnceLaggingRangeReturns`,
-`TestWatchWithoutStartIsRefusedWithoutCut`, `TestEtcdWatchOfUnreachableCellStartsAtItsLastCutAndBlocksNoOther`,
-`TestEtcdWatchWithoutStartSurvivesPartitionLongerThanRetention`, `TestEtcdWatchWithoutCutIsRefusedAndBlocksNoOther`,
-`TestWatchWithoutStartHasCommonStartDuringUpgrade`, `TestTransientClockErrorCancelsNoWatch`. The checker's `feed_complete` no longer excepts lagging ranges.
+`TestTransientClockErrorCancelsNoWatch`. The checker's `feed_complete` no longer excepts lagging ranges.
