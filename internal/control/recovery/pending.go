@@ -76,7 +76,9 @@ func (c *command) checkStoredPending(planned *plan, survivor directory.NodeID, r
 			"repeat the command, and stop that node if it fails again", c.survey.cluster.GetNode(survivor).Name)
 	}
 	for _, id := range stored.StartingNodes {
-		if node := c.survey.cluster.GetNode(id); node != nil && slices.Contains(planned.response.SilentNodes, node.Name) {
+		// A node that has answered may have the name of the silent one that it replaces.
+		node := c.survey.cluster.GetNode(id)
+		if node != nil && c.survey.reports[id] == nil && slices.Contains(planned.response.SilentNodes, node.Name) {
 			return newUnavailableError("nothing was changed, because node %s has started during the command", node.Name)
 		}
 	}

@@ -131,3 +131,16 @@ func TestRecoveryWithoutIntervalIsFinished(t *testing.T) {
 	s.addReplica(directory.FirstCellID, 1, membership, 1).Position = 30
 	requireState(t, s.planGroup(t, directory.FirstCellID), stateRecovered)
 }
+
+func TestOnlyStartOfSilentNodeFailsPendingRecovery(t *testing.T) {
+	const silentID, replacementID = 1, 4
+	s := newSurvey(replacementID)
+	s.cluster.GetNode(replacementID).Name = s.cluster.GetNode(silentID).Name
+	planned := &plan{response: &cutlinev1.RecoverResponse{SilentNodes: s.listSilentNodes(newMembership(1, silentID))}}
+	for id, isRefused := range map[directory.NodeID]bool{silentID: true, replacementID: false} {
+		err := (&command{survey: *s}).checkStoredPending(planned, 7, fmt.Appendf(nil, `{"starting_nodes":[%d]}`, id))
+		if (err != nil) != isRefused {
+			t.Errorf("the start of node %d has the error %v", id, err)
+		}
+	}
+}
