@@ -35,9 +35,11 @@ const (
 	FeatureLevelStrictApply
 	// FeatureLevelCheckedState adds further entries, fields and state of that kind.
 	FeatureLevelCheckedState
+	// FeatureLevelExtendedState adds the entries, fields and state of that kind that follow a30d092.
+	FeatureLevelExtendedState
 
 	// SupportedFeatureLevel is the level of this release.
-	SupportedFeatureLevel = FeatureLevelCheckedState
+	SupportedFeatureLevel = FeatureLevelExtendedState
 )
 
 // FindCommonFeatureLevel returns the highest level that every node has advertised, and at least
