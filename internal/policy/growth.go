@@ -23,8 +23,10 @@ func PlanGrowth(
 		usedZones = append(usedZones, cluster.GetNode(voter).Zone)
 	}
 	// Each group ranks the nodes in its own order, which spreads the copies. The balancer refines that later.
+	// The order changes with each generation, so that a node that cannot finish its copy does not block its zone.
+	seed := uint64(id) ^ uint64(current.Generation-current.GetEpoch().GetFirstGeneration())<<32
 	candidates := cluster.ListRegionNodes(cluster.GetNode(voters[0]).Region)
-	getRank := func(node directory.NodeID) uint64 { return rand.NewPCG(uint64(id), uint64(node)).Uint64() }
+	getRank := func(node directory.NodeID) uint64 { return rand.NewPCG(seed, uint64(node)).Uint64() }
 	slices.SortFunc(candidates, func(left, right directory.NodeID) int {
 		return cmp.Compare(getRank(left), getRank(right))
 	})
@@ -38,12 +40,6 @@ func PlanGrowth(
 	}
 	if len(voters) == len(current.Voters) {
 		return nil
-	}
-	// A change is cancelled if any of its new replicas stays silent, and a cell with one voter refuses writes. Each
-	// repetition therefore adds only one, in turn. It is two generations after the last: one to begin, one to cancel.
-	attempt := int(current.Generation-current.GetEpoch().GetFirstGeneration()) / 2
-	if added := voters[1:]; len(current.Voters) == 1 && attempt > 0 {
-		return []directory.NodeID{voters[0], added[attempt%len(added)]}
 	}
 	return voters
 }

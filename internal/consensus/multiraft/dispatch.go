@@ -162,6 +162,10 @@ func (g *Group) sendRaftMessage(m *raftpb.Message) {
 
 // sendHeartbeatReply answers a heartbeat of term. Any reply also makes leader probe a replica that lacks entries.
 func (g *Group) sendHeartbeatReply(leader directory.ReplicaID, term uint64, isReadyToLead bool) {
+	// After joinSilenceTimeout, the leader then selects other nodes.
+	if g.recovery.isBlockingSoleVoter() {
+		return
+	}
 	g.sendControl(leader, heartbeatReply{
 		term:          term,
 		generation:    g.membership.Load().Generation,

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"time"
@@ -15,6 +16,8 @@ const (
 	// not caught up joinTimeout after the last sign that bandwidth is its limit.
 	joinSilenceTimeout = 10 * time.Second
 	joinTimeout        = 30 * time.Minute
+	// partialGrowthDelay is how long a recovered group waits for its other joining replicas once one has caught up.
+	partialGrowthDelay = 2 * time.Second
 )
 
 // membershipChanges proposes and applies the steps that change the membership of a group.
@@ -35,6 +38,8 @@ type membershipChanges struct {
 	waitingSince time.Duration
 	// congestedAt is when a joining replica last reported congestion, as it does during a slow copy.
 	congestedAt time.Duration
+	// firstCaughtUpAt is when this leader first saw a joining replica of a recovered group caught up, or 0.
+	firstCaughtUpAt time.Duration
 }
 
 // ChangeMembership asks for replicas on exactly the given nodes; voters[0] becomes the
@@ -67,6 +72,7 @@ func (g *Group) ObserveMembership(membership directory.Membership) {
 func (c *membershipChanges) resetStep() {
 	c.isProposed = false
 	c.waitingSince = 0
+	c.firstCaughtUpAt = 0
 }
 
 // canPropose reports whether the applied membership is the newest in the log of this leader, and could be changed.
@@ -133,22 +139,37 @@ func (c *membershipChanges) awaitJoining(current directory.Membership, now time.
 	if c.waitingSince == 0 {
 		c.waitingSince = now
 	}
-	next := current.AdvanceChange()
-	isReady := next.HasQuorum(g.isLive)
-	isFailed := now-max(c.waitingSince, c.congestedAt) > joinTimeout
-	for _, joining := range c.listAwaitedReplicas(current) {
-		silence := now - max(c.waitingSince, g.leadership.getLastReplyTime(joining))
-		isReady = isReady && g.leadership.isCaughtUp(joining, now)
+	awaited := c.listAwaitedReplicas(current)
+	var lagging []directory.ReplicaID
+	failedCount := 0
+	for _, joining := range awaited {
 		if reply := g.leadership.readiness[joining]; reply.isCongested {
 			c.congestedAt = max(c.congestedAt, reply.respondedAt)
 		}
-		isFailed = isFailed || c.isIneligible(joining) || silence > joinSilenceTimeout
+		silence := now - max(c.waitingSince, g.leadership.getLastReplyTime(joining))
+		hasFailed := c.isIneligible(joining) || silence > joinSilenceTimeout
+		if hasFailed {
+			failedCount++
+		}
+		if hasFailed || !g.leadership.isCaughtUp(joining, now) {
+			lagging = append(lagging, joining)
+		}
 	}
-	if isFailed {
+	isFailed, isReady, next := failedCount > 0, len(lagging) == 0, current.AdvanceChange()
+	// Each further voter of a recovered group is useful by itself. Config.PlanChange adds the others again.
+	if current.IsRecoveryGrowth() {
+		isFailed = failedCount == len(awaited)
+		if len(lagging) < len(awaited) {
+			c.firstCaughtUpAt = cmp.Or(c.firstCaughtUpAt, now)
+			isReady = isReady || now-c.firstCaughtUpAt >= partialGrowthDelay
+			next = current.ExcludeJoining(lagging).AdvanceChange()
+		}
+	}
+	if isFailed || now-max(c.waitingSince, c.congestedAt) > joinTimeout {
 		g.logger.Warn("cancelling a membership change, because a new replica did not catch up",
 			"joining", fmt.Sprint(current.ListJoining()))
 		c.proposeMembership(current.CancelChange())
-	} else if isReady {
+	} else if isReady && next.HasQuorum(g.isLive) {
 		c.proposeMembership(next)
 	}
 }

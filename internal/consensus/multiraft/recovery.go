@@ -52,6 +52,8 @@ type recovery struct {
 	isRunning     bool
 	nextAttemptAt time.Duration
 	failureCount  int
+	// lacksSpace is set while the last failed attempt had checkpoint.ErrInsufficientSpace.
+	lacksSpace bool
 }
 
 func newRecovery(g *Group) recovery {
@@ -218,6 +220,17 @@ func (r *recovery) isCopyingSlowly() bool {
 	return r.runningCopy != nil && r.group.machine == nil && r.group.loop.getNow()-r.copyStartedAt >= slowCopyTime
 }
 
+// isBlockingSoleVoter reports whether a cell with one voter waits for the first copy of this replica, which does not fit.
+func (r *recovery) isBlockingSoleVoter() bool {
+	// An attempt that does not fit fails as soon as it has the manifest.
+	hasPassedCheck := r.isRunning && r.group.loop.getNow()-r.copyStartedAt > noSpaceRetryInterval
+	if !r.lacksSpace || hasPassedCheck || r.group.storeNumber != 0 {
+		return false
+	}
+	known := r.group.changes.getNewestMembership()
+	return len(known.Voters) == 1 && known.IsRecoveryGrowth()
+}
+
 // getCopyClass returns the class of a copy for this replica. It changes if a voter fails during the copy.
 func (r *recovery) getCopyClass() transfer.Class {
 	g := r.group
@@ -349,7 +362,8 @@ func (r *recovery) handleFailure(storeNumber uint64, err error) {
 	r.runningCopy = nil
 	r.failureCount++
 	r.nextAttemptAt = g.loop.getNow() + recoveryRetryInterval
-	if errors.Is(err, checkpoint.ErrInsufficientSpace) {
+	r.lacksSpace = errors.Is(err, checkpoint.ErrInsufficientSpace)
+	if r.lacksSpace {
 		r.nextAttemptAt = g.loop.getNow() + noSpaceRetryInterval
 	}
 	if r.isDegraded() && !r.isBehindOffer() {

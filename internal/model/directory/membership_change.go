@@ -61,6 +61,19 @@ func (m Membership) RestoresVoter(isMissing func(NodeID) bool) bool {
 	return m.IsChanging() && (len(m.NextVoters) > len(m.Voters) || slices.ContainsFunc(removedNodes, isMissing))
 }
 
+// IsRecoveryGrowth reports whether the change of m only adds voters to a recovered group. It is false from joint
+// consensus on.
+func (m Membership) IsRecoveryGrowth() bool {
+	return m.GetEpoch() > 0 && len(m.NextVoters) > len(m.Voters) &&
+		hasSameElements(m.NextVoters, slices.Concat(m.Voters, m.ListJoining()))
+}
+
+// ExcludeJoining returns m with a target that omits the joining replicas in excluded, so that AdvanceChange removes them.
+func (m Membership) ExcludeJoining(excluded []ReplicaID) Membership {
+	m.NextVoters = excludeReplicas(m.NextVoters, excluded)
+	return m
+}
+
 // IsMirrorNode reports whether node has a learner that is not becoming a voter. That learner may still be joining.
 func (m Membership) IsMirrorNode(node NodeID) bool {
 	return slices.Contains(ListNodes(excludeReplicas(m.Learners, m.NextVoters)), node)
