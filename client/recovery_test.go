@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -102,5 +103,31 @@ func TestRootRecoveryRefusesCoordinatorOfEarlierRelease(t *testing.T) {
 			t.Errorf("at feature level %d, the error is %v after %d requests; expected %v after %d",
 				level, err, count, expected.err, expected.acceptedCount)
 		}
+	}
+}
+
+// refusingNode refuses the first request for a recovery, and answers no later one.
+type refusingNode struct {
+	cutlinev1.UnimplementedPlacementServer
+	requestCount atomic.Int64
+	onRepetition func()
+}
+
+func (n *refusingNode) Recover(ctx context.Context, _ *cutlinev1.RecoverRequest) (*cutlinev1.RecoverResponse, error) {
+	if n.requestCount.Add(1) == 1 {
+		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "node n2 has not stored the pending recovery")
+	}
+	n.onRepetition()
+	<-ctx.Done()
+	return nil, ctx.Err()
+}
+
+func TestInterruptedChangeReportsEarlierRefusal(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	store := newTestClient(t, Config{Endpoints: []string{startNode(t, &fakeNode{placement: &refusingNode{onRepetition: cancel}}).address}})
+	_, err := store.Recover(ctx, &cutlinev1.RecoverRequest{Target: &cutlinev1.RecoverRequest_Prefix{}, AcceptDataLoss: true})
+	if !errors.Is(err, ErrOutcomeUnknown) || !strings.Contains(err.Error(), "node n2") {
+		t.Fatalf("Recover returned %v, expected an unknown outcome that names node n2", err)
 	}
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -99,6 +100,10 @@ func (r *rpc) runAttempts(ctx context.Context, attempt func(*grpc.ClientConn) er
 			return nil
 		}
 		if !isRetried {
+			if failure.Code == cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN && r.lastFailure != nil {
+				// The timeout may have ended this attempt only because the refused ones took most of it.
+				failure.Message += "; an earlier attempt was refused: " + r.lastFailure.Message
+			}
 			return &Error{Detail: failure, cause: ctx.Err()}
 		}
 
@@ -221,7 +226,7 @@ func callIdempotentChange[Response any](ctx context.Context, c *Client, method s
 		} else if !errors.Is(err, ErrOutcomeUnknown) {
 			return response, err
 		}
-		unknown = err
+		unknown = cmp.Or(unknown, err)
 		select {
 		case <-time.After(getBackoff(processRandom, failureCount, nil)):
 		case <-ctx.Done():

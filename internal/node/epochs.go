@@ -30,11 +30,11 @@ type epochState struct {
 	// pendingSources holds the cells whose empty source is being created.
 	pendingSources map[directory.GroupID]bool
 	// unloadedStarts holds the first keys that findOwnerOfUnloaded has read, and nil while it reads.
-	unloadedStarts          map[directory.GroupID][]byte
-	isPendingCheckScheduled bool
+	unloadedStarts                                 map[directory.GroupID][]byte
+	isPendingCheckScheduled, isPendingQueryRunning bool
 	// The remaining fields are safe for concurrent use.
-	pendingRecoveries                pendingRecoveries
-	isolationWarning, pendingWarning sync.Once
+	pendingRecoveries                                    pendingRecoveries
+	isolationWarning, pendingWarning, pendingRootWarning sync.Once
 }
 
 // startRecoveryService must precede the start of the endpoint and of the host.
@@ -44,7 +44,7 @@ func (n *Node) startRecoveryService() {
 		Loop:         n.config.Executors.NewExecutor("epochs", 1),
 		FeatureLevel: n.getSupportedFeatureLevel(),
 		GetDirectory: n.GetDirectory, AcceptDirectory: n.acceptDirectory, GetLatestCut: n.rootService.GetLatestCut,
-		GetSavedRecoveryVersion: n.getSavedRecoveryVersion, StorePending: n.storePendingRecovery,
+		GetSavedRecoveryVersion: n.getSavedRecoveryVersion, StorePending: n.storePendingRecovery, ListPending: n.listPendingRecoveries,
 	})
 	n.startPendingRecoveries()
 	n.peerRecoveryVersions = make(map[directory.NodeID]uint64)

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/muralto/cutline/internal/control/recovery"
@@ -13,15 +14,15 @@ import (
 
 const pendingCheckInterval = 500 * time.Millisecond
 
-// pendingRecoveries holds the recoveries that the root may have recorded although the directory of this node lacks
-// them. They come from a command, from the node record and from the replies of peers after a start. While one is
-// unresolved, no cell replica of this node becomes admitted or vouches for another (isRecoveryPending).
+// pendingRecoveries holds the recoveries that may have taken effect although the directory of this node lacks them.
+// They come from a command, from the node record and from the replies of peers after a start. While one is unresolved,
+// no replica that it blocks becomes admitted or vouches for another (isRecoveryPending).
 //
-// A directory with the recovery resolves it. So does a directory without it that the root has committed after
-// recovery.PendingTimeout. The methods are safe for concurrent use.
+// A directory with the recovery resolves it. After recovery.PendingTimeout, so does a directory without it that the root
+// has committed, and for a recovery of the root the refusal of its source. The methods are safe for concurrent use.
 type pendingRecoveries struct {
 	mutex   sync.Mutex
-	entries []pendingEntry
+	entries []*pendingEntry
 }
 
 type pendingEntry struct {
@@ -30,18 +31,26 @@ type pendingEntry struct {
 	expiresAt time.Duration
 	// An entry with isAbandoned stays, so that the reply of a peer does not add it again.
 	isAbandoned bool
+	// isDurable is set once a node record has the entry. Every later record has it too, until it is resolved.
+	isDurable atomic.Bool
 }
 
-// addEntry records pending. Only a new command, with isCommand, renews a known entry.
-func (p *pendingRecoveries) addEntry(pending recovery.Pending, now time.Duration, isCommand bool) {
+// addEntry records pending, and returns its entry. Only a new command, with isCommand, renews a known entry.
+func (p *pendingRecoveries) addEntry(pending recovery.Pending, now time.Duration, isCommand bool) *pendingEntry {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	added := pendingEntry{Pending: pending, expiresAt: now + recovery.PendingTimeout}
-	if index := slices.IndexFunc(p.entries, func(known pendingEntry) bool { return known.Pending == pending }); index < 0 {
+	added := &pendingEntry{Pending: pending, expiresAt: now + recovery.PendingTimeout}
+	index := slices.IndexFunc(p.entries, func(known *pendingEntry) bool { return known.Pending == pending })
+	switch {
+	case index < 0:
 		p.entries = append(p.entries, added)
-	} else if isCommand {
+		return added
+	case isCommand && p.entries[index].isAbandoned:
 		p.entries[index] = added
+	case isCommand:
+		p.entries[index].expiresAt = added.expiresAt
 	}
+	return p.entries[index]
 }
 
 // listUnresolved returns the recoveries that are neither abandoned nor in cluster.
@@ -56,21 +65,24 @@ func (p *pendingRecoveries) listUnresolved(cluster *directory.Directory) (unreso
 	return unresolved
 }
 
-// hasExpired reports whether an unresolved recovery has expired at now.
-func (p *pendingRecoveries) hasExpired(cluster *directory.Directory, now time.Duration) bool {
+// listExpired returns the unresolved recoveries that have expired at now.
+func (p *pendingRecoveries) listExpired(cluster *directory.Directory, now time.Duration) (expired []recovery.Pending) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	return slices.ContainsFunc(p.entries, func(entry pendingEntry) bool {
-		return !entry.isAbandoned && entry.expiresAt <= now && !entry.IsResolvedBy(cluster)
-	})
+	for _, entry := range p.entries {
+		if !entry.isAbandoned && entry.expiresAt <= now && !entry.IsResolvedBy(cluster) {
+			expired = append(expired, entry.Pending)
+		}
+	}
+	return expired
 }
 
-// abandonExpired resolves the expired recoveries that committed lacks. The root has committed it after requestedAt.
-func (p *pendingRecoveries) abandonExpired(committed *directory.Directory, requestedAt time.Duration) {
+// abandonExpired resolves the recoveries that had expired at requestedAt, and whose failure a later response proves.
+func (p *pendingRecoveries) abandonExpired(requestedAt time.Duration, hasFailed func(recovery.Pending) bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	for index := range p.entries {
-		if entry := &p.entries[index]; entry.expiresAt <= requestedAt && !entry.IsResolvedBy(committed) {
+	for _, entry := range p.entries {
+		if entry.expiresAt <= requestedAt && hasFailed(entry.Pending) {
 			entry.isAbandoned = true
 		}
 	}
@@ -92,34 +104,49 @@ func (n *Node) startPendingRecoveries() {
 
 func (n *Node) adoptPendingRecoveries(recoveries []recovery.Pending) {
 	for _, pending := range recoveries {
-		n.pendingRecoveries.addEntry(pending, n.clock.GetElapsed(), false)
+		// Without its source, nothing but a running root could resolve it.
+		if !pending.IsRoot() || pending.Source != 0 {
+			n.pendingRecoveries.addEntry(pending, n.clock.GetElapsed(), false)
+		}
 	}
 	if len(recoveries) > 0 {
 		n.controlLoop.Post(n.schedulePendingCheck)
 	}
 }
 
-// isRecoveryPending is multiraft.Config.IsRecoveryPending. It holds for every cell, because a replica that has not
-// loaded its keys cannot tell whether a recovery includes them. The root must run to resolve the recovery.
-func (n *Node) isRecoveryPending(group directory.GroupID) bool {
-	return group != directory.RootGroupID && len(n.pendingRecoveries.listUnresolved(n.GetDirectory())) > 0
+// listPendingRecoveries is recovery.Config.ListPending.
+func (n *Node) listPendingRecoveries() []recovery.Pending {
+	return n.pendingRecoveries.listUnresolved(n.GetDirectory())
+}
+
+// isRecoveryPending is multiraft.Config.IsRecoveryPending.
+func (n *Node) isRecoveryPending(group directory.GroupID, epoch directory.Epoch) bool {
+	return slices.ContainsFunc(n.listPendingRecoveries(), func(pending recovery.Pending) bool { return pending.Blocks(group, epoch) })
 }
 
 // encodePendingRecoveries returns nil if the directory resolves all pending recoveries.
 func (n *Node) encodePendingRecoveries() (encoded []byte) {
-	if unresolved := n.pendingRecoveries.listUnresolved(n.GetDirectory()); len(unresolved) > 0 {
+	if unresolved := n.listPendingRecoveries(); len(unresolved) > 0 {
 		// A recovery.Pending holds only integers.
 		encoded, _ = json.Marshal(unresolved)
 	}
 	return encoded
 }
 
-// storePendingRecovery is recovery.Config.StorePending.
+// storePendingRecovery is recovery.Config.StorePending. A repeated command finds the entry durable, and so succeeds
+// even if each write of this node outlasts the call.
 func (n *Node) storePendingRecovery(pending recovery.Pending, done func()) {
-	n.pendingRecoveries.addEntry(pending, n.clock.GetElapsed(), true)
+	entry := n.pendingRecoveries.addEntry(pending, n.clock.GetElapsed(), true)
+	if entry.isDurable.Load() {
+		done()
+		return
+	}
 	n.controlLoop.Post(func() {
 		n.record.PendingRecoveries = n.listUnsavedRecoveries()
-		n.log.Append([]wal.Record{n.record.encodeRecord()}, done)
+		n.log.Append([]wal.Record{n.record.encodeRecord()}, func() {
+			entry.isDurable.Store(true)
+			done()
+		})
 		n.schedulePendingCheck()
 	})
 }
@@ -131,35 +158,55 @@ func (n *Node) listUnsavedRecoveries() []recovery.Pending {
 
 // schedulePendingCheck runs on controlLoop, like checkPendingRecoveries.
 func (n *Node) schedulePendingCheck() {
-	if !n.isPendingCheckScheduled && len(n.pendingRecoveries.listUnresolved(n.GetDirectory())) > 0 {
+	if !n.isPendingCheckScheduled && len(n.listPendingRecoveries()) > 0 {
 		n.isPendingCheckScheduled = true
 		n.controlLoop.PostAfter(pendingCheckInterval, n.checkPendingRecoveries)
 	}
 }
 
-// checkPendingRecoveries asks the root for the outcome of the expired recoveries.
+// checkPendingRecoveries asks for the outcome of the expired recoveries.
 func (n *Node) checkPendingRecoveries() {
-	finishCheck := func() {
-		n.isPendingCheckScheduled = false
-		n.schedulePendingCheck()
-	}
+	n.isPendingCheckScheduled = false
+	n.schedulePendingCheck()
 	now := n.clock.GetElapsed()
-	if !n.pendingRecoveries.hasExpired(n.GetDirectory(), now) {
-		finishCheck()
+	expired := n.pendingRecoveries.listExpired(n.GetDirectory(), now)
+	for _, pending := range expired {
+		if pending.IsRoot() {
+			n.Recovery.AbandonRootEpoch(pending, func() {
+				n.pendingRecoveries.abandonExpired(now, func(other recovery.Pending) bool { return other == pending })
+			})
+		}
+	}
+	if len(expired) == 0 || n.isPendingQueryRunning {
 		return
 	}
+	n.isPendingQueryRunning = true
 	n.Root.GetCommittedDirectory(rootCallTimeout, func(committed *directory.Directory, err error) {
 		n.controlLoop.Post(func() {
-			if err == nil {
-				n.setDirectory(committed)
-				n.pendingRecoveries.abandonExpired(committed, now)
-			} else {
-				n.pendingWarning.Do(func() {
-					n.config.Logger.Warn("new and restarted cell replicas wait for the root, "+
-						"because a recover command has ended without a known outcome", "error", err)
-				})
+			n.isPendingQueryRunning = false
+			if err != nil {
+				n.warnOfPendingRecoveries(err)
+				return
 			}
-			finishCheck()
+			n.setDirectory(committed)
+			n.pendingRecoveries.abandonExpired(now, func(pending recovery.Pending) bool { return !pending.IsResolvedBy(committed) })
 		})
 	})
+}
+
+// warnOfPendingRecoveries logs once what the replicas wait for. The root has answered with err.
+func (n *Node) warnOfPendingRecoveries(err error) {
+	const reason = "because a recover command has ended without a known outcome"
+	for _, pending := range n.listPendingRecoveries() {
+		if source := n.GetDirectory().GetNode(pending.Source); source != nil {
+			n.pendingRootWarning.Do(func() {
+				n.config.Logger.Warn("restarted root replicas wait for the source of a recovery, "+reason+
+					"; start that node, or repeat `recover --root`", "source", source.Name)
+			})
+		} else if !pending.IsRoot() {
+			n.pendingWarning.Do(func() {
+				n.config.Logger.Warn("new and restarted cell replicas wait for the root, "+reason, "error", err)
+			})
+		}
+	}
 }

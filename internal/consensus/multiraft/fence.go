@@ -68,7 +68,7 @@ func (f *fence) mayBeSuperseded() bool {
 
 func (f *fence) isRecoveryPending() bool {
 	check := f.group.host.config.IsRecoveryPending
-	return check != nil && check(f.group.id)
+	return check != nil && check(f.group.id, max(f.newestEpoch, f.group.GetStartedEpoch()))
 }
 
 // observeMembership applies rule 1 to a committed membership.

@@ -63,8 +63,8 @@ type Config struct {
 	WasRestored bool
 	// MayBeSuperseded, if set, reports whether a recovery may have replaced a replica that is not fenced yet.
 	MayBeSuperseded func(replica *Group, newest directory.Membership) bool
-	// IsRecoveryPending, if set, reports whether a recovery of group may take effect although no directory has it yet.
-	IsRecoveryPending func(group directory.GroupID) bool
+	// IsRecoveryPending, if set, reports whether a recovery that no directory has yet may supersede epoch of group.
+	IsRecoveryPending func(group directory.GroupID, epoch directory.Epoch) bool
 	// IsEligible reports whether node, which may be this one, may get a replica.
 	IsEligible func(node directory.NodeID) bool
 	// MoveBytesPerSecond limits the checkpoint copies into this node for groups that have all

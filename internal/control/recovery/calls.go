@@ -29,6 +29,8 @@ type call struct {
 	ReserveEpoch directory.Epoch       `json:"reserve_epoch,omitempty"`
 	StartEpoch   *directory.Membership `json:"start_epoch,omitempty"`
 	Directory    []byte                `json:"directory,omitempty"`
+	// AbandonEpoch succeeds if the root replica has not started that epoch, and makes it refuse a delayed StartEpoch.
+	AbandonEpoch directory.Epoch `json:"abandon_epoch,omitempty"`
 }
 
 type savedVersion struct {
@@ -45,6 +47,17 @@ func (s *Service) CheckSavedVersion(node directory.NodeID, recoveryVersion uint6
 		err := json.Unmarshal(responses[node], &saved)
 		if err == nil && (saved.RecoveryVersion == nil || *saved.RecoveryVersion >= recoveryVersion) {
 			onSaved()
+		}
+	})
+}
+
+// AbandonRootEpoch calls onAbandoned, on Config.Loop, if the source of pending will never start its epoch for a command
+// that has stored pending more than PendingTimeout ago.
+func (s *Service) AbandonRootEpoch(pending Pending, onAbandoned func()) {
+	s.callNodes([]directory.NodeID{pending.Source}, &call{AbandonEpoch: pending.Epoch}, func(responses map[directory.NodeID][]byte) {
+		// A node that was downgraded answers with a nodeReport.
+		if response, hasResponded := responses[pending.Source]; hasResponded && len(response) == 0 {
+			onAbandoned()
 		}
 	})
 }
@@ -72,7 +85,7 @@ func (s *Service) serveCall(_ directory.NodeID, payload []byte, respond func([]b
 			s.config.StorePending(*request.StorePending, func() {
 				respond(json.Marshal(storedPending{StartingNodes: s.config.Endpoint.ListStartingNodes(since)}))
 			})
-		case request.ReserveEpoch != 0 || request.StartEpoch != nil:
+		case request.ReserveEpoch != 0 || request.StartEpoch != nil || request.AbandonEpoch != 0:
 			s.serveRootCall(&request, func(err error) { respond(nil, err) })
 		default:
 			s.buildReport(func(report *nodeReport) { respond(json.Marshal(report)) })
@@ -86,8 +99,13 @@ func (s *Service) serveRootCall(request *call, done func(error)) {
 		done(newUnavailableError("the node has no root replica"))
 		return
 	}
+	if request.AbandonEpoch != 0 {
+		done(s.abandonEpoch(group, request.AbandonEpoch))
+		return
+	}
 	s.rootCallCount++
 	if request.ReserveEpoch != 0 {
+		s.reservedEpoch = request.ReserveEpoch
 		group.ReserveEpoch(request.ReserveEpoch, func(isReserved bool) {
 			if isReserved {
 				done(nil)
@@ -102,8 +120,26 @@ func (s *Service) serveRootCall(request *call, done func(error)) {
 		done(err)
 		return
 	}
+	epoch := request.StartEpoch.GetEpoch()
+	if epoch != s.reservedEpoch {
+		done(newUnavailableError("epoch %d was abandoned, or reserved before a restart", epoch))
+		return
+	}
+	s.attemptedEpoch = epoch
 	s.config.Clock.PermitStartAlone()
 	s.startRootEpoch(group, *request.StartEpoch, newest, done)
+}
+
+// abandonEpoch needs no durable state. A restart also clears reservedEpoch, and a command sends no StartEpoch if its
+// reservation ends after decisionTimeout.
+func (s *Service) abandonEpoch(group *multiraft.Group, epoch directory.Epoch) error {
+	if max(s.attemptedEpoch, group.GetStartedEpoch()) >= epoch || !s.config.Endpoint.IsDiskVerified() {
+		return newUnavailableError("the root replica may have started epoch %d", epoch)
+	}
+	if s.reservedEpoch == epoch {
+		s.reservedEpoch = 0
+	}
+	return nil
 }
 
 // startRootEpoch repeats group.StartEpoch while the replica loads, which on a copied directory begins only with the

@@ -9,20 +9,23 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
-// A recovery of cells can take effect once it is in the log of the root, which is before any node has it in its
-// directory. A command therefore first stores a Pending on the survivors, and they pass that to returning nodes.
+// A recovery takes effect before any node has it in its directory: that of cells once it is in the log of the root, and
+// that of the root once it is in the log of its source. A command therefore first stores a Pending on the survivors,
+// and they pass that to returning nodes.
 
 const (
-	// decisionTimeout bounds the time from the first call that stores a Pending to the end of the call to the root.
+	// decisionTimeout bounds the time from the first call that stores a Pending to the end of the call that decides the recovery.
 	decisionTimeout = callTimeout + 5*time.Second
-	// PendingTimeout is the time after which the command of a Pending sends the root no further change.
+	// PendingTimeout is the time after which the command of a Pending sends no further decision.
 	PendingTimeout = decisionTimeout + time.Second
 )
 
-// Pending identifies a recovery that the root may have recorded, by its first cell and the new epoch of that cell.
+// Pending identifies a recovery that may have taken effect, by its first group and the new epoch of that group.
 type Pending struct {
 	Cell  directory.GroupID `json:"cell"`
 	Epoch directory.Epoch   `json:"epoch"`
+	// Source is set if Cell is the root. A node of a30d092 omits it when it passes the Pending on.
+	Source directory.NodeID `json:"source,omitempty"`
 }
 
 // storedPending is the response to call.StorePending.
@@ -31,27 +34,56 @@ type storedPending struct {
 	StartingNodes []directory.NodeID `json:"starting_nodes,omitempty"`
 }
 
-// IsResolvedBy reports whether cluster has the recovery, or another one that makes the root ignore it.
+// IsResolvedBy reports whether cluster has the recovery, or another one that supersedes it.
 func (p Pending) IsResolvedBy(cluster *directory.Directory) bool {
-	cell := cluster.FindCellByID(p.Cell)
-	return cell != nil && cell.Membership.GetEpoch() >= p.Epoch
+	return cluster.GetMembership(p.Cell).GetEpoch() >= p.Epoch
 }
 
-// storePending sends the Pending of planned to all nodes that answer. It calls next, with the timeout for the call to
-// the root, once all of them have stored it, and otherwise fails the command. A returning node may rely on any one.
-func (c *command) storePending(planned *plan, next func(timeout time.Duration)) {
+// IsRoot reports whether p is a recovery of the root.
+func (p Pending) IsRoot() bool { return p.Cell == directory.RootGroupID }
+
+// Blocks reports whether the replica of group, whose newest epoch is given, must wait while p is unresolved. A recovery
+// of cells blocks every cell, because a replica that has not loaded its keys cannot tell whether it includes them.
+func (p Pending) Blocks(group directory.GroupID, epoch directory.Epoch) bool {
+	if p.IsRoot() {
+		return group == directory.RootGroupID && epoch < p.Epoch
+	}
+	return group != directory.RootGroupID
+}
+
+// storeCellPending is storePending for the cells of planned.
+func (c *command) storeCellPending(planned *plan, next func(deadline time.Duration)) {
 	rootMembership := c.survey.getNewestMembership(directory.RootGroupID, c.survey.cluster.Root)
 	if !rootMembership.HasQuorum(func(voter directory.ReplicaID) bool { return c.survey.reports[voter.GetNode()] != nil }) {
 		c.done(nil, newUnavailableError("nothing was changed, because no majority of the root answers; recover the root first"))
 		return
 	}
+	pending := Pending{Cell: planned.cells[0].Cell, Epoch: planned.cells[0].Membership.GetEpoch()}
+	c.storePending(planned, pending, slices.Sorted(maps.Keys(c.survey.reports)), next)
+}
+
+// storeRootPending is storePending for the root of planned. A node of an earlier release would block its cells
+// instead of the root, and as the source it could not abandon the epoch.
+func (c *command) storeRootPending(planned *plan, next func(deadline time.Duration)) {
+	pending := Pending{Cell: directory.RootGroupID, Epoch: planned.root.GetEpoch(), Source: planned.root.Voters[0].GetNode()}
+	survivors := slices.DeleteFunc(slices.Sorted(maps.Keys(c.survey.reports)), func(node directory.NodeID) bool {
+		return c.survey.reports[node].FeatureLevel < directory.FeatureLevelExtendedState
+	})
+	if slices.Contains(survivors, pending.Source) {
+		c.storePending(planned, pending, survivors, next)
+	} else {
+		next(c.deadline)
+	}
+}
+
+// storePending sends pending to survivors. It calls next, with the deadline for the decision, once all of them have
+// stored it, and otherwise fails the command. A returning node may rely on any one.
+func (c *command) storePending(
+	planned *plan, pending Pending, survivors []directory.NodeID, next func(deadline time.Duration),
+) {
 	deadline := min(c.deadline, c.config.Clock.GetElapsed()+decisionTimeout)
 	// StartInterval begins between the surveys, so it omits the last queries of nodes that stopped before the command.
-	request := &call{
-		StorePending:  &Pending{Cell: planned.cells[0].Cell, Epoch: planned.cells[0].Membership.GetEpoch()},
-		StartInterval: c.config.Clock.GetElapsed() - c.firstSurveyAt - confirmationDelay/2,
-	}
-	survivors := slices.Sorted(maps.Keys(c.survey.reports))
+	request := &call{StorePending: &pending, StartInterval: c.config.Clock.GetElapsed() - c.firstSurveyAt - confirmationDelay/2}
 	c.callNodes(survivors, request, func(responses map[directory.NodeID][]byte) {
 		for _, survivor := range survivors {
 			if err := c.checkStoredPending(planned, survivor, responses[survivor]); err != nil {
@@ -59,8 +91,8 @@ func (c *command) storePending(planned *plan, next func(timeout time.Duration)) 
 				return
 			}
 		}
-		if timeout := deadline - c.config.Clock.GetElapsed(); timeout > 0 {
-			next(timeout)
+		if c.config.Clock.GetElapsed() < deadline {
+			next(deadline)
 		} else {
 			c.done(nil, newUnavailableError("nothing was changed, because the nodes have not stored the pending recovery in time"))
 		}

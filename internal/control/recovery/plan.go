@@ -84,7 +84,8 @@ func (s *survey) planRoot(planned *plan) error {
 		return err
 	}
 	planned.response.SilentSources = s.listSilentSources(membership, source)
-	epoch, err := s.findUnusedEpoch(id, s.cluster.Root)
+	undecidedEpoch := s.planUndecidedRoots(planned, membership)
+	epoch, err := s.findUnusedEpoch(id, max(s.cluster.Root.GetEpoch(), undecidedEpoch))
 	planned.root = new(epoch.NewMembership(source.ID))
 	described.State = statePlanned
 	described.Source = s.cluster.GetNode(source.ID.GetNode()).Name
@@ -170,7 +171,8 @@ func (s *survey) hasMajority(group directory.GroupID, membership directory.Membe
 	hasLeftEpoch := func(voter directory.ReplicaID) bool {
 		// No directory records an epoch of the root before its start, so nothing but another command completes it.
 		found := s.findReplica(group, voter.GetNode())
-		return group == directory.RootGroupID && found != nil && found.NewestEpoch > membership.GetEpoch()
+		return group == directory.RootGroupID && found != nil &&
+			(found.NewestEpoch > membership.GetEpoch() || s.awaitsUndecidedRoot(voter.GetNode(), membership))
 	}
 	canVote := func(voter directory.ReplicaID) bool {
 		// A restored disk waits for every voter. A node that lacks the replica is about to apply a split, because
@@ -270,8 +272,8 @@ func compareLastEntries(left, right *replicaReport) int {
 }
 
 // findUnusedEpoch returns an epoch of group above recorded, and above all that its replicas have seen or reserved.
-func (s *survey) findUnusedEpoch(group directory.GroupID, recorded directory.Membership) (directory.Epoch, error) {
-	used := s.getNewestMembership(group, recorded).GetEpoch()
+func (s *survey) findUnusedEpoch(group directory.GroupID, recorded directory.Epoch) (directory.Epoch, error) {
+	used := max(recorded, s.getNewestMembership(group, directory.Membership{}).GetEpoch())
 	for _, survivor := range s.replicas[group] {
 		used = max(used, survivor.Membership.GetEpoch(), survivor.NewestEpoch, directory.GetTermEpoch(survivor.Term))
 	}

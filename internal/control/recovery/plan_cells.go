@@ -35,7 +35,7 @@ func (s *survey) planCells(planned *plan, keys keyspace.Range, allowsEmpty bool)
 	// The cells that split off from one source start in its epoch, so the whole plan has one.
 	var epoch directory.Epoch
 	for _, lost := range lostCells {
-		unused, err := s.findUnusedEpoch(lost.ID, lost.Membership)
+		unused, err := s.findUnusedEpoch(lost.ID, lost.Membership.GetEpoch())
 		if err != nil {
 			return err
 		}

@@ -1,8 +1,8 @@
 // Package recovery continues groups that have lost their majority, at the command of an operator. It runs on every
 // node. The node that receives the command surveys all replicas (survey.go), selects a source for each group
-// (plan.go, plan_cells.go), and makes that decision durable:
+// (plan.go, plan_cells.go), and makes that decision durable, after pending.go:
 //
-//   - For cells, in one change of the root, after pending.go. Each node then acts on the directory by itself.
+//   - For cells, in one change of the root. Each node then acts on the directory by itself.
 //   - For the root, on its surviving replicas.
 //
 // The service itself keeps no durable state, so a command may fail at any point, and be repeated on any node.
@@ -46,6 +46,8 @@ type Config struct {
 	GetSavedRecoveryVersion func() uint64
 	// StorePending makes the node report pending to starting nodes, and calls done, on any goroutine, once that is durable.
 	StorePending func(pending Pending, done func())
+	// ListPending returns the stored and received recoveries that are unresolved.
+	ListPending func() []Pending
 	// AcceptDirectory makes the node adopt a directory, unless it has a newer one.
 	AcceptDirectory func(*directory.Directory)
 }
@@ -56,7 +58,10 @@ type Service struct {
 	isReportingLosses atomic.Bool
 	// The remaining fields belong to Config.Loop. rootCallCount counts the calls that reserve or start an epoch.
 	rootCallCount uint64
-	inspections   map[directory.GroupID]*inspection
+	// reservedEpoch is the only epoch of the root that this process may start, and attemptedEpoch the last one that it
+	// has tried to start.
+	reservedEpoch, attemptedEpoch directory.Epoch
+	inspections                   map[directory.GroupID]*inspection
 }
 
 // New returns a Service that is registered with config.Endpoint.
@@ -124,11 +129,12 @@ func (c *command) executePlan(planned *plan) {
 	case planned.root != nil:
 		c.recoverRoot(planned)
 	default:
-		c.storePending(planned, func(timeout time.Duration) { c.recoverCells(planned, timeout) })
+		c.storeCellPending(planned, func(deadline time.Duration) { c.recoverCells(planned, deadline) })
 	}
 }
 
-func (c *command) recoverCells(planned *plan, timeout time.Duration) {
+func (c *command) recoverCells(planned *plan, deadline time.Duration) {
+	timeout := deadline - c.config.Clock.GetElapsed()
 	c.config.Root.RecoverCells(planned.cells, timeout, func(current *directory.Directory, err error) {
 		if err != nil {
 			c.done(nil, err)
@@ -139,21 +145,25 @@ func (c *command) recoverCells(planned *plan, timeout time.Duration) {
 	})
 }
 
-// recoverRoot reserves the epoch on every surviving replica before it starts it on the source. Without that, a
-// source could start the epoch and fail unnoticed, and the next command would start the same epoch elsewhere.
-// Neither of the two roots would then fence the other.
 func (c *command) recoverRoot(planned *plan) {
 	cluster, err := c.survey.buildEpochDirectory()
 	if err != nil {
 		c.done(nil, err)
 		return
 	}
+	c.storeRootPending(planned, func(deadline time.Duration) { c.startRoot(planned, cluster, deadline) })
+}
+
+// startRoot reserves the epoch on every surviving replica before it starts it on the source. Without that, a
+// source could start the epoch and fail unnoticed, and the next command would start the same epoch elsewhere.
+// Neither of the two roots would then fence the other.
+func (c *command) startRoot(planned *plan, cluster *directory.Directory, deadline time.Duration) {
 	var holders []directory.NodeID
 	for _, survivor := range c.survey.replicas[directory.RootGroupID] {
 		holders = append(holders, survivor.ID.GetNode())
 	}
 	c.callNodes(holders, &call{ReserveEpoch: planned.root.GetEpoch()}, func(reserved map[directory.NodeID][]byte) {
-		if len(reserved) < len(holders) || c.config.Clock.GetElapsed() >= c.deadline {
+		if len(reserved) < len(holders) || c.config.Clock.GetElapsed() >= deadline {
 			c.done(nil, newUnavailableError("%d of %d root replicas have reserved epoch %d in time",
 				len(reserved), len(holders), planned.root.GetEpoch()))
 			return

@@ -19,6 +19,9 @@ type nodeReport struct {
 	FeatureLevel directory.FeatureLevel `json:"feature_level,omitempty"`
 	// Tombstones may be newer than the directory, if a group has just moved away from the node.
 	Tombstones map[directory.GroupID]directory.Membership `json:"tombstones,omitempty"`
+	// PendingRoots holds the unresolved recoveries of the root, and IsRootAdmitted whether its replica serves despite them.
+	PendingRoots   []Pending `json:"pending_roots,omitempty"`
+	IsRootAdmitted bool      `json:"is_root_admitted,omitempty"`
 }
 
 // replicaReport describes a replica. Only a cell whose data is loaded or inspected has the fields after
@@ -57,6 +60,10 @@ func (s *Service) buildReport(done func(*nodeReport)) {
 			report := &nodeReport{
 				DirectoryVersion: s.config.GetDirectory().Version, Tombstones: s.config.Host.ListTombstones(),
 				FeatureLevel: s.config.FeatureLevel,
+			}
+			report.PendingRoots = slices.DeleteFunc(s.config.ListPending(), func(pending Pending) bool { return !pending.IsRoot() })
+			if group := s.config.Host.GetGroup(directory.RootGroupID); group != nil {
+				report.IsRootAdmitted = group.IsAdmitted()
 			}
 			for _, status := range statuses {
 				report.Replicas = append(report.Replicas, s.describeReplica(status))

@@ -84,9 +84,9 @@ func TestPendingRecoveryWithoutDecisionIsAbandoned(t *testing.T) {
 	})
 }
 
-// startPrefixRecovery sends gateway a recovery of prefix. The result is nil until the command has failed.
-func startPrefixRecovery(gateway *Node, prefix string) *error {
-	request, result := newPrefixRecovery(prefix), new(error)
+// startRecovery sends request to gateway. The result is nil until the command has failed.
+func startRecovery(gateway *Node, request *cutlinev1.RecoverRequest) *error {
+	result := new(error)
 	Request(gateway, recoverTimeout, func(running *node.Node, respond func(*cutlinev1.RecoverResponse, error)) {
 		running.Recover(request, recoverTimeout, respond)
 	}, func(_ *cutlinev1.RecoverResponse, err error) { *result = err })
@@ -104,7 +104,7 @@ func TestRunningVoterAdmitsNoneDuringPendingRecovery(t *testing.T) {
 		startLostNodes := cutPower(lostNodes)
 		s.Scheduler.RunFor(5 * time.Second)
 		gateway := s.FindLeader(directory.RootGroupID)
-		startPrefixRecovery(gateway, "r02")
+		startRecovery(gateway, newPrefixRecovery("r02"))
 		s.stepUntil(recoverTimeout, "the root has recorded the recovery", func() bool {
 			return gateway.GetRunning().GetDirectory().RecoveryVersion != 0
 		})
@@ -145,7 +145,7 @@ func TestRecoveryFailsIfVotersStartBeforePendingRecovery(t *testing.T) {
 		for _, lost := range lostNodes {
 			s.Network.SetBlocked(lost.Machine, gateway.Machine, true)
 		}
-		result := startPrefixRecovery(gateway, "r02")
+		result := startRecovery(gateway, newPrefixRecovery("r02"))
 		s.Scheduler.RunFor(2200 * time.Millisecond)
 		startLostNodes()
 		s.requireUnchangedEpoch(gateway, result, "has started during the command")
@@ -163,7 +163,7 @@ func TestRecoveryFailsIfSurvivorMissesPendingRecovery(t *testing.T) {
 		gateway, isolated := others[1], others[0]
 		cutPower(s.ListRegionNodes(2))
 		s.Scheduler.RunFor(5 * time.Second)
-		result := startPrefixRecovery(gateway, "r02")
+		result := startRecovery(gateway, newPrefixRecovery("r02"))
 		s.Scheduler.RunFor(time.Second)
 		s.partitionNodes(isolated)
 		s.requireUnchangedEpoch(gateway, result, isolated.Identity.Name+" has not stored")
