@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"testing"
 	"time"
 
@@ -31,6 +32,25 @@ func TestEtcdTransactionsOfNearbyCellsShareNoRevision(t *testing.T) {
 		}
 		return true
 	}))
+}
+
+// The slots of the first 75 cells have periods that divide slotPeriod.
+func TestEtcdLeasedPutsOfDistantCellsShareNoRevision(t *testing.T) {
+	const cellCount, putsPerCell, slotPeriod = directory.RevisionClassCount + 2, 20, 512
+	c := startCluster(t, devcluster.Config{})
+	lease := requireValue(c.etcd.Grant(c.ctx, 600))
+	keysByResidue := map[int64]string{}
+	for index := range cellCount {
+		key := fmt.Sprintf("lock/%02d", index)
+		requireNoError(t, getError(c.native.SplitCell(c.ctx, key)))
+		for range putsPerCell {
+			residue := requireValue(c.etcd.Put(c.ctx, key, "", clientv3.WithLease(lease.ID))).Header.Revision % slotPeriod
+			if other, isUsed := keysByResidue[residue]; isUsed && other != key {
+				t.Fatalf("puts of %q and %q have the residue %d modulo %d", key, other, residue, slotPeriod)
+			}
+			keysByResidue[residue] = key
+		}
+	}
 }
 
 func TestEtcdWatchOfUnreachableCellStartsAtItsLastCutAndBlocksNoOther(t *testing.T) {

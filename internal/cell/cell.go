@@ -4,7 +4,7 @@
 //
 // Every command, whether or not it changes a key, and every advance entry takes
 // the revision max(previous revision + 1, entry time, after_revision + 1). A command with a
-// directory.RevisionClass rounds it up to that class.
+// directory.RevisionSlot rounds it up to that slot.
 //
 // A write executes at most once. A command whose revision exceeds its deadline is
 // rejected without effect, and the outcome of an executed command is kept at least
@@ -219,7 +219,7 @@ func (c *Cell) applyCommand(write *command, entryTime int64, observer Observer) 
 	}
 	c.revision = max(c.revision, write.afterRevision+1)
 	if write.flags&hasRevisionClass != 0 {
-		c.revision = write.revisionClass.AlignRevision(c.revision)
+		c.revision = write.revisionSlot.AlignRevision(c.revision)
 	}
 	if c.revision > write.request.Deadline {
 		return Outcome{revision: c.revision, code: codeExpired}

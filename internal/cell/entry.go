@@ -31,7 +31,7 @@ const (
 	// hasFingerprint announces no field. The result of the command is stored with its fingerprint, and
 	// that of an advance is not stored.
 	hasFingerprint
-	// hasRevisionClass announces a directory.RevisionClass after the cost limit of a commandBoundedTxn.
+	// hasRevisionClass announces a directory.RevisionSlot after the cost limit of a commandBoundedTxn.
 	hasRevisionClass
 	// hasCheckedRules announces no field. It selects the apply rules of directory.FeatureLevelCheckedState.
 	hasCheckedRules
@@ -63,9 +63,9 @@ type command struct {
 	operationType cutlinev1.OperationType
 	flags         byte
 	// isBounded marks a commandBoundedTxn, whose operationType is TXN.
-	isBounded     bool
-	revisionClass directory.RevisionClass
-	principal     uint32
+	isBounded    bool
+	revisionSlot directory.RevisionSlot
+	principal    uint32
 	// request is the key of the stored result. attempt is the same, but has its fingerprint even without
 	// hasFingerprint. Only Apply sets the fingerprints.
 	request, attempt RequestKey
@@ -135,10 +135,10 @@ func AppendBoundedTxn(buffer []byte, operation *cutlinev1.Operation, costLimit i
 }
 
 // AppendRevisionClass restricts the revision of the last command of entry, an output of AppendBoundedTxn that starts
-// at commandStart, to class. The command then needs directory.FeatureLevelStrictApply.
-func AppendRevisionClass(entry []byte, commandStart int, class directory.RevisionClass) []byte {
+// at commandStart, to slot. The command then needs directory.FeatureLevelStrictApply, or the level of slot.
+func AppendRevisionClass(entry []byte, commandStart int, slot directory.RevisionSlot) []byte {
 	entry[commandStart+1] |= hasRevisionClass | hasFingerprint
-	return codec.AppendUint(entry, uint64(class))
+	return codec.AppendUint(entry, uint64(slot))
 }
 
 // EnableCheckedRules is EnableFingerprint for hasCheckedRules, which needs directory.FeatureLevelCheckedState.
@@ -154,6 +154,9 @@ func GetFeatureLevel(data []byte) directory.FeatureLevel {
 	}
 	// A split entry has no commands.
 	_, commands, _ := decodeEntry(data, nil)
+	if slices.ContainsFunc(commands, func(decoded command) bool { return decoded.revisionSlot >= directory.RevisionClassCount }) {
+		return directory.FeatureLevelExtendedState
+	}
 	if slices.ContainsFunc(commands, func(decoded command) bool { return decoded.needsCheckedState() }) {
 		return directory.FeatureLevelCheckedState
 	}
@@ -297,11 +300,11 @@ func readTxnCommand(reader *codec.Reader, decoded *command) error {
 	decoded.isBounded = true
 	decoded.costLimit = reader.ReadInt()
 	if decoded.flags&hasRevisionClass != 0 {
-		class := reader.ReadUint()
-		if class >= directory.RevisionClassCount {
-			return fmt.Errorf("its revision class %d is unknown", class)
+		slot := reader.ReadUint()
+		if slot > directory.MaxRevisionSlot {
+			return fmt.Errorf("its revision slot %d is unknown", slot)
 		}
-		decoded.revisionClass = directory.RevisionClass(class)
+		decoded.revisionSlot = directory.RevisionSlot(slot)
 	}
 	return cutlinev1.CheckTxnFields(decoded.value)
 }

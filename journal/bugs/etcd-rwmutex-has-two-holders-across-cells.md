@@ -20,12 +20,8 @@ leased transaction per 16 µs, in bursts of 256, so revisions can lead its time 
 `Mutex`: if a smaller key was created at the same revision, it is deleted and created again. Readers sort below writers, and may tie with each
 other. It costs a writer one more read of the prefix. `TestWriterOfRWMutexLeavesTiedRevision` shows it.
 
-**What remains.** For other locks, distant cells can tie (`TestKnownBugDistantCellsShareRevisionClass`), as can two children that the root has not yet
-recorded, and keys without a lease. A second has a million revisions, and the cluster must take three million writes in it, so unique
-microseconds are impossible. One class per cell would leave each of 2,400 cells about 400 leased puts per second. Cell bits in the revisions
-of the etcd API would invalidate every revision that clients have stored. Deleting and recreating any tied key needs the prefix of its lock,
-which a request does not name, and would show false events to watchers of other leased keys.
+For other locks, distant cells [could still tie](etcd-transactions-of-distant-cells-share-revision.md).
 
-The keys of a lease are still deleted at several revisions. One revision would need an atomic commit across cells, in which an unreachable
+**What remains.** The keys of a lease are still deleted at several revisions. One revision would need an atomic commit across cells, in which an unreachable
 cell blocks reads and writes of the reachable ones: a reachable cell could pass no revision until it knew whether the deletion is below it.
 That contradicts the promise that cells with a majority keep accepting writes, so it follows from the design. Within a cell, the batches bound the time for which one entry stops all other work.

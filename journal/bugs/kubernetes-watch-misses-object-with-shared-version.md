@@ -13,7 +13,6 @@ a revision one by one, and resumes above it.
 
 **Cost.** A cell takes at most 62,500 such transactions per second, in bursts of 256.
 
-**What remains.** Cells more than 8 apart can tie (`TestKnownBugDistantCellsShareRevisionClass`), as can plain puts and native writes. A key
-group per resource rules that out.
+Cells more than 8 apart [could still tie](etcd-transactions-of-distant-cells-share-revision.md).
 
 **Test.** `TestEtcdTransactionsOfNearbyCellsShareNoRevision`.

@@ -81,7 +81,7 @@ type Manager struct {
 	changeReadCount atomic.Int64
 
 	featureLevel    atomic.Uint32
-	revisionClasses atomic.Pointer[map[directory.GroupID]directory.RevisionClass]
+	revisionClasses atomic.Pointer[map[directory.GroupID]revisionAssignment]
 	mirrorLags      latency.Histogram
 	// expiriesReservedUntil and overloadedUntil are elapsed times.
 	expiriesReservedUntil, overloadedUntil atomic.Int64

@@ -7,34 +7,45 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
+// A burst of transactions with a slot raises the revision of a cell above its time by revisionBurstCount periods of
+// the slot of the cell, within these bounds, plus one period.
 const (
-	// revisionClassPeriod is the time between two revisions of one class.
-	revisionClassPeriod = directory.RevisionClassCount * time.Microsecond
-	// maxRevisionClassLead bounds how far a burst of leased puts raises the revision of a cell above its time.
-	maxRevisionClassLead = 256 * revisionClassPeriod
+	revisionBurstCount   = 8
+	minRevisionBurstLead = 4096 * time.Microsecond
+	maxRevisionBurstLead = 16 * minRevisionBurstLead
 )
 
-// SetRevisionClasses adopts the classes of the cells of current.
-func (m *Manager) SetRevisionClasses(current *directory.Directory) {
-	classes := make(map[directory.GroupID]directory.RevisionClass, len(current.Cells))
-	for index, class := range current.ListRevisionClasses() {
-		classes[current.Cells[index].ID] = class
-	}
-	m.revisionClasses.Store(&classes)
+// revisionAssignment is the zero value for a cell that is not in the directory.
+type revisionAssignment struct {
+	class directory.RevisionClass
+	slot  directory.RevisionSlot
 }
 
-func (r *replica) getRevisionClass() directory.RevisionClass {
-	if classes := r.manager.revisionClasses.Load(); classes != nil {
-		return (*classes)[r.id]
+// SetRevisionClasses adopts the classes and the slots of the cells of current.
+func (m *Manager) SetRevisionClasses(current *directory.Directory) {
+	assignments := make(map[directory.GroupID]revisionAssignment, len(current.Cells))
+	slots := make([]directory.RevisionSlot, len(current.Cells))
+	if current.FeatureLevel >= directory.FeatureLevelExtendedState {
+		slots = current.ListRevisionSlots()
 	}
-	return 0
+	for index, class := range current.ListRevisionClasses() {
+		assignments[current.Cells[index].ID] = revisionAssignment{class: class, slot: slots[index]}
+	}
+	m.revisionClasses.Store(&assignments)
+}
+
+func (r *replica) getRevisionAssignment() revisionAssignment {
+	if assignments := r.manager.revisionClasses.Load(); assignments != nil {
+		return (*assignments)[r.id]
+	}
+	return revisionAssignment{}
 }
 
 // classMarkerLimit in Operation.Limit, which a transaction does not otherwise use, requests a revision class. Earlier
 // releases ignore it, whereas they would reject a new field.
 const classMarkerLimit = 1
 
-// RequestRevisionClass makes operation, a transaction that writes, take a revision that no nearby cell gives to such a transaction.
+// RequestRevisionClass makes operation, a transaction that writes, take a revision that no other cell gives to such a transaction.
 func RequestRevisionClass(operation *cutlinev1.Operation) { operation.Limit = classMarkerLimit }
 
 // needsRevisionClass reports whether operation, a transaction, has requested a class or may attach a key to a lease.
@@ -54,14 +65,31 @@ func (r *replica) needsRevisionClass(operation *cutlinev1.Operation) bool {
 	return false
 }
 
-// reserveClassRevision limits those transactions to the rate at which the class of the cell has revisions. Above that rate,
-// revisions would outrun cluster time without bound. The gateway retries the refusal.
-func (r *replica) reserveClassRevision() *cutlinev1.Error {
-	now := r.config.Clock.GetElapsed()
-	reservedUntil := max(r.txns.classReservedUntil, now) + revisionClassPeriod
-	if reservedUntil > now+maxRevisionClassLead {
-		return newUnavailableError("cell %d writes leased keys and etcd transactions at most once per %v", r.id, revisionClassPeriod)
+// reserveClassRevision returns the slot of operation, which needs a class. It limits those transactions to the rate at
+// which their slots have revisions. Above that rate, revisions would outrun cluster time without bound. The gateway
+// retries the refusal.
+func (r *replica) reserveClassRevision(operation *cutlinev1.Operation) (directory.RevisionSlot, *cutlinev1.Error) {
+	needsOwnSlot := operation.Limit == classMarkerLimit && r.manager.hasFeatureLevel(directory.FeatureLevelExtendedState)
+	assigned := r.getRevisionAssignment()
+	slot := directory.RevisionSlot(assigned.class)
+	if needsOwnSlot {
+		if slot = assigned.slot; slot == 0 {
+			return 0, newUnavailableError("cell %d has no revision slot for etcd transactions in the directory of its leader", r.id)
+		}
 	}
-	r.txns.classReservedUntil = reservedUntil
-	return nil
+	maxLead := min(max(revisionBurstCount*getSlotPeriod(assigned.slot), minRevisionBurstLead), maxRevisionBurstLead)
+	if r.txns.classReservedUntil >= r.config.Clock.GetElapsed()+maxLead {
+		return 0, newUnavailableError("cell %d writes leased keys and etcd transactions at most once per %v", r.id, getSlotPeriod(slot))
+	}
+	r.chargeSlotRevision(slot)
+	return slot, nil
+}
+
+// chargeSlotRevision accounts for one proposal with slot.
+func (r *replica) chargeSlotRevision(slot directory.RevisionSlot) {
+	r.txns.classReservedUntil = max(r.txns.classReservedUntil, r.config.Clock.GetElapsed()) + getSlotPeriod(slot)
+}
+
+func getSlotPeriod(slot directory.RevisionSlot) time.Duration {
+	return time.Duration(slot.GetPeriod()) * time.Microsecond
 }

@@ -106,6 +106,7 @@ type txnProposal struct {
 	entryTime          int64
 	isReleased         bool
 	needsRevisionClass bool
+	revisionSlot       directory.RevisionSlot
 	// excess is set if the command has exceeded costLimit.
 	excess cell.CostExcess
 }
@@ -117,7 +118,8 @@ func (r *replica) admitTxn(attempt *Attempt) bool {
 	}
 	proposal := &txnProposal{owner: r, attempt: *attempt, proposalCount: 1}
 	if proposal.needsRevisionClass = r.needsRevisionClass(attempt.Operation); proposal.needsRevisionClass {
-		if refusal := r.reserveClassRevision(); refusal != nil {
+		var refusal *cutlinev1.Error
+		if proposal.revisionSlot, refusal = r.reserveClassRevision(attempt.Operation); refusal != nil {
 			attempt.finishWithError(refusal)
 			return false
 		}
@@ -166,6 +168,10 @@ func (p *txnProposal) FinishAttempt(result *cutlinev1.Result) {
 		return
 	}
 	next := &txnProposal{owner: p.owner, attempt: p.attempt, proposalCount: p.proposalCount + 1}
+	if p.needsRevisionClass {
+		next.needsRevisionClass, next.revisionSlot = true, p.revisionSlot
+		p.owner.chargeSlotRevision(p.revisionSlot)
+	}
 	// The margin covers the writes that are applied in between.
 	next.costLimit = p.excess.Cost + p.excess.Cost/8
 	next.reservation.raisedCost = next.costLimit
@@ -192,7 +198,7 @@ func (r *replica) appendTxn(entry []byte, attempt *Attempt, entryTime int64) []b
 	commandStart := len(entry)
 	entry = cell.AppendBoundedTxn(entry, attempt.Operation, proposal.costLimit)
 	if proposal.needsRevisionClass {
-		entry = cell.AppendRevisionClass(entry, commandStart, r.getRevisionClass())
+		entry = cell.AppendRevisionClass(entry, commandStart, proposal.revisionSlot)
 	}
 	return entry
 }

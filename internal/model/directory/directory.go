@@ -63,6 +63,8 @@ type Cell struct {
 	Losses *Losses `json:"losses,omitempty"`
 	// RevisionClass is set only for the child of a split at FeatureLevelStrictApply; see ListRevisionClasses.
 	RevisionClass RevisionClass `json:"revision_class,omitempty"`
+	// RevisionRank is set only for the child of a split at FeatureLevelExtendedState; see ListRevisionSlots.
+	RevisionRank uint32 `json:"revision_rank,omitempty"`
 }
 
 // Directory describes a cluster.

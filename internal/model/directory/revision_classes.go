@@ -13,11 +13,6 @@ const (
 	RevisionClassDistance = (RevisionClassCount - 2) / 2
 )
 
-// AlignRevision returns the lowest revision of c that is at least revision, which must not be negative.
-func (c RevisionClass) AlignRevision(revision int64) int64 {
-	return revision + (RevisionClassCount+int64(c)-revision%RevisionClassCount)%RevisionClassCount
-}
-
 // ListRevisionClasses returns the class of each of d.Cells. Cells without a stored class take theirs in rotation.
 // From FeatureLevelStrictApply on no such cell is added, so no class changes.
 func (d *Directory) ListRevisionClasses() []RevisionClass {
@@ -33,7 +28,7 @@ func (d *Directory) ListRevisionClasses() []RevisionClass {
 }
 
 // AssignRevisionClass gives the newly inserted cell at index the class whose nearest use is furthest away. Cells are
-// never removed, so distances only grow. d must not be published.
+// never removed, so distances only grow. The cell also gets its RevisionRank. d must not be published.
 func (d *Directory) AssignRevisionClass(index int) {
 	if d.FeatureLevel < FeatureLevelStrictApply {
 		return
@@ -51,4 +46,5 @@ func (d *Directory) AssignRevisionClass(index int) {
 			*assigned = class
 		}
 	}
+	d.assignRevisionRank(index)
 }

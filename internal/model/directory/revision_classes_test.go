@@ -25,10 +25,47 @@ func TestRevisionClassesAreStableAndDifferBetweenNearbyCells(t *testing.T) {
 	}
 }
 
-// Locks whose keys are in such cells can have two holders, unless they are a Mutex, an RWMutex or an Election.
-func TestKnownBugDistantCellsShareRevisionClass(t *testing.T) {
-	classes := (&Directory{Cells: make([]Cell, RevisionClassCount)}).ListRevisionClasses()
-	if classes[0].AlignRevision(1000) != classes[len(classes)-1].AlignRevision(1000) {
-		t.Fatalf("the first and the last of the classes %v share no revision", classes)
+func TestRevisionSlotsAreStableAndDisjoint(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	cluster := &Directory{FeatureLevel: FeatureLevelStrictApply, Cells: make([]Cell, 40)}
+	for len(cluster.Cells) < 2400 {
+		if len(cluster.Cells) == 100 {
+			cluster.FeatureLevel = FeatureLevelExtendedState
+		}
+		previous, index := cluster.ListRevisionSlots(), 1+random.IntN(len(cluster.Cells))
+		cluster.Cells = slices.Insert(cluster.Cells, index, Cell{})
+		cluster.AssignRevisionClass(index)
+		others := slices.Delete(cluster.ListRevisionSlots(), index, index+1)
+		if cluster.FeatureLevel == FeatureLevelExtendedState && !slices.Equal(others, previous) {
+			t.Fatalf("a split at index %d changed the slots from %v to %v", index, previous, others)
+		}
+	}
+	requireDisjointSlots(t, cluster)
+	if period := slices.Max(cluster.ListRevisionSlots()).GetPeriod(); period > 8192 {
+		t.Errorf("one of %d cells has the period %d", len(cluster.Cells), period)
+	}
+}
+
+func TestCellBeyondLastRevisionTierHasNoSlot(t *testing.T) {
+	const slotCount = 18_075
+	requireDisjointSlots(t, &Directory{Cells: make([]Cell, slotCount)})
+	if slot := (&Directory{Cells: make([]Cell, slotCount+1)}).ListRevisionSlots()[slotCount]; slot != 0 {
+		t.Errorf("cell %d has the slot %d", slotCount+1, slot)
+	}
+}
+
+// requireDisjointSlots also requires that each slot is a subset of the class of its cell.
+func requireDisjointSlots(t *testing.T, cluster *Directory) {
+	classes, isUsed := cluster.ListRevisionClasses(), make([]bool, MaxRevisionSlot+1)
+	for index, slot := range cluster.ListRevisionSlots() {
+		if slot == 0 || slot > MaxRevisionSlot {
+			t.Fatalf("the cell at index %d has the slot %d", index, slot)
+		}
+		for revision := slot.AlignRevision(0); revision < int64(len(isUsed)); revision = slot.AlignRevision(revision + 1) {
+			if isUsed[revision] || revision%RevisionClassCount != int64(classes[index]) {
+				t.Fatalf("revision %d of the cell at index %d is that of another cell, or not in class %d", revision, index, classes[index])
+			}
+			isUsed[revision] = true
+		}
 	}
 }

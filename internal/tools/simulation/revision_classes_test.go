@@ -6,6 +6,8 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell/replica"
+	"github.com/muralto/cutline/internal/model/directory"
 )
 
 // The cells of a lock receive concurrent puts with one after_revision, so each would assign the same revisions.
@@ -44,5 +46,72 @@ func TestNearbyCellsWriteLeasedKeysAtDistinctRevisions(t *testing.T) {
 			isUsed[revision] = true
 		}
 		s.require(store.RevokeLease(id) == nil, "the revocation has failed")
+	})
+}
+
+// newEtcdTxn returns a deletion of key that is marked as the etcd API marks its transactions. It takes a revision,
+// and leaves no row that the checker would have to explain.
+func (s *scenario) newEtcdTxn(key string) *cutlinev1.Operation {
+	deletion := &cutlinev1.TxnOperation{Kind: &cutlinev1.TxnOperation_Delete{Delete: &cutlinev1.TxnDelete{Key: []byte(key)}}}
+	operation, failure := (&cutlinev1.TxnRequest{Success: []*cutlinev1.TxnOperation{deletion}}).BuildOperation()
+	s.require(failure == nil, "build the transaction of %q: %v", key, failure)
+	replica.RequestRevisionClass(operation)
+	return operation
+}
+
+// requireDistinctRevisions executes transactions concurrently with one after_revision, and returns the number of failures.
+func (s *scenario) requireDistinctRevisions(gateway *Node, transactions []*cutlinev1.Operation) (failureCount int) {
+	for _, transaction := range transactions {
+		transaction.AfterRevision = gateway.running.Gateway.GetClusterTime() + (50 * time.Millisecond).Microseconds()
+	}
+	resultCount, revisions := 0, map[int64]bool{}
+	gateway.running.Gateway.Execute(transactions, func(result *cutlinev1.Result) {
+		if resultCount++; result.Error != nil {
+			failureCount++
+		} else {
+			revisions[result.Revision] = true
+		}
+	})
+	s.WaitUntil(2*cutlinev1.DefaultTimeout, "all transactions have ended", func() bool { return resultCount == len(transactions) })
+	s.require(len(revisions) == resultCount-failureCount, "%d transactions have %d revisions", resultCount-failureCount, len(revisions))
+	return failureCount
+}
+
+func TestEtcdTransactionsOfDistantCellsHaveDistinctRevisions(t *testing.T) {
+	runScenario(t, scenarioOptions{}, func(s *scenario) {
+		const cellCount, transactionsPerCell = directory.RevisionClassCount + 2, 20
+		gateway := s.Nodes[0]
+		var transactions []*cutlinev1.Operation
+		for index := range cellCount {
+			key := formatKey(s.cell, fmt.Sprintf("lock/%02d", index))
+			s.splitAt(key, gateway)
+			for range transactionsPerCell {
+				transactions = append(transactions, s.newEtcdTxn(key))
+			}
+		}
+		s.waitForHealth()
+		s.Scheduler.RunFor(3 * time.Second)
+		failureCount := s.requireDistinctRevisions(gateway, transactions)
+		s.require(failureCount == 0, "%d transactions have failed", failureCount)
+	})
+}
+
+func TestEtcdTransactionsWaitUntilRootHasRecordedTheirCell(t *testing.T) {
+	runScenario(t, scenarioOptions{Config: Config{RegionCount: 3}}, func(s *scenario) {
+		s.waitForHealth()
+		s.Scheduler.RunFor(3 * time.Second)
+		gateway := s.ListReplicaNodes(s.cell.ID)[0]
+		s.partitionNodes(s.ListRegionNodes(gateway.RegionIndex)...)
+		keys := []string{formatKey(s.cell, "lock/1"), formatKey(s.cell, "lock/2")}
+		for _, key := range keys {
+			s.splitAt(key, gateway)
+			s.waitForPut(failoverTimeout, key+"/native", gateway)
+		}
+		failureCount := s.requireDistinctRevisions(gateway, []*cutlinev1.Operation{s.newEtcdTxn(keys[0]), s.newEtcdTxn(keys[1])})
+		s.require(failureCount == len(keys), "%d transactions of unrecorded cells have failed", failureCount)
+		s.Network.Heal()
+		s.waitForHealth()
+		failureCount = s.requireDistinctRevisions(gateway, []*cutlinev1.Operation{s.newEtcdTxn(keys[0]), s.newEtcdTxn(keys[1])})
+		s.require(failureCount == 0, "%d transactions have failed after the partition", failureCount)
 	})
 }
