@@ -15,6 +15,8 @@ import (
 	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
+const timeAboveStallTimeout = 7 * time.Second
+
 // startWatchAfterLongPartition watches keys of all regions through r00-n2, once r02 has been isolated for longer than the retention.
 // See journal/bugs/watch-without-start-misses-lagging-range.md.
 func startWatchAfterLongPartition(t *testing.T) (*testCluster, *clientv3.Client, clientv3.WatchChan) {
@@ -35,7 +37,6 @@ func startWatchAfterLongPartition(t *testing.T) (*testCluster, *clientv3.Client,
 }
 
 func TestEtcdWatchWithoutStartSurvivesPartitionLongerThanRetention(t *testing.T) {
-	const timeAboveStallTimeout = 7 * time.Second
 	c, local, responses := startWatchAfterLongPartition(t)
 	requireValue(local.Put(c.ctx, "r00/watched", "new"))
 	time.Sleep(timeAboveStallTimeout)
@@ -54,6 +55,31 @@ func TestEtcdWatchWithoutStartSurvivesPartitionLongerThanRetention(t *testing.T)
 	}
 	if expected := []string{"remote", "new"}; !slices.Equal(values, expected) {
 		t.Fatalf("the watch delivered the values %q; expected %q", values, expected)
+	}
+}
+
+// The header of each watch is retained at its creation, and expires after several stalls.
+func TestEtcdWatchesWithoutStartSurviveExpiryOfTheirHeader(t *testing.T) {
+	const retention, partitionAge = 25 * time.Second, 15 * time.Second
+	c := startCluster(t, devcluster.Config{RegionCount: 3, Plan: provision.Plan{Retention: retention}})
+	local := connectEtcdClient(t, c.GetAdminFiles(), c.ListEndpoints("r00-n2")...)
+	requireValue(local.Put(c.ctx, "r02/other", ""))
+	requireNoError(t, c.Partition("r02"))
+	oldRevision := requireValue(local.Put(c.ctx, "r00/other", "overwritten")).Header.Revision
+	requireValue(local.Put(c.ctx, "r00/other", ""))
+	time.Sleep(partitionAge)
+	responses := local.Watch(c.ctx, "r00/watched", clientv3.WithRange("r02/watched0"))
+	// The stalls of an ordinary watch on the same stream must not end that stream either.
+	current := requireValue(local.Get(c.ctx, "r00/other")).Header.Revision
+	local.Watch(c.ctx, "r02/unwritten", clientv3.WithRev(current))
+	requireValue(local.Put(c.ctx, "r00/watched", "new"))
+	requireNoError(t, waitUntil(c.ctx, func() bool {
+		return errors.Is(getError(local.Get(c.ctx, "r00/other", clientv3.WithRev(oldRevision))), rpctypes.ErrCompacted)
+	}))
+	time.Sleep(timeAboveStallTimeout)
+	requireNoError(t, c.Heal())
+	if response := <-responses; len(response.Events) != 1 || string(response.Events[0].Kv.Value) != "new" {
+		t.Fatalf("the watch has the response %+v and the error %v", response, response.Err())
 	}
 }
 

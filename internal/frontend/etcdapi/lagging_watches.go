@@ -20,9 +20,8 @@ type laggingStart struct {
 	// token has the creation time of the watch for each cell that has answered, and the latest cut for the others.
 	token []byte
 	// isHeaderExpired is set once a cell no longer retains the header revision of the created response.
-	// The feed then starts from token, most recently at resumedAt.
+	// The feed then starts from token.
 	isHeaderExpired bool
-	resumedAt       time.Time
 }
 
 // createLaggingWatch restarts all cells of target at the lowest lagging position of its first update, because a client
@@ -34,26 +33,35 @@ func (w *watchStream) createLaggingWatch(target *watch, first *cutlinev1.WatchUp
 		target.completeRevision = min(target.completeRevision, part.Position)
 	}
 	target.laggingStart = &laggingStart{token: bytes.Clone(first.ResumeToken)}
+	w.laggingWatchCount++
 	w.startFeed(target)
 	return w.sendResponse(target, target.completeRevision, &pb.WatchResponse{Created: true})
 }
 
-// resumeLaggingWatch reports whether failed continues from the token of its laggingStart, which omits only writes from
-// before its creation. A client cannot resume from an expired header, so a stall of that feed does not end the stream.
+// resumeLaggingWatch reports whether failed continues within the stream. The header of a watch with a laggingStart
+// expires before the changes since its creation do. Such a watch then continues from its token, which omits only
+// earlier writes. A client cannot resume from an expired header, so no stall ends a stream that has such a watch.
 func (w *watchStream) resumeLaggingWatch(failed *watch, failure *cutlinev1.Error) bool {
 	start := failed.laggingStart
-	if start == nil || failed == w.fragmenting {
+	switch {
+	case failed == w.fragmenting || failed == w.creating:
+		return false
+	case failure.Code == cutlinev1.ErrorCode_ERROR_CODE_EXPIRED && start != nil && !start.isHeaderExpired:
+		start.isHeaderExpired = true
+	case failure.Code != cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE || time.Since(failed.feedStartedAt) < minResumeInterval ||
+		w.laggingWatchCount == 0 || w.service.isIsolated():
 		return false
 	}
-	isFirstExpiry := !start.isHeaderExpired && failure.Code == cutlinev1.ErrorCode_ERROR_CODE_EXPIRED
-	isStalled := start.isHeaderExpired && failure.Code == cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE &&
-		time.Since(start.resumedAt) >= minResumeInterval && !w.service.isIsolated()
-	if !isFirstExpiry && !isStalled {
-		return false
-	}
-	start.isHeaderExpired = true
 	w.suspendWatch(failed)
 	return true
+}
+
+// clearLaggingStart follows the first progress or the end of target.
+func (w *watchStream) clearLaggingStart(target *watch) {
+	if target.laggingStart != nil {
+		target.laggingStart = nil
+		w.laggingWatchCount--
+	}
 }
 
 // isIsolated reports whether this node reaches the leader of no cell.

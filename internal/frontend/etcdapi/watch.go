@@ -46,6 +46,8 @@ type watchStream struct {
 	suspended []*watch
 	// fragmenting is the watch that has sent fragments of an incomplete revision. No other response may follow those.
 	fragmenting *watch
+	// laggingWatchCount is the number of watches with a laggingStart.
+	laggingWatchCount int
 }
 
 type watch struct {
@@ -67,6 +69,8 @@ type watch struct {
 	bufferedBytes  int64
 	// laggingStart is set for a watch that was created with a silent cell, until completeRevision rises.
 	laggingStart *laggingStart
+	// feedStartedAt is the time of the last startFeed.
+	feedStartedAt time.Time
 }
 
 // received is a message or the error that ends its source.
@@ -241,10 +245,11 @@ func (w *watchStream) startFeed(target *watch) {
 		Ordered: true, WithPrevious: target.request.PrevKv,
 	}
 	if lagging := target.laggingStart; lagging != nil && lagging.isHeaderExpired {
-		start.ResumeToken, lagging.resumedAt = lagging.token, time.Now()
+		start.ResumeToken = lagging.token
 	} else if target != w.creating {
 		start.FromRevision = new(target.completeRevision)
 	}
+	target.feedStartedAt = time.Now()
 	w.session.StartWatch(start)
 }
 
@@ -279,6 +284,7 @@ func (w *watchStream) forgetWatch(ended *watch) {
 	delete(w.bySessionID, ended.sessionID)
 	w.suspended = slices.DeleteFunc(w.suspended, func(waiting *watch) bool { return waiting == ended })
 	w.takeBufferedEvents(ended)
+	w.clearLaggingStart(ended)
 }
 
 func (w *watchStream) endWatch(ended *watch, response *pb.WatchResponse) error {
@@ -358,7 +364,7 @@ func (w *watchStream) handleUpdate(target *watch, update *cutlinev1.WatchUpdate)
 		}
 	}
 	if update.Revision > target.completeRevision {
-		target.laggingStart = nil
+		w.clearLaggingStart(target)
 	}
 	if err := w.sendChanges(target, update); err != nil {
 		return err
