@@ -44,7 +44,10 @@ func (t *tail) readAppliedPage() bool {
 		return false
 	}
 	query := t.buildQuery()
-	page, isRead := t.hub.config.Gateway.ReadAppliedChanges(t.localCell, &query)
+	page, isRead := t.takeRemainder(&query)
+	if !isRead {
+		page, isRead = t.hub.config.Gateway.ReadAppliedChanges(t.localCell, &query)
+	}
 	if !isRead || page.Position <= query.After {
 		t.pageBuffer = query.Buffer
 		return false

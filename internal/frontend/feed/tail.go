@@ -13,10 +13,6 @@ import (
 	"github.com/muralto/cutline/internal/storage/history"
 )
 
-// maxFullPageFanOut is the number of cursors per key beyond which the pages of a tail shrink, so that
-// the work and the memory for one page stay bounded.
-const maxFullPageFanOut = 16
-
 // maxPageBufferBytes bounds the memory that a tail keeps for its next page.
 const maxPageBufferBytes = 16 << 10
 
@@ -66,6 +62,7 @@ type tail struct {
 	localCell directory.GroupID
 	// pageBuffer is the memory of the last page, until a poll takes it.
 	pageBuffer []byte
+	remainder  pageRemainder
 
 	// position is the highest of any page. The cell is advanced while it is below requiredPosition.
 	position, requiredPosition int64
@@ -130,7 +127,7 @@ func (t *tail) buildQuery() history.ChangeQuery {
 	query := history.ChangeQuery{
 		Range:        t.members.getHull(),
 		After:        t.members.position,
-		MaxBytes:     max(t.hub.config.PageBytes/max(t.members.maxOverlap/maxFullPageFanOut, 1), minPageBytes),
+		MaxBytes:     max(t.hub.config.PageBytes, minPageBytes),
 		WithPrevious: t.key.withPrevious,
 		Buffer:       t.pageBuffer,
 	}
@@ -152,7 +149,7 @@ func (t *tail) startPoll() bool {
 	t.after = query.After
 	h := t.hub
 	number, members := t.pollNumber, t.members
-	h.config.Gateway.ReadChanges(replica.ChangeRequest{ChangeQuery: query, CanWait: true}, t.route, func(page history.ChangePage, err error) {
+	handleResult := func(page history.ChangePage, err error) {
 		h.postTask(0, func() {
 			if err == nil && t.memberCount > 0 {
 				err = t.handlePage(&page, members)
@@ -168,12 +165,18 @@ func (t *tail) startPoll() bool {
 			t.isPolling = false
 			t.scheduleNextRead()
 		})
-	})
+	}
+	if page, isFound := t.takeRemainder(&query); isFound {
+		handleResult(page, nil)
+	} else {
+		h.config.Gateway.ReadChanges(replica.ChangeRequest{ChangeQuery: query, CanWait: true}, t.route, handleResult)
+	}
 	return true
 }
 
 // handlePage passes page to the cursors that were members when its poll started.
 func (t *tail) handlePage(page *history.ChangePage, members *roster) error {
+	t.limitFanOut(page, members)
 	if len(page.NextKey) > 0 {
 		t.removeMembersThrough(page.Position, members)
 		return nil
