@@ -144,6 +144,8 @@ func (r *leaseRestorer) writeRow(row *cutlinev1.Row) error {
 	case failure.IsForeignLease():
 		r.omitRow(row, "keys were omitted, because their leases belong to another principal")
 		return nil
+	case r.omitReservedRow(row, err):
+		return nil
 	case err != nil:
 		return err
 	case !isStored && r.options.Overwrite:

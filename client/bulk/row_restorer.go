@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"cmp"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -64,6 +65,12 @@ func (r *rowRestorer) restoreRows(rows *chainReader) error {
 			run = append(make([]byte, 0, runBytes+targetBatchBytes), run...)
 		}
 		rows.row.Principal = r.principals.writerIDs[rows.row.Principal]
+		if cutlinev1.IsReservedKey(rows.row.Key) {
+			if err := r.restoreReservedRow(rows.row); err != nil {
+				return err
+			}
+			continue
+		}
 		run = cutlinev1.AppendRestoredRow(run, rows.row)
 		if len(run) < runBytes {
 			continue
@@ -80,12 +87,41 @@ func (r *rowRestorer) restoreRows(rows *chainReader) error {
 	return r.output.writeRun(run)
 }
 
+// restoreReservedRow writes row in a batch of its own, because the cluster may refuse its key.
+func (r *rowRestorer) restoreReservedRow(row *cutlinev1.Row) error {
+	if r.output.rowsPerSecond > 0 {
+		r.output.waitForRate(1)
+	}
+	r.output.mutex.Lock()
+	r.output.hasEffect = true
+	r.output.mutex.Unlock()
+	retrier := overloadRetrier{timeout: r.output.store.GetTimeout()}
+	var result client.RowBatchResult
+	err := retrier.runRequest(r.output.ctx, func() (err error) {
+		result, err = r.output.store.WriteRowBatch(r.output.ctx, cutlinev1.AppendRestoredRow(nil, row), r.output.options...)
+		return err
+	})
+	if err == nil {
+		r.output.finishedCount.Add(1)
+		r.output.skippedCount.Add(int64(1 - result.StoredCount))
+	} else if r.omitReservedRow(row, err) {
+		return nil
+	}
+	return err
+}
+
+// omitReservedRow counts row as omitted if err, the result of its write, refuses its reserved key.
+func (r *rowRestorer) omitReservedRow(row *cutlinev1.Row, err error) (isOmitted bool) {
+	if !cutlinev1.IsReservedKey(row.Key) || !errors.Is(err, client.ErrInvalid) {
+		return false
+	}
+	r.omitRow(row, "keys under "+cutlinev1.LeaseKeyPrefix+" were omitted, because leases have their IDs, or not all nodes are upgraded")
+	return true
+}
+
 // prepareRow makes row acceptable to the cluster, or counts it and reports false.
 func (r *rowRestorer) prepareRow(row *cutlinev1.Row) (isWritten bool) {
 	switch {
-	case cutlinev1.IsReservedKey(row.Key):
-		r.omitRow(row, "keys were omitted, because the keys of leases under "+cutlinev1.LeaseKeyPrefix+" are reserved")
-		return false
 	case r.isExpired(row):
 		r.expiredCount.Add(1)
 		return false

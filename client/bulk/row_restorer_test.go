@@ -11,7 +11,7 @@ import (
 
 func TestRowThatTheClusterRefusesMakesTheRestoreInexact(t *testing.T) {
 	for _, row := range []*cutlinev1.Row{
-		{Key: []byte(cutlinev1.LeaseKeyPrefix + "0000000000000001")}, {Key: []byte("key"), Version: math.MaxUint64},
+		{Key: []byte("key"), Version: math.MaxUint64},
 	} {
 		restorer := rowRestorer{deviations: new(deviationList), startedAt: time.Now()}
 		if restorer.prepareRow(row) {

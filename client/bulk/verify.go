@@ -22,12 +22,7 @@ func VerifyBackup(ctx context.Context, directory string, reportProgress Progress
 		return nil, err
 	}
 	check := chainCheck{backups: backups, keys: backups[0].getRange()}
-	err = check.checkChain(ctx, reportProgress)
-	if check.hasReservedKey.Load() {
-		backups[0].Omissions = append(backups[0].Omissions,
-			"a restore will omit the keys of this backup that are reserved for leases, under "+cutlinev1.LeaseKeyPrefix)
-	}
-	return backups[0], err
+	return backups[0], check.checkChain(ctx, reportProgress)
 }
 
 // chainCheck verifies a chain, and measures the rows of keys in it.
@@ -36,8 +31,7 @@ type chainCheck struct {
 	keys    client.Range
 	sample  keySample
 	// selectedCount is the number of rows of keys in the snapshot.
-	selectedCount  atomic.Int64
-	hasReservedKey atomic.Bool
+	selectedCount atomic.Int64
 }
 
 func (c *chainCheck) checkChain(ctx context.Context, reportProgress ProgressFunc) error {
@@ -133,9 +127,6 @@ func (c *chainCheck) checkRows(content []byte, highestRevision int64) (found Fil
 			found.FirstKey = bytes.Clone(row.Key)
 		}
 		found.LastKey = row.Key
-		if cutlinev1.IsReservedKey(row.Key) {
-			c.hasReservedKey.Store(true)
-		}
 		if string(row.Key) >= c.keys.Start && (c.keys.End == "" || string(row.Key) < c.keys.End) {
 			selectedCount++
 			sampler.addRow(row.Key, row.Value)

@@ -237,6 +237,9 @@ func (c *Cell) applyCommand(write *command, entryTime int64, observer Observer) 
 	if !c.keys.Contains(write.key) {
 		return Outcome{revision: c.revision, code: codeNotOwned}
 	}
+	if key := c.findRefusedKey(write); key != nil {
+		return c.storeFailure(write, cutlinev1.NewReservedKeyError(key))
+	}
 	if write.operationType == cutlinev1.OperationType_OPERATION_TYPE_TXN {
 		return c.applyTxn(write, entryTime, observer)
 	}

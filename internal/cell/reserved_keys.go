@@ -4,13 +4,30 @@ import (
 	"bytes"
 	"iter"
 
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/model/record"
 )
 
-// Rows whose keys have lease.KeyPrefix lie between the records of leases. Only a release without leases has stored
-// one for which lease.IsKey is true.
+// Rows whose keys have lease.KeyPrefix lie between the records of leases. Only a release without leases, or a
+// restore, has created one for which lease.IsKey is true.
+
+// findRefusedKey returns a reserved key that write must not store, or nil. A write may replace a row there, and a
+// restored row may create one, but nothing replaces a lease. Commands with hasCheckedRules name such keys only from
+// directory.FeatureLevelExtendedState on, so released logs replay unchanged.
+func (c *Cell) findRefusedKey(write *command) []byte {
+	isSingleKey := write.operationType != cutlinev1.OperationType_OPERATION_TYPE_TXN && !write.operationType.IsRowWrite()
+	if !c.hasCheckedRules || isSingleKey && !lease.IsKey(write.key) {
+		return nil
+	}
+	operation := cutlinev1.Operation{Type: write.operationType, Key: write.key, Value: write.value}
+	return operation.FindReservedKey(func(key []byte, sourceRevision int64) bool {
+		var current record.Record
+		exists := c.table.Find(key, &current).Exists()
+		return c.keys.Contains(key) && (current.Expiry.IsLeaseRecord() || !exists && sourceRevision == 0)
+	})
+}
 
 // seesReservedRows reports whether the ranges of c include those rows. A command that was proposed before
 // directory.FeatureLevelStrictApply skipped those that follow a lease, and must replay with the same result.

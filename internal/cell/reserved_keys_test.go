@@ -64,17 +64,55 @@ func TestTombstoneOfRowDiffersFromThatOfLease(t *testing.T) {
 	h, key := newExpiryHarness(t), string(lease.BuildKey(1))
 	arguments := string((&lease.Arguments{ID: 1, TTL: second}).Encode())
 	var classifier versionClassifier
-	for _, operation := range []*cutlinev1.Operation{
+	for index, operation := range []*cutlinev1.Operation{
 		newWrite(put, 1, key, ""), newWrite(cutlinev1.OperationType_OPERATION_TYPE_DELETE, 2, key, ""),
 		newWrite(cutlinev1.OperationGrantLease, 3, key, arguments), newWrite(cutlinev1.OperationEndLease, 4, key, arguments),
 	} {
 		encodedCommand := AppendCommand(nil, operation)
-		EnableCheckedRules(encodedCommand)
+		if index > 0 { // The put is one of 33a7810.
+			EnableCheckedRules(encodedCommand)
+		}
 		if err := h.cell.Apply(append(encodeEntry(h.now), encodedCommand...), &classifier); err != nil {
 			t.Fatal(err)
 		}
 	}
 	if expected := []bool{false, false, true, true}; !slices.Equal(classifier.isLease, expected) {
 		t.Fatalf("IsLeaseVersion returned %v; expected %v", classifier.isLease, expected)
+	}
+}
+
+func TestReservedKeyOfEarlierReleaseIsWritable(t *testing.T) {
+	h := newExpiryHarness(t)
+	rowKey, leaseKey := string(lease.BuildKey(1)), string(lease.BuildKey(2))
+	h.applyOperation(&cutlinev1.Operation{Type: put, Key: []byte(rowKey)})
+	h.applyLeaseCommand(cutlinev1.OperationGrantLease, lease.Arguments{ID: 2, TTL: 100 * second})
+	requestNumber := 100
+	requireResult := func(operationType cutlinev1.OperationType, key string, value []byte, isStored bool) {
+		t.Helper()
+		requestNumber++
+		h.operation = newWrite(operationType, requestNumber, key, string(value))
+		h.operation.AfterRevision = 1
+		encodedCommand := AppendCommand(nil, h.operation)
+		EnableCheckedRules(encodedCommand)
+		if err := h.cell.Apply(append(encodeEntry(h.now), encodedCommand...), h); err != nil {
+			t.Fatal(err)
+		}
+		isRefused := h.result.Error.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_INVALID
+		if isStored && h.result.Error != nil || !isStored && !isRefused {
+			t.Fatalf("%v of %q has the error %v; expected isStored %t", operationType, key, h.result.Error, isStored)
+		}
+	}
+	for _, key := range []string{rowKey, leaseKey, string(lease.BuildKey(3))} {
+		txn, _ := (&cutlinev1.PutRequest{Key: []byte(key), Value: []byte("1")}).BuildTxn().BuildOperation()
+		requireResult(put, key, nil, key == rowKey)
+		requireResult(txn.Type, key, txn.Value, key == rowKey)
+		requireResult(cutlinev1.OperationType_OPERATION_TYPE_INCREMENT, key, nil, key == rowKey)
+		for _, sourceRevision := range []int64{0, 1} {
+			batch := cutlinev1.AppendBatchRow(cutlinev1.AppendBatchRow(nil, []byte("a"), nil, 0), []byte(key), nil, sourceRevision)
+			requireResult(cutlinev1.OperationType_OPERATION_TYPE_WRITE_ROWS, "a", batch, key == rowKey || key != leaseKey && sourceRevision != 0)
+		}
+	}
+	if ttl := h.cell.GetLeaseTTL([]byte(leaseKey)); ttl != 100*second {
+		t.Fatalf("the lease has the TTL %d; expected %d", ttl, 100*second)
 	}
 }

@@ -127,11 +127,8 @@ func (t *TxnRequest) validateNewTxn() *Error {
 		if nested := operation.GetTxn(); nested.GetFenceLease() != 0 || len(nested.GetLeaseChecks()) > 0 {
 			return newInvalid("a nested transaction must have neither fence_lease nor lease_checks")
 		}
-		if operation.GetPut() == nil && operation.GetIncrement() == nil {
+		if operation.GetPut() == nil {
 			continue
-		}
-		if err := checkUnreservedKey(operation.getAccess().Key); err != nil {
-			return err
 		}
 		if err := operation.GetPut().validateExpiry(); err != nil {
 			return err

@@ -74,12 +74,7 @@ func (o *Operation) Validate() *Error {
 			return err
 		}
 		return o.validateWrite()
-	case OperationType_OPERATION_TYPE_PUT, OperationType_OPERATION_TYPE_INCREMENT:
-		if err := checkUnreservedKey(o.Key); err != nil {
-			return err
-		}
-		fallthrough
-	case OperationType_OPERATION_TYPE_DELETE:
+	case OperationType_OPERATION_TYPE_PUT, OperationType_OPERATION_TYPE_INCREMENT, OperationType_OPERATION_TYPE_DELETE:
 		if err := ValidateKey(o.Key); err != nil {
 			return err
 		}

@@ -205,11 +205,11 @@ func (o *Operation) validateRowWrite() *Error {
 	if err := CheckRowBatchFields(o.Type, o.Value); err != nil {
 		return newInvalid("row batch of %d bytes: %v", len(o.Value), err)
 	}
-	if o.Type == OperationType_OPERATION_TYPE_WRITE_ROWS && !bytes.Contains(o.Value, []byte(LeaseKeyPrefix)) {
+	if o.Type == OperationType_OPERATION_TYPE_WRITE_ROWS {
 		return nil
 	}
 	for rows := NewRowReader(o.Value); rows.ReadRow(); {
-		if err := cmp.Or(checkUnreservedKey(rows.Row.Key), validateRestoredVersion(rows.Row.Version)); err != nil {
+		if err := validateRestoredVersion(rows.Row.Version); err != nil {
 			return err
 		}
 	}

@@ -31,3 +31,25 @@ func TestKeyWithLeasePrefixIsWritableAfterUpgrade(t *testing.T) {
 		}
 	})
 }
+
+func TestReservedKeyIsRestoredOnlyAfterUpgrade(t *testing.T) {
+	runSeeds(t, scenarioOptions{Config: Config{HasInitialFeatureLevel: true}, seedCount: 1}, func(s *scenario) {
+		store, key := s.newLeaseStore(s.Nodes...), []byte(cutlinev1.LeaseKeyPrefix+"0123456789abcdef")
+		restore := &cutlinev1.Operation{
+			Type: cutlinev1.OperationType_OPERATION_TYPE_RESTORE_ROWS, Key: key, AfterRevision: 1,
+			Value: cutlinev1.AppendRestoredRow(nil, &cutlinev1.Row{Key: key, SourceRevision: 1, Version: 1}),
+		}
+		s.upgradeNodes(directory.FeatureLevelCheckedState)
+		_, err := store.executeUnrecorded(restore.CloneVT())
+		s.require(cutlinev1.FindError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_INVALID, "the restore returned %v, expected INVALID", err)
+		s.upgradeNodes(directory.FeatureLevelExtendedState)
+		for _, operationType := range []cutlinev1.OperationType{restore.Type, cutlinev1.OperationType_OPERATION_TYPE_PUT, cutlinev1.OperationType_OPERATION_TYPE_DELETE} {
+			operation := &cutlinev1.Operation{Type: operationType, Key: key}
+			if operationType == restore.Type {
+				operation = restore
+			}
+			_, err = store.executeUnrecorded(operation)
+			s.requireSuccess(err)
+		}
+	})
+}
