@@ -152,7 +152,9 @@ func (c *Client) routeCall(pending *call, now time.Duration) {
 	case pending.result != nil:
 	case c.isClosed:
 		c.abandonCall(pending, closedReason)
-	case selected == nil:
+	case c.comparison.conflict != nil:
+		c.finishCall(pending, &cutlinev1.Result{Error: c.findRejection()})
+	case selected == nil || c.comparison.isPending:
 		c.unrouted = append(c.unrouted, pending)
 	case c.acquireWindow(pending, now):
 		pending.queuedAt = now

@@ -36,7 +36,8 @@ type Config struct {
 	// Endpoints holds the HOST:PORT addresses of nodes, in order of preference.
 	Endpoints []string
 	// ClusterID, as `cutline status` prints it, makes the Client ignore the nodes of other clusters. The default is
-	// the cluster of the first node that answers.
+	// the cluster of the first two endpoints that answer, or of the first if no other does within 300 ms. If those two
+	// name different clusters, every call fails with ErrInvalid.
 	ClusterID string
 	// Timeout limits a call whose context has no deadline, and the time that an
 	// iterator or a digest may spend without progress. The default is 10 s.
@@ -97,6 +98,7 @@ type Client struct {
 	connectionError string
 	// hasAuthenticated is set once any node has responded.
 	hasAuthenticated bool
+	comparison       clusterComparison
 	// connectionsChanged is closed and replaced whenever connections are reselected.
 	connectionsChanged chan struct{}
 	// waiterCount is the number of goroutines that wait for connectionsChanged.
@@ -147,6 +149,7 @@ func New(config Config) (*Client, error) {
 	c := &Client{config: config, certificates: store, random: processRandom, connectionsChanged: make(chan struct{})}
 	c.cluster = new(clusterBinding)
 	_ = c.cluster.bindCluster(config.ClusterID) // The first call succeeds.
+	c.comparison.isPending = config.ClusterID == "" && len(config.Endpoints) > 1
 	startTime := time.Now()
 	c.getElapsed = func() time.Duration { return time.Since(startTime) }
 	for _, address := range config.Endpoints {

@@ -26,9 +26,15 @@ func (b *clusterBinding) bindCluster(clusterID string) error {
 		return nil
 	}
 	if expected := *b.id.Load(); clusterID != expected {
-		return fmt.Errorf("the node belongs to cluster %q; expected %q", clusterID, expected)
+		return &clusterMismatchError{actualID: clusterID, expectedID: expected}
 	}
 	return nil
+}
+
+type clusterMismatchError struct{ actualID, expectedID string }
+
+func (e *clusterMismatchError) Error() string {
+	return fmt.Sprintf("the node belongs to cluster %q; expected %q", e.actualID, e.expectedID)
 }
 
 // The values of connection.clusterCheck.

@@ -103,10 +103,40 @@ func TestClientStaysWithClusterOfEarlierRelease(t *testing.T) {
 	}
 }
 
-// This test passes while its entry in the known issues of README.md is true.
+// A client that reaches only another cluster has nothing to compare.
 func TestKnownBugNewClientWithoutClusterIDUsesAnyCluster(t *testing.T) {
 	store := connectConfiguredClient(t, Config{Timeout: longTimeout}, startLegacyNode(t, "other", nil))
 	if _, err := store.Put(t.Context(), "key", nil); err != nil {
 		t.Fatalf("the put has the error %v, so the bug is fixed", err)
 	}
+}
+
+func TestNewClientRefusesEndpointsOfTwoClusters(t *testing.T) {
+	for _, usesGRPC := range []bool{false, true} {
+		nodes := []*fakeNode{startLegacyNode(t, "other", nil), startNode(t, new(fakeNode))}
+		store := newTestClient(t, Config{Endpoints: []string{nodes[0].address, nodes[1].address}, UseGRPCStream: usesGRPC})
+		// Only the answers end the comparison, however slow the machine is.
+		store.comparison.deadline = longTimeout
+		for range 2 {
+			_, err := store.Put(t.Context(), "key", nil)
+			checkError(t, err, ErrInvalid)
+			_, err = store.GetSettings(t.Context())
+			checkError(t, err, ErrInvalid)
+		}
+		for _, node := range nodes {
+			node.mutex.Lock()
+			if len(node.attempts) > 0 {
+				t.Errorf("node %s has received %d attempts; expected 0", node.address, len(node.attempts))
+			}
+			node.mutex.Unlock()
+		}
+	}
+}
+
+func TestNewClientUsesOnlyEndpointThatAnswers(t *testing.T) {
+	silent, live := new(fakeNode), startNode(t, new(fakeNode))
+	silent.isSilent.Store(true)
+	store := newTestClient(t, Config{Endpoints: []string{startNode(t, silent).address, live.address}})
+	_, err := store.Put(t.Context(), "key", nil)
+	checkError(t, err, nil)
 }

@@ -109,6 +109,7 @@ func (c *Client) handleStreamEnd(ended *connection, err error) {
 		}
 		now := c.getElapsed()
 		c.failConnection(ended, status.Convert(err).Message(), now)
+		c.recordConflict(ended.endpoint, err)
 		c.recordRejection(ended.endpoint, err)
 		c.updateConnections(now)
 	}

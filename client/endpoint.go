@@ -124,7 +124,8 @@ func (c *Client) updateConnections(now time.Duration) {
 			connectingCount++
 		}
 	}
-	if c.primary != nil {
+	c.updateComparison(now)
+	if c.primary != nil && !c.comparison.isPending {
 		unrouted := c.unrouted
 		c.unrouted = nil
 		for _, pending := range unrouted {

@@ -151,7 +151,7 @@ func (c *Client) newPinnedClient(address string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	pinned.cluster = c.cluster
+	pinned.cluster, pinned.comparison.isPending = c.cluster, false
 	pinned.endpoints[0].isPinned = true
 	return pinned, nil
 }

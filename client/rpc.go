@@ -167,7 +167,7 @@ func (r *rpc) acquireConnection(ctx context.Context, avoided *endpoint) (*connec
 			}
 			return nil, r.newFinalError(ctx)
 		}
-		if selected != nil {
+		if selected != nil && !c.comparison.isPending {
 			selected.rpcCount++
 			if r.isChange {
 				selected.changeCount++

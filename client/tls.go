@@ -45,8 +45,12 @@ func (c *Client) recordRejection(target *endpoint, err error) {
 	}
 }
 
-// findRejection returns nil unless every endpoint has only ever failed to authenticate.
+// findRejection returns nil unless every endpoint has only ever failed to authenticate, or the endpoints have
+// named different clusters.
 func (c *Client) findRejection() *cutlinev1.Error {
+	if c.comparison.conflict != nil {
+		return c.comparison.conflict.CloneVT()
+	}
 	if c.hasAuthenticated || slices.ContainsFunc(c.endpoints, func(target *endpoint) bool { return !target.isRejected }) {
 		return nil
 	}
