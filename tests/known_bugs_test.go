@@ -1,7 +1,6 @@
 package tests
 
 import (
-	"fmt"
 	"slices"
 	"testing"
 	"time"
@@ -57,23 +56,6 @@ func TestKnownBugRestoredLeaseGetsItsWholeTTL(t *testing.T) {
 	if ageAtRestore := time.Hour - remaining - time.Since(restoreTime); ageAtRestore > ageAtBackup/2 {
 		t.Fatalf("the restored lease has an age of at least %v, so the bug is fixed", ageAtRestore)
 	}
-}
-
-func TestKnownBugImportDividesKeyGroupWithNonconsecutiveRows(t *testing.T) {
-	t.Parallel()
-	c := startCluster(t, devcluster.Config{})
-	c.runCommand("rule", "set", "vm/", "--group-depth", "2").requireExitCode(t, 0)
-	// The rows between those of the group vm/a/ exceed a chunk of an import.
-	text := []byte("key,value\nvm/a/first,1\n")
-	for index := range 2500 {
-		text = fmt.Appendf(text, "vm/%d/disk,%02000d\n", index, index)
-	}
-	c.runCommand("import", writeTemporaryFile(t, string(text)+"vm/a/last,1\n")).requireExitCode(t, 0)
-	first, err := c.client.Get(t.Context(), "vm/a/first")
-	requireNoError(t, err)
-	last, err := c.client.Get(t.Context(), "vm/a/last")
-	requireNoError(t, err)
-	requireEqual(t, "whether the rows of the group share a revision", first.Revision == last.Revision, false)
 }
 
 // An atomic deletion that removes the later of two writes would remove the earlier one too.

@@ -116,6 +116,23 @@ func TestRestoredVersionCannotOverflow(t *testing.T) {
 	}
 }
 
+func TestImportWritesNonconsecutiveRowsOfKeyGroupAtOneRevision(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Config{})
+	c.runCommand("rule", "set", "vm/", "--group-depth", "2").requireExitCode(t, 0)
+	// The rows between those of the group vm/a/ exceed a chunk of an import.
+	text := []byte("key,value\nvm/a/first,1\n")
+	for index := range 2500 {
+		text = fmt.Appendf(text, "vm/%d/disk,%02000d\n", index, index)
+	}
+	c.runCommand("import", writeTemporaryFile(t, string(text)+"vm/a/last,1\n")).requireExitCode(t, 0)
+	first, err := c.client.Get(t.Context(), "vm/a/first")
+	requireNoError(t, err)
+	last, err := c.client.Get(t.Context(), "vm/a/last")
+	requireNoError(t, err)
+	requireEqual(t, "whether the rows of the group share a revision", first.Revision == last.Revision, true)
+}
+
 func TestImportAndRestoreWriteEachKeyGroupAtOneRevision(t *testing.T) {
 	t.Parallel()
 	c := startCluster(t, devcluster.Config{})

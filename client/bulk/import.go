@@ -47,7 +47,8 @@ type ImportOptions struct {
 // Import stores the rows of a JSON Lines or CSV file, which it reads twice from its start:
 // the first pass checks every row, and an error names the line of the first bad one. The
 // last row of a repeated key wins. A sorted UTF-8 file is written from several offsets at once
-// if file is an io.ReaderAt.
+// if file is an io.ReaderAt. An unsorted file with key groups is first sorted in temporary files, so that the rows
+// of a group share a batch.
 //
 // A row has the fields key and value, or key_base64 and value_base64 in their place. Other
 // fields are ignored. A CSV file names them in a header. A delete from a feed is an error.
@@ -82,7 +83,9 @@ func Import(ctx context.Context, store *client.Client, file io.ReadSeeker, optio
 				return merger.flushRuns()
 			}
 		}
-		if source, canReadAt := file.(io.ReaderAt); canReadAt && layout.isVerbatim {
+		if !sections.isSorted() && output.groups.hasGroupsIn(keys) {
+			err = writeSortedFile(ctx, file, options, output, &rowCount)
+		} else if source, canReadAt := file.(io.ReaderAt); canReadAt && layout.isVerbatim {
 			err = layout.parseSections(ctx, source, output.groups.alignSections(sections), newChunkWriter)
 		} else {
 			_, err = parseFile(ctx, file, options, true, newChunkWriter())
@@ -92,6 +95,33 @@ func Import(ctx context.Context, store *client.Client, file io.ReadSeeker, optio
 		}
 		return err
 	})
+}
+
+// writeSortedFile passes the rows of file to output in key order, and counts them in rowCount.
+func writeSortedFile(ctx context.Context, file io.ReadSeeker, options ImportOptions, output *writer, rowCount *atomic.Int64) error {
+	sorter := externalSorter{ctx: ctx, maxMergeCount: maxSpilledRunCount, replacedCount: output.finishedCount}
+	defer sorter.closeFiles()
+	_, err := parseFile(ctx, file, options, true, func(parsed *chunk) error {
+		rowCount.Add(parsed.rowCount)
+		output.finishedCount.Add(parsed.replacedCount)
+		return sorter.addRun(parsed.run, parsed.isLast)
+	})
+	if err != nil {
+		return err
+	}
+	var run []byte
+	err = sorter.visitRows(func(key, encodedRow []byte) error {
+		if run = append(run, encodedRow...); len(run) < runBytes {
+			return nil
+		}
+		completeGroups, lastGroup := output.groups.splitLastGroup(run, key)
+		run = lastGroup
+		return output.writeRun(completeGroups)
+	})
+	if err != nil {
+		return err
+	}
+	return output.writeRun(run)
 }
 
 // textFormat parses one file format. Its methods are safe for concurrent use.

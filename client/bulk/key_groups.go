@@ -29,6 +29,13 @@ func fetchKeyGroups(ctx context.Context, store *client.Client) (groups groupAlig
 	return groups, nil
 }
 
+// hasGroupsIn reports whether a key group may hold a key of keys.
+func (a groupAligner) hasGroupsIn(keys client.Range) bool {
+	return slices.ContainsFunc(a.Rules, func(rule keyspace.GroupRule) bool {
+		return !client.Prefix(string(rule.Prefix)).Intersect(keys).IsEmpty()
+	})
+}
+
 // findSharedGroup returns the prefix of the group that holds both keys, or nil.
 func (a groupAligner) findSharedGroup(firstKey, secondKey []byte) []byte {
 	if prefix := a.FindGroupPrefix(firstKey); bytes.HasPrefix(secondKey, prefix) {

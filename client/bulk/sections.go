@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/muralto/cutline/client"
 )
@@ -16,6 +17,8 @@ type section struct {
 	precedingLineCount int
 	// The keys are empty if the section has no row.
 	lowestKey, highestKey []byte
+	// isUnsorted is set if a key is below an earlier one.
+	isUnsorted bool
 }
 
 func (s *section) includeKey(key []byte) {
@@ -25,14 +28,17 @@ func (s *section) includeKey(key []byte) {
 	if len(s.lowestKey) == 0 || bytes.Compare(key, s.lowestKey) < 0 {
 		s.lowestKey = append(s.lowestKey[:0], key...)
 	}
-	if bytes.Compare(key, s.highestKey) > 0 {
+	if order := bytes.Compare(key, s.highestKey); order > 0 {
 		s.highestKey = append(s.highestKey[:0], key...)
+	} else if order < 0 {
+		s.isUnsorted = true
 	}
 }
 
 // appendSection adds next, which follows s in the file.
 func (s *section) appendSection(next section) {
 	s.sizeBytes += next.sizeBytes
+	s.isUnsorted = s.isUnsorted || next.isUnsorted
 	s.includeKey(next.lowestKey)
 	s.includeKey(next.highestKey)
 }
@@ -55,6 +61,11 @@ func (l sectionList) addSection(next section) sectionList {
 		return l.mergeSections(maxSectionCount / 2)
 	}
 	return l
+}
+
+// isSorted reports whether no key of the file is below an earlier one.
+func (l sectionList) isSorted() bool {
+	return !slices.ContainsFunc(l, func(part section) bool { return part.isUnsorted })
 }
 
 func (l sectionList) getSizeBytes() int64 { return l[len(l)-1].offset + l[len(l)-1].sizeBytes }
