@@ -154,3 +154,21 @@ func (c *testCluster) killRegion(region string) {
 		}
 	}
 }
+
+func TestRestoreContinuesPastLeaseThatLostItsLock(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCluster(t, devcluster.Config{}), t.Context()
+	first, err := c.client.AcquireLock(ctx, "service/lock", []byte("first"), time.Hour)
+	requireNoError(t, err)
+	_, err = c.client.Put(ctx, "data", nil, client.WithFence(first.Token))
+	requireNoError(t, err)
+	c.runWrite("put", "service/address", "first", "--lease", first.Token.Lease.String())
+	c.runWrite("put", "service/worker", "up", "--lease", c.grantLease("1h"))
+	directory := c.createBackup()
+	c.runCommand("delete", "--prefix", "service/").requireExitCode(t, 0)
+	_, err = c.client.AcquireLock(ctx, "service/lock", []byte("second"), time.Hour)
+	requireNoError(t, err)
+
+	c.runCommand("restore", directory, "--prefix", "service/").requireMessage(t, 1, "service/address")
+	c.requireValues(map[string]string{"service/lock": "second", "service/worker": "up"})
+}

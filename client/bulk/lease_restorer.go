@@ -146,6 +146,10 @@ func (r *leaseRestorer) writeRow(row *cutlinev1.Row) error {
 		return nil
 	case r.omitReservedRow(row, err):
 		return nil
+	case errors.Is(err, client.ErrInvalid):
+		// The refusal concerns this row and its lease, and a repetition of the restore would not pass it.
+		r.omitRow(row, "keys were omitted, because the cluster refuses to attach them to their leases, as after the loss of a lock")
+		return nil
 	case err != nil:
 		return err
 	case !isStored && r.options.Overwrite:

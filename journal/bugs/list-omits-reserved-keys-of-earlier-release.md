@@ -13,10 +13,13 @@ the first list built that index under a shared lock, where two lists could race;
 From `FeatureLevelCheckedState` on, only the prefix with 16 lowercase hexadecimal digits is reserved, so all other keys can be overwritten and restored. Feeds recognize a lease
 by its record. The tombstone of a row with that form has a source revision, which that of a lease lacks.
 
-**Remaining limit.** A key with exactly that form cannot be overwritten or restored, because it is also the key of the lease with that ID. If an earlier release deleted it, its
-tombstone equals that of a lease, and feeds omit it.
+At a30d092 a key with exactly that form could still not be overwritten or restored, because validation refused it by its form. From `FeatureLevelExtendedState` on, the cell decides by
+what the key holds: a write may replace a row, a restored row may create one, and nothing replaces a lease. A grant of that ID already failed while the row existed. Below that level the
+receiving node refuses the key. A restore writes each such row alone, and omits it if it is refused. An import still rejects the key, because its check cannot tell whether a row is there.
 
-**Cost.** One comparison of a prefix for each write.
+**Remaining limit.** If an earlier release deleted such a key, its tombstone equals that of a lease, and feeds omit it.
+
+**Cost.** One comparison of a prefix for each write, and one search for it in each batch and transaction.
 
 **Tests.** `cell.TestRangesIncludeReservedKeysOfEarlierRelease`, `cell.TestTombstoneOfRowDiffersFromThatOfLease`, `feed.TestFeedHasKeyOfEarlierReleaseWithFormOfLease`,
-`TestKeyWithLeasePrefixIsWritableAfterUpgrade`, `TestKnownBugReservedKeyOfEarlierReleaseCannotBeWritten`.
+`TestKeyWithLeasePrefixIsWritableAfterUpgrade`, `cell.TestReservedKeyOfEarlierReleaseIsWritable`, `TestReservedKeyIsRestoredOnlyAfterUpgrade`.

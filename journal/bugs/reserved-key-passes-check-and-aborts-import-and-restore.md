@@ -6,7 +6,8 @@
 
 **Cause.** Only the node checked for reserved keys, for a whole batch.
 
-**Fix.** The check of an import rejects the key. A restore stores all other rows, counts it in `omitted_count` and exits 1, which `--check` announces.
+**Fix.** The check of an import rejects the key. A restore [writes such a row alone](list-omits-reserved-keys-of-earlier-release.md). If the cluster refuses it, the restore stores all other rows,
+counts it in `omitted_count` and exits 1.
 
 **Cost.** None.
 

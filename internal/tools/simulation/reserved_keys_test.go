@@ -35,8 +35,9 @@ func TestKeyWithLeasePrefixIsWritableAfterUpgrade(t *testing.T) {
 func TestReservedKeyIsRestoredOnlyAfterUpgrade(t *testing.T) {
 	runSeeds(t, scenarioOptions{Config: Config{HasInitialFeatureLevel: true}, seedCount: 1}, func(s *scenario) {
 		store, key := s.newLeaseStore(s.Nodes...), []byte(cutlinev1.LeaseKeyPrefix+"0123456789abcdef")
+		store.highestRevision = 1
 		restore := &cutlinev1.Operation{
-			Type: cutlinev1.OperationType_OPERATION_TYPE_RESTORE_ROWS, Key: key, AfterRevision: 1,
+			Type: cutlinev1.OperationType_OPERATION_TYPE_RESTORE_ROWS, Key: key,
 			Value: cutlinev1.AppendRestoredRow(nil, &cutlinev1.Row{Key: key, SourceRevision: 1, Version: 1}),
 		}
 		s.upgradeNodes(directory.FeatureLevelCheckedState)
