@@ -170,5 +170,5 @@ func TestRestoreContinuesPastLeaseThatLostItsLock(t *testing.T) {
 	requireNoError(t, err)
 
 	c.runCommand("restore", directory, "--prefix", "service/").requireMessage(t, 1, "service/address")
-	c.requireValues(map[string]string{"service/lock": "second", "service/worker": "up"})
+	c.requireValues(map[string]string{"data": "", "service/lock": "second", "service/worker": "up"})
 }
