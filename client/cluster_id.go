@@ -123,3 +123,11 @@ func (b *clusterBinding) GetRequestMetadata(context.Context, ...string) (map[str
 
 // RequireTransportSecurity implements credentials.PerRPCCredentials.
 func (*clusterBinding) RequireTransportSecurity() bool { return false }
+
+// GetClusterID returns the ID of the cluster of c, or "" if no node has named it yet.
+func (c *Client) GetClusterID() string {
+	if id := c.cluster.id.Load(); id != nil {
+		return *id
+	}
+	return ""
+}

@@ -163,12 +163,32 @@ func TestImportAndRestoreWriteEachKeyGroupAtOneRevision(t *testing.T) {
 	requireAtomicGroups()
 }
 
-// A revision names no cluster. This test passes while the target of a restore answers a read at a revision of the
-// source with its own earlier state; see journal/bugs/source-revision-is-valid-on-restored-cluster.md.
-func TestKnownBugRestoredClusterAcceptsRevisionOfSource(t *testing.T) {
+func TestRestoredClusterRefusesRevisionOfSource(t *testing.T) {
 	t.Parallel()
 	target, source := startCluster(t, devcluster.Config{}), startCluster(t, devcluster.Config{})
-	revision := fmt.Sprint(source.runWrite("put", "key", "value"))
+	revision := source.runWrite("put", "key", "value")
+	revisionText, directory := fmt.Sprint(revision), source.createBackup()
+	target.runCommand("restore", directory).requireExitCode(t, 0)
+	target.runCommand("get", "key", "--as-of", revisionText).requireExitCode(t, 7)
+	target.runCommand("watch", "", "--from-revision", revisionText).requireExitCode(t, 7)
+	response, err := startEtcdWatch(newContext(t, waitTimeout), t, target.openNodeChannel("r00"), "key", revision).Recv()
+	requireNoError(t, err)
+	requireEqual(t, "whether the etcd watch is compacted", response.Canceled && response.CompactRevision > revision, true)
+	restored, err := target.client.Get(t.Context(), "key")
+	requireNoError(t, err)
+	target.runCommand("get", "key", "--as-of", fmt.Sprint(restored.Revision)).requireExitCode(t, 0)
+
+	// A cluster that restores its own backup keeps its history.
+	source.runWrite("delete", "key")
+	source.runCommand("restore", directory).requireExitCode(t, 0)
+	source.runCommand("get", "key", "--as-of", revisionText).requireExitCode(t, 0)
+}
+
+// A revision names no cluster; see journal/bugs/source-revision-is-valid-on-restored-cluster.md.
+func TestKnownBugRestoredClusterAcceptsLaterRevisionOfSource(t *testing.T) {
+	t.Parallel()
+	target, source := startCluster(t, devcluster.Config{}), startCluster(t, devcluster.Config{})
 	target.runCommand("restore", source.createBackup()).requireExitCode(t, 0)
+	revision := fmt.Sprint(source.runWrite("put", "key", "value"))
 	target.runCommand("get", "key", "--as-of", revision).requireExitCode(t, 3)
 }

@@ -132,6 +132,7 @@ func describeSnapshot(
 	if err != nil {
 		return nil, fmt.Errorf("read the settings: %w", err)
 	}
+	manifest.ClusterID = store.GetClusterID()
 	return manifest, nil
 }
 

@@ -46,7 +46,7 @@ func (l *restoredLease) recordAttachedKey() {
 
 func newLeaseRestorer(rows *rowRestorer, manifest *Manifest) *leaseRestorer {
 	r := &leaseRestorer{
-		rowRestorer: rows, afterRevision: manifest.HighestRevision,
+		rowRestorer: rows, afterRevision: rows.output.afterRevision,
 		leases:  make(map[client.LeaseID]*restoredLease, len(manifest.Leases)),
 		renewer: startLeaseRenewer(rows.output.ctx, rows.output.store, rows.deviations),
 		retrier: overloadRetrier{timeout: rows.output.store.GetTimeout()},

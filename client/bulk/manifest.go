@@ -36,6 +36,8 @@ const (
 // Manifest describes a backup.
 type Manifest struct {
 	FormatVersion int `json:"format_version"`
+	// ClusterID names the source. a30d092 and earlier releases omit it.
+	ClusterID string `json:"cluster_id,omitempty"`
 	// The backup holds the rows of [Start, End) at Cut, or as of AsOf.
 	Cut   uint64 `json:"cut,omitempty"`
 	AsOf  int64  `json:"as_of,omitempty"`

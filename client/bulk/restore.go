@@ -71,6 +71,10 @@ func Restore(
 	deviations := new(deviationList)
 	settings := settingsRestorer{store: store, keys: keys, result: &result, deviations: deviations}
 	principals, err := settings.restoreSettings(ctx, &manifest.Settings, options)
+	var startRevision int64
+	if err == nil && options.Prefix == nil && !options.Resume {
+		startRevision, err = settings.expireEarlierTimes(ctx, manifest)
+	}
 	if err == nil {
 		presplitCells(ctx, store, keys, &check.sample)
 		rows := rowRestorer{options: options, principals: principals, deviations: deviations}
@@ -82,7 +86,7 @@ func Restore(
 			return rows.restoreChain(backups, keys)
 		}
 		rowCount := check.selectedCount.Load()
-		result.WriteResult, err = writeRuns(ctx, store, keys, writeOptions, manifest.HighestRevision, rowCount, writeChain)
+		result.WriteResult, err = writeRuns(ctx, store, keys, writeOptions, max(manifest.HighestRevision, startRevision), rowCount, writeChain)
 		result.ExpiredCount, result.OmittedCount = rows.expiredCount.Load(), rows.omittedCount.Load()
 	}
 	switch {
@@ -93,6 +97,26 @@ func Restore(
 	default:
 		return result, err
 	}
+}
+
+// expireEarlierTimes makes an empty cluster refuse the revisions of the source of manifest, at which it would answer
+// with its own empty state. It returns the first time that stays valid, or 0.
+func (r *settingsRestorer) expireEarlierTimes(ctx context.Context, manifest *Manifest) (startRevision int64, _ error) {
+	// The history of the source itself, and that of the keys outside the backup, must stay readable.
+	if manifest.ClusterID == "" || manifest.ClusterID == r.store.GetClusterID() || r.keys != (client.Range{}) {
+		return 0, nil
+	}
+	err := r.applyChange(ctx, func() (err error) {
+		startRevision, err = r.store.BeginRestore(ctx)
+		return err
+	})
+	// A node that lacks the call gives INTERNAL.
+	lacksCall := cutlinev1.FindError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_INTERNAL
+	if lacksCall || errors.Is(err, client.ErrPermissionDenied) || errors.Is(err, client.ErrInvalid) {
+		r.addOmission("the cluster still answers reads at the revisions of the source, with its own state: %v", err)
+		return 0, nil
+	}
+	return startRevision, err
 }
 
 // selectRange returns the keys that a restore of manifest with options writes.

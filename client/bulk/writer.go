@@ -51,6 +51,7 @@ type writer struct {
 	store         *client.Client
 	rows          *client.RowWriter
 	options       []client.WriteOption
+	afterRevision int64
 	rowsPerSecond int64
 	groups        groupAligner
 	// filterRows, if set, returns the rows of encoded that are still to be written. It precedes each request.
@@ -94,7 +95,7 @@ func writeRuns(
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	w := &writer{
-		store: store, rows: rows, ctx: ctx, rowsPerSecond: options.RowsPerSecond, groups: groups,
+		store: store, rows: rows, ctx: ctx, rowsPerSecond: options.RowsPerSecond, groups: groups, afterRevision: afterRevision,
 		options: []client.WriteOption{client.AfterRevision(afterRevision)}, refreshRequests: make(chan struct{}, 1),
 	}
 	if options.KeepExisting {

@@ -9,9 +9,18 @@ import (
 
 // ChangeAccess applies change at most once, and returns the version of a directory that shows it.
 func (c *Client) ChangeAccess(change state.AccessChange, timeout time.Duration, done func(version uint64, err error)) {
+	c.changeDirectory(state.Change{Access: &change}, timeout, done)
+}
+
+// RecordRestoreTime raises Directory.RestoredAt, and returns the version of a directory that shows it.
+func (c *Client) RecordRestoreTime(restoredAt int64, timeout time.Duration, done func(version uint64, err error)) {
+	c.changeDirectory(state.Change{RestoreTime: restoredAt}, timeout, done)
+}
+
+func (c *Client) changeDirectory(change state.Change, timeout time.Duration, done func(version uint64, err error)) {
 	decodeVersion := func(body []byte) (uint64, error) {
 		reader := codec.NewReader(body)
 		return reader.ReadUint(), reader.Finish()
 	}
-	startCall(c, nil, timeout, newChange(state.Change{Access: &change}), decodeVersion, done)
+	startCall(c, nil, timeout, newChange(change), decodeVersion, done)
 }

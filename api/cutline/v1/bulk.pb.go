@@ -718,6 +718,87 @@ func (x *RestoreLeaseRequest) GetOptions() *WriteOptions {
 	return nil
 }
 
+type BeginRestoreRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginRestoreRequest) Reset() {
+	*x = BeginRestoreRequest{}
+	mi := &file_cutline_v1_bulk_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginRestoreRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginRestoreRequest) ProtoMessage() {}
+
+func (x *BeginRestoreRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_bulk_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginRestoreRequest.ProtoReflect.Descriptor instead.
+func (*BeginRestoreRequest) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_bulk_proto_rawDescGZIP(), []int{13}
+}
+
+type BeginRestoreResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Every time from this one on stays valid. Pass it as after_revision with the restored rows.
+	Revision      int64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginRestoreResponse) Reset() {
+	*x = BeginRestoreResponse{}
+	mi := &file_cutline_v1_bulk_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginRestoreResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginRestoreResponse) ProtoMessage() {}
+
+func (x *BeginRestoreResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_bulk_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginRestoreResponse.ProtoReflect.Descriptor instead.
+func (*BeginRestoreResponse) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_bulk_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *BeginRestoreResponse) GetRevision() int64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
 var File_cutline_v1_bulk_proto protoreflect.FileDescriptor
 
 const file_cutline_v1_bulk_proto_rawDesc = "" +
@@ -763,14 +844,18 @@ const file_cutline_v1_bulk_proto_rawDesc = "" +
 	"\bsnapshot\x18\x02 \x01(\v2\x14.cutline.v1.SnapshotR\bsnapshot\"|\n" +
 	"\x13RestoreLeaseRequest\x121\n" +
 	"\x05lease\x18\x01 \x01(\v2\x1b.cutline.v1.LeaseDefinitionR\x05lease\x122\n" +
-	"\aoptions\x18\x02 \x01(\v2\x18.cutline.v1.WriteOptionsR\aoptions2\xe1\x03\n" +
+	"\aoptions\x18\x02 \x01(\v2\x18.cutline.v1.WriteOptionsR\aoptions\"\x15\n" +
+	"\x13BeginRestoreRequest\"2\n" +
+	"\x14BeginRestoreResponse\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x03R\brevision2\xb4\x04\n" +
 	"\x04Bulk\x12H\n" +
 	"\tWriteRows\x12\x1c.cutline.v1.WriteRowsRequest\x1a\x1d.cutline.v1.WriteRowsResponse\x12W\n" +
 	"\x0eListBoundaries\x12!.cutline.v1.ListBoundariesRequest\x1a\".cutline.v1.ListBoundariesResponse\x12N\n" +
 	"\vLocateCells\x12\x1e.cutline.v1.LocateCellsRequest\x1a\x1f.cutline.v1.LocateCellsResponse\x12N\n" +
 	"\vGetSettings\x12\x1e.cutline.v1.GetSettingsRequest\x1a\x1f.cutline.v1.GetSettingsResponse\x12J\n" +
 	"\vGetKeyLease\x12\x1e.cutline.v1.GetKeyLeaseRequest\x1a\x1b.cutline.v1.LeaseDefinition\x12J\n" +
-	"\fRestoreLease\x12\x1f.cutline.v1.RestoreLeaseRequest\x1a\x19.cutline.v1.WriteResponseB5Z3github.com/muralto/cutline/api/cutline/v1;cutlinev1b\x06proto3"
+	"\fRestoreLease\x12\x1f.cutline.v1.RestoreLeaseRequest\x1a\x19.cutline.v1.WriteResponse\x12Q\n" +
+	"\fBeginRestore\x12\x1f.cutline.v1.BeginRestoreRequest\x1a .cutline.v1.BeginRestoreResponseB5Z3github.com/muralto/cutline/api/cutline/v1;cutlinev1b\x06proto3"
 
 var (
 	file_cutline_v1_bulk_proto_rawDescOnce sync.Once
@@ -784,7 +869,7 @@ func file_cutline_v1_bulk_proto_rawDescGZIP() []byte {
 	return file_cutline_v1_bulk_proto_rawDescData
 }
 
-var file_cutline_v1_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_cutline_v1_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_cutline_v1_bulk_proto_goTypes = []any{
 	(*RowBatch)(nil),                 // 0: cutline.v1.RowBatch
 	(*WriteRowsRequest)(nil),         // 1: cutline.v1.WriteRowsRequest
@@ -799,40 +884,44 @@ var file_cutline_v1_bulk_proto_goTypes = []any{
 	(*LeaseDefinition)(nil),          // 10: cutline.v1.LeaseDefinition
 	(*GetKeyLeaseRequest)(nil),       // 11: cutline.v1.GetKeyLeaseRequest
 	(*RestoreLeaseRequest)(nil),      // 12: cutline.v1.RestoreLeaseRequest
-	(*Row)(nil),                      // 13: cutline.v1.Row
-	(*WriteOptions)(nil),             // 14: cutline.v1.WriteOptions
-	(*KeyRange)(nil),                 // 15: cutline.v1.KeyRange
-	(*ListRulesResponse)(nil),        // 16: cutline.v1.ListRulesResponse
-	(*ListPinSchedulesResponse)(nil), // 17: cutline.v1.ListPinSchedulesResponse
-	(*Snapshot)(nil),                 // 18: cutline.v1.Snapshot
-	(*WriteResponse)(nil),            // 19: cutline.v1.WriteResponse
+	(*BeginRestoreRequest)(nil),      // 13: cutline.v1.BeginRestoreRequest
+	(*BeginRestoreResponse)(nil),     // 14: cutline.v1.BeginRestoreResponse
+	(*Row)(nil),                      // 15: cutline.v1.Row
+	(*WriteOptions)(nil),             // 16: cutline.v1.WriteOptions
+	(*KeyRange)(nil),                 // 17: cutline.v1.KeyRange
+	(*ListRulesResponse)(nil),        // 18: cutline.v1.ListRulesResponse
+	(*ListPinSchedulesResponse)(nil), // 19: cutline.v1.ListPinSchedulesResponse
+	(*Snapshot)(nil),                 // 20: cutline.v1.Snapshot
+	(*WriteResponse)(nil),            // 21: cutline.v1.WriteResponse
 }
 var file_cutline_v1_bulk_proto_depIdxs = []int32{
-	13, // 0: cutline.v1.RowBatch.rows:type_name -> cutline.v1.Row
+	15, // 0: cutline.v1.RowBatch.rows:type_name -> cutline.v1.Row
 	0,  // 1: cutline.v1.WriteRowsRequest.batch:type_name -> cutline.v1.RowBatch
-	14, // 2: cutline.v1.WriteRowsRequest.options:type_name -> cutline.v1.WriteOptions
-	15, // 3: cutline.v1.ListBoundariesRequest.range:type_name -> cutline.v1.KeyRange
-	15, // 4: cutline.v1.LocateCellsRequest.range:type_name -> cutline.v1.KeyRange
+	16, // 2: cutline.v1.WriteRowsRequest.options:type_name -> cutline.v1.WriteOptions
+	17, // 3: cutline.v1.ListBoundariesRequest.range:type_name -> cutline.v1.KeyRange
+	17, // 4: cutline.v1.LocateCellsRequest.range:type_name -> cutline.v1.KeyRange
 	7,  // 5: cutline.v1.LocateCellsResponse.cells:type_name -> cutline.v1.CellLocation
-	16, // 6: cutline.v1.GetSettingsResponse.rules:type_name -> cutline.v1.ListRulesResponse
-	17, // 7: cutline.v1.GetSettingsResponse.schedules:type_name -> cutline.v1.ListPinSchedulesResponse
-	18, // 8: cutline.v1.GetKeyLeaseRequest.snapshot:type_name -> cutline.v1.Snapshot
+	18, // 6: cutline.v1.GetSettingsResponse.rules:type_name -> cutline.v1.ListRulesResponse
+	19, // 7: cutline.v1.GetSettingsResponse.schedules:type_name -> cutline.v1.ListPinSchedulesResponse
+	20, // 8: cutline.v1.GetKeyLeaseRequest.snapshot:type_name -> cutline.v1.Snapshot
 	10, // 9: cutline.v1.RestoreLeaseRequest.lease:type_name -> cutline.v1.LeaseDefinition
-	14, // 10: cutline.v1.RestoreLeaseRequest.options:type_name -> cutline.v1.WriteOptions
+	16, // 10: cutline.v1.RestoreLeaseRequest.options:type_name -> cutline.v1.WriteOptions
 	1,  // 11: cutline.v1.Bulk.WriteRows:input_type -> cutline.v1.WriteRowsRequest
 	3,  // 12: cutline.v1.Bulk.ListBoundaries:input_type -> cutline.v1.ListBoundariesRequest
 	5,  // 13: cutline.v1.Bulk.LocateCells:input_type -> cutline.v1.LocateCellsRequest
 	8,  // 14: cutline.v1.Bulk.GetSettings:input_type -> cutline.v1.GetSettingsRequest
 	11, // 15: cutline.v1.Bulk.GetKeyLease:input_type -> cutline.v1.GetKeyLeaseRequest
 	12, // 16: cutline.v1.Bulk.RestoreLease:input_type -> cutline.v1.RestoreLeaseRequest
-	2,  // 17: cutline.v1.Bulk.WriteRows:output_type -> cutline.v1.WriteRowsResponse
-	4,  // 18: cutline.v1.Bulk.ListBoundaries:output_type -> cutline.v1.ListBoundariesResponse
-	6,  // 19: cutline.v1.Bulk.LocateCells:output_type -> cutline.v1.LocateCellsResponse
-	9,  // 20: cutline.v1.Bulk.GetSettings:output_type -> cutline.v1.GetSettingsResponse
-	10, // 21: cutline.v1.Bulk.GetKeyLease:output_type -> cutline.v1.LeaseDefinition
-	19, // 22: cutline.v1.Bulk.RestoreLease:output_type -> cutline.v1.WriteResponse
-	17, // [17:23] is the sub-list for method output_type
-	11, // [11:17] is the sub-list for method input_type
+	13, // 17: cutline.v1.Bulk.BeginRestore:input_type -> cutline.v1.BeginRestoreRequest
+	2,  // 18: cutline.v1.Bulk.WriteRows:output_type -> cutline.v1.WriteRowsResponse
+	4,  // 19: cutline.v1.Bulk.ListBoundaries:output_type -> cutline.v1.ListBoundariesResponse
+	6,  // 20: cutline.v1.Bulk.LocateCells:output_type -> cutline.v1.LocateCellsResponse
+	9,  // 21: cutline.v1.Bulk.GetSettings:output_type -> cutline.v1.GetSettingsResponse
+	10, // 22: cutline.v1.Bulk.GetKeyLease:output_type -> cutline.v1.LeaseDefinition
+	21, // 23: cutline.v1.Bulk.RestoreLease:output_type -> cutline.v1.WriteResponse
+	14, // 24: cutline.v1.Bulk.BeginRestore:output_type -> cutline.v1.BeginRestoreResponse
+	18, // [18:25] is the sub-list for method output_type
+	11, // [11:18] is the sub-list for method input_type
 	11, // [11:11] is the sub-list for extension type_name
 	11, // [11:11] is the sub-list for extension extendee
 	0,  // [0:11] is the sub-list for field type_name
@@ -851,7 +940,7 @@ func file_cutline_v1_bulk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutline_v1_bulk_proto_rawDesc), len(file_cutline_v1_bulk_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

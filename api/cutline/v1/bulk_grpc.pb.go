@@ -25,6 +25,7 @@ const (
 	Bulk_GetSettings_FullMethodName    = "/cutline.v1.Bulk/GetSettings"
 	Bulk_GetKeyLease_FullMethodName    = "/cutline.v1.Bulk/GetKeyLease"
 	Bulk_RestoreLease_FullMethodName   = "/cutline.v1.Bulk/RestoreLease"
+	Bulk_BeginRestore_FullMethodName   = "/cutline.v1.Bulk/BeginRestore"
 )
 
 // BulkClient is the client API for Bulk service.
@@ -50,6 +51,10 @@ type BulkClient interface {
 	// RestoreLease grants a lease of a backup again. The lease is never a valid fence.
 	// It fails with ERROR_CODE_CONDITION_FAILED if the ID is in use.
 	RestoreLease(ctx context.Context, in *RestoreLeaseRequest, opts ...grpc.CallOption) (*WriteResponse, error)
+	// BeginRestore precedes the restore of another cluster's backup into an empty one. Every earlier time then
+	// fails as ERROR_CODE_EXPIRED, because it may be a revision of the source. Cuts and pins stay readable.
+	// It needs the admin grant for all keys, and is ERROR_CODE_INVALID until all nodes are upgraded.
+	BeginRestore(ctx context.Context, in *BeginRestoreRequest, opts ...grpc.CallOption) (*BeginRestoreResponse, error)
 }
 
 type bulkClient struct {
@@ -120,6 +125,16 @@ func (c *bulkClient) RestoreLease(ctx context.Context, in *RestoreLeaseRequest, 
 	return out, nil
 }
 
+func (c *bulkClient) BeginRestore(ctx context.Context, in *BeginRestoreRequest, opts ...grpc.CallOption) (*BeginRestoreResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BeginRestoreResponse)
+	err := c.cc.Invoke(ctx, Bulk_BeginRestore_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BulkServer is the server API for Bulk service.
 // All implementations must embed UnimplementedBulkServer
 // for forward compatibility.
@@ -143,6 +158,10 @@ type BulkServer interface {
 	// RestoreLease grants a lease of a backup again. The lease is never a valid fence.
 	// It fails with ERROR_CODE_CONDITION_FAILED if the ID is in use.
 	RestoreLease(context.Context, *RestoreLeaseRequest) (*WriteResponse, error)
+	// BeginRestore precedes the restore of another cluster's backup into an empty one. Every earlier time then
+	// fails as ERROR_CODE_EXPIRED, because it may be a revision of the source. Cuts and pins stay readable.
+	// It needs the admin grant for all keys, and is ERROR_CODE_INVALID until all nodes are upgraded.
+	BeginRestore(context.Context, *BeginRestoreRequest) (*BeginRestoreResponse, error)
 	mustEmbedUnimplementedBulkServer()
 }
 
@@ -170,6 +189,9 @@ func (UnimplementedBulkServer) GetKeyLease(context.Context, *GetKeyLeaseRequest)
 }
 func (UnimplementedBulkServer) RestoreLease(context.Context, *RestoreLeaseRequest) (*WriteResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RestoreLease not implemented")
+}
+func (UnimplementedBulkServer) BeginRestore(context.Context, *BeginRestoreRequest) (*BeginRestoreResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method BeginRestore not implemented")
 }
 func (UnimplementedBulkServer) mustEmbedUnimplementedBulkServer() {}
 func (UnimplementedBulkServer) testEmbeddedByValue()              {}
@@ -300,6 +322,24 @@ func _Bulk_RestoreLease_Handler(srv interface{}, ctx context.Context, dec func(i
 	return interceptor(ctx, in, info, handler)
 }
 
+func _Bulk_BeginRestore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BeginRestoreRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BulkServer).BeginRestore(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: Bulk_BeginRestore_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BulkServer).BeginRestore(ctx, req.(*BeginRestoreRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // Bulk_ServiceDesc is the grpc.ServiceDesc for Bulk service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -330,6 +370,10 @@ var Bulk_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RestoreLease",
 			Handler:    _Bulk_RestoreLease_Handler,
+		},
+		{
+			MethodName: "BeginRestore",
+			Handler:    _Bulk_BeginRestore_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

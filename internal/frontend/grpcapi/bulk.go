@@ -70,3 +70,9 @@ func (b *bulkService) GetSettings(
 		backend.placement.GetSettings(getTimeout(ctx), done)
 	})
 }
+
+func (b *bulkService) BeginRestore(ctx context.Context, _ *cutlinev1.BeginRestoreRequest) (*cutlinev1.BeginRestoreResponse, error) {
+	return awaitChange(ctx, b.server, func(backend *storeBackend, done func(*cutlinev1.BeginRestoreResponse, error)) {
+		backend.access.BeginRestore(getTimeout(ctx), done)
+	})
+}

@@ -44,6 +44,8 @@ type Change struct {
 	RecordLosses     []CellLosses           `json:"record_losses,omitempty"`
 	// CreationTime needs directory.FeatureLevelCheckedState.
 	CreationTime int64 `json:"creation_time,omitempty"`
+	// RestoreTime needs directory.FeatureLevelExtendedState.
+	RestoreTime int64 `json:"restore_time,omitempty"`
 }
 
 // MembershipUpdate records the membership of the root or of a cell.
@@ -106,6 +108,9 @@ func (s *State) applyChange(change *Change) *Result {
 		return &Result{ID: change.ID}
 	case change.CreationTime != 0:
 		s.recordCreationTime(change.CreationTime)
+		return &Result{ID: change.ID}
+	case change.RestoreTime != 0:
+		s.recordRestoreTime(change.RestoreTime)
 		return &Result{ID: change.ID}
 	case change.Join != nil:
 		return &Result{ID: change.ID, Error: s.joinNode(*change.Join, change.CertificateIssuedAt)}

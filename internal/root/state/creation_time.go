@@ -16,14 +16,28 @@ func (s *State) recordCreationTime(createdAt int64) {
 	if !s.NeedsCreationTime() {
 		return
 	}
+	s.Directory = s.Directory.Clone()
+	s.Directory.CreatedAt = s.limitToPinnedTimes(createdAt)
+	s.Directory.Version++
+}
+
+// recordRestoreTime raises Directory.RestoredAt to restoredAt, or to the time of an earlier pin.
+func (s *State) recordRestoreTime(restoredAt int64) {
+	if restoredAt = s.limitToPinnedTimes(restoredAt); restoredAt > s.Directory.RestoredAt {
+		s.Directory = s.Directory.Clone()
+		s.Directory.RestoredAt = restoredAt
+		s.Directory.Version++
+	}
+}
+
+// limitToPinnedTimes returns the lowest of revision and the times of all pins.
+func (s *State) limitToPinnedTimes(revision int64) int64 {
 	for _, pin := range s.Pins {
 		if pin.AsOf != 0 {
-			createdAt = min(createdAt, pin.AsOf)
+			revision = min(revision, pin.AsOf)
 		}
 	}
-	s.Directory = s.Directory.Clone()
-	s.Directory.CreatedAt = createdAt
-	s.Directory.Version++
+	return revision
 }
 
 // checkCreationTime repeats the check of the node that received a pin of asOf, whose directory may lack CreatedAt.

@@ -1,0 +1,33 @@
+package node
+
+import (
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
+)
+
+// BeginRestore records the current time as Directory.RestoredAt, and waits until every reachable node has saved it.
+// done runs once, on any goroutine.
+func (n *Node) BeginRestore(timeout time.Duration, done func(*cutlinev1.BeginRestoreResponse, error)) {
+	if err := n.requireFeatureLevel(directory.FeatureLevelExtendedState, "expiring the times before a restore"); err != nil {
+		// A client would repeat an UNAVAILABLE call until its timeout.
+		done(nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "%s", cutlinev1.FindError(err).Message))
+		return
+	}
+	now, isValid := n.clock.GetClusterTime()
+	if !isValid {
+		done(nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the node has no valid cluster time"))
+		return
+	}
+	deadline := n.clock.GetElapsed() + timeout
+	n.Root.RecordRestoreTime(now, timeout, func(version uint64, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		n.confirmOnAllNodes(version, min(deadline, n.clock.GetElapsed()+confirmationTimeout), func([]string) {
+			done(&cutlinev1.BeginRestoreResponse{Revision: now}, nil)
+		})
+	})
+}
