@@ -47,6 +47,34 @@ func selectAccess(
 	return grants, limits
 }
 
+// markNestedGrants sets FromPrefixAdmin in each admin grant that the administrator of a shorter prefix may have set,
+// unless s records which ones it has set. 7437957 and earlier releases did not.
+func (s *Settings) markNestedGrants() {
+	if slices.ContainsFunc(s.Grants, (*cutlinev1.Grant).GetFromPrefixAdmin) {
+		return
+	}
+	isAdministered := map[string]bool{}
+	for _, grant := range s.Grants {
+		if grant.Level == cutlinev1.AccessLevel_ACCESS_LEVEL_ADMIN {
+			isAdministered[string(grant.Prefix)] = true
+		}
+	}
+	markedCount := 0
+	for _, grant := range s.Grants {
+		for length := 1; length < len(grant.Prefix) && grant.Level == cutlinev1.AccessLevel_ACCESS_LEVEL_ADMIN; length++ {
+			if isAdministered[string(grant.Prefix[:length])] {
+				grant.FromPrefixAdmin = true
+				markedCount++
+				break
+			}
+		}
+	}
+	if markedCount > 0 {
+		s.Omissions = append(s.Omissions, fmt.Sprintf("%d admin grants lie within others, and the backup lacks their authors, so they "+
+			"permit no split; set those again that an administrator of all keys had set", markedCount))
+	}
+}
+
 // getGrantKey returns what identifies grant. No name of a principal holds a space.
 func getGrantKey(grant *cutlinev1.Grant) string {
 	return grant.GetPrincipal() + " " + string(grant.GetPrefix())

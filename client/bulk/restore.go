@@ -70,6 +70,9 @@ func Restore(
 	// Rules come first, so that no split separates a key group and rows arrive in their region.
 	deviations := new(deviationList)
 	settings := settingsRestorer{store: store, keys: keys, result: &result, deviations: deviations}
+	if manifest.ClusterID == "" && options.Prefix == nil && !options.SkipSettings {
+		manifest.markNestedGrants()
+	}
 	principals, err := settings.restoreSettings(ctx, &manifest.Settings, options)
 	var startRevision int64
 	if err == nil && options.Prefix == nil && !options.Resume {

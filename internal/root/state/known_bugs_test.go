@@ -14,7 +14,8 @@ func TestKnownBugTenantTakesPinNameOfAnotherTenant(t *testing.T) {
 	checkChangeCode(t, root, tenantB.buildPinChange("b/audit"), cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED)
 }
 
-// A backup of 7437957 lacks FromPrefixAdmin, and a node clears it below FeatureLevelCheckedState.
+// A node clears FromPrefixAdmin below FeatureLevelCheckedState. A restore cannot infer it for a backup of 7437957 that
+// no longer holds the grant of the author.
 func TestKnownBugRestoredGrantWithoutMarkPermitsSplit(t *testing.T) {
 	for hasMark, expected := range map[bool]cutlinev1.ErrorCode{true: codeDenied, false: codeOK} {
 		root := newStateWithTenants(t, directory.SupportedFeatureLevel)
