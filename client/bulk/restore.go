@@ -75,8 +75,8 @@ func Restore(
 	}
 	principals, err := settings.restoreSettings(ctx, &manifest.Settings, options)
 	var startRevision int64
-	if err == nil && options.Prefix == nil && !options.Resume {
-		startRevision, err = settings.expireEarlierTimes(ctx, manifest)
+	if err == nil && options.Prefix == nil {
+		startRevision, err = settings.expireEarlierTimes(ctx, manifest, options.Resume)
 	}
 	if err == nil {
 		presplitCells(ctx, store, keys, &check.sample)
@@ -104,10 +104,18 @@ func Restore(
 
 // expireEarlierTimes makes an empty cluster refuse the revisions of the source of manifest, at which it would answer
 // with its own empty state. It returns the first time that stays valid, or 0.
-func (r *settingsRestorer) expireEarlierTimes(ctx context.Context, manifest *Manifest) (startRevision int64, _ error) {
+func (r *settingsRestorer) expireEarlierTimes(ctx context.Context, manifest *Manifest, isResumed bool) (startRevision int64, _ error) {
 	// The history of the source itself, and that of the keys outside the backup, must stay readable.
 	if manifest.ClusterID == "" || manifest.ClusterID == r.store.GetClusterID() || r.keys != (client.Range{}) {
 		return 0, nil
+	}
+	if isResumed {
+		// The first attempt passed this step before it wrote a row.
+		if err := requireEmptyRange(ctx, r.store, r.keys); errors.Is(err, client.ErrConditionFailed) {
+			return 0, nil
+		} else if err != nil {
+			return 0, err
+		}
 	}
 	err := r.applyChange(ctx, func() (err error) {
 		startRevision, err = r.store.BeginRestore(ctx)

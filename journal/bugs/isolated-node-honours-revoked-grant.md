@@ -12,3 +12,6 @@ confirmed it.
 **Cost.** None.
 
 **Tests.** `TestKnownBugIsolatedNodeHonoursRevokedGrant`.
+
+**Review at a30d092.** `UpdateAccess` asks every node that is not retired, and counts one only once it has saved the directory, so each of them is confirmed or named in `pending_nodes`. A maximum age of
+the rules would close the gap only by stopping every tenant of an isolated region. No code was changed.

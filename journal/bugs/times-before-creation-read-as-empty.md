@@ -25,7 +25,6 @@ pins below it, because a node with an older directory could otherwise create one
 The watermark itself was tried first. The simulation then wrote before the first cut, and could not read as of those writes. Times within those
 2 minutes therefore still read as empty (`TestKnownBugCreationTimeOfFirstReleaseIsTooEarly`). Left to try: ask every cell for its first write.
 
-**Limits.** If the source cluster still wrote after the
-new one was created, those revisions are also valid times of the new one.
+**Limits.** A whole restore now [expires all earlier times](source-revision-is-valid-on-restored-cluster.md), those 2 minutes included. Without a restore, the empty state is the true one of the cluster.
 
 **Tests.** `tests.TestTimesBeforeClusterCreationAreExpired` and `provision.TestCreationTimeIsLowestPossibleClusterTime`.
