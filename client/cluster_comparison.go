@@ -7,7 +7,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
 
-// comparisonTimeout bounds the wait for a second endpoint after the first is ready. It exceeds connectFallbackDelay,
+// comparisonTimeout bounds the wait for a second endpoint after the first has answered. It exceeds connectFallbackDelay,
 // so that a further endpoint can stand in for a silent one.
 const comparisonTimeout = 300 * time.Millisecond
 
@@ -16,25 +16,29 @@ const comparisonTimeout = 300 * time.Millisecond
 type clusterComparison struct {
 	// isPending is set while no request may be sent. It stays set after a conflict.
 	isPending bool
-	// deadline is 0 until an endpoint is ready.
+	// deadline is 0 until an endpoint has answered.
 	deadline time.Duration
 	// conflict fails every call, because nothing shows which of the two clusters is the intended one.
 	conflict *cutlinev1.Error
 }
 
-// updateComparison ends the comparison once two endpoints are ready, or one is and no other can be expected.
+// updateComparison ends the comparison once two endpoints are ready, or one has answered and no other can be expected.
 func (c *Client) updateComparison(now time.Duration) {
 	comparison := &c.comparison
-	if !comparison.isPending || comparison.conflict != nil || c.primary == nil {
+	if !comparison.isPending || comparison.conflict != nil {
 		return
-	}
-	if comparison.deadline == 0 {
-		comparison.deadline = now + comparisonTimeout
 	}
 	hasUnansweredEndpoint := false
 	for _, target := range c.endpoints {
+		// A node that is not ready counts too, because it serves some calls.
 		hasResponded := target.connection != nil && target.connection.hasResponded
+		if hasResponded && comparison.deadline == 0 {
+			comparison.deadline = now + comparisonTimeout
+		}
 		hasUnansweredEndpoint = hasUnansweredEndpoint || !hasResponded && target.disconnectCount == 0
+	}
+	if comparison.deadline == 0 {
+		return
 	}
 	comparison.isPending = c.standby == nil && hasUnansweredEndpoint && now < comparison.deadline
 }

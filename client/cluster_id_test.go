@@ -116,7 +116,7 @@ func TestNewClientRefusesEndpointsOfTwoClusters(t *testing.T) {
 		nodes := []*fakeNode{startLegacyNode(t, "other", nil), startNode(t, new(fakeNode))}
 		store := newTestClient(t, Config{Endpoints: []string{nodes[0].address, nodes[1].address}, UseGRPCStream: usesGRPC})
 		// Only the answers end the comparison, however slow the machine is.
-		store.comparison.deadline = longTimeout
+		store.comparison.deadline = 2 * longTimeout
 		for range 2 {
 			_, err := store.Put(t.Context(), "key", nil)
 			checkError(t, err, ErrInvalid)
@@ -138,5 +138,18 @@ func TestNewClientUsesOnlyEndpointThatAnswers(t *testing.T) {
 	silent.isSilent.Store(true)
 	store := newTestClient(t, Config{Endpoints: []string{startNode(t, silent).address, live.address}})
 	_, err := store.Put(t.Context(), "key", nil)
+	checkError(t, err, nil)
+}
+
+func TestComparisonEndsWithoutReadyNode(t *testing.T) {
+	config := Config{}
+	for range 2 {
+		node := new(fakeNode)
+		node.hasNoTime.Store(true)
+		node.handleLocateCells = func() (*cutlinev1.LocateCellsResponse, error) { return new(cutlinev1.LocateCellsResponse), nil }
+		config.Endpoints = append(config.Endpoints, startNode(t, node).address)
+	}
+	_, err := callUnary[cutlinev1.LocateCellsResponse](
+		t.Context(), newTestClient(t, config), cutlinev1.Bulk_LocateCells_FullMethodName, new(cutlinev1.LocateCellsRequest))
 	checkError(t, err, nil)
 }

@@ -18,7 +18,7 @@ only the wrong cluster has nothing to compare unless it is given the ID. An addr
 ## A new client with one reused address
 
 At a30d092 a new client adopted the cluster of the first answer, even if its other endpoints belonged to another. It now sends nothing until two endpoints have named the same cluster,
-all others have failed, or 300 ms have passed since the first was ready. If two disagree, every call fails as `INVALID`: a majority of addresses would be a guess too. Asking all endpoints
+all others have failed, or 300 ms have passed since the first answer. If two disagree, every call fails as `INVALID`: a majority of addresses would be a guess too. Asking all endpoints
 was rejected, because each process would connect to every listed node. The wrong cluster is therefore still used if it has the first two addresses that answer in time.
 
 **Cost.** The first request waits for the second connection, which the client opened before too, for at most 300 ms. `--cluster-id` avoids that.
