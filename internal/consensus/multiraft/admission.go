@@ -197,6 +197,11 @@ func (a *admission) hasRequiredReplies() bool {
 	a.hasCopiedMajority.Store(appliesCopyRule && membership.HasQuorum(a.isUnconfirmedVoter))
 	mayBeCopy := func(voter directory.ReplicaID) bool { return !hasReplied(voter) || a.isUnconfirmedVoter(voter) }
 	a.excludesCopiedMajority.Store(!appliesCopyRule || !membership.IsVoter(a.group.replicaID) || !membership.HasQuorum(mayBeCopy))
+	// The new voters may have to end joint consensus without the outgoing ones (jointExit). Their majority is part of
+	// every quorum from here on, and is the one that would vouch for this disk after that end.
+	if !a.isSuspect && membership.IsJoint() && slices.Contains(membership.Voters, a.group.replicaID) {
+		membership = membership.AdvanceChange()
+	}
 	return membership.HasQuorum(hasReplied) && (missingCount == 0 || !a.isSuspect) && !a.hasCopiedMajority.Load() &&
 		a.group.host.config.Endpoint.IsDiskVerified() && !a.group.fence.isRecoveryPending()
 }

@@ -194,6 +194,7 @@ func (e *election) isReadyToLead() bool {
 func (e *election) handleTick(now time.Duration) {
 	g := e.group
 	e.forgetLostLeader(now)
+	g.jointExit.exitEarly()
 	e.campaignIfDue(now)
 	// Nodes tick at the same instants, so campaigns that waited for a tick would split the vote.
 	delay := e.campaignAt - now

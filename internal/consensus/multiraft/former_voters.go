@@ -8,9 +8,9 @@ import (
 
 // formerVoters holds the outgoing voters of a joint consensus that has ended, for as long as an election may need them.
 //
-// The library uses a membership once it is applied. A voter that has the entry which ends joint
-// consensus, but does not know that it is committed, still needs a majority of the outgoing
-// voters to lead. Each later entry carries that commit index, and is synced with it. So once such
+// A voter of a release without jointExit that has the entry which ends joint consensus, but does not know that it is
+// committed, still needs a majority of the outgoing voters to lead. So does the admission of a copied
+// disk. Each later entry carries that commit index, and is synced with it. So once such
 // an entry is committed, every voter that can win an election knows, also after a restart.
 type formerVoters struct {
 	// voters is nil once the log is applied beyond lastIndex. It is written on the loop, and read anywhere.

@@ -87,6 +87,7 @@ type Group struct {
 	election     election
 	fence        fence
 	formerVoters formerVoters
+	jointExit    jointExit
 	leadership   leadership
 	recovery     recovery
 	removal      removal
@@ -120,6 +121,7 @@ func newGroup(owner *loop, id directory.GroupID, image *replicaImage) *Group {
 	g.changes.group = g
 	g.election.group = g
 	g.fence.group = g
+	g.jointExit.group = g
 	g.leadership.group = g
 	g.recovery = newRecovery(g)
 	g.removal.group = g
@@ -294,7 +296,12 @@ func (g *Group) isLive(replica directory.ReplicaID) bool {
 	return g.host.config.Endpoint.IsLive(replica.GetNode())
 }
 
-func (g *Group) hasLiveQuorum() bool { return g.membership.Load().HasQuorum(g.isLive) }
+func (g *Group) hasLiveQuorum() bool {
+	if g.jointExit.isEarly {
+		return g.membership.Load().AdvanceChange().HasQuorum(g.isLive)
+	}
+	return g.membership.Load().HasQuorum(g.isLive)
+}
 
 // isAvoided reports whether the node of voter is too slow to lead this group.
 func (g *Group) isAvoided(voter directory.ReplicaID) bool {

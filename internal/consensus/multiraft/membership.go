@@ -73,6 +73,7 @@ func (c *membershipChanges) resetStep() {
 	c.isProposed = false
 	c.waitingSince = 0
 	c.firstCaughtUpAt = 0
+	c.group.jointExit.barrierIndex = 0
 }
 
 // canPropose reports whether the applied membership is the newest in the log of this leader, and could be changed.
@@ -120,7 +121,7 @@ func (c *membershipChanges) proposeNextStep(now time.Duration) {
 	case current.IsJoint():
 		// An outgoing leader first transfers the leadership (leadership.handleTick).
 		if slices.Contains(current.Voters, g.replicaID) {
-			c.proposeMembership(current.AdvanceChange())
+			g.jointExit.proposeExit()
 		}
 	case current.IsChanging() && !current.RestoresVoter(g.host.IsMissing) && c.isRepairDue(current.CancelChange()):
 		g.logger.Info("cancelling a membership change for a repair", "joining", fmt.Sprint(current.ListJoining()))
@@ -198,7 +199,10 @@ func (c *membershipChanges) proposeMembership(next directory.Membership) {
 	}
 	next.Term = g.hardState.Term
 	change := raftpb.ConfChangeV2{Context: next.AppendTo(nil)}
-	if !current.IsJoint() {
+	if current.IsJoint() {
+		change.Transition = exitMarker
+	}
+	if !current.IsJoint() || g.jointExit.isEarly {
 		// The library takes an entry without changes for the end of a joint configuration.
 		change.Changes = []raftpb.ConfChangeSingle{{Type: raftpb.ConfChangeUpdateNode}}
 	}
@@ -215,13 +219,17 @@ func (c *membershipChanges) applyEntry(data []byte) error {
 	if err != nil || next.Generation != current.Generation+1 && !startsEpoch {
 		return err
 	}
-	if startsEpoch && current.IsJoint() {
+	if current.IsJoint() {
 		// The library changes a joint configuration only by leaving it.
-		g.node.ApplyConfChange(raftpb.ConfChangeV2{})
-		current = current.AdvanceChange()
+		g.jointExit.exitLibrary()
+		if startsEpoch {
+			current = current.AdvanceChange()
+		}
 	}
-	for _, change := range listRaftChanges(current, next) {
-		g.node.ApplyConfChange(change)
+	if !current.IsJoint() {
+		for _, change := range listRaftChanges(current, next) {
+			g.node.ApplyConfChange(change)
+		}
 	}
 	if current.IsJoint() {
 		g.formerVoters.retainVoters(current.Outgoing, g.getLastEntry().index)
@@ -259,6 +267,7 @@ func (c *membershipChanges) applyEntry(data []byte) error {
 func (c *membershipChanges) publishMembership(membership directory.Membership) {
 	g := c.group
 	g.membership.Store(&membership)
+	g.jointExit.isEarly = false
 	g.isVoter.Store(membership.IsVoter(g.replicaID))
 	g.isMirror.Store(slices.Contains(membership.ListMirrors(), g.replicaID) && !g.fence.isFenced())
 	g.fence.newestEpoch = max(g.fence.newestEpoch, membership.GetEpoch())

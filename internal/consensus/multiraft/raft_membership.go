@@ -41,11 +41,8 @@ func decodeMembershipChange(data []byte) (directory.Membership, error) {
 	return next, reader.Finish()
 }
 
-// listRaftChanges returns what takes the library from current to next.
+// listRaftChanges returns what takes the library from current, which is not joint, to next.
 func listRaftChanges(current, next directory.Membership) (changes []raftpb.ConfChangeV2) {
-	if current.IsJoint() {
-		return []raftpb.ConfChangeV2{{}}
-	}
 	var steps []raftpb.ConfChangeSingle
 	addSteps := func(stepType raftpb.ConfChangeType, replicas []directory.ReplicaID, excluded ...directory.ReplicaID) {
 		for _, replica := range replicas {

@@ -38,20 +38,6 @@ func TestKnownBugRecoveryOfRegionWithTimeAheadBlocksWrites(t *testing.T) {
 	}
 }
 
-// The other voters have not applied the end of joint consensus, so they need a majority of the former voters.
-func TestKnownBugLeaderLossAfterReplacementLeavesCellUnavailable(t *testing.T) {
-	runSeeds(t, spareZoneOptions, func(s *scenario) {
-		const lastStep = 3
-		leader, others := s.startReplacement(s.cell.ID, lastStep)
-		leader.PowerLoss()
-		// The restart discards the commit index that is in flight.
-		restartNodes(others...)
-		s.requireNoPut(4*failoverTimeout, formatKey(s.cell, "key"), others...)
-		leader.Start()
-		s.waitForPut(RecoveryTimeout, formatKey(s.cell, "key"), others...)
-	})
-}
-
 func TestKnownBugPartitionDuringMoveBetweenRegionsLeavesCellUnavailable(t *testing.T) {
 	runSeeds(t, newClockOptions(2), func(s *scenario) {
 		s.setPlacement("r01", "r00")
