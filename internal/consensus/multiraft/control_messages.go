@@ -1,6 +1,8 @@
 package multiraft
 
 import (
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/platform/codec"
 )
@@ -72,6 +74,21 @@ type creditMark struct {
 	isReturned bool
 }
 
+// logRequest asks for a logSegment. Releases up to a30d092 drop it.
+type logRequest struct {
+	// The log of the sender ends at last, and has previous. The segment follows previous if the recipient has that
+	// entry too, and otherwise commitIndex.
+	last, previous entryID
+	commitIndex    uint64
+}
+
+// logSegment holds the entries after previous, of a log that ends at last.
+type logSegment struct {
+	last, previous entryID
+	commitIndex    uint64
+	entries        []raftpb.Entry
+}
+
 func (heartbeat) getKind() messageKind           { return kindHeartbeat }
 func (heartbeatReply) getKind() messageKind      { return kindHeartbeatReply }
 func (checkpointOffer) getKind() messageKind     { return kindCheckpointOffer }
@@ -80,6 +97,8 @@ func (admissionReply) getKind() messageKind      { return kindAdmissionReply }
 func (membershipNotice) getKind() messageKind    { return kindMembershipNotice }
 func (replicaAnnouncement) getKind() messageKind { return kindReplicaAnnouncement }
 func (creditMark) getKind() messageKind          { return kindCreditMark }
+func (logRequest) getKind() messageKind          { return kindLogRequest }
+func (logSegment) getKind() messageKind          { return kindLogSegment }
 
 func (m heartbeat) appendTo(buffer []byte) []byte {
 	return appendUints(buffer, m.term, m.commitIndex, m.replicatedIndex)
@@ -128,6 +147,25 @@ func (m creditMark) appendTo(buffer []byte) []byte {
 	return codec.AppendBool(codec.AppendInt(buffer, m.offset), m.isReturned)
 }
 
+func (m logRequest) appendTo(buffer []byte) []byte {
+	return appendUints(buffer, m.last.term, m.last.index, m.previous.term, m.previous.index, m.commitIndex)
+}
+
+func (m logSegment) appendTo(buffer []byte) []byte {
+	buffer = appendUints(buffer, m.last.term, m.last.index, m.previous.term, m.previous.index, m.commitIndex)
+	return appendEntries(buffer, m.entries)
+}
+
+func readLogSegment(reader *codec.Reader) logSegment {
+	segment := logSegment{
+		last: readEntryID(reader), previous: readEntryID(reader), commitIndex: reader.ReadUint(), entries: readEntries(reader, nil),
+	}
+	if len(segment.entries) > 0 && segment.entries[0].Index != segment.previous.index+1 {
+		reader.Fail()
+	}
+	return segment
+}
+
 func appendUints(buffer []byte, values ...uint64) []byte {
 	for _, value := range values {
 		buffer = codec.AppendUint(buffer, value)
@@ -160,6 +198,10 @@ func readControlMessage(kind messageKind, reader *codec.Reader) controlMessage {
 		return replicaAnnouncement{isLearner: reader.ReadBool(), membership: directory.ReadMembership(reader)}
 	case kindCreditMark:
 		return creditMark{offset: reader.ReadInt(), isReturned: reader.ReadBool()}
+	case kindLogRequest:
+		return logRequest{last: readEntryID(reader), previous: readEntryID(reader), commitIndex: reader.ReadUint()}
+	case kindLogSegment:
+		return readLogSegment(reader)
 	default:
 		reader.Fail()
 		return nil

@@ -85,6 +85,10 @@ func (g *Group) handleConsensusMessage(m *message, now time.Duration) {
 		g.stepRaft(&raftpb.Message{Type: raftpb.MsgHeartbeatResp, From: m.From, To: m.To, Term: control.term}, now)
 	case checkpointOffer:
 		g.recovery.handleOffer(m.getSender(), control, now)
+	case logRequest:
+		g.election.handleLogRequest(m.getSender(), control)
+	case logSegment:
+		g.election.handleLogSegment(m.getSender(), control)
 	}
 }
 
@@ -108,6 +112,11 @@ func (g *Group) stepRaft(m *raftpb.Message, now time.Duration) {
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		g.election.handleVoteRequest(m, now)
+	case raftpb.MsgPreVoteResp:
+		g.stepLibrary(m)
+		if m.Reject && g.election.mayFetchLog() {
+			g.election.requestLog(directory.ReplicaID(m.From), g.getLastEntry())
+		}
 	case raftpb.MsgTimeoutNow:
 		g.election.handleTransfer(m, now)
 	default:
@@ -122,8 +131,7 @@ func (g *Group) checkLeaderMessage(m *raftpb.Message) bool {
 		return false
 	}
 	if len(m.Entries) > 0 {
-		hasBacklog := g.host.config.Log.GetPendingBytes() > maxAcceptingLogBytes
-		return !hasBacklog && g.truncation.appendedBytes <= maxAcceptingLogBytes && !g.appendPause.shouldDropEntries(g, m)
+		return !g.hasAppendBacklog() && !g.appendPause.shouldDropEntries(g, m)
 	}
 	// A heartbeat commits only entries that this replica has acknowledged, so a shorter log has lost some (I10).
 	if m.Type == raftpb.MsgHeartbeat && m.Term >= g.hardState.Term && m.Commit > g.getLastEntry().index {
@@ -132,6 +140,11 @@ func (g *Group) checkLeaderMessage(m *raftpb.Message) bool {
 		return false
 	}
 	return true
+}
+
+// hasAppendBacklog reports whether the WAL or the log of this replica is too large for the entries of a peer.
+func (g *Group) hasAppendBacklog() bool {
+	return g.host.config.Log.GetPendingBytes() > maxAcceptingLogBytes || g.truncation.appendedBytes > maxAcceptingLogBytes
 }
 
 // stepLibrary passes m to the library, and schedules the handling of its output.

@@ -55,9 +55,11 @@ type election struct {
 	wonCount atomic.Uint64
 
 	lastLeaderContact time.Duration
-	// isCampaigning is set from a campaign until a leader is known.
-	isCampaigning bool
-	campaignAt    time.Duration
+	// campaignCount counts the campaigns of this replica since a leader was last known.
+	campaignCount int
+	// segmentDeadlines holds the timeout of each outstanding logRequest (log_fetch.go).
+	segmentDeadlines map[directory.ReplicaID]time.Duration
+	campaignAt       time.Duration
 	// leaderlessTermCount counts the terms that began since a leader was last known.
 	leaderlessTermCount int
 	// silentLeader was forgotten after GroupOptions.SilenceTimeout, and delays no campaign. It is 0 once a
@@ -88,10 +90,11 @@ func (e *election) recordNewTerm() { e.leaderlessTermCount++ }
 func (e *election) handleLeaderChange(leader directory.ReplicaID, now time.Duration) {
 	switch {
 	case leader != 0:
-		if leader == e.group.replicaID && e.isCampaigning {
+		if leader == e.group.replicaID && e.campaignCount > 0 {
 			e.wonCount.Add(1)
 		}
-		e.isCampaigning = false
+		e.campaignCount = 0
+		e.segmentDeadlines = nil
 		e.lastLeaderContact = now
 		e.leaderlessTermCount = 0
 		e.silentLeader = 0
@@ -297,7 +300,7 @@ func (e *election) campaignIfDue(now time.Duration) {
 	}
 	// A campaign that the library declines is repeated like one that fails.
 	_ = g.node.Campaign()
-	e.isCampaigning = true
+	e.campaignCount++
 	e.postponeCampaign(now)
 	g.markDirty()
 }

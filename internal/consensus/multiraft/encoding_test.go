@@ -53,6 +53,8 @@ func listControlMessages() []controlMessage {
 		membershipNotice{membership: membership},
 		replicaAnnouncement{isLearner: true, membership: membership},
 		creditMark{offset: 1 << 40, isReturned: true},
+		logRequest{last: entryID{term: 3, index: 9}, previous: entryID{term: 2, index: 7}, commitIndex: 4},
+		logSegment{last: entryID{term: 3, index: 9}, previous: entryID{term: 2, index: 5}, commitIndex: 4, entries: newEntries(3, 6, 8)},
 	}
 }
 

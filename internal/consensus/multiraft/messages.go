@@ -27,6 +27,8 @@ const (
 	kindMembershipNotice
 	kindReplicaAnnouncement
 	kindCreditMark
+	kindLogRequest
+	kindLogSegment
 	messageKindCount
 
 	firstControlKind = kindHeartbeat

@@ -33,6 +33,9 @@ func (l *loop) sendControl(to address, control controlMessage) {
 	pending := l.getOutbox(to.recipient.GetNode(), peer.KindGroup)
 	pending.buffer = appendControlMessage(pending.buffer, to, control)
 	pending.isUrgent = true
+	if len(pending.buffer) >= maxOutboxBytes {
+		l.sendOutbox(pending)
+	}
 	l.scheduleFlush()
 }
 

@@ -34,16 +34,19 @@ func (a arguments) getDuration(key string) (duration time.Duration) {
 }
 
 // getEntry returns the argument entry=TERM/INDEX.
-func (a arguments) getEntry() (entry entryID) {
+func (a arguments) getEntry() entryID { return a.getNamedEntry("entry") }
+
+// getNamedEntry returns the argument key=TERM/INDEX.
+func (a arguments) getNamedEntry(key string) (entry entryID) {
 	text := "0/0"
-	a.data.MaybeScanArgs(a.t, "entry", &text)
+	a.data.MaybeScanArgs(a.t, key, &text)
 	if _, err := fmt.Sscanf(text, "%d/%d", &entry.term, &entry.index); err != nil {
 		a.t.Fatalf("entry %q: %v", text, err)
 	}
 	return entry
 }
 
-// getMembership returns the arguments generation=1, membership-term=0 and voters=(1,2,3).
+// getMembership returns the arguments generation=1, membership-term=0, voters=(1,2,3) and outgoing=().
 func (a arguments) getMembership() directory.Membership {
 	membership := directory.Membership{
 		Generation: uint32(a.getNumber("generation", 1)),
@@ -53,6 +56,11 @@ func (a arguments) getMembership() directory.Membership {
 	a.data.MaybeScanArgs(a.t, "voters", &nodes)
 	for _, node := range nodes {
 		membership.Voters = append(membership.Voters, newScriptReplicaID(node))
+	}
+	var outgoingNodes []uint64
+	a.data.MaybeScanArgs(a.t, "outgoing", &outgoingNodes)
+	for _, node := range outgoingNodes {
+		membership.Outgoing, membership.NextVoters = append(membership.Outgoing, newScriptReplicaID(node)), membership.Voters
 	}
 	return membership
 }
@@ -110,6 +118,15 @@ func buildControlMessage(fields arguments, recipient directory.ReplicaID) contro
 		return replicaAnnouncement{isLearner: fields.data.HasArg("learner"), membership: membership}
 	case "creditMark":
 		return creditMark{offset: int64(fields.getNumber("offset", 0)), isReturned: fields.data.HasArg("returned")}
+	case "logRequest":
+		return logRequest{last: fields.getNamedEntry("last"), previous: fields.getEntry(), commitIndex: fields.getNumber("commit", 0)}
+	case "logSegment":
+		// The segment has one entry, of term.
+		previous := fields.getEntry()
+		return logSegment{
+			last: fields.getNamedEntry("last"), previous: previous, commitIndex: fields.getNumber("commit", 0),
+			entries: []raftpb.Entry{{Term: term, Index: previous.index + 1}},
+		}
 	default:
 		return nil
 	}
@@ -133,6 +150,9 @@ func buildRaftMessage(fields arguments, to address) *raftpb.Message {
 	}
 	if fields.data.HasArg("generation") {
 		change := raftpb.ConfChangeV2{Context: fields.getMembership().AppendTo(nil)}
+		if fields.data.HasArg("after-barrier") {
+			change.Transition = exitMarker
+		}
 		data, err := change.Marshal()
 		mustSucceed(err)
 		m.Entries = []raftpb.Entry{{Type: raftpb.EntryConfChangeV2, Term: m.Term, Index: m.Index + 1, Data: data}}
@@ -151,6 +171,9 @@ func formatScriptMessage(m *message) string {
 			control.term, control.lastEntry.term, control.lastEntry.index, control.startID)
 	case replicaAnnouncement:
 		return "replicaAnnouncement"
+	case logSegment:
+		return fmt.Sprintf("logSegment entry=%d/%d commit=%d entries=%d",
+			control.previous.term, control.previous.index, control.commitIndex, len(control.entries))
 	default:
 		return strings.TrimPrefix(fmt.Sprintf("%T%+v", control, control), "multiraft.")
 	}
@@ -165,6 +188,9 @@ func formatRaftMessage(m *raftpb.Message) string {
 	}
 	if m.Type == raftpb.MsgApp {
 		text += fmt.Sprintf(" commit=%d entries=%d", m.Commit, len(m.Entries))
+	}
+	if slices.ContainsFunc(m.Entries, func(entry raftpb.Entry) bool { return entry.Type == raftpb.EntryConfChangeV2 }) {
+		text += " membership"
 	}
 	if m.Reject {
 		text += " rejected"

@@ -1,21 +1,36 @@
 package simulation
 
-import "testing"
+import (
+	"fmt"
+	"testing"
+)
 
-// One of five replicas reaches two others, which have longer logs and do not reach each other. Together they are a
-// majority, so they should elect a leader. Once they do, checkLinkFailures must stop excusing this case.
-func TestKnownBugMajorityThroughLaggingReplicaElectsNoLeader(t *testing.T) {
-	runScenario(t, scenarioOptions{Config: Config{NodesPerRegion: 5, ReplicaCount: 5}}, func(s *scenario) {
-		leader, followers := s.getRoles(s.cell.ID)
-		lagging, key := followers[0], formatKey(s.cell, "key")
-		s.partitionNodes(lagging)
-		s.waitForPut(failoverTimeout, key, leader)
-		s.Scheduler.RunFor(failoverTimeout)
-		cutPower([]*Node{leader, followers[3]})
-		s.Network.Heal()
-		s.blockLinks(followers[1:2], followers[2:3])
-		committedCount := s.getCommittedCount(s.cell.ID)
-		s.Scheduler.RunFor(2 * failoverTimeout)
-		s.require(s.getCommittedCount(s.cell.ID) == committedCount, "the cell commits, so the known bug is fixed")
-	})
+// One of five replicas reaches two others, which have longer logs and do not reach each other.
+func TestMajorityThroughLaggingReplicaElectsLeader(t *testing.T) {
+	t.Parallel()
+	// With a short log, the other two have dropped the entries that the lagging replica lacks.
+	for _, hasShortLog := range []bool{false, true} {
+		t.Run(fmt.Sprint("hasShortLog=", hasShortLog), func(t *testing.T) {
+			options := scenarioOptions{Config: Config{NodesPerRegion: 5, ReplicaCount: 5}}
+			if options.Tuning.RetainedLogBytes = 64 << 20; hasShortLog {
+				options.Tuning.RetainedLogBytes = 64 << 10
+			}
+			runScenario(t, options, func(s *scenario) {
+				leader, followers := s.getRoles(s.cell.ID)
+				lagging, key := followers[0], formatKey(s.cell, "key")
+				s.partitionNodes(lagging)
+				write := s.waitForPut(failoverTimeout, key, leader)
+				s.writeHistory(80, leader)
+				s.Scheduler.RunFor(failoverTimeout)
+				cutPower([]*Node{leader, followers[3]})
+				s.Network.Heal()
+				s.blockLinks(followers[1:2], followers[2:3])
+				committedCount := s.getCommittedCount(s.cell.ID)
+				s.WaitUntil(2*failoverTimeout, "the cell commits", func() bool { return s.getCommittedCount(s.cell.ID) > committedCount })
+				s.requireValue(write, lagging)
+				copyCount := s.countInstalledCheckpoints(lagging, s.cell.ID)
+				s.require(copyCount > 0 == hasShortLog, "the lagging replica has installed %d copies", copyCount)
+			})
+		})
+	}
 }

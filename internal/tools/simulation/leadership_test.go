@@ -147,13 +147,12 @@ func (m linkMask) isBlocked(from, to int) bool {
 	return from != to && m.bits>>(from*(m.memberCount-1)+(to-from+m.memberCount)%m.memberCount-1)&1 != 0
 }
 
-// hasCandidate reports whether some replica has two-way links to a majority of
-// replicas for which isSupported holds.
-func (m linkMask) hasCandidate(isSupported func(candidate, voter int) bool) bool {
+// hasCandidate reports whether some replica has two-way links to a majority.
+func (m linkMask) hasCandidate() bool {
 	for candidate := range m.memberCount {
 		voteCount := 0
 		for voter := range m.memberCount {
-			if !m.isBlocked(candidate, voter) && !m.isBlocked(voter, candidate) && isSupported(candidate, voter) {
+			if !m.isBlocked(candidate, voter) && !m.isBlocked(voter, candidate) {
 				voteCount++
 			}
 		}
@@ -181,8 +180,7 @@ func (m linkMask) hasConnectedMajority() bool {
 }
 
 // checkLinkFailures blocks the directed links between the replicas of group that the
-// bits of mask select. It requires a stable leader if a majority is mutually connected,
-// or if a replica has two-way links to a majority whose logs are not ahead of its own.
+// bits of mask select. It requires a stable leader if a replica has two-way links to a majority.
 // Otherwise Raft permits no election, and the group must refuse requests.
 func (s *scenario) checkLinkFailures(group directory.GroupID, mask uint64) (hasLeader bool) {
 	members := s.ListReplicaNodes(group)
@@ -196,18 +194,9 @@ func (s *scenario) checkLinkFailures(group directory.GroupID, mask uint64) (hasL
 	s.Scheduler.RunFor(500 * time.Millisecond)
 	committedCount := s.getCommittedCount(group)
 	hasCommitted := func() bool { return s.getCommittedCount(group) > committedCount }
-	if links.hasCandidate(func(_, _ int) bool { return true }) {
-		// A deposed leader can still extend some logs, so the logs are compared at each event.
-		wasElectable := links.hasConnectedMajority()
-		hasLeader = s.Scheduler.RunUntil(failoverTimeout, func() bool {
-			wasElectable = wasElectable || links.hasCandidate(func(candidate, voter int) bool {
-				// Only a log that is strictly ahead excuses a vote, so a faulty comparison cannot excuse all.
-				candidateGroup, voterGroup := members[candidate].GetGroup(group), members[voter].GetGroup(group)
-				return candidateGroup.IsLogAtLeast(voterGroup) || !voterGroup.IsLogAtLeast(candidateGroup)
-			})
-			return hasCommitted()
-		})
-		s.require(hasLeader || !wasElectable, "mask %#b: group %d has an electable replica, but did not commit within %v", mask, group, failoverTimeout)
+	if links.hasCandidate() {
+		hasLeader = s.Scheduler.RunUntil(failoverTimeout, hasCommitted)
+		s.require(hasLeader, "mask %#b: group %d has an electable replica, but did not commit within %v", mask, group, failoverTimeout)
 	}
 	if !hasLeader {
 		for _, member := range members {
