@@ -198,7 +198,7 @@ func (h *Host) removeUnusedStores(usedStores map[string]bool) error {
 	}
 	names, err := fileSystem.List(h.config.Directory)
 	for _, name := range names {
-		if !usedStores[name] {
+		if !usedStores[name] && !h.adoptPartialCopy(name) {
 			err = errors.Join(err, fileSystem.RemoveAll(filepath.Join(h.config.Directory, name)))
 		}
 	}

@@ -1,6 +1,7 @@
 package multiraft
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -48,6 +49,9 @@ type recovery struct {
 	// runningCopy is the copy of the running attempt, or nil.
 	runningCopy   *transfer.Copy
 	copyStartedAt time.Duration
+	copySource    directory.NodeID
+	// partial is zero while an attempt uses its directory.
+	partial partialCopy
 
 	isRunning     bool
 	nextAttemptAt time.Duration
@@ -153,6 +157,7 @@ func (r *recovery) isBehindOffer() bool {
 func (r *recovery) handleTick(now time.Duration) {
 	g := r.group
 	g.needsRepair.Store(r.isDegraded())
+	r.expirePartialCopy(now)
 	switch {
 	case r.runningCopy != nil:
 		r.runningCopy.SetClass(r.getCopyClass())
@@ -186,12 +191,13 @@ func (r *recovery) fetchCopy() {
 		r.failureCount++
 		return
 	}
-	storeNumber := r.lastStoreNumber + 1
+	storeNumber := cmp.Or(r.partial.storeNumber, r.lastStoreNumber+1)
 	request := transfer.Request{
-		Source:      source.GetNode(),
+		Source:      source,
 		Group:       g.id,
 		Minimum:     transfer.Minimum{Index: max(1, g.base.Index), Generation: g.replicaID.GetGeneration()},
 		Path:        g.host.getStorePath(g.id, storeNumber),
+		Interrupted: r.partial.interrupted,
 		Class:       r.getCopyClass(),
 		IsCancelled: g.isDeleted.Load,
 	}
@@ -210,7 +216,8 @@ func (r *recovery) fetchCopy() {
 	})
 	if r.runningCopy != nil {
 		r.isRunning = true
-		r.lastStoreNumber = storeNumber
+		r.lastStoreNumber = max(r.lastStoreNumber, storeNumber)
+		r.copySource, r.partial = request.Source, partialCopy{}
 		r.copyStartedAt = g.loop.getNow()
 	}
 }
@@ -252,9 +259,15 @@ func (r *recovery) getCopyClass() transfer.Class {
 	}
 }
 
-// selectSource returns the leader at first, and each live voter after failures.
-func (r *recovery) selectSource() directory.ReplicaID {
+// selectSource returns the node of the leader at first, and that of each live voter after failures.
+func (r *recovery) selectSource() directory.NodeID {
 	g := r.group
+	if r.partial.isAwaitingSource(g.loop.getNow()) {
+		if !g.host.config.Endpoint.IsLive(r.partial.source) {
+			return 0
+		}
+		return r.partial.source
+	}
 	candidates := append([]directory.ReplicaID{g.leader}, g.membership.Load().ListVoters()...)
 	candidates = slices.DeleteFunc(candidates, func(replica directory.ReplicaID) bool {
 		return replica == 0 || replica == g.replicaID || !g.isLive(replica)
@@ -262,7 +275,7 @@ func (r *recovery) selectSource() directory.ReplicaID {
 	if len(candidates) == 0 {
 		return 0
 	}
-	return candidates[r.failureCount/2%len(candidates)]
+	return candidates[r.failureCount/2%len(candidates)].GetNode()
 }
 
 func (h *Host) getStorePath(group directory.GroupID, storeNumber uint64) string {
@@ -358,6 +371,10 @@ func (r *recovery) handleFailure(storeNumber uint64, err error) {
 	if errors.Is(err, codec.ErrNewerFormat) {
 		g.host.config.OnFailure(fmt.Errorf("load the checkpoint of group %d: %w", g.id, err))
 	}
+	isInterrupted := errors.Is(err, transfer.ErrInterrupted) && !g.isDeleted.Load()
+	if isInterrupted {
+		r.partial = partialCopy{storeNumber: storeNumber, interrupted: r.runningCopy, source: r.copySource}
+	}
 	r.isRunning = false
 	r.runningCopy = nil
 	r.failureCount++
@@ -373,9 +390,11 @@ func (r *recovery) handleFailure(storeNumber uint64, err error) {
 	if isPowerOfTwo && !g.isDeleted.Load() {
 		g.logger.Warn("could not load a checkpoint", "failure_count", r.failureCount, "error", err)
 	}
-	if storeNumber != g.storeNumber {
+	switch {
+	case isInterrupted:
+	case storeNumber != g.storeNumber:
 		r.removeStore(storeNumber)
-	} else if errors.Is(err, codec.ErrCorrupt) {
+	case errors.Is(err, codec.ErrCorrupt):
 		r.hasLocalStore = false
 	}
 }
@@ -403,6 +422,7 @@ func (r *recovery) installMachine(loaded loadedMachine) {
 	}
 	*r = recovery{
 		group: g, store: loaded.store, hasLocalStore: true, lastStoreNumber: r.lastStoreNumber, isRunning: r.isRunning,
+		partial: r.partial,
 	}
 	g.truncation.handleMachineLoad()
 	if loaded.isLoadDeferred {

@@ -125,6 +125,7 @@ func (r *removal) deleteReplica() {
 	l.batch.records = append(l.batch.records, encodeTombstone(g.id, membership))
 	g.addPendingWrite(nil, nil)
 	g.recovery.removeStore(g.storeNumber)
+	g.recovery.removePartialCopy()
 }
 
 // encodeTombstone returns a base record whose replica ID is 0.

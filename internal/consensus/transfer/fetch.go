@@ -36,21 +36,38 @@ const (
 // ErrCancelled is the result of a copy whose Request.IsCancelled has returned true.
 var ErrCancelled = errors.New("the copy was cancelled")
 
+// ErrInterrupted is part of the result of a copy that another one can resume, normally after a failure of its source.
+// After any other error, the directory is useless.
+var ErrInterrupted = errors.New("the copy was interrupted")
+
 // Request selects a checkpoint of Group on Source, and where to copy it.
 type Request struct {
 	Source  directory.NodeID
 	Group   directory.GroupID
 	Minimum Minimum
-	// Path is the directory that the copy creates.
+	// Path is the directory that the copy creates. It keeps the files there that the checkpoint lists.
 	Path string
+	// Interrupted, if set, is the last copy to Path, which has ended with ErrInterrupted. Its files are not read again.
+	Interrupted *Copy
 	// Class is the initial class of the copy.
 	Class Class
 	// IsCancelled is called on any goroutine, at least before each response is handled.
 	IsCancelled func() bool
 }
 
-// Copy is the handle of a running copy. It is safe for concurrent use.
-type Copy struct{ class atomic.Int32 }
+// Copy is the handle of a running copy. SetClass is safe for concurrent use.
+type Copy struct {
+	class    atomic.Int32
+	imported *checkpoint.Import
+	// progressDuration is the time that this and the interrupted copies have taken for their chunks.
+	// progressedAt is when the last of them was written.
+	progressDuration, progressedAt time.Duration
+}
+
+// GetProgress returns how long the chunks of an ended copy have taken, and when the last one arrived.
+func (c *Copy) GetProgress() (duration, progressedAt time.Duration) {
+	return c.progressDuration, c.progressedAt
+}
 
 // SetClass changes the bandwidth limits of the rest of the copy.
 func (c *Copy) SetClass(class Class) { c.class.Store(int32(class)) }
@@ -82,7 +99,6 @@ type fetch struct {
 	// manifest holds the chunks received so far, of manifestSize bytes in total.
 	manifest     []byte
 	manifestSize uint64
-	imported     *checkpoint.Import
 	// previousRound is the duration of the last complete round, or 0.
 	roundStartedAt, previousRound time.Duration
 }
@@ -102,9 +118,25 @@ func (s *Service) FetchCheckpoint(request Request, done func(*checkpoint.Store, 
 		fetchCount.Add(-1)
 	}
 	started.SetClass(request.Class)
-	started.startRound()
+	if previous := request.Interrupted; previous != nil {
+		started.imported, started.progressDuration, started.progressedAt = previous.imported, previous.progressDuration, previous.progressedAt
+		started.Interrupted = nil
+		started.startRound()
+	} else {
+		// This precedes the lease, which could expire while the files are read.
+		s.config.Workers.Post(started.openImport)
+	}
 	s.config.Workers.PostAfter(leaseRenewalInterval, started.renewLease)
 	return &started.Copy
+}
+
+func (f *fetch) openImport() {
+	var err error
+	if f.imported, err = checkpoint.OpenImport(f.service.config.FS, f.Path); err != nil {
+		f.done(nil, err)
+		return
+	}
+	f.startRound()
 }
 
 // renewLease repeats until the copy ends, so that the lease outlasts any wait for a bandwidth limit.
@@ -176,9 +208,11 @@ func (f *fetch) callSource(handle func(response []byte, isLast bool) error, requ
 				err = ErrCancelled
 			case err == nil:
 				err = handle(responses[index], index == len(requests)-1)
-			case request.operation == operationOpen && f.imported != nil:
+			case request.operation == operationOpen && f.previousRound != 0:
 				// The copy of the previous round is complete.
 				err = f.finishImport()
+			case !errors.Is(err, codec.ErrCorrupt) && f.imported.HasData():
+				err = fmt.Errorf("%w: %w", ErrInterrupted, err)
 			}
 			if err != nil {
 				f.handleFailure(request, err)
@@ -226,12 +260,7 @@ func (f *fetch) handleManifestChunk(chunk []byte, _ bool) error {
 	if err != nil {
 		return err
 	}
-	if f.imported == nil {
-		f.imported, err = checkpoint.NewImport(f.service.config.FS, f.Path, manifest)
-	} else {
-		err = f.imported.Continue(manifest)
-	}
-	if err != nil {
+	if err := f.imported.Continue(manifest); err != nil {
 		return err
 	}
 	return f.requestChunks()
@@ -247,8 +276,14 @@ func (f *fetch) handleChunk(chunk []byte, isLast bool) error {
 	}
 	if _, _, size, _ := f.imported.GetNextChunk(); len(chunk) < size {
 		f.partialChunk = chunk
-	} else if err := f.imported.WriteChunk(chunk); err != nil {
+	} else if err := f.imported.WriteChunk(chunk); errors.Is(err, checkpoint.ErrPrefixMismatch) {
+		return fmt.Errorf("%w: %w", ErrInterrupted, err)
+	} else if err != nil {
 		return err
+	} else {
+		now := f.service.config.Clock.GetElapsed()
+		f.progressDuration += now - max(f.progressedAt, f.roundStartedAt)
+		f.progressedAt = now
 	}
 	if !isLast {
 		return nil
@@ -294,7 +329,9 @@ func (f *fetch) finishImport() error {
 }
 
 func (f *fetch) handleFailure(request checkpointCall, err error) {
-	if f.imported != nil {
+	if errors.Is(err, ErrInterrupted) {
+		f.imported.Suspend()
+	} else {
 		f.imported.Abort()
 	}
 	if request.operation == operationRead && errors.Is(err, codec.ErrCorrupt) {

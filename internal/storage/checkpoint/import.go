@@ -12,7 +12,7 @@ const MaxChunkBytes = 1 << 20
 
 // Import receives a copy of another replica's checkpoint, chunk by chunk. The
 // manifest is written last, so Open rejects an incomplete copy. After any error the
-// caller must call Abort.
+// caller must call Abort, unless that error is ErrPrefixMismatch.
 type Import struct {
 	store    *Store
 	manifest *Manifest
@@ -20,6 +20,10 @@ type Import struct {
 	remainingFiles []File
 	writer         *FileWriter
 	isFinished     bool
+	// receivedFiles holds the files in the directory by number, except that of writer.
+	receivedFiles map[uint64]receivedFile
+	// isResumedFile is set if the start of the file of writer is from an earlier attempt.
+	isResumedFile bool
 }
 
 // NewImport replaces whatever is at path with an empty directory for manifest.
@@ -30,37 +34,28 @@ func NewImport(fileSystem filesystem.FS, path string, manifest *Manifest) (*Impo
 	if err := fileSystem.RemoveAll(path); err != nil {
 		return nil, err
 	}
-	if err := durable.CreateDirectory(fileSystem, path); err != nil {
-		return nil, err
-	}
-	manifest = manifest.cloneManifest()
-	return &Import{store: newStore(fileSystem, path, manifest), manifest: manifest, remainingFiles: manifest.Files}, nil
+	created := newEmptyImport(fileSystem, path)
+	return created, created.Continue(manifest)
 }
 
-// Continue makes a complete, unfinished import go on to manifest, a later one of the same
-// source. It keeps the files that both have.
+func newEmptyImport(fileSystem filesystem.FS, path string) *Import {
+	return &Import{store: newStore(fileSystem, path, new(Manifest)), receivedFiles: make(map[uint64]receivedFile)}
+}
+
+// Continue makes an unfinished import go on to manifest. It keeps what it has of the files that manifest lists.
 func (i *Import) Continue(manifest *Manifest) error {
 	if err := manifest.validateFiles(); err != nil {
 		return fmt.Errorf("import checkpoint %s: %w", i.store.path, err)
 	}
-	previous := i.store
+	i.Suspend()
+	if i.manifest == nil {
+		if err := durable.CreateDirectory(i.store.fs, i.store.path); err != nil {
+			return err
+		}
+	}
 	i.manifest = manifest.cloneManifest()
-	i.store, i.remainingFiles = newStore(previous.fs, previous.path, i.manifest), nil
-	// A source that has replaced its checkpoint may use a number again.
-	hasFile := func(version *Version, file File) bool {
-		listed, isListed := version.FindFile(file.Number)
-		return isListed && listed.Size == file.Size && listed.Checksum == file.Checksum
-	}
-	for _, file := range previous.current.Manifest.Files {
-		if !hasFile(i.store.current, file) {
-			previous.removeFile(file.Number)
-		}
-	}
-	for _, file := range i.manifest.Files {
-		if !hasFile(previous.current, file) {
-			i.remainingFiles = append(i.remainingFiles, file)
-		}
-	}
+	i.store = newStore(i.store.fs, i.store.path, i.manifest)
+	i.selectRemainingFiles()
 	return nil
 }
 
@@ -131,10 +126,17 @@ func (i *Import) WriteChunk(data []byte) error {
 	if err != nil {
 		return err
 	}
+	isResumed := i.isResumedFile
+	i.writer, i.isResumedFile = nil, false
+	if isResumed && file.Checksum != expected.Checksum {
+		i.store.removeFile(number)
+		return fmt.Errorf("import checkpoint %s: file %d: %w", i.store.path, number, ErrPrefixMismatch)
+	}
 	if err := i.store.compareChecksum(expected, file.Checksum); err != nil {
 		return err
 	}
-	i.writer, i.remainingFiles = nil, i.remainingFiles[1:]
+	i.remainingFiles = i.remainingFiles[1:]
+	i.receivedFiles[number] = receivedFile{size: file.Size, checksum: file.Checksum}
 	return nil
 }
 

@@ -1,27 +1,82 @@
 package checkpoint
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 
-	"github.com/zeebo/xxh3"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/muralto/cutline/internal/platform/filesystem/memoryfs"
 )
 
-// A replica copy keeps no complete file of an interrupted attempt.
-func TestKnownBugInterruptedCopyStartsAgain(t *testing.T) {
-	fileSystem, content := memoryfs.New(), []byte("x")
-	manifest := &Manifest{Files: []File{{Number: 1, Size: 1, Checksum: xxh3.Hash(content)}, {Number: 2, Size: 1}}}
-	for attempt := range 2 {
-		pending, err := NewImport(fileSystem, "/copy", manifest)
-		if err != nil {
-			t.Fatal(err)
+func TestOpenImportKeepsOnlyFilesOfManifest(t *testing.T) {
+	source := createStore(t, memoryfs.New())
+	for index := range 4 {
+		requireSuccess(t, commitFile(source, bytes.Repeat([]byte{byte(index)}, 10), index))
+	}
+	version := source.Acquire()
+	files := version.Manifest.Files
+	fileSystem := memoryfs.NewCrashable()
+	first, err := NewImport(fileSystem, storePath, version.Manifest)
+	requireSuccess(t, err)
+	// The first file is complete, the second has other content, and the third is incomplete. None is synced.
+	for index, content := range [][]byte{make([]byte, 10), make([]byte, 10), {2}} {
+		handle, err := fileSystem.Create(first.store.getFilePath(files[index].Number))
+		requireSuccess(t, err)
+		_, err = handle.Write(content)
+		requireSuccess(t, err)
+		requireSuccess(t, handle.Close())
+	}
+
+	resumed, err := OpenImport(fileSystem, storePath)
+	requireSuccess(t, err)
+	requireSuccess(t, resumed.Continue(version.Manifest))
+	var numbers []uint64
+	for _, chunk := range resumed.ListNextChunks(len(files), MaxChunkBytes) {
+		numbers = append(numbers, chunk.Number)
+	}
+	if expected := []uint64{files[1].Number, files[2].Number, files[3].Number}; !slices.Equal(numbers, expected) {
+		t.Fatalf("the resumed import requests files %v, expected %v", numbers, expected)
+	}
+	requireSuccess(t, copyChunks(version, resumed, func([]byte) {}))
+	_, err = resumed.Finish()
+	requireSuccess(t, err)
+	restarted, err := Open(fileSystem.CrashClone(vfs.CrashCloneCfg{}), storePath)
+	requireSuccess(t, err)
+	for _, file := range files {
+		requireSuccess(t, restarted.Acquire().VerifyFile(file.Number))
+	}
+}
+
+func TestImportResumesInsideFile(t *testing.T) {
+	source := createStore(t, memoryfs.New())
+	requireSuccess(t, commitFile(source, bytes.Repeat([]byte("abc"), MaxChunkBytes), 0))
+	version := source.Acquire()
+	for _, isDamaged := range []bool{false, true} {
+		fileSystem := memoryfs.New()
+		first, err := NewImport(fileSystem, storePath, version.Manifest)
+		requireSuccess(t, err)
+		chunk := make([]byte, MaxChunkBytes)
+		if !isDamaged {
+			requireSuccess(t, version.ReadFileAt(version.Manifest.Files[0].Number, chunk, 0))
 		}
-		if number, _, _, _ := pending.GetNextChunk(); number != 1 {
-			t.Fatalf("attempt %d starts at file %d, so the known bug is fixed", attempt, number)
+		requireSuccess(t, first.WriteChunk(chunk))
+		first.Suspend()
+
+		resumed, err := OpenImport(fileSystem, storePath)
+		requireSuccess(t, err)
+		requireSuccess(t, resumed.Continue(version.Manifest))
+		if _, offset, _, _ := resumed.GetNextChunk(); offset != MaxChunkBytes {
+			t.Fatalf("the import resumes at offset %d, expected %d", offset, MaxChunkBytes)
 		}
-		if err := pending.WriteChunk(content); err != nil {
-			t.Fatal(err)
+		if isDamaged {
+			requireError(t, copyChunks(version, resumed, func([]byte) {}), ErrPrefixMismatch)
+			requireSuccess(t, resumed.Continue(version.Manifest))
 		}
+		requireSuccess(t, copyChunks(version, resumed, func([]byte) {}))
+		imported, err := resumed.Finish()
+		requireSuccess(t, err)
+		requireSuccess(t, imported.Acquire().VerifyFile(version.Manifest.Files[0].Number))
 	}
 }

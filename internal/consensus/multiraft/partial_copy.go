@@ -1,0 +1,80 @@
+package multiraft
+
+import (
+	"cmp"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/muralto/cutline/internal/consensus/transfer"
+	"github.com/muralto/cutline/internal/model/directory"
+)
+
+const (
+	// maxSourceWait bounds how long an interrupted copy waits for its source, instead of starting again from another voter.
+	maxSourceWait = time.Minute
+	// partialCopyTimeout exceeds the time in which a leader offers its checkpoint to a replica that needs it.
+	partialCopyTimeout = 3 * time.Second
+)
+
+// partialCopy is the directory of an interrupted copy, whose data the next attempt keeps. Replicas write
+// different files, so that helps only with the same source.
+type partialCopy struct {
+	// storeNumber is 0 if there is no such directory.
+	storeNumber uint64
+	// interrupted and source are zero if an earlier start has left the directory.
+	interrupted *transfer.Copy
+	source      directory.NodeID
+	// unusedSince is the time since which the replica has had a leader and has needed no copy, or 0.
+	unusedSince time.Duration
+}
+
+// isAwaitingSource reports whether the next attempt must use source. The wait is at most as long as repeating the copy.
+func (p *partialCopy) isAwaitingSource(now time.Duration) bool {
+	if p.interrupted == nil {
+		return false
+	}
+	duration, progressedAt := p.interrupted.GetProgress()
+	return now < progressedAt+min(duration, maxSourceWait)
+}
+
+// adoptPartialCopy reports whether name, an unused directory, may hold an interrupted copy of a local replica, which
+// then owns it. It runs before Start.
+func (h *Host) adoptPartialCopy(name string) bool {
+	groupText, numberText, _ := strings.Cut(name, "-")
+	id, groupError := strconv.ParseUint(groupText, 10, 64)
+	storeNumber, numberError := strconv.ParseUint(numberText, 10, 64)
+	g := h.GetGroup(directory.GroupID(id))
+	if groupError != nil || numberError != nil || g == nil || name != getStoreName(g.id, storeNumber) {
+		return false
+	}
+	r := &g.recovery
+	if r.partial.storeNumber != 0 || storeNumber <= r.lastStoreNumber || storeNumber-r.lastStoreNumber >= storeNumbersPerReplica {
+		return false
+	}
+	r.partial, r.lastStoreNumber = partialCopy{storeNumber: storeNumber}, storeNumber
+	return true
+}
+
+// expirePartialCopy runs on each tick.
+func (r *recovery) expirePartialCopy(now time.Duration) {
+	g := r.group
+	if r.partial.storeNumber == 0 {
+		return
+	}
+	if g.leader == 0 || g.machine == nil || r.isBehindOffer() || r.isDegraded() {
+		r.partial.unusedSince = 0
+		return
+	}
+	r.partial.unusedSince = cmp.Or(r.partial.unusedSince, now)
+	if now-r.partial.unusedSince >= partialCopyTimeout {
+		r.removePartialCopy()
+	}
+}
+
+func (r *recovery) removePartialCopy() {
+	if r.partial.storeNumber != 0 {
+		r.removeStore(r.partial.storeNumber)
+		r.partial = partialCopy{}
+	}
+}

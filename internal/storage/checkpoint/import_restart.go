@@ -1,0 +1,148 @@
+package checkpoint
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"maps"
+	"path/filepath"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"github.com/muralto/cutline/internal/platform/filesystem"
+)
+
+// ErrPrefixMismatch reports that the kept start of a file was not that of the file in the manifest, or was damaged
+// by a power loss. The Import has removed that file, and may Continue.
+var ErrPrefixMismatch = errors.New("the resumed file has a wrong checksum")
+
+// receivedFile is a file in the directory of an Import.
+type receivedFile struct {
+	size     int64
+	checksum uint64
+	// hasher has the content of a file that may be incomplete, and is otherwise nil.
+	hasher *xxh3.Hasher
+	// target is the file that this one is the start of. It is nil if an earlier process has written it.
+	target *File
+}
+
+func (f receivedFile) isCompleteCopy(listed File) bool {
+	return f.target == nil && f.size == listed.Size && f.checksum == listed.Checksum
+}
+
+func (f receivedFile) mayBePrefix(listed File) bool {
+	isOtherFile := f.target != nil && (f.target.Size != listed.Size || f.target.Checksum != listed.Checksum)
+	return f.hasher != nil && f.size >= MaxChunkBytes && f.size < listed.Size && !isOtherFile
+}
+
+// OpenImport returns an Import that has the files which an interrupted one has left at path, if any. It reads them
+// all, and removes everything else there. The caller must call Continue next.
+func OpenImport(fileSystem filesystem.FS, path string) (*Import, error) {
+	opened := newEmptyImport(fileSystem, path)
+	names, err := fileSystem.List(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return opened, nil
+	} else if err != nil {
+		return nil, err
+	}
+	slices.Sort(names)
+	for _, name := range names {
+		var number uint64
+		if _, err := fmt.Sscanf(name, "%d.data", &number); err == nil && name == formatFileName(number) {
+			// A file that cannot be read or synced is copied again.
+			if file, err := opened.syncFile(number); err == nil {
+				opened.receivedFiles[number] = file
+				continue
+			}
+		}
+		if err := fileSystem.RemoveAll(filepath.Join(path, name)); err != nil {
+			return nil, err
+		}
+	}
+	return opened, nil
+}
+
+// syncFile reads the file with number, and makes its content durable.
+func (i *Import) syncFile(number uint64) (receivedFile, error) {
+	handle, err := i.store.fs.OpenReadWrite(i.store.getFilePath(number))
+	if err != nil {
+		return receivedFile{}, err
+	}
+	hasher := xxh3.New()
+	size, err := io.Copy(hasher, handle)
+	return receivedFile{size: size, checksum: hasher.Sum64(), hasher: hasher}, errors.Join(err, handle.Sync(), handle.Close())
+}
+
+// Suspend closes the incomplete file. Only Continue or Abort may follow.
+func (i *Import) Suspend() {
+	writer := i.writer
+	if writer == nil {
+		return
+	}
+	i.writer, i.isResumedFile = nil, false
+	if writer.flushBuffer(); writer.err != nil {
+		writer.Abort()
+	} else if writer.closeHandle() != nil {
+		i.store.removeFile(writer.number)
+	} else {
+		i.receivedFiles[writer.number] = receivedFile{size: writer.size, hasher: writer.hasher, target: &i.remainingFiles[0]}
+	}
+}
+
+// HasData reports whether a later Continue may keep anything.
+func (i *Import) HasData() bool { return len(i.receivedFiles) > 0 || i.writer != nil }
+
+// selectRemainingFiles keeps the received files that the manifest lists, and the start of one more.
+func (i *Import) selectRemainingFiles() {
+	i.remainingFiles = nil
+	for _, number := range slices.Sorted(maps.Keys(i.receivedFiles)) {
+		// Another source, or one that has replaced its checkpoint, may use a number again.
+		received := i.receivedFiles[number]
+		listed, isListed := i.store.current.FindFile(number)
+		if isListed && received.isCompleteCopy(listed) {
+			i.receivedFiles[number] = receivedFile{size: received.size, checksum: received.checksum}
+			continue
+		}
+		delete(i.receivedFiles, number)
+		if isListed && i.writer == nil && received.mayBePrefix(listed) && i.resumeWriter(number, received) == nil {
+			i.remainingFiles = append(i.remainingFiles, listed)
+		} else {
+			i.store.removeFile(number)
+		}
+	}
+	for _, file := range i.manifest.Files {
+		if _, isComplete := i.receivedFiles[file.Number]; !isComplete && (i.writer == nil || i.writer.number != file.Number) {
+			i.remainingFiles = append(i.remainingFiles, file)
+		}
+	}
+}
+
+// appendingFile writes after the existing content of File.
+type appendingFile struct {
+	filesystem.File
+	offset int64
+}
+
+func (f *appendingFile) Write(data []byte) (int, error) {
+	// The quota of a full volume counts Preallocate, but not WriteAt.
+	if err := f.Preallocate(f.offset, int64(len(data))); err != nil && !errors.Is(err, errors.ErrUnsupported) {
+		return 0, err
+	}
+	size, err := f.WriteAt(data, f.offset)
+	f.offset += int64(size)
+	return size, err
+}
+
+func (i *Import) resumeWriter(number uint64, prefix receivedFile) error {
+	handle, err := i.store.fs.OpenReadWrite(i.store.getFilePath(number))
+	if err != nil {
+		return err
+	}
+	i.writer, i.isResumedFile = &FileWriter{
+		store: i.store, number: number, handle: &appendingFile{File: handle, offset: prefix.size},
+		size: prefix.size, hasher: prefix.hasher, buffer: bufferPool.Get().(*[maxWriteBytes]byte)[:0],
+	}, true
+	return nil
+}
