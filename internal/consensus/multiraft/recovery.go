@@ -197,6 +197,7 @@ func (r *recovery) fetchCopy() {
 		Group:       g.id,
 		Minimum:     transfer.Minimum{Index: max(1, g.base.Index), Generation: g.replicaID.GetGeneration()},
 		Path:        g.host.getStorePath(g.id, storeNumber),
+		IsResumed:   r.partial.storeNumber != 0,
 		Interrupted: r.partial.interrupted,
 		Class:       r.getCopyClass(),
 		IsCancelled: g.isDeleted.Load,

@@ -45,8 +45,10 @@ type Request struct {
 	Source  directory.NodeID
 	Group   directory.GroupID
 	Minimum Minimum
-	// Path is the directory that the copy creates. It keeps the files there that the checkpoint lists.
+	// Path is the directory that the copy creates.
 	Path string
+	// IsResumed makes the copy keep what an earlier one has left at Path, as far as the checkpoint lists it.
+	IsResumed bool
 	// Interrupted, if set, is the last copy to Path, which has ended with ErrInterrupted. Its files are not read again.
 	Interrupted *Copy
 	// Class is the initial class of the copy.
@@ -121,10 +123,12 @@ func (s *Service) FetchCheckpoint(request Request, done func(*checkpoint.Store, 
 	if previous := request.Interrupted; previous != nil {
 		started.imported, started.progressDuration, started.progressedAt = previous.imported, previous.progressDuration, previous.progressedAt
 		started.Interrupted = nil
-		started.startRound()
-	} else {
+	}
+	if request.IsResumed && started.imported == nil {
 		// This precedes the lease, which could expire while the files are read.
 		s.config.Workers.Post(started.openImport)
+	} else {
+		started.startRound()
 	}
 	s.config.Workers.PostAfter(leaseRenewalInterval, started.renewLease)
 	return &started.Copy
@@ -211,7 +215,7 @@ func (f *fetch) callSource(handle func(response []byte, isLast bool) error, requ
 			case request.operation == operationOpen && f.previousRound != 0:
 				// The copy of the previous round is complete.
 				err = f.finishImport()
-			case !errors.Is(err, codec.ErrCorrupt) && f.imported.HasData():
+			case !errors.Is(err, codec.ErrCorrupt) && f.imported != nil && f.imported.HasData():
 				err = fmt.Errorf("%w: %w", ErrInterrupted, err)
 			}
 			if err != nil {
@@ -260,7 +264,12 @@ func (f *fetch) handleManifestChunk(chunk []byte, _ bool) error {
 	if err != nil {
 		return err
 	}
-	if err := f.imported.Continue(manifest); err != nil {
+	if f.imported == nil {
+		f.imported, err = checkpoint.NewImport(f.service.config.FS, f.Path, manifest)
+	} else {
+		err = f.imported.Continue(manifest)
+	}
+	if err != nil {
 		return err
 	}
 	return f.requestChunks()
@@ -331,7 +340,7 @@ func (f *fetch) finishImport() error {
 func (f *fetch) handleFailure(request checkpointCall, err error) {
 	if errors.Is(err, ErrInterrupted) {
 		f.imported.Suspend()
-	} else {
+	} else if f.imported != nil {
 		f.imported.Abort()
 	}
 	if request.operation == operationRead && errors.Is(err, codec.ErrCorrupt) {
