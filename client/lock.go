@@ -14,10 +14,11 @@ const abandonTimeout = 2 * time.Second
 
 // FencingToken identifies one acquisition of a lock.
 type FencingToken struct {
-	// Lease holds the lock, as its first key.
+	// Lease holds the lock.
 	Lease LeaseID
 	// Revision is that of the acquisition, and above that of every earlier holder. Another system can refuse the
-	// requests of former holders by keeping the highest that it has seen.
+	// requests of former holders by keeping the highest that it has seen. Without it, the token is invalid once Lease
+	// has acquired another key, or the same lock again after losing it.
 	Revision int64
 }
 

@@ -157,6 +157,9 @@ func GetFeatureLevel(data []byte) directory.FeatureLevel {
 	if slices.ContainsFunc(commands, func(decoded command) bool { return decoded.revisionSlot >= directory.RevisionClassCount }) {
 		return directory.FeatureLevelExtendedState
 	}
+	if slices.ContainsFunc(commands, func(decoded command) bool { return decoded.tracksLocks() }) {
+		return directory.FeatureLevelExtendedState
+	}
 	if slices.ContainsFunc(commands, func(decoded command) bool { return decoded.needsCheckedState() }) {
 		return directory.FeatureLevelCheckedState
 	}

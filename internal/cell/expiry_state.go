@@ -48,6 +48,8 @@ func (s *expiryState) hasStrictFields() bool {
 // getFormatVersion returns the lowest format of a cell state that holds s, which is used.
 func (s *expiryState) getFormatVersion() byte {
 	switch {
+	case s.locks.hasOtherKeys():
+		return extendedStateFormatVersion
 	case s.longDelayRevision != 0 || s.locks.hasCheckedFields():
 		return checkedStateFormatVersion
 	case s.hasStrictFields():
@@ -135,6 +137,9 @@ func (s *expiryState) appendEncoding(buffer []byte, formatVersion byte) []byte {
 		buffer = s.locks.appendCheckedFields(buffer)
 		buffer = codec.AppendInt(buffer, s.longDelayRevision)
 	}
+	if formatVersion >= extendedStateFormatVersion {
+		buffer = s.locks.appendOtherKeys(buffer)
+	}
 	return buffer
 }
 
@@ -154,6 +159,9 @@ func readExpiryState(reader *codec.Reader, formatVersion byte) expiryState {
 	if formatVersion >= checkedStateFormatVersion {
 		state.locks.readCheckedFields(reader)
 		state.longDelayRevision = reader.ReadInt()
+	}
+	if formatVersion >= extendedStateFormatVersion {
+		state.locks.readOtherKeys(reader)
 	}
 	if !state.isUsed() {
 		reader.Fail()

@@ -3,6 +3,7 @@ package cell
 import (
 	"bytes"
 	"iter"
+	"slices"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/keyspace"
@@ -83,6 +84,9 @@ func (c *Cell) applyLeaseCommand(write *command, observer Observer) Outcome {
 		if arguments.Action == lease.ActionConfirmHolder {
 			return Outcome{revision: c.revision, detail: c.confirmHolder(arguments.ID, write.key)}
 		}
+		if arguments.Action == lease.ActionVerifyToken {
+			return c.verifyToken(write, &arguments)
+		}
 		if nextKey := c.releaseKeys(write, &arguments, observer); nextKey != nil {
 			return c.storeResult(write, &cutlinev1.Result{NextKey: nextKey})
 		}
@@ -155,13 +159,14 @@ func (c *Cell) changeLease(write *command, arguments *lease.Arguments, observer 
 		}
 		isFirstFence := arguments.IsFence && !stored.IsFence
 		stored.IsFence = stored.IsFence || arguments.IsFence
+		hasNewTracking := stored.ApplyTracking(arguments)
 		var hasNewRange bool
 		if write.flags&hasFingerprint != 0 {
 			hasNewRange = stored.AddExactKey(arguments.Key, arguments.CellKeys)
 		} else {
 			hasNewRange = stored.AddKey(arguments.Key, arguments.CellKeys)
 		}
-		if hasNewRange || isFirstFence {
+		if hasNewRange || isFirstFence || hasNewTracking {
 			c.storeLease(&stored, stored.row.Expiry, observer)
 		}
 	default:
@@ -306,7 +311,11 @@ func (c *Cell) readLeases(operation *cutlinev1.Operation, pageBytes int, buffer 
 	}
 	if operation.Type == cutlinev1.OperationReadLeaseKeys {
 		rows = func(yield func(*record.Record) bool) {
-			for key := range c.scanLeaseKeys(arguments.ID, requested) {
+			keys := c.scanLeaseKeys(arguments.ID, requested)
+			if arguments.TracksLocks {
+				keys = slices.Values(c.listHeldLocks(arguments.ID))
+			}
+			for key := range keys {
 				if !yield(&record.Record{Key: key}) {
 					return
 				}

@@ -2,6 +2,7 @@ package cell
 
 import (
 	"cmp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -61,9 +62,27 @@ type lockHolder struct {
 	acquisitionRevision int64
 	// isFenced is set once the fence is invalid, so that another lease may take key.
 	isFenced bool
+
+	// otherKeys are the further locks of the lease in the cell. It is empty below directory.FeatureLevelExtendedState.
+	otherKeys []string
 }
 
-// lockHolders maps locks and leases one to one. Its zero value is empty.
+func (h *lockHolder) hasKey(key string) bool {
+	return h.key == key || slices.Contains(h.otherKeys, key)
+}
+
+// addKey never writes to the array of otherKeys, which clones share.
+func (h *lockHolder) addKey(key string) {
+	if h.key == "" {
+		h.key = key
+	} else if !h.hasKey(key) {
+		h.otherKeys = append(slices.Clip(h.otherKeys), key)
+	}
+}
+
+func (h *lockHolder) listKeys() []string { return append([]string{h.key}, h.otherKeys...) }
+
+// lockHolders maps each lock to one lease. Its zero value is empty.
 type lockHolders struct {
 	byLease    btree.Map[int64, lockHolder]
 	leaseByKey btree.Map[string, int64]
@@ -72,12 +91,16 @@ type lockHolders struct {
 func (h *lockHolders) addHolder(id int64, holder lockHolder) {
 	h.removeHolder(id)
 	h.byLease.Set(id, holder)
-	h.leaseByKey.Set(holder.key, id)
+	for _, key := range holder.listKeys() {
+		h.leaseByKey.Set(key, id)
+	}
 }
 
 func (h *lockHolders) removeHolder(id int64) {
 	if holder, isFound := h.byLease.Delete(id); isFound {
-		h.leaseByKey.Delete(holder.key)
+		for _, key := range holder.listKeys() {
+			h.leaseByKey.Delete(key)
+		}
 	}
 }
 
@@ -107,7 +130,7 @@ func (c *Cell) confirmHolder(id int64, key []byte) (acquisitionRevision int64) {
 	var current record.Record
 	c.table.Find(key, &current)
 	switch {
-	case holder.key != string(key) || current.Expiry.Lease != id:
+	case !holder.hasKey(string(key)) || current.Expiry.Lease != id:
 		return lease.LockLost
 	case holder.rejectionRevision != 0 && c.revision < holder.rejectionRevision+takeoverTimeout:
 		return lease.LockContested
@@ -146,7 +169,8 @@ func (c *Cell) adoptLock(id, grantRevision int64) {
 // selectRange returns the holders of the locks in keys.
 func (h *lockHolders) selectRange(keys keyspace.Range) (selected lockHolders) {
 	for id, holder := range h.byLease.Scan {
-		if keys.Contains([]byte(holder.key)) {
+		if owned := slices.DeleteFunc(holder.listKeys(), func(key string) bool { return !keys.Contains([]byte(key)) }); len(owned) > 0 {
+			holder.key, holder.otherKeys = owned[0], owned[1:]
 			selected.addHolder(id, holder)
 		}
 	}
@@ -201,5 +225,35 @@ func (h *lockHolders) readCheckedFields(reader *codec.Reader) {
 		holder, _ := h.byLease.Get(id)
 		holder.acquisitionRevision, holder.isFenced = reader.ReadInt(), reader.ReadBool()
 		h.byLease.Set(id, holder)
+	}
+}
+
+// hasOtherKeys reports whether the holders need the format extendedStateFormatVersion.
+func (h *lockHolders) hasOtherKeys() bool {
+	for _, holder := range h.byLease.Scan {
+		if len(holder.otherKeys) > 0 {
+			return true
+		}
+	}
+	return false
+}
+
+func (h *lockHolders) appendOtherKeys(buffer []byte) []byte {
+	for _, holder := range h.byLease.Scan {
+		buffer = codec.AppendUint(buffer, uint64(len(holder.otherKeys)))
+		for _, key := range holder.otherKeys {
+			buffer = codec.AppendBytes(buffer, []byte(key))
+		}
+	}
+	return buffer
+}
+
+func (h *lockHolders) readOtherKeys(reader *codec.Reader) {
+	for _, id := range h.byLease.Keys() {
+		holder, _ := h.byLease.Get(id)
+		for range reader.ReadCount() {
+			holder.otherKeys = append(holder.otherKeys, string(reader.ReadBytes()))
+		}
+		h.addHolder(id, holder)
 	}
 }

@@ -34,6 +34,7 @@ const (
 	codeLeaseNotFound
 	codeForeignLease
 	codeFormerHolder
+	codeUntrackedKey
 	codeRequestIDReused
 )
 
@@ -103,6 +104,8 @@ func (o Outcome) buildError(operation *cutlinev1.Operation) *cutlinev1.Error {
 		return cutlinev1.Errorf(conditionFailed, "counter %q would be %d, which is above max %d", key, o.detail, operation.GetMax())
 	case codeStaleLeaseCheck:
 		return NewStaleLeaseCheckError()
+	case codeUntrackedKey:
+		return newUntrackedKeyError(o.detail)
 	case codeLeaseNotFound:
 		return cutlinev1.NewLeaseNotFoundError(o.detail)
 	case codeForeignLease:

@@ -11,6 +11,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/lease"
+	"github.com/muralto/cutline/internal/model/record"
 )
 
 // applyRandomLeaseCommand applies a command that depends only on seed and h.now.
@@ -29,6 +30,9 @@ func (h *expiryHarness) applyRandomLeaseCommand(seed uint64) {
 			txn.Success[0].Kind = &cutlinev1.TxnOperation_Put{Put: kept}
 		}
 		txn.LeaseChecks = []*cutlinev1.LeaseCheck{{Lease: id, LiveRevision: revision, IsLock: true, AcceptsAnyCondition: random.IntN(2) == 0}}
+		if check := txn.LeaseChecks[0]; check.AcceptsAnyCondition {
+			check.TracksAllKeys, check.RejectsUntrackedKey = random.IntN(2) == 0, random.IntN(2) == 0
+		}
 		txn.Conditions = []*cutlinev1.TxnCondition{{Key: key, Comparison: cutlinev1.Comparison_COMPARISON_GREATER,
 			Target: &cutlinev1.TxnCondition_Revision{Revision: -1}}}[:random.IntN(2)]
 		encoded, _ := txn.MarshalVT()
@@ -38,7 +42,12 @@ func (h *expiryHarness) applyRandomLeaseCommand(seed uint64) {
 	case 4:
 		h.applyLeaseCommand(cutlinev1.OperationGrantLease, arguments)
 	case 5:
-		arguments.Action = lease.Action(random.IntN(int(lease.ActionAdoptLock) + 1))
+		arguments.Action = lease.Action(random.IntN(int(lease.ActionVerifyToken) + 1))
+		var row record.Record
+		h.cell.table.Find(key, &row)
+		if random.IntN(2) == 0 && row.Expiry.Lease != 0 && h.cell.keys.Contains(key) {
+			arguments.Action, arguments.ID, arguments.TokenRevision = lease.ActionVerifyToken, row.Expiry.Lease, row.Revision
+		}
 		operationTypes := []cutlinev1.OperationType{cutlinev1.OperationAttachToLease, cutlinev1.OperationReleaseKeys}
 		if h.cell.HasExpiries() {
 			h.applyLeaseCommand(operationTypes[random.IntN(2)], arguments)

@@ -21,6 +21,8 @@ const (
 	strictStateFormatVersion = 3
 	// Format 4 adds the fields of directory.FeatureLevelCheckedState, if any is set.
 	checkedStateFormatVersion = 4
+	// Format 5 adds the fields of directory.FeatureLevelExtendedState, if any is set.
+	extendedStateFormatVersion = 5
 	// fingerprintMarker is added to the code of a result if an operation type and a digest follow. A release
 	// without fingerprints takes such a code for a newer format.
 	fingerprintMarker = 1 << 6
@@ -140,8 +142,8 @@ func Restore(encoded []byte, hashSeed uint64, memory *arena.Arena) (*Cell, error
 	if len(encoded) == 0 {
 		return nil, fmt.Errorf("%w: cell state is empty", codec.ErrCorrupt)
 	}
-	if encoded[0] < initialStateFormatVersion || encoded[0] > checkedStateFormatVersion {
-		return nil, fmt.Errorf("%w: cell state has version %d, supported %d", codec.ErrNewerFormat, encoded[0], checkedStateFormatVersion)
+	if encoded[0] < initialStateFormatVersion || encoded[0] > extendedStateFormatVersion {
+		return nil, fmt.Errorf("%w: cell state has version %d, supported %d", codec.ErrNewerFormat, encoded[0], extendedStateFormatVersion)
 	}
 	reader := codec.NewReader(encoded[1:])
 	restored := &Cell{

@@ -35,6 +35,8 @@ type transaction struct {
 	showsMovedDeadlines bool
 	// formerHolder is a lease that must be fenced before the transaction can commit, or 0.
 	formerHolder int64
+	// plannedHolders is the result of planLockTracking.
+	plannedHolders []plannedHolder
 }
 
 // applyTxn executes a TXN command and stores its result for retries, unless it exceeds its cost limit.
@@ -65,8 +67,13 @@ func (c *Cell) applyTxn(write *command, entryTime int64, observer Observer) Outc
 	if pending.cost > pending.costLimit {
 		return Outcome{revision: entryTime, detail: pending.cost, code: codeOverCostLimit}
 	}
-	if failure == nil && pending.formerHolder != 0 {
-		return pending.rejectForFormerHolder()
+	if failure == nil {
+		if id := pending.planLockTracking(); id != 0 {
+			return pending.rejectAttempt(codeUntrackedKey, id)
+		}
+		if pending.formerHolder != 0 {
+			return pending.rejectForFormerHolder()
+		}
 	}
 	// The response aliases the table, so it is encoded before the writes. That has no failing path.
 	payload, _ := result.MarshalVT()
@@ -162,6 +169,9 @@ func (t *transaction) commitWrites(observer Observer) {
 			t.recordLockHolder(&c.version, &current)
 		}
 		c.commitVersion(entry, &current, observer)
+	}
+	for _, planned := range t.plannedHolders {
+		c.expiry.locks.addHolder(planned.id, planned.holder)
 	}
 }
 

@@ -38,7 +38,7 @@ func (t *transaction) checkLostLock(put *cutlinev1.TxnPut, current *record.Recor
 
 func findAcquiredKeys(request *cutlinev1.TxnRequest) (keys map[int64][][]byte) {
 	for _, check := range request.LeaseChecks {
-		if check.IsLock || check.HasLostOtherLock {
+		if check.IsLock || check.HasLostOtherLock || check.TracksAllKeys {
 			if keys == nil {
 				keys = map[int64][][]byte{}
 			}
@@ -64,16 +64,20 @@ func (t *transaction) isFirstAcquiredKey(id int64, key []byte) bool {
 	return false
 }
 
-// rejectForFormerHolder leaves no result, so the rejection must hold for every later copy of the command, also
-// once the holder is fenced (I9). It therefore makes the checks of the command stale.
-func (t *transaction) rejectForFormerHolder() Outcome {
+// rejectAttempt leaves no result, so the rejection must hold for every later copy of the command, also
+// once its cause is gone (I9). It therefore makes the checks of the command stale.
+func (t *transaction) rejectAttempt(code outcomeCode, id int64) Outcome {
 	for _, check := range t.leaseChecks {
 		t.cell.expiry.recordLeaseEnd(check.Lease, check.LiveRevision+1)
 	}
+	return Outcome{revision: t.cell.revision, code: code, detail: id}
+}
+
+func (t *transaction) rejectForFormerHolder() Outcome {
 	holder, _ := t.cell.expiry.locks.byLease.Get(t.formerHolder)
 	holder.rejectionRevision = cmp.Or(holder.rejectionRevision, t.cell.revision)
 	t.cell.expiry.locks.byLease.Set(t.formerHolder, holder)
-	return Outcome{revision: t.cell.revision, code: codeFormerHolder, detail: t.formerHolder}
+	return t.rejectAttempt(codeFormerHolder, t.formerHolder)
 }
 
 // recordLockHolder must receive each version with an expiry that the transaction commits, and its predecessor. A lease keeps
@@ -90,7 +94,7 @@ func (t *transaction) recordLockHolder(version, previous *record.Record) {
 		}
 	}
 	for _, check := range t.leaseChecks {
-		if _, hasLock := locks.byLease.Get(id); !check.IsLock || check.Lease != id || hasLock {
+		if _, hasLock := locks.byLease.Get(id); !check.IsLock || check.TracksAllKeys || check.Lease != id || hasLock {
 			continue
 		}
 		holder := lockHolder{key: string(version.Key), liveRevision: check.LiveRevision}

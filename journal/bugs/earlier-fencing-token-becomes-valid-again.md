@@ -10,9 +10,9 @@
 `FencingToken.Revision`, and the node refuses one below the last acquisition that the cell of the lock has confirmed. It is a header, because released
 nodes refuse unknown fields.
 
-**Remaining limit.** Without a revision, a request from before the loss equals, byte for byte, one from after the reacquisition. `after_revision` does not separate them, because
-a paused holder sends its request later. Refusing every reacquisition would stop programs that release a lock by deleting its key.
+Without a revision, a request from before the loss equals one from after the reacquisition. From `FeatureLevelExtendedState` on, a confirmed acquisition above the first loss
+therefore makes the lease refuse tokens without a revision. A cancelled takeover confirms an earlier acquisition, and does not count.
 
-**Cost.** Programs that fence with a chosen ID must let the cluster choose it.
+**Cost.** Programs that fence with a chosen ID must let the cluster choose it. Those that reacquire a lock with one lease must send the revision.
 
-**Tests.** `TestGrantOfEndedLeaseIDKeepsFencingTokenInvalid`, `TestTokenFromBeforeReacquisitionStaysInvalid`. `TestKnownBugReacquiredLockAcceptsRequestFromBeforeItsLoss` shows the limit.
+**Tests.** `TestGrantOfEndedLeaseIDKeepsFencingTokenInvalid`, `TestTokenFromBeforeReacquisitionStaysInvalid`, `TestReacquiredLockRefusesTokenWithoutRevision`.

@@ -6,14 +6,12 @@
 
 **Cause.** Only an acquisition at `FeatureLevelStrictApply` recorded a holder.
 
-**Fix.** The first fenced write after the upgrade makes each cell of the lease record its oldest key as a lock. That [can be the wrong key](upgrade-adopts-wrong-key-as-lock.md).
-If the lease has no key, its fence is invalid.
+**Failed attempt.** At `FeatureLevelCheckedState`, the first fenced write makes each cell of the lease record its oldest key as a lock. That [can be the wrong key](upgrade-adopts-wrong-key-as-lock.md), and
+if the lock is already deleted, another key passes for it. 7bd288b stored nothing that names the lock.
 
-**Remaining limit.** If the lock is deleted before that write and the lease has another key, that key passes for the lock. 7bd288b stored nothing that names the first key.
-Invalidating all older fences would close this, but would leave each holder with a key that it keeps renewing and a fence that never works.
+**Fix.** From `FeatureLevelExtendedState` on, the revision of the token [selects the key](second-lock-of-lease-is-not-tracked.md). A token without one is accepted only if 7437957 or later has recorded the lock,
+the lease still has it, and no second acquisition was seen.
 
-A lock that 7437957 acquired by compare-and-swap [is not adopted](swapped-lock-of-7437957-is-never-tracked.md).
+**Cost.** The clients of 7bd288b send no revision, so the upgrade invalidates the fences of their locks, as a recovery does. The holder keeps its key until it closes the lock.
 
-**Cost.** That write takes three more rounds, needs all cells of the lease, and visits all its keys once. A fence whose older lease has no key stops working at the upgrade.
-
-**Tests.** `TestLockFromBeforeUpgradeFencesItsHolder`. `TestKnownBugSecondKeyHidesLossOfLockFromBeforeUpgrade` shows the limit.
+**Tests.** `TestLockFromBeforeUpgradeFencesItsHolder`, `TestSecondKeyDoesNotHideLossOfLockFromBeforeUpgrade`, `TestTrackedLockFromBeforeUpgradeAcceptsTokenWithoutRevision`.

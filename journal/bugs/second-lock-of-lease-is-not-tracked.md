@@ -1,14 +1,27 @@
-# The second lock of a lease is not tracked (open)
+# The second lock of a lease was not tracked
 
 **Found by** an audit of the lock fixes that followed 7bd288b.
 
-**Symptom.** One lease holds two locks. Deleting the second leaves two valid fences, and losing the first invalidates both.
+**Symptom.** One lease holds two locks. Deleting the second left two valid fences, and losing the first invalidates both.
 
-**Cause.** A fence names a lease and no key, and only the first key of a lease is its lock.
+**Cause.** A fence named a lease and no key, and only the first key of a lease was its lock. A second lock and a task that the holder hands over send the same requests, except for
+the revision of the token.
 
-**Why no rule of the server fixes it.** Take a lease that creates `a` and then `b`, both if absent. Another lease later takes `b`, and the first sends a fenced write. If `b` was
-a second lock, the write must fail. If `a` is the lock and `b` a task that its holder has handed over, the write must succeed; independent testing reported a version that refused it
-(unreachable-cell-makes-second-key-a-lock.md). The cluster receives the same requests in both cases. `FencingToken.Revision` does not identify a key either, because one transaction writes
-several. Only a token with the key would, which is a new API that existing programs do not use. `AcquireLock` grants one lease for each lock.
+**Fix.** From `FeatureLevelExtendedState` on, a fence is accepted only if a cell tracks the acquisition that its token names.
 
-**Tests.** `TestKnownBugDeletedSecondLockLeavesTwoValidFences`, `TestKnownBugLossOfFirstLockInvalidatesFenceOfSecondLock`.
+1. A cell tracks all keys of the first acquisition of a lease. It rejects any other acquisition once, and the repeated lease check clears `HasOnlyTrackedAcquisition`. Failed puts and updates of the lock do not count.
+2. Without that flag, a token needs its revision. `ActionVerifyToken` finds the tracked lock of that revision, or tracks the keys whose last write has it. The lease caches 16 verified revisions.
+
+**Failed attempt.** With the first *key* as the lock, the lease workload of `TestReturningMajorityIsFenced` was fenced: it puts a key without a condition, acquires a lock, and sends no revision.
+The lock is now the first *acquisition*.
+
+**Rejected by reasoning.** Tracking every conditional key would keep each deleted task in the cell state, and make each handover need all cells of the former lease.
+
+**Cost.** A token without a revision stops working at the second acquisition of its lease, even if that is only a task. That acquisition takes two more commits, once for each lease, and so does
+the first write with an unverified token. A token that names no lock visits all keys of its lease at each write. Cell state format 5, and about 20 bytes in a lease.
+
+**What remains.** A lease records that it has lost a lock, and not which tokens name it, so the loss invalidates all of them. That refuses a write, and accepts none. And if a later transaction, or one
+from before the upgrade, acquires several keys, one of them verifies the token although another is already gone.
+
+**Tests.** `TestNextHolderOfSecondLockFencesFormerHolder`, `TestLocksOfOneTxnFenceTheirHolderAfterSplitAndRestart`, `TestTokenWithoutRevisionIsValidUntilSecondAcquisition`,
+`TestFirstAcquisitionAfterUnconditionalKeyIsLock`. `TestKnownBugLossOfFirstLockInvalidatesFenceOfSecondLock` and `TestKnownBugLaterTxnWithTwoLocksHidesLossBeforeFirstFencedWrite` show the rest.

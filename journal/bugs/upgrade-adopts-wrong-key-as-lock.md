@@ -1,15 +1,13 @@
 # The upgrade recorded the wrong key as a lock
 
-**Found by** independent testing of locks at b39ac9e. Fixed only for keys that are older than the lease.
+**Found by** independent testing of locks at b39ac9e.
 
 **Symptom.** On 7bd288b, a lease acquired a lock and then overwrote an existing key. After the upgrade it made a fenced write. The lock was deleted and acquired by another lease, and both had valid fences.
 
 **Cause.** The [adoption of earlier locks](lock-from-before-upgrade-is-not-tracked.md) selected the key with the lowest create revision. That is the age of the key, not of its attachment.
 
-**Fix.** A key from before the grant now counts from its last write.
+**Failed attempt.** Counting a key from before the grant from its last write missed the reported case, whose other key was created after the grant.
 
-**Cost.** No further round: the adoption carries the revision of the grant.
+**Fix.** From `FeatureLevelExtendedState` on, [the revision of the token selects the key](lock-from-before-upgrade-is-not-tracked.md), and a token without one is invalid for such a lease.
 
-**What remains.** The reported case is not fixed, because its other key was created after the grant. That row equals the row of a lock that its holder has rewritten. Break such a lock by revoking its lease.
-
-**Test.** `TestLockFromBeforeUpgradeFencesItsHolder` has a second key that is older than the lease. No test has the reported order of writes.
+**Test.** `TestLockFromBeforeUpgradeFencesItsHolder` has a second key that is older than the lease, and `TestSecondKeyDoesNotHideLossOfLockFromBeforeUpgrade` a newer one.

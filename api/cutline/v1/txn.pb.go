@@ -474,6 +474,10 @@ type LeaseCheck struct {
 	HasLostOtherLock bool `protobuf:"varint,5,opt,name=has_lost_other_lock,json=hasLostOtherLock,proto3" json:"has_lost_other_lock,omitempty"`
 	// A put acquires a lock if any condition compares its key, and also if it overwrites that.
 	AcceptsAnyCondition bool `protobuf:"varint,6,opt,name=accepts_any_condition,json=acceptsAnyCondition,proto3" json:"accepts_any_condition,omitempty"`
+	// All keys that the transaction acquires together with a lock belong to that lock.
+	TracksAllKeys bool `protobuf:"varint,7,opt,name=tracks_all_keys,json=tracksAllKeys,proto3" json:"tracks_all_keys,omitempty"`
+	// The transaction is rejected if it acquires a key that the cell would not track.
+	RejectsUntrackedKey bool `protobuf:"varint,8,opt,name=rejects_untracked_key,json=rejectsUntrackedKey,proto3" json:"rejects_untracked_key,omitempty"`
 	unknownFields       protoimpl.UnknownFields
 	sizeCache           protoimpl.SizeCache
 }
@@ -546,6 +550,20 @@ func (x *LeaseCheck) GetHasLostOtherLock() bool {
 func (x *LeaseCheck) GetAcceptsAnyCondition() bool {
 	if x != nil {
 		return x.AcceptsAnyCondition
+	}
+	return false
+}
+
+func (x *LeaseCheck) GetTracksAllKeys() bool {
+	if x != nil {
+		return x.TracksAllKeys
+	}
+	return false
+}
+
+func (x *LeaseCheck) GetRejectsUntrackedKey() bool {
+	if x != nil {
+		return x.RejectsUntrackedKey
 	}
 	return false
 }
@@ -724,7 +742,7 @@ const file_cutline_v1_txn_proto_rawDesc = "" +
 	"\x0esource_version\x18\v \x01(\x04R\rsourceVersion\x12)\n" +
 	"\x10source_principal\x18\f \x01(\rR\x0fsourcePrincipal\x12\x1f\n" +
 	"\vlease_owner\x18\r \x01(\rR\n" +
-	"leaseOwner\"\xee\x01\n" +
+	"leaseOwner\"\xca\x02\n" +
 	"\n" +
 	"LeaseCheck\x12\x14\n" +
 	"\x05lease\x18\x01 \x01(\x03R\x05lease\x12#\n" +
@@ -732,7 +750,9 @@ const file_cutline_v1_txn_proto_rawDesc = "" +
 	"\x10recovery_version\x18\x03 \x01(\x04R\x0frecoveryVersion\x12\x17\n" +
 	"\ais_lock\x18\x04 \x01(\bR\x06isLock\x12-\n" +
 	"\x13has_lost_other_lock\x18\x05 \x01(\bR\x10hasLostOtherLock\x122\n" +
-	"\x15accepts_any_condition\x18\x06 \x01(\bR\x13acceptsAnyCondition\"X\n" +
+	"\x15accepts_any_condition\x18\x06 \x01(\bR\x13acceptsAnyCondition\x12&\n" +
+	"\x0ftracks_all_keys\x18\a \x01(\bR\rtracksAllKeys\x122\n" +
+	"\x15rejects_untracked_key\x18\b \x01(\bR\x13rejectsUntrackedKey\"X\n" +
 	"\tTxnDelete\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\fR\x03end\x12'\n" +

@@ -16,8 +16,8 @@ import (
 // errKeyFound ends a search for the keys of a lease.
 var errKeyFound = new(cutlinev1.Error)
 
-// acquisition holds the conditional puts of one lease. One of them acquires a lock if that is the first key of the lease, or
-// the lock that the lease has lost.
+// acquisition holds the conditional puts of one lease. One of them acquires a lock if the lease has none, or if that is
+// the lock that the lease has lost. Unless lease.Lease.HasOnlyTrackedAcquisition is set, any key of the lease counts as its lock.
 type acquisition struct {
 	keys  [][]byte
 	check *cutlinev1.LeaseCheck
@@ -38,6 +38,9 @@ func (t *leasedTxn) listAcquisitions(results []*cutlinev1.Result) (acquisitions 
 				return use.ID == check.Lease && !use.IsFence && bytes.Equal(use.Key, keys[0])
 			})
 			stored := lease.Decode(results[index].Row.GetValue())
+			// The lease may show the feature level before the directory of this node does.
+			check.TracksAllKeys = t.tracksLocks() || stored.HasOnlyTrackedAcquisition
+			check.RejectsUntrackedKey = check.TracksAllKeys && stored.MayAcceptTokenWithoutRevision()
 			acquisitions = append(acquisitions, acquisition{keys: keys, check: check, stored: stored})
 		}
 	}
@@ -62,13 +65,14 @@ func (t *leasedTxn) markLocks(pending []acquisition) {
 		// Only the cell knows whether the put runs, and whether an earlier attempt has succeeded.
 		check.HasLostOtherLock = true
 		markNext(false)
-	case len(ranges) == 1 && ranges[0].Equal(keyspace.NewKeyRange(keys[0])):
+	case stored.HasOneAcquiredKey() || len(ranges) == 1 && ranges[0].Equal(keyspace.NewKeyRange(keys[0])):
 		markNext(true)
 	case stored.HasAttachedKey || stored.LockRevision != 0 || stored.IsRestored:
 		markNext(false)
 	default:
 		// The ranges also hold the keys of puts that have failed.
-		t.service.findAttachedKey(check.Lease, ranges, t.deadline, func(isFound bool, err error) {
+		search := lease.Arguments{ID: check.Lease, TracksLocks: stored.HasOnlyTrackedAcquisition}
+		t.service.findAttachedKey(search, ranges, t.deadline, func(isFound bool, err error) {
 			if err != nil {
 				t.failTxn(convertCheckError(cutlinev1.ConvertError(err)))
 			} else {
@@ -78,10 +82,10 @@ func (t *leasedTxn) markLocks(pending []acquisition) {
 	}
 }
 
-// findAttachedKey searches the nonempty ranges for a key of the lease with id, and records a success in the lease, so that it is
+// findAttachedKey searches the nonempty ranges for a key that search selects, and records a success in the lease, so that it is
 // the last search. It reads all cells concurrently, and fails only if one is unavailable and no other has a key.
-func (s *Service) findAttachedKey(id int64, ranges []keyspace.Range, deadline time.Duration, done func(isFound bool, err error)) {
-	parts := s.listParts(ranges)
+func (s *Service) findAttachedKey(search lease.Arguments, ranges []keyspace.Range, deadline time.Duration, done func(isFound bool, err error)) {
+	id, parts := search.ID, s.listParts(ranges)
 	var isFound atomic.Bool
 	var missCount atomic.Int64
 	var failure atomic.Pointer[cutlinev1.Error]
@@ -91,7 +95,7 @@ func (s *Service) findAttachedKey(id int64, ranges []keyspace.Range, deadline ti
 			hasKey = true
 			return errKeyFound
 		}
-		s.visitRanges(id, []keyspace.Range{part}, deadline, endSearch, func(err error) {
+		s.visitRanges(search, []keyspace.Range{part}, deadline, endSearch, func(err error) {
 			if hasKey {
 				if !isFound.Swap(true) {
 					arguments := lease.Arguments{ID: id, Action: lease.ActionConfirmKey, IsAdministrator: true}

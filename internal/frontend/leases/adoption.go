@@ -6,11 +6,12 @@ import (
 )
 
 // No cell has recorded a lock that was acquired before directory.FeatureLevelStrictApply. The first later write with its
-// fence does that. The lease does not know its first key, so its oldest key in each cell counts as a lock.
+// fence does that. The lease does not know its first key, so its oldest key in each cell counts as a lock. From
+// directory.FeatureLevelExtendedState on, verifyToken replaces this.
 
 // needsAdoption takes the results of t.uses, the first of which is that of the fence.
 func (t *leasedTxn) needsAdoption(results []*cutlinev1.Result) bool {
-	if !t.confirmsHolders() || t.request.FenceLease == 0 || results[0].Error != nil {
+	if !t.confirmsHolders() || t.tracksLocks() || t.request.FenceLease == 0 || results[0].Error != nil {
 		return false
 	}
 	stored := lease.Decode(results[0].Row.GetValue())
@@ -24,7 +25,7 @@ func (t *leasedTxn) adoptLock(row *cutlinev1.Row) {
 	failAdoption := func(_ int64, err error) { t.failTxn(convertCheckError(cutlinev1.ConvertError(err))) }
 	r := &release{service: s, recoveryVersion: t.cluster.GetLeaseRecoveryVersion(), deadline: t.deadline, done: failAdoption}
 	r.sendRound(stored.ListRanges(), lease.Arguments{ID: id, Action: lease.ActionAdoptLock, LockRevision: row.CreateRevision}, func() {
-		s.findAttachedKey(id, stored.ListRanges(), t.deadline, func(isFound bool, err error) {
+		s.findAttachedKey(lease.Arguments{ID: id}, stored.ListRanges(), t.deadline, func(isFound bool, err error) {
 			if err != nil {
 				failAdoption(0, err)
 				return

@@ -67,19 +67,19 @@ func (s *Service) VisitLeaseKeys(
 			done(found, nil)
 		default:
 			stored := lease.Decode(result.Rows[0].Value)
-			s.visitRanges(id, s.listParts(stored.ListRanges()), deadline, visitKey, func(err error) { done(found, err) })
+			s.visitRanges(lease.Arguments{ID: id}, s.listParts(stored.ListRanges()), deadline, visitKey, func(err error) { done(found, err) })
 		}
 	})
 }
 
 func (s *Service) visitRanges(
-	id int64, ranges []keyspace.Range, deadline time.Duration, visitKey func([]byte) *cutlinev1.Error, done func(error),
+	arguments lease.Arguments, ranges []keyspace.Range, deadline time.Duration, visitKey func([]byte) *cutlinev1.Error, done func(error),
 ) {
 	if len(ranges) == 0 {
 		done(nil)
 		return
 	}
-	arguments := lease.Arguments{ID: id, End: ranges[0].End}
+	arguments.End = ranges[0].End
 	operation := s.newOperation(cutlinev1.OperationReadLeaseKeys, ranges[0].Start, &arguments, deadline)
 	s.executeOperation(operation, func(result *cutlinev1.Result) {
 		failure := result.Error
@@ -94,7 +94,7 @@ func (s *Service) visitRanges(
 		if len(result.NextKey) == 0 {
 			ranges = ranges[1:]
 		}
-		s.visitRanges(id, ranges, deadline, visitKey, done)
+		s.visitRanges(arguments, ranges, deadline, visitKey, done)
 	})
 }
 

@@ -32,8 +32,10 @@ type leasedTxn struct {
 	// fenceLockRevision is the lease.Lease.LockRevision of the fence at the check that has set hasCheckedFence.
 	fenceLockRevision int64
 	hasCheckedFence   bool
-	// hasChosenFenceID is the lease.Lease.HasChosenID of the fence.
-	hasChosenFenceID bool
+	// fenceHint is added to the error of a fenced write.
+	fenceHint string
+	// isTokenTracked is set once a cell is known to track the acquisition of the token, and isTokenUnknown once none can.
+	isTokenTracked, isTokenUnknown bool
 	// lostLeaseIDs are the leases that the cell of their lock has not confirmed.
 	lostLeaseIDs []int64
 	done         func(*cutlinev1.Result)
@@ -93,6 +95,11 @@ func (t *leasedTxn) checkLeases(afterRevision int64) {
 		if use.IsFence && t.confirmsHolders() {
 			use.Action = lease.ActionCheckFence
 		}
+		use.TracksLocks = t.tracksLocks() || use.HasUntrackedKey
+		use.IsAcquisition = use.TracksLocks && !use.IsFence && t.request.ComparesKey(use.Key)
+		if use.IsFence && use.TracksLocks {
+			use.TokenRevision = t.fenceRevision
+		}
 		attachment := t.service.newOperation(cutlinev1.OperationAttachToLease, lease.BuildKey(use.ID), &use, t.deadline)
 		attachment.Principal = t.getRequiredOwner(&use)
 		attachment.AfterRevision = afterRevision
@@ -105,6 +112,8 @@ func (t *leasedTxn) checkLeases(afterRevision int64) {
 			t.confirmHolder(id, lockKey)
 		} else if t.needsAdoption(results) {
 			t.adoptLock(results[0].Row)
+		} else if t.needsVerification(results) {
+			t.verifyToken(results[0])
 		} else if failure := t.setLeaseChecks(results); failure != nil {
 			t.failTxn(failure)
 		} else {
@@ -154,10 +163,16 @@ func (t *leasedTxn) acceptFence(row *cutlinev1.Row) bool {
 	if !t.hasCheckedFence {
 		t.fenceLockRevision = stored.LockRevision
 	}
-	t.hasChosenFenceID = stored.HasChosenID
+	if stored.HasChosenID {
+		t.fenceHint = chosenIDHint
+	}
+	return t.hasKeptLocks(&stored, row) && stored.LockRevision == t.fenceLockRevision && t.acceptToken(&stored, row.GetCreateRevision())
+}
+
+// hasKeptLocks reports whether stored, the lease in row, is known to have lost no lock since the acquisition of the token.
+func (t *leasedTxn) hasKeptLocks(stored *lease.Lease, row *cutlinev1.Row) bool {
 	isEarlierToken := t.fenceRevision != 0 && t.fenceRevision < stored.AcquisitionRevision
-	return !stored.HasLostLock && !stored.HasChosenID && !isEarlierToken && stored.LockRevision == t.fenceLockRevision &&
-		!mayHaveLostLock(t.cluster, row)
+	return !stored.HasLostLock && !stored.HasChosenID && !isEarlierToken && !mayHaveLostLock(t.cluster, row)
 }
 
 // convertCheckError returns the error of a transaction that was not sent. A revision in it would tell
@@ -190,10 +205,11 @@ func (t *leasedTxn) sendTxn() {
 	attempt.Value, _ = t.request.MarshalVT() // It has no failing path.
 	attempt.TimeoutMs = t.service.getTimeoutMs(t.deadline)
 	t.service.executeOperation(attempt, func(result *cutlinev1.Result) {
+		untrackedID := cell.FindLeaseOfUntrackedKey(result.Error)
 		switch formerHolder, lockKey := cell.FindFormerHolder(result.Error); {
-		case formerHolder == 0 && !cell.IsStaleLeaseCheck(result.Error):
-			if t.hasChosenFenceID && result.Error.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED {
-				result.Error.Message += "; a lease whose ID the caller chose is never a valid fence"
+		case formerHolder == 0 && untrackedID == 0 && !cell.IsStaleLeaseCheck(result.Error):
+			if result.Error.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED {
+				result.Error.Message += t.fenceHint
 			}
 			t.restoreFences(result)
 		case t.checkCount >= maxCheckCount:
@@ -201,6 +217,7 @@ func (t *leasedTxn) sendTxn() {
 		case formerHolder != 0:
 			t.takeLock(formerHolder, lockKey, result.Revision)
 		default:
+			t.recordUntrackedKey(untrackedID)
 			t.checkLeases(result.Revision)
 		}
 	})

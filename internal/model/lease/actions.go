@@ -31,7 +31,7 @@ const (
 	// ActionConfirmKey is an attachment that records no key, and sets Lease.HasAttachedKey.
 	ActionConfirmKey
 
-	// The remaining actions need directory.FeatureLevelCheckedState.
+	// The next four actions need directory.FeatureLevelCheckedState.
 
 	// ActionCheckFence is the default attachment for a fence, but leaves Lease.HasLostLock and Lease.HasChosenID to its sender.
 	ActionCheckFence
@@ -44,7 +44,15 @@ const (
 	// it deletes no key, and records the oldest key of the lease in the cell as a lock. As an attachment, it records no key, and sets
 	// Lease.FirstKeyRevision. Arguments.LockRevision is the revision of the grant.
 	ActionAdoptLock
+
+	// ActionVerifyToken needs directory.FeatureLevelExtendedState. It is a release that deletes no key, and tracks the keys that
+	// Arguments.ID has written at Arguments.TokenRevision as locks. Its counter is TokenVerified if the token names a tracked lock.
+	// Arguments.LockRevision is a revision at which the lease was live and had lost no lock.
+	ActionVerifyToken
 )
+
+// TokenVerified is the counter of a successful ActionVerifyToken.
+const TokenVerified = 1
 
 // The results of ActionConfirmHolder that are no revision.
 const (
@@ -67,12 +75,19 @@ func (l *Lease) ApplyAction(arguments *Arguments) (hasChanged bool) {
 	case arguments.Action == ActionRestoreFence && l.HasLostLock && isSameLock && !isOutdated:
 		l.HasLostLock, l.LockRevision = false, arguments.LockRevision
 		l.AcquisitionRevision = max(l.AcquisitionRevision, arguments.AcquisitionRevision)
+		// A cancelled takeover confirms an acquisition that precedes it.
+		if l.AcquisitionRevision > l.FirstLossRevision {
+			l.HasOnlyTrackedAcquisition, l.FirstLossRevision = false, 0
+		}
 	case arguments.Action == ActionInvalidateFence && !isOutdated:
 		l.LockKey = arguments.Key
 		if l.HasLostLock && !isSameLock {
 			l.LockKey = nil
 		}
 		l.HasLostLock, l.LockRevision = true, arguments.LockRevision
+		if l.HasOnlyTrackedAcquisition && (l.FirstLossRevision == 0 || arguments.LockRevision < l.FirstLossRevision) {
+			l.FirstLossRevision = arguments.LockRevision
+		}
 	default:
 		return false
 	}

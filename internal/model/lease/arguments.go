@@ -49,9 +49,33 @@ type Arguments struct {
 	HasChosenID bool
 	// AcquisitionRevision is the result of ActionConfirmHolder (ActionRestoreFence).
 	AcquisitionRevision int64
+
+	// The remaining fields need directory.FeatureLevelExtendedState, and are encoded only if any of them is set.
+
+	// TracksLocks enables Lease.ApplyTracking (attach), or selects only the tracked locks (read of keys).
+	TracksLocks bool
+	// IsAcquisition is set if a condition of the transaction reads Key (attach).
+	IsAcquisition bool
+	// HasUntrackedKey is set if a cell has rejected the transaction for LeaseCheck.RejectsUntrackedKey (attach).
+	HasUntrackedKey bool
+	// TokenRevision is that of the fencing token, or 0 if it has none (attach, ActionVerifyToken).
+	TokenRevision int64
+	// IsTokenVerified is set if ActionVerifyToken has succeeded for TokenRevision (attach).
+	IsTokenVerified bool
 }
 
-func (a *Arguments) hasCheckedFields() bool { return a.HasChosenID || a.AcquisitionRevision != 0 }
+func (a *Arguments) hasExtendedFields() bool {
+	return a.TracksLocks || a.IsAcquisition || a.HasUntrackedKey || a.TokenRevision != 0 || a.IsTokenVerified
+}
+
+// NeedsExtendedState reports whether a has a field that needs directory.FeatureLevelExtendedState.
+func (a *Arguments) NeedsExtendedState() bool {
+	return a.hasExtendedFields() || a.Action >= ActionVerifyToken
+}
+
+func (a *Arguments) hasCheckedFields() bool {
+	return a.HasChosenID || a.AcquisitionRevision != 0 || a.hasExtendedFields()
+}
 
 // NeedsCheckedState reports whether a has a field that needs directory.FeatureLevelCheckedState.
 func (a *Arguments) NeedsCheckedState() bool {
@@ -89,6 +113,11 @@ func (a *Arguments) Encode() []byte {
 	if a.hasCheckedFields() {
 		buffer = codec.AppendInt(codec.AppendBool(buffer, a.HasChosenID), a.AcquisitionRevision)
 	}
+	if a.hasExtendedFields() {
+		buffer = codec.AppendBool(codec.AppendBool(buffer, a.TracksLocks), a.HasUntrackedKey)
+		buffer = codec.AppendBool(codec.AppendInt(buffer, a.TokenRevision), a.IsTokenVerified)
+		buffer = codec.AppendBool(buffer, a.IsAcquisition)
+	}
 	return buffer
 }
 
@@ -118,6 +147,11 @@ func DecodeArguments(encoded []byte) (Arguments, error) {
 	}
 	if reader.HasMore() {
 		decoded.HasChosenID, decoded.AcquisitionRevision = reader.ReadBool(), reader.ReadInt()
+	}
+	if reader.HasMore() {
+		decoded.TracksLocks, decoded.HasUntrackedKey = reader.ReadBool(), reader.ReadBool()
+		decoded.TokenRevision, decoded.IsTokenVerified = reader.ReadInt(), reader.ReadBool()
+		decoded.IsAcquisition = reader.ReadBool()
 	}
 	return decoded, reader.Finish()
 }

@@ -107,10 +107,23 @@ type Lease struct {
 	LockRevision int64
 	// AcquisitionRevision is that of the last acquisition that the cell of the lock has confirmed, or 0.
 	AcquisitionRevision int64
-	// HasAttachedKey is set once a node has seen a key of the lease. No later key is its first one.
+	// HasAttachedKey is set once a node has seen a key of the lease, or its lock if HasOnlyTrackedAcquisition is set. No later key is its first one.
 	HasAttachedKey bool
 	// FirstKeyRevision is the revision at which the first range was recorded, or 0 if that is unknown.
 	FirstKeyRevision int64
+
+	// The next four fields are zero below directory.FeatureLevelExtendedState.
+
+	// HasOnlyTrackedAcquisition is set while every token of the lease can only name a lock that a cell tracks, and its first tenure.
+	HasOnlyTrackedAcquisition bool
+	// FirstLossRevision is the lowest LockRevision of a loss while HasOnlyTrackedAcquisition is set, or 0.
+	FirstLossRevision int64
+	// acquiredKeyHash is that of the key of all attempted acquisitions while HasOnlyTrackedAcquisition is set. It is 0 before the first,
+	// and severalKeysHash if their keys differ.
+	acquiredKeyHash uint64
+	// VerifiedRevisions are those of the last tokens that are known to name a tracked lock.
+	VerifiedRevisions []int64
+
 	// encodedRanges holds the result of ListRanges, which a renewal need not decode.
 	encodedRanges []byte
 }
@@ -128,6 +141,10 @@ const (
 	chosenIDFlag
 	// acquisitionFlag announces AcquisitionRevision.
 	acquisitionFlag
+	// trackedAcquisitionFlag announces FirstLossRevision and acquiredKeyHash.
+	trackedAcquisitionFlag
+	// verifiedRevisionsFlag announces VerifiedRevisions.
+	verifiedRevisionsFlag
 )
 
 func (l *Lease) encodeFlags() (flags uint64) {
@@ -155,6 +172,12 @@ func (l *Lease) encodeFlags() (flags uint64) {
 	if l.AcquisitionRevision != 0 {
 		flags |= acquisitionFlag
 	}
+	if l.HasOnlyTrackedAcquisition {
+		flags |= trackedAcquisitionFlag
+	}
+	if len(l.VerifiedRevisions) > 0 {
+		flags |= verifiedRevisionsFlag
+	}
 	return flags
 }
 
@@ -174,6 +197,15 @@ func (l *Lease) AppendEncoding(buffer []byte) []byte {
 	}
 	if l.AcquisitionRevision != 0 {
 		buffer = codec.AppendInt(buffer, l.AcquisitionRevision)
+	}
+	if l.HasOnlyTrackedAcquisition {
+		buffer = codec.AppendUint(codec.AppendInt(buffer, l.FirstLossRevision), l.acquiredKeyHash)
+	}
+	if len(l.VerifiedRevisions) > 0 {
+		buffer = codec.AppendUint(buffer, uint64(len(l.VerifiedRevisions)))
+		for _, revision := range l.VerifiedRevisions {
+			buffer = codec.AppendInt(buffer, revision)
+		}
 	}
 	return append(buffer, l.encodedRanges...)
 }
@@ -200,6 +232,14 @@ func Decode(value []byte) Lease {
 	}
 	if flags&acquisitionFlag != 0 {
 		decoded.AcquisitionRevision = reader.ReadInt()
+	}
+	if flags&trackedAcquisitionFlag != 0 {
+		decoded.HasOnlyTrackedAcquisition, decoded.FirstLossRevision, decoded.acquiredKeyHash = true, reader.ReadInt(), reader.ReadUint()
+	}
+	if flags&verifiedRevisionsFlag != 0 {
+		for range reader.ReadCount() {
+			decoded.VerifiedRevisions = append(decoded.VerifiedRevisions, reader.ReadInt())
+		}
 	}
 	decoded.HasAttachedKey, decoded.HasChosenID = flags&attachedKeyFlag != 0, flags&chosenIDFlag != 0
 	decoded.encodedRanges = reader.ReadRest()

@@ -36,11 +36,13 @@ type Client struct {
 	highestRevision int64
 	// library, if set, executes the operations on keys.
 	library *GoClient
+	// tokenRevisions holds, by lease, the value of cutlinev1.FenceRevisionHeader in the writes with its fence.
+	tokenRevisions map[int64]int64
 }
 
 // NewClient returns a client that sends each attempt to a random one of nodes.
 func (c *Cluster) NewClient(name string, nodes ...*Node) *Client {
-	return &Client{name: name, cluster: c, nodes: nodes, random: c.Scheduler.NewRandom()}
+	return &Client{name: name, cluster: c, nodes: nodes, random: c.Scheduler.NewRandom(), tokenRevisions: map[int64]int64{}}
 }
 
 // Await runs the cluster until the request that start sends is done, and returns its record.
@@ -82,7 +84,9 @@ func (c *Client) startAttempt(operation *cutlinev1.Operation, attemptCount int, 
 	target := chooseElement(c.random, c.nodes)
 	Request(target, attemptTimeout, func(running *node.Node, respond func(*cutlinev1.Result, error)) {
 		if leases.NeedsLeaseChecks(operation) {
-			running.Leases.ExecuteTxn(proto.CloneOf(operation), 0, func(result *cutlinev1.Result) { respond(result, nil) })
+			request, _ := operation.DecodeTxn()
+			fenceRevision := c.tokenRevisions[request.FenceLease]
+			running.Leases.ExecuteTxn(proto.CloneOf(operation), fenceRevision, func(result *cutlinev1.Result) { respond(result, nil) })
 			return
 		}
 		target.selectExecute(running)([]*cutlinev1.Operation{proto.CloneOf(operation)}, func(result *cutlinev1.Result) { respond(result.CloneVT(), nil) })

@@ -7,6 +7,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/frontend/leases"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/node"
@@ -133,6 +134,7 @@ func (s *leaseStore) checkLeaseOfPut(put *cutlinev1.PutRequest) (*cutlinev1.Oper
 	arguments := lease.Arguments{ID: cmp.Or(put.Lease, put.FenceLease), Key: put.Key, IsFence: put.FenceLease != 0}
 	if running := s.nodes[0].GetRunning(); running != nil {
 		arguments.RecoveryVersion = running.GetDirectory().GetLeaseRecoveryVersion()
+		arguments.TracksLocks = running.GetDirectory().FeatureLevel >= directory.FeatureLevelExtendedState
 	}
 	result, err := s.executeUnrecorded(&cutlinev1.Operation{
 		Type: cutlinev1.OperationAttachToLease, Key: lease.BuildKey(arguments.ID), Value: arguments.Encode(),

@@ -75,7 +75,7 @@ func TestSecondKeyIsNoLockDuringPartition(t *testing.T) {
 				if isLockReachable {
 					lock = "z-lock"
 				}
-				s.requireSuccess(store.acquireLock(lock, holder))
+				s.requireSuccess(store.acquireToken(lock, holder))
 				store.requirePut(formatLeasedKey(s.cell, "fenced"), &cutlinev1.PutRequest{FenceLease: holder})
 				s.partitionNodes(s.ListRegionNodes(1)...)
 				err := store.acquireLock(key, holder)
@@ -101,8 +101,7 @@ func TestAcquisitionWithSecondKeyHasOnlyValidFence(t *testing.T) {
 			holder, waiter = waiter, holder
 			request := buildAcquisition(lock, holder)
 			request.Success = append(buildAcquisition(lock+"owner", holder).Success, request.Success...)
-			_, err := store.executeUnrecorded(s.buildTxnOperation(request))
-			s.requireSuccess(err)
+			s.requireSuccess(store.executeAcquisition(request, holder))
 			s.requireOnlyHolder(store, holder, waiter, delayed)
 		}
 	})
@@ -142,8 +141,7 @@ func TestEveryConditionalPutAcquiresLock(t *testing.T) {
 				s.declareKeyGroup(lock)
 				var delayed *cutlinev1.Operation
 				for round := range 4 {
-					_, err := store.executeUnrecorded(s.buildTxnOperation(buildRequest(store, lock, holder)))
-					s.requireSuccess(err)
+					s.requireSuccess(store.executeAcquisition(buildRequest(store, lock, holder), holder))
 					if delayed != nil {
 						s.requireOnlyHolder(store, holder, waiter, delayed)
 					}
@@ -160,7 +158,7 @@ func TestInterruptedOverwriteKeepsFenceOfHolderValid(t *testing.T) {
 	runSeeds(t, newClockOptions(2), func(s *scenario) {
 		store, lock := s.newRegionalLeaseStore(0), formatLeasedKey(s.Initial.Cells[0], "lock")
 		holder, other := store.requireLease(time.Hour), store.requireLease(time.Hour)
-		s.requireSuccess(store.acquireLock(lock, holder))
+		s.requireSuccess(store.acquireToken(lock, holder))
 		key := formatLeasedKey(s.cell, "fenced")
 		store.requirePut(key, &cutlinev1.PutRequest{FenceLease: holder})
 		s.partitionNodes(s.ListRegionNodes(1)...)
@@ -214,7 +212,7 @@ func TestWinnerOfCompareAndSwapHasValidFence(t *testing.T) {
 
 // runAfterUpgrade calls check with a lock that holder has acquired and used at the level of 7bd288b.
 func runAfterUpgrade(t *testing.T, check func(s *scenario, store *leaseStore, lock string, holder int64)) {
-	runAfterUpgradeFrom(t, directory.FeatureLevelLeases, (*leaseStore).acquireLock, check)
+	runAfterUpgradeFrom(t, directory.FeatureLevelLeases, (*leaseStore).acquireToken, check)
 }
 
 func runAfterUpgradeFrom(
@@ -260,31 +258,4 @@ func TestLockFromBeforeUpgradeFencesItsHolder(t *testing.T) {
 			})
 		})
 	}
-}
-
-// The lock is deleted before the first fenced write after the upgrade, so the second key passes for it.
-func TestKnownBugSecondKeyHidesLossOfLockFromBeforeUpgrade(t *testing.T) {
-	runAfterUpgrade(t, func(s *scenario, store *leaseStore, lock string, holder int64) {
-		store.requirePut(formatLeasedKey(s.cell, "second"), &cutlinev1.PutRequest{Lease: holder})
-		store.deleteLockKey(lock)
-		s.requireSuccess(store.acquireLock(lock, store.requireLease(time.Hour)))
-		store.requirePut(formatLeasedKey(s.cell, "fenced"), &cutlinev1.PutRequest{FenceLease: holder})
-	})
-}
-
-// 7437957 has recorded only the locks that it created under a condition of absence.
-func TestKnownBugSwappedLockFromBeforeUpgradeIsNotTracked(t *testing.T) {
-	swapLock := func(store *leaseStore, lock string, id int64) error {
-		store.requirePut(lock, &cutlinev1.PutRequest{TtlMs: 3_600_000})
-		request := buildAcquisition(lock, id)
-		request.Conditions[0].Comparison = cutlinev1.Comparison_COMPARISON_GREATER
-		operation, _ := request.BuildOperation()
-		_, err := store.executeUnrecorded(operation)
-		return err
-	}
-	runAfterUpgradeFrom(t, directory.FeatureLevelStrictApply, swapLock, func(s *scenario, store *leaseStore, lock string, holder int64) {
-		store.deleteLockKey(lock)
-		s.requireSuccess(store.acquireLock(lock, store.requireLease(time.Hour)))
-		store.requirePut(formatLeasedKey(s.cell, "fenced"), &cutlinev1.PutRequest{FenceLease: holder})
-	})
 }

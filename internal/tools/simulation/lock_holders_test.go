@@ -14,6 +14,30 @@ func (s *leaseStore) acquireLock(key string, id int64) error {
 	return err
 }
 
+// acquireToken is acquireLock, after which the writes with the fence of id carry the revision of this acquisition.
+func (s *leaseStore) acquireToken(key string, id int64) error {
+	return s.executeAcquisition(buildAcquisition(key, id), id)
+}
+
+// executeAcquisition is acquireToken for any request that acquires a lock for the lease with id. The branch Success must run,
+// unless the branch Failure has operations.
+func (s *leaseStore) executeAcquisition(request *cutlinev1.TxnRequest, id int64) error {
+	operation, failure := request.BuildOperation()
+	if failure != nil {
+		return failure
+	}
+	result, err := s.executeUnrecorded(operation)
+	if err != nil {
+		return err
+	}
+	response, err := result.DecodeTxn()
+	if err == nil && !response.Succeeded && len(request.Failure) == 0 {
+		return cutlinev1.NewRevisionMismatchError(operation.Key, 0, result.Revision)
+	}
+	s.tokenRevisions[id] = result.Revision
+	return err
+}
+
 // delayFencedPut returns a put that has passed the check of its fence.
 func (s *leaseStore) delayFencedPut(key string, id int64) *cutlinev1.Operation {
 	delayed, err := s.checkLeaseOfPut(&cutlinev1.PutRequest{Key: []byte(key), FenceLease: id})
@@ -157,7 +181,7 @@ func TestLossOfSecondKeyKeepsFenceValid(t *testing.T) {
 	runSeeds(t, newClockOptions(2), func(s *scenario) {
 		store := s.newLeaseStore(s.ListRegionNodes(0)...)
 		holder, key := store.requireLease(time.Hour), formatLeasedKey(s.Initial.Cells[0], "second")
-		s.requireSuccess(store.acquireLock(formatLeasedKey(s.cell, "lock"), holder))
+		s.requireSuccess(store.acquireToken(formatLeasedKey(s.cell, "lock"), holder))
 		s.requireSuccess(store.acquireLock(key, holder))
 		store.deleteLockKey(key)
 		s.requireSuccess(store.acquireLock(key, store.requireLease(time.Hour)))
@@ -175,7 +199,7 @@ func TestReacquiredLockHasValidFence(t *testing.T) {
 			delayed := store.delayFencedPut(formatLeasedKey(s.Initial.Cells[0], fmt.Sprint("fenced", round)), holder)
 			store.deleteLockKey(lock)
 			holder, waiter = waiter, holder
-			s.requireSuccess(store.acquireLock(lock, holder))
+			s.requireSuccess(store.acquireToken(lock, holder))
 			s.requireOnlyHolder(store, holder, waiter, delayed)
 		}
 	})
@@ -194,9 +218,14 @@ func TestWinnerOfConcurrentAcquisitionsHasOnlyValidFence(t *testing.T) {
 			store.deleteLockKey(lock)
 			takeover, _ := (&cutlinev1.PutRequest{Key: []byte(lock), Lease: waiter, IfRevision: new(int64(0))}).BuildTxn().BuildOperation()
 			store.prepareOperation(takeover)
-			store.startAttempt(takeover, 1, func(*cutlinev1.Result) {})
+			contender := waiter
+			store.startAttempt(takeover, 1, func(result *cutlinev1.Result) {
+				if response, err := result.DecodeTxn(); err == nil && response.Succeeded {
+					store.tokenRevisions[contender] = result.Revision
+				}
+			})
 			s.Scheduler.RunFor(time.Duration(round) * 10 * time.Millisecond)
-			err := store.acquireLock(lock, holder)
+			err := store.acquireToken(lock, holder)
 			s.Scheduler.RunFor(time.Second)
 			if err == nil {
 				store.requirePut(string(delayed.Key), &cutlinev1.PutRequest{FenceLease: holder})

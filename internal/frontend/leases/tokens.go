@@ -1,0 +1,113 @@
+package leases
+
+import (
+	"sync"
+	"sync/atomic"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/lease"
+)
+
+// A fence is accepted only if a cell tracks the acquisition that its token names, so that the next holder fences it. The lease
+// knows that for most tokens. For the others, the first write asks the cells of the lease.
+
+const (
+	ambiguousTokenHint = "; the lease has acquired several keys, or one twice, or is from before an upgrade, so its fence needs " +
+		"the revision of the acquisition, in FencingToken.Revision or the header " + cutlinev1.FenceRevisionHeader
+	unknownTokenHint = "; the token names no lock that the lease is known to hold"
+	chosenIDHint     = "; a lease whose ID the caller chose is never a valid fence"
+)
+
+func (t *leasedTxn) tracksLocks() bool {
+	return t.cluster.FeatureLevel >= directory.FeatureLevelExtendedState
+}
+
+// needsVerification takes the results of t.uses, the first of which is that of the fence.
+func (t *leasedTxn) needsVerification(results []*cutlinev1.Result) bool {
+	if !t.tracksLocks() || t.request.FenceLease == 0 || results[0].Error != nil || t.isTokenTracked || t.isTokenUnknown {
+		return false
+	}
+	stored := lease.Decode(results[0].Row.GetValue())
+	return t.hasKeptLocks(&stored, results[0].Row) && stored.ClassifyToken(t.fenceRevision, results[0].Row.GetCreateRevision()) == lease.TokenUnverified
+}
+
+// acceptToken reports whether a cell tracks the acquisition that the token names. A later acquisition does not change that.
+func (t *leasedTxn) acceptToken(stored *lease.Lease, grantRevision int64) bool {
+	status := stored.ClassifyToken(t.fenceRevision, grantRevision)
+	t.isTokenTracked = t.isTokenTracked || !t.tracksLocks() || status == lease.TokenTracked
+	switch {
+	case t.isTokenTracked:
+	case status == lease.TokenAmbiguous:
+		t.fenceHint = ambiguousTokenHint
+	default:
+		t.fenceHint = unknownTokenHint
+	}
+	return t.isTokenTracked
+}
+
+// verifyToken asks all cells of the lease in check concurrently, and then checks all leases again. It fails only if one is
+// unavailable and no other has the lock.
+func (t *leasedTxn) verifyToken(check *cutlinev1.Result) {
+	stored := lease.Decode(check.Row.GetValue())
+	arguments := lease.Arguments{
+		ID: t.request.FenceLease, Action: lease.ActionVerifyToken, TokenRevision: t.fenceRevision, LockRevision: check.Revision,
+		RecoveryVersion: t.cluster.GetLeaseRecoveryVersion(),
+	}
+	parts := t.service.listParts(stored.ListRanges())
+	var once sync.Once
+	var missCount atomic.Int64
+	var failure atomic.Pointer[cutlinev1.Error]
+	for _, part := range parts {
+		t.verifyTokenInPart(arguments, part, func(result *cutlinev1.Result) {
+			if result.Error != nil {
+				failure.Store(result.Error)
+			}
+			if result.Counter == lease.TokenVerified {
+				once.Do(func() {
+					t.uses[0].IsTokenVerified, t.isTokenTracked = true, true
+					t.checkLeases(0)
+				})
+			} else if missCount.Add(1) == int64(len(parts)) {
+				t.handleUnverifiedToken(failure.Load())
+			}
+		})
+	}
+}
+
+// verifyTokenInPart follows the cells of part. It reads only immutable fields of t, because it may outlast the call.
+func (t *leasedTxn) verifyTokenInPart(arguments lease.Arguments, part keyspace.Range, done func(*cutlinev1.Result)) {
+	arguments.End = part.End
+	operation := t.service.newOperation(cutlinev1.OperationReleaseKeys, part.Start, &arguments, t.deadline)
+	t.service.executeOperation(operation, func(result *cutlinev1.Result) {
+		if result.Error == nil && len(result.NextKey) > 0 {
+			t.verifyTokenInPart(arguments, keyspace.Range{Start: result.NextKey, End: part.End}, done)
+		} else {
+			done(result)
+		}
+	})
+}
+
+// handleUnverifiedToken takes the failure of a cell, or nil if all have answered.
+func (t *leasedTxn) handleUnverifiedToken(failure *cutlinev1.Error) {
+	switch {
+	case failure == nil:
+		t.isTokenUnknown = true
+		t.checkLeases(0)
+	case cell.IsStaleLeaseCheck(failure) && t.checkCount < maxCheckCount:
+		t.checkLeases(failure.Revision)
+	default:
+		t.failTxn(convertCheckError(failure))
+	}
+}
+
+// recordUntrackedKey makes the next checks tell the lease with id of an untracked acquisition.
+func (t *leasedTxn) recordUntrackedKey(id int64) {
+	for index := range t.uses {
+		if t.uses[index].ID == id {
+			t.uses[index].HasUntrackedKey = true
+		}
+	}
+}

@@ -1,0 +1,178 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/tools/checker"
+)
+
+func (s *scenario) requireValidFence(store *leaseStore, id int64) {
+	store.requirePut(formatLeasedKey(s.cell, "fenced"), &cutlinev1.PutRequest{FenceLease: id})
+}
+
+func (s *scenario) requireInvalidFence(store *leaseStore, id int64) {
+	_, err := store.PutKey(&cutlinev1.PutRequest{Key: []byte(formatLeasedKey(s.cell, "fenced")), FenceLease: id})
+	s.require(checker.ClassifyError(err) == checker.OutcomeConditionFailed,
+		"the put with the fence %x and the token revision %d has the error %v", id, store.tokenRevisions[id], err)
+}
+
+// requireInvalidTokens checks the token of id both with and without its revision.
+func (s *scenario) requireInvalidTokens(store *leaseStore, id int64) {
+	s.requireInvalidFence(store, id)
+	s.requireInvalidFence(s.newLeaseStore(store.nodes...), id)
+}
+
+// passLockToNewLease deletes lock, and acquires it with another lease, whose fence must then be valid.
+func (s *scenario) passLockToNewLease(store *leaseStore, lock string) (successor int64) {
+	successor = store.requireLease(time.Hour)
+	store.deleteLockKey(lock)
+	s.requireSuccess(store.acquireLock(lock, successor))
+	s.requireValidFence(store, successor)
+	return successor
+}
+
+func buildJointAcquisition(id int64, locks ...string) *cutlinev1.TxnRequest {
+	request := new(cutlinev1.TxnRequest)
+	for _, lock := range locks {
+		single := buildAcquisition(lock, id)
+		request.Conditions, request.Success = append(request.Conditions, single.Conditions...), append(request.Success, single.Success...)
+	}
+	return request
+}
+
+func TestNextHolderOfSecondLockFencesFormerHolder(t *testing.T) {
+	for _, isInSameCell := range []bool{true, false} {
+		for _, writesBeforeLoss := range []bool{true, false} {
+			t.Run(fmt.Sprintf("isInSameCell=%t,writesBeforeLoss=%t", isInSameCell, writesBeforeLoss), func(t *testing.T) {
+				runSeeds(t, newClockOptions(2), func(s *scenario) {
+					store, firstCell := s.newLeaseStore(s.ListRegionNodes(0)...), s.Initial.Cells[0]
+					if isInSameCell {
+						firstCell = s.cell
+					}
+					holder, lock := store.requireLease(time.Hour), formatLeasedKey(s.cell, "second")
+					s.requireSuccess(store.acquireToken(formatLeasedKey(firstCell, "first"), holder))
+					s.requireValidFence(store, holder)
+					s.requireSuccess(store.acquireToken(lock, holder))
+					if !writesBeforeLoss {
+						s.passLockToNewLease(store, lock)
+						s.requireInvalidTokens(store, holder)
+						return
+					}
+					s.requireValidFence(store, holder)
+					delayed := store.delayFencedPut(formatLeasedKey(s.Initial.Cells[0], "delayed"), holder)
+					s.requireOnlyHolder(store, s.passLockToNewLease(store, lock), holder, delayed)
+					s.requireInvalidTokens(store, holder)
+				})
+			})
+		}
+	}
+}
+
+func TestLocksOfOneTxnFenceTheirHolderAfterSplitAndRestart(t *testing.T) {
+	runSeeds(t, newClockOptions(1), func(s *scenario) {
+		store, lock := s.newLeaseStore(s.Nodes...), formatLeasedKey(s.cell, "lock/")
+		holder := store.requireLease(time.Hour)
+		s.declareKeyGroup(lock)
+		_, err := store.executeUnrecorded(s.buildTxnOperation(buildJointAcquisition(holder, lock+"a", lock+"b")))
+		s.requireSuccess(err)
+		s.requireValidFence(store, holder)
+		s.splitAt(formatLeasedKey(s.cell, "child"), s.Nodes...)
+		s.Scheduler.RunFor(failoverTimeout)
+		restartNodes(s.Nodes...)
+		s.waitForHealth()
+		s.passLockToNewLease(store, lock+"b")
+		s.requireInvalidFence(store, holder)
+	})
+}
+
+// Neither a failed acquisition nor a conditional update of the lock is a second acquisition.
+func TestTokenWithoutRevisionIsValidUntilSecondAcquisition(t *testing.T) {
+	runSeeds(t, newClockOptions(1), func(s *scenario) {
+		store, lock, task := s.newLeaseStore(s.Nodes...), formatLeasedKey(s.cell, "lock"), formatLeasedKey(s.cell, "task")
+		holder := store.requireLease(time.Hour)
+		revision, err := store.PutKey(&cutlinev1.PutRequest{Key: []byte(lock), Lease: holder, IfRevision: new(int64(0))})
+		s.requireSuccess(err)
+		s.requireValidFence(store, holder)
+		store.requirePut(lock, &cutlinev1.PutRequest{Lease: holder, IfRevision: &revision})
+		store.requirePut(task, &cutlinev1.PutRequest{Lease: holder})
+		s.require(store.acquireLock(task, holder) != nil, "the acquisition of the existing key %q has succeeded", task)
+		store.deleteLockKey(lock)
+		s.requireSuccess(store.acquireLock(lock, holder))
+		s.requireValidFence(store, holder)
+
+		store.deleteLockKey(task)
+		store.requirePut(task, &cutlinev1.PutRequest{Lease: holder, IfRevision: new(int64(0)), FenceLease: holder})
+		s.requireInvalidFence(store, holder)
+		store.tokenRevisions[holder] = revision
+		s.requireValidFence(store, holder)
+	})
+}
+
+func TestFirstAcquisitionAfterUnconditionalKeyIsLock(t *testing.T) {
+	for _, failsFirst := range []bool{true, false} {
+		t.Run(fmt.Sprint("failsFirst=", failsFirst), func(t *testing.T) {
+			runSeeds(t, newClockOptions(1), func(s *scenario) {
+				store, lock, member := s.newLeaseStore(s.Nodes...), formatLeasedKey(s.cell, "lock"), formatLeasedKey(s.cell, "member")
+				holder := store.requireLease(time.Hour)
+				store.requirePut(member, &cutlinev1.PutRequest{Lease: holder})
+				if failsFirst {
+					s.require(store.acquireLock(member, holder) != nil, "the acquisition of the existing key %q has succeeded", member)
+				}
+				s.requireSuccess(store.acquireLock(lock, holder))
+				s.requireValidFence(store, holder)
+				s.passLockToNewLease(store, lock)
+				s.requireInvalidFence(store, holder)
+			})
+		})
+	}
+}
+
+func TestReacquiredLockRefusesTokenWithoutRevision(t *testing.T) {
+	runSeeds(t, newClockOptions(1), func(s *scenario) {
+		store, lock := s.newLeaseStore(s.Nodes...), formatLeasedKey(s.cell, "lock")
+		holder := store.requireLease(time.Hour)
+		s.requireSuccess(store.acquireLock(lock, holder))
+		s.passLockToNewLease(store, lock)
+		store.deleteLockKey(lock)
+		s.requireSuccess(store.acquireToken(lock, holder))
+		for range 2 {
+			s.requireInvalidFence(s.newLeaseStore(s.Nodes...), holder)
+			s.requireValidFence(store, holder)
+		}
+	})
+}
+
+func TestSecondKeyDoesNotHideLossOfLockFromBeforeUpgrade(t *testing.T) {
+	runAfterUpgrade(t, func(s *scenario, store *leaseStore, lock string, holder int64) {
+		store.requirePut(formatLeasedKey(s.cell, "second"), &cutlinev1.PutRequest{Lease: holder})
+		s.passLockToNewLease(store, lock)
+		s.requireInvalidTokens(store, holder)
+	})
+}
+
+// 7437957 has recorded only the locks that it created under a condition of absence.
+func TestSwappedLockFromBeforeUpgradeFencesItsHolder(t *testing.T) {
+	swapLock := func(store *leaseStore, lock string, id int64) error {
+		store.requirePut(lock, &cutlinev1.PutRequest{TtlMs: 3_600_000})
+		request := buildAcquisition(lock, id)
+		request.Conditions[0].Comparison = cutlinev1.Comparison_COMPARISON_GREATER
+		return store.executeAcquisition(request, id)
+	}
+	runAfterUpgradeFrom(t, directory.FeatureLevelStrictApply, swapLock, func(s *scenario, store *leaseStore, lock string, holder int64) {
+		s.requireValidFence(store, holder)
+		s.passLockToNewLease(store, lock)
+		s.requireInvalidTokens(store, holder)
+	})
+}
+
+func TestTrackedLockFromBeforeUpgradeAcceptsTokenWithoutRevision(t *testing.T) {
+	runAfterUpgradeFrom(t, directory.FeatureLevelStrictApply, (*leaseStore).acquireLock, func(s *scenario, store *leaseStore, _ string, holder int64) {
+		s.requireValidFence(store, holder)
+		s.requireSuccess(store.acquireLock(formatLeasedKey(s.cell, "second"), holder))
+		s.requireInvalidFence(store, holder)
+	})
+}
