@@ -45,6 +45,7 @@ func (n *Node) startRecoveryService() {
 		FeatureLevel: n.getSupportedFeatureLevel(),
 		GetDirectory: n.GetDirectory, AcceptDirectory: n.acceptDirectory, GetLatestCut: n.rootService.GetLatestCut,
 		GetSavedRecoveryVersion: n.getSavedRecoveryVersion, StorePending: n.storePendingRecovery, ListPending: n.listPendingRecoveries,
+		SetHeldPins: n.rootService.SetHeldPins,
 	})
 	n.startPendingRecoveries()
 	n.peerRecoveryVersions = make(map[directory.NodeID]uint64)

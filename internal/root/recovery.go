@@ -43,8 +43,15 @@ func (*machine) MayKeepUncommitted(proposal []byte) bool { return state.IsIndepe
 func (m *machine) BuildEpochEntries(
 	first directory.Membership, cluster *directory.Directory, uncommitted [][]byte,
 ) [][]byte {
-	return m.state.BuildEpochEntries(first, cluster, uncommitted)
+	var heldPins []state.HeldPin
+	if stored := m.service.heldPins.Load(); stored != nil {
+		heldPins = *stored
+	}
+	return m.state.BuildEpochEntries(first, cluster, heldPins, uncommitted)
 }
+
+// SetHeldPins passes the pins of the survivors to the next epoch that the local replica starts.
+func (s *Service) SetHeldPins(held []state.HeldPin) { s.heldPins.Store(&held) }
 
 // checkLostCuts returns an error if a recovery has skipped number.
 func (m *machine) checkLostCuts(number uint64) *cutlinev1.Error {

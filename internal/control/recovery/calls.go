@@ -7,6 +7,7 @@ import (
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/network/peer"
+	"github.com/muralto/cutline/internal/root/state"
 )
 
 const (
@@ -19,16 +20,19 @@ const (
 // call is a request to another node. Without any field, it asks for a nodeReport.
 type call struct {
 	GetDirectory bool `json:"get_directory,omitempty"`
+	// WithHeldPins adds HeldPins to the nodeReport.
+	WithHeldPins bool `json:"with_held_pins,omitempty"`
 	// GetSavedVersion asks for a savedVersion.
 	GetSavedVersion bool `json:"get_saved_version,omitempty"`
 	// StorePending gets a nodeReport from releases up to 7437957, which thus count as having stored it.
 	StorePending *Pending `json:"store_pending,omitempty"`
 	// StartInterval comes with StorePending, and is the interval of storedPending.StartingNodes.
 	StartInterval time.Duration `json:"start_interval,omitempty"`
-	// ReserveEpoch and StartEpoch concern the root replica. StartEpoch comes with Directory.
+	// ReserveEpoch and StartEpoch concern the root replica. StartEpoch comes with Directory and HeldPins.
 	ReserveEpoch directory.Epoch       `json:"reserve_epoch,omitempty"`
 	StartEpoch   *directory.Membership `json:"start_epoch,omitempty"`
 	Directory    []byte                `json:"directory,omitempty"`
+	HeldPins     []state.HeldPin       `json:"held_pins,omitempty"`
 	// AbandonEpoch succeeds if the root replica has not started that epoch, and makes it refuse a delayed StartEpoch.
 	AbandonEpoch directory.Epoch `json:"abandon_epoch,omitempty"`
 }
@@ -88,7 +92,12 @@ func (s *Service) serveCall(_ directory.NodeID, payload []byte, respond func([]b
 		case request.ReserveEpoch != 0 || request.StartEpoch != nil || request.AbandonEpoch != 0:
 			s.serveRootCall(&request, func(err error) { respond(nil, err) })
 		default:
-			s.buildReport(func(report *nodeReport) { respond(json.Marshal(report)) })
+			s.buildReport(func(report *nodeReport) {
+				if request.WithHeldPins {
+					report.HeldPins = state.ListHeldPins(s.config.Replicas.GetRetention())
+				}
+				respond(json.Marshal(report))
+			})
 		}
 	})
 }
@@ -126,6 +135,7 @@ func (s *Service) serveRootCall(request *call, done func(error)) {
 		return
 	}
 	s.attemptedEpoch = epoch
+	s.config.SetHeldPins(request.HeldPins)
 	s.config.Clock.PermitStartAlone()
 	s.startRootEpoch(group, *request.StartEpoch, newest, done)
 }

@@ -21,6 +21,7 @@ import (
 	"github.com/muralto/cutline/internal/platform/clock"
 	"github.com/muralto/cutline/internal/platform/executor"
 	"github.com/muralto/cutline/internal/root"
+	"github.com/muralto/cutline/internal/root/state"
 )
 
 // confirmationDelay separates the two surveys of an accepted recovery. It exceeds an election, state.MinSilence
@@ -48,6 +49,8 @@ type Config struct {
 	StorePending func(pending Pending, done func())
 	// ListPending returns the stored and received recoveries that are unresolved.
 	ListPending func() []Pending
+	// SetHeldPins is root.Service.SetHeldPins.
+	SetHeldPins func([]state.HeldPin)
 	// AcceptDirectory makes the node adopt a directory, unless it has a newer one.
 	AcceptDirectory func(*directory.Directory)
 }
@@ -168,7 +171,7 @@ func (c *command) startRoot(planned *plan, cluster *directory.Directory, deadlin
 				len(reserved), len(holders), planned.root.GetEpoch()))
 			return
 		}
-		start := &call{StartEpoch: planned.root, Directory: cluster.Encode()}
+		start := &call{StartEpoch: planned.root, Directory: cluster.Encode(), HeldPins: c.survey.mergeHeldPins()}
 		// The next command shows whether the source has started.
 		c.callNodes(directory.ListNodes(planned.root.Voters), start, func(map[directory.NodeID][]byte) {
 			c.done(planned.markStarting(), nil)

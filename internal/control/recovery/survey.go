@@ -9,6 +9,7 @@ import (
 	"github.com/muralto/cutline/internal/consensus/multiraft"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/root/state"
 )
 
 // nodeReport is the answer of one node to a survey.
@@ -20,8 +21,9 @@ type nodeReport struct {
 	// Tombstones may be newer than the directory, if a group has just moved away from the node.
 	Tombstones map[directory.GroupID]directory.Membership `json:"tombstones,omitempty"`
 	// PendingRoots holds the unresolved recoveries of the root, and IsRootAdmitted whether its replica serves despite them.
-	PendingRoots   []Pending `json:"pending_roots,omitempty"`
-	IsRootAdmitted bool      `json:"is_root_admitted,omitempty"`
+	PendingRoots   []Pending       `json:"pending_roots,omitempty"`
+	IsRootAdmitted bool            `json:"is_root_admitted,omitempty"`
+	HeldPins       []state.HeldPin `json:"held_pins,omitempty"`
 }
 
 // replicaReport describes a replica. Only a cell whose data is loaded or inspected has the fields after
@@ -113,6 +115,14 @@ func (s *survey) indexReplicas() {
 	}
 }
 
+func (s *survey) mergeHeldPins() []state.HeldPin {
+	var parts []state.HeldPin
+	for _, node := range slices.Sorted(maps.Keys(s.reports)) {
+		parts = append(parts, s.reports[node].HeldPins...)
+	}
+	return state.MergeHeldPins(parts)
+}
+
 // surveyNodes adds the present reports of all nodes to the survey, and then calls done or fails the command.
 func (c *command) surveyNodes(done func()) {
 	cluster := c.survey.cluster
@@ -123,7 +133,7 @@ func (c *command) surveyNodes(done func()) {
 			asked = append(asked, node.ID)
 		}
 	}
-	c.callNodes(asked, &call{}, func(responses map[directory.NodeID][]byte) {
+	c.callNodes(asked, &call{WithHeldPins: c.request.GetRoot() && c.request.AcceptDataLoss}, func(responses map[directory.NodeID][]byte) {
 		newestNode, newestVersion := directory.NodeID(0), cluster.Version
 		for _, node := range asked {
 			report := new(nodeReport)

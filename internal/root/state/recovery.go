@@ -33,6 +33,8 @@ type RootRecovery struct {
 	Membership directory.Membership `json:"membership"`
 	// NewestDirectory is the encoded directory with the highest version that any reachable node has.
 	NewestDirectory []byte `json:"newest_directory"`
+	// LostPins needs directory.FeatureLevelExtendedState.
+	LostPins []HeldPin `json:"lost_pins,omitempty"`
 }
 
 // recoverCells records all of recoveries, or none.
@@ -98,6 +100,7 @@ func (s *State) recoverRoot(recovery *RootRecovery) *cutlinev1.Error {
 	s.Latest = cut.New(firstNumber, s.Time, positions)
 	s.Index = firstNumber
 	s.RetentionIndex = firstNumber
+	s.restorePins(recovery.LostPins)
 	s.ArePinFloorsDue = next.FeatureLevel >= directory.FeatureLevelStrictApply
 	return nil
 }
@@ -139,12 +142,13 @@ func (s *State) mergeLostChanges(lost *directory.LostChanges) {
 
 // BuildEpochEntries returns the entries that continue s in the epoch of first. s has applied the committed entries
 // of the source, and surveyed is the newest directory of any survivor, with the feature level that the epoch needs.
+// heldPins are those of the survivors.
 //
 // Another leader may have replaced the uncommitted entries, and given their versions and IDs another meaning. Those
 // that change the directory therefore never enter the log. They count only if no survivor is ahead of s, and they
 // add no node, principal or grant. Their revocations always count.
 func (s *State) BuildEpochEntries(
-	first directory.Membership, surveyed *directory.Directory, uncommitted [][]byte,
+	first directory.Membership, surveyed *directory.Directory, heldPins []HeldPin, uncommitted [][]byte,
 ) (entries [][]byte) {
 	tentative := *s
 	for _, entry := range uncommitted {
@@ -170,6 +174,9 @@ func (s *State) BuildEpochEntries(
 	newest.FeatureLevel = max(newest.FeatureLevel, surveyed.FeatureLevel)
 	// The entry has no time, so that the first leader accounts for the outage as a gap, and nothing expires by it.
 	recovery := &RootRecovery{Membership: first, NewestDirectory: newest.Encode()}
+	if newest.FeatureLevel >= directory.FeatureLevelExtendedState {
+		recovery.LostPins = s.selectLostPins(heldPins)
+	}
 	return append(entries, EncodeChangeEntry(0, &Change{RecoverRoot: recovery}))
 }
 

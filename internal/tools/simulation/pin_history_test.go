@@ -6,6 +6,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/node"
+	"github.com/muralto/cutline/internal/tools/checker"
 )
 
 func checkPinHistory(s *scenario, gateway *Node, snapshot *cutlinev1.Snapshot) cutlinev1.ErrorCode {
@@ -60,5 +61,56 @@ func TestRecoveredRootPinsNoSnapshotOfLostPinDeletion(t *testing.T) {
 		code := checkPinHistory(s, survivors[0], kept)
 		s.require(code == cutlinev1.ErrorCode_ERROR_CODE_UNSPECIFIED, "a pin of the kept snapshot has the code %v", code)
 		s.require(survivors[0].GetRunning().GetDirectory().RootRecovery.LostThrough > deleted.GetAsOf(), "the recovery has no time")
+	})
+}
+
+// recoverRootThatMissedPin creates the pin "audit" while one root voter is down, and recovers the root from that voter.
+// It returns a survivor, and the write that the pin keeps.
+func (s *scenario) recoverRootThatMissedPin(pinAge time.Duration) (*Node, *checker.Operation) {
+	s.StopLoad()
+	rootNodes := s.ListReplicaNodes(rootID)
+	source := excludeNodes(s.ListRegionNodes(0), s.FindLeader(rootID))[0]
+	lostNodes, survivors := excludeNodes(rootNodes, source), excludeNodes(s.Nodes, rootNodes...)
+	source.Kill()
+	write := s.waitForPut(failoverTimeout, formatKey(s.cell, "key"), survivors...)
+	request := &cutlinev1.CreatePinRequest{Name: "audit", Snapshot: &cutlinev1.Snapshot{Selector: &cutlinev1.Snapshot_AsOf{AsOf: write.Revision}}}
+	_, err := awaitRequest(s, survivors[0], func(running *node.Node, respond func(*cutlinev1.Pin, error)) {
+		running.Root.CreatePin(request, attemptTimeout, respond)
+	})
+	s.requireSuccess(err)
+	s.Scheduler.RunFor(pinAge)
+	startLostNodes := cutPower(lostNodes)
+	source.Start()
+	s.RecoverGroups(newRootRecovery(), survivors...)
+	startLostNodes()
+	s.waitForHealth()
+	return survivors[0], write
+}
+
+func newMissedPinOptions() scenarioOptions {
+	options := scenarioOptions{Config: shortRetention}
+	options.RegionCount, options.CellsPerRegion, options.HasRecoveries = 2, 2, true
+	return options
+}
+
+func TestRecoveredRootKeepsPinThatSurvivorsHold(t *testing.T) {
+	runScenario(t, newMissedPinOptions(), func(s *scenario) {
+		survivor, write := s.recoverRootThatMissedPin(3 * shortRetention.Retention)
+		s.waitForCollection(s.waitForPut(failoverTimeout, formatKey(s.cell, "key"), survivor).Revision, s.ListReplicaNodes(s.cell.ID)...)
+		pin, err := awaitRequest(s, survivor, func(running *node.Node, respond func(*cutlinev1.Pin, error)) {
+			running.Root.GetPin("audit", attemptTimeout, respond)
+		})
+		s.requireSuccess(err)
+		s.require(pin.Snapshot.GetAsOf() == write.Revision, "the pin is {%v}; expected the time %d", pin, write.Revision)
+		code := checkPinHistory(s, survivor, &cutlinev1.Snapshot{Selector: &cutlinev1.Snapshot_Pin{Pin: "audit"}})
+		s.require(code == cutlinev1.ErrorCode_ERROR_CODE_UNSPECIFIED, "a read of the pin has the code %v", code)
+	})
+}
+
+func TestKnownBugRecoveredRootLosesPinWithinWindow(t *testing.T) {
+	runScenario(t, newMissedPinOptions(), func(s *scenario) {
+		survivor, _ := s.recoverRootThatMissedPin(0)
+		code := cutlinev1.ConvertError(s.getPinError("audit", survivor)).GetCode()
+		s.require(code == cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND, "the pin has the code %v, so the known bug is fixed", code)
 	})
 }

@@ -1,0 +1,104 @@
+package state
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/cut"
+	"github.com/muralto/cutline/internal/model/keyspace"
+)
+
+// The source of a recovered root may lack pins whose history the survivors still keep. Its retention would make them
+// collect that history, so the recovery creates those pins again.
+
+// maxHeldPartCount bounds the size of a survey. The pin of a cut can have another position in each cell.
+const maxHeldPartCount = 16
+
+// HeldPin is a range of a pin that a node keeps below the floor.
+type HeldPin struct {
+	Name     string         `json:"name"`
+	Keys     keyspace.Range `json:"keys"`
+	Position int64          `json:"position"`
+	// RootIndex is that of the retention of the node.
+	RootIndex uint64 `json:"root_index"`
+}
+
+// ListHeldPins returns the parts of pins that alone keep some history in retention.
+func ListHeldPins(retention *cut.Retention) (held []HeldPin) {
+	for _, pin := range retention.Pins {
+		var parts []HeldPin
+		for index, position := range pin.Positions.Values {
+			if keys := pin.Positions.GetRange(index); 0 < position && position < retention.GetFloor(keys) {
+				parts = append(parts, HeldPin{Name: pin.Name, Keys: keys, Position: position, RootIndex: retention.RootIndex})
+			}
+		}
+		held = append(held, MergeHeldPins(parts)...)
+	}
+	return held
+}
+
+// MergeHeldPins sorts parts by name, and joins adjacent ones with the same position. It omits each pin that still
+// exceeds maxHeldPartCount.
+func MergeHeldPins(parts []HeldPin) (merged []HeldPin) {
+	slices.SortFunc(parts, func(left, right HeldPin) int {
+		return cmp.Or(strings.Compare(left.Name, right.Name), cmp.Compare(left.Position, right.Position),
+			bytes.Compare(left.Keys.Start, right.Keys.Start))
+	})
+	for _, part := range parts {
+		if last := len(merged) - 1; last < 0 || !merged[last].joinPart(part) {
+			merged = append(merged, part)
+		}
+	}
+	partCounts := countParts(merged)
+	return slices.DeleteFunc(merged, func(pin HeldPin) bool { return partCounts[pin.Name] > maxHeldPartCount })
+}
+
+// joinPart extends p by next, which does not start before p, and reports whether that is possible.
+func (p *HeldPin) joinPart(next HeldPin) bool {
+	isAdjacent := p.Keys.EndsAfter(next.Keys.Start) || bytes.Equal(p.Keys.End, next.Keys.Start)
+	if p.Name != next.Name || p.Position != next.Position || !isAdjacent {
+		return false
+	}
+	if len(p.Keys.End) > 0 && next.Keys.EndsAfter(p.Keys.End) {
+		p.Keys.End = next.Keys.End
+	}
+	p.RootIndex = max(p.RootIndex, next.RootIndex)
+	return true
+}
+
+func countParts(parts []HeldPin) map[string]int {
+	counts := make(map[string]int)
+	for _, part := range parts {
+		counts[part.Name]++
+	}
+	return counts
+}
+
+// selectLostPins returns those of held that s lacks, unless s has deleted them.
+func (s *State) selectLostPins(held []HeldPin) []HeldPin {
+	return slices.DeleteFunc(slices.Clone(held), func(pin HeldPin) bool {
+		_, isFound := s.findPinIndex(pin.Name)
+		return isFound || pin.RootIndex <= s.Index
+	})
+}
+
+// restorePins adds lost as pins of times, without an expiry or a creator, which no node knows. The parts of a divided
+// pin get the suffixes #1, #2 and so on.
+func (s *State) restorePins(lost []HeldPin) {
+	partCounts, numbers := countParts(lost), make(map[string]int)
+	for _, pin := range lost {
+		name := pin.Name
+		if partCounts[pin.Name] > 1 {
+			numbers[pin.Name]++
+			suffix := fmt.Sprintf("#%d", numbers[pin.Name])
+			name = strings.ToValidUTF8(name[:min(len(name), cutlinev1.MaxPinNameBytes-len(suffix))], "") + suffix
+		}
+		if _, isFound := s.findPinIndex(name); !isFound {
+			s.storePin(Pin{Name: name, AsOf: pin.Position, Keys: pin.Keys, CreatedAt: s.Time})
+		}
+	}
+}
