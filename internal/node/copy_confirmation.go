@@ -26,7 +26,7 @@ func (d *Disk) getConfirmationName(name string) (string, error) {
 	return confirmationPrefix + hex.EncodeToString([]byte(fileIdentity)), err
 }
 
-// loadConfirmation sets isConfirmed if an earlier start on this copy has consumed a confirmation.
+// loadConfirmation sets isConfirmed if an earlier start on this copy has consumed a confirmation, and loads d.sources.
 func (d *Disk) loadConfirmation() error {
 	names, err := d.config.FS.List(d.config.Path)
 	if err != nil {
@@ -39,6 +39,8 @@ func (d *Disk) loadConfirmation() error {
 				return err
 			}
 			d.isConfirmed = d.isConfirmed || name == expectedName
+		} else if err := d.loadSource(name); err != nil {
+			return err
 		}
 	}
 	return nil

@@ -46,6 +46,7 @@ type Disk struct {
 	isRestored bool
 	// isConfirmed is set once an operator has confirmed that copy.
 	isConfirmed bool
+	sources     copySources
 	// isUpgraded selects upgradedIdentityVersion.
 	isUpgraded bool
 }

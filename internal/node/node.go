@@ -271,6 +271,8 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		Load: n.loadMachine, PlanChange: n.planChange, IsStalled: n.isStalled, IsRestored: disk.isRestored, RetainedLogBytes: tuning.RetainedLogBytes,
 		ReadSplits:          replica.ReadSplits,
 		WasRestored:         disk.identity.WasRestored,
+		RecordSource:        n.recordSource,
+		IsSourceRecorded:    disk.sources.hasSource,
 		MinAppendLimitBytes: tuning.MinAppendLimitBytes,
 		LogTargetBytes:      tuning.LogTargetBytes, MayBeSuperseded: n.mayBeSuperseded, IsRecoveryPending: n.isRecoveryPending,
 		MoveBytesPerSecond: tuning.MoveBytesPerSecond, ObserveMembership: config.ObserveMembership,

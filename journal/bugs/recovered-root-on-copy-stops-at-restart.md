@@ -1,6 +1,6 @@
 # A recovered root on an unconfirmed copy stops at the next restart of its source
 
-**Open.** **Found by** independent testing of recoveries at 22cccfe.
+**Found by** independent testing of recoveries at 22cccfe.
 
 **Symptom.** One disk is lost, and the other two nodes run on unconfirmed copies. If the source restarts after `recover --root` and before the recovery of the cells, the root has no
 leader. `CONFIRM_COPY` ends that. `status` also advised a return to the original directories, although that of the source counts as rolled back by then.
@@ -8,8 +8,10 @@ leader. `CONFIRM_COPY` ends that. `status` also advised a return to the original
 **Cause.** A source is exempt from the rule on copied majorities only until it has applied the start of its epoch. The node accepts its copy once all its groups have recovered, so
 after the restart the only voter is a majority of copies.
 
-**Fix.** Only the advice is corrected. Two simple fixes were rejected without a trial. Exempting every single voter of a later epoch would admit an outdated copy that was taken after the
-recovery. Confirming the whole copy at the start of an epoch would accept losses in cells that the operator has not recovered. A fix needs a durable record of each group whose epoch
-began on this copy, bound to its file identity like a confirmation.
+**Fix.** Before an epoch starts on an unconfirmed copy, the node records that in a file that is bound to its file identity, like a confirmation. That replica no longer counts as a copy
+in that epoch. Exempting every single voter of a later epoch would admit an outdated copy that was taken after the recovery. Confirming the whole copy at the start of an epoch would accept
+losses in cells that the operator has not recovered.
 
-**Test.** `TestKnownBugRecoveredRootOnUnconfirmedCopyStopsAtRestart`.
+**Cost.** On an unconfirmed copy, one file and three fsyncs for each recovered group.
+
+**Tests.** `TestRecoveredRootOnUnconfirmedCopyRestarts` and `TestCopyOfRecoveredCopyNeedsConfirmation`.

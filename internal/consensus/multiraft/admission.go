@@ -134,7 +134,7 @@ func (a *admission) needsFloors() bool {
 
 // isUnconfirmedCopy reports whether this replica counts as a copy in rule 5.
 func (a *admission) isUnconfirmedCopy() bool {
-	return a.isSuspect && !a.isRecovered.Load() && a.group.host.IsUnconfirmedCopy()
+	return a.isSuspect && !a.isRecovered.Load() && a.group.host.IsUnconfirmedCopy() && !a.isEpochSource()
 }
 
 // addWitness returns the record of replica, which it creates if necessary.
@@ -193,7 +193,7 @@ func (a *admission) hasRequiredReplies() bool {
 			missingCount++
 		}
 	}
-	appliesCopyRule := a.needsFloors() && !a.isNewSource()
+	appliesCopyRule := a.needsFloors() && !a.isNewSource() && !a.isEpochSource()
 	a.hasCopiedMajority.Store(appliesCopyRule && membership.HasQuorum(a.isUnconfirmedVoter))
 	mayBeCopy := func(voter directory.ReplicaID) bool { return !hasReplied(voter) || a.isUnconfirmedVoter(voter) }
 	a.excludesCopiedMajority.Store(!appliesCopyRule || !membership.IsVoter(a.group.replicaID) || !membership.HasQuorum(mayBeCopy))
@@ -212,9 +212,15 @@ func (a *admission) isNewSource() bool {
 	return membership.IsEpochStart() && membership.GetEpoch() > a.group.GetMembership().GetEpoch()
 }
 
+// isEpochSource reports whether the newest epoch has started on this copy, which therefore lacks nothing of it.
+func (a *admission) isEpochSource() bool {
+	g := a.group
+	return g.GetStartedEpoch() >= g.fence.newestEpoch && g.isRecordedSource(g.GetStartedEpoch())
+}
+
 // deferAdmission applies the second part of rule 5 to a replica that has its replies, and reports whether it must wait.
 func (a *admission) deferAdmission(now time.Duration) bool {
-	if a.isNewSource() || !a.group.host.mayNeedOriginalDirectory() {
+	if a.isNewSource() || a.isEpochSource() || !a.group.host.mayNeedOriginalDirectory() {
 		return false
 	}
 	a.deferredAt = cmp.Or(a.deferredAt, now)

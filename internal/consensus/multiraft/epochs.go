@@ -36,6 +36,10 @@ func (g *Group) StartEpoch(first directory.Membership, cluster *directory.Direct
 		if !isLoaded || !isSource || g.fence.isFenced() || g.membership.Load().GetEpoch() >= first.GetEpoch() {
 			return
 		}
+		if record := g.host.config.RecordSource; record != nil && g.host.IsUnconfirmedCopy() && !g.isRecordedSource(first.GetEpoch()) {
+			record(g.id, first.GetEpoch())
+			return
+		}
 		isDropped := func(proposal []byte) bool { return !machine.MayKeepUncommitted(proposal) }
 		proposals := machine.BuildEpochEntries(first, cluster, slices.DeleteFunc(g.listUncommitted(), isDropped))
 		if proposals == nil {
@@ -48,6 +52,12 @@ func (g *Group) StartEpoch(first directory.Membership, cluster *directory.Direct
 		term := max(first.GetEpoch().GetFirstTerm(), g.hardState.Term+1)
 		g.forceCommit(term, []raftpb.Entry{{Type: raftpb.EntryConfChangeV2, Data: change}}, proposals)
 	})
+}
+
+// isRecordedSource reports whether epoch begins on this copy of the data directory.
+func (g *Group) isRecordedSource(epoch directory.Epoch) bool {
+	check := g.host.config.IsSourceRecorded
+	return check != nil && check(g.id, epoch)
 }
 
 // ReserveEpoch durably raises the term of this replica into epoch. done runs on the loop, with false if the term

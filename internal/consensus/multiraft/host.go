@@ -61,6 +61,10 @@ type Config struct {
 	IsRestored bool
 	// WasRestored is set if the data directory was a copy at an earlier start, and has been accepted since.
 	WasRestored bool
+	// RecordSource starts to store that epoch of group begins on this copy of the data directory, and IsSourceRecorded
+	// reports whether that is durable. Both are set, or neither.
+	RecordSource     func(group directory.GroupID, epoch directory.Epoch)
+	IsSourceRecorded func(group directory.GroupID, epoch directory.Epoch) bool
 	// MayBeSuperseded, if set, reports whether a recovery may have replaced a replica that is not fenced yet.
 	MayBeSuperseded func(replica *Group, newest directory.Membership) bool
 	// IsRecoveryPending, if set, reports whether a recovery that no directory has yet may supersede epoch of group.

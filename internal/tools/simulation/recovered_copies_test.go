@@ -29,27 +29,40 @@ func TestRecoveredCellGrowsWithoutDeferredCopy(t *testing.T) {
 	})
 }
 
-func TestKnownBugRecoveredRootOnUnconfirmedCopyStopsAtRestart(t *testing.T) {
+// recoverRootFromCopies returns the source of the root. Its node and the other survivor are unconfirmed copies.
+func (s *scenario) recoverRootFromCopies() (source *Node, copies []*Node) {
+	s.StopLoad()
+	copies = s.Nodes[:2]
+	s.Nodes[2].Destroy()
+	restartOnCopies(copies...)
+	s.Scheduler.RunFor(4 * time.Second)
+	s.RecoverGroups(newRootRecovery(), copies...)
+	return s.FindLeader(directory.RootGroupID), copies
+}
+
+func TestRecoveredRootOnUnconfirmedCopyRestarts(t *testing.T) {
 	t.Parallel()
-	for _, isRestarted := range []bool{false, true} {
-		t.Run(fmt.Sprint("isRestarted=", isRestarted), func(t *testing.T) {
+	for _, delay := range []time.Duration{0, 3 * time.Second} {
+		t.Run(fmt.Sprint("delay=", delay), func(t *testing.T) {
 			runSeeds(t, recoveredCopyOptions, func(s *scenario) {
-				s.StopLoad()
-				copies := s.Nodes[:2]
-				s.Nodes[2].Destroy()
-				restartOnCopies(copies...)
-				s.Scheduler.RunFor(4 * time.Second)
-				s.RecoverGroups(newRootRecovery(), copies...)
-				s.Scheduler.RunFor(3 * time.Second)
-				if isRestarted {
-					restartNodes(s.FindLeader(directory.RootGroupID))
-				}
-				s.Scheduler.RunFor(RecoveryTimeout)
-				hasLeader := func() bool { return s.FindLeader(directory.RootGroupID) != nil }
-				s.require(hasLeader() != isRestarted, "hasLeader is %t, expected %t", hasLeader(), !isRestarted)
-				confirmCopies(copies...)
-				s.WaitUntil(RecoveryTimeout, "the root has a leader", hasLeader)
+				source, copies := s.recoverRootFromCopies()
+				s.Scheduler.RunFor(delay)
+				cutPower([]*Node{source})()
+				s.WaitUntil(RecoveryTimeout, "the root has a leader", func() bool { return s.FindLeader(directory.RootGroupID) != nil })
+				s.require(!source.GetGroup(s.cell.ID).IsAdmitted(), "the copy has admitted a cell that was not recovered")
+				s.RecoverGroups(newPrefixRecovery(""), copies...)
+				s.waitForPut(2*RecoveryTimeout, formatKey(s.cell, "key"), copies...)
 			})
 		})
 	}
+}
+
+func TestCopyOfRecoveredCopyNeedsConfirmation(t *testing.T) {
+	runSeeds(t, recoveredCopyOptions, func(s *scenario) {
+		source, copies := s.recoverRootFromCopies()
+		restartOnCopies(source)
+		s.requireNoAdmission(RecoveryTimeout, directory.RootGroupID, []*Node{source})
+		confirmCopies(copies...)
+		s.WaitUntil(RecoveryTimeout, "the root has a leader", func() bool { return s.FindLeader(directory.RootGroupID) != nil })
+	})
 }
