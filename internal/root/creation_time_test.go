@@ -31,6 +31,20 @@ func TestClusterOfFirstReleaseGetsCreationTime(t *testing.T) {
 	}
 }
 
+func TestRestoreTimeStaysBelowPinsAndNeverFalls(t *testing.T) {
+	c := startCluster(t)
+	c.reportPosition(200)
+	c.enableCheckedState()
+	snapshot := &cutlinev1.Snapshot{Selector: &cutlinev1.Snapshot_AsOf{AsOf: 70}}
+	runCall(c, codeOK, func(done func(*cutlinev1.Pin, error)) {
+		c.client.CreatePin(&cutlinev1.CreatePinRequest{Name: "audit", Snapshot: snapshot}, testTimeout, done)
+	})
+	for _, times := range []struct{ requested, expected int64 }{{60, 60}, {50, 60}, {90, 70}} {
+		runCall(c, codeOK, func(done func(uint64, error)) { c.client.RecordRestoreTime(times.requested, testTimeout, done) })
+		assertEqual(t, "RestoredAt", c.runSync(0).directory.RestoredAt, times.expected)
+	}
+}
+
 // The root does not know by how much the first write precedes the first watermark.
 func TestKnownBugCreationTimeOfFirstReleaseIsTooEarly(t *testing.T) {
 	c := startCluster(t)
