@@ -163,6 +163,10 @@ func (k *appendLink) shedLeaderships(now time.Duration) {
 	if excessBytes == 0 || now < k.loop.links.slowUntil {
 		return
 	}
+	// The successor may be overloaded too, although neither its heartbeat replies nor slowUntil show that yet.
+	if k.loop.host.config.Endpoint.GetOverloadOnset().IsActive(now) {
+		return
+	}
 	// Another leader would not reach a silent or remote peer any faster.
 	if !k.isRegional() || !k.loop.host.config.Endpoint.IsLive(k.node) {
 		return

@@ -48,6 +48,7 @@ type ownSpeed struct {
 	status atomic.Pointer[SpeedStatus]
 	// hasAnyPenalty is set while this node or a peer has a penalty.
 	hasAnyPenalty atomic.Bool
+	overloadOnset flow.OverloadOnset
 
 	// The remaining fields belong to Config.Loop.
 	demotion         flow.Demotion
@@ -66,6 +67,9 @@ func (e *Endpoint) GetSpeedStatus() SpeedStatus {
 	}
 	return SpeedStatus{}
 }
+
+// GetOverloadOnset returns the onset during which the result of GetSpeedStatus may be from before an overload.
+func (e *Endpoint) GetOverloadOnset() *flow.OverloadOnset { return &e.speed.overloadOnset }
 
 // GetLateReadAge returns the age at which a read that waits for leader goes to a second replica.
 func (e *Endpoint) GetLateReadAge(leader directory.NodeID) time.Duration {

@@ -46,28 +46,47 @@ func newMachineForValues(valueBytes int) Hardware {
 func TestFlowControlUnderOverload(t *testing.T) {
 	t.Parallel()
 	for _, sized := range []struct {
-		valueBytes      int
-		seedCount       uint64
-		maxLostFraction float64
+		valueBytes                           int
+		seedCount                            uint64
+		maxLostFraction, maxMeanLostFraction float64
 	}{
-		{128, 1, 0.1},
-		// One seed has a standard deviation of 0.02, so a mean gets a tighter bound.
-		{8 << 10, 3, 0.09},
+		{128, 1, 0.1, 0.1},
+		{8 << 10, 3, 0.1, 0.09},
 		// The control capacity is lower than the initial one, so it gets a tighter bound.
-		{256 << 10, 1, 0.05},
+		{256 << 10, 1, 0.05, 0.05},
 	} {
 		for _, loadFactor := range []float64{2, 4, 10} {
 			t.Run(fmt.Sprintf("%dB_at_%vx", sized.valueBytes, loadFactor), func(t *testing.T) {
 				reserveClusterSlot(t)
-				var lostFraction float64
+				var meanLostFraction float64
 				for index := range sized.seedCount {
 					t.Run(fmt.Sprintf("seed=%d", *firstSeed+index), func(t *testing.T) {
-						lostFraction += checkOverload(t, *firstSeed+index, sized.valueBytes, loadFactor) / float64(sized.seedCount)
+						lostFraction := checkOverload(t, *firstSeed+index, sized.valueBytes, loadFactor)
+						checkAtMost(t, "the lost fraction of the capacity", lostFraction, sized.maxLostFraction)
+						meanLostFraction += lostFraction / float64(sized.seedCount)
 					})
 				}
-				checkAtMost(t, "the lost fraction of the capacity", lostFraction, sized.maxLostFraction)
+				checkAtMost(t, "the mean lost fraction of the capacity", meanLostFraction, sized.maxMeanLostFraction)
 			})
 		}
+	}
+}
+
+func TestUniformOverloadMovesNoLeader(t *testing.T) {
+	reserveClusterSlot(t)
+	const valueBytes, seedCount = 256 << 10, 6
+	// The capacity is about 70 puts/s.
+	const normalRate, overloadRate = 25, 700
+	for seed := *firstSeed; seed < *firstSeed+seedCount; seed++ {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			c := newSeededLimitedCluster(t, seed, 3, 24, newMachineForValues(valueBytes))
+			traffic := c.StartTraffic(TrafficConfig{Rate: normalRate, ValueBytes: valueBytes, KeysPerCell: 2})
+			c.Scheduler.RunFor(2 * time.Second)
+			traffic.SetRate(overloadRate)
+			window := c.RunWindow(3 * time.Second)
+			traffic.Stop()
+			checkAtMost(t, "the number of new terms", window.TermCount, 0)
+		})
 	}
 }
 
