@@ -115,7 +115,18 @@ func TestInterruptedOperationsAreNeverTakenAsComplete(t *testing.T) {
 	source.runCommand("backup", complete).requireExitCode(t, 0)
 
 	// A partition blocks only the traffic between nodes. A backup reads from replicas directly, and must be whole.
+	arguments := []string{"backup", "--endpoints", source.ListEndpoints("r00")[0], "--as-of", fmt.Sprint(source.client.GetHighestRevision())}
+	requireWholeBackup := func() {
+		t.Helper()
+		partitioned := t.TempDir()
+		runBinary(t, append(arguments, partitioned, "--timeout", "60s")...).requireExitCode(t, 0)
+		restored := startCluster(t, devcluster.Config{})
+		restored.runCommand("restore", partitioned, "--timeout", "60s").requireExitCode(t, 0)
+		restored.requireValues(values)
+	}
 	requireNoError(t, source.Partition("r01"))
+	// This backup starts before the gateway has noticed the partition, and the next one afterwards.
+	requireWholeBackup()
 	observer, err := client.New(client.Config{Endpoints: source.ListEndpoints("r00")[:1], TLS: source.GetAdminFiles()})
 	requireNoError(t, err)
 	defer observer.Close() //nolint:errcheck // It never fails.
@@ -128,12 +139,7 @@ func TestInterruptedOperationsAreNeverTakenAsComplete(t *testing.T) {
 		}
 		return err
 	})
-	arguments := []string{"backup", "--endpoints", source.ListEndpoints("r00")[0], "--as-of", fmt.Sprint(source.client.GetHighestRevision())}
-	partitioned := t.TempDir()
-	runBinary(t, append(arguments, partitioned, "--timeout", "60s")...).requireExitCode(t, 0)
-	restored := startCluster(t, devcluster.Config{})
-	restored.runCommand("restore", partitioned, "--timeout", "60s").requireExitCode(t, 0)
-	restored.requireValues(values)
+	requireWholeBackup()
 
 	// Without region r01, a backup writes the files of r00 and then waits.
 	source.killNodes("r01-n0", "r01-n1", "r01-n2")

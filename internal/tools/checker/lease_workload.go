@@ -125,8 +125,11 @@ func (w *LeaseWorkload) runSteps(duration time.Duration, isRenewing bool) {
 			w.readKey()
 		case choice < 3:
 			w.useLease(func() error { return w.putExpiringKey(&cutlinev1.PutRequest{Lease: w.trace.Lease}) })
-		case choice < 5 && (isRenewing || w.trace.FirstEndReturn != 0):
+		case choice < 5 && isRenewing:
 			w.useLease(w.renewLease)
+		case choice < 5 && (w.trace.FirstEndReturn != 0 || w.trace.FirstFencedReturn != 0):
+			// This detects a revived lease. It keeps RenewalCall, by which the end that preceded it is judged.
+			w.useLease(func() error { return w.Store.RenewLease(w.trace.Lease) })
 		case w.trace.Token == 0:
 			w.useLease(func() error { return w.acquireLock(w.Prefixes[0] + LeaseKeyMarker + "lock") })
 		default:

@@ -243,6 +243,24 @@ func TestManyUnknownWritesAreTractable(t *testing.T) {
 	}
 }
 
+func TestEachOfManyUnknownWritesTakesEffectAtMostOnce(t *testing.T) {
+	const writeCount = 130
+	for _, effectCount := range []int{0, 64, 66, writeCount, writeCount + 1} {
+		store := newReferenceStore()
+		store.executeRequest(newIncrement("n", 1))
+		for range writeCount {
+			store.history.BeginOperation("client", newIncrement("n", 1), store.advanceClock())
+		}
+		for range effectCount {
+			store.applyRequest(newIncrement("n", 1))
+		}
+		report, isValid := store.finishAndVerify(Options{}), effectCount <= writeCount
+		if report.IsPassed() != isValid || (report.Promises[PromiseLinearizable].ViolationCount == 0) != isValid {
+			t.Errorf("with %d effects of %d unknown increments:\n%v", effectCount, writeCount, report)
+		}
+	}
+}
+
 func TestInconclusiveHistoriesFail(t *testing.T) {
 	for expectedReason, verify := range map[string]func(s *referenceStore) *Report{
 		"exceeded 1 steps": func(s *referenceStore) *Report { return s.finishAndVerify(Options{StepLimit: 1}) },

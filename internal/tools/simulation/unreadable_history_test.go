@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/muralto/cutline/internal/tools/checker"
 	"github.com/muralto/cutline/internal/tools/simulation/environment"
 )
 
@@ -14,6 +15,32 @@ func (s *scenario) failHistoryReads(owner *Node) (storePath string) {
 	storePath = path.Dir(listFiles(owner, formatGroupPath(s.cell.ID))[0].Path) + "/"
 	owner.InjectDiskFault(environment.Fault{Operations: environment.OperationRead, PathSubstring: storePath + "0"})
 	return storePath
+}
+
+// requireCollectedFiles overwrites a large value, and requires that each of members deletes most of its versions from
+// the disk. A scan cannot show that, because it expires whether or not the files are collected.
+func (s *scenario) requireCollectedFiles(members ...*Node) {
+	const valueBytes, writeCount = 32 << 10, 40
+	// A pin of the load would keep the versions between its base and its position.
+	s.StopLoad()
+	groupPath, initialBytes := formatGroupPath(s.cell.ID), make([]int64, len(members))
+	for index, member := range members {
+		initialBytes[index] = sumFileBytes(member, groupPath)
+	}
+	for range writeCount {
+		// A repair that is still running restarts its replica, which may be the leader.
+		s.WaitUntil(failoverTimeout, "a large put is acknowledged", func() bool {
+			return s.putRandomValue(formatKey(s.cell, "large"), valueBytes, s.Nodes...).Outcome == checker.OutcomeOK
+		})
+		s.Scheduler.RunFor(100 * time.Millisecond)
+	}
+	// All versions are in files by then.
+	s.Scheduler.RunFor(2 * s.config.Tuning.FlushInterval)
+	for index, member := range members {
+		s.WaitUntil(RecoveryTimeout, member.Identity.Name+" has collected the overwritten versions", func() bool {
+			return sumFileBytes(member, groupPath)-initialBytes[index] < valueBytes*writeCount/4
+		})
+	}
 }
 
 func TestUnreadableHistoryIsRepaired(t *testing.T) {
@@ -27,6 +54,7 @@ func TestUnreadableHistoryIsRepaired(t *testing.T) {
 				storePath := s.failHistoryReads(damaged)
 				s.WaitUntil(RecoveryTimeout, "the unreadable files are replaced", func() bool { return len(listFiles(damaged, storePath)) == 0 })
 				s.waitForHealth()
+				s.requireCollectedFiles(damaged)
 			})
 		})
 	}
@@ -48,5 +76,6 @@ func TestUnreadableHistoryOfAllReplicasIsKept(t *testing.T) {
 		}
 		s.waitForHealth()
 		s.requireValue(write, s.Nodes...)
+		s.requireCollectedFiles(s.Nodes...)
 	})
 }

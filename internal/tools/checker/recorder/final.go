@@ -176,14 +176,9 @@ func (w *worker) scanReplicas(ctx context.Context, keys client.Range, cut *check
 		return fmt.Errorf("the status names no replica for %q", keys.Start)
 	}
 	scanTarget := func(target snapshotTarget) (isLost bool, err error) {
-		for index, replica := range replicas {
-			if read := w.scanSnapshot(ctx, target, keys, replica, 0); read.Outcome != checker.OutcomeOK {
-				// All replicas must have a snapshot that the first one has.
-				return index == 0 && read.IsInLostInterval(),
-					fmt.Errorf("scan %q at %v on replica %s: %s", keys, target.getSnapshot(), replica, read.Error)
-			}
-		}
-		return false, nil
+		return scanOnReplicas(replicas, func(replica string) *checker.SnapshotRead {
+			return w.scanSnapshot(ctx, target, keys, replica, 0)
+		})
 	}
 	for _, target := range []snapshotTarget{{cut: cut.Number}, {asOf: cut.Watermark}} {
 		if _, err := scanTarget(target); err != nil {
@@ -198,4 +193,21 @@ func (w *worker) scanReplicas(ctx context.Context, keys client.Range, cut *check
 		}
 	}
 	return nil
+}
+
+// scanOnReplicas fails unless scan succeeds on each of replicas. isLost is set if all of them report a lost interval.
+func scanOnReplicas(replicas []string, scan func(replica string) *checker.SnapshotRead) (isLost bool, err error) {
+	isLost = true
+	for _, replica := range replicas {
+		read := scan(replica)
+		isLost = isLost && read.IsInLostInterval()
+		if read.Outcome != checker.OutcomeOK {
+			err = errors.Join(err, fmt.Errorf("scan [%q, %q) at cut %d, time %d or pin %q on replica %s: %s",
+				read.Start, read.End, read.Cut, read.AsOf, read.Pin, replica, read.Error))
+		}
+		if err != nil && !isLost {
+			break
+		}
+	}
+	return isLost, err
 }
