@@ -10,4 +10,4 @@
 
 **Cost.** If those nodes are really gone, a large read waits up to 2.5 s for one before it returns to the gateway. The client's limit of two unreachable nodes a minute bounds that.
 
-**Test.** The same test, which now waits until the gateway has noticed the partition.
+**Test.** The same test, which takes one backup at the start of the partition, and one after the gateway has noticed it.

@@ -6,7 +6,7 @@
 
 **Cause.** The test was wrong. Its workload had pinned a time between the loss of the region and the recovery, and [such a read must fail](../../docs/recovery.md#lost-intervals).
 
-**Fix.** The recorder continues with the next pin if the first replica answers with a lost interval. The failed read stays in the history, where the checker requires a reported interval
+**Fix.** The recorder continues with the next pin if every replica answers with a lost interval. The failed read stays in the history, where the checker requires a reported interval
 that contains its position. The scans at the latest cut and its watermark must still succeed.
 
-**Test.** None forces the timing of that pin.
+**Test.** `TestSnapshotIsLostOnlyIfAllReplicasAgree`. None forces the timing of that pin.
