@@ -41,6 +41,20 @@ Medians of `clientv3` on `cutline dev`, with three shared cores and one run each
 At first that wait also [delayed each resumed watch](etcd-watches-resume-one-round-trip-each.md). The headers of lease calls, which may be
 stale as in etcd, wait only while the bounds are within 50 ms.
 
-**What remains.** The clock of an unreachable node, or a step since its last pong, is unknown
-(`TestKnownBugHeaderOmitsWriteAtUnmeasuredOffset`). A cut-off cell must keep acknowledging writes at revisions from its own clock, and no other
-node learns of them. Any exact order needs a message from every cell or a sequencer for each call, so no etcd call would succeed while one cell is unreachable.
+**Steps, suspends and revisions that lead their clock** were unknown until the next pong, or for good, and a30d092 forgot a silent clock after a
+minute. A call now surveys all nodes before it starts, for their time and their highest revision, and again before it answers. Only a node that does not answer
+within 1 s is estimated, and that estimate does not expire while a cell of that node has no majority that answers. It needs `FeatureLevelExtendedState`.
+Announcing each step in advance would have saved the surveys, but a suspended node does not know of its lag. `TestSurveyCovers...` and
+`TestHeadersFollowSurveyInsteadOfEstimate` show it. The same method as above gave:
+
+| | One region, a30d092 | After | Three regions, a30d092 | After |
+| --- | --- | --- | --- | --- |
+| Put, ms | 2.6 | 2.4 | 86 | 167 |
+| Get, ms | 3.4 | 3.0 | 86 | 168 |
+| 256 callers, operations/s | 12,090 | 9,066 | 2,689 | 1,306 |
+
+A node that serves etcd calls sends up to 10,000 survey requests a second. A node that fails silently pauses the etcd calls of all regions for up to 1 s.
+
+**What remains.** A cut-off cell must keep acknowledging writes at revisions from its own clock, and no message tells the other side of a step
+(`TestKnownBugSurveyOmitsClockStepBeyondPartition`). An exact order would fail every etcd call on both sides for as long as any cell is unreachable, which contradicts the promise that
+a cell with a majority accepts writes. The headers of lease calls stay estimated, because a survey would let a dying node delay the renewals of all holders.

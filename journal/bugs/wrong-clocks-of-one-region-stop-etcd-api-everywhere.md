@@ -20,6 +20,6 @@ must happen, whatever the number of regions:
 | The other regions adopt its time | One wrong region would move the revisions of all for good. |
 | Each call asks that region whether it has acknowledged a write | It helps only while the region is idle. Not built. |
 
-One node that is ahead has the same effect until it steps back. A ping does not show whether it has led a cell meanwhile, so its clock counts too.
+A single node [no longer has that effect](wrong-clock-of-one-node-fails-etcd-calls.md), unless it has assigned revisions that are ahead.
 
 **Test.** `peer.TestKnownBugLeadOfOneRegionExceedsCommitWaitOfEtcdAPI`. `TestTimeBoundsCoverWriteOfRegionThatIsFarAhead` shows the order.

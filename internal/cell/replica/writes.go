@@ -213,10 +213,21 @@ func (q *writeQueue) getOldestWaiter() *waiter {
 	return &q.waiters[q.finishedCount]
 }
 
+// GetHighestRevision covers each write that a replica of this node has applied or acknowledged.
+func (m *Manager) GetHighestRevision() (highest int64) {
+	for _, r := range m.registry.Load().sorted {
+		highest = max(highest, r.position.Load(), r.acknowledgedRevision.Load())
+	}
+	return highest
+}
+
 // HandleOutcome implements cell.Observer. The proposals of one term are applied in order,
 // so only the oldest can be answered. The outcome is committed, and therefore valid for any
 // attempt of request, whichever entry carried it.
 func (r *replica) HandleOutcome(request *cell.RequestKey, outcome cell.Outcome) {
+	if r.writes.getOldestWaiter() != nil || len(r.writes.overdue.byRequest) > 0 {
+		r.acknowledgedRevision.Store(r.cell.GetRevision())
+	}
 	if (len(r.txns.proposed) > 0 || outcome.IsOverCostLimit()) && !r.settleTxn(request, outcome) {
 		return
 	}

@@ -3,6 +3,7 @@ package etcdapi
 import (
 	"context"
 	"errors"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -48,16 +49,34 @@ func TestFirstCallWaitsForMeasurementOfClocks(t *testing.T) {
 	})
 }
 
-// The time bounds omit a clock that has stepped since its last pong, or has been unreachable for a minute.
-func TestKnownBugHeaderOmitsWriteAtUnmeasuredOffset(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		backend := newFakeBackend(map[string]time.Duration{"ahead": 30 * time.Millisecond})
-		acknowledged := backend.commitEntry("ahead", 0)
-		response, err := newService(backend).Range(t.Context(), &pb.RangeRequest{Key: []byte("key")})
-		if err != nil || response.Header.Revision >= acknowledged {
-			t.Errorf("the get returned %v and the error %v after a write at %d", response, err, acknowledged)
-		}
-	})
+// surveyingBackend has surveys that read the true clocks, of which only those in leaderOffsets assign revisions.
+type surveyingBackend struct {
+	*fakeBackend
+	leaderOffsets []time.Duration
+}
+
+func (b *surveyingBackend) SurveyTimeBounds(context.Context) (gateway.TimeBounds, error) {
+	return gateway.TimeBounds{
+		Earliest: time.Now().Add(slices.Min(b.leaderOffsets)).UnixMicro(), Latest: time.Now().Add(slices.Max(b.leaderOffsets)).UnixMicro(),
+	}, nil
+}
+
+// The estimate either omits the offsets, as after a step, or has that of a faulty clock which assigns no revision.
+func TestHeadersFollowSurveyInsteadOfEstimate(t *testing.T) {
+	const offset = 300 * time.Millisecond
+	for _, measuredOffset := range []time.Duration{0, time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			backend := &surveyingBackend{newFakeBackend(map[string]time.Duration{"ahead": offset, "behind": -offset}), []time.Duration{offset, -offset}}
+			backend.measuredOffset = measuredOffset
+			before := backend.commitEntry("ahead", 0)
+			response, err := newService(backend).Range(t.Context(), &pb.RangeRequest{Key: []byte("key")})
+			after := backend.commitEntry("behind", 0)
+			if revision := response.GetHeader().GetRevision(); revision < before || revision >= after {
+				t.Errorf("with the estimate %v, the get has revision %d and the error %v between writes at %d and %d",
+					measuredOffset, revision, err, before, after)
+			}
+		})
+	}
 }
 
 func TestLargeClockOffsetRefusesWritesButNotLeaseCalls(t *testing.T) {

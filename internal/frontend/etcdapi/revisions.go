@@ -2,6 +2,7 @@ package etcdapi
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -19,9 +20,9 @@ import (
 // acknowledged before the call, and below that of every write that starts after it. Three rules
 // give cells with separate revisions the same order (journal/etcd-header-revisions.md):
 //
-//  1. A call starts by taking the current revision from the clock that may be furthest ahead.
+//  1. A call starts by taking the current revision from a survey of all nodes.
 //  2. A write is assigned a revision above that one. A read first advances its cells to it.
-//  3. No revision is returned before the clock that may be furthest behind has passed it.
+//  3. No revision is returned before a survey has shown that all clocks have passed it.
 
 const (
 	// A call waits up to validClockTimeout for a starting node to validate its clock.
@@ -32,6 +33,8 @@ const (
 	commitWaitPollInterval = 100 * time.Millisecond
 	// maxMemberRevisionWait is below the round trip between two regions.
 	maxMemberRevisionWait = 50 * time.Millisecond
+	// maxStreamRevisionAge is how long the stale headers of watch streams can share one survey.
+	maxStreamRevisionAge = time.Second
 )
 
 // sleepFor returns after duration, or with an error once ctx ends.
@@ -61,34 +64,67 @@ func (s *Service) awaitTimeBounds(ctx context.Context, allowsPartial bool) (gate
 	return gateway.TimeBounds{}, rpctypes.ErrGRPCNoLeader
 }
 
+// surveyTimeBounds raises highestRevision to the result. Until all nodes are upgraded, it returns the estimated bounds.
+func (s *Service) surveyTimeBounds(ctx context.Context) (gateway.TimeBounds, error) {
+	bounds, err := s.backend.SurveyTimeBounds(ctx)
+	if errors.Is(err, errors.ErrUnsupported) {
+		bounds, err = s.backend.GetTimeBounds()
+	}
+	if ctx.Err() != nil {
+		return bounds, status.FromContextError(ctx.Err()).Err()
+	}
+	if err != nil || bounds.Earliest == 0 {
+		return bounds, rpctypes.ErrGRPCNoLeader
+	}
+	for {
+		highest := s.highestRevision.Load()
+		if highest >= bounds.Earliest-1 || s.highestRevision.CompareAndSwap(highest, bounds.Earliest-1) {
+			return bounds, nil
+		}
+	}
+}
+
 // getCurrentRevision returns a revision at or above that of every acknowledged write.
 func (s *Service) getCurrentRevision(ctx context.Context) (int64, error) {
-	current, lead, err := s.selectCurrentRevision(ctx)
+	if _, err := s.awaitTimeBounds(ctx, false); err != nil {
+		return 0, err
+	}
+	bounds, err := s.surveyTimeBounds(ctx)
+	for err == nil && bounds.IsPartial && bounds.GetWidth() > maxCommitWait {
+		if err = sleepFor(ctx, commitWaitPollInterval); err == nil {
+			bounds, err = s.surveyTimeBounds(ctx)
+		}
+	}
+	if err != nil {
+		return 0, err
+	}
+	if width := bounds.GetWidth(); width > maxCommitWait {
+		return 0, status.Errorf(codes.FailedPrecondition,
+			"cutline: the clocks of the nodes differ by %v, and revisions can be ordered only up to %v", width, maxCommitWait)
+	}
+	// A commit takes more than a microsecond.
+	current := max(bounds.Latest-1, s.highestRevision.Load())
 	// A gateway refuses an operation until some clock has certainly reached its after_revision, and retries with a backoff.
-	if err == nil && lead > 0 {
-		err = sleepFor(ctx, lead)
+	if bounds.UnprovenLead > 0 {
+		err = sleepFor(ctx, bounds.UnprovenLead)
 	}
 	return current, err
 }
 
-// selectCurrentRevision is getCurrentRevision, but returns the time until some clock has certainly reached the revision.
-func (s *Service) selectCurrentRevision(ctx context.Context) (revision int64, lead time.Duration, _ error) {
+// estimateCurrentRevision is getCurrentRevision for the progress request of a stream, which must not wait for a survey.
+// It omits clocks that are too far apart to be waited out.
+func (s *Service) estimateCurrentRevision(ctx context.Context) (int64, error) {
 	bounds, err := s.awaitTimeBounds(ctx, false)
-	if err != nil {
-		return 0, 0, err
+	if bounds.GetWidth() > maxCommitWait {
+		bounds.Latest = bounds.Earliest
 	}
-	if width := bounds.GetWidth(); width > maxCommitWait {
-		return 0, 0, status.Errorf(codes.FailedPrecondition,
-			"cutline: the clocks of the nodes differ by %v, and revisions can be ordered only up to %v", width, maxCommitWait)
-	}
-	// A commit takes more than a microsecond.
-	return max(bounds.Latest-1, s.highestRevision.Load()), bounds.UnprovenLead, nil
+	return max(bounds.Latest-1, s.highestRevision.Load()), err
 }
 
 // awaitStreamRevision returns the header revision for a request of a watch stream that no watch starts from. A stream
-// handles its requests in turn, so across regions it does not wait, and the revision may be stale as that of an etcd member.
+// handles its requests in turn, so across regions they share a survey, and the revision may be stale as that of an etcd member.
 func (s *Service) awaitStreamRevision(ctx context.Context) (int64, error) {
-	current, _, err := s.selectCurrentRevision(ctx)
+	bounds, err := s.awaitTimeBounds(ctx, false)
 	if err != nil {
 		return 0, err
 	}
@@ -97,14 +133,17 @@ func (s *Service) awaitStreamRevision(ctx context.Context) (int64, error) {
 		return 0, err
 	}
 	region := member.Directory.GetNode(member.ID).Region
-	if slices.ContainsFunc(member.Directory.Nodes, func(node directory.Node) bool { return !node.Retired && node.Region != region }) {
-		return s.awaitMemberRevision(ctx)
+	if !slices.ContainsFunc(member.Directory.Nodes, func(node directory.Node) bool { return !node.Retired && node.Region != region }) {
+		return s.awaitHeaderRevision(ctx, 0)
 	}
-	return current, s.waitUntilPassed(ctx, current)
+	if bounds.Earliest-s.highestRevision.Load() > maxStreamRevisionAge.Microseconds() {
+		_, err = s.surveyTimeBounds(ctx)
+	}
+	return s.highestRevision.Load(), err
 }
 
 // awaitMemberRevision returns the header revision of a call that etcd answers with the possibly stale revision of one
-// member. It waits for no faulty or distant clock, which would delay the renewals of healthy holders.
+// member. It waits for no survey, and no faulty or distant clock, which would delay the renewals of healthy holders.
 func (s *Service) awaitMemberRevision(ctx context.Context) (int64, error) {
 	bounds, err := s.awaitTimeBounds(ctx, true)
 	if err != nil {
@@ -113,35 +152,36 @@ func (s *Service) awaitMemberRevision(ctx context.Context) (int64, error) {
 	if bounds.GetWidth() > maxMemberRevisionWait {
 		return max(bounds.Earliest-1, s.highestRevision.Load()), nil
 	}
-	revision := max(bounds.Latest-1, s.highestRevision.Load())
-	return revision, s.waitUntilPassed(ctx, revision)
+	return max(bounds.Latest-1, s.highestRevision.Load()), sleepFor(ctx, bounds.GetWidth())
 }
 
 // waitUntilPassed returns once the clocks of all nodes are above revision. Without this commit
 // wait, a later write to another cell could be assigned a revision at or below a returned header,
 // and a watch from that header would miss it.
 func (s *Service) waitUntilPassed(ctx context.Context, revision int64) error {
+	if revision <= s.highestRevision.Load() {
+		return nil
+	}
+	bounds, err := s.backend.GetTimeBounds()
+	if err != nil || bounds.Earliest == 0 {
+		return rpctypes.ErrGRPCNoLeader
+	}
+	// A survey that reads a clock too early would have to be repeated.
+	remaining := time.Duration(revision+1-bounds.Earliest)*time.Microsecond - bounds.UnprovenLag
 	for {
-		highest := s.highestRevision.Load()
-		if revision <= highest {
-			return nil
+		if remaining > 0 {
+			// The correction of a clock can end the wait early.
+			if err := sleepFor(ctx, min(remaining, commitWaitPollInterval)); err != nil {
+				return err
+			}
 		}
-		bounds, err := s.backend.GetTimeBounds()
-		if err != nil || bounds.Earliest == 0 {
-			return rpctypes.ErrGRPCNoLeader
+		if bounds, err = s.surveyTimeBounds(ctx); err != nil || revision <= s.highestRevision.Load() {
+			return err
 		}
-		switch remaining := revision + 1 - bounds.Earliest; {
-		case remaining <= 0:
-			s.highestRevision.CompareAndSwap(highest, revision)
-		case remaining > maxCommitWait.Microseconds() && !bounds.IsPartial:
+		if remaining = time.Duration(revision+1-bounds.Earliest) * time.Microsecond; remaining > maxCommitWait && !bounds.IsPartial {
 			return status.Errorf(codes.FailedPrecondition,
 				"cutline: revision %d is more than %v ahead of cluster time %d; check the clocks of the nodes",
 				revision, maxCommitWait, bounds.Earliest)
-		default:
-			// The correction of a clock can end the wait early.
-			if err := sleepFor(ctx, min(time.Duration(remaining)*time.Microsecond, commitWaitPollInterval)); err != nil {
-				return err
-			}
 		}
 	}
 }

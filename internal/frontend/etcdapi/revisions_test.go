@@ -53,6 +53,11 @@ func (b *fakeBackend) GetTimeBounds() (gateway.TimeBounds, error) {
 	}, nil
 }
 
+// SurveyTimeBounds fails as before the upgrade of all nodes.
+func (*fakeBackend) SurveyTimeBounds(context.Context) (gateway.TimeBounds, error) {
+	return gateway.TimeBounds{}, errors.ErrUnsupported
+}
+
 // commitEntry returns the revision of a new entry in the cell of key.
 func (b *fakeBackend) commitEntry(key string, afterRevision int64) int64 {
 	entryTime := time.Now().Add(b.clockOffsets[key]).UnixMicro()

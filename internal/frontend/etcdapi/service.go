@@ -51,7 +51,10 @@ type Backend interface {
 	MayReachLeader(key []byte) bool
 	// Execute returns a result without an error, which the caller owns.
 	Execute(ctx context.Context, operation *cutlinev1.Operation) (*cutlinev1.Result, error)
+	// GetTimeBounds estimates the clocks from earlier pings.
 	GetTimeBounds() (gateway.TimeBounds, error)
+	// SurveyTimeBounds asks all nodes. It fails with errors.ErrUnsupported until all are upgraded.
+	SurveyTimeBounds(ctx context.Context) (gateway.TimeBounds, error)
 	// GetTimeout returns the time that the node may spend on the call of ctx.
 	GetTimeout(ctx context.Context) time.Duration
 	// FindCellRange returns the keys of the cell that owns key. The cell may have split since.

@@ -378,7 +378,7 @@ func (w *watchStream) handleUpdate(target *watch, update *cutlinev1.WatchUpdate)
 // requestProgress makes each watch report a revision at or above the current one. The watches are
 // at different revisions, so each gets a response of its own.
 func (w *watchStream) requestProgress() error {
-	current, _, err := w.service.selectCurrentRevision(w.stream.Context())
+	current, err := w.service.estimateCurrentRevision(w.stream.Context())
 	if err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/network/peer"
 	"github.com/muralto/cutline/internal/platform/clock"
 )
 
@@ -14,6 +15,8 @@ type TimeBounds struct {
 	Latest   int64
 	// UnprovenLead is the time after which some clock has certainly reached Latest.
 	UnprovenLead time.Duration
+	// UnprovenLag is the time by which all clocks may already have passed Earliest.
+	UnprovenLag time.Duration
 	// IsPartial is set until each node has been measured, or has failed to answer, and while a new, large offset
 	// may still be corrected.
 	IsPartial bool
@@ -36,8 +39,28 @@ func (g *Gateway) GetTimeBounds() TimeBounds {
 	possible := g.config.Endpoint.GetPossibleClockSpread()
 	return TimeBounds{
 		Earliest: now - possible.Lag.Microseconds(), Latest: now + possible.Lead.Microseconds(),
-		UnprovenLead: max(possible.Lead-spread.Lead, 0), IsPartial: !isComplete,
+		UnprovenLead: max(possible.Lead-spread.Lead, 0), UnprovenLag: max(possible.Lag-spread.Lag, 0), IsPartial: !isComplete,
 	}
+}
+
+// CanSurveyTimeBounds reports whether all nodes are upgraded to answer SurveyTimeBounds.
+func (g *Gateway) CanSurveyTimeBounds() bool { return g.config.Endpoint.CanSurveyClocks() }
+
+// SurveyTimeBounds asks all nodes, and passes the bounds of peer.ClockSurvey to done, which must not block.
+func (g *Gateway) SurveyTimeBounds(done func(TimeBounds)) {
+	g.config.Endpoint.MeasureAllClocks()
+	g.config.Endpoint.SurveyClocks(func(survey peer.ClockSurvey) {
+		now := g.GetClusterTime()
+		if now == 0 || survey.Earliest == 0 {
+			done(TimeBounds{})
+			return
+		}
+		spread, _ := g.config.Endpoint.GetFullClockSpread()
+		done(TimeBounds{
+			Earliest: survey.Earliest, Latest: survey.Latest, IsPartial: survey.AwaitsCorrection,
+			UnprovenLead: max(time.Duration(survey.Latest-now)*time.Microsecond-spread.Lead, 0),
+		})
+	})
 }
 
 // getMaxRevisionLead returns how far the after_revision of an operation may be ahead of cluster

@@ -1,7 +1,9 @@
 package grpcapi
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -67,6 +69,24 @@ func (b *etcdBackend) GetTimeBounds() (gateway.TimeBounds, error) {
 		return gateway.TimeBounds{Earliest: now, Latest: now}, nil
 	}
 	return backend.cells.GetTimeBounds(), nil
+}
+
+// SurveyTimeBounds does not use awaitRead, which would exempt the call of ctx from its charge to the rate limit.
+func (b *etcdBackend) SurveyTimeBounds(ctx context.Context) (gateway.TimeBounds, error) {
+	backend, err := b.server.getBackend()
+	if err != nil || backend.cells == nil || !backend.cells.CanSurveyTimeBounds() {
+		return gateway.TimeBounds{}, cmp.Or(err, errors.ErrUnsupported)
+	}
+	results := make(chan gateway.TimeBounds, 1)
+	backend.cells.SurveyTimeBounds(func(bounds gateway.TimeBounds) { results <- bounds })
+	select {
+	case bounds := <-results:
+		return bounds, nil
+	case <-ctx.Done():
+		return gateway.TimeBounds{}, ctx.Err()
+	case <-b.server.stopping.Done():
+		return gateway.TimeBounds{}, newStoppingError()
+	}
 }
 
 func (b *etcdBackend) GetTimeout(ctx context.Context) time.Duration { return getTimeout(ctx) }

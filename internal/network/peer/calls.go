@@ -31,6 +31,7 @@ const (
 	MethodRedirect
 	MethodRecovery
 	MethodRelay
+	MethodSurveyClock
 	methodCount
 )
 
@@ -60,6 +61,9 @@ type callTable struct {
 func (m Method) getLane() transport.Lane {
 	if m == MethodReadPage || m == MethodReadChanges || m == MethodCheckpoint {
 		return transport.LaneBulk
+	}
+	if m == MethodSurveyClock {
+		return transport.LaneLiveness
 	}
 	return transport.LaneClient
 }

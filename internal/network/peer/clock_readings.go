@@ -97,7 +97,7 @@ func (e *Endpoint) adjustClock(peers []*peerState, now time.Duration) {
 	for distance := 1; distance <= min(clockPeerCount, len(regionNodes)); distance++ {
 		e.IsLive(regionNodes[(ownIndex+distance)%len(regionNodes)])
 	}
-	_, isValid := e.config.Clock.GetClusterTime()
+	clusterTime, isValid := e.config.Clock.GetClusterTime()
 	acceptsSlowReadings := !isValid && e.tickCount > slowReadingTickCount
 	var readings []clock.Reading
 	regions := make(clock.RemoteRegions, len(e.remoteRegions.nodes))
@@ -107,7 +107,9 @@ func (e *Endpoint) adjustClock(peers []*peerState, now time.Duration) {
 		} else if e.IsRegional(sampled.id) {
 			readingCount := len(readings)
 			readings = sampled.clockSamples.regional.appendReading(readings, now, maxReadingAge)
-			if acceptsSlowReadings && len(readings) == readingCount {
+			// A slow reading also counts if it proves that this clock is far behind, as after a suspend.
+			isFarAhead := isValid && sampled.clockSamples.remote.reading.ClusterTime-clusterTime > maxAgreedOffset.Microseconds()
+			if (acceptsSlowReadings || isFarAhead) && len(readings) == readingCount {
 				readings = sampled.clockSamples.remote.appendReading(readings, now, maxReadingAge)
 			}
 		}

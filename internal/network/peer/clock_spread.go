@@ -122,6 +122,8 @@ type clockSpreadState struct {
 	measurementTickCount int
 	// lastAgreedAt is the last elapsed time at which full had no offset above maxAgreedOffset. It belongs to Config.Loop.
 	lastAgreedAt time.Duration
+	// agreesWithMajority is the last result of agreesWithMostRegions. It belongs to Config.Loop.
+	agreesWithMajority bool
 }
 
 // includeOffsets widens s to lead and lag, which are in microseconds.
@@ -179,7 +181,12 @@ func (e *Endpoint) updateClockSpread(peers []*peerState) {
 	var spread, full, possible ClockSpread
 	isMeasuringAll := e.clockSpread.isMeasuringAll.Load()
 	agreesWithMajority := e.agreesWithMostRegions(peers, now, ownOffset)
+	e.clockSpread.agreesWithMajority = agreesWithMajority
 	for _, measured := range peers {
+		if isMeasuringAll && e.tickCount%repeatedPingTickCount == 0 && measured.isDown.Load() && !e.IsRetired(measured.id) {
+			// A peer that is no longer watched counts as live, so the next survey would wait for it.
+			e.IsLive(measured.id)
+		}
 		if !measured.clockBounds.isValidAt(now) {
 			continue
 		}

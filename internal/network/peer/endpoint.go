@@ -84,6 +84,7 @@ type Endpoint struct {
 	recoveries      recoveryKnowledge
 
 	clockSpread clockSpreadState
+	clockSurvey clockSurveyState
 	speed       ownSpeed
 
 	// The remaining fields belong to Config.Loop.

@@ -151,7 +151,7 @@ func (c *Cluster) Adjust(readAt time.Duration, peers []Reading, regions RemoteRe
 	if len(peers) == 0 && (own.Trust == TrustValid || !c.mayStartAlone.Load()) {
 		c.start.waitingSince = readAt
 		c.steps.isAgreed = false
-		c.updateMajorityTime(own.ClusterTime, regions)
+		c.updateMajorityTime(c.catchUpAlone(own, regions), regions)
 		return
 	}
 	readings := append(slices.Clip(peers), own)
@@ -182,6 +182,21 @@ func (c *Cluster) Adjust(readAt time.Duration, peers []Reading, regions RemoteRe
 	}
 	c.offset.Store(adjusted - readAt.Microseconds())
 	c.trust.Store(uint32(TrustValid))
+}
+
+// catchUpAlone steps a valid clock without regional readings to the time of most regions, if it is far behind that,
+// and returns its time. Such a node would otherwise keep the lag of a suspend, and fail the etcd calls of all others.
+func (c *Cluster) catchUpAlone(own Reading, regions RemoteRegions) int64 {
+	if own.Trust != TrustValid {
+		return own.ClusterTime
+	}
+	c.requestSurvey()
+	caughtUp := regions.catchUpTime(own.ClusterTime)
+	if caughtUp > own.ClusterTime {
+		c.recordStep(Step{Start: own.ClusterTime, End: caughtUp})
+		c.offset.Store(caughtUp - c.readAt.Microseconds())
+	}
+	return caughtUp
 }
 
 // selectTime returns the time of this node within its region. readings includes own.

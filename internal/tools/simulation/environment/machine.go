@@ -115,6 +115,9 @@ func (p *Process) GetWallTime() int64 {
 // GetElapsed implements clock.Source. Its origin differs between processes.
 func (p *Process) GetElapsed() time.Duration { return p.scheduler.now - p.clockOrigin }
 
+// StepElapsed moves the monotonic clock of p by offset. A negative one after a pause of its length emulates a suspend.
+func (p *Process) StepElapsed(offset time.Duration) { p.clockOrigin -= offset }
+
 // IsAlive reports whether p has not ended. A paused process is alive.
 func (p *Process) IsAlive() bool {
 	// The file system may crash on another goroutine, so the consequences of a crash

@@ -1,0 +1,159 @@
+package simulation
+
+import (
+	"testing"
+	"time"
+
+	"github.com/muralto/cutline/internal/frontend/gateway"
+)
+
+// maxEtcdCommitWait is the width of the time bounds above which etcd calls on keys fail.
+const maxEtcdCommitWait = 3 * time.Second
+
+func (s *scenario) surveyTimeBounds(observer *Node) gateway.TimeBounds {
+	s.require(observer.running.Gateway.CanSurveyTimeBounds(), "%s cannot survey the clocks", observer.Identity.Name)
+	return Await(s.Cluster, observer.running.Gateway.SurveyTimeBounds)
+}
+
+// requireOrderedSurvey requires that a survey of observer lies between two writes through writers, and permits etcd calls.
+func (s *scenario) requireOrderedSurvey(observer *Node, writers ...*Node) {
+	before := s.waitForPut(failoverTimeout, formatKey(s.cell, "key"), writers...)
+	bounds := s.surveyTimeBounds(observer)
+	after := s.waitForPut(failoverTimeout, formatKey(s.cell, "key"), writers...)
+	s.require(before.Revision < bounds.Latest && bounds.Earliest <= after.Revision && bounds.GetWidth() <= maxEtcdCommitWait,
+		"%s has the bounds %+v between writes at %d and %d", observer.Identity.Name, bounds, before.Revision, after.Revision)
+}
+
+// selectRemoteObserver returns a node outside the region of the cell of s.
+func (s *scenario) selectRemoteObserver() *Node {
+	return excludeNodes(s.Nodes, s.ListRegionNodes(s.ListReplicaNodes(s.cell.ID)[0].RegionIndex)...)[0]
+}
+
+func (s *scenario) suspendNode(suspended *Node, duration time.Duration) {
+	process := suspended.Machine.GetProcess()
+	process.Pause()
+	s.Scheduler.RunFor(duration)
+	process.StepElapsed(-duration)
+	process.Resume()
+}
+
+func TestSurveyCoversClockStepSinceLastPing(t *testing.T) {
+	runScenario(t, newClockOptions(3), func(s *scenario) {
+		const step = 800 * time.Millisecond
+		s.measureAllClocks()
+		leader, _ := s.getRoles(s.cell.ID)
+		observer := s.selectRemoteObserver()
+		s.invariants.expectedLead = step
+		stepClocks(step, s.ListRegionNodes(leader.RegionIndex)...)
+		s.WaitUntil(time.Second, "the leader has stepped", func() bool {
+			return leader.running.Gateway.GetClusterTime()-s.GetTrueTime() > step.Microseconds()/2
+		})
+		s.requireOrderedSurvey(observer, leader)
+	})
+}
+
+func TestSurveyCoversShortSuspendOfLeader(t *testing.T) {
+	runScenario(t, newClockOptions(1), func(s *scenario) {
+		s.measureAllClocks()
+		leader, followers := s.getRoles(s.cell.ID)
+		s.suspendNode(leader, 90*time.Millisecond)
+		bounds := s.surveyTimeBounds(followers[0])
+		leaderTime := leader.running.Gateway.GetClusterTime()
+		s.require(bounds.Earliest <= leaderTime, "the bounds are %+v, and the time of the leader is %d", bounds, leaderTime)
+	})
+}
+
+func TestSurveyCoversRevisionsAheadOfAllClocks(t *testing.T) {
+	runScenario(t, newClockOptions(1), func(s *scenario) {
+		s.waitForHealth()
+		s.Scheduler.RunFor(3 * time.Second)
+		// Before the first etcd call, after_revision may lead all clocks.
+		advance := s.newEtcdTxn(formatKey(s.cell, "absent"))
+		advance.AfterRevision = s.GetTrueTime() + (800 * time.Millisecond).Microseconds()
+		_, err := s.newLeaseStore(s.Nodes[0]).executeUnrecorded(advance)
+		s.requireSuccess(err)
+		bounds := s.surveyTimeBounds(s.Nodes[1])
+		s.require(advance.AfterRevision < bounds.Latest, "the bounds are %+v after a write above %d", bounds, advance.AfterRevision)
+	})
+}
+
+func TestSurveyCoversRegionThatIsUnreachableForMinutes(t *testing.T) {
+	runScenario(t, newClockOptions(3), func(s *scenario) {
+		const step = 350 * time.Millisecond
+		region := s.ListReplicaNodes(s.cell.ID)
+		s.invariants.expectedLead = step
+		stepClocks(step, region...)
+		s.measureAllClocks()
+		s.partitionNodes(region...)
+		s.Scheduler.RunFor(2 * time.Minute)
+		s.requireOrderedSurvey(s.selectRemoteObserver(), region...)
+		s.Network.Heal()
+	})
+}
+
+// A cell beyond a partition keeps acknowledging writes, and no message tells the other side of its step.
+func TestKnownBugSurveyOmitsClockStepBeyondPartition(t *testing.T) {
+	runScenario(t, newClockOptions(3), func(s *scenario) {
+		const step = 350 * time.Millisecond
+		region := s.ListReplicaNodes(s.cell.ID)
+		s.measureAllClocks()
+		s.partitionNodes(region...)
+		s.invariants.expectedLead = step
+		stepClocks(step, region...)
+		s.Scheduler.RunFor(5 * time.Second)
+		observer := s.selectRemoteObserver()
+		s.surveyTimeBounds(observer) // The next survey then waits for no node that is down.
+		write := s.waitForPut(failoverTimeout, formatKey(s.cell, "key"), region...)
+		bounds := s.surveyTimeBounds(observer)
+		s.require(write.Revision >= bounds.Latest, "the bounds %+v cover the write at %d, so the bug is fixed", bounds, write.Revision)
+		s.Network.Heal()
+	})
+}
+
+func TestWrongClockOfOneNodeFailsNoSurvey(t *testing.T) {
+	const offset = 10 * time.Second
+	// Each fault hits a follower of the cell. peers are the other nodes of its region.
+	faults := map[string]func(s *scenario, faulty *Node, peers []*Node){
+		"wall clock ahead":  func(_ *scenario, faulty *Node, _ []*Node) { stepClocks(offset, faulty) },
+		"wall clock behind": func(_ *scenario, faulty *Node, _ []*Node) { stepClocks(-offset, faulty) },
+		"suspend without regional peers": func(s *scenario, faulty *Node, peers []*Node) {
+			s.blockLinks([]*Node{faulty}, peers)
+			s.blockLinks(peers, []*Node{faulty})
+			s.suspendNode(faulty, offset)
+		},
+		"suspend on slow links": func(s *scenario, faulty *Node, peers []*Node) {
+			for _, other := range excludeNodes(s.Nodes, append(peers, faulty)...)[3:] {
+				s.blockLinks([]*Node{faulty}, []*Node{other})
+			}
+			for _, other := range peers {
+				link := s.Network.GetLink(other.Machine, faulty.Machine)
+				link.Latency = 150 * time.Millisecond
+				s.Network.SetLink(other.Machine, faulty.Machine, link)
+			}
+			s.suspendNode(faulty, offset)
+		},
+		"lead without regional peers": func(s *scenario, faulty *Node, peers []*Node) {
+			s.blockLinks([]*Node{faulty}, peers)
+			s.blockLinks(peers, []*Node{faulty})
+			s.Scheduler.RunFor(time.Second)
+			s.invariants.expectedLead = offset
+			faulty.Machine.GetProcess().StepElapsed(offset)
+		},
+	}
+	for name, injectFault := range faults {
+		t.Run(name, func(t *testing.T) {
+			runScenario(t, newClockOptions(3), func(s *scenario) {
+				s.measureAllClocks()
+				leader, followers := s.getRoles(s.cell.ID)
+				observer := s.selectRemoteObserver()
+				injectFault(s, followers[0], excludeNodes(s.ListRegionNodes(leader.RegionIndex), followers[0]))
+				s.Scheduler.RunFor(2500 * time.Millisecond)
+				s.requireOrderedSurvey(observer, leader)
+				s.partitionNodes(followers[0])
+				s.Scheduler.RunFor(2500 * time.Millisecond)
+				s.requireOrderedSurvey(observer, leader)
+				s.Network.Heal()
+			})
+		})
+	}
+}
