@@ -20,6 +20,11 @@ const (
 	// The pages of a cursor start at firstPageBytes, so that a short feed reads little, and grow by pageGrowth.
 	firstPageBytes = history.SmallPageBytes
 	pageGrowth     = 4
+	// The parts of a large revision start at firstPartBytes. They shrink by pageGrowth after a read that fails or takes
+	// twice progressInterval, and double after a part that takes less than progressInterval.
+	firstPartBytes = 256 << 10
+	minPartBytes   = 128 << 10
+	maxPartBytes   = 8 << 20
 )
 
 // catchUpQueue schedules the reads of the cursors that are behind their tails.
@@ -34,11 +39,15 @@ type catchUpQueue struct {
 }
 
 // isQueued reports whether a cursor of s waits for this node, whose queue is moving. Without recent successes, the reads
-// ahead of it may be waiting for a cell that only another node reaches.
+// ahead of it may be waiting for a cell that only another node reaches. A cursor that is collecting the parts of a
+// revision counts too, because another node would start with the first part.
 func (s *subscription) isQueued() bool {
 	hub := s.consumer.hub
 	isMoving := hub.catchUp.servedAt != 0 && hub.now-hub.catchUp.servedAt <= progressInterval
-	return isMoving && slices.ContainsFunc(s.cursors, func(c *cursor) bool { return c.isDelayedLocally() && c.readStartedAt == 0 })
+	return slices.ContainsFunc(s.cursors, func(c *cursor) bool {
+		isCollecting := c.partReadAt != 0 && hub.now-c.partReadAt <= 2*progressInterval
+		return c.isDelayedLocally() && (isMoving && c.readStartedAt == 0 || isCollecting)
+	})
 }
 
 // isSaturated reports whether another read would have to wait for a slot.
@@ -105,8 +114,11 @@ func (h *Hub) readPage(c *cursor) {
 // extendPage appends the result of query to head, which is empty or ends where query starts, and passes that to done
 // on the event loop. It reads further parts while the page would divide a revision before maxRevisionBytes.
 func (h *Hub) extendPage(c *cursor, query history.ChangeQuery, head history.ChangePage, done func(history.ChangePage, error)) {
+	startedAt := h.now
+	query.MaxPartBytes = c.partBytes
 	h.config.Gateway.ReadChanges(replica.ChangeRequest{ChangeQuery: query}, c.route, func(page history.ChangePage, err error) {
 		h.postTask(0, func() {
+			c.adjustPartBytes(h.now-startedAt, len(page.NextKey) > 0, err)
 			if err == nil && len(head.NextKey) > 0 {
 				err = limitRevisionPart(&page, head.Position+1)
 				page.Entries = slices.Concat(head.Entries, page.Entries)
@@ -115,11 +127,22 @@ func (h *Hub) extendPage(c *cursor, query history.ChangeQuery, head history.Chan
 				done(page, err)
 				return
 			}
+			c.partReadAt, c.readStartedAt = h.now, h.now
 			next := query
 			next.Range.Start, next.After, next.MaxBytes = page.NextKey, page.Position, 1
 			h.extendPage(c, next, page, done)
 		})
 	})
+}
+
+// adjustPartBytes keeps the duration of one part well below the timeouts of peer calls and of clients.
+func (c *cursor) adjustPartBytes(readDuration time.Duration, isPart bool, err error) {
+	hasFailed := err != nil && cutlinev1.FindError(err).GetCode() != cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED
+	if hasFailed || readDuration >= 2*progressInterval {
+		c.partBytes = max(c.partBytes/pageGrowth, minPartBytes)
+	} else if isPart && readDuration < progressInterval {
+		c.partBytes = min(2*c.partBytes, maxPartBytes)
+	}
 }
 
 // dividesSmallRevision reports whether page ends with the first part of a revision, and that is below maxRevisionBytes.

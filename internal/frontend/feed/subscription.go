@@ -83,11 +83,15 @@ type cursor struct {
 	failedReadAt, failureDuration time.Duration
 	// readStartedAt is the start of the read of its own that is in progress, or 0.
 	readStartedAt time.Duration
+	// partReadAt is when extendPage last got a part that it cannot yet deliver, or 0.
+	partReadAt time.Duration
 
 	route gateway.ChangeRoute
 	// pageBytes is the size of the next page of its own. chargedBytes is the part of queueBytes that
 	// counts towards maxCatchUpBytes.
 	pageBytes, chargedBytes int
+	// partBytes is the size at which that page ends within a revision.
+	partBytes int
 }
 
 // rangePosition is the position of the keys from start to the start of the next one.
@@ -130,7 +134,7 @@ func (s *subscription) newCursors(positions []rangePosition, end []byte) (cursor
 			keys := rest.Intersect(hub.config.Gateway.FindCellRange(rest.Start))
 			cursors = append(cursors, &cursor{
 				subscription: s, keys: keys, position: part.position, delivered: part.position, limit: math.MaxInt64,
-				route: gateway.ChangeRoute{Replica: s.replica}, pageBytes: firstPageBytes, mayStartInCell: true,
+				route: gateway.ChangeRoute{Replica: s.replica}, pageBytes: firstPageBytes, partBytes: firstPartBytes, mayStartInCell: true,
 			})
 			rest.Start, isLast = keys.End, bytes.Equal(keys.End, rest.End)
 		}

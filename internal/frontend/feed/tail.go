@@ -133,6 +133,7 @@ func (t *tail) buildQuery() history.ChangeQuery {
 	}
 	if t.hasPollFailed {
 		query.MaxBytes = min(query.MaxBytes, history.SmallPageBytes)
+		query.MaxPartBytes = firstPartBytes
 	}
 	t.pageBuffer = nil
 	return query

@@ -104,6 +104,10 @@ func (g *Gateway) ReadChanges(request replica.ChangeRequest, route ChangeRoute, 
 func (g *Gateway) newPeerChangeSource(target directory.NodeID) changeSource {
 	return func(request replica.ChangeRequest, done func(history.ChangePage, error)) {
 		payload := encodeChangeRequest(&request)
+		// Earlier releases reject a longer request.
+		if g.routes.Load().directory.FeatureLevel >= directory.FeatureLevelExtendedState {
+			payload = codec.AppendUint(payload, uint64(request.MaxPartBytes))
+		}
 		var maxWait time.Duration
 		if request.CanWait {
 			maxWait = replica.MaxChangeWait
@@ -165,6 +169,9 @@ func decodeChangeRequest(payload []byte) (request replica.ChangeRequest, _ error
 	request.MaxBytes, request.After = int(reader.ReadUint()), reader.ReadInt()
 	request.Range = keyspace.Range{Start: reader.ReadBytes(), End: reader.ReadBytes()}
 	request.WithPrevious, request.IsKeyHistory, request.CanWait = reader.ReadBool(), reader.ReadBool(), reader.ReadBool()
+	if reader.HasMore() {
+		request.MaxPartBytes = int(reader.ReadUint())
+	}
 	return request, reader.Finish()
 }
 

@@ -22,12 +22,16 @@ const SmallPageBytes = 64 << 10
 
 const smallRevisionPartBytes = 1 << 20
 
-// getPartBytes returns the size at which a page with maxBytes ends within a revision.
-func getPartBytes(maxBytes int) int {
-	if maxBytes <= SmallPageBytes {
-		return smallRevisionPartBytes
+// getPartBytes returns the size at which a page of q ends within a revision.
+func (q *ChangeQuery) getPartBytes() int {
+	partBytes := maxRevisionPartBytes
+	if q.MaxBytes <= SmallPageBytes {
+		partBytes = smallRevisionPartBytes
 	}
-	return maxRevisionPartBytes
+	if q.MaxPartBytes > 0 {
+		return min(partBytes, q.MaxPartBytes)
+	}
+	return partBytes
 }
 
 // ChangeQuery selects the versions of Range, tombstones included, whose revisions are
@@ -37,6 +41,8 @@ type ChangeQuery struct {
 	After int64
 	// A page ends with the first revision at which it has MaxBytes, or within it: see ChangePage.NextKey.
 	MaxBytes int
+	// MaxPartBytes, if positive, lowers the size at which a page ends within a revision.
+	MaxPartBytes int
 	// WithPrevious adds the live record that each version replaced.
 	WithPrevious bool
 	// Buffer, if set, is memory that the page may use for its entries.
@@ -162,7 +168,7 @@ func (e *entryReference) getKey() []byte {
 }
 
 // sortEntries replaces the entries of p with the result of appendSortedEntries.
-func (p *ChangePage) sortEntries(maxBytes int) {
+func (p *ChangePage) sortEntries(query *ChangeQuery) {
 	references := make([]entryReference, 0, p.CountEntries())
 	for remaining := p.Entries; len(remaining) > 0; {
 		_, body, rest, _ := splitChangeEntry(remaining)
@@ -171,7 +177,7 @@ func (p *ChangePage) sortEntries(maxBytes int) {
 		remaining = rest
 	}
 	p.Entries = make([]byte, 0, len(p.Entries))
-	p.appendSortedEntries(references, maxBytes, getPartBytes(maxBytes))
+	p.appendSortedEntries(references, query.MaxBytes, query.getPartBytes())
 }
 
 // appendSortedEntries appends references to p, ordered by revision and key, and keeps the last of those

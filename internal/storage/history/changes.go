@@ -57,7 +57,7 @@ func (s *segment) readChanges(start address, query *ChangeQuery, page *ChangePag
 	})
 	remainingBytes := size - len(page.Entries)
 	if remainingBytes > 0 {
-		page.Entries = slices.Grow(page.Entries, min(remainingBytes, getPartBytes(query.MaxBytes)))
+		page.Entries = slices.Grow(page.Entries, min(remainingBytes, query.getPartBytes()))
 		var references []entryReference
 		s.visitEntries(start, func(_ address, key []byte, revision int64, encoded []byte) bool {
 			if revision <= query.After || !query.Range.Contains(key) {
@@ -71,7 +71,7 @@ func (s *segment) readChanges(start address, query *ChangeQuery, page *ChangePag
 			remainingBytes -= len(encoded)
 			return remainingBytes > 0
 		})
-		page.appendSortedEntries(references, math.MaxInt, getPartBytes(query.MaxBytes))
+		page.appendSortedEntries(references, math.MaxInt, query.getPartBytes())
 	}
 	return changeHint{index: s.index, location: last}
 }
@@ -133,7 +133,7 @@ func (v *View) ReadChanges(query ChangeQuery, position int64) (ChangePage, error
 
 func (v *View) finishPage(page ChangePage, query *ChangeQuery, position int64) (_ ChangePage, err error) {
 	if query.WithPrevious {
-		page, err = v.addPreviousRecords(page, query.MaxBytes)
+		page, err = v.addPreviousRecords(page, query)
 	}
 	page.HasMore = page.Position < position
 	return page, err
@@ -165,13 +165,13 @@ func (v *View) readDeltaChanges(delta *tableFile, query *ChangeQuery) (ChangePag
 	nextRevision, sortBytes := delta.revision+1, 2*query.MaxBytes
 	sortEntries := func() {
 		unsortedPosition := page.Position
-		if page.sortEntries(query.MaxBytes); page.Position < unsortedPosition {
+		if page.sortEntries(query); page.Position < unsortedPosition {
 			nextRevision = page.Position + 1
 		}
 		sortBytes = max(sortBytes, 2*len(page.Entries))
 		if page.Position == query.After+1 {
 			// The page has one revision, so sorting removes nothing until it exceeds a part.
-			sortBytes = len(page.Entries) + getPartBytes(query.MaxBytes)
+			sortBytes = len(page.Entries) + query.getPartBytes()
 		}
 	}
 	var current entry
@@ -205,7 +205,7 @@ func (x *tableIndex) getRangeBytes(keys keyspace.Range) int64 {
 }
 
 // addPreviousRecords returns page in the format of ChangeQuery.WithPrevious.
-func (v *View) addPreviousRecords(page ChangePage, maxBytes int) (ChangePage, error) {
+func (v *View) addPreviousRecords(page ChangePage, query *ChangeQuery) (ChangePage, error) {
 	extended := ChangePage{Position: page.Position, NextKey: page.NextKey}
 	var lastRevision int64
 	var revisionStart int
@@ -215,11 +215,11 @@ func (v *View) addPreviousRecords(page ChangePage, maxBytes int) (ChangePage, er
 		if revision != lastRevision {
 			lastRevision, revisionStart = revision, len(extended.Entries)
 		}
-		if revisionStart >= maxBytes {
+		if revisionStart >= query.MaxBytes {
 			extended.endBefore(revision, nil)
 			break
 		}
-		if len(extended.Entries)-revisionStart >= getPartBytes(maxBytes) {
+		if len(extended.Entries)-revisionStart >= query.getPartBytes() {
 			extended.endBefore(revision, key)
 			break
 		}

@@ -32,6 +32,8 @@ type FeedReader struct {
 	// Errors holds the failures after which the feed was resumed.
 	Errors   []error
 	HasEnded bool
+	// QueuedCount is the number of responses that reported a watch as queued.
+	QueuedCount int
 
 	client      *Client
 	resumeToken []byte
@@ -49,6 +51,7 @@ type feedResponse struct {
 	batches     []checker.FeedBatch
 	resumeToken []byte
 	isLast      bool
+	isQueued    bool
 }
 
 // StartFeed starts to read the feed that record describes. It adds record to the History when the
@@ -97,6 +100,9 @@ func (r *FeedReader) readNext(target *Node, opener *node.Node, stream feedStream
 				r.Record.Batches = append(r.Record.Batches, batch)
 			}
 			r.resumeToken = response.resumeToken
+			if response.isQueued {
+				r.QueuedCount++
+			}
 		}
 		switch {
 		case err == nil && response.isLast:
@@ -191,6 +197,7 @@ func convertWatchResponse(response *cutlinev1.WatchResponse) (converted feedResp
 			return feedResponse{}, update.Error
 		}
 		batch := checker.ConvertWatchUpdate(update)
+		converted.isQueued = update.Queued
 		converted.batches, converted.resumeToken = append(converted.batches, batch), slices.Clone(update.ResumeToken)
 	}
 	return converted, nil

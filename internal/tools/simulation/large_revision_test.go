@@ -31,10 +31,12 @@ func TestWatchUnderCPUQuotaAdvancesThroughLargeRevision(t *testing.T) {
 	}
 }
 
-// A node sends nothing while it reads a part, which takes longer than the client waits at this speed.
-func TestKnownBugWatchOnVerySlowCPUsStallsInLargeRevision(t *testing.T) {
-	if checkWatchOfLargeRevision(t, newCPULimiter(environment.CPU{CoreCount: 2, BytesPerSecond: 4 << 20})) == nil {
-		t.Fatal("the watch has never stalled, so the known bug is fixed")
+// The first 2 MiB of the revision must be in one update, and take longer than the Go client waits for progress. That
+// client also counts an update with Queued.
+func TestWatchOnVerySlowCPUsAdvancesThroughLargeRevision(t *testing.T) {
+	const maxQueuedCount = 30
+	if err := checkQueuedWatchOfLargeRevision(t, maxQueuedCount, newCPULimiter(environment.CPU{CoreCount: 2, BytesPerSecond: 4 << 20})); err != nil {
+		t.Fatal(err)
 	}
 }
 
@@ -50,6 +52,11 @@ func newCPULimiter(cpu environment.CPU) func(member, gateway *Node) {
 // checkWatchOfLargeRevision calls limitSpeed for each node with a replica, and the gateway of the watch.
 // It returns an error if a watch stalls.
 func checkWatchOfLargeRevision(t *testing.T, limitSpeed func(member, gateway *Node)) error {
+	return checkQueuedWatchOfLargeRevision(t, 0, limitSpeed)
+}
+
+// checkQueuedWatchOfLargeRevision also counts the first maxQueuedCount updates with Queued of each watch as progress.
+func checkQueuedWatchOfLargeRevision(t *testing.T, maxQueuedCount int, limitSpeed func(member, gateway *Node)) error {
 	const keyCount, valueBytes, clientStallTimeout = 40, 256 << 10, 4 * time.Second
 	c := startLimitedCluster(t, 4, 1, Hardware{})
 	cell := c.Initial.Cells[0]
@@ -82,8 +89,9 @@ func checkWatchOfLargeRevision(t *testing.T, limitSpeed func(member, gateway *No
 			return count
 		}
 		for timeout := firstTimeout; countChanges() < keyCount; timeout = clientStallTimeout {
-			count := countChanges()
-			if !c.Scheduler.RunUntil(timeout, func() bool { return countChanges() > count }) {
+			count, queuedCount := countChanges(), reader.QueuedCount
+			hasProgressed := func() bool { return countChanges() > count || min(reader.QueuedCount, maxQueuedCount) > queuedCount }
+			if !c.Scheduler.RunUntil(timeout, hasProgressed) {
 				return fmt.Errorf("the watch has stayed at %d changes for %v", count, timeout)
 			}
 		}
