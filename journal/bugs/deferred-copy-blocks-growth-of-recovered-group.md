@@ -12,4 +12,6 @@ replica is silent. Each repetition selected the same nodes.
 **Cost.** Writes resume after one or two cancelled changes, 10 s each. The group has two voters until the copy is confirmed or the other cell is recovered. Each zone still has one
 planned node, so a group stays at one voter if those of all other zones are silent.
 
+The rules in `full-learner-blocks-writes-of-recovered-cell.md` have since replaced this fix and its limits.
+
 **Test.** `TestRecoveredCellGrowsWithoutDeferredCopy`.

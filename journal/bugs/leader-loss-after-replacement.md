@@ -25,6 +25,15 @@ cell is `degraded`, and the safe-to-stop check fails. Losing the leader earlier 
 **Tests.** `TestReportedReplacementSurvivesLossOfLeader` cuts the power of all voters as soon as `status` lists the new one; it failed for every seed before
 the fix. `TestReplacementIsNotReportedWhileItNeedsTheLeader` holds the window open. The test that found the bug is unchanged.
 
-**Why the window stays.** In `TestKnownBugLeaderLossAfterReplacementLeavesCellUnavailable`, two of the three original voters are down: the replaced one and the leader. The survivors
-may continue only if they can rule out that those two are cut off and still committing. That takes a message from the leader, and the leader can fail just before any such message arrives.
-Using a membership once it is appended would end the window one round trip earlier, and not remove it. So the replacement counts as finished only when `status` says so.
+**Second fix.** That changed only the report: a cell whose leader had applied the last step still could not lose that leader. The first option above is unsafe only while a voter
+can be elected without having applied the joint entry. So the leader now commits a barrier entry during joint consensus, which is synced with that commit index, and marks the last step
+in a field that apply ignores. A new voter without a leader that has a marked step in its log leaves joint consensus in the library, and campaigns among the new voters. A restarted new
+voter is admitted by a majority of the new voters, unless its disk is a copy. `multiraft/joint_exit.go` has the argument. `status` still lists the former voters for one more entry, because
+earlier releases and copied disks need them.
+
+**Cost.** Joint consensus lasts one commit and one tick longer.
+
+**What remains.** If the leader is lost before a survivor has the last step, the replacement has not happened, and two of the three voters are down. Every protocol has such a first moment.
+It now precedes the moment at which any node applies or reports that step.
+
+**Tests.** `TestCellSurvivesLeaderLossAfterReplacement`, with and without a restart of the survivors, and the script `membership/joint_exit`.

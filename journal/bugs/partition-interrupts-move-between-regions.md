@@ -11,4 +11,8 @@ The first loses writes, so every safe move has the second.
 Moving one voter at a time does not escape this. The step from two voters in A to two in B passes through an even number of voters, or needs an entry that only one side knows
 to be committed. It would also keep the cell's quorum across regions for the length of a copy. Joint consensus starts only once all copies have caught up, so the window is a few round trips.
 
+The argument assumes that the two regions have only each other. A third region could decide for the one that it reaches, but the other would still be unable to serve, and a partition that
+isolates both has the same window. The new region now continues alone once one of its voters has the last step in its log (see `leader-loss-after-replacement.md`), instead of once it knows that step
+to be committed. The barrier before that step adds one commit, so the length of the window is about the same.
+
 **Test.** `TestKnownBugPartitionDuringMoveBetweenRegionsLeavesCellUnavailable`.

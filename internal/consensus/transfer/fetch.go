@@ -85,6 +85,8 @@ type fetch struct {
 	pacer   pacer
 	// requestedAt is when the last batch was requested.
 	requestedAt time.Duration
+	// responseDelay is how long the responses of the last batch took to arrive.
+	responseDelay time.Duration
 	// batchBytes is the size limit of the last batch.
 	batchBytes int
 	// resumeBatch ends the wait of the last batch in the throttle of this node. Only its first call has an effect.

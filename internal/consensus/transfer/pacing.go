@@ -13,6 +13,9 @@ const (
 	maxBatchDelay     = 200 * time.Millisecond
 	minBatchBytes     = 16 << 10
 	initialBatchBytes = 32 << 10
+	// The batches of a repair adapt only to the link. One that outlasts its calls is sent again, and never arrives.
+	maxRepairResponseDelay = fetchCallTimeout / 2
+	repairBatchGrowth      = 4
 )
 
 // pacer spaces out transfers. It is safe for concurrent use.
@@ -44,6 +47,7 @@ func (f *fetch) reserveDelay(byteCount int) time.Duration {
 // paceResponses runs handle on a worker, once the limits allow for the byteCount bytes that were received.
 func (f *fetch) paceResponses(byteCount int, handle func()) {
 	config, class := &f.service.config, f.getClass()
+	f.responseDelay = config.Clock.GetElapsed() - f.requestedAt
 	if class != ClassRepair {
 		f.service.movedBytes.Add(uint64(byteCount))
 	}
@@ -65,7 +69,9 @@ func (f *fetch) adjustBatchBytes() {
 	}
 	switch delay := config.Clock.GetElapsed() - f.requestedAt - config.Endpoint.GetRoundTrip(f.Source); {
 	case f.getClass() == ClassRepair:
-		f.batchBytes = maxBytes
+		transferDelay := max(time.Millisecond, f.responseDelay-config.Endpoint.GetRoundTrip(f.Source))
+		factor := min(repairBatchGrowth, maxRepairResponseDelay.Seconds()/transferDelay.Seconds())
+		f.batchBytes = min(max(minBatchBytes, int(float64(f.batchBytes)*factor)), maxBytes)
 	case delay > maxBatchDelay:
 		f.batchBytes = max(minBatchBytes, int(float64(f.batchBytes)*maxBatchDelay.Seconds()/delay.Seconds()))
 	case delay < maxBatchDelay/2:

@@ -32,11 +32,7 @@ func TestInterruptedCopyResumes(t *testing.T) {
 				ownPath, _ := s.measureCopy(receiver, "")
 				s.writeHistory(250, leader)
 				s.Scheduler.RunFor(failoverTimeout)
-				for _, source := range []*Node{leader, followers[1]} {
-					link := s.Network.GetLink(source.Machine, receiver.Machine)
-					link.BytesPerSecond = bytesPerSecond
-					s.Network.SetLink(source.Machine, receiver.Machine, link)
-				}
+				s.limitLinksTo(receiver, bytesPerSecond)
 				receiver.Start()
 				var copyPath string
 				s.WaitUntil(RecoveryTimeout, "most of the copy has arrived", func() bool {
@@ -66,5 +62,50 @@ func TestInterruptedCopyResumes(t *testing.T) {
 				s.Finish(0)
 			})
 		})
+	}
+}
+
+// A batch of 1 MiB outlasts all attempts of its call on this link.
+func TestRepairFinishesOverSlowLink(t *testing.T) {
+	options := newShortLogOptions()
+	options.Retention, options.seedCount = time.Hour, 1
+	runSeeds(t, options, func(s *scenario) {
+		s.StopLoad()
+		leader, followers := s.getRoles(s.cell.ID)
+		followers[0].Kill()
+		s.writeHistory(60, leader)
+		s.limitLinksTo(followers[0], 100<<10)
+		followers[0].Start()
+		s.WaitUntil(time.Minute, "the copy is installed", func() bool { return s.countInstalledCheckpoints(followers[0], s.cell.ID) > 0 })
+	})
+}
+
+// The history of the cell grows by about 300 KiB/s. Its writes do not wait for a replica that no majority needs.
+func TestKnownBugCopyNeverEndsWhileCellOutgrowsIt(t *testing.T) {
+	options := newShortLogOptions()
+	options.Retention, options.seedCount = time.Hour, 1
+	runSeeds(t, options, func(s *scenario) {
+		s.StopLoad()
+		leader, followers := s.getRoles(s.cell.ID)
+		receiver := followers[0]
+		receiver.Kill()
+		s.writeHistory(50, leader)
+		s.limitLinksTo(receiver, 200<<10)
+		receiver.Start()
+		for range 30 {
+			s.writeHistory(10, leader)
+			s.require(!s.isCaughtUp(receiver), "the follower has caught up, so the bug is fixed")
+		}
+		s.WaitUntil(5*time.Minute, "the follower catches up without writes", func() bool { return s.isCaughtUp(receiver) })
+	})
+}
+
+func (s *scenario) limitLinksTo(receiver *Node, bytesPerSecond int64) {
+	for _, source := range s.Nodes {
+		if source != receiver {
+			link := s.Network.GetLink(source.Machine, receiver.Machine)
+			link.BytesPerSecond = bytesPerSecond
+			s.Network.SetLink(source.Machine, receiver.Machine, link)
+		}
 	}
 }
