@@ -149,11 +149,14 @@ func (c *Cell) yieldDueKeys(
 	return true
 }
 
-// CountDueRecords estimates how many records an OperationExpire at clusterTime would end.
-func (c *Cell) CountDueRecords(clusterTime int64) (count int) {
+// DeletionBatchSize is the number of records that one OperationExpire ends, unless fewer are due.
+const DeletionBatchSize = deletionBatchSize
+
+// CountDueRecords returns how many records are due at clusterTime, or limit if that is lower.
+func (c *Cell) CountDueRecords(clusterTime int64, limit int) (count int) {
 	for range c.scanDueRecords(clusterTime) {
 		count++
-		if count == deletionBatchSize {
+		if count == limit {
 			break
 		}
 	}

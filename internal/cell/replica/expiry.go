@@ -17,6 +17,9 @@ import (
 const (
 	// expiryTimePerRecord limits the leaders of a node to 50,000 expiries per second together.
 	expiryTimePerRecord = 20 * time.Microsecond
+	// maxRoundRecordCount bounds the records of one round of expiry commands. A round does not wait for the commits of its
+	// commands, which would limit a cell to one batch per commit.
+	maxRoundRecordCount = 256 * cell.DeletionBatchSize
 	// maxReleasesPerTick bounds the ended leases that a leader offers to ReleaseLease at once.
 	maxReleasesPerTick = 1024
 	// maxReleaseCellsPerTick bounds the sum of the cell counts of those leases.
@@ -46,8 +49,13 @@ type ExpiryConfig struct {
 // expiryState belongs to the event loop.
 type expiryState struct {
 	owner *replica
-	// isBusy is set while a command is scheduled or proposed.
-	isBusy bool
+	// isBusy is set while a command is scheduled or proposed, which pendingCount counts.
+	isBusy       bool
+	pendingCount int
+	// unscheduledCount is the number of due records for which the round has yet to schedule commands.
+	unscheduledCount int
+	// hasFailed is set once a command of the round has failed.
+	hasFailed bool
 	// nextLeaseID rotates through the ended leases, so that those of an unavailable cell starve no other.
 	nextLeaseID int64
 	repair      attachmentRepair
@@ -115,19 +123,32 @@ func (r *replica) offerLeases(endedLeases iter.Seq2[int64, lease.Lease], recover
 	return 0
 }
 
-// scheduleExpiry reserves a part of the node's rate for the records that are due.
+// scheduleExpiry starts a round for the records that are due.
 func (r *replica) scheduleExpiry() {
 	clusterTime, isValid := r.config.Clock.GetClusterTime()
 	if r.expiry.isBusy || !isValid {
 		return
 	}
 	_, hasStep := r.findUnknownStep()
-	dueCount := r.cell.CountDueRecords(clusterTime)
+	dueCount := r.cell.CountDueRecords(clusterTime, maxRoundRecordCount)
 	if dueCount == 0 && !hasStep && len(r.expiry.timing.commitDelays) == 0 {
 		return
 	}
-	r.expiry.isBusy = true
-	r.loop.executor.PostAfter(r.manager.reserveExpiries(dueCount), r.proposeExpiry)
+	r.expiry.unscheduledCount = dueCount
+	r.scheduleBatch()
+}
+
+// scheduleBatch reserves a part of the node's rate for the next command of the round.
+func (r *replica) scheduleBatch() {
+	recordCount := min(r.expiry.unscheduledCount, cell.DeletionBatchSize)
+	r.expiry.unscheduledCount -= recordCount
+	r.addPendingCommand()
+	r.loop.executor.PostAfter(r.manager.reserveExpiries(recordCount), r.proposeExpiry)
+}
+
+func (r *replica) addPendingCommand() {
+	r.expiry.owner, r.expiry.isBusy = r, true
+	r.expiry.pendingCount++
 }
 
 // reserveExpiries returns how long the expiry of recordCount records must wait for earlier ones.
@@ -148,8 +169,9 @@ func (m *Manager) reserveExpiries(recordCount int) time.Duration {
 // the expiry in the log. The time of the command is therefore read before the steps, and the clock
 // publishes a step before the time that follows it.
 func (r *replica) proposeExpiry() {
-	if !r.leadsExpiries() {
-		r.expiry.isBusy = false
+	defer r.expiry.finishCommand(false)
+	if !r.leadsExpiries() || r.expiry.hasFailed {
+		r.expiry.hasFailed = true
 		return
 	}
 	clusterTime, _ := r.config.Clock.GetClusterTime()
@@ -157,17 +179,20 @@ func (r *replica) proposeExpiry() {
 		// The delay of an unapplied entry is not yet known.
 		clusterTime = min(clusterTime, revision+timingTolerance)
 	}
-	step, _ := r.findUnknownStep()
+	step, hasStep := r.findUnknownStep()
 	timing := &r.expiry.timing
-	timing.proposedDelays, timing.commitDelays = timing.commitDelays, nil
+	// An earlier command of the round may fail, so each one has the delays of all.
+	timing.proposedDelays, timing.commitDelays = timing.proposedDelays.AddDelays(timing.commitDelays...), nil
 	r.proposeLeaseCommand(cutlinev1.OperationExpire, &lease.Arguments{
 		Time: clusterTime, StepStart: step.Start, StepEnd: step.End, CommitDelays: timing.proposedDelays,
 	})
+	if r.expiry.unscheduledCount > 0 && !hasStep {
+		r.scheduleBatch()
+	}
 }
 
 func (r *replica) proposeLeaseCommand(operationType cutlinev1.OperationType, arguments *lease.Arguments) {
-	r.expiry.owner = r
-	r.expiry.isBusy = true
+	r.addPendingCommand()
 	r.acceptWrite(&Attempt{Cell: r.id, Operation: r.newLeaseOperation(operationType, arguments), Done: &r.expiry})
 }
 
@@ -183,15 +208,21 @@ func (r *replica) newLeaseOperation(operationType cutlinev1.OperationType, argum
 	}
 }
 
-// FinishAttempt implements Attempt.Done. A backlog continues without waiting for the next tick.
-func (s *expiryState) FinishAttempt(result *cutlinev1.Result) {
-	s.isBusy = false
-	if result.Error == nil {
-		s.owner.loop.executor.Post(s.owner.tickExpiry)
-	} else {
-		s.timing.commitDelays = s.timing.commitDelays.AddDelays(s.timing.proposedDelays...)
+// FinishAttempt implements Attempt.Done.
+func (s *expiryState) FinishAttempt(result *cutlinev1.Result) { s.finishCommand(result.Error != nil) }
+
+// finishCommand ends the round with its last command. A backlog continues without waiting for the next tick.
+func (s *expiryState) finishCommand(hasFailed bool) {
+	s.hasFailed = s.hasFailed || hasFailed
+	if s.pendingCount--; s.pendingCount > 0 {
+		return
 	}
-	s.timing.proposedDelays = nil
+	if s.hasFailed {
+		s.timing.commitDelays = s.timing.commitDelays.AddDelays(s.timing.proposedDelays...)
+	} else {
+		s.owner.loop.executor.Post(s.owner.tickExpiry)
+	}
+	s.isBusy, s.hasFailed, s.timing.proposedDelays = false, false, nil
 }
 
 // getExpiryDeadline returns the elapsed time at which an idle cell needs its next tickExpiry.
