@@ -26,4 +26,10 @@ func TestFeedHasKeyOfEarlierReleaseWithFormOfLease(t *testing.T) {
 	if err != nil || len(changes) != 2 || changes[0].Revision != 1 || changes[1].Revision != 2 || changes[1].SourceRevision != 0 {
 		t.Fatalf("the changes are %v, with the error %v; expected the put and the delete of the key", changes, err)
 	}
+	// A tail selects entries before it decodes them, and relies on both steps omitting the same ones.
+	page.SelectEntries(false, func(key, body []byte) bool { return !isLeaseEntry(key, body) })
+	selected, err := new(Hub).decodeChanges(nil, page, false)
+	if err != nil || len(selected) != len(changes) || page.CountEntries() != len(changes) {
+		t.Fatalf("%d selected entries have the changes %v, with the error %v; expected %v", page.CountEntries(), selected, err, changes)
+	}
 }

@@ -101,14 +101,14 @@ func verifyAcrossRecovery(history *History, options Options) *Report {
 	c := newRecoveryChecker(history)
 	report := Verify(c.buildSurvivingHistory(), options)
 	report.RequestCounts = CountRequests(history)
-	for promise, former := range Verify(c.buildFormerHistory(), Options{StepLimit: options.StepLimit}).Promises {
-		// The former history ends abruptly, without a last cut and without final reads.
-		if result := report.Promises[promise]; promise != PromiseCutInclusion {
-			report.ViolationCount += former.ViolationCount
-			result.ViolationCount += former.ViolationCount
-			result.CheckCount += former.CheckCount
-			result.Violations = append(result.Violations, former.Violations...)
-		}
+	// The former history ends abruptly, without a last cut and without final reads.
+	formerOptions := Options{StepLimit: options.StepLimit, lacksFinalCut: true}
+	for promise, former := range Verify(c.buildFormerHistory(), formerOptions).Promises {
+		result := report.Promises[promise]
+		report.ViolationCount += former.ViolationCount
+		result.ViolationCount += former.ViolationCount
+		result.CheckCount += former.CheckCount
+		result.Violations = append(result.Violations, former.Violations...)
 	}
 	c.checkLostIntervals(report)
 	return report

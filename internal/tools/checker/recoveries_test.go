@@ -118,3 +118,20 @@ func TestManyLostWritesOfOneKeyAreConclusive(t *testing.T) {
 		}
 	}
 }
+
+func TestAwaitedCutIsCheckedInLostIntervalOfRoot(t *testing.T) {
+	for _, offset := range []int64{0, 1} {
+		store := newReferenceStore()
+		store.putKey("a", "first")
+		lostCut := store.sealCut()
+		lostCut.WriteKey, lostCut.WriteRevision = "a", lostCut.Watermark+offset
+		// This write reaches no cut before the recovery.
+		store.putKey("a", "second")
+		lost := LostInterval{After: int64(lostCut.Number) - 1, Through: int64(lostCut.Number)}
+		store.history.Recoveries = []*Recovery{{Call: store.advanceClock(), Cuts: lost}}
+		report := store.finishAndVerify(Options{})
+		if report.IsPassed() != (offset == 0) || report.Promises[PromiseCutInclusion].ViolationCount != int(offset) {
+			t.Errorf("with an awaited revision at offset %d from the position of the cut:\n%v", offset, report)
+		}
+	}
+}

@@ -16,6 +16,9 @@ type Options struct {
 	// StepLimit bounds the model steps of one search for a linearization; a search
 	// that reaches it is inconclusive. 0 means 20 million.
 	StepLimit int
+
+	// lacksFinalCut is set if the last writes need not be in any recorded cut.
+	lacksFinalCut bool
 }
 
 // NewMinimumCounts requires count successful requests of every type, and count

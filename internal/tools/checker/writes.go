@@ -83,7 +83,8 @@ func (v *verifier) checkRevisions(key *keyHistory) {
 		}
 		isUsed[write.Revision] = true
 		v.checkAssignedRevision(write, write.Revision)
-		if v.report.countCheck(PromiseCutInclusion, newestCut == nil || newestCut.getPosition(key.key) < write.Revision) {
+		isOmitted := newestCut == nil || newestCut.getPosition(key.key) < write.Revision
+		if !v.options.lacksFinalCut && v.report.countCheck(PromiseCutInclusion, isOmitted) {
 			v.report.addViolation(PromiseCutInclusion, "no recorded cut contains %s", formatEvent(write))
 		}
 	}
