@@ -72,6 +72,7 @@ func (c *Client) GrantLeaseWithID(ctx context.Context, id LeaseID, ttl time.Dura
 }
 
 // RevokeLease ends a lease. It returns once all its keys are deleted, with a revision that covers that.
+// Config.Timeout limits only the time without progress.
 func (c *Client) RevokeLease(ctx context.Context, id LeaseID) (revision int64, err error) {
 	request := &cutlinev1.RevokeLeaseRequest{Id: int64(id), Options: new(cutlinev1.WriteOptions)}
 	response, err := callWrite[cutlinev1.WriteResponse](ctx, c, cutlinev1.Leases_RevokeLease_FullMethodName, request)

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"strconv"
 	"time"
 
 	"google.golang.org/grpc"
@@ -32,17 +33,36 @@ func callWrite[Response any](ctx context.Context, c *Client, method string, requ
 
 	var response *Response
 	isUncertain := false
-	err = state.runAttempts(ctx, func(channel *grpc.ClientConn) error {
+	var leaseEndRevision int64
+	sendAttempt := func(channel *grpc.ClientConn) error {
 		attemptContext, cancel := context.WithTimeout(ctx, state.getAttemptTimeout())
 		defer cancel()
 		if !isUncertain && method == cutlinev1.Leases_GrantLease_FullMethodName {
 			attemptContext = metadata.AppendToOutgoingContext(attemptContext, cutlinev1.FirstAttemptHeader, "true")
+		}
+		if leaseEndRevision != 0 {
+			attemptContext = metadata.AppendToOutgoingContext(attemptContext, cutlinev1.LeaseEndRevisionHeader, strconv.FormatInt(leaseEndRevision, 10))
 		}
 		response = new(Response)
 		err := channel.Invoke(attemptContext, method, request, response)
 		failure := cutlinev1.FindError(err)
 		isUncertain = isUncertain || failure == nil || failure.Code == cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN
 		return err
+	}
+	err = state.runAttempts(ctx, func(channel *grpc.ClientConn) error {
+		for {
+			err := sendAttempt(channel)
+			// A revocation that has made progress continues on the same node.
+			endRevision := cutlinev1.FindError(err).GetLeaseEndRevision()
+			if endRevision == 0 || ctx.Err() != nil {
+				return err
+			}
+			leaseEndRevision = endRevision
+			// The longer attempts after failures may be what has permitted the progress.
+			failureCount := state.failureCount
+			state.recordProgress()
+			state.failureCount = failureCount
+		}
 	})
 	// Only the cell can settle an earlier attempt, and its errors carry a revision.
 	if failure := cutlinev1.FindError(err); failure != nil && isUncertain && failure.Revision == 0 {

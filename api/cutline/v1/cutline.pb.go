@@ -262,9 +262,12 @@ type Error struct {
 	Revision int64 `protobuf:"varint,4,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Set with OVERLOADED if the node as a whole has too much load, so the client should send less of everything.
 	// Otherwise the refusal concerns one cell, link or limit.
-	NodeWide      bool `protobuf:"varint,5,opt,name=node_wide,json=nodeWide,proto3" json:"node_wide,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	NodeWide bool `protobuf:"varint,5,opt,name=node_wide,json=nodeWide,proto3" json:"node_wide,omitempty"`
+	// Set with OUTCOME_UNKNOWN if RevokeLease has ended the lease, and was still deleting its keys at the timeout.
+	// To continue, repeat the call with this value in the header cutline-lease-end-revision.
+	LeaseEndRevision int64 `protobuf:"varint,6,opt,name=lease_end_revision,json=leaseEndRevision,proto3" json:"lease_end_revision,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *Error) Reset() {
@@ -330,6 +333,13 @@ func (x *Error) GetNodeWide() bool {
 		return x.NodeWide
 	}
 	return false
+}
+
+func (x *Error) GetLeaseEndRevision() int64 {
+	if x != nil {
+		return x.LeaseEndRevision
+	}
+	return 0
 }
 
 type Row struct {
@@ -3196,13 +3206,14 @@ var File_cutline_v1_cutline_proto protoreflect.FileDescriptor
 const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\n" +
 	"\x18cutline/v1/cutline.proto\x12\n" +
-	"cutline.v1\x1a\x14cutline/v1/txn.proto\"\xab\x01\n" +
+	"cutline.v1\x1a\x14cutline/v1/txn.proto\"\xd9\x01\n" +
 	"\x05Error\x12)\n" +
 	"\x04code\x18\x01 \x01(\x0e2\x15.cutline.v1.ErrorCodeR\x04code\x12\x18\n" +
 	"\amessage\x18\x02 \x01(\tR\amessage\x12$\n" +
 	"\x0eretry_after_ms\x18\x03 \x01(\rR\fretryAfterMs\x12\x1a\n" +
 	"\brevision\x18\x04 \x01(\x03R\brevision\x12\x1b\n" +
-	"\tnode_wide\x18\x05 \x01(\bR\bnodeWide\"\x88\x02\n" +
+	"\tnode_wide\x18\x05 \x01(\bR\bnodeWide\x12,\n" +
+	"\x12lease_end_revision\x18\x06 \x01(\x03R\x10leaseEndRevision\"\x88\x02\n" +
 	"\x03Row\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\x12\x1a\n" +

@@ -30,6 +30,7 @@ func (m *Error) CloneVT() *Error {
 	r.RetryAfterMs = m.RetryAfterMs
 	r.Revision = m.Revision
 	r.NodeWide = m.NodeWide
+	r.LeaseEndRevision = m.LeaseEndRevision
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1163,6 +1164,11 @@ func (m *Error) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LeaseEndRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LeaseEndRevision))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.NodeWide {
 		i--
@@ -3746,6 +3752,9 @@ func (m *Error) SizeVT() (n int) {
 	if m.NodeWide {
 		n += 2
 	}
+	if m.LeaseEndRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LeaseEndRevision))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4937,6 +4946,25 @@ func (m *Error) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.NodeWide = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaseEndRevision", wireType)
+			}
+			m.LeaseEndRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaseEndRevision |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11238,6 +11266,25 @@ func (m *Error) UnmarshalVTUnsafe(dAtA []byte) error {
 				}
 			}
 			m.NodeWide = bool(v != 0)
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LeaseEndRevision", wireType)
+			}
+			m.LeaseEndRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LeaseEndRevision |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

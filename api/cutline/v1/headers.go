@@ -5,6 +5,10 @@ package cutlinev1
 // Store.Scan and Store.Digest always do.
 const ClusterIDHeader = "cutline-cluster-id"
 
+// LeaseEndRevisionHeader is a request header of Leases.RevokeLease, with the decimal Error.lease_end_revision of an earlier
+// attempt. The call then ends no lease, and continues to delete the keys of the one that ended at that revision.
+const LeaseEndRevisionHeader = "cutline-lease-end-revision"
+
 // Further response headers of Store.Scan and Store.Digest.
 const (
 	// RelayHeader is present if the node has to fetch some of the pages from other nodes.

@@ -38,7 +38,8 @@ type LeasesClient interface {
 	GrantLease(ctx context.Context, in *GrantLeaseRequest, opts ...grpc.CallOption) (*Lease, error)
 	// RenewLeases restarts the TTL of each lease, independently of the others.
 	RenewLeases(ctx context.Context, in *RenewLeasesRequest, opts ...grpc.CallOption) (*RenewLeasesResponse, error)
-	// RevokeLease returns once all keys of the lease are deleted.
+	// RevokeLease returns once all keys of the lease are deleted. Without a deadline, it
+	// continues for as long as it makes progress. See also Error.lease_end_revision.
 	RevokeLease(ctx context.Context, in *RevokeLeaseRequest, opts ...grpc.CallOption) (*WriteResponse, error)
 	GetLease(ctx context.Context, in *GetLeaseRequest, opts ...grpc.CallOption) (*Lease, error)
 	// ListLeases returns one page of the leases that the caller may renew.
@@ -115,7 +116,8 @@ type LeasesServer interface {
 	GrantLease(context.Context, *GrantLeaseRequest) (*Lease, error)
 	// RenewLeases restarts the TTL of each lease, independently of the others.
 	RenewLeases(context.Context, *RenewLeasesRequest) (*RenewLeasesResponse, error)
-	// RevokeLease returns once all keys of the lease are deleted.
+	// RevokeLease returns once all keys of the lease are deleted. Without a deadline, it
+	// continues for as long as it makes progress. See also Error.lease_end_revision.
 	RevokeLease(context.Context, *RevokeLeaseRequest) (*WriteResponse, error)
 	GetLease(context.Context, *GetLeaseRequest) (*Lease, error)
 	// ListLeases returns one page of the leases that the caller may renew.

@@ -13,6 +13,9 @@ import (
 	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
+// minContinuationTimeout is the remaining time of a call from which the node continues a revocation, instead of the caller.
+const minContinuationTimeout = 5 * time.Second
+
 // leaseService implements the Leases service.
 type leaseService struct {
 	cutlinev1.UnimplementedLeasesServer
@@ -71,11 +74,28 @@ func (s *leaseService) RevokeLease(
 	if failure := cutlinev1.CheckKnownFields(request, request.Options); failure != nil {
 		return nil, failure
 	}
-	if err := s.checkDeletions(ctx, request.Id); err != nil {
-		return nil, err
+	endRevision, failure := parseRevisionHeader(ctx, cutlinev1.LeaseEndRevisionHeader)
+	if failure != nil {
+		return nil, failure
+	}
+	// A continuation ends no lease, and deletes only keys that the cluster would delete by itself.
+	if endRevision == 0 {
+		if err := s.checkDeletions(ctx, request.Id); err != nil {
+			return nil, err
+		}
 	}
 	s.scopeRequestID(ctx, request.Options)
-	return awaitChange(ctx, s.server, bindLeaseCall(ctx, s, (*leases.Service).RevokeLease, request))
+	for {
+		caller := s.describeCaller(ctx)
+		caller.LeaseEndRevision = endRevision
+		response, err := awaitChange(ctx, s.server, func(backend *storeBackend, done func(*cutlinev1.WriteResponse, error)) {
+			backend.leases.RevokeLease(caller, request, getTimeout(ctx), done)
+		})
+		endRevision = cutlinev1.FindError(err).GetLeaseEndRevision()
+		if endRevision == 0 || getTimeout(ctx) < minContinuationTimeout {
+			return response, err
+		}
+	}
 }
 
 // checkDeletions requires a write grant for each key of a lease. Only the owner attaches keys, and needs
@@ -91,8 +111,10 @@ func (s *leaseService) checkDeletions(ctx context.Context, id int64) error {
 		}
 		return rights.NewDenial("has no write grant for all keys of lease %s", cutlinev1.FormatLeaseID(id))
 	}
+	caller := s.describeCaller(ctx)
+	caller.SkipsRange = func(keys keyspace.Range) bool { return rights.HasRange(access.Write, keys) }
 	_, err := awaitRead(ctx, s.server, func(backend *storeBackend, done func(*cutlinev1.Lease, error)) {
-		backend.leases.VisitLeaseKeys(s.describeCaller(ctx), id, getTimeout(ctx), checkKey, done)
+		backend.leases.VisitLeaseKeys(caller, id, getTimeout(ctx), checkKey, done)
 	})
 	if cutlinev1.FindError(err).IsLeaseNotFound() {
 		return nil // The retry of a revocation must reach its stored result.
@@ -132,16 +154,16 @@ func (s *storeService) startOperation(
 	if caller := s.server.getCaller(ctx); caller != nil && len(caller.AdmitOperations(operations, done)) == 0 {
 		return
 	}
-	if fenceRevision, failure := parseFenceRevision(ctx); failure != nil {
+	if fenceRevision, failure := parseRevisionHeader(ctx, cutlinev1.FenceRevisionHeader); failure != nil {
 		done(&cutlinev1.Result{Error: failure})
 	} else {
 		backend.leases.ExecuteTxn(operation, fenceRevision, done)
 	}
 }
 
-// parseFenceRevision returns the last value of cutlinev1.FenceRevisionHeader, or 0.
-func parseFenceRevision(ctx context.Context) (int64, *cutlinev1.Error) {
-	values := metadata.ValueFromIncomingContext(ctx, cutlinev1.FenceRevisionHeader)
+// parseRevisionHeader returns the last value of header, or 0.
+func parseRevisionHeader(ctx context.Context, header string) (int64, *cutlinev1.Error) {
+	values := metadata.ValueFromIncomingContext(ctx, header)
 	if len(values) == 0 {
 		return 0, nil
 	}
@@ -149,7 +171,7 @@ func parseFenceRevision(ctx context.Context) (int64, *cutlinev1.Error) {
 	revision, err := strconv.ParseInt(text, 10, 64)
 	if err != nil {
 		const format = "the header %s is %.100q; expected a decimal revision"
-		return 0, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, format, cutlinev1.FenceRevisionHeader, text)
+		return 0, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, format, header, text)
 	}
 	return revision, nil
 }

@@ -2,6 +2,7 @@ package leases
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -67,7 +68,11 @@ func (s *Service) VisitLeaseKeys(
 			done(found, nil)
 		default:
 			stored := lease.Decode(result.Rows[0].Value)
-			s.visitRanges(lease.Arguments{ID: id}, s.listParts(stored.ListRanges()), deadline, visitKey, func(err error) { done(found, err) })
+			ranges := stored.ListRanges()
+			if caller.SkipsRange != nil {
+				ranges = slices.DeleteFunc(ranges, caller.SkipsRange)
+			}
+			s.visitRanges(lease.Arguments{ID: id}, s.listParts(ranges), deadline, visitKey, func(err error) { done(found, err) })
 		}
 	})
 }

@@ -13,6 +13,9 @@ import (
 // releaseTimeout is short, because the leader starts a failed release again.
 const releaseTimeout = 2 * time.Second
 
+// maxRemovalLead, in microseconds, is below the lead at which an after_revision would delay the removal of a lease.
+const maxRemovalLead = 500_000
+
 // ReleaseLease implements replica.ExpiryConfig.ReleaseLease.
 func (s *Service) ReleaseLease(id int64, ended lease.Lease, recoveryVersion uint64) (cellCount int) {
 	s.mutex.Lock()
@@ -87,6 +90,8 @@ type release struct {
 	err          error
 	// finishedParts have completed a round other than the fence round.
 	finishedParts []keyspace.Range
+	// hasProgress is set once such a round has completed a batch that the next release need not repeat.
+	hasProgress bool
 }
 
 // startRelease calls done with a revision at or above that of every deletion.
@@ -94,14 +99,11 @@ type release struct {
 // The key of a lock is among the keys, and the next holder can start as soon as it is deleted. If one
 // round did everything, a delayed write of the former holder could then still reach a cell that the round
 // has not. A lease that is a fence therefore gets a first round that only closes all its cells.
-func (s *Service) startRelease(
-	id int64, ended lease.Lease, recoveryVersion uint64, deadline time.Duration, done func(int64, error),
-) {
-	if len(ended.ListRanges()) == 0 {
-		done(ended.EndRevision, nil) // Its cell has removed it already.
+func (r *release) startRelease(done func(int64, error)) {
+	if len(r.ended.ListRanges()) == 0 {
+		done(r.ended.EndRevision, nil) // Its cell has removed it already.
 		return
 	}
-	r := s.newRelease(id, ended, recoveryVersion, deadline)
 	r.registerRelease(done)
 	r.releaseAllParts()
 }
@@ -176,6 +178,7 @@ func (r *release) releaseFrom(part keyspace.Range, key []byte, arguments *lease.
 	r.executeOperation(operation, func(result *cutlinev1.Result) {
 		r.observeRevision(result.Revision)
 		if result.Error == nil && len(result.NextKey) > 0 {
+			r.recordBatch(arguments.IsFence)
 			r.releaseFrom(part, result.NextKey, arguments, afterRevision, next)
 			return
 		}
@@ -195,6 +198,12 @@ func (r *release) observeRevision(revision int64) {
 	r.revision = max(r.revision, revision)
 }
 
+func (r *release) recordBatch(isFence bool) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	r.hasProgress = r.hasProgress || !isFence
+}
+
 func (r *release) finishPart(part keyspace.Range, isFence bool, result *cutlinev1.Result) (isLast bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -211,6 +220,10 @@ func (r *release) finishPart(part keyspace.Range, isFence bool, result *cutlinev
 func (r *release) removeLease() {
 	arguments := lease.Arguments{ID: r.id, EndRevision: r.ended.EndRevision}
 	operation := r.service.newOperation(cutlinev1.OperationRemoveLease, lease.BuildKey(r.id), &arguments, r.deadline)
+	if r.revision-r.ended.EndRevision > maxRemovalLead {
+		// A continued revocation that finds the lease removed returns a revision of its cell, which must cover the deletions.
+		operation.AfterRevision = min(r.revision, r.service.config.Gateway.GetClusterTime()+maxRemovalLead)
+	}
 	r.executeOperation(operation, func(*cutlinev1.Result) { r.finishRelease() })
 }
 

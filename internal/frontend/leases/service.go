@@ -51,6 +51,10 @@ type Caller struct {
 	IsFirstAttempt bool
 	// SeesEndedLeases makes reads return an ended lease, with no remaining time, until its keys are deleted.
 	SeesEndedLeases bool
+	// LeaseEndRevision is the value of cutlinev1.LeaseEndRevisionHeader, or 0.
+	LeaseEndRevision int64
+	// SkipsRange, unless it is nil, selects the ranges that VisitLeaseKeys omits.
+	SkipsRange func(keyspace.Range) bool
 }
 
 // Service serves the leases of all regions through one node.
@@ -184,34 +188,6 @@ func (s *Service) RenewLeases(
 			TtlMs: uint64(result.Counter / microsecondsPerMillisecond), Error: result.Error.CloneVT(),
 		}
 	}, func() { done(response, nil) })
-}
-
-// RevokeLease implements the call of that name. The caller's grants on the keys are not its concern.
-func (s *Service) RevokeLease(
-	caller Caller, request *cutlinev1.RevokeLeaseRequest, timeout time.Duration,
-	done func(*cutlinev1.WriteResponse, error),
-) {
-	deadline := s.config.GetElapsed() + timeout
-	recoveryVersion := s.config.GetDirectory().GetLeaseRecoveryVersion()
-	arguments := lease.Arguments{ID: request.Id, IsAdministrator: caller.IsAdministrator}
-	operation := s.newOperation(cutlinev1.OperationEndLease, lease.BuildKey(request.Id), &arguments, deadline)
-	setWriteOptions(operation, caller, request.Options)
-	s.executeOperation(operation, func(result *cutlinev1.Result) {
-		if result.Error != nil {
-			done(nil, result.Error)
-			return
-		}
-		ended := lease.Decode(result.Row.GetValue())
-		s.startRelease(request.Id, ended, recoveryVersion, deadline, func(revision int64, err error) {
-			if err != nil {
-				done(nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
-					"lease %s has ended, and its remaining keys will be deleted later: %v",
-					cutlinev1.FormatLeaseID(request.Id), err))
-				return
-			}
-			done(&cutlinev1.WriteResponse{Revision: revision}, nil)
-		})
-	})
 }
 
 func newInvalidError(format string, arguments ...any) *cutlinev1.Error {
