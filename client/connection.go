@@ -64,6 +64,8 @@ type connection struct {
 	hasResponded, isDraining, isClosed bool
 	// isSlow is the field slow of the last response.
 	isSlow bool
+	// region is that of the node, or empty if its release names none. It never changes after the first response.
+	region string
 }
 
 func (n *connection) isReady() bool { return n.clock.isValid && !n.isDraining }
@@ -208,7 +210,7 @@ func (c *Client) handleResponse(source *connection, response *cutlinev1.BatchRes
 // recordResponse updates the liveness and the clock of n.
 func (n *connection) recordResponse(response *cutlinev1.BatchResponse, now time.Duration) {
 	if !n.hasResponded {
-		n.roundTrip = now - n.openedAt
+		n.roundTrip, n.region = now-n.openedAt, response.Region
 	}
 	n.hasResponded, n.isPinged, n.silence, n.pingAge = true, false, 0, 0
 	n.lastResponseAt = now

@@ -51,6 +51,7 @@ type fakeNode struct {
 	isSilent, isDraining, hasNoTime atomic.Bool
 	// omitsClusterID makes the stream behave like that of release 7bd288b.
 	omitsClusterID bool
+	region         string
 	// isUnrecorded keeps attempts empty.
 	isUnrecorded bool
 	batchCount   atomic.Int64
@@ -150,7 +151,7 @@ func (f *fakeNode) serveStream(readRequests func(func([]byte) error) error, send
 			return nil
 		}
 		if !hasSentClusterID {
-			response, hasSentClusterID = cutlinev1.AppendClusterID(response, fakeClusterID), true
+			response, hasSentClusterID = cutlinev1.AppendRegion(cutlinev1.AppendClusterID(response, fakeClusterID), f.region), true
 		}
 		return sendResponse(cutlinev1.AppendResponseStatus(response, clusterTime, f.isDraining.Load()))
 	}

@@ -34,6 +34,8 @@ type rpc struct {
 	failedEndpoints endpointSet
 	// heartbeatAttemptCount is the number of attempts since the last progress that have ended after a heartbeat.
 	heartbeatAttemptCount int
+	// carrier is the connection of the current attempt.
+	carrier *connection
 }
 
 // recordProgress restarts the timeout.
@@ -80,6 +82,7 @@ func (r *rpc) runAttempts(ctx context.Context, attempt func(*grpc.ClientConn) er
 		}
 		channel, err := carrier.getChannel()
 		if err == nil {
+			r.carrier = carrier
 			err = attempt(channel)
 		}
 		failure := r.classifyError(err, carrier.endpoint)

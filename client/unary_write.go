@@ -34,11 +34,18 @@ func callWrite[Response any](ctx context.Context, c *Client, method string, requ
 	var response *Response
 	isUncertain := false
 	var leaseEndRevision int64
+	// grantRegion is that of the first attempt of a grant that may have taken effect.
+	var grantRegion string
 	sendAttempt := func(channel *grpc.ClientConn) error {
 		attemptContext, cancel := context.WithTimeout(ctx, state.getAttemptTimeout())
 		defer cancel()
-		if !isUncertain && method == cutlinev1.Leases_GrantLease_FullMethodName {
+		switch {
+		case method != cutlinev1.Leases_GrantLease_FullMethodName:
+		case !isUncertain:
+			grantRegion = state.carrier.region
 			attemptContext = metadata.AppendToOutgoingContext(attemptContext, cutlinev1.FirstAttemptHeader, "true")
+		case grantRegion != "":
+			attemptContext = metadata.AppendToOutgoingContext(attemptContext, cutlinev1.LeaseRegionHeader, grantRegion)
 		}
 		if leaseEndRevision != 0 {
 			attemptContext = metadata.AppendToOutgoingContext(attemptContext, cutlinev1.LeaseEndRevisionHeader, strconv.FormatInt(leaseEndRevision, 10))

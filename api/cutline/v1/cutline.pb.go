@@ -1927,7 +1927,9 @@ type BatchResponse struct {
 	// raises it when it has received those requests, even if they are unanswered.
 	RequestLimit uint64 `protobuf:"varint,6,opt,name=request_limit,json=requestLimit,proto3" json:"request_limit,omitempty"`
 	// The cluster of the node, in the first response of a stream. Send no operation to another cluster than before.
-	ClusterId     string `protobuf:"bytes,7,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	ClusterId string `protobuf:"bytes,7,opt,name=cluster_id,json=clusterId,proto3" json:"cluster_id,omitempty"`
+	// The region of the node, in the first response of a stream. See Leases.GrantLease.
+	Region        string `protobuf:"bytes,8,opt,name=region,proto3" json:"region,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2007,6 +2009,13 @@ func (x *BatchResponse) GetRequestLimit() uint64 {
 func (x *BatchResponse) GetClusterId() string {
 	if x != nil {
 		return x.ClusterId
+	}
+	return ""
+}
+
+func (x *BatchResponse) GetRegion() string {
+	if x != nil {
+		return x.Region
 	}
 	return ""
 }
@@ -3349,7 +3358,7 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x01 \x03(\v2\x15.cutline.v1.OperationR\n" +
 	"operations\x12%\n" +
-	"\x0eresponse_limit\x18\x02 \x01(\x04R\rresponseLimit\"\xf0\x01\n" +
+	"\x0eresponse_limit\x18\x02 \x01(\x04R\rresponseLimit\"\x88\x02\n" +
 	"\rBatchResponse\x12,\n" +
 	"\aresults\x18\x01 \x03(\v2\x12.cutline.v1.ResultR\aresults\x12!\n" +
 	"\fcluster_time\x18\x02 \x01(\x03R\vclusterTime\x12\x1a\n" +
@@ -3358,7 +3367,8 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\x04slow\x18\x05 \x01(\bR\x04slow\x12#\n" +
 	"\rrequest_limit\x18\x06 \x01(\x04R\frequestLimit\x12\x1d\n" +
 	"\n" +
-	"cluster_id\x18\a \x01(\tR\tclusterId\"\xd1\x01\n" +
+	"cluster_id\x18\a \x01(\tR\tclusterId\x12\x16\n" +
+	"\x06region\x18\b \x01(\tR\x06region\"\xd1\x01\n" +
 	"\vScanRequest\x12*\n" +
 	"\x05range\x18\x01 \x01(\v2\x14.cutline.v1.KeyRangeR\x05range\x120\n" +
 	"\bsnapshot\x18\x02 \x01(\v2\x14.cutline.v1.SnapshotR\bsnapshot\x12\x18\n" +

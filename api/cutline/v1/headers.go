@@ -5,6 +5,10 @@ package cutlinev1
 // Store.Scan and Store.Digest always do.
 const ClusterIDHeader = "cutline-cluster-id"
 
+// LeaseRegionHeader is a request header of Leases.GrantLease, with the name of the region in which an earlier attempt with the
+// request ID may have taken effect. The node grants the lease of that region, or fails.
+const LeaseRegionHeader = "cutline-lease-region-bin"
+
 // LeaseEndRevisionHeader is a request header of Leases.RevokeLease, with the decimal Error.lease_end_revision of an earlier
 // attempt. The call then ends no lease, and continues to delete the keys of the one that ended at that revision.
 const LeaseEndRevisionHeader = "cutline-lease-end-revision"

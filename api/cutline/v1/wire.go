@@ -25,6 +25,7 @@ const (
 	slowTag         = 5<<3 | varintField
 	requestLimitTag = 6<<3 | varintField
 	clusterIDTag    = 7<<3 | bytesField
+	regionTag       = 8<<3 | bytesField
 	// responseLimitTag belongs to a BatchRequest, and the other tags to a BatchResponse.
 	responseLimitTag = 2<<3 | varintField
 )
@@ -231,6 +232,8 @@ func (b *ResponseBuffer) Decode(message []byte) error {
 			b.Response.Redirect = string(reader.content)
 		case clusterIDTag:
 			b.Response.ClusterId = string(reader.content)
+		case regionTag:
+			b.Response.Region = string(reader.content)
 		case slowTag:
 			b.Response.Slow = reader.integer != 0
 		}
@@ -349,6 +352,11 @@ func AppendResponseLimit(buffer []byte, limit uint64) []byte {
 // AppendRedirect appends the field redirect to an encoded BatchResponse.
 func AppendRedirect(buffer []byte, endpoint string) []byte {
 	return protowire.AppendString(append(buffer, byte(redirectTag)), endpoint)
+}
+
+// AppendRegion appends the field region to an encoded BatchResponse.
+func AppendRegion(buffer []byte, region string) []byte {
+	return protowire.AppendString(append(buffer, byte(regionTag)), region)
 }
 
 // AppendClusterID appends the field cluster_id to an encoded BatchResponse.

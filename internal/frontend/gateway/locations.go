@@ -64,6 +64,9 @@ func (g *Gateway) findProbableLeader(cell *directory.Cell) directory.NodeID {
 // GetClusterID returns the ID of the cluster, which never changes.
 func (g *Gateway) GetClusterID() string { return g.routes.Load().directory.ClusterID }
 
+// GetRegion returns the region of this node.
+func (g *Gateway) GetRegion() string { return g.routes.Load().directory.GetNode(g.self).Region }
+
 // DescribeScan returns the ID of the cluster, and whether a scan of keys needs pages from other nodes.
 func (g *Gateway) DescribeScan(keys keyspace.Range, replicaName string) (clusterID string, isRelayed bool) {
 	current := g.routes.Load().directory

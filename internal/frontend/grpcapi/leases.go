@@ -1,6 +1,7 @@
 package grpcapi
 
 import (
+	"cmp"
 	"context"
 	"strconv"
 	"time"
@@ -34,6 +35,7 @@ func (s *leaseService) describeCaller(ctx context.Context) leases.Caller {
 		IsAdministrator: rights.HasRange(access.Admin, keyspace.Range{}),
 		SeesEndedLeases: s.seesEndedLeases,
 		IsFirstAttempt:  len(metadata.ValueFromIncomingContext(ctx, cutlinev1.FirstAttemptHeader)) > 0,
+		LeaseRegion:     cmp.Or(metadata.ValueFromIncomingContext(ctx, cutlinev1.LeaseRegionHeader)...),
 	}
 }
 

@@ -43,6 +43,28 @@ func (s *Service) getRegionNumbers() *regionNumbers {
 // GetRegionPrefix returns the prefix of the keys of the leases that this region grants.
 func (s *Service) GetRegionPrefix() []byte { return s.getRegionNumbers().own.BuildPrefix() }
 
+func (s *Service) hashRequest(options *cutlinev1.WriteOptions) uint64 {
+	// A retry may reach a node of an earlier release, which must choose the same ID.
+	if s.config.GetDirectory().FeatureLevel >= directory.FeatureLevelCheckedState {
+		return xxh3.HashSeed(options.RequestId, uint64(options.Deadline))
+	}
+	return xxh3.Hash(options.RequestId)
+}
+
+// deriveRetryID returns the ID that a first attempt in region has chosen, so that one cell decides all attempts (I9).
+func (s *Service) deriveRetryID(region string, options *cutlinev1.WriteOptions) (int64, *cutlinev1.Error) {
+	if region == s.config.Region {
+		s.config.OnGrant()
+	}
+	for _, known := range s.config.GetDirectory().ListLeaseRegions() {
+		if known.Name == region {
+			return known.Number.NewID(s.hashRequest(options)), nil
+		}
+	}
+	return 0, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+		"the header %s names region %.100q, which this node does not know", cutlinev1.LeaseRegionHeader, region)
+}
+
 // chooseID derives the ID from the request ID and its deadline, if set, so that only a retry reaches the same lease. An
 // earlier attempt may have reached another region, whose ID differs only in the region number. That ID is chosen if
 // its lease exists. A region that does not answer within lookupTimeout is ignored, because a grant must not need it.
@@ -55,11 +77,7 @@ func (s *Service) chooseID(caller Caller, options *cutlinev1.WriteOptions, looku
 		done(numbers.own.NewID(xxh3.Hash(append(unique, s.config.NodeName...))))
 		return
 	}
-	hash := xxh3.Hash(requestID)
-	// A retry may reach a node of an earlier release, which must choose the same ID.
-	if s.config.GetDirectory().FeatureLevel >= directory.FeatureLevelCheckedState {
-		hash = xxh3.HashSeed(requestID, uint64(options.Deadline))
-	}
+	hash := s.hashRequest(options)
 	if caller.IsFirstAttempt || len(numbers.others) == 0 {
 		done(numbers.own.NewID(hash))
 		return

@@ -82,6 +82,8 @@ type release struct {
 	done            func(revision int64, err error)
 	// weight is that of each operation in the releaseLimiter, or 0 if that does not count them.
 	weight int
+	// isRevocation is set if a caller waits for the release.
+	isRevocation bool
 
 	mutex sync.Mutex
 	// revision is the highest of the steps so far.
@@ -179,8 +181,12 @@ func (r *release) releaseFrom(part keyspace.Range, key []byte, arguments *lease.
 		r.observeRevision(result.Revision)
 		if result.Error == nil && len(result.NextKey) > 0 {
 			r.recordBatch(arguments.IsFence)
-			r.releaseFrom(part, result.NextKey, arguments, afterRevision, next)
-			return
+			// The gateway may answer an operation after its timeout, and the caller has to learn of the progress in time.
+			if !r.isRevocation || r.service.config.GetElapsed() < r.deadline {
+				r.releaseFrom(part, result.NextKey, arguments, afterRevision, next)
+				return
+			}
+			result.Error = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the timeout of the call has passed")
 		}
 		switch isLast := r.finishPart(part, arguments.IsFence, result); {
 		case !isLast:

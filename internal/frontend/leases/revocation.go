@@ -15,7 +15,9 @@ func (s *Service) RevokeLease(
 ) {
 	deadline := s.config.GetElapsed() + timeout
 	recoveryVersion := s.config.GetDirectory().GetLeaseRecoveryVersion()
-	deleteKeys := func(ended lease.Lease) { s.deleteRevokedKeys(s.newRelease(request.Id, ended, recoveryVersion, deadline), done) }
+	deleteKeys := func(ended lease.Lease) {
+		s.deleteRevokedKeys(s.newRelease(request.Id, ended, recoveryVersion, deadline), done)
+	}
 	if caller.LeaseEndRevision != 0 {
 		s.continueRevocation(caller, request.Id, deadline, deleteKeys, done)
 		return
@@ -60,6 +62,7 @@ func (s *Service) continueRevocation(
 
 // deleteRevokedKeys runs r. If that fails after a batch of deletions, the error lets the caller continue.
 func (s *Service) deleteRevokedKeys(r *release, done func(*cutlinev1.WriteResponse, error)) {
+	r.isRevocation = true
 	r.startRelease(func(revision int64, err error) {
 		if err == nil {
 			done(&cutlinev1.WriteResponse{Revision: revision}, nil)

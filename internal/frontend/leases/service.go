@@ -49,6 +49,8 @@ type Caller struct {
 	IsAdministrator bool
 	// IsFirstAttempt is set if the request has cutlinev1.FirstAttemptHeader.
 	IsFirstAttempt bool
+	// LeaseRegion is the value of cutlinev1.LeaseRegionHeader, or empty.
+	LeaseRegion string
 	// SeesEndedLeases makes reads return an ended lease, with no remaining time, until its keys are deleted.
 	SeesEndedLeases bool
 	// LeaseEndRevision is the value of cutlinev1.LeaseEndRevisionHeader, or 0.
@@ -134,10 +136,17 @@ func (s *Service) GrantLease(
 	}
 	deadline := s.config.GetElapsed() + timeout
 	sendGrant := func(id int64) { s.sendGrant(caller, request, id, deadline, done) }
-	if request.Id != 0 {
+	switch {
+	case request.Id != 0:
 		sendGrant(request.Id)
-	} else {
+	case caller.LeaseRegion == "" || len(request.Options.GetRequestId()) == 0:
 		s.chooseID(caller, request.Options, min(timeout/2, maxLookupTimeout), sendGrant)
+	default:
+		if id, failure := s.deriveRetryID(caller.LeaseRegion, request.Options); failure != nil {
+			done(nil, failure)
+		} else {
+			sendGrant(id)
+		}
 	}
 }
 

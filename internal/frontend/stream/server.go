@@ -42,6 +42,7 @@ type Config struct {
 	GetFrontEnd func(executor.Loop) FrontEnd
 	Status      NodeStatus
 	ClusterID   string
+	Region      string
 	// GetElapsed reads a monotonic clock.
 	GetElapsed func() time.Duration
 }
@@ -82,6 +83,7 @@ func NewGatewayServer(backend *gateway.Gateway, loops []executor.Loop, getElapse
 		GetFrontEnd: func(loop executor.Loop) FrontEnd { return backend.GetFrontEnd(loop) },
 		Status:      backend,
 		ClusterID:   backend.GetClusterID(),
+		Region:      backend.GetRegion(),
 		GetElapsed:  getElapsed,
 	})
 }

@@ -280,6 +280,7 @@ func (s *session) takeResponse() *response {
 	}
 	if s.unsentClusterID != "" {
 		taken.frame = cutlinev1.AppendClusterID(taken.frame, s.unsentClusterID)
+		taken.frame = cutlinev1.AppendRegion(taken.frame, s.loop.server.config.Region)
 		s.unsentClusterID = ""
 	}
 	frames.FinishMessage(taken.frame)

@@ -68,6 +68,31 @@ func TestRequestIDWithAnotherDeadlineGrantsAnotherLeaseID(t *testing.T) {
 	})
 }
 
+func TestGrantRetryThatNamesItsRegionGrantsNoSecondLease(t *testing.T) {
+	runSeeds(t, newClockOptions(2), func(s *scenario) {
+		first, second := s.newRegionalLeaseStore(0), s.newRegionalLeaseStore(1)
+		s.partitionNodes(second.nodes...)
+		request := &cutlinev1.GrantLeaseRequest{TtlMs: 600_000, Options: &cutlinev1.WriteOptions{
+			RequestId: fmt.Appendf(nil, "%016d", 1), Deadline: s.GetTrueTime() + (30 * time.Second).Microseconds(),
+		}}
+		retryGrant := func(
+			service *leases.Service, _ leases.Caller, request *cutlinev1.GrantLeaseRequest, timeout time.Duration,
+			done func(*cutlinev1.Lease, error),
+		) {
+			service.GrantLease(leases.Caller{LeaseRegion: "r00"}, request, timeout, done)
+		}
+		expected, err := callLeaseService(first, (*leases.Service).GrantLease, request)
+		s.requireSuccess(err)
+		actual, err := callLeaseService(second, retryGrant, request)
+		s.require(err != nil, "the retry has returned lease %x during the partition", actual.GetId())
+		s.Network.Heal()
+		s.Scheduler.RunFor(2 * failoverTimeout)
+		actual, err = callLeaseService(second, retryGrant, request)
+		s.require(actual.GetId() == expected.Id, "the retry has returned lease %x and the error %v; expected %x", actual.GetId(), err, expected.Id)
+	})
+}
+
+// Without a header, a node cannot tell a retry from a first attempt, which it must grant without the other regions (I8).
 func TestKnownBugGrantRetryAcrossPartitionGrantsSecondLease(t *testing.T) {
 	runSeeds(t, newClockOptions(2), func(s *scenario) {
 		s.partitionNodes(s.newRegionalLeaseStore(1).nodes...)
