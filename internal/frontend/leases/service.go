@@ -135,19 +135,17 @@ func (s *Service) GrantLease(
 		return
 	}
 	deadline := s.config.GetElapsed() + timeout
-	sendGrant := func(id int64) { s.sendGrant(caller, request, id, deadline, done) }
-	switch {
-	case request.Id != 0:
-		sendGrant(request.Id)
-	case caller.LeaseRegion == "" || len(request.Options.GetRequestId()) == 0:
-		s.chooseID(caller, request.Options, min(timeout/2, maxLookupTimeout), sendGrant)
-	default:
-		if id, failure := s.deriveRetryID(caller.LeaseRegion, request.Options); failure != nil {
-			done(nil, failure)
-		} else {
-			sendGrant(id)
-		}
+	if request.Id != 0 {
+		s.sendGrant(caller, request, request.Id, deadline, done)
+		return
 	}
+	s.chooseID(caller, request.Options, timeout, func(id int64, err error) {
+		if err != nil {
+			done(nil, err)
+		} else {
+			s.sendGrant(caller, request, id, deadline, done)
+		}
+	})
 }
 
 func (s *Service) sendGrant(

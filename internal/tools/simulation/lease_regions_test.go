@@ -7,6 +7,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/frontend/leases"
+	"github.com/muralto/cutline/internal/model/directory"
 )
 
 func TestChangeOfDefaultRegionMovesNoLiveLease(t *testing.T) {
@@ -90,6 +91,27 @@ func TestGrantRetryThatNamesItsRegionGrantsNoSecondLease(t *testing.T) {
 		actual, err = callLeaseService(second, retryGrant, request)
 		s.require(actual.GetId() == expected.Id, "the retry has returned lease %x and the error %v; expected %x", actual.GetId(), err, expected.Id)
 	})
+}
+
+func TestGrantRetryAfterUpgradeReturnsFirstLease(t *testing.T) {
+	for _, formerLevel := range []directory.FeatureLevel{directory.FeatureLevelLeases, directory.FeatureLevelStrictApply} {
+		t.Run(fmt.Sprint("formerLevel=", formerLevel), func(t *testing.T) {
+			options := newClockOptions(1)
+			options.HasInitialFeatureLevel = true
+			runSeeds(t, options, func(s *scenario) {
+				s.upgradeAllNodes(formerLevel)
+				store := s.newLeaseStore(s.Nodes...)
+				request := &cutlinev1.GrantLeaseRequest{TtlMs: 600_000, Options: &cutlinev1.WriteOptions{
+					RequestId: fmt.Appendf(nil, "%016d", 1), Deadline: s.GetTrueTime() + (55 * time.Second).Microseconds(),
+				}}
+				expected, err := callLeaseService(store, (*leases.Service).GrantLease, request)
+				s.requireSuccess(err)
+				s.upgradeAllNodes(directory.SupportedFeatureLevel)
+				actual, err := callLeaseService(store, (*leases.Service).GrantLease, request)
+				s.require(actual.GetId() == expected.Id, "the retry has returned lease %x and the error %v; expected %x", actual.GetId(), err, expected.Id)
+			})
+		})
+	}
 }
 
 // Without a header, a node cannot tell a retry from a first attempt, which it must grant without the other regions (I8).

@@ -210,6 +210,14 @@ func TestWinnerOfCompareAndSwapHasValidFence(t *testing.T) {
 	})
 }
 
+func (s *scenario) upgradeAllNodes(level directory.FeatureLevel) {
+	for _, member := range s.Nodes {
+		restartWithLevel(member, level)
+		s.Scheduler.RunFor(failoverTimeout)
+	}
+	s.waitForEnabledLevel(s.Nodes, level)
+}
+
 // runAfterUpgrade calls check with a lock that holder has acquired and used at the level of 7bd288b.
 func runAfterUpgrade(t *testing.T, check func(s *scenario, store *leaseStore, lock string, holder int64)) {
 	runAfterUpgradeFrom(t, directory.FeatureLevelLeases, (*leaseStore).acquireToken, check)
@@ -222,21 +230,14 @@ func runAfterUpgradeFrom(
 	options := newClockOptions(2)
 	options.HasInitialFeatureLevel = true
 	runSeeds(t, options, func(s *scenario) {
-		upgradeNodes := func(level directory.FeatureLevel) {
-			for _, member := range s.Nodes {
-				restartWithLevel(member, level)
-				s.Scheduler.RunFor(failoverTimeout)
-			}
-			s.waitForEnabledLevel(s.Nodes, level)
-		}
-		upgradeNodes(formerLevel)
+		s.upgradeAllNodes(formerLevel)
 		store, lock := s.newLeaseStore(s.ListRegionNodes(0)...), formatLeasedKey(s.cell, "lock")
 		store.requirePut(formatLeasedKey(s.cell, "a-second-key"), &cutlinev1.PutRequest{TtlMs: 3_600_000})
 		s.Scheduler.RunFor(time.Second)
 		holder := store.requireLease(time.Hour)
 		s.requireSuccess(acquireLock(store, lock, holder))
 		store.requirePut(formatLeasedKey(s.Initial.Cells[0], "earlier"), &cutlinev1.PutRequest{FenceLease: holder})
-		upgradeNodes(directory.SupportedFeatureLevel)
+		s.upgradeAllNodes(directory.SupportedFeatureLevel)
 		check(s, store, lock, holder)
 	})
 }
