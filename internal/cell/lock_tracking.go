@@ -104,7 +104,8 @@ func (c *Cell) verifyToken(write *command, arguments *lease.Arguments) Outcome {
 		return Outcome{revision: c.revision, code: codeStaleLeaseCheck}
 	}
 	c.expiry.markUsed(c.revision)
-	if c.isLockOfToken(arguments.ID, arguments.TokenRevision) || arguments.TokenRevision != 0 && c.trackKeysOfToken(arguments) {
+	mayTrackKeys := arguments.TokenRevision != 0 && !arguments.HasJointAcquisition
+	if c.isLockOfToken(arguments.ID, arguments.TokenRevision) || mayTrackKeys && c.trackKeysOfToken(arguments) {
 		return Outcome{revision: c.revision, detail: lease.TokenVerified}
 	}
 	return c.storeResult(write, &cutlinev1.Result{NextKey: c.findNextCellKey(keyspace.Range{Start: write.key, End: arguments.End})})

@@ -1,6 +1,8 @@
 package leases
 
 import (
+	"bytes"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -54,7 +56,7 @@ func (t *leasedTxn) verifyToken(check *cutlinev1.Result) {
 	stored := lease.Decode(check.Row.GetValue())
 	arguments := lease.Arguments{
 		ID: t.request.FenceLease, Action: lease.ActionVerifyToken, TokenRevision: t.fenceRevision, LockRevision: check.Revision,
-		RecoveryVersion: t.cluster.GetLeaseRecoveryVersion(),
+		RecoveryVersion: t.cluster.GetLeaseRecoveryVersion(), HasJointAcquisition: stored.HasJointAcquisition,
 	}
 	parts := t.service.listParts(stored.ListRanges())
 	var once sync.Once
@@ -100,6 +102,17 @@ func (t *leasedTxn) handleUnverifiedToken(failure *cutlinev1.Error) {
 		t.checkLeases(failure.Revision)
 	default:
 		t.failTxn(convertCheckError(failure))
+	}
+}
+
+// markAcquisitions sets IsAcquisition and HasJointAcquisition in uses, which are those of request.
+func markAcquisitions(request *cutlinev1.TxnRequest, uses []lease.Arguments) {
+	for index := range uses {
+		use := &uses[index]
+		use.IsAcquisition = !use.IsFence && request.ComparesKey(use.Key)
+		use.HasJointAcquisition = use.IsAcquisition && slices.ContainsFunc(uses[:index], func(earlier lease.Arguments) bool {
+			return earlier.IsAcquisition && earlier.ID == use.ID && !bytes.Equal(earlier.Key, use.Key)
+		})
 	}
 }
 

@@ -60,6 +60,7 @@ func listUses(request *cutlinev1.TxnRequest, routingKey []byte) (uses []lease.Ar
 			uses = append(uses, lease.Arguments{ID: put.Lease, Key: put.Key})
 		}
 	}
+	markAcquisitions(request, uses)
 	return uses
 }
 
@@ -96,8 +97,9 @@ func (t *leasedTxn) checkLeases(afterRevision int64) {
 			use.Action = lease.ActionCheckFence
 		}
 		use.TracksLocks = t.tracksLocks() || use.HasUntrackedKey
-		use.IsAcquisition = use.TracksLocks && !use.IsFence && t.request.ComparesKey(use.Key)
-		if use.IsFence && use.TracksLocks {
+		if !use.TracksLocks {
+			use.IsAcquisition, use.HasJointAcquisition = false, false
+		} else if use.IsFence {
 			use.TokenRevision = t.fenceRevision
 		}
 		attachment := t.service.newOperation(cutlinev1.OperationAttachToLease, lease.BuildKey(use.ID), &use, t.deadline)

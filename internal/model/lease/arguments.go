@@ -56,6 +56,8 @@ type Arguments struct {
 	TracksLocks bool
 	// IsAcquisition is set if a condition of the transaction reads Key (attach).
 	IsAcquisition bool
+	// HasJointAcquisition is Lease.HasJointAcquisition (attach, ActionVerifyToken).
+	HasJointAcquisition bool
 	// HasUntrackedKey is set if a cell has rejected the transaction for LeaseCheck.RejectsUntrackedKey (attach).
 	HasUntrackedKey bool
 	// TokenRevision is that of the fencing token, or 0 if it has none (attach, ActionVerifyToken).
@@ -65,7 +67,7 @@ type Arguments struct {
 }
 
 func (a *Arguments) hasExtendedFields() bool {
-	return a.TracksLocks || a.IsAcquisition || a.HasUntrackedKey || a.TokenRevision != 0 || a.IsTokenVerified
+	return a.TracksLocks || a.IsAcquisition || a.HasJointAcquisition || a.HasUntrackedKey || a.TokenRevision != 0 || a.IsTokenVerified
 }
 
 // NeedsExtendedState reports whether a has a field that needs directory.FeatureLevelExtendedState.
@@ -116,7 +118,7 @@ func (a *Arguments) Encode() []byte {
 	if a.hasExtendedFields() {
 		buffer = codec.AppendBool(codec.AppendBool(buffer, a.TracksLocks), a.HasUntrackedKey)
 		buffer = codec.AppendBool(codec.AppendInt(buffer, a.TokenRevision), a.IsTokenVerified)
-		buffer = codec.AppendBool(buffer, a.IsAcquisition)
+		buffer = codec.AppendBool(codec.AppendBool(buffer, a.IsAcquisition), a.HasJointAcquisition)
 	}
 	return buffer
 }
@@ -151,7 +153,7 @@ func DecodeArguments(encoded []byte) (Arguments, error) {
 	if reader.HasMore() {
 		decoded.TracksLocks, decoded.HasUntrackedKey = reader.ReadBool(), reader.ReadBool()
 		decoded.TokenRevision, decoded.IsTokenVerified = reader.ReadInt(), reader.ReadBool()
-		decoded.IsAcquisition = reader.ReadBool()
+		decoded.IsAcquisition, decoded.HasJointAcquisition = reader.ReadBool(), reader.ReadBool()
 	}
 	return decoded, reader.Finish()
 }

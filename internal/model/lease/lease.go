@@ -112,7 +112,7 @@ type Lease struct {
 	// FirstKeyRevision is the revision at which the first range was recorded, or 0 if that is unknown.
 	FirstKeyRevision int64
 
-	// The next four fields are zero below directory.FeatureLevelExtendedState.
+	// The next five fields are zero below directory.FeatureLevelExtendedState.
 
 	// HasOnlyTrackedAcquisition is set while every token of the lease can only name a lock that a cell tracks, and its first tenure.
 	HasOnlyTrackedAcquisition bool
@@ -121,6 +121,9 @@ type Lease struct {
 	// acquiredKeyHash is that of the key of all attempted acquisitions while HasOnlyTrackedAcquisition is set. It is 0 before the first,
 	// and severalKeysHash if their keys differ.
 	acquiredKeyHash uint64
+	// HasJointAcquisition is set once a transaction has tried to acquire several keys. From then on, a key with the revision of
+	// a token does not show that the lease still has all keys of that token.
+	HasJointAcquisition bool
 	// VerifiedRevisions are those of the last tokens that are known to name a tracked lock.
 	VerifiedRevisions []int64
 
@@ -145,6 +148,7 @@ const (
 	trackedAcquisitionFlag
 	// verifiedRevisionsFlag announces VerifiedRevisions.
 	verifiedRevisionsFlag
+	jointAcquisitionFlag
 )
 
 func (l *Lease) encodeFlags() (flags uint64) {
@@ -177,6 +181,9 @@ func (l *Lease) encodeFlags() (flags uint64) {
 	}
 	if len(l.VerifiedRevisions) > 0 {
 		flags |= verifiedRevisionsFlag
+	}
+	if l.HasJointAcquisition {
+		flags |= jointAcquisitionFlag
 	}
 	return flags
 }
@@ -241,6 +248,7 @@ func Decode(value []byte) Lease {
 			decoded.VerifiedRevisions = append(decoded.VerifiedRevisions, reader.ReadInt())
 		}
 	}
+	decoded.HasJointAcquisition = flags&jointAcquisitionFlag != 0
 	decoded.HasAttachedKey, decoded.HasChosenID = flags&attachedKeyFlag != 0, flags&chosenIDFlag != 0
 	decoded.encodedRanges = reader.ReadRest()
 	return decoded

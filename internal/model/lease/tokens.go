@@ -38,6 +38,9 @@ func (l *Lease) ApplyTracking(arguments *Arguments) (hasChanged bool) {
 			l.acquiredKeyHash, hasChanged = severalKeysHash, true
 		}
 	}
+	if arguments.HasJointAcquisition && !l.HasJointAcquisition {
+		l.HasJointAcquisition, hasChanged = true, true
+	}
 	// A token that precedes all untracked acquisitions names none of them.
 	isFirstToken := l.HasOnlyTrackedAcquisition && len(l.VerifiedRevisions) == 0 && arguments.TokenRevision != 0
 	if (arguments.IsTokenVerified || isFirstToken) && !slices.Contains(l.VerifiedRevisions, arguments.TokenRevision) {

@@ -89,6 +89,19 @@ func TestLocksOfOneTxnFenceTheirHolderAfterSplitAndRestart(t *testing.T) {
 	})
 }
 
+func TestRemainingKeyOfLaterTxnDoesNotVerifyItsToken(t *testing.T) {
+	runSeeds(t, newClockOptions(1), func(s *scenario) {
+		store, lock := s.newLeaseStore(s.Nodes...), formatLeasedKey(s.cell, "lock/")
+		holder, firstStore := store.requireLease(time.Hour), s.newLeaseStore(s.Nodes...)
+		s.declareKeyGroup(lock)
+		s.requireSuccess(firstStore.acquireToken(formatLeasedKey(s.cell, "first"), holder))
+		s.requireSuccess(store.executeAcquisition(buildJointAcquisition(holder, lock+"a", lock+"b"), holder))
+		s.passLockToNewLease(store, lock+"b")
+		s.requireInvalidTokens(store, holder)
+		s.requireValidFence(firstStore, holder)
+	})
+}
+
 // Neither a failed acquisition nor a conditional update of the lock is a second acquisition.
 func TestTokenWithoutRevisionIsValidUntilSecondAcquisition(t *testing.T) {
 	runSeeds(t, newClockOptions(1), func(s *scenario) {

@@ -3,6 +3,8 @@ package simulation
 import (
 	"testing"
 	"time"
+
+	"github.com/muralto/cutline/internal/model/directory"
 )
 
 // A lease records that it has lost a lock, and not which of its tokens name that one.
@@ -19,15 +21,14 @@ func TestKnownBugLossOfFirstLockInvalidatesFenceOfSecondLock(t *testing.T) {
 	})
 }
 
-// The remaining key of the transaction verifies the token, and nothing records that the transaction had another.
-func TestKnownBugLaterTxnWithTwoLocksHidesLossBeforeFirstFencedWrite(t *testing.T) {
-	runSeeds(t, newClockOptions(1), func(s *scenario) {
-		store, lock := s.newLeaseStore(s.Nodes...), formatLeasedKey(s.cell, "lock/")
-		holder := store.requireLease(time.Hour)
-		s.declareKeyGroup(lock)
-		s.requireSuccess(store.acquireLock(formatLeasedKey(s.cell, "first"), holder))
-		s.requireSuccess(store.executeAcquisition(buildJointAcquisition(holder, lock+"a", lock+"b"), holder))
-		s.passLockToNewLease(store, lock+"b")
+// Earlier releases have recorded only the first key of the transaction, and not that it had another.
+func TestKnownBugSecondLockOfTxnFromBeforeUpgradeIsNotTracked(t *testing.T) {
+	acquireBothLocks := func(store *leaseStore, lock string, id int64) error {
+		(&scenario{Cluster: store.cluster}).declareKeyGroup(lock + "/")
+		return store.executeAcquisition(buildJointAcquisition(id, lock+"/a", lock+"/b"), id)
+	}
+	runAfterUpgradeFrom(t, directory.FeatureLevelStrictApply, acquireBothLocks, func(s *scenario, store *leaseStore, lock string, holder int64) {
+		s.passLockToNewLease(store, lock+"/b")
 		s.requireValidFence(store, holder)
 	})
 }
