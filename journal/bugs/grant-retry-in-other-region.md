@@ -10,10 +10,13 @@
 attempts that follow no uncertain one, and those skip the reads. A stored result now answers only its own lease ID, so no absent lease is
 acknowledged.
 
-**Remaining limit.** A retry grants a second lease if the first region does not answer within 1 s, or if its lease is not live at that instant.
-Refusing is not possible for all callers: a region cannot tell a retry from an unmarked first attempt, which it must grant without the other regions.
-The caller never learns the first ID, so that lease has no keys and expires.
+That lookup misses an attempt that is in flight or behind a partition. The first response of a stream therefore names the region of its node, and the Go client sends
+the region of its first uncertain attempt with each retry. The node derives the ID of that region, so one cell decides all attempts.
 
-**Cost.** An unmarked grant with a request ID takes a round trip to the other regions.
+**Remaining limit.** A retry without that header can still grant a second lease. A region cannot tell it from a first attempt, which it must grant without the other regions (I8), and
+refusing both would stop the grants of all such clients whenever one region is down. The caller never learns the first ID, so that lease has no keys and expires.
 
-**Test.** `TestGrantRetryInOtherRegionReturnsFirstLease`; `TestKnownBugGrantRetryAcrossPartitionGrantsSecondLease` shows the limit.
+**Cost.** An unmarked grant with a request ID takes a round trip to the other regions. A grant of the Go client has an unknown outcome if the region of its first attempt is lost.
+
+**Tests.** `TestGrantRetryInOtherRegionReturnsFirstLease`, `TestGrantRetryThatNamesItsRegionGrantsNoSecondLease`, `TestGrantRetryNamesRegionOfFirstUncertainAttempt`.
+`TestKnownBugGrantRetryAcrossPartitionGrantsSecondLease` shows the limit.

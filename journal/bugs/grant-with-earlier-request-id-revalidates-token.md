@@ -8,6 +8,6 @@
 
 **Fix.** From `FeatureLevelCheckedState` on, the hash covers the deadline.
 
-**Cost.** A retry across the instant at which that level is enabled can grant a second, empty lease.
+**Cost.** A retry across the instant at which that level is enabled [needs another read](grant-retry-across-upgrade-returns-absent-lease.md).
 
 **Test.** `TestRequestIDWithAnotherDeadlineGrantsAnotherLeaseID`.

@@ -11,6 +11,7 @@ the revision of the token.
 
 1. A cell tracks all keys of the first acquisition of a lease. It rejects any other acquisition once, and the repeated lease check clears `HasOnlyTrackedAcquisition`. Failed puts and updates of the lock do not count.
 2. Without that flag, a token needs its revision. `ActionVerifyToken` finds the tracked lock of that revision, or tracks the keys whose last write has it. The lease caches 16 verified revisions.
+3. Once a lease has tried to acquire several keys at once, only its first acquisition verifies a token, because one key of a later one does not show that the others remain.
 
 **Failed attempt.** With the first *key* as the lock, the lease workload of `TestReturningMajorityIsFenced` was fenced: it puts a key without a condition, acquires a lock, and sends no revision.
 The lock is now the first *acquisition*.
@@ -20,8 +21,8 @@ The lock is now the first *acquisition*.
 **Cost.** A token without a revision stops working at the second acquisition of its lease, even if that is only a task. That acquisition takes two more commits, once for each lease, and so does
 the first write with an unverified token. A token that names no lock visits all keys of its lease at each write. Cell state format 5, and about 20 bytes in a lease.
 
-**What remains.** A lease records that it has lost a lock, and not which tokens name it, so the loss invalidates all of them. That refuses a write, and accepts none. And if a later transaction, or one
-from before the upgrade, acquires several keys, one of them verifies the token although another is already gone.
+**What remains.** A lease records that it has lost a lock, and not which tokens name it, so the loss invalidates all of them. That refuses a write, and accepts none. And if a transaction acquired
+several keys before the upgrade, nothing stored says so, and its first key verifies the token although another may be gone.
 
 **Tests.** `TestNextHolderOfSecondLockFencesFormerHolder`, `TestLocksOfOneTxnFenceTheirHolderAfterSplitAndRestart`, `TestTokenWithoutRevisionIsValidUntilSecondAcquisition`,
-`TestFirstAcquisitionAfterUnconditionalKeyIsLock`. `TestKnownBugLossOfFirstLockInvalidatesFenceOfSecondLock` and `TestKnownBugLaterTxnWithTwoLocksHidesLossBeforeFirstFencedWrite` show the rest.
+`TestFirstAcquisitionAfterUnconditionalKeyIsLock`, `TestRemainingKeyOfLaterTxnDoesNotVerifyItsToken`. `TestKnownBugLossOfFirstLockInvalidatesFenceOfSecondLock` and `TestKnownBugSecondLockOfTxnFromBeforeUpgradeIsNotTracked` show the rest.

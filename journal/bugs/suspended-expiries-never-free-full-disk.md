@@ -14,4 +14,6 @@ expiries of its cell.
 **Failed attempt.** Recording each refusal as a commit delay of its own lease was built and dropped. Above 64 leases the ranges merge, and give other deadlines a delay as long
 as the suspension, also after its end. Renewing a lease only just before its deadline still fills the disk. An exact fix needs a replicated deadline for each lease outside its history.
 
+**Rejected by reasoning.** The leader could end the leases for which it has refused no renewal for a TTL. But every replica reports the moved deadline, so such a lease would end before its `expires_at`.
+
 **Tests.** `TestSuspensionEndsOneTTLAfterLastRefusal`, `TestKnownBugRefusedRenewalsDelayOtherExpiries`.
