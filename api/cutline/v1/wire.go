@@ -369,7 +369,7 @@ func (r *Result) Clone() *Result {
 	cloned := &Result{Id: r.Id, Revision: r.Revision, Row: r.Row.Clone(), Counter: r.Counter, NextKey: bytes.Clone(r.NextKey)}
 	if failure := r.Error; failure != nil {
 		cloned.Error = &Error{Code: failure.Code, Message: failure.Message, RetryAfterMs: failure.RetryAfterMs, Revision: failure.Revision}
-		cloned.Error.NodeWide = failure.NodeWide
+		cloned.Error.NodeWide, cloned.Error.LeaseEndRevision = failure.NodeWide, failure.LeaseEndRevision
 	}
 	cloned.Rows = slices.Grow(cloned.Rows, len(r.Rows))
 	for _, row := range r.Rows {

@@ -18,7 +18,7 @@ var (
 	}
 	fullResult = &Result{
 		Id: 1, Revision: 4,
-		Error: &Error{Code: ErrorCode_ERROR_CODE_OVERLOADED, Message: "m", RetryAfterMs: 2, Revision: 3, NodeWide: true},
+		Error: &Error{Code: ErrorCode_ERROR_CODE_OVERLOADED, Message: "m", RetryAfterMs: 2, Revision: 3, NodeWide: true, LeaseEndRevision: 6},
 		Row:   fullRow, Counter: -5, Rows: []*Row{fullRow, {}}, NextKey: []byte("n"),
 	}
 )
