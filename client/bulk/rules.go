@@ -48,6 +48,28 @@ func selectRules(listed []client.Rule, keys client.Range) (rules []Rule) {
 	return rules
 }
 
+// findDefaultRetention returns the window, in milliseconds, of the keys for which listed sets none, or 0 if there is no such key.
+func findDefaultRetention(listed []client.Rule) int64 {
+	for _, rule := range listed {
+		if rule.Prefix == "" && slices.Contains(rule.Inherited, "retention_ms") {
+			return rule.Retention.Milliseconds()
+		}
+	}
+	return 0
+}
+
+// listRulesWithDefault returns s.Rules, with the default window as a rule if it exceeds targetDefaultMs, that of the
+// cluster. A shorter one would delete the history of the keys that the cluster has.
+func (s *Settings) listRulesWithDefault(targetDefaultMs int64) []Rule {
+	if targetDefaultMs == 0 || s.DefaultRetentionMs <= targetDefaultMs {
+		return s.Rules
+	}
+	outermost := findRule(s.Rules, "")
+	outermost.RetentionMs = s.DefaultRetentionMs
+	inner := slices.DeleteFunc(slices.Clone(s.Rules), func(rule Rule) bool { return len(rule.Prefix) == 0 })
+	return append([]Rule{outermost}, inner...)
+}
+
 // removeSettings clears the settings of r that other has. It reports whether any of those differed.
 func (r *Rule) removeSettings(other Rule) (hasConflict bool) {
 	if other.Region != "" {
@@ -130,12 +152,13 @@ func planRules(backedUp, existing []Rule, keys client.Range) (planned []Rule, co
 }
 
 // restoreRules sets the rules that planRules selects. It omits, and reports, the regions in which the cluster has no node.
-func (r *settingsRestorer) restoreRules(ctx context.Context, rules []Rule) error {
+func (r *settingsRestorer) restoreRules(ctx context.Context, settings *Settings) error {
 	listed, err := r.store.ListRules(ctx)
 	if err != nil {
 		return err
 	}
-	existingRules := selectRules(listed, r.keys)
+	rules, existingRules := settings.listRulesWithDefault(findDefaultRetention(listed)), selectRules(listed, r.keys)
+	unsetRegionalRules(existingRules, rules)
 	// The status needs a grant for all keys, so it is fetched only for a rule that changes.
 	listRegions := sync.OnceValues(func() (regions []string, _ error) {
 		status, err := r.store.GetStatus(ctx)
@@ -160,6 +183,17 @@ func (r *settingsRestorer) restoreRules(ctx context.Context, rules []Rule) error
 		}
 	}
 	return nil
+}
+
+// unsetRegionalRules lets the regions of backedUp replace those of the rules in existing that init creates, which place
+// the prefix REGION/ in REGION.
+func unsetRegionalRules(existing, backedUp []Rule) {
+	for index, rule := range existing {
+		backedUpRegion := findRule(backedUp, string(rule.Prefix)).Region
+		if string(rule.Prefix) == rule.Region+"/" && backedUpRegion != "" && backedUpRegion != rule.Region {
+			existing[index].Region = ""
+		}
+	}
 }
 
 // unsetInitialRegion lets backedUpRegion replace the default region in existing if that is the one which init

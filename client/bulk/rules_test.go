@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
 
 	"pgregory.net/rapid"
 
@@ -66,5 +67,27 @@ func TestRateLimitOfPrincipalWithOtherKeysIsNotRestored(t *testing.T) {
 	}}
 	if limits := restorer.removeSharedLimits(settings, existing).RateLimits; len(limits) != 1 || limits[0].Principal != "inside" {
 		t.Fatalf("the restored limits are %v; expected only that of the principal inside", limits)
+	}
+}
+
+func TestBackupReplacesDefaultsOfInit(t *testing.T) {
+	const hourMs = 3_600_000
+	listed := []client.Rule{
+		{Region: "a", Retention: time.Hour, Inherited: []string{"retention_ms"}},
+		{Prefix: "b/", Region: "b", Inherited: []string{"retention_ms"}},
+		{Prefix: "c/", Region: "b", Inherited: []string{"retention_ms"}},
+	}
+	moved := Rule{Prefix: []byte("b/"), Region: "a", Mirrors: []string{"b"}}
+	settings := Settings{Rules: []Rule{{Region: "a"}, moved, {Prefix: []byte("c/"), Region: "a"}}}
+	for defaultMs, expected := range map[int64][]Rule{
+		720 * hourMs: {{Prefix: []byte{}, RetentionMs: 720 * hourMs}, moved}, hourMs: {moved}, hourMs / 2: {moved}, 0: {moved},
+	} {
+		settings.DefaultRetentionMs = defaultMs
+		rules, existing := settings.listRulesWithDefault(findDefaultRetention(listed)), selectRules(listed, client.Prefix(""))
+		unsetRegionalRules(existing, rules)
+		planned, conflicts := planRules(rules, existing, client.Prefix(""))
+		if !reflect.DeepEqual(planned, expected) || !slices.Equal(conflicts, []string{"c/"}) {
+			t.Errorf("with a default of %d ms, the rules are %+v and the conflicts %q; expected %+v and c/", defaultMs, planned, conflicts, expected)
+		}
 	}
 }

@@ -16,6 +16,8 @@ import (
 type Settings struct {
 	Rules        []Rule        `json:"rules"`
 	PinSchedules []PinSchedule `json:"pin_schedules,omitempty"`
+	// DefaultRetentionMs is the window of the keys whose rules set none. It is 0 in the backups of earlier releases.
+	DefaultRetentionMs int64 `json:"default_retention_ms,omitempty"`
 	// Grants and RateLimits hold those that the author of the backup may see.
 	Grants     []*cutlinev1.Grant     `json:"grants,omitempty"`
 	RateLimits []*cutlinev1.RateLimit `json:"rate_limits,omitempty"`
@@ -48,6 +50,7 @@ func fetchSettings(ctx context.Context, store *client.Client, keys client.Range)
 		return Settings{}, err
 	}
 	settings := Settings{Rules: selectRules(listed.Rules, keys), Principals: access.Principals, PrincipalIDs: access.PrincipalIds}
+	settings.DefaultRetentionMs = findDefaultRetention(listed.Rules)
 	settings.Grants, settings.RateLimits = selectAccess(access, keys)
 	for _, schedule := range listed.PinSchedules {
 		if pinned := schedule.Keys.Intersect(keys); !pinned.IsEmpty() {
@@ -88,7 +91,7 @@ func (r *settingsRestorer) restoreSettings(ctx context.Context, settings *Settin
 	}
 	r.result.Omissions = slices.Clone(settings.Omissions)
 	if !options.SkipRules {
-		if err := r.restoreRules(ctx, settings.Rules); err != nil {
+		if err := r.restoreRules(ctx, settings); err != nil {
 			return principalMapping{}, fmt.Errorf("restore the placement rules: %w", err)
 		}
 	}
