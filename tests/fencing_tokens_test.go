@@ -3,6 +3,8 @@ package tests
 import (
 	"context"
 	"errors"
+	"fmt"
+	"sync"
 	"testing"
 	"time"
 
@@ -82,4 +84,31 @@ func TestOverwriteTakesLockFromHolderThatKeepsWriting(t *testing.T) {
 	if row.Revision >= takeoverRevision {
 		t.Errorf("the former holder wrote at revision %d, after the takeover at %d", row.Revision, takeoverRevision)
 	}
+}
+
+// The cell rejects the first of the puts once, which makes the lease checks of all others stale.
+func TestHolderKeepsFenceWhileItAcquiresTasksConcurrently(t *testing.T) {
+	t.Parallel()
+	c, ctx := startCluster(t, devcluster.Config{}), t.Context()
+	lock, err := c.client.AcquireLock(ctx, "lock", nil, time.Hour)
+	requireNoError(t, err)
+	tokens := make([]client.FencingToken, 64)
+	var workers sync.WaitGroup
+	for index := range tokens {
+		workers.Go(func() {
+			revision, err := c.client.Put(ctx, fmt.Sprint("task/", index), nil, client.IfAbsent(), client.WithLease(lock.Lease), client.WithFence(lock.Token))
+			if tokens[index] = (client.FencingToken{Lease: lock.Lease, Revision: revision}); err != nil {
+				t.Errorf("the put of task %d has the error %v", index, err)
+			}
+		})
+	}
+	workers.Wait()
+	successor, err := c.client.GrantLease(ctx, time.Hour)
+	requireNoError(t, err)
+	_, err = c.client.Put(ctx, "task/0", nil, client.WithLease(successor.ID))
+	requireNoError(t, err)
+	_, err = c.client.Put(ctx, "data", nil, client.WithFence(tokens[0]))
+	requireErrorClass(t, "a put with the token of the lost task", err, client.ErrConditionFailed)
+	_, err = c.client.Put(ctx, "data", nil, client.WithFence(lock.Token))
+	requireNoError(t, err)
 }
