@@ -23,4 +23,4 @@ slot refuses etcd transactions that write. It needs `FeatureLevelExtendedState`.
 directory with the split, and so for the rest of a partition from the root.
 
 **Test.** `TestRevisionSlotsAreStableAndDisjoint`, `TestEtcdTransactionsOfDistantCellsHaveDistinctRevisions`,
-`TestEtcdTransactionsWaitUntilRootHasRecordedTheirCell`, `TestEtcdLeasedPutsOfDistantCellsShareNoRevision`.
+`TestEtcdTransactionKeepsItsSlotAtRaisedCostLimit`, `TestEtcdTransactionsWaitUntilRootHasRecordedTheirCell`, `TestEtcdLeasedPutsOfDistantCellsShareNoRevision`.

@@ -39,14 +39,14 @@ type catchUpQueue struct {
 }
 
 // isQueued reports whether a cursor of s waits for this node, whose queue is moving. Without recent successes, the reads
-// ahead of it may be waiting for a cell that only another node reaches. A cursor that is collecting the parts of a
-// revision counts too, because another node would start with the first part.
+// ahead of it may be waiting for a cell that only another node reaches. A cursor that is reading the parts of a
+// revision counts too, for long enough to try a second replica after a timeout.
 func (s *subscription) isQueued() bool {
 	hub := s.consumer.hub
 	isMoving := hub.catchUp.servedAt != 0 && hub.now-hub.catchUp.servedAt <= progressInterval
 	return slices.ContainsFunc(s.cursors, func(c *cursor) bool {
-		isCollecting := c.partReadAt != 0 && hub.now-c.partReadAt <= 2*progressInterval
-		return c.isDelayedLocally() && (isMoving && c.readStartedAt == 0 || isCollecting)
+		isReadingParts := c.state == stateCatchingUp && c.partReadAt != 0 && hub.now-c.partReadAt <= watchStallTimeout
+		return isReadingParts || isMoving && c.isDelayedLocally() && c.readStartedAt == 0
 	})
 }
 
@@ -127,7 +127,10 @@ func (h *Hub) extendPage(c *cursor, query history.ChangeQuery, head history.Chan
 				done(page, err)
 				return
 			}
-			c.partReadAt, c.readStartedAt = h.now, h.now
+			// Parts that are read again after a failure are no progress.
+			if c.readStartedAt = h.now; len(page.Entries) > c.collectedBytes {
+				c.partReadAt, c.collectedBytes = h.now, len(page.Entries)
+			}
 			next := query
 			next.Range.Start, next.After, next.MaxBytes = page.NextKey, page.Position, 1
 			h.extendPage(c, next, page, done)
@@ -229,10 +232,10 @@ func (h *Hub) handlePage(c *cursor, page history.ChangePage, err error) {
 	h.catchUp.chargedBytes += c.queueBytes - previousBytes
 	c.pageBytes = min(c.pageBytes*pageGrowth, h.config.PageBytes)
 	c.raisePosition(page.Position, h.now)
-	c.nextKey = nil
+	c.nextKey, c.partReadAt, c.collectedBytes = nil, 0, 0
 	if len(page.NextKey) > 0 {
 		c.nextKey = slices.Clone(page.NextKey)
-		c.progressedAt = h.now
+		c.progressedAt, c.partReadAt = h.now, h.now
 	}
 	c.subscription.owner.handleProgress()
 	switch {

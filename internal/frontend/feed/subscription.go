@@ -83,8 +83,10 @@ type cursor struct {
 	failedReadAt, failureDuration time.Duration
 	// readStartedAt is the start of the read of its own that is in progress, or 0.
 	readStartedAt time.Duration
-	// partReadAt is when extendPage last got a part that it cannot yet deliver, or 0.
-	partReadAt time.Duration
+	// partReadAt is when the cursor last got a new part of an incomplete revision, or 0. collectedBytes is the size of
+	// the largest page that extendPage has held since the last complete page.
+	partReadAt     time.Duration
+	collectedBytes int
 
 	route gateway.ChangeRoute
 	// pageBytes is the size of the next page of its own. chargedBytes is the part of queueBytes that

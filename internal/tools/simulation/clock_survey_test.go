@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/muralto/cutline/internal/frontend/gateway"
+	"github.com/muralto/cutline/internal/tools/checker"
 )
 
 // maxEtcdCommitWait is the width of the time bounds above which etcd calls on keys fail.
@@ -68,12 +69,11 @@ func TestSurveyCoversRevisionsAheadOfAllClocks(t *testing.T) {
 		s.waitForHealth()
 		s.Scheduler.RunFor(3 * time.Second)
 		// Before the first etcd call, after_revision may lead all clocks.
-		advance := s.newEtcdTxn(formatKey(s.cell, "absent"))
-		advance.AfterRevision = s.GetTrueTime() + (800 * time.Millisecond).Microseconds()
-		_, err := s.newLeaseStore(s.Nodes[0]).executeUnrecorded(advance)
-		s.requireSuccess(err)
+		writer := s.NewClient("writer", s.Nodes[0])
+		writer.highestRevision = s.GetTrueTime() + (800 * time.Millisecond).Microseconds()
+		write := s.requireAcknowledged(Await(s.Cluster, func(done func(*checker.Operation)) { writer.Put(formatKey(s.cell, "key"), done) }))
 		bounds := s.surveyTimeBounds(s.Nodes[1])
-		s.require(advance.AfterRevision < bounds.Latest, "the bounds are %+v after a write above %d", bounds, advance.AfterRevision)
+		s.require(write.Revision < bounds.Latest, "the bounds are %+v after a write at %d", bounds, write.Revision)
 	})
 }
 
@@ -119,6 +119,7 @@ func TestWrongClockOfOneNodeFailsNoSurvey(t *testing.T) {
 		"suspend without regional peers": func(s *scenario, faulty *Node, peers []*Node) {
 			s.blockLinks([]*Node{faulty}, peers)
 			s.blockLinks(peers, []*Node{faulty})
+			s.Scheduler.RunFor(time.Second) // The last regional readings expire.
 			s.suspendNode(faulty, offset)
 		},
 		"suspend on slow links": func(s *scenario, faulty *Node, peers []*Node) {

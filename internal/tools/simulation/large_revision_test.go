@@ -34,9 +34,15 @@ func TestWatchUnderCPUQuotaAdvancesThroughLargeRevision(t *testing.T) {
 // The first 2 MiB of the revision must be in one update, and take longer than the Go client waits for progress. That
 // client also counts an update with Queued.
 func TestWatchOnVerySlowCPUsAdvancesThroughLargeRevision(t *testing.T) {
-	const maxQueuedCount = 30
-	if err := checkQueuedWatchOfLargeRevision(t, maxQueuedCount, newCPULimiter(environment.CPU{CoreCount: 2, BytesPerSecond: 4 << 20})); err != nil {
+	if err := checkQueuedWatchOfLargeRevision(t, 30, newCPULimiter(environment.CPU{CoreCount: 2, BytesPerSecond: 4 << 20})); err != nil {
 		t.Fatal(err)
+	}
+}
+
+// At this speed, a replica that also flushes the revision answers no read of any size within the 4 s of a peer call.
+func TestKnownBugWatchStallsWhileEachReadOfReplicaTimesOut(t *testing.T) {
+	if checkQueuedWatchOfLargeRevision(t, 30, newCPULimiter(environment.CPU{CoreCount: 2, BytesPerSecond: 1 << 20})) == nil {
+		t.Fatal("the watch has never stalled, so the known bug is fixed")
 	}
 }
 

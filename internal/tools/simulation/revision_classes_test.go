@@ -115,3 +115,26 @@ func TestEtcdTransactionsWaitUntilRootHasRecordedTheirCell(t *testing.T) {
 		s.require(failureCount == 0, "%d transactions have failed after the partition", failureCount)
 	})
 }
+
+// The previous values exceed the first cost limit, so the leader proposes the transaction again.
+func TestEtcdTransactionKeepsItsSlotAtRaisedCostLimit(t *testing.T) {
+	const valueBytes = 512 << 10
+	c := startLimitedCluster(t, 3, 1, Hardware{})
+	c.Scheduler.RunFor(5 * time.Second)
+	key, store := []byte(GetKeyPrefix(c.Initial.Cells[0])+"key"), c.newLeaseStore(c.Nodes...)
+	slot := c.Initial.ListRevisionSlots()[0]
+	for range 4 {
+		store.requirePut(string(key), &cutlinev1.PutRequest{Value: make([]byte, valueBytes)})
+		deletion := &cutlinev1.TxnOperation_Delete{Delete: &cutlinev1.TxnDelete{Key: key, ReturnPrevious: true}}
+		operation, failure := (&cutlinev1.TxnRequest{Success: []*cutlinev1.TxnOperation{{Kind: deletion}}}).BuildOperation()
+		if failure != nil {
+			t.Fatal(failure)
+		}
+		replica.RequestRevisionClass(operation)
+		result, err := store.executeUnrecorded(operation)
+		c.requireSuccess(err)
+		if slot.AlignRevision(result.Revision) != result.Revision {
+			t.Errorf("revision %d is not in the slot %d", result.Revision, slot)
+		}
+	}
+}
