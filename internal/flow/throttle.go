@@ -10,6 +10,8 @@ const (
 	maxBurst = 20 * time.Millisecond
 	// maxRoundDuration bounds the time in which every waiting stream gets one page.
 	maxRoundDuration = 100 * time.Millisecond
+	// maxPageRoundTrip keeps the queue of a congested link from enlarging the pages that fill it.
+	maxPageRoundTrip = 250 * time.Millisecond
 	// minPageBytes keeps the fixed cost of a page small beside that of its rows.
 	minPageBytes = 16 << 10
 )
@@ -108,11 +110,12 @@ func (t *Throttle) RecordOverflow() {
 }
 
 // GetPageBytes returns the size for the next page of a stream, which is at most maxBytes. Pages shrink
-// while many streams wait, so that each makes progress within its timeout.
-func (t *Throttle) GetPageBytes(maxBytes int) int {
+// while many streams wait, so that each makes progress within its timeout. A stream has one page in flight, so a page
+// also covers roundTrip, the time of its request in the network. Otherwise a remote stream could not use the rate.
+func (t *Throttle) GetPageBytes(maxBytes int, roundTrip time.Duration) int {
 	t.lockAndRefill()
 	defer t.mutex.Unlock()
-	share := t.rate.bytesPerSecond * t.rate.getRoundDuration().Seconds() / float64(len(t.waiting)+1)
+	share := t.rate.bytesPerSecond * (t.rate.getRoundDuration() + min(roundTrip, maxPageRoundTrip)).Seconds() / float64(len(t.waiting)+1)
 	return min(max(int(share), minPageBytes), maxBytes)
 }
 

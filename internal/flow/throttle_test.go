@@ -51,7 +51,7 @@ func newThrottleModel() *throttleModel {
 
 func (m *throttleModel) startStream() {
 	requestedAt := m.scheduler.GetTime()
-	size := m.GetPageBytes(pageBytes)
+	size := m.GetPageBytes(pageBytes, 0)
 	m.AdmitWork(size, func() {
 		now := m.scheduler.GetTime()
 		m.longestWait = max(m.longestWait, now-requestedAt)

@@ -6,6 +6,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell/replica"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/storage/history"
 )
 
@@ -36,16 +37,27 @@ func (g *Gateway) checkBackgroundDelay() *cutlinev1.Error {
 	return refusal
 }
 
+// getRemoteRoundTrip returns the round trip to node, or 0 within the region.
+func (g *Gateway) getRemoteRoundTrip(node directory.NodeID) time.Duration {
+	if node == g.self || g.config.Endpoint.IsRegional(node) {
+		return 0
+	}
+	return g.config.Endpoint.GetRoundTrip(node)
+}
+
 // pageSource reads a page from a local replica or from a peer.
 type pageSource func(request replica.PageRequest, done func(*replica.Page, error))
 
 // readThrottledPage reads a page as background work, unless it is a single key or the first rows of an interactive scan.
-func (g *Gateway) readThrottledPage(request replica.PageRequest, readPage pageSource, done func(*replica.Page, error)) {
+// The page comes from partner, or is for it.
+func (g *Gateway) readThrottledPage(
+	request replica.PageRequest, partner directory.NodeID, readPage pageSource, done func(*replica.Page, error),
+) {
 	if request.IsSingleKey() || request.IsInteractive && !request.DigestOnly && !request.IsContinuation {
 		readPage(request, done)
 		return
 	}
-	request.MaxBytes = g.config.Background.GetPageBytes(g.config.Replicas.GetPageBytes(&request))
+	request.MaxBytes = g.config.Background.GetPageBytes(g.config.Replicas.GetPageBytes(&request), g.getRemoteRoundTrip(partner))
 	estimatedBytes := request.MaxBytes
 	if !request.IsContinuation {
 		estimatedBytes /= firstPageDivisor
@@ -70,14 +82,14 @@ type changeSource func(request replica.ChangeRequest, done func(history.ChangePa
 
 // readThrottledChanges reads a page of changes, as background work if its feed is catching up.
 func (g *Gateway) readThrottledChanges(
-	request replica.ChangeRequest, readChanges changeSource, done func(history.ChangePage, error),
+	request replica.ChangeRequest, partner directory.NodeID, readChanges changeSource, done func(history.ChangePage, error),
 ) {
 	isLive := request.CanWait || request.After+maxLiveFeedLag > g.GetClusterTime()
 	if isLive || request.IsKeyHistory {
 		readChanges(request, done)
 		return
 	}
-	request.MaxBytes = g.config.Background.GetPageBytes(request.MaxBytes)
+	request.MaxBytes = g.config.Background.GetPageBytes(request.MaxBytes, g.getRemoteRoundTrip(partner))
 	refusal := g.admitRead(request.MaxBytes/firstPageDivisor, func(reportSize func(int)) {
 		readChanges(request, func(page history.ChangePage, err error) {
 			reportSize(len(page.Entries))

@@ -95,9 +95,9 @@ func (g *Gateway) ReadChanges(request replica.ChangeRequest, route ChangeRoute, 
 	case 0:
 		done(history.ChangePage{}, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "no node of cell %d in region %s is reachable", cell.ID, cell.Region))
 	case g.self:
-		g.readThrottledChanges(request, readLocalChanges, done)
+		g.readThrottledChanges(request, target, readLocalChanges, done)
 	default:
-		g.readThrottledChanges(request, g.newPeerChangeSource(target), done)
+		g.readThrottledChanges(request, target, g.newPeerChangeSource(target), done)
 	}
 }
 
@@ -145,14 +145,14 @@ func (g *Gateway) prefersLocalReplica(request *replica.ChangeRequest, route *Cha
 	return position > request.After || group.GetLeader() != 0 && position+maxLocalLag > request.After
 }
 
-func (g *Gateway) serveChanges(_ directory.NodeID, payload []byte, respond func([]byte, error)) {
+func (g *Gateway) serveChanges(caller directory.NodeID, payload []byte, respond func([]byte, error)) {
 	request, err := decodeChangeRequest(payload)
 	if err != nil {
 		respond(nil, err)
 		return
 	}
 	request.Cell = g.routes.Load().findRoute(request.Range.Start).cell.ID
-	g.readThrottledChanges(request, g.config.Replicas.ReadChanges, func(page history.ChangePage, err error) {
+	g.readThrottledChanges(request, caller, g.config.Replicas.ReadChanges, func(page history.ChangePage, err error) {
 		respond(encodeChangePage(page), err)
 	})
 }
