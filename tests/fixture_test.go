@@ -38,6 +38,7 @@ var frozenFixtureChecksums = map[string]string{
 	"33a7810.tar.gz":        "76ce41759ae5674d6b057c9009837043f447ed6fd1d24bcfc58f45c05c46326b",
 	"7bd288b.tar.gz":        "f3bc8810db0e6c12fb04f706a94f54cf91643ed0aef3d57d5a4a2fc9927bbd07",
 	"7437957.tar.gz":        "6973bd097f80ffea1c7206266a084ab18f46efeedcf48305abec8a266ed301ba",
+	"a30d092.tar.gz":        "c7050bb1eb9178ef886c9aa8041e3cc637fee11031d23695f792f558f40700ba",
 }
 
 func getFixtureConfig(t *testing.T) devcluster.Config {
