@@ -3,6 +3,7 @@ package simulation
 import (
 	"cmp"
 	"iter"
+	"slices"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -134,8 +135,12 @@ func (s *leaseStore) checkLeaseOfPut(put *cutlinev1.PutRequest) (*cutlinev1.Oper
 	arguments := lease.Arguments{ID: cmp.Or(put.Lease, put.FenceLease), Key: put.Key, IsFence: put.FenceLease != 0}
 	if running := s.nodes[0].GetRunning(); running != nil {
 		arguments.RecoveryVersion = running.GetDirectory().GetLeaseRecoveryVersion()
-		arguments.TracksLocks = running.GetDirectory().FeatureLevel >= directory.FeatureLevelExtendedState
 	}
+	// The first node may be down, and an attachment without this field would be that of a node before the upgrade.
+	arguments.TracksLocks = !s.cluster.config.HasInitialFeatureLevel || slices.ContainsFunc(s.cluster.Nodes, func(member *Node) bool {
+		running := member.GetRunning()
+		return running != nil && running.GetDirectory().FeatureLevel >= directory.FeatureLevelExtendedState
+	})
 	result, err := s.executeUnrecorded(&cutlinev1.Operation{
 		Type: cutlinev1.OperationAttachToLease, Key: lease.BuildKey(arguments.ID), Value: arguments.Encode(),
 	})
