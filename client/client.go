@@ -83,7 +83,9 @@ type Client struct {
 	watchStreams watchStreamSet
 	replicaNodes replicaNodeSet
 	lagProber    lagProber
-	scanShare    scanShare
+	streamInputs streamInputSet
+	// feedShare is the scanShare of change feeds, which have their own limit.
+	scanShare, feedShare scanShare
 	// immediateCallbackCount is the number of calls of runImmediateCallbacks in progress, on all goroutines.
 	immediateCallbackCount atomic.Int64
 

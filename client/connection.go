@@ -75,7 +75,8 @@ func (n *connection) recordInput(byteCount int) { n.receivedBytes.Add(int64(byte
 
 // openChannel returns a channel to address, which connects on first use.
 func (c *Client) openChannel(address string, options ...grpc.DialOption) (*grpc.ClientConn, error) {
-	options = append(options, c.certificates.NewDialOption(), grpc.WithPerRPCCredentials(c.cluster))
+	credentials := observingCredentials{c.certificates.NewClientCredentials(), c}
+	options = append(options, grpc.WithTransportCredentials(credentials), grpc.WithPerRPCCredentials(c.cluster))
 	return grpc.NewClient("passthrough:///"+address, append(options, dialOptions...)...)
 }
 

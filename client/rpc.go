@@ -328,11 +328,13 @@ func (h streamHandler[Response]) runAttempt(ctx context.Context, state *rpc, cha
 	attemptContext, cancel := context.WithCancel(ctx)
 	defer cancel()
 	timeout := state.getAttemptTimeout()
+	input := state.client.newStreamInput(attemptContext, channel, findShare[Response](state.client))
 	// The timer runs only while this goroutine waits for the node.
-	watchdog := time.AfterFunc(state.getRemainingTime()+maxResponseMargin, cancel)
-	defer watchdog.Stop()
-	stream, err := h.open(attemptContext, channel, timeout)
+	stopWatchdog := input.startWatchdog(state.getRemainingTime()+maxResponseMargin, cancel)
+	defer func() { stopWatchdog() }()
+	stream, err := h.open(input.ctx, channel, timeout)
 	isLastHeartbeat := false
+	var bytesAtLastResponse int64
 	for isFirst := true; err == nil; isFirst = false {
 		var response *Response
 		response, err = stream.Recv()
@@ -343,7 +345,7 @@ func (h streamHandler[Response]) runAttempt(ctx context.Context, state *rpc, cha
 		if err != nil {
 			break
 		}
-		watchdog.Stop()
+		stopWatchdog()
 		isProgress, isLast := h.passResponse(state.client, response, cancel)
 		if isLast {
 			return nil
@@ -355,14 +357,20 @@ func (h streamHandler[Response]) runAttempt(ctx context.Context, state *rpc, cha
 		if isLastHeartbeat && state.heartbeatAttemptCount < maxHeartbeatAttemptCount {
 			state.expiresAt = state.client.getElapsed() + state.timeout
 		}
-		watchdog.Reset(state.timeout + maxResponseMargin)
+		bytesAtLastResponse = input.receivedBytes.Load()
+		stopWatchdog = input.startWatchdog(state.timeout+maxResponseMargin, cancel)
+	}
+	// The part of a response that a failure has interrupted counts as a heartbeat, so that time remains for a retry.
+	resumeBy := time.Duration(input.lastDataAt.Load()) + state.timeout
+	if input.receivedBytes.Load() > bytesAtLastResponse && state.heartbeatAttemptCount < maxHeartbeatAttemptCount {
+		isLastHeartbeat, state.expiresAt = true, max(state.expiresAt, resumeBy)
 	}
 	if isLastHeartbeat {
 		state.heartbeatAttemptCount++
 	}
-	if usesScanShare[Response]() && cutlinev1.FindError(err).IsUnreadStreams() {
-		// The scan is queued behind the others of this client, so their progress counts as its own.
-		state.expiresAt = max(state.expiresAt, state.client.scanShare.reclaimShare(state.client.getElapsed())+state.timeout)
+	if input.share != nil && cutlinev1.FindError(err).IsUnreadStreams() {
+		// The stream is queued behind the others of this client, so their progress counts as its own.
+		state.expiresAt = max(state.expiresAt, input.share.reclaimShare(state.client.getElapsed())+state.timeout)
 	}
 	if errors.Is(err, io.EOF) {
 		return newUnavailable("the stream ended before its last response")

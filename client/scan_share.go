@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -14,9 +15,9 @@ const maxUnreadDuration = time.Second
 // scanShare tracks the scans and histories of a client, whose unread responses have one limit on each connection. The consumer
 // of a scan may be waiting for another scan, so a refused one cancels the streams that are not read. They resume later.
 type scanShare struct {
-	mutex sync.Mutex
-	// progressAt is the time at which any of these streams last made progress.
-	progressAt time.Duration
+	// progressAt is the elapsed time at which any of these streams last received data, or its caller consumed some.
+	progressAt atomic.Int64
+	mutex      sync.Mutex
 	// unread holds the streams whose response is in the code of the caller.
 	unread map[*unreadStream]struct{}
 }
@@ -26,22 +27,25 @@ type unreadStream struct {
 	cancel context.CancelFunc
 }
 
-// usesScanShare reports whether a node counts the streams of Response in the limit of scans.
-func usesScanShare[Response any]() bool {
+// findShare returns the share in which a node counts the streams of Response, or nil.
+func findShare[Response any](c *Client) *scanShare {
 	switch any((*Response)(nil)).(type) {
 	case *cutlinev1.ScanResponse, *cutlinev1.HistoryResponse:
-		return true
+		return &c.scanShare
+	case *cutlinev1.ChangesResponse:
+		return &c.feedShare
 	default:
-		return false
+		return nil
 	}
 }
 
 // passResponse is h.handleResponse for the attempt that cancel ends.
 func (h streamHandler[Response]) passResponse(c *Client, response *Response, cancel context.CancelFunc) (isProgress, isLast bool) {
-	if !usesScanShare[Response]() {
+	share := findShare[Response](c)
+	if share == nil {
 		return h.handleResponse(response)
 	}
-	share, stream := &c.scanShare, &unreadStream{since: c.getElapsed(), cancel: cancel}
+	stream := &unreadStream{since: c.getElapsed(), cancel: cancel}
 	share.mutex.Lock()
 	if share.unread == nil {
 		share.unread = map[*unreadStream]struct{}{}
@@ -53,7 +57,7 @@ func (h streamHandler[Response]) passResponse(c *Client, response *Response, can
 		defer share.mutex.Unlock()
 		delete(share.unread, stream)
 		if isProgress {
-			share.progressAt = c.getElapsed()
+			share.progressAt.Store(int64(c.getElapsed()))
 		}
 	}()
 	return h.handleResponse(response)
@@ -69,5 +73,5 @@ func (s *scanShare) reclaimShare(now time.Duration) (progressAt time.Duration) {
 			delete(s.unread, stream)
 		}
 	}
-	return s.progressAt
+	return time.Duration(s.progressAt.Load())
 }

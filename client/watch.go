@@ -60,7 +60,7 @@ type WatchUpdate struct {
 // After a failure it resumes without repeating or omitting a write. A caller that falls behind is
 // served from the retained history, and delays no other watch; beyond that history the watch ends
 // with ErrExpired. It ends with ErrRefused when ctx ends, or when no part of keys has progressed for
-// Config.Timeout and at least 4 s. A wait for the rate limit, or behind other watches, counts as progress.
+// Config.Timeout and at least 4 s. A wait for the rate limit, or behind other data of the Client, is no silence.
 func (c *Client) Watch(ctx context.Context, keys Range, options WatchOptions) iter.Seq2[WatchUpdate, error] {
 	return func(yield func(WatchUpdate, error) bool) {
 		w := &watcher{rpc: rpc{client: c, timeout: c.config.Timeout, isStream: true}, yield: yield, request: &cutlinev1.StartWatch{
@@ -145,11 +145,13 @@ func (w *watcher) getResumeTimeout() time.Duration {
 
 // readUpdates runs the watch on channel. It returns nil if the caller ends it.
 func (w *watcher) readUpdates(ctx context.Context, channel *grpc.ClientConn) error {
-	queue := w.client.watchStreams.startWatch(channel, w.request.CloneVT())
+	queue := w.client.watchStreams.startWatch(w.client, channel, w.request.CloneVT())
 	defer queue.closeQueue()
 	resumeTimeout := w.getResumeTimeout()
 	stall, stallAt := time.NewTimer(resumeTimeout), w.client.getElapsed()+resumeTimeout
 	defer stall.Stop()
+	var check stallCheck
+	defer func() { w.expiresAt += check.stopCheck() }()
 	var updates []*cutlinev1.WatchUpdate
 	for {
 		select {
@@ -157,6 +159,12 @@ func (w *watcher) readUpdates(ctx context.Context, channel *grpc.ClientConn) err
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-stall.C:
+			check.startCheck(queue.stream, resumeTimeout)
+			continue
+		case <-check.hasEnded:
+			if len(queue.isReady) > 0 {
+				continue
+			}
 			w.stallCount++
 			return newUnavailable("the watch has made no progress in %d attempts, last through %s", w.stallCount,
 				strings.TrimPrefix(channel.Target(), "passthrough:///"))
@@ -191,6 +199,8 @@ func (w *watcher) readUpdates(ctx context.Context, channel *grpc.ClientConn) err
 		}
 		isQueued := len(updates) > 0 && updates[len(updates)-1].Queued
 		if clear(updates); queue.isRateLimited.Swap(false) || isQueued || isProgress {
+			check.stopCheck()
+			resumeTimeout = watchStallTimeout
 			w.timeout = max(w.timeout, watchStallTimeout)
 			w.recordProgress()
 			w.stallCount = 0

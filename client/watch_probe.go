@@ -100,7 +100,7 @@ func (c *Client) getProbeChannel(address string) (*grpc.ClientConn, error) {
 
 // probeRange reports whether a watch of lagging passes its position on channel.
 func (c *Client) probeRange(channel *grpc.ClientConn, lagging *cutlinev1.RangePosition) bool {
-	queue := c.watchStreams.startWatch(channel, &cutlinev1.StartWatch{
+	queue := c.watchStreams.startWatch(c, channel, &cutlinev1.StartWatch{
 		Range: &cutlinev1.KeyRange{Start: lagging.Start, End: lagging.End}, FromRevision: new(lagging.Position),
 	})
 	defer queue.closeQueue()

@@ -1,11 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/grpc"
 
@@ -19,6 +21,8 @@ const (
 	maxWatchStreamBytes = 64 << 20
 	// A request of a stream ends at maxWatchRequestBytes.
 	maxWatchRequestBytes = 1 << 20
+	// A node holds two responses of a stream outside its socket. The next has the update of a waiting watch, or Backlogged.
+	maxQueuedWatchResponseCount = 3
 )
 
 // errWatchOverflow follows the last queued update of a watch whose caller is slow. The watch then
@@ -37,6 +41,9 @@ type watchStream struct {
 	set     *watchStreamSet
 	channel *grpc.ClientConn
 	cancel  context.CancelFunc
+	input   *streamInput
+	// responseCount is the number of dispatched responses. It does not need the mutex.
+	responseCount atomic.Int64
 	// changed signals unsent requests, space in a queue, and the end of the stream.
 	changed    sync.Cond
 	hasEnded   bool
@@ -62,19 +69,20 @@ type watchQueue struct {
 }
 
 // startWatch retains start. The caller closes the result.
-func (set *watchStreamSet) startWatch(channel *grpc.ClientConn, start *cutlinev1.StartWatch) *watchQueue {
+func (set *watchStreamSet) startWatch(c *Client, channel *grpc.ClientConn, start *cutlinev1.StartWatch) *watchQueue {
 	set.mutex.Lock()
 	defer set.mutex.Unlock()
 	s := set.streams[channel]
 	if s == nil {
 		ctx, cancel := context.WithCancel(context.Background())
 		s = &watchStream{set: set, channel: channel, cancel: cancel, queues: map[uint64]*watchQueue{}}
+		s.input = c.newStreamInput(ctx, channel, nil)
 		s.changed.L = &set.mutex
 		if set.streams == nil {
 			set.streams = map[*grpc.ClientConn]*watchStream{}
 		}
 		set.streams[channel] = s
-		go s.receiveResponses(ctx)
+		go s.receiveResponses(s.input.ctx)
 	}
 	queue := &watchQueue{stream: s, isReady: make(chan struct{}, 1)}
 	if len(s.queues) == cutlinev1.MaxWatchCount {
@@ -101,6 +109,7 @@ func (s *watchStream) receiveResponses(ctx context.Context) {
 			if response.RateLimited || response.Backlogged {
 				s.reportRateLimit()
 			}
+			s.responseCount.Add(1)
 		}
 	}
 	if errors.Is(err, io.EOF) {
@@ -112,6 +121,16 @@ func (s *watchStream) receiveResponses(ctx context.Context) {
 		queue.endWatch(err)
 	}
 	s.endStream()
+}
+
+// awaitQueuedUpdates returns once the updates that the node has ready at the call are dispatched. It does not
+// wait for the later ones of a busy stream.
+func (s *watchStream) awaitQueuedUpdates(ctx context.Context, timeout time.Duration) {
+	var finalCount int64
+	s.input.awaitQueuedResponses(ctx, timeout, func() bool {
+		finalCount = cmp.Or(finalCount, s.responseCount.Load()+maxQueuedWatchResponseCount)
+		return s.responseCount.Load() >= finalCount
+	})
 }
 
 func (s *watchStream) sendRequests(stream cutlinev1.Feed_WatchClient) {

@@ -15,33 +15,41 @@ import (
 // pages. This file counts the first two, and ends a stream that would add a response above the share of its connection.
 // It never waits, because a waiting stream would keep its pages.
 
-// scanMethods and feedMethods are the streaming methods that return rows. None has an effect.
+// scanMethods, watchMethods and Feed.Changes are the streaming methods that return rows. None has an effect.
 var (
 	scanMethods = []string{
 		cutlinev1.Store_Scan_FullMethodName, cutlinev1.Feed_History_FullMethodName, etcdpb.KV_RangeStream_FullMethodName,
 	}
-	feedMethods = []string{
-		cutlinev1.Feed_Changes_FullMethodName, cutlinev1.Feed_Watch_FullMethodName, etcdpb.Watch_Watch_FullMethodName,
-	}
+	watchMethods = []string{cutlinev1.Feed_Watch_FullMethodName, etcdpb.Watch_Watch_FullMethodName}
 )
 
-// streamResponseAccount is a stats.Handler that gives each connection a connectionAccount for one list of methods. It is also
-// the context key of that.
+// streamResponseAccount is a stats.Handler that gives each connection its streamAccounts for one limit of the node. It is also
+// the context key of those.
 type streamResponseAccount struct{ responseAccount }
 
+// streamAccounts are two shares of one limit. The unread feeds of a connection must not make the node refuse its watches.
+type streamAccounts struct{ watches, others connectionAccount }
+
 func (a *streamResponseAccount) getStreamAccount(ctx context.Context) *connectionAccount {
-	return ctx.Value(a).(*connectionAccount)
+	return &ctx.Value(a).(*streamAccounts).others
+}
+
+func (a *streamResponseAccount) getWatchAccount(ctx context.Context) *connectionAccount {
+	return &ctx.Value(a).(*streamAccounts).watches
 }
 
 // TagConn implements stats.Handler.
 func (a *streamResponseAccount) TagConn(ctx context.Context, _ *stats.ConnTagInfo) context.Context {
-	return context.WithValue(ctx, a, &connectionAccount{node: &a.responseAccount})
+	return context.WithValue(ctx, a, &streamAccounts{
+		watches: connectionAccount{node: &a.responseAccount}, others: connectionAccount{node: &a.responseAccount},
+	})
 }
 
 // HandleConn implements stats.Handler.
 func (a *streamResponseAccount) HandleConn(ctx context.Context, event stats.ConnStats) {
 	if _, hasEnded := event.(*stats.ConnEnd); hasEnded {
 		a.getStreamAccount(ctx).closeAccount()
+		a.getWatchAccount(ctx).closeAccount()
 	}
 }
 
@@ -53,7 +61,9 @@ func (s *Server) interceptRowStream(service any, stream grpc.ServerStream, call 
 	switch {
 	case slices.Contains(scanMethods, call.FullMethod):
 		stream = &accountedStream{ServerStream: stream, account: s.scanResponses.getStreamAccount(stream.Context())}
-	case slices.Contains(feedMethods, call.FullMethod):
+	case slices.Contains(watchMethods, call.FullMethod):
+		stream = &accountedStream{ServerStream: stream, account: s.feedResponses.getWatchAccount(stream.Context())}
+	case call.FullMethod == cutlinev1.Feed_Changes_FullMethodName:
 		stream = &accountedStream{ServerStream: stream, account: s.feedResponses.getStreamAccount(stream.Context())}
 	}
 	return s.compressScans(service, stream, call, next)

@@ -80,3 +80,19 @@ func TestUnreadScansRefuseNoWatchOfTheirConnection(t *testing.T) {
 		t.Errorf("a history beside unread scans has the error %v", err)
 	}
 }
+
+func TestUnreadFeedsRefuseNoWatchOfTheirConnection(t *testing.T) {
+	s := new(Server)
+	ctx := s.feedResponses.TagConn(t.Context(), nil)
+	sendResponse := func(method string) error {
+		call, stream := &grpc.StreamServerInfo{FullMethod: method}, sendingStream{getContext: func() context.Context { return ctx }}
+		return s.interceptRowStream(nil, stream, call, func(_ any, accounted grpc.ServerStream) error {
+			return accounted.SendMsg(&cutlinev1.ChangesResponse{ResumeToken: largeValue})
+		})
+	}
+	s.feedResponses.getStreamAccount(ctx).addBytes(maxUnsentResponseBytes)
+	checkSuccess(t, sendResponse(cutlinev1.Feed_Watch_FullMethodName))
+	if err := sendResponse(cutlinev1.Feed_Changes_FullMethodName); !cutlinev1.FindError(err).IsUnreadStreams() {
+		t.Errorf("a feed beside unread feeds has the error %v", err)
+	}
+}

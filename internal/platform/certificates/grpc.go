@@ -12,10 +12,15 @@ import (
 // NewDialOption returns the transport credentials of a gRPC channel to a node. Each
 // connection reloads the files first. A nil Store selects no TLS.
 func (s *Store) NewDialOption() grpc.DialOption {
+	return grpc.WithTransportCredentials(s.NewClientCredentials())
+}
+
+// NewClientCredentials returns the credentials of NewDialOption.
+func (s *Store) NewClientCredentials() grpccredentials.TransportCredentials {
 	if s == nil {
-		return grpc.WithTransportCredentials(insecure.NewCredentials())
+		return insecure.NewCredentials()
 	}
-	return grpc.WithTransportCredentials(&reloadingCredentials{grpccredentials.NewTLS(nil), s})
+	return &reloadingCredentials{grpccredentials.NewTLS(nil), s}
 }
 
 // reloadingCredentials configures each handshake from store.

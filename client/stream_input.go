@@ -1,0 +1,158 @@
+package client
+
+import (
+	"context"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/health/grpc_health_v1"
+	"google.golang.org/grpc/metadata"
+)
+
+// On a slow link, a response waits in the socket behind the other data of its client, and then shares the link with
+// them frame by frame. That time is no silence of the node. A stream whose timeout has expired therefore sends a health
+// check on its connection. The node serves the streams in turn, so a queued response begins to arrive before the answer.
+
+const (
+	// streamTagHeader identifies a call to http2Observer. Nodes ignore it.
+	streamTagHeader = "cutline-stream-tag"
+	// maxQueueDelay is the timeout of one health check behind the data of its connection.
+	maxQueueDelay = time.Minute
+	// maxConnectionSilence ends the wait for a health check.
+	maxConnectionSilence = channelProbeInterval + channelProbeTimeout
+)
+
+// streamInputSet holds the streamInputs of a Client.
+type streamInputSet struct {
+	lastTag atomic.Uint64
+	byTag   sync.Map
+}
+
+// streamInput observes the responses of one gRPC stream before they are complete.
+type streamInput struct {
+	client  *Client
+	channel *grpc.ClientConn
+	// ctx opens the stream.
+	ctx context.Context
+	// share may be nil.
+	share *scanShare
+	// connection is nil until the call has been sent.
+	connection atomic.Pointer[http2Observer]
+	// receivedBytes and lastDataAt, an elapsed time, describe the DATA frames of the stream.
+	receivedBytes, lastDataAt atomic.Int64
+}
+
+// newStreamInput observes the stream that the caller opens on channel with the ctx of the result. The caller must cancel ctx.
+func (c *Client) newStreamInput(ctx context.Context, channel *grpc.ClientConn, share *scanShare) *streamInput {
+	tag := strconv.FormatUint(c.streamInputs.lastTag.Add(1), 10)
+	input := &streamInput{client: c, channel: channel, share: share, ctx: metadata.AppendToOutgoingContext(ctx, streamTagHeader, tag)}
+	c.streamInputs.byTag.Store(tag, input)
+	context.AfterFunc(ctx, func() { c.streamInputs.byTag.Delete(tag) })
+	return input
+}
+
+func (s *streamInput) recordData(byteCount int, now time.Duration) {
+	s.lastDataAt.Store(int64(now))
+	s.receivedBytes.Add(int64(byteCount))
+	if s.share != nil {
+		s.share.progressAt.Store(int64(now))
+	}
+}
+
+// getLastInputTime returns when the connection of s last had any input, or 0.
+func (s *streamInput) getLastInputTime() time.Duration {
+	if connection := s.connection.Load(); connection != nil {
+		return time.Duration(connection.lastInputAt.Load())
+	}
+	return 0
+}
+
+// awaitProbe reports whether a health check that starts after the call ends before ctx, and before the connection
+// of s has been silent for timeout or maxConnectionSilence.
+func (s *streamInput) awaitProbe(ctx context.Context, timeout time.Duration) bool {
+	connection := s.connection.Load()
+	var hasEnded <-chan struct{}
+	for connection != nil {
+		remainingTime := s.getLastInputTime() + min(timeout, maxConnectionSilence) - s.client.getElapsed()
+		if remainingTime <= 0 {
+			break
+		}
+		if hasEnded == nil {
+			hasEnded = connection.probes.requestProbe(s.channel)
+		}
+		select {
+		case <-hasEnded:
+			return true
+		case <-ctx.Done():
+			return false
+		case <-time.After(remainingTime):
+		}
+	}
+	return false
+}
+
+// awaitQueuedResponses returns once s receives nothing during an awaitProbe, that fails, or isComplete returns true after one.
+func (s *streamInput) awaitQueuedResponses(ctx context.Context, timeout time.Duration, isComplete func() bool) {
+	for {
+		previousBytes := s.receivedBytes.Load()
+		if !s.awaitProbe(ctx, timeout) || s.receivedBytes.Load() == previousBytes || isComplete() {
+			return
+		}
+	}
+}
+
+// startWatchdog calls handleTimeout after timeout, but not while a response of s is queued or arriving.
+func (s *streamInput) startWatchdog(timeout time.Duration, handleTimeout func()) (stopWatchdog func()) {
+	ctx, cancel := context.WithCancel(s.ctx)
+	timer := time.AfterFunc(timeout, func() {
+		if s.awaitQueuedResponses(ctx, timeout, func() bool { return false }); ctx.Err() == nil {
+			handleTimeout()
+		}
+	})
+	return func() {
+		timer.Stop()
+		cancel()
+	}
+}
+
+// probeSequence runs one health check of a connection at a time, for any number of streams.
+type probeSequence struct {
+	mutex     sync.Mutex
+	isRunning bool
+	// nextEnd is nil unless a further check is requested.
+	nextEnd chan struct{}
+}
+
+// requestProbe returns a channel that is closed at the end of a check that starts after the call.
+func (p *probeSequence) requestProbe(channel *grpc.ClientConn) <-chan struct{} {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.nextEnd == nil {
+		p.nextEnd = make(chan struct{})
+	}
+	if !p.isRunning {
+		p.isRunning = true
+		go p.runProbes(channel)
+	}
+	return p.nextEnd
+}
+
+func (p *probeSequence) runProbes(channel *grpc.ClientConn) {
+	for {
+		p.mutex.Lock()
+		hasEnded := p.nextEnd
+		p.nextEnd, p.isRunning = nil, hasEnded != nil
+		p.mutex.Unlock()
+		if hasEnded == nil {
+			return
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), maxQueueDelay)
+		// Any status has passed the queue of the connection.
+		_, _ = grpc_health_v1.NewHealthClient(channel).Check(ctx, new(grpc_health_v1.HealthCheckRequest))
+		cancel()
+		close(hasEnded)
+	}
+}
