@@ -13,6 +13,4 @@ so releases its pages. With 3,000 unread scans, 3,000 histories or 4,000 watch s
 
 **Cost.** A connection can hold about 60 unread scans. The Go client resumes the others; 200 concurrent scans of 10 MiB all completed.
 
-**What remains.** Each lane of each peer connection has its own bound, and their sum has none. That was not measured.
-
 **Tests.** `TestUnreadScansAreBounded`, `TestEstablishedStreamsAreBounded`.

@@ -51,7 +51,16 @@ func awaitOutcome[Value any](
 		err   error
 	}
 	outcomes := make(chan outcome, 1)
-	start(backend, func(value Value, err error) { outcomes <- outcome{value, err} })
+	start(backend, func(value Value, err error) {
+		if err == nil {
+			err = reserveResult(ctx, value)
+		}
+		if err != nil {
+			outcomes <- outcome{err: err}
+			return
+		}
+		outcomes <- outcome{value: value}
+	})
 	select {
 	case finished := <-outcomes:
 		if finished.err != nil {

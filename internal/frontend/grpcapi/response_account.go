@@ -139,6 +139,8 @@ func accountResponse(ctx context.Context, request any, call *grpc.UnaryServerInf
 	if isRowRead(call.FullMethod) && account.isFull() {
 		return nil, newUnsentResponsesError(call.FullMethod)
 	}
+	ctx, reservation := newResultReservation(ctx, call.FullMethod)
+	defer reservation.releaseBytes()
 	response, err := next(ctx, request)
 	if err != nil {
 		return nil, err
@@ -148,7 +150,7 @@ func accountResponse(ctx context.Context, request any, call *grpc.UnaryServerInf
 		return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INTERNAL, "encode the response: %v", err)
 	}
 	if encoded.Len() >= minAccountedResponseBytes {
-		if account.isFull() {
+		if account.isFull() && !reservation.isAdmitted() {
 			encoded.Free()
 			return nil, newUnsentResponsesError(call.FullMethod)
 		}

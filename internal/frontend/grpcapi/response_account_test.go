@@ -102,3 +102,38 @@ func TestEveryUnaryResponseIsAccounted(t *testing.T) {
 		}
 	}
 }
+
+// The backend finishes each read, but no handler continues until one is refused.
+func TestResultsThatAwaitTheirHandlerAreBounded(t *testing.T) {
+	isFinished := make(chan struct{})
+	blocked, releaseHandlers := context.WithCancel(t.Context())
+	defer releaseHandlers()
+	f := startServer(t, &fakeBackend{handleOperation: func(_ *cutlinev1.Operation, done func(*cutlinev1.Result)) {
+		done(&cutlinev1.Result{Rows: []*cutlinev1.Row{{Value: largeValue}}})
+		isFinished <- struct{}{}
+		<-blocked.Done()
+	}})
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	callCount := maxUnsentResponseBytes / len(largeValue)
+	failures := make(chan error, callCount)
+	for range callCount {
+		go func() {
+			_, err := f.List(ctx, &cutlinev1.ListRequest{Range: &cutlinev1.KeyRange{Prefix: []byte("key")}})
+			failures <- err
+		}()
+		select {
+		case <-isFinished:
+		case err := <-failures:
+			checkCode(t, err, cutlinev1.ErrorCode_ERROR_CODE_OVERLOADED)
+			cancel()
+			releaseHandlers()
+			waitForEmptyAccount(t, func() int64 {
+				runtime.GC()
+				return f.GetUnsentBytes()
+			})
+			return
+		}
+	}
+	t.Fatalf("%d results of %d bytes are held, and %d bytes are accounted", callCount, len(largeValue), f.GetUnsentBytes())
+}

@@ -3,6 +3,7 @@ package transport
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/muralto/cutline/internal/network/socket"
 	"github.com/muralto/cutline/internal/platform/executor"
@@ -27,6 +28,8 @@ type link struct {
 
 	mutex sync.Mutex
 	queue frameQueue
+	// queuedBytes is a copy of queue.sizeBytes that can be read without the mutex.
+	queuedBytes atomic.Int64
 	// isRefusing is set from a failed dial until the next sign that the peer is up.
 	isRefusing bool
 	// remainingDialCount is refilled by each message, and each dial takes one.
@@ -55,7 +58,10 @@ func (l *link) enqueueMessage(route Route, header, body []byte) bool {
 	l.mutex.Lock()
 	l.remainingDialCount = idleDialCount
 	isRefusing := l.isRefusing
-	isQueued := !isRefusing && sizeBytes <= MaxMessageBytes && l.queue.addMessage(route.Lane, header, body)
+	// The sum visits every link, so only a backlog computes it, once for each frame.
+	isNodeFull := l.queue.lanes[route.Lane].exceedsMinimum(sizeBytes) && l.mesh.GetQueuedBytes()+int64(sizeBytes) > maxNodeQueueBytes
+	isQueued := !isRefusing && !isNodeFull && sizeBytes <= MaxMessageBytes && l.queue.addMessage(route.Lane, header, body)
+	l.queuedBytes.Store(int64(l.queue.sizeBytes))
 	l.mutex.Unlock()
 	switch {
 	case isRefusing:
@@ -76,15 +82,13 @@ func (l *link) takeFrame(minBytes int) *[]byte {
 	if l.queue.sizeBytes < minBytes {
 		return nil
 	}
-	return l.queue.takeFrame()
+	frame := l.queue.takeFrame()
+	l.queuedBytes.Store(int64(l.queue.sizeBytes))
+	return frame
 }
 
 // getQueuedBytes is safe for concurrent use.
-func (l *link) getQueuedBytes() int {
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	return l.queue.sizeBytes
-}
+func (l *link) getQueuedBytes() int { return int(l.queuedBytes.Load()) }
 
 // writeFrames writes what the socket and the window allow. The rest stays in the queue, where later
 // messages of a higher priority can pass it.
@@ -155,6 +159,7 @@ func (l *link) closeConnections() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.queue = frameQueue{}
+	l.queuedBytes.Store(0)
 }
 
 func (l *link) isRegional() bool {

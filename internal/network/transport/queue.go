@@ -9,6 +9,9 @@ const (
 	// maxQueueBytes bounds the messages of one lane in a queue, except that an empty lane
 	// accepts any one message.
 	maxQueueBytes = 32 << 20
+	// While the queues of all peers hold maxNodeQueueBytes, that bound is minQueueBytes.
+	maxNodeQueueBytes = 512 << 20
+	minQueueBytes     = 1 << 20
 	// fullFrameBytes is the size from which a frame takes no further messages. It bounds how long
 	// a new message waits for those of a lower priority.
 	fullFrameBytes = 256 << 10
@@ -37,6 +40,15 @@ func newFrame() *[]byte {
 	return frame
 }
 
+func (q *laneQueue) needsFrame(messageBytes int) bool {
+	return len(q.frames) == 0 || len(*q.frames[len(q.frames)-1])+messageBytes > fullFrameBytes
+}
+
+// exceedsMinimum reports whether a message would start a frame beyond minQueueBytes in a lane that is not empty.
+func (q *laneQueue) exceedsMinimum(messageBytes int) bool {
+	return q.sizeBytes > 0 && q.sizeBytes+messageBytes > minQueueBytes && q.needsFrame(messageBytes)
+}
+
 // addMessage returns false if lane is full.
 func (q *frameQueue) addMessage(lane Lane, header, body []byte) bool {
 	queue := &q.lanes[lane]
@@ -44,7 +56,7 @@ func (q *frameQueue) addMessage(lane Lane, header, body []byte) bool {
 	if queue.sizeBytes > 0 && queue.sizeBytes+size > maxQueueBytes {
 		return false
 	}
-	if len(queue.frames) == 0 || len(*queue.frames[len(queue.frames)-1])+size > fullFrameBytes {
+	if queue.needsFrame(size) {
 		queue.frames = append(queue.frames, newFrame())
 	}
 	last := queue.frames[len(queue.frames)-1]

@@ -2,6 +2,8 @@ package transport
 
 import (
 	"testing"
+
+	"github.com/muralto/cutline/internal/model/directory"
 )
 
 func TestQueuedBytesCoverAllLanes(t *testing.T) {
@@ -20,4 +22,27 @@ func TestQueuedBytesCoverAllLanes(t *testing.T) {
 		t.Fatal(err)
 	}
 	waitUntil(t, "the queues are empty", func() bool { return source.GetQueuedBytes() == 0 })
+}
+
+func TestQueuesOfAllPeersAreBounded(t *testing.T) {
+	const peerCount = 20
+	source := startNode(t, 1, "127.0.0.1:0")
+	listener := openListener(t, "127.0.0.1:0")
+	var nodes []directory.Node
+	for index := range directory.NodeID(peerCount) {
+		nodes = append(nodes, directory.Node{ID: 2 + index, PeerAddress: listener.Addr().String()})
+	}
+	source.SetNodes(nodes)
+	body := make([]byte, minQueueBytes)
+	for _, node := range nodes {
+		if !source.Send(node.ID, Route{}, nil, body) {
+			t.Fatalf("the empty queue of node %d has refused a message", node.ID)
+		}
+		for range maxQueueBytes / len(body) {
+			source.Send(node.ID, Route{}, nil, body)
+		}
+	}
+	if actual := source.GetQueuedBytes(); actual > maxNodeQueueBytes+peerCount*minQueueBytes {
+		t.Fatalf("%d bytes are queued; the limit is %d and %d for each peer", actual, maxNodeQueueBytes, minQueueBytes)
+	}
 }
