@@ -19,6 +19,9 @@ const (
 	// number of failed rounds, up to maxRetryDelay.
 	retryDelayUnit = 5 * time.Millisecond
 	maxRetryDelay  = 250 * time.Millisecond
+	// isolationTimeout is how long a node that reaches no majority of the root tries to prepare a change. A client gives
+	// a change its whole timeout, and can use another node only after a refusal.
+	isolationTimeout = 2 * time.Second
 )
 
 // call is one request of a Client with all its attempts. It runs on the client's loop.
@@ -26,6 +29,8 @@ type call struct {
 	client   *Client
 	request  []byte
 	deadline time.Duration
+	// isolationDeadline, unless it is 0, replaces deadline while the node reaches no majority of the root.
+	isolationDeadline time.Duration
 	// done receives a successful response or an error.
 	done func(*response, *cutlinev1.Error)
 
@@ -187,9 +192,27 @@ func (c *call) finishRound() {
 	if c.lastErr == nil {
 		c.lastErr = newUnavailable("no root replica is reachable")
 	}
+	if c.isolationDeadline != 0 && c.client.config.Clock.GetElapsed() >= c.isolationDeadline && !c.client.reachesMajority() {
+		c.done(nil, newUnavailable("the node reaches no majority of the root: %v", c.lastErr))
+		return
+	}
 	c.tried, c.failedRoundCount = c.tried[:0], c.failedRoundCount+1
 	delay := min(time.Duration(c.failedRoundCount*c.failedRoundCount)*retryDelayUnit, maxRetryDelay, c.getRemainingTime())
 	c.client.config.Loop.PostAfter(max(delay, 0), c.startAttempt)
+}
+
+// refuseInIsolation returns start for a call that precedes a change, and has no effect itself.
+func refuseInIsolation(start func(*call)) func(*call) {
+	return func(started *call) {
+		started.isolationDeadline = started.client.config.Clock.GetElapsed() + isolationTimeout
+		start(started)
+	}
+}
+
+func (c *Client) reachesMajority() bool {
+	return c.config.GetDirectory().Root.HasQuorum(func(voter directory.ReplicaID) bool {
+		return route.IsReachable(c.config.Endpoint, voter.GetNode())
+	})
 }
 
 // finishAtDeadline never reports a commit that was sent as refused: even if every

@@ -115,7 +115,7 @@ func newChange(change state.Change) func(*call) {
 		if change.CreatePin != nil && change.CreatePin.CutNumber != 0 {
 			header |= flagLarge
 		}
-		newRead(header, change.Encode())(prepare)
+		refuseInIsolation(newRead(header, change.Encode()))(prepare)
 	}
 }
 
@@ -136,8 +136,17 @@ func unmarshalMessage[Message any, Pointer interface {
 // collected is EXPIRED, unless it is pinned and requested by number. A request by
 // seal time waits for a later cut, so that its answer is final.
 func (c *Client) GetCut(request *cutlinev1.GetCutRequest, timeout time.Duration, done func(*cutlinev1.Cut, error)) {
+	c.startCutRead(request, c.newCutRead(request), timeout, done)
+}
+
+func (c *Client) newCutRead(request *cutlinev1.GetCutRequest) func(*call) {
+	return newRead(callGetCut|getSizeFlag(c.config.GetDirectory(), request.GetRanges()), marshalMessage(request))
+}
+
+func (c *Client) startCutRead(
+	request *cutlinev1.GetCutRequest, start func(*call), timeout time.Duration, done func(*cutlinev1.Cut, error),
+) {
 	invalid := c.checkCutRequest(request)
-	start := newRead(callGetCut|getSizeFlag(c.config.GetDirectory(), request.GetRanges()), marshalMessage(request))
 	if request.GetRequireCurrent() {
 		start, done = refuseProvisionalCut(start), c.requireCurrentCut(done)
 	}

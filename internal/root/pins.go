@@ -101,7 +101,9 @@ func (c *Client) CreatePinAs(
 	}
 	// The root pins this cut or a later one, whose positions are at least as high.
 	lookup := &cutlinev1.GetCutRequest{Ranges: cmp.Or(request.Range, new(cutlinev1.KeyRange)), RequireCurrent: true}
-	c.GetCut(lookup, timeout, func(_ *cutlinev1.Cut, err error) { submitChange(cutlinev1.ConvertError(err)) })
+	c.startCutRead(lookup, refuseInIsolation(c.newCutRead(lookup)), timeout, func(_ *cutlinev1.Cut, err error) {
+		submitChange(cutlinev1.ConvertError(err))
+	})
 }
 
 // selectAuthorID returns principal, or 0 while a root replica may not support the authors of changes.
