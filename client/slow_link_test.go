@@ -163,3 +163,36 @@ func TestRefusedFeedReclaimsShareOfPausedFeed(t *testing.T) {
 		}
 	}
 }
+
+// backloggedFeed ends each watch because of a silent cell, on a backlogged stream.
+type backloggedFeed struct {
+	cutlinev1.UnimplementedFeedServer
+}
+
+func (backloggedFeed) Watch(stream cutlinev1.Feed_WatchServer) error {
+	request, err := stream.Recv()
+	if err != nil {
+		return err
+	}
+	id := request.Start[0].Id
+	for _, update := range []*cutlinev1.WatchUpdate{
+		{Id: id, Lagging: []*cutlinev1.RangePosition{{}}}, {Id: id, Error: newUnavailable("this node reaches no current replica")},
+	} {
+		if err := stream.Send(&cutlinev1.WatchResponse{Updates: []*cutlinev1.WatchUpdate{update}, Backlogged: true}); err != nil {
+			return err
+		}
+		time.Sleep(100 * time.Millisecond)
+	}
+	return nil
+}
+
+func TestStuckWatchFailsOnBackloggedStream(t *testing.T) {
+	t.Parallel()
+	c := connectConfiguredClient(t, Config{Timeout: slowLinkTimeout}, startNode(t, &fakeNode{feed: backloggedFeed{}}))
+	ctx := limitTime(t, 5*slowLinkTimeout)
+	for _, err := range c.Watch(ctx, Range{}, WatchOptions{}) {
+		if err != nil && ctx.Err() != nil {
+			t.Errorf("the watch has run until the end of its context: %v", err)
+		}
+	}
+}

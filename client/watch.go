@@ -198,13 +198,18 @@ func (w *watcher) readUpdates(ctx context.Context, channel *grpc.ClientConn) err
 			err = w.checkLagging(channel, updates[len(updates)-1].Lagging)
 		}
 		isQueued := len(updates) > 0 && updates[len(updates)-1].Queued
-		if clear(updates); queue.isRateLimited.Swap(false) || isQueued || isProgress {
+		isBacklogged := queue.isBacklogged.Swap(false)
+		// A backlog keeps the attempt of a watch that may be stuck. As progress, it would let retries continue without end.
+		isProgress = isProgress || isBacklogged && len(w.lagging) == 0 && w.stallCount == 0
+		isProgress = queue.isRateLimited.Swap(false) || isQueued || isProgress
+		if clear(updates); isProgress || isBacklogged {
 			check.stopCheck()
-			resumeTimeout = watchStallTimeout
+			resumeTimeout, stallAt = watchStallTimeout, now+watchStallTimeout
+		}
+		if isProgress {
 			w.timeout = max(w.timeout, watchStallTimeout)
 			w.recordProgress()
 			w.stallCount = 0
-			stallAt = now + watchStallTimeout
 		}
 		stall.Reset(stallAt - now)
 		// The stall timeout of the node expires first if the caller's code has delayed stallAt.

@@ -62,8 +62,8 @@ type watchQueue struct {
 	isReady chan struct{}
 	updates []*cutlinev1.WatchUpdate
 	bytes   int
-	// isRateLimited is set by a response that reports a wait for the rate limit or for other watches, and cleared by the reader.
-	isRateLimited atomic.Bool
+	// These are set by a response that reports a wait for the rate limit or for other watches, and cleared by the reader.
+	isRateLimited, isBacklogged atomic.Bool
 	// err follows updates.
 	err error
 }
@@ -107,7 +107,7 @@ func (s *watchStream) receiveResponses(ctx context.Context) {
 		if response, err = stream.Recv(); err == nil {
 			s.dispatchUpdates(response.Updates)
 			if response.RateLimited || response.Backlogged {
-				s.reportRateLimit()
+				s.reportRateLimit(response.RateLimited)
 			}
 			s.responseCount.Add(1)
 		}
@@ -182,11 +182,16 @@ func (s *watchStream) dispatchUpdates(updates []*cutlinev1.WatchUpdate) {
 	}
 }
 
-func (s *watchStream) reportRateLimit() {
+// reportRateLimit reports a wait for other watches unless isRateLimited.
+func (s *watchStream) reportRateLimit(isRateLimited bool) {
 	s.set.mutex.Lock()
 	defer s.set.mutex.Unlock()
 	for _, queue := range s.queues {
-		queue.isRateLimited.Store(true)
+		if isRateLimited {
+			queue.isRateLimited.Store(true)
+		} else {
+			queue.isBacklogged.Store(true)
+		}
 		queue.signalReady()
 	}
 }

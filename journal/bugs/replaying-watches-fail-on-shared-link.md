@@ -10,6 +10,7 @@
 the stream. None of the 16 then failed.
 
 **Cost.** While a stream is backlogged, the client does not time out a watch of an unreachable cell. The node still ends that watch after 5 s, and
-the client resumes it elsewhere.
+the client resumes it elsewhere. At first, each report restarted the timeout of the whole watch, so that it never failed. For a watch that has a lagging range
+or has stalled, a report now extends only the attempt (`TestStuckWatchFailsOnBackloggedStream`).
 
 **Test.** `TestSlowStreamReportsWatchesThatWaitForTheirTurn`.
