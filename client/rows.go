@@ -43,7 +43,6 @@ func getFirstKey(batch []byte) []byte {
 
 // BeginRestore makes every time before the returned revision fail with ErrExpired, unless a pin precedes it. Package
 // bulk calls it before it restores another cluster's backup into an empty one.
-func (c *Client) BeginRestore(ctx context.Context) (revision int64, _ error) {
-	response, err := callUnary[cutlinev1.BeginRestoreResponse](ctx, c, cutlinev1.Bulk_BeginRestore_FullMethodName, new(cutlinev1.BeginRestoreRequest))
-	return response.GetRevision(), err
+func (c *Client) BeginRestore(ctx context.Context, request *cutlinev1.BeginRestoreRequest) (*cutlinev1.BeginRestoreResponse, error) {
+	return callUnary[cutlinev1.BeginRestoreResponse](ctx, c, cutlinev1.Bulk_BeginRestore_FullMethodName, request)
 }

@@ -3,6 +3,7 @@ package bulk
 import (
 	"context"
 	"errors"
+	"fmt"
 
 	"golang.org/x/sync/errgroup"
 
@@ -109,25 +110,33 @@ func (r *settingsRestorer) expireEarlierTimes(ctx context.Context, manifest *Man
 	if manifest.ClusterID == "" || manifest.ClusterID == r.store.GetClusterID() || r.keys != (client.Range{}) {
 		return 0, nil
 	}
+	request := new(cutlinev1.BeginRestoreRequest)
 	if isResumed {
-		// The first attempt passed this step before it wrote a row.
-		if err := requireEmptyRange(ctx, r.store, r.keys); errors.Is(err, client.ErrConditionFailed) {
-			return 0, nil
-		} else if err != nil {
+		// The keys may be those of other clients, whose history must stay readable too.
+		err := requireEmptyRange(ctx, r.store, r.keys)
+		if request.IsQuery = errors.Is(err, client.ErrConditionFailed); err != nil && !request.IsQuery {
 			return 0, err
 		}
 	}
+	var response *cutlinev1.BeginRestoreResponse
 	err := r.applyChange(ctx, func() (err error) {
-		startRevision, err = r.store.BeginRestore(ctx)
+		response, err = r.store.BeginRestore(ctx, request)
 		return err
 	})
+	const omissionFormat = "the cluster still answers reads at the revisions of the source, with its own state: %v"
 	// A node that lacks the call gives INTERNAL.
 	lacksCall := cutlinev1.FindError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_INTERNAL
-	if lacksCall || errors.Is(err, client.ErrPermissionDenied) || errors.Is(err, client.ErrInvalid) {
-		r.addOmission("the cluster still answers reads at the revisions of the source, with its own state: %v", err)
-		return 0, nil
+	switch {
+	case lacksCall || errors.Is(err, client.ErrPermissionDenied) || errors.Is(err, client.ErrInvalid):
+		r.addOmission(omissionFormat, err)
+	case err != nil:
+		return 0, err
+	case request.IsQuery && response.Revision <= manifest.HighestRevision:
+		r.addOmission(omissionFormat, "it holds keys, and no earlier attempt has expired those times")
+	case len(response.PendingNodes) > 0:
+		r.addOmission(omissionFormat, fmt.Sprintf("only through the nodes %q, until they reach the root", response.PendingNodes))
 	}
-	return startRevision, err
+	return response.GetRevision(), nil
 }
 
 // selectRange returns the keys that a restore of manifest with options writes.

@@ -151,13 +151,26 @@ func planRules(backedUp, existing []Rule, keys client.Range) (planned []Rule, co
 	return slices.DeleteFunc(planned, isEmpty), conflictingPrefixes
 }
 
-// restoreRules sets the rules that planRules selects. It omits, and reports, the regions in which the cluster has no node.
+// restoreRules sets the rules of settings. It omits the default window if the caller may set no rule for it.
 func (r *settingsRestorer) restoreRules(ctx context.Context, settings *Settings) error {
 	listed, err := r.store.ListRules(ctx)
 	if err != nil {
 		return err
 	}
-	rules, existingRules := settings.listRulesWithDefault(findDefaultRetention(listed)), selectRules(listed, r.keys)
+	rules, omissionCount := settings.listRulesWithDefault(findDefaultRetention(listed)), len(r.result.Omissions)
+	err = r.setMissingRules(ctx, rules, listed)
+	if !errors.Is(err, client.ErrPermissionDenied) || findRule(rules, "").RetentionMs == findRule(settings.Rules, "").RetentionMs {
+		return err
+	}
+	r.result.Omissions = r.result.Omissions[:omissionCount]
+	r.addOmission("the default window of the source, %v, was omitted, because a rule needs the admin grant",
+		time.Duration(settings.DefaultRetentionMs)*time.Millisecond)
+	return r.setMissingRules(ctx, settings.Rules, listed)
+}
+
+// setMissingRules sets the rules that planRules selects. It omits, and reports, the regions in which the cluster has no node.
+func (r *settingsRestorer) setMissingRules(ctx context.Context, rules []Rule, listed []client.Rule) error {
+	existingRules := selectRules(listed, r.keys)
 	unsetRegionalRules(existingRules, rules)
 	// The status needs a grant for all keys, so it is fetched only for a rule that changes.
 	listRegions := sync.OnceValues(func() (regions []string, _ error) {

@@ -9,7 +9,13 @@ import (
 
 // BeginRestore records the current time as Directory.RestoredAt, and waits until every reachable node has saved it.
 // done runs once, on any goroutine.
-func (n *Node) BeginRestore(timeout time.Duration, done func(*cutlinev1.BeginRestoreResponse, error)) {
+func (n *Node) BeginRestore(
+	request *cutlinev1.BeginRestoreRequest, timeout time.Duration, done func(*cutlinev1.BeginRestoreResponse, error),
+) {
+	if request.GetIsQuery() {
+		done(&cutlinev1.BeginRestoreResponse{Revision: n.GetDirectory().RestoredAt}, nil)
+		return
+	}
 	if err := n.requireFeatureLevel(directory.FeatureLevelExtendedState, "expiring the times before a restore"); err != nil {
 		// A client would repeat an UNAVAILABLE call until its timeout.
 		done(nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "%s", cutlinev1.FindError(err).Message))
@@ -26,8 +32,8 @@ func (n *Node) BeginRestore(timeout time.Duration, done func(*cutlinev1.BeginRes
 			done(nil, err)
 			return
 		}
-		n.confirmOnAllNodes(version, min(deadline, n.clock.GetElapsed()+confirmationTimeout), func([]string) {
-			done(&cutlinev1.BeginRestoreResponse{Revision: now}, nil)
+		n.confirmOnAllNodes(version, min(deadline, n.clock.GetElapsed()+confirmationTimeout), func(pendingNodes []string) {
+			done(&cutlinev1.BeginRestoreResponse{Revision: now, PendingNodes: pendingNodes}, nil)
 		})
 	})
 }

@@ -9,7 +9,7 @@ and the cells then collected it.
 
 **Fix.** Each survivor reports the pins that alone keep some of its history, from its last retention. The entry that starts the epoch adds those that the source lacks and cannot have deleted,
 as pins of times. A retention has only names and positions, so they get no expiry and no creator. Parts with different positions or a gap between them become separate pins, because one time
-for all keys would be another snapshot.
+for all keys would be another snapshot. A first version compared only names, and so lost a pin that had replaced another of its name.
 
 **Cost.** A new field of that entry, at `FeatureLevelExtendedState`. A temporary pin that was older than the window returns as a permanent one.
 

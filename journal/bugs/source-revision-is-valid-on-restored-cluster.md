@@ -15,6 +15,7 @@ the bound, because it promises to stay readable. The field is separate from `cre
 
 **What remains.** A request with a revision that the source wrote after the restore began is identical to that of a client of the target, for which the answer is correct. So is one with a cut
 number. A restore of a prefix sets no bound, because the other keys need their history. Nor does a backup of a30d092 or earlier: it may be the cluster's own, and then its history may hold the only
-copy of later writes. A restore without the admin grant, or before the upgrade, says that it has set none. A node that is cut off from the root learns of the bound only when it reconnects.
+copy of later writes. A restore without the admin grant, before the upgrade, or resumed in a cluster that has keys and no bound, says that it has set none: those keys may have a history
+of their own. A node that is cut off from the root learns of the bound only when it reconnects, and the restore names it. Waiting for it would let one dead node block a restore.
 
-**Tests.** `root.TestRestoreTimeStaysBelowPinsAndNeverFalls`, `tests.TestRestoredClusterRefusesRevisionOfSource`, `tests.TestKnownBugRestoredClusterAcceptsLaterRevisionOfSource`.
+**Tests.** `root.TestRestoreTimeStaysBelowPinsAndNeverFalls`, `tests.TestRestoredClusterRefusesRevisionOfSource`, `tests.TestRestoreNamesWhatItCouldNotSet`, `tests.TestKnownBugRestoredClusterAcceptsLaterRevisionOfSource`.

@@ -719,7 +719,9 @@ func (x *RestoreLeaseRequest) GetOptions() *WriteOptions {
 }
 
 type BeginRestoreRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Changes nothing, and returns the revision of the last call as far as the node knows it, or 0.
+	IsQuery       bool `protobuf:"varint,1,opt,name=is_query,json=isQuery,proto3" json:"is_query,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -754,10 +756,19 @@ func (*BeginRestoreRequest) Descriptor() ([]byte, []int) {
 	return file_cutline_v1_bulk_proto_rawDescGZIP(), []int{13}
 }
 
+func (x *BeginRestoreRequest) GetIsQuery() bool {
+	if x != nil {
+		return x.IsQuery
+	}
+	return false
+}
+
 type BeginRestoreResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Every time from this one on stays valid. Pass it as after_revision with the restored rows.
-	Revision      int64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	Revision int64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// These nodes accept the earlier times until they reach the root.
+	PendingNodes  []string `protobuf:"bytes,2,rep,name=pending_nodes,json=pendingNodes,proto3" json:"pending_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -797,6 +808,13 @@ func (x *BeginRestoreResponse) GetRevision() int64 {
 		return x.Revision
 	}
 	return 0
+}
+
+func (x *BeginRestoreResponse) GetPendingNodes() []string {
+	if x != nil {
+		return x.PendingNodes
+	}
+	return nil
 }
 
 var File_cutline_v1_bulk_proto protoreflect.FileDescriptor
@@ -844,10 +862,12 @@ const file_cutline_v1_bulk_proto_rawDesc = "" +
 	"\bsnapshot\x18\x02 \x01(\v2\x14.cutline.v1.SnapshotR\bsnapshot\"|\n" +
 	"\x13RestoreLeaseRequest\x121\n" +
 	"\x05lease\x18\x01 \x01(\v2\x1b.cutline.v1.LeaseDefinitionR\x05lease\x122\n" +
-	"\aoptions\x18\x02 \x01(\v2\x18.cutline.v1.WriteOptionsR\aoptions\"\x15\n" +
-	"\x13BeginRestoreRequest\"2\n" +
+	"\aoptions\x18\x02 \x01(\v2\x18.cutline.v1.WriteOptionsR\aoptions\"0\n" +
+	"\x13BeginRestoreRequest\x12\x19\n" +
+	"\bis_query\x18\x01 \x01(\bR\aisQuery\"W\n" +
 	"\x14BeginRestoreResponse\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\x03R\brevision2\xb4\x04\n" +
+	"\brevision\x18\x01 \x01(\x03R\brevision\x12#\n" +
+	"\rpending_nodes\x18\x02 \x03(\tR\fpendingNodes2\xb4\x04\n" +
 	"\x04Bulk\x12H\n" +
 	"\tWriteRows\x12\x1c.cutline.v1.WriteRowsRequest\x1a\x1d.cutline.v1.WriteRowsResponse\x12W\n" +
 	"\x0eListBoundaries\x12!.cutline.v1.ListBoundariesRequest\x1a\".cutline.v1.ListBoundariesResponse\x12N\n" +

@@ -12,7 +12,7 @@ import (
 type AccessBackend interface {
 	GetDirectory() *directory.Directory
 	UpdateAccess(authorID uint32, request *cutlinev1.UpdateAccessRequest, timeout time.Duration, done func(*cutlinev1.UpdateAccessResponse, error))
-	BeginRestore(timeout time.Duration, done func(*cutlinev1.BeginRestoreResponse, error))
+	BeginRestore(request *cutlinev1.BeginRestoreRequest, timeout time.Duration, done func(*cutlinev1.BeginRestoreResponse, error))
 }
 
 // accessService implements the Access service.

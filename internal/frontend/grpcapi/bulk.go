@@ -71,8 +71,8 @@ func (b *bulkService) GetSettings(
 	})
 }
 
-func (b *bulkService) BeginRestore(ctx context.Context, _ *cutlinev1.BeginRestoreRequest) (*cutlinev1.BeginRestoreResponse, error) {
+func (b *bulkService) BeginRestore(ctx context.Context, request *cutlinev1.BeginRestoreRequest) (*cutlinev1.BeginRestoreResponse, error) {
 	return awaitChange(ctx, b.server, func(backend *storeBackend, done func(*cutlinev1.BeginRestoreResponse, error)) {
-		backend.access.BeginRestore(getTimeout(ctx), done)
+		backend.access.BeginRestore(request, getTimeout(ctx), done)
 	})
 }

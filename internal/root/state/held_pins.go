@@ -78,18 +78,40 @@ func countParts(parts []HeldPin) map[string]int {
 	return counts
 }
 
-// selectLostPins returns those of held that s lacks, unless s has deleted them.
+// selectLostPins returns the parts of those of held that s lacks, unless s has deleted them.
 func (s *State) selectLostPins(held []HeldPin) []HeldPin {
-	return slices.DeleteFunc(slices.Clone(held), func(pin HeldPin) bool {
-		_, isFound := s.findPinIndex(pin.Name)
-		return isFound || pin.RootIndex <= s.Index
-	})
+	return s.selectMissingPins(slices.DeleteFunc(slices.Clone(held), func(part HeldPin) bool { return part.RootIndex <= s.Index }))
+}
+
+// selectMissingPins returns all parts of each name for which s has no pin, or one of another snapshot. The lost root has
+// then deleted that pin, and used its name again.
+func (s *State) selectMissingPins(parts []HeldPin) []HeldPin {
+	isMissing := make(map[string]bool)
+	for _, part := range parts {
+		isMissing[part.Name] = isMissing[part.Name] || !s.keepsPart(part)
+	}
+	return slices.DeleteFunc(slices.Clone(parts), func(part HeldPin) bool { return !isMissing[part.Name] })
+}
+
+func (s *State) keepsPart(part HeldPin) bool {
+	index, isFound := s.findPinIndex(part.Name)
+	if !isFound {
+		return false
+	}
+	positions := s.Pins[index].buildPositions().Positions
+	first, end := positions.FindOverlap(part.Keys)
+	return !slices.ContainsFunc(positions.Values[first:end], func(position int64) bool { return position != part.Position })
 }
 
 // restorePins adds lost as pins of times, without an expiry or a creator, which no node knows. The parts of a divided
 // pin get the suffixes #1, #2 and so on.
 func (s *State) restorePins(lost []HeldPin) {
+	// The uncommitted entries of the source may have created some.
+	if lost = s.selectMissingPins(lost); len(lost) == 0 {
+		return
+	}
 	partCounts, numbers := countParts(lost), make(map[string]int)
+	s.removePins(func(pin Pin) bool { return partCounts[pin.Name] > 0 })
 	for _, pin := range lost {
 		name := pin.Name
 		if partCounts[pin.Name] > 1 {
