@@ -20,6 +20,10 @@ const (
 	sheddingDuration = time.Second
 	pacingPercent    = 150
 	pacingTolerance  = 20 * time.Millisecond
+	// The first half fills at burstPacingPercent, once it has minBurstLength requests. Admitting a request costs more
+	// than refusing it, so at the rate of the arrivals, refusals would wait behind that work.
+	burstPacingPercent = 250
+	minBurstLength     = 64
 	// A queue that is shorter than either of these is never congested, so a light load waits for a failover.
 	defaultMinQueueBytes = 256 << 10
 	minQueueLength       = 8
@@ -164,6 +168,8 @@ func (w *Window) changeQueue(requestCount, byteCount int64, limit queueLimit, no
 		w.paceRequest(byteCount, quotaBytes, now)
 	case isShedding && isHalfFull:
 		w.paceRequest(byteCount, limitBytes*pacingPercent/100, now)
+	case isShedding && w.requestCount >= minBurstLength:
+		w.paceRequest(byteCount, limitBytes*burstPacingPercent/100, now)
 	default:
 		w.pausedUntil.Store(0)
 	}

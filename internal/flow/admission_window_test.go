@@ -1,0 +1,24 @@
+package flow
+
+import (
+	"testing"
+	"time"
+)
+
+func TestSheddingWindowPacesBurstBelowHalfOfItsLimit(t *testing.T) {
+	const limitBytes, requestBytes = 4 << 20, 512
+	limit := queueLimit{minBytes: limitBytes}
+	for _, isShedding := range []bool{false, true} {
+		var window Window
+		now := time.Second
+		if isShedding {
+			window.sheddingUntil = now + sheddingDuration
+		}
+		for !window.isCongested(now) && window.byteCount.Load() < limitBytes/2 {
+			window.changeQueue(1, requestBytes, limit, now)
+		}
+		if admittedBytes := window.byteCount.Load(); (admittedBytes < limitBytes/4) != isShedding {
+			t.Errorf("with isShedding %v, a burst has %d admitted bytes, of a limit of %d", isShedding, admittedBytes, limitBytes)
+		}
+	}
+}
