@@ -171,20 +171,32 @@ func (f *FrontEnd) handleReply(source *link, reply *receivedReply) {
 		return
 	}
 	f.routes.recordLeader(attempt.call.route, reply.leader)
-	if reply.claim.Term == 0 {
-		f.finishForwarded(attempt.call, reply.encodedResult)
-	} else {
+	if reply.claim.Term != 0 {
 		f.checkClaim(attempt, claimedResult{leader: source.node, claim: reply.claim, encoded: reply.encodedResult})
+		return
+	}
+	if result := f.decodeForwarded(attempt.call, reply.encodedResult); result != nil {
+		if code := result.Error.GetCode(); code == codeUnavailable || code == codeUnknown {
+			f.gateway.recordPairedFailure(source.node, &attempt)
+		}
+		attempt.call.FinishAttempt(result)
 	}
 }
 
 func (f *FrontEnd) finishForwarded(c *call, encodedResult []byte) {
+	if result := f.decodeForwarded(c, encodedResult); result != nil {
+		c.FinishAttempt(result)
+	}
+}
+
+// decodeForwarded fails the attempt of c, and returns nil, if encodedResult is malformed.
+func (f *FrontEnd) decodeForwarded(c *call, encodedResult []byte) *cutlinev1.Result {
 	result, err := f.forwarder.response.DecodeResult(encodedResult)
 	if err != nil {
 		c.abandonAttempt("sent a malformed result")
-		return
+		return nil
 	}
-	c.FinishAttempt(result)
+	return result
 }
 
 func (f *FrontEnd) handlePeerLoss(node directory.NodeID) {
@@ -202,8 +214,11 @@ func (f *FrontEnd) expireForwards() {
 		}
 		lateAge := f.config.Endpoint.GetLateReadAge(checked.node)
 		abandonAttempts(checked, func(attempt *forwardedAttempt) bool {
-			isLate := now-attempt.sentAt >= lateAge
-			return now >= attempt.timeoutAt || isLate && f.admitReroute(attempt.call, lateAge, now)
+			if now >= attempt.timeoutAt {
+				f.gateway.recordPairedFailure(checked.node, attempt)
+				return true
+			}
+			return now-attempt.sentAt >= lateAge && f.admitReroute(attempt.call, lateAge, now)
 		})
 		if checked.inFlightBytes > 0 && !f.forwarder.timer.IsSet() {
 			f.forwarder.timer.Reset(forwardCheckInterval)

@@ -79,7 +79,8 @@ type Gateway struct {
 	largeWrites largeWriteBudget
 	localReads  localReads
 	// slowSources tracks the reads of history from peers.
-	slowSources *peer.SlowPeers
+	slowSources    *peer.SlowPeers
+	pairedFailures pairedFailures
 
 	admission nodeAdmission
 

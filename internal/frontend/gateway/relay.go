@@ -80,8 +80,11 @@ func (g *Gateway) selectRelay(c *call, avoided directory.NodeID) directory.NodeI
 		return 0
 	}
 	if c.route.remoteNodes != nil {
-		if next := g.selectPairedNode(c.route.remoteNodes, int(c.failureCount)+1); next != avoided {
-			return next
+		// A first attempt that has skipped a failed node uses the next candidate itself.
+		for offset := 1; offset <= 2; offset++ {
+			if next := g.selectPairedNode(c.route.remoteNodes, int(c.failureCount)+offset); next != avoided {
+				return next
+			}
 		}
 		return 0
 	}

@@ -224,7 +224,7 @@ func (g *Gateway) isHealthy(node directory.NodeID, cellID directory.GroupID) boo
 // partition has an unknown outcome, while one that is held back ends as refused.
 func (g *Gateway) selectPairedNode(nodes []directory.NodeID, rotation int) directory.NodeID {
 	candidateCount := min(len(nodes), pairedCandidateCount)
-	var slowNode directory.NodeID
+	var failedNode, slowNode directory.NodeID
 	for offset := range candidateCount {
 		node := nodes[(int(g.self)+(rotation+offset)%candidateCount)%len(nodes)]
 		switch {
@@ -234,16 +234,20 @@ func (g *Gateway) selectPairedNode(nodes []directory.NodeID, rotation int) direc
 			slowNode = cmp.Or(slowNode, node)
 		case rotation == 0 && g.config.Endpoint.IsAvoided(node, uint64(g.self)):
 			slowNode = node
+		case rotation == 0 && g.pairedFailures.hasNode(node):
+			// Retries ignore failures, so that they reach every candidate.
+			failedNode = cmp.Or(failedNode, node)
 		default:
 			return node
 		}
 	}
-	return slowNode
+	return cmp.Or(failedNode, slowNode)
 }
 
 // watchPairedNodes keeps one node of each other region monitored, so that the first
 // request to it need not wait for a ping.
 func (g *Gateway) watchPairedNodes() {
+	g.pairedFailures.removeExpired(g.config.Clock.GetElapsed())
 	for _, nodes := range g.routes.Load().remoteRegions {
 		g.selectPairedNode(nodes, 0)
 	}

@@ -86,6 +86,28 @@ func TestOtherRegionsAvoidSlowPairedNode(t *testing.T) {
 	checkAtMost(t, "the p99 of gets", slow.Reads.P99, before.Reads.P99+slowPacketDelay/4)
 }
 
+// The faulty node answers the pings of other regions, but reaches no leader.
+func TestOtherRegionsAvoidPairedNodeWithoutRegionalLinks(t *testing.T) {
+	runSeeds(t, scenarioOptions{Config: Config{RegionCount: 2}, seedCount: 2}, func(s *scenario) {
+		replicaNodes := s.ListReplicaNodes(s.cell.ID)
+		faulty := replicaNodes[0]
+		for _, other := range replicaNodes[1:] {
+			s.Network.SetBlocked(faulty.Machine, other.Machine, true)
+			s.Network.SetBlocked(other.Machine, faulty.Machine, true)
+		}
+		s.Scheduler.RunFor(failoverTimeout)
+		for _, origin := range excludeNodes(s.Nodes, replicaNodes...) {
+			s.waitForPut(failoverTimeout, formatKey(s.cell, "key"), origin)
+			for range 3 {
+				startedAt := s.Scheduler.GetTime()
+				s.requireAcknowledged(s.putKey(formatKey(s.cell, "key"), origin))
+				duration := s.Scheduler.GetTime() - startedAt
+				s.require(duration < 500*time.Millisecond, "a put through %s took %v, expected less than 500ms", origin.Identity.Name, duration)
+			}
+		}
+	})
+}
+
 func TestScansAvoidSlowNode(t *testing.T) {
 	c := startLimitedCluster(t, 6, 12, newTwoCoreMachine())
 	c.StartTraffic(TrafficConfig{}).WriteAllKeys()

@@ -1,0 +1,47 @@
+package gateway
+
+import (
+	"sync"
+	"time"
+
+	"github.com/muralto/cutline/internal/model/directory"
+)
+
+const (
+	// pairedFailureDuration is how long first attempts avoid a paired node after its last failure.
+	pairedFailureDuration = 30 * time.Second
+	// An attempt that fails sooner than minPairedFailureDelay after one round trip costs its call little time.
+	minPairedFailureDelay = 100 * time.Millisecond
+)
+
+// pairedFailures holds the nodes of other regions that have recently spent the time of an attempt without a result.
+// Such a node may answer pings although it reaches no leader. It is safe for concurrent use.
+type pairedFailures struct {
+	// expiryByNode maps a directory.NodeID to an elapsed time.
+	expiryByNode sync.Map
+}
+
+func (p *pairedFailures) hasNode(node directory.NodeID) bool {
+	_, isFound := p.expiryByNode.Load(node)
+	return isFound
+}
+
+func (p *pairedFailures) removeExpired(now time.Duration) {
+	p.expiryByNode.Range(func(node, expiresAt any) bool {
+		if now >= expiresAt.(time.Duration) {
+			p.expiryByNode.CompareAndDelete(node, expiresAt)
+		}
+		return true
+	})
+}
+
+// recordPairedFailure takes an attempt that node has failed as unavailable or unknown, or has not answered.
+func (g *Gateway) recordPairedFailure(node directory.NodeID, attempt *forwardedAttempt) {
+	if attempt.call.route.remoteNodes == nil || attempt.call.requiredNode != 0 {
+		return
+	}
+	now := g.config.Clock.GetElapsed()
+	if now-attempt.sentAt > g.config.Endpoint.GetRoundTrip(node)+minPairedFailureDelay {
+		g.pairedFailures.expiryByNode.Store(node, now+pairedFailureDuration)
+	}
+}
