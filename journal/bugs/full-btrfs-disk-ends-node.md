@@ -19,4 +19,5 @@ affected until its node is replaced. ZFS, snapshots and reflink copies still all
 
 ## Test
 
-`wal.TestCopyOnWriteIsDisabledBeforeFirstFile`.
+`wal.TestCopyOnWriteIsDisabledBeforeFirstFile`. `simulation.TestKnownBugFullCopyOnWriteDiskEndsNode` fails every write with ENOSPC: the node ends, and
+resumes with its data once writes succeed.

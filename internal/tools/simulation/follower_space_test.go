@@ -1,10 +1,12 @@
 package simulation
 
 import (
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/muralto/cutline/internal/tools/checker"
+	"github.com/muralto/cutline/internal/tools/simulation/environment"
 )
 
 const smallReserveBytes = 2 << 20
@@ -188,5 +190,29 @@ func TestKnownBugDisksWithoutFreeBlockStopReads(t *testing.T) {
 			return s.getKey(string(write.Key), s.Nodes...).Outcome != checker.OutcomeOK
 		})
 		s.require(s.countLogLines("WAL cannot allocate a segment") > 0, "the get has failed although no WAL is full")
+	})
+}
+
+// With copy-on-write, an overwrite of a preallocated block allocates, so it fails on a full disk.
+func TestKnownBugFullCopyOnWriteDiskEndsNode(t *testing.T) {
+	runSeeds(t, newSmallDiskOptions(), func(s *scenario) {
+		leader, followers := s.getRoles(s.cell.ID)
+		full := followers[0]
+		process := full.GetProcess()
+		full.SetDiskCapacity(0)
+		s.requireAcknowledged(s.putKey(formatKey(s.cell, "key"), leader))
+		s.Scheduler.RunFor(time.Second)
+		s.require(process.IsAlive(), "the node has ended although overwrites succeed")
+
+		full.MayFail = true
+		full.Machine.GetDisk().InjectFault(environment.Fault{Operations: environment.OperationWrite, Err: syscall.ENOSPC})
+		write := s.waitForPut(failoverTimeout, formatKey(s.cell, "key"), leader)
+		s.Scheduler.RunFor(time.Second)
+		s.require(!process.IsAlive(), "the node still runs, so the bug is fixed")
+
+		full.ClearDiskFaults()
+		full.Start()
+		s.waitForHealth()
+		s.requireValue(write, full)
 	})
 }
