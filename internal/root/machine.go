@@ -101,6 +101,11 @@ func (m *machine) handleMaintenanceError(err error) {
 // TolerateCorruptFiles implements multiraft.DegradableMachine. Only reads of old cuts need the files of the cut log.
 func (*machine) TolerateCorruptFiles() {}
 
+// RebuildFile implements multiraft.DegradableMachine.
+func (*machine) RebuildFile(store *checkpoint.Store, corrupt checkpoint.File, writer *checkpoint.FileWriter) (checkpoint.File, error) {
+	return cutlog.RebuildFile(store, corrupt, writer)
+}
+
 func (m *machine) getElapsed() time.Duration { return m.service.config.Clock.GetElapsed() }
 
 // Start implements multiraft.Machine.

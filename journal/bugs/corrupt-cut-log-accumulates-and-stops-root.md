@@ -9,6 +9,6 @@
 **Fix.** The cut log is verified after each load and then every 10 minutes; cells repeat their pass daily. A root replica keeps serving until a
 copy has arrived, and fails only reads of the damaged cuts.
 
-**Cost and limits.** Background reads of up to 4 MiB/s. A repair needs one peer whose whole checkpoint is intact. `status` [shows](status-omits-broken-links-and-corrupt-cut-log.md) a pending repair.
+**Cost and limits.** Background reads of up to 4 MiB/s. A repair [rebuilds](cut-log-repair-needs-wholly-intact-peer.md) the corrupt files of its peer. `status` [shows](status-omits-broken-links-and-corrupt-cut-log.md) a pending repair.
 
 **Tests.** `TestCorruptCutLogIsReportedWithoutRead`, `TestCorruptCutLogIsRepairedOrTolerated`.

@@ -75,6 +75,9 @@ type DegradableMachine interface {
 	Machine
 	// TolerateCorruptFiles only marks the type.
 	TolerateCorruptFiles()
+	// RebuildFile is a checkpoint.RebuildFunc for the file of a peer, which reads the own checkpoint in store.
+	// It runs on a worker, possibly after Close.
+	RebuildFile(store *checkpoint.Store, corrupt checkpoint.File, writer *checkpoint.FileWriter) (checkpoint.File, error)
 }
 
 // isDegraded reports whether a DegradableMachine runs on a corrupt checkpoint, or any Machine on an unreadable one.
@@ -204,6 +207,12 @@ func (r *recovery) fetchCopy() {
 	}
 	if r.isDegraded() {
 		request.Minimum.Index = max(request.Minimum.Index, g.getCompactedEntry().index)
+		if machine, isDegradable := g.machine.(DegradableMachine); isDegradable {
+			store := r.store
+			request.Rebuild = func(corrupt checkpoint.File, writer *checkpoint.FileWriter) (checkpoint.File, error) {
+				return machine.RebuildFile(store, corrupt, writer)
+			}
+		}
 	}
 	if r.isBehindOffer() {
 		request.Minimum.Index = r.offered.index

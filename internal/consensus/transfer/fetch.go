@@ -53,6 +53,8 @@ type Request struct {
 	Interrupted *Copy
 	// Class is the initial class of the copy.
 	Class Class
+	// Rebuild, if set, runs on a worker for each file that is corrupt on Source.
+	Rebuild checkpoint.RebuildFunc
 	// IsCancelled is called on any goroutine, at least before each response is handled.
 	IsCancelled func() bool
 }
@@ -274,6 +276,7 @@ func (f *fetch) handleManifestChunk(chunk []byte, _ bool) error {
 	if err != nil {
 		return err
 	}
+	f.imported.SetRebuild(f.Rebuild)
 	return f.requestChunks()
 }
 

@@ -73,6 +73,11 @@ func writeFile(store *checkpoint.Store, summary logFile, segments iter.Seq2[segm
 		return checkpoint.File{}, err
 	}
 	defer writer.Abort()
+	return writeSegments(writer, summary, segments)
+}
+
+// writeSegments is writeFile for an empty writer, which the caller aborts after an error.
+func writeSegments(writer *checkpoint.FileWriter, summary logFile, segments iter.Seq2[segment, error]) (checkpoint.File, error) {
 	var index []byte
 	for entry, err := range segments {
 		if err != nil {

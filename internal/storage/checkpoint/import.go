@@ -24,7 +24,17 @@ type Import struct {
 	receivedFiles map[uint64]receivedFile
 	// isResumedFile is set if the start of the file of writer is from an earlier attempt.
 	isResumedFile bool
+	// rebuiltFiles holds the actual content of each received file that rebuild has written. receivedFiles
+	// has the size and the checksum of the original, so that Continue keeps it.
+	rebuiltFiles map[uint64]File
+	rebuild      RebuildFunc
 }
+
+// RebuildFunc writes a file that is equivalent to corrupt, and returns the result of writer.Finish.
+type RebuildFunc func(corrupt File, writer *FileWriter) (File, error)
+
+// SetRebuild makes WriteChunk call rebuild, unless it is nil, for a file with a wrong checksum.
+func (i *Import) SetRebuild(rebuild RebuildFunc) { i.rebuild = rebuild }
 
 // NewImport replaces whatever is at path with an empty directory for manifest.
 func NewImport(fileSystem filesystem.FS, path string, manifest *Manifest) (*Import, error) {
@@ -39,7 +49,9 @@ func NewImport(fileSystem filesystem.FS, path string, manifest *Manifest) (*Impo
 }
 
 func newEmptyImport(fileSystem filesystem.FS, path string) *Import {
-	return &Import{store: newStore(fileSystem, path, new(Manifest)), receivedFiles: make(map[uint64]receivedFile)}
+	return &Import{
+		store: newStore(fileSystem, path, new(Manifest)), receivedFiles: make(map[uint64]receivedFile), rebuiltFiles: make(map[uint64]File),
+	}
 }
 
 // Continue makes an unfinished import go on to manifest. It keeps what it has of the files that manifest lists.
@@ -104,7 +116,7 @@ func (i *Import) ListNextChunks(maxCount, maxBytes int) (chunks []Chunk) {
 }
 
 // WriteChunk stores the chunk that GetNextChunk describes. At the end of a file, a
-// checksum mismatch wraps codec.ErrCorrupt.
+// checksum mismatch wraps codec.ErrCorrupt, unless the file is rebuilt.
 func (i *Import) WriteChunk(data []byte) error {
 	number, offset, size, isDone := i.GetNextChunk()
 	if isDone || len(data) != size {
@@ -112,6 +124,7 @@ func (i *Import) WriteChunk(data []byte) error {
 			i.store.path, offset, number, len(data), size)
 	}
 	if i.writer == nil {
+		delete(i.rebuiltFiles, number)
 		writer, err := i.store.createWriter(number)
 		if err != nil {
 			return err
@@ -133,17 +146,43 @@ func (i *Import) WriteChunk(data []byte) error {
 		return fmt.Errorf("import checkpoint %s: file %d: %w", i.store.path, number, ErrPrefixMismatch)
 	}
 	if err := i.store.compareChecksum(expected, file.Checksum); err != nil {
-		return err
+		if i.rebuild == nil {
+			return err
+		}
+		if rebuildErr := i.rebuildFile(expected); rebuildErr != nil {
+			return fmt.Errorf("%w; rebuild that file: %w", err, rebuildErr)
+		}
 	}
 	i.remainingFiles = i.remainingFiles[1:]
-	i.receivedFiles[number] = receivedFile{size: file.Size, checksum: file.Checksum}
+	i.receivedFiles[number] = receivedFile{size: expected.Size, checksum: expected.Checksum}
 	return nil
+}
+
+func (i *Import) rebuildFile(corrupt File) error {
+	if err := i.store.fs.Remove(i.store.getFilePath(corrupt.Number)); err != nil {
+		return err
+	}
+	writer, err := i.store.createWriter(corrupt.Number)
+	if err != nil {
+		return err
+	}
+	defer writer.Abort()
+	rebuilt, err := i.rebuild(corrupt, writer)
+	if err == nil {
+		i.rebuiltFiles[corrupt.Number] = rebuilt
+	}
+	return err
 }
 
 // Finish makes the copy durable, and returns its Store.
 func (i *Import) Finish() (*Store, error) {
 	if len(i.remainingFiles) != 0 {
 		return nil, fmt.Errorf("import checkpoint %s: %d files are incomplete", i.store.path, len(i.remainingFiles))
+	}
+	for index, listed := range i.manifest.Files {
+		if rebuilt, isRebuilt := i.rebuiltFiles[listed.Number]; isRebuilt {
+			i.manifest.Files[index] = rebuilt
+		}
 	}
 	if err := i.store.writeManifest(i.manifest); err != nil {
 		return nil, err

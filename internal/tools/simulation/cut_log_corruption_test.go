@@ -33,7 +33,7 @@ func TestCorruptCutLogIsRepairedOrTolerated(t *testing.T) {
 }
 
 // Each replica has another corrupt file, so every cut is intact on two of them.
-func TestKnownBugCutLogIsNotRepairedFromPartlyIntactPeers(t *testing.T) {
+func TestCutLogIsRepairedFromPartlyIntactPeers(t *testing.T) {
 	config := Config{Retention: time.Hour, Tuning: node.Tuning{FlushInterval: time.Second, SegmentCutCount: 8}}
 	runScenario(t, scenarioOptions{Config: config}, func(s *scenario) {
 		s.Scheduler.RunFor(5 * time.Second)
@@ -49,7 +49,8 @@ func TestKnownBugCutLogIsNotRepairedFromPartlyIntactPeers(t *testing.T) {
 		start()
 		s.Scheduler.RunFor(RecoveryTimeout)
 		for _, victim := range replicas {
-			s.require(victim.GetRunning().Host.GetGroup(rootID).IsAwaitingRepair(), "%s is repaired, so the bug is fixed", victim.Identity.Name)
+			isRepaired := s.countInstalledCheckpoints(victim, rootID) > 0 && !victim.GetRunning().Host.GetGroup(rootID).IsAwaitingRepair()
+			s.require(isRepaired, "%s has not repaired its cut log", victim.Identity.Name)
 		}
 	})
 }
