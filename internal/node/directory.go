@@ -32,6 +32,7 @@ func (n *Node) syncWithRoot() {
 			n.reportFailure(err)
 		}
 		if err != nil {
+			n.controlLoop.Post(n.searchRecoveredRoot)
 			return
 		}
 		n.Replicas.SetRetention(retention)

@@ -25,6 +25,8 @@ type epochState struct {
 	savedRecoveries
 	// checkCount counts the runs of followRecoveries, which repeats for the replicas that load their data later.
 	checkCount int
+	// searchCount counts the nodes that searchRecoveredRoot has considered.
+	searchCount int
 	// rootEpoch is that of the last directory.
 	rootEpoch directory.Epoch
 	// pendingSources holds the cells whose empty source is being created.

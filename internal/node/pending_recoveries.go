@@ -168,6 +168,12 @@ func (n *Node) schedulePendingCheck() {
 func (n *Node) checkPendingRecoveries() {
 	n.isPendingCheckScheduled = false
 	n.schedulePendingCheck()
+	for _, pending := range n.listPendingRecoveries() {
+		if pending.IsRoot() {
+			n.adoptDirectoryOfLeader()
+			n.Recovery.FetchRecoveredDirectory(pending.Source)
+		}
+	}
 	now := n.clock.GetElapsed()
 	expired := n.pendingRecoveries.listExpired(n.GetDirectory(), now)
 	for _, pending := range expired {

@@ -50,6 +50,9 @@ func (m *machine) BuildEpochEntries(
 	return m.state.BuildEpochEntries(first, cluster, heldPins, uncommitted)
 }
 
+// GetDirectory returns the last directory that a local replica has applied, or nil.
+func (s *Service) GetDirectory() *directory.Directory { return s.cluster.Load() }
+
 // SetHeldPins passes the pins of the survivors to the next epoch that the local replica starts.
 func (s *Service) SetHeldPins(held []state.HeldPin) { s.heldPins.Store(&held) }
 

@@ -45,13 +45,35 @@ type savedVersion struct {
 // CheckSavedVersion calls onSaved, on Config.Loop, if node has saved a directory with at least recoveryVersion, or
 // its release cannot tell.
 func (s *Service) CheckSavedVersion(node directory.NodeID, recoveryVersion uint64, onSaved func()) {
+	s.fetchSavedVersion(node, func(saved *uint64) {
+		if saved == nil || *saved >= recoveryVersion {
+			onSaved()
+		}
+	})
+}
+
+// fetchSavedVersion passes savedVersion.RecoveryVersion to onResponse, unless the call fails.
+func (s *Service) fetchSavedVersion(node directory.NodeID, onResponse func(*uint64)) {
 	s.callNodes([]directory.NodeID{node}, &call{GetSavedVersion: true}, func(responses map[directory.NodeID][]byte) {
 		var saved savedVersion
 		// The missing response of a failed call does not decode.
-		err := json.Unmarshal(responses[node], &saved)
-		if err == nil && (saved.RecoveryVersion == nil || *saved.RecoveryVersion >= recoveryVersion) {
-			onSaved()
+		if json.Unmarshal(responses[node], &saved) == nil {
+			onResponse(saved.RecoveryVersion)
 		}
+	})
+}
+
+// FetchRecoveredDirectory adopts the directory of node if that has saved a recovery which this node lacks.
+func (s *Service) FetchRecoveredDirectory(node directory.NodeID) {
+	s.fetchSavedVersion(node, func(saved *uint64) {
+		if saved == nil || *saved <= s.config.GetDirectory().Version {
+			return
+		}
+		s.callNodes([]directory.NodeID{node}, &call{GetDirectory: true}, func(responses map[directory.NodeID][]byte) {
+			if fetched, err := directory.Decode(responses[node]); err == nil {
+				s.config.AcceptDirectory(fetched)
+			}
+		})
 	})
 }
 

@@ -123,3 +123,40 @@ func TestRepeatedRecoverySucceedsBesideSlowDisk(t *testing.T) {
 		s.RecoverGroups(newPrefixRecovery("r02"), gateway)
 	})
 }
+
+// The directory of the first recovery lists only its source, which is then lost.
+func TestNodesFindRootThatWasRecoveredFromFencedReplica(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) {
+		p := loseRootMajority(s)
+		startRecovery(p.others[0], newRootRecovery())
+		s.stepUntil(recoverTimeout, "the root has a leader", func() bool { return s.FindLeader(rootID) != nil })
+		source := s.FindLeader(rootID)
+		// No learner can copy the root.
+		for _, other := range excludeNodes(excludeNodes(s.Nodes, p.lostNodes...), source) {
+			other.GetProcess().SetExecutorStalled("recovery", true)
+		}
+		s.stepUntil(recoverTimeout, "a node has the directory", func() bool { return p.others[0].GetRunning().GetDirectory().Root.GetEpoch() == 1 })
+		cluster := p.others[0].GetRunning().GetDirectory()
+		source.Kill()
+		survivors := excludeNodes(excludeNodes(s.Nodes, p.lostNodes...), source)
+		for _, survivor := range survivors {
+			survivor.GetProcess().SetExecutorStalled("recovery", false)
+		}
+		p.startLostNodes()
+		absent := p.others[1]
+		absent.Kill()
+		s.Scheduler.RunFor(10 * time.Second)
+		request := newRootRecovery()
+		request.ReplaceSource = true
+		s.RecoverGroups(request, p.others[0])
+		second := s.FindLeader(rootID)
+		s.require(!cluster.Root.HasNode(second.GetID()), "the directory lists the second source %s", second.Identity.Name)
+		absent.Start()
+		for _, running := range excludeNodes(s.Nodes, source) {
+			s.WaitUntil(2*RecoveryTimeout, running.Identity.Name+" has the directory", func() bool {
+				return running.GetRunning().GetDirectory().Root.GetEpoch() == 2
+			})
+		}
+		source.Start()
+	})
+}
