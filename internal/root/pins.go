@@ -117,7 +117,9 @@ func (c *Client) selectAuthorID(principal uint32) uint32 {
 // GetPin returns the pin with name, or NOT_FOUND. It sees every pin change that was
 // acknowledged before the call.
 func (c *Client) GetPin(name string, timeout time.Duration, done func(*cutlinev1.Pin, error)) {
-	startCall(c, validatePinName(name), timeout, newRead(callGetPin, []byte(name)), unmarshalMessage[cutlinev1.Pin], done)
+	// The permission check of a change or a scan can begin with this call, or with ListPinSchedules.
+	start := refuseInIsolation(newRead(callGetPin, []byte(name)))
+	startCall(c, validatePinName(name), timeout, start, unmarshalMessage[cutlinev1.Pin], done)
 }
 
 // ListPins returns all pins by name. It sees every pin change that was acknowledged
@@ -173,7 +175,8 @@ func (c *Client) CreatePinScheduleAs(
 // ListPinSchedules returns all schedules by name. It sees every change that was
 // acknowledged before the call.
 func (c *Client) ListPinSchedules(timeout time.Duration, done func(*cutlinev1.ListPinSchedulesResponse, error)) {
-	startCall(c, nil, timeout, newRead(callListPinSchedules, nil), unmarshalMessage[cutlinev1.ListPinSchedulesResponse], done)
+	start := refuseInIsolation(newRead(callListPinSchedules, nil))
+	startCall(c, nil, timeout, start, unmarshalMessage[cutlinev1.ListPinSchedulesResponse], done)
 }
 
 // DeletePinSchedule removes a schedule and its pin of a future time, or fails as NOT_FOUND.

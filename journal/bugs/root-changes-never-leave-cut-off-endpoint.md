@@ -7,6 +7,7 @@
 **Cause.** A client gives a change one attempt with its whole timeout, because only a refusal may be repeated. The node tried to prepare the change until then.
 
 **Fix.** A node that reaches no majority of the root refuses after 2 s without a prepared change. Any other node still waits, as for an election.
+The first version omitted the reads of a pin or schedule with which the permission check of a tenant begins.
 
 **Cost.** A gRPC client without retries gets its refusal earlier while the root has lost its majority.
 

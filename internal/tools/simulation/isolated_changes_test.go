@@ -6,6 +6,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/node"
+	"github.com/muralto/cutline/internal/root"
 )
 
 // The client needs the rest of its timeout for another endpoint.
@@ -18,11 +19,22 @@ func TestIsolatedNodeRefusesChangeOfRootEarly(t *testing.T) {
 			s.partitionNodes(isolated)
 			s.Scheduler.RunFor(5 * time.Second)
 			asOf := &cutlinev1.Snapshot{Selector: &cutlinev1.Snapshot_AsOf{AsOf: isolated.GetRunning().Gateway.GetClusterTime() + 1<<50}}
-			for _, snapshot := range []*cutlinev1.Snapshot{nil, asOf} {
+			for _, send := range []func(*root.Client, func(*cutlinev1.Pin, error)){
+				func(caller *root.Client, done func(*cutlinev1.Pin, error)) {
+					caller.CreatePin(&cutlinev1.CreatePinRequest{Name: "audit"}, timeout, done)
+				},
+				func(caller *root.Client, done func(*cutlinev1.Pin, error)) {
+					caller.CreatePin(&cutlinev1.CreatePinRequest{Name: "audit", Snapshot: asOf}, timeout, done)
+				},
+				func(caller *root.Client, done func(*cutlinev1.Pin, error)) { caller.GetPin("audit", timeout, done) },
+				func(caller *root.Client, done func(*cutlinev1.Pin, error)) {
+					caller.ListPinSchedules(timeout, func(_ *cutlinev1.ListPinSchedulesResponse, err error) { done(nil, err) })
+				},
+			} {
 				startedAt := s.Scheduler.GetTime()
 				err := Await(s.Cluster, func(done func(error)) {
 					Request(isolated, 2*timeout, func(running *node.Node, respond func(*cutlinev1.Pin, error)) {
-						running.Root.CreatePin(&cutlinev1.CreatePinRequest{Name: "audit", Snapshot: snapshot}, timeout, respond)
+						send(running.Root, respond)
 					}, func(_ *cutlinev1.Pin, err error) { done(err) })
 				})
 				duration := s.Scheduler.GetTime() - startedAt
