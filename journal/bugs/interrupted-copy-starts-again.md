@@ -8,10 +8,11 @@
 
 **Fix.** After a failure of the source, the receiver keeps the directory. A start keeps it too, reads and syncs its files, and removes it once the replica has had a leader and needed no copy
 for 3 s. The next attempt keeps each file whose number, size and checksum are in the new manifest. It also continues one incomplete file, and copies that again if its checksum then differs.
-Replicas write different files, so the receiver waits for the same source: as long as the copy has taken, and at most a minute.
+Replicas write different files, so the receiver waits for the same source: as long as the copy has taken, and at most a minute. `cell-waits-for-dead-copy-source.md` shortens that wait.
 
 **Failed attempt.** Keeping only complete files saved nothing in the test, where one merged file was most of the checkpoint.
 
 **Cost.** If the source never returns, the repair starts up to a minute later. A power loss of the receiver can cost the incomplete file. A learner that is silent for 10 s is still removed, with its files.
 
 **Tests.** `TestInterruptedCopyResumes`, `TestOpenImportKeepsOnlyFilesOfManifest` and `TestImportResumesInsideFile`.
+The first fails for a power loss of the source if the directory or the wait is left out, and for a kill of the receiver if a start removes the directory.

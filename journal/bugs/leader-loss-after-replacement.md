@@ -37,3 +37,4 @@ earlier releases and copied disks need them.
 It now precedes the moment at which any node applies or reports that step.
 
 **Tests.** `TestCellSurvivesLeaderLossAfterReplacement`, with and without a restart of the survivors, and the script `membership/joint_exit`.
+The test fails in both cases without `exitEarly`, and after the restart without the admission by the new voters.

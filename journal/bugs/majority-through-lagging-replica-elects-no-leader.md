@@ -19,3 +19,4 @@ replacements by their index. `multiraft/log_fetch.go` has the argument.
 **Cost.** Two new peer messages. A node of an earlier release drops the request with a warning, so the fix needs the candidate and those voters upgraded.
 
 **Tests.** `TestMajorityThroughLaggingReplicaElectsLeader`, and the script `election/log_fetch`. `TestDirectedLinkFailures` again requires a commit whenever one replica reaches a majority, and passes 60 seeds.
+Both cases of the first test fail with the fetch disabled.

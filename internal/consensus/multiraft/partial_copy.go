@@ -13,6 +13,8 @@ import (
 const (
 	// maxSourceWait bounds how long an interrupted copy waits for its source, instead of starting again from another voter.
 	maxSourceWait = time.Minute
+	// maxBlockingSourceWait replaces it while the cell may accept no write without the copy. It covers a restart of a process.
+	maxBlockingSourceWait = 3 * time.Second
 	// partialCopyTimeout exceeds the time in which a leader offers its checkpoint to a replica that needs it.
 	partialCopyTimeout = 3 * time.Second
 )
@@ -29,12 +31,21 @@ type partialCopy struct {
 	unusedSince time.Duration
 }
 
-// isAwaitingSource reports whether the next attempt must use source. The wait is at most as long as repeating the copy.
-func (p *partialCopy) isAwaitingSource(now time.Duration) bool {
+// isAwaitingSource reports whether the next attempt must use partial.source. The wait is at most as long as
+// repeating the copy.
+func (r *recovery) isAwaitingSource(now time.Duration) bool {
+	g, p := r.group, &r.partial
 	if p.interrupted == nil {
 		return false
 	}
 	duration, progressedAt := p.interrupted.GetProgress()
+	// A source that has failed a copy may be unable to acknowledge entries too, although its node is live.
+	hasOtherQuorum := g.changes.getNewestMembership().HasQuorum(func(voter directory.ReplicaID) bool {
+		return voter != g.replicaID && voter.GetNode() != p.source && g.isLive(voter)
+	})
+	if !hasOtherQuorum {
+		duration = min(duration, maxBlockingSourceWait)
+	}
 	return now < progressedAt+min(duration, maxSourceWait)
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -51,7 +52,8 @@ type recovery struct {
 	copyStartedAt time.Duration
 	copySource    directory.NodeID
 	// partial is zero while an attempt uses its directory.
-	partial partialCopy
+	partial     partialCopy
+	sourceRates sourceRates
 
 	isRunning     bool
 	nextAttemptAt time.Duration
@@ -163,7 +165,9 @@ func (r *recovery) handleTick(now time.Duration) {
 	r.expirePartialCopy(now)
 	switch {
 	case r.runningCopy != nil:
-		r.runningCopy.SetClass(r.getCopyClass())
+		class := r.getCopyClass()
+		r.runningCopy.SetClass(class)
+		r.cancelSlowCopy(class, now)
 	case g.machine != nil && !r.isBehindOffer() && !r.isDegraded():
 	case r.isRunning || g.splits.isAwaitingParent || now < r.nextAttemptAt:
 	case g.admission.needsFloors():
@@ -195,6 +199,7 @@ func (r *recovery) fetchCopy() {
 		return
 	}
 	storeNumber := cmp.Or(r.partial.storeNumber, r.lastStoreNumber+1)
+	isCancelled := new(atomic.Bool)
 	request := transfer.Request{
 		Source:      source,
 		Group:       g.id,
@@ -203,7 +208,7 @@ func (r *recovery) fetchCopy() {
 		IsResumed:   r.partial.storeNumber != 0,
 		Interrupted: r.partial.interrupted,
 		Class:       r.getCopyClass(),
-		IsCancelled: g.isDeleted.Load,
+		IsCancelled: func() bool { return g.isDeleted.Load() || isCancelled.Load() },
 	}
 	if r.isDegraded() {
 		request.Minimum.Index = max(request.Minimum.Index, g.getCompactedEntry().index)
@@ -229,6 +234,7 @@ func (r *recovery) fetchCopy() {
 		r.lastStoreNumber = max(r.lastStoreNumber, storeNumber)
 		r.copySource, r.partial = request.Source, partialCopy{}
 		r.copyStartedAt = g.loop.getNow()
+		r.sourceRates.handleCopyStart(source, isCancelled, r.copyStartedAt)
 	}
 }
 
@@ -271,21 +277,32 @@ func (r *recovery) getCopyClass() transfer.Class {
 
 // selectSource returns the node of the leader at first, and that of each live voter after failures.
 func (r *recovery) selectSource() directory.NodeID {
-	g := r.group
-	if r.partial.isAwaitingSource(g.loop.getNow()) {
+	g, now := r.group, r.group.loop.getNow()
+	if r.isAwaitingSource(now) {
 		if !g.host.config.Endpoint.IsLive(r.partial.source) {
 			return 0
 		}
 		return r.partial.source
 	}
-	candidates := append([]directory.ReplicaID{g.leader}, g.membership.Load().ListVoters()...)
-	candidates = slices.DeleteFunc(candidates, func(replica directory.ReplicaID) bool {
-		return replica == 0 || replica == g.replicaID || !g.isLive(replica)
-	})
-	if len(candidates) == 0 {
+	sources := r.listSources()
+	if len(sources) == 0 {
 		return 0
 	}
-	return candidates[r.failureCount/2%len(candidates)].GetNode()
+	if slices.ContainsFunc(sources, func(source directory.NodeID) bool { return r.sourceRates.isPreferred(source, now) }) {
+		return r.sourceRates.preferred
+	}
+	return sources[r.failureCount/2%len(sources)]
+}
+
+// listSources returns the nodes of the leader and then of all voters, as far as they are live peers.
+func (r *recovery) listSources() (sources []directory.NodeID) {
+	g := r.group
+	for _, replica := range append([]directory.ReplicaID{g.leader}, g.membership.Load().ListVoters()...) {
+		if replica != 0 && replica != g.replicaID && g.isLive(replica) {
+			sources = append(sources, replica.GetNode())
+		}
+	}
+	return sources
 }
 
 func (h *Host) getStorePath(group directory.GroupID, storeNumber uint64) string {

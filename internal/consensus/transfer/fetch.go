@@ -59,13 +59,31 @@ type Request struct {
 	IsCancelled func() bool
 }
 
-// Copy is the handle of a running copy. SetClass is safe for concurrent use.
+// Copy is the handle of a running copy. SetClass and GetByteCounts are safe for concurrent use.
 type Copy struct {
 	class    atomic.Int32
 	imported *checkpoint.Import
 	// progressDuration is the time that this and the interrupted copies have taken for their chunks.
 	// progressedAt is when the last of them was written.
 	progressDuration, progressedAt time.Duration
+	// byteCounts is nil before the first manifest has arrived.
+	byteCounts atomic.Pointer[ByteCounts]
+}
+
+// ByteCounts is the state of a copy at its last request for chunks.
+type ByteCounts struct {
+	// Received counts the file data of this attempt, in all rounds.
+	Received int64
+	// Copied and Remaining add up to the size of the files in the present manifest.
+	Copied, Remaining int64
+}
+
+// GetByteCounts returns zeros until the first manifest has arrived.
+func (c *Copy) GetByteCounts() ByteCounts {
+	if counts := c.byteCounts.Load(); counts != nil {
+		return *counts
+	}
+	return ByteCounts{}
 }
 
 // GetProgress returns how long the chunks of an ended copy have taken, and when the last one arrived.
@@ -102,6 +120,8 @@ type fetch struct {
 	queuedAt atomic.Int64
 	// partialChunk holds the received start of the next chunk of imported.
 	partialChunk []byte
+	// chunkBytes is the total size of the arguments of handleChunk.
+	chunkBytes int64
 	// manifest holds the chunks received so far, of manifestSize bytes in total.
 	manifest     []byte
 	manifestSize uint64
@@ -282,6 +302,7 @@ func (f *fetch) handleManifestChunk(chunk []byte, _ bool) error {
 
 // handleChunk takes a chunk of imported, or the next part of one.
 func (f *fetch) handleChunk(chunk []byte, isLast bool) error {
+	f.chunkBytes += int64(len(chunk))
 	if f.partialChunk != nil {
 		chunk, f.partialChunk = append(f.partialChunk, chunk...), nil
 	} else {
@@ -309,6 +330,9 @@ func (f *fetch) requestChunks() error {
 	if err := f.imported.CheckSpace(); err != nil {
 		return err
 	}
+	written, unwritten := f.imported.GetByteCounts()
+	buffered := int64(len(f.partialChunk))
+	f.byteCounts.Store(&ByteCounts{Received: f.chunkBytes, Copied: written + buffered, Remaining: unwritten - buffered})
 	f.adjustBatchBytes()
 	var requests []checkpointCall
 	receivedBytes, remainingBytes := len(f.partialChunk), f.batchBytes

@@ -73,12 +73,21 @@ func (i *Import) Continue(manifest *Manifest) error {
 
 // CheckSpace applies Store.CheckSpace to the rest of the copy.
 func (i *Import) CheckSpace() error {
+	_, remainingBytes := i.GetByteCounts()
+	return i.store.CheckSpace(remainingBytes)
+}
+
+// GetByteCounts divides the size of the files in the manifest into the written part and the rest.
+func (i *Import) GetByteCounts() (writtenBytes, remainingBytes int64) {
 	_, offset, _, _ := i.GetNextChunk()
-	remainingBytes := -offset
+	remainingBytes = -offset
 	for _, file := range i.remainingFiles {
 		remainingBytes += file.Size
 	}
-	return i.store.CheckSpace(remainingBytes)
+	for _, file := range i.manifest.Files {
+		writtenBytes += file.Size
+	}
+	return writtenBytes - remainingBytes, remainingBytes
 }
 
 // GetNextChunk returns the part of a file that WriteChunk expects next. The size is

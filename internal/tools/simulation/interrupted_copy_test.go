@@ -80,6 +80,61 @@ func TestRepairFinishesOverSlowLink(t *testing.T) {
 	})
 }
 
+// startLaggingFollower starts a follower that needs a copy of 8 MiB, and limits the link from the leader to it.
+func (s *scenario) startLaggingFollower(bytesPerSecond int64) (leader, receiver, other *Node) {
+	s.StopLoad()
+	leader, followers := s.getRoles(s.cell.ID)
+	receiver, other = followers[0], followers[1]
+	receiver.Kill()
+	s.writeHistory(250, leader)
+	s.Scheduler.RunFor(failoverTimeout)
+	s.limitLink(leader, receiver, bytesPerSecond)
+	receiver.Start()
+	return leader, receiver, other
+}
+
+func newSingleCopyOptions() scenarioOptions {
+	options := newShortLogOptions()
+	options.Retention, options.seedCount = time.Hour, 1
+	return options
+}
+
+func TestCopyThatQuorumNeedsLeavesDeadSource(t *testing.T) {
+	runSeeds(t, newSingleCopyOptions(), func(s *scenario) {
+		leader, receiver, other := s.startLaggingFollower(600 << 10)
+		s.Scheduler.RunFor(12 * time.Second)
+		s.require(s.countInstalledCheckpoints(receiver, s.cell.ID) == 0, "the copy has ended before the fault")
+		leader.Kill()
+		s.WaitUntil(5*time.Second, "the copy is installed", func() bool { return s.countInstalledCheckpoints(receiver, s.cell.ID) > 0 })
+		s.waitForPut(failoverTimeout, formatKey(s.cell, "key"), receiver, other)
+	})
+}
+
+// At 128 KiB/s, the copy takes 63 s. On much slower links, a batch delays the pings until the source appears down.
+func TestRepairSelectsFastestSource(t *testing.T) {
+	t.Parallel()
+	for _, testCase := range []struct {
+		name                string
+		otherBytesPerSecond int64
+		timeout             time.Duration
+		changeCount         int
+	}{
+		{"faster", 10 << 20, 20 * time.Second, 1},
+		{"equal", 128 << 10, 90 * time.Second, 1},
+		{"slower", 70 << 10, 100 * time.Second, 2},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			runSeeds(t, newSingleCopyOptions(), func(s *scenario) {
+				_, receiver, other := s.startLaggingFollower(128 << 10)
+				s.limitLink(other, receiver, testCase.otherBytesPerSecond)
+				s.WaitUntil(testCase.timeout, "the copy is installed", func() bool { return s.countInstalledCheckpoints(receiver, s.cell.ID) > 0 })
+				changeCount := s.countLogLines("the source of a copy is slow")
+				s.require(changeCount == testCase.changeCount, "%d changes of source, expected %d", changeCount, testCase.changeCount)
+			})
+		})
+	}
+}
+
 // The history of the cell grows by about 300 KiB/s. Its writes do not wait for a replica that no majority needs.
 func TestKnownBugCopyNeverEndsWhileCellOutgrowsIt(t *testing.T) {
 	options := newShortLogOptions()
@@ -103,9 +158,13 @@ func TestKnownBugCopyNeverEndsWhileCellOutgrowsIt(t *testing.T) {
 func (s *scenario) limitLinksTo(receiver *Node, bytesPerSecond int64) {
 	for _, source := range s.Nodes {
 		if source != receiver {
-			link := s.Network.GetLink(source.Machine, receiver.Machine)
-			link.BytesPerSecond = bytesPerSecond
-			s.Network.SetLink(source.Machine, receiver.Machine, link)
+			s.limitLink(source, receiver, bytesPerSecond)
 		}
 	}
+}
+
+func (s *scenario) limitLink(source, receiver *Node, bytesPerSecond int64) {
+	link := s.Network.GetLink(source.Machine, receiver.Machine)
+	link.BytesPerSecond = bytesPerSecond
+	s.Network.SetLink(source.Machine, receiver.Machine, link)
 }

@@ -3,6 +3,8 @@ package simulation
 import (
 	"fmt"
 	"testing"
+
+	"github.com/muralto/cutline/internal/tools/checker"
 )
 
 // One of five replicas reaches two others, which have longer logs and do not reach each other.
@@ -33,4 +35,23 @@ func TestMajorityThroughLaggingReplicaElectsLeader(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Rule 1 of admission needs replies from a majority, and the restarted voter reaches one peer of four.
+func TestKnownBugRestartedVoterBlocksMajorityThroughOneReplica(t *testing.T) {
+	options := scenarioOptions{Config: Config{NodesPerRegion: 5, ReplicaCount: 5}}
+	options.seedCount = 1
+	runSeeds(t, options, func(s *scenario) {
+		s.StopLoad()
+		center, followers := s.getRoles(s.cell.ID)
+		key := formatKey(s.cell, "key")
+		cutPower(followers[2:])
+		s.blockLinks(followers[:1], followers[1:2])
+		s.waitForPut(2*failoverTimeout, key, center)
+		restartNodes(followers[0])
+		s.Scheduler.RunFor(4 * failoverTimeout)
+		s.require(s.putKey(key, center).Outcome != checker.OutcomeOK, "the cell accepts a put, so the bug is fixed")
+		s.Network.Heal()
+		s.waitForPut(2*failoverTimeout, key, center)
+	})
 }
