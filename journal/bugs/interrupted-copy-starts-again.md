@@ -15,4 +15,4 @@ Replicas write different files, so the receiver waits for the same source: as lo
 **Cost.** If the source never returns, the repair starts up to a minute later. A power loss of the receiver can cost the incomplete file. A learner that is silent for 10 s is still removed, with its files.
 
 **Tests.** `TestInterruptedCopyResumes`, `TestOpenImportKeepsOnlyFilesOfManifest` and `TestImportResumesInsideFile`.
-The first fails for a power loss of the source if the directory or the wait is left out, and for a kill of the receiver if a start removes the directory.
+The first fails for a power loss of the source if the directory or the wait is left out, and for a kill or power loss of the receiver if a start removes the directory.

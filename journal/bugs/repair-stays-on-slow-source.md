@@ -11,4 +11,6 @@
 **Cost.** If the receiver is the bottleneck, each change discards what was copied. A repair therefore changes its source only during its first fifth, and stays on a link that slows down later.
 Measuring other voters beside the running copy would lift that limit, and was not built.
 
-**Test.** `TestRepairSelectsFastestSource`. It uses 128 KiB/s: at 50 KiB/s, the first batch delays the pings on a simulated link, and the source changes because it appears down.
+**Failed attempt.** Taking the voters from the applied membership left a new replica with the leader as its only source.
+
+**Tests.** `TestRepairSelectsFastestSource` and `TestFirstCopyLeavesSlowSource`. They use 128 KiB/s: at 50 KiB/s, the first batch delays the pings on a simulated link, and the source changes because it appears down.

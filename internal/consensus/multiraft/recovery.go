@@ -284,20 +284,20 @@ func (r *recovery) selectSource() directory.NodeID {
 		}
 		return r.partial.source
 	}
-	sources := r.listSources()
+	if source := r.sourceRates.getPreferredSource(now); source != 0 && g.host.config.Endpoint.IsLive(source) {
+		return source
+	}
+	sources := r.listSources(g.membership.Load().ListVoters())
 	if len(sources) == 0 {
 		return 0
-	}
-	if slices.ContainsFunc(sources, func(source directory.NodeID) bool { return r.sourceRates.isPreferred(source, now) }) {
-		return r.sourceRates.preferred
 	}
 	return sources[r.failureCount/2%len(sources)]
 }
 
-// listSources returns the nodes of the leader and then of all voters, as far as they are live peers.
-func (r *recovery) listSources() (sources []directory.NodeID) {
+// listSources returns the nodes of the leader and then of voters, as far as they are live peers.
+func (r *recovery) listSources(voters []directory.ReplicaID) (sources []directory.NodeID) {
 	g := r.group
-	for _, replica := range append([]directory.ReplicaID{g.leader}, g.membership.Load().ListVoters()...) {
+	for _, replica := range append([]directory.ReplicaID{g.leader}, voters...) {
 		if replica != 0 && replica != g.replicaID && g.isLive(replica) {
 			sources = append(sources, replica.GetNode())
 		}

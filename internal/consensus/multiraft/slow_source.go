@@ -42,8 +42,12 @@ func (s *sourceRates) handleCopyStart(source directory.NodeID, isCancelled *atom
 	}
 }
 
-func (s *sourceRates) isPreferred(source directory.NodeID, now time.Duration) bool {
-	return source == s.preferred && (s.preferredUntil == 0 || now < s.preferredUntil)
+// getPreferredSource returns 0 if there is none.
+func (s *sourceRates) getPreferredSource(now time.Duration) directory.NodeID {
+	if s.preferredUntil != 0 && now >= s.preferredUntil {
+		return 0
+	}
+	return s.preferred
 }
 
 // cancelSlowCopy runs on each tick of a running copy, which has class.
@@ -64,7 +68,8 @@ func (r *recovery) cancelSlowCopy(class transfer.Class, now time.Duration) {
 		s.windowBytes = make(map[directory.NodeID]int64)
 	}
 	s.windowBytes[r.copySource] = windowBytes
-	sources := r.listSources()
+	// A new replica has no applied membership.
+	sources := r.listSources(r.group.changes.getNewestMembership().ListVoters())
 	index := slices.IndexFunc(sources, func(source directory.NodeID) bool {
 		otherBytes, wasTried := s.windowBytes[source]
 		return !wasTried || 2*otherBytes > 3*windowBytes

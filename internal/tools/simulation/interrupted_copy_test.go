@@ -47,7 +47,20 @@ func TestInterruptedCopyResumes(t *testing.T) {
 					receiver.Kill()
 					receiver.Start()
 				case "receiver_power_loss":
-					restartNodes(receiver)
+					receiver.PowerLoss()
+					_, durableBytes := s.measureCopy(receiver, ownPath)
+					s.require(durableBytes > 0, "no byte of the copy has survived the power loss")
+					receiver.Start()
+					s.WaitUntil(RecoveryTimeout, "the copy continues", func() bool {
+						// The last chunk of a damaged file removes it, shortly before that is logged.
+						_, byteCount := s.measureCopy(receiver, ownPath)
+						if byteCount < durableBytes/2 {
+							s.Scheduler.RunFor(100 * time.Millisecond)
+							s.require(s.countLogLines("the resumed file has a wrong checksum") > 0, "the copy has kept %d of %d bytes", byteCount, durableBytes)
+							return true
+						}
+						return byteCount > durableBytes
+					})
 				}
 				s.WaitUntil(RecoveryTimeout, "the copy is installed", func() bool {
 					if s.countInstalledCheckpoints(receiver, s.cell.ID) > 0 {
@@ -91,6 +104,18 @@ func (s *scenario) startLaggingFollower(bytesPerSecond int64) (leader, receiver,
 	s.limitLink(leader, receiver, bytesPerSecond)
 	receiver.Start()
 	return leader, receiver, other
+}
+
+// A new replica has applied no membership that lists the other voter.
+func TestFirstCopyLeavesSlowSource(t *testing.T) {
+	runSeeds(t, newSingleCopyOptions(), func(s *scenario) {
+		_, receiver, _ := s.startLaggingFollower(128 << 10)
+		receiver.Kill()
+		receiver.Machine.GetDisk().Wipe()
+		receiver.Start()
+		s.WaitUntil(30*time.Second, "the copy is installed", func() bool { return s.countInstalledCheckpoints(receiver, s.cell.ID) > 0 })
+		s.require(s.countLogLines("the source of a copy is slow") == 1, "the source has not changed once")
+	})
 }
 
 func newSingleCopyOptions() scenarioOptions {
