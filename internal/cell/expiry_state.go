@@ -34,6 +34,7 @@ type expiryState struct {
 	// The remaining fields are zero below directory.FeatureLevelStrictApply.
 	barrier      barrierState
 	locks        lockHolders
+	acquisitions acquisitionTable
 	commitDelays lease.CommitDelays
 	// longDelayRevision is at least the revision of every record whose own commit delay exceeds maxShortDelay. It is 0 if
 	// that is unknown, as below directory.FeatureLevelCheckedState.
@@ -48,7 +49,7 @@ func (s *expiryState) hasStrictFields() bool {
 // getFormatVersion returns the lowest format of a cell state that holds s, which is used.
 func (s *expiryState) getFormatVersion() byte {
 	switch {
-	case s.locks.hasOtherKeys():
+	case s.locks.hasOtherKeys() || s.acquisitions.byLease.Len() > 0:
 		return extendedStateFormatVersion
 	case s.longDelayRevision != 0 || s.locks.hasCheckedFields():
 		return checkedStateFormatVersion
@@ -119,6 +120,7 @@ func (s *expiryState) cloneState() expiryState {
 	cloned := *s
 	cloned.endRevisions = slices.Clone(s.endRevisions)
 	cloned.locks = s.locks.cloneHolders()
+	cloned.acquisitions = s.acquisitions.cloneTable()
 	cloned.commitDelays = slices.Clone(s.commitDelays)
 	return cloned
 }
@@ -138,7 +140,7 @@ func (s *expiryState) appendEncoding(buffer []byte, formatVersion byte) []byte {
 		buffer = codec.AppendInt(buffer, s.longDelayRevision)
 	}
 	if formatVersion >= extendedStateFormatVersion {
-		buffer = s.locks.appendOtherKeys(buffer)
+		buffer = s.acquisitions.appendEncoding(s.locks.appendOtherKeys(buffer))
 	}
 	return buffer
 }
@@ -162,6 +164,7 @@ func readExpiryState(reader *codec.Reader, formatVersion byte) expiryState {
 	}
 	if formatVersion >= extendedStateFormatVersion {
 		state.locks.readOtherKeys(reader)
+		state.acquisitions = readAcquisitionTable(reader)
 	}
 	if !state.isUsed() {
 		reader.Fail()

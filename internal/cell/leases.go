@@ -159,7 +159,7 @@ func (c *Cell) changeLease(write *command, arguments *lease.Arguments, observer 
 		}
 		isFirstFence := arguments.IsFence && !stored.IsFence
 		stored.IsFence = stored.IsFence || arguments.IsFence
-		hasNewTracking := stored.ApplyTracking(arguments)
+		hasNewTracking := stored.ApplyTracking(arguments, stored.row.CreateRevision, c.revision)
 		var hasNewRange bool
 		if write.flags&hasFingerprint != 0 {
 			hasNewRange = stored.AddExactKey(arguments.Key, arguments.CellKeys)
@@ -231,7 +231,12 @@ func (c *Cell) releaseKeys(write *command, arguments *lease.Arguments, observer 
 		c.expiry.locks.finishFencing(arguments, requested)
 		return nextKey
 	}
+	if arguments.Action == lease.ActionRevokeTokens {
+		c.finishRevocation(arguments.ID, arguments.LockRevision)
+		return nextKey
+	}
 	c.expiry.locks.releaseLock(arguments.ID, arguments.EndRevision)
+	c.expiry.acquisitions.releaseLease(arguments.ID, arguments.EndRevision)
 	batch := deletionBatch{groups: c.keyGroups}
 	var current record.Record
 	for key := range c.scanLeaseKeys(arguments.ID, requested) {

@@ -12,8 +12,8 @@ import (
 	"github.com/muralto/cutline/internal/model/record"
 )
 
-// From directory.FeatureLevelExtendedState on, a cell tracks all keys of the first acquisition of a lease, and those that a
-// fencing token names. Before it commits any other acquisition, the lease must stop accepting tokens that name none.
+// From directory.FeatureLevelExtendedState on, a cell tracks all keys of the first acquisition of a lease, and those from before
+// that level that a fencing token names. Before it commits any other acquisition, the lease must stop accepting tokens that name none.
 
 // maxTrackedKeys bounds the locks of one lease in a cell. Apply depends on it.
 const maxTrackedKeys = 2 * cutlinev1.MaxTxnOperations
@@ -27,8 +27,13 @@ func newUntrackedKeyError(id int64) *cutlinev1.Error {
 
 // FindLeaseOfUntrackedKey returns the lease whose next check must have lease.Arguments.HasUntrackedKey because of failure, or 0.
 func FindLeaseOfUntrackedKey(failure *cutlinev1.Error) (id int64) {
+	return parseLeaseID(failure, untrackedKeyMessage)
+}
+
+// parseLeaseID returns the ID after prefix in the message of failure, or 0.
+func parseLeaseID(failure *cutlinev1.Error, prefix string) (id int64) {
 	var unsignedID uint64
-	if text, isFound := strings.CutPrefix(failure.GetMessage(), untrackedKeyMessage); isFound {
+	if text, isFound := strings.CutPrefix(failure.GetMessage(), prefix); isFound {
 		_, _ = fmt.Sscanf(text, "%x", &unsignedID) // It leaves 0 after a syntax error.
 	}
 	return int64(unsignedID)
@@ -40,7 +45,13 @@ type plannedHolder struct {
 	holder lockHolder
 }
 
-// planLockTracking follows a successful evaluation, and sets plannedHolders. It returns a lease for which the transaction must be
+// plannedAcquisition has the arguments of recordAcquisition.
+type plannedAcquisition struct {
+	check *cutlinev1.LeaseCheck
+	keys  []string
+}
+
+// planLockTracking follows a successful evaluation, and sets plannedHolders and plannedAcquisitions. It returns a lease for which the transaction must be
 // rejected because of LeaseCheck.RejectsUntrackedKey, or 0.
 func (t *transaction) planLockTracking() (rejectedID int64) {
 	for _, check := range t.leaseChecks {
@@ -57,13 +68,14 @@ func (t *transaction) planLockTracking() (rejectedID int64) {
 		}
 		var keys []string
 		for _, acquired := range t.acquiredKeys[check.Lease] {
-			if key := string(acquired); t.writes[key].Expiry.Lease == check.Lease && t.attachesKey(key) {
+			if key := string(acquired); t.writes[key].Expiry.Lease == check.Lease && t.attachesKey(key) && !slices.Contains(keys, key) {
 				keys = append(keys, key)
 			}
 		}
 		if len(keys) == 0 {
 			continue
 		}
+		t.plannedAcquisitions = append(t.plannedAcquisitions, plannedAcquisition{check: check, keys: keys})
 		isTracked := !hasLock && check.IsLock || slices.ContainsFunc(keys, holder.hasKey)
 		for _, key := range keys {
 			holder.addKey(key)
@@ -104,8 +116,13 @@ func (c *Cell) verifyToken(write *command, arguments *lease.Arguments) Outcome {
 		return Outcome{revision: c.revision, code: codeStaleLeaseCheck}
 	}
 	c.expiry.markUsed(c.revision)
-	mayTrackKeys := arguments.TokenRevision != 0 && !arguments.HasJointAcquisition
-	if c.isLockOfToken(arguments.ID, arguments.TokenRevision) || mayTrackKeys && c.trackKeysOfToken(arguments) {
+	if !arguments.HasLostLock && c.isLockOfToken(arguments.ID, arguments.TokenRevision) {
+		return Outcome{revision: c.revision, detail: lease.TokenVerified}
+	}
+	if counter := c.verifyAcquisition(arguments.ID, arguments.TokenRevision); counter != lease.LockLost {
+		return Outcome{revision: c.revision, detail: counter}
+	}
+	if !arguments.HasLostLock && arguments.TokenRevision != 0 && arguments.TrackingRevision != 0 && c.trackKeysOfToken(arguments) {
 		return Outcome{revision: c.revision, detail: lease.TokenVerified}
 	}
 	return c.storeResult(write, &cutlinev1.Result{NextKey: c.findNextCellKey(keyspace.Range{Start: write.key, End: arguments.End})})
@@ -128,7 +145,8 @@ func (c *Cell) isLockOfToken(id, tokenRevision int64) bool {
 }
 
 // trackKeysOfToken reports whether the cell has keys of the lease whose last write has the revision of the token, and now tracks
-// them. A key with a later write does not count, because another lease may have had it in between.
+// them. A key with a later write does not count, because another lease may have had it in between. Nor does one whose lease check
+// has reached lease.Lease.TrackingRevision, because acquisitionTable shows whether that was acquired.
 func (c *Cell) trackKeysOfToken(arguments *lease.Arguments) (isTracked bool) {
 	locks := &c.expiry.locks
 	holder, _ := locks.byLease.Get(arguments.ID)
@@ -137,7 +155,7 @@ func (c *Cell) trackKeysOfToken(arguments *lease.Arguments) (isTracked bool) {
 	}
 	var current record.Record
 	for key := range c.scanLeaseKeys(arguments.ID, c.keys) {
-		if c.table.Find(key, &current); current.Revision != arguments.TokenRevision {
+		if c.table.Find(key, &current); current.Revision != arguments.TokenRevision || current.Expiry.Basis >= arguments.TrackingRevision {
 			continue
 		}
 		holder.addKey(string(key))

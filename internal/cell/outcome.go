@@ -36,6 +36,7 @@ const (
 	codeFormerHolder
 	codeUntrackedKey
 	codeRequestIDReused
+	codeVerifiedKey
 )
 
 // Outcome is the pointer-free result of a write.
@@ -104,6 +105,8 @@ func (o Outcome) buildError(operation *cutlinev1.Operation) *cutlinev1.Error {
 		return cutlinev1.Errorf(conditionFailed, "counter %q would be %d, which is above max %d", key, o.detail, operation.GetMax())
 	case codeStaleLeaseCheck:
 		return NewStaleLeaseCheckError()
+	case codeVerifiedKey:
+		return newVerifiedKeyError(o.detail)
 	case codeUntrackedKey:
 		return newUntrackedKeyError(o.detail)
 	case codeLeaseNotFound:

@@ -42,7 +42,9 @@ func (h *expiryHarness) applyRandomLeaseCommand(seed uint64) {
 	case 4:
 		h.applyLeaseCommand(cutlinev1.OperationGrantLease, arguments)
 	case 5:
-		arguments.Action = lease.Action(random.IntN(int(lease.ActionVerifyToken) + 1))
+		arguments.Action = lease.Action(random.IntN(int(lease.ActionRevokeTokens) + 1))
+		arguments.TracksLocks, arguments.IsAcquisition, arguments.HasUntrackedKey = random.IntN(2) == 0, random.IntN(2) == 0, random.IntN(4) == 0
+		arguments.IsTokenVerified, arguments.TrackingRevision = random.IntN(2) == 0, revision
 		var row record.Record
 		h.cell.table.Find(key, &row)
 		if random.IntN(2) == 0 && row.Expiry.Lease != 0 && h.cell.keys.Contains(key) {

@@ -72,6 +72,8 @@ func (c *Cell) ApplySplit(data []byte) (split directory.Split, childState *State
 	c.keys.End, c.splits = split.Key, append(slices.Clip(c.splits), split)
 	childState.expiry.locks = c.expiry.locks.selectRange(childState.Range)
 	c.expiry.locks = c.expiry.locks.selectRange(c.keys)
+	childState.expiry.acquisitions = c.expiry.acquisitions.selectRange(childState.Range)
+	c.expiry.acquisitions = c.expiry.acquisitions.selectRange(c.keys)
 	return split, childState, nil
 }
 

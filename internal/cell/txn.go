@@ -35,8 +35,9 @@ type transaction struct {
 	showsMovedDeadlines bool
 	// formerHolder is a lease that must be fenced before the transaction can commit, or 0.
 	formerHolder int64
-	// plannedHolders is the result of planLockTracking.
-	plannedHolders []plannedHolder
+	// plannedAcquisitions and plannedHolders are the results of planLockTracking.
+	plannedAcquisitions []plannedAcquisition
+	plannedHolders      []plannedHolder
 }
 
 // applyTxn executes a TXN command and stores its result for retries, unless it exceeds its cost limit.
@@ -73,6 +74,9 @@ func (c *Cell) applyTxn(write *command, entryTime int64, observer Observer) Outc
 		}
 		if pending.formerHolder != 0 {
 			return pending.rejectForFormerHolder()
+		}
+		if id := pending.findFormerAcquirer(); id != 0 {
+			return pending.rejectForFormerAcquirer(id)
 		}
 	}
 	// The response aliases the table, so it is encoded before the writes. That has no failing path.
@@ -172,6 +176,9 @@ func (t *transaction) commitWrites(observer Observer) {
 	}
 	for _, planned := range t.plannedHolders {
 		c.expiry.locks.addHolder(planned.id, planned.holder)
+	}
+	for _, planned := range t.plannedAcquisitions {
+		c.recordAcquisition(planned.check, planned.keys)
 	}
 }
 

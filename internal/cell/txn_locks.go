@@ -80,6 +80,28 @@ func (t *transaction) rejectForFormerHolder() Outcome {
 	return t.rejectAttempt(codeFormerHolder, t.formerHolder)
 }
 
+// findFormerAcquirer returns the lowest lease with a verified key that the transaction attaches to another lease, or 0.
+func (t *transaction) findFormerAcquirer() (formerID int64) {
+	if t.cell.expiry.acquisitions.byLease.Len() == 0 {
+		return 0
+	}
+	for key, version := range t.writes {
+		if version.Expiry.Lease == 0 {
+			continue
+		}
+		if id, acquired := t.cell.expiry.acquisitions.findKey(key); acquired.isVerified && id != version.Expiry.Lease {
+			formerID = min(cmp.Or(formerID, id), id)
+		}
+	}
+	return formerID
+}
+
+// rejectForFormerAcquirer starts the revocation for the keys that the transaction takes from the lease with formerID.
+func (t *transaction) rejectForFormerAcquirer(formerID int64) Outcome {
+	t.cell.startRevocation(formerID, func(key string) bool { return cmp.Or(t.writes[key].Expiry.Lease, formerID) != formerID })
+	return t.rejectAttempt(codeVerifiedKey, formerID)
+}
+
 // recordLockHolder must receive each version with an expiry that the transaction commits, and its predecessor. A lease keeps
 // its first lock, because the next holder of a replaced one would not fence it.
 func (t *transaction) recordLockHolder(version, previous *record.Record) {
@@ -87,6 +109,9 @@ func (t *transaction) recordLockHolder(version, previous *record.Record) {
 	// Only a put that attaches its key has passed recordFormerHolder, which keeps the map one to one.
 	if id == 0 || id == previous.Expiry.Lease {
 		return
+	}
+	if formerID, isFound := t.cell.expiry.acquisitions.leaseByKey.Get(string(version.Key)); isFound && formerID != id {
+		t.cell.expiry.acquisitions.removeKey(formerID, string(version.Key))
 	}
 	if formerID, isLock := locks.leaseByKey.Get(string(version.Key)); isLock {
 		if former, _ := locks.byLease.Get(formerID); former.isFenced {

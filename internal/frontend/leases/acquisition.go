@@ -38,8 +38,7 @@ func (t *leasedTxn) listAcquisitions(results []*cutlinev1.Result) (acquisitions 
 				return use.ID == check.Lease && !use.IsFence && bytes.Equal(use.Key, keys[0])
 			})
 			stored := lease.Decode(results[index].Row.GetValue())
-			// The lease may show the feature level before the directory of this node does.
-			check.TracksAllKeys = t.tracksLocks() || stored.HasOnlyTrackedAcquisition
+			check.TracksAllKeys = t.tracksLocks()
 			check.RejectsUntrackedKey = check.TracksAllKeys && stored.MayAcceptTokenWithoutRevision()
 			acquisitions = append(acquisitions, acquisition{keys: keys, check: check, stored: stored})
 		}

@@ -17,6 +17,11 @@ func (t *leasedTxn) confirmsHolders() bool {
 	return t.cluster.FeatureLevel >= directory.FeatureLevelCheckedState
 }
 
+func newContestedLockError(id int64) *cutlinev1.Error {
+	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+		"another write may be taking the lock of lease %s", cutlinev1.FormatLeaseID(id))
+}
+
 // findUnconfirmedLease returns a lease whose lost lock would refuse the request, or 0. results are those of t.uses.
 func (t *leasedTxn) findUnconfirmedLease(results []*cutlinev1.Result) (id int64, lockKey []byte) {
 	for index, use := range t.uses {
@@ -25,7 +30,7 @@ func (t *leasedTxn) findUnconfirmedLease(results []*cutlinev1.Result) (id int64,
 			continue
 		}
 		// A call that has been checked before the loss stays fenced.
-		isNewFence := use.IsFence && !t.hasCheckedFence
+		isNewFence := use.IsFence && !t.hasCheckedFence && t.classifyToken(&stored) != lease.TokenCached
 		if isNewFence || !use.IsFence && stored.IsFence && !bytes.Equal(use.Key, stored.LockKey) && t.request.ComparesKey(use.Key) {
 			return use.ID, stored.LockKey
 		}
@@ -42,8 +47,7 @@ func (t *leasedTxn) confirmHolder(id int64, lockKey []byte) {
 		case result.Error != nil:
 			t.failTxn(convertCheckError(result.Error))
 		case result.Counter == lease.LockContested || t.checkCount >= maxCheckCount:
-			t.failTxn(cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
-				"another write may be taking the lock of lease %s", cutlinev1.FormatLeaseID(id)))
+			t.failTxn(newContestedLockError(id))
 		case result.Counter == lease.LockLost:
 			t.lostLeaseIDs = append(t.lostLeaseIDs, id)
 			t.checkLeases(0)

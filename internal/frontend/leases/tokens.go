@@ -1,8 +1,6 @@
 package leases
 
 import (
-	"bytes"
-	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -24,22 +22,50 @@ const (
 )
 
 func (t *leasedTxn) tracksLocks() bool {
-	return t.cluster.FeatureLevel >= directory.FeatureLevelExtendedState
+	return t.hasTrackedLease || t.cluster.FeatureLevel >= directory.FeatureLevelExtendedState
+}
+
+// detectTracking sets hasTrackedLease, and reports whether that has changed tracksLocks. results are those of t.uses.
+func (t *leasedTxn) detectTracking(results []*cutlinev1.Result) bool {
+	if t.tracksLocks() {
+		return false
+	}
+	for _, result := range results {
+		t.hasTrackedLease = t.hasTrackedLease || lease.Decode(result.Row.GetValue()).TrackingRevision != 0
+	}
+	return t.hasTrackedLease
+}
+
+// classifyToken takes the lease of the fence, and counts the verification of this call even if the lease has not cached it.
+func (t *leasedTxn) classifyToken(stored *lease.Lease) lease.TokenStatus {
+	status := stored.ClassifyToken(t.fenceRevision)
+	if status == lease.TokenUnverified && stored.AcceptsVerification(&t.uses[0]) {
+		return lease.TokenCached
+	}
+	return status
 }
 
 // needsVerification takes the results of t.uses, the first of which is that of the fence.
 func (t *leasedTxn) needsVerification(results []*cutlinev1.Result) bool {
-	if !t.tracksLocks() || t.request.FenceLease == 0 || results[0].Error != nil || t.isTokenTracked || t.isTokenUnknown {
+	if !t.tracksLocks() || t.request.FenceLease == 0 || results[0].Error != nil || t.isTokenUnknown {
 		return false
 	}
 	stored := lease.Decode(results[0].Row.GetValue())
-	return t.hasKeptLocks(&stored, results[0].Row) && stored.ClassifyToken(t.fenceRevision, results[0].Row.GetCreateRevision()) == lease.TokenUnverified
+	return t.mayBeFence(&stored, results[0].Row) && t.classifyToken(&stored) == lease.TokenUnverified &&
+		(t.fenceRevision != 0 || t.hasKeptFirstLock(&stored))
 }
 
-// acceptToken reports whether a cell tracks the acquisition that the token names. A later acquisition does not change that.
-func (t *leasedTxn) acceptToken(stored *lease.Lease, grantRevision int64) bool {
-	status := stored.ClassifyToken(t.fenceRevision, grantRevision)
-	t.isTokenTracked = t.isTokenTracked || !t.tracksLocks() || status == lease.TokenTracked
+// acceptToken reports whether a cell tracks the acquisition that the token names, and no other lease has had its keys.
+func (t *leasedTxn) acceptToken(stored *lease.Lease) bool {
+	status := t.classifyToken(stored)
+	if status == lease.TokenCached && t.fenceRevision != 0 {
+		return true
+	}
+	if !t.hasKeptFirstLock(stored) {
+		return false
+	}
+	// A later acquisition does not change what the token names.
+	t.isTokenTracked = t.isTokenTracked || !t.tracksLocks() || status == lease.TokenTracked || status == lease.TokenCached
 	switch {
 	case t.isTokenTracked:
 	case status == lease.TokenAmbiguous:
@@ -51,12 +77,19 @@ func (t *leasedTxn) acceptToken(stored *lease.Lease, grantRevision int64) bool {
 }
 
 // verifyToken asks all cells of the lease in check concurrently, and then checks all leases again. It fails only if one is
-// unavailable and no other has the lock.
+// unavailable and no other has the lock, or during a takeover.
 func (t *leasedTxn) verifyToken(check *cutlinev1.Result) {
+	if t.checkCount >= maxCheckCount {
+		t.failTxn(newContestedLockError(t.request.FenceLease))
+		return
+	}
 	stored := lease.Decode(check.Row.GetValue())
 	arguments := lease.Arguments{
 		ID: t.request.FenceLease, Action: lease.ActionVerifyToken, TokenRevision: t.fenceRevision, LockRevision: check.Revision,
-		RecoveryVersion: t.cluster.GetLeaseRecoveryVersion(), HasJointAcquisition: stored.HasJointAcquisition,
+		RecoveryVersion: t.cluster.GetLeaseRecoveryVersion(), HasLostLock: !stored.HasKeptFirstLock(t.fenceRevision),
+	}
+	if stored.FirstKeyRevision != stored.TrackingRevision {
+		arguments.TrackingRevision = stored.TrackingRevision
 	}
 	parts := t.service.listParts(stored.ListRanges())
 	var once sync.Once
@@ -67,9 +100,11 @@ func (t *leasedTxn) verifyToken(check *cutlinev1.Result) {
 			if result.Error != nil {
 				failure.Store(result.Error)
 			}
-			if result.Counter == lease.TokenVerified {
+			if result.Counter == lease.LockContested {
+				once.Do(t.handleContestedToken)
+			} else if result.Counter >= lease.TokenVerified {
 				once.Do(func() {
-					t.uses[0].IsTokenVerified, t.isTokenTracked = true, true
+					t.uses[0].IsTokenVerified, t.uses[0].VerificationEpoch = true, stored.VerificationEpoch
 					t.checkLeases(0)
 				})
 			} else if missCount.Add(1) == int64(len(parts)) {
@@ -84,12 +119,24 @@ func (t *leasedTxn) verifyTokenInPart(arguments lease.Arguments, part keyspace.R
 	arguments.End = part.End
 	operation := t.service.newOperation(cutlinev1.OperationReleaseKeys, part.Start, &arguments, t.deadline)
 	t.service.executeOperation(operation, func(result *cutlinev1.Result) {
+		if result.Counter == lease.TokenVerifiedWithReleasedKeys {
+			// After a failure, the next revocation in that cell discards these keys too.
+			t.service.revokeTokens(arguments.ID, part.Start, result.Revision, t.deadline, func(int64, error) {})
+		}
 		if result.Error == nil && len(result.NextKey) > 0 {
 			t.verifyTokenInPart(arguments, keyspace.Range{Start: result.NextKey, End: part.End}, done)
 		} else {
 			done(result)
 		}
 	})
+}
+
+func (t *leasedTxn) handleContestedToken() {
+	if t.hasRevokedOwnTokens {
+		t.done(&cutlinev1.Result{Error: newOwnLockError(t.request.FenceLease)})
+	} else {
+		t.failTxn(newContestedLockError(t.request.FenceLease))
+	}
 }
 
 // handleUnverifiedToken takes the failure of a cell, or nil if all have answered.
@@ -105,14 +152,11 @@ func (t *leasedTxn) handleUnverifiedToken(failure *cutlinev1.Error) {
 	}
 }
 
-// markAcquisitions sets IsAcquisition and HasJointAcquisition in uses, which are those of request.
+// markAcquisitions sets IsAcquisition in uses, which are those of request.
 func markAcquisitions(request *cutlinev1.TxnRequest, uses []lease.Arguments) {
 	for index := range uses {
 		use := &uses[index]
 		use.IsAcquisition = !use.IsFence && request.ComparesKey(use.Key)
-		use.HasJointAcquisition = use.IsAcquisition && slices.ContainsFunc(uses[:index], func(earlier lease.Arguments) bool {
-			return earlier.IsAcquisition && earlier.ID == use.ID && !bytes.Equal(earlier.Key, use.Key)
-		})
 	}
 }
 

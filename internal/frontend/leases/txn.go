@@ -34,8 +34,12 @@ type leasedTxn struct {
 	hasCheckedFence   bool
 	// fenceHint is added to the error of a fenced write.
 	fenceHint string
-	// isTokenTracked is set once a cell is known to track the acquisition of the token, and isTokenUnknown once none can.
+	// isTokenTracked is set once the token is known to name the first lock, and isTokenUnknown once no cell can verify it.
 	isTokenTracked, isTokenUnknown bool
+	// hasTrackedLease is set once a lease has shown directory.FeatureLevelExtendedState before the directory of this node.
+	hasTrackedLease bool
+	// hasRevokedOwnTokens is set once the transaction has tried to take a verified key from the lease of its fence.
+	hasRevokedOwnTokens bool
 	// lostLeaseIDs are the leases that the cell of their lock has not confirmed.
 	lostLeaseIDs []int64
 	done         func(*cutlinev1.Result)
@@ -98,7 +102,7 @@ func (t *leasedTxn) checkLeases(afterRevision int64) {
 		}
 		use.TracksLocks = t.tracksLocks() || use.HasUntrackedKey
 		if !use.TracksLocks {
-			use.IsAcquisition, use.HasJointAcquisition = false, false
+			use.IsAcquisition = false
 		} else if use.IsFence {
 			use.TokenRevision = t.fenceRevision
 		}
@@ -110,7 +114,9 @@ func (t *leasedTxn) checkLeases(afterRevision int64) {
 	results := make([]*cutlinev1.Result, len(operations))
 	storeResult := func(index int, result *cutlinev1.Result) { results[index] = result.Clone() }
 	t.service.executeOperations(operations, storeResult, func() {
-		if id, lockKey := t.findUnconfirmedLease(results); id != 0 {
+		if t.detectTracking(results) {
+			t.checkLeases(0)
+		} else if id, lockKey := t.findUnconfirmedLease(results); id != 0 {
 			t.confirmHolder(id, lockKey)
 		} else if t.needsAdoption(results) {
 			t.adoptLock(results[0].Row)
@@ -168,13 +174,17 @@ func (t *leasedTxn) acceptFence(row *cutlinev1.Row) bool {
 	if stored.HasChosenID {
 		t.fenceHint = chosenIDHint
 	}
-	return t.hasKeptLocks(&stored, row) && stored.LockRevision == t.fenceLockRevision && t.acceptToken(&stored, row.GetCreateRevision())
+	return t.mayBeFence(&stored, row) && t.acceptToken(&stored)
 }
 
-// hasKeptLocks reports whether stored, the lease in row, is known to have lost no lock since the acquisition of the token.
-func (t *leasedTxn) hasKeptLocks(stored *lease.Lease, row *cutlinev1.Row) bool {
-	isEarlierToken := t.fenceRevision != 0 && t.fenceRevision < stored.AcquisitionRevision
-	return !stored.HasLostLock && !stored.HasChosenID && !isEarlierToken && !mayHaveLostLock(t.cluster, row)
+// mayBeFence reports whether stored, the lease in row, can have a valid token.
+func (t *leasedTxn) mayBeFence(stored *lease.Lease, row *cutlinev1.Row) bool {
+	return !stored.HasChosenID && !mayHaveLostLock(t.cluster, row)
+}
+
+// hasKeptFirstLock reports whether stored has kept its first lock since the acquisition of the token, and since the first check.
+func (t *leasedTxn) hasKeptFirstLock(stored *lease.Lease) bool {
+	return stored.HasKeptFirstLock(t.fenceRevision) && (!t.hasCheckedFence || stored.LockRevision == t.fenceLockRevision)
 }
 
 // convertCheckError returns the error of a transaction that was not sent. A revision in it would tell
@@ -207,9 +217,9 @@ func (t *leasedTxn) sendTxn() {
 	attempt.Value, _ = t.request.MarshalVT() // It has no failing path.
 	attempt.TimeoutMs = t.service.getTimeoutMs(t.deadline)
 	t.service.executeOperation(attempt, func(result *cutlinev1.Result) {
-		untrackedID := cell.FindLeaseOfUntrackedKey(result.Error)
+		untrackedID, formerAcquirer := cell.FindLeaseOfUntrackedKey(result.Error), cell.FindLeaseOfVerifiedKey(result.Error)
 		switch formerHolder, lockKey := cell.FindFormerHolder(result.Error); {
-		case formerHolder == 0 && untrackedID == 0 && !cell.IsStaleLeaseCheck(result.Error):
+		case formerHolder == 0 && untrackedID == 0 && formerAcquirer == 0 && !cell.IsStaleLeaseCheck(result.Error):
 			if result.Error.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED {
 				result.Error.Message += t.fenceHint
 			}
@@ -218,6 +228,9 @@ func (t *leasedTxn) sendTxn() {
 			t.failTxn(convertCheckError(result.Error))
 		case formerHolder != 0:
 			t.takeLock(formerHolder, lockKey, result.Revision)
+		case formerAcquirer != 0:
+			t.hasRevokedOwnTokens = t.hasRevokedOwnTokens || formerAcquirer == t.request.FenceLease
+			t.service.revokeTokens(formerAcquirer, t.operation.Key, result.Revision, t.deadline, t.buildRetry(result.Revision))
 		default:
 			t.recordUntrackedKey(untrackedID)
 			t.checkLeases(result.Revision)

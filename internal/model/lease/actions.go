@@ -45,14 +45,24 @@ const (
 	// Lease.FirstKeyRevision. Arguments.LockRevision is the revision of the grant.
 	ActionAdoptLock
 
-	// ActionVerifyToken needs directory.FeatureLevelExtendedState. It is a release that deletes no key, and tracks the keys that
-	// Arguments.ID has written at Arguments.TokenRevision as locks. Its counter is TokenVerified if the token names a tracked lock.
-	// Arguments.LockRevision is a revision at which the lease was live and had lost no lock.
+	// The next two actions need directory.FeatureLevelExtendedState.
+
+	// ActionVerifyToken is a release that deletes no key, and makes the next holder of a key that Arguments.ID has acquired at
+	// Arguments.TokenRevision fence it. Its counter is positive if it has, LockContested during a takeover, and otherwise 0.
+	// Arguments.LockRevision is a revision at which the lease was live.
 	ActionVerifyToken
+	// ActionRevokeTokens, as an attachment, records no key, and discards all verifications of tokens. As a release, it deletes no key,
+	// and frees the verified keys whose revocation has started by Arguments.LockRevision.
+	ActionRevokeTokens
 )
 
-// TokenVerified is the counter of a successful ActionVerifyToken.
-const TokenVerified = 1
+// The counters of a successful ActionVerifyToken.
+const (
+	// TokenVerified needs no further step.
+	TokenVerified = 1
+	// TokenVerifiedWithReleasedKeys asks for ActionRevokeTokens, so that the cell can discard keys that the lease no longer has.
+	TokenVerifiedWithReleasedKeys = 2
+)
 
 // The results of ActionConfirmHolder that are no revision.
 const (
@@ -77,15 +87,18 @@ func (l *Lease) ApplyAction(arguments *Arguments) (hasChanged bool) {
 		l.AcquisitionRevision = max(l.AcquisitionRevision, arguments.AcquisitionRevision)
 		// A cancelled takeover confirms an acquisition that precedes it.
 		if l.AcquisitionRevision > l.FirstLossRevision {
-			l.HasOnlyTrackedAcquisition, l.FirstLossRevision = false, 0
+			l.requireTokenRevision()
 		}
+	case arguments.Action == ActionRevokeTokens:
+		l.discardVerifications()
 	case arguments.Action == ActionInvalidateFence && !isOutdated:
+		l.discardVerifications()
 		l.LockKey = arguments.Key
 		if l.HasLostLock && !isSameLock {
 			l.LockKey = nil
 		}
 		l.HasLostLock, l.LockRevision = true, arguments.LockRevision
-		if l.HasOnlyTrackedAcquisition && (l.FirstLossRevision == 0 || arguments.LockRevision < l.FirstLossRevision) {
+		if l.MayAcceptTokenWithoutRevision() && (l.FirstLossRevision == 0 || arguments.LockRevision < l.FirstLossRevision) {
 			l.FirstLossRevision = arguments.LockRevision
 		}
 	default:

@@ -56,18 +56,23 @@ type Arguments struct {
 	TracksLocks bool
 	// IsAcquisition is set if a condition of the transaction reads Key (attach).
 	IsAcquisition bool
-	// HasJointAcquisition is Lease.HasJointAcquisition (attach, ActionVerifyToken).
-	HasJointAcquisition bool
+	// HasLostLock is set if the first lock of the lease cannot verify the token (ActionVerifyToken).
+	HasLostLock bool
+	// TrackingRevision is that of the Lease, or 0 if that had no key before it (ActionVerifyToken).
+	TrackingRevision int64
 	// HasUntrackedKey is set if a cell has rejected the transaction for LeaseCheck.RejectsUntrackedKey (attach).
 	HasUntrackedKey bool
 	// TokenRevision is that of the fencing token, or 0 if it has none (attach, ActionVerifyToken).
 	TokenRevision int64
 	// IsTokenVerified is set if ActionVerifyToken has succeeded for TokenRevision (attach).
 	IsTokenVerified bool
+	// VerificationEpoch is that of the Lease before that ActionVerifyToken (attach).
+	VerificationEpoch int64
 }
 
 func (a *Arguments) hasExtendedFields() bool {
-	return a.TracksLocks || a.IsAcquisition || a.HasJointAcquisition || a.HasUntrackedKey || a.TokenRevision != 0 || a.IsTokenVerified
+	return a.TracksLocks || a.IsAcquisition || a.HasLostLock || a.HasUntrackedKey || a.TokenRevision != 0 || a.IsTokenVerified ||
+		a.TrackingRevision != 0 || a.VerificationEpoch != 0
 }
 
 // NeedsExtendedState reports whether a has a field that needs directory.FeatureLevelExtendedState.
@@ -118,7 +123,8 @@ func (a *Arguments) Encode() []byte {
 	if a.hasExtendedFields() {
 		buffer = codec.AppendBool(codec.AppendBool(buffer, a.TracksLocks), a.HasUntrackedKey)
 		buffer = codec.AppendBool(codec.AppendInt(buffer, a.TokenRevision), a.IsTokenVerified)
-		buffer = codec.AppendBool(codec.AppendBool(buffer, a.IsAcquisition), a.HasJointAcquisition)
+		buffer = codec.AppendBool(codec.AppendBool(buffer, a.IsAcquisition), a.HasLostLock)
+		buffer = codec.AppendInt(codec.AppendInt(buffer, a.TrackingRevision), a.VerificationEpoch)
 	}
 	return buffer
 }
@@ -153,7 +159,8 @@ func DecodeArguments(encoded []byte) (Arguments, error) {
 	if reader.HasMore() {
 		decoded.TracksLocks, decoded.HasUntrackedKey = reader.ReadBool(), reader.ReadBool()
 		decoded.TokenRevision, decoded.IsTokenVerified = reader.ReadInt(), reader.ReadBool()
-		decoded.IsAcquisition, decoded.HasJointAcquisition = reader.ReadBool(), reader.ReadBool()
+		decoded.IsAcquisition, decoded.HasLostLock = reader.ReadBool(), reader.ReadBool()
+		decoded.TrackingRevision, decoded.VerificationEpoch = reader.ReadInt(), reader.ReadInt()
 	}
 	return decoded, reader.Finish()
 }

@@ -112,18 +112,22 @@ type Lease struct {
 	// FirstKeyRevision is the revision at which the first range was recorded, or 0 if that is unknown.
 	FirstKeyRevision int64
 
-	// The next five fields are zero below directory.FeatureLevelExtendedState.
+	// The next seven fields are zero below directory.FeatureLevelExtendedState.
 
 	// HasOnlyTrackedAcquisition is set while every token of the lease can only name a lock that a cell tracks, and its first tenure.
 	HasOnlyTrackedAcquisition bool
-	// FirstLossRevision is the lowest LockRevision of a loss while HasOnlyTrackedAcquisition is set, or 0.
+	// HasOneEarlierAcquisition replaces HasOnlyTrackedAcquisition in a lease that had a range before TrackingRevision. Only a cell
+	// knows whether it tracks that lock.
+	HasOneEarlierAcquisition bool
+	// FirstLossRevision is the lowest LockRevision of a loss while either of these flags is set, or 0.
 	FirstLossRevision int64
 	// acquiredKeyHash is that of the key of all attempted acquisitions while HasOnlyTrackedAcquisition is set. It is 0 before the first,
 	// and severalKeysHash if their keys differ.
 	acquiredKeyHash uint64
-	// HasJointAcquisition is set once a transaction has tried to acquire several keys. From then on, a key with the revision of
-	// a token does not show that the lease still has all keys of that token.
-	HasJointAcquisition bool
+	// TrackingRevision is that of the first attachment with Arguments.TracksLocks. Cells record the acquisitions of all later checks.
+	TrackingRevision int64
+	// VerificationEpoch increases whenever the verifications of tokens are discarded.
+	VerificationEpoch int64
 	// VerifiedRevisions are those of the last tokens that are known to name a tracked lock.
 	VerifiedRevisions []int64
 
@@ -144,11 +148,12 @@ const (
 	chosenIDFlag
 	// acquisitionFlag announces AcquisitionRevision.
 	acquisitionFlag
-	// trackedAcquisitionFlag announces FirstLossRevision and acquiredKeyHash.
+	// trackedAcquisitionFlag announces acquiredKeyHash.
 	trackedAcquisitionFlag
 	// verifiedRevisionsFlag announces VerifiedRevisions.
 	verifiedRevisionsFlag
-	jointAcquisitionFlag
+	// trackingFlag announces TrackingRevision, VerificationEpoch, FirstLossRevision and HasOneEarlierAcquisition.
+	trackingFlag
 )
 
 func (l *Lease) encodeFlags() (flags uint64) {
@@ -182,8 +187,8 @@ func (l *Lease) encodeFlags() (flags uint64) {
 	if len(l.VerifiedRevisions) > 0 {
 		flags |= verifiedRevisionsFlag
 	}
-	if l.HasJointAcquisition {
-		flags |= jointAcquisitionFlag
+	if l.TrackingRevision != 0 {
+		flags |= trackingFlag
 	}
 	return flags
 }
@@ -206,7 +211,11 @@ func (l *Lease) AppendEncoding(buffer []byte) []byte {
 		buffer = codec.AppendInt(buffer, l.AcquisitionRevision)
 	}
 	if l.HasOnlyTrackedAcquisition {
-		buffer = codec.AppendUint(codec.AppendInt(buffer, l.FirstLossRevision), l.acquiredKeyHash)
+		buffer = codec.AppendUint(buffer, l.acquiredKeyHash)
+	}
+	if l.TrackingRevision != 0 {
+		buffer = codec.AppendInt(codec.AppendInt(buffer, l.TrackingRevision), l.VerificationEpoch)
+		buffer = codec.AppendBool(codec.AppendInt(buffer, l.FirstLossRevision), l.HasOneEarlierAcquisition)
 	}
 	if len(l.VerifiedRevisions) > 0 {
 		buffer = codec.AppendUint(buffer, uint64(len(l.VerifiedRevisions)))
@@ -241,14 +250,17 @@ func Decode(value []byte) Lease {
 		decoded.AcquisitionRevision = reader.ReadInt()
 	}
 	if flags&trackedAcquisitionFlag != 0 {
-		decoded.HasOnlyTrackedAcquisition, decoded.FirstLossRevision, decoded.acquiredKeyHash = true, reader.ReadInt(), reader.ReadUint()
+		decoded.HasOnlyTrackedAcquisition, decoded.acquiredKeyHash = true, reader.ReadUint()
+	}
+	if flags&trackingFlag != 0 {
+		decoded.TrackingRevision, decoded.VerificationEpoch = reader.ReadInt(), reader.ReadInt()
+		decoded.FirstLossRevision, decoded.HasOneEarlierAcquisition = reader.ReadInt(), reader.ReadBool()
 	}
 	if flags&verifiedRevisionsFlag != 0 {
 		for range reader.ReadCount() {
 			decoded.VerifiedRevisions = append(decoded.VerifiedRevisions, reader.ReadInt())
 		}
 	}
-	decoded.HasJointAcquisition = flags&jointAcquisitionFlag != 0
 	decoded.HasAttachedKey, decoded.HasChosenID = flags&attachedKeyFlag != 0, flags&chosenIDFlag != 0
 	decoded.encodedRanges = reader.ReadRest()
 	return decoded

@@ -18,16 +18,19 @@ const (
 )
 
 // ApplyTracking executes the fields of an attachment that need directory.FeatureLevelExtendedState, and reports whether that
-// has changed l. It precedes AddExactKey.
-func (l *Lease) ApplyTracking(arguments *Arguments) (hasChanged bool) {
+// has changed l. It precedes AddExactKey. l was granted at grantRevision, and the attachment has revision.
+func (l *Lease) ApplyTracking(arguments *Arguments, grantRevision, revision int64) (hasChanged bool) {
 	if !arguments.TracksLocks {
 		return false
 	}
-	if len(l.encodedRanges) == 0 {
-		l.HasOnlyTrackedAcquisition, hasChanged = true, true
+	if l.TrackingRevision == 0 {
+		l.TrackingRevision, l.HasOnlyTrackedAcquisition, hasChanged = revision, len(l.encodedRanges) == 0, true
+		// These fields show that a release from directory.FeatureLevelStrictApply on has seen no second acquisition.
+		l.HasOneEarlierAcquisition = !l.HasOnlyTrackedAcquisition && l.FirstKeyRevision > grantRevision && !l.HasAttachedKey && l.LockRevision == 0
 	}
 	if arguments.HasUntrackedKey && l.MayAcceptTokenWithoutRevision() {
-		l.HasOnlyTrackedAcquisition, l.FirstLossRevision, l.HasAttachedKey, hasChanged = false, 0, true, true
+		l.requireTokenRevision()
+		l.HasAttachedKey, hasChanged = true, true
 	}
 	if arguments.IsAcquisition && l.HasOnlyTrackedAcquisition && l.acquiredKeyHash != severalKeysHash {
 		switch hash := max(xxh3.Hash(arguments.Key), severalKeysHash+1); l.acquiredKeyHash {
@@ -38,16 +41,36 @@ func (l *Lease) ApplyTracking(arguments *Arguments) (hasChanged bool) {
 			l.acquiredKeyHash, hasChanged = severalKeysHash, true
 		}
 	}
-	if arguments.HasJointAcquisition && !l.HasJointAcquisition {
-		l.HasJointAcquisition, hasChanged = true, true
-	}
 	// A token that precedes all untracked acquisitions names none of them.
-	isFirstToken := l.HasOnlyTrackedAcquisition && len(l.VerifiedRevisions) == 0 && arguments.TokenRevision != 0
-	if (arguments.IsTokenVerified || isFirstToken) && !slices.Contains(l.VerifiedRevisions, arguments.TokenRevision) {
+	isFirstToken := l.HasOnlyTrackedAcquisition && len(l.VerifiedRevisions) == 0 && arguments.TokenRevision != 0 &&
+		l.HasKeptFirstLock(arguments.TokenRevision)
+	if (l.AcceptsVerification(arguments) || isFirstToken) && !slices.Contains(l.VerifiedRevisions, arguments.TokenRevision) {
 		revisions := append(l.VerifiedRevisions, arguments.TokenRevision)
 		l.VerifiedRevisions, hasChanged = revisions[max(len(revisions)-maxVerifiedRevisions, 0):], true
 	}
 	return hasChanged
+}
+
+// AcceptsVerification reports whether arguments have a verification that l has not discarded.
+func (l *Lease) AcceptsVerification(arguments *Arguments) bool {
+	return arguments.IsTokenVerified && arguments.VerificationEpoch == l.VerificationEpoch
+}
+
+// discardVerifications changes no lease below directory.FeatureLevelExtendedState.
+func (l *Lease) discardVerifications() {
+	if l.TrackingRevision != 0 {
+		l.VerifiedRevisions = nil
+		l.VerificationEpoch++
+	}
+}
+
+func (l *Lease) requireTokenRevision() {
+	l.HasOnlyTrackedAcquisition, l.HasOneEarlierAcquisition, l.FirstLossRevision = false, false, 0
+}
+
+// HasKeptFirstLock reports whether l is known to have kept its first lock since tokenRevision, which may be 0.
+func (l *Lease) HasKeptFirstLock(tokenRevision int64) bool {
+	return !l.HasLostLock && (tokenRevision == 0 || tokenRevision >= l.AcquisitionRevision)
 }
 
 // HasOneAcquiredKey reports whether all acquisitions that l has attempted are known to have had the same key.
@@ -57,32 +80,32 @@ func (l *Lease) HasOneAcquiredKey() bool {
 
 // MayAcceptTokenWithoutRevision reports whether l has to learn of an untracked acquisition before that commits.
 func (l *Lease) MayAcceptTokenWithoutRevision() bool {
-	return l.HasOnlyTrackedAcquisition || !l.HasAttachedKey
+	return l.HasOnlyTrackedAcquisition || l.HasOneEarlierAcquisition
 }
 
 // TokenStatus is what a lease knows about the acquisition that a fencing token names.
 type TokenStatus int
 
 const (
-	// TokenTracked means that a cell tracks the acquisition.
+	// TokenTracked means that the token names the first lock, and is valid until the lease loses that.
 	TokenTracked TokenStatus = iota
+	// TokenCached means that the token is verified, and valid until the lease discards its verifications.
+	TokenCached
 	// TokenUnverified means that only ActionVerifyToken can tell.
 	TokenUnverified
 	// TokenAmbiguous means that the token has no revision, and may name an acquisition that no cell tracks or that has ended.
 	TokenAmbiguous
 )
 
-// ClassifyToken takes the revision of a token of l, or 0, and that of the grant of l.
-func (l *Lease) ClassifyToken(tokenRevision, grantRevision int64) TokenStatus {
-	// These fields show that a release from directory.FeatureLevelStrictApply on has seen no second acquisition.
-	hasOneAcquisition := l.FirstKeyRevision > grantRevision && !l.HasAttachedKey && l.LockRevision == 0
+// ClassifyToken takes the revision of a token of l, or 0.
+func (l *Lease) ClassifyToken(tokenRevision int64) TokenStatus {
 	switch {
-	case l.HasOnlyTrackedAcquisition:
+	case l.HasOnlyTrackedAcquisition && l.HasKeptFirstLock(tokenRevision):
 		return TokenTracked
-	case tokenRevision == 0 && !hasOneAcquisition:
+	case tokenRevision == 0 && !l.MayAcceptTokenWithoutRevision():
 		return TokenAmbiguous
 	case slices.Contains(l.VerifiedRevisions, tokenRevision):
-		return TokenTracked
+		return TokenCached
 	default:
 		return TokenUnverified
 	}

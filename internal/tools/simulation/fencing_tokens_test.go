@@ -189,3 +189,103 @@ func TestTrackedLockFromBeforeUpgradeAcceptsTokenWithoutRevision(t *testing.T) {
 		s.requireInvalidFence(store, holder)
 	})
 }
+
+// updateLock puts lock, which the lease with id has, under a condition.
+func (s *leaseStore) updateLock(lock string, id int64) error {
+	request := buildAcquisition(lock, id)
+	request.Conditions[0].Comparison = cutlinev1.Comparison_COMPARISON_GREATER
+	tokenRevision := s.tokenRevisions[id]
+	defer func() { s.tokenRevisions[id] = tokenRevision }()
+	return s.executeAcquisition(request, id)
+}
+
+func TestUpdateAfterUpgradeKeepsTokenWithoutRevisionValid(t *testing.T) {
+	runAfterUpgradeFrom(t, directory.FeatureLevelCheckedState, (*leaseStore).acquireLock, func(s *scenario, store *leaseStore, lock string, holder int64) {
+		s.requireSuccess(store.updateLock(lock, holder))
+		s.requireValidFence(store, holder)
+		s.require(store.acquireLock(formatLeasedKey(s.cell, "a-second-key"), holder) != nil, "the acquisition of an existing key has succeeded")
+		s.requireValidFence(store, holder)
+		s.passLockToNewLease(store, lock)
+		s.requireInvalidFence(store, holder)
+	})
+}
+
+// The clients of 7bd288b send no revision, and its cells have recorded no lock.
+func TestUpgradeInvalidatesUnrecordedTokenWithoutRevision(t *testing.T) {
+	runAfterUpgradeFrom(t, directory.FeatureLevelLeases, (*leaseStore).acquireLock, func(s *scenario, store *leaseStore, lock string, holder int64) {
+		s.requireInvalidFence(store, holder)
+		s.passLockToNewLease(store, lock)
+		s.requireInvalidFence(store, holder)
+	})
+}
+
+func TestLossOfLockKeepsOtherTokenValid(t *testing.T) {
+	for lostIndex := range 2 {
+		t.Run(fmt.Sprint("lostIndex=", lostIndex), func(t *testing.T) {
+			runSeeds(t, newClockOptions(1), func(s *scenario) {
+				stores := []*leaseStore{s.newLeaseStore(s.Nodes...), s.newLeaseStore(s.Nodes...)}
+				holder, locks := stores[0].requireLease(time.Hour), []string{formatLeasedKey(s.cell, "first"), formatLeasedKey(s.cell, "second")}
+				for index, store := range stores {
+					s.requireSuccess(store.acquireToken(locks[index], holder))
+					s.requireValidFence(store, holder)
+				}
+				s.splitAt(formatLeasedKey(s.cell, "middle"), s.Nodes...)
+				s.Scheduler.RunFor(failoverTimeout)
+				restartNodes(s.Nodes...)
+				s.waitForHealth()
+				s.passLockToNewLease(stores[0], locks[lostIndex])
+				s.requireInvalidTokens(stores[lostIndex], holder)
+				s.requireValidFence(stores[1-lostIndex], holder)
+			})
+		})
+	}
+}
+
+func TestInterruptedOverwriteKeepsAllTokensValid(t *testing.T) {
+	runSeeds(t, newClockOptions(2), func(s *scenario) {
+		first, second := s.newRegionalLeaseStore(0), s.newRegionalLeaseStore(0)
+		holder, other, lock := first.requireLease(time.Hour), first.requireLease(time.Hour), formatLeasedKey(s.Initial.Cells[0], "second")
+		s.requireSuccess(first.acquireToken(formatLeasedKey(s.Initial.Cells[0], "first"), holder))
+		s.requireSuccess(second.acquireToken(lock, holder))
+		s.requireValidFence(first, holder)
+		s.requireValidFence(second, holder)
+		_, err := second.PutKey(&cutlinev1.PutRequest{Key: []byte(lock), Lease: other, FenceLease: holder})
+		s.require(cutlinev1.ConvertError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_INVALID, "the put under its own fence has the error %v", err)
+		s.Scheduler.RunFor(3 * time.Second)
+		s.requireValidFence(second, holder)
+		s.partitionNodes(s.ListRegionNodes(1)...)
+		_, err = first.PutKey(&cutlinev1.PutRequest{Key: []byte(lock), Lease: other})
+		s.require(err != nil, "the overwrite has succeeded during the partition")
+		s.Network.Heal()
+		s.Scheduler.RunFor(2 * failoverTimeout)
+		s.requireValidFence(second, holder)
+		s.requireValidFence(first, holder)
+		first.requirePut(lock, &cutlinev1.PutRequest{Lease: other})
+		s.requireInvalidFence(second, holder)
+	})
+}
+
+func TestLeaseVerifiesUnlimitedReleasedLocks(t *testing.T) {
+	options := newClockOptions(1)
+	options.seedCount = 1
+	runSeeds(t, options, func(s *scenario) {
+		store, earlyStore, heldStore := s.newLeaseStore(s.Nodes...), s.newLeaseStore(s.Nodes...), s.newLeaseStore(s.Nodes...)
+		holder := store.requireLease(time.Hour)
+		for index := range 600 {
+			lock := formatLeasedKey(s.cell, fmt.Sprint("job", index))
+			s.requireSuccess(store.acquireToken(lock, holder))
+			s.requireValidFence(store, holder)
+			if index == 1 {
+				heldStore.tokenRevisions[holder] = store.tokenRevisions[holder]
+				continue
+			}
+			if index == 2 {
+				earlyStore.tokenRevisions[holder] = store.tokenRevisions[holder]
+			}
+			store.deleteLockKey(lock)
+		}
+		// No other lease has acquired this key, so the refusal shows that the cell has discarded it.
+		s.requireInvalidFence(earlyStore, holder)
+		s.requireValidFence(heldStore, holder)
+	})
+}

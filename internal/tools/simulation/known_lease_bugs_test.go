@@ -2,21 +2,19 @@ package simulation
 
 import (
 	"testing"
-	"time"
 
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
-// A lease records that it has lost a lock, and not which of its tokens name that one.
-func TestKnownBugLossOfFirstLockInvalidatesFenceOfSecondLock(t *testing.T) {
-	runSeeds(t, newClockOptions(1), func(s *scenario) {
-		store := s.newLeaseStore(s.Nodes...)
-		holder, lostLock, heldLock := store.requireLease(time.Hour), formatLeasedKey(s.cell, "lost"), formatLeasedKey(s.cell, "held")
-		s.requireSuccess(store.acquireLock(lostLock, holder))
-		s.requireSuccess(store.acquireToken(heldLock, holder))
-		s.requireValidFence(store, holder)
-		s.passLockToNewLease(store, lostLock)
-		s.requireSuccess(store.GetKey(heldLock))
+// a30d092 has stored the same flag for a conditional update of the lock as for a second lock, which may be lost.
+func TestKnownBugUpdateBeforeUpgradeInvalidatesTokenWithoutRevision(t *testing.T) {
+	updateLock := func(store *leaseStore, lock string, id int64) error {
+		store.cluster.requireSuccess(store.acquireLock(lock, id))
+		store.requirePut(lock+"-result", &cutlinev1.PutRequest{FenceLease: id})
+		return store.updateLock(lock, id)
+	}
+	runAfterUpgradeFrom(t, directory.FeatureLevelCheckedState, updateLock, func(s *scenario, store *leaseStore, _ string, holder int64) {
 		s.requireInvalidFence(store, holder)
 	})
 }

@@ -155,10 +155,19 @@ func TestEveryConditionalPutAcquiresLock(t *testing.T) {
 }
 
 func TestInterruptedOverwriteKeepsFenceOfHolderValid(t *testing.T) {
+	for _, hasRevision := range []bool{true, false} {
+		t.Run(fmt.Sprint("hasRevision=", hasRevision), func(t *testing.T) { checkInterruptedOverwrite(t, hasRevision) })
+	}
+}
+
+func checkInterruptedOverwrite(t *testing.T, hasRevision bool) {
 	runSeeds(t, newClockOptions(2), func(s *scenario) {
 		store, lock := s.newRegionalLeaseStore(0), formatLeasedKey(s.Initial.Cells[0], "lock")
 		holder, other := store.requireLease(time.Hour), store.requireLease(time.Hour)
 		s.requireSuccess(store.acquireToken(lock, holder))
+		if !hasRevision {
+			delete(store.tokenRevisions, holder)
+		}
 		key := formatLeasedKey(s.cell, "fenced")
 		store.requirePut(key, &cutlinev1.PutRequest{FenceLease: holder})
 		s.partitionNodes(s.ListRegionNodes(1)...)
@@ -166,7 +175,10 @@ func TestInterruptedOverwriteKeepsFenceOfHolderValid(t *testing.T) {
 		s.require(err != nil, "the overwrite has succeeded during the partition")
 		s.Network.Heal()
 		s.Scheduler.RunFor(2 * failoverTimeout)
-		s.requireSuccess(store.acquireLock(formatLeasedKey(s.cell, "task"), holder))
+		// A second acquisition invalidates a token without a revision.
+		if hasRevision {
+			s.requireSuccess(store.acquireLock(formatLeasedKey(s.cell, "task"), holder))
+		}
 		store.requirePut(key, &cutlinev1.PutRequest{FenceLease: holder})
 
 		delayed := store.delayFencedPut(formatLeasedKey(s.cell, "delayed"), holder)
