@@ -16,13 +16,13 @@ the revision of the token.
 **Failed attempt.** With the first *key* as the lock, the lease workload of `TestReturningMajorityIsFenced` was fenced: it puts a key without a condition, acquires a lock, and sends no revision.
 The lock is now the first *acquisition*.
 
-**Rejected by reasoning.** Tracking every conditional key would keep each deleted task in the cell state, and make each handover need all cells of the former lease.
+**Later change.** Cells now [record every acquisition](owner-key-verifies-token-of-lost-lock.md), so step 2 tracks keys only for tokens from before the upgrade.
 
 **Cost.** A token without a revision stops working at the second acquisition of its lease, even if that is only a task. That acquisition takes two more commits, once for each lease, and so does
-the first write with an unverified token. A token that names no lock visits all keys of its lease at each write. Cell state format 5, and about 20 bytes in a lease.
+the first write with an unverified token. If its lease is from before the upgrade, a token that names no lock visits all keys of that lease at each write. Cell state format 5, and about 20 bytes in a lease.
 
-**What remains.** A lease records that it has lost a lock, and not which tokens name it, so the loss invalidates all of them. That refuses a write, and accepts none. And if a transaction acquired
+**What remains.** If a transaction acquired
 several keys before the upgrade, nothing stored says so, and its first key verifies the token although another may be gone.
 
 **Tests.** `TestNextHolderOfSecondLockFencesFormerHolder`, `TestLocksOfOneTxnFenceTheirHolderAfterSplitAndRestart`, `TestTokenWithoutRevisionIsValidUntilSecondAcquisition`,
-`TestFirstAcquisitionAfterUnconditionalKeyIsLock`, `TestRemainingKeyOfLaterTxnDoesNotVerifyItsToken`. `TestKnownBugLossOfFirstLockInvalidatesFenceOfSecondLock` and `TestKnownBugSecondLockOfTxnFromBeforeUpgradeIsNotTracked` show the rest.
+`TestFirstAcquisitionAfterUnconditionalKeyIsLock`, `TestRemainingKeyOfLaterTxnDoesNotVerifyItsToken`. `TestKnownBugSecondLockOfTxnFromBeforeUpgradeIsNotTracked` shows the rest.
