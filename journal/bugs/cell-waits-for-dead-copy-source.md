@@ -12,3 +12,4 @@ its disk may be stalled.
 **Cost.** The outage can be 3 s longer than in a30d092. The copy for one of three voters starts again if its source is away for over 3 s and the other voter is selected.
 
 **Test.** `TestCopyThatQuorumNeedsLeavesDeadSource`.
+On real processes, with the link at 2 MiB/s and the kill after 35 s, the outage was 3.8 s.
