@@ -1,7 +1,9 @@
 package tests
 
 import (
+	"errors"
 	"fmt"
+	"iter"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -182,6 +184,72 @@ func TestRestoredClusterRefusesRevisionOfSource(t *testing.T) {
 	source.runWrite("delete", "key")
 	source.runCommand("restore", directory).requireExitCode(t, 0)
 	source.runCommand("get", "key", "--as-of", revisionText).requireExitCode(t, 0)
+}
+
+func TestRestoreExpiresFeedsThatStartedBeforeIt(t *testing.T) {
+	t.Parallel()
+	target, source := startCluster(t, devcluster.Config{}), startCluster(t, devcluster.Config{})
+	source.runWrite("put", "key", "value")
+	directory := source.createBackup()
+	revision := source.runWrite("put", "lost", "value")
+	ctx, cutNumber := newContext(t, waitTimeout), target.waitForCompleteCut().GetCut()
+	// Each function reads its feed through the next write, or one response without isWriteAwaited.
+	type feedReader func(isWriteAwaited bool) (token []byte, _ error)
+	openWatch := func(options client.WatchOptions) feedReader {
+		readNext, stopWatch := iter.Pull2(target.client.Watch(ctx, client.Range{}, options))
+		t.Cleanup(stopWatch)
+		return func(isWriteAwaited bool) ([]byte, error) {
+			for {
+				if update, err, _ := readNext(); err != nil || !isWriteAwaited || len(update.Changes) > 0 {
+					return update.ResumeToken, err
+				}
+			}
+		}
+	}
+	openChanges := func(options client.ChangesOptions) feedReader {
+		readNext, stopFeed := iter.Pull2(target.client.Changes(ctx, client.Range{}, options))
+		t.Cleanup(stopFeed)
+		return func(isWriteAwaited bool) ([]byte, error) {
+			for {
+				if batch, err, _ := readNext(); err != nil || !isWriteAwaited || len(batch.Changes) > 0 {
+					return batch.ResumeToken, err
+				}
+			}
+		}
+	}
+	readToken := func(readFeed feedReader, isWriteAwaited bool) []byte {
+		t.Helper()
+		token, err := readFeed(isWriteAwaited)
+		requireNoError(t, err)
+		return token
+	}
+	watch, changes := openWatch(client.WatchOptions{FromRevision: &revision}), openChanges(client.ChangesOptions{FromCut: &cutNumber})
+	watchToken, changesToken := readToken(watch, false), readToken(changes, false)
+	watchFromNow, changesFromNow := openWatch(client.WatchOptions{}), openChanges(client.ChangesOptions{})
+	readToken(watchFromNow, false)
+	readToken(changesFromNow, false)
+	etcdWatch := startEtcdWatch(ctx, t, target.openNodeChannel("r00"), "key", revision)
+
+	target.runCommand("restore", directory).requireExitCode(t, 0)
+	for name, readFeed := range map[string]feedReader{
+		"open watch": watch, "resumed watch": openWatch(client.WatchOptions{ResumeToken: watchToken}),
+		"open change feed": changes, "resumed change feed": openChanges(client.ChangesOptions{ResumeToken: changesToken}),
+	} {
+		if _, err := readFeed(true); !errors.Is(err, client.ErrExpired) {
+			t.Errorf("the %s has the error %v; expected ErrExpired", name, err)
+		}
+	}
+	response, err := etcdWatch.Recv()
+	requireNoError(t, err)
+	requireEqual(t, "whether the etcd watch is compacted", response.Canceled && response.CompactRevision > revision, true)
+
+	// A feed that names no state of the source continues, and so do its new tokens.
+	watchToken, changesToken = readToken(watchFromNow, true), readToken(changesFromNow, true)
+	target.runWrite("put", "later", "value")
+	readToken(openWatch(client.WatchOptions{ResumeToken: watchToken}), true)
+	readToken(openChanges(client.ChangesOptions{ResumeToken: changesToken}), true)
+	readToken(openWatch(client.WatchOptions{FromRevision: new(int64(0))}), true)
+	readToken(openChanges(client.ChangesOptions{FromCut: &cutNumber}), true)
 }
 
 // A revision names no cluster; see journal/bugs/source-revision-is-valid-on-restored-cluster.md.

@@ -54,20 +54,42 @@ func (t *tokenCodec) appendToken(buffer []byte, completedCut uint64, positions [
 	return t.appendChecksum(buffer, start)
 }
 
-// appendHighestStart extends the token at buffer[start:] by watch.highestStart and a second, inverted checksum.
-func (t *tokenCodec) appendHighestStart(buffer []byte, start int, highestStart int64) []byte {
-	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(highestStart))
-	return binary.LittleEndian.AppendUint32(buffer, ^uint32(xxh3.HashSeed(buffer[start:], t.seed)))
+// suffixKind is the mask of the second checksum of a token that is extended by a revision.
+type suffixKind uint32
+
+const (
+	highestStartSuffix suffixKind = 0xffffffff
+	// restoredAtSuffix is the outer one. It exists only after a restore, which needs FeatureLevelExtendedState.
+	restoredAtSuffix suffixKind = 0x55555555
+)
+
+// appendSuffix extends the token at buffer[start:] by revision and a checksum, unless revision is 0.
+func (t *tokenCodec) appendSuffix(buffer []byte, start int, kind suffixKind, revision int64) []byte {
+	if revision == 0 {
+		return buffer
+	}
+	buffer = binary.LittleEndian.AppendUint64(buffer, uint64(revision))
+	return binary.LittleEndian.AppendUint32(buffer, uint32(kind)^uint32(xxh3.HashSeed(buffer[start:], t.seed)))
 }
 
-// splitHighestStart reverses appendHighestStart. It returns any other token unchanged, and 0.
-func (t *tokenCodec) splitHighestStart(token []byte) (inner []byte, highestStart int64) {
+// splitSuffix reverses appendSuffix. It returns any other token unchanged, and 0.
+func (t *tokenCodec) splitSuffix(token []byte, kind suffixKind) (inner []byte, revision int64) {
 	const revisionBytes = 8
 	end := len(token) - tokenChecksumBytes
-	if end < revisionBytes || binary.LittleEndian.Uint32(token[end:]) != ^uint32(xxh3.HashSeed(token[:end], t.seed)) {
+	if end < revisionBytes || binary.LittleEndian.Uint32(token[end:]) != uint32(kind)^uint32(xxh3.HashSeed(token[:end], t.seed)) {
 		return token, 0
 	}
 	return token[:end-revisionBytes], int64(binary.LittleEndian.Uint64(token[end-revisionBytes:]))
+}
+
+// appendHighestStart extends the token at buffer[start:] by watch.highestStart.
+func (t *tokenCodec) appendHighestStart(buffer []byte, start int, highestStart int64) []byte {
+	return t.appendSuffix(buffer, start, highestStartSuffix, highestStart)
+}
+
+// splitHighestStart reverses appendHighestStart.
+func (t *tokenCodec) splitHighestStart(token []byte) (inner []byte, highestStart int64) {
+	return t.splitSuffix(token, highestStartSuffix)
 }
 
 func (t *tokenCodec) appendChecksum(buffer []byte, start int) []byte {

@@ -168,7 +168,9 @@ func (w *watch) startWatch(request *cutlinev1.StartWatch) *cutlinev1.Error {
 		var err *cutlinev1.Error
 		var resumedRevision uint64
 		var token []byte
-		token, w.highestStart = w.tokens.splitHighestStart(request.ResumeToken)
+		w.startRevision = unknownStartRevision
+		token, w.restoredAt = w.tokens.splitSuffix(request.ResumeToken, restoredAtSuffix)
+		token, w.highestStart = w.tokens.splitHighestStart(token)
 		resumedRevision, positions, err = w.tokens.decodeToken(token, w.getMaxTokenParts())
 		w.resumedRevision = int64(resumedRevision)
 		if err != nil {
@@ -178,7 +180,7 @@ func (w *watch) startWatch(request *cutlinev1.StartWatch) *cutlinev1.Error {
 		}
 	} else {
 		if w.startsNow = request.FromRevision == nil; !w.startsNow {
-			positions[0].position = *request.FromRevision
+			positions[0].position, w.startRevision = *request.FromRevision, *request.FromRevision
 		}
 		if err := apimodel.CheckExistedAt(config.GetDirectory(), "from_revision", request.GetFromRevision()); err != nil {
 			return err
@@ -304,7 +306,7 @@ func (w *watch) checkStarted() bool {
 
 func (w *watch) addUpdate(builder *responseBuilder) {
 	if w.err == nil {
-		w.err = cmp.Or(w.session.checkRange(w.keys), w.findDueError())
+		w.err = cmp.Or(w.session.checkRange(w.keys), w.checkRestoreTime(), w.findDueError())
 	}
 	if w.err != nil {
 		builder.updates = append(builder.updates, cutlinev1.WatchUpdate{Id: w.id, Error: w.err})
@@ -356,6 +358,7 @@ func (w *watch) addUpdate(builder *responseBuilder) {
 		announced = 0
 		builder.tokens = w.tokens.appendHighestStart(builder.tokens, tokenStart, w.highestStart)
 	}
+	builder.tokens = w.tokens.appendSuffix(builder.tokens, tokenStart, restoredAtSuffix, w.restoredAt)
 	builder.updates = append(builder.updates, cutlinev1.WatchUpdate{
 		Id: w.id, Changes: slices.Clip(builder.changes[changesStart:]), Revision: announced,
 		ResumeToken: slices.Clip(builder.tokens[tokenStart:]), Lagging: w.listLagging(),
