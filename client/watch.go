@@ -90,9 +90,12 @@ type watcher struct {
 	probeAt time.Duration
 	// alternative is the channel on which the watch continues after errWatchMoved.
 	alternative *grpc.ClientConn
+	// revision is the highest of all updates.
+	revision   int64
+	linkProber linkProber
 }
 
-var errWatchMoved = errors.New("another node reaches a lagging range of the watch")
+var errWatchMoved = errors.New("another node reaches a lagging range of the watch, or has a faster link")
 
 // runAttempt runs the watch on selected, and on the nodes that reach its lagging ranges. After a
 // failure of such a node the watch returns to selected, so that only an error of selected counts against it.
@@ -159,8 +162,15 @@ func (w *watcher) readUpdates(ctx context.Context, channel *grpc.ClientConn) err
 		case <-ctx.Done():
 			return ctx.Err()
 		case <-stall.C:
-			check.startCheck(queue.stream, resumeTimeout)
+			request, revision := w.request.CloneVT(), max(w.revision, w.request.GetFromRevision())
+			check.startCheck(queue.stream, resumeTimeout, func(ctx context.Context) *grpc.ClientConn {
+				return w.linkProber.findFasterChannel(ctx, queue.stream, request, revision)
+			})
 			continue
+		case w.alternative = <-check.alternative:
+			check.stopCheck()
+			w.recordProgress()
+			return errWatchMoved
 		case <-check.hasEnded:
 			if len(queue.isReady) > 0 {
 				continue
@@ -179,7 +189,7 @@ func (w *watcher) readUpdates(ctx context.Context, channel *grpc.ClientConn) err
 			if hasAdvanced || len(update.Lagging) > 0 {
 				w.lagging = update.Lagging
 			}
-			w.request.ResumeToken = update.ResumeToken
+			w.request.ResumeToken, w.revision = update.ResumeToken, max(w.revision, update.Revision)
 			w.client.observeRevision(update.Revision)
 			converted := WatchUpdate{
 				Changes:  w.client.appendChanges(make([]Change, 0, len(update.Changes)), update.Changes, 0),

@@ -51,7 +51,6 @@ func (c *Client) findAlternativeChannel(source *grpc.ClientConn, lagging *cutlin
 	}
 	if prober.probes == nil {
 		prober.probes = map[string]*lagProbe{}
-		prober.channels = map[string]*grpc.ClientConn{}
 	}
 	probe := prober.probes[source.Target()]
 	if probe == nil {
@@ -93,6 +92,9 @@ func (c *Client) getProbeChannel(address string) (*grpc.ClientConn, error) {
 	}
 	channel, err := c.openChannel(address, grpc.WithIdleTimeout(probeIdleTimeout))
 	if err == nil {
+		if c.lagProber.channels == nil {
+			c.lagProber.channels = map[string]*grpc.ClientConn{}
+		}
 		c.lagProber.channels[address] = channel
 	}
 	return channel, err
