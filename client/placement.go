@@ -109,6 +109,10 @@ func (c *Client) GetSettings(ctx context.Context) (Settings, error) {
 	if err != nil {
 		return Settings{}, err
 	}
+	return convertSettings(response), nil
+}
+
+func convertSettings(response *cutlinev1.GetSettingsResponse) Settings {
 	settings := Settings{IsConfirmed: response.Confirmed, LacksPinSchedules: response.Schedules == nil}
 	for _, message := range response.Rules.GetRules() {
 		settings.Rules = append(settings.Rules, convertRule(message))
@@ -116,5 +120,5 @@ func (c *Client) GetSettings(ctx context.Context) (Settings, error) {
 	for _, message := range response.Schedules.GetSchedules() {
 		settings.PinSchedules = append(settings.PinSchedules, convertSchedule(message))
 	}
-	return settings, nil
+	return settings
 }

@@ -3,10 +3,12 @@ package bulk
 import (
 	"errors"
 	"math"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/client"
 )
 
 func TestRowThatTheClusterRefusesMakesTheRestoreInexact(t *testing.T) {
@@ -25,5 +27,46 @@ func TestRowThatTheClusterRefusesMakesTheRestoreInexact(t *testing.T) {
 		if err := restorer.deviations.buildError(); !errors.Is(err, ErrInexactRestore) {
 			t.Errorf("the error after key %q is %v; expected ErrInexactRestore", row.Key, err)
 		}
+	}
+}
+
+func TestReservedRowIsStoredOrMakesTheRestoreInexact(t *testing.T) {
+	for name, test := range map[string]struct {
+		writeError                  *cutlinev1.Error
+		expectedErr, expectedReport error
+		storedCount, omittedCount   int64
+	}{
+		"accepted": {storedCount: 1},
+		"refused":  {writeError: &cutlinev1.Error{Code: cutlinev1.ErrorCode_ERROR_CODE_INVALID}, expectedReport: ErrInexactRestore, omittedCount: 1},
+		"denied":   {writeError: &cutlinev1.Error{Code: cutlinev1.ErrorCode_ERROR_CODE_PERMISSION_DENIED}, expectedErr: client.ErrPermissionDenied},
+	} {
+		part := backupPart{directory: t.TempDir(), finishedCount: new(atomic.Int64), maxContentBytes: targetFileBytes}
+		key := []byte(cutlinev1.LeaseKeyPrefix + "0000000000000001")
+		part.content = cutlinev1.AppendBatchRow(nil, key, []byte("value"), 5)
+		requireNoError(t, part.finishRow(key))
+		requireNoError(t, part.writeFile())
+		requireNoError(t, writeManifest(part.directory, &Manifest{FormatVersion: backupFormatVersion, Cut: 1, HighestRevision: 5, RowCount: 1, Files: part.files}))
+		backups, err := readChain(part.directory)
+		requireNoError(t, err)
+
+		output := &writer{store: connectScriptedNodes(t, &scriptedNode{writeError: test.writeError}), ctx: t.Context(), finishedCount: new(atomic.Int64)}
+		output.options = []client.WriteOption{client.RestoreRows(), client.AfterRevision(5)}
+		restorer := rowRestorer{output: output, deviations: new(deviationList), startedAt: time.Now()}
+		if err := restorer.restoreRows(backups.newReader(client.Range{})); !errors.Is(err, test.expectedErr) {
+			t.Errorf("%s: the error is %v; expected %v", name, err, test.expectedErr)
+		}
+		if err := restorer.deviations.buildError(); !errors.Is(err, test.expectedReport) {
+			t.Errorf("%s: the report is %v; expected %v", name, err, test.expectedReport)
+		}
+		if stored, omitted := output.finishedCount.Load()-output.skippedCount.Load(), restorer.omittedCount.Load(); stored != test.storedCount || omitted != test.omittedCount {
+			t.Errorf("%s: %d rows are stored and %d omitted; expected %d and %d", name, stored, omitted, test.storedCount, test.omittedCount)
+		}
+	}
+}
+
+func TestInvalidOrdinaryRowIsNotOmittedAsReserved(t *testing.T) {
+	restorer := rowRestorer{deviations: new(deviationList)}
+	if restorer.omitReservedRow(&cutlinev1.Row{Key: []byte("key")}, newInvalidError("the row is invalid")) {
+		t.Error(`the row of key "key" was omitted`)
 	}
 }

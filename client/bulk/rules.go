@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -193,6 +194,25 @@ func (r *settingsRestorer) setMissingRules(ctx context.Context, rules []Rule, li
 		}
 		if err := r.setRuleWithFallback(ctx, rule, listRegions); err != nil {
 			return fmt.Errorf("set the rule of prefix %q: %w", rule.Prefix, err)
+		}
+	}
+	return r.confirmKeyGroups(ctx, rules, existingRules)
+}
+
+// confirmKeyGroups repeats the declarations of backedUp that existing already has, which waits until all cells have adopted
+// them. An interrupted restore may have left one pending, and a split inside a group would then withdraw it.
+func (r *settingsRestorer) confirmKeyGroups(ctx context.Context, backedUp, existing []Rule) error {
+	for _, rule := range existing {
+		isRestored := slices.ContainsFunc(backedUp, func(source Rule) bool {
+			return source.GroupDepth == rule.GroupDepth && bytes.HasPrefix(rule.Prefix, source.Prefix)
+		})
+		if rule.GroupDepth == 0 || !isRestored || !containsPrefix(r.keys, rule.Prefix) {
+			continue
+		}
+		// A caller without the grant has not made the declaration.
+		err := r.setRule(ctx, Rule{Prefix: rule.Prefix, GroupDepth: rule.GroupDepth})
+		if err != nil && !errors.Is(err, client.ErrPermissionDenied) {
+			return fmt.Errorf("confirm the key groups of prefix %q: %w", rule.Prefix, err)
 		}
 	}
 	return nil

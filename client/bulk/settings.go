@@ -41,11 +41,7 @@ type PinSchedule struct {
 
 // fetchSettings returns the current settings of keys. It does not need the root.
 func fetchSettings(ctx context.Context, store *client.Client, keys client.Range) (Settings, error) {
-	listed, err := store.GetSettings(ctx)
-	if err != nil {
-		return Settings{}, err
-	}
-	access, err := store.ListAccess(ctx, "")
+	listed, access, err := store.FetchBackupSettings(ctx)
 	if err != nil {
 		return Settings{}, err
 	}
