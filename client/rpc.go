@@ -361,9 +361,16 @@ func (h streamHandler[Response]) runAttempt(ctx context.Context, state *rpc, cha
 		stopWatchdog = input.startWatchdog(state.timeout+maxResponseMargin, cancel)
 	}
 	// The part of a response that a failure has interrupted counts as a heartbeat, so that time remains for a retry.
-	resumeBy := time.Duration(input.lastDataAt.Load()) + state.timeout
-	if input.receivedBytes.Load() > bytesAtLastResponse && state.heartbeatAttemptCount < maxHeartbeatAttemptCount {
-		isLastHeartbeat, state.expiresAt = true, max(state.expiresAt, resumeBy)
+	// So does the input behind which the response may have waited for most of the timeout.
+	var heartbeatAt time.Duration
+	if queueEnd := input.findQueueEnd(err); queueEnd > state.expiresAt-state.timeout/2 {
+		heartbeatAt = queueEnd
+	}
+	if input.receivedBytes.Load() > bytesAtLastResponse {
+		heartbeatAt = max(heartbeatAt, time.Duration(input.lastDataAt.Load()))
+	}
+	if heartbeatAt != 0 && state.heartbeatAttemptCount < maxHeartbeatAttemptCount {
+		isLastHeartbeat, state.expiresAt = true, max(state.expiresAt, heartbeatAt+state.timeout)
 	}
 	if isLastHeartbeat {
 		state.heartbeatAttemptCount++

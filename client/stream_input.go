@@ -8,8 +8,12 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/metadata"
+	"google.golang.org/grpc/status"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 )
 
 // On a slow link, a response waits in the socket behind the other data of its client, and then shares the link with
@@ -43,6 +47,8 @@ type streamInput struct {
 	connection atomic.Pointer[http2Observer]
 	// receivedBytes and lastDataAt, an elapsed time, describe the DATA frames of the stream.
 	receivedBytes, lastDataAt atomic.Int64
+	// watchdogAt is the elapsed time at which the last watchdog expires.
+	watchdogAt time.Duration
 }
 
 // newStreamInput observes the stream that the caller opens on channel with the ctx of the result. The caller must cancel ctx.
@@ -81,7 +87,7 @@ func (s *streamInput) awaitProbe(ctx context.Context, timeout time.Duration) boo
 			break
 		}
 		if hasEnded == nil {
-			hasEnded = connection.probes.requestProbe(s.channel)
+			hasEnded = connection.probes.requestProbe(s.client, s.channel)
 		}
 		select {
 		case <-hasEnded:
@@ -106,6 +112,7 @@ func (s *streamInput) awaitQueuedResponses(ctx context.Context, timeout time.Dur
 
 // startWatchdog calls handleTimeout after timeout, but not while a response of s is queued or arriving.
 func (s *streamInput) startWatchdog(timeout time.Duration, handleTimeout func()) (stopWatchdog func()) {
+	s.watchdogAt = s.client.getElapsed() + timeout
 	ctx, cancel := context.WithCancel(s.ctx)
 	timer := time.AfterFunc(timeout, func() {
 		if s.awaitQueuedResponses(ctx, timeout, func() bool { return false }); ctx.Err() == nil {
@@ -118,16 +125,29 @@ func (s *streamInput) startWatchdog(timeout time.Duration, handleTimeout func())
 	}
 }
 
+// findQueueEnd returns the last input time of the connection if s may have been queued until its failure err, or 0.
+// A node answers within its timeout, and a health check after the watchdog shows that no response was queued.
+func (s *streamInput) findQueueEnd(err error) time.Duration {
+	connection := s.connection.Load()
+	isTimelyAnswer := cutlinev1.FindError(err) != nil && s.client.getElapsed() < s.watchdogAt
+	if connection == nil || isTimelyAnswer || time.Duration(connection.probes.answeredStartTime.Load()) >= s.watchdogAt {
+		return 0
+	}
+	return s.getLastInputTime()
+}
+
 // probeSequence runs one health check of a connection at a time, for any number of streams.
 type probeSequence struct {
 	mutex     sync.Mutex
 	isRunning bool
 	// nextEnd is nil unless a further check is requested.
 	nextEnd chan struct{}
+	// answeredStartTime is the elapsed time at which the last check began that the node has answered.
+	answeredStartTime atomic.Int64
 }
 
 // requestProbe returns a channel that is closed at the end of a check that starts after the call.
-func (p *probeSequence) requestProbe(channel *grpc.ClientConn) <-chan struct{} {
+func (p *probeSequence) requestProbe(c *Client, channel *grpc.ClientConn) <-chan struct{} {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if p.nextEnd == nil {
@@ -135,12 +155,12 @@ func (p *probeSequence) requestProbe(channel *grpc.ClientConn) <-chan struct{} {
 	}
 	if !p.isRunning {
 		p.isRunning = true
-		go p.runProbes(channel)
+		go p.runProbes(c, channel)
 	}
 	return p.nextEnd
 }
 
-func (p *probeSequence) runProbes(channel *grpc.ClientConn) {
+func (p *probeSequence) runProbes(c *Client, channel *grpc.ClientConn) {
 	for {
 		p.mutex.Lock()
 		hasEnded := p.nextEnd
@@ -150,8 +170,13 @@ func (p *probeSequence) runProbes(channel *grpc.ClientConn) {
 			return
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), maxQueueDelay)
-		// Any status has passed the queue of the connection.
-		_, _ = grpc_health_v1.NewHealthClient(channel).Check(ctx, new(grpc_health_v1.HealthCheckRequest))
+		startTime := c.getElapsed()
+		_, err := grpc_health_v1.NewHealthClient(channel).Check(ctx, new(grpc_health_v1.HealthCheckRequest))
+		// Any status of the node has passed the queue of the connection.
+		code := status.Code(err)
+		if cutlinev1.FindError(err) != nil || code != codes.Unavailable && code != codes.Canceled && code != codes.DeadlineExceeded {
+			p.answeredStartTime.Store(int64(startTime))
+		}
 		cancel()
 		close(hasEnded)
 	}

@@ -28,18 +28,23 @@ func (f *backlogFeed) Watch(stream cutlinev1.Feed_WatchServer) error {
 	return err
 }
 
-// readFirstUpdate watches through the endpoints of slow, whose link carries 128 KiB/s, and of other.
-func readFirstUpdate(t *testing.T, slow, other *backlogFeed) WatchUpdate {
-	slowAddress := startProxy(t, startNode(t, &fakeNode{feed: slow}), func(chunk []byte) {
+// connectSlowAndFastEndpoints returns a client that prefers slow, whose link carries 128 KiB/s.
+func connectSlowAndFastEndpoints(t *testing.T, slow, fast *fakeNode) *Client {
+	slowAddress := startProxy(t, slow, func(chunk []byte) {
 		time.Sleep(time.Duration(len(chunk)) * time.Second / (128 << 10))
 	})
-	c := newTestClient(t, Config{Endpoints: []string{slowAddress, startNode(t, &fakeNode{feed: other}).address}, Timeout: slowLinkTimeout})
+	c := newTestClient(t, Config{Endpoints: []string{slowAddress, fast.address}, Timeout: slowLinkTimeout})
 	waitUntil(t, func() bool {
 		c.mutex.Lock()
 		defer c.unlockAndFlush()
 		c.requestTicks(c.getElapsed())
 		return c.endpoints[0].connection != nil && c.endpoints[0].connection.isReady()
 	})
+	return c
+}
+
+func readFirstUpdate(t *testing.T, slow, other *backlogFeed) WatchUpdate {
+	c := connectSlowAndFastEndpoints(t, startNode(t, &fakeNode{feed: slow}), startNode(t, &fakeNode{feed: other}))
 	for update, err := range c.Watch(limitTime(t, 5*slowLinkTimeout), Range{}, WatchOptions{}) {
 		checkError(t, err, nil)
 		if slow.watchCount.Load() != 1 {
