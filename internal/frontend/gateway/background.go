@@ -49,15 +49,13 @@ func (g *Gateway) getRemoteRoundTrip(node directory.NodeID) time.Duration {
 type pageSource func(request replica.PageRequest, done func(*replica.Page, error))
 
 // readThrottledPage reads a page as background work, unless it is a single key or the first rows of an interactive scan.
-// The page comes from partner, or is for it.
-func (g *Gateway) readThrottledPage(
-	request replica.PageRequest, partner directory.NodeID, readPage pageSource, done func(*replica.Page, error),
-) {
+// Its size does not grow with the round trip: nothing would shrink it on a link that is slower than the rate.
+func (g *Gateway) readThrottledPage(request replica.PageRequest, readPage pageSource, done func(*replica.Page, error)) {
 	if request.IsSingleKey() || request.IsInteractive && !request.DigestOnly && !request.IsContinuation {
 		readPage(request, done)
 		return
 	}
-	request.MaxBytes = g.config.Background.GetPageBytes(g.config.Replicas.GetPageBytes(&request), g.getRemoteRoundTrip(partner))
+	request.MaxBytes = g.config.Background.GetPageBytes(g.config.Replicas.GetPageBytes(&request), 0)
 	estimatedBytes := request.MaxBytes
 	if !request.IsContinuation {
 		estimatedBytes /= firstPageDivisor

@@ -50,9 +50,9 @@ func (r *pageRead) startAttempt() {
 	case 0:
 		r.finishAttempt(nil, peer.ErrNoResponse)
 	case g.self:
-		g.readThrottledPage(r.request, target, readLocalPage, r.finishAttempt)
+		g.readThrottledPage(r.request, readLocalPage, r.finishAttempt)
 	default:
-		g.readThrottledPage(r.request, target, func(request replica.PageRequest, done func(*replica.Page, error)) {
+		g.readThrottledPage(r.request, func(request replica.PageRequest, done func(*replica.Page, error)) {
 			r.readFromPeer(target, request, done)
 		}, r.finishAttempt)
 	}
@@ -93,14 +93,14 @@ func (r *pageRead) finishAttempt(page *replica.Page, err error) {
 	g.config.Loop.PostAfter(delay, r.startAttempt)
 }
 
-func (g *Gateway) servePage(caller directory.NodeID, payload []byte, respond func([]byte, error)) {
+func (g *Gateway) servePage(_ directory.NodeID, payload []byte, respond func([]byte, error)) {
 	request, err := decodePageRequest(payload)
 	if err != nil {
 		respond(nil, err)
 		return
 	}
 	request.Cell = g.routes.Load().findRoute(request.Range.Start).cell.ID
-	g.readThrottledPage(request, caller, g.config.Replicas.ReadPage, func(page *replica.Page, err error) {
+	g.readThrottledPage(request, g.config.Replicas.ReadPage, func(page *replica.Page, err error) {
 		switch {
 		case errors.Is(err, replica.ErrNotApplied):
 			respond(nil, nil)

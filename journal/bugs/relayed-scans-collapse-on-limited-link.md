@@ -1,0 +1,13 @@
+# Relayed scans of another region failed on a limited link
+
+**Found by** independent testing of streams at 1587443.
+
+**Symptom.** At 20 Mbit/s between two regions, 8 relayed scans beside 100 gets per second failed 13 to 16 times in 30 s, and delivered 420 KiB/s of a full link.
+
+**Cause.** [A page had the allowance of the round trip](remote-watch-never-catches-up.md), at a rate that does not depend on the link. A page that timed out was requested again at the same size.
+
+**Fix.** That change is undone for scans. It stays for feeds, which shrink their pages after a failure, and would otherwise never catch up. The same run has no failure, and 2,018 KiB/s.
+
+**Cost.** Beside foreground requests, a relayed scan or an etcd `Range` of another region again gets about 16 KiB per round trip, as in a30d092.
+
+**Test.** `TestRelayedScansCompleteOnNarrowLink`.
