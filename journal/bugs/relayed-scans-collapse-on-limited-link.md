@@ -8,6 +8,9 @@
 
 **Fix.** That change is undone for scans. It stays for feeds, which shrink their pages after a failure, and would otherwise never catch up. The same run has no failure, and 2,018 KiB/s.
 
+**Failed attempt.** A window per remote node, which halved when its pings rose or a page took a second, passed a model of the link. On real processes, 3 scans still failed at 20 Mbit/s
+and 66 at 100 Mbit/s. Why is unknown.
+
 **Cost.** Beside foreground requests, a relayed scan or an etcd `Range` of another region again gets about 16 KiB per round trip, as in a30d092.
 
-**Test.** `TestRelayedScansCompleteOnNarrowLink`.
+**Tests.** `TestRelayedScansCompleteOnNarrowLink` and `TestKnownBugRelayedScanStaysBelowFloorRate`.

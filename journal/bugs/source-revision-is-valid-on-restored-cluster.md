@@ -18,4 +18,4 @@ number. A restore of a prefix sets no bound, because the other keys need their h
 copy of later writes. A restore without the admin grant, before the upgrade, or resumed in a cluster that has keys and no bound, says that it has set none: those keys may have a history
 of their own. A node that is cut off from the root learns of the bound only when it reconnects, and the restore names it. Waiting for it would let one dead node block a restore.
 
-**Tests.** `root.TestRestoreTimeStaysBelowPinsAndNeverFalls`, `tests.TestRestoredClusterRefusesRevisionOfSource`, `tests.TestRestoreNamesWhatItCouldNotSet`, `tests.TestKnownBugRestoredClusterAcceptsLaterRevisionOfSource`.
+**Tests.** `root.TestRestoreTimeStaysBelowPinsAndNeverFalls`, `tests.TestRestoredClusterRefusesRevisionOfSource`, `tests.TestRestoreNamesWhatItCouldNotSet`, `simulation.TestKnownBugIsolatedNodeReadsTimesBeforeRestore`, `tests.TestKnownBugRestoredClusterAcceptsLaterRevisionOfSource`.
