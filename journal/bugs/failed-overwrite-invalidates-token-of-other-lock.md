@@ -11,4 +11,4 @@ earlier lease checks stale, and then frees the key. The other tokens are verifie
 
 **Cost.** After a takeover, the next write with each other token takes two more commits. Taking a first lock whose record has verified a token fences its holder twice.
 
-**Tests.** `TestLossOfLockKeepsOtherTokenValid`, `TestInterruptedOverwriteKeepsAllTokensValid`.
+**Tests.** `TestLossOfLockKeepsOtherTokenValid`, `TestInterruptedOverwriteKeepsAllTokensValid`, `TestTakeoverDiscardsConcurrentVerification`.

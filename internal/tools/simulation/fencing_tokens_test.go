@@ -289,3 +289,26 @@ func TestLeaseVerifiesUnlimitedReleasedLocks(t *testing.T) {
 		s.requireValidFence(heldStore, holder)
 	})
 }
+
+// The takeover of a second lock starts at each step of the first write with its token.
+func TestTakeoverDiscardsConcurrentVerification(t *testing.T) {
+	runSeeds(t, newClockOptions(2), func(s *scenario) {
+		store, remoteStore := s.newLeaseStore(s.ListRegionNodes(0)...), s.newLeaseStore(s.ListRegionNodes(1)...)
+		for round := range 16 {
+			lock := formatLeasedKey(s.cell, fmt.Sprint("second", round))
+			holder, successor := store.requireLease(time.Hour), remoteStore.requireLease(time.Hour)
+			s.requireSuccess(store.acquireToken(formatLeasedKey(s.cell, fmt.Sprint("first", round)), holder))
+			s.requireSuccess(store.acquireToken(lock, holder))
+			write := s.buildTxnOperation((&cutlinev1.PutRequest{Key: []byte(lock + "-result"), FenceLease: holder}).BuildTxn())
+			store.prepareOperation(write)
+			var result *cutlinev1.Result
+			store.startAttempt(write, 1, func(received *cutlinev1.Result) { result = received.Clone() })
+			s.Scheduler.RunFor(time.Duration(round) * 10 * time.Millisecond)
+			revision, err := remoteStore.PutKey(&cutlinev1.PutRequest{Key: []byte(lock), Lease: successor})
+			s.requireSuccess(err)
+			s.WaitUntil(RecoveryTimeout, "the fenced write has ended", func() bool { return result != nil })
+			s.require(result.Error != nil || result.Revision < revision, "the fenced write of round %d follows the takeover", round)
+			s.requireInvalidTokens(store, holder)
+		}
+	})
+}
