@@ -10,7 +10,7 @@ again with a higher cost limit also lost its class.
 
 **Fix.** The cells of a class divide it into disjoint slots, by the order of their creation. A slot never changes, so a leader with an old directory
 cannot overlap with another. A slot is a subset of its class, so nearby cells still differ from native leased puts and during an upgrade. A cell without a
-slot refuses etcd transactions that write. It needs `FeatureLevelExtendedState`.
+slot [borrows one of its leader](split-in-isolated-region-refuses-etcd-transactions.md). It needs `FeatureLevelExtendedState`.
 
 | Rejected | Reason |
 | --- | --- |
@@ -19,8 +19,7 @@ slot refuses etcd transactions that write. It needs `FeatureLevelExtendedState`.
 | Failing each read whose rows tie | kube-apiserver resumes from its own cache, and a list would fail for as long as both objects exist. |
 
 **Cost.** A second has a million revisions for all cells. A cell takes 15,625 such transactions per second instead of 62,500, and later cells
-[fewer](../../docs/etcd.md#distinct-revisions). A burst raises its revisions up to 66 ms and one period above its time. The child of a split refuses them until its leader has the
-directory with the split, and so for the rest of a partition from the root.
+[fewer](../../docs/etcd.md#distinct-revisions). Further ones [wait in a queue](hot-late-cell-fails-etcd-writes.md).
 
 **Test.** `TestRevisionSlotsAreStableAndDisjoint`, `TestEtcdTransactionsOfDistantCellsHaveDistinctRevisions`,
-`TestEtcdTransactionKeepsItsSlotAtRaisedCostLimit`, `TestEtcdTransactionsWaitUntilRootHasRecordedTheirCell`, `TestEtcdLeasedPutsOfDistantCellsShareNoRevision`.
+`TestEtcdTransactionKeepsItsSlotAtRaisedCostLimit`, `TestEtcdLeasedPutsOfDistantCellsShareNoRevision`.

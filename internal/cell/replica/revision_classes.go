@@ -7,22 +7,15 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
-// A burst of transactions with a slot raises the revision of a cell above its time by revisionBurstCount periods of
-// the slot of the cell, within these bounds, plus one period.
-const (
-	revisionBurstCount   = 8
-	minRevisionBurstLead = 4096 * time.Microsecond
-	maxRevisionBurstLead = 16 * minRevisionBurstLead
-)
-
 // revisionAssignment is the zero value for a cell that is not in the directory.
 type revisionAssignment struct {
 	class directory.RevisionClass
 	slot  directory.RevisionSlot
 }
 
-// SetRevisionClasses adopts the classes and the slots of the cells of current.
-func (m *Manager) SetRevisionClasses(current *directory.Directory) {
+// SetRevisionClasses adopts the classes and the slots of the cells of current, and the provisional slots of the node self.
+func (m *Manager) SetRevisionClasses(current *directory.Directory, self directory.NodeID) {
+	m.provisionalSlots.setSlots(current.ListProvisionalSlots(self))
 	assignments := make(map[directory.GroupID]revisionAssignment, len(current.Cells))
 	slots := make([]directory.RevisionSlot, len(current.Cells))
 	if current.FeatureLevel >= directory.FeatureLevelExtendedState {
@@ -65,29 +58,20 @@ func (r *replica) needsRevisionClass(operation *cutlinev1.Operation) bool {
 	return false
 }
 
-// reserveClassRevision returns the slot of operation, which needs a class. It limits those transactions to the rate at
-// which their slots have revisions. Above that rate, revisions would outrun cluster time without bound. The gateway
-// retries the refusal.
-func (r *replica) reserveClassRevision(operation *cutlinev1.Operation) (directory.RevisionSlot, *cutlinev1.Error) {
-	needsOwnSlot := operation.Limit == classMarkerLimit && r.manager.hasFeatureLevel(directory.FeatureLevelExtendedState)
+// selectRevisionSlot returns the slot of operation, which needs a class.
+func (r *replica) selectRevisionSlot(operation *cutlinev1.Operation) (directory.RevisionSlot, *cutlinev1.Error) {
 	assigned := r.getRevisionAssignment()
-	slot := directory.RevisionSlot(assigned.class)
-	if needsOwnSlot {
-		if slot = assigned.slot; slot == 0 {
-			return 0, newUnavailableError("cell %d has no revision slot for etcd transactions in the directory of its leader", r.id)
-		}
+	if operation.Limit != classMarkerLimit || !r.manager.hasFeatureLevel(directory.FeatureLevelExtendedState) {
+		return directory.RevisionSlot(assigned.class), nil
 	}
-	maxLead := min(max(revisionBurstCount*getSlotPeriod(assigned.slot), minRevisionBurstLead), maxRevisionBurstLead)
-	if r.txns.classReservedUntil >= r.config.Clock.GetElapsed()+maxLead {
-		return 0, newUnavailableError("cell %d writes leased keys and etcd transactions at most once per %v", r.id, getSlotPeriod(slot))
+	if assigned.slot != 0 {
+		return assigned.slot, nil
 	}
-	r.chargeSlotRevision(slot)
-	return slot, nil
-}
-
-// chargeSlotRevision accounts for one proposal with slot.
-func (r *replica) chargeSlotRevision(slot directory.RevisionSlot) {
-	r.txns.classReservedUntil = max(r.txns.classReservedUntil, r.config.Clock.GetElapsed()) + getSlotPeriod(slot)
+	clusterTime, _ := r.config.Clock.GetClusterTime()
+	if slot := r.manager.provisionalSlots.reserveSlot(r.id, operation.Deadline, clusterTime); slot != 0 {
+		return slot, nil
+	}
+	return 0, newUnavailableError("cell %d has no revision slot in the directory of its leader, and no provisional slot is free", r.id)
 }
 
 func getSlotPeriod(slot directory.RevisionSlot) time.Duration {

@@ -3,7 +3,6 @@ package replica
 import (
 	"math"
 	"sync"
-	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell"
@@ -85,8 +84,7 @@ func (a *txnAccount) releaseCost(released txnReservation) {
 
 // txnState is the part of a replica that tracks transactions.
 type txnState struct {
-	// classReservedUntil is the elapsed time until which the revisions of the class of the cell are reserved.
-	classReservedUntil time.Duration
+	slotQueue slotQueue
 	// proposed is in the order of the log. A proposal stays in it after its attempt has timed out,
 	// because its entry can still add a result.
 	proposed []*txnProposal
@@ -111,19 +109,13 @@ type txnProposal struct {
 	excess cell.CostExcess
 }
 
-// admitTxn reserves the first cost limit of attempt, or finishes it and returns false.
+// admitTxn reserves the first cost limit of attempt. It returns false if attempt is finished, or waits for its revision slot.
 func (r *replica) admitTxn(attempt *Attempt) bool {
 	if _, isAdmitted := attempt.Done.(*txnProposal); isAdmitted {
 		return true
 	}
 	proposal := &txnProposal{owner: r, attempt: *attempt, proposalCount: 1}
-	if proposal.needsRevisionClass = r.needsRevisionClass(attempt.Operation); proposal.needsRevisionClass {
-		var refusal *cutlinev1.Error
-		if proposal.revisionSlot, refusal = r.reserveClassRevision(attempt.Operation); refusal != nil {
-			attempt.finishWithError(refusal)
-			return false
-		}
-	}
+	proposal.needsRevisionClass = r.needsRevisionClass(attempt.Operation)
 	proposal.reservation.resultBytes = cutlinev1.MaxTxnBytes
 	if r.manager.hasFeatureLevel(directory.FeatureLevelBoundedTxn) {
 		spareBytes := max(0, spareCostBytes-r.manager.proposedCost.Load()) / 16
@@ -131,7 +123,7 @@ func (r *replica) admitTxn(attempt *Attempt) bool {
 		proposal.reservation.resultBytes = proposal.costLimit
 	}
 	*attempt = proposal.getAttempt()
-	return proposal.reserveCost()
+	return proposal.reserveCost() && (!proposal.needsRevisionClass || r.admitToSlot(proposal))
 }
 
 // reserveCost finishes the attempt if it returns false.
@@ -170,7 +162,7 @@ func (p *txnProposal) FinishAttempt(result *cutlinev1.Result) {
 	next := &txnProposal{owner: p.owner, attempt: p.attempt, proposalCount: p.proposalCount + 1}
 	if p.needsRevisionClass {
 		next.needsRevisionClass, next.revisionSlot = true, p.revisionSlot
-		p.owner.chargeSlotRevision(p.revisionSlot)
+		p.owner.reserveSlotRevision(p.revisionSlot) // Later transactions wait instead of this one.
 	}
 	// The margin covers the writes that are applied in between.
 	next.costLimit = p.excess.Cost + p.excess.Cost/8

@@ -69,3 +69,25 @@ func requireDisjointSlots(t *testing.T, cluster *Directory) {
 		}
 	}
 }
+
+func TestProvisionalSlotsAreDisjoint(t *testing.T) {
+	cluster := &Directory{Nodes: make([]Node, 1104)}
+	for index := range cluster.Nodes {
+		cluster.Nodes[index].ID = NodeID(index + 1)
+	}
+	longestPeriod, owners := RevisionSlot(MaxRevisionSlot).GetPeriod(), map[int64]NodeID{}
+	for _, node := range cluster.Nodes {
+		slots := cluster.ListProvisionalSlots(node.ID)
+		if len(slots) == 0 {
+			t.Fatalf("node %d has no slot", node.ID)
+		}
+		for _, slot := range slots {
+			for revision := slot.AlignRevision(0); revision < longestPeriod; revision += slot.GetPeriod() {
+				if slot > MaxRevisionSlot || revision%RevisionClassCount != 0 || owners[revision] != 0 {
+					t.Fatalf("the slot %d of node %d has revision %d, whose owner is node %d", slot, node.ID, revision, owners[revision])
+				}
+				owners[revision] = node.ID
+			}
+		}
+	}
+}

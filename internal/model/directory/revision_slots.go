@@ -1,6 +1,9 @@
 package directory
 
-import "math/bits"
+import (
+	"math/bits"
+	"slices"
+)
 
 // RevisionSlot is a residue class of revisions whose period is a power of two. A value below RevisionClassCount is a
 // whole RevisionClass. Any other is its period plus its residue, and needs FeatureLevelExtendedState.
@@ -13,6 +16,11 @@ type RevisionSlot uint32
 // its residue among cellCount cells. Earlier cells get shorter periods.
 var revisionTiers = [...]struct{ modulus, residue, cellCount int }{
 	{4, 0, 1}, {8, 2, 4}, {8, 6, 16}, {8, 3, 32}, {4, 1, 128}, {8, 7, 1024},
+}
+
+// provisionalTiers divides class 0 in the same way among nodes, by their index in Directory.Nodes. Each has slotCount slots.
+var provisionalTiers = [...]struct{ modulus, residue, nodeCount, slotCount int }{
+	{2, 0, 16, 16}, {4, 1, 64, 8}, {4, 3, 1024, 2},
 }
 
 // MaxRevisionSlot is the highest valid RevisionSlot.
@@ -51,6 +59,23 @@ func (d *Directory) ListRevisionSlots() []RevisionSlot {
 			rank = unrankedCounts[class]
 		}
 		slots[index] = class.findSlot(rank)
+	}
+	return slots
+}
+
+// ListProvisionalSlots returns the slots that node may lend to the cells which it leads and which have none in its
+// directory. No cell and no other node has them, so they need no root. The result is empty beyond the last tier.
+func (d *Directory) ListProvisionalSlots(node NodeID) (slots []RevisionSlot) {
+	index := slices.IndexFunc(d.Nodes, func(listed Node) bool { return listed.ID == node })
+	for _, tier := range provisionalTiers {
+		if index >= 0 && index < tier.nodeCount {
+			period := tier.modulus * tier.nodeCount * tier.slotCount
+			for offset := range tier.slotCount {
+				residue := tier.residue + tier.modulus*(index*tier.slotCount+offset)
+				slots = append(slots, RevisionSlot(RevisionClassCount*(period+residue)))
+			}
+		}
+		index -= tier.nodeCount
 	}
 	return slots
 }

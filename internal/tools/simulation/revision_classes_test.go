@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -96,22 +97,68 @@ func TestEtcdTransactionsOfDistantCellsHaveDistinctRevisions(t *testing.T) {
 	})
 }
 
-func TestEtcdTransactionsWaitUntilRootHasRecordedTheirCell(t *testing.T) {
+// splitInIsolatedRegion creates childCount cells that the root cannot record. It returns a node of their region, and a key of each.
+func (s *scenario) splitInIsolatedRegion(childCount int) (gateway *Node, keys []string) {
+	s.waitForHealth()
+	s.Scheduler.RunFor(3 * time.Second)
+	gateway = s.ListReplicaNodes(s.cell.ID)[0]
+	s.partitionNodes(s.ListRegionNodes(gateway.RegionIndex)...)
+	for index := range childCount {
+		key := formatKey(s.cell, fmt.Sprintf("lock/%02d", index))
+		s.splitAt(key, gateway)
+		s.waitForPut(failoverTimeout, key+"/native", gateway)
+		keys = append(keys, key)
+	}
+	return gateway, keys
+}
+
+func (s *scenario) newEtcdTxns(keys []string) (transactions []*cutlinev1.Operation) {
+	for _, key := range keys {
+		transactions = append(transactions, s.newEtcdTxn(key))
+	}
+	return transactions
+}
+
+func TestEtcdTransactionsOfUnrecordedCellsHaveDistinctRevisions(t *testing.T) {
 	runScenario(t, scenarioOptions{Config: Config{RegionCount: 3}}, func(s *scenario) {
-		s.waitForHealth()
-		s.Scheduler.RunFor(3 * time.Second)
-		gateway := s.ListReplicaNodes(s.cell.ID)[0]
-		s.partitionNodes(s.ListRegionNodes(gateway.RegionIndex)...)
-		keys := []string{formatKey(s.cell, "lock/1"), formatKey(s.cell, "lock/2")}
-		for _, key := range keys {
-			s.splitAt(key, gateway)
-			s.waitForPut(failoverTimeout, key+"/native", gateway)
-		}
-		failureCount := s.requireDistinctRevisions(gateway, []*cutlinev1.Operation{s.newEtcdTxn(keys[0]), s.newEtcdTxn(keys[1])})
-		s.require(failureCount == len(keys), "%d transactions of unrecorded cells have failed", failureCount)
+		gateway, keys := s.splitInIsolatedRegion(4)
+		keys = slices.Repeat(append(keys, formatKey(s.cell, "a")), 10)
+		failureCount := s.requireDistinctRevisions(gateway, s.newEtcdTxns(keys))
+		s.require(failureCount == 0, "%d transactions of unrecorded cells have failed", failureCount)
 		s.Network.Heal()
 		s.waitForHealth()
-		failureCount = s.requireDistinctRevisions(gateway, []*cutlinev1.Operation{s.newEtcdTxn(keys[0]), s.newEtcdTxn(keys[1])})
+		failureCount = s.requireDistinctRevisions(gateway, s.newEtcdTxns(keys))
+		s.require(failureCount == 0, "%d transactions have failed after the partition", failureCount)
+	})
+}
+
+// A provisional slot has the period of a late cell, 8,192 µs.
+func TestEtcdTransactionsWaitInTurnForTheirSlot(t *testing.T) {
+	runScenario(t, scenarioOptions{Config: Config{RegionCount: 3}}, func(s *scenario) {
+		const transactionCount, maxLead, maxDuration = 100, 10 * time.Millisecond, time.Second
+		gateway, keys := s.splitInIsolatedRegion(1)
+		resultCount, startTime := 0, s.GetTrueTime()
+		gateway.running.Gateway.Execute(s.newEtcdTxns(slices.Repeat(keys, transactionCount)), func(result *cutlinev1.Result) {
+			resultCount++
+			lead := time.Duration(result.Revision-gateway.running.Gateway.GetClusterTime()) * time.Microsecond
+			if duration := time.Duration(s.GetTrueTime()-startTime) * time.Microsecond; result.Error != nil || lead > maxLead || duration > maxDuration {
+				t.Errorf("a transaction ended after %v with the lead %v and the error %v", duration, lead, result.Error)
+			}
+		})
+		s.WaitUntil(2*cutlinev1.DefaultTimeout, "all transactions have ended", func() bool { return resultCount == transactionCount })
+		s.Network.Heal()
+	})
+}
+
+// Three nodes have 48 provisional slots, and a cell holds one until the deadline of its transaction.
+func TestKnownBugUnrecordedCellsExhaustProvisionalSlots(t *testing.T) {
+	runScenario(t, scenarioOptions{Config: Config{RegionCount: 3}}, func(s *scenario) {
+		gateway, keys := s.splitInIsolatedRegion(49)
+		failureCount := s.requireDistinctRevisions(gateway, s.newEtcdTxns(keys))
+		s.require(failureCount > 0, "all %d transactions have succeeded, so the bug is fixed", len(keys))
+		s.Network.Heal()
+		s.waitForHealth()
+		failureCount = s.requireDistinctRevisions(gateway, s.newEtcdTxns(keys))
 		s.require(failureCount == 0, "%d transactions have failed after the partition", failureCount)
 	})
 }
