@@ -38,7 +38,7 @@ func (*startingBackend) OpenWatchSession(context.Context) (*feed.Session, <-chan
 }
 
 func TestFirstCallWaitsForMeasurementOfClocks(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runBeforeAndAfterUpgrade(t, func(t *testing.T, newService serviceFactory) {
 		backend := &startingBackend{newFakeBackend(map[string]time.Duration{"ahead": time.Second}), time.Now().Add(time.Second / 4)}
 		backend.measuredOffset = time.Second
 		acknowledged := backend.commitEntry("ahead", 0)
@@ -80,7 +80,7 @@ func TestHeadersFollowSurveyInsteadOfEstimate(t *testing.T) {
 }
 
 func TestLargeClockOffsetRefusesWritesButNotLeaseCalls(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runBeforeAndAfterUpgrade(t, func(t *testing.T, newService serviceFactory) {
 		backend := newFakeBackend(nil)
 		backend.measuredOffset = time.Minute
 		service, startTime := newService(backend), time.Now()
@@ -108,11 +108,32 @@ func (b *resumingBackend) GetTimeBounds() (gateway.TimeBounds, error) {
 }
 
 func TestCommittedPutWaitsForCorrectionOfClock(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runBeforeAndAfterUpgrade(t, func(t *testing.T, newService serviceFactory) {
 		backend := &resumingBackend{newFakeBackend(nil), time.Now(), time.Now().Add(time.Second / 2)}
 		_, err := newService(backend).Put(t.Context(), &pb.PutRequest{Key: []byte("key")})
 		if delay := time.Since(backend.correctedAt); err != nil || delay < 0 || delay > time.Second/4 {
 			t.Errorf("the put ended %v after the correction, with the error %v", delay, err)
+		}
+	})
+}
+
+// partialSurveyBackend has a correct estimate, and the bounds of its resumingBackend in surveys.
+type partialSurveyBackend struct{ *resumingBackend }
+
+func (b partialSurveyBackend) GetTimeBounds() (gateway.TimeBounds, error) {
+	return b.fakeBackend.GetTimeBounds()
+}
+
+func (b partialSurveyBackend) SurveyTimeBounds(context.Context) (gateway.TimeBounds, error) {
+	return b.resumingBackend.GetTimeBounds()
+}
+
+func TestPutRepeatsPartialSurveyBeforeItsCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		backend := partialSurveyBackend{&resumingBackend{newFakeBackend(nil), time.Time{}, time.Now().Add(time.Second / 2)}}
+		response, err := newService(backend).Put(t.Context(), &pb.PutRequest{Key: []byte("key")})
+		if revision := response.GetHeader().GetRevision(); revision < backend.correctedAt.UnixMicro() {
+			t.Errorf("the put has revision %d and the error %v; the correction was at %d", revision, err, backend.correctedAt.UnixMicro())
 		}
 	})
 }
@@ -163,7 +184,7 @@ func (s *recordingWatchServer) Send(response *pb.WatchResponse) error {
 }
 
 func TestTransientClockErrorCancelsNoWatch(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runBeforeAndAfterUpgrade(t, func(t *testing.T, newService serviceFactory) {
 		server := &recordingWatchServer{fakeWatchServer: fakeWatchServer{ctx: t.Context()}}
 		backend := &invalidatedBackend{newFakeBackend(nil), time.Now().Add(time.Second / 2)}
 		stream := &watchStream{service: newService(backend), stream: server}

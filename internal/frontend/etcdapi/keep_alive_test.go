@@ -5,7 +5,6 @@ import (
 	"io"
 	"slices"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	pb "go.etcd.io/etcd/api/v3/etcdserverpb"
@@ -82,7 +81,7 @@ func TestKeepAliveAnswersEachCellIndependently(t *testing.T) {
 		"slow":        {[]int64{slowLease, slowLease, slowLease}, []int64{slowLease, slowLease, slowLease}, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) {
+			runBeforeAndAfterUpgrade(t, func(t *testing.T, newService serviceFactory) {
 				service := newService(leaseCellBackend{newFakeBackend(nil)})
 				service.leases = fakeLeases{}
 				stream := &fakeKeepAliveStream{ctx: t.Context(), requestedIDs: test.requestedIDs}

@@ -44,47 +44,51 @@ func (b *tiedBackend) ReadPages(
 }
 
 func TestSessionWithTiedCreateRevisionIsNotTheHolder(t *testing.T) {
-	newRead := func(read *pb.RangeRequest) *pb.RequestOp {
-		return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: read}}
-	}
-	key := []byte("q/2")
-	readHolder := newRead(&pb.RangeRequest{
-		Key: []byte(
-			"q/",
-		),
-		RangeEnd:   []byte("q0"),
-		SortTarget: pb.RangeRequest_CREATE,
-		SortOrder:  pb.RangeRequest_ASCEND,
-		Limit:      1,
+	runBeforeAndAfterUpgrade(t, func(t *testing.T, newService serviceFactory) {
+		newRead := func(read *pb.RangeRequest) *pb.RequestOp {
+			return &pb.RequestOp{Request: &pb.RequestOp_RequestRange{RequestRange: read}}
+		}
+		key := []byte("q/2")
+		readHolder := newRead(&pb.RangeRequest{
+			Key: []byte(
+				"q/",
+			),
+			RangeEnd:   []byte("q0"),
+			SortTarget: pb.RangeRequest_CREATE,
+			SortOrder:  pb.RangeRequest_ASCEND,
+			Limit:      1,
+		})
+		put := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Lease: 2}}}
+		service := newService(&tiedBackend{fakeBackend: newFakeBackend(map[string]time.Duration{})})
+		response, err := service.Txn(t.Context(), &pb.TxnRequest{
+			Compare: []*pb.Compare{{Key: key, Target: pb.Compare_CREATE}},
+			Success: []*pb.RequestOp{put, readHolder},
+			Failure: []*pb.RequestOp{newRead(&pb.RangeRequest{Key: key}), readHolder},
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		// A mutex considers itself the holder if these revisions are equal.
+		if holder := response.Responses[1].GetResponseRange().Kvs[0]; holder.CreateRevision >= response.Header.Revision {
+			t.Fatalf("the holder is %v, and the session has revision %d", holder, response.Header.Revision)
+		}
 	})
-	put := &pb.RequestOp{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Lease: 2}}}
-	service := newService(&tiedBackend{fakeBackend: newFakeBackend(map[string]time.Duration{})})
-	response, err := service.Txn(t.Context(), &pb.TxnRequest{
-		Compare: []*pb.Compare{{Key: key, Target: pb.Compare_CREATE}},
-		Success: []*pb.RequestOp{put, readHolder},
-		Failure: []*pb.RequestOp{newRead(&pb.RangeRequest{Key: key}), readHolder},
-	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	// A mutex considers itself the holder if these revisions are equal.
-	if holder := response.Responses[1].GetResponseRange().Kvs[0]; holder.CreateRevision >= response.Header.Revision {
-		t.Fatalf("the holder is %v, and the session has revision %d", holder, response.Header.Revision)
-	}
 }
 
 func TestWriterOfRWMutexLeavesTiedRevision(t *testing.T) {
-	backend := &tiedBackend{fakeBackend: newFakeBackend(map[string]time.Duration{})}
-	key := []byte("q/write/1799416365145999000")
-	response, err := newService(backend).Txn(t.Context(), &pb.TxnRequest{
-		Compare: []*pb.Compare{{Key: key, Target: pb.Compare_VERSION}},
-		Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Lease: 2}}}},
+	runBeforeAndAfterUpgrade(t, func(t *testing.T, newService serviceFactory) {
+		backend := &tiedBackend{fakeBackend: newFakeBackend(map[string]time.Duration{})}
+		key := []byte("q/write/1799416365145999000")
+		response, err := newService(backend).Txn(t.Context(), &pb.TxnRequest{
+			Compare: []*pb.Compare{{Key: key, Target: pb.Compare_VERSION}},
+			Success: []*pb.RequestOp{{Request: &pb.RequestOp_RequestPut{RequestPut: &pb.PutRequest{Key: key, Lease: 2}}}},
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		// The writer waits only for keys below its revision.
+		if other := backend.rows[0]; !response.Succeeded || other.CreateRevision >= response.Header.Revision {
+			t.Fatalf("the other key is %v, and the writer got the response %v", other, response)
+		}
 	})
-	if err != nil {
-		t.Fatal(err)
-	}
-	// The writer waits only for keys below its revision.
-	if other := backend.rows[0]; !response.Succeeded || other.CreateRevision >= response.Header.Revision {
-		t.Fatalf("the other key is %v, and the writer got the response %v", other, response)
-	}
 }

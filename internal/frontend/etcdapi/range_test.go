@@ -37,27 +37,29 @@ func (largeRangeBackend) ReadPages(
 }
 
 func TestOversizedPageEndsEarlyWithMore(t *testing.T) {
-	service := newService(largeRangeBackend{newFakeBackend(nil)})
-	request := &pb.RangeRequest{Key: []byte("k/"), RangeEnd: []byte("k0"), Revision: 1}
-	if _, err := service.Range(t.Context(), request); status.Code(err) != codes.ResourceExhausted {
-		t.Errorf("the range without a limit ended with %v", err)
-	}
-	request.Limit = 10_000
-	rowCount := 0
-	for hasMore := true; hasMore; {
-		page, err := service.Range(t.Context(), request)
-		if err != nil || page.Count != int64(largeRowCount-rowCount) {
-			t.Fatalf("the page after %d rows has the count %d and the error %v", rowCount, page.GetCount(), err)
+	runBeforeAndAfterUpgrade(t, func(t *testing.T, newService serviceFactory) {
+		service := newService(largeRangeBackend{newFakeBackend(nil)})
+		request := &pb.RangeRequest{Key: []byte("k/"), RangeEnd: []byte("k0"), Revision: 1}
+		if _, err := service.Range(t.Context(), request); status.Code(err) != codes.ResourceExhausted {
+			t.Errorf("the range without a limit ended with %v", err)
 		}
-		for _, row := range page.Kvs {
-			if expected := formatLargeRowKey(rowCount); string(row.Key) != string(expected) {
-				t.Fatalf("row %d has the key %q", rowCount, row.Key)
+		request.Limit = 10_000
+		rowCount := 0
+		for hasMore := true; hasMore; {
+			page, err := service.Range(t.Context(), request)
+			if err != nil || page.Count != int64(largeRowCount-rowCount) {
+				t.Fatalf("the page after %d rows has the count %d and the error %v", rowCount, page.GetCount(), err)
 			}
-			rowCount++
+			for _, row := range page.Kvs {
+				if expected := formatLargeRowKey(rowCount); string(row.Key) != string(expected) {
+					t.Fatalf("row %d has the key %q", rowCount, row.Key)
+				}
+				rowCount++
+			}
+			request.Key, hasMore = append(formatLargeRowKey(rowCount-1), 0), page.More
 		}
-		request.Key, hasMore = append(formatLargeRowKey(rowCount-1), 0), page.More
-	}
-	if heldBytes := service.heldBytes.Load(); rowCount != largeRowCount || heldBytes != 0 {
-		t.Errorf("the pages have %d of %d rows, and leave heldBytes at %d", rowCount, largeRowCount, heldBytes)
-	}
+		if heldBytes := service.heldBytes.Load(); rowCount != largeRowCount || heldBytes != 0 {
+			t.Errorf("the pages have %d of %d rows, and leave heldBytes at %d", rowCount, largeRowCount, heldBytes)
+		}
+	})
 }

@@ -58,6 +58,25 @@ func (*fakeBackend) SurveyTimeBounds(context.Context) (gateway.TimeBounds, error
 	return gateway.TimeBounds{}, errors.ErrUnsupported
 }
 
+// upgradedBackend has surveys, which agree with the estimate of its Backend.
+type upgradedBackend struct{ Backend }
+
+func (b upgradedBackend) SurveyTimeBounds(context.Context) (gateway.TimeBounds, error) {
+	return b.GetTimeBounds()
+}
+
+type serviceFactory func(Backend) *Service
+
+// runBeforeAndAfterUpgrade runs test on a fake clock, without and with surveys.
+func runBeforeAndAfterUpgrade(t *testing.T, test func(*testing.T, serviceFactory)) {
+	for name, factory := range map[string]serviceFactory{
+		"estimate": newService,
+		"survey":   func(backend Backend) *Service { return newService(upgradedBackend{backend}) },
+	} {
+		t.Run(name, func(t *testing.T) { synctest.Test(t, func(t *testing.T) { test(t, factory) }) })
+	}
+}
+
 // commitEntry returns the revision of a new entry in the cell of key.
 func (b *fakeBackend) commitEntry(key string, afterRevision int64) int64 {
 	entryTime := time.Now().Add(b.clockOffsets[key]).UnixMicro()
@@ -86,7 +105,7 @@ func (b *fakeBackend) Execute(_ context.Context, operation *cutlinev1.Operation)
 }
 
 func TestHeadersAreOrderedWithNativeWritesDespiteClockOffsets(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runBeforeAndAfterUpgrade(t, func(t *testing.T, newService serviceFactory) {
 		const offset = 90 * time.Millisecond
 		backend := newFakeBackend(map[string]time.Duration{"ahead": offset, "behind": -offset})
 		backend.measuredOffset = offset
@@ -126,7 +145,7 @@ func readConcurrently(t *testing.T, service *Service, keys []string) {
 }
 
 func TestConcurrentReadsShareAdvanceEntries(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runBeforeAndAfterUpgrade(t, func(t *testing.T, newService serviceFactory) {
 		backend := newFakeBackend(nil)
 		service := newService(backend)
 		readConcurrently(t, service, slices.Repeat([]string{"key"}, 1000))
@@ -139,13 +158,13 @@ func TestConcurrentReadsShareAdvanceEntries(t *testing.T) {
 }
 
 func TestReadAdvancesItsOwnCellAfterUnknownSplit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runBeforeAndAfterUpgrade(t, func(t *testing.T, newService serviceFactory) {
 		readConcurrently(t, newService(newFakeBackend(nil)), []string{"a", "b", "c", "d", "e"})
 	})
 }
 
 func TestErrorsStateWhetherCallHadEffect(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
+	runBeforeAndAfterUpgrade(t, func(t *testing.T, newService serviceFactory) {
 		backend := newFakeBackend(map[string]time.Duration{"key": time.Hour})
 		service := newService(backend)
 		get := &pb.RangeRequest{Key: []byte("key")}
