@@ -106,7 +106,7 @@ func New(config Config, initial *directory.Directory) *Gateway {
 	config.Endpoint.Serve(peer.MethodStatus, g.serveStatus)
 	config.Endpoint.Serve(peer.MethodRoute, g.serveRoute)
 	config.Endpoint.Serve(peer.MethodSplit, g.serveSplit)
-	config.Endpoint.ServeClockSurveys(config.Replicas.GetHighestRevision)
+	config.Endpoint.ServeClockSurveys(config.Replicas.GetHighestRevision, config.Replicas.ListPossibleLeaders)
 	g.watchPairedNodes()
 	executor.RepeatAligned(config.Loop, config.Clock, pairedWatchInterval, 0, g.watchPairedNodes)
 	return g

@@ -23,6 +23,8 @@ const (
 	clockSlewDivisor = 10
 	// maxClockReadDuration bounds the time between the readings of elapsed time and cluster time.
 	maxClockReadDuration = 20 * time.Microsecond
+	// minDriftCorrection exceeds the error of those readings, which must not accumulate.
+	minDriftCorrection = time.Millisecond
 )
 
 // ClockSpread is how far the cluster times of the peers are from that of this node.
@@ -72,6 +74,10 @@ func (b clockBounds) isValidAt(now time.Duration) bool {
 func (b clockBounds) widenUntil(now time.Duration) clockBounds {
 	drift := (now - b.measuredAt).Microseconds() / clockDriftDivisor
 	return clockBounds{lower: b.lower - drift, upper: b.upper + drift, measuredAt: now}
+}
+
+func (b *clockBounds) subtractOffset(offset int64) {
+	b.lower, b.upper = b.lower-offset, b.upper-offset
 }
 
 // addPong narrows the bounds. If pong contradicts them, the peer has adjusted its clock, and the
@@ -124,6 +130,8 @@ type clockSpreadState struct {
 	lastAgreedAt time.Duration
 	// agreesWithMajority is the last result of agreesWithMostRegions. It belongs to Config.Loop.
 	agreesWithMajority bool
+	// highestOwnOffset is the highest ownOffset since compensateOwnDrift last shifted the bounds. It belongs to Config.Loop.
+	highestOwnOffset int64
 }
 
 // includeOffsets widens s to lead and lag, which are in microseconds.
@@ -178,6 +186,7 @@ func (e *Endpoint) updateClockSpread(peers []*peerState) {
 		return
 	}
 	ownOffset := clusterTime - now.Microseconds()
+	e.compensateOwnDrift(peers, now, ownOffset)
 	var spread, full, possible ClockSpread
 	isMeasuringAll := e.clockSpread.isMeasuringAll.Load()
 	agreesWithMajority := e.agreesWithMostRegions(peers, now, ownOffset)
@@ -220,6 +229,29 @@ func (e *Endpoint) updateClockSpread(peers []*peerState) {
 		next := &nodes[(e.tickCount+uint64(e.config.Self))%uint64(len(nodes))]
 		if !next.Retired && next.ID != e.config.Self {
 			e.sendPing(e.getPeer(next.ID), now)
+		}
+	}
+}
+
+// compensateOwnDrift lowers the bounds of silent peers by each amount by which the regional peers of this node have
+// slowed its cluster time. Its elapsed time has then run too fast, which would otherwise appear as their growing lead.
+// A peer that was measured recently is exempt, because its bounds may already contain the error.
+func (e *Endpoint) compensateOwnDrift(peers []*peerState, now time.Duration, ownOffset int64) {
+	state := &e.clockSpread
+	correction := state.highestOwnOffset - ownOffset
+	if correction < minDriftCorrection.Microseconds() {
+		state.highestOwnOffset = max(state.highestOwnOffset, ownOffset)
+		return
+	}
+	state.highestOwnOffset = ownOffset
+	if e.config.Clock.IsRegionSlewing() {
+		// The region corrects a lead that it may have had at the measurements.
+		return
+	}
+	for _, silent := range peers {
+		if measured := &silent.clockBounds; measured.measuredAt != 0 && now-measured.measuredAt > remoteSilenceTimeout {
+			measured.subtractOffset(correction)
+			measured.recent.subtractOffset(correction)
 		}
 	}
 }

@@ -11,7 +11,7 @@ import (
 
 // Bounds from earlier pongs miss each later step, slew or suspend of a clock, and each cell whose revision leads
 // its clock. A survey instead asks all nodes for their time and their highest revision. Only a node that does not
-// answer is estimated (journal/bugs/etcd-header-omits-write-to-other-cell.md).
+// answer, or that is slow and leads no cell, is estimated (journal/bugs/etcd-header-omits-write-to-other-cell.md).
 
 const (
 	// The interval between two surveys is at least surveyIntervalPerNode for each node. It is also at least 1 part in
@@ -19,6 +19,8 @@ const (
 	surveyIntervalPerNode    = 100 * time.Microsecond
 	surveyOverlapCount       = 8
 	maxSurveyOverlapInterval = 25 * time.Millisecond
+	// slowSurveyMargin exceeds the jitter of round trips to one region.
+	slowSurveyMargin = 50 * time.Millisecond
 )
 
 // ClockSurvey bounds the revisions of all cells.
@@ -33,7 +35,8 @@ type ClockSurvey struct {
 }
 
 type clockSurveyState struct {
-	getHighestRevision func() int64
+	getHighestRevision  func() int64
+	listPossibleLeaders func() []directory.NodeID
 
 	mutex sync.Mutex
 	// waiters receive the result of the next survey, which starts at or after the elapsed time nextStartAt.
@@ -47,9 +50,9 @@ type clockSurveyState struct {
 }
 
 // ServeClockSurveys must precede Start. getHighestRevision is safe for concurrent use, and covers each write that
-// a replica of this node has applied or acknowledged.
-func (e *Endpoint) ServeClockSurveys(getHighestRevision func() int64) {
-	e.clockSurvey.getHighestRevision = getHighestRevision
+// a replica of this node has applied or acknowledged. So is listPossibleLeaders, which covers the cells of those replicas.
+func (e *Endpoint) ServeClockSurveys(getHighestRevision func() int64, listPossibleLeaders func() []directory.NodeID) {
+	e.clockSurvey.getHighestRevision, e.clockSurvey.listPossibleLeaders = getHighestRevision, listPossibleLeaders
 	e.Serve(MethodSurveyClock, func(_ directory.NodeID, _ []byte, respond func([]byte, error)) {
 		respond(e.encodeSurveyResponse(), nil)
 	})
@@ -61,7 +64,24 @@ func (e *Endpoint) encodeSurveyResponse() []byte {
 	if !isValid {
 		clusterTime = 0
 	}
-	return codec.AppendInt(codec.AppendInt(nil, clusterTime), e.clockSurvey.getHighestRevision())
+	// A former leader has stored its last revision before it steps down, so the leaders are read first.
+	leaders := e.clockSurvey.listPossibleLeaders()
+	response := codec.AppendInt(codec.AppendInt(nil, clusterTime), e.clockSurvey.getHighestRevision())
+	response = codec.AppendUint(response, uint64(len(leaders)))
+	for _, leader := range leaders {
+		response = codec.AppendUint(response, uint64(leader))
+	}
+	return response
+}
+
+// readPossibleLeaders returns the result of listPossibleLeaders in response.
+func readPossibleLeaders(response []byte) (leaders []directory.NodeID) {
+	reader := codec.NewReader(response)
+	_, _ = reader.ReadInt(), reader.ReadInt()
+	for count := reader.ReadUint(); count > 0 && reader.Err() == nil; count-- {
+		leaders = append(leaders, directory.NodeID(reader.ReadUint()))
+	}
+	return leaders
 }
 
 // CanSurveyClocks reports whether every node serves MethodSurveyClock.
@@ -98,20 +118,72 @@ func (e *Endpoint) startClockSurvey() {
 	state.waiters, state.nextStartAt = nil, startedAt+max(time.Duration(len(nodes))*surveyIntervalPerNode, overlapInterval)
 	state.mutex.Unlock()
 
-	ownResponse := e.encodeSurveyResponse()
-	finishSurvey := func(responses map[directory.NodeID][]byte) {
-		responses[e.config.Self] = ownResponse
-		state.lastDuration = e.config.Clock.GetElapsed() - startedAt
+	responses := map[directory.NodeID][]byte{e.config.Self: e.encodeSurveyResponse()}
+	pendingSlowNodes, pendingCount, isFinished := e.findSlowNodes(cluster), len(nodes), false
+	finishIfComplete := func() {
+		if pendingCount > len(pendingSlowNodes) || pendingCount > 0 && mayHaveUnreportedWrites(cluster, responses, pendingSlowNodes) {
+			return
+		}
+		isFinished, state.lastDuration = true, e.config.Clock.GetElapsed()-startedAt
 		survey := e.evaluateSurvey(cluster, responses, startedAt)
 		for _, done := range waiters {
 			done(survey)
 		}
 	}
-	if len(nodes) == 0 {
-		finishSurvey(map[directory.NodeID][]byte{})
-		return
+	for _, node := range nodes {
+		e.Call(node, MethodSurveyClock, nil, remoteSilenceTimeout, func(response []byte, err error) {
+			e.config.Loop.Post(func() {
+				if isFinished {
+					return
+				}
+				if err == nil {
+					responses[node] = response
+				}
+				pendingCount--
+				delete(pendingSlowNodes, node)
+				finishIfComplete()
+			})
+		})
 	}
-	e.CallAll(nodes, MethodSurveyClock, nil, remoteSilenceTimeout, e.config.Loop, finishSurvey)
+	finishIfComplete()
+}
+
+// findSlowNodes returns the other nodes whose last round trip exceeds the median of their region by slowSurveyMargin.
+func (e *Endpoint) findSlowNodes(cluster *directory.Directory) map[directory.NodeID]bool {
+	roundTrips, regionRoundTrips := map[*directory.Node]time.Duration{}, map[string][]time.Duration{}
+	for index := range cluster.Nodes {
+		if node := &cluster.Nodes[index]; !node.Retired && node.ID != e.config.Self {
+			if roundTrip := e.GetRoundTrip(node.ID); roundTrip > 0 {
+				roundTrips[node], regionRoundTrips[node.Region] = roundTrip, append(regionRoundTrips[node.Region], roundTrip)
+			}
+		}
+	}
+	for _, samples := range regionRoundTrips {
+		slices.Sort(samples)
+	}
+	slowNodes := map[directory.NodeID]bool{}
+	for node, roundTrip := range roundTrips {
+		if samples := regionRoundTrips[node.Region]; roundTrip > samples[(len(samples)-1)/2]+slowSurveyMargin {
+			slowNodes[node.ID] = true
+		}
+	}
+	return slowNodes
+}
+
+// mayHaveUnreportedWrites reports whether one of pendingNodes may lead a cell. It does not if a quorum of each of its
+// cells follows other nodes in responses.
+func mayHaveUnreportedWrites(cluster *directory.Directory, responses map[directory.NodeID][]byte, pendingNodes map[directory.NodeID]bool) bool {
+	for _, response := range responses {
+		if slices.ContainsFunc(readPossibleLeaders(response), func(leader directory.NodeID) bool { return pendingNodes[leader] }) {
+			return true
+		}
+	}
+	for node := range findUnconfirmedVoters(cluster, responses) {
+		if pendingNodes[node] {
+			return true
+		}
+	}
+	return false
 }
 
 // evaluateSurvey combines responses with the estimated clocks of the other nodes of cluster.
@@ -194,6 +266,10 @@ func (e *Endpoint) includeSilentClocks(
 			bounds = measured.recent
 		}
 		possibleLead, possibleLag := bounds.getPossibleOffsets(widenedUntil, ownOffset)
+		if !isUnconfirmed[node] && bounds.upper-bounds.lower > maxRemoteRoundTrip.Microseconds() {
+			// A node that has only been measured over so slow a link would fail all calls. It counts with its proven offsets.
+			possibleLead, possibleLag = 0, 0
+		}
 		survey.Earliest = min(survey.Earliest, clusterTime-max(lag, possibleLag))
 		survey.Latest = max(survey.Latest, ownOffset+startedAt.Microseconds()+max(lead, possibleLead))
 	}

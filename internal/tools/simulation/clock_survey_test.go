@@ -122,6 +122,11 @@ func TestWrongClockOfOneNodeFailsNoSurvey(t *testing.T) {
 			s.Scheduler.RunFor(time.Second) // The last regional readings expire.
 			s.suspendNode(faulty, offset)
 		},
+		"suspend with fresh regional readings": func(s *scenario, faulty *Node, peers []*Node) {
+			s.blockLinks([]*Node{faulty}, peers)
+			s.blockLinks(peers, []*Node{faulty})
+			s.suspendNode(faulty, offset)
+		},
 		"suspend on slow links": func(s *scenario, faulty *Node, peers []*Node) {
 			for _, other := range excludeNodes(s.Nodes, append(peers, faulty)...)[3:] {
 				s.blockLinks([]*Node{faulty}, []*Node{other})
@@ -157,4 +162,112 @@ func TestWrongClockOfOneNodeFailsNoSurvey(t *testing.T) {
 			})
 		})
 	}
+}
+
+// delayMessages adds delay to all that slow sends.
+func (s *scenario) delayMessages(slow *Node, delay time.Duration) {
+	for _, other := range excludeNodes(s.Nodes, slow) {
+		link := s.Network.GetLink(slow.Machine, other.Machine)
+		link.Latency += delay
+		s.Network.SetLink(slow.Machine, other.Machine, link)
+	}
+}
+
+func TestSurveyDoesNotWaitForSlowFollower(t *testing.T) {
+	for _, delay := range []time.Duration{400 * time.Millisecond, 1500 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			runScenario(t, newClockOptions(3), func(s *scenario) {
+				s.measureAllClocks()
+				leader, followers := s.getRoles(s.cell.ID)
+				observer := s.selectRemoteObserver()
+				s.delayMessages(followers[0], delay)
+				s.Scheduler.RunFor(10 * time.Second)
+				s.requireOrderedSurvey(observer, leader)
+				startTime := s.GetTrueTime()
+				s.surveyTimeBounds(observer)
+				duration := time.Duration(s.GetTrueTime()-startTime) * time.Microsecond
+				s.require(duration < 300*time.Millisecond, "a survey took %v", duration)
+				s.delayMessages(followers[0], -delay)
+			})
+		})
+	}
+}
+
+func TestNodeThatWasNeverFastFailsNoSurvey(t *testing.T) {
+	runScenario(t, newClockOptions(3), func(s *scenario) {
+		const delay = 3500 * time.Millisecond
+		s.waitForHealth()
+		leader, followers := s.getRoles(s.cell.ID)
+		observer := s.selectRemoteObserver()
+		s.delayMessages(followers[0], delay)
+		observer.Kill()
+		observer.Start()
+		s.Scheduler.RunFor(10 * time.Second)
+		s.surveyTimeBounds(observer)
+		s.Scheduler.RunFor(10 * time.Second)
+		s.requireOrderedSurvey(observer, leader)
+		s.delayMessages(followers[0], -delay)
+	})
+}
+
+func TestSurveyWaitsForSlowLeader(t *testing.T) {
+	runScenario(t, newClockOptions(3), func(s *scenario) {
+		const delay = 100 * time.Millisecond
+		s.measureAllClocks()
+		leader, _ := s.getRoles(s.cell.ID)
+		observer := s.selectRemoteObserver()
+		s.delayMessages(leader, delay)
+		for range 8 {
+			s.surveyTimeBounds(observer)
+		}
+		startTime := s.GetTrueTime()
+		s.surveyTimeBounds(observer)
+		duration := time.Duration(s.GetTrueTime()-startTime) * time.Microsecond
+		roundTrip := s.Network.GetLink(observer.Machine, leader.Machine).Latency + s.Network.GetLink(leader.Machine, observer.Machine).Latency
+		s.require(duration >= roundTrip, "a survey took %v, and the round trip to the leader takes %v", duration, roundTrip)
+		s.delayMessages(leader, -delay)
+	})
+}
+
+func TestDriftOfSurveyorDoesNotMoveSilentRegion(t *testing.T) {
+	runScenario(t, newClockOptions(3), func(s *scenario) {
+		const lead, driftStep = 350 * time.Millisecond, 50 * time.Millisecond
+		region := s.ListReplicaNodes(s.cell.ID)
+		s.invariants.expectedLead = lead
+		stepClocks(lead, region...)
+		s.measureAllClocks()
+		s.partitionNodes(region...)
+		observer := s.selectRemoteObserver()
+		for range 80 {
+			s.Scheduler.RunFor(time.Second)
+			observer.Machine.GetProcess().StepElapsed(driftStep)
+		}
+		s.Scheduler.RunFor(2 * time.Second)
+		s.requireOrderedSurvey(observer, region...)
+		bounds := s.surveyTimeBounds(observer)
+		s.require(bounds.GetWidth() < 2*lead, "the bounds have the width %v", bounds.GetWidth())
+		s.Network.Heal()
+	})
+}
+
+// A stopped region cannot be told from one that acknowledges writes beyond a partition, at revisions that no call can wait out.
+func TestKnownBugSilentRegionThatWasAheadFailsSurveys(t *testing.T) {
+	runScenario(t, newClockOptions(3), func(s *scenario) {
+		const lead = 4 * time.Second
+		region := s.ListReplicaNodes(s.cell.ID)
+		s.measureAllClocks()
+		s.invariants.expectedLead = lead
+		stepClocks(lead, region...)
+		for _, node := range region {
+			node.Machine.GetProcess().StepElapsed(lead)
+		}
+		s.Scheduler.RunFor(2 * time.Second)
+		s.partitionNodes(region...)
+		s.Scheduler.RunFor(70 * time.Second)
+		bounds := s.surveyTimeBounds(s.selectRemoteObserver())
+		s.require(bounds.GetWidth() > maxEtcdCommitWait, "the bounds have the width %v, so the bug is fixed", bounds.GetWidth())
+		s.Network.Heal()
+		stepClocks(-lead, region...)
+		s.Scheduler.RunFor(10 * lead)
+	})
 }
