@@ -9,6 +9,6 @@
 **Fix.** The leader queues them in order, and proposes each at most 4 ms before the time of its revision. Behind a backlog of 1 s, a call fails at once with `ErrTooManyRequests`.
 In the same run no call failed, the slowest took 544 ms, and the other put took 14 ms instead of 5 ms when idle.
 
-**Cost.** The rate is unchanged. Native leased puts of that cell share the queue.
+**Cost.** The rate is unchanged. Native leased puts shared the queue at first, which [failed native locks](etcd-backlog-fails-native-locks.md).
 
 **Test.** `TestEtcdTransactionsWaitInTurnForTheirSlot`.

@@ -3,6 +3,7 @@ package replica
 import (
 	"time"
 
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
@@ -20,15 +21,10 @@ const (
 type slotQueue struct {
 	// reservedUntil is the elapsed time until which the revisions of the class of the cell are reserved.
 	reservedUntil time.Duration
+	// classReservedUntil is the same for only the proposals with a whole class, which never wait in this queue.
+	classReservedUntil time.Duration
 	// While waiting is not empty, its first element has a reservation, and releaseSlotWaiters is scheduled or running.
-	waiting []slotWaiter
-	// backlog is the sum of the periods of waiting.
-	backlog time.Duration
-}
-
-type slotWaiter struct {
-	proposal *txnProposal
-	period   time.Duration
+	waiting []*txnProposal
 }
 
 // admitToSlot reports whether proposal may be proposed at once. Otherwise it is finished, or passed to acceptWrite later.
@@ -36,16 +32,21 @@ func (r *replica) admitToSlot(proposal *txnProposal) bool {
 	if !r.assignSlot(proposal) {
 		return false
 	}
+	if proposal.revisionSlot < directory.RevisionClassCount {
+		return r.admitToClass(proposal)
+	}
+	// Waiters take the slot that the cell has at their turn, so the backlog depends on the current period.
 	queue, period := &r.txns.slotQueue, getSlotPeriod(proposal.revisionSlot)
-	if queue.backlog >= maxSlotBacklog {
+	backlog := time.Duration(len(queue.waiting)) * period
+	// A transaction that times out in the queue would use a revision in vain. The other half is for its commit and response.
+	if backlog >= min(maxSlotBacklog, cutlinev1.GetTimeout(proposal.attempt.Operation.TimeoutMs)/2) {
 		newError := newOverloadedError
-		if r.getRevisionAssignment().class == 0 {
+		if proposal.revisionSlot.IsProvisional() {
 			// The gateway retries this refusal, and the root is about to assign a faster slot.
 			newError = newUnavailableError
 		}
 		attempt := proposal.getAttempt()
-		attempt.finishWithError(newError("cell %d has %d waiting etcd transactions and leased puts, and writes one per %v",
-			r.id, len(queue.waiting), period))
+		attempt.finishWithError(newError("cell %d has %d waiting etcd transactions, and writes one per %v", r.id, len(queue.waiting), period))
 		return false
 	}
 	if len(queue.waiting) == 0 {
@@ -55,8 +56,23 @@ func (r *replica) admitToSlot(proposal *txnProposal) bool {
 		}
 		r.loop.executor.PostAfter(delay, r.releaseSlotWaiters)
 	}
-	queue.waiting, queue.backlog = append(queue.waiting, slotWaiter{proposal, period}), queue.backlog+period
+	queue.waiting = append(queue.waiting, proposal)
 	return false
+}
+
+// admitToClass limits proposals with a whole class, such as native leased puts, to the rate of that class, regardless of
+// the waiters for the slot. It finishes proposal if it returns false, and the gateway retries that refusal.
+func (r *replica) admitToClass(proposal *txnProposal) bool {
+	queue, period, now := &r.txns.slotQueue, getSlotPeriod(proposal.revisionSlot), r.config.Clock.GetElapsed()
+	reservedUntil := max(queue.classReservedUntil, now) + period
+	if reservedUntil > now+maxSlotLead {
+		attempt := proposal.getAttempt()
+		attempt.finishWithError(newUnavailableError("cell %d writes leased keys at most once per %v", r.id, period))
+		return false
+	}
+	queue.classReservedUntil = reservedUntil
+	r.reserveSlotRevision(proposal.revisionSlot) // Both kinds raise the revision of the cell, so the waiters yield.
+	return true
 }
 
 // assignSlot gives proposal the current slot of the cell, or finishes it and returns false.
@@ -76,22 +92,22 @@ func (r *replica) releaseSlotWaiters() {
 	queue := &r.txns.slotQueue
 	for isReserved := true; len(queue.waiting) > 0; isReserved = false {
 		first := queue.waiting[0]
-		attempt := first.proposal.getAttempt()
+		attempt := first.getAttempt()
 		switch {
 		case r.isClosed.Load():
 			attempt.finishWithError(r.newClosedError())
 		case isReserved || !r.group.IsLeader():
 			r.acceptWrite(&attempt)
-		case r.assignSlot(first.proposal):
-			if delay := r.reserveSlotRevision(first.proposal.revisionSlot); delay > 0 {
+		case r.assignSlot(first):
+			if delay := r.reserveSlotRevision(first.revisionSlot); delay > 0 {
 				r.loop.executor.PostAfter(delay, r.releaseSlotWaiters)
 				return
 			}
 			r.acceptWrite(&attempt)
 		}
 		// A handler that starts another attempt inline must find the queue occupied, so first is removed last.
-		queue.waiting[0] = slotWaiter{}
-		queue.waiting, queue.backlog = queue.waiting[1:], queue.backlog-first.period
+		queue.waiting[0] = nil
+		queue.waiting = queue.waiting[1:]
 	}
 }
 

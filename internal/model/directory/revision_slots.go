@@ -35,6 +35,9 @@ func (s RevisionSlot) AlignRevision(revision int64) int64 {
 	return revision + (period+int64(s)-revision%period)%period
 }
 
+// IsProvisional reports whether s is one of the slots of ListProvisionalSlots.
+func (s RevisionSlot) IsProvisional() bool { return s != 0 && s%RevisionClassCount == 0 }
+
 // findSlot returns the slot of the cell with rank in c, or 0 if c has fewer slots. Ranks start at 1.
 func (c RevisionClass) findSlot(rank int) RevisionSlot {
 	for _, tier := range revisionTiers {
