@@ -170,6 +170,8 @@ func (c *Cell) adoptLock(id, grantRevision int64) {
 func (h *lockHolders) selectRange(keys keyspace.Range) (selected lockHolders) {
 	for id, holder := range h.byLease.Scan {
 		if owned := slices.DeleteFunc(holder.listKeys(), func(key string) bool { return !keys.Contains([]byte(key)) }); len(owned) > 0 {
+			// The other cell can confirm the holder, so a takeover in this one must fence it again.
+			holder.isFenced = holder.isFenced && len(owned) > len(holder.otherKeys)
 			holder.key, holder.otherKeys = owned[0], owned[1:]
 			selected.addHolder(id, holder)
 		}

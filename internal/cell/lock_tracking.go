@@ -116,7 +116,7 @@ func (c *Cell) verifyToken(write *command, arguments *lease.Arguments) Outcome {
 		return Outcome{revision: c.revision, code: codeStaleLeaseCheck}
 	}
 	c.expiry.markUsed(c.revision)
-	if !arguments.HasLostLock && c.isLockOfToken(arguments.ID, arguments.TokenRevision) {
+	if !arguments.HasLostLock && c.isLockOfToken(arguments.ID, arguments.TokenRevision, arguments.TrackingRevision) {
 		return Outcome{revision: c.revision, detail: lease.TokenVerified}
 	}
 	if counter := c.verifyAcquisition(arguments.ID, arguments.TokenRevision); counter != lease.LockLost {
@@ -129,7 +129,7 @@ func (c *Cell) verifyToken(write *command, arguments *lease.Arguments) Outcome {
 }
 
 // isLockOfToken reports whether the lease with id acquired its tracked lock at tokenRevision. For 0, it must have that key now.
-func (c *Cell) isLockOfToken(id, tokenRevision int64) bool {
+func (c *Cell) isLockOfToken(id, tokenRevision, trackingRevision int64) bool {
 	holder, hasLock := c.expiry.locks.byLease.Get(id)
 	if !hasLock {
 		return false
@@ -139,8 +139,10 @@ func (c *Cell) isLockOfToken(id, tokenRevision int64) bool {
 	if tokenRevision == 0 {
 		return current.Expiry.Lease == id
 	}
-	// The holder may have deleted the key and created it again, with no other holder in between.
-	isCreation := current.Expiry.Lease == id && current.CreateRevision == tokenRevision && tokenRevision > holder.acquisitionRevision
+	// The holder may have deleted the key and created it again, with no other holder in between. From trackingRevision on,
+	// only acquisitionTable verifies that, because the row does not show whether its put had a condition.
+	isCreation := current.Expiry.Lease == id && current.CreateRevision == tokenRevision && tokenRevision > holder.acquisitionRevision &&
+		min(tokenRevision, current.Expiry.Basis) < trackingRevision
 	return isCreation || holder.acquisitionRevision == tokenRevision
 }
 

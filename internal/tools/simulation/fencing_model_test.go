@@ -43,10 +43,11 @@ func (m *fencingModel) setLease(key string, id int64) {
 	}
 }
 
-func (m *fencingModel) acquireKeys(id int64, keys []string, hasOwnerKey bool) {
+// acquireKeys also puts ownerKey without a condition, unless that is empty.
+func (m *fencingModel) acquireKeys(id int64, keys []string, ownerKey string) {
 	request := buildJointAcquisition(id, keys...)
-	if hasOwnerKey {
-		request.Success = append(request.Success, buildAcquisition(keys[0]+"-owner", id).Success...)
+	if ownerKey != "" {
+		request.Success = append(request.Success, buildAcquisition(ownerKey, id).Success...)
 	}
 	err := m.store.executeAcquisition(request, id)
 	if slices.ContainsFunc(keys, func(key string) bool { return m.leaseByKey[key] != 0 }) {
@@ -62,6 +63,9 @@ func (m *fencingModel) acquireKeys(id int64, keys []string, hasOwnerKey bool) {
 	for _, key := range keys {
 		m.setLease(key, id)
 	}
+	if ownerKey != "" {
+		m.setLease(ownerKey, id)
+	}
 	m.tokens = append(m.tokens, &modelToken{lease: id, revision: m.store.tokenRevisions[id], keys: keys, isBeforeUpgrade: !m.isUpgraded})
 }
 
@@ -75,7 +79,11 @@ func (m *fencingModel) executeRandomWrite(locks []string) {
 		if m.isUpgraded && choice == 0 {
 			keys = append(keys, locks[order[1]])
 		}
-		m.acquireKeys(id, keys, m.isUpgraded && m.random.IntN(2) == 0)
+		var ownerKey string
+		if m.isUpgraded && m.random.IntN(2) == 0 {
+			ownerKey = lock + "-owner"
+		}
+		m.acquireKeys(id, keys, ownerKey)
 	case holder == 0:
 		m.leases[m.random.IntN(len(m.leases))] = m.store.requireLease(time.Hour)
 	case choice < 7:
@@ -89,6 +97,45 @@ func (m *fencingModel) executeRandomWrite(locks []string) {
 		m.setLease(lock, id)
 		m.hasOtherEarlierPut[id] = m.hasOtherEarlierPut[id] || !m.isUpgraded
 	}
+}
+
+// acquireWithFormerLock makes a new lease release its first lock, and recreate that as the owner key of another.
+func (m *fencingModel) acquireWithFormerLock(firstLock, lock string) {
+	id := m.store.requireLease(time.Hour)
+	m.acquireKeys(id, []string{firstLock}, "")
+	m.store.deleteLockKey(firstLock)
+	m.setLease(firstLock, 0)
+	m.acquireKeys(id, []string{lock}, firstLock)
+	if m.random.IntN(2) == 0 {
+		m.checkToken(m.tokens[len(m.tokens)-1])
+	}
+	m.passLock(lock)
+}
+
+// passLock deletes lock, and acquires it with a new lease.
+func (m *fencingModel) passLock(lock string) {
+	m.store.deleteLockKey(lock)
+	m.setLease(lock, 0)
+	m.acquireKeys(m.store.requireLease(time.Hour), []string{lock}, "")
+}
+
+// splitAfterFailedTakeover separates the keys of a first acquisition whose holder is fenced, and passes one to a new lease.
+// It removes the key groups of prefix.
+func (m *fencingModel) splitAfterFailedTakeover(prefix string) {
+	keys, fenceLock := []string{prefix + "group/split-a", prefix + "group/split-b"}, prefix+"group/split-fence"
+	fence := m.store.requireLease(time.Hour)
+	m.acquireKeys(m.store.requireLease(time.Hour), keys, "")
+	m.acquireKeys(fence, []string{fenceLock}, "")
+	// The takeover fences the holder of keys, and is then INVALID, because it takes the lock of its own fence.
+	takeover := buildJointAcquisition(m.store.requireLease(time.Hour), keys[m.random.IntN(2)], fenceLock)
+	takeover.Conditions, takeover.FenceLease = nil, fence
+	_, err := m.store.executeUnrecorded(m.buildTxnOperation(takeover))
+	m.require(cutlinev1.ConvertError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_INVALID, "the takeover has the error %v", err)
+	m.requireSuccess(Await(m.Cluster, func(done func(error)) { m.NewClient("scenario", m.Nodes...).SetGroupDepth(prefix, 0, done) }))
+	m.Scheduler.RunFor(3 * time.Second)
+	m.splitAt(keys[1], m.Nodes...)
+	m.Scheduler.RunFor(failoverTimeout)
+	m.passLock(keys[m.random.IntN(2)])
 }
 
 // checkToken sends a write with token, and one without its revision.
@@ -138,7 +185,13 @@ func TestTokenIsValidWhileHeldAndInvalidOnceLost(t *testing.T) {
 						m.checkToken(m.tokens[len(m.tokens)-1-m.random.IntN(min(len(m.tokens), 8))])
 					}
 				}
+				m.acquireWithFormerLock(prefix+"group/former", prefix+"group/later")
 				for _, token := range m.tokens {
+					m.checkToken(token)
+				}
+				checkedCount := len(m.tokens)
+				m.splitAfterFailedTakeover(prefix)
+				for _, token := range m.tokens[checkedCount:] {
 					m.checkToken(token)
 				}
 				s.require(m.validCount > 0 && m.invalidCount > 0, "%d tokens had to be valid, and %d invalid", m.validCount, m.invalidCount)
