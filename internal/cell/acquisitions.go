@@ -146,11 +146,12 @@ func (c *Cell) pruneUnverifiedKeys(id int64) {
 }
 
 // verifyAcquisition returns the counter of lease.ActionVerifyToken. It cancels a takeover that is older than takeoverTimeout.
-func (c *Cell) verifyAcquisition(id, tokenRevision int64) (counter int64) {
+// It refuses an acquisition whose lease check is below minLiveRevision.
+func (c *Cell) verifyAcquisition(id, tokenRevision, minLiveRevision int64) (counter int64) {
 	keys, _ := c.expiry.acquisitions.byLease.Get(id)
 	keys = slices.DeleteFunc(slices.Clone(keys), func(acquired acquiredKey) bool { return acquired.revision != tokenRevision })
 	isLost := func(acquired acquiredKey) bool {
-		return acquired.rejectionRevision != 0 && !c.hasLeaseKey(id, acquired.key)
+		return acquired.liveRevision < minLiveRevision || acquired.rejectionRevision != 0 && !c.hasLeaseKey(id, acquired.key)
 	}
 	if len(keys) == 0 || len(keys) < keys[0].keyCount || slices.ContainsFunc(keys, isLost) {
 		return lease.LockLost

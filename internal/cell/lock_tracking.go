@@ -119,7 +119,12 @@ func (c *Cell) verifyToken(write *command, arguments *lease.Arguments) Outcome {
 	if !arguments.HasLostLock && c.isLockOfToken(arguments.ID, arguments.TokenRevision, arguments.TrackingRevision) {
 		return Outcome{revision: c.revision, detail: lease.TokenVerified}
 	}
-	if counter := c.verifyAcquisition(arguments.ID, arguments.TokenRevision); counter != lease.LockLost {
+	// A record from trackKeysOfToken may lack keys of its acquisition, so it counts only while the lease has lost no tracked lock.
+	var minLiveRevision int64
+	if arguments.HasLostLock {
+		minLiveRevision = arguments.TrackingRevision
+	}
+	if counter := c.verifyAcquisition(arguments.ID, arguments.TokenRevision, minLiveRevision); counter != lease.LockLost {
 		return Outcome{revision: c.revision, detail: counter}
 	}
 	if !arguments.HasLostLock && arguments.TokenRevision != 0 && arguments.TrackingRevision != 0 && c.trackKeysOfToken(arguments) {
@@ -156,6 +161,7 @@ func (c *Cell) trackKeysOfToken(arguments *lease.Arguments) (isTracked bool) {
 		holder = lockHolder{liveRevision: arguments.LockRevision, acquisitionRevision: arguments.TokenRevision}
 	}
 	var current record.Record
+	var tracked []acquiredKey
 	for key := range c.scanLeaseKeys(arguments.ID, c.keys) {
 		if c.table.Find(key, &current); current.Revision != arguments.TokenRevision || current.Expiry.Basis >= arguments.TrackingRevision {
 			continue
@@ -164,12 +170,20 @@ func (c *Cell) trackKeysOfToken(arguments *lease.Arguments) (isTracked bool) {
 		if id, _ := locks.leaseByKey.Get(string(key)); cmp.Or(id, arguments.ID) != arguments.ID || len(holder.otherKeys) >= maxTrackedKeys {
 			return false
 		}
-		isTracked = true
+		tracked = append(tracked, acquiredKey{key: string(key), revision: current.Revision, liveRevision: current.Expiry.Basis})
 	}
-	if isTracked {
-		locks.addHolder(arguments.ID, holder)
+	if len(tracked) == 0 {
+		return false
 	}
-	return isTracked
+	locks.addHolder(arguments.ID, holder)
+	// The record verifies the token again after an update of its keys.
+	for _, acquired := range tracked {
+		acquired.keyCount = len(tracked)
+		if id, _ := c.expiry.acquisitions.findKey(acquired.key); id == 0 {
+			c.expiry.acquisitions.addKeys(arguments.ID, []acquiredKey{acquired})
+		}
+	}
+	return true
 }
 
 // tracksLocks reports whether c has a field of this tracking, and so needs directory.FeatureLevelExtendedState.

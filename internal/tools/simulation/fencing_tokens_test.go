@@ -312,3 +312,21 @@ func TestTakeoverDiscardsConcurrentVerification(t *testing.T) {
 		}
 	})
 }
+
+func TestTakeoverOfOtherLockKeepsUpdatedLockFromBeforeUpgradeValid(t *testing.T) {
+	acquireSecondLock := func(store *leaseStore, lock string, id int64) error {
+		store.cluster.requireSuccess(store.acquireLock(lock+"-first", id))
+		return store.acquireToken(lock, id)
+	}
+	runAfterUpgradeFrom(t, directory.FeatureLevelCheckedState, acquireSecondLock, func(s *scenario, store *leaseStore, lock string, holder int64) {
+		s.requireValidFence(store, holder)
+		s.requireSuccess(store.updateLock(lock, holder))
+		otherStore := s.newLeaseStore(s.Nodes...)
+		s.requireSuccess(otherStore.acquireToken(lock+"-third", holder))
+		s.requireValidFence(otherStore, holder)
+		s.passLockToNewLease(otherStore, lock+"-third")
+		s.requireValidFence(store, holder)
+		s.passLockToNewLease(store, lock)
+		s.requireInvalidTokens(store, holder)
+	})
+}
