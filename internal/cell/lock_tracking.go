@@ -147,7 +147,7 @@ func (c *Cell) isLockOfToken(id, tokenRevision, trackingRevision int64) bool {
 	// The holder may have deleted the key and created it again, with no other holder in between. From trackingRevision on,
 	// only acquisitionTable verifies that, because the row does not show whether its put had a condition.
 	isCreation := current.Expiry.Lease == id && current.CreateRevision == tokenRevision && tokenRevision > holder.acquisitionRevision &&
-		min(tokenRevision, current.Expiry.Basis) < trackingRevision
+		current.Expiry.Basis < trackingRevision
 	return isCreation || holder.acquisitionRevision == tokenRevision
 }
 

@@ -141,14 +141,18 @@ func (m *fencingModel) splitAfterFailedTakeover(prefix string) {
 // checkToken sends a write with token, and one without its revision.
 func (m *fencingModel) checkToken(token *modelToken) {
 	siblings := slices.DeleteFunc(slices.Clone(m.tokens), func(other *modelToken) bool { return other.lease != token.lease })
-	isOnlyToken := len(siblings) == 1 && !m.hasOtherEarlierPut[token.lease]
+	isOnlyToken := len(siblings) == 1
 	for _, revision := range []int64{token.revision, 0} {
 		m.store.tokenRevisions[token.lease] = revision
+		isVerifiable := isOnlyToken && !m.hasOtherEarlierPut[token.lease]
+		if revision != 0 {
+			isVerifiable = isOnlyToken || !token.isBeforeUpgrade
+		}
 		switch {
 		case token.isLost:
 			m.requireInvalidFence(m.store, token.lease)
 			m.invalidCount++
-		case !token.isReleased && (isOnlyToken || revision != 0 && !token.isBeforeUpgrade):
+		case !token.isReleased && isVerifiable:
 			m.requireValidFence(m.store, token.lease)
 			m.validCount++
 		default:
