@@ -25,6 +25,8 @@ const (
 	streamTagHeader = "cutline-stream-tag"
 	// maxQueueDelay is the timeout of one health check behind the data of its connection.
 	maxQueueDelay = time.Minute
+	// maxDecodeDelay bounds the time from the last byte of a response to its delivery.
+	maxDecodeDelay = 2 * time.Second
 	// maxConnectionSilence ends the wait for a health check.
 	maxConnectionSilence = channelProbeInterval + channelProbeTimeout
 )
@@ -47,6 +49,8 @@ type streamInput struct {
 	connection atomic.Pointer[http2Observer]
 	// receivedBytes and lastDataAt, an elapsed time, describe the DATA frames of the stream.
 	receivedBytes, lastDataAt atomic.Int64
+	// deliveredBytes is receivedBytes at the delivery of the last response.
+	deliveredBytes atomic.Int64
 	// watchdogAt is the elapsed time at which the last watchdog expires.
 	watchdogAt time.Duration
 }
@@ -65,6 +69,17 @@ func (s *streamInput) recordData(byteCount int, now time.Duration) {
 	s.receivedBytes.Add(int64(byteCount))
 	if s.share != nil {
 		s.share.progressAt.Store(int64(now))
+	}
+}
+
+func (s *streamInput) recordDelivery() { s.deliveredBytes.Store(s.receivedBytes.Load()) }
+
+// awaitDelivery waits for a response whose last bytes have arrived. The answer to a health check can overtake its decoding.
+func (s *streamInput) awaitDelivery(ctx context.Context) {
+	const pollInterval = 10 * time.Millisecond
+	receivedBytes, deadline := s.receivedBytes.Load(), time.Duration(s.lastDataAt.Load())+maxDecodeDelay
+	for s.deliveredBytes.Load() < receivedBytes && s.client.getElapsed() < deadline && ctx.Err() == nil {
+		time.Sleep(pollInterval)
 	}
 }
 
@@ -102,6 +117,7 @@ func (s *streamInput) awaitProbe(ctx context.Context, timeout time.Duration) boo
 
 // awaitQueuedResponses returns once s receives nothing during an awaitProbe, that fails, or isComplete returns true after one.
 func (s *streamInput) awaitQueuedResponses(ctx context.Context, timeout time.Duration, isComplete func() bool) {
+	defer s.awaitDelivery(ctx)
 	for {
 		previousBytes := s.receivedBytes.Load()
 		if !s.awaitProbe(ctx, timeout) || s.receivedBytes.Load() == previousBytes || isComplete() {
@@ -112,6 +128,7 @@ func (s *streamInput) awaitQueuedResponses(ctx context.Context, timeout time.Dur
 
 // startWatchdog calls handleTimeout after timeout, but not while a response of s is queued or arriving.
 func (s *streamInput) startWatchdog(timeout time.Duration, handleTimeout func()) (stopWatchdog func()) {
+	s.recordDelivery()
 	s.watchdogAt = s.client.getElapsed() + timeout
 	ctx, cancel := context.WithCancel(s.ctx)
 	timer := time.AfterFunc(timeout, func() {

@@ -109,6 +109,7 @@ func (s *watchStream) receiveResponses(ctx context.Context) {
 			if response.RateLimited || response.Backlogged {
 				s.reportRateLimit(response.RateLimited)
 			}
+			s.input.recordDelivery()
 			s.responseCount.Add(1)
 		}
 	}

@@ -20,6 +20,9 @@ const (
 	maxLiveFeedLag = int64(5 * time.Second / time.Microsecond)
 	// rowBatchCostFactor is the cost of a written byte, which is replicated and stored, beside a scanned one.
 	rowBatchCostFactor = 2
+	// The throttled feeds that a node reads from other regions share remotePageWindowBytes, because the rate may exceed
+	// the link. It permits one feed 1.25 MiB/s at 200 ms.
+	remotePageWindowBytes = 256 << 10
 	// Background work that would wait for longer than maxBackgroundDelay is refused. That bounds the queue, and
 	// the work that is done for callers who have given up.
 	maxBackgroundDelay = 750 * time.Millisecond
@@ -78,23 +81,33 @@ func (g *Gateway) readThrottledPage(request replica.PageRequest, readPage pageSo
 // changeSource reads a page of changes from a local replica or from a peer.
 type changeSource func(request replica.ChangeRequest, done func(history.ChangePage, error))
 
-// readThrottledChanges reads a page of changes, as background work if its feed is catching up.
+// readThrottledChanges reads a page of changes, as background work if its feed is catching up. partner is the
+// source of the page if isReader is set, and otherwise its recipient.
 func (g *Gateway) readThrottledChanges(
-	request replica.ChangeRequest, partner directory.NodeID, readChanges changeSource, done func(history.ChangePage, error),
+	request replica.ChangeRequest, partner directory.NodeID, isReader bool, readChanges changeSource,
+	done func(history.ChangePage, error),
 ) {
 	isLive := request.CanWait || request.After+maxLiveFeedLag > g.GetClusterTime()
 	if isLive || request.IsKeyHistory {
 		readChanges(request, done)
 		return
 	}
-	request.MaxBytes = g.config.Background.GetPageBytes(request.MaxBytes, g.getRemoteRoundTrip(partner))
+	roundTrip, finishPage := g.getRemoteRoundTrip(partner), func() {}
+	if isReader && roundTrip > 0 {
+		request.WindowBytes = remotePageWindowBytes / int(g.remotePageCount.Add(1))
+		finishPage = func() { g.remotePageCount.Add(-1) }
+	}
+	throttle := g.config.Background
+	request.MaxBytes = max(throttle.GetPageBytes(request.MaxBytes, 0), min(throttle.GetPageBytes(request.MaxBytes, roundTrip), request.WindowBytes))
 	refusal := g.admitRead(request.MaxBytes/firstPageDivisor, func(reportSize func(int)) {
 		readChanges(request, func(page history.ChangePage, err error) {
+			finishPage()
 			reportSize(len(page.Entries))
 			done(page, err)
 		})
 	})
 	if refusal != nil {
+		finishPage()
 		done(history.ChangePage{}, refusal)
 	}
 }

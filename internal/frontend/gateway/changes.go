@@ -95,9 +95,9 @@ func (g *Gateway) ReadChanges(request replica.ChangeRequest, route ChangeRoute, 
 	case 0:
 		done(history.ChangePage{}, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "no node of cell %d in region %s is reachable", cell.ID, cell.Region))
 	case g.self:
-		g.readThrottledChanges(request, target, readLocalChanges, done)
+		g.readThrottledChanges(request, target, true, readLocalChanges, done)
 	default:
-		g.readThrottledChanges(request, target, g.newPeerChangeSource(target), done)
+		g.readThrottledChanges(request, target, true, g.newPeerChangeSource(target), done)
 	}
 }
 
@@ -106,7 +106,7 @@ func (g *Gateway) newPeerChangeSource(target directory.NodeID) changeSource {
 		payload := encodeChangeRequest(&request)
 		// Earlier releases reject a longer request.
 		if g.routes.Load().directory.FeatureLevel >= directory.FeatureLevelExtendedState {
-			payload = codec.AppendUint(payload, uint64(request.MaxPartBytes))
+			payload = codec.AppendUint(codec.AppendUint(payload, uint64(request.MaxPartBytes)), uint64(request.WindowBytes))
 		}
 		var maxWait time.Duration
 		if request.CanWait {
@@ -152,7 +152,7 @@ func (g *Gateway) serveChanges(caller directory.NodeID, payload []byte, respond 
 		return
 	}
 	request.Cell = g.routes.Load().findRoute(request.Range.Start).cell.ID
-	g.readThrottledChanges(request, caller, g.config.Replicas.ReadChanges, func(page history.ChangePage, err error) {
+	g.readThrottledChanges(request, caller, false, g.config.Replicas.ReadChanges, func(page history.ChangePage, err error) {
 		respond(encodeChangePage(page), err)
 	})
 }
@@ -170,7 +170,7 @@ func decodeChangeRequest(payload []byte) (request replica.ChangeRequest, _ error
 	request.Range = keyspace.Range{Start: reader.ReadBytes(), End: reader.ReadBytes()}
 	request.WithPrevious, request.IsKeyHistory, request.CanWait = reader.ReadBool(), reader.ReadBool(), reader.ReadBool()
 	if reader.HasMore() {
-		request.MaxPartBytes = int(reader.ReadUint())
+		request.MaxPartBytes, request.WindowBytes = int(reader.ReadUint()), int(reader.ReadUint())
 	}
 	return request, reader.Finish()
 }

@@ -178,6 +178,8 @@ func (f *FrontEnd) handleReply(source *link, reply *receivedReply) {
 	if result := f.decodeForwarded(attempt.call, reply.encodedResult); result != nil {
 		if code := result.Error.GetCode(); code == codeUnavailable || code == codeUnknown {
 			f.gateway.recordPairedFailure(source.node, &attempt)
+		} else if attempt.call.route.remoteNodes != nil && result.Error == nil {
+			f.gateway.pairedFailures.removeNode(source.node)
 		}
 		attempt.call.FinishAttempt(result)
 	}

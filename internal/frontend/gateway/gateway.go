@@ -81,6 +81,8 @@ type Gateway struct {
 	// slowSources tracks the reads of history from peers.
 	slowSources    *peer.SlowPeers
 	pairedFailures pairedFailures
+	// remotePageCount counts the pending pages that share remotePageWindowBytes.
+	remotePageCount atomic.Int64
 
 	admission nodeAdmission
 

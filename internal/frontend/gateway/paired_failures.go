@@ -26,6 +26,13 @@ func (p *pairedFailures) hasNode(node directory.NodeID) bool {
 	return isFound
 }
 
+// removeNode follows a success of node. Requests for an unavailable cell would otherwise mark all nodes alike.
+func (p *pairedFailures) removeNode(node directory.NodeID) {
+	if p.hasNode(node) {
+		p.expiryByNode.Delete(node)
+	}
+}
+
 func (p *pairedFailures) removeExpired(now time.Duration) {
 	p.expiryByNode.Range(func(node, expiresAt any) bool {
 		if now >= expiresAt.(time.Duration) {

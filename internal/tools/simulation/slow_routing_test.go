@@ -268,3 +268,28 @@ func TestGetsLeaveFollowerWithWithheldEntries(t *testing.T) {
 		})
 	}
 }
+
+// While the cell is unavailable, its requests fail on every paired node.
+func TestSuccessEndsAvoidanceOfPairedNode(t *testing.T) {
+	runSeeds(t, scenarioOptions{Config: Config{RegionCount: 2}, seedCount: 2}, func(s *scenario) {
+		replicaNodes, key := s.ListReplicaNodes(s.cell.ID), formatKey(s.cell, "key")
+		setBlocked := func(left, right int, isBlocked bool) {
+			s.Network.SetBlocked(replicaNodes[left].Machine, replicaNodes[right].Machine, isBlocked)
+			s.Network.SetBlocked(replicaNodes[right].Machine, replicaNodes[left].Machine, isBlocked)
+		}
+		setBlocked(0, 1, true)
+		setBlocked(0, 2, true)
+		setBlocked(1, 2, true)
+		s.Scheduler.RunFor(2 * failoverTimeout)
+		s.StopLoad()
+		setBlocked(1, 2, false)
+		s.Scheduler.RunFor(failoverTimeout)
+		for _, origin := range excludeNodes(s.Nodes, replicaNodes...) {
+			s.waitForPut(failoverTimeout, key, origin)
+			startedAt := s.Scheduler.GetTime()
+			s.requireAcknowledged(s.putKey(key, origin))
+			duration := s.Scheduler.GetTime() - startedAt
+			s.require(duration < 500*time.Millisecond, "a put through %s took %v, expected less than 500ms", origin.Identity.Name, duration)
+		}
+	})
+}

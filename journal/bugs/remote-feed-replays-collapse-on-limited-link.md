@@ -1,0 +1,15 @@
+# Replays of remote feeds failed on a limited link
+
+**Found by** independent testing of feeds at f0608d0.
+
+**Symptom.** At 20 Mbit/s between two regions, 40 replaying watches failed 56 to 75 times in 30 s, and two thirds of the bytes on the link were discarded.
+
+**Cause.** [Each page had the allowance of the round trip](remote-watch-never-catches-up.md), at a rate that does not depend on the link.
+
+**Fix.** The throttled feeds that a node reads from other regions share 256 KiB for that allowance. Each request names its share, because the serving node may be the one that shrinks the page.
+
+**Failed attempt.** A window that each node applied only to its own pages left 34 failures: a serving node does not know which of its responses are still on the link.
+
+**Cost.** One more field in the request, from `FeatureLevelExtendedState` on. Beside foreground requests, 16 or more feeds of a node that are behind at once get 16 KiB per round trip each, as in a30d092.
+
+**Test.** `TestRemoteReplaysLeaveNoQueueOnNarrowLink`.
