@@ -1,7 +1,11 @@
 package cell
 
 import (
+	"encoding/binary"
+	"iter"
+	"math/bits"
 	"slices"
+	"strings"
 
 	"github.com/tidwall/btree"
 
@@ -44,52 +48,103 @@ type acquiredKey struct {
 	rejectionRevision int64
 }
 
+// keyCounts counts the keys of one lease in an acquisitionTable.
+type keyCounts struct {
+	total, unverified int
+	// verified excludes the keys whose revocation has started.
+	verified int
+}
+
 // acquisitionTable maps each key to one lease. Its zero value is empty.
 type acquisitionTable struct {
-	// byLease has the keys in the order of their acquisitions. Clones share the arrays, so those are immutable.
-	byLease    btree.Map[int64, []acquiredKey]
-	leaseByKey btree.Map[string, int64]
+	// entries is ordered by lease, revision and key, which form its entry keys. All strings of one key share their bytes.
+	entries       btree.Map[string, acquiredKey]
+	entryKeyByKey btree.Map[string, string]
+	byLease       btree.Map[int64, keyCounts]
 }
 
-// updateKeys replaces each key of the lease with id by its value after update, or removes it if that returns false.
-func (a *acquisitionTable) updateKeys(id int64, update func(*acquiredKey) (isKept bool)) {
-	previous, _ := a.byLease.Delete(id)
-	kept := make([]acquiredKey, 0, len(previous))
-	for _, acquired := range previous {
-		if kept = append(kept, acquired); !update(&kept[len(kept)-1]) {
-			kept = kept[:len(kept)-1]
-			a.leaseByKey.Delete(acquired.key)
-		}
+// buildEntryPrefix takes a lease ID, and optionally a revision.
+func buildEntryPrefix(numbers ...int64) string {
+	var prefix []byte
+	for _, number := range numbers {
+		prefix = binary.BigEndian.AppendUint64(prefix, uint64(number))
 	}
-	if len(kept) > 0 {
-		a.byLease.Set(id, kept)
+	return string(prefix)
+}
+
+// scanKeys yields the keys whose entry key starts with buildEntryPrefix(numbers...). The table must not change meanwhile.
+func (a *acquisitionTable) scanKeys(numbers ...int64) iter.Seq[acquiredKey] {
+	prefix := buildEntryPrefix(numbers...)
+	return func(yield func(acquiredKey) bool) {
+		a.entries.Ascend(prefix, func(entryKey string, acquired acquiredKey) bool {
+			return strings.HasPrefix(entryKey, prefix) && yield(acquired)
+		})
 	}
 }
 
-// addKeys takes keys that are not in the table.
-func (a *acquisitionTable) addKeys(id int64, added []acquiredKey) {
-	if len(added) == 0 {
-		return
+// countKey adds delta to each count of the lease with id that includes acquired.
+func (a *acquisitionTable) countKey(id int64, acquired acquiredKey, delta int) {
+	counts, _ := a.byLease.Get(id)
+	counts.total += delta
+	if !acquired.isVerified {
+		counts.unverified += delta
+	} else if acquired.rejectionRevision == 0 {
+		counts.verified += delta
 	}
-	previous, _ := a.byLease.Get(id)
-	a.byLease.Set(id, slices.Concat(previous, added))
-	for _, acquired := range added {
-		a.leaseByKey.Set(acquired.key, id)
+	if counts.total == 0 {
+		a.byLease.Delete(id)
+	} else {
+		a.byLease.Set(id, counts)
 	}
+}
+
+// setKey adds acquired to the lease with id, and replaces any entry of its key.
+func (a *acquisitionTable) setKey(id int64, acquired acquiredKey) {
+	a.removeKey(acquired.key)
+	prefix := buildEntryPrefix(id, acquired.revision)
+	entryKey := prefix + acquired.key
+	acquired.key = entryKey[len(prefix):]
+	a.entries.Set(entryKey, acquired)
+	a.entryKeyByKey.Set(acquired.key, entryKey)
+	a.countKey(id, acquired, 1)
 }
 
 // findKey returns an id of 0 if key is not in the table.
 func (a *acquisitionTable) findKey(key string) (id int64, found acquiredKey) {
-	id, isFound := a.leaseByKey.Get(key)
+	entryKey, isFound := a.entryKeyByKey.Get(key)
 	if !isFound {
 		return 0, found
 	}
-	keys, _ := a.byLease.Get(id)
-	return id, keys[slices.IndexFunc(keys, func(acquired acquiredKey) bool { return acquired.key == key })]
+	found, _ = a.entries.Get(entryKey)
+	return int64(binary.BigEndian.Uint64([]byte(entryKey[:8]))), found
 }
 
-func (a *acquisitionTable) removeKey(id int64, key string) {
-	a.updateKeys(id, func(acquired *acquiredKey) bool { return acquired.key != key })
+func (a *acquisitionTable) removeKey(key string) {
+	id, acquired := a.findKey(key)
+	if entryKey, isFound := a.entryKeyByKey.Delete(key); isFound {
+		a.entries.Delete(entryKey)
+		a.countKey(id, acquired, -1)
+	}
+}
+
+// updateKeys replaces each key of the lease with id by its value after update, or removes it if that returns false.
+func (a *acquisitionTable) updateKeys(id int64, update func(*acquiredKey) (isKept bool)) {
+	var updated acquiredKey
+	var changed []acquiredKey
+	var removedKeys []string
+	for acquired := range a.scanKeys(id) {
+		if updated = acquired; !update(&updated) {
+			removedKeys = append(removedKeys, acquired.key)
+		} else if updated != acquired {
+			changed = append(changed, updated)
+		}
+	}
+	for _, key := range removedKeys {
+		a.removeKey(key)
+	}
+	for _, acquired := range changed {
+		a.setKey(id, acquired)
+	}
 }
 
 // releaseLease keeps the keys of a later lease with the same ID.
@@ -109,7 +164,7 @@ func (c *Cell) recordAcquisition(check *cutlinev1.LeaseCheck, keys []string) {
 	for index, key := range keys {
 		added[index] = acquiredKey{key: key, revision: c.revision, liveRevision: check.LiveRevision, keyCount: len(keys)}
 		if id, previous := table.findKey(key); id != 0 {
-			table.removeKey(id, key)
+			table.removeKey(key)
 			// The next holder must still revoke the token of the previous acquisition.
 			if previous.isVerified {
 				added[index].isVerified, added[index].rejectionRevision = true, previous.rejectionRevision
@@ -117,20 +172,28 @@ func (c *Cell) recordAcquisition(check *cutlinev1.LeaseCheck, keys []string) {
 		}
 	}
 	c.pruneUnverifiedKeys(check.Lease)
-	table.addKeys(check.Lease, added)
+	for _, acquired := range added {
+		table.setKey(check.Lease, acquired)
+	}
+}
+
+// recordEarlierAcquisition records keys, which the lease with id got in one write before it was tracked, so that they verify their
+// token again after an update.
+func (c *Cell) recordEarlierAcquisition(id int64, keys []acquiredKey) {
+	for _, acquired := range keys {
+		acquired.keyCount = len(keys)
+		if formerID, _ := c.expiry.acquisitions.findKey(acquired.key); formerID == 0 {
+			c.expiry.acquisitions.setKey(id, acquired)
+		}
+	}
 }
 
 // pruneUnverifiedKeys keeps the last retainedKeyCount unverified keys that the lease with id still has, once twice as many are recorded.
 func (c *Cell) pruneUnverifiedKeys(id int64) {
 	table := &c.expiry.acquisitions
-	countUnverifiedKeys := func() (keyCount int) {
-		keys, _ := table.byLease.Get(id)
-		for _, acquired := range keys {
-			if !acquired.isVerified {
-				keyCount++
-			}
-		}
-		return keyCount
+	countUnverifiedKeys := func() int {
+		counts, _ := table.byLease.Get(id)
+		return counts.unverified
 	}
 	if countUnverifiedKeys() < 2*retainedKeyCount {
 		return
@@ -148,8 +211,8 @@ func (c *Cell) pruneUnverifiedKeys(id int64) {
 // verifyAcquisition returns the counter of lease.ActionVerifyToken. It cancels a takeover that is older than takeoverTimeout.
 // It refuses an acquisition whose lease check is below minLiveRevision.
 func (c *Cell) verifyAcquisition(id, tokenRevision, minLiveRevision int64) (counter int64) {
-	keys, _ := c.expiry.acquisitions.byLease.Get(id)
-	keys = slices.DeleteFunc(slices.Clone(keys), func(acquired acquiredKey) bool { return acquired.revision != tokenRevision })
+	table := &c.expiry.acquisitions
+	keys := slices.Collect(table.scanKeys(id, tokenRevision))
 	isLost := func(acquired acquiredKey) bool {
 		return acquired.liveRevision < minLiveRevision || acquired.rejectionRevision != 0 && !c.hasLeaseKey(id, acquired.key)
 	}
@@ -161,28 +224,29 @@ func (c *Cell) verifyAcquisition(id, tokenRevision, minLiveRevision int64) (coun
 			return lease.LockContested
 		}
 	}
-	var verifiedCount int
-	c.expiry.acquisitions.updateKeys(id, func(acquired *acquiredKey) bool {
-		if acquired.revision == tokenRevision {
-			acquired.isVerified, acquired.rejectionRevision = true, 0
-		}
-		if acquired.isVerified && acquired.rejectionRevision == 0 {
-			verifiedCount++
-		}
-		return true
-	})
-	if verifiedCount > retainedKeyCount && c.rejectReleasedKeys(id, tokenRevision) {
+	previous, _ := table.byLease.Get(id)
+	for _, acquired := range keys {
+		acquired.isVerified, acquired.rejectionRevision = true, 0
+		table.setKey(id, acquired)
+	}
+	if counts, _ := table.byLease.Get(id); crossesScanThreshold(previous.verified, counts.verified) && c.rejectReleasedKeys(id, tokenRevision) {
 		return lease.TokenVerifiedWithReleasedKeys
 	}
 	return lease.TokenVerified
+}
+
+// crossesScanThreshold reports whether the verified keys of a lease have grown past a count at which the cell looks for released ones.
+// The distance between those counts is proportional to them, so that the scans take amortized constant time.
+func crossesScanThreshold(previousCount, keyCount int) bool {
+	step := max(retainedKeyCount, 1<<bits.Len(uint(keyCount))/8)
+	return (keyCount-1)/step > (previousCount-1)/step
 }
 
 // rejectReleasedKeys starts the revocation of the keys that the lease with id no longer has, except those of tokenRevision. It does
 // nothing and returns false if they are fewer than retainedKeyCount.
 func (c *Cell) rejectReleasedKeys(id, tokenRevision int64) bool {
 	releasedKeys := map[string]bool{}
-	keys, _ := c.expiry.acquisitions.byLease.Get(id)
-	for _, acquired := range keys {
+	for acquired := range c.expiry.acquisitions.scanKeys(id) {
 		if acquired.isVerified && acquired.rejectionRevision == 0 && acquired.revision != tokenRevision && !c.hasLeaseKey(id, acquired.key) {
 			releasedKeys[acquired.key] = true
 		}
@@ -217,10 +281,12 @@ func (c *Cell) finishRevocation(id, lockRevision int64) {
 
 // selectRange returns the part of the table in keys.
 func (a *acquisitionTable) selectRange(keys keyspace.Range) (selected acquisitionTable) {
-	for id, acquiredKeys := range a.byLease.Scan {
-		selected.addKeys(id, slices.DeleteFunc(slices.Clone(acquiredKeys), func(acquired acquiredKey) bool {
-			return !keys.Contains([]byte(acquired.key))
-		}))
+	for id := range a.byLease.Scan {
+		for acquired := range a.scanKeys(id) {
+			if keys.Contains([]byte(acquired.key)) {
+				selected.setKey(id, acquired)
+			}
+		}
 	}
 	return selected
 }
@@ -230,14 +296,14 @@ func (a *acquisitionTable) cloneTable() acquisitionTable {
 	if a.byLease.Len() == 0 {
 		return acquisitionTable{}
 	}
-	return acquisitionTable{byLease: *a.byLease.Copy(), leaseByKey: *a.leaseByKey.Copy()}
+	return acquisitionTable{entries: *a.entries.Copy(), entryKeyByKey: *a.entryKeyByKey.Copy(), byLease: *a.byLease.Copy()}
 }
 
 func (a *acquisitionTable) appendEncoding(buffer []byte) []byte {
 	buffer = codec.AppendUint(buffer, uint64(a.byLease.Len()))
-	for id, keys := range a.byLease.Scan {
-		buffer = codec.AppendUint(codec.AppendInt(buffer, id), uint64(len(keys)))
-		for _, acquired := range keys {
+	for id, counts := range a.byLease.Scan {
+		buffer = codec.AppendUint(codec.AppendInt(buffer, id), uint64(counts.total))
+		for acquired := range a.scanKeys(id) {
 			buffer = codec.AppendInt(codec.AppendBytes(buffer, []byte(acquired.key)), acquired.revision)
 			buffer = codec.AppendUint(codec.AppendInt(buffer, acquired.liveRevision), uint64(acquired.keyCount))
 			buffer = codec.AppendInt(codec.AppendBool(buffer, acquired.isVerified), acquired.rejectionRevision)
@@ -249,14 +315,12 @@ func (a *acquisitionTable) appendEncoding(buffer []byte) []byte {
 func readAcquisitionTable(reader *codec.Reader) (table acquisitionTable) {
 	for range reader.ReadCount() {
 		id := reader.ReadInt()
-		var keys []acquiredKey
 		for range reader.ReadCount() {
-			keys = append(keys, acquiredKey{
+			table.setKey(id, acquiredKey{
 				key: string(reader.ReadBytes()), revision: reader.ReadInt(), liveRevision: reader.ReadInt(),
 				keyCount: int(reader.ReadUint()), isVerified: reader.ReadBool(), rejectionRevision: reader.ReadInt(),
 			})
 		}
-		table.addKeys(id, keys)
 	}
 	return table
 }

@@ -119,7 +119,7 @@ func (c *Cell) verifyToken(write *command, arguments *lease.Arguments) Outcome {
 	if !arguments.HasLostLock && c.isLockOfToken(arguments.ID, arguments.TokenRevision, arguments.TrackingRevision) {
 		return Outcome{revision: c.revision, detail: lease.TokenVerified}
 	}
-	// A record from trackKeysOfToken may lack keys of its acquisition, so it counts only while the lease has lost no tracked lock.
+	// A record from recordEarlierAcquisition may lack keys of its acquisition, so it counts only while the lease has lost no tracked lock.
 	var minLiveRevision int64
 	if arguments.HasLostLock {
 		minLiveRevision = arguments.TrackingRevision
@@ -134,6 +134,7 @@ func (c *Cell) verifyToken(write *command, arguments *lease.Arguments) Outcome {
 }
 
 // isLockOfToken reports whether the lease with id acquired its tracked lock at tokenRevision. For 0, it must have that key now.
+// It records a recreated lock from before trackingRevision.
 func (c *Cell) isLockOfToken(id, tokenRevision, trackingRevision int64) bool {
 	holder, hasLock := c.expiry.locks.byLease.Get(id)
 	if !hasLock {
@@ -148,6 +149,9 @@ func (c *Cell) isLockOfToken(id, tokenRevision, trackingRevision int64) bool {
 	// only acquisitionTable verifies that, because the row does not show whether its put had a condition.
 	isCreation := current.Expiry.Lease == id && current.CreateRevision == tokenRevision && tokenRevision > holder.acquisitionRevision &&
 		current.Expiry.Basis < trackingRevision
+	if isCreation {
+		c.recordEarlierAcquisition(id, []acquiredKey{{key: holder.key, revision: tokenRevision, liveRevision: current.Expiry.Basis}})
+	}
 	return isCreation || holder.acquisitionRevision == tokenRevision
 }
 
@@ -176,13 +180,7 @@ func (c *Cell) trackKeysOfToken(arguments *lease.Arguments) (isTracked bool) {
 		return false
 	}
 	locks.addHolder(arguments.ID, holder)
-	// The record verifies the token again after an update of its keys.
-	for _, acquired := range tracked {
-		acquired.keyCount = len(tracked)
-		if id, _ := c.expiry.acquisitions.findKey(acquired.key); id == 0 {
-			c.expiry.acquisitions.addKeys(arguments.ID, []acquiredKey{acquired})
-		}
-	}
+	c.recordEarlierAcquisition(arguments.ID, tracked)
 	return true
 }
 

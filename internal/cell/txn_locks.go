@@ -110,8 +110,8 @@ func (t *transaction) recordLockHolder(version, previous *record.Record) {
 	if id == 0 || id == previous.Expiry.Lease {
 		return
 	}
-	if formerID, isFound := t.cell.expiry.acquisitions.leaseByKey.Get(string(version.Key)); isFound && formerID != id {
-		t.cell.expiry.acquisitions.removeKey(formerID, string(version.Key))
+	if formerID, _ := t.cell.expiry.acquisitions.findKey(string(version.Key)); formerID != 0 && formerID != id {
+		t.cell.expiry.acquisitions.removeKey(string(version.Key))
 	}
 	if formerID, isLock := locks.leaseByKey.Get(string(version.Key)); isLock {
 		if former, _ := locks.byLease.Get(formerID); former.isFenced {

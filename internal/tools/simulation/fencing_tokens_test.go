@@ -318,15 +318,26 @@ func TestTakeoverOfOtherLockKeepsUpdatedLockFromBeforeUpgradeValid(t *testing.T)
 		store.cluster.requireSuccess(store.acquireLock(lock+"-first", id))
 		return store.acquireToken(lock, id)
 	}
-	runAfterUpgradeFrom(t, directory.FeatureLevelCheckedState, acquireSecondLock, func(s *scenario, store *leaseStore, lock string, holder int64) {
-		s.requireValidFence(store, holder)
-		s.requireSuccess(store.updateLock(lock, holder))
-		otherStore := s.newLeaseStore(s.Nodes...)
-		s.requireSuccess(otherStore.acquireToken(lock+"-third", holder))
-		s.requireValidFence(otherStore, holder)
-		s.passLockToNewLease(otherStore, lock+"-third")
-		s.requireValidFence(store, holder)
-		s.passLockToNewLease(store, lock)
-		s.requireInvalidTokens(store, holder)
-	})
+	runAfterUpgradeFrom(t, directory.FeatureLevelCheckedState, acquireSecondLock, checkUpdatedLockAfterOtherTakeover)
+}
+
+func checkUpdatedLockAfterOtherTakeover(s *scenario, store *leaseStore, lock string, holder int64) {
+	s.requireValidFence(store, holder)
+	s.requireSuccess(store.updateLock(lock, holder))
+	otherStore := s.newLeaseStore(s.Nodes...)
+	s.requireSuccess(otherStore.acquireToken(lock+"-third", holder))
+	s.requireValidFence(otherStore, holder)
+	s.passLockToNewLease(otherStore, lock+"-third")
+	s.requireValidFence(store, holder)
+	s.passLockToNewLease(store, lock)
+	s.requireInvalidTokens(store, holder)
+}
+
+func TestRecreatedLockFromBeforeUpgradeStaysValidAfterUpdate(t *testing.T) {
+	recreateLock := func(store *leaseStore, lock string, id int64) error {
+		store.cluster.requireSuccess(store.acquireLock(lock, id))
+		store.deleteLockKey(lock)
+		return store.acquireToken(lock, id)
+	}
+	runAfterUpgradeFrom(t, directory.FeatureLevelCheckedState, recreateLock, checkUpdatedLockAfterOtherTakeover)
 }
