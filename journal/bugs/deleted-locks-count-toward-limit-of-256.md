@@ -6,7 +6,7 @@
 
 **Cause.** A cell kept each verified key until its lease ended, because the next holder must fence writes that are in flight, and refused further ones.
 
-**Fix.** Verified keys have no limit. Once 256 of them are released, a verification [revokes their tokens](failed-overwrite-invalidates-token-of-other-lock.md) in the background, and the cell discards them.
+**Fix.** Verified keys have no limit. Once at least 256 of them are released, a later verification [revokes their tokens](failed-overwrite-invalidates-token-of-other-lock.md) in the background, and the cell discards them.
 
 **Cost.** One round to all cells of the lease for every 256 released locks.
 

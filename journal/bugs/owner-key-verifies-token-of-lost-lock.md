@@ -12,7 +12,7 @@ Rows verify only tokens from before the upgrade, which their lease check identif
 **Rejected by reasoning.** Refusing the later tokens of every lease that has put two keys at once is safe, but refuses healthy holders.
 
 **Cost.** Each acquired key is in the cell state, in format 5, until its lease ends or another lease has it. That includes the conditional puts of etcd clients. A cell prunes the unverified keys of a lease to 256
-once it has 512. An acquisition copies the list of its lease. No benchmark was run.
+once it has 512.
 
 **What remains.** Earlier releases stored no such record, so a remaining key can verify an unrecorded acquisition from before the upgrade.
 
