@@ -49,6 +49,8 @@ type peerClock struct {
 	clockBounds
 	// recent holds the bounds of one recent pong with a short round trip.
 	recent clockBounds
+	// pendingOwnSlew is what remains to be slewed of the lead that this node had when the peer was last measured.
+	pendingOwnSlew int64
 }
 
 func (c *peerClock) addPong(pong *receivedPong) {
@@ -235,23 +237,28 @@ func (e *Endpoint) updateClockSpread(peers []*peerState) {
 
 // compensateOwnDrift lowers the bounds of silent peers by each amount by which the regional peers of this node have
 // slowed its cluster time. Its elapsed time has then run too fast, which would otherwise appear as their growing lead.
-// A peer that was measured recently is exempt, because its bounds may already contain the error.
+// A peer that was measured recently is exempt, because its bounds may already contain the error. So is the later slew of that error.
 func (e *Endpoint) compensateOwnDrift(peers []*peerState, now time.Duration, ownOffset int64) {
 	state := &e.clockSpread
 	correction := state.highestOwnOffset - ownOffset
 	if correction < minDriftCorrection.Microseconds() {
-		state.highestOwnOffset = max(state.highestOwnOffset, ownOffset)
-		return
+		correction, state.highestOwnOffset = 0, max(state.highestOwnOffset, ownOffset)
+	} else {
+		state.highestOwnOffset = ownOffset
 	}
-	state.highestOwnOffset = ownOffset
-	if e.config.Clock.IsRegionSlewing() {
-		// The region corrects a lead that it may have had at the measurements.
-		return
-	}
-	for _, silent := range peers {
-		if measured := &silent.clockBounds; measured.measuredAt != 0 && now-measured.measuredAt > remoteSilenceTimeout {
-			measured.subtractOffset(correction)
-			measured.recent.subtractOffset(correction)
+	// A slewing region corrects a lead that it may have had at the measurements.
+	pendingSlew, isRegionSlewing := e.config.Clock.GetPendingSlew(), e.config.Clock.IsRegionSlewing()
+	for _, other := range peers {
+		measured := &other.clockBounds
+		if measured.measuredAt == 0 || now-measured.measuredAt <= remoteSilenceTimeout {
+			measured.pendingOwnSlew = pendingSlew
+			continue
+		}
+		exemptSlew := min(correction, measured.pendingOwnSlew)
+		measured.pendingOwnSlew -= exemptSlew
+		if !isRegionSlewing {
+			measured.subtractOffset(correction - exemptSlew)
+			measured.recent.subtractOffset(correction - exemptSlew)
 		}
 	}
 }

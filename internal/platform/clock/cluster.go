@@ -191,6 +191,13 @@ func (c *Cluster) Adjust(readAt time.Duration, peers []Reading, regions RemoteRe
 // within twice the duration of the last slew. Only the caller of Adjust may call it.
 func (c *Cluster) IsRegionSlewing() bool { return c.readAt < c.regionSlewsUntil }
 
+// GetPendingSlew returns the lead, in microseconds, that Adjust has found and that this clock has not yet slewed away.
+// Only the caller of Adjust may call it.
+func (c *Cluster) GetPendingSlew() int64 {
+	elapsed := c.GetElapsed()
+	return c.convertElapsed(elapsed) - c.offset.Load() - elapsed.Microseconds()
+}
+
 // catchUpAlone steps a valid clock without regional readings to the time of most regions, if it is far behind that,
 // and returns its time. Such a node would otherwise keep the lag of a suspend, and fail the etcd calls of all others.
 func (c *Cluster) catchUpAlone(own Reading, regions RemoteRegions) int64 {

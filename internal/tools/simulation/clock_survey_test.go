@@ -250,6 +250,25 @@ func TestDriftOfSurveyorDoesNotMoveSilentRegion(t *testing.T) {
 	})
 }
 
+// The measurements of the region follow the step of the observer, so the rest of its slew is no drift since then.
+func TestSlewFromBeforePartitionDoesNotMoveSilentRegion(t *testing.T) {
+	runScenario(t, newClockOptions(3), func(s *scenario) {
+		const step = 800 * time.Millisecond
+		region := s.ListReplicaNodes(s.cell.ID)
+		observer := s.selectRemoteObserver()
+		s.invariants.expectedLead = step
+		stepClocks(step, region...)
+		s.measureAllClocks()
+		observer.Machine.GetProcess().StepElapsed(step)
+		s.Scheduler.RunFor(1500 * time.Millisecond)
+		s.partitionNodes(region...)
+		s.Scheduler.RunFor(12 * time.Second)
+		s.surveyTimeBounds(observer) // The next survey then waits for no node that is down.
+		s.requireOrderedSurvey(observer, region...)
+		s.Network.Heal()
+	})
+}
+
 // A stopped region cannot be told from one that acknowledges writes beyond a partition, at revisions that no call can wait out.
 func TestKnownBugSilentRegionThatWasAheadFailsSurveys(t *testing.T) {
 	runScenario(t, newClockOptions(3), func(s *scenario) {
