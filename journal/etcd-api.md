@@ -56,10 +56,42 @@ series are comparable: the same binary gave 345 in series 2 and 224 in series 3,
 - Waiting gains 6% on average in series 4, far less than series 2 had suggested.
 - The stop channel stays: its 5% is within the noise, and it lets a stopping node refuse reads at once.
 
-The target of 3 times etcd is missed; [performance](../docs/performance.md#etcd-clients) has the figures. The profile is flat. Per call,
+The target of 3 times etcd is missed; [the last section](#rates-before-the-surveys) has the figures. The profile is flat. Per call,
 gRPC decodes headers, creates a stream, a context and a timer, and switches goroutines several times. Cutline's handler is 15% of the
 samples, and its executors 11%.
 
 Not built: an HTTP/2 server for `Range` and `Put` that feeds the pollers without a goroutine per call. It would have to share each
 connection with gRPC, including HPACK state, flow control and the last stream ID of `GOAWAY`, where a mistake repeats a write. The client
 takes about 65 µs per call, so even a free server would end near 300 on this machine, about 3.4 times etcd for read-mostly.
+
+## Rates before the surveys
+
+These precede the [surveys of clocks](bugs/etcd-header-omits-write-to-other-cell.md) and the limit of transactions per cell, so later versions are slower. The machine had 32 cores.
+`clientv3` ran against Cutline at 7b7a4d3 and against etcd 3.7, alternately, with three nodes of four cores. Reads did not yet advance their cell.
+
+```sh
+for store in cutline-etcd-api etcd; do
+	comparison/run.sh $store workloads/read-mostly.json --keys 20000 --warmup 1 --duration 3 --in-flight 3072 --connections 24
+done
+```
+
+| Thousands of operations/s | Cutline | etcd | Worst ratio of a pair | Target |
+| --- | --- | --- | --- | --- |
+| `read-mostly.json` | 206, **204**, 209 | 87, 89, **87** | 2.3 | 3 (missed) |
+| `write-only.json` | 154, **152**, 175 | 61, **58**, 69 | 2.5 | 3 (missed) |
+
+The limit is gRPC's cost of one HTTP/2 stream per operation: about 50 µs of server CPU per call, of which Cutline's own code takes about
+a quarter. The generator needs about 65 µs per call, so its 20 cores would end near 300,000. One etcd run failed 1,237 puts.
+At ed0d89d, `write-only.json` reached 221, **219** and 225 without a run of etcd in between. Commit 7b7a4d3 reached 218 and 195 in that way, so compare only runs that alternate.
+
+One caller's range in one cell took 0.6 ms, one of 2,048 rows in 10 cells 19 ms, and creating a watch 9 ms (`make bench-txn`).
+
+One kube-apiserver 1.34.3 reached these rates per second at ce75acb, with three members of each store and no CPU limits. The command is
+`go test -C comparison -v -run KubernetesRates . -kubernetes-rates`.
+
+| Request | etcd 3.4.16 | Cutline |
+| --- | --- | --- |
+| Create a ConfigMap, 1 client | 348; 359 | 363; 354 |
+| Create a ConfigMap, 64 clients | 6,643; 6,712 | 9,661; 10,153 |
+| Create an Event, 64 clients | 6,249; 6,340 | 8,183; 8,123 |
+| List 500 unchanged ConfigMaps, 64 clients | 1,372; 1,508 | 614; 615 |
