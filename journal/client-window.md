@@ -14,7 +14,7 @@ Three nodes were pinned to 4 cores each, and the generator had 20 others, on a d
 in turn on one cluster, for 2.5 s each, in three rounds with new clusters. Each cell lists the rounds in order. The host took up to 4 CPUs away in
 rounds 2 and 3 of the second series, so compare within a column position only. *Segments* counts all TCP segments of the machine, those between nodes included.
 
-Commit 483d0c9 has the variants, and the next commit removes them. A node reads five numbers from `/tmp/x_server`: `16 1 4`, which are its window sizes, the tick in
+Commit 483d0c9 has the variants, and the next commit removes them. A node reads five numbers from a file: `16 1 4`, which are its window sizes, the tick in
 microseconds, and flags. Flag 1 holds results, flag 2 acknowledges on receipt, and flag 4 also responds at once.
 
 ## When a request is acknowledged
