@@ -269,7 +269,8 @@ func (x *UpdateAccessRequest) GetPrincipals() []string {
 type UpdateAccessResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The nodes that have not confirmed the change. They enforce the previous rules
-	// until they reach the root.
+	// until their next fetch from the root: 1 to 60 s after they reach it, depending
+	// on the size of their region.
 	PendingNodes  []string `protobuf:"bytes,1,rep,name=pending_nodes,json=pendingNodes,proto3" json:"pending_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
