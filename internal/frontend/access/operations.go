@@ -4,9 +4,12 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/platform/clock"
 )
 
 // CheckOperation returns an error unless the caller may execute operation. A type that is
@@ -101,6 +104,10 @@ func (c *Caller) AdmitOperations(operations []*cutlinev1.Operation, refuse func(
 		if index < allowedCount {
 			err = rights.CheckOperation(operation)
 		}
+		// A repeated advance is harmless.
+		if err == nil && operation.Type.IsWrite() && operation.Type != cutlinev1.OperationType_OPERATION_TYPE_ADVANCE {
+			err = c.CheckRetryDeadline(rights, operation.Deadline)
+		}
 		if err != nil {
 			_ = c.RecordFailure(err)
 			refuse(&cutlinev1.Result{Id: operation.Id, Error: err})
@@ -114,6 +121,27 @@ func (c *Caller) AdmitOperations(operations []*cutlinev1.Operation, refuse func(
 		admitted = append(admitted, operation)
 	}
 	return admitted
+}
+
+// CheckRetryDeadline refuses a write with deadline if an earlier attempt may have had another principal ID than that of
+// rights, because a recovery of the root has lost that ID. ScopeRequestID would then hide the stored result of that
+// attempt. deadline is 0 for a write without a request ID.
+func (c *Caller) CheckRetryDeadline(rights *Rights, deadline int64) *cutlinev1.Error {
+	if deadline == 0 || directory.GetEpochOfID(rights.GetPrincipalID()) == 0 {
+		return nil
+	}
+	current := c.guard.getDirectory()
+	// Below that level, the directory never gets the time of the recovery.
+	if current == nil || current.RootRecovery == nil || current.FeatureLevel < directory.FeatureLevelCheckedState {
+		return nil
+	}
+	recoveredAt, maxLead := current.RootRecovery.LostThrough, cutlinev1.MaxTimeout.Microseconds()+clock.MaxSkew
+	if recoveredAt != 0 && deadline > recoveredAt+maxLead {
+		return nil
+	}
+	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+		"deadline %d is at most %v after a recovery of the root, so the write may repeat one under an earlier ID of %v; "+
+			"a new write with a later deadline is accepted", deadline, time.Duration(maxLead)*time.Microsecond, rights.identity)
 }
 
 // ScopeRequestID replaces a valid request ID by a hash of it and the principal. No caller can

@@ -19,7 +19,9 @@ func (b *bulkService) RestoreLease(ctx context.Context, request *cutlinev1.Resto
 		return nil, failure
 	}
 	service := &leaseService{server: b.server}
-	service.scopeRequestID(ctx, request.Options)
+	if refusal := service.scopeRequestID(ctx, request.Options); refusal != nil {
+		return nil, refusal
+	}
 	return awaitChange(ctx, b.server, bindLeaseCall(ctx, service, (*leases.Service).RestoreLease, request))
 }
 

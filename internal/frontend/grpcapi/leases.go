@@ -47,17 +47,23 @@ func bindLeaseCall[Request, Response any](
 	}
 }
 
-func (s *leaseService) scopeRequestID(ctx context.Context, options *cutlinev1.WriteOptions) {
-	if caller := s.server.getCaller(ctx); caller != nil {
-		access.ScopeRequestID(options.GetRequestId(), caller.GetRights().GetPrincipalID())
+func (s *leaseService) scopeRequestID(ctx context.Context, options *cutlinev1.WriteOptions) *cutlinev1.Error {
+	caller := s.server.getCaller(ctx)
+	if caller == nil {
+		return nil
 	}
+	rights := caller.GetRights()
+	access.ScopeRequestID(options.GetRequestId(), rights.GetPrincipalID())
+	return caller.CheckRetryDeadline(rights, options.GetDeadline())
 }
 
 func (s *leaseService) GrantLease(ctx context.Context, request *cutlinev1.GrantLeaseRequest) (*cutlinev1.Lease, error) {
 	if failure := cutlinev1.CheckKnownFields(request, request.Options); failure != nil {
 		return nil, failure
 	}
-	s.scopeRequestID(ctx, request.Options)
+	if refusal := s.scopeRequestID(ctx, request.Options); refusal != nil {
+		return nil, refusal
+	}
 	return awaitChange(ctx, s.server, bindLeaseCall(ctx, s, (*leases.Service).GrantLease, request))
 }
 
@@ -86,7 +92,9 @@ func (s *leaseService) RevokeLease(
 			return nil, err
 		}
 	}
-	s.scopeRequestID(ctx, request.Options)
+	if refusal := s.scopeRequestID(ctx, request.Options); refusal != nil {
+		return nil, refusal
+	}
 	for {
 		caller := s.describeCaller(ctx)
 		caller.LeaseEndRevision = endRevision

@@ -99,7 +99,7 @@ func (a *Access) GetName(id uint32) (name string, isKnown bool) {
 	if principal := a.GetPrincipal(id); principal != nil {
 		return principal.Name, true
 	}
-	if Epoch(id>>epochGenerationShift) < a.Epoch {
+	if GetEpochOfID(id) < a.Epoch {
 		return cmp.Or(a.FormerNames[id], LostPrincipalName), true
 	}
 	return "", false

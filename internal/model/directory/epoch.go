@@ -32,6 +32,9 @@ func (e Epoch) NewID(ordinal int) uint32 { return uint32(e)<<epochGenerationShif
 // GetOrdinal returns the ordinal of an ID from Epoch.NewID.
 func GetOrdinal[ID ~uint32](id ID) int { return int(id & (1<<epochGenerationShift - 1)) }
 
+// GetEpochOfID returns the epoch of an ID from Epoch.NewID.
+func GetEpochOfID(id uint32) Epoch { return Epoch(id >> epochGenerationShift) }
+
 // GetFirstTerm returns the lowest Raft term of e.
 func (e Epoch) GetFirstTerm() uint64 { return uint64(e)<<epochTermShift + 1 }
 
