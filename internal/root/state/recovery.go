@@ -151,7 +151,7 @@ func (s *State) BuildEpochEntries(
 	first directory.Membership, surveyed *directory.Directory, heldPins []HeldPin, uncommitted [][]byte,
 ) (entries [][]byte) {
 	tentative := *s
-	for _, entry := range uncommitted {
+	for _, entry := range s.omitUnresolvedPins(uncommitted) {
 		next := tentative
 		if _, err := next.Apply(entry); err != nil || len(next.Directory.Nodes) > len(tentative.Directory.Nodes) {
 			continue
@@ -205,12 +205,35 @@ func continuesDirectory(next, previous *directory.Directory) bool {
 		!slices.ContainsFunc(previous.Cells, isMissing)
 }
 
-// IsIndependentOfCuts reports whether entry neither seals a cut nor refers to one. A recovery keeps only such
-// entries of those that are not known to be committed: another leader may have sealed other cuts in their place.
+// IsIndependentOfCuts reports whether entry seals no cut. A recovery keeps only such entries of those that are not known
+// to be committed: another leader may have sealed other cuts in their place.
 func IsIndependentOfCuts(entry []byte) bool {
 	change, entryType := decodeChangeEntry(entry)
 	if change == nil {
 		return entryType == entryTimeGap
 	}
-	return change.Splits == nil && (change.CreatePin == nil || change.CreatePin.AsOf != 0)
+	return change.Splits == nil
+}
+
+// omitUnresolvedPins returns uncommitted without the pins of cuts that s may lack. It also omits the later pins with
+// those names, which may have failed, and would give the name another snapshot.
+func (s *State) omitUnresolvedPins(uncommitted [][]byte) (kept [][]byte) {
+	isUnresolved := make(map[string]bool)
+	for _, entry := range uncommitted {
+		switch change, _ := decodeChangeEntry(entry); {
+		case change == nil:
+		case change.DeletePin != nil:
+			delete(isUnresolved, *change.DeletePin)
+		case change.CreatePin != nil:
+			pin := change.CreatePin
+			isResolved := pin.AsOf != 0 || 0 < pin.CutNumber && pin.CutNumber <= s.Latest.Number ||
+				pin.SourcePin != "" && !isUnresolved[pin.SourcePin]
+			if !isResolved || isUnresolved[pin.Name] {
+				isUnresolved[pin.Name] = true
+				continue
+			}
+		}
+		kept = append(kept, entry)
+	}
+	return kept
 }
