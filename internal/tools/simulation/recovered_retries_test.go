@@ -8,33 +8,52 @@ import (
 	"github.com/muralto/cutline/internal/tools/checker"
 )
 
+// recoverFromDeposedLeader recovers a cell from a former leader whose log ends with the first attempt of a conditional put.
+// It returns the result that the lost majority gave to the retry, and a later get of the key.
+func (s *scenario) recoverFromDeposedLeader(hasCompetingPut bool) (result *cutlinev1.Result, read *checker.Operation) {
+	s.StopLoad()
+	source, majority := s.getRoles(s.cell.ID)
+	key := formatKey(s.cell, "contested")
+	put := &cutlinev1.Operation{
+		Type: cutlinev1.OperationType_OPERATION_TYPE_PUT, Key: []byte(key), Value: []byte("retried"), IfRevision: new(int64(0)),
+	}
+	s.partitionNodes(source)
+	first := s.NewClient("first", source)
+	first.prepareOperation(put)
+	first.startAttempt(put, maxAttemptCount, func(*cutlinev1.Result) {})
+	s.Scheduler.RunFor(100 * time.Millisecond)
+	source.Kill()
+	if hasCompetingPut {
+		s.waitForPut(failoverTimeout, key, majority...)
+	} else {
+		s.waitForPut(failoverTimeout, formatKey(s.cell, "other"), majority...)
+	}
+	result = Await(s.Cluster, func(done func(*cutlinev1.Result)) { s.NewClient("retry", majority...).startAttempt(put, 1, done) })
+	cutPower(majority)
+	s.Network.Heal()
+	source.Start()
+	s.RecoverGroups(newPrefixRecovery(""), excludeNodes(s.Nodes, majority...)...)
+	s.retryUntilSuccess("a get of "+key, func() (checker.Outcome, string) {
+		read = s.getKey(key, source)
+		return read.Outcome, read.Error
+	})
+	return result, read
+}
+
 // The source of a recovery applies its uncommitted entries, among them the first attempt of a put whose retry has failed.
 func TestKnownBugRecoveryAppliesPutWhoseRetryFailedItsCondition(t *testing.T) {
 	runSeeds(t, recoveryOptions, func(s *scenario) {
-		s.StopLoad()
-		source, majority := s.getRoles(s.cell.ID)
-		key := formatKey(s.cell, "contested")
-		put := &cutlinev1.Operation{
-			Type: cutlinev1.OperationType_OPERATION_TYPE_PUT, Key: []byte(key), Value: []byte("failed"), IfRevision: new(int64(0)),
-		}
-		s.partitionNodes(source)
-		first := s.NewClient("first", source)
-		first.prepareOperation(put)
-		first.startAttempt(put, maxAttemptCount, func(*cutlinev1.Result) {})
-		s.Scheduler.RunFor(100 * time.Millisecond)
-		source.Kill()
-		s.waitForPut(failoverTimeout, key, majority...)
-		result := Await(s.Cluster, func(done func(*cutlinev1.Result)) { s.NewClient("retry", majority...).startAttempt(put, 1, done) })
+		result, read := s.recoverFromDeposedLeader(true)
 		s.require(checker.ClassifyError(result.Error) == checker.OutcomeConditionFailed, "the retry has returned %v", result)
-		cutPower(majority)
-		s.Network.Heal()
-		source.Start()
-		s.RecoverGroups(newPrefixRecovery(""), excludeNodes(s.Nodes, majority...)...)
-		var read *checker.Operation
-		s.retryUntilSuccess("a get of "+key, func() (checker.Outcome, string) {
-			read = s.getKey(key, source)
-			return read.Outcome, read.Error
-		})
-		s.require(read.Rows[0].Value == "failed", "the key has %v, so the known bug is fixed", read.Rows)
+		s.require(len(read.Rows) == 1 && read.Rows[0].Value == "retried", "the key has %v, so the known bug is fixed", read.Rows)
+	})
+}
+
+// The source has the same log as in the previous test, but the majority has acknowledged the retry.
+func TestRecoveryKeepsUncommittedPutWhoseRetrySucceeded(t *testing.T) {
+	runSeeds(t, recoveryOptions, func(s *scenario) {
+		result, read := s.recoverFromDeposedLeader(false)
+		s.require(result.Error == nil, "the retry has returned %v", result)
+		s.require(len(read.Rows) == 1 && read.Rows[0].Value == "retried", "the key has %v; expected the acknowledged value", read.Rows)
 	})
 }
