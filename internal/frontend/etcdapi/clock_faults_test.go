@@ -194,3 +194,43 @@ func TestTransientClockErrorCancelsNoWatch(t *testing.T) {
 		}
 	})
 }
+
+// steppedBackend takes all clocks to be step ahead, as a node does whose own clock has stepped while it is cut off.
+type steppedBackend struct {
+	*fakeBackend
+	step time.Duration
+}
+
+func (b *steppedBackend) GetTimeBounds() (gateway.TimeBounds, error) {
+	now := time.Now().Add(b.step).UnixMicro()
+	return gateway.TimeBounds{Earliest: now, Latest: now}, nil
+}
+
+func TestHeadersReturnToClusterTimeAfterClockStepsBack(t *testing.T) {
+	readKey := func(service *Service) (int64, error) {
+		response, err := service.Range(context.Background(), &pb.RangeRequest{Key: []byte("key")})
+		return response.GetHeader().GetRevision(), err
+	}
+	readMemberRevision := func(service *Service) (int64, error) { return service.awaitMemberRevision(context.Background()) }
+	for name, test := range map[string]struct {
+		step         time.Duration
+		readRevision func(*Service) (int64, error)
+	}{
+		"a get after a small step":   {2 * time.Second, readKey},
+		"a get after a large step":   {10 * time.Minute, readKey},
+		"a lease after a large step": {10 * time.Minute, readMemberRevision},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			backend := &steppedBackend{newFakeBackend(nil), test.step}
+			service := newService(upgradedBackend{backend})
+			if _, err := service.getCurrentRevision(t.Context()); err != nil {
+				t.Fatal(err)
+			}
+			backend.step = 0
+			revision, err := test.readRevision(service)
+			if next := backend.commitEntry("other", 0); err != nil || revision >= next {
+				t.Errorf("%s has revision %d and the error %v before a write at %d", name, revision, err, next)
+			}
+		})
+	}
+}

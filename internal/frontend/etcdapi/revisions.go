@@ -47,10 +47,21 @@ func sleepFor(ctx context.Context, duration time.Duration) error {
 	}
 }
 
+// estimateTimeBounds returns the bounds from pings. Their error is below maxCommitWait, so it lowers a highestRevision
+// that is further ahead.
+func (s *Service) estimateTimeBounds() (gateway.TimeBounds, error) {
+	highest := s.highestRevision.Load()
+	bounds, err := s.backend.GetTimeBounds()
+	if err == nil && bounds.Latest != 0 && highest > bounds.Latest+maxCommitWait.Microseconds() {
+		s.highestRevision.CompareAndSwap(highest, 0)
+	}
+	return bounds, err
+}
+
 // awaitTimeBounds waits until the clock of the node is valid and, unless allowsPartial, all clocks are measured.
 func (s *Service) awaitTimeBounds(ctx context.Context, allowsPartial bool) (gateway.TimeBounds, error) {
 	for range validClockTimeout / validClockPollInterval {
-		bounds, err := s.backend.GetTimeBounds()
+		bounds, err := s.estimateTimeBounds()
 		if err != nil {
 			return bounds, convertError(err)
 		}
@@ -64,11 +75,16 @@ func (s *Service) awaitTimeBounds(ctx context.Context, allowsPartial bool) (gate
 	return gateway.TimeBounds{}, rpctypes.ErrGRPCNoLeader
 }
 
-// surveyTimeBounds raises highestRevision to the result. Until all nodes are upgraded, it returns the estimated bounds.
+// surveyTimeBounds raises highestRevision to the result, or lowers it if no clock has reached it.
+// Until all nodes are upgraded, it returns the estimated bounds.
 func (s *Service) surveyTimeBounds(ctx context.Context) (gateway.TimeBounds, error) {
+	previous := s.highestRevision.Load()
 	bounds, err := s.backend.SurveyTimeBounds(ctx)
+	if err == nil && bounds.Earliest != 0 && previous > bounds.Latest {
+		s.highestRevision.CompareAndSwap(previous, bounds.Earliest-1)
+	}
 	if errors.Is(err, errors.ErrUnsupported) {
-		bounds, err = s.backend.GetTimeBounds()
+		bounds, err = s.estimateTimeBounds()
 	}
 	if ctx.Err() != nil {
 		return bounds, status.FromContextError(ctx.Err()).Err()
@@ -159,10 +175,10 @@ func (s *Service) awaitMemberRevision(ctx context.Context) (int64, error) {
 // wait, a later write to another cell could be assigned a revision at or below a returned header,
 // and a watch from that header would miss it.
 func (s *Service) waitUntilPassed(ctx context.Context, revision int64) error {
+	bounds, err := s.estimateTimeBounds()
 	if revision <= s.highestRevision.Load() {
 		return nil
 	}
-	bounds, err := s.backend.GetTimeBounds()
 	if err != nil || bounds.Earliest == 0 {
 		return rpctypes.ErrGRPCNoLeader
 	}

@@ -87,7 +87,8 @@ type Service struct {
 	// identity holds the constant fields of a header, once the node has started.
 	identity atomic.Pointer[pb.ResponseHeader]
 	// highestRevision is the highest revision that all clocks are known to have passed. It keeps the
-	// calls through this node in order if cluster time is adjusted backwards.
+	// calls through this node in order if an estimate moves backwards. A node that is cut off estimates all clocks from its own,
+	// so it decreases once that has proved faulty.
 	highestRevision atomic.Int64
 	advancer        advancer
 	// heldBytes is the size of the rows that running range reads have collected.
