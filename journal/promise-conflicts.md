@@ -20,7 +20,7 @@ An audit of the documents at 7bd288b found 29 statements that weakened or contra
 | D13 | A majority on older directories served the older state. | [Fixed](bugs/cluster-on-older-copies-serves-older-state.md) for copies. A rollback in place is D8. |
 | D15 | Clocks decided more than the fault model said. | Fixed for TTLs (L1), watches (F6) and [stale cuts](bugs/slow-clock-hid-stale-cut.md). Open for availability above an offset of 2 s. |
 | P6 | A partition stops a cell that is moving between regions. | [Open](bugs/partition-interrupts-move-between-regions.md). |
-| T10 | A `rule set` that failed as invalid at a concurrent split kept its other settings. | Open: `awaitKeyGroups` reports the conflict after the root has committed the rule. |
+| T10 | A `rule set` that failed as invalid at a concurrent split kept its other settings. | [Fixed](bugs/invalid-rule-change-keeps-other-settings.md). |
 | F6 | A watch without a start missed writes to a lagging range. | [Fixed](bugs/watch-without-start-misses-lagging-range.md). |
 | L1 | A quick restart or a move shortened a TTL. | [Fixed](bugs/leader-with-time-ahead-shortens-ttl.md). |
 | L6 | Two pages differed on the revisions at which the keys of a lease are deleted. | Wording: a batch of 256 keys grows to complete a key group. Several revisions are open for the etcd API. |

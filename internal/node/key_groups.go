@@ -12,8 +12,10 @@ import (
 
 // awaitKeyGroups waits until every cell of prefix has adopted the declarations of current.
 // From then on none of them splits inside a group. An earlier split that the root had not yet
-// recorded fails the declaration; the root withdraws it when it records that split.
-func (n *Node) awaitKeyGroups(current *directory.Directory, prefix []byte, timeout time.Duration, done func(error)) {
+// recorded fails the declaration; the root withdraws it when it records that split. The other
+// settings of update stay, so the failure is definite only if there are none.
+func (n *Node) awaitKeyGroups(current *directory.Directory, update policy.RuleUpdate, timeout time.Duration, done func(error)) {
+	prefix := update.Prefix
 	n.Gateway.SurveyCells(keyspace.NewPrefixRange(prefix), current.KeyGroupsVersion, timeout, func(survey gateway.CellSurvey, err error) {
 		declared := keyspace.GroupRule{Prefix: prefix}
 		if index := current.FindRuleIndex(prefix); index >= 0 {
@@ -21,6 +23,10 @@ func (n *Node) awaitKeyGroups(current *directory.Directory, prefix []byte, timeo
 		}
 		for _, boundary := range survey.Boundaries {
 			if conflict := policy.CheckCellBoundary(declared, boundary); conflict != nil {
+				if update.Region != nil || update.RetentionMs != nil || update.Mirrors != nil {
+					conflict = cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
+						"the other settings of the rule have changed, but %v", conflict)
+				}
 				done(conflict)
 				return
 			}

@@ -94,7 +94,7 @@ func (n *Node) commitRuleUpdate(
 			done(current, err)
 			return
 		}
-		n.awaitKeyGroups(current, update.Prefix, deadline-n.clock.GetElapsed(), func(err error) { done(current, err) })
+		n.awaitKeyGroups(current, update, deadline-n.clock.GetElapsed(), func(err error) { done(current, err) })
 	})
 }
 

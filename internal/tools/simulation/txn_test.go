@@ -8,6 +8,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/internal/node"
 	"github.com/muralto/cutline/internal/tools/checker"
 )
 
@@ -69,6 +70,31 @@ func TestDeclarationRacesWithSplit(t *testing.T) {
 		version := s.Nodes[0].GetRunning().GetDirectory().KeyGroupsVersion
 		withdrawnCount := (int(version) - 24 - counts["declaration"]) / 2
 		s.require(counts["declaration"] > 0 && withdrawnCount > 0, "the winners are %v, and %d declarations were withdrawn", counts, withdrawnCount)
+	})
+}
+
+func TestInvalidDeclarationChangesNoOtherSetting(t *testing.T) {
+	runScenario(t, scenarioOptions{Config: Config{RegionCount: 3}}, func(s *scenario) {
+		s.StopLoad()
+		members, withdrawnCount := s.ListReplicaNodes(s.cell.ID), 0
+		for round := range 12 {
+			prefix := formatKey(s.cell, fmt.Sprintf("race-%02d/", round))
+			request := &cutlinev1.SetRuleRequest{Prefix: []byte(prefix), GroupDepth: new(uint32(1)), RetentionMs: new(uint64(7_200_000))}
+			s.NewClient("scenario", members...).SplitCell([]byte(prefix+"g/m"), func(error) {})
+			s.Scheduler.RunFor(time.Duration(round) * 25 * time.Millisecond)
+			err := Await(s.Cluster, func(done func(error)) {
+				Request(members[0], 3*attemptTimeout, func(running *node.Node, respond func(*cutlinev1.Rule, error)) {
+					running.SetRule(request, 2*attemptTimeout, respond)
+				}, func(_ *cutlinev1.Rule, err error) { done(err) })
+			})
+			s.Scheduler.RunFor(3 * time.Second)
+			if hasRule := members[0].GetRunning().GetDirectory().FindRuleIndex(request.Prefix) >= 0; err != nil && hasRule {
+				withdrawnCount++
+				s.require(cutlinev1.FindError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
+					"round %d: the retention is set after the error %v", round, err)
+			}
+		}
+		s.require(withdrawnCount > 0, "no declaration was withdrawn")
 	})
 }
 
