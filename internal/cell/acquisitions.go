@@ -23,6 +23,9 @@ import (
 // Apply depends on it.
 const retainedKeyCount = 256
 
+// acquisitionEntryBytes is the size of one acquiredKey in an acquisitionTable, in nodes that are half full, without its key.
+const acquisitionEntryBytes = 224
+
 const verifiedKeyMessage = "the key is a lock, whose token is not yet revoked for lease "
 
 // newVerifiedKeyError is OVERLOADED, because the gateway would repeat an UNAVAILABLE attempt unchanged.
@@ -61,6 +64,7 @@ type acquisitionTable struct {
 	entries       btree.Map[string, acquiredKey]
 	entryKeyByKey btree.Map[string, string]
 	byLease       btree.Map[int64, keyCounts]
+	memoryBytes   int64
 }
 
 // buildEntryPrefix takes a lease ID, and optionally a revision.
@@ -82,8 +86,9 @@ func (a *acquisitionTable) scanKeys(numbers ...int64) iter.Seq[acquiredKey] {
 	}
 }
 
-// countKey adds delta to each count of the lease with id that includes acquired.
+// countKey adds delta to each count of the lease with id that includes acquired, and updates memoryBytes.
 func (a *acquisitionTable) countKey(id int64, acquired acquiredKey, delta int) {
+	a.memoryBytes += int64(delta * (acquisitionEntryBytes + len(acquired.key)))
 	counts, _ := a.byLease.Get(id)
 	counts.total += delta
 	if !acquired.isVerified {
@@ -296,7 +301,9 @@ func (a *acquisitionTable) cloneTable() acquisitionTable {
 	if a.byLease.Len() == 0 {
 		return acquisitionTable{}
 	}
-	return acquisitionTable{entries: *a.entries.Copy(), entryKeyByKey: *a.entryKeyByKey.Copy(), byLease: *a.byLease.Copy()}
+	return acquisitionTable{
+		entries: *a.entries.Copy(), entryKeyByKey: *a.entryKeyByKey.Copy(), byLease: *a.byLease.Copy(), memoryBytes: a.memoryBytes,
+	}
 }
 
 func (a *acquisitionTable) appendEncoding(buffer []byte) []byte {

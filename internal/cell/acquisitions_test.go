@@ -7,6 +7,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/lease"
+	"github.com/muralto/cutline/internal/platform/codec"
 )
 
 func TestVerificationAllocatesIndependentlyOfLockCount(t *testing.T) {
@@ -25,5 +26,25 @@ func TestVerificationAllocatesIndependentlyOfLockCount(t *testing.T) {
 	runtime.ReadMemStats(&after)
 	if bytesPerLock := (after.TotalAlloc - before.TotalAlloc) / lockCount; bytesPerLock > maxBytesPerLock {
 		t.Errorf("each of %d locks has allocated %d bytes, expected at most %d", lockCount, bytesPerLock, maxBytesPerLock)
+	}
+}
+
+func TestMemoryOfCellIncludesAcquisitionsOfDeletedKeys(t *testing.T) {
+	h, check := newExpiryHarness(t), &cutlinev1.LeaseCheck{Lease: 7, LiveRevision: 1}
+	initialBytes := h.cell.GetMemoryBytes()
+	for index := range retainedKeyCount {
+		h.cell.recordAcquisition(check, []string{fmt.Sprintf("%0*d", cutlinev1.MaxKeyBytes, index)})
+	}
+	addedBytes, table := h.cell.GetMemoryBytes()-initialBytes, &h.cell.expiry.acquisitions
+	if expected := int64(retainedKeyCount * cutlinev1.MaxKeyBytes); addedBytes < expected {
+		t.Errorf("the acquisitions have added %d bytes, expected at least %d", addedBytes, expected)
+	}
+	for _, copied := range []acquisitionTable{table.cloneTable(), readAcquisitionTable(codec.NewReader(table.appendEncoding(nil)))} {
+		if copied.memoryBytes != addedBytes {
+			t.Errorf("a copy has %d bytes, expected %d", copied.memoryBytes, addedBytes)
+		}
+	}
+	if table.releaseLease(check.Lease, check.LiveRevision+1); h.cell.GetMemoryBytes() != initialBytes {
+		t.Errorf("the cell has %d bytes after the end of the lease, expected %d", h.cell.GetMemoryBytes(), initialBytes)
 	}
 }

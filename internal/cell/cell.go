@@ -86,7 +86,7 @@ func (c *Cell) GetMemoryBytes() int64 { return c.GetTableBytes() + c.results.get
 // records and no results, and must not apply entries.
 func (c *Cell) Release() {
 	c.table.Release()
-	c.leases = leaseIndex{}
+	c.leases, c.expiry.acquisitions = leaseIndex{}, acquisitionTable{}
 	if c.index != nil {
 		c.index.Release()
 	}

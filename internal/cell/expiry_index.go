@@ -85,10 +85,11 @@ func (c *Cell) scanIndex(section indexSection, firstNumber int64, firstKey []byt
 }
 
 func (c *Cell) getIndexBytes() int64 {
+	leaseBytes := c.leases.getMemoryBytes() + c.expiry.acquisitions.memoryBytes
 	if c.index == nil {
-		return c.leases.getMemoryBytes()
+		return leaseBytes
 	}
-	return c.index.GetMemoryBytes() + c.leases.getMemoryBytes()
+	return c.index.GetMemoryBytes() + leaseBytes
 }
 
 // purgeIndexes removes the entries of the first records that splits have given away, and returns how
