@@ -26,7 +26,8 @@ func (s *expirySettings) addFenceRevision(ctx context.Context) context.Context {
 	if s.fence.Revision == 0 {
 		return ctx
 	}
-	return metadata.AppendToOutgoingContext(ctx, cutlinev1.FenceRevisionHeader, strconv.FormatInt(s.fence.Revision, 10))
+	return metadata.AppendToOutgoingContext(ctx,
+		cutlinev1.FenceRevisionHeader, strconv.FormatInt(s.fence.Revision, 10), cutlinev1.FenceKeyHeader, s.fence.Key)
 }
 
 // WithTTL deletes the key of a put once ttl has passed. A later put replaces the TTL, and an increment
@@ -52,12 +53,15 @@ func WithLease(id LeaseID) WriteOption {
 }
 
 // WithFence makes a write to any key take effect before the next holder acquires the lock of token, or
-// fail with ErrConditionFailed. That does not depend on clocks.
+// fail with ErrConditionFailed. That does not depend on clocks. A lease with several locks has the exceptions
+// in the known issues of README.md.
 func WithFence(token FencingToken) WriteOption {
 	return func(settings *writeSettings) {
 		settings.fence = token
 		if token.Lease == 0 {
 			settings.err = newInvalidError("the lease of the fencing token is 0")
+		} else if len(token.Key) > cutlinev1.MaxKeyBytes {
+			settings.err = newInvalidError("the key of the fencing token has %d bytes; the limit is %d", len(token.Key), cutlinev1.MaxKeyBytes)
 		}
 	}
 }

@@ -20,6 +20,9 @@ type FencingToken struct {
 	// requests of former holders by keeping the highest that it has seen. Without it, the token is invalid once Lease
 	// has acquired another key, or the same lock again after losing it.
 	Revision int64
+	// Key is the lock, or any key of the same acquisition. Without it, the token can be invalid in the same cases,
+	// because two locks of Lease in different cells can have the same Revision.
+	Key string
 }
 
 // Lock is a key that exists while its holder renews a lease. Close releases it. To break the lock of
@@ -58,7 +61,7 @@ func (c *Client) TryAcquireLock(ctx context.Context, key string, value []byte, t
 		var revision int64
 		revision, err = c.Put(ctx, key, value, IfAbsent(), WithLease(session.Lease))
 		if err == nil {
-			return &Lock{Session: session, Token: FencingToken{Lease: session.Lease, Revision: revision}}, nil
+			return &Lock{Session: session, Token: FencingToken{Lease: session.Lease, Revision: revision, Key: key}}, nil
 		}
 		// This also deletes the key if the put has taken effect after all.
 		closeContext, cancel := context.WithTimeout(context.WithoutCancel(ctx), abandonTimeout)

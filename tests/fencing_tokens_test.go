@@ -111,4 +111,11 @@ func TestHolderKeepsFenceWhileItAcquiresTasksConcurrently(t *testing.T) {
 	requireErrorClass(t, "a put with the token of the lost task", err, client.ErrConditionFailed)
 	_, err = c.client.Put(ctx, "data", nil, client.WithFence(lock.Token))
 	requireNoError(t, err)
+
+	for key, expected := range map[string]error{"task/1": nil, "unattached": client.ErrConditionFailed} {
+		tokens[1].Key = key
+		if _, err = c.client.Put(ctx, "data", nil, client.WithFence(tokens[1])); !errors.Is(err, expected) {
+			t.Errorf("a put with the token of task 1 and the key %q has the error %v; expected %v", key, err, expected)
+		}
+	}
 }

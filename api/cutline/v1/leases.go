@@ -26,6 +26,10 @@ const FirstAttemptHeader = "cutline-first-attempt"
 // releases refuse unknown fields.
 const FenceRevisionHeader = "cutline-fence-revision"
 
+// FenceKeyHeader accompanies FenceRevisionHeader. Its binary value is a key of that acquisition, which tells it from
+// another acquisition of the lease at the same revision.
+const FenceKeyHeader = "cutline-fence-key-bin"
+
 // Nodes build the Leases service from operations of these types, which are no part of the API. The
 // value of each holds lease.Arguments. Logs store these numbers.
 const (

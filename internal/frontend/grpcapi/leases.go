@@ -12,6 +12,7 @@ import (
 	"github.com/muralto/cutline/internal/frontend/access"
 	"github.com/muralto/cutline/internal/frontend/leases"
 	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/lease"
 )
 
 // minContinuationTimeout is the remaining time of a call from which the node continues a revocation, instead of the caller.
@@ -164,11 +165,24 @@ func (s *storeService) startOperation(
 	if caller := s.server.getCaller(ctx); caller != nil && len(caller.AdmitOperations(operations, done)) == 0 {
 		return
 	}
-	if fenceRevision, failure := parseRevisionHeader(ctx, cutlinev1.FenceRevisionHeader); failure != nil {
+	if token, failure := parseTokenHeaders(ctx); failure != nil {
 		done(&cutlinev1.Result{Error: failure})
 	} else {
-		backend.leases.ExecuteTxn(operation, fenceRevision, done)
+		backend.leases.ExecuteTxn(operation, token, done)
 	}
+}
+
+// parseTokenHeaders takes the last value of each header.
+func parseTokenHeaders(ctx context.Context) (token lease.Token, failure *cutlinev1.Error) {
+	if keys := metadata.ValueFromIncomingContext(ctx, cutlinev1.FenceKeyHeader); len(keys) > 0 {
+		token.Key = []byte(keys[len(keys)-1])
+	}
+	if len(token.Key) > cutlinev1.MaxKeyBytes {
+		const format = "the header %s has %d bytes; the limit is %d"
+		return token, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, format, cutlinev1.FenceKeyHeader, len(token.Key), cutlinev1.MaxKeyBytes)
+	}
+	token.Revision, failure = parseRevisionHeader(ctx, cutlinev1.FenceRevisionHeader)
+	return token, failure
 }
 
 // parseRevisionHeader returns the last value of header, or 0.

@@ -1,6 +1,7 @@
 package leases
 
 import (
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -16,7 +17,7 @@ import (
 
 const (
 	ambiguousTokenHint = "; the lease has acquired several keys, or one twice, or is from before an upgrade, so its fence needs " +
-		"the revision of the acquisition, in FencingToken.Revision or the header " + cutlinev1.FenceRevisionHeader
+		"the revision and the key of the acquisition, in FencingToken or the headers " + cutlinev1.FenceRevisionHeader + " and " + cutlinev1.FenceKeyHeader
 	unknownTokenHint = "; the token names no lock that the lease is known to hold"
 	chosenIDHint     = "; a lease whose ID the caller chose is never a valid fence"
 )
@@ -38,11 +39,30 @@ func (t *leasedTxn) detectTracking(results []*cutlinev1.Result) bool {
 
 // classifyToken takes the lease of the fence, and counts the verification of this call even if the lease has not cached it.
 func (t *leasedTxn) classifyToken(stored *lease.Lease) lease.TokenStatus {
-	status := stored.ClassifyToken(t.fenceRevision)
+	status := stored.ClassifyToken(t.token)
+	if status != lease.TokenTracked && t.mayShareRevision(stored) {
+		return lease.TokenAmbiguous
+	}
 	if status == lease.TokenUnverified && stored.AcceptsVerification(&t.uses[0]) {
 		return lease.TokenCached
 	}
 	return status
+}
+
+// mayShareRevision reports whether the token has no key, and two cells can have given its revision to acquisitions of stored.
+// The one that remains would then verify the token of the other.
+func (t *leasedTxn) mayShareRevision(stored *lease.Lease) bool {
+	ranges := stored.ListRanges()
+	if t.token.Revision == 0 || t.token.HasKey() || len(ranges) == 0 ||
+		stored.MayAcceptTokenWithoutRevision() && stored.HasKeptFirstLock(t.token.Revision) {
+		return false
+	}
+	keys := keyspace.Range{Start: ranges[0].Start, End: ranges[len(ranges)-1].End}
+	// The lease had a key below directory.FeatureLevelStrictApply, where revisions have no class.
+	if stored.FirstKeyRevision <= t.fenceGrantRevision && t.token.Revision < stored.TrackingRevision {
+		return len(t.cluster.ListCellsInside(keys)) > 0
+	}
+	return t.cluster.MayShareRevision(keys, t.token.Revision)
 }
 
 // needsVerification takes the results of t.uses, the first of which is that of the fence.
@@ -52,16 +72,19 @@ func (t *leasedTxn) needsVerification(results []*cutlinev1.Result) bool {
 	}
 	stored := lease.Decode(results[0].Row.GetValue())
 	return t.mayBeFence(&stored, results[0].Row) && t.classifyToken(&stored) == lease.TokenUnverified &&
-		(t.fenceRevision != 0 || t.hasKeptFirstLock(&stored))
+		(t.token.Revision != 0 || t.hasKeptFirstLock(&stored))
 }
 
 // acceptToken reports whether a cell tracks the acquisition that the token names, and no other lease has had its keys.
 func (t *leasedTxn) acceptToken(stored *lease.Lease) bool {
 	status := t.classifyToken(stored)
-	if status == lease.TokenCached && t.fenceRevision != 0 {
+	if status == lease.TokenCached && t.token.Revision != 0 {
 		return true
 	}
 	if !t.hasKeptFirstLock(stored) {
+		if status == lease.TokenAmbiguous && t.token.Revision != 0 {
+			t.fenceHint = ambiguousTokenHint
+		}
 		return false
 	}
 	// A later acquisition does not change what the token names.
@@ -76,7 +99,7 @@ func (t *leasedTxn) acceptToken(stored *lease.Lease) bool {
 	return t.isTokenTracked
 }
 
-// verifyToken asks all cells of the lease in check concurrently, and then checks all leases again. It fails only if one is
+// verifyToken asks the cell of the key of the token, or else all cells of the lease in check concurrently, and then checks all leases again. It fails only if one is
 // unavailable and no other has the lock, or during a takeover.
 func (t *leasedTxn) verifyToken(check *cutlinev1.Result) {
 	if t.checkCount >= maxCheckCount {
@@ -85,13 +108,22 @@ func (t *leasedTxn) verifyToken(check *cutlinev1.Result) {
 	}
 	stored := lease.Decode(check.Row.GetValue())
 	arguments := lease.Arguments{
-		ID: t.request.FenceLease, Action: lease.ActionVerifyToken, TokenRevision: t.fenceRevision, LockRevision: check.Revision,
-		RecoveryVersion: t.cluster.GetLeaseRecoveryVersion(), HasLostLock: !stored.HasKeptFirstLock(t.fenceRevision),
+		ID: t.request.FenceLease, Action: lease.ActionVerifyToken, TokenRevision: t.token.Revision, LockRevision: check.Revision,
+		RecoveryVersion: t.cluster.GetLeaseRecoveryVersion(), HasLostLock: !stored.HasKeptFirstLock(t.token.Revision),
 	}
 	if stored.FirstKeyRevision != stored.TrackingRevision {
 		arguments.TrackingRevision = stored.TrackingRevision
 	}
-	parts := t.service.listParts(stored.ListRanges())
+	ranges := stored.ListRanges()
+	if t.token.HasKey() {
+		lockKey := keyspace.NewKeyRange(t.token.Key)
+		if !slices.ContainsFunc(ranges, lockKey.Overlaps) {
+			t.handleUnverifiedToken(nil)
+			return
+		}
+		ranges = []keyspace.Range{lockKey}
+	}
+	parts := t.service.listParts(ranges)
 	var once sync.Once
 	var missCount atomic.Int64
 	var failure atomic.Pointer[cutlinev1.Error]

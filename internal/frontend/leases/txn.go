@@ -27,8 +27,10 @@ type leasedTxn struct {
 	cluster *directory.Directory
 	// acquisitions are those of the latest checks.
 	acquisitions []acquisition
-	// fenceRevision is the value of cutlinev1.FenceRevisionHeader, or 0.
-	fenceRevision int64
+	// token holds the values of cutlinev1.FenceRevisionHeader and cutlinev1.FenceKeyHeader.
+	token lease.Token
+	// fenceGrantRevision is the revision at which the lease of the fence was granted.
+	fenceGrantRevision int64
 	// fenceLockRevision is the lease.Lease.LockRevision of the fence at the check that has set hasCheckedFence.
 	fenceLockRevision int64
 	hasCheckedFence   bool
@@ -70,8 +72,8 @@ func listUses(request *cutlinev1.TxnRequest, routingKey []byte) (uses []lease.Ar
 
 // ExecuteTxn runs a transaction for which NeedsLeaseChecks holds, and whose principal is set. Each lease
 // first records the keys, so that its release reaches their cells whenever the write arrives there.
-// fenceRevision is the value of cutlinev1.FenceRevisionHeader, or 0.
-func (s *Service) ExecuteTxn(operation *cutlinev1.Operation, fenceRevision int64, done func(*cutlinev1.Result)) {
+// token is that of the fence, and is otherwise ignored.
+func (s *Service) ExecuteTxn(operation *cutlinev1.Operation, token lease.Token, done func(*cutlinev1.Result)) {
 	if failure := operation.Validate(); failure != nil {
 		done(&cutlinev1.Result{Error: failure})
 		return
@@ -83,9 +85,8 @@ func (s *Service) ExecuteTxn(operation *cutlinev1.Operation, fenceRevision int64
 		request:   request,
 		uses:      listUses(request, operation.Key),
 		deadline:  s.config.GetElapsed() + cutlinev1.GetTimeout(operation.TimeoutMs),
+		token:     token,
 		done:      done,
-
-		fenceRevision: fenceRevision,
 	}
 	pending.checkLeases(0)
 }
@@ -104,7 +105,7 @@ func (t *leasedTxn) checkLeases(afterRevision int64) {
 		if !use.TracksLocks {
 			use.IsAcquisition = false
 		} else if use.IsFence {
-			use.TokenRevision = t.fenceRevision
+			use.TokenRevision = t.token.ComputeCacheKey()
 		}
 		attachment := t.service.newOperation(cutlinev1.OperationAttachToLease, lease.BuildKey(use.ID), &use, t.deadline)
 		attachment.Principal = t.getRequiredOwner(&use)
@@ -114,6 +115,9 @@ func (t *leasedTxn) checkLeases(afterRevision int64) {
 	results := make([]*cutlinev1.Result, len(operations))
 	storeResult := func(index int, result *cutlinev1.Result) { results[index] = result.Clone() }
 	t.service.executeOperations(operations, storeResult, func() {
+		if t.request.FenceLease != 0 {
+			t.fenceGrantRevision = results[0].Row.GetCreateRevision()
+		}
 		if t.detectTracking(results) {
 			t.checkLeases(0)
 		} else if id, lockKey := t.findUnconfirmedLease(results); id != 0 {
@@ -184,7 +188,7 @@ func (t *leasedTxn) mayBeFence(stored *lease.Lease, row *cutlinev1.Row) bool {
 
 // hasKeptFirstLock reports whether stored has kept its first lock since the acquisition of the token, and since the first check.
 func (t *leasedTxn) hasKeptFirstLock(stored *lease.Lease) bool {
-	return stored.HasKeptFirstLock(t.fenceRevision) && (!t.hasCheckedFence || stored.LockRevision == t.fenceLockRevision)
+	return stored.HasKeptFirstLock(t.token.Revision) && (!t.hasCheckedFence || stored.LockRevision == t.fenceLockRevision)
 }
 
 // convertCheckError returns the error of a transaction that was not sent. A revision in it would tell

@@ -7,6 +7,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/lease"
 )
 
 // scriptedGateway answers each operation with the next of results.
@@ -47,7 +48,7 @@ func TestTxnIsRefusedOnlyIfNoCopyCanTakeEffect(t *testing.T) {
 		})
 		operation, _ := (&cutlinev1.PutRequest{Key: []byte("key"), Lease: 7}).BuildTxn().BuildOperation()
 		var actual *cutlinev1.Result
-		service.ExecuteTxn(operation, 0, func(result *cutlinev1.Result) { actual = result })
+		service.ExecuteTxn(operation, lease.Token{}, func(result *cutlinev1.Result) { actual = result })
 		if actual.Error.GetCode() != test.expected || len(gateway.results) > 0 {
 			t.Errorf("%s: the result is %v; expected code %v after all steps", name, actual, test.expected)
 		}

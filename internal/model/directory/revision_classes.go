@@ -1,5 +1,7 @@
 package directory
 
+import "github.com/muralto/cutline/internal/model/keyspace"
+
 // RevisionClass is the residue, modulo RevisionClassCount, of the revisions at which a cell writes leased keys. Lock
 // recipes order such keys by revision, so the cells of one lock must not assign the same one. Cells that are at most
 // RevisionClassDistance apart have different classes (journal/bugs/etcd-rwmutex-has-two-holders-across-cells.md).
@@ -25,6 +27,23 @@ func (d *Directory) ListRevisionClasses() []RevisionClass {
 		}
 	}
 	return classes
+}
+
+// MayShareRevision reports whether two cells can each have given revision to a leased key in keys. A split keeps the start of its
+// parent, so the later of two such cells starts inside keys. Any cell may have used class 0, and d may lack it.
+func (d *Directory) MayShareRevision(keys keyspace.Range, revision int64) bool {
+	class := RevisionClass(revision & (RevisionClassCount - 1))
+	if class == 0 {
+		return true
+	}
+	firstIndex, hasEarlierCell := d.FindCellIndex(keys.Start), false
+	for index, cellClass := range d.ListRevisionClasses()[:firstIndex+1+len(d.ListCellsInside(keys))] {
+		if cellClass == class && hasEarlierCell && index > firstIndex {
+			return true
+		}
+		hasEarlierCell = hasEarlierCell || cellClass == class
+	}
+	return false
 }
 
 // AssignRevisionClass gives the newly inserted cell at index the class whose nearest use is furthest away. Cells are

@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"slices"
 	"testing"
+
+	"github.com/muralto/cutline/internal/model/keyspace"
 )
 
 func TestRevisionClassesAreStableAndDifferBetweenNearbyCells(t *testing.T) {
@@ -89,5 +91,37 @@ func TestProvisionalSlotsAreDisjoint(t *testing.T) {
 				owners[revision] = node.ID
 			}
 		}
+	}
+}
+
+func TestMayShareRevisionCoversAllFormerOwnersOfTwoKeys(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	cluster := &Directory{FeatureLevel: FeatureLevelStrictApply, Nodes: []Node{{ID: 1}}, Cells: []Cell{{ID: 1}}}
+	// owners holds, for each key of one byte and each class, the cells of that class that have had the key.
+	var owners [64][RevisionClassCount][]GroupID
+	for splitCount, splitKey := range random.Perm(len(owners) - 1) {
+		classes := cluster.ListRevisionClasses()
+		for key := range owners {
+			index := cluster.FindCellIndex([]byte{byte(key)})
+			if known := &owners[key][classes[index]]; !slices.Contains(*known, cluster.Cells[index].ID) {
+				*known = append(*known, cluster.Cells[index].ID)
+			}
+			for firstKey := range key {
+				keys := keyspace.Range{Start: []byte{byte(firstKey)}, End: []byte{byte(key), 0}}
+				for class := 1; class < RevisionClassCount; class++ {
+					first, second := owners[firstKey][class], owners[key][class]
+					// Only a cell that has since split off between the keys can have had the second alone.
+					isShared := len(first) > 0 && slices.ContainsFunc(second, func(id GroupID) bool { return !slices.Contains(first, id) })
+					actual := cluster.MayShareRevision(keys, int64(5*RevisionClassCount+class))
+					if isShared && !actual || actual && len(cluster.Cells) < RevisionClassCount {
+						t.Fatalf("with %d cells, MayShareRevision(%v) is %t for class %d, with the owners %v and %v",
+							len(cluster.Cells), keys, actual, class, first, second)
+					}
+				}
+			}
+		}
+		key := []byte{byte(1 + splitKey)}
+		cluster.InsertCell(key, GroupID(2+splitCount), Membership{Voters: []ReplicaID{1}})
+		cluster.AssignRevisionClass(cluster.FindCellIndex(key))
 	}
 }

@@ -62,7 +62,7 @@ type Arguments struct {
 	TrackingRevision int64
 	// HasUntrackedKey is set if a cell has rejected the transaction for LeaseCheck.RejectsUntrackedKey (attach).
 	HasUntrackedKey bool
-	// TokenRevision is that of the fencing token, or 0 if it has none (attach, ActionVerifyToken).
+	// TokenRevision is that of the fencing token, or 0 if it has none (ActionVerifyToken), or its Token.ComputeCacheKey (attach).
 	TokenRevision int64
 	// IsTokenVerified is set if ActionVerifyToken has succeeded for TokenRevision (attach).
 	IsTokenVerified bool

@@ -128,7 +128,7 @@ type Lease struct {
 	TrackingRevision int64
 	// VerificationEpoch increases whenever the verifications of tokens are discarded.
 	VerificationEpoch int64
-	// VerifiedRevisions are those of the last tokens that are known to name a tracked lock.
+	// VerifiedRevisions holds Token.ComputeCacheKey of the last tokens that are known to name a tracked lock.
 	VerifiedRevisions []int64
 
 	// encodedRanges holds the result of ListRanges, which a renewal need not decode.

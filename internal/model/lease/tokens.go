@@ -15,7 +15,29 @@ const (
 	maxVerifiedRevisions = 16
 	// severalKeysHash is below the hash of every key.
 	severalKeysHash = 1
+	// cacheKeyBits keeps the hash of a Token below every revision.
+	cacheKeyBits = 48
 )
+
+// Token is what a fencing token states about its acquisition.
+type Token struct {
+	// Revision is 0 if it is unknown.
+	Revision int64
+	// Key is one of the acquired keys, or empty. Two cells can assign the same revision, so it selects the cell that verifies the token.
+	Key []byte
+}
+
+// HasKey reports whether t names both the revision and a key of its acquisition.
+func (t Token) HasKey() bool { return t.Revision != 0 && len(t.Key) > 0 }
+
+// ComputeCacheKey returns the element of Lease.VerifiedRevisions that stands for t. For a token with a key, that is a hash
+// below Lease.AcquisitionRevision, so that HasKeptFirstLock is never true for the hash and false for the revision.
+func (t Token) ComputeCacheKey() int64 {
+	if !t.HasKey() {
+		return t.Revision
+	}
+	return 1 + int64(xxh3.HashSeed(t.Key, uint64(t.Revision))>>(64-cacheKeyBits))
+}
 
 // ApplyTracking executes the fields of an attachment that need directory.FeatureLevelExtendedState, and reports whether that
 // has changed l. It precedes AddExactKey. l was granted at grantRevision, and the attachment has revision.
@@ -97,14 +119,14 @@ const (
 	TokenAmbiguous
 )
 
-// ClassifyToken takes the revision of a token of l, or 0.
-func (l *Lease) ClassifyToken(tokenRevision int64) TokenStatus {
+// ClassifyToken takes a token of l.
+func (l *Lease) ClassifyToken(token Token) TokenStatus {
 	switch {
-	case l.HasOnlyTrackedAcquisition && l.HasKeptFirstLock(tokenRevision):
+	case l.HasOnlyTrackedAcquisition && l.HasKeptFirstLock(token.Revision):
 		return TokenTracked
-	case tokenRevision == 0 && !l.MayAcceptTokenWithoutRevision():
+	case token.Revision == 0 && !l.MayAcceptTokenWithoutRevision():
 		return TokenAmbiguous
-	case slices.Contains(l.VerifiedRevisions, tokenRevision):
+	case slices.Contains(l.VerifiedRevisions, token.ComputeCacheKey()):
 		return TokenCached
 	default:
 		return TokenUnverified

@@ -10,7 +10,7 @@ func TestVerificationFromBeforeRevocationIsDiscarded(t *testing.T) {
 		stored.ApplyAction(&Arguments{Action: action, Key: []byte("lock"), LockRevision: 4})
 		stored = Decode(stored.AppendEncoding(nil))
 		stored.ApplyTracking(&verification, 1, 5)
-		if status := stored.ClassifyToken(3); status != TokenUnverified {
+		if status := stored.ClassifyToken(Token{Revision: 3}); status != TokenUnverified {
 			t.Errorf("action %d: a delayed verification gives the token the status %d; expected TokenUnverified", action, status)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/muralto/cutline/internal/cell/replica"
 	"github.com/muralto/cutline/internal/frontend/leases"
 	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/node"
 	"github.com/muralto/cutline/internal/tools/checker"
 )
@@ -38,11 +39,15 @@ type Client struct {
 	library *GoClient
 	// tokenRevisions holds, by lease, the value of cutlinev1.FenceRevisionHeader in the writes with its fence.
 	tokenRevisions map[int64]int64
+	// tokenKeys does the same for cutlinev1.FenceKeyHeader.
+	tokenKeys map[int64]string
 }
 
 // NewClient returns a client that sends each attempt to a random one of nodes.
 func (c *Cluster) NewClient(name string, nodes ...*Node) *Client {
-	return &Client{name: name, cluster: c, nodes: nodes, random: c.Scheduler.NewRandom(), tokenRevisions: map[int64]int64{}}
+	return &Client{
+		name: name, cluster: c, nodes: nodes, random: c.Scheduler.NewRandom(), tokenRevisions: map[int64]int64{}, tokenKeys: map[int64]string{},
+	}
 }
 
 // Await runs the cluster until the request that start sends is done, and returns its record.
@@ -85,8 +90,8 @@ func (c *Client) startAttempt(operation *cutlinev1.Operation, attemptCount int, 
 	Request(target, attemptTimeout, func(running *node.Node, respond func(*cutlinev1.Result, error)) {
 		if leases.NeedsLeaseChecks(operation) {
 			request, _ := operation.DecodeTxn()
-			fenceRevision := c.tokenRevisions[request.FenceLease]
-			running.Leases.ExecuteTxn(proto.CloneOf(operation), fenceRevision, func(result *cutlinev1.Result) { respond(result, nil) })
+			token := lease.Token{Revision: c.tokenRevisions[request.FenceLease], Key: []byte(c.tokenKeys[request.FenceLease])}
+			running.Leases.ExecuteTxn(proto.CloneOf(operation), token, func(result *cutlinev1.Result) { respond(result, nil) })
 			return
 		}
 		target.selectExecute(running)([]*cutlinev1.Operation{proto.CloneOf(operation)}, func(result *cutlinev1.Result) { respond(result.CloneVT(), nil) })

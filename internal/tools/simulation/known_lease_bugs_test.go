@@ -1,6 +1,8 @@
 package simulation
 
 import (
+	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -32,33 +34,40 @@ func TestKnownBugSecondLockOfTxnFromBeforeUpgradeIsNotTracked(t *testing.T) {
 	})
 }
 
-// Two cells of one revision class give the same revision to concurrent acquisitions that follow the same after_revision.
-func TestKnownBugLocksWithEqualRevisionsShareToken(t *testing.T) {
-	runSeeds(t, scenarioOptions{Config: Config{CellsPerRegion: 2 * directory.RevisionClassCount}}, func(s *scenario) {
-		s.StopLoad()
-		store := s.newLeaseStore(s.Nodes...)
-		holder := store.requireLease(time.Hour)
-		s.requireSuccess(store.acquireToken(formatLeasedKey(s.cell, "first"), holder))
-		s.requireSuccess(store.acquireToken(formatLeasedKey(s.cell, "second"), holder))
-		afterRevision, writer := s.GetTrueTime()+400_000, s.NewClient("holder", s.Nodes...)
-		lockByRevision, sharedRevision, pendingCount := map[int64]string{}, int64(0), len(s.Initial.Cells)
-		for _, cell := range s.Initial.Cells {
-			lock := formatLeasedKey(cell, "lock")
-			operation, failure := buildAcquisition(lock, holder).BuildOperation()
-			s.require(failure == nil, "build an acquisition: %v", failure)
-			writer.prepareOperation(operation)
-			operation.AfterRevision = afterRevision
-			writer.startAttempt(operation, 1, func(result *cutlinev1.Result) {
-				if pendingCount--; result.Error == nil && lockByRevision[result.Revision] != "" {
-					sharedRevision = result.Revision
-				}
-				lockByRevision[result.Revision] = lock
-			})
+// The directory of the returning node lacks the second cell of a revision class, so it takes the revision for unique.
+// The write races with the next fetch of the directory, so the partition ends at several phases of that.
+func TestKnownBugNodeWithoutRecentSplitAcceptsSharedTokenWithoutKey(t *testing.T) {
+	var acceptedCount atomic.Int64
+	t.Cleanup(func() {
+		if acceptedCount.Load() == 0 {
+			t.Error("no write of the former holder was accepted, so the known bug is fixed")
 		}
-		s.WaitUntil(RecoveryTimeout, "the acquisitions have ended", func() bool { return pendingCount == 0 })
-		s.require(sharedRevision != 0, "all acquisitions have distinct revisions, so the known bug is fixed")
-		store.tokenRevisions[holder] = sharedRevision
-		s.passLockToNewLease(store, lockByRevision[sharedRevision])
-		s.requireValidFence(store, holder)
 	})
+	options := scenarioOptions{Config: Config{NodesPerRegion: 6, CellsPerRegion: directory.RevisionClassCount - 3}}
+	for phase := range 4 {
+		t.Run(fmt.Sprint("phase=", phase), func(t *testing.T) {
+			runSeeds(t, options, func(s *scenario) {
+				s.StopLoad()
+				returning, others := s.Nodes[len(s.Nodes)-1], s.Nodes[:len(s.Nodes)-1]
+				store, returningStore := s.newLeaseStore(others...), s.newLeaseStore(returning)
+				holder := store.requireLease(time.Hour)
+				s.requireSuccess(store.acquireToken(formatLeasedKey(s.cell, "first"), holder))
+				s.requireSuccess(store.acquireToken(formatLeasedKey(s.cell, "second"), holder))
+				s.partitionNodes(returning)
+				for _, cell := range s.Initial.Cells[:3] {
+					s.splitAt(formatLeasedKey(cell, "z"), others...)
+				}
+				s.Scheduler.RunFor(failoverTimeout + time.Duration(phase)*time.Second/4)
+				locks := s.acquireLocksAtOneRevision(store, holder, others[0].GetRunning().GetDirectory().Cells)
+				s.passLockToNewLease(store, locks[1])
+				s.requireInvalidFence(store, holder)
+				s.Heal()
+				returningStore.tokenRevisions[holder] = store.tokenRevisions[holder]
+				put := &cutlinev1.PutRequest{Key: []byte(formatLeasedKey(s.cell, "fenced")), FenceLease: holder}
+				if _, err := returningStore.PutKey(put); err == nil {
+					acceptedCount.Add(1)
+				}
+			})
+		})
+	}
 }

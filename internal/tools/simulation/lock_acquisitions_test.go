@@ -232,7 +232,11 @@ func (s *scenario) upgradeAllNodes(level directory.FeatureLevel) {
 
 // runAfterUpgrade calls check with a lock that holder has acquired and used at the level of 7bd288b.
 func runAfterUpgrade(t *testing.T, check func(s *scenario, store *leaseStore, lock string, holder int64)) {
-	runAfterUpgradeFrom(t, directory.FeatureLevelLeases, (*leaseStore).acquireToken, check)
+	acquireTokenWithKey := func(store *leaseStore, lock string, id int64) error {
+		store.tokenKeys[id] = lock
+		return store.acquireToken(lock, id)
+	}
+	runAfterUpgradeFrom(t, directory.FeatureLevelLeases, acquireTokenWithKey, check)
 }
 
 func runAfterUpgradeFrom(
