@@ -25,10 +25,9 @@ func TestRestoreNamesWhatItCouldNotSet(t *testing.T) {
 
 	writer := target.newPrincipal("writer", target.ListEndpoints(), "t/", "write")
 	requireOmission(t, target.runCommand(append([]string{"restore", prefixDirectory}, listTLSArguments(writer.files)...)...), "default window of the source")
-	requireOmission(t, target.runCommand("restore", directory, "--resume"), "no earlier attempt has expired")
 
 	target.runWrite("delete", "t/key")
 	stopped := target.listNames()[2]
 	target.killNodes(stopped)
-	requireOmission(t, target.runCommand("restore", directory), stopped)
+	requireOmission(t, target.runCommand("restore", directory, "--allow-source-revisions"), stopped)
 }

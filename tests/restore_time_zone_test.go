@@ -11,6 +11,18 @@ import (
 	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
+// editManifest replaces the text of the manifest in directory, and updates its checksum.
+func editManifest(t *testing.T, directory string, replaceText func(string) string) {
+	t.Helper()
+	manifestPath := filepath.Join(directory, "manifest.json")
+	manifest, err := os.ReadFile(manifestPath)
+	requireNoError(t, err)
+	manifest = []byte(replaceText(string(manifest)))
+	requireNoError(t, os.WriteFile(manifestPath, manifest, 0o600))
+	checksum := fmt.Appendf(nil, "%x  manifest.json\n", sha256.Sum256(manifest))
+	requireNoError(t, os.WriteFile(filepath.Join(directory, "manifest.sha256"), checksum, 0o600))
+}
+
 func TestRestoreOfSchedulesWithHostTimeZones(t *testing.T) {
 	t.Parallel()
 	source, values := startCluster(t, devcluster.Config{}), map[string]string{"usage/1": "value"}
@@ -20,13 +32,7 @@ func TestRestoreOfSchedulesWithHostTimeZones(t *testing.T) {
 	source.writeValues(values)
 	directory := source.createBackup()
 	// 7bd288b accepted these names.
-	manifestPath := filepath.Join(directory, "manifest.json")
-	manifest, err := os.ReadFile(manifestPath)
-	requireNoError(t, err)
-	manifest = []byte(strings.NewReplacer("Europe/Berlin", "posix/Europe/Berlin", "Asia/Tokyo", "localtime").Replace(string(manifest)))
-	requireNoError(t, os.WriteFile(manifestPath, manifest, 0o600))
-	checksum := fmt.Appendf(nil, "%x  manifest.json\n", sha256.Sum256(manifest))
-	requireNoError(t, os.WriteFile(filepath.Join(directory, "manifest.sha256"), checksum, 0o600))
+	editManifest(t, directory, strings.NewReplacer("Europe/Berlin", "posix/Europe/Berlin", "Asia/Tokyo", "localtime").Replace)
 
 	target := startCluster(t, devcluster.Config{})
 	target.runCommand("restore", directory).requireExitCode(t, 1)

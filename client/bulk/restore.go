@@ -3,7 +3,6 @@ package bulk
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"golang.org/x/sync/errgroup"
 
@@ -28,6 +27,8 @@ type RestoreOptions struct {
 	SkipRules bool
 	// SkipSettings leaves its rules, grants, rate limits and pin schedules unchanged.
 	SkipSettings bool
+	// AllowSourceRevisions continues a restore after which a node may answer the revisions of the source with its own state.
+	AllowSourceRevisions bool
 	// RowsPerSecond limits the rate; 0 is unlimited.
 	RowsPerSecond  int64
 	ReportProgress ProgressFunc
@@ -48,10 +49,13 @@ type RestoreResult struct {
 
 // Restore verifies the backup in directory and those on which it is based, and then writes its settings and rows.
 // Each row gets a revision above all of the backup, and keeps its original one as its source revision. A row
-// that creates its key also keeps its version and its writer.
+// that creates its key also keeps its version and, if the caller is an administrator of all keys, its writer.
 //
 // Without options.Prefix it fails with client.ErrConditionFailed if the range of the backup
 // holds a key. To complete an interrupted restore, repeat it with options.Resume.
+//
+// A restore of all keys into another cluster first expires the earlier times of that cluster on every node. If it
+// cannot, it fails before its first setting and row, unless options.AllowSourceRevisions is set.
 func Restore(
 	ctx context.Context, store *client.Client, directory string, options RestoreOptions,
 ) (result RestoreResult, err error) {
@@ -68,16 +72,16 @@ func Restore(
 	if err := check.checkChain(ctx, options.ReportProgress); err != nil {
 		return result, err
 	}
-	// Rules come first, so that no split separates a key group and rows arrive in their region.
 	deviations := new(deviationList)
 	settings := settingsRestorer{store: store, keys: keys, result: &result, deviations: deviations}
 	if manifest.ClusterID == "" && options.Prefix == nil && !options.SkipSettings {
 		manifest.markNestedGrants()
 	}
-	principals, err := settings.restoreSettings(ctx, &manifest.Settings, options)
-	var startRevision int64
-	if err == nil && options.Prefix == nil {
-		startRevision, err = settings.expireEarlierTimes(ctx, manifest, options.Resume)
+	startRevision, err := settings.expireEarlierTimes(ctx, manifest, options)
+	var principals principalMapping
+	if err == nil {
+		// Rules precede the rows, so that no split separates a key group and rows arrive in their region.
+		principals, err = settings.restoreSettings(ctx, &manifest.Settings, options)
 	}
 	if err == nil {
 		presplitCells(ctx, store, keys, &check.sample)
@@ -101,42 +105,6 @@ func Restore(
 	default:
 		return result, err
 	}
-}
-
-// expireEarlierTimes makes an empty cluster refuse the revisions of the source of manifest, at which it would answer
-// with its own empty state. It returns the first time that stays valid, or 0.
-func (r *settingsRestorer) expireEarlierTimes(ctx context.Context, manifest *Manifest, isResumed bool) (startRevision int64, _ error) {
-	// The history of the source itself, and that of the keys outside the backup, must stay readable.
-	if manifest.ClusterID == "" || manifest.ClusterID == r.store.GetClusterID() || r.keys != (client.Range{}) {
-		return 0, nil
-	}
-	request := new(cutlinev1.BeginRestoreRequest)
-	if isResumed {
-		// The keys may be those of other clients, whose history must stay readable too.
-		err := requireEmptyRange(ctx, r.store, r.keys)
-		if request.IsQuery = errors.Is(err, client.ErrConditionFailed); err != nil && !request.IsQuery {
-			return 0, err
-		}
-	}
-	var response *cutlinev1.BeginRestoreResponse
-	err := r.applyChange(ctx, func() (err error) {
-		response, err = r.store.BeginRestore(ctx, request)
-		return err
-	})
-	const omissionFormat = "the cluster still answers reads at the revisions of the source, with its own state: %v"
-	// A node that lacks the call gives INTERNAL.
-	lacksCall := cutlinev1.FindError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_INTERNAL
-	switch {
-	case lacksCall || errors.Is(err, client.ErrPermissionDenied) || errors.Is(err, client.ErrInvalid):
-		r.addOmission(omissionFormat, err)
-	case err != nil:
-		return 0, err
-	case request.IsQuery && response.Revision <= manifest.HighestRevision:
-		r.addOmission(omissionFormat, "it holds keys, and no earlier attempt has expired those times")
-	case len(response.PendingNodes) > 0:
-		r.addOmission(omissionFormat, fmt.Sprintf("only through the nodes %q, until they reach the root", response.PendingNodes))
-	}
-	return response.GetRevision(), nil
 }
 
 // selectRange returns the keys that a restore of manifest with options writes.

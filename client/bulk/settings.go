@@ -85,7 +85,7 @@ func (r *settingsRestorer) restoreSettings(ctx context.Context, settings *Settin
 	if options.Prefix != nil || options.SkipSettings {
 		return r.restoreAccess(ctx, &Settings{Principals: settings.Principals, PrincipalIDs: settings.PrincipalIDs})
 	}
-	r.result.Omissions = slices.Clone(settings.Omissions)
+	r.result.Omissions = append(r.result.Omissions, settings.Omissions...)
 	if !options.SkipRules {
 		if err := r.restoreRules(ctx, settings); err != nil {
 			return principalMapping{}, fmt.Errorf("restore the placement rules: %w", err)

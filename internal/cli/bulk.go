@@ -80,6 +80,8 @@ func newRestoreCommand(options *globalOptions) *cobra.Command {
 	flags.BoolVar(&settings.SkipRules, "skip-rules", false, "do not restore placement rules")
 	flags.BoolVar(&settings.SkipSettings, "skip-settings", false,
 		"do not restore placement rules, grants, rate limits or pin schedules")
+	flags.BoolVar(&settings.AllowSourceRevisions, "allow-source-revisions", false,
+		"restore even if a node may still answer reads at the revisions of the source, with its own state")
 	rate, checksOnly := addRateFlag(command), flags.Bool("check", false, "only verify the backup; needs no cluster")
 	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
 		if *checksOnly {
@@ -96,7 +98,8 @@ func newRestoreCommand(options *globalOptions) *cobra.Command {
 			fmt.Fprintf(options.stderr, "the cluster has no node in the regions %q; their keys are placed by the rules of shorter prefixes\n", result.MissingRegions)
 		}
 		if settings.Prefix != nil && *settings.Prefix == "" && !settings.SkipSettings && err == nil {
-			fmt.Fprintln(options.stderr, "--prefix restores no settings; --resume also adds those that the cluster lacks")
+			fmt.Fprintln(options.stderr, "--prefix restores no settings; --resume also adds those that the cluster lacks, "+
+				"and expires its earlier times if the backup is of another cluster")
 		}
 		switch {
 		case errors.Is(err, client.ErrOutcomeUnknown) && settings.Prefix == nil:
