@@ -22,4 +22,5 @@ receiving node refuses the key. A restore writes each such row alone, and omits 
 **Cost.** One comparison of a prefix for each write, and one search for it in each batch and transaction.
 
 **Tests.** `cell.TestRangesIncludeReservedKeysOfEarlierRelease`, `cell.TestTombstoneOfRowDiffersFromThatOfLease`, `feed.TestFeedHasKeyOfEarlierReleaseWithFormOfLease`,
-`TestKeyWithLeasePrefixIsWritableAfterUpgrade`, `cell.TestReservedKeyOfEarlierReleaseIsWritable`, `TestReservedKeyIsRestoredOnlyAfterUpgrade`.
+`TestKeyWithLeasePrefixIsWritableAfterUpgrade`, `cell.TestReservedKeyOfEarlierReleaseIsWritable`, `TestReservedKeyIsRestoredOnlyAfterUpgrade`,
+`tests.TestRestoreStoresReservedKeysThatNoLeaseHas`.

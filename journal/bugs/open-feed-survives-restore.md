@@ -12,5 +12,6 @@ that their feed has passed. Checking their positions instead would refuse a repl
 **Cost.** Tokens of a restored cluster are 12 bytes longer. A restore also ends the feeds from the target's own cuts and tokens.
 
 **What remains.** An etcd client resumes from a bare revision. It is not recognized if it got progress beyond `restored_at` from a node that had not yet learned of it, and reconnects before that node does.
+By default a restore [repeats its step](restore-succeeds-without-expiring-times.md) until all nodes confirm one call, which leaves the 3 s of that call.
 
-**Test.** `tests.TestRestoreExpiresFeedsThatStartedBeforeIt`.
+**Tests.** `tests.TestRestoreExpiresFeedsThatStartedBeforeIt`, `tests.TestKnownBugEtcdWatchOfIsolatedRegionResumesAfterRestore`.

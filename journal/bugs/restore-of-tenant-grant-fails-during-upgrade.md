@@ -9,6 +9,7 @@
 **Fix.** Below that level a node clears the field before it proposes the change, which is what a node of 7437957 does. The restore compares the resulting grants with the
 backup, and names each `admin` grant that has lost the field, through a node of either release.
 
-**Cost.** Such a grant permits two splits, as in 7437957, until its tenant deletes it and sets it again.
+**Cost.** Such a grant permits two splits, as in 7437957, until its tenant deletes it and sets it again. A restore of all keys into another cluster now
+[needs a finished upgrade](restore-succeeds-without-expiring-times.md) or a flag, so by default this concerns the backups of a prefix, of the cluster itself, and of a30d092 or earlier.
 
 **Tests.** `simulation.TestGrantOfTenantIsRestoredAtEachFeatureLevel`, `bulk.TestRestoreReportsAdminGrantWithoutItsMark`.

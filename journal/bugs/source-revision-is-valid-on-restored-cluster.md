@@ -15,7 +15,10 @@ the bound, because it promises to stay readable. The field is separate from `cre
 
 **What remains.** A request with a revision that the source wrote after the restore began is identical to that of a client of the target, for which the answer is correct. So is one with a cut
 number. A restore of a prefix sets no bound, because the other keys need their history. Nor does a backup of a30d092 or earlier: it may be the cluster's own, and then its history may hold the only
-copy of later writes. A restore without the admin grant, before the upgrade, or resumed in a cluster that has keys and no bound, says that it has set none: those keys may have a history
-of their own. A node that is cut off from the root learns of the bound only when it reconnects, and the restore names it. Waiting for it would let one dead node block a restore.
+copy of later writes. A restore that cannot set the bound on every node [is refused](restore-succeeds-without-expiring-times.md), unless the operator allows it.
 
-**Tests.** `root.TestRestoreTimeStaysBelowPinsAndNeverFalls`, `tests.TestRestoredClusterRefusesRevisionOfSource`, `tests.TestRestoreNamesWhatItCouldNotSet`, `simulation.TestKnownBugIsolatedNodeReadsTimesBeforeRestore`, `tests.TestKnownBugRestoredClusterAcceptsLaterRevisionOfSource`.
+Cut numbers were examined again, without an attempt in code. Expiring the cuts that the target had before the restore would not suffice, because it later publishes every higher number
+of the source itself. Its numbers would have to jump past those of the source, which are unknown after the backup.
+
+**Tests.** `root.TestRestoreTimeStaysBelowPinsAndNeverFalls`, `tests.TestRestoredClusterRefusesRevisionOfSource`, `tests.TestRestoreNamesWhatItCouldNotSet`, `simulation.TestKnownBugIsolatedNodeReadsTimesBeforeRestore`, `tests.TestKnownBugRestoredClusterAcceptsLaterRevisionOfSource`,
+`tests.TestKnownBugRestoredClusterAcceptsSnapshotsOfSource`.
