@@ -14,8 +14,10 @@ func TestKnownBugChildInStaleParentHasNoSource(t *testing.T) {
 		s.MirrorPrefix("r02", "r00", "r01")
 		s.StopLoad()
 		lostNodes, childKey := s.ListRegionNodes(2), formatKey(s.cell, "child")
-		s.waitForPut(failoverTimeout, childKey, lostNodes...)
+		childWrite := s.waitForPut(failoverTimeout, childKey, lostNodes...)
 		s.Scheduler.RunFor(time.Second)
+		mirrors := s.findNodes(s.GetMembership(s.cell.ID).ListMirrors())
+		staleMirror := excludeNodes(mirrors, s.ListRegionNodes(1)...)[0]
 		startStaleNodes := cutPower(s.ListRegionNodes(0))
 		s.splitAt(childKey, lostNodes...)
 		var child directory.Cell
@@ -34,12 +36,17 @@ func TestKnownBugChildInStaleParentHasNoSource(t *testing.T) {
 			}
 			return true
 		})
+		parentWrite := s.waitForPut(failoverTimeout, formatKey(s.cell, "a"), lostNodes...)
+		s.Scheduler.RunFor(time.Second)
 		cutPower(lostNodes)
 		startStaleNodes()
 		s.Scheduler.RunFor(5 * time.Second)
 		response, err := s.requestRecovery(newPrefixRecovery("r02"), s.ListRegionNodes(1)...)
 		s.requireSuccess(err)
+		s.Scheduler.RunFor(failoverTimeout)
+		s.requireValue(parentWrite, s.ListRegionNodes(1)...)
 		state := findRecovery(response, child.ID).GetState()
 		s.require(state == cutlinev1.RecoveryState_RECOVERY_STATE_NO_SOURCE, "the child has the state %v, so the known bug is fixed", state)
+		s.require(s.hasFencedWrite(staleMirror, s.cell.ID, childWrite), "the fenced mirror lacks the key of the child")
 	})
 }
