@@ -6,7 +6,8 @@
 
 **Cause.** Both disks are then identical to those of a run in which the write never happened, and the third node is down in both runs.
 
-**Fix.** None is possible while two intact replicas of three must resume: they cannot tell the runs apart. A second review looked for evidence outside those two disks:
+**Fix.** None is possible, and no code was tried. In the run without the write, the third node may only be cut off, and cells with a majority must keep accepting writes in a partition. The two replicas therefore serve in that
+run, and cannot tell the other from it. A second review looked for evidence outside those two disks:
 
 | Evidence | Result |
 | --- | --- |

@@ -29,6 +29,12 @@ revocation extends to the highest such time. Extending every revocation by an ho
 The cluster cannot tell a certificate that it has never seen from one that was issued after the decommission.
 [`--revoke-previous`](replaced-client-certificate-stays-valid.md) covers that one without a clock.
 
+**Failed attempts at that certificate** (`state.TestKnownBugUnusedCertificateFromClockAheadOutlivesDecommission`). Two variants refused it: a revocation of the name for good, and one for a further hour. Both also refused
+the new certificate of a successor in `state.TestJoinNeedsCertificateFromAfterDecommission`, and with the first, the real node of `tests.TestDecommissionRevokesEarlierCertificates` never joined again.
+
+A certificate that was issued before the decommission by a clock that was ahead, and one issued after it by a correct clock, can be identical. The cluster must accept the second, so it accepts the first. A command that
+admits the name again would accept both from then on, unless it names one certificate. That would be a fix, with a new field in the directory and a new step in the released procedure, and it was not built.
+
 **Cost.** After such a decommission, a correct clock issues a valid certificate only once it has passed the recorded time.
 
 **Test.** `state.TestDecommissionRevokesCertificateFromClockAhead`, `tests.TestDecommissionRevokesRenewalFromClockAhead`.

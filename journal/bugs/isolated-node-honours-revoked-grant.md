@@ -4,10 +4,11 @@
 
 **Symptom.** A principal keeps its access through a node that is cut off from the root.
 
-**Cause.** That node receives the same messages whether or not the grant was revoked.
+**Cause.** The node enforces its own copy of the rules.
 
-**Fix.** None is possible while cells with a majority must keep accepting writes in a partition. The revocation names the nodes that have not
-confirmed it.
+**Why no fix is possible.** A region is cut off, and a principal with a grant writes to one of its cells. In one execution the root has revoked that grant since the partition began, and in the other it has not. The nodes of the region
+have the same disks and messages in both. Cells with a majority must keep accepting writes in a partition, so they accept the write in the second, and therefore in the first. The revocation names the nodes that have not
+confirmed it. No code was tried.
 
 **Cost.** None.
 

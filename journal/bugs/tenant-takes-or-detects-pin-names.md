@@ -20,6 +20,8 @@ that holds, a second creation of the name must fail or have another meaning.
 | Store the second pin as `~NAME/audit`, and resolve a tenant's own name first | Its creation succeeds, but the readers to which it passes the name get the first pin, which has another snapshot. A refusal becomes a wrong answer. |
 | A setting that requires `~NAME/` | The default keeps the bug. |
 
+A fix is possible only with a new meaning of names, such as one namespace for each principal. The failed attempt was one, and broke released programs.
+
 **What remains.** A creation shows that a plain name is in use, and a tenant can take one first. Names that start with `~NAME/` have neither problem. A principal with `@` in its
 name has such names only for pins, as in 7437957.
 

@@ -1,0 +1,16 @@
+# `recover` reports `no_source` for a child whose keys a stale parent holds (open)
+
+**Found by** a review of the selection of sources at c5dc526, and reproduced in the simulation in 20 of 20 seeds. It was not run on real processes.
+
+**Symptom.** One mirror is down during a split. Another applies the split, and a rule then removes its replica of the child. After the loss of all voters, `recover` continues the parent from the second
+mirror, and reports `no_source` for the child. The first mirror has the keys of the child as of the split. `--allow-empty` would start the child without them.
+
+**Cause.** A child without a replica gets its keys only from the source of its parent, which splits in the new epoch. Every other replica of the parent is fenced.
+
+**Failed attempt.** The plan preferred the replica with the fewest splits as the source of the parent. The recovery then lost an acknowledged write to the parent that the second mirror held, so it
+only moved the loss.
+
+**State.** A fix is possible, and was not built. The fenced replica would have to split outside any epoch of its group, and hand the child to an epoch of its own. That is a new way of starting a
+replica. The directory also records only one source for each cell. Meanwhile `inspect` prints those keys from the fenced replica, and the test checks that it has them.
+
+**Test.** `TestKnownBugChildInStaleParentHasNoSource`.
