@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -124,11 +125,14 @@ func (e *Endpoint) startClockSurvey() {
 		if pendingCount > len(pendingSlowNodes) || pendingCount > 0 && mayHaveUnreportedWrites(cluster, responses, pendingSlowNodes) {
 			return
 		}
-		isFinished, state.lastDuration = true, e.config.Clock.GetElapsed()-startedAt
-		survey := e.evaluateSurvey(cluster, responses, startedAt)
-		for _, done := range waiters {
-			done(survey)
-		}
+		isFinished = true
+		e.surveySilentLeaders(nodes, responses, func() {
+			state.lastDuration = e.config.Clock.GetElapsed() - startedAt
+			survey := e.evaluateSurvey(cluster, responses, startedAt)
+			for _, done := range waiters {
+				done(survey)
+			}
+		})
 	}
 	for _, node := range nodes {
 		e.Call(node, MethodSurveyClock, nil, remoteSilenceTimeout, func(response []byte, err error) {
@@ -146,6 +150,37 @@ func (e *Endpoint) startClockSurvey() {
 		})
 	}
 	finishIfComplete()
+}
+
+// surveySilentLeaders adds the responses of those of nodes that have not answered, but that others name as possible leaders.
+// Such a node assigns revisions from its own clock, so it is asked through those others. done runs on Config.Loop, possibly inline.
+func (e *Endpoint) surveySilentLeaders(nodes []directory.NodeID, responses map[directory.NodeID][]byte, done func()) {
+	relaysByLeader := map[directory.NodeID][]directory.NodeID{}
+	if len(responses) <= len(nodes) {
+		for _, node := range nodes {
+			for _, leader := range readPossibleLeaders(responses[node]) {
+				if responses[leader] == nil && slices.Contains(nodes, leader) {
+					relaysByLeader[leader] = append(relaysByLeader[leader], node)
+				}
+			}
+		}
+	}
+	pendingCount := len(relaysByLeader)
+	if pendingCount == 0 {
+		done()
+		return
+	}
+	for _, leader := range slices.Sorted(maps.Keys(relaysByLeader)) {
+		relays, request := relaysByLeader[leader], EncodeRelayRequest(leader, MethodSurveyClock, nil, remoteSilenceTimeout)
+		e.CallAll(relays, MethodRelay, request, remoteSilenceTimeout, e.config.Loop, func(relayed map[directory.NodeID][]byte) {
+			if index := slices.IndexFunc(relays, func(relay directory.NodeID) bool { return relayed[relay] != nil }); index >= 0 {
+				responses[leader] = relayed[relays[index]]
+			}
+			if pendingCount--; pendingCount == 0 {
+				done()
+			}
+		})
+	}
 }
 
 // findSlowNodes returns the other nodes whose last round trip exceeds the median of their region by slowSurveyMargin.

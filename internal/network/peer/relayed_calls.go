@@ -1,6 +1,7 @@
 package peer
 
 import (
+	"slices"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -8,13 +9,16 @@ import (
 	"github.com/muralto/cutline/internal/platform/codec"
 )
 
+// relayedMethods concern a leader. c5dc526 and earlier releases refuse to relay MethodSurveyClock.
+var relayedMethods = []Method{MethodRoot, MethodSplit, MethodSurveyClock}
+
 // CanRelayCalls reports whether every node of cluster serves MethodRelay.
 func CanRelayCalls(cluster *directory.Directory) bool {
 	return cluster.FeatureLevel >= directory.FeatureLevelStrictApply
 }
 
 // EncodeRelayRequest returns the request of a MethodRelay call, whose receiver calls method on destination and returns
-// the result. method is MethodRoot or MethodSplit, which require a leader.
+// the result. method is one of relayedMethods.
 func EncodeRelayRequest(destination directory.NodeID, method Method, request []byte, timeout time.Duration) []byte {
 	header := codec.AppendUint(codec.AppendUint(nil, uint64(destination)), uint64(method))
 	return append(codec.AppendInt(header, int64(timeout)), request...)
@@ -26,7 +30,7 @@ func (e *Endpoint) serveRelay(_ directory.NodeID, payload []byte, respond func([
 	method := Method(reader.ReadUint())
 	timeout := min(time.Duration(reader.ReadInt()), cutlinev1.MaxTimeout)
 	request := reader.ReadRest()
-	if reader.Err() != nil || method != MethodRoot && method != MethodSplit || e.directory.Load().GetNode(destination) == nil {
+	if reader.Err() != nil || !slices.Contains(relayedMethods, method) || e.directory.Load().GetNode(destination) == nil {
 		respond(nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
 			"node %d cannot relay peer method %d to node %d", e.config.Self, method, destination))
 		return
