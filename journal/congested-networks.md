@@ -61,3 +61,5 @@ The second run was no better overall: its errors were in other regions. The gain
   - [A link that fell behind did not recover](append-credit.md). In each of the three bad regions, the control lane of one link stayed full for minutes, with outages of up to 163 s.
   - [A weak server kept a full share of leaders](slow-nodes.md#weak-nodes), since it was not eight times slower than its region.
   - [A partitioned region failed over 1% of its local requests](partitioned-regions.md) in many seconds.
+- **No test on one machine shows the failures.** At c5dc526, 12 equal simulated nodes with 48 cells and 87% reads ran for 8 s at 75% and at 92% of their closed-loop rate.
+  Two seeds had no failed request and no change of leader. A load above the capacity is refused by design, so it would not show this bug.

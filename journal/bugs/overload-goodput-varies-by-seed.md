@@ -21,4 +21,7 @@ This gains nothing in an overload that outlasts the period. Such a node holds up
 **The bound is restored.** Each seed at 8 KiB again has the bound of 10%, beside that of the mean. Over 16 seeds at each of the three loads, the loss had a mean of 2.2% and a maximum of 5.7%.
 A [third cause](uniform-overload-moves-leaders.md) failed the test at 256 KiB.
 
+**The bound at 256 KiB.** It stays at 5% of a control cluster and 20% of the initial capacity. Over 12 seeds at each load at c5dc526, the loss against the initial capacity
+was between -3.5% and 10.4%, with a median of 3.4%. One of those 36 runs exceeds 10%. That reference counts only about 140 puts, on a new cluster.
+
 **Tests.** The same test and `TestOverloadPostponesEachFlushOnce`.

@@ -13,3 +13,4 @@ let its cells assign revisions below a returned header.
 **Cost.** Calls pause until the next pong, about 1 s. A lasting offset fails calls 2.5 s later.
 
 **Tests.** `peer.TestNewClockOffsetAwaitsCorrection`, `etcdapi.TestCommittedPutWaitsForCorrectionOfClock`.
+`etcdapi.TestPutRepeatsPartialSurveyBeforeItsCommit` fails without the repetition of a partial survey, and `TestSurveyIsPartialOnlyWhileLargeOffsetIsNew` if the gateway drops that flag.

@@ -22,3 +22,4 @@ Twelve seeds of `TestLeadersLeaveNodeThatCannotReachMajorityAtTheirRate` have th
 **Cost.** A node that is saturated and has a slow link keeps its leaders for up to 2 s longer. A node that admits no writes itself has no such signal, and behaves as before.
 
 **Tests.** `TestUniformOverloadMovesNoLeader`, of which 3 of 6 seeds fail without the fix, and `TestOverloadOnsetEndsAlthoughSaturationContinues`.
+`TestUniformOverloadOfNewClusterMovesNoLeader` has no warm-up, like the earlier expected failure. Without the fix, leaders move in 18 of its first 40 seeds, and with it in none of 220.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -84,6 +85,21 @@ func TestUniformOverloadMovesNoLeader(t *testing.T) {
 			c.Scheduler.RunFor(2 * time.Second)
 			traffic.SetRate(overloadRate)
 			window := c.RunWindow(3 * time.Second)
+			traffic.Stop()
+			checkAtMost(t, "the number of new terms", window.TermCount, 0)
+		})
+	}
+}
+
+// The nodes of a new cluster have no measurements under a normal load.
+func TestUniformOverloadOfNewClusterMovesNoLeader(t *testing.T) {
+	reserveClusterSlot(t)
+	const valueBytes, overloadRate = 256 << 10, 700
+	for seed := *firstSeed; seed < *firstSeed+cmp.Or(*scenarioSeedCount, 6); seed++ {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			c := newSeededLimitedCluster(t, seed, 3, 24, newMachineForValues(valueBytes))
+			traffic := c.StartTraffic(TrafficConfig{Rate: overloadRate, ValueBytes: valueBytes, KeysPerCell: 2})
+			window := c.RunWindow(2 * time.Second)
 			traffic.Stop()
 			checkAtMost(t, "the number of new terms", window.TermCount, 0)
 		})

@@ -91,6 +91,24 @@ func TestSurveyCoversRegionThatIsUnreachableForMinutes(t *testing.T) {
 	})
 }
 
+// An etcd call repeats a partial survey, and fails after a complete one that exceeds maxEtcdCommitWait.
+func TestSurveyIsPartialOnlyWhileLargeOffsetIsNew(t *testing.T) {
+	runSeeds(t, newClockOptions(3), func(s *scenario) {
+		s.StopLoad()
+		observer := s.selectRemoteObserver()
+		s.require(!s.surveyTimeBounds(observer).IsPartial, "a survey of equal clocks is partial")
+		s.moveRegionTime(time.Minute, s.ListReplicaNodes(s.cell.ID))
+		s.waitForHealth()
+		for _, expectsPartial := range []bool{true, true, false} {
+			bounds := s.surveyTimeBounds(observer)
+			s.require(bounds.GetWidth() > maxEtcdCommitWait && bounds.IsPartial == expectsPartial,
+				"the bounds are %+v; expected a width above %v and IsPartial=%t", bounds, maxEtcdCommitWait, expectsPartial)
+			// The correction timeout of 2.5 s ends during the second wait.
+			s.Scheduler.RunFor(1500 * time.Millisecond)
+		}
+	})
+}
+
 // A cell beyond a partition keeps acknowledging writes, and no message tells the other side of its step.
 func TestKnownBugSurveyOmitsClockStepBeyondPartition(t *testing.T) {
 	runScenario(t, newClockOptions(3), func(s *scenario) {
