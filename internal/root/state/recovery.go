@@ -172,6 +172,7 @@ func (s *State) BuildEpochEntries(
 		}
 	}
 	newest.FeatureLevel = max(newest.FeatureLevel, surveyed.FeatureLevel)
+	entries = append(entries, s.buildExpiryRemovals(entries, heldPins)...)
 	// The entry has no time, so that the first leader accounts for the outage as a gap, and nothing expires by it.
 	recovery := &RootRecovery{Membership: first, NewestDirectory: newest.Encode()}
 	if newest.FeatureLevel >= directory.FeatureLevelExtendedState {
