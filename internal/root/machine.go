@@ -57,6 +57,7 @@ type machine struct {
 	admission      readAdmission
 	encodedCuts    encodedCuts
 	proposer       proposer
+	recoveryOrder  recoveryOrder
 	entryClock     entryClock
 	regions        regionMeter
 	isClosed       bool
@@ -79,7 +80,7 @@ func loadMachine(service *Service, group raftGroup, store *checkpoint.Store) (mu
 	if err != nil {
 		return nil, err
 	}
-	m := &machine{service: service, group: group, state: loaded}
+	m := &machine{service: service, group: group, state: loaded, recoveryOrder: recoveryOrder{barrierIndex: loaded.Index}}
 	m.log, err = cutlog.Open(cutlog.Config{
 		Store: store, Loop: group.GetLoop(), FlushWorkers: service.config.FlushWorkers,
 		ReadWorkers: m.initializeAdmission(), SegmentCutCount: service.config.SegmentCutCount,
@@ -149,6 +150,9 @@ func (m *machine) Apply(data []byte) error {
 		m.latest.Store(outcome.Cut)
 		m.log.Append(outcome.Cut)
 		m.wakeWaiters(outcome.Cut)
+	}
+	if outcome.IsRecoveryBarrier {
+		m.recoveryOrder.handleAppliedBarrier(outcome.Result.ID, m.state.Index)
 	}
 	if outcome.Result != nil {
 		m.finishCommits(outcome.Result)

@@ -50,6 +50,7 @@ type commit struct {
 func (m *machine) HandleLeadershipChange() {
 	m.proposer.firstRound = 0
 	m.resetEntryClock()
+	m.recoveryOrder.handleLeadershipChange()
 	m.failCommits("the root leader changed")
 	m.service.config.OnLeaderChange()
 	m.scheduleCut()
@@ -108,6 +109,9 @@ func (m *machine) servePrepare(incoming *request, change *state.Change) {
 			}
 		}
 		change.PinChangeCount = m.state.PinChangeCount
+		if change.IsCellRecovery() {
+			change.ID[preparedIndexWord] = m.state.Index
+		}
 		m.respondOnWorker(incoming, change.Encode)
 	}
 	pin := change.CreatePin
@@ -136,6 +140,14 @@ func (m *machine) servePrepare(incoming *request, change *state.Change) {
 }
 
 func (m *machine) serveCommit(incoming *request, change *state.Change) {
+	if change.IsCellRecovery() && m.group.IsLeader() {
+		m.commitRecovery(incoming, change)
+	} else {
+		m.proposeChange(incoming, change)
+	}
+}
+
+func (m *machine) proposeChange(incoming *request, change *state.Change) {
 	if m.isStalled() {
 		incoming.sendError(newUnavailable("the root leader on node %d has committed no entry for over %v",
 			m.service.config.Endpoint.GetNodeID(), maxSilence))
@@ -155,6 +167,9 @@ func (m *machine) serveCommit(incoming *request, change *state.Change) {
 		incoming.sendError(newUnavailable("propose on node %d: %v", m.service.config.Endpoint.GetNodeID(), err))
 	} else {
 		m.proposer.commits = append(m.proposer.commits, commit{request: incoming, change: change, proposedAt: m.getElapsed()})
+		if change.IsRecoveryBarrier() {
+			m.recoveryOrder.proposedBarrier = &change.ID
+		}
 	}
 }
 

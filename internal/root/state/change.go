@@ -9,7 +9,7 @@ import (
 
 const maxPinResultCount = 1024
 
-// RequestID is a random value that is the same on every attempt of a change.
+// RequestID is a random value that is the same on every attempt of a change. Half of that of a recovery of cells is an Index.
 type RequestID [2]uint64
 
 // Change is a request to modify pins or the directory. Exactly one of the fields

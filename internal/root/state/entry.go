@@ -38,6 +38,8 @@ type Outcome struct {
 	Cut *cut.Cut
 	// Result is the result of a change, or nil.
 	Result *Result
+	// IsRecoveryBarrier is Change.IsRecoveryBarrier.
+	IsRecoveryBarrier bool
 }
 
 // Apply applies a committed entry. Every entry also advances Time, and removes the
@@ -91,7 +93,7 @@ func (s *State) Apply(entry []byte) (Outcome, error) {
 		return Outcome{}, nil
 	case change != nil:
 		defer s.recordAddedCells(s.Directory)
-		previous, outcome := s.Latest, Outcome{}
+		previous, outcome := s.Latest, Outcome{IsRecoveryBarrier: change.IsRecoveryBarrier()}
 		if outcome.Result = s.applyChange(change); s.Latest != previous {
 			outcome.Cut = s.Latest
 		}

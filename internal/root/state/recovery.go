@@ -28,6 +28,14 @@ type CellRecovery struct {
 // getSourceID returns the cell of the source, or the cell of r if that starts without keys.
 func (r *CellRecovery) getSourceID() directory.GroupID { return cmp.Or(r.Recovery.SourceCell, r.Cell) }
 
+// IsCellRecovery reports whether c starts a new epoch of cells.
+func (c *Change) IsCellRecovery() bool {
+	return len(c.RecoverCells) > 0 && c.RecoverCells[0].Membership.GetEpoch() > 0
+}
+
+// IsRecoveryBarrier reports whether c is a recovery into epoch 0, which has no effect.
+func (c *Change) IsRecoveryBarrier() bool { return len(c.RecoverCells) > 0 && !c.IsCellRecovery() }
+
 // RootRecovery starts a new epoch of the root.
 type RootRecovery struct {
 	Membership directory.Membership `json:"membership"`
