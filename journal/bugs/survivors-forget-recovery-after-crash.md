@@ -26,8 +26,7 @@ Reporting the log of the root replicas alone was rejected: a mirror's reply suff
 The cost is one more round of calls and fsyncs for each command. After an interrupted command, any cell whose majority restarts needs the root and up to 8 s more.
 Nodes of earlier releases store nothing, and 7437957 treats a node with a pending recovery as silent.
 
-**What remains.** A call to the root that is delayed by more than a second beyond its timeout can follow the empty change, and then recovers a majority that may run again.
-[Three further gaps](running-voter-admits-majority-during-pending-recovery.md) were closed later.
+[Three further gaps](running-voter-admits-majority-during-pending-recovery.md) and [a delayed call](delayed-recovery-follows-its-abandonment.md) were closed later.
 
 **Tests.** `TestSurvivorsRememberStartedEpochOfCell`, `TestSurvivorRemembersStartedEpochOfRoot`, `TestSurvivorsRememberDecidedRecovery` and
 `TestPendingRecoveryWithoutDecisionIsAbandoned`.
