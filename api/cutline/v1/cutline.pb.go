@@ -1138,7 +1138,8 @@ type TxnRequest struct {
 	Options    *WriteOptions          `protobuf:"bytes,4,opt,name=options,proto3" json:"options,omitempty"`
 	// Unless it is 0, the transaction takes effect before the end of this lease
 	// deletes any key, or fails with ERROR_CODE_CONDITION_FAILED. It needs Store.Txn.
-	// Send the revision of the token in the header cutline-fence-revision; see docs/leases.md.
+	// Send the rest of the token in the headers cutline-fence-revision and
+	// cutline-fence-key-bin; see docs/leases.md.
 	FenceLease int64 `protobuf:"varint,5,opt,name=fence_lease,json=fenceLease,proto3" json:"fence_lease,omitempty"`
 	// Set by the node that receives the call.
 	LeaseChecks   []*LeaseCheck `protobuf:"bytes,6,rep,name=lease_checks,json=leaseChecks,proto3" json:"lease_checks,omitempty"`
