@@ -54,6 +54,8 @@ type expiryState struct {
 	pendingCount int
 	// unscheduledCount is the number of due records for which the round has yet to schedule commands.
 	unscheduledCount int
+	// roundTime is the cluster time at which the round has counted its records.
+	roundTime int64
 	// hasFailed is set once a command of the round has failed.
 	hasFailed bool
 	// nextLeaseID rotates through the ended leases, so that those of an unavailable cell starve no other.
@@ -134,7 +136,7 @@ func (r *replica) scheduleExpiry() {
 	if dueCount == 0 && !hasStep && len(r.expiry.timing.commitDelays) == 0 {
 		return
 	}
-	r.expiry.unscheduledCount = dueCount
+	r.expiry.unscheduledCount, r.expiry.roundTime = dueCount, clusterTime
 	r.scheduleBatch()
 }
 
@@ -178,6 +180,11 @@ func (r *replica) proposeExpiry() {
 	if revision := r.cell.GetRevision(); r.writes.lastEntryTime > revision || !r.expiry.timing.hasOwnEntry {
 		// The delay of an unapplied entry is not yet known.
 		clusterTime = min(clusterTime, revision+timingTolerance)
+	}
+	// Leases come first, so those that have become due during the round would take the commands that were counted for keys.
+	// The last command, and every second one before it, therefore omits them.
+	if laterCount := (r.expiry.unscheduledCount + cell.DeletionBatchSize - 1) / cell.DeletionBatchSize; laterCount%2 == 0 {
+		clusterTime = min(clusterTime, r.expiry.roundTime)
 	}
 	step, hasStep := r.findUnknownStep()
 	timing := &r.expiry.timing

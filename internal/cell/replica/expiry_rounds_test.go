@@ -1,0 +1,60 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/cell"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/lease"
+	"github.com/muralto/cutline/internal/platform/clock"
+	"github.com/muralto/cutline/internal/storage/checkpoint"
+)
+
+// busyLoop runs each timer late by delay.
+type busyLoop struct {
+	*fixture
+	delay time.Duration
+}
+
+func (l busyLoop) PostAfter(_ time.Duration, task func()) {
+	l.Post(func() {
+		l.now += l.delay
+		task()
+	})
+}
+
+func TestLeasesThatBecomeDueDuringRoundDisplaceNoKey(t *testing.T) {
+	const ttl, loopDelay = time.Second, 100 * time.Millisecond
+	f := newFixture(t)
+	f.store.Close()
+	f.replica.Close()
+	f.startReplica(checkpoint.Create(f.fs, storePath+"-leases", checkpoint.Manifest{State: NewInitialState(directory.Cell{})}))
+	f.manager.featureLevel.Store(uint32(directory.FeatureLevelLeases))
+	put, _ := (&cutlinev1.PutRequest{Key: []byte("key"), TtlMs: uint64(ttl.Milliseconds())}).BuildTxn().BuildOperation()
+	f.commitWrite(f.newWrite(put.Type, string(put.Key), string(put.Value)))
+	f.now += loopDelay / 2
+	for id := int64(1); id <= cell.DeletionBatchSize; id++ {
+		arguments := lease.Arguments{ID: id, TTL: ttl.Microseconds()}
+		f.commitWrite(f.newWrite(cutlinev1.OperationGrantLease, string(lease.BuildKey(id)), string(arguments.Encode())))
+	}
+	f.now += ttl + cell.ExpiryDelay*time.Microsecond - loopDelay/4
+	f.commitWrite(f.newPut("other", "value"))
+
+	f.replica.config.Expiry.FindStepAfter = func(int64) (clock.Step, bool) { return clock.Step{}, false }
+	f.replica.config.Expiry.ReleaseLease = func(int64, lease.Lease, uint64) int { return 0 }
+	f.replica.loop.executor = busyLoop{f, loopDelay}
+	if dueCount := f.replica.cell.CountDueRecords(f.now.Microseconds(), maxRoundRecordCount); dueCount != 1 {
+		t.Fatalf("%d records are due at the start of the round; expected only the key", dueCount)
+	}
+	f.replica.scheduleExpiry()
+	f.runTasks()
+	f.applyEntries()
+	gets := f.submitOperations(newGet("key"))
+	f.finishConfirmations(nil)
+	f.runTasks()
+	if f.checkCodes(succeeded, gets...); gets[0].result.Row != nil {
+		t.Errorf("the key is {%v} after the round that has counted it", gets[0].result.Row)
+	}
+}
