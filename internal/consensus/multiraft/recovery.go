@@ -234,7 +234,7 @@ func (r *recovery) fetchCopy() {
 		r.lastStoreNumber = max(r.lastStoreNumber, storeNumber)
 		r.copySource, r.partial = request.Source, partialCopy{}
 		r.copyStartedAt = g.loop.getNow()
-		r.sourceRates.handleCopyStart(source, isCancelled, r.copyStartedAt)
+		r.sourceRates.handleCopyStart(&request, isCancelled, r.copyStartedAt)
 	}
 }
 

@@ -74,6 +74,8 @@ type Copy struct {
 type ByteCounts struct {
 	// Received counts the file data of this attempt, in all rounds.
 	Received int64
+	// ResponseDuration is how long this attempt has waited for responses of its source.
+	ResponseDuration time.Duration
 	// Copied and Remaining add up to the size of the files in the present manifest.
 	Copied, Remaining int64
 }
@@ -105,8 +107,8 @@ type fetch struct {
 	pacer   pacer
 	// requestedAt is when the last batch was requested.
 	requestedAt time.Duration
-	// responseDelay is how long the responses of the last batch took to arrive.
-	responseDelay time.Duration
+	// responseDelay is how long the responses of the last batch took to arrive, and responseDuration the sum over all batches.
+	responseDelay, responseDuration time.Duration
 	// batchBytes is the size limit of the last batch.
 	batchBytes int
 	// resumeBatch ends the wait of the last batch in the throttle of this node. Only its first call has an effect.
@@ -332,7 +334,9 @@ func (f *fetch) requestChunks() error {
 	}
 	written, unwritten := f.imported.GetByteCounts()
 	buffered := int64(len(f.partialChunk))
-	f.byteCounts.Store(&ByteCounts{Received: f.chunkBytes, Copied: written + buffered, Remaining: unwritten - buffered})
+	f.byteCounts.Store(&ByteCounts{
+		Received: f.chunkBytes, ResponseDuration: f.responseDuration, Copied: written + buffered, Remaining: unwritten - buffered,
+	})
 	f.adjustBatchBytes()
 	var requests []checkpointCall
 	receivedBytes, remainingBytes := len(f.partialChunk), f.batchBytes

@@ -48,6 +48,7 @@ func (f *fetch) reserveDelay(byteCount int) time.Duration {
 func (f *fetch) paceResponses(byteCount int, handle func()) {
 	config, class := &f.service.config, f.getClass()
 	f.responseDelay = config.Clock.GetElapsed() - f.requestedAt
+	f.responseDuration += f.responseDelay
 	if class != ClassRepair {
 		f.service.movedBytes.Add(uint64(byteCount))
 	}

@@ -160,6 +160,63 @@ func TestRepairSelectsFastestSource(t *testing.T) {
 	}
 }
 
+// The link of the source slows down after 2 of 8 MiB. At 64 KiB/s, the rest takes 90 s.
+func TestLateRepairLeavesSourceOnlyForFasterOne(t *testing.T) {
+	t.Parallel()
+	const slowBytesPerSecond = 64 << 10
+	for _, testCase := range []struct {
+		name                  string
+		otherBytesPerSecond   int64
+		slowDuration, timeout time.Duration
+		changeCount           int
+	}{
+		{"faster", 10 << 20, time.Hour, 50 * time.Second, 1},
+		{"equal", slowBytesPerSecond, time.Hour, 120 * time.Second, 0},
+		{"faster_but_source_recovers", 256 << 10, 35 * time.Second, 60 * time.Second, 0},
+	} {
+		t.Run(testCase.name, func(t *testing.T) {
+			runSeeds(t, newSingleCopyOptions(), func(s *scenario) {
+				const initialBytesPerSecond = 256 << 10
+				leader, receiver, other := s.startLaggingFollower(initialBytesPerSecond)
+				s.limitLink(other, receiver, testCase.otherBytesPerSecond)
+				ownPath, _ := s.measureCopy(receiver, "")
+				s.WaitUntil(RecoveryTimeout, "a quarter of the copy has arrived", func() bool {
+					_, byteCount := s.measureCopy(receiver, ownPath)
+					return byteCount >= 2<<20
+				})
+				s.require(s.countLogLines("the source of a copy is slow") == 0, "the source has changed before the fault")
+				s.limitLink(leader, receiver, slowBytesPerSecond)
+				recoversAt := s.Scheduler.GetTime() + testCase.slowDuration
+				s.WaitUntil(testCase.timeout, "the copy is installed", func() bool {
+					if s.Scheduler.GetTime() >= recoversAt {
+						s.limitLink(leader, receiver, 10<<20)
+					}
+					return s.countInstalledCheckpoints(receiver, s.cell.ID) > 0
+				})
+				changeCount := s.countLogLines("the source of a copy is slow")
+				s.require(changeCount == testCase.changeCount, "%d changes of source, expected %d", changeCount, testCase.changeCount)
+			})
+		})
+	}
+}
+
+// During the restart of the fast source, the repair returns to the leader, from which it would take 63 s.
+func TestRepairReturnsToRestartedFastSource(t *testing.T) {
+	runSeeds(t, newSingleCopyOptions(), func(s *scenario) {
+		_, receiver, other := s.startLaggingFollower(128 << 10)
+		s.limitLink(other, receiver, 1<<20)
+		s.WaitUntil(RecoveryTimeout, "the source changes", func() bool { return s.countLogLines("the source of a copy is slow") == 1 })
+		s.Scheduler.RunFor(3 * time.Second)
+		other.Kill()
+		s.Scheduler.RunFor(12 * time.Second)
+		s.require(s.countInstalledCheckpoints(receiver, s.cell.ID) == 0, "the copy has ended before the restart")
+		other.Start()
+		s.WaitUntil(time.Minute, "the copy is installed", func() bool { return s.countInstalledCheckpoints(receiver, s.cell.ID) > 0 })
+		changeCount := s.countLogLines("the source of a copy is slow")
+		s.require(changeCount == 2, "%d changes of source, expected 2", changeCount)
+	})
+}
+
 // The history of the cell grows by about 300 KiB/s. Its writes do not wait for a replica that no majority needs.
 func TestKnownBugCopyNeverEndsWhileCellOutgrowsIt(t *testing.T) {
 	options := newShortLogOptions()
