@@ -39,8 +39,11 @@ func TestAcceptedClockJumpExpiresNothing(t *testing.T) {
 				replica := s.ListReplicaNodes(s.cell.ID)[0]
 				s.requireScan(unpinned, s.cell.Range, replica)
 
-				s.deletePinsAt(unpinned, s.cell.Range)
-				s.Scheduler.RunFor(lifetime / 2)
+				// The load can pin that cut until its window ends.
+				for range lifetime / 2 / time.Second {
+					s.deletePinsAt(unpinned, s.cell.Range)
+					s.Scheduler.RunFor(time.Second)
+				}
 				s.require(s.getPinError("audit", gateway) != nil, "the pin remains after its TTL of %v", lifetime)
 				read := s.scanReplica(unpinned, s.cell.Range, replica)
 				s.require(read.Outcome == checker.OutcomeExpired, "a scan after the window ended as %s", read.Outcome)
