@@ -71,3 +71,27 @@ func TestTokenOfClasslessRevisionNeedsKeyAcrossCells(t *testing.T) {
 		s.requireInvalidFence(store, holder)
 	})
 }
+
+// No other cell can have given the revision to a lease whose attached and fenced keys all lie in one cell.
+func TestTokenOfClasslessRevisionNeedsNoKeyWithinOneCell(t *testing.T) {
+	options := newClockOptions(2)
+	options.HasInitialFeatureLevel = true
+	for _, isUsedBeforeLoss := range []bool{false, true} {
+		t.Run(fmt.Sprint("isUsedBeforeLoss=", isUsedBeforeLoss), func(t *testing.T) {
+			runSeeds(t, options, func(s *scenario) {
+				s.upgradeAllNodes(directory.FeatureLevelLeases)
+				store, lock := s.newLeaseStore(s.ListRegionNodes(0)...), formatLeasedKey(s.cell, "lock")
+				holder := store.requireLease(time.Hour)
+				s.requireSuccess(store.acquireToken(lock, holder))
+				store.requirePut(formatLeasedKey(s.cell, "member"), &cutlinev1.PutRequest{Lease: holder})
+				s.requireValidFence(store, holder)
+				s.upgradeAllNodes(directory.SupportedFeatureLevel)
+				if isUsedBeforeLoss {
+					s.requireValidFence(store, holder)
+				}
+				s.passLockToNewLease(store, lock)
+				s.requireInvalidTokens(store, holder)
+			})
+		})
+	}
+}
