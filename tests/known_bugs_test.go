@@ -1,6 +1,8 @@
 package tests
 
 import (
+	"errors"
+	"os/exec"
 	"slices"
 	"testing"
 	"time"
@@ -73,4 +75,48 @@ func TestKnownBugDeleteRangeIsNotAtomic(t *testing.T) {
 	})
 	requireNoError(t, err)
 	c.requireValues(map[string]string{"vm/a": "earlier"})
+}
+
+// A snapshot would have all rows of an atomic import or restore, or none.
+func TestKnownBugImportAndRestoreAreNotAtomic(t *testing.T) {
+	t.Parallel()
+	c := startCluster(t, devcluster.Config{})
+	c.runCommand("cell", "split", "vm/m").requireExitCode(t, 0)
+	requirePartialSnapshot := func(arguments ...string) {
+		t.Helper()
+		c.runCommand(arguments...).requireExitCode(t, 0)
+		rows := c.requireValues(map[string]string{"vm/a": "1", "vm/z": "1"})
+		firstRevision, rowCount := min(rows["vm/a"].Revision, rows["vm/z"].Revision), 0
+		for _, err := range c.client.Scan(t.Context(), client.Prefix("vm/"), client.AsOf(firstRevision)) {
+			requireNoError(t, err)
+			rowCount++
+		}
+		if rowCount != 1 {
+			t.Fatalf("the first snapshot with a row of the %s has %d of its 2 rows; with both, the bug is fixed", arguments[0], rowCount)
+		}
+	}
+	requirePartialSnapshot("import", writeTemporaryFile(t, "key,value\nvm/a,1\nvm/z,1\n"))
+	directory := c.createBackup()
+	c.runWrite("delete", "vm/a")
+	c.runWrite("delete", "vm/z")
+	requirePartialSnapshot("restore", directory, "--prefix", "vm/")
+}
+
+// The first join endpoint stands for a stopped node of the intended cluster, and another cluster has reused the second.
+func TestKnownBugEmptyNodeWithoutClusterIDJoinsAnyCluster(t *testing.T) {
+	t.Parallel()
+	other, port := startCluster(t, devcluster.Config{}), reservePorts(t)
+	joining := exec.CommandContext(t.Context(), binaryPath,
+		"server", "--name", "added", "--region", "r00", "--zone", "added", "--data-dir", t.TempDir(),
+		"--listen", formatAddress(port), "--peer-listen", formatAddress(port+1),
+		"--join", formatAddress(port+3)+","+other.ListEndpoints()[0])
+	requireNoError(t, joining.Start())
+	t.Cleanup(func() { _ = joining.Wait() }) // The end of the context has killed it.
+	waitUntil(t, "the node has joined the other cluster", func() error {
+		status, err := other.client.GetStatus(t.Context())
+		if err == nil && len(status.Nodes) == replicaCount {
+			err = errors.New("its status lacks the node, so the bug is fixed")
+		}
+		return err
+	})
 }

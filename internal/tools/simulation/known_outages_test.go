@@ -1,7 +1,9 @@
 package simulation
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -52,4 +54,38 @@ func TestKnownBugPartitionDuringMoveBetweenRegionsLeavesCellUnavailable(t *testi
 		s.Network.Heal()
 		s.waitForPut(RecoveryTimeout, formatKey(s.cell, "key"), s.Nodes...)
 	})
+}
+
+// The restarted cell has no mirror, and is not the target of the command.
+func TestKnownBugRestartedCellWaitsForRootAfterFailedRecovery(t *testing.T) {
+	t.Parallel()
+	options := recoveryOptions
+	options.seedCount = 1
+	for _, hasFailedRecovery := range []bool{true, false} {
+		t.Run(fmt.Sprint("hasFailedRecovery=", hasFailedRecovery), func(t *testing.T) {
+			runSeeds(t, options, func(s *scenario) {
+				s.MirrorPrefix("r02", "r01")
+				s.StopLoad()
+				others := excludeNodes(excludeNodes(s.Nodes, s.ListRegionNodes(2)...), s.ListReplicaNodes(rootID)...)
+				gateway, isolated, region := others[1], others[0], s.ListRegionNodes(1)
+				cutPower(s.ListRegionNodes(2))
+				s.Scheduler.RunFor(5 * time.Second)
+				if hasFailedRecovery {
+					result := startRecovery(gateway, newPrefixRecovery("r02"))
+					s.Scheduler.RunFor(time.Second)
+					s.partitionNodes(isolated)
+					s.WaitUntil(recoverTimeout, "the command has failed", func() bool { return *result != nil })
+					s.require(strings.Contains((*result).Error(), "has not stored"), "the command has the error %v", *result)
+				}
+				s.partitionNodes(region...)
+				restartNodes(region...)
+				key := formatKey(s.FindCell([]byte("r01")), "key")
+				if hasFailedRecovery {
+					s.requireNoPut(4*failoverTimeout, key, region...)
+					s.Network.Heal()
+				}
+				s.waitForPut(4*failoverTimeout, key, region...)
+			})
+		})
+	}
 }
