@@ -13,7 +13,7 @@ asks all its join endpoints, and stops if they disagree.
 
 **Cost.** One header on each gRPC call. A join takes one more round trip, or 2 s if an endpoint is silent. A new client or an empty node that reaches
 only the wrong cluster has nothing to compare unless it is given the ID. An address says nothing else about a cluster, so that stays open
-(`TestKnownBugNewClientWithoutClusterIDUsesAnyCluster`).
+(`TestKnownBugNewClientWithoutClusterIDUsesAnyCluster`, `TestKnownBugEmptyNodeWithoutClusterIDJoinsAnyCluster`).
 
 ## A new client with one reused address
 

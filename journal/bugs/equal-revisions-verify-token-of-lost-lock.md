@@ -23,3 +23,4 @@ A token without a key is refused if two cells can have given its revision to key
 fenced writes in a region that is cut off. `TestKnownBugNodeWithoutRecentSplitAcceptsSharedTokenWithoutKey` shows it.
 
 **Tests.** `TestLockAtSameRevisionVerifiesNoTokenOfLostLock`, `TestTokenOfClasslessRevisionNeedsKeyAcrossCells` and `TestMayShareRevisionCoversAllFormerOwnersOfTwoKeys`. The tests of locks from 7bd288b now send the key.
+`TestTokenOfClasslessRevisionNeedsNoKeyWithinOneCell` covers such a token without a key, for a lease whose keys lie in one cell.

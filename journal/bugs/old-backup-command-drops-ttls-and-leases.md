@@ -8,3 +8,5 @@
 
 **Why it is open.** Its files hold no trace of the fields, and its requests are ordinary scans. A node could refuse them only by refusing every scan
 of an existing client. The changelog tells operators to upgrade the command.
+
+**Test.** The script `tests/knownbugs/testdata/first-release-backup-drops-ttls-and-leases`. It builds 33a7810 from the git history, so CI does not run it.

@@ -22,4 +22,7 @@ was recovered earlier enables `FeatureLevelCheckedState`, because the directory 
 
 **Limits.** Below `FeatureLevelCheckedState`, and through a node of an earlier release, nothing is refused. The bound also assumes that the nodes with the lost ID had stopped before the recovery, and that their time was not ahead.
 
+**Open.** A node that is only cut off keeps the lost ID, and accepts deadlines beyond that bound.
+`TestKnownBugRetryUnderLostPrincipalIDAppliesTwice` shows the second effect in the simulation, with the access layer applied to the directory of each node.
+
 **Tests.** `tests.TestRetryUnderNewPrincipalIDHasNoSecondEffect`, `access.TestNewPrincipalIDRefusesDeadlinesFromBeforeRootRecovery`.

@@ -30,3 +30,4 @@ Nodes of earlier releases store nothing, and 7437957 treats a node with a pendin
 
 **Tests.** `TestSurvivorsRememberStartedEpochOfCell`, `TestSurvivorRemembersStartedEpochOfRoot`, `TestSurvivorsRememberDecidedRecovery` and
 `TestPendingRecoveryWithoutDecisionIsAbandoned`.
+`TestKnownBugRestartedCellWaitsForRootAfterFailedRecovery` shows the wait that a pending recovery causes in an unrelated cell.
