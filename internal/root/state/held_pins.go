@@ -78,9 +78,13 @@ func countParts(parts []HeldPin) map[string]int {
 	return counts
 }
 
-// selectLostPins returns the parts of those of held that s lacks, unless s has deleted them.
+// selectLostPins returns the parts of those of held that s lacks, unless s has deleted them. Undivided pins come first, so that
+// restorePins gives their names to no part of another.
 func (s *State) selectLostPins(held []HeldPin) []HeldPin {
-	return s.selectMissingPins(slices.DeleteFunc(slices.Clone(held), func(part HeldPin) bool { return part.RootIndex <= s.Index }))
+	lost := s.selectMissingPins(slices.DeleteFunc(slices.Clone(held), func(part HeldPin) bool { return part.RootIndex <= s.Index }))
+	partCounts := countParts(lost)
+	slices.SortStableFunc(lost, func(left, right HeldPin) int { return cmp.Compare(partCounts[left.Name], partCounts[right.Name]) })
+	return lost
 }
 
 // selectMissingPins returns all parts of each name for which s has no pin, or one of another snapshot. The lost root has

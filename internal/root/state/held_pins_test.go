@@ -25,3 +25,15 @@ func TestLostPinsKeepThePositionOfEachKey(t *testing.T) {
 		t.Fatalf("the pins are %q; expected %q", actual, expected)
 	}
 }
+
+func TestPartOfLostPinTakesNoNameOfOtherLostPin(t *testing.T) {
+	s := new(State)
+	s.restorePins(s.selectLostPins(MergeHeldPins([]HeldPin{
+		{Name: "close", Keys: keyspace.Range{End: []byte("b")}, Position: 7, RootIndex: 1},
+		{Name: "close", Keys: keyspace.Range{Start: []byte("b")}, Position: 8, RootIndex: 1},
+		{Name: "close#1", Position: 9, RootIndex: 1},
+	})))
+	if index, isFound := s.findPinIndex("close#1"); !isFound || s.Pins[index].AsOf != 9 {
+		t.Errorf("the pins are %+v; expected close#1 as of 9", s.Pins)
+	}
+}
