@@ -53,7 +53,7 @@ func (g *Gateway) CheckRevision(name string, revision int64) *cutlinev1.Error {
 	case now == 0:
 		return errClockNotValid
 	case revision > now+clock.MaxSkew:
-		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "%s %d is in the future; cluster time is %d", name, revision, now)
+		return cutlinev1.Errorf(g.selectFutureTimeCode(revision, clock.MaxSkew), "%s %d is in the future; cluster time is %d", name, revision, now)
 	}
 	return nil
 }

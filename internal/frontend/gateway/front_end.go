@@ -200,17 +200,18 @@ func (f *FrontEnd) startAttempt(c *call) {
 
 // prepareWrite checks the times in a write, and adds a request ID if it has none.
 func (f *FrontEnd) prepareWrite(c *call) *cutlinev1.Error {
-	const invalid = cutlinev1.ErrorCode_ERROR_CODE_INVALID
+	const maxDeadlineLead = int64(cutlinev1.MaxTimeout/time.Microsecond) + clock.MaxSkew
 	operation, now := c.operation, f.clusterTime
 	afterRevision := operation.AfterRevision
 	switch {
 	case now == 0:
 		return errClockNotValid
 	case afterRevision > now+clock.MaxSkew:
-		return cutlinev1.Errorf(invalid, "after_revision %d is far ahead of cluster time %d", afterRevision, now)
-	case operation.Deadline > now+cutlinev1.MaxTimeout.Microseconds()+clock.MaxSkew:
+		code := f.gateway.selectFutureTimeCode(afterRevision, clock.MaxSkew)
+		return cutlinev1.Errorf(code, "after_revision %d is far ahead of cluster time %d", afterRevision, now)
+	case operation.Deadline > now+maxDeadlineLead:
 		const format = "deadline %d is more than %v ahead of cluster time %d"
-		return cutlinev1.Errorf(invalid, format, operation.Deadline, cutlinev1.MaxTimeout, now)
+		return cutlinev1.Errorf(f.gateway.selectFutureTimeCode(operation.Deadline, maxDeadlineLead), format, operation.Deadline, cutlinev1.MaxTimeout, now)
 	case afterRevision > now && afterRevision > now+f.gateway.getMaxRevisionLead(operation.Type):
 		return cutlinev1.Errorf(codeUnavailable, "after_revision %d is ahead of cluster time %d", afterRevision, now)
 	}

@@ -140,7 +140,7 @@ func (g *Gateway) checkAsOf(asOf int64) error {
 	case now == 0:
 		return errClockNotValid
 	case asOf > now+MaxAsOfLead:
-		return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "as_of %d is in the future; cluster time is %d", asOf, now)
+		return cutlinev1.Errorf(g.selectFutureTimeCode(asOf, MaxAsOfLead), "as_of %d is in the future; cluster time is %d", asOf, now)
 	}
 	return nil
 }

@@ -80,3 +80,12 @@ func (g *Gateway) getMaxRevisionLead(operationType cutlinev1.OperationType) int6
 	}
 	return clock.MaxRevisionLead
 }
+
+// selectFutureTimeCode returns the code for a time of a caller that is more than maxLead ahead of cluster time. Cluster time is behind
+// after a suspend until a peer answers, so that time is invalid only if it is also that far ahead of the wall clock.
+func (g *Gateway) selectFutureTimeCode(requested, maxLead int64) cutlinev1.ErrorCode {
+	if requested > g.config.Endpoint.GetWallTime()+maxLead {
+		return cutlinev1.ErrorCode_ERROR_CODE_INVALID
+	}
+	return codeUnavailable
+}

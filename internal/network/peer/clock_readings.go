@@ -91,6 +91,9 @@ func listRemoteRegions(current *directory.Directory, self directory.NodeID) remo
 	return regions
 }
 
+// GetWallTime returns that of this node, in Unix microseconds.
+func (e *Endpoint) GetWallTime() int64 { return e.config.Clock.GetReading().WallTime }
+
 func (e *Endpoint) adjustClock(peers []*peerState, now time.Duration) {
 	regionNodes := e.regionNodes
 	ownIndex := slices.Index(regionNodes, e.config.Self)
