@@ -6,6 +6,7 @@ import (
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell/replica"
+	"github.com/muralto/cutline/internal/flow"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/storage/history"
 )
@@ -21,7 +22,7 @@ const (
 	// rowBatchCostFactor is the cost of a written byte, which is replicated and stored, beside a scanned one.
 	rowBatchCostFactor = 2
 	// The throttled feeds that a node reads from other regions share remotePageWindowBytes, because the rate may exceed
-	// the link. It permits one feed 1.25 MiB/s at 200 ms.
+	// the link. They get more only from a node whose flow.PageWindow is larger.
 	remotePageWindowBytes = 256 << 10
 	// Background work that would wait for longer than maxBackgroundDelay is refused. That bounds the queue, and
 	// the work that is done for callers who have given up.
@@ -92,23 +93,35 @@ func (g *Gateway) readThrottledChanges(
 		readChanges(request, done)
 		return
 	}
-	roundTrip, finishPage := g.getRemoteRoundTrip(partner), func() {}
+	roundTrip, finishPage := g.getRemoteRoundTrip(partner), func(int, time.Duration) {}
 	if isReader && roundTrip > 0 {
-		request.WindowBytes = remotePageWindowBytes / int(g.remotePageCount.Add(1))
-		finishPage = func() { g.remotePageCount.Add(-1) }
+		request.WindowBytes, finishPage = g.startRemotePage(partner, roundTrip)
 	}
 	throttle := g.config.Background
 	request.MaxBytes = max(throttle.GetPageBytes(request.MaxBytes, 0), min(throttle.GetPageBytes(request.MaxBytes, roundTrip), request.WindowBytes))
 	refusal := g.admitRead(request.MaxBytes/firstPageDivisor, func(reportSize func(int)) {
+		startedAt := g.config.Clock.GetElapsed()
 		readChanges(request, func(page history.ChangePage, err error) {
-			finishPage()
+			finishPage(len(page.Entries), g.config.Clock.GetElapsed()-startedAt)
 			reportSize(len(page.Entries))
 			done(page, err)
 		})
 	})
 	if refusal != nil {
-		finishPage()
+		finishPage(0, 0)
 		done(history.ChangePage{}, refusal)
+	}
+}
+
+// startRemotePage returns the WindowBytes of a page from source: its share of remotePageWindowBytes, or of the
+// flow.PageWindow of source if that is larger. The caller must call finishPage once, like flow.PageWindow.FinishPage.
+func (g *Gateway) startRemotePage(source directory.NodeID, roundTrip time.Duration) (windowBytes int, finishPage func(int, time.Duration)) {
+	stored, _ := g.pageWindows.LoadOrStore(source, new(flow.PageWindow))
+	window := stored.(*flow.PageWindow)
+	windowBytes = max(remotePageWindowBytes/int(g.remotePageCount.Add(1)), window.StartPage(roundTrip, g.config.Clock.GetElapsed()))
+	return windowBytes, func(byteCount int, duration time.Duration) {
+		g.remotePageCount.Add(-1)
+		window.FinishPage(byteCount, duration)
 	}
 }
 

@@ -13,6 +13,7 @@ package gateway
 import (
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -83,6 +84,8 @@ type Gateway struct {
 	pairedFailures pairedFailures
 	// remotePageCount counts the pending pages that share remotePageWindowBytes.
 	remotePageCount atomic.Int64
+	// pageWindows maps the directory.NodeID of each source of those pages to its *flow.PageWindow.
+	pageWindows sync.Map
 
 	admission nodeAdmission
 

@@ -12,7 +12,16 @@ import (
 
 // Both regions serve foreground requests, so both nodes throttle the watch. The floor of that rate is 512 KiB/s.
 func TestRemoteWatchCatchesUpAboveFloorRate(t *testing.T) {
-	const putCount, valueBytes, maxDuration = 768, 4 << 10, 6 * time.Second
+	checkRemoteCatchUp(t, 4<<10, 6*time.Second)
+}
+
+// At 256 KiB per round trip of 70 ms, the 24 MiB take over 6.7 s.
+func TestRemoteWatchCatchesUpAboveInitialWindow(t *testing.T) {
+	checkRemoteCatchUp(t, 32<<10, 5*time.Second)
+}
+
+func checkRemoteCatchUp(t *testing.T, valueBytes int, maxDuration time.Duration) {
+	const putCount = 768
 	config := Config{RegionCount: 2, Retention: time.Minute, Tuning: node.Tuning{PageBytes: cutlinev1.PageBytes, FlushBytes: 8 << 20}}
 	runSeeds(t, scenarioOptions{Config: config}, func(s *scenario) {
 		s.StopLoad()
