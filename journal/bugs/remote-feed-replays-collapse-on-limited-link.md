@@ -12,4 +12,7 @@
 
 **Cost.** One more field in the request, from `FeatureLevelExtendedState` on. Beside foreground requests, 16 or more feeds of a node that are behind at once get 16 KiB per round trip each, as in a30d092.
 
+**Still open.** At 4 Mbit/s, the 256 KiB overflow the queue of the link: some of 4 replaying watches failed in 4 of 6 runs of c5dc526. That case has no test.
+On fast links, [the window grows](remote-watch-above-page-window-stays-behind.md).
+
 **Test.** `TestRemoteReplaysLeaveNoQueueOnNarrowLink`.
