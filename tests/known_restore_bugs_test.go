@@ -51,6 +51,18 @@ func TestKnownBugRestoredClusterAcceptsSnapshotsOfSource(t *testing.T) {
 	})
 }
 
+func TestKnownBugResumedRestoreKeepsExpiryOfEarlierRestore(t *testing.T) {
+	t.Parallel()
+	target, source := startCluster(t, devcluster.Config{}), startCluster(t, devcluster.Config{})
+	source.runWrite("put", "vm/1", "host")
+	directory := source.createBackup()
+	target.runCommand("restore", directory).requireExitCode(t, 0)
+	target.runWrite("delete", "vm/1")
+	revision := fmt.Sprint(source.runWrite("put", "vm/2", "host"))
+	target.runCommand("restore", directory, "--resume").requireExitCode(t, 0)
+	target.runCommand("get", "vm/2", "--as-of", revision).requireExitCode(t, 3)
+}
+
 // The single BeginRestore is that of a restore with --allow-source-revisions.
 func TestKnownBugEtcdWatchOfIsolatedRegionResumesAfterRestore(t *testing.T) {
 	t.Parallel()

@@ -55,7 +55,8 @@ type RestoreResult struct {
 // holds a key. To complete an interrupted restore, repeat it with options.Resume.
 //
 // A restore of all keys into another cluster first expires the earlier times of that cluster on every node. If it
-// cannot, it fails before its first setting and row, unless options.AllowSourceRevisions is set.
+// cannot, it fails before its first row, unless options.AllowSourceRevisions is set. With options.Resume it expires no
+// further time if the time of the backup is already expired, but every node must still confirm that.
 func Restore(
 	ctx context.Context, store *client.Client, directory string, options RestoreOptions,
 ) (result RestoreResult, err error) {
@@ -77,10 +78,16 @@ func Restore(
 	if manifest.ClusterID == "" && options.Prefix == nil && !options.SkipSettings {
 		manifest.markNestedGrants()
 	}
-	startRevision, err := settings.expireEarlierTimes(ctx, manifest, options)
-	var principals principalMapping
+	err = settings.prepareExpiry(ctx, manifest, options)
 	if err == nil {
 		// Rules precede the rows, so that no split separates a key group and rows arrive in their region.
+		err = settings.restoreSelectedRules(ctx, &manifest.Settings, options)
+	}
+	if err == nil && settings.needsExpiry {
+		err = settings.expireEarlierTimes(ctx, manifest, options)
+	}
+	var principals principalMapping
+	if err == nil {
 		principals, err = settings.restoreSettings(ctx, &manifest.Settings, options)
 	}
 	if err == nil {
@@ -94,7 +101,7 @@ func Restore(
 			return rows.restoreChain(backups, keys)
 		}
 		rowCount := check.selectedCount.Load()
-		result.WriteResult, err = writeRuns(ctx, store, keys, writeOptions, max(manifest.HighestRevision, startRevision), rowCount, writeChain)
+		result.WriteResult, err = writeRuns(ctx, store, keys, writeOptions, max(manifest.HighestRevision, settings.startRevision), rowCount, writeChain)
 		result.ExpiredCount, result.OmittedCount = rows.expiredCount.Load(), rows.omittedCount.Load()
 	}
 	switch {

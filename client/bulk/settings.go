@@ -78,19 +78,28 @@ type settingsRestorer struct {
 	deviations *deviationList
 	// hasEffect is set once a setting may have changed.
 	hasEffect bool
+	// needsExpiry is set if the earlier times are to be expired after the rules. startRevision is the first time that stays valid, or 0.
+	needsExpiry   bool
+	startRevision int64
 }
 
-// restoreSettings adds those of settings that options select.
+// restoreSelectedRules adds the rules of settings, if options select them.
+func (r *settingsRestorer) restoreSelectedRules(ctx context.Context, settings *Settings, options RestoreOptions) error {
+	if options.Prefix != nil || options.SkipSettings || options.SkipRules {
+		return nil
+	}
+	if err := r.restoreRules(ctx, settings); err != nil {
+		return fmt.Errorf("restore the placement rules: %w", err)
+	}
+	return nil
+}
+
+// restoreSettings adds those of settings that options select, except the rules.
 func (r *settingsRestorer) restoreSettings(ctx context.Context, settings *Settings, options RestoreOptions) (principalMapping, error) {
 	if options.Prefix != nil || options.SkipSettings {
 		return r.restoreAccess(ctx, &Settings{Principals: settings.Principals, PrincipalIDs: settings.PrincipalIDs})
 	}
 	r.result.Omissions = append(r.result.Omissions, settings.Omissions...)
-	if !options.SkipRules {
-		if err := r.restoreRules(ctx, settings); err != nil {
-			return principalMapping{}, fmt.Errorf("restore the placement rules: %w", err)
-		}
-	}
 	for _, schedule := range settings.PinSchedules {
 		if err := r.restorePinSchedule(ctx, schedule); err != nil {
 			return principalMapping{}, fmt.Errorf("restore pin schedule %q: %w", schedule.Name, err)

@@ -12,13 +12,17 @@ import (
 func (n *Node) BeginRestore(
 	request *cutlinev1.BeginRestoreRequest, timeout time.Duration, done func(*cutlinev1.BeginRestoreResponse, error),
 ) {
-	if request.GetIsQuery() {
+	if request.GetIsQuery() && !request.GetChecksNodes() {
 		done(&cutlinev1.BeginRestoreResponse{Revision: n.GetDirectory().RestoredAt}, nil)
 		return
 	}
 	if err := n.requireFeatureLevel(directory.FeatureLevelExtendedState, "expiring the times before a restore"); err != nil {
 		// A client would repeat an UNAVAILABLE call until its timeout.
 		done(nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID, "%s", cutlinev1.FindError(err).Message))
+		return
+	}
+	if request.GetIsQuery() {
+		n.confirmRestoreTime(timeout, done)
 		return
 	}
 	now, isValid := n.clock.GetClusterTime()
@@ -34,6 +38,29 @@ func (n *Node) BeginRestore(
 		}
 		n.confirmOnAllNodes(version, min(deadline, n.clock.GetElapsed()+confirmationTimeout), func(pendingNodes []string) {
 			done(&cutlinev1.BeginRestoreResponse{Revision: now, PendingNodes: pendingNodes}, nil)
+		})
+	})
+}
+
+// confirmRestoreTime waits until every reachable node has saved the Directory.RestoredAt of the root, and returns it.
+func (n *Node) confirmRestoreTime(timeout time.Duration, done func(*cutlinev1.BeginRestoreResponse, error)) {
+	deadline := n.clock.GetElapsed() + timeout
+	// A root replica without a majority may lack the last expiry, which the client would then repeat. A negative
+	// time changes nothing, and returns the committed version.
+	n.Root.RecordRestoreTime(-1, timeout, func(version uint64, err error) {
+		if err != nil {
+			done(nil, err)
+			return
+		}
+		n.fetchDirectory(deadline-n.clock.GetElapsed(), func(error) {
+			current := n.GetDirectory()
+			if current.Version < version {
+				done(nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE, "the node lacks version %d of the directory", version))
+				return
+			}
+			n.confirmOnAllNodes(current.Version, min(deadline, n.clock.GetElapsed()+confirmationTimeout), func(pendingNodes []string) {
+				done(&cutlinev1.BeginRestoreResponse{Revision: current.RestoredAt, PendingNodes: pendingNodes, HasCheckedNodes: true}, nil)
+			})
 		})
 	})
 }

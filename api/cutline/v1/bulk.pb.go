@@ -721,7 +721,9 @@ func (x *RestoreLeaseRequest) GetOptions() *WriteOptions {
 type BeginRestoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Changes nothing, and returns the revision of the last call as far as the node knows it, or 0.
-	IsQuery       bool `protobuf:"varint,1,opt,name=is_query,json=isQuery,proto3" json:"is_query,omitempty"`
+	IsQuery bool `protobuf:"varint,1,opt,name=is_query,json=isQuery,proto3" json:"is_query,omitempty"`
+	// With is_query, the node first gets that revision from a majority of the root, and asks every node to confirm it.
+	ChecksNodes   bool `protobuf:"varint,2,opt,name=checks_nodes,json=checksNodes,proto3" json:"checks_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -763,14 +765,23 @@ func (x *BeginRestoreRequest) GetIsQuery() bool {
 	return false
 }
 
+func (x *BeginRestoreRequest) GetChecksNodes() bool {
+	if x != nil {
+		return x.ChecksNodes
+	}
+	return false
+}
+
 type BeginRestoreResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Every time from this one on stays valid. Pass it as after_revision with the restored rows.
 	Revision int64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	// These nodes accept the earlier times until they reach the root.
-	PendingNodes  []string `protobuf:"bytes,2,rep,name=pending_nodes,json=pendingNodes,proto3" json:"pending_nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PendingNodes []string `protobuf:"bytes,2,rep,name=pending_nodes,json=pendingNodes,proto3" json:"pending_nodes,omitempty"`
+	// Set in the response to checks_nodes. A node of c5dc526 ignores that field, and lists no pending node.
+	HasCheckedNodes bool `protobuf:"varint,3,opt,name=has_checked_nodes,json=hasCheckedNodes,proto3" json:"has_checked_nodes,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BeginRestoreResponse) Reset() {
@@ -815,6 +826,13 @@ func (x *BeginRestoreResponse) GetPendingNodes() []string {
 		return x.PendingNodes
 	}
 	return nil
+}
+
+func (x *BeginRestoreResponse) GetHasCheckedNodes() bool {
+	if x != nil {
+		return x.HasCheckedNodes
+	}
+	return false
 }
 
 var File_cutline_v1_bulk_proto protoreflect.FileDescriptor
@@ -862,12 +880,14 @@ const file_cutline_v1_bulk_proto_rawDesc = "" +
 	"\bsnapshot\x18\x02 \x01(\v2\x14.cutline.v1.SnapshotR\bsnapshot\"|\n" +
 	"\x13RestoreLeaseRequest\x121\n" +
 	"\x05lease\x18\x01 \x01(\v2\x1b.cutline.v1.LeaseDefinitionR\x05lease\x122\n" +
-	"\aoptions\x18\x02 \x01(\v2\x18.cutline.v1.WriteOptionsR\aoptions\"0\n" +
+	"\aoptions\x18\x02 \x01(\v2\x18.cutline.v1.WriteOptionsR\aoptions\"S\n" +
 	"\x13BeginRestoreRequest\x12\x19\n" +
-	"\bis_query\x18\x01 \x01(\bR\aisQuery\"W\n" +
+	"\bis_query\x18\x01 \x01(\bR\aisQuery\x12!\n" +
+	"\fchecks_nodes\x18\x02 \x01(\bR\vchecksNodes\"\x83\x01\n" +
 	"\x14BeginRestoreResponse\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12#\n" +
-	"\rpending_nodes\x18\x02 \x03(\tR\fpendingNodes2\xb4\x04\n" +
+	"\rpending_nodes\x18\x02 \x03(\tR\fpendingNodes\x12*\n" +
+	"\x11has_checked_nodes\x18\x03 \x01(\bR\x0fhasCheckedNodes2\xb4\x04\n" +
 	"\x04Bulk\x12H\n" +
 	"\tWriteRows\x12\x1c.cutline.v1.WriteRowsRequest\x1a\x1d.cutline.v1.WriteRowsResponse\x12W\n" +
 	"\x0eListBoundaries\x12!.cutline.v1.ListBoundariesRequest\x1a\".cutline.v1.ListBoundariesResponse\x12N\n" +
