@@ -9,8 +9,8 @@ and any restore through a node that was cut off. c5dc526 only printed a message.
 became messages. A pin of a time, or a backup whose time was ahead of the target, lowered the bound without one.
 
 **Fix.** A restore of all keys into another cluster sets nothing and writes no row until every node has confirmed a bound above the backup. It repeats the call until its timeout.
-Each call raises the bound, so the last one also expires the etcd watches that had advanced on a node that missed the first. `--resume` skips the step only if the bound is above the backup
-and the cluster holds a restored row, because the bound alone may be that of a refused attempt.
+Each call raises the bound, so the last one also expires the etcd watches that had advanced on a node that missed the first. `--resume` first skipped the step if the bound was above the backup
+and the cluster held a restored row. That [was wrong](repeated-resume-expires-history-after-rows-change.md); it now confirms such a bound.
 
 **Options.** Expiring at each `--resume` is simpler, but a repetition on a live cluster would expire its history each time, and need every node. Refusing `--resume` in a cluster with keys
 would leave no way to set the bound there. A dead node cannot be told from one that is cut off, so `--allow-source-revisions` lets the operator decide.
