@@ -6,10 +6,10 @@
 
 **Cause.** A pin with several positions returns as `NAME#1`, `NAME#2` and so on, and the first pin to take a name keeps it.
 
-**Fix.** The recovery lists undivided pins first. Apply is unchanged.
+**Fix.** The node that builds the recovery gives such parts free numbers itself. Apply is unchanged.
 
-**Cost.** None.
+**Failed attempt.** Listing undivided pins first kept `close#1`, but still lost the first part of `close`.
 
-**What remains.** The part whose name is taken does not return, like the other [pins that a recovery loses](../../docs/recovery.md#lost-pins). Another suffix would change apply.
+**Cost.** A renamed pin no longer replaces an earlier pin with its name, whose deletion the recovery has lost. That one stays, as other lost deletions do.
 
-**Test.** `state.TestPartOfLostPinTakesNoNameOfOtherLostPin`.
+**Test.** `state.TestPartsOfLostPinTakeNoNameOfOtherPin`.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -78,13 +79,41 @@ func countParts(parts []HeldPin) map[string]int {
 	return counts
 }
 
-// selectLostPins returns the parts of those of held that s lacks, unless s has deleted them. Undivided pins come first, so that
-// restorePins gives their names to no part of another.
+// selectLostPins returns the parts of those of held that s lacks, unless s has deleted them. It renames each divided pin whose
+// parts would take the name of another pin, because restorePins omits such a part.
 func (s *State) selectLostPins(held []HeldPin) []HeldPin {
 	lost := s.selectMissingPins(slices.DeleteFunc(slices.Clone(held), func(part HeldPin) bool { return part.RootIndex <= s.Index }))
 	partCounts := countParts(lost)
-	slices.SortStableFunc(lost, func(left, right HeldPin) int { return cmp.Compare(partCounts[left.Name], partCounts[right.Name]) })
+	isInUse := func(name string) bool {
+		_, isFound := s.findPinIndex(name)
+		return isFound || partCounts[name] > 0
+	}
+	for _, name := range slices.Sorted(maps.Keys(partCounts)) {
+		partCount, hasCollision := partCounts[name], false
+		for number := 1; partCount > 1 && number <= partCount; number++ {
+			hasCollision = hasCollision || isInUse(formatPartName(name, number))
+		}
+		if !hasCollision {
+			continue
+		}
+		number := 1
+		for index := range lost {
+			if lost[index].Name != name {
+				continue
+			}
+			for isInUse(formatPartName(name, number)) {
+				number++
+			}
+			lost[index].Name = formatPartName(name, number)
+			partCounts[lost[index].Name] = 1
+		}
+	}
 	return lost
+}
+
+func formatPartName(name string, number int) string {
+	suffix := fmt.Sprintf("#%d", number)
+	return strings.ToValidUTF8(name[:min(len(name), cutlinev1.MaxPinNameBytes-len(suffix))], "") + suffix
 }
 
 // selectMissingPins returns all parts of each name for which s has no pin, or one of another snapshot. The lost root has
@@ -120,8 +149,7 @@ func (s *State) restorePins(lost []HeldPin) {
 		name := pin.Name
 		if partCounts[pin.Name] > 1 {
 			numbers[pin.Name]++
-			suffix := fmt.Sprintf("#%d", numbers[pin.Name])
-			name = strings.ToValidUTF8(name[:min(len(name), cutlinev1.MaxPinNameBytes-len(suffix))], "") + suffix
+			name = formatPartName(name, numbers[pin.Name])
 		}
 		if _, isFound := s.findPinIndex(name); !isFound {
 			s.storePin(Pin{Name: name, AsOf: pin.Position, Keys: pin.Keys, CreatedAt: s.Time})

@@ -26,14 +26,18 @@ func TestLostPinsKeepThePositionOfEachKey(t *testing.T) {
 	}
 }
 
-func TestPartOfLostPinTakesNoNameOfOtherLostPin(t *testing.T) {
-	s := new(State)
+func TestPartsOfLostPinTakeNoNameOfOtherPin(t *testing.T) {
+	s := &State{Pins: []Pin{{Name: "close#3", AsOf: 6}}}
 	s.restorePins(s.selectLostPins(MergeHeldPins([]HeldPin{
 		{Name: "close", Keys: keyspace.Range{End: []byte("b")}, Position: 7, RootIndex: 1},
 		{Name: "close", Keys: keyspace.Range{Start: []byte("b")}, Position: 8, RootIndex: 1},
 		{Name: "close#1", Position: 9, RootIndex: 1},
 	})))
-	if index, isFound := s.findPinIndex("close#1"); !isFound || s.Pins[index].AsOf != 9 {
-		t.Errorf("the pins are %+v; expected close#1 as of 9", s.Pins)
+	actual := ""
+	for _, pin := range s.Pins {
+		actual += fmt.Sprintf("%s@%d ", pin.Name, pin.AsOf)
+	}
+	if expected := "close#1@9 close#2@7 close#3@6 close#4@8 "; actual != expected {
+		t.Errorf("the pins are %q; expected %q", actual, expected)
 	}
 }
