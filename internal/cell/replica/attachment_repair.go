@@ -74,7 +74,7 @@ func (r *replica) repairAttachments() {
 		})
 	}
 	repair.isBusy = true
-	r.loop.executor.PostAfter(r.manager.reserveExpiries(repairBatchSize), func() {
+	r.loop.executor.PostAfter(r.manager.reserveExpiries(repairBatchSize, r.config.Clock.GetElapsed()), func() {
 		r.config.Expiry.RepairAttachments(attachments, cellKeys, finishBatch)
 	})
 }

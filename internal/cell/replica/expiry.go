@@ -56,6 +56,8 @@ type expiryState struct {
 	unscheduledCount int
 	// roundTime is the cluster time at which the round has counted its records.
 	roundTime int64
+	// roundStartedAt is the elapsed time of that count.
+	roundStartedAt time.Duration
 	// hasFailed is set once a command of the round has failed.
 	hasFailed bool
 	// nextLeaseID rotates through the ended leases, so that those of an unavailable cell starve no other.
@@ -137,15 +139,26 @@ func (r *replica) scheduleExpiry() {
 		return
 	}
 	r.expiry.unscheduledCount, r.expiry.roundTime = dueCount, clusterTime
-	r.scheduleBatch()
+	r.expiry.roundStartedAt = r.config.Clock.GetElapsed()
+	r.loop.executor.PostAfter(r.reserveBatch(), r.proposeExpiry)
 }
 
-// scheduleBatch reserves a part of the node's rate for the next command of the round.
+// scheduleBatch proposes the next command of the round at once if its part of the node's rate is due. A timer would
+// limit the round to one command per pass of a busy loop.
 func (r *replica) scheduleBatch() {
+	if delay := r.reserveBatch(); delay > 0 {
+		r.loop.executor.PostAfter(delay, r.proposeExpiry)
+	} else {
+		r.proposeExpiry()
+	}
+}
+
+// reserveBatch reserves a part of the node's rate for the next command of the round, and returns its delay.
+func (r *replica) reserveBatch() time.Duration {
 	recordCount := min(r.expiry.unscheduledCount, cell.DeletionBatchSize)
 	r.expiry.unscheduledCount -= recordCount
 	r.addPendingCommand()
-	r.loop.executor.PostAfter(r.manager.reserveExpiries(recordCount), r.proposeExpiry)
+	return r.manager.reserveExpiries(recordCount, r.expiry.roundStartedAt)
 }
 
 func (r *replica) addPendingCommand() {
@@ -153,14 +166,15 @@ func (r *replica) addPendingCommand() {
 	r.expiry.pendingCount++
 }
 
-// reserveExpiries returns how long the expiry of recordCount records must wait for earlier ones.
-func (m *Manager) reserveExpiries(recordCount int) time.Duration {
+// reserveExpiries returns how long the expiry of recordCount records must wait for earlier ones. It may use
+// the rate that the node has left unused since the elapsed time dueAt.
+func (m *Manager) reserveExpiries(recordCount int, dueAt time.Duration) time.Duration {
 	now := int64(m.config.Clock.GetElapsed())
 	for {
 		reservedUntil := m.expiriesReservedUntil.Load()
-		start := max(reservedUntil, now)
+		start := max(reservedUntil, int64(dueAt))
 		if m.expiriesReservedUntil.CompareAndSwap(reservedUntil, start+int64(recordCount)*int64(expiryTimePerRecord)) {
-			return time.Duration(start - now)
+			return time.Duration(max(start-now, 0))
 		}
 	}
 }

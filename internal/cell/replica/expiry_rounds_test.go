@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -56,5 +57,51 @@ func TestLeasesThatBecomeDueDuringRoundDisplaceNoKey(t *testing.T) {
 	f.runTasks()
 	if f.checkCodes(succeeded, gets...); gets[0].result.Row != nil {
 		t.Errorf("the key is {%v} after the round that has counted it", gets[0].result.Row)
+	}
+}
+
+func TestBusyLoopExpiresAtRateOfNode(t *testing.T) {
+	const ttl, batchCount, dueBatchCount = time.Second, 8, 4
+	const batchInterval = cell.DeletionBatchSize * expiryTimePerRecord
+	f := newFixture(t)
+	f.store.Close()
+	f.replica.Close()
+	f.startReplica(checkpoint.Create(f.fs, storePath+"-keys", checkpoint.Manifest{State: NewInitialState(directory.Cell{})}))
+	f.manager.featureLevel.Store(uint32(directory.FeatureLevelLeases))
+	putKey := func(key string) {
+		put, _ := (&cutlinev1.PutRequest{Key: []byte(key), TtlMs: uint64(ttl.Milliseconds())}).BuildTxn().BuildOperation()
+		f.commitWrite(f.newWrite(put.Type, key, string(put.Value)))
+	}
+	for index := range batchCount*cell.DeletionBatchSize - 1 {
+		putKey(fmt.Sprint("key", index))
+	}
+	f.now += ttl + ttl/2
+	putKey("live")
+
+	f.replica.config.Expiry.FindStepAfter = func(int64) (clock.Step, bool) { return clock.Step{}, false }
+	f.replica.config.Expiry.ReleaseLease = func(int64, lease.Lease, uint64) int { return 0 }
+	// Each pass of the loop takes the rate of dueBatchCount batches.
+	f.replica.loop.executor = busyLoop{f, dueBatchCount*batchInterval - time.Microsecond}
+	f.replica.scheduleExpiry()
+	for _, expectedCount := range []int{dueBatchCount, batchCount} {
+		tasks := f.tasks
+		f.tasks = nil
+		for _, task := range tasks {
+			task()
+		}
+		if actualCount := len(f.replica.writes.unproposed); actualCount != expectedCount {
+			t.Fatalf("the round has %d commands after a pass of the loop; expected %d", actualCount, expectedCount)
+		}
+	}
+	f.runTasks()
+	f.applyEntries()
+	if dueCount := f.replica.cell.CountDueRecords(f.now.Microseconds(), maxRoundRecordCount); dueCount != 0 {
+		t.Errorf("%d records are due after the round; expected 0", dueCount)
+	}
+	gets := f.submitOperations(newGet("live"))
+	f.finishConfirmations(nil)
+	f.runTasks()
+	if f.checkCodes(succeeded, gets...); gets[0].result.Row == nil {
+		t.Error("the round has deleted a key before its deadline")
 	}
 }
