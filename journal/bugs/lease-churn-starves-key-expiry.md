@@ -11,7 +11,12 @@ the round filled the commands that were counted for keys, in every round.
 
 **Cost.** A lease that becomes due during a round waits for one more command.
 
-**What remains.** On saturated CPUs a round takes seconds, because each command waits for the loop. In the same setup, the key was 0.6, 2.0, 4.3 and 8.1 s late, against 10.4 and 16.9 s in
-alternating runs without the fix. The leases themselves were up to 2 s late.
+**Second cause.** Each command of a round waited for a timer, and so for a pass of the busy loop. A round took seconds, and the key was still 0.6 to 8.3 s late.
 
-**Test.** `replica.TestLeasesThatBecomeDueDuringRoundDisplaceNoKey`.
+**Second fix.** A round may use the rate that its node has left unused since the start of that round, and proposes at once each command whose share is due. Each command still reads the time and
+the steps of the clock itself, so nothing expires early. With 20 s of the same load, the key was 0.3 to 0.5 s late in five runs, against 1.6, 7.5 and 8.3 s between them.
+
+**Its cost.** After a long pass of the loop, one entry has all batches of that time, at most a round of 65,536 records. The other cells of the loop wait for its apply, as they do after a slow commit.
+The runs had 7,100 to 9,300 grants/s, against 6,800 to 9,600.
+
+**Tests.** `replica.TestLeasesThatBecomeDueDuringRoundDisplaceNoKey`, `replica.TestBusyLoopExpiresAtRateOfNode`.
