@@ -118,6 +118,9 @@ func (m *machine) servePrepare(incoming *request, change *state.Change) {
 	switch {
 	case change.HasStoredResult() && !m.hasCaughtUp:
 		incoming.sendError(newUnavailable("the root replica on node %d is catching up", m.service.config.Endpoint.GetNodeID()))
+	case change.IsCellRecovery():
+		// The index of a lagging replica would precede an earlier barrier.
+		m.confirmRead(incoming, finish)
 	case change.Retention != nil && change.Retention.CreateSchedule != nil:
 		m.prepareSchedule(incoming, change.Retention.CreateSchedule, finish)
 	case pin == nil || pin.SourcePin != "" || pin.AsOf != 0:

@@ -43,3 +43,16 @@ func TestLeaderProposesNoRecoveryFromBeforeBarrier(t *testing.T) {
 		assertEqual(t, "the proposal with "+name, slices.ContainsFunc(c.entries, isRecovery), test.isProposed)
 	}
 }
+
+// Node 1 is the nearest replica of the client, and receives no entries.
+func TestLaggingReplicaPreparesNoRecovery(t *testing.T) {
+	c := startCluster(t)
+	c.nodes[1].isRemoved = true
+	c.client.GetCommittedDirectory(testTimeout, func(_ *directory.Directory, err error) { assertEqual(t, "the error of the barrier", err, nil) })
+	c.scheduler.RunFor(time.Second)
+	recovery := state.CellRecovery{Cell: 3, Membership: directory.Epoch(1).NewMembership(1)}
+	c.client.RecoverCells([]state.CellRecovery{recovery}, testTimeout, func(*directory.Directory, error) {})
+	c.scheduler.RunFor(time.Second)
+	isRecovery := func(entry []byte) bool { return bytes.Contains(entry, []byte(`"cell":3`)) }
+	assertEqual(t, "the proposal of the recovery", slices.ContainsFunc(c.entries, isRecovery), true)
+}

@@ -9,7 +9,8 @@ and a watch from such a header missed them.
 
 **Fix.** A silent node that a response names as a possible leader is asked through the nodes that name it. A node of an earlier release refuses that relay, which leaves the former result.
 
-**Cost.** One more round trip in each survey while such a node is named. That includes a cell without a leader of which one voter is down.
+**Cost.** One more round trip in each survey while such a node is named. That includes a cell without a leader of which one voter is down. With mirrors in three regions, the median etcd call took 429 to 525 ms
+instead of 287 ms while a cell had no majority, and the p90 after the pause of a node was 1.1 s instead of 0.6 s (two runs against one).
 
 **What remains.** A silent follower is not asked, because each dead node would then add a round trip to all surveys. If it is elected within the lag of its clock after a survey, its first writes are below that header.
 `TestKnownBugSurveyOmitsFollowerBehindBrokenLink` shows the omission; it elects no leader.

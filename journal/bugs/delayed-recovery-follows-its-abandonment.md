@@ -10,7 +10,7 @@ recorded the recovery, which would lose the later writes of that majority.
 **Fix.** The replica that prepares a recovery of cells puts its applied index into the ID of the change. The leader proposes none that was prepared before the last empty change in its log. It first applies the
 entries of earlier terms, and counts a checkpoint that it has loaded as such a change. A check during apply was rejected, because it needs a new field and a feature level.
 
-**Cost.** One more quorum round of the root for each recovery of cells. A command that coincides with the empty change of an earlier one exits 6, and must be repeated. The fix needs this release on the
+**Cost.** Two more quorum rounds of the root for each recovery of cells. A command that coincides with the empty change of an earlier one exits 6, and must be repeated. The fix needs this release on the
 leader and on the preparing replica.
 
 **Tests.** `TestDelayedRecoveryHasNoEffectAfterCommittedDirectory`, `root.TestLeaderProposesNoRecoveryFromBeforeBarrier`.
