@@ -13,6 +13,6 @@ On real processes the watch catches up, and so does one of 6 MB/s at 70 ms.
 
 **Cost.** Replays can add about 100 ms to the queue of a link above 30 Mbit/s.
 
-**Still open.** The watch of 6 MB/s stayed behind in one run that shared three cores with two other clusters. The cause was not traced: busy nodes lower the rate of background work, and delay the pages. That case has no test.
+**Still open.** The watch of 6 MB/s stayed behind in one run that shared three cores with two other clusters. The cause was not traced: busy nodes lower the rate of background work, and delay the pages. The simulation shows [one such cause](throttled-feed-stays-behind-on-busy-node.md).
 
 **Tests.** `TestRemoteWatchCatchesUpAboveInitialWindow` and `TestPageWindowFollowsLink`.
