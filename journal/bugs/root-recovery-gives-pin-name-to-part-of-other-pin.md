@@ -8,8 +8,9 @@
 
 **Fix.** The node that builds the recovery gives such parts free numbers itself. Apply is unchanged.
 
-**Failed attempt.** Listing undivided pins first kept `close#1`, but still lost the first part of `close`.
+**Failed attempts.** Listing undivided pins first kept `close#1`, but still lost the first part of `close`. Renaming every part left an earlier pin `close`, which the lost root had deleted, readable
+under that name; independent testing found that at 652bb30. In that case one part now keeps the name.
 
-**Cost.** A renamed pin no longer replaces an earlier pin with its name, whose deletion the recovery has lost. That one stays, as other lost deletions do.
+**Cost.** None.
 
-**Test.** `state.TestPartsOfLostPinTakeNoNameOfOtherPin`.
+**Tests.** `state.TestPartsOfLostPinTakeNoNameOfOtherPin` and `state.TestRenumberedLostPinReplacesEarlierPinWithItsName`.

@@ -96,9 +96,15 @@ func (s *State) selectLostPins(held []HeldPin) []HeldPin {
 		if !hasCollision {
 			continue
 		}
+		_, hasEarlierPin := s.findPinIndex(name)
 		number := 1
 		for index := range lost {
 			if lost[index].Name != name {
+				continue
+			}
+			// One part keeps the name, so that restorePins removes the pin that the lost root has deleted.
+			if hasEarlierPin && !s.keepsPart(lost[index]) {
+				hasEarlierPin = false
 				continue
 			}
 			for isInUse(formatPartName(name, number)) {
