@@ -84,7 +84,7 @@ func Restore(
 		err = settings.restoreSelectedRules(ctx, &manifest.Settings, options)
 	}
 	if err == nil && settings.needsExpiry {
-		err = settings.expireEarlierTimes(ctx, manifest, options)
+		err = settings.expireAfterRules(ctx, manifest, options)
 	}
 	var principals principalMapping
 	if err == nil {

@@ -58,6 +58,18 @@ func (r *settingsRestorer) prepareExpiry(ctx context.Context, manifest *Manifest
 	return r.expireEarlierTimes(ctx, manifest, options)
 }
 
+// expireAfterRules repeats the checks of prepareExpiry, because a concurrent attempt may have finished during the rules.
+func (r *settingsRestorer) expireAfterRules(ctx context.Context, manifest *Manifest, options RestoreOptions) error {
+	// prepareExpiry has already added the omissions of these checks.
+	omissions := r.result.Omissions
+	r.needsExpiry = false
+	if err := r.prepareExpiry(ctx, manifest, options); err != nil || !r.needsExpiry {
+		return err
+	}
+	r.result.Omissions = omissions
+	return r.expireEarlierTimes(ctx, manifest, options)
+}
+
 // checkPinnedTimes reports a pin of a past time, because the root expires no time from the oldest pinned one on. The next
 // pin of a schedule is in the future.
 func (r *settingsRestorer) checkPinnedTimes(ctx context.Context, options RestoreOptions) error {

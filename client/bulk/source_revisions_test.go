@@ -45,3 +45,13 @@ func TestRestoreReportsUnconfirmedExpiry(t *testing.T) {
 		})
 	}
 }
+
+func TestResumedRestoreKeepsExpiryOfConcurrentAttempt(t *testing.T) {
+	manifest := &Manifest{ClusterID: "source", HighestRevision: 100}
+	store := connectScriptedNodes(t, &scriptedNode{restoreQuery: &cutlinev1.BeginRestoreResponse{Revision: 200, HasCheckedNodes: true}})
+	restorer := settingsRestorer{store: store, result: new(RestoreResult), needsExpiry: true}
+	requireNoError(t, restorer.expireAfterRules(t.Context(), manifest, RestoreOptions{Resume: true}))
+	if restorer.hasEffect || restorer.startRevision != 200 {
+		t.Errorf("hasEffect is %t, and startRevision is %d; expected false and 200", restorer.hasEffect, restorer.startRevision)
+	}
+}
