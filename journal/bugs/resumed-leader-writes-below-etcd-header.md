@@ -1,6 +1,6 @@
 # A resumed leader writes below an etcd header
 
-**Open.** No fix was attempted.
+**Open.** No fix is kept.
 
 **Found by** independent testing of clocks at c5dc526.
 
@@ -12,6 +12,10 @@ and its quorum. It assigns revisions from its former cluster time until an adjus
 
 **Controls.** The simulation has no inversion if the monotonic clocks keep running during the pause, or if only the leader is suspended. Nor had it one for a write that was sent from another region at the resume.
 
-**A possible fix.** A leader could assign no revision between a jump of its wall clock relative to its monotonic clock and its next adjustment with fresh readings. That misses a wall clock that is corrected only after the resume.
+**Attempts.** Both made cluster time invalid after a forward jump of over 100 ms of the wall clock relative to the monotonic clock.
+
+- Until the next adjustment: the inversion remained in 8 of 8 seeds.
+- For a further 500 ms: the inversion was gone in the seeds whose output was read, but it was not kept. Every such step of one wall clock would stop the writes of that node, and a wall clock that keeps stepping
+  would stop them for good, although that fault is tolerated. Cluster time could also become invalid again, which no caller has had to handle. It would still miss a wall clock that is corrected only after the resume.
 
 **Tests.** `TestKnownBugSurveyOmitsSuspendOfMajority`, with the control `TestSurveyCoversPauseOfMajority`. They compare the write with the survey from which a header is taken, and make no etcd call.
