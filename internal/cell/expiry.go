@@ -23,15 +23,21 @@ type deletionBatch struct {
 
 // addKey copies key, or returns false if the batch is full.
 func (b *deletionBatch) addKey(key []byte) bool {
-	if len(b.keys) >= deletionBatchSize {
-		prefix := b.groups.FindGroupPrefix(key)
-		isInLastGroup := prefix != nil && bytes.HasPrefix(b.keys[len(b.keys)-1], prefix)
-		if !isInLastGroup || len(b.keys) == deletionBatchSize+cutlinev1.MaxTxnRows {
-			return false
-		}
+	if len(b.keys) > 0 && isBatchFull(b.groups, len(b.keys), b.keys[len(b.keys)-1], key) {
+		return false
 	}
 	b.keys = append(b.keys, bytes.Clone(key))
 	return true
+}
+
+// isBatchFull reports whether a deletionBatch of keyCount keys, which end with lastKey, has no room for key.
+func isBatchFull(groups keyspace.KeyGroups, keyCount int, lastKey, key []byte) bool {
+	if keyCount < deletionBatchSize {
+		return false
+	}
+	prefix := groups.FindGroupPrefix(key)
+	isInLastGroup := prefix != nil && bytes.HasPrefix(lastKey, prefix)
+	return !isInLastGroup || keyCount == deletionBatchSize+cutlinev1.MaxTxnRows
 }
 
 // deleteKey deletes key, which must exist, at the current revision.
@@ -152,15 +158,23 @@ func (c *Cell) yieldDueKeys(
 // DeletionBatchSize is the number of records that one OperationExpire ends, unless fewer are due.
 const DeletionBatchSize = deletionBatchSize
 
-// CountDueRecords returns how many records are due at clusterTime, or limit if that is lower.
-func (c *Cell) CountDueRecords(clusterTime int64, limit int) (count int) {
-	for range c.scanDueRecords(clusterTime) {
-		count++
-		if count == limit {
-			break
+// ListDueBatchSizes returns how many of the records that are due at clusterTime each successive OperationExpire would end.
+// It stops after the batch that reaches minRecordCount.
+func (c *Cell) ListDueBatchSizes(clusterTime int64, minRecordCount int) (sizes []int) {
+	var lastKey []byte
+	recordCount := 0
+	for key := range c.scanDueRecords(clusterTime) {
+		if len(sizes) == 0 || isBatchFull(c.keyGroups, sizes[len(sizes)-1], lastKey, key) {
+			if recordCount >= minRecordCount {
+				break
+			}
+			sizes = append(sizes, 0)
 		}
+		sizes[len(sizes)-1]++
+		recordCount++
+		lastKey = append(lastKey[:0], key...)
 	}
-	return count
+	return sizes
 }
 
 // ExpiryDelay is how long a record stays after its deadline, in microseconds. The leader that set the

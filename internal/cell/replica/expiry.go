@@ -52,8 +52,8 @@ type expiryState struct {
 	// isBusy is set while a command is scheduled or proposed, which pendingCount counts.
 	isBusy       bool
 	pendingCount int
-	// unscheduledCount is the number of due records for which the round has yet to schedule commands.
-	unscheduledCount int
+	// unscheduledSizes has the number of due records of each command that the round has yet to schedule.
+	unscheduledSizes []int
 	// roundTime is the cluster time at which the round has counted its records.
 	roundTime int64
 	// roundStartedAt is the elapsed time of that count.
@@ -134,11 +134,11 @@ func (r *replica) scheduleExpiry() {
 		return
 	}
 	_, hasStep := r.findUnknownStep()
-	dueCount := r.cell.CountDueRecords(clusterTime, maxRoundRecordCount)
-	if dueCount == 0 && !hasStep && len(r.expiry.timing.commitDelays) == 0 {
+	batchSizes := r.cell.ListDueBatchSizes(clusterTime, maxRoundRecordCount)
+	if len(batchSizes) == 0 && !hasStep && len(r.expiry.timing.commitDelays) == 0 {
 		return
 	}
-	r.expiry.unscheduledCount, r.expiry.roundTime = dueCount, clusterTime
+	r.expiry.unscheduledSizes, r.expiry.roundTime = batchSizes, clusterTime
 	r.expiry.roundStartedAt = r.config.Clock.GetElapsed()
 	r.loop.executor.PostAfter(r.reserveBatch(), r.proposeExpiry)
 }
@@ -155,8 +155,10 @@ func (r *replica) scheduleBatch() {
 
 // reserveBatch reserves a part of the node's rate for the next command of the round, and returns its delay.
 func (r *replica) reserveBatch() time.Duration {
-	recordCount := min(r.expiry.unscheduledCount, cell.DeletionBatchSize)
-	r.expiry.unscheduledCount -= recordCount
+	recordCount := 0
+	if sizes := r.expiry.unscheduledSizes; len(sizes) > 0 {
+		recordCount, r.expiry.unscheduledSizes = sizes[0], sizes[1:]
+	}
 	r.addPendingCommand()
 	return r.manager.reserveExpiries(recordCount, r.expiry.roundStartedAt)
 }
@@ -197,7 +199,7 @@ func (r *replica) proposeExpiry() {
 	}
 	// Leases come first, so those that have become due during the round would take the commands that were counted for keys.
 	// The last command, and every second one before it, therefore omits them.
-	if laterCount := (r.expiry.unscheduledCount + cell.DeletionBatchSize - 1) / cell.DeletionBatchSize; laterCount%2 == 0 {
+	if len(r.expiry.unscheduledSizes)%2 == 0 {
 		clusterTime = min(clusterTime, r.expiry.roundTime)
 	}
 	step, hasStep := r.findUnknownStep()
@@ -207,7 +209,7 @@ func (r *replica) proposeExpiry() {
 	r.proposeLeaseCommand(cutlinev1.OperationExpire, &lease.Arguments{
 		Time: clusterTime, StepStart: step.Start, StepEnd: step.End, CommitDelays: timing.proposedDelays,
 	})
-	if r.expiry.unscheduledCount > 0 && !hasStep {
+	if len(r.expiry.unscheduledSizes) > 0 && !hasStep {
 		r.scheduleBatch()
 	}
 }

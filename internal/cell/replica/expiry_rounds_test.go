@@ -8,6 +8,7 @@ import (
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/cell"
 	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/model/lease"
 	"github.com/muralto/cutline/internal/platform/clock"
 	"github.com/muralto/cutline/internal/storage/checkpoint"
@@ -26,15 +27,40 @@ func (l busyLoop) PostAfter(_ time.Duration, task func()) {
 	})
 }
 
-func TestLeasesThatBecomeDueDuringRoundDisplaceNoKey(t *testing.T) {
-	const ttl, loopDelay = time.Second, 100 * time.Millisecond
+// newExpiryFixture returns a fixture whose cell has all keys, and so those of leases.
+func newExpiryFixture(t *testing.T) *fixture {
 	f := newFixture(t)
 	f.store.Close()
 	f.replica.Close()
-	f.startReplica(checkpoint.Create(f.fs, storePath+"-leases", checkpoint.Manifest{State: NewInitialState(directory.Cell{})}))
+	f.startReplica(checkpoint.Create(f.fs, storePath+"-expiry", checkpoint.Manifest{State: NewInitialState(directory.Cell{})}))
 	f.manager.featureLevel.Store(uint32(directory.FeatureLevelLeases))
-	put, _ := (&cutlinev1.PutRequest{Key: []byte("key"), TtlMs: uint64(ttl.Milliseconds())}).BuildTxn().BuildOperation()
-	f.commitWrite(f.newWrite(put.Type, string(put.Key), string(put.Value)))
+	return f
+}
+
+func (f *fixture) putExpiringKey(key string, ttl time.Duration) {
+	put, _ := (&cutlinev1.PutRequest{Key: []byte(key), TtlMs: uint64(ttl.Milliseconds())}).BuildTxn().BuildOperation()
+	f.commitWrite(f.newWrite(put.Type, key, string(put.Value)))
+}
+
+// startExpiryRound also makes each later timer late by loopDelay.
+func (f *fixture) startExpiryRound(loopDelay time.Duration) {
+	f.replica.config.Expiry.FindStepAfter = func(int64) (clock.Step, bool) { return clock.Step{}, false }
+	f.replica.config.Expiry.ReleaseLease = func(int64, lease.Lease, uint64) int { return 0 }
+	f.replica.loop.executor = busyLoop{f, loopDelay}
+	f.replica.scheduleExpiry()
+}
+
+func (f *fixture) countDueRecords() (count int) {
+	for _, size := range f.replica.cell.ListDueBatchSizes(f.now.Microseconds(), maxRoundRecordCount) {
+		count += size
+	}
+	return count
+}
+
+func TestLeasesThatBecomeDueDuringRoundDisplaceNoKey(t *testing.T) {
+	const ttl, loopDelay = time.Second, 100 * time.Millisecond
+	f := newExpiryFixture(t)
+	f.putExpiringKey("key", ttl)
 	f.now += loopDelay / 2
 	for id := int64(1); id <= cell.DeletionBatchSize; id++ {
 		arguments := lease.Arguments{ID: id, TTL: ttl.Microseconds()}
@@ -43,13 +69,10 @@ func TestLeasesThatBecomeDueDuringRoundDisplaceNoKey(t *testing.T) {
 	f.now += ttl + cell.ExpiryDelay*time.Microsecond - loopDelay/4
 	f.commitWrite(f.newPut("other", "value"))
 
-	f.replica.config.Expiry.FindStepAfter = func(int64) (clock.Step, bool) { return clock.Step{}, false }
-	f.replica.config.Expiry.ReleaseLease = func(int64, lease.Lease, uint64) int { return 0 }
-	f.replica.loop.executor = busyLoop{f, loopDelay}
-	if dueCount := f.replica.cell.CountDueRecords(f.now.Microseconds(), maxRoundRecordCount); dueCount != 1 {
+	if dueCount := f.countDueRecords(); dueCount != 1 {
 		t.Fatalf("%d records are due at the start of the round; expected only the key", dueCount)
 	}
-	f.replica.scheduleExpiry()
+	f.startExpiryRound(loopDelay)
 	f.runTasks()
 	f.applyEntries()
 	gets := f.submitOperations(newGet("key"))
@@ -63,26 +86,15 @@ func TestLeasesThatBecomeDueDuringRoundDisplaceNoKey(t *testing.T) {
 func TestBusyLoopExpiresAtRateOfNode(t *testing.T) {
 	const ttl, batchCount, dueBatchCount = time.Second, 8, 4
 	const batchInterval = cell.DeletionBatchSize * expiryTimePerRecord
-	f := newFixture(t)
-	f.store.Close()
-	f.replica.Close()
-	f.startReplica(checkpoint.Create(f.fs, storePath+"-keys", checkpoint.Manifest{State: NewInitialState(directory.Cell{})}))
-	f.manager.featureLevel.Store(uint32(directory.FeatureLevelLeases))
-	putKey := func(key string) {
-		put, _ := (&cutlinev1.PutRequest{Key: []byte(key), TtlMs: uint64(ttl.Milliseconds())}).BuildTxn().BuildOperation()
-		f.commitWrite(f.newWrite(put.Type, key, string(put.Value)))
-	}
+	f := newExpiryFixture(t)
 	for index := range batchCount*cell.DeletionBatchSize - 1 {
-		putKey(fmt.Sprint("key", index))
+		f.putExpiringKey(fmt.Sprint("key", index), ttl)
 	}
 	f.now += ttl + ttl/2
-	putKey("live")
+	f.putExpiringKey("live", ttl)
 
-	f.replica.config.Expiry.FindStepAfter = func(int64) (clock.Step, bool) { return clock.Step{}, false }
-	f.replica.config.Expiry.ReleaseLease = func(int64, lease.Lease, uint64) int { return 0 }
 	// Each pass of the loop takes the rate of dueBatchCount batches.
-	f.replica.loop.executor = busyLoop{f, dueBatchCount*batchInterval - time.Microsecond}
-	f.replica.scheduleExpiry()
+	f.startExpiryRound(dueBatchCount*batchInterval - time.Microsecond)
 	for _, expectedCount := range []int{dueBatchCount, batchCount} {
 		tasks := f.tasks
 		f.tasks = nil
@@ -95,7 +107,7 @@ func TestBusyLoopExpiresAtRateOfNode(t *testing.T) {
 	}
 	f.runTasks()
 	f.applyEntries()
-	if dueCount := f.replica.cell.CountDueRecords(f.now.Microseconds(), maxRoundRecordCount); dueCount != 0 {
+	if dueCount := f.countDueRecords(); dueCount != 0 {
 		t.Errorf("%d records are due after the round; expected 0", dueCount)
 	}
 	gets := f.submitOperations(newGet("live"))
@@ -103,5 +115,25 @@ func TestBusyLoopExpiresAtRateOfNode(t *testing.T) {
 	f.runTasks()
 	if f.checkCodes(succeeded, gets...); gets[0].result.Row == nil {
 		t.Error("the round has deleted a key before its deadline")
+	}
+}
+
+func TestBatchThatCompletesKeyGroupTakesRateOfAllItsKeys(t *testing.T) {
+	const ttl, keyCount = time.Second, 8 * cell.DeletionBatchSize
+	f := newExpiryFixture(t)
+	groups := cell.NewKeyGroupsOperation(keyspace.KeyGroups{Version: 1, Rules: []keyspace.GroupRule{{Prefix: []byte("t/"), Depth: 2}}})
+	f.commitWrite(f.newWrite(groups.Type, "t/", string(groups.Value)))
+	for index := range 2 * keyCount {
+		f.putExpiringKey(fmt.Sprintf("t/%d/%d", index/keyCount, index), ttl)
+	}
+	f.now += 2 * ttl
+	f.putExpiringKey("live", ttl)
+
+	// One pass of the loop takes the rate of less than one group.
+	f.startExpiryRound(keyCount * expiryTimePerRecord / 2)
+	f.tasks[0]()
+	f.tasks = nil
+	if commandCount := len(f.replica.writes.unproposed); commandCount != 1 {
+		t.Errorf("the round has %d commands after a pass of the loop; expected 1", commandCount)
 	}
 }
