@@ -159,8 +159,8 @@ func (c *Cell) yieldDueKeys(
 const DeletionBatchSize = deletionBatchSize
 
 // ListDueBatchSizes returns how many of the records that are due at clusterTime each successive OperationExpire would end.
-// It stops after the batch that reaches minRecordCount.
-func (c *Cell) ListDueBatchSizes(clusterTime int64, minRecordCount int) (sizes []int) {
+// It stops after the batch that reaches minRecordCount. hasKeys is set if not all of those records are leases.
+func (c *Cell) ListDueBatchSizes(clusterTime int64, minRecordCount int) (sizes []int, hasKeys bool) {
 	var lastKey []byte
 	recordCount := 0
 	for key := range c.scanDueRecords(clusterTime) {
@@ -174,7 +174,11 @@ func (c *Cell) ListDueBatchSizes(clusterTime int64, minRecordCount int) (sizes [
 		recordCount++
 		lastKey = append(lastKey[:0], key...)
 	}
-	return sizes
+	if len(sizes) == 0 {
+		return nil, false
+	}
+	_, isLease := c.findLease(lastKey)
+	return sizes, !isLease
 }
 
 // ExpiryDelay is how long a record stays after its deadline, in microseconds. The leader that set the

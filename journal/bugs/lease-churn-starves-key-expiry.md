@@ -16,7 +16,7 @@ the round filled the commands that were counted for keys, in every round.
 **Second fix.** A round may use the rate that its node has left unused since the start of that round, and proposes at once each command whose share is due. Each command still reads the time and
 the steps of the clock itself, so nothing expires early. With 20 s of the same load, the key was 0.3 to 0.5 s late in five runs, against 1.6, 7.5 and 8.3 s between them.
 
-**Its cost.** After a long pass of the loop, one entry has all batches of that time, at most a round of 65,536 records. The other cells of the loop wait for its apply, as they do after a slow commit.
+**Its cost.** After a long pass of the loop, one entry has the batches of up to 100 ms. The other cells of the loop wait for its apply. Both fixes had [regressions](key-backlog-of-other-cells-delays-leases.md).
 The runs had 7,100 to 9,300 grants/s, against 6,800 to 9,600.
 
 **Tests.** `replica.TestLeasesThatBecomeDueDuringRoundDisplaceNoKey`, `replica.TestBusyLoopExpiresAtRateOfNode`.

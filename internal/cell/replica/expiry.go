@@ -17,6 +17,8 @@ import (
 const (
 	// expiryTimePerRecord limits the leaders of a node to 50,000 expiries per second together.
 	expiryTimePerRecord = 20 * time.Microsecond
+	// maxUnusedRateAge bounds the records that one pass of a loop proposes, and so the time for which their apply stops that loop.
+	maxUnusedRateAge = 100 * time.Millisecond
 	// maxRoundRecordCount bounds the records of one round of expiry commands. A round does not wait for the commits of its
 	// commands, which would limit a cell to one batch per commit.
 	maxRoundRecordCount = 256 * cell.DeletionBatchSize
@@ -54,6 +56,8 @@ type expiryState struct {
 	pendingCount int
 	// unscheduledSizes has the number of due records of each command that the round has yet to schedule.
 	unscheduledSizes []int
+	// hasKeys is set if the round has counted a record that is no lease.
+	hasKeys bool
 	// roundTime is the cluster time at which the round has counted its records.
 	roundTime int64
 	// roundStartedAt is the elapsed time of that count.
@@ -134,11 +138,11 @@ func (r *replica) scheduleExpiry() {
 		return
 	}
 	_, hasStep := r.findUnknownStep()
-	batchSizes := r.cell.ListDueBatchSizes(clusterTime, maxRoundRecordCount)
+	batchSizes, hasKeys := r.cell.ListDueBatchSizes(clusterTime, maxRoundRecordCount)
 	if len(batchSizes) == 0 && !hasStep && len(r.expiry.timing.commitDelays) == 0 {
 		return
 	}
-	r.expiry.unscheduledSizes, r.expiry.roundTime = batchSizes, clusterTime
+	r.expiry.unscheduledSizes, r.expiry.roundTime, r.expiry.hasKeys = batchSizes, clusterTime, hasKeys
 	r.expiry.roundStartedAt = r.config.Clock.GetElapsed()
 	r.loop.executor.PostAfter(r.reserveBatch(), r.proposeExpiry)
 }
@@ -169,12 +173,12 @@ func (r *replica) addPendingCommand() {
 }
 
 // reserveExpiries returns how long the expiry of recordCount records must wait for earlier ones. It may use
-// the rate that the node has left unused since the elapsed time dueAt.
+// the rate that the node has left unused since the elapsed time dueAt, up to maxUnusedRateAge ago.
 func (m *Manager) reserveExpiries(recordCount int, dueAt time.Duration) time.Duration {
 	now := int64(m.config.Clock.GetElapsed())
 	for {
 		reservedUntil := m.expiriesReservedUntil.Load()
-		start := max(reservedUntil, int64(dueAt))
+		start := max(reservedUntil, int64(dueAt), now-int64(maxUnusedRateAge))
 		if m.expiriesReservedUntil.CompareAndSwap(reservedUntil, start+int64(recordCount)*int64(expiryTimePerRecord)) {
 			return time.Duration(max(start-now, 0))
 		}
@@ -199,7 +203,7 @@ func (r *replica) proposeExpiry() {
 	}
 	// Leases come first, so those that have become due during the round would take the commands that were counted for keys.
 	// The last command, and every second one before it, therefore omits them.
-	if len(r.expiry.unscheduledSizes)%2 == 0 {
+	if r.expiry.hasKeys && len(r.expiry.unscheduledSizes)%2 == 0 {
 		clusterTime = min(clusterTime, r.expiry.roundTime)
 	}
 	step, hasStep := r.findUnknownStep()

@@ -51,7 +51,8 @@ func (f *fixture) startExpiryRound(loopDelay time.Duration) {
 }
 
 func (f *fixture) countDueRecords() (count int) {
-	for _, size := range f.replica.cell.ListDueBatchSizes(f.now.Microseconds(), maxRoundRecordCount) {
+	sizes, _ := f.replica.cell.ListDueBatchSizes(f.now.Microseconds(), maxRoundRecordCount)
+	for _, size := range sizes {
 		count += size
 	}
 	return count
@@ -135,5 +136,41 @@ func TestBatchThatCompletesKeyGroupTakesRateOfAllItsKeys(t *testing.T) {
 	f.tasks = nil
 	if commandCount := len(f.replica.writes.unproposed); commandCount != 1 {
 		t.Errorf("the round has %d commands after a pass of the loop; expected 1", commandCount)
+	}
+}
+
+func TestRoundWithoutKeysEndsLeasesThatBecomeDueMeanwhile(t *testing.T) {
+	const ttl, loopDelay = time.Second, 100 * time.Millisecond
+	f := newExpiryFixture(t)
+	for id := int64(1); id <= 2; id++ {
+		arguments := lease.Arguments{ID: id, TTL: ttl.Microseconds()}
+		f.commitWrite(f.newWrite(cutlinev1.OperationGrantLease, string(lease.BuildKey(id)), string(arguments.Encode())))
+		f.now += loopDelay / 2
+	}
+	f.now += ttl + cell.ExpiryDelay*time.Microsecond - 3*loopDelay/4
+	f.commitWrite(f.newPut("other", "value"))
+	if dueCount := f.countDueRecords(); dueCount != 1 {
+		t.Fatalf("%d records are due at the start of the round; expected only the first lease", dueCount)
+	}
+	f.startExpiryRound(loopDelay)
+	f.runTasks()
+	f.applyEntries()
+	if dueCount := f.countDueRecords(); dueCount != 0 {
+		t.Errorf("%d leases are due after the round; expected 0", dueCount)
+	}
+}
+
+func TestLongPassOfLoopProposesBoundedPartOfRound(t *testing.T) {
+	const ttl, maxCommandCount = time.Second, 1 + int(maxUnusedRateAge/(cell.DeletionBatchSize*expiryTimePerRecord))
+	f := newExpiryFixture(t)
+	for index := range (maxCommandCount + 2) * cell.DeletionBatchSize {
+		f.putExpiringKey(fmt.Sprint("key", index), ttl)
+	}
+	f.now += 2 * ttl
+	f.putExpiringKey("live", time.Hour)
+	f.startExpiryRound(10 * maxUnusedRateAge)
+	f.tasks[0]()
+	if commandCount := len(f.replica.writes.unproposed); commandCount > 1+maxCommandCount {
+		t.Errorf("the round has %d commands after a pass of the loop; expected at most %d", commandCount, 1+maxCommandCount)
 	}
 }
