@@ -12,8 +12,8 @@ const (
 	maxRoundDuration = 100 * time.Millisecond
 	// maxPageRoundTrip keeps the queue of a congested link from enlarging the pages that fill it.
 	maxPageRoundTrip = 250 * time.Millisecond
-	// MinPageBytes keeps the fixed cost of a page small beside that of its rows.
-	MinPageBytes = 16 << 10
+	// minPageBytes keeps the fixed cost of a page small beside that of its rows.
+	minPageBytes = 16 << 10
 )
 
 // ThrottleConfig holds the dependencies and the setting of a Throttle.
@@ -116,7 +116,7 @@ func (t *Throttle) GetPageBytes(maxBytes int, roundTrip time.Duration) int {
 	t.lockAndRefill()
 	defer t.mutex.Unlock()
 	share := t.rate.bytesPerSecond * (t.rate.getRoundDuration() + min(roundTrip, maxPageRoundTrip)).Seconds() / float64(len(t.waiting)+1)
-	return min(max(int(share), MinPageBytes), maxBytes)
+	return min(max(int(share), minPageBytes), maxBytes)
 }
 
 // GetDelay returns about how long new work would wait.

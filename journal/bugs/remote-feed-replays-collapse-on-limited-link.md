@@ -14,7 +14,8 @@
 
 **Still open.** At 4 Mbit/s, the 256 KiB overflow the queue of the link: some of 4 replaying watches failed in 4 of 6 runs of c5dc526. The simulated link drops no packet, and did not show that case:
 beside foreground requests, up to 16 watches had no failure in 20 s, even at 1.3 Mbit/s per source.
-On idle nodes the same symptom had [another cause](remote-replays-fail-after-link-narrows.md).
+It shows the same symptom on idle nodes, where the window does not apply, because it only enlarges throttled pages. Each page then has 1 MiB, and 5 of 8 watches at 4 Mbit/s per source fail with "has made no progress".
+In an experiment that limited each page to its share of the window, none of 12 failed. That change [was undone](remote-replays-fail-after-link-narrows.md).
 On fast links, [the window grows](remote-watch-above-page-window-stays-behind.md).
 
-**Test.** `TestRemoteReplaysLeaveNoQueueOnNarrowLink`.
+**Tests.** `TestRemoteReplaysLeaveNoQueueOnNarrowLink`, and `TestKnownBugConcurrentRemoteReplaysTimeOutOnNarrowLink` for idle nodes.

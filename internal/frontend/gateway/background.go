@@ -99,10 +99,6 @@ func (g *Gateway) readThrottledChanges(
 	}
 	throttle := g.config.Background
 	request.MaxBytes = max(throttle.GetPageBytes(request.MaxBytes, 0), min(throttle.GetPageBytes(request.MaxBytes, roundTrip), request.WindowBytes))
-	if request.WindowBytes > 0 {
-		// The rate of an idle node can exceed the link by any factor.
-		request.MaxBytes = min(request.MaxBytes, max(request.WindowBytes, flow.MinPageBytes))
-	}
 	refusal := g.admitRead(request.MaxBytes/firstPageDivisor, func(reportSize func(int)) {
 		startedAt := g.config.Clock.GetElapsed()
 		readChanges(request, func(page history.ChangePage, err error) {
