@@ -4,6 +4,8 @@ import (
 	"encoding/binary"
 	"iter"
 	"math"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -62,6 +64,8 @@ type expiryState struct {
 	roundTime int64
 	// roundStartedAt is the elapsed time of that count.
 	roundStartedAt time.Duration
+	// proposeLargeBatch, unless it is nil, ends the wait of a batch that completes a key group. Only its first call has an effect.
+	proposeLargeBatch func()
 	// hasFailed is set once a command of the round has failed.
 	hasFailed bool
 	// nextLeaseID rotates through the ended leases, so that those of an unavailable cell starve no other.
@@ -144,27 +148,41 @@ func (r *replica) scheduleExpiry() {
 	}
 	r.expiry.unscheduledSizes, r.expiry.roundTime, r.expiry.hasKeys = batchSizes, clusterTime, hasKeys
 	r.expiry.roundStartedAt = r.config.Clock.GetElapsed()
-	r.loop.executor.PostAfter(r.reserveBatch(), r.proposeExpiry)
+	r.proposeBatchAfter(r.reserveBatch())
 }
 
 // scheduleBatch proposes the next command of the round at once if its part of the node's rate is due. A timer would
 // limit the round to one command per pass of a busy loop.
 func (r *replica) scheduleBatch() {
-	if delay := r.reserveBatch(); delay > 0 {
-		r.loop.executor.PostAfter(delay, r.proposeExpiry)
+	if delay, isLarge := r.reserveBatch(); delay > 0 {
+		r.proposeBatchAfter(delay, isLarge)
 	} else {
 		r.proposeExpiry()
 	}
 }
 
+// proposeBatchAfter sets proposeLargeBatch for the wait of a large batch, which can take seconds.
+func (r *replica) proposeBatchAfter(delay time.Duration, isLarge bool) {
+	propose := r.proposeExpiry
+	if isLarge {
+		propose = sync.OnceFunc(func() {
+			r.expiry.proposeLargeBatch = nil
+			r.proposeExpiry()
+		})
+		r.expiry.proposeLargeBatch = propose
+	}
+	r.loop.executor.PostAfter(delay, propose)
+}
+
 // reserveBatch reserves a part of the node's rate for the next command of the round, and returns its delay.
-func (r *replica) reserveBatch() time.Duration {
+// isLarge is set if it completes a key group.
+func (r *replica) reserveBatch() (delay time.Duration, isLarge bool) {
 	recordCount := 0
 	if sizes := r.expiry.unscheduledSizes; len(sizes) > 0 {
 		recordCount, r.expiry.unscheduledSizes = sizes[0], sizes[1:]
 	}
 	r.addPendingCommand()
-	return r.manager.reserveExpiries(recordCount, r.expiry.roundStartedAt)
+	return r.manager.reserveExpiries(recordCount, r.expiry.roundStartedAt), recordCount > cell.DeletionBatchSize
 }
 
 func (r *replica) addPendingCommand() {
@@ -174,13 +192,26 @@ func (r *replica) addPendingCommand() {
 
 // reserveExpiries returns how long the expiry of recordCount records must wait for earlier ones. It may use
 // the rate that the node has left unused since the elapsed time dueAt, up to maxUnusedRateAge ago.
+//
+// A batch that completes a key group takes up to 205 ms of the rate. Smaller ones do not wait for it, because they may end a lock
+// or carry the delays of commits.
 func (m *Manager) reserveExpiries(recordCount int, dueAt time.Duration) time.Duration {
-	now := int64(m.config.Clock.GetElapsed())
+	now := m.config.Clock.GetElapsed()
+	earliest, duration := max(dueAt, now-maxUnusedRateAge), time.Duration(recordCount)*expiryTimePerRecord
+	start := reserveInterval(&m.expiriesReservedUntil, earliest, duration)
+	if recordCount <= cell.DeletionBatchSize {
+		start = reserveInterval(&m.smallBatchesReservedUntil, earliest, duration)
+	}
+	return max(start-now, 0)
+}
+
+// reserveInterval moves the elapsed time reservedUntil past an interval of duration that starts at or after earliest.
+func reserveInterval(reservedUntil *atomic.Int64, earliest, duration time.Duration) (start time.Duration) {
 	for {
-		reservedUntil := m.expiriesReservedUntil.Load()
-		start := max(reservedUntil, int64(dueAt), now-int64(maxUnusedRateAge))
-		if m.expiriesReservedUntil.CompareAndSwap(reservedUntil, start+int64(recordCount)*int64(expiryTimePerRecord)) {
-			return time.Duration(max(start-now, 0))
+		previous := reservedUntil.Load()
+		start = max(time.Duration(previous), earliest)
+		if reservedUntil.CompareAndSwap(previous, int64(start+duration)) {
+			return start
 		}
 	}
 }

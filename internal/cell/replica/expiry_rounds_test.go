@@ -119,16 +119,22 @@ func TestBusyLoopExpiresAtRateOfNode(t *testing.T) {
 	}
 }
 
-func TestBatchThatCompletesKeyGroupTakesRateOfAllItsKeys(t *testing.T) {
-	const ttl, keyCount = time.Second, 8 * cell.DeletionBatchSize
-	f := newExpiryFixture(t)
+// putDueKeyGroups adds groupCount groups of keyCount keys each, and lets them become due.
+func (f *fixture) putDueKeyGroups(groupCount, keyCount int) {
+	const ttl = time.Second
 	groups := cell.NewKeyGroupsOperation(keyspace.KeyGroups{Version: 1, Rules: []keyspace.GroupRule{{Prefix: []byte("t/"), Depth: 2}}})
 	f.commitWrite(f.newWrite(groups.Type, "t/", string(groups.Value)))
-	for index := range 2 * keyCount {
+	for index := range groupCount * keyCount {
 		f.putExpiringKey(fmt.Sprintf("t/%d/%d", index/keyCount, index), ttl)
 	}
 	f.now += 2 * ttl
 	f.putExpiringKey("live", ttl)
+}
+
+func TestBatchThatCompletesKeyGroupTakesRateOfAllItsKeys(t *testing.T) {
+	const keyCount = 8 * cell.DeletionBatchSize
+	f := newExpiryFixture(t)
+	f.putDueKeyGroups(2, keyCount)
 
 	// One pass of the loop takes the rate of less than one group.
 	f.startExpiryRound(keyCount * expiryTimePerRecord / 2)
@@ -172,5 +178,36 @@ func TestLongPassOfLoopProposesBoundedPartOfRound(t *testing.T) {
 	f.tasks[0]()
 	if commandCount := len(f.replica.writes.unproposed); commandCount > 1+maxCommandCount {
 		t.Errorf("the round has %d commands after a pass of the loop; expected at most %d", commandCount, 1+maxCommandCount)
+	}
+}
+
+func TestSmallBatchWaitsForNoKeyGroup(t *testing.T) {
+	const groupKeyCount = 10_000
+	f := newFixture(t)
+	for _, step := range []struct{ recordCount, expectedEarlierCount int }{
+		{groupKeyCount, 0}, {groupKeyCount, groupKeyCount}, {1, 0}, {0, 1}, {groupKeyCount, 2*groupKeyCount + 1},
+	} {
+		if delay, expected := f.manager.reserveExpiries(step.recordCount, f.now), time.Duration(step.expectedEarlierCount)*expiryTimePerRecord; delay != expected {
+			t.Errorf("a batch of %d records has the delay %v; expected %v", step.recordCount, delay, expected)
+		}
+	}
+}
+
+func TestCommitDelayEndsWaitOfLargeBatch(t *testing.T) {
+	f := newExpiryFixture(t)
+	f.putDueKeyGroups(1, 2*cell.DeletionBatchSize)
+	f.startExpiryRound(0)
+	timers := f.tasks
+	f.tasks = nil
+	f.replica.expiry.timing.commitDelays = lease.CommitDelays{{FirstDeadline: 1, LastDeadline: 1, Delay: 1}}
+	f.replica.proposeTiming()
+	f.runTasks()
+	if len(f.entries) != 1 || len(f.replica.expiry.timing.proposedDelays) != 1 {
+		t.Fatalf("before its timer, the round has %d entries and the delays %v; expected one of each", len(f.entries), f.replica.expiry.timing.proposedDelays)
+	}
+	f.tasks = timers
+	f.runTasks()
+	if f.applyEntries(); f.replica.expiry.pendingCount != 0 || f.countDueRecords() != 0 {
+		t.Errorf("after its timer, the round has %d pending commands and %d due records; expected none", f.replica.expiry.pendingCount, f.countDueRecords())
 	}
 }

@@ -123,5 +123,8 @@ func (r *replica) findUnknownStep() (step clock.Step, isFound bool) {
 func (r *replica) proposeTiming() {
 	if len(r.expiry.timing.commitDelays) > 0 && r.leadsExpiries() {
 		r.scheduleExpiry()
+		if propose := r.expiry.proposeLargeBatch; propose != nil {
+			r.loop.executor.Post(propose)
+		}
 	}
 }

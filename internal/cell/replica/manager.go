@@ -85,6 +85,8 @@ type Manager struct {
 	mirrorLags      latency.Histogram
 	// expiriesReservedUntil and overloadedUntil are elapsed times.
 	expiriesReservedUntil, overloadedUntil atomic.Int64
+	// smallBatchesReservedUntil omits the batches that complete a key group.
+	smallBatchesReservedUntil atomic.Int64
 	// recoveredAt is the highest directory.Recovery.LostThrough of any cell, or 0.
 	recoveredAt atomic.Int64
 	// cluster is the argument of the last ObserveRecoveries, or nil.
