@@ -10,7 +10,8 @@
 it expires anything. Moving all deadlines was rejected: the delays would add up for long TTLs, and a cell that is always slow would expire nothing.
 
 **Remaining limit.** If the leader fails between a slow commit and the commit of its delay, that TTL runs from the proposal, which is still after the
-start of the call.
+start of the call. No test shows it: a simulated leader that was killed at its acknowledgement left the put unapplied, so its successor measured the delay. It needs followers that have applied the put,
+as when [the delay had waited in a queue](key-group-backlog-makes-slow-commit-expire-early.md).
 
 **Cost.** Deadlines between two close, delayed ones get their delay. A slow cell commits one more command per round trip. The cell state has format 3.
 
