@@ -37,9 +37,29 @@ const (
 	FeatureLevelCheckedState
 	// FeatureLevelExtendedState adds the entries, fields and state of that kind that follow a30d092.
 	FeatureLevelExtendedState
+	// FeatureLevelNamespaces adds etcd namespaces: their root changes, cell commands and rows.
+	FeatureLevelNamespaces
+
+	// FeatureLevelKeyedFences adds the fencing tokens that always name their key and revision.
+	FeatureLevelKeyedFences
+
+	// FeatureLevelExpiryGrace replaces the replicated commit delays with a grace period after an election.
+	FeatureLevelExpiryGrace
+
+	// FeatureLevelRetentionBounds makes the retention of a wider administrator a lower bound for narrower ones.
+	FeatureLevelRetentionBounds
+
+	// FeatureLevelBoundIdentities binds retries and pins to principal names, and certificates to node incarnations.
+	FeatureLevelBoundIdentities
+
+	// FeatureLevelRestoredClusters adds clusters that a restore creates, and the principal that restored a row.
+	FeatureLevelRestoredClusters
+
+	// FeatureLevelRecoveryPositions ends a lost interval by epoch and log position, and selects sources by key range.
+	FeatureLevelRecoveryPositions
 
 	// SupportedFeatureLevel is the level of this release.
-	SupportedFeatureLevel = FeatureLevelExtendedState
+	SupportedFeatureLevel = FeatureLevelRecoveryPositions
 )
 
 // FindCommonFeatureLevel returns the highest level that every node has advertised, and at least
