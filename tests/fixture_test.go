@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"reflect"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -27,6 +28,9 @@ const (
 type observation struct {
 	Arguments []string
 	Output    string
+	// Principal runs the command; the default is the administrator.
+	Principal string `json:",omitempty"`
+	ExitCode  int    `json:",omitempty"`
 	// DescribesBackup means that Output holds the rows of the backup in the fixture.
 	DescribesBackup bool `json:",omitempty"`
 }
@@ -39,6 +43,7 @@ var frozenFixtureChecksums = map[string]string{
 	"7bd288b.tar.gz":        "f3bc8810db0e6c12fb04f706a94f54cf91643ed0aef3d57d5a4a2fc9927bbd07",
 	"7437957.tar.gz":        "6973bd097f80ffea1c7206266a084ab18f46efeedcf48305abec8a266ed301ba",
 	"a30d092.tar.gz":        "c7050bb1eb9178ef886c9aa8041e3cc637fee11031d23695f792f558f40700ba",
+	"14cca3b.tar.gz":        "f3fcb89bb25c4ac2ff5af1f4030a00ec91cde3cc54023dc35de62c98af3b7a21",
 }
 
 func getFixtureConfig(t *testing.T) devcluster.Config {
@@ -99,6 +104,9 @@ func TestFixturesOpen(t *testing.T) {
 			// Cells refuse writes while the clock is behind their revisions.
 			if cut := cluster.runCommand("cut", "latest").parseObject(t); getInteger(t, cut, "watermark") <= time.Now().UnixMicro() {
 				cluster.runCommand("txn", "if-value", "tenant/1/cpus", "8", "put", "tenant/1/cpus", "0", "put", "tenant/1/vm", "").requireExitCode(t, 0)
+				if state := readClientState(t, config.Directory); state != nil {
+					cluster.requireClientState(state)
+				}
 			}
 		})
 	}
@@ -132,9 +140,22 @@ func parseStableLines(t *testing.T, result commandResult) []jsonObject {
 	return lines
 }
 
+func (c *testCluster) runObservedCommand(command observation) commandResult {
+	c.t.Helper()
+	if command.Principal == "" {
+		return c.runCommand(command.Arguments...)
+	}
+	files := c.newPrincipal(command.Principal, c.ListEndpoints()).files
+	arguments := append(listTLSArguments(files), "--endpoints", strings.Join(c.ListEndpoints(), ","), "--output", "json")
+	return runBinary(c.t, append(arguments, command.Arguments...)...)
+}
+
 func (c *testCluster) requireObservation(expected observation) {
 	c.t.Helper()
-	result := c.runCommand(expected.Arguments...)
+	result := c.runObservedCommand(expected).requireExitCode(c.t, expected.ExitCode)
+	if expected.ExitCode != 0 {
+		return
+	}
 	expectedLines := parseStableLines(c.t, commandResult{stdout: expected.Output})
 	if command := expected.Arguments[0]; command == "get" || command == "list" {
 		rows := result.parseLines(c.t)
@@ -180,7 +201,9 @@ func requireBackupRestores(t *testing.T, backupDirectory string, source observat
 	t.Helper()
 	expectedRows := commandResult{stdout: source.Output}.parseLines(t)
 	for _, row := range expectedRows {
-		row["source_revision"] = row["revision"]
+		if row["source_revision"] == nil {
+			row["source_revision"] = row["revision"]
+		}
 		delete(row, "revision")
 		delete(row, "create_revision")
 		delete(row, "version")

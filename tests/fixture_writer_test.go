@@ -12,12 +12,12 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
 
 	"github.com/muralto/cutline/client"
+	"github.com/muralto/cutline/internal/tools/devcluster"
 )
 
 var newFixtureName = flag.String("write-fixture", "", "add testdata/fixtures/`NAME`.tar.gz with the current formats")
@@ -41,6 +41,8 @@ var fixtureQueries = [][]string{
 	{"lease", "list"},
 	{"history", "tenant/1/expired"},
 	{"history", "tenant/1/revoked"},
+	{"history", "/registry/pods/checkpointed/deleted"},
+	{"history", "tenant/4/slow"},
 	{"recover", "--root"},
 	{"recover", "--prefix", "r01/"},
 }
@@ -58,11 +60,19 @@ func TestWriteFixture(t *testing.T) {
 	config := getFixtureConfig(t)
 	config.RegionCount = 2
 	cluster := startCluster(t, config)
+	timeBeforeRestore := cluster.writeFixtureRestore()
 	cluster.writeFixtureRecovery()
 	leaseID := cluster.writeFixtureLeases()
+	state := &clientState{EtcdLeaseKeys: map[int64][]string{}}
+	cluster.writeFixtureLocks(state, "tenant/8/")
+	cluster.writeFixtureRegistry(state, "checkpointed", 0x1234)
 	cluster.writeFixtureHistory()
 	firstCut := fmt.Sprint(cluster.waitForCompleteCut().GetCut())
 	cluster.writeFixtureTail()
+	cluster.writeFixtureSlowCommit("tenant/5/slow")
+	cluster.writeFixtureLocks(state, "tenant/9/")
+	cluster.writeFixtureRegistry(state, walOnlyValue, 0x7fff_ffff_ffff_fff0)
+	state.EtcdRows = cluster.listEtcdRows()
 	lastCut := fmt.Sprint(cluster.waitForCompleteCut().GetCut())
 
 	observations := []observation{
@@ -70,14 +80,19 @@ func TestWriteFixture(t *testing.T) {
 		{Arguments: []string{"changes", "tenant/", "--from-cut", firstCut, "--to-cut", lastCut}},
 		{Arguments: []string{"scan", "tenant/", "--cut", firstCut}},
 		{Arguments: []string{"lease", "show", leaseID, "--keys"}},
+		{Arguments: []string{"get", "tenant/0/restored", "--as-of", fmt.Sprint(timeBeforeRestore)}, ExitCode: 7},
+		{Arguments: []string{"pin", "list"}, Principal: "tenant-a"},
+		{Arguments: []string{"pin", "schedule", "list"}, Principal: "tenant-a"},
+		{Arguments: []string{"scan", "tenant/1/", "--pin", "audit"}, Principal: "tenant-a"},
+		{Arguments: []string{"scan", "tenant/1/", "--pin", "~tenant-a/own"}, Principal: "tenant-a"},
 	}
 	for _, arguments := range fixtureQueries {
 		observations = append(observations, observation{Arguments: arguments})
 	}
 	for index := range observations {
 		current := &observations[index]
-		current.Output = cluster.runCommand(current.Arguments...).requireExitCode(t, 0).stdout
-		if current.Output == "" {
+		current.Output = cluster.runObservedCommand(*current).requireExitCode(t, current.ExitCode).stdout
+		if current.Output == "" && current.ExitCode == 0 {
 			t.Fatalf("%q prints nothing", current.Arguments)
 		}
 	}
@@ -85,13 +100,15 @@ func TestWriteFixture(t *testing.T) {
 	requireEqual(t, "the number of WAL files with the last writes", cluster.countFilesWithTail("wal/*"), replicaCount)
 	requireEqual(t, "the number of replica files with the last writes", cluster.countFilesWithTail("groups/*/*"), 0)
 
-	content, err := json.MarshalIndent(observations, "", "  ")
-	requireNoError(t, err)
-	requireNoError(t, os.WriteFile(filepath.Join(cluster.directory, observationsName), content, 0o600))
+	for name, value := range map[string]any{observationsName: observations, clientStateName: state} {
+		content, err := json.MarshalIndent(value, "", "  ")
+		requireNoError(t, err)
+		requireNoError(t, os.WriteFile(filepath.Join(cluster.directory, name), content, 0o600))
+	}
 	// The certificates are left out; the launcher creates a new authority.
 	runProgram(t, ".", nil, "tar", append([]string{
 		"--sort=name", "--owner=0", "--group=0", "--numeric-owner", "-C", cluster.directory,
-		"-czf", archive, observationsName, "backup",
+		"-czf", archive, observationsName, clientStateName, "backup",
 	}, cluster.listNames()...)...)
 }
 
@@ -129,6 +146,52 @@ func (c *testCluster) importFixtureRows(prefix string, rowCount int, value strin
 	path := filepath.Join(c.directory, "import.jsonl")
 	requireNoError(c.t, os.WriteFile(path, content, 0o600))
 	c.runFixtureCommands("import " + path)
+}
+
+// writeFixtureRestore restores the backup of another cluster. It returns a time of c that precedes the restore.
+func (c *testCluster) writeFixtureRestore() (timeBeforeRestore int64) {
+	source := startCluster(c.t, devcluster.Config{})
+	backupDirectory := filepath.Join(c.t.TempDir(), "backup")
+	source.runFixtureCommands("put tenant/0/restored 1", "put tenant/0/leased 1 --lease "+source.grantFixtureLease())
+	timeBeforeRestore = time.Now().UnixMicro()
+	source.runFixtureCommands(fmt.Sprintf("backup %s --cut %d", backupDirectory, source.waitForCompleteCut().GetCut()))
+	requireNoError(c.t, source.Stop())
+	c.runFixtureCommands("restore " + backupDirectory)
+	return timeBeforeRestore
+}
+
+// writeFixtureSlowCommit puts key with a TTL while all links of the first region are slow.
+func (c *testCluster) writeFixtureSlowCommit(key string) {
+	setDelay := func(delay time.Duration) {
+		for _, name := range c.listNames()[:replicaCount] {
+			requireNoError(c.t, c.SetNodeDelay(name, delay))
+		}
+	}
+	setDelay(50 * time.Millisecond)
+	defer setDelay(0)
+	waitUntil(c.t, "the put of "+key+" is slow", func() error {
+		startTime := time.Now()
+		_, err := c.client.Put(c.t.Context(), key, nil, client.WithTTL(fixtureLeaseTTL))
+		if duration := time.Since(startTime); err != nil || duration < 100*time.Millisecond {
+			return fmt.Errorf("it took %v (error %w)", duration, err)
+		}
+		return nil
+	})
+}
+
+// writeFixtureTenantPins creates pins and a schedule as the administrators of two prefixes.
+func (c *testCluster) writeFixtureTenantPins() {
+	c.changeAccess("grant", "set", "tenant-a", "tenant/1/", "admin")
+	c.changeAccess("grant", "set", "tenant-b", "tenant/2/", "admin")
+	cutNumber := fmt.Sprint(c.waitForCompleteCut().GetCut())
+	for _, command := range []observation{
+		{Principal: "tenant-a", Arguments: []string{"pin", "create", "audit", "--prefix", "tenant/1/", "--cut", cutNumber}},
+		{Principal: "tenant-a", Arguments: []string{"pin", "create", "~tenant-a/own", "--prefix", "tenant/1/", "--cut", cutNumber}},
+		{Principal: "tenant-a", Arguments: strings.Fields("pin schedule create monthly --every month --prefix tenant/1/ --ttl 8760h")},
+		{Principal: "tenant-b", Arguments: []string{"pin", "create", "invoice", "--prefix", "tenant/2/", "--cut", cutNumber}},
+	} {
+		c.runObservedCommand(command).requireExitCode(c.t, 0)
+	}
 }
 
 // writeFixtureRecovery recovers the root and the mirrored cells of region r01, which then returns.
@@ -180,6 +243,8 @@ func (c *testCluster) writeFixtureHistory() {
 		"delete tenant/1/deleted", "delete policy/1", "cell split tenant/", "cell split tenant/2/",
 		"put tenant/2/vm 2", "rule set moved/ --region r01 --wait")
 	c.createFixturePin("tenants --prefix tenant/")
+	c.writeFixtureTenantPins()
+	c.writeFixtureSlowCommit("tenant/4/slow")
 	// Overwrites make the deltas outgrow the live data, which causes bases.
 	for round := range 8 {
 		c.importFixtureRows("tenant/4/", 400, strings.Repeat(fmt.Sprint(round), 200))
@@ -223,13 +288,9 @@ func (c *testCluster) writeFixtureTail() {
 
 // writeFixtureEtcdTxn uses the parts of a Txn that the command line cannot express.
 func (c *testCluster) writeFixtureEtcdTxn() {
-	transport := grpc.WithTransportCredentials(credentials.NewTLS(loadClientConfig(c.t, c.GetAdminFiles())))
-	channel, err := grpc.NewClient(c.ListEndpoints()[0], transport, grpc.WithNoProxy())
-	requireNoError(c.t, err)
-	defer func() { requireNoError(c.t, channel.Close()) }()
 	key := []byte("tenant/5/then")
 	put := &etcdpb.PutRequest{Key: key, IgnoreValue: true, PrevKv: true}
-	response, err := etcdpb.NewKVClient(channel).Txn(newContext(c.t, waitTimeout), &etcdpb.TxnRequest{
+	response, err := etcdpb.NewKVClient(c.dialAsAdministrator()).Txn(newContext(c.t, waitTimeout), &etcdpb.TxnRequest{
 		Compare: []*etcdpb.Compare{{Key: key, TargetUnion: &etcdpb.Compare_Version{Version: 1}}},
 		Success: []*etcdpb.RequestOp{{Request: &etcdpb.RequestOp_RequestPut{RequestPut: put}}},
 	})
