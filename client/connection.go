@@ -64,7 +64,7 @@ type connection struct {
 	hasResponded, isDraining, isClosed bool
 	// isSlow is the field slow of the last response.
 	isSlow bool
-	// region is that of the node, or empty if its release names none. It never changes after the first response.
+	// region is that of the node. It never changes after the first response.
 	region string
 }
 

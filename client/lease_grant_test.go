@@ -48,7 +48,7 @@ func TestGrantRetryNamesRegionOfFirstUncertainAttempt(t *testing.T) {
 	mutex.Lock()
 	defer mutex.Unlock()
 	pinned := []string{attempts[1].nodeRegion}
-	for index, expected := range [][]string{nil, nil, pinned, pinned} {
+	for index, expected := range [][]string{{attempts[0].nodeRegion}, pinned, pinned, pinned} {
 		if !slices.Equal(attempts[index].namedRegions, expected) {
 			t.Errorf("attempt %d names the regions %q; expected %q", index, attempts[index].namedRegions, expected)
 		}

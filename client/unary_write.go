@@ -34,17 +34,15 @@ func callWrite[Response any](ctx context.Context, c *Client, method string, requ
 	var response *Response
 	isUncertain := false
 	var leaseEndRevision int64
-	// grantRegion is that of the first attempt of a grant that may have taken effect.
+	// grantRegion is that of the node of the attempt, until an attempt may have taken effect.
 	var grantRegion string
 	sendAttempt := func(channel *grpc.ClientConn) error {
 		attemptContext, cancel := context.WithTimeout(ctx, state.getAttemptTimeout())
 		defer cancel()
-		switch {
-		case method != cutlinev1.Leases_GrantLease_FullMethodName:
-		case !isUncertain:
-			grantRegion = state.carrier.region
-			attemptContext = metadata.AppendToOutgoingContext(attemptContext, cutlinev1.FirstAttemptHeader, "true")
-		case grantRegion != "":
+		if method == cutlinev1.Leases_GrantLease_FullMethodName {
+			if !isUncertain {
+				grantRegion = state.carrier.region
+			}
 			attemptContext = metadata.AppendToOutgoingContext(attemptContext, cutlinev1.LeaseRegionHeader, grantRegion)
 		}
 		if leaseEndRevision != 0 {

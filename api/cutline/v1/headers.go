@@ -5,8 +5,8 @@ package cutlinev1
 // Store.Scan and Store.Digest always do.
 const ClusterIDHeader = "cutline-cluster-id"
 
-// LeaseRegionHeader is a request header of Leases.GrantLease, with the name of the region in which an earlier attempt with the
-// request ID may have taken effect. The node grants the lease of that region, or fails.
+// LeaseRegionHeader is a request header of Leases.GrantLease, with the name of the region that stores the lease. It is a
+// part of the request, and so equal in all attempts. A cluster of several regions requires it with a request ID.
 const LeaseRegionHeader = "cutline-lease-region-bin"
 
 // LeaseEndRevisionHeader is a request header of Leases.RevokeLease, with the decimal Error.lease_end_revision of an earlier

@@ -17,8 +17,8 @@ const (
 	MaxLeaseKeyBytes = 3 << 20
 )
 
-// FirstAttemptHeader is a request header of Leases.GrantLease, with any value. It states that no earlier attempt
-// with the request ID can have taken effect, so the node need not look for one in the other regions.
+// FirstAttemptHeader is a request header of Leases.GrantLease, with any value, by which clients of 14cca3b state that
+// only their retries have LeaseRegionHeader. Where that is required, the node makes them retry at once.
 const FirstAttemptHeader = "cutline-first-attempt"
 
 // FenceRevisionHeader is a request header of a call with a fence_lease. Its value is the decimal revision at which that lease

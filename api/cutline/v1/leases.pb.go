@@ -112,7 +112,7 @@ type GrantLeaseRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// From 1 s to 10 years.
 	TtlMs uint64 `protobuf:"varint,1,opt,name=ttl_ms,json=ttlMs,proto3" json:"ttl_ms,omitempty"`
-	// If it is 0, the node chooses an ID, and the lease is stored in its region.
+	// If it is 0, the node chooses an ID, and the lease is stored in the named region, or else its own.
 	Id            int64         `protobuf:"varint,2,opt,name=id,proto3" json:"id,omitempty"`
 	Options       *WriteOptions `protobuf:"bytes,3,opt,name=options,proto3" json:"options,omitempty"`
 	unknownFields protoimpl.UnknownFields

@@ -34,9 +34,9 @@ const (
 // are deleted when it expires or is revoked. A lease belongs to the principal that
 // granted it. One that has ended yields ERROR_CODE_NOT_FOUND.
 type LeasesClient interface {
-	// GrantLease fails with ERROR_CODE_CONDITION_FAILED if the ID is in use. The ID depends
-	// on the region, so a retry must name the BatchResponse.region of its first attempt in the
-	// header cutline-lease-region-bin, or stay in that region. Otherwise it may grant a second lease.
+	// GrantLease fails with ERROR_CODE_CONDITION_FAILED if the ID is in use. In a cluster of
+	// several regions, a grant with a request ID and without an ID is invalid unless the header
+	// cutline-lease-region-bin names the region of the lease. All attempts name the same one.
 	GrantLease(ctx context.Context, in *GrantLeaseRequest, opts ...grpc.CallOption) (*Lease, error)
 	// RenewLeases restarts the TTL of each lease, independently of the others.
 	RenewLeases(ctx context.Context, in *RenewLeasesRequest, opts ...grpc.CallOption) (*RenewLeasesResponse, error)
@@ -114,9 +114,9 @@ func (c *leasesClient) ListLeases(ctx context.Context, in *ListLeasesRequest, op
 // are deleted when it expires or is revoked. A lease belongs to the principal that
 // granted it. One that has ended yields ERROR_CODE_NOT_FOUND.
 type LeasesServer interface {
-	// GrantLease fails with ERROR_CODE_CONDITION_FAILED if the ID is in use. The ID depends
-	// on the region, so a retry must name the BatchResponse.region of its first attempt in the
-	// header cutline-lease-region-bin, or stay in that region. Otherwise it may grant a second lease.
+	// GrantLease fails with ERROR_CODE_CONDITION_FAILED if the ID is in use. In a cluster of
+	// several regions, a grant with a request ID and without an ID is invalid unless the header
+	// cutline-lease-region-bin names the region of the lease. All attempts name the same one.
 	GrantLease(context.Context, *GrantLeaseRequest) (*Lease, error)
 	// RenewLeases restarts the TTL of each lease, independently of the others.
 	RenewLeases(context.Context, *RenewLeasesRequest) (*RenewLeasesResponse, error)

@@ -139,13 +139,12 @@ func (s *Service) GrantLease(
 		s.sendGrant(caller, request, request.Id, deadline, done)
 		return
 	}
-	s.chooseID(caller, request.Options, timeout, func(id int64, err error) {
-		if err != nil {
-			done(nil, err)
-		} else {
-			s.sendGrant(caller, request, id, deadline, done)
-		}
-	})
+	id, failure := s.chooseID(caller, request.Options)
+	if failure != nil {
+		done(nil, failure)
+		return
+	}
+	s.sendGrant(caller, request, id, deadline, done)
 }
 
 func (s *Service) sendGrant(

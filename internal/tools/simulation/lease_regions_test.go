@@ -2,12 +2,12 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/frontend/leases"
-	"github.com/muralto/cutline/internal/model/directory"
 )
 
 func TestChangeOfDefaultRegionMovesNoLiveLease(t *testing.T) {
@@ -37,14 +37,29 @@ func TestKeyGroupsLetRegionsKeepTheirLeases(t *testing.T) {
 	}
 }
 
-// grantInBothRegions returns the leases of two attempts of the request with requestNumber.
-func (s *scenario) grantInBothRegions(requestNumber int) (ids [2]int64) {
-	request := &cutlinev1.GrantLeaseRequest{TtlMs: 600_000, Options: &cutlinev1.WriteOptions{
+// newGrantRequest returns a grant with the request ID requestNumber.
+func (s *scenario) newGrantRequest(requestNumber int) *cutlinev1.GrantLeaseRequest {
+	return &cutlinev1.GrantLeaseRequest{TtlMs: 600_000, Options: &cutlinev1.WriteOptions{
 		RequestId: fmt.Appendf(nil, "%016d", requestNumber), Deadline: s.GetTrueTime() + (30 * time.Second).Microseconds(),
 	}}
+}
+
+// sendGrantAs sends request with the headers of caller.
+func sendGrantAs(store *leaseStore, caller leases.Caller, request *cutlinev1.GrantLeaseRequest) (*cutlinev1.Lease, error) {
+	return callLeaseService(store, func(
+		service *leases.Service, _ leases.Caller, request *cutlinev1.GrantLeaseRequest, timeout time.Duration,
+		done func(*cutlinev1.Lease, error),
+	) {
+		service.GrantLease(caller, request, timeout, done)
+	}, request)
+}
+
+// grantInBothRegions returns the leases of two attempts of the request with requestNumber.
+func (s *scenario) grantInBothRegions(requestNumber int) (ids [2]int64) {
+	request := s.newGrantRequest(requestNumber)
 	for regionIndex := range ids {
 		store := s.newLeaseStore(s.ListRegionNodes(regionIndex)...)
-		granted, err := callLeaseService(store, (*leases.Service).GrantLease, request)
+		granted, err := sendGrantAs(store, leases.Caller{LeaseRegion: "r00"}, request)
 		s.requireSuccess(err)
 		ids[regionIndex] = granted.Id
 	}
@@ -73,53 +88,52 @@ func TestGrantRetryThatNamesItsRegionGrantsNoSecondLease(t *testing.T) {
 	runSeeds(t, newClockOptions(2), func(s *scenario) {
 		first, second := s.newRegionalLeaseStore(0), s.newRegionalLeaseStore(1)
 		s.partitionNodes(second.nodes...)
-		request := &cutlinev1.GrantLeaseRequest{TtlMs: 600_000, Options: &cutlinev1.WriteOptions{
-			RequestId: fmt.Appendf(nil, "%016d", 1), Deadline: s.GetTrueTime() + (30 * time.Second).Microseconds(),
-		}}
-		retryGrant := func(
-			service *leases.Service, _ leases.Caller, request *cutlinev1.GrantLeaseRequest, timeout time.Duration,
-			done func(*cutlinev1.Lease, error),
-		) {
-			service.GrantLease(leases.Caller{LeaseRegion: "r00"}, request, timeout, done)
-		}
-		expected, err := callLeaseService(first, (*leases.Service).GrantLease, request)
+		request, caller := s.newGrantRequest(1), leases.Caller{LeaseRegion: "r00"}
+		expected, err := sendGrantAs(first, caller, request)
 		s.requireSuccess(err)
-		actual, err := callLeaseService(second, retryGrant, request)
+		actual, err := sendGrantAs(second, caller, request)
 		s.require(err != nil, "the retry has returned lease %x during the partition", actual.GetId())
 		s.Network.Heal()
 		s.Scheduler.RunFor(2 * failoverTimeout)
-		actual, err = callLeaseService(second, retryGrant, request)
+		actual, err = sendGrantAs(second, caller, request)
 		s.require(actual.GetId() == expected.Id, "the retry has returned lease %x and the error %v; expected %x", actual.GetId(), err, expected.Id)
 	})
 }
 
-func TestGrantRetryAfterUpgradeReturnsFirstLease(t *testing.T) {
-	for _, formerLevel := range []directory.FeatureLevel{directory.FeatureLevelLeases, directory.FeatureLevelStrictApply} {
-		t.Run(fmt.Sprint("formerLevel=", formerLevel), func(t *testing.T) {
-			options := newClockOptions(1)
-			options.HasInitialFeatureLevel = true
-			runSeeds(t, options, func(s *scenario) {
-				s.upgradeAllNodes(formerLevel)
-				store := s.newLeaseStore(s.Nodes...)
-				request := &cutlinev1.GrantLeaseRequest{TtlMs: 600_000, Options: &cutlinev1.WriteOptions{
-					RequestId: fmt.Appendf(nil, "%016d", 1), Deadline: s.GetTrueTime() + (55 * time.Second).Microseconds(),
-				}}
-				expected, err := callLeaseService(store, (*leases.Service).GrantLease, request)
-				s.requireSuccess(err)
-				s.upgradeAllNodes(directory.SupportedFeatureLevel)
-				actual, err := callLeaseService(store, (*leases.Service).GrantLease, request)
-				s.require(actual.GetId() == expected.Id, "the retry has returned lease %x and the error %v; expected %x", actual.GetId(), err, expected.Id)
-			})
-		})
-	}
-}
-
-// Without a header, a node cannot tell a retry from a first attempt, which it must grant without the other regions (I8).
-func TestKnownBugGrantRetryAcrossPartitionGrantsSecondLease(t *testing.T) {
+// A node cannot tell a retry from a first attempt, so neither may choose the region of the node.
+func TestGrantWithoutRegionGrantsNoLease(t *testing.T) {
 	runSeeds(t, newClockOptions(2), func(s *scenario) {
-		s.partitionNodes(s.newRegionalLeaseStore(1).nodes...)
-		ids := s.grantInBothRegions(1)
-		s.require(ids[0] != ids[1], "both attempts have returned the lease %x, so the bug is fixed", ids[0])
+		stores := []*leaseStore{s.newRegionalLeaseStore(0), s.newRegionalLeaseStore(1)}
+		listIDs := func() (ids []int64) {
+			for request := new(cutlinev1.ListLeasesRequest); ; {
+				page, err := callLeaseService(stores[0], (*leases.Service).ListLeases, request)
+				s.requireSuccess(err)
+				for _, listed := range page.Leases {
+					ids = append(ids, listed.Id)
+				}
+				if len(page.NextPageToken) == 0 {
+					return ids
+				}
+				request.PageToken = page.NextPageToken
+			}
+		}
+		earlierIDs := listIDs()
+		s.partitionNodes(stores[1].nodes...)
+		request := s.newGrantRequest(1)
+		for _, store := range stores {
+			_, err := sendGrantAs(store, leases.Caller{}, request)
+			s.require(cutlinev1.FindError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_INVALID,
+				"a grant without headers has the error %v; expected INVALID", err)
+			_, err = sendGrantAs(store, leases.Caller{IsFirstAttempt: true}, request)
+			s.require(cutlinev1.FindError(err).GetCode() == cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
+				"a first attempt without a region has the error %v; expected OUTCOME_UNKNOWN", err)
+		}
+		granted, err := sendGrantAs(stores[1], leases.Caller{LeaseRegion: "r01"}, request)
+		s.requireSuccess(err)
+		s.Network.Heal()
+		s.Scheduler.RunFor(2 * failoverTimeout)
+		newIDs := slices.DeleteFunc(listIDs(), func(id int64) bool { return slices.Contains(earlierIDs, id) })
+		s.require(slices.Equal(newIDs, []int64{granted.Id}), "the attempts have granted %x; expected only %x", newIDs, granted.Id)
 	})
 }
 
