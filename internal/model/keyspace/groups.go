@@ -57,8 +57,10 @@ func (r GroupRule) IsInsideGroup(key []byte) bool {
 	return prefix != nil && len(prefix) < len(key)
 }
 
-// FindGroupPrefix returns the prefix of the group of key, or nil if none is declared.
+// FindGroupPrefix returns the prefix of the group of key, or nil if none is declared. Each etcd namespace is a
+// group without a declaration.
 func (g KeyGroups) FindGroupPrefix(key []byte) (shortest []byte) {
+	shortest = FindNamespacePrefix(key)
 	for _, rule := range g.Rules {
 		if prefix := rule.findGroupPrefix(key); prefix != nil && (shortest == nil || len(prefix) < len(shortest)) {
 			shortest = prefix
