@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,7 +31,7 @@ type cellIsolation struct {
 func measureHotCell(ctx context.Context, e *environment) (string, error) {
 	return e.runCellIsolation(ctx, func(c *cellIsolation) (string, error) {
 		capacity, _ := e.measurePutCapacity([]*putSender{c.affected})
-		summary, err := c.measureOtherCells(ctx, e.loadFactor*capacity, nil)
+		summary, err := c.measureOtherCells(ctx, cmp.Or(e.loadFactor, defaultLoadFactor)*capacity, nil)
 		return fmt.Sprintf("capacity_per_s=%.0f %s", capacity, summary), err
 	})
 }

@@ -81,6 +81,7 @@ func (e *environment) startCluster(ctx context.Context, plan provision.Plan) (er
 	plan.CellCount, plan.Retention, plan.Progress = e.cellCount, e.retention, os.Stderr
 	config := devcluster.Config{Binary: e.binaryPath, Directory: e.directory, NodesPerRegion: nodeCount, CPUsPerNode: e.cpusPerNode, FirstCPU: e.firstCPU, Plan: plan}
 	config.UsesTLS = e.usesTLS
+	config.BasePort = e.basePort
 	if e.isProfiling {
 		config.ServerArguments = []string{"--profiling"}
 	}
@@ -177,7 +178,7 @@ func (e *environment) runGenerator(ctx context.Context, options bench.Options) (
 	report := result.BuildReport()
 	fmt.Print(report.FormatText())
 	if options.HasTimeline {
-		fmt.Println("Goodput and p99 of each second:", report.Timeline)
+		fmt.Println("Goodput, p99 and errors of each second:", report.Timeline)
 	}
 	if report.WrongAnswerCount > 0 {
 		return nil, fmt.Errorf("%d answers were wrong", report.WrongAnswerCount)

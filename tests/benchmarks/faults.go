@@ -125,13 +125,6 @@ func (e *environment) timeRestart(ctx context.Context, node devcluster.Node) (ti
 	if err := e.cluster.RestartNode(node.Name); err != nil {
 		return 0, err
 	}
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
-	defer cancel()
-	for sleepUntil(ctx, time.Now().Add(pollInterval)) {
-		// The request fails until the node listens.
-		if servingCount, _ := readMetric(ctx, node, "cutline_serving_replicas"); servingCount >= replicaCount {
-			return time.Since(start), nil
-		}
-	}
-	return 0, fmt.Errorf("wait until the %.0f replicas of node %s serve: %w", replicaCount, node.Name, ctx.Err())
+	err = waitUntilServing(ctx, node, replicaCount)
+	return time.Since(start), err
 }

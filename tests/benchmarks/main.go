@@ -16,6 +16,8 @@ import (
 	"time"
 )
 
+const defaultLoadFactor = 4
+
 // settings holds the flags.
 type settings struct {
 	binaryPath, workloadPath    string
@@ -26,6 +28,8 @@ type settings struct {
 	cpusPerNode, firstCPU       int
 	clientCount, valueBytes     int
 	regionNodeCount             int
+	basePort                    int
+	downtime                    time.Duration
 	slowNodeCount               int
 	loadFactor                  float64
 	filter                      string
@@ -52,6 +56,11 @@ var scenarios = map[string]scenario{
 	"replace":    measureReplacement,
 	"move":       measureRegionMove,
 	"saturation": measureSaturation,
+
+	"stall":           newOutageScenario(pauseAllNodes),
+	"cold-start":      newOutageScenario(restartAllNodes),
+	"rolling-restart": newOutageScenario(restartEachNode),
+	"zone-loss":       newOutageScenario(restartZone),
 
 	"slow-cpu":    newSlowNodeScenario(newPeriodicStop(70*time.Millisecond, 110*time.Millisecond)),
 	"starved-cpu": newSlowNodeScenario(newPeriodicStop(85*time.Millisecond, 100*time.Millisecond)),
@@ -94,11 +103,13 @@ func parseFlags() (s settings) {
 	flag.IntVar(&s.scannerCount, "scanners", 3, "concurrent scans")
 	flag.IntVar(&s.cpusPerNode, "cpus-per-node", 0, "pin each node to this many CPUs, and this process to the remaining ones")
 	flag.IntVar(&s.firstCPU, "first-cpu", 0, "the first of the consecutive CPUs that this process may use")
-	flag.IntVar(&s.regionNodeCount, "nodes", 6, "the nodes of load, slow-cpu, starved-cpu and slow-link")
+	flag.IntVar(&s.basePort, "base-port", 0, "the first of three consecutive ports for each node; 0 selects free ports")
+	flag.IntVar(&s.regionNodeCount, "nodes", 6, "the nodes of the scenarios that do not always have three")
+	flag.DurationVar(&s.downtime, "downtime", 0, "how long the nodes are down; 0 selects 3s for stall, 10s for cold-start and 1m for zone-loss")
 	flag.IntVar(&s.slowNodeCount, "slow-nodes", 1, "how many of those are slow")
 	flag.IntVar(&s.clientCount, "clients", 64, "clients of large-values, put-overload and (per node) cut-readers")
 	flag.IntVar(&s.valueBytes, "value-bytes", 160, "the size of each value of bulk and put-overload")
-	flag.Float64Var(&s.loadFactor, "load-factor", 4, "the load of put-overload, as a multiple of the capacity")
+	flag.Float64Var(&s.loadFactor, "load-factor", 0, "the load as a multiple of the capacity; 0 selects 2 for overload, and otherwise 4")
 	flag.StringVar(&s.filter, "filter", "",
 		"a regular expression that selects jobs of background, or lines of operations by their SHAPE/MODE/OPERATION")
 	flag.DurationVar(&s.caseDuration, "case-duration", 200*time.Millisecond, "the time for each line of operations")

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -184,7 +185,7 @@ func measurePutOverload(ctx context.Context, e *environment) (string, error) {
 	for second := range overloadEnd + recoverySeconds {
 		factor := 1.0 / 3
 		if normalLoadSeconds <= second && second < overloadEnd {
-			factor = e.loadFactor
+			factor = cmp.Or(e.loadFactor, defaultLoadFactor)
 		}
 		greedyRates = append(greedyRates, factor*capacity/float64(len(greedy)))
 		modestRates = append(modestRates, modestRate)

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -48,7 +49,7 @@ func measureOverload(ctx context.Context, e *environment) (string, error) {
 		return "", err
 	}
 	// The clients remain those of the peak rate.
-	spec.BaseRate *= 2
+	spec.BaseRate *= cmp.Or(e.loadFactor, 2)
 	var report *bench.Report
 	var probes probeResults
 	used, err := e.measureUsage(ctx, func() (err error) {

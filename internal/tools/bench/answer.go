@@ -178,6 +178,9 @@ func (r *request) recordAnswer(outcome answer) bool {
 	if !isMeasured {
 		return isSuccess
 	}
+	if outcome.failure != nil && run.options.HasTimeline {
+		measurements.Timeline.getSecond(r.arrival-run.options.Workload.Warmup).ErrorCount++
+	}
 	if r.isRemote {
 		traffic.Remote.addDuration(latency)
 	} else {

@@ -20,6 +20,8 @@ const (
 type Second struct {
 	// AchievedCount counts the successful answers in this second.
 	AchievedCount int64 `json:"achieved_count"`
+	// ErrorCount counts the failed requests that arrived in this second.
+	ErrorCount int64 `json:"error_count"`
 	// LatencyCounts covers the in-region requests that arrived in this second.
 	LatencyCounts latencyCounts `json:"latency_counts"`
 }
@@ -56,8 +58,9 @@ type Timeline []Second
 
 // SecondReport summarizes a Second.
 type SecondReport struct {
-	Goodput int64        `json:"goodput_per_s"`
-	P99     Milliseconds `json:"p99_ms"`
+	Goodput    int64        `json:"goodput_per_s"`
+	P99        Milliseconds `json:"p99_ms"`
+	ErrorCount int64        `json:"error_count"`
 }
 
 // getSecond extends t so that it covers offset, a time since the end of warm-up.
@@ -73,6 +76,7 @@ func (t *Timeline) addTimeline(other Timeline) {
 	for index := range other {
 		second := t.getSecond(time.Duration(index) * time.Second)
 		second.AchievedCount += other[index].AchievedCount
+		second.ErrorCount += other[index].ErrorCount
 		for bucket, count := range other[index].LatencyCounts {
 			second.LatencyCounts[bucket] += count
 		}
@@ -81,7 +85,7 @@ func (t *Timeline) addTimeline(other Timeline) {
 
 func (t Timeline) buildReport() (reports []SecondReport) {
 	for index := range t {
-		reports = append(reports, SecondReport{t[index].AchievedCount, convertDuration(t[index].getP99())})
+		reports = append(reports, SecondReport{t[index].AchievedCount, convertDuration(t[index].getP99()), t[index].ErrorCount})
 	}
 	return reports
 }
