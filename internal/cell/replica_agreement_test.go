@@ -14,6 +14,9 @@ import (
 	"github.com/muralto/cutline/internal/model/record"
 )
 
+// randomLogSplitKeys holds the key of the split that follows each of some steps.
+var randomLogSplitKeys = map[int]string{100: string(lease.BuildKey(5)), 200: "7", 300: "4"}
+
 // applyRandomLeaseCommand applies a command that depends only on seed and h.now.
 func (h *expiryHarness) applyRandomLeaseCommand(seed uint64) {
 	random := rand.New(rand.NewPCG(seed, uint64(h.now)))
@@ -64,14 +67,13 @@ func (h *expiryHarness) applyRandomLeaseCommand(seed uint64) {
 
 // One replica never purges what its splits give away, and the other restarts from its encoded state before each entry.
 func TestLeaseStateDependsOnlyOnLog(t *testing.T) {
-	splitKeys := map[int]string{100: string(lease.BuildKey(5)), 200: "7", 300: "4"}
 	for seed := range uint64(30) {
 		running, restarted := newExpiryHarness(t), newExpiryHarness(t)
 		for step := range 400 {
 			restarted.restartCell()
 			for _, h := range []*expiryHarness{running, restarted} {
 				h.applyRandomLeaseCommand(seed)
-				if key, hasSplit := splitKeys[step]; hasSplit {
+				if key, hasSplit := randomLogSplitKeys[step]; hasSplit {
 					if _, _, err := h.cell.ApplySplit(encodeSplit(h.now, key)); err != nil {
 						t.Fatal(err)
 					}
