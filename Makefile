@@ -30,7 +30,7 @@ VERSION ?= $(shell git describe --tags --match 'v*' --always --dirty 2>/dev/null
 PLATFORMS ?= linux/amd64 linux/arm64 darwin/arm64
 RELEASE_DIRECTORY ?= dist
 
-.PHONY: fixture release test-release build test test-race test-mutations test-known-bugs lint verify install-lint node-example generate demo bench
+.PHONY: test-upgrade fixture release test-release build test test-race test-mutations test-known-bugs lint verify install-lint node-example generate demo bench
 
 build:
 	go build -o bin/cutline ./cmd/cutline
@@ -63,6 +63,16 @@ release:
 # Runs the main job from an unpacked archive, and after `go install` of the committed HEAD.
 test-release:
 	go test -count=1 $(TEST_FLAGS) ./tests -run 'TestReleaseArchive|TestGoInstall' -release
+
+# Builds earlier releases from the history of the repository, and runs them beside this one.
+test-upgrade: $(addprefix bin/releases/cutline-,14cca3b a30d092 7bd288b 33a7810)
+	go test -count=1 $(TEST_FLAGS) ./tests -run TestEarlierRelease -earlier-releases '$(CURDIR)/bin/releases'
+
+bin/releases/cutline-%:
+	mkdir -p '$@.source'
+	git archive $* | tar -x -C '$@.source'
+	go build -C '$@.source' -buildvcs=false -o '$(CURDIR)/$@' ./cmd/cutline
+	rm -r '$@.source'
 
 # Adds the data directories that later versions must open, as FIXTURE=v1.0.0. An existing name is refused.
 fixture:

@@ -63,7 +63,8 @@ func startCluster(t *testing.T, config devcluster.Config) *testCluster {
 			requireNoError(t, os.RemoveAll(directory))
 		}
 	})
-	config.Binary, config.Directory, config.UsesTLS = binaryPath, directory, config.UsesTLS || *usesTLS
+	config.Binary = cmp.Or(config.Binary, binaryPath)
+	config.Directory, config.UsesTLS = directory, config.UsesTLS || *usesTLS
 	config.Plan.CellCount, config.Plan.Retention = cmp.Or(config.Plan.CellCount, 3), cmp.Or(config.Plan.Retention, time.Hour)
 	if config.BasePort == 0 {
 		config.BasePort = reservePorts(t)

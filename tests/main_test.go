@@ -113,7 +113,13 @@ func (r commandResult) String() string {
 // runBinary runs cutline. The exit code is -1 if it had to be killed.
 func runBinary(t *testing.T, arguments ...string) commandResult {
 	t.Helper()
-	command := exec.CommandContext(newContext(t, waitTimeout), binaryPath, arguments...)
+	return runBinaryAt(t, binaryPath, arguments...)
+}
+
+// runBinaryAt is runBinary for the cutline at path.
+func runBinaryAt(t *testing.T, path string, arguments ...string) commandResult {
+	t.Helper()
+	command := exec.CommandContext(newContext(t, waitTimeout), path, arguments...)
 	var stdout, stderr bytes.Buffer
 	command.Stdout, command.Stderr = &stdout, &stderr
 	if err := command.Run(); err != nil {

@@ -6,8 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/cut"
 	"github.com/muralto/cutline/internal/model/directory"
@@ -34,19 +32,6 @@ const (
 // saved it, so that no restart brings back a revoked grant. A revocation also needs confirmRevocation.
 // done runs once, on any goroutine.
 func (n *Node) UpdateAccess(authorID uint32, request *cutlinev1.UpdateAccessRequest, timeout time.Duration, done func(*cutlinev1.UpdateAccessResponse, error)) {
-	if len(request.Principals) > 0 {
-		if err := n.requireFeatureLevel(directory.FeatureLevelRecovery, "principals without grants"); err != nil {
-			done(nil, err)
-			return
-		}
-	}
-	if n.GetDirectory().FeatureLevel < directory.FeatureLevelCheckedState {
-		// Root replicas of earlier releases would apply the grants differently. Nodes of those releases ignore the field too.
-		request = proto.CloneOf(request)
-		for _, grant := range request.Grants {
-			grant.FromPrefixAdmin = false
-		}
-	}
 	deadline := n.clock.GetElapsed() + timeout
 	n.Root.ChangeAccess(state.AccessChange{AuthorID: authorID, Request: request}, timeout, func(version uint64, err error) {
 		deadline = min(deadline, n.clock.GetElapsed()+confirmationTimeout)

@@ -37,7 +37,7 @@ func (n *Node) syncWithRoot() {
 		}
 		n.Replicas.SetRetention(retention)
 		n.advertiseFeatureLevel(cmp.Or(current, n.GetDirectory()))
-		n.advertiseLevelsOfStoppedNodes(cmp.Or(current, n.GetDirectory()))
+		n.endLegacyFeatureLevel(cmp.Or(current, n.GetDirectory()))
 		if current != nil {
 			n.acceptDirectory(current)
 		}

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"slices"
+
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
 	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/root/state"
@@ -30,6 +32,27 @@ func (n *Node) advertiseFeatureLevel(current *directory.Directory) {
 	if self != nil && (self.FeatureLevel != update.Level || self.CertificateIssuedAt < update.CertificateIssuedAt) {
 		// The next sync repeats an update that has failed.
 		n.Root.UpdateFeatureLevel(update, rootCallTimeout, func(error) {})
+	}
+}
+
+// endLegacyFeatureLevel makes the root leader advertise its own level for all other nodes, if the cluster is below
+// Config.MinPeerFeatureLevel. The handshake then admits no node of an earlier release, so those that are down can return
+// only with this one, and need not delay its level. It follows each sync with the root, on any goroutine.
+func (n *Node) endLegacyFeatureLevel(current *directory.Directory) {
+	rootReplica := n.Host.GetGroup(directory.RootGroupID)
+	if current.FeatureLevel >= n.config.MinPeerFeatureLevel || rootReplica == nil || rootReplica.GetLeader() != n.endpoint.GetNodeID() {
+		return
+	}
+	// The cluster must skip MinPeerFeatureLevel, at which the handshake admits earlier releases. Nodes with that level
+	// are therefore updated first.
+	level := n.getSupportedFeatureLevel()
+	hasMinLevel := func(other directory.Node) bool { return other.FeatureLevel == n.config.MinPeerFeatureLevel }
+	updatesOnlyMinLevel := slices.ContainsFunc(current.Nodes, hasMinLevel)
+	for _, other := range current.Nodes {
+		if other.FeatureLevel < level && (hasMinLevel(other) || !updatesOnlyMinLevel) {
+			// The next sync repeats an update that has failed.
+			n.Root.UpdateFeatureLevel(state.FeatureLevelUpdate{Node: other.ID, Level: level}, rootCallTimeout, func(error) {})
+		}
 	}
 }
 

@@ -257,7 +257,10 @@ func (n *Node) assembleComponents(records map[directory.GroupID][]wal.Record) (e
 		GetMajorityTime: n.clock.GetMajorityTime,
 		OnLeaderChange:  func() { n.aggregator.HandleRootLeaderChange() },
 	})
-	n.Root = root.NewClient(root.ClientConfig{Endpoint: n.endpoint, Clock: n.clock, Loop: n.controlLoop, Random: n.newRandom(), GetDirectory: n.GetDirectory})
+	n.Root = root.NewClient(root.ClientConfig{
+		Endpoint: n.endpoint, Clock: n.clock, Loop: n.controlLoop, Random: n.newRandom(),
+		GetDirectory: n.GetDirectory, MinFeatureLevel: n.config.MinPeerFeatureLevel,
+	})
 	var applyWorkers executor.Executor
 	if config.CoreCount > len(n.Loops.Consensus)+len(n.Loops.Client) {
 		applyWorkers = executors.NewExecutor("apply", len(n.Loops.Consensus))

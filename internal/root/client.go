@@ -25,6 +25,8 @@ type ClientConfig struct {
 	// starts. It is used only on Loop.
 	Random       *rand.Rand
 	GetDirectory func() *directory.Directory
+	// MinFeatureLevel is the level below which changes are refused, because the root would apply them by earlier rules.
+	MinFeatureLevel directory.FeatureLevel
 }
 
 // Client calls the root from any node. It asks the nearest replica that can answer,
@@ -101,7 +103,13 @@ func newRead(header byte, argument []byte) func(*call) {
 // it. A failure to prepare is a refusal, since nothing has reached a leader.
 func newChange(change state.Change) func(*call) {
 	return func(commit *call) {
-		random := commit.client.config.Random
+		config := &commit.client.config
+		if level := config.GetDirectory().FeatureLevel; level < config.MinFeatureLevel && change.FeatureLevel == nil && !change.IsRecoveryBarrier() {
+			commit.done(nil, newUnavailable("the cluster has feature level %d, and the root must first enable level %d; "+
+				"start a majority of the root with this release", level, config.MinFeatureLevel))
+			return
+		}
+		random := config.Random
 		change.ID = state.RequestID{random.Uint64(), random.Uint64()}
 		prepare := &call{client: commit.client, deadline: commit.deadline, done: func(prepared *response, err *cutlinev1.Error) {
 			if err != nil {
@@ -183,9 +191,7 @@ func (c *Client) Join(
 		PeerAddress: identity.GetPeerAddress(), ClientAddress: identity.GetClientAddress(),
 		FeatureLevel: directory.FeatureLevel(identity.GetFeatureLevel()),
 	}}
-	if c.config.GetDirectory().FeatureLevel >= directory.FeatureLevelRevocations {
-		change.CertificateIssuedAt = certificateIssuedAt
-	}
+	change.CertificateIssuedAt = certificateIssuedAt
 	startCall(c, nil, timeout, newChange(change), directory.Decode, done)
 }
 

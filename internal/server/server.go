@@ -21,6 +21,7 @@ import (
 	"github.com/muralto/cutline/internal/frontend/access"
 	"github.com/muralto/cutline/internal/frontend/grpcapi"
 	"github.com/muralto/cutline/internal/frontend/stream"
+	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/monitor"
 	"github.com/muralto/cutline/internal/network/linkemulation"
 	"github.com/muralto/cutline/internal/network/transport"
@@ -204,7 +205,7 @@ func (i *instance) runNode(
 		Disk: i.disk, Identity: i.identity, Executors: &i.executors, Loops: i.loops,
 		Clock: clock.System{}, Network: network, Random: newRandom(),
 		Logger: i.options.Logger, CoreCount: reserveProcessors(), Budgets: budgets,
-		AcceptedTime: i.options.AcceptedTime, MinPeerFeatureLevel: transport.MinPeerFeatureLevel,
+		AcceptedTime: i.options.AcceptedTime, MinPeerFeatureLevel: directory.MinPeerFeatureLevel,
 		UsesTLS: i.guard != nil, GetCertificateIssueTime: i.guard.GetCertificates().GetOwnIssueTime,
 		Tuning: node.Tuning{
 			Balancer: balancer.Settings{ReplacementDelay: i.options.ReplacementDelay}, MoveBytesPerSecond: i.options.MoveBytesPerSecond, FlushBytes: int(i.options.FlushBytes),

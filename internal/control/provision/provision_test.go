@@ -23,7 +23,8 @@ func buildIdentities(regionCount int) (nodes []*cutlinev1.NodeIdentity) {
 	for index := range 3 * regionCount {
 		name := fmt.Sprintf("r%02d-n%d", index/3, index%3)
 		nodes = append(nodes, &cutlinev1.NodeIdentity{
-			Name: name, Region: name[:3], Zone: name[4:], PeerAddress: name + ":1", ClientAddress: name + ":2", DiskId: "disk-" + name,
+			FeatureLevel: uint32(directory.MinPeerFeatureLevel),
+			Name:         name, Region: name[:3], Zone: name[4:], PeerAddress: name + ":1", ClientAddress: name + ":2", DiskId: "disk-" + name,
 		})
 	}
 	return nodes

@@ -1,6 +1,7 @@
 package grpcapi
 
 import (
+	"cmp"
 	"context"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -44,7 +45,7 @@ func (b *bulkService) WriteRows(ctx context.Context, request *cutlinev1.WriteRow
 }
 
 func (b *bulkService) ListBoundaries(ctx context.Context, request *cutlinev1.ListBoundariesRequest) (*cutlinev1.ListBoundariesResponse, error) {
-	if err := validateRange(request.Range); err != nil {
+	if err := cmp.Or(refuseOutdatedClient(ctx), validateRange(request.Range)); err != nil {
 		return nil, err
 	}
 	return awaitRead(ctx, b.server, func(backend *storeBackend, done func(*cutlinev1.ListBoundariesResponse, error)) {

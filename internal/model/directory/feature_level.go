@@ -62,6 +62,11 @@ const (
 	SupportedFeatureLevel = FeatureLevelRecoveryPositions
 )
 
+// MinPeerFeatureLevel is the level of 14cca3b, the oldest release that can share a cluster with this one. The handshake
+// refuses earlier peers, so a node may always send and propose what this level has. Lower levels occur only in stored
+// logs and state, and for a moment after a cluster of an earlier release has been stopped and upgraded.
+const MinPeerFeatureLevel = FeatureLevelExtendedState
+
 // FindCommonFeatureLevel returns the highest level that every node has advertised, and at least
 // d.FeatureLevel. A retired node counts until its last replica is replaced, because a group may
 // still need that replica for a majority.

@@ -145,6 +145,7 @@ func (e *Endpoint) Start() {
 	e.lastTickAt = e.config.Clock.GetElapsed()
 	e.startVerification(e.lastTickAt)
 	local := transport.Local{ClusterID: e.directory.Load().ClusterID, ID: e.config.Self, Loops: e.config.Loops}
+	local.GetFeatureLevel = func() directory.FeatureLevel { return e.directory.Load().FeatureLevel }
 	e.config.Network.Start(local, e)
 	e.config.Loop.Post(e.handleTick)
 	executor.RepeatAligned(e.config.Loop, e.config.Clock, tickInterval, 0, e.handleTick)

@@ -83,7 +83,7 @@ func FuzzDecodeHello(f *testing.F) {
 		if err != nil || len(payload) > maxHandshakeBytes {
 			return
 		}
-		if again, err := readHello(bytes.NewReader(decoded.encodeHello())); err != nil || again != decoded || decoded.Channel >= channelCount {
+		if again, _, err := readHello(bytes.NewReader(decoded.encodeHello())); err != nil || again != decoded || decoded.Channel >= channelCount {
 			t.Fatalf("decoded %+v, then %+v, %v", decoded, again, err)
 		}
 	})

@@ -23,8 +23,30 @@ const (
 	handshakeTimeout  = 2 * time.Second
 )
 
-// MinPeerFeatureLevel is the level of 7bd288b, the first release with protocolVersion.
-const MinPeerFeatureLevel = directory.FeatureLevelLeases
+// handshakeHeader is the header of the handshake frames of this release. 14cca3b and earlier releases with
+// protocolVersion send the zero header, and ignore that of their peer.
+var handshakeHeader = frameHeader{receipt: receipt{frameCount: 1}}
+
+// checkRelease returns an error unless the sender of a handshake frame with header may share the cluster of l.
+//
+// The zero header does not show which earlier release has sent it. That is 14cca3b if the cluster has enabled exactly
+// directory.MinPeerFeatureLevel: all nodes have advertised that level, and a release without it stops at such a directory.
+func (l Local) checkRelease(header frameHeader, sender directory.NodeID) error {
+	if header != (frameHeader{}) {
+		return nil
+	}
+	switch level := l.GetFeatureLevel(); {
+	case level < directory.MinPeerFeatureLevel:
+		return fmt.Errorf("node %d runs an earlier release than node %d, and the cluster has feature level %d; a rolling upgrade needs "+
+			"level %d, so first upgrade all nodes to 14cca3b, or stop all nodes and upgrade them together",
+			sender, l.ID, level, directory.MinPeerFeatureLevel)
+	case level > directory.MinPeerFeatureLevel:
+		return fmt.Errorf("the cluster has enabled feature level %d, and node %d supports at most level %d; upgrade the node",
+			level, sender, directory.MinPeerFeatureLevel)
+	default:
+		return nil
+	}
+}
 
 // Hello identifies both ends of a connection, as its dialer expects them.
 type Hello struct {
@@ -38,39 +60,40 @@ func (h Hello) encodeHello() []byte {
 	for _, field := range []uint64{uint64(h.Source), uint64(h.Destination), uint64(h.Channel)} {
 		frame = codec.AppendUint(frame, field)
 	}
-	return append([]byte(protocolMagic), frameHeader{}.finishFrame(frame)...)
+	return append([]byte(protocolMagic), handshakeHeader.finishFrame(frame)...)
 }
 
-func readHello(source io.Reader) (Hello, error) {
+func readHello(source io.Reader) (Hello, frameHeader, error) {
 	var magic [len(protocolMagic)]byte
 	if _, err := io.ReadFull(source, magic[:]); err != nil {
-		return Hello{}, err
+		return Hello{}, frameHeader{}, err
 	}
 	if string(magic[:]) != protocolMagic {
-		return Hello{}, fmt.Errorf("connection starts with %q, expected %q; this is the peer port, not the client port, and either all nodes use TLS or none", magic[:], protocolMagic)
+		return Hello{}, frameHeader{}, fmt.Errorf("connection starts with %q, expected %q; this is the peer port, "+
+			"not the client port, and either all nodes use TLS or none", magic[:], protocolMagic)
 	}
-	payload, err := readHandshakeFrame(source)
+	header, payload, err := readHandshakeFrame(source)
 	if err != nil {
-		return Hello{}, err
+		return Hello{}, header, err
 	}
-	return decodeHello(payload)
+	offer, err := decodeHello(payload)
+	return offer, header, err
 }
 
 // readHandshakeFrame reads no byte beyond the frame, because a loop reads the rest of the connection.
-func readHandshakeFrame(source io.Reader) ([]byte, error) {
+func readHandshakeFrame(source io.Reader) (header frameHeader, payload []byte, err error) {
 	frame := make([]byte, frameHeaderBytes+maxHandshakeBytes)
 	if _, err := io.ReadFull(source, frame[:frameHeaderBytes]); err != nil {
-		return nil, err
+		return header, nil, err
 	}
 	frameBytes, err := parseFrameSize(frame, maxHandshakeBytes)
 	if err != nil {
-		return nil, err
+		return header, nil, err
 	}
 	if _, err := io.ReadFull(source, frame[frameHeaderBytes:frameBytes]); err != nil {
-		return nil, err
+		return header, nil, err
 	}
-	_, payload, err := parseFrame(frame, maxHandshakeBytes)
-	return payload, err
+	return parseFrame(frame, maxHandshakeBytes)
 }
 
 func decodeHello(payload []byte) (Hello, error) {
@@ -102,14 +125,14 @@ func (h Hello) CheckDestination(local Local) error {
 }
 
 // offerHandshake performs the dialer's part of the handshake.
-func offerHandshake(connection net.Conn, offer Hello) error {
+func offerHandshake(connection net.Conn, local Local, offer Hello) error {
 	if err := connection.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return err
 	}
 	if _, err := connection.Write(offer.encodeHello()); err != nil {
 		return fmt.Errorf("send handshake: %w", err)
 	}
-	reason, err := readHandshakeFrame(connection)
+	header, reason, err := readHandshakeFrame(connection)
 	if err != nil {
 		return fmt.Errorf("read handshake response: %w", err)
 	}
@@ -118,6 +141,9 @@ func offerHandshake(connection net.Conn, offer Hello) error {
 	}
 	if len(reason) > 0 {
 		return fmt.Errorf("handshake rejected: %s", reason)
+	}
+	if err := local.checkRelease(header, offer.Destination); err != nil {
+		return err
 	}
 	return connection.SetDeadline(time.Time{})
 }
@@ -129,16 +155,16 @@ func acceptHandshake(connection net.Conn, local Local, checkSource func(director
 	if err := connection.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
 		return Hello{}, err
 	}
-	offer, err := readHello(connection)
+	offer, header, err := readHello(connection)
 	if err == nil {
 		// The cluster is checked first, because errDecommissioned would stop a node of another cluster.
-		err = cmp.Or(offer.CheckDestination(local), checkSource(offer.Source))
+		err = cmp.Or(offer.CheckDestination(local), checkSource(offer.Source), local.checkRelease(header, offer.Source))
 	}
 	if err != nil {
 		// The reason only improves the dialer's log, so a failure to send it is ignored.
-		_, _ = connection.Write(frameHeader{}.finishFrame(append(startFrame(nil), err.Error()...)))
+		_, _ = connection.Write(handshakeHeader.finishFrame(append(startFrame(nil), err.Error()...)))
 		return Hello{}, err
 	}
-	_, err = connection.Write(frameHeader{}.finishFrame(startFrame(nil)))
+	_, err = connection.Write(handshakeHeader.finishFrame(startFrame(nil)))
 	return offer, errors.Join(err, connection.SetDeadline(time.Time{}))
 }

@@ -41,6 +41,8 @@ type Local struct {
 	ID        directory.NodeID
 	// Loops own the connections of their channels.
 	Loops executor.LoopSet
+	// GetFeatureLevel returns the level that the cluster has enabled. It is called on any goroutine.
+	GetFeatureLevel func() directory.FeatureLevel
 }
 
 // Route selects the connection and the queue of a message.

@@ -117,7 +117,7 @@ func (t *TCP) dialPeer(ctx context.Context, destination *directory.Node, offer H
 	if err != nil {
 		return err
 	}
-	if err := offerHandshake(connection, offer); err != nil {
+	if err := offerHandshake(connection, t.local, offer); err != nil {
 		t.recordRejection(err)
 		return err
 	}

@@ -300,8 +300,36 @@ func TestHandshakeRejections(t *testing.T) {
 		if _, err := connection.Write(offer); err != nil {
 			t.Fatal(err)
 		}
-		if reason, err := readHandshakeFrame(connection); err != nil || !strings.Contains(string(reason), expected) {
+		if _, reason, err := readHandshakeFrame(connection); err != nil || !strings.Contains(string(reason), expected) {
 			t.Errorf("response is %q, %v; expected a rejection with %q", reason, err, expected)
+		}
+	}
+}
+
+// 14cca3b and all earlier releases send the zero header.
+func TestHandshakeAdmitsEarlierReleaseOnlyAtMinimumLevel(t *testing.T) {
+	offer := Hello{testClusterID, 1, 2, channelLiveness}
+	earlierHello := offer.encodeHello()
+	frameHeader{}.finishFrame(earlierHello[len(protocolMagic):])
+	earlierResponse := frameHeader{}.finishFrame(startFrame(nil))
+	for level, expected := range map[directory.FeatureLevel]string{
+		directory.MinPeerFeatureLevel - 1: "first upgrade all nodes to 14cca3b",
+		directory.MinPeerFeatureLevel:     "",
+		directory.MinPeerFeatureLevel + 1: "upgrade the node",
+	} {
+		local := Local{ClusterID: testClusterID, ID: 2, GetFeatureLevel: func() directory.FeatureLevel { return level }}
+		connectEarlierRelease := func(sent []byte) net.Conn {
+			connection, remote := net.Pipe()
+			t.Cleanup(func() { _ = connection.Close() })
+			go func() { _, _ = io.Copy(io.Discard, remote) }()
+			go func() { _, _ = remote.Write(sent) }()
+			return connection
+		}
+		_, acceptErr := acceptHandshake(connectEarlierRelease(earlierHello), local, func(directory.NodeID) error { return nil })
+		for _, err := range []error{acceptErr, offerHandshake(connectEarlierRelease(earlierResponse), local, offer)} {
+			if (err == nil) != (expected == "") || err != nil && !strings.Contains(err.Error(), expected) {
+				t.Errorf("at level %d the handshake has the error %v; expected %q", level, err, expected)
+			}
 		}
 	}
 }
@@ -310,7 +338,7 @@ func TestMalformedFrameClosesOnlyItsConnection(t *testing.T) {
 	first, second := startPair(t)
 	checkDelivery(t, first, second, LaneLiveness, "before")
 	connection := dialNode(t, second)
-	if err := offerHandshake(connection, Hello{testClusterID, 1, 2, channelLiveness}); err != nil {
+	if err := offerHandshake(connection, Local{}, Hello{testClusterID, 1, 2, channelLiveness}); err != nil {
 		t.Fatal(err)
 	}
 	frame := buildFrame("damaged")
@@ -329,7 +357,7 @@ func TestMalformedFrameClosesOnlyItsConnection(t *testing.T) {
 
 func TestSilentPeerTimesOut(t *testing.T) {
 	for name, operation := range map[string]func(net.Conn) error{
-		"offer": func(connection net.Conn) error { return offerHandshake(connection, Hello{}) },
+		"offer": func(connection net.Conn) error { return offerHandshake(connection, Local{}, Hello{}) },
 		"accept": func(connection net.Conn) error {
 			_, err := acceptHandshake(connection, Local{}, func(directory.NodeID) error { return nil })
 			return err

@@ -46,7 +46,7 @@ func TestCertificateMustMatchTheNode(t *testing.T) {
 	// The dialer trusts the acceptor, but not the reverse.
 	config := dialer.tcp.certificates.NewClientConfig(acceptor.getAddress(), "n2")
 	config.GetClientCertificate = foreign.NewClientConfig("", "").GetClientCertificate
-	if err := offerHandshake(tls.Client(dialNode(t, acceptor), config), Hello{testClusterID, 1, 2, channelLiveness}); !certificates.IsRejection(err) {
+	if err := offerHandshake(tls.Client(dialNode(t, acceptor), config), Local{}, Hello{testClusterID, 1, 2, channelLiveness}); !certificates.IsRejection(err) {
 		t.Errorf("the handshake with a foreign certificate ended with %v", err)
 	}
 }

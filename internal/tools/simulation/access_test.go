@@ -108,16 +108,12 @@ func TestNodeThatMissedRevocationCatchesUp(t *testing.T) {
 	}
 }
 
-func TestGrantOfTenantIsRestoredAtEachFeatureLevel(t *testing.T) {
-	runSeeds(t, scenarioOptions{Config: Config{HasInitialFeatureLevel: true}, seedCount: 1}, func(s *scenario) {
+func TestRestoredGrantOfTenantKeepsAnAuthor(t *testing.T) {
+	runSeeds(t, scenarioOptions{seedCount: 1}, func(s *scenario) {
 		grant := &cutlinev1.Grant{Principal: "dns", Level: cutlinev1.AccessLevel_ACCESS_LEVEL_ADMIN, FromPrefixAdmin: true}
-		for _, level := range []directory.FeatureLevel{directory.FeatureLevelStrictApply, directory.FeatureLevelCheckedState} {
-			s.upgradeNodes(level)
-			_, err := requestGrant(s.Cluster, s.Nodes[0], grant)
-			s.requireSuccess(err)
-			// A replica of 7437957 would store no author.
-			authorID := s.Nodes[0].GetRunning().GetDirectory().Access.GetPrincipal(directory.GetPrincipalID(0)).Grants[0].AuthorID
-			s.require((authorID != 0) == (level == directory.FeatureLevelCheckedState), "the grant has AuthorID %d at level %d", authorID, level)
-		}
+		_, err := requestGrant(s.Cluster, s.Nodes[0], grant)
+		s.requireSuccess(err)
+		authorID := s.Nodes[0].GetRunning().GetDirectory().Access.GetPrincipal(directory.GetPrincipalID(0)).Grants[0].AuthorID
+		s.require(authorID != 0, "the grant has no AuthorID")
 	})
 }
