@@ -13,27 +13,72 @@ import (
 )
 
 func newGrantCommand(options *globalOptions) *cobra.Command {
-	command := &cobra.Command{Use: "grant", Short: "Give principals access to prefixes"}
-	command.AddCommand(&cobra.Command{
-		Use: "set PRINCIPAL PREFIX read|write|admin", Short: "Create or replace a grant; each level includes the lower ones", Args: cobra.ExactArgs(3),
-		Example: "  cutline grant set dns-service dns/ write\n  cutline grant set auditor '' read",
-		RunE: options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
-			for level := client.LevelRead; level <= client.LevelAdmin; level++ {
-				if level.GetName() == arguments[2] {
-					return options.updateGrant(ctx, store, arguments[0], arguments[1], level)
-				}
-			}
-			return newUsageError("the level is %q; it must be read, write or admin", arguments[2])
-		}),
-	}, &cobra.Command{
-		Use: "delete PRINCIPAL PREFIX", Short: "Delete the grant with exactly this prefix", Args: cobra.ExactArgs(2),
-		RunE: options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
-			return options.updateGrant(ctx, store, arguments[0], arguments[1], cutlinev1.AccessLevel_ACCESS_LEVEL_NONE)
-		}),
-	}, newAccessListCommand(options, "grants", []string{"PRINCIPAL", "PREFIX", "LEVEL"}, func(listed *cutlinev1.ListAccessResponse) []object {
-		return convertAll(listed.Grants, describeGrant)
-	}))
+	command := &cobra.Command{Use: "grant", Short: "Give principals access to prefixes and namespaces"}
+	describeGrants := func(listed *cutlinev1.ListAccessResponse) []object { return convertAll(listed.Grants, describeGrant) }
+	command.AddCommand(
+		newGrantSetCommand(options),
+		newGrantDeleteCommand(options),
+		newAccessListCommand(options, "grants", []string{"PRINCIPAL", "PREFIX", "LEVEL"}, describeGrants),
+	)
 	return command
+}
+
+func newGrantSetCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{
+		Use:   "set PRINCIPAL PREFIX|--namespace NAME read|write|admin",
+		Short: "Create or replace a grant; each level includes the lower ones",
+		Example: "  cutline grant set dns-service dns/ write\n  cutline grant set auditor '' read\n" +
+			"  cutline grant set acme-apiserver --namespace acme write",
+	}
+	selectPrefix := addGrantTarget(command, 3)
+	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
+		levelName := arguments[len(arguments)-1]
+		for level := client.LevelRead; level <= client.LevelAdmin; level++ {
+			if level.GetName() != levelName {
+				continue
+			}
+			prefix, err := selectPrefix(ctx, store, arguments)
+			if err != nil {
+				return err
+			}
+			return options.updateGrant(ctx, store, arguments[0], prefix, level)
+		}
+		return newUsageError("the level is %q; it must be read, write or admin", levelName)
+	})
+	return command
+}
+
+func newGrantDeleteCommand(options *globalOptions) *cobra.Command {
+	command := &cobra.Command{Use: "delete PRINCIPAL PREFIX|--namespace NAME", Short: "Delete the grant with exactly this prefix"}
+	selectPrefix := addGrantTarget(command, 2)
+	command.RunE = options.runWithClient(func(ctx context.Context, store *client.Client, arguments []string) error {
+		prefix, err := selectPrefix(ctx, store, arguments)
+		if err != nil {
+			return err
+		}
+		return options.updateGrant(ctx, store, arguments[0], prefix, cutlinev1.AccessLevel_ACCESS_LEVEL_NONE)
+	})
+	return command
+}
+
+type prefixSelector func(ctx context.Context, store *client.Client, arguments []string) (prefix string, _ error)
+
+// addGrantTarget lets --namespace replace the prefix, which is the second of the argumentCount arguments of command.
+func addGrantTarget(command *cobra.Command, argumentCount int) prefixSelector {
+	name := command.Flags().String("namespace", "", "use the prefix of the etcd namespace with this `NAME`")
+	command.Args = func(command *cobra.Command, arguments []string) error {
+		if command.Flags().Changed("namespace") {
+			return cobra.ExactArgs(argumentCount-1)(command, arguments)
+		}
+		return cobra.ExactArgs(argumentCount)(command, arguments)
+	}
+	return func(ctx context.Context, store *client.Client, arguments []string) (string, error) {
+		if !command.Flags().Changed("namespace") {
+			return arguments[1], nil
+		}
+		namespace, err := store.GetNamespace(ctx, *name)
+		return string(namespace.GetPrefix()), err
+	}
 }
 
 func newLimitCommand(options *globalOptions) *cobra.Command {

@@ -59,6 +59,7 @@ var commandConstructors = []func(*globalOptions) *cobra.Command{
 	newVerifyCommand,
 	newStatusCommand,
 	newLeaseCommand,
+	newNamespaceCommand,
 	newRuleCommand,
 	newNodeCommand,
 	newCellCommand,

@@ -147,6 +147,7 @@ type Node struct {
 	diskLoop       executor.Executor
 	savedVersion   uint64
 	savedDirectory *directory.Directory
+	namespaces     namespaceState
 	lostChanges    lostChangeQueue
 	savedAt        time.Duration
 	// hasRequestedConfirmation is set once checkConfirmation has logged its request.

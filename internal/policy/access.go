@@ -22,6 +22,9 @@ func CheckAccessUpdate(p *directory.Principal, request *cutlinev1.UpdateAccessRe
 	if len(request.GetLimits()) > 0 && !p.CanAdminister(nil) {
 		return cutlinev1.Errorf(denied, "principal %q has no admin grant for all keys, which rate limits require", p.Name)
 	}
+	if len(request.GetDefaultNamespaces()) > 0 && !p.CanAdminister(nil) {
+		return cutlinev1.Errorf(denied, "principal %q has no admin grant for all keys, which default namespaces require", p.Name)
+	}
 	if len(request.GetPrincipals()) > 0 && !p.CanAdminister(nil) {
 		return cutlinev1.Errorf(denied, "principal %q has no admin grant for all keys, which new IDs require", p.Name)
 	}
@@ -76,6 +79,10 @@ func UpdateAccess(a *directory.Access, authorID uint32, request *cutlinev1.Updat
 		}
 		*rate = limit.Rate
 	}
+	for _, selection := range request.DefaultNamespaces {
+		changed := directory.NamespaceSelection{Name: selection.Namespace, Version: next.Version}
+		getChanged(selection.Principal).DefaultNamespace = changed
+	}
 	if byteCount := estimateAccessBytes(&next); byteCount > MaxAccessBytes {
 		return directory.Access{}, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE,
 			"principals and grants would take %d bytes; the limit is %d", byteCount, MaxAccessBytes)
@@ -94,6 +101,9 @@ func findIndexes(a *directory.Access, request *cutlinev1.UpdateAccessRequest) ma
 	}
 	for _, limit := range request.Limits {
 		indexes[limit.Principal] = -1
+	}
+	for _, selection := range request.DefaultNamespaces {
+		indexes[selection.Principal] = -1
 	}
 	for index := range a.Principals {
 		if _, isChanged := indexes[a.Principals[index].Name]; isChanged {
@@ -147,6 +157,10 @@ func estimateAuthoredBytes(a *directory.Access, isCounted func(authorID uint32) 
 		principalBytes := principalOverheadBytes + len(principal.Name)
 		if principal.Epoch > 0 {
 			principalBytes += epochBytes
+		}
+		if principal.DefaultNamespace.Version > 0 {
+			const selectionOverheadBytes = 64
+			principalBytes += selectionOverheadBytes + len(principal.DefaultNamespace.Name)
 		}
 		addBytes(principal.AuthorID, principalBytes)
 		for _, grant := range principal.Grants {

@@ -17,6 +17,11 @@ func (c *Client) RecordRestoreTime(restoredAt int64, timeout time.Duration, done
 	c.changeDirectory(state.Change{RestoreTime: restoredAt}, timeout, done)
 }
 
+// ChangeNamespace applies change at most once, and returns the version of a directory that shows it.
+func (c *Client) ChangeNamespace(change state.NamespaceChange, timeout time.Duration, done func(version uint64, err error)) {
+	c.changeDirectory(state.Change{Namespace: &change}, timeout, done)
+}
+
 func (c *Client) changeDirectory(change state.Change, timeout time.Duration, done func(version uint64, err error)) {
 	decodeVersion := func(body []byte) (uint64, error) {
 		reader := codec.NewReader(body)

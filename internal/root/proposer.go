@@ -186,7 +186,7 @@ func (m *machine) finishCommits(result *state.Result) {
 			waiting.request.sendError(result.Error)
 		case result.Pin != nil:
 			waiting.request.sendBody(marshalMessage(result.Pin.BuildMessage()))
-		case waiting.change.Access != nil || waiting.change.RestoreTime != 0:
+		case waiting.change.Access != nil || waiting.change.Namespace != nil || waiting.change.RestoreTime != 0:
 			waiting.request.sendBody(codec.AppendUint(nil, m.state.Directory.Version))
 		case waiting.change.Join != nil || waiting.change.Placement != nil || len(waiting.change.RecoverCells) > 0:
 			encodeDirectory := m.encodeDirectory

@@ -220,7 +220,7 @@ func (i *instance) runNode(
 			ready.Balancer.SetFrontEnd(streams)
 			api.SetStore(grpcapi.StoreBackend{
 				Gateway: ready.Gateway, Streams: streams, Root: ready.Root, Feeds: ready.Feeds, Leases: ready.Leases,
-				Placement: ready, Access: ready,
+				Placement: ready, Access: ready, Namespaces: ready,
 			})
 			i.running.Store(&monitor.Running{Node: ready, FrontEnd: api, GetPeerQueueBytes: i.mesh.GetQueuedBytes})
 			i.options.Logger.Info("serving", "endpoint", i.identity.ClientAddress, "cluster_id", ready.GetDirectory().ClusterID)

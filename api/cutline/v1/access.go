@@ -32,7 +32,7 @@ func (level AccessLevel) GetName() string {
 
 // Validate checks everything about the request that does not depend on the current rules.
 func (r *UpdateAccessRequest) Validate() *Error {
-	changeCount := len(r.GetGrants()) + len(r.GetLimits()) + len(r.GetPrincipals())
+	changeCount := len(r.GetGrants()) + len(r.GetLimits()) + len(r.GetPrincipals()) + len(r.GetDefaultNamespaces())
 	if changeCount == 0 || changeCount > MaxAccessChanges {
 		return newInvalid("the request has %d grants and limits; it must have 1 to %d", changeCount, MaxAccessChanges)
 	}
@@ -52,6 +52,14 @@ func (r *UpdateAccessRequest) Validate() *Error {
 	}
 	for _, name := range r.Principals {
 		if err := validateChangedPrincipal(name); err != nil {
+			return err
+		}
+	}
+	for _, selection := range r.DefaultNamespaces {
+		if err := validateChangedPrincipal(selection.GetPrincipal()); err != nil {
+			return err
+		}
+		if err := ValidateNamespaceName(selection.Namespace); err != nil && selection.Namespace != "" {
 			return err
 		}
 	}

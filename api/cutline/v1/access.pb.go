@@ -201,6 +201,60 @@ func (x *RateLimit) GetRate() uint32 {
 	return 0
 }
 
+// DefaultNamespace names the namespace of the etcd calls of a principal that select none.
+type DefaultNamespace struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Principal string                 `protobuf:"bytes,1,opt,name=principal,proto3" json:"principal,omitempty"`
+	// Empty for the namespace "default".
+	Namespace     string `protobuf:"bytes,2,opt,name=namespace,proto3" json:"namespace,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DefaultNamespace) Reset() {
+	*x = DefaultNamespace{}
+	mi := &file_cutline_v1_access_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DefaultNamespace) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DefaultNamespace) ProtoMessage() {}
+
+func (x *DefaultNamespace) ProtoReflect() protoreflect.Message {
+	mi := &file_cutline_v1_access_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DefaultNamespace.ProtoReflect.Descriptor instead.
+func (*DefaultNamespace) Descriptor() ([]byte, []int) {
+	return file_cutline_v1_access_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *DefaultNamespace) GetPrincipal() string {
+	if x != nil {
+		return x.Principal
+	}
+	return ""
+}
+
+func (x *DefaultNamespace) GetNamespace() string {
+	if x != nil {
+		return x.Namespace
+	}
+	return ""
+}
+
 // UpdateAccessRequest holds 1 to 4,096 changes.
 type UpdateAccessRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -210,14 +264,16 @@ type UpdateAccessRequest struct {
 	// Each replaces the limit of its principal. A rate of 0 deletes the limit.
 	Limits []*RateLimit `protobuf:"bytes,2,rep,name=limits,proto3" json:"limits,omitempty"`
 	// Each gets an ID, unless it has one, so that restored rows can name it as their writer.
-	Principals    []string `protobuf:"bytes,3,rep,name=principals,proto3" json:"principals,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Principals []string `protobuf:"bytes,3,rep,name=principals,proto3" json:"principals,omitempty"`
+	// Each replaces the default namespace of its principal.
+	DefaultNamespaces []*DefaultNamespace `protobuf:"bytes,10,rep,name=default_namespaces,json=defaultNamespaces,proto3" json:"default_namespaces,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *UpdateAccessRequest) Reset() {
 	*x = UpdateAccessRequest{}
-	mi := &file_cutline_v1_access_proto_msgTypes[2]
+	mi := &file_cutline_v1_access_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -229,7 +285,7 @@ func (x *UpdateAccessRequest) String() string {
 func (*UpdateAccessRequest) ProtoMessage() {}
 
 func (x *UpdateAccessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_access_proto_msgTypes[2]
+	mi := &file_cutline_v1_access_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -242,7 +298,7 @@ func (x *UpdateAccessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateAccessRequest.ProtoReflect.Descriptor instead.
 func (*UpdateAccessRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_access_proto_rawDescGZIP(), []int{2}
+	return file_cutline_v1_access_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *UpdateAccessRequest) GetGrants() []*Grant {
@@ -266,6 +322,13 @@ func (x *UpdateAccessRequest) GetPrincipals() []string {
 	return nil
 }
 
+func (x *UpdateAccessRequest) GetDefaultNamespaces() []*DefaultNamespace {
+	if x != nil {
+		return x.DefaultNamespaces
+	}
+	return nil
+}
+
 type UpdateAccessResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The nodes that have not confirmed the change. They enforce the previous rules
@@ -278,7 +341,7 @@ type UpdateAccessResponse struct {
 
 func (x *UpdateAccessResponse) Reset() {
 	*x = UpdateAccessResponse{}
-	mi := &file_cutline_v1_access_proto_msgTypes[3]
+	mi := &file_cutline_v1_access_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -290,7 +353,7 @@ func (x *UpdateAccessResponse) String() string {
 func (*UpdateAccessResponse) ProtoMessage() {}
 
 func (x *UpdateAccessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_access_proto_msgTypes[3]
+	mi := &file_cutline_v1_access_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -303,7 +366,7 @@ func (x *UpdateAccessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateAccessResponse.ProtoReflect.Descriptor instead.
 func (*UpdateAccessResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_access_proto_rawDescGZIP(), []int{3}
+	return file_cutline_v1_access_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *UpdateAccessResponse) GetPendingNodes() []string {
@@ -323,7 +386,7 @@ type ListAccessRequest struct {
 
 func (x *ListAccessRequest) Reset() {
 	*x = ListAccessRequest{}
-	mi := &file_cutline_v1_access_proto_msgTypes[4]
+	mi := &file_cutline_v1_access_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -335,7 +398,7 @@ func (x *ListAccessRequest) String() string {
 func (*ListAccessRequest) ProtoMessage() {}
 
 func (x *ListAccessRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_access_proto_msgTypes[4]
+	mi := &file_cutline_v1_access_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -348,7 +411,7 @@ func (x *ListAccessRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccessRequest.ProtoReflect.Descriptor instead.
 func (*ListAccessRequest) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_access_proto_rawDescGZIP(), []int{4}
+	return file_cutline_v1_access_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ListAccessRequest) GetPrincipal() string {
@@ -370,14 +433,15 @@ type ListAccessResponse struct {
 	IsAdmin bool `protobuf:"varint,5,opt,name=is_admin,json=isAdmin,proto3" json:"is_admin,omitempty"`
 	// The ID of each of principals. It is empty until the root has been recovered, and the IDs then count from 1.
 	// A name has several IDs if a recovery has lost one. The first is the current one.
-	PrincipalIds  []uint32 `protobuf:"varint,6,rep,packed,name=principal_ids,json=principalIds,proto3" json:"principal_ids,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PrincipalIds      []uint32            `protobuf:"varint,6,rep,packed,name=principal_ids,json=principalIds,proto3" json:"principal_ids,omitempty"`
+	DefaultNamespaces []*DefaultNamespace `protobuf:"bytes,10,rep,name=default_namespaces,json=defaultNamespaces,proto3" json:"default_namespaces,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ListAccessResponse) Reset() {
 	*x = ListAccessResponse{}
-	mi := &file_cutline_v1_access_proto_msgTypes[5]
+	mi := &file_cutline_v1_access_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +453,7 @@ func (x *ListAccessResponse) String() string {
 func (*ListAccessResponse) ProtoMessage() {}
 
 func (x *ListAccessResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_cutline_v1_access_proto_msgTypes[5]
+	mi := &file_cutline_v1_access_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +466,7 @@ func (x *ListAccessResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListAccessResponse.ProtoReflect.Descriptor instead.
 func (*ListAccessResponse) Descriptor() ([]byte, []int) {
-	return file_cutline_v1_access_proto_rawDescGZIP(), []int{5}
+	return file_cutline_v1_access_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ListAccessResponse) GetGrants() []*Grant {
@@ -447,6 +511,13 @@ func (x *ListAccessResponse) GetPrincipalIds() []uint32 {
 	return nil
 }
 
+func (x *ListAccessResponse) GetDefaultNamespaces() []*DefaultNamespace {
+	if x != nil {
+		return x.DefaultNamespaces
+	}
+	return nil
+}
+
 var File_cutline_v1_access_proto protoreflect.FileDescriptor
 
 const file_cutline_v1_access_proto_rawDesc = "" +
@@ -460,17 +531,22 @@ const file_cutline_v1_access_proto_rawDesc = "" +
 	"\x11from_prefix_admin\x18\x04 \x01(\bR\x0ffromPrefixAdmin\"=\n" +
 	"\tRateLimit\x12\x1c\n" +
 	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x12\n" +
-	"\x04rate\x18\x02 \x01(\rR\x04rate\"\x8f\x01\n" +
+	"\x04rate\x18\x02 \x01(\rR\x04rate\"N\n" +
+	"\x10DefaultNamespace\x12\x1c\n" +
+	"\tprincipal\x18\x01 \x01(\tR\tprincipal\x12\x1c\n" +
+	"\tnamespace\x18\x02 \x01(\tR\tnamespace\"\xdc\x01\n" +
 	"\x13UpdateAccessRequest\x12)\n" +
 	"\x06grants\x18\x01 \x03(\v2\x11.cutline.v1.GrantR\x06grants\x12-\n" +
 	"\x06limits\x18\x02 \x03(\v2\x15.cutline.v1.RateLimitR\x06limits\x12\x1e\n" +
 	"\n" +
 	"principals\x18\x03 \x03(\tR\n" +
-	"principals\";\n" +
+	"principals\x12K\n" +
+	"\x12default_namespaces\x18\n" +
+	" \x03(\v2\x1c.cutline.v1.DefaultNamespaceR\x11defaultNamespaces\";\n" +
 	"\x14UpdateAccessResponse\x12#\n" +
 	"\rpending_nodes\x18\x01 \x03(\tR\fpendingNodes\"1\n" +
 	"\x11ListAccessRequest\x12\x1c\n" +
-	"\tprincipal\x18\x01 \x01(\tR\tprincipal\"\xea\x01\n" +
+	"\tprincipal\x18\x01 \x01(\tR\tprincipal\"\xb7\x02\n" +
 	"\x12ListAccessResponse\x12)\n" +
 	"\x06grants\x18\x01 \x03(\v2\x11.cutline.v1.GrantR\x06grants\x12-\n" +
 	"\x06limits\x18\x02 \x03(\v2\x15.cutline.v1.RateLimitR\x06limits\x12\x1a\n" +
@@ -479,7 +555,9 @@ const file_cutline_v1_access_proto_rawDesc = "" +
 	"principals\x18\x04 \x03(\tR\n" +
 	"principals\x12\x19\n" +
 	"\bis_admin\x18\x05 \x01(\bR\aisAdmin\x12#\n" +
-	"\rprincipal_ids\x18\x06 \x03(\rR\fprincipalIds*k\n" +
+	"\rprincipal_ids\x18\x06 \x03(\rR\fprincipalIds\x12K\n" +
+	"\x12default_namespaces\x18\n" +
+	" \x03(\v2\x1c.cutline.v1.DefaultNamespaceR\x11defaultNamespaces*k\n" +
 	"\vAccessLevel\x12\x15\n" +
 	"\x11ACCESS_LEVEL_NONE\x10\x00\x12\x15\n" +
 	"\x11ACCESS_LEVEL_READ\x10\x01\x12\x16\n" +
@@ -503,31 +581,34 @@ func file_cutline_v1_access_proto_rawDescGZIP() []byte {
 }
 
 var file_cutline_v1_access_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_cutline_v1_access_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_cutline_v1_access_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_cutline_v1_access_proto_goTypes = []any{
 	(AccessLevel)(0),             // 0: cutline.v1.AccessLevel
 	(*Grant)(nil),                // 1: cutline.v1.Grant
 	(*RateLimit)(nil),            // 2: cutline.v1.RateLimit
-	(*UpdateAccessRequest)(nil),  // 3: cutline.v1.UpdateAccessRequest
-	(*UpdateAccessResponse)(nil), // 4: cutline.v1.UpdateAccessResponse
-	(*ListAccessRequest)(nil),    // 5: cutline.v1.ListAccessRequest
-	(*ListAccessResponse)(nil),   // 6: cutline.v1.ListAccessResponse
+	(*DefaultNamespace)(nil),     // 3: cutline.v1.DefaultNamespace
+	(*UpdateAccessRequest)(nil),  // 4: cutline.v1.UpdateAccessRequest
+	(*UpdateAccessResponse)(nil), // 5: cutline.v1.UpdateAccessResponse
+	(*ListAccessRequest)(nil),    // 6: cutline.v1.ListAccessRequest
+	(*ListAccessResponse)(nil),   // 7: cutline.v1.ListAccessResponse
 }
 var file_cutline_v1_access_proto_depIdxs = []int32{
 	0, // 0: cutline.v1.Grant.level:type_name -> cutline.v1.AccessLevel
 	1, // 1: cutline.v1.UpdateAccessRequest.grants:type_name -> cutline.v1.Grant
 	2, // 2: cutline.v1.UpdateAccessRequest.limits:type_name -> cutline.v1.RateLimit
-	1, // 3: cutline.v1.ListAccessResponse.grants:type_name -> cutline.v1.Grant
-	2, // 4: cutline.v1.ListAccessResponse.limits:type_name -> cutline.v1.RateLimit
-	3, // 5: cutline.v1.Access.UpdateAccess:input_type -> cutline.v1.UpdateAccessRequest
-	5, // 6: cutline.v1.Access.ListAccess:input_type -> cutline.v1.ListAccessRequest
-	4, // 7: cutline.v1.Access.UpdateAccess:output_type -> cutline.v1.UpdateAccessResponse
-	6, // 8: cutline.v1.Access.ListAccess:output_type -> cutline.v1.ListAccessResponse
-	7, // [7:9] is the sub-list for method output_type
-	5, // [5:7] is the sub-list for method input_type
-	5, // [5:5] is the sub-list for extension type_name
-	5, // [5:5] is the sub-list for extension extendee
-	0, // [0:5] is the sub-list for field type_name
+	3, // 3: cutline.v1.UpdateAccessRequest.default_namespaces:type_name -> cutline.v1.DefaultNamespace
+	1, // 4: cutline.v1.ListAccessResponse.grants:type_name -> cutline.v1.Grant
+	2, // 5: cutline.v1.ListAccessResponse.limits:type_name -> cutline.v1.RateLimit
+	3, // 6: cutline.v1.ListAccessResponse.default_namespaces:type_name -> cutline.v1.DefaultNamespace
+	4, // 7: cutline.v1.Access.UpdateAccess:input_type -> cutline.v1.UpdateAccessRequest
+	6, // 8: cutline.v1.Access.ListAccess:input_type -> cutline.v1.ListAccessRequest
+	5, // 9: cutline.v1.Access.UpdateAccess:output_type -> cutline.v1.UpdateAccessResponse
+	7, // 10: cutline.v1.Access.ListAccess:output_type -> cutline.v1.ListAccessResponse
+	9, // [9:11] is the sub-list for method output_type
+	7, // [7:9] is the sub-list for method input_type
+	7, // [7:7] is the sub-list for extension type_name
+	7, // [7:7] is the sub-list for extension extendee
+	0, // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_cutline_v1_access_proto_init() }
@@ -541,7 +622,7 @@ func file_cutline_v1_access_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_cutline_v1_access_proto_rawDesc), len(file_cutline_v1_access_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

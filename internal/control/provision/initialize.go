@@ -56,6 +56,7 @@ func Initialize(ctx context.Context, endpoints []string, plan Plan) error {
 		return err
 	}
 	initial.CreatedAt = computeCreationTime(descriptions)
+	initial.AddDefaultNamespace()
 	plan.reportProgress("Creating cluster %s with %d nodes and %d cells.", initial.ClusterID, len(initial.Nodes), len(initial.Cells))
 	return bootstrapNodes(ctx, nodes, initial.ClusterID, initial.Encode())
 }

@@ -64,6 +64,14 @@ func (r *Rights) GetPrincipalID() uint32 {
 	return r.id
 }
 
+// GetDefaultNamespace returns the name of the caller's default namespace, or "".
+func (r *Rights) GetDefaultNamespace() string {
+	if r == nil {
+		return ""
+	}
+	return r.principal.DefaultNamespace.Name
+}
+
 // HasRateLimit reports whether the caller has a rate limit.
 func (r *Rights) HasRateLimit() bool { return r != nil && r.rate != 0 }
 
@@ -197,6 +205,10 @@ func (r *Rights) ListRules(rules *directory.Access, name string) *cutlinev1.List
 					Principal: principal.Name, Prefix: grant.Prefix, Level: cutlinev1.AccessLevel(grant.Level), FromPrefixAdmin: grant.AuthorID != 0,
 				})
 			}
+		}
+		if principal.DefaultNamespace.Name != "" && (isAdmin || id == r.id) {
+			selection := &cutlinev1.DefaultNamespace{Principal: principal.Name, Namespace: principal.DefaultNamespace.Name}
+			listed.DefaultNamespaces = append(listed.DefaultNamespaces, selection)
 		}
 		if principal.Rate != 0 && (isAdmin || id == r.id) {
 			listed.Limits = append(listed.Limits, &cutlinev1.RateLimit{Principal: principal.Name, Rate: principal.Rate})

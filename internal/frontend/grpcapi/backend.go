@@ -65,14 +65,15 @@ type storeBackend struct {
 	clusterID string
 	keys      keyBackend
 	// cells serves the etcd API. It is nil in tests with a fake keyBackend.
-	cells     *gateway.Gateway
-	root      RootBackend
-	feeds     *feed.Hub
-	leases    *leases.Service
-	placement PlacementBackend
-	access    AccessBackend
-	streams   *stream.Server
-	openScan  func(request *cutlinev1.ScanRequest, digestOnly bool, done func(pageReader, error))
+	cells      *gateway.Gateway
+	root       RootBackend
+	feeds      *feed.Hub
+	leases     *leases.Service
+	placement  PlacementBackend
+	access     AccessBackend
+	namespaces NamespaceBackend
+	streams    *stream.Server
+	openScan   func(request *cutlinev1.ScanRequest, digestOnly bool, done func(pageReader, error))
 
 	listBoundaries func(keys keyspace.Range) [][]byte
 }

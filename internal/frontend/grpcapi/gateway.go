@@ -10,13 +10,14 @@ import (
 
 // StoreBackend serves the Store service.
 type StoreBackend struct {
-	Gateway   *gateway.Gateway
-	Streams   *stream.Server
-	Root      RootBackend
-	Feeds     *feed.Hub
-	Leases    *leases.Service
-	Placement PlacementBackend
-	Access    AccessBackend
+	Gateway    *gateway.Gateway
+	Streams    *stream.Server
+	Root       RootBackend
+	Feeds      *feed.Hub
+	Leases     *leases.Service
+	Placement  PlacementBackend
+	Access     AccessBackend
+	Namespaces NamespaceBackend
 }
 
 // SetStore starts serving Store calls, and makes the server SERVING unless it is draining.
@@ -30,6 +31,7 @@ func (s *Server) SetStore(backend StoreBackend) {
 		leases:         backend.Leases,
 		placement:      backend.Placement,
 		access:         backend.Access,
+		namespaces:     backend.Namespaces,
 		listBoundaries: backend.Gateway.ListBoundaries,
 		streams:        backend.Streams,
 		openScan: func(request *cutlinev1.ScanRequest, digestOnly bool, done func(pageReader, error)) {

@@ -80,6 +80,10 @@ var permissions = map[string]permission{
 	cutlinev1.Access_UpdateAccess_FullMethodName: require(checkUpdateAccess).markEffect(),
 	cutlinev1.Access_ListAccess_FullMethodName:   anyGrant,
 
+	cutlinev1.Namespaces_CreateNamespace_FullMethodName: requireAllKeys(access.Admin).markEffect(),
+	// The handler omits the namespaces that the caller may not read.
+	cutlinev1.Namespaces_ListNamespaces_FullMethodName: anyGrant,
+
 	cutlinev1.Cluster_GetStatus_FullMethodName:    requireAllKeys(access.Read),
 	cutlinev1.Cluster_DescribeNode_FullMethodName: requireAllKeys(access.Admin),
 	cutlinev1.Cluster_Bootstrap_FullMethodName:    requireAllKeys(access.Admin).markEffect(),

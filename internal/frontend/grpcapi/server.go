@@ -106,6 +106,7 @@ func NewGuardedServer(cluster ClusterBackend, coreCount int, guard *access.Guard
 	cutlinev1.RegisterPlacementServer(registrar, &placementService{server: s})
 	cutlinev1.RegisterBulkServer(registrar, &bulkService{server: s})
 	cutlinev1.RegisterAccessServer(registrar, &accessService{server: s})
+	cutlinev1.RegisterNamespacesServer(registrar, &namespaceService{server: s})
 	cutlinev1.RegisterFeedServer(registrar, &feedService{server: s})
 	cutlinev1.RegisterLeasesServer(registrar, &leaseService{server: s})
 	etcdapi.Register(registrar, &etcdBackend{storeService{server: s, hasInteractiveScans: true}}, &leaseService{server: s, seesEndedLeases: true}, s.stopping.Done())

@@ -50,8 +50,18 @@ type Principal struct {
 	Grants []Grant `json:"grants,omitempty"`
 	// Rate is the rate limit, or 0 for Access.DefaultRate.
 	Rate uint32 `json:"rate,omitempty"`
+	// DefaultNamespace needs FeatureLevelNamespaces.
+	DefaultNamespace NamespaceSelection `json:"default_namespace,omitzero"`
 	// AuthorID is the principal against whose quota this counts, or 0.
 	AuthorID uint32 `json:"author_id,omitempty"`
+}
+
+// NamespaceSelection names the namespace of the etcd calls of a principal that select none.
+type NamespaceSelection struct {
+	// Name is empty for DefaultNamespaceName. No namespace needs to have it.
+	Name string `json:"name,omitempty"`
+	// Version is the Access.Version that set Name.
+	Version uint64 `json:"version"`
 }
 
 // Access holds the principals of a cluster. A published value is immutable.

@@ -94,6 +94,10 @@ type Directory struct {
 	// Retention is how long each cut stays readable.
 	Retention time.Duration `json:"retention"`
 	Access    Access        `json:"access,omitzero"`
+	// Namespaces is sorted by name. Clones share it, so it changes only through SetNamespace and RemoveNamespace.
+	Namespaces []Namespace `json:"namespaces,omitempty"`
+	// NamespaceRemovals holds the latest removals, oldest first, so that LostNamespaces can tell them from lost creations.
+	NamespaceRemovals []NamespaceRemoval `json:"namespace_removals,omitempty"`
 
 	// RecoveryVersion is the Version that recorded the last recovery of any group, or 0.
 	RecoveryVersion uint64    `json:"recovery_version,omitempty"`
@@ -221,6 +225,9 @@ func (d *Directory) validateContent() error {
 		}
 	}
 	if err := d.Access.checkLevels(); err != nil {
+		return err
+	}
+	if err := d.validateNamespaces(); err != nil {
 		return err
 	}
 	var expectedStart []byte

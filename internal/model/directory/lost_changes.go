@@ -14,11 +14,12 @@ type LostChanges struct {
 	// Revocations holds, by the name of their principal, the lower levels that grants had at AccessVersion.
 	Revocations   map[string][]Grant `json:"revocations,omitempty"`
 	AccessVersion uint64             `json:"access_version,omitempty"`
+	Namespaces    *LostNamespaces    `json:"namespaces,omitempty"`
 }
 
 // IsEmpty reports whether c holds no change.
 func (c *LostChanges) IsEmpty() bool {
-	return len(c.Nodes)+len(c.PrincipalNames)+len(c.Revocations) == 0
+	return len(c.Nodes)+len(c.PrincipalNames)+len(c.Revocations) == 0 && c.Namespaces == nil
 }
 
 // FindLostChanges returns what d lacks of superseded, which is from an earlier epoch of the root.
@@ -27,6 +28,7 @@ func (d *Directory) FindLostChanges(superseded *Directory) *LostChanges {
 	lost := &LostChanges{
 		PrincipalNames: make(map[uint32]string), Revocations: make(map[string][]Grant), AccessVersion: former.Version,
 	}
+	lost.Namespaces = d.findLostNamespaces(superseded)
 	for _, node := range superseded.Nodes {
 		if d.GetNode(node.ID) == nil {
 			lost.Nodes = append(lost.Nodes, node)
@@ -68,6 +70,7 @@ func (d *Directory) MergeLostChanges(lost *LostChanges) (isChanged bool) {
 		}
 		d.Nodes, isChanged = append(d.Nodes, node), true
 	}
+	isChanged = d.mergeLostNamespaces(lost.Namespaces) || isChanged
 	hasNewNames, hasRevoked := d.Access.mergeNames(lost.PrincipalNames), d.Access.mergeRevocations(lost)
 	if hasNewNames || hasRevoked {
 		d.Access.Version++

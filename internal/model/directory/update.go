@@ -23,11 +23,14 @@ const (
 type update struct {
 	BaseVersion uint64 `json:"base_version"`
 	Version     uint64 `json:"version"`
-	// Settings holds the fields other than the version, nodes, cells and principals, if any has changed.
+	// Settings holds the fields other than the version, nodes, cells, principals and namespaces, if any has changed.
 	Settings   *Directory         `json:"settings,omitempty"`
 	Nodes      []Node             `json:"nodes,omitempty"`
 	Cells      []Cell             `json:"cells,omitempty"`
 	Principals []indexedPrincipal `json:"principals,omitempty"`
+	// Namespaces holds the added and changed ones, or all if HasAllNamespaces is set, as it is after a removal.
+	Namespaces       []Namespace `json:"namespaces,omitempty"`
+	HasAllNamespaces bool        `json:"has_all_namespaces,omitempty"`
 }
 
 type indexedPrincipal struct {
@@ -38,12 +41,14 @@ type indexedPrincipal struct {
 func (d *Directory) getSettings() Directory {
 	settings := *d
 	settings.Version, settings.Nodes, settings.Cells, settings.Access.Principals = 0, nil, nil, nil
+	settings.Namespaces = nil
 	return settings
 }
 
 // DiffersOnlyInCells reports whether d and other are equal, apart from their versions and cells.
 func (d *Directory) DiffersOnlyInCells(other *Directory) bool {
-	return reflect.DeepEqual(d.getSettings(), other.getSettings()) && reflect.DeepEqual(d.Nodes, other.Nodes)
+	return reflect.DeepEqual(d.getSettings(), other.getSettings()) && reflect.DeepEqual(d.Nodes, other.Nodes) &&
+		slices.Equal(d.Namespaces, other.Namespaces)
 }
 
 // UpdateIndex encodes a directory for receivers that have an earlier version. It records in
@@ -59,6 +64,9 @@ type UpdateIndex struct {
 	nodeVersions      []uint64
 	cellVersions      []uint64
 	principalVersions []uint64
+	namespaceVersions []uint64
+	// namespaceRemovalVersion is the last version that lacked a name of its predecessor.
+	namespaceRemovalVersion uint64
 	// encodings caches the results for latest by base version; 0 is the whole directory.
 	encodings map[uint64][]byte
 }
@@ -104,6 +112,7 @@ func (x *UpdateIndex) addVersion(current *Directory) {
 			x.principalVersions[index] = current.Version
 		}
 	}
+	x.addNamespaceVersions(previous, current)
 	cellVersions, previousIndex := make([]uint64, len(current.Cells)), 0
 	for index := range current.Cells {
 		cellVersions[index] = current.Version
@@ -116,6 +125,24 @@ func (x *UpdateIndex) addVersion(current *Directory) {
 	}
 	x.latest, x.cellVersions, x.encodings = current, cellVersions, make(map[uint64][]byte)
 	x.versions = append(x.versions[max(0, len(x.versions)+1-maxIndexedVersionCount):], current.Version)
+}
+
+func (x *UpdateIndex) addNamespaceVersions(previous, current *Directory) {
+	versions := make([]uint64, len(current.Namespaces))
+	keptCount := 0
+	for index, namespace := range current.Namespaces {
+		versions[index] = current.Version
+		if previousIndex, isKept := searchNamespace(previous.Namespaces, namespace.Name); isKept {
+			keptCount++
+			if previous.Namespaces[previousIndex] == namespace {
+				versions[index] = x.namespaceVersions[previousIndex]
+			}
+		}
+	}
+	if keptCount < len(previous.Namespaces) {
+		x.namespaceRemovalVersion = current.Version
+	}
+	x.namespaceVersions = versions
 }
 
 func selectChanged[Part any](parts []Part, versions []uint64, baseVersion uint64) (changed []Part) {
@@ -139,6 +166,11 @@ func (x *UpdateIndex) encodeSince(baseVersion uint64) []byte {
 		if version > baseVersion {
 			changes.Principals = append(changes.Principals, indexedPrincipal{index, x.latest.Access.Principals[index]})
 		}
+	}
+	changes.Namespaces = selectChanged(x.latest.Namespaces, x.namespaceVersions, baseVersion)
+	if x.namespaceRemovalVersion > baseVersion {
+		changes.Namespaces = x.latest.Namespaces
+		changes.HasAllNamespaces = true
 	}
 	if x.settingsVersion > baseVersion {
 		changes.Settings = new(x.latest.getSettings())
@@ -167,6 +199,10 @@ func DecodeUpdate(encoded []byte, base *Directory) (*Directory, error) {
 		next = *changes.Settings
 	}
 	next.Version, next.Nodes, next.Cells = changes.Version, base.Nodes, mergeCells(base.Cells, changes.Cells)
+	next.Namespaces = changes.Namespaces
+	if !changes.HasAllNamespaces {
+		next.Namespaces = mergeNamespaces(base.Namespaces, changes.Namespaces)
+	}
 	if len(changes.Nodes) > 0 {
 		next.Nodes = slices.Clone(base.Nodes)
 	}
@@ -212,6 +248,9 @@ func mergeCells(base, changed []Cell) []Cell {
 }
 
 func (p *Principal) isEqual(other *Principal) bool {
+	if p.DefaultNamespace != other.DefaultNamespace {
+		return false
+	}
 	return p.Rate == other.Rate && slices.EqualFunc(p.Grants, other.Grants, func(left, right Grant) bool {
 		return left.Level == right.Level && left.Version == right.Version && left.AuthorID == right.AuthorID &&
 			left.IsLowered == right.IsLowered && bytes.Equal(left.Prefix, right.Prefix)

@@ -1,6 +1,12 @@
 package keyspace
 
-import "bytes"
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/hex"
+	"strconv"
+	"unicode/utf8"
+)
 
 const (
 	// NamespaceRoot starts the keys of all etcd namespaces. The prefix of one namespace adds its region, a slash,
@@ -25,4 +31,27 @@ func FindNamespacePrefix(key []byte) []byte {
 	}
 	length := len(key) - len(remainder) + namespaceIDDigitCount + 1
 	return key[:length:length]
+}
+
+// BuildNamespaceRegionPrefix returns the common prefix of the namespaces with the segment region.
+func BuildNamespaceRegionPrefix(region string) []byte { return []byte(NamespaceRoot + region + "/") }
+
+// BuildNamespacePrefix returns the prefix of the namespace with id and the segment region.
+func BuildNamespacePrefix(region string, id uint64) []byte {
+	prefix := make([]byte, 0, len(NamespaceRoot)+len(region)+namespaceIDDigitCount+2)
+	prefix = append(append(append(prefix, NamespaceRoot...), region...), '/')
+	var idBytes [8]byte
+	binary.BigEndian.PutUint64(idBytes[:], id)
+	return append(hex.AppendEncode(prefix, idBytes[:]), '/')
+}
+
+// ParseNamespacePrefix reverses BuildNamespacePrefix. A valid region has 1 to 63 bytes of UTF-8, and a valid id is not 0.
+func ParseNamespacePrefix(prefix []byte) (region string, id uint64, isValid bool) {
+	if len(prefix) == 0 || len(FindNamespacePrefix(prefix)) != len(prefix) {
+		return "", 0, false
+	}
+	idOffset := len(prefix) - namespaceIDDigitCount - 1
+	region = string(prefix[len(NamespaceRoot) : idOffset-1])
+	id, _ = strconv.ParseUint(string(prefix[idOffset:len(prefix)-1]), 16, 64)
+	return region, id, id != 0 && region != "" && len(region) < 64 && utf8.ValidString(region)
 }

@@ -111,7 +111,7 @@ func (a Authority) addAuthority(trusted []*x509.Certificate, generations generat
 }
 
 // Issue creates or replaces the certificate and the key of identity. The certificate of a
-// node is valid for hosts and for loopback.
+// node is valid for hosts, for loopback, and for the names below those that select an etcd namespace.
 func (a Authority) Issue(identity Identity, hosts []string, lifetime time.Duration) (*x509.Certificate, error) {
 	return a.issueCertificate(identity, hosts, lifetime, false)
 }
@@ -138,6 +138,9 @@ func (a Authority) issueCertificate(identity Identity, hosts []string, lifetime 
 				template.IPAddresses = append(template.IPAddresses, address)
 			} else if hostPattern.MatchString(host) {
 				template.DNSNames = append(template.DNSNames, host)
+				if !strings.HasPrefix(host, "*") {
+					template.DNSNames = append(template.DNSNames, "*."+cutlinev1.NamespaceHostLabel+"."+host)
+				}
 			} else {
 				return nil, fmt.Errorf("host %.100q is neither an IP address nor a DNS name; it must not have a port", host)
 			}

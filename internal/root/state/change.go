@@ -36,6 +36,8 @@ type Change struct {
 	RegionOrder      []string           `json:"region_order,omitempty"`
 
 	FeatureLevel *FeatureLevelUpdate `json:"feature_level,omitempty"`
+	// Namespace needs directory.FeatureLevelNamespaces.
+	Namespace *NamespaceChange `json:"namespace,omitempty"`
 
 	RecoverCells []CellRecovery `json:"recover_cells,omitempty"`
 	RecoverRoot  *RootRecovery  `json:"recover_root,omitempty"`
@@ -75,7 +77,8 @@ func (c *Change) Encode() []byte { return encodeJSON(c) }
 // HasStoredResult reports whether the state keeps the result of c, because a repetition
 // of c could undo a later change.
 func (c *Change) HasStoredResult() bool {
-	return c.CreatePin != nil || c.DeletePin != nil || c.Retention.hasStoredResult() || c.Placement != nil || c.Access != nil
+	return c.CreatePin != nil || c.DeletePin != nil || c.Retention.hasStoredResult() || c.Placement != nil || c.Access != nil ||
+		c.Namespace != nil
 }
 
 // applyChange keeps no result for the changes that are idempotent.
@@ -137,6 +140,8 @@ func (s *State) applyChangeOnce(change *Change) *Result {
 		result = s.applyRetentionChange(change.ID, change.Retention)
 	case change.Access != nil:
 		result.Error = s.applyAccessChange(change.Access)
+	case change.Namespace != nil:
+		result.Error = s.applyNamespaceChange(change.Namespace)
 	case change.Placement != nil:
 		result.Error = s.applyPlacementChange(change.Placement)
 	default:

@@ -29,6 +29,8 @@ func (c *Change) checkOperation() error {
 	switch {
 	case c.Placement != nil:
 		return checkOneOperation(c.Placement, "UpdateRule")
+	case c.Namespace != nil:
+		return c.Namespace.checkOperation()
 	case c.Retention != nil:
 		if created := c.Retention.CreateSchedule; created != nil {
 			if err := created.Schedule.checkPeriod(); err != nil {

@@ -1,0 +1,65 @@
+package client
+
+import (
+	"context"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+)
+
+// Namespace describes one key space of the etcd API.
+type Namespace = cutlinev1.Namespace
+
+// NamespaceSettings describes a new namespace. A zero field selects its default.
+type NamespaceSettings struct {
+	// Region is the home region. The default is the region of the node that answers.
+	Region string
+	// QuotaBytes is 2 GiB by default.
+	QuotaBytes int64
+	// AdoptedPrefix gives a name to the existing rows with this Namespace.Prefix, which have none. It excludes Region.
+	AdoptedPrefix string
+}
+
+// CreateNamespace creates a namespace, or returns ErrConditionFailed if name is in use. After ErrOutcomeUnknown,
+// GetNamespace shows whether it exists.
+func (c *Client) CreateNamespace(ctx context.Context, name string, settings NamespaceSettings) (*Namespace, error) {
+	request := &cutlinev1.CreateNamespaceRequest{
+		Name: name, Region: settings.Region, QuotaBytes: settings.QuotaBytes, AdoptedPrefix: []byte(settings.AdoptedPrefix),
+	}
+	if failure := request.Validate(); failure != nil {
+		return nil, ConvertError(failure)
+	}
+	return callChange[Namespace](ctx, c, cutlinev1.Namespaces_CreateNamespace_FullMethodName, request)
+}
+
+// ListNamespaces returns the namespaces that the caller may read, by name.
+func (c *Client) ListNamespaces(ctx context.Context) ([]*Namespace, error) {
+	return c.listNamespaces(ctx, &cutlinev1.ListNamespacesRequest{})
+}
+
+// GetNamespace returns the namespace with name, or ErrNotFound unless that exists and the caller may read it.
+func (c *Client) GetNamespace(ctx context.Context, name string) (*Namespace, error) {
+	if failure := cutlinev1.ValidateNamespaceName(name); failure != nil {
+		return nil, ConvertError(failure)
+	}
+	listed, err := c.listNamespaces(ctx, &cutlinev1.ListNamespacesRequest{Name: name})
+	if err != nil {
+		return nil, err
+	}
+	if len(listed) == 0 {
+		return nil, ConvertError(cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND, "namespace %q does not exist", name))
+	}
+	return listed[0], nil
+}
+
+func (c *Client) listNamespaces(ctx context.Context, request *cutlinev1.ListNamespacesRequest) ([]*Namespace, error) {
+	const method = cutlinev1.Namespaces_ListNamespaces_FullMethodName
+	response, err := callUnary[cutlinev1.ListNamespacesResponse](ctx, c, method, request)
+	return response.GetNamespaces(), err
+}
+
+// SetDefaultNamespace selects the namespace of the etcd calls of principal that name none. An empty name selects the
+// namespace "default" again; see UpdateAccess.
+func (c *Client) SetDefaultNamespace(ctx context.Context, principal, name string) (pendingNodes []string, err error) {
+	selections := []*cutlinev1.DefaultNamespace{{Principal: principal, Namespace: name}}
+	return c.UpdateAccess(ctx, &cutlinev1.UpdateAccessRequest{DefaultNamespaces: selections})
+}

@@ -1,0 +1,116 @@
+package grpcapi
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/frontend/access"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/model/keyspace"
+	"github.com/muralto/cutline/internal/root/state"
+)
+
+// NamespaceBackend finds and changes the records of namespaces. Its methods do not block, and call done once.
+type NamespaceBackend interface {
+	GetDirectory() *directory.Directory
+	GetRegion() string
+	RefreshDirectory(done func(error))
+	NewNamespace() (directory.Namespace, error)
+	ChangeNamespace(change state.NamespaceChange, timeout time.Duration, done func(*directory.Directory, error))
+}
+
+// namespaceService implements the Namespaces service.
+type namespaceService struct {
+	cutlinev1.UnimplementedNamespacesServer
+	server *Server
+}
+
+func (n *namespaceService) CreateNamespace(
+	ctx context.Context, request *cutlinev1.CreateNamespaceRequest,
+) (*cutlinev1.Namespace, error) {
+	if err := request.Validate(); err != nil {
+		return nil, err
+	}
+	backend, err := n.server.getBackend()
+	if err != nil {
+		return nil, err
+	}
+	change, err := buildCreation(backend.namespaces, request)
+	if err != nil {
+		return nil, err
+	}
+	current, err := n.commitChange(ctx, change)
+	if err != nil {
+		return nil, err
+	}
+	if created := current.FindNamespaceByID(change.Create.ID); created != nil {
+		return describeNamespace(current, created), nil
+	}
+	return nil, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_OUTCOME_UNKNOWN,
+		"namespace %q was created, and another request has deleted it", request.Name)
+}
+
+func buildCreation(backend NamespaceBackend, request *cutlinev1.CreateNamespaceRequest) (state.NamespaceChange, error) {
+	created, err := backend.NewNamespace()
+	if err != nil {
+		return state.NamespaceChange{}, err
+	}
+	created.Name = request.Name
+	created.QuotaBytes = cmp.Or(request.QuotaBytes, directory.DefaultNamespaceQuotaBytes)
+	created.State = directory.NamespaceOpen
+	if len(request.AdoptedPrefix) == 0 {
+		return state.NamespaceChange{Create: &created, HomeRegion: cmp.Or(request.Region, backend.GetRegion())}, nil
+	}
+	region, id, isValid := keyspace.ParseNamespacePrefix(request.AdoptedPrefix)
+	if !isValid {
+		return state.NamespaceChange{}, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_INVALID,
+			"adopted_prefix %.200q is not the prefix of a namespace", request.AdoptedPrefix)
+	}
+	created.Region = region
+	created.ID = id
+	created.CreatedAt = 0
+	return state.NamespaceChange{Create: &created}, nil
+}
+
+// commitChange commits change under the grants of the caller, and returns a directory that shows it.
+func (n *namespaceService) commitChange(ctx context.Context, change state.NamespaceChange) (*directory.Directory, error) {
+	change.AuthorID = n.server.getCaller(ctx).GetRights().GetPrincipalID()
+	return awaitChange(ctx, n.server, func(backend *storeBackend, done func(*directory.Directory, error)) {
+		backend.namespaces.ChangeNamespace(change, getTimeout(ctx), done)
+	})
+}
+
+func (n *namespaceService) ListNamespaces(
+	ctx context.Context, request *cutlinev1.ListNamespacesRequest,
+) (*cutlinev1.ListNamespacesResponse, error) {
+	backend, err := n.server.getBackend()
+	if err != nil {
+		return nil, err
+	}
+	if err := refreshDirectory(ctx, backend.namespaces); err != nil {
+		return nil, err
+	}
+	current := backend.namespaces.GetDirectory()
+	rights := n.server.getCaller(ctx).GetRights()
+	response := new(cutlinev1.ListNamespacesResponse)
+	for index := range current.Namespaces {
+		namespace := &current.Namespaces[index]
+		isSelected := request.Name == "" || request.Name == namespace.Name
+		if isSelected && rights.HasRange(access.Read, keyspace.NewPrefixRange(namespace.GetPrefix())) {
+			response.Namespaces = append(response.Namespaces, describeNamespace(current, namespace))
+		}
+	}
+	return response, nil
+}
+
+func describeNamespace(current *directory.Directory, namespace *directory.Namespace) *cutlinev1.Namespace {
+	return &cutlinev1.Namespace{
+		Name:       namespace.Name,
+		Region:     current.GetHomeRegion(namespace),
+		Prefix:     namespace.GetPrefix(),
+		QuotaBytes: namespace.QuotaBytes,
+		State:      cutlinev1.NamespaceState(namespace.State),
+	}
+}
