@@ -1,7 +1,6 @@
 package tests
 
 import (
-	"strings"
 	"testing"
 	"time"
 
@@ -42,12 +41,7 @@ func TestRetryUnderNewPrincipalIDHasNoSecondEffect(t *testing.T) {
 	setGrant()
 	c.restartNodes(lostNames...)
 	c.waitUntilReplicated()
-	waitUntil(t, "a node has decided the retry", func() error {
-		if err := sendIncrement(); err != nil && !strings.Contains(err.Error(), "earlier ID") {
-			return err
-		}
-		return nil
-	})
+	waitUntil(t, "the retry has succeeded", sendIncrement)
 	counter := c.runCommand("get", "counter").requireExitCode(t, 0).parseObject(t)
 	requireEqual(t, "the version of the counter", getInteger(t, counter, "version"), 1)
 }

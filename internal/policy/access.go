@@ -34,7 +34,9 @@ func CheckAccessUpdate(p *directory.Principal, request *cutlinev1.UpdateAccessRe
 // UpdateAccess returns a with the changes of request, whose author is the principal with authorID.
 // The author is checked against a, because the node that accepted the request may not yet
 // know of a revocation.
-func UpdateAccess(a *directory.Access, authorID uint32, request *cutlinev1.UpdateAccessRequest) (directory.Access, *cutlinev1.Error) {
+func UpdateAccess(
+	a *directory.Access, authorID uint32, request *cutlinev1.UpdateAccessRequest, level directory.FeatureLevel,
+) (directory.Access, *cutlinev1.Error) {
 	if err := request.Validate(); err != nil {
 		return directory.Access{}, err
 	}
@@ -48,7 +50,10 @@ func UpdateAccess(a *directory.Access, authorID uint32, request *cutlinev1.Updat
 	indexes := findIndexes(a, request)
 	getChanged := func(name string) *directory.Principal {
 		if indexes[name] < 0 {
-			indexes[name], next.Principals = len(next.Principals), append(next.Principals, directory.Principal{Name: name, Epoch: a.Epoch})
+			indexes[name] = len(next.Principals)
+			next.Principals = append(next.Principals, directory.Principal{
+				Name: name, Epoch: a.Epoch, IsScopedByName: level >= directory.FeatureLevelBoundIdentities,
+			})
 		}
 		return &next.Principals[indexes[name]]
 	}
@@ -144,7 +149,7 @@ func estimateAccessBytes(a *directory.Access) int {
 // estimateAuthoredBytes is estimateAccessBytes for the principals and grants whose AuthorID satisfies isCounted.
 func estimateAuthoredBytes(a *directory.Access, isCounted func(authorID uint32) bool) (byteCount int) {
 	const principalOverheadBytes, grantOverheadBytes = 42, 28
-	const epochBytes, versionBytes, authorBytes = 13, 27, 23
+	const epochBytes, versionBytes, authorBytes, scopeBytes = 13, 27, 23, 15
 	addBytes := func(authorID uint32, addedBytes int) {
 		if authorID != 0 {
 			addedBytes += authorBytes
@@ -161,6 +166,9 @@ func estimateAuthoredBytes(a *directory.Access, isCounted func(authorID uint32) 
 		if principal.DefaultNamespace.Version > 0 {
 			const selectionOverheadBytes = 64
 			principalBytes += selectionOverheadBytes + len(principal.DefaultNamespace.Name)
+		}
+		if principal.IsScopedByName {
+			principalBytes += scopeBytes
 		}
 		addBytes(principal.AuthorID, principalBytes)
 		for _, grant := range principal.Grants {

@@ -53,7 +53,7 @@ func TestAccessUpdates(t *testing.T) {
 		{directory.AdminPrincipalID, buildGrantRequest("last", "", levelRead), "UNSPECIFIED"},
 	} {
 		before := fmt.Sprint(rules)
-		next, err := UpdateAccess(&rules, step.authorID, step.request)
+		next, err := UpdateAccess(&rules, step.authorID, step.request, directory.SupportedFeatureLevel)
 		if err.GetCode().String() != "ERROR_CODE_"+step.expected || fmt.Sprint(rules) != before {
 			t.Fatalf("step %d ended with %v and left %v of %s; expected %s", index, err, rules, before, step.expected)
 		}
@@ -80,7 +80,7 @@ func TestAccessSizeIsBounded(t *testing.T) {
 				Principal: fmt.Sprint("p", index), Prefix: fmt.Appendf(make([]byte, 4000), "%d", len(request.Grants)), Level: levelRead,
 			})
 		}
-		next, err := UpdateAccess(&rules, directory.AdminPrincipalID, request)
+		next, err := UpdateAccess(&rules, directory.AdminPrincipalID, request, directory.SupportedFeatureLevel)
 		if err.GetCode() == cutlinev1.ErrorCode_ERROR_CODE_NO_SPACE {
 			break
 		} else if rules = next; err != nil || index > 100 {

@@ -33,7 +33,7 @@ func TestRightsMatchPrefixes(t *testing.T) {
 		for _, prefix := range rapid.SliceOfNDistinct(bounds, 1, 8, func(prefix []byte) string { return string(prefix) }).Draw(t, "prefixes") {
 			request.Grants = append(request.Grants, &cutlinev1.Grant{Principal: "p", Prefix: prefix, Level: levels.Draw(t, "level")})
 		}
-		rules, err := policy.UpdateAccess(new(directory.Access), directory.AdminPrincipalID, request)
+		rules, err := policy.UpdateAccess(new(directory.Access), directory.AdminPrincipalID, request, directory.SupportedFeatureLevel)
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -72,7 +72,7 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, request *cutlinev1.UpdateAccessRequest) *fixture {
-	rules, err := policy.UpdateAccess(new(directory.Access), directory.AdminPrincipalID, request)
+	rules, err := policy.UpdateAccess(new(directory.Access), directory.AdminPrincipalID, request, directory.SupportedFeatureLevel)
 	if err != nil {
 		t.Fatal(err)
 	}

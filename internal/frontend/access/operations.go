@@ -2,14 +2,9 @@ package access
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"encoding/binary"
-	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
-	"github.com/muralto/cutline/internal/model/directory"
 	"github.com/muralto/cutline/internal/model/keyspace"
-	"github.com/muralto/cutline/internal/platform/clock"
 )
 
 // CheckOperation returns an error unless the caller may execute operation. A type that is
@@ -116,41 +111,10 @@ func (c *Caller) AdmitOperations(operations []*cutlinev1.Operation, refuse func(
 		// A read-only transaction needs the principal for its fence, which only the owner of the lease may use.
 		if operation.Type.IsWrite() || operation.Type.IsTxn() {
 			operation.Principal = rights.id
-			ScopeRequestID(operation.RequestId, rights.id)
+			rights.ScopeRequestID(operation.RequestId)
 		}
 		admitted = append(admitted, operation)
 	}
 	return admitted
 }
 
-// CheckRetryDeadline refuses a write with deadline if an earlier attempt may have had another principal ID than that of
-// rights, because a recovery of the root has lost that ID. ScopeRequestID would then hide the stored result of that
-// attempt. deadline is 0 for a write without a request ID.
-func (c *Caller) CheckRetryDeadline(rights *Rights, deadline int64) *cutlinev1.Error {
-	if deadline == 0 || directory.GetEpochOfID(rights.GetPrincipalID()) == 0 {
-		return nil
-	}
-	current := c.guard.getDirectory()
-	// Below that level, the directory never gets the time of the recovery.
-	if current == nil || current.RootRecovery == nil || current.FeatureLevel < directory.FeatureLevelCheckedState {
-		return nil
-	}
-	recoveredAt, maxLead := current.RootRecovery.LostThrough, cutlinev1.MaxTimeout.Microseconds()+clock.MaxSkew
-	if recoveredAt != 0 && deadline > recoveredAt+maxLead {
-		return nil
-	}
-	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
-		"deadline %d is at most %v after a recovery of the root, so the write may repeat one under an earlier ID of %v; "+
-			"a new write with a later deadline is accepted", deadline, time.Duration(maxLead)*time.Microsecond, rights.identity)
-}
-
-// ScopeRequestID replaces a valid request ID by a hash of it and the principal. No caller can
-// then read or preempt the stored result of another's write, even if it knows that ID.
-func ScopeRequestID(requestID []byte, principal uint32) {
-	if len(requestID) == cutlinev1.RequestIDBytes {
-		var input [cutlinev1.RequestIDBytes + 4]byte
-		binary.LittleEndian.PutUint32(input[copy(input[:], requestID):], principal)
-		sum := sha256.Sum256(input[:])
-		copy(requestID, sum[:])
-	}
-}

@@ -73,7 +73,7 @@ func startGuardedServer(t *testing.T, backend *fakeBackend) *guardedFixture {
 func (f *guardedFixture) updateAccess(request *cutlinev1.UpdateAccessRequest) {
 	next := f.current.Load().Clone()
 	var err *cutlinev1.Error
-	if next.Access, err = policy.UpdateAccess(&next.Access, directory.AdminPrincipalID, request); err != nil {
+	if next.Access, err = policy.UpdateAccess(&next.Access, directory.AdminPrincipalID, request, directory.SupportedFeatureLevel); err != nil {
 		f.t.Fatal(err)
 	}
 	f.current.Store(next)

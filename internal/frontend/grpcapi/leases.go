@@ -54,7 +54,7 @@ func (s *leaseService) scopeRequestID(ctx context.Context, options *cutlinev1.Wr
 		return nil
 	}
 	rights := caller.GetRights()
-	access.ScopeRequestID(options.GetRequestId(), rights.GetPrincipalID())
+	rights.ScopeRequestID(options.GetRequestId())
 	return caller.CheckRetryDeadline(rights, options.GetDeadline())
 }
 

@@ -37,7 +37,7 @@ func (g formerOwnerGateway) executeWithIDs(
 		repeated := operation.CloneVT()
 		repeated.Principal = formerIDs[0]
 		// The refusal is the stored result of the request ID.
-		access.ScopeRequestID(repeated.RequestId, repeated.Principal)
+		access.DeriveRequestID(repeated.RequestId, repeated.Principal)
 		g.executeWithIDs(repeated, formerIDs[1:], done)
 	})
 }

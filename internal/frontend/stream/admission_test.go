@@ -125,7 +125,7 @@ func TestClosedSessionReleasesItsPendingOperations(t *testing.T) {
 func startGuard(t *testing.T) (openCaller func(name string) *access.Caller) {
 	grant := &cutlinev1.Grant{Principal: "service", Prefix: []byte("own/"), Level: access.Admin}
 	request := &cutlinev1.UpdateAccessRequest{Grants: []*cutlinev1.Grant{grant}}
-	rules, failure := policy.UpdateAccess(new(directory.Access), directory.AdminPrincipalID, request)
+	rules, failure := policy.UpdateAccess(new(directory.Access), directory.AdminPrincipalID, request, directory.SupportedFeatureLevel)
 	if failure != nil {
 		t.Fatal(failure)
 	}

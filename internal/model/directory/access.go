@@ -46,6 +46,9 @@ type Principal struct {
 	Name string `json:"name"`
 	// Epoch is part of the ID.
 	Epoch Epoch `json:"epoch,omitempty"`
+	// IsScopedByName is set if the principal was created at FeatureLevelBoundIdentities. Its request IDs are then
+	// hashed with Name instead of the ID. It never changes.
+	IsScopedByName bool `json:"by_name,omitempty"`
 	// Grants are sorted by prefix.
 	Grants []Grant `json:"grants,omitempty"`
 	// Rate is the rate limit, or 0 for Access.DefaultRate.

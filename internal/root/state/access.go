@@ -13,7 +13,7 @@ type AccessChange struct {
 }
 
 func (s *State) applyAccessChange(change *AccessChange) *cutlinev1.Error {
-	updated, err := policy.UpdateAccess(&s.Directory.Access, change.AuthorID, change.Request)
+	updated, err := policy.UpdateAccess(&s.Directory.Access, change.AuthorID, change.Request, s.Directory.FeatureLevel)
 	if err == nil && s.checksAuthors() {
 		err = policy.ChargeAccessUpdate(&s.Directory.Access, &updated, change.AuthorID, change.Request)
 	}

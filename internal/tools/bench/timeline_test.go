@@ -25,7 +25,7 @@ func TestTimelineMergesSeconds(t *testing.T) {
 	second.getSecond(0).addLatency(infiniteDuration)
 	second.getSecond(2 * time.Second).addLatency(infiniteDuration)
 	first.addTimeline(second)
-	expected := []SecondReport{{99, 0.01}, {0, 0}, {0, InfiniteMilliseconds}}
+	expected := []SecondReport{{99, 0.01, 0}, {0, 0, 0}, {0, InfiniteMilliseconds, 0}}
 	if actual := first.buildReport(); !slices.Equal(actual, expected) {
 		t.Fatalf("the timeline is %v; expected %v", actual, expected)
 	}

@@ -25,15 +25,14 @@ func (s *scenario) incrementAsPrincipal(authority certtest.Authority, gateway *N
 		RequestId: []byte("0123456789abcdef"), Deadline: deadline, TimeoutMs: uint32(serverTimeout.Milliseconds()),
 	}
 	caller.AdmitOperations([]*cutlinev1.Operation{operation}, func(result *cutlinev1.Result) {
-		s.Failf("%s has refused the increment, so the known bug may be fixed: %v", gateway.Identity.Name, result.Error)
+		s.Failf("%s has refused the increment: %v", gateway.Identity.Name, result.Error)
 	})
 	result := Await(s.Cluster, func(done func(*cutlinev1.Result)) { s.NewClient("dns", gateway).startAttempt(operation, 1, done) })
 	s.require(result.Error == nil, "the increment through %s has the error %v", gateway.Identity.Name, result.Error)
 }
 
-// The isolated region keeps the first ID of the principal, and accepts a deadline beyond those that
-// access.Caller.CheckRetryDeadline refuses under the second ID. If the recovery keeps the grant, the ID is unchanged.
-func TestKnownBugRetryUnderLostPrincipalIDAppliesTwice(t *testing.T) {
+// If the recovery loses the grant, the isolated region keeps the first ID of the principal, and the survivors assign a second.
+func TestRetryUnderLostPrincipalIDAppliesOnce(t *testing.T) {
 	t.Parallel()
 	options := recoveryOptions
 	options.seedCount = 1
@@ -62,11 +61,7 @@ func TestKnownBugRetryUnderLostPrincipalIDAppliesTwice(t *testing.T) {
 				s.waitForHealth()
 				s.incrementAsPrincipal(authority, survivors[0], key, deadline)
 				version := s.requireAcknowledged(s.getKey(key, survivors...)).Rows[0].Version
-				if isGrantLost {
-					s.require(version == 2, "the counter has version %d after the retry; with 1, the known bug is fixed", version)
-				} else {
-					s.require(version == 1, "the counter has version %d after a retry under the same principal ID; expected 1", version)
-				}
+				s.require(version == 1, "the counter has version %d after the retry; expected 1", version)
 			})
 		})
 	}

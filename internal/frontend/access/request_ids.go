@@ -1,0 +1,58 @@
+package access
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"time"
+
+	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/directory"
+	"github.com/muralto/cutline/internal/platform/clock"
+)
+
+// ScopeRequestID replaces a valid request ID by a hash of it and the caller. No caller can then read or preempt the
+// stored result of another's write, even if it knows that ID.
+//
+// The hash covers the name of the caller, which a recovery of the root cannot change. A principal from before
+// directory.FeatureLevelBoundIdentities keeps the hash of its ID for good: no instant exists at which all nodes could
+// switch, and two attempts of one write must never have different hashes.
+func (r *Rights) ScopeRequestID(requestID []byte) {
+	if r.principal.IsScopedByName {
+		// No principal with a grant has the ID 0, so the input differs from that of every ID.
+		hashRequestID(requestID, 0, r.identity.Name)
+	} else {
+		DeriveRequestID(requestID, r.id)
+	}
+}
+
+// DeriveRequestID replaces a valid request ID by a hash of it and principalID.
+func DeriveRequestID(requestID []byte, principalID uint32) { hashRequestID(requestID, principalID, "") }
+
+func hashRequestID(requestID []byte, principalID uint32, name string) {
+	if len(requestID) == cutlinev1.RequestIDBytes {
+		var buffer [2 * sha256.BlockSize]byte
+		input := binary.LittleEndian.AppendUint32(append(buffer[:0], requestID...), principalID)
+		sum := sha256.Sum256(append(input, name...))
+		copy(requestID, sum[:])
+	}
+}
+
+// CheckRetryDeadline covers a recovery of the root during a rolling upgrade, when new principals are still scoped by
+// ID. It refuses a write with deadline if an earlier attempt may have had an ID that the recovery has lost.
+// deadline is 0 for a write without a request ID.
+func (c *Caller) CheckRetryDeadline(rights *Rights, deadline int64) *cutlinev1.Error {
+	if deadline == 0 || directory.GetEpochOfID(rights.GetPrincipalID()) == 0 {
+		return nil
+	}
+	current := c.guard.getDirectory()
+	if current == nil || current.RootRecovery == nil || current.FeatureLevel >= directory.FeatureLevelBoundIdentities {
+		return nil
+	}
+	recoveredAt, maxLead := current.RootRecovery.LostThrough, cutlinev1.MaxTimeout.Microseconds()+clock.MaxSkew
+	if recoveredAt != 0 && deadline > recoveredAt+maxLead {
+		return nil
+	}
+	return cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_UNAVAILABLE,
+		"deadline %d is at most %v after a recovery of the root, so the write may repeat one under an earlier ID of %v; "+
+			"a new write with a later deadline is accepted", deadline, time.Duration(maxLead)*time.Microsecond, rights.identity)
+}
