@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
@@ -89,6 +90,23 @@ func (c *Client) CreatePin(ctx context.Context, name string, snapshot Snapshot, 
 func (c *Client) ListPins(ctx context.Context) ([]Pin, error) {
 	pins, _, err := c.fetchPins(ctx, &cutlinev1.ListPinsRequest{})
 	return pins, err
+}
+
+// GetPin returns the pin that a snapshot with name denotes, or ErrNotFound.
+func (c *Client) GetPin(ctx context.Context, name string) (Pin, error) {
+	if err := validatePinName(name); err != nil {
+		return Pin{}, err
+	}
+	pins, _, err := c.fetchPins(ctx, &cutlinev1.ListPinsRequest{Name: name})
+	if err != nil {
+		return Pin{}, err
+	}
+	// A node of 14cca3b ignores the name.
+	index := slices.IndexFunc(pins, func(pin Pin) bool { return pin.Name == name })
+	if index < 0 {
+		return Pin{}, ConvertError(cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND, "pin %q does not exist", name))
+	}
+	return pins[index], nil
 }
 
 // MeasurePins is ListPins with DiskBytes: the size, on all replicas, of the files that a pin

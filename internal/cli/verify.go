@@ -63,15 +63,8 @@ func resolveSnapshot(
 		latest, err := store.ResolveSnapshot(ctx, client.Prefix(prefix), client.LatestCut())
 		return latest, client.Range{}, err
 	case selected.pinName != "":
-		pins, err := store.ListPins(ctx)
-		if err != nil {
-			return client.Snapshot{}, client.Range{}, err
-		}
-		index := slices.IndexFunc(pins, func(pin client.Pin) bool { return pin.Name == selected.pinName })
-		if index < 0 {
-			return client.Snapshot{}, client.Range{}, cutlinev1.Errorf(cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND, "pin %q does not exist", selected.pinName)
-		}
-		return pins[index].Snapshot, pins[index].Keys, nil
+		pin, err := store.GetPin(ctx, selected.pinName)
+		return pin.Snapshot, pin.Keys, err
 	case selected.snapshot.GetCut() != 0:
 		// A cut that does not exist must not be reported as unreachable replicas.
 		_, err := store.GetCut(ctx, selected.snapshot.GetCut())

@@ -236,7 +236,7 @@ func (m *machine) handleRequest(incoming *request) {
 	case callGetPin:
 		m.confirmRead(incoming, func() { m.serveGetPin(incoming, string(argument)) })
 	case callListPins:
-		m.confirmRead(incoming, func() { m.serveListPins(incoming) })
+		m.confirmRead(incoming, func() { m.serveListPins(incoming, string(argument)) })
 	case callListPinSchedules:
 		m.confirmRead(incoming, func() { incoming.sendBody(marshalMessage(m.listPinSchedules())) })
 	case callGetSettings:

@@ -17,8 +17,6 @@ const (
 	maxTemporaryPinTTL = 10 * time.Minute
 	// maxPinTime is the end of the year 9999, the last that RFC 3339 can express.
 	maxPinTime = 253_402_300_799_999_999
-	// maxScheduleNameBytes leaves room for the time in the names of its pins.
-	maxScheduleNameBytes = 200
 )
 
 func validateName(kind, name string, maxBytes int) *cutlinev1.Error {
@@ -86,9 +84,6 @@ func (c *Client) CreatePinAs(
 		CutNumber: snapshot.GetCut(), AsOf: snapshot.GetAsOf(), SourcePin: snapshot.GetPin(), Keys: apimodel.ConvertRange(request.GetRange()),
 	}}
 	change.CreatePin.Principal = c.selectAuthorID(principal)
-	if request.GetTemporary() && c.config.GetDirectory().FeatureLevel >= directory.FeatureLevelRevocations {
-		change.CreatePin.Principal = principal
-	}
 	invalid := cmp.Or(validatePinRequest(request), apimodel.CheckExistedAt(c.config.GetDirectory(), "as_of", snapshot.GetAsOf()))
 	deadline := c.config.Clock.GetElapsed() + timeout
 	submitChange := func(refusal *cutlinev1.Error) {
@@ -117,9 +112,16 @@ func (c *Client) selectAuthorID(principal uint32) uint32 {
 // GetPin returns the pin with name, or NOT_FOUND. It sees every pin change that was
 // acknowledged before the call.
 func (c *Client) GetPin(name string, timeout time.Duration, done func(*cutlinev1.Pin, error)) {
-	// The permission check of a change or a scan can begin with this call, or with ListPinSchedules.
 	start := refuseInIsolation(newRead(callGetPin, []byte(name)))
 	startCall(c, validatePinName(name), timeout, start, unmarshalMessage[cutlinev1.Pin], done)
+}
+
+// FindPins is ListPins for the pins whose full or short name is name. The result may include others.
+func (c *Client) FindPins(name string, timeout time.Duration, done func([]*cutlinev1.Pin, error)) {
+	// The permission check of a change or a scan can begin with this call, or with ListPinSchedules.
+	start := refuseInIsolation(newRead(callListPins, []byte(name)))
+	startCall(c, validatePinName(name), timeout, start, unmarshalMessage[cutlinev1.ListPinsResponse],
+		func(message *cutlinev1.ListPinsResponse, err error) { done(message.GetPins(), err) })
 }
 
 // ListPins returns all pins by name. It sees every pin change that was acknowledged
@@ -154,7 +156,7 @@ func (c *Client) CreatePinScheduleAs(
 		Name: request.GetName(), Period: request.GetPeriod(), TTL: time.Duration(request.GetTtlMs()) * time.Millisecond,
 		Keys: apimodel.ConvertRange(request.GetRange()), TimeZone: request.GetTimeZone(), Principal: c.selectAuthorID(principal),
 	}
-	invalid := cmp.Or(validateName("schedule", schedule.Name, maxScheduleNameBytes), validateRanges(request.GetRange()), validateTTL(request.GetTtlMs(), true, maxPinTTL))
+	invalid := cmp.Or(validateName("schedule", schedule.Name, state.MaxScheduleNameBytes), validateRanges(request.GetRange()), validateTTL(request.GetTtlMs(), true, maxPinTTL))
 	if invalid == nil && strings.Contains(schedule.Name, "@") {
 		invalid = newInvalid("schedule name %q contains @, which separates it from the time in the names of its pins", schedule.Name)
 	}
@@ -182,7 +184,7 @@ func (c *Client) ListPinSchedules(timeout time.Duration, done func(*cutlinev1.Li
 // DeletePinSchedule removes a schedule and its pin of a future time, or fails as NOT_FOUND.
 func (c *Client) DeletePinSchedule(name string, expected *state.PinScope, timeout time.Duration, done func(error)) {
 	change := state.Change{Retention: &state.RetentionChange{DeleteSchedule: name}, ExpectedScope: expected}
-	c.applyChange(validateName("schedule", name, maxScheduleNameBytes), change, timeout, done)
+	c.applyChange(validateName("schedule", name, state.MaxScheduleNameBytes), change, timeout, done)
 }
 
 func (m *machine) serveGetPin(incoming *request, name string) {
@@ -194,12 +196,14 @@ func (m *machine) serveGetPin(incoming *request, name string) {
 	incoming.sendBody(marshalMessage(pin.BuildMessage()))
 }
 
-func (m *machine) serveListPins(incoming *request) {
+func (m *machine) serveListPins(incoming *request, name string) {
 	pins := m.state.Pins
 	m.service.config.ReadWorkers.Post(func() {
 		var message cutlinev1.ListPinsResponse
 		for index := range pins {
-			message.Pins = append(message.Pins, pins[index].BuildMessage())
+			if pin := &pins[index]; name == "" || pin.Name == name || state.GetShortName(pin.Name) == name {
+				message.Pins = append(message.Pins, pin.BuildMessage())
+			}
 		}
 		incoming.sendBody(marshalMessage(&message))
 	})

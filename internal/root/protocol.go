@@ -18,7 +18,7 @@ const (
 	callListCuts
 	// callGetPin takes a pin name, and returns a Pin.
 	callGetPin
-	// callListPins returns a ListPinsResponse.
+	// callListPins takes a full or short pin name, or nothing for all pins, and returns a ListPinsResponse.
 	callListPins
 	// callSync takes a directory version, the root index of a retention and the base version for an
 	// update. It returns the length-prefixed update, empty unless it is newer, and the retention, unless it is that one.

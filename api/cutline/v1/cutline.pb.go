@@ -2823,6 +2823,8 @@ type ListPinsRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Asks every node for Pin.disk_bytes, which is otherwise 0.
 	WithDiskBytes bool `protobuf:"varint,1,opt,name=with_disk_bytes,json=withDiskBytes,proto3" json:"with_disk_bytes,omitempty"`
+	// Selects the pin that a snapshot with this name denotes, or fails as NOT_FOUND.
+	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2862,6 +2864,13 @@ func (x *ListPinsRequest) GetWithDiskBytes() bool {
 		return x.WithDiskBytes
 	}
 	return false
+}
+
+func (x *ListPinsRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
 }
 
 type ListPinsResponse struct {
@@ -3432,9 +3441,10 @@ const file_cutline_v1_cutline_proto_rawDesc = "" +
 	"\ttemporary\x18\x06 \x01(\bR\ttemporary\x12\x1a\n" +
 	"\bschedule\x18\a \x01(\tR\bschedule\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\b \x01(\x04R\tdiskBytes\"9\n" +
+	"disk_bytes\x18\b \x01(\x04R\tdiskBytes\"M\n" +
 	"\x0fListPinsRequest\x12&\n" +
-	"\x0fwith_disk_bytes\x18\x01 \x01(\bR\rwithDiskBytes\"d\n" +
+	"\x0fwith_disk_bytes\x18\x01 \x01(\bR\rwithDiskBytes\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"d\n" +
 	"\x10ListPinsResponse\x12#\n" +
 	"\x04pins\x18\x01 \x03(\v2\x0f.cutline.v1.PinR\x04pins\x12+\n" +
 	"\x11unreachable_nodes\x18\x02 \x03(\tR\x10unreachableNodes\"%\n" +

@@ -24,6 +24,7 @@ var maxFieldBytes = map[protoreflect.FullName]int{
 	"cutline.v1.DeleteRuleRequest.prefix":    MaxKeyBytes,
 	"cutline.v1.Snapshot.pin":                MaxPinNameBytes,
 	"cutline.v1.CreatePinRequest.name":       MaxPinNameBytes,
+	"cutline.v1.ListPinsRequest.name":        MaxPinNameBytes,
 	"cutline.v1.DeletePinRequest.name":       MaxPinNameBytes,
 	"cutline.v1.RenewPinRequest.name":        MaxPinNameBytes,
 	"cutline.v1.BootstrapRequest.directory":  MaxMessageBytes,

@@ -72,6 +72,14 @@ func (r *Rights) GetDefaultNamespace() string {
 	return r.principal.DefaultNamespace.Name
 }
 
+// GetName returns the name in the caller's certificate, or "" without TLS.
+func (r *Rights) GetName() string {
+	if r == nil {
+		return ""
+	}
+	return r.identity.Name
+}
+
 // HasRateLimit reports whether the caller has a rate limit.
 func (r *Rights) HasRateLimit() bool { return r != nil && r.rate != 0 }
 

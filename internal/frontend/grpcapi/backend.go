@@ -29,7 +29,7 @@ type RootBackend interface {
 		principal uint32, request *cutlinev1.CreatePinRequest, timeout time.Duration, done func(*cutlinev1.Pin, error),
 	)
 	ListPins(timeout time.Duration, done func([]*cutlinev1.Pin, error))
-	GetPin(name string, timeout time.Duration, done func(*cutlinev1.Pin, error))
+	FindPins(name string, timeout time.Duration, done func([]*cutlinev1.Pin, error))
 	DeletePin(name string, expected *state.PinScope, timeout time.Duration, done func(error))
 	RenewPin(name string, expected *state.PinScope, timeout time.Duration, done func(*cutlinev1.Pin, error))
 	CreatePinScheduleAs(

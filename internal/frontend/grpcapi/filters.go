@@ -46,21 +46,6 @@ func clipPositions(
 	return clipped
 }
 
-// hidePins leaves the pins whose keys are readable. Any reader of its keys may delete a temporary
-// pin, so its random name is shown only to their administrators.
-func hidePins(rights *access.Rights, full *cutlinev1.ListPinsResponse) *cutlinev1.ListPinsResponse {
-	return &cutlinev1.ListPinsResponse{UnreachableNodes: full.UnreachableNodes, Pins: selectElements(full.Pins, func(pin *cutlinev1.Pin) bool {
-		keys := apimodel.ConvertRange(pin.Range)
-		return rights.HasRange(access.Admin, keys) || !pin.Temporary && rights.HasRange(access.Read, keys)
-	})}
-}
-
-func hidePinSchedules(rights *access.Rights, full *cutlinev1.ListPinSchedulesResponse) *cutlinev1.ListPinSchedulesResponse {
-	return &cutlinev1.ListPinSchedulesResponse{Schedules: selectElements(full.Schedules, func(schedule *cutlinev1.PinSchedule) bool {
-		return rights.HasRange(access.Read, apimodel.ConvertRange(schedule.Range))
-	})}
-}
-
 // hideRules leaves the rules that apply to some readable key.
 func hideRules(rights *access.Rights, full *cutlinev1.ListRulesResponse) *cutlinev1.ListRulesResponse {
 	return &cutlinev1.ListRulesResponse{Rules: selectElements(full.Rules, func(rule *cutlinev1.Rule) bool {

@@ -147,7 +147,7 @@ type guardedCall struct {
 	ctx    context.Context
 	server *Server
 	caller *access.Caller
-	// hasCheckedPin is set once a request has been passed to checkSnapshotPin.
+	// hasCheckedPin is set once a request has been passed to resolveSnapshotPin.
 	hasCheckedPin bool
 }
 
@@ -199,7 +199,7 @@ func (c *guardedCall) checkRequest(request any) (*access.Rights, error) {
 	if denial == nil && request != nil && !c.hasCheckedPin {
 		// Later checks must not need the root, or the pin.
 		c.hasCheckedPin = true
-		denial = checked.checkSnapshotPin(request)
+		denial = checked.resolveSnapshotPin(request)
 	}
 	if checked.pinScope != nil {
 		c.ctx = context.WithValue(c.ctx, checkedScopeKey{}, checked.pinScope)

@@ -43,8 +43,8 @@ type guardedFixture struct {
 // pinBackend has one pin and one schedule of all keys.
 type pinBackend struct{ *fakeBackend }
 
-func (pinBackend) GetPin(name string, _ time.Duration, done func(*cutlinev1.Pin, error)) {
-	done(&cutlinev1.Pin{Name: name, Temporary: true}, nil)
+func (pinBackend) FindPins(name string, _ time.Duration, done func([]*cutlinev1.Pin, error)) {
+	done([]*cutlinev1.Pin{{Name: name, Temporary: true}}, nil)
 }
 
 func (pinBackend) ListPinSchedules(_ time.Duration, done func(*cutlinev1.ListPinSchedulesResponse, error)) {

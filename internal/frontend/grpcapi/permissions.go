@@ -1,9 +1,7 @@
 package grpcapi
 
 import (
-	"cmp"
 	"context"
-	"slices"
 
 	etcdpb "go.etcd.io/etcd/api/v3/etcdserverpb"
 	healthv1 "google.golang.org/grpc/health/grpc_health_v1"
@@ -36,9 +34,9 @@ var permissions = map[string]permission{
 	cutlinev1.Store_WatchCuts_FullMethodName: anyGrant.addFilter(filterCut),
 
 	cutlinev1.Store_CreatePin_FullMethodName:         require(checkCreatePin).markEffect(),
-	cutlinev1.Store_ListPins_FullMethodName:          anyGrant.addFilter(filterResponse(hidePins)),
-	cutlinev1.Store_DeletePin_FullMethodName:         require(checkPinChange[*cutlinev1.DeletePinRequest]).markEffect(),
-	cutlinev1.Store_RenewPin_FullMethodName:          require(checkPinChange[*cutlinev1.RenewPinRequest]).markEffect().markRenewal(),
+	cutlinev1.Store_ListPins_FullMethodName:          anyGrant.addFilter(filterPins),
+	cutlinev1.Store_DeletePin_FullMethodName:         require(checkDeletePin).markEffect(),
+	cutlinev1.Store_RenewPin_FullMethodName:          require(checkRenewPin).markEffect().markRenewal(),
 	cutlinev1.Store_CreatePinSchedule_FullMethodName: requireRange(access.Admin, (*cutlinev1.PinSchedule).GetRange).markEffect(),
 	cutlinev1.Store_ListPinSchedules_FullMethodName:  anyGrant.addFilter(filterResponse(hidePinSchedules)),
 	cutlinev1.Store_DeletePinSchedule_FullMethodName: require(checkDeletePinSchedule).markEffect(),
@@ -231,64 +229,9 @@ func getPinLevel(isTemporary bool) cutlinev1.AccessLevel {
 	return access.Admin
 }
 
-// checkCreatePin leaves the source pin to checkSnapshotPin. That pin may be
+// checkCreatePin leaves the source pin to resolveSnapshotPin. That pin may be
 // replaced before the change is applied. This is safe, because the root intersects its range with
 // request.Range, so the new pin never holds or reveals a key outside the checked range.
 func checkCreatePin(call *checkedCall, request *cutlinev1.CreatePinRequest) *cutlinev1.Error {
 	return call.CheckRange(getPinLevel(request.Temporary), apimodel.ConvertRange(request.Range))
-}
-
-// checkSnapshotPin returns the error of fetchPin if request names a pin as its snapshot.
-func (c *checkedCall) checkSnapshotPin(request any) *cutlinev1.Error {
-	selecting, hasSnapshot := request.(interface{ GetSnapshot() *cutlinev1.Snapshot })
-	if !hasSnapshot || selecting.GetSnapshot().GetPin() == "" || c.HasRange(access.Read, keyspace.Range{}) {
-		return nil
-	}
-	_, err := c.fetchPin(selecting.GetSnapshot().GetPin())
-	return cutlinev1.ConvertError(err)
-}
-
-// fetchPin returns the same error for a pin without a readable key as for an absent one.
-func (c *checkedCall) fetchPin(name string) (*cutlinev1.Pin, error) {
-	pin, err := awaitRead(c.ctx, c.server, func(backend *storeBackend, done func(*cutlinev1.Pin, error)) {
-		backend.root.GetPin(name, getTimeout(c.ctx), done)
-	})
-	const notFound = cutlinev1.ErrorCode_ERROR_CODE_NOT_FOUND
-	if cutlinev1.FindError(err).GetCode() == notFound || err == nil && len(c.ListReadableParts(apimodel.ConvertRange(pin.Range))) == 0 {
-		return nil, cutlinev1.Errorf(notFound, "pin %q does not exist", name)
-	}
-	return pin, err
-}
-
-func checkPinChange[Request interface{ GetName() string }](call *checkedCall, request Request) *cutlinev1.Error {
-	if err := call.CheckAnyGrant(); err != nil || call.HasRange(access.Admin, keyspace.Range{}) {
-		return err
-	}
-	pin, err := call.fetchPin(request.GetName())
-	return cmp.Or(cutlinev1.ConvertError(err), call.checkOwner(pin.GetTemporary(), pin.GetRange(), request.GetName()))
-}
-
-func checkDeletePinSchedule(call *checkedCall, request *cutlinev1.DeletePinRequest) *cutlinev1.Error {
-	if err := call.CheckAnyGrant(); err != nil || call.HasRange(access.Admin, keyspace.Range{}) {
-		return err
-	}
-	listed, err := (&storeService{server: call.server}).ListPinSchedules(call.ctx, nil)
-	if err != nil {
-		return cutlinev1.ConvertError(err)
-	}
-	var keys *cutlinev1.KeyRange
-	if index := slices.IndexFunc(listed.Schedules, func(schedule *cutlinev1.PinSchedule) bool { return schedule.Name == request.Name }); index >= 0 {
-		keys = listed.Schedules[index].Range
-	}
-	return call.checkOwner(false, keys, request.Name)
-}
-
-// checkOwner is CheckRange for the keys of the pin or schedule with name, which it does not reveal.
-func (c *checkedCall) checkOwner(isTemporary bool, keys *cutlinev1.KeyRange, name string) *cutlinev1.Error {
-	c.pinScope = &state.PinScope{Keys: apimodel.ConvertRange(keys), IsTemporary: isTemporary}
-	level := getPinLevel(isTemporary)
-	if c.HasRange(level, c.pinScope.Keys) {
-		return nil
-	}
-	return c.NewDenial("has no %s grant for all keys of %.256q", level.GetName(), name)
 }

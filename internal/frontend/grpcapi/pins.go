@@ -5,6 +5,7 @@ import (
 	"unicode/utf8"
 
 	cutlinev1 "github.com/muralto/cutline/api/cutline/v1"
+	"github.com/muralto/cutline/internal/model/keyspace"
 	"github.com/muralto/cutline/internal/root/state"
 )
 
@@ -30,14 +31,33 @@ func (s *storeService) CreatePin(ctx context.Context, request *cutlinev1.CreateP
 	}
 	return awaitChange(ctx, s.server, func(backend *storeBackend, done func(*cutlinev1.Pin, error)) {
 		principal := s.server.getCaller(ctx).GetRights().GetPrincipalID()
-		backend.root.CreatePinAs(principal, request, getTimeout(ctx), done)
+		backend.root.CreatePinAs(principal, request, getTimeout(ctx), func(created *cutlinev1.Pin, err error) {
+			// The full name of a temporary pin stays valid if its creator becomes an administrator of all keys.
+			if err == nil && !created.Temporary {
+				created.Name = request.Name
+			}
+			done(created, err)
+		})
 	})
 }
 
+// fetchPins returns all pins, or the one that name denotes unless that is empty.
+func (s *storeService) fetchPins(ctx context.Context, name string) ([]*cutlinev1.Pin, error) {
+	if name == "" {
+		return awaitRead(ctx, s.server, func(backend *storeBackend, done func([]*cutlinev1.Pin, error)) {
+			backend.root.ListPins(getTimeout(ctx), done)
+		})
+	}
+	call := &checkedCall{Rights: s.server.getCaller(ctx).GetRights(), ctx: ctx, server: s.server}
+	pin, failure := call.fetchPin(name, keyspace.Range{})
+	if failure != nil {
+		return nil, failure
+	}
+	return []*cutlinev1.Pin{pin}, nil
+}
+
 func (s *storeService) ListPins(ctx context.Context, request *cutlinev1.ListPinsRequest) (*cutlinev1.ListPinsResponse, error) {
-	pins, err := awaitRead(ctx, s.server, func(backend *storeBackend, done func([]*cutlinev1.Pin, error)) {
-		backend.root.ListPins(getTimeout(ctx), done)
-	})
+	pins, err := s.fetchPins(ctx, request.Name)
 	if err != nil {
 		return nil, err
 	}

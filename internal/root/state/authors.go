@@ -10,9 +10,6 @@ import (
 	"github.com/muralto/cutline/internal/policy"
 )
 
-// reservedNameMarker starts the names "~PRINCIPAL/..." of pins and schedules, which no other principal can take.
-const reservedNameMarker = "~"
-
 // checksAuthors is false while a root replica may run a release without the checks of this file.
 func (s *State) checksAuthors() bool {
 	return s.Directory.FeatureLevel >= directory.FeatureLevelStrictApply

@@ -7,13 +7,6 @@ import (
 	"github.com/muralto/cutline/internal/model/directory"
 )
 
-// Only names of the form ~PRINCIPAL/NAME are reserved.
-func TestKnownBugTenantTakesPinNameOfAnotherTenant(t *testing.T) {
-	root := newStateWithTenants(t, directory.SupportedFeatureLevel)
-	checkChangeCode(t, root, tenantA.buildPinChange("b/audit"), codeOK)
-	checkChangeCode(t, root, tenantB.buildPinChange("b/audit"), cutlinev1.ErrorCode_ERROR_CODE_CONDITION_FAILED)
-}
-
 // A node clears FromPrefixAdmin below FeatureLevelCheckedState. A restore cannot infer it for a backup of 7437957 that
 // no longer holds the grant of the author.
 func TestKnownBugRestoredGrantWithoutMarkPermitsSplit(t *testing.T) {

@@ -172,6 +172,9 @@ func (s *State) checkNewPin(request *PinRequest) *cutlinev1.Error {
 	if err := s.checkPinAuthor(request.Principal, request.Name, scope); err != nil {
 		return err
 	}
+	if err := s.checkShortPinName(request); err != nil {
+		return err
+	}
 	if _, isFound := s.findPinIndex(request.Name); isFound {
 		return newConditionFailed("pin %q already exists", request.Name)
 	}
@@ -213,7 +216,13 @@ func (s *State) checkPinQuota(principal uint32, freeCount int) *cutlinev1.Error 
 	return nil
 }
 
-func (s *State) createPin(request *PinRequest) (*Pin, *cutlinev1.Error) {
+func (s *State) createPin(requested *PinRequest) (*Pin, *cutlinev1.Error) {
+	fullName, err := s.buildFullName(requested.Principal, requested.Name, cutlinev1.MaxPinNameBytes)
+	if err != nil {
+		return nil, err
+	}
+	request := new(*requested)
+	request.Name = fullName
 	if err := s.checkNewPin(request); err != nil {
 		return nil, err
 	}

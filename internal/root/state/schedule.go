@@ -126,6 +126,16 @@ func (s *State) createSchedule(request *ScheduleRequest) (*Pin, *cutlinev1.Error
 	if err := s.checkPinAuthor(schedule.Principal, schedule.Name, PinScope{Keys: schedule.Keys}); err != nil {
 		return nil, err
 	}
+	fullName, err := s.buildFullName(schedule.Principal, schedule.Name, MaxScheduleNameBytes)
+	if err != nil {
+		return nil, err
+	}
+	firstPin := request.FirstPin
+	firstPin.Name = strings.TrimSuffix(fullName, schedule.Name) + firstPin.Name
+	schedule.Name = fullName
+	if err := s.checkShortScheduleName(&schedule, firstPin.AsOf); err != nil {
+		return nil, err
+	}
 	index, isFound := s.findScheduleIndex(schedule.Name)
 	if isFound {
 		return nil, newConditionFailed("schedule %q already exists", schedule.Name)
@@ -150,7 +160,7 @@ func (s *State) createSchedule(request *ScheduleRequest) (*Pin, *cutlinev1.Error
 	if err := s.checkScheduleQuota(schedule.Principal, schedules, pinCount); err != nil {
 		return nil, err
 	}
-	pin := s.newScheduledPin(&schedule, &request.FirstPin)
+	pin := s.newScheduledPin(&schedule, &firstPin)
 	if err := s.checkRetained(&pin); err != nil {
 		return nil, err
 	}
